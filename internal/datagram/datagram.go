@@ -1,0 +1,18 @@
+// Package datagram defines the unit that the protocol core exchanges with a network.
+package datagram
+
+import (
+	"net/netip"
+	"time"
+)
+
+// MaxLifetime is the longest time that the network may hold a datagram before
+// it delivers or drops it. The buffer limit (promise P3) assumes it.
+const MaxLifetime = time.Second
+
+// Datagram is one UDP payload.
+type Datagram struct {
+	// Address is the source of a received datagram and the destination of a sent one.
+	Address netip.AddrPort
+	Data    []byte
+}

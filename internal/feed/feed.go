@@ -1,0 +1,176 @@
+// Package feed is the ordered log of what one site's ledger has committed for
+// one target site. The ledger writes it and relays replicate it. One position
+// per feed tells a relay exactly what it lacks, for any number of senders.
+package feed
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/memberset"
+	"github.com/kernwick/kernwick/internal/message"
+)
+
+// Position numbers the records of a feed, from 1.
+type Position uint64
+
+// Kind is the type of a record.
+type Kind uint8
+
+const (
+	// Publish announces Header to Targets.
+	Publish Kind = iota
+	// Expire ends the retention of the message published at position Reference.
+	Expire
+	// Purge forgets every message whose Expire record is at or before position Reference.
+	Purge
+)
+
+// Record is one immutable entry of a feed.
+type Record struct {
+	Position  Position
+	Kind      Kind
+	Reference Position
+
+	// The remaining fields are set for Publish only.
+	Header  *message.Header
+	Targets memberset.Set
+	// Required is the subset of Targets that relays serve first.
+	Required memberset.Set
+}
+
+// Tombstone states that Serial is the last purged message of a sender that targeted Members.
+type Tombstone struct {
+	Serial  message.Serial
+	Members memberset.Set
+}
+
+// Base summarizes the purged part of a feed. A replica that missed purged
+// records restarts from the Base.
+type Base struct {
+	// Epoch is the ledger epoch. Positions of different epochs are not comparable.
+	Epoch         message.Epoch
+	PurgedThrough Position
+	// Tombstones has, for each sender, tombstones with disjoint members. The
+	// slices and sets are replaced, never modified.
+	Tombstones map[message.Sender][]Tombstone
+}
+
+// Clone returns a copy that later purges do not change.
+func (b Base) Clone() Base {
+	b.Tombstones = maps.Clone(b.Tombstones)
+	return b
+}
+
+// FindLastPurged returns the last purged message of sender that targeted member, or the zero Serial.
+func (b *Base) FindLastPurged(sender message.Sender, member memberset.Index) message.Serial {
+	for _, tombstone := range b.Tombstones[sender] {
+		if tombstone.Members.Contains(member) {
+			return tombstone.Serial
+		}
+	}
+	return message.Serial{}
+}
+
+func (b *Base) addTombstone(id message.ID, targets memberset.Set) {
+	var updated []Tombstone
+	for _, tombstone := range b.Tombstones[id.Sender] {
+		if tombstone.Members.Intersects(targets) {
+			if tombstone.Serial.After(id.Serial) {
+				targets = targets.Difference(tombstone.Members)
+			} else {
+				tombstone.Members = tombstone.Members.Difference(targets)
+			}
+		}
+		if !tombstone.Members.IsEmpty() {
+			updated = append(updated, tombstone)
+		}
+	}
+	if !targets.IsEmpty() {
+		updated = append(updated, Tombstone{Serial: id.Serial, Members: targets})
+	}
+	if b.Tombstones == nil {
+		b.Tombstones = map[message.Sender][]Tombstone{}
+	}
+	b.Tombstones[id.Sender] = updated
+}
+
+// Feed is a Base and the records that it does not summarize. The zero value is
+// an empty feed. Positions ascend, with holes at or below Base.PurgedThrough.
+type Feed struct {
+	Base    Base
+	records []*Record
+	head    Position
+}
+
+// Head returns the position of the last appended record, or 0.
+func (f *Feed) Head() Position { return f.head }
+
+// GetRecordsAfter returns the records above position. The slice is valid until the next Append.
+func (f *Feed) GetRecordsAfter(position Position) []*Record {
+	index, _ := f.search(position + 1)
+	return f.records[index:]
+}
+
+// FindRecord returns the record at position, or nil.
+func (f *Feed) FindRecord(position Position) *Record {
+	if index, found := f.search(position); found {
+		return f.records[index]
+	}
+	return nil
+}
+
+func (f *Feed) search(position Position) (index int, found bool) {
+	// Above PurgedThrough there are no holes, so the index follows from the distance to the head.
+	if position > f.head {
+		return len(f.records), false
+	}
+	if distance := f.head - position; distance < Position(len(f.records)) {
+		if index := len(f.records) - 1 - int(distance); f.records[index].Position == position {
+			return index, true
+		}
+	}
+	return slices.BinarySearchFunc(f.records, position, func(record *Record, target Position) int {
+		return cmp.Compare(record.Position, target)
+	})
+}
+
+// Append adds record, whose position must exceed Head. It returns the records that a Purge removed.
+func (f *Feed) Append(record *Record) (removed []*Record) {
+	if record.Position <= f.head {
+		panic("feed: record position does not exceed the head")
+	}
+	f.records = append(f.records, record)
+	f.head = record.Position
+	if record.Kind == Purge && record.Reference > f.Base.PurgedThrough {
+		return f.purge(min(record.Reference, record.Position-1))
+	}
+	return nil
+}
+
+func (f *Feed) purge(through Position) (removed []*Record) {
+	end, _ := f.search(through + 1)
+	expired := map[Position]bool{}
+	// Survivors move toward the end of the purged prefix, so the cost follows
+	// the length of that prefix and not the length of the feed.
+	start := end
+	for index := end - 1; index >= 0; index-- {
+		record := f.records[index]
+		f.records[index] = nil
+		switch {
+		case record.Kind == Expire:
+			expired[record.Reference] = true
+		case record.Kind == Publish && expired[record.Position]:
+			f.Base.addTombstone(record.Header.ID, record.Targets)
+		case record.Kind == Publish:
+			start--
+			f.records[start] = record
+			continue
+		}
+		removed = append(removed, record)
+	}
+	f.records = f.records[start:]
+	f.Base.PurgedThrough = through
+	return removed
+}
