@@ -1,0 +1,55 @@
+package token
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"sync"
+	"time"
+)
+
+// maxCacheSize bounds the number of verified tokens that a Verifier keeps.
+const maxCacheSize = 1024
+
+// Verifier verifies tokens and caches the valid ones, because a signature check
+// costs more than the rest of a publish request. It is safe for concurrent use.
+type Verifier struct {
+	authority ed25519.PublicKey
+
+	mutex sync.Mutex
+	// cache is keyed by digest, so that lookup time reveals nothing about a cached token.
+	cache map[[sha256.Size]byte]*Claims
+}
+
+// NewVerifier returns a Verifier of the tokens that authority signed.
+func NewVerifier(authority ed25519.PublicKey) *Verifier {
+	return &Verifier{authority: authority, cache: map[[sha256.Size]byte]*Claims{}}
+}
+
+// Verify checks the signature of text and its expiry at wallTime. The caller
+// must not modify the result.
+func (v *Verifier) Verify(text string, wallTime time.Time) (*Claims, error) {
+	key := sha256.Sum256([]byte(text))
+	v.mutex.Lock()
+	claims := v.cache[key]
+	v.mutex.Unlock()
+	if claims == nil {
+		var err error
+		if claims, err = Verify(v.authority, text); err != nil {
+			return nil, err
+		}
+		v.store(key, claims)
+	}
+	if err := claims.CheckExpiry(wallTime); err != nil {
+		return nil, err
+	}
+	return claims, nil
+}
+
+func (v *Verifier) store(key [sha256.Size]byte, claims *Claims) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if len(v.cache) >= maxCacheSize {
+		clear(v.cache)
+	}
+	v.cache[key] = claims
+}
