@@ -1,0 +1,192 @@
+package scenario
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+
+	"github.com/kernwick/kernwick/internal/message"
+)
+
+// Limits of a scenario's workload. They bound the memory of its plan.
+const (
+	maxSenderCount     = 100_000
+	maxPublishCount    = 20_000_000
+	maxFaultRepetition = 100_000
+	maxPayloadSize     = 64 << 20
+)
+
+// decodeWorkload decodes the traffic and the faults, which refer to the fleet and to each other.
+func (s *Scenario) decodeWorkload(root mapping) error {
+	var entries []mapping
+	if root.has("traffic") {
+		err := decodeEach(func(node *yaml.Node) error {
+			entry, err := s.decodeTraffic(node)
+			entries = append(entries, entry)
+			return err
+		})(root.values["traffic"])
+		if err != nil {
+			return err
+		}
+	}
+	for index, entry := range entries {
+		if err := s.validateTraffic(&s.Traffic[index], entry); err != nil {
+			return err
+		}
+	}
+	if !root.has("faults") {
+		return nil
+	}
+	return decodeEach(s.decodeFault)(root.values["faults"])
+}
+
+func (s *Scenario) decodeTraffic(node *yaml.Node) (mapping, error) {
+	traffic := Traffic{
+		Origin: OriginLocal, Arrival: ArrivalPoisson, Payload: PayloadRandom, Priority: message.Normal,
+		Retention: time.Hour, MinFormat: message.FormatV1, Stop: s.Duration,
+	}
+	var require Scope
+	entry, err := decodeMapping(node, fields{
+		"name":               decodeScalar(&traffic.Name, parseName),
+		"senders":            decodeScalar(&traffic.SenderCount, parseInteger(1, maxSenderCount)),
+		"share_senders_with": decodeScalar(&traffic.ShareSendersWith, parseName),
+		"origin":             decodeScalar(&traffic.Origin, parseChoice(OriginLocal, OriginRemote)),
+		"rate":               decodeScalar(&traffic.Rate, parseNumber(1e-6, 1e6)),
+		"arrival":            decodeScalar(&traffic.Arrival, parseChoice(ArrivalPoisson, ArrivalUniform, ArrivalBurst)),
+		"burst_size":         decodeScalar(&traffic.BurstSize, parseInteger(1, 100_000)),
+		"size":               traffic.decodeSize,
+		"payload":            decodeScalar(&traffic.Payload, parseChoice(PayloadJSON, PayloadRandom)),
+		"priority":           decodeScalar(&traffic.Priority, parsePriority),
+		"scope":              decodeScalar(&traffic.Scope, parseChoice(ScopeZone, ScopeSite, ScopeFleet)),
+		"require":            decodeScalar(&require, parseChoice(ScopeZone)),
+		"classes":            decodeList(&traffic.Classes, s.parseClassName),
+		"skew":               decodeScalar(&traffic.Skew, parseNumber(0, 100)),
+		"threshold":          decodeScalar(&traffic.Threshold, parseThreshold),
+		"retention":          decodeScalar(&traffic.Retention, parseDuration(time.Millisecond)),
+		"min_format":         decodeScalar(&traffic.MinFormat, parseFormat),
+		"start":              decodeScalar(&traffic.Start, parseDuration(0)),
+		"stop":               decodeScalar(&traffic.Stop, parseDuration(0)),
+	}, "name", "rate", "size", "scope")
+	if err != nil {
+		return entry, err
+	}
+	if s.FindTraffic(traffic.Name) >= 0 {
+		return entry, entry.reject("name", "%q is the name of an earlier entry", traffic.Name)
+	}
+	if !entry.has("classes") {
+		for _, class := range s.Classes {
+			traffic.Classes = append(traffic.Classes, class.Name)
+		}
+	}
+	if !entry.has("senders") && !entry.has("share_senders_with") {
+		traffic.SenderCount = 1
+	}
+	traffic.RequiresZone = require == ScopeZone
+	traffic.Stop = min(traffic.Stop, s.Duration)
+	s.Traffic = append(s.Traffic, traffic)
+	return entry, nil
+}
+
+func parsePriority(text string) (message.Priority, error) {
+	return message.ParsePriority(strings.ToLower(text))
+}
+
+func (t *Traffic) decodeSize(node *yaml.Node) error {
+	parse := parseSize(1, maxPayloadSize)
+	if node.Kind != yaml.SequenceNode {
+		err := decodeScalar(&t.MinSize, parse)(node)
+		t.MaxSize = t.MinSize
+		return err
+	}
+	var sizes []uint64
+	if err := decodeList(&sizes, parse)(node); err != nil {
+		return err
+	}
+	if len(sizes) != 2 || sizes[0] > sizes[1] {
+		return fmt.Errorf("%v must be [min, max] with min at most max", sizes)
+	}
+	t.MinSize, t.MaxSize = sizes[0], sizes[1]
+	return nil
+}
+
+func (s *Scenario) validateTraffic(traffic *Traffic, entry mapping) error {
+	owner := s.FindTraffic(traffic.ShareSendersWith)
+	switch {
+	case entry.has("senders") && entry.has("share_senders_with"):
+		return entry.reject("share_senders_with", "cannot be combined with senders")
+	case entry.has("share_senders_with") && (owner < 0 || s.Traffic[owner].SenderCount == 0):
+		return entry.reject("share_senders_with", "%q is not a traffic entry with senders of its own", traffic.ShareSendersWith)
+	case (traffic.Arrival == ArrivalBurst) != entry.has("burst_size"):
+		return entry.reject("burst_size", "is required with arrival burst and not allowed otherwise; arrival is %s", traffic.Arrival)
+	case traffic.RequiresZone && traffic.Scope != ScopeSite:
+		return entry.reject("require", "needs scope site, not %s", traffic.Scope)
+	case traffic.Start >= traffic.Stop:
+		return entry.reject("start", "%v must be before stop and duration (%v)", traffic.Start, traffic.Stop)
+	case traffic.Rate*(traffic.Stop-traffic.Start).Seconds() > maxPublishCount:
+		return entry.reject("rate", "%v per second exceeds the limit of %d publishes", traffic.Rate, maxPublishCount)
+	}
+	if len(s.listDestinations(traffic)) == 0 {
+		return entry.reject("classes", "no %s has enough nodes of %v for threshold %v", traffic.Scope, traffic.Classes, traffic.Threshold)
+	}
+	return nil
+}
+
+func (s *Scenario) decodeFault(node *yaml.Node) error {
+	fault := Fault{Select: Selection{Site: AnySite}}
+	entry, err := decodeMapping(node, fields{
+		"at":     decodeScalar(&fault.At, parseDuration(0)),
+		"for":    decodeScalar(&fault.For, parseDuration(time.Millisecond)),
+		"every":  decodeScalar(&fault.Every, parseDuration(time.Millisecond)),
+		"action": decodeScalar(&fault.Action, parseChoice(Actions...)),
+		"rate":   decodeScalar(&fault.BytesPerSecond, parseRate),
+		"offset": decodeScalar(&fault.Offset, parseDuration(-maxDuration)),
+		"select": func(node *yaml.Node) error { return s.decodeSelection(node, &fault.Select) },
+	}, "at", "action", "select")
+	switch {
+	case err != nil:
+		return err
+	case fault.At > s.Duration+s.Drain:
+		return entry.reject("at", "%v is after the end of the run at %v", fault.At, s.Duration+s.Drain)
+	case fault.Every > 0 && s.Duration/fault.Every > maxFaultRepetition:
+		return entry.reject("every", "%v exceeds the limit of %d repetitions", fault.Every, maxFaultRepetition)
+	case (fault.Action == ActionThrottle) != entry.has("rate"):
+		return entry.reject("rate", "is required with action throttle and not allowed otherwise; action is %s", fault.Action)
+	case (fault.Action == ActionClockSkew) != entry.has("offset"):
+		return entry.reject("offset", "is required with action clock_skew and not allowed otherwise; action is %s", fault.Action)
+	case fault.Action == ActionRemove && entry.has("for"):
+		return entry.reject("for", "action remove cannot be undone")
+	}
+	s.Faults = append(s.Faults, fault)
+	return nil
+}
+
+func (s *Scenario) decodeSelection(node *yaml.Node, selection *Selection) error {
+	entry, err := decodeMapping(node, fields{
+		"class":        decodeScalar(&selection.Class, s.parseClassName),
+		"site":         decodeScalar(&selection.Site, parseInteger(0, len(s.Sites)-1)),
+		"fraction":     decodeScalar(&selection.Fraction, parseNumber(1e-9, 1)),
+		"count":        decodeScalar(&selection.Count, parseInteger(1, maxNodeCount)),
+		"hosts_sender": decodeScalar(&selection.HostsSender, parseName),
+	})
+	switch {
+	case err != nil:
+		return err
+	case entry.has("fraction") && entry.has("count"):
+		return entry.reject("count", "cannot be combined with fraction")
+	case entry.has("hosts_sender") && s.FindTraffic(selection.HostsSender) < 0:
+		return entry.reject("hosts_sender", "%q is not the name of a traffic entry", selection.HostsSender)
+	case entry.has("hosts_sender") && !slices.Contains([]string{"", GatewayClass}, selection.Class):
+		return entry.reject("class", "%q cannot host a sender; only a %s does", selection.Class, GatewayClass)
+	}
+	matchCount := len(s.listMatchingNodes(selection))
+	if entry.has("hosts_sender") {
+		matchCount = len(s.listHostingSites(selection))
+	}
+	if matchCount < max(selection.Count, 1) {
+		return newLineError(node, "select: %d nodes match, but the fault needs %d", matchCount, max(selection.Count, 1))
+	}
+	return nil
+}
