@@ -1,0 +1,99 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"net/http"
+	"slices"
+	"time"
+)
+
+// GetClearance asks whether every robot in zone has confirmed the message at level, now.
+func (c *Client) GetClearance(ctx context.Context, id, zone string, level Level) (*Clearance, error) {
+	return call[Clearance](ctx, c, newRequest(http.MethodGet, buildClearanceQuery(zone, level), "messages", id, "clearance"))
+}
+
+// WaitForClearance returns the clearance once it is clear or final or, as it then is, after timeout.
+func (c *Client) WaitForClearance(ctx context.Context, id, zone string, level Level, timeout time.Duration) (*Clearance, error) {
+	watchCtx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for clearance, err := range c.WatchClearance(watchCtx, id, zone, level) {
+		if err != nil && watchCtx.Err() == nil {
+			return nil, err
+		}
+		if err == nil && (clearance.Clear || clearance.IsFinal()) {
+			return clearance, nil
+		}
+	}
+	return c.GetClearance(ctx, id, zone, level)
+}
+
+// clearanceUpdate is a clearance and the end of its validity, or the end of the stream.
+type clearanceUpdate struct {
+	clearance  *Clearance
+	validUntil time.Time
+	err        error
+}
+
+// WatchClearance yields the clearance and each change. Whenever no gateway
+// renews it in time, it yields a clearance that is not clear, with CauseSilence.
+// A slow consumer skips to the latest state. The sequence ends with a final
+// clearance or an error; from then on the zone must be treated as not clear.
+func (c *Client) WatchClearance(ctx context.Context, id, zone string, level Level) iter.Seq2[*Clearance, error] {
+	return func(yield func(*Clearance, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		updates := make(chan clearanceUpdate, 1)
+		go c.receiveClearances(ctx, newRequest(http.MethodGet, buildClearanceQuery(zone, level), "messages", id, "clearance", "events"), updates)
+		var previous *Clearance
+		var expiry <-chan time.Time
+		for {
+			current := &Clearance{Cause: CauseSilence, Blocking: []Blocker{}}
+			select {
+			case <-expiry:
+			case update, isOpen := <-updates:
+				if !isOpen {
+					return
+				} else if update.err != nil {
+					yield(nil, update.err)
+					return
+				}
+				if validity := time.Until(update.validUntil); validity > 0 {
+					current, expiry = update.clearance, time.After(validity)
+				} else if !update.clearance.Clear {
+					current = update.clearance
+				}
+			}
+			if !isSameClearance(previous, current) && !yield(current, nil) {
+				return
+			}
+			previous = current
+		}
+	}
+}
+
+// receiveClearances keeps the latest update in updates, and closes it at the end of the stream.
+func (c *Client) receiveClearances(ctx context.Context, request *request, updates chan clearanceUpdate) {
+	defer close(updates)
+	for clearance, err := range watch(ctx, c, request, decodeEvents[Clearance](EventClearance, EventHeartbeat)) {
+		update := clearanceUpdate{clearance: clearance, err: err}
+		if err == nil {
+			update.validUntil = time.Now().Add(time.Duration(clearance.ValidForMillis) * time.Millisecond)
+		}
+		select {
+		case <-updates:
+		default:
+		}
+		updates <- update
+	}
+}
+
+func isSameClearance(previous, current *Clearance) bool {
+	return previous != nil && previous.Clear == current.Clear && previous.Cause == current.Cause && previous.Total == current.Total &&
+		slices.Equal(previous.Blocking, current.Blocking) &&
+		slices.EqualFunc(previous.Immobilized, current.Immobilized, func(a, b Override) bool { return a.Name == b.Name })
+}
+
+func buildClearanceQuery(zone string, level Level) query {
+	return query{}.setText("zone", zone).setText("level", string(level))
+}

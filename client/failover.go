@@ -1,0 +1,161 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"time"
+)
+
+// retryDelay is the mean pause after each gateway has failed once more.
+const retryDelay = 100 * time.Millisecond
+
+// failover is the state of one request across gateways. Each gateway has at
+// most one attempt in progress, and a slow attempt continues beside later ones.
+type failover struct {
+	client  *Client
+	request *request
+	replies chan *reply
+	// cancels is indexed by gateway, and is not nil while an attempt is in progress.
+	cancels     []context.CancelFunc
+	activeCount int
+	nextIndex   int
+	// failureCount counts the failed attempts, and refusalCount those that could not connect.
+	failureCount, refusalCount int
+	// mayHaveEffect records a failed attempt that a gateway may have executed.
+	mayHaveEffect bool
+	lastErr       error
+}
+
+// send returns the first definite answer, which the caller must close. With an
+// error, isOutcomeUnknown reports that some gateway may yet execute the request.
+func (c *Client) send(ctx context.Context, request *request) (answer *reply, isOutcomeUnknown bool, err error) {
+	if err := ctx.Err(); err != nil {
+		return nil, false, err
+	}
+	state := failover{
+		client: c, request: request, nextIndex: int(c.preferredIndex.Load()),
+		replies: make(chan *reply), cancels: make([]context.CancelFunc, len(c.baseURLs)),
+	}
+	defer state.abandonAttempts()
+	deadline := time.Now().Add(c.retryTimeout + request.duration)
+	timer := time.NewTimer(state.startAttempt(ctx))
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil, state.isOutcomeUnknown(), errors.Join(ctx.Err(), state.lastErr)
+		case <-timer.C:
+			if time.Now().After(deadline) {
+				return nil, state.isOutcomeUnknown(), state.explainFailure()
+			}
+			timer.Reset(state.startAttempt(ctx))
+		case answer := <-state.replies:
+			state.cancels[answer.gatewayIndex] = nil
+			state.activeCount--
+			if answer.err == nil {
+				c.preferredIndex.Store(int64(answer.gatewayIndex))
+				return answer, false, nil
+			}
+			answer.close()
+			if !state.isRetryable(answer.err) {
+				return nil, false, answer.err
+			}
+			if state.recordFailure(answer.err); state.refusalCount == len(c.baseURLs) && state.failureCount == state.refusalCount && state.activeCount == 0 {
+				return nil, false, state.explainFailure()
+			}
+			timer.Reset(state.getRetryDelay())
+		}
+	}
+}
+
+// startAttempt tries the next idle gateway, and returns how long to wait before trying another.
+func (f *failover) startAttempt(ctx context.Context) time.Duration {
+	for range f.cancels {
+		index := f.nextIndex
+		f.nextIndex = (index + 1) % len(f.cancels)
+		if f.cancels[index] != nil {
+			continue
+		}
+		attemptCtx, cancel := context.WithCancel(ctx)
+		f.cancels[index] = cancel
+		f.activeCount++
+		go func() {
+			body, stream, err := f.client.attempt(attemptCtx, index, f.request)
+			f.replies <- &reply{gatewayIndex: index, body: body, stream: stream, cancel: cancel, err: err}
+		}()
+		break
+	}
+	return f.client.failoverDelay + f.request.duration
+}
+
+func (f *failover) abandonAttempts() {
+	for _, cancel := range f.cancels {
+		if cancel != nil {
+			cancel()
+		}
+	}
+	for range f.activeCount {
+		(<-f.replies).close()
+	}
+}
+
+func (f *failover) isOutcomeUnknown() bool { return f.mayHaveEffect || f.activeCount > 0 }
+
+// isRetryable reports whether another attempt could end differently. Exhausted
+// storage is definite only if no other attempt can commit once space is free.
+func (f *failover) isRetryable(err error) bool {
+	return isTransient(err) || GetStatusCode(err) == http.StatusInsufficientStorage && f.isOutcomeUnknown()
+}
+
+func (f *failover) recordFailure(err error) {
+	f.failureCount++
+	status := GetStatusCode(err)
+	switch {
+	case isConnectError(err):
+		f.refusalCount++
+	case status != http.StatusTooManyRequests && status != http.StatusInsufficientStorage:
+		f.mayHaveEffect = true
+	}
+	// A gateway's own explanation says more than a connection error.
+	if status != 0 || GetStatusCode(f.lastErr) == 0 {
+		f.lastErr = err
+	}
+}
+
+func (f *failover) getRetryDelay() time.Duration {
+	if f.failureCount < len(f.cancels) {
+		return 0
+	}
+	return retryDelay/2 + rand.N(retryDelay)
+}
+
+func (f *failover) explainFailure() error {
+	switch {
+	case f.lastErr == nil:
+		return fmt.Errorf("%w within %s", ErrUnreachable, f.client.retryTimeout)
+	case GetStatusCode(f.lastErr) == 0:
+		return fmt.Errorf("%w: %w", ErrUnreachable, f.lastErr)
+	}
+	return f.lastErr
+}
+
+func isTransient(err error) bool {
+	switch GetStatusCode(err) {
+	case 0, http.StatusRequestTimeout, http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
+		return true
+	}
+	return false
+}
+
+// isConnectError reports a failure before any byte of the request was sent.
+func isConnectError(err error) bool {
+	operationErr, isOperationErr := errors.AsType[*net.OpError](err)
+	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	_, isNotTLS := errors.AsType[tls.RecordHeaderError](err)
+	return isOperationErr && operationErr.Op == "dial" || isUntrusted || isNotTLS
+}

@@ -1,0 +1,108 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"time"
+)
+
+// SetPositions returns once the positions are committed. Only with a
+// SourceSequence is it repeated through another gateway, because otherwise a
+// delayed copy could overwrite a later position.
+func (c *Client) SetPositions(ctx context.Context, site string, positions Positions) error {
+	send := callOnce[PositionsResult]
+	if positions.SourceSequence != nil {
+		send = call[PositionsResult]
+	}
+	_, err := send(ctx, c, newJSONRequest(http.MethodPut, positions, "sites", site, "positions"))
+	return err
+}
+
+// ListMembers returns the members that match selector, or all if it is empty.
+func (c *Client) ListMembers(ctx context.Context, selector string) (*MemberList, error) {
+	request := newRequest(http.MethodGet, query{}.setText("selector", selector), "members")
+	request.duration = fanOutDuration
+	return call[MemberList](ctx, c, request)
+}
+
+// GetMember returns one member, even if it is removed.
+func (c *Client) GetMember(ctx context.Context, name string) (*Member, error) {
+	return call[Member](ctx, c, newRequest(http.MethodGet, nil, "members", name))
+}
+
+// PatchMember merges user labels.
+func (c *Client) PatchMember(ctx context.Context, name string, patch MemberPatch) (*Member, error) {
+	return callOnce[Member](ctx, c, newJSONRequest(http.MethodPatch, patch, "members", name))
+}
+
+// RemoveMember removes a member permanently. Its pending messages become refused.
+func (c *Client) RemoveMember(ctx context.Context, name string) (*Member, error) {
+	return callOnce[Member](ctx, c, newRequest(http.MethodDelete, nil, "members", name))
+}
+
+// EnrollMember adds a member to site. Repeating it with the same name and key returns the same member.
+func (c *Client) EnrollMember(ctx context.Context, site string, enrollment Enrollment) (*Member, error) {
+	return callOnce[Member](ctx, c, newJSONRequest(http.MethodPost, enrollment, "sites", site, "members"))
+}
+
+// ImmobilizeMember states, or withdraws the statement, that a robot cannot move.
+func (c *Client) ImmobilizeMember(ctx context.Context, name string, immobilization Immobilization) (*Member, error) {
+	return callOnce[Member](ctx, c, newJSONRequest(http.MethodPut, immobilization, "members", name, "immobilization"))
+}
+
+// ListSites returns the health of every site that the token covers.
+func (c *Client) ListSites(ctx context.Context) (*SiteList, error) {
+	request := newRequest(http.MethodGet, nil, "sites")
+	request.duration = fanOutDuration
+	return call[SiteList](ctx, c, request)
+}
+
+// GetSite returns the health of one site.
+func (c *Client) GetSite(ctx context.Context, site string) (*Site, error) {
+	request := newRequest(http.MethodGet, nil, "sites", site)
+	request.duration = fanOutDuration
+	return call[Site](ctx, c, request)
+}
+
+// AddSite adds a site to the fleet.
+func (c *Client) AddSite(ctx context.Context, site NewSite) error {
+	_, err := callOnce[struct{}](ctx, c, newJSONRequest(http.MethodPost, site, "sites"))
+	return err
+}
+
+// DeclareZones adds zones to site.
+func (c *Client) DeclareZones(ctx context.Context, site string, zones []string) error {
+	_, err := call[struct{}](ctx, c, newJSONRequest(http.MethodPost, ZoneList{Zones: zones}, "sites", site, "zones"))
+	return err
+}
+
+// SetVoters replaces the voters of the ledger of site.
+func (c *Client) SetVoters(ctx context.Context, site string, voters []string) error {
+	_, err := callOnce[struct{}](ctx, c, newJSONRequest(http.MethodPut, VoterList{Voters: voters}, "sites", site, "voters"))
+	return err
+}
+
+// RecoverSite makes the gateway at the first configured address the only voter
+// of the ledger of site. It is for a quorum that is lost permanently, and
+// discards the changes that this gateway had not received.
+func (c *Client) RecoverSite(ctx context.Context, site string) error {
+	_, err := callGateway[struct{}](ctx, c, 0, newRequest(http.MethodPost, query{}.setText("confirm", site), "sites", site, "recover"))
+	return err
+}
+
+// GetRosters returns the content of the rosters file with which a new node starts.
+func (c *Client) GetRosters(ctx context.Context) ([]byte, error) {
+	body, _, err := c.fetch(ctx, newRequest(http.MethodGet, nil, "rosters"))
+	return body, err
+}
+
+// RevokeToken revokes the token with id. If expiresAt is not zero, the fleet
+// forgets the revocation after that time, so it must not precede the token's expiry.
+func (c *Client) RevokeToken(ctx context.Context, id string, expiresAt time.Time) error {
+	parameters := query{}
+	if !expiresAt.IsZero() {
+		parameters.setText("expires_at", expiresAt.UTC().Format(time.RFC3339))
+	}
+	_, err := call[struct{}](ctx, c, newRequest(http.MethodDelete, parameters, "tokens", id))
+	return err
+}

@@ -1,0 +1,169 @@
+package client
+
+import "time"
+
+// Capabilities is what a member advertised when it last started.
+type Capabilities struct {
+	MaxFormat      int      `json:"max_format"`
+	BufferBytes    uint64   `json:"buffer_bytes"`
+	BytesPerSecond uint64   `json:"bytes_per_second"`
+	DatagramBytes  int      `json:"datagram_bytes"`
+	ContentTypes   []string `json:"content_types,omitempty"`
+}
+
+// Connection is what a site knows of a member's link to its relay.
+type Connection string
+
+// The connection states.
+const (
+	Connected   Connection = "connected"
+	Unreachable Connection = "unreachable"
+	// ConnectionUnknown means that the member's site did not answer, or has only just elected a leader.
+	ConnectionUnknown Connection = "unknown"
+)
+
+// Member is one enrolled node.
+type Member struct {
+	Name string `json:"name"`
+	Site string `json:"site"`
+	// Index identifies the member within its site, and is never reused.
+	Index int    `json:"index"`
+	Class string `json:"class"`
+	// Role is "leaf", "relay" or "gateway".
+	Role   string            `json:"role"`
+	Labels map[string]string `json:"labels"`
+	// Zones is the member's position. It is empty if the position is unknown.
+	Zones []string `json:"zones"`
+	// Address is the UDP address of a relay or gateway.
+	Address       string        `json:"address,omitempty"`
+	Capabilities  *Capabilities `json:"capabilities,omitempty"`
+	Connection    Connection    `json:"connection"`
+	StorageFailed bool          `json:"storage_failed,omitempty"`
+	// Relay is the relay that last reported the member.
+	Relay      string    `json:"relay,omitempty"`
+	LastSeenAt time.Time `json:"last_seen_at,omitzero"`
+	// Incarnation counts the member's registered starts.
+	Incarnation int       `json:"incarnation"`
+	Immobilized *Override `json:"immobilized,omitempty"`
+	// Voter reports that the member votes in its own site's ledger.
+	Voter   bool `json:"voter,omitempty"`
+	Removed bool `json:"removed,omitempty"`
+}
+
+// MemberList is the members that match a selector.
+type MemberList struct {
+	Members []Member `json:"members"`
+	// UnreachableSites lists the sites whose members have ConnectionUnknown.
+	UnreachableSites []string `json:"unreachable_sites,omitempty"`
+}
+
+// MemberPatch changes user labels. A nil value deletes the label.
+type MemberPatch struct {
+	Labels map[string]*string `json:"labels"`
+}
+
+// Enrollment adds a member to a site.
+type Enrollment struct {
+	Name  string `json:"name"`
+	Class string `json:"class"`
+	// Role is "leaf" (the default), "relay" or "gateway".
+	Role string `json:"role,omitempty"`
+	// PublicKey is the member's X25519 key. Its JSON form is base64.
+	PublicKey []byte            `json:"public_key"`
+	Labels    map[string]string `json:"labels,omitempty"`
+	Zones     []string          `json:"zones,omitempty"`
+	// Address (IP:PORT) and BytesPerSecond are required for relays and gateways.
+	Address        string `json:"address,omitempty"`
+	BytesPerSecond uint64 `json:"bytes_per_second,omitempty"`
+}
+
+// Immobilization states that a robot cannot move, so that it does not block clearance.
+type Immobilization struct {
+	// Duration limits the statement. Zero withdraws it.
+	Duration Duration `json:"duration"`
+	Reason   string   `json:"reason"`
+}
+
+// Positions changes the zones of the members that it names.
+type Positions struct {
+	// Positions maps a member's name to its zones. An empty list means an unknown position.
+	Positions map[string][]string `json:"positions"`
+	// SourceSequence, if set, must not be lower than that of an earlier update.
+	SourceSequence *uint64 `json:"source_sequence,omitempty"`
+	// TTL, if set, is how long the site's positions stay valid without another update. Zero means forever.
+	TTL *Duration `json:"ttl,omitempty"`
+}
+
+// PositionsResult answers a committed Positions.
+type PositionsResult struct {
+	// Updated is the number of members that the update named.
+	Updated int `json:"updated"`
+}
+
+// Voter is one gateway that votes in a site's ledger.
+type Voter struct {
+	Name string `json:"name"`
+	// Reachable and Lag are the leader's view. Lag counts the committed log entries that the voter lacks.
+	Reachable bool   `json:"reachable"`
+	Lag       uint64 `json:"lag"`
+}
+
+// Site is the health of one site. Without a quorum, only Name, Zones, Members,
+// RosterVersion and the names of Voters are known.
+type Site struct {
+	Name string `json:"name"`
+	// Quorum reports that the site's ledger answered.
+	Quorum        bool     `json:"quorum"`
+	Leader        string   `json:"leader,omitempty"`
+	Term          uint64   `json:"term,omitempty"`
+	Voters        []Voter  `json:"voters"`
+	RosterVersion uint64   `json:"roster_version"`
+	Zones         []string `json:"zones"`
+	Members       int      `json:"members"`
+	Connected     int      `json:"connected"`
+	// UnknownPositions is the number of robots without a position.
+	UnknownPositions int    `json:"unknown_positions"`
+	PositionsStale   bool   `json:"positions_stale"`
+	SourceSequence   uint64 `json:"source_sequence"`
+	Senders          int    `json:"senders"`
+	RetainedMessages int    `json:"retained_messages"`
+	RetainedBytes    uint64 `json:"retained_bytes"`
+}
+
+// SiteList is the sites that a token may read.
+type SiteList struct {
+	Sites []Site `json:"sites"`
+}
+
+// NewSite adds a site to the fleet.
+type NewSite struct {
+	Name  string   `json:"name"`
+	Zones []string `json:"zones,omitempty"`
+	// Members get their positions in this list as indexes.
+	Members []Enrollment `json:"members"`
+	// Voters names gateways, of this site or of others.
+	Voters []string `json:"voters"`
+}
+
+// VoterList replaces the voters of a site's ledger.
+type VoterList struct {
+	Voters []string `json:"voters"`
+}
+
+// ZoneList adds zones to a site.
+type ZoneList struct {
+	Zones []string `json:"zones"`
+}
+
+// Duration is a time.Duration whose JSON form is text such as "30s" or "1h".
+type Duration time.Duration
+
+// MarshalText implements encoding.TextMarshaler.
+func (d Duration) MarshalText() ([]byte, error) { return []byte(time.Duration(d).String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Duration) UnmarshalText(text []byte) error {
+	parsed, err := time.ParseDuration(string(text))
+	*d = Duration(parsed)
+	return err
+}

@@ -1,0 +1,234 @@
+package client
+
+import "time"
+
+// Outcome says whether a message has reached its threshold.
+type Outcome string
+
+// The outcomes.
+const (
+	OutcomePending  Outcome = "pending"
+	OutcomeComplete Outcome = "complete"
+	// OutcomeFailed means that the threshold can no longer be reached. Delivery to the other targets continues.
+	OutcomeFailed Outcome = "failed"
+)
+
+// State is the delivery state of one target. The only transitions are out of StatePending.
+type State string
+
+// The states.
+const (
+	StatePending   State = "pending"
+	StateDelivered State = "delivered"
+	StateRefused   State = "refused"
+)
+
+// Level is the kind of receipt that a wait or a clearance requires.
+type Level string
+
+// The levels. The empty Level means LevelDelivered.
+const (
+	// LevelDelivered means that the message is durable on the device and readable by its application.
+	LevelDelivered Level = "delivered"
+	// LevelApplied means that the application has also committed it.
+	LevelApplied Level = "applied"
+)
+
+// Counts divides a set of targets by state. Total is Delivered + Pending + Refused.
+type Counts struct {
+	Total     int `json:"total"`
+	Delivered int `json:"delivered"`
+	Pending   int `json:"pending"`
+	Refused   int `json:"refused"`
+	// Applied counts the delivered targets whose application has committed the message.
+	Applied int `json:"applied,omitempty"`
+}
+
+// SiteCounts is the part of a Status that concerns one target site.
+type SiteCounts struct {
+	Targets  Counts `json:"targets"`
+	Required Counts `json:"required"`
+	// RosterVersion is the version of the site's roster against which the selectors were evaluated.
+	RosterVersion uint64 `json:"roster_version"`
+}
+
+// Status is the state of one message.
+type Status struct {
+	ID       string `json:"id"`
+	Sender   string `json:"sender"`
+	Sequence uint64 `json:"sequence"`
+	// Outcome is evaluated at the Level that the request asked for.
+	Outcome Outcome `json:"outcome"`
+	// ThresholdCount is the number of required targets that must confirm.
+	ThresholdCount int                   `json:"threshold_count"`
+	Targets        Counts                `json:"targets"`
+	Required       Counts                `json:"required"`
+	Sites          map[string]SiteCounts `json:"sites,omitempty"`
+
+	Priority    string            `json:"priority"`
+	Subject     string            `json:"subject,omitempty"`
+	ContentType string            `json:"content_type,omitempty"`
+	Attributes  map[string]string `json:"attributes,omitempty"`
+	Size        int               `json:"size"`
+	SHA256      string            `json:"sha256"`
+
+	AcceptedAt  time.Time `json:"accepted_at"`
+	CompletedAt time.Time `json:"completed_at,omitzero"`
+	// ExpiresAt is the earliest end of retention. An outage of the ledger delays it.
+	ExpiresAt time.Time `json:"expires_at"`
+	// Expired reports that retention has ended.
+	Expired bool `json:"expired,omitempty"`
+	// Superseded reports that the sender has a later message on Subject.
+	Superseded bool `json:"superseded,omitempty"`
+	// BlockedBy lists earlier, less urgent messages of the sender that pending targets must receive first.
+	BlockedBy []string `json:"blocked_by,omitempty"`
+	// Replayed reports that the idempotency key matched an earlier publish.
+	Replayed bool `json:"replayed,omitempty"`
+}
+
+// MessagePage is one page of recent messages.
+type MessagePage struct {
+	Messages []Status `json:"messages"`
+	// UnreachableSites lists the sites whose messages are missing because they did not answer.
+	UnreachableSites []string `json:"unreachable_sites,omitempty"`
+	// Next is the cursor of the following page, and empty on the last page.
+	Next string `json:"next,omitempty"`
+}
+
+// PeerState is the state of a message on one target, or on each of a group of targets.
+type PeerState struct {
+	State State `json:"state"`
+	// Required reports that the peer's receipt counts toward the threshold.
+	Required bool `json:"required"`
+	// Reason is "version", "expired" or "removed" in StateRefused.
+	Reason string `json:"reason,omitempty"`
+	Detail string `json:"detail,omitempty"`
+	// LateReceipt reports a receipt that arrived after the refusal.
+	LateReceipt bool `json:"late_receipt"`
+	// Applied reports that the application has committed the message.
+	Applied bool `json:"applied"`
+}
+
+// The causes of a pending Peer.
+const (
+	CauseUnreachable  = "unreachable"
+	CauseTransferring = "transferring"
+	CauseStorageFull  = "storage_full"
+	// CauseBlocked accompanies Peer.BlockedBy.
+	CauseBlocked = "blocked"
+	// CauseSiteUnreachable means that the peer's site did not answer, so nothing is known of the peer.
+	CauseSiteUnreachable = "site_unreachable"
+)
+
+// Peer is one target of a message.
+type Peer struct {
+	Name  string `json:"name"`
+	Site  string `json:"site"`
+	Index int    `json:"index"`
+	PeerState
+	// Cause is what is known of the reason for StatePending.
+	Cause string `json:"cause,omitempty"`
+	// BlockedBy is the ID of an earlier message of the same sender that the peer has not confirmed.
+	BlockedBy  string    `json:"blocked_by,omitempty"`
+	LastSeenAt time.Time `json:"last_seen_at,omitzero"`
+}
+
+// PeerPage is one page of the targets of a message.
+type PeerPage struct {
+	Peers []Peer `json:"peers"`
+	// Next is the cursor of the following page, and empty on the last page.
+	Next string `json:"next,omitempty"`
+}
+
+// PeerFormat selects how an event stream identifies peers.
+type PeerFormat string
+
+// The formats. The empty PeerFormat means PeerNames.
+const (
+	// PeerNames fills PeerGroup.Names.
+	PeerNames PeerFormat = "names"
+	// PeerRanges fills PeerGroup.Ranges, which is far smaller for large fan-outs.
+	PeerRanges PeerFormat = "ranges"
+)
+
+// IndexRange is the first and the last, inclusive, of consecutive values of Member.Index.
+type IndexRange [2]int
+
+// PeerGroup is a set of targets in one site that have the same state.
+type PeerGroup struct {
+	Site string `json:"site"`
+	PeerState
+	Names  []string     `json:"names,omitempty"`
+	Ranges []IndexRange `json:"ranges,omitempty"`
+}
+
+// Progress summarizes the PeerGroup events before it.
+type Progress struct {
+	Outcome Outcome `json:"outcome"`
+	// Pending is the number of targets, required or not, that are pending.
+	Pending int `json:"pending"`
+}
+
+// Event is one element of a message's event stream. Exactly one field is set.
+type Event struct {
+	// Peers reports the current state of some targets.
+	Peers *PeerGroup
+	// Progress ends each batch of Peers events.
+	Progress *Progress
+}
+
+// HeartbeatInterval is the longest silence of a healthy event stream.
+const HeartbeatInterval = 250 * time.Millisecond
+
+// The names of server-sent events.
+const (
+	EventPeers     = "peers"
+	EventProgress  = "progress"
+	EventStatus    = "status"
+	EventClearance = "clearance"
+	EventHeartbeat = "heartbeat"
+	// EventEnd says that no state can change any more.
+	EventEnd = "end"
+	// EventError carries a Problem and ends the stream.
+	EventError = "error"
+)
+
+// Blocker is a member that prevents clearance.
+type Blocker struct {
+	Name string `json:"name"`
+	// Cause is "pending", "refused", "removed", "not_targeted", "restarted", "not_applied" or "unknown_position".
+	Cause string `json:"cause"`
+}
+
+// Override is an operator's statement that a robot is immobilized.
+type Override struct {
+	Name   string `json:"name"`
+	Reason string `json:"reason"`
+	// Caller names the token that made the statement.
+	Caller string    `json:"caller"`
+	Until  time.Time `json:"until"`
+}
+
+// CauseSilence is the Clearance.Cause with which WatchClearance reports that no gateway confirms the clearance.
+const CauseSilence = "silence"
+
+// Clearance says whether every robot in a zone has confirmed a closure.
+type Clearance struct {
+	Clear bool `json:"clear"`
+	// Total is the number of robots positioned in the zone.
+	Total    int       `json:"total"`
+	Blocking []Blocker `json:"blocking"`
+	// Cause is a reason that concerns no single robot, such as "subject_mismatch",
+	// "superseded", "expired" or "positions_stale".
+	Cause string `json:"cause,omitempty"`
+	// Immobilized lists the robots that would block, but are declared immobilized.
+	Immobilized []Override `json:"immobilized,omitempty"`
+	// ValidForMillis is set in event streams: without a further event within
+	// this time, the zone must be treated as not clear.
+	ValidForMillis int64 `json:"valid_for_ms,omitempty"`
+}
+
+// IsFinal reports that the message can never clear the zone, so that waiting is useless.
+func (c *Clearance) IsFinal() bool {
+	return c.Cause == "subject_mismatch" || c.Cause == "superseded" || c.Cause == "expired"
+}

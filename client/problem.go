@@ -1,0 +1,54 @@
+package client
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+)
+
+// maxProblemBytes bounds the error body that the client reads.
+const maxProblemBytes = 64 << 10
+
+// ProblemContentType is the media type of a Problem.
+const ProblemContentType = "application/problem+json"
+
+// ErrOutcomeUnknown marks a publish that ended without a definite answer. The
+// message may be accepted nevertheless.
+var ErrOutcomeUnknown = errors.New("outcome unknown")
+
+// ErrUnreachable marks a request that no gateway answered.
+var ErrUnreachable = errors.New("no gateway answered")
+
+// Problem is an error response of the API (RFC 9457).
+type Problem struct {
+	Title string `json:"title"`
+	// Status is the HTTP status code.
+	Status int    `json:"status"`
+	Detail string `json:"detail"`
+	// Parameter and Value identify the input at fault, if there is one.
+	Parameter string `json:"parameter,omitempty"`
+	Value     string `json:"value,omitempty"`
+}
+
+func (p *Problem) Error() string { return fmt.Sprintf("%s (%d %s)", p.Detail, p.Status, p.Title) }
+
+// GetStatusCode returns the HTTP status code of the Problem in err's chain, or 0.
+func GetStatusCode(err error) int {
+	if problem, found := errors.AsType[*Problem](err); found {
+		return problem.Status
+	}
+	return 0
+}
+
+// readProblem converts an error response, which may come from a proxy instead of a gateway.
+func readProblem(response *http.Response) *Problem {
+	body, _ := io.ReadAll(io.LimitReader(response.Body, maxProblemBytes))
+	var problem Problem
+	if json.Unmarshal(body, &problem) != nil || problem.Detail == "" {
+		problem = Problem{Detail: fmt.Sprintf("%s answered %.200q", response.Request.URL.Host, body)}
+	}
+	problem.Status, problem.Title = response.StatusCode, http.StatusText(response.StatusCode)
+	return &problem
+}

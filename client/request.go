@@ -1,0 +1,169 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// request is one API call, which may be sent to several gateways.
+type request struct {
+	method string
+	// target is the path and the query.
+	target         string
+	body           []byte
+	contentType    string
+	idempotencyKey string
+	// duration is how long a healthy gateway may need, beyond an ordinary request.
+	duration time.Duration
+	isStream bool
+}
+
+// reply is one gateway's answer.
+type reply struct {
+	gatewayIndex int
+	// body is the whole response, unless the request is a stream.
+	body   []byte
+	stream io.ReadCloser
+	// cancel aborts a read of stream.
+	cancel context.CancelFunc
+	err    error
+}
+
+func (r *reply) close() {
+	r.cancel()
+	if r.stream != nil {
+		_ = r.stream.Close()
+	}
+}
+
+func newRequest(method string, parameters query, segments ...string) *request {
+	var target strings.Builder
+	target.WriteString("/v1")
+	for _, segment := range segments {
+		target.WriteString("/" + url.PathEscape(segment))
+	}
+	if len(parameters) > 0 {
+		target.WriteString("?" + url.Values(parameters).Encode())
+	}
+	return &request{method: method, target: target.String()}
+}
+
+func newJSONRequest[T any](method string, body T, segments ...string) *request {
+	request := newRequest(method, nil, segments...)
+	var err error
+	if request.body, err = json.Marshal(body); err != nil {
+		panic(fmt.Sprintf("client: %T is not encodable: %v", body, err))
+	}
+	request.contentType = "application/json"
+	return request
+}
+
+// query builds URL parameters, and omits those that have their zero value.
+type query url.Values
+
+func (q query) setText(name, value string) query {
+	if value != "" {
+		q[name] = []string{value}
+	}
+	return q
+}
+
+func (q query) setInteger(name string, value int) query {
+	if value != 0 {
+		q.setText(name, strconv.Itoa(value))
+	}
+	return q
+}
+
+func (q query) setFlag(name string, value bool) query {
+	if value {
+		q.setText(name, "true")
+	}
+	return q
+}
+
+// attempt sends request to one gateway. The caller must close the reply.
+func (c *Client) attempt(ctx context.Context, gatewayIndex int, request *request) (body []byte, stream io.ReadCloser, err error) {
+	httpRequest, err := http.NewRequestWithContext(ctx, request.method, c.baseURLs[gatewayIndex]+request.target, bytes.NewReader(request.body))
+	if err != nil {
+		return nil, nil, &Problem{Status: http.StatusBadRequest, Title: http.StatusText(http.StatusBadRequest), Detail: err.Error()}
+	}
+	httpRequest.Header.Set("Authorization", c.authorization)
+	if request.contentType != "" {
+		httpRequest.Header.Set("Content-Type", request.contentType)
+	}
+	if request.idempotencyKey != "" {
+		httpRequest.Header.Set("Idempotency-Key", request.idempotencyKey)
+	}
+	transport := c.requestTransport
+	if request.isStream {
+		transport = c.streamTransport
+	}
+	response, err := transport.RoundTrip(httpRequest)
+	if err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", c.baseURLs[gatewayIndex], err)
+	}
+	if request.isStream && response.StatusCode == http.StatusOK {
+		return nil, response.Body, nil
+	}
+	defer response.Body.Close()
+	isResult := response.StatusCode < http.StatusMultipleChoices ||
+		response.StatusCode == http.StatusConflict && response.Header.Get("Content-Type") == "application/json"
+	if !isResult {
+		return nil, nil, readProblem(response)
+	}
+	body, err = io.ReadAll(response.Body)
+	return body, nil, err
+}
+
+// call sends a request that is harmless to repeat, and decodes the answer.
+func call[T any](ctx context.Context, client *Client, request *request) (*T, error) {
+	body, _, err := client.fetch(ctx, request)
+	return decodeBody[T](body, err)
+}
+
+// callOnce sends a request of which a delayed copy could undo a later change.
+// It finds a responsive gateway first, and sends the request only there.
+func callOnce[T any](ctx context.Context, client *Client, mutation *request) (*T, error) {
+	probe, _, err := client.send(ctx, &request{method: http.MethodGet, target: "/healthz"})
+	if err != nil {
+		return nil, err
+	}
+	probe.close()
+	return callGateway[T](ctx, client, probe.gatewayIndex, mutation)
+}
+
+func callGateway[T any](ctx context.Context, client *Client, gatewayIndex int, request *request) (*T, error) {
+	ctx, cancel := context.WithTimeout(ctx, client.retryTimeout)
+	defer cancel()
+	body, _, err := client.attempt(ctx, gatewayIndex, request)
+	return decodeBody[T](body, err)
+}
+
+func (c *Client) fetch(ctx context.Context, request *request) (body []byte, isOutcomeUnknown bool, err error) {
+	reply, isOutcomeUnknown, err := c.send(ctx, request)
+	if err != nil {
+		return nil, isOutcomeUnknown, err
+	}
+	reply.close()
+	return reply.body, false, nil
+}
+
+func decodeBody[T any](body []byte, err error) (*T, error) {
+	if err != nil {
+		return nil, err
+	}
+	value := new(T)
+	if err := json.Unmarshal(body, value); err != nil {
+		return nil, fmt.Errorf("response %.100q is not a %T: %w", body, *value, err)
+	}
+	return value, nil
+}

@@ -1,0 +1,134 @@
+package client
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"iter"
+	"slices"
+	"time"
+)
+
+// maxEventBytes bounds one line of an event stream. It holds the names of a full site.
+const maxEventBytes = 16 << 20
+
+// eventDecoder converts one server-sent event. Unknown events are skipped.
+type eventDecoder[T any] func(name string, data []byte) (value T, isKnown bool, err error)
+
+func decodeEvents[T any](names ...string) eventDecoder[*T] {
+	return func(name string, data []byte) (*T, bool, error) {
+		if !slices.Contains(names, name) {
+			return nil, false, nil
+		}
+		value, err := decodeBody[T](data, nil)
+		return value, true, err
+	}
+}
+
+// watch yields the events of a stream until its end event. Once the stream has
+// been open, it reconnects through the next gateway for as long as ctx lasts.
+func watch[T any](ctx context.Context, client *Client, request *request, decode eventDecoder[T]) iter.Seq2[T, error] {
+	request.isStream = true
+	return func(yield func(T, error) bool) {
+		var zero T
+		for wasOpen := false; ; {
+			reply, _, err := client.send(ctx, request)
+			if err == nil {
+				wasOpen = true
+				var isDone bool
+				if isDone, err = readStream(client, reply, decode, yield); isDone {
+					return
+				}
+			}
+			if ctx.Err() != nil || !wasOpen || !isTransient(err) {
+				yield(zero, err)
+				return
+			}
+			if reply == nil || GetStatusCode(err) != 0 {
+				sleep(ctx, retryDelay)
+			}
+		}
+	}
+}
+
+// readStream reads one connection's events. Unless it is done, the error says why the stream broke.
+func readStream[T any](client *Client, reply *reply, decode eventDecoder[T], yield func(T, error) bool) (isDone bool, err error) {
+	defer reply.close()
+	reader := &silenceReader{reply: reply, timeout: client.failoverDelay + HeartbeatInterval}
+	err = parseEvents(reader, func(name string, data []byte) error {
+		switch name {
+		case EventEnd:
+			return errStreamDone
+		case EventError:
+			problem, err := decodeBody[Problem](data, nil)
+			if err != nil {
+				return err
+			}
+			return problem
+		}
+		if value, isKnown, err := decode(name, data); (isKnown || err != nil) && (!yield(value, err) || err != nil) {
+			return errStreamDone
+		}
+		return nil
+	})
+	if errors.Is(err, errStreamDone) {
+		return true, nil
+	}
+	client.preferredIndex.CompareAndSwap(int64(reply.gatewayIndex), int64((reply.gatewayIndex+1)%len(client.baseURLs)))
+	return false, err
+}
+
+var errStreamDone = errors.New("stream is done")
+
+// parseEvents calls handle for each complete event, and returns the first
+// error of handle or of reader. data is valid only during the call.
+func parseEvents(reader io.Reader, handle func(name string, data []byte) error) error {
+	scanner := bufio.NewScanner(reader)
+	scanner.Buffer(nil, maxEventBytes)
+	var name string
+	var data []byte
+	for scanner.Scan() {
+		line := scanner.Bytes()
+		if value, found := bytes.CutPrefix(line, []byte("event: ")); found {
+			name = string(value)
+		} else if value, found := bytes.CutPrefix(line, []byte("data: ")); found {
+			data = append(data[:0], value...)
+		} else if len(line) == 0 && name != "" {
+			if err := handle(name, data); err != nil {
+				return err
+			}
+			name, data = "", data[:0]
+		}
+	}
+	if err := scanner.Err(); err != nil {
+		return err
+	}
+	return io.ErrUnexpectedEOF
+}
+
+// silenceReader aborts a read that takes longer than timeout. Time that the
+// consumer spends between reads does not count.
+type silenceReader struct {
+	reply   *reply
+	timeout time.Duration
+	timer   *time.Timer
+}
+
+func (r *silenceReader) Read(buffer []byte) (int, error) {
+	if r.timer == nil {
+		r.timer = time.AfterFunc(r.timeout, r.reply.cancel)
+	} else {
+		r.timer.Reset(r.timeout)
+	}
+	defer r.timer.Stop()
+	return r.reply.stream.Read(buffer)
+}
+
+func sleep(ctx context.Context, duration time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+}
