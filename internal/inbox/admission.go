@@ -1,0 +1,97 @@
+package inbox
+
+import (
+	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/monotonic"
+)
+
+const (
+	defaultMaxBacklog = 32768
+	maxSenderCount    = 8192
+	// maxUnresolvedCount is four times what one relay may have outstanding for a sender.
+	maxUnresolvedCount = 1024
+	// The unsynced data is bounded by a quarter second at the advertised rate, within these limits.
+	minBufferBytes = 1 << 20
+	maxBufferBytes = 64 << 20
+)
+
+// admission bounds memory. Data that does not fit is dropped, and a fresh
+// Attach makes the relay repeat it once there is room.
+type admission struct {
+	// backlogCost is the sum of entry.getCost over all backlogs.
+	backlogCost int
+	// decodingBytes is the memory of the running decoders.
+	decodingBytes int
+	// resumeCost is the backlogCost below which dropped offers fit again, or 0 if none was dropped for it.
+	resumeCost int
+	// isStalled means that data was dropped because the disk was failing or slow.
+	isStalled bool
+	// hasTooManySenders is permanent: senders are never forgotten.
+	hasTooManySenders bool
+}
+
+// getCost counts the entry and the extents of its payload, which take about the same memory.
+func (e *entry) getCost() int {
+	if e.blob == nil {
+		return 1
+	}
+	return 1 + int(e.blob.Size()/blockBytes)
+}
+
+func (in *Inbox) getBufferLimit() int {
+	return int(min(max(in.config.Capabilities.BytesPerSecond/4, minBufferBytes), maxBufferBytes))
+}
+
+func (in *Inbox) getBufferedBytes() int { return in.log.BufferedBytes() + in.admission.decodingBytes }
+
+// admitBytes reports whether the log can take more data. Safety messages have a reserve.
+func (in *Inbox) admitBytes(isSafety bool) bool {
+	limit := in.getBufferLimit()
+	if isSafety {
+		limit *= 2
+	}
+	isAdmitted := in.log.Err() == nil && in.getBufferedBytes() < limit
+	in.admission.isStalled = in.admission.isStalled || !isAdmitted
+	return isAdmitted
+}
+
+// admitEntry reports whether s, which is nil if there are too many senders, can take an offer or a gap.
+func (in *Inbox) admitEntry(s *stream, serial message.Serial, isSafety bool) bool {
+	if s == nil {
+		if !in.admission.hasTooManySenders {
+			in.config.Logger.Error("inbox ignores new senders", "max_sender_count", maxSenderCount)
+		}
+		in.admission.hasTooManySenders = true
+		return false
+	}
+	limit := in.config.MaxBacklog
+	if isSafety {
+		limit += limit / 4
+	}
+	if in.admission.backlogCost >= limit {
+		in.admission.resumeCost = max(in.admission.resumeCost, limit-limit/8)
+		return false
+	}
+	// After corruption, a whole backlog can be pending. What precedes it must still get in.
+	laterCount := len(s.pending) - countThrough(s.pending, serial)
+	if len(s.pending)-laterCount+len(s.gaps) >= maxUnresolvedCount || len(s.pending) >= 2*in.config.MaxBacklog+maxUnresolvedCount {
+		in.admission.isStalled = true
+		return false
+	}
+	return in.admitBytes(isSafety)
+}
+
+// resumeIfRecovered sends a fresh Attach when dropped or lost data can be accepted again.
+func (in *Inbox) resumeIfRecovered(now monotonic.Time) {
+	state := &in.admission
+	isDue := in.uplink.mustReattach || state.isStalled || state.backlogCost < state.resumeCost
+	if isDue && in.uplink.send != nil && in.log.Err() == nil && in.getBufferedBytes() < in.getBufferLimit()/2 {
+		in.Attach(now, in.uplink.send)
+	}
+}
+
+// IsStorageFailed reports whether the disk is full or failing, or the application's backlog is at its bound.
+func (in *Inbox) IsStorageFailed() bool {
+	return in.log.Err() != nil || in.admission.hasTooManySenders ||
+		in.admission.backlogCost >= in.config.MaxBacklog || in.admission.resumeCost > 0
+}

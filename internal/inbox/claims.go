@@ -1,0 +1,112 @@
+package inbox
+
+import (
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/receipt"
+	"github.com/kernwick/kernwick/internal/wire"
+)
+
+// maxRunsPerSender bounds the claims that are kept after they were sent once.
+const maxRunsPerSender = 64
+
+// confirmDurableEntries turns the resolved entries that are durable into claims,
+// and releases them to the application. It reports whether one is a safety message.
+func (in *Inbox) confirmDurableEntries(now monotonic.Time) (hasSafety bool) {
+	in.unsynced = slices.DeleteFunc(in.unsynced, func(s *stream) bool {
+		lastSafety := s.lastSafety
+		in.confirmStream(now, s)
+		hasSafety = hasSafety || s.lastSafety != lastSafety
+		s.isUnsynced = s.confirmedCount < len(s.backlog)
+		return !s.isUnsynced
+	})
+	return hasSafety
+}
+
+func (in *Inbox) confirmStream(now monotonic.Time, s *stream) {
+	before := s.getConfirmed()
+	for s.confirmedCount < len(s.backlog) && in.log.IsDurable(s.backlog[s.confirmedCount].record) {
+		confirmed := s.backlog[s.confirmedCount]
+		s.extendRuns(confirmed)
+		s.confirmedCount++
+		if confirmed.isSafety {
+			s.lastSafety = confirmed.serial
+		}
+		if !confirmed.serial.After(s.committed) {
+			in.requestCheckpoint(now) // The cursor is ahead of the disk, so the entry can be deleted.
+		}
+	}
+	in.markReady(s)
+	if in.uplink.send != nil {
+		in.uplink.claims = append(in.uplink.claims, s.runs[countRunsThrough(s.runs, before):]...)
+		s.dropOldRuns()
+	}
+}
+
+// extendRuns adds the outcome of the entry after the last confirmed one. A
+// Delivered run starts right after the last gap, even if the first messages there
+// targeted other devices. Healthy devices thus make equal claims, which relays merge.
+func (s *stream) extendRuns(confirmed *entry) {
+	epoch := confirmed.serial.Epoch
+	run := receipt.Claim{
+		Sender: s.sender, Epoch: epoch, Outcome: receipt.Delivered,
+		First: getFirstSequenceAfter(s.getConfirmed(), epoch, 1), Last: confirmed.serial.Sequence,
+	}
+	if gap := confirmed.gap; gap != nil {
+		run.First, run.Outcome = max(run.First, gap.First), receipt.Skipped
+		if gap.Reason != wire.GapExpired {
+			run.Outcome, run.Detail = receipt.Refused, gap.Detail
+		}
+	}
+	if len(s.runs) > 0 {
+		if last := &s.runs[len(s.runs)-1]; last.Epoch == epoch && last.Outcome == run.Outcome && last.Detail == run.Detail {
+			last.Last = run.Last
+			return
+		}
+	}
+	s.runs = append(s.runs, run)
+}
+
+func (s *stream) dropOldRuns() {
+	s.runs = slices.Delete(s.runs, 0, max(0, len(s.runs)-maxRunsPerSender))
+}
+
+// countRunsThrough returns the number of runs that end at or before serial.
+func countRunsThrough(runs []receipt.Claim, serial message.Serial) int {
+	count := len(runs)
+	for count > 0 && runs[count-1].End().After(serial) {
+		count--
+	}
+	return count
+}
+
+// trimRuns appends to result the parts of runs at or before end.
+func trimRuns(result, runs []receipt.Claim, end message.Serial) []receipt.Claim {
+	count := countRunsThrough(runs, end)
+	result = append(result, runs[:count]...)
+	if count < len(runs) && runs[count].Epoch == end.Epoch && runs[count].First <= end.Sequence {
+		result = append(result, runs[count])
+		result[len(result)-1].Last = end.Sequence
+	}
+	return result
+}
+
+// appendAppliedClaims appends the Delivered runs that the application has committed since the last report.
+func (s *stream) appendAppliedClaims(claims []receipt.Claim) []receipt.Claim {
+	if s.reportedApplied == s.applied {
+		return claims
+	}
+	count := len(claims)
+	claims = trimRuns(claims, s.runs[countRunsThrough(s.runs, s.reportedApplied):], s.applied)
+	s.reportedApplied = s.applied
+	for _, run := range claims[count:] {
+		if run.Outcome == receipt.Delivered {
+			run.Outcome = receipt.Applied
+			claims[count] = run
+			count++
+		}
+	}
+	return claims[:count]
+}

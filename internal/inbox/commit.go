@@ -1,0 +1,167 @@
+package inbox
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/codec"
+	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/store"
+)
+
+// MaxStateBytes bounds the state that an application stores with its cursor.
+const MaxStateBytes = 1 << 20
+
+// Cursor has, for each sender, the last message or gap that the application has processed.
+type Cursor map[message.Sender]message.Serial
+
+// commits is the state of the application's commits.
+type commits struct {
+	state []byte
+	// record is the last checkpoint, or nil.
+	record *store.Record
+	// isDirty means that a new checkpoint is needed. It is written with the next sync, or at dueAt.
+	isDirty bool
+	dueAt   monotonic.Time
+	waiters []func(monotonic.Time, error)
+}
+
+// Commit stores cursor and state in one record, and then deletes the messages
+// through cursor. It copies both. A sender that cursor omits keeps its position.
+//
+// done may be nil. It runs when the record is durable, which takes up to 500 ms,
+// or with an error. An invalid argument is reported before Commit returns.
+// After a disk error the commit still takes effect once the disk recovers.
+func (in *Inbox) Commit(now monotonic.Time, cursor Cursor, state []byte, done func(now monotonic.Time, err error)) {
+	if err := in.validateCommit(cursor, state); err != nil {
+		if done != nil {
+			done(now, err)
+		}
+		return
+	}
+	in.applyCursor(cursor, func(s *stream, serial message.Serial) { s.committed = serial })
+	in.commits.state = append(in.commits.state[:0], state...)
+	if done != nil {
+		in.commits.waiters = append(in.commits.waiters, done)
+	}
+	in.requestCheckpoint(now)
+}
+
+func (in *Inbox) validateCommit(cursor Cursor, state []byte) error {
+	if len(state) > MaxStateBytes {
+		return fmt.Errorf("state of %d bytes exceeds the limit of %d", len(state), MaxStateBytes)
+	}
+	senderCount := len(in.streams)
+	for sender := range cursor {
+		if in.streamsBySender[sender] == nil {
+			if _, err := message.ParseSender(string(sender)); err != nil {
+				return fmt.Errorf("cursor: %w", err)
+			}
+			senderCount++
+		}
+	}
+	if senderCount > maxSenderCount {
+		return fmt.Errorf("cursor raises the number of senders to %d; the limit is %d", senderCount, maxSenderCount)
+	}
+	return nil
+}
+
+// applyCursor calls apply for each sender of cursor. It creates missing streams in a deterministic order.
+func (in *Inbox) applyCursor(cursor Cursor, apply func(*stream, message.Serial)) {
+	for _, sender := range slices.Sorted(maps.Keys(cursor)) {
+		if len(sender) > message.MaxSenderLength {
+			continue
+		}
+		if s := in.findStream(sender); s != nil {
+			apply(s, cursor[sender])
+		}
+	}
+}
+
+// GetCommitted returns copies of the cursor and state of the last Commit, also one before a restart.
+func (in *Inbox) GetCommitted() (Cursor, []byte) {
+	cursor := Cursor{}
+	for _, s := range in.streams {
+		if s.committed != (message.Serial{}) {
+			cursor[s.sender] = s.committed
+		}
+	}
+	return cursor, slices.Clone(in.commits.state)
+}
+
+func (in *Inbox) requestCheckpoint(now monotonic.Time) {
+	in.commits.isDirty, in.commits.dueAt = true, min(in.commits.dueAt, now.Add(commitDelay))
+}
+
+// writeCheckpoint adds a checkpoint to the sync that is about to start, if one is needed.
+func (in *Inbox) writeCheckpoint(now monotonic.Time) {
+	if !in.commits.isDirty {
+		return
+	}
+	waiters := in.commits.waiters
+	in.commits.waiters, in.commits.dueAt = nil, monotonic.Never
+	notify := func(now monotonic.Time, err error) {
+		for _, done := range waiters {
+			done(now, err)
+		}
+	}
+	if err := in.log.Err(); err != nil {
+		in.requestCheckpoint(now)
+		notify(now, err)
+		return
+	}
+	deleted := in.appendCheckpoint()
+	in.log.Sync(func(now monotonic.Time, err error) {
+		if err != nil {
+			in.requestCheckpoint(now)
+		} else {
+			in.markApplied(now, deleted)
+		}
+		notify(now, err)
+	})
+}
+
+// appendCheckpoint deletes the committed entries. It returns stream.deleted for each stream.
+func (in *Inbox) appendCheckpoint() []message.Serial {
+	deleted := make([]message.Serial, len(in.streams))
+	buffer := codec.AppendUint(in.scratch[:0], len(in.streams))
+	var element senderCheckpoint
+	for index, s := range in.streams {
+		deleted[index] = s.getSerialBefore(s.countCommitted())
+		element = senderCheckpoint{s.sender, s.committed, deleted[index], trimRuns(element.runs[:0], s.runs, deleted[index])}
+		buffer = element.appendTo(buffer)
+	}
+	previous := in.commits.record
+	in.commits.record, in.commits.isDirty, in.scratch = in.log.Append(kindCheckpoint, buffer, in.commits.state), false, buffer
+	// The releases follow the checkpoint, so they take effect only when it is durable.
+	if previous != nil {
+		in.log.Release(previous)
+	}
+	for _, s := range in.streams {
+		in.deleteCommitted(s)
+	}
+	return deleted
+}
+
+func (s *stream) countCommitted() int { return countThrough(s.backlog[:s.confirmedCount], s.committed) }
+
+func (in *Inbox) deleteCommitted(s *stream) {
+	count := s.countCommitted()
+	for _, committed := range s.backlog[:count] {
+		in.admission.backlogCost -= committed.getCost()
+		in.releaseEntry(committed)
+	}
+	s.deleted = s.getSerialBefore(count)
+	s.backlog, s.confirmedCount = removeFirst(s.backlog, count), s.confirmedCount-count
+	in.markReady(s)
+}
+
+func (in *Inbox) markApplied(now monotonic.Time, deleted []message.Serial) {
+	for index, serial := range deleted {
+		if s := in.streams[index]; s.applied != serial {
+			s.applied, in.uplink.appliedAt = serial, min(in.uplink.appliedAt, now.Add(appliedDelay))
+		}
+	}
+}

@@ -1,0 +1,174 @@
+// Package inbox is the receiving side of a node. It puts each sender's offers in
+// order, makes them durable, reports receipts, and hands messages to the
+// application exactly once. docs/storage.md describes its records and recovery.
+package inbox
+
+import (
+	"cmp"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/kernwick/kernwick/internal/identity"
+	"github.com/kernwick/kernwick/internal/job"
+	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/payload"
+	"github.com/kernwick/kernwick/internal/store"
+)
+
+const (
+	logName      = "inbox"
+	segmentBytes = 1 << 20
+	blockBytes   = 32 << 10
+	// partialPayloadLifetime is how long an interrupted transfer can be resumed without an offer.
+	partialPayloadLifetime = 10 * time.Minute
+
+	// moreOffersDelay is how long a sync waits for the offer that Offer.More announced.
+	moreOffersDelay = 50 * time.Millisecond
+	// commitDelay is how long a commit waits for a sync that it can share.
+	commitDelay = 500 * time.Millisecond
+	// appliedDelay is how long an Applied claim waits for a receipt that it can share.
+	appliedDelay = 300 * time.Millisecond
+)
+
+// Config describes an Inbox.
+type Config struct {
+	FS           store.FS
+	Submit       job.Submit
+	Capabilities identity.Capabilities
+	Random       *rand.ChaCha8
+	// Logger may be nil.
+	Logger *slog.Logger
+	// FindDecoder returns the function that must accept a payload before it is
+	// delivered, or nil. It may be nil itself. Decoders run in jobs, several at once.
+	FindDecoder func(contentType string) func(*message.Header, io.Reader) error
+	// MaxBacklog bounds the uncommitted messages; default 32,768. A large message
+	// counts once more for each 32 KiB. Safety messages may use a quarter more.
+	MaxBacklog int
+}
+
+// Counters are totals since Open.
+type Counters struct {
+	// PayloadBytes were received, and DistinctPayloadBytes of them were not duplicates.
+	PayloadBytes, DistinctPayloadBytes uint64
+	// CorruptionCount is the number of damaged regions found on the disk.
+	CorruptionCount uint64
+}
+
+// Inbox is not safe for concurrent use. Call Advance after any other method.
+type Inbox struct {
+	config   Config
+	log      *store.Log
+	payloads *payload.Table
+
+	// streams is in order of creation, which keeps all output deterministic.
+	streams         []*stream
+	streamsBySender map[message.Sender]*stream
+	// unsynced lists the streams with resolved entries that are not confirmed yet.
+	unsynced []*stream
+	// ready lists the streams that may have an entry for the subscriber.
+	ready        []*stream
+	isSubscribed bool
+
+	uplink    uplink
+	admission admission
+	commits   commits
+
+	// transfers maps the ID of each open Want to its entry.
+	transfers      map[uint64]*entry
+	lastTransferID uint64
+
+	syncAt monotonic.Time
+	// onSync is finishSync, bound once to save an allocation per sync.
+	onSync func(monotonic.Time, error)
+
+	decompressor *zstd.Decoder
+	scratch      []byte
+	counters     Counters
+	isClosed     bool
+}
+
+// Open recovers the inbox that config.FS holds, or starts an empty one.
+func Open(now monotonic.Time, config Config) (*Inbox, error) {
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	config.MaxBacklog = cmp.Or(config.MaxBacklog, defaultMaxBacklog)
+	log, records, err := store.Open(store.Config{
+		FS: config.FS, Name: logName, SegmentBytes: segmentBytes, Submit: config.Submit, Logger: config.Logger,
+	})
+	if err != nil {
+		return nil, err
+	}
+	in := &Inbox{
+		config: config,
+		log:    log,
+		payloads: payload.LoadTable(now, payload.TableConfig{
+			Log: log, BlockBytes: blockBytes, GracePeriod: partialPayloadLifetime, Logger: config.Logger,
+		}, records),
+		streamsBySender: map[message.Sender]*stream{},
+		uplink:          uplink{nonce: config.Random.Uint64(), appliedAt: monotonic.Never},
+		commits:         commits{dueAt: monotonic.Never},
+		transfers:       map[uint64]*entry{},
+		syncAt:          monotonic.Never,
+	}
+	in.onSync = in.finishSync
+	in.recoverRecords(now, records)
+	return in, nil
+}
+
+// Advance starts the syncs and sends the messages that are due, and returns when to call it again.
+func (in *Inbox) Advance(now monotonic.Time) monotonic.Time {
+	if in.isClosed {
+		return monotonic.Never
+	}
+	if now >= min(in.syncAt, in.commits.dueAt) {
+		in.syncAt = monotonic.Never
+		in.writeCheckpoint(now)
+		in.log.Sync(in.onSync)
+	}
+	deadline := min(in.payloads.Advance(now), in.log.Advance(now))
+	in.resumeIfRecovered(now)
+	if now >= in.uplink.appliedAt {
+		in.sendClaims(false)
+	}
+	return min(deadline, in.syncAt, in.commits.dueAt, in.uplink.appliedAt)
+}
+
+func (in *Inbox) requestSync(at monotonic.Time) { in.syncAt = min(in.syncAt, at) }
+
+// finishSync is the only path to a Delivered claim, besides recovery.
+func (in *Inbox) finishSync(now monotonic.Time, err error) {
+	if err != nil {
+		in.requestSync(now) // The log paces the retries.
+		return
+	}
+	isUrgent := in.confirmDurableEntries(now)
+	if len(in.uplink.claims) > 0 {
+		in.sendClaims(isUrgent)
+	}
+}
+
+// Counters returns the totals since Open.
+func (in *Inbox) Counters() Counters {
+	counters := in.counters
+	counters.CorruptionCount = uint64(in.log.CorruptionCount())
+	return counters
+}
+
+// Close writes the last commit, unless a write is running or failing, and closes
+// the files. It does not call the callbacks of unfinished commits.
+func (in *Inbox) Close() error {
+	if in.isClosed {
+		return nil
+	}
+	in.isClosed, in.uplink.send = true, nil
+	if in.commits.isDirty && in.log.Err() == nil {
+		in.appendCheckpoint()
+	}
+	return in.log.Close()
+}

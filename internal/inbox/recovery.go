@@ -1,0 +1,107 @@
+package inbox
+
+import (
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/store"
+	"github.com/kernwick/kernwick/internal/wire"
+)
+
+// recoverRecords loads the last checkpoint, then replays the entries in their
+// order of arrival. Nothing but an unbroken chain of readable entries advances a
+// stream, so a lost record is fetched again.
+func (in *Inbox) recoverRecords(now monotonic.Time, records []*store.Record) {
+	var unused []*store.Record
+	for _, record := range slices.Backward(records) {
+		if record.Kind() == kindCheckpoint && (in.commits.record != nil || !in.recoverRecord(record, in.recoverCheckpoint)) {
+			unused = append(unused, record)
+		}
+	}
+	for _, record := range records {
+		if record.Kind() == kindMessage && !in.recoverRecord(record, in.recoverMessage) ||
+			record.Kind() == kindGap && !in.recoverRecord(record, in.recoverGap) {
+			unused = append(unused, record)
+		}
+	}
+	for _, record := range unused {
+		in.log.Release(record)
+	}
+	in.confirmDurableEntries(now)
+	if in.log.Err() != nil {
+		in.requestCheckpoint(now)
+		in.requestSync(now)
+	}
+}
+
+func (in *Inbox) recoverRecord(record *store.Record, load func(*store.Record, []byte) (bool, error)) (isUsed bool) {
+	body, err := in.log.Read(record, in.scratch)
+	if err == nil {
+		in.scratch = body
+		isUsed, err = load(record, body)
+	}
+	if err != nil {
+		in.config.Logger.Error("inbox record is unreadable", "kind", record.Kind(), "error", err)
+	}
+	return isUsed
+}
+
+func (in *Inbox) recoverCheckpoint(record *store.Record, body []byte) (isUsed bool, err error) {
+	parsed, err := parseCheckpoint(body)
+	if err != nil {
+		return false, err
+	}
+	for _, element := range parsed.senders {
+		s := in.findStream(element.sender)
+		s.committed, s.deleted, s.runs = element.committed, element.deleted, element.runs
+		if in.log.IsDurable(record) {
+			s.applied = s.deleted
+		}
+	}
+	in.commits.record, in.commits.state = record, slices.Clone(parsed.state)
+	return true, nil
+}
+
+func (in *Inbox) recoverMessage(record *store.Record, body []byte) (isUsed bool, err error) {
+	offer, err := parseMessage(body)
+	if err != nil {
+		return false, err
+	}
+	header := offer.Header
+	s := in.findStream(header.ID.Sender)
+	if s == nil || !s.isNeeded(header.ID.Serial, offer.Previous) {
+		return false, nil
+	}
+	stored := &entry{serial: header.ID.Serial, previous: offer.Previous, record: record, isSafety: header.Priority == message.Safety}
+	if offer.Encoding == wire.Absent {
+		if blob := in.payloads.Find(header.Digest); blob == nil || !blob.IsComplete() {
+			return false, nil
+		}
+		stored.blob = in.payloads.Retain(header.Digest, header.Size)
+	}
+	in.addPending(s, stored)
+	in.resolveMessages(s)
+	return true, nil
+}
+
+// recoverGap drops a gap that follows a lost record. The relay repeats it.
+func (in *Inbox) recoverGap(record *store.Record, body []byte) (isUsed bool, err error) {
+	gap, err := parseGap(body)
+	if err != nil {
+		return false, err
+	}
+	s := in.findStream(gap.Sender)
+	if s == nil || gap.Previous != s.getResolved() || !getGapEnd(&gap).After(gap.Previous) {
+		return false, nil
+	}
+	in.appendToBacklog(s, &entry{serial: getGapEnd(&gap), gap: &gap, record: record})
+	in.resolveMessages(s)
+	return true, nil
+}
+
+func (in *Inbox) resolveMessages(s *stream) {
+	for isResolved := true; isResolved; {
+		isResolved = in.resolveMessage(s)
+	}
+}

@@ -1,0 +1,126 @@
+package inbox
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/payload"
+	"github.com/kernwick/kernwick/internal/receipt"
+	"github.com/kernwick/kernwick/internal/store"
+	"github.com/kernwick/kernwick/internal/wire"
+)
+
+// stream is the state of one sender.
+// Invariant: deleted <= confirmed <= resolved.
+type stream struct {
+	sender message.Sender
+
+	// pending has the messages after resolved, in order. Each is incomplete or waits for an earlier one.
+	pending []*entry
+	// gaps wait for an earlier message. They are stored only when they are resolved.
+	gaps              []wire.Gap
+	openTransferCount int
+
+	// backlog has the entries in (deleted, resolved], in order. The first confirmedCount are durable.
+	backlog        []*entry
+	confirmedCount int
+	// deleted is the last entry that was committed and released.
+	deleted message.Serial
+	// runs are the outcomes through the last confirmed entry, oldest first.
+	runs []receipt.Claim
+
+	// committed is the application's cursor. It may be ahead of resolved, or behind deleted.
+	committed message.Serial
+	// applied is deleted in the last durable checkpoint, and reportedApplied is what the relay knows of it.
+	applied, reportedApplied message.Serial
+	// position is the last entry that the subscriber got.
+	position message.Serial
+	// lastSafety is the last confirmed safety message.
+	lastSafety message.Serial
+
+	isUnsynced, isReady bool
+}
+
+// entry is a message or a resolved gap. A long backlog consists of these, so it is small.
+type entry struct {
+	// serial is the last serial of a gap.
+	serial, previous message.Serial
+	// record is nil until a message is complete and decoded.
+	record *store.Record
+	// blob is nil if the record contains the payload.
+	blob *payload.Blob
+	// gap is nil for a message.
+	gap *wire.Gap
+	// arrival is nil once record is set.
+	arrival  *arrival
+	isSafety bool
+}
+
+// arrival is the state of a message that is being fetched or decoded.
+type arrival struct {
+	stream *stream
+	header *message.Header
+	// transferID is 0 unless a Want is open. lossCount is that of the blob when it was sent.
+	transferID uint64
+	lossCount  uint32
+	isDecoding bool
+}
+
+func (e *entry) isFetching() bool { return e.arrival != nil && !e.arrival.isDecoding }
+
+// findStream returns the stream of sender, which it creates if needed, or nil if there are too many.
+func (in *Inbox) findStream(sender message.Sender) *stream {
+	found := in.streamsBySender[sender]
+	if found == nil && len(in.streams) < maxSenderCount {
+		found = &stream{sender: sender}
+		in.streams, in.streamsBySender[sender] = append(in.streams, found), found
+	}
+	return found
+}
+
+// getSerialBefore returns the end of the first count entries of the backlog.
+func (s *stream) getSerialBefore(count int) message.Serial {
+	if count == 0 {
+		return s.deleted
+	}
+	return s.backlog[count-1].serial
+}
+
+// getResolved returns the serial through which every message is stored, refused or skipped.
+func (s *stream) getResolved() message.Serial { return s.getSerialBefore(len(s.backlog)) }
+
+// getConfirmed returns the durable part of getResolved.
+func (s *stream) getConfirmed() message.Serial { return s.getSerialBefore(s.confirmedCount) }
+
+// searchEntries returns the index of the first entry at or after serial, and whether it is at serial.
+func searchEntries(entries []*entry, serial message.Serial) (int, bool) {
+	return slices.BinarySearchFunc(entries, serial, func(e *entry, serial message.Serial) int { return e.serial.Compare(serial) })
+}
+
+// countThrough returns the number of entries at or before serial.
+func countThrough(entries []*entry, serial message.Serial) int {
+	return sort.Search(len(entries), func(index int) bool { return entries[index].serial.After(serial) })
+}
+
+// removeFirst removes count entries, in time that does not grow with a long
+// remainder. A short remainder moves to the front, so that appends reuse the array.
+func removeFirst(entries []*entry, count int) []*entry {
+	const smallCount = 64
+	switch {
+	case count == len(entries) && cap(entries) > smallCount:
+		return nil
+	case len(entries) <= smallCount:
+		return slices.Delete(entries, 0, count)
+	}
+	clear(entries[:count])
+	return entries[count:]
+}
+
+// getFirstSequenceAfter returns where a range that starts at first in epoch continues after serial.
+func getFirstSequenceAfter(serial message.Serial, epoch message.Epoch, first uint64) uint64 {
+	if serial.Epoch == epoch {
+		return max(first, serial.Sequence+1)
+	}
+	return first
+}

@@ -1,0 +1,81 @@
+package payload
+
+// entryOverheadBytes is charged for each cached extent, so that tiny ones are bounded too.
+const entryOverheadBytes = 64
+
+// cache bounds the memory of closed extents that keep their data. It evicts in
+// insertion order: peers read a payload soon after it arrives, and a hit then costs no bookkeeping.
+type cache struct {
+	limitBytes, usedBytes int
+	queue                 []cacheEntry
+}
+
+type cacheEntry struct {
+	extent    *extent
+	costBytes int
+}
+
+func (c *cache) add(cached *extent) {
+	added := cacheEntry{cached, cap(cached.data) + entryOverheadBytes}
+	c.queue, c.usedBytes = append(c.queue, added), c.usedBytes+added.costBytes
+	for c.usedBytes > c.limitBytes {
+		oldest := c.queue[0]
+		c.queue[0], oldest.extent.data = cacheEntry{}, nil
+		c.queue, c.usedBytes = c.queue[1:], c.usedBytes-oldest.costBytes
+	}
+}
+
+// buffers is what a table without a cache reuses, so that streaming allocates nothing.
+type buffers struct {
+	// free holds at most maxOpenExtents empty blocks.
+	free [][]byte
+	// body is the record of the last extent that was read. Readers of small pieces ask for it again.
+	body       []byte
+	bodyExtent *extent
+}
+
+// allocateBuffer returns an empty buffer for an open extent of up to size bytes.
+func (t *Table) allocateBuffer(size uint32) []byte {
+	if t.cache.limitBytes > 0 {
+		return make([]byte, 0, size)
+	}
+	last := len(t.buffers.free) - 1
+	if last < 0 {
+		return make([]byte, 0, t.blockBytes)
+	}
+	buffer := t.buffers.free[last]
+	t.buffers.free = t.buffers.free[:last]
+	return buffer
+}
+
+// retainBuffer caches or recycles the data of an extent that was just closed.
+func (t *Table) retainBuffer(closed *extent) {
+	if t.cache.limitBytes > 0 {
+		t.cache.add(closed)
+		return
+	}
+	if len(t.buffers.free) < maxOpenExtents {
+		t.buffers.free = append(t.buffers.free, closed.data[:0])
+	}
+	closed.data = nil
+}
+
+// loadExtent reads the bytes of a closed extent from the log. It returns nil if they are corrupt.
+func (t *Table) loadExtent(stored *extent) []byte {
+	if t.buffers.bodyExtent == stored {
+		return stored.trimPrefix(t.buffers.body)
+	}
+	t.buffers.bodyExtent = nil
+	body, err := t.log.Read(stored.record, t.buffers.body)
+	if err != nil {
+		return nil
+	}
+	data := stored.trimPrefix(body)
+	if t.cache.limitBytes > 0 {
+		stored.data = data
+		t.cache.add(stored)
+	} else {
+		t.buffers.body, t.buffers.bodyExtent = body, stored
+	}
+	return data
+}

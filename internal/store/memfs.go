@@ -1,0 +1,317 @@
+package store
+
+import (
+	"io"
+	"io/fs"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+)
+
+// Operation names a mutating call of a MemFS.
+type Operation string
+
+// The operations that a MemFS hook sees.
+const (
+	OperationCreate        Operation = "create"
+	OperationRename        Operation = "rename"
+	OperationRemove        Operation = "remove"
+	OperationSyncDirectory Operation = "sync directory"
+	OperationWrite         Operation = "write"
+	OperationSync          Operation = "sync"
+)
+
+// MemFS is an FS in memory that models power loss and disk errors.
+type MemFS struct {
+	mutex          sync.Mutex
+	entries        map[string]*memInode
+	durableEntries map[string]*memInode
+	// changes are the directory changes since the last SyncDirectory.
+	changes           []directoryChange
+	writeErr, syncErr error
+	hook              func(Operation, string)
+}
+
+// directoryChange atomically removes one name, adds one, or both.
+type directoryChange struct {
+	removed, added string
+	inode          *memInode
+}
+
+func (c directoryChange) apply(entries map[string]*memInode) {
+	delete(entries, c.removed)
+	if c.inode != nil {
+		entries[c.added] = c.inode
+	}
+}
+
+// NewMemFS returns an empty directory.
+func NewMemFS() *MemFS {
+	return &MemFS{entries: map[string]*memInode{}, durableEntries: map[string]*memInode{}}
+}
+
+// SetWriteError makes Create and WriteAt fail with err, such as syscall.ENOSPC,
+// until it is called with nil. A failing write stores the first half of its data.
+func (m *MemFS) SetWriteError(err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.writeErr = err
+}
+
+// SetSyncError makes Sync and SyncDirectory fail with err until it is called with
+// nil. As on Linux, the data of a failed Sync stays readable and is never written.
+func (m *MemFS) SetSyncError(err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.syncErr = err
+}
+
+// SetHook installs a function that runs before each mutating call. It may call Crash or Clone.
+func (m *MemFS) SetHook(hook func(operation Operation, name string)) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.hook = hook
+}
+
+// Clone returns an independent copy without injected errors or hook. Unsynced
+// data stays unsynced, so the copy is also the disk after a process was killed.
+func (m *MemFS) Clone() *MemFS {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	copies := map[*memInode]*memInode{nil: nil}
+	copyInode := func(inode *memInode) *memInode {
+		if _, isCopied := copies[inode]; !isCopied {
+			copies[inode] = inode.clone()
+		}
+		return copies[inode]
+	}
+	clone := NewMemFS()
+	for name, inode := range m.entries {
+		clone.entries[name] = copyInode(inode)
+	}
+	for name, inode := range m.durableEntries {
+		clone.durableEntries[name] = copyInode(inode)
+	}
+	for _, change := range m.changes {
+		change.inode = copyInode(change.inode)
+		clone.changes = append(clone.changes, change)
+	}
+	return clone
+}
+
+// Crash returns the disk after a power loss, and leaves m unchanged. Each unsynced
+// sector and directory change survives or not, as random decides; with nil none survives.
+func (m *MemFS) Crash(random *rand.ChaCha8) *MemFS {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	survives := func() bool { return false }
+	if random != nil {
+		eighths := []uint64{0, 4, 7, 8}[random.Uint64()%4]
+		survives = func() bool { return random.Uint64()%8 < eighths }
+	}
+	entries := maps.Clone(m.durableEntries)
+	for _, change := range m.changes {
+		if survives() {
+			change.apply(entries)
+		}
+	}
+	crashed := NewMemFS()
+	for _, name := range slices.Sorted(maps.Keys(entries)) {
+		crashed.entries[name] = entries[name].crash(survives)
+	}
+	crashed.durableEntries = maps.Clone(crashed.entries)
+	return crashed
+}
+
+// Size returns the total length of the files, in bytes.
+func (m *MemFS) Size() (total int64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, inode := range m.entries {
+		total += int64(len(inode.data))
+	}
+	return total
+}
+
+// lockFor runs the hook, then takes the lock.
+func (m *MemFS) lockFor(operation Operation, name string) {
+	m.mutex.Lock()
+	if hook := m.hook; hook != nil {
+		m.mutex.Unlock()
+		hook(operation, name)
+		m.mutex.Lock()
+	}
+}
+
+func (m *MemFS) changeDirectory(change directoryChange) {
+	change.apply(m.entries)
+	m.changes = append(m.changes, change)
+}
+
+func newPathError(operation Operation, name string, err error) error {
+	return &fs.PathError{Op: string(operation), Path: name, Err: err}
+}
+
+// Create implements FS.
+func (m *MemFS) Create(name string) (File, error) {
+	m.lockFor(OperationCreate, name)
+	defer m.mutex.Unlock()
+	if m.writeErr != nil {
+		return nil, newPathError(OperationCreate, name, m.writeErr)
+	}
+	inode := &memInode{}
+	m.changeDirectory(directoryChange{added: name, inode: inode})
+	return &memFile{fs: m, name: name, inode: inode}, nil
+}
+
+// Open implements FS.
+func (m *MemFS) Open(name string) (File, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.entries[name] == nil {
+		return nil, newPathError("open", name, fs.ErrNotExist)
+	}
+	return &memFile{fs: m, name: name, inode: m.entries[name]}, nil
+}
+
+// Rename implements FS.
+func (m *MemFS) Rename(oldName, newName string) error {
+	m.lockFor(OperationRename, oldName)
+	defer m.mutex.Unlock()
+	if m.entries[oldName] == nil {
+		return newPathError(OperationRename, oldName, fs.ErrNotExist)
+	}
+	m.changeDirectory(directoryChange{removed: oldName, added: newName, inode: m.entries[oldName]})
+	return nil
+}
+
+// Remove implements FS.
+func (m *MemFS) Remove(name string) error {
+	m.lockFor(OperationRemove, name)
+	defer m.mutex.Unlock()
+	if m.entries[name] == nil {
+		return newPathError(OperationRemove, name, fs.ErrNotExist)
+	}
+	m.changeDirectory(directoryChange{removed: name})
+	return nil
+}
+
+// List implements FS.
+func (m *MemFS) List() ([]string, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return slices.Sorted(maps.Keys(m.entries)), nil
+}
+
+// SyncDirectory implements FS.
+func (m *MemFS) SyncDirectory() error {
+	m.lockFor(OperationSyncDirectory, ".")
+	defer m.mutex.Unlock()
+	if m.syncErr != nil {
+		return newPathError(OperationSyncDirectory, ".", m.syncErr)
+	}
+	m.durableEntries, m.changes = maps.Clone(m.entries), nil
+	return nil
+}
+
+// Close implements FS. The directory stays usable.
+func (m *MemFS) Close() error { return nil }
+
+// memInode is the content of a file in the page cache and on the disk.
+type memInode struct {
+	data, durable []byte
+	// dirty lists the unsynced writes.
+	dirty []span
+}
+
+type span struct{ start, end int }
+
+func (n *memInode) clone() *memInode {
+	return &memInode{data: slices.Clone(n.data), durable: slices.Clone(n.durable), dirty: slices.Clone(n.dirty)}
+}
+
+// writeBack applies to disk each dirty sector for which survives returns true.
+func (n *memInode) writeBack(disk []byte, survives func() bool) []byte {
+	for _, write := range n.dirty {
+		for start := write.start / sectorBytes * sectorBytes; start < write.end; start += sectorBytes {
+			if survives() {
+				disk = overwrite(disk, start, n.data[start:min(start+sectorBytes, len(n.data))])
+			}
+		}
+	}
+	return disk
+}
+
+func (n *memInode) crash(survives func() bool) *memInode {
+	disk := n.writeBack(slices.Clone(n.durable), survives)
+	if survives() {
+		disk = overwrite(disk, len(n.data), nil) // The new length was written without its data.
+	}
+	return &memInode{data: disk, durable: slices.Clone(disk)}
+}
+
+// overwrite copies data to offset, extending content with zeros as needed.
+func overwrite(content []byte, offset int, data []byte) []byte {
+	content = append(content, make([]byte, max(0, offset+len(data)-len(content)))...)
+	copy(content[offset:], data)
+	return content
+}
+
+type memFile struct {
+	fs       *MemFS
+	name     string
+	inode    *memInode
+	isClosed bool
+}
+
+func (f *memFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	f.fs.mutex.Lock()
+	defer f.fs.mutex.Unlock()
+	if f.isClosed {
+		return 0, newPathError("read", f.name, fs.ErrClosed)
+	}
+	count := copy(buffer, f.inode.data[min(int(offset), len(f.inode.data)):])
+	if count < len(buffer) {
+		return count, io.EOF
+	}
+	return count, nil
+}
+
+func (f *memFile) WriteAt(data []byte, offset int64) (count int, err error) {
+	f.fs.lockFor(OperationWrite, f.name)
+	defer f.fs.mutex.Unlock()
+	if f.isClosed {
+		return 0, newPathError(OperationWrite, f.name, fs.ErrClosed)
+	}
+	if f.fs.writeErr != nil {
+		data, err = data[:len(data)/2], newPathError(OperationWrite, f.name, f.fs.writeErr)
+	}
+	f.inode.data = overwrite(f.inode.data, int(offset), data)
+	f.inode.dirty = append(f.inode.dirty, span{int(offset), int(offset) + len(data)})
+	return len(data), err
+}
+
+func (f *memFile) Size() (int64, error) {
+	f.fs.mutex.Lock()
+	defer f.fs.mutex.Unlock()
+	return int64(len(f.inode.data)), nil
+}
+
+func (f *memFile) Sync() error {
+	f.fs.lockFor(OperationSync, f.name)
+	defer f.fs.mutex.Unlock()
+	defer func() { f.inode.dirty = nil }()
+	if f.fs.syncErr != nil {
+		return newPathError(OperationSync, f.name, f.fs.syncErr)
+	}
+	f.inode.durable = f.inode.writeBack(f.inode.durable, func() bool { return true })
+	return nil
+}
+
+func (f *memFile) Close() error {
+	f.fs.mutex.Lock()
+	defer f.fs.mutex.Unlock()
+	f.isClosed = true
+	return nil
+}

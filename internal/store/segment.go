@@ -1,0 +1,93 @@
+package store
+
+// Zero filling ahead of small writes lets most syncs skip the file system's
+// metadata (journal/storage.md). Large writes amortize that cost themselves.
+const (
+	zeroFillBytes      = 256 << 10
+	maxSmallWriteBytes = 32 << 10
+	// pageBytes is the size of each zero write. A larger one makes Linux
+	// allocate large folios, which cost more CPU in every later sync.
+	pageBytes = 4 << 10
+)
+
+var zeroPage [pageBytes]byte
+
+// segment is one file of a log. Only the newest segment is written, and only by one job at a time.
+type segment struct {
+	id   uint64
+	name string
+	file File
+	// fileBytes is the length of the file, with zero fill. The write job owns it.
+	fileBytes int64
+
+	// syncedBytes is the end of the last durable frame.
+	syncedBytes int64
+	// liveBytes is the size of the frames whose records point to this segment.
+	liveBytes int64
+	// records were stored here. Some have been moved or reclaimed since.
+	records []*Record
+	// pinCount is the number of readers and unfinished copies that need the file.
+	pinCount int
+}
+
+// adopt makes the frame whose body is at offset the location of record.
+func (s *segment) adopt(record *Record, offset int64) {
+	record.detach()
+	record.segment, record.offset = s, offset
+	s.liveBytes += record.getFrameBytes()
+	s.records = append(s.records, record)
+}
+
+// detach makes the current copy of the record garbage.
+func (r *Record) detach() {
+	if r.segment != nil {
+		r.segment.liveBytes -= r.getFrameBytes()
+	}
+	r.segment, r.batch = nil, nil
+}
+
+// create makes the file, with its header and a durable directory entry.
+func (s *segment) create(fs FS) error {
+	file, err := fs.Create(s.name)
+	if err != nil {
+		return err
+	}
+	s.file = file
+	if _, err := file.WriteAt(encodeSegmentHeader(formatVersion), 0); err != nil {
+		return err
+	}
+	return fs.SyncDirectory()
+}
+
+// write stores frames at offset and syncs them. Zero fill stops at limit.
+func (s *segment) write(frames []byte, offset, limit int64) error {
+	if _, err := s.file.WriteAt(frames, offset); err != nil {
+		return err
+	}
+	if end := offset + int64(len(frames)); end > s.fileBytes {
+		s.fileBytes = end
+		for len(frames) <= maxSmallWriteBytes && s.fileBytes < min(end+zeroFillBytes, limit) {
+			count, err := s.file.WriteAt(zeroPage[s.fileBytes%pageBytes:], s.fileBytes)
+			if err != nil {
+				return err
+			}
+			s.fileBytes += int64(count)
+		}
+	}
+	return s.file.Sync()
+}
+
+// seal records that the last batch, which ends at syncedBytes, is durable. The
+// seal only sharpens the diagnosis of later damage, so it needs no sync and may fail.
+func (s *segment) seal(syncedBytes int64) {
+	header := make([]byte, frameHeaderBytes)
+	frame{syncedBytes: uint32(syncedBytes)}.encode(header, s.id, syncedBytes)
+	_, _ = s.file.WriteAt(header, syncedBytes)
+}
+
+func (s *segment) closeFile() error {
+	if s.file == nil {
+		return nil
+	}
+	return s.file.Close()
+}
