@@ -1,0 +1,103 @@
+package ledger
+
+import (
+	"time"
+
+	"github.com/kernwick/kernwick/internal/codec"
+	"github.com/kernwick/kernwick/internal/monotonic"
+)
+
+// Ledger time is a pair of clocks, in nanoseconds. Within one period of leadership both
+// follow the leader's monotonic clock. A new leader cannot know exactly how much
+// time has passed since the last command, so it rounds one down and the other up.
+type (
+	// lowerTime never advances more than real time. Expiry uses it and is never early.
+	lowerTime int64
+	// upperTime never advances less than real time. Clearance uses it and never lasts too long.
+	upperTime int64
+)
+
+const (
+	// clockSyncInterval bounds the drift of a follower's upper clock, and clockRetryInterval spaces failed attempts.
+	clockSyncInterval  = 10 * time.Second
+	clockRetryInterval = 500 * time.Millisecond
+	// maxClockRoundTrip is the slowest exchange that may replace a usable bound.
+	maxClockRoundTrip = 500 * time.Millisecond
+	// wallClockTolerance is the assumed error between the wall clocks of two leaders.
+	wallClockTolerance = time.Second
+)
+
+// clock is one replica's estimate of ledger time. A follower gets its lower bound
+// from applying commands, since each was stamped earlier. It gets its upper bound
+// by asking the leader, since the answer was read after the question was sent.
+type clock struct {
+	// id is the stamp's ClockID while this replica leads.
+	id                       uint64
+	lowerOffset, upperOffset int64
+	// boundedID is the ClockID of which upperOffset is an upper bound.
+	boundedID uint64
+	// queriedAt is when the last query was sent, and nextQueryAt when the next is due.
+	queriedAt, nextQueryAt monotonic.Time
+}
+
+func (c *clock) getLower(now monotonic.Time) lowerTime { return lowerTime(int64(now) + c.lowerOffset) }
+func (c *clock) getUpper(now monotonic.Time) upperTime { return upperTime(int64(now) + c.upperOffset) }
+
+// toLocal returns the local time at which the lower clock reaches t.
+func (c *clock) toLocal(t lowerTime) monotonic.Time { return monotonic.Time(int64(t) - c.lowerOffset) }
+
+// observeStamp accounts for the step from the last applied stamp, previous, to applied.
+func (c *clock) observeStamp(now monotonic.Time, previous, applied *stamp) {
+	if c.id != 0 && applied.ClockID == c.id {
+		c.boundedID = c.id
+		return
+	}
+	c.lowerOffset = int64(applied.Lower) - int64(now)
+	if applied.ClockID != previous.ClockID {
+		c.nextQueryAt = 0
+	}
+}
+
+// takeOver continues both clocks under id. Without a bound from the previous
+// leader, as after a cold start, only wall clocks measure the outage. If they
+// contradict the monotonic clock, every deadline for clearance counts as passed.
+func (c *clock) takeOver(now monotonic.Time, wall wallTime, id uint64, last *scalars) {
+	c.id = id
+	if c.boundedID == last.Stamp.ClockID && c.boundedID != 0 {
+		return
+	}
+	elapsed := upperTime(wall-last.Stamp.Wall) + upperTime(wallClockTolerance)
+	upper := last.Stamp.Upper + elapsed
+	if leastElapsed := upperTime(c.getLower(now) - last.Stamp.Lower); last.Stamp.ClockID == 0 || elapsed < leastElapsed {
+		upper = max(last.LatestDeadline, last.Stamp.Upper+leastElapsed)
+	}
+	c.upperOffset, c.boundedID = int64(upper)-int64(now), last.Stamp.ClockID
+}
+
+// makeQuery returns a query for the leader if one is due.
+func (c *clock) makeQuery(now monotonic.Time) []byte {
+	if now < c.nextQueryAt {
+		return nil
+	}
+	c.queriedAt, c.nextQueryAt = now, now.Add(clockRetryInterval)
+	return codec.AppendUint([]byte{clockQueryMessage}, now)
+}
+
+func (c *clock) answerQuery(now monotonic.Time, reader *codec.Reader) []byte {
+	answer := codec.AppendUint([]byte{clockAnswerMessage}, reader.Uint())
+	return codec.AppendUint(codec.AppendUint(answer, c.boundedID), c.getUpper(now))
+}
+
+func (c *clock) handleAnswer(now monotonic.Time, reader *codec.Reader, last *stamp) {
+	queriedAt, id, upper := monotonic.Time(reader.Uint()), reader.Uint(), int64(reader.Uint())
+	if reader.Finish() != nil || queriedAt != c.queriedAt || id != last.ClockID {
+		return
+	}
+	isPrompt := now.Sub(queriedAt) <= maxClockRoundTrip
+	if isPrompt || c.boundedID != id {
+		c.upperOffset, c.boundedID = upper-int64(queriedAt), id
+	}
+	if isPrompt {
+		c.nextQueryAt = now.Add(clockSyncInterval)
+	}
+}

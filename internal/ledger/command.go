@@ -1,0 +1,144 @@
+package ledger
+
+import (
+	"time"
+
+	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/roster"
+	"github.com/kernwick/kernwick/internal/wire"
+)
+
+// command is one entry of the consensus log. One with only a stamp advances ledger time.
+type command struct {
+	Stamp stamp `cbor:"1,keyasint"`
+	// Proposal, with Stamp.ClockID, lets the leader find the request that waits for the result.
+	Proposal uint64 `cbor:"2,keyasint,omitempty"`
+
+	// Epoch begins a new epoch, if one is needed.
+	Epoch   message.Epoch  `cbor:"3,keyasint,omitempty"`
+	Roster  *roster.Roster `cbor:"4,keyasint,omitempty"`
+	Facts   []siteFacts    `cbor:"5,keyasint,omitempty"`
+	Request *Request       `cbor:"6,keyasint,omitempty"`
+	// Capacity accompanies a publish.
+	Capacity capacity `cbor:"7,keyasint,omitzero"`
+	// PurgeBefore purges the messages that expired before that time.
+	PurgeBefore lowerTime `cbor:"8,keyasint,omitempty"`
+}
+
+// stamp is the leader's view at the instant at which it proposed a command. clock.go explains the two times.
+type stamp struct {
+	_ struct{} `cbor:",toarray"`
+	// ClockID is random for each period of leadership.
+	ClockID uint64
+	Lower   lowerTime
+	Upper   upperTime
+	Wall    wallTime
+	// LastNumber is the last message that the leader had applied, and thus accepted.
+	LastNumber uint64
+}
+
+// wallTime is Unix time in nanoseconds. Zero means not set.
+type wallTime int64
+
+func (w wallTime) toTime() time.Time {
+	if w == 0 {
+		return time.Time{}
+	}
+	return time.Unix(0, int64(w)).UTC()
+}
+
+// result is the outcome of a mutation, from which the leader builds the response.
+type result struct {
+	err        *Error
+	entry      *entry
+	isReplay   bool
+	registered *wire.Registered
+	// memberName names the member that the response describes.
+	memberName string
+}
+
+func (s *state) applyCommand(c *command) (outcome result) {
+	s.Stamp = c.Stamp
+	s.startRetention(c.Stamp.LastNumber)
+	switch {
+	case c.Roster != nil:
+		s.importRoster(c.Roster)
+	case s.own == nil:
+		outcome.err = errorf(Unavailable, "site", "the ledger of site %s has no roster yet", s.siteName)
+	case c.Epoch != 0:
+		s.beginEpoch(c.Epoch)
+	case c.Request != nil:
+		outcome = s.applyRequestOnce(c.Request, c.Capacity)
+	}
+	for _, batch := range c.Facts {
+		s.applyFacts(batch)
+	}
+	s.expireDueMessages()
+	s.purgeMessages(c.PurgeBefore)
+	return outcome
+}
+
+// applyRequestOnce repeats the first result for a request that is issued again.
+// An accepted publish and a registration deduplicate themselves.
+func (s *state) applyRequestOnce(request *Request, limit capacity) result {
+	if request.Register != nil {
+		return s.register(request.Register)
+	}
+	outcome := result{memberName: request.getMemberName()}
+	var isKnown bool
+	if outcome.err, isKnown = s.nonces.find(request.Nonce); isKnown {
+		return outcome
+	}
+	switch {
+	case request.Publish != nil:
+		outcome = s.publish(request, limit)
+	case request.Expire != nil:
+		outcome = s.expireNow(request.Expire.ID)
+	default:
+		outcome.err = s.applyMembershipChange(request)
+	}
+	if outcome.entry == nil && (outcome.err == nil || outcome.err.Code != Unavailable) {
+		s.nonces.add(request.Nonce, outcome.err)
+	}
+	return outcome
+}
+
+func (s *state) applyMembershipChange(request *Request) *Error {
+	switch {
+	case request.SetPositions != nil:
+		return s.setPositions(request.SetPositions)
+	case request.Immobilize != nil:
+		return s.immobilize(request.Immobilize, request.Caller)
+	case request.SetLabels != nil:
+		return s.setLabels(request.SetLabels)
+	case request.Enroll != nil:
+		return s.enroll(request.Enroll)
+	case request.Remove != nil:
+		return s.removeMember(request.Remove.Name)
+	case request.DeclareZones != nil:
+		return s.declareZones(request.DeclareZones.Zones)
+	case request.SetVoters != nil:
+		return s.setVoters(request.SetVoters.Names)
+	case request.AddSite != nil:
+		return s.addSite(request.AddSite.Roster)
+	case request.RevokeToken != nil:
+		return s.revokeToken(*request.RevokeToken)
+	default:
+		return errorf(Invalid, "", "request has no operation that this version supports")
+	}
+}
+
+func (r *Request) getMemberName() string {
+	switch {
+	case r.Immobilize != nil:
+		return r.Immobilize.Name
+	case r.SetLabels != nil:
+		return r.SetLabels.Name
+	case r.Enroll != nil:
+		return r.Enroll.Name
+	case r.Remove != nil:
+		return r.Remove.Name
+	default:
+		return ""
+	}
+}

@@ -1,0 +1,58 @@
+package ledger
+
+import (
+	"fmt"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+// maxElementCount bounds each decoded array and map.
+const maxElementCount = 1 << 17
+
+var encodingMode, decodingMode = newCBORModes()
+
+func newCBORModes() (cbor.EncMode, cbor.DecMode) {
+	encoding, err := cbor.EncOptions{Sort: cbor.SortBytewiseLexical, Time: cbor.TimeRFC3339NanoUTC}.EncMode()
+	if err != nil {
+		panic(err)
+	}
+	// Text that is not UTF-8 must reach validation, which names the parameter.
+	decoding, err := cbor.DecOptions{
+		DupMapKey:        cbor.DupMapKeyEnforcedAPF,
+		UTF8:             cbor.UTF8DecodeInvalid,
+		MaxArrayElements: maxElementCount,
+		MaxMapPairs:      maxElementCount,
+	}.DecMode()
+	if err != nil {
+		panic(err)
+	}
+	return encoding, decoding
+}
+
+// EncodeRequest returns the network form of request.
+func EncodeRequest(request *Request) []byte { return encodeCBOR(request) }
+
+// DecodeRequest parses what EncodeRequest wrote. The result does not alias data.
+func DecodeRequest(data []byte) (*Request, error) { return decodeCBOR[Request](data) }
+
+// EncodeResponse returns the network form of response.
+func EncodeResponse(response *Response) []byte { return encodeCBOR(response) }
+
+// DecodeResponse parses what EncodeResponse wrote. The result does not alias data.
+func DecodeResponse(data []byte) (*Response, error) { return decodeCBOR[Response](data) }
+
+func encodeCBOR[T any](value *T) []byte {
+	data, err := encodingMode.Marshal(value)
+	if err != nil {
+		panic(fmt.Sprintf("ledger: %T is not encodable: %v", value, err))
+	}
+	return data
+}
+
+func decodeCBOR[T any](data []byte) (*T, error) {
+	value := new(T)
+	if err := decodingMode.Unmarshal(data, value); err != nil {
+		return nil, fmt.Errorf("decode %T: %w", value, err)
+	}
+	return value, nil
+}

@@ -1,0 +1,70 @@
+package ledger
+
+import (
+	"github.com/kernwick/kernwick/internal/consensus"
+	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/roster"
+)
+
+// A forced recovery skips what the lost part of the history may have assigned.
+const (
+	skippedIndexCount   = 256
+	skippedVersionCount = 1 << 20
+)
+
+// applyResumption records that committed entries may be missing, so that the history needs a new epoch.
+func (s *state) applyResumption(resumption consensus.Resumption) {
+	s.NeedsEpoch = true
+	if resumption.IsForced {
+		s.RecoveredVoters = nil
+		for _, voter := range resumption.Voters {
+			s.RecoveredVoters = append(s.RecoveredVoters, voter.Name)
+		}
+		s.observer.handleRosterChange()
+	}
+}
+
+func (s *state) hasEpoch() bool { return s.Epoch != 0 && !s.NeedsEpoch }
+
+func (s *state) beginEpoch(proposed message.Epoch) {
+	if s.hasEpoch() {
+		return
+	}
+	s.Epoch, s.NeedsEpoch = max(s.Epoch+1, proposed), false
+	if s.RecoveredVoters != nil {
+		s.finishForcedRecovery()
+	}
+	for _, target := range s.sites {
+		target.feed.Base.Epoch = s.Epoch
+		s.observer.handleFeedChange(target.name)
+	}
+}
+
+func (s *state) finishForcedRecovery() {
+	next := s.own.getRoster().CloneNextVersion()
+	next.Version += skippedVersionCount
+	for range min(skippedIndexCount, int(roster.MaxMemberCount)-len(next.Members)) {
+		next.Members = append(next.Members, roster.Member{Removed: true})
+	}
+	next.Voters = nil
+	rosters := s.listRosters()
+	for _, name := range s.RecoveredVoters {
+		if home, index := roster.FindMember(name, rosters); home != nil {
+			next.Voters = append(next.Voters, roster.Voter{Site: home.Site, Index: index})
+		}
+	}
+	s.RecoveredVoters = nil
+	s.installRoster(next)
+	s.invalidateClearance()
+}
+
+// invalidateClearance forgets what clearance relies on and a lost history may have changed.
+func (s *state) invalidateClearance() {
+	s.members.forgetPositions()
+	for _, origin := range s.senders {
+		for i := range origin.closures {
+			origin.closures[i].confirmed = levelSets{}
+		}
+	}
+	s.clearanceVersion++
+}

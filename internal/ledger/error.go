@@ -1,0 +1,69 @@
+package ledger
+
+import (
+	"fmt"
+	"strings"
+)
+
+// maxErrorLength bounds Error.Detail, which quotes input and may be kept for a repeated request.
+const maxErrorLength = 1024
+
+// Code classifies an Error.
+type Code uint8
+
+const (
+	// NotLeader means that the request must be issued again to the current leader. A mutation may still commit.
+	NotLeader Code = iota + 1
+	// Unavailable means that the request may succeed later.
+	Unavailable
+	// Invalid means bad input.
+	Invalid
+	// NotFound means that the message or the member never existed.
+	NotFound
+	// Gone means that the message is purged.
+	Gone
+	// Conflict means that the current state forbids the change.
+	Conflict
+	// PreconditionFailed means that if_latest does not hold.
+	PreconditionFailed
+	// TooLarge means that the payload exceeds its limit.
+	TooLarge
+	// NoCapacity means that storage for retention, or a bounded table, is exhausted.
+	NoCapacity
+	// Overloaded means that too many requests or watches are in progress.
+	Overloaded
+)
+
+var codeNames = []string{
+	"", "not_leader", "unavailable", "invalid", "not_found", "gone", "conflict",
+	"precondition_failed", "too_large", "no_capacity", "overloaded",
+}
+
+func (c Code) String() string { return formatEnum(c, codeNames) }
+
+// Error is the failure of a Request. Unless Code is NotLeader or Unavailable, the request changed nothing.
+type Error struct {
+	Code Code
+	// Parameter is the HTTP API's name of the parameter at fault, or empty.
+	Parameter string
+	// Detail is a complete message that names the parameter and its value.
+	Detail string
+}
+
+func (e *Error) Error() string { return e.Detail }
+
+// newError classifies cause. It returns nil if cause is nil.
+func newError(code Code, parameter string, cause error) *Error {
+	if cause == nil {
+		return nil
+	}
+	detail := cause.Error()
+	if len(detail) > maxErrorLength {
+		detail = strings.ToValidUTF8(detail[:maxErrorLength/2]+"..."+detail[len(detail)-maxErrorLength/2:], "")
+	}
+	return &Error{Code: code, Parameter: parameter, Detail: detail}
+}
+
+func errorf(code Code, parameter, format string, arguments ...any) *Error {
+	return newError(code, parameter, fmt.Errorf(format, arguments...))
+}

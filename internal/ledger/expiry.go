@@ -1,0 +1,148 @@
+package ledger
+
+import (
+	"cmp"
+	"container/heap"
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/feed"
+	"github.com/kernwick/kernwick/internal/message"
+)
+
+const (
+	// maxExpiriesPerCommand bounds the time for which one command occupies the core.
+	maxExpiriesPerCommand = 1024
+	// maxSubjectCount is the number of subjects above which a sender forgets a subject with its latest message. Zones are exempt.
+	maxSubjectCount = 256
+)
+
+// expiryHeap implements heap.Interface, ordered by due time and then by number.
+type expiryHeap []*entry
+
+func (h *expiryHeap) Len() int { return len(*h) }
+
+func (h *expiryHeap) Less(i, j int) bool {
+	a, b := (*h)[i], (*h)[j]
+	return cmp.Or(cmp.Compare(a.progress.expiresAt, b.progress.expiresAt), cmp.Compare(a.number, b.number)) < 0
+}
+
+func (h *expiryHeap) Swap(i, j int) {
+	(*h)[i], (*h)[j] = (*h)[j], (*h)[i]
+	(*h)[i].heapIndex, (*h)[j].heapIndex = int32(i), int32(j)
+}
+
+func (h *expiryHeap) Push(element any) {
+	e, _ := element.(*entry)
+	e.heapIndex = int32(len(*h))
+	*h = append(*h, e)
+}
+
+func (h *expiryHeap) Pop() any {
+	last := len(*h) - 1
+	e := (*h)[last]
+	(*h)[last], *h = nil, (*h)[:last]
+	return e
+}
+
+// startRetention starts the retention of the messages through number. The stamp of a
+// publish precedes its acceptance by an unknown delay, so retention runs from the
+// first stamp that a leader made after it had applied the message.
+func (s *state) startRetention(number uint64) {
+	if number <= s.StartedThrough {
+		return
+	}
+	position, _ := searchNumber(s.entries, s.StartedThrough+1)
+	for _, e := range s.entries[position:] {
+		if e.number <= number && !e.progress.isExpired {
+			s.editProgress(e).expiresAt = s.Stamp.Lower + lowerTime(e.retention)
+			heap.Push(&s.expiries, e)
+		}
+	}
+	s.StartedThrough = min(number, s.LastNumber)
+}
+
+func (s *state) expireDueMessages() {
+	for range maxExpiriesPerCommand {
+		if len(s.expiries) == 0 || s.expiries[0].progress.expiresAt > s.Stamp.Lower {
+			return
+		}
+		s.expireMessage(s.expiries[0])
+	}
+}
+
+func (s *state) expireNow(id message.ID) result {
+	e, err := s.findEntry(id)
+	if err == nil && !e.progress.isExpired {
+		s.expireMessage(e)
+	}
+	return result{entry: e, err: err}
+}
+
+func (s *state) expireMessage(e *entry) {
+	if e.number <= s.StartedThrough {
+		heap.Remove(&s.expiries, int(e.heapIndex))
+	}
+	edited := s.editProgress(e)
+	edited.isExpired, edited.expiresAt, edited.expiredAt = true, s.Stamp.Lower, s.Stamp.Wall
+	for slot := range edited.deliveries {
+		d := &edited.deliveries[slot]
+		if pending := d.receipts.getPending(); !pending.IsEmpty() {
+			s.setReceipts(e, slot, d.receipts.withRefusal(pending, ReasonExpired, ""))
+		}
+		s.appendRecord(d.site, &feed.Record{Kind: feed.Expire, Reference: d.record.Position})
+		d.expirePosition = d.site.feed.Head()
+	}
+	s.expired = append(s.expired, e)
+	s.retainedBytes -= uint64(e.header.Size)
+	s.untrackClosure(s.senders[e.header.ID.Sender], e)
+	s.observer.releasePayload(&e.header)
+	s.observer.handleMessageChange(e)
+}
+
+// purgeMessages forgets the messages that expired before cutoff. They are a prefix of
+// the expiries of each feed, so one Purge record per feed covers exactly them.
+func (s *state) purgeMessages(cutoff lowerTime) {
+	count := 0
+	for count < len(s.expired) && s.expired[count].progress.expiresAt < cutoff {
+		count++
+	}
+	if count == 0 {
+		return
+	}
+	positions, serials := map[*site]feed.Position{}, map[*sender]message.Serial{}
+	for _, e := range s.expired[:count] {
+		origin := s.senders[e.header.ID.Sender]
+		s.forgetMessage(origin, e)
+		if e.getSerial().After(serials[origin]) {
+			serials[origin] = e.getSerial()
+		}
+		for _, d := range e.progress.deliveries {
+			positions[d.site] = d.expirePosition
+		}
+	}
+	s.expired = slices.Delete(s.expired, 0, count)
+	s.entries = slices.DeleteFunc(s.entries, isPurged)
+	for origin, through := range serials {
+		origin.entries = slices.DeleteFunc(origin.entries, isPurged)
+		for _, messages := range origin.streams {
+			messages.dropPurged(through)
+		}
+	}
+	for _, target := range s.sites {
+		if position, found := positions[target]; found {
+			s.appendRecord(target, &feed.Record{Kind: feed.Purge, Reference: position})
+		}
+	}
+}
+
+func isPurged(e *entry) bool { return e.isPurged }
+
+func (s *state) forgetMessage(origin *sender, e *entry) {
+	e.isPurged = true
+	delete(s.keys, e.key)
+	if subject := e.header.Subject; len(origin.subjects) > maxSubjectCount && origin.subjects[subject] == e.getSerial() &&
+		!slices.Contains(s.own.getRoster().Zones, subject) {
+		delete(origin.subjects, subject)
+	}
+	s.observer.handleMessageChange(e)
+}

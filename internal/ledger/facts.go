@@ -1,0 +1,125 @@
+package ledger
+
+import (
+	"math"
+
+	"github.com/kernwick/kernwick/internal/codec"
+	"github.com/kernwick/kernwick/internal/memberset"
+	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/receipt"
+)
+
+// siteFacts has the concatenated encodings of facts about the members of Site.
+type siteFacts struct {
+	_    struct{} `cbor:",toarray"`
+	Site string
+	Data []byte
+}
+
+// factKinds maps an outcome to the targets that it can change. Skipped changes none.
+var factKinds = [...]openKind{receipt.Delivered: awaitingDelivered, receipt.Applied: awaitingApplied, receipt.Refused: stillPending}
+
+func getFactLevel(fact *receipt.Fact) Level {
+	if fact.Outcome == receipt.Applied {
+		return LevelApplied
+	}
+	return LevelDelivered
+}
+
+func getFirstSerial(fact *receipt.Fact) message.Serial {
+	return message.Serial{Epoch: fact.Epoch, Sequence: fact.First}
+}
+
+// findStream returns the messages that fact can concern, or a nil stream.
+func (s *state) findStream(target *site, fact *receipt.Fact) (*sender, *stream) {
+	origin := s.senders[fact.Sender]
+	if origin == nil || int(fact.Outcome) >= len(factKinds) {
+		return nil, nil
+	}
+	return origin, origin.streams[target]
+}
+
+func (s *state) applyFacts(batch siteFacts) {
+	target := s.findSite(batch.Site)
+	for reader := codec.NewReader(batch.Data); reader.Len() > 0; {
+		if fact := receipt.ReadFact(&reader); reader.Err() == nil {
+			s.applyFact(target, &fact)
+		}
+	}
+}
+
+// applyFact changes existing messages only. Nothing of the fact is kept, so it cannot confirm a later message.
+func (s *state) applyFact(target *site, fact *receipt.Fact) {
+	origin, messages := s.findStream(target, fact)
+	if messages == nil {
+		return
+	}
+	for item := range messages.findOpen(factKinds[fact.Outcome], getFirstSerial(fact), fact.End(), &fact.Members) {
+		if fact.Outcome == receipt.Refused {
+			s.setReceipts(item.entry, item.slot, item.getReceipts().withRefusal(fact.Members, ReasonVersion, fact.Detail))
+		} else {
+			s.setReceipts(item.entry, item.slot, item.getReceipts().withConfirmation(fact.Members, getFactLevel(fact)))
+		}
+	}
+	if target == s.own && hasIncarnations(fact) {
+		s.confirmClosures(origin, fact)
+	}
+}
+
+// narrowFact returns the smallest fact that changes the current state as fact does. Its Members is empty if nothing changes.
+func (s *state) narrowFact(target *site, fact *receipt.Fact) receipt.Fact {
+	narrowed := receipt.Fact{Claim: fact.Claim}
+	origin, messages := s.findStream(target, fact)
+	if messages == nil {
+		return narrowed
+	}
+	narrowed.First, narrowed.Last = math.MaxUint64, 0
+	include := func(e *entry, members memberset.Set) {
+		sequence := e.getSerial().Sequence
+		narrowed.First, narrowed.Last = min(narrowed.First, sequence), max(narrowed.Last, sequence)
+		narrowed.Members.AddAll(members)
+	}
+	kind := factKinds[fact.Outcome]
+	for item := range messages.findOpen(kind, getFirstSerial(fact), fact.End(), &fact.Members) {
+		include(item.entry, item.getReceipts().getOpen(kind))
+	}
+	narrowed.Members = narrowed.Members.Intersection(fact.Members)
+	if target == s.own && hasIncarnations(fact) {
+		confirmsClosure := false
+		for tracked, members := range s.findNewConfirmations(origin, fact) {
+			include(tracked.entry, members)
+			confirmsClosure = true
+		}
+		if confirmsClosure {
+			narrowed.Incarnations = selectIncarnations(fact, narrowed.Members)
+		}
+	}
+	return narrowed
+}
+
+func hasIncarnations(fact *receipt.Fact) bool {
+	return fact.Outcome != receipt.Refused && len(fact.Incarnations) > 0 && len(fact.Incarnations) == fact.Members.Len()
+}
+
+func selectIncarnations(fact *receipt.Fact, subset memberset.Set) []receipt.Incarnation {
+	selected := make([]receipt.Incarnation, 0, subset.Len())
+	position := 0
+	for member := range fact.Members.All() {
+		if subset.Contains(member) {
+			selected = append(selected, fact.Incarnations[position])
+		}
+		position++
+	}
+	return selected
+}
+
+// refuseRemoved refuses every pending message of members of target.
+func (s *state) refuseRemoved(target *site, members memberset.Set) {
+	for _, origin := range s.listSenders() {
+		if messages := origin.streams[target]; messages != nil {
+			for item := range messages.findOpen(stillPending, message.Serial{}, lastSerial, &members) {
+				s.setReceipts(item.entry, item.slot, item.getReceipts().withRefusal(members, ReasonRemoved, ""))
+			}
+		}
+	}
+}

@@ -1,0 +1,51 @@
+package ledger
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/job"
+	"github.com/kernwick/kernwick/internal/memberset"
+	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/roster"
+	"github.com/kernwick/kernwick/internal/store"
+)
+
+// Host is what a Replica needs from the node that runs it. OpenReplica may
+// already call RetainPayload and ReleasePayload.
+type Host interface {
+	// SendToVoter sends at most about 1 MiB, best effort, in order unless the link breaks.
+	SendToVoter(name string, isBulk bool, data []byte)
+	// RetainPayload is called once for each retained message. inline is the
+	// payload if the log entry carried it, and nil on restore from a snapshot.
+	RetainPayload(digest message.Digest, size uint32, inline []byte)
+	// ReleasePayload undoes one RetainPayload.
+	ReleasePayload(digest message.Digest)
+	// SyncPayloads must succeed before log entries with inline payloads are compacted.
+	SyncPayloads(done func(now monotonic.Time, err error))
+	// HandleFeedChange reports that the feed for a target site grew or was replaced.
+	HandleFeedChange(site string)
+}
+
+// ReplicaConfig configures one voter's replica of one site's ledger.
+type ReplicaConfig struct {
+	// Site is the ledger's site, and Self the name of this node.
+	Site, Self string
+	// Rosters has the genesis roster of every site. Only the first leader of a ledger commits them.
+	Rosters  []*roster.Roster
+	FS       store.FS
+	Submit   job.Submit
+	Random   *rand.ChaCha8
+	WallTime func() time.Time
+	Logger   *slog.Logger
+	Limits   Limits
+	Host     Host
+}
+
+// Presence is what one relay sees of the site's members. Each relay reports about once a second.
+type Presence struct {
+	Relay                                  string
+	Connected, StorageFailed, Transferring memberset.Set
+}

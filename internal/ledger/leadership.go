@@ -1,0 +1,219 @@
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/consensus"
+	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/roster"
+)
+
+const (
+	// tickDelay is how long a due change of ledger time waits for a command that would carry it anyway.
+	tickDelay = 25 * time.Millisecond
+	// idleTickInterval bounds the ledger time that a cold start loses while messages exist.
+	idleTickInterval = 30 * time.Second
+	// maxPurgeDelay bounds the batching of purges, each of which passes over the tables once.
+	maxPurgeDelay = 10 * time.Second
+	// busyRetryDelay is the wait after the group has refused a proposal of the leader's own.
+	busyRetryDelay = 20 * time.Millisecond
+	// maxRostersInFlight keeps a burst of rosters from filling the group's queue.
+	maxRostersInFlight = 8
+	// epochRandomBits is the number of low bits of an epoch that are random.
+	epochRandomBits = 16
+)
+
+// leadership is the state of one period in which this replica leads.
+type leadership struct {
+	// proposals has those that are not yet applied, in order.
+	proposals    []proposal
+	lastProposal uint64
+	// retryAt suspends the leader's own proposals while the group is busy.
+	retryAt monotonic.Time
+	// rostersInFlight names the sites whose roster is proposed and not yet applied.
+	rostersInFlight                 []string
+	isEpochInFlight, isTickInFlight bool
+	startedAt                       monotonic.Time
+
+	facts     factQueue
+	watches   messageWatches
+	clearance clearanceWatches
+}
+
+type proposal struct {
+	number uint64
+	// finish receives the result, or a NotLeader error.
+	finish func(now monotonic.Time, outcome result)
+}
+
+func (r *Replica) getWallTime() wallTime { return wallTime(r.config.WallTime().UnixNano()) }
+
+func (r *Replica) takeOver(now monotonic.Time) {
+	r.clock.takeOver(now, r.getWallTime(), r.config.Random.Uint64()|1, &r.state.scalars)
+	r.leadership = &leadership{startedAt: now}
+}
+
+func (r *Replica) stepDown() {
+	ended := r.leadership
+	if ended == nil {
+		return
+	}
+	r.leadership = nil
+	err := r.newNotLeaderError()
+	for _, pending := range ended.proposals {
+		pending.finish(0, result{err: err})
+	}
+	ended.watches.endAll(err)
+	ended.clearance.endAll(err)
+}
+
+func (r *Replica) newNotLeaderError() *Error {
+	return errorf(NotLeader, "", "%s does not lead the ledger of site %s", r.config.Self, r.config.Site)
+}
+
+func (r *Replica) convertGroupError(err error) *Error {
+	switch {
+	case errors.Is(err, consensus.ErrNotLeader):
+		return r.newNotLeaderError()
+	case errors.Is(err, consensus.ErrBusy):
+		return errorf(Overloaded, "", "the ledger of site %s has too many requests in progress", r.config.Site)
+	default:
+		return newError(TooLarge, "", err)
+	}
+}
+
+// propose stamps and proposes c. Unless it returns an error, it calls finish later, if that is set.
+func (r *Replica) propose(now monotonic.Time, c *command, finish func(monotonic.Time, result)) *Error {
+	lead := r.leadership
+	c.Stamp = stamp{ClockID: r.clock.id, Lower: r.clock.getLower(now), Upper: r.clock.getUpper(now), Wall: r.getWallTime(), LastNumber: r.state.LastNumber}
+	c.Proposal = lead.lastProposal + 1
+	if err := r.group.Propose(encodeCBOR(c)); err != nil {
+		lead.retryAt = now.Add(busyRetryDelay)
+		return r.convertGroupError(err)
+	}
+	lead.lastProposal, r.hasNewWork = c.Proposal, true
+	if finish != nil {
+		lead.proposals = append(lead.proposals, proposal{number: c.Proposal, finish: finish})
+	}
+	return nil
+}
+
+func (r *Replica) finishProposal(now monotonic.Time, number uint64, outcome result) {
+	lead := r.leadership
+	if len(lead.proposals) > 0 && lead.proposals[0].number == number {
+		finish := lead.proposals[0].finish
+		lead.proposals[0], lead.proposals = proposal{}, lead.proposals[1:]
+		finish(now, outcome)
+	}
+}
+
+// advanceLeadership notifies watches and makes the leader's own proposals.
+func (r *Replica) advanceLeadership(now monotonic.Time) monotonic.Time {
+	lead := r.leadership
+	if lead == nil {
+		return monotonic.Never
+	}
+	lead.watches.notifyChanged()
+	deadline := r.advanceClearanceWatches(now, lead)
+	if r.leadership != lead {
+		return monotonic.Never
+	}
+	if now >= lead.retryAt {
+		r.proposeRosters(now)
+		if r.state.hasEpoch() {
+			deadline = min(deadline, r.proposeFacts(now), r.proposeTick(now))
+		} else {
+			r.proposeEpoch(now)
+		}
+	}
+	if now < lead.retryAt {
+		return min(deadline, lead.retryAt)
+	}
+	return deadline
+}
+
+// ImportRoster offers a gossiped roster of any site, on any replica. The leader commits it if it is newer.
+func (r *Replica) ImportRoster(_ monotonic.Time, offered *roster.Roster) { r.offerRoster(offered) }
+
+func (r *Replica) offerGenesisRosters() {
+	for _, genesis := range r.config.Rosters {
+		r.offerRoster(genesis)
+	}
+}
+
+func (r *Replica) offerRoster(offered *roster.Roster) {
+	if !r.state.isNewerRoster(offered) {
+		return
+	}
+	position, found := slices.BinarySearchFunc(r.offeredRosters, offered.Site, func(known *roster.Roster, name string) int {
+		return cmp.Compare(known.Site, name)
+	})
+	switch {
+	case found && offered.Version > r.offeredRosters[position].Version:
+		r.offeredRosters[position] = offered
+	case !found && len(r.offeredRosters) < MaxSiteCount:
+		r.offeredRosters = slices.Insert(r.offeredRosters, position, offered)
+	}
+}
+
+func (r *Replica) proposeRosters(now monotonic.Time) {
+	lead := r.leadership
+	for i := 0; i < len(r.offeredRosters) && len(lead.rostersInFlight) < maxRostersInFlight; i++ {
+		offered := r.offeredRosters[i]
+		if slices.Contains(lead.rostersInFlight, offered.Site) {
+			continue
+		}
+		err := r.propose(now, &command{Roster: offered}, func(monotonic.Time, result) { lead.rostersInFlight = lead.rostersInFlight[1:] })
+		if err != nil {
+			if err.Code == TooLarge {
+				r.config.Logger.Error("cannot import a roster", "site", offered.Site, "version", offered.Version, "error", err)
+				r.offeredRosters = slices.Delete(r.offeredRosters, i, i+1)
+			}
+			return
+		}
+		lead.rostersInFlight = append(lead.rostersInFlight, offered.Site)
+	}
+}
+
+// proposeEpoch follows the offered rosters, so that the first publish sees every site
+// and a forced recovery continues from the newest roster that gossip has.
+func (r *Replica) proposeEpoch(now monotonic.Time) {
+	lead := r.leadership
+	if lead.isEpochInFlight || len(r.offeredRosters) > 0 || r.state.own == nil {
+		return
+	}
+	seconds := uint64(max(r.config.WallTime().Unix(), 1))
+	epoch := message.Epoch(seconds<<epochRandomBits | r.config.Random.Uint64()>>(64-epochRandomBits))
+	lead.isEpochInFlight = r.propose(now, &command{Epoch: epoch}, func(monotonic.Time, result) { lead.isEpochInFlight = false }) == nil
+}
+
+// proposeTick commits ledger time when retention has to start or end, or history to be purged.
+func (r *Replica) proposeTick(now monotonic.Time) monotonic.Time {
+	lead := r.leadership
+	if lead.isTickInFlight || len(r.state.entries) == 0 {
+		return monotonic.Never
+	}
+	history := lowerTime(r.config.Limits.History)
+	due, tick := r.state.Stamp.Lower+lowerTime(idleTickInterval), command{}
+	if r.state.StartedThrough < r.state.LastNumber {
+		due = r.state.Stamp.Lower + lowerTime(tickDelay)
+	}
+	if len(r.state.expiries) > 0 {
+		due = min(due, r.state.expiries[0].progress.expiresAt+lowerTime(tickDelay))
+	}
+	if len(r.state.expired) > 0 {
+		purgeAt := r.state.expired[0].progress.expiresAt + history + min(history/8+1, lowerTime(maxPurgeDelay))
+		if due = min(due, purgeAt); r.clock.getLower(now) >= purgeAt {
+			tick.PurgeBefore = r.clock.getLower(now) - history
+		}
+	}
+	if deadline := r.clock.toLocal(due); now < deadline {
+		return deadline
+	}
+	lead.isTickInFlight = r.propose(now, &tick, func(monotonic.Time, result) { lead.isTickInFlight = false }) == nil
+	return monotonic.Never
+}

@@ -1,0 +1,77 @@
+package ledger
+
+import (
+	"cmp"
+	"time"
+)
+
+// Fixed limits and defaults of requests.
+const (
+	// MaxInlinePayload is the largest payload that travels in the consensus log.
+	MaxInlinePayload = 16 << 10
+	// MaxIdempotencyKeyLength bounds Publish.IdempotencyKey, in bytes.
+	MaxIdempotencyKeyLength = 255
+	// MaxReasonLength bounds Immobilize.Reason, in bytes.
+	MaxReasonLength = 500
+	// MaxImmobilization bounds Immobilize.Duration.
+	MaxImmobilization = 24 * time.Hour
+	// MaxPositionTTL bounds SetPositions.TTL.
+	MaxPositionTTL = 365 * 24 * time.Hour
+	// MaxZonesPerMember bounds the zones of one position.
+	MaxZonesPerMember = 64
+	// MaxSiteCount bounds the sites of a fleet.
+	MaxSiteCount = 1024
+
+	DefaultRetention = time.Hour
+	DefaultListLimit = 100
+	MaxListLimit     = 1000
+	DefaultPeerLimit = 1000
+	MaxPeerLimit     = 10_000
+	MaxMemberLimit   = 2000
+
+	// ClearanceHeartbeatInterval is the longest silence of a healthy clearance watch.
+	ClearanceHeartbeatInterval = 250 * time.Millisecond
+	// MaxClearanceValidity bounds Clearance.ValidFor.
+	MaxClearanceValidity = time.Second
+)
+
+// Limits bounds one site's ledger. A zero field takes its default. The leader's
+// values decide, so voters with different limits still agree on the state.
+type Limits struct {
+	// MaxPayloadBytes bounds one payload. Default 64 MiB.
+	MaxPayloadBytes uint64
+	// MaxRetainedBytes bounds the payloads of all unexpired messages of the site's senders. Default 16 GiB.
+	MaxRetainedBytes uint64
+	// MaxMessageCount bounds the messages that are not yet purged. Each takes
+	// about 600 bytes of memory on each voter, plus 200 per target site. Default 250,000.
+	MaxMessageCount int
+	// SafetyReservePercent is the share of MaxRetainedBytes, MaxMessageCount and
+	// MaxSenderCount that only safety messages may use. Default 10.
+	SafetyReservePercent int
+	// MaxSenderCount bounds the senders of the site, which are never forgotten. Default 4,096.
+	MaxSenderCount int
+	// MaxRetention bounds the retention of a message. Default 30 days.
+	MaxRetention time.Duration
+	// History is how long status and idempotency key outlive retention. Default 15 minutes.
+	History time.Duration
+	// MaxWatchCount bounds the open watches on the leader. Default 100,000.
+	MaxWatchCount int
+	// RobotClasses lists the classes whose members must confirm for clearance. Default "robot".
+	RobotClasses []string
+}
+
+// WithDefaults returns l with the default in each zero field.
+func (l Limits) WithDefaults() Limits {
+	l.MaxPayloadBytes = cmp.Or(l.MaxPayloadBytes, 64<<20)
+	l.MaxRetainedBytes = cmp.Or(l.MaxRetainedBytes, 16<<30)
+	l.MaxMessageCount = cmp.Or(l.MaxMessageCount, 250_000)
+	l.SafetyReservePercent = cmp.Or(l.SafetyReservePercent, 10)
+	l.MaxSenderCount = cmp.Or(l.MaxSenderCount, 4096)
+	l.MaxRetention = cmp.Or(l.MaxRetention, 30*24*time.Hour)
+	l.History = cmp.Or(l.History, 15*time.Minute)
+	l.MaxWatchCount = cmp.Or(l.MaxWatchCount, 100_000)
+	if len(l.RobotClasses) == 0 {
+		l.RobotClasses = []string{"robot"}
+	}
+	return l
+}

@@ -1,0 +1,105 @@
+package ledger
+
+import (
+	"io"
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/consensus"
+	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/roster"
+)
+
+// machine connects a Replica to its consensus group (consensus.StateMachine) and to its state (observer).
+type machine struct{ *Replica }
+
+func (m machine) Apply(now monotonic.Time, index uint64, data []byte) {
+	applied, err := decodeCBOR[command](data)
+	if err != nil {
+		m.config.Logger.Error("skipping a log entry that cannot be decoded", "index", index, "error", err)
+		return
+	}
+	m.clock.observeStamp(now, &m.state.Stamp, &applied.Stamp)
+	outcome := m.state.applyCommand(applied)
+	if m.leadership != nil && applied.Stamp.ClockID == m.clock.id {
+		m.finishProposal(now, applied.Proposal, outcome)
+	}
+}
+
+func (m machine) ApplyResumption(_ monotonic.Time, _ uint64, resumption consensus.Resumption) {
+	m.state.applyResumption(resumption)
+}
+
+func (m machine) Snapshot() func(io.Writer) error { return m.state.captureSnapshot().writeTo }
+
+func (m machine) Restore(snapshot io.Reader) (func(monotonic.Time), error) {
+	restored, err := restoreState(snapshot, m.config.Site, m)
+	if err != nil {
+		return nil, err
+	}
+	return func(now monotonic.Time) { m.installState(now, restored) }, nil
+}
+
+func (m machine) installState(now monotonic.Time, restored *state) {
+	m.stepDown()
+	replaced := m.state
+	m.state, m.clock.id = restored, 0
+	m.clock.observeStamp(now, &replaced.Stamp, &restored.Stamp)
+	// Retaining first keeps the payloads that both states share.
+	for _, e := range restored.entries {
+		if !e.progress.isExpired {
+			m.retainPayload(&e.header, nil)
+		}
+	}
+	for _, e := range replaced.entries {
+		if !e.progress.isExpired {
+			m.releasePayload(&e.header)
+		}
+	}
+	for _, target := range slices.Concat(restored.sites, replaced.sites) {
+		m.handleFeedChange(target.name)
+	}
+	m.offerGenesisRosters()
+	m.handleRosterChange()
+}
+
+func (m machine) PrepareCompaction(done func(monotonic.Time, error)) {
+	m.config.Host.SyncPayloads(done)
+}
+
+func (m machine) HandleLeadershipChange(now monotonic.Time) {
+	m.stepDown()
+	if m.group.IsLeader() {
+		m.takeOver(now)
+	}
+}
+
+func (m machine) retainPayload(header *message.Header, inline []byte) {
+	m.config.Host.RetainPayload(header.Digest, header.Size, inline)
+}
+
+func (m machine) releasePayload(header *message.Header) { m.config.Host.ReleasePayload(header.Digest) }
+
+func (m machine) handleFeedChange(site string) { m.config.Host.HandleFeedChange(site) }
+
+func (m machine) handleMessageChange(e *entry) {
+	if m.leadership != nil {
+		m.leadership.watches.markChanged(e)
+	}
+}
+
+func (m machine) handleRosterChange() {
+	m.offeredRosters = slices.DeleteFunc(m.offeredRosters, func(offered *roster.Roster) bool { return !m.state.isNewerRoster(offered) })
+	var voters []consensus.Voter
+	if m.state.RecoveredVoters != nil {
+		voters = m.describeVoters(m.state.RecoveredVoters)
+	} else if m.state.own != nil {
+		voters = listDesiredVoters(m.state.own.getRoster(), m.state.listRosters())
+	}
+	if len(voters) == 0 {
+		return
+	}
+	if err := m.group.SetDesiredVoters(voters); err != nil {
+		m.config.Logger.Error("cannot change the voters", "error", err)
+	}
+}

@@ -1,0 +1,141 @@
+package ledger
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/memberset"
+	"github.com/kernwick/kernwick/internal/roster"
+)
+
+func (e *Enroll) toMember() roster.Member {
+	return roster.Member{
+		Name: e.Name, Class: e.Class, Role: e.Role, PublicKey: e.PublicKey, Labels: e.Labels,
+		Address: e.Address, BytesPerSecond: e.BytesPerSecond,
+	}
+}
+
+func (s *state) enroll(request *Enroll) *Error {
+	if home, index := roster.FindMember(request.Name, s.listRosters()); home != nil {
+		if known := &home.Members[index]; home.Site == s.siteName && known.PublicKey == request.PublicKey &&
+			known.Role == request.Role && known.Class == request.Class {
+			return nil
+		}
+		return newNameConflict(request.Name, home.Site)
+	}
+	if err := s.checkZones("zones", request.Name, request.Zones); err != nil {
+		return err
+	}
+	next := s.own.getRoster().CloneNextVersion()
+	next.Members = append(next.Members, request.toMember())
+	if err := s.growRoster(next); err != nil {
+		return err
+	}
+	s.members.setZones(memberset.Index(len(next.Members)-1), request.Zones)
+	return nil
+}
+
+func (s *state) setLabels(request *SetLabels) *Error {
+	index, err := s.findMember("name", request.Name)
+	if err != nil {
+		return err
+	}
+	current := s.own.getRoster().Members[index]
+	if current.Removed {
+		return errorf(NotFound, "name", "member %q is removed", request.Name)
+	}
+	labels := map[string]string{}
+	maps.Copy(labels, current.Labels)
+	maps.Copy(labels, request.Set)
+	for _, key := range request.Delete {
+		delete(labels, key)
+	}
+	if invalid := roster.ValidateLabels(labels); invalid != nil || maps.Equal(labels, current.Labels) {
+		return newError(Invalid, "labels", invalid)
+	}
+	next := s.own.getRoster().CloneNextVersion()
+	next.Members[index].Labels = labels
+	return s.growRoster(next)
+}
+
+func (s *state) removeMember(name string) *Error {
+	index, err := s.findMember("name", name)
+	if err != nil || s.own.getRoster().Members[index].Removed {
+		return err
+	}
+	asVoter := roster.Voter{Site: s.siteName, Index: index}
+	if err := s.checkQuorumsWithout(asVoter, name); err != nil {
+		return err
+	}
+	next := s.own.getRoster().CloneNextVersion()
+	next.Members[index].Removed = true
+	next.Voters = slices.DeleteFunc(next.Voters, func(voter roster.Voter) bool { return voter == asVoter })
+	s.installRoster(next)
+	return nil
+}
+
+// checkQuorumsWithout requires that each ledger in which leaving votes keeps a majority of
+// its present voters: a removed node loses access before the voter set can change.
+func (s *state) checkQuorumsWithout(leaving roster.Voter, name string) *Error {
+	rosters := s.listRosters()
+	for _, checked := range rosters {
+		if !slices.Contains(checked.Voters, leaving) {
+			continue
+		}
+		remainingCount := 0
+		for _, voter := range checked.Voters {
+			if member := findVoterMember(voter, rosters); voter != leaving && (member == nil || !member.Removed) {
+				remainingCount++
+			}
+		}
+		if err := checkQuorum(name, checked.Site, remainingCount, len(checked.Voters)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func checkQuorum(name, site string, remainingCount, voterCount int) *Error {
+	if remainingCount > voterCount/2 {
+		return nil
+	}
+	return errorf(Conflict, "name", "removing %q would leave the ledger of site %s with %d working voters of %d, which is no quorum; add a voter first",
+		name, site, remainingCount, voterCount)
+}
+
+// describeMember fills everything but presence.
+func (s *state) describeMember(index memberset.Index, now upperTime) Member {
+	own := s.own.getRoster()
+	enrolled, current := &own.Members[index], &s.members.states[index]
+	member := Member{
+		Index: index, Site: s.siteName, Name: enrolled.Name, Class: enrolled.Class, Role: enrolled.Role, PublicKey: enrolled.PublicKey,
+		Labels: enrolled.Labels, Address: enrolled.Address, Removed: enrolled.Removed,
+		IsVoter: slices.Contains(own.Voters, roster.Voter{Site: s.siteName, Index: index}),
+		Zones:   current.Zones, Incarnation: current.Incarnation, Capabilities: current.Capabilities,
+	}
+	if current.Immobilization.isActive(now) {
+		member.Immobilized = new(current.Immobilization.describe(enrolled.Name))
+	}
+	return member
+}
+
+// selectMembers applies the filters of query.
+func (s *state) selectMembers(query *MembersQuery) (memberset.Set, *Error) {
+	selected := s.own.index.Live().Clone()
+	for index := range s.own.index.Removed().All() {
+		if query.IncludeRemoved && s.own.getRoster().Members[index].Name != "" {
+			selected.Add(index)
+		}
+	}
+	if !query.Indexes.IsEmpty() {
+		selected = selected.Intersection(query.Indexes)
+	}
+	if query.Selector == "" {
+		return selected, nil
+	}
+	selector, err := s.parseSelector("selector", query.Selector)
+	if err != nil {
+		return nil, err
+	}
+	return selector.Select(s.own.index, s.members.byZone, selected), nil
+}

@@ -1,0 +1,154 @@
+package ledger
+
+import (
+	"strconv"
+	"strings"
+
+	"github.com/kernwick/kernwick/internal/memberset"
+	"github.com/kernwick/kernwick/internal/message"
+)
+
+// peerCursor names the last peer of a page. The zero value precedes every peer.
+type peerCursor struct {
+	site  string
+	index memberset.Index
+}
+
+func (c peerCursor) String() string { return c.site + "~" + strconv.Itoa(int(c.index)) }
+
+func parsePeerCursor(text string) (peerCursor, *Error) {
+	if text == "" {
+		return peerCursor{}, nil
+	}
+	siteName, indexText, _ := strings.Cut(text, "~")
+	index, err := strconv.ParseUint(indexText, 10, 16)
+	if err != nil {
+		return peerCursor{}, errorf(Invalid, "after", "after %q is not a cursor that a previous page returned", text)
+	}
+	return peerCursor{site: siteName, index: memberset.Index(index)}, nil
+}
+
+func (s *state) listPeers(query *PeersQuery) (*PeerList, *Error) {
+	e, err := s.findEntry(query.ID)
+	if err != nil {
+		return nil, err
+	}
+	after, err := parsePeerCursor(query.After)
+	if err != nil {
+		return nil, err
+	}
+	list, limit := &PeerList{}, clampLimit(query.Limit, DefaultPeerLimit, MaxPeerLimit)
+	for _, d := range e.progress.deliveries {
+		if d.site.name < after.site {
+			continue
+		}
+		page, isTruncated := selectPage(d.selectPeers(query), limit-len(list.Peers), func(index memberset.Index) bool {
+			return d.site.name > after.site || index > after.index
+		})
+		list.Peers = s.appendPeers(list.Peers, e, &d, page)
+		if isTruncated {
+			last := &list.Peers[len(list.Peers)-1]
+			list.Next = peerCursor{site: last.Site, index: last.Index}.String()
+			break
+		}
+	}
+	return list, nil
+}
+
+// selectPage returns the first limit eligible members, and whether more are eligible.
+func selectPage(members memberset.Set, limit int, isEligible func(memberset.Index) bool) (page memberset.Set, isTruncated bool) {
+	for index := range members.All() {
+		if !isEligible(index) {
+			continue
+		}
+		if limit == 0 {
+			return page, true
+		}
+		page.Add(index)
+		limit--
+	}
+	return page, false
+}
+
+func (d *delivery) selectPeers(query *PeersQuery) memberset.Set {
+	members := d.record.Targets
+	if query.RequiredOnly {
+		members = d.record.Required
+	}
+	switch {
+	case query.State == nil:
+		return members
+	case *query.State == PeerPending:
+		return members.Intersection(d.receipts.getPending())
+	case *query.State == PeerDelivered:
+		return d.receipts.getDelivered(members)
+	default:
+		return members.Difference(d.receipts.getPending()).Difference(d.receipts.getDelivered(members))
+	}
+}
+
+func (s *state) appendPeers(peers []Peer, e *entry, d *delivery, members memberset.Set) []Peer {
+	pending, late, applied := d.receipts.getPending(), d.receipts.getLate(), d.receipts.getApplied(members)
+	blockers := s.findBlockers(e, d.site, members.Intersection(pending))
+	for index := range members.All() {
+		peer := Peer{
+			Site: d.site.name, Index: index, State: PeerDelivered, Required: d.record.Required.Contains(index),
+			LateReceipt: late.Contains(index), Applied: applied.Contains(index),
+		}
+		if member := d.site.getRoster().GetMember(index); member != nil {
+			peer.Name = member.Name
+		}
+		if pending.Contains(index) {
+			peer.State, peer.BlockedBy = PeerPending, blockers[index]
+		} else if refusal := d.receipts.findRefusal(index); refusal != nil {
+			peer.State, peer.Reason, peer.Detail = PeerRefused, refusal.Reason, refusal.Detail
+		}
+		peers = append(peers, peer)
+	}
+	return peers
+}
+
+// findBlockers returns, for each of members that has one, its first pending message before e. It consumes members.
+func (s *state) findBlockers(e *entry, target *site, members memberset.Set) map[memberset.Index]*message.ID {
+	blockers := map[memberset.Index]*message.ID{}
+	previous := message.Serial{Epoch: e.getSerial().Epoch, Sequence: e.getSerial().Sequence - 1}
+	for item := range s.senders[e.header.ID.Sender].streams[target].findOpen(stillPending, message.Serial{}, previous, &members) {
+		blocked := members.Intersection(item.getReceipts().getPending())
+		for index := range blocked.All() {
+			blockers[index] = &item.entry.header.ID
+		}
+		members.RemoveAll(blocked)
+	}
+	return blockers
+}
+
+// diffEvents returns what changed in e since reported, which has the receipts of each
+// delivery as a watch last reported them, or nil for none. It updates reported.
+func diffEvents(e *entry, reported []*receipts) *Events {
+	events := &Events{IsInitial: reported[0] == nil, Outcome: e.getOutcome(LevelDelivered), AppliedOutcome: e.getOutcome(LevelApplied)}
+	for slot, d := range e.progress.deliveries {
+		events.PendingCount += d.receipts.getPending().Len()
+		if d.receipts != reported[slot] {
+			events.Sites = append(events.Sites, d.diffReceipts(reported[slot]))
+			reported[slot] = d.receipts
+		}
+	}
+	return events
+}
+
+func (d *delivery) diffReceipts(before *receipts) SiteEvents {
+	events := SiteEvents{Site: d.site.name}
+	if before == nil {
+		events.Targets, events.Required = d.record.Targets, d.record.Required
+		before = &receipts{awaited: levelSets{events.Targets, events.Targets}}
+	}
+	events.Delivered = d.receipts.getDelivered(before.getPending())
+	events.Applied = d.receipts.getApplied(before.awaited[LevelApplied])
+	events.LateReceipt = d.receipts.getLate().Intersection(before.awaited[LevelDelivered])
+	for _, refusal := range d.receipts.refusals {
+		if refusal.Members = refusal.Members.Intersection(before.getPending()); !refusal.Members.IsEmpty() {
+			events.Refusals = append(events.Refusals, refusal)
+		}
+	}
+	return events
+}

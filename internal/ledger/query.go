@@ -1,0 +1,98 @@
+package ledger
+
+import (
+	"github.com/kernwick/kernwick/internal/memberset"
+	"github.com/kernwick/kernwick/internal/monotonic"
+)
+
+// answerQuery answers from a state that was current at currentAt.
+func (r *Replica) answerQuery(now, currentAt monotonic.Time, request *Request, c *call) {
+	if !c.isActive() {
+		return
+	}
+	response := &Response{}
+	switch {
+	case request.Events != nil, request.Status != nil && request.Status.Watch:
+		r.watchMessage(request, c)
+		return
+	case request.Clearance != nil && request.Clearance.Watch:
+		r.watchClearance(now, currentAt, request.Clearance, c)
+		return
+	case request.Clearance != nil:
+		response.Clearance, response.Err = r.evaluateClearance(now, currentAt, request.Clearance)
+	case request.Status != nil:
+		var e *entry
+		if e, response.Err = r.state.findEntry(request.Status.ID); e != nil {
+			response.Status = r.state.getStatus(e)
+		}
+	case request.Resolve != nil:
+		response.Resolved, response.Err = r.state.resolveTargets(request.Resolve)
+	case request.List != nil:
+		response.List, response.Err = r.state.listMessages(request.List)
+	case request.Peers != nil:
+		response.Peers, response.Err = r.state.listPeers(request.Peers)
+	case request.Members != nil:
+		response.Members, response.Err = r.listMembers(now, request.Members)
+	default:
+		response.Health = r.getHealth(now)
+	}
+	c.send(response)
+}
+
+func (r *Replica) evaluateClearance(now, currentAt monotonic.Time, query *ClearanceQuery) (*Clearance, *Error) {
+	if query.Level > LevelApplied {
+		return nil, errorf(Invalid, "level", "level %s must be delivered or applied", query.Level)
+	}
+	clearance, err := r.state.readClearance(query, r.config.Limits.RobotClasses, r.clock.getUpper(now))
+	if err == nil {
+		clearance.ValidFor = max(min(clearance.ValidFor, MaxClearanceValidity-now.Sub(currentAt)), 0)
+	}
+	return clearance, err
+}
+
+func (r *Replica) listMembers(now monotonic.Time, query *MembersQuery) (*MemberList, *Error) {
+	selected, err := r.state.selectMembers(query)
+	if err != nil {
+		return nil, err
+	}
+	limit := clampLimit(query.Limit, MaxMemberLimit, MaxMemberLimit)
+	page, isTruncated := selectPage(selected, limit, func(index memberset.Index) bool { return index >= query.Start })
+	list := &MemberList{RosterVersion: r.Roster().Version, Members: make([]Member, 0, page.Len())}
+	for index := range page.All() {
+		member := Member{Index: index}
+		if !query.PresenceOnly {
+			member = r.state.describeMember(index, r.clock.getUpper(now))
+		}
+		r.addPresence(now, &member)
+		list.Members = append(list.Members, member)
+		if isTruncated {
+			list.Next = index + 1
+		}
+	}
+	return list, nil
+}
+
+func (r *Replica) getHealth(now monotonic.Time) *Health {
+	current, live := r.state, r.state.own.index.Live()
+	health := &Health{
+		Site: r.config.Site, Epoch: current.Epoch, RosterVersion: r.Roster().Version, Zones: r.Roster().Zones, MemberCount: live.Len(),
+		UnknownPositionCount: current.selectRobots(r.config.Limits.RobotClasses).Difference(current.members.positioned).Len(),
+		PositionsStale:       r.clock.getUpper(now) >= current.PositionFeed.getDeadline(),
+		SourceSequence:       current.PositionFeed.SourceSequence,
+		SenderCount:          len(current.senders), MessageCount: len(current.entries),
+		RetainedCount: len(current.entries) - len(current.expired), RetainedBytes: current.retainedBytes,
+	}
+	health.Leader, health.Term = r.Leader()
+	for index := range live.All() {
+		if isRecent(now, r.presence.get(index).seenAt) {
+			health.ConnectedCount++
+		}
+	}
+	for _, voter := range r.group.GetHealth(now) {
+		health.Voters = append(health.Voters, VoterHealth{
+			Name: voter.Name, Reachable: voter.IsLeader || voter.IsReachable, Recovering: voter.IsRecovering || voter.IsLearner,
+			StorageFailed: voter.IsStorageFailed, Lag: voter.LagEntries,
+		})
+	}
+	return health
+}

@@ -1,0 +1,181 @@
+package ledger
+
+import (
+	"fmt"
+	"log/slog"
+
+	"github.com/kernwick/kernwick/internal/codec"
+	"github.com/kernwick/kernwick/internal/consensus"
+	"github.com/kernwick/kernwick/internal/feed"
+	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/roster"
+)
+
+// The first byte of a message between voters.
+const (
+	consensusMessage = iota
+	clockQueryMessage
+	clockAnswerMessage
+)
+
+// maxAdvanceRounds bounds the rounds of one Advance, each of which may cause further proposals.
+const maxAdvanceRounds = 4
+
+// Replica is one voter's copy of one site's ledger. It is part of the protocol core and not safe for concurrent use.
+type Replica struct {
+	config ReplicaConfig
+	group  *consensus.Group
+	state  *state
+	clock  clock
+	// leadership is nil unless the group's leader is this node.
+	leadership *leadership
+	presence   presenceTable
+	// offeredRosters has the genesis and gossiped rosters that are newer than the committed ones, sorted by site.
+	offeredRosters []*roster.Roster
+	// hasNewWork means that the group has a proposal or a read that it has not advanced.
+	hasNewWork bool
+}
+
+// OpenReplica loads the replica from config.FS. It serves once Advance has brought it up to date and it leads.
+func OpenReplica(now monotonic.Time, config ReplicaConfig) (*Replica, error) {
+	own := roster.FindSite(config.Site, config.Rosters)
+	if own == nil {
+		return nil, fmt.Errorf("rosters do not include site %q", config.Site)
+	}
+	voters := listDesiredVoters(own, config.Rosters)
+	if len(voters) == 0 {
+		return nil, fmt.Errorf("rosters do not describe the %d voters of site %q", len(own.Voters), config.Site)
+	}
+	config.Limits = config.Limits.WithDefaults()
+	if reserve := config.Limits.SafetyReservePercent; reserve < 0 || reserve > 100 {
+		return nil, fmt.Errorf("safety reserve %d must be a percentage from 1 to 100", reserve)
+	}
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	config.Logger = config.Logger.With("ledger", config.Site)
+	r := &Replica{config: config, clock: clock{lowerOffset: -int64(now)}}
+	r.state = newState(config.Site, machine{r})
+	r.offerGenesisRosters()
+	var err error
+	r.group, err = consensus.Open(now, consensus.Config{
+		Self: config.Self, Voters: voters, StateMachine: machine{r},
+		FS: config.FS, Submit: config.Submit, Random: config.Random, Logger: config.Logger,
+		Send: func(name string, isBulk bool, data []byte) {
+			config.Host.SendToVoter(name, isBulk, append(append(make([]byte, 0, 1+len(data)), consensusMessage), data...))
+		},
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open the ledger of site %s: %w", config.Site, err)
+	}
+	return r, nil
+}
+
+// HandleMessage processes what another voter passed to Host.SendToVoter. It does not retain data.
+func (r *Replica) HandleMessage(now monotonic.Time, from string, data []byte) error {
+	reader := codec.NewReader(data)
+	switch kind := reader.Byte(); {
+	case reader.Err() != nil:
+	case kind == consensusMessage:
+		return r.group.HandleMessage(now, from, reader.Rest())
+	case kind == clockQueryMessage:
+		r.config.Host.SendToVoter(from, false, r.clock.answerQuery(now, &reader))
+	case kind == clockAnswerMessage && r.leadership == nil:
+		r.clock.handleAnswer(now, &reader, &r.state.Stamp)
+	default:
+		// An answer that arrived after an election, or a message of a later version.
+		return nil
+	}
+	return reader.Finish()
+}
+
+// HandleVoterUnreachable reports that the link to name is down or unresponsive.
+func (r *Replica) HandleVoterUnreachable(now monotonic.Time, name string) {
+	r.group.HandleUnreachable(now, name)
+}
+
+// Advance proposes, applies and notifies what is due, and returns the next deadline.
+func (r *Replica) Advance(now monotonic.Time) monotonic.Time {
+	r.advanceLeadership(now)
+	for range maxAdvanceRounds {
+		r.hasNewWork = false
+		deadline := r.group.Advance(now)
+		deadline = min(deadline, r.advanceLeadership(now), r.synchronizeClock(now))
+		if !r.hasNewWork {
+			return deadline
+		}
+	}
+	return now
+}
+
+// synchronizeClock keeps a follower able to continue the leader's upper clock.
+func (r *Replica) synchronizeClock(now monotonic.Time) monotonic.Time {
+	leader, _ := r.group.Leader()
+	if leader == "" || leader == r.config.Self || r.state.Stamp.ClockID == 0 {
+		return monotonic.Never
+	}
+	if query := r.clock.makeQuery(now); query != nil {
+		r.config.Host.SendToVoter(leader, false, query)
+	}
+	return r.clock.nextQueryAt
+}
+
+// Close ends every request in progress with NotLeader and releases the files.
+func (r *Replica) Close() error {
+	r.stepDown()
+	return r.group.Close()
+}
+
+// Leader returns the name of the known leader, or "", and the term. The name is this node's only while IsLeader.
+func (r *Replica) Leader() (name string, term uint64) {
+	name, term = r.group.Leader()
+	if name == r.config.Self && !r.IsLeader() {
+		name = ""
+	}
+	return name, term
+}
+
+// IsLeader reports whether this replica leads and is able to serve.
+func (r *Replica) IsLeader() bool { return r.leadership != nil && r.state.hasEpoch() }
+
+// Voters returns the names of the nodes that take part in the ledger, including those that are joining.
+func (r *Replica) Voters() []string {
+	var names []string
+	for _, voter := range r.group.Voters() {
+		names = append(names, voter.Name)
+	}
+	return names
+}
+
+// CurrentAt returns an instant such that the feeds hold everything that was committed before it, or 0 unless IsLeader.
+func (r *Replica) CurrentAt() monotonic.Time {
+	if !r.IsLeader() {
+		return 0
+	}
+	return r.group.CurrentAt()
+}
+
+// Feed returns the feed for a target site, which the caller must not modify. After
+// Host.HandleFeedChange the result may be another Feed, or have another epoch.
+func (r *Replica) Feed(site string) *feed.Feed {
+	if target := r.state.findSite(site); target != nil {
+		return target.feed
+	}
+	return &feed.Feed{Base: feed.Base{Epoch: r.state.Epoch}}
+}
+
+// Roster returns the committed roster of the ledger's site, or the genesis roster until there is one.
+func (r *Replica) Roster() *roster.Roster {
+	if r.state.own == nil {
+		return roster.FindSite(r.config.Site, r.config.Rosters)
+	}
+	return r.state.own.getRoster()
+}
+
+// Rosters returns the committed roster of every site, including those that AddSite brought.
+func (r *Replica) Rosters() []*roster.Roster { return r.state.listRosters() }
+
+// ListSitesToResolve returns the other sites whose positions the selectors of request need.
+func (r *Replica) ListSitesToResolve(request *Publish) []string {
+	return r.state.listSitesToResolve(request)
+}

@@ -1,0 +1,269 @@
+// Package ledger is the replicated state of one site: its roster and positions,
+// the order and the receipts of its senders' messages, and the feeds that relays
+// disseminate. A deterministic state machine holds the state, and a Replica
+// runs it on a consensus group and serves requests while it is the leader.
+package ledger
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/identity"
+	"github.com/kernwick/kernwick/internal/memberset"
+	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/receipt"
+	"github.com/kernwick/kernwick/internal/roster"
+)
+
+// Request is one operation on the ledger of one site. Exactly one pointer field
+// is set. Every request may be issued again with the same Nonce. A request about
+// a message goes to the site of its sender, and one about a member to the member's site.
+type Request struct {
+	// Nonce deduplicates a mutation that is issued again. Zero disables that.
+	Nonce uint64 `cbor:"1,keyasint,omitempty"`
+	// Caller names the API token, for the audit log.
+	Caller string `cbor:"2,keyasint,omitempty"`
+
+	// Publish is answered with Status.
+	Publish *Publish `cbor:"3,keyasint,omitempty"`
+	// Expire is answered with Status.
+	Expire *Expire `cbor:"4,keyasint,omitempty"`
+	// Register is answered with Registered.
+	Register *Register `cbor:"5,keyasint,omitempty"`
+	// SetPositions is answered with an empty Response.
+	SetPositions *SetPositions `cbor:"6,keyasint,omitempty"`
+	// Immobilize is answered with Member.
+	Immobilize *Immobilize `cbor:"7,keyasint,omitempty"`
+	// SetLabels is answered with Member.
+	SetLabels *SetLabels `cbor:"8,keyasint,omitempty"`
+	// Enroll is answered with Member.
+	Enroll *Enroll `cbor:"9,keyasint,omitempty"`
+	// Remove is answered with Member.
+	Remove *Remove `cbor:"10,keyasint,omitempty"`
+	// DeclareZones is answered with an empty Response.
+	DeclareZones *DeclareZones `cbor:"11,keyasint,omitempty"`
+	// SetVoters is answered with an empty Response.
+	SetVoters *SetVoters `cbor:"12,keyasint,omitempty"`
+	// AddSite is answered with an empty Response.
+	AddSite *AddSite `cbor:"13,keyasint,omitempty"`
+	// RevokeToken is answered with an empty Response.
+	RevokeToken *roster.RevokedToken `cbor:"14,keyasint,omitempty"`
+	// Recover is answered with an empty Response.
+	Recover *Recover `cbor:"15,keyasint,omitempty"`
+
+	// Resolve is answered with Resolved.
+	Resolve *Resolve `cbor:"16,keyasint,omitempty"`
+	// Status is answered with Status.
+	Status *StatusQuery `cbor:"17,keyasint,omitempty"`
+	// List is answered with List.
+	List *ListQuery `cbor:"18,keyasint,omitempty"`
+	// Peers is answered with Peers.
+	Peers *PeersQuery `cbor:"19,keyasint,omitempty"`
+	// Events is answered with a stream of Events.
+	Events *EventsQuery `cbor:"20,keyasint,omitempty"`
+	// Clearance is answered with Clearance.
+	Clearance *ClearanceQuery `cbor:"21,keyasint,omitempty"`
+	// Members is answered with Members.
+	Members *MembersQuery `cbor:"22,keyasint,omitempty"`
+	// Health is answered with Health.
+	Health *HealthQuery `cbor:"23,keyasint,omitempty"`
+}
+
+// IfLatestNone is the Publish.IfLatest that requires a subject without a message.
+const IfLatestNone = "none"
+
+// Publish orders one message and freezes its targets.
+type Publish struct {
+	Sender message.Sender `cbor:"1,keyasint"`
+	// To selects the targets. Require selects among them; empty means all.
+	To                string    `cbor:"2,keyasint"`
+	Require           string    `cbor:"3,keyasint,omitempty"`
+	AllowEmptyRequire bool      `cbor:"4,keyasint,omitempty"`
+	Threshold         Threshold `cbor:"5,keyasint"`
+	// Priority has no default here: its zero value is message.Safety.
+	Priority message.Priority `cbor:"6,keyasint"`
+	// Retention is DefaultRetention if zero.
+	Retention time.Duration `cbor:"7,keyasint,omitempty"`
+	// MinFormat is raised to v1, and to v2 if there are Attributes.
+	MinFormat   message.Format      `cbor:"8,keyasint,omitempty"`
+	ContentType string              `cbor:"9,keyasint,omitempty"`
+	Attributes  []message.Attribute `cbor:"10,keyasint,omitempty"`
+	Subject     string              `cbor:"11,keyasint,omitempty"`
+	// IfLatest is empty, IfLatestNone, or the ID of the latest message on Subject.
+	IfLatest string `cbor:"12,keyasint,omitempty"`
+	// IdempotencyKey is scoped to Sender. Without one, Request.Nonce deduplicates.
+	IdempotencyKey string         `cbor:"13,keyasint,omitempty"`
+	Size           uint32         `cbor:"14,keyasint"`
+	Digest         message.Digest `cbor:"15,keyasint"`
+	// Payload is the whole payload. If Size exceeds MaxInlinePayload, the engine
+	// stores it on a majority of voters and clears the field.
+	Payload []byte `cbor:"16,keyasint,omitempty"`
+
+	// Resolved has the answer of each site in Replica.ListSitesToResolve. If one
+	// did not answer, the engine sets ResolveError instead.
+	Resolved     []SiteTargets `cbor:"17,keyasint,omitempty"`
+	ResolveError string        `cbor:"18,keyasint,omitempty"`
+}
+
+// Resolve evaluates the selectors of a publish on this site's current positions.
+type Resolve struct {
+	To, Require string
+}
+
+// Expire ends the retention of a message now.
+type Expire struct {
+	ID message.ID
+}
+
+// Register starts a new incarnation of a member if Expected is its current one.
+type Register struct {
+	Member       memberset.Index
+	Nonce        uint64
+	Expected     receipt.Incarnation
+	Capabilities identity.Capabilities
+}
+
+// SetPositions changes the zones of the named members, all or none.
+type SetPositions struct {
+	// Positions maps a name to its zones. No zones means an unknown position.
+	Positions map[string][]string
+	// SourceSequence, if set, must not be lower than the last one.
+	SourceSequence *uint64
+	// TTL, if set, is how long positions stay valid from now; zero means forever.
+	// If it is nil, an empty batch or one with a SourceSequence renews the last TTL.
+	TTL *time.Duration
+}
+
+// Immobilize states that a robot cannot move, so that it does not block clearance.
+type Immobilize struct {
+	Name   string
+	Reason string
+	// Duration is at most MaxImmobilization. Zero withdraws the statement.
+	Duration time.Duration
+}
+
+// SetLabels merges user labels.
+type SetLabels struct {
+	Name   string
+	Set    map[string]string
+	Delete []string
+}
+
+// Enroll adds a member. Repeating it with the same name and key returns the same member.
+type Enroll struct {
+	Name      string
+	Class     string
+	Role      identity.Role
+	PublicKey identity.PublicKey
+	Labels    map[string]string
+	Zones     []string
+	// Address and BytesPerSecond are for relays and gateways.
+	Address        netip.AddrPort
+	BytesPerSecond uint64
+}
+
+// Remove removes a member for good and refuses its pending messages.
+type Remove struct {
+	Name string
+}
+
+// DeclareZones adds zones to the site.
+type DeclareZones struct {
+	Zones []string
+}
+
+// SetVoters replaces the voters of the site's ledger.
+type SetVoters struct {
+	// Names are gateways of any site.
+	Names []string
+}
+
+// AddSite imports the genesis roster of a new site. Gossip spreads it from there.
+type AddSite struct {
+	Roster *roster.Roster
+}
+
+// Recover continues a ledger that has lost its quorum for good, under a new epoch.
+// It may lose acknowledged changes. A replica that is not the leader handles it.
+type Recover struct {
+	// Survivors are the gateways that become the voters, beside the one that handles the request.
+	Survivors []string
+}
+
+// Level is the strength of the confirmation that a wait or a clearance requires.
+type Level uint8
+
+const (
+	// LevelDelivered requires a durable receipt.
+	LevelDelivered Level = iota
+	// LevelApplied requires that the application has committed the message.
+	LevelApplied
+)
+
+// StatusQuery reads the status of a message.
+type StatusQuery struct {
+	ID message.ID
+	// Watch streams the status after each change, until it is cancelled or the message is purged.
+	Watch bool
+	// OutcomeOnly limits a watch to changes of Outcome and AppliedOutcome.
+	OutcomeOnly bool
+}
+
+// ListQuery lists the messages of the site's senders, newest first. Zero fields do not filter.
+type ListQuery struct {
+	Sender message.Sender
+	// Peer is the name of a target, of any site.
+	Peer    string
+	Outcome *Outcome
+	// Before is a Status.Number, usually MessageList.Next: only lower numbers are listed.
+	Before uint64
+	// Limit is DefaultListLimit if zero, and at most MaxListLimit.
+	Limit int
+}
+
+// PeersQuery lists the targets of a message, by site and index.
+type PeersQuery struct {
+	ID    message.ID
+	State *PeerState
+	// RequiredOnly omits the targets whose receipts do not count.
+	RequiredOnly bool
+	// After is PeerList.Next of the previous page.
+	After string
+	// Limit is DefaultPeerLimit if zero, and at most MaxPeerLimit.
+	Limit int
+}
+
+// EventsQuery streams the states of a message's targets, then each change,
+// until it is cancelled or the message is purged.
+type EventsQuery struct {
+	ID message.ID
+}
+
+// ClearanceQuery asks whether every robot in Zone has confirmed the message.
+type ClearanceQuery struct {
+	ID    message.ID
+	Zone  string
+	Level Level
+	// Watch streams each change, and a heartbeat about every ClearanceHeartbeatInterval.
+	Watch bool
+}
+
+// MembersQuery lists the members of the site, by index.
+type MembersQuery struct {
+	// Selector filters if it is not empty.
+	Selector string
+	// Indexes filters if it is not empty.
+	Indexes memberset.Set
+	// IncludeRemoved also lists removed members.
+	IncludeRemoved bool
+	// PresenceOnly fills only Index, Connection, StorageFailed, Transferring and
+	// LastSeenAt. These are soft state, so the answer needs no quorum round trip.
+	PresenceOnly bool
+	// Start is the lowest index to list, usually MemberList.Next.
+	Start memberset.Index
+	// Limit is MaxMemberLimit if zero or higher.
+	Limit int
+}
+
+// HealthQuery reads the state of the site's ledger.
+type HealthQuery struct{}

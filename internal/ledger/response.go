@@ -1,0 +1,283 @@
+package ledger
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/identity"
+	"github.com/kernwick/kernwick/internal/memberset"
+	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/receipt"
+	"github.com/kernwick/kernwick/internal/wire"
+)
+
+// Response answers a Request with Err, or with the field that the request names.
+// It may be handed to another goroutine. Its sets, maps and slices are read-only.
+// Wall-clock times are for display, and no decision depends on them.
+type Response struct {
+	Err *Error `cbor:"1,keyasint,omitempty"`
+	// More means that the request is a watch and further responses follow.
+	More bool `cbor:"2,keyasint,omitempty"`
+
+	Status     *Status          `cbor:"3,keyasint,omitempty"`
+	Registered *wire.Registered `cbor:"4,keyasint,omitempty"`
+	Resolved   *SiteTargets     `cbor:"5,keyasint,omitempty"`
+	List       *MessageList     `cbor:"6,keyasint,omitempty"`
+	Peers      *PeerList        `cbor:"7,keyasint,omitempty"`
+	Events     *Events          `cbor:"8,keyasint,omitempty"`
+	Clearance  *Clearance       `cbor:"9,keyasint,omitempty"`
+	Member     *Member          `cbor:"10,keyasint,omitempty"`
+	Members    *MemberList      `cbor:"11,keyasint,omitempty"`
+	Health     *Health          `cbor:"12,keyasint,omitempty"`
+}
+
+// SiteTargets is the result of the selectors of a publish in one site.
+type SiteTargets struct {
+	Site              string
+	RosterVersion     uint64
+	Targets, Required memberset.Set
+}
+
+// Counts divides a set of targets by state. Applied is a subset of Delivered.
+type Counts struct {
+	_                                           struct{} `cbor:",toarray"`
+	Total, Delivered, Pending, Refused, Applied int
+}
+
+// Status describes a message and the progress of its delivery.
+type Status struct {
+	ID message.ID `cbor:"1,keyasint"`
+	// Number is the order of acceptance among all messages of the sender's site.
+	Number      uint64              `cbor:"2,keyasint"`
+	Priority    message.Priority    `cbor:"3,keyasint"`
+	MinFormat   message.Format      `cbor:"4,keyasint"`
+	Size        uint32              `cbor:"5,keyasint"`
+	Digest      message.Digest      `cbor:"6,keyasint"`
+	ContentType string              `cbor:"7,keyasint,omitempty"`
+	Subject     string              `cbor:"8,keyasint,omitempty"`
+	Attributes  []message.Attribute `cbor:"9,keyasint,omitempty"`
+
+	// Outcome is at LevelDelivered, and AppliedOutcome at LevelApplied.
+	Outcome        Outcome      `cbor:"10,keyasint"`
+	AppliedOutcome Outcome      `cbor:"11,keyasint"`
+	ThresholdCount int          `cbor:"12,keyasint"`
+	Targets        Counts       `cbor:"13,keyasint"`
+	Required       Counts       `cbor:"14,keyasint"`
+	Sites          []SiteStatus `cbor:"15,keyasint"`
+	// BlockedBy lists earlier messages of the sender, with a less urgent priority,
+	// that pending targets must receive first.
+	BlockedBy []message.ID `cbor:"16,keyasint,omitempty"`
+
+	AcceptedAt time.Time `cbor:"17,keyasint"`
+	// CompletedAt is zero unless Outcome is Complete.
+	CompletedAt time.Time `cbor:"18,keyasint"`
+	ExpiresAt   time.Time `cbor:"19,keyasint"`
+	Expired     bool      `cbor:"20,keyasint,omitempty"`
+	// Superseded means that the sender has a later message on Subject.
+	Superseded bool `cbor:"21,keyasint,omitempty"`
+	// Replayed is set in the answer to a publish whose idempotency key was known.
+	Replayed bool `cbor:"22,keyasint,omitempty"`
+}
+
+// GetOutcome returns the outcome at level.
+func (s *Status) GetOutcome(level Level) Outcome {
+	if level == LevelApplied {
+		return s.AppliedOutcome
+	}
+	return s.Outcome
+}
+
+// SiteStatus is the part of a Status for one target site.
+type SiteStatus struct {
+	_    struct{} `cbor:",toarray"`
+	Site string
+	// RosterVersion is the version on which the selectors were evaluated.
+	RosterVersion     uint64
+	Targets, Required Counts
+}
+
+// MessageList is one page of messages. Its statuses have no Sites and no BlockedBy.
+type MessageList struct {
+	Messages []Status
+	// Next is ListQuery.Before for the next page, or 0 on the last. The work per
+	// page is bounded, so a page before the last may be short or empty.
+	Next uint64
+}
+
+// Peer is the state of one target of a message.
+type Peer struct {
+	_    struct{} `cbor:",toarray"`
+	Site string
+	// Name is empty if gossip has not yet brought the roster version that has Index.
+	Name     string
+	Index    memberset.Index
+	State    PeerState
+	Required bool
+	// Reason and Detail explain Refused.
+	Reason Reason
+	Detail string
+	// BlockedBy is, for Pending, the sender's earliest message that the peer has not resolved, if that is another one.
+	BlockedBy   *message.ID
+	LateReceipt bool
+	Applied     bool
+}
+
+// PeerList is one page of targets.
+type PeerList struct {
+	Peers []Peer
+	// Next is PeersQuery.After for the next page, or empty on the last.
+	Next string
+}
+
+// Events is one step of a peer-event watch.
+type Events struct {
+	_ struct{} `cbor:",toarray"`
+	// IsInitial means that Sites has the whole current state instead of changes.
+	// It is set in the first response, and again whenever the request was reissued.
+	IsInitial               bool
+	Outcome, AppliedOutcome Outcome
+	// PendingCount is the number of targets, in all sites, that are still pending.
+	PendingCount int
+	Sites        []SiteEvents
+}
+
+// SiteEvents has the members of one site that entered a state or gained a flag.
+type SiteEvents struct {
+	_    struct{} `cbor:",toarray"`
+	Site string
+	// Targets and Required are set if Events.IsInitial. A target that is in
+	// neither Delivered nor Refusals is pending.
+	Targets, Required memberset.Set
+	Delivered         memberset.Set
+	Refusals          []Refusal
+	LateReceipt       memberset.Set
+	Applied           memberset.Set
+}
+
+// Refusal is a set of targets that were refused for the same cause.
+type Refusal struct {
+	_       struct{} `cbor:",toarray"`
+	Reason  Reason
+	Detail  string
+	Members memberset.Set
+}
+
+// Cause says why a zone is not clear. The values appear in the HTTP API.
+type Cause string
+
+// Causes that concern the whole clearance.
+const (
+	CauseSubjectMismatch Cause = "subject_mismatch"
+	CauseSuperseded      Cause = "superseded"
+	CauseExpired         Cause = "expired"
+	CausePositionsStale  Cause = "positions_stale"
+)
+
+// Causes that concern one robot.
+const (
+	CausePending         Cause = "pending"
+	CauseRefused         Cause = "refused"
+	CauseRemoved         Cause = "removed"
+	CauseNotTargeted     Cause = "not_targeted"
+	CauseRestarted       Cause = "restarted"
+	CauseNotApplied      Cause = "not_applied"
+	CauseUnknownPosition Cause = "unknown_position"
+)
+
+// Clearance says whether a zone was clear at one instant between request and response.
+type Clearance struct {
+	Clear bool
+	// Cause is empty if only robots block, or nothing does.
+	Cause Cause
+	// Total is the number of robots positioned in the zone.
+	Total    int
+	Blocking []BlockingRobot
+	// Overrides lists the robots that would block if they were not immobilized.
+	Overrides []Override
+	// ValidFor is how long the reader of a watch may rely on this response without another.
+	ValidFor time.Duration
+	// IsHeartbeat means that nothing has changed since the previous response of the watch.
+	IsHeartbeat bool
+}
+
+// BlockingRobot is a robot that prevents clearance.
+type BlockingRobot struct {
+	Name  string
+	Index memberset.Index
+	Cause Cause
+}
+
+// Override is a statement that a robot is immobilized.
+type Override struct {
+	Name, Reason, Caller string
+	Until                time.Time
+}
+
+// Member describes a member of the site.
+type Member struct {
+	Index     memberset.Index    `cbor:"1,keyasint"`
+	Site      string             `cbor:"2,keyasint,omitempty"`
+	Name      string             `cbor:"3,keyasint,omitempty"`
+	Class     string             `cbor:"4,keyasint,omitempty"`
+	Role      identity.Role      `cbor:"5,keyasint,omitempty"`
+	PublicKey identity.PublicKey `cbor:"6,keyasint,omitzero"`
+	Labels    map[string]string  `cbor:"7,keyasint,omitempty"`
+	Address   netip.AddrPort     `cbor:"8,keyasint,omitzero"`
+	Removed   bool               `cbor:"9,keyasint,omitempty"`
+	IsVoter   bool               `cbor:"10,keyasint,omitempty"`
+	// Zones is empty if the position is unknown.
+	Zones       []string  `cbor:"11,keyasint,omitempty"`
+	Immobilized *Override `cbor:"12,keyasint,omitempty"`
+	// Incarnation is 0, and Capabilities nil, until the member has registered.
+	Incarnation  receipt.Incarnation    `cbor:"13,keyasint,omitempty"`
+	Capabilities *identity.Capabilities `cbor:"14,keyasint,omitempty"`
+
+	Connection    Connection `cbor:"15,keyasint,omitempty"`
+	StorageFailed bool       `cbor:"16,keyasint,omitempty"`
+	Transferring  bool       `cbor:"17,keyasint,omitempty"`
+	// Relay is the relay that last reported the member.
+	Relay string `cbor:"18,keyasint,omitempty"`
+	// LastSeenAt is zero if no relay has reported the member to this replica.
+	LastSeenAt time.Time `cbor:"19,keyasint,omitzero"`
+}
+
+// MemberList is one page of members.
+type MemberList struct {
+	RosterVersion uint64
+	Members       []Member
+	// Next is MembersQuery.Start for the next page, or 0 on the last.
+	Next memberset.Index
+}
+
+// Health describes a ledger that has a quorum. One that has none does not answer.
+type Health struct {
+	Site          string
+	Leader        string
+	Term          uint64
+	Epoch         message.Epoch
+	Voters        []VoterHealth
+	RosterVersion uint64
+	Zones         []string
+
+	MemberCount, ConnectedCount int
+	// UnknownPositionCount is the number of robots without a position.
+	UnknownPositionCount int
+	PositionsStale       bool
+	SourceSequence       uint64
+
+	SenderCount int
+	// MessageCount includes expired messages that are not yet purged.
+	MessageCount, RetainedCount int
+	RetainedBytes               uint64
+}
+
+// VoterHealth is the leader's view of one voter.
+type VoterHealth struct {
+	Name      string
+	Reachable bool
+	// Recovering means that the voter is catching up and does not count toward a quorum yet.
+	Recovering    bool
+	StorageFailed bool
+	// Lag is the number of committed log entries that the voter has not acknowledged.
+	Lag uint64
+}

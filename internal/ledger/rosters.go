@@ -1,0 +1,212 @@
+package ledger
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/consensus"
+	"github.com/kernwick/kernwick/internal/feed"
+	"github.com/kernwick/kernwick/internal/identity"
+	"github.com/kernwick/kernwick/internal/memberset"
+	"github.com/kernwick/kernwick/internal/roster"
+)
+
+const (
+	// maxRosterBytes keeps a roster small enough for one log entry of another site's ledger.
+	maxRosterBytes = consensus.MaxProposalBytes - 64<<10
+	// faultTolerantVoterCount is the smallest voter set that survives the loss of a machine.
+	faultTolerantVoterCount = 3
+)
+
+// isNewerRoster reports whether importRoster would accept offered.
+func (s *state) isNewerRoster(offered *roster.Roster) bool {
+	known := s.findSite(offered.Site)
+	if known == nil {
+		return len(s.sites) < MaxSiteCount
+	}
+	return offered.Version > known.getRoster().Version
+}
+
+// importRoster adopts a genesis or gossiped roster if it is newer.
+func (s *state) importRoster(offered *roster.Roster) {
+	if !s.isNewerRoster(offered) {
+		return
+	}
+	isGenesis := s.own == nil
+	s.installRoster(offered)
+	switch {
+	case offered.Site != s.siteName:
+	case isGenesis:
+		for i := range offered.Members {
+			s.members.setZones(memberset.Index(i), offered.Members[i].InitialZones)
+		}
+	default:
+		// Only this ledger writes its roster, so a newer one proves that it has lost state.
+		s.invalidateClearance()
+	}
+}
+
+// installRoster makes next the roster of its site and refuses the pending messages of newly removed members.
+func (s *state) installRoster(next *roster.Roster) {
+	index := roster.NewLabelIndex(next)
+	position, found := s.searchSite(next.Site)
+	if !found {
+		s.sites = slices.Insert(s.sites, position, &site{name: next.Site, index: index, feed: &feed.Feed{Base: feed.Base{Epoch: s.Epoch}}})
+		s.observer.handleFeedChange(next.Site)
+	}
+	target := s.sites[position]
+	removed := index.Removed().Difference(target.index.Removed())
+	target.index = index
+	if next.Site == s.siteName {
+		s.own = target
+		for len(s.members.states) < len(next.Members) {
+			s.members.states = append(s.members.states, memberState{})
+		}
+		s.clearanceVersion++
+	}
+	if !removed.IsEmpty() {
+		s.refuseRemoved(target, removed)
+	}
+	s.observer.handleRosterChange()
+}
+
+// growRoster installs next, a version of the own roster that may be larger, unless it is too large.
+func (s *state) growRoster(next *roster.Roster) *Error {
+	if err := checkRosterSize(next); err != nil {
+		return err
+	}
+	s.installRoster(next)
+	return nil
+}
+
+func checkRosterSize(checked *roster.Roster) *Error {
+	if size := len(checked.Append(nil)); size > maxRosterBytes || uint64(len(checked.Members)) > roster.MaxMemberCount {
+		return errorf(NoCapacity, "", "the roster of site %s would have %d members in %d bytes; the limits are %d and %d",
+			checked.Site, len(checked.Members), size, roster.MaxMemberCount, maxRosterBytes)
+	}
+	return nil
+}
+
+func (s *state) addSite(genesis *roster.Roster) *Error {
+	if known := s.findSite(genesis.Site); known != nil {
+		if bytes.Equal(known.getRoster().Append(nil), genesis.Append(nil)) {
+			return nil
+		}
+		return errorf(Conflict, "site", "site %q already exists", genesis.Site)
+	}
+	if len(s.sites) >= MaxSiteCount {
+		return errorf(NoCapacity, "site", "site %q exceeds the limit of %d sites", genesis.Site, MaxSiteCount)
+	}
+	rosters := s.listRosters()
+	if err := checkNamesUnused(genesis, rosters); err != nil {
+		return err
+	}
+	for _, voter := range genesis.Voters {
+		if member := findVoterMember(voter, append(rosters, genesis)); member == nil || member.Removed || member.Role != identity.Gateway {
+			return errorf(Invalid, "voters", "voter with index %d of site %q is not a gateway", voter.Index, voter.Site)
+		}
+	}
+	s.installRoster(genesis)
+	return nil
+}
+
+func checkNamesUnused(genesis *roster.Roster, rosters []*roster.Roster) *Error {
+	added := roster.NewLabelIndex(genesis)
+	for _, existing := range rosters {
+		for i := range existing.Members {
+			if _, isTaken := added.FindLatest(existing.Members[i].Name); isTaken && !existing.Members[i].Removed {
+				return newNameConflict(existing.Members[i].Name, existing.Site)
+			}
+		}
+	}
+	return nil
+}
+
+func newNameConflict(name, site string) *Error {
+	return errorf(Conflict, "name", "name %q already belongs to a member of site %s", name, site)
+}
+
+func findVoterMember(voter roster.Voter, rosters []*roster.Roster) *roster.Member {
+	if home := roster.FindSite(voter.Site, rosters); home != nil {
+		return home.GetMember(voter.Index)
+	}
+	return nil
+}
+
+func (s *state) setVoters(names []string) *Error {
+	next, rosters := s.own.getRoster().CloneNextVersion(), s.listRosters()
+	if least := min(faultTolerantVoterCount, len(next.Voters)); len(names) < max(least, 1) || len(names) > roster.MaxVoterCount {
+		return errorf(Invalid, "voters", "voters has %d names and needs %d to %d", len(names), max(least, 1), roster.MaxVoterCount)
+	}
+	next.Voters = nil
+	for _, name := range names {
+		home, index := roster.FindMember(name, rosters)
+		if home == nil || home.Members[index].Role != identity.Gateway {
+			return errorf(Invalid, "voters", "voter %q is not an enrolled gateway", name)
+		}
+		voter := roster.Voter{Site: home.Site, Index: index}
+		if slices.Contains(next.Voters, voter) {
+			return errorf(Invalid, "voters", "voter %q occurs twice", name)
+		}
+		next.Voters = append(next.Voters, voter)
+	}
+	s.installRoster(next)
+	return nil
+}
+
+// listDesiredVoters returns the voters of own that are not removed, or nil if rosters does not describe all of them.
+func listDesiredVoters(own *roster.Roster, rosters []*roster.Roster) []consensus.Voter {
+	var voters []consensus.Voter
+	for _, voter := range own.Voters {
+		member := findVoterMember(voter, rosters)
+		if member == nil {
+			return nil
+		}
+		if !member.Removed {
+			voters = append(voters, consensus.Voter{Name: member.Name, IsRemote: voter.Site != own.Site})
+		}
+	}
+	return voters
+}
+
+func (s *state) declareZones(zones []string) *Error {
+	next := s.own.getRoster().CloneNextVersion()
+	for _, zone := range zones {
+		if !slices.Contains(next.Zones, zone) {
+			next.Zones = append(next.Zones, zone)
+		}
+	}
+	if err := roster.ValidateZones(next.Zones); err != nil {
+		return newError(Invalid, "zones", err)
+	}
+	if err := s.growRoster(next); err != nil {
+		return err
+	}
+	for _, origin := range s.senders {
+		for _, zone := range zones {
+			if latest := origin.findLatest(zone); latest != nil {
+				s.trackClosure(origin, latest)
+			}
+		}
+	}
+	return nil
+}
+
+// revokeToken keeps every revocation, since a gateway with a slow wall clock would accept an expired token.
+// Only a full table drops those that have expired.
+func (s *state) revokeToken(token roster.RevokedToken) *Error {
+	if s.own.getRoster().IsTokenRevoked(token.ID) {
+		return nil
+	}
+	next := s.own.getRoster().CloneNextVersion()
+	if len(next.RevokedTokens) >= roster.MaxRevokedTokenCount {
+		next.RevokedTokens = slices.DeleteFunc(next.RevokedTokens, func(revoked roster.RevokedToken) bool {
+			return revoked.NotAfter != 0 && revoked.NotAfter < s.Stamp.Wall.toTime().Unix()
+		})
+	}
+	if len(next.RevokedTokens) >= roster.MaxRevokedTokenCount {
+		return errorf(NoCapacity, "id", "token %q exceeds the limit of %d revoked tokens of site %s", token.ID, roster.MaxRevokedTokenCount, s.siteName)
+	}
+	next.RevokedTokens = append(next.RevokedTokens, token)
+	return s.growRoster(next)
+}

@@ -1,0 +1,152 @@
+package ledger
+
+import (
+	"bufio"
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/codec"
+	"github.com/kernwick/kernwick/internal/feed"
+	"github.com/kernwick/kernwick/internal/roster"
+)
+
+// A snapshot is a sequence of length-prefixed frames: snapshotHeader in CBOR, then
+// one frame for each site, one for each message, one for each sender, and the order of expiry.
+const snapshotVersion = 1
+
+type snapshotHeader struct {
+	Version                            int
+	Scalars                            scalars
+	Members                            []memberState
+	Nonces                             []nonceResult
+	SiteCount, EntryCount, SenderCount int
+}
+
+// snapshotView refers only to values that later commands do not modify.
+type snapshotView struct {
+	header  snapshotHeader
+	sites   []siteView
+	entries []entryView
+	senders []sender
+	expired []*entry
+}
+
+type siteView struct {
+	site    *site
+	roster  *roster.Roster
+	base    feed.Base
+	records []*feed.Record
+}
+
+type entryView struct {
+	entry    *entry
+	progress *progress
+}
+
+// captureSnapshot copies pointers only. Serialization happens in writeTo, on any goroutine.
+func (s *state) captureSnapshot() *snapshotView {
+	s.generation++
+	view := &snapshotView{
+		header: snapshotHeader{
+			Version: snapshotVersion, Scalars: s.scalars, Members: slices.Clone(s.members.states), Nonces: slices.Clone(s.nonces.order),
+			SiteCount: len(s.sites), EntryCount: len(s.entries), SenderCount: len(s.senders),
+		},
+		entries: make([]entryView, len(s.entries)),
+		expired: slices.Clone(s.expired),
+	}
+	for _, target := range s.sites {
+		view.sites = append(view.sites,
+			siteView{site: target, roster: target.getRoster(), base: target.feed.Base.Clone(), records: slices.Clone(target.feed.GetRecordsAfter(0))})
+	}
+	for i, e := range s.entries {
+		view.entries[i] = entryView{entry: e, progress: e.progress}
+	}
+	for _, origin := range s.listSenders() {
+		view.senders = append(view.senders, sender{
+			name: origin.name, lastSequence: origin.lastSequence, subjects: maps.Clone(origin.subjects), closures: slices.Clone(origin.closures),
+		})
+	}
+	return view
+}
+
+func (v *snapshotView) writeTo(destination io.Writer) error {
+	writer := bufio.NewWriterSize(destination, 64<<10)
+	var frame []byte
+	writeFrame := func(data []byte) {
+		// bufio.Writer keeps its first error for Flush.
+		_, _ = writer.Write(codec.AppendUint(writer.AvailableBuffer(), len(data)))
+		_, _ = writer.Write(data)
+		frame = data[:0]
+	}
+	writeFrame(encodeCBOR(&v.header))
+	siteNumbers := make(map[*site]int, len(v.sites))
+	for i := range v.sites {
+		siteNumbers[v.sites[i].site] = i
+		writeFrame(v.sites[i].appendTo(frame))
+	}
+	for _, view := range v.entries {
+		writeFrame(view.appendTo(frame, siteNumbers))
+	}
+	for i := range v.senders {
+		writeFrame(v.senders[i].appendTo(frame))
+	}
+	for _, e := range v.expired {
+		frame = codec.AppendUint(frame, e.number)
+	}
+	writeFrame(frame)
+	return writer.Flush()
+}
+
+// appendTo omits Publish records, which the messages hold.
+func (v *siteView) appendTo(buffer []byte) []byte {
+	buffer = v.base.Append(v.roster.Append(buffer))
+	for _, record := range v.records {
+		if record.Kind != feed.Publish {
+			buffer = record.Append(buffer)
+		}
+	}
+	return buffer
+}
+
+func (v entryView) appendTo(buffer []byte, siteNumbers map[*site]int) []byte {
+	e, current := v.entry, v.progress
+	buffer = append(codec.AppendUint(e.header.Append(buffer), e.number), e.key[:]...)
+	for _, field := range [...]uint64{
+		e.fingerprint, uint64(e.acceptedAt), uint64(e.retention), uint64(e.clearableUntil), uint64(e.thresholdCount),
+		uint64(current.expiresAt), uint64(current.completedAt), uint64(current.expiredAt),
+	} {
+		buffer = codec.AppendUint(buffer, field)
+	}
+	buffer = codec.AppendBool(codec.AppendBool(buffer, current.isExpired), current.isSuperseded)
+	buffer = codec.AppendUint(buffer, len(current.deliveries))
+	for _, d := range current.deliveries {
+		buffer = codec.AppendUint(codec.AppendUint(buffer, siteNumbers[d.site]), d.rosterVersion)
+		buffer = codec.AppendUint(codec.AppendUint(buffer, d.record.Position), d.expirePosition)
+		buffer = d.receipts.appendTo(d.record.Required.Append(d.record.Targets.Append(buffer)))
+	}
+	return buffer
+}
+
+func (r *receipts) appendTo(buffer []byte) []byte {
+	buffer = codec.AppendUint(r.awaited.appendTo(buffer), len(r.refusals))
+	for _, refusal := range r.refusals {
+		buffer = refusal.Members.Append(codec.AppendBytes(codec.AppendUint(buffer, refusal.Reason), refusal.Detail))
+	}
+	return buffer
+}
+
+func (l *levelSets) appendTo(buffer []byte) []byte {
+	return l[LevelApplied].Append(l[LevelDelivered].Append(buffer))
+}
+
+func (s *sender) appendTo(buffer []byte) []byte {
+	buffer = codec.AppendUint(codec.AppendUint(codec.AppendBytes(buffer, s.name), s.lastSequence), len(s.subjects))
+	for _, subject := range slices.Sorted(maps.Keys(s.subjects)) {
+		buffer = s.subjects[subject].Append(codec.AppendBytes(buffer, subject))
+	}
+	for i := range s.closures {
+		buffer = s.closures[i].confirmed.appendTo(codec.AppendUint(buffer, s.closures[i].entry.number))
+	}
+	return buffer
+}

@@ -1,0 +1,140 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/roster"
+)
+
+const (
+	// blockerSearchDepth and maxBlockerCount bound the work for Status.BlockedBy.
+	blockerSearchDepth = 256
+	maxBlockerCount    = 8
+	// maxListScanCount bounds the messages that one page of a list examines.
+	maxListScanCount = 20_000
+)
+
+func (c *Counts) add(other Counts) {
+	c.Total += other.Total
+	c.Delivered += other.Delivered
+	c.Pending += other.Pending
+	c.Refused += other.Refused
+	c.Applied += other.Applied
+}
+
+// summarize returns the status of e without Sites and BlockedBy. visitSite, if set, receives each site's part.
+func (e *entry) summarize(visitSite func(SiteStatus)) Status {
+	header, current := &e.header, e.progress
+	status := Status{
+		ID: header.ID, Number: e.number, Priority: header.Priority, MinFormat: header.MinFormat, Size: header.Size,
+		Digest: header.Digest, ContentType: header.ContentType, Subject: header.Subject, Attributes: header.Attributes,
+		Outcome: e.getOutcome(LevelDelivered), AppliedOutcome: e.getOutcome(LevelApplied), ThresholdCount: int(e.thresholdCount),
+		AcceptedAt: e.acceptedAt.toTime(), CompletedAt: current.completedAt.toTime(),
+		ExpiresAt: (e.acceptedAt + wallTime(e.retention)).toTime(),
+		Expired:   current.isExpired, Superseded: current.isSuperseded,
+	}
+	if current.isExpired && current.expiredAt.toTime().Before(status.ExpiresAt) {
+		status.ExpiresAt = max(current.expiredAt, e.acceptedAt).toTime()
+	}
+	for _, d := range current.deliveries {
+		inSite := SiteStatus{
+			Site: d.site.name, RosterVersion: d.rosterVersion,
+			Targets: d.receipts.countStates(d.record.Targets), Required: d.receipts.countStates(d.record.Required),
+		}
+		status.Targets.add(inSite.Targets)
+		status.Required.add(inSite.Required)
+		if visitSite != nil {
+			visitSite(inSite)
+		}
+	}
+	return status
+}
+
+func (s *state) getStatus(e *entry) *Status {
+	sites := make([]SiteStatus, 0, len(e.progress.deliveries))
+	status := e.summarize(func(inSite SiteStatus) { sites = append(sites, inSite) })
+	status.Sites = sites
+	if status.Targets.Pending == 0 {
+		return &status
+	}
+	origin := s.senders[e.header.ID.Sender]
+	position, _ := origin.searchSequence(e.getSerial().Sequence)
+	for _, earlier := range slices.Backward(origin.entries[max(position-blockerSearchDepth, 0):position]) {
+		if len(status.BlockedBy) < maxBlockerCount && earlier.header.Priority > e.header.Priority && sharePendingTarget(earlier, e) {
+			status.BlockedBy = append(status.BlockedBy, earlier.header.ID)
+		}
+	}
+	slices.Reverse(status.BlockedBy)
+	return &status
+}
+
+func sharePendingTarget(earlier, later *entry) bool {
+	for _, d := range earlier.progress.deliveries {
+		if pending := d.receipts.getPending(); !pending.IsEmpty() {
+			if other := later.findDelivery(d.site); other != nil && other.receipts.getPending().Intersects(pending) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (s *state) listMessages(query *ListQuery) (*MessageList, *Error) {
+	isTargeted, err := s.newPeerFilter(query.Peer)
+	if err != nil {
+		return nil, err
+	}
+	candidates := s.listCandidates(query)
+	list, limit := &MessageList{}, clampLimit(query.Limit, DefaultListLimit, MaxListLimit)
+	for position, e := range slices.Backward(candidates) {
+		if len(list.Messages) == limit || len(candidates)-position > maxListScanCount {
+			list.Next = e.number + 1
+			break
+		}
+		if (query.Outcome == nil || e.getOutcome(LevelDelivered) == *query.Outcome) && isTargeted(e) {
+			list.Messages = append(list.Messages, e.summarize(nil))
+		}
+	}
+	return list, nil
+}
+
+func (s *state) listCandidates(query *ListQuery) []*entry {
+	candidates := s.entries
+	if query.Sender != "" {
+		candidates = nil
+		if origin := s.senders[query.Sender]; origin != nil {
+			candidates = origin.entries
+		}
+	}
+	if query.Before != 0 {
+		end, _ := searchNumber(candidates, query.Before)
+		candidates = candidates[:end]
+	}
+	return candidates
+}
+
+// newPeerFilter returns a test for messages that target the member name, or all messages if name is empty.
+func (s *state) newPeerFilter(name string) (func(*entry) bool, *Error) {
+	if name == "" {
+		return func(*entry) bool { return true }, nil
+	}
+	rosters := s.listRosters()
+	if home, _ := roster.FindMember(name, rosters); home != nil {
+		rosters = []*roster.Roster{home}
+	}
+	for _, home := range rosters {
+		if index, found := home.FindLatest(name); found {
+			target := s.findSite(home.Site)
+			return func(e *entry) bool {
+				d := e.findDelivery(target)
+				return d != nil && d.record.Targets.Contains(index)
+			}, nil
+		}
+	}
+	return nil, errorf(Invalid, "peer", "peer %q is not a member of any site", name)
+}
+
+func clampLimit(requested, defaultLimit, maxLimit int) int {
+	return min(cmp.Or(max(requested, 0), defaultLimit), maxLimit)
+}

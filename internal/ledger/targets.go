@@ -1,0 +1,127 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/memberset"
+	"github.com/kernwick/kernwick/internal/roster"
+)
+
+// Bounds of the cache of parsed selectors. A full cache is emptied.
+const (
+	maxCachedSelectorCount  = 1024
+	maxCachedSelectorLength = 512
+)
+
+func (s *state) parseSelector(parameter, text string) (*roster.Selector, *Error) {
+	if selector := s.selectors[text]; selector != nil {
+		return selector, nil
+	}
+	selector, err := roster.ParseSelector(text)
+	if err != nil {
+		return nil, errorf(Invalid, parameter, "%s: %v", parameter, err)
+	}
+	if len(s.selectors) >= maxCachedSelectorCount {
+		clear(s.selectors)
+	}
+	if len(text) <= maxCachedSelectorLength {
+		s.selectors[text] = selector
+	}
+	return selector, nil
+}
+
+// selection is the pair of selectors of a publish. require is nil if every target is required.
+type selection struct {
+	to, require *roster.Selector
+}
+
+func (s *state) parseSelection(to, require string) (parsed selection, err *Error) {
+	if parsed.to, err = s.parseSelector("to", to); err == nil && require != "" {
+		parsed.require, err = s.parseSelector("require", require)
+	}
+	return parsed, err
+}
+
+// dependsOnPositions reports whether the result in target can differ with the positions there.
+func (l selection) dependsOnPositions(target *site) bool {
+	if !l.to.UsesZone() && (l.require == nil || !l.require.UsesZone()) {
+		return false
+	}
+	candidates := l.to.SelectIgnoringZone(target.index, target.index.Live())
+	if !l.to.UsesZone() {
+		candidates = l.require.SelectIgnoringZone(target.index, candidates)
+	}
+	return !candidates.IsEmpty()
+}
+
+func (l selection) evaluate(target *site, zones map[string]memberset.Set) SiteTargets {
+	targets := l.to.Select(target.index, zones, target.index.Live())
+	required := targets
+	if l.require != nil && !targets.IsEmpty() {
+		required = l.require.Select(target.index, zones, targets)
+	}
+	return SiteTargets{Site: target.name, RosterVersion: target.getRoster().Version, Targets: targets, Required: required}
+}
+
+// selectTargets returns the targets of request in each site that has any.
+func (s *state) selectTargets(request *Publish) ([]SiteTargets, *Error) {
+	selectors, err := s.parseSelection(request.To, request.Require)
+	if err != nil {
+		return nil, err
+	}
+	var selected []SiteTargets
+	for _, target := range s.sites {
+		var inSite SiteTargets
+		switch {
+		case target == s.own:
+			inSite = selectors.evaluate(target, s.members.byZone)
+		case !selectors.dependsOnPositions(target):
+			inSite = selectors.evaluate(target, nil)
+		default:
+			if inSite, err = findResolvedTargets(request, target); err != nil {
+				return nil, err
+			}
+		}
+		if !inSite.Targets.IsEmpty() {
+			selected = append(selected, inSite)
+		}
+	}
+	return selected, nil
+}
+
+func findResolvedTargets(request *Publish, target *site) (SiteTargets, *Error) {
+	if request.ResolveError != "" {
+		return SiteTargets{}, errorf(Unavailable, "to", "a selector uses zone, and positions are unavailable: %s", request.ResolveError)
+	}
+	position := slices.IndexFunc(request.Resolved, func(resolved SiteTargets) bool { return resolved.Site == target.name })
+	if position < 0 {
+		return SiteTargets{}, errorf(Unavailable, "to", "a selector uses zone, and the positions of site %s were not read", target.name)
+	}
+	// A member whose removal is already imported would otherwise stay pending until expiry.
+	resolved := request.Resolved[position]
+	resolved.Targets = resolved.Targets.Difference(target.index.Removed())
+	resolved.Required = resolved.Required.Intersection(resolved.Targets)
+	return resolved, nil
+}
+
+func (s *state) listSitesToResolve(request *Publish) []string {
+	selectors, err := s.parseSelection(request.To, request.Require)
+	if err != nil {
+		return nil
+	}
+	var names []string
+	for _, target := range s.sites {
+		if target != s.own && selectors.dependsOnPositions(target) {
+			names = append(names, target.name)
+		}
+	}
+	return names
+}
+
+func (s *state) resolveTargets(request *Resolve) (*SiteTargets, *Error) {
+	selectors, err := s.parseSelection(request.To, request.Require)
+	if err != nil {
+		return nil, err
+	}
+	return new(selectors.evaluate(s.own, s.members.byZone)), nil
+}

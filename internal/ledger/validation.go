@@ -1,0 +1,162 @@
+package ledger
+
+import (
+	"cmp"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/roster"
+)
+
+// maxCallerLength bounds Request.Caller, in bytes.
+const maxCallerLength = 255
+
+// prepareMutation checks what does not depend on the state, and returns the request to propose.
+// The state machine relies on these checks.
+func prepareMutation(request *Request, siteName string, limits *Limits) (*Request, *Error) {
+	prepared, err := *request, checkText("token", request.Caller, maxCallerLength)
+	if request.Publish != nil {
+		prepared.Publish = request.Publish.withDefaults()
+		return &prepared, cmp.Or(err, prepared.Publish.validate(siteName, limits))
+	}
+	return &prepared, cmp.Or(err, validateMembershipChange(request))
+}
+
+func validateMembershipChange(request *Request) *Error {
+	switch {
+	case request.SetPositions != nil:
+		if ttl := request.SetPositions.TTL; ttl != nil && (*ttl < 0 || *ttl > MaxPositionTTL) {
+			return errorf(Invalid, "ttl", "ttl %s must be between 0 and %s", *ttl, MaxPositionTTL)
+		}
+	case request.Immobilize != nil:
+		return request.Immobilize.validate()
+	case request.Enroll != nil:
+		return newError(Invalid, "member", new(request.Enroll.toMember()).Validate())
+	case request.DeclareZones != nil:
+		return newError(Invalid, "zones", roster.ValidateZones(request.DeclareZones.Zones))
+	case request.AddSite != nil:
+		return request.AddSite.validate()
+	case request.RevokeToken != nil:
+		if request.RevokeToken.ID == "" || request.RevokeToken.NotAfter < 0 {
+			return errorf(Invalid, "id", "token id %q must not be empty, nor its expiry %d negative", request.RevokeToken.ID, request.RevokeToken.NotAfter)
+		}
+		return checkText("id", request.RevokeToken.ID, roster.MaxTokenIDLength)
+	}
+	return nil
+}
+
+func (i *Immobilize) validate() *Error {
+	if i.Duration < 0 || i.Duration > MaxImmobilization {
+		return errorf(Invalid, "duration", "duration %s must be between 0 and %s", i.Duration, MaxImmobilization)
+	}
+	if i.Duration > 0 && strings.TrimSpace(i.Reason) == "" {
+		return errorf(Invalid, "reason", "reason is required to immobilize %q", i.Name)
+	}
+	return checkText("reason", i.Reason, MaxReasonLength)
+}
+
+func (a *AddSite) validate() *Error {
+	if a.Roster == nil {
+		return errorf(Invalid, "roster", "roster is required to add a site")
+	}
+	return cmp.Or(newError(Invalid, "roster", a.Roster.Validate()), checkRosterSize(a.Roster))
+}
+
+// withDefaults returns a copy in which equal parameters have equal values.
+func (p *Publish) withDefaults() *Publish {
+	complete := *p
+	complete.Retention = cmp.Or(p.Retention, DefaultRetention)
+	complete.MinFormat = max(p.MinFormat, message.FormatV1)
+	if len(p.Attributes) > 0 {
+		complete.MinFormat = max(p.MinFormat, message.FormatV2)
+	}
+	if p.Size > MaxInlinePayload {
+		complete.Payload = nil
+	}
+	if id, err := message.ParseID(p.IfLatest); err == nil {
+		complete.IfLatest = id.String()
+	}
+	return &complete
+}
+
+func (p *Publish) validate(siteName string, limits *Limits) *Error {
+	return cmp.Or(
+		p.checkSender(siteName), p.checkPayload(limits), p.checkOptions(limits), p.checkIfLatestSyntax(), p.checkAttributes(),
+		checkText("Content-Type", p.ContentType, message.MaxContentTypeLength),
+		checkText("subject", p.Subject, message.MaxSubjectLength),
+		checkText("Idempotency-Key", p.IdempotencyKey, MaxIdempotencyKeyLength),
+	)
+}
+
+func (p *Publish) checkSender(siteName string) *Error {
+	if _, err := message.ParseSender(string(p.Sender)); err != nil {
+		return newError(Invalid, "sender", err)
+	}
+	if p.Sender.Site() != siteName {
+		return errorf(Invalid, "sender", "sender %q does not belong to site %s", p.Sender, siteName)
+	}
+	return nil
+}
+
+func (p *Publish) checkPayload(limits *Limits) *Error {
+	if limit := min(limits.MaxPayloadBytes, message.MaxPayloadSize); uint64(p.Size) > limit {
+		return errorf(TooLarge, "body", "payload of %d bytes exceeds the limit of %d", p.Size, limit)
+	}
+	if p.Size <= MaxInlinePayload && (len(p.Payload) != int(p.Size) || message.ComputeDigest(p.Payload) != p.Digest) {
+		return errorf(Invalid, "body", "payload of %d bytes does not match size %d and sha256 %s", len(p.Payload), p.Size, p.Digest)
+	}
+	return nil
+}
+
+func (p *Publish) checkOptions(limits *Limits) *Error {
+	switch {
+	case p.Priority > message.Bulk:
+		return errorf(Invalid, "priority", "priority %d must be safety, normal or bulk", uint8(p.Priority))
+	case p.MinFormat > message.FormatV2:
+		return errorf(Invalid, "min_format", "min_format %d must be 1 or 2", p.MinFormat)
+	case p.Retention < 0 || p.Retention > limits.MaxRetention:
+		return errorf(Invalid, "retention", "retention %s must be positive and at most %s", p.Retention, limits.MaxRetention)
+	case p.Threshold.PartsPerMillion > partsPerMillion:
+		return errorf(Invalid, "threshold", "threshold of %d parts per million exceeds 100%%", p.Threshold.PartsPerMillion)
+	default:
+		return nil
+	}
+}
+
+func (p *Publish) checkIfLatestSyntax() *Error {
+	if p.IfLatest == "" {
+		return nil
+	}
+	if p.Subject == "" {
+		return errorf(Invalid, "if_latest", "if_latest %q needs a subject", p.IfLatest)
+	}
+	if _, err := message.ParseID(p.IfLatest); err != nil && p.IfLatest != IfLatestNone {
+		return errorf(Invalid, "if_latest", "if_latest %q must be a message ID or %s", p.IfLatest, IfLatestNone)
+	}
+	return nil
+}
+
+func (p *Publish) checkAttributes() *Error {
+	if len(p.Attributes) > message.MaxAttributeCount {
+		return errorf(Invalid, "attribute", "%d attributes exceed the limit of %d", len(p.Attributes), message.MaxAttributeCount)
+	}
+	for _, attribute := range p.Attributes {
+		if err := cmp.Or(checkText("attribute", attribute.Key, message.MaxAttributeLength),
+			checkText("attribute", attribute.Value, message.MaxAttributeLength)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func checkText(parameter, text string, maxLength int) *Error {
+	if len(text) > maxLength {
+		return errorf(Invalid, parameter, "%s of %d bytes exceeds the limit of %d", parameter, len(text), maxLength)
+	}
+	if !utf8.ValidString(text) || strings.ContainsFunc(text, unicode.IsControl) {
+		return errorf(Invalid, parameter, "%s %q must be UTF-8 without control characters", parameter, text)
+	}
+	return nil
+}
