@@ -20,8 +20,6 @@ const (
 type admission struct {
 	// backlogCost is the sum of entry.getCost over all backlogs.
 	backlogCost int
-	// decodingBytes is the memory of the running decoders.
-	decodingBytes int
 	// resumeCost is the backlogCost below which dropped offers fit again, or 0 if none was dropped for it.
 	resumeCost int
 	// isStalled means that data was dropped because the disk was failing or slow.
@@ -42,15 +40,13 @@ func (in *Inbox) getBufferLimit() int {
 	return int(min(max(in.config.Capabilities.BytesPerSecond/4, minBufferBytes), maxBufferBytes))
 }
 
-func (in *Inbox) getBufferedBytes() int { return in.log.BufferedBytes() + in.admission.decodingBytes }
-
 // admitBytes reports whether the log can take more data. Safety messages have a reserve.
 func (in *Inbox) admitBytes(isSafety bool) bool {
 	limit := in.getBufferLimit()
 	if isSafety {
 		limit *= 2
 	}
-	isAdmitted := in.log.Err() == nil && in.getBufferedBytes() < limit
+	isAdmitted := in.log.Err() == nil && in.log.BufferedBytes() < limit
 	in.admission.isStalled = in.admission.isStalled || !isAdmitted
 	return isAdmitted
 }
@@ -85,10 +81,14 @@ func (in *Inbox) admitEntry(s *stream, serial message.Serial, isSafety bool) boo
 func (in *Inbox) resumeIfRecovered(now monotonic.Time) {
 	state := &in.admission
 	isDue := in.uplink.mustReattach || state.isStalled || state.backlogCost < state.resumeCost
-	if isDue && in.uplink.send != nil && in.log.Err() == nil && in.getBufferedBytes() < in.getBufferLimit()/2 {
+	if isDue && in.uplink.send != nil && in.log.Err() == nil && !in.IsCongested() {
 		in.Attach(now, in.uplink.send)
 	}
 }
+
+// IsCongested reports whether half of the write buffer is used. A source that
+// pauses meanwhile never has data dropped for lack of buffer.
+func (in *Inbox) IsCongested() bool { return in.log.BufferedBytes() >= in.getBufferLimit()/2 }
 
 // IsStorageFailed reports whether the disk is full or failing, or the application's backlog is at its bound.
 func (in *Inbox) IsStorageFailed() bool {

@@ -66,8 +66,9 @@ func (in *Inbox) addGap(s *stream, gap wire.Gap) {
 	}
 }
 
-// advanceStream resolves all that is resolvable and fills the free transfer slots.
+// advanceStream resolves all that is resolvable, and fills the free decoder and transfer slots.
 func (in *Inbox) advanceStream(now monotonic.Time, s *stream) {
+	in.completeMessages(now, s)
 	for in.resolveMessage(s) || in.resolveGap(s) {
 		in.requestSync(now.Add(moreOffersDelay))
 	}
@@ -117,7 +118,7 @@ func (s *stream) trimGap(gap *wire.Gap) *wire.Gap {
 			continue
 		}
 		if !covered.previous.After(resolved) {
-			return nil // It is being decoded.
+			return nil // It waits for its decoder.
 		}
 		if !getGapStart(&part).After(covered.previous) {
 			part.Last = covered.previous.Sequence

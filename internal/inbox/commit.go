@@ -26,10 +26,13 @@ type commits struct {
 	isDirty bool
 	dueAt   monotonic.Time
 	waiters []func(monotonic.Time, error)
+	// isSyncing limits the buffer to one checkpoint, however slow the disk is.
+	isSyncing bool
 }
 
 // Commit stores cursor and state in one record, and then deletes the messages
-// through cursor. It copies both. A sender that cursor omits keeps its position.
+// through cursor. It copies both. A sender that cursor omits keeps its position;
+// state always replaces the stored one, also when it is nil.
 //
 // done may be nil. It runs when the record is durable, which takes up to 500 ms,
 // or with an error. An invalid argument is reported before Commit returns.
@@ -100,6 +103,10 @@ func (in *Inbox) writeCheckpoint(now monotonic.Time) {
 	if !in.commits.isDirty {
 		return
 	}
+	if in.commits.isSyncing {
+		in.commits.dueAt = now.Add(commitDelay)
+		return
+	}
 	waiters := in.commits.waiters
 	in.commits.waiters, in.commits.dueAt = nil, monotonic.Never
 	notify := func(now monotonic.Time, err error) {
@@ -113,7 +120,9 @@ func (in *Inbox) writeCheckpoint(now monotonic.Time) {
 		return
 	}
 	deleted := in.appendCheckpoint()
+	in.commits.isSyncing = true
 	in.log.Sync(func(now monotonic.Time, err error) {
+		in.commits.isSyncing = false
 		if err != nil {
 			in.requestCheckpoint(now)
 		} else {
@@ -155,7 +164,6 @@ func (in *Inbox) deleteCommitted(s *stream) {
 	}
 	s.deleted = s.getSerialBefore(count)
 	s.backlog, s.confirmedCount = removeFirst(s.backlog, count), s.confirmedCount-count
-	in.markReady(s)
 }
 
 func (in *Inbox) markApplied(now monotonic.Time, deleted []message.Serial) {

@@ -2,10 +2,12 @@ package inbox
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/kernwick/kernwick/internal/job"
 	"github.com/kernwick/kernwick/internal/message"
@@ -15,8 +17,15 @@ import (
 	"github.com/kernwick/kernwick/internal/wire"
 )
 
-// decodingOverheadBytes is charged to the buffer for each running decoder, which bounds their number.
-const decodingOverheadBytes = 1 << 10
+const (
+	// maxDecodersPerSender bounds the jobs and payloads in memory. Further payloads wait on the disk.
+	maxDecodersPerSender = 8
+	decoderRetryDelay    = time.Second
+)
+
+// ErrDecoderUnavailable, wrapped in a decoder's error, gives no verdict: the
+// message stays pending, and the decoder runs again after a second.
+var ErrDecoderUnavailable = errors.New("decoder is unavailable")
 
 // completeMessage stores a pending message whose payload, inline or in its blob,
 // is verified. If its content type has a decoder, that runs first.
@@ -29,13 +38,63 @@ func (in *Inbox) completeMessage(s *stream, complete *entry, header *message.Hea
 		in.storeMessage(complete, header, inline, syncAt)
 		return
 	}
-	complete.arrival = &arrival{stream: s, header: header, isDecoding: true}
-	task := &decoding{inbox: in, entry: complete, header: header, decoder: decoder, inline: slices.Clone(inline), syncAt: syncAt}
+	complete.arrival = &arrival{stream: s, header: header, phase: phaseDecoding}
+	if !s.canStartDecoder() {
+		in.postponeDecoding(complete, inline)
+		return
+	}
+	task := &decoding{inbox: in, stream: s, entry: complete, header: header, decoder: decoder, inline: slices.Clone(inline), syncAt: syncAt}
 	if complete.blob != nil {
 		task.blobReader = complete.blob.NewReader()
 	}
-	in.admission.decodingBytes += len(inline) + decodingOverheadBytes
+	s.decoderCount++
 	in.config.Submit(job.Job{Run: task.run, Finish: task.finish})
+}
+
+func (s *stream) canStartDecoder() bool {
+	return s.decoderCount < maxDecodersPerSender && !s.isDecoderUnavailable
+}
+
+// postponeDecoding moves an inline payload to the disk, so that a slow decoder costs other senders no memory.
+func (in *Inbox) postponeDecoding(waiting *entry, inline []byte) {
+	waiting.arrival.phase = phaseWaiting
+	if len(inline) > 0 {
+		waiting.blob = in.payloads.Retain(waiting.arrival.header.Digest, waiting.arrival.header.Size)
+		waiting.blob.WriteVerified(inline)
+	}
+}
+
+// completeMessages continues with the pending messages whose payload is on the disk.
+func (in *Inbox) completeMessages(now monotonic.Time, s *stream) {
+	for _, candidate := range s.pending {
+		state := candidate.arrival
+		switch {
+		case state == nil || state.phase == phaseDecoding:
+		case candidate.blob != nil && !candidate.blob.IsComplete():
+			if state.phase == phaseWaiting {
+				in.refetchPayload(candidate)
+			}
+		case state.phase == phaseFetching || s.canStartDecoder():
+			in.cancelTransfer(candidate)
+			in.completeMessage(s, candidate, state.header, nil, now)
+		}
+	}
+}
+
+// refetchPayload handles a payload that became corrupt before it was decoded.
+// The relay may have changed since the offer, so it has to offer the message again.
+func (in *Inbox) refetchPayload(damaged *entry) {
+	damaged.arrival.phase, in.uplink.mustReattach = phaseFetching, true
+}
+
+func (in *Inbox) retryDecoders(now monotonic.Time) {
+	in.decoderRetryAt = monotonic.Never
+	for _, s := range in.streams {
+		if s.isDecoderUnavailable {
+			s.isDecoderUnavailable = false
+			in.advanceStream(now, s)
+		}
+	}
 }
 
 func (in *Inbox) storeMessage(complete *entry, header *message.Header, inline []byte, syncAt monotonic.Time) {
@@ -51,6 +110,7 @@ func (in *Inbox) storeMessage(complete *entry, header *message.Header, inline []
 // decoding is one run of the application's decoder.
 type decoding struct {
 	inbox   *Inbox
+	stream  *stream
 	entry   *entry
 	header  *message.Header
 	decoder func(*message.Header, io.Reader) error
@@ -58,14 +118,13 @@ type decoding struct {
 	inline     []byte
 	blobReader *payload.Reader
 	syncAt     monotonic.Time
-	// refusal is empty if the decoder accepted the payload.
-	refusal string
+	err        error
 }
 
 func (d *decoding) run() {
 	defer func() {
 		if value := recover(); value != nil {
-			d.refusal = fmt.Sprintf("decoder panicked: %v", value)
+			d.err = fmt.Errorf("panic: %v", value)
 		}
 	}()
 	var reader io.Reader = bytes.NewReader(d.inline)
@@ -74,26 +133,26 @@ func (d *decoding) run() {
 	}
 	header := *d.header
 	header.Attributes = slices.Clone(header.Attributes)
-	if err := d.decoder(&header, reader); err != nil {
-		d.refusal = "decoder: " + err.Error()
-	}
+	d.err = d.decoder(&header, reader)
 }
 
 func (d *decoding) finish(now monotonic.Time) {
-	in := d.inbox
-	in.admission.decodingBytes -= len(d.inline) + decodingOverheadBytes
-	isIntact := d.blobReader == nil || d.blobReader.Close() == nil && d.entry.blob.IsComplete()
-	if in.isClosed || d.entry.arrival == nil {
-		return // The entry was released meanwhile.
+	in, s := d.inbox, d.stream
+	if in.isClosed {
+		return
 	}
-	s := d.entry.arrival.stream
+	s.decoderCount--
+	isIntact := d.blobReader == nil || d.blobReader.Close() == nil && d.entry.blob.IsComplete()
 	switch {
+	case d.entry.arrival == nil: // The entry was released meanwhile.
 	case !isIntact:
-		// The disk failed, not the decoder. A fresh offer fetches what is missing.
-		d.entry.arrival.isDecoding, in.uplink.mustReattach = false, true
-	case d.refusal != "":
-		d.entry.arrival.isDecoding = false
-		in.addGap(s, newRefusal(d.header.ID, d.entry.previous, wire.GapFormat, d.refusal))
+		in.refetchPayload(d.entry)
+	case errors.Is(d.err, ErrDecoderUnavailable):
+		in.postponeDecoding(d.entry, d.inline)
+		s.isDecoderUnavailable, in.decoderRetryAt = true, min(in.decoderRetryAt, now.Add(decoderRetryDelay))
+	case d.err != nil:
+		d.entry.arrival.phase = phaseFetching // Lets the gap replace the entry.
+		in.addGap(s, newRefusal(d.header.ID, d.entry.previous, wire.GapFormat, "decoder: "+d.err.Error()))
 		in.requestSync(d.syncAt)
 	default:
 		in.storeMessage(d.entry, d.header, d.inline, d.syncAt)

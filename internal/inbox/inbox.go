@@ -82,7 +82,7 @@ type Inbox struct {
 	transfers      map[uint64]*entry
 	lastTransferID uint64
 
-	syncAt monotonic.Time
+	syncAt, decoderRetryAt monotonic.Time
 	// onSync is finishSync, bound once to save an allocation per sync.
 	onSync func(monotonic.Time, error)
 
@@ -115,6 +115,7 @@ func Open(now monotonic.Time, config Config) (*Inbox, error) {
 		commits:         commits{dueAt: monotonic.Never},
 		transfers:       map[uint64]*entry{},
 		syncAt:          monotonic.Never,
+		decoderRetryAt:  monotonic.Never,
 	}
 	in.onSync = in.finishSync
 	in.recoverRecords(now, records)
@@ -126,17 +127,20 @@ func (in *Inbox) Advance(now monotonic.Time) monotonic.Time {
 	if in.isClosed {
 		return monotonic.Never
 	}
+	if now >= in.decoderRetryAt {
+		in.retryDecoders(now)
+	}
+	in.resumeIfRecovered(now)
 	if now >= min(in.syncAt, in.commits.dueAt) {
 		in.syncAt = monotonic.Never
 		in.writeCheckpoint(now)
 		in.log.Sync(in.onSync)
 	}
 	deadline := min(in.payloads.Advance(now), in.log.Advance(now))
-	in.resumeIfRecovered(now)
 	if now >= in.uplink.appliedAt {
 		in.sendClaims(false)
 	}
-	return min(deadline, in.syncAt, in.commits.dueAt, in.uplink.appliedAt)
+	return min(deadline, in.syncAt, in.commits.dueAt, in.uplink.appliedAt, in.decoderRetryAt)
 }
 
 func (in *Inbox) requestSync(at monotonic.Time) { in.syncAt = min(in.syncAt, at) }

@@ -109,9 +109,6 @@ func (in *Inbox) acceptOffer(now monotonic.Time, s *stream, offer *wire.Offer, s
 	}
 	added.arrival = &arrival{stream: s, header: header}
 	in.addPending(s, added)
-	if added.blob.IsComplete() {
-		in.completeMessage(s, added, header, nil, now)
-	}
 	return nil
 }
 

@@ -21,6 +21,9 @@ type stream struct {
 	// gaps wait for an earlier message. They are stored only when they are resolved.
 	gaps              []wire.Gap
 	openTransferCount int
+	decoderCount      int
+	// isDecoderUnavailable pauses decoding until Inbox.decoderRetryAt.
+	isDecoderUnavailable bool
 
 	// backlog has the entries in (deleted, resolved], in order. The first confirmedCount are durable.
 	backlog        []*entry
@@ -64,10 +67,20 @@ type arrival struct {
 	// transferID is 0 unless a Want is open. lossCount is that of the blob when it was sent.
 	transferID uint64
 	lossCount  uint32
-	isDecoding bool
+	phase      phase
 }
 
-func (e *entry) isFetching() bool { return e.arrival != nil && !e.arrival.isDecoding }
+type phase uint8
+
+const (
+	// phaseFetching means that bytes of the payload are missing.
+	phaseFetching phase = iota
+	// phaseWaiting means that the payload is complete, and the decoder is busy or unavailable.
+	phaseWaiting
+	phaseDecoding
+)
+
+func (e *entry) isFetching() bool { return e.arrival != nil && e.arrival.phase == phaseFetching }
 
 // findStream returns the stream of sender, which it creates if needed, or nil if there are too many.
 func (in *Inbox) findStream(sender message.Sender) *stream {

@@ -5,7 +5,6 @@ import (
 
 	"github.com/kernwick/kernwick/internal/message"
 	"github.com/kernwick/kernwick/internal/monotonic"
-	"github.com/kernwick/kernwick/internal/payload"
 	"github.com/kernwick/kernwick/internal/wire"
 )
 
@@ -48,7 +47,7 @@ func (in *Inbox) sendWant(fetched *entry) {
 // Attach, in which case the relay did not know the message when the Want arrived.
 func (in *Inbox) repeatWant(s *stream, serial message.Serial) {
 	if index, isKnown := searchEntries(s.pending, serial); isKnown {
-		if offered := s.pending[index]; offered.arrival != nil && offered.arrival.transferID != 0 {
+		if offered := s.pending[index]; offered.arrival != nil && offered.arrival.transferID != 0 && !offered.blob.IsComplete() {
 			in.sendWant(offered)
 		}
 	}
@@ -79,32 +78,18 @@ func (in *Inbox) HandleChunk(now monotonic.Time, transfer, offset uint64, data [
 	if fetched == nil || offset >= uint64(fetched.blob.Size()) || !in.admitBytes(fetched.isSafety) {
 		return
 	}
-	in.counters.DistinctPayloadBytes += uint64(fetched.blob.Write(uint32(offset), data))
+	newBytes := fetched.blob.Write(uint32(offset), data)
+	in.counters.DistinctPayloadBytes += uint64(newBytes)
 	switch {
 	case fetched.blob.IsComplete():
-		in.closeTransfer(fetched)
-		in.completeTransfers(now, fetched.blob)
+		if newBytes > 0 { // Otherwise another transfer of the same payload was faster, and this one gets cancelled.
+			in.closeTransfer(fetched)
+		}
+		in.advanceStream(now, fetched.arrival.stream)
 	case fetched.blob.LossCount() != fetched.arrival.lossCount:
 		// A new ID keeps the old transfer's chunks out of the second attempt.
 		in.cancelTransfer(fetched)
-		in.startTransfers(fetched.arrival.stream)
-	}
-}
-
-// completeTransfers completes every message that has blob as its payload.
-func (in *Inbox) completeTransfers(now monotonic.Time, blob *payload.Blob) {
-	for _, s := range in.streams {
-		isChanged := false
-		for _, candidate := range s.pending {
-			if candidate.blob == blob && candidate.isFetching() {
-				in.cancelTransfer(candidate)
-				in.completeMessage(s, candidate, candidate.arrival.header, nil, now)
-				isChanged = true
-			}
-		}
-		if isChanged {
-			in.advanceStream(now, s)
-		}
+		in.advanceStream(now, fetched.arrival.stream)
 	}
 }
 

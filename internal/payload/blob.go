@@ -48,6 +48,9 @@ func (b *Blob) Size() uint32 { return b.size }
 // IsComplete reports whether all bytes are stored and match the digest. They are durable after the next Sync.
 func (b *Blob) IsComplete() bool { return b.isComplete }
 
+// IsRetained reports whether the blob has a reference.
+func (b *Blob) IsRetained() bool { return b.referenceCount > 0 }
+
 // LossCount increases whenever stored bytes become missing again, through
 // corruption or a digest mismatch. An earlier request then does not cover them.
 func (b *Blob) LossCount() uint32 { return b.lossCount }
@@ -80,7 +83,7 @@ func (b *Blob) Write(offset uint32, data []byte) (newBytes int) {
 
 // WriteVerified copies the whole payload, whose digest the caller has checked.
 func (b *Blob) WriteVerified(data []byte) {
-	if b.isComplete {
+	if b.isComplete || len(data) != int(b.size) {
 		return
 	}
 	b.dropExtents(b.table.log.Discard) // Nothing has verified these bytes.
