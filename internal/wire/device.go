@@ -9,6 +9,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/codec"
 	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/monotonic"
 	"github.com/kernwick/kernwick/internal/receipt"
 )
 
@@ -250,6 +251,14 @@ func ReadPoll(reader *codec.Reader) Poll {
 // UnknownAge is the age of state that was never current.
 const UnknownAge = math.MaxUint32 * time.Millisecond
 
+// ComputeAge returns the time since currentAt, or UnknownAge if currentAt is 0.
+func ComputeAge(now, currentAt monotonic.Time) time.Duration {
+	if currentAt == 0 {
+		return UnknownAge
+	}
+	return now.Sub(currentAt)
+}
+
 // Status answers a Poll. Ages are rounded up to milliseconds.
 type Status struct {
 	Token uint64
@@ -260,8 +269,10 @@ type Status struct {
 }
 
 // Append appends the message.
-func (s Status) Append(buffer []byte) []byte {
-	return appendAge(appendAge(codec.AppendUint(append(buffer, byte(TypeStatus)), s.Token), s.RelayAge), s.PeerAge)
+func (s Status) Append(buffer []byte) []byte { return s.appendFields(append(buffer, byte(TypeStatus))) }
+
+func (s Status) appendFields(buffer []byte) []byte {
+	return appendAge(appendAge(codec.AppendUint(buffer, s.Token), s.RelayAge), s.PeerAge)
 }
 
 // ReadStatus parses a Status.

@@ -1,0 +1,61 @@
+package directory
+
+import (
+	"fmt"
+
+	"github.com/kernwick/kernwick/internal/codec"
+	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/store"
+)
+
+// recordKind is the only kind in the log: a length-prefixed name, then the content.
+const recordKind = 1
+
+// Files keeps the latest content under each of a few names. A write that is
+// lost in a crash does no harm, because gossip delivers the content again.
+type Files struct {
+	log     *store.Log
+	records map[string]*store.Record
+}
+
+// OpenFiles returns the readable contents in the order in which they were written. A name may occur more than once.
+func OpenFiles(config store.Config) (*Files, [][]byte, error) {
+	config.Name, config.SegmentBytes = "directory", 256<<10
+	log, records, err := store.Open(config)
+	if err != nil {
+		return nil, nil, fmt.Errorf("open the directory log: %w", err)
+	}
+	files := &Files{log: log, records: map[string]*store.Record{}}
+	var contents [][]byte
+	for _, record := range records {
+		data, err := log.Read(record, nil)
+		if err != nil {
+			return nil, nil, fmt.Errorf("read the directory log: %w", err)
+		}
+		reader := codec.NewReader(data)
+		files.replace(reader.Text(message.MaxNameLength), record)
+		contents = append(contents, reader.Rest())
+	}
+	return files, contents, nil
+}
+
+// Put replaces the content of name.
+func (f *Files) Put(name string, content []byte) {
+	f.replace(name, f.log.Append(recordKind, codec.AppendBytes(nil, name), content))
+	// The log itself reports a disk error and writes the record again when the disk recovers.
+	f.log.Sync(func(monotonic.Time, error) {})
+}
+
+func (f *Files) replace(name string, record *store.Record) {
+	if previous := f.records[name]; previous != nil {
+		f.log.Release(previous)
+	}
+	f.records[name] = record
+}
+
+// Advance starts pending writes and returns the next deadline.
+func (f *Files) Advance(now monotonic.Time) monotonic.Time { return f.log.Advance(now) }
+
+// Close closes the log.
+func (f *Files) Close() error { return f.log.Close() }

@@ -1,0 +1,227 @@
+// Package engine is a whole node without I/O. Datagrams, finished jobs, calls
+// and the time go in; datagrams, jobs and the next deadline come out. The daemon
+// and the simulator drive this same code. It is not safe for concurrent use.
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/datagram"
+	"github.com/kernwick/kernwick/internal/identity"
+	"github.com/kernwick/kernwick/internal/inbox"
+	"github.com/kernwick/kernwick/internal/job"
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/link"
+	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/roster"
+	"github.com/kernwick/kernwick/internal/store"
+	"github.com/kernwick/kernwick/internal/wire"
+)
+
+// maxPassCount bounds the rounds of internal work in one Advance, so that sending is never starved.
+const maxPassCount = 4
+
+// Config describes a node.
+type Config struct {
+	Credentials  *identity.Credentials
+	Capabilities identity.Capabilities
+	// Rosters has the initial roster of every site on a gateway, and of its own site on another relay.
+	Rosters []*roster.Roster
+	// Relays has the initial relays of a leaf.
+	Relays []wire.RelayAddress
+	FS     store.FS
+	// Random supplies keys, so outside the simulator its seed must be secret.
+	Random *rand.ChaCha8
+	// WallTime is used for certificate expiry, new epochs and display. No receipt or expiry depends on it.
+	WallTime func() time.Time
+	Logger   *slog.Logger
+	Limits   ledger.Limits
+	// FindDecoder returns the decoder of a content type, or nil. It may itself be nil.
+	FindDecoder func(contentType string) func(*message.Header, io.Reader) error
+}
+
+// Output is the work that the driver must do. Its slices are valid until the next Advance.
+type Output struct {
+	// Datagrams must be sent at once.
+	Datagrams []datagram.Datagram
+	Jobs      []job.Job
+	// Deadline is when Advance must be called again, even without an event. It may be now.
+	Deadline monotonic.Time
+}
+
+// Health describes a device's view of its site.
+type Health struct {
+	// Ready means that this start is registered in the site's ledger, and that the
+	// node has since held every retained safety message that targets it.
+	Ready bool
+	// Staleness is the time since the node last knew that it was current, or wire.UnknownAge.
+	Staleness time.Duration
+	// Primary names the relay that serves the node.
+	Primary string
+	// Problem says why the node is not ready or cannot store messages.
+	Problem string
+}
+
+// Counters are totals since New. Payload bytes are counted before compression.
+type Counters struct {
+	PayloadBytes, DistinctPayloadBytes       uint64
+	WANPayloadBytes, DistinctWANPayloadBytes uint64
+	ReceiptFrames                            uint64
+	Link                                     link.Counters
+}
+
+// role is what differs between a leaf and a relay.
+type role interface {
+	link.Handler
+	advance(now monotonic.Time) (deadline monotonic.Time)
+	// getCurrentAt returns when the inbox last held every safety message of the site's ledger, or 0.
+	getCurrentAt() monotonic.Time
+	getPrimary() string
+	addCounters(*Counters)
+	close() error
+}
+
+// Engine is one node.
+type Engine struct {
+	config   Config
+	endpoint *link.Endpoint
+	inbox    *inbox.Inbox
+	role     role
+	// relay is the role of a relay or gateway, and nil on a leaf.
+	relay *relayRole
+	// jobs collects submitted jobs, and returnedJobs is the slice of the last Output.
+	jobs, returnedJobs []job.Job
+	// hasLinkEvent is set by the handlers. After a Flush it means that another Advance is due.
+	hasLinkEvent bool
+}
+
+// New opens the node's storage.
+func New(now monotonic.Time, config Config) (*Engine, error) {
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	engine := &Engine{config: config}
+	var err error
+	engine.inbox, err = inbox.Open(now, inbox.Config{
+		FS: config.FS, Submit: engine.submit, Capabilities: config.Capabilities, Random: config.Random, Logger: config.Logger,
+		FindDecoder: config.FindDecoder,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open the inbox: %w", err)
+	}
+	if config.Credentials.Certificate.Role == identity.Leaf {
+		engine.role, err = openLeafRole(now, engine)
+	} else {
+		engine.relay, err = openRelayRole(now, engine)
+		engine.role = engine.relay
+	}
+	if err != nil {
+		return nil, errors.Join(err, engine.inbox.Close())
+	}
+	return engine, nil
+}
+
+func (e *Engine) submit(work job.Job) { e.jobs = append(e.jobs, work) }
+
+func (e *Engine) getStoreConfig() store.Config {
+	return store.Config{FS: e.config.FS, Submit: e.submit, Logger: e.config.Logger}
+}
+
+func (e *Engine) openEndpoint(now monotonic.Time, handler link.Handler) *link.Endpoint {
+	config := e.config
+	e.endpoint = link.NewEndpoint(now, link.Config{
+		Credentials: config.Credentials, Capabilities: config.Capabilities, Random: config.Random, WallTime: config.WallTime,
+		Logger: config.Logger, Handler: handler,
+	})
+	return e.endpoint
+}
+
+// HandleDatagram processes a received datagram. It may modify the data and does not retain it.
+func (e *Engine) HandleDatagram(now monotonic.Time, received datagram.Datagram) {
+	e.endpoint.HandleDatagram(now, received)
+}
+
+// Advance does the work that the events since the last call, and the passing of time, have made due.
+func (e *Engine) Advance(now monotonic.Time) Output {
+	deadline := now
+	for pass := 0; pass < maxPassCount && deadline <= now; pass++ {
+		deadline = e.role.advance(now)
+	}
+	e.hasLinkEvent = false
+	datagrams, linkDeadline := e.endpoint.Flush(now)
+	if e.hasLinkEvent {
+		deadline = now
+	}
+	clear(e.returnedJobs)
+	e.jobs, e.returnedJobs = e.returnedJobs[:0], e.jobs
+	return Output{Datagrams: datagrams, Jobs: e.returnedJobs, Deadline: max(now, min(deadline, linkDeadline))}
+}
+
+// Call sends request to the leader of the ledger of site until it is answered or
+// cancelled. respond runs inside the engine, possibly before Call returns, and must not block.
+func (e *Engine) Call(now monotonic.Time, site string, request *ledger.Request, respond func(*ledger.Response)) (cancel func()) {
+	if certificate := &e.config.Credentials.Certificate; certificate.Role != identity.Gateway {
+		respond(&ledger.Response{Err: &ledger.Error{Code: ledger.Invalid, Detail: certificate.Name + " is not a gateway"}})
+		return func() {}
+	}
+	return e.relay.router.Call(now, site, request, respond)
+}
+
+// Inbox returns the messages of this node's application.
+func (e *Engine) Inbox() *inbox.Inbox { return e.inbox }
+
+// GetHealth returns readiness and staleness.
+func (e *Engine) GetHealth(now monotonic.Time) Health {
+	currentAt, registeredAt := e.role.getCurrentAt(), e.inbox.RegisteredAt()
+	health := Health{
+		Ready:     registeredAt != 0 && currentAt >= registeredAt,
+		Staleness: wire.ComputeAge(now, currentAt),
+		Primary:   e.role.getPrimary(),
+	}
+	switch {
+	case e.inbox.IsStorageFailed():
+		health.Problem = "the disk is full or failing, or the application is not committing its messages"
+	case health.Primary == "":
+		health.Problem = "no relay is reachable"
+	case registeredAt == 0:
+		health.Problem = "this start is not yet registered in the site's ledger"
+	case !health.Ready:
+		health.Problem = "fetching the retained safety messages"
+	}
+	return health
+}
+
+// GetRosters returns the rosters that a relay knows, in site order. They are immutable.
+func (e *Engine) GetRosters() []*roster.Roster {
+	if e.relay == nil {
+		return nil
+	}
+	return e.relay.directory.Rosters()
+}
+
+// GetRoster returns the roster of site, or nil.
+func (e *Engine) GetRoster(site string) *roster.Roster { return roster.FindSite(site, e.GetRosters()) }
+
+// GetCounters returns the totals since New.
+func (e *Engine) GetCounters() Counters {
+	counters := Counters{Link: e.endpoint.Counters()}
+	e.role.addCounters(&counters)
+	return counters
+}
+
+// Close tells the peers that the node stops, and closes its storage. Every
+// running job must have returned. The driver sends the datagrams of the result.
+func (e *Engine) Close(now monotonic.Time) Output {
+	e.endpoint.Close(now)
+	datagrams, _ := e.endpoint.Flush(now)
+	if err := errors.Join(e.role.close(), e.inbox.Close()); err != nil {
+		e.config.Logger.Error("cannot close the storage cleanly", "error", err)
+	}
+	return Output{Datagrams: datagrams, Deadline: monotonic.Never}
+}

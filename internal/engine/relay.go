@@ -1,0 +1,202 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/dial"
+	"github.com/kernwick/kernwick/internal/directory"
+	"github.com/kernwick/kernwick/internal/gossip"
+	"github.com/kernwick/kernwick/internal/identity"
+	"github.com/kernwick/kernwick/internal/link"
+	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/payload"
+	"github.com/kernwick/kernwick/internal/router"
+	"github.com/kernwick/kernwick/internal/transfer"
+	"github.com/kernwick/kernwick/internal/wire"
+)
+
+const (
+	// tickInterval is the period of a relay's retries, polls and timeouts.
+	tickInterval = 50 * time.Millisecond
+	// The payload caches hold what many devices read at about the same time.
+	gatewayCacheBytes = 48 << 20
+	relayCacheBytes   = 6 << 20
+)
+
+// relayRole composes the components of a relay or gateway, and dispatches link events to them.
+type relayRole struct {
+	engine    *Engine
+	directory *directory.Directory
+	payloads  *transfer.Payloads
+	router    *router.Router
+	gossip    *gossip.Gossip
+	devices   *deviceLinks
+	loopback  *loopback
+	// links has every established link, for revocation.
+	links               []*link.Link
+	directoryGeneration uint64
+	nextTickAt          monotonic.Time
+}
+
+func openRelayRole(now monotonic.Time, engine *Engine) (*relayRole, error) {
+	config := engine.config
+	self := &config.Credentials.Certificate
+	role := &relayRole{engine: engine}
+	pool := dial.NewPool(engine.openEndpoint(now, role))
+	var err error
+	if role.directory, err = directory.Open(self, config.Rosters, engine.getStoreConfig()); err != nil {
+		return nil, err
+	}
+	storeConfig := payload.StoreConfig{FS: config.FS, Submit: engine.submit, CacheBytes: relayCacheBytes, Logger: config.Logger}
+	if self.Role == identity.Gateway {
+		storeConfig.CacheBytes = gatewayCacheBytes
+	}
+	payloadStore, err := payload.OpenStore(now, storeConfig)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("open the payload store: %w", err), role.directory.Close())
+	}
+	role.payloads = transfer.New(transfer.Config{
+		Site: self.Site, Store: payloadStore,
+		ListSources: func(now monotonic.Time, key wire.FeedKey) []*link.Link { return role.gossip.ListSources(now, key) },
+	})
+	role.router, err = router.New(now, router.Config{
+		Self: self, Pool: pool, Directory: role.directory, Payloads: role.payloads, FS: config.FS, Submit: engine.submit,
+		Random: config.Random, WallTime: config.WallTime, Logger: config.Logger, Limits: config.Limits,
+	})
+	if err != nil {
+		return nil, errors.Join(err, payloadStore.Close(), role.directory.Close())
+	}
+	role.gossip = gossip.New(now, gossip.Config{
+		Self: self, Pool: pool, Directory: role.directory, Router: role.router, Payloads: role.payloads, Random: config.Random,
+	})
+	role.devices = newDeviceLinks(role.gossip, role.directory)
+	role.loopback = newLoopback(engine, role.gossip.FindServer(self.Site))
+	return role, nil
+}
+
+// advance runs the components in the order in which work flows: receipts into
+// the ledgers, records out of them, offers into the own inbox, writes to the disk.
+func (r *relayRole) advance(now monotonic.Time) monotonic.Time {
+	if now >= r.nextTickAt {
+		r.nextTickAt = now.Add(tickInterval)
+		r.router.Tick(now)
+		r.gossip.Tick(now)
+		r.payloads.Tick(now)
+	}
+	r.gossip.ForwardReceipts(now)
+	deadline := min(r.nextTickAt, r.router.Advance(now), r.directory.Advance(now))
+	if r.directoryGeneration != r.directory.Generation() {
+		r.applyRosters(now)
+	}
+	deadline = min(deadline, r.gossip.Advance(now), r.loopback.advance(now))
+	r.payloads.StartBackgroundPulls(now)
+	return min(deadline, r.payloads.Store().Advance(now))
+}
+
+// applyRosters ends the links of removed members and tells devices about changed relays.
+func (r *relayRole) applyRosters(now monotonic.Time) {
+	r.directoryGeneration = r.directory.Generation()
+	for _, established := range r.links {
+		if err := r.directory.Authorize(established.Peer()); err != nil {
+			established.Close(now, err.Error())
+		} else if isDevice(established) {
+			r.devices.sendRelayList(established)
+		}
+	}
+}
+
+func (r *relayRole) getCurrentAt() monotonic.Time { return r.loopback.getCurrentAt() }
+
+func (r *relayRole) getPrimary() string { return r.engine.config.Credentials.Certificate.Name }
+
+func (r *relayRole) addCounters(counters *Counters) {
+	received := r.payloads.Counters()
+	counters.PayloadBytes = received.Bytes + counters.Link.DuplicateStreamBytes
+	counters.DistinctPayloadBytes = received.DistinctBytes
+	counters.WANPayloadBytes, counters.DistinctWANPayloadBytes = received.WANBytes, received.DistinctWANBytes
+	counters.ReceiptFrames = r.gossip.ReceiptFrameCount() + r.devices.receiptFrameCount
+}
+
+func (r *relayRole) close() error {
+	return errors.Join(r.router.Close(), r.payloads.Store().Close(), r.directory.Close())
+}
+
+func isDevice(established *link.Link) bool { return established.Peer().Role == identity.Leaf }
+
+func (r *relayRole) Authorize(certificate *identity.Certificate) error {
+	return r.directory.Authorize(certificate)
+}
+
+func (r *relayRole) HandleUp(now monotonic.Time, added *link.Link) {
+	r.engine.hasLinkEvent = true
+	r.links = append(r.links, added)
+	// The member may have been removed since its handshake began.
+	if err := r.directory.Authorize(added.Peer()); err != nil {
+		added.Close(now, err.Error())
+	}
+	if isDevice(added) {
+		r.devices.handleUp(added)
+		return
+	}
+	r.directory.HandleUp(added)
+	r.router.HandleUp(added)
+	r.gossip.HandleUp(added)
+}
+
+func (r *relayRole) HandleDown(now monotonic.Time, closed *link.Link) {
+	r.engine.hasLinkEvent = true
+	r.links = slices.DeleteFunc(r.links, func(other *link.Link) bool { return other == closed })
+	if isDevice(closed) {
+		r.devices.handleDown(now, closed)
+		return
+	}
+	r.directory.HandleDown(closed)
+	r.router.HandleDown(now, closed)
+	r.gossip.HandleDown(closed)
+}
+
+func (r *relayRole) HandleResponsiveness(now monotonic.Time, changed *link.Link) {
+	if !isDevice(changed) {
+		r.engine.hasLinkEvent = true
+		r.router.HandleResponsiveness(now, changed)
+		r.gossip.HandleResponsiveness()
+	}
+}
+
+func (r *relayRole) HandleMessage(now monotonic.Time, from *link.Link, class link.Class, data []byte) error {
+	switch messageType := wire.GetType(data); {
+	case isDevice(from):
+		return r.devices.handleMessage(now, from, class, data)
+	case messageType >= wire.TypeRosterVersions:
+		return r.directory.HandleMessage(now, from, data)
+	case messageType >= wire.TypeLeadership:
+		return r.router.HandleMessage(now, from, data)
+	}
+	return r.gossip.HandleMessage(now, from, data)
+}
+
+func (r *relayRole) HandleNote(now monotonic.Time, from *link.Link, data []byte) error {
+	if !isDevice(from) || wire.GetType(data) != wire.TypePoll {
+		return wire.RejectType(data)
+	}
+	return wire.Handle(data, wire.ReadPoll, func(poll wire.Poll) error {
+		r.devices.handlePoll(now, from, poll)
+		return nil
+	})
+}
+
+func (r *relayRole) HandleChunk(now monotonic.Time, from *link.Link, transfer, offset uint64, data []byte) {
+	if !isDevice(from) {
+		r.payloads.HandleChunk(now, from, transfer, offset, data)
+	}
+}
+
+func (r *relayRole) Produce(now monotonic.Time, to *link.Link, class link.Class) bool {
+	if isDevice(to) {
+		return r.devices.produce(now, to, class)
+	}
+	return r.gossip.Produce(now, to, class)
+}

@@ -1,0 +1,256 @@
+// Package gossip replicates feeds among relays and carries merged receipts back.
+//
+// Each relay subscribes to each feed at one upstream neighbor, which pushes new
+// records, so a payload crosses each link once. Relays also send digests of
+// their watermarks to random neighbors, and pull from any neighbor that stays ahead.
+package gossip
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/dial"
+	"github.com/kernwick/kernwick/internal/directory"
+	"github.com/kernwick/kernwick/internal/identity"
+	"github.com/kernwick/kernwick/internal/link"
+	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/queue"
+	"github.com/kernwick/kernwick/internal/relay"
+	"github.com/kernwick/kernwick/internal/router"
+	"github.com/kernwick/kernwick/internal/transfer"
+	"github.com/kernwick/kernwick/internal/wire"
+)
+
+// pollInterval is the period at which a relay asks its neighbors how current they are.
+const pollInterval = 150 * time.Millisecond
+
+// Config holds the dependencies of Gossip.
+type Config struct {
+	Self      *identity.Certificate
+	Pool      *dial.Pool
+	Directory *directory.Directory
+	Router    *router.Router
+	Payloads  *transfer.Payloads
+	Random    *rand.ChaCha8
+}
+
+// Gossip is one relay's part in dissemination.
+type Gossip struct {
+	config Config
+	random *rand.Rand
+	// views[0] is the relay's own site. A gateway has further views while it serves devices of other sites.
+	views    []*view
+	topology topology
+
+	peers       []*peer
+	byLink      map[*link.Link]*peer
+	subscribers map[wire.FeedKey][]*subscription
+
+	// reporting has the replicas with receipts to forward.
+	reporting []*replica
+
+	needsUpstreams                        bool
+	routerGeneration, directoryGeneration uint64
+	digestTimer, replayTimer, reportTimer periodicTimer
+	receiptFrameCount                     uint64
+	scratch                               []byte
+}
+
+// peer is a link to another relay.
+type peer struct {
+	link          *link.Link
+	uploads       *transfer.Uploads
+	subscriptions map[wire.FeedKey]*subscription
+	// sendable has the subscriptions that may have records to send.
+	sendable queue.Queue[*subscription]
+	// polls are answered once sendable is empty.
+	polls []wire.FeedPoll
+}
+
+type periodicTimer struct{ dueAt monotonic.Time }
+
+// isDue reports whether the timer has elapsed, and restarts it if so.
+func (t *periodicTimer) isDue(now monotonic.Time, interval time.Duration) bool {
+	if now < t.dueAt {
+		return false
+	}
+	t.dueAt = now.Add(interval)
+	return true
+}
+
+// New returns the gossip state of a relay that has no neighbors yet.
+func New(now monotonic.Time, config Config) *Gossip {
+	gossip := &Gossip{
+		config: config, random: rand.New(config.Random), byLink: map[*link.Link]*peer{}, subscribers: map[wire.FeedKey][]*subscription{},
+	}
+	if config.Self.Role == identity.Gateway {
+		gossip.topology = newGatewayMesh(now, gossip)
+	} else {
+		gossip.topology = newRelayTree(gossip)
+	}
+	gossip.AcquireServer(now, config.Self.Site)
+	return gossip
+}
+
+// ReceiptFrameCount returns the number of Facts messages received.
+func (g *Gossip) ReceiptFrameCount() uint64 { return g.receiptFrameCount }
+
+// HandleUp adds a link to another relay.
+func (g *Gossip) HandleUp(added *link.Link) {
+	g.byLink[added] = &peer{link: added, uploads: g.config.Payloads.NewUploads(added), subscriptions: map[wire.FeedKey]*subscription{}}
+	g.peers = append(g.peers, g.byLink[added])
+	g.HandleResponsiveness()
+}
+
+// HandleDown removes a link to another relay.
+func (g *Gossip) HandleDown(closed *link.Link) {
+	removed := g.byLink[closed]
+	delete(g.byLink, closed)
+	g.peers = slices.DeleteFunc(g.peers, func(other *peer) bool { return other == removed })
+	removed.uploads.CancelAll()
+	for key := range removed.subscriptions {
+		g.unsubscribe(removed, key)
+	}
+	g.HandleResponsiveness()
+}
+
+// HandleResponsiveness reacts to a link that stopped or resumed answering.
+func (g *Gossip) HandleResponsiveness() {
+	g.needsUpstreams = true
+	g.topology.handleLinkChange()
+}
+
+// HandleMessage processes a gossip message from another relay.
+func (g *Gossip) HandleMessage(now monotonic.Time, from *link.Link, data []byte) error {
+	sender := g.byLink[from]
+	switch wire.GetType(data) {
+	case wire.TypeRecords:
+		return wire.Handle(data, wire.ReadRecords, func(records wire.Records) error { return g.handleRecords(now, from, &records) })
+	case wire.TypeFacts:
+		return wire.Handle(data, wire.ReadFacts, func(facts wire.Facts) error { return g.handleFacts(now, from, facts) })
+	case wire.TypeFeedPoll:
+		return wire.Handle(data, wire.ReadFeedPoll, sender.handlePoll)
+	case wire.TypeFeedStatus:
+		return wire.Handle(data, wire.ReadFeedStatus, func(status wire.FeedStatus) error {
+			g.topology.handleStatus(now, from, status)
+			return nil
+		})
+	case wire.TypePull:
+		return wire.Handle(data, wire.ReadPull, sender.uploads.HandlePull)
+	case wire.TypeDigest:
+		return wire.Handle(data, wire.ReadDigest, func(digest wire.Digest) error { return g.handleDigest(now, from, digest) })
+	case wire.TypeSubscribe:
+		return wire.Handle(data, wire.ReadSubscribe, func(request wire.Subscribe) error { return g.subscribe(sender, request) })
+	case wire.TypeUnsubscribe:
+		return wire.Handle(data, wire.ReadFeedKey, func(key wire.FeedKey) error {
+			g.unsubscribe(sender, key)
+			return nil
+		})
+	case wire.TypeReset:
+		return wire.Handle(data, wire.ReadReset, func(reset wire.Reset) error {
+			if restarted := g.findReplica(reset.Key); restarted != nil {
+				g.reset(now, restarted, reset.Base, reset.Head)
+			}
+			return nil
+		})
+	case wire.TypeResend:
+		return wire.Handle(data, wire.ReadFeedKey, func(key wire.FeedKey) error {
+			if requested := g.findReplica(key); requested != nil && requested.upstream.Link == from {
+				requested.needsResend = true
+			}
+			return nil
+		})
+	default:
+		return wire.RejectType(data)
+	}
+}
+
+// Produce sends the next records, status or payload block of class to a relay, and reports whether there was one.
+func (g *Gossip) Produce(now monotonic.Time, to *link.Link, class link.Class) bool {
+	receiver := g.byLink[to]
+	if receiver == nil {
+		return false
+	}
+	return class == feedClass && (g.produceRecords(receiver) || g.produceStatus(now, receiver)) || receiver.uploads.Produce(now, class)
+}
+
+// Advance copies new records from this node's ledgers, follows changes of the
+// topology, and starts due bursts to devices. It returns the next deadline.
+func (g *Gossip) Advance(now monotonic.Time) monotonic.Time {
+	for _, key := range g.config.Router.TakeChangedFeeds() {
+		g.copyFromLedger(now, key)
+	}
+	deadline := g.topology.advance(now)
+	if g.directoryGeneration != g.config.Directory.Generation() {
+		g.directoryGeneration, g.needsUpstreams = g.config.Directory.Generation(), true
+		g.topology.handleRosterChange(now)
+		deadline = now
+	}
+	if g.needsUpstreams || g.routerGeneration != g.config.Router.Generation() {
+		g.updateUpstreams(now)
+	}
+	for _, served := range g.views {
+		g.updateCurrentAt(now, served)
+		deadline = min(deadline, served.server.Advance(now))
+	}
+	return min(deadline, g.getReportDeadline())
+}
+
+// Tick does the periodic work: polls, digests, repairs and reports.
+func (g *Gossip) Tick(now monotonic.Time) {
+	g.topology.tick(now)
+	for _, served := range g.views {
+		for _, existing := range served.replicaList {
+			g.repair(now, existing)
+		}
+	}
+	if g.digestTimer.isDue(now, digestInterval) {
+		g.sendDigests()
+	}
+	if g.replayTimer.isDue(now, replayInterval) {
+		for _, served := range g.views {
+			served.server.ReplayClaims(now, "")
+		}
+	}
+	if g.reportTimer.isDue(now, time.Second) {
+		g.needsUpstreams = true
+		g.closeIdleViews(now)
+		for _, served := range g.views {
+			presence := served.server.GetPresence()
+			presence.Relay = g.config.Self.Name
+			g.config.Router.ReportPresence(now, &presence)
+		}
+	}
+}
+
+// ListSources returns the usable links that may have payloads of a feed: its
+// upstream, then the voters of its ledger, then the neighbors in this site.
+func (g *Gossip) ListSources(_ monotonic.Time, key wire.FeedKey) []*link.Link {
+	var sources []*link.Link
+	add := func(source *link.Link) {
+		if source != nil && source.IsResponsive() && !slices.Contains(sources, source) {
+			sources = append(sources, source)
+		}
+	}
+	if needed := g.findReplica(key); needed != nil {
+		add(needed.upstream.Link)
+	}
+	for _, voter := range g.config.Router.ListVoterLinks(key.Origin) {
+		add(voter)
+	}
+	for _, neighbor := range g.peers {
+		if certificate := neighbor.link.Peer(); certificate.Site == key.Site && certificate.Role >= g.config.Self.Role {
+			add(neighbor.link)
+		}
+	}
+	return sources
+}
+
+// FindServer returns the server for the devices of site, or nil. The own site always has one.
+func (g *Gossip) FindServer(site string) *relay.Server {
+	if served := g.findView(site); served != nil {
+		return served.server
+	}
+	return nil
+}

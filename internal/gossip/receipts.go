@@ -1,0 +1,140 @@
+package gossip
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/identity"
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/link"
+	"github.com/kernwick/kernwick/internal/memberset"
+	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/receipt"
+	"github.com/kernwick/kernwick/internal/router"
+	"github.com/kernwick/kernwick/internal/wire"
+)
+
+const (
+	// urgentReportSpacing is the least time between two urgent reports on one feed. The first is not delayed.
+	urgentReportSpacing = time.Millisecond
+	// Other receipts are merged for siteReportDelay at each relay, and for wanReportDelay before they leave the site.
+	siteReportDelay = 10 * time.Millisecond
+	wanReportDelay  = 40 * time.Millisecond
+	// replayInterval is the period at which a relay repeats all claims of its devices.
+	replayInterval = 2 * time.Second
+	// maxFactsPerMessage keeps a Facts message under the link's limit.
+	maxFactsPerMessage = 128
+	// maxQueuedFactBytes bounds the facts that wait on a link. The replay repairs what is dropped.
+	maxQueuedFactBytes = 4 << 20
+)
+
+// ReportClaim implements relay.Upstream.
+func (v *view) ReportClaim(now monotonic.Time, claim *receipt.Claim, member memberset.Index, incarnation receipt.Incarnation, isUrgent bool) {
+	reported := v.replicas[claim.Sender.Site()]
+	if reported == nil {
+		return
+	}
+	if reported.key.Origin != v.site {
+		incarnation = 0
+	}
+	reported.receipts.AddClaim(claim, member, incarnation)
+	v.gossip.scheduleReport(now, reported, isUrgent)
+}
+
+// Register implements relay.Upstream.
+func (v *view) Register(now monotonic.Time, member memberset.Index, request wire.Register, capabilities *identity.Capabilities,
+	respond func(wire.Registered),
+) (cancel func()) {
+	register := &ledger.Register{Member: member, Nonce: request.Nonce, Expected: request.Expected, Capabilities: *capabilities}
+	return v.gossip.config.Router.Call(now, v.site, &ledger.Request{Register: register}, func(response *ledger.Response) {
+		if response.Registered != nil {
+			respond(*response.Registered)
+		} else if response.Err != nil && response.Err.Code == ledger.Unavailable {
+			respond(wire.Registered{Incarnation: request.Expected})
+		}
+	})
+}
+
+func (g *Gossip) handleFacts(now monotonic.Time, from *link.Link, facts wire.Facts) error {
+	g.receiptFrameCount++
+	if certificate := from.Peer(); certificate.Role != identity.Gateway && certificate.Site != facts.Key.Site {
+		return fmt.Errorf("relay %s may not report receipts of site %s", certificate.Name, facts.Key.Site)
+	}
+	if hosted := g.config.Router.FindReplica(facts.Key.Origin); hosted != nil && hosted.IsLeader() {
+		hosted.MergeFacts(now, facts.Key.Site, facts.Facts, facts.IsUrgent)
+	} else if reported := g.findReplica(facts.Key); reported != nil {
+		for i := range facts.Facts {
+			reported.receipts.AddFact(&facts.Facts[i])
+		}
+		g.scheduleReport(now, reported, facts.IsUrgent)
+	}
+	return nil
+}
+
+func (g *Gossip) scheduleReport(now monotonic.Time, reported *replica, isUrgent bool) {
+	if reported.reportAt == 0 {
+		reported.reportAt = now.Add(siteReportDelay)
+		if upstream := reported.upstream.Link; upstream != nil && upstream.Peer().Site != g.config.Self.Site {
+			reported.reportAt = now.Add(wanReportDelay)
+		}
+		g.reporting = append(g.reporting, reported)
+	}
+	if isUrgent {
+		reported.hasUrgentReceipts = true
+		reported.reportAt = min(reported.reportAt, max(now, reported.urgentReportedAt.Add(urgentReportSpacing)))
+	}
+}
+
+// ForwardReceipts sends the merged receipts that are due to their upstreams.
+func (g *Gossip) ForwardReceipts(now monotonic.Time) {
+	g.reporting = slices.DeleteFunc(g.reporting, func(reported *replica) bool {
+		if now < reported.reportAt {
+			return false
+		}
+		g.forward(now, reported)
+		return true
+	})
+}
+
+func (g *Gossip) getReportDeadline() monotonic.Time {
+	deadline := monotonic.Never
+	for _, reported := range g.reporting {
+		deadline = min(deadline, reported.reportAt)
+	}
+	return deadline
+}
+
+// forward empties the batch of a replica. Without an upstream the facts are
+// dropped, because they are all sent again when there is one.
+func (g *Gossip) forward(now monotonic.Time, reported *replica) {
+	facts, isUrgent, class := reported.receipts.Take(), reported.hasUrgentReceipts, link.Normal
+	reported.reportAt, reported.hasUrgentReceipts = 0, false
+	if isUrgent {
+		reported.urgentReportedAt, class = now, link.Safety
+	}
+	switch upstream := reported.upstream; {
+	case upstream.Replica != nil:
+		upstream.Replica.MergeFacts(now, reported.key.Site, facts, isUrgent)
+	case upstream.Link != nil && upstream.Link.QueuedBytes(class) < maxQueuedFactBytes:
+		for chunk := range slices.Chunk(facts, maxFactsPerMessage) {
+			g.scratch = wire.Facts{Key: reported.key, IsUrgent: isUrgent, Facts: chunk}.Append(g.scratch[:0])
+			upstream.Link.Send(class, g.scratch)
+		}
+	}
+}
+
+// resendReceipts repeats the claims of this relay's devices and asks its
+// subscribers to do the same, because the path to the ledger has changed.
+func (g *Gossip) resendReceipts(now monotonic.Time, changed *replica) {
+	changed.needsResend = false
+	if changed.upstream == (router.Leader{}) || changed.feed.Head() == 0 {
+		return
+	}
+	changed.view.server.ReplayClaims(now, changed.key.Origin)
+	for _, subscriber := range g.subscribers[changed.key] {
+		if !subscriber.isOnce {
+			subscriber.peer.link.Send(link.Control, changed.key.AppendAs(nil, wire.TypeResend))
+		}
+	}
+}

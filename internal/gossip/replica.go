@@ -1,0 +1,149 @@
+package gossip
+
+import (
+	"github.com/kernwick/kernwick/internal/feed"
+	"github.com/kernwick/kernwick/internal/link"
+	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/receipt"
+	"github.com/kernwick/kernwick/internal/relay"
+	"github.com/kernwick/kernwick/internal/router"
+	"github.com/kernwick/kernwick/internal/wire"
+)
+
+// replica is this relay's copy of one feed. It is kept in memory only: after a
+// restart it is copied again from a neighbor, and the payloads are still on disk.
+type replica struct {
+	view *view
+	key  wire.FeedKey
+	feed *feed.Feed
+	// loadAt is the position from which the copy is complete enough to serve devices.
+	loadAt feed.Position
+
+	// upstream pushes the records and receives the receipts.
+	upstream                    router.Leader
+	needsSubscribe, needsResend bool
+	lead                        lead
+
+	receipts receipt.Batch
+	// reportAt is when receipts must be forwarded. It is 0 while the replica is not in Gossip.reporting.
+	reportAt, urgentReportedAt monotonic.Time
+	hasUrgentReceipts          bool
+}
+
+func newReplica(served *view, origin string) *replica {
+	return &replica{view: served, key: wire.FeedKey{Site: served.site, Origin: origin}, feed: &feed.Feed{}}
+}
+
+func getWatermark(source *feed.Feed) wire.Watermark {
+	return wire.Watermark{Epoch: source.Base.Epoch, Head: source.Head()}
+}
+
+func (r *replica) isLoading() bool { return r.feed.Head() < r.loadAt }
+
+func (g *Gossip) setUpstream(now monotonic.Time, changed *replica, upstream router.Leader) {
+	previous := changed.upstream
+	if upstream == previous {
+		return
+	}
+	changed.upstream = upstream
+	if previous.Link != upstream.Link {
+		if previous.Link != nil {
+			previous.Link.Send(link.Control, changed.key.AppendAs(nil, wire.TypeUnsubscribe))
+		}
+		g.sendSubscribe(changed, upstream.Link)
+	}
+	g.resendReceipts(now, changed)
+}
+
+// sendSubscribe asks source, unless it is nil, for the missing records. Only the upstream keeps pushing.
+func (g *Gossip) sendSubscribe(needed *replica, source *link.Link) {
+	if source != nil {
+		request := wire.Subscribe{Key: needed.key, From: getWatermark(needed.feed), Once: source != needed.upstream.Link}
+		source.Send(link.Control, request.Append(nil))
+	}
+}
+
+// reset restarts a replica from base, unless it can continue without that.
+func (g *Gossip) reset(now monotonic.Time, restarted *replica, base feed.Base, head feed.Position) {
+	current := restarted.feed
+	isCovered := max(current.Head(), current.Base.PurgedThrough) >= base.PurgedThrough
+	if base.Epoch < current.Base.Epoch || base.Epoch == current.Base.Epoch && isCovered {
+		return
+	}
+	restarted.view.server.Unload(now, restarted.key.Origin)
+	restarted.feed, restarted.loadAt = &feed.Feed{Base: base}, max(head, base.PurgedThrough)
+	g.loadIfComplete(now, restarted)
+	g.wakeSubscribers(restarted.key)
+}
+
+func (g *Gossip) loadIfComplete(now monotonic.Time, copied *replica) {
+	if !copied.isLoading() {
+		copied.view.server.Load(now, copied.key.Origin, copied.feed)
+	}
+}
+
+func (g *Gossip) handleRecords(now monotonic.Time, from *link.Link, records *wire.Records) error {
+	extended := g.findReplica(records.Key)
+	if extended == nil {
+		return nil
+	}
+	current := extended.feed
+	isContiguous := records.From.Epoch == current.Base.Epoch && records.From.Head <= current.Head() &&
+		records.PurgedThrough <= max(current.Head(), current.Base.PurgedThrough)
+	if !isContiguous || current.Base.Epoch == 0 {
+		extended.needsSubscribe = extended.needsSubscribe || from == extended.upstream.Link && records.From.Epoch >= current.Base.Epoch
+		return nil
+	}
+	for _, pushed := range records.Records {
+		isBacklog := records.Head > pushed.Record.Position+maxLiveBacklog
+		if !g.appendRecord(now, extended, pushed.Record, relay.Arrival{Source: from, Payload: pushed.Payload, IsBacklog: isBacklog}) {
+			g.storeUnindexedPayload(from, pushed)
+		}
+	}
+	g.wakeSubscribers(records.Key)
+	return nil
+}
+
+// storeUnindexedPayload handles the payload of a record that another source delivered first.
+func (g *Gossip) storeUnindexedPayload(from *link.Link, pushed wire.PushedRecord) {
+	if header := pushed.Record.Header; header != nil && len(pushed.Payload) > 0 {
+		if blob := g.config.Payloads.Store().Find(header.Digest); blob != nil {
+			g.config.Payloads.Write(from, blob, 0, pushed.Payload)
+		}
+	}
+}
+
+// appendRecord appends a record unless it is a duplicate, and reports whether it passed it to the server.
+func (g *Gossip) appendRecord(now monotonic.Time, extended *replica, record *feed.Record, arrival relay.Arrival) bool {
+	if record.Position <= extended.feed.Head() {
+		return false
+	}
+	wasLoading := extended.isLoading()
+	purged := extended.feed.Append(record)
+	if wasLoading {
+		g.loadIfComplete(now, extended)
+		return false
+	}
+	extended.view.server.Append(now, extended.key.Origin, record, arrival, purged)
+	return true
+}
+
+// copyFromLedger brings a replica up to date with a ledger on this node. A
+// follower's feed is as valid as the leader's, because it holds committed records only.
+func (g *Gossip) copyFromLedger(now monotonic.Time, key wire.FeedKey) {
+	defer g.wakeSubscribers(key)
+	extended, ledger := g.findReplica(key), g.config.Router.FindReplica(key.Origin)
+	if extended == nil || ledger == nil {
+		return
+	}
+	source := ledger.Feed(key.Site)
+	if !getWatermark(source).After(getWatermark(extended.feed)) {
+		return
+	}
+	if source.Base.Epoch > extended.feed.Base.Epoch || source.Base.PurgedThrough > extended.feed.Head() {
+		g.reset(now, extended, source.Base.Clone(), source.Head())
+	}
+	for _, record := range source.GetRecordsAfter(extended.feed.Head()) {
+		g.appendRecord(now, extended, record, relay.Arrival{IsBacklog: source.Head() > record.Position+maxLiveBacklog})
+	}
+}

@@ -1,0 +1,202 @@
+package gossip
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/feed"
+	"github.com/kernwick/kernwick/internal/identity"
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/link"
+	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/wire"
+)
+
+const (
+	// feedClass carries all records, because a feed is ordered. Bulk payloads
+	// and long backlogs are pulled separately, so they cannot delay a closure.
+	feedClass = link.Safety
+	// maxLiveBacklog is the distance from the head within which records count as live and carry their payload.
+	maxLiveBacklog = 1024
+	// recordsBytes is the approximate size of one Records message.
+	recordsBytes = 16 << 10
+	// maxSubscriptions bounds the feeds, and the sites polled, per neighbor.
+	maxSubscriptions = 1 << 14
+)
+
+// subscription is a neighbor's cursor in one feed.
+type subscription struct {
+	peer *peer
+	key  wire.FeedKey
+	// sent is the last record that the neighbor has or was sent.
+	sent wire.Watermark
+	// isOnce ends the subscription at the head.
+	isOnce   bool
+	isQueued bool
+	// snapshot has the unsent records of the feed as it was at a reset, with
+	// holes through snapshotPurged. Later purges cannot invalidate it.
+	snapshot       []*feed.Record
+	snapshotPurged feed.Position
+}
+
+func (g *Gossip) subscribe(subscriber *peer, request wire.Subscribe) error {
+	if certificate := subscriber.link.Peer(); certificate.Role != identity.Gateway && certificate.Site != request.Key.Site {
+		return fmt.Errorf("relay %s may not subscribe to a feed for site %s", certificate.Name, request.Key.Site)
+	}
+	if len(subscriber.subscriptions) >= maxSubscriptions {
+		return fmt.Errorf("more than %d subscriptions", maxSubscriptions)
+	}
+	g.unsubscribe(subscriber, request.Key)
+	added := &subscription{peer: subscriber, key: request.Key, sent: request.From, isOnce: request.Once}
+	subscriber.subscriptions[request.Key] = added
+	g.subscribers[request.Key] = append(g.subscribers[request.Key], added)
+	added.wake()
+	return nil
+}
+
+func (g *Gossip) unsubscribe(subscriber *peer, key wire.FeedKey) {
+	if removed := subscriber.subscriptions[key]; removed != nil {
+		delete(subscriber.subscriptions, key)
+		g.subscribers[key] = slices.DeleteFunc(g.subscribers[key], func(other *subscription) bool { return other == removed })
+		if len(g.subscribers[key]) == 0 {
+			delete(g.subscribers, key)
+		}
+	}
+}
+
+func (g *Gossip) wakeSubscribers(key wire.FeedKey) {
+	for _, subscriber := range g.subscribers[key] {
+		subscriber.wake()
+	}
+}
+
+func (s *subscription) wake() {
+	if !s.isQueued {
+		s.isQueued = true
+		s.peer.sendable.Push(s)
+		s.peer.link.Wake(feedClass)
+	}
+}
+
+// findSource returns the feed from which this node serves key, or nil.
+func (g *Gossip) findSource(key wire.FeedKey) *feed.Feed {
+	var source *feed.Feed
+	if copied := g.findReplica(key); copied != nil {
+		source = copied.feed
+	} else if hosted := g.config.Router.FindReplica(key.Origin); hosted != nil && g.config.Directory.Get(key.Site) != nil {
+		source = hosted.Feed(key.Site)
+	}
+	if source == nil || source.Head() < source.Base.PurgedThrough {
+		return nil
+	}
+	return source
+}
+
+// produceRecords sends one message for the next subscription that has something to send.
+func (g *Gossip) produceRecords(receiver *peer) bool {
+	for receiver.sendable.Len() > 0 {
+		next := receiver.sendable.Pop()
+		next.isQueued = false
+		if receiver.subscriptions[next.key] != next {
+			continue
+		}
+		source := g.findSource(next.key)
+		if source == nil || !getWatermark(source).After(next.sent) {
+			if next.isOnce {
+				g.unsubscribe(receiver, next.key)
+			}
+			continue
+		}
+		if source.Base.Epoch > next.sent.Epoch || len(next.snapshot) == 0 && next.sent.Head < source.Base.PurgedThrough {
+			g.sendReset(next, source)
+		} else {
+			g.sendRecords(next, source)
+		}
+		next.wake()
+		return true
+	}
+	return false
+}
+
+func (g *Gossip) sendReset(restarted *subscription, source *feed.Feed) {
+	reset := wire.Reset{Key: restarted.key, Head: source.Head(), Base: source.Base}
+	restarted.peer.link.Send(feedClass, reset.Append(nil))
+	restarted.sent = wire.Watermark{Epoch: source.Base.Epoch}
+	restarted.snapshot, restarted.snapshotPurged = slices.Clone(source.GetRecordsAfter(0)), source.Base.PurgedThrough
+}
+
+func (g *Gossip) sendRecords(next *subscription, source *feed.Feed) {
+	records := wire.Records{Key: next.key, From: next.sent, Head: source.Head()}
+	unsent, isSnapshot := next.snapshot, len(next.snapshot) > 0
+	if isSnapshot {
+		records.PurgedThrough = next.snapshotPurged
+	} else {
+		unsent = source.GetRecordsAfter(next.sent.Head)
+	}
+	const typicalRecordBytes = 128
+	for size := 0; size < recordsBytes && len(unsent) > 0; unsent = unsent[1:] {
+		pushed := wire.PushedRecord{Record: unsent[0]}
+		if !isSnapshot && source.Head() <= pushed.Record.Position+maxLiveBacklog {
+			pushed.Payload = g.findPushedPayload(pushed.Record.Header)
+		}
+		records.Records = append(records.Records, pushed)
+		size += typicalRecordBytes + len(pushed.Payload)
+		next.sent.Head = pushed.Record.Position
+	}
+	if next.snapshot = nil; isSnapshot && len(unsent) > 0 {
+		next.snapshot = unsent
+	}
+	g.scratch = records.Append(g.scratch[:0])
+	next.peer.link.Send(feedClass, g.scratch)
+}
+
+func (g *Gossip) findPushedPayload(header *message.Header) []byte {
+	if header == nil || header.Priority == message.Bulk || header.Size > ledger.MaxInlinePayload {
+		return nil
+	}
+	if blob := g.config.Payloads.Store().Find(header.Digest); blob != nil {
+		return blob.ReadAll()
+	}
+	return nil
+}
+
+func (p *peer) handlePoll(poll wire.FeedPoll) error {
+	p.polls = append(slices.DeleteFunc(p.polls, func(older wire.FeedPoll) bool { return older.Site == poll.Site }), poll)
+	if len(p.polls) > maxSubscriptions {
+		return fmt.Errorf("more than %d unanswered polls", maxSubscriptions)
+	}
+	p.link.Wake(feedClass)
+	return nil
+}
+
+// produceStatus answers a poll. The poller is as current as this relay only if
+// every record of the site's own feed is ahead of the answer on the stream.
+func (g *Gossip) produceStatus(now monotonic.Time, poller *peer) bool {
+	if len(poller.polls) == 0 {
+		return false
+	}
+	poll := poller.polls[0]
+	poller.polls = slices.Delete(poller.polls, 0, 1)
+	status := wire.Status{Token: poll.Token, RelayAge: wire.ComputeAge(now, g.getCurrentAt(poll.Site)), PeerAge: wire.UnknownAge}
+	key := wire.FeedKey{Site: poll.Site, Origin: poll.Site}
+	if subscribed, source := poller.subscriptions[key], g.findSource(key); subscribed != nil && source != nil {
+		if subscribed.sent.Epoch == source.Base.Epoch && subscribed.sent.Head >= source.Head() {
+			status.PeerAge = status.RelayAge
+		}
+	}
+	g.scratch = wire.FeedStatus{Site: poll.Site, Status: status}.Append(g.scratch[:0])
+	poller.link.Send(feedClass, g.scratch)
+	return true
+}
+
+// getCurrentAt returns when the feed that findSource gives for site's own ledger was last known to be complete.
+func (g *Gossip) getCurrentAt(site string) monotonic.Time {
+	if served := g.findView(site); served != nil {
+		return served.currentAt
+	}
+	if hosted := g.config.Router.FindReplica(site); hosted != nil && hosted.IsLeader() {
+		return hosted.CurrentAt()
+	}
+	return 0
+}

@@ -1,0 +1,19 @@
+package gossip
+
+import (
+	"github.com/kernwick/kernwick/internal/link"
+	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/router"
+	"github.com/kernwick/kernwick/internal/wire"
+)
+
+// topology chooses a relay's neighbors and upstreams, and learns from them how current the relay is.
+type topology interface {
+	// chooseUpstream returns the neighbor, or the ledger on this node, that should push a feed.
+	chooseUpstream(now monotonic.Time, key wire.FeedKey) router.Leader
+	handleStatus(now monotonic.Time, from *link.Link, status wire.FeedStatus)
+	handleLinkChange()
+	handleRosterChange(now monotonic.Time)
+	advance(now monotonic.Time) (deadline monotonic.Time)
+	tick(now monotonic.Time)
+}

@@ -1,0 +1,130 @@
+package gossip
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/identity"
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/relay"
+	"github.com/kernwick/kernwick/internal/router"
+	"github.com/kernwick/kernwick/internal/wire"
+)
+
+const (
+	// A new view reports itself current only after the feeds of other sites have
+	// had minWarmUp to arrive. An incomplete one delays that by at most maxWarmUp.
+	minWarmUp = time.Second
+	maxWarmUp = 5 * time.Second
+	// viewIdleTimeout is how long the view of another site outlives its last device.
+	viewIdleTimeout = 10 * time.Second
+)
+
+// view is everything that this relay holds for the devices of one site.
+type view struct {
+	gossip *Gossip
+	site   string
+	server *relay.Server
+	// replicas has the feed from each origin site, and replicaList the same in order of creation.
+	replicas    map[string]*replica
+	replicaList []*replica
+
+	createdAt, releasedAt monotonic.Time
+	userCount             int
+	isWarm                bool
+	// currentAt is when the feed from the site's own ledger was last known to be complete.
+	currentAt monotonic.Time
+}
+
+// AcquireServer returns the server for the devices of site, which is kept until ReleaseServer.
+func (g *Gossip) AcquireServer(now monotonic.Time, site string) *relay.Server {
+	acquired := g.findView(site)
+	if acquired == nil {
+		acquired = &view{gossip: g, site: site, replicas: map[string]*replica{}, createdAt: now}
+		// A gateway prefetches every payload, so that it can take over devices and
+		// serve them without the WAN. Other relays pull large ones on demand.
+		maxPrefetchBytes := uint32(ledger.MaxInlinePayload)
+		if g.config.Self.Role == identity.Gateway && site == g.config.Self.Site {
+			maxPrefetchBytes = message.MaxPayloadSize
+		}
+		acquired.server = relay.NewServer(relay.Config{
+			Site: site, Payloads: g.config.Payloads, Upstream: acquired, MaxPrefetchBytes: maxPrefetchBytes,
+		})
+		g.views = append(g.views, acquired)
+		g.needsUpstreams = true
+	}
+	acquired.userCount++
+	return acquired.server
+}
+
+// ReleaseServer undoes one AcquireServer.
+func (g *Gossip) ReleaseServer(now monotonic.Time, site string) {
+	released := g.findView(site)
+	released.userCount--
+	released.releasedAt = now
+}
+
+func (g *Gossip) closeIdleViews(now monotonic.Time) {
+	var idle []*view
+	g.views = slices.DeleteFunc(g.views, func(served *view) bool {
+		isIdle := served.userCount == 0 && now.Sub(served.releasedAt) > viewIdleTimeout
+		if isIdle {
+			idle = append(idle, served)
+		}
+		return isIdle
+	})
+	for _, closed := range idle {
+		for _, dropped := range closed.replicaList {
+			g.setUpstream(now, dropped, router.Leader{})
+			closed.server.Unload(now, dropped.key.Origin)
+			g.wakeSubscribers(dropped.key)
+		}
+	}
+}
+
+func (g *Gossip) findView(site string) *view {
+	for _, served := range g.views {
+		if served.site == site {
+			return served
+		}
+	}
+	return nil
+}
+
+func (g *Gossip) findReplica(key wire.FeedKey) *replica {
+	if served := g.findView(key.Site); served != nil {
+		return served.replicas[key.Origin]
+	}
+	return nil
+}
+
+// updateUpstreams gives each view a replica of every site's feed, and each replica its best upstream.
+func (g *Gossip) updateUpstreams(now monotonic.Time) {
+	g.needsUpstreams, g.routerGeneration = false, g.config.Router.Generation()
+	for _, served := range g.views {
+		for _, origin := range g.config.Directory.Sites() {
+			existing := served.replicas[origin]
+			if existing == nil {
+				existing = newReplica(served, origin)
+				served.replicas[origin] = existing
+				served.replicaList = append(served.replicaList, existing)
+				g.copyFromLedger(now, existing.key)
+			}
+			g.setUpstream(now, existing, g.topology.chooseUpstream(now, existing.key))
+		}
+	}
+}
+
+func (g *Gossip) updateCurrentAt(now monotonic.Time, served *view) {
+	if replica := g.config.Router.FindReplica(served.site); replica != nil && replica.IsLeader() {
+		served.currentAt = max(served.currentAt, replica.CurrentAt())
+	}
+	if age := now.Sub(served.createdAt); !served.isWarm && age >= minWarmUp {
+		served.isWarm = age >= maxWarmUp || !slices.ContainsFunc(served.replicaList, (*replica).isLoading)
+	}
+	if served.isWarm && served.server.IsLoaded(served.site) {
+		served.server.SetCurrentAt(served.currentAt)
+	}
+}

@@ -1,0 +1,158 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/link"
+	"github.com/kernwick/kernwick/internal/memberset"
+	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/queue"
+	"github.com/kernwick/kernwick/internal/receipt"
+)
+
+const (
+	// maxUnresolvedOffers bounds, per sender, what a device must hold behind an unresolved message.
+	maxUnresolvedOffers = 256
+	// catchUpAge is the age beyond which a message counts as catch-up traffic, which yields to live traffic.
+	catchUpAge = 2 * time.Second
+	// maxStoredClaims bounds the claims kept for replay, per device and sender.
+	maxStoredClaims = 1024
+	// notQueued is the queuedClass of a cursor that is in no queue.
+	notQueued = link.ClassCount
+)
+
+// cursor is one device's progress in one sender's stream.
+type cursor struct {
+	sender message.Sender
+	// stream is nil until the relay has seen the sender.
+	stream *stream
+	// sent is the last message that was offered or covered by a gap.
+	sent message.Serial
+	// resolved is the last message through which the device has reported an outcome.
+	resolved message.Serial
+	// latest and latestSafety are the last message, and the last safety message, that target the device.
+	latest, latestSafety message.Serial
+	// next is the first entry after sent that targets the device, or nil.
+	next *entry
+	// purged is the last purged message that targeted the device.
+	purged message.Serial
+	// unresolved has the serials of the offers and gaps after resolved.
+	unresolved  queue.Queue[message.Serial]
+	queuedClass link.Class
+	claims      []receipt.Claim
+}
+
+// isSendable reports whether there is an offer or gap to send, and room for it on the device.
+func (c *cursor) isSendable() bool {
+	return (c.next != nil || c.purged.After(c.sent)) && c.unresolved.Len() < maxUnresolvedOffers
+}
+
+// rewind restarts delivery after from.
+func (c *cursor) rewind(from message.Serial, member memberset.Index) {
+	c.sent, c.unresolved = from, queue.Queue[message.Serial]{}
+	c.latest, c.latestSafety = message.Serial{}, message.Serial{}
+	if c.stream != nil && c.stream.targeted.Contains(member) {
+		for _, later := range c.stream.getEntriesAfter(from) {
+			if later.record.Targets.Contains(member) {
+				c.noteTargeted(later)
+			}
+		}
+	}
+	c.seek(member)
+}
+
+func (c *cursor) noteTargeted(targeted *entry) {
+	c.latest = targeted.serial
+	if targeted.record.Header.Priority == message.Safety {
+		c.latestSafety = targeted.serial
+	}
+}
+
+// seek sets next and purged.
+func (c *cursor) seek(member memberset.Index) {
+	c.next, c.purged = nil, message.Serial{}
+	if c.stream == nil || c.stream.origin == nil {
+		return
+	}
+	c.purged = c.stream.origin.feed.Base.FindLastPurged(c.sender, member)
+	if c.latest.After(c.sent) {
+		c.next = c.findTargeted(c.sent, member)
+	}
+}
+
+func (c *cursor) findTargeted(after message.Serial, member memberset.Index) *entry {
+	for _, later := range c.stream.getEntriesAfter(after) {
+		if later.record.Targets.Contains(member) {
+			return later
+		}
+	}
+	return nil
+}
+
+// markSent records an offer or a gap that ends with serial.
+func (c *cursor) markSent(serial message.Serial, member memberset.Index) {
+	c.sent = serial
+	if serial.After(c.resolved) {
+		c.unresolved.Push(serial)
+	}
+	if c.latest.After(serial) {
+		c.seek(member)
+	} else {
+		c.next = nil
+	}
+}
+
+func (c *cursor) markResolved(serial message.Serial) {
+	if serial.After(c.resolved) {
+		c.resolved = serial
+	}
+	for c.unresolved.Len() > 0 && !c.unresolved.Peek().After(c.resolved) {
+		c.unresolved.Pop()
+	}
+}
+
+// getClass returns the link class for the next offer or gap. Whatever precedes
+// a safety message of the same sender is promoted, because that message waits for it.
+func (c *cursor) getClass(now monotonic.Time) link.Class {
+	priority := message.Bulk
+	if c.next != nil && c.next.arrivedAt != 0 && now.Sub(c.next.arrivedAt) < catchUpAge {
+		priority = c.next.record.Header.Priority
+	}
+	switch {
+	case priority == message.Safety:
+		return link.Safety
+	case c.latestSafety.After(c.sent):
+		return link.Promoted
+	case priority == message.Normal:
+		return link.Normal
+	}
+	return link.Bulk
+}
+
+// getCurrentAt returns the last time at which the device lacked no safety message of the sender.
+func (c *cursor) getCurrentAt(member memberset.Index) monotonic.Time {
+	if c.latestSafety.After(c.resolved) {
+		for _, later := range c.stream.getEntriesAfter(c.resolved) {
+			if later.record.Header.Priority == message.Safety && later.record.Targets.Contains(member) {
+				return later.currentAt
+			}
+		}
+	}
+	return monotonic.Never
+}
+
+// storeClaim keeps claim for replay, in place of a shorter claim of the same run.
+func (c *cursor) storeClaim(claim *receipt.Claim) {
+	for i := range slices.Backward(c.claims) {
+		if stored := &c.claims[i]; stored.Outcome == claim.Outcome && stored.First == claim.First && stored.Epoch == claim.Epoch {
+			stored.Last = max(stored.Last, claim.Last)
+			return
+		}
+	}
+	if len(c.claims) == maxStoredClaims {
+		c.claims = slices.Delete(c.claims, 0, maxStoredClaims/4)
+	}
+	c.claims = append(c.claims, *claim)
+}

@@ -1,0 +1,242 @@
+package relay
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/feed"
+	"github.com/kernwick/kernwick/internal/link"
+	"github.com/kernwick/kernwick/internal/memberset"
+	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/payload"
+	"github.com/kernwick/kernwick/internal/transfer"
+	"github.com/kernwick/kernwick/internal/wire"
+)
+
+// origin is a feed that the server has loaded.
+type origin struct {
+	key  wire.FeedKey
+	feed *feed.Feed
+}
+
+// stream is the messages of one sender that target the site and are not purged.
+type stream struct {
+	sender message.Sender
+	// origin is nil while the sender's feed is not loaded. The stream is then empty.
+	origin *origin
+	// entries ascend by serial.
+	entries []*entry
+	// targeted is a superset of the targets of entries.
+	targeted memberset.Set
+}
+
+type entry struct {
+	serial message.Serial
+	record *feed.Record
+	// blob is nil once the message has expired.
+	blob *payload.Blob
+	// arrivedAt is 0 for a message that was old when it reached this relay.
+	arrivedAt monotonic.Time
+	// currentAt is the last time at which the server was current without this message.
+	currentAt monotonic.Time
+}
+
+func (e *entry) isExpired() bool { return e.blob == nil }
+
+// getEntriesAfter returns the entries that follow serial.
+func (s *stream) getEntriesAfter(serial message.Serial) []*entry {
+	index, found := s.search(serial)
+	if found {
+		index++
+	}
+	return s.entries[index:]
+}
+
+func (s *stream) findEntry(serial message.Serial) *entry {
+	if index, found := s.search(serial); found {
+		return s.entries[index]
+	}
+	return nil
+}
+
+func (s *stream) search(serial message.Serial) (index int, found bool) {
+	return slices.BinarySearchFunc(s.entries, serial, func(e *entry, target message.Serial) int { return e.serial.Compare(target) })
+}
+
+func (s *Server) getStream(sender message.Sender) *stream {
+	found := s.streams[sender]
+	if found == nil {
+		found = &stream{sender: sender}
+		s.streams[sender] = found
+		s.streamList = append(s.streamList, found)
+	}
+	found.origin = s.origins[sender.Site()]
+	return found
+}
+
+// IsLoaded reports whether the server has the feed from originSite.
+func (s *Server) IsLoaded(originSite string) bool { return s.origins[originSite] != nil }
+
+// Load starts to serve the feed from originSite. The feed must have every
+// record through its Base.PurgedThrough: a device is told that nothing else
+// targeted it, and that must never be a guess.
+func (s *Server) Load(now monotonic.Time, originSite string, source *feed.Feed) {
+	loaded := &origin{key: wire.FeedKey{Site: s.config.Site, Origin: originSite}, feed: source}
+	s.origins[originSite] = loaded
+	for _, sender := range slices.Sorted(maps.Keys(source.Base.Tombstones)) {
+		s.getStream(sender)
+	}
+	for _, record := range source.GetRecordsAfter(0) {
+		switch record.Kind {
+		case feed.Publish:
+			_, added := s.addEntry(record)
+			s.prefetch(added, loaded)
+		case feed.Expire:
+			s.expire(now, loaded, record.Reference)
+		case feed.Purge:
+		}
+	}
+	for _, session := range s.sessions {
+		session.openCursors(now, loaded)
+	}
+}
+
+// Unload stops serving the feed from originSite.
+func (s *Server) Unload(now monotonic.Time, originSite string) {
+	unloaded := s.origins[originSite]
+	if unloaded == nil {
+		return
+	}
+	delete(s.origins, originSite)
+	for _, emptied := range s.streamList {
+		if emptied.origin != unloaded {
+			continue
+		}
+		for _, removed := range emptied.entries {
+			s.releasePayload(now, removed)
+		}
+		*emptied = stream{sender: emptied.sender}
+	}
+	for _, session := range s.sessions {
+		session.closeCursors(now, originSite)
+	}
+}
+
+// Arrival describes how a Publish record reached the relay.
+type Arrival struct {
+	// Source is the link that carried Payload.
+	Source *link.Link
+	// Payload is nil unless it was pushed with the record.
+	Payload []byte
+	// IsBacklog marks a record of a long catch-up.
+	IsBacklog bool
+}
+
+// Append indexes a record that was just appended to the loaded feed from
+// originSite. For a Purge, purged is what the feed removed.
+func (s *Server) Append(now monotonic.Time, originSite string, record *feed.Record, arrival Arrival, purged []*feed.Record) {
+	loaded := s.origins[originSite]
+	switch record.Kind {
+	case feed.Publish:
+		s.publish(now, loaded, record, arrival)
+	case feed.Expire:
+		s.expire(now, loaded, record.Reference)
+	case feed.Purge:
+		s.purge(purged)
+	}
+}
+
+func (s *Server) addEntry(record *feed.Record) (*stream, *entry) {
+	header := record.Header
+	added := &entry{
+		serial:    header.ID.Serial,
+		record:    record,
+		blob:      s.config.Payloads.Store().Retain(header.Digest, header.Size),
+		currentAt: s.currentAt,
+	}
+	extended := s.getStream(header.ID.Sender)
+	extended.entries = append(extended.entries, added)
+	extended.targeted.AddAll(record.Targets)
+	return extended, added
+}
+
+func (s *Server) publish(now monotonic.Time, loaded *origin, record *feed.Record, arrival Arrival) {
+	extended, added := s.addEntry(record)
+	if len(arrival.Payload) > 0 {
+		s.config.Payloads.Write(arrival.Source, added.blob, 0, arrival.Payload)
+	}
+	if arrival.IsBacklog {
+		s.prefetch(added, loaded)
+	} else {
+		added.arrivedAt = now
+		if header := record.Header; header.Size <= s.config.MaxPrefetchBytes {
+			s.config.Payloads.Fetch(now, added.blob, transfer.Need{Key: loaded.key, Class: transfer.GetClass(header.Priority, header.Size)})
+		}
+	}
+	for _, isRequired := range [...]bool{true, false} {
+		for _, session := range s.sessions {
+			if record.Targets.Contains(session.member) && record.Required.Contains(session.member) == isRequired && session.isAttached() {
+				session.handlePublish(now, extended, added)
+			}
+		}
+	}
+}
+
+func (s *Server) prefetch(added *entry, loaded *origin) {
+	if added.record.Header.Size <= s.config.MaxPrefetchBytes {
+		s.config.Payloads.Prefetch(added.blob, loaded.key)
+	}
+}
+
+func (s *Server) expire(now monotonic.Time, loaded *origin, position feed.Position) {
+	record := loaded.feed.FindRecord(position)
+	if record == nil || record.Kind != feed.Publish {
+		return
+	}
+	id := record.Header.ID
+	s.releasePayload(now, s.streams[id.Sender].findEntry(id.Serial))
+	for _, session := range s.sessions {
+		if session.uploads.Len() > 0 {
+			session.handleExpiry(now, id)
+		}
+	}
+}
+
+func (s *Server) releasePayload(now monotonic.Time, expired *entry) {
+	if expired != nil && !expired.isExpired() {
+		s.config.Payloads.Release(now, expired.record.Header.Digest)
+		expired.blob = nil
+	}
+}
+
+func (s *Server) purge(purged []*feed.Record) {
+	serials := map[*stream]map[message.Serial]bool{}
+	for _, record := range purged {
+		if record.Kind == feed.Publish {
+			shortened := s.streams[record.Header.ID.Sender]
+			if serials[shortened] == nil {
+				serials[shortened] = map[message.Serial]bool{}
+			}
+			serials[shortened][record.Header.ID.Serial] = true
+		}
+	}
+	for shortened, removed := range serials {
+		shortened.removeEntries(removed)
+	}
+}
+
+// removeEntries visits only the prefix that ends with the last removed entry.
+func (s *stream) removeEntries(serials map[message.Serial]bool) {
+	var kept []*entry
+	end := 0
+	for ; end-len(kept) < len(serials) && end < len(s.entries); end++ {
+		if !serials[s.entries[end].serial] {
+			kept = append(kept, s.entries[end])
+		}
+	}
+	start := end - len(kept)
+	clear(s.entries[:start])
+	copy(s.entries[start:], kept)
+	s.entries = s.entries[start:]
+}

@@ -1,0 +1,149 @@
+package relay
+
+import (
+	"fmt"
+
+	"github.com/kernwick/kernwick/internal/link"
+	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/receipt"
+	"github.com/kernwick/kernwick/internal/wire"
+)
+
+// maxInlineBytes bounds a payload that travels inside its offer. A device with
+// a small buffer gets at most an eighth of that buffer.
+const maxInlineBytes = 16 << 10
+
+// schedule queues progress in the class of its next offer, if it has one.
+func (s *Session) schedule(now monotonic.Time, progress *cursor) {
+	if !progress.isSendable() {
+		return
+	}
+	class := progress.getClass(now)
+	if progress.queuedClass <= class {
+		return
+	}
+	progress.queuedClass = class
+	s.queues[class].Push(progress)
+	if class == link.Normal {
+		s.wakeNormal(now)
+	} else {
+		s.connection.Wake(class)
+	}
+}
+
+func (s *Session) wakeNormal(now monotonic.Time) {
+	if now < s.nextBatchAt {
+		s.server.delay(s)
+	} else {
+		s.connection.Wake(link.Normal)
+	}
+}
+
+// Produce sends one offer, gap or block of class, and reports whether there was
+// one. Senders take turns, and offers precede blocks.
+func (s *Session) Produce(now monotonic.Time, class link.Class) bool {
+	for waiting := &s.queues[class]; waiting.Len() > 0; {
+		progress := waiting.Pop()
+		if progress.queuedClass != class {
+			continue
+		}
+		progress.queuedClass = notQueued
+		if progress.isSendable() {
+			s.sendNext(now, progress, class)
+			return true
+		}
+	}
+	return s.uploads.Produce(now, class)
+}
+
+func (s *Session) sendNext(now monotonic.Time, progress *cursor, class link.Class) {
+	offer := wire.Offer{Previous: progress.sent}
+	gap, isGap := s.findGap(progress)
+	if isGap {
+		progress.markSent(message.Serial{Epoch: gap.Epoch, Sequence: gap.Last}, s.member)
+	} else {
+		offer.Header = progress.next.record.Header
+		offer.Encoding, offer.Payload = s.encodePayload(progress.next)
+		progress.markSent(progress.next.serial, s.member)
+	}
+	s.schedule(now, progress)
+	offer.More = s.queues[class].Len() > 0
+	if class == link.Normal && !offer.More {
+		s.nextBatchAt = computeNextBatchTime(now, s.member)
+	}
+	if isGap {
+		s.server.scratch = gap.Append(s.server.scratch[:0])
+	} else {
+		s.server.scratch = offer.AppendPrefix(s.server.scratch[:0])
+	}
+	s.parts = [2][]byte{s.server.scratch, offer.Payload}
+	s.connection.Send(class, s.parts[:]...)
+	s.parts = [2][]byte{}
+}
+
+// findGap returns the gap that comes next in place of an offer, if there is one.
+func (s *Session) findGap(progress *cursor) (wire.Gap, bool) {
+	gap := wire.Gap{Previous: progress.sent, Sender: progress.sender, Reason: wire.GapExpired}
+	if last, found := progress.findPurgedRange(); found {
+		gap.Epoch, gap.First, gap.Last = last.Epoch, progress.sent.Sequence+1, last.Sequence
+		if gap.First > gap.Last {
+			gap.First = 1
+		}
+		return gap, true
+	}
+	next := progress.next
+	gap.Epoch, gap.First, gap.Last = next.serial.Epoch, next.serial.Sequence, next.serial.Sequence
+	switch header := next.record.Header; {
+	case next.isExpired():
+		// A purged message may lie between two entries, so only a fully known history is merged.
+		for !progress.purged.After(progress.sent) {
+			next = progress.findTargeted(next.serial, s.member)
+			if next == nil || !next.isExpired() || next.serial.Epoch != gap.Epoch {
+				break
+			}
+			gap.Last = next.serial.Sequence
+		}
+	case header.MinFormat > s.connection.Format():
+		gap.Reason = wire.GapFormat
+		gap.Detail = fmt.Sprintf("min_format is %d and the device speaks format %d", header.MinFormat, s.connection.Format())
+	case !s.connection.Capabilities().AcceptsContentType(header.ContentType):
+		gap.Reason = wire.GapContentType
+		gap.Detail = fmt.Sprintf("the application does not accept content type %q", header.ContentType)
+		gap.Detail = gap.Detail[:min(len(gap.Detail), receipt.MaxDetailLength)]
+	default:
+		return gap, false
+	}
+	return gap, true
+}
+
+// findPurgedRange returns the end of the range after sent, and before next, in
+// which purged messages may have targeted the device.
+func (c *cursor) findPurgedRange() (last message.Serial, found bool) {
+	last = c.purged
+	if c.next != nil && !c.next.serial.After(last) {
+		last = message.Serial{Epoch: c.next.serial.Epoch, Sequence: c.next.serial.Sequence - 1}
+	}
+	return last, last.After(c.sent) && last.Sequence > 0
+}
+
+// encodePayload chooses the representation of a payload for the device.
+func (s *Session) encodePayload(offered *entry) (wire.Encoding, []byte) {
+	size := uint64(offered.record.Header.Size)
+	if size == 0 {
+		return wire.Plain, nil
+	}
+	if size > min(maxInlineBytes, s.connection.Capabilities().BufferBytes/8) {
+		return wire.Absent, nil
+	}
+	plain := offered.blob.ReadAll()
+	if plain == nil {
+		return wire.Absent, nil
+	}
+	if s.connection.Format() >= message.FormatV2 {
+		if compressed := s.server.compressor.compress(offered.record.Header.Digest, plain); compressed != nil {
+			return wire.Zstd, compressed
+		}
+	}
+	return wire.Plain, plain
+}

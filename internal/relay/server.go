@@ -1,0 +1,150 @@
+// Package relay serves the devices of one site from that site's feeds. It keeps
+// one shared index of messages and a cursor per device and sender, so a slow
+// device costs no memory and delays no other.
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/identity"
+	"github.com/kernwick/kernwick/internal/memberset"
+	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/receipt"
+	"github.com/kernwick/kernwick/internal/transfer"
+	"github.com/kernwick/kernwick/internal/wire"
+)
+
+const (
+	// batchInterval spaces the bursts of normal-priority messages to one device.
+	// A burst costs the device one wake-up, one sync and one receipt, however many
+	// messages it has. A device that was idle for this long gets a message at once.
+	batchInterval = 70 * time.Millisecond
+	// batchPhaseCount spreads the bursts of different devices over the interval.
+	batchPhaseCount = 14
+)
+
+// Upstream carries what devices report toward the ledgers.
+type Upstream interface {
+	// ReportClaim forwards a claim of member. The caller repeats it through ReplayClaims.
+	ReportClaim(now monotonic.Time, claim *receipt.Claim, member memberset.Index, incarnation receipt.Incarnation, isUrgent bool)
+	// Register forwards a registration to the site's ledger.
+	Register(now monotonic.Time, member memberset.Index, request wire.Register, capabilities *identity.Capabilities,
+		respond func(wire.Registered)) (cancel func())
+}
+
+// Config holds the dependencies of a Server.
+type Config struct {
+	Site     string
+	Payloads *transfer.Payloads
+	Upstream Upstream
+	// MaxPrefetchBytes is the largest payload that is pulled before a device asks for it.
+	MaxPrefetchBytes uint32
+}
+
+// Server delivers the messages that target one site to the devices that are attached to it.
+type Server struct {
+	config  Config
+	origins map[string]*origin
+	streams map[message.Sender]*stream
+	// streamList has the values of streams in order of creation.
+	streamList []*stream
+	// sessions is in order of creation, and attached is indexed by member.
+	sessions, attached []*Session
+	// delayed has the sessions whose normal messages wait for their next burst.
+	delayed     []*Session
+	nextBatchAt monotonic.Time
+	currentAt   monotonic.Time
+	compressor  compressor
+	scratch     []byte
+}
+
+// NewServer returns a server without feeds or sessions.
+func NewServer(config Config) *Server {
+	return &Server{
+		config:      config,
+		origins:     map[string]*origin{},
+		streams:     map[message.Sender]*stream{},
+		nextBatchAt: monotonic.Never,
+	}
+}
+
+// CurrentAt returns the value of the last SetCurrentAt.
+func (s *Server) CurrentAt() monotonic.Time { return s.currentAt }
+
+// SetCurrentAt records that the server has every message that the site's ledger had committed at currentAt.
+func (s *Server) SetCurrentAt(currentAt monotonic.Time) { s.currentAt = max(s.currentAt, currentAt) }
+
+// GetPresence describes the attached devices.
+func (s *Server) GetPresence() wire.Presence {
+	presence := wire.Presence{Site: s.config.Site}
+	for _, session := range s.sessions {
+		if !session.isAttached() || !session.connection.IsResponsive() {
+			continue
+		}
+		presence.Connected.Add(session.member)
+		if session.isStorageFailed {
+			presence.StorageFailed.Add(session.member)
+		}
+		if session.uploads.Len() > 0 {
+			presence.Transferring.Add(session.member)
+		}
+	}
+	return presence
+}
+
+// ReplayClaims reports the stored claims about senders of originSite again, or all of them if originSite is empty.
+func (s *Server) ReplayClaims(now monotonic.Time, originSite string) {
+	for _, session := range s.sessions {
+		session.replayClaims(now, originSite)
+	}
+}
+
+// Advance starts the bursts that are due and returns the time of the next one.
+func (s *Server) Advance(now monotonic.Time) monotonic.Time {
+	if now < s.nextBatchAt {
+		return s.nextBatchAt
+	}
+	s.nextBatchAt = monotonic.Never
+	s.delayed = slices.DeleteFunc(s.delayed, func(session *Session) bool {
+		if now < session.nextBatchAt {
+			s.nextBatchAt = min(s.nextBatchAt, session.nextBatchAt)
+			return false
+		}
+		session.isDelayed = false
+		session.wakeNormal(now)
+		return true
+	})
+	return s.nextBatchAt
+}
+
+func (s *Server) delay(session *Session) {
+	if !session.isDelayed {
+		session.isDelayed = true
+		s.delayed = append(s.delayed, session)
+		s.nextBatchAt = min(s.nextBatchAt, session.nextBatchAt)
+	}
+}
+
+// computeNextBatchTime returns the first time of member's phase that is at least half an interval away.
+func computeNextBatchTime(now monotonic.Time, member memberset.Index) monotonic.Time {
+	const interval = monotonic.Time(batchInterval)
+	phase := monotonic.Time(member%batchPhaseCount) * interval / batchPhaseCount
+	earliest := now + interval/2
+	return earliest + (interval+phase-earliest%interval)%interval
+}
+
+func (s *Server) findAttached(member memberset.Index) *Session {
+	if int(member) < len(s.attached) {
+		return s.attached[member]
+	}
+	return nil
+}
+
+func (s *Server) setAttached(member memberset.Index, session *Session) {
+	if missing := int(member) + 1 - len(s.attached); missing > 0 {
+		s.attached = append(s.attached, make([]*Session, missing)...)
+	}
+	s.attached[member] = session
+}

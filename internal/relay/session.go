@@ -1,0 +1,272 @@
+package relay
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/identity"
+	"github.com/kernwick/kernwick/internal/link"
+	"github.com/kernwick/kernwick/internal/memberset"
+	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/queue"
+	"github.com/kernwick/kernwick/internal/receipt"
+	"github.com/kernwick/kernwick/internal/transfer"
+	"github.com/kernwick/kernwick/internal/wire"
+)
+
+// maxReportedSenders bounds the senders that a device may name before the relay has seen them.
+const maxReportedSenders = 1 << 14
+
+// Connection is the path to one device: a link, or the in-process path to the relay's own inbox.
+type Connection interface {
+	transfer.Sink
+	Send(class link.Class, parts ...[]byte)
+	Capabilities() *identity.Capabilities
+	Format() message.Format
+	IsResponsive() bool
+	Close(now monotonic.Time, reason string)
+}
+
+// Session is the state of one connected device. It sends nothing until the device attaches.
+type Session struct {
+	server     *Server
+	connection Connection
+	member     memberset.Index
+
+	cursors map[message.Sender]*cursor
+	// cursorList has the values of cursors in order of creation.
+	cursorList []*cursor
+	// queues has the sendable cursors by class. An element counts only while its queuedClass matches.
+	queues  [link.ClassCount]queue.Queue[*cursor]
+	uploads *transfer.Uploads
+
+	nextBatchAt        monotonic.Time
+	isDelayed          bool
+	isStorageFailed    bool
+	incarnation        receipt.Incarnation
+	cancelRegistration func()
+	// parts holds the arguments of Connection.Send, which would otherwise be allocated for each offer.
+	parts [2][]byte
+}
+
+// Open adds the session of member.
+func (s *Server) Open(connection Connection, member memberset.Index) *Session {
+	session := &Session{
+		server:             s,
+		connection:         connection,
+		member:             member,
+		cursors:            map[message.Sender]*cursor{},
+		uploads:            s.config.Payloads.NewUploads(connection),
+		cancelRegistration: func() {},
+	}
+	s.sessions = append(s.sessions, session)
+	return session
+}
+
+// Close removes the session.
+func (s *Session) Close() {
+	if s.isAttached() {
+		s.server.setAttached(s.member, nil)
+	}
+	s.cancelRegistration()
+	s.uploads.CancelAll()
+	isClosed := func(other *Session) bool { return other == s }
+	s.server.sessions, s.server.delayed = slices.DeleteFunc(s.server.sessions, isClosed), slices.DeleteFunc(s.server.delayed, isClosed)
+}
+
+// HandleMessage processes a message that the device sent in class.
+func (s *Session) HandleMessage(now monotonic.Time, class link.Class, data []byte) error {
+	switch wire.GetType(data) {
+	case wire.TypeAttach:
+		return wire.Handle(data, wire.ReadAttach, func(attach wire.Attach) error { return s.attach(now, attach) })
+	case wire.TypeWant:
+		return wire.Handle(data, wire.ReadWant, func(want wire.Want) error { return s.handleWant(now, want) })
+	case wire.TypeReceipt:
+		return wire.Handle(data, wire.ReadReceipt, func(report wire.Receipt) error {
+			return s.handleReceipt(now, report, class == link.Safety)
+		})
+	case wire.TypeRegister:
+		return wire.Handle(data, wire.ReadRegister, func(request wire.Register) error {
+			s.register(now, request)
+			return nil
+		})
+	default:
+		return wire.RejectType(data)
+	}
+}
+
+// SetStorageFailed records whether the device reports a full or failing disk.
+func (s *Session) SetStorageFailed(isFailed bool) { s.isStorageFailed = isFailed }
+
+// GetCurrentAt returns the last time at which the device had every committed safety message that targets it, or 0.
+func (s *Session) GetCurrentAt() monotonic.Time {
+	if !s.isAttached() {
+		return 0
+	}
+	currentAt := s.server.currentAt
+	for _, progress := range s.cursorList {
+		currentAt = min(currentAt, progress.getCurrentAt(s.member))
+	}
+	return currentAt
+}
+
+func (s *Session) isAttached() bool { return s.server.findAttached(s.member) == s }
+
+func (s *Session) attach(now monotonic.Time, attach wire.Attach) error {
+	s.uploads.CancelAll()
+	s.server.setAttached(s.member, s)
+	resolved := make(map[*cursor]message.Serial, len(attach.Resolved))
+	for _, id := range attach.Resolved {
+		progress, err := s.getReportedCursor(id.Sender)
+		if err != nil {
+			return err
+		}
+		resolved[progress] = id.Serial
+	}
+	for _, known := range s.server.streamList {
+		s.getCursor(known.sender).stream = known
+	}
+	for _, progress := range s.cursorList {
+		progress.markResolved(resolved[progress])
+		progress.rewind(resolved[progress], s.member)
+		s.schedule(now, progress)
+	}
+	return nil
+}
+
+func (s *Session) getCursor(sender message.Sender) *cursor {
+	progress := s.cursors[sender]
+	if progress == nil {
+		progress = &cursor{sender: sender, queuedClass: notQueued}
+		s.cursors[sender] = progress
+		s.cursorList = append(s.cursorList, progress)
+	}
+	return progress
+}
+
+func (s *Session) getReportedCursor(sender message.Sender) (*cursor, error) {
+	if len(s.cursors) >= len(s.server.streams)+maxReportedSenders {
+		return nil, fmt.Errorf("device reports more than %d unknown senders", maxReportedSenders)
+	}
+	return s.getCursor(sender), nil
+}
+
+// openCursors resumes delivery from a feed that was just loaded.
+func (s *Session) openCursors(now monotonic.Time, loaded *origin) {
+	for _, known := range s.server.streamList {
+		if known.origin == loaded && s.isAttached() {
+			progress := s.getCursor(known.sender)
+			progress.stream = known
+			progress.rewind(progress.sent, s.member)
+			s.schedule(now, progress)
+		}
+	}
+}
+
+// closeCursors stops delivery from a feed that was just unloaded. A device
+// with unresolved offers from it reconnects, because it may be waiting for payloads.
+func (s *Session) closeCursors(now monotonic.Time, originSite string) {
+	for _, progress := range s.cursorList {
+		if progress.sender.Site() == originSite {
+			if progress.unresolved.Len() > 0 {
+				s.connection.Close(now, "the feed from site "+originSite+" restarted")
+			}
+			progress.rewind(progress.sent, s.member)
+		}
+	}
+}
+
+func (s *Session) handlePublish(now monotonic.Time, extended *stream, added *entry) {
+	progress := s.getCursor(extended.sender)
+	progress.stream = extended
+	if !added.serial.After(progress.sent) {
+		return
+	}
+	progress.noteTargeted(added)
+	if progress.next == nil {
+		progress.next = added
+	}
+	if added.record.Header.Priority == message.Safety {
+		s.uploads.Promote(extended.sender)
+	}
+	s.schedule(now, progress)
+}
+
+func (s *Session) handleExpiry(now monotonic.Time, id message.ID) {
+	if s.uploads.Cancel(func(upload *transfer.Upload) bool { return upload.ID == id }) {
+		s.offerAgain(now, s.cursors[id.Sender])
+	}
+}
+
+// offerAgain repeats the unresolved offers of a sender, so that an expired one becomes a gap.
+func (s *Session) offerAgain(now monotonic.Time, progress *cursor) {
+	if progress.sent.After(progress.resolved) {
+		progress.rewind(progress.resolved, s.member)
+		s.schedule(now, progress)
+	}
+}
+
+func (s *Session) handleWant(now monotonic.Time, want wire.Want) error {
+	if len(want.Ranges) == 0 || !s.isAttached() {
+		return s.uploads.Start(&transfer.Upload{Transfer: want.Transfer})
+	}
+	progress := s.cursors[want.ID.Sender]
+	var requested *entry
+	if progress != nil && progress.stream != nil {
+		requested = progress.stream.findEntry(want.ID.Serial)
+	}
+	if requested == nil || !requested.record.Targets.Contains(s.member) {
+		return fmt.Errorf("message %s is not known to target this device", want.ID)
+	}
+	if requested.isExpired() {
+		s.offerAgain(now, progress)
+		return nil
+	}
+	header := requested.record.Header
+	class := transfer.GetClass(header.Priority, header.Size)
+	if progress.latestSafety.After(requested.serial) {
+		class = min(class, link.Promoted)
+	}
+	return s.uploads.Start(&transfer.Upload{
+		Transfer: want.Transfer, Blob: requested.blob, Key: progress.stream.origin.key, Class: class, Ranges: want.Ranges, ID: want.ID,
+	})
+}
+
+func (s *Session) handleReceipt(now monotonic.Time, report wire.Receipt, isUrgent bool) error {
+	// One link belongs to one start of the device, so its incarnation holds for the earlier claims too.
+	s.incarnation = max(s.incarnation, report.Incarnation)
+	for i := range report.Claims {
+		claim := &report.Claims[i]
+		progress, err := s.getReportedCursor(claim.Sender)
+		if err != nil {
+			return err
+		}
+		progress.markResolved(claim.End())
+		s.schedule(now, progress)
+		if claim.Outcome != receipt.Skipped {
+			progress.storeClaim(claim)
+			s.server.config.Upstream.ReportClaim(now, claim, s.member, s.incarnation, isUrgent)
+		}
+	}
+	return nil
+}
+
+func (s *Session) replayClaims(now monotonic.Time, originSite string) {
+	for _, progress := range s.cursorList {
+		if progress.stream == nil || len(progress.stream.entries) == 0 || originSite != "" && progress.sender.Site() != originSite {
+			continue
+		}
+		oldest := progress.stream.entries[0].serial
+		progress.claims = slices.DeleteFunc(progress.claims, func(claim receipt.Claim) bool { return oldest.After(claim.End()) })
+		for i := range progress.claims {
+			s.server.config.Upstream.ReportClaim(now, &progress.claims[i], s.member, s.incarnation, false)
+		}
+	}
+}
+
+func (s *Session) register(now monotonic.Time, request wire.Register) {
+	s.cancelRegistration()
+	s.cancelRegistration = s.server.config.Upstream.Register(now, s.member, request, s.connection.Capabilities(),
+		func(result wire.Registered) { s.connection.Send(link.Control, result.Append(nil)) })
+}

@@ -1,0 +1,140 @@
+package router
+
+import (
+	"fmt"
+
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/link"
+	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/payload"
+	"github.com/kernwick/kernwick/internal/wire"
+)
+
+// call is a request of this node. It is issued again, as a new attempt, whenever the leader changes.
+type call struct {
+	id      uint64
+	route   *route
+	request ledger.Request
+	respond func(*ledger.Response)
+	// blob holds a large payload until the leader has pulled it.
+	blob *payload.Blob
+
+	// leader received the current attempt. It is zero while the call waits for a leader.
+	leader  Leader
+	attempt uint64
+	// abort cancels the current attempt.
+	abort func()
+}
+
+// Call sends request to the leader of site until it is answered or cancelled.
+// The responses never have the code NotLeader.
+func (r *Router) Call(now monotonic.Time, site string, request *ledger.Request, respond func(*ledger.Response)) (cancel func()) {
+	r.now = now
+	if r.config.Directory.Get(site) == nil {
+		return fail(respond, ledger.NotFound, "site", fmt.Sprintf("site %q does not exist", site))
+	}
+	if request.Recover != nil {
+		if replica := r.FindReplica(site); replica != nil {
+			return replica.Submit(now, request, respond)
+		}
+		return fail(respond, ledger.Invalid, "site",
+			fmt.Sprintf("gateway %s is not a voter of site %q; send the recovery to a surviving voter", r.config.Self.Name, site))
+	}
+	r.lastID++
+	started := &call{id: r.lastID, route: r.getRoute(now, site), request: *request, respond: respond, abort: func() {}}
+	if started.request.Nonce == 0 {
+		started.request.Nonce = r.config.Random.Uint64()
+	}
+	if err := r.storeLargePayload(started); err != nil {
+		return fail(respond, ledger.Unavailable, "", fmt.Sprintf("gateway %s cannot store the payload: %v", r.config.Self.Name, err))
+	}
+	started.route.calls[started.id] = started
+	if started.route.leader != (Leader{}) {
+		r.dispatch(now, started)
+	}
+	return func() {
+		if r.finish(started) {
+			started.abort()
+		}
+	}
+}
+
+func fail(respond func(*ledger.Response), code ledger.Code, parameter, detail string) (cancel func()) {
+	respond(&ledger.Response{Err: &ledger.Error{Code: code, Parameter: parameter, Detail: detail}})
+	return func() {}
+}
+
+// storeLargePayload moves a payload that does not fit a ledger entry from the request to the payload store.
+func (r *Router) storeLargePayload(started *call) error {
+	if started.request.Publish == nil || len(started.request.Publish.Payload) <= ledger.MaxInlinePayload {
+		return nil
+	}
+	payloads := r.config.Payloads
+	if err := payloads.Store().Err(); err != nil {
+		return err
+	}
+	publish := *started.request.Publish
+	started.blob = payloads.Store().Retain(publish.Digest, publish.Size)
+	started.blob.WriteVerified(publish.Payload)
+	payloads.NotifyWrite(started.blob)
+	publish.Payload = nil
+	started.request.Publish = &publish
+	return nil
+}
+
+// finish ends a call and reports whether it was still open.
+func (r *Router) finish(ended *call) bool {
+	if ended.route.calls[ended.id] == nil {
+		return false
+	}
+	delete(ended.route.calls, ended.id)
+	delete(r.outgoing, ended.attempt)
+	ended.attempt = 0
+	if ended.blob != nil {
+		r.config.Payloads.Release(r.now, ended.blob.Digest())
+	}
+	return true
+}
+
+func (r *Router) dispatch(now monotonic.Time, pending *call) {
+	pending.abort()
+	delete(r.outgoing, pending.attempt)
+	r.lastID++
+	attempt, site, leader := r.lastID, pending.route.site, pending.route.leader
+	pending.attempt, pending.leader = attempt, leader
+	if leader.Replica != nil {
+		pending.abort = r.serve(now, site, &pending.request, nil, func(response *ledger.Response) {
+			r.handleResponse(pending, attempt, response)
+		})
+		return
+	}
+	r.outgoing[attempt] = pending
+	r.sendEnvelope(leader.Link, link.Control, wire.TypeCall, wire.Envelope{Site: site, Call: attempt, Body: ledger.EncodeRequest(&pending.request)})
+	pending.abort = func() { r.sendEnvelope(leader.Link, link.Control, wire.TypeCancel, wire.Envelope{Call: attempt}) }
+}
+
+func (r *Router) handleReply(from *link.Link, reply wire.Envelope) error {
+	pending := r.outgoing[reply.Call]
+	if pending == nil || pending.leader.Link != from {
+		return nil
+	}
+	response, err := ledger.DecodeResponse(reply.Body)
+	if err == nil {
+		r.handleResponse(pending, reply.Call, response)
+	}
+	return err
+}
+
+func (r *Router) handleResponse(pending *call, attempt uint64, response *ledger.Response) {
+	if pending.attempt != attempt {
+		return
+	}
+	if response.Err != nil && response.Err.Code == ledger.NotLeader {
+		pending.leader, pending.route.needsDispatch = Leader{}, true
+		return
+	}
+	if !response.More {
+		r.finish(pending)
+	}
+	pending.respond(response)
+}

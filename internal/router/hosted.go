@@ -1,0 +1,140 @@
+package router
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/dial"
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/link"
+	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/roster"
+	"github.com/kernwick/kernwick/internal/wire"
+)
+
+// hostedLedger is this gateway's replica of one site's ledger. It implements ledger.Host.
+type hostedLedger struct {
+	router    *Router
+	site      string
+	replica   *ledger.Replica
+	voterSet  dial.Set
+	announced wire.Leadership
+	// roster is the last roster that the replica passed to the directory.
+	roster *roster.Roster
+}
+
+// openLedgers opens a replica for each site whose roster names this node as a voter.
+func (r *Router) openLedgers(now monotonic.Time) error {
+	config := r.config
+	r.directoryGeneration = config.Directory.Generation()
+	self := roster.Voter{Site: config.Self.Site, Index: config.Self.Index}
+	for _, site := range config.Directory.Rosters() {
+		if !slices.Contains(site.Voters, self) || r.findHosted(site.Site) != nil {
+			continue
+		}
+		hosted := &hostedLedger{router: r, site: site.Site, announced: wire.Leadership{Site: site.Site}}
+		var err error
+		hosted.replica, err = ledger.OpenReplica(now, ledger.ReplicaConfig{
+			Site: site.Site, Self: config.Self.Name, Rosters: config.Directory.Rosters(), FS: config.FS, Submit: config.Submit,
+			Random: config.Random, WallTime: config.WallTime, Logger: config.Logger, Limits: config.Limits, Host: hosted,
+		})
+		if err != nil {
+			return fmt.Errorf("open the ledger of site %s: %w", site.Site, err)
+		}
+		r.hosted = append(r.hosted, hosted)
+	}
+	return nil
+}
+
+func (r *Router) findHosted(site string) *hostedLedger {
+	for _, hosted := range r.hosted {
+		if hosted.site == site {
+			return hosted
+		}
+	}
+	return nil
+}
+
+// FindReplica returns this node's replica of the ledger of site, or nil.
+func (r *Router) FindReplica(site string) *ledger.Replica {
+	if hosted := r.findHosted(site); hosted != nil {
+		return hosted.replica
+	}
+	return nil
+}
+
+// TakeChangedFeeds returns the feeds that the hosted ledgers have changed since
+// the last call. The slice is valid until a ledger runs again.
+func (r *Router) TakeChangedFeeds() []wire.FeedKey {
+	changed := r.changedFeeds
+	r.changedFeeds = changed[:0]
+	return changed
+}
+
+func (h *hostedLedger) advance(now monotonic.Time) monotonic.Time {
+	deadline := h.replica.Advance(now)
+	if current := h.replica.Roster(); current != h.roster && current != nil {
+		h.roster = current
+		h.router.config.Directory.Update(current)
+	}
+	leadership := wire.Leadership{Site: h.site}
+	if h.replica.IsLeader() {
+		_, leadership.Term = h.replica.Leader()
+		leadership.IsLeader = true
+	}
+	if leadership != h.announced {
+		h.announced, h.router.needsRoutes = leadership, true
+		for _, neighbor := range h.router.peers {
+			neighbor.link.Send(link.Control, leadership.Append(nil))
+		}
+	}
+	return deadline
+}
+
+func (h *hostedLedger) tick(now monotonic.Time) {
+	directory := h.router.config.Directory
+	h.router.config.Pool.Update(now, &h.voterSet, directory.ListGateways(h.replica.Voters()))
+	if !h.replica.IsLeader() {
+		return
+	}
+	for _, gossiped := range directory.Rosters() {
+		h.replica.ImportRoster(now, gossiped)
+	}
+	for _, imported := range h.replica.Rosters() {
+		directory.Update(imported)
+	}
+}
+
+func (h *hostedLedger) SendToVoter(name string, isBulk bool, data []byte) {
+	class := link.Control
+	if isBulk {
+		class = link.Normal
+	}
+	if voter := h.router.config.Pool.Find(name); voter != nil && voter.QueuedBytes(class) < maxQueuedBytes {
+		h.router.sendEnvelope(voter, class, wire.TypeRaft, wire.Envelope{Site: h.site, Body: data})
+	}
+}
+
+func (h *hostedLedger) RetainPayload(digest message.Digest, size uint32, inline []byte) {
+	payloads := h.router.config.Payloads
+	blob := payloads.Store().Retain(digest, size)
+	if len(inline) == int(size) {
+		blob.WriteVerified(inline)
+		payloads.NotifyWrite(blob)
+	}
+	// Every voter repairs its copy, so that the next loss of a machine is survivable too.
+	payloads.Prefetch(blob, wire.FeedKey{Site: h.site, Origin: h.site})
+}
+
+func (h *hostedLedger) ReleasePayload(digest message.Digest) {
+	h.router.config.Payloads.Release(h.router.now, digest)
+}
+
+func (h *hostedLedger) SyncPayloads(done func(now monotonic.Time, err error)) {
+	h.router.config.Payloads.Store().Sync(done)
+}
+
+func (h *hostedLedger) HandleFeedChange(site string) {
+	h.router.changedFeeds = append(h.router.changedFeeds, wire.FeedKey{Site: site, Origin: h.site})
+}

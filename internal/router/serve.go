@@ -1,0 +1,89 @@
+package router
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/identity"
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/link"
+	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/wire"
+)
+
+// maxServedCalls bounds the open calls of one peer.
+const maxServedCalls = 1 << 17
+
+// handleCall serves the request of another node. A relay that is not a gateway
+// may only register devices of its site, and that request is passed on to the leader.
+func (r *Router) handleCall(now monotonic.Time, caller *peer, envelope wire.Envelope) error {
+	request, err := ledger.DecodeRequest(envelope.Body)
+	if err != nil {
+		return err
+	}
+	if len(caller.served) >= maxServedCalls || caller.served[envelope.Call] != nil {
+		return fmt.Errorf("call %d is a duplicate or exceeds the limit of %d open calls", envelope.Call, maxServedCalls)
+	}
+	// Long listings yield to the replies that closures wait for.
+	class := link.Safety
+	if request.Members != nil || request.List != nil || request.Peers != nil {
+		class = link.Normal
+	}
+	id, isOpen := envelope.Call, true
+	respond := func(response *ledger.Response) {
+		if !response.More {
+			isOpen = false
+			delete(caller.served, id)
+		}
+		if caller.link.QueuedBytes(class) > maxQueuedBytes {
+			caller.link.Close(r.now, "replies are not being read")
+			return
+		}
+		r.sendEnvelope(caller.link, class, wire.TypeReply, wire.Envelope{Call: id, Body: ledger.EncodeResponse(response)})
+	}
+	var cancel func()
+	switch certificate := caller.link.Peer(); {
+	case certificate.Role == identity.Gateway:
+		cancel = r.serve(now, envelope.Site, request, caller.link, respond)
+	case request.Register != nil && envelope.Site == certificate.Site:
+		cancel = r.Call(now, envelope.Site, &ledger.Request{Register: request.Register}, respond)
+	default:
+		return fmt.Errorf("relay %s may only register devices of site %s", certificate.Name, certificate.Site)
+	}
+	if isOpen {
+		caller.served[id] = cancel
+	}
+	return nil
+}
+
+func (p *peer) handleCancel(envelope wire.Envelope) error {
+	if cancel := p.served[envelope.Call]; cancel != nil {
+		delete(p.served, envelope.Call)
+		cancel()
+	}
+	return nil
+}
+
+func (p *peer) cancelServed() {
+	served := p.served
+	p.served = nil
+	for _, id := range slices.Sorted(maps.Keys(served)) {
+		served[id]()
+	}
+}
+
+// serve runs request on this node's replica. caller is nil for a call of this node.
+func (r *Router) serve(now monotonic.Time, site string, request *ledger.Request, caller *link.Link, respond func(*ledger.Response)) (cancel func()) {
+	hosted := r.findHosted(site)
+	if hosted == nil || !hosted.replica.IsLeader() {
+		return fail(respond, ledger.NotLeader, "", r.config.Self.Name+" does not lead the ledger of site "+site)
+	}
+	if publish := request.Publish; publish != nil {
+		remoteSites := hosted.replica.ListSitesToResolve(publish)
+		if len(remoteSites) > 0 || publish.Size > ledger.MaxInlinePayload {
+			return r.startPublication(now, hosted, request, remoteSites, caller, respond)
+		}
+	}
+	return hosted.replica.Submit(now, request, respond)
+}

@@ -1,0 +1,258 @@
+// Package transfer moves payloads by byte range. A relay forwards each range as
+// soon as it has it, and pulls a range from one source at a time.
+package transfer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/link"
+	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/payload"
+	"github.com/kernwick/kernwick/internal/queue"
+	"github.com/kernwick/kernwick/internal/wire"
+)
+
+const (
+	// stallTimeout is how long a pull may make no progress before it moves to the next source.
+	stallTimeout = time.Second
+	// maxBackgroundPulls bounds the concurrent pulls that nobody waits for.
+	maxBackgroundPulls = 32
+	// maxPullRanges bounds the ranges in one Pull. The rest is pulled after a stall.
+	maxPullRanges = 4096
+)
+
+// Need says where a missing payload can be found and how urgent it is.
+type Need struct {
+	Key   wire.FeedKey
+	Class link.Class
+	// Source, if set, is tried before the sources of the feed.
+	Source *link.Link
+}
+
+// Counters are totals of payload bytes that arrived from other relays.
+type Counters struct{ Bytes, DistinctBytes, WANBytes, DistinctWANBytes uint64 }
+
+// Config holds the dependencies of Payloads.
+type Config struct {
+	Site  string
+	Store *payload.Store
+	// ListSources returns the usable links that may have payloads of a feed, the best first.
+	ListSources func(now monotonic.Time, key wire.FeedKey) []*link.Link
+}
+
+// Payloads is a relay's payload store together with the pulls that fill it.
+type Payloads struct {
+	config Config
+	pulls  map[*payload.Blob]*pull
+	// active has the pulls that have a source or are looking for one, and background those that wait for a turn.
+	active       []*pull
+	background   queue.Queue[*pull]
+	byTransfer   map[uint64]*pull
+	lastTransfer uint64
+	// blocked has the uploads that wait for bytes of a blob.
+	blocked  map[*payload.Blob][]*Upload
+	counters Counters
+	scratch  []byte
+}
+
+type pull struct {
+	blob     *payload.Blob
+	need     Need
+	isActive bool
+	// source is nil while no source is available.
+	source     *link.Link
+	transfer   uint64
+	stallCount int
+	progressAt monotonic.Time
+}
+
+// New returns Payloads over config.Store.
+func New(config Config) *Payloads {
+	return &Payloads{
+		config:     config,
+		pulls:      map[*payload.Blob]*pull{},
+		byTransfer: map[uint64]*pull{},
+		blocked:    map[*payload.Blob][]*Upload{},
+	}
+}
+
+// Store returns the underlying store.
+func (p *Payloads) Store() *payload.Store { return p.config.Store }
+
+// Counters returns the totals since New.
+func (p *Payloads) Counters() Counters { return p.counters }
+
+// Release drops a reference, and stops pulling a payload that has none left.
+func (p *Payloads) Release(now monotonic.Time, digest message.Digest) {
+	blob := p.config.Store.Find(digest)
+	p.config.Store.Release(now, digest)
+	if unneeded := p.pulls[blob]; unneeded != nil && !blob.IsRetained() {
+		p.finish(unneeded)
+	}
+}
+
+// Write stores bytes of blob that came from source, or from this node if source
+// is nil. It drops them while the disk is failing.
+func (p *Payloads) Write(source *link.Link, blob *payload.Blob, offset uint32, data []byte) {
+	distinctBytes := 0
+	if p.config.Store.Err() == nil {
+		distinctBytes = blob.Write(offset, data)
+	}
+	if source != nil {
+		p.counters.Bytes += uint64(len(data))
+		p.counters.DistinctBytes += uint64(distinctBytes)
+		if source.Peer().Site != p.config.Site {
+			p.counters.WANBytes += uint64(len(data))
+			p.counters.DistinctWANBytes += uint64(distinctBytes)
+		}
+	}
+	p.NotifyWrite(blob)
+}
+
+// NotifyWrite resumes the uploads that wait for blob, and ends its pull if it is complete.
+func (p *Payloads) NotifyWrite(blob *payload.Blob) {
+	if uploads, found := p.blocked[blob]; found {
+		delete(p.blocked, blob)
+		for _, upload := range uploads {
+			upload.resume()
+		}
+	}
+	if completed := p.pulls[blob]; completed != nil && blob.IsComplete() {
+		p.finish(completed)
+	}
+}
+
+// Prefetch pulls what blob lacks when a background slot is free.
+func (p *Payloads) Prefetch(blob *payload.Blob, key wire.FeedKey) {
+	if !blob.IsComplete() && p.pulls[blob] == nil {
+		p.pulls[blob] = &pull{blob: blob, need: Need{Key: key, Class: link.Bulk}}
+		p.background.Push(p.pulls[blob])
+	}
+}
+
+// Fetch pulls what blob lacks now, or raises the class of a running pull.
+func (p *Payloads) Fetch(now monotonic.Time, blob *payload.Blob, need Need) {
+	if blob.IsComplete() || !blob.IsRetained() {
+		return
+	}
+	current := p.pulls[blob]
+	if current == nil {
+		current = &pull{blob: blob}
+		p.pulls[blob] = current
+	}
+	switch {
+	case !current.isActive:
+		current.need = need
+		p.activate(now, current)
+	case need.Source != nil && need.Source != current.need.Source && !isUsable(current.need.Source):
+		current.need.Source, current.stallCount = need.Source, 0
+		p.request(now, current)
+	case need.Class < current.need.Class:
+		current.need.Class = need.Class
+		p.request(now, current)
+	}
+}
+
+func (p *Payloads) activate(now monotonic.Time, waiting *pull) {
+	waiting.isActive = true
+	p.active = append(p.active, waiting)
+	p.request(now, waiting)
+}
+
+// HandleChunk stores a chunk that answers a pull.
+func (p *Payloads) HandleChunk(now monotonic.Time, source *link.Link, transfer, offset uint64, data []byte) {
+	if current := p.byTransfer[transfer]; current != nil && offset+uint64(len(data)) <= uint64(current.blob.Size()) {
+		current.progressAt = now
+		p.Write(source, current.blob, uint32(offset), data)
+	}
+}
+
+// StartBackgroundPulls fills the free background slots.
+func (p *Payloads) StartBackgroundPulls(now monotonic.Time) {
+	for p.background.Len() > 0 && len(p.active) < maxBackgroundPulls && !p.config.Store.IsCongested() {
+		if next := p.background.Pop(); !next.isActive && p.pulls[next.blob] == next {
+			p.activate(now, next)
+		}
+	}
+}
+
+// Tick moves the pulls whose source is lost or has stalled.
+func (p *Payloads) Tick(now monotonic.Time) {
+	for _, current := range slices.Clone(p.active) {
+		switch {
+		case current.blob.IsComplete() || !current.blob.IsRetained():
+			p.NotifyWrite(current.blob)
+			p.finish(current)
+		case !isUsable(current.source):
+			p.request(now, current)
+		case now.Sub(current.progressAt) > stallTimeout:
+			current.stallCount++
+			p.request(now, current)
+		}
+	}
+}
+
+// request asks the current choice of source for the missing ranges.
+func (p *Payloads) request(now monotonic.Time, current *pull) {
+	var sources []*link.Link
+	if isUsable(current.need.Source) {
+		sources = append(sources, current.need.Source)
+	}
+	sources = append(sources, p.config.ListSources(now, current.need.Key)...)
+	if len(sources) == 0 || p.config.Store.Err() != nil {
+		p.cancelRequest(current)
+		return
+	}
+	if source := sources[current.stallCount%len(sources)]; source != current.source {
+		p.cancelRequest(current)
+		p.lastTransfer++
+		current.source, current.transfer = source, p.lastTransfer
+		p.byTransfer[current.transfer] = current
+	}
+	current.progressAt = now
+	missing := current.blob.GetMissingRanges()
+	p.sendPull(current, missing[:min(len(missing), maxPullRanges)])
+}
+
+func (p *Payloads) sendPull(current *pull, ranges []wire.ByteRange) {
+	request := wire.Pull{
+		Key: current.need.Key, Transfer: current.transfer, Digest: current.blob.Digest(), Class: uint8(current.need.Class), Ranges: ranges,
+	}
+	p.scratch = request.Append(p.scratch[:0])
+	current.source.Send(link.Control, p.scratch)
+}
+
+func (p *Payloads) cancelRequest(current *pull) {
+	if current.source != nil {
+		p.sendPull(current, nil)
+		delete(p.byTransfer, current.transfer)
+		current.source = nil
+	}
+}
+
+func (p *Payloads) finish(current *pull) {
+	p.cancelRequest(current)
+	delete(p.pulls, current.blob)
+	if index := slices.Index(p.active, current); index >= 0 {
+		p.active = slices.Delete(p.active, index, index+1)
+	}
+}
+
+func isUsable(source *link.Link) bool { return source != nil && source.IsResponsive() }
+
+// GetClass returns the link class for the chunks of a payload. A large safety
+// payload yields to small ones, which would otherwise queue behind it.
+func GetClass(priority message.Priority, size uint32) link.Class {
+	const maxSafetyClassBytes = 64 << 10
+	switch {
+	case priority == message.Bulk:
+		return link.Bulk
+	case priority == message.Normal:
+		return link.Normal
+	case size > maxSafetyClassBytes:
+		return link.Promoted
+	}
+	return link.Safety
+}

@@ -1,0 +1,79 @@
+package uplink
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/dial"
+	"github.com/kernwick/kernwick/internal/monotonic"
+)
+
+const (
+	// connectedRelayCount is the primary and the standby.
+	connectedRelayCount = 2
+	// dialGrace is how long a dial may take before further relays are dialed in parallel.
+	dialGrace = 150 * time.Millisecond
+	// maxParallelDials bounds the unanswered dials. At the bound, dials older than
+	// dialTimeout are suspended for dialCoolDown to make room for other relays.
+	maxParallelDials = 6
+	dialTimeout      = 450 * time.Millisecond
+	dialCoolDown     = 5 * time.Second
+)
+
+// updateDialed dials the primary, and relays in order of preference until two
+// are usable. It returns when the decision must be made again.
+func (s *Selector) updateDialed(now monotonic.Time) monotonic.Time {
+	deadline := monotonic.Never
+	usableCount, pendingCount, overdueCount := 0, 0, 0
+	s.dialed, s.targets = s.dialed[:0], s.targets[:0]
+	for _, next := range s.candidates {
+		isNeeded := usableCount < connectedRelayCount && now >= next.skipUntil
+		if isNeeded && next.missingSince == 0 && !next.isUsable() {
+			isNeeded = usableCount+pendingCount < connectedRelayCount+overdueCount && pendingCount+overdueCount < maxParallelDials
+		}
+		if !isNeeded && next != s.primary {
+			if usableCount < connectedRelayCount && next.skipUntil > now {
+				deadline = min(deadline, next.skipUntil)
+			}
+			*next = candidate{relay: next.relay, skipUntil: next.skipUntil}
+			continue
+		}
+		s.dialed = append(s.dialed, next)
+		s.targets = append(s.targets, dial.Target{Name: next.relay.Name, Address: next.relay.Address})
+		if next.isUsable() {
+			next.missingSince = 0
+			usableCount++
+			continue
+		}
+		if next.missingSince == 0 {
+			next.missingSince = now
+		}
+		if graceEnd := next.missingSince.Add(dialGrace); now < graceEnd {
+			pendingCount++
+			deadline = min(deadline, graceEnd)
+		} else {
+			overdueCount++
+		}
+	}
+	s.config.Pool.Update(now, &s.dialSet, s.targets)
+	if usableCount < connectedRelayCount && pendingCount+overdueCount >= maxParallelDials && s.hasUndialed(now) {
+		s.suspendOverdueDials(now)
+		deadline = min(deadline, now.Add(dialGrace))
+	}
+	return deadline
+}
+
+func (s *Selector) hasUndialed(now monotonic.Time) bool {
+	return slices.ContainsFunc(s.candidates, func(c *candidate) bool {
+		return now >= c.skipUntil && c.link == nil && c.missingSince == 0
+	})
+}
+
+func (s *Selector) suspendOverdueDials(now monotonic.Time) {
+	for _, dialed := range s.dialed {
+		if dialed.missingSince != 0 && now.Sub(dialed.missingSince) >= dialTimeout {
+			// Jitter is not needed: nodes rank relays differently and start at different times.
+			dialed.skipUntil = now.Add(min(dialCoolDown, time.Duration(len(s.candidates))*dialTimeout/maxParallelDials))
+		}
+	}
+}

@@ -1,0 +1,91 @@
+package uplink
+
+import (
+	"time"
+
+	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/wire"
+)
+
+const (
+	// staleMargin is how far a relay's age may exceed its usual age.
+	staleMargin = 500 * time.Millisecond
+	// maxUsualAge bounds the usual age, so that a relay that was always far behind is stale too.
+	maxUsualAge = 2 * time.Second
+)
+
+// Monitor polls one relay and derives from the answers how current that relay
+// and this node are. Ages are counted from the moment of the poll, so a delayed
+// answer, or a pause of either node, can only make the result more conservative.
+// The zero value is ready to use.
+type Monitor struct {
+	polledAt monotonic.Time
+	// unansweredSince is the time of the oldest poll since the last answer, or 0.
+	unansweredSince monotonic.Time
+	// answeredPollAt is the time of the latest poll that was answered.
+	answeredPollAt monotonic.Time
+	age, usualAge  time.Duration
+	peerCurrentAt  monotonic.Time
+}
+
+// GetNextPollTime returns when the poll after the last one is due.
+func (m *Monitor) GetNextPollTime(interval time.Duration) monotonic.Time {
+	if m.polledAt == 0 {
+		return 0
+	}
+	return m.polledAt.Add(interval)
+}
+
+// StartPoll records a poll and returns its token.
+func (m *Monitor) StartPoll(now monotonic.Time) uint64 {
+	m.polledAt = now
+	if m.unansweredSince == 0 {
+		m.unansweredSince = now
+	}
+	return uint64(now) / uint64(time.Microsecond)
+}
+
+// HandleStatus records an answer.
+func (m *Monitor) HandleStatus(status wire.Status) {
+	polledAt := monotonic.Time(status.Token) * monotonic.Time(time.Microsecond)
+	if polledAt <= m.answeredPollAt || polledAt > m.polledAt {
+		return
+	}
+	if m.answeredPollAt == 0 {
+		m.usualAge = maxUsualAge
+	}
+	m.answeredPollAt, m.unansweredSince = polledAt, 0
+	if m.polledAt.Sub(polledAt) >= time.Microsecond {
+		m.unansweredSince = polledAt
+	}
+	// The usual age follows a lower age at once and a higher one slowly.
+	m.age = status.RelayAge
+	m.usualAge = min(m.age, m.usualAge+10*time.Millisecond, maxUsualAge)
+	if status.PeerAge < wire.UnknownAge {
+		m.peerCurrentAt = max(m.peerCurrentAt, polledAt.Add(-status.PeerAge))
+	}
+}
+
+// PeerCurrentAt returns the latest time at which this node was current according to the relay, or 0.
+func (m *Monitor) PeerCurrentAt() monotonic.Time { return m.peerCurrentAt }
+
+// IsFresh reports whether the relay answers promptly and follows the ledger as closely as it usually does.
+func (m *Monitor) IsFresh(now monotonic.Time) bool {
+	isLate := m.unansweredSince != 0 && now.Sub(m.unansweredSince) > staleMargin
+	return m.answeredPollAt != 0 && !isLate && m.age <= m.usualAge+staleMargin
+}
+
+// HoldTimer measures for how long a condition has been true without interruption.
+type HoldTimer struct{ since monotonic.Time }
+
+// Update records the condition and reports whether it has held for duration.
+func (h *HoldTimer) Update(now monotonic.Time, condition bool, duration time.Duration) bool {
+	if !condition {
+		h.since = 0
+		return false
+	}
+	if h.since == 0 {
+		h.since = now
+	}
+	return now.Sub(h.since) >= duration
+}

@@ -1,0 +1,211 @@
+// Package uplink chooses the relay through which a node receives messages, and
+// moves to a standby when that relay is silent or falls behind.
+package uplink
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/dial"
+	"github.com/kernwick/kernwick/internal/link"
+	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/wire"
+)
+
+const (
+	standbyPollInterval = 600 * time.Millisecond
+	// searchInterval is the period of polls and decisions while the primary is not fresh.
+	searchInterval = 100 * time.Millisecond
+	// failoverHold is how long another relay must be fresh while the primary is not.
+	// After a ledger election all relays recover within it, and nobody moves.
+	failoverHold = 200 * time.Millisecond
+	// returnHold is how long a better-ranked relay must be fresh before the node returns to it.
+	returnHold = 3 * time.Second
+	// When no connected relay is fresh, the node tries the next one after a
+	// timeout that doubles each time, because the ledger itself may be down.
+	minRotationTimeout     = time.Second
+	initialRotationTimeout = 5 * time.Second
+	maxRotationTimeout     = 30 * time.Second
+)
+
+// Config holds the dependencies of a Selector.
+type Config struct {
+	// Name is this node's name, which determines its ranking of the relays.
+	Name         string
+	Pool         *dial.Pool
+	PollInterval time.Duration
+	SendPoll     func(relay *link.Link, token uint64)
+	// HandlePrimaryChange reports a new primary. Either link may be nil, and previous may be closed.
+	HandlePrimaryChange func(now monotonic.Time, previous, next *link.Link)
+}
+
+type candidate struct {
+	relay wire.RelayAddress
+	// link is the established link while the candidate is dialed, or nil.
+	link    *link.Link
+	monitor Monitor
+	// missingSince is when the dialed candidate became or was first seen unusable, or 0.
+	missingSince monotonic.Time
+	// skipUntil excludes the candidate from dialing.
+	skipUntil monotonic.Time
+}
+
+func (c *candidate) isUsable() bool { return c.link != nil && c.link.IsResponsive() }
+
+func (c *candidate) isFresh(now monotonic.Time) bool { return c.isUsable() && c.monitor.IsFresh(now) }
+
+// Selector keeps a primary relay and a connected standby.
+type Selector struct {
+	config Config
+	// candidates and its subset dialed are in order of preference.
+	candidates, dialed []*candidate
+	dialSet            dial.Set
+	primary            *candidate
+	primaryLink        *link.Link
+
+	failoverTimer, returnTimer, rotationTimer HoldTimer
+	rotationTimeout                           time.Duration
+	currentAt, deadline                       monotonic.Time
+	targets                                   []dial.Target
+}
+
+// NewSelector returns a selector without relays.
+func NewSelector(config Config) *Selector {
+	return &Selector{config: config, rotationTimeout: initialRotationTimeout}
+}
+
+// SetRelays replaces the relays to choose from.
+func (s *Selector) SetRelays(relays []wire.RelayAddress) {
+	previous := make(map[string]*candidate, len(s.candidates))
+	for _, existing := range s.candidates {
+		previous[existing.relay.Name] = existing
+	}
+	s.candidates = make([]*candidate, len(relays))
+	for i, relay := range Rank(s.config.Name, relays) {
+		if s.candidates[i] = previous[relay.Name]; s.candidates[i] == nil {
+			s.candidates[i] = &candidate{}
+		}
+		s.candidates[i].relay = relay
+	}
+	if !slices.Contains(s.candidates, s.primary) {
+		s.primary = nil
+	}
+	s.deadline = 0
+}
+
+// Primary returns the link to the primary relay, or nil.
+func (s *Selector) Primary() *link.Link { return s.primaryLink }
+
+// CurrentAt returns the latest time at which this node was current with its site's ledger, or 0.
+func (s *Selector) CurrentAt() monotonic.Time { return s.currentAt }
+
+// HandleLinkChange must be called when a link goes up or down or its responsiveness changes.
+func (s *Selector) HandleLinkChange() { s.deadline = 0 }
+
+// HandleStatus records the answer to a poll.
+func (s *Selector) HandleStatus(now monotonic.Time, relay *link.Link, status wire.Status) {
+	for _, dialed := range s.dialed {
+		if dialed.link == relay {
+			wasFresh := dialed.monitor.IsFresh(now)
+			dialed.monitor.HandleStatus(status)
+			s.currentAt = max(s.currentAt, dialed.monitor.PeerCurrentAt())
+			if dialed.monitor.IsFresh(now) != wasFresh {
+				s.deadline = 0
+			}
+		}
+	}
+}
+
+// PollEarly brings a poll forward if it is due soon. Calling it when a datagram
+// is sent anyway saves a wake-up.
+func (s *Selector) PollEarly(now monotonic.Time) {
+	if s.deadline <= now.Add(s.config.PollInterval/4) {
+		s.deadline = 0
+	}
+}
+
+// Advance dials, polls and changes the primary. It returns the next deadline.
+func (s *Selector) Advance(now monotonic.Time) monotonic.Time {
+	if now < s.deadline {
+		return s.deadline
+	}
+	s.refreshLinks()
+	s.setPrimary(now, s.choosePrimary(now))
+	s.deadline = s.updateDialed(now)
+	s.refreshLinks()
+	s.sendPolls(now)
+	return s.deadline
+}
+
+func (s *Selector) refreshLinks() {
+	for _, dialed := range s.dialed {
+		if current := s.config.Pool.Find(dialed.relay.Name); current != dialed.link {
+			dialed.link, dialed.monitor = current, Monitor{}
+		}
+	}
+}
+
+func (s *Selector) choosePrimary(now monotonic.Time) *candidate {
+	var fresh, usable *candidate
+	for _, dialed := range slices.Backward(s.dialed) {
+		if dialed.isFresh(now) {
+			fresh = dialed
+		}
+		if dialed.isUsable() && dialed != s.primary {
+			usable = dialed
+		}
+	}
+	isPrimaryFresh := s.primary != nil && s.primary.isFresh(now)
+	shouldReturn := s.returnTimer.Update(now, isPrimaryFresh && fresh != s.primary, returnHold)
+	shouldFailOver := s.failoverTimer.Update(now, !isPrimaryFresh && fresh != nil, failoverHold)
+	shouldRotate := s.rotationTimer.Update(now, fresh == nil && usable != nil, s.rotationTimeout)
+	if fresh != nil {
+		s.rotationTimeout = minRotationTimeout
+	}
+	isPrimaryLost := s.primary == nil || !s.primary.isUsable()
+	switch {
+	case fresh != nil && (isPrimaryLost || shouldFailOver || shouldReturn):
+		return fresh
+	case usable != nil && isPrimaryLost:
+		return usable
+	case shouldRotate:
+		s.rotationTimeout = min(2*s.rotationTimeout, maxRotationTimeout)
+		s.primary.skipUntil = now.Add(2 * s.rotationTimeout)
+		return usable
+	}
+	return s.primary
+}
+
+func (s *Selector) setPrimary(now monotonic.Time, next *candidate) {
+	var nextLink *link.Link
+	if next != nil {
+		nextLink = next.link
+	}
+	s.primary = next
+	if previous := s.primaryLink; previous != nextLink {
+		s.primaryLink = nextLink
+		s.failoverTimer, s.returnTimer, s.rotationTimer = HoldTimer{}, HoldTimer{}, HoldTimer{}
+		s.config.HandlePrimaryChange(now, previous, nextLink)
+	}
+}
+
+// sendPolls polls every relay that is due within a quarter of an interval, so that polls share wake-ups.
+func (s *Selector) sendPolls(now monotonic.Time) {
+	// Fast polls end when the search has lasted long enough to suggest that the ledger is down.
+	isSearching := s.primary != nil && !s.primary.isFresh(now) && s.rotationTimeout == minRotationTimeout
+	for _, dialed := range s.dialed {
+		if dialed.link == nil {
+			continue
+		}
+		interval := standbyPollInterval
+		if isSearching {
+			interval = searchInterval
+		} else if dialed == s.primary {
+			interval = s.config.PollInterval
+		}
+		if dialed.monitor.GetNextPollTime(interval-interval/3) <= now {
+			s.config.SendPoll(dialed.link, dialed.monitor.StartPoll(now))
+		}
+		s.deadline = min(s.deadline, dialed.monitor.GetNextPollTime(interval))
+	}
+}

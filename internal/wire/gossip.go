@@ -1,0 +1,232 @@
+package wire
+
+import (
+	"github.com/kernwick/kernwick/internal/codec"
+	"github.com/kernwick/kernwick/internal/feed"
+	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/receipt"
+)
+
+// Messages that replicate feeds, payloads and receipts between relays.
+const (
+	TypeSubscribe Type = iota + 32
+	TypeUnsubscribe
+	TypeReset
+	TypeRecords
+	TypeDigest
+	TypeFacts
+	TypeResend
+	TypeFeedPoll
+	TypeFeedStatus
+	TypePull
+)
+
+// FeedKey names the feed from the ledger of Origin to the members of Site.
+type FeedKey struct{ Site, Origin string }
+
+// AppendAs appends messageType and the key. That is the whole of an Unsubscribe,
+// and of a Resend, which asks a subscriber for all of its receipts again.
+func (k FeedKey) AppendAs(buffer []byte, messageType Type) []byte {
+	return codec.AppendBytes(codec.AppendBytes(append(buffer, byte(messageType)), k.Site), k.Origin)
+}
+
+// ReadFeedKey parses a FeedKey.
+func ReadFeedKey(reader *codec.Reader) FeedKey {
+	return FeedKey{Site: ReadName(reader), Origin: ReadName(reader)}
+}
+
+// ReadName parses the name of a site or member.
+func ReadName(reader *codec.Reader) string { return reader.Text(message.MaxNameLength) }
+
+// Watermark is the head of one replica of a feed.
+type Watermark struct {
+	Epoch message.Epoch
+	Head  feed.Position
+}
+
+// After reports whether w has records that other lacks.
+func (w Watermark) After(other Watermark) bool {
+	return w.Epoch > other.Epoch || w.Epoch == other.Epoch && w.Head > other.Head
+}
+
+func (w Watermark) appendTo(buffer []byte) []byte {
+	return codec.AppendUint(codec.AppendUint(buffer, w.Epoch), w.Head)
+}
+
+func readWatermark(reader *codec.Reader) Watermark {
+	return Watermark{Epoch: message.Epoch(reader.Uint()), Head: feed.Position(reader.Uint())}
+}
+
+// Subscribe asks for the records after From, and for all later ones unless Once is set.
+type Subscribe struct {
+	Key  FeedKey
+	From Watermark
+	Once bool
+}
+
+// Append appends the message.
+func (s Subscribe) Append(buffer []byte) []byte {
+	return codec.AppendBool(s.From.appendTo(s.Key.AppendAs(buffer, TypeSubscribe)), s.Once)
+}
+
+// ReadSubscribe parses a Subscribe.
+func ReadSubscribe(reader *codec.Reader) Subscribe {
+	return Subscribe{Key: ReadFeedKey(reader), From: readWatermark(reader), Once: reader.Bool()}
+}
+
+// Reset restarts a subscriber that is in an older epoch or has missed purged records.
+type Reset struct {
+	Key FeedKey
+	// Head is the sender's last position. The subscriber serves the feed again once it has reached it.
+	Head feed.Position
+	Base feed.Base
+}
+
+// Append appends the message.
+func (r *Reset) Append(buffer []byte) []byte {
+	return r.Base.Append(codec.AppendUint(r.Key.AppendAs(buffer, TypeReset), r.Head))
+}
+
+// ReadReset parses a Reset.
+func ReadReset(reader *codec.Reader) Reset {
+	return Reset{Key: ReadFeedKey(reader), Head: feed.Position(reader.Uint()), Base: feed.ReadBase(reader)}
+}
+
+// PushedRecord is a record, and its payload unless that is empty or left to a Pull.
+type PushedRecord struct {
+	Record  *feed.Record
+	Payload []byte
+}
+
+// Records carries the records that follow position From.Head.
+type Records struct {
+	Key  FeedKey
+	From Watermark
+	// PurgedThrough is the position at or below which Records may have holes.
+	PurgedThrough feed.Position
+	// Head is the sender's last position.
+	Head    feed.Position
+	Records []PushedRecord
+}
+
+// Append appends the message.
+func (r *Records) Append(buffer []byte) []byte {
+	buffer = r.From.appendTo(r.Key.AppendAs(buffer, TypeRecords))
+	buffer = codec.AppendUint(codec.AppendUint(buffer, r.PurgedThrough), r.Head)
+	return appendList(buffer, r.Records, func(pushed *PushedRecord, buffer []byte) []byte {
+		return codec.AppendBytes(pushed.Record.Append(buffer), pushed.Payload)
+	})
+}
+
+// ReadRecords parses a Records. Payloads alias the input.
+func ReadRecords(reader *codec.Reader) Records {
+	return Records{
+		Key:           ReadFeedKey(reader),
+		From:          readWatermark(reader),
+		PurgedThrough: feed.Position(reader.Uint()),
+		Head:          feed.Position(reader.Uint()),
+		Records: readList(reader, func(reader *codec.Reader) PushedRecord {
+			return PushedRecord{Record: feed.ReadRecord(reader), Payload: reader.Bytes()}
+		}),
+	}
+}
+
+// DigestEntry is the watermark of the feed from Origin.
+type DigestEntry struct {
+	Origin    string
+	Watermark Watermark
+}
+
+// Digest lists what a relay has of the feeds to its own site.
+type Digest struct{ Entries []DigestEntry }
+
+// Append appends the message.
+func (d Digest) Append(buffer []byte) []byte {
+	return appendList(append(buffer, byte(TypeDigest)), d.Entries, func(entry *DigestEntry, buffer []byte) []byte {
+		return entry.Watermark.appendTo(codec.AppendBytes(buffer, entry.Origin))
+	})
+}
+
+// ReadDigest parses a Digest.
+func ReadDigest(reader *codec.Reader) Digest {
+	return Digest{Entries: readList(reader, func(reader *codec.Reader) DigestEntry {
+		return DigestEntry{Origin: ReadName(reader), Watermark: readWatermark(reader)}
+	})}
+}
+
+// Facts carries merged receipts of members of Key.Site toward the ledger of Key.Origin.
+type Facts struct {
+	Key      FeedKey
+	IsUrgent bool
+	Facts    []receipt.Fact
+}
+
+// Append appends the message.
+func (f Facts) Append(buffer []byte) []byte {
+	return appendList(codec.AppendBool(f.Key.AppendAs(buffer, TypeFacts), f.IsUrgent), f.Facts, (*receipt.Fact).Append)
+}
+
+// ReadFacts parses a Facts.
+func ReadFacts(reader *codec.Reader) Facts {
+	return Facts{Key: ReadFeedKey(reader), IsUrgent: reader.Bool(), Facts: readList(reader, receipt.ReadFact)}
+}
+
+// FeedPoll is a Poll between relays, about the ledger of Site. Its FeedStatus
+// follows the records on their ordered stream, so it cannot overtake them.
+type FeedPoll struct {
+	Site  string
+	Token uint64
+}
+
+// Append appends the message.
+func (p FeedPoll) Append(buffer []byte) []byte {
+	return codec.AppendUint(codec.AppendBytes(append(buffer, byte(TypeFeedPoll)), p.Site), p.Token)
+}
+
+// ReadFeedPoll parses a FeedPoll.
+func ReadFeedPoll(reader *codec.Reader) FeedPoll {
+	return FeedPoll{Site: ReadName(reader), Token: reader.Uint()}
+}
+
+// FeedStatus answers a FeedPoll.
+type FeedStatus struct {
+	Site   string
+	Status Status
+}
+
+// Append appends the message.
+func (s FeedStatus) Append(buffer []byte) []byte {
+	return s.Status.appendFields(codec.AppendBytes(append(buffer, byte(TypeFeedStatus)), s.Site))
+}
+
+// ReadFeedStatus parses a FeedStatus.
+func ReadFeedStatus(reader *codec.Reader) FeedStatus {
+	return FeedStatus{Site: ReadName(reader), Status: ReadStatus(reader)}
+}
+
+// Pull is a Want between relays. Key tells the receiver where to pull bytes that it lacks itself.
+type Pull struct {
+	Key      FeedKey
+	Transfer uint64
+	Digest   message.Digest
+	// Class is the link class for the chunks.
+	Class  uint8
+	Ranges []ByteRange
+}
+
+// Append appends the message.
+func (p *Pull) Append(buffer []byte) []byte {
+	buffer = append(codec.AppendUint(p.Key.AppendAs(buffer, TypePull), p.Transfer), p.Digest[:]...)
+	return appendList(append(buffer, p.Class), p.Ranges, (*ByteRange).appendTo)
+}
+
+// ReadPull parses a Pull.
+func ReadPull(reader *codec.Reader) Pull {
+	return Pull{
+		Key:      ReadFeedKey(reader),
+		Transfer: reader.Uint(),
+		Digest:   message.ReadDigest(reader),
+		Class:    reader.Byte(),
+		Ranges:   readList(reader, readByteRange),
+	}
+}
