@@ -1,0 +1,88 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"net/netip"
+	"path/filepath"
+	"regexp"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kernwick/kernwick/internal/fleet"
+	"github.com/kernwick/kernwick/internal/identity"
+)
+
+func newInitCommand() *cobra.Command {
+	var directory string
+	command := &cobra.Command{
+		Use:   "init FLEET.yaml --dir DIR",
+		Short: "Create a fleet's authority, and the credentials and configuration of each node",
+		Long: `Create a fleet's authority, and the credentials and configuration of each node.
+
+DIR/nodes/NAME is all that the machine of node NAME needs. DIR/authority.key signs
+certificates and tokens: no node needs it, so keep it offline. An existing fleet is
+never overwritten.`,
+		Example: "  kernwick init examples/fleet.yaml --dir fleet",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			spec, err := fleet.LoadSpec(arguments[0])
+			if err != nil {
+				return err
+			}
+			created, err := fleet.Create(spec, directory, fleet.CreateOptions{})
+			if err != nil {
+				return err
+			}
+			printFleetSummary(command.OutOrStdout(), created, directory)
+			return nil
+		},
+	}
+	command.Flags().StringVar(&directory, "dir", "", "directory to create the fleet in")
+	cobra.CheckErr(command.MarkFlagRequired("dir"))
+	return command
+}
+
+func printFleetSummary(output io.Writer, created *fleet.Fleet, directory string) {
+	var gateways []*fleet.Member
+	gatewayCounts := make(map[string]int)
+	for i := range created.Members {
+		if member := &created.Members[i]; member.Role == identity.Gateway {
+			gateways = append(gateways, member)
+			gatewayCounts[member.Site]++
+		}
+	}
+	fmt.Fprintf(output, "Created a fleet in %s (sites: %d, gateways: %d, devices: %d).\n",
+		directory, len(created.Rosters), len(gateways), len(created.Members)-len(gateways))
+	for _, site := range created.Rosters {
+		if borrowedCount := len(site.Voters) - gatewayCounts[site.Site]; borrowedCount > 0 {
+			fmt.Fprintf(output, "Note: site %s borrows %d of its %d voters from other sites, so it depends on the WAN.\n",
+				site.Site, borrowedCount, len(site.Voters))
+		}
+	}
+	if len(gateways) < fleet.MinVoterCount {
+		fmt.Fprintln(output, "Warning: with fewer than 3 gateways, the loss of one machine can lose accepted messages.")
+	}
+	fmt.Fprintf(output, "\nCopy each directory in %s to its machine, and start it there. For example:\n  kernwick node --config %s\n",
+		filepath.Join(directory, fleet.NodesDirectoryName), quoteShellWord(fleet.GetConfigPath(directory, gateways[0].Name)))
+	fmt.Fprintf(output, "\nTo use the API:\n  export KERNWICK_TOKEN=\"$(cat %s)\"\n", quoteShellWord(filepath.Join(directory, fleet.AdminTokenFileName)))
+	if api := gateways[0].API; api.Addr().IsLoopback() {
+		fmt.Fprintf(output, "  export KERNWICK_API=%s\n", quoteShellWord("http://"+api.String()))
+	} else {
+		if api.Addr().IsUnspecified() {
+			api = netip.AddrPortFrom(gateways[0].Address.Addr(), api.Port())
+		}
+		fmt.Fprintf(output, "  export KERNWICK_API=%s\n  export KERNWICK_CA=%s\n",
+			quoteShellWord("https://"+api.String()), quoteShellWord(filepath.Join(directory, fleet.TLSAuthorityFileName)))
+	}
+}
+
+var plainShellWordPattern = regexp.MustCompile(`^[-A-Za-z0-9_./:]+$`)
+
+func quoteShellWord(word string) string {
+	if plainShellWordPattern.MatchString(word) {
+		return word
+	}
+	return "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
+}

@@ -1,0 +1,183 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kernwick/kernwick"
+	"github.com/kernwick/kernwick/internal/api"
+	"github.com/kernwick/kernwick/internal/config"
+	"github.com/kernwick/kernwick/internal/daemon"
+	"github.com/kernwick/kernwick/internal/local"
+)
+
+// unreadWarningInterval is how long entries may wait with no reader before the node says so, and says so again.
+const unreadWarningInterval = time.Minute
+
+type nodeFlags struct {
+	configPath string
+	logLevel   string
+	logFormat  string
+	discard    bool
+}
+
+func newNodeCommand() *cobra.Command {
+	var flags nodeFlags
+	command := &cobra.Command{
+		Use:   "node --config FILE",
+		Short: "Run one node",
+		Long: `Run one node until SIGINT or SIGTERM.
+
+A gateway also serves the HTTP API. Every node serves its inbox on a Unix socket, for
+'kernwick receive' and for programs in any language. Messages stay on disk until a
+program commits them; on a node that has no such program, use --discard.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			logger, err := newNodeLogger(command.ErrOrStderr(), flags.logLevel, flags.logFormat)
+			if err != nil {
+				return exitError{code: exitCodeUsage, err: err}
+			}
+			return runNode(command.Context(), &flags, logger)
+		},
+	}
+	command.Flags().StringVar(&flags.configPath, "config", "", "the node's node.yaml")
+	command.Flags().StringVar(&flags.logLevel, "log-level", "info", "debug, info, warn or error")
+	command.Flags().StringVar(&flags.logFormat, "log-format", "text", "text or json")
+	command.Flags().BoolVar(&flags.discard, "discard", false, "commit and delete each message unread, which also reports it as applied")
+	cobra.CheckErr(command.MarkFlagRequired("config"))
+	return command
+}
+
+func newNodeLogger(output io.Writer, levelName, format string) (*slog.Logger, error) {
+	var level slog.Level
+	if level.UnmarshalText([]byte(levelName)) != nil {
+		return nil, fmt.Errorf("--log-level %q must be debug, info, warn or error", levelName)
+	}
+	switch options := (&slog.HandlerOptions{Level: level}); format {
+	case "text":
+		return slog.New(slog.NewTextHandler(output, options)), nil
+	case "json":
+		return slog.New(slog.NewJSONHandler(output, options)), nil
+	}
+	return nil, fmt.Errorf("--log-format %q must be text or json", format)
+}
+
+// openNode starts the node of a process that does little else, and also returns the daemon behind it.
+func openNode(configPath string, configuration *config.Node, logger *slog.Logger, options ...kernwick.Option) (*kernwick.Node, *daemon.Daemon, error) {
+	daemon.TuneRuntime(configuration.Credentials.Certificate.Role)
+	var started *daemon.Daemon
+	node, err := kernwick.Open(configPath, append(options, kernwick.WithLogger(logger), func(options *daemon.Options) error {
+		options.OnStart = func(d *daemon.Daemon) { started = d }
+		return nil
+	})...)
+	return node, started, err
+}
+
+func runNode(ctx context.Context, flags *nodeFlags, logger *slog.Logger) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	configuration, err := config.Load(flags.configPath)
+	if err != nil {
+		return err
+	}
+	certificate := configuration.Credentials.Certificate
+	logger = logger.With("node", certificate.Name)
+	decoders := local.NewDecoders(ctx)
+	var options []kernwick.Option
+	for _, contentType := range configuration.SocketDecoders {
+		options = append(options, kernwick.WithDecoder(contentType, decoders.Decode))
+	}
+	node, started, err := openNode(flags.configPath, configuration, logger, options...)
+	if err != nil {
+		return err
+	}
+	defer func() {
+		cancel()
+		err = errors.Join(err, node.Close())
+		logger.Info("node stopped")
+	}()
+	configuration = started.Config()
+	listener, err := local.Listen(configuration.Socket)
+	if err != nil {
+		return err
+	}
+	logger.Info("node started", "site", certificate.Site, "role", certificate.Role.String(), "udp", started.Address(), "socket", configuration.Socket)
+	// This subscription makes unread entries visible. A program's own replaces it.
+	cursor, _ := node.Committed()
+	subscription, err := node.Subscribe(cursor)
+	if err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	server := local.NewServer(node, decoders)
+	return runServices(ctx, started, logger,
+		func(ctx context.Context) error { return server.Serve(ctx, listener) },
+		func(ctx context.Context) error {
+			if flags.discard {
+				if err := discardEntries(ctx, node, subscription, cursor); !errors.Is(err, kernwick.ErrReplaced) {
+					return err
+				}
+				logger.Info("a program has subscribed, so messages are no longer discarded")
+			}
+			return warnOfUnreadEntries(ctx, started, server, logger)
+		})
+}
+
+// runServices runs the services, and a gateway's API, until ctx ends, the node
+// fails or one of them returns. It returns the first failure.
+func runServices(parent context.Context, started *daemon.Daemon, logger *slog.Logger, services ...func(context.Context) error) error {
+	if started.Config().API.Listen.IsValid() {
+		services = append(services, func(ctx context.Context) error { return api.Serve(ctx, started, started.Config(), logger) })
+	}
+	ctx, cancel := context.WithCancelCause(parent)
+	defer cancel(nil)
+	var group sync.WaitGroup
+	for _, service := range services {
+		group.Go(func() { cancel(service(ctx)) })
+	}
+	select {
+	case <-ctx.Done():
+	case <-started.Done():
+		cancel(started.Err())
+	}
+	group.Wait()
+	if parent.Err() != nil {
+		return nil
+	}
+	return context.Cause(ctx)
+}
+
+func discardEntries(ctx context.Context, node *kernwick.Node, subscription *kernwick.Subscription, cursor kernwick.Cursor) error {
+	for {
+		entry, err := subscription.Next(ctx)
+		if err != nil {
+			return err
+		}
+		cursor.Advance(entry.ID)
+		if err := node.Commit(cursor); err != nil {
+			return err
+		}
+	}
+}
+
+// warnOfUnreadEntries logs whenever a whole interval passes in which entries waited and none was read.
+func warnOfUnreadEntries(ctx context.Context, started *daemon.Daemon, server *local.Server, logger *slog.Logger) error {
+	for {
+		hadEntries, handoffCount := started.HasEntries(), server.HandoffCount()
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(unreadWarningInterval):
+		}
+		if hadEntries && server.HandoffCount() == handoffCount {
+			logger.Warn("no program reads this node's messages, so they accumulate on disk; run `kernwick receive`, or start the node with --discard",
+				"data_directory", started.Config().DataDirectory)
+		}
+	}
+}

@@ -1,0 +1,170 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kernwick/kernwick"
+	"github.com/kernwick/kernwick/internal/config"
+	"github.com/kernwick/kernwick/internal/local"
+	"github.com/kernwick/kernwick/internal/spool"
+)
+
+// receiver is one run of the receive command.
+type receiver struct {
+	outputDirectory string
+	configPath      string
+	socketPath      string
+	count           uint
+	isJSON          bool
+	output          io.Writer
+}
+
+// entrySource is an inbox, in this process or behind a socket.
+type entrySource struct {
+	committed kernwick.Cursor
+	subscribe func(kernwick.Cursor) (next func() (kernwick.Entry, error), err error)
+	commit    func(kernwick.Cursor) error
+}
+
+// errCountReached ends the services of an embedded node when --count entries are written.
+var errCountReached = errors.New("count reached")
+
+func newReceiveCommand() *cobra.Command {
+	var r receiver
+	command := &cobra.Command{
+		Use:   "receive --output-directory DIR",
+		Short: "Write each message that targets this device as a file",
+		Long: `Write each message that targets this device as a file: once, in order and atomically.
+
+Files are named NUMBER-ID.json, .txt or .bin, and sort in the order of delivery. A file
+NUMBER-ID.gap describes messages that will never arrive. Other programs may move or delete
+the files. The cursor is kept in DIR/.kernwick.
+
+If the node of --config is running, receive uses its socket. Otherwise it runs the node itself.`,
+		Example: "  kernwick receive --config /etc/kernwick/node.yaml --output-directory /var/spool/kernwick",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			r.output = command.OutOrStdout()
+			err := r.run(command.Context(), slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)))
+			if errors.Is(err, errCountReached) || command.Context().Err() != nil {
+				return nil
+			}
+			return err
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&r.outputDirectory, "output-directory", "", "directory to write the files to")
+	flags.StringVar(&r.configPath, "config", config.FileName, "the node's node.yaml")
+	flags.StringVar(&r.socketPath, "socket", "", "Unix socket of a running node, instead of --config")
+	flags.UintVar(&r.count, "count", 0, "exit after this many files (default: never)")
+	flags.BoolVar(&r.isJSON, "json", false, "print one JSON line per file")
+	cobra.CheckErr(command.MarkFlagRequired("output-directory"))
+	command.MarkFlagsMutuallyExclusive("config", "socket")
+	return command
+}
+
+func (r *receiver) run(ctx context.Context, logger *slog.Logger) error {
+	if r.socketPath != "" {
+		return r.receiveFromSocket(ctx, r.socketPath)
+	}
+	configuration, err := config.Load(r.configPath)
+	switch {
+	case err != nil:
+		return fmt.Errorf("--config: %w", err)
+	case local.IsListening(configuration.Socket):
+		return r.receiveFromSocket(ctx, configuration.Socket)
+	case len(configuration.SocketDecoders) > 0:
+		return fmt.Errorf("%s sets socket_decoders, which only `kernwick node` serves: start that first", r.configPath)
+	}
+	node, started, err := openNode(r.configPath, configuration, logger)
+	if err != nil {
+		return err
+	}
+	err = runServices(ctx, started, logger, func(ctx context.Context) error { return r.receiveFromNode(ctx, node) })
+	return errors.Join(err, node.Close())
+}
+
+func (r *receiver) receiveFromNode(ctx context.Context, node *kernwick.Node) error {
+	committed, _ := node.Committed()
+	return r.writeEntries(entrySource{
+		committed: committed,
+		subscribe: func(cursor kernwick.Cursor) (func() (kernwick.Entry, error), error) {
+			subscription, err := node.Subscribe(cursor)
+			return func() (kernwick.Entry, error) { return subscription.Next(ctx) }, err
+		},
+		commit: node.Commit,
+	})
+}
+
+func (r *receiver) receiveFromSocket(ctx context.Context, path string) error {
+	ctx, cancel := context.WithCancel(ctx) // Cancelling closes the stream.
+	defer cancel()
+	client := local.NewClient(path)
+	defer client.Close()
+	committed, _, err := client.GetCommitted(ctx)
+	if err != nil {
+		return err
+	}
+	return r.writeEntries(entrySource{
+		committed: committed,
+		subscribe: func(cursor kernwick.Cursor) (func() (kernwick.Entry, error), error) {
+			stream, err := client.Subscribe(ctx, cursor)
+			return stream.Next, err
+		},
+		commit: func(cursor kernwick.Cursor) error { return client.Commit(ctx, cursor) },
+	})
+}
+
+func (r *receiver) writeEntries(source entrySource) error {
+	directory, err := spool.Open(r.outputDirectory, source.committed)
+	if err != nil {
+		return fmt.Errorf("--output-directory: %w", err)
+	}
+	defer directory.Close()
+	next, err := source.subscribe(directory.Cursor())
+	if err != nil {
+		return err
+	}
+	for writtenCount := uint(0); ; writtenCount++ {
+		// The first commit covers a file that an earlier run wrote just before it was killed.
+		if err := source.commit(directory.Cursor()); err != nil {
+			return err
+		}
+		if r.count > 0 && writtenCount == r.count {
+			return errCountReached
+		}
+		entry, err := next()
+		if err != nil {
+			return err
+		}
+		path, err := directory.Write(entry)
+		if err != nil {
+			return err
+		}
+		if err := r.printEntry(entry, path); err != nil {
+			return err
+		}
+	}
+}
+
+func (r *receiver) printEntry(entry kernwick.Entry, path string) (err error) {
+	switch gap := entry.Gap; {
+	case r.isJSON:
+		err = json.NewEncoder(r.output).Encode(struct {
+			local.Description
+			Path string `json:"path"`
+		}{local.Describe(entry), path})
+	case gap != nil:
+		_, err = fmt.Fprintf(r.output, "%s: gap: messages %d to %d of %s will not arrive (%s)\n", path, gap.FirstSequence, gap.LastSequence, gap.Sender, gap.Reason)
+	default:
+		_, err = fmt.Fprintln(r.output, path)
+	}
+	return err
+}

@@ -1,0 +1,61 @@
+package kernwick
+
+import (
+	"context"
+
+	"github.com/kernwick/kernwick/internal/inbox"
+)
+
+// MaxStateBytes bounds the state of [Node.CommitState].
+const MaxStateBytes = inbox.MaxStateBytes
+
+// commitResult is the outcome of one commit. Closing done publishes err.
+type commitResult struct {
+	done chan struct{}
+	err  error
+}
+
+// Commit tells the node that the entries up to cursor are handled. The node then
+// reports those messages as applied, and deletes them. It never deletes a message before.
+//
+// Commit does not block: the node batches commits and stores them within about
+// half a second. Call [Node.Sync] to wait for that.
+func (n *Node) Commit(cursor Cursor) error { return n.CommitState(cursor, nil) }
+
+// CommitState is [Node.Commit], and stores the program's state in the same
+// record. After a crash, [Node.Committed] returns a state and a cursor that
+// belong together, so each entry affects the state exactly once. Each commit
+// replaces the state, and [Node.Commit] stores an empty one.
+func (n *Node) CommitState(cursor Cursor, state []byte) error {
+	result := &commitResult{done: make(chan struct{})}
+	err := n.daemon.Commit(cursor.positions, state, func(err error) {
+		result.err = err
+		close(result.done)
+	})
+	if err == nil {
+		n.lastCommit.Store(result)
+	}
+	return err
+}
+
+// Sync waits until the latest commit is durable, and returns the disk's error if it failed.
+func (n *Node) Sync(ctx context.Context) error {
+	result := n.lastCommit.Load()
+	if result == nil {
+		return nil
+	}
+	select {
+	case <-result.done:
+		return result.err
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-n.daemon.Done():
+		return n.daemon.Err()
+	}
+}
+
+// Committed returns the cursor and the state of the latest commit. Both are empty on a new disk.
+func (n *Node) Committed() (Cursor, []byte) {
+	positions, state := n.daemon.GetCommitted()
+	return Cursor{positions: positions}, state
+}

@@ -1,0 +1,37 @@
+package kernwick
+
+import (
+	"io"
+
+	"github.com/kernwick/kernwick/internal/config"
+	"github.com/kernwick/kernwick/internal/daemon"
+	"github.com/kernwick/kernwick/internal/inbox"
+	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/yamlfile"
+)
+
+// ErrDecoderUnavailable, or an error that wraps it, is the result of a decoder
+// that cannot decide now. The message stays pending, and the node tries again.
+var ErrDecoderUnavailable = inbox.ErrDecoderUnavailable
+
+// Decoder decides, before the node sends its receipt, whether the program can
+// use a message. If it returns an error or panics, the publisher sees
+// refused(version) with that text, and the program gets a gap notice.
+//
+// Decoders run concurrently, and may see a message more than once, so they must
+// have no effects. The payload is valid only during the call.
+type Decoder func(*Message) error
+
+// WithDecoder registers decode for contentType, which is "type/subtype" or
+// "type/*". If several decoders match a message, the first one registered decides.
+func WithDecoder(contentType string, decode Decoder) Option {
+	run := func(header *message.Header, payload io.Reader) error {
+		exported := exportMessage(header)
+		exported.Payload = payload
+		return decode(&exported)
+	}
+	return func(options *daemon.Options) error {
+		options.Decoders = append(options.Decoders, daemon.Decoder{ContentType: contentType, Decode: run})
+		return config.ValidateContentTypes([]string{contentType}, yamlfile.Position{})
+	}
+}

@@ -1,0 +1,38 @@
+package daemon
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+
+	"github.com/kernwick/kernwick/internal/identity"
+)
+
+const (
+	// The engine runs under one lock, so further processors serve only HTTP, hashing and the collector.
+	gatewayProcessorCount = 4
+	gatewayGCPercent      = 200
+	// gatewayMemoryLimit is soft. It leaves room for stacks and the runtime within 512 MiB.
+	gatewayMemoryLimit = 448 << 20
+)
+
+// TuneRuntime sets up the Go runtime for a process that is only a node of the
+// given role. GOMAXPROCS, GOGC and GOMEMLIMIT in the environment take precedence.
+//
+// With a second processor, each goroutine that becomes runnable wakes a thread
+// that searches for work, so everything but a gateway gets one.
+func TuneRuntime(role identity.Role) {
+	processorCount := 1
+	if role == identity.Gateway {
+		processorCount = min(gatewayProcessorCount, runtime.GOMAXPROCS(0))
+		if os.Getenv("GOGC") == "" {
+			debug.SetGCPercent(gatewayGCPercent)
+		}
+		if os.Getenv("GOMEMLIMIT") == "" {
+			debug.SetMemoryLimit(gatewayMemoryLimit)
+		}
+	}
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(processorCount)
+	}
+}

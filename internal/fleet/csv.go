@@ -1,0 +1,166 @@
+package fleet
+
+import (
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/kernwick/kernwick/internal/config"
+	"github.com/kernwick/kernwick/internal/yamlfile"
+)
+
+const (
+	labelColumnPrefix = "label:"
+	// maxTitleRowCount bounds the non-empty rows above the header.
+	maxTitleRowCount = 20
+)
+
+var (
+	csvSeparators = []rune{',', ';', '\t', '|'}
+	csvColumns    = []string{"name", "class", "site", "zone", "address"}
+)
+
+// addDeviceFile adds a device for each row of a spreadsheet's CSV file.
+func (b *specBuilder) addDeviceFile(path string, data []byte) error {
+	data, _, err := transform.Bytes(unicode.BOMOverride(unicode.UTF8.NewDecoder()), data)
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	data = bytes.ReplaceAll(bytes.ReplaceAll(data, []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n"))
+	reader, header := findHeader(data)
+	if reader == nil {
+		return fmt.Errorf("%s has no header row with the columns name and class", path)
+	}
+	line, _ := reader.FieldPos(0)
+	if err := validateHeader(header); err != nil {
+		return yamlfile.AtLine(path, line).Wrap(err)
+	}
+	for {
+		row, err := reader.Read()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+		line, _ = reader.FieldPos(0)
+		if err := b.addRow(header, row, yamlfile.AtLine(path, line)); err != nil {
+			return err
+		}
+	}
+}
+
+// findHeader returns the first row that has the columns name and class under
+// one of csvSeparators, and a reader of the rows below it. The reader is nil if there is no such row.
+func findHeader(data []byte) (*csv.Reader, []string) {
+	for _, separator := range csvSeparators {
+		reader := csv.NewReader(bytes.NewReader(data))
+		// TrimLeadingSpace would merge the separators around an empty cell if they are tabs.
+		reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = separator, -1, separator != '\t'
+		for range maxTitleRowCount + 1 {
+			row, err := reader.Read()
+			for i := range row {
+				row[i] = normalizeColumn(row[i])
+			}
+			if err == nil && slices.Contains(row, "name") && slices.Contains(row, "class") {
+				return reader, row
+			}
+		}
+	}
+	return nil, nil
+}
+
+// normalizeColumn lowers the letter case of everything but a label's key.
+func normalizeColumn(cell string) string {
+	column, key, isLabel := strings.Cut(cell, ":")
+	column = strings.ToLower(strings.TrimSpace(column))
+	if isLabel {
+		return column + ":" + strings.TrimSpace(key)
+	}
+	return column
+}
+
+func validateHeader(header []string) error {
+	seen := make(map[string]bool)
+	for _, column := range header {
+		switch {
+		case column == "":
+		case seen[column]:
+			return fmt.Errorf("column %q appears twice", column)
+		case !slices.Contains(csvColumns, column) && !strings.HasPrefix(column, labelColumnPrefix):
+			return fmt.Errorf("column %q is not one of %s, %sKEY; rename or delete it", column, strings.Join(csvColumns, ", "), labelColumnPrefix)
+		}
+		seen[column] = true
+	}
+	return nil
+}
+
+func (b *specBuilder) addRow(header, row []string, position yamlfile.Position) error {
+	cells := make(map[string]string)
+	for index, cell := range row {
+		if cell = strings.TrimSpace(cell); cell == "" {
+			continue
+		}
+		if index >= len(header) || header[index] == "" {
+			return position.Errorf("value %q is in column %d, which has no header", cell, index+1)
+		}
+		cells[header[index]] = cell
+	}
+	if len(cells) == 0 {
+		return nil
+	}
+	device, err := parseDevice(cells)
+	if err != nil {
+		return position.Wrap(err)
+	}
+	site, err := b.findSite(cells["site"])
+	if err != nil {
+		return position.Wrap(err)
+	}
+	return b.addDevices(site, &device, position)
+}
+
+func parseDevice(cells map[string]string) (deviceFile, error) {
+	device := deviceFile{Class: cells["class"], memberFile: memberFile{Name: cells["name"], Zone: cells["zone"]}}
+	if device.Name == "" {
+		return device, errors.New("name is empty")
+	}
+	if text := cells["address"]; text != "" {
+		address, err := config.ParseAddress("address", text)
+		if err != nil {
+			return device, err
+		}
+		device.Address = config.Address(address)
+	}
+	for column, cell := range cells {
+		if key, isLabel := strings.CutPrefix(column, labelColumnPrefix); isLabel {
+			if device.Labels == nil {
+				device.Labels = make(map[string]string)
+			}
+			device.Labels[key] = cell
+		}
+	}
+	return device, nil
+}
+
+// findSite accepts an empty name if the fleet has one site.
+func (b *specBuilder) findSite(name string) (*Site, error) {
+	sites := b.spec.Sites
+	if name == "" && len(sites) == 1 {
+		return &sites[0], nil
+	}
+	names := make([]string, len(sites))
+	for index := range sites {
+		names[index] = sites[index].Name
+	}
+	if index := slices.Index(names, matchName(name, names)); index >= 0 {
+		return &sites[index], nil
+	}
+	return nil, fmt.Errorf("site %q is not one of the sites of the fleet file", name)
+}

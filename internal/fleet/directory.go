@@ -1,0 +1,151 @@
+package fleet
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/config"
+	"github.com/kernwick/kernwick/internal/identity"
+)
+
+// The entries of a fleet directory.
+const (
+	AuthorityFileName    = "authority.key"
+	AdminTokenFileName   = "admin.token"
+	TLSAuthorityFileName = "tls-ca.pem"
+	NodesDirectoryName   = "nodes"
+)
+
+const (
+	tlsCertificateFileName = "tls-certificate.pem"
+	tlsKeyFileName         = "tls-key.pem"
+)
+
+// CreateOptions changes what Create writes. The zero value creates a whole fleet with new random keys.
+type CreateOptions struct {
+	// Random is the source of every key. Machines that use equal sources create the same fleet.
+	Random io.Reader
+	// Include selects the nodes whose directories are written.
+	Include func(*Member) bool
+}
+
+// GetNodeDirectory returns the directory of the named node within a fleet directory.
+func GetNodeDirectory(directory, name string) string {
+	return filepath.Join(directory, NodesDirectoryName, name)
+}
+
+// GetConfigPath returns the configuration file of the named node within a fleet directory.
+func GetConfigPath(directory, name string) string {
+	return filepath.Join(GetNodeDirectory(directory, name), config.FileName)
+}
+
+// Create generates a fleet and writes it to directory, which must not hold one
+// yet. It syncs only the authority's key.
+func Create(spec *Spec, directory string, options CreateOptions) (*Fleet, error) {
+	// An operator may have moved the authority offline, so node directories count too.
+	for _, name := range []string{AuthorityFileName, AdminTokenFileName, NodesDirectoryName} {
+		if _, err := os.Lstat(filepath.Join(directory, name)); err == nil {
+			return nil, fmt.Errorf("%s already holds a fleet (%s exists), which is never overwritten: "+
+				"use another directory, or add nodes with `kernwick members enroll`", directory, name)
+		}
+	}
+	fleet, err := Generate(spec, cmp.Or(options.Random, rand.Reader))
+	if err != nil {
+		return nil, err
+	}
+	if err := fleet.writeAuthority(directory); err != nil {
+		return nil, err
+	}
+	members := fleet.Members
+	if options.Include != nil {
+		members = slices.DeleteFunc(slices.Clone(members), func(member Member) bool { return !options.Include(&member) })
+	}
+	if err := fleet.WriteNodes(directory, members); err != nil {
+		return nil, fmt.Errorf("the fleet in %s is incomplete, remove it before trying again: %w", directory, err)
+	}
+	return fleet, nil
+}
+
+func (f *Fleet) writeAuthority(directory string) error {
+	key, keyErr := encodePrivateKey(f.Authority.Key)
+	tlsAuthority, tlsErr := f.Authority.EncodeTLSAuthority()
+	if err := cmp.Or(keyErr, tlsErr, os.MkdirAll(directory, 0o700)); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(filepath.Join(directory, AuthorityFileName), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(key)
+	if err := cmp.Or(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return cmp.Or(
+		os.WriteFile(filepath.Join(directory, AdminTokenFileName), []byte(f.AdminToken+"\n"), 0o600),
+		os.WriteFile(filepath.Join(directory, TLSAuthorityFileName), tlsAuthority, 0o644),
+	)
+}
+
+// WriteNodes writes the directory of each member within a fleet directory.
+// Nodes with equal rosters files share one through hard links.
+func (i *Issuer) WriteNodes(directory string, members []Member) error {
+	errs := make([]error, len(members))
+	nodes := make([]*config.Node, len(members))
+	runInParallel(len(members), func(index int) {
+		member := &members[index]
+		nodes[index] = i.Configure(member)
+		errs[index] = i.writeOwnFiles(GetNodeDirectory(directory, member.Name), member, nodes[index])
+	})
+	if err := cmp.Or(errs...); err != nil {
+		return err
+	}
+	firstPaths := make(map[string]string) // By site for relays; under "" for gateways.
+	for index := range members {
+		member, key := &members[index], ""
+		if member.Role == identity.Relay {
+			key = member.Site
+		}
+		path := filepath.Join(GetNodeDirectory(directory, member.Name), config.RostersFileName)
+		if member.Role == identity.Leaf || firstPaths[key] != "" && os.Link(firstPaths[key], path) == nil {
+			continue
+		}
+		if err := config.WriteRosters(path, nodes[index].Rosters); err != nil {
+			return err
+		}
+		firstPaths[key] = path
+	}
+	return nil
+}
+
+// WriteNode writes the files of member to nodeDirectory, which must not hold a node yet.
+func (i *Issuer) WriteNode(nodeDirectory string, member *Member) error {
+	node := i.Configure(member)
+	if err := i.writeOwnFiles(nodeDirectory, member, node); err != nil || member.Role == identity.Leaf {
+		return err
+	}
+	return config.WriteRosters(filepath.Join(nodeDirectory, config.RostersFileName), node.Rosters)
+}
+
+// writeOwnFiles writes everything but the rosters file.
+func (i *Issuer) writeOwnFiles(nodeDirectory string, member *Member, node *config.Node) error {
+	if err := config.Write(nodeDirectory, node); errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("%s already holds a node, which is never overwritten", nodeDirectory)
+	} else if err != nil || node.API.TLSKey == "" {
+		return err
+	}
+	certificate, key, err := i.Authority.issueTLSCertificate(&member.Node, i.NotAfter)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(
+		os.WriteFile(filepath.Join(nodeDirectory, tlsCertificateFileName), certificate, 0o644),
+		os.WriteFile(filepath.Join(nodeDirectory, tlsKeyFileName), key, 0o600),
+	)
+}

@@ -1,0 +1,122 @@
+package local
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+
+	"github.com/kernwick/kernwick"
+)
+
+// maxDescriptionBytes exceeds the JSON of the largest header, with every character escaped.
+const maxDescriptionBytes = 64 << 10
+
+// Client uses the inbox of a node that runs in another process.
+type Client struct {
+	path string
+	http *http.Client
+}
+
+// NewClient returns a client of the socket at path. It does not connect yet.
+func NewClient(path string) *Client {
+	dial := func(context.Context, string, string) (net.Conn, error) { return dialSocket(path) }
+	return &Client{path: path, http: &http.Client{Transport: &http.Transport{DialContext: dial}}}
+}
+
+// Close releases idle connections.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+// sendRequest returns the body of a successful response.
+func sendRequest[T any](ctx context.Context, client *Client, method, path string, body T) (io.ReadCloser, error) {
+	encoded, err := json.Marshal(body)
+	if err != nil {
+		return nil, err
+	}
+	request, err := http.NewRequestWithContext(ctx, method, "http://localhost"+path, bytes.NewReader(encoded))
+	if err != nil {
+		return nil, err
+	}
+	response, err := client.http.Do(request)
+	if err != nil {
+		return nil, fmt.Errorf("no node answers on socket %s; is `kernwick node` running? %w", client.path, errors.Unwrap(err))
+	}
+	if response.StatusCode >= http.StatusMultipleChoices {
+		defer response.Body.Close()
+		var problem problemBody
+		_ = json.NewDecoder(response.Body).Decode(&problem) // The status is reported in any case.
+		return nil, fmt.Errorf("%s %s: %s: %s", method, path, response.Status, problem.Detail)
+	}
+	return response.Body, nil
+}
+
+// GetCommitted returns the cursor and the state of the node's latest commit.
+func (c *Client) GetCommitted(ctx context.Context) (kernwick.Cursor, []byte, error) {
+	body, err := sendRequest(ctx, c, http.MethodGet, "/v1/commit", struct{}{})
+	if err != nil {
+		return kernwick.Cursor{}, nil, err
+	}
+	defer body.Close()
+	var cursor kernwick.Cursor
+	commit := commitBody{Cursor: &cursor}
+	err = json.NewDecoder(body).Decode(&commit)
+	return cursor, commit.State, err
+}
+
+// Commit is kernwick.Node.Commit.
+func (c *Client) Commit(ctx context.Context, cursor kernwick.Cursor) error {
+	body, err := sendRequest(ctx, c, http.MethodPut, "/v1/commit", commitBody{Cursor: &cursor})
+	if err != nil {
+		return err
+	}
+	return body.Close()
+}
+
+// Stream is a subscription through the socket.
+type Stream struct {
+	body    io.Closer
+	reader  *bufio.Reader
+	payload io.LimitedReader
+}
+
+// Subscribe starts delivery after cursor. The stream lasts until ctx ends or it is closed.
+func (c *Client) Subscribe(ctx context.Context, cursor kernwick.Cursor) (*Stream, error) {
+	body, err := sendRequest(ctx, c, http.MethodPost, "/v1/subscribe", subscribeBody{Cursor: &cursor})
+	if err != nil {
+		return nil, err
+	}
+	return newStream(body), nil
+}
+
+func newStream(body io.ReadCloser) *Stream {
+	reader := bufio.NewReaderSize(body, maxDescriptionBytes)
+	return &Stream{body: body, reader: reader, payload: io.LimitedReader{R: reader}}
+}
+
+// Next blocks until there is an entry. Its payload is valid until the following call.
+func (s *Stream) Next() (kernwick.Entry, error) {
+	var line []byte
+	_, err := io.CopyN(io.Discard, &s.payload, s.payload.N)
+	if err == nil {
+		if line, err = s.reader.ReadSlice('\n'); errors.Is(err, io.EOF) && len(line) == 0 {
+			return kernwick.Entry{}, kernwick.ErrReplaced
+		}
+	}
+	var description Description
+	if err == nil {
+		err = json.Unmarshal(line, &description)
+	}
+	if err != nil {
+		return kernwick.Entry{}, fmt.Errorf("the node ended the subscription: %w", err)
+	}
+	s.payload.N = max(description.Size, 0)
+	return description.buildEntry(&s.payload)
+}
+
+// Close ends the subscription.
+func (s *Stream) Close() error { return s.body.Close() }

@@ -1,0 +1,171 @@
+package local
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/kernwick/kernwick"
+)
+
+const (
+	// maxBodyBytes allows the largest state in base64, and a cursor of several thousand senders.
+	maxBodyBytes      = 2*kernwick.MaxStateBytes + 1<<20
+	readHeaderTimeout = 10 * time.Second
+)
+
+// Server serves the device API of one node.
+type Server struct {
+	node         *kernwick.Node
+	decoders     *Decoders
+	handoffCount atomic.Uint64
+}
+
+// NewServer returns a server of node. The options of decoders must have been passed to kernwick.Open.
+func NewServer(node *kernwick.Node, decoders *Decoders) *Server {
+	return &Server{node: node, decoders: decoders}
+}
+
+// HandoffCount returns the number of entries that subscribers have been sent.
+func (s *Server) HandoffCount() uint64 { return s.handoffCount.Load() }
+
+// Serve serves listener until ctx ends, and closes it.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /v1/health", s.handleHealth)
+	mux.HandleFunc("POST /v1/subscribe", s.handleSubscribe)
+	mux.HandleFunc("GET /v1/commit", s.handleGetCommit)
+	mux.HandleFunc("PUT /v1/commit", s.handlePutCommit)
+	mux.HandleFunc("POST /v1/decode", s.decoders.handleDecode)
+	mux.HandleFunc("PUT /v1/verdicts/{id}", s.decoders.handleVerdict)
+	server := &http.Server{
+		Handler: rejectQuery(mux), ReadHeaderTimeout: readHeaderTimeout,
+		BaseContext: func(net.Listener) context.Context { return ctx },
+	}
+	defer server.Close()
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return fmt.Errorf("serve the device API: %w", err)
+	}
+	return nil
+}
+
+// rejectQuery keeps a cursor in the URL from being ignored.
+func rejectQuery(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.RawQuery != "" {
+			writeProblem(writer, http.StatusBadRequest, fmt.Errorf("query %q is not supported: send parameters as a JSON body", request.URL.RawQuery))
+			return
+		}
+		next.ServeHTTP(writer, request)
+	})
+}
+
+func (s *Server) handleHealth(writer http.ResponseWriter, _ *http.Request) {
+	health := s.node.Health()
+	milliseconds := health.Staleness.Milliseconds()
+	if health.Staleness%time.Millisecond != 0 {
+		milliseconds++
+	}
+	writeJSON(writer, http.StatusOK, healthBody{
+		Name: s.node.Name(), Site: s.node.Site(), Ready: health.Ready, StalenessMilliseconds: milliseconds, Relay: health.Relay, Problem: health.Problem,
+	})
+}
+
+func (s *Server) handleSubscribe(writer http.ResponseWriter, request *http.Request) {
+	var body subscribeBody
+	if !readJSON(writer, request, &body) {
+		return
+	}
+	if body.Cursor == nil {
+		committed, _ := s.node.Committed()
+		body.Cursor = &committed
+	}
+	subscription, err := s.node.Subscribe(*body.Cursor)
+	if err != nil {
+		writeProblem(writer, http.StatusServiceUnavailable, err)
+		return
+	}
+	writer.Header().Set("Content-Type", frameContentType)
+	for http.NewResponseController(writer).Flush() == nil {
+		entry, err := subscription.Next(request.Context())
+		if errors.Is(err, kernwick.ErrReplaced) {
+			return
+		}
+		if err != nil || writeFrame(writer, entry) != nil {
+			// A body that ends properly means "replaced". This one must not.
+			panic(http.ErrAbortHandler)
+		}
+		s.handoffCount.Add(1)
+	}
+}
+
+func (s *Server) handleGetCommit(writer http.ResponseWriter, _ *http.Request) {
+	cursor, state := s.node.Committed()
+	writeJSON(writer, http.StatusOK, commitBody{Cursor: &cursor, State: state})
+}
+
+func (s *Server) handlePutCommit(writer http.ResponseWriter, request *http.Request) {
+	var body commitBody
+	switch {
+	case !readJSON(writer, request, &body):
+		return
+	case body.Cursor == nil:
+		writeProblem(writer, http.StatusBadRequest, errors.New("cursor is required"))
+		return
+	case len(body.State) > kernwick.MaxStateBytes:
+		writeProblem(writer, http.StatusRequestEntityTooLarge,
+			fmt.Errorf("state of %d bytes exceeds the limit of %d", len(body.State), kernwick.MaxStateBytes))
+		return
+	}
+	err := s.node.CommitState(*body.Cursor, body.State)
+	if err == nil && body.Sync {
+		err = s.node.Sync(request.Context())
+	}
+	if err != nil {
+		writeProblem(writer, http.StatusServiceUnavailable, err)
+		return
+	}
+	writer.WriteHeader(http.StatusNoContent)
+}
+
+// readJSON decodes the body, which may be empty. If it reports false, it has answered the request.
+func readJSON[T any](writer http.ResponseWriter, request *http.Request, body *T) bool {
+	decoder := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxBodyBytes))
+	decoder.DisallowUnknownFields()
+	err := decoder.Decode(body)
+	if err == nil {
+		// Reading to the end also lets the server notice a client that disconnects.
+		if _, err = decoder.Token(); err == nil {
+			err = errors.New("data follows the JSON object")
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		return true
+	}
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		writeProblem(writer, http.StatusRequestEntityTooLarge, fmt.Errorf("body exceeds the limit of %d bytes", maxBodyBytes))
+	} else {
+		writeProblem(writer, http.StatusBadRequest, fmt.Errorf("body: %w", err))
+	}
+	return false
+}
+
+func writeJSON[T any](writer http.ResponseWriter, status int, body T) {
+	if writer.Header().Get("Content-Type") == "" {
+		writer.Header().Set("Content-Type", "application/json")
+	}
+	writer.WriteHeader(status)
+	_ = json.NewEncoder(writer).Encode(body) // It fails only if the client has disconnected.
+}
+
+func writeProblem(writer http.ResponseWriter, status int, err error) {
+	writer.Header().Set("Content-Type", "application/problem+json")
+	writeJSON(writer, status, problemBody{Title: http.StatusText(status), Status: status, Detail: err.Error()})
+}

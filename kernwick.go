@@ -1,0 +1,114 @@
+// Package kernwick embeds a Kernwick node in a Go program, which then reads each
+// message that targets the device once, in its sender's order.
+//
+//	node, err := kernwick.Open("/etc/kernwick/node.yaml")
+//	...
+//	cursor, _ := node.Committed()
+//	subscription, err := node.Subscribe(cursor)
+//	...
+//	for {
+//		entry, err := subscription.Next(ctx)
+//		...
+//		handle(entry)
+//		cursor.Advance(entry.ID)
+//		err = node.Commit(cursor)
+//	}
+//
+// After a crash, delivery resumes at the cursor that the program presents. To
+// handle each entry exactly once, store the cursor atomically with the effects:
+// in the program's own transaction, or with [Node.CommitState].
+//
+// A robot may move only while [Node.Ready] is true and [Node.Staleness] is below its own limit.
+package kernwick
+
+import (
+	"log/slog"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/config"
+	"github.com/kernwick/kernwick/internal/daemon"
+	"github.com/kernwick/kernwick/internal/wire"
+)
+
+// ErrClosed is the result of a call that overlaps or follows [Node.Close].
+var ErrClosed = daemon.ErrClosed
+
+// UnknownStaleness is the staleness of a node that has not been current since it started. It exceeds every limit.
+const UnknownStaleness = time.Duration(math.MaxInt64)
+
+// Node is a running node. It is safe for concurrent use.
+type Node struct {
+	daemon     *daemon.Daemon
+	lastCommit atomic.Pointer[commitResult]
+}
+
+// Option is an optional argument of [Open].
+type Option func(*daemon.Options) error
+
+// WithLogger sends the node's log to logger instead of slog.Default.
+func WithLogger(logger *slog.Logger) Option {
+	return func(options *daemon.Options) error {
+		options.Logger = logger
+		return nil
+	}
+}
+
+// Open starts the node that configPath describes: a node.yaml that `kernwick init`
+// wrote, or its directory. It does not wait for the network.
+func Open(configPath string, options ...Option) (*Node, error) {
+	var daemonOptions daemon.Options
+	for _, option := range options {
+		if err := option(&daemonOptions); err != nil {
+			return nil, err
+		}
+	}
+	configuration, err := config.Load(configPath)
+	if err != nil {
+		return nil, err
+	}
+	started, err := daemon.Start(configuration, daemonOptions)
+	if err != nil {
+		return nil, err
+	}
+	return &Node{daemon: started}, nil
+}
+
+// Close waits for running decoders, stores the last commit and stops the node.
+func (n *Node) Close() error { return n.daemon.Close() }
+
+// Name returns the node's name in the fleet.
+func (n *Node) Name() string { return n.daemon.Certificate().Name }
+
+// Site returns the name of the node's site.
+func (n *Node) Site() string { return n.daemon.Certificate().Site }
+
+// Health is the state of a node at one instant.
+type Health struct {
+	// Ready means that the node has registered this start with its site, and holds
+	// every retained safety message that targets it. The program may not have read them yet.
+	Ready bool
+	// Staleness is the time since the node last knew that it held every safety message
+	// that its site had accepted for it, or UnknownStaleness. It counts suspend.
+	Staleness time.Duration
+	// Relay is the name of the primary relay, or empty.
+	Relay string
+	// Problem explains why the node is not ready, for a log.
+	Problem string
+}
+
+// Health returns the node's current state.
+func (n *Node) Health() Health {
+	health := n.daemon.GetHealth()
+	if health.Staleness >= wire.UnknownAge {
+		health.Staleness = UnknownStaleness
+	}
+	return Health{Ready: health.Ready, Staleness: health.Staleness, Relay: health.Primary, Problem: health.Problem}
+}
+
+// Ready returns [Health.Ready].
+func (n *Node) Ready() bool { return n.Health().Ready }
+
+// Staleness returns [Health.Staleness].
+func (n *Node) Staleness() time.Duration { return n.Health().Staleness }

@@ -1,0 +1,156 @@
+package kernwick
+
+import (
+	"bytes"
+	"context"
+	"io"
+
+	"github.com/kernwick/kernwick/internal/daemon"
+	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/store"
+)
+
+var (
+	// ErrReplaced ends a subscription when a later one starts.
+	ErrReplaced = daemon.ErrReplaced
+	// ErrCorrupt is wrapped by a read of a payload that the disk has damaged. Do not advance the
+	// cursor: the node fetches the message again, and [Subscription.Next] then repeats it.
+	ErrCorrupt = store.ErrCorrupt
+)
+
+// Priority is the scheduling class of a message.
+type Priority string
+
+// The priorities, from the most urgent.
+const (
+	Safety Priority = "safety"
+	Normal Priority = "normal"
+	Bulk   Priority = "bulk"
+)
+
+// Entry is a message or a gap notice. Exactly one of Message and Gap is set.
+type Entry struct {
+	// ID is the argument of [Cursor.Advance] once the entry is handled. For a gap it is the end of the range.
+	ID      ID
+	Message *Message
+	Gap     *Gap
+}
+
+// Message is a message that the node has stored and verified.
+type Message struct {
+	ID ID
+	// Sender and Sequence repeat those of ID.
+	Sender      string
+	Sequence    uint64
+	Priority    Priority
+	Subject     string
+	ContentType string
+	// Attributes is nil if the message has none.
+	Attributes map[string]string
+	// Size is the length of the payload, in bytes.
+	Size int64
+	// Digest is the SHA-256 of the payload.
+	Digest [32]byte
+	// Payload can be read once, until the message is committed. A large one streams from disk.
+	Payload io.Reader
+}
+
+// GapReason says why the messages of a gap never arrive.
+type GapReason string
+
+// The reasons for a gap.
+const (
+	// GapExpired means that retention ended before the device had the messages.
+	GapExpired GapReason = "expired"
+	// GapVersion means that the device cannot use them: wire format, content type or decoder.
+	GapVersion GapReason = "version"
+	// GapDeleted means that the cursor is older than a commit, after which the node deleted them.
+	GapDeleted GapReason = "deleted"
+)
+
+// Gap stands for the messages of Sender, within a range of sequences, that
+// targeted the device and that the program will never get.
+type Gap struct {
+	Sender        string
+	Epoch         uint64
+	FirstSequence uint64
+	LastSequence  uint64
+	Reason        GapReason
+	Detail        string
+}
+
+// Subscription yields entries, in order for each sender. One goroutine at a time may use it.
+type Subscription struct {
+	daemon *daemon.Daemon
+	inner  *daemon.Subscription
+}
+
+// Subscribe starts delivery after cursor. A node has one subscription: an earlier one ends with [ErrReplaced].
+func (n *Node) Subscribe(cursor Cursor) (*Subscription, error) {
+	inner, err := n.daemon.Subscribe(cursor.Clone().positions)
+	if err != nil {
+		return nil, err
+	}
+	return &Subscription{daemon: n.daemon, inner: inner}, nil
+}
+
+// Next blocks until there is an entry, ctx ends or the node stops. An error consumes no entry.
+func (s *Subscription) Next(ctx context.Context) (Entry, error) {
+	next, err := s.inner.Next(ctx)
+	if err != nil {
+		return Entry{}, err
+	}
+	entry := Entry{ID: exportID(next.ID())}
+	switch gap := next.Gap; {
+	case gap != nil:
+		entry.Gap = &Gap{
+			Sender: string(gap.Sender), Epoch: uint64(gap.Epoch), FirstSequence: gap.First, LastSequence: gap.Last,
+			Reason: GapReason(gap.Reason), Detail: gap.Detail,
+		}
+	case len(next.Payload) == int(next.Header.Size):
+		// One allocation holds the message and its reader.
+		combined := &struct {
+			Message
+			reader bytes.Reader
+		}{Message: exportMessage(next.Header)}
+		combined.reader.Reset(next.Payload)
+		combined.Payload, entry.Message = &combined.reader, &combined.Message
+	default:
+		entry.Message = new(exportMessage(next.Header))
+		entry.Message.Payload = io.NewSectionReader(storedPayload{s.daemon, next.Header.ID}, 0, entry.Message.Size)
+	}
+	return entry, nil
+}
+
+func exportMessage(header *message.Header) Message {
+	exported := Message{
+		ID: exportID(header.ID), Sender: string(header.ID.Sender), Sequence: header.ID.Serial.Sequence,
+		Priority: Priority(header.Priority.String()), Subject: header.Subject,
+		ContentType: header.ContentType, Size: int64(header.Size), Digest: header.Digest,
+	}
+	if len(header.Attributes) > 0 {
+		exported.Attributes = make(map[string]string, len(header.Attributes))
+	}
+	for _, attribute := range header.Attributes {
+		exported.Attributes[attribute.Key] = attribute.Value
+	}
+	return exported
+}
+
+// maxLockedReadBytes bounds one read under the node's lock, so that a large buffer does not delay the protocol.
+const maxLockedReadBytes = 128 << 10
+
+// storedPayload reads a payload from the node's disk.
+type storedPayload struct {
+	daemon *daemon.Daemon
+	id     message.ID
+}
+
+func (p storedPayload) ReadAt(buffer []byte, offset int64) (total int, err error) {
+	for total < len(buffer) && err == nil {
+		var length int
+		length, err = p.daemon.ReadPayload(p.id, offset+int64(total), buffer[total:min(total+maxLockedReadBytes, len(buffer))])
+		total += length
+	}
+	return total, err
+}
