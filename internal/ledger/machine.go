@@ -99,6 +99,7 @@ func (m machine) handleRosterChange() {
 	if len(voters) == 0 {
 		return
 	}
+	m.desiredVoters = voters
 	if err := m.group.SetDesiredVoters(voters); err != nil {
 		m.config.Logger.Error("cannot change the voters", "error", err)
 	}

@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 
 	"github.com/kernwick/kernwick/internal/codec"
 	"github.com/kernwick/kernwick/internal/consensus"
@@ -32,6 +33,7 @@ type Replica struct {
 	presence   presenceTable
 	// offeredRosters has the genesis and gossiped rosters that are newer than the committed ones, sorted by site.
 	offeredRosters []*roster.Roster
+	desiredVoters  []consensus.Voter
 	// hasNewWork means that the group has a proposal or a read that it has not advanced.
 	hasNewWork bool
 }
@@ -141,8 +143,10 @@ func (r *Replica) IsLeader() bool { return r.leadership != nil && r.state.hasEpo
 // Voters returns the names of the nodes that take part in the ledger, including those that are joining.
 func (r *Replica) Voters() []string {
 	var names []string
-	for _, voter := range r.group.Voters() {
-		names = append(names, voter.Name)
+	for _, voter := range slices.Concat(r.group.Voters(), r.desiredVoters) {
+		if !slices.Contains(names, voter.Name) {
+			names = append(names, voter.Name)
+		}
 	}
 	return names
 }

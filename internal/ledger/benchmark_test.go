@@ -1,0 +1,120 @@
+package ledger
+
+import (
+	"fmt"
+	"io"
+	"math"
+	"runtime"
+	"slices"
+	"testing"
+
+	"github.com/kernwick/kernwick/internal/memberset"
+	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/receipt"
+)
+
+// newFleetFixture has 60 sites of 633 members.
+func newFleetFixture(b *testing.B) *fixture {
+	f := newSizedFixture(b, 60, 629)
+	f.limits.MaxMessageCount = math.MaxInt32
+	return f
+}
+
+// listAnsweringMembers returns every member of a site but one robot, which keeps each message pending.
+func (f *fixture) listAnsweringMembers() []memberset.Index {
+	return slices.Collect(f.own.index.Live().Difference(memberset.Of(robot0)).All())
+}
+
+func (f *fixture) fillWithMessages(count int, to string) (last message.ID) {
+	members := f.listAnsweringMembers()
+	for i := range count {
+		last = f.mustPublish(newPublish(to, func(p *Publish) { p.IdempotencyKey = fmt.Sprint(i) }))
+		if i%1000 == 999 || i == count-1 {
+			for _, target := range f.sites {
+				f.merge(target.name, newFact(last, receipt.Applied, 1, members...))
+			}
+		}
+	}
+	return last
+}
+
+func BenchmarkPublish(b *testing.B) {
+	for _, to := range []string{"site", "site=s00,class=robot,zone=z0"} {
+		b.Run(to, func(b *testing.B) {
+			f := newFleetFixture(b)
+			for b.Loop() {
+				f.mustPublish(newPublish(to))
+			}
+		})
+	}
+}
+
+func BenchmarkStatusOf38000Targets(b *testing.B) {
+	f := newFleetFixture(b)
+	id := f.fillWithMessages(1000, "site")
+	for b.Loop() {
+		f.mustGetStatus(id)
+	}
+}
+
+// BenchmarkCumulativeFact publishes one message and confirms it with the range [1, n], from 632 members.
+func BenchmarkCumulativeFact(b *testing.B) {
+	for _, retainedCount := range []int{1000, 540_000} {
+		f := newFleetFixture(b)
+		fact := newFact(f.fillWithMessages(retainedCount, "site=s01"), receipt.Applied, 0, f.listAnsweringMembers()...)
+		b.Run(fmt.Sprintf("repeated/retained=%d", retainedCount), func(b *testing.B) {
+			for b.Loop() {
+				f.narrowFact(f.sites[1], &fact)
+			}
+		})
+		b.Run(fmt.Sprintf("publish_and_new/retained=%d", retainedCount), func(b *testing.B) {
+			for b.Loop() {
+				fact.Last = f.mustPublish(newPublish("site=s01")).Serial.Sequence
+				f.merge("s01", fact)
+			}
+		})
+	}
+}
+
+func BenchmarkSnapshotOf100000Messages(b *testing.B) {
+	f := newFleetFixture(b)
+	f.fillWithMessages(100_000, "site=s01")
+	b.Run("capture", func(b *testing.B) {
+		for b.Loop() {
+			f.captureSnapshot()
+		}
+	})
+	b.Run("write", func(b *testing.B) {
+		view := f.captureSnapshot()
+		for b.Loop() {
+			if err := view.writeTo(io.Discard); err != nil {
+				b.Fatal(err)
+			}
+		}
+		b.ReportMetric(float64(len(serializeView(b, view)))/100_000, "B/message")
+	})
+}
+
+func measureHeap() float64 {
+	var statistics runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&statistics)
+	return float64(statistics.HeapAlloc)
+}
+
+func BenchmarkMemory(b *testing.B) {
+	const messageCount = 20_000
+	for _, to := range []string{"site=s01", "site"} {
+		b.Run(to, func(b *testing.B) {
+			for b.Loop() {
+				before := measureHeap()
+				f := newFleetFixture(b)
+				withRosters := measureHeap()
+				f.fillWithMessages(messageCount, to)
+				b.ReportMetric((measureHeap()-withRosters)/messageCount, "B/message")
+				b.ReportMetric(withRosters-before, "B/rosters")
+				runtime.KeepAlive(f)
+			}
+		})
+	}
+}

@@ -1,0 +1,184 @@
+package ledger
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/consensus"
+	"github.com/kernwick/kernwick/internal/identity"
+	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/receipt"
+)
+
+// describeClearance returns "clear", or the causes in the form "cause robot-0:cause".
+func describeClearance(clearance *Clearance) string {
+	parts := []string{string(clearance.Cause)}
+	if clearance.Clear {
+		parts = append(parts, "clear")
+	}
+	for _, robot := range clearance.Blocking {
+		parts = append(parts, strings.TrimPrefix(robot.Name, "s00-")+":"+string(robot.Cause))
+	}
+	return strings.TrimSpace(strings.Join(parts, " "))
+}
+
+func (f *fixture) expectClearance(query ClearanceQuery, expected string) *Clearance {
+	f.t.Helper()
+	clearance, err := f.readClearance(&query, f.limits.RobotClasses, upperTime(f.elapsed))
+	if err != nil {
+		f.t.Fatalf("read clearance: %v", err)
+	}
+	expectEqual(f.t, "clearance", expected, describeClearance(clearance))
+	return clearance
+}
+
+// newClearFixture returns a closure of z0 that both robots in the zone have confirmed.
+func newClearFixture(t *testing.T) (*fixture, ClearanceQuery) {
+	f := newFixture(t)
+	query := ClearanceQuery{ID: f.mustPublish(newClosure("z0")), Zone: "z0"}
+	f.expectClearance(query, "robot-0:pending robot-2:pending")
+	f.merge("s00", newFact(query.ID, receipt.Delivered, 1, robot0, robot2))
+	expectEqual(t, "total", 2, f.expectClearance(query, "clear").Total)
+	return f, query
+}
+
+func TestClearanceFollowsPositions(t *testing.T) {
+	f, query := newClearFixture(t)
+	f.setPosition("s00-robot-1", "z1", "z0")
+	f.expectClearance(query, "robot-1:pending")
+	expectEqual(t, "outcome of the frozen set", OutcomeComplete, f.mustGetStatus(query.ID).Outcome)
+	f.setPosition("s00-robot-1")
+	f.expectClearance(query, "robot-1:unknown_position")
+	f.setPosition("s00-robot-1", "z1")
+	f.setPosition("s00-scanner")
+	f.expectClearance(query, "clear")
+}
+
+func TestClearanceNeedsTheCurrentIncarnation(t *testing.T) {
+	f, query := newClearFixture(t)
+	register := func(nonce uint64, expected receipt.Incarnation) bool {
+		return f.mustSubmit(&Request{Register: &Register{Member: robot0, Nonce: nonce, Expected: expected}}).registered.Accepted
+	}
+	expectEqual(t, "repeat and stale registration", []bool{true, false}, []bool{register(1, 0), register(2, 0)})
+	f.expectClearance(query, "clear")
+	expectEqual(t, "new start, then a delayed old one", []bool{true, false}, []bool{register(2, 1), register(1, 0)})
+	for _, incarnation := range []receipt.Incarnation{0, 1, 3} {
+		f.merge("s00", newFact(query.ID, receipt.Delivered, incarnation, robot0))
+		f.expectClearance(query, "robot-0:restarted")
+	}
+	f.merge("s00", newFact(query.ID, receipt.Delivered, 2, robot0))
+	f.expectClearance(query, "clear")
+}
+
+func TestClearanceAtLevelApplied(t *testing.T) {
+	f, query := newClearFixture(t)
+	query.Level = LevelApplied
+	f.merge("s00", newFact(query.ID, receipt.Applied, 1, robot0))
+	f.expectClearance(query, "robot-2:not_applied")
+	f.merge("s00", newFact(query.ID, receipt.Applied, 1, robot2))
+	f.expectClearance(query, "clear")
+}
+
+func TestClearanceIsBlockedByRemovedRefusedAndUntargetedRobots(t *testing.T) {
+	f, query := newClearFixture(t)
+	f.mustSubmit(&Request{Remove: &Remove{Name: "s00-robot-0"}})
+	f.mustSubmit(&Request{Enroll: &Enroll{Name: "s00-new", Class: "robot", Zones: []string{"z0"}}})
+	f.merge("s00", newFact(query.ID, receipt.Refused, 1, robot1), newFact(query.ID, receipt.Delivered, 1, robot1))
+	f.setPosition("s00-robot-1", "z0")
+	f.expectClearance(query, "robot-0:removed robot-1:refused new:not_targeted")
+	for _, name := range []string{"s00-robot-0", "s00-robot-1", "s00-new"} {
+		f.setPosition(name, "z1")
+	}
+	f.expectClearance(query, "clear")
+}
+
+func TestEnrollingANameAgainReplacesTheRemovedRobot(t *testing.T) {
+	f, query := newClearFixture(t)
+	f.mustSubmit(&Request{Remove: &Remove{Name: "s00-robot-0"}})
+	f.mustSubmit(&Request{Enroll: &Enroll{Name: "s00-robot-0", Class: "robot", PublicKey: identity.PublicKey{1}}})
+	f.expectClearance(query, "robot-0:unknown_position")
+	f.setPosition("s00-robot-0", "z1")
+	f.expectClearance(query, "clear")
+}
+
+func TestClearanceNeedsTheLatestRetainedMessageOnTheZone(t *testing.T) {
+	f, query := newClearFixture(t)
+	f.expectClearance(ClearanceQuery{ID: query.ID, Zone: "empty"}, "subject_mismatch")
+	f.expectClearance(ClearanceQuery{ID: f.mustPublish(newClosure("empty")), Zone: "empty"}, "clear")
+	_, err := f.readClearance(&ClearanceQuery{ID: query.ID, Zone: "z9"}, nil, 0)
+	expectError(t, err, Invalid, "zone")
+
+	f.elapsed = time.Minute - time.Millisecond
+	expectEqual(t, "validity", time.Millisecond, f.expectClearance(query, "clear").ValidFor)
+	f.elapsed = time.Minute
+	f.expectClearance(query, "expired")
+	expectEqual(t, "expiry is committed", false, f.mustGetStatus(query.ID).Expired)
+	f.mustPublish(newClosure("z0"))
+	f.expectClearance(query, "superseded")
+}
+
+func TestPositionFeedHasATTLAndASequence(t *testing.T) {
+	f, query := newClearFixture(t)
+	f.mustSubmit(&Request{SetPositions: &SetPositions{TTL: new(time.Second), SourceSequence: new(uint64(5))}})
+	f.elapsed += time.Second
+	f.expectClearance(query, "positions_stale")
+	f.setPosition("s00-robot-1", "z1")
+	expectError(t, f.submit(&Request{SetPositions: &SetPositions{SourceSequence: new(uint64(4))}}).err, Conflict, "source_sequence")
+	for _, invalid := range []map[string][]string{{"s00-robot-1": {"z0"}, "s00-robot-9": {"z0"}}, {"s00-robot-1": {"z0", "z9"}}} {
+		expectError(t, f.submit(&Request{SetPositions: &SetPositions{Positions: invalid, TTL: new(time.Hour)}}).err, Invalid, "positions")
+	}
+	f.expectClearance(query, "positions_stale")
+	f.mustSubmit(&Request{SetPositions: &SetPositions{}})
+	f.expectClearance(query, "clear")
+}
+
+func TestImmobilizationIsAuditedAndLimited(t *testing.T) {
+	f, query := newClearFixture(t)
+	f.setPosition("s00-robot-1")
+	expectError(t, f.submit(&Request{Immobilize: &Immobilize{Name: "s00-robot-1", Duration: time.Second}}).err, Invalid, "reason")
+	f.mustSubmit(&Request{Caller: "alice", Immobilize: &Immobilize{Name: "s00-robot-1", Reason: "wheels off", Duration: time.Second}})
+	expectEqual(t, "overrides", []Override{{Name: "s00-robot-1", Reason: "wheels off", Caller: "alice", Until: time.Unix(3601, 0)}},
+		f.expectClearance(query, "clear").Overrides)
+	f.elapsed += time.Second
+	f.expectClearance(query, "robot-1:unknown_position")
+}
+
+func TestZoneDeclaredAfterItsClosureCanBecomeClear(t *testing.T) {
+	f := newFixture(t)
+	query := ClearanceQuery{ID: f.mustPublish(newClosure("dock")), Zone: "dock"}
+	f.mustSubmit(&Request{DeclareZones: &DeclareZones{Zones: []string{"dock"}}})
+	f.setPosition("s00-robot-0", "dock")
+	f.merge("s00", newFact(query.ID, receipt.Delivered, 0, robot0))
+	f.expectClearance(query, "robot-0:restarted")
+	f.merge("s00", newFact(query.ID, receipt.Delivered, 1, robot0))
+	f.expectClearance(query, "clear")
+}
+
+func TestForcedRecoveryInvalidatesPositionsAndSkipsIndexes(t *testing.T) {
+	f, query := newClearFixture(t)
+	f.applyResumption(consensus.Resumption{IsForced: true, Voters: []consensus.Voter{{Name: "s00-gateway-1"}}})
+	f.apply(&command{Epoch: 3})
+	f.expectClearance(query, "robot-0:unknown_position robot-1:unknown_position robot-2:unknown_position robot-3:unknown_position")
+	expectEqual(t, "feed epoch", 8, f.findSite("s01").feed.Base.Epoch)
+	expectEqual(t, "voters", []string{"s00-gateway-1"}, f.own.getRoster().ListVoterNames(nil))
+	expectEqual(t, "serial", message.Serial{Epoch: 8, Sequence: 2}, f.mustPublish(newPublish("class=robot")).Serial)
+	f.mustSubmit(&Request{Enroll: &Enroll{Name: "s00-new", Class: "scanner"}})
+	if index, _ := f.own.getRoster().Find("s00-new"); index != robot3+1+skippedIndexCount || f.own.getRoster().Version <= skippedVersionCount {
+		t.Fatalf("index %d and roster version %d were not skipped ahead", index, f.own.getRoster().Version)
+	}
+
+	for _, name := range []string{"s00-robot-1", "s00-robot-2", "s00-robot-3"} {
+		f.setPosition(name, "z1")
+	}
+	f.setPosition("s00-robot-0", "z0")
+	f.merge("s00", newFact(query.ID, receipt.Delivered, 5, robot0))
+	f.expectClearance(query, "clear")
+	expectEqual(t, "incarnation that the lost history registered", 5, f.members.states[robot0].Incarnation)
+}
+
+func TestNewerOwnRosterIsAdoptedAndInvalidatesPositions(t *testing.T) {
+	f, _ := newClearFixture(t)
+	f.apply(&command{Roster: newTestRoster("s00", 5).CloneNextVersion()})
+	expectEqual(t, "members and positions", []int{9, 0}, []int{f.own.index.Live().Len(), f.members.positioned.Len()})
+}

@@ -1,0 +1,177 @@
+package ledger
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/job"
+	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/roster"
+	"github.com/kernwick/kernwick/internal/store"
+)
+
+// testCluster runs the replicas of site s00 in virtual time. Messages and jobs take one step.
+type testCluster struct {
+	t       *testing.T
+	now     monotonic.Time
+	random  *rand.ChaCha8
+	rosters []*roster.Roster
+	limits  Limits
+	nodes   []*testNode
+}
+
+const stepDuration = time.Millisecond
+
+// testNode is the Host of one replica. Each node's monotonic clock has another origin.
+type testNode struct {
+	cluster    *testCluster
+	name       string
+	replica    *Replica
+	disk       *store.MemFS
+	origin     time.Duration
+	wallOffset time.Duration
+	isIsolated bool
+	events     []func()
+	deadline   monotonic.Time
+	payloads   map[message.Digest]int
+}
+
+func newTestCluster(t *testing.T, limits Limits) *testCluster {
+	c := &testCluster{
+		t: t, now: 1, random: rand.NewChaCha8([32]byte{}), limits: limits,
+		rosters: []*roster.Roster{newTestRoster("s00", 4), newTestRoster("s01", 4)},
+	}
+	for _, name := range c.rosters[0].ListVoterNames(nil) {
+		c.addNode(name)
+	}
+	for _, robot := range allRobots {
+		c.mustCall(&Request{Register: &Register{Member: robot, Nonce: 1}})
+	}
+	return c
+}
+
+func (c *testCluster) addNode(name string) *testNode {
+	node := &testNode{cluster: c, name: name, disk: store.NewMemFS()}
+	c.nodes = append(c.nodes, node)
+	node.start()
+	return node
+}
+
+func (n *testNode) getTime() monotonic.Time { return n.cluster.now.Add(n.origin) }
+
+func (n *testNode) start() {
+	c := n.cluster
+	n.origin, n.events, n.deadline, n.payloads = time.Duration(c.random.Uint64()>>16), nil, 0, map[message.Digest]int{}
+	var err error
+	n.replica, err = OpenReplica(n.getTime(), ReplicaConfig{
+		Site: "s00", Self: n.name, Rosters: c.rosters, FS: n.disk, Random: c.random, Limits: c.limits, Host: n,
+		WallTime: func() time.Time { return time.Unix(1_800_000_000, int64(c.now)).Add(n.wallOffset) },
+		Submit: func(submitted job.Job) {
+			n.events = append(n.events, func() { submitted.Run(); submitted.Finish(n.getTime()) })
+		},
+	})
+	if err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+// stop cuts the node's power.
+func (n *testNode) stop() { n.replica, n.disk = nil, n.disk.Crash(nil) }
+
+func (n *testNode) SendToVoter(name string, _ bool, data []byte) {
+	for _, peer := range n.cluster.nodes {
+		if peer.name == name && peer.replica != nil && !peer.isIsolated && !n.isIsolated {
+			data = bytes.Clone(data)
+			peer.events = append(peer.events, func() {
+				if err := peer.replica.HandleMessage(peer.getTime(), n.name, data); err != nil {
+					n.cluster.t.Fatal(err)
+				}
+			})
+		}
+	}
+}
+
+func (n *testNode) RetainPayload(digest message.Digest, _ uint32, _ []byte) { n.payloads[digest]++ }
+func (n *testNode) ReleasePayload(digest message.Digest)                    { n.payloads[digest]-- }
+func (n *testNode) SyncPayloads(done func(monotonic.Time, error))           { done(n.getTime(), nil) }
+func (*testNode) HandleFeedChange(string)                                   {}
+
+// step advances only the replicas that have an event or a deadline, as an engine does.
+func (c *testCluster) step() {
+	c.now = c.now.Add(stepDuration)
+	for _, node := range c.nodes {
+		if events := node.events; node.replica != nil && (len(events) > 0 || node.getTime() >= node.deadline) {
+			node.events = nil
+			for _, event := range events {
+				event()
+			}
+			node.deadline = node.replica.Advance(node.getTime())
+		}
+	}
+}
+
+func (c *testCluster) runFor(duration time.Duration) {
+	for range duration / stepDuration {
+		c.step()
+	}
+}
+
+func (c *testCluster) waitUntil(what string, condition func() bool) {
+	c.t.Helper()
+	for deadline := c.now.Add(2 * time.Minute); !condition(); c.step() {
+		if c.now > deadline {
+			c.t.Fatalf("timeout waiting until %s", what)
+		}
+	}
+}
+
+func (c *testCluster) waitForLeader() *testNode {
+	c.t.Helper()
+	position := -1
+	c.waitUntil("a leader serves", func() bool {
+		position = slices.IndexFunc(c.nodes, func(n *testNode) bool { return n.replica != nil && !n.isIsolated && n.replica.IsLeader() })
+		return position >= 0
+	})
+	return c.nodes[position]
+}
+
+// responseLog collects the responses to one request.
+type responseLog struct {
+	responses []*Response
+	cancel    func()
+}
+
+func (l *responseLog) getLast() *Response {
+	if len(l.responses) == 0 {
+		return &Response{}
+	}
+	return l.responses[len(l.responses)-1]
+}
+
+func (n *testNode) submit(request *Request) *responseLog {
+	log := &responseLog{}
+	log.cancel = n.replica.Submit(n.getTime(), request, func(response *Response) { log.responses = append(log.responses, response) })
+	n.deadline = 0
+	return log
+}
+
+// call submits request to the leader and waits for the first response.
+func (c *testCluster) call(request *Request) *responseLog {
+	c.t.Helper()
+	log := c.waitForLeader().submit(request)
+	c.waitUntil("the request is answered", func() bool { return len(log.responses) > 0 })
+	return log
+}
+
+func (c *testCluster) mustCall(request *Request) *Response {
+	c.t.Helper()
+	response := c.call(request).getLast()
+	if response.Err != nil {
+		c.t.Fatalf("request failed: %v", response.Err)
+	}
+	return response
+}

@@ -1,0 +1,227 @@
+package ledger
+
+import (
+	"bytes"
+	"fmt"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/google/go-cmp/cmp"
+	"github.com/google/go-cmp/cmp/cmpopts"
+
+	"github.com/kernwick/kernwick/internal/identity"
+	"github.com/kernwick/kernwick/internal/memberset"
+	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/receipt"
+	"github.com/kernwick/kernwick/internal/roster"
+)
+
+// Indexes in a test roster. Robots with an even number start in z0 and the others in z1.
+const (
+	scanner memberset.Index = iota + 3
+	robot0
+	robot1
+	robot2
+	robot3
+)
+
+const testSender message.Sender = "s00/closures"
+
+var allRobots = []memberset.Index{robot0, robot1, robot2, robot3}
+
+// newTestRoster returns three gateways that vote, a scanner in z0, and robots.
+func newTestRoster(siteName string, robotCount int) *roster.Roster {
+	r := &roster.Roster{Site: siteName, Version: 1, Zones: []string{"z0", "z1", "empty"}}
+	for i := range 3 {
+		r.Members = append(r.Members, roster.Member{
+			Name: fmt.Sprintf("%s-gateway-%d", siteName, i), Class: "gateway", Role: identity.Gateway, Address: netip.MustParseAddrPort("127.0.0.1:1"),
+		})
+		r.Voters = append(r.Voters, roster.Voter{Site: siteName, Index: memberset.Index(i)})
+	}
+	r.Members = append(r.Members, roster.Member{Name: siteName + "-scanner", Class: "scanner", InitialZones: []string{"z0"}})
+	for i := range robotCount {
+		r.Members = append(r.Members, roster.Member{Name: fmt.Sprintf("%s-robot-%d", siteName, i), Class: "robot", InitialZones: r.Zones[i%2 : i%2+1]})
+	}
+	return r
+}
+
+func newPublish(to string, options ...func(*Publish)) *Publish {
+	payload := []byte("payload")
+	request := &Publish{
+		Sender: testSender, To: to, Priority: message.Normal, Retention: time.Minute,
+		Payload: payload, Size: uint32(len(payload)), Digest: message.ComputeDigest(payload),
+	}
+	for _, option := range options {
+		option(request)
+	}
+	return request
+}
+
+func newClosure(zone string) *Publish {
+	return newPublish("site=s00,class=robot", func(p *Publish) {
+		p.Priority, p.Subject, p.Require, p.AllowEmptyRequire = message.Safety, zone, "zone="+zone, true
+	})
+}
+
+// newFact returns a cumulative fact through id, made with incarnation.
+func newFact(id message.ID, outcome receipt.Outcome, incarnation receipt.Incarnation, members ...memberset.Index) receipt.Fact {
+	fact := receipt.Fact{
+		Claim:   receipt.Claim{Sender: id.Sender, Epoch: id.Serial.Epoch, First: 1, Last: id.Serial.Sequence, Outcome: outcome},
+		Members: memberset.Of(members...),
+	}
+	for range fact.Members.Len() {
+		fact.Incarnations = append(fact.Incarnations, incarnation)
+	}
+	return fact
+}
+
+// payloadCounter is an observer that counts references to payloads.
+type payloadCounter struct{ retainedCount int }
+
+func (c *payloadCounter) retainPayload(*message.Header, []byte) { c.retainedCount++ }
+func (c *payloadCounter) releasePayload(*message.Header)        { c.retainedCount-- }
+func (*payloadCounter) handleFeedChange(string)                 {}
+func (*payloadCounter) handleMessageChange(*entry)              {}
+func (*payloadCounter) handleRosterChange()                     {}
+
+// testingT is the part of testing.TB that rapid.T has too.
+type testingT interface {
+	Helper()
+	Fatalf(format string, arguments ...any)
+}
+
+// fixture drives the state machine of site s00 without consensus.
+type fixture struct {
+	*state
+	t        testingT
+	payloads payloadCounter
+	limits   Limits
+	elapsed  time.Duration
+}
+
+func newFixture(t testingT) *fixture { return newSizedFixture(t, 2, len(allRobots)) }
+
+func newSizedFixture(t testingT, siteCount, robotCount int) *fixture {
+	f := &fixture{t: t, limits: Limits{}.WithDefaults()}
+	f.state = newState("s00", &f.payloads)
+	for i := range siteCount {
+		f.apply(&command{Roster: newTestRoster(fmt.Sprintf("s%02d", i), robotCount)})
+	}
+	f.apply(&command{Epoch: 7})
+	for _, robot := range allRobots {
+		f.mustSubmit(&Request{Register: &Register{Member: robot, Nonce: 1}})
+	}
+	return f
+}
+
+// apply stamps c and applies it after a round trip through its encoding.
+func (f *fixture) apply(c *command) result {
+	f.t.Helper()
+	c.Stamp = stamp{ClockID: 1, Lower: lowerTime(f.elapsed), Upper: upperTime(f.elapsed), Wall: wallTime(f.elapsed + time.Hour), LastNumber: f.LastNumber}
+	decoded, err := decodeCBOR[command](encodeCBOR(c))
+	if err != nil {
+		f.t.Fatalf("decode command: %v", err)
+	}
+	return f.applyCommand(decoded)
+}
+
+func (f *fixture) submit(request *Request) result {
+	f.t.Helper()
+	prepared, err := prepareMutation(request, f.siteName, &f.limits)
+	if err != nil {
+		return result{err: err}
+	}
+	c := &command{Request: prepared}
+	if request.Publish != nil {
+		c.Capacity = f.limits.getCapacity(request.Publish.Priority)
+	}
+	return f.apply(c)
+}
+
+func (f *fixture) mustSubmit(request *Request) result {
+	f.t.Helper()
+	outcome := f.submit(request)
+	if outcome.err != nil {
+		f.t.Fatalf("request failed: %v", outcome.err)
+	}
+	return outcome
+}
+
+func (f *fixture) mustPublish(request *Publish) message.ID {
+	f.t.Helper()
+	return f.mustSubmit(&Request{Publish: request}).entry.header.ID
+}
+
+// merge narrows and applies facts as a leader does.
+func (f *fixture) merge(siteName string, facts ...receipt.Fact) {
+	batch := siteFacts{Site: siteName}
+	for i := range facts {
+		if narrowed := f.narrowFact(f.findSite(siteName), &facts[i]); !narrowed.Members.IsEmpty() {
+			batch.Data = narrowed.Append(batch.Data)
+		}
+	}
+	f.apply(&command{Facts: []siteFacts{batch}})
+}
+
+// advanceTime starts pending retentions, lets duration pass and commits the time.
+func (f *fixture) advanceTime(duration time.Duration) {
+	f.apply(&command{})
+	f.elapsed += duration
+	f.apply(&command{PurgeBefore: lowerTime(f.elapsed - f.limits.History)})
+}
+
+func (f *fixture) mustFind(id message.ID) *entry {
+	f.t.Helper()
+	e, err := f.findEntry(id)
+	if err != nil {
+		f.t.Fatalf("find message: %v", err)
+	}
+	return e
+}
+
+func (f *fixture) mustGetStatus(id message.ID) *Status { return f.getStatus(f.mustFind(id)) }
+
+func (f *fixture) mustGetPeer(id message.ID, name string) Peer {
+	f.t.Helper()
+	list, err := f.listPeers(&PeersQuery{ID: id})
+	if err != nil {
+		f.t.Fatalf("list peers: %v", err)
+	}
+	for _, peer := range list.Peers {
+		if peer.Name == name {
+			return peer
+		}
+	}
+	f.t.Fatalf("%s is not a target of %s", name, id)
+	return Peer{}
+}
+
+func (f *fixture) setPosition(name string, zones ...string) {
+	f.t.Helper()
+	f.mustSubmit(&Request{SetPositions: &SetPositions{Positions: map[string][]string{name: zones}}})
+}
+
+func serializeView(t testingT, view *snapshotView) []byte {
+	t.Helper()
+	var buffer bytes.Buffer
+	if err := view.writeTo(&buffer); err != nil {
+		t.Fatalf("write snapshot: %v", err)
+	}
+	return buffer.Bytes()
+}
+
+func expectEqual[T any](t testingT, what string, expected, actual T) {
+	t.Helper()
+	options := cmp.Options{cmpopts.EquateEmpty(), cmpopts.EquateComparable(netip.AddrPort{}, Counts{}, Threshold{})}
+	if difference := cmp.Diff(expected, actual, options); difference != "" {
+		t.Fatalf("%s (-expected +actual):\n%s", what, difference)
+	}
+}
+
+func expectError(t testing.TB, err *Error, code Code, parameter string) {
+	t.Helper()
+	if err == nil || err.Code != code || err.Parameter != parameter {
+		t.Fatalf("error is %#v, expected code %s for parameter %q", err, code, parameter)
+	}
+}

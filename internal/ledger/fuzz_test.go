@@ -1,0 +1,92 @@
+package ledger
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/receipt"
+)
+
+func newBusyFixture(t testingT) *fixture {
+	f := newFixture(t)
+	id := f.mustPublish(newPublish("class=robot"))
+	f.merge("s01", newFact(id, receipt.Refused, 0, robot0))
+	f.advanceTime(time.Minute)
+	f.merge("s00", newFact(f.mustPublish(newClosure("z0")), receipt.Applied, 1, robot0))
+	return f
+}
+
+// FuzzRequest checks that a request which passes validation leaves a state that a snapshot can carry.
+func FuzzRequest(f *testing.F) {
+	for _, request := range []*Request{
+		{Publish: newClosure("z0")},
+		{Register: &Register{Member: robot0, Expected: 1}},
+		{SetPositions: &SetPositions{Positions: map[string][]string{"s00-robot-0": {"z1"}}, TTL: new(time.Second)}},
+		{Enroll: &Enroll{Name: "new", Class: "robot", Labels: map[string]string{"a": "b"}}},
+		{SetLabels: &SetLabels{Name: "s00-robot-0", Set: map[string]string{"a": "b"}}},
+		{AddSite: &AddSite{Roster: newTestRoster("s02", 1)}},
+	} {
+		f.Add(EncodeRequest(request))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		request, err := DecodeRequest(data)
+		if err != nil {
+			return
+		}
+		current := newBusyFixture(t)
+		current.submit(request)
+		if _, err := restoreState(bytes.NewReader(serializeView(t, current.captureSnapshot())), "s00", &payloadCounter{}); err != nil {
+			t.Fatal(err)
+		}
+	})
+}
+
+func FuzzResponse(f *testing.F) {
+	for _, response := range newBusyFixture(f).describeAllMessages() {
+		f.Add(EncodeResponse(&response))
+	}
+	f.Fuzz(func(_ *testing.T, data []byte) {
+		if response, err := DecodeResponse(data); err == nil {
+			EncodeResponse(response)
+		}
+	})
+}
+
+func FuzzSnapshot(f *testing.F) {
+	f.Add(serializeView(f, newBusyFixture(f).captureSnapshot()))
+	f.Fuzz(func(_ *testing.T, data []byte) {
+		_, _ = restoreState(bytes.NewReader(data), "s00", &payloadCounter{})
+	})
+}
+
+func FuzzFacts(f *testing.F) {
+	f.Add(new(newFact(newBusyFixture(f).entries[1].header.ID, receipt.Delivered, 1, robot1)).Append(nil))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		current := newBusyFixture(t)
+		current.apply(&command{Facts: []siteFacts{{Site: "s00", Data: data}}})
+		current.describeAllMessages()
+	})
+}
+
+func FuzzThreshold(f *testing.F) {
+	f.Add("99.5%")
+	f.Fuzz(func(t *testing.T, text string) {
+		if threshold, err := ParseThreshold(text); err == nil && threshold.computeCount(1) < 1 {
+			t.Fatalf("threshold %q needs no receipt", text)
+		}
+	})
+}
+
+func TestResponsesSurviveTheirEncoding(t *testing.T) {
+	f := newBusyFixture(t)
+	responses := append(f.describeAllMessages(), *newEventReporter(f.entries[0])(), Response{Err: newGoneError(f.entries[0].header.ID)},
+		Response{Members: &MemberList{Members: []Member{f.describeMember(0, 0), f.describeMember(robot0, 0)}}})
+	for _, response := range responses {
+		decoded, err := DecodeResponse(EncodeResponse(&response))
+		if err != nil {
+			t.Fatal(err)
+		}
+		expectEqual(t, "response", &response, decoded)
+	}
+}

@@ -1,0 +1,252 @@
+package ledger
+
+import (
+	"bytes"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/identity"
+	"github.com/kernwick/kernwick/internal/memberset"
+	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/receipt"
+)
+
+func (c *testCluster) confirm(id message.ID, members ...memberset.Index) {
+	leader := c.waitForLeader()
+	leader.replica.MergeFacts(leader.getTime(), "s00", []receipt.Fact{newFact(id, receipt.Delivered, 1, members...)}, true)
+	leader.deadline = 0
+}
+
+// publishConfirmedClosure returns the query for a clear z0 whose closure is retained for a minute.
+func (c *testCluster) publishConfirmedClosure() *ClearanceQuery {
+	query := &ClearanceQuery{ID: c.mustCall(&Request{Publish: newClosure("z0")}).Status.ID, Zone: "z0"}
+	c.confirm(query.ID, robot0, robot2)
+	c.runFor(100 * time.Millisecond)
+	c.expectClearance(query, "clear")
+	return query
+}
+
+func (c *testCluster) expectClearance(query *ClearanceQuery, expected string) {
+	c.t.Helper()
+	expectEqual(c.t, "clearance", expected, describeClearance(c.mustCall(&Request{Clearance: query}).Clearance))
+}
+
+func (c *testCluster) restartAll(outage time.Duration) {
+	for _, node := range c.nodes {
+		node.stop()
+	}
+	c.runFor(outage)
+	for _, node := range c.nodes {
+		node.start()
+	}
+}
+
+func TestAcceptedPublishSurvivesTheLossOfTheLeader(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	request := &Request{Publish: newPublish("class=robot", func(p *Publish) { p.IdempotencyKey = "key" })}
+	accepted := c.mustCall(request).Status
+	c.waitForLeader().stop()
+	replayed := c.mustCall(request).Status
+	if !replayed.Replayed || replayed.ID != accepted.ID {
+		t.Fatalf("retry returned %+v, expected a replay of %s", replayed, accepted.ID)
+	}
+	leader := c.waitForLeader()
+	expectEqual(t, "payload references", 1, leader.payloads[accepted.Digest])
+	expectEqual(t, "feed", accepted.ID, leader.replica.Feed("s01").FindRecord(1).Header.ID)
+}
+
+func TestIsolatedLeaderNeverAnswersClear(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	query := c.publishConfirmedClosure()
+	watch := c.call(&Request{Clearance: &ClearanceQuery{ID: query.ID, Zone: "z0", Watch: true}})
+	isolated := c.waitForLeader()
+	isolated.isIsolated = true
+	read, write := isolated.submit(&Request{Clearance: query}), isolated.submit(&Request{Publish: newClosure("z1")})
+	c.mustCall(&Request{SetPositions: &SetPositions{Positions: map[string][]string{"s00-robot-1": {"z0"}}}})
+	c.runFor(5 * time.Second)
+	for _, log := range []*responseLog{read, write, watch} {
+		expectError(t, log.getLast().Err, NotLeader, "")
+	}
+	expectEqual(t, "responses of the watch", 2, len(watch.responses))
+	c.expectClearance(query, "robot-1:pending")
+}
+
+func TestWatchesFollowTheMessageUntilItIsPurged(t *testing.T) {
+	c := newTestCluster(t, Limits{History: time.Second})
+	id := c.mustCall(&Request{Publish: newClosure("z0")}).Status.ID
+	events, outcomes := c.call(&Request{Events: &EventsQuery{ID: id}}), c.call(&Request{Status: &StatusQuery{ID: id, Watch: true, OutcomeOnly: true}})
+	cancelled := c.call(&Request{Status: &StatusQuery{ID: id, Watch: true}})
+	cancelled.cancel()
+	for _, robot := range []memberset.Index{robot0, robot2} {
+		c.confirm(id, robot)
+		c.runFor(8 * stepDuration)
+		expectEqual(t, "change", memberset.Of(robot), events.getLast().Events.Sites[0].Delivered)
+	}
+	expectEqual(t, "outcome", OutcomeComplete, outcomes.getLast().Status.Outcome)
+	expectEqual(t, "response counts", []int{3, 2, 1}, []int{len(events.responses), len(outcomes.responses), len(cancelled.responses)})
+	c.runFor(62 * time.Second)
+	expectError(t, events.getLast().Err, Gone, "id")
+	expectEqual(t, "open watches", 0, c.waitForLeader().replica.leadership.watches.count)
+}
+
+func TestWatchCountIsBounded(t *testing.T) {
+	c := newTestCluster(t, Limits{MaxWatchCount: 1})
+	request := &Request{Events: &EventsQuery{ID: c.mustCall(&Request{Publish: newClosure("z0")}).Status.ID}}
+	first := c.call(request)
+	expectError(t, c.call(request).getLast().Err, Overloaded, "")
+	first.cancel()
+	c.mustCall(request)
+}
+
+func TestClearanceWatchSendsHeartbeatsAndLapsesWithTheTTL(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	query := c.publishConfirmedClosure()
+	query.Watch = true
+	staleAt := c.now.Add(1100 * time.Millisecond)
+	c.mustCall(&Request{SetPositions: &SetPositions{TTL: new(1100 * time.Millisecond)}})
+	watch := c.call(&Request{Clearance: query})
+	c.runFor(staleAt.Sub(c.now) - 10*time.Millisecond)
+	last := watch.getLast().Clearance
+	if len(watch.responses) != 5 || !last.Clear || !last.IsHeartbeat || last.ValidFor > ClearanceHeartbeatInterval {
+		t.Fatalf("after %d responses the last is %+v, expected a heartbeat that ends with the TTL", len(watch.responses), last)
+	}
+	c.runFor(20 * time.Millisecond)
+	expectEqual(t, "after the TTL", "positions_stale", describeClearance(watch.getLast().Clearance))
+	c.mustCall(&Request{SetPositions: &SetPositions{}})
+	c.runFor(10 * time.Millisecond)
+	expectEqual(t, "after renewal", "clear", describeClearance(watch.getLast().Clearance))
+}
+
+func TestLedgerTimeIgnoresWallClocksAcrossALeaderChange(t *testing.T) {
+	for _, skew := range []time.Duration{-time.Hour, time.Hour} {
+		c := newTestCluster(t, Limits{})
+		endAt := c.now.Add(time.Minute)
+		query := c.publishConfirmedClosure()
+		c.runFor(20 * time.Second)
+		c.waitForLeader().stop()
+		for _, node := range c.nodes {
+			node.wallOffset = skew
+		}
+		c.runFor(endAt.Sub(c.now) - 100*time.Millisecond)
+		c.expectClearance(query, "clear")
+		c.runFor(endAt.Sub(c.now))
+		expectEqual(t, "expired early", false, c.waitForLeader().replica.state.entries[0].progress.isExpired)
+		c.expectClearance(query, "expired")
+		c.runFor(100 * time.Millisecond)
+		expectEqual(t, "expired in time", true, c.mustCall(&Request{Status: &StatusQuery{ID: query.ID}}).Status.Expired)
+	}
+}
+
+func TestColdStartBeginsAnEpochAndCountsTheOutageAgainstClearance(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	query := c.publishConfirmedClosure()
+	c.restartAll(time.Second)
+	c.expectClearance(query, "clear")
+	next := c.mustCall(&Request{Publish: newPublish("class=robot")}).Status.ID.Serial
+	if next.Epoch <= query.ID.Serial.Epoch || next.Sequence != 2 || c.waitForLeader().replica.Feed("s00").Base.Epoch != next.Epoch {
+		t.Fatalf("serial %v does not continue %v in a new epoch", next, query.ID.Serial)
+	}
+	c.restartAll(time.Minute)
+	c.expectClearance(query, "expired")
+	c.confirm(query.ID, robot1)
+	c.runFor(100 * time.Millisecond)
+	expectEqual(t, "targets", Counts{Total: 4, Delivered: 3, Pending: 1}, c.mustCall(&Request{Status: &StatusQuery{ID: query.ID}}).Status.Targets)
+}
+
+func TestColdStartWithAWallClockThatWentBackEndsClearance(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	query := c.publishConfirmedClosure()
+	for _, node := range c.nodes {
+		node.wallOffset = -time.Hour
+	}
+	c.restartAll(time.Second)
+	c.expectClearance(query, "expired")
+	c.publishConfirmedClosure()
+}
+
+func TestIdleLedgerBarelyGrowsItsLog(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	c.mustCall(&Request{Publish: newPublish("class=robot", func(p *Publish) { p.Retention = time.Hour })})
+	lead := c.waitForLeader().replica.leadership
+	before := lead.lastProposal
+	c.runFor(100 * time.Second)
+	expectEqual(t, "proposals", 4, lead.lastProposal-before)
+}
+
+func TestEmptyReplicaCatchesUpFromASnapshot(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	leader := c.waitForLeader()
+	wiped := c.nodes[(slices.Index(c.nodes, leader)+1)%3]
+	wiped.stop()
+	payload := bytes.Repeat([]byte{1}, MaxInlinePayload)
+	digest := message.ComputeDigest(payload)
+	for range 800 {
+		c.mustCall(&Request{Publish: newPublish("class=robot", func(p *Publish) { p.Payload, p.Size, p.Digest = payload, MaxInlinePayload, digest })})
+	}
+	c.runFor(15 * time.Second)
+	wiped.start()
+	c.runFor(5 * time.Second)
+	expectEqual(t, "payload references", 800, wiped.payloads[digest])
+	expectEqual(t, "state", serializeView(t, leader.replica.state.captureSnapshot()), serializeView(t, wiped.replica.state.captureSnapshot()))
+}
+
+func TestGatewayIsReplaced(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	c.nodes[0].stop()
+	c.runFor(3 * time.Second)
+	expectError(t, c.call(&Request{Remove: &Remove{Name: "s00-gateway-1"}}).getLast().Err, Conflict, "name")
+	enrolled := c.mustCall(&Request{Enroll: &Enroll{Name: "spare", Class: "gateway", Role: identity.Gateway, Address: netip.MustParseAddrPort("127.0.0.1:1")}})
+	expectEqual(t, "index", robot3+1, enrolled.Member.Index)
+	c.addNode("spare")
+	voters := []string{"s00-gateway-1", "s00-gateway-2", "spare"}
+	c.mustCall(&Request{SetVoters: &SetVoters{Names: voters}})
+	c.mustCall(&Request{Remove: &Remove{Name: "s00-gateway-0"}})
+	c.runFor(10 * time.Second)
+	expectEqual(t, "voters", voters, slices.Sorted(slices.Values(c.waitForLeader().replica.Voters())))
+	c.nodes[1].stop()
+	c.runFor(3 * time.Second)
+	c.publishConfirmedClosure()
+}
+
+func TestForcedRecoveryContinuesOnTheSurvivor(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	query := c.publishConfirmedClosure()
+	c.nodes[0].stop()
+	c.nodes[1].stop()
+	c.runFor(5 * time.Second)
+	recovery := c.nodes[2].submit(&Request{Recover: &Recover{}})
+	c.waitUntil("recovery ends", func() bool { return len(recovery.responses) > 0 })
+	expectEqual(t, "error", nil, recovery.getLast().Err)
+	health := c.mustCall(&Request{Health: &HealthQuery{}}).Health
+	if health.Epoch <= query.ID.Serial.Epoch || len(health.Voters) != 1 || health.UnknownPositionCount != 4 || health.MessageCount != 1 {
+		t.Fatalf("health after recovery is %+v", health)
+	}
+}
+
+func TestGossipedRosterIsCommittedByWhicheverReplicaLeads(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	c.waitForLeader().stop()
+	for _, node := range c.nodes {
+		if node.replica != nil {
+			node.replica.ImportRoster(node.getTime(), newTestRoster("s01", 5).CloneNextVersion())
+		}
+	}
+	c.waitForLeader()
+	c.runFor(100 * time.Millisecond)
+	c.mustCall(&Request{Publish: newPublish("name=s01-robot-4")})
+}
+
+func TestPresenceAgesOut(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	leader := c.waitForLeader()
+	leader.replica.ObservePresence(leader.getTime(), Presence{Relay: leader.name, Connected: memberset.Of(robot0, 999), StorageFailed: memberset.Of(robot0)})
+	request := &Request{Members: &MembersQuery{Indexes: memberset.Of(robot0, robot1, robot2), PresenceOnly: true, Limit: 2}}
+	page := c.mustCall(request).Members
+	expectEqual(t, "connections", []Connection{Connected, ConnectionUnknown}, []Connection{page.Members[0].Connection, page.Members[1].Connection})
+	expectEqual(t, "storage and next page", []bool{true, true}, []bool{page.Members[0].StorageFailed, page.Next == robot2})
+	c.runFor(presenceTimeout)
+	aged := c.mustCall(request).Members.Members[0]
+	expectEqual(t, "member", Member{Index: robot0, Connection: Unreachable, Relay: leader.name, LastSeenAt: page.Members[0].LastSeenAt}, aged)
+}

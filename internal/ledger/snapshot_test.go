@@ -1,0 +1,138 @@
+package ledger
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/kernwick/kernwick/internal/memberset"
+	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/receipt"
+)
+
+// drawStep returns a random change that can be applied to several equal fixtures.
+func drawStep(t *rapid.T, lastSequence uint64) func(*fixture) {
+	robot := rapid.IntRange(0, 3).Draw(t, "robot")
+	name, zone := fmt.Sprintf("s00-robot-%d", robot), rapid.SampledFrom([]string{"z0", "z1"}).Draw(t, "zone")
+	duration := time.Duration(rapid.IntRange(1, 12).Draw(t, "minutes")) * time.Minute
+	request := &Request{Nonce: rapid.Uint64Range(0, 200).Draw(t, "nonce")}
+	switch rapid.IntRange(0, 11).Draw(t, "kind") {
+	case 0, 1, 2:
+		fact := drawFact(t, lastSequence, receipt.Delivered, receipt.Applied, receipt.Refused)
+		siteName := rapid.SampledFrom([]string{"s00", "s01"}).Draw(t, "site")
+		return func(f *fixture) { f.merge(siteName, fact) }
+	case 3:
+		return func(f *fixture) { f.advanceTime(duration) }
+	case 4:
+		request.Publish = newClosure(zone)
+	case 5:
+		request.Register = &Register{Member: allRobots[robot], Nonce: request.Nonce, Expected: 1}
+	case 6:
+		request.SetPositions = &SetPositions{Positions: map[string][]string{name: {zone}}, TTL: &duration}
+	case 7:
+		request.Immobilize = &Immobilize{Name: name, Reason: "test", Duration: duration}
+	case 8:
+		request.Remove = &Remove{Name: name}
+	case 9:
+		request.Expire = &Expire{ID: message.ID{Sender: testSender, Serial: message.Serial{Epoch: 7, Sequence: lastSequence}}}
+	default:
+		request.Publish = newPublish("class=robot", func(p *Publish) { p.Retention = duration })
+	}
+	return func(f *fixture) { f.submit(request) }
+}
+
+func (f *fixture) describeAllMessages() (descriptions []Response) {
+	for _, e := range f.entries {
+		peers, _ := f.listPeers(&PeersQuery{ID: e.header.ID})
+		clearance, _ := f.readClearance(&ClearanceQuery{ID: e.header.ID, Zone: "z0"}, f.limits.RobotClasses, upperTime(f.elapsed))
+		descriptions = append(descriptions, Response{Status: f.getStatus(e), Peers: peers, Clearance: clearance})
+	}
+	return descriptions
+}
+
+func TestRestoredSnapshotBehavesLikeTheOriginal(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		original := newFixture(t)
+		for range rapid.IntRange(0, 60).Draw(t, "steps before") {
+			drawStep(t, original.LastNumber)(original)
+		}
+		view := original.captureSnapshot()
+		data := serializeView(t, view)
+		restored := &fixture{t: t, limits: original.limits, elapsed: original.elapsed}
+		var err error
+		if restored.state, err = restoreState(bytes.NewReader(data), "s00", &restored.payloads); err != nil {
+			t.Fatal(err)
+		}
+		for range rapid.IntRange(0, 60).Draw(t, "steps after") {
+			step := drawStep(t, original.LastNumber)
+			step(original)
+			step(restored)
+		}
+		expectEqual(t, "earlier view after later commands", data, serializeView(t, view))
+		expectEqual(t, "snapshots", serializeView(t, original.captureSnapshot()), serializeView(t, restored.captureSnapshot()))
+		expectEqual(t, "reads", original.describeAllMessages(), restored.describeAllMessages())
+		expectEqual(t, "retained bytes", original.retainedBytes, restored.retainedBytes)
+		for i, target := range original.sites {
+			expectEqual(t, "feed", target.feed.GetRecordsAfter(0), restored.sites[i].feed.GetRecordsAfter(0))
+		}
+	})
+}
+
+// peerKey identifies a target in the fleet.
+type peerKey struct {
+	site  string
+	index memberset.Index
+}
+
+// replayEvents applies events to peers and fails on a transition that is not out of pending.
+func replayEvents(t testingT, peers map[peerKey]*Peer, events *Events) {
+	for _, inSite := range events.Sites {
+		for index := range inSite.Targets.All() {
+			peers[peerKey{inSite.Site, index}] = &Peer{Site: inSite.Site, Index: index, Required: inSite.Required.Contains(index)}
+		}
+		settle := func(members memberset.Set, state PeerState, reason Reason) {
+			for index := range members.All() {
+				peer := peers[peerKey{inSite.Site, index}]
+				expectEqual(t, "state before a transition", PeerPending, peer.State)
+				peer.State, peer.Reason = state, reason
+			}
+		}
+		settle(inSite.Delivered, PeerDelivered, ReasonNone)
+		for _, refusal := range inSite.Refusals {
+			settle(refusal.Members, PeerRefused, refusal.Reason)
+		}
+		for index := range inSite.Applied.All() {
+			peers[peerKey{inSite.Site, index}].Applied = true
+		}
+		for index := range inSite.LateReceipt.All() {
+			peers[peerKey{inSite.Site, index}].LateReceipt = true
+		}
+	}
+}
+
+func TestEventsAddUpToThePeerList(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		f := newFixture(t)
+		e := f.mustFind(f.mustPublish(newPublish("class=robot")))
+		report, peers := newEventReporter(e), map[peerKey]*Peer{}
+		for range 40 {
+			if drawStep(t, 2)(f); e.isPurged {
+				return
+			}
+			if rapid.Bool().Draw(t, "is coalesced") {
+				continue
+			}
+			if response := report(); response != nil {
+				replayEvents(t, peers, response.Events)
+			}
+			list, _ := f.listPeers(&PeersQuery{ID: e.header.ID})
+			for _, peer := range list.Peers {
+				peer.Name = ""
+				expectEqual(t, "peer", peer, *peers[peerKey{peer.Site, peer.Index}])
+			}
+		}
+	})
+}
