@@ -12,8 +12,13 @@ import (
 	"github.com/kernwick/kernwick/internal/monotonic"
 )
 
-// routeIdleTimeout is how long the links of an unused route stay open.
-const routeIdleTimeout = 5 * time.Minute
+const (
+	// routeIdleTimeout is how long the links of an unused route stay open.
+	routeIdleTimeout = 5 * time.Minute
+	// streamTimeout is how long an event stream waits for a leader. Its silence
+	// would otherwise look like "no change" on a gateway that is cut off.
+	streamTimeout = 750 * time.Millisecond
+)
 
 // Leader is the way to the leader of a ledger. At most one of Replica and Link
 // is set, and neither while no leader is reachable.
@@ -31,6 +36,8 @@ type route struct {
 	leader  Leader
 	dialSet dial.Set
 	usedAt  monotonic.Time
+	// changedAt is when leader last changed.
+	changedAt monotonic.Time
 	// calls has the unanswered calls by their first attempt ID.
 	calls map[uint64]*call
 	// needsDispatch is set when a call was turned away or the leader changed.
@@ -48,7 +55,7 @@ func (r *Router) FindLeader(now monotonic.Time, site string) Leader {
 func (r *Router) getRoute(now monotonic.Time, site string) *route {
 	found := r.routes[site]
 	if found == nil {
-		found = &route{site: site, calls: map[uint64]*call{}}
+		found = &route{site: site, changedAt: now, calls: map[uint64]*call{}}
 		r.routes[site] = found
 		r.routeList = append(r.routeList, found)
 		r.updateRoute(now, found)
@@ -77,7 +84,7 @@ func (r *Router) updateRoute(now monotonic.Time, updated *route) {
 		r.config.Pool.Update(now, &updated.dialSet, r.config.Directory.ListGateways(names))
 	}
 	if leader != updated.leader {
-		updated.leader = leader
+		updated.leader, updated.changedAt = leader, now
 		r.generation++
 		r.dispatchCalls(now, updated)
 	}
@@ -111,6 +118,9 @@ func (r *Router) tickRoutes(now monotonic.Time) {
 		if existing.needsDispatch {
 			r.dispatchCalls(now, existing)
 		}
+		if existing.leader == (Leader{}) && now.Sub(existing.changedAt) > streamTimeout {
+			r.interruptStreams(existing)
+		}
 	}
 	r.routeList = slices.DeleteFunc(r.routeList, func(existing *route) bool {
 		if len(existing.calls) > 0 || now.Sub(existing.usedAt) < routeIdleTimeout {
@@ -120,6 +130,16 @@ func (r *Router) tickRoutes(now monotonic.Time) {
 		delete(r.routes, existing.site)
 		return true
 	})
+}
+
+func (r *Router) interruptStreams(leaderless *route) {
+	for _, id := range slices.Sorted(maps.Keys(leaderless.calls)) {
+		if stream := leaderless.calls[id]; stream != nil && stream.request.Events != nil {
+			r.finish(stream)
+			stream.abort()
+			fail(stream.respond, ledger.Unavailable, "", r.config.Self.Name+" cannot reach a leader of the ledger of site "+leaderless.site)
+		}
+	}
 }
 
 // ListVoterLinks returns the usable links to the voters of site.
