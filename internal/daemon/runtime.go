@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"runtime/debug"
 
+	"github.com/kernwick/kernwick/internal/aio"
 	"github.com/kernwick/kernwick/internal/identity"
 )
 
@@ -23,6 +24,9 @@ const (
 // that searches for work, so everything but a gateway gets one.
 func TuneRuntime(role identity.Role) {
 	processorCount := 1
+	if role == identity.Leaf {
+		aio.AllowInlineWrites()
+	}
 	if role == identity.Gateway {
 		processorCount = min(gatewayProcessorCount, runtime.GOMAXPROCS(0))
 		if os.Getenv("GOGC") == "" {
