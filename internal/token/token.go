@@ -102,18 +102,36 @@ var errMalformed = errors.New(`token is malformed: expected "` + prefix + `CLAIM
 // Verify checks the signature of text and returns its claims. It checks neither
 // expiry nor revocation.
 func Verify(authority ed25519.PublicKey, text string) (*Claims, error) {
-	body, hasPrefix := strings.CutPrefix(text, prefix)
-	claimsText, signatureText, hasSignature := strings.Cut(body, ".")
-	if !hasPrefix || !hasSignature || len(text) > MaxLength {
-		return nil, errMalformed
-	}
-	signature, err := base64.RawURLEncoding.Strict().DecodeString(signatureText)
+	claimsText, signature, err := splitToken(text)
 	if err != nil {
-		return nil, errMalformed
+		return nil, err
 	}
 	if !ed25519.Verify(authority, []byte(signatureContext+prefix+claimsText), signature) {
 		return nil, errors.New("token is not signed by this fleet's authority")
 	}
+	return decodeClaims(claimsText)
+}
+
+// ParseUnverified returns what text claims, for display. Anyone can forge that.
+func ParseUnverified(text string) (*Claims, error) {
+	claimsText, _, err := splitToken(text)
+	if err != nil {
+		return nil, err
+	}
+	return decodeClaims(claimsText)
+}
+
+func splitToken(text string) (claimsText string, signature []byte, err error) {
+	body, hasPrefix := strings.CutPrefix(text, prefix)
+	claimsText, signatureText, _ := strings.Cut(body, ".")
+	signature, err = base64.RawURLEncoding.Strict().DecodeString(signatureText)
+	if !hasPrefix || len(text) > MaxLength || err != nil || len(signature) != ed25519.SignatureSize {
+		return "", nil, errMalformed
+	}
+	return claimsText, signature, nil
+}
+
+func decodeClaims(claimsText string) (*Claims, error) {
 	encodedClaims, err := base64.RawURLEncoding.DecodeString(claimsText)
 	var claims Claims
 	if err != nil || json.Unmarshal(encodedClaims, &claims) != nil {

@@ -1,0 +1,213 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os/exec"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// startGateways returns a client of one server per handler.
+func startGateways(t *testing.T, handlers ...http.HandlerFunc) *Client {
+	t.Parallel()
+	config := Config{FailoverDelay: 20 * time.Millisecond}
+	for _, handler := range handlers {
+		server := httptest.NewUnstartedServer(handler)
+		server.Config.Protocols = new(http.Protocols)
+		server.Config.Protocols.SetHTTP1(true)
+		server.Config.Protocols.SetUnencryptedHTTP2(true)
+		server.Start()
+		t.Cleanup(server.Close)
+		config.Addresses = append(config.Addresses, server.URL)
+	}
+	client, err := New(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(client.Close)
+	return client
+}
+
+func staySilent(_ http.ResponseWriter, request *http.Request) {
+	_, _ = io.Copy(io.Discard, request.Body)
+	<-request.Context().Done()
+}
+
+func respondWith(statusCode int, body string) http.HandlerFunc {
+	return func(writer http.ResponseWriter, _ *http.Request) {
+		writer.WriteHeader(statusCode)
+		fmt.Fprint(writer, body)
+	}
+}
+
+func sendThenStaySilent(events string) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		fmt.Fprint(writer, events)
+		_ = http.NewResponseController(writer).Flush()
+		staySilent(writer, request)
+	}
+}
+
+func TestPublishFailsOverWithOneKeyAndRemembersTheGateway(t *testing.T) {
+	keys := make(chan string, 100)
+	client := startGateways(t,
+		func(writer http.ResponseWriter, request *http.Request) {
+			keys <- request.Header.Get("Idempotency-Key")
+			staySilent(writer, request)
+		},
+		respondWith(http.StatusServiceUnavailable, "no quorum"),
+		func(writer http.ResponseWriter, request *http.Request) {
+			if first := <-keys; first == "" || first != request.Header.Get("Idempotency-Key") {
+				t.Errorf("keys %q and %q must be equal and not empty", first, request.Header.Get("Idempotency-Key"))
+			}
+			respondWith(http.StatusAccepted, `{"id": "m1"}`)(writer, request)
+		})
+	status, err := client.Publish(t.Context(), Publication{Sender: "s00/a"})
+	if err != nil || status.ID != "m1" || client.preferredIndex.Load() != 2 {
+		t.Errorf("status is %+v with error %v from gateway %d, expected m1 from gateway 2", status, err, client.preferredIndex.Load())
+	}
+}
+
+func TestAnUnknownPublishIsResolvedBeforeTheSendersNext(t *testing.T) {
+	var mutex sync.Mutex
+	var accepted []string
+	ctx, cancel := context.WithCancel(t.Context())
+	client := startGateways(t, func(writer http.ResponseWriter, request *http.Request) {
+		if ctx.Err() == nil {
+			cancel()
+			staySilent(writer, request)
+			return
+		}
+		body, _ := io.ReadAll(request.Body)
+		mutex.Lock()
+		defer mutex.Unlock()
+		accepted = append(accepted, string(body))
+		respondWith(http.StatusAccepted, `{}`)(writer, request)
+	})
+	payload := []byte("reopen")
+	if _, err := client.Publish(ctx, Publication{Sender: "s00/a", Payload: payload}); !errors.Is(err, ErrOutcomeUnknown) {
+		t.Fatalf("error is %v, expected ErrOutcomeUnknown", err)
+	}
+	clear(payload)
+	for _, next := range []Publication{{Sender: "s00/b", Payload: []byte("other")}, {Sender: "s00/a", Payload: []byte("close")}, {Sender: "s00/a", Payload: []byte("last")}} {
+		if _, err := client.Publish(t.Context(), next); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if expected := []string{"other", "reopen", "close", "last"}; !slices.Equal(accepted, expected) {
+		t.Errorf("order is %q, expected %q", accepted, expected)
+	}
+}
+
+func TestARejectionIsDefiniteAndNotRepeated(t *testing.T) {
+	var requestCount atomic.Int32
+	client := startGateways(t, func(writer http.ResponseWriter, request *http.Request) {
+		requestCount.Add(1)
+		respondWith(http.StatusInsufficientStorage, `{"detail": "full", "parameter": "retention"}`)(writer, request)
+	})
+	_, err := client.Publish(t.Context(), Publication{Sender: "s00/a"})
+	if problem, _ := errors.AsType[*Problem](err); problem == nil || problem.Parameter != "retention" || errors.Is(err, ErrOutcomeUnknown) || requestCount.Load() != 1 {
+		t.Errorf("error is %v after %d requests, expected the problem after 1", err, requestCount.Load())
+	}
+}
+
+func TestRefusedConnectionsAreADefiniteFailure(t *testing.T) {
+	server := httptest.NewServer(nil)
+	server.Close()
+	client, err := New(Config{Addresses: []string{server.URL}, RetryTimeout: time.Hour})
+	if err == nil {
+		_, err = client.Publish(t.Context(), Publication{Sender: "s00/a"})
+	}
+	if !errors.Is(err, ErrUnreachable) || errors.Is(err, ErrOutcomeUnknown) {
+		t.Errorf("error is %v, expected only ErrUnreachable", err)
+	}
+}
+
+func TestPositionsWithoutASequenceGoToOneResponsiveGateway(t *testing.T) {
+	client := startGateways(t, func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method != http.MethodGet {
+			t.Errorf("the silent gateway received %s %s, which it could apply late", request.Method, request.URL)
+		}
+		staySilent(writer, request)
+	}, respondWith(http.StatusOK, `{}`))
+	if err := client.SetPositions(t.Context(), "s00", Positions{}); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAStreamResumesThroughTheNextGateway(t *testing.T) {
+	var hasStreamed atomic.Bool
+	client := startGateways(t,
+		sendThenStaySilent(":\n\nevent: future\ndata: 1\n\nevent: progress\ndata: {\"pending\": 1}\n\nevent: progress\ndata: {\"pen"),
+		func(writer http.ResponseWriter, request *http.Request) {
+			if !hasStreamed.Load() {
+				writer.WriteHeader(http.StatusServiceUnavailable)
+				return
+			}
+			sendThenStaySilent("event: progress\ndata: {\"pending\": 0}\n\nevent: end\ndata: {}\n\n")(writer, request)
+		})
+	var pendingCounts []int
+	for event, err := range client.WatchPeers(t.Context(), "m1", WatchOptions{}) {
+		if hasStreamed.Store(true); err != nil {
+			t.Fatal(err)
+		}
+		pendingCounts = append(pendingCounts, event.Progress.Pending)
+	}
+	if actual := slices.Compact(pendingCounts); !slices.Equal(actual, []int{1, 0}) {
+		t.Errorf("pending counts are %v, expected [1 0]", actual)
+	}
+}
+
+func TestCommentsDoNotRenewAClearance(t *testing.T) {
+	client := startGateways(t, func(writer http.ResponseWriter, request *http.Request) {
+		fmt.Fprint(writer, "event: clearance\ndata: {\"clear\": true, \"valid_for_ms\": 500}\n\n")
+		for ; request.Context().Err() == nil; time.Sleep(10 * time.Millisecond) {
+			fmt.Fprint(writer, ":\n\n")
+			_ = http.NewResponseController(writer).Flush()
+		}
+	})
+	for clearance, err := range client.WatchClearance(t.Context(), "m1", "z01", LevelDelivered) {
+		if err != nil {
+			t.Fatal(err)
+		} else if !clearance.Clear && clearance.Cause == CauseSilence {
+			return
+		}
+	}
+	t.Error("the watch ended without reporting silence")
+}
+
+func TestPlainHTTPIsOnlyForLoopback(t *testing.T) {
+	for address, expected := range map[string]string{
+		"127.0.0.1:80": "http://127.0.0.1:80", " http://[::1]:80/ ": "http://[::1]:80", "gateway.example:80": "https://gateway.example:80",
+		"http://192.0.2.1:80": "", "ftp://127.0.0.1": "", "": "",
+	} {
+		if actual, err := parseAddress(address); actual != expected || (err != nil) != (expected == "") {
+			t.Errorf("parseAddress(%q) is %q with error %v, expected %q", address, actual, err, expected)
+		}
+	}
+}
+
+func TestClientImportsOnlyTheStandardLibrary(t *testing.T) {
+	output, err := exec.Command("go", "list", "-deps", "-f", "{{if not .Standard}}{{.ImportPath}}{{end}}").Output()
+	if imports := strings.Fields(string(output)); err != nil || len(imports) != 1 {
+		t.Errorf("packages outside the standard library are %v with error %v, expected only the client", imports, err)
+	}
+}
+
+func FuzzParseEvents(f *testing.F) {
+	f.Add("event: peers\ndata: {}\n\n:\n\n")
+	f.Fuzz(func(t *testing.T, text string) {
+		if err := parseEvents(strings.NewReader(text), func(string, []byte) error { return nil }); err == nil {
+			t.Error("a stream without an end event must be an error")
+		}
+	})
+}

@@ -1,0 +1,108 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kernwick/kernwick/client"
+)
+
+// clearanceCauses explains the causes of the API to an operator.
+var clearanceCauses = map[string]string{
+	"subject_mismatch":  "the message's subject is not this zone",
+	"superseded":        "the sender has a later message on this subject",
+	"expired":           "the message's retention has ended",
+	"positions_stale":   "the position feed is past its ttl",
+	client.CauseSilence: "no gateway is answering",
+	"pending":           "has not confirmed the closure",
+	"refused":           "refused the closure",
+	"removed":           "is removed, and blocks until it is positioned elsewhere",
+	"not_targeted":      "is not a target of the message",
+	"restarted":         "has not confirmed the closure since it restarted",
+	"not_applied":       "its application has not committed the closure",
+	"unknown_position":  "has no position; set one with `kernwick members move`",
+}
+
+func newClearanceCommand() *cobra.Command {
+	var options waitOptions
+	var zone string
+	var isWatch bool
+	command := &cobra.Command{
+		Use:   "clearance ID --zone ZONE",
+		Short: "Ask whether every robot now in a zone has confirmed a closure",
+		Long: "Ask whether every robot now in a zone has confirmed a closure. The answer holds for\none instant; --watch prints each change.\n\n" +
+			"Exit code: 0 clear, 3 not clear yet, 4 this message can never clear the zone, 1 error, 2 usage.",
+		Args: cobra.ExactArgs(1),
+	}
+	options.addFlags(command, 0)
+	command.Flags().StringVar(&zone, "zone", "", "zone in the sender's site")
+	command.Flags().BoolVar(&isWatch, "watch", false, "print each change until interrupted, and not clear when the gateways are silent")
+	command.MarkFlagsMutuallyExclusive("wait", "watch")
+	markRequired(command, "zone")
+	return addAPIAction(command, func(api *connection, arguments []string) error {
+		if isWatch {
+			return api.watchZone(arguments[0], zone, options.level)
+		}
+		clearance, err := api.WaitForClearance(command.Context(), arguments[0], zone, options.level, options.wait)
+		if err != nil {
+			return err
+		}
+		if err := api.printClearance(zone, clearance); err != nil {
+			return err
+		}
+		return selectExitError(clearance.Clear, clearance.IsFinal())
+	})
+}
+
+// watchZone never exits with 0, and its last output is never clear, since nothing is known once it stops.
+func (c *connection) watchZone(id, zone string, level client.Level) error {
+	ctx, isClear := c.command.Context(), false
+	defer func() {
+		if isClear {
+			_ = c.printClearance(zone, &client.Clearance{Cause: client.CauseSilence, Blocking: []client.Blocker{}})
+		}
+	}()
+	for clearance, err := range c.WatchClearance(ctx, id, zone, level) {
+		if ctx.Err() != nil {
+			return exitError{code: exitCodePending}
+		} else if err != nil {
+			return err
+		}
+		isClear = clearance.Clear
+		if err := c.printClearance(zone, clearance); err != nil {
+			return err
+		}
+	}
+	return exitError{code: exitCodeFailed}
+}
+
+func (c *connection) printClearance(zone string, clearance *client.Clearance) error {
+	return printResult(&c.printer, clearance, func(output io.Writer) {
+		switch {
+		case clearance.Clear:
+			fmt.Fprintf(output, "clear: none of the %d robots in %s blocks\n", clearance.Total, zone)
+		case clearance.Cause != "":
+			fmt.Fprintf(output, "NOT clear: %s (%s)\n", clearanceCauses[clearance.Cause], clearance.Cause)
+		default:
+			fmt.Fprintf(output, "NOT clear: %d blocking, %d robots in %s\n", len(clearance.Blocking), clearance.Total, zone)
+		}
+		var rows [][]string
+		for _, blocker := range clearance.Blocking {
+			rows = append(rows, []string{blocker.Name, blocker.Cause, clearanceCauses[blocker.Cause]})
+		}
+		if len(rows) > 0 {
+			printTable(output, "BLOCKING CAUSE MEANING", rows)
+		}
+		for _, override := range clearance.Immobilized {
+			fmt.Fprintln(output, describeOverride(&override))
+		}
+	})
+}
+
+func describeOverride(override *client.Override) string {
+	return sanitizeText(fmt.Sprintf("%s counts as immobilized until %s, as stated by %s: %s",
+		override.Name, override.Until.Local().Format(time.DateTime), override.Caller, override.Reason))
+}

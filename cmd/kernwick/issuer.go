@@ -1,0 +1,124 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/config"
+	"github.com/kernwick/kernwick/internal/fleet"
+	"github.com/kernwick/kernwick/internal/identity"
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/roster"
+	"github.com/kernwick/kernwick/internal/token"
+)
+
+const (
+	rosterPollInterval = 100 * time.Millisecond
+	fleetDirectoryHelp = "fleet `directory` that holds " + fleet.AuthorityFileName
+)
+
+// issuerOptions holds the flags of the commands that sign certificates for a running fleet.
+type issuerOptions struct {
+	fleetDirectory, limitsPath string
+	lifetime                   time.Duration
+}
+
+func (o *issuerOptions) addFlags(command *cobra.Command) {
+	command.Flags().StringVar(&o.fleetDirectory, "dir", "", fleetDirectoryHelp)
+	command.Flags().StringVar(&o.limitsPath, "limits-from", "", "node.yaml `file` whose limits a new gateway takes (default: a gateway's in --dir)")
+	command.Flags().DurationVar(&o.lifetime, "lifetime", fleet.DefaultCertificateLifetime, "validity of the certificate")
+	markRequired(command, "dir")
+}
+
+// openIssuer loads the authority, checks that it is the fleet's, and fetches the current rosters.
+func (o *issuerOptions) openIssuer(api *connection) (*fleet.Issuer, error) {
+	if o.lifetime <= 0 {
+		return nil, exitError{code: exitCodeUsage, err: fmt.Errorf("--lifetime %s must be positive", o.lifetime)}
+	}
+	authority, err := fleet.LoadAuthority(o.fleetDirectory)
+	if err != nil {
+		return nil, err
+	}
+	rosters, err := api.fetchRosters()
+	if err != nil {
+		return nil, err
+	}
+	// The gateway has just accepted the token, so the token's signer is its authority.
+	if _, err := token.Verify(authority.PublicKey(), api.token); err != nil {
+		return nil, fmt.Errorf("--dir %s holds the authority of another fleet than the gateway's", o.fleetDirectory)
+	}
+	return &fleet.Issuer{Authority: authority, Rosters: rosters, NotAfter: time.Now().Add(o.lifetime)}, nil
+}
+
+// loadLimits never falls back to the defaults: the limits name the classes that
+// must confirm a closure, so a leader with other limits could clear a zone wrongly.
+func (o *issuerOptions) loadLimits(rosters []*roster.Roster) (ledger.Limits, error) {
+	if o.limitsPath != "" {
+		node, err := config.Load(o.limitsPath)
+		if err != nil {
+			return ledger.Limits{}, fmt.Errorf("--limits-from: %w", err)
+		} else if certificate := &node.Credentials.Certificate; certificate.Role != identity.Gateway {
+			return ledger.Limits{}, fmt.Errorf("--limits-from %s configures %s, which is not a gateway", o.limitsPath, certificate.Name)
+		}
+		return node.Limits, nil
+	}
+	for _, site := range rosters {
+		for _, member := range site.Members {
+			if member.Role != identity.Gateway {
+				continue
+			}
+			if node, err := config.Load(fleet.GetConfigPath(o.fleetDirectory, member.Name)); err == nil {
+				return node.Limits, nil
+			}
+		}
+	}
+	return ledger.Limits{}, fmt.Errorf("--dir %s has no gateway's configuration to take the limits from: name one with --limits-from", o.fleetDirectory)
+}
+
+func (c *connection) fetchRosters() ([]*roster.Roster, error) {
+	data, err := c.GetRosters(c.command.Context())
+	if err != nil {
+		return nil, err
+	}
+	return config.DecodeRosters(data)
+}
+
+// fetchRostersWith waits until gossip has brought the enrollment of member to the gateway.
+func (c *connection) fetchRostersWith(member *fleet.Member) ([]*roster.Roster, error) {
+	for deadline := time.Now().Add(c.timeout); time.Now().Before(deadline); time.Sleep(rosterPollInterval) {
+		rosters, err := c.fetchRosters()
+		if err != nil {
+			return nil, err
+		}
+		if site := roster.FindSite(member.Site, rosters); site != nil && site.GetMember(member.Index) != nil {
+			return rosters, nil
+		}
+	}
+	return nil, fmt.Errorf("the new roster of site %s did not reach the gateway within %s", member.Site, c.timeout)
+}
+
+// prepareNodeDirectory creates directory, unless it already holds a node.
+func prepareNodeDirectory(directory string) error {
+	if _, err := os.Lstat(filepath.Join(directory, config.CredentialsFileName)); !errors.Is(err, os.ErrNotExist) {
+		return cmp.Or(err, fmt.Errorf("%s already holds a node, which is never overwritten: remove it or choose another directory", directory))
+	}
+	return os.MkdirAll(directory, 0o700)
+}
+
+func describeEnrollment(member *roster.Member) client.Enrollment {
+	enrollment := client.Enrollment{
+		Name: member.Name, Class: member.Class, Role: member.Role.String(), PublicKey: member.PublicKey[:],
+		Labels: member.Labels, Zones: member.InitialZones, BytesPerSecond: member.BytesPerSecond,
+	}
+	if member.Address.IsValid() {
+		enrollment.Address = member.Address.String()
+	}
+	return enrollment
+}

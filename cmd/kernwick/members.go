@@ -1,0 +1,143 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kernwick/kernwick/client"
+)
+
+func newMembersCommand() *cobra.Command {
+	return newCommandGroup("members", "List and change the members of the fleet",
+		newMembersListCommand(), newMembersEnrollCommand(), newMembersKeygenCommand(), newMembersMoveCommand(),
+		newMembersLabelCommand(), newMembersRemoveCommand(), newMembersImmobilizeCommand())
+}
+
+func newMembersListCommand() *cobra.Command {
+	var selector string
+	command := &cobra.Command{Use: "list", Short: "List members with their position and connection state", Args: cobra.NoArgs}
+	command.Flags().StringVarP(&selector, "selector", "l", "", "only members that match, such as site=s00,class=robot")
+	return addAPIAction(command, func(api *connection, _ []string) error {
+		list, err := api.ListMembers(command.Context(), selector)
+		if err != nil {
+			return err
+		}
+		return printResult(&api.printer, list, func(output io.Writer) {
+			var rows [][]string
+			for _, member := range list.Members {
+				rows = append(rows, []string{
+					member.Name, member.Site, member.Class, strings.Join(member.Zones, ","),
+					describeMemberState(&member), formatAge(member.LastSeenAt), formatLabels(member.Labels),
+				})
+			}
+			printTable(output, "NAME SITE CLASS ZONES STATE LAST-SEEN LABELS", rows)
+			printUnreachableSites(output, list.UnreachableSites)
+		})
+	})
+}
+
+func describeMemberState(member *client.Member) string {
+	state := string(member.Connection)
+	if member.StorageFailed {
+		state += ",storage_full"
+	}
+	if member.Immobilized != nil {
+		state += ",immobilized"
+	}
+	return state
+}
+
+func formatLabels(labels map[string]string) string {
+	var assignments []string
+	for _, key := range slices.Sorted(maps.Keys(labels)) {
+		assignments = append(assignments, key+"="+labels[key])
+	}
+	return strings.Join(assignments, ",")
+}
+
+func newMembersMoveCommand() *cobra.Command {
+	var zones []string
+	command := &cobra.Command{
+		Use: "move NAME --zone ZONE", Short: "Set the zones that a member is in", Args: cobra.ExactArgs(1),
+		Long: "Set the zones that a member is in. List both zones before a robot crosses from one\nto the other, and only the new one after it has left the old.",
+	}
+	command.Flags().StringSliceVar(&zones, "zone", nil, "`zones`, separated by commas; empty for an unknown position")
+	markRequired(command, "zone")
+	return addAPIAction(command, func(api *connection, arguments []string) error {
+		member, err := api.GetMember(command.Context(), arguments[0])
+		if err != nil {
+			return err
+		}
+		member.Zones = zones
+		if err := api.SetPositions(command.Context(), member.Site, client.Positions{Positions: map[string][]string{member.Name: zones}}); err != nil {
+			return err
+		}
+		return printSentence(&api.printer, member, fmt.Sprintf("%s is in %v", member.Name, zones))
+	})
+}
+
+func newMembersLabelCommand() *cobra.Command {
+	command := &cobra.Command{Use: "label NAME KEY=VALUE... KEY-...", Short: "Set labels, or delete those with a trailing -", Args: cobra.MinimumNArgs(2)}
+	return addAPIAction(command, func(api *connection, arguments []string) error {
+		patch := client.MemberPatch{Labels: map[string]*string{}}
+		for _, argument := range arguments[1:] {
+			if key, value, isAssignment := strings.Cut(argument, "="); isAssignment {
+				patch.Labels[key] = &value
+			} else if key, isDeletion := strings.CutSuffix(argument, "-"); isDeletion {
+				patch.Labels[key] = nil
+			} else {
+				return exitError{code: exitCodeUsage, err: fmt.Errorf("label %q must have the form KEY=VALUE or KEY-", argument)}
+			}
+		}
+		member, err := api.PatchMember(command.Context(), arguments[0], patch)
+		if err != nil {
+			return err
+		}
+		return printSentence(&api.printer, member, fmt.Sprintf("%s has the labels [%s]", member.Name, formatLabels(member.Labels)))
+	})
+}
+
+func newMembersRemoveCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "remove NAME", Short: "Remove a member permanently", Args: cobra.ExactArgs(1),
+		Long: "Remove a member permanently. It loses access, and its pending messages become refused (removed).\n" +
+			"A removed robot blocks the clearance of its zones until `kernwick members move` positions it elsewhere.",
+	}
+	return addAPIAction(command, func(api *connection, arguments []string) error {
+		member, err := api.RemoveMember(command.Context(), arguments[0])
+		if err != nil {
+			return err
+		}
+		return printSentence(&api.printer, member, fmt.Sprintf("removed %s from site %s", member.Name, member.Site))
+	})
+}
+
+func newMembersImmobilizeCommand() *cobra.Command {
+	var statement client.Immobilization
+	var isWithdrawal bool
+	command := &cobra.Command{
+		Use: "immobilize NAME --for DURATION --reason TEXT", Short: "State that a robot cannot move, so that it does not block clearance",
+		Long: "State that a robot cannot move, so that it does not block clearance. This does not stop\nthe robot. The statement is recorded with the token's name, and ends after --for.",
+		Args: cobra.ExactArgs(1),
+	}
+	command.Flags().DurationVar((*time.Duration)(&statement.Duration), "for", 0, "how long the statement holds, at most 24h")
+	command.Flags().StringVar(&statement.Reason, "reason", "", "how the robot was immobilized, and by whom")
+	command.Flags().BoolVar(&isWithdrawal, "withdraw", false, "end the statement now")
+	command.MarkFlagsOneRequired("for", "withdraw")
+	command.MarkFlagsMutuallyExclusive("for", "withdraw")
+	return addAPIAction(command, func(api *connection, arguments []string) error {
+		member, err := api.ImmobilizeMember(command.Context(), arguments[0], statement)
+		if err != nil {
+			return err
+		} else if member.Immobilized == nil {
+			return printSentence(&api.printer, member, member.Name+" does not count as immobilized")
+		}
+		return printSentence(&api.printer, member, describeOverride(member.Immobilized))
+	})
+}

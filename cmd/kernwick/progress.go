@@ -1,0 +1,124 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/kernwick/kernwick/client"
+)
+
+const (
+	progressBarWidth = 24
+	// The intervals limit how often progress is drawn on a terminal, and written to a log.
+	terminalRefreshInterval = 50 * time.Millisecond
+	logRefreshInterval      = time.Second
+	eraseLine               = "\r\x1b[K"
+)
+
+// reportProgress shows progress until the outcome at level is not pending or
+// timeout has passed. It then prints the status and each missing device.
+func reportProgress(ctx context.Context, api *client.Client, output io.Writer, id string, level client.Level, timeout time.Duration) (*client.Status, error) {
+	status, err := showProgress(ctx, api, output, id, level, timeout)
+	if err != nil {
+		return nil, err
+	}
+	buildStatusReport(ctx, api, status, level, false).print(output)
+	return status, nil
+}
+
+// showProgress redraws one line on a terminal, and otherwise writes plain lines. It returns the last status.
+func showProgress(ctx context.Context, api *client.Client, output io.Writer, id string, level client.Level, timeout time.Duration) (*client.Status, error) {
+	watchCtx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	display := startProgressDisplay(output, level)
+	defer display.stop()
+	for status, err := range api.WatchStatus(watchCtx, id, level) {
+		switch {
+		case err == nil && status.Outcome != client.OutcomePending:
+			return status, nil
+		case err == nil:
+			display.updates <- status
+		case watchCtx.Err() == nil:
+			return nil, err
+		}
+	}
+	return api.GetStatus(ctx, id, level)
+}
+
+// progressDisplay draws the latest status at a fixed interval, however often it changes.
+type progressDisplay struct {
+	updates chan *client.Status
+	stopped chan struct{}
+}
+
+func startProgressDisplay(output io.Writer, level client.Level) *progressDisplay {
+	display := &progressDisplay{updates: make(chan *client.Status), stopped: make(chan struct{})}
+	go display.run(output, level)
+	return display
+}
+
+func (d *progressDisplay) stop() {
+	close(d.updates)
+	<-d.stopped
+}
+
+func (d *progressDisplay) run(output io.Writer, level client.Level) {
+	defer close(d.stopped)
+	interval, isLive, startedAt := logRefreshInterval, isTerminalOutput(output), time.Now()
+	if isLive {
+		interval = terminalRefreshInterval
+		defer fmt.Fprint(output, eraseLine)
+	}
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	var latest *client.Status
+	var loggedLine string
+	for {
+		select {
+		case status, isOpen := <-d.updates:
+			if latest = status; !isOpen {
+				return
+			}
+		case <-ticker.C:
+			if latest == nil {
+				continue
+			}
+			if line := formatCounts(latest, level); isLive {
+				fmt.Fprintf(output, "%s%s %s  %.1fs", eraseLine, formatBar(latest, level), line, time.Since(startedAt).Seconds())
+			} else if line != loggedLine {
+				loggedLine = line
+				fmt.Fprintln(output, "waiting:", line)
+			}
+		}
+	}
+}
+
+func isTerminalOutput(output io.Writer) bool {
+	file, isFile := output.(*os.File)
+	if !isFile || os.Getenv("TERM") == "dumb" {
+		return false
+	}
+	info, err := file.Stat()
+	return err == nil && info.Mode()&os.ModeCharDevice != 0
+}
+
+func countConfirmed(counts client.Counts, level client.Level) int {
+	if level == client.LevelApplied {
+		return counts.Applied
+	}
+	return counts.Delivered
+}
+
+func formatBar(status *client.Status, level client.Level) string {
+	filled := progressBarWidth * countConfirmed(status.Required, level) / max(status.Required.Total, 1)
+	return "[" + strings.Repeat("#", filled) + strings.Repeat(".", progressBarWidth-filled) + "]"
+}
+
+func formatCounts(status *client.Status, level client.Level) string {
+	return fmt.Sprintf("%s required, %s targets",
+		formatRatio(countConfirmed(status.Required, level), status.Required.Total), formatRatio(countConfirmed(status.Targets, level), status.Targets.Total))
+}

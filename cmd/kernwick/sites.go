@@ -1,0 +1,121 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/kernwick/kernwick/client"
+)
+
+func newSitesCommand() *cobra.Command {
+	return newListingGroup("sites", "Show quorum health, add a site, or recover its ledger", "Show the quorum health of each site", listSites,
+		newSitesAddCommand(), newSitesZonesCommand(), newSitesVotersCommand(), newSitesRecoverCommand())
+}
+
+func listSites(api *connection, _ []string) error {
+	list, err := api.ListSites(api.command.Context())
+	if err != nil {
+		return err
+	}
+	return printResult(&api.printer, list, func(output io.Writer) {
+		var rows [][]string
+		var advice []string
+		for _, site := range list.Sites {
+			rows = append(rows, formatSiteRow(&site))
+			advice = append(advice, listSiteAdvice(&site)...)
+		}
+		printTable(output, "SITE QUORUM LEADER VOTERS CONNECTED ZONES MESSAGES RETAINED", rows)
+		fmt.Fprint(output, strings.Join(advice, ""))
+	})
+}
+
+func formatSiteRow(site *client.Site) []string {
+	zoneCount := strconv.Itoa(len(site.Zones))
+	if !site.Quorum {
+		return []string{site.Name, "NO", "", fmt.Sprintf("?/%d", len(site.Voters)), fmt.Sprintf("?/%d", site.Members), zoneCount, "", ""}
+	}
+	return []string{
+		site.Name, "yes", site.Leader, formatRatio(len(site.Voters)-len(listUnreachableVoters(site)), len(site.Voters)),
+		formatRatio(site.Connected, site.Members), zoneCount, strconv.Itoa(site.RetainedMessages), humanize.IBytes(site.RetainedBytes),
+	}
+}
+
+func listUnreachableVoters(site *client.Site) []string {
+	var names []string
+	for _, voter := range site.Voters {
+		if !voter.Reachable {
+			names = append(names, voter.Name)
+		}
+	}
+	return names
+}
+
+// listSiteAdvice returns a line for each condition that needs an operator.
+func listSiteAdvice(site *client.Site) (lines []string) {
+	unreachable := strings.Join(listUnreachableVoters(site), ", ")
+	if !site.Quorum {
+		lines = append(lines, fmt.Sprintf("%s: no answer from its voters %s. Start or reconnect them; if most are lost permanently, see `kernwick sites recover --help`.\n",
+			site.Name, unreachable))
+	} else if unreachable != "" {
+		lines = append(lines, fmt.Sprintf("%s: unreachable voters: %s. Start them, or see `kernwick gateways replace --help`.\n", site.Name, unreachable))
+	}
+	if site.PositionsStale {
+		lines = append(lines, site.Name+": positions are stale, so no zone is clear. Check the position feed.\n")
+	}
+	if site.UnknownPositions > 0 {
+		lines = append(lines, fmt.Sprintf("%s: %d robots have no position, so no zone is clear. Find them with `kernwick members list -l 'site=%[1]s,!zone'`.\n",
+			site.Name, site.UnknownPositions))
+	}
+	return lines
+}
+
+func newSitesZonesCommand() *cobra.Command {
+	command := &cobra.Command{Use: "add-zones SITE ZONE...", Short: "Declare further zones in a site", Args: cobra.MinimumNArgs(2)}
+	return addAPIAction(command, func(api *connection, arguments []string) error {
+		site, zones := arguments[0], arguments[1:]
+		if err := api.DeclareZones(command.Context(), site, zones); err != nil {
+			return err
+		}
+		return printSentence(&api.printer, client.ZoneList{Zones: zones}, fmt.Sprintf("declared the zones %v in site %s", zones, site))
+	})
+}
+
+func newSitesVotersCommand() *cobra.Command {
+	command := &cobra.Command{Use: "set-voters SITE GATEWAY...", Short: "Replace the voters of a site's ledger", Args: cobra.MinimumNArgs(2)}
+	return addAPIAction(command, func(api *connection, arguments []string) error {
+		site, voters := arguments[0], arguments[1:]
+		if err := api.SetVoters(command.Context(), site, voters); err != nil {
+			return err
+		}
+		return printSentence(&api.printer, client.VoterList{Voters: voters}, fmt.Sprintf("the voters of site %s are %v", site, voters))
+	})
+}
+
+func newSitesRecoverCommand() *cobra.Command {
+	var isConfirmed bool
+	command := &cobra.Command{
+		Use:   "recover SITE --api SURVIVING_VOTER --accept-data-loss",
+		Short: "Restart the ledger of a site that has lost its quorum permanently",
+		Long: "Make the gateway at the first --api address the only voter of the site's ledger, under a new epoch.\n\n" +
+			"Use it only if most voters are lost permanently, and are powered off: if they are merely cut off,\n" +
+			"the ledger forks. Changes that this gateway had not received are lost, and no zone is clear until\n" +
+			"positions are sent again. Afterwards restore redundancy with `kernwick sites set-voters`.",
+		Args: cobra.ExactArgs(1),
+	}
+	command.Flags().BoolVar(&isConfirmed, "accept-data-loss", false, "confirm that accepted messages may be lost")
+	return addAPIAction(command, func(api *connection, arguments []string) error {
+		if !isConfirmed {
+			return exitError{code: exitCodeUsage, err: fmt.Errorf("recovering site %s can lose accepted messages: confirm with --accept-data-loss", arguments[0])}
+		}
+		if err := api.RecoverSite(command.Context(), arguments[0]); err != nil {
+			return err
+		}
+		return printSentence(&api.printer, struct{}{},
+			fmt.Sprintf("recovered site %s with one voter. Send its positions again, then run: kernwick sites set-voters %[1]s GATEWAY...", arguments[0]))
+	})
+}

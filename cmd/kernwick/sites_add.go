@@ -1,0 +1,70 @@
+package main
+
+import (
+	"crypto/rand"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/fleet"
+	"github.com/kernwick/kernwick/internal/roster"
+)
+
+func newSitesAddCommand() *cobra.Command {
+	var options issuerOptions
+	command := &cobra.Command{
+		Use:   "add SITE FLEET.yaml --dir FLEET_DIRECTORY",
+		Short: "Add a site to a running fleet, and write the configuration of its nodes",
+		Long:  "Add the site that FLEET.yaml describes under the name SITE to a running fleet, and write the\nconfiguration of its nodes. The other sites in the file are ignored.",
+		Args:  cobra.ExactArgs(2),
+	}
+	options.addFlags(command)
+	return addAPIAction(command, func(api *connection, arguments []string) error {
+		spec, err := fleet.LoadSpec(arguments[1])
+		if err != nil {
+			return err
+		}
+		index := slices.IndexFunc(spec.Sites, func(site fleet.Site) bool { return site.Name == arguments[0] })
+		if index < 0 {
+			return fmt.Errorf("%s has no site named %q", arguments[1], arguments[0])
+		}
+		return options.addSite(api, &spec.Sites[index])
+	})
+}
+
+func (o *issuerOptions) addSite(api *connection, site *fleet.Site) error {
+	issuer, err := o.openIssuer(api)
+	if err != nil {
+		return err
+	} else if roster.FindSite(site.Name, issuer.Rosters) != nil {
+		return fmt.Errorf("site %s is already in the fleet; add nodes to it with `kernwick members enroll`", site.Name)
+	}
+	if issuer.Limits, err = o.loadLimits(issuer.Rosters); err != nil {
+		return err
+	}
+	genesis, members, err := fleet.GenerateSite(site, rand.Reader)
+	if err != nil {
+		return err
+	}
+	issuer.Rosters = append(issuer.Rosters, genesis)
+	genesis.Voters = fleet.SelectVoters(genesis, issuer.Rosters)
+	request := client.NewSite{Name: site.Name, Zones: site.Zones, Voters: genesis.ListVoterNames(issuer.Rosters)}
+	for i := range genesis.Members {
+		if other, _ := roster.FindMember(genesis.Members[i].Name, issuer.Rosters); other != genesis {
+			return fmt.Errorf("name %q is already a member of site %s", genesis.Members[i].Name, other.Site)
+		}
+		request.Members = append(request.Members, describeEnrollment(&genesis.Members[i]))
+	}
+	// The keys are written first, because a site whose keys were lost could never start.
+	if err := issuer.WriteNodes(o.fleetDirectory, members); err != nil {
+		return err
+	}
+	nodesDirectory := fleet.GetNodeDirectory(o.fleetDirectory, "")
+	if err := api.AddSite(api.command.Context(), request); err != nil {
+		return fmt.Errorf("unless `kernwick sites` now lists %s, remove its nodes from %s and try again: %w", site.Name, nodesDirectory, err)
+	}
+	return printSentence(&api.printer, request, fmt.Sprintf("added site %s with the voters %v. Its %d nodes are in %s; start each with: kernwick node --config FILE",
+		site.Name, request.Voters, len(members), nodesDirectory))
+}

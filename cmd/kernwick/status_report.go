@@ -1,0 +1,89 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/kernwick/kernwick/client"
+)
+
+// maxPrintedPeerCount bounds the table of missing devices. JSON has all of them.
+const maxPrintedPeerCount = 500
+
+// statusReport is a status and the devices that have not confirmed.
+type statusReport struct {
+	*client.Status
+	Missing []client.Peer `json:"missing"`
+	// MissingError says why Missing is incomplete. It does not change the outcome.
+	MissingError string `json:"missing_error,omitempty"`
+	level        client.Level
+}
+
+// buildStatusReport lists the missing devices among the required ones or, with includeOptional, among all targets.
+func buildStatusReport(ctx context.Context, api *client.Client, status *client.Status, level client.Level, includeOptional bool) *statusReport {
+	report := &statusReport{Status: status, Missing: []client.Peer{}, level: cmp.Or(level, client.LevelDelivered)}
+	counts := status.Required
+	if includeOptional {
+		counts = status.Targets
+	}
+	if countConfirmed(counts, level) == counts.Total {
+		return report
+	}
+	filter := client.PeerFilter{RequiredOnly: !includeOptional}
+	if counts.Refused == 0 && level != client.LevelApplied {
+		filter.State = client.StatePending
+	}
+	for peer, err := range api.AllPeers(ctx, status.ID, filter) {
+		if err != nil {
+			report.MissingError = err.Error()
+		} else if peer.State != client.StateDelivered || level == client.LevelApplied && !peer.Applied {
+			report.Missing = append(report.Missing, *peer)
+		}
+	}
+	return report
+}
+
+func (r *statusReport) print(output io.Writer) {
+	fmt.Fprintf(output, "%s: %s to %d of %d required (threshold %d) and %d of %d targets",
+		r.Outcome, r.level, countConfirmed(r.Required, r.level), r.Required.Total, r.ThresholdCount, countConfirmed(r.Targets, r.level), r.Targets.Total)
+	if r.Targets.Refused > 0 {
+		fmt.Fprintf(output, ", %d refused", r.Targets.Refused)
+	}
+	if !r.CompletedAt.IsZero() && r.level == client.LevelDelivered {
+		fmt.Fprintf(output, ", in %d ms", r.CompletedAt.Sub(r.AcceptedAt).Milliseconds())
+	}
+	fmt.Fprintln(output)
+	if len(r.Missing) > 0 {
+		var rows [][]string
+		for _, peer := range r.Missing[:min(len(r.Missing), maxPrintedPeerCount)] {
+			rows = append(rows, []string{peer.Name, string(peer.State), describePeerCause(&peer), formatAge(peer.LastSeenAt)})
+		}
+		printTable(output, "MISSING STATE CAUSE LAST-SEEN", rows)
+	}
+	if omittedCount := len(r.Missing) - maxPrintedPeerCount; omittedCount > 0 {
+		fmt.Fprintf(output, "and %d more, which --json lists\n", omittedCount)
+	}
+	if r.MissingError != "" {
+		fmt.Fprintln(output, "The list of missing devices is incomplete:", r.MissingError)
+	}
+}
+
+func describePeerCause(peer *client.Peer) string {
+	parts := []string{cmp.Or(peer.Reason, peer.Cause, "no receipt yet")}
+	if peer.State == client.StateDelivered {
+		parts[0] = "not applied yet"
+	}
+	if peer.Detail != "" {
+		parts = append(parts, peer.Detail)
+	}
+	if peer.BlockedBy != "" {
+		parts = append(parts, "behind "+peer.BlockedBy)
+	}
+	if peer.LateReceipt {
+		parts = append(parts, "confirmed late")
+	}
+	return strings.Join(parts, ": ")
+}

@@ -1,0 +1,156 @@
+package main
+
+import (
+	"cmp"
+	"crypto/rand"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kernwick/kernwick/internal/fleet"
+	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/token"
+)
+
+const defaultTokenLifetime = 365 * 24 * time.Hour
+
+// tokenOptions holds the flags of a new token.
+type tokenOptions struct {
+	printer
+	fleetDirectory          string
+	actions, sites, senders []string
+	lifetime                time.Duration
+}
+
+func newTokensCommand() *cobra.Command {
+	return newCommandGroup("tokens", "Create, inspect and revoke API tokens", newTokensCreateCommand(), newTokensInspectCommand(), newTokensRevokeCommand())
+}
+
+func newTokensCreateCommand() *cobra.Command {
+	var options tokenOptions
+	command := &cobra.Command{
+		Use:     "create NAME --action ACTION --dir FLEET_DIRECTORY",
+		Short:   "Sign a token with the fleet authority",
+		Long:    "Sign a token with the fleet authority, and print it. No gateway is contacted, and no copy is kept:\nrecord the ID, which revocation needs.",
+		Example: "  kernwick tokens create door-s00 --dir fleet --action publish,read --site s00 --sender s00/closures",
+		Args:    cobra.ExactArgs(1),
+		RunE:    options.createToken,
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.fleetDirectory, "dir", "", fleetDirectoryHelp)
+	flags.StringSliceVar(&options.actions, "action", nil, "permitted `actions`: read, publish, position, admin")
+	flags.StringSliceVar(&options.sites, "site", nil, "permitted `sites` (default all)")
+	flags.StringSliceVar(&options.senders, "sender", nil, "permitted `senders`, each as SITE/NAME (default all)")
+	flags.DurationVar(&options.lifetime, "lifetime", defaultTokenLifetime, "validity of the token; 0 for no expiry")
+	options.addFlag(command)
+	markRequired(command, "dir", "action")
+	return command
+}
+
+func (o *tokenOptions) createToken(command *cobra.Command, arguments []string) error {
+	claims, err := o.buildClaims(command, arguments[0])
+	if err != nil {
+		return exitError{code: exitCodeUsage, err: err}
+	}
+	authority, err := fleet.LoadAuthority(o.fleetDirectory)
+	if err != nil {
+		return err
+	}
+	result := struct {
+		Token string `json:"token"`
+		token.Claims
+	}{token.Issue(authority.Key, claims), claims}
+	if len(result.Token) > token.MaxLength {
+		return fmt.Errorf("token of %d bytes exceeds the limit of %d: list fewer sites or senders", len(result.Token), token.MaxLength)
+	}
+	return printResult(&o.printer, result, func(output io.Writer) {
+		fmt.Fprintf(command.ErrOrStderr(), "Token %s has the ID %s.\n", claims.Name, claims.ID)
+		fmt.Fprintln(output, result.Token)
+	})
+}
+
+func (o *tokenOptions) buildClaims(command *cobra.Command, name string) (token.Claims, error) {
+	claims := token.Claims{ID: rand.Text(), Name: name, Sites: o.sites}
+	err := message.ValidateName("NAME", name)
+	for _, flag := range []string{"action", "site", "sender"} {
+		// An empty list would widen the token to everything.
+		if values, _ := command.Flags().GetStringSlice(flag); len(values) == 0 && command.Flags().Changed(flag) {
+			err = fmt.Errorf("--%s is empty: give a value or omit the flag", flag)
+		}
+	}
+	for _, site := range o.sites {
+		err = cmp.Or(err, message.ValidateName("--site", site))
+	}
+	for _, text := range o.actions {
+		action, parseErr := token.ParseAction(text)
+		claims.Actions, err = append(claims.Actions, action), cmp.Or(err, parseErr)
+	}
+	for _, text := range o.senders {
+		sender, parseErr := message.ParseSender(text)
+		claims.Senders, err = append(claims.Senders, sender), cmp.Or(err, parseErr)
+	}
+	if o.lifetime < 0 {
+		err = fmt.Errorf("--lifetime %s must not be negative", o.lifetime)
+	} else if o.lifetime > 0 {
+		claims.NotAfter = time.Now().Add(o.lifetime).Unix()
+	}
+	return claims, err
+}
+
+func newTokensInspectCommand() *cobra.Command {
+	var output printer
+	command := &cobra.Command{
+		Use: "inspect [TOKEN]", Short: "Show the ID, expiry and scopes of a token (default $" + tokenVariable + "), without verifying it", Args: cobra.MaximumNArgs(1),
+		RunE: func(_ *cobra.Command, arguments []string) error {
+			claims, err := token.ParseUnverified(strings.TrimSpace(cmp.Or(strings.Join(arguments, ""), os.Getenv(tokenVariable))))
+			if err != nil {
+				return err
+			}
+			return printResult(&output, claims, func(output io.Writer) {
+				expiry := "never"
+				if claims.NotAfter != 0 {
+					expiry = time.Unix(claims.NotAfter, 0).UTC().Format(time.RFC3339)
+				}
+				printTable(output, "NAME ID EXPIRES ACTIONS SITES SENDERS",
+					[][]string{{claims.Name, claims.ID, expiry, formatScope(claims.Actions), formatScope(claims.Sites), formatScope(claims.Senders)}})
+			})
+		},
+	}
+	output.addFlag(command)
+	return command
+}
+
+func formatScope[T ~string](values []T) string {
+	texts := make([]string, len(values))
+	for i, value := range values {
+		texts[i] = string(value)
+	}
+	return cmp.Or(strings.Join(texts, ","), "all")
+}
+
+func newTokensRevokeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "revoke ID|TOKEN", Short: "Make every gateway reject a token", Args: cobra.ExactArgs(1),
+		Long: "Make every gateway reject a token. The revocation spreads by gossip, so a site that is cut off\naccepts the token until it reconnects.",
+	}
+	return addAPIAction(command, func(api *connection, arguments []string) error {
+		claims, expiresAt := &token.Claims{ID: strings.TrimSpace(arguments[0])}, time.Time{}
+		// No ID has a dot, so a damaged token is an error instead of the revocation of an unused ID.
+		if strings.Contains(claims.ID, ".") {
+			var err error
+			if claims, err = token.ParseUnverified(claims.ID); err != nil {
+				return err
+			} else if claims.NotAfter > time.Now().Unix() {
+				expiresAt = time.Unix(claims.NotAfter, 0)
+			}
+		}
+		if err := api.RevokeToken(command.Context(), claims.ID, expiresAt); err != nil {
+			return err
+		}
+		return printSentence(&api.printer, map[string]string{"id": claims.ID}, "revoked the token with ID "+claims.ID)
+	})
+}

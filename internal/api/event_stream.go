@@ -1,0 +1,127 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/kernwick/kernwick/client"
+)
+
+// heartbeatsPerTokenCheck sets how soon a revoked or expired token ends an open stream.
+const heartbeatsPerTokenCheck = 8
+
+// eventStream writes server-sent events. The response begins with the first
+// flush, so that an error before it is an ordinary problem with its status code.
+type eventStream struct {
+	*exchange
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	// batch holds the events since the last flush. Only the handler's goroutine uses it.
+	batch bytes.Buffer
+
+	// mutex orders writes of the handler and of the heartbeat timer.
+	mutex          sync.Mutex
+	heartbeat      *time.Timer
+	heartbeatCount int
+	isFinished     bool
+}
+
+// start returns the context of the watch, which ends when the stream cannot continue. finish must follow.
+func (s *eventStream) start() context.Context {
+	s.ctx, s.cancel = context.WithCancelCause(s.request.Context())
+	s.metrics.openStreams.Inc()
+	return s.ctx
+}
+
+func appendEvent[T any](stream *eventStream, name string, data T) {
+	stream.batch.WriteString("event: ")
+	stream.batch.WriteString(name)
+	stream.batch.WriteString("\ndata: ")
+	if err := json.NewEncoder(&stream.batch).Encode(data); err != nil {
+		stream.cancel(err)
+	}
+	stream.batch.WriteByte('\n')
+}
+
+// flush sends the batch in one write, and reports whether the stream can continue.
+func (s *eventStream) flush() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.statusCode == 0 {
+		s.heartbeat = time.AfterFunc(client.HeartbeatInterval, s.sendHeartbeat)
+	}
+	s.writeBatch()
+	s.flushWriter()
+	return s.ctx.Err() == nil && s.request.Method != http.MethodHead
+}
+
+// finish sends the rest of the batch and the last event: the end, or err. It returns err if no event has been sent.
+func (s *eventStream) finish(err error) error {
+	defer s.metrics.openStreams.Dec()
+	defer s.cancel(nil)
+	if cause := context.Cause(s.ctx); client.GetStatusCode(cause) != 0 {
+		err = cause
+	} else if cause != nil && err == nil {
+		err = newGeneralProblem(http.StatusServiceUnavailable, "stream is interrupted: %v", cause)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isFinished = true
+	if s.heartbeat != nil {
+		s.heartbeat.Stop()
+	}
+	switch {
+	case err == nil:
+		appendEvent(s, client.EventEnd, struct{}{})
+	case s.statusCode == 0:
+		return err
+	default:
+		appendEvent(s, client.EventError, s.convertError(err))
+	}
+	s.writeBatch()
+	return nil
+}
+
+func (s *eventStream) writeBatch() {
+	if s.statusCode == 0 {
+		s.statusCode = http.StatusOK
+		setContentType(s.writer.Header(), "text/event-stream")
+		s.extendWriteDeadline()
+	}
+	// An error recurs in the next flush.
+	_, _ = s.batch.WriteTo(s.writer)
+}
+
+func (s *eventStream) flushWriter() {
+	if err := http.NewResponseController(s.writer).Flush(); err != nil {
+		s.cancel(err)
+	}
+}
+
+// extendWriteDeadline runs between writes, so only a client that stops reading reaches the deadline.
+func (s *eventStream) extendWriteDeadline() {
+	_ = http.NewResponseController(s.writer).SetWriteDeadline(time.Now().Add(writeTimeout))
+}
+
+// sendHeartbeat writes a comment, by which a client tells an idle stream from a dead gateway.
+func (s *eventStream) sendHeartbeat() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isFinished {
+		return
+	}
+	if s.heartbeatCount++; s.heartbeatCount%heartbeatsPerTokenCheck == 0 {
+		if err := s.checkTokenIsCurrent(); err != nil {
+			s.cancel(err)
+			return
+		}
+		s.extendWriteDeadline()
+	}
+	_, _ = s.writer.Write([]byte(":\n\n"))
+	s.flushWriter()
+	s.heartbeat.Reset(client.HeartbeatInterval)
+}

@@ -1,0 +1,82 @@
+package api
+
+import (
+	"bytes"
+	_ "embed"
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/VictoriaMetrics/metrics"
+)
+
+// specification is generated from the routes and the types of package client by "go test -update".
+//
+//go:embed openapi.json
+var specification []byte
+
+// serverMetrics has labels for routes, status codes and pools only, so its cardinality is fixed.
+type serverMetrics struct {
+	set         *metrics.Set
+	openStreams *metrics.Gauge
+}
+
+func newServerMetrics(uploads *uploadBudget) *serverMetrics {
+	set := metrics.NewSet()
+	for pool := range poolCount {
+		set.NewGauge(fmt.Sprintf("kernwick_http_upload_bytes{pool=%q}", pool), func() float64 { return float64(uploads.getUsedBytes(pool)) })
+	}
+	return &serverMetrics{set: set, openStreams: set.NewGauge("kernwick_http_open_streams", nil)}
+}
+
+func (m *serverMetrics) newRouteObserver(method, path string) func(statusCode int, startedAt time.Time) {
+	labels := fmt.Sprintf("{method=%q,route=%q", method, path)
+	durationName := "kernwick_http_request_duration_seconds" + labels + "}"
+	counterPrefix := "kernwick_http_requests_total" + labels + `,code="`
+	return func(statusCode int, startedAt time.Time) {
+		m.set.GetOrCreatePrometheusHistogram(durationName).UpdateDuration(startedAt)
+		m.set.GetOrCreateCounter(counterPrefix + strconv.Itoa(statusCode) + `"}`).Inc()
+	}
+}
+
+func (x *exchange) getMetrics() error {
+	var body bytes.Buffer
+	health, counters := x.gateway.GetHealth(), x.gateway.GetCounters()
+	var ready uint64
+	if health.Ready {
+		ready = 1
+	}
+	metrics.WriteGaugeUint64(&body, "kernwick_ready", ready)
+	metrics.WriteGaugeFloat64(&body, "kernwick_staleness_seconds", health.Staleness.Seconds())
+	metrics.WriteGaugeUint64(&body, "kernwick_sites", uint64(len(x.gateway.GetRosters())))
+	metrics.WriteCounterUint64(&body, "kernwick_payload_bytes_total", counters.PayloadBytes)
+	metrics.WriteCounterUint64(&body, "kernwick_distinct_payload_bytes_total", counters.DistinctPayloadBytes)
+	metrics.WriteCounterUint64(&body, "kernwick_wan_payload_bytes_total", counters.WANPayloadBytes)
+	metrics.WriteCounterUint64(&body, "kernwick_distinct_wan_payload_bytes_total", counters.DistinctWANPayloadBytes)
+	metrics.WriteCounterUint64(&body, "kernwick_receipt_frames_total", counters.ReceiptFrames)
+	x.metrics.set.WritePrometheus(&body)
+	metrics.WriteProcessMetrics(&body)
+	x.writeBody(http.StatusOK, "text/plain; version=0.0.4; charset=utf-8", body.Bytes())
+	return nil
+}
+
+// getLiveness takes the node's lock, so that a stuck protocol core is not reported as alive.
+func (x *exchange) getLiveness() error {
+	x.gateway.GetHealth()
+	x.writeBody(http.StatusOK, "text/plain; charset=utf-8", []byte("ok\n"))
+	return nil
+}
+
+func (x *exchange) getReadiness() error {
+	if health := x.gateway.GetHealth(); !health.Ready {
+		return newGeneralProblem(http.StatusServiceUnavailable, "gateway is not ready: %s", health.Problem)
+	}
+	x.writeBody(http.StatusOK, "text/plain; charset=utf-8", []byte("ready\n"))
+	return nil
+}
+
+func (x *exchange) getSpecification() error {
+	x.writeBody(http.StatusOK, jsonContentType, specification)
+	return nil
+}
