@@ -89,7 +89,7 @@ func (g *Group) advanceColdStart(now monotonic.Time) {
 
 // chooseStatusInterval slows down a node that is not a member of a group which has a leader.
 func (g *Group) chooseStatusInterval(now monotonic.Time) time.Duration {
-	hasLeader := slices.ContainsFunc(g.peers, func(other *peer) bool { return other.hasStatus(now) && other.status.isLeader })
+	hasLeader := slices.ContainsFunc(g.peers, func(other *peer) bool { return other.hasStatus(now) && other.status.hasLeader })
 	if hasLeader {
 		return statusLifetime * 3 / 4
 	}
@@ -110,8 +110,8 @@ func (g *Group) findElectorate(now monotonic.Time) electorate {
 		return electorate{kind: changeForced, generation: g.forced.generation, voterSets: [][]Voter{g.forced.survivors}}
 	}
 	result := electorate{kind: changeColdStart, generation: generation, voterSets: [][]Voter{g.appliedMembers.listVoters()}}
-	for _, entry := range g.storage.listEntriesAfter(g.applied.index) {
-		if entry.GetType() == pb.EntryNormal {
+	for _, entry := range g.storage.changeEntries {
+		if entry.GetIndex() <= g.applied.index {
 			continue
 		}
 		change, err := decodeMembershipChange(entry)

@@ -126,9 +126,8 @@ func (g *Group) Advance(now monotonic.Time) monotonic.Time {
 		install(now)
 	}
 	// The timers act on the state that the received messages leave, and may create more work.
-	if g.drainNode(now) {
-		g.runTimers(now)
-	}
+	g.drainNode(now)
+	g.runTimers(now)
 	isDrained := g.drainNode(now)
 	if g.isSnapshotDue(now) {
 		g.startSnapshot()

@@ -82,12 +82,28 @@ func (g *Group) leaveSupersededHistory(now monotonic.Time, header envelope, stat
 		g.renewIdentity(now)
 		return
 	}
+	if getGeneration(status.term) < getGeneration(g.storage.term) {
+		return
+	}
+	g.deferToGrownGroup(now, status.commit)
 	own := g.identity.lineage
-	if !status.isLeader || header.toID != g.identity.id || own == 0 || own == header.lineage ||
-		getGeneration(status.term) < getGeneration(g.storage.term) || g.hasLiveLeader(now) {
+	if !status.isLeader || header.toID != g.identity.id || own == 0 || own == header.lineage || g.hasLiveLeader(now) {
 		return
 	}
 	if header.lineage > own || !isRecent(now, max(g.identity.createdAt, g.election.leaderHeardAt), lineageTimeout) {
 		g.renewIdentity(now)
+	}
+}
+
+// deferToGrownGroup handles a disk from the time when this node was the sole voter. A sole voter
+// resumes without asking anyone, so only a peer that has committed more can reveal that the disk is old.
+func (g *Group) deferToGrownGroup(now monotonic.Time, peerCommit position) {
+	last := g.storage.getLast()
+	if peerCommit.index <= last.index || getGeneration(peerCommit.term) < getGeneration(last.term) || len(g.Voters()) > 1 {
+		return
+	}
+	g.coldStart.retryAt = now.Add(lineageTimeout)
+	if g.isVoter() {
+		g.discardHistory(now)
 	}
 }

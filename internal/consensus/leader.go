@@ -35,7 +35,7 @@ const (
 type leaderState struct {
 	electedAt monotonic.Time
 	tickAt    monotonic.Time
-	// hasNews says that a status arrived since the membership was last reviewed.
+	// hasNews asks for a review of the membership before the next tick.
 	hasNews bool
 	// recentCommits holds the commit index at the latest ticks, oldest first.
 	recentCommits [3]uint64
@@ -196,7 +196,8 @@ func (g *Group) measureSlowness(now monotonic.Time) bool {
 	var waitingTime time.Duration
 	if batches := g.requests.batches; len(batches) > 0 {
 		waitingTime = now.Sub(batches[0].submittedAt)
-	} else if !g.IsLeader() {
+	} else if !g.IsLeader() && (g.storage.commit < state.changeIndex || !g.storage.isSynced()) {
+		// The first entry of the term is waiting too. A long replay of the log does not count.
 		waitingTime = now.Sub(state.electedAt)
 	}
 	if max(latency, waitingTime) > limit {

@@ -71,6 +71,7 @@ func (g *Group) handleRaftMessage(now monotonic.Time, sender *peer, header envel
 	case pb.MsgAppResp, pb.MsgHeartbeatResp:
 		if message.GetTerm() == g.storage.term {
 			sender.respondedID, sender.respondedAt = header.fromID, now
+			g.leader.hasNews = g.leader.hasNews || g.getMembers().findByName(sender.name).learnerID == header.fromID
 		}
 	case pb.MsgPreVote:
 		if g.hasLiveLeader(now) {
@@ -117,6 +118,9 @@ func (g *Group) handleReady(now monotonic.Time, ready raft.Ready) {
 		g.role, g.leaderID = state.RaftState, state.Lead
 	}
 	isLeader, isNewTerm := g.role == raft.StateLeader, g.storage.term != previousTerm
+	if wasLeader && !isLeader && g.leader.slowTickCount > 0 && !g.leader.mustResign {
+		g.resign(now, "deposed while commits were slow")
+	}
 	if isLeader && (!wasLeader || isNewTerm) {
 		g.beginLeadership(now)
 	} else if !isLeader && (wasLeader || isNewTerm) {
@@ -182,6 +186,7 @@ func (g *Group) applyMembership(now monotonic.Time, previous membership, change 
 	g.appliedMembers = change.members
 	g.reconfigureNode(previous.buildConfState(), g.getMembers().buildConfState())
 	g.leader.changeIndex, g.leader.isChangePending = max(g.leader.changeIndex, g.applied.index), false
+	g.leader.hasNews = true
 	if g.identity.lineage != 0 && g.storage.log.Err() == nil {
 		// A cold start needs the voters of every membership that is not known to be superseded.
 		g.storage.writeState()

@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"fmt"
-	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -39,6 +38,8 @@ type storage struct {
 	stateRecord *store.Record
 	// entryRecords[i] holds the entry at snapshot.index + 1 + i.
 	entryRecords []*store.Record
+	// changeEntries are the membership changes after the snapshot.
+	changeEntries []*pb.Entry
 	// entryBytes is the size of the entries after the snapshot.
 	entryBytes int
 
@@ -127,17 +128,6 @@ func (s *storage) canExtend(at position) bool {
 	return at.index+1 < firstIndex || s.hasEntry(at)
 }
 
-// listEntriesAfter requires an index from the snapshot's to the last.
-func (s *storage) listEntriesAfter(index uint64) []*pb.Entry {
-	lastIndex := s.getLast().index
-	if index == lastIndex {
-		return nil
-	}
-	entries, err := s.Entries(index+1, lastIndex+1, math.MaxUint64)
-	mustSucceed(err)
-	return entries
-}
-
 // appendEntries writes entries, replacing those from the first one's index on.
 func (s *storage) appendEntries(entries []*pb.Entry) {
 	var header [40]byte
@@ -153,10 +143,21 @@ func (s *storage) addEntry(entry *pb.Entry, record *store.Record) {
 	s.releaseEntries(int(entry.GetIndex()-s.snapshot.index-1), len(s.entryRecords))
 	mustSucceed(s.Append([]*pb.Entry{entry}))
 	s.entryRecords = append(s.entryRecords, record)
+	if entry.GetType() != pb.EntryNormal {
+		s.changeEntries = append(s.changeEntries, entry)
+	}
 	s.entryBytes += record.Size() + entryOverheadBytes
 }
 
+// releaseEntries drops entryRecords[start:end].
 func (s *storage) releaseEntries(start, end int) {
+	if start == end {
+		return
+	}
+	s.changeEntries = slices.DeleteFunc(s.changeEntries, func(entry *pb.Entry) bool {
+		offset := int(entry.GetIndex() - s.snapshot.index - 1)
+		return start <= offset && offset < end
+	})
 	for _, record := range s.entryRecords[start:end] {
 		s.entryBytes -= record.Size() + entryOverheadBytes
 		s.log.Release(record)
