@@ -1,0 +1,163 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/lab/cluster"
+	"github.com/kernwick/kernwick/internal/lab/scenario"
+)
+
+const demoScenario = `
+duration: 1s
+classes:
+  gateway: {formats: [1, 2], rate: 1Gbit, buffer: 4MiB, latency: 200us, fsync: 1ms}
+  scanner: {formats: [1, 2], rate: 50Mbit, buffer: 1MiB, latency: 3ms, jitter: 2ms, loss: 0.001, fsync: 5ms}
+  robot:   {formats: [1], rate: 10Mbit, buffer: 64KiB, latency: 10ms, jitter: 5ms, loss: 0.01, fsync: 10ms}
+sites:
+  - {count: 1, zones: 2, radio_rate: 100Mbit, nodes: {gateway: 3, scanner: 4, robot: 12}}
+`
+
+const (
+	demoSite = "s00"
+	// demoTimeout bounds a step that is expected to succeed.
+	demoTimeout = time.Minute
+	// demoPauseDuration is how long the demo shows the paused robot as pending.
+	demoPauseDuration = 2 * time.Second
+)
+
+func newDemoCommand() *cobra.Command {
+	var shouldKeep bool
+	command := &cobra.Command{
+		Use:   "demo",
+		Short: "Close a zone on a small cluster of real processes, with one robot paused",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			err := runDemo(command.Context(), command.OutOrStdout(), shouldKeep)
+			if err != nil && command.Context().Err() != nil {
+				return errors.New("the demo was interrupted")
+			}
+			return err
+		},
+	}
+	command.Flags().BoolVar(&shouldKeep, "keep", false, "leave the cluster running afterwards")
+	return command
+}
+
+// runDemo removes the cluster, unless shouldKeep is true and every step succeeded.
+func runDemo(ctx context.Context, output io.Writer, shouldKeep bool) error {
+	spec, err := scenario.Parse([]byte(demoScenario))
+	if err != nil {
+		return err
+	}
+	directory, err := os.MkdirTemp("", "kernwick-demo-")
+	if err != nil {
+		return err
+	}
+	fmt.Fprintln(output, "Starting 3 gateways, 4 scanners and 12 robots: one process each, on emulated lossy radio links.")
+	started, err := cluster.Start(ctx, spec, cluster.Options{Directory: directory, IsDetached: shouldKeep})
+	if err != nil {
+		return errors.Join(err, os.RemoveAll(directory))
+	}
+	err = runDemoSteps(ctx, output, started)
+	if err == nil && shouldKeep {
+		fmt.Fprintf(output, "\nThe cluster is still running. See %s\n", started.Directory.GetManifestPath())
+		printClusterAccess(output, started)
+		return nil
+	}
+	if err := errors.Join(err, started.Stop(), os.RemoveAll(directory)); err != nil {
+		return err
+	}
+	fmt.Fprintln(output, "\nThe cluster is stopped and removed. `kernwick demo --keep` leaves it running.")
+	return nil
+}
+
+// demo holds what the steps share.
+type demo struct {
+	output io.Writer
+	api    *client.Client
+}
+
+func runDemoSteps(ctx context.Context, output io.Writer, running *cluster.Cluster) error {
+	api, err := running.NewClient(demoSite)
+	if err != nil {
+		return err
+	}
+	defer api.Close()
+	steps := demo{output: output, api: api}
+
+	fmt.Fprintln(output, "\n1. Close zone z00. Every robot gets the closure, and those in the zone must confirm it.")
+	id, err := steps.publishClosure(ctx, "z00")
+	if err != nil {
+		return err
+	}
+	if err := steps.showOutcome(ctx, id, "z00", true); err != nil {
+		return err
+	}
+
+	index := slices.IndexFunc(running.Nodes, func(node cluster.Node) bool { return node.Class == scenario.RobotClass && node.Zone == "z01" })
+	name, pause := running.Nodes[index].Name, &scenario.Fault{Action: scenario.ActionPause}
+	fmt.Fprintf(output, "\n2. Pause %s with SIGSTOP, and close its zone, z01.\n", name)
+	if err := running.Apply(pause, []int{index}); err != nil {
+		return err
+	}
+	if id, err = steps.publishClosure(ctx, "z01"); err != nil {
+		return err
+	}
+	if err := steps.showOutcome(ctx, id, "z01", false); err != nil {
+		return err
+	}
+
+	fmt.Fprintf(output, "\n3. Resume %s. It catches up, stores the closure and confirms it.\n", name)
+	if err := running.Undo(pause, []int{index}); err != nil {
+		return err
+	}
+	return steps.showOutcome(ctx, id, "z01", true)
+}
+
+func (d demo) publishClosure(ctx context.Context, zone string) (id string, err error) {
+	status, err := d.api.Publish(ctx, client.Publication{
+		Sender: demoSite + "/closures", To: "site=" + demoSite + ",class=robot", Require: "zone=" + zone,
+		Priority: "safety", Subject: zone, ContentType: "application/json",
+		Payload: fmt.Appendf(nil, `{"zone": %q, "state": "closed"}`, zone),
+	})
+	if err != nil {
+		return "", fmt.Errorf("publish the closure of zone %s: %w", zone, err)
+	}
+	return status.ID, nil
+}
+
+// showOutcome prints the progress of the closure and then the clearance of zone, which must equal isClearExpected.
+func (d demo) showOutcome(ctx context.Context, id, zone string, isClearExpected bool) error {
+	timeout := demoTimeout
+	if !isClearExpected {
+		timeout = demoPauseDuration
+	}
+	if _, err := reportProgress(ctx, d.api, d.output, id, client.LevelDelivered, timeout); err != nil {
+		return err
+	}
+	clearance, err := d.api.GetClearance(ctx, id, zone, client.LevelDelivered)
+	if err != nil {
+		return err
+	}
+	if clearance.Clear {
+		fmt.Fprintf(d.output, "Zone %s is clear: all %d robots in it hold the closure. Staff may enter.\n", zone, clearance.Total)
+	} else {
+		fmt.Fprintf(d.output, "Zone %s is NOT clear. Staff must wait.\n", zone)
+	}
+	for _, blocker := range clearance.Blocking {
+		fmt.Fprintf(d.output, "  blocked by %s (%s)\n", blocker.Name, blocker.Cause)
+	}
+	if clearance.Clear != isClearExpected {
+		return fmt.Errorf("clearance of zone %s is %t, expected %t", zone, clearance.Clear, isClearExpected)
+	}
+	return nil
+}

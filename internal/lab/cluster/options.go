@@ -1,0 +1,92 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"time"
+
+	"github.com/spf13/pflag"
+)
+
+const (
+	defaultStartTimeout = 2 * time.Minute
+	defaultBasePort     = 7400
+)
+
+// Options says where and how a scenario's fleet runs.
+type Options struct {
+	// Directory receives the cluster's files. It is created if needed. A stopped cluster in it is replaced.
+	Directory string
+	// Executable is the kernwick binary. The default is the running one.
+	Executable string
+	// NodesPerProcess, if above 1, packs that many leaves of one site and class into each process.
+	NodesPerProcess int
+	Machines        Machines
+	// IsDetached lets the nodes outlive the calling process.
+	IsDetached bool
+	// Resume starts the stopped cluster in Directory again, with its credentials, addresses and data.
+	Resume bool
+	// StartTimeout bounds the wait for every node to become ready. The default is 2 minutes.
+	StartTimeout time.Duration
+}
+
+// Machines spreads a fleet over several machines. Each runs the same command
+// with its own Index. The zero value is one machine, with free loopback ports.
+type Machines struct {
+	Index int
+	// Addresses lists the IPv4 address of every machine, in the same order on each.
+	Addresses []string
+	// SpreadGateways puts the gateways of each site on consecutive machines. By default a site is on one machine.
+	SpreadGateways bool
+	// SecretFile has the same content on every machine. All credentials are derived from it.
+	SecretFile string
+	// BasePort is the port of each machine's first node. The default is 7400.
+	BasePort int
+}
+
+// AddFlags registers the options that `lab up` and `lab run` share.
+func (o *Options) AddFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&o.Directory, "dir", "", "`directory` for the cluster's credentials, data and logs")
+	flags.IntVar(&o.NodesPerProcess, "nodes-per-process", 1, "leaves in each process; above 1, scale tests cost less and prove less")
+	flags.DurationVar(&o.StartTimeout, "start-timeout", defaultStartTimeout, "longest wait for every node to become ready")
+	flags.StringSliceVar(&o.Machines.Addresses, "machines", nil, "IPv4 `addresses` of all machines, in the same order on each")
+	flags.IntVar(&o.Machines.Index, "machine-index", 0, "index of this machine in --machines")
+	flags.BoolVar(&o.Machines.SpreadGateways, "spread-gateways", false, "put the gateways of each site on different machines")
+	flags.StringVar(&o.Machines.SecretFile, "secret-file", "", "`file` with the same random content on every machine, from which credentials are derived")
+	flags.IntVar(&o.Machines.BasePort, "base-port", defaultBasePort, "with --machines, the port of each machine's first node")
+}
+
+func (o *Options) validate() error {
+	machines := &o.Machines
+	switch {
+	case o.Directory == "":
+		return errors.New("--dir is required")
+	case o.NodesPerProcess < 0:
+		return fmt.Errorf("--nodes-per-process %d must be positive", o.NodesPerProcess)
+	case machines.Index < 0 || machines.Index >= machines.GetCount():
+		return fmt.Errorf("--machine-index %d must be from 0 to %d, an index into --machines", machines.Index, machines.GetCount()-1)
+	case len(machines.Addresses) > 0 && machines.SecretFile == "":
+		return errors.New("--machines needs --secret-file: create one with `head -c 32 /dev/urandom`, and copy it to every machine")
+	}
+	return nil
+}
+
+// GetCount returns the number of machines.
+func (m *Machines) GetCount() int { return max(1, len(m.Addresses)) }
+
+func (m *Machines) parseAddresses() ([]netip.Addr, error) {
+	addresses := make([]netip.Addr, len(m.Addresses))
+	isListed := map[netip.Addr]bool{}
+	for index, text := range m.Addresses {
+		address, err := netip.ParseAddr(text)
+		if err != nil || !address.Is4() || address.IsUnspecified() {
+			return nil, fmt.Errorf("--machines entry %q must be an IPv4 address, such as 192.0.2.10", text)
+		}
+		if isListed[address] {
+			return nil, fmt.Errorf("--machines lists %s twice", address)
+		}
+		addresses[index], isListed[address] = address, true
+	}
+	return addresses, nil
+}

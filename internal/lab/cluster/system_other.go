@@ -1,0 +1,17 @@
+//go:build !linux
+
+package cluster
+
+import (
+	"errors"
+	"syscall"
+	"time"
+)
+
+// These let the binary build on other systems. Start fails there before it calls them, for lack of /proc.
+
+func newProcessAttributes(bool) *syscall.SysProcAttr { return nil }
+
+func readProcessCPU(int) time.Duration { return 0 }
+
+func syncFileSystem(string) error { return errors.ErrUnsupported }

@@ -1,0 +1,92 @@
+package emulator
+
+import (
+	"container/heap"
+	"net/netip"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/monotonic"
+)
+
+const (
+	// tickDuration is the resolution of delays. Datagrams that are due in one tick share a wake-up.
+	tickDuration = time.Millisecond
+	// maxHeldBytes bounds a delay line, which drops what it cannot hold.
+	maxHeldBytes = 128 << 20
+	// maxFreeCount bounds the buffers that a delay line keeps for reuse.
+	maxFreeCount = 4096
+)
+
+// heldDatagram is a copy of a datagram that waits for Transit.At.
+type heldDatagram struct {
+	Transit
+	address netip.AddrPort
+	data    []byte
+	// isBuffered is true if the datagram counts toward the receiver's buffer in this machine's Monitor.
+	isBuffered bool
+}
+
+// delayLine orders datagrams by Transit.At and recycles their buffers.
+type delayLine struct {
+	waiting   datagramHeap
+	free      []*heldDatagram
+	heldBytes int
+}
+
+// copyDatagram returns a copy that the caller passes to push or recycle, or nil if the line is full.
+func (l *delayLine) copyDatagram(original heldDatagram) *heldDatagram {
+	if l.heldBytes+len(original.data) > maxHeldBytes {
+		return nil
+	}
+	l.heldBytes += len(original.data)
+	var held *heldDatagram
+	if last := len(l.free) - 1; last >= 0 {
+		held, l.free = l.free[last], l.free[:last]
+	} else {
+		held = new(heldDatagram)
+	}
+	original.data = append(held.data[:0], original.data...)
+	*held = original
+	return held
+}
+
+func (l *delayLine) push(held *heldDatagram) { heap.Push(&l.waiting, held) }
+
+// popDue returns the next datagram that is due at now, or nil.
+func (l *delayLine) popDue(now monotonic.Time) *heldDatagram {
+	if len(l.waiting) == 0 || l.waiting[0].At > now {
+		return nil
+	}
+	return heap.Pop(&l.waiting).(*heldDatagram)
+}
+
+func (l *delayLine) recycle(held *heldDatagram) {
+	l.heldBytes -= int(held.Size)
+	if len(l.free) < maxFreeCount {
+		l.free = append(l.free, held)
+	}
+}
+
+// getDeadline returns the first tick at which a datagram is due.
+func (l *delayLine) getDeadline() monotonic.Time {
+	if len(l.waiting) == 0 {
+		return monotonic.Never
+	}
+	const tick = monotonic.Time(tickDuration)
+	return (l.waiting[0].At + tick - 1) / tick * tick
+}
+
+// datagramHeap implements heap.Interface.
+type datagramHeap []*heldDatagram
+
+func (h datagramHeap) Len() int           { return len(h) }
+func (h datagramHeap) Less(i, j int) bool { return h[i].At < h[j].At }
+func (h datagramHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *datagramHeap) Push(element any)  { *h = append(*h, element.(*heldDatagram)) }
+
+func (h *datagramHeap) Pop() any {
+	last := len(*h) - 1
+	held := (*h)[last]
+	(*h)[last], *h = nil, (*h)[:last]
+	return held
+}

@@ -1,0 +1,143 @@
+package emulator
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/datagram"
+	"github.com/kernwick/kernwick/internal/monotonic"
+)
+
+type inboundState struct {
+	line   delayLine
+	random *rand.Rand
+	// ready is the result of Receive, and lent holds the buffers that it refers to.
+	ready []datagram.Datagram
+	lent  []*heldDatagram
+	// bufferedBytes counts the bytes that were read from the socket and that the Monitor still counts.
+	bufferedBytes int64
+	// consumedBytes counts those of them that the Monitor is about to be told of.
+	consumedBytes int64
+	nextReportAt  monotonic.Time
+}
+
+// Receive returns the datagrams whose delivery time has come. While it waits,
+// it also sends the datagrams that the node holds for others.
+func (t *Transport) Receive(deadline time.Time) ([]datagram.Datagram, error) {
+	in, monitor := &t.inbound, &t.state.Nodes[t.index].Monitor
+	for _, held := range in.lent {
+		in.line.recycle(held)
+	}
+	in.ready, in.lent = in.ready[:0], in.lent[:0]
+	returnAt := convertDeadline(deadline)
+	for {
+		enqueuedBytes := monitor.GetEnqueuedBytes()
+		batch, err := t.inner.Receive(restoreDeadline(t.beginSleep(min(returnAt, in.line.getDeadline()))))
+		if err != nil {
+			return nil, err
+		}
+		t.waitWhilePaused()
+		t.endSleep()
+		if len(batch) == 0 {
+			// The socket was empty, so the kernel dropped whatever was enqueued and not read.
+			monitor.ConsumeUpTo(enqueuedBytes - in.bufferedBytes)
+		}
+		now := ReadClock()
+		t.collectReady(now, batch)
+		if now >= in.nextReportAt {
+			in.nextReportAt = now - now%monotonic.Time(ReportInterval) + monotonic.Time(ReportInterval)
+			t.onReport(now)
+		}
+		if t.isWoken.Swap(false) || len(in.ready) > 0 || now >= returnAt {
+			return in.ready, nil
+		}
+	}
+}
+
+// beginSleep returns the earlier of deadline and the time of the next outbound datagram.
+func (t *Transport) beginSleep(deadline monotonic.Time) monotonic.Time {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.outbound.sleepsUntil = min(deadline, t.outbound.line.getDeadline())
+	return t.outbound.sleepsUntil
+}
+
+// endSleep sends what became due during the sleep.
+func (t *Transport) endSleep() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.outbound.sleepsUntil = 0
+	if len(t.outbound.line.waiting) > 0 {
+		t.sendDue(ReadClock())
+	}
+}
+
+// collectReady admits batch, and moves each datagram that is due to inbound.ready.
+func (t *Transport) collectReady(now monotonic.Time, batch []datagram.Datagram) {
+	in := &t.inbound
+	for _, received := range batch {
+		t.admit(now, received)
+	}
+	for held := in.line.popDue(now); held != nil; held = in.line.popDue(now) {
+		if held.Stage != StageDelivery {
+			t.resume(now, held)
+			continue
+		}
+		t.consume(held)
+		in.ready = append(in.ready, datagram.Datagram{Address: held.address, Data: held.data})
+		in.lent = append(in.lent, held)
+	}
+	if in.consumedBytes > 0 {
+		t.state.Nodes[t.index].Monitor.Consume(in.consumedBytes)
+		in.bufferedBytes, in.consumedBytes = in.bufferedBytes-in.consumedBytes, 0
+	}
+	t.chargeTime(now)
+}
+
+// admit takes over a datagram at its handoff stage.
+func (t *Transport) admit(now monotonic.Time, received datagram.Datagram) {
+	in, self := &t.inbound, &t.state.Nodes[t.index]
+	from, isKnown := t.state.FindNode(received.Address)
+	if !isKnown {
+		in.ready = append(in.ready, received)
+		return
+	}
+	original := heldDatagram{address: received.Address, data: received.Data}
+	original.Transit = Transit{From: from, To: t.index, Size: uint32(len(received.Data)), Stage: t.findHandoff(from, t.index)}
+	if original.Stage != StageDelivery {
+		var isValid bool
+		if original.data, isValid = cutTrailer(received.Data, &original.Transit, t.findTrailerOrigin(now, from)); !isValid {
+			return
+		}
+	}
+	if original.isBuffered = IsBuffered(&self.Profile, original.data); original.isBuffered {
+		in.bufferedBytes += int64(original.Size)
+		if t.isRemote(from) {
+			self.Monitor.Enqueue(original.Size)
+			t.checkBuffer(now, from, t.index)
+		}
+	}
+	if original.Stage == StageDelivery {
+		in.ready = append(in.ready, received)
+	} else if held := in.line.copyDatagram(original); held != nil {
+		t.resume(now, held)
+		return
+	}
+	t.consume(&original)
+}
+
+// resume runs the receiver's stages as far as now allows.
+func (t *Transport) resume(now monotonic.Time, held *heldDatagram) {
+	if t.state.Advance(now, &held.Transit, StageDelivery, t.inbound.random) {
+		t.inbound.line.push(held)
+		return
+	}
+	t.consume(held)
+	t.inbound.line.recycle(held)
+}
+
+func (t *Transport) consume(held *heldDatagram) {
+	if held.isBuffered {
+		t.inbound.consumedBytes += int64(held.Size)
+	}
+}

@@ -1,0 +1,112 @@
+package emulator
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/datagram"
+	"github.com/kernwick/kernwick/internal/monotonic"
+)
+
+type outboundState struct {
+	line   delayLine
+	random *rand.Rand
+	// due holds the datagrams that have reached their handoff, and batch what the socket sends next.
+	due   []*heldDatagram
+	batch []datagram.Datagram
+	// sleepsUntil is the deadline of the blocked Receive, or 0 if none is blocked.
+	sleepsUntil monotonic.Time
+}
+
+// Send offers the datagrams to the network.
+func (t *Transport) Send(datagrams []datagram.Datagram) {
+	if len(datagrams) == 0 {
+		return
+	}
+	t.waitWhilePaused()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	now := ReadClock()
+	for _, offered := range datagrams {
+		if to, isKnown := t.state.FindNode(offered.Address); isKnown {
+			t.offer(now, to, offered)
+		} else {
+			t.outbound.batch = append(t.outbound.batch, offered)
+		}
+	}
+	t.sendDue(now)
+	if deadline := t.outbound.line.getDeadline(); deadline < t.outbound.sleepsUntil {
+		t.outbound.sleepsUntil = 0
+		t.inner.Wake()
+	}
+}
+
+// offer shows the datagram to the receiver's monitor, before anything can delay or drop it.
+func (t *Transport) offer(now monotonic.Time, to uint32, offered datagram.Datagram) {
+	receiver, size := &t.state.Nodes[to], uint32(len(offered.Data))
+	monitor := &receiver.Monitor
+	monitor.RateBreaches.Record(now, t.index, monitor.ChargeRate(now, size, &receiver.Profile))
+	isBuffered := !t.isRemote(to) && IsBuffered(&receiver.Profile, offered.Data)
+	if isBuffered {
+		monitor.AddInFlight(now, size)
+		t.checkBuffer(now, t.index, to)
+	}
+	transit, survives := t.state.Launch(now, t.index, to, size, t.outbound.random)
+	original := heldDatagram{Transit: transit, address: offered.Address, data: offered.Data, isBuffered: isBuffered}
+	if survives {
+		if held := t.outbound.line.copyDatagram(original); held != nil {
+			t.forward(now, held)
+			return
+		}
+	}
+	t.removeInFlight(&original)
+}
+
+// forward runs the sender's stages as far as now allows.
+func (t *Transport) forward(now monotonic.Time, held *heldDatagram) {
+	handoff := t.findHandoff(held.From, held.To)
+	switch {
+	case now.Sub(held.OfferedAt) > datagram.MaxLifetime || !t.state.Advance(now, &held.Transit, handoff, t.outbound.random):
+		t.removeInFlight(held)
+		t.outbound.line.recycle(held)
+	case held.Stage < handoff || held.Stage == StageDelivery && held.At > now:
+		t.outbound.line.push(held)
+	default:
+		t.outbound.due = append(t.outbound.due, held)
+	}
+}
+
+func (t *Transport) removeInFlight(held *heldDatagram) {
+	if held.isBuffered {
+		t.state.Nodes[held.To].Monitor.RemoveInFlight(held.OfferedAt, held.Size)
+	}
+}
+
+// sendDue sends every datagram that has reached its handoff. The caller holds t.mutex, and has just read now.
+func (t *Transport) sendDue(now monotonic.Time) {
+	out := &t.outbound
+	for held := out.line.popDue(now); held != nil; held = out.line.popDue(now) {
+		t.forward(now, held)
+	}
+	// The socket can segment consecutive datagrams to one address from a single write.
+	slices.SortStableFunc(out.due, func(a, b *heldDatagram) int { return cmp.Compare(a.To, b.To) })
+	for _, held := range out.due {
+		t.removeInFlight(held)
+		if held.isBuffered {
+			t.state.Nodes[held.To].Monitor.Enqueue(held.Size)
+		}
+		if held.Stage != StageDelivery {
+			held.data = appendTrailer(held.data, &held.Transit, t.findTrailerOrigin(now, held.To))
+		}
+		out.batch = append(out.batch, datagram.Datagram{Address: held.address, Data: held.data})
+	}
+	t.chargeTime(now)
+	if len(out.batch) > 0 && !t.status.IsKillRequested.Load() {
+		t.inner.Send(out.batch)
+	}
+	for _, held := range out.due {
+		out.line.recycle(held)
+	}
+	out.due, out.batch = out.due[:0], out.batch[:0]
+}

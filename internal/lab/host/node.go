@@ -1,0 +1,121 @@
+package host
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/kernwick/kernwick"
+	"github.com/kernwick/kernwick/internal/api"
+	"github.com/kernwick/kernwick/internal/daemon"
+	"github.com/kernwick/kernwick/internal/lab/application"
+	"github.com/kernwick/kernwick/internal/lab/cluster"
+	"github.com/kernwick/kernwick/internal/lab/emulator"
+	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/store"
+)
+
+// readyPollInterval applies only until an incarnation is first ready.
+const readyPollInterval = 50 * time.Millisecond
+
+// node is one node of a cluster.
+type node struct {
+	name      string
+	directory cluster.Directory
+	state     *emulator.SharedState
+	index     int
+	status    *emulator.Status
+	logger    *slog.Logger
+}
+
+// incarnation is one start of a node.
+type incarnation struct {
+	*node
+	daemon   *daemon.Daemon
+	disk     *emulator.Disk
+	reporter *emulator.CounterReporter
+}
+
+// runIncarnation runs the node until ctx ends.
+func (n *node) runIncarnation(ctx context.Context) error {
+	// The lab requests a kill and then reads PID, so storing PID first leaves no incarnation unnoticed.
+	pid := int32(os.Getpid())
+	previousPID := n.status.PID.Swap(pid)
+	if n.status.IsKillRequested.Load() {
+		n.status.PID.Store(0)
+		return nil
+	}
+	current := &incarnation{node: n, reporter: emulator.NewCounterReporter(n.status)}
+	opened, err := kernwick.Open(n.directory.GetConfigPath(n.name), current.configureDaemon)
+	if err != nil {
+		n.status.PID.Store(previousPID) // That process may still be running the node.
+		return err
+	}
+	defer n.status.PID.Store(0)
+	tasks := []func(context.Context) error{
+		func(ctx context.Context) error {
+			return application.Run(ctx, opened, n.directory.GetApplicationLogPath(n.name))
+		},
+		current.watchStatus,
+	}
+	if configuration := current.daemon.Config(); configuration.API.Listen.IsValid() {
+		tasks = append(tasks, func(ctx context.Context) error { return api.Serve(ctx, current.daemon, configuration, n.logger) })
+	}
+	err = runTasks(ctx, tasks...)
+	if n.status.IsKillRequested.Load() {
+		_ = opened.Close() // It fails on the frozen disk.
+		return err
+	}
+	// A failing disk is a fault that the scenario chose, and no reason for an exit code.
+	if err := opened.Close(); err != nil {
+		n.logger.Warn("the node did not close cleanly", "error", err)
+	}
+	current.reportCounters(emulator.ReadClock())
+	return err
+}
+
+// configureDaemon is a kernwick.Option.
+func (i *incarnation) configureDaemon(options *daemon.Options) error {
+	link := &i.state.Nodes[i.index]
+	options.Logger, options.WallTime = i.logger, link.Faults.ReadWallClock
+	options.OnStart = func(started *daemon.Daemon) { i.daemon = started }
+	options.WrapFS = func(files store.FS) store.FS {
+		i.disk = emulator.NewDisk(files, link, i.directory.GetDiskPaths(i.name), i.state.HasPowerLoss)
+		return i.disk
+	}
+	options.WrapTransport = func(socket daemon.Transport) daemon.Transport {
+		return emulator.NewTransport(socket, i.state, i.index, i.reportCounters)
+	}
+	return nil
+}
+
+func (i *incarnation) reportCounters(now monotonic.Time) {
+	counters := i.daemon.GetCounters()
+	i.reporter.Report(now, emulator.Counters{
+		PayloadBytes: counters.PayloadBytes, DistinctPayloadBytes: counters.DistinctPayloadBytes,
+		WANPayloadBytes: counters.WANPayloadBytes, DistinctWANPayloadBytes: counters.DistinctWANPayloadBytes,
+		ReceiptFrames: counters.ReceiptFrames,
+	})
+}
+
+// watchStatus reports readiness, and prepares the end of the incarnation when ctx ends.
+func (i *incarnation) watchStatus(ctx context.Context) error {
+	// This runs at once also if the node is paused while it holds the daemon's lock.
+	prepared := make(chan struct{})
+	context.AfterFunc(ctx, func() {
+		if i.status.IsKillRequested.Load() {
+			i.disk.Freeze()
+		} else {
+			i.status.IsPauseRequested.Store(false)
+		}
+		close(prepared)
+	})
+	i.status.IsReady.Store(false)
+	for ctx.Err() == nil && !i.status.IsReady.Load() {
+		time.Sleep(readyPollInterval)
+		i.status.IsReady.Store(i.daemon.GetHealth().Ready)
+	}
+	<-prepared
+	return nil
+}
