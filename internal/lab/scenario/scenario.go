@@ -269,3 +269,12 @@ func (s *Scenario) IndexNodesByName() map[string]int {
 	}
 	return indexes
 }
+
+// IndexSitesByName maps each site's name to its index.
+func (s *Scenario) IndexSitesByName() map[string]int {
+	indexes := make(map[string]int, len(s.Sites))
+	for index := range s.Sites {
+		indexes[s.Sites[index].Name] = index
+	}
+	return indexes
+}

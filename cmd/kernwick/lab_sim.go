@@ -1,0 +1,115 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kernwick/kernwick/internal/lab/report"
+	"github.com/kernwick/kernwick/internal/lab/sim"
+)
+
+// simFlags are the flags of `lab sim`.
+type simFlags struct {
+	scenarioFlags
+	isRandom           bool
+	runCount           int
+	logLevel, logNodes string
+	options            sim.Options
+}
+
+func newLabSimCommand() *cobra.Command {
+	var flags simFlags
+	command := &cobra.Command{
+		Use:   "sim SCENARIO | --random",
+		Short: "Run a scenario, or random ones, in the deterministic simulator",
+		Long: `Run the production protocol core with a virtual clock, network and disks, and
+check every promise. A seed reproduces a run exactly.
+
+With --random, each seed determines a small fleet, its traffic and its faults.
+Several runs use consecutive seeds and all cores. A single run prints what it drew.`,
+		Example: `  kernwick lab sim scenarios/faults.yaml --report report.json
+  kernwick lab sim --random --runs 1000
+  kernwick lab sim --random --seed 42 --log debug --log-nodes 's00-gateway'`,
+		Args: flags.validate,
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if flags.isRandom && flags.runCount > 1 {
+				return flags.executeRandomRuns(command)
+			}
+			result, err := flags.executeRun(command, arguments)
+			if err != nil {
+				return err
+			}
+			return flags.publishReport(command, result)
+		},
+	}
+	flags.register(command)
+	command.Flags().BoolVar(&flags.isRandom, "random", false, "draw the fleet, traffic and faults from the seed")
+	command.Flags().IntVar(&flags.runCount, "runs", 1, "with --random, the number of runs")
+	command.Flags().StringVar(&flags.logLevel, "log", "", "print the nodes' logs from this `level` (debug, info, warn, error), with virtual times")
+	command.Flags().StringVar(&flags.logNodes, "log-nodes", "", "with --log, a regular `expression` that selects nodes by name")
+	return command
+}
+
+// validate checks the arguments and the flags, and fills in options.
+func (f *simFlags) validate(command *cobra.Command, arguments []string) (err error) {
+	switch {
+	case len(arguments) > 1 || f.isRandom == (len(arguments) == 1):
+		return errors.New("give either one SCENARIO file or --random")
+	case f.runCount < 1 || f.runCount > 1 && !f.isRandom:
+		return fmt.Errorf("--runs %d must be positive, and needs --random", f.runCount)
+	case f.runCount > 1 && f.reportPath+f.logLevel != "":
+		return fmt.Errorf("--report and --log are for one run, but --runs is %d", f.runCount)
+	case f.logLevel == "":
+		return nil
+	}
+	f.options.Log = command.ErrOrStderr()
+	if f.options.LogLevel.UnmarshalText([]byte(f.logLevel)) != nil {
+		return fmt.Errorf("--log %q must be debug, info, warn or error", f.logLevel)
+	}
+	if f.options.LogNodes, err = regexp.Compile(f.logNodes); err != nil {
+		return fmt.Errorf("--log-nodes %q: %w", f.logNodes, err)
+	}
+	return nil
+}
+
+func (f *simFlags) executeRun(command *cobra.Command, arguments []string) (*report.Report, error) {
+	if f.isRandom {
+		return sim.ExecuteRandom(command.Context(), f.seed, f.options, command.OutOrStdout())
+	}
+	loaded, err := f.loadScenario(command, arguments[0])
+	if err != nil {
+		return nil, err
+	}
+	return sim.Execute(command.Context(), loaded, f.options)
+}
+
+func (f *simFlags) executeRandomRuns(command *cobra.Command) error {
+	output, startedAt := command.OutOrStdout(), time.Now()
+	var finishedCount, failedCount, deliveryCount, faultCount, violationCount int
+	err := sim.ExecuteRandomRuns(command.Context(), f.seed, f.runCount, func(outcome *sim.Outcome) {
+		finishedCount++
+		if result := outcome.Report; result != nil {
+			deliveryCount, faultCount, violationCount = deliveryCount+result.Deliveries, faultCount+len(result.Faults), violationCount+result.Violations
+		}
+		if !outcome.HasPassed() {
+			failedCount++
+			printFailedRun(output, outcome)
+		}
+	})
+	fmt.Fprintf(output, "runs=%d failed=%d faults=%d deliveries=%d seconds=%.1f violations=%d\n",
+		finishedCount, failedCount, faultCount, deliveryCount, time.Since(startedAt).Seconds(), violationCount)
+	if err != nil || failedCount > 0 {
+		return exitError{code: exitCodeError, err: err}
+	}
+	return nil
+}
+
+// printFailedRun writes the first cause of a failure, and the command that shows the rest.
+func printFailedRun(output io.Writer, outcome *sim.Outcome) {
+	fmt.Fprintf(output, "seed %d failed: %s\n  replay: kernwick lab sim --random --seed %d --log info\n", outcome.Seed, outcome.GetFirstCause(), outcome.Seed)
+}

@@ -1,0 +1,191 @@
+package checker
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/kernwick/kernwick/internal/lab/scenario"
+	"github.com/kernwick/kernwick/internal/message"
+)
+
+func TestCorrectRunsHaveNoViolation(t *testing.T) {
+	for name, alter := range map[string]func(*fixture){
+		"no faults":              func(*fixture) {},
+		"expiry with gap notice": (*fixture).expireLast,
+		"expired but held":       func(f *fixture) { f.expireLast(); f.logs[robotC][2] = f.newHandoff(2) },
+		"device that stays dead holds its last message": func(f *fixture) {
+			f.addFault(scenario.ActionPowerLoss, 5040*millisecond, Never, robotC)
+			f.addAudit(robotC, 5100*millisecond, Never, 0, 1, 2)
+			f.logs[robotC] = f.logs[robotC][:2]
+		},
+		"committed messages are deleted": func(f *fixture) {
+			f.addFault(scenario.ActionPowerLoss, 8*second, 9*second, robotC)
+			f.addAudit(robotC, 8*second, 9*second, 2)
+			f.Audits[0].Committed = map[message.Sender]uint64{testSender: 2}
+		},
+		"wipe loses a delivered message that then expires": func(f *fixture) {
+			f.addFault(scenario.ActionWipe, 5040*millisecond, 20*second, robotC)
+			f.addAudit(robotC, 5100*millisecond, 20*second)
+			f.logs[robotC][2] = newGap(3, 3)
+		},
+		"move during the publish leaves the target set open": func(f *fixture) {
+			f.Moves = []Move{{Interval{4990 * millisecond, 5010 * millisecond}, robotC, 1}, {Interval{4990 * millisecond, 5010 * millisecond}, robotB, 0}}
+		},
+		"older answer to an overlapping request": func(f *fixture) {
+			f.Messages[0].Observations = slices.Insert(f.Messages[0].Observations, reviewStep, Observation{
+				Interval: Interval{3010 * millisecond, 4 * second}, Request: 4, IsSnapshot: true, Groups: []Group{newGroup(StatePending, robotA, robotC)},
+			})
+		},
+		"clear while the next closure is in flight": func(f *fixture) { f.addClearAnswer(0, 4001*millisecond) },
+		"clear before the stream shows the receipt": func(f *fixture) { f.addClearAnswer(0, 3040*millisecond) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			alter(f)
+			if details := f.check().Violations.ListDetails(); len(details) > 0 {
+				t.Error(strings.Join(details, "\n"))
+			}
+		})
+	}
+}
+
+type defect struct {
+	name  string
+	rule  Rule
+	alter func(*fixture)
+}
+
+func checkDefects(t *testing.T, defects []defect) {
+	for _, planted := range defects {
+		t.Run(planted.name, func(t *testing.T) {
+			f := newFixture(t)
+			planted.alter(f)
+			if violations := &f.check().Violations; violations.GetCounts()[planted.rule] == 0 {
+				t.Errorf("expected a violation of %q, found %q", planted.rule, violations.ListDetails())
+			}
+		})
+	}
+}
+
+func TestFalseReceiptsAreFound(t *testing.T) {
+	checkDefects(t, []defect{
+		{"delivered but never handed off", RuleNotHandedOff, func(f *fixture) { f.logs[robotC] = f.logs[robotC][:2] }},
+		{"receipt range across a gap", RuleNotHandedOff, func(f *fixture) { f.logs[robotC][1] = newGap(2, 2) }},
+		{"other bytes", RuleWrongBytes, func(f *fixture) { f.logs[robotA][1].SHA256 = f.getDigest(0) }},
+		{"receipt before fsync", RuleNotOnDisk, func(f *fixture) {
+			f.addFault(scenario.ActionPowerLoss, 5040*millisecond, 6*second, robotC)
+			f.addAudit(robotC, 5100*millisecond, 6*second, 0, 1)
+		}},
+		{"an earlier wipe excuses nothing", RuleNotOnDisk, func(f *fixture) {
+			f.addFault(scenario.ActionWipe, 0, second, robotC)
+			f.addFault(scenario.ActionPowerLoss, 8*second, 9*second, robotC)
+			f.addAudit(robotC, 8*second, 9*second, 1, 2)
+		}},
+		{"not fetched again after a wipe", RuleNotHandedOff, func(f *fixture) {
+			f.addFault(scenario.ActionWipe, 5040*millisecond, 6*second, robotC)
+			f.logs[robotC] = f.logs[robotC][:2]
+		}},
+		{"delivered without the format", RuleUndecodable, func(f *fixture) { f.scenario.Traffic[0].MinFormat = 2 }},
+	})
+}
+
+func TestWrongStatesAreFound(t *testing.T) {
+	checkDefects(t, []defect{
+		{"target omitted", RuleWrongTargets, func(f *fixture) {
+			f.Messages[0].Observations[snapshotStep].Groups = []Group{newGroup(StatePending, robotA)}
+		}},
+		{"stale position", RuleWrongTargets, func(f *fixture) { f.Moves = []Move{{Interval{second, 2 * second}, robotB, 0}} }},
+		{"target of another site", RuleWrongTargets, func(f *fixture) { f.Messages[0].Observations[firstReceiptStep].Groups[0].Site = 1 }},
+		{"required set too small", RuleWrongTargets, func(f *fixture) {
+			snapshot := &f.Messages[0].Observations[snapshotStep]
+			snapshot.HasRequired, snapshot.Required = true, []Group{newGroup(StatePending, robotA)}
+		}},
+		{"pending again through another gateway", RuleIllegalTransition, func(f *fixture) {
+			f.Messages[0].Observations[reviewStep].Groups = []Group{newGroup(StatePending, robotA)}
+		}},
+		{"pending again in the same stream", RuleIllegalTransition, func(f *fixture) {
+			f.Messages[0].Observations[lastStateStep].Groups = []Group{newGroup(StateDelivered, robotC), newGroup(StatePending, robotA)}
+		}},
+		{"late receipt changes the state", RuleIllegalTransition, func(f *fixture) {
+			f.expireLast()
+			f.Messages[2].Observations[reviewStep].Groups = []Group{newGroup(StateDelivered, robotC)}
+		}},
+		{"stale status", RuleIllegalTransition, func(f *fixture) {
+			review := &f.Messages[0].Observations[reviewStep]
+			review.Outcome, review.Status = OutcomePending, f.newStatus(0, Counts{Total: 2, Delivered: 1, Pending: 1})
+		}},
+		{"counts do not add up", RuleWrongCounts, func(f *fixture) { f.Messages[0].Observations[acceptanceStep].Status.Targets.Pending = 1 }},
+		{"refusal counted as delivered", RuleWrongCounts, func(f *fixture) {
+			f.expireLast()
+			f.Messages[2].Observations[reviewStep].Status = f.newStatus(2, Counts{Total: 2, Delivered: 2})
+		}},
+		{"threshold rounded down", RuleWrongCounts, func(f *fixture) { f.Messages[0].Observations[acceptanceStep].Status.ThresholdCount = 1 }},
+		{"early completion in the stream", RuleWrongOutcome, func(f *fixture) { f.Messages[0].Observations[firstReceiptStep].Outcome = OutcomeComplete }},
+		{"early completion in a status", RuleWrongOutcome, func(f *fixture) { f.Messages[0].Observations[acceptanceStep].Outcome = OutcomeComplete }},
+		{"failed without a refusal", RuleWrongOutcome, func(f *fixture) { f.Messages[0].Observations[firstReceiptStep].Outcome = OutcomeFailed }},
+		{"version refusal of a usable message", RuleWrongRefusal, func(f *fixture) { f.settle(0, StateVersion, 4*second) }},
+		{"removed without a removal", RuleWrongRefusal, func(f *fixture) { f.settle(0, StateRemoved, 4*second) }},
+		{"early expiry", RuleEarlyExpiry, func(f *fixture) { f.expireLast(); f.settle(2, StateExpired, 14999*millisecond) }},
+	})
+}
+
+func TestWrongHandoffsAreFound(t *testing.T) {
+	checkDefects(t, []defect{
+		{"double handoff", RuleRepeatedHandoff, func(f *fixture) { f.logs[robotA] = append(f.logs[robotA], f.newHandoff(2)) }},
+		{"reordered handoff", RuleRepeatedHandoff, func(f *fixture) { slices.Reverse(f.logs[robotA]) }},
+		{"message after its gap notice", RuleRepeatedHandoff, func(f *fixture) { f.expireLast(); f.logs[robotC] = append(f.logs[robotC], f.newHandoff(2)) }},
+		{"handoff to another zone", RuleNotATarget, func(f *fixture) { f.logs[robotB] = []Handoff{f.newHandoff(0)} }},
+		{"rejected message is delivered", RuleNotATarget, func(f *fixture) {
+			f.Messages[2] = &Message{Publish: 2, SentAt: 5 * second, AnsweredAt: 5 * second, Rejection: "no capacity"}
+		}},
+		{"skipped without a gap notice", RuleSilentlySkipped, func(f *fixture) { f.logs[robotA] = slices.Delete(f.logs[robotA], 1, 2) }},
+		{"last gap notice is missing", RuleSilentlySkipped, func(f *fixture) { f.expireLast(); f.logs[robotC] = f.logs[robotC][:2] }},
+		{"gap notice too wide", RuleWrongGap, func(f *fixture) { f.expireLast(); f.logs[robotC][2] = newGap(3, 4) }},
+		{"gap notice for another zone", RuleWrongGap, func(f *fixture) { f.logs[robotB] = []Handoff{newGap(1, 1)} }},
+		{"gap notice with a wrong reason", RuleWrongGap, func(f *fixture) { f.expireLast(); f.logs[robotC][2].Reason = "version" }},
+	})
+}
+
+func TestLostMessagesAreFound(t *testing.T) {
+	checkDefects(t, []defect{
+		{"healthy target expires", RuleNeverConfirmed, func(f *fixture) { f.expireLast(); f.Faults = nil }},
+		{"publish is never answered", RuleNeverConfirmed, func(f *fixture) { f.Messages[2] = &Message{Publish: 2, SentAt: 5 * second, AnsweredAt: Never} }},
+		{"accepted message is unknown", RuleLostMessage, func(f *fixture) {
+			f.Messages[0].Observations[reviewStep] = Observation{Interval: Interval{25 * second, 26 * second}, Request: 3, IsMissing: true}
+		}},
+		{"status is never answered", RuleLostMessage, func(f *fixture) { f.Messages[0].Observations = f.Messages[0].Observations[:reviewStep] }},
+		{"ID names other content", RuleChangedMessage, func(f *fixture) { f.Messages[0].Observations[reviewStep].Status.SHA256 = f.getDigest(1) }},
+		{"sequence used twice", RuleWrongSequence, func(f *fixture) { f.Messages[2].Sequence = 2 }},
+		{"sequence skipped", RuleWrongSequence, func(f *fixture) { f.Messages[2].Sequence = 4 }},
+	})
+}
+
+func TestFalseClearancesAreFound(t *testing.T) {
+	checkDefects(t, []defect{
+		{"superseded", RuleFalseClearance, func(f *fixture) { f.addClearAnswer(0, 4010*millisecond) }},
+		{"retention has ended", RuleFalseClearance, func(f *fixture) { f.addClearAnswer(2, 18*second) }},
+		{"another subject", RuleFalseClearance, func(f *fixture) { f.addClearAnswer(2, 6*second); f.Messages[2].Clearances[0].Zone = 1 }},
+		{"robot is pending afterwards", RuleFalseClearance, func(f *fixture) { f.addClearAnswer(2, 5*second) }},
+		{"robot never confirms", RuleFalseClearance, func(f *fixture) { f.expireLast(); f.addClearAnswer(2, 6*second) }},
+		{"robot has been paused since the publish", RuleFalseClearance, func(f *fixture) {
+			f.addFault(scenario.ActionPause, 4500*millisecond, 7*second, robotC)
+			f.settle(2, StateDelivered, 7100*millisecond)
+			f.addClearAnswer(2, 6*second)
+		}},
+		{"robot has entered the zone", RuleFalseClearance, func(f *fixture) {
+			f.Moves = []Move{{Interval{6 * second, 6100 * millisecond}, robotB, 0}}
+			f.addClearAnswer(2, 7*second)
+		}},
+		{"robot is removed", RuleFalseClearance, func(f *fixture) {
+			f.addFault(scenario.ActionRemove, 6*second, Never, robotC)
+			f.addClearAnswer(2, 7*second)
+		}},
+		{"robot has restarted without the message", RuleFalseClearance, func(f *fixture) {
+			f.plan.Publishes[1].Zone, f.plan.Publishes[2].Zone = scenario.AnyZone, scenario.AnyZone
+			f.addFault(scenario.ActionWipe, 3500*millisecond, 3600*millisecond, robotC)
+			f.addClearAnswer(0, 6*second)
+			f.addAudit(robotC, 6100*millisecond, 6100*millisecond, 1, 2)
+		}},
+	})
+}

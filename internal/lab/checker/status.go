@@ -1,0 +1,153 @@
+package checker
+
+import "sort"
+
+// span is an inclusive range of counts.
+type span struct{ low, high int }
+
+func (s span) contains(count int) bool { return s.low <= count && count <= s.high }
+
+// setSpans bounds the counts of a status over the targets or over the required targets.
+type setSpans struct {
+	total span
+	// delivered and refused bound the final counts, given the last seen states.
+	delivered, refused span
+}
+
+func (m *messageCheck) computeSpans(getBounds func(*siteCheck) bounds) (spans setSpans) {
+	for offset := range m.sites {
+		set := getBounds(&m.sites[offset])
+		for member, node := range m.listNodes(m.firstSite+offset, set.possible) {
+			certainCount := 0
+			if set.certain.Contains(member) {
+				certainCount = 1
+			}
+			spans.total = span{spans.total.low + certainCount, spans.total.high + 1}
+			switch m.peers[node].state {
+			case StatePending:
+				spans.delivered.high++
+				spans.refused.high++
+			case StateDelivered:
+				spans.delivered = span{spans.delivered.low + certainCount, spans.delivered.high + 1}
+			default:
+				spans.refused = span{spans.refused.low + certainCount, spans.refused.high + 1}
+			}
+		}
+	}
+	return spans
+}
+
+// progress is the most advanced of several answers.
+type progress struct {
+	targets, required Counts
+	outcome           Outcome
+}
+
+func (p *progress) merge(other progress) {
+	p.targets, p.required = mergeCounts(p.targets, other.targets), mergeCounts(p.required, other.required)
+	if p.outcome == "" || p.outcome == OutcomePending && other.outcome != "" {
+		p.outcome = other.outcome
+	}
+}
+
+func mergeCounts(a, b Counts) Counts {
+	return Counts{Total: max(a.Total, b.Total), Delivered: max(a.Delivered, b.Delivered), Refused: max(a.Refused, b.Refused)}
+}
+
+func (c Counts) precedes(earlier Counts) bool {
+	return c.Delivered < earlier.Delivered || c.Refused < earlier.Refused || earlier.Total != 0 && c.Total != earlier.Total
+}
+
+// checkStatuses checks each status by itself, against the states of the peers, and against the answers before it.
+func (m *messageCheck) checkStatuses() {
+	targets := m.computeSpans(func(site *siteCheck) bounds { return site.targets })
+	required := m.computeSpans(func(site *siteCheck) bounds { return site.required })
+	observations := m.record.Observations
+	// prefixes[i] merges the first i observations.
+	prefixes := make([]progress, 1, len(observations)+1)
+	byRequest := map[int]progress{}
+	isReadAgain := false
+	for index := range observations {
+		observation := &observations[index]
+		earlier := byRequest[observation.Request]
+		earlier.merge(prefixes[sort.Search(index, func(i int) bool { return observations[i].End >= observation.Start })])
+		current := progress{outcome: observation.Outcome}
+		if status := observation.Status; status != nil {
+			current.targets, current.required = status.Targets, status.Required
+			isReadAgain = isReadAgain || observation.Start > m.End
+			m.checkStatus(observation)
+			m.checkCounts(observation, "targets", status.Targets, targets, earlier.targets)
+			m.checkCounts(observation, "required", status.Required, required, earlier.required)
+		}
+		if current.outcome != "" && earlier.outcome != "" && earlier.outcome != OutcomePending && current.outcome != earlier.outcome {
+			m.report(RuleIllegalTransition, "the outcome was %s, but is %s in %s", earlier.outcome, current.outcome, m.describe(observation))
+		}
+		earlier.merge(current)
+		byRequest[observation.Request] = earlier
+		current.merge(prefixes[index])
+		prefixes = append(prefixes, current)
+	}
+	lastWindow := Interval{m.timeline.End - CatchUpTime - HealthMargin, m.timeline.End}
+	if !isReadAgain && m.End < lastWindow.Start && !m.health.outages[m.senderSite].overlaps(lastWindow) {
+		m.report(RuleLostMessage, "no gateway answered a request for its status")
+	}
+}
+
+func (m *messageCheck) checkStatus(observation *Observation) {
+	status := observation.Status
+	if status.ID != m.id || status.Sequence != m.sequence || status.Size != m.publish.Size || status.SHA256 != m.digest {
+		m.report(RuleChangedMessage, "%s has id %s, sequence %d, size %d and sha256 %s; expected sequence %d, size %d and sha256 %s",
+			m.describe(observation), status.ID, status.Sequence, status.Size, status.SHA256, m.sequence, m.publish.Size, m.digest)
+	}
+	threshold := m.traffic.Threshold.ComputeCount(status.Required.Total)
+	if status.ThresholdCount != threshold {
+		m.report(RuleWrongCounts, "%s has threshold_count %d, expected %d", m.describe(observation), status.ThresholdCount, threshold)
+	}
+	expected := OutcomePending
+	if status.Required.Delivered >= threshold {
+		expected = OutcomeComplete
+	} else if status.Required.Total-status.Required.Refused < threshold {
+		expected = OutcomeFailed
+	}
+	if observation.Outcome != expected {
+		m.report(RuleWrongOutcome, "%s has outcome %s with required %+v and threshold %d",
+			m.describe(observation), observation.Outcome, status.Required, threshold)
+	}
+}
+
+func (m *messageCheck) checkCounts(observation *Observation, name string, counts Counts, spans setSpans, earlier Counts) {
+	isFinal := counts.Pending == 0
+	switch {
+	case counts.Delivered+counts.Pending+counts.Refused != counts.Total || min(counts.Delivered, counts.Pending, counts.Refused) < 0:
+		m.report(RuleWrongCounts, "%s %+v do not add up in %s", name, counts, m.describe(observation))
+	case !spans.total.contains(counts.Total):
+		m.report(RuleWrongTargets, "%s has %d %s, expected %d to %d", m.describe(observation), counts.Total, name, spans.total.low, spans.total.high)
+	case counts.Delivered > spans.delivered.high || counts.Refused > spans.refused.high,
+		isFinal && (counts.Delivered < spans.delivered.low || counts.Refused < spans.refused.low):
+		m.report(RuleWrongCounts, "%s has %s %+v, but the states of the peers give %d delivered and %d refused",
+			m.describe(observation), name, counts, spans.delivered.low, spans.refused.low)
+	case counts.precedes(earlier):
+		m.report(RuleIllegalTransition, "%s has %s %+v, after an answer with %d delivered and %d refused of %d",
+			m.describe(observation), name, counts, earlier.Delivered, earlier.Refused, earlier.Total)
+	}
+}
+
+// checkOutcomeAgainstStates checks an outcome that arrives with, or after, the states that it counts.
+func (m *messageCheck) checkOutcomeAgainstStates(observation *Observation) {
+	if observation.Outcome == OutcomePending {
+		return
+	}
+	var total span
+	for _, site := range m.sites {
+		total = span{total.low + site.required.certain.Len(), total.high + site.required.possible.Len()}
+	}
+	threshold := m.traffic.Threshold
+	isPossible := m.seenRequired.Delivered >= threshold.ComputeCount(total.low)
+	if observation.Outcome != OutcomeComplete {
+		isPossible = total.low-m.seenRequired.Refused < threshold.ComputeCount(total.high)
+	}
+	if !isPossible {
+		m.report(RuleWrongOutcome, "%s has outcome %s, but %d of %d required peers are delivered and %d refused; the threshold is %v",
+			m.describe(observation), observation.Outcome, m.seenRequired.Delivered, total.low, m.seenRequired.Refused, threshold)
+	}
+}

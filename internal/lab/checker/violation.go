@@ -1,0 +1,77 @@
+package checker
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+)
+
+// maxDetailsPerRule bounds the violations that are described, so that one defect does not hide the others.
+const maxDetailsPerRule = 10
+
+// Rule names one check. It starts with the promise that the check belongs to.
+type Rule string
+
+// The rules.
+const (
+	RuleNotHandedOff      Rule = "P1 not_handed_off"
+	RuleWrongBytes        Rule = "P1 wrong_bytes"
+	RuleNotOnDisk         Rule = "P1 not_on_disk"
+	RuleUndecodable       Rule = "P1 undecodable"
+	RuleWrongTargets      Rule = "P2 wrong_targets"
+	RuleIllegalTransition Rule = "P2 illegal_transition"
+	RuleWrongCounts       Rule = "P2 wrong_counts"
+	RuleWrongOutcome      Rule = "P2 wrong_outcome"
+	RuleWrongRefusal      Rule = "P2 wrong_refusal"
+	RuleEarlyExpiry       Rule = "P2 early_expiry"
+	RuleLimitExceeded     Rule = "P3 limit_exceeded"
+	RuleRepeatedHandoff   Rule = "P4 repeated_or_reordered"
+	RuleNotATarget        Rule = "P4 not_a_target"
+	RuleSilentlySkipped   Rule = "P4 silently_skipped"
+	RuleWrongGap          Rule = "P4 wrong_gap"
+	RuleNeverConfirmed    Rule = "P5 never_confirmed"
+	RuleLostMessage       Rule = "P6 lost_message"
+	RuleChangedMessage    Rule = "P6 changed_message"
+	RuleWrongSequence     Rule = "P6 wrong_sequence"
+	RuleFalseClearance    Rule = "clearance false_clear"
+	// RuleCrash is a node that ended without a fault that kills it.
+	RuleCrash Rule = "node crash"
+)
+
+// Violations counts breaches by rule, and describes the first few of each. It is safe for concurrent use.
+type Violations struct {
+	mutex   sync.Mutex
+	counts  map[Rule]int
+	details map[Rule][]string
+}
+
+// Add records one breach of rule.
+func (v *Violations) Add(rule Rule, format string, arguments ...any) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.counts == nil {
+		v.counts, v.details = map[Rule]int{}, map[Rule][]string{}
+	}
+	if v.counts[rule]++; v.counts[rule] <= maxDetailsPerRule {
+		v.details[rule] = append(v.details[rule], string(rule)+": "+fmt.Sprintf(format, arguments...))
+	}
+}
+
+// GetCounts returns the number of breaches of each rule that has any.
+func (v *Violations) GetCounts() map[Rule]int {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return maps.Clone(v.counts)
+}
+
+// ListDetails returns the descriptions, ordered by rule.
+func (v *Violations) ListDetails() []string {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	details := []string{}
+	for _, rule := range slices.Sorted(maps.Keys(v.details)) {
+		details = append(details, v.details[rule]...)
+	}
+	return details
+}

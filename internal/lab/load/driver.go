@@ -1,0 +1,142 @@
+package load
+
+import (
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/lab/checker"
+	"github.com/kernwick/kernwick/internal/lab/scenario"
+)
+
+const (
+	// retryDelay separates two attempts of a request whose outcome is unknown.
+	retryDelay = 100 * time.Millisecond
+	// pollInterval is how often the driver looks for the end of a phase.
+	pollInterval = 50 * time.Millisecond
+	// maxReviewTime bounds the final reads, for a ledger that never answers.
+	maxReviewTime = 60 * time.Second
+)
+
+// phase is a part of a run. Each follows the previous one.
+type phase uint8
+
+const (
+	// phaseLoad is the publish phase and the drain.
+	phaseLoad phase = iota
+	// phaseReview reads every message again, while devices catch up.
+	phaseReview
+	phaseFinished
+)
+
+// Hooks tell the caller about the progress of a run. They run like the environment's callbacks.
+type Hooks struct {
+	// HandleDrained runs when all states have settled or the drain time is over. It may be nil.
+	HandleDrained func()
+	// HandleFinished runs last. err reports faults that the lab could not inject.
+	HandleFinished func(records *checker.Records, err error)
+}
+
+// Driver runs one plan.
+type Driver struct {
+	Environment
+	hooks    Hooks
+	scenario *scenario.Scenario
+	plan     *scenario.Plan
+	random   *rand.Rand
+	// routes is by site.
+	routes [][]Route
+
+	phase   phase
+	records checker.Records
+	errs    []error
+
+	// queues has, by sender, the publishes that are due. The first one is in flight.
+	queues [][]*checker.Message
+	// isSettled is by publish, and unsettledCount counts its false entries.
+	isSettled      []bool
+	unsettledCount int
+	// accepted lists the accepted messages in order, and closures those that can clear a zone.
+	accepted, closures []*checker.Message
+	requestCount       int
+
+	// unfinishedFaultCount counts the faults that are yet to be applied or undone.
+	unfinishedFaultCount int
+	// zones is by node, and positionFeeds by site.
+	zones         []int
+	positionFeeds []positionFeed
+}
+
+// Start schedules the whole run. The caller must not run a callback of the environment meanwhile.
+func Start(environment Environment, s *scenario.Scenario, plan *scenario.Plan, hooks Hooks) *Driver {
+	d := &Driver{
+		Environment: environment, hooks: hooks, scenario: s, plan: plan, routes: listRoutes(s),
+		random: rand.New(rand.NewPCG(s.Seed, 0)), queues: make([][]*checker.Message, len(plan.Senders)),
+		isSettled: make([]bool, len(plan.Publishes)), unsettledCount: len(plan.Publishes),
+		positionFeeds: make([]positionFeed, len(s.Sites)),
+	}
+	d.records.Voters = environment.Voters
+	for index := range plan.Publishes {
+		d.records.Messages = append(d.records.Messages, &checker.Message{Publish: index, SentAt: checker.Never, AnsweredAt: checker.Never})
+	}
+	for index := range s.Nodes {
+		d.zones = append(d.zones, s.Nodes[index].ZoneIndex)
+	}
+	d.scheduleFaults()
+	d.schedulePublish(0)
+	d.scheduleSampling()
+	d.Clock.Schedule(s.Duration, func() {
+		d.waitUntil(func() bool { return d.unsettledCount == 0 && d.unfinishedFaultCount == 0 }, s.Duration+s.Drain, d.review)
+	})
+	return d
+}
+
+// CountUnsettled returns the number of publishes, future ones included, that are unanswered or have a pending target.
+func (d *Driver) CountUnsettled() int { return d.unsettledCount }
+
+func (d *Driver) waitUntil(isDone func() bool, deadline time.Duration, next func()) {
+	if now := d.Clock.Now(); isDone() || now >= deadline {
+		next()
+	} else {
+		d.Clock.Schedule(min(now+pollInterval, deadline), func() { d.waitUntil(isDone, deadline, next) })
+	}
+}
+
+// schedule calls run at the given time, unless the current phase has ended by then.
+func (d *Driver) schedule(at time.Duration, run func()) {
+	current := d.phase
+	d.Clock.Schedule(at, func() {
+		if d.phase == current {
+			run()
+		}
+	})
+}
+
+// shouldRetry reports whether err leaves the outcome unknown, and then schedules retry.
+func (d *Driver) shouldRetry(err error, retry func()) bool {
+	if _, isRejection := errors.AsType[*Rejection](err); err == nil || isRejection {
+		return false
+	}
+	d.schedule(d.Clock.Now()+retryDelay, retry)
+	return true
+}
+
+// drawRoute returns a route that starts at a random gateway of site.
+func (d *Driver) drawRoute(site int) Route { return d.routes[site][d.random.IntN(len(d.routes[site]))] }
+
+func (d *Driver) review() {
+	d.phase = phaseReview
+	if d.hooks.HandleDrained != nil {
+		d.hooks.HandleDrained()
+	}
+	drainedAt := d.Clock.Now()
+	isReviewed := d.readAllAgain()
+	d.Clock.Schedule(drainedAt+checker.CatchUpTime, func() {
+		d.waitUntil(isReviewed, drainedAt+maxReviewTime, d.finish)
+	})
+}
+
+func (d *Driver) finish() {
+	d.phase, d.records.End = phaseFinished, d.Clock.Now()
+	d.auditPausedNodes(func() { d.hooks.HandleFinished(&d.records, errors.Join(d.errs...)) })
+}

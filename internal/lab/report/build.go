@@ -1,0 +1,196 @@
+package report
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/lab/checker"
+	"github.com/kernwick/kernwick/internal/lab/emulator"
+	"github.com/kernwick/kernwick/internal/lab/scenario"
+	"github.com/kernwick/kernwick/internal/message"
+)
+
+// worstSampleCount is how many of the slowest messages of each traffic entry are listed.
+const worstSampleCount = 5
+
+// Run is everything that is known of a run once its logs are checked.
+type Run struct {
+	Scenario *scenario.Scenario
+	Plan     *scenario.Plan
+	Timeline *checker.Timeline
+	Checker  *checker.Checker
+	// Err reports what the lab itself could not do.
+	Err error
+
+	// CPU is that of all nodes from the first publish to the end of the drain. It includes EmulatorCPU.
+	CPU, EmulatorCPU time.Duration
+	// MaxRSSBytes and MaxPrivateBytes are by class, and Counters by node.
+	MaxRSSBytes, MaxPrivateBytes map[string]uint64
+	Counters                     []emulator.Counters
+
+	ProcessCount, MachineCount, NodesPerProcess int
+	Disk                                        Disk
+}
+
+// Build computes the report of a run.
+func Build(run *Run) *Report {
+	totals, samples := run.Checker.GetTotals(), run.Checker.ListSamples()
+	r := &Report{
+		Seed: run.Scenario.Seed, ViolationDetails: run.Checker.Violations.ListDetails(), ViolationsByRule: run.Checker.Violations.GetCounts(),
+		Latencies: run.summarizeLatencies(samples), Deliveries: totals.Deliveries,
+		DeliveriesPerSecond:    divide(float64(totals.Deliveries), max(run.Scenario.Duration, totals.LastDeliveryAt).Seconds()),
+		DeliveriesPerCPUSecond: divide(float64(totals.Deliveries), run.CPU.Seconds()),
+		CPUSeconds:             run.CPU.Seconds(), EmulatorCPUSeconds: run.EmulatorCPU.Seconds(),
+		EmulatorCPUShare: divide(run.EmulatorCPU.Seconds(), run.CPU.Seconds()),
+		MaxRSSBytes:      run.MaxRSSBytes, MaxPrivateBytes: run.MaxPrivateBytes,
+		PendingAfterDrain: totals.Pending, Refusals: totals.Refusals,
+		NodeCount: len(run.Scenario.Nodes), ProcessCount: run.ProcessCount, MachineCount: run.MachineCount,
+		NodesPerProcess: run.NodesPerProcess, Disk: run.Disk,
+		Evidence: Evidence{totals.Observations, totals.Clearances, totals.ClearAnswers, totals.Audits, totals.AuditedDeliveries},
+		Traffic:  map[string]Latencies{}, Faults: run.listFaults(), Series: run.buildSeries(samples),
+	}
+	for _, count := range r.ViolationsByRule {
+		r.Violations += count
+	}
+	byTraffic := make([][]checker.Sample, len(run.Scenario.Traffic))
+	for _, sample := range samples {
+		index := run.Plan.Publishes[sample.Publish].Traffic
+		byTraffic[index] = append(byTraffic[index], sample)
+	}
+	for index, entrySamples := range byTraffic {
+		r.Traffic[run.Scenario.Traffic[index].Name] = run.summarizeLatencies(entrySamples)
+		r.WorstSamples = append(r.WorstSamples, run.listWorstSamples(entrySamples)...)
+	}
+	r.addCounters(run)
+	r.decide(&run.Scenario.Expect, run.Err)
+	return r
+}
+
+// divide returns the quotient with four decimals, or 0 if there is nothing to divide by.
+func divide(dividend, divisor float64) float64 {
+	if divisor == 0 {
+		return 0
+	}
+	return math.Round(dividend/divisor*1e4) / 1e4
+}
+
+func (r *Report) addCounters(run *Run) {
+	var all, robots emulator.Counters
+	for node, counters := range run.Counters {
+		all.PayloadBytes += counters.PayloadBytes
+		all.DistinctPayloadBytes += counters.DistinctPayloadBytes
+		all.WANPayloadBytes += counters.WANPayloadBytes
+		all.DistinctWANPayloadBytes += counters.DistinctWANPayloadBytes
+		if run.Scenario.Nodes[node].IsRobot() {
+			robots.PayloadBytes += counters.PayloadBytes
+			robots.DistinctPayloadBytes += counters.DistinctPayloadBytes
+		}
+		r.MaxReceiptFramesPerSecond = max(r.MaxReceiptFramesPerSecond, counters.MaxReceiptFramesPerSecond)
+	}
+	r.Amplification = divide(float64(all.PayloadBytes), float64(all.DistinctPayloadBytes))
+	r.RobotAmplification = divide(float64(robots.PayloadBytes), float64(robots.DistinctPayloadBytes))
+	r.WANAmplification = divide(float64(all.WANPayloadBytes), float64(all.DistinctWANPayloadBytes))
+}
+
+func (run *Run) getTraffic(sample *checker.Sample) *scenario.Traffic {
+	return &run.Scenario.Traffic[run.Plan.Publishes[sample.Publish].Traffic]
+}
+
+func (run *Run) summarizeLatencies(samples []checker.Sample) Latencies {
+	latencies := Latencies{Publishes: len(samples)}
+	var acceptances, completions []time.Duration
+	var delays [message.Bulk + 1][]time.Duration
+	for index := range samples {
+		sample := &samples[index]
+		priority, delay := run.getTraffic(sample).Priority, sample.Targets
+		if priority == message.Bulk {
+			latencies.MaxBulkDelay = max(latencies.MaxBulkDelay, toMilliseconds(delay.Duration))
+		} else {
+			latencies.MaxHealthyDelay = max(latencies.MaxHealthyDelay, toMilliseconds(delay.Duration))
+		}
+		if priority == message.Safety {
+			delay, completions = sample.Required, append(completions, sample.Completion)
+		}
+		acceptances = append(acceptances, sample.Acceptance)
+		switch {
+		case sample.ID == "":
+			latencies.Unaccepted++
+			delays[priority] = append(delays[priority], checker.Never)
+		case delay.Node == checker.NoNode:
+			latencies.WithoutHealthyDevice++
+		default:
+			delays[priority] = append(delays[priority], delay.Duration)
+		}
+	}
+	closures, broadcasts := delays[message.Safety], delays[message.Normal]
+	latencies.ClosureSamples = len(closures)
+	latencies.ClosureP50, latencies.ClosureP99 = computeQuantile(closures, 500), computeQuantile(closures, 990)
+	latencies.ClosureP999, latencies.CompletionP99 = computeQuantile(closures, 999), computeQuantile(completions, 990)
+	latencies.BroadcastP50, latencies.BroadcastP99 = computeQuantile(broadcasts, 500), computeQuantile(broadcasts, 990)
+	latencies.AcceptanceP50, latencies.AcceptanceP99 = computeQuantile(acceptances, 500), computeQuantile(acceptances, 990)
+	return latencies
+}
+
+// computeQuantile sorts durations, and returns the least one that is at least as long as perMille of them.
+func computeQuantile(durations []time.Duration, perMille int) Milliseconds {
+	if len(durations) == 0 {
+		return 0
+	}
+	slices.Sort(durations)
+	return toMilliseconds(durations[(len(durations)*perMille+999)/1000-1])
+}
+
+// buildSeries needs samples in plan order.
+func (run *Run) buildSeries(samples []checker.Sample) []Second {
+	series := []Second{}
+	getSecond := func(sample checker.Sample) int { return int(run.Plan.Publishes[sample.Publish].At / time.Second) }
+	for len(samples) > 0 {
+		second := getSecond(samples[0])
+		count, _ := slices.BinarySearchFunc(samples, second+1, func(sample checker.Sample, next int) int { return getSecond(sample) - next })
+		latencies := run.summarizeLatencies(samples[:count])
+		series = append(series, Second{second, count, latencies.ClosureP50, latencies.ClosureP99, latencies.MaxHealthyDelay})
+		samples = samples[count:]
+	}
+	return series
+}
+
+// listWorstSamples reorders samples.
+func (run *Run) listWorstSamples(samples []checker.Sample) (worst []WorstSample) {
+	getDelay := func(sample checker.Sample) time.Duration {
+		if sample.ID == "" {
+			return checker.Never
+		}
+		return sample.Targets.Duration
+	}
+	slices.SortStableFunc(samples, func(a, b checker.Sample) int { return cmp.Compare(getDelay(b), getDelay(a)) })
+	for _, sample := range samples[:min(len(samples), worstSampleCount)] {
+		entry := WorstSample{
+			Traffic: run.getTraffic(&sample).Name, ID: sample.ID, Rejection: sample.Rejection,
+			Scheduled:  toMilliseconds(run.Plan.Publishes[sample.Publish].At),
+			Acceptance: toMilliseconds(sample.Acceptance), Delay: toMilliseconds(getDelay(sample)),
+		}
+		if sample.Targets.Node != checker.NoNode {
+			entry.Device = run.Scenario.Nodes[sample.Targets.Node].Name
+		}
+		worst = append(worst, entry)
+	}
+	return worst
+}
+
+func (run *Run) listFaults() []Fault {
+	faults := []Fault{}
+	for _, fault := range run.Timeline.Faults {
+		var names []string
+		for _, node := range fault.Nodes {
+			names = append(names, run.Scenario.Nodes[node].Name)
+		}
+		for _, site := range fault.Sites {
+			names = append(names, run.Scenario.Sites[site].Name)
+		}
+		faults = append(faults, Fault{string(fault.Action), toMilliseconds(fault.Start), toMilliseconds(fault.End), strings.Join(names, " ")})
+	}
+	return faults
+}

@@ -1,0 +1,153 @@
+// Package report turns the checker's results into the lab's report, and decides a run by the scenario's limits.
+package report
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"strconv"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/lab/checker"
+)
+
+// Milliseconds is a latency. JSON has no infinity, and readers mistake null for
+// zero, so a miss is the number Infinite.
+type Milliseconds float64
+
+// Infinite is the latency of a rejected, unanswered or unconfirmed message. It is about 11 days.
+const Infinite Milliseconds = 999_999_999
+
+func toMilliseconds(duration time.Duration) Milliseconds {
+	if duration == checker.Never {
+		return Infinite
+	}
+	return Milliseconds(duration.Microseconds()) / 1000
+}
+
+func (m Milliseconds) String() string { return strconv.FormatFloat(float64(m), 'f', -1, 64) }
+
+// Report is the result of one run. docs/lab.md defines the fields.
+type Report struct {
+	Passed bool `json:"passed"`
+	// Failures names each limit of the scenario that was missed, and each error of the lab.
+	Failures []string `json:"failures"`
+	Seed     uint64   `json:"seed"`
+
+	Violations       int                  `json:"violations"`
+	ViolationDetails []string             `json:"violation_details"`
+	ViolationsByRule map[checker.Rule]int `json:"violations_by_rule,omitempty"`
+
+	Latencies
+
+	Deliveries             int     `json:"deliveries"`
+	DeliveriesPerSecond    float64 `json:"deliveries_per_s"`
+	DeliveriesPerCPUSecond float64 `json:"deliveries_per_cpu_s"`
+	CPUSeconds             float64 `json:"cpu_s"`
+	EmulatorCPUSeconds     float64 `json:"emulator_cpu_s"`
+	EmulatorCPUShare       float64 `json:"emulator_cpu_share"`
+
+	RobotAmplification        float64           `json:"robot_amplification"`
+	Amplification             float64           `json:"amplification"`
+	WANAmplification          float64           `json:"wan_amplification"`
+	MaxReceiptFramesPerSecond uint64            `json:"max_receipt_frames_per_s"`
+	MaxRSSBytes               map[string]uint64 `json:"max_rss_bytes"`
+	MaxPrivateBytes           map[string]uint64 `json:"max_private_bytes,omitempty"`
+
+	PendingAfterDrain int            `json:"pending_after_drain"`
+	Refusals          map[string]int `json:"refusals"`
+
+	NodeCount       int  `json:"node_count"`
+	ProcessCount    int  `json:"process_count"`
+	MachineCount    int  `json:"machine_count"`
+	NodesPerProcess int  `json:"nodes_per_process,omitempty"`
+	Disk            Disk `json:"disk"`
+
+	Evidence     Evidence             `json:"evidence"`
+	Traffic      map[string]Latencies `json:"traffic"`
+	WorstSamples []WorstSample        `json:"worst_samples"`
+	Faults       []Fault              `json:"faults"`
+	Series       []Second             `json:"series"`
+}
+
+// Disk says what the nodes wrote to.
+type Disk string
+
+// The kinds of disk.
+const (
+	DiskReal      Disk = "real"
+	DiskSimulated Disk = "simulated"
+)
+
+// Latencies summarizes the samples of all messages, or of one traffic entry. A percentile without samples is 0.
+type Latencies struct {
+	ClosureP50     Milliseconds `json:"closure_p50_ms"`
+	ClosureP99     Milliseconds `json:"closure_p99_ms"`
+	ClosureP999    Milliseconds `json:"closure_p999_ms"`
+	ClosureSamples int          `json:"closure_samples"`
+	CompletionP99  Milliseconds `json:"completion_p99_ms"`
+	BroadcastP50   Milliseconds `json:"broadcast_p50_ms"`
+	BroadcastP99   Milliseconds `json:"broadcast_p99_ms"`
+	AcceptanceP50  Milliseconds `json:"acceptance_p50_ms"`
+	AcceptanceP99  Milliseconds `json:"acceptance_p99_ms"`
+
+	MaxHealthyDelay Milliseconds `json:"max_healthy_delay_ms"`
+	MaxBulkDelay    Milliseconds `json:"max_bulk_delay_ms"`
+
+	Publishes int `json:"publishes"`
+	// Unaccepted counts the publishes that were rejected or never answered.
+	Unaccepted int `json:"unaccepted_publishes"`
+	// WithoutHealthyDevice counts the accepted messages that have no sample, because a fault touched each device that counts.
+	WithoutHealthyDevice int `json:"messages_without_healthy_device"`
+}
+
+// Evidence says how much the checks had to work on.
+type Evidence struct {
+	Observations      int `json:"observations"`
+	Clearances        int `json:"clearance_requests"`
+	ClearAnswers      int `json:"clear_answers"`
+	Audits            int `json:"disk_audits"`
+	AuditedDeliveries int `json:"audited_deliveries"`
+}
+
+// WorstSample is one of the slowest messages of a traffic entry.
+type WorstSample struct {
+	Traffic   string       `json:"traffic"`
+	ID        string       `json:"id,omitempty"`
+	Rejection string       `json:"rejection,omitempty"`
+	Device    string       `json:"device,omitempty"`
+	Scheduled Milliseconds `json:"scheduled_ms"`
+	// Acceptance and Delay are measured from Scheduled.
+	Acceptance Milliseconds `json:"acceptance_ms"`
+	Delay      Milliseconds `json:"delay_ms"`
+}
+
+// Fault is a fault as it was applied.
+type Fault struct {
+	Action string       `json:"action"`
+	Start  Milliseconds `json:"start_ms"`
+	End    Milliseconds `json:"end_ms"`
+	// Targets is the names of the nodes or sites, separated by spaces.
+	Targets string `json:"targets"`
+}
+
+// Second has the latencies of the messages that were scheduled in one second.
+type Second struct {
+	Second          int          `json:"second"`
+	Publishes       int          `json:"publishes"`
+	ClosureP50      Milliseconds `json:"closure_p50_ms"`
+	ClosureP99      Milliseconds `json:"closure_p99_ms"`
+	MaxHealthyDelay Milliseconds `json:"max_healthy_delay_ms"`
+}
+
+// Save writes the report to path as JSON.
+func (r *Report) Save(path string) error {
+	data, err := json.MarshalIndent(r, "", "  ")
+	if err == nil {
+		err = os.WriteFile(path, append(data, '\n'), 0o644)
+	}
+	if err != nil {
+		return fmt.Errorf("write report: %w", err)
+	}
+	return nil
+}

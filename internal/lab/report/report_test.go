@@ -1,0 +1,90 @@
+package report
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/lab/checker"
+	"github.com/kernwick/kernwick/internal/lab/emulator"
+	"github.com/kernwick/kernwick/internal/lab/scenario"
+)
+
+const scenarioText = `duration: 2s
+classes:
+  gateway: {formats: [1, 2], rate: 1Gbit, buffer: 16MiB}
+  robot: {formats: [1], rate: 10Mbit, buffer: 64KiB}
+sites:
+  - {nodes: {gateway: 1, robot: 1}}
+traffic:
+  - {name: closures, rate: 1, arrival: uniform, size: 1KiB, priority: safety, scope: zone, classes: [robot]}
+expect: {closure_p99: 1000h, max_robot_amplification: 1.1, min_closure_samples: 3, required_refusals: [expired]}
+`
+
+// buildRejectedRun returns the report of a run in which both publishes were rejected.
+func buildRejectedRun(t *testing.T) *Report {
+	t.Helper()
+	parsed, err := scenario.Parse([]byte(scenarioText))
+	if err != nil {
+		t.Fatal(err)
+	}
+	plan := parsed.BuildPlan()
+	records := &checker.Records{Timeline: checker.Timeline{Voters: [][]int{{0}}, End: time.Minute}}
+	for _, publish := range plan.Publishes {
+		records.Messages = append(records.Messages, &checker.Message{Publish: publish.Index, SentAt: publish.At, AnsweredAt: publish.At, Rejection: "full"})
+	}
+	return Build(&Run{
+		Scenario: parsed, Plan: plan, Timeline: &records.Timeline, Checker: checker.CheckRecords(parsed, plan, records), Disk: DiskReal,
+		Counters: []emulator.Counters{{PayloadBytes: 100, DistinctPayloadBytes: 100}, {PayloadBytes: 150, DistinctPayloadBytes: 100}},
+	})
+}
+
+func TestEachMissedLimitIsAFailure(t *testing.T) {
+	result := buildRejectedRun(t)
+	failures := strings.Join(result.Failures, "\n")
+	for _, expected := range []string{"closure_p99_ms is 999999999", "robot_amplification is 1.5", "closure_samples is 2", "reason expired"} {
+		if result.Passed || !strings.Contains(failures, expected) {
+			t.Errorf("failures lack %q:\n%s", expected, failures)
+		}
+	}
+	if result.Amplification != 1.25 || result.Unaccepted != 2 || len(result.Series) != 2 || result.WorstSamples[0].Rejection != "full" {
+		t.Errorf("unexpected report %+v", result)
+	}
+}
+
+func TestReportHasThePublicFields(t *testing.T) {
+	data, err := json.Marshal(buildRejectedRun(t))
+	var fields map[string]json.RawMessage
+	if err != nil || json.Unmarshal(data, &fields) != nil {
+		t.Fatal(err)
+	}
+	for name := range strings.FieldsSeq(`violations violation_details closure_p50_ms closure_p99_ms closure_p999_ms closure_samples
+		completion_p99_ms broadcast_p99_ms max_healthy_delay_ms max_bulk_delay_ms deliveries deliveries_per_s deliveries_per_cpu_s
+		robot_amplification amplification wan_amplification max_receipt_frames_per_s max_rss_bytes pending_after_drain refusals
+		node_count process_count machine_count disk`) {
+		if fields[name] == nil {
+			t.Errorf("the report lacks %s", name)
+		}
+	}
+}
+
+func TestSummaryEndsWithTheClosingLine(t *testing.T) {
+	var output strings.Builder
+	(&Report{Latencies: Latencies{ClosureP99: 81.25}, DeliveriesPerCPUSecond: 20800.4, Violations: 2, Failures: []string{"limit"}}).PrintSummary(&output)
+	if expected := "\nclosure_p99_ms=81.25 deliveries_per_cpu_s=20800 violations=2\n"; !strings.HasSuffix(output.String(), expected) {
+		t.Errorf("summary is %q, expected it to end with %q", output.String(), expected)
+	}
+}
+
+func TestQuantileIsTheNearestRank(t *testing.T) {
+	durations := []time.Duration{checker.Never}
+	for count := range 199 {
+		durations = append(durations, time.Duration(count+1)*time.Millisecond)
+	}
+	for perMille, expected := range map[int]Milliseconds{500: 100, 990: 198, 999: Infinite} {
+		if actual := computeQuantile(durations, perMille); actual != expected {
+			t.Errorf("quantile %d/1000 is %v, expected %v", perMille, actual, expected)
+		}
+	}
+}

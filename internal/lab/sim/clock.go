@@ -1,0 +1,76 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/kernwick/kernwick/internal/monotonic"
+)
+
+// tick is the resolution of virtual time. Whatever reaches a node within one tick is one batch.
+const tick = 100 * time.Microsecond
+
+// event is something that happens at a virtual time.
+type event interface{ fire() }
+
+// callback is an event that is a function.
+type callback func()
+
+func (c callback) fire() { c() }
+
+// wheelSize is the number of ticks that the clock's wheel covers. It is a power of two.
+const wheelSize = 4096
+
+// clock orders events by tick, and within a tick by when they were scheduled. It is a
+// timing wheel: an event that is more than one turn away stays in its slot until its turn.
+type clock struct {
+	now   monotonic.Time
+	slots [wheelSize][]scheduledEvent
+	// spare is the storage of the last slot that ran.
+	spare []scheduledEvent
+}
+
+type scheduledEvent struct {
+	at monotonic.Time
+	event
+}
+
+// roundUp returns the first tick after the present one that is not before at.
+func (c *clock) roundUp(at monotonic.Time) monotonic.Time {
+	const step = monotonic.Time(tick)
+	return max((at+step-1)/step*step, c.now+step)
+}
+
+func (c *clock) findSlot(at monotonic.Time) *[]scheduledEvent {
+	return &c.slots[at/monotonic.Time(tick)%wheelSize]
+}
+
+// schedule fires e at roundUp(at).
+func (c *clock) schedule(at monotonic.Time, e event) {
+	at = c.roundUp(at)
+	slot := c.findSlot(at)
+	*slot = append(*slot, scheduledEvent{at, e})
+}
+
+func (c *clock) scheduleAfter(delay time.Duration, run func()) {
+	c.schedule(c.now.Add(delay), callback(run))
+}
+
+// runTick advances to the next tick and fires its events.
+func (c *clock) runTick() {
+	c.now = c.now.Add(tick)
+	slot := c.findSlot(c.now)
+	if len(*slot) == 0 {
+		return
+	}
+	events := *slot
+	*slot = c.spare[:0]
+	for _, scheduled := range events {
+		if scheduled.at == c.now {
+			scheduled.fire()
+		} else {
+			*slot = append(*slot, scheduled)
+		}
+	}
+	clear(events)
+	c.spare = events
+}

@@ -1,0 +1,128 @@
+package sim
+
+import (
+	"slices"
+	"syscall"
+
+	"github.com/kernwick/kernwick/internal/lab/checker"
+	"github.com/kernwick/kernwick/internal/lab/cluster"
+	"github.com/kernwick/kernwick/internal/lab/load"
+	"github.com/kernwick/kernwick/internal/lab/scenario"
+	"github.com/kernwick/kernwick/internal/store"
+)
+
+// Actions that only random runs use.
+const (
+	// actionCutOneWay drops what the first of two nodes sends to the second.
+	actionCutOneWay scenario.Action = "cut_one_way"
+	// actionCutPair drops everything between two nodes.
+	actionCutPair scenario.Action = "cut_pair"
+	// actionFailSync makes each sync fail, and lose the data that it should have written.
+	actionFailSync scenario.Action = "fail_sync"
+)
+
+// Apply implements load.Fleet.
+func (s *simulation) Apply(fault *scenario.Fault, nodes []int, done func(error)) {
+	s.changeFault("fault starts", fault, nodes, 1, func(n *node) {
+		n.faults = append(n.faults, fault)
+		n.reconcile()
+		n.alterDisk(fault.Action)
+	})
+	s.scheduleAfter(0, func() { done(nil) })
+}
+
+// Undo implements load.Fleet.
+func (s *simulation) Undo(fault *scenario.Fault, nodes []int, done func(error)) {
+	s.changeFault("fault ends", fault, nodes, -1, func(n *node) {
+		position := slices.Index(n.faults, fault)
+		n.faults = slices.Delete(n.faults, position, position+1)
+		n.reconcile()
+	})
+	s.scheduleAfter(0, func() { done(nil) })
+}
+
+// SaveDisk implements load.Fleet.
+func (s *simulation) SaveDisk(index int, done func(error)) {
+	s.nodes[index].savedDisk = s.nodes[index].disk.Clone()
+	s.scheduleAfter(0, func() { done(nil) })
+}
+
+// AuditDisk implements load.Fleet. It reads only synced data, whatever the fault left.
+func (s *simulation) AuditDisk(index int, done func(checker.Audit, error)) {
+	s.scheduleAfter(0, func() {
+		s.active = s.nodes[index]
+		done(load.ConvertAudit(cluster.AuditFiles(s.active.disk.Crash(nil))))
+	})
+}
+
+func (s *simulation) changeFault(event string, fault *scenario.Fault, nodes []int, countChange int, change func(*node)) {
+	for _, index := range nodes {
+		s.logger.Info(event, "action", fault.Action, "target", s.nodes[index].Name)
+	}
+	switch fault.Action {
+	case scenario.ActionPartitionSite:
+		for _, index := range nodes {
+			site := s.nodes[index].SiteIndex
+			s.network.partitionCounts[site] += countChange
+			s.network.Sites[site].IsPartitioned.Store(s.network.partitionCounts[site] > 0)
+		}
+	case actionCutPair:
+		s.network.cutCounts[[2]int{nodes[1], nodes[0]}] += countChange
+		fallthrough
+	case actionCutOneWay:
+		s.network.cutCounts[[2]int{nodes[0], nodes[1]}] += countChange
+	default:
+		for _, index := range nodes {
+			change(s.nodes[index])
+		}
+	}
+}
+
+func (n *node) hasFault(action scenario.Action) bool {
+	return slices.ContainsFunc(n.faults, func(fault *scenario.Fault) bool { return fault.Action == action })
+}
+
+// reconcile makes the node's link, disk and process agree with its active faults.
+func (n *node) reconcile() {
+	n.link.Faults.Set(n.faults)
+	if slices.ContainsFunc(n.faults, func(fault *scenario.Fault) bool { return fault.Action.KillsNode() }) {
+		if n.process != nil {
+			n.kill()
+		}
+		return
+	}
+	n.disk.SetWriteError(n.selectError(scenario.ActionDiskFull, syscall.ENOSPC))
+	n.disk.SetSyncError(n.selectError(actionFailSync, syscall.EIO))
+	if n.process == nil {
+		n.start()
+	}
+	p := n.process
+	switch isStopped := p.isPaused || p.isStoppingBeforeSend; {
+	case n.hasFault(scenario.ActionPause) && !isStopped:
+		p.isStoppingBeforeSend = n.sim.network.noise.PausesBeforeSend && n.sim.random.IntN(2) == 0
+		p.isPaused = !p.isStoppingBeforeSend
+		n.sim.scheduleAfter(streamTimeout, p.breakSilentStreams)
+	case !n.hasFault(scenario.ActionPause) && isStopped:
+		p.resume()
+	}
+	}
+
+// selectError returns err if a fault with action is active.
+func (n *node) selectError(action scenario.Action, err error) error {
+	if n.hasFault(action) {
+		return err
+	}
+	return nil
+}
+
+// alterDisk does to the disk of a dead node what action calls for.
+func (n *node) alterDisk(action scenario.Action) {
+	switch action {
+	case scenario.ActionPowerLoss:
+		n.disk = n.disk.Crash(n.sim.source)
+	case scenario.ActionWipe:
+		n.disk = store.NewMemFS()
+	case scenario.ActionRollback:
+		n.disk = n.savedDisk.Clone()
+	}
+}

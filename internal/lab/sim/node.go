@@ -1,0 +1,223 @@
+package sim
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/datagram"
+	"github.com/kernwick/kernwick/internal/engine"
+	"github.com/kernwick/kernwick/internal/lab/emulator"
+	"github.com/kernwick/kernwick/internal/lab/scenario"
+	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/store"
+)
+
+// maxOverdueCount bounds the consecutive wake-ups of an engine whose deadline has already passed. A real node would spin.
+const maxOverdueCount = 10_000
+
+// node is one simulated machine. It outlives its processes.
+type node struct {
+	*scenario.Node
+	sim    *simulation
+	link   *emulator.NodeState
+	logger *slog.Logger
+	// disk is the data directory, and savedDisk the copy that a rollback restores.
+	disk, savedDisk *store.MemFS
+	// faults lists the active faults. It may hold one several times.
+	faults      []*scenario.Fault
+	application application
+	status      emulator.Status
+	// burstEndsAt is the end of the burst of loss on the node's downlink.
+	burstEndsAt monotonic.Time
+	// process is nil while the node is dead.
+	process *process
+}
+
+// process is one incarnation of a node.
+type process struct {
+	node   *node
+	engine *engine.Engine
+	// clockOrigin makes the monotonic clock differ between nodes and between incarnations.
+	clockOrigin time.Duration
+	isWoken     bool
+	// timerAt is the simulation's time of the earliest scheduled timer, or Never.
+	timerAt      monotonic.Time
+	overdueCount int
+
+	// A paused process keeps its inputs in deferred. If isStoppingBeforeSend, it
+	// first runs until it has datagrams to send, and sends them when it resumes.
+	isPaused, isStoppingBeforeSend bool
+	deferred                       []func()
+
+	// jobs lists those that have started and not returned, and runningJob is the one whose code is running.
+	jobs       []*diskJob
+	runningJob *diskJob
+	// attempts lists the API requests that the gateway is serving.
+	attempts []*attempt
+
+	reporter     *emulator.CounterReporter
+	nextReportAt monotonic.Time
+}
+
+func newNode(sim *simulation, index int) *node {
+	spec := &sim.scenario.Nodes[index]
+	return &node{
+		Node: spec, sim: sim, link: &sim.network.Nodes[index], logger: sim.newLogger(spec.Name),
+		disk: store.NewMemFS(), savedDisk: store.NewMemFS(),
+	}
+}
+
+// start begins a new incarnation.
+func (n *node) start() {
+	s := n.sim
+	s.active = n
+	p := &process{node: n, clockOrigin: s.drawDuration(1000 * time.Hour), timerAt: monotonic.Never, reporter: emulator.NewCounterReporter(&n.status)}
+	n.process = p
+	n.disk.SetHook(p.waitForSync)
+	var seed [32]byte
+	_, _ = s.source.Read(seed[:]) // Read never fails.
+	config := s.fleet.Configure(&s.fleet.Members[n.Index])
+	var err error
+	p.engine, err = engine.New(p.getTime(), engine.Config{
+		Credentials: &config.Credentials, Capabilities: config.Capabilities, Rosters: config.Rosters, Relays: config.Relays,
+		Limits: config.Limits, FS: n.disk, Random: rand.NewChaCha8(seed), WallTime: n.getWallTime, Logger: n.logger,
+	})
+	if err != nil {
+		panic(fmt.Errorf("start: %w", err))
+	}
+	n.application.start(p)
+	p.wake()
+}
+
+// kill ends the process at once. Its unfinished jobs no longer reach the node's disk.
+func (n *node) kill() {
+	p := n.process
+	n.reportCounters()
+	n.disk = n.disk.Clone()
+	n.abandonJobs()
+	n.process = nil
+	n.link.Monitor.ConsumeUpTo(n.link.Monitor.GetEnqueuedBytes())
+	p.breakAttempts(func(*attempt) bool { return true })
+}
+
+func (n *node) getWallTime() time.Time {
+	return wallEpoch.Add(n.sim.now.Sub(bootTime) + time.Duration(n.link.Faults.ClockOffset.Load()))
+}
+
+func (n *node) isReady() bool {
+	return n.process != nil && n.process.engine.GetHealth(n.process.getTime()).Ready
+}
+
+func (n *node) reportCounters() {
+	if p := n.process; p != nil {
+		counters := p.engine.GetCounters()
+		p.reporter.Report(n.sim.now, emulator.Counters{
+			PayloadBytes: counters.PayloadBytes, DistinctPayloadBytes: counters.DistinctPayloadBytes,
+			WANPayloadBytes: counters.WANPayloadBytes, DistinctWANPayloadBytes: counters.DistinctWANPayloadBytes,
+			ReceiptFrames: counters.ReceiptFrames,
+		})
+	}
+}
+
+func (p *process) getTime() monotonic.Time { return p.node.sim.now.Add(p.clockOrigin) }
+
+func (p *process) isAlive() bool { return p.node.process == p }
+
+// wake makes the engine advance at the end of this tick.
+func (p *process) wake() {
+	s := p.node.sim
+	if s.active = p.node; !p.isWoken {
+		p.isWoken, s.woken = true, append(s.woken, p.node)
+	}
+}
+
+// handleInput runs input in the process: now, when it resumes, or never if it has died.
+func (p *process) handleInput(input func()) {
+	switch {
+	case !p.isAlive():
+	case p.isPaused:
+		p.deferred = append(p.deferred, input)
+	default:
+		p.wake()
+		input()
+	}
+}
+
+func (p *process) resume() {
+	deferred := p.deferred
+	p.isPaused, p.isStoppingBeforeSend, p.deferred = false, false, nil
+	p.wake()
+	for _, input := range deferred {
+		input()
+	}
+}
+
+// fire is the engine's timer. A timer that an earlier one has replaced does nothing.
+func (p *process) fire() {
+	if p.timerAt == p.node.sim.now {
+		p.timerAt = monotonic.Never
+		if p.isAlive() && !p.isPaused {
+			p.wake()
+		}
+	}
+}
+
+// advance ends a batch of inputs.
+func (n *node) advance() {
+	p, s := n.process, n.sim
+	if p == nil || !p.isWoken {
+		return
+	}
+	if p.isWoken = false; p.isPaused {
+		return
+	}
+	s.active = n
+	n.application.readEntries(p)
+	output := p.engine.Advance(p.getTime())
+	p.send(output.Datagrams)
+	for _, submitted := range output.Jobs {
+		p.startJob(submitted)
+	}
+	p.setTimer(output.Deadline)
+	if s.now >= p.nextReportAt {
+		p.nextReportAt = s.now - s.now%monotonic.Time(emulator.ReportInterval) + monotonic.Time(emulator.ReportInterval)
+		n.reportCounters()
+	}
+}
+
+func (p *process) send(datagrams []datagram.Datagram) {
+	network, from := &p.node.sim.network, p.node.Index
+	if p.isStoppingBeforeSend && len(datagrams) > 0 {
+		p.isPaused = true
+		for _, held := range datagrams {
+			held.Data = slices.Clone(held.Data)
+			p.deferred = append(p.deferred, func() { network.offer(from, held) })
+		}
+		return
+	}
+	for _, offered := range datagrams {
+		network.offer(from, offered)
+	}
+}
+
+func (p *process) setTimer(deadline monotonic.Time) {
+	s := p.node.sim
+	if p.overdueCount++; deadline > p.getTime() {
+		p.overdueCount = 0
+	} else if p.overdueCount > maxOverdueCount {
+		panic(fmt.Sprintf("Advance returned a deadline that is not in the future %d times in a row", maxOverdueCount))
+	}
+	if p.engine.Inbox().HasEntries() {
+		deadline = p.getTime()
+	}
+	if deadline == monotonic.Never {
+		return
+	}
+	if at := s.roundUp(deadline.Add(-p.clockOrigin)); at < p.timerAt {
+		p.timerAt = at
+		s.schedule(at, p)
+	}
+}

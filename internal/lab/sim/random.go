@@ -1,0 +1,112 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/kernwick/kernwick/internal/lab/report"
+	"github.com/kernwick/kernwick/internal/lab/scenario"
+)
+
+// ExecuteRandom simulates the fleet, traffic, faults and noise that seed
+// determines. It checks safety throughout, and that nothing stays pending
+// afterwards. If description is not nil, it first writes there what it drew.
+func ExecuteRandom(ctx context.Context, seed uint64, options Options, description io.Writer) (*report.Report, error) {
+	generator := newGenerator(seed)
+	simulation, err := newSimulation(generator.scenario, options)
+	if err != nil {
+		return nil, err
+	}
+	plan := generator.scenario.BuildPlan()
+	plan.Faults, simulation.network.noise = generator.drawFaults(simulation.voters), generator.drawNoise()
+	if description != nil {
+		simulation.describe(description, plan)
+	}
+	return simulation.execute(ctx, plan)
+}
+
+// Outcome is the result of one random run. Either Report or Err is set.
+type Outcome struct {
+	Seed   uint64
+	Report *report.Report
+	Err    error
+}
+
+// HasPassed reports whether the run finished without a violation or a failure.
+func (o *Outcome) HasPassed() bool { return o.Err == nil && o.Report.Passed }
+
+// ExecuteRandomRuns runs runCount consecutive seeds on all cores. It calls handle for each, one call at a time.
+func ExecuteRandomRuns(ctx context.Context, firstSeed uint64, runCount int, handle func(*Outcome)) error {
+	var startedCount atomic.Int64
+	var mutex sync.Mutex
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for number := startedCount.Add(1); number <= int64(runCount); number = startedCount.Add(1) {
+				outcome := &Outcome{Seed: firstSeed + uint64(number-1)}
+				if outcome.Report, outcome.Err = ExecuteRandom(ctx, outcome.Seed, Options{}, nil); ctx.Err() != nil {
+					return
+				}
+				mutex.Lock()
+				handle(outcome)
+				mutex.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	return context.Cause(ctx)
+}
+
+func (s *simulation) joinNames(nodes []int) string {
+	var names []string
+	for _, index := range nodes {
+		names = append(names, s.nodes[index].Name)
+	}
+	return strings.Join(names, " ")
+}
+
+func (s *simulation) describe(output io.Writer, plan *scenario.Plan) {
+	fmt.Fprintf(output, "wan %+v\nnoise %+v\n", s.scenario.WAN, s.network.noise)
+	for _, class := range s.scenario.Classes {
+		fmt.Fprintf(output, "class %+v\n", *class)
+	}
+	for index, site := range s.scenario.Sites {
+		counts := map[string]int{}
+		for _, member := range s.scenario.ListSiteNodes(index) {
+			counts[member.Class.Name]++
+		}
+		fmt.Fprintf(output, "site %s: %d zones, nodes %v, voters %s\n", site.Name, len(site.Zones), counts, s.joinNames(s.voters[index]))
+	}
+	for _, traffic := range s.scenario.Traffic {
+		fmt.Fprintf(output, "traffic %+v\n", traffic)
+	}
+	for _, event := range plan.Faults {
+		targets := s.joinNames(event.Nodes)
+		for _, site := range event.Sites {
+			targets += s.scenario.Sites[site].Name
+		}
+		for _, site := range event.LeaderSites {
+			targets += "the leader of " + s.scenario.Sites[site].Name
+		}
+		length := "for good"
+		if event.For > 0 {
+			length = "for " + event.For.String()
+		}
+		fmt.Fprintf(output, "fault at %v %s: %s %s\n", event.At, length, event.Action, targets)
+	}
+}
+
+// GetFirstCause returns one line that says why the run failed.
+func (o *Outcome) GetFirstCause() string {
+	if o.Err != nil {
+		line, _, _ := strings.Cut(o.Err.Error(), "\n")
+		return line
+	}
+	return slices.Concat(o.Report.ViolationDetails, o.Report.Failures)[0]
+}

@@ -1,0 +1,102 @@
+package sim
+
+import (
+	"log/slog"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/lab/report"
+	"github.com/kernwick/kernwick/internal/lab/scenario"
+)
+
+func TestSmallScenarioPasses(t *testing.T) {
+	t.Parallel()
+	small, err := scenario.Load("../../../scenarios/small.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	result, err := Execute(t.Context(), small, Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if evidence := result.Evidence; !result.Passed || evidence.ClearAnswers == 0 || evidence.AuditedDeliveries == 0 {
+		t.Errorf("evidence %+v, failures:\n%s", evidence, strings.Join(slices.Concat(result.ViolationDetails, result.Failures), "\n"))
+	}
+}
+
+func TestRandomRunsPass(t *testing.T) {
+	t.Parallel()
+	runCount := 24
+	if testing.Short() {
+		runCount = 6
+	}
+	err := ExecuteRandomRuns(t.Context(), 0, runCount, func(outcome *Outcome) {
+		if !outcome.HasPassed() {
+			t.Errorf("%s\nreplay: kernwick lab sim --random --seed %d --log info", outcome.GetFirstCause(), outcome.Seed)
+		}
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestSeedReproducesARun(t *testing.T) {
+	t.Parallel()
+	execute := func(seed uint64) (*report.Report, string) {
+		var log strings.Builder
+		result, err := ExecuteRandom(t.Context(), seed, Options{Log: &log, LogLevel: slog.LevelDebug}, &log)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return result, log.String()
+	}
+	for seed := range uint64(3) {
+		firstResult, firstLog := execute(seed)
+		if secondResult, secondLog := execute(seed); firstLog != secondLog || !reflect.DeepEqual(firstResult, secondResult) {
+			t.Errorf("two runs of seed %d differ", seed)
+		}
+	}
+}
+
+func TestRandomFaultsLeaveEachLedgerAMajority(t *testing.T) {
+	for seed := range uint64(100) {
+		generator := newGenerator(seed)
+		simulation, err := newSimulation(generator.scenario, Options{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		events := generator.drawFaults(simulation.voters)
+		for _, voters := range simulation.voters {
+			for _, start := range events {
+				failedCount := 0
+				for _, event := range events {
+					isActive := event.At <= start.At && (event.For == 0 || start.At <= event.At+event.For)
+					if isActive && event.Action != scenario.ActionClockSkew && len(event.Nodes) == 1 && slices.Contains(voters, event.Nodes[0]) {
+						failedCount++
+					}
+				}
+				if 2*failedCount >= len(voters) {
+					t.Errorf("seed %d fails %d of voters %v at %v", seed, failedCount, voters, start.At)
+				}
+			}
+		}
+	}
+}
+
+func TestClockFiresEventsInOrder(t *testing.T) {
+	virtual := &clock{now: bootTime}
+	var fired []time.Duration
+	delays := []time.Duration{wheelSize*tick + tick, 0, 3 * wheelSize * tick, tick + 1, wheelSize * tick}
+	for _, delay := range delays {
+		virtual.scheduleAfter(delay, func() { fired = append(fired, virtual.now.Sub(bootTime)) })
+	}
+	for range 4 * wheelSize {
+		virtual.runTick()
+	}
+	if expected := []time.Duration{tick, 2 * tick, wheelSize * tick, wheelSize*tick + tick, 3 * wheelSize * tick}; !slices.Equal(fired, expected) {
+		t.Errorf("events fired at %v, expected %v", fired, expected)
+	}
+}
