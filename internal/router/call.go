@@ -26,8 +26,14 @@ type call struct {
 	abort func()
 }
 
+// isStream is false for a clearance watch, whose heartbeats already expose a silence.
+func (c *call) isStream() bool {
+	return c.request.Events != nil || c.request.Status != nil && c.request.Status.Watch
+}
+
 // Call sends request to the leader of site until it is answered or cancelled.
-// The responses never have the code NotLeader.
+// The responses never have the code NotLeader. A stream of states ends with
+// Unavailable when no leader is reachable.
 func (r *Router) Call(now monotonic.Time, site string, request *ledger.Request, respond func(*ledger.Response)) (cancel func()) {
 	r.now = now
 	if r.config.Directory.Get(site) == nil {

@@ -15,7 +15,7 @@ import (
 const (
 	// routeIdleTimeout is how long the links of an unused route stay open.
 	routeIdleTimeout = 5 * time.Minute
-	// streamTimeout is how long an event stream waits for a leader. Its silence
+	// streamTimeout is how long a stream of states waits for a leader. Its silence
 	// would otherwise look like "no change" on a gateway that is cut off.
 	streamTimeout = 750 * time.Millisecond
 )
@@ -134,7 +134,7 @@ func (r *Router) tickRoutes(now monotonic.Time) {
 
 func (r *Router) interruptStreams(leaderless *route) {
 	for _, id := range slices.Sorted(maps.Keys(leaderless.calls)) {
-		if stream := leaderless.calls[id]; stream != nil && stream.request.Events != nil {
+		if stream := leaderless.calls[id]; stream != nil && stream.isStream() {
 			r.finish(stream)
 			stream.abort()
 			fail(stream.respond, ledger.Unavailable, "", r.config.Self.Name+" cannot reach a leader of the ledger of site "+leaderless.site)
