@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick"
+	"github.com/kernwick/kernwick/internal/aio"
 )
 
 const (
@@ -25,65 +26,68 @@ const (
 // Run appends a line to the log at logPath for each entry of node, until ctx
 // ends or the node stops. It resumes after the entries that the log already has.
 func Run(ctx context.Context, node *kernwick.Node, logPath string) error {
-	file, cursor, err := recoverLog(logPath)
+	writer, err := recoverLog(logPath)
 	if err != nil {
 		return fmt.Errorf("application log %s: %w", logPath, err)
 	}
-	defer file.Close()
-	subscription, err := node.Subscribe(cursor)
+	subscription, err := node.Subscribe(writer.cursor)
 	if err != nil {
-		return err
+		return errors.Join(err, writer.file.Close())
 	}
-	writer := &logWriter{file: file, cursor: cursor, scheduled: make(chan struct{}, 1)}
 	// The last incarnation may have been killed between a line and its commit.
-	if len(cursor.IDs()) > 0 {
+	if writer.size > 0 {
 		writer.scheduleCommit()
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	committerResult := make(chan error)
+	defer cancel()
 	go func() {
-		err := writer.runCommitter(ctx, node)
+		writer.runCommitter(ctx, node)
 		cancel()
-		committerResult <- err
 	}()
 	err = writer.logEntries(ctx, subscription)
-	cancel()
-	return errors.Join(err, <-committerResult, writer.commit(node))
+	return errors.Join(err, writer.commit(node, true))
 }
 
-// recoverLog opens the log for appending, cuts off a torn tail, and returns the cursor that follows its entries.
-func recoverLog(path string) (*os.File, kernwick.Cursor, error) {
-	var cursor kernwick.Cursor
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o644)
+// logWriter uses package aio, as the node does, so that the lab adds few wake-ups to those that it measures.
+type logWriter struct {
+	file *os.File
+	// size is the length of file.
+	size int64
+	// scheduled holds a value while a commit is due. An idle application therefore never wakes.
+	scheduled chan struct{}
+
+	cursorMutex sync.Mutex
+	// cursor follows every line that has been written.
+	cursor kernwick.Cursor
+
+	commitMutex sync.Mutex
+	// commitErr is the first failure, or os.ErrClosed after the last commit. A failed sync is never retried.
+	commitErr error
+}
+
+// recoverLog opens the log, cuts off a torn tail, and recovers the cursor that follows its entries.
+func recoverLog(path string) (*logWriter, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o644)
 	if err != nil {
-		return nil, cursor, err
+		return nil, err
 	}
-	validBytes, err := parseLog(file, func(record *Record) (err error) {
+	writer := &logWriter{file: file, scheduled: make(chan struct{}, 1)}
+	writer.size, err = parseLog(file, func(record *Record) (err error) {
 		id := kernwick.ID{Sender: record.Sender, Epoch: record.Epoch, Sequence: record.LastSequence}
 		if !record.Gap {
 			id, err = kernwick.ParseID(record.ID)
 		}
-		cursor.Advance(id)
+		writer.cursor.Advance(id)
 		return err
 	})
 	// A real power loss can leave zeros among the unsynced lines, which were never committed.
 	if err == nil || errors.Is(err, errInvalidLine) {
-		err = file.Truncate(validBytes)
+		err = file.Truncate(writer.size)
 	}
 	if err != nil {
-		return nil, cursor, errors.Join(err, file.Close())
+		return nil, errors.Join(err, file.Close())
 	}
-	return file, cursor, nil
-}
-
-type logWriter struct {
-	file *os.File
-	// scheduled holds a value while a commit is due. An idle application therefore never wakes.
-	scheduled chan struct{}
-
-	mutex sync.Mutex
-	// cursor follows every line that has been written.
-	cursor kernwick.Cursor
+	return writer, nil
 }
 
 func (w *logWriter) logEntries(ctx context.Context, subscription *kernwick.Subscription) error {
@@ -103,14 +107,22 @@ func (w *logWriter) logEntries(ctx context.Context, subscription *kernwick.Subsc
 			return err
 		}
 		line = record.appendLine(line[:0])
-		if _, err := w.file.Write(line); err != nil {
+		if err := w.appendLine(line, entry.ID); err != nil {
 			return err
 		}
-		w.mutex.Lock()
-		w.cursor.Advance(entry.ID)
-		w.mutex.Unlock()
-		w.scheduleCommit()
 	}
+}
+
+func (w *logWriter) appendLine(line []byte, id kernwick.ID) error {
+	if _, err := aio.WriteAt(w.file, line, w.size); err != nil {
+		return err
+	}
+	w.size += int64(len(line))
+	w.cursorMutex.Lock()
+	w.cursor.Advance(id)
+	w.cursorMutex.Unlock()
+	w.scheduleCommit()
+	return nil
 }
 
 func (w *logWriter) scheduleCommit() {
@@ -120,38 +132,45 @@ func (w *logWriter) scheduleCommit() {
 	}
 }
 
-func (w *logWriter) runCommitter(ctx context.Context, node *kernwick.Node) error {
+// runCommitter returns when ctx has ended or a commit has failed.
+func (w *logWriter) runCommitter(ctx context.Context, node *kernwick.Node) {
 	for {
 		select {
 		case <-w.scheduled:
 		case <-ctx.Done():
-			return nil
+			return
 		}
-		select {
-		case <-time.After(commitDelay):
-		case <-ctx.Done():
-			return nil
-		}
+		aio.Sleep(commitDelay)
 		// This commit covers the entries that arrived during the delay.
 		select {
 		case <-w.scheduled:
 		default:
 		}
-		if err := w.commit(node); err != nil {
-			return err
+		if w.commit(node, false) != nil {
+			return
 		}
 	}
 }
 
-// commit makes the lines durable first, because the node then deletes their messages.
-func (w *logWriter) commit(node *kernwick.Node) error {
-	w.mutex.Lock()
+// commit makes the lines durable first, because the node then deletes their messages. If isLast, it closes the log.
+func (w *logWriter) commit(node *kernwick.Node, isLast bool) error {
+	w.commitMutex.Lock()
+	defer w.commitMutex.Unlock()
+	w.cursorMutex.Lock()
 	cursor := w.cursor.Clone()
-	w.mutex.Unlock()
-	if err := w.file.Sync(); err != nil {
-		return err
+	w.cursorMutex.Unlock()
+	if w.commitErr == nil {
+		w.commitErr = aio.SyncData(w.file)
 	}
-	return node.Commit(cursor)
+	if w.commitErr == nil {
+		w.commitErr = node.Commit(cursor)
+	}
+	err := w.commitErr
+	if isLast {
+		w.commitErr = os.ErrClosed
+		return errors.Join(err, w.file.Close())
+	}
+	return err
 }
 
 // Recorder turns entries into records. The zero value is ready for use.

@@ -3,6 +3,7 @@ package application
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"maps"
 	"os"
 	"path/filepath"
@@ -50,11 +51,13 @@ func TestRecoveryCutsATornTail(t *testing.T) {
 		if err := os.WriteFile(path, slices.Concat(complete, tail), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		file, cursor, err := recoverLog(path)
-		if err != nil || cursor.String() != expected.String() {
-			t.Fatalf("a tail of %d B gives the cursor %s and the error %v, expected %s", len(tail), cursor, err, expected)
+		writer, err := recoverLog(path)
+		if err != nil {
+			t.Fatal(err)
+		} else if writer.cursor.String() != expected.String() {
+			t.Fatalf("a tail of %d B gives the cursor %s, expected %s", len(tail), writer.cursor, expected)
 		}
-		if _, err := file.Write(line); err != nil || file.Close() != nil {
+		if err := errors.Join(writer.appendLine(line, testID), writer.file.Close()); err != nil {
 			t.Fatal(err)
 		}
 		if content, _ := os.ReadFile(path); !bytes.Equal(content, slices.Concat(complete, line)) {

@@ -14,6 +14,9 @@ import (
 type Usage struct {
 	// CPU is user plus system time. EmulatorCPU is the part of it that the link emulator's own code took.
 	CPU, EmulatorCPU time.Duration
+	// MachineCPU is the busy time of the whole machine since it booted. Unlike CPU, it includes
+	// the kernel workers that run the nodes' syncs, and also the lab and every other program.
+	MachineCPU time.Duration
 	// MaxRSSBytes is the peak resident memory of any node, by class. MaxPrivateBytes leaves out the
 	// binary and other mapped files. The memory of a shared process is divided by its number of nodes.
 	MaxRSSBytes, MaxPrivateBytes map[string]uint64
@@ -24,6 +27,7 @@ type Usage struct {
 // GetUsage may be called at any time, also after Stop.
 func (c *Cluster) GetUsage() Usage {
 	usage := Usage{MaxRSSBytes: map[string]uint64{}, MaxPrivateBytes: map[string]uint64{}, Counters: make([]emulator.Counters, len(c.Nodes))}
+	usage.MachineCPU = readMachineCPU()
 	for _, measured := range c.processes {
 		sample, class, nodeCount := measured.sampleUsage(), c.Nodes[measured.nodes[0]].Class, uint64(len(measured.nodes))
 		usage.CPU += sample.cpu
@@ -76,4 +80,13 @@ func readProcessStatus(pid int) map[string]string {
 		fields[key] = strings.TrimSpace(value)
 	}
 	return fields
+}
+
+// readMachineCPU sums the user, nice, system, irq and softirq columns of /proc/stat.
+func readMachineCPU() time.Duration {
+	const tickDuration = 10 * time.Millisecond
+	content, _ := os.ReadFile("/proc/stat")
+	var user, nice, system, idle, ioWait, irq, softIRQ int64
+	_, _ = fmt.Sscanf(string(content), "cpu %d %d %d %d %d %d %d", &user, &nice, &system, &idle, &ioWait, &irq, &softIRQ) // Start has checked /proc.
+	return time.Duration(user+nice+system+irq+softIRQ) * tickDuration
 }

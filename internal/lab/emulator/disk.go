@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/aio"
 	"github.com/kernwick/kernwick/internal/store"
 )
 
@@ -83,7 +84,7 @@ func (d *Disk) syncSlowly(syncDevice func() error) error {
 	defer d.syncMutex.Unlock()
 	startedAt := time.Now()
 	err := syncDevice()
-	time.Sleep(d.node.Fsync - time.Since(startedAt))
+	aio.Sleep(d.node.Fsync - time.Since(startedAt))
 	return err
 }
 
