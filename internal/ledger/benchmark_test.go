@@ -16,7 +16,7 @@ import (
 // newFleetFixture has 60 sites of 633 members.
 func newFleetFixture(b *testing.B) *fixture {
 	f := newSizedFixture(b, 60, 629)
-	f.limits.MaxMessageCount = math.MaxInt32
+	f.limits.MaxMessageCount, f.limits.MaxMessageMemoryBytes = math.MaxInt32, 1<<40
 	return f
 }
 

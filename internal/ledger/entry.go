@@ -50,6 +50,16 @@ type delivery struct {
 
 func (e *entry) getSerial() message.Serial { return e.header.ID.Serial }
 
+// estimateMemory approximates the bytes that e takes, with its index entries and feed records. BenchmarkMemory gives the constants.
+func (e *entry) estimateMemory() uint64 {
+	const messageBytes, siteBytes, attributeBytes = 400, 170, 32
+	total := messageBytes + siteBytes*len(e.progress.deliveries)
+	for _, attribute := range e.header.Attributes {
+		total += attributeBytes + len(attribute.Key) + len(attribute.Value)
+	}
+	return uint64(total)
+}
+
 // getOutcome is the completion test.
 func (e *entry) getOutcome(level Level) Outcome {
 	confirmedCount := e.progress.deliveredCount
@@ -117,6 +127,7 @@ func (s *state) indexEntry(origin *sender, e *entry) {
 	if e.key != (idempotencyKey{}) {
 		s.keys[e.key] = e
 	}
+	s.memoryBytes += e.estimateMemory()
 	if !e.progress.isExpired {
 		s.retainedBytes += uint64(e.header.Size)
 	}

@@ -139,6 +139,7 @@ func isPurged(e *entry) bool { return e.isPurged }
 
 func (s *state) forgetMessage(origin *sender, e *entry) {
 	e.isPurged = true
+	s.memoryBytes -= e.estimateMemory()
 	delete(s.keys, e.key)
 	if subject := e.header.Subject; len(origin.subjects) > maxSubjectCount && origin.subjects[subject] == e.getSerial() &&
 		!slices.Contains(s.own.getRoster().Zones, subject) {

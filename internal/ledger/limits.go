@@ -42,11 +42,13 @@ type Limits struct {
 	MaxPayloadBytes uint64
 	// MaxRetainedBytes bounds the payloads of all unexpired messages of the site's senders. Default 16 GiB.
 	MaxRetainedBytes uint64
-	// MaxMessageCount bounds the messages that are not yet purged. Each takes
-	// about 600 bytes of memory on each voter, plus 200 per target site. Default 250,000.
+	// MaxMessageCount bounds the messages that are not yet purged. Default 1,000,000.
 	MaxMessageCount int
-	// SafetyReservePercent is the share of MaxRetainedBytes, MaxMessageCount and
-	// MaxSenderCount that only safety messages may use. Default 10.
+	// MaxMessageMemoryBytes bounds the estimated memory of those messages on each voter:
+	// 400 bytes and the attributes for each, and 170 bytes for each of its target sites. Default 192 MiB.
+	MaxMessageMemoryBytes uint64
+	// SafetyReservePercent is the share of the three limits above, and of
+	// MaxSenderCount, that only safety messages may use. Default 10.
 	SafetyReservePercent int
 	// MaxSenderCount bounds the senders of the site, which are never forgotten. Default 4,096.
 	MaxSenderCount int
@@ -64,7 +66,8 @@ type Limits struct {
 func (l Limits) WithDefaults() Limits {
 	l.MaxPayloadBytes = cmp.Or(l.MaxPayloadBytes, 64<<20)
 	l.MaxRetainedBytes = cmp.Or(l.MaxRetainedBytes, 16<<30)
-	l.MaxMessageCount = cmp.Or(l.MaxMessageCount, 250_000)
+	l.MaxMessageCount = cmp.Or(l.MaxMessageCount, 1_000_000)
+	l.MaxMessageMemoryBytes = cmp.Or(l.MaxMessageMemoryBytes, 192<<20)
 	l.SafetyReservePercent = cmp.Or(l.SafetyReservePercent, 10)
 	l.MaxSenderCount = cmp.Or(l.MaxSenderCount, 4096)
 	l.MaxRetention = cmp.Or(l.MaxRetention, 30*24*time.Hour)

@@ -13,15 +13,18 @@ import (
 
 // capacity is the part of the leader's Limits that a message of one priority may use.
 type capacity struct {
-	_                         struct{} `cbor:",toarray"`
-	RetainedBytes             uint64
-	MessageCount, SenderCount int
+	_                          struct{} `cbor:",toarray"`
+	RetainedBytes, MemoryBytes uint64
+	MessageCount, SenderCount  int
 }
 
 func (l *Limits) getCapacity(priority message.Priority) capacity {
-	limit := capacity{RetainedBytes: l.MaxRetainedBytes, MessageCount: l.MaxMessageCount, SenderCount: l.MaxSenderCount}
+	limit := capacity{
+		RetainedBytes: l.MaxRetainedBytes, MemoryBytes: l.MaxMessageMemoryBytes, MessageCount: l.MaxMessageCount, SenderCount: l.MaxSenderCount,
+	}
 	if priority != message.Safety {
 		limit.RetainedBytes -= limit.RetainedBytes * uint64(l.SafetyReservePercent) / 100
+		limit.MemoryBytes -= limit.MemoryBytes * uint64(l.SafetyReservePercent) / 100
 		limit.MessageCount -= limit.MessageCount * l.SafetyReservePercent / 100
 		limit.SenderCount -= limit.SenderCount * l.SafetyReservePercent / 100
 	}
@@ -119,6 +122,9 @@ func (s *state) checkCapacity(request *Publish, limit capacity) *Error {
 	case len(s.entries) >= limit.MessageCount:
 		return errorf(NoCapacity, "retention", "site %s holds %d messages, and the limit for priority %s is %d",
 			s.siteName, len(s.entries), request.Priority, limit.MessageCount)
+	case s.memoryBytes >= limit.MemoryBytes:
+		return errorf(NoCapacity, "retention", "the %d messages of site %s take %d bytes of memory, and the limit for priority %s is %d",
+			len(s.entries), s.siteName, s.memoryBytes, request.Priority, limit.MemoryBytes)
 	case s.senders[request.Sender] == nil && len(s.senders) >= limit.SenderCount:
 		return errorf(NoCapacity, "sender", "sender %q exceeds the limit of %d senders of site %s for priority %s",
 			request.Sender, limit.SenderCount, s.siteName, request.Priority)

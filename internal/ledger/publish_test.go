@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -103,7 +104,7 @@ func TestIfLatestRejectsADelayedReopen(t *testing.T) {
 }
 
 func TestCapacityKeepsAReserveForSafety(t *testing.T) {
-	for name, limits := range map[string]Limits{"bytes": {MaxRetainedBytes: 70}, "messages": {MaxMessageCount: 10}} {
+	for name, limits := range map[string]Limits{"bytes": {MaxRetainedBytes: 70}, "messages": {MaxMessageCount: 10}, "memory": {MaxMessageMemoryBytes: 7000}} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			f.limits = limits.WithDefaults()
@@ -140,6 +141,25 @@ func TestOnlySitesWhosePositionsMatterAreResolved(t *testing.T) {
 	request.Resolved = []SiteTargets{{Site: "s01", RosterVersion: 9, Targets: memberset.Of(robot3), Required: memberset.Of(robot3)}}
 	status := f.mustGetStatus(f.mustPublish(request))
 	expectEqual(t, "targets and version", []int{3, 9}, []int{status.Targets.Total, int(status.Sites[1].RosterVersion)})
+}
+
+func TestResolveSeesAcknowledgedPositions(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	c.mustCall(&Request{SetPositions: &SetPositions{Positions: map[string][]string{"s00-robot-1": {"z0"}}}})
+	expectEqual(t, "targets",
+		&SiteTargets{Site: "s00", RosterVersion: 1, Targets: memberset.Of(scanner, robot0, robot1, robot2), Required: memberset.Of(scanner)},
+		c.mustCall(&Request{Resolve: &Resolve{To: "zone=z0", Require: "class=scanner"}}).Resolved)
+}
+
+func TestEnumNamesMatchTheHTTPAPI(t *testing.T) {
+	outcome, _ := ParseOutcome("failed")
+	state, _ := ParsePeerState("delivered")
+	level, _ := ParseLevel("applied")
+	expectEqual(t, "parsed", []bool{true, true, true}, []bool{outcome == OutcomeFailed, state == PeerDelivered, level == LevelApplied})
+	expectEqual(t, "formatted", "complete refused expired unreachable", fmt.Sprint(OutcomeComplete, PeerRefused, ReasonExpired, Unreachable))
+	if _, err := ParseLevel("read"); err == nil || !strings.Contains(err.Error(), `level "read"`) {
+		t.Errorf("error is %v, expected one that names the parameter and the value", err)
+	}
 }
 
 func TestThresholdRoundsUp(t *testing.T) {

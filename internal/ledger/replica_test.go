@@ -61,12 +61,13 @@ func TestIsolatedLeaderNeverAnswersClear(t *testing.T) {
 	c := newTestCluster(t, Limits{})
 	query := c.publishConfirmedClosure()
 	watch := c.call(&Request{Clearance: &ClearanceQuery{ID: query.ID, Zone: "z0", Watch: true}})
+	events := c.call(&Request{Events: &EventsQuery{ID: query.ID}})
 	isolated := c.waitForLeader()
 	isolated.isIsolated = true
 	read, write := isolated.submit(&Request{Clearance: query}), isolated.submit(&Request{Publish: newClosure("z1")})
 	c.mustCall(&Request{SetPositions: &SetPositions{Positions: map[string][]string{"s00-robot-1": {"z0"}}}})
 	c.runFor(5 * time.Second)
-	for _, log := range []*responseLog{read, write, watch} {
+	for _, log := range []*responseLog{read, write, watch, events} {
 		expectError(t, log.getLast().Err, NotLeader, "")
 	}
 	expectEqual(t, "responses of the watch", 2, len(watch.responses))

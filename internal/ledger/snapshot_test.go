@@ -75,6 +75,7 @@ func TestRestoredSnapshotBehavesLikeTheOriginal(t *testing.T) {
 		expectEqual(t, "snapshots", serializeView(t, original.captureSnapshot()), serializeView(t, restored.captureSnapshot()))
 		expectEqual(t, "reads", original.describeAllMessages(), restored.describeAllMessages())
 		expectEqual(t, "retained bytes", original.retainedBytes, restored.retainedBytes)
+		expectEqual(t, "memory bytes", original.memoryBytes, restored.memoryBytes)
 		for i, target := range original.sites {
 			expectEqual(t, "feed", target.feed.GetRecordsAfter(0), restored.sites[i].feed.GetRecordsAfter(0))
 		}

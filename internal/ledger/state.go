@@ -39,8 +39,9 @@ type state struct {
 	// expiries has the retained messages whose retention has started to run.
 	expiries expiryHeap
 	// expired has the expired messages in order of expiry.
-	expired       []*entry
-	retainedBytes uint64
+	expired []*entry
+	// retainedBytes sums the payloads of the retained messages, and memoryBytes estimateMemory of all.
+	retainedBytes, memoryBytes uint64
 
 	// generation counts snapshots. A progress of an earlier generation is shared with one and is copied on write.
 	generation uint32
