@@ -10,8 +10,8 @@ import (
 	"github.com/kernwick/kernwick/internal/yamlfile"
 )
 
-// ErrDecoderUnavailable, or an error that wraps it, is the result of a decoder
-// that cannot decide now. The message stays pending, and the node tries again.
+// ErrDecoderUnavailable is returned or wrapped by a decoder that cannot decide
+// now. The message stays pending, and the node tries again.
 var ErrDecoderUnavailable = inbox.ErrDecoderUnavailable
 
 // Decoder decides, before the node sends its receipt, whether the program can

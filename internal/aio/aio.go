@@ -7,7 +7,10 @@
 // lacks a feature, they make the ordinary call. journal/runtime.md has the measurements.
 package aio
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+	"syscall"
+)
 
 // maxInlineBytes bounds a read or a write during which the runtime cannot preempt the goroutine.
 const maxInlineBytes = 256 << 10
@@ -20,3 +23,10 @@ var allowsInlineWrites atomic.Bool
 // goroutine. Turn it on in a process that is only a leaf, which cannot confirm
 // anything during that delay anyway. See journal/runtime.md.
 func AllowInlineWrites() { allowsInlineWrites.Store(true) }
+
+// WakeMonitor makes an ordinary system call, which wakes the runtime's monitor
+// thread. While that sleeps, nothing preempts a goroutine that computes for long.
+func WakeMonitor() {
+	var status syscall.Stat_t
+	_ = syscall.Fstat(-1, &status) // It fails at once.
+}

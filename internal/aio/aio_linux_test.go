@@ -62,10 +62,10 @@ func TestErrorsAreReported(t *testing.T) {
 }
 
 func TestSleepNeverReturnsEarly(t *testing.T) {
-	for duration := range time.Duration(200) {
+	for duration := time.Duration(0); duration < 200*time.Microsecond; duration += time.Microsecond {
 		startedAt := time.Now()
-		if Sleep(duration * time.Microsecond); time.Since(startedAt) < duration*time.Microsecond {
-			t.Errorf("a sleep of %d microseconds took %s", duration, time.Since(startedAt))
+		if Sleep(duration); time.Since(startedAt) < duration {
+			t.Errorf("a sleep of %s took %s", duration, time.Since(startedAt))
 		}
 	}
 }

@@ -48,6 +48,7 @@ func (s *Subscription) Next(ctx context.Context) (inbox.Entry, error) {
 		}
 		select {
 		case <-s.signal:
+			ensurePreemption()
 		case <-ctx.Done():
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"sync/atomic"
 
 	"github.com/kernwick/kernwick/internal/aio"
 	"github.com/kernwick/kernwick/internal/identity"
@@ -17,12 +18,23 @@ const (
 	gatewayMemoryLimit = 448 << 20
 )
 
+var isDedicatedProcess atomic.Bool
+
+// ensurePreemption precedes the code of a program that embeds the node. On a single
+// processor, a long computation in that code would otherwise stop the protocol.
+func ensurePreemption() {
+	if !isDedicatedProcess.Load() && runtime.GOMAXPROCS(0) == 1 {
+		aio.WakeMonitor()
+	}
+}
+
 // TuneRuntime sets up the Go runtime for a process that is only a node of the
 // given role. GOMAXPROCS, GOGC and GOMEMLIMIT in the environment take precedence.
 //
 // With a second processor, each goroutine that becomes runnable wakes a thread
 // that searches for work, so everything but a gateway gets one.
 func TuneRuntime(role identity.Role) {
+	isDedicatedProcess.Store(true)
 	processorCount := 1
 	if role == identity.Leaf {
 		aio.AllowInlineWrites()

@@ -153,6 +153,7 @@ func (d *Daemon) startJob(next job.Job) {
 
 func (d *Daemon) runJob(next job.Job) {
 	defer d.runningJobs.Done()
+	ensurePreemption()
 	next.Run()
 	if d.runTurn(next.Finish) != nil {
 		// The node is closing. Its logs must still learn the result before they are closed.

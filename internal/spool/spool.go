@@ -96,15 +96,9 @@ func (s *Spool) Close() error { return s.hidden.Close() }
 
 // Write stores entry durably and returns the path of its file. After an error, the Spool must be opened again.
 func (s *Spool) Write(entry kernwick.Entry) (path string, err error) {
-	extension, content, size := gapExtension, io.Reader(nil), int64(0)
-	if message := entry.Message; message != nil {
-		extension, content, size = selectExtension(message.ContentType), message.Payload, message.Size
-	} else {
-		notice, err := json.Marshal(local.Describe(entry))
-		if err != nil {
-			return "", err
-		}
-		content, size = bytes.NewReader(append(notice, '\n')), int64(len(notice)+1)
+	extension, content, size, err := selectContent(entry)
+	if err != nil {
+		return "", err
 	}
 	next := state{Cursor: s.Cursor(), Count: s.state.Count + 1}
 	next.Cursor.Advance(entry.ID)
@@ -116,6 +110,16 @@ func (s *Spool) Write(entry kernwick.Entry) (path string, err error) {
 		return "", fmt.Errorf("store the cursor in %s: %w", s.directory, err)
 	}
 	return filepath.Join(s.directory, next.LastName), s.revealLastFile()
+}
+
+// selectContent returns the payload of a message, or a gap notice as JSON.
+func selectContent(entry kernwick.Entry) (extension string, content io.Reader, size int64, err error) {
+	if message := entry.Message; message != nil {
+		return selectExtension(message.ContentType), message.Payload, message.Size, nil
+	}
+	notice, err := json.Marshal(local.Describe(entry))
+	notice = append(notice, '\n')
+	return gapExtension, bytes.NewReader(notice), int64(len(notice)), err
 }
 
 // selectExtension never copies the sender's text into a file name.

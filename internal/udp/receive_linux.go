@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/kernwick/kernwick/internal/aio"
 	"github.com/kernwick/kernwick/internal/datagram"
 )
 
@@ -54,7 +55,9 @@ func (s *Socket) Receive(deadline time.Time) ([]datagram.Datagram, error) {
 	r := &s.receiver
 	if r.busyCount++; r.busyCount > maxBusyCount {
 		r.busyCount = 0
-		yieldProcessor()
+		// A saturated receiver must not starve other goroutines. The monitor preempts those in turn, and polls their sockets.
+		aio.WakeMonitor()
+		runtime.Gosched()
 	}
 	r.deadline, r.datagrams = deadline, r.datagrams[:0]
 	err := s.waiter.waitUntil(r.poll)
@@ -70,13 +73,6 @@ func (s *Socket) Receive(deadline time.Time) ([]datagram.Datagram, error) {
 
 // Wake makes the current Receive return, or else the next one.
 func (s *Socket) Wake() { s.waiter.wake() }
-
-// yieldProcessor keeps a saturated receiver from starving other goroutines. The
-// ordinary system call wakes the runtime's monitor thread, which preempts them in turn and polls their sockets.
-func yieldProcessor() {
-	_, _, _ = unix.Syscall(unix.SYS_GETPID, 0, 0, 0)
-	runtime.Gosched()
-}
 
 // poll reads the socket, and reports whether Receive should return.
 func (s *Socket) poll(uintptr) bool {
