@@ -28,11 +28,11 @@ type Directory struct {
 	gateways   map[string]dial.Target
 	generation uint64
 
-	peers        []*link.Link
-	changed      wire.RosterVersions
-	requestedAt  map[string]monotonic.Time
-	nextDigestAt monotonic.Time
-	digestCount  int
+	peers       []*link.Link
+	changed     wire.RosterVersions
+	requestedAt map[string]monotonic.Time
+	digestTimer monotonic.PeriodicTimer
+	digestCount int
 }
 
 // Open returns the newer of the stored and the genesis roster of each site.

@@ -108,11 +108,10 @@ func (d *Directory) Advance(now monotonic.Time) monotonic.Time {
 		}
 		d.changed = nil
 	}
-	if now >= d.nextDigestAt {
-		d.nextDigestAt = now.Add(digestInterval)
+	if d.digestTimer.IsDue(now, digestInterval) {
 		if d.digestCount++; len(d.peers) > 0 {
 			d.sendDigest(d.peers[d.digestCount%len(d.peers)])
 		}
 	}
-	return min(d.nextDigestAt, d.files.Advance(now))
+	return min(d.digestTimer.Deadline(), d.files.Advance(now))
 }

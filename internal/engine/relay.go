@@ -38,7 +38,7 @@ type relayRole struct {
 	// links has every established link, for revocation.
 	links               []*link.Link
 	directoryGeneration uint64
-	nextTickAt          monotonic.Time
+	tickTimer           monotonic.PeriodicTimer
 }
 
 func openRelayRole(now monotonic.Time, engine *Engine) (*relayRole, error) {
@@ -80,14 +80,13 @@ func openRelayRole(now monotonic.Time, engine *Engine) (*relayRole, error) {
 // advance runs the components in the order in which work flows: receipts into
 // the ledgers, records out of them, offers into the own inbox, writes to the disk.
 func (r *relayRole) advance(now monotonic.Time) monotonic.Time {
-	if now >= r.nextTickAt {
-		r.nextTickAt = now.Add(tickInterval)
+	if r.tickTimer.IsDue(now, tickInterval) {
 		r.router.Tick(now)
 		r.gossip.Tick(now)
 		r.payloads.Tick(now)
 	}
 	r.gossip.ForwardReceipts(now)
-	deadline := min(r.nextTickAt, r.router.Advance(now), r.directory.Advance(now))
+	deadline := min(r.tickTimer.Deadline(), r.router.Advance(now), r.directory.Advance(now))
 	if r.directoryGeneration != r.directory.Generation() {
 		r.applyRosters(now)
 	}

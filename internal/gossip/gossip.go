@@ -52,7 +52,7 @@ type Gossip struct {
 
 	needsUpstreams                        bool
 	routerGeneration, directoryGeneration uint64
-	digestTimer, replayTimer, reportTimer periodicTimer
+	digestTimer, replayTimer, reportTimer monotonic.PeriodicTimer
 	receiptFrameCount                     uint64
 	scratch                               []byte
 }
@@ -66,17 +66,6 @@ type peer struct {
 	sendable queue.Queue[*subscription]
 	// polls are answered once sendable is empty.
 	polls []wire.FeedPoll
-}
-
-type periodicTimer struct{ dueAt monotonic.Time }
-
-// isDue reports whether the timer has elapsed, and restarts it if so.
-func (t *periodicTimer) isDue(now monotonic.Time, interval time.Duration) bool {
-	if now < t.dueAt {
-		return false
-	}
-	t.dueAt = now.Add(interval)
-	return true
 }
 
 // New returns the gossip state of a relay that has no neighbors yet.
@@ -205,15 +194,15 @@ func (g *Gossip) Tick(now monotonic.Time) {
 			g.repair(now, existing)
 		}
 	}
-	if g.digestTimer.isDue(now, digestInterval) {
+	if g.digestTimer.IsDue(now, digestInterval) {
 		g.sendDigests()
 	}
-	if g.replayTimer.isDue(now, replayInterval) {
+	if g.replayTimer.IsDue(now, replayInterval) {
 		for _, served := range g.views {
 			served.server.ReplayClaims(now, "")
 		}
 	}
-	if g.reportTimer.isDue(now, time.Second) {
+	if g.reportTimer.IsDue(now, time.Second) {
 		g.needsUpstreams = true
 		g.closeIdleViews(now)
 		for _, served := range g.views {

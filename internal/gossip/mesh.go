@@ -35,7 +35,7 @@ type gatewayMesh struct {
 	dialSet   dial.Set
 	// rankings caches the order of gateways for each origin site.
 	rankings  map[string][]wire.RelayAddress
-	lagTimers map[string]*uplink.HoldTimer
+	lagTimers map[string]*monotonic.HoldTimer
 	isLagging map[string]bool
 	monitors  map[monitorKey]*uplink.Monitor
 }
@@ -53,12 +53,12 @@ func newGatewayMesh(now monotonic.Time, gossip *Gossip) *gatewayMesh {
 func (m *gatewayMesh) handleRosterChange(now monotonic.Time) {
 	config := m.gossip.config
 	m.gateways, m.rankings = nil, map[string][]wire.RelayAddress{}
-	m.lagTimers, m.isLagging = map[string]*uplink.HoldTimer{}, map[string]bool{}
+	m.lagTimers, m.isLagging = map[string]*monotonic.HoldTimer{}, map[string]bool{}
 	var names []string
 	for _, member := range config.Directory.Get(config.Self.Site).Members {
 		if member.Role == identity.Gateway && !member.Removed {
 			m.gateways = append(m.gateways, wire.RelayAddress{Name: member.Name, Weight: member.BytesPerSecond})
-			m.lagTimers[member.Name] = &uplink.HoldTimer{}
+			m.lagTimers[member.Name] = &monotonic.HoldTimer{}
 			names = append(names, member.Name)
 		}
 	}

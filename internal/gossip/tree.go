@@ -31,7 +31,7 @@ type relayTree struct {
 	// others has every other relay of the site, and neighbors the random ones that are dialed.
 	others, neighbors []dial.Target
 	dialSet           dial.Set
-	neighborTimer     periodicTimer
+	neighborTimer     monotonic.PeriodicTimer
 }
 
 func newRelayTree(gossip *Gossip) *relayTree {
@@ -89,7 +89,7 @@ func (t *relayTree) handleLinkChange() { t.selector.HandleLinkChange() }
 func (t *relayTree) advance(now monotonic.Time) monotonic.Time { return t.selector.Advance(now) }
 
 func (t *relayTree) tick(now monotonic.Time) {
-	if len(t.others) == 0 || !t.neighborTimer.isDue(now, neighborInterval) {
+	if len(t.others) == 0 || !t.neighborTimer.IsDue(now, neighborInterval) {
 		return
 	}
 	pool := t.gossip.config.Pool

@@ -3,6 +3,7 @@ package router
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/kernwick/kernwick/internal/dial"
 	"github.com/kernwick/kernwick/internal/ledger"
@@ -13,6 +14,9 @@ import (
 	"github.com/kernwick/kernwick/internal/wire"
 )
 
+// importInterval is the period at which a ledger and the directory exchange the rosters of all sites.
+const importInterval = 100 * time.Millisecond
+
 // hostedLedger is this gateway's replica of one site's ledger. It implements ledger.Host.
 type hostedLedger struct {
 	router    *Router
@@ -21,7 +25,8 @@ type hostedLedger struct {
 	voterSet  dial.Set
 	announced wire.Leadership
 	// roster is the last roster that the replica passed to the directory.
-	roster *roster.Roster
+	roster      *roster.Roster
+	importTimer monotonic.PeriodicTimer
 }
 
 // openLedgers opens a replica for each site whose roster names this node as a voter.
@@ -95,9 +100,10 @@ func (h *hostedLedger) advance(now monotonic.Time) monotonic.Time {
 func (h *hostedLedger) tick(now monotonic.Time) {
 	directory := h.router.config.Directory
 	h.router.config.Pool.Update(now, &h.voterSet, directory.ListGateways(h.replica.Voters()))
-	if !h.replica.IsLeader() {
+	if !h.importTimer.IsDue(now, importInterval) {
 		return
 	}
+	// Followers get the rosters too, because a forced recovery must not lose a removal that only gossip holds.
 	for _, gossiped := range directory.Rosters() {
 		h.replica.ImportRoster(now, gossiped)
 	}

@@ -74,18 +74,3 @@ func (m *Monitor) IsFresh(now monotonic.Time) bool {
 	isLate := m.unansweredSince != 0 && now.Sub(m.unansweredSince) > staleMargin
 	return m.answeredPollAt != 0 && !isLate && m.age <= m.usualAge+staleMargin
 }
-
-// HoldTimer measures for how long a condition has been true without interruption.
-type HoldTimer struct{ since monotonic.Time }
-
-// Update records the condition and reports whether it has held for duration.
-func (h *HoldTimer) Update(now monotonic.Time, condition bool, duration time.Duration) bool {
-	if !condition {
-		h.since = 0
-		return false
-	}
-	if h.since == 0 {
-		h.since = now
-	}
-	return now.Sub(h.since) >= duration
-}

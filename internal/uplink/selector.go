@@ -63,7 +63,7 @@ type Selector struct {
 	primary            *candidate
 	primaryLink        *link.Link
 
-	failoverTimer, returnTimer, rotationTimer HoldTimer
+	failoverTimer, returnTimer, rotationTimer monotonic.HoldTimer
 	rotationTimeout                           time.Duration
 	currentAt, deadline                       monotonic.Time
 	targets                                   []dial.Target
@@ -184,7 +184,7 @@ func (s *Selector) setPrimary(now monotonic.Time, next *candidate) {
 	s.primary = next
 	if previous := s.primaryLink; previous != nextLink {
 		s.primaryLink = nextLink
-		s.failoverTimer, s.returnTimer, s.rotationTimer = HoldTimer{}, HoldTimer{}, HoldTimer{}
+		s.failoverTimer, s.returnTimer, s.rotationTimer = monotonic.HoldTimer{}, monotonic.HoldTimer{}, monotonic.HoldTimer{}
 		s.config.HandlePrimaryChange(now, previous, nextLink)
 	}
 }
