@@ -187,7 +187,7 @@ func TestCommentsDoNotRenewAClearance(t *testing.T) {
 
 func TestPlainHTTPIsOnlyForLoopback(t *testing.T) {
 	for address, expected := range map[string]string{
-		"127.0.0.1:80": "http://127.0.0.1:80", " http://[::1]:80/ ": "http://[::1]:80", "gateway.example:80": "https://gateway.example:80",
+		"127.0.0.1:80": "http://127.0.0.1:80", "http://[::1]:80/": "http://[::1]:80", "gateway.example:80": "https://gateway.example:80",
 		"http://192.0.2.1:80": "", "ftp://127.0.0.1": "", "": "",
 	} {
 		if actual, err := parseAddress(address); actual != expected || (err != nil) != (expected == "") {

@@ -65,7 +65,7 @@ func (c *Client) send(ctx context.Context, request *request) (answer *reply, isO
 			if !state.isRetryable(answer.err) {
 				return nil, false, answer.err
 			}
-			if state.recordFailure(answer.err); state.refusalCount == len(c.baseURLs) && state.failureCount == state.refusalCount && state.activeCount == 0 {
+			if state.recordFailure(answer.err); state.isRefusedByAll() {
 				return nil, false, state.explainFailure()
 			}
 			timer.Reset(state.getRetryDelay())
@@ -105,6 +105,11 @@ func (f *failover) abandonAttempts() {
 }
 
 func (f *failover) isOutcomeUnknown() bool { return f.mayHaveEffect || f.activeCount > 0 }
+
+// isRefusedByAll reports that no gateway accepted a connection, which usually means a wrong address.
+func (f *failover) isRefusedByAll() bool {
+	return f.refusalCount == len(f.cancels) && f.failureCount == f.refusalCount && f.activeCount == 0
+}
 
 // isRetryable reports whether another attempt could end differently. Exhausted
 // storage is definite only if no other attempt can commit once space is free.

@@ -90,7 +90,7 @@ func (q query) setFlag(name string, value bool) query {
 	return q
 }
 
-// attempt sends request to one gateway. The caller must close the reply.
+// attempt sends request to one gateway. It returns the whole body, or a stream that the caller must close.
 func (c *Client) attempt(ctx context.Context, gatewayIndex int, request *request) (body []byte, stream io.ReadCloser, err error) {
 	httpRequest, err := http.NewRequestWithContext(ctx, request.method, c.baseURLs[gatewayIndex]+request.target, bytes.NewReader(request.body))
 	if err != nil {

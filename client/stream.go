@@ -34,6 +34,7 @@ func watch[T any](ctx context.Context, client *Client, request *request, decode 
 	return func(yield func(T, error) bool) {
 		var zero T
 		for wasOpen := false; ; {
+			startedAt := time.Now()
 			reply, _, err := client.send(ctx, request)
 			if err == nil {
 				wasOpen = true
@@ -46,9 +47,7 @@ func watch[T any](ctx context.Context, client *Client, request *request, decode 
 				yield(zero, err)
 				return
 			}
-			if reply == nil || GetStatusCode(err) != 0 {
-				sleep(ctx, retryDelay)
-			}
+			sleep(ctx, retryDelay-time.Since(startedAt))
 		}
 	}
 }

@@ -1,23 +1,15 @@
 package api
 
 import (
-	"bytes"
 	"encoding/json"
-	"errors"
-	"io"
 	"net/http"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/token"
 )
 
-const (
-	// maxJSONBodyBytes holds the positions of every member of a full site.
-	maxJSONBodyBytes = 8 << 20
-	jsonContentType  = "application/json"
-)
+const jsonContentType = "application/json"
 
 // exchange is one request and its response.
 type exchange struct {
@@ -72,33 +64,4 @@ func writeJSON[T any](x *exchange, statusCode int, value T) error {
 		x.writeBody(statusCode, jsonContentType, append(body, '\n'))
 	}
 	return err
-}
-
-// readJSON parses the body whatever its Content-Type, because curl sends a form type by default.
-func readJSON[T any](x *exchange) (*T, error) {
-	body, release, err := x.readBody(controlPool, maxJSONBodyBytes)
-	if err != nil {
-		return nil, err
-	}
-	defer release()
-	return decodeJSON[T](body)
-}
-
-func decodeJSON[T any](body []byte) (*T, error) {
-	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(body, []byte("\ufeff"))))
-	decoder.DisallowUnknownFields()
-	value := new(T)
-	err := decoder.Decode(value)
-	if typeErr, isTypeErr := errors.AsType[*json.UnmarshalTypeError](err); isTypeErr && typeErr.Field != "" {
-		return nil, newProblem(http.StatusBadRequest, typeErr.Field, typeErr.Value, "is the wrong JSON type or out of range; /openapi.json has the schema")
-	}
-	switch {
-	case errors.Is(err, io.EOF):
-		return nil, newProblem(http.StatusBadRequest, "body", "", "must be a JSON object")
-	case err != nil:
-		return nil, newProblem(http.StatusBadRequest, "body", string(body), "is not valid: %s", strings.TrimPrefix(err.Error(), "json: "))
-	case len(bytes.TrimSpace(bytes.TrimPrefix(body, []byte("\ufeff"))[decoder.InputOffset():])) > 0:
-		return nil, newProblem(http.StatusBadRequest, "body", string(body), "has data after the JSON object")
-	}
-	return value, nil
 }

@@ -95,6 +95,7 @@ func TestBadRequestsNameTheParameter(t *testing.T) {
 		{"PATCH /v1/members/" + robot0, `{"labels": {"zone": "z02"}}`, 422, "labels"},
 		{"PUT /v1/sites/s99/positions", `{}`, 404, "site"},
 		{"PUT /v1/sites/s00/positions", ``, 400, "body"},
+		{"PUT /v1/sites/s00/positions", `{"positions": {"s00-robot-0000": ["z01"], "s00-robot-0000": ["z02"]}}`, 400, "body"},
 		{"PUT /v1/sites/s00/positions", `{} {}`, 400, "body"},
 		{"PUT /v1/sites/s00/positions", `{"positions": {"s00-robot-0000": "z01"}}`, 400, "positions"},
 		{"PUT /v1/sites/s00/positions", `{"positions": {"s00-robot-0000": ["z99"]}}`, 422, "positions"},
