@@ -1,0 +1,186 @@
+package credit
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/monotonic"
+)
+
+// Weight is a sender's claim on a relay's buffer, relative to other senders.
+type Weight int64
+
+// The weights by kind of sender.
+const (
+	LeafWeight  Weight = 2
+	RelayWeight Weight = 4
+	// RemoteGatewayWeight is for a gateway of another site.
+	RemoteGatewayWeight Weight = 16
+	// LocalGatewayWeight is for a gateway of this site, which sends consensus traffic or feeds.
+	LocalGatewayWeight Weight = 64
+)
+
+// rebalanceIntervalPerAccount limits the CPU share of rebalancing, which visits every account.
+const rebalanceIntervalPerAccount = 10 * time.Microsecond
+
+// Account is the receiver's record of one link's grant.
+type Account struct {
+	grant Grant
+	// heldWindow is the largest window since the last confirmed grant.
+	// Invariant: heldWindow >= grant.Window.
+	heldWindow   int64
+	isConfirmed  bool
+	isPreferred  bool
+	weight       Weight
+	blockedAt    monotonic.Time
+	handleChange func()
+}
+
+// Grant returns the current grant.
+func (a *Account) Grant() Grant { return a.grant }
+
+// IsConfirmed reports whether the sender has confirmed the current grant.
+func (a *Account) IsConfirmed() bool { return a.isConfirmed }
+
+// policy decides the shares. The Budget enforces the limits.
+type policy interface {
+	// getInitialWindow returns the window of a new account, or 0 to refuse it.
+	getInitialWindow(budget *Budget, weight Weight) int64
+	// prepare is called once before getTargetWindow and getRate are called for each account.
+	prepare(budget *Budget)
+	getTargetWindow(account *Account) int64
+	getRate(account *Account, window int64) int64
+}
+
+// Budget divides a receiver's buffer and rate among its links.
+type Budget struct {
+	policy policy
+	// poolBytes is the buffer without the handshake reserve. Invariant: heldBytes <= poolBytes.
+	poolBytes int64
+	// spareBytes is the part of the pool that only new accounts may use. It is all
+	// that a node grants while the grants of its previous run may be outstanding.
+	spareBytes int64
+	// heldBytes sums heldWindow over open accounts and closed ones that are not released.
+	heldBytes int64
+	accounts  []*Account
+
+	startupEndsAt   monotonic.Time
+	isStarting      bool
+	isDirty         bool
+	nextRebalanceAt monotonic.Time
+}
+
+func newBudget(now monotonic.Time, bufferBytes int64) *Budget {
+	return &Budget{poolBytes: bufferBytes - bufferBytes/16, startupEndsAt: now.Add(ReclaimDelay), isStarting: true}
+}
+
+// getPoolRate returns bytesPerSecond without the handshake reserve.
+func getPoolRate(bytesPerSecond int64) int64 {
+	return bytesPerSecond - min(max(bytesPerSecond/100, 2000), bytesPerSecond/8)
+}
+
+// Open returns an account with an unconfirmed grant, or nil if the buffer is
+// exhausted. Advance calls handleChange whenever it changes the grant.
+func (b *Budget) Open(weight Weight, handleChange func()) *Account {
+	window := b.policy.getInitialWindow(b, weight)
+	if window == 0 || b.heldBytes+window > b.poolBytes {
+		return nil
+	}
+	account := &Account{heldWindow: window, weight: weight, handleChange: handleChange}
+	account.grant = Grant{Generation: 1, Window: window, BytesPerSecond: b.policy.getRate(account, window)}
+	b.heldBytes += window
+	b.accounts = append(b.accounts, account)
+	b.isDirty = true
+	return account
+}
+
+// Confirm records that the sender obeys the grant of generation, which frees any larger earlier window.
+func (b *Budget) Confirm(account *Account, generation uint64) {
+	if generation != account.grant.Generation {
+		return
+	}
+	account.isConfirmed = true
+	b.reduceHeldWindow(account, account.grant.Window)
+}
+
+// ReportBlocked records that the sender has more data than its grant allows. Only a relay reacts.
+func (b *Budget) ReportBlocked(now monotonic.Time, account *Account) {
+	account.blockedAt, b.isDirty = now, true
+}
+
+// SetPreferred selects the accounts that share most of a leaf's budget. A relay ignores it.
+func (b *Budget) SetPreferred(account *Account, isPreferred bool) {
+	if account.isPreferred != isPreferred {
+		account.isPreferred, b.isDirty = isPreferred, true
+	}
+}
+
+// Close stops granting to account. Its window stays reserved until Release.
+func (b *Budget) Close(account *Account) {
+	b.accounts = slices.DeleteFunc(b.accounts, func(other *Account) bool { return other == account })
+	b.isDirty = true
+}
+
+// Release frees the window of a closed account whose sender can send no more.
+func (b *Budget) Release(account *Account) { b.reduceHeldWindow(account, 0) }
+
+func (b *Budget) reduceHeldWindow(account *Account, window int64) {
+	if window < account.heldWindow {
+		b.heldBytes -= account.heldWindow - window
+		account.heldWindow, b.isDirty = window, true
+	}
+}
+
+// Advance moves grants toward their targets and returns when it must be called again.
+func (b *Budget) Advance(now monotonic.Time) monotonic.Time {
+	if b.isStarting && now >= b.startupEndsAt {
+		b.isStarting, b.isDirty = false, true
+	}
+	if b.isDirty && now >= b.nextRebalanceAt {
+		b.isDirty = false
+		b.nextRebalanceAt = now.Add(time.Duration(len(b.accounts)) * rebalanceIntervalPerAccount)
+		b.policy.prepare(b)
+		for _, account := range b.accounts {
+			b.adjustGrant(account)
+		}
+	}
+	return b.GetDeadline()
+}
+
+// GetDeadline returns when Advance has work to do.
+func (b *Budget) GetDeadline() monotonic.Time {
+	switch {
+	case b.isDirty:
+		return b.nextRebalanceAt
+	case b.isStarting:
+		return b.startupEndsAt
+	}
+	return monotonic.Never
+}
+
+// getGrowthLimit returns the bound on heldBytes for increases of existing grants.
+func (b *Budget) getGrowthLimit() int64 {
+	if b.isStarting {
+		return b.spareBytes
+	}
+	return b.poolBytes - b.spareBytes
+}
+
+func (b *Budget) adjustGrant(account *Account) {
+	target := b.policy.getTargetWindow(account)
+	window := min(target, account.heldWindow+max(b.getGrowthLimit()-b.heldBytes, 0))
+	if current := account.grant.Window; window < target && window < current+current/8 {
+		window = current // A small partial increase is not worth a packet.
+	}
+	rate := b.policy.getRate(account, window)
+	if window == account.grant.Window && rate == account.grant.BytesPerSecond {
+		return
+	}
+	if window > account.heldWindow {
+		b.heldBytes += window - account.heldWindow
+		account.heldWindow = window
+	}
+	account.grant = Grant{Generation: account.grant.Generation + 1, Window: window, BytesPerSecond: rate}
+	account.isConfirmed = false
+	account.handleChange()
+}

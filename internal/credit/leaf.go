@@ -1,0 +1,62 @@
+package credit
+
+import "github.com/kernwick/kernwick/internal/monotonic"
+
+// leafSpareCount is the number of minimum shares that a leaf keeps for new links.
+const leafSpareCount = 3
+
+// leafPolicy gives each link a minimum and the preferred link the rest. The rate
+// moves without a confirmation: a sender that has not seen its new grant gets no
+// acknowledgement either, so it can send at most its window more.
+type leafPolicy struct {
+	poolRate                   int64
+	minWindow, minRate         int64
+	extraWindow, preferredRate int64
+}
+
+// NewLeafBudget returns the budget of a node that receives almost everything over one link at a time.
+func NewLeafBudget(now monotonic.Time, bufferBytes, bytesPerSecond int64) *Budget {
+	budget := newBudget(now, bufferBytes)
+	// A 64 KiB buffer gives 3.5 KiB, which carries full v1 datagrams.
+	minWindow := max(bufferBytes*7/128, MinWindow)
+	budget.spareBytes = leafSpareCount * minWindow
+	budget.policy = &leafPolicy{poolRate: getPoolRate(bytesPerSecond), minWindow: minWindow, minRate: max(bytesPerSecond/128, 1)}
+	return budget
+}
+
+func (p *leafPolicy) getInitialWindow(budget *Budget, _ Weight) int64 {
+	if budget.isStarting && budget.heldBytes+p.minWindow > budget.spareBytes {
+		return 0
+	}
+	return p.minWindow
+}
+
+func (p *leafPolicy) prepare(budget *Budget) {
+	var preferredCount int64
+	for _, account := range budget.accounts {
+		if account.isPreferred {
+			preferredCount++
+		}
+	}
+	preferredCount = max(preferredCount, 1)
+	accountCount := int64(len(budget.accounts))
+	p.extraWindow = max(budget.getGrowthLimit()-accountCount*p.minWindow, 0) / preferredCount
+	p.preferredRate = p.minRate + max(p.poolRate-accountCount*p.minRate, 0)/preferredCount
+	if budget.isStarting {
+		p.extraWindow = 0
+	}
+}
+
+func (p *leafPolicy) getTargetWindow(account *Account) int64 {
+	if account.isPreferred {
+		return p.minWindow + p.extraWindow
+	}
+	return p.minWindow
+}
+
+func (p *leafPolicy) getRate(account *Account, _ int64) int64 {
+	if account.isPreferred {
+		return p.preferredRate
+	}
+	return p.minRate
+}

@@ -1,0 +1,129 @@
+package link
+
+import (
+	"errors"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/datagram"
+	"github.com/kernwick/kernwick/internal/identity"
+	"github.com/kernwick/kernwick/internal/link/handshake"
+	"github.com/kernwick/kernwick/internal/link/recovery"
+	"github.com/kernwick/kernwick/internal/monotonic"
+)
+
+const (
+	// A reply costs about 0.5 ms of CPU time, so handshakes take at most half of a core.
+	relayRepliesPerSecond = 1000
+	relayReplyBurst       = 512
+	// maxQueuedReplyCount bounds the replies between two calls of Flush.
+	maxQueuedReplyCount = 1024
+	// simultaneousDialPeriod is how much older than a peer's dial our own may be for both to count as simultaneous.
+	simultaneousDialPeriod = time.Second
+)
+
+var errBufferExhausted = errors.New("the receive buffer has no room for another link")
+
+func (e *Endpoint) handleRequest(now monotonic.Time, source path, data []byte) {
+	if e.self.Role == identity.Leaf || e.isClosed {
+		e.countDrop(DropRejected)
+		return
+	}
+	key := handshake.GetRequestKey(data)
+	if link := e.requests[key]; link != nil {
+		if link.state == stateHalfOpen {
+			e.sendReply(link.peer.name, source, link.reply)
+		} else {
+			e.countDrop(DropReplayed)
+		}
+		return
+	}
+	request, err := e.local.ReadRequest(data)
+	if err != nil {
+		e.countDrop(DropMalformed)
+		return
+	}
+	if e.handshakeTokens.Level(now) < 1 {
+		e.countDrop(DropOverloaded)
+		return
+	}
+	e.handshakeTokens.Take(now, 1)
+	reply, err := e.acceptRequest(now, source, request, key)
+	if err != nil {
+		reply = e.rejectRequest(request, err)
+	}
+	if reply != nil {
+		e.sendReply(request.Peer.Certificate.Name, source, reply)
+	}
+}
+
+// acceptRequest creates a half-open link, which replaces the peer's earlier one, and returns the reply.
+func (e *Endpoint) acceptRequest(now monotonic.Time, source path, request *handshake.Request, key handshake.RequestKey) ([]byte, error) {
+	if err := request.Verify(); err != nil {
+		return nil, err
+	}
+	certificate := &request.Peer.Certificate
+	if err := e.handler.Authorize(certificate); err != nil {
+		return nil, err
+	}
+	if p := e.peers[certificate.Name]; p != nil && p.accepting != nil {
+		p.accepting.discard(now)
+	}
+	p := e.ensurePeer(certificate.Name)
+	link := p.newLink(now, e.allocateID(), &request.Peer, source)
+	if link == nil {
+		p.reconcile(now)
+		return nil, errBufferExhausted
+	}
+	p.accepting, link.requestKey, e.requests[key] = link, key, link
+	link.peerInterest = 1
+	grant := link.account.Grant()
+	e.budget.Confirm(link.account, grant.Generation)
+	var err error
+	if link.reply, link.session, err = request.Accept(link.id, grant); err != nil {
+		link.discard(now)
+	}
+	return link.reply, err
+}
+
+// rejectRequest returns the reply that carries cause, or nil if the request has an unusable key.
+func (e *Endpoint) rejectRequest(request *handshake.Request, cause error) []byte {
+	if errors.Is(cause, errBufferExhausted) {
+		e.countDrop(DropOverloaded)
+	} else {
+		e.countDrop(DropRejected)
+	}
+	e.logger.Debug("rejected a handshake", "peer", request.Peer.Certificate.Name, "error", cause)
+	reply, err := request.Reject(cause.Error())
+	if err != nil {
+		return nil
+	}
+	return reply
+}
+
+func (e *Endpoint) sendReply(name string, destination path, reply []byte) {
+	switch {
+	case destination.isTunnel():
+		e.sendThroughTunnel(name, destination, reply)
+	case len(e.replies) < maxQueuedReplyCount:
+		e.replies = append(e.replies, datagram.Datagram{Address: destination.address, Data: reply})
+	default:
+		e.countDrop(DropOverloaded)
+	}
+}
+
+// completeAccept establishes a half-open link whose first packet has arrived.
+// Of two simultaneous dials, both nodes keep the one from the lower name.
+func (l *Link) completeAccept(now monotonic.Time) {
+	l.peer.accepting, l.reply = nil, nil
+	l.rtt = recovery.NewRTT(now.Sub(l.createdAt))
+	existing := l.peer.link
+	if existing != nil && existing.isDialer && l.endpoint.self.Name < l.peer.name &&
+		l.createdAt.Sub(existing.createdAt) < simultaneousDialPeriod {
+		l.shutDown(now, "both nodes dialed")
+		return
+	}
+	if existing != nil {
+		existing.shutDown(now, "replaced by a new link")
+	}
+	l.establish(now)
+}

@@ -1,0 +1,90 @@
+package link
+
+import (
+	"time"
+
+	"github.com/kernwick/kernwick/internal/credit"
+	"github.com/kernwick/kernwick/internal/identity"
+	"github.com/kernwick/kernwick/internal/link/frame"
+	"github.com/kernwick/kernwick/internal/monotonic"
+)
+
+const (
+	// The IP and UDP headers, which grants count.
+	ipv4HeaderBytes = 28
+	ipv6HeaderBytes = 48
+	// blockedInterval is the least time between two BLOCKED frames.
+	blockedInterval = 250 * time.Millisecond
+)
+
+// getCost returns the credit that a datagram of size bytes takes.
+func (l *Link) getCost(size int) int64 {
+	if l.path.address.Addr().Unmap().Is4() {
+		return int64(size) + ipv4HeaderBytes
+	}
+	return int64(size) + ipv6HeaderBytes
+}
+
+// getMaxSize returns the largest datagram that the path and the grant allow.
+func (l *Link) getMaxSize() int {
+	return int(min(int64(l.size.Current()), l.allowance.GetMaxPacketBytes()-l.getCost(0)))
+}
+
+// getOutstandingBytes returns the bytes that the peer may have to buffer.
+func (l *Link) getOutstandingBytes() int64 {
+	bytes := l.flight.bytes
+	for index := range l.lanes {
+		bytes += int64(l.lanes[index].messages.HeldBytes())
+	}
+	return bytes
+}
+
+// admitPacket returns the size of the largest datagram of tier that the grant allows
+// now. If that is below minSize, it returns 0 and arranges for another attempt.
+func (l *Link) admitPacket(now monotonic.Time, tier credit.Tier, outstandingBytes int64, minSize int) int {
+	if now >= l.leaseExpiresAt || l.allowance.Grant.Generation == 0 {
+		return 0
+	}
+	tokens, tokenReserve := &l.allowance.Tokens, l.allowance.GetTokenReserve(tier)
+	freeWindow, freeTokens := l.allowance.GetLimit(tier)-outstandingBytes, tokens.Level(now)-tokenReserve
+	cost := l.getCost(minSize)
+	switch {
+	case freeWindow < cost:
+		if l.flight.elicitingCount == 0 && l.state == stateEstablished {
+			// Nothing else would make the peer acknowledge what fills the window.
+			l.pending |= frame.Ping
+			l.isProbeDue = true
+		}
+	case freeTokens < cost:
+		level := cost + tokenReserve
+		if tier == credit.Ordinary {
+			// Wait for several datagrams, to save wake-ups.
+			level += min(scaleRate(l.allowance.Grant.BytesPerSecond, pacingBurst/2), (tokens.Capacity()-level)/2)
+		}
+		l.resumeAt = min(l.resumeAt, tokens.FindRefillTime(level))
+	default:
+		return int(min(freeWindow, freeTokens) - l.getCost(0))
+	}
+	if l.Peer().Role != identity.Leaf && l.state == stateEstablished && now.Sub(l.blockedReportedAt) >= blockedInterval {
+		l.blockedReportedAt = now
+		l.pending |= frame.Blocked
+	}
+	return 0
+}
+
+// admitData is admitPacket for class, with the limits that keep queues in the network short.
+func (l *Link) admitData(now monotonic.Time, class Class, minSize int) int {
+	if class.isDelayLimited() && !l.delayWindow.Admit(now) {
+		return 0
+	}
+	tier := class.getTier()
+	if cost := l.getCost(minSize); tier == credit.Ordinary && l.pacer.Level(now) < cost {
+		l.resumeAt = min(l.resumeAt, l.pacer.FindRefillTime(max(cost, l.pacer.Capacity()/2)))
+		return 0
+	}
+	// A retransmission fills a hole, for which the peer has space. Charging it again could deadlock the stream.
+	if l.lanes[class].messages.ResendBytes() > 0 {
+		return l.admitPacket(now, tier, l.flight.bytes, minSize)
+	}
+	return l.admitPacket(now, tier, l.getOutstandingBytes(), minSize)
+}

@@ -1,0 +1,146 @@
+package link
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/link/frame"
+	"github.com/kernwick/kernwick/internal/monotonic"
+)
+
+const (
+	// ackDelay outlasts a device's fsync, so that its receipt carries the acknowledgement.
+	ackDelay = 20 * time.Millisecond
+	// ackGranularity aligns the acknowledgement timers of all links, so that they share wake-ups.
+	ackGranularity = monotonic.Time(4 * time.Millisecond)
+)
+
+var errLinkClosed = errors.New("link is closed")
+
+func (l *Link) handlePacket(now monotonic.Time, source path, data []byte) {
+	e := l.endpoint
+	plaintext, number, isAuthentic := l.session.Open(data)
+	if !isAuthentic {
+		e.countDrop(DropUnauthenticated)
+		return
+	}
+	// After a pause, the packets in the socket must not postpone the release of the peer's credit.
+	l.checkLease(now)
+	isFirst := l.received.IsEmpty()
+	if !l.received.Add(now, number, l.flight.getNextNumber()) {
+		e.countDrop(DropReplayed)
+		return
+	}
+	packet := &e.incoming
+	if err := packet.Parse(plaintext); err != nil {
+		e.countDrop(DropMalformed)
+		l.closeWithError(now, err)
+		return
+	}
+	l.touch()
+	if l.state == stateClosed || packet.Kinds.Has(frame.Close) {
+		l.handleClosingPacket(now, packet)
+		return
+	}
+	l.lastReceivedAt = now
+	if l.received.IsNewest(number) {
+		l.followPath(now, source)
+	}
+	if l.state == stateHalfOpen {
+		l.completeAccept(now)
+	}
+	if l.state != stateEstablished {
+		return
+	}
+	if isFirst {
+		l.peer.discardClosedLinks(now)
+	}
+	if err := l.handleFrames(now, packet); err != nil {
+		l.closeWithError(now, err)
+	}
+}
+
+// handleClosingPacket answers a CLOSE frame once, and repeats ours to a peer that has missed it.
+func (l *Link) handleClosingPacket(now monotonic.Time, packet *frame.Packet) {
+	switch {
+	case !packet.Kinds.Has(frame.Close):
+		l.pending = frame.Close
+	case l.state == stateEstablished:
+		l.Close(now, "closed by the peer: "+string(packet.Data))
+		l.closeReason = ""
+		l.endpoint.budget.Release(l.account)
+	default:
+		l.discard(now)
+	}
+}
+
+func (l *Link) handleFrames(now monotonic.Time, packet *frame.Packet) error {
+	if packet.Kinds.Has(frame.Ping) {
+		l.ackDueAt = now
+	} else if packet.Kinds.Has(frame.Eliciting) {
+		l.ackDueAt = min(l.ackDueAt, (now.Add(ackDelay)/ackGranularity+1)*ackGranularity)
+	}
+	if packet.Kinds.Has(frame.Ack) {
+		if err := l.handleAck(now, &packet.Ack); err != nil {
+			return err
+		}
+	}
+	l.handleCreditFrames(now, packet)
+	if packet.Kinds.Has(frame.Interest) {
+		l.peerInterest = max(l.peerInterest, packet.InterestSequence)
+	}
+	l.scheduleLanes()
+	l.markHeard(now)
+	for _, data := range packet.Notes {
+		if l.state != stateEstablished {
+			break
+		}
+		if err := l.endpoint.handler.HandleNote(now, l, data); err != nil {
+			return err
+		}
+	}
+	return l.handleData(now, packet)
+}
+
+func (l *Link) handleCreditFrames(now monotonic.Time, packet *frame.Packet) {
+	if packet.Kinds.Has(frame.Grant) && l.allowance.Update(now, packet.Grant) {
+		l.pending |= frame.Confirm
+	}
+	if packet.Kinds.Has(frame.Confirm) {
+		l.endpoint.budget.Confirm(l.account, packet.ConfirmedGeneration)
+	}
+	if packet.Kinds.Has(frame.Blocked) {
+		l.endpoint.budget.ReportBlocked(now, l.account)
+	}
+}
+
+func (l *Link) handleData(now monotonic.Time, packet *frame.Packet) error {
+	switch {
+	case l.state != stateEstablished:
+	case packet.Kinds.Has(frame.Chunk):
+		l.endpoint.handler.HandleChunk(now, l, packet.Transfer, packet.Offset, packet.Data)
+	case packet.Kinds.Has(frame.Stream):
+		class := Class(packet.StreamIndex)
+		duplicateBytes, err := l.receivers[class].Receive(packet.Offset, packet.Data, l.limits, func(data []byte) error {
+			return l.deliverMessage(now, class, data)
+		})
+		if class != Control && class != tunnelLane {
+			l.endpoint.counters.DuplicateStreamBytes += uint64(duplicateBytes)
+		}
+		if err != nil {
+			return fmt.Errorf("stream %d: %w", class, err)
+		}
+	}
+	return nil
+}
+
+func (l *Link) deliverMessage(now monotonic.Time, class Class, data []byte) error {
+	switch {
+	case l.state != stateEstablished:
+		return errLinkClosed
+	case class == tunnelLane:
+		return l.handleEnvelope(now, data)
+	}
+	return l.endpoint.handler.HandleMessage(now, l, class, data)
+}
