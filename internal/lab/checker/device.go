@@ -79,11 +79,13 @@ func (d *DeviceCheck) CheckHandoff(handoff Handoff) {
 			d.report(RuleSilentlySkipped, "the application got %+v, but neither %s nor a gap notice for it", handoff, skipped.id)
 		}
 	}
+	isAdjacent := handoff.FirstSequence == cursor.sequence+1
 	cursor.sequence = handoff.LastSequence
 	covered := cursor.takeThrough(handoff.LastSequence)
 	attempted := d.checker.senders[sender].attempted
 	if handoff.IsGap {
-		d.checkGap(handoff, covered, attempted)
+		d.checkGapRange(handoff, isAdjacent, covered, attempted)
+		d.checkGapContent(handoff, covered)
 	} else {
 		d.checkDelivery(handoff, covered, attempted)
 	}
@@ -106,19 +108,22 @@ func (d *DeviceCheck) checkDelivery(handoff Handoff, covered []siteSummary, atte
 	}
 }
 
-// checkGap checks that a gap notice starts and ends with a message that
-// targeted the node, and that the node will never get those in between.
-func (d *DeviceCheck) checkGap(handoff Handoff, covered []siteSummary, attempted []*summary) {
-	boundCount := 0
+// checkGapRange checks that a gap notice ends with a message that targeted the
+// node. It must also start with one, unless it is adjacent to the previous line
+// of its sender: it is then the remainder of a range, whose next target only a relay knows.
+func (d *DeviceCheck) checkGapRange(handoff Handoff, isAdjacent bool, covered []siteSummary, attempted []*summary) {
+	wasTarget := func(sequence uint64) bool {
+		return slices.ContainsFunc(covered, func(m siteSummary) bool { return m.sequence == sequence && m.targets.possible.Contains(d.member) })
+	}
+	hasUnknownMessage := len(attempted) > 0 && attempted[len(attempted)-1].mayBeAccepted
+	if !hasUnknownMessage && (!wasTarget(handoff.LastSequence) || !isAdjacent && !wasTarget(handoff.FirstSequence)) {
+		d.report(RuleWrongGap, "the gap notice %+v starts or ends with a message that did not target the node", handoff)
+	}
+}
+
+// checkGapContent checks that the node will never get the messages in a gap notice, for the reason that it gives.
+func (d *DeviceCheck) checkGapContent(handoff Handoff, covered []siteSummary) {
 	for _, m := range covered {
-		if !m.targets.possible.Contains(d.member) {
-			continue
-		}
-		for _, bound := range []uint64{handoff.FirstSequence, handoff.LastSequence} {
-			if m.sequence == bound {
-				boundCount++
-			}
-		}
 		hasExpired := m.getEarliestExpiry() <= d.checker.timeline.End+CatchUpTime
 		lacksFormat := d.node.Class.MaxFormat < m.traffic.MinFormat
 		switch {
@@ -128,9 +133,6 @@ func (d *DeviceCheck) checkGap(handoff Handoff, covered []siteSummary, attempted
 		case handoff.Reason == StateExpired.String() && !hasExpired, handoff.Reason != StateExpired.String() && !lacksFormat:
 			d.report(RuleWrongGap, "the reason of the gap notice %+v is not true of %s", handoff, m.id)
 		}
-	}
-	if boundCount != 2 && !slices.ContainsFunc(attempted, func(m *summary) bool { return m.mayBeAccepted }) {
-		d.report(RuleWrongGap, "the gap notice %+v starts or ends with a message that did not target the node", handoff)
 	}
 }
 

@@ -10,9 +10,9 @@ import (
 
 const (
 	// sampleInterval separates the rounds of extra reads. A round asks for one
-	// clearance and one status, and every listingPeriod-th one also lists peers.
-	sampleInterval = 100 * time.Millisecond
-	listingPeriod  = 4
+	// clearance and one status, and once in each listingInterval also lists peers.
+	sampleInterval  = 100 * time.Millisecond
+	listingInterval = 4 * sampleInterval
 	// reviewConcurrency bounds the final reads that are in flight, per site.
 	reviewConcurrency = 16
 )
@@ -29,14 +29,14 @@ func (d *Driver) addAccepted(record *checker.Message) {
 }
 
 func (d *Driver) scheduleSampling() {
-	round := d.Clock.Now()/sampleInterval + 1
-	d.schedule(round*sampleInterval, func() {
+	at := d.Clock.Now().Truncate(sampleInterval) + sampleInterval
+	d.schedule(at, func() {
 		if len(d.closures) > 0 {
 			d.sampleClearance(d.drawRecent(d.closures))
 		}
 		if len(d.accepted) > 0 {
 			d.sampleStates(d.drawRecent(d.accepted), d.API.GetStatus)
-			if round%listingPeriod == 0 {
+			if at%listingInterval == 0 {
 				d.sampleStates(d.drawRecent(d.accepted), d.API.ListPeers)
 			}
 		}

@@ -27,6 +27,8 @@ type Run struct {
 
 	// CPU is that of all nodes from the first publish to the end of the drain. It includes EmulatorCPU.
 	CPU, EmulatorCPU time.Duration
+	// MachineCPU is that of the whole machine in the same time: also of kernel workers, the client and other programs.
+	MachineCPU time.Duration
 	// MaxRSSBytes and MaxPrivateBytes are by class, and Counters by node.
 	MaxRSSBytes, MaxPrivateBytes map[string]uint64
 	Counters                     []emulator.Counters
@@ -44,8 +46,9 @@ func Build(run *Run) *Report {
 		DeliveriesPerSecond:    divide(float64(totals.Deliveries), max(run.Scenario.Duration, totals.LastDeliveryAt).Seconds()),
 		DeliveriesPerCPUSecond: divide(float64(totals.Deliveries), run.CPU.Seconds()),
 		CPUSeconds:             run.CPU.Seconds(), EmulatorCPUSeconds: run.EmulatorCPU.Seconds(),
-		EmulatorCPUShare: divide(run.EmulatorCPU.Seconds(), run.CPU.Seconds()),
-		MaxRSSBytes:      run.MaxRSSBytes, MaxPrivateBytes: run.MaxPrivateBytes,
+		EmulatorCPUShare:  divide(run.EmulatorCPU.Seconds(), run.CPU.Seconds()),
+		MachineCPUSeconds: run.MachineCPU.Seconds(),
+		MaxRSSBytes:       run.MaxRSSBytes, MaxPrivateBytes: run.MaxPrivateBytes,
 		PendingAfterDrain: totals.Pending, Refusals: totals.Refusals,
 		NodeCount: len(run.Scenario.Nodes), ProcessCount: run.ProcessCount, MachineCount: run.MachineCount,
 		NodesPerProcess: run.NodesPerProcess, Disk: run.Disk,

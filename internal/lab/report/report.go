@@ -44,6 +44,7 @@ type Report struct {
 	DeliveriesPerSecond    float64 `json:"deliveries_per_s"`
 	DeliveriesPerCPUSecond float64 `json:"deliveries_per_cpu_s"`
 	CPUSeconds             float64 `json:"cpu_s"`
+	MachineCPUSeconds      float64 `json:"machine_cpu_s"`
 	EmulatorCPUSeconds     float64 `json:"emulator_cpu_s"`
 	EmulatorCPUShare       float64 `json:"emulator_cpu_share"`
 

@@ -69,7 +69,8 @@ func (r *Report) PrintSummary(output io.Writer) {
 	fmt.Fprintf(output, "closure p50 %v ms, p99 %v ms, p99.9 %v ms over %d samples; completion p99 %v ms\n",
 		r.ClosureP50, r.ClosureP99, r.ClosureP999, r.ClosureSamples, r.CompletionP99)
 	fmt.Fprintf(output, "broadcast p99 %v ms; longest healthy delay %v ms, for bulk %v ms\n", r.BroadcastP99, r.MaxHealthyDelay, r.MaxBulkDelay)
-	fmt.Fprintf(output, "amplification %v, robots %v, WAN %v; CPU %.2f s\n", r.Amplification, r.RobotAmplification, r.WANAmplification, r.CPUSeconds)
+	fmt.Fprintf(output, "amplification %v, robots %v, WAN %v; CPU of nodes %.2f s, of the machine %.2f s\n",
+		r.Amplification, r.RobotAmplification, r.WANAmplification, r.CPUSeconds, r.MachineCPUSeconds)
 	r.PrintFailures(output)
 	fmt.Fprintf(output, "closure_p99_ms=%v deliveries_per_cpu_s=%.0f violations=%d\n", r.ClosureP99, r.DeliveriesPerCPUSecond, r.Violations)
 }

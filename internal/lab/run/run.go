@@ -64,6 +64,7 @@ func Execute(ctx context.Context, s *scenario.Scenario, options cluster.Options,
 	return report.Build(&report.Run{
 		Scenario: s, Plan: e.plan, Timeline: &e.records.Timeline, Checker: check, Err: errors.Join(e.loadErr, logErr),
 		CPU: e.drainedUsage.CPU - e.startUsage.CPU, EmulatorCPU: e.drainedUsage.EmulatorCPU - e.startUsage.EmulatorCPU,
+		MachineCPU:  e.drainedUsage.MachineCPU - e.startUsage.MachineCPU,
 		MaxRSSBytes: usage.MaxRSSBytes, MaxPrivateBytes: usage.MaxPrivateBytes, Counters: usage.Counters,
 		ProcessCount: fleet.ProcessCount(), MachineCount: 1, NodesPerProcess: max(1, options.NodesPerProcess), Disk: report.DiskReal,
 	}), nil

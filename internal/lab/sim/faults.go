@@ -105,7 +105,7 @@ func (n *node) reconcile() {
 	case !n.hasFault(scenario.ActionPause) && isStopped:
 		p.resume()
 	}
-	}
+}
 
 // selectError returns err if a fault with action is active.
 func (n *node) selectError(action scenario.Action, err error) error {

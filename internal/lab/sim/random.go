@@ -88,11 +88,10 @@ func (s *simulation) describe(output io.Writer, plan *scenario.Plan) {
 	}
 	for _, event := range plan.Faults {
 		targets := s.joinNames(event.Nodes)
-		for _, site := range event.Sites {
-			targets += s.scenario.Sites[site].Name
-		}
-		for _, site := range event.LeaderSites {
-			targets += "the leader of " + s.scenario.Sites[site].Name
+		if len(event.Sites) > 0 {
+			targets = s.scenario.Sites[event.Sites[0]].Name
+		} else if len(event.LeaderSites) > 0 {
+			targets = "the leader of " + s.scenario.Sites[event.LeaderSites[0]].Name
 		}
 		length := "for good"
 		if event.For > 0 {

@@ -48,7 +48,7 @@ func (g *generator) drawNode(matches func(*scenario.Node) bool) int {
 func (g *generator) drawFault(voters [][]int) scenario.FaultEvent {
 	var event scenario.FaultEvent
 	event.At = g.drawDuration(0, randomDuration-time.Second)
-	event.For = g.drawDuration(10*time.Millisecond, drawOne[time.Duration](g, 300, 2000, 8000)*time.Millisecond)
+	event.For = g.drawDuration(10*time.Millisecond, g.drawMilliseconds(300, 2000, 8000))
 	site, robot := g.IntN(len(g.scenario.Sites)), g.drawNode((*scenario.Node).IsRobot)
 	switch kind := g.IntN(20); {
 	case kind < 6:

@@ -24,6 +24,10 @@ type generator struct {
 
 func drawOne[T any](g *generator, choices ...T) T { return choices[g.IntN(len(choices))] }
 
+func (g *generator) drawMilliseconds(choices ...int) time.Duration {
+	return time.Duration(drawOne(g, choices...)) * time.Millisecond
+}
+
 func (g *generator) drawChance(probability float64) bool { return g.Float64() < probability }
 
 func (g *generator) drawDuration(low, high time.Duration) time.Duration {
@@ -103,7 +107,7 @@ func (g *generator) addTraffic(traffic scenario.Traffic) {
 		traffic.Arrival, traffic.BurstSize = scenario.ArrivalBurst, 2+g.IntN(4)
 	}
 	traffic.Payload, traffic.Skew = drawOne(g, scenario.PayloadJSON, scenario.PayloadRandom), drawOne(g, 0.0, 1)
-	traffic.Retention = drawOne[time.Duration](g, 5, 8, 15) * time.Second
+	traffic.Retention = g.drawMilliseconds(5000, 8000, 15000)
 	traffic.MinFormat, traffic.Stop = max(traffic.MinFormat, message.FormatV1), randomDuration
 	g.scenario.Traffic = append(g.scenario.Traffic, traffic)
 }
@@ -111,7 +115,7 @@ func (g *generator) addTraffic(traffic scenario.Traffic) {
 func (g *generator) drawNoise() noise {
 	return noise{
 		Duplication: drawOne(g, 0, 0.01, 0.1), Reordering: drawOne(g, 0, 0.01, 0.1), BurstLoss: drawOne(g, 0, 0, 0.002),
-		MaxDelay: drawOne[time.Duration](g, 5, 50, 500) * time.Millisecond, MaxBurst: drawOne[time.Duration](g, 20, 200) * time.Millisecond,
-		MaxJobDelay: drawOne[time.Duration](g, 0, 2, 20) * time.Millisecond, PausesBeforeSend: true,
+		MaxDelay: g.drawMilliseconds(5, 50, 500), MaxBurst: g.drawMilliseconds(20, 200),
+		MaxJobDelay: g.drawMilliseconds(0, 2, 20), PausesBeforeSend: true,
 	}
 }
