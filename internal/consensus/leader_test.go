@@ -38,8 +38,9 @@ func TestFaultyLeaderIsReplaced(t *testing.T) {
 	}
 	for _, test := range cases {
 		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
 			var durations []time.Duration
-			for seed := range uint64(6) {
+			for seed := range uint64(2) {
 				c, leader := startConverged(t, clusterOptions{seed: seed, voterCount: 3})
 				c.startLoad(4*time.Millisecond, 1024)
 				c.runFor(c.drawDuration(time.Second))

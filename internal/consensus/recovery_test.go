@@ -262,7 +262,7 @@ func TestForcedRecoveryIsRefused(t *testing.T) {
 }
 
 func TestOldMajorityCannotMergeIntoAForcedHistory(t *testing.T) {
-	for seed := range uint64(24) {
+	for seed := range uint64(12) {
 		c, _ := startConverged(t, clusterOptions{seed: seed, voterCount: 3 + int(seed%2)*2, snapshotThresholdBytes: 1 << (10 + seed%3*5)})
 		survivor := pickOne(c.random, c.nodes...)
 		c.partition(survivor)

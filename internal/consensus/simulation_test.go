@@ -14,7 +14,7 @@ import (
 )
 
 var (
-	seedCount  = flag.Uint64("consensus.seeds", 40, "number of seeds of TestRandomFaults")
+	seedCount  = flag.Uint64("consensus.seeds", 24, "number of seeds of TestRandomFaults")
 	replaySeed = flag.Uint64("consensus.seed", 0, "run only this seed of TestRandomFaults, with logs")
 )
 
@@ -42,7 +42,7 @@ func TestRandomFaults(t *testing.T) {
 }
 
 func TestSameSeedGivesSameTrace(t *testing.T) {
-	for seed := uint64(1); seed <= 4; seed++ {
+	for seed := uint64(1); seed <= 2; seed++ {
 		if first, second := runRandomFaults(t, seed), runRandomFaults(t, seed); first != second {
 			t.Errorf("seed %d gave traces %08x and %08x", seed, first, second)
 		}

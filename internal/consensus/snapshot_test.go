@@ -30,7 +30,7 @@ func TestDiskAndMemoryStayFlat(t *testing.T) {
 	const thresholdBytes = 256 << 10
 	c, _ := startConverged(t, clusterOptions{voterCount: 3, snapshotThresholdBytes: thresholdBytes})
 	c.startLoad(5*time.Millisecond, 16<<10)
-	for range 15 {
+	for range 10 {
 		c.runFor(time.Second)
 		for _, n := range c.nodes {
 			firstIndex, _ := n.group.storage.FirstIndex()

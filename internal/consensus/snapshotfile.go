@@ -27,7 +27,7 @@ const (
 	snapshotPrefixBytes = len(snapshotMagic) + 4
 	maxHeaderBytes      = 16 << 10
 	maxSnapshotBytes    = 1 << 40
-	fileBufferBytes     = 256 << 10
+	fileBufferBytes     = 64 << 10
 )
 
 var (
