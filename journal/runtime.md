@@ -57,3 +57,9 @@ The first guess was that the kernel charges at most four times a datagram's leng
 ## Decoders in another process
 
 A program on the Unix socket may be absent or may crash during a decode. Neither "accept" nor "reject" is true then, and a refusal is permanent. The decoder interface therefore has a third result, "unavailable", which leaves the message pending. The content types are in the configuration and are not registered by the program, because a message that arrives before the program connects would otherwise be confirmed undecoded.
+
+## Footprint
+
+`kernwick node` as a robot had 3.0 to 3.7 MiB of private memory after small messages, and 4.0 to 6.2 MiB after three 4 MiB payloads. It had 6 or 7 threads, against a goal of 5, whether or not `GOMAXPROCS=1` came from the environment. An idle leaf switched context 7 to 9 times a second.
+
+`kernwick init` took 7.2 s for 38,040 nodes in 60 sites (one run), and wrote 453 MiB, nearly all of it one directory and two file system blocks per node. The 420 gateways share one 2.3 MB rosters file.

@@ -31,6 +31,9 @@ never overwritten.`,
 			if err != nil {
 				return err
 			}
+			for _, note := range spec.Notes {
+				fmt.Fprintf(command.ErrOrStderr(), "Note: %s.\n", note)
+			}
 			created, err := fleet.Create(spec, directory, fleet.CreateOptions{})
 			if err != nil {
 				return err
@@ -61,6 +64,7 @@ func printFleetSummary(output io.Writer, created *fleet.Fleet, directory string)
 				site.Site, borrowedCount, len(site.Voters))
 		}
 	}
+	fmt.Fprintf(output, "Clearance waits only for these classes (limits.robot_classes): %s.\n", strings.Join(created.Limits.WithDefaults().RobotClasses, ", "))
 	if len(gateways) < fleet.MinVoterCount {
 		fmt.Fprintln(output, "Warning: with fewer than 3 gateways, the loss of one machine can lose accepted messages.")
 	}

@@ -14,6 +14,7 @@ type Limits struct {
 	MaxPayload           units.Bytes   `yaml:"max_payload,omitempty"`
 	MaxRetained          units.Bytes   `yaml:"max_retained,omitempty"`
 	MaxMessageCount      int           `yaml:"max_message_count,omitempty"`
+	MaxMessageMemory     units.Bytes   `yaml:"max_message_memory,omitempty"`
 	SafetyReservePercent int           `yaml:"safety_reserve_percent,omitempty"`
 	MaxSenderCount       int           `yaml:"max_sender_count,omitempty"`
 	MaxRetention         time.Duration `yaml:"max_retention,omitempty"`
@@ -26,7 +27,8 @@ type Limits struct {
 func (l *Limits) Convert(position yamlfile.Position) (ledger.Limits, error) {
 	limits := ledger.Limits{
 		MaxPayloadBytes: uint64(l.MaxPayload), MaxRetainedBytes: uint64(l.MaxRetained), MaxMessageCount: l.MaxMessageCount,
-		SafetyReservePercent: l.SafetyReservePercent, MaxSenderCount: l.MaxSenderCount, MaxRetention: l.MaxRetention,
+		MaxMessageMemoryBytes: uint64(l.MaxMessageMemory),
+		SafetyReservePercent:  l.SafetyReservePercent, MaxSenderCount: l.MaxSenderCount, MaxRetention: l.MaxRetention,
 		History: l.History, MaxWatchCount: l.MaxWatchCount, RobotClasses: l.RobotClasses,
 	}
 	return limits, l.validate(position)
@@ -40,6 +42,7 @@ func (l *Limits) validate(position yamlfile.Position) error {
 		{"max_payload", int64(l.MaxPayload)}, {"max_retained", int64(l.MaxRetained)},
 		{"max_message_count", int64(l.MaxMessageCount)}, {"safety_reserve_percent", int64(l.SafetyReservePercent)},
 		{"max_sender_count", int64(l.MaxSenderCount)}, {"max_retention", int64(l.MaxRetention)},
+		{"max_message_memory", int64(l.MaxMessageMemory)},
 		{"history", int64(l.History)}, {"max_watch_count", int64(l.MaxWatchCount)},
 	} {
 		if text, isSet := position.FindValue(field.key); isSet && field.value <= 0 {
@@ -63,6 +66,7 @@ func (l *Limits) validate(position yamlfile.Position) error {
 func describeLimits(l *ledger.Limits) Limits {
 	return Limits{
 		MaxPayload: units.Bytes(l.MaxPayloadBytes), MaxRetained: units.Bytes(l.MaxRetainedBytes), MaxMessageCount: l.MaxMessageCount,
+		MaxMessageMemory:     units.Bytes(l.MaxMessageMemoryBytes),
 		SafetyReservePercent: l.SafetyReservePercent, MaxSenderCount: l.MaxSenderCount, MaxRetention: l.MaxRetention,
 		History: l.History, MaxWatchCount: l.MaxWatchCount, RobotClasses: l.RobotClasses,
 	}

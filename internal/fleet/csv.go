@@ -39,7 +39,7 @@ func (b *specBuilder) addDeviceFile(path string, data []byte) error {
 		return fmt.Errorf("%s has no header row with the columns name and class", path)
 	}
 	line, _ := reader.FieldPos(0)
-	if err := validateHeader(header); err != nil {
+	if err := b.checkHeader(path, header); err != nil {
 		return yamlfile.AtLine(path, line).Wrap(err)
 	}
 	for {
@@ -86,7 +86,8 @@ func normalizeColumn(cell string) string {
 	return column
 }
 
-func validateHeader(header []string) error {
+// checkHeader rejects a repeated column, and adds a note for each unknown one.
+func (b *specBuilder) checkHeader(path string, header []string) error {
 	seen := make(map[string]bool)
 	for _, column := range header {
 		switch {
@@ -94,7 +95,9 @@ func validateHeader(header []string) error {
 		case seen[column]:
 			return fmt.Errorf("column %q appears twice", column)
 		case !slices.Contains(csvColumns, column) && !strings.HasPrefix(column, labelColumnPrefix):
-			return fmt.Errorf("column %q is not one of %s, %sKEY; rename or delete it", column, strings.Join(csvColumns, ", "), labelColumnPrefix)
+			b.spec.Notes = append(b.spec.Notes, fmt.Sprintf("%s: column %q is ignored, because it is not one of %s, %sKEY",
+				path, column, strings.Join(csvColumns, ", "), labelColumnPrefix))
+			continue
 		}
 		seen[column] = true
 	}

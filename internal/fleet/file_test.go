@@ -74,6 +74,13 @@ func TestFilesAsPeopleSaveThemGiveTheSameFleet(t *testing.T) {
 	}
 }
 
+func TestUnknownSpreadsheetColumnIsReported(t *testing.T) {
+	spec, err := loadTexts(t, oneSiteText+"device_files: [devices.csv]\n", "name,Remarks,class\nr1,new wheels,robot\n")
+	if err != nil || len(spec.Sites[0].Nodes) != 2 || len(spec.Notes) != 1 || !strings.Contains(spec.Notes[0], `column "remarks" is ignored`) {
+		t.Errorf("LoadSpec = %+v, %v", spec, err)
+	}
+}
+
 func TestErrorsNameTheLineAndTheValue(t *testing.T) {
 	const devices, csv = oneSiteText + "    devices:\n      - ", oneSiteText + "device_files: [devices.csv]\n"
 	for _, test := range []struct{ fleetText, csvText, expected string }{
@@ -101,7 +108,7 @@ func TestErrorsNameTheLineAndTheValue(t *testing.T) {
 		{devices + "{class: robot, name: ../r}", "", `line 7: name "../r"`},
 		{devices + "{class: robot, labels: {zone: z00}}", "", "line 7: "},
 		{csv, "r1,robot\n", "no header row"},
-		{csv, "name,class,notes\n", `devices.csv: line 1: column "notes"`},
+		{csv, "name,class,Name\n", `devices.csv: line 1: column "name" appears twice`},
 		{csv, "name,class\nr1,robot\n\nr1,robot\n", `devices.csv: line 4: name "r1" appears twice`},
 		{csv, "name,class\nr1,robot,z00\n", `line 2: value "z00" is in column 3`},
 		{csv, "name,class,site\nr1,robot,s09\n", `line 2: site "s09"`},

@@ -26,6 +26,8 @@ type Spec struct {
 	Limits ledger.Limits
 	// CertificateLifetime is DefaultCertificateLifetime if it is zero.
 	CertificateLifetime time.Duration
+	// Notes describes what LoadSpec ignored, for the user.
+	Notes []string
 }
 
 // Site describes one site. It needs at least one gateway.
