@@ -76,10 +76,7 @@ func (d *deviceLinks) handleMessage(now monotonic.Time, from *link.Link, class l
 }
 
 func (d *deviceLinks) handlePoll(now monotonic.Time, from *link.Link, poll wire.Poll) {
-	status := wire.Status{Token: poll.Token, RelayAge: wire.UnknownAge, PeerAge: wire.UnknownAge}
-	if server := d.gossip.FindServer(from.Peer().Site); server != nil {
-		status.RelayAge = wire.ComputeAge(now, server.CurrentAt())
-	}
+	status := wire.Status{Token: poll.Token, RelayAge: d.gossip.GetRelayAge(now, from.Peer().Site), PeerAge: wire.UnknownAge}
 	if session := d.devices[from].session; session != nil {
 		session.SetStorageFailed(poll.StorageFailed)
 		status.PeerAge = wire.ComputeAge(now, session.GetCurrentAt())

@@ -73,7 +73,7 @@ func openRelayRole(now monotonic.Time, engine *Engine) (*relayRole, error) {
 		Self: self, Pool: pool, Directory: role.directory, Router: role.router, Payloads: role.payloads, Random: config.Random,
 	})
 	role.devices = newDeviceLinks(role.gossip, role.directory)
-	role.loopback = newLoopback(engine, role.gossip.FindServer(self.Site))
+	role.loopback = newLoopback(engine, role.gossip.OwnServer())
 	return role, nil
 }
 

@@ -236,10 +236,5 @@ func (g *Gossip) ListSources(_ monotonic.Time, key wire.FeedKey) []*link.Link {
 	return sources
 }
 
-// FindServer returns the server for the devices of site, or nil. The own site always has one.
-func (g *Gossip) FindServer(site string) *relay.Server {
-	if served := g.findView(site); served != nil {
-		return served.server
-	}
-	return nil
-}
+// OwnServer returns the server for the devices of the relay's own site.
+func (g *Gossip) OwnServer() *relay.Server { return g.views[0].server }

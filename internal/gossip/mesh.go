@@ -110,7 +110,7 @@ func (m *gatewayMesh) tick(now monotonic.Time) {
 	hasFresh := false
 	for i, gateway := range m.gateways {
 		if gateway.Name == config.Self.Name {
-			isFresh[i] = wire.ComputeAge(now, m.gossip.views[0].currentAt) < maxOwnAge
+			isFresh[i] = m.gossip.computeRelayAge(now, m.gossip.views[0].currentAt) < maxOwnAge
 		} else if monitor := m.poll(now, monitorKey{config.Pool.Find(gateway.Name), config.Self.Site}); monitor != nil {
 			isFresh[i] = monitor.IsFresh(now)
 		}

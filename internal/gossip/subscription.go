@@ -178,7 +178,7 @@ func (g *Gossip) produceStatus(now monotonic.Time, poller *peer) bool {
 	}
 	poll := poller.polls[0]
 	poller.polls = slices.Delete(poller.polls, 0, 1)
-	status := wire.Status{Token: poll.Token, RelayAge: wire.ComputeAge(now, g.getCurrentAt(poll.Site)), PeerAge: wire.UnknownAge}
+	status := wire.Status{Token: poll.Token, RelayAge: g.computeRelayAge(now, g.getCurrentAt(poll.Site)), PeerAge: wire.UnknownAge}
 	key := wire.FeedKey{Site: poll.Site, Origin: poll.Site}
 	if subscribed, source := poller.subscriptions[key], g.findSource(key); subscribed != nil && source != nil {
 		if subscribed.sent.Epoch == source.Base.Epoch && subscribed.sent.Head >= source.Head() {

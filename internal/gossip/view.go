@@ -128,3 +128,19 @@ func (g *Gossip) updateCurrentAt(now monotonic.Time, served *view) {
 		served.server.SetCurrentAt(served.currentAt)
 	}
 }
+
+// GetRelayAge returns the age that this relay reports to the devices of site.
+func (g *Gossip) GetRelayAge(now monotonic.Time, site string) time.Duration {
+	if served := g.findView(site); served != nil {
+		return g.computeRelayAge(now, served.server.CurrentAt())
+	}
+	return wire.UnknownAge
+}
+
+// computeRelayAge reports a relay that cannot store payloads as stale, so that its devices and subscribers move away.
+func (g *Gossip) computeRelayAge(now, currentAt monotonic.Time) time.Duration {
+	if g.config.Payloads.Store().Err() != nil {
+		return wire.UnknownAge
+	}
+	return wire.ComputeAge(now, currentAt)
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/kernwick/kernwick/internal/message"
 	"github.com/kernwick/kernwick/internal/monotonic"
 	"github.com/kernwick/kernwick/internal/roster"
+	"github.com/kernwick/kernwick/internal/store"
 	"github.com/kernwick/kernwick/internal/wire"
 )
 
@@ -39,9 +40,11 @@ func (r *Router) openLedgers(now monotonic.Time) error {
 			continue
 		}
 		hosted := &hostedLedger{router: r, site: site.Site, announced: wire.Leadership{Site: site.Site}}
+		// No name contains '~', so the prefix of one site never starts that of another.
+		files := store.WithPrefix(config.FS, "ledger~"+site.Site+"~")
 		var err error
 		hosted.replica, err = ledger.OpenReplica(now, ledger.ReplicaConfig{
-			Site: site.Site, Self: config.Self.Name, Rosters: config.Directory.Rosters(), FS: config.FS, Submit: config.Submit,
+			Site: site.Site, Self: config.Self.Name, Rosters: config.Directory.Rosters(), FS: files, Submit: config.Submit,
 			Random: config.Random, WallTime: config.WallTime, Logger: config.Logger, Limits: config.Limits, Host: hosted,
 		})
 		if err != nil {
