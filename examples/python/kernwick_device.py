@@ -51,7 +51,7 @@ class Device:
     def _send_request(self, method, path, body=None):
         connection = _UnixConnection(self._socket_path)
         headers = {"Content-Type": "application/json", "Connection": "close"}
-        connection.request(method, path, json.dumps(body or {}), headers)
+        connection.request(method, path, None if body is None else json.dumps(body), headers)
         response = connection.getresponse()
         if response.status >= 300:
             with response:

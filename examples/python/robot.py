@@ -13,7 +13,7 @@ import json
 import sys
 import threading
 
-from kernwick_device import Device, advance_cursor
+from kernwick_device import Device, NodeError, advance_cursor
 
 MAX_STALENESS_MS = 5000
 
@@ -28,7 +28,10 @@ def parse_closure(message):
 
 def run_decoder(device):
     while True:
-        device.decode_next(parse_closure)
+        try:
+            device.decode_next(parse_closure)
+        except NodeError as error:  # The verdict came too late, and the node offers the message again.
+            print(error, file=sys.stderr)
 
 
 def is_current(device):

@@ -32,19 +32,24 @@ func NewClient(path string) *Client {
 // Close releases idle connections.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 
+// sendCursor sends a request whose body has only cursor.
+func (c *Client) sendCursor(ctx context.Context, method, path string, cursor kernwick.Cursor) (io.ReadCloser, error) {
+	encoded, err := json.Marshal(commitBody{Cursor: &cursor})
+	if err != nil {
+		return nil, err
+	}
+	return c.sendRequest(ctx, method, path, bytes.NewReader(encoded))
+}
+
 // sendRequest returns the body of a successful response.
-func sendRequest[T any](ctx context.Context, client *Client, method, path string, body T) (io.ReadCloser, error) {
-	encoded, err := json.Marshal(body)
+func (c *Client) sendRequest(ctx context.Context, method, path string, body io.Reader) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, method, "http://localhost"+path, body)
 	if err != nil {
 		return nil, err
 	}
-	request, err := http.NewRequestWithContext(ctx, method, "http://localhost"+path, bytes.NewReader(encoded))
+	response, err := c.http.Do(request)
 	if err != nil {
-		return nil, err
-	}
-	response, err := client.http.Do(request)
-	if err != nil {
-		return nil, fmt.Errorf("no node answers on socket %s; is `kernwick node` running? %w", client.path, errors.Unwrap(err))
+		return nil, fmt.Errorf("no node answers on socket %s; is `kernwick node` running? %w", c.path, errors.Unwrap(err))
 	}
 	if response.StatusCode >= http.StatusMultipleChoices {
 		defer response.Body.Close()
@@ -57,7 +62,7 @@ func sendRequest[T any](ctx context.Context, client *Client, method, path string
 
 // GetCommitted returns the cursor and the state of the node's latest commit.
 func (c *Client) GetCommitted(ctx context.Context) (kernwick.Cursor, []byte, error) {
-	body, err := sendRequest(ctx, c, http.MethodGet, "/v1/commit", struct{}{})
+	body, err := c.sendRequest(ctx, http.MethodGet, "/v1/commit", nil)
 	if err != nil {
 		return kernwick.Cursor{}, nil, err
 	}
@@ -70,7 +75,7 @@ func (c *Client) GetCommitted(ctx context.Context) (kernwick.Cursor, []byte, err
 
 // Commit is kernwick.Node.Commit.
 func (c *Client) Commit(ctx context.Context, cursor kernwick.Cursor) error {
-	body, err := sendRequest(ctx, c, http.MethodPut, "/v1/commit", commitBody{Cursor: &cursor})
+	body, err := c.sendCursor(ctx, http.MethodPut, "/v1/commit", cursor)
 	if err != nil {
 		return err
 	}
@@ -86,7 +91,7 @@ type Stream struct {
 
 // Subscribe starts delivery after cursor. The stream lasts until ctx ends or it is closed.
 func (c *Client) Subscribe(ctx context.Context, cursor kernwick.Cursor) (*Stream, error) {
-	body, err := sendRequest(ctx, c, http.MethodPost, "/v1/subscribe", subscribeBody{Cursor: &cursor})
+	body, err := c.sendCursor(ctx, http.MethodPost, "/v1/subscribe", cursor)
 	if err != nil {
 		return nil, err
 	}
