@@ -69,7 +69,7 @@ type Handler interface {
 	// HandleChunk receives chunk bytes reliably, in any order and possibly more than once.
 	HandleChunk(now monotonic.Time, link *Link, transfer, offset uint64, data []byte)
 	// Produce is called during Flush after link.Wake(class), when class has no
-	// unsent data and credit is free. The handler calls Send or SendChunk and
-	// returns true, or returns false, which cancels the Wake.
+	// unsent data and credit is free, and again until a datagram is nearly full. The
+	// handler calls Send or SendChunk and returns true, or returns false, which cancels the Wake.
 	Produce(now monotonic.Time, link *Link, class Class) bool
 }

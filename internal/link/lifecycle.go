@@ -101,7 +101,7 @@ func (l *Link) establish(now monotonic.Time) {
 	e.handler.HandleUp(now, l)
 	if p.heldEnvelope != nil {
 		e.sendEnvelope(l, p.heldEnvelope)
-		p.heldEnvelope = nil
+		p.heldEnvelope, p.transitUntil = nil, now.Add(transitPeriod)
 	}
 }
 

@@ -76,7 +76,7 @@ func TestLongPauseStaysWithinTheBufferAndReconnectsAtOnce(t *testing.T) {
 	robot.resume()
 	n.waitUntil(50*time.Millisecond, "a new link", func() bool { return gateway.find(robot) != nil })
 	robot.find(gateway).SetPreferred(true)
-	robot.recorder.hasByte, robot.distinctChunkBytes = nil, 0
+	robot.hasByte, robot.distinctChunkBytes = nil, 0
 	robot.run()
 	gateway.startTransfer(robot, Bulk, 1<<20)
 	waitForTransfer(robot, 1<<20, 1300*time.Millisecond)

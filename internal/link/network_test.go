@@ -184,6 +184,8 @@ type node struct {
 	isPaused    bool
 	wakeUp      timer
 	monitor     monitor
+	// idleFlushCount counts consecutive flushes that sent nothing but asked for another at once.
+	idleFlushCount int
 }
 
 func createCredentials(random *rand.Rand, name, site string, role identity.Role) *identity.Credentials {
@@ -256,7 +258,10 @@ func (n *node) run() {
 	for _, sent := range datagrams {
 		n.network.transmit(n, sent)
 	}
-	if deadline <= now && len(datagrams) == 0 {
+	if n.idleFlushCount++; deadline > now || len(datagrams) > 0 {
+		n.idleFlushCount = 0
+	}
+	if n.idleFlushCount > 1 {
 		n.network.t.Fatalf("%s returned deadline %d at %d without progress", n.name, deadline, now)
 	}
 	n.network.events.set(&n.wakeUp, deadline)

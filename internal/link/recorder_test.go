@@ -31,8 +31,8 @@ type recorder struct {
 	messages                         [ClassCount][][]byte
 	notes                            [][]byte
 	sources                          map[sourceKey]*source
-	// hasByte marks the received offsets of the transfer.
-	hasByte                        []bool
+	// hasByte is 1 at the received offsets of the transfer.
+	hasByte                        []byte
 	chunkBytes, distinctChunkBytes int
 
 	authorizeError error
@@ -96,15 +96,11 @@ func (r *recorder) HandleChunk(_ monotonic.Time, link *Link, _, offset uint64, d
 	if !bytes.HasPrefix(testPayload[int(offset)%len(testPayload):], data) {
 		r.t.Fatalf("chunk of %d bytes at offset %d differs from what was sent", len(data), offset)
 	}
-	r.hasByte = append(r.hasByte, make([]bool, max(int(offset)+len(data)-len(r.hasByte), 0))...)
+	r.hasByte = append(r.hasByte, make([]byte, max(int(offset)+len(data)-len(r.hasByte), 0))...)
 	r.chunkBytes += len(data)
 	marks := r.hasByte[offset:][:len(data)]
-	for index, isMarked := range marks {
-		if !isMarked {
-			marks[index] = true
-			r.distinctChunkBytes++
-		}
-	}
+	r.distinctChunkBytes += bytes.Count(marks, []byte{0})
+	copy(marks, bytes.Repeat([]byte{1}, len(marks)))
 }
 
 func (r *recorder) Produce(_ monotonic.Time, link *Link, class Class) bool {

@@ -65,6 +65,8 @@ func checkAtMost[T int | uint64 | float64 | time.Duration](t testing.TB, name st
 }
 
 func TestTransferUsesTheRateWithoutDuplicates(t *testing.T) {
+	jittery := robotProfile
+	jittery.latency, jittery.jitter = 5*time.Millisecond, 20*time.Millisecond
 	for _, test := range []struct {
 		name    string
 		class   profile
@@ -73,6 +75,7 @@ func TestTransferUsesTheRateWithoutDuplicates(t *testing.T) {
 	}{
 		{"robot", robotProfile, 4 << 20, 4 * time.Second},
 		{"slow robot", slowRobotProfile, 4 << 20, 45 * time.Second},
+		{"jitter far above the latency", jittery, 4 << 20, 7 * time.Second},
 		{"scanner", scannerProfile, 4 << 20, 1500 * time.Millisecond},
 	} {
 		for seed := range uint64(3) {

@@ -13,10 +13,12 @@ import (
 const (
 	// tunnelDialDelay is how long a dial goes unanswered before it also tries tunnels.
 	tunnelDialDelay = 200 * time.Millisecond
-	// tunnelSearchPeriod is how long it tries three forwarders at a time. After that the target is probably dead, and it tries one.
+	// tunnelSearchPeriod is how long it tries three forwarders at a time. After that
+	// the target is probably dead, and it tries one forwarder with every second request.
 	tunnelSearchPeriod = 3 * time.Second
-	// transitPeriod is how long a forwarder dials a target, and keeps the link, after an envelope for it.
-	transitPeriod = 2 * time.Second
+	// After an envelope, a forwarder dials the target for transitDialPeriod, or keeps the link for transitPeriod.
+	transitDialPeriod = 400 * time.Millisecond
+	transitPeriod     = 2 * time.Second
 	// maxTunnelBacklogBytes bounds the unsent envelopes of a link. Further ones are dropped.
 	maxTunnelBacklogBytes = 256 << 10
 	// maxPeerCount bounds the peer table when envelopes name unknown targets.
@@ -59,7 +61,7 @@ func (p *peer) sendRequestThroughTunnels(now monotonic.Time) {
 	}
 	preferences := []bool{true, true, false}
 	if elapsed > tunnelSearchPeriod {
-		preferences = []bool{preferences[e.random.IntN(len(preferences))]}
+		preferences = preferences[e.random.IntN(len(preferences)):][:e.random.IntN(2)]
 	}
 	var used []string
 	for _, preferRemote := range preferences {
@@ -133,6 +135,9 @@ func (e *Endpoint) requestTransit(now monotonic.Time, envelope *frame.Envelope) 
 		target.address = envelope.Address
 	}
 	target.transitUntil = now.Add(transitPeriod)
+	if target.link == nil {
+		target.transitUntil = now.Add(transitDialPeriod)
+	}
 	target.reconcile(now)
 	return target
 }

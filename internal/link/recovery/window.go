@@ -7,7 +7,8 @@ import (
 )
 
 const (
-	targetQueueDelay = 7 * time.Millisecond
+	targetQueueDelay   = 5 * time.Millisecond
+	maxJitterAllowance = 30 * time.Millisecond
 	// minRoundSampleCount is the least number of samples whose minimum can shrink the window.
 	minRoundSampleCount = 4
 	// idleTimeout is the time without data after which the window restarts: other links may now use the path.
@@ -79,7 +80,7 @@ func (w *DelayWindow) HandleLost(size int64) {
 // Adjust takes the round-trip sample of an acknowledgement that covered ackedBytes of this window.
 func (w *DelayWindow) Adjust(now monotonic.Time, sample time.Duration, rtt *RTT, ackedBytes int64) {
 	// Jitter looks like a queue. Its allowance is bounded, because a queue also causes jitter.
-	target := targetQueueDelay + w.transmissionTime + min(2*rtt.variation, max(rtt.Base()/3, targetQueueDelay))
+	target := targetQueueDelay + w.transmissionTime + min(2*rtt.variation, maxJitterAllowance)
 	if queueDelay := sample - rtt.Base(); queueDelay < target && now.Sub(w.limitedAt) <= 2*sample+MaxAckDelay {
 		w.grow(ackedBytes, queueDelay < target/2)
 	}
@@ -98,7 +99,7 @@ func (w *DelayWindow) Adjust(now monotonic.Time, sample time.Duration, rtt *RTT,
 
 func (w *DelayWindow) grow(ackedBytes int64, isQueueEmpty bool) {
 	switch additive := w.datagramBytes * ackedBytes / w.size; {
-	case w.isSlowStart:
+	case w.isSlowStart && isQueueEmpty:
 		w.size += ackedBytes
 	case isQueueEmpty:
 		w.size += max(ackedBytes/4, additive)

@@ -1,0 +1,171 @@
+package credit
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/monotonic"
+)
+
+const (
+	testStart = monotonic.Time(time.Hour)
+	testRate  = 1_250_000
+)
+
+// sender models what a peer may still use: every grant since the last one that it confirmed.
+type sender struct {
+	account  *Account
+	grants   []Grant
+	isClosed bool
+}
+
+func openSender(budget *Budget, weight Weight) *sender {
+	s := &sender{}
+	recordGrant := func() { s.grants = append(s.grants, s.account.Grant()) }
+	if s.account = budget.Open(weight, recordGrant); s.account == nil {
+		return nil
+	}
+	recordGrant()
+	return s
+}
+
+func (s *sender) confirm(budget *Budget, index int) {
+	s.grants = s.grants[index:]
+	budget.Confirm(s.account, s.grants[0].Generation)
+}
+
+// settle confirms grants until they stop changing.
+func settle(budget *Budget, now monotonic.Time, senders ...*sender) {
+	for step := range 4 {
+		budget.Advance(now.Add(time.Duration(step) * 10 * time.Millisecond))
+		for _, s := range senders {
+			s.confirm(budget, len(s.grants)-1)
+		}
+	}
+}
+
+func changeRandomSender(random *rand.Rand, now monotonic.Time, budget *Budget, senders []*sender) []*sender {
+	index := random.IntN(len(senders))
+	switch s, action := senders[index], random.IntN(8); {
+	case s.isClosed:
+		budget.Release(s.account)
+		return slices.Delete(senders, index, index+1)
+	case action == 0:
+		s.isClosed = true
+		budget.Close(s.account)
+	case action < 3:
+		budget.SetPreferred(s.account, action == 1)
+	case action == 3:
+		budget.ReportBlocked(now, s.account)
+	default:
+		s.confirm(budget, random.IntN(len(s.grants)))
+	}
+	return senders
+}
+
+func TestGrantsNeverExceedTheBudget(t *testing.T) {
+	for seed := range uint64(120) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		isLeaf, bufferBytes, now := seed%2 == 0, int64(MinBufferBytes)<<random.IntN(11), testStart
+		budget := NewRelayBudget(now, bufferBytes, testRate)
+		if isLeaf {
+			budget = NewLeafBudget(now, bufferBytes, testRate)
+		}
+		var senders []*sender
+		for step := range 2000 {
+			if len(senders) > 0 && random.IntN(8) > 0 {
+				senders = changeRandomSender(random, now, budget, senders)
+			} else if s := openSender(budget, []Weight{LeafWeight, RelayWeight, LocalGatewayWeight}[random.IntN(3)]); s != nil {
+				senders = append(senders, s)
+			}
+			now = now.Add(time.Duration(1+random.IntN(20)) * time.Millisecond)
+			budget.Advance(now)
+			if window, rate := sumUsableGrants(senders, isLeaf); window > bufferBytes-bufferBytes/16 || rate > testRate {
+				t.Fatalf("seed %d, step %d: senders may use %d bytes and %d B/s of %d and %d", seed, step, window, rate, bufferBytes, testRate)
+			}
+		}
+	}
+}
+
+// sumUsableGrants counts only the current rates of a leaf, which reassigns them without a confirmation.
+func sumUsableGrants(senders []*sender, isLeaf bool) (window, rate int64) {
+	for _, s := range senders {
+		var usable Grant
+		for _, grant := range s.grants {
+			usable.Window, usable.BytesPerSecond = max(usable.Window, grant.Window), max(usable.BytesPerSecond, grant.BytesPerSecond)
+		}
+		window += usable.Window
+		if !isLeaf {
+			rate += usable.BytesPerSecond
+		} else if !s.isClosed {
+			rate += s.account.Grant().BytesPerSecond
+		}
+	}
+	return window, rate
+}
+
+func checkGrant(t *testing.T, name string, s *sender, window, rate int64) {
+	t.Helper()
+	if actual := s.account.Grant(); actual.Window != window || actual.BytesPerSecond != rate {
+		t.Errorf("%s has window %d and rate %d, expected %d and %d", name, actual.Window, actual.BytesPerSecond, window, rate)
+	}
+}
+
+func TestLeafMovesTheRateAtOnceAndTheWindowOnConfirmation(t *testing.T) {
+	const minWindow, largeWindow, minRate, largeRate = 3584, 47104, 9765, 1_227_735
+	budget := NewLeafBudget(testStart, 64<<10, testRate)
+	first, second := openSender(budget, RelayWeight), openSender(budget, RelayWeight)
+	budget.SetPreferred(first.account, true)
+	settle(budget, testStart, first, second)
+	checkGrant(t, "the primary during start-up", first, minWindow, largeRate)
+
+	now := testStart.Add(ReclaimDelay)
+	settle(budget, now, first, second)
+	checkGrant(t, "the primary", first, largeWindow, largeRate)
+
+	budget.SetPreferred(first.account, false)
+	budget.SetPreferred(second.account, true)
+	settle(budget, now.Add(time.Second), second)
+	checkGrant(t, "the old primary", first, minWindow, minRate)
+	checkGrant(t, "the new primary before the confirmation", second, minWindow, largeRate)
+	settle(budget, now.Add(2*time.Second), first, second)
+	checkGrant(t, "the new primary", second, largeWindow, largeRate)
+}
+
+func TestRelaySharesItsSurplusAmongBlockedSenders(t *testing.T) {
+	const bufferBytes = 16 << 20
+	budget := NewRelayBudget(testStart, bufferBytes, testRate)
+	first, second, leaf := openSender(budget, RelayWeight), openSender(budget, RelayWeight), openSender(budget, LeafWeight)
+	now := testStart.Add(ReclaimDelay)
+	reportBlocked := func(blocked ...*sender) (firstWindow, secondWindow int64) {
+		now = now.Add(2 * blockedPeriod)
+		for _, s := range blocked {
+			budget.ReportBlocked(now, s.account)
+		}
+		settle(budget, now, first, second, leaf)
+		return first.account.Grant().Window, second.account.Grant().Window
+	}
+	for _, blocked := range []*sender{first, leaf} {
+		if firstWindow, _ := reportBlocked(blocked); firstWindow < bufferBytes/2 {
+			t.Errorf("the only blocked relay has window %d, expected at least %d", firstWindow, bufferBytes/2)
+		}
+	}
+	if firstWindow, secondWindow := reportBlocked(first, second); firstWindow != secondWindow || firstWindow < bufferBytes/4 {
+		t.Errorf("two blocked relays have windows %d and %d, expected equal ones of at least %d", firstWindow, secondWindow, bufferBytes/4)
+	}
+	if firstWindow, secondWindow := reportBlocked(second); firstWindow*10 > secondWindow {
+		t.Errorf("the idle relay has window %d and the blocked one %d, expected a tenth at most", firstWindow, secondWindow)
+	}
+}
+
+func TestEveryTierCanSendTheLargestPacket(t *testing.T) {
+	for window := int64(MinWindow); window < 1<<24; window += window / 16 {
+		var allowance Allowance
+		allowance.Update(testStart, Grant{Generation: 1, Window: window, BytesPerSecond: testRate})
+		if size, limit := allowance.GetMaxPacketBytes(), allowance.GetLimit(Ordinary); size > limit || allowance.GetLimit(Probe) != window {
+			t.Fatalf("window %d allows packets of %d bytes, but only %d in flight", window, size, limit)
+		}
+	}
+}
