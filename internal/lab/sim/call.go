@@ -40,8 +40,9 @@ type call struct {
 	// uploadTime is added to the time that an attempt may take.
 	uploadTime time.Duration
 
-	attempts     []*attempt
-	startedCount int
+	attempts []*attempt
+	// nextPosition indexes route, and startedCount counts the attempts so far.
+	nextPosition, startedCount int
 	// timerCount identifies the timer that starts the next attempt.
 	timerCount int
 	// isStreaming means that the one remaining attempt has answered.
@@ -52,12 +53,15 @@ type call struct {
 type attempt struct {
 	call    *call
 	process *process
+	// position indexes the call's route.
+	position int
 	// cancel is nil until the gateway has passed the request to its engine.
 	cancel   func()
 	isClosed bool
 }
 
 func (c *call) start() {
+	c.nextPosition = c.sim.preferredPositions[c.route[0]]
 	c.scheduleAttempt(0)
 	c.sim.scheduleAfter(callTimeout+c.uploadTime, func() {
 		if !c.isDone && !c.isStreaming {
@@ -86,13 +90,14 @@ func (c *call) scheduleRetry() {
 }
 
 func (c *call) startAttempt() {
-	gateway := c.sim.nodes[c.route[c.startedCount%len(c.route)]].process
-	c.startedCount++
+	position := c.nextPosition
+	gateway := c.sim.nodes[c.route[position]].process
+	c.nextPosition, c.startedCount = (position+1)%len(c.route), c.startedCount+1
 	if gateway == nil || slices.ContainsFunc(c.attempts, func(a *attempt) bool { return a.process == gateway }) {
 		c.scheduleRetry()
 		return
 	}
-	started := &attempt{call: c, process: gateway}
+	started := &attempt{call: c, process: gateway, position: position}
 	c.attempts, gateway.attempts = append(c.attempts, started), append(gateway.attempts, started)
 	c.scheduleAttempt(failoverDelay + c.uploadTime)
 	c.sim.scheduleAfter(attemptTimeout+4*c.uploadTime, func() {
@@ -129,7 +134,9 @@ func (a *attempt) handleResponse(response *ledger.Response) {
 	switch {
 	case a.isClosed:
 	case response.Err == nil:
-		c.isStreaming = true
+		if !c.isStreaming {
+			c.isStreaming, c.sim.preferredPositions[c.route[0]] = true, a.position
+		}
 		if c.closeAttempts(a); !c.handle(response, nil) {
 			c.finish()
 		}

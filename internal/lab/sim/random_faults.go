@@ -64,6 +64,9 @@ func (g *generator) drawFault(voters [][]int) scenario.FaultEvent {
 	case kind < 14:
 		relay := g.drawNode(func(node *scenario.Node) bool { return node.Class.IsRelay })
 		other := drawOne(g, g.IntN(len(g.scenario.Nodes)), drawOne(g, voters[site]...))
+		if other == relay {
+			other = robot
+		}
 		event.Action, event.Nodes = drawOne(g, actionCutOneWay, actionCutPair), drawOne(g, []int{relay, other}, []int{other, relay})
 	case kind < 16:
 		event.Action, event.Sites = scenario.ActionPartitionSite, []int{site}

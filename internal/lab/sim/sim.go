@@ -65,6 +65,8 @@ type simulation struct {
 	active *node
 	// startedAt is the start of the publish phase, or 0 before it.
 	startedAt monotonic.Time
+	// preferredPositions has, by the first gateway of a route, the position in it of the gateway that answered last.
+	preferredPositions map[int]int
 	// handoffs holds each distinct line of the application logs once.
 	handoffs map[checker.Handoff]*checker.Handoff
 }
@@ -81,7 +83,10 @@ func Execute(ctx context.Context, s *scenario.Scenario, options Options) (*repor
 func newSimulation(s *scenario.Scenario, options Options) (*simulation, error) {
 	var seed [32]byte
 	binary.LittleEndian.PutUint64(seed[:], s.Seed)
-	sim := &simulation{scenario: s, options: options, source: rand.NewChaCha8(seed), handoffs: map[checker.Handoff]*checker.Handoff{}}
+	sim := &simulation{
+		scenario: s, options: options, source: rand.NewChaCha8(seed),
+		preferredPositions: map[int]int{}, handoffs: map[checker.Handoff]*checker.Handoff{},
+	}
 	sim.now, sim.random, sim.logger = bootTime, rand.New(sim.source), sim.newLogger("lab")
 	sim.network = network{Network: emulator.NewNetwork(s), sim: sim, partitionCounts: make([]int, len(s.Sites)), cutCounts: map[[2]int]int{}}
 	if err := sim.createFleet(); err != nil {
