@@ -6,7 +6,8 @@ import (
 )
 
 const (
-	defaultMaxBacklog = 32768
+	minDefaultBacklog = 1 << 14
+	maxDefaultBacklog = 1 << 19
 	maxSenderCount    = 8192
 	// maxUnresolvedCount is four times what one relay may have outstanding for a sender.
 	maxUnresolvedCount = 1024
@@ -37,7 +38,7 @@ func (e *entry) getCost() int {
 }
 
 func (in *Inbox) getBufferLimit() int {
-	return int(min(max(in.config.Capabilities.BytesPerSecond/4, minBufferBytes), maxBufferBytes))
+	return in.config.scaleWithRate(4, minBufferBytes, maxBufferBytes)
 }
 
 // admitBytes reports whether the log can take more data. Safety messages have a reserve.

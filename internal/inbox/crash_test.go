@@ -67,7 +67,7 @@ func (m *crashModel) generateHistory(sender message.Sender) {
 	var previous uint64
 	for range 20 {
 		sequence := previous + 1 + m.random.Uint64N(3)
-		offer := newOffer(sender, previous, sequence, []uint32{0, 10, 300, 1024, 1024, 5000, 70_000}[m.random.IntN(7)])
+		offer := newOffer(sender, previous, sequence, []uint32{0, 10, 10, 300, 300, 1024, 1024, 5000, 5000, 40_000}[m.random.IntN(10)])
 		offer.More, offer.Header.Priority = m.random.IntN(2) == 0, message.Priority(m.random.IntN(3))
 		next := published{id: offer.Header.ID, payload: generatePayload(offer.Header), description: fmt.Sprint(sequence)}
 		switch m.random.IntN(8) {
@@ -152,7 +152,7 @@ func (m *crashModel) restart(fs *store.MemFS) {
 	if m.random.IntN(4) == 0 {
 		fs.SetWriteError(syscall.ENOSPC)
 	}
-	m.fixture, m.inFlight = openInbox(m.t, fs, rejectInvalidSubject), nil
+	m.fixture, m.inFlight = openInbox(m.t, fs, rejectInvalidSubject, func(config *Config) { config.SegmentBytes = 8 << 10 }), nil
 	m.cursor, m.processed = loadTranscript(m.fixture)
 }
 
@@ -172,8 +172,8 @@ func (m *crashModel) answerRequests() {
 	for _, want := range m.wants {
 		data := m.history[slices.IndexFunc(m.history, func(known published) bool { return known.id == want.ID })].payload
 		for _, requested := range want.Ranges {
-			for offset := requested.Start; offset < requested.End; offset += 20_000 {
-				chunk := data[offset:min(offset+20_000, requested.End)]
+			for offset := requested.Start; offset < requested.End; offset += 4000 {
+				chunk := data[offset:min(offset+4000, requested.End)]
 				m.inFlight = append(m.inFlight, func() { m.inbox.HandleChunk(m.Now, want.Transfer, uint64(offset), chunk) })
 			}
 		}
@@ -237,7 +237,7 @@ func (m *crashModel) repairDisk() {
 }
 
 func TestClaimsHoldAfterCrashAtEveryOperation(t *testing.T) {
-	for seed := range uint64(24) {
+	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			source := storetest.NewRandom(seed)

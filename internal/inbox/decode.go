@@ -23,7 +23,7 @@ const (
 	decoderRetryDelay    = time.Second
 )
 
-// ErrDecoderUnavailable, wrapped in a decoder's error, gives no verdict: the
+// ErrDecoderUnavailable is wrapped by a decoder that gives no verdict. The
 // message stays pending, and the decoder runs again after a second.
 var ErrDecoderUnavailable = errors.New("decoder is unavailable")
 
@@ -138,11 +138,11 @@ func (d *decoding) run() {
 
 func (d *decoding) finish(now monotonic.Time) {
 	in, s := d.inbox, d.stream
+	isIntact := d.blobReader == nil || d.blobReader.Close() == nil && d.entry.blob.IsComplete()
 	if in.isClosed {
 		return
 	}
 	s.decoderCount--
-	isIntact := d.blobReader == nil || d.blobReader.Close() == nil && d.entry.blob.IsComplete()
 	switch {
 	case d.entry.arrival == nil: // The entry was released meanwhile.
 	case !isIntact:

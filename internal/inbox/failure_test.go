@@ -86,9 +86,9 @@ func TestCorruptionDuringDecodingIsNoRefusal(t *testing.T) {
 
 func TestCorruptCheckpointRestartsTheSender(t *testing.T) {
 	f := openInbox(t, store.NewMemFS())
-	large := newOffer(closures, 1, 2, 2*segmentBytes)
+	large := newOffer(closures, 1, 2, 2*minSegmentBytes)
 	f.sendOffers(newOffer(closures, 0, 1, 10), large, newOffer(closures, 2, 3, 10))
-	f.serveWant(generatePayload(large.Header), 2*segmentBytes)
+	f.serveWant(generatePayload(large.Header), 2*minSegmentBytes)
 	f.inbox.Commit(f.Now, Cursor{closures: newSerial(2)}, []byte("application state"), nil)
 	f.RunFor(time.Minute)
 	storetest.Require(t, f.inbox.Close())
@@ -177,7 +177,7 @@ func TestDiskUseStaysFlatBesideAnUncommittedSender(t *testing.T) {
 		for sequence := round * 50; sequence < round*50+50; sequence++ {
 			f.sendOffers(newOffer(closures, sequence, sequence+1, 2000))
 		}
-		if f.commitThrough(round*50 + 50); f.fs.Size() > 5*segmentBytes {
+		if f.commitThrough(round*50 + 50); f.fs.Size() > 5*minSegmentBytes {
 			t.Fatalf("files take %d bytes in round %d", f.fs.Size(), round)
 		}
 	}
@@ -234,6 +234,7 @@ func FuzzHandleMessage(f *testing.F) {
 func FuzzRecoverRecord(f *testing.F) {
 	f.Add(kindMessage, encodeOffer(newOffer(closures, 0, 1, 10))[1:])
 	f.Add(kindGap, newGap(0, 1, 2).Append(nil)[1:])
+	f.Add(kindGap, newGap(0, 0, 0).Append(nil)[1:])
 	f.Add(kindCheckpoint, (&senderCheckpoint{sender: closures, deleted: newSerial(4)}).appendTo([]byte{1}))
 	f.Fuzz(func(t *testing.T, kind byte, body []byte) {
 		fs := store.NewMemFS()

@@ -21,9 +21,10 @@ import (
 )
 
 const (
-	logName      = "inbox"
-	segmentBytes = 1 << 20
-	blockBytes   = 32 << 10
+	logName         = "inbox"
+	minSegmentBytes = 1 << 20
+	maxSegmentBytes = 16 << 20
+	blockBytes      = 32 << 10
 	// partialPayloadLifetime is how long an interrupted transfer can be resumed without an offer.
 	partialPayloadLifetime = 10 * time.Minute
 
@@ -46,9 +47,17 @@ type Config struct {
 	// FindDecoder returns the function that must accept a payload before it is
 	// delivered, or nil. It may be nil itself. Decoders run in jobs, several at once.
 	FindDecoder func(contentType string) func(*message.Header, io.Reader) error
-	// MaxBacklog bounds the uncommitted messages; default 32,768. A large message
-	// counts once more for each 32 KiB. Safety messages may use a quarter more.
+	// MaxBacklog bounds the uncommitted messages, at about 150 bytes of memory each.
+	// A large message counts once more for each 32 KiB, and safety messages may use
+	// a quarter more. The default grows with the advertised rate, from 16,384 to 524,288.
 	MaxBacklog int
+	// SegmentBytes is the size of the log's files. The default grows with the advertised rate, from 1 to 16 MiB.
+	SegmentBytes int64
+}
+
+// scaleWithRate returns the advertised bytes per second divided by divisor, within the limits.
+func (c *Config) scaleWithRate(divisor, lowest, highest uint64) int {
+	return int(min(max(c.Capabilities.BytesPerSecond/divisor, lowest), highest))
 }
 
 // Counters are totals since Open.
@@ -97,9 +106,10 @@ func Open(now monotonic.Time, config Config) (*Inbox, error) {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	config.MaxBacklog = cmp.Or(config.MaxBacklog, defaultMaxBacklog)
+	config.MaxBacklog = cmp.Or(config.MaxBacklog, config.scaleWithRate(256, minDefaultBacklog, maxDefaultBacklog))
+	config.SegmentBytes = cmp.Or(config.SegmentBytes, int64(config.scaleWithRate(8, minSegmentBytes, maxSegmentBytes)))
 	log, records, err := store.Open(store.Config{
-		FS: config.FS, Name: logName, SegmentBytes: segmentBytes, Submit: config.Submit, Logger: config.Logger,
+		FS: config.FS, Name: logName, SegmentBytes: config.SegmentBytes, Submit: config.Submit, Logger: config.Logger,
 	})
 	if err != nil {
 		return nil, err

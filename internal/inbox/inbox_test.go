@@ -156,7 +156,7 @@ func TestLargePayloadsArriveIntact(t *testing.T) {
 	}
 	openInbox(t, f.fs.Crash(nil)).expectEntries("1 2 3 4")
 	f.commitThrough(4)
-	if size := f.fs.Size(); size > 2*segmentBytes {
+	if size := f.fs.Size(); size > 2*minSegmentBytes {
 		t.Fatalf("files take %d bytes after the commit", size)
 	}
 }

@@ -43,9 +43,9 @@ func (in *Inbox) HandleMessage(now monotonic.Time, data []byte) error {
 	}
 }
 
-func validateOrder(sender message.Sender, previous, first message.Serial) error {
-	if first.Sequence == 0 || !first.After(previous) {
-		return fmt.Errorf("serial %v of sender %q must have a positive sequence and follow its predecessor %v", first, sender, previous)
+func validateOrder(sender message.Sender, previous, serial message.Serial) error {
+	if serial.Sequence == 0 || !serial.After(previous) {
+		return fmt.Errorf("serial %v of sender %q must have a positive sequence and follow its predecessor %v", serial, sender, previous)
 	}
 	return nil
 }
@@ -155,9 +155,6 @@ func (in *Inbox) decompress(frame []byte, size uint32) (_ []byte, err error) {
 
 func (in *Inbox) handleGap(now monotonic.Time, gap wire.Gap) error {
 	gap.First = max(gap.First, 1)
-	if gap.First > gap.Last {
-		return fmt.Errorf("gap of sender %q ends at sequence 0", gap.Sender)
-	}
 	if err := validateOrder(gap.Sender, gap.Previous, getGapEnd(&gap)); err != nil {
 		return err
 	}

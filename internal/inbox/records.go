@@ -1,6 +1,8 @@
 package inbox
 
 import (
+	"cmp"
+
 	"github.com/kernwick/kernwick/internal/codec"
 	"github.com/kernwick/kernwick/internal/message"
 	"github.com/kernwick/kernwick/internal/payload"
@@ -50,7 +52,9 @@ func parseCheckpoint(body []byte) (parsed checkpoint, err error) {
 		}
 		for runCount := reader.Count(); runCount > 0 && reader.Err() == nil; runCount-- {
 			run := receipt.ReadClaim(&reader)
-			run.Sender = element.sender
+			if run.Sender = element.sender; run.End().After(element.deleted) {
+				reader.Fail("run ends after the last deleted entry")
+			}
 			element.runs = append(element.runs, run)
 		}
 		parsed.senders = append(parsed.senders, element)
@@ -62,11 +66,11 @@ func parseCheckpoint(body []byte) (parsed checkpoint, err error) {
 func parseMessage(body []byte) (wire.Offer, error) {
 	reader := codec.NewReader(body)
 	offer := wire.ReadOffer(&reader)
-	return offer, reader.Finish()
+	return offer, cmp.Or(reader.Finish(), validateOrder(offer.Header.ID.Sender, offer.Previous, offer.Header.ID.Serial))
 }
 
 func parseGap(body []byte) (wire.Gap, error) {
 	reader := codec.NewReader(body)
 	gap := wire.ReadGap(&reader)
-	return gap, reader.Finish()
+	return gap, cmp.Or(reader.Finish(), validateOrder(gap.Sender, gap.Previous, getGapEnd(&gap)))
 }

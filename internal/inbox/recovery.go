@@ -92,7 +92,7 @@ func (in *Inbox) recoverGap(record *store.Record, body []byte) (isUsed bool, err
 		return false, err
 	}
 	s := in.findStream(gap.Sender)
-	if s == nil || gap.Previous != s.getResolved() || !getGapEnd(&gap).After(gap.Previous) {
+	if s == nil || gap.Previous != s.getResolved() {
 		return false, nil
 	}
 	in.appendToBacklog(s, &entry{serial: getGapEnd(&gap), gap: &gap, record: record})

@@ -33,9 +33,7 @@ func (l *Log) submitCompaction(run, finish func()) {
 	l.isCompactionRunning = true
 	l.config.Submit(job.Job{Run: run, Finish: func(monotonic.Time) {
 		l.isCompactionRunning, l.mayHaveGarbage = false, true
-		if !l.isClosed {
-			finish()
-		}
+		finish()
 	}})
 }
 

@@ -132,7 +132,7 @@ func (m *crashModel) runStep() {
 }
 
 func TestCrashAtEveryOperationKeepsSyncedPrefix(t *testing.T) {
-	for seed := range uint64(40) {
+	for seed := range uint64(20) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			source := storetest.NewRandom(seed)

@@ -57,6 +57,7 @@ type Log struct {
 
 	mayHaveGarbage      bool
 	isCompactionRunning bool
+	snapshotCount       int
 	corruptionCount     int
 	isClosed            bool
 }
@@ -152,7 +153,8 @@ func (l *Log) Advance(now monotonic.Time) monotonic.Time {
 }
 
 // Close writes buffered records, unless a write is running or failing, and
-// closes the files. It does not call the callbacks of unfinished Sync calls.
+// closes the files, or lets the last running job do so. It does not call the
+// callbacks of unfinished Sync calls.
 func (l *Log) Close() error {
 	if l.isClosed {
 		return nil
@@ -168,8 +170,17 @@ func (l *Log) Close() error {
 	if l.active != nil && !l.isWriteRunning {
 		l.active.seal(l.active.syncedBytes)
 	}
+	return errors.Join(err, l.closeIdleFiles())
+}
+
+// closeIdleFiles closes the files of a closed log, once no job can be using them.
+func (l *Log) closeIdleFiles() (err error) {
+	if !l.isClosed || l.isWriteRunning || l.snapshotCount > 0 {
+		return nil
+	}
 	for _, segment := range l.segments {
 		err = errors.Join(err, segment.closeFile())
 	}
+	l.segments = nil
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/hex"
 	"errors"
+	"os"
 	"slices"
 	"strings"
 	"syscall"
@@ -364,6 +365,21 @@ func TestSnapshotOutlivesItsRecords(t *testing.T) {
 	}
 }
 
+func TestCloseLeavesFilesToRunningWrite(t *testing.T) {
+	fs := store.NewMemFS()
+	f := openLog(t, fs)
+	bodies := generateBodies(2, segmentBytes/4)
+	record := f.appendAndSync(bodies[0])[0]
+	f.log.Append(1, bodies[1])
+	f.Advance(f.Now)
+	storetest.Require(t, f.log.Close())
+	f.RunJob(0)
+	if _, err := f.log.Read(record, nil); !errors.Is(err, os.ErrClosed) {
+		t.Fatalf("Read after the last job returned %v, expected a closed file", err)
+	}
+	openLog(t, fs.Crash(nil)).expectRecovered(bodies, 0)
+}
+
 func FuzzOpen(f *testing.F) {
 	fs := store.NewMemFS()
 	seed := openLog(f, fs)
@@ -379,6 +395,8 @@ func FuzzOpen(f *testing.F) {
 		first := openLog(t, fs)
 		expected := append(first.readBodies(first.records), []byte("next"))
 		first.appendAndSync([]byte("next"))
-		openLog(t, fs).expectRecovered(expected, first.log.CorruptionCount())
+		second := openLog(t, fs)
+		// The count falls if the damaged segment had no records and was deleted.
+		second.expectRecovered(expected, min(first.log.CorruptionCount(), second.log.CorruptionCount()))
 	})
 }

@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+
+	"github.com/kernwick/kernwick/internal/aio"
 )
 
 // osFS is a directory of the operating system. The lock is held on the
@@ -86,6 +88,16 @@ func (f *osFS) SyncDirectory() error { return f.directory.Sync() }
 func (f *osFS) Close() error { return f.directory.Close() }
 
 type osFile struct{ *os.File }
+
+func (f osFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	return aio.ReadAt(f.File, buffer, offset)
+}
+
+func (f osFile) WriteAt(data []byte, offset int64) (int, error) {
+	return aio.WriteAt(f.File, data, offset)
+}
+
+func (f osFile) Sync() error { return aio.SyncData(f.File) }
 
 func (f osFile) Size() (int64, error) {
 	info, err := f.Stat()

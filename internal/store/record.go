@@ -78,6 +78,7 @@ type Snapshot struct {
 // NewSnapshot keeps the bodies of records readable until the snapshot is closed.
 func (l *Log) NewSnapshot(records []*Record) *Snapshot {
 	snapshot := &Snapshot{log: l, locations: make([]location, len(records))}
+	l.snapshotCount++
 	for index, record := range records {
 		found := record.locate()
 		found.memory = slices.Clone(found.memory)
@@ -94,7 +95,7 @@ func (s *Snapshot) Read(index int, buffer []byte) ([]byte, error) {
 	return s.locations[index].read(buffer)
 }
 
-// Close lets the log delete the segments again. Only the core may call it.
+// Close lets the log delete the segments again. The core calls it, once.
 func (s *Snapshot) Close() {
 	for _, found := range s.locations {
 		if found.segment != nil {
@@ -102,4 +103,6 @@ func (s *Snapshot) Close() {
 		}
 	}
 	s.locations, s.log.mayHaveGarbage = nil, true
+	s.log.snapshotCount--
+	_ = s.log.closeIdleFiles() // Log.Close has returned, so nobody takes the error.
 }

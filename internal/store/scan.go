@@ -73,7 +73,7 @@ func (s *scan) classifyDamage(content []byte, damaged []region) {
 // findNextFrame returns the offset of the first valid header after offset. If
 // there is none, the result is past the content.
 func findNextFrame(content []byte, segmentID uint64, offset int64) int64 {
-	for dataEnd := int64(len(bytes.TrimRight(content, "\x00"))); offset < dataEnd; offset++ {
+	for dataEnd := findDataEnd(content); offset < dataEnd; offset++ {
 		if _, isValid := parseFrame(content, segmentID, offset); isValid {
 			return offset
 		}
@@ -81,10 +81,18 @@ func findNextFrame(content []byte, segmentID uint64, offset int64) int64 {
 	return int64(len(content)) + 1
 }
 
+// findDataEnd returns the length of content without its trailing zeros.
+func findDataEnd(content []byte) int64 {
+	for bytes.HasSuffix(content, zeroPage[:sectorBytes]) {
+		content = content[:len(content)-sectorBytes]
+	}
+	return int64(len(bytes.TrimRight(content, "\x00")))
+}
+
 // isIncompleteWrite reports whether part of damage was never written. Space is
 // not reused, so such a part is missing, or is zero up to the end of a sector or of the file.
 func isIncompleteWrite(content []byte, damage region) bool {
-	if damage.end > int64(len(bytes.TrimRight(content, "\x00"))) {
+	if damage.end > findDataEnd(content) {
 		return true
 	}
 	for start := damage.start; start < damage.end; {

@@ -124,13 +124,11 @@ func (l *Log) prepareWrite() *write {
 }
 
 func (l *Log) finishWrite(now monotonic.Time, write *write) {
+	l.recordWrite(write)
 	if l.isClosed {
-		if write.syncedBytes == 0 {
-			_ = write.target.closeFile() // Close did not know this segment, and has already returned.
-		}
+		_ = l.closeIdleFiles() // Close has returned, so nobody takes the error.
 		return
 	}
-	l.recordWrite(write)
 	if write.err != nil {
 		l.retryDelay = min(max(2*l.retryDelay, minRetryDelay), maxRetryDelay)
 		l.retryAt = now.Add(l.retryDelay)
