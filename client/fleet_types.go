@@ -106,6 +106,9 @@ type Voter struct {
 	// Reachable and Lag are the leader's view. Lag counts the committed log entries that the voter lacks.
 	Reachable bool   `json:"reachable"`
 	Lag       uint64 `json:"lag"`
+	// Recovering reports that the voter is new or has restarted, and does not vote until it has caught up.
+	Recovering    bool `json:"recovering"`
+	StorageFailed bool `json:"storage_failed"`
 }
 
 // Site is the health of one site. Without a quorum, only Name, Zones, Members,

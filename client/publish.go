@@ -63,7 +63,7 @@ func (c *Client) Publish(ctx context.Context, publication Publication) (*Status,
 	if c.settlePublish(publication.Sender, request.idempotencyKey, err) {
 		return decodeBody[Status](body, err)
 	}
-	return nil, fmt.Errorf("%w, repeat the publish with idempotency key %s: %w", ErrOutcomeUnknown, request.idempotencyKey, err)
+	return nil, fmt.Errorf("%w for idempotency key %s: %w", ErrOutcomeUnknown, request.idempotencyKey, err)
 }
 
 func (p *Publication) buildRequest() *request {

@@ -133,15 +133,17 @@ func (c *connection) moveVotes(oldName, newName string) error {
 		return err
 	}
 	for _, site := range list.Sites {
+		// A recovering NEW is the result of an earlier run of this command, which this run completes.
+		index := slices.IndexFunc(site.Voters, func(voter client.Voter) bool { return voter.Name == newName })
+		isInProgress := index >= 0 && site.Voters[index].Recovering
 		voters := listVoterNames(&site)
-		index := slices.Index(voters, oldName)
-		if index < 0 {
+		if !slices.Contains(voters, oldName) && !isInProgress {
 			continue
 		}
-		if slices.Contains(voters, newName) {
+		if index >= 0 && !isInProgress {
 			return fmt.Errorf("%s already votes in site %s: choose its voters with `kernwick sites set-voters`, then run this command again", newName, site.Name)
 		}
-		voters[index] = newName
+		voters = append(slices.DeleteFunc(voters, func(name string) bool { return name == oldName || name == newName }), newName)
 		if err := c.SetVoters(c.command.Context(), site.Name, voters); err != nil {
 			return fmt.Errorf("set the voters of site %s: %w", site.Name, err)
 		}

@@ -40,15 +40,15 @@ func formatSiteRow(site *client.Site) []string {
 		return []string{site.Name, "NO", "", fmt.Sprintf("?/%d", len(site.Voters)), fmt.Sprintf("?/%d", site.Members), zoneCount, "", ""}
 	}
 	return []string{
-		site.Name, "yes", site.Leader, formatRatio(len(site.Voters)-len(listUnreachableVoters(site)), len(site.Voters)),
+		site.Name, "yes", site.Leader, formatRatio(len(site.Voters)-len(listInactiveVoters(site)), len(site.Voters)),
 		formatRatio(site.Connected, site.Members), zoneCount, strconv.Itoa(site.RetainedMessages), humanize.IBytes(site.RetainedBytes),
 	}
 }
 
-func listUnreachableVoters(site *client.Site) []string {
+func listInactiveVoters(site *client.Site) []string {
 	var names []string
 	for _, voter := range site.Voters {
-		if !voter.Reachable {
+		if !voter.Reachable || voter.Recovering || voter.StorageFailed {
 			names = append(names, voter.Name)
 		}
 	}
@@ -57,12 +57,12 @@ func listUnreachableVoters(site *client.Site) []string {
 
 // listSiteAdvice returns a line for each condition that needs an operator.
 func listSiteAdvice(site *client.Site) (lines []string) {
-	unreachable := strings.Join(listUnreachableVoters(site), ", ")
+	inactive := strings.Join(listInactiveVoters(site), ", ")
 	if !site.Quorum {
-		lines = append(lines, fmt.Sprintf("%s: no answer from its voters %s. Start or reconnect them; if most are lost permanently, see `kernwick sites recover --help`.\n",
-			site.Name, unreachable))
-	} else if unreachable != "" {
-		lines = append(lines, fmt.Sprintf("%s: unreachable voters: %s. Start them, or see `kernwick gateways replace --help`.\n", site.Name, unreachable))
+		lines = append(lines, fmt.Sprintf("%s: no quorum among its voters %s. Start or reconnect them; if most are lost permanently, see `kernwick sites recover --help`.\n",
+			site.Name, inactive))
+	} else if inactive != "" {
+		lines = append(lines, fmt.Sprintf("%s: voters that are unreachable, catching up or without a disk: %s. See `kernwick gateways replace --help`.\n", site.Name, inactive))
 	}
 	if site.PositionsStale {
 		lines = append(lines, site.Name+": positions are stale, so no zone is clear. Check the position feed.\n")

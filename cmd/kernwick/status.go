@@ -43,6 +43,13 @@ func (o *waitOptions) addFlags(command *cobra.Command, defaultWait time.Duration
 	command.Flags().DurationVar(&o.wait, "wait", defaultWait, "how long to wait for the receipts")
 }
 
+func (o *waitOptions) formatLevelFlag() string {
+	if o.level == client.LevelDelivered {
+		return ""
+	}
+	return " --level " + string(o.level)
+}
+
 func newStatusCommand() *cobra.Command {
 	var options waitOptions
 	var includeOptional bool
@@ -82,7 +89,8 @@ func (c *connection) reportOutcome(initial *client.Status, options waitOptions, 
 	report := buildStatusReport(ctx, c.Client, status, options.level, includeOptional)
 	err = printResult(&c.printer, report, func(output io.Writer) {
 		if report.print(output); status.Outcome == client.OutcomePending && !status.Expired {
-			fmt.Fprintf(output, "Delivery continues until %s. Follow it with: kernwick status %s --wait 1m\n", status.ExpiresAt.Local().Format(time.DateTime), status.ID)
+			fmt.Fprintf(output, "Delivery continues until %s. Follow it with: kernwick status %s --wait 1m%s\n",
+				status.ExpiresAt.Local().Format(time.DateTime), status.ID, options.formatLevelFlag())
 		}
 	})
 	if err != nil {

@@ -2,6 +2,8 @@ package api
 
 import (
 	"net/http"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/kernwick/kernwick/client"
@@ -11,8 +13,11 @@ import (
 	"github.com/kernwick/kernwick/internal/roster"
 )
 
-// reconfigurationTimeout lets a new voter receive a snapshot.
-const reconfigurationTimeout = 25 * time.Second
+const (
+	// reconfigurationTimeout lets a new voter receive a snapshot.
+	reconfigurationTimeout      = 20 * time.Second
+	reconfigurationPollInterval = 50 * time.Millisecond
+)
 
 func (x *exchange) listSites() error {
 	list := client.SiteList{Sites: []client.Site{}}
@@ -63,7 +68,9 @@ func convertHealth(health *ledger.Health) client.Site {
 		Senders: health.SenderCount, RetainedMessages: health.RetainedCount, RetainedBytes: health.RetainedBytes,
 	}
 	for _, voter := range health.Voters {
-		site.Voters = append(site.Voters, client.Voter{Name: voter.Name, Reachable: voter.Reachable, Lag: voter.Lag})
+		site.Voters = append(site.Voters, client.Voter{
+			Name: voter.Name, Reachable: voter.Reachable, Lag: voter.Lag, Recovering: voter.Recovering, StorageFailed: voter.StorageFailed,
+		})
 	}
 	return site
 }
@@ -120,6 +127,7 @@ func (x *exchange) declareZones() error {
 		})
 }
 
+// setVoters returns 200 only when the new set is in force, since the operator may then stop an old voter.
 func (x *exchange) setVoters() error {
 	site, err := x.getSiteRoster()
 	if err != nil {
@@ -129,10 +137,25 @@ func (x *exchange) setVoters() error {
 	if err != nil {
 		return err
 	}
-	if _, err := x.callLedger(site.Site, &ledger.Request{SetVoters: &ledger.SetVoters{Names: list.Voters}}, reconfigurationTimeout); err != nil {
+	if _, err := x.callLedger(site.Site, &ledger.Request{SetVoters: &ledger.SetVoters{Names: list.Voters}}, ledgerTimeout); err != nil {
 		return err
 	}
-	return writeJSON(x, http.StatusOK, struct{}{})
+	for deadline := time.Now().Add(reconfigurationTimeout); ; time.Sleep(reconfigurationPollInterval) {
+		response, err := x.callLedger(site.Site, &ledger.Request{Health: &ledger.HealthQuery{}}, ledgerTimeout)
+		if err != nil {
+			return err
+		}
+		voters := response.Health.Voters
+		index := slices.IndexFunc(voters, func(voter ledger.VoterHealth) bool {
+			return voter.Recovering || !slices.Contains(list.Voters, voter.Name)
+		})
+		if index < 0 && len(voters) == len(list.Voters) {
+			return writeJSON(x, http.StatusOK, struct{}{})
+		} else if time.Now().After(deadline) {
+			return newProblem(http.StatusServiceUnavailable, "voters", strings.Join(list.Voters, ","),
+				"is committed but not in force after %s; keep the old voters running until GET /v1/sites/%s shows no voter as recovering", reconfigurationTimeout, site.Site)
+		}
+	}
 }
 
 // recoverSite refuses while the ledger answers, because a recovery beside a live quorum forks the ledger.
