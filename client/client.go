@@ -59,7 +59,7 @@ type Client struct {
 	preferredIndex atomic.Int64
 
 	mutex sync.Mutex
-	// unresolved has, by sender, the publishes that returned ErrOutcomeUnknown.
+	// unresolved has, by scope, the mutations that returned ErrOutcomeUnknown.
 	unresolved map[string][]*request
 }
 

@@ -132,15 +132,55 @@ func TestRefusedConnectionsAreADefiniteFailure(t *testing.T) {
 	}
 }
 
-func TestPositionsWithoutASequenceGoToOneResponsiveGateway(t *testing.T) {
-	client := startGateways(t, func(writer http.ResponseWriter, request *http.Request) {
-		if request.Method != http.MethodGet {
-			t.Errorf("the silent gateway received %s %s, which it could apply late", request.Method, request.URL)
+func TestCopiesOfAMutationShareACallIDThatARetryDoesNot(t *testing.T) {
+	callIDs := make(chan string, 100)
+	record := func(next http.HandlerFunc) http.HandlerFunc {
+		return func(writer http.ResponseWriter, request *http.Request) {
+			callIDs <- request.Header.Get(CallIDHeader)
+			next(writer, request)
 		}
-		staySilent(writer, request)
-	}, respondWith(http.StatusOK, `{}`))
+	}
+	client := startGateways(t, record(staySilent), record(respondWith(http.StatusUnprocessableEntity, `{"detail": "no targets"}`)))
+	var seen []string
+	for range 2 {
+		_, err := client.Publish(t.Context(), Publication{Sender: "s00/a", IdempotencyKey: "key"})
+		if GetStatusCode(err) != http.StatusUnprocessableEntity || errors.Is(err, ErrOutcomeUnknown) {
+			t.Fatalf("error is %v, expected a final rejection", err)
+		}
+		if first, second := <-callIDs, <-callIDs; first == "" || first != second || slices.Contains(seen, first) {
+			t.Fatalf("call IDs %q and %q must be equal, and differ from %q", first, second, seen)
+		} else {
+			seen = append(seen, first)
+		}
+	}
+}
+
+func TestARefusedTokenDoesNotResolveAnEarlierCopy(t *testing.T) {
+	client := startGateways(t, staySilent, respondWith(http.StatusUnauthorized, `{"detail": "expired"}`))
+	if _, err := client.Publish(t.Context(), Publication{Sender: "s00/a"}); !errors.Is(err, ErrOutcomeUnknown) {
+		t.Errorf("error is %v, expected ErrOutcomeUnknown", err)
+	}
+}
+
+func TestAnUnknownPositionUpdateIsResolvedBeforeTheNext(t *testing.T) {
+	callIDs := make(chan string, 100)
+	ctx, cancel := context.WithCancel(t.Context())
+	client := startGateways(t, func(writer http.ResponseWriter, request *http.Request) {
+		if callIDs <- request.Header.Get(CallIDHeader); ctx.Err() == nil {
+			cancel()
+			staySilent(writer, request)
+			return
+		}
+		respondWith(http.StatusOK, `{}`)(writer, request)
+	})
+	if err := client.SetPositions(ctx, "s00", Positions{}); !errors.Is(err, ErrOutcomeUnknown) {
+		t.Fatalf("error is %v, expected ErrOutcomeUnknown", err)
+	}
 	if err := client.SetPositions(t.Context(), "s00", Positions{}); err != nil {
-		t.Error(err)
+		t.Fatal(err)
+	}
+	if first, repeated, next := <-callIDs, <-callIDs, <-callIDs; first != repeated || next == first {
+		t.Errorf("call IDs are %q, %q and %q, expected the first twice and then another", first, repeated, next)
 	}
 }
 

@@ -62,8 +62,8 @@ func (c *Client) send(ctx context.Context, request *request) (answer *reply, isO
 				return answer, false, nil
 			}
 			answer.close()
-			if !state.isRetryable(answer.err) {
-				return nil, false, answer.err
+			if !isTransient(answer.err) {
+				return nil, !isFinal(answer.err) && state.isOutcomeUnknown(), answer.err
 			}
 			if state.recordFailure(answer.err); state.isRefusedByAll() {
 				return nil, false, state.explainFailure()
@@ -111,19 +111,13 @@ func (f *failover) isRefusedByAll() bool {
 	return f.refusalCount == len(f.cancels) && f.failureCount == f.refusalCount && f.activeCount == 0
 }
 
-// isRetryable reports whether another attempt could end differently. Exhausted
-// storage is definite only if no other attempt can commit once space is free.
-func (f *failover) isRetryable(err error) bool {
-	return isTransient(err) || GetStatusCode(err) == http.StatusInsufficientStorage && f.isOutcomeUnknown()
-}
-
 func (f *failover) recordFailure(err error) {
 	f.failureCount++
 	status := GetStatusCode(err)
 	switch {
 	case isConnectError(err):
 		f.refusalCount++
-	case status != http.StatusTooManyRequests && status != http.StatusInsufficientStorage:
+	case status != http.StatusTooManyRequests:
 		f.mayHaveEffect = true
 	}
 	// A gateway's own explanation says more than a connection error.
@@ -155,6 +149,13 @@ func isTransient(err error) bool {
 		return true
 	}
 	return false
+}
+
+// isFinal reports whether every other copy of the request has the same result, as it has with a
+// call ID. A token that is refused now may have been valid when an earlier copy arrived.
+func isFinal(err error) bool {
+	status := GetStatusCode(err)
+	return err == nil || !isTransient(err) && status != http.StatusUnauthorized && status != http.StatusForbidden
 }
 
 // isConnectError reports a failure before any byte of the request was sent.

@@ -6,15 +6,10 @@ import (
 	"time"
 )
 
-// SetPositions returns once the positions are committed. Only with a
-// SourceSequence is it repeated through another gateway, because otherwise a
-// delayed copy could overwrite a later position.
+// SetPositions returns once the positions are committed. After ErrOutcomeUnknown, the next
+// call for site first repeats this one, so that a delayed copy cannot overwrite a later position.
 func (c *Client) SetPositions(ctx context.Context, site string, positions Positions) error {
-	send := callOnce[PositionsResult]
-	if positions.SourceSequence != nil {
-		send = call[PositionsResult]
-	}
-	_, err := send(ctx, c, newJSONRequest(http.MethodPut, positions, "sites", site, "positions"))
+	_, err := mutateResource[PositionsResult](ctx, c, newJSONRequest(http.MethodPut, positions, "sites", site, "positions"))
 	return err
 }
 
@@ -32,22 +27,22 @@ func (c *Client) GetMember(ctx context.Context, name string) (*Member, error) {
 
 // PatchMember merges user labels.
 func (c *Client) PatchMember(ctx context.Context, name string, patch MemberPatch) (*Member, error) {
-	return callOnce[Member](ctx, c, newJSONRequest(http.MethodPatch, patch, "members", name))
+	return mutateResource[Member](ctx, c, newJSONRequest(http.MethodPatch, patch, "members", name))
 }
 
 // RemoveMember removes a member permanently. Its pending messages become refused.
 func (c *Client) RemoveMember(ctx context.Context, name string) (*Member, error) {
-	return callOnce[Member](ctx, c, newRequest(http.MethodDelete, nil, "members", name))
+	return mutateResource[Member](ctx, c, newRequest(http.MethodDelete, nil, "members", name))
 }
 
 // EnrollMember adds a member to site. Repeating it with the same name and key returns the same member.
 func (c *Client) EnrollMember(ctx context.Context, site string, enrollment Enrollment) (*Member, error) {
-	return callOnce[Member](ctx, c, newJSONRequest(http.MethodPost, enrollment, "sites", site, "members"))
+	return mutateResource[Member](ctx, c, newJSONRequest(http.MethodPost, enrollment, "sites", site, "members"))
 }
 
 // ImmobilizeMember states, or withdraws the statement, that a robot cannot move.
 func (c *Client) ImmobilizeMember(ctx context.Context, name string, immobilization Immobilization) (*Member, error) {
-	return callOnce[Member](ctx, c, newJSONRequest(http.MethodPut, immobilization, "members", name, "immobilization"))
+	return mutateResource[Member](ctx, c, newJSONRequest(http.MethodPut, immobilization, "members", name, "immobilization"))
 }
 
 // ListSites returns the health of every site that the token covers.
@@ -66,7 +61,7 @@ func (c *Client) GetSite(ctx context.Context, site string) (*Site, error) {
 
 // AddSite adds a site to the fleet.
 func (c *Client) AddSite(ctx context.Context, site NewSite) error {
-	_, err := callOnce[struct{}](ctx, c, newJSONRequest(http.MethodPost, site, "sites"))
+	_, err := mutateResource[struct{}](ctx, c, newJSONRequest(http.MethodPost, site, "sites"))
 	return err
 }
 
@@ -78,7 +73,7 @@ func (c *Client) DeclareZones(ctx context.Context, site string, zones []string) 
 
 // SetVoters replaces the voters of the ledger of site.
 func (c *Client) SetVoters(ctx context.Context, site string, voters []string) error {
-	_, err := callOnce[struct{}](ctx, c, newJSONRequest(http.MethodPut, VoterList{Voters: voters}, "sites", site, "voters"))
+	_, err := mutateResource[struct{}](ctx, c, newJSONRequest(http.MethodPut, VoterList{Voters: voters}, "sites", site, "voters"))
 	return err
 }
 

@@ -100,7 +100,7 @@ type PeerState struct {
 	State State `json:"state"`
 	// Required reports that the peer's receipt counts toward the threshold.
 	Required bool `json:"required"`
-	// Reason is "version", "expired" or "removed" in StateRefused.
+	// Reason is "version", "expired", "history_lost" or "removed" in StateRefused.
 	Reason string `json:"reason,omitempty"`
 	Detail string `json:"detail,omitempty"`
 	// LateReceipt reports a receipt that arrived after the refusal.
@@ -230,5 +230,5 @@ type Clearance struct {
 
 // IsFinal reports that the message can never clear the zone, so that waiting is useless.
 func (c *Clearance) IsFinal() bool {
-	return c.Cause == "subject_mismatch" || c.Cause == "superseded" || c.Cause == "expired"
+	return c.Cause == "subject_mismatch" || c.Cause == "superseded" || c.Cause == "expired" || c.Cause == "history_lost"
 }

@@ -14,8 +14,8 @@ const maxProblemBytes = 64 << 10
 // ProblemContentType is the media type of a Problem.
 const ProblemContentType = "application/problem+json"
 
-// ErrOutcomeUnknown marks a publish that ended without a definite answer. The
-// message may be accepted nevertheless.
+// ErrOutcomeUnknown marks a publish or another change that ended without a
+// definite answer. It may take effect nevertheless.
 var ErrOutcomeUnknown = errors.New("outcome unknown")
 
 // ErrUnreachable marks a request that no gateway answered.

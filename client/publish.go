@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -38,7 +37,10 @@ type Publication struct {
 	Attributes map[string]string
 	// IdempotencyKey is random if empty. Supply one to retry across restarts of the calling program.
 	IdempotencyKey string
-	Payload        []byte
+	// CallID is random if empty. Supply the one of an earlier call whose outcome is unknown, and
+	// a rejection holds for that call too. A retry after a rejection needs a new one.
+	CallID  string
+	Payload []byte
 }
 
 // Publish returns once the message is accepted. Wait waits for its receipts.
@@ -48,22 +50,11 @@ type Publication struct {
 // definite answer, so it cannot be ordered after a later message. After any other
 // error the message is not accepted.
 func (c *Client) Publish(ctx context.Context, publication Publication) (*Status, error) {
-	if strings.ContainsFunc(publication.ContentType+publication.IdempotencyKey, unicode.IsControl) {
-		return nil, fmt.Errorf("content type %q and idempotency key %q must not contain control characters",
-			publication.ContentType, publication.IdempotencyKey)
+	if strings.ContainsFunc(publication.ContentType+publication.IdempotencyKey+publication.CallID, unicode.IsControl) {
+		return nil, fmt.Errorf("content type %q, idempotency key %q and call ID %q must not contain control characters",
+			publication.ContentType, publication.IdempotencyKey, publication.CallID)
 	}
-	request := publication.buildRequest()
-	if err := c.resolvePublishes(ctx, publication.Sender, request.idempotencyKey); err != nil {
-		return nil, err
-	}
-	body, isOutcomeUnknown, err := c.fetch(ctx, request)
-	if isOutcomeUnknown {
-		c.addUnresolved(publication.Sender, request)
-	}
-	if c.settlePublish(publication.Sender, request.idempotencyKey, err) {
-		return decodeBody[Status](body, err)
-	}
-	return nil, fmt.Errorf("%w for idempotency key %s: %w", ErrOutcomeUnknown, request.idempotencyKey, err)
+	return mutate[Status](ctx, c, "sender "+publication.Sender, publication.buildRequest())
 }
 
 func (p *Publication) buildRequest() *request {
@@ -78,52 +69,7 @@ func (p *Publication) buildRequest() *request {
 	}
 	request := newRequest(http.MethodPost, parameters, "messages")
 	request.body, request.contentType = p.Payload, p.ContentType
-	request.idempotencyKey = cmp.Or(p.IdempotencyKey, rand.Text())
+	request.idempotencyKey, request.callID = cmp.Or(p.IdempotencyKey, rand.Text()), p.CallID
 	request.duration = time.Duration(len(p.Payload)) * time.Second / uploadBytesPerSecond
 	return request
-}
-
-// resolvePublishes repeats the unresolved publishes of sender, except the one with ownKey.
-func (c *Client) resolvePublishes(ctx context.Context, sender, ownKey string) error {
-	c.mutex.Lock()
-	requests := slices.Clone(c.unresolved[sender])
-	c.mutex.Unlock()
-	for _, request := range requests {
-		if request.idempotencyKey == ownKey {
-			continue
-		}
-		if _, _, err := c.fetch(ctx, request); !c.settlePublish(sender, request.idempotencyKey, err) {
-			return fmt.Errorf("not sent, because the earlier publish of sender %s with idempotency key %s is unresolved: %w",
-				sender, request.idempotencyKey, err)
-		}
-	}
-	return nil
-}
-
-func (c *Client) addUnresolved(sender string, unresolved *request) {
-	// The caller may reuse its payload once Publish has returned.
-	retained := *unresolved
-	retained.body = bytes.Clone(unresolved.body)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if !slices.ContainsFunc(c.unresolved[sender], hasKey(retained.idempotencyKey)) {
-		c.unresolved[sender] = append(c.unresolved[sender], &retained)
-	}
-}
-
-// settlePublish forgets an unresolved publish if err is a definite answer, and reports whether key is resolved.
-func (c *Client) settlePublish(sender, key string, err error) (isResolved bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if err != nil && (isTransient(err) || GetStatusCode(err) == http.StatusInsufficientStorage) {
-		return !slices.ContainsFunc(c.unresolved[sender], hasKey(key))
-	}
-	if c.unresolved[sender] = slices.DeleteFunc(c.unresolved[sender], hasKey(key)); len(c.unresolved[sender]) == 0 {
-		delete(c.unresolved, sender)
-	}
-	return true
-}
-
-func hasKey(key string) func(*request) bool {
-	return func(candidate *request) bool { return candidate.idempotencyKey == key }
 }

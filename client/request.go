@@ -21,6 +21,8 @@ type request struct {
 	body           []byte
 	contentType    string
 	idempotencyKey string
+	// callID is set for a mutation.
+	callID string
 	// duration is how long a healthy gateway may need, beyond an ordinary request.
 	duration time.Duration
 	isStream bool
@@ -103,6 +105,9 @@ func (c *Client) attempt(ctx context.Context, gatewayIndex int, request *request
 	if request.idempotencyKey != "" {
 		httpRequest.Header.Set("Idempotency-Key", request.idempotencyKey)
 	}
+	if request.callID != "" {
+		httpRequest.Header.Set(CallIDHeader, request.callID)
+	}
 	transport := c.requestTransport
 	if request.isStream {
 		transport = c.streamTransport
@@ -128,17 +133,6 @@ func (c *Client) attempt(ctx context.Context, gatewayIndex int, request *request
 func call[T any](ctx context.Context, client *Client, request *request) (*T, error) {
 	body, _, err := client.fetch(ctx, request)
 	return decodeBody[T](body, err)
-}
-
-// callOnce sends a request of which a delayed copy could undo a later change.
-// It finds a responsive gateway first, and sends the request only there.
-func callOnce[T any](ctx context.Context, client *Client, mutation *request) (*T, error) {
-	probe, _, err := client.send(ctx, &request{method: http.MethodGet, target: "/healthz"})
-	if err != nil {
-		return nil, err
-	}
-	probe.close()
-	return callGateway[T](ctx, client, probe.gatewayIndex, mutation)
 }
 
 func callGateway[T any](ctx context.Context, client *Client, gatewayIndex int, request *request) (*T, error) {

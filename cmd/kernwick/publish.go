@@ -61,6 +61,7 @@ func addPublicationFlags(flags *pflag.FlagSet, publication *client.Publication) 
 	flags.StringVar(&publication.IfLatest, "if-latest", "", "publish only if the subject's latest message has this `ID`, or none")
 	flags.StringVar(&publication.ContentType, "content-type", "application/octet-stream", "media type of the payload")
 	flags.StringVar(&publication.IdempotencyKey, "idempotency-key", "", "`key` that makes a repeated command return the same message (default random)")
+	flags.StringVar(&publication.CallID, "call-id", "", "`ID` of an earlier command with an unknown outcome, for which a rejection then holds too (default random)")
 }
 
 // rejectEmptyFlags keeps an unset shell variable from silently dropping a precondition or a selector.

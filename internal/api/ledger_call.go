@@ -42,6 +42,9 @@ func (x *exchange) watchLedger(
 	timer := time.AfterFunc(timeout, cancel)
 	defer timer.Stop()
 	request.Caller = x.claims.Name
+	if callID := x.request.Header.Get(client.CallIDHeader); callID != "" {
+		request.Nonce = ledger.ComputeNonce(callID, request)
+	}
 	var ledgerErr *ledger.Error
 	err := x.gateway.Call(ctx, site, request, func(response *ledger.Response) bool {
 		timer.Stop()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"flag"
+	"net/http"
 	"os"
 	"reflect"
 	"regexp"
@@ -150,6 +151,10 @@ func describeRoute(t *testing.T, schemas huma.Registry, route *route) *huma.Oper
 	}
 	if len(route.actions) > 0 {
 		result.Security = []map[string][]string{{"token": {}}}
+	}
+	if route.method != http.MethodGet {
+		result.Parameters = append(result.Parameters, &huma.Param{Name: client.CallIDHeader, In: "header",
+			Schema: describeText("Random for each call, and equal in its copies. All copies get the ledger's first answer, a rejection included.")})
 	}
 	if slices.Contains(route.parameters, "wait") {
 		result.Responses["409"] = &huma.Response{Description: "Not complete, or not clear", Content: success.Content}

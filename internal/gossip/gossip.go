@@ -43,9 +43,10 @@ type Gossip struct {
 	views    []*view
 	topology topology
 
-	peers       []*peer
-	byLink      map[*link.Link]*peer
-	subscribers map[wire.FeedKey][]*subscription
+	peers        []*peer
+	byLink       map[*link.Link]*peer
+	subscribers  map[wire.FeedKey][]*subscription
+	witnessCalls map[wire.FeedKey]witnessCall
 
 	// reporting has the replicas with receipts to forward.
 	reporting []*replica
@@ -72,6 +73,7 @@ type peer struct {
 func New(now monotonic.Time, config Config) *Gossip {
 	gossip := &Gossip{
 		config: config, random: rand.New(config.Random), byLink: map[*link.Link]*peer{}, subscribers: map[wire.FeedKey][]*subscription{},
+		witnessCalls: map[wire.FeedKey]witnessCall{},
 	}
 	if config.Self.Role == identity.Gateway {
 		gossip.topology = newGatewayMesh(now, gossip)
@@ -130,7 +132,7 @@ func (g *Gossip) HandleMessage(now monotonic.Time, from *link.Link, data []byte)
 	case wire.TypeDigest:
 		return wire.Handle(data, wire.ReadDigest, func(digest wire.Digest) error { return g.handleDigest(now, from, digest) })
 	case wire.TypeSubscribe:
-		return wire.Handle(data, wire.ReadSubscribe, func(request wire.Subscribe) error { return g.subscribe(sender, request) })
+		return wire.Handle(data, wire.ReadSubscribe, func(request wire.Subscribe) error { return g.subscribe(now, sender, request) })
 	case wire.TypeUnsubscribe:
 		return wire.Handle(data, wire.ReadFeedKey, func(key wire.FeedKey) error {
 			g.unsubscribe(sender, key)

@@ -9,6 +9,7 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/link"
 	"github.com/kernwick/kernwick/internal/memberset"
+	"github.com/kernwick/kernwick/internal/message"
 	"github.com/kernwick/kernwick/internal/monotonic"
 	"github.com/kernwick/kernwick/internal/receipt"
 	"github.com/kernwick/kernwick/internal/router"
@@ -44,9 +45,9 @@ func (v *view) ReportClaim(now monotonic.Time, claim *receipt.Claim, member memb
 
 // Register implements relay.Upstream.
 func (v *view) Register(now monotonic.Time, member memberset.Index, request wire.Register, capabilities *identity.Capabilities,
-	respond func(wire.Registered),
+	resolved []message.ID, respond func(wire.Registered),
 ) (cancel func()) {
-	register := &ledger.Register{Member: member, Nonce: request.Nonce, Expected: request.Expected, Capabilities: *capabilities}
+	register := &ledger.Register{Member: member, Nonce: request.Nonce, Expected: request.Expected, Capabilities: *capabilities, Resolved: resolved}
 	return v.gossip.config.Router.Call(now, v.site, &ledger.Request{Register: register}, func(response *ledger.Response) {
 		if response.Registered != nil {
 			respond(*response.Registered)

@@ -2,6 +2,8 @@ package gossip
 
 import (
 	"github.com/kernwick/kernwick/internal/feed"
+	"github.com/kernwick/kernwick/internal/identity"
+	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/link"
 	"github.com/kernwick/kernwick/internal/monotonic"
 	"github.com/kernwick/kernwick/internal/receipt"
@@ -70,10 +72,39 @@ func (g *Gossip) reset(now monotonic.Time, restarted *replica, base feed.Base, h
 	if base.Epoch < current.Base.Epoch || base.Epoch == current.Base.Epoch && isCovered {
 		return
 	}
+	if base.Epoch != current.Base.Epoch {
+		g.reportWatermark(now, restarted.key, getWatermark(current))
+	}
 	restarted.view.server.Unload(now, restarted.key.Origin)
 	restarted.feed, restarted.loadAt = &feed.Feed{Base: base}, max(head, base.PurgedThrough)
 	g.loadIfComplete(now, restarted)
 	g.wakeSubscribers(restarted.key)
+}
+
+// reportWatermark tells the origin's ledger how far its feed had come in another epoch, which reveals a lost history.
+func (g *Gossip) reportWatermark(now monotonic.Time, key wire.FeedKey, watermark wire.Watermark) {
+	mayCall := g.config.Self.Role == identity.Gateway || key.Origin == g.config.Self.Site
+	if watermark.Epoch == 0 || !mayCall || g.config.Directory.Get(key.Site) == nil || !watermark.After(g.witnessCalls[key].watermark) {
+		return
+	}
+	if previous, found := g.witnessCalls[key]; found {
+		previous.cancel()
+	}
+	request := &ledger.Request{FeedWitness: &ledger.FeedWitness{Site: key.Site, Epoch: watermark.Epoch, Head: watermark.Head}}
+	isOpen := true
+	cancel := g.config.Router.Call(now, key.Origin, request, func(*ledger.Response) {
+		isOpen = false
+		delete(g.witnessCalls, key)
+	})
+	if isOpen {
+		g.witnessCalls[key] = witnessCall{watermark: watermark, cancel: cancel}
+	}
+}
+
+// witnessCall is an unanswered report of a watermark.
+type witnessCall struct {
+	watermark wire.Watermark
+	cancel    func()
 }
 
 func (g *Gossip) loadIfComplete(now monotonic.Time, copied *replica) {
@@ -132,11 +163,11 @@ func (g *Gossip) appendRecord(now monotonic.Time, extended *replica, record *fee
 // follower's feed is as valid as the leader's, because it holds committed records only.
 func (g *Gossip) copyFromLedger(now monotonic.Time, key wire.FeedKey) {
 	defer g.wakeSubscribers(key)
-	extended, ledger := g.findReplica(key), g.config.Router.FindReplica(key.Origin)
-	if extended == nil || ledger == nil {
+	extended, hosted := g.findReplica(key), g.config.Router.FindReplica(key.Origin)
+	if extended == nil || hosted == nil {
 		return
 	}
-	source := ledger.Feed(key.Site)
+	source := hosted.Feed(key.Site)
 	if !getWatermark(source).After(getWatermark(extended.feed)) {
 		return
 	}

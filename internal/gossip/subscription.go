@@ -40,12 +40,15 @@ type subscription struct {
 	snapshotPurged feed.Position
 }
 
-func (g *Gossip) subscribe(subscriber *peer, request wire.Subscribe) error {
+func (g *Gossip) subscribe(now monotonic.Time, subscriber *peer, request wire.Subscribe) error {
 	if certificate := subscriber.link.Peer(); certificate.Role != identity.Gateway && certificate.Site != request.Key.Site {
 		return fmt.Errorf("relay %s may not subscribe to a feed for site %s", certificate.Name, request.Key.Site)
 	}
 	if len(subscriber.subscriptions) >= maxSubscriptions {
 		return fmt.Errorf("more than %d subscriptions", maxSubscriptions)
+	}
+	if hosted := g.config.Router.FindReplica(request.Key.Origin); hosted != nil && request.From.Epoch != hosted.Feed(request.Key.Site).Base.Epoch {
+		g.reportWatermark(now, request.Key, request.From)
 	}
 	g.unsubscribe(subscriber, request.Key)
 	added := &subscription{peer: subscriber, key: request.Key, sent: request.From, isOnce: request.Once}

@@ -53,6 +53,8 @@ func (s *state) findMessageCause(e *entry, zone string, now upperTime) Cause {
 		return CauseSubjectMismatch
 	case e.progress.isSuperseded:
 		return CauseSuperseded
+	case e.number <= s.History.VoidNumber:
+		return CauseHistoryLost
 	case e.progress.isExpired || now >= e.clearableUntil:
 		return CauseExpired
 	case now >= s.PositionFeed.getDeadline():

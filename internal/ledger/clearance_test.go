@@ -159,7 +159,7 @@ func TestForcedRecoveryInvalidatesPositionsAndSkipsIndexes(t *testing.T) {
 	f, query := newClearFixture(t)
 	f.applyResumption(consensus.Resumption{IsForced: true, Voters: []consensus.Voter{{Name: "s00-gateway-1"}}})
 	f.apply(&command{Epoch: 3})
-	f.expectClearance(query, "robot-0:unknown_position robot-1:unknown_position robot-2:unknown_position robot-3:unknown_position")
+	f.expectClearance(query, "history_lost robot-0:unknown_position robot-1:unknown_position robot-2:unknown_position robot-3:unknown_position")
 	expectEqual(t, "feed epoch", 8, f.findSite("s01").feed.Base.Epoch)
 	expectEqual(t, "voters", []string{"s00-gateway-1"}, f.own.getRoster().ListVoterNames(nil))
 	expectEqual(t, "serial", message.Serial{Epoch: 8, Sequence: 2}, f.mustPublish(newPublish("class=robot")).Serial)
@@ -172,6 +172,8 @@ func TestForcedRecoveryInvalidatesPositionsAndSkipsIndexes(t *testing.T) {
 		f.setPosition(name, "z1")
 	}
 	f.setPosition("s00-robot-0", "z0")
+	f.expectClearance(query, "history_lost")
+	query.ID = f.mustPublish(newClosure("z0"))
 	f.merge("s00", newFact(query.ID, receipt.Delivered, 5, robot0))
 	f.expectClearance(query, "clear")
 	expectEqual(t, "incarnation that the lost history registered", 5, f.members.states[robot0].Incarnation)

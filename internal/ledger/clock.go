@@ -13,7 +13,7 @@ import (
 type (
 	// lowerTime never advances more than real time. Expiry uses it and is never early.
 	lowerTime int64
-	// upperTime never advances less than real time. Clearance uses it and never lasts too long.
+	// upperTime never advances less than real time, except across a gap (see takeOver). Clearance uses it.
 	upperTime int64
 )
 
@@ -23,8 +23,6 @@ const (
 	clockRetryInterval = 500 * time.Millisecond
 	// maxClockRoundTrip is the slowest exchange that may replace a usable bound.
 	maxClockRoundTrip = 500 * time.Millisecond
-	// wallClockTolerance is the assumed error between the wall clocks of two leaders.
-	wallClockTolerance = time.Second
 )
 
 // clock is one replica's estimate of ledger time. A follower gets its lower bound
@@ -33,6 +31,7 @@ const (
 type clock struct {
 	// id is the stamp's ClockID while this replica leads.
 	id                       uint64
+	followsGap               bool
 	lowerOffset, upperOffset int64
 	// boundedID is the ClockID of which upperOffset is an upper bound.
 	boundedID uint64
@@ -58,21 +57,18 @@ func (c *clock) observeStamp(now monotonic.Time, previous, applied *stamp) {
 	}
 }
 
-// takeOver continues both clocks under id. Without a bound from the previous
-// leader, as after a cold start, only wall clocks measure the outage. If they
-// contradict the monotonic clock, every deadline for clearance counts as passed.
-func (c *clock) takeOver(now monotonic.Time, wall wallTime, id uint64, last *scalars) {
-	c.id = id
-	if c.boundedID == last.Stamp.ClockID && c.boundedID != 0 {
-		return
+// takeOver continues both clocks under id. Without a bound from the previous leader, as after a cold
+// start, nothing reliable measures the time since last. Its first stamp then ends the deadlines in real time.
+func (c *clock) takeOver(now monotonic.Time, id uint64, last *stamp) {
+	c.id, c.followsGap = id, c.boundedID != last.ClockID || c.boundedID == 0
+	if c.followsGap {
+		upper := last.Upper + upperTime(c.getLower(now)-last.Lower)
+		c.upperOffset, c.boundedID = int64(upper)-int64(now), 0
 	}
-	elapsed := upperTime(wall-last.Stamp.Wall) + upperTime(wallClockTolerance)
-	upper := last.Stamp.Upper + elapsed
-	if leastElapsed := upperTime(c.getLower(now) - last.Stamp.Lower); last.Stamp.ClockID == 0 || elapsed < leastElapsed {
-		upper = max(last.LatestDeadline, last.Stamp.Upper+leastElapsed)
-	}
-	c.upperOffset, c.boundedID = int64(upper)-int64(now), last.Stamp.ClockID
 }
+
+// isGapOpen reports whether last is from before a gap, so that its deadlines must not be used.
+func (c *clock) isGapOpen(last *stamp) bool { return c.followsGap && last.ClockID != c.id }
 
 // makeQuery returns a query for the leader if one is due.
 func (c *clock) makeQuery(now monotonic.Time) []byte {
@@ -90,7 +86,7 @@ func (c *clock) answerQuery(now monotonic.Time, reader *codec.Reader) []byte {
 
 func (c *clock) handleAnswer(now monotonic.Time, reader *codec.Reader, last *stamp) {
 	queriedAt, id, upper := monotonic.Time(reader.Uint()), reader.Uint(), int64(reader.Uint())
-	if reader.Finish() != nil || queriedAt != c.queriedAt || id != last.ClockID {
+	if reader.Finish() != nil || queriedAt != c.queriedAt || id != last.ClockID || id == 0 {
 		return
 	}
 	isPrompt := now.Sub(queriedAt) <= maxClockRoundTrip

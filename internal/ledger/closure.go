@@ -81,6 +81,7 @@ func (s *state) selectCurrentMembers(fact *receipt.Fact) (current, adopted membe
 func (s *state) confirmClosures(origin *sender, fact *receipt.Fact) {
 	// A device that kept running while the ledger lost state does not register again.
 	if _, adopted := s.selectCurrentMembers(fact); !adopted.IsEmpty() {
+		s.voidInheritance()
 		incarnations := selectIncarnations(fact, adopted)
 		for position, index := range slices.Collect(adopted.All()) {
 			s.setIncarnation(index, incarnations[position], 0)

@@ -23,6 +23,8 @@ type command struct {
 	Capacity capacity `cbor:"7,keyasint,omitzero"`
 	// PurgeBefore purges the messages that expired before that time.
 	PurgeBefore lowerTime `cbor:"8,keyasint,omitempty"`
+	// LostEpoch is an epoch of which the history lacks entries.
+	LostEpoch message.Epoch `cbor:"9,keyasint,omitempty"`
 }
 
 // stamp is the leader's view at the instant at which it proposed a command. clock.go explains the two times.
@@ -35,6 +37,8 @@ type stamp struct {
 	Wall    wallTime
 	// LastNumber is the last message that the leader had applied, and thus accepted.
 	LastNumber uint64
+	// FollowsGap means that an unknown time passed between the previous ClockID and this one.
+	FollowsGap bool
 }
 
 // wallTime is Unix time in nanoseconds. Zero means not set.
@@ -58,6 +62,9 @@ type result struct {
 }
 
 func (s *state) applyCommand(c *command) (outcome result) {
+	if c.Stamp.FollowsGap && c.Stamp.ClockID != s.Stamp.ClockID {
+		s.lapseDeadlines()
+	}
 	s.Stamp = c.Stamp
 	s.startRetention(c.Stamp.LastNumber)
 	switch {
@@ -67,6 +74,8 @@ func (s *state) applyCommand(c *command) (outcome result) {
 		outcome.err = errorf(Unavailable, "site", "the ledger of site %s has no roster yet", s.siteName)
 	case c.Epoch != 0:
 		s.beginEpoch(c.Epoch)
+	case c.LostEpoch != 0:
+		s.applyLostEpoch(c.LostEpoch)
 	case c.Request != nil:
 		outcome = s.applyRequestOnce(c.Request, c.Capacity)
 	}
@@ -98,7 +107,7 @@ func (s *state) applyRequestOnce(request *Request, limit capacity) result {
 		outcome.err = s.applyMembershipChange(request)
 	}
 	if outcome.entry == nil && (outcome.err == nil || outcome.err.Code != Unavailable) {
-		s.nonces.add(request.Nonce, outcome.err)
+		s.nonces.add(nonceResult{Nonce: request.Nonce, Class: getNonceClass(request), Err: outcome.err})
 	}
 	return outcome
 }

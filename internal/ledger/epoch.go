@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"cmp"
+
 	"github.com/kernwick/kernwick/internal/consensus"
 	"github.com/kernwick/kernwick/internal/message"
 	"github.com/kernwick/kernwick/internal/roster"
@@ -30,10 +32,20 @@ func (s *state) beginEpoch(proposed message.Epoch) {
 	if s.hasEpoch() {
 		return
 	}
-	s.Epoch, s.NeedsEpoch = max(s.Epoch+1, proposed), false
+	s.recordInheritance()
+	s.setEpoch(max(s.Epoch+1, proposed))
+	s.History.FirstEpoch, s.NeedsEpoch = cmp.Or(s.History.FirstEpoch, s.Epoch), false
 	if s.RecoveredVoters != nil {
 		s.finishForcedRecovery()
 	}
+	if s.IsRosterAhead {
+		s.IsRosterAhead = false
+		s.voidInheritance()
+	}
+}
+
+func (s *state) setEpoch(epoch message.Epoch) {
+	s.Epoch = epoch
 	for _, target := range s.sites {
 		target.feed.Base.Epoch = s.Epoch
 		s.observer.handleFeedChange(target.name)
@@ -55,16 +67,5 @@ func (s *state) finishForcedRecovery() {
 	}
 	s.RecoveredVoters = nil
 	s.installRoster(next)
-	s.invalidateClearance()
-}
-
-// invalidateClearance forgets what clearance relies on and a lost history may have changed.
-func (s *state) invalidateClearance() {
-	s.members.forgetPositions()
-	for _, origin := range s.senders {
-		for i := range origin.closures {
-			origin.closures[i].confirmed = levelSets{}
-		}
-	}
-	s.clearanceVersion++
+	s.voidInheritance()
 }

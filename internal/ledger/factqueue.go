@@ -3,6 +3,7 @@ package ledger
 import (
 	"time"
 
+	"github.com/kernwick/kernwick/internal/message"
 	"github.com/kernwick/kernwick/internal/monotonic"
 	"github.com/kernwick/kernwick/internal/receipt"
 )
@@ -47,6 +48,7 @@ func (r *Replica) MergeFacts(now monotonic.Time, site string, facts []receipt.Fa
 		dueAt = now
 	}
 	for i := 0; i < len(facts) && queue.byteCount < maxQueuedFactBytes; i++ {
+		r.checkWitnessedMessage(now, message.ID{Sender: facts[i].Sender, Serial: facts[i].End()})
 		if narrowed := r.state.narrowFact(target, &facts[i]); !narrowed.Members.IsEmpty() {
 			narrowed.Detail = narrowed.Detail[:min(len(narrowed.Detail), receipt.MaxDetailLength)]
 			queue.add(site, &narrowed, dueAt)

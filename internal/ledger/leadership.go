@@ -38,6 +38,8 @@ type leadership struct {
 	rostersInFlight                 []string
 	isEpochInFlight, isTickInFlight bool
 	startedAt                       monotonic.Time
+	// lostEpoch is not 0 while evidence of a lost history is proposed and not yet applied.
+	lostEpoch message.Epoch
 
 	facts     factQueue
 	watches   messageWatches
@@ -53,7 +55,7 @@ type proposal struct {
 func (r *Replica) getWallTime() wallTime { return wallTime(r.config.WallTime().UnixNano()) }
 
 func (r *Replica) takeOver(now monotonic.Time) {
-	r.clock.takeOver(now, r.getWallTime(), r.config.Random.Uint64()|1, &r.state.scalars)
+	r.clock.takeOver(now, r.config.Random.Uint64()|1, &r.state.Stamp)
 	r.leadership = &leadership{startedAt: now}
 }
 
@@ -89,7 +91,10 @@ func (r *Replica) convertGroupError(err error) *Error {
 // propose stamps and proposes c. Unless it returns an error, it calls finish later, if that is set.
 func (r *Replica) propose(now monotonic.Time, c *command, finish func(monotonic.Time, result)) *Error {
 	lead := r.leadership
-	c.Stamp = stamp{ClockID: r.clock.id, Lower: r.clock.getLower(now), Upper: r.clock.getUpper(now), Wall: r.getWallTime(), LastNumber: r.state.LastNumber}
+	c.Stamp = stamp{
+		ClockID: r.clock.id, Lower: r.clock.getLower(now), Upper: r.clock.getUpper(now), Wall: r.getWallTime(),
+		LastNumber: r.state.LastNumber, FollowsGap: r.clock.followsGap,
+	}
 	c.Proposal = lead.lastProposal + 1
 	if err := r.group.Propose(encodeCBOR(c)); err != nil {
 		lead.retryAt = now.Add(busyRetryDelay)
@@ -191,10 +196,11 @@ func (r *Replica) proposeEpoch(now monotonic.Time) {
 	lead.isEpochInFlight = r.propose(now, &command{Epoch: epoch}, func(monotonic.Time, result) { lead.isEpochInFlight = false }) == nil
 }
 
-// proposeTick commits ledger time when retention has to start or end, or history to be purged.
+// proposeTick commits ledger time when retention has to start or end, history to be purged, or a gap to be recorded.
 func (r *Replica) proposeTick(now monotonic.Time) monotonic.Time {
 	lead := r.leadership
-	if lead.isTickInFlight || len(r.state.entries) == 0 {
+	isGapOpen := r.clock.isGapOpen(&r.state.Stamp)
+	if lead.isTickInFlight || len(r.state.entries) == 0 && !isGapOpen {
 		return monotonic.Never
 	}
 	history := lowerTime(r.config.Limits.History)
@@ -211,7 +217,7 @@ func (r *Replica) proposeTick(now monotonic.Time) monotonic.Time {
 			tick.PurgeBefore = r.clock.getLower(now) - history
 		}
 	}
-	if deadline := r.clock.toLocal(due); now < deadline {
+	if deadline := r.clock.toLocal(due); now < deadline && !isGapOpen {
 		return deadline
 	}
 	lead.isTickInFlight = r.propose(now, &tick, func(monotonic.Time, result) { lead.isTickInFlight = false }) == nil

@@ -1,17 +1,58 @@
 package ledger
 
-// maxNonceCount bounds the remembered results. The oldest is forgotten first.
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"github.com/kernwick/kernwick/internal/codec"
+)
+
+// maxNonceCount bounds the remembered results of one class. The oldest is forgotten first.
 const maxNonceCount = 16384
 
-// nonceTable remembers the results of recent mutations.
+// nonceClass keeps frequent mutations from evicting the results of rare ones.
+type nonceClass uint8
+
+const (
+	rejectedPublishes nonceClass = iota
+	sequencedPositions
+	otherMutations
+	nonceClassCount
+)
+
+func getNonceClass(request *Request) nonceClass {
+	switch {
+	case request.Publish != nil:
+		return rejectedPublishes
+	case request.SetPositions != nil && request.SetPositions.SourceSequence != nil:
+		return sequencedPositions
+	default:
+		return otherMutations
+	}
+}
+
+// ComputeNonce returns the Request.Nonce that all copies of one call of a client share,
+// whichever gateway they pass. The same callID with another request is another call.
+func ComputeNonce(callID string, request *Request) uint64 {
+	content := *request
+	if content.Nonce = 0; content.Publish != nil {
+		publish := *content.Publish
+		publish.Payload, content.Publish = nil, &publish
+	}
+	digest := sha256.Sum256(append(codec.AppendBytes(nil, callID), encodeCBOR(&content)...))
+	return max(binary.LittleEndian.Uint64(digest[:]), 1)
+}
+
+// nonceTable remembers the results of recent mutations, so that a delayed copy changes nothing.
 type nonceTable struct {
-	order   []nonceResult
+	queues  [nonceClassCount][]nonceResult
 	results map[uint64]*Error
 }
 
 type nonceResult struct {
 	_     struct{} `cbor:",toarray"`
 	Nonce uint64
+	Class nonceClass
 	Err   *Error
 }
 
@@ -20,17 +61,17 @@ func (t *nonceTable) find(nonce uint64) (result *Error, found bool) {
 	return result, found
 }
 
-func (t *nonceTable) add(nonce uint64, result *Error) {
-	if nonce == 0 {
+func (t *nonceTable) add(added nonceResult) {
+	if added.Nonce == 0 || added.Class >= nonceClassCount {
 		return
 	}
 	if t.results == nil {
 		t.results = map[uint64]*Error{}
 	}
-	if len(t.order) == maxNonceCount {
-		delete(t.results, t.order[0].Nonce)
-		t.order = t.order[1:]
+	queue := t.queues[added.Class]
+	if len(queue) == maxNonceCount {
+		delete(t.results, queue[0].Nonce)
+		queue = queue[1:]
 	}
-	t.order = append(t.order, nonceResult{Nonce: nonce, Err: result})
-	t.results[nonce] = result
+	t.queues[added.Class], t.results[added.Nonce] = append(queue, added), added.Err
 }

@@ -30,6 +30,8 @@ type memberState struct {
 	Capabilities    *identity.Capabilities `cbor:"4,keyasint,omitempty"`
 	Zones           []string               `cbor:"5,keyasint,omitempty"`
 	Immobilization  *immobilization        `cbor:"6,keyasint,omitempty"`
+	// IsPositionInherited means that Zones was set before the last resumption.
+	IsPositionInherited bool `cbor:"7,keyasint,omitempty"`
 }
 
 // immobilization is the audited statement that a robot cannot move.
@@ -70,6 +72,7 @@ func (t *memberTable) setZones(index memberset.Index, zones []string) {
 		t.byZone[zone] = members
 	}
 	t.positioned.Remove(index)
+	t.states[index].IsPositionInherited = false
 	t.states[index].Zones = slices.Compact(slices.Sorted(slices.Values(zones)))
 	for _, zone := range zones {
 		members := t.byZone[zone]
@@ -77,13 +80,6 @@ func (t *memberTable) setZones(index memberset.Index, zones []string) {
 		t.byZone[zone] = members
 		t.positioned.Add(index)
 	}
-}
-
-func (t *memberTable) forgetPositions() {
-	for i := range t.states {
-		t.states[i].Zones, t.states[i].Immobilization = nil, nil
-	}
-	t.byZone, t.positioned = nil, nil
 }
 
 // findMember returns the last member of the own site that was enrolled as name, even if it is removed.
@@ -97,9 +93,16 @@ func (s *state) findMember(parameter, name string) (memberset.Index, *Error) {
 
 // computeDeadline returns the upper time at which duration, counted from the current command, ends.
 func (s *state) computeDeadline(duration time.Duration) upperTime {
-	deadline := s.Stamp.Upper + upperTime(duration)
-	s.LatestDeadline = max(s.LatestDeadline, deadline)
-	return deadline
+	return s.Stamp.Upper + upperTime(duration)
+}
+
+// lapseDeadlines ends the position TTL and each immobilization, which are statements about real time.
+func (s *state) lapseDeadlines() {
+	s.PositionFeed.Deadline = math.MinInt64
+	for i := range s.members.states {
+		s.members.states[i].Immobilization = nil
+	}
+	s.clearanceVersion++
 }
 
 func (s *state) setPositions(request *SetPositions) *Error {

@@ -44,10 +44,14 @@ func (r *Replica) evaluateClearance(now, currentAt monotonic.Time, query *Cleara
 		return nil, errorf(Invalid, "level", "level %s must be delivered or applied", query.Level)
 	}
 	clearance, err := r.state.readClearance(query, r.config.Limits.RobotClasses, r.clock.getUpper(now))
-	if err == nil {
-		clearance.ValidFor = max(min(clearance.ValidFor, MaxClearanceValidity-now.Sub(currentAt)), 0)
+	if err != nil {
+		return nil, err
 	}
-	return clearance, err
+	if clearance.Clear && r.isAwaitingWitnesses(now) {
+		clearance.Clear, clearance.Cause = false, CausePositionsStale
+	}
+	clearance.ValidFor = max(min(clearance.ValidFor, MaxClearanceValidity-now.Sub(currentAt)), 0)
+	return clearance, nil
 }
 
 func (r *Replica) listMembers(now monotonic.Time, query *MembersQuery) (*MemberList, *Error) {

@@ -138,7 +138,9 @@ func (r *Replica) Leader() (name string, term uint64) {
 }
 
 // IsLeader reports whether this replica leads and is able to serve.
-func (r *Replica) IsLeader() bool { return r.leadership != nil && r.state.hasEpoch() }
+func (r *Replica) IsLeader() bool {
+	return r.leadership != nil && r.state.hasEpoch() && !r.clock.isGapOpen(&r.state.Stamp)
+}
 
 // Voters returns the names of the nodes that take part in the ledger, including those that are joining.
 func (r *Replica) Voters() []string {

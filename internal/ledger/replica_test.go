@@ -140,31 +140,42 @@ func TestLedgerTimeIgnoresWallClocksAcrossALeaderChange(t *testing.T) {
 	}
 }
 
-func TestColdStartBeginsAnEpochAndCountsTheOutageAgainstClearance(t *testing.T) {
+func TestColdStartBeginsAnEpochAndRetentionIgnoresTheOutage(t *testing.T) {
 	c := newTestCluster(t, Limits{})
 	query := c.publishConfirmedClosure()
-	c.restartAll(time.Second)
+	c.restartAll(time.Minute)
+	c.expectClearance(query, "positions_stale")
+	c.runFor(witnessTimeout)
 	c.expectClearance(query, "clear")
 	next := c.mustCall(&Request{Publish: newPublish("class=robot")}).Status.ID.Serial
 	if next.Epoch <= query.ID.Serial.Epoch || next.Sequence != 2 || c.waitForLeader().replica.Feed("s00").Base.Epoch != next.Epoch {
 		t.Fatalf("serial %v does not continue %v in a new epoch", next, query.ID.Serial)
 	}
-	c.restartAll(time.Minute)
-	c.expectClearance(query, "expired")
 	c.confirm(query.ID, robot1)
 	c.runFor(100 * time.Millisecond)
 	expectEqual(t, "targets", Counts{Total: 4, Delivered: 3, Pending: 1}, c.mustCall(&Request{Status: &StatusQuery{ID: query.ID}}).Status.Targets)
+	c.runFor(time.Minute - witnessTimeout)
+	c.expectClearance(query, "expired")
 }
 
-func TestColdStartWithAWallClockThatWentBackEndsClearance(t *testing.T) {
-	c := newTestCluster(t, Limits{})
-	query := c.publishConfirmedClosure()
-	for _, node := range c.nodes {
-		node.wallOffset = -time.Hour
+func TestColdStartEndsTheTTLAndImmobilizationsWhateverTheWallClock(t *testing.T) {
+	const outage = 40 * time.Second
+	for _, skew := range []time.Duration{-time.Hour, -outage, 0, time.Hour} {
+		c := newTestCluster(t, Limits{})
+		query := c.publishConfirmedClosure()
+		c.mustCall(&Request{SetPositions: &SetPositions{Positions: map[string][]string{"s00-robot-1": {"z0"}}, TTL: new(30 * time.Second)}})
+		c.mustCall(&Request{Immobilize: &Immobilize{Name: "s00-robot-1", Reason: "wheels off", Duration: 30 * time.Second}})
+		c.expectClearance(query, "clear")
+		for _, node := range c.nodes {
+			node.wallOffset = skew
+		}
+		c.restartAll(outage)
+		c.waitForLeader()
+		c.runFor(witnessTimeout)
+		c.expectClearance(query, "positions_stale robot-1:pending")
+		c.mustCall(&Request{SetPositions: &SetPositions{Positions: map[string][]string{"s00-robot-1": {"z1"}}, SourceSequence: new(uint64(1))}})
+		c.expectClearance(query, "clear")
 	}
-	c.restartAll(time.Second)
-	c.expectClearance(query, "expired")
-	c.publishConfirmedClosure()
 }
 
 func TestIdleLedgerBarelyGrowsItsLog(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/feed"
 	"github.com/kernwick/kernwick/internal/identity"
 	"github.com/kernwick/kernwick/internal/memberset"
 	"github.com/kernwick/kernwick/internal/message"
@@ -50,6 +51,8 @@ type Request struct {
 	RevokeToken *roster.RevokedToken `cbor:"14,keyasint,omitempty"`
 	// Recover is answered with an empty Response.
 	Recover *Recover `cbor:"15,keyasint,omitempty"`
+	// FeedWitness is answered with an empty Response.
+	FeedWitness *FeedWitness `cbor:"24,keyasint,omitempty"`
 
 	// Resolve is answered with Resolved.
 	Resolve *Resolve `cbor:"16,keyasint,omitempty"`
@@ -121,6 +124,15 @@ type Register struct {
 	Nonce        uint64
 	Expected     receipt.Incarnation
 	Capabilities identity.Capabilities
+	// Resolved has the member's last message from each sender of the site, which can reveal a lost history.
+	Resolved []message.ID `cbor:",omitempty"`
+}
+
+// FeedWitness states that a relay had the ledger's feed for Site through Head, in an epoch that may be lost.
+type FeedWitness struct {
+	Site  string
+	Epoch message.Epoch
+	Head  feed.Position
 }
 
 // SetPositions changes the zones of the named members, all or none.

@@ -170,6 +170,7 @@ const (
 	CauseSubjectMismatch Cause = "subject_mismatch"
 	CauseSuperseded      Cause = "superseded"
 	CauseExpired         Cause = "expired"
+	CauseHistoryLost     Cause = "history_lost"
 	CausePositionsStale  Cause = "positions_stale"
 )
 

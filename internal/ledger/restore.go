@@ -47,9 +47,10 @@ func restoreState(source io.Reader, siteName string, observer observer) (*state,
 	r.state.members.states = header.Members
 	for i, member := range header.Members {
 		r.state.members.setZones(memberset.Index(i), member.Zones)
+		r.state.members.states[i].IsPositionInherited = member.IsPositionInherited
 	}
 	for _, known := range header.Nonces {
-		r.state.nonces.add(known.Nonce, known.Err)
+		r.state.nonces.add(known)
 	}
 	return r.state, nil
 }

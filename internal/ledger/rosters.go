@@ -16,6 +16,8 @@ const (
 	maxRosterBytes = consensus.MaxProposalBytes - 64<<10
 	// faultTolerantVoterCount is the smallest voter set that survives the loss of a machine.
 	faultTolerantVoterCount = 3
+	// genesisRosterVersion is the version of a roster that no ledger has changed.
+	genesisRosterVersion = 1
 )
 
 // isNewerRoster reports whether importRoster would accept offered.
@@ -36,13 +38,15 @@ func (s *state) importRoster(offered *roster.Roster) {
 	s.installRoster(offered)
 	switch {
 	case offered.Site != s.siteName:
-	case isGenesis:
+	case isGenesis && offered.Version == genesisRosterVersion:
 		for i := range offered.Members {
 			s.members.setZones(memberset.Index(i), offered.Members[i].InitialZones)
 		}
-	default:
+	case s.hasEpoch():
 		// Only this ledger writes its roster, so a newer one proves that it has lost state.
-		s.invalidateClearance()
+		s.voidInheritance()
+	default:
+		s.IsRosterAhead = true
 	}
 }
 

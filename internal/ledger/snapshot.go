@@ -49,7 +49,7 @@ func (s *state) captureSnapshot() *snapshotView {
 	s.generation++
 	view := &snapshotView{
 		header: snapshotHeader{
-			Version: snapshotVersion, Scalars: s.scalars, Members: slices.Clone(s.members.states), Nonces: slices.Clone(s.nonces.order),
+			Version: snapshotVersion, Scalars: s.scalars, Members: slices.Clone(s.members.states), Nonces: slices.Concat(s.nonces.queues[:]...),
 			SiteCount: len(s.sites), EntryCount: len(s.entries), SenderCount: len(s.senders),
 		},
 		entries: make([]entryView, len(s.entries)),

@@ -60,8 +60,9 @@ type scalars struct {
 	RecoveredVoters []string
 	// Stamp belongs to the last applied command.
 	Stamp stamp
-	// LatestDeadline is the highest upperTime at which anything stops being valid for clearance.
-	LatestDeadline upperTime
+	// IsRosterAhead means that a newer own roster arrived before the epoch began.
+	IsRosterAhead bool
+	History       history
 	// LastNumber is the number of the last accepted message. Retention runs for those through StartedThrough.
 	LastNumber, StartedThrough uint64
 	PositionFeed               positionFeed

@@ -51,6 +51,8 @@ func (r *Replica) Submit(now monotonic.Time, request *Request, respond func(*Res
 		c.fail(r.newNotLeaderError())
 	case request.Members != nil && request.Members.PresenceOnly:
 		r.answerQuery(now, now, request, c)
+	case request.FeedWitness != nil:
+		r.checkWitnessedFeed(now, request.FeedWitness, c)
 	case request.isQuery():
 		r.readLinearizably(now, c.fail, func(confirmedAt monotonic.Time) { r.answerQuery(confirmedAt, now, request, c) })
 	default:
@@ -92,6 +94,12 @@ func (r *Replica) submitMutation(now monotonic.Time, request *Request, c *call) 
 	case prepared.Publish != nil:
 		proposed.Capacity = r.config.Limits.getCapacity(prepared.Publish.Priority)
 		_, err = r.state.parseSelection(prepared.Publish.To, prepared.Publish.Require)
+	case prepared.Register != nil:
+		registration := *prepared.Register
+		for _, id := range registration.Resolved {
+			r.checkWitnessedMessage(now, id)
+		}
+		registration.Resolved, prepared.Register = nil, &registration
 	case prepared.Remove != nil:
 		err = r.checkWorkingQuorumWithout(now, prepared.Remove.Name)
 	}

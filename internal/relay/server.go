@@ -29,9 +29,9 @@ const (
 type Upstream interface {
 	// ReportClaim forwards a claim of member. The caller repeats it through ReplayClaims.
 	ReportClaim(now monotonic.Time, claim *receipt.Claim, member memberset.Index, incarnation receipt.Incarnation, isUrgent bool)
-	// Register forwards a registration to the site's ledger.
+	// Register forwards a registration to the site's ledger, with the device's last message from each sender of the site.
 	Register(now monotonic.Time, member memberset.Index, request wire.Register, capabilities *identity.Capabilities,
-		respond func(wire.Registered)) (cancel func())
+		resolved []message.ID, respond func(wire.Registered)) (cancel func())
 }
 
 // Config holds the dependencies of a Server.

@@ -252,21 +252,36 @@ func (s *Session) handleReceipt(now monotonic.Time, report wire.Receipt, isUrgen
 	return nil
 }
 
+// replayClaims repeats the claims that can still change a message, and drops the others. A claim of
+// another epoch is repeated at least once, because it can show the ledger that it has lost history.
 func (s *Session) replayClaims(now monotonic.Time, originSite string) {
 	for _, progress := range s.cursorList {
-		if progress.stream == nil || len(progress.stream.entries) == 0 || originSite != "" && progress.sender.Site() != originSite {
+		loaded := s.server.origins[progress.sender.Site()]
+		if loaded == nil || originSite != "" && loaded.key.Origin != originSite {
 			continue
 		}
-		oldest := progress.stream.entries[0].serial
-		progress.claims = slices.DeleteFunc(progress.claims, func(claim receipt.Claim) bool { return oldest.After(claim.End()) })
-		for i := range progress.claims {
-			s.server.config.Upstream.ReportClaim(now, &progress.claims[i], s.member, s.incarnation, false)
+		var entries []*entry
+		if progress.stream != nil {
+			entries = progress.stream.entries
 		}
+		isObsolete := func(claim receipt.Claim) bool { return len(entries) > 0 && entries[0].serial.After(claim.End()) }
+		for i := range progress.claims {
+			if claim := &progress.claims[i]; len(entries) > 0 && !isObsolete(*claim) || claim.Epoch != loaded.feed.Base.Epoch {
+				s.server.config.Upstream.ReportClaim(now, claim, s.member, s.incarnation, false)
+			}
+		}
+		progress.claims = slices.DeleteFunc(progress.claims, isObsolete)
 	}
 }
 
 func (s *Session) register(now monotonic.Time, request wire.Register) {
 	s.cancelRegistration()
-	s.cancelRegistration = s.server.config.Upstream.Register(now, s.member, request, s.connection.Capabilities(),
+	var resolved []message.ID
+	for _, progress := range s.cursorList {
+		if progress.sender.Site() == s.server.config.Site {
+			resolved = append(resolved, message.ID{Sender: progress.sender, Serial: progress.resolved})
+		}
+	}
+	s.cancelRegistration = s.server.config.Upstream.Register(now, s.member, request, s.connection.Capabilities(), resolved,
 		func(result wire.Registered) { s.connection.Send(link.Control, result.Append(nil)) })
 }

@@ -16,7 +16,7 @@ import (
 const maxServedCalls = 1 << 17
 
 // handleCall serves the request of another node. A relay that is not a gateway
-// may only register devices of its site, and that request is passed on to the leader.
+// may only register devices and report feeds of its site, and that request is passed on to the leader.
 func (r *Router) handleCall(now monotonic.Time, caller *peer, envelope wire.Envelope) error {
 	request, err := ledger.DecodeRequest(envelope.Body)
 	if err != nil {
@@ -48,8 +48,10 @@ func (r *Router) handleCall(now monotonic.Time, caller *peer, envelope wire.Enve
 		cancel = r.serve(now, envelope.Site, request, caller.link, respond)
 	case request.Register != nil && envelope.Site == certificate.Site:
 		cancel = r.Call(now, envelope.Site, &ledger.Request{Register: request.Register}, respond)
+	case request.FeedWitness != nil && envelope.Site == certificate.Site:
+		cancel = r.Call(now, envelope.Site, &ledger.Request{FeedWitness: request.FeedWitness}, respond)
 	default:
-		return fmt.Errorf("relay %s may only register devices of site %s", certificate.Name, certificate.Site)
+		return fmt.Errorf("relay %s may only register devices and report feeds of site %s", certificate.Name, certificate.Site)
 	}
 	if isOpen {
 		caller.served[id] = cancel

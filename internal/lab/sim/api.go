@@ -33,6 +33,8 @@ func (a *engineAPI) send(route load.Route, site string, request ledger.Request, 
 
 func (a *engineAPI) stream(route load.Route, site string, request ledger.Request, handle func(*ledger.Response, error) bool) {
 	request.Caller = caller
+	// The driver repeats a request only while its outcome is unknown, and the real client then keeps the call ID.
+	request.Nonce = ledger.ComputeNonce(caller, &request)
 	started := &call{sim: a.sim, route: route, site: site, handle: handle, buildRequest: func() *ledger.Request {
 		copied := request
 		if request.Publish != nil {

@@ -1,0 +1,145 @@
+package ledger
+
+import (
+	"math"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/feed"
+	"github.com/kernwick/kernwick/internal/memberset"
+	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/monotonic"
+)
+
+// Voters whose disks are all empty or old cannot tell that from a first boot or an ordinary
+// cold start. Relays and devices can: they know feed positions, serials and incarnations
+// that the resumed history lacks. Such evidence voids what the ledger inherited from its disks.
+const (
+	// witnessTimeout is how long after a resumption clearance waits for that evidence. Relays repeat claims every 2 s.
+	witnessTimeout = 3 * time.Second
+	// maxEpochRaiseCount and maxRaisedEpoch bound the epochs that a faulty device can cause.
+	maxEpochRaiseCount = 8
+	maxRaisedEpoch     = math.MaxUint64 / 4
+)
+
+// history describes what the state inherited at its last resumption.
+type history struct {
+	// FirstEpoch is the first epoch of the state, and PreviousEpoch the one before the resumption.
+	FirstEpoch, PreviousEpoch message.Epoch
+	// InheritedHeads has the head of each site's feed. It is replaced, never modified.
+	InheritedHeads map[string]feed.Position
+	// InheritedNumber is the last message before the resumption.
+	InheritedNumber uint64
+	ResumedAt       lowerTime
+	EpochRaiseCount int
+	// Everything that was lost before LossEpoch is accounted for. The messages
+	// through VoidNumber cannot clear a zone, because a lost one may supersede them.
+	LossEpoch  message.Epoch
+	VoidNumber uint64
+}
+
+// recordInheritance precedes the first epoch after a resumption.
+func (s *state) recordInheritance() {
+	h := &s.History
+	h.PreviousEpoch, h.InheritedNumber, h.ResumedAt, h.EpochRaiseCount = s.Epoch, s.LastNumber, s.Stamp.Lower, 0
+	h.InheritedHeads = map[string]feed.Position{}
+	for _, target := range s.sites {
+		h.InheritedHeads[target.name] = target.feed.Head()
+	}
+	for index := range s.members.positioned.All() {
+		s.members.states[index].IsPositionInherited = true
+	}
+}
+
+// isUnaccounted reports whether evidence from epoch could change the state.
+func (s *state) isUnaccounted(epoch message.Epoch) bool {
+	if epoch > s.Epoch {
+		return s.History.EpochRaiseCount < maxEpochRaiseCount && epoch < maxRaisedEpoch
+	}
+	return epoch != 0 && epoch != s.Epoch && epoch >= s.History.LossEpoch
+}
+
+// lacksRecord reports whether a relay had a feed record that this history never wrote.
+func (s *state) lacksRecord(witness *FeedWitness) bool {
+	h := &s.History
+	return s.isUnaccounted(witness.Epoch) &&
+		(witness.Epoch < h.FirstEpoch || witness.Epoch > h.PreviousEpoch || witness.Head > h.InheritedHeads[witness.Site])
+}
+
+// lacksMessage reports whether a device had a message that this history never accepted.
+func (s *state) lacksMessage(id message.ID) bool {
+	if !s.isUnaccounted(id.Serial.Epoch) || id.Sender.Site() != s.siteName {
+		return false
+	}
+	_, err := s.findEntry(id)
+	return s.lacksRecord(&FeedWitness{Epoch: id.Serial.Epoch}) || err != nil && err.Code == NotFound
+}
+
+// applyLostEpoch accounts for entries of epoch that are lost. An epoch that a wall clock
+// has put before the lost one is replaced, because relays and devices would ignore it.
+func (s *state) applyLostEpoch(epoch message.Epoch) {
+	if !s.isUnaccounted(epoch) {
+		return
+	}
+	if epoch > s.Epoch {
+		const randomMask = 1<<epochRandomBits - 1
+		s.History.EpochRaiseCount++
+		s.setEpoch((epoch | randomMask) + 1 + s.Epoch&randomMask)
+	}
+	s.voidInheritance()
+}
+
+// voidInheritance forgets what clearance relies on and a lost history may have changed.
+func (s *state) voidInheritance() {
+	s.History.LossEpoch, s.History.VoidNumber = s.Epoch, s.History.InheritedNumber
+	for i := range s.members.states {
+		if s.members.states[i].IsPositionInherited {
+			s.members.setZones(memberset.Index(i), nil)
+		}
+	}
+	s.clearanceVersion++
+}
+
+// reportLostEpoch proposes the evidence, unless a proposal in progress covers it.
+func (r *Replica) reportLostEpoch(now monotonic.Time, epoch message.Epoch) {
+	lead := r.leadership
+	if epoch <= lead.lostEpoch {
+		return
+	}
+	r.config.Logger.Error("the ledger has lost committed history; send all positions and closures again", "lost_epoch", epoch)
+	if r.propose(now, &command{LostEpoch: epoch}, func(monotonic.Time, result) { lead.lostEpoch = 0 }) == nil {
+		lead.lostEpoch = epoch
+	}
+}
+
+func (r *Replica) checkWitnessedMessage(now monotonic.Time, id message.ID) {
+	if r.state.lacksMessage(id) {
+		r.reportLostEpoch(now, id.Serial.Epoch)
+	}
+}
+
+// checkWitnessedFeed answers once any evidence is committed, so that it survives a change of leader.
+func (r *Replica) checkWitnessedFeed(now monotonic.Time, witness *FeedWitness, c *call) {
+	if !r.state.lacksRecord(witness) {
+		c.send(&Response{})
+		return
+	}
+	r.reportLostEpoch(now, witness.Epoch)
+	if err := r.propose(now, &command{}, func(_ monotonic.Time, outcome result) { c.send(&Response{Err: outcome.err}) }); err != nil {
+		c.fail(err)
+	}
+}
+
+// isAwaitingWitnesses reports whether clearance would rely on an inherited position that evidence may soon void.
+// A robot has testified once it has registered in this epoch. One that is connected and
+// has never registered either is about to, or did so in a lost history.
+func (r *Replica) isAwaitingWitnesses(now monotonic.Time) bool {
+	isEarly := r.clock.getLower(now) < r.state.History.ResumedAt+lowerTime(witnessTimeout)
+	hasInherited, isAwaited := false, r.leadership.lostEpoch != 0
+	for index := range r.state.selectRobots(r.config.Limits.RobotClasses).All() {
+		member := &r.state.members.states[index]
+		hasInherited = hasInherited || member.IsPositionInherited
+		isAwaited = isAwaited || isEarly && member.RegisteredEpoch != r.state.Epoch ||
+			member.Incarnation == 0 && isRecent(now, r.presence.get(index).seenAt)
+	}
+	return hasInherited && isAwaited
+}

@@ -1,0 +1,138 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/memberset"
+	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/store"
+)
+
+const allPositionsUnknown = "robot-0:unknown_position robot-1:unknown_position robot-2:unknown_position robot-3:unknown_position"
+
+// lostHistory is what relays and devices know of the time before a cold start.
+type lostHistory struct {
+	lastID message.ID
+	feed   FeedWitness
+}
+
+// restartFromDisks moves robot 1 into the zone "empty", publishes a message, and restarts every voter from prepareDisk's result.
+func (c *testCluster) restartFromDisks(prepareDisk func(*testNode) *store.MemFS) lostHistory {
+	var disks []*store.MemFS
+	for _, node := range c.nodes {
+		disks = append(disks, prepareDisk(node))
+	}
+	c.mustCall(&Request{SetPositions: &SetPositions{Positions: map[string][]string{"s00-robot-1": {"empty"}}}})
+	lastID := c.mustCall(&Request{Publish: newPublish("class=robot")}).Status.ID
+	witness := FeedWitness{Site: "s01", Epoch: lastID.Serial.Epoch, Head: c.waitForLeader().replica.Feed("s01").Head()}
+	c.runFor(2 * time.Second)
+	for i, node := range c.nodes {
+		if node.stop(); disks[i] != nil {
+			node.disk = disks[i]
+		}
+		node.start()
+	}
+	return lostHistory{lastID: lastID, feed: witness}
+}
+
+func (c *testCluster) publishClosure(zone string) *ClearanceQuery {
+	return &ClearanceQuery{ID: c.mustCall(&Request{Publish: newClosure(zone)}).Status.ID, Zone: zone}
+}
+
+func createEmptyDisk(*testNode) *store.MemFS { return store.NewMemFS() }
+
+func TestEvidenceOfLostHistoryVoidsInheritedPositions(t *testing.T) {
+	disks := map[string]func(*testNode) *store.MemFS{
+		"empty":       createEmptyDisk,
+		"rolled back": func(node *testNode) *store.MemFS { return node.disk.Clone() },
+		"intact":      func(*testNode) *store.MemFS { return nil },
+	}
+	witnesses := map[string]func(*testCluster, lostHistory){
+		"feed":  func(c *testCluster, lost lostHistory) { c.mustCall(&Request{FeedWitness: &lost.feed}) },
+		"claim": func(c *testCluster, lost lostHistory) { c.confirm(lost.lastID, robot1) },
+		"registration": func(c *testCluster, lost lostHistory) {
+			c.mustCall(&Request{Register: &Register{Member: scanner, Nonce: 2, Resolved: []message.ID{lost.lastID}}})
+		},
+	}
+	for diskName, prepareDisk := range disks {
+		for witnessName, report := range witnesses {
+			t.Run(diskName+"/"+witnessName, func(t *testing.T) {
+				c := newTestCluster(t, Limits{})
+				lost := c.restartFromDisks(prepareDisk)
+				query := c.publishClosure("empty")
+				if diskName == "intact" {
+					report(c, lost)
+					c.runFor(witnessTimeout)
+					c.expectClearance(query, "robot-1:pending")
+					return
+				}
+				c.expectClearance(query, "positions_stale")
+				report(c, lost)
+				c.runFor(witnessTimeout)
+				c.expectClearance(query, allPositionsUnknown)
+				c.mustCall(&Request{SetPositions: &SetPositions{Positions: map[string][]string{
+					"s00-robot-0": {"z0"}, "s00-robot-1": {"z0"}, "s00-robot-2": {"z0"}, "s00-robot-3": {"z0"},
+				}}})
+				// The same evidence voids neither the new positions nor those that the next cold start inherits.
+				c.restartAll(time.Second)
+				report(c, lost)
+				c.runFor(witnessTimeout)
+				c.expectClearance(query, "clear")
+			})
+		}
+	}
+}
+
+func TestRunningRobotRevealsALostRegistration(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	c.restartFromDisks(createEmptyDisk)
+	leader := c.waitForLeader()
+	c.runFor(witnessTimeout)
+	leader.replica.ObservePresence(leader.getTime(), Presence{Connected: memberset.Of(robot1)})
+	query := c.publishClosure("empty")
+	c.expectClearance(query, "positions_stale")
+	c.confirm(query.ID, robot1)
+	c.runFor(100 * time.Millisecond)
+	c.expectClearance(query, allPositionsUnknown)
+}
+
+func TestEpochIsRaisedAboveALostOneAfterTheWallClockWentBack(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	for _, node := range c.nodes {
+		node.wallOffset = -time.Hour
+	}
+	lost := c.restartFromDisks(createEmptyDisk)
+	c.mustCall(&Request{FeedWitness: &lost.feed})
+	if query := c.publishClosure("empty"); !query.ID.Serial.After(lost.lastID.Serial) {
+		t.Fatalf("serial %v does not follow the lost serial %v", query.ID.Serial, lost.lastID.Serial)
+	}
+}
+
+func TestLedgerThatStartsFromAChangedRosterHasNoPositions(t *testing.T) {
+	s := newState("s00", &payloadCounter{})
+	s.applyCommand(&command{Roster: newTestRoster("s00", 4).CloneNextVersion()})
+	s.applyCommand(&command{Epoch: 1})
+	expectEqual(t, "positioned members", 0, s.members.positioned.Len())
+}
+
+func TestDelayedCopyOfACallChangesNothing(t *testing.T) {
+	f := newFixture(t)
+	newCall := func(callID string, request Request) *Request {
+		request.Nonce = ComputeNonce(callID, &request)
+		return &request
+	}
+	publish := Request{Publish: newPublish("site=s00,zone=empty", func(p *Publish) { p.IdempotencyKey = "key" })}
+	moveTo := func(zone string) Request {
+		return Request{SetPositions: &SetPositions{Positions: map[string][]string{"s00-robot-0": {zone}}}}
+	}
+	expectError(t, f.submit(newCall("first", publish)).err, Invalid, "to")
+	f.mustSubmit(newCall("first", moveTo("z1")))
+	f.mustSubmit(newCall("first", moveTo("empty")))
+	for sequence := range uint64(maxNonceCount) {
+		f.mustSubmit(newCall("feed", Request{SetPositions: &SetPositions{SourceSequence: &sequence}}))
+	}
+	f.mustSubmit(newCall("first", moveTo("z1")))
+	expectError(t, f.submit(newCall("first", publish)).err, Invalid, "to")
+	expectEqual(t, "targets of a retry with the same key", 1, f.mustSubmit(newCall("second", publish)).entry.requiredCount)
+}
