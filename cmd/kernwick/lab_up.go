@@ -50,6 +50,9 @@ replaced, unless --resume is given.`,
 func printClusterAccess(output io.Writer, running *cluster.Cluster) {
 	fmt.Fprintf(output, "\n  export KERNWICK_API=%s\n", strings.Join(running.ListAPIAddresses(running.Nodes[0].Site), ","))
 	fmt.Fprintf(output, "  export KERNWICK_TOKEN=$(cat %s)\n", quoteForShell(running.Directory.GetTokenPath()))
+	if running.TLSAuthority != "" {
+		fmt.Fprintf(output, "  export KERNWICK_CA=%s\n", quoteForShell(running.TLSAuthority))
+	}
 	fmt.Fprintf(output, "\nTo stop it: %s lab down --dir %s\n", quoteForShell(running.Executable()), quoteForShell(string(running.Directory)))
 }
 

@@ -260,3 +260,22 @@ func TestOneSiteSpansSeveralMachines(t *testing.T) {
 	waitForDeliveries(t, api, id, 4)
 	expectLog(t, &clusters[0].Nodes[firstRobot], []string{id})
 }
+
+func TestMonitorReportsANodeThatGrantsMoreThanItsLimits(t *testing.T) {
+	t.Parallel()
+	running, err := Start(t.Context(), parseScenario(t, testScenario), Options{Directory: t.TempDir(), Executable: testExecutable})
+	requireSuccess(t, err)
+	defer func() { requireSuccess(t, running.Stop()) }()
+	api, err := running.NewClient("s00")
+	requireSuccess(t, err)
+	defer api.Close()
+	// The robot still advertises 64 KiB, and one full datagram now exceeds both limits.
+	running.state.Nodes[firstRobot].BufferBytes = 1000
+	publishToRobots(t, api, strings.Repeat("x", 100_000))
+	waitUntil(t, "both limits are reported", func() bool { return len(running.ListViolations()) >= 2 })
+	for _, violation := range running.ListViolations() {
+		if !strings.HasPrefix(violation, "s00-robot-0000: ") {
+			t.Errorf("unexpected violation %q", violation)
+		}
+	}
+}

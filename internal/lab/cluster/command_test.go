@@ -186,7 +186,6 @@ func checkKillDuringTransfer(s *labSession, state *emulator.SharedState) (restar
 	after := s.publish("s02/maps", "name="+robot.Name, "", 2<<10, http.StatusAccepted)
 	waitUntil(s.T, "the robot has half of the patch", func() bool { return status.GetCounters().DistinctPayloadBytes > size/2 })
 	requireSuccess(s.T, syscall.Kill(robot.PID, syscall.SIGKILL))
-	waitUntil(s.T, "the robot has exited", func() bool { return hasExited(robot.PID) })
 	s.expectPeer(patch.ID, robot, "pending")
 
 	restarted := exec.Command(robot.Command[0], robot.Command[1:]...)

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -182,5 +183,5 @@ func (p *process) isRunning() bool {
 func (p *process) listCrashes() []string {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.crashes[:len(p.crashes):len(p.crashes)]
+	return slices.Clone(p.crashes)
 }

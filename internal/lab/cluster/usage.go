@@ -14,6 +14,8 @@ import (
 type Usage struct {
 	// CPU is user plus system time. EmulatorCPU is the part of it that the link emulator's own code took.
 	CPU, EmulatorCPU time.Duration
+	// EmulatorWakeups counts the wake-ups of nodes that only the emulator needed. Their cost is in CPU, but not in EmulatorCPU.
+	EmulatorWakeups uint64
 	// MachineCPU is the busy time of the whole machine since it booted. Unlike CPU, it includes
 	// the kernel workers that run the nodes' syncs, and also the lab and every other program.
 	MachineCPU time.Duration
@@ -36,6 +38,7 @@ func (c *Cluster) GetUsage() Usage {
 		for _, index := range measured.nodes {
 			status := &c.state.Statuses[index]
 			usage.EmulatorCPU += time.Duration(status.EmulatorNanoseconds.Load())
+			usage.EmulatorWakeups += status.EmulatorWakeups.Load()
 			usage.Counters[index] = status.GetCounters()
 		}
 	}

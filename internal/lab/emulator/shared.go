@@ -47,6 +47,8 @@ type SharedState struct {
 // Status is the part of a node's shared state that is not about its link.
 type Status struct {
 	machine uint32
+	// socketPID is the process whose Transport is open. It is stale after a kill.
+	socketPID atomic.Int32
 	// PID is the process that runs the node. It is 0 after an orderly stop, and stale after a kill.
 	PID atomic.Int32
 	// IsReady is set when the present incarnation first becomes ready.
@@ -55,6 +57,8 @@ type Status struct {
 	IsPauseRequested, IsKillRequested atomic.Bool
 	// EmulatorNanoseconds is the time spent in Transport, without its socket calls.
 	EmulatorNanoseconds atomic.Int64
+	// EmulatorWakeups counts the times that the socket woke the process with nothing for the node itself.
+	EmulatorWakeups atomic.Uint64
 
 	counters [counterCount]atomic.Uint64
 }
@@ -186,8 +190,8 @@ func computeRouteKey(address netip.AddrPort) uint64 {
 	return uint64(binary.BigEndian.Uint32(octets[:]))<<16 | uint64(address.Port())
 }
 
-// isRunning reports whether a process runs the node, paused or not.
-func (s *Status) isRunning() bool {
-	pid := int(s.PID.Load())
+// isListening reports whether a process has the node's socket, paused or not.
+func (s *Status) isListening() bool {
+	pid := int(s.socketPID.Load())
 	return pid != 0 && unix.Kill(pid, 0) == nil
 }

@@ -3,6 +3,7 @@ package emulator
 import (
 	"encoding/binary"
 	"math/rand/v2"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -59,6 +60,7 @@ func NewTransport(inner Socket, state *SharedState, index int, onReport func(now
 	transport.outbound.random = seeds
 	monitor := &state.Nodes[index].Monitor
 	monitor.ConsumeUpTo(monitor.GetEnqueuedBytes())
+	transport.status.socketPID.Store(int32(os.Getpid()))
 	return transport
 }
 
@@ -69,7 +71,10 @@ func (t *Transport) Wake() {
 }
 
 // Close closes the socket. Datagrams that the node still holds are lost.
-func (t *Transport) Close() error { return t.inner.Close() }
+func (t *Transport) Close() error {
+	t.status.socketPID.Store(0)
+	return t.inner.Close()
+}
 
 func (t *Transport) waitWhilePaused() {
 	for t.status.IsPauseRequested.Load() && !t.status.IsKillRequested.Load() {
@@ -101,7 +106,7 @@ func IsBuffered(receiver *Profile, data []byte) bool {
 // What was sent to a killed node is lost, and so not outstanding.
 func (t *Transport) checkBuffer(now monotonic.Time, from, to uint32) {
 	receiver := &t.state.Nodes[to]
-	if excess := receiver.Monitor.ComputeBufferExcess(now, &receiver.Profile); excess > 0 && t.state.Statuses[to].isRunning() {
+	if excess := receiver.Monitor.ComputeBufferExcess(now, &receiver.Profile); excess > 0 && t.state.Statuses[to].isListening() {
 		receiver.Monitor.BufferBreaches.Record(now, from, excess)
 	}
 }

@@ -51,6 +51,7 @@ func (t *Transport) Receive(deadline time.Time) ([]datagram.Datagram, error) {
 		if t.isWoken.Swap(false) || len(in.ready) > 0 || now >= returnAt {
 			return in.ready, nil
 		}
+		t.status.EmulatorWakeups.Add(1)
 	}
 }
 

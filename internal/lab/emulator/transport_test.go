@@ -52,7 +52,6 @@ func newTestFleet(t *testing.T, machines map[int]int) *testFleet {
 		if err != nil {
 			t.Fatal(err)
 		}
-		state.Statuses[index].PID.Store(int32(os.Getpid()))
 		fleet.transports = append(fleet.transports, NewTransport(socket, state, index, func(monotonic.Time) {}))
 	}
 	return fleet
@@ -167,7 +166,7 @@ func TestKilledReceiverAndKernelDropsRaiseNoAlarm(t *testing.T) {
 	fleet.startReceiver(gateway)
 	fleet.startReceiver(remoteGateway)
 	state := fleet.transports[robot].state
-	state.Statuses[robot].PID.Store(0)
+	state.Statuses[robot].socketPID.Store(0)
 	fleet.sendSlowly(robot, 100)
 	// Reading the socket directly removes datagrams as a kernel drop would.
 	for monitor := &state.Nodes[robot].Monitor; ; {
@@ -178,7 +177,7 @@ func TestKilledReceiverAndKernelDropsRaiseNoAlarm(t *testing.T) {
 			break
 		}
 	}
-	state.Statuses[robot].PID.Store(int32(os.Getpid()))
+	state.Statuses[robot].socketPID.Store(int32(os.Getpid()))
 	if _, err := fleet.transports[robot].Receive(time.Now()); err != nil {
 		t.Fatal(err)
 	}

@@ -2,8 +2,10 @@ package host
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"os"
+	"syscall"
 	"time"
 
 	"github.com/kernwick/kernwick"
@@ -16,8 +18,12 @@ import (
 	"github.com/kernwick/kernwick/internal/store"
 )
 
-// readyPollInterval applies only until an incarnation is first ready.
-const readyPollInterval = 50 * time.Millisecond
+const (
+	// pollInterval applies only until an incarnation is first ready.
+	pollInterval = 50 * time.Millisecond
+	// releaseTimeout bounds the wait for the exit of a killed process.
+	releaseTimeout = 2 * time.Second
+)
 
 // node is one node of a cluster.
 type node struct {
@@ -47,7 +53,7 @@ func (n *node) runIncarnation(ctx context.Context) error {
 		return nil
 	}
 	current := &incarnation{node: n, reporter: emulator.NewCounterReporter(n.status)}
-	opened, err := kernwick.Open(n.directory.GetConfigPath(n.name), current.configureDaemon)
+	opened, err := current.openNode()
 	if err != nil {
 		n.status.PID.Store(previousPID) // That process may still be running the node.
 		return err
@@ -73,6 +79,17 @@ func (n *node) runIncarnation(ctx context.Context) error {
 	}
 	current.reportCounters(emulator.ReadClock())
 	return err
+}
+
+// openNode waits for a killed predecessor to release the data directory and the
+// port, because a program that is not its parent cannot tell when that has happened.
+func (i *incarnation) openNode() (*kernwick.Node, error) {
+	for deadline := time.Now().Add(releaseTimeout); ; time.Sleep(pollInterval) {
+		opened, err := kernwick.Open(i.directory.GetConfigPath(i.name), i.configureDaemon)
+		if isInUse := errors.Is(err, syscall.EWOULDBLOCK) || errors.Is(err, syscall.EADDRINUSE); !isInUse || time.Now().After(deadline) {
+			return opened, err
+		}
+	}
 }
 
 // configureDaemon is a kernwick.Option.
@@ -113,7 +130,7 @@ func (i *incarnation) watchStatus(ctx context.Context) error {
 	})
 	i.status.IsReady.Store(false)
 	for ctx.Err() == nil && !i.status.IsReady.Load() {
-		time.Sleep(readyPollInterval)
+		time.Sleep(pollInterval)
 		i.status.IsReady.Store(i.daemon.GetHealth().Ready)
 	}
 	<-prepared
