@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -23,6 +24,10 @@ const (
 	minSlowLatency    = 200 * time.Millisecond
 	slowLatencyFactor = 4
 	slowTickLimit     = 4
+	// It is also slow if even the fastest entry took longer in each of growthTickLimit intervals in a row, and
+	// in the end longer than minQueueLatency. That is a standing queue, which a burst or jitter does not build.
+	minQueueLatency = 50 * time.Millisecond
+	growthTickLimit = 6
 	// usualLatencyWeight is the inverse weight of an interval in the moving average.
 	usualLatencyWeight = 64
 
@@ -52,6 +57,9 @@ type leaderState struct {
 	// worstLatency is the longest time from proposal to application since the last tick.
 	worstLatency  time.Duration
 	slowTickCount int
+	// bestLatency is the shortest such time, or 0, and previousBestLatency that of the interval before.
+	bestLatency, previousBestLatency time.Duration
+	growthTickCount                  int
 }
 
 // leaderHealth outlasts terms.
@@ -205,10 +213,25 @@ func (g *Group) measureSlowness(now monotonic.Time) bool {
 	} else if latency > 0 {
 		state.slowTickCount = 0
 	}
+	hasStandingQueue := state.measureQueueGrowth(health.usualLatency)
 	if latency > 0 {
 		health.usualLatency += (latency - health.usualLatency) / usualLatencyWeight
 	}
-	return state.slowTickCount >= slowTickLimit
+	return state.slowTickCount >= slowTickLimit || hasStandingQueue
+}
+
+func (s *leaderState) recordLatency(latency time.Duration) {
+	latency = max(latency, 1)
+	s.worstLatency, s.bestLatency = max(s.worstLatency, latency), min(cmp.Or(s.bestLatency, latency), latency)
+}
+
+// measureQueueGrowth ends a measurement interval, and reports whether a standing queue has kept growing.
+func (s *leaderState) measureQueueGrowth(usualLatency time.Duration) bool {
+	if s.growthTickCount++; s.bestLatency <= s.previousBestLatency {
+		s.growthTickCount = 0
+	}
+	s.previousBestLatency, s.bestLatency = s.bestLatency, 0
+	return s.growthTickCount >= growthTickLimit && s.previousBestLatency > max(minQueueLatency, slowLatencyFactor*usualLatency)
 }
 
 func (g *Group) hasQuorum(now monotonic.Time) bool {

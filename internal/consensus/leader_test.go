@@ -31,7 +31,7 @@ func TestFaultyLeaderIsReplaced(t *testing.T) {
 			(&faultInjector{cluster: c}).reportUnreachable(leader)
 		}},
 		{"throttled to 1 Mbit/s", time.Second, func(_ *cluster, leader *node) { leader.bytesPerSecond = 125_000 }},
-		{"throttled slightly", 3 * time.Second, func(_ *cluster, leader *node) { leader.bytesPerSecond = 500_000 }},
+		{"throttled slightly", time.Second, func(_ *cluster, leader *node) { leader.bytesPerSecond = 500_000 }},
 		{"sync error", time.Second, func(_ *cluster, leader *node) { leader.disk.SetSyncError(syscall.EIO) }},
 		{"full disk", time.Second, func(_ *cluster, leader *node) { leader.disk.SetWriteError(syscall.ENOSPC) }},
 		{"slow disk", time.Second, func(_ *cluster, leader *node) { leader.jobDuration = 800 * time.Millisecond }},

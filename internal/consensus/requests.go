@@ -113,7 +113,7 @@ func (g *Group) completeProposal(now monotonic.Time, size int) {
 	}
 	queues.unappliedBytes -= size + entryOverheadBytes
 	if queues.batches[0].unappliedCount--; queues.batches[0].unappliedCount == 0 {
-		g.leader.worstLatency = max(g.leader.worstLatency, now.Sub(popFront(&queues.batches).submittedAt), 1)
+		g.leader.recordLatency(now.Sub(popFront(&queues.batches).submittedAt))
 	}
 }
 

@@ -13,7 +13,9 @@ import (
 
 const (
 	defaultSnapshotThresholdBytes = 4 << 20
-	snapshotRetryInterval         = time.Second
+	// maxGrownThresholdBytes bounds the threshold that follows the size of the snapshot, because the log is in memory.
+	maxGrownThresholdBytes = 16 << 20
+	snapshotRetryInterval  = time.Second
 	// maxPostponementFactor limits the log growth, in thresholds, while a follower fetches the snapshot.
 	maxPostponementFactor = 3
 )
@@ -74,7 +76,7 @@ func (g *Group) isSnapshotDue(now monotonic.Time) bool {
 	if state.isFileCorrupt {
 		return true
 	}
-	threshold := max(g.config.SnapshotThresholdBytes, int(current.size))
+	threshold := max(g.config.SnapshotThresholdBytes, min(int(current.size), maxGrownThresholdBytes))
 	if isRecent(now, state.fetchedAt, 2*fetchTimeout) {
 		threshold *= maxPostponementFactor
 	}
