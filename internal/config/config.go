@@ -36,7 +36,7 @@ type Node struct {
 	Credentials  identity.Credentials
 	Capabilities identity.Capabilities
 	Limits       ledger.Limits
-	// Relays is set on leaves only.
+	// Relays has the relays of a leaf, or the gateways of other sites to which a relay falls back.
 	Relays []wire.RelayAddress
 	// Rosters has every site on a gateway, the node's own site on a relay, and nothing on a leaf.
 	Rosters []*roster.Roster

@@ -160,10 +160,12 @@ func (l *loader) loadPeers() error {
 		return l.root.Key("rosters").Errorf("rosters is set, but %s is a leaf, which uses relays", certificate.Name)
 	case certificate.Role == identity.Leaf:
 		return l.loadRelays()
-	case len(l.file.Relays) > 0:
+	case certificate.Role == identity.Gateway && len(l.file.Relays) > 0:
 		return l.root.Key("relays").Errorf("relays is set, but %s is a %s, which uses rosters", certificate.Name, certificate.Role)
 	case l.node.Listen.Port() == 0:
 		return l.root.Key("listen").Errorf("%s %s needs listen with a fixed port, such as 0.0.0.0:7400", certificate.Role, certificate.Name)
+	case len(l.file.Relays) > 0:
+		return cmp.Or(l.loadRelays(), l.loadRosters())
 	}
 	return l.loadRosters()
 }

@@ -146,7 +146,7 @@ func (d *Directory) addSite(site string) {
 // Authorize checks that certificate belongs to a current member that may connect to this node.
 func (d *Directory) Authorize(certificate *identity.Certificate) error {
 	site := d.Get(certificate.Site)
-	if site == nil || certificate.Site != d.self.Site && certificate.Role == identity.Relay {
+	if site == nil {
 		return fmt.Errorf("%s does not serve site %s", d.self.Name, certificate.Site)
 	}
 	member := site.GetMember(certificate.Index)

@@ -33,7 +33,7 @@ type Config struct {
 	Capabilities identity.Capabilities
 	// Rosters has the initial roster of every site on a gateway, and of its own site on another relay.
 	Rosters []*roster.Roster
-	// Relays has the initial relays of a leaf.
+	// Relays has the initial relays of a leaf, or the fallback gateways of a relay.
 	Relays []wire.RelayAddress
 	FS     store.FS
 	// Random supplies keys, so outside the simulator its seed must be secret.

@@ -71,6 +71,7 @@ func openRelayRole(now monotonic.Time, engine *Engine) (*relayRole, error) {
 	}
 	role.gossip = gossip.New(now, gossip.Config{
 		Self: self, Pool: pool, Directory: role.directory, Router: role.router, Payloads: role.payloads, Random: config.Random,
+		Fallbacks: config.Relays,
 	})
 	role.devices = newDeviceLinks(role.gossip, role.directory)
 	role.loopback = newLoopback(engine, role.gossip.OwnServer())
@@ -99,7 +100,7 @@ func (r *relayRole) advance(now monotonic.Time) monotonic.Time {
 func (r *relayRole) applyRosters(now monotonic.Time) {
 	r.directoryGeneration = r.directory.Generation()
 	for _, established := range r.links {
-		if err := r.directory.Authorize(established.Peer()); err != nil {
+		if err := r.Authorize(established.Peer()); err != nil {
 			established.Close(now, err.Error())
 		} else if isDevice(established) {
 			r.devices.sendRelayList(established)
@@ -126,6 +127,9 @@ func (r *relayRole) close() error {
 func isDevice(established *link.Link) bool { return established.Peer().Role == identity.Leaf }
 
 func (r *relayRole) Authorize(certificate *identity.Certificate) error {
+	if r.gossip.IsFallback(certificate) {
+		return nil
+	}
 	return r.directory.Authorize(certificate)
 }
 
@@ -133,7 +137,7 @@ func (r *relayRole) HandleUp(now monotonic.Time, added *link.Link) {
 	r.engine.hasLinkEvent = true
 	r.links = append(r.links, added)
 	// The member may have been removed since its handshake began.
-	if err := r.directory.Authorize(added.Peer()); err != nil {
+	if err := r.Authorize(added.Peer()); err != nil {
 		added.Close(now, err.Error())
 	}
 	if isDevice(added) {
@@ -154,7 +158,7 @@ func (r *relayRole) HandleDown(now monotonic.Time, closed *link.Link) {
 	}
 	r.directory.HandleDown(closed)
 	r.router.HandleDown(now, closed)
-	r.gossip.HandleDown(closed)
+	r.gossip.HandleDown(now, closed)
 }
 
 func (r *relayRole) HandleResponsiveness(now monotonic.Time, changed *link.Link) {

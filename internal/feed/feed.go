@@ -10,6 +10,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/memberset"
 	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/queue"
 )
 
 // Position numbers the records of a feed, from 1.
@@ -149,28 +150,61 @@ func (f *Feed) Append(record *Record) (removed []*Record) {
 	return nil
 }
 
+// purge visits only the records above PurgedThrough, because those below it are all retained Publish records.
 func (f *Feed) purge(through Position) (removed []*Record) {
+	start, _ := f.search(f.Base.PurgedThrough + 1)
 	end, _ := f.search(through + 1)
-	expired := map[Position]bool{}
-	// Survivors move toward the end of the purged prefix, so the cost follows
-	// the length of that prefix and not the length of the feed.
-	start := end
-	for index := end - 1; index >= 0; index-- {
+	var indexes []int
+	for index := start; index < end; index++ {
 		record := f.records[index]
-		f.records[index] = nil
-		switch {
-		case record.Kind == Expire:
-			expired[record.Reference] = true
-		case record.Kind == Publish && expired[record.Position]:
+		if record.Kind != Publish {
+			indexes = append(indexes, index)
+		}
+		if record.Kind == Expire && record.Reference < record.Position {
+			if published, found := f.search(record.Reference); found && f.records[published].Kind == Publish {
+				indexes = append(indexes, published)
+			}
+		}
+	}
+	slices.Sort(indexes)
+	indexes = slices.Compact(indexes)
+	for _, index := range slices.Backward(indexes) {
+		record := f.records[index]
+		if removed = append(removed, record); record.Kind == Publish {
 			f.Base.addTombstone(record.Header.ID, record.Targets)
-		case record.Kind == Publish:
-			start--
-			f.records[start] = record
+		}
+	}
+	f.records, f.Base.PurgedThrough = queue.RemoveIndexes(f.records, indexes), through
+	return removed
+}
+
+// shareDistance is the number of recent records in which ShareValues looks.
+const shareDistance = 8
+
+// ShareValues makes a record that was just parsed share the equal strings and sets of recent records.
+func (f *Feed) ShareValues(record *Record) {
+	if record.Kind != Publish {
+		return
+	}
+	header := record.Header
+	for _, recent := range f.records[max(len(f.records)-shareDistance, 0):] {
+		if recent.Kind != Publish {
 			continue
 		}
-		removed = append(removed, record)
+		shareText(&header.ID.Sender, recent.Header.ID.Sender)
+		shareText(&header.ContentType, recent.Header.ContentType)
+		shareText(&header.Subject, recent.Header.Subject)
+		if record.Targets.Equal(recent.Targets) {
+			record.Targets = recent.Targets
+		}
+		if record.Required.Equal(recent.Required) {
+			record.Required = recent.Required
+		}
 	}
-	f.records = f.records[start:]
-	f.Base.PurgedThrough = through
-	return removed
+}
+
+func shareText[T ~string](text *T, other T) {
+	if *text == other {
+		*text = other
+	}
 }

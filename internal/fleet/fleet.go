@@ -127,6 +127,7 @@ func (i *Issuer) Configure(member *Member) *config.Node {
 		node.Relays = i.listRelays(member.Site)
 	case identity.Relay:
 		node.Rosters = []*roster.Roster{site}
+		node.Relays = roster.ListFallbacks(member.Site, i.Rosters)
 	case identity.Gateway:
 		node.Rosters, node.Limits, node.API.Listen = i.Rosters, i.Limits, member.API
 		if needsTLS(member.API) {

@@ -33,6 +33,8 @@ type Config struct {
 	Router    *router.Router
 	Payloads  *transfer.Payloads
 	Random    *rand.ChaCha8
+	// Fallbacks has the gateways of other sites to which a relay falls back, until a gateway of its site sends a newer list.
+	Fallbacks []wire.RelayAddress
 }
 
 // Gossip is one relay's part in dissemination.
@@ -67,6 +69,8 @@ type peer struct {
 	sendable queue.Queue[*subscription]
 	// polls are answered once sendable is empty.
 	polls []wire.FeedPoll
+	// holdsView marks a relay of another site for which this gateway replicates that site's feeds.
+	holdsView bool
 }
 
 // New returns the gossip state of a relay that has no neighbors yet.
@@ -91,11 +95,12 @@ func (g *Gossip) ReceiptFrameCount() uint64 { return g.receiptFrameCount }
 func (g *Gossip) HandleUp(added *link.Link) {
 	g.byLink[added] = &peer{link: added, uploads: g.config.Payloads.NewUploads(added), subscriptions: map[wire.FeedKey]*subscription{}}
 	g.peers = append(g.peers, g.byLink[added])
+	g.sendFallbacks(added)
 	g.HandleResponsiveness()
 }
 
 // HandleDown removes a link to another relay.
-func (g *Gossip) HandleDown(closed *link.Link) {
+func (g *Gossip) HandleDown(now monotonic.Time, closed *link.Link) {
 	removed := g.byLink[closed]
 	delete(g.byLink, closed)
 	g.peers = slices.DeleteFunc(g.peers, func(other *peer) bool { return other == removed })
@@ -103,6 +108,7 @@ func (g *Gossip) HandleDown(closed *link.Link) {
 	for key := range removed.subscriptions {
 		g.unsubscribe(removed, key)
 	}
+	g.updateGuestView(now, removed)
 	g.HandleResponsiveness()
 }
 
@@ -136,6 +142,7 @@ func (g *Gossip) HandleMessage(now monotonic.Time, from *link.Link, data []byte)
 	case wire.TypeUnsubscribe:
 		return wire.Handle(data, wire.ReadFeedKey, func(key wire.FeedKey) error {
 			g.unsubscribe(sender, key)
+			g.updateGuestView(now, sender)
 			return nil
 		})
 	case wire.TypeReset:
@@ -143,6 +150,11 @@ func (g *Gossip) HandleMessage(now monotonic.Time, from *link.Link, data []byte)
 			if restarted := g.findReplica(reset.Key); restarted != nil {
 				g.reset(now, restarted, reset.Base, reset.Head)
 			}
+			return nil
+		})
+	case wire.TypeRelayList:
+		return wire.Handle(data, wire.ReadRelayList, func(list wire.RelayList) error {
+			g.handleFallbacks(now, from, list)
 			return nil
 		})
 	case wire.TypeResend:
@@ -176,6 +188,9 @@ func (g *Gossip) Advance(now monotonic.Time) monotonic.Time {
 	if g.directoryGeneration != g.config.Directory.Generation() {
 		g.directoryGeneration, g.needsUpstreams = g.config.Directory.Generation(), true
 		g.topology.handleRosterChange(now)
+		for _, neighbor := range g.peers {
+			g.sendFallbacks(neighbor.link)
+		}
 		deadline = now
 	}
 	if g.needsUpstreams || g.routerGeneration != g.config.Router.Generation() {

@@ -126,6 +126,7 @@ func (g *Gossip) handleRecords(now monotonic.Time, from *link.Link, records *wir
 		return nil
 	}
 	for _, pushed := range records.Records {
+		current.ShareValues(pushed.Record)
 		isBacklog := records.Head > pushed.Record.Position+maxLiveBacklog
 		if !g.appendRecord(now, extended, pushed.Record, relay.Arrival{Source: from, Payload: pushed.Payload, IsBacklog: isBacklog}) {
 			g.storeUnindexedPayload(from, pushed)

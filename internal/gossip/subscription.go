@@ -54,6 +54,7 @@ func (g *Gossip) subscribe(now monotonic.Time, subscriber *peer, request wire.Su
 	added := &subscription{peer: subscriber, key: request.Key, sent: request.From, isOnce: request.Once}
 	subscriber.subscriptions[request.Key] = added
 	g.subscribers[request.Key] = append(g.subscribers[request.Key], added)
+	g.updateGuestView(now, subscriber)
 	added.wake()
 	return nil
 }

@@ -70,7 +70,7 @@ func (t *relayTree) handleRosterChange(monotonic.Time) {
 	for rank := max(len(gateways), len(parents)/treeFanout); rank < len(parents); rank++ {
 		parents[rank].Weight = 0
 	}
-	t.selector.SetRelays(parents)
+	t.selector.SetRelays(append(parents, t.gossip.config.Fallbacks...))
 }
 
 func (t *relayTree) chooseUpstream(monotonic.Time, wire.FeedKey) router.Leader {

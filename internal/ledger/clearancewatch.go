@@ -72,6 +72,13 @@ func (r *Replica) reportClearance(now, currentAt monotonic.Time, watch *clearanc
 		watch.call.fail(err)
 		return monotonic.Never
 	}
+	if !watch.query.Watch {
+		// A single read waits out witnessTimeout, so that a first boot does not look like a stale feed.
+		if clearance.Cause != CausePositionsStale || !r.isResumptionRecent(now) {
+			watch.call.send(&Response{Clearance: clearance})
+		}
+		return monotonic.Never
+	}
 	clearance.IsHeartbeat = watch.reported != nil && clearance.hasSameResult(watch.reported)
 	if isHeartbeatDue || !clearance.IsHeartbeat {
 		watch.reported = clearance

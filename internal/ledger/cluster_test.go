@@ -51,6 +51,7 @@ func newTestCluster(t *testing.T, limits Limits) *testCluster {
 	for _, robot := range allRobots {
 		c.mustCall(&Request{Register: &Register{Member: robot, Nonce: 1}})
 	}
+	c.runFor(witnessTimeout)
 	return c
 }
 

@@ -50,10 +50,13 @@ type delivery struct {
 
 func (e *entry) getSerial() message.Serial { return e.header.ID.Serial }
 
-// estimateMemory approximates the bytes that e takes, with its index entries and feed records. BenchmarkMemory gives the constants.
+// estimateMemory approximates the bytes that e takes on a gateway: in the ledger and its feeds, the
+// relay's index, the payload store and the gateway's own inbox. BenchmarkMemory and the engine's BenchmarkFullGateway give the constants.
 func (e *entry) estimateMemory() uint64 {
-	const messageBytes, siteBytes, attributeBytes = 400, 170, 32
-	total := messageBytes + siteBytes*len(e.progress.deliveries)
+	const messageBytes, siteBytes, attributeBytes = 950, 170, 32
+	// The payload store takes about 128 bytes for each extent of 64 KiB.
+	const payloadDivisor = 512
+	total := messageBytes + siteBytes*len(e.progress.deliveries) + int(e.header.Size)/payloadDivisor
 	for _, attribute := range e.header.Attributes {
 		total += attributeBytes + len(attribute.Key) + len(attribute.Value)
 	}

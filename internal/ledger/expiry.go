@@ -7,6 +7,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/feed"
 	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/queue"
 )
 
 const (
@@ -110,8 +111,12 @@ func (s *state) purgeMessages(cutoff lowerTime) {
 		return
 	}
 	positions, serials := map[*site]feed.Position{}, map[*sender]message.Serial{}
-	for _, e := range s.expired[:count] {
+	indexes, senderIndexes := make([]int, count), map[*sender][]int{}
+	for i, e := range s.expired[:count] {
 		origin := s.senders[e.header.ID.Sender]
+		indexes[i], _ = searchNumber(s.entries, e.number)
+		senderIndex, _ := searchNumber(origin.entries, e.number)
+		senderIndexes[origin] = append(senderIndexes[origin], senderIndex)
 		s.forgetMessage(origin, e)
 		if e.getSerial().After(serials[origin]) {
 			serials[origin] = e.getSerial()
@@ -121,9 +126,9 @@ func (s *state) purgeMessages(cutoff lowerTime) {
 		}
 	}
 	s.expired = slices.Delete(s.expired, 0, count)
-	s.entries = slices.DeleteFunc(s.entries, isPurged)
+	s.entries = queue.RemoveIndexes(s.entries, indexes)
 	for origin, through := range serials {
-		origin.entries = slices.DeleteFunc(origin.entries, isPurged)
+		origin.entries = queue.RemoveIndexes(origin.entries, senderIndexes[origin])
 		for _, messages := range origin.streams {
 			messages.dropPurged(through)
 		}
@@ -134,8 +139,6 @@ func (s *state) purgeMessages(cutoff lowerTime) {
 		}
 	}
 }
-
-func isPurged(e *entry) bool { return e.isPurged }
 
 func (s *state) forgetMessage(origin *sender, e *entry) {
 	e.isPurged = true

@@ -129,17 +129,19 @@ func (r *Replica) checkWitnessedFeed(now monotonic.Time, witness *FeedWitness, c
 	}
 }
 
-// isAwaitingWitnesses reports whether clearance would rely on an inherited position that evidence may soon void.
-// A robot has testified once it has registered in this epoch. One that is connected and
-// has never registered either is about to, or did so in a lost history.
+// isResumptionRecent reports whether evidence of a lost history may still be on its way.
+func (r *Replica) isResumptionRecent(now monotonic.Time) bool {
+	return r.clock.getLower(now) < r.state.History.ResumedAt+lowerTime(witnessTimeout)
+}
+
+// isAwaitingWitnesses reports whether clearance would rely on an inherited position that evidence may soon
+// void. A robot that is connected and has never registered either is about to, or did so in a lost history.
 func (r *Replica) isAwaitingWitnesses(now monotonic.Time) bool {
-	isEarly := r.clock.getLower(now) < r.state.History.ResumedAt+lowerTime(witnessTimeout)
-	hasInherited, isAwaited := false, r.leadership.lostEpoch != 0
+	hasInherited, isAwaited := false, r.leadership.lostEpoch != 0 || r.isResumptionRecent(now)
 	for index := range r.state.selectRobots(r.config.Limits.RobotClasses).All() {
 		member := &r.state.members.states[index]
 		hasInherited = hasInherited || member.IsPositionInherited
-		isAwaited = isAwaited || isEarly && member.RegisteredEpoch != r.state.Epoch ||
-			member.Incarnation == 0 && isRecent(now, r.presence.get(index).seenAt)
+		isAwaited = isAwaited || member.Incarnation == 0 && isRecent(now, r.presence.get(index).seenAt)
 	}
 	return hasInherited && isAwaited
 }

@@ -67,10 +67,11 @@ func TestEvidenceOfLostHistoryVoidsInheritedPositions(t *testing.T) {
 					c.expectClearance(query, "robot-1:pending")
 					return
 				}
-				c.expectClearance(query, "positions_stale")
+				read := c.waitForLeader().submit(&Request{Clearance: query})
+				c.runFor(witnessTimeout / 2)
 				report(c, lost)
 				c.runFor(witnessTimeout)
-				c.expectClearance(query, allPositionsUnknown)
+				expectEqual(t, "read before the evidence", allPositionsUnknown, describeClearance(read.getLast().Clearance))
 				c.mustCall(&Request{SetPositions: &SetPositions{Positions: map[string][]string{
 					"s00-robot-0": {"z0"}, "s00-robot-1": {"z0"}, "s00-robot-2": {"z0"}, "s00-robot-3": {"z0"},
 				}}})

@@ -104,7 +104,7 @@ func TestIfLatestRejectsADelayedReopen(t *testing.T) {
 }
 
 func TestCapacityKeepsAReserveForSafety(t *testing.T) {
-	for name, limits := range map[string]Limits{"bytes": {MaxRetainedBytes: 70}, "messages": {MaxMessageCount: 10}, "memory": {MaxMessageMemoryBytes: 7000}} {
+	for name, limits := range map[string]Limits{"bytes": {MaxRetainedBytes: 70}, "messages": {MaxMessageCount: 10}, "memory": {MaxMessageMemoryBytes: 12_500}} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			f.limits = limits.WithDefaults()

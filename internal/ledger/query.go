@@ -15,7 +15,7 @@ func (r *Replica) answerQuery(now, currentAt monotonic.Time, request *Request, c
 	case request.Events != nil, request.Status != nil && request.Status.Watch:
 		r.watchMessage(request, c)
 		return
-	case request.Clearance != nil && request.Clearance.Watch:
+	case request.Clearance != nil && (request.Clearance.Watch || r.isResumptionRecent(now)):
 		r.watchClearance(now, currentAt, request.Clearance, c)
 		return
 	case request.Clearance != nil:

@@ -144,8 +144,6 @@ func TestColdStartBeginsAnEpochAndRetentionIgnoresTheOutage(t *testing.T) {
 	c := newTestCluster(t, Limits{})
 	query := c.publishConfirmedClosure()
 	c.restartAll(time.Minute)
-	c.expectClearance(query, "positions_stale")
-	c.runFor(witnessTimeout)
 	c.expectClearance(query, "clear")
 	next := c.mustCall(&Request{Publish: newPublish("class=robot")}).Status.ID.Serial
 	if next.Epoch <= query.ID.Serial.Epoch || next.Sequence != 2 || c.waitForLeader().replica.Feed("s00").Base.Epoch != next.Epoch {
@@ -252,6 +250,7 @@ func TestGossipedRosterIsCommittedByWhicheverReplicaLeads(t *testing.T) {
 
 func TestPresenceAgesOut(t *testing.T) {
 	c := newTestCluster(t, Limits{})
+	c.waitForLeader().stop()
 	leader := c.waitForLeader()
 	leader.replica.ObservePresence(leader.getTime(), Presence{Relay: leader.name, Connected: memberset.Of(robot0, 999), StorageFailed: memberset.Of(robot0)})
 	request := &Request{Members: &MembersQuery{Indexes: memberset.Of(robot0, robot1, robot2), PresenceOnly: true, Limit: 2}}

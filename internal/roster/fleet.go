@@ -57,6 +57,11 @@ func ListRelays(site string, rosters []*Roster) []wire.RelayAddress {
 			relays = append(relays, wire.RelayAddress{Name: member.Name, Address: member.Address, Weight: max(member.BytesPerSecond, 1)})
 		}
 	}
+	return append(relays, ListFallbacks(site, rosters)...)
+}
+
+// ListFallbacks returns the gateways of other sites that serve site while its own do not, with weight 0.
+func ListFallbacks(site string, rosters []*Roster) (relays []wire.RelayAddress) {
 	for _, member := range listFallbackGateways(site, rosters) {
 		relays = append(relays, wire.RelayAddress{Name: member.Name, Address: member.Address})
 	}

@@ -140,7 +140,7 @@ func (a *attempt) handleResponse(response *ledger.Response) {
 		if c.closeAttempts(a); !c.handle(response, nil) {
 			c.finish()
 		}
-	case isTransient(response.Err.Code) || response.Err.Code == ledger.NoCapacity && c.startedCount > 1:
+	case isTransient(response.Err.Code):
 		a.fail()
 	default:
 		c.finish()
