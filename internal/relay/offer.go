@@ -104,9 +104,9 @@ func (s *Session) findGap(progress *cursor) (wire.Gap, bool) {
 			}
 			gap.Last = next.serial.Sequence
 		}
-	case header.MinFormat > s.connection.Format():
+	case header.MinFormat > s.connection.Capabilities().MaxFormat:
 		gap.Reason = wire.GapFormat
-		gap.Detail = fmt.Sprintf("min_format is %d and the device speaks format %d", header.MinFormat, s.connection.Format())
+		gap.Detail = fmt.Sprintf("min_format is %d and the device speaks format %d", header.MinFormat, s.connection.Capabilities().MaxFormat)
 	case !s.connection.Capabilities().AcceptsContentType(header.ContentType):
 		gap.Reason = wire.GapContentType
 		gap.Detail = fmt.Sprintf("the application does not accept content type %q", header.ContentType)
