@@ -17,6 +17,8 @@ import (
 const (
 	// stallTimeout is how long a pull may make no progress before it moves to the next source.
 	stallTimeout = time.Second
+	// idleTimeout is how long a pull may make no progress before it follows a change of the best source.
+	idleTimeout = 100 * time.Millisecond
 	// maxBackgroundPulls bounds the concurrent pulls that nobody waits for.
 	maxBackgroundPulls = 32
 	// maxPullRanges bounds the ranges in one Pull. The rest is pulled after a stall.
@@ -62,9 +64,11 @@ type pull struct {
 	need     Need
 	isActive bool
 	// source is nil while no source is available.
-	source     *link.Link
-	transfer   uint64
+	source *link.Link
+	// bestSource is the source that ranked first at the last request. stallCount counts the stalls since that changed.
+	bestSource *link.Link
 	stallCount int
+	transfer   uint64
 	progressAt monotonic.Time
 }
 
@@ -190,20 +194,30 @@ func (p *Payloads) Tick(now monotonic.Time) {
 		case now.Sub(current.progressAt) > stallTimeout:
 			current.stallCount++
 			p.request(now, current)
+		case now.Sub(current.progressAt) > idleTimeout:
+			if sources := p.listSources(now, current); len(sources) > 0 && sources[0] != current.bestSource {
+				p.request(now, current)
+			}
 		}
 	}
 }
 
-// request asks the current choice of source for the missing ranges.
-func (p *Payloads) request(now monotonic.Time, current *pull) {
-	var sources []*link.Link
+func (p *Payloads) listSources(now monotonic.Time, current *pull) (sources []*link.Link) {
 	if isUsable(current.need.Source) {
 		sources = append(sources, current.need.Source)
 	}
-	sources = append(sources, p.config.ListSources(now, current.need.Key)...)
+	return append(sources, p.config.ListSources(now, current.need.Key)...)
+}
+
+// request asks the current choice of source for the missing ranges.
+func (p *Payloads) request(now monotonic.Time, current *pull) {
+	sources := p.listSources(now, current)
 	if len(sources) == 0 || p.config.Store.Err() != nil {
 		p.cancelRequest(current)
 		return
+	}
+	if sources[0] != current.bestSource {
+		current.bestSource, current.stallCount = sources[0], 0
 	}
 	if source := sources[current.stallCount%len(sources)]; source != current.source {
 		p.cancelRequest(current)
