@@ -2,8 +2,12 @@ package credit
 
 import "github.com/kernwick/kernwick/internal/monotonic"
 
-// leafSpareCount is the number of minimum shares that a leaf keeps for new links.
-const leafSpareCount = 3
+const (
+	// leafSpareCount is the number of minimum shares that a leaf keeps for new links.
+	leafSpareCount = 3
+	// keepaliveBytesPerSecond is the rate that a standby relay needs to answer polls and renew its lease.
+	keepaliveBytesPerSecond = 512
+)
 
 // leafPolicy gives each link a minimum and the preferred link the rest. The rate
 // moves without a confirmation: a sender that has not seen its new grant gets no
@@ -20,7 +24,9 @@ func NewLeafBudget(now monotonic.Time, bufferBytes, bytesPerSecond int64) *Budge
 	// A 64 KiB buffer gives 3.5 KiB, which carries full v1 datagrams.
 	minWindow := max(bufferBytes*7/128, MinWindow)
 	budget.spareBytes = leafSpareCount * minWindow
-	budget.policy = &leafPolicy{poolRate: getPoolRate(bytesPerSecond), minWindow: minWindow, minRate: max(bytesPerSecond/128, 1)}
+	// The pool holds at most 17 minimum windows, so their rates stay within the pool's 7/8.
+	minRate := max(bytesPerSecond/128, min(keepaliveBytesPerSecond, bytesPerSecond/20), 1)
+	budget.policy = &leafPolicy{poolRate: getPoolRate(bytesPerSecond), minWindow: minWindow, minRate: minRate}
 	return budget
 }
 

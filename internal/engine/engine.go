@@ -187,6 +187,8 @@ func (e *Engine) GetHealth(now monotonic.Time) Health {
 	switch {
 	case e.inbox.IsStorageFailed():
 		health.Problem = "the disk is full or failing, or the application is not committing its messages"
+	case health.Primary == "" && e.endpoint.DialError() != nil:
+		health.Problem = "cannot connect: " + e.endpoint.DialError().Error()
 	case health.Primary == "":
 		health.Problem = "no relay is reachable"
 	case registeredAt == 0:

@@ -2,6 +2,7 @@ package link
 
 import (
 	"errors"
+	"net/netip"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/datagram"
@@ -17,11 +18,36 @@ const (
 	relayReplyBurst       = 512
 	// maxQueuedReplyCount bounds the replies between two calls of Flush.
 	maxQueuedReplyCount = 1024
+	// replySpacing is the period in which one initiator gets one new reply. It is below any interval between its requests.
+	replySpacing = minDialInterval / 2
 	// simultaneousDialPeriod is how much older than a peer's dial our own may be for both to count as simultaneous.
 	simultaneousDialPeriod = time.Second
 )
 
 var errBufferExhausted = errors.New("the receive buffer has no room for another link")
+
+// initiator is the unverified origin of a handshake request.
+type initiator struct {
+	name    string
+	address netip.AddrPort
+}
+
+// answeredInitiators has the initiators that got a reply in the current replySpacing. A node that resumes
+// after a long pause reads many old requests of each, and a reply to every one would exceed the initiator's limits.
+type answeredInitiators struct {
+	members map[initiator]bool
+	clearAt monotonic.Time
+}
+
+// add reports whether added is new in the current period.
+func (a *answeredInitiators) add(now monotonic.Time, added initiator) bool {
+	if a.members == nil || now >= a.clearAt {
+		a.members, a.clearAt = map[initiator]bool{}, now.Add(replySpacing)
+	}
+	isNew := !a.members[added]
+	a.members[added] = true
+	return isNew
+}
 
 func (e *Endpoint) handleRequest(now monotonic.Time, source path, data []byte) {
 	if e.self.Role == identity.Leaf || e.isClosed {
@@ -42,7 +68,7 @@ func (e *Endpoint) handleRequest(now monotonic.Time, source path, data []byte) {
 		e.countDrop(DropMalformed)
 		return
 	}
-	if e.handshakeTokens.Level(now) < 1 {
+	if e.handshakeTokens.Level(now) < 1 || !e.answered.add(now, initiator{request.Peer.Certificate.Name, source.address}) {
 		e.countDrop(DropOverloaded)
 		return
 	}

@@ -114,6 +114,7 @@ func (p *peer) takeRequestToken(now monotonic.Time) bool {
 }
 
 func (p *peer) logDialError(err error) {
+	p.endpoint.dialError = err
 	if text := err.Error(); text != p.dialer.lastError {
 		p.dialer.lastError = text
 		p.endpoint.logger.Warn("cannot connect", "peer", p.name, "address", p.address, "error", err)
@@ -151,6 +152,6 @@ func (e *Endpoint) handleReply(now monotonic.Time, source path, data []byte) {
 	link.allowance.Update(now, accepted.Grant)
 	link.ownInterest = 1
 	link.pending |= frame.Grant
-	p.dialer.lastError = ""
+	p.dialer.lastError, e.dialError = "", nil
 	link.establish(now)
 }

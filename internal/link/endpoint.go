@@ -44,7 +44,10 @@ type Endpoint struct {
 	budget *credit.Budget
 	// handshakeTokens limits the requests that a leaf sends and that a relay answers.
 	handshakeTokens credit.Bucket
+	answered        answeredInitiators
 	egress          credit.Bucket
+	// dialError is the last failure of a handshake that this node started, until one succeeds.
+	dialError error
 
 	timers timerHeap
 	// ready holds, for each lane, the links that may be able to send on it.
@@ -94,6 +97,9 @@ func NewEndpoint(now monotonic.Time, config Config) *Endpoint {
 	}
 	return e
 }
+
+// DialError returns why the last handshake that this node started was rejected, or nil if one has succeeded since.
+func (e *Endpoint) DialError() error { return e.dialError }
 
 // scaleRate returns the bytes that pass in duration.
 func scaleRate(bytesPerSecond int64, duration time.Duration) int64 {
