@@ -21,9 +21,14 @@ type application struct {
 	log               []*checker.Handoff
 	cursor            inbox.Cursor
 	isCommitScheduled bool
+	// isDisabled leaves the inbox to a script.
+	isDisabled bool
 }
 
 func (a *application) start(p *process) {
+	if a.isDisabled {
+		return
+	}
 	if a.isCommitScheduled = false; a.cursor == nil {
 		a.cursor = inbox.Cursor{}
 	} else {
@@ -33,6 +38,9 @@ func (a *application) start(p *process) {
 }
 
 func (a *application) readEntries(p *process) {
+	if a.isDisabled {
+		return
+	}
 	source := p.engine.Inbox()
 	for entry, found := source.Next(); found; entry, found = source.Next() {
 		handoff, err := describeEntry(source, entry)

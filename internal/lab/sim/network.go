@@ -31,6 +31,10 @@ type network struct {
 	cutCounts       map[[2]int]int
 	noise           noise
 	free            []*packet
+	// reassigned has the owner of each address that a script has given to another node.
+	reassigned map[netip.AddrPort]int
+	// filter, if not nil, sees each offered datagram and returns whether it may pass.
+	filter func(from, to *node, data []byte) bool
 }
 
 // packet is a copy of a datagram on its path.
@@ -43,12 +47,15 @@ type packet struct {
 }
 
 func (n *network) findNode(address netip.AddrPort) (index int, isKnown bool) {
+	if index, isKnown = n.reassigned[address]; isKnown {
+		return index, n.sim.nodes[index].address == address
+	}
 	if !address.Addr().Is4() || address.Port() != nodePort {
 		return 0, false
 	}
 	bytes := address.Addr().As4()
 	index = int(binary.BigEndian.Uint32(bytes[:])) - firstAddress
-	return index, index >= 0 && index < len(n.Nodes)
+	return index, index >= 0 && index < len(n.Nodes) && n.sim.nodes[index].address == address
 }
 
 // offer shows the datagram to the receiver's monitor, before anything can delay or drop it.
@@ -68,7 +75,8 @@ func (n *network) offer(from int, offered datagram.Datagram) {
 		}
 	}
 	var survives bool
-	if sent.Transit, survives = n.Launch(now, uint32(from), uint32(to), size, n.sim.random); survives {
+	passesFilter := n.filter == nil || n.filter(n.sim.nodes[from], n.sim.nodes[to], offered.Data)
+	if sent.Transit, survives = n.Launch(now, uint32(from), uint32(to), size, n.sim.random); survives && passesFilter {
 		sent.forward()
 	} else {
 		sent.drop()
@@ -137,7 +145,7 @@ func (p *packet) deliver() {
 }
 
 func (p *packet) handOver(target *process) {
-	target.engine.HandleDatagram(target.getTime(), datagram.Datagram{Address: getAddress(int(p.From)), Data: p.data})
+	target.engine.HandleDatagram(target.getTime(), datagram.Datagram{Address: p.network.sim.nodes[p.From].address, Data: p.data})
 	p.drop()
 }
 

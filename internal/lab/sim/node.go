@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -24,6 +25,10 @@ type node struct {
 	sim    *simulation
 	link   *emulator.NodeState
 	logger *slog.Logger
+	// address is where the network delivers to the node.
+	address netip.AddrPort
+	// configure, if not nil, changes the configuration of each new process.
+	configure func(*engine.Config)
 	// disk is the data directory, and savedDisk the copy that a rollback restores.
 	disk, savedDisk *store.MemFS
 	// faults lists the active faults. It may hold one several times.
@@ -66,7 +71,7 @@ func newNode(sim *simulation, index int) *node {
 	spec := &sim.scenario.Nodes[index]
 	return &node{
 		Node: spec, sim: sim, link: &sim.network.Nodes[index], logger: sim.newLogger(spec.Name),
-		disk: store.NewMemFS(), savedDisk: store.NewMemFS(),
+		address: getAddress(index), disk: store.NewMemFS(), savedDisk: store.NewMemFS(),
 	}
 }
 
@@ -80,12 +85,15 @@ func (n *node) start() {
 	var seed [32]byte
 	_, _ = s.source.Read(seed[:]) // Read never fails.
 	config := s.fleet.Configure(&s.fleet.Members[n.Index])
-	var err error
-	p.engine, err = engine.New(p.getTime(), engine.Config{
+	engineConfig := engine.Config{
 		Credentials: &config.Credentials, Capabilities: config.Capabilities, Rosters: config.Rosters, Relays: config.Relays,
 		Limits: config.Limits, FS: n.disk, Random: rand.NewChaCha8(seed), WallTime: n.getWallTime, Logger: n.logger,
-	})
-	if err != nil {
+	}
+	if n.configure != nil {
+		n.configure(&engineConfig)
+	}
+	var err error
+	if p.engine, err = engine.New(p.getTime(), engineConfig); err != nil {
 		panic(fmt.Errorf("start: %w", err))
 	}
 	n.application.start(p)

@@ -164,14 +164,19 @@ func (s *simulation) runUntil(ctx context.Context, isDone func() bool) error {
 			return context.Cause(ctx)
 		}
 		for range readinessInterval / tick {
-			s.runTick()
-			for _, woken := range s.woken {
-				woken.advance()
-			}
-			s.woken, s.active = s.woken[:0], nil
+			s.step()
 		}
 	}
 	return nil
+}
+
+// step runs one tick, and then advances the nodes that had input.
+func (s *simulation) step() {
+	s.runTick()
+	for _, woken := range s.woken {
+		woken.advance()
+	}
+	s.woken, s.active = s.woken[:0], nil
 }
 
 func (s *simulation) startFleet(ctx context.Context) error {

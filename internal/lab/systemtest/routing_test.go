@@ -1,0 +1,145 @@
+package systemtest
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/lab/scenario"
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/message"
+)
+
+func TestAnotherSiteServesDevicesWhoseGatewaysAreDead(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{sites: []string{defaultSite, defaultSite}})
+	robots, remote := f.listNodes("s00-robot"), ledger.Publish{Sender: "s01/orders"}
+	first := f.requireConfirmedWithin(time.Second, remote)
+	restart := f.inject(scenario.ActionKill, f.listNodes("s00-gateway")...)
+	second := f.requireConfirmedWithin(isolationLimit+200*time.Millisecond, remote)
+	remote.Size = 100_000
+	third := f.requireConfirmedWithin(3*time.Second, remote)
+	f.Run(5 * time.Second)
+	for _, name := range robots {
+		// The site's own ledger is down, so its robots cannot be fresh.
+		if health := f.GetHealth(name); !strings.HasPrefix(health.Primary, "s01-gateway") || health.Staleness < 5*time.Second {
+			t.Errorf("%s reports %+v, expected a gateway of s01 and a staleness of at least 5 s", name, health)
+		}
+	}
+	restart()
+	fourth := f.requireConfirmedWithin(settleTimeout, ledger.Publish{})
+	f.requireLog(formatIDs(first, second, third, fourth), robots...)
+	f.waitUntil(settleTimeout, "the robots have returned to their own site", func() bool {
+		return !slices.ContainsFunc(robots, func(name string) bool { return !strings.HasPrefix(f.GetHealth(name).Primary, "s00") })
+	})
+}
+
+func TestMessagesAndReceiptsUseAThirdSite(t *testing.T) {
+	t.Parallel()
+	// Each entry lists the directions that are cut, as pairs of site indexes.
+	tests := map[string][][2]int{
+		"no direct route":             {{0, 2}, {2, 0}},
+		"no route to the target":      {{2, 0}},
+		"no route back to the sender": {{0, 2}},
+	}
+	for name, cuts := range tests {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startFleet(t, fleetOptions{sites: []string{defaultSite, defaultSite, defaultSite}})
+			f.SetFilter(func(from, to *scenario.Node, _ []byte) bool {
+				return !slices.Contains(cuts, [2]int{from.SiteIndex, to.SiteIndex})
+			})
+			remote := ledger.Publish{Sender: "s02/orders"}
+			ids := []message.ID{f.requireConfirmedWithin(isolationLimit+200*time.Millisecond, remote)}
+			// New links must find the route too, and so must a large payload and a zone selector.
+			f.inject(scenario.ActionKill, f.listNodes("s00-gateway")...)()
+			f.waitUntilReady(f.listNodes("s00-gateway")...)
+			remote.Size = 100_000
+			ids = append(ids, f.requireConfirmedWithin(settleTimeout, remote))
+			remote.To = firstRobots + ",zone=z00"
+			ids = append(ids, f.requireConfirmedWithin(settleTimeout, remote))
+			f.requireLog(formatIDs(ids...), robot1, robot2, robot3)
+		})
+	}
+}
+
+func TestSiteWithoutWANConfirmsLocalClosures(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{sites: []string{defaultSite, defaultSite}})
+	heal := f.Apply(scenario.Fault{Action: scenario.ActionPartitionSite}, robot1)
+	remote := f.publish(ledger.Publish{Sender: "s01/orders"})
+	confirmClosure := func(limit time.Duration) message.ID {
+		id := f.requireConfirmedWithin(limit, ledger.Publish{Require: "zone=z00", Subject: "z00"})
+		if clearance := f.getClearance(id); !clearance.Clear {
+			t.Errorf("t=%v: clearance of %s is %+v", f.Now(), id, clearance)
+		}
+		f.Run(5 * time.Second)
+		return id
+	}
+	ids := []message.ID{confirmClosure(500 * time.Millisecond), confirmClosure(500 * time.Millisecond)}
+	f.cutPower(f.listNodes("s00")...)()
+	f.waitUntilReady(f.listNodes("s00")...)
+	ids = append(ids, confirmClosure(500*time.Millisecond))
+	f.inject(scenario.ActionKill, f.findLeader("s00"))
+	ids = append(ids, confirmClosure(isolationLimit))
+	f.requirePeerState(remote, robot1, ledger.PeerPending, ledger.ReasonNone)
+	heal()
+	f.waitUntilComplete(settleTimeout, remote)
+	f.requireLog(formatIDs(append(ids, remote)...), robot1, robot2, robot3)
+}
+
+func TestDigestAndPullRepairARelayWithoutAnUpstream(t *testing.T) {
+	t.Parallel()
+	// A relay's parent ranks lower, so the second relay is never the upstream of the first.
+	const cutRelay = "s00-relay-0000"
+	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, relay: 2, robot: 3}", "{gateway: 3}"}})
+	f.Run(settleTimeout)
+	f.cutPaths([]string{cutRelay}, slices.Concat(f.listNodes("s00-gateway"), f.listNodes("s01")))
+	f.Run(settleTimeout)
+	var ids []message.ID
+	for _, template := range []ledger.Publish{{}, {Size: 100_000}, {Sender: "s01/orders"}} {
+		template.To = "site=s00"
+		ids = append(ids, f.publish(template))
+		f.waitUntil(isolationLimit, "the relay has pulled the message", func() bool { return len(f.ListHandoffs(cutRelay)) == len(ids) })
+	}
+	f.requireLog(formatIDs(ids...), cutRelay)
+	f.SetFilter(nil)
+	f.waitUntilComplete(settleTimeout, ids...)
+}
+
+func TestRelayThatResumesAfterThePurgeSpreadsNothing(t *testing.T) {
+	t.Parallel()
+	// The pause outlasts retention, history, and the longest lifetime of any cached state.
+	const pause, window = 11 * time.Minute, 10 * time.Second
+	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, relay: 2, robot: 3}"}, limits: ledger.Limits{History: 5 * time.Second}})
+	sumCounters := func() (payloadBytes, sentBytes uint64) {
+		for _, name := range f.listNodes("") {
+			counters := f.GetCounters(name)
+			payloadBytes, sentBytes = payloadBytes+counters.PayloadBytes, sentBytes+counters.Link.SentBytes
+		}
+		return payloadBytes, sentBytes
+	}
+	measureSentBytes := func() uint64 {
+		f.Run(window)
+		_, before := sumCounters()
+		f.Run(window)
+		_, after := sumCounters()
+		return after - before
+	}
+	first := f.requireConfirmedWithin(time.Second, ledger.Publish{To: "site=s00"})
+	idleBytes := measureSentBytes()
+	id := f.requireConfirmedWithin(time.Second, ledger.Publish{To: "site=s00", Retention: 5 * time.Second})
+	resume := f.inject(scenario.ActionPause, "s00-relay-0000", f.findLeader("s00"))
+	f.Run(pause)
+	payloadBytes, _ := sumCounters()
+	resume()
+	if sentBytes := measureSentBytes(); sentBytes > idleBytes*5/4 {
+		t.Errorf("the fleet sends %d B in %v, and sent %d B when it was idle", sentBytes, window, idleBytes)
+	}
+	if laterBytes, _ := sumCounters(); laterBytes != payloadBytes {
+		t.Errorf("%d payload bytes were received after the relays resumed", laterBytes-payloadBytes)
+	}
+	next := f.requireConfirmedWithin(time.Second, ledger.Publish{To: "site=s00"})
+	f.requireLog(formatIDs(first, id, next), f.listNodes("")...)
+}
