@@ -24,6 +24,8 @@ linters:
         - fmt.Fprintln
     gocyclo:
       min-complexity: 25
+    misspell:
+      ignore-rules: [mosquitto]
     nolintlint:
       require-explanation: true
       require-specific: true

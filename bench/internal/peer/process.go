@@ -1,0 +1,69 @@
+package peer
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// processGroup is the child processes of one run. They are killed when its context ends.
+type processGroup struct {
+	// log receives the standard error of every process.
+	log *os.File
+	// handleExit is called for each process that ends.
+	handleExit func(error)
+	waiters    sync.WaitGroup
+}
+
+func (g *processGroup) buildCommand(ctx context.Context, arguments ...string) *exec.Cmd {
+	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
+	command.Stderr = g.log
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	return command
+}
+
+func (g *processGroup) startCommand(command *exec.Cmd) error {
+	if err := command.Start(); err != nil {
+		return err
+	}
+	g.waiters.Go(func() {
+		_ = command.Wait() // Any exit before the end of the run is a failure, and ProcessState describes it.
+		g.handleExit(fmt.Errorf("%s ended during the run: %v", command, command.ProcessState))
+	})
+	return nil
+}
+
+// readProcessCPU returns the user plus system time of the processes so far.
+func readProcessCPU(pids ...int) (time.Duration, error) {
+	const schedulerClock = 2 // CPUCLOCK_SCHED
+	var total time.Duration
+	for _, pid := range pids {
+		var value unix.Timespec
+		// This is the clock ID that clock_getcpuclockid(3) returns.
+		if err := unix.ClockGettime(int32(^pid<<3|schedulerClock), &value); err != nil {
+			return 0, fmt.Errorf("read the CPU time of process %d: %w", pid, err)
+		}
+		total += time.Duration(value.Nano())
+	}
+	return total, nil
+}
+
+// readMachineCPU returns the busy time of all cores since boot, by the definition of the lab's machine_cpu_s.
+func readMachineCPU() (time.Duration, error) {
+	const tickDuration = 10 * time.Millisecond
+	content, err := os.ReadFile("/proc/stat")
+	if err != nil {
+		return 0, err
+	}
+	var user, nice, system, idle, ioWait, irq, softIRQ int64
+	if _, err := fmt.Sscanf(string(content), "cpu %d %d %d %d %d %d %d", &user, &nice, &system, &idle, &ioWait, &irq, &softIRQ); err != nil {
+		return 0, fmt.Errorf("parse /proc/stat: %w", err)
+	}
+	return time.Duration(user+nice+system+irq+softIRQ) * tickDuration, nil
+}

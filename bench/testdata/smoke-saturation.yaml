@@ -1,0 +1,14 @@
+# peer-saturation.yaml, reduced to 5 devices and 2 s.
+seed: 1
+duration: 2s
+drain: 20s
+wan: {latency: 20ms, rate: 1Gbit, loss: 0}
+classes:
+  gateway: {formats: [1, 2], rate: 1Gbit, buffer: 16MiB, latency: 0s}
+  scanner: {formats: [1, 2], rate: 50Mbit, buffer: 256KiB, latency: 3ms}
+  robot:   {formats: [1], rate: 10Mbit, buffer: 64KiB, latency: 10ms}
+sites:
+  - {count: 1, zones: 1, nodes: {gateway: 1, scanner: 2, robot: 3}}
+traffic:
+  - {name: notices, rate: 50, arrival: uniform, size: 1KiB, priority: normal, scope: site, classes: [scanner, robot]}
+expect: {violations: 0, pending_after_drain: 0}
