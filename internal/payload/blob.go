@@ -26,6 +26,8 @@ type Blob struct {
 	extents     []*extent
 	open        []*extent
 	storedBytes uint32
+	// isUnflushed means that the blob is in Table.unflushed.
+	isUnflushed bool
 
 	// hash covers the bytes before hashedBytes. It is nil before the first byte and after the last.
 	hash        hash.Hash
@@ -110,6 +112,9 @@ func (b *Blob) storeMissing(offset uint32, data []byte) (newBytes int) {
 		}
 		count := b.fillHole(index, position, data[position-offset:end-offset])
 		position, newBytes = position+count, newBytes+int(count)
+	}
+	if len(b.open) > 0 && !b.isUnflushed {
+		b.isUnflushed, b.table.unflushed = true, append(b.table.unflushed, b)
 	}
 	return newBytes
 }

@@ -54,6 +54,12 @@ func (b *Blob) closeExtent(closed *extent) {
 	b.table.retainBuffer(closed)
 }
 
+func (b *Blob) closeOpenExtents() {
+	for len(b.open) > 0 {
+		b.closeExtent(b.open[0])
+	}
+}
+
 // dropExtents makes every byte missing.
 func (b *Blob) dropExtents(release func(*store.Record)) {
 	for _, dropped := range b.extents {

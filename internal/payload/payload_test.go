@@ -93,9 +93,9 @@ func TestTransferResumesAfterPowerLoss(t *testing.T) {
 	f := openStore(t, fs, 1<<20)
 	data := storetest.GenerateBytes(1, 3*storeBlockBytes)
 	f.retainPayload(data).Write(0, data[:2*storeBlockBytes+100])
-	f.driver.RunFor(time.Second)
+	f.driver.RunFor(flushInterval + time.Second)
 	blob := openStore(t, fs.Crash(nil), 1<<20).retainPayload(data)
-	expectMissing(t, blob, wire.ByteRange{Start: 2 * storeBlockBytes, End: 3 * storeBlockBytes})
+	expectMissing(t, blob, wire.ByteRange{Start: 2*storeBlockBytes + 100, End: 3 * storeBlockBytes})
 	blob.Write(2*storeBlockBytes, data[2*storeBlockBytes:])
 	expectPayload(t, blob, data)
 }

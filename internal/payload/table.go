@@ -10,8 +10,12 @@ import (
 	"github.com/kernwick/kernwick/internal/store"
 )
 
-// expiryResolution lets one wake-up delete many blobs.
-const expiryResolution = time.Second
+const (
+	// expiryResolution lets one wake-up delete many blobs.
+	expiryResolution = time.Second
+	// flushInterval bounds how long an extent stays open, and so what a crash loses of a slow transfer.
+	flushInterval = time.Second
+)
 
 // TableConfig describes a Table.
 type TableConfig struct {
@@ -36,9 +40,12 @@ type Table struct {
 	blobs map[message.Digest]*Blob
 	// expiries is ordered by time. An element is stale if its blob was retained since.
 	expiries []expiry
-	cache    cache
-	buffers  buffers
-	prefix   []byte
+	// unflushed has the blobs that may have open extents. flushAt is 0 until Advance has seen one.
+	unflushed []*Blob
+	flushAt   monotonic.Time
+	cache     cache
+	buffers   buffers
+	prefix    []byte
 }
 
 type expiry struct {
@@ -141,9 +148,7 @@ func (t *Table) Release(now monotonic.Time, digest message.Digest) {
 	if blob == nil {
 		return
 	}
-	for len(blob.open) > 0 {
-		blob.closeExtent(blob.open[0])
-	}
+	blob.closeOpenExtents()
 	t.scheduleExpiry(now, blob)
 }
 
@@ -166,8 +171,30 @@ func (t *Table) scheduleExpiry(now monotonic.Time, blob *Blob) {
 	t.expiries = append(t.expiries, expiry{blob, blob.expiresAt})
 }
 
-// Advance deletes the blobs whose grace period has ended, and returns when to call it again.
+// Advance moves old open extents to the log, deletes the blobs whose grace period has ended, and returns when to call it again.
 func (t *Table) Advance(now monotonic.Time) monotonic.Time {
+	return min(t.flushExtents(now), t.deleteExpiredBlobs(now))
+}
+
+func (t *Table) flushExtents(now monotonic.Time) monotonic.Time {
+	if len(t.unflushed) == 0 {
+		return monotonic.Never
+	}
+	if t.flushAt == 0 {
+		t.flushAt = now.Add(flushInterval)
+	}
+	if now < t.flushAt {
+		return t.flushAt
+	}
+	for _, blob := range t.unflushed {
+		blob.isUnflushed = false
+		blob.closeOpenExtents()
+	}
+	t.unflushed, t.flushAt = nil, 0
+	return monotonic.Never
+}
+
+func (t *Table) deleteExpiredBlobs(now monotonic.Time) monotonic.Time {
 	for len(t.expiries) > 0 {
 		if oldest := t.expiries[0]; oldest.blob.expiresAt == oldest.at {
 			if now < oldest.at {
