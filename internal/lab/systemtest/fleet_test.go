@@ -84,6 +84,9 @@ type testFleet struct {
 
 func startFleet(t *testing.T, options fleetOptions) *testFleet {
 	t.Helper()
+	if testing.Short() {
+		t.Skip("a simulated fleet runs in one goroutine, so the short run under the race detector gains nothing from it")
+	}
 	text := fmt.Sprintf(scenarioTemplate, *fleetSeed, cmp.Or(options.gatewayClass, defaultGatewayClass), cmp.Or(options.robotClass, defaultRobotClass))
 	if options.sites == nil {
 		options.sites = []string{defaultSite}

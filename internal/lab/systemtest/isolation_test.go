@@ -123,11 +123,7 @@ func TestLeafThatLosesBothRelaysFindsAThird(t *testing.T) {
 
 func TestRestartOfABusyGatewayDoesNotDelayAnotherSite(t *testing.T) {
 	const gateway, outage = "s00-gateway-0000", 3 * time.Second
-	site := "{gateway: 1, robot: 600}"
-	if testing.Short() {
-		site = "{gateway: 1, robot: 100}"
-	}
-	f := startFleet(t, fleetOptions{sites: []string{site, defaultSite}, discardsLog: true})
+	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 1, robot: 600}", defaultSite}, discardsLog: true})
 	robots := f.listNodes("s00-robot")
 	f.Run(5 * time.Second)
 	stream := newTraffic("s01-gateway-0000", f.listNodes("s01-robot")...)

@@ -164,9 +164,6 @@ func TestIsolatedRelayCannotKeepItsDevicesFresh(t *testing.T) {
 }
 
 func TestDiskAndMemoryStayFlat(t *testing.T) {
-	if testing.Short() {
-		t.Skip("simulates six minutes of traffic")
-	}
 	const period, sampleInterval = 90 * time.Second, 10 * time.Second
 	f := startFleet(t, fleetOptions{robotClass: fastRobotClass, limits: ledger.Limits{History: 2 * time.Second}, discardsLog: true})
 	// A dead target keeps every message pending until it expires.
