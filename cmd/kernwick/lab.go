@@ -13,6 +13,7 @@ func newLabCommand() *cobra.Command {
 		newLabUpCommand(),
 		newLabDownCommand(),
 		newLabRunCommand(),
+		newLabMergeCommand(),
 		newLabSimCommand(),
 		newLabNodeCommand(),
 	)

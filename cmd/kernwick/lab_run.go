@@ -1,8 +1,10 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -18,12 +20,16 @@ type scenarioFlags struct {
 	seed       uint64
 }
 
-func (f *scenarioFlags) register(command *cobra.Command) {
+func (f *scenarioFlags) registerReport(command *cobra.Command) {
 	command.Flags().StringVar(&f.reportPath, "report", "", "`file` to which the JSON report is written")
+}
+
+func (f *scenarioFlags) register(command *cobra.Command) {
+	f.registerReport(command)
 	command.Flags().Uint64Var(&f.seed, "seed", 0, "random seed (default: the scenario's)")
 }
 
-// loadScenario also creates the report file, so that a bad path fails before the run and no old report outlives it.
+// loadScenario also creates the report file.
 func (f *scenarioFlags) loadScenario(command *cobra.Command, path string) (*scenario.Scenario, error) {
 	loaded, err := scenario.Load(path)
 	if err != nil {
@@ -32,12 +38,17 @@ func (f *scenarioFlags) loadScenario(command *cobra.Command, path string) (*scen
 	if command.Flags().Changed("seed") {
 		loaded.Seed = f.seed
 	}
+	return loaded, f.createReport()
+}
+
+// createReport empties the report file, so that a bad path fails before the run and no old report outlives it.
+func (f *scenarioFlags) createReport() error {
 	if f.reportPath != "" {
 		if err := os.WriteFile(f.reportPath, nil, 0o644); err != nil {
-			return nil, fmt.Errorf("--report: %w", err)
+			return fmt.Errorf("--report: %w", err)
 		}
 	}
-	return loaded, nil
+	return nil
 }
 
 // publishReport writes and prints result, and fails unless the run passed.
@@ -56,6 +67,7 @@ func (f *scenarioFlags) publishReport(command *cobra.Command, result *report.Rep
 func newLabRunCommand() *cobra.Command {
 	var flags scenarioFlags
 	var options cluster.Options
+	var recordPath string
 	command := &cobra.Command{
 		Use:   "run SCENARIO",
 		Short: "Run a scenario on real processes and check every promise",
@@ -63,7 +75,10 @@ func newLabRunCommand() *cobra.Command {
 check every promise, write the report and stop the fleet.
 
 The exit code is 0 only if there is no violation and every limit under "expect" is met.
-Without --dir, the cluster's files are temporary, and are kept only after a failed run.`,
+Without --dir, the cluster's files are temporary, and are kept only after a failed run.
+
+On several machines, each runs this command with --machines, its own --machine-index and
+--record. They start together. "kernwick lab merge" then checks their records.`,
 		Example: "  kernwick lab run scenarios/small.yaml --report report.json",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -71,8 +86,17 @@ Without --dir, the cluster's files are temporary, and are kept only after a fail
 			if err != nil {
 				return err
 			}
-			result, err := executeScenario(command, loaded, options)
-			if err != nil {
+			if recordPath != "" {
+				return useDirectory(command, &options, func() error { return recordScenario(command, loaded, options, recordPath) })
+			}
+			var result *report.Report
+			err = useDirectory(command, &options, func() (err error) {
+				if result, err = run.Execute(command.Context(), loaded, options, command.ErrOrStderr()); err == nil && !result.Passed {
+					return exitError{code: exitCodeError}
+				}
+				return err
+			})
+			if result == nil {
 				return err
 			}
 			return flags.publishReport(command, result)
@@ -80,23 +104,44 @@ Without --dir, the cluster's files are temporary, and are kept only after a fail
 	}
 	flags.register(command)
 	options.AddFlags(command.Flags())
+	command.Flags().StringVar(&recordPath, "record", "", "`file` to which this machine's record is written, for \"lab merge\"")
+	command.MarkFlagsMutuallyExclusive("record", "report")
 	return command
 }
 
-// executeScenario runs in a temporary directory unless options names one.
-func executeScenario(command *cobra.Command, loaded *scenario.Scenario, options cluster.Options) (result *report.Report, err error) {
-	ctx, progress := command.Context(), command.ErrOrStderr()
+// recordScenario creates the record file first, so that a bad path fails before the run and no old record outlives it.
+func recordScenario(command *cobra.Command, loaded *scenario.Scenario, options cluster.Options, path string) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return fmt.Errorf("--record: %w", err)
+	}
+	recorded, err := run.Record(command.Context(), loaded, options, command.ErrOrStderr())
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	if err := errors.Join(recorded.Write(file), file.Close()); err != nil {
+		return fmt.Errorf("write --record: %w", err)
+	}
+	fmt.Fprintf(command.OutOrStdout(), "recorded %d messages and %d application logs in %s; CPU load %.2f, steal %.2f\n",
+		len(recorded.Messages), len(recorded.Logs.Nodes), path, recorded.Machine.Load, recorded.Machine.Steal)
+	if len(recorded.Errors) > 0 {
+		return errors.New(strings.Join(recorded.Errors, "\n"))
+	}
+	return nil
+}
+
+// useDirectory calls execute, with a temporary directory in options unless they name one.
+func useDirectory(command *cobra.Command, options *cluster.Options, execute func() error) (err error) {
 	if options.Directory != "" {
-		return run.Execute(ctx, loaded, options, progress)
+		return execute()
 	}
 	if options.Directory, err = os.MkdirTemp("", "kernwick-lab-"); err != nil {
-		return nil, err
+		return err
 	}
-	result, err = run.Execute(ctx, loaded, options, progress)
-	if ctx.Err() == nil && (err != nil || !result.Passed) {
-		fmt.Fprintf(progress, "the nodes' logs and data are kept in %s\n", options.Directory)
+	if err = execute(); err != nil && command.Context().Err() == nil {
+		fmt.Fprintf(command.ErrOrStderr(), "the nodes' logs and data are kept in %s\n", options.Directory)
 	} else if removeErr := os.RemoveAll(options.Directory); removeErr != nil {
-		fmt.Fprintf(progress, "could not remove the cluster's files: %v\n", removeErr)
+		fmt.Fprintf(command.ErrOrStderr(), "could not remove the cluster's files: %v\n", removeErr)
 	}
-	return result, err
+	return err
 }

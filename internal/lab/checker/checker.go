@@ -111,18 +111,22 @@ func New(s *scenario.Scenario, plan *scenario.Plan, timeline *Timeline) *Checker
 
 // CheckMessage checks everything that the client saw of one message. It does not retain record.
 func (c *Checker) CheckMessage(record *Message) {
+	check := c.newMessageCheck(record)
+	if record.SentAt != Never {
+		history := &c.senders[check.publish.Sender]
+		history.attempted = append(history.attempted, check.summary)
+	}
+	check.run()
+}
+
+func (c *Checker) newMessageCheck(record *Message) *messageCheck {
 	publish := &c.plan.Publishes[record.Publish]
-	check := messageCheck{Checker: c, record: record, senderSite: c.plan.Senders[publish.Sender].Site, summary: &summary{
+	return &messageCheck{Checker: c, record: record, senderSite: c.plan.Senders[publish.Sender].Site, summary: &summary{
 		publish: publish, traffic: &c.scenario.Traffic[publish.Traffic],
 		Interval: Interval{record.SentAt, record.AnsweredAt}, id: record.ID, sequence: record.Sequence,
 		digest:        message.ComputeDigest(c.scenario.BuildPayload(publish)).String(),
 		mayBeAccepted: record.AnsweredAt == Never,
 	}}
-	if record.SentAt != Never {
-		history := &c.senders[publish.Sender]
-		history.attempted = append(history.attempted, check.summary)
-	}
-	check.run()
 }
 
 // FinishMessages runs the checks that compare messages with each other.

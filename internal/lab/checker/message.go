@@ -19,6 +19,8 @@ type peer struct {
 	pendingAt time.Duration
 }
 
+var unseenPeer = peer{settledAt: Never, pendingAt: -Never}
+
 // siteCheck is the state of the message in one site.
 type siteCheck struct {
 	// The bounds are the model's until an answer has listed the sets, and exact afterwards.
@@ -35,6 +37,8 @@ type messageCheck struct {
 	firstSite   int
 	sites       []siteCheck
 	hasSnapshot bool
+	// isModelUnknown limits the checks to those that compare the states of a peer with each other and with outcomes.
+	isModelUnknown bool
 	// seenRequired counts the settled states of the peers that may be required.
 	seenRequired Counts
 	// expiredAt and completedAt are when the client first saw that, or Never.
@@ -77,7 +81,7 @@ func (m *messageCheck) selectSites() {
 		m.sites = append(m.sites, siteCheck{targets: targets, required: required})
 		first := m.scenario.Sites[site].FirstNode
 		for node := first; node < first+m.scenario.Sites[site].NodeCount; node++ {
-			m.peers[node] = peer{settledAt: Never, pendingAt: -Never}
+			m.peers[node] = unseenPeer
 		}
 	}
 }
@@ -143,7 +147,7 @@ func (m *messageCheck) narrowSets(observation *Observation, kind string, groups 
 }
 
 func (m *messageCheck) replay(observation *Observation) {
-	if observation.IsMissing {
+	if observation.IsMissing && !m.isModelUnknown {
 		m.report(RuleLostMessage, "%s does not know the accepted message", m.describe(observation))
 	}
 	for _, group := range observation.Groups {
@@ -156,7 +160,7 @@ func (m *messageCheck) replay(observation *Observation) {
 			}
 		}
 	}
-	if observation.Status != nil && observation.Status.IsExpired {
+	if observation.Status != nil && observation.Status.IsExpired && !m.isModelUnknown {
 		m.observeExpiry(observation)
 	}
 	if observation.Outcome == OutcomeComplete {
@@ -177,10 +181,15 @@ func (m *messageCheck) replayState(observation *Observation, node int, state Sta
 	case seen.state == StatePending:
 		seen.state, seen.settledAt, seen.request = state, observation.End, observation.Request
 		m.settledAt = observation.End
+		if observation.LastNode > 0 && observation.LastNode != node+1 {
+			seen.settledAt--
+		}
 		if isRequired {
 			m.seenRequired.add(state)
 		}
-		m.checkSettledState(observation, node, state)
+		if !m.isModelUnknown {
+			m.checkSettledState(observation, node, state)
+		}
 	case seen.state == state:
 		seen.request = observation.Request
 	default:

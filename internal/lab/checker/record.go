@@ -53,6 +53,8 @@ type Fault struct {
 	Nodes  []int
 	// Sites is set for a partition, and Nodes is then empty.
 	Sites []int
+	// Planned is the interval that the plan gave it.
+	Planned Interval
 	// The fault was certainly in effect from AppliedAt until UndoneAt. Both may be Never.
 	AppliedAt, UndoneAt time.Duration
 }
@@ -153,6 +155,8 @@ type Observation struct {
 	// Outcome is empty, and Status nil, if the answer did not include it.
 	Outcome Outcome
 	Status  *Status
+	// LastNode, if positive, is one more than the only node of Groups that is known to have settled as late as End.
+	LastNode int
 }
 
 // Group is the targets of one site that have the same state.

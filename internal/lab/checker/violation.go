@@ -50,11 +50,44 @@ type Violations struct {
 func (v *Violations) Add(rule Rule, format string, arguments ...any) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
+	v.allocate()
+	if v.counts[rule]++; v.counts[rule] <= maxDetailsPerRule {
+		v.details[rule] = append(v.details[rule], string(rule)+": "+fmt.Sprintf(format, arguments...))
+	}
+}
+
+func (v *Violations) allocate() {
 	if v.counts == nil {
 		v.counts, v.details = map[Rule]int{}, map[Rule][]string{}
 	}
-	if v.counts[rule]++; v.counts[rule] <= maxDetailsPerRule {
-		v.details[rule] = append(v.details[rule], string(rule)+": "+fmt.Sprintf(format, arguments...))
+}
+
+// Finding is the breaches of one rule.
+type Finding struct {
+	Rule    Rule
+	Count   int
+	Details []string
+}
+
+// ListFindings returns the breaches, ordered by rule.
+func (v *Violations) ListFindings() (findings []Finding) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	for _, rule := range slices.Sorted(maps.Keys(v.counts)) {
+		findings = append(findings, Finding{rule, v.counts[rule], slices.Clone(v.details[rule])})
+	}
+	return findings
+}
+
+// AddFindings records breaches that were found elsewhere.
+func (v *Violations) AddFindings(findings []Finding) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.allocate()
+	for _, finding := range findings {
+		details := append(v.details[finding.Rule], finding.Details...)
+		v.details[finding.Rule] = details[:min(len(details), maxDetailsPerRule)]
+		v.counts[finding.Rule] += finding.Count
 	}
 }
 
@@ -67,11 +100,9 @@ func (v *Violations) GetCounts() map[Rule]int {
 
 // ListDetails returns the descriptions, ordered by rule.
 func (v *Violations) ListDetails() []string {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
 	details := []string{}
-	for _, rule := range slices.Sorted(maps.Keys(v.details)) {
-		details = append(details, v.details[rule]...)
+	for _, finding := range v.ListFindings() {
+		details = append(details, finding.Details...)
 	}
 	return details
 }

@@ -42,7 +42,7 @@ func Start(ctx context.Context, spec *scenario.Scenario, options Options) (*Clus
 		return nil, err
 	}
 	cluster := &Cluster{spec: spec, options: options, partitionCounts: make([]int, len(spec.Sites))}
-	timeout := cmp.Or(options.StartTimeout, defaultStartTimeout)
+	timeout := cmp.Or(options.StartTimeout, DefaultStartTimeout)
 	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("--start-timeout %s has passed", timeout))
 	defer cancel()
 	if err := cluster.start(ctx); err != nil {

@@ -1,16 +1,20 @@
 package cluster
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/spf13/pflag"
 )
 
 const (
-	defaultStartTimeout = 2 * time.Minute
+	// DefaultStartTimeout is the default of Options.StartTimeout.
+	DefaultStartTimeout = 2 * time.Minute
 	defaultBasePort     = 7400
 )
 
@@ -35,7 +39,7 @@ type Options struct {
 // with its own Index. The zero value is one machine, with free loopback ports.
 type Machines struct {
 	Index int
-	// Addresses lists the IPv4 address of every machine, in the same order on each.
+	// Addresses lists the host name or IPv4 address of every machine, in the same order on each.
 	Addresses []string
 	// SpreadGateways puts the gateways of each site on consecutive machines. By default a site is on one machine.
 	SpreadGateways bool
@@ -49,8 +53,8 @@ type Machines struct {
 func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.Directory, "dir", "", "`directory` for the cluster's credentials, data and logs")
 	flags.IntVar(&o.NodesPerProcess, "nodes-per-process", 1, "leaves in each process; above 1, scale tests cost less and prove less")
-	flags.DurationVar(&o.StartTimeout, "start-timeout", defaultStartTimeout, "longest wait for every node to become ready")
-	flags.StringSliceVar(&o.Machines.Addresses, "machines", nil, "IPv4 `addresses` of all machines, in the same order on each")
+	flags.DurationVar(&o.StartTimeout, "start-timeout", DefaultStartTimeout, "longest wait for every node to become ready")
+	flags.StringSliceVar(&o.Machines.Addresses, "machines", nil, "host names or IPv4 `addresses` of all machines, in the same order on each")
 	flags.IntVar(&o.Machines.Index, "machine-index", 0, "index of this machine in --machines")
 	flags.BoolVar(&o.Machines.SpreadGateways, "spread-gateways", false, "put the gateways of each site on different machines")
 	flags.StringVar(&o.Machines.SecretFile, "secret-file", "", "`file` with the same random content on every machine, from which credentials are derived")
@@ -79,9 +83,12 @@ func (m *Machines) parseAddresses() ([]netip.Addr, error) {
 	addresses := make([]netip.Addr, len(m.Addresses))
 	isListed := map[netip.Addr]bool{}
 	for index, text := range m.Addresses {
-		address, err := netip.ParseAddr(text)
-		if err != nil || !address.Is4() || address.IsUnspecified() {
-			return nil, fmt.Errorf("--machines entry %q must be an IPv4 address, such as 192.0.2.10", text)
+		address, err := resolveAddress(text)
+		if err != nil {
+			return nil, err
+		}
+		if index > 0 && address.IsLoopback() != addresses[0].IsLoopback() {
+			return nil, fmt.Errorf("--machines entries %q (%s) and %q (%s) must both be loopback addresses, or neither", m.Addresses[0], addresses[0], text, address)
 		}
 		if isListed[address] {
 			return nil, fmt.Errorf("--machines lists %s twice", address)
@@ -89,4 +96,13 @@ func (m *Machines) parseAddresses() ([]netip.Addr, error) {
 		addresses[index], isListed[address] = address, true
 	}
 	return addresses, nil
+}
+
+// resolveAddress returns the IPv4 address of a machine. A host's own name often has a loopback address too, which comes last.
+func resolveAddress(text string) (netip.Addr, error) {
+	addresses, err := net.DefaultResolver.LookupNetIP(context.Background(), "ip4", text)
+	if err != nil || addresses[0].Unmap().IsUnspecified() {
+		return netip.Addr{}, errors.Join(fmt.Errorf("--machines entry %q must be a host name or an IPv4 address, such as 192.0.2.10", text), err)
+	}
+	return addresses[max(0, slices.IndexFunc(addresses, func(address netip.Addr) bool { return !address.IsLoopback() }))].Unmap(), nil
 }

@@ -14,8 +14,8 @@ const (
 	retryDelay = 100 * time.Millisecond
 	// pollInterval is how often the driver looks for the end of a phase.
 	pollInterval = 50 * time.Millisecond
-	// maxReviewTime bounds the final reads, for a ledger that never answers.
-	maxReviewTime = 60 * time.Second
+	// MaxReviewTime bounds the final reads, for a ledger that never answers.
+	MaxReviewTime = 60 * time.Second
 )
 
 // phase is a part of a run. Each follows the previous one.
@@ -31,6 +31,8 @@ const (
 
 // Hooks tell the caller about the progress of a run. They run like the environment's callbacks.
 type Hooks struct {
+	// WaitForMachines calls next once every machine has reached barrier. It is nil if one machine drives the whole run.
+	WaitForMachines func(barrier Barrier, next func())
 	// HandleDrained runs when all states have settled or the drain time is over. It may be nil.
 	HandleDrained func()
 	// HandleFinished runs last. err reports faults that the lab could not inject.
@@ -50,6 +52,9 @@ type Driver struct {
 	phase   phase
 	records checker.Records
 	errs    []error
+
+	// sampleInterval separates this machine's rounds of extra reads.
+	sampleInterval time.Duration
 
 	// queues has, by sender, the publishes that are due. The first one is in flight.
 	queues [][]*checker.Message
@@ -72,27 +77,31 @@ func Start(environment Environment, s *scenario.Scenario, plan *scenario.Plan, h
 	d := &Driver{
 		Environment: environment, hooks: hooks, scenario: s, plan: plan, routes: listRoutes(s),
 		random: rand.New(rand.NewPCG(s.Seed, 0)), queues: make([][]*checker.Message, len(plan.Senders)),
-		isSettled: make([]bool, len(plan.Publishes)), unsettledCount: len(plan.Publishes),
-		positionFeeds: make([]positionFeed, len(s.Sites)),
+		isSettled: make([]bool, len(plan.Publishes)), positionFeeds: make([]positionFeed, len(s.Sites)),
 	}
 	d.records.Voters = environment.Voters
-	for index := range plan.Publishes {
-		d.records.Messages = append(d.records.Messages, &checker.Message{Publish: index, SentAt: checker.Never, AnsweredAt: checker.Never})
+	for index, publish := range plan.Publishes {
+		if d.HasSite(plan.Senders[publish.Sender].Site) {
+			d.records.Messages = append(d.records.Messages, &checker.Message{Publish: index, SentAt: checker.Never, AnsweredAt: checker.Never})
+		}
 	}
+	d.unsettledCount = len(d.records.Messages)
 	for index := range s.Nodes {
 		d.zones = append(d.zones, s.Nodes[index].ZoneIndex)
 	}
 	d.scheduleFaults()
 	d.schedulePublish(0)
-	d.scheduleSampling()
+	d.startSampling()
 	d.Clock.Schedule(s.Duration, func() {
-		d.waitUntil(func() bool { return d.unsettledCount == 0 && d.unfinishedFaultCount == 0 }, s.Duration+s.Drain, d.review)
+		d.waitUntil(func() bool { return d.unsettledCount == 0 && d.unfinishedFaultCount == 0 }, s.Duration+s.Drain, d.endLoad)
 	})
 	return d
 }
 
-// CountUnsettled returns the number of publishes, future ones included, that are unanswered or have a pending target.
-func (d *Driver) CountUnsettled() int { return d.unsettledCount }
+// CountSettled returns how many of this machine's publishes are answered and have no pending target, and how many it has in all.
+func (d *Driver) CountSettled() (settledCount, totalCount int) {
+	return len(d.records.Messages) - d.unsettledCount, len(d.records.Messages)
+}
 
 func (d *Driver) waitUntil(isDone func() bool, deadline time.Duration, next func()) {
 	if now := d.Clock.Now(); isDone() || now >= deadline {
@@ -124,15 +133,27 @@ func (d *Driver) shouldRetry(err error, retry func()) bool {
 // drawRoute returns a route that starts at a random gateway of site.
 func (d *Driver) drawRoute(site int) Route { return d.routes[site][d.random.IntN(len(d.routes[site]))] }
 
-func (d *Driver) review() {
+func (d *Driver) waitForMachines(barrier Barrier, next func()) {
+	if d.hooks.WaitForMachines == nil {
+		next()
+	} else {
+		d.hooks.WaitForMachines(barrier, next)
+	}
+}
+
+func (d *Driver) endLoad() {
 	d.phase = phaseReview
+	d.waitForMachines(BarrierDrained, d.review)
+}
+
+func (d *Driver) review() {
 	if d.hooks.HandleDrained != nil {
 		d.hooks.HandleDrained()
 	}
 	drainedAt := d.Clock.Now()
 	isReviewed := d.readAllAgain()
 	d.Clock.Schedule(drainedAt+checker.CatchUpTime, func() {
-		d.waitUntil(isReviewed, drainedAt+maxReviewTime, d.finish)
+		d.waitUntil(isReviewed, drainedAt+MaxReviewTime, func() { d.waitForMachines(BarrierReviewed, d.finish) })
 	})
 }
 

@@ -81,6 +81,7 @@ type Environment struct {
 	Clock Clock
 	API   API
 	Fleet Fleet
+	Share
 	// Voters has, for each site, the nodes that vote in its ledger.
 	Voters [][]int
 	// CanAuditRunningNode means that Fleet.AuditDisk also works on a node that is not dead.

@@ -9,8 +9,13 @@ import (
 	"github.com/kernwick/kernwick/internal/lab/scenario"
 )
 
-// rollbackAge is how long before a rollback the copy that it restores is taken.
-const rollbackAge = 3 * time.Second
+const (
+	// rollbackAge is how long before a rollback the copy that it restores is taken.
+	rollbackAge = 3 * time.Second
+	// leaderLookupLead is how long before a fault the leader is looked up if its voters are on several
+	// machines. Otherwise one machine could stop the leader, and a slower one its successor.
+	leaderLookupLead = time.Second
+)
 
 func (d *Driver) scheduleFaults() {
 	for index := range d.plan.Faults {
@@ -19,10 +24,32 @@ func (d *Driver) scheduleFaults() {
 		if event.Action == scenario.ActionRollback && event.At > rollbackAge {
 			d.schedule(event.At-rollbackAge, func() { d.saveDisks(event) })
 		}
-		d.schedule(event.At, func() {
-			d.findLeaders(event.LeaderSites, event.Nodes, func(nodes []int) { d.startFault(event, nodes) })
+		sites, lookupAt := d.planLeaderLookup(event)
+		d.schedule(lookupAt, func() {
+			d.findLeaders(sites, event.Nodes, func(nodes []int) {
+				if d.Clock.Now() < event.At {
+					d.schedule(event.At, func() { d.startFault(event, nodes) })
+				} else {
+					d.startFault(event, nodes)
+				}
+			})
 		})
 	}
+}
+
+// planLeaderLookup returns the sites whose leader may be this machine's to fail, and when to look for it.
+func (d *Driver) planLeaderLookup(event *scenario.FaultEvent) (sites []int, at time.Duration) {
+	at = event.At
+	for _, site := range event.LeaderSites {
+		localCount := len(d.selectLocalNodes(d.Voters[site]))
+		if localCount > 0 || d.HasSite(site) {
+			sites = append(sites, site)
+			if localCount < len(d.Voters[site]) {
+				at = event.At - leaderLookupLead
+			}
+		}
+	}
+	return sites, at
 }
 
 func (d *Driver) recordError(action string, err error) {
@@ -36,7 +63,7 @@ func (d *Driver) saveDisks(event *scenario.FaultEvent) {
 	for _, site := range event.LeaderSites {
 		candidates = append(candidates, d.Voters[site]...)
 	}
-	for _, node := range candidates {
+	for _, node := range d.selectLocalNodes(candidates) {
 		d.Fleet.SaveDisk(node, func(err error) { d.recordError("save a disk", err) })
 	}
 }
@@ -63,19 +90,29 @@ func (d *Driver) startFault(event *scenario.FaultEvent, nodes []int) {
 	case scenario.ActionMove:
 		d.startMove(event, nodes)
 	case scenario.ActionRemove:
+		nodes = slices.DeleteFunc(slices.Clone(nodes), func(node int) bool { return !d.HasSite(d.scenario.Nodes[node].SiteIndex) })
 		d.unfinishedFaultCount += len(nodes) - 1
 		for _, node := range nodes {
 			d.removeMember(node, d.addFault(event, []int{node}))
 		}
 	default:
-		d.applyFault(event, nodes)
+		// Every machine applies a partition, since each has its own queues.
+		if nodes = d.selectLocalNodes(nodes); len(nodes)+len(event.Sites) > 0 {
+			d.applyFault(event, nodes)
+		} else {
+			d.unfinishedFaultCount--
+		}
 	}
 }
 
 // addFault records the start of a fault, and returns its index in the records.
 func (d *Driver) addFault(event *scenario.FaultEvent, nodes []int) int {
+	planned := checker.Interval{Start: event.At, End: checker.Never}
+	if end, hasEnd := event.GetEnd(); hasEnd {
+		planned.End = end
+	}
 	d.records.Faults = append(d.records.Faults, checker.Fault{
-		Interval: checker.Interval{Start: d.Clock.Now(), End: checker.Never}, Action: event.Action,
+		Interval: checker.Interval{Start: d.Clock.Now(), End: checker.Never}, Planned: planned, Action: event.Action,
 		Nodes: nodes, Sites: event.Sites, AppliedAt: checker.Never, UndoneAt: checker.Never,
 	})
 	return len(d.records.Faults) - 1

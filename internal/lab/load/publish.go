@@ -7,15 +7,16 @@ import (
 	"github.com/kernwick/kernwick/internal/lab/checker"
 )
 
-// schedulePublish queues each publish from index on at its scheduled time, whatever became of the earlier ones.
+// schedulePublish queues each publish from index into the records on at its scheduled time, whatever became of the earlier ones.
 func (d *Driver) schedulePublish(index int) {
-	if index == len(d.plan.Publishes) {
+	records := d.records.Messages
+	if index == len(records) {
 		return
 	}
-	d.schedule(d.plan.Publishes[index].At, func() {
-		for ; index < len(d.plan.Publishes) && d.plan.Publishes[index].At <= d.Clock.Now(); index++ {
-			sender := d.plan.Publishes[index].Sender
-			if d.queues[sender] = append(d.queues[sender], d.records.Messages[index]); len(d.queues[sender]) == 1 {
+	d.schedule(d.plan.Publishes[records[index].Publish].At, func() {
+		for ; index < len(records) && d.plan.Publishes[records[index].Publish].At <= d.Clock.Now(); index++ {
+			sender := d.plan.Publishes[records[index].Publish].Sender
+			if d.queues[sender] = append(d.queues[sender], records[index]); len(d.queues[sender]) == 1 {
 				d.publishNext(sender)
 			}
 		}

@@ -42,7 +42,7 @@ func (d *Driver) queueMoves(moves []checker.Move) {
 		d.zones[move.Node] = move.Zone
 	}
 	for site, batch := range batches {
-		if len(batch) == 0 {
+		if len(batch) == 0 || !d.HasSite(site) {
 			continue
 		}
 		d.unfinishedFaultCount++

@@ -9,10 +9,10 @@ import (
 )
 
 const (
-	// sampleInterval separates the rounds of extra reads. A round asks for one
-	// clearance and one status, and once in each listingInterval also lists peers.
-	sampleInterval  = 100 * time.Millisecond
-	listingInterval = 4 * sampleInterval
+	// fleetSampleInterval separates the rounds of extra reads of all machines together. A round
+	// asks for one clearance and one status, and one in roundsPerListing also lists peers.
+	fleetSampleInterval = 100 * time.Millisecond
+	roundsPerListing    = 4
 	// reviewConcurrency bounds the final reads that are in flight, per site.
 	reviewConcurrency = 16
 )
@@ -28,15 +28,23 @@ func (d *Driver) addAccepted(record *checker.Message) {
 	}
 }
 
+// startSampling gives this machine its share of the rounds, which is its share of the publishes.
+func (d *Driver) startSampling() {
+	if count := len(d.records.Messages); count > 0 {
+		d.sampleInterval = fleetSampleInterval * time.Duration(len(d.plan.Publishes)) / time.Duration(count)
+		d.scheduleSampling()
+	}
+}
+
 func (d *Driver) scheduleSampling() {
-	at := d.Clock.Now().Truncate(sampleInterval) + sampleInterval
+	at := (d.Clock.Now()/d.sampleInterval + 1) * d.sampleInterval
 	d.schedule(at, func() {
 		if len(d.closures) > 0 {
 			d.sampleClearance(d.drawRecent(d.closures))
 		}
 		if len(d.accepted) > 0 {
 			d.sampleStates(d.drawRecent(d.accepted), d.API.GetStatus)
-			if at%listingInterval == 0 {
+			if at/d.sampleInterval%roundsPerListing == 0 {
 				d.sampleStates(d.drawRecent(d.accepted), d.API.ListPeers)
 			}
 		}

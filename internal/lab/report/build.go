@@ -35,6 +35,8 @@ type Run struct {
 
 	ProcessCount, MachineCount, NodesPerProcess int
 	Disk                                        Disk
+	// Machines is empty for a simulation.
+	Machines []Machine
 }
 
 // Build computes the report of a run.
@@ -51,12 +53,15 @@ func Build(run *Run) *Report {
 		MaxRSSBytes:       run.MaxRSSBytes, MaxPrivateBytes: run.MaxPrivateBytes,
 		PendingAfterDrain: totals.Pending, Refusals: totals.Refusals,
 		NodeCount: len(run.Scenario.Nodes), ProcessCount: run.ProcessCount, MachineCount: run.MachineCount,
-		NodesPerProcess: run.NodesPerProcess, Disk: run.Disk,
+		NodesPerProcess: run.NodesPerProcess, Disk: run.Disk, Machines: run.Machines,
 		Evidence: Evidence{totals.Observations, totals.Clearances, totals.ClearAnswers, totals.Audits, totals.AuditedDeliveries},
 		Traffic:  map[string]Latencies{}, Faults: run.listFaults(), Series: run.buildSeries(samples),
 	}
 	for _, count := range r.ViolationsByRule {
 		r.Violations += count
+	}
+	for _, machine := range r.Machines {
+		r.MaxMachineLoad = max(r.MaxMachineLoad, machine.Load)
 	}
 	byTraffic := make([][]checker.Sample, len(run.Scenario.Traffic))
 	for _, sample := range samples {
@@ -110,9 +115,9 @@ func (run *Run) summarizeLatencies(samples []checker.Sample) Latencies {
 		sample := &samples[index]
 		priority, delay := run.getTraffic(sample).Priority, sample.Targets
 		if priority == message.Bulk {
-			latencies.MaxBulkDelay = max(latencies.MaxBulkDelay, toMilliseconds(delay.Duration))
+			latencies.MaxBulkDelay = max(latencies.MaxBulkDelay, ToMilliseconds(delay.Duration))
 		} else {
-			latencies.MaxHealthyDelay = max(latencies.MaxHealthyDelay, toMilliseconds(delay.Duration))
+			latencies.MaxHealthyDelay = max(latencies.MaxHealthyDelay, ToMilliseconds(delay.Duration))
 		}
 		if priority == message.Safety {
 			delay, completions = sample.Required, append(completions, sample.Completion)
@@ -143,7 +148,7 @@ func computeQuantile(durations []time.Duration, perMille int) Milliseconds {
 		return 0
 	}
 	slices.Sort(durations)
-	return toMilliseconds(durations[(len(durations)*perMille+999)/1000-1])
+	return ToMilliseconds(durations[(len(durations)*perMille+999)/1000-1])
 }
 
 // buildSeries needs samples in plan order.
@@ -172,8 +177,8 @@ func (run *Run) listWorstSamples(samples []checker.Sample) (worst []WorstSample)
 	for _, sample := range samples[:min(len(samples), worstSampleCount)] {
 		entry := WorstSample{
 			Traffic: run.getTraffic(&sample).Name, ID: sample.ID, Rejection: sample.Rejection,
-			Scheduled:  toMilliseconds(run.Plan.Publishes[sample.Publish].At),
-			Acceptance: toMilliseconds(sample.Acceptance), Delay: toMilliseconds(getDelay(sample)),
+			Scheduled:  ToMilliseconds(run.Plan.Publishes[sample.Publish].At),
+			Acceptance: ToMilliseconds(sample.Acceptance), Delay: ToMilliseconds(getDelay(sample)),
 		}
 		if sample.Targets.Node != checker.NoNode {
 			entry.Device = run.Scenario.Nodes[sample.Targets.Node].Name
@@ -193,7 +198,7 @@ func (run *Run) listFaults() []Fault {
 		for _, site := range fault.Sites {
 			names = append(names, run.Scenario.Sites[site].Name)
 		}
-		faults = append(faults, Fault{string(fault.Action), toMilliseconds(fault.Start), toMilliseconds(fault.End), strings.Join(names, " ")})
+		faults = append(faults, Fault{string(fault.Action), ToMilliseconds(fault.Start), ToMilliseconds(fault.End), strings.Join(names, " ")})
 	}
 	return faults
 }

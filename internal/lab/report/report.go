@@ -18,7 +18,8 @@ type Milliseconds float64
 // Infinite is the latency of a rejected, unanswered or unconfirmed message. It is about 11 days.
 const Infinite Milliseconds = 999_999_999
 
-func toMilliseconds(duration time.Duration) Milliseconds {
+// ToMilliseconds converts a duration, which may be checker.Never.
+func ToMilliseconds(duration time.Duration) Milliseconds {
 	if duration == checker.Never {
 		return Infinite
 	}
@@ -64,11 +65,40 @@ type Report struct {
 	NodesPerProcess int  `json:"nodes_per_process,omitempty"`
 	Disk            Disk `json:"disk"`
 
+	// MaxMachineLoad is the mean CPU load of the busiest machine.
+	MaxMachineLoad float64   `json:"max_machine_cpu_load,omitempty"`
+	Machines       []Machine `json:"machines,omitempty"`
+
 	Evidence     Evidence             `json:"evidence"`
 	Traffic      map[string]Latencies `json:"traffic"`
 	WorstSamples []WorstSample        `json:"worst_samples"`
 	Faults       []Fault              `json:"faults"`
 	Series       []Second             `json:"series"`
+}
+
+// Machine is the load of one machine from the first publish to the end of the drain. A share is of the time of all its cores.
+type Machine struct {
+	Index        int `json:"index"`
+	CoreCount    int `json:"cores"`
+	NodeCount    int `json:"nodes"`
+	ProcessCount int `json:"processes"`
+	// StartSeconds is how long its nodes took to become ready.
+	StartSeconds float64 `json:"start_s"`
+
+	// Load is the share in which the cores were busy, and Steal the share that the hypervisor withheld.
+	Load        float64 `json:"cpu_load"`
+	Steal       float64 `json:"cpu_steal"`
+	IOWait      float64 `json:"cpu_iowait"`
+	NodeCPU     float64 `json:"node_cpu_s"`
+	DriverCPU   float64 `json:"driver_cpu_s"`
+	LoadPercent []int   `json:"cpu_load_percent_by_second"`
+
+	// MaxTimerLag and MaxFaultLag are how late the load driver ran a timer, and started or ended a fault.
+	MaxTimerLag Milliseconds `json:"max_timer_lag_ms"`
+	MaxFaultLag Milliseconds `json:"max_fault_lag_ms"`
+	// DroppedDatagrams counts those that the kernel dropped because a socket's buffer was full.
+	DroppedDatagrams  uint64 `json:"udp_buffer_drops"`
+	MinAvailableBytes uint64 `json:"min_available_memory_bytes"`
 }
 
 // Disk says what the nodes wrote to.

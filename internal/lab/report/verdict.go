@@ -1,8 +1,10 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -31,8 +33,8 @@ func (r *Report) decide(expect *scenario.Expect, labErr error) {
 		{"max_healthy_delay_ms", r.MaxHealthyDelay, expect.MaxHealthyDelay},
 		{"max_bulk_delay_ms", r.MaxBulkDelay, expect.MaxBulkDelay},
 	} {
-		if check.limit != nil && (check.actual == Infinite || check.actual > toMilliseconds(*check.limit)) {
-			fail("%s is %v, expected at most %v", check.name, check.actual, toMilliseconds(*check.limit))
+		if check.limit != nil && (check.actual == Infinite || check.actual > ToMilliseconds(*check.limit)) {
+			fail("%s is %v, expected at most %v", check.name, check.actual, ToMilliseconds(*check.limit))
 		}
 	}
 	if limit := expect.MaxRobotAmplification; limit != nil && r.RobotAmplification > *limit {
@@ -71,6 +73,11 @@ func (r *Report) PrintSummary(output io.Writer) {
 	fmt.Fprintf(output, "broadcast p99 %v ms; longest healthy delay %v ms, for bulk %v ms\n", r.BroadcastP99, r.MaxHealthyDelay, r.MaxBulkDelay)
 	fmt.Fprintf(output, "amplification %v, robots %v, WAN %v; CPU of nodes %.2f s, of the machine %.2f s\n",
 		r.Amplification, r.RobotAmplification, r.WANAmplification, r.CPUSeconds, r.MachineCPUSeconds)
+	if len(r.Machines) > 1 {
+		busiest := slices.MaxFunc(r.Machines, func(a, b Machine) int { return cmp.Compare(a.Load+a.Steal, b.Load+b.Steal) })
+		fmt.Fprintf(output, "%d machines; the busiest, %d, had CPU load %.2f and steal %.2f, and ran timers up to %v ms late\n",
+			len(r.Machines), busiest.Index, busiest.Load, busiest.Steal, busiest.MaxTimerLag)
+	}
 	r.PrintFailures(output)
 	fmt.Fprintf(output, "closure_p99_ms=%v deliveries_per_cpu_s=%.0f violations=%d\n", r.ClosureP99, r.DeliveriesPerCPUSecond, r.Violations)
 }

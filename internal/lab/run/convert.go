@@ -12,7 +12,7 @@ import (
 )
 
 // converter turns answers of the API into observations. It relies on what
-// inspectFleet verifies: that a member's index is its offset within its site.
+// verifyIndexes verifies: that a member's index is its offset within its site.
 type converter struct {
 	scenario                 *scenario.Scenario
 	nodeIndexes, siteIndexes map[string]int

@@ -3,7 +3,9 @@ package run
 import (
 	"context"
 	"fmt"
+	"slices"
 
+	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/lab/checker"
 	"github.com/kernwick/kernwick/internal/lab/cluster"
 	"github.com/kernwick/kernwick/internal/lab/load"
@@ -32,39 +34,34 @@ func (f processFleet) AuditDisk(node int, done func(checker.Audit, error)) {
 	startCall(f.loop, func() (checker.Audit, error) { return load.ConvertAudit(f.cluster.AuditDisk(node)) }, done)
 }
 
-// inspectFleet returns the voters of each site, and verifies that each member's index is its offset within its site.
-func inspectFleet(ctx context.Context, manifest *cluster.Manifest, names *converter) ([][]int, error) {
+// listVoters returns the voters of each site.
+func listVoters(ctx context.Context, gateways *client.Client, names *converter) ([][]int, error) {
+	list, err := gateways.ListSites(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("list the sites: %w", err)
+	}
 	voters := make([][]int, len(names.scenario.Sites))
-	for index := range voters {
-		var err error
-		if voters[index], err = inspectSite(ctx, manifest, names, &names.scenario.Sites[index]); err != nil {
-			return nil, fmt.Errorf("inspect site %s: %w", names.scenario.Sites[index].Name, err)
+	for _, site := range list.Sites {
+		for _, voter := range site.Voters {
+			voters[names.siteIndexes[site.Name]] = append(voters[names.siteIndexes[site.Name]], names.nodeIndexes[voter.Name])
 		}
+	}
+	if index := slices.IndexFunc(voters, func(nodes []int) bool { return len(nodes) == 0 }); index >= 0 {
+		return nil, fmt.Errorf("the API lists no voter of site %s", names.scenario.Sites[index].Name)
 	}
 	return voters, nil
 }
 
-func inspectSite(ctx context.Context, manifest *cluster.Manifest, names *converter, site *scenario.Site) (voters []int, err error) {
-	gateways, err := manifest.NewClient(site.Name)
-	if err != nil {
-		return nil, err
-	}
-	defer gateways.Close()
+// verifyIndexes verifies that the index of each member of site is its offset within the site.
+func verifyIndexes(ctx context.Context, gateways *client.Client, names *converter, site *scenario.Site) error {
 	list, err := gateways.ListMembers(ctx, "site="+site.Name)
 	if err != nil {
-		return nil, err
+		return fmt.Errorf("list the members of site %s: %w", site.Name, err)
 	}
 	for _, member := range list.Members {
 		if expected := names.nodeIndexes[member.Name] - site.FirstNode; member.Index != expected {
-			return nil, fmt.Errorf("member %s has index %d, expected %d", member.Name, member.Index, expected)
+			return fmt.Errorf("member %s has index %d, expected %d", member.Name, member.Index, expected)
 		}
 	}
-	health, err := gateways.GetSite(ctx, site.Name)
-	if err != nil {
-		return nil, err
-	}
-	for _, voter := range health.Voters {
-		voters = append(voters, names.nodeIndexes[voter.Name])
-	}
-	return voters, nil
+	return nil
 }

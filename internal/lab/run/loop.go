@@ -14,12 +14,20 @@ type eventLoop struct {
 	mutex     sync.Mutex
 	// workers counts the goroutines that make blocking calls.
 	workers sync.WaitGroup
+	// maxTimerLag is the longest time by which a scheduled callback was late.
+	maxTimerLag time.Duration
 }
 
 func (l *eventLoop) Now() time.Duration { return time.Since(l.startedAt) }
 
 func (l *eventLoop) Schedule(at time.Duration, run func()) {
-	time.AfterFunc(at-l.Now(), func() { l.post(run) })
+	at = max(at, l.Now())
+	time.AfterFunc(at-l.Now(), func() {
+		l.post(func() {
+			l.maxTimerLag = max(l.maxTimerLag, l.Now()-at)
+			run()
+		})
+	})
 }
 
 // post runs a callback of the driver, unless the run has ended.

@@ -1,73 +1,91 @@
-// Package run runs a scenario on real processes, through the public API, and checks it.
+// Package run runs a scenario on real processes, through the public API, and records what happens.
 package run
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"runtime"
-	"sync"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/lab/application"
 	"github.com/kernwick/kernwick/internal/lab/checker"
 	"github.com/kernwick/kernwick/internal/lab/cluster"
 	"github.com/kernwick/kernwick/internal/lab/load"
+	"github.com/kernwick/kernwick/internal/lab/record"
 	"github.com/kernwick/kernwick/internal/lab/report"
 	"github.com/kernwick/kernwick/internal/lab/scenario"
 )
 
-// progressInterval separates two lines of progress.
-const progressInterval = 5 * time.Second
+const (
+	// progressInterval separates two lines of progress.
+	progressInterval = 5 * time.Second
+	// barrierMargin is how long after the last arrival at a barrier every machine has seen it.
+	barrierMargin = 5 * time.Second
+	// barrierTimeout is how long after the end of a phase a machine counts as failed.
+	barrierTimeout = 20 * time.Second
+)
 
-// execution is one run on a started cluster.
+// execution is this machine's part of one run.
 type execution struct {
 	scenario *scenario.Scenario
 	plan     *scenario.Plan
+	options  cluster.Options
 	cluster  *cluster.Cluster
+	share    load.Share
 	progress io.Writer
+	// barriers is nil on a single machine.
+	barriers         *barriers
+	hasMissedBarrier bool
+	loop             *eventLoop
+	// agreedStart is the wall time at which the loop's clock is zero. It is the same on every machine.
+	agreedStart time.Time
 
-	records *checker.Records
-	// loadErr reports the faults that could not be injected.
-	loadErr error
-	// startUsage and drainedUsage enclose the time whose CPU counts.
+	// startTime is how long this machine's nodes took to become ready.
+	startTime time.Duration
+	records   *checker.Records
+	// errs has the faults that could not be injected, and the barriers that a machine missed.
+	errs []error
+	// startUsage and drainedUsage enclose the time whose CPU counts, and readings covers it.
 	startUsage, drainedUsage cluster.Usage
+	readings                 []machineReading
+	maxTimerLag              time.Duration
+	isDrained                bool
 }
 
-// Execute starts the fleet, applies the scenario, stops the fleet and checks the
-// records. It writes progress lines to progress. The fleet is also stopped if ctx ends.
+// Execute runs a scenario on one machine, and checks it. It writes progress lines to progress.
 func Execute(ctx context.Context, s *scenario.Scenario, options cluster.Options, progress io.Writer) (*report.Report, error) {
 	if count := options.Machines.GetCount(); count > 1 {
-		return nil, fmt.Errorf("--machines lists %d machines, but a run checks the nodes of one machine", count)
+		return nil, fmt.Errorf("--machines lists %d machines, so the run needs --record, and `kernwick lab merge` writes its report", count)
 	}
+	recorded, err := Record(ctx, s, options, progress)
+	if err != nil {
+		return nil, err
+	}
+	return recorded.Check(s)
+}
+
+// Record starts this machine's nodes, applies its share of the scenario in step with the
+// other machines, stops the nodes and returns what it saw. They are also stopped if ctx ends.
+func Record(ctx context.Context, s *scenario.Scenario, options cluster.Options, progress io.Writer) (*record.Record, error) {
 	startedAt := time.Now()
-	fmt.Fprintf(progress, "starting %d nodes in %s\n", len(s.Nodes), options.Directory)
+	fmt.Fprintf(progress, "starting a fleet of %d nodes in %s\n", len(s.Nodes), options.Directory)
 	fleet, err := cluster.Start(ctx, s, options)
 	if err != nil {
 		return nil, err
 	}
-	fmt.Fprintf(progress, "ready after %.1f s; publishing for %v\n", time.Since(startedAt).Seconds(), s.Duration)
-	e := &execution{scenario: s, plan: s.BuildPlan(), cluster: fleet, progress: progress}
+	e := &execution{scenario: s, plan: s.BuildPlan(), options: options, cluster: fleet, progress: progress, startTime: time.Since(startedAt)}
+	fmt.Fprintf(progress, "ready after %.1f s with %d processes\n", e.startTime.Seconds(), fleet.ProcessCount())
+	for _, machine := range options.Machines.AssignSites(s) {
+		e.share.IsRemoteSite = append(e.share.IsRemoteSite, machine != options.Machines.Index)
+	}
+	for node := range s.Nodes {
+		e.share.IsRemoteNode = append(e.share.IsRemoteNode, !fleet.IsLocal(node))
+	}
 	if err := errors.Join(e.applyLoad(ctx), fleet.Stop()); err != nil {
 		return nil, err
 	}
-	check := checker.CheckRecords(s, e.plan, e.records)
-	logErr := e.checkApplicationLogs(check)
-	for _, detail := range fleet.ListViolations() {
-		check.Violations.Add(checker.RuleLimitExceeded, "%s", detail)
-	}
-	for _, detail := range fleet.ListCrashes() {
-		check.Violations.Add(checker.RuleCrash, "%s", detail)
-	}
-	usage := fleet.GetUsage()
-	return report.Build(&report.Run{
-		Scenario: s, Plan: e.plan, Timeline: &e.records.Timeline, Checker: check, Err: errors.Join(e.loadErr, logErr),
-		CPU: e.drainedUsage.CPU - e.startUsage.CPU, EmulatorCPU: e.drainedUsage.EmulatorCPU - e.startUsage.EmulatorCPU,
-		MachineCPU:  e.drainedUsage.MachineCPU - e.startUsage.MachineCPU,
-		MaxRSSBytes: usage.MaxRSSBytes, MaxPrivateBytes: usage.MaxPrivateBytes, Counters: usage.Counters,
-		ProcessCount: fleet.ProcessCount(), MachineCount: 1, NodesPerProcess: max(1, options.NodesPerProcess), Disk: report.DiskReal,
-	}), nil
+	return e.buildRecord(), nil
 }
 
 // applyLoad runs the load driver to its end, or until ctx ends.
@@ -80,20 +98,26 @@ func (e *execution) applyLoad(ctx context.Context) error {
 		return err
 	}
 	defer api.close()
-	voters, err := inspectFleet(ctx, &e.cluster.Manifest, api.converter)
+	hooks := load.Hooks{HandleDrained: e.handleDrained, HandleFinished: func(records *checker.Records, err error) {
+		e.records, e.errs = records, append(e.errs, err)
+		stopLoop()
+	}}
+	if e.options.Machines.GetCount() > 1 {
+		if e.barriers, err = newBarriers(e.scenario, &e.cluster.Manifest, e.options.Machines); err != nil {
+			return err
+		}
+		defer e.barriers.gateways.Close()
+		hooks.WaitForMachines = e.waitForMachines
+	}
+	e.loop = loop
+	voters, err := e.waitForStart(ctx, api.converter)
 	if err != nil {
 		return err
 	}
-	e.startUsage, loop.startedAt = e.cluster.GetUsage(), time.Now()
 	loop.post(func() {
-		environment := load.Environment{Clock: loop, API: api, Fleet: processFleet{loop, e.cluster}, Voters: voters}
-		e.scheduleProgress(loop, load.Start(environment, e.scenario, e.plan, load.Hooks{
-			HandleDrained: func() { e.drainedUsage = e.cluster.GetUsage() },
-			HandleFinished: func(records *checker.Records, err error) {
-				e.records, e.loadErr = records, err
-				stopLoop()
-			},
-		}))
+		environment := load.Environment{Clock: loop, API: api, Fleet: processFleet{loop, e.cluster}, Share: e.share, Voters: voters}
+		e.scheduleProgress(load.Start(environment, e.scenario, e.plan, hooks))
+		e.measureMachine()
 	})
 	<-loopCtx.Done()
 	loop.wait()
@@ -103,31 +127,120 @@ func (e *execution) applyLoad(ctx context.Context) error {
 	return nil
 }
 
-func (e *execution) scheduleProgress(loop *eventLoop, driver *load.Driver) {
-	loop.Schedule(loop.Now().Truncate(progressInterval)+progressInterval, func() {
-		total := len(e.plan.Publishes)
-		fmt.Fprintf(e.progress, "%4.0f s: %d of %d messages settled\n", loop.Now().Seconds(), total-driver.CountUnsettled(), total)
-		e.scheduleProgress(loop, driver)
+// waitForStart returns the voters of each site when the publish phase starts, and sets the loop's clock.
+func (e *execution) waitForStart(ctx context.Context, names *converter) (voters [][]int, err error) {
+	timeout := cmp.Or(e.options.StartTimeout, cluster.DefaultStartTimeout)
+	deadline := time.Now().Add(timeout)
+	ctx, cancel := context.WithDeadlineCause(ctx, deadline, fmt.Errorf("--start-timeout %s has passed", timeout))
+	defer cancel()
+	if voters, err = e.inspectFleet(ctx, names); err != nil {
+		return nil, err
+	}
+	if e.barriers == nil {
+		e.startUsage, e.loop.startedAt = e.cluster.GetUsage(), time.Now()
+		return voters, nil
+	}
+	lastArrival, err := e.barriers.wait(ctx, barrierReady, deadline)
+	if err != nil {
+		return nil, err
+	}
+	e.agreedStart = lastArrival.Add(barrierMargin)
+	now := time.Now()
+	e.loop.startedAt = now.Add(e.agreedStart.Sub(now))
+	fmt.Fprintf(e.progress, "every machine is ready; publishing starts in %.1f s\n", -e.loop.Now().Seconds())
+	if e.loop.Now() > 0 {
+		return nil, fmt.Errorf("the agreed start was %v ago: the machines' clocks must agree", e.loop.Now())
+	}
+	// Reading the usage of every process takes a moment, which must not delay the first publish.
+	sleep(e.loop.ctx, -e.loop.Now()-time.Second)
+	e.startUsage = e.cluster.GetUsage()
+	sleep(e.loop.ctx, -e.loop.Now())
+	return voters, nil
+}
+
+// inspectFleet verifies this machine's sites, and returns the voters of all sites.
+func (e *execution) inspectFleet(ctx context.Context, names *converter) ([][]int, error) {
+	nearestSite := 0
+	for index := range e.scenario.Sites {
+		if e.share.HasSite(index) {
+			if err := e.inspectSite(ctx, names, &e.scenario.Sites[index]); err != nil {
+				return nil, err
+			}
+			nearestSite = index
+		}
+	}
+	gateways, err := e.cluster.NewClient(e.scenario.Sites[nearestSite].Name)
+	if err != nil {
+		return nil, err
+	}
+	defer gateways.Close()
+	var voters [][]int
+	err = retry(ctx, func() (err error) {
+		voters, err = listVoters(ctx, gateways, names)
+		return err
+	})
+	return voters, err
+}
+
+func (e *execution) inspectSite(ctx context.Context, names *converter, site *scenario.Site) error {
+	gateways, err := e.cluster.NewClient(site.Name)
+	if err != nil {
+		return err
+	}
+	defer gateways.Close()
+	if e.barriers != nil {
+		if err := probeSite(ctx, gateways, site.Name); err != nil {
+			return err
+		}
+	}
+	return retry(ctx, func() error { return verifyIndexes(ctx, gateways, names, site) })
+}
+
+// waitForMachines goes on after a failure too, so that this machine still writes its record.
+func (e *execution) waitForMachines(barrier load.Barrier, next func()) {
+	deadline := e.loop.startedAt.Add(e.scenario.Duration + e.scenario.Drain + barrierTimeout)
+	if barrier == load.BarrierReviewed {
+		deadline = time.Now().Add(load.MaxReviewTime + barrierTimeout)
+	}
+	if e.hasMissedBarrier {
+		next()
+		return
+	}
+	e.loop.startAction(func() error {
+		lastArrival, err := e.barriers.wait(e.loop.ctx, barrier, deadline)
+		if err == nil && barrier == load.BarrierReviewed {
+			// The gateways that hold the barrier must run until every machine has read it.
+			sleep(e.loop.ctx, time.Until(lastArrival.Add(barrierMargin)))
+		}
+		return err
+	}, func(err error) {
+		e.errs, e.hasMissedBarrier = append(e.errs, err), err != nil
+		next()
 	})
 }
 
-// checkApplicationLogs streams every node's log through the checker, on all cores.
-func (e *execution) checkApplicationLogs(check *checker.Checker) error {
-	errs := make([]error, len(e.cluster.Nodes))
-	var workers sync.WaitGroup
-	workerCount := runtime.GOMAXPROCS(0)
-	for first := range workerCount {
-		workers.Go(func() {
-			for node := first; node < len(errs); node += workerCount {
-				device := check.CheckDevice(node)
-				errs[node] = application.ReadLog(e.cluster.Nodes[node].ApplicationLog, func(record *application.Record) error {
-					device.CheckHandoff(load.ConvertRecord(record))
-					return nil
-				})
-				device.Finish()
-			}
-		})
+func (e *execution) handleDrained() {
+	e.drainedUsage, e.readings, e.isDrained = e.cluster.GetUsage(), append(e.readings, readMachine()), true
+	e.maxTimerLag = e.loop.maxTimerLag
+}
+
+// measureMachine takes a reading each second, until the end of the drain.
+func (e *execution) measureMachine() {
+	if !e.isDrained {
+		e.readings = append(e.readings, readMachine())
+		e.loop.Schedule(e.loop.Now().Truncate(time.Second)+time.Second, e.measureMachine)
 	}
-	workers.Wait()
-	return errors.Join(errs...)
+}
+
+func (e *execution) scheduleProgress(driver *load.Driver) {
+	e.loop.Schedule(e.loop.Now().Truncate(progressInterval)+progressInterval, func() {
+		settledCount, totalCount := driver.CountSettled()
+		fmt.Fprintf(e.progress, "%4.0f s: %d of %d messages settled", e.loop.Now().Seconds(), settledCount, totalCount)
+		if !e.isDrained {
+			recent := describeLoad(e.readings[max(0, len(e.readings)-1-int(progressInterval/time.Second)):])
+			fmt.Fprintf(e.progress, "; CPU load %.2f, steal %.2f", recent.Load, recent.Steal)
+		}
+		fmt.Fprintln(e.progress)
+		e.scheduleProgress(driver)
+	})
 }

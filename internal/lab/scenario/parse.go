@@ -41,6 +41,7 @@ func Load(path string) (*Scenario, error) {
 	if err != nil {
 		return nil, fmt.Errorf("scenario %s: %w", path, err)
 	}
+	scenario.Source = data
 	return scenario, nil
 }
 

@@ -19,7 +19,9 @@ const (
 
 // Scenario is a parsed and validated scenario file.
 type Scenario struct {
-	Seed uint64
+	// Source is the text that Load read.
+	Source []byte
+	Seed   uint64
 	// Duration is the length of the publish phase.
 	Duration time.Duration
 	// Drain is the longest wait afterwards for states to settle.

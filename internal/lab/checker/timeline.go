@@ -1,0 +1,43 @@
+package checker
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// Merge adds what another machine did. The merged timeline ends when the first machine stopped.
+func (t *Timeline) Merge(other *Timeline) {
+	if t.Voters == nil {
+		t.Voters, t.End = other.Voters, other.End
+	}
+	t.End = min(t.End, other.End)
+	t.Faults, t.Moves, t.Audits = append(t.Faults, other.Faults...), append(t.Moves, other.Moves...), append(t.Audits, other.Audits...)
+	slices.SortStableFunc(t.Faults, func(a, b Fault) int { return cmp.Compare(a.Start, b.Start) })
+	slices.SortStableFunc(t.Moves, func(a, b Move) int { return cmp.Compare(a.Start, b.Start) })
+}
+
+// Widen returns a timeline whose statements hold on every clock that is within tolerance of the one that recorded them.
+func (t *Timeline) Widen(tolerance time.Duration) *Timeline {
+	shift := func(at *time.Duration, offset time.Duration) {
+		if *at != Never {
+			*at += offset
+		}
+	}
+	widened := &Timeline{Voters: t.Voters, Faults: slices.Clone(t.Faults), Moves: slices.Clone(t.Moves), Audits: slices.Clone(t.Audits), End: t.End}
+	for index := range widened.Faults {
+		fault := &widened.Faults[index]
+		shift(&fault.Start, -tolerance)
+		shift(&fault.AppliedAt, tolerance)
+		shift(&fault.UndoneAt, -tolerance)
+		shift(&fault.End, tolerance)
+	}
+	for index := range widened.Moves {
+		shift(&widened.Moves[index].Start, -tolerance)
+		shift(&widened.Moves[index].End, tolerance)
+	}
+	for index := range widened.Audits {
+		shift(&widened.Audits[index].End, -tolerance)
+	}
+	return widened
+}

@@ -1,0 +1,80 @@
+package run
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/lab/application"
+	"github.com/kernwick/kernwick/internal/lab/checker"
+	"github.com/kernwick/kernwick/internal/lab/emulator"
+	"github.com/kernwick/kernwick/internal/lab/load"
+	"github.com/kernwick/kernwick/internal/lab/record"
+	"github.com/kernwick/kernwick/internal/lab/report"
+)
+
+// buildRecord needs a stopped cluster.
+func (e *execution) buildRecord() *record.Record {
+	usage, start, drained := e.cluster.GetUsage(), &e.startUsage, &e.drainedUsage
+	recorded := &record.Record{Messages: e.records.Messages, Header: record.Header{
+		Scenario: e.scenario.Source, Seed: e.scenario.Seed, StartedAt: e.agreedStart, Timeline: e.records.Timeline,
+		MachineCount: e.options.Machines.GetCount(), NodesPerProcess: max(1, e.options.NodesPerProcess),
+		CPU: drained.CPU - start.CPU, EmulatorCPU: drained.EmulatorCPU - start.EmulatorCPU, MachineCPU: drained.MachineCPU - start.MachineCPU,
+		MaxRSSBytes: usage.MaxRSSBytes, MaxPrivateBytes: usage.MaxPrivateBytes, Counters: map[int]emulator.Counters{},
+	}}
+	var nodes []int
+	for node, counters := range usage.Counters {
+		if e.share.HasNode(node) {
+			nodes, recorded.Counters[node] = append(nodes, node), counters
+		}
+	}
+	var logErr error
+	recorded.Logs, logErr = record.CollectLogs(e.scenario, e.plan, nodes, e.readLog)
+	e.errs = append(e.errs, logErr)
+
+	faultLag := measureFaultLag(e.records.Faults)
+	recorded.Machine = describeLoad(e.readings)
+	machine := &recorded.Machine
+	machine.Index, machine.NodeCount, machine.ProcessCount = e.options.Machines.Index, len(nodes), e.cluster.ProcessCount()
+	machine.StartSeconds, machine.NodeCPU = e.startTime.Round(time.Millisecond).Seconds(), recorded.CPU.Round(time.Millisecond).Seconds()
+	machine.MaxTimerLag, machine.MaxFaultLag = report.ToMilliseconds(e.maxTimerLag), report.ToMilliseconds(faultLag)
+
+	violations := &checker.Violations{}
+	if recorded.MachineCount > 1 {
+		violations = recorded.Condense(e.scenario, e.plan)
+		if faultLag > checker.MaxFaultLag {
+			e.errs = append(e.errs, fmt.Errorf("a fault was %v late, and latencies are true only up to %v", faultLag, checker.MaxFaultLag))
+		}
+	}
+	for _, detail := range e.cluster.ListViolations() {
+		violations.Add(checker.RuleLimitExceeded, "%s", detail)
+	}
+	for _, detail := range e.cluster.ListCrashes() {
+		violations.Add(checker.RuleCrash, "%s", detail)
+	}
+	recorded.Findings = violations.ListFindings()
+	if err := errors.Join(e.errs...); err != nil {
+		recorded.Errors = strings.Split(err.Error(), "\n")
+	}
+	return recorded
+}
+
+func (e *execution) readLog(node int, visit func(checker.Handoff)) error {
+	return application.ReadLog(e.cluster.Nodes[node].ApplicationLog, func(line *application.Record) error {
+		if !isLabSender(line.Sender) {
+			visit(load.ConvertRecord(line))
+		}
+		return nil
+	})
+}
+
+// measureFaultLag returns the longest time by which a fault started or ended later than planned.
+func measureFaultLag(faults []checker.Fault) (lag time.Duration) {
+	for _, fault := range faults {
+		if lag = max(lag, fault.Start-fault.Planned.Start); fault.End != checker.Never {
+			lag = max(lag, fault.End-fault.Planned.End)
+		}
+	}
+	return lag
+}
