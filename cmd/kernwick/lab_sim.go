@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kernwick/kernwick/internal/lab/report"
+	"github.com/kernwick/kernwick/internal/lab/run"
 	"github.com/kernwick/kernwick/internal/lab/sim"
 )
 
@@ -85,6 +86,7 @@ func (f *simFlags) executeRun(command *cobra.Command, arguments []string) (*repo
 	if err != nil {
 		return nil, err
 	}
+	f.options.ReadCPU = run.ReadOwnCPU
 	return sim.Execute(command.Context(), loaded, f.options)
 }
 

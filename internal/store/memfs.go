@@ -129,7 +129,7 @@ func (m *MemFS) Size() (total int64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, inode := range m.entries {
-		total += int64(len(inode.data))
+		total += int64(inode.data.size)
 	}
 	return total
 }
@@ -218,46 +218,6 @@ func (m *MemFS) SyncDirectory() error {
 // Close implements FS. The directory stays usable.
 func (m *MemFS) Close() error { return nil }
 
-// memInode is the content of a file in the page cache and on the disk.
-type memInode struct {
-	data, durable []byte
-	// dirty lists the unsynced writes.
-	dirty []span
-}
-
-type span struct{ start, end int }
-
-func (n *memInode) clone() *memInode {
-	return &memInode{data: slices.Clone(n.data), durable: slices.Clone(n.durable), dirty: slices.Clone(n.dirty)}
-}
-
-// writeBack applies to disk each dirty sector for which survives returns true.
-func (n *memInode) writeBack(disk []byte, survives func() bool) []byte {
-	for _, write := range n.dirty {
-		for start := write.start / sectorBytes * sectorBytes; start < write.end; start += sectorBytes {
-			if survives() {
-				disk = overwrite(disk, start, n.data[start:min(start+sectorBytes, len(n.data))])
-			}
-		}
-	}
-	return disk
-}
-
-func (n *memInode) crash(survives func() bool) *memInode {
-	disk := n.writeBack(slices.Clone(n.durable), survives)
-	if survives() {
-		disk = overwrite(disk, len(n.data), nil) // The new length was written without its data.
-	}
-	return &memInode{data: disk, durable: slices.Clone(disk)}
-}
-
-// overwrite copies data to offset, extending content with zeros as needed.
-func overwrite(content []byte, offset int, data []byte) []byte {
-	content = append(content, make([]byte, max(0, offset+len(data)-len(content)))...)
-	copy(content[offset:], data)
-	return content
-}
-
 type memFile struct {
 	fs       *MemFS
 	name     string
@@ -271,7 +231,7 @@ func (f *memFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	if f.isClosed {
 		return 0, newPathError("read", f.name, fs.ErrClosed)
 	}
-	count := copy(buffer, f.inode.data[min(int(offset), len(f.inode.data)):])
+	count := f.inode.data.read(buffer, int(offset))
 	if count < len(buffer) {
 		return count, io.EOF
 	}
@@ -287,7 +247,7 @@ func (f *memFile) WriteAt(data []byte, offset int64) (count int, err error) {
 	if f.fs.writeErr != nil {
 		data, err = data[:len(data)/2], newPathError(OperationWrite, f.name, f.fs.writeErr)
 	}
-	f.inode.data = overwrite(f.inode.data, int(offset), data)
+	f.inode.data.write(data, int(offset))
 	f.inode.dirty = append(f.inode.dirty, span{int(offset), int(offset) + len(data)})
 	return len(data), err
 }
@@ -295,7 +255,7 @@ func (f *memFile) WriteAt(data []byte, offset int64) (count int, err error) {
 func (f *memFile) Size() (int64, error) {
 	f.fs.mutex.Lock()
 	defer f.fs.mutex.Unlock()
-	return int64(len(f.inode.data)), nil
+	return int64(f.inode.data.size), nil
 }
 
 func (f *memFile) Sync() error {
@@ -305,7 +265,7 @@ func (f *memFile) Sync() error {
 	if f.fs.syncErr != nil {
 		return newPathError(OperationSync, f.name, f.fs.syncErr)
 	}
-	f.inode.durable = f.inode.writeBack(f.inode.durable, func() bool { return true })
+	f.inode.writeBack(&f.inode.durable, func() bool { return true })
 	return nil
 }
 

@@ -43,7 +43,7 @@ func TestCorrectRunsHaveNoViolation(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			alter(f)
-			if details := f.check().Violations.ListDetails(); len(details) > 0 {
+			if details := append(f.check().Violations.ListDetails(), f.checkCondensed().Violations.ListDetails()...); len(details) > 0 {
 				t.Error(strings.Join(details, "\n"))
 			}
 		})
@@ -63,6 +63,9 @@ func checkDefects(t *testing.T, defects []defect) {
 			planted.alter(f)
 			if violations := &f.check().Violations; violations.GetCounts()[planted.rule] == 0 {
 				t.Errorf("expected a violation of %q, found %q", planted.rule, violations.ListDetails())
+			}
+			if violations := &f.checkCondensed().Violations; violations.GetCounts()[planted.rule] == 0 {
+				t.Errorf("expected a violation of %q in the condensed record, found %q", planted.rule, violations.ListDetails())
 			}
 		})
 	}

@@ -137,6 +137,24 @@ func (f *fixture) expireLast() {
 	f.logs[robotC][2] = newGap(3, 3)
 }
 
+// checkCondensed checks the run as a merge of several machines would.
+func (f *fixture) checkCondensed() *Checker {
+	for _, fault := range f.Faults {
+		planned := scenario.Fault{Action: fault.Action, At: fault.Start}
+		if fault.End != Never {
+			planned.For = fault.End - fault.Start
+		}
+		f.plan.Faults = append(f.plan.Faults, scenario.FaultEvent{Fault: planned, Nodes: fault.Nodes, Sites: fault.Sites})
+	}
+	condenser := NewCondenser(f.scenario, f.plan, f.Voters)
+	for index, record := range f.Messages {
+		f.Messages[index] = condenser.Condense(record)
+	}
+	c := f.check()
+	c.Violations.AddFindings(condenser.GetViolations().ListFindings())
+	return c
+}
+
 func (f *fixture) check() *Checker {
 	c := CheckRecords(f.scenario, f.plan, &f.Records)
 	for node := range f.scenario.Nodes {

@@ -35,7 +35,8 @@ type Run struct {
 
 	ProcessCount, MachineCount, NodesPerProcess int
 	Disk                                        Disk
-	// Machines is empty for a simulation.
+	// Work is set for a simulation, and Machines otherwise.
+	Work     *Work
 	Machines []Machine
 }
 
@@ -53,7 +54,7 @@ func Build(run *Run) *Report {
 		MaxRSSBytes:       run.MaxRSSBytes, MaxPrivateBytes: run.MaxPrivateBytes,
 		PendingAfterDrain: totals.Pending, Refusals: totals.Refusals,
 		NodeCount: len(run.Scenario.Nodes), ProcessCount: run.ProcessCount, MachineCount: run.MachineCount,
-		NodesPerProcess: run.NodesPerProcess, Disk: run.Disk, Machines: run.Machines,
+		NodesPerProcess: run.NodesPerProcess, Disk: run.Disk, Machines: run.Machines, CostPerDelivery: run.Work.computeCost(totals.Deliveries),
 		Evidence: Evidence{totals.Observations, totals.Clearances, totals.ClearAnswers, totals.Audits, totals.AuditedDeliveries},
 		Traffic:  map[string]Latencies{}, Faults: run.listFaults(), Series: run.buildSeries(samples),
 	}

@@ -49,6 +49,8 @@ type Report struct {
 	EmulatorCPUSeconds     float64 `json:"emulator_cpu_s"`
 	EmulatorCPUShare       float64 `json:"emulator_cpu_share"`
 
+	CostPerDelivery *Cost `json:"cost_per_delivery,omitempty"`
+
 	RobotAmplification        float64           `json:"robot_amplification"`
 	Amplification             float64           `json:"amplification"`
 	WANAmplification          float64           `json:"wan_amplification"`

@@ -73,6 +73,10 @@ func (r *Report) PrintSummary(output io.Writer) {
 	fmt.Fprintf(output, "broadcast p99 %v ms; longest healthy delay %v ms, for bulk %v ms\n", r.BroadcastP99, r.MaxHealthyDelay, r.MaxBulkDelay)
 	fmt.Fprintf(output, "amplification %v, robots %v, WAN %v; CPU of nodes %.2f s, of the machine %.2f s\n",
 		r.Amplification, r.RobotAmplification, r.WANAmplification, r.CPUSeconds, r.MachineCPUSeconds)
+	if cost := r.CostPerDelivery; cost != nil {
+		fmt.Fprintf(output, "per delivery: %v datagrams, %.0f bytes (%.2f on the WAN), %v wake-ups, %v syncs, %.1f us of simulator CPU\n",
+			cost.Datagrams, cost.Bytes, cost.WANBytes, cost.Wakeups, cost.Syncs, cost.CPUMicroseconds)
+	}
 	if len(r.Machines) > 1 {
 		busiest := slices.MaxFunc(r.Machines, func(a, b Machine) int { return cmp.Compare(a.Load+a.Steal, b.Load+b.Steal) })
 		fmt.Fprintf(output, "%d machines; the busiest, %d, had CPU load %.2f and steal %.2f, and ran timers up to %v ms late\n",

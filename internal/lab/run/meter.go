@@ -20,9 +20,8 @@ const tickDuration = 10 * time.Millisecond
 type machineReading struct {
 	// The ticks are summed over all cores.
 	busyTicks, stealTicks, ioWaitTicks, totalTicks uint64
-	// driverTicks is the CPU time of this process.
-	driverTicks                      uint64
-	droppedDatagrams, availableBytes uint64
+	driverCPU                                      time.Duration
+	droppedDatagrams, availableBytes               uint64
 }
 
 func readMachine() (reading machineReading) {
@@ -31,12 +30,8 @@ func readMachine() (reading machineReading) {
 	reading.busyTicks = user + nice + system + irq + softIRQ
 	reading.totalTicks = reading.busyTicks + idle + reading.ioWaitTicks + reading.stealTicks
 
-	const userTimeField, systemTimeField = 11, 12 // They count from the field after the command's name.
-	process := readProcFile("self/stat")
-	fields := strings.Fields(process[strings.LastIndex(process, ")")+1:])
-	reading.driverTicks = parseField(fields, userTimeField) + parseField(fields, systemTimeField)
-
-	fields = strings.Fields(readProcFile("meminfo"))
+	reading.driverCPU = ReadOwnCPU()
+	fields := strings.Fields(readProcFile("meminfo"))
 	reading.availableBytes = parseField(fields, slices.Index(fields, "MemAvailable:")+1) << 10
 
 	// A line of names precedes the line of their values, and both start with the protocol.
@@ -44,6 +39,14 @@ func readMachine() (reading machineReading) {
 	names, values, _ := strings.Cut(udp, "Udp:")
 	reading.droppedDatagrams = parseField(strings.Fields(values), slices.Index(strings.Fields(names), "RcvbufErrors"))
 	return reading
+}
+
+// ReadOwnCPU returns the user and system time of this process, or 0 without /proc.
+func ReadOwnCPU() time.Duration {
+	const userTimeField, systemTimeField = 11, 12 // They count from the field after the command's name.
+	process := readProcFile("self/stat")
+	fields := strings.Fields(process[strings.LastIndex(process, ")")+1:])
+	return time.Duration(parseField(fields, userTimeField)+parseField(fields, systemTimeField)) * tickDuration
 }
 
 func readProcFile(name string) string {
@@ -67,7 +70,7 @@ func describeLoad(readings []machineReading) report.Machine {
 	machine := report.Machine{
 		CoreCount: runtime.NumCPU(), Load: getShare(last.busyTicks - first.busyTicks), Steal: getShare(last.stealTicks - first.stealTicks),
 		IOWait:           getShare(max(last.ioWaitTicks, first.ioWaitTicks) - first.ioWaitTicks), // The kernel's count can decrease.
-		DriverCPU:        (time.Duration(last.driverTicks-first.driverTicks) * tickDuration).Seconds(),
+		DriverCPU:        (last.driverCPU - first.driverCPU).Seconds(),
 		DroppedDatagrams: last.droppedDatagrams - first.droppedDatagrams, MinAvailableBytes: first.availableBytes,
 	}
 	for index, reading := range readings[1:] {

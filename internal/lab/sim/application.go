@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"time"
+	"unique"
 
 	"github.com/kernwick/kernwick/internal/inbox"
 	"github.com/kernwick/kernwick/internal/lab/checker"
@@ -18,7 +19,8 @@ const commitDelay = time.Second
 // application does what the lab's real application does: it logs each entry,
 // and recovers its cursor from that log, which no fault alters.
 type application struct {
-	log               []*checker.Handoff
+	// The logs share equal lines, so that a delivery costs one pointer.
+	log               []unique.Handle[checker.Handoff]
 	cursor            inbox.Cursor
 	isCommitScheduled bool
 	// isDisabled leaves the inbox to a script.
@@ -49,7 +51,7 @@ func (a *application) readEntries(p *process) {
 		} else if err != nil {
 			panic(fmt.Errorf("read the payload of %s: %w", entry.ID(), err))
 		}
-		a.log = append(a.log, p.node.sim.internHandoff(handoff))
+		a.log = append(a.log, unique.Make(handoff))
 		a.cursor[handoff.Sender] = entry.ID().Serial
 		a.scheduleCommit(p)
 	}
@@ -60,7 +62,7 @@ func (a *application) scheduleCommit(p *process) {
 		return
 	}
 	a.isCommitScheduled = true
-	p.node.sim.scheduleAfter(commitDelay, func() {
+	p.scheduleAfter(commitDelay, func() {
 		p.handleInput(func() {
 			a.isCommitScheduled = false
 			p.engine.Inbox().Commit(p.getTime(), a.cursor, nil, nil)
@@ -86,14 +88,4 @@ func describeEntry(source *inbox.Inbox, entry inbox.Entry) (checker.Handoff, err
 		Sender: id.Sender, FirstSequence: id.Serial.Sequence, LastSequence: id.Serial.Sequence,
 		ID: id.String(), Size: uint64(len(payload)), SHA256: message.ComputeDigest(payload).String(),
 	}, nil
-}
-
-// internHandoff lets the logs share equal lines, so that a delivery costs one pointer.
-func (s *simulation) internHandoff(handoff checker.Handoff) *checker.Handoff {
-	shared := s.handoffs[handoff]
-	if shared == nil {
-		shared = new(checker.Handoff)
-		*shared, s.handoffs[handoff] = handoff, shared
-	}
-	return shared
 }

@@ -108,7 +108,7 @@ func (c *call) startAttempt() {
 	// A paused gateway reads the request when it resumes, even if the client has left by then.
 	gateway.handleInput(func() {
 		started.cancel = gateway.engine.Call(gateway.getTime(), c.site, c.buildRequest(), func(response *ledger.Response) {
-			c.sim.scheduleAfter(0, func() { started.handleResponse(response) })
+			gateway.scheduleAfter(0, func() { started.handleResponse(response) })
 		})
 		if started.isClosed {
 			started.scheduleCancel()

@@ -26,7 +26,10 @@ func (p *process) startJob(submitted job.Job) {
 	s.schedule(s.now.Add(s.drawJobDelay()), &diskJob{Job: submitted, process: p})
 }
 
-func (j *diskJob) fire() { j.process.handleInput(j.step) }
+func (j *diskJob) fire() {
+	p := j.process
+	p.handleInput(func() { p.dueJobs = append(p.dueJobs, j) })
+}
 
 func (j *diskJob) step() {
 	p := j.process
@@ -37,8 +40,8 @@ func (j *diskJob) step() {
 	p.runningJob = j
 	_, isSyncing := j.resume()
 	p.runningJob = nil
-	if s := p.node.sim; isSyncing {
-		s.schedule(s.now.Add(p.node.Class.Fsync+s.drawJobDelay()), j)
+	if isSyncing {
+		p.syncingJobs = append(p.syncingJobs, j)
 		return
 	}
 	p.jobs = slices.DeleteFunc(p.jobs, func(other *diskJob) bool { return other == j })

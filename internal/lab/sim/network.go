@@ -65,6 +65,7 @@ func (n *network) offer(from int, offered datagram.Datagram) {
 		return
 	}
 	now, receiver, size := n.sim.now, &n.Nodes[to], uint32(len(offered.Data))
+	n.sim.cost.AddDatagram(size, receiver.Site != n.Nodes[from].Site)
 	monitor := &receiver.Monitor
 	monitor.RateBreaches.Record(now, uint32(from), monitor.ChargeRate(now, size, &receiver.Profile))
 	sent := n.allocatePacket(offered.Data)
@@ -127,26 +128,21 @@ func (p *packet) deliver() {
 		p.drop()
 		return
 	}
-	if !target.isPaused {
-		target.wake()
-		p.handOver(target)
-		return
-	}
 	var waitingBytes uint32
 	if p.isBuffered {
 		monitor.RemoveInFlight(p.OfferedAt, p.Size)
-		monitor.Enqueue(p.Size)
 		p.isBuffered, waitingBytes = false, p.Size
 	}
+	if !target.isPaused {
+		target.wake()
+		target.arrivals = append(target.arrivals, p)
+		return
+	}
+	monitor.Enqueue(waitingBytes)
 	target.handleInput(func() {
 		monitor.Consume(int64(waitingBytes))
-		p.handOver(target)
+		target.arrivals = append(target.arrivals, p)
 	})
-}
-
-func (p *packet) handOver(target *process) {
-	target.engine.HandleDatagram(target.getTime(), datagram.Datagram{Address: p.network.sim.nodes[p.From].address, Data: p.data})
-	p.drop()
 }
 
 // noise is misbehaviour beyond what a scenario file describes. It lasts for the publish phase.

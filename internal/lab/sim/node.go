@@ -48,6 +48,7 @@ type process struct {
 	// clockOrigin makes the monotonic clock differ between nodes and between incarnations.
 	clockOrigin time.Duration
 	isWoken     bool
+	batch
 	// timerAt is the simulation's time of the earliest scheduled timer, or Never.
 	timerAt      monotonic.Time
 	overdueCount int
@@ -96,8 +97,8 @@ func (n *node) start() {
 	if p.engine, err = engine.New(p.getTime(), engineConfig); err != nil {
 		panic(fmt.Errorf("start: %w", err))
 	}
-	n.application.start(p)
 	p.wake()
+	n.application.start(p)
 }
 
 // kill ends the process at once. Its unfinished jobs no longer reach the node's disk.
@@ -138,7 +139,7 @@ func (p *process) isAlive() bool { return p.node.process == p }
 func (p *process) wake() {
 	s := p.node.sim
 	if s.active = p.node; !p.isWoken {
-		p.isWoken, s.woken = true, append(s.woken, p.node)
+		p.isWoken, s.woken = true, append(s.woken, p)
 	}
 }
 
@@ -173,27 +174,9 @@ func (p *process) fire() {
 	}
 }
 
-// advance ends a batch of inputs.
-func (n *node) advance() {
-	p, s := n.process, n.sim
-	if p == nil || !p.isWoken {
-		return
-	}
-	if p.isWoken = false; p.isPaused {
-		return
-	}
-	s.active = n
-	n.application.readEntries(p)
-	output := p.engine.Advance(p.getTime())
-	p.send(output.Datagrams)
-	for _, submitted := range output.Jobs {
-		p.startJob(submitted)
-	}
-	p.setTimer(output.Deadline)
-	if s.now >= p.nextReportAt {
-		p.nextReportAt = s.now - s.now%monotonic.Time(emulator.ReportInterval) + monotonic.Time(emulator.ReportInterval)
-		n.reportCounters()
-	}
+// scheduleAfter is clock.scheduleAfter for code that runs within the woken process.
+func (p *process) scheduleAfter(delay time.Duration, run func()) {
+	p.scheduled = append(p.scheduled, scheduledEvent{p.node.sim.now.Add(delay), callback(run)})
 }
 
 func (p *process) send(datagrams []datagram.Datagram) {

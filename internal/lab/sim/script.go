@@ -142,14 +142,16 @@ func (s *Script) GetDisk(name string) *store.MemFS { return s.findNode(name).dis
 // SetDisk replaces the data directory of a dead node.
 func (s *Script) SetDisk(name string, disk *store.MemFS) { s.findNode(name).disk = disk }
 
-// ListHandoffs returns the application log of a node, which the caller must not modify.
-func (s *Script) ListHandoffs(name string) []*checker.Handoff {
-	return s.findNode(name).application.log
+// ListHandoffs returns the application log of a node.
+func (s *Script) ListHandoffs(name string) (handoffs []*checker.Handoff) {
+	for _, handoff := range s.findNode(name).application.log {
+		handoffs = append(handoffs, new(handoff.Value()))
+	}
+	return handoffs
 }
 
 // DiscardHandoffs empties every application log, so that a long run can measure the memory of the nodes.
 func (s *Script) DiscardHandoffs() {
-	clear(s.sim.handoffs)
 	for _, n := range s.sim.nodes {
 		n.application.log = nil
 	}

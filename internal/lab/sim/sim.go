@@ -1,5 +1,5 @@
 // Package sim runs a scenario on the production protocol core, with a virtual
-// clock, network and disks, in one goroutine. A seed reproduces a run exactly.
+// clock, network and disks. A seed reproduces a run exactly.
 package sim
 
 import (
@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"regexp"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"time"
@@ -38,13 +39,15 @@ const (
 // wallEpoch is the wall clock at bootTime.
 var wallEpoch = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 
-// Options selects what a run logs. They do not change its course.
+// Options selects what a run logs and measures. They do not change its course.
 type Options struct {
 	// Log receives the nodes' logs and the faults, with virtual times. Nil disables them.
 	Log      io.Writer
 	LogLevel slog.Level
 	// LogNodes, if not nil, limits the logs to nodes whose name matches.
 	LogNodes *regexp.Regexp
+	// ReadCPU, if not nil, returns the CPU time of this process, which the report then includes.
+	ReadCPU func() time.Duration
 }
 
 // simulation is one run.
@@ -60,15 +63,19 @@ type simulation struct {
 	voters  [][]int
 	nodes   []*node
 	network network
-	// woken lists the nodes that had input in this tick, and active is the one whose code is running.
-	woken  []*node
-	active *node
+	// woken lists the processes that had input in this tick, and active is the node whose input or output is being handled.
+	woken, spareWoken []*process
+	active            *node
+	// workerCount bounds the goroutines that run processes.
+	workerCount int
+	// cost counts from boot.
+	cost report.Work
 	// startedAt is the start of the publish phase, or 0 before it.
 	startedAt monotonic.Time
 	// preferredPositions has, by the first gateway of a route, the position in it of the gateway that answered last.
 	preferredPositions map[int]int
-	// handoffs holds each distinct line of the application logs once.
-	handoffs map[checker.Handoff]*checker.Handoff
+	// records is set when the load driver has finished.
+	records *checker.Records
 }
 
 // Execute simulates a scenario and checks it. A panic in a node is an error.
@@ -76,6 +83,9 @@ func Execute(ctx context.Context, s *scenario.Scenario, options Options) (*repor
 	simulation, err := newSimulation(s, options)
 	if err != nil {
 		return nil, err
+	}
+	if options.Log == nil {
+		simulation.workerCount = runtime.GOMAXPROCS(0)
 	}
 	return simulation.execute(ctx, s.BuildPlan())
 }
@@ -85,7 +95,7 @@ func newSimulation(s *scenario.Scenario, options Options) (*simulation, error) {
 	binary.LittleEndian.PutUint64(seed[:], s.Seed)
 	sim := &simulation{
 		scenario: s, options: options, source: rand.NewChaCha8(seed),
-		preferredPositions: map[int]int{}, handoffs: map[checker.Handoff]*checker.Handoff{},
+		preferredPositions: map[int]int{},
 	}
 	sim.now, sim.random, sim.logger = bootTime, rand.New(sim.source), sim.newLogger("lab")
 	sim.network = network{Network: emulator.NewNetwork(s), sim: sim, partitionCounts: make([]int, len(s.Sites)), cutCounts: map[[2]int]int{}}
@@ -170,15 +180,6 @@ func (s *simulation) runUntil(ctx context.Context, isDone func() bool) error {
 	return nil
 }
 
-// step runs one tick, and then advances the nodes that had input.
-func (s *simulation) step() {
-	s.runTick()
-	for _, woken := range s.woken {
-		woken.advance()
-	}
-	s.woken, s.active = s.woken[:0], nil
-}
-
 func (s *simulation) startFleet(ctx context.Context) error {
 	for _, n := range s.nodes {
 		s.scheduleAfter(s.drawDuration(bootSpread), n.start)
@@ -216,14 +217,25 @@ func (s *simulation) execute(ctx context.Context, plan *scenario.Plan) (result *
 	s.startedAt = s.now
 	run := &report.Run{Scenario: s.scenario, Plan: plan, ProcessCount: 1, MachineCount: 1, Disk: report.DiskSimulated}
 	environment := load.Environment{Clock: s, API: newEngineAPI(s), Fleet: s, Voters: s.voters, CanAuditRunningNode: true}
-	load.Start(environment, s.scenario, plan, load.Hooks{HandleFinished: func(records *checker.Records, err error) {
-		run.Timeline, run.Checker, run.Err = &records.Timeline, checker.CheckRecords(s.scenario, plan, records), err
-	}})
-	if err := s.runUntil(ctx, func() bool { return run.Checker != nil }); err != nil {
+	startCost := s.getCost()
+	load.Start(environment, s.scenario, plan, load.Hooks{
+		HandleDrained:  func() { run.Work = new(s.getCost().Subtract(startCost)) },
+		HandleFinished: func(records *checker.Records, err error) { s.records, run.Err = records, err },
+	})
+	if err := s.runUntil(ctx, func() bool { return s.records != nil }); err != nil {
 		return nil, err
 	}
+	run.Timeline, run.Checker = &s.records.Timeline, checker.CheckRecords(s.scenario, plan, s.records)
 	s.checkNodes(run)
 	return report.Build(run), nil
+}
+
+func (s *simulation) getCost() report.Work {
+	cost := s.cost
+	if cost.Elapsed = s.Now(); s.options.ReadCPU != nil {
+		cost.CPU = s.options.ReadCPU()
+	}
+	return cost
 }
 
 // checkNodes checks the application logs and the links, and collects the counters.
@@ -231,7 +243,7 @@ func (s *simulation) checkNodes(run *report.Run) {
 	for _, n := range s.nodes {
 		device := run.Checker.CheckDevice(n.Index)
 		for _, handoff := range n.application.log {
-			device.CheckHandoff(*handoff)
+			device.CheckHandoff(handoff.Value())
 		}
 		device.Finish()
 		n.reportCounters()
