@@ -1,6 +1,7 @@
 package credit
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -28,12 +29,17 @@ type Account struct {
 	grant Grant
 	// heldWindow is the largest window since the last confirmed grant.
 	// Invariant: heldWindow >= grant.Window.
-	heldWindow   int64
+	heldWindow int64
+	// heldRate is the largest rate since then.
+	heldRate     int64
 	isConfirmed  bool
 	isPreferred  bool
 	weight       Weight
 	blockedAt    monotonic.Time
 	handleChange func()
+	// preferenceGeneration is the last grant before isPreferred changed. isPreferenceConfirmed is set by a later one.
+	preferenceGeneration  uint64
+	isPreferenceConfirmed bool
 }
 
 // Grant returns the current grant.
@@ -49,6 +55,8 @@ type policy interface {
 	// prepare is called once before getTargetWindow and getRate are called for each account.
 	prepare(budget *Budget)
 	getTargetWindow(account *Account) int64
+	// getAdvanceWindow returns the window up to which an account may grow into the spare bytes.
+	getAdvanceWindow(budget *Budget, account *Account) int64
 	getRate(account *Account, window int64) int64
 }
 
@@ -57,12 +65,14 @@ type Budget struct {
 	policy policy
 	// poolBytes is the buffer without the handshake reserve. Invariant: heldBytes <= poolBytes.
 	poolBytes int64
-	// spareBytes is the part of the pool that only new accounts may use. It is all
+	// spareBytes is the part of the pool that only new accounts and advances may use. It is all
 	// that a node grants while the grants of its previous run may be outstanding.
 	spareBytes int64
 	// heldBytes sums heldWindow over open accounts and closed ones that are not released.
 	heldBytes int64
-	accounts  []*Account
+	// heldRate sums heldRate likewise, and rateLimit bounds it.
+	heldRate, rateLimit int64
+	accounts            []*Account
 
 	startupEndsAt   monotonic.Time
 	isStarting      bool
@@ -71,7 +81,7 @@ type Budget struct {
 }
 
 func newBudget(now monotonic.Time, bufferBytes int64) *Budget {
-	return &Budget{poolBytes: bufferBytes - bufferBytes/16, startupEndsAt: now.Add(ReclaimDelay), isStarting: true}
+	return &Budget{poolBytes: bufferBytes - bufferBytes/16, rateLimit: math.MaxInt64, startupEndsAt: now.Add(ReclaimDelay), isStarting: true}
 }
 
 // getPoolRate returns bytesPerSecond without the handshake reserve.
@@ -87,7 +97,7 @@ func (b *Budget) Open(weight Weight, handleChange func()) *Account {
 		return nil
 	}
 	account := &Account{heldWindow: window, weight: weight, handleChange: handleChange}
-	account.grant = Grant{Generation: 1, Window: window, BytesPerSecond: b.policy.getRate(account, window)}
+	account.grant = Grant{Generation: 1, Window: window, BytesPerSecond: b.reserveRate(account, window)}
 	b.heldBytes += window
 	b.accounts = append(b.accounts, account)
 	b.isDirty = true
@@ -100,7 +110,10 @@ func (b *Budget) Confirm(account *Account, generation uint64) {
 		return
 	}
 	account.isConfirmed = true
-	b.reduceHeldWindow(account, account.grant.Window)
+	if account.isPreferred && !account.isPreferenceConfirmed && generation > account.preferenceGeneration {
+		account.isPreferenceConfirmed, b.isDirty = true, true
+	}
+	b.reduceHeldShares(account, account.grant)
 }
 
 // ReportBlocked records that the sender has more data than its grant allows. Only a relay reacts.
@@ -112,6 +125,7 @@ func (b *Budget) ReportBlocked(now monotonic.Time, account *Account) {
 func (b *Budget) SetPreferred(account *Account, isPreferred bool) {
 	if account.isPreferred != isPreferred {
 		account.isPreferred, b.isDirty = isPreferred, true
+		account.preferenceGeneration, account.isPreferenceConfirmed = account.grant.Generation, false
 	}
 }
 
@@ -122,13 +136,26 @@ func (b *Budget) Close(account *Account) {
 }
 
 // Release frees the window of a closed account whose sender can send no more.
-func (b *Budget) Release(account *Account) { b.reduceHeldWindow(account, 0) }
+func (b *Budget) Release(account *Account) { b.reduceHeldShares(account, Grant{}) }
 
-func (b *Budget) reduceHeldWindow(account *Account, window int64) {
-	if window < account.heldWindow {
-		b.heldBytes -= account.heldWindow - window
-		account.heldWindow, b.isDirty = window, true
+func (b *Budget) reduceHeldShares(account *Account, kept Grant) {
+	if kept.Window < account.heldWindow {
+		b.heldBytes -= account.heldWindow - kept.Window
+		account.heldWindow, b.isDirty = kept.Window, true
 	}
+	if kept.BytesPerSecond < account.heldRate {
+		b.heldRate -= account.heldRate - kept.BytesPerSecond
+		account.heldRate, b.isDirty = kept.BytesPerSecond, true
+	}
+}
+
+// reserveRate returns the policy's rate for window, or as much of it as other accounts do not hold.
+func (b *Budget) reserveRate(account *Account, window int64) int64 {
+	rate := max(min(b.policy.getRate(account, window), b.rateLimit-(b.heldRate-account.heldRate)), 1)
+	if rate > account.heldRate {
+		b.heldRate, account.heldRate = b.heldRate+rate-account.heldRate, rate
+	}
+	return rate
 }
 
 // Advance moves grants toward their targets and returns when it must be called again.
@@ -168,11 +195,11 @@ func (b *Budget) getGrowthLimit() int64 {
 
 func (b *Budget) adjustGrant(account *Account) {
 	target := b.policy.getTargetWindow(account)
-	window := min(target, account.heldWindow+max(b.getGrowthLimit()-b.heldBytes, 0))
+	window := min(target, max(account.heldWindow+max(b.getGrowthLimit()-b.heldBytes, 0), b.policy.getAdvanceWindow(b, account)))
 	if current := account.grant.Window; window < target && window < current+current/8 {
 		window = current // A small partial increase is not worth a packet.
 	}
-	rate := b.policy.getRate(account, window)
+	rate := b.reserveRate(account, window)
 	if window == account.grant.Window && rate == account.grant.BytesPerSecond {
 		return
 	}

@@ -114,12 +114,12 @@ func checkGrant(t *testing.T, name string, s *sender, window, rate int64) {
 }
 
 func TestLeafMovesTheRateAtOnceAndTheWindowOnConfirmation(t *testing.T) {
-	const minWindow, largeWindow, minRate, largeRate = 3584, 47104, 9765, 1_227_735
+	const minWindow, largeWindow, minRate, largeRate = 3584, 43520, 9765, 1_227_735
 	budget := NewLeafBudget(testStart, 64<<10, testRate)
 	first, second := openSender(budget, RelayWeight), openSender(budget, RelayWeight)
 	budget.SetPreferred(first.account, true)
 	settle(budget, testStart, first, second)
-	checkGrant(t, "the primary during start-up", first, minWindow, largeRate)
+	checkGrant(t, "the primary during start-up", first, 2*minWindow, largeRate)
 
 	now := testStart.Add(ReclaimDelay)
 	settle(budget, now, first, second)
@@ -127,9 +127,11 @@ func TestLeafMovesTheRateAtOnceAndTheWindowOnConfirmation(t *testing.T) {
 
 	budget.SetPreferred(first.account, false)
 	budget.SetPreferred(second.account, true)
+	settle(budget, now.Add(time.Second/2))
+	checkGrant(t, "a silent new primary", second, minWindow, largeRate)
 	settle(budget, now.Add(time.Second), second)
 	checkGrant(t, "the old primary", first, minWindow, minRate)
-	checkGrant(t, "the new primary before the confirmation", second, minWindow, largeRate)
+	checkGrant(t, "the new primary before the confirmation", second, 3*minWindow, largeRate)
 	settle(budget, now.Add(2*time.Second), first, second)
 	checkGrant(t, "the new primary", second, largeWindow, largeRate)
 }

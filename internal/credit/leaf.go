@@ -5,6 +5,9 @@ import "github.com/kernwick/kernwick/internal/monotonic"
 const (
 	// leafSpareCount is the number of minimum shares that a leaf keeps for new links.
 	leafSpareCount = 3
+	// While the large share is unavailable, the preferred link gets an advance from the spare shares: one that is
+	// kept for this after a start, and failoverAdvanceCount until the lease of a silent relay has lapsed.
+	failoverAdvanceCount = 2
 	// keepaliveBytesPerSecond is the rate that a standby relay needs to answer polls and renew its lease.
 	keepaliveBytesPerSecond = 512
 )
@@ -23,7 +26,7 @@ func NewLeafBudget(now monotonic.Time, bufferBytes, bytesPerSecond int64) *Budge
 	budget := newBudget(now, bufferBytes)
 	// A 64 KiB buffer gives 3.5 KiB, which carries full v1 datagrams.
 	minWindow := max(bufferBytes*7/128, MinWindow)
-	budget.spareBytes = leafSpareCount * minWindow
+	budget.spareBytes = (leafSpareCount + 1) * minWindow
 	// The pool holds at most 17 minimum windows, so their rates stay within the pool's 7/8.
 	minRate := max(bytesPerSecond/128, min(keepaliveBytesPerSecond, bytesPerSecond/20), 1)
 	budget.policy = &leafPolicy{poolRate: getPoolRate(bytesPerSecond), minWindow: minWindow, minRate: minRate}
@@ -49,15 +52,24 @@ func (p *leafPolicy) prepare(budget *Budget) {
 	p.extraWindow = max(budget.getGrowthLimit()-accountCount*p.minWindow, 0) / preferredCount
 	p.preferredRate = p.minRate + max(p.poolRate-accountCount*p.minRate, 0)/preferredCount
 	if budget.isStarting {
-		p.extraWindow = 0
+		p.extraWindow = p.minWindow / preferredCount
 	}
 }
 
 func (p *leafPolicy) getTargetWindow(account *Account) int64 {
-	if account.isPreferred {
+	// A standby that has died with the primary would hold the window until its lease lapses.
+	if account.isPreferred && account.isPreferenceConfirmed {
 		return p.minWindow + p.extraWindow
 	}
 	return p.minWindow
+}
+
+func (p *leafPolicy) getAdvanceWindow(budget *Budget, account *Account) int64 {
+	limit := budget.poolBytes - p.minWindow
+	if budget.isStarting {
+		limit = budget.spareBytes
+	}
+	return min(account.heldWindow+max(limit-budget.heldBytes, 0), (1+failoverAdvanceCount)*p.minWindow)
 }
 
 func (p *leafPolicy) getRate(account *Account, _ int64) int64 {

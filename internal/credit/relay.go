@@ -17,7 +17,7 @@ const (
 
 // relayPolicy divides half of the budget by weight, and the rest among senders
 // that reported being blocked. A sender keeps its surplus until another needs it.
-// Each rate is proportional to its window, so the limit on windows also limits rates.
+// Each rate is proportional to its window.
 type relayPolicy struct {
 	ratePerWindowByte float64
 	// weightCapacity is a power of two that is at least the sum of the weights.
@@ -52,10 +52,8 @@ func (g *surplusGroup) divide(surplus, maxWindow int64) {
 func NewRelayBudget(now monotonic.Time, bufferBytes, bytesPerSecond int64) *Budget {
 	budget := newBudget(now, bufferBytes)
 	budget.spareBytes = budget.poolBytes / 8
-	budget.policy = &relayPolicy{
-		ratePerWindowByte: float64(getPoolRate(bytesPerSecond)) / float64(budget.poolBytes),
-		weightCapacity:    minWeightCapacity,
-	}
+	budget.rateLimit = getPoolRate(bytesPerSecond)
+	budget.policy = &relayPolicy{weightCapacity: minWeightCapacity}
 	budget.policy.prepare(budget)
 	return budget
 }
@@ -77,6 +75,13 @@ func (p *relayPolicy) getGroup(account *Account) *surplusGroup {
 }
 
 func (p *relayPolicy) prepare(budget *Budget) {
+	// Senders of the previous run get no acknowledgement, so they hold window but no rate.
+	// The few bytes that a starting relay may grant can therefore carry a larger share of its rate.
+	ratedBytes := budget.poolBytes
+	if budget.isStarting && budget.heldBytes <= budget.spareBytes*3/2 {
+		ratedBytes = 2 * budget.spareBytes
+	}
+	p.ratePerWindowByte = float64(budget.rateLimit) / float64(ratedBytes)
 	var totalWeight Weight
 	for _, account := range budget.accounts {
 		totalWeight += account.weight
@@ -117,6 +122,8 @@ func (p *relayPolicy) getTargetWindow(account *Account) int64 {
 	}
 	return window
 }
+
+func (*relayPolicy) getAdvanceWindow(*Budget, *Account) int64 { return 0 }
 
 func (p *relayPolicy) getRate(_ *Account, window int64) int64 {
 	return max(int64(float64(window)*p.ratePerWindowByte), 1)

@@ -117,11 +117,17 @@ func TestClosuresOvertakeBulkData(t *testing.T) {
 		{"slow robot", slowRobotProfile, megabit, 120 * time.Millisecond},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			_, gateway, leaf := newAttachedPair(t, 1, test.class)
-			leaf.bottlenecks[0].bytesPerSecond = test.throttle
-			gateway.startTransfer(leaf, Bulk, 1<<30)
-			checkAtMost(t, "p99", measureClosures(gateway, leaf, 100, 203*time.Millisecond)[98], test.p99)
-			checkAtMost(t, "unused share of the rate", 1-float64(leaf.distinctChunkBytes)/20.3/float64(test.throttle), 0.45)
+			// The p99 of one run is its second highest sample, which varies by 10 ms between seeds.
+			var delays []time.Duration
+			for seed := range uint64(12) {
+				_, gateway, leaf := newAttachedPair(t, seed, test.class)
+				leaf.bottlenecks[0].bytesPerSecond = test.throttle
+				gateway.startTransfer(leaf, Bulk, 1<<30)
+				delays = append(delays, measureClosures(gateway, leaf, 100, 203*time.Millisecond)...)
+				checkAtMost(t, "unused share of the rate", 1-float64(leaf.distinctChunkBytes)/20.3/float64(test.throttle), 0.45)
+			}
+			slices.Sort(delays)
+			checkAtMost(t, "p99", delays[len(delays)*99/100-1], test.p99)
 		})
 	}
 }
