@@ -21,6 +21,8 @@ type Limits struct {
 	History              time.Duration `yaml:"history,omitempty"`
 	MaxWatchCount        int           `yaml:"max_watch_count,omitempty"`
 	RobotClasses         []string      `yaml:"robot_classes,omitempty,flow"`
+	AuditRetention       time.Duration `yaml:"audit_retention,omitempty"`
+	MaxAuditSize         units.Bytes   `yaml:"max_audit_size,omitempty"`
 }
 
 // Convert validates l, which is at position.
@@ -30,6 +32,7 @@ func (l *Limits) Convert(position yamlfile.Position) (ledger.Limits, error) {
 		MaxMessageMemoryBytes: uint64(l.MaxMessageMemory),
 		SafetyReservePercent:  l.SafetyReservePercent, MaxSenderCount: l.MaxSenderCount, MaxRetention: l.MaxRetention,
 		History: l.History, MaxWatchCount: l.MaxWatchCount, RobotClasses: l.RobotClasses,
+		AuditRetention: l.AuditRetention, MaxAuditBytes: uint64(l.MaxAuditSize),
 	}
 	return limits, l.validate(position)
 }
@@ -44,6 +47,7 @@ func (l *Limits) validate(position yamlfile.Position) error {
 		{"max_sender_count", int64(l.MaxSenderCount)}, {"max_retention", int64(l.MaxRetention)},
 		{"max_message_memory", int64(l.MaxMessageMemory)},
 		{"history", int64(l.History)}, {"max_watch_count", int64(l.MaxWatchCount)},
+		{"audit_retention", int64(l.AuditRetention)}, {"max_audit_size", int64(l.MaxAuditSize)},
 	} {
 		if text, isSet := position.FindValue(field.key); isSet && field.value <= 0 {
 			return position.Key(field.key).Errorf("%s %s must be positive", field.key, text)
@@ -69,5 +73,6 @@ func describeLimits(l *ledger.Limits) Limits {
 		MaxMessageMemory:     units.Bytes(l.MaxMessageMemoryBytes),
 		SafetyReservePercent: l.SafetyReservePercent, MaxSenderCount: l.MaxSenderCount, MaxRetention: l.MaxRetention,
 		History: l.History, MaxWatchCount: l.MaxWatchCount, RobotClasses: l.RobotClasses,
+		AuditRetention: l.AuditRetention, MaxAuditSize: units.Bytes(l.MaxAuditBytes),
 	}
 }

@@ -134,8 +134,8 @@ func measureLiveHeap() float64 {
 }
 
 func TestPublishesAreRefusedBeforeTheirMemoryExceedsTheLimit(t *testing.T) {
-	// Beside the messages, the heap holds the Raft log and write buffers.
-	const limit, allowance = 32 << 20, 8 << 20
+	// Beside the messages, the heap holds the Raft log, write buffers, and about 1 MiB for the audit log.
+	const limit, allowance = 32 << 20, 10 << 20
 	g := startSoleGateway(t, ledger.Limits{MaxMessageMemoryBytes: limit})
 	before := measureLiveHeap()
 	count := g.publishUntilRefused(8, 10*time.Minute)

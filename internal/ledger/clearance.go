@@ -19,7 +19,7 @@ func (s *state) readClearance(query *ClearanceQuery, robotClasses []string, now 
 	}
 	robots := s.selectRobots(robotClasses)
 	inZone := robots.Intersection(s.members.byZone[query.Zone])
-	clearance := &Clearance{Cause: s.findMessageCause(e, query.Zone, now), Total: inZone.Len()}
+	clearance := &Clearance{Cause: s.findMessageCause(e, query.Zone, now), Total: inZone.Len(), Robots: inZone}
 	validUntil := min(e.clearableUntil, s.PositionFeed.getDeadline())
 
 	concerned := robots.Difference(s.members.positioned)

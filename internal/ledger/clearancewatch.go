@@ -17,18 +17,21 @@ type clearanceWatches struct {
 	heartbeatAt, lapseAt monotonic.Time
 }
 
+// clearanceWatch is a stream, or a single read until it is answered.
 type clearanceWatch struct {
 	call     *call
 	query    ClearanceQuery
+	caller   string
 	reported *Clearance
+	record   decisionRecord
 }
 
-func (r *Replica) watchClearance(now, currentAt monotonic.Time, query *ClearanceQuery, c *call) {
-	if err := r.checkWatchCount(); err != nil {
+func (r *Replica) watchClearance(now, currentAt monotonic.Time, request *Request, c *call) {
+	if err := r.checkWatchCount(); err != nil && request.Clearance.Watch {
 		c.fail(err)
 		return
 	}
-	all, watch := &r.leadership.clearance, &clearanceWatch{call: c, query: *query}
+	all, watch := &r.leadership.clearance, &clearanceWatch{call: c, query: *request.Clearance, caller: request.Caller}
 	if len(all.watches) == 0 {
 		all.version, all.heartbeatAt, all.lapseAt = r.state.clearanceVersion, now.Add(ClearanceHeartbeatInterval), monotonic.Never
 	}
@@ -72,11 +75,13 @@ func (r *Replica) reportClearance(now, currentAt monotonic.Time, watch *clearanc
 		watch.call.fail(err)
 		return monotonic.Never
 	}
+	// A single read waits out witnessTimeout, so that a first boot does not look like a stale feed.
+	isPremature := !watch.query.Watch && clearance.Cause == CausePositionsStale && r.isResumptionRecent(now)
+	if isPremature || !r.recordDecision(now, watch, clearance, isHeartbeatDue) {
+		return monotonic.Never
+	}
 	if !watch.query.Watch {
-		// A single read waits out witnessTimeout, so that a first boot does not look like a stale feed.
-		if clearance.Cause != CausePositionsStale || !r.isResumptionRecent(now) {
-			watch.call.send(&Response{Clearance: clearance})
-		}
+		watch.call.send(&Response{Clearance: clearance})
 		return monotonic.Never
 	}
 	clearance.IsHeartbeat = watch.reported != nil && clearance.hasSameResult(watch.reported)

@@ -114,6 +114,7 @@ func (s *state) register(request *Register) result {
 // setIncarnation withdraws everything that the member confirmed before, since its disk may be old or empty.
 func (s *state) setIncarnation(index memberset.Index, incarnation receipt.Incarnation, nonce uint64) {
 	s.members.states[index].Incarnation, s.members.states[index].Nonce = incarnation, nonce
+	s.recordRegistration(index)
 	restarted := memberset.Of(index)
 	for _, origin := range s.senders {
 		for i := range origin.closures {

@@ -3,6 +3,7 @@ package ledger
 import (
 	"time"
 
+	"github.com/kernwick/kernwick/internal/audit"
 	"github.com/kernwick/kernwick/internal/message"
 	"github.com/kernwick/kernwick/internal/roster"
 	"github.com/kernwick/kernwick/internal/wire"
@@ -25,6 +26,10 @@ type command struct {
 	PurgeBefore lowerTime `cbor:"8,keyasint,omitempty"`
 	// LostEpoch is an epoch of which the history lacks entries.
 	LostEpoch message.Epoch `cbor:"9,keyasint,omitempty"`
+	// Decision is a result of a clearance, for the audit log.
+	Decision *audit.Event `cbor:"20,keyasint,omitempty"`
+	// RecoveryCaller accompanies the Epoch that follows a forced recovery.
+	RecoveryCaller string `cbor:"21,keyasint,omitempty"`
 }
 
 // stamp is the leader's view at the instant at which it proposed a command. clock.go explains the two times.
@@ -73,7 +78,9 @@ func (s *state) applyCommand(c *command) (outcome result) {
 	case s.own == nil:
 		outcome.err = errorf(Unavailable, "site", "the ledger of site %s has no roster yet", s.siteName)
 	case c.Epoch != 0:
-		s.beginEpoch(c.Epoch)
+		s.beginEpoch(c.Epoch, c.RecoveryCaller)
+	case c.Decision != nil:
+		s.recordEvent(*c.Decision)
 	case c.LostEpoch != 0:
 		s.applyLostEpoch(c.LostEpoch)
 	case c.Request != nil:
@@ -102,9 +109,10 @@ func (s *state) applyRequestOnce(request *Request, limit capacity) result {
 	case request.Publish != nil:
 		outcome = s.publish(request, limit)
 	case request.Expire != nil:
+		s.recordExpiry(request)
 		outcome = s.expireNow(request.Expire.ID)
 	default:
-		outcome.err = s.applyMembershipChange(request)
+		outcome.err = s.applyAuditedChange(request)
 	}
 	if outcome.entry == nil && (outcome.err == nil || outcome.err.Code != Unavailable) {
 		s.nonces.add(nonceResult{Nonce: request.Nonce, Class: getNonceClass(request), Err: outcome.err})

@@ -110,6 +110,7 @@ func (s *state) editProgress(e *entry) *progress {
 func (s *state) setReceipts(e *entry, slot int, updated receipts) {
 	edited := s.editProgress(e)
 	d := &edited.deliveries[slot]
+	s.recordReceipts(e, d, &updated)
 	edited.addRequiredCounts(d, -1)
 	d.receipts = s.interner.internReceipts(updated)
 	edited.addRequiredCounts(d, 1)

@@ -2,7 +2,9 @@ package ledger
 
 import (
 	"cmp"
+	"strings"
 
+	"github.com/kernwick/kernwick/internal/audit"
 	"github.com/kernwick/kernwick/internal/consensus"
 	"github.com/kernwick/kernwick/internal/message"
 	"github.com/kernwick/kernwick/internal/roster"
@@ -28,7 +30,7 @@ func (s *state) applyResumption(resumption consensus.Resumption) {
 
 func (s *state) hasEpoch() bool { return s.Epoch != 0 && !s.NeedsEpoch }
 
-func (s *state) beginEpoch(proposed message.Epoch) {
+func (s *state) beginEpoch(proposed message.Epoch, recoveryCaller string) {
 	if s.hasEpoch() {
 		return
 	}
@@ -36,6 +38,7 @@ func (s *state) beginEpoch(proposed message.Epoch) {
 	s.setEpoch(max(s.Epoch+1, proposed))
 	s.History.FirstEpoch, s.NeedsEpoch = cmp.Or(s.History.FirstEpoch, s.Epoch), false
 	if s.RecoveredVoters != nil {
+		s.recordEvent(audit.Event{Kind: audit.KindRecovery, Caller: recoveryCaller, Detail: strings.Join(s.RecoveredVoters, " ")})
 		s.finishForcedRecovery()
 	}
 	if s.IsRosterAhead {
@@ -46,6 +49,7 @@ func (s *state) beginEpoch(proposed message.Epoch) {
 
 func (s *state) setEpoch(epoch message.Epoch) {
 	s.Epoch = epoch
+	s.recordEpoch()
 	for _, target := range s.sites {
 		target.feed.Base.Epoch = s.Epoch
 		s.observer.handleFeedChange(target.name)

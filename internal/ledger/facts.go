@@ -54,6 +54,7 @@ func (s *state) applyFact(target *site, fact *receipt.Fact) {
 	if messages == nil {
 		return
 	}
+	s.recordReconfirmations(origin, target, fact)
 	for item := range messages.findOpen(factKinds[fact.Outcome], getFirstSerial(fact), fact.End(), &fact.Members) {
 		if fact.Outcome == receipt.Refused {
 			s.setReceipts(item.entry, item.slot, item.getReceipts().withRefusal(fact.Members, ReasonVersion, fact.Detail))

@@ -10,6 +10,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 	"github.com/google/go-cmp/cmp/cmpopts"
 
+	"github.com/kernwick/kernwick/internal/audit"
 	"github.com/kernwick/kernwick/internal/identity"
 	"github.com/kernwick/kernwick/internal/memberset"
 	"github.com/kernwick/kernwick/internal/message"
@@ -83,6 +84,7 @@ func (c *payloadCounter) retainPayload(*message.Header, []byte) { c.retainedCoun
 func (c *payloadCounter) releasePayload(*message.Header)        { c.retainedCount-- }
 func (*payloadCounter) handleFeedChange(string)                 {}
 func (*payloadCounter) handleMessageChange(*entry)              {}
+func (*payloadCounter) handleAuditEvent(*audit.Event)           {}
 func (*payloadCounter) handleRosterChange()                     {}
 
 // testingT is the part of testing.TB that rapid.T has too.

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/audit"
 	"github.com/kernwick/kernwick/internal/feed"
 	"github.com/kernwick/kernwick/internal/memberset"
 	"github.com/kernwick/kernwick/internal/message"
@@ -90,10 +91,12 @@ func (s *state) applyLostEpoch(epoch message.Epoch) {
 
 // voidInheritance forgets what clearance relies on and a lost history may have changed.
 func (s *state) voidInheritance() {
+	s.recordEvent(audit.Event{Kind: audit.KindHistoryLost})
 	s.History.LossEpoch, s.History.VoidNumber = s.Epoch, s.History.InheritedNumber
 	for i := range s.members.states {
 		if s.members.states[i].IsPositionInherited {
 			s.members.setZones(memberset.Index(i), nil)
+			s.recordPosition(memberset.Index(i), "")
 		}
 	}
 	s.clearanceVersion++

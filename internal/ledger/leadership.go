@@ -193,7 +193,7 @@ func (r *Replica) proposeEpoch(now monotonic.Time) {
 	}
 	seconds := uint64(max(r.config.WallTime().Unix(), 1))
 	epoch := message.Epoch(seconds<<epochRandomBits | r.config.Random.Uint64()>>(64-epochRandomBits))
-	lead.isEpochInFlight = r.propose(now, &command{Epoch: epoch}, func(monotonic.Time, result) { lead.isEpochInFlight = false }) == nil
+	lead.isEpochInFlight = r.propose(now, &command{Epoch: epoch, RecoveryCaller: r.recoveryCaller}, func(monotonic.Time, result) { lead.isEpochInFlight = false }) == nil
 }
 
 // proposeTick commits ledger time when retention has to start or end, history to be purged, or a gap to be recorded.

@@ -60,6 +60,10 @@ type Limits struct {
 	MaxWatchCount int
 	// RobotClasses lists the classes whose members must confirm for clearance. Default "robot".
 	RobotClasses []string
+	// AuditRetention is how long a voter keeps audit events. Default 180 days. Each voter's own value applies.
+	AuditRetention time.Duration
+	// MaxAuditBytes bounds the audit files of one ledger on one voter. Default 32 GiB. Each voter's own value applies.
+	MaxAuditBytes uint64
 }
 
 // WithDefaults returns l with the default in each zero field.
@@ -73,6 +77,8 @@ func (l Limits) WithDefaults() Limits {
 	l.MaxRetention = cmp.Or(l.MaxRetention, 30*24*time.Hour)
 	l.History = cmp.Or(l.History, 15*time.Minute)
 	l.MaxWatchCount = cmp.Or(l.MaxWatchCount, 100_000)
+	l.AuditRetention = cmp.Or(l.AuditRetention, 180*24*time.Hour)
+	l.MaxAuditBytes = cmp.Or(l.MaxAuditBytes, 32<<30)
 	if len(l.RobotClasses) == 0 {
 		l.RobotClasses = []string{"robot"}
 	}

@@ -63,10 +63,6 @@ func (m machine) installState(now monotonic.Time, restored *state) {
 	m.handleRosterChange()
 }
 
-func (m machine) PrepareCompaction(done func(monotonic.Time, error)) {
-	m.config.Host.SyncPayloads(done)
-}
-
 func (m machine) HandleLeadershipChange(now monotonic.Time) {
 	m.stepDown()
 	if m.group.IsLeader() {

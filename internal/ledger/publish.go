@@ -82,6 +82,7 @@ func (s *state) publish(envelope *Request, limit capacity) result {
 		thresholdCount: int32(request.Threshold.computeCount(requiredCount)),
 	}
 	s.acceptMessage(e, request, targets)
+	s.recordPublish(e, envelope)
 	return result{entry: e}
 }
 

@@ -15,11 +15,9 @@ func (r *Replica) answerQuery(now, currentAt monotonic.Time, request *Request, c
 	case request.Events != nil, request.Status != nil && request.Status.Watch:
 		r.watchMessage(request, c)
 		return
-	case request.Clearance != nil && (request.Clearance.Watch || r.isResumptionRecent(now)):
-		r.watchClearance(now, currentAt, request.Clearance, c)
-		return
 	case request.Clearance != nil:
-		response.Clearance, response.Err = r.evaluateClearance(now, currentAt, request.Clearance)
+		r.watchClearance(now, currentAt, request, c)
+		return
 	case request.Status != nil:
 		var e *entry
 		if e, response.Err = r.state.findEntry(request.Status.ID); e != nil {
@@ -85,6 +83,7 @@ func (r *Replica) getHealth(now monotonic.Time) *Health {
 		SourceSequence:       current.PositionFeed.SourceSequence,
 		SenderCount:          len(current.senders), MessageCount: len(current.entries),
 		RetainedCount: len(current.entries) - len(current.expired), RetainedBytes: current.retainedBytes,
+		AuditHead: current.AuditHead, AuditUsage: r.auditLog.GetUsage(),
 	}
 	health.Leader, health.Term = r.Leader()
 	for index := range live.All() {

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"slices"
 
+	"github.com/kernwick/kernwick/internal/audit"
 	"github.com/kernwick/kernwick/internal/codec"
 	"github.com/kernwick/kernwick/internal/consensus"
 	"github.com/kernwick/kernwick/internal/feed"
@@ -17,6 +18,7 @@ const (
 	consensusMessage = iota
 	clockQueryMessage
 	clockAnswerMessage
+	auditMessage
 )
 
 // maxAdvanceRounds bounds the rounds of one Advance, each of which may cause further proposals.
@@ -36,6 +38,12 @@ type Replica struct {
 	desiredVoters  []consensus.Voter
 	// hasNewWork means that the group has a proposal or a read that it has not advanced.
 	hasNewWork bool
+
+	auditLog *audit.Log
+	// forwardedReads has the audit queries that wait for another voter, by a random ID.
+	forwardedReads map[uint64]*call
+	// recoveryCaller requested the last forced recovery on this replica.
+	recoveryCaller string
 }
 
 // OpenReplica loads the replica from config.FS. It serves once Advance has brought it up to date and it leads.
@@ -58,6 +66,7 @@ func OpenReplica(now monotonic.Time, config ReplicaConfig) (*Replica, error) {
 	config.Logger = config.Logger.With("ledger", config.Site)
 	r := &Replica{config: config, clock: clock{lowerOffset: -int64(now)}}
 	r.state = newState(config.Site, machine{r})
+	r.openAuditLog()
 	r.offerGenesisRosters()
 	var err error
 	r.group, err = consensus.Open(now, consensus.Config{
@@ -80,6 +89,8 @@ func (r *Replica) HandleMessage(now monotonic.Time, from string, data []byte) er
 	case reader.Err() != nil:
 	case kind == consensusMessage:
 		return r.group.HandleMessage(now, from, reader.Rest())
+	case kind == auditMessage:
+		return r.handleAuditExchange(from, reader.Rest())
 	case kind == clockQueryMessage:
 		r.config.Host.SendToVoter(from, false, r.clock.answerQuery(now, &reader))
 	case kind == clockAnswerMessage && r.leadership == nil:
@@ -102,7 +113,7 @@ func (r *Replica) Advance(now monotonic.Time) monotonic.Time {
 	for range maxAdvanceRounds {
 		r.hasNewWork = false
 		deadline := r.group.Advance(now)
-		deadline = min(deadline, r.advanceLeadership(now), r.synchronizeClock(now))
+		deadline = min(deadline, r.advanceLeadership(now), r.synchronizeClock(now), r.auditLog.Advance(now))
 		if !r.hasNewWork {
 			return deadline
 		}

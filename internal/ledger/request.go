@@ -70,6 +70,8 @@ type Request struct {
 	Members *MembersQuery `cbor:"22,keyasint,omitempty"`
 	// Health is answered with Health.
 	Health *HealthQuery `cbor:"23,keyasint,omitempty"`
+	// Audit is answered with Audit.
+	Audit *AuditQuery `cbor:"30,keyasint,omitempty"`
 }
 
 // IfLatestNone is the Publish.IfLatest that requires a subject without a message.

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/audit"
 	"github.com/kernwick/kernwick/internal/identity"
 	"github.com/kernwick/kernwick/internal/memberset"
 	"github.com/kernwick/kernwick/internal/message"
@@ -29,6 +30,7 @@ type Response struct {
 	Member     *Member          `cbor:"10,keyasint,omitempty"`
 	Members    *MemberList      `cbor:"11,keyasint,omitempty"`
 	Health     *Health          `cbor:"12,keyasint,omitempty"`
+	Audit      *audit.Page      `cbor:"20,keyasint,omitempty"`
 }
 
 // SiteTargets is the result of the selectors of a publish in one site.
@@ -199,6 +201,8 @@ type Clearance struct {
 	ValidFor time.Duration
 	// IsHeartbeat means that nothing has changed since the previous response of the watch.
 	IsHeartbeat bool
+	// Robots is the set that Total counts.
+	Robots memberset.Set
 }
 
 // BlockingRobot is a robot that prevents clearance.
@@ -270,6 +274,10 @@ type Health struct {
 	// MessageCount includes expired messages that are not yet purged.
 	MessageCount, RetainedCount int
 	RetainedBytes               uint64
+
+	// AuditHead is the last committed audit event, and AuditUsage describes the leader's audit files.
+	AuditHead  audit.Position
+	AuditUsage audit.Usage
 }
 
 // VoterHealth is the leader's view of one voter.

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/kernwick/kernwick/internal/audit"
 	"github.com/kernwick/kernwick/internal/feed"
 	"github.com/kernwick/kernwick/internal/message"
 	"github.com/kernwick/kernwick/internal/roster"
@@ -17,6 +18,7 @@ type observer interface {
 	handleFeedChange(site string)
 	handleMessageChange(*entry)
 	handleRosterChange()
+	handleAuditEvent(*audit.Event)
 }
 
 // state is the deterministic state machine. Only applyCommand and applyResumption change what a snapshot holds.
@@ -66,6 +68,8 @@ type scalars struct {
 	// LastNumber is the number of the last accepted message. Retention runs for those through StartedThrough.
 	LastNumber, StartedThrough uint64
 	PositionFeed               positionFeed
+	// AuditHead is the last audit event.
+	AuditHead audit.Position
 }
 
 // site is a target site: its roster as this ledger knows it, and its feed.

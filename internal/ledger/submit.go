@@ -47,6 +47,8 @@ func (r *Replica) Submit(now monotonic.Time, request *Request, respond func(*Res
 	switch {
 	case request.Recover != nil:
 		r.forceRecovery(now, request, c)
+	case request.Audit != nil:
+		r.readAuditLog(request.Audit, c)
 	case !r.IsLeader():
 		c.fail(r.newNotLeaderError())
 	case request.Members != nil && request.Members.PresenceOnly:
@@ -181,7 +183,7 @@ func (r *Replica) forceRecovery(now monotonic.Time, request *Request, c *call) {
 		}
 	}
 	r.config.Logger.Warn("audit: force recovery", "caller", request.Caller, "survivors", names)
-	r.hasNewWork = true
+	r.hasNewWork, r.recoveryCaller = true, request.Caller
 	r.group.ForceRecovery(now, r.describeVoters(names), func(_ monotonic.Time, err error) {
 		c.send(&Response{Err: newError(Conflict, "", err)})
 	})

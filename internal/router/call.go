@@ -2,6 +2,7 @@ package router
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/link"
@@ -45,6 +46,10 @@ func (r *Router) Call(now monotonic.Time, site string, request *ledger.Request, 
 		}
 		return fail(respond, ledger.Invalid, "site",
 			fmt.Sprintf("gateway %s is not a voter of site %q; send the recovery to a surviving voter", r.config.Self.Name, site))
+	}
+	// An audit query needs no leader, so a voter can export while the ledger has no quorum.
+	if replica := r.FindReplica(site); request.Audit != nil && replica != nil && slices.Contains(replica.Voters(), r.config.Self.Name) {
+		return replica.Submit(now, request, respond)
 	}
 	r.lastID++
 	started := &call{id: r.lastID, route: r.getRoute(now, site), request: *request, respond: respond, abort: func() {}}

@@ -27,7 +27,7 @@ func (r *Router) handleCall(now monotonic.Time, caller *peer, envelope wire.Enve
 	}
 	// Long listings yield to the replies that closures wait for.
 	class := link.Safety
-	if request.Members != nil || request.List != nil || request.Peers != nil {
+	if request.Members != nil || request.List != nil || request.Peers != nil || request.Audit != nil {
 		class = link.Normal
 	}
 	id, isOpen := envelope.Call, true

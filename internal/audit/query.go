@@ -1,0 +1,122 @@
+package audit
+
+import "slices"
+
+// A page ends after the block that reaches one of these, which bounds its size and the duration of its job.
+const (
+	maxPageBytes       = 256 << 10
+	maxScannedEvents   = 32 << 10
+	indexCostPerLookup = 64
+)
+
+// Filter selects events. Zero fields select all.
+type Filter struct {
+	// Since and Until are inclusive.
+	Since, Until Time
+	Kinds        []Kind
+	Message      MessageID
+}
+
+func (f *Filter) overlaps(earliest, latest Time) bool {
+	return latest >= f.Since && (f.Until == 0 || earliest <= f.Until)
+}
+
+func (f *Filter) matches(event *Event) bool {
+	return f.overlaps(event.Time, event.Time) && (len(f.Kinds) == 0 || slices.Contains(f.Kinds, event.Kind)) &&
+		(f.Message.Sender == "" || f.Message == event.Message)
+}
+
+// Query asks one voter for the first consecutive events that it has after a position.
+type Query struct {
+	After  Position
+	Filter Filter
+}
+
+// Page answers a Query.
+type Page struct {
+	// Range is what the voter has examined. It is empty if the voter has nothing after Query.After.
+	Range Range
+	// Events has those after Query.After that match the filter. It is compressed, so the protocol core only copies it.
+	Events []byte
+	// IsTruncated is the voter's Usage.IsTruncated.
+	IsTruncated bool
+}
+
+type pageBuilder struct {
+	Query
+	examined     Range
+	encoded      []byte
+	scannedCount int
+}
+
+// accepts reports whether next continues the page, and the page has room.
+func (p *pageBuilder) accepts(next *Range) bool {
+	return p.examined.isEmpty() || !next.Previous.After(p.After) && len(p.encoded) < maxPageBytes && p.scannedCount < maxScannedEvents
+}
+
+func (p *pageBuilder) markExamined(next Range) {
+	p.examined.extend(next)
+	p.After = next.Last
+}
+
+// read treats what it cannot read as absent, so that Merge takes it from another voter or reports a gap.
+func (a *archive) read(query Query) *Page {
+	page := pageBuilder{Query: query}
+	for i := range a.files {
+		switch next := &a.files[i]; {
+		case !next.Last.After(page.After) || !page.accepts(&next.Range):
+		case page.Filter.overlaps(next.Earliest, next.Latest):
+			a.scanFile(next, &page)
+		default:
+			page.markExamined(next.Range)
+		}
+	}
+	return &Page{Range: page.examined, Events: compressEvents(page.encoded), IsTruncated: a.isTruncated}
+}
+
+func (a *archive) scanFile(scanned *logFile, page *pageBuilder) {
+	file, err := a.config.FS.Open(scanned.name)
+	if err != nil {
+		a.config.Logger.Error("cannot open an audit file", "file", scanned.name, "error", err)
+		return
+	}
+	defer file.Close()
+	if id := page.Filter.Message; id.Sender != "" {
+		page.scannedCount += indexCostPerLookup
+		if index := scanned.readIndex(file); index != nil && !index.mayName(id) {
+			page.markExamined(scanned.Range)
+			return
+		}
+	}
+	for next := range scanned.readBlocks(file) {
+		if !next.Range.Last.After(page.After) {
+			continue
+		}
+		if !page.accepts(&next.Range) {
+			return
+		}
+		if page.addBlock(next) != nil {
+			break
+		}
+	}
+	if scanned.Last.After(page.After) {
+		a.config.Logger.Error("an audit file is damaged", "file", scanned.name)
+	}
+}
+
+func (p *pageBuilder) addBlock(next *block) error {
+	if p.Filter.overlaps(next.Range.Earliest, next.Range.Latest) {
+		events, err := next.decodeEvents()
+		if err != nil {
+			return err
+		}
+		for i := range events {
+			if events[i].Position.After(p.After) && p.Filter.matches(&events[i]) {
+				p.encoded = appendCBOR(p.encoded, &events[i])
+			}
+		}
+		p.scannedCount += len(events)
+	}
+	p.markExamined(next.Range)
+	return nil
+}

@@ -1,0 +1,84 @@
+package ledger
+
+import (
+	"github.com/kernwick/kernwick/internal/audit"
+	"github.com/kernwick/kernwick/internal/monotonic"
+)
+
+// maxForwardedReadCount bounds the audit queries that wait for other voters.
+const maxForwardedReadCount = 64
+
+// AuditQuery reads a page of one voter's audit log. Any replica, leader or not, passes it on to that voter.
+type AuditQuery struct {
+	Voter string
+	Query audit.Query
+}
+
+// auditExchange is a forwarded query, or its answer. An answer without a page means that the voter is busy.
+type auditExchange struct {
+	ID    uint64
+	Query *audit.Query
+	Page  *audit.Page
+}
+
+func (r *Replica) openAuditLog() {
+	config := &r.config
+	r.forwardedReads = map[uint64]*call{}
+	r.auditLog = audit.NewLog(audit.Config{
+		FS: config.FS, Submit: config.Submit, WallTime: config.WallTime, Logger: config.Logger,
+		Retention: config.Limits.AuditRetention, MaxBytes: int64(config.Limits.MaxAuditBytes),
+	})
+}
+
+func (m machine) handleAuditEvent(event *audit.Event) { m.auditLog.Append(event) }
+
+// readAuditLog leaves the timeout to the caller, since messages between voters may be lost.
+func (r *Replica) readAuditLog(request *AuditQuery, c *call) {
+	switch {
+	case request.Voter == r.config.Self:
+		r.readOwnAuditLog(request.Query, func(page *audit.Page) { answerAuditQuery(c, page) })
+	case len(r.forwardedReads) >= maxForwardedReadCount:
+		answerAuditQuery(c, nil)
+	default:
+		id := r.config.Random.Uint64()
+		r.forwardedReads[id], c.release = c, func() { delete(r.forwardedReads, id) }
+		r.sendAuditExchange(request.Voter, &auditExchange{ID: id, Query: &request.Query})
+	}
+}
+
+func (r *Replica) readOwnAuditLog(query audit.Query, done func(*audit.Page)) {
+	if r.auditLog.Read(query, done) != nil {
+		done(nil)
+	}
+}
+
+func answerAuditQuery(c *call, page *audit.Page) {
+	if page == nil {
+		c.fail(newError(Overloaded, "", audit.ErrBusy))
+		return
+	}
+	c.send(&Response{Audit: page})
+}
+
+func (r *Replica) sendAuditExchange(voter string, exchange *auditExchange) {
+	r.config.Host.SendToVoter(voter, true, append([]byte{auditMessage}, encodeCBOR(exchange)...))
+}
+
+func (r *Replica) handleAuditExchange(from string, data []byte) error {
+	exchange, err := decodeCBOR[auditExchange](data)
+	if err != nil {
+		return err
+	}
+	if exchange.Query != nil {
+		r.readOwnAuditLog(*exchange.Query, func(page *audit.Page) { r.sendAuditExchange(from, &auditExchange{ID: exchange.ID, Page: page}) })
+	} else if waiting := r.forwardedReads[exchange.ID]; waiting != nil {
+		answerAuditQuery(waiting, exchange.Page)
+	}
+	return nil
+}
+
+// PrepareCompaction flushes the audit log first, because a restart derives events only from entries
+// after the snapshot. A failed flush does not hold the snapshot back: the other voters have the events.
+func (m machine) PrepareCompaction(done func(monotonic.Time, error)) {
+	m.auditLog.Flush(func(monotonic.Time) { m.config.Host.SyncPayloads(done) })
+}
