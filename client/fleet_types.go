@@ -131,6 +131,18 @@ type Site struct {
 	Senders          int    `json:"senders"`
 	RetainedMessages int    `json:"retained_messages"`
 	RetainedBytes    uint64 `json:"retained_bytes"`
+	// Audit describes the audit log on the leader.
+	Audit AuditUsage `json:"audit,omitzero"`
+}
+
+// AuditUsage describes one voter's audit log of a site.
+type AuditUsage struct {
+	Bytes    int64     `json:"bytes"`
+	OldestAt time.Time `json:"oldest_at,omitzero"`
+	// Truncated reports that max_audit_size deletes events before the end of audit_retention.
+	Truncated bool `json:"truncated"`
+	// Failing reports that the last write failed.
+	Failing bool `json:"failing"`
 }
 
 // SiteList is the sites that a token may read.

@@ -226,6 +226,9 @@ type Clearance struct {
 	// ValidForMillis is set in event streams: without a further event within
 	// this time, the zone must be treated as not clear.
 	ValidForMillis int64 `json:"valid_for_ms,omitempty"`
+	// ElapsedMillis is set in event streams, to the time from the gateway's receipt of the request
+	// to this event. It lets a reader bound the age of an event that has waited in a buffer.
+	ElapsedMillis int64 `json:"elapsed_ms,omitempty"`
 }
 
 // IsFinal reports that the message can never clear the zone, so that waiting is useless.

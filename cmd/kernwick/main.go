@@ -61,6 +61,7 @@ func newRootCommand() *cobra.Command {
 		newSitesCommand(),
 		newGatewaysCommand(),
 		newTokensCommand(),
+		newAuditCommand(),
 		newReceiveCommand(),
 		newLabCommand(),
 		newDemoCommand(),

@@ -77,10 +77,10 @@ func (x *exchange) streamClearance() error {
 	if err != nil {
 		return err
 	}
-	stream := &eventStream{exchange: x}
+	stream, startedAt := &eventStream{exchange: x}, time.Now()
 	return stream.finish(x.watchClearance(stream.start(), query, func(clearance *ledger.Clearance) bool {
 		event, name := convertClearance(clearance), client.EventClearance
-		event.ValidForMillis = clearance.ValidFor.Milliseconds()
+		event.ValidForMillis, event.ElapsedMillis = clearance.ValidFor.Milliseconds(), time.Since(startedAt).Milliseconds()
 		if clearance.IsHeartbeat {
 			name = client.EventHeartbeat
 		}

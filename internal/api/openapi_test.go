@@ -56,6 +56,7 @@ var operations = map[string]operation{
 	"POST /v1/sites/{site}/zones":            {"declareZones", "Add zones.", reflect.TypeFor[client.ZoneList](), emptyType, ""},
 	"PUT /v1/sites/{site}/voters":            {"setVoters", "Replace the voters of the site's ledger.", reflect.TypeFor[client.VoterList](), emptyType, ""},
 	"POST /v1/sites/{site}/recover":          {"recoverSite", "Make this gateway the only voter of a ledger that has lost its quorum.", nil, emptyType, ""},
+	"GET /v1/audit":                          {"exportAudit", "Export the audit log, one AuditEvent on each line. The last has the kind end.", nil, nil, jsonLinesContentType},
 	"GET /v1/rosters":                        {"getRosters", "Download the rosters file for a new node.", nil, nil, defaultContentType},
 	"DELETE /v1/tokens/{token_id}":           {"revokeToken", "Revoke a token.", nil, emptyType, ""},
 	"GET /healthz":                           {"getLiveness", "200 while the process runs.", nil, nil, "text/plain"},
@@ -93,6 +94,10 @@ var parameterSchemas = map[string]*huma.Schema{
 	"ttl":                 describeText("Alternative to the field in the body."),
 	"confirm":             describeText("The site's name."),
 	"expires_at":          describeText("Expiry of the token (RFC 3339), after which the revocation is forgotten."),
+	"since":               describeText("Earliest time (RFC 3339)."),
+	"until":               describeText("Latest time (RFC 3339)."),
+	"kind":                describeText("Kinds of audit event, separated by commas."),
+	"message":             describeText("Only the events of the message with this ID."),
 	"allow_empty_require": {Type: huma.TypeBoolean, Description: "Accept a require that matches no target."},
 	"outcome_only":        {Type: huma.TypeBoolean, Description: "Send only changes of the outcome."},
 	"required_only":       {Type: huma.TypeBoolean, Description: "Only targets whose receipts count."},
@@ -108,6 +113,7 @@ func TestSpecificationMatchesRoutesAndTypes(t *testing.T) {
 	schemas.RegisterTypeAlias(reflect.TypeFor[client.Duration](), reflect.TypeFor[string]())
 	schemas.Schema(reflect.TypeFor[client.PeerGroup](), true, "")
 	schemas.Schema(reflect.TypeFor[client.Progress](), true, "")
+	schemas.Schema(reflect.TypeFor[client.AuditEvent](), true, "")
 	document := &huma.OpenAPI{
 		OpenAPI: "3.1.0", Info: &huma.Info{Title: "Kernwick", Version: "1", Description: "Confirmed broadcast to fleets of devices."},
 		Components: &huma.Components{Schemas: schemas, SecuritySchemes: map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer"}}},

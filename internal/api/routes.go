@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/dashboard"
 	"github.com/kernwick/kernwick/internal/token"
 )
 
@@ -54,6 +55,7 @@ func listRoutes() []route {
 		{http.MethodPost, "/v1/sites/{site}/zones", admin, nil, (*exchange).declareZones},
 		{http.MethodPut, "/v1/sites/{site}/voters", admin, nil, (*exchange).setVoters},
 		{http.MethodPost, "/v1/sites/{site}/recover", admin, strings.Fields("confirm"), (*exchange).recoverSite},
+		{http.MethodGet, "/v1/audit", read, strings.Fields("site since until kind message"), (*exchange).exportAudit},
 		{http.MethodGet, "/v1/rosters", admin, nil, (*exchange).getRosters},
 		{http.MethodDelete, "/v1/tokens/{token_id}", admin, strings.Fields("expires_at"), (*exchange).revokeToken},
 
@@ -78,6 +80,7 @@ func (s *server) buildHandler() http.Handler {
 			writeProblem(writer, newProblem(http.StatusMethodNotAllowed, "method", request.Method, "is not allowed on %s; use %s", path, allowed))
 		})
 	}
+	dashboard.Register(mux)
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 		writeProblem(writer, newProblem(http.StatusNotFound, "path", request.URL.Path, "is not part of the API; /openapi.json lists the paths"))
 	})

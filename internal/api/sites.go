@@ -67,6 +67,8 @@ func convertHealth(health *ledger.Health) client.Site {
 		UnknownPositions: health.UnknownPositionCount, PositionsStale: health.PositionsStale, SourceSequence: health.SourceSequence,
 		Senders: health.SenderCount, RetainedMessages: health.RetainedCount, RetainedBytes: health.RetainedBytes,
 	}
+	usage := health.AuditUsage
+	site.Audit = client.AuditUsage{Bytes: usage.Bytes, OldestAt: usage.Oldest.ToUTC(), Truncated: usage.IsTruncated, Failing: usage.IsFailing}
 	for _, voter := range health.Voters {
 		site.Voters = append(site.Voters, client.Voter{
 			Name: voter.Name, Reachable: voter.Reachable, Lag: voter.Lag, Recovering: voter.Recovering, StorageFailed: voter.StorageFailed,

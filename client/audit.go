@@ -1,0 +1,111 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"iter"
+	"net/http"
+	"strings"
+	"time"
+)
+
+// auditSilenceTimeout exceeds the longest silence of a healthy export, in which every voter times out.
+const auditSilenceTimeout = time.Minute
+
+// Some values of AuditEvent.Kind. docs/audit.md lists all.
+const (
+	AuditPublish   = "publish"
+	AuditReceipt   = "receipt"
+	AuditClearance = "clearance"
+	// AuditGap stands for events that no voter could supply.
+	AuditGap = "gap"
+	// AuditEnd is the last line of an export that was not interrupted.
+	AuditEnd = "end"
+)
+
+// AuditEvent is one line of an audit export. Its Kind determines which other fields are set.
+type AuditEvent struct {
+	// Time is from the wall clock of the site's leader. In a gap, it is that of the preceding event, if there is one.
+	Time time.Time `json:"time,omitzero"`
+	Kind string    `json:"kind"`
+	// Site is the ledger that recorded the event.
+	Site string `json:"site,omitempty"`
+	// Position identifies the event within Site.
+	Position string `json:"position,omitempty"`
+	// Caller is the name of the token. It is empty if a device or the ledger caused the event.
+	Caller  string `json:"caller,omitempty"`
+	Message string `json:"message,omitempty"`
+	// Members are, in a clearance, the robots that were positioned in the zone.
+	Members []string `json:"members,omitempty"`
+	Zones   []string `json:"zones,omitempty"`
+	// State is, in a receipt, "delivered", "applied", "refused", "late" or "reconfirmed".
+	State    string   `json:"state,omitempty"`
+	Detail   string   `json:"detail,omitempty"`
+	Duration Duration `json:"duration,omitempty"`
+	// Until is, in a gap, the time of the following event, if there is one.
+	Until       time.Time         `json:"until,omitzero"`
+	Publication *AuditPublication `json:"publication,omitempty"`
+	Decision    *AuditDecision    `json:"decision,omitempty"`
+}
+
+// AuditPublication holds the parameters of an accepted message.
+type AuditPublication struct {
+	Priority       string `json:"priority"`
+	Subject        string `json:"subject,omitempty"`
+	To             string `json:"to"`
+	Require        string `json:"require,omitempty"`
+	TargetCount    int    `json:"target_count"`
+	RequiredCount  int    `json:"required_count"`
+	ThresholdCount int    `json:"threshold_count"`
+	Size           int    `json:"size"`
+	SHA256         string `json:"sha256"`
+}
+
+// AuditDecision is a recorded result of a clearance.
+type AuditDecision struct {
+	Clearance
+	Level Level `json:"level"`
+	// Watch distinguishes a change in a stream or a wait from a single answer.
+	Watch bool `json:"watch"`
+}
+
+// AuditFilter selects audit events. Zero fields select all.
+type AuditFilter struct {
+	Site string
+	// Since and Until are inclusive.
+	Since, Until time.Time
+	Kinds        []string
+	Message      string
+}
+
+// ExportAudit yields the audit events of each site in order, with an AuditGap wherever
+// events are missing. An export that is interrupted ends with an error, and is not resumed.
+func (c *Client) ExportAudit(ctx context.Context, filter AuditFilter) iter.Seq2[*AuditEvent, error] {
+	parameters := query{}.setText("site", filter.Site).setText("message", filter.Message).setText("kind", strings.Join(filter.Kinds, ","))
+	for name, instant := range map[string]time.Time{"since": filter.Since, "until": filter.Until} {
+		if !instant.IsZero() {
+			parameters.setText(name, instant.UTC().Format(time.RFC3339Nano))
+		}
+	}
+	request := newRequest(http.MethodGet, parameters, "audit")
+	request.isStream = true
+	return func(yield func(*AuditEvent, error) bool) {
+		reply, _, err := c.send(ctx, request)
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		defer reply.close()
+		for decoder := json.NewDecoder(&silenceReader{reply: reply, timeout: auditSilenceTimeout}); ; {
+			event := new(AuditEvent)
+			if err := decoder.Decode(event); err != nil {
+				yield(nil, fmt.Errorf("the audit export is interrupted before its end: %w", err))
+				return
+			}
+			if event.Kind == AuditEnd || !yield(event, nil) {
+				return
+			}
+		}
+	}
+}

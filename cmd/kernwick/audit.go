@@ -1,0 +1,100 @@
+package main
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kernwick/kernwick/client"
+)
+
+// auditTimeLayout is RFC 3339 with the precision of the audit log.
+const auditTimeLayout = "2006-01-02T15:04:05.000Z07:00"
+
+// errAuditIncomplete has the exit code of a result that is not final.
+var errAuditIncomplete = exitError{code: exitCodePending, err: errors.New("the audit log is incomplete for this period")}
+
+func newAuditCommand() *cobra.Command {
+	return newCommandGroup("audit", "Export the audit log, or explain a clearance", newAuditExportCommand(), newAuditExplainCommand())
+}
+
+// timeFlag is an RFC 3339 time, or a duration before now.
+type timeFlag time.Time
+
+func (f *timeFlag) Type() string { return "time" }
+
+func (f *timeFlag) String() string { return formatAuditTime(time.Time(*f)) }
+
+func (f *timeFlag) Set(text string) error {
+	instant, err := time.Parse(time.RFC3339, text)
+	if age, ageErr := time.ParseDuration(text); ageErr == nil && age >= 0 {
+		instant, err = time.Now().Add(-age), nil
+	}
+	if err != nil {
+		return errors.New("must be a time with its zone, such as 2030-01-31T03:12:00+01:00, or an age, such as 24h")
+	}
+	*f = timeFlag(instant)
+	return nil
+}
+
+func formatAuditTime(instant time.Time) string {
+	if instant.IsZero() {
+		return ""
+	}
+	return instant.UTC().Format(auditTimeLayout)
+}
+
+func newAuditExportCommand() *cobra.Command {
+	var filter client.AuditFilter
+	var format string
+	command := &cobra.Command{
+		Use: "export", Short: "Write the audit log to standard output, as JSON lines or CSV", Args: cobra.NoArgs,
+		Long: "Write the audit log to standard output, site by site, oldest first.\nA missing range appears as an event of kind gap, and makes the exit code 3.",
+	}
+	flags := command.Flags()
+	flags.StringVar(&filter.Site, "site", "", "only this site")
+	flags.Var((*timeFlag)(&filter.Since), "since", "earliest time, as RFC 3339 or an age such as 24h")
+	flags.Var((*timeFlag)(&filter.Until), "until", "latest time, as RFC 3339 or an age")
+	flags.StringSliceVar(&filter.Kinds, "kind", nil, "only these kinds, such as publish,clearance")
+	flags.StringVar(&filter.Message, "message", "", "only the events of the message with this `ID`")
+	flags.StringVar(&format, "format", "jsonl", "jsonl or csv")
+	return addAPIAction(command, func(api *connection, _ []string) error {
+		output := bufio.NewWriter(command.OutOrStdout())
+		write := func(event *client.AuditEvent) error { return json.NewEncoder(output).Encode(event) }
+		switch {
+		case format == "csv" && !api.isJSON:
+			write = newAuditCSVWriter(output)
+		case format != "jsonl":
+			return exitError{code: exitCodeUsage, err: fmt.Errorf("--format %q must be jsonl or, without --json, csv", format)}
+		}
+		err := exportAudit(api, filter, write)
+		return cmp.Or(output.Flush(), err)
+	})
+}
+
+func exportAudit(api *connection, filter client.AuditFilter, write func(*client.AuditEvent) error) (result error) {
+	for event, err := range api.ExportAudit(api.command.Context(), filter) {
+		if err != nil {
+			return err
+		}
+		if event.Kind == client.AuditGap {
+			printAuditGap(api.command.ErrOrStderr(), event)
+			result = errAuditIncomplete
+		}
+		if err := write(event); err != nil {
+			return err
+		}
+	}
+	return result
+}
+
+func printAuditGap(output io.Writer, gap *client.AuditEvent) {
+	fmt.Fprintf(output, "GAP in %s from %s to %s: %s\n",
+		gap.Site, cmp.Or(formatAuditTime(gap.Time), "the beginning"), cmp.Or(formatAuditTime(gap.Until), "now"), sanitizeText(gap.Detail))
+}

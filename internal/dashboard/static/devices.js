@@ -1,0 +1,73 @@
+// The grid of one site's devices by zone and state, and the table of those that are missing.
+import { createElement, formatAge, getElement, setChildren, setText } from "./dom.js";
+
+const wideZoneDeviceCount = 100;
+const noZone = "No position";
+
+const causes = {
+  unreachable: "Unreachable: no relay has a link to it",
+  storage_full: "Its disk is full or failing",
+  blocked: "Waiting for an earlier message",
+  transferring: "Receiving the payload",
+  site_unreachable: "Its site does not answer",
+  version: "Refused: it cannot use this message",
+  expired: "Expired before it confirmed",
+  removed: "Removed from the fleet",
+};
+
+// describeCause falls back on the member's connection if the page of pending peers does not reach this device.
+function describeCause(member, target, peer) {
+  const memberCause = member.connection === "unreachable" ? "unreachable" : member.storage_failed && "storage_full";
+  const cause = target.reason ?? peer?.cause ?? memberCause;
+  const text = cause ? causes[cause] ?? cause : "No known fault";
+  const detail = cause === "blocked" ? peer.blocked_by : target.detail;
+  return detail ? `${text} (${detail})` : text;
+}
+
+// renderDevices takes the site's members, the state of each target by its index, and the pending peers.
+export function renderDevices({ members, targets, pendingPeers, subject }) {
+  const peers = new Map(pendingPeers.map((peer) => [peer.name, peer]));
+  const listed = new Set(members.map((member) => member.index));
+  // A removed member is not listed, but may be a target.
+  const unlisted = [...targets.keys()].filter((index) => members.length > 0 && !listed.has(index))
+    .map((index) => ({ index, name: `member ${index}`, zones: [] }));
+  const devices = [...members, ...unlisted].map((member) => {
+    const target = targets.get(member.index);
+    const isMissing = target !== undefined && target.state !== "delivered";
+    return { ...member, state: target?.state ?? "untargeted", required: target?.required, cause: isMissing ? describeCause(member, target, peers.get(member.name)) : "" };
+  });
+  renderMissing(devices.filter((device) => device.cause));
+  renderZones(devices, subject);
+}
+
+function renderMissing(missing) {
+  missing.sort((a, b) => b.required - a.required);
+  getElement("missing-section").hidden = missing.length === 0;
+  setText("missing-count", String(missing.length));
+  setChildren("missing", missing.map((device) => createElement("tr", { className: device.required ? "warning" : "" },
+    ...[
+      device.name, device.zones.join(", ") || "unknown", device.required ? "yes" : "no", device.cause,
+      device.last_seen_at ? formatAge(device.last_seen_at) : "unknown",
+    ].map((text) => createElement("td", {}, text)))));
+}
+
+function renderZones(devices, subject) {
+  const placements = devices.flatMap((device) => {
+    if (device.zones.length > 0) return device.zones.map((zone) => ({ zone, device }));
+    return device.state === "untargeted" ? [] : [{ zone: noZone, device }];
+  });
+  const getRank = (zone) => (zone === subject ? 0 : zone === noZone ? 2 : 1);
+  const zones = [...Map.groupBy(placements, ({ zone }) => zone)];
+  zones.sort(([a], [b]) => getRank(a) - getRank(b) || a.localeCompare(b, "en", { numeric: true }));
+  setChildren("zones", zones.map(([zone, inZone]) => createZone(zone, inZone.map(({ device }) => device), zone === subject)));
+}
+
+function createZone(name, devices, isSubject) {
+  const targetCount = devices.filter((device) => device.state !== "untargeted").length;
+  const deliveredCount = devices.filter((device) => device.state === "delivered").length;
+  const className = ["zone", isSubject && "subject", devices.length > wideZoneDeviceCount && "wide"].filter(Boolean).join(" ");
+  const cells = devices.map((device) => createElement("i", { className: `cell ${device.state}`, title: `${device.name}: ${device.cause || device.state}` }));
+  return createElement("section", { className },
+    createElement("h4", {}, name, createElement("span", { className: deliveredCount < targetCount ? "warning" : "muted" }, `${deliveredCount} of ${targetCount}`)),
+    createElement("div", {}, ...cells));
+}

@@ -1,0 +1,40 @@
+// The page builds elements only with these functions, which insert strings as text.
+
+export const getElement = (id) => document.getElementById(id);
+
+export function createElement(tag, properties = {}, ...children) {
+  const element = Object.assign(document.createElement(tag), properties);
+  element.append(...children);
+  return element;
+}
+
+export function setText(id, text) {
+  const element = getElement(id);
+  if (element.textContent !== text) element.textContent = text;
+}
+
+// setChildren keeps each child that has not changed, and with it the focus, a text selection and a tooltip.
+export function setChildren(id, children) {
+  const parent = getElement(id);
+  children.forEach((child, index) => {
+    const existing = parent.children[index];
+    if (!existing) parent.append(child);
+    else if (!existing.isEqualNode(child)) existing.replaceWith(child);
+  });
+  while (parent.children.length > children.length) parent.lastElementChild.remove();
+}
+
+export function createLink(selection, isCurrent, properties, ...children) {
+  return createElement("a", { href: `#${new URLSearchParams(selection)}`, ariaCurrent: String(isCurrent), ...properties }, ...children);
+}
+
+export function formatAge(time) {
+  const seconds = Math.max(0, Math.round((Date.now() - Date.parse(time)) / 1000));
+  if (seconds < 120) return `${seconds} s ago`;
+  if (seconds < 7200) return `${Math.round(seconds / 60)} min ago`;
+  return `${Math.round(seconds / 3600)} h ago`;
+}
+
+export const formatCount = (count, noun) => `${count} ${noun}${count === 1 ? "" : "s"}`;
+
+export const outcomeClasses = { pending: "warning", failed: "bad", complete: "" };

@@ -1,0 +1,96 @@
+// The page's lifecycle. The URL's fragment holds the selection, so a link can be shared.
+import { getToken, Poll, setToken } from "./api.js";
+import { getElement, setText } from "./dom.js";
+import { MessageView } from "./message.js";
+import { followMessages } from "./messages.js";
+import { renderSites } from "./sites.js";
+
+const sitesIntervalMillis = 2000;
+
+// session lasts while the page is visible and has a token, and view while the selection is unchanged too.
+let session = new AbortController();
+let view = new AbortController();
+let sites = null;
+
+const getSelection = () => Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
+
+function select(selection) {
+  location.hash = new URLSearchParams(selection).toString();
+}
+
+// A browser delays the timers of a hidden page, so such a page stops and shows its data as unknown.
+function restartSession() {
+  stopSession();
+  const hasToken = getToken() !== null;
+  getElement("sign-in").hidden = hasToken;
+  getElement("fleet").hidden = getElement("sign-out").hidden = !hasToken;
+  if (!hasToken) getElement("token").focus();
+  if (!hasToken || document.hidden) return;
+  session = new AbortController();
+  sites = new Poll("sites", sitesIntervalMillis, session.signal, renderFleet);
+  restartView();
+}
+
+function stopSession() {
+  session.abort();
+  view.abort();
+  setText("connection", "");
+  for (const id of ["sites-panel", "messages", "delivery-data"]) getElement(id).classList.add("stale");
+}
+
+function renderFleet() {
+  const { site } = getSelection();
+  if (!site && sites.value?.sites.length > 0) {
+    location.replace(`#${new URLSearchParams({ ...getSelection(), site: sites.value.sites[0].name })}`);
+  }
+  renderSites(sites, site);
+  getElement("connection").classList.toggle("bad", !sites.isFresh());
+  setText("connection", sites.isFresh() ? `Live from ${location.host}` : `Not live. ${sites.error || "The gateway does not answer."} Try another gateway.`);
+}
+
+function restartView() {
+  view.abort();
+  if (session.signal.aborted) return;
+  view = new AbortController();
+  const { site, message, target } = getSelection();
+  getElement("message").hidden = !message;
+  getElement("no-selection").hidden = Boolean(message);
+  if (sites.value) renderFleet();
+  if (site) {
+    const search = getElement("message-search").value.trim();
+    followMessages({ site, sender: search.includes("/") ? search : "", isPendingOnly: getElement("pending-only").checked, selectedID: message }, view.signal);
+  }
+  if (message) {
+    const getZones = (name) => sites.value?.sites.find((candidate) => candidate.name === name)?.zones;
+    new MessageView({ id: message, targetSite: target, getZones }, view.signal);
+  }
+}
+
+getElement("sign-in").addEventListener("submit", (event) => {
+  event.preventDefault();
+  const token = getElement("token").value.trim();
+  getElement("token").value = "";
+  if (/^[!-~]+$/.test(token)) setToken(token);
+  else setText("sign-in-error", "A token is one word of ASCII characters. Copy it again.");
+});
+getElement("sign-out").addEventListener("click", () => {
+  setToken(null);
+  location.reload();
+});
+getElement("message-filter").addEventListener("submit", (event) => {
+  event.preventDefault();
+  const search = getElement("message-search").value.trim();
+  if (search && !search.includes("/")) select({ site: getSelection().site ?? "", message: search });
+  else restartView();
+});
+getElement("pending-only").addEventListener("change", restartView);
+getElement("target-site").addEventListener("change", (event) => select({ ...getSelection(), target: event.target.value }));
+addEventListener("tokenchange", (event) => {
+  setText("sign-in-error", event.detail);
+  restartSession();
+});
+addEventListener("hashchange", restartView);
+document.addEventListener("visibilitychange", restartSession);
+document.addEventListener("freeze", stopSession);
+document.addEventListener("resume", restartSession);
+restartSession();

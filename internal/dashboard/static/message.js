@@ -1,0 +1,117 @@
+// The selected message: its status, and the sources of its device grid and clearance.
+import { followStream, Poll } from "./api.js";
+import { followClearance } from "./clearance.js";
+import { renderDevices } from "./devices.js";
+import { createElement, formatAge, getElement, outcomeClasses, setChildren, setText } from "./dom.js";
+
+const statusIntervalMillis = 1000;
+const detailIntervalMillis = 2000;
+const renderDelayMillis = 100;
+
+// MessageView updates the page until signal is aborted. getZones returns the zones of a site, or undefined while they are unknown.
+export class MessageView {
+  #id; #signal; #getZones; #targetSite;
+  #status; #members; #pendingPeers;
+  // #targets maps a site to the state of each target by its index.
+  #targets = new Map();
+  #isStreamCurrent = false;
+  #hasClearance = false;
+  #renderTimer;
+
+  constructor({ id, targetSite, getZones }, signal) {
+    [this.#id, this.#signal, this.#getZones, this.#targetSite] = [id, signal, getZones, targetSite];
+    const path = `messages/${encodeURIComponent(id)}`;
+    this.#status = new Poll(path, statusIntervalMillis, signal, this.#scheduleRender);
+    this.#pendingPeers = new Poll(`${path}/peers?state=pending`, detailIntervalMillis, signal, this.#scheduleRender);
+    followStream(`${path}/events?format=ranges`, signal, () => this.#handleEvent, () => {
+      this.#isStreamCurrent = false;
+      this.#scheduleRender();
+    });
+    getElement("clearance").hidden = true;
+    this.#render();
+  }
+
+  #handleEvent = (name, data) => {
+    if (name === "peers") {
+      const states = this.#targets.get(data.site) ?? new Map();
+      this.#targets.set(data.site, states);
+      for (const [first, last] of data.ranges) {
+        for (let index = first; index <= last; index++) states.set(index, data);
+      }
+    }
+    this.#isStreamCurrent ||= name === "progress";
+    this.#scheduleRender();
+  };
+
+  #scheduleRender = () => {
+    this.#renderTimer ??= setTimeout(() => {
+      this.#renderTimer = undefined;
+      if (!this.#signal.aborted) this.#render();
+    }, renderDelayMillis);
+  };
+
+  #render() {
+    const status = this.#status.value;
+    setText("message-id", this.#id);
+    getElement("delivery-data").hidden = !status;
+    if (!status) {
+      setText("message-error", this.#status.error);
+      return;
+    }
+    this.#startDependentSources(status);
+    const sources = [this.#status, this.#members, this.#pendingPeers];
+    const isFresh = this.#isStreamCurrent && sources.every((source) => source.isFresh());
+    const staleReason = sources.find((source) => source.error)?.error ?? "Waiting for the gateway.";
+    setText("message-error", isFresh ? "" : `What follows may be out of date. ${staleReason}`);
+    getElement("delivery-data").classList.toggle("stale", !isFresh);
+    renderFacts(status);
+    renderTargetSites(status, this.#targetSite);
+    renderDevices({
+      members: this.#members.value?.members ?? [],
+      targets: this.#targets.get(this.#targetSite) ?? new Map(),
+      pendingPeers: this.#pendingPeers.value?.peers ?? [],
+      subject: this.#targetSite === getSenderSite(status) ? status.subject : undefined,
+    });
+  }
+
+  #startDependentSources(status) {
+    const senderSite = getSenderSite(status);
+    if (!this.#members) {
+      this.#targetSite = [this.#targetSite, senderSite, ...Object.keys(status.sites)].find((site) => Object.hasOwn(status.sites, site));
+      const query = new URLSearchParams({ selector: `site=${this.#targetSite}` });
+      this.#members = new Poll(`members?${query}`, detailIntervalMillis, this.#signal, this.#scheduleRender);
+    }
+    if (!this.#hasClearance && this.#getZones(senderSite)?.includes(status.subject)) {
+      this.#hasClearance = true;
+      followClearance(this.#id, status.subject, this.#signal);
+      getElement("clearance").hidden = false;
+    }
+  }
+}
+
+const getSenderSite = (status) => status.sender.split("/")[0];
+
+function renderFacts(status) {
+  const facts = [
+    ["Outcome", status.outcome, outcomeClasses[status.outcome]],
+    ["Required", `${status.required.delivered} of ${status.required.total}`],
+    ["Threshold", String(status.threshold_count)],
+    ["All targets", `${status.targets.delivered} of ${status.targets.total}`],
+    ["Priority", status.priority],
+    ["Subject", status.subject ?? "none"],
+    ["Accepted", formatAge(status.accepted_at)],
+    [status.expired ? "Expired" : "Expires", new Date(status.expires_at).toLocaleString()],
+  ];
+  setChildren("message-facts", facts.map(([name, value, className = ""]) =>
+    createElement("div", {}, createElement("dt", {}, name), createElement("dd", { className }, value))));
+}
+
+function renderTargetSites(status, selected) {
+  const select = getElement("target-site");
+  if (select.matches(":focus") && select.value === selected) return;
+  setChildren("target-site", Object.entries(status.sites).map(([site, { targets }]) => {
+    const missingCount = targets.total - targets.delivered;
+    return createElement("option", { value: site }, missingCount > 0 ? `${site} (${missingCount} missing)` : site);
+  }));
+  select.value = selected;
+}

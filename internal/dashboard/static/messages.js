@@ -1,0 +1,33 @@
+// The list of a site's recent messages.
+import { Poll } from "./api.js";
+import { createElement, createLink, formatAge, getElement, outcomeClasses, setChildren, setText } from "./dom.js";
+
+const pollIntervalMillis = 1500;
+const pageSize = 50;
+
+export function followMessages({ site, sender, isPendingOnly, selectedID }, signal) {
+  const query = new URLSearchParams({ limit: pageSize, ...(sender ? { sender } : { site }), ...(isPendingOnly && { outcome: "pending" }) });
+  const list = getElement("messages");
+  let shown = [];
+  setText("message-scope", sender || site);
+  list.classList.add("stale");
+  const poll = new Poll(`messages?${query}`, pollIntervalMillis, signal, () => {
+    const latest = poll.value?.messages ?? [];
+    // Rows must not move under the pointer or the focus.
+    const isHeld = shown.length > 0 && list.matches(":hover, :has(:focus-visible)");
+    shown = isHeld ? shown.map((status) => latest.find(({ id }) => id === status.id) ?? status) : latest;
+    list.classList.toggle("stale", !poll.isFresh());
+    setText("messages-note", poll.error || (shown.length === 0 ? "No messages." : ""));
+    setChildren("messages", shown.map((status) => createRow(site, status, status.id === selectedID)));
+  });
+}
+
+function createRow(site, status, isSelected) {
+  const title = [status.sender, status.subject].filter(Boolean).join(" · ");
+  const details = [`#${status.sequence}`, status.priority, formatAge(status.accepted_at), status.superseded && "superseded"];
+  return createLink({ site, message: status.id }, isSelected, {},
+    createElement("span", {}, title),
+    createElement("span", { className: outcomeClasses[status.outcome] }, status.outcome),
+    createElement("small", {}, details.filter(Boolean).join(" · ")),
+    createElement("small", {}, `${status.required.delivered} of ${status.required.total}`));
+}

@@ -1,0 +1,35 @@
+// The sites and their quorum health.
+import { createElement, createLink, formatCount, getElement, setChildren, setText } from "./dom.js";
+
+function listProblems(site) {
+  if (!site.quorum) return [{ severity: "bad", text: "no quorum, or cut off from this gateway" }];
+  const inactiveVoters = site.voters.filter((voter) => !voter.reachable || voter.recovering || voter.storage_failed);
+  return [
+    site.positions_stale && { severity: "bad", text: "positions are stale, so no zone is clear" },
+    site.unknown_positions > 0 && { severity: "bad", text: `${formatCount(site.unknown_positions, "robot")} without a position, so no zone is clear` },
+    inactiveVoters.length > 0 && { severity: "warning", text: `not voting: ${inactiveVoters.map((voter) => voter.name).join(", ")}` },
+    site.audit?.failing && { severity: "warning", text: "the audit log cannot be written" },
+    site.audit?.truncated && { severity: "warning", text: "max_audit_size is deleting audit events early" },
+  ].filter(Boolean);
+}
+
+function describeSite(site) {
+  if (!site.quorum) return `${site.name}: no answer`;
+  const reachableCount = site.voters.filter((voter) => voter.reachable).length;
+  return `${site.name}: ${reachableCount} of ${site.voters.length} voters, leader ${site.leader}, ${site.connected} of ${site.members} members connected`;
+}
+
+export function renderSites(poll, selectedName) {
+  getElement("sites-panel").classList.toggle("stale", !poll.isFresh());
+  const sites = poll.value?.sites ?? [];
+  const selected = sites.find((site) => site.name === selectedName);
+  const quorumCount = sites.filter((site) => site.quorum).length;
+  setText("site-summary", selected ? `${quorumCount} of ${sites.length} with a quorum · ${describeSite(selected)}` : "");
+  setChildren("sites", sites.map((site) => {
+    const severity = listProblems(site)[0]?.severity ?? "";
+    return createLink({ site: site.name }, site === selected, { className: severity, title: describeSite(site) }, severity ? `${site.name} !` : site.name);
+  }));
+  const problems = sites.flatMap((site) => listProblems(site).map((problem) => ({ ...problem, site: site.name })));
+  problems.sort((a, b) => (b.severity === "bad") - (a.severity === "bad"));
+  setChildren("site-problems", problems.map(({ site, severity, text }) => createElement("li", { className: severity }, `${site}: ${text}`)));
+}
