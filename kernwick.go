@@ -78,6 +78,10 @@ func Open(configPath string, options ...Option) (*Node, error) {
 // Close waits for running decoders, stores the last commit and stops the node.
 func (n *Node) Close() error { return n.daemon.Close() }
 
+// ReloadCertificate adopts a renewed certificate.pem next to the node's credentials now, instead
+// of within a minute. After an error the current certificate stays in use.
+func (n *Node) ReloadCertificate() error { return n.daemon.ReloadCertificate() }
+
 // Name returns the node's name in the fleet.
 func (n *Node) Name() string { return n.daemon.Certificate().Name }
 

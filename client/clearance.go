@@ -24,6 +24,11 @@ func (c *Client) WaitForClearance(ctx context.Context, id, zone string, level Le
 		if err == nil && (clearance.Clear || clearance.IsFinal()) {
 			return clearance, nil
 		}
+		if err == nil && clearance.Cause == CauseLedgerDistant {
+			if clearance, err := c.GetClearance(ctx, id, zone, level); err != nil || clearance.Clear {
+				return clearance, err
+			}
+		}
 	}
 	return c.GetClearance(ctx, id, zone, level)
 }

@@ -37,7 +37,9 @@ func (c *Client) RemoveMember(ctx context.Context, name string) (*Member, error)
 
 // EnrollMember adds a member to site. Repeating it with the same name and key returns the same member.
 func (c *Client) EnrollMember(ctx context.Context, site string, enrollment Enrollment) (*Member, error) {
-	return mutateResource[Member](ctx, c, newJSONRequest(http.MethodPost, enrollment, "sites", site, "members"))
+	request := newJSONRequest(http.MethodPost, enrollment, "sites", site, "members")
+	request.duration = fanOutDuration
+	return mutateResource[Member](ctx, c, request)
 }
 
 // ImmobilizeMember states, or withdraws the statement, that a robot cannot move.

@@ -131,6 +131,8 @@ type Site struct {
 	Senders          int    `json:"senders"`
 	RetainedMessages int    `json:"retained_messages"`
 	RetainedBytes    uint64 `json:"retained_bytes"`
+	// DuplicateNames lists the members whose name another site has too. Other sites reject them until one is removed.
+	DuplicateNames []string `json:"duplicate_names,omitempty"`
 	// Audit describes the audit log on the leader.
 	Audit AuditUsage `json:"audit,omitzero"`
 }

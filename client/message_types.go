@@ -212,6 +212,10 @@ type Override struct {
 // CauseSilence is the Clearance.Cause with which WatchClearance reports that no gateway confirms the clearance.
 const CauseSilence = "silence"
 
+// CauseLedgerDistant is the Clearance.Cause with which a stream reports that answers of the site's ledger
+// take so long to reach the gateway that they would lapse before the next one. GetClearance still works.
+const CauseLedgerDistant = "ledger_distant"
+
 // Clearance says whether every robot in a zone has confirmed a closure.
 type Clearance struct {
 	Clear bool `json:"clear"`

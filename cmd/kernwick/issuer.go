@@ -31,14 +31,18 @@ type issuerOptions struct {
 }
 
 func (o *issuerOptions) addFlags(command *cobra.Command) {
-	command.Flags().StringVar(&o.fleetDirectory, "dir", "", fleetDirectoryHelp)
+	o.addSigningFlags(command)
 	command.Flags().StringVar(&o.limitsPath, "limits-from", "", "node.yaml `file` whose limits a new gateway takes (default: a gateway's in --dir)")
+}
+
+func (o *issuerOptions) addSigningFlags(command *cobra.Command) {
+	command.Flags().StringVar(&o.fleetDirectory, "dir", "", fleetDirectoryHelp)
 	command.Flags().DurationVar(&o.lifetime, "lifetime", fleet.DefaultCertificateLifetime, "validity of the certificate")
 	markRequired(command, "dir")
 }
 
-// openIssuer loads the authority, checks that it is the fleet's, and fetches the current rosters.
-func (o *issuerOptions) openIssuer(api *connection) (*fleet.Issuer, error) {
+// loadIssuer returns an issuer without rosters.
+func (o *issuerOptions) loadIssuer() (*fleet.Issuer, error) {
 	if o.lifetime <= 0 {
 		return nil, exitError{code: exitCodeUsage, err: fmt.Errorf("--lifetime %s must be positive", o.lifetime)}
 	}
@@ -46,15 +50,23 @@ func (o *issuerOptions) openIssuer(api *connection) (*fleet.Issuer, error) {
 	if err != nil {
 		return nil, err
 	}
-	rosters, err := api.fetchRosters()
+	return &fleet.Issuer{Authority: authority, NotAfter: time.Now().Add(o.lifetime)}, nil
+}
+
+// openIssuer loads the authority, checks that it is the fleet's, and fetches the current rosters.
+func (o *issuerOptions) openIssuer(api *connection) (*fleet.Issuer, error) {
+	issuer, err := o.loadIssuer()
 	if err != nil {
 		return nil, err
 	}
+	if issuer.Rosters, err = api.fetchRosters(); err != nil {
+		return nil, err
+	}
 	// The gateway has just accepted the token, so the token's signer is its authority.
-	if _, err := token.Verify(authority.PublicKey(), api.token); err != nil {
+	if _, err := token.Verify(issuer.Authority.PublicKey(), api.token); err != nil {
 		return nil, fmt.Errorf("--dir %s holds the authority of another fleet than the gateway's", o.fleetDirectory)
 	}
-	return &fleet.Issuer{Authority: authority, Rosters: rosters, NotAfter: time.Now().Add(o.lifetime)}, nil
+	return issuer, nil
 }
 
 // loadLimits never falls back to the defaults: the limits name the classes that

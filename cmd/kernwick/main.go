@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -44,11 +43,9 @@ func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "kernwick",
 		Short:         "Confirmed broadcast to fleets of devices",
+		Version:       readVersion().Version,
 		SilenceErrors: true,
 		SilenceUsage:  true,
-	}
-	if info, isKnown := debug.ReadBuildInfo(); isKnown {
-		root.Version = info.Main.Version
 	}
 	root.AddCommand(
 		newInitCommand(),
@@ -65,6 +62,7 @@ func newRootCommand() *cobra.Command {
 		newReceiveCommand(),
 		newLabCommand(),
 		newDemoCommand(),
+		newVersionCommand(),
 	)
 	return root
 }

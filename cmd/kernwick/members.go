@@ -15,7 +15,7 @@ import (
 
 func newMembersCommand() *cobra.Command {
 	return newCommandGroup("members", "List and change the members of the fleet",
-		newMembersListCommand(), newMembersEnrollCommand(), newMembersKeygenCommand(), newMembersMoveCommand(),
+		newMembersListCommand(), newMembersEnrollCommand(), newMembersKeygenCommand(), newMembersRenewCommand(), newMembersMoveCommand(),
 		newMembersLabelCommand(), newMembersRemoveCommand(), newMembersImmobilizeCommand())
 }
 
@@ -107,7 +107,8 @@ func newMembersRemoveCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "remove NAME", Short: "Remove a member permanently", Args: cobra.ExactArgs(1),
 		Long: "Remove a member permanently. It loses access, and its pending messages become refused (removed).\n" +
-			"A removed robot blocks the clearance of its zones until `kernwick members move` positions it elsewhere.",
+			"A removed robot blocks the clearance of its zones until `kernwick members move` positions it elsewhere.\n" +
+			"If several sites have the name, write it as SITE/NAME.",
 	}
 	return addAPIAction(command, func(api *connection, arguments []string) error {
 		member, err := api.RemoveMember(command.Context(), arguments[0])

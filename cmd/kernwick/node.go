@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
+	"os/signal"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -33,7 +36,7 @@ func newNodeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "node --config FILE",
 		Short: "Run one node",
-		Long: `Run one node until SIGINT or SIGTERM.
+		Long: `Run one node until SIGINT or SIGTERM. SIGHUP makes it adopt a renewed certificate at once.
 
 A gateway also serves the HTTP API. Every node serves its inbox on a Unix socket, for
 'kernwick receive' and for programs in any language. Messages stay on disk until a
@@ -83,6 +86,9 @@ func openNode(configPath string, configuration *config.Node, logger *slog.Logger
 func runNode(ctx context.Context, flags *nodeFlags, logger *slog.Logger) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	defer signal.Stop(hangups)
 	configuration, err := config.Load(flags.configPath)
 	if err != nil {
 		return err
@@ -118,6 +124,7 @@ func runNode(ctx context.Context, flags *nodeFlags, logger *slog.Logger) (err er
 	server := local.NewServer(node, decoders)
 	return runServices(ctx, started, logger,
 		func(ctx context.Context) error { return server.Serve(ctx, listener) },
+		func(ctx context.Context) error { return reloadOnSignal(ctx, node, hangups, logger) },
 		func(ctx context.Context) error {
 			if flags.discard {
 				if err := discardEntries(ctx, node, subscription, cursor); !errors.Is(err, kernwick.ErrReplaced) {
@@ -151,6 +158,19 @@ func runServices(parent context.Context, started *daemon.Daemon, logger *slog.Lo
 		return nil
 	}
 	return context.Cause(ctx)
+}
+
+func reloadOnSignal(ctx context.Context, node *kernwick.Node, signals <-chan os.Signal, logger *slog.Logger) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-signals:
+		}
+		if err := node.ReloadCertificate(); err != nil {
+			logger.Warn("cannot use the renewed certificate", "error", err)
+		}
+	}
 }
 
 func discardEntries(ctx context.Context, node *kernwick.Node, subscription *kernwick.Subscription, cursor kernwick.Cursor) error {

@@ -64,6 +64,10 @@ func listSiteAdvice(site *client.Site) (lines []string) {
 	} else if inactive != "" {
 		lines = append(lines, fmt.Sprintf("%s: voters that are unreachable, catching up or without a disk: %s. See `kernwick gateways replace --help`.\n", site.Name, inactive))
 	}
+	for _, name := range site.DuplicateNames {
+		lines = append(lines, fmt.Sprintf("%s: another site also has a member named %s, so other sites reject it. Remove one with `kernwick members remove SITE/%[2]s`.\n",
+			site.Name, name))
+	}
 	if site.PositionsStale {
 		lines = append(lines, site.Name+": positions are stale, so no zone is clear. Check the position feed.\n")
 	}

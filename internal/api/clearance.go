@@ -8,9 +8,15 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger"
 )
 
-// maxClearanceGap is the longest time between two responses of a clearance watch
-// for which the second still counts as fresh.
-const maxClearanceGap = 2 * ledger.ClearanceHeartbeatInterval
+const (
+	// maxClearanceGap is the longest time between two responses of a clearance watch
+	// for which the second still counts as fresh.
+	maxClearanceGap = 2 * ledger.ClearanceHeartbeatInterval
+	// maxClearanceDelay is the longest delay after which a response is still valid until the next one, with 50 ms to spare.
+	maxClearanceDelay = ledger.MaxClearanceValidity - ledger.ClearanceHeartbeatInterval - 50*time.Millisecond
+
+	causeLedgerDistant = ledger.Cause(client.CauseLedgerDistant)
+)
 
 func (x *exchange) parseClearanceQuery() (query ledger.ClearanceQuery, err error) {
 	x.query.requireParameters("zone")
@@ -45,6 +51,12 @@ func isSettled(clearance *client.Clearance) bool { return clearance.Clear || cle
 func (x *exchange) waitForClearance(ctx context.Context, query ledger.ClearanceQuery, latest *client.Clearance) *client.Clearance {
 	for {
 		err := x.watchClearance(ctx, query, func(clearance *ledger.Clearance) bool {
+			if clearance.Cause == causeLedgerDistant {
+				// A single read claims no period of validity, so it works at any distance.
+				if response, err := x.callLedger(query.ID.Sender.Site(), &ledger.Request{Clearance: &query}, ledgerTimeout); err == nil {
+					clearance = response.Clearance
+				}
+			}
 			latest = convertClearance(clearance)
 			return !isSettled(latest)
 		})
@@ -57,19 +69,40 @@ func (x *exchange) waitForClearance(ctx context.Context, query ledger.ClearanceQ
 // watchClearance passes only fresh responses to handle. After a gap, such as a
 // pause of this process or of a link, queued responses may be arbitrarily old,
 // so it discards them and starts a new watch.
+//
+// The time until the first response bounds the delay of each, and is deducted from their
+// validity. A long delay counts only if it recurs, since an election causes one too. If too
+// little validity would remain, the zone is not clear, and a new watch measures the delay again.
 func (x *exchange) watchClearance(ctx context.Context, query ledger.ClearanceQuery, handle func(*ledger.Clearance) (keepGoing bool)) error {
 	query.Watch = true
+	var delay time.Duration
 	for {
-		previousAt, isStale := time.Now(), false
+		previousAt, isFirst, shouldRestart := time.Now(), true, false
 		err := x.watchLedger(ctx, query.ID.Sender.Site(), &ledger.Request{Clearance: new(query)}, ledgerTimeout, func(response *ledger.Response) bool {
 			now := time.Now()
-			isStale, previousAt = now.Sub(previousAt) > maxClearanceGap, now
-			return !isStale && handle(response.Clearance)
+			gap := now.Sub(previousAt)
+			shouldRestart = gap > maxClearanceGap && (!isFirst || delay <= maxClearanceGap)
+			if previousAt = now; isFirst {
+				delay, isFirst = gap, false
+			}
+			if shouldRestart || !handle(deductDelay(*response.Clearance, delay)) {
+				return false
+			}
+			shouldRestart = delay > maxClearanceDelay
+			return !shouldRestart
 		})
-		if err != nil || !isStale {
+		if err != nil || !shouldRestart {
 			return err
 		}
 	}
+}
+
+func deductDelay(clearance ledger.Clearance, delay time.Duration) *ledger.Clearance {
+	clearance.ValidFor = max(clearance.ValidFor-delay, 0)
+	if clearance.Clear && delay > maxClearanceDelay {
+		clearance.Clear, clearance.Cause = false, causeLedgerDistant
+	}
+	return &clearance
 }
 
 func (x *exchange) streamClearance() error {

@@ -21,7 +21,7 @@ func (x *exchange) patchMember() error {
 	if err != nil {
 		return err
 	}
-	change := &ledger.SetLabels{Name: x.request.PathValue("name"), Set: map[string]string{}}
+	change := &ledger.SetLabels{Name: x.getMemberName(), Set: map[string]string{}}
 	for _, key := range slices.Sorted(maps.Keys(patch.Labels)) {
 		if value := patch.Labels[key]; value == nil {
 			change.Delete = append(change.Delete, key)
@@ -33,7 +33,7 @@ func (x *exchange) patchMember() error {
 }
 
 func (x *exchange) removeMember() error {
-	return x.changeMember(&ledger.Request{Remove: &ledger.Remove{Name: x.request.PathValue("name")}})
+	return x.changeMember(&ledger.Request{Remove: &ledger.Remove{Name: x.getMemberName()}})
 }
 
 func (x *exchange) immobilizeMember() error {
@@ -42,7 +42,7 @@ func (x *exchange) immobilizeMember() error {
 		return err
 	}
 	return x.changeMember(&ledger.Request{Immobilize: &ledger.Immobilize{
-		Name: x.request.PathValue("name"), Reason: statement.Reason, Duration: time.Duration(statement.Duration),
+		Name: x.getMemberName(), Reason: statement.Reason, Duration: time.Duration(statement.Duration),
 	}})
 }
 
@@ -77,6 +77,9 @@ func (x *exchange) enrollMember() error {
 		Zones: member.InitialZones, Address: member.Address, BytesPerSecond: member.BytesPerSecond,
 	}}, ledgerTimeout)
 	if err != nil {
+		return err
+	}
+	if err := x.confirmUniqueName(response.Member); err != nil {
 		return err
 	}
 	x.waitForRosters(func(rosters []*roster.Roster) bool {

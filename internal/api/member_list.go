@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kernwick/kernwick/client"
@@ -87,17 +88,29 @@ func (x *exchange) getMember() error {
 	return writeJSON(x, http.StatusOK, convertMember(&members[0]))
 }
 
+// getMemberName returns the name in the path, which may have the form SITE/NAME.
+func (x *exchange) getMemberName() string {
+	text := x.request.PathValue("name")
+	return text[strings.IndexByte(text, '/')+1:]
+}
+
 // findMember locates the authorized member that the path names, preferring one that is not removed.
 func (x *exchange) findMember() (site string, index memberset.Index, err error) {
-	name, rosters := x.request.PathValue("name"), x.gateway.GetRosters()
+	name, rosters := x.getMemberName(), x.gateway.GetRosters()
+	if qualifier, _, isQualified := strings.Cut(x.request.PathValue("name"), "/"); isQualified {
+		rosters = slices.DeleteFunc(slices.Clone(rosters), func(other *roster.Roster) bool { return other.Site != qualifier })
+	}
 	siteRoster, index := roster.FindMember(name, rosters)
+	if other, _ := roster.FindMember(name, rosters[slices.Index(rosters, siteRoster)+1:]); other != nil {
+		return "", 0, newProblem(http.StatusConflict, "name", name, "belongs to members of the sites %s and %s; write it as SITE/NAME", siteRoster.Site, other.Site)
+	}
 	for i := 0; siteRoster == nil && i < len(rosters); i++ {
 		if latest, isFound := rosters[i].FindLatest(name); isFound {
 			siteRoster, index = rosters[i], latest
 		}
 	}
 	if siteRoster == nil {
-		return "", 0, newUnknownMemberProblem(name)
+		return "", 0, newUnknownMemberProblem(x.request.PathValue("name"))
 	}
 	_, err = x.authorizeSite(siteRoster.Site, "name", name, http.StatusNotFound)
 	return siteRoster.Site, index, err

@@ -20,6 +20,7 @@ var specification []byte
 type serverMetrics struct {
 	set         *metrics.Set
 	openStreams *metrics.Gauge
+	ledger      ledgerSample
 }
 
 func newServerMetrics(uploads *uploadBudget) *serverMetrics {
@@ -42,19 +43,7 @@ func (m *serverMetrics) newRouteObserver(method, path string) func(statusCode in
 
 func (x *exchange) getMetrics() error {
 	var body bytes.Buffer
-	health, counters := x.gateway.GetHealth(), x.gateway.GetCounters()
-	var ready uint64
-	if health.Ready {
-		ready = 1
-	}
-	metrics.WriteGaugeUint64(&body, "kernwick_ready", ready)
-	metrics.WriteGaugeFloat64(&body, "kernwick_staleness_seconds", health.Staleness.Seconds())
-	metrics.WriteGaugeUint64(&body, "kernwick_sites", uint64(len(x.gateway.GetRosters())))
-	metrics.WriteCounterUint64(&body, "kernwick_payload_bytes_total", counters.PayloadBytes)
-	metrics.WriteCounterUint64(&body, "kernwick_distinct_payload_bytes_total", counters.DistinctPayloadBytes)
-	metrics.WriteCounterUint64(&body, "kernwick_wan_payload_bytes_total", counters.WANPayloadBytes)
-	metrics.WriteCounterUint64(&body, "kernwick_distinct_wan_payload_bytes_total", counters.DistinctWANPayloadBytes)
-	metrics.WriteCounterUint64(&body, "kernwick_receipt_frames_total", counters.ReceiptFrames)
+	x.writeNodeMetrics(&body)
 	x.metrics.set.WritePrometheus(&body)
 	metrics.WriteProcessMetrics(&body)
 	x.writeBody(http.StatusOK, "text/plain; version=0.0.4; charset=utf-8", body.Bytes())

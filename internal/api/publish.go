@@ -102,7 +102,7 @@ func parseAttributes(texts []string) ([]message.Attribute, error) {
 
 // submitPayload reads the body and publishes it. It holds the memory only until the ledger has answered.
 func (x *exchange) submitPayload(template *ledger.Publish) (*ledger.Status, error) {
-	payload, release, err := x.readBody(pool(template.Priority), x.maxPayloadBytes)
+	payload, release, err := x.readBody(pool(template.Priority), int64(x.limits.MaxPayloadBytes))
 	if err != nil {
 		return nil, err
 	}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/config"
+	"github.com/kernwick/kernwick/internal/daemon"
 	"github.com/kernwick/kernwick/internal/engine"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/roster"
@@ -36,18 +37,23 @@ type Gateway interface {
 	GetHealth() engine.Health
 	GetRosters() []*roster.Roster
 	GetCounters() engine.Counters
+	GetCertificateStatus() daemon.CertificateStatus
 }
 
 // server holds what all requests share.
 type server struct {
 	gateway Gateway
 	// site is the gateway's own site.
-	site            string
-	maxPayloadBytes int64
-	logger          *slog.Logger
-	verifier        *token.Verifier
-	uploads         *uploadBudget
-	metrics         *serverMetrics
+	site           string
+	dataDirectory  string
+	limits         ledger.Limits
+	logger         *slog.Logger
+	verifier       *token.Verifier
+	uploads        *uploadBudget
+	metrics        *serverMetrics
+	duplicateNames duplicateNameCache
+	// tls is nil if the server uses plain HTTP.
+	tls *tlsSource
 }
 
 // Serve serves the API on node.API.Listen until ctx is done.
@@ -62,8 +68,9 @@ func Serve(ctx context.Context, gateway Gateway, node *config.Node, logger *slog
 // ServeListener is Serve on an open listener, which it closes.
 func ServeListener(ctx context.Context, listener net.Listener, gateway Gateway, node *config.Node, logger *slog.Logger) error {
 	defer listener.Close()
+	apiServer := newServer(gateway, node, logger)
 	httpServer := &http.Server{
-		Handler:           newServer(gateway, node, logger).buildHandler(),
+		Handler:           apiServer.buildHandler(),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 		ReadHeaderTimeout: readHeaderTimeout,
@@ -77,7 +84,7 @@ func ServeListener(ctx context.Context, listener net.Listener, gateway Gateway, 
 	httpServer.Protocols.SetUnencryptedHTTP2(true)
 
 	served := make(chan error, 1)
-	go func() { served <- serveConnections(httpServer, listener, node.API) }()
+	go func() { served <- serveConnections(httpServer, listener, apiServer.tls) }()
 	select {
 	case err := <-served:
 		return err
@@ -91,30 +98,35 @@ func ServeListener(ctx context.Context, listener net.Listener, gateway Gateway, 
 	return nil
 }
 
-func serveConnections(httpServer *http.Server, listener net.Listener, settings config.API) error {
-	if settings.TLSCertificate == "" {
+func serveConnections(httpServer *http.Server, listener net.Listener, source *tlsSource) error {
+	if source == nil {
 		if address, isTCP := listener.Addr().(*net.TCPAddr); !isTCP || !address.IP.IsLoopback() {
 			return fmt.Errorf("api.listen %s is not a loopback address, so it needs a TLS certificate and key", listener.Addr())
 		}
 		return httpServer.Serve(listener)
 	}
-	certificate, err := tls.LoadX509KeyPair(settings.TLSCertificate, settings.TLSKey)
-	if err != nil {
-		return fmt.Errorf("TLS certificate %s with key %s: %w", settings.TLSCertificate, settings.TLSKey, err)
+	if _, err := source.getCertificate(nil); err != nil {
+		return err
 	}
-	httpServer.TLSConfig = &tls.Config{Certificates: []tls.Certificate{certificate}}
+	httpServer.TLSConfig = &tls.Config{GetCertificate: source.getCertificate}
 	return httpServer.ServeTLS(listener, "", "")
 }
 
 func newServer(gateway Gateway, node *config.Node, logger *slog.Logger) *server {
 	uploads := &uploadBudget{}
+	var source *tlsSource
+	if node.API.TLSCertificate != "" {
+		source = &tlsSource{settings: node.API, logger: logger}
+	}
 	return &server{
-		gateway:         gateway,
-		site:            node.Credentials.Certificate.Site,
-		maxPayloadBytes: int64(node.Limits.WithDefaults().MaxPayloadBytes),
-		logger:          logger,
-		verifier:        token.NewVerifier(node.Credentials.Authority),
-		uploads:         uploads,
-		metrics:         newServerMetrics(uploads),
+		gateway:       gateway,
+		site:          node.Credentials.Certificate.Site,
+		dataDirectory: node.DataDirectory,
+		limits:        node.Limits.WithDefaults(),
+		tls:           source,
+		logger:        logger,
+		verifier:      token.NewVerifier(node.Credentials.Authority),
+		uploads:       uploads,
+		metrics:       newServerMetrics(uploads),
 	}
 }

@@ -100,3 +100,42 @@ func FuzzParseRequest(f *testing.F) {
 		}
 	})
 }
+
+// distantGateway answers clear, with a round trip of roundTrip to the ledger.
+type distantGateway struct {
+	Gateway
+	roundTrip time.Duration
+}
+
+func (g distantGateway) Call(ctx context.Context, _ string, request *ledger.Request, handle func(*ledger.Response) bool) error {
+	response := &ledger.Response{Clearance: &ledger.Clearance{Clear: true, ValidFor: ledger.MaxClearanceValidity}, More: request.Clearance.Watch}
+	for time.Sleep(g.roundTrip); ctx.Err() == nil && handle(response) && response.More; {
+		time.Sleep(ledger.ClearanceHeartbeatInterval)
+	}
+	return ctx.Err()
+}
+
+func TestClearanceWatchOfADistantLedgerIsShortenedOrSaysWhyNot(t *testing.T) {
+	for roundTrip, expected := range map[time.Duration]ledger.Clearance{
+		100 * time.Millisecond: {Clear: true, ValidFor: 900 * time.Millisecond},
+		600 * time.Millisecond: {Clear: true, ValidFor: 400 * time.Millisecond},
+		900 * time.Millisecond: {Cause: causeLedgerDistant, ValidFor: 100 * time.Millisecond},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			x := newTestExchange(&server{gateway: distantGateway{roundTrip: roundTrip}}, nil, 0)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			eventCount := 0
+			err := x.watchClearance(ctx, ledger.ClearanceQuery{}, func(actual *ledger.Clearance) bool {
+				if actual.Clear != expected.Clear || actual.Cause != expected.Cause || actual.ValidFor != expected.ValidFor {
+					t.Errorf("round trip %s: clearance is %+v, expected %+v", roundTrip, actual, expected)
+				}
+				eventCount++
+				return eventCount < 5
+			})
+			if waited := x.waitForClearance(ctx, ledger.ClearanceQuery{}, &client.Clearance{}); err != nil || !waited.Clear {
+				t.Errorf("round trip %s: error of the watch is %v and result of a wait is %+v, expected nil and clear", roundTrip, err, waited)
+			}
+		})
+	}
+}

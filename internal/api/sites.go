@@ -27,6 +27,7 @@ func (x *exchange) listSites() error {
 		}
 		list.Sites = append(list.Sites, result.value)
 	}
+	x.addDuplicateNames(list.Sites)
 	return writeJSON(x, http.StatusOK, list)
 }
 
@@ -39,7 +40,20 @@ func (x *exchange) getSite() error {
 	if err != nil {
 		return err
 	}
-	return writeJSON(x, http.StatusOK, site)
+	sites := []client.Site{site}
+	x.addDuplicateNames(sites)
+	return writeJSON(x, http.StatusOK, sites[0])
+}
+
+func (x *exchange) addDuplicateNames(sites []client.Site) {
+	rosters := x.gateway.GetRosters()
+	for _, name := range x.duplicateNames.list(rosters) {
+		for i := range sites {
+			if _, isMember := roster.FindSite(sites[i].Name, rosters).Find(name); isMember {
+				sites[i].DuplicateNames = append(sites[i].DuplicateNames, name)
+			}
+		}
+	}
 }
 
 // describeSite falls back to the gossiped roster if the site's ledger does not answer.

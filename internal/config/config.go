@@ -15,6 +15,7 @@ import (
 const (
 	FileName            = "node.yaml"
 	CredentialsFileName = "credentials.pem"
+	RenewalFileName     = "certificate.pem"
 	RostersFileName     = "rosters.bin"
 	DataDirectoryName   = "data"
 	SocketName          = "kernwick.sock"
@@ -36,6 +37,10 @@ type Node struct {
 	Credentials  identity.Credentials
 	Capabilities identity.Capabilities
 	Limits       ledger.Limits
+	// RenewalPath is where a renewed certificate may appear, next to the credentials.
+	RenewalPath string
+	// ExposedSecretPaths lists the files with a private key that every user can read.
+	ExposedSecretPaths []string
 	// Relays has the relays of a leaf, or the gateways of other sites to which a relay falls back.
 	Relays []wire.RelayAddress
 	// Rosters has every site on a gateway, the node's own site on a relay, and nothing on a leaf.

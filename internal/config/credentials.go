@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/kernwick/kernwick/internal/codec"
 	"github.com/kernwick/kernwick/internal/identity"
 )
 
@@ -23,7 +22,7 @@ const (
 // is left out, and the device that generated the key appends the result of EncodePrivateKey.
 func EncodeCredentials(credentials *identity.Credentials) []byte {
 	data := slices.Concat(
-		pem.EncodeToMemory(&pem.Block{Type: certificateBlockType, Bytes: credentials.Certificate.Append(nil)}),
+		EncodeCertificate(&credentials.Certificate),
 		pem.EncodeToMemory(&pem.Block{Type: authorityBlockType, Bytes: credentials.Authority}),
 	)
 	if credentials.PrivateKey == (identity.PrivateKey{}) {
@@ -40,15 +39,12 @@ func EncodePrivateKey(key identity.PrivateKey) []byte {
 // DecodeCredentials parses a credentials file, and checks that the private key
 // matches the certificate. It does not verify the certificate.
 func DecodeCredentials(data []byte) (identity.Credentials, error) {
-	blocks := make(map[string][]byte)
-	for block, rest := pem.Decode(data); block != nil; block, rest = pem.Decode(rest) {
-		blocks[block.Type] = block.Bytes
-	}
-	reader := codec.NewReader(blocks[certificateBlockType])
-	credentials := identity.Credentials{Certificate: identity.ReadCertificate(&reader), Authority: blocks[authorityBlockType]}
+	blocks := decodeBlocks(data)
+	certificate, err := decodeCertificate(blocks)
+	credentials := identity.Credentials{Certificate: certificate, Authority: blocks[authorityBlockType]}
 	switch {
-	case reader.Finish() != nil:
-		return identity.Credentials{}, fmt.Errorf("block %s is missing or invalid: %w", certificateBlockType, reader.Err())
+	case err != nil:
+		return identity.Credentials{}, err
 	case len(blocks[privateKeyBlockType]) != len(credentials.PrivateKey):
 		return identity.Credentials{}, fmt.Errorf("block %s is missing or invalid", privateKeyBlockType)
 	case len(credentials.Authority) != ed25519.PublicKeySize:

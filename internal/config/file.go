@@ -133,7 +133,16 @@ func (l *loader) loadCredentials() error {
 	if err != nil {
 		return l.root.Key("credentials").Errorf("credentials %s: %w", path, err)
 	}
+	l.node.RenewalPath = filepath.Join(filepath.Dir(path), RenewalFileName)
+	l.checkSecretMode(path)
 	return nil
+}
+
+func (l *loader) checkSecretMode(path string) {
+	const readableByOthers = 0o004
+	if info, err := os.Stat(path); err == nil && info.Mode()&readableByOthers != 0 {
+		l.node.ExposedSecretPaths = append(l.node.ExposedSecretPaths, path)
+	}
 }
 
 func (l *loader) loadAPI() error {
@@ -151,6 +160,7 @@ func (l *loader) loadAPI() error {
 		return position.Errorf("api listens on %s, which is not loopback, so it needs tls_certificate and tls_key", api.Listen)
 	}
 	l.node.API = api
+	l.checkSecretMode(api.TLSKey)
 	return nil
 }
 

@@ -89,6 +89,8 @@ type Daemon struct {
 
 	mutex  sync.Mutex
 	engine *engine.Engine
+	// certificate is the configured one, or its latest renewal.
+	certificate identity.Certificate
 	// err says why the node has stopped, and is nil until then.
 	err error
 	// receiverDeadline is when the receiver runs next at the latest.
@@ -101,7 +103,7 @@ type Daemon struct {
 // Start opens the socket and the data directory, and runs the node until Close.
 func Start(node *config.Node, options Options) (*Daemon, error) {
 	d := &Daemon{
-		config: node, wallTime: options.WallTime, logger: cmp.Or(options.Logger, slog.Default()),
+		config: node, certificate: node.Credentials.Certificate, wallTime: options.WallTime, logger: cmp.Or(options.Logger, slog.Default()),
 		idleWorkers: make(chan job.Job), receiverDone: make(chan struct{}), done: make(chan struct{}),
 	}
 	if d.wallTime == nil {
@@ -131,6 +133,7 @@ func Start(node *config.Node, options Options) (*Daemon, error) {
 	if options.OnStart != nil {
 		options.OnStart(d)
 	}
+	go d.watchCertificates(d.checkCertificates(time.Time{}))
 	go d.runReceiver()
 	return d, nil
 }
@@ -155,14 +158,14 @@ func (d *Daemon) openTransport(node *config.Node, wrap func(Transport) Transport
 	return capabilities, nil
 }
 
-const (
-	minDurableGatewayCount = 3
-	renewalWarningPeriod   = 30 * 24 * time.Hour
-)
+const minDurableGatewayCount = 3
 
 func (d *Daemon) logConfigurationRisks(node *config.Node) {
-	if err := d.Certificate().Verify(node.Credentials.Authority, d.wallTime().Add(renewalWarningPeriod)); err != nil {
-		d.logger.Warn("peers reject this node's certificate now or within 30 days", "error", err)
+	if err := d.Certificate().VerifySignature(node.Credentials.Authority); err != nil {
+		d.logger.Warn("peers reject this node's certificate", "error", err)
+	}
+	for _, path := range node.ExposedSecretPaths {
+		d.logger.Warn("every user of this machine can read a private key; run chmod 600 on it", "path", path)
 	}
 	if d.Certificate().Role != identity.Gateway {
 		return
@@ -181,7 +184,7 @@ func (d *Daemon) logConfigurationRisks(node *config.Node) {
 	}
 }
 
-// Certificate returns the node's certificate. The caller must not modify it.
+// Certificate returns the node's configured certificate, whose expiry a renewal may have replaced. The caller must not modify it.
 func (d *Daemon) Certificate() *identity.Certificate { return &d.config.Credentials.Certificate }
 
 // Config returns the argument of Start. The caller must not modify it.

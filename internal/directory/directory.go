@@ -25,8 +25,10 @@ type Directory struct {
 	rosters []*roster.Roster
 	// sites has, in order, the names of all sites, including those whose roster this node does not keep.
 	sites      []string
-	gateways   map[string]dial.Target
 	generation uint64
+	// gateways and duplicateNames are derived from rosters on demand. gateways is nil until then.
+	gateways       map[string]dial.Target
+	duplicateNames []string
 
 	peers       []*link.Link
 	changed     wire.RosterVersions
@@ -41,7 +43,7 @@ func Open(self *identity.Certificate, genesis []*roster.Roster, config store.Con
 	if err != nil {
 		return nil, err
 	}
-	directory := &Directory{self: self, files: files, gateways: map[string]dial.Target{}, requestedAt: map[string]monotonic.Time{}}
+	directory := &Directory{self: self, files: files, requestedAt: map[string]monotonic.Time{}}
 	for _, initial := range genesis {
 		directory.adopt(initial)
 	}
@@ -86,6 +88,7 @@ func (d *Directory) search(site string) (index int, found bool) {
 
 // ListGateways returns the addresses of those names that are current gateways, without this node.
 func (d *Directory) ListGateways(names []string) []dial.Target {
+	d.ensureIndexes()
 	var targets []dial.Target
 	for _, name := range names {
 		if target, found := d.gateways[name]; found && name != d.self.Name {
@@ -117,15 +120,7 @@ func (d *Directory) adopt(next *roster.Roster) bool {
 	} else {
 		d.rosters = slices.Insert(d.rosters, index, next)
 	}
-	for i := range next.Members {
-		switch member := &next.Members[i]; {
-		case member.Role != identity.Gateway:
-		case !member.Removed:
-			d.gateways[member.Name] = dial.Target{Name: member.Name, Address: member.Address}
-		case d.gateways[member.Name].Address == member.Address:
-			delete(d.gateways, member.Name)
-		}
-	}
+	d.gateways = nil
 	d.generation++
 	d.changed = append(d.changed, wire.RosterVersion{Site: next.Site, Version: next.Version})
 	return true
@@ -157,6 +152,29 @@ func (d *Directory) Authorize(certificate *identity.Certificate) error {
 		return fmt.Errorf("%s was removed from site %s", certificate.Name, site.Site)
 	case member.Name != certificate.Name || member.PublicKey != certificate.PublicKey || member.Role != certificate.Role:
 		return fmt.Errorf("the certificate of %s does not match member %d of site %s", certificate.Name, certificate.Index, site.Site)
+	case site.Site != d.self.Site && d.isDuplicateName(member.Name):
+		// Links are keyed by name, so only one of the two may ever connect to a node: the one of its own site.
+		return fmt.Errorf("name %s belongs to members of several sites", member.Name)
 	}
 	return nil
+}
+
+func (d *Directory) isDuplicateName(name string) bool {
+	d.ensureIndexes()
+	return slices.Contains(d.duplicateNames, name)
+}
+
+func (d *Directory) ensureIndexes() {
+	if d.gateways != nil {
+		return
+	}
+	d.gateways, d.duplicateNames = map[string]dial.Target{}, roster.ListDuplicateNames(d.rosters)
+	for _, site := range d.rosters {
+		for i := range site.Members {
+			member := &site.Members[i]
+			if member.Role == identity.Gateway && !member.Removed && (site.Site == d.self.Site || !slices.Contains(d.duplicateNames, member.Name)) {
+				d.gateways[member.Name] = dial.Target{Name: member.Name, Address: member.Address}
+			}
+		}
+	}
 }

@@ -217,6 +217,14 @@ func (e *Engine) GetCounters() Counters {
 	return counters
 }
 
+// RenewCertificate replaces the node's certificate with one that differs only in its expiry.
+func (e *Engine) RenewCertificate(renewed identity.Certificate) { e.endpoint.RenewCertificate(renewed) }
+
+// ListPeerCertificates returns the certificates of the linked peers, in no particular order. They are immutable.
+func (e *Engine) ListPeerCertificates() []*identity.Certificate {
+	return e.endpoint.ListPeerCertificates()
+}
+
 // Close tells the peers that the node stops, and closes its storage. Every
 // running job must have returned. The driver sends the datagrams of the result.
 func (e *Engine) Close(now monotonic.Time) Output {

@@ -23,8 +23,9 @@ const (
 	NodesDirectoryName   = "nodes"
 )
 
+// The further files of a gateway whose API uses HTTPS.
 const (
-	tlsCertificateFileName = "tls-certificate.pem"
+	TLSCertificateFileName = "tls-certificate.pem"
 	tlsKeyFileName         = "tls-key.pem"
 )
 
@@ -145,7 +146,7 @@ func (i *Issuer) writeOwnFiles(nodeDirectory string, member *Member, node *confi
 		return err
 	}
 	return cmp.Or(
-		os.WriteFile(filepath.Join(nodeDirectory, tlsCertificateFileName), certificate, 0o644),
+		os.WriteFile(filepath.Join(nodeDirectory, TLSCertificateFileName), certificate, 0o644),
 		os.WriteFile(filepath.Join(nodeDirectory, tlsKeyFileName), key, 0o600),
 	)
 }

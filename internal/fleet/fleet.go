@@ -131,7 +131,7 @@ func (i *Issuer) Configure(member *Member) *config.Node {
 	case identity.Gateway:
 		node.Rosters, node.Limits, node.API.Listen = i.Rosters, i.Limits, member.API
 		if needsTLS(member.API) {
-			node.API.TLSCertificate, node.API.TLSKey = tlsCertificateFileName, tlsKeyFileName
+			node.API.TLSCertificate, node.API.TLSKey = TLSCertificateFileName, tlsKeyFileName
 		}
 	}
 	return node

@@ -3,6 +3,7 @@
 package identity
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -62,14 +63,30 @@ func (c *Certificate) Sign(authority ed25519.PrivateKey) {
 
 // Verify checks the signature, and that the certificate has not expired at wallTime.
 func (c *Certificate) Verify(authority ed25519.PublicKey, wallTime time.Time) error {
+	return cmp.Or(c.VerifySignature(authority), c.CheckExpiry(wallTime))
+}
+
+// VerifySignature checks that authority signed the certificate.
+func (c *Certificate) VerifySignature(authority ed25519.PublicKey) error {
 	if !ed25519.Verify(authority, c.appendFields([]byte(signatureContext)), c.Signature[:]) {
 		return errors.New("certificate is not signed by this fleet's authority")
 	}
+	return nil
+}
+
+// ErrExpired is wrapped by the error about an expired certificate.
+var ErrExpired = errors.New("expired")
+
+// CheckExpiry returns an error if the certificate has expired at wallTime.
+func (c *Certificate) CheckExpiry(wallTime time.Time) error {
 	if wallTime.Unix() > c.NotAfter {
-		return fmt.Errorf("certificate of %s expired at %s", c.Name, time.Unix(c.NotAfter, 0).UTC().Format(time.RFC3339))
+		return fmt.Errorf("certificate of %s %w at %s", c.Name, ErrExpired, FormatExpiry(c.NotAfter))
 	}
 	return nil
 }
+
+// FormatExpiry returns a NotAfter in RFC 3339.
+func FormatExpiry(notAfter int64) string { return time.Unix(notAfter, 0).UTC().Format(time.RFC3339) }
 
 // Append appends the signed fields and the signature.
 func (c *Certificate) Append(buffer []byte) []byte {

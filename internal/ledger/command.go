@@ -131,7 +131,7 @@ func (s *state) applyMembershipChange(request *Request) *Error {
 	case request.Enroll != nil:
 		return s.enroll(request.Enroll)
 	case request.Remove != nil:
-		return s.removeMember(request.Remove.Name)
+		return s.removeMember(request.Remove)
 	case request.DeclareZones != nil:
 		return s.declareZones(request.DeclareZones.Zones)
 	case request.SetVoters != nil:

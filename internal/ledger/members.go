@@ -58,16 +58,23 @@ func (s *state) setLabels(request *SetLabels) *Error {
 	return s.growRoster(next)
 }
 
-func (s *state) removeMember(name string) *Error {
+func (s *state) removeMember(request *Remove) *Error {
+	name := request.Name
 	index, err := s.findMember("name", name)
 	if err != nil || s.own.getRoster().Members[index].Removed {
 		return err
+	}
+	if request.IsWithdrawal && s.members.states[index].Incarnation != 0 {
+		return errorf(Conflict, "name", "member %q has already started, so its enrollment cannot be withdrawn", name)
 	}
 	asVoter := roster.Voter{Site: s.siteName, Index: index}
 	if err := s.checkQuorumsWithout(asVoter, name); err != nil {
 		return err
 	}
 	next := s.own.getRoster().CloneNextVersion()
+	if request.IsWithdrawal {
+		next.Members[index] = roster.Member{}
+	}
 	next.Members[index].Removed = true
 	next.Voters = slices.DeleteFunc(next.Voters, func(voter roster.Voter) bool { return voter == asVoter })
 	s.installRoster(next)

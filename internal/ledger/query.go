@@ -32,7 +32,7 @@ func (r *Replica) answerQuery(now, currentAt monotonic.Time, request *Request, c
 	case request.Members != nil:
 		response.Members, response.Err = r.listMembers(now, request.Members)
 	default:
-		response.Health = r.getHealth(now)
+		response.Health = r.getHealth(now, request.Health)
 	}
 	c.send(response)
 }
@@ -74,7 +74,7 @@ func (r *Replica) listMembers(now monotonic.Time, query *MembersQuery) (*MemberL
 	return list, nil
 }
 
-func (r *Replica) getHealth(now monotonic.Time) *Health {
+func (r *Replica) getHealth(now monotonic.Time, query *HealthQuery) *Health {
 	current, live := r.state, r.state.own.index.Live()
 	health := &Health{
 		Site: r.config.Site, Epoch: current.Epoch, RosterVersion: r.Roster().Version, Zones: r.Roster().Zones, MemberCount: live.Len(),
@@ -82,8 +82,11 @@ func (r *Replica) getHealth(now monotonic.Time) *Health {
 		PositionsStale:       r.clock.getUpper(now) >= current.PositionFeed.getDeadline(),
 		SourceSequence:       current.PositionFeed.SourceSequence,
 		SenderCount:          len(current.senders), MessageCount: len(current.entries),
-		RetainedCount: len(current.entries) - len(current.expired), RetainedBytes: current.retainedBytes,
+		RetainedCount: len(current.entries) - len(current.expired), RetainedBytes: current.retainedBytes, MessageMemoryBytes: current.memoryBytes,
 		AuditHead: current.AuditHead, AuditUsage: r.auditLog.GetUsage(),
+	}
+	if query.IncludeMessages {
+		health.Messages = current.computeMessageStatistics(r.getWallTime())
 	}
 	health.Leader, health.Term = r.Leader()
 	for index := range live.All() {

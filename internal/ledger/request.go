@@ -179,6 +179,9 @@ type Enroll struct {
 // Remove removes a member for good and refuses its pending messages.
 type Remove struct {
 	Name string
+	// IsWithdrawal undoes an enrollment. It also erases the name and the class, so that a robot that
+	// never ran blocks no zone. It fails for a member that has registered a start.
+	IsWithdrawal bool `cbor:",omitempty"`
 }
 
 // DeclareZones adds zones to the site.
@@ -280,4 +283,7 @@ type MembersQuery struct {
 }
 
 // HealthQuery reads the state of the site's ledger.
-type HealthQuery struct{}
+type HealthQuery struct {
+	// IncludeMessages asks for Health.Messages.
+	IncludeMessages bool `cbor:",omitempty"`
+}

@@ -272,8 +272,10 @@ type Health struct {
 
 	SenderCount int
 	// MessageCount includes expired messages that are not yet purged.
-	MessageCount, RetainedCount int
-	RetainedBytes               uint64
+	MessageCount, RetainedCount       int
+	RetainedBytes, MessageMemoryBytes uint64
+	// Messages has one element for each priority, if the query asked for it.
+	Messages []MessageStatistics
 
 	// AuditHead is the last committed audit event, and AuditUsage describes the leader's audit files.
 	AuditHead  audit.Position

@@ -75,7 +75,7 @@ func (e *Endpoint) handleRequest(now monotonic.Time, source path, data []byte) {
 	e.handshakeTokens.Take(now, 1)
 	reply, err := e.acceptRequest(now, source, request, key)
 	if err != nil {
-		reply = e.rejectRequest(request, err)
+		reply = e.rejectRequest(now, request, err)
 	}
 	if reply != nil {
 		e.sendReply(request.Peer.Certificate.Name, source, reply)
@@ -112,13 +112,13 @@ func (e *Endpoint) acceptRequest(now monotonic.Time, source path, request *hands
 }
 
 // rejectRequest returns the reply that carries cause, or nil if the request has an unusable key.
-func (e *Endpoint) rejectRequest(request *handshake.Request, cause error) []byte {
+func (e *Endpoint) rejectRequest(now monotonic.Time, request *handshake.Request, cause error) []byte {
 	if errors.Is(cause, errBufferExhausted) {
 		e.countDrop(DropOverloaded)
 	} else {
 		e.countDrop(DropRejected)
 	}
-	e.logger.Debug("rejected a handshake", "peer", request.Peer.Certificate.Name, "error", cause)
+	e.logRejection(now, request.Peer.Certificate.Name, cause)
 	reply, err := request.Reject(cause.Error())
 	if err != nil {
 		return nil

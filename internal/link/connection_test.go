@@ -201,3 +201,33 @@ func TestLinkFollowsANewAddress(t *testing.T) {
 	waitForTransfer(robot, 1<<20, 3*time.Second)
 	checkEqual(t, "closed links", gateway.downCount, 0)
 }
+
+func TestLinkEndsWithItsCertificateUnlessItIsRenewed(t *testing.T) {
+	n := newNetwork(t, 1)
+	gateway, renewed, expiring := n.addNode("a-gateway", gatewayProfile), n.addNode("a-renewed", robotProfile), n.addNode("a-expiring", robotProfile)
+	wallTime := testWallTime
+	for _, each := range []*node{gateway, renewed, expiring} {
+		each.endpoint.local.WallTime = func() time.Time { return wallTime }
+	}
+	n.connect(renewed, gateway)
+	n.connect(expiring, gateway)
+	for _, each := range []*node{gateway, renewed} {
+		certificate := each.credentials.Certificate
+		certificate.NotAfter += 3600
+		certificate.Sign(testAuthority)
+		each.endpoint.RenewCertificate(certificate)
+	}
+	n.runFor(5 * time.Second)
+	checkEqual(t, "expiry that the gateway sees", gateway.find(renewed).Peer().NotAfter, testWallTime.Unix()+3601)
+	checkEqual(t, "expiry that the robot sees", expiring.find(gateway).Peer().NotAfter, testWallTime.Unix()+3601)
+
+	link := gateway.find(renewed)
+	wallTime = wallTime.Add(time.Minute)
+	n.waitUntil(2*time.Second, "the end of the link", func() bool { return gateway.find(expiring) == nil })
+	n.runFor(5 * time.Second)
+	checkEqual(t, "link of the renewed robot", gateway.find(renewed), link)
+	checkEqual(t, "link of the expired robot", gateway.find(expiring), nil)
+	if err := expiring.endpoint.DialError(); err == nil || !strings.Contains(err.Error(), "authentication failed: certificate of a-expiring expired") {
+		t.Errorf("dial error is %v, expected an authentication error", err)
+	}
+}

@@ -48,6 +48,8 @@ type Endpoint struct {
 	egress          credit.Bucket
 	// dialError is the last failure of a handshake that this node started, until one succeeds.
 	dialError error
+	// certificateCheckAt and expiryLogAt are the earliest times of the next check and of the next warning.
+	certificateCheckAt, expiryLogAt monotonic.Time
 
 	timers timerHeap
 	// ready holds, for each lane, the links that may be able to send on it.

@@ -30,7 +30,7 @@ func (p *peer) newLink(now monotonic.Time, id handshake.ConnectionID, remote *ha
 	e := p.endpoint
 	l := &Link{
 		endpoint: e, peer: p, remote: remote, id: id, path: source, createdAt: now, lastReceivedAt: now,
-		ackDueAt: monotonic.Never, resumeAt: monotonic.Never,
+		ackDueAt: monotonic.Never, resumeAt: monotonic.Never, ownNotAfter: e.local.Credentials.Certificate.NotAfter,
 		liveness: liveness{leaseExpiresAt: now.Add(credit.Lease), lastElicitingAt: now},
 	}
 	if l.account = e.budget.Open(e.getWeight(&remote.Certificate), l.handleGrantChange); l.account == nil {

@@ -45,6 +45,8 @@ type Link struct {
 	isTouched bool
 	createdAt monotonic.Time
 	timer     timer
+	// ownNotAfter is the expiry of the certificate that this node presented.
+	ownNotAfter int64
 	// requestKey and reply belong to a responder.
 	requestKey handshake.RequestKey
 	reply      []byte

@@ -72,6 +72,7 @@ func (e *Endpoint) Flush(now monotonic.Time) (datagrams []datagram.Datagram, dea
 		e.resumedAt = now
 	}
 	e.timers.expireTimers(now)
+	e.checkCertificates(now)
 	for isFirst := true; isFirst || e.touched.Len() > 0; isFirst = false {
 		e.reportClosedLinks(now)
 		e.budget.Advance(now)

@@ -32,6 +32,29 @@ func FindMember(name string, rosters []*Roster) (*Roster, memberset.Index) {
 	return nil, 0
 }
 
+// ListDuplicateNames returns, in order, the names that members of several sites have. Two sites
+// can commit one name while they are cut off from each other. Removed members do not count.
+func ListDuplicateNames(rosters []*Roster) []string {
+	memberCount := 0
+	for _, site := range rosters {
+		memberCount += len(site.Members)
+	}
+	var duplicates []string
+	isUsed := make(map[string]bool, memberCount)
+	for _, site := range rosters {
+		for i := range site.Members {
+			if member := &site.Members[i]; !member.Removed {
+				if isUsed[member.Name] {
+					duplicates = append(duplicates, member.Name)
+				}
+				isUsed[member.Name] = true
+			}
+		}
+	}
+	slices.Sort(duplicates)
+	return slices.Compact(duplicates)
+}
+
 // ListVoterNames returns the names of the voters of r, omitting those that rosters does not describe.
 func (r *Roster) ListVoterNames(rosters []*Roster) []string {
 	var names []string

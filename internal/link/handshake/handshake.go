@@ -77,7 +77,10 @@ func (l *Local) verifyPeer(peer *Peer, state *noise.HandshakeState) error {
 		return fmt.Errorf("capabilities with format %d and rate %d must have positive values",
 			peer.Capabilities.MaxFormat, peer.Capabilities.BytesPerSecond)
 	}
-	return peer.Certificate.Verify(l.Credentials.Authority, l.WallTime())
+	if err := peer.Certificate.Verify(l.Credentials.Authority, l.WallTime()); err != nil {
+		return fmt.Errorf("authentication failed: %w", err)
+	}
+	return nil
 }
 
 // Attempt is the initiator's side of one handshake.

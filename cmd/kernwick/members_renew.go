@@ -1,0 +1,128 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kernwick/kernwick/internal/config"
+	"github.com/kernwick/kernwick/internal/fleet"
+	"github.com/kernwick/kernwick/internal/identity"
+	"github.com/kernwick/kernwick/internal/memberset"
+	"github.com/kernwick/kernwick/internal/roster"
+)
+
+// renewOptions holds the flags of a renewal.
+type renewOptions struct {
+	issuerOptions
+	site, rostersPath string
+	isAll             bool
+}
+
+// renewalReport lists members by name.
+type renewalReport struct {
+	ExpiresAt  string   `json:"expires_at"`
+	Renewed    []string `json:"renewed"`
+	RenewedTLS []string `json:"renewed_tls"`
+}
+
+// memberReference is one entry of a roster.
+type memberReference struct {
+	site  *roster.Roster
+	index memberset.Index
+}
+
+func newMembersRenewCommand() *cobra.Command {
+	var options renewOptions
+	command := &cobra.Command{
+		Use:   "renew {NAME... | --site SITE | --all} --dir FLEET_DIRECTORY",
+		Short: "Sign new certificates for the keys that members already have",
+		Long: "Sign a new certificate for each member, and write it to FLEET_DIRECTORY/nodes/NAME/" + config.RenewalFileName + ".\n\n" +
+			"The file is not secret. Copy it next to the node's " + config.CredentialsFileName + ", and a gateway's " + fleet.TLSCertificateFileName + "\n" +
+			"too. The node adopts it within a minute, or on SIGHUP. The old certificate stays valid until its\nown expiry, so renew early enough for devices that are offline.",
+		PreRunE: rejectEmptyFlags,
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.site, "site", "", "renew every member of this site")
+	flags.BoolVar(&options.isAll, "all", false, "renew every member of the fleet")
+	flags.StringVar(&options.rostersPath, "rosters", "", "read the members from this rosters.bin `file`, if no gateway can answer")
+	options.addSigningFlags(command)
+	command.MarkFlagsMutuallyExclusive("site", "all")
+	runOnline := addAPIAction(command, func(api *connection, names []string) error {
+		issuer, err := options.openIssuer(api)
+		if err != nil {
+			return err
+		}
+		return options.renewMembers(&api.printer, issuer, names)
+	}).RunE
+	command.RunE = func(_ *cobra.Command, names []string) error {
+		if (len(names) > 0) == (options.isAll || options.site != "") {
+			return exitError{code: exitCodeUsage, err: errors.New("select the members with either names, --site or --all")}
+		} else if options.rostersPath == "" {
+			return runOnline(command, names)
+		}
+		issuer, err := options.loadIssuer()
+		if err != nil {
+			return err
+		}
+		if issuer.Rosters, err = config.ReadRosters(options.rostersPath); err != nil {
+			return err
+		}
+		isJSON, _ := flags.GetBool("json")
+		return options.renewMembers(&printer{isJSON: isJSON, getOutput: command.OutOrStdout}, issuer, names)
+	}
+	return command
+}
+
+func (o *renewOptions) selectMembers(rosters []*roster.Roster, names []string) ([]memberReference, error) {
+	var selected []memberReference
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+		site, index := roster.FindMember(name, rosters)
+		if site == nil {
+			return nil, fmt.Errorf("%q is not a member of the fleet, or is removed", name)
+		}
+		selected = append(selected, memberReference{site, index})
+	}
+	if o.site != "" && roster.FindSite(o.site, rosters) == nil {
+		return nil, fmt.Errorf("--site %q is not a site of the fleet", o.site)
+	}
+	for _, site := range rosters {
+		for index := range site.Members {
+			if (o.isAll || site.Site == o.site) && !site.Members[index].Removed {
+				selected = append(selected, memberReference{site, memberset.Index(index)})
+			}
+		}
+	}
+	duplicateNames := roster.ListDuplicateNames(rosters)
+	for _, member := range selected {
+		if name := member.site.Members[member.index].Name; slices.Contains(duplicateNames, name) {
+			return nil, fmt.Errorf("name %q belongs to members of several sites: remove one with `kernwick members remove SITE/%[1]s`", name)
+		}
+	}
+	return selected, nil
+}
+
+func (o *renewOptions) renewMembers(output *printer, issuer *fleet.Issuer, names []string) error {
+	selected, err := o.selectMembers(issuer.Rosters, names)
+	if err != nil {
+		return err
+	}
+	report := renewalReport{ExpiresAt: identity.FormatExpiry(issuer.NotAfter.Unix()), Renewed: []string{}, RenewedTLS: []string{}}
+	for _, member := range selected {
+		name := member.site.Members[member.index].Name
+		hasTLS, err := issuer.Renew(o.fleetDirectory, member.site, member.index)
+		if err != nil {
+			return fmt.Errorf("renew %s: %w", name, err)
+		}
+		if report.Renewed = append(report.Renewed, name); hasTLS {
+			report.RenewedTLS = append(report.RenewedTLS, name)
+		}
+	}
+	text := fmt.Sprintf("renewed until %s (members: %d, TLS certificates: %d). Copy %s, and a gateway's %s, from %s to each node.",
+		issuer.NotAfter.UTC().Format(time.DateOnly), len(report.Renewed), len(report.RenewedTLS),
+		config.RenewalFileName, fleet.TLSCertificateFileName, fleet.GetNodeDirectory(o.fleetDirectory, "NAME"))
+	return printSentence(output, report, text)
+}

@@ -1,0 +1,47 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"runtime"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+)
+
+// releaseVersion is set by packaging/build through the linker.
+var releaseVersion string
+
+// versionReport identifies a binary.
+type versionReport struct {
+	Version  string `json:"version"`
+	Commit   string `json:"commit,omitempty"`
+	Go       string `json:"go"`
+	Platform string `json:"platform"`
+}
+
+func readVersion() versionReport {
+	report := versionReport{Version: releaseVersion, Go: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH}
+	if info, isKnown := debug.ReadBuildInfo(); isKnown {
+		report.Version = cmp.Or(report.Version, info.Main.Version)
+		for _, setting := range info.Settings {
+			if setting.Key == "vcs.revision" {
+				report.Commit = setting.Value
+			}
+		}
+	}
+	return report
+}
+
+func newVersionCommand() *cobra.Command {
+	var output printer
+	command := &cobra.Command{
+		Use: "version", Short: "Show the version of this binary", Args: cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			report := readVersion()
+			return printSentence(&output, report, fmt.Sprintf("kernwick %s (%s, %s)", report.Version, report.Go, report.Platform))
+		},
+	}
+	output.addFlag(command)
+	return command
+}

@@ -1,0 +1,140 @@
+package e2e
+
+import (
+	"bytes"
+	"crypto/rand"
+	"fmt"
+	"io"
+	"net/http"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/kernwick/kernwick/client"
+)
+
+// interfaces calls one gateway of a lab cluster in each of the three ways.
+type interfaces struct {
+	*shell
+	api                    *client.Client
+	url, token, binaryPath string
+}
+
+// operation is one request in each of its forms. An HTTP request with a body is a POST.
+type operation struct {
+	name, target, commandLine string
+	body                      []byte
+	call                      func() error
+}
+
+// BenchmarkInterfaces reports the median time of each operation through HTTP, the Go client and the command.
+// The three alternate, so that they see the same cluster. journal/interfaces.md has results.
+func BenchmarkInterfaces(b *testing.B) {
+	i := startLabCluster(b)
+	const target = "name=s00-gateway-0000"
+	status, err := i.api.Publish(b.Context(), client.Publication{Sender: "s00/reads", To: "site"})
+	i.requireSuccess(err)
+	i.run("kernwick status " + status.ID + " --wait 30s")
+	ctx, id := b.Context(), status.ID
+	operations := []operation{
+		{"status", "/v1/messages/" + id, "status " + id, nil, func() error { return getError(i.api.GetStatus(ctx, id, "")) }},
+		{"peers", "/v1/messages/" + id + "/peers", "status --all-targets --level applied " + id, nil,
+			func() error { return getError(i.api.ListPeers(ctx, id, client.PeerFilter{})) }},
+		{"members", "/v1/members?selector=site=s00", "members list -l site=s00", nil, func() error { return getError(i.api.ListMembers(ctx, "site=s00")) }},
+	}
+	for _, size := range []int{64, 1 << 10, 16 << 10, 256 << 10, 4 << 20, 64 << 20} {
+		name, payload := strings.ReplaceAll(humanize.IBytes(uint64(size)), " ", ""), make([]byte, size)
+		_, _ = rand.Read(payload)
+		operations = append(operations, operation{
+			"publish-" + name, "/v1/messages?sender=s00/writes&retention=10s&to=" + target,
+			"publish payload --sender s00/writes --retention 10s --wait 0 --to " + target, payload,
+			func() error {
+				return getError(i.api.Publish(ctx, client.Publication{Sender: "s00/writes", To: target, Retention: 10 * time.Second, Payload: payload}))
+			},
+		})
+	}
+	for _, measured := range operations {
+		b.Run(measured.name, func(b *testing.B) { i.measureOperation(b, measured) })
+	}
+}
+
+func getError[T any](_ T, err error) error { return err }
+
+func startLabCluster(b *testing.B) *interfaces {
+	i := &interfaces{shell: installBinary(b)}
+	scenario, err := filepath.Abs("../scenarios/small.yaml")
+	i.requireSuccess(err)
+	i.binaryPath = strings.TrimSpace(i.run("command -v kernwick"))
+	b.Cleanup(func() { i.requireSuccess(exec.Command(i.binaryPath, "lab", "down", "--dir", i.directory+"/lab").Run()) })
+	i.run(fmt.Sprintf("kernwick lab up %q --dir lab", scenario))
+	cluster := decodeOutput[struct {
+		Token string
+		Nodes []struct{ API string }
+	}](i.shell, i.run("cat lab/cluster.json"))
+	i.url, i.token = cluster.Nodes[0].API, cluster.Token
+	i.export("KERNWICK_API", i.url)
+	i.export("KERNWICK_TOKEN", i.token)
+	i.api, err = client.New(client.Config{Addresses: []string{i.url}, Token: i.token})
+	i.requireSuccess(err)
+	return i
+}
+
+func (i *interfaces) measureOperation(b *testing.B, measured operation) {
+	durations := map[string][]time.Duration{}
+	calls := []func() error{func() error { return i.sendRequest(measured) }, measured.call, func() error { return i.runCommand(measured) }}
+	for b.Loop() {
+		for index, name := range []string{"http", "client", "cli"} {
+			if measured.body != nil {
+				// Equal payloads are stored and replicated once.
+				_, _ = rand.Read(measured.body[:16])
+				i.writeFile("payload", string(measured.body))
+			}
+			startedAt := time.Now()
+			if err := calls[index](); err != nil {
+				b.Fatalf("%s: %v", name, err)
+			}
+			durations[name] = append(durations[name], time.Since(startedAt))
+		}
+	}
+	for name, samples := range durations {
+		slices.Sort(samples)
+		b.ReportMetric(samples[len(samples)/2].Seconds()*1000, name+"-ms")
+	}
+	b.ReportMetric(0, "ns/op")
+}
+
+func (i *interfaces) sendRequest(measured operation) error {
+	method := http.MethodGet
+	if measured.body != nil {
+		method = http.MethodPost
+	}
+	request, err := http.NewRequestWithContext(i.Context(), method, i.url+measured.target, bytes.NewReader(measured.body))
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Authorization", "Bearer "+i.token)
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if response.StatusCode > http.StatusAccepted {
+		return fmt.Errorf("status %d: %s", response.StatusCode, body)
+	}
+	return err
+}
+
+func (i *interfaces) runCommand(measured operation) error {
+	command := exec.CommandContext(i.Context(), i.binaryPath, strings.Fields(measured.commandLine)...)
+	command.Dir, command.Env = i.directory, i.environment
+	if output, err := command.CombinedOutput(); err != nil && command.ProcessState.ExitCode() != exitCodePending {
+		return fmt.Errorf("%w: %s", err, output)
+	}
+	return nil
+}

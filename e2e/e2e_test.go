@@ -1,0 +1,302 @@
+package e2e
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/kernwick/kernwick/client"
+)
+
+const (
+	gateway0, gateway1, gateway2 = "rotterdam-gateway-0000", "rotterdam-gateway-0001", "rotterdam-gateway-0002"
+	robot0, robot1, scanner      = "rotterdam-robot-0000", "rotterdam-robot-0001", "handheld-17"
+
+	publishClosure = "kernwick publish closure.json --sender rotterdam/closures --priority safety --subject storage " +
+		"--to site=rotterdam,class=robot --require zone=storage"
+	publishNotice = "kernwick publish closure.json --sender rotterdam/notices --to "
+	curl          = `curl -sS --cacert fleet/tls-ca.pem `
+
+	// offlineSiteCount brings the first fleet to 60 sites. Their gateways never start.
+	offlineSiteCount = 59
+
+	exitCodeError, exitCodePending = 1, 3
+)
+
+// operator changes one fleet, step by step.
+type operator struct {
+	*shell
+	// secureURL is the API of gateway0, which uses HTTPS. plainURL is that of gateway1.
+	secureURL, plainURL string
+}
+
+func TestOperateAFleetWithTheInstalledBinary(t *testing.T) {
+	if testing.Short() {
+		t.Skip("runs a fleet of processes for about a minute")
+	}
+	if _, err := exec.LookPath("curl"); err != nil {
+		t.Skip(err)
+	}
+	o := &operator{shell: installBinary(t)}
+	for _, step := range []struct {
+		name string
+		run  func()
+	}{
+		{"create and start a fleet", o.startFleet},
+		{"enroll two devices with short certificates", o.enrollShortLivedDevices},
+		{"find a stuck robot", o.findStuckRobot},
+		{"scope and revoke tokens", o.checkTokens},
+		{"enroll a device with its own key", o.enrollWithDeviceKey},
+		{"remove a stolen scanner", o.removeStolenScanner},
+		{"add a 61st site", o.addSite},
+		{"enroll one name in two sites", o.enrollOneNameTwice},
+		{"let a certificate expire", o.checkExpiry},
+		{"renew the certificates of a site", o.renewSite},
+		{"read the metrics", o.checkMetrics},
+		{"replace a dead gateway", o.replaceGateway},
+		{"look for exposed secrets", o.checkSecrets},
+	} {
+		startedAt := time.Now()
+		step.run()
+		t.Logf("STEP %s: %s", step.name, time.Since(startedAt).Round(time.Millisecond))
+	}
+}
+
+// describeOfflineSites binds the gateways' addresses, so that datagrams to them reach no other program.
+func (o *operator) describeOfflineSites() string {
+	var text strings.Builder
+	for index := range offlineSiteCount {
+		var gateways []string
+		for range 3 {
+			socket, err := net.ListenPacket("udp", "127.0.0.1:0")
+			o.requireSuccess(err)
+			o.Cleanup(func() { _ = socket.Close() })
+			gateways = append(gateways, fmt.Sprintf("{address: %q}", socket.LocalAddr()))
+		}
+		fmt.Fprintf(&text, "  - {name: s%02d, gateways: [%s]}\n", index, strings.Join(gateways, ", "))
+	}
+	return text.String()
+}
+
+func (o *operator) startFleet() {
+	o.run("kernwick version", "kernwick ", "linux/")
+	o.run("kernwick completion bash | bash -n")
+	address0, address1 := o.reserveAddress(), o.reserveAddress()
+	publicAddress := strings.Replace(address0, "127.0.0.1", "192.0.2.10", 1)
+	o.writeFile("closure.json", `{"closed": "storage"}`)
+	o.writeFile("devices.csv", "\ufeffDevice list\r\n\r\nName;Class;Site\r\n"+scanner+";Scanner;Rotterdam\r\n")
+	o.writeFile("fleet.yaml", fmt.Sprintf(`device_files: [devices.csv]
+sites:
+  - name: rotterdam
+    zones: [storage, packing]
+    gateways: [{address: %q, api: %q}, {address: %q}, {address: %q}]
+    devices: [{class: robot, count: 2, zone: storage}]
+`, address0, publicAddress, address1, o.reserveAddress())+o.describeOfflineSites())
+	o.run("umask 000; kernwick init fleet.yaml --dir fleet", "sites: 60", "KERNWICK_CA")
+	o.runExpecting(exitCodeError, "kernwick init fleet.yaml --dir fleet", "never overwritten")
+
+	// An API off loopback needs TLS. The test then serves that configuration on loopback.
+	o.run("grep -v tls_ fleet/nodes/" + gateway0 + "/node.yaml >fleet/nodes/" + gateway0 + "/plain.yaml")
+	o.runExpecting(exitCodeError, "kernwick node --config fleet/nodes/"+gateway0+"/plain.yaml", "needs tls_certificate")
+	o.run(fmt.Sprintf("sed -i s/%s/%s/ fleet/nodes/%s/node.yaml", publicAddress, address0, gateway0))
+
+	o.deployNodes(gateway0, gateway1, gateway2, robot0, robot1, scanner)
+	o.secureURL, o.plainURL = "https://"+address0, "http://"+address1
+	o.export("KERNWICK_API", o.secureURL)
+	o.export("KERNWICK_TOKEN", o.run("cat fleet/admin.token"))
+	o.waitUntilReady(gateway0, gateway1, gateway2, robot0, robot1, scanner)
+	o.runExpecting(exitCodeError, "kernwick members list", "tls-ca.pem")
+	o.export("KERNWICK_CA", "fleet/tls-ca.pem")
+	o.waitUntilPrinted("kernwick sites | grep rotterdam", "yes", "3/3")
+}
+
+func (o *operator) publish(commandLine string, expectedCode int) (id string) {
+	o.Helper()
+	return decodeOutput[client.Status](o.shell, o.runExpecting(expectedCode, commandLine+" --json")).ID
+}
+
+func (o *operator) findStuckRobot() {
+	id := o.publish(publishClosure, 0)
+	o.run("kernwick clearance "+id+" --zone storage --wait 30s", "clear: none of the 2 robots")
+	o.run("kernwick receive --config machines/" + robot0 + "/node.yaml --output-directory inbox --count 1; cmp closure.json inbox/*")
+
+	o.signal(robot1, syscall.SIGSTOP)
+	id = o.publish(publishClosure+" --wait 500ms", exitCodePending)
+	o.waitUntilPrinted("kernwick status "+id, robot1, "unreachable", " ago")
+	o.runExpecting(exitCodePending, "kernwick clearance "+id+" --zone storage", "NOT clear", robot1)
+	o.run("kernwick members immobilize " + robot1 + " --for 2h --reason 'battery removed'")
+	o.run("kernwick clearance "+id+" --zone storage", "battery removed")
+	o.run("kernwick members immobilize " + robot1 + " --withdraw")
+	o.signal(robot1, syscall.SIGCONT)
+	o.run("kernwick status "+id+" --wait 30s", "complete")
+	o.run("kernwick clearance "+id+" --zone storage --wait 30s", "clear: none")
+}
+
+func (o *operator) checkTokens() {
+	o.export("DOOR", o.run("kernwick tokens create door-7 --dir fleet --action publish --site rotterdam --sender rotterdam/closures"))
+	o.export("VIEWER", o.run("kernwick tokens create viewer --dir fleet --action read"))
+	id := o.publish("KERNWICK_TOKEN=$DOOR "+publishClosure, 0)
+	o.runExpecting(exitCodeError, "KERNWICK_TOKEN=$DOOR "+publishNotice+"site=rotterdam", "outside the senders")
+	o.runExpecting(exitCodeError, "KERNWICK_TOKEN=$DOOR "+publishClosure+" --to class=robot", "outside the sites")
+	o.runExpecting(exitCodeError, "KERNWICK_TOKEN=$VIEWER "+publishClosure, "needs one of [publish]")
+	o.runExpecting(exitCodeError, "KERNWICK_TOKEN=$VIEWER kernwick members move "+robot0+" --zone packing", "needs one of [position]")
+
+	// The stream is open on another gateway than the one that takes the revocation.
+	o.start("watch", "env KERNWICK_TOKEN=$VIEWER kernwick clearance "+id+" --zone storage --watch --api "+o.plainURL)
+	o.waitUntilLogged("watch", "clear: none")
+	o.run("kernwick tokens revoke $VIEWER")
+	if exitCode := o.waitForExit("watch"); exitCode != exitCodeError || !containsAll(o.readLog("watch"), []string{"NOT clear", "is revoked"}) {
+		o.Fatalf("the watch exited with code %d, expected it to end as not clear and revoked:\n%s", exitCode, o.readLog("watch"))
+	}
+	o.runExpecting(exitCodeError, "KERNWICK_TOKEN=$VIEWER kernwick status "+id, "is revoked")
+}
+
+func (o *operator) enrollWithDeviceKey() {
+	o.export("KEY", o.run("kernwick members keygen device.key"))
+	o.run("kernwick members enroll r17 --site rotterdam --class robot --zone packing --dir fleet --public-key $KEY")
+	o.runExpecting(1, "grep -r PRIVATE fleet/nodes/r17")
+	o.run("cp -r fleet/nodes/r17 machines/; cat device.key >>machines/r17/credentials.pem")
+	o.startNode("r17")
+	o.publish(publishNotice+"name=r17", 0)
+}
+
+func (o *operator) removeStolenScanner() {
+	o.run("kernwick members remove " + scanner)
+	o.waitUntilPrinted(formatHealthCommand(scanner), "was removed from site rotterdam")
+	o.run("kernwick members enroll " + scanner + " --site rotterdam --class scanner --dir fleet --output-directory machines/replacement")
+	o.stop(scanner, syscall.SIGTERM)
+	o.startNode(scanner)
+	o.waitUntilPrinted(formatHealthCommand(scanner), "was removed from site rotterdam", `"ready":false`)
+	id := o.publish(publishNotice+"name="+scanner+" --wait 1s", exitCodePending)
+	o.startNode("replacement")
+	o.run("kernwick status "+id+" --wait 30s", "complete")
+	o.run(formatHealthCommand(scanner), `"ready":false`)
+	o.stop(scanner, syscall.SIGTERM)
+}
+
+func (o *operator) addSite() {
+	o.writeFile("antwerp.yaml", fmt.Sprintf(`sites:
+  - name: antwerp
+    zones: [dock]
+    gateways: [{address: %q}, {address: %q}, {address: %q}]
+    devices: [{name: tugger-01, class: robot, zone: dock}]
+`, o.reserveAddress(), o.reserveAddress(), o.reserveAddress()))
+	o.run("kernwick sites add antwerp antwerp.yaml --dir fleet")
+	o.deployNodes("antwerp-gateway-0000", "antwerp-gateway-0001", "antwerp-gateway-0002", "tugger-01")
+	o.waitUntilReady("tugger-01")
+	o.run(publishNotice+"class=robot", "4 of 4 targets")
+	o.run("kernwick publish closure.json --sender antwerp/notices --to class=robot", "4 of 4 targets")
+	o.run(curl+o.secureURL+"/metrics", "kernwick_sites 61\n")
+}
+
+func (o *operator) enrollOneNameTwice() {
+	for _, site := range []string{"rotterdam", "antwerp"} {
+		o.start("enroll-"+site, fmt.Sprintf("kernwick members enroll twin --site %s --class scanner --dir fleet --output-directory twin-%[1]s", site))
+	}
+	successCount := 0
+	for _, site := range []string{"rotterdam", "antwerp"} {
+		if o.waitForExit("enroll-"+site) == 0 {
+			successCount++
+		}
+	}
+	list := decodeOutput[client.MemberList](o.shell, o.run("kernwick members list -l 'name=twin,site in (rotterdam,antwerp)' --json"))
+	if successCount > 1 || len(list.Members) != successCount {
+		o.Fatalf("%d enrollments succeeded, and the members are %+v", successCount, list.Members)
+	}
+}
+
+// enrollShortLivedDevices renews one of two certificates that expire during the following steps.
+func (o *operator) enrollShortLivedDevices() {
+	for _, name := range []string{"renewed", "forgotten"} {
+		o.run("kernwick members enroll " + name + " --site rotterdam --class scanner --dir fleet --lifetime 20s")
+		o.deployNodes(name)
+		o.waitUntilReady(name)
+		o.waitUntilLogged(name, "expires within 30 days")
+	}
+	o.run("kernwick members renew renewed --dir fleet")
+	o.run("cp fleet/nodes/renewed/certificate.pem machines/renewed/; cp fleet/nodes/renewed/certificate.pem machines/forgotten/")
+	o.signal("renewed", syscall.SIGHUP)
+	o.signal("forgotten", syscall.SIGHUP)
+	o.waitUntilLogged("renewed", "adopted a renewed certificate")
+	o.waitUntilLogged("forgotten", "cannot use the renewed certificate", "it is for renewed")
+}
+
+func (o *operator) checkExpiry() {
+	o.waitUntilPrinted(formatHealthCommand("forgotten"), "authentication failed: certificate of forgotten expired")
+	id := o.publish(publishNotice+"'name in (renewed,forgotten)' --wait 1s", exitCodePending)
+	o.waitUntilPrinted("kernwick status "+id, "delivered to 1 of 2", "forgotten", "unreachable")
+	o.waitUntilPrinted("cat logs/rotterdam-gateway-*.log", "certificate of forgotten expired")
+
+	o.run("KERNWICK_API= kernwick members renew " + robot0 + " --dir fleet --rosters fleet/nodes/" + gateway0 + "/rosters.bin")
+	o.run("kernwick members renew forgotten --dir fleet; cp fleet/nodes/forgotten/certificate.pem machines/forgotten/")
+	o.signal("forgotten", syscall.SIGHUP)
+	o.run("kernwick status "+id+" --wait 30s", "complete")
+}
+
+// renewSite leaves out a robot that is offline, which returns with its old certificate.
+func (o *operator) renewSite() {
+	o.stop(robot1, syscall.SIGTERM)
+	const expiryCommand = "/metrics | grep -E 'certificate=\"(node|tls)\"'"
+	before := o.run(curl + o.secureURL + expiryCommand)
+	o.run("kernwick members renew --site rotterdam --dir fleet --lifetime 100000h", "TLS certificates: 1")
+	o.run("cp fleet/nodes/" + gateway0 + "/tls-certificate.pem machines/" + gateway0)
+	for _, name := range []string{gateway0, gateway1, gateway2, robot0} {
+		o.run(fmt.Sprintf("cp fleet/nodes/%s/certificate.pem machines/%[1]s/", name))
+		o.signal(name, syscall.SIGHUP)
+		o.waitUntilLogged(name, "adopted a renewed certificate")
+	}
+	o.writeFile("old-expiry", before)
+	o.waitUntilPrinted(curl+o.secureURL+expiryCommand+" | grep -cvxFf old-expiry", "2")
+	id := o.publish(publishClosure+" --wait 0", exitCodePending)
+	o.startNode(robot1)
+	o.run("kernwick clearance "+id+" --zone storage --wait 30s", "clear: none")
+}
+
+func (o *operator) checkMetrics() {
+	rules, err := os.ReadFile("../packaging/alerts.yaml")
+	o.requireSuccess(err)
+	names := regexp.MustCompile(`kernwick_\w+`).FindAllString(string(rules), -1)
+	o.waitUntilPrinted(curl+o.secureURL+"/metrics", append(names, "kernwick_ledger_quorum 1\n", "kernwick_ledger_active_voters 3\n",
+		`kernwick_pending_messages{priority="safety"} 0`, `kernwick_completion_p99_seconds{priority="safety"}`)...)
+	o.runExpecting(1, curl+o.secureURL+"/metrics | grep -e robot -e closures")
+	o.run(curl+o.secureURL+"/openapi.json", `"openapi"`)
+}
+
+// replaceGateway ends with only the new gateway running. A restarted robot finds it, although its node.yaml does not list it.
+func (o *operator) replaceGateway() {
+	o.stop(gateway2, syscall.SIGKILL)
+	o.waitUntilPrinted("kernwick sites | grep rotterdam", "2/3", gateway2)
+	o.run("kernwick gateways add rotterdam-spare --site rotterdam --address " + o.reserveAddress() + " --dir fleet")
+	o.deployNodes("rotterdam-spare")
+	o.waitUntilPrinted("kernwick members list -l site=rotterdam,name=rotterdam-spare", " connected")
+	o.run("kernwick gateways replace " + gateway2 + " rotterdam-spare")
+
+	o.stop(gateway1, syscall.SIGKILL)
+	o.publish(publishClosure, 0)
+	o.stop(robot0, syscall.SIGTERM)
+	o.stop(gateway0, syscall.SIGTERM)
+	o.startNode(robot0)
+	o.waitUntilPrinted(formatHealthCommand(robot0), `"relay":"rotterdam-spare"`)
+}
+
+func (o *operator) checkSecrets() {
+	o.run(`grep -rlE 'PRIVATE KEY|^kw1\.' fleet machines device.key >secret-files; grep -q authority.key secret-files`)
+	if exposed := o.run(`find $(cat secret-files) -perm /077`); exposed != "" {
+		o.Errorf("other users can read:\n%s", exposed)
+	}
+	// Each line of a key, and the signature of each token.
+	o.run(`sed -sn '/BEGIN.*PRIVATE KEY/,/END/p' $(cat secret-files) | grep -v -e ----- | grep -E '.{20}' >secrets`)
+	o.run(`printf '%s\n' "$KERNWICK_TOKEN" "$DOOR" "$VIEWER" | cut -d. -f3 >>secrets`)
+	o.runExpecting(1, "grep -rlFf secrets logs machines/*/data")
+
+	o.stop(robot0, syscall.SIGTERM)
+	o.run("chmod 644 machines/" + robot0 + "/credentials.pem")
+	o.startNode(robot0)
+	o.waitUntilLogged(robot0, "can read a private key")
+}

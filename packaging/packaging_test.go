@@ -1,0 +1,104 @@
+package packaging
+
+import (
+	"debug/elf"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"testing"
+)
+
+// architecture has the names of one target.
+type architecture struct {
+	name, debianName string
+	machine          elf.Machine
+}
+
+var architectures = map[string]architecture{
+	"amd64": {"amd64", "amd64", elf.EM_X86_64},
+	"arm64": {"arm64", "arm64", elf.EM_AARCH64},
+	"arm":   {"armv7", "armhf", elf.EM_ARM},
+}
+
+// runCommand fails the test unless the command succeeds and prints each of expectedTexts.
+func runCommand(t *testing.T, directory string, commandLine []string, expectedTexts ...string) {
+	t.Helper()
+	command := exec.CommandContext(t.Context(), commandLine[0], commandLine[1:]...)
+	command.Dir = directory
+	output, err := command.CombinedOutput()
+	if err != nil {
+		t.Fatalf("%v: %v\n%s", commandLine, err, output)
+	}
+	for _, text := range expectedTexts {
+		if !strings.Contains(string(output), text) {
+			t.Errorf("%v: output lacks %q:\n%s", commandLine, text, output)
+		}
+	}
+}
+
+func requireProgram(t *testing.T, name string) {
+	t.Helper()
+	if _, err := exec.LookPath(name); err != nil {
+		t.Skip(err)
+	}
+}
+
+// TestUnpackedRelease builds for this machine, or with KERNWICK_TEST_ALL_ARCHITECTURES for all.
+func TestUnpackedRelease(t *testing.T) {
+	if testing.Short() {
+		t.Skip("builds a release")
+	}
+	requireProgram(t, "dpkg-deb")
+	for goName, target := range architectures {
+		if isNative := goName == runtime.GOARCH; isNative || os.Getenv("KERNWICK_TEST_ALL_ARCHITECTURES") != "" {
+			t.Run(target.name, func(t *testing.T) { checkRelease(t, target, isNative) })
+		}
+	}
+}
+
+func checkRelease(t *testing.T, target architecture, isNative bool) {
+	directory := t.TempDir()
+	runCommand(t, ".", []string{"./build", "v1.2.3-rc.1", directory, target.name})
+	run := func(commandLine string, expectedTexts ...string) {
+		t.Helper()
+		runCommand(t, directory, strings.Fields(commandLine), expectedTexts...)
+	}
+	archiveName, packageName := "kernwick_1.2.3-rc.1_linux_"+target.name, "kernwick_1.2.3-rc.1_"+target.debianName+".deb"
+	run("sha256sum --check SHA256SUMS", archiveName, packageName)
+	run("dpkg-deb --field "+packageName, "Version: 1.2.3~rc.1\n", "Architecture: "+target.debianName+"\n")
+	run("dpkg-deb --contents "+packageName, "-rwxr-xr-x root/root", "sysctl.d/60-kernwick.conf", "etc/default/kernwick",
+		"bash-completion/completions/kernwick", "_kernwick", "kernwick.fish", "docs/operations.md", "alerts.yaml")
+	run("dpkg-deb --raw-extract " + packageName + " root")
+	run("tar -xf " + archiveName + ".tar.gz")
+	run("cmp root/usr/bin/kernwick " + archiveName + "/kernwick")
+	run("bash -n root/usr/share/bash-completion/completions/kernwick")
+	for _, script := range []string{"postinst", "prerm", "postrm"} {
+		run("sh -n root/DEBIAN/" + script)
+	}
+	binary, err := elf.Open(filepath.Join(directory, "root/usr/bin/kernwick"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer binary.Close()
+	if binary.Machine != target.machine || binary.Section(".interp") != nil {
+		t.Errorf("machine is %v, expected a static binary for %v", binary.Machine, target.machine)
+	}
+	if !isNative {
+		return
+	}
+	run("root/usr/bin/kernwick version", "kernwick v1.2.3-rc.1 ")
+	run("root/usr/bin/kernwick __complete members re", "remove", "renew")
+	t.Run("systemd unit", func(t *testing.T) {
+		requireProgram(t, "systemd-analyze")
+		// The scale of the threshold is 0 for a full sandbox to 100 for none.
+		runCommand(t, directory, strings.Fields("systemd-analyze security --offline=true --threshold=20 root/usr/lib/systemd/system/kernwick.service"))
+	})
+}
+
+// TestAlertRules checks the syntax. The end-to-end test checks the metric names against a running gateway.
+func TestAlertRules(t *testing.T) {
+	requireProgram(t, "promtool")
+	runCommand(t, ".", strings.Fields("promtool check rules alerts.yaml"), "SUCCESS")
+}
