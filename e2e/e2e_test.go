@@ -48,6 +48,7 @@ func TestOperateAFleetWithTheInstalledBinary(t *testing.T) {
 		name string
 		run  func()
 	}{
+		{"follow the quick start", o.followQuickStart},
 		{"create and start a fleet", o.startFleet},
 		{"enroll two devices with short certificates", o.enrollShortLivedDevices},
 		{"find a stuck robot", o.findStuckRobot},
@@ -66,6 +67,19 @@ func TestOperateAFleetWithTheInstalledBinary(t *testing.T) {
 		step.run()
 		t.Logf("STEP %s: %s", step.name, time.Since(startedAt).Round(time.Millisecond))
 	}
+}
+
+// followQuickStart runs the page's commands as they are written, except for the installation and the ports.
+func (o *operator) followQuickStart() {
+	page, err := os.ReadFile("../docs/quick-start.md")
+	o.requireSuccess(err)
+	script := "mkdir quick-start; cd quick-start; trap 'kill -KILL $(jobs -p) 2>/dev/null || true' EXIT\n"
+	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(string(page), -1) {
+		script += block[1]
+	}
+	replacer := strings.NewReplacer("go install ./cmd/kernwick", "",
+		"127.0.0.1:7401", o.reserveAddress(), "127.0.0.1:7402", o.reserveAddress(), "127.0.0.1:7403", o.reserveAddress())
+	o.run(replacer.Replace(script)+"wait", "clear: none of the 2 robots", "pending: delivered to 1 of 2", "MISSING")
 }
 
 // describeOfflineSites binds the gateways' addresses, so that datagrams to them reach no other program.

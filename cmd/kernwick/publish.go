@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"os"
@@ -94,6 +95,7 @@ func (c *connection) publishAndReport(publication client.Publication, options wa
 }
 
 func readPayload(standardInput io.Reader, path string) ([]byte, error) {
+	var buffer bytes.Buffer
 	input := standardInput
 	if path != "-" {
 		file, err := os.Open(path)
@@ -103,16 +105,18 @@ func readPayload(standardInput io.Reader, path string) ([]byte, error) {
 		defer file.Close()
 		if info, err := file.Stat(); err == nil && info.Size() > message.MaxPayloadSize {
 			return nil, fmt.Errorf("payload %s of %d bytes exceeds the limit of %d", path, info.Size(), message.MaxPayloadSize)
+		} else if err == nil {
+			// One allocation: growing the buffer would take several times as long as the read.
+			buffer.Grow(int(info.Size()) + bytes.MinRead)
 		}
 		input = file
 	}
-	payload, err := io.ReadAll(io.LimitReader(input, message.MaxPayloadSize+1))
-	if err != nil {
+	if _, err := buffer.ReadFrom(io.LimitReader(input, message.MaxPayloadSize+1)); err != nil {
 		return nil, fmt.Errorf("read the payload: %w", err)
-	} else if len(payload) > message.MaxPayloadSize {
+	} else if buffer.Len() > message.MaxPayloadSize {
 		return nil, fmt.Errorf("payload %s exceeds the limit of %d bytes", path, message.MaxPayloadSize)
 	}
-	return payload, nil
+	return buffer.Bytes(), nil
 }
 
 // parseAssignments parses KEY=VALUE texts. An error is a usage error that names parameter.
