@@ -247,6 +247,10 @@ func (o *operator) checkExpiry() {
 	o.waitUntilPrinted("kernwick status "+id, "delivered to 1 of 2", "forgotten", "unreachable")
 	o.waitUntilPrinted("cat logs/rotterdam-gateway-*.log", "certificate of forgotten expired")
 
+	o.stop("renewed", syscall.SIGTERM)
+	o.startNode("renewed")
+	o.waitUntilReady("renewed")
+
 	o.run("KERNWICK_API= kernwick members renew " + robot0 + " --dir fleet --rosters fleet/nodes/" + gateway0 + "/rosters.bin")
 	o.run("kernwick members renew forgotten --dir fleet; cp fleet/nodes/forgotten/certificate.pem machines/forgotten/")
 	o.signal("forgotten", syscall.SIGHUP)
