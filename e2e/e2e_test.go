@@ -52,6 +52,7 @@ func TestOperateAFleetWithTheInstalledBinary(t *testing.T) {
 		{"create and start a fleet", o.startFleet},
 		{"enroll two devices with short certificates", o.enrollShortLivedDevices},
 		{"find a stuck robot", o.findStuckRobot},
+		{"investigate an incident", o.investigateIncident},
 		{"scope and revoke tokens", o.checkTokens},
 		{"enroll a device with its own key", o.enrollWithDeviceKey},
 		{"remove a stolen scanner", o.removeStolenScanner},
@@ -150,6 +151,14 @@ func (o *operator) findStuckRobot() {
 	o.signal(robot1, syscall.SIGCONT)
 	o.run("kernwick status "+id+" --wait 30s", "complete")
 	o.run("kernwick clearance "+id+" --zone storage --wait 30s", "clear: none")
+	o.export("ID", id)
+}
+
+// investigateIncident reads what findStuckRobot did. The zone was first clear while robot1 was immobilized.
+func (o *operator) investigateIncident() {
+	o.run("kernwick audit explain $ID", robot0, robot1, "immobilized", "admin")
+	o.run("kernwick audit export --site rotterdam --since 24h --format csv", "publish", "clearance", "battery removed")
+	o.run(curl+"--fail --location "+o.secureURL, "<title>Kernwick</title>")
 }
 
 func (o *operator) checkTokens() {
@@ -297,6 +306,7 @@ func (o *operator) replaceGateway() {
 
 	o.stop(gateway1, syscall.SIGKILL)
 	o.publish(publishClosure, 0)
+	o.waitUntilPrinted("kernwick audit explain $ID", robot0, robot1, "immobilized")
 	o.stop(robot0, syscall.SIGTERM)
 	o.stop(gateway0, syscall.SIGTERM)
 	o.startNode(robot0)

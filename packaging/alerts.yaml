@@ -104,3 +104,10 @@ groups:
         annotations:
           summary: Members of two sites have the same name.
           runbook: docs/operations.md#enroll-a-device
+      - alert: KernwickAuditLogIncomplete
+        expr: kernwick_audit_failing == 1 or kernwick_audit_truncated == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The audit log cannot be written, or max_audit_size deletes events before audit_retention ends.
+          runbook: docs/operations.md#sizing

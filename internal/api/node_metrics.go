@@ -130,6 +130,9 @@ func (s *server) writeLedgerMetrics(output io.Writer) {
 	writeGauge(output, `kernwick_capacity_used_ratio{limit="max_message_count"}`, float64(health.MessageCount)/float64(s.limits.MaxMessageCount))
 	writeGauge(output, `kernwick_capacity_used_ratio{limit="max_message_memory"}`, float64(health.MessageMemoryBytes)/float64(s.limits.MaxMessageMemoryBytes))
 	writeGauge(output, `kernwick_capacity_used_ratio{limit="max_sender_count"}`, float64(health.SenderCount)/float64(s.limits.MaxSenderCount))
+	writeGauge(output, "kernwick_audit_bytes", health.AuditUsage.Bytes)
+	writeFlag(output, "kernwick_audit_failing", health.AuditUsage.IsFailing)
+	writeFlag(output, "kernwick_audit_truncated", health.AuditUsage.IsTruncated)
 	for _, messages := range health.Messages {
 		label := fmt.Sprintf("{priority=%q}", messages.Priority)
 		writeGauge(output, "kernwick_pending_messages"+label, messages.PendingCount)
