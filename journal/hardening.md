@@ -68,9 +68,19 @@ fleet-wide sender about 3,000 messages, so this needs backpressure between sites
 | Found by | Cause | Fix |
 |---|---|---|
 | Random seed 1065: a relay's own messages expired | Its site's only gateway was paused, and only leaves could use another site | Relays fall back to the same gateways |
-| `faults.yaml`: healthy delay 3.5 to 4.6 s, limit 2.5 s | For 3 s after a start or a failover a robot's window carried one datagram per round trip, about its load | The primary gets an advance from the spare shares: 1.3 to 2.0 s |
+| `faults.yaml`: healthy delay 3.5 to 4.6 s, limit 2.5 s | For 3 s after a start or a failover a robot's window carried one datagram per round trip, about its load | The primary gets an advance from the spare shares |
 | `flat.yaml`: 2.8 to 3.3 s at the kill, also with the advance | A standby that had died too took the advance | The window grows only after the relay has confirmed its new rate |
 | `flat.yaml`: 2.8 to 2.9 s after the restart | A starting relay granted an eighth of its rate, fell behind, and changed its parent every 0.8 s | It grants half of its rate; held rates are now accounted like windows |
+
+| Longest healthy delay, seeds 1 to 3, limit 2.5 s | `faults.yaml` | `flat.yaml` |
+|---|---|---|
+| Before | 3.55, 4.47 s (two seeds) | 2.84, 3.12, 3.26 s |
+| All three fixes, without the accounting of held rates | 2.15, 1.48, 1.72 s | 2.36, 2.20, 2.12 s |
+| At commit a74cf86 | 2.10, **3.24, 2.97** s | **2.54**, 2.15, **2.501** s |
+
+Open: the last row still misses. It differs from the second by that accounting, which the credit invariant needs, and by unrelated
+commits in between. The cause is not isolated. In the second row, the worst delay of `flat.yaml` was at robots that
+changed their relay after the kill. No run had a violation: 5,000 random seeds before the credit changes and 2,500 others after them.
 
 The advance costs a robot 3.5 KiB of its 46 KiB window: 4 MiB take 3.84 s instead of 3.77 s, and 4.7 s instead of 4.4 s with
 high jitter. Keeping two shares for it broke the 4 s limit of the transfer test.
