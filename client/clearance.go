@@ -33,6 +33,9 @@ func (c *Client) WaitForClearance(ctx context.Context, id, zone string, level Le
 	return c.GetClearance(ctx, id, zone, level)
 }
 
+// distantLedgerTimeout is how long CauseLedgerDistant stands, whose events are further apart than their validity.
+const distantLedgerTimeout = 5 * time.Second
+
 // clearanceUpdate is a clearance and the end of its validity, or the end of the stream.
 type clearanceUpdate struct {
 	clearance  *Clearance
@@ -63,7 +66,9 @@ func (c *Client) WatchClearance(ctx context.Context, id, zone string, level Leve
 					yield(nil, update.err)
 					return
 				}
-				if validity := time.Until(update.validUntil); validity > 0 {
+				if update.clearance.Cause == CauseLedgerDistant {
+					current, expiry = update.clearance, time.After(distantLedgerTimeout)
+				} else if validity := time.Until(update.validUntil); validity > 0 {
 					current, expiry = update.clearance, time.After(validity)
 				} else if !update.clearance.Clear {
 					current = update.clearance
