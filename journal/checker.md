@@ -24,8 +24,7 @@ healthy devices at 9 s. A real run of a 58-node copy showed nothing there, which
 - Raw answers are recorded, each with the interval of its request, and are judged afterwards. Judging while recording would
   save memory, but could not be tested on altered records. An answer may be older than another only if the requests overlap.
 - The checker takes one message at a time and keeps a few bitmaps per message and site. Application logs then stream through
-  it, one node at a time. Records are per sender and logs per node, so both can be split by machine. The command that merges
-  the records of several machines does not exist yet.
+  it, one node at a time. Records are per sender and logs per node, so both can be split by machine. [scale.md](scale.md) describes the merge.
 - A move or a removal that overlaps a publish makes the expected set uncertain. The model therefore has a certain and a
   possible set, and the first listing by the API narrows them to one.
 - The application's log cannot show a receipt before fsync, because the application may have read the message from memory.

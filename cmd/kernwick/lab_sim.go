@@ -14,6 +14,9 @@ import (
 	"github.com/kernwick/kernwick/internal/lab/sim"
 )
 
+// simProgressInterval is the least real time between two lines of progress.
+const simProgressInterval = 15 * time.Second
+
 // simFlags are the flags of `lab sim`.
 type simFlags struct {
 	scenarioFlags
@@ -86,7 +89,13 @@ func (f *simFlags) executeRun(command *cobra.Command, arguments []string) (*repo
 	if err != nil {
 		return nil, err
 	}
-	f.options.ReadCPU = run.ReadOwnCPU
+	printedAt := time.Now()
+	f.options.ReadCPU, f.options.HandleProgress = run.ReadOwnCPU, func(virtualTime string) {
+		if time.Since(printedAt) >= simProgressInterval {
+			printedAt = time.Now()
+			fmt.Fprintf(command.ErrOrStderr(), "simulated until t=%s\n", virtualTime)
+		}
+	}
 	return sim.Execute(command.Context(), loaded, f.options)
 }
 

@@ -85,7 +85,7 @@ func (v *Violations) AddFindings(findings []Finding) {
 	defer v.mutex.Unlock()
 	v.allocate()
 	for _, finding := range findings {
-		details := append(v.details[finding.Rule], finding.Details...)
+		details := slices.Concat(v.details[finding.Rule], finding.Details)
 		v.details[finding.Rule] = details[:min(len(details), maxDetailsPerRule)]
 		v.counts[finding.Rule] += finding.Count
 	}

@@ -37,7 +37,7 @@ func (d *Driver) startSampling() {
 }
 
 func (d *Driver) scheduleSampling() {
-	at := (d.Clock.Now()/d.sampleInterval + 1) * d.sampleInterval
+	at := d.Clock.Now().Truncate(d.sampleInterval) + d.sampleInterval
 	d.schedule(at, func() {
 		if len(d.closures) > 0 {
 			d.sampleClearance(d.drawRecent(d.closures))

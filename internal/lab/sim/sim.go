@@ -48,6 +48,8 @@ type Options struct {
 	LogNodes *regexp.Regexp
 	// ReadCPU, if not nil, returns the CPU time of this process, which the report then includes.
 	ReadCPU func() time.Duration
+	// HandleProgress, if not nil, gets the virtual time whenever the simulator looks for the end of a phase.
+	HandleProgress func(virtualTime string)
 }
 
 // simulation is one run.
@@ -172,6 +174,9 @@ func (s *simulation) runUntil(ctx context.Context, isDone func() bool) error {
 	for !isDone() {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
+		}
+		if s.options.HandleProgress != nil {
+			s.options.HandleProgress(s.formatTime())
 		}
 		for range readinessInterval / tick {
 			s.step()

@@ -61,6 +61,39 @@ func TestSeedReproducesARun(t *testing.T) {
 	}
 }
 
+func TestWorkerCountDoesNotChangeARun(t *testing.T) {
+	t.Parallel()
+	// Without jitter, many robots wake in the same tick.
+	parsed, err := scenario.Parse([]byte(`duration: 1s
+classes:
+  gateway: {formats: [1, 2], rate: 1Gbit, buffer: 16MiB}
+  robot: {formats: [1], rate: 10Mbit, buffer: 64KiB, latency: 10ms, loss: 0.01, fsync: 10ms}
+sites:
+  - {count: 2, zones: 2, nodes: {gateway: 3, robot: 60}}
+traffic:
+  - {name: notices, senders: 2, origin: remote, rate: 10, size: 1KiB, priority: safety, scope: fleet}
+`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var results []*report.Report
+	for _, workerCount := range []int{1, 4} {
+		simulation, err := newSimulation(parsed, Options{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		simulation.workerCount = workerCount
+		result, err := simulation.execute(t.Context(), parsed.BuildPlan())
+		if err != nil {
+			t.Fatal(err)
+		}
+		results = append(results, result)
+	}
+	if !reflect.DeepEqual(results[0], results[1]) || results[0].CostPerDelivery.Datagrams == 0 {
+		t.Errorf("one worker gave %+v, and four gave %+v", results[0].CostPerDelivery, results[1].CostPerDelivery)
+	}
+}
+
 func TestRandomFaultsLeaveEachLedgerAMajority(t *testing.T) {
 	for seed := range uint64(100) {
 		generator := newGenerator(seed)
