@@ -38,6 +38,16 @@ func (n *Node) CommitState(cursor Cursor, state []byte) error {
 	return err
 }
 
+// Release moves the committed cursor forward and lets the node delete the entries, as
+// [Node.Commit] does, but never reports them as applied. It is for a program that
+// forwards messages without learning whether they were handled. It also withholds
+// reports that are still unsent for earlier messages of those senders. The stored state stays.
+func (n *Node) Release(cursor Cursor) error { return n.daemon.Release(cursor.positions) }
+
+// CountUncommitted returns the number of entries that the program has yet to commit, read
+// or not. If it is 0 after a call of [Node.Health], the program has handled all that the node then held.
+func (n *Node) CountUncommitted() int { return n.daemon.CountUncommitted() }
+
 // Sync waits until the latest commit is durable, and returns the disk's error if it failed.
 func (n *Node) Sync(ctx context.Context) error {
 	result := n.lastCommit.Load()

@@ -113,6 +113,20 @@ func (d *Daemon) Commit(cursor inbox.Cursor, state []byte, done func(error)) err
 	return cmp.Or(err, argumentErr)
 }
 
+// Release commits cursor without a claim that the messages are applied.
+func (d *Daemon) Release(cursor inbox.Cursor) error {
+	var argumentErr error
+	err := d.runTurn(func(now monotonic.Time) { argumentErr = d.engine.Inbox().Release(now, cursor) })
+	return cmp.Or(err, argumentErr)
+}
+
+// CountUncommitted returns the number of readable entries after the committed cursor.
+func (d *Daemon) CountUncommitted() int {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.engine.Inbox().CountUncommitted()
+}
+
 // GetCommitted returns the stored cursor and state.
 func (d *Daemon) GetCommitted() (inbox.Cursor, []byte) {
 	d.mutex.Lock()

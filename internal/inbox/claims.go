@@ -102,8 +102,8 @@ func (s *stream) appendAppliedClaims(claims []receipt.Claim) []receipt.Claim {
 	claims = trimRuns(claims, s.runs[countRunsThrough(s.runs, s.reportedApplied):], s.applied)
 	s.reportedApplied = s.applied
 	for _, run := range claims[count:] {
-		if run.Outcome == receipt.Delivered {
-			run.Outcome = receipt.Applied
+		if run.Outcome == receipt.Delivered && run.End().After(s.released) {
+			run.First, run.Outcome = getFirstSequenceAfter(s.released, run.Epoch, run.First), receipt.Applied
 			claims[count] = run
 			count++
 		}

@@ -52,6 +52,31 @@ func (in *Inbox) Commit(now monotonic.Time, cursor Cursor, state []byte, done fu
 	in.requestCheckpoint(now)
 }
 
+// Release is Commit with the stored state, except that the messages that it newly covers are never claimed as Applied.
+func (in *Inbox) Release(now monotonic.Time, cursor Cursor) error {
+	if err := in.validateCommit(cursor, nil); err != nil {
+		return err
+	}
+	in.applyCursor(cursor, func(s *stream, serial message.Serial) {
+		if serial.After(s.committed) {
+			s.committed = serial
+			if serial.After(s.released) {
+				s.released = serial
+			}
+		}
+	})
+	in.requestCheckpoint(now)
+	return nil
+}
+
+// CountUncommitted returns the number of entries that the application can read and has not committed.
+func (in *Inbox) CountUncommitted() (count int) {
+	for _, s := range in.streams {
+		count += s.confirmedCount - s.countCommitted()
+	}
+	return count
+}
+
 func (in *Inbox) validateCommit(cursor Cursor, state []byte) error {
 	if len(state) > MaxStateBytes {
 		return fmt.Errorf("state of %d bytes exceeds the limit of %d", len(state), MaxStateBytes)
@@ -139,7 +164,7 @@ func (in *Inbox) appendCheckpoint() []message.Serial {
 	var element senderCheckpoint
 	for index, s := range in.streams {
 		deleted[index] = s.getSerialBefore(s.countCommitted())
-		element = senderCheckpoint{s.sender, s.committed, deleted[index], trimRuns(element.runs[:0], s.runs, deleted[index])}
+		element = senderCheckpoint{s.sender, s.committed, deleted[index], s.released, trimRuns(element.runs[:0], s.runs, deleted[index])}
 		buffer = element.appendTo(buffer)
 	}
 	previous := in.commits.record

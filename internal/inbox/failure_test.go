@@ -191,7 +191,7 @@ func TestRecordsMatchGoldenBytes(t *testing.T) {
 	expected := []string{
 		"02" + "01" + "0000" + sender + "0101" + "010103" + "7ec06a05dfdb0b5918cd2d3c21bd1def1bb11bacd242cf8ab0d7710d6e744318" + "0000" + "2c38ea",
 		"03" + "0101" + sender + "010203" + "0000",
-		"04" + "01" + sender + "0103" + "0103" + "02" + "0001010100" + "0001020303" + "7374617465",
+		"04" + "01" + sender + "0103" + "0103" + "0000" + "02" + "0001010100" + "0001020303" + "7374617465",
 	}
 	f := openInbox(t, store.NewMemFS())
 	f.sendOffers(newOffer(closures, 0, 1, 3))

@@ -86,6 +86,25 @@ func TestRunsNeverSpanGapRefusalOrEpoch(t *testing.T) {
 	openInbox(t, f.fs.Crash(nil)).expectClaims(runs + ", " + applied)
 }
 
+func TestReleasedMessagesAreDeletedAndNeverApplied(t *testing.T) {
+	f := openInbox(t, store.NewMemFS())
+	f.sendOffers(newChain(closures, 1, 4)...)
+	f.expectClaims("delivered 1-4")
+	if err := f.inbox.Release(f.Now, Cursor{closures: newSerial(2)}); err != nil || f.inbox.CountUncommitted() != 2 {
+		t.Fatalf("Release returned %v and left %d entries, expected 2", err, f.inbox.CountUncommitted())
+	}
+	f.RunFor(commitDelay + appliedDelay)
+	f.expectClaims("")
+
+	f = openInbox(t, f.fs.Crash(nil))
+	f.expectClaims("delivered 1-4")
+	f.inbox.Subscribe(nil)
+	f.expectEntries("deleted:1-2 3 4")
+	f.commitThrough(3)
+	f.RunFor(appliedDelay)
+	f.expectClaims("applied 3-3")
+}
+
 func TestNewEpochPassesAnAbandonedChain(t *testing.T) {
 	f := openInbox(t, store.NewMemFS())
 	recovered := newOffer(closures, 1, 2, 10)

@@ -27,15 +27,15 @@ type checkpoint struct {
 }
 
 type senderCheckpoint struct {
-	sender             message.Sender
-	committed, deleted message.Serial
+	sender                       message.Sender
+	committed, deleted, released message.Serial
 	// runs end at or before deleted. Later ones follow from the stored entries.
 	runs []receipt.Claim
 }
 
 // appendTo appends one element. The encoding of a checkpoint is the number of elements, the elements and the state.
 func (c *senderCheckpoint) appendTo(buffer []byte) []byte {
-	buffer = c.deleted.Append(c.committed.Append(codec.AppendBytes(buffer, c.sender)))
+	buffer = c.released.Append(c.deleted.Append(c.committed.Append(codec.AppendBytes(buffer, c.sender))))
 	buffer = codec.AppendUint(buffer, len(c.runs))
 	for _, run := range c.runs {
 		run.Sender = ""
@@ -49,6 +49,7 @@ func parseCheckpoint(body []byte) (parsed checkpoint, err error) {
 	for count := reader.Bounded(maxSenderCount); count > 0 && reader.Err() == nil; count-- {
 		element := senderCheckpoint{
 			sender: message.ReadSender(&reader), committed: message.ReadSerial(&reader), deleted: message.ReadSerial(&reader),
+			released: message.ReadSerial(&reader),
 		}
 		for runCount := reader.Count(); runCount > 0 && reader.Err() == nil; runCount-- {
 			run := receipt.ReadClaim(&reader)

@@ -54,7 +54,7 @@ func (in *Inbox) recoverCheckpoint(record *store.Record, body []byte) (isUsed bo
 	}
 	for _, element := range parsed.senders {
 		s := in.findStream(element.sender)
-		s.committed, s.deleted, s.runs = element.committed, element.deleted, element.runs
+		s.committed, s.deleted, s.released, s.runs = element.committed, element.deleted, element.released, element.runs
 		if in.log.IsDurable(record) {
 			s.applied = s.deleted
 		}

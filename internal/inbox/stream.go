@@ -35,6 +35,8 @@ type stream struct {
 
 	// committed is the application's cursor. It may be ahead of resolved, or behind deleted.
 	committed message.Serial
+	// released is the last entry that was committed without being handled. Applied claims start after it.
+	released message.Serial
 	// applied is deleted in the last durable checkpoint, and reportedApplied is what the relay knows of it.
 	applied, reportedApplied message.Serial
 	// position is the last entry that the subscriber got.

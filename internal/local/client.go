@@ -60,6 +60,17 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, body io.R
 	return response.Body, nil
 }
 
+// GetHealth returns the node's current state.
+func (c *Client) GetHealth(ctx context.Context) (health Health, err error) {
+	body, err := c.sendRequest(ctx, http.MethodGet, "/v1/health", nil)
+	if err != nil {
+		return health, err
+	}
+	defer body.Close()
+	err = json.NewDecoder(body).Decode(&health)
+	return health, err
+}
+
 // GetCommitted returns the cursor and the state of the node's latest commit.
 func (c *Client) GetCommitted(ctx context.Context) (kernwick.Cursor, []byte, error) {
 	body, err := c.sendRequest(ctx, http.MethodGet, "/v1/commit", nil)
@@ -75,7 +86,16 @@ func (c *Client) GetCommitted(ctx context.Context) (kernwick.Cursor, []byte, err
 
 // Commit is kernwick.Node.Commit.
 func (c *Client) Commit(ctx context.Context, cursor kernwick.Cursor) error {
-	body, err := c.sendCursor(ctx, http.MethodPut, "/v1/commit", cursor)
+	return c.putCursor(ctx, "/v1/commit", cursor)
+}
+
+// Release is kernwick.Node.Release.
+func (c *Client) Release(ctx context.Context, cursor kernwick.Cursor) error {
+	return c.putCursor(ctx, "/v1/release", cursor)
+}
+
+func (c *Client) putCursor(ctx context.Context, path string, cursor kernwick.Cursor) error {
+	body, err := c.sendCursor(ctx, http.MethodPut, path, cursor)
 	if err != nil {
 		return err
 	}

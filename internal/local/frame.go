@@ -88,21 +88,28 @@ type commitBody struct {
 	Sync   bool             `json:"sync,omitempty"`
 }
 
+// releaseBody is the request of PUT /v1/release.
+type releaseBody struct {
+	Cursor *kernwick.Cursor `json:"cursor"`
+}
+
 // verdictBody is the request of PUT /v1/verdicts/{id}.
 type verdictBody struct {
 	Accept *bool  `json:"accept"`
 	Detail string `json:"detail,omitempty"`
 }
 
-// healthBody is the response of GET /v1/health.
-type healthBody struct {
+// Health is the response of GET /v1/health.
+type Health struct {
 	Name  string `json:"name"`
 	Site  string `json:"site"`
 	Ready bool   `json:"ready"`
 	// StalenessMilliseconds is rounded up. It is a large number, never null, if the node has not been current.
-	StalenessMilliseconds int64  `json:"staleness_ms"`
-	Relay                 string `json:"relay,omitempty"`
-	Problem               string `json:"problem,omitempty"`
+	StalenessMilliseconds int64 `json:"staleness_ms"`
+	// UncommittedCount is read after Ready and StalenessMilliseconds.
+	UncommittedCount int    `json:"uncommitted_count"`
+	Relay            string `json:"relay,omitempty"`
+	Problem          string `json:"problem,omitempty"`
 }
 
 // problemBody is an RFC 9457 problem document.

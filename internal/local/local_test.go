@@ -119,9 +119,7 @@ func TestListenReplacesOnlyAStaleSocket(t *testing.T) {
 
 func TestPythonExampleDecodesAndKeepsItsStateAcrossRestarts(t *testing.T) {
 	t.Parallel()
-	if _, err := exec.LookPath("python3"); err != nil {
-		t.Skip("python3 is not installed")
-	}
+	fleettest.RequireProgram(t, "python3")
 	path := filepath.Join(t.TempDir(), "socket")
 	fleet := startServer(t, path)
 	// runRobot starts the example, requires its output, and kills it once payload is applied.

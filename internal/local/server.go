@@ -42,6 +42,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	mux.HandleFunc("POST /v1/subscribe", s.handleSubscribe)
 	mux.HandleFunc("GET /v1/commit", s.handleGetCommit)
 	mux.HandleFunc("PUT /v1/commit", s.handlePutCommit)
+	mux.HandleFunc("PUT /v1/release", s.handleRelease)
 	mux.HandleFunc("POST /v1/decode", s.decoders.handleDecode)
 	mux.HandleFunc("PUT /v1/verdicts/{id}", s.decoders.handleVerdict)
 	server := &http.Server{
@@ -73,8 +74,9 @@ func (s *Server) handleHealth(writer http.ResponseWriter, _ *http.Request) {
 	if health.Staleness%time.Millisecond != 0 {
 		milliseconds++
 	}
-	writeJSON(writer, http.StatusOK, healthBody{
+	writeJSON(writer, http.StatusOK, Health{
 		Name: s.node.Name(), Site: s.node.Site(), Ready: health.Ready, StalenessMilliseconds: milliseconds, Relay: health.Relay, Problem: health.Problem,
+		UncommittedCount: s.node.CountUncommitted(),
 	})
 }
 
@@ -133,6 +135,20 @@ func (s *Server) handlePutCommit(writer http.ResponseWriter, request *http.Reque
 		return
 	}
 	writer.WriteHeader(http.StatusNoContent)
+}
+
+func (s *Server) handleRelease(writer http.ResponseWriter, request *http.Request) {
+	var body releaseBody
+	if !readJSON(writer, request, &body) {
+		return
+	}
+	if body.Cursor == nil {
+		writeProblem(writer, http.StatusBadRequest, errors.New("cursor is required"))
+	} else if err := s.node.Release(*body.Cursor); err != nil {
+		writeProblem(writer, http.StatusServiceUnavailable, err)
+	} else {
+		writer.WriteHeader(http.StatusNoContent)
+	}
 }
 
 // readJSON decodes the body, which may be empty. If it reports false, it has answered the request.

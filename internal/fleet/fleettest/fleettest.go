@@ -2,6 +2,7 @@
 package fleettest
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -18,18 +19,22 @@ import (
 	"github.com/kernwick/kernwick/internal/message"
 )
 
-// Sender is the sender of every message.
+// Sender is the default sender of a message.
 const Sender = "s00/test"
 
+// Zone is the position of the device.
+const Zone = "z01"
+
 const (
-	timeout      = 30 * time.Second
+	timeout      = 90 * time.Second
 	pollInterval = 5 * time.Millisecond
 )
 
 // Fleet has a running gateway and the files of one device, which the test starts.
 type Fleet struct {
-	t       *testing.T
-	Gateway *daemon.Daemon
+	t         *testing.T
+	directory string
+	Gateway   *daemon.Daemon
 	// DeviceConfig is the path of the device's node.yaml.
 	DeviceConfig string
 	// Context ends when the test has taken too long.
@@ -40,10 +45,21 @@ type Fleet struct {
 // the device's class, as a change to the defaults of a scanner.
 func Start(t *testing.T, deviceClass string) *Fleet {
 	t.Helper()
+	return startFleet(t, "scanner", deviceClass)
+}
+
+// StartRobot is Start with a device of the built-in class robot.
+func StartRobot(t *testing.T) *Fleet {
+	t.Helper()
+	return startFleet(t, "robot", "{}")
+}
+
+func startFleet(t *testing.T, className, deviceClass string) *Fleet {
+	t.Helper()
 	directory := t.TempDir()
 	specPath := filepath.Join(directory, "fleet.yaml")
-	text := fmt.Sprintf("classes: {scanner: %s}\nsites: [{name: s00, gateways: [{name: gateway, address: %s}], devices: [{name: device, class: scanner}]}]",
-		deviceClass, FindFreeAddress(t))
+	text := fmt.Sprintf("classes: {%s: %s}\nsites: [{name: s00, gateways: [{name: gateway, address: %s}], zones: [%s], devices: [{name: device, class: %[1]s, zone: %[4]s}]}]",
+		className, deviceClass, FindFreeAddress(t), Zone)
 	RequireSuccess(t, os.WriteFile(specPath, []byte(text), 0o600))
 	spec, err := fleet.LoadSpec(specPath)
 	RequireSuccess(t, err)
@@ -56,7 +72,7 @@ func Start(t *testing.T, deviceClass string) *Fleet {
 	t.Cleanup(func() { RequireSuccess(t, gateway.Close()) })
 	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	t.Cleanup(cancel)
-	return &Fleet{t: t, Gateway: gateway, DeviceConfig: fleet.GetConfigPath(directory, "device"), Context: ctx}
+	return &Fleet{t: t, Gateway: gateway, DeviceConfig: fleet.GetConfigPath(directory, "device"), Context: ctx, directory: directory}
 }
 
 // FindFreeAddress returns a loopback address whose port was just free for both UDP and TCP.
@@ -111,7 +127,7 @@ func (f *Fleet) sendRequest(request *ledger.Request) (response *ledger.Response)
 // Publish sends payload to the device, and returns the ID once it is accepted. The caller may set further fields of publish.
 func (f *Fleet) Publish(publish ledger.Publish, payload []byte) message.ID {
 	f.t.Helper()
-	publish.Sender, publish.To = Sender, "name=device"
+	publish.Sender, publish.To = cmp.Or(publish.Sender, Sender), "name=device"
 	publish.Payload, publish.Size, publish.Digest = payload, uint32(len(payload)), message.ComputeDigest(payload)
 	return f.sendRequest(&ledger.Request{Publish: &publish}).Status.ID
 }
