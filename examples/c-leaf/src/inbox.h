@@ -1,0 +1,41 @@
+// Offers and gaps that are not yet resolved. Their payloads wait on disk, and become files in their sender's order.
+#pragma once
+
+#include "claims.h"
+#include "crypto.h"
+#include "ranges.h"
+
+enum { MAX_ENTRY_COUNT = 32 };
+
+typedef struct {
+    bool is_used;
+    Claim claim; // What the device claims once the entry is resolved
+    Serial previous;
+    uint64_t size;
+    uint8_t digest[DIGEST_BYTES];
+    RangeSet received;
+    uint64_t transfer; // 0 until a Want is sent
+} Entry;
+
+typedef struct {
+    ClaimTable claims;
+    Entry entries[MAX_ENTRY_COUNT];
+    bool has_dropped_entry; // Only another Attach brings it back.
+} Inbox;
+
+// These read the fields after the type, and return false if they are malformed.
+bool store_offer(Inbox *inbox, Reader *reader);
+bool store_gap(Inbox *inbox, Reader *reader);
+
+// Returns false if the transfer has too many holes to record the chunk.
+bool store_chunk(Inbox *inbox, uint64_t transfer, uint64_t offset, Slice data);
+
+// Reports whether the entry is next in its sender's order and lacks payload bytes.
+bool needs_payload(const Inbox *inbox, const Entry *entry);
+
+// Writes the file and the claim of one entry that is next and complete. Returns false if there is none.
+bool resolve_next_entry(Inbox *inbox);
+
+// Reports whether an entry was dropped, and no entry can make progress any more.
+bool needs_attach(const Inbox *inbox);
+void clear_entries(Inbox *inbox);
