@@ -60,6 +60,7 @@ func newRootCommand() *cobra.Command {
 		newTokensCommand(),
 		newAuditCommand(),
 		newReceiveCommand(),
+		newBridgeCommand(),
 		newLabCommand(),
 		newDemoCommand(),
 		newVersionCommand(),

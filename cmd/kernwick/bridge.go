@@ -1,0 +1,71 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kernwick/kernwick/internal/config"
+	"github.com/kernwick/kernwick/internal/mqttbridge"
+)
+
+func newBridgeCommand() *cobra.Command {
+	command := &cobra.Command{Use: "bridge", Short: "Forward this device's messages to another system"}
+	command.AddCommand(newBridgeMQTTCommand())
+	return command
+}
+
+func newBridgeMQTTCommand() *cobra.Command {
+	var bridge mqttbridge.Config
+	var configPath, passwordPath string
+	command := &cobra.Command{
+		Use:   "mqtt",
+		Short: "Forward this device's messages to its MQTT 5 broker",
+		Long: `Forward the messages of a running 'kernwick node' to the MQTT 5 broker on the same device,
+one at a time, in order and at least once.
+
+With --commit ack, the robot's application publishes each message's ID to PREFIX/ack, and the
+message is then reported as applied. With --commit broker, the broker's acknowledgement frees
+the message, and it is never reported as applied.
+
+Gap notices go to PREFIX/gaps/SENDER, and ready and staleness to PREFIX/status.`,
+		Example: "  kernwick bridge mqtt --config /etc/kernwick/node.yaml --topic 'uagv/v2/acme/{node}/{subject}' --commit broker",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := bridge.Validate(); err != nil {
+				return exitError{code: exitCodeUsage, err: err}
+			}
+			if passwordPath != "" {
+				password, err := os.ReadFile(passwordPath)
+				if err != nil {
+					return fmt.Errorf("--password-file: %w", err)
+				}
+				bridge.Password = strings.TrimRight(strings.TrimPrefix(string(password), "\ufeff"), "\r\n")
+			}
+			if bridge.SocketPath == "" {
+				configuration, err := config.Load(configPath)
+				if err != nil {
+					return fmt.Errorf("--config: %w", err)
+				}
+				bridge.SocketPath = configuration.Socket
+			}
+			bridge.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+			return mqttbridge.Run(command.Context(), bridge)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&configPath, "config", config.FileName, "the node's node.yaml")
+	flags.StringVar(&bridge.SocketPath, "socket", "", "Unix socket of the node, instead of --config")
+	flags.StringVar(&bridge.BrokerAddress, "broker", "127.0.0.1:1883", "the broker, as HOST:PORT on loopback")
+	flags.StringVar(&bridge.Username, "username", "", "user name for the broker")
+	flags.StringVar(&passwordPath, "password-file", "", "file that holds the password for the broker")
+	flags.StringVar(&bridge.TopicTemplate, "topic", mqttbridge.DefaultTopicTemplate, "topic of a message, with {node}, {site}, {sender}, {subject} and {id}")
+	flags.StringVar(&bridge.PrefixTemplate, "prefix", mqttbridge.DefaultPrefixTemplate, "parent of the status, ack and gaps topics, with {node} and {site}")
+	flags.StringVar((*string)(&bridge.CommitMode), "commit", string(mqttbridge.CommitOnAck), "what frees a message: ack or broker")
+	flags.DurationVar(&bridge.RetryInterval, "retry-interval", mqttbridge.DefaultRetryInterval, "time between attempts to connect or to deliver")
+	command.MarkFlagsMutuallyExclusive("config", "socket")
+	return command
+}

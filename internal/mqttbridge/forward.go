@@ -1,0 +1,96 @@
+package mqttbridge
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/eclipse/paho.golang/packets"
+	"github.com/eclipse/paho.golang/paho"
+
+	"github.com/kernwick/kernwick"
+)
+
+// forwardEntries has one entry outstanding. A consumer that misses it therefore
+// cannot see, or acknowledge, a later one first.
+func (s *session) forwardEntries(ctx context.Context) error {
+	cursor, _, err := s.node.GetCommitted(ctx)
+	if err != nil {
+		return err
+	}
+	stream, err := s.node.Subscribe(ctx, cursor)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	commit := s.node.Release
+	if s.config.CommitMode == CommitOnAck {
+		commit = s.node.Commit
+	}
+	for {
+		entry, err := stream.Next()
+		if err != nil {
+			return err
+		}
+		publication, err := buildPublication(entry, &s.topics)
+		if err != nil {
+			return err
+		}
+		if err := s.publishUntilAccepted(ctx, entry.ID, publication); err != nil {
+			return err
+		}
+		if err := commit(ctx, kernwick.NewCursor(entry.ID)); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *session) publishUntilAccepted(ctx context.Context, id kernwick.ID, publication *paho.Publish) error {
+	for attemptCount := 1; ; attemptCount++ {
+		response, err := s.broker.Publish(ctx, publication)
+		if err != nil {
+			return fmt.Errorf("publish %s to %s: %w", id, publication.Topic, err)
+		}
+		hasSubscriber := response.ReasonCode != packets.PubackNoMatchingSubscribers
+		if s.config.CommitMode == CommitOnBroker && (hasSubscriber || publication.Retain) {
+			return nil
+		}
+		if isAcknowledged, err := s.waitForAck(ctx, id); isAcknowledged || err != nil {
+			return err
+		}
+		if attemptCount&(attemptCount-1) == 0 { // Powers of two keep the log short.
+			s.config.Logger.Warn("no consumer has taken an entry, which blocks all later ones",
+				"id", id, "topic", publication.Topic, "has_subscriber", hasSubscriber, "attempt_count", attemptCount)
+		}
+	}
+}
+
+// waitForAck waits for at most RetryInterval, and ignores acknowledgements of other entries.
+func (s *session) waitForAck(ctx context.Context, expected kernwick.ID) (isAcknowledged bool, err error) {
+	for timeout := time.After(s.config.RetryInterval); ; {
+		select {
+		case id := <-s.acks:
+			if id == expected {
+				return true, nil
+			}
+		case <-timeout:
+			return false, nil
+		case <-ctx.Done():
+			return false, ctx.Err()
+		}
+	}
+}
+
+func (s *session) handleAck(received paho.PublishReceived) (isHandled bool, err error) {
+	id, err := kernwick.ParseID(strings.TrimSpace(string(received.Packet.Payload)))
+	if err != nil {
+		s.config.Logger.Warn("the payload of an acknowledgement must be an entry's id", "topic", s.topics.ack, "payload_bytes", len(received.Packet.Payload))
+		return true, nil
+	}
+	select {
+	case s.acks <- id:
+	default:
+	}
+	return true, nil
+}
