@@ -10,7 +10,7 @@ import (
 )
 
 // blockLength is the number of messages that one summary covers.
-const blockLength = 128
+const blockLength = 64
 
 // lastSerial follows every message.
 var lastSerial = message.Serial{Epoch: math.MaxUint64, Sequence: math.MaxUint64}
@@ -87,23 +87,28 @@ func (s *stream) searchBlock(serial message.Serial) int {
 }
 
 func (b *block) scan(kind openKind, first, last message.Serial, members *memberset.Set, yield func(streamItem) bool) (keepGoing bool) {
-	var union memberset.Set
-	var counted *receipts
-	for _, item := range b.items {
-		// Neighbours mostly share their receipts, and then need neither test nor union again.
-		current := item.getReceipts()
-		if current == counted {
-			continue
-		}
-		if !current.getOpen(kind).Intersects(*members) {
-			counted = current
-		} else if serial := item.entry.getSerial(); !first.After(serial) && !serial.After(last) && !yield(item) {
-			return false
-		}
-		union.AddAll(item.getReceipts().getOpen(kind))
+	start, _ := slices.BinarySearchFunc(b.items, first, compareItem)
+	end, includesLast := slices.BinarySearchFunc(b.items, last, compareItem)
+	if includesLast {
+		end++
 	}
-	b.open[kind] = union
+	hasMatch := false
+	for _, item := range b.items[start:max(start, end)] {
+		if item.getReceipts().getOpen(kind).Intersects(*members) {
+			if hasMatch = true; !yield(item) {
+				return false
+			}
+		}
+	}
+	if !hasMatch && end-start == len(b.items) {
+		// No member is open in any item, so the summary can drop them all.
+		b.open[kind] = b.open[kind].Difference(*members)
+	}
 	return true
+}
+
+func compareItem(item streamItem, serial message.Serial) int {
+	return item.entry.getSerial().Compare(serial)
 }
 
 // dropPurged removes the purged messages, of which none follows through.
