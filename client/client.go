@@ -27,7 +27,6 @@ const (
 const (
 	maxIdleConnectionCount = 256
 	idleConnectionTimeout  = time.Minute
-	pingTimeout            = 5 * time.Second
 )
 
 // Config configures a Client.
@@ -79,6 +78,8 @@ func New(config Config) (*Client, error) {
 	client.requestTransport.Protocols.SetHTTP1(true)
 	client.streamTransport.Protocols.SetHTTP2(true)
 	client.streamTransport.Protocols.SetUnencryptedHTTP2(true)
+	// One ping per connection finds a silent gateway, so thousands of streams need no frequent heartbeats.
+	client.streamTransport.HTTP2 = &http.HTTP2Config{SendPingTimeout: HeartbeatInterval, PingTimeout: client.failoverDelay}
 	for _, address := range config.Addresses {
 		baseURL, err := parseAddress(address)
 		if err != nil {
@@ -100,7 +101,6 @@ func newTransport(rootCAs *x509.CertPool) *http.Transport {
 		Proxy:               http.ProxyFromEnvironment,
 		Protocols:           new(http.Protocols),
 		TLSClientConfig:     &tls.Config{RootCAs: rootCAs},
-		HTTP2:               &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout},
 		MaxIdleConnsPerHost: maxIdleConnectionCount,
 		IdleConnTimeout:     idleConnectionTimeout,
 		DisableCompression:  true,

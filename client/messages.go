@@ -107,7 +107,7 @@ type WatchOptions struct {
 // error, such as that of ctx, ends the sequence.
 func (c *Client) WatchPeers(ctx context.Context, id string, options WatchOptions) iter.Seq2[Event, error] {
 	parameters := query{}.setText("format", string(options.Format)).setText("level", string(options.Level))
-	return watch(ctx, c, newRequest(http.MethodGet, parameters, "messages", id, "events"), func(name string, data []byte) (event Event, isKnown bool, err error) {
+	return watch(ctx, c, newRequest(http.MethodGet, parameters.setSlowHeartbeat(), "messages", id, "events"), func(name string, data []byte) (event Event, isKnown bool, err error) {
 		switch name {
 		case EventPeers:
 			event.Peers, err = decodeBody[PeerGroup](data, nil)
@@ -125,5 +125,5 @@ func (c *Client) WatchStatus(ctx context.Context, id string, level Level) iter.S
 }
 
 func (c *Client) watchStatus(ctx context.Context, id string, parameters query) iter.Seq2[*Status, error] {
-	return watch(ctx, c, newRequest(http.MethodGet, parameters, "messages", id, "status", "events"), decodeEvents[Status](EventStatus))
+	return watch(ctx, c, newRequest(http.MethodGet, parameters.setSlowHeartbeat(), "messages", id, "status", "events"), decodeEvents[Status](EventStatus))
 }

@@ -14,6 +14,11 @@ import (
 // maxEventBytes bounds one line of an event stream. It holds the names of a full site.
 const maxEventBytes = 16 << 20
 
+// MaxHeartbeatInterval is the highest value of a stream's parameter heartbeat.
+const MaxHeartbeatInterval = 4 * time.Second
+
+func (q query) setSlowHeartbeat() query { return q.setText("heartbeat", MaxHeartbeatInterval.String()) }
+
 // eventDecoder converts one server-sent event. Unknown events are skipped.
 type eventDecoder[T any] func(name string, data []byte) (value T, isKnown bool, err error)
 
@@ -55,8 +60,7 @@ func watch[T any](ctx context.Context, client *Client, request *request, decode 
 // readStream reads one connection's events. Unless it is done, the error says why the stream broke.
 func readStream[T any](client *Client, reply *reply, decode eventDecoder[T], yield func(T, error) bool) (isDone bool, err error) {
 	defer reply.close()
-	reader := &silenceReader{reply: reply, timeout: client.failoverDelay + HeartbeatInterval}
-	err = parseEvents(reader, func(name string, data []byte) error {
+	err = parseEvents(reply.stream, func(name string, data []byte) error {
 		switch name {
 		case EventEnd:
 			return errStreamDone
@@ -105,24 +109,6 @@ func parseEvents(reader io.Reader, handle func(name string, data []byte) error) 
 		return err
 	}
 	return io.ErrUnexpectedEOF
-}
-
-// silenceReader aborts a read that takes longer than timeout. Time that the
-// consumer spends between reads does not count.
-type silenceReader struct {
-	reply   *reply
-	timeout time.Duration
-	timer   *time.Timer
-}
-
-func (r *silenceReader) Read(buffer []byte) (int, error) {
-	if r.timer == nil {
-		r.timer = time.AfterFunc(r.timeout, r.reply.cancel)
-	} else {
-		r.timer.Reset(r.timeout)
-	}
-	defer r.timer.Stop()
-	return r.reply.stream.Read(buffer)
 }
 
 func sleep(ctx context.Context, duration time.Duration) {

@@ -110,7 +110,7 @@ func (x *exchange) streamClearance() error {
 	if err != nil {
 		return err
 	}
-	stream, startedAt := &eventStream{exchange: x}, time.Now()
+	stream, startedAt := newEventStream(x), time.Now()
 	return stream.finish(x.watchClearance(stream.start(), query, func(clearance *ledger.Clearance) bool {
 		event, name := convertClearance(clearance), client.EventClearance
 		event.ValidForMillis, event.ElapsedMillis = clearance.ValidFor.Milliseconds(), time.Since(startedAt).Milliseconds()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"sync"
 	"time"
@@ -11,8 +12,8 @@ import (
 	"github.com/kernwick/kernwick/client"
 )
 
-// heartbeatsPerTokenCheck sets how soon a revoked or expired token ends an open stream.
-const heartbeatsPerTokenCheck = 8
+// tokenCheckInterval sets how soon a revoked or expired token ends an open stream. The check runs with a heartbeat.
+const tokenCheckInterval = 2 * time.Second
 
 // eventStream writes server-sent events. The response begins with the first
 // flush, so that an error before it is an ordinary problem with its status code.
@@ -24,10 +25,24 @@ type eventStream struct {
 	batch bytes.Buffer
 
 	// mutex orders writes of the handler and of the heartbeat timer.
-	mutex          sync.Mutex
-	heartbeat      *time.Timer
-	heartbeatCount int
-	isFinished     bool
+	mutex             sync.Mutex
+	heartbeat         *time.Timer
+	heartbeatInterval time.Duration
+	// sinceTokenCheck is the sum of the heartbeat intervals since the token was checked.
+	sinceTokenCheck time.Duration
+	isFinished      bool
+}
+
+// newEventStream reads the parameter heartbeat.
+func newEventStream(x *exchange) *eventStream {
+	interval := parseParameter(&x.query, "heartbeat", client.HeartbeatInterval, func(text string) (time.Duration, error) {
+		interval, err := time.ParseDuration(text)
+		if err != nil || interval < client.HeartbeatInterval || interval > client.MaxHeartbeatInterval {
+			return 0, fmt.Errorf("heartbeat %q must be a duration from %s to %s", text, client.HeartbeatInterval, client.MaxHeartbeatInterval)
+		}
+		return interval, nil
+	})
+	return &eventStream{exchange: x, heartbeatInterval: interval}
 }
 
 // start returns the context of the watch, which ends when the stream cannot continue. finish must follow.
@@ -52,7 +67,7 @@ func (s *eventStream) flush() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.statusCode == 0 {
-		s.heartbeat = time.AfterFunc(client.HeartbeatInterval, s.sendHeartbeat)
+		s.heartbeat = time.AfterFunc(s.heartbeatInterval, s.sendHeartbeat)
 	}
 	s.writeBatch()
 	s.flushWriter()
@@ -114,7 +129,8 @@ func (s *eventStream) sendHeartbeat() {
 	if s.isFinished {
 		return
 	}
-	if s.heartbeatCount++; s.heartbeatCount%heartbeatsPerTokenCheck == 0 {
+	if s.sinceTokenCheck += s.heartbeatInterval; s.sinceTokenCheck >= tokenCheckInterval {
+		s.sinceTokenCheck = 0
 		if err := s.checkTokenIsCurrent(); err != nil {
 			s.cancel(err)
 			return
@@ -123,5 +139,5 @@ func (s *eventStream) sendHeartbeat() {
 	}
 	_, _ = s.writer.Write([]byte(":\n\n"))
 	s.flushWriter()
-	s.heartbeat.Reset(client.HeartbeatInterval)
+	s.heartbeat.Reset(s.heartbeatInterval)
 }

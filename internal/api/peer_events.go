@@ -11,7 +11,7 @@ import (
 
 // peerStream converts a ledger's event watch to groups of peers that have the same state.
 type peerStream struct {
-	eventStream
+	*eventStream
 	format client.PeerFormat
 	level  ledger.Level
 	sites  map[string]*siteState
@@ -28,7 +28,7 @@ type siteState struct {
 
 func (x *exchange) streamPeers() error {
 	stream := &peerStream{
-		eventStream: eventStream{exchange: x},
+		eventStream: newEventStream(x),
 		format:      parseParameter(&x.query, "format", client.PeerNames, parsePeerFormat),
 		level:       x.query.getLevel(),
 		sites:       map[string]*siteState{},
@@ -64,7 +64,7 @@ func (s *peerStream) handleResponse(response *ledger.Response) (keepGoing bool) 
 	if s.level == ledger.LevelApplied {
 		outcome = events.AppliedOutcome
 	}
-	appendEvent(&s.eventStream, client.EventProgress, client.Progress{Outcome: client.Outcome(outcome.String()), Pending: events.PendingCount})
+	appendEvent(s.eventStream, client.EventProgress, client.Progress{Outcome: client.Outcome(outcome.String()), Pending: events.PendingCount})
 	return (events.PendingCount > 0 || s.isAwaitingApplied()) && s.flush()
 }
 
@@ -137,7 +137,7 @@ func (s *peerStream) appendGroup(site *siteState, members memberset.Set, state c
 			group.Names = append(group.Names, getMemberName(site.site, site.roster, index))
 		}
 	}
-	appendEvent(&s.eventStream, client.EventPeers, &group)
+	appendEvent(s.eventStream, client.EventPeers, &group)
 }
 
 func listRanges(members memberset.Set) []client.IndexRange {

@@ -92,11 +92,11 @@ func selectStatusCode(isSuccess bool) int {
 
 func (x *exchange) streamStatus() error {
 	level, isOutcomeOnly := x.query.getLevel(), x.query.getFlag("outcome_only")
+	stream := newEventStream(x)
 	id, err := x.getMessageID()
 	if err != nil {
 		return err
 	}
-	stream := &eventStream{exchange: x}
 	request := &ledger.Request{Status: &ledger.StatusQuery{ID: id, Watch: true, OutcomeOnly: isOutcomeOnly}}
 	return stream.finish(x.watchLedger(stream.start(), id.Sender.Site(), request, ledgerTimeout, func(response *ledger.Response) bool {
 		appendEvent(stream, client.EventStatus, convertStatus(response.Status, level))
