@@ -17,9 +17,10 @@ type sentPacket struct {
 	chunk       chunk
 	streamBytes int
 	// size is the UDP payload. cost adds the IP and UDP headers.
-	size, cost int32
-	kinds      frame.Set
-	class      Class
+	size, cost  int32
+	kinds       frame.Set
+	class       Class
+	isEliciting bool
 	// isResolved means acknowledged or lost.
 	isResolved bool
 }
@@ -55,7 +56,7 @@ func (f *flight) add(packet *sentPacket) {
 	if packet.kinds.Has(frame.Ping) {
 		f.unrequestedBytes = 0
 	}
-	if packet.kinds.Has(frame.Eliciting) {
+	if packet.isEliciting {
 		f.elicitingCount++
 	}
 }
@@ -64,7 +65,7 @@ func (f *flight) resolve(packet *sentPacket) {
 	packet.isResolved = true
 	f.bytes -= int64(packet.cost)
 	f.unrequestedBytes = min(f.unrequestedBytes, f.bytes)
-	if packet.kinds.Has(frame.Eliciting) {
+	if packet.isEliciting {
 		f.elicitingCount--
 	}
 }

@@ -33,6 +33,8 @@ type liveness struct {
 	unansweredSince monotonic.Time
 	// probeCount counts probe timeouts since the last new acknowledgement.
 	probeCount int
+	// answeredAt is when the last acknowledgement that was due was sent.
+	answeredAt monotonic.Time
 	// isProbeDue lets the pending PING use the last reserve of the window.
 	isProbeDue bool
 	isSilent   bool
@@ -136,20 +138,21 @@ func (l *Link) startProbe(now monotonic.Time) {
 	}
 	l.endpoint.counters.ProbeTimeouts++
 	if l.probeCount++; l.probeCount == 1 {
-		l.resendOldestUrgentData()
+		l.resendOldestUrgentData(now)
 	}
 	if l.probeCount >= steadyProbeCount {
 		l.tryNextPath(now)
 	}
 }
 
-// resendOldestUrgentData makes the probe carry data, which saves the round trip that would prove its loss.
-func (l *Link) resendOldestUrgentData() {
+// resendOldestUrgentData repeats unacknowledged data that was sent through sentBy,
+// which saves the round trip that would prove its loss.
+func (l *Link) resendOldestUrgentData(sentBy monotonic.Time) {
 	var isResent [Safety + 1]bool
 	packets := l.flight.packets.Items()
 	for index := range packets {
 		packet := &packets[index]
-		if !packet.isResolved && packet.kinds.Has(frame.Stream) && packet.class <= Safety && !isResent[packet.class] {
+		if !packet.isResolved && packet.sentAt <= sentBy && packet.kinds.Has(frame.Stream) && packet.class <= Safety && !isResent[packet.class] {
 			messages := &l.lanes[packet.class].messages
 			messages.Resend(packet.chunk.offset, packet.streamBytes)
 			isResent[packet.class] = messages.ResendBytes() > 0

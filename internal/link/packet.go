@@ -9,7 +9,7 @@ import (
 const (
 	// noteOverheadBytes is the type and the longest length prefix of a NOTE frame.
 	noteOverheadBytes = 3
-	// A PING is added after a sixth of the window, within these bounds. The lower
+	// A PING is added after a third of the window, or a sixth for bulk data, within these bounds. The lower
 	// bound exceeds a packet with only an ACK, which must not elicit another.
 	minAckRequestBytes, maxAckRequestBytes = 200, 64 << 10
 )
@@ -79,13 +79,27 @@ func (l *Link) appendReports(now monotonic.Time, packet *outgoingPacket, maxSize
 
 // requestAck adds a PING to a packet of about size bytes if the delayed acknowledgement could stall a window.
 func (l *Link) requestAck(packet *outgoingPacket, size int, isDelayLimited bool) {
-	threshold := min(l.allowance.Grant.Window/6, maxAckRequestBytes)
+	threshold := min(l.allowance.Grant.Window/3, maxAckRequestBytes)
 	if isDelayLimited {
-		threshold = min(threshold, l.delayWindow.Size()/4)
+		threshold = min(threshold/2, l.delayWindow.Size()/4)
 	}
-	if !packet.kinds.Has(frame.Ping) && l.flight.unrequestedBytes+l.getCost(size) >= max(threshold, minAckRequestBytes) {
-		packet.kinds |= frame.Ping
-		packet.buffer = frame.AppendPing(packet.buffer)
+	if l.flight.unrequestedBytes+l.getCost(size) >= max(threshold, minAckRequestBytes) {
+		packet.addPing()
+	}
+}
+
+// protectLeafData adds a PING to a leaf's stream data, unless the relay is waiting for
+// this packet's acknowledgement and will therefore probe if the packet is lost.
+func (l *Link) protectLeafData(now monotonic.Time, packet *outgoingPacket) {
+	if l.isFromLeaf() && l.ackDueAt == monotonic.Never && l.answeredAt != now {
+		packet.addPing()
+	}
+}
+
+func (p *outgoingPacket) addPing() {
+	if !p.kinds.Has(frame.Ping) {
+		p.kinds |= frame.Ping
+		p.buffer = frame.AppendPing(p.buffer)
 	}
 }
 
@@ -128,6 +142,7 @@ func (l *Link) finishPacket(now monotonic.Time, packet *outgoingPacket, destinat
 	data := l.session.Seal(packet.buffer, l.flight.getNextNumber())
 	cost := l.getCost(len(data))
 	packet.sentAt, packet.size, packet.cost = now, int32(len(data)), int32(cost)
+	packet.isEliciting = packet.kinds.Has(getElicitingKinds(e.self.Role))
 	l.flight.add(&packet.sentPacket)
 	l.allowance.Tokens.Take(now, cost)
 	l.pacer.Take(now, cost)
@@ -135,11 +150,14 @@ func (l *Link) finishPacket(now monotonic.Time, packet *outgoingPacket, destinat
 		l.delayWindow.HandleSent(cost)
 	}
 	l.pending &^= packet.kinds
+	if l.ackDueAt != monotonic.Never {
+		l.answeredAt = now
+	}
 	l.ackDueAt, l.isProbeDue = monotonic.Never, false
 	if packet.kinds.Has(frame.Confirm) {
 		l.allowance.Confirm()
 	}
-	if packet.kinds.Has(frame.Eliciting) {
+	if packet.isEliciting {
 		l.lastElicitingAt = now
 		if l.unansweredSince == 0 {
 			l.unansweredSince = now

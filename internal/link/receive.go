@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/identity"
 	"github.com/kernwick/kernwick/internal/link/frame"
 	"github.com/kernwick/kernwick/internal/monotonic"
 )
@@ -78,13 +79,17 @@ func (l *Link) handleClosingPacket(now monotonic.Time, packet *frame.Packet) {
 func (l *Link) handleFrames(now monotonic.Time, packet *frame.Packet) error {
 	if packet.Kinds.Has(frame.Ping) {
 		l.ackDueAt = now
-	} else if packet.Kinds.Has(frame.Eliciting) {
-		l.ackDueAt = min(l.ackDueAt, (now.Add(ackDelay)/ackGranularity+1)*ackGranularity)
+	} else if packet.Kinds.Has(getElicitingKinds(l.Peer().Role)) {
+		l.scheduleAck(now)
 	}
 	if packet.Kinds.Has(frame.Ack) {
 		if err := l.handleAck(now, &packet.Ack); err != nil {
 			return err
 		}
+	}
+	if packet.Kinds.Has(frame.Ping) && l.isFromLeaf() {
+		// The relay may be probing because the packet with our acknowledgement, and with a receipt, was lost.
+		l.resendOldestUrgentData(now.Add(-l.rtt.Smoothed() - l.rtt.ReorderWindow()))
 	}
 	l.handleCreditFrames(now, packet)
 	if packet.Kinds.Has(frame.Interest) {
@@ -101,6 +106,21 @@ func (l *Link) handleFrames(now monotonic.Time, packet *frame.Packet) error {
 		}
 	}
 	return l.handleData(now, packet)
+}
+
+// getElicitingKinds returns the frames that need a timely acknowledgement when a node of role sends them.
+// A leaf's stream data needs none: it is mostly receipts, and each answer would wake the device.
+func getElicitingKinds(role identity.Role) frame.Set {
+	if role == identity.Leaf {
+		return frame.Eliciting &^ frame.Stream
+	}
+	return frame.Eliciting
+}
+
+func (l *Link) isFromLeaf() bool { return l.endpoint.self.Role == identity.Leaf }
+
+func (l *Link) scheduleAck(now monotonic.Time) {
+	l.ackDueAt = min(l.ackDueAt, (now.Add(ackDelay)/ackGranularity+1)*ackGranularity)
 }
 
 func (l *Link) handleCreditFrames(now monotonic.Time, packet *frame.Packet) {
@@ -125,6 +145,9 @@ func (l *Link) handleData(now monotonic.Time, packet *frame.Packet) error {
 		duplicateBytes, err := l.receivers[class].Receive(packet.Offset, packet.Data, l.limits, func(data []byte) error {
 			return l.deliverMessage(now, class, data)
 		})
+		if l.receivers[class].HasHole() {
+			l.scheduleAck(now)
+		}
 		if class != Control && class != tunnelLane {
 			l.endpoint.counters.DuplicateStreamBytes += uint64(duplicateBytes)
 		}

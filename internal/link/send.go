@@ -46,6 +46,7 @@ func (l *Link) sendData(now monotonic.Time, class Class) bool {
 	packet.class = class
 	limit := min(admittedSize, maxSize)
 	l.requestAck(&packet, size, class.isDelayLimited())
+	l.protectLeafData(now, &packet)
 	l.appendNotes(&packet, packet.getSize()+limit-size) // Notes get only the space that the data leaves.
 	if messages := &lane.messages; messages.ResendBytes() > 0 || messages.UnsentBytes() > 0 {
 		l.appendStream(&packet, limit)

@@ -28,6 +28,9 @@ type Receiver struct {
 	ahead      spanSet
 }
 
+// HasHole reports whether data waits behind a missing piece.
+func (r *Receiver) HasHole() bool { return len(r.ahead.spans) > 0 }
+
 // Receive accepts data at offset and calls deliver for each message that it
 // completes. A message that arrives whole and in order is not copied. Receive
 // returns the number of bytes that it already had. After an error the stream is unusable.
