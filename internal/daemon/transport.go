@@ -13,10 +13,13 @@ type Transport interface {
 	// returns the datagrams that have already arrived. The result is valid until
 	// the next Receive. Only one goroutine calls it. An error is final.
 	Receive(deadline time.Time) ([]datagram.Datagram, error)
+	// Sleep blocks until Wake is called or the deadline passes, and leaves arriving
+	// datagrams in the socket. It may return early. The goroutine of Receive calls it.
+	Sleep(deadline time.Time)
 	// Send never blocks and retains nothing. It drops what it cannot send. Calls
 	// are serialized, but may overlap a Receive.
 	Send(datagrams []datagram.Datagram)
-	// Wake makes the current Receive return, or else the next one. Any goroutine may call it.
+	// Wake makes the current Receive or Sleep return, or else the next one. Any goroutine may call it.
 	Wake()
 	// Close makes Receive return an error.
 	Close() error

@@ -41,12 +41,16 @@ func (d *Daemon) runReceiver() {
 		}
 		drainedCount += len(datagrams)
 		shouldDrain := len(datagrams) >= drainThreshold && drainedCount < maxDrainCount
-		next, isRunning := d.runReceiverTurn(datagrams, shouldDrain)
+		next, readAt, isRunning := d.runReceiverTurn(datagrams, shouldDrain)
 		if !isRunning {
 			return
 		}
 		if !shouldDrain {
 			drainedCount = 0
+		}
+		if readAt != 0 {
+			d.transport.Sleep(convertDeadline(readAt))
+			next = 0
 		}
 		if next != convertedDeadline || len(datagrams) == 0 {
 			deadline, convertedDeadline = convertDeadline(next), next
@@ -54,12 +58,13 @@ func (d *Daemon) runReceiver() {
 	}
 }
 
-// runReceiverTurn returns the time of the next turn, which is 0 if shouldDrain.
-func (d *Daemon) runReceiverTurn(datagrams []datagram.Datagram, shouldDrain bool) (next monotonic.Time, isRunning bool) {
+// runReceiverTurn returns the time of the next turn, which is 0 if shouldDrain. Unless
+// readAt is 0, the receiver sleeps until then, and datagrams do not wake it.
+func (d *Daemon) runReceiverTurn(datagrams []datagram.Datagram, shouldDrain bool) (next, readAt monotonic.Time, isRunning bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.err != nil {
-		return 0, false
+		return 0, 0, false
 	}
 	now := readClock()
 	for _, received := range datagrams {
@@ -68,11 +73,16 @@ func (d *Daemon) runReceiverTurn(datagrams []datagram.Datagram, shouldDrain bool
 	if len(datagrams) > 0 {
 		now = readClock()
 	}
-	d.receiverDeadline = 0
-	if !shouldDrain {
-		d.receiverDeadline = d.advanceEngine(now)
+	if shouldDrain {
+		d.receiverDeadline = 0
+		return 0, 0, true
 	}
-	return d.receiverDeadline, true
+	if next, readAt = d.advanceEngine(now); readAt != 0 {
+		next = min(next, readAt)
+		readAt = next
+	}
+	d.receiverDeadline = next
+	return next, readAt, true
 }
 
 func convertDeadline(deadline monotonic.Time) time.Time {
@@ -112,15 +122,15 @@ func (d *Daemon) finishTurn() {
 	}
 	// On a leaf's single processor, waking the receiver is a goroutine switch, which costs far less
 	// than the wake-up of the process at a deadline that no longer applies.
-	deadline := d.advanceEngine(now)
+	deadline, _ := d.advanceEngine(now)
 	if deadline < d.receiverDeadline || deadline > d.receiverDeadline && d.Certificate().Role == identity.Leaf {
 		d.receiverDeadline = deadline
 		d.transport.Wake()
 	}
 }
 
-// advanceEngine sends the engine's datagrams, starts its jobs and returns its deadline.
-func (d *Daemon) advanceEngine(now monotonic.Time) monotonic.Time {
+// advanceEngine sends the engine's datagrams, starts its jobs and returns its deadline and Output.ReadAt.
+func (d *Daemon) advanceEngine(now monotonic.Time) (deadline, readAt monotonic.Time) {
 	d.deferredCount = 0
 	output := d.engine.Advance(now)
 	if len(output.Datagrams) > 0 {
@@ -132,7 +142,7 @@ func (d *Daemon) advanceEngine(now monotonic.Time) monotonic.Time {
 	if d.subscription != nil && d.subscription.isWaiting && d.engine.Inbox().HasEntries() {
 		d.wakeSubscription()
 	}
-	return max(output.Deadline, now)
+	return max(output.Deadline, now), output.ReadAt
 }
 
 // startJob gives a job to an idle worker or to a new one. The core bounds the

@@ -53,6 +53,9 @@ type Output struct {
 	Jobs      []job.Job
 	// Deadline is when Advance must be called again, even without an event. It may be now.
 	Deadline monotonic.Time
+	// ReadAt, if it is in the future, lets the driver leave datagrams in the socket until
+	// then, or until the next event of another kind. That saves wake-ups and may be ignored.
+	ReadAt monotonic.Time
 }
 
 // Health describes a device's view of its site.
@@ -94,7 +97,8 @@ type Engine struct {
 	inbox    *inbox.Inbox
 	role     role
 	// relay is the role of a relay or gateway, and nil on a leaf.
-	relay *relayRole
+	relay     *relayRole
+	coalescer readCoalescer
 	// jobs collects submitted jobs, and returnedJobs is the slice of the last Output.
 	jobs, returnedJobs []job.Job
 	// hasLinkEvent is set by the handlers. After a Flush it means that another Advance is due.
@@ -144,6 +148,7 @@ func (e *Engine) openEndpoint(now monotonic.Time, handler link.Handler) *link.En
 
 // HandleDatagram processes a received datagram. It may modify the data and does not retain it.
 func (e *Engine) HandleDatagram(now monotonic.Time, received datagram.Datagram) {
+	e.coalescer.noteDatagram(len(received.Data))
 	e.endpoint.HandleDatagram(now, received)
 }
 
@@ -160,7 +165,11 @@ func (e *Engine) Advance(now monotonic.Time) Output {
 	}
 	clear(e.returnedJobs)
 	e.jobs, e.returnedJobs = e.returnedJobs[:0], e.jobs
-	return Output{Datagrams: datagrams, Jobs: e.returnedJobs, Deadline: max(now, min(deadline, linkDeadline))}
+	output := Output{Datagrams: datagrams, Jobs: e.returnedJobs, Deadline: max(now, min(deadline, linkDeadline))}
+	if e.relay == nil {
+		output.ReadAt = e.coalescer.chooseReadTime(now, e.inbox.IsWaitingForSync())
+	}
+	return output
 }
 
 // Call sends request to the leader of the ledger of site until it is answered or

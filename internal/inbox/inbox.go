@@ -92,6 +92,7 @@ type Inbox struct {
 	lastTransferID uint64
 
 	syncAt, decoderRetryAt monotonic.Time
+	runningSyncCount       int
 	// onSync is finishSync, bound once to save an allocation per sync.
 	onSync func(monotonic.Time, error)
 
@@ -144,6 +145,7 @@ func (in *Inbox) Advance(now monotonic.Time) monotonic.Time {
 	if now >= min(in.syncAt, in.commits.dueAt) {
 		in.syncAt = monotonic.Never
 		in.writeCheckpoint(now)
+		in.runningSyncCount++
 		in.log.Sync(in.onSync)
 	}
 	deadline := min(in.payloads.Advance(now), in.log.Advance(now))
@@ -153,10 +155,14 @@ func (in *Inbox) Advance(now monotonic.Time) monotonic.Time {
 	return min(deadline, in.syncAt, in.commits.dueAt, in.uplink.appliedAt, in.decoderRetryAt)
 }
 
+// IsWaitingForSync reports whether a sync is running and no transfer is open.
+func (in *Inbox) IsWaitingForSync() bool { return in.runningSyncCount > 0 && len(in.transfers) == 0 }
+
 func (in *Inbox) requestSync(at monotonic.Time) { in.syncAt = min(in.syncAt, at) }
 
 // finishSync is the only path to a Delivered claim, besides recovery.
 func (in *Inbox) finishSync(now monotonic.Time, err error) {
+	in.runningSyncCount--
 	if err != nil {
 		in.requestSync(now) // The log paces the retries.
 		return

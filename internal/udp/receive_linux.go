@@ -24,8 +24,8 @@ type receiver struct {
 	names     []unix.RawSockaddrInet6
 	slots     []byte
 	slotBytes int
-	// poll is Socket.poll, bound once so that Receive does not allocate.
-	poll func(uintptr) bool
+	// poll and pollTimer are the methods of Socket, bound once so that a wait does not allocate.
+	poll, pollTimer func(uintptr) bool
 
 	deadline  time.Time
 	datagrams []datagram.Datagram
@@ -38,7 +38,7 @@ func (r *receiver) initialize(socket *Socket, config *Config) {
 	r.slotBytes = config.computeSlotBytes()
 	r.headers, r.vectors, r.names = make([]multiHeader, count), make([]unix.Iovec, count), make([]unix.RawSockaddrInet6, count)
 	r.slots = make([]byte, count*r.slotBytes)
-	r.poll = socket.poll
+	r.poll, r.pollTimer = socket.poll, socket.pollTimer
 	for i := range count {
 		r.vectors[i].Base = &r.slots[i*r.slotBytes]
 		r.vectors[i].SetLen(r.slotBytes)
@@ -71,11 +71,27 @@ func (s *Socket) Receive(deadline time.Time) ([]datagram.Datagram, error) {
 	return r.datagrams, r.err
 }
 
-// Wake makes the current Receive return, or else the next one.
+// Sleep blocks until Wake is called or the deadline passes. Arriving datagrams do not wake the process.
+func (s *Socket) Sleep(deadline time.Time) {
+	s.receiver.deadline = deadline
+	_ = s.waiter.waitUntil(s.receiver.pollTimer) // The next Receive reports a closed socket.
+}
+
+// pollTimer reports whether Sleep should return.
+func (s *Socket) pollTimer(epoll uintptr) bool {
+	if !s.waiter.armTimer(s.receiver.deadline) {
+		return true
+	}
+	s.waiter.setListening(epoll, false)
+	s.receiver.busyCount = 0
+	return false
+}
+
+// Wake makes the current Receive or Sleep return, or else the next one.
 func (s *Socket) Wake() { s.waiter.wake() }
 
 // poll reads the socket, and reports whether Receive should return.
-func (s *Socket) poll(uintptr) bool {
+func (s *Socket) poll(epoll uintptr) bool {
 	r := &s.receiver
 	for {
 		count, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(s.descriptor),
@@ -90,6 +106,7 @@ func (s *Socket) poll(uintptr) bool {
 			if !s.waiter.armTimer(r.deadline) {
 				return true
 			}
+			s.waiter.setListening(epoll, true)
 			r.busyCount = 0
 			return false
 		default:

@@ -71,6 +71,9 @@ func (s *Socket) Receive(deadline time.Time) ([]datagram.Datagram, error) {
 	return s.received[:], nil
 }
 
+// Sleep returns at once, because this socket cannot wait without listening.
+func (s *Socket) Sleep(time.Time) {}
+
 // Send sends the datagrams, and drops those that the kernel refuses.
 func (s *Socket) Send(datagrams []datagram.Datagram) {
 	for _, outgoing := range datagrams {

@@ -21,9 +21,11 @@ import (
 // each datagram sent (EPOLLOUT). Its own timers have a resolution of 1 ms, and
 // cost two wake-ups and one of the monitor thread. See journal/runtime.md.
 type waiter struct {
-	epoll      *os.File
-	connection syscall.RawConn
-	timer      int
+	epoll         *os.File
+	connection    syscall.RawConn
+	socket, timer int
+	// isListening is false while the socket is taken out of the wait.
+	isListening bool
 	// armedDeadline is when the timer expires, or zero if it is disarmed.
 	armedDeadline time.Time
 	isWoken       atomic.Bool
@@ -45,7 +47,7 @@ func newWaiter(socket int) (*waiter, error) {
 		unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, timer, &event),
 		unix.SetNonblock(epoll, true), // os.NewFile polls only a non-blocking descriptor.
 	)
-	w := &waiter{epoll: os.NewFile(uintptr(epoll), "epoll"), timer: timer}
+	w := &waiter{epoll: os.NewFile(uintptr(epoll), "epoll"), socket: socket, timer: timer, isListening: true}
 	if err == nil {
 		w.connection, err = w.epoll.SyscallConn()
 	}
@@ -98,6 +100,20 @@ func (w *waiter) armTimer(deadline time.Time) bool {
 		_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(w.timer), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
 	}
 	return true
+}
+
+// setListening selects whether a readable socket ends the wait. Only poll may call it.
+func (w *waiter) setListening(epoll uintptr, isListening bool) {
+	if isListening == w.isListening {
+		return
+	}
+	w.isListening = isListening
+	var event unix.EpollEvent
+	if isListening {
+		event.Events = unix.EPOLLIN
+	}
+	// Both descriptors are open and the socket is registered, so the call cannot fail.
+	_, _, _ = unix.RawSyscall6(unix.SYS_EPOLL_CTL, epoll, unix.EPOLL_CTL_MOD, uintptr(w.socket), uintptr(unsafe.Pointer(&event)), 0, 0)
 }
 
 func (w *waiter) close() error { return cmp.Or(w.epoll.Close(), unix.Close(w.timer)) }

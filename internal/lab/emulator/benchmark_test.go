@@ -15,6 +15,7 @@ type discardSocket struct{}
 
 func (discardSocket) Receive(time.Time) ([]datagram.Datagram, error) { return nil, nil }
 func (discardSocket) Send([]datagram.Datagram)                       {}
+func (discardSocket) Sleep(time.Time)                                {}
 func (discardSocket) Wake()                                          {}
 func (discardSocket) Close() error                                   { return nil }
 

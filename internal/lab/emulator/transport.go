@@ -20,6 +20,7 @@ const pausePollInterval = 5 * time.Millisecond
 // An empty result of Receive must mean that the socket was empty.
 type Socket interface {
 	Receive(deadline time.Time) ([]datagram.Datagram, error)
+	Sleep(deadline time.Time)
 	Send(datagrams []datagram.Datagram)
 	Wake()
 	Close() error

@@ -55,6 +55,13 @@ func (t *Transport) Receive(deadline time.Time) ([]datagram.Datagram, error) {
 	}
 }
 
+// Sleep returns early if the node holds a datagram that is due before deadline.
+func (t *Transport) Sleep(deadline time.Time) {
+	t.inner.Sleep(restoreDeadline(t.beginSleep(min(convertDeadline(deadline), t.inbound.line.getDeadline()))))
+	t.waitWhilePaused()
+	t.endSleep()
+}
+
 // beginSleep returns the earlier of deadline and the time of the next outbound datagram.
 func (t *Transport) beginSleep(deadline monotonic.Time) monotonic.Time {
 	t.mutex.Lock()
