@@ -18,6 +18,15 @@ func newProcessAttributes(isDetached bool) *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 }
 
+// deviceNiceness lets gateways run ahead of devices. A real gateway has its own
+// processors; here it would otherwise wait behind hundreds of devices that it has just woken.
+const deviceNiceness = 10
+
+// lowerPriority applies deviceNiceness to every thread of a process that leads its own group.
+func lowerPriority(pid int) {
+	_ = unix.Setpriority(unix.PRIO_PGRP, pid, deviceNiceness) // The process may already have ended.
+}
+
 // readProcessCPU returns the user and system time of a running process, or 0.
 // It reads the clock of clock_getcpuclockid(3), since /proc rounds down to 10 ms.
 func readProcessCPU(pid int) time.Duration {

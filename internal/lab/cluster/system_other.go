@@ -15,3 +15,5 @@ func newProcessAttributes(bool) *syscall.SysProcAttr { return nil }
 func readProcessCPU(int) time.Duration { return 0 }
 
 func syncFileSystem(string) error { return errors.ErrUnsupported }
+
+func lowerPriority(int) {}
