@@ -121,8 +121,12 @@ func SyncData(file *os.File) error {
 	defer runtime.KeepAlive(file)
 	var err error
 	isSubmitted := false
-	if s := syncers.take(newSyncer); s != nil {
-		isSubmitted, err = s.syncData(file)
+	// The kernel's workers serve every process in turn, which delays a sync that a
+	// publish waits for. With several processors, a blocked thread costs little.
+	if runtime.GOMAXPROCS(0) == 1 {
+		if s := syncers.take(newSyncer); s != nil {
+			isSubmitted, err = s.syncData(file)
+		}
 	}
 	for !isSubmitted {
 		err = unix.Fdatasync(int(file.Fd()))
