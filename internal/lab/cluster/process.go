@@ -78,8 +78,8 @@ func (p *process) start() (pid int, err error) {
 	if err := command.Start(); err != nil {
 		return 0, fmt.Errorf("start %s: %w", p.command[len(p.command)-1], err)
 	}
-	if !p.isGateway {
-		lowerPriority(command.Process.Pid)
+	if p.isGateway {
+		raisePriority(command.Process.Pid)
 	}
 	p.running = &incarnation{child: command.Process, exited: make(chan struct{})}
 	go p.recordExit(command, p.running)

@@ -18,13 +18,13 @@ func newProcessAttributes(isDetached bool) *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 }
 
-// deviceNiceness lets gateways run ahead of devices. A real gateway has its own
-// processors; here it would otherwise wait behind hundreds of devices that it has just woken.
-const deviceNiceness = 10
+// gatewayNiceness lets gateways run ahead of devices. A real gateway has its own
+// processors; here each device that it wakes would otherwise preempt it.
+const gatewayNiceness = -20
 
-// lowerPriority applies deviceNiceness to every thread of a process that leads its own group.
-func lowerPriority(pid int) {
-	_ = unix.Setpriority(unix.PRIO_PGRP, pid, deviceNiceness) // The process may already have ended.
+// raisePriority applies gatewayNiceness to every thread of a process that leads its own group.
+func raisePriority(pid int) {
+	_ = unix.Setpriority(unix.PRIO_PGRP, pid, gatewayNiceness) // It needs CAP_SYS_NICE, and the lab works without it.
 }
 
 // readProcessCPU returns the user and system time of a running process, or 0.

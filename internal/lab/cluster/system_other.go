@@ -16,4 +16,4 @@ func readProcessCPU(int) time.Duration { return 0 }
 
 func syncFileSystem(string) error { return errors.ErrUnsupported }
 
-func lowerPriority(int) {}
+func raisePriority(int) {}
