@@ -60,7 +60,9 @@ func watch[T any](ctx context.Context, client *Client, request *request, decode 
 // readStream reads one connection's events. Unless it is done, the error says why the stream broke.
 func readStream[T any](client *Client, reply *reply, decode eventDecoder[T], yield func(T, error) bool) (isDone bool, err error) {
 	defer reply.close()
-	err = parseEvents(reply.stream, func(name string, data []byte) error {
+	// Pings find a silent gateway sooner. This timeout covers a proxy that answers them in its place.
+	reader := &silenceReader{reply: reply, timeout: client.failoverDelay + MaxHeartbeatInterval}
+	err = parseEvents(reader, func(name string, data []byte) error {
 		switch name {
 		case EventEnd:
 			return errStreamDone
@@ -109,6 +111,24 @@ func parseEvents(reader io.Reader, handle func(name string, data []byte) error) 
 		return err
 	}
 	return io.ErrUnexpectedEOF
+}
+
+// silenceReader aborts a read that takes longer than timeout. Time that the
+// consumer spends between reads does not count.
+type silenceReader struct {
+	reply   *reply
+	timeout time.Duration
+	timer   *time.Timer
+}
+
+func (r *silenceReader) Read(buffer []byte) (int, error) {
+	if r.timer == nil {
+		r.timer = time.AfterFunc(r.timeout, r.reply.cancel)
+	} else {
+		r.timer.Reset(r.timeout)
+	}
+	defer r.timer.Stop()
+	return r.reply.stream.Read(buffer)
 }
 
 func sleep(ctx context.Context, duration time.Duration) {

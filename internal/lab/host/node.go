@@ -10,6 +10,7 @@ import (
 
 	"github.com/kernwick/kernwick"
 	"github.com/kernwick/kernwick/internal/api"
+	"github.com/kernwick/kernwick/internal/credit"
 	"github.com/kernwick/kernwick/internal/daemon"
 	"github.com/kernwick/kernwick/internal/lab/application"
 	"github.com/kernwick/kernwick/internal/lab/cluster"
@@ -129,9 +130,11 @@ func (i *incarnation) watchStatus(ctx context.Context) error {
 		close(prepared)
 	})
 	i.status.IsReady.Store(false)
+	// A new node grants little credit until the grants of an earlier start have lapsed.
+	warmAt := time.Now().Add(credit.ReclaimDelay)
 	for ctx.Err() == nil && !i.status.IsReady.Load() {
 		time.Sleep(pollInterval)
-		i.status.IsReady.Store(i.daemon.GetHealth().Ready)
+		i.status.IsReady.Store(i.daemon.GetHealth().Ready && time.Now().After(warmAt))
 	}
 	<-prepared
 	return nil
