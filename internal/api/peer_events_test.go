@@ -12,7 +12,7 @@ import (
 )
 
 func TestALateReceiptRepeatsTheRefusal(t *testing.T) {
-	stream, site := &peerStream{format: client.PeerRanges}, &siteState{site: "s00"}
+	stream, site := &peerStream{eventStream: &eventStream{}, format: client.PeerRanges}, &siteState{site: "s00"}
 	stream.appendChanges(site, &ledger.SiteEvents{Refusals: []ledger.Refusal{{Reason: ledger.ReasonExpired, Members: memberset.Of(1, 2, 3, 5)}}})
 	stream.appendChanges(site, &ledger.SiteEvents{LateReceipt: memberset.Of(2)})
 	const prefix = "event: peers\n" + `data: {"site":"s00","state":"refused","required":false,"reason":"expired",`
@@ -34,7 +34,7 @@ func BenchmarkPeerEvents(b *testing.B) {
 	}
 	for _, format := range []client.PeerFormat{client.PeerNames, client.PeerRanges} {
 		b.Run(string(format), func(b *testing.B) {
-			stream := &peerStream{format: format}
+			stream := &peerStream{eventStream: &eventStream{}, format: format}
 			for b.Loop() {
 				stream.batch.Reset()
 				site := &siteState{site: "s00", roster: siteRoster}
