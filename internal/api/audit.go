@@ -16,7 +16,11 @@ import (
 	"github.com/kernwick/kernwick/internal/roster"
 )
 
-const jsonLinesContentType = "application/jsonl"
+const (
+	jsonLinesContentType = "application/jsonl"
+	// auditTimeout is how long an export waits for each answer. It covers an election.
+	auditTimeout = 3 * time.Second
+)
 
 // auditExport writes the response of one export.
 type auditExport struct {
@@ -82,7 +86,7 @@ func (e *auditExport) writeSite(site *roster.Roster, filter audit.Filter) error 
 	merge := &audit.Merge{
 		Voters: site.ListVoterNames(e.gateway.GetRosters()), Filter: filter,
 		Fetch: func(voter string, query audit.Query) (*audit.Page, error) {
-			response, err := e.callLedger(site.Site, &ledger.Request{Audit: &ledger.AuditQuery{Voter: voter, Query: query}}, ledgerTimeout)
+			response, err := e.callLedger(site.Site, &ledger.Request{Audit: &ledger.AuditQuery{Voter: voter, Query: query}}, auditTimeout)
 			if err != nil {
 				return nil, err
 			}
@@ -91,7 +95,7 @@ func (e *auditExport) writeSite(site *roster.Roster, filter audit.Filter) error 
 		HandleEvents: func(events []audit.Event) error { return e.writeEvents(site.Site, events) },
 		HandleGap:    func(gap audit.Gap) error { return e.writeLine(convertGap(site.Site, &gap)) },
 	}
-	if response, err := e.callLedger(site.Site, &ledger.Request{Health: &ledger.HealthQuery{}}, ledgerTimeout); err == nil {
+	if response, err := e.callLedger(site.Site, &ledger.Request{Health: &ledger.HealthQuery{}}, auditTimeout); err == nil {
 		merge.Head, merge.Voters = &response.Health.AuditHead, rankVoters(response.Health)
 	}
 	return merge.Run()

@@ -5,6 +5,8 @@ import { createElement, formatCount, getElement, setChildren, setText } from "./
 
 // The banner changes this long before a result lapses, to allow for a late timer and for painting.
 const safetyMarginMillis = 100;
+// A single timeout would not count the time for which the computer sleeps.
+const lapseCheckIntervalMillis = 40;
 
 const finalCauses = {
   subject_mismatch: "The subject of this message is another zone.",
@@ -24,23 +26,28 @@ const robotCauses = {
 };
 
 // followClearance shows the clearance of zone until signal is aborted, and "unknown" from then on.
-export function followClearance(messageID, zone, signal) {
+export function followClearance({ messageID, site, zone }, signal) {
+  // Sites may have zones of the same name.
+  const label = `${site} · ${zone}`;
   let lapseTimer;
   const showUnknown = (reason) => {
-    clearTimeout(lapseTimer);
-    showVerdict("unknown", `${zone} UNKNOWN`, "Treat the zone as not clear.", [reason]);
+    clearInterval(lapseTimer);
+    showVerdict("unknown", `${label} UNKNOWN`, "Treat the zone as not clear.", [reason]);
   };
   const handleConnect = () => {
     const getRemainingMillis = createValidityClock();
     return (name, clearance) => {
       if (name !== "clearance" && name !== "heartbeat") return;
-      clearTimeout(lapseTimer);
+      clearInterval(lapseTimer);
       if (!Object.hasOwn(finalCauses, clearance.cause)) {
         const remainingMillis = getRemainingMillis(clearance) - safetyMarginMillis;
         if (!(remainingMillis > 0)) throw new Error(`the clearance lapsed ${-remainingMillis} ms ago`);
-        lapseTimer = setTimeout(showUnknown, remainingMillis, "The gateway has not renewed its answer.");
+        const getAge = startStopwatch();
+        lapseTimer = setInterval(() => {
+          if (getAge() >= remainingMillis) showUnknown("The gateway has not renewed its answer.");
+        }, lapseCheckIntervalMillis);
       }
-      showResult(zone, clearance);
+      showResult(label, clearance);
     };
   };
   showUnknown("Waiting for the gateway.");
@@ -62,18 +69,18 @@ function createValidityClock() {
   };
 }
 
-function showResult(zone, { clear, total, blocking, cause, immobilized = [] }) {
+function showResult(label, { clear, total, blocking, cause, immobilized = [] }) {
   const overrides = immobilized.map(({ name, caller, reason }) => `${name} has not confirmed, but ${caller} declared it immobilized: ${reason}`);
   if (clear === true) {
     const reason = overrides.length > 0
       ? `With ${formatCount(overrides.length, "override")}. Every other robot in the zone has the closure.`
       : `Every robot in the zone has the closure (${formatCount(total, "robot")}).`;
-    showVerdict("clear", `${zone} CLEAR`, reason, overrides);
+    showVerdict("clear", `${label} CLEAR`, reason, overrides);
     return;
   }
   const reason = cause ? messageCauses[cause] ?? cause : `Blocked by ${formatCount(blocking.length, "robot")}; ${total} in the zone.`;
   const blockers = blocking.map((robot) => `${robot.name} ${robotCauses[robot.cause] ?? robot.cause}`);
-  showVerdict("not-clear", `${zone} NOT CLEAR`, reason, [...blockers, ...overrides]);
+  showVerdict("not-clear", `${label} NOT CLEAR`, reason, [...blockers, ...overrides]);
 }
 
 function showVerdict(verdict, title, reason, details) {

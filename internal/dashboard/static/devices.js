@@ -2,6 +2,7 @@
 import { createElement, formatAge, getElement, setChildren, setText } from "./dom.js";
 
 const wideZoneDeviceCount = 100;
+const sparseSiteDeviceCount = 80;
 const noZone = "No position";
 
 const causes = {
@@ -59,6 +60,7 @@ function renderZones(devices, subject) {
   const getRank = (zone) => (zone === subject ? 0 : zone === noZone ? 2 : 1);
   const zones = [...Map.groupBy(placements, ({ zone }) => zone)];
   zones.sort(([a], [b]) => getRank(a) - getRank(b) || a.localeCompare(b, "en", { numeric: true }));
+  getElement("zones").classList.toggle("sparse", placements.length <= sparseSiteDeviceCount);
   setChildren("zones", zones.map(([zone, inZone]) => createZone(zone, inZone.map(({ device }) => device), zone === subject)));
 }
 
@@ -66,6 +68,7 @@ function createZone(name, devices, isSubject) {
   const targetCount = devices.filter((device) => device.state !== "untargeted").length;
   const deliveredCount = devices.filter((device) => device.state === "delivered").length;
   const className = ["zone", isSubject && "subject", devices.length > wideZoneDeviceCount && "wide"].filter(Boolean).join(" ");
+  devices.sort((a, b) => (a.state === "untargeted") - (b.state === "untargeted"));
   const cells = devices.map((device) => createElement("i", { className: `cell ${device.state}`, title: `${device.name}: ${device.cause || device.state}` }));
   return createElement("section", { className },
     createElement("h4", {}, name, createElement("span", { className: deliveredCount < targetCount ? "warning" : "muted" }, `${deliveredCount} of ${targetCount}`)),

@@ -83,7 +83,7 @@ export class MessageView {
     }
     if (!this.#hasClearance && this.#getZones(senderSite)?.includes(status.subject)) {
       this.#hasClearance = true;
-      followClearance(this.#id, status.subject, this.#signal);
+      followClearance({ messageID: this.#id, site: senderSite, zone: status.subject }, this.#signal);
       getElement("clearance").hidden = false;
     }
   }

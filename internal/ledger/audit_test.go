@@ -1,0 +1,169 @@
+package ledger
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/audit"
+	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/receipt"
+	"github.com/kernwick/kernwick/internal/store"
+)
+
+// exportAudit merges the logs of voters through the leader. It describes each event of kinds, and each gap.
+func (c *testCluster) exportAudit(voters []*testNode, kinds ...audit.Kind) (lines []string) {
+	c.t.Helper()
+	merge := audit.Merge{
+		Head: &c.mustCall(&Request{Health: &HealthQuery{}}).Health.AuditHead, Filter: audit.Filter{Kinds: kinds},
+		Fetch: func(voter string, query audit.Query) (*audit.Page, error) {
+			return c.mustCall(&Request{Audit: &AuditQuery{Voter: voter, Query: query}}).Audit, nil
+		},
+		HandleEvents: func(events []audit.Event) error {
+			for _, event := range events {
+				lines = append(lines, describeEvent(&event))
+			}
+			return nil
+		},
+		HandleGap: func(audit.Gap) error { lines = append(lines, "gap"); return nil },
+	}
+	for _, voter := range voters {
+		merge.Voters = append(merge.Voters, voter.name)
+	}
+	if err := merge.Run(); err != nil {
+		c.t.Fatal(err)
+	}
+	return lines
+}
+
+func describeEvent(event *audit.Event) string {
+	text := fmt.Sprintln(event.Kind, event.Caller, event.State, event.Detail, slices.Collect(event.Members.All()), event.Zones)
+	if decision := event.Decision; decision != nil {
+		text += fmt.Sprintf("clear=%t blockers=%d", decision.IsClear, len(decision.Blockers))
+	}
+	return strings.Join(strings.Fields(strings.ReplaceAll(text, "[]", "")), " ")
+}
+
+func (c *testCluster) listRunningNodes() []*testNode {
+	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *testNode) bool { return n.replica == nil })
+}
+
+func TestEveryVoterDerivesTheSameAuditEvents(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	initialCount := len(c.exportAudit(c.nodes))
+	c.confirm(c.mustCall(&Request{Caller: "maps", Publish: newPublish("site=s00", func(p *Publish) { p.Sender = "s00/maps" })}).Status.ID, robot0)
+	closure := &Request{Caller: "door", Nonce: 1, Publish: newClosure("z0")}
+	id := c.mustCall(closure).Status.ID
+	c.mustCall(closure)
+	c.confirm(id, robot0, robot1)
+	c.runFor(time.Second)
+	c.mustCall(&Request{Register: &Register{Member: robot0, Nonce: 2, Expected: 1}})
+	leader := c.waitForLeader()
+	leader.replica.MergeFacts(leader.getTime(), "s00", []receipt.Fact{newFact(id, receipt.Applied, 2, robot0)}, true)
+	c.runFor(time.Second)
+	c.mustCall(&Request{Caller: "feed", SetPositions: &SetPositions{Positions: map[string][]string{"s00-robot-0": {"z0"}, "s00-robot-1": {"z1", "z0"}}}})
+	c.mustCall(&Request{Caller: "admin", Immobilize: &Immobilize{Name: "s00-robot-2", Reason: "parked", Duration: time.Hour}})
+	c.mustCall(&Request{Caller: "door", Clearance: &ClearanceQuery{ID: id, Zone: "z0"}})
+	c.call(&Request{Caller: "admin", Remove: &Remove{Name: "unknown"}})
+	c.mustCall(&Request{Caller: "admin", Remove: &Remove{Name: "s00-robot-3"}})
+	for range 2 {
+		c.mustCall(&Request{Caller: "admin", Expire: &Expire{ID: id}})
+	}
+	c.confirm(id, robot2)
+	c.runFor(time.Second)
+	expected := []string{
+		"publish maps", "publish door", "receipt delivered [4 5]", "register [4]", "receipt reconfirmed [4]", "receipt applied [4]",
+		"position feed [5] [z0 z1]", "immobilize admin parked [6]", "clearance door [4 5 6] [z0] clear=true blockers=0",
+		"receipt refused removed [7]", "remove admin [7]", "expire admin", "receipt refused expired [6]", "receipt late [6]",
+	}
+	for _, voter := range c.nodes {
+		expectEqual(t, "events of "+voter.name, expected, c.exportAudit([]*testNode{voter})[initialCount:])
+	}
+}
+
+func TestClearAnswerIsRecordedEvenIfTheLeaderIsLostAtOnce(t *testing.T) {
+	for _, isWatch := range []bool{false, true} {
+		c := newTestCluster(t, Limits{})
+		id := c.mustCall(&Request{Publish: newClosure("z0")}).Status.ID
+		c.confirm(id, robot0, robot2)
+		c.runFor(time.Second)
+		leader, isAnswered := c.waitForLeader(), false
+		leader.replica.Submit(leader.getTime(), &Request{Caller: "door", Clearance: &ClearanceQuery{ID: id, Zone: "z0", Watch: isWatch}}, func(response *Response) {
+			isAnswered, leader.isIsolated = response.Clearance.Clear, true
+		})
+		leader.deadline = 0
+		c.waitUntil("the zone is clear", func() bool { return isAnswered })
+		leader.stop()
+		expectEqual(t, "decisions", []string{"clearance door [4 6] [z0] clear=true blockers=0"}, c.exportAudit(c.listRunningNodes(), audit.KindClearance))
+	}
+}
+
+func TestWatchRecordsChangesAndNoHeartbeats(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	id := c.mustCall(&Request{Publish: newClosure("z0")}).Status.ID
+	c.call(&Request{Clearance: &ClearanceQuery{ID: id, Zone: "z0", Watch: true}})
+	for _, change := range []func(){
+		func() { c.confirm(id, robot0, robot1) },
+		func() { c.confirm(id, robot2) },
+		func() {
+			c.mustCall(&Request{SetPositions: &SetPositions{Positions: map[string][]string{"s00-robot-0": {"z1"}, "s00-robot-1": {"z0"}}}})
+		},
+		func() { c.mustCall(&Request{Publish: newClosure("z0")}) },
+	} {
+		change()
+		c.runFor(3 * time.Second)
+	}
+	expectEqual(t, "decisions", []string{
+		"clearance [4 6] [z0] clear=false blockers=2", "clearance [4 6] [z0] clear=false blockers=1", "clearance [4 6] [z0] clear=true blockers=0",
+		"clearance [5 6] [z0] clear=true blockers=0", "clearance [5 6] [z0] clear=false blockers=0",
+	}, c.exportAudit(c.nodes, audit.KindClearance))
+}
+
+func TestAuditLogSurvivesAWipedVoterAndAPowerCutAfterASnapshot(t *testing.T) {
+	const publishCount = 800
+	c := newTestCluster(t, Limits{})
+	wiped := c.nodes[(slices.Index(c.nodes, c.waitForLeader())+1)%3]
+	wiped.stop()
+	wiped.disk = store.NewMemFS()
+	payload := bytes.Repeat([]byte{1}, MaxInlinePayload)
+	publish := newPublish("class=robot", func(p *Publish) {
+		p.Payload, p.Size, p.Digest = payload, MaxInlinePayload, message.ComputeDigest(payload)
+	})
+	for range publishCount {
+		c.mustCall(&Request{Publish: publish})
+	}
+	c.restartAll(time.Second)
+	c.waitForLeader()
+	c.runFor(10 * time.Second)
+	expectEqual(t, "merged log", slices.Repeat([]string{"publish"}, publishCount), c.exportAudit(append([]*testNode{wiped}, c.nodes...), audit.KindPublish))
+	expectEqual(t, "start of the wiped voter's log", "gap", c.exportAudit([]*testNode{wiped}, audit.KindPublish)[0])
+}
+
+func TestForcedRecoveryIsRecordedWithItsCaller(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	c.nodes[0].stop()
+	c.nodes[1].stop()
+	c.runFor(5 * time.Second)
+	c.nodes[2].submit(&Request{Caller: "admin", Recover: &Recover{}})
+	expectEqual(t, "events", []string{"epoch", "epoch", "recovery admin s00-gateway-2", "history_lost"},
+		c.exportAudit(c.nodes[2:], audit.KindEpoch, audit.KindRecovery, audit.KindHistoryLost))
+}
+
+// BenchmarkConfirmedClosure applies a closure and its receipts from 629 robots in 17 facts. The first case records no receipts.
+func BenchmarkConfirmedClosure(b *testing.B) {
+	for _, priority := range []message.Priority{message.Normal, message.Safety} {
+		b.Run(priority.String(), func(b *testing.B) {
+			f := newSizedFixture(b, 1, 629)
+			members := f.listAnsweringMembers()
+			for b.Loop() {
+				id := f.mustPublish(newPublish("class=robot", func(p *Publish) { p.Priority = priority }))
+				for group := range slices.Chunk(members, 38) {
+					f.merge("s00", newFact(id, receipt.Delivered, 1, group...))
+				}
+			}
+		})
+	}
+}
