@@ -53,7 +53,7 @@ program commits them; on a node that has no such program, use --discard.`,
 	command.Flags().StringVar(&flags.configPath, "config", "", "the node's node.yaml")
 	command.Flags().StringVar(&flags.logLevel, "log-level", "info", "debug, info, warn or error")
 	command.Flags().StringVar(&flags.logFormat, "log-format", "text", "text or json")
-	command.Flags().BoolVar(&flags.discard, "discard", false, "commit and delete each message unread, which also reports it as applied")
+	command.Flags().BoolVar(&flags.discard, "discard", false, "delete each message unread, without reporting it as applied")
 	cobra.CheckErr(command.MarkFlagRequired("config"))
 	return command
 }
@@ -180,7 +180,7 @@ func discardEntries(ctx context.Context, node *kernwick.Node, subscription *kern
 			return err
 		}
 		cursor.Advance(entry.ID)
-		if err := node.Commit(cursor); err != nil {
+		if err := node.Release(cursor); err != nil {
 			return err
 		}
 	}
