@@ -1,6 +1,7 @@
 package udp
 
 import (
+	"sync"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -23,6 +24,8 @@ type segmentControl struct {
 
 // sender holds the arguments of sendmmsg. Each datagram has one vector, so GSO copies nothing.
 type sender struct {
+	mutex     sync.Mutex
+	socket    *Socket
 	headers   []multiHeader
 	names     []unix.RawSockaddrInet6
 	controls  []segmentControl
@@ -30,27 +33,34 @@ type sender struct {
 	canUseGSO bool
 }
 
-func (s *sender) initialize(descriptor int, config *Config) {
+func (s *sender) initialize(socket *Socket, config *Config) {
+	s.socket = socket
 	count := config.computeSlotCount()
 	s.headers, s.names, s.controls = make([]multiHeader, count), make([]unix.RawSockaddrInet6, count), make([]segmentControl, count)
 	s.vectors = make([]unix.Iovec, 4*count)
-	_, err := unix.GetsockoptInt(descriptor, unix.IPPROTO_UDP, unix.UDP_SEGMENT)
+	_, err := unix.GetsockoptInt(socket.descriptor, unix.IPPROTO_UDP, unix.UDP_SEGMENT)
 	s.canUseGSO = err == nil
 }
 
-// Send sends the datagrams without blocking, and drops those that the kernel refuses.
+// Send sends the datagrams without blocking, and drops those that the kernel refuses. It is safe for concurrent use.
 func (s *Socket) Send(datagrams []datagram.Datagram) {
-	s.sendMutex.Lock()
-	defer s.sendMutex.Unlock()
+	s.closeMutex.RLock()
+	defer s.closeMutex.RUnlock()
+	free := &s.senders[0]
+	if !free.mutex.TryLock() {
+		free = &s.senders[1]
+		free.mutex.Lock()
+	}
+	defer free.mutex.Unlock()
 	if !s.isClosed {
-		s.sendAll(datagrams, s.sender.canUseGSO)
+		free.sendAll(datagrams, free.canUseGSO)
 	}
 }
 
-func (s *Socket) sendAll(datagrams []datagram.Datagram, useGSO bool) {
+func (s *sender) sendAll(datagrams []datagram.Datagram, useGSO bool) {
 	for len(datagrams) > 0 {
 		headers := s.prepareMessages(datagrams, useGSO)
-		sentCount, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, uintptr(s.descriptor),
+		sentCount, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, uintptr(s.socket.descriptor),
 			uintptr(unsafe.Pointer(&headers[0])), uintptr(len(headers)), 0, 0, 0)
 		switch errno {
 		case 0:
@@ -65,7 +75,7 @@ func (s *Socket) sendAll(datagrams []datagram.Datagram, useGSO bool) {
 			datagrams = datagrams[len(failed):]
 			if len(failed) > 1 && (errno == unix.EIO || errno == unix.EINVAL || errno == unix.EMSGSIZE) {
 				// EIO means that the interface lacks checksum offload; the others are about one route.
-				s.sender.canUseGSO = s.sender.canUseGSO && errno != unix.EIO
+				s.canUseGSO = s.canUseGSO && errno != unix.EIO
 				s.sendAll(failed, false)
 			}
 		}
@@ -73,18 +83,17 @@ func (s *Socket) sendAll(datagrams []datagram.Datagram, useGSO bool) {
 }
 
 // prepareMessages fills headers for a non-empty prefix of datagrams.
-func (s *Socket) prepareMessages(datagrams []datagram.Datagram, useGSO bool) []multiHeader {
-	sender := &s.sender
-	datagrams = datagrams[:min(len(datagrams), len(sender.vectors))]
+func (s *sender) prepareMessages(datagrams []datagram.Datagram, useGSO bool) []multiHeader {
+	datagrams = datagrams[:min(len(datagrams), len(s.vectors))]
 	for i, outgoing := range datagrams {
-		sender.vectors[i].Base = unsafe.SliceData(outgoing.Data)
-		sender.vectors[i].SetLen(len(outgoing.Data))
+		s.vectors[i].Base = unsafe.SliceData(outgoing.Data)
+		s.vectors[i].SetLen(len(outgoing.Data))
 	}
 	count := 0
-	for first := 0; first < len(datagrams) && count < len(sender.headers); count++ {
-		header, name := &sender.headers[count].header, &sender.names[count]
+	for first := 0; first < len(datagrams) && count < len(s.headers); count++ {
+		header, name := &s.headers[count].header, &s.names[count]
 		*header = unix.Msghdr{
-			Name: (*byte)(unsafe.Pointer(name)), Namelen: s.encodeAddress(name, datagrams[first].Address), Iov: &sender.vectors[first],
+			Name: (*byte)(unsafe.Pointer(name)), Namelen: s.socket.encodeAddress(name, datagrams[first].Address), Iov: &s.vectors[first],
 		}
 		segmentCount := 1
 		if useGSO {
@@ -92,7 +101,7 @@ func (s *Socket) prepareMessages(datagrams []datagram.Datagram, useGSO bool) []m
 		}
 		header.SetIovlen(segmentCount)
 		if segmentCount > 1 {
-			control := &sender.controls[count]
+			control := &s.controls[count]
 			*control = segmentControl{unix.Cmsghdr{Level: unix.IPPROTO_UDP, Type: unix.UDP_SEGMENT}, uint16(len(datagrams[first].Data))}
 			control.header.SetLen(unix.CmsgLen(2))
 			header.Control = (*byte)(unsafe.Pointer(control))
@@ -100,7 +109,7 @@ func (s *Socket) prepareMessages(datagrams []datagram.Datagram, useGSO bool) []m
 		}
 		first += segmentCount
 	}
-	return sender.headers[:count]
+	return s.headers[:count]
 }
 
 // countSegments returns how many leading datagrams can form one GSO message:

@@ -25,10 +25,11 @@ type Socket struct {
 	waiter      *waiter
 	receiver    receiver
 
-	// sendMutex keeps Close from releasing descriptor during a Send.
-	sendMutex sync.Mutex
-	isClosed  bool
-	sender    sender
+	// closeMutex keeps Close from releasing descriptor during a Send.
+	closeMutex sync.RWMutex
+	isClosed   bool
+	// senders lets two calls of Send run at once.
+	senders [2]sender
 }
 
 // tinyDatagramFactor enlarges the request, so that the buffer also holds datagrams
@@ -52,7 +53,9 @@ func Listen(config Config) (*Socket, error) {
 	}
 	socket.resizeBuffers(config.BufferBytes)
 	socket.receiver.initialize(socket, &config)
-	socket.sender.initialize(socket.descriptor, &config)
+	for i := range socket.senders {
+		socket.senders[i].initialize(socket, &config)
+	}
 	if socket.waiter, err = newWaiter(socket.descriptor); err != nil {
 		_ = unix.Close(socket.descriptor)
 		return nil, fmt.Errorf("poll UDP address %s: %w", socket.address, err)
@@ -109,8 +112,8 @@ func (s *Socket) BufferBytes() uint64 { return s.bufferBytes }
 
 // Close closes the socket. A concurrent Receive returns net.ErrClosed.
 func (s *Socket) Close() error {
-	s.sendMutex.Lock()
-	defer s.sendMutex.Unlock()
+	s.closeMutex.Lock()
+	defer s.closeMutex.Unlock()
 	if s.isClosed {
 		return net.ErrClosed
 	}

@@ -17,7 +17,7 @@ import (
 const pausePollInterval = 5 * time.Millisecond
 
 // Socket is what Transport wraps and implements, with the semantics of daemon.Transport.
-// An empty result of Receive must mean that the socket was empty.
+// An empty result of Receive must mean that the socket was empty, and Send must be safe for concurrent use.
 type Socket interface {
 	Receive(deadline time.Time) ([]datagram.Datagram, error)
 	Sleep(deadline time.Time)
@@ -46,9 +46,10 @@ type Transport struct {
 
 	// inbound belongs to the goroutine that calls Receive.
 	inbound inboundState
-	// mutex protects outbound and serializes inner.Send.
+	// mutex protects outbound and isClosed.
 	mutex    sync.Mutex
 	outbound outboundState
+	isClosed bool
 }
 
 // NewTransport wraps the bound socket of the node with the given index. Receive
@@ -74,6 +75,7 @@ func (t *Transport) Wake() {
 // Close closes the socket. Datagrams that the node still holds are lost.
 func (t *Transport) Close() error {
 	t.status.socketPID.Store(0)
+	t.stopCourier()
 	return t.inner.Close()
 }
 

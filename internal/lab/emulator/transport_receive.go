@@ -66,8 +66,11 @@ func (t *Transport) Sleep(deadline time.Time) {
 func (t *Transport) beginSleep(deadline monotonic.Time) monotonic.Time {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.outbound.sleepsUntil = min(deadline, t.outbound.line.getDeadline())
-	return t.outbound.sleepsUntil
+	if t.outbound.courierSignal == nil {
+		deadline = min(deadline, t.outbound.line.getDeadline())
+	}
+	t.outbound.sleepsUntil = deadline
+	return deadline
 }
 
 // endSleep sends what became due during the sleep.
@@ -75,7 +78,7 @@ func (t *Transport) endSleep() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.outbound.sleepsUntil = 0
-	if len(t.outbound.line.waiting) > 0 {
+	if len(t.outbound.line.waiting) > 0 && t.outbound.courierSignal == nil {
 		t.sendDue(ReadClock())
 	}
 }

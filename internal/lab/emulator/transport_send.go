@@ -12,11 +12,20 @@ import (
 type outboundState struct {
 	line   delayLine
 	random *rand.Rand
-	// due holds the datagrams that have reached their handoff, and batch what the socket sends next.
-	due   []*heldDatagram
-	batch []datagram.Datagram
+	// inline is sent by the node's own goroutines.
+	inline shipment
+	// courierSignal is nil unless a courier goroutine serves line. isCourierIdle means that it waits for a signal.
+	courierSignal chan struct{}
+	isCourierIdle bool
 	// sleepsUntil is the deadline of the blocked Receive, or 0 if none is blocked.
 	sleepsUntil monotonic.Time
+}
+
+// shipment is the datagrams of one send on the real socket.
+type shipment struct {
+	// due holds the datagrams that have reached their handoff, and batch what the socket sends.
+	due   []*heldDatagram
+	batch []datagram.Datagram
 }
 
 // Send offers the datagrams to the network.
@@ -32,12 +41,16 @@ func (t *Transport) Send(datagrams []datagram.Datagram) {
 		if to, isKnown := t.state.FindNode(offered.Address); isKnown {
 			t.offer(now, to, offered)
 		} else {
-			t.outbound.batch = append(t.outbound.batch, offered)
+			t.outbound.inline.batch = append(t.outbound.inline.batch, offered)
 		}
 	}
 	t.sendDue(now)
-	if deadline := t.outbound.line.getDeadline(); deadline < t.outbound.sleepsUntil {
-		t.outbound.sleepsUntil = 0
+	switch out := &t.outbound; {
+	case out.isCourierIdle && len(out.line.waiting) > 0:
+		out.isCourierIdle = false
+		out.courierSignal <- struct{}{}
+	case out.courierSignal == nil && out.line.getDeadline() < out.sleepsUntil:
+		out.sleepsUntil = 0
 		t.inner.Wake()
 	}
 }
@@ -56,7 +69,7 @@ func (t *Transport) offer(now monotonic.Time, to uint32, offered datagram.Datagr
 	original := heldDatagram{Transit: transit, address: offered.Address, data: offered.Data, isBuffered: isBuffered}
 	if survives {
 		if held := t.outbound.line.copyDatagram(original); held != nil {
-			t.forward(now, held)
+			t.forward(now, held, &t.outbound.inline)
 			return
 		}
 	}
@@ -64,7 +77,7 @@ func (t *Transport) offer(now monotonic.Time, to uint32, offered datagram.Datagr
 }
 
 // forward runs the sender's stages as far as now allows.
-func (t *Transport) forward(now monotonic.Time, held *heldDatagram) {
+func (t *Transport) forward(now monotonic.Time, held *heldDatagram, next *shipment) {
 	handoff := t.findHandoff(held.From, held.To)
 	switch {
 	case now.Sub(held.OfferedAt) > datagram.MaxLifetime || !t.state.Advance(now, &held.Transit, handoff, t.outbound.random):
@@ -73,7 +86,7 @@ func (t *Transport) forward(now monotonic.Time, held *heldDatagram) {
 	case held.Stage < handoff || held.Stage == StageDelivery && held.At > now:
 		t.outbound.line.push(held)
 	default:
-		t.outbound.due = append(t.outbound.due, held)
+		next.due = append(next.due, held)
 	}
 }
 
@@ -83,15 +96,29 @@ func (t *Transport) removeInFlight(held *heldDatagram) {
 	}
 }
 
-// sendDue sends every datagram that has reached its handoff. The caller holds t.mutex, and has just read now.
+// sendDue sends every datagram that has reached its handoff and is not left to the
+// courier. The caller holds t.mutex, and has just read now.
 func (t *Transport) sendDue(now monotonic.Time) {
-	out := &t.outbound
-	for held := out.line.popDue(now); held != nil; held = out.line.popDue(now) {
-		t.forward(now, held)
+	next := &t.outbound.inline
+	if t.outbound.courierSignal == nil {
+		t.collectDue(now, next)
 	}
+	t.prepareShipment(now, next)
+	t.sendShipment(next)
+	t.recycleShipment(next)
+}
+
+func (t *Transport) collectDue(now monotonic.Time, next *shipment) {
+	line := &t.outbound.line
+	for held := line.popDue(now); held != nil; held = line.popDue(now) {
+		t.forward(now, held, next)
+	}
+}
+
+func (t *Transport) prepareShipment(now monotonic.Time, next *shipment) {
 	// The socket can segment consecutive datagrams to one address from a single write.
-	slices.SortStableFunc(out.due, func(a, b *heldDatagram) int { return cmp.Compare(a.To, b.To) })
-	for _, held := range out.due {
+	slices.SortStableFunc(next.due, func(a, b *heldDatagram) int { return cmp.Compare(a.To, b.To) })
+	for _, held := range next.due {
 		t.removeInFlight(held)
 		if held.isBuffered {
 			t.state.Nodes[held.To].Monitor.Enqueue(held.Size)
@@ -99,14 +126,20 @@ func (t *Transport) sendDue(now monotonic.Time) {
 		if held.Stage != StageDelivery {
 			held.data = appendTrailer(held.data, &held.Transit, t.findTrailerOrigin(now, held.To))
 		}
-		out.batch = append(out.batch, datagram.Datagram{Address: held.address, Data: held.data})
+		next.batch = append(next.batch, datagram.Datagram{Address: held.address, Data: held.data})
 	}
 	t.chargeTime(now)
-	if len(out.batch) > 0 && !t.status.IsKillRequested.Load() {
-		t.inner.Send(out.batch)
+}
+
+func (t *Transport) sendShipment(next *shipment) {
+	if len(next.batch) > 0 && !t.status.IsKillRequested.Load() {
+		t.inner.Send(next.batch)
 	}
-	for _, held := range out.due {
-		out.line.recycle(held)
+}
+
+func (t *Transport) recycleShipment(sent *shipment) {
+	for _, held := range sent.due {
+		t.outbound.line.recycle(held)
 	}
-	out.due, out.batch = out.due[:0], out.batch[:0]
+	sent.due, sent.batch = sent.due[:0], sent.batch[:0]
 }

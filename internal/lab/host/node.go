@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"runtime"
 	"syscall"
 	"time"
 
@@ -103,7 +104,11 @@ func (i *incarnation) configureDaemon(options *daemon.Options) error {
 		return i.disk
 	}
 	options.WrapTransport = func(socket daemon.Transport) daemon.Transport {
-		return emulator.NewTransport(socket, i.state, i.index, i.reportCounters)
+		transport := emulator.NewTransport(socket, i.state, i.index, i.reportCounters)
+		if link.IsRelay && runtime.GOMAXPROCS(0) > 1 {
+			transport.StartCourier()
+		}
+		return transport
 	}
 	return nil
 }
