@@ -29,10 +29,9 @@ func (in *Inbox) recoverRecords(now monotonic.Time, records []*store.Record) {
 		in.log.Release(record)
 	}
 	in.confirmDurableEntries(now)
-	if in.log.Err() != nil {
-		in.requestCheckpoint(now)
-		in.requestSync(now)
-	}
+	// This creates the next segment now, so that the first closure does not wait for that.
+	in.requestCheckpoint(now)
+	in.requestSync(now)
 }
 
 func (in *Inbox) recoverRecord(record *store.Record, load func(*store.Record, []byte) (bool, error)) (isUsed bool) {

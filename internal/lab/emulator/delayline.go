@@ -22,6 +22,10 @@ type heldDatagram struct {
 	Transit
 	address netip.AddrPort
 	data    []byte
+	// isExact exempts the datagram from the tick. Between relays, a tick would be several times the link's latency.
+	isExact bool
+	// dueAt is Transit.At, rounded up to a tick unless isExact.
+	dueAt monotonic.Time
 	// isBuffered is true if the datagram counts toward the receiver's buffer in this machine's Monitor.
 	isBuffered bool
 }
@@ -50,11 +54,17 @@ func (l *delayLine) copyDatagram(original heldDatagram) *heldDatagram {
 	return held
 }
 
-func (l *delayLine) push(held *heldDatagram) { heap.Push(&l.waiting, held) }
+func (l *delayLine) push(held *heldDatagram) {
+	const tick = monotonic.Time(tickDuration)
+	if held.dueAt = held.At; !held.isExact {
+		held.dueAt = (held.At + tick - 1) / tick * tick
+	}
+	heap.Push(&l.waiting, held)
+}
 
 // popDue returns the next datagram that is due at now, or nil.
 func (l *delayLine) popDue(now monotonic.Time) *heldDatagram {
-	if len(l.waiting) == 0 || l.waiting[0].At > now {
+	if len(l.waiting) == 0 || l.waiting[0].dueAt > now {
 		return nil
 	}
 	return heap.Pop(&l.waiting).(*heldDatagram)
@@ -67,22 +77,23 @@ func (l *delayLine) recycle(held *heldDatagram) {
 	}
 }
 
-// getDeadline returns the first tick at which a datagram is due.
+// getDeadline returns when the first datagram is due.
 func (l *delayLine) getDeadline() monotonic.Time {
 	if len(l.waiting) == 0 {
 		return monotonic.Never
 	}
-	const tick = monotonic.Time(tickDuration)
-	return (l.waiting[0].At + tick - 1) / tick * tick
+	return l.waiting[0].dueAt
 }
 
 // datagramHeap implements heap.Interface.
 type datagramHeap []*heldDatagram
 
-func (h datagramHeap) Len() int           { return len(h) }
-func (h datagramHeap) Less(i, j int) bool { return h[i].At < h[j].At }
-func (h datagramHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
-func (h *datagramHeap) Push(element any)  { *h = append(*h, element.(*heldDatagram)) }
+func (h datagramHeap) Len() int { return len(h) }
+func (h datagramHeap) Less(i, j int) bool {
+	return h[i].dueAt < h[j].dueAt || h[i].dueAt == h[j].dueAt && h[i].At < h[j].At
+}
+func (h datagramHeap) Swap(i, j int)     { h[i], h[j] = h[j], h[i] }
+func (h *datagramHeap) Push(element any) { *h = append(*h, element.(*heldDatagram)) }
 
 func (h *datagramHeap) Pop() any {
 	last := len(*h) - 1

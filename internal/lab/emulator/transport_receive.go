@@ -113,7 +113,7 @@ func (t *Transport) admit(now monotonic.Time, received datagram.Datagram) {
 		in.ready = append(in.ready, received)
 		return
 	}
-	original := heldDatagram{address: received.Address, data: received.Data}
+	original := heldDatagram{address: received.Address, data: received.Data, isExact: t.state.Nodes[from].IsRelay && self.IsRelay}
 	original.Transit = Transit{From: from, To: t.index, Size: uint32(len(received.Data)), Stage: t.findHandoff(from, t.index)}
 	if original.Stage != StageDelivery {
 		var isValid bool
