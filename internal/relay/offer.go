@@ -70,7 +70,7 @@ func (s *Session) sendNext(now monotonic.Time, progress *cursor, class link.Clas
 	s.schedule(now, progress)
 	offer.More = s.queues[class].Len() > 0
 	if class == link.Normal && !offer.More {
-		s.nextBatchAt = computeNextBatchTime(now, s.member)
+		s.nextBatchAt = s.server.pacer.finishBurst(now, s.member, &s.burstTimer)
 	}
 	if isGap {
 		s.server.scratch = gap.Append(s.server.scratch[:0])

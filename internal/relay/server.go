@@ -5,7 +5,6 @@ package relay
 
 import (
 	"slices"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/identity"
 	"github.com/kernwick/kernwick/internal/memberset"
@@ -14,15 +13,6 @@ import (
 	"github.com/kernwick/kernwick/internal/receipt"
 	"github.com/kernwick/kernwick/internal/transfer"
 	"github.com/kernwick/kernwick/internal/wire"
-)
-
-const (
-	// batchInterval spaces the bursts of normal-priority messages to one device.
-	// A burst costs the device one wake-up, one sync and one receipt, however many
-	// messages it has. A device that was idle for this long gets a message at once.
-	batchInterval = 70 * time.Millisecond
-	// batchPhaseCount spreads the bursts of different devices over the interval.
-	batchPhaseCount = 14
 )
 
 // Upstream carries what devices report toward the ledgers.
@@ -55,6 +45,7 @@ type Server struct {
 	// delayed has the sessions whose normal messages wait for their next burst.
 	delayed     []*Session
 	nextBatchAt monotonic.Time
+	pacer       burstPacer
 	currentAt   monotonic.Time
 	compressor  compressor
 	scratch     []byte
@@ -67,6 +58,7 @@ func NewServer(config Config) *Server {
 		origins:     map[string]*origin{},
 		streams:     map[message.Sender]*stream{},
 		nextBatchAt: monotonic.Never,
+		pacer:       burstPacer{interval: minBurstInterval},
 	}
 }
 
@@ -125,14 +117,6 @@ func (s *Server) delay(session *Session) {
 		s.delayed = append(s.delayed, session)
 		s.nextBatchAt = min(s.nextBatchAt, session.nextBatchAt)
 	}
-}
-
-// computeNextBatchTime returns the first time of member's phase that is at least half an interval away.
-func computeNextBatchTime(now monotonic.Time, member memberset.Index) monotonic.Time {
-	const interval = monotonic.Time(batchInterval)
-	phase := monotonic.Time(member%batchPhaseCount) * interval / batchPhaseCount
-	earliest := now + interval/2
-	return earliest + (interval+phase-earliest%interval)%interval
 }
 
 func (s *Server) findAttached(member memberset.Index) *Session {

@@ -42,6 +42,7 @@ type Session struct {
 	uploads *transfer.Uploads
 
 	nextBatchAt        monotonic.Time
+	burstTimer         burstTimer
 	isDelayed          bool
 	isStorageFailed    bool
 	incarnation        receipt.Incarnation
@@ -236,11 +237,18 @@ func (s *Session) handleWant(now monotonic.Time, want wire.Want) error {
 func (s *Session) handleReceipt(now monotonic.Time, report wire.Receipt, isUrgent bool) error {
 	// One link belongs to one start of the device, so its incarnation holds for the earlier claims too.
 	s.incarnation = max(s.incarnation, report.Incarnation)
+	if isUrgent {
+		// The burst may have shared the sync of a closure, and then has no receipt of its own.
+		s.burstTimer.sentAt = 0
+	}
 	for i := range report.Claims {
 		claim := &report.Claims[i]
 		progress, err := s.getReportedCursor(claim.Sender)
 		if err != nil {
 			return err
+		}
+		if !isUrgent && claim.End().After(progress.resolved) {
+			s.server.pacer.handleReceipt(now, &s.burstTimer)
 		}
 		progress.markResolved(claim.End())
 		s.schedule(now, progress)
