@@ -119,6 +119,7 @@ func New(now monotonic.Time, config Config) (*Engine, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the inbox: %w", err)
 	}
+	engine.inbox.PrepareStorage(now)
 	if config.Credentials.Certificate.Role == identity.Leaf {
 		engine.role, err = openLeafRole(now, engine)
 	} else {

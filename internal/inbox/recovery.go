@@ -29,7 +29,14 @@ func (in *Inbox) recoverRecords(now monotonic.Time, records []*store.Record) {
 		in.log.Release(record)
 	}
 	in.confirmDurableEntries(now)
-	// This creates the next segment now, so that the first closure does not wait for that.
+	if in.log.Err() != nil {
+		in.PrepareStorage(now)
+	}
+}
+
+// PrepareStorage writes a checkpoint at once. After Open that creates the next
+// segment, which the first message would otherwise have to wait for.
+func (in *Inbox) PrepareStorage(now monotonic.Time) {
 	in.requestCheckpoint(now)
 	in.requestSync(now)
 }

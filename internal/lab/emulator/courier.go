@@ -14,7 +14,7 @@ import (
 // goroutines it would delay the ledger. It must be called before the first Send.
 func (t *Transport) StartCourier() {
 	t.outbound.courierSignal, t.outbound.isCourierIdle = make(chan struct{}, 1), true
-	go func() {
+	t.courier.Go(func() {
 		var next shipment
 		for range t.outbound.courierSignal {
 			for t.deliverTick(&next) {
@@ -22,7 +22,7 @@ func (t *Transport) StartCourier() {
 				aio.Sleep(tickDuration - time.Duration(now%monotonic.Time(tickDuration)))
 			}
 		}
-	}()
+	})
 }
 
 // deliverTick sends what is due and reports whether more is held.
@@ -41,7 +41,9 @@ func (t *Transport) deliverTick(next *shipment) bool {
 	return len(t.outbound.line.waiting) > 0 && !t.isClosed
 }
 
+// stopCourier returns when the courier no longer uses the socket or the shared state.
 func (t *Transport) stopCourier() {
+	defer t.courier.Wait()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.outbound.courierSignal != nil && !t.isClosed {

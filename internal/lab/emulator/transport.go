@@ -50,6 +50,7 @@ type Transport struct {
 	mutex    sync.Mutex
 	outbound outboundState
 	isClosed bool
+	courier  sync.WaitGroup
 }
 
 // NewTransport wraps the bound socket of the node with the given index. Receive
