@@ -51,7 +51,8 @@ func (v *view) Register(now monotonic.Time, member memberset.Index, request wire
 	return v.gossip.config.Router.Call(now, v.site, &ledger.Request{Register: register}, func(response *ledger.Response) {
 		if response.Registered != nil {
 			respond(*response.Registered)
-		} else if response.Err != nil && response.Err.Code == ledger.Unavailable {
+		} else if err := response.Err; err != nil && (err.Code == ledger.Unavailable || err.Code == ledger.Overloaded) {
+			// A rejection makes the device repeat its request.
 			respond(wire.Registered{Incarnation: request.Expected})
 		}
 	})

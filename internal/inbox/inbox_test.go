@@ -59,7 +59,7 @@ func TestMessageWaitsForItsPredecessorOnly(t *testing.T) {
 	f.expectEntries("1")
 	f.sendOffers(newOffer(closures, 0, 2, 10))
 	f.sendOffers(newOffer(closures, 0, 2, 10))
-	f.expectClaims("delivered 1-7")
+	f.expectClaims("delivered 1-7, delivered 1-7") // The repeated offer shows that the relay lacks the claim.
 	f.expectEntries("2 7")
 	if counters := f.inbox.Counters(); counters.PayloadBytes != 40 || counters.DistinctPayloadBytes != 20 {
 		t.Fatalf("counters = %+v", counters)

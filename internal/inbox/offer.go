@@ -79,6 +79,7 @@ func (in *Inbox) handleOffer(now monotonic.Time, offer *wire.Offer) error {
 	switch s := in.findStream(header.ID.Sender); {
 	case s != nil && !s.isNeeded(header.ID.Serial, offer.Previous):
 		in.repeatWant(s, header.ID.Serial)
+		in.repeatClaim(s, header.ID.Serial)
 	case in.admitEntry(s, header.ID.Serial, header.Priority == message.Safety):
 		err = in.acceptOffer(now, s, offer, syncAt)
 		in.advanceStream(now, s)
@@ -159,6 +160,9 @@ func (in *Inbox) handleGap(now monotonic.Time, gap wire.Gap) error {
 		return err
 	}
 	s := in.findStream(gap.Sender)
+	if s != nil {
+		in.repeatClaim(s, getGapEnd(&gap))
+	}
 	// A gap may be all that blocks a safety message, so it is admitted like one.
 	if (s == nil || getGapEnd(&gap).After(s.getResolved())) && in.admitEntry(s, getGapEnd(&gap), true) {
 		in.addGap(s, gap)

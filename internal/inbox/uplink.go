@@ -95,6 +95,14 @@ func (in *Inbox) sendAllClaims() {
 	in.uplink.claims = nil
 }
 
+// repeatClaim answers an offer or gap that ends with a confirmed serial. The
+// first receipt may have overtaken an Attach, which made the relay forget it.
+func (in *Inbox) repeatClaim(s *stream, serial message.Serial) {
+	if len(s.runs) > 0 && !serial.After(s.getConfirmed()) {
+		in.sendMessage(wire.Receipt{Incarnation: in.uplink.incarnation, Claims: s.runs[len(s.runs)-1:]}.Append(in.scratch[:0]), false)
+	}
+}
+
 // sendClaims sends the waiting claims, and the unreported Applied claims with them.
 func (in *Inbox) sendClaims(isUrgent bool) {
 	if in.uplink.appliedAt != monotonic.Never {

@@ -143,16 +143,21 @@ func (c *cursor) getCurrentAt(member memberset.Index) monotonic.Time {
 	return monotonic.Never
 }
 
-// storeClaim keeps claim for replay, in place of a shorter claim of the same run.
-func (c *cursor) storeClaim(claim *receipt.Claim) {
+// storeClaim keeps claim for replay, in place of a shorter claim of the same run. Unless
+// mayGrow, it replaces the oldest claim. It returns the change in the number of stored claims.
+func (c *cursor) storeClaim(claim *receipt.Claim, mayGrow bool) (countChange int) {
 	for i := range slices.Backward(c.claims) {
 		if stored := &c.claims[i]; stored.Outcome == claim.Outcome && stored.First == claim.First && stored.Epoch == claim.Epoch {
 			stored.Last = max(stored.Last, claim.Last)
-			return
+			return 0
 		}
 	}
+	droppedCount := 0
 	if len(c.claims) == maxStoredClaims {
-		c.claims = slices.Delete(c.claims, 0, maxStoredClaims/4)
+		droppedCount = maxStoredClaims / 4
+	} else if !mayGrow {
+		droppedCount = min(1, len(c.claims))
 	}
-	c.claims = append(c.claims, *claim)
+	c.claims = append(slices.Delete(c.claims, 0, droppedCount), *claim)
+	return 1 - droppedCount
 }

@@ -15,8 +15,12 @@ import (
 	"github.com/kernwick/kernwick/internal/wire"
 )
 
-// maxReportedSenders bounds the senders that a device may name before the relay has seen them.
-const maxReportedSenders = 1 << 14
+const (
+	// maxReportedSenders bounds the senders that a device may name before the relay has seen them.
+	maxReportedSenders = 1 << 14
+	// maxSessionClaims is the number of stored claims from which a new claim replaces the oldest of its sender.
+	maxSessionClaims = 1 << 15
+)
 
 // Connection is the path to one device: a link, or the in-process path to the relay's own inbox.
 type Connection interface {
@@ -40,6 +44,8 @@ type Session struct {
 	// queues has the sendable cursors by class. An element counts only while its queuedClass matches.
 	queues  [link.ClassCount]queue.Queue[*cursor]
 	uploads *transfer.Uploads
+	// claimCount is the number of claims that the cursors store.
+	claimCount int
 
 	nextBatchAt        monotonic.Time
 	burstTimer         burstTimer
@@ -47,6 +53,8 @@ type Session struct {
 	isStorageFailed    bool
 	incarnation        receipt.Incarnation
 	cancelRegistration func()
+	// isRegistering limits a device to one request in the ledger at a time.
+	isRegistering bool
 	// parts holds the arguments of Connection.Send, which would otherwise be allocated for each offer.
 	parts [2][]byte
 }
@@ -115,6 +123,7 @@ func (s *Session) GetCurrentAt() monotonic.Time {
 func (s *Session) isAttached() bool { return s.server.findAttached(s.member) == s }
 
 func (s *Session) attach(now monotonic.Time, attach wire.Attach) error {
+	isRepeated := s.isAttached()
 	s.uploads.CancelAll()
 	s.server.setAttached(s.member, s)
 	resolved := make(map[*cursor]message.Serial, len(attach.Resolved))
@@ -129,6 +138,10 @@ func (s *Session) attach(now monotonic.Time, attach wire.Attach) error {
 		s.getCursor(known.sender).stream = known
 	}
 	for _, progress := range s.cursorList {
+		// A device attaches again when it has lost messages, so its earlier receipts no longer show what it holds.
+		if isRepeated {
+			progress.resolved = message.Serial{}
+		}
 		progress.markResolved(resolved[progress])
 		progress.rewind(resolved[progress], s.member)
 		s.schedule(now, progress)
@@ -253,7 +266,7 @@ func (s *Session) handleReceipt(now monotonic.Time, report wire.Receipt, isUrgen
 		progress.markResolved(claim.End())
 		s.schedule(now, progress)
 		if claim.Outcome != receipt.Skipped {
-			progress.storeClaim(claim)
+			s.claimCount += progress.storeClaim(claim, s.claimCount < maxSessionClaims)
 			s.server.config.Upstream.ReportClaim(now, claim, s.member, s.incarnation, isUrgent)
 		}
 	}
@@ -278,12 +291,16 @@ func (s *Session) replayClaims(now monotonic.Time, originSite string) {
 				s.server.config.Upstream.ReportClaim(now, claim, s.member, s.incarnation, false)
 			}
 		}
-		progress.claims = slices.DeleteFunc(progress.claims, isObsolete)
+		remaining := slices.DeleteFunc(progress.claims, isObsolete)
+		progress.claims, s.claimCount = remaining, s.claimCount-len(progress.claims)+len(remaining)
 	}
 }
 
 func (s *Session) register(now monotonic.Time, request wire.Register) {
-	s.cancelRegistration()
+	if s.isRegistering {
+		return
+	}
+	s.isRegistering = true
 	var resolved []message.ID
 	for _, progress := range s.cursorList {
 		if progress.sender.Site() == s.server.config.Site {
@@ -291,5 +308,8 @@ func (s *Session) register(now monotonic.Time, request wire.Register) {
 		}
 	}
 	s.cancelRegistration = s.server.config.Upstream.Register(now, s.member, request, s.connection.Capabilities(), resolved,
-		func(result wire.Registered) { s.connection.Send(link.Control, result.Append(nil)) })
+		func(result wire.Registered) {
+			s.isRegistering = false
+			s.connection.Send(link.Control, result.Append(nil))
+		})
 }
