@@ -17,6 +17,9 @@ const (
 	storeGracePeriod = 60 * time.Second
 	// congestionBytes is the amount of unsynced data from which the store asks for backpressure.
 	congestionBytes = 32 << 20
+	// maxUnsyncedBytes bounds the unsynced data. The last reserveBytes of it are for payloads of one block, such as closures.
+	maxUnsyncedBytes = 128 << 20
+	reserveBytes     = 32 << 20
 )
 
 // StoreConfig describes a Store.
@@ -59,7 +62,16 @@ func (s *Store) Advance(now monotonic.Time) monotonic.Time {
 // Err is not nil while the disk is failing. Written bytes then stay in memory.
 func (s *Store) Err() error { return s.log.Err() }
 
-// IsCongested reports whether callers must stop writing, because too much data waits for the disk.
+// CanWrite reports whether the store takes more bytes of a payload of that size. It does not while the disk is failing or far behind.
+func (s *Store) CanWrite(size uint32) bool {
+	limitBytes := maxUnsyncedBytes
+	if size > storeBlockBytes {
+		limitBytes -= reserveBytes
+	}
+	return s.Err() == nil && s.log.BufferedBytes() < limitBytes
+}
+
+// IsCongested reports whether callers should postpone writes that nobody waits for, because too much data waits for the disk.
 func (s *Store) IsCongested() bool { return s.log.BufferedBytes() >= congestionBytes }
 
 // CorruptionCount returns the number of damaged regions found on the disk.

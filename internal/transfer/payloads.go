@@ -98,10 +98,10 @@ func (p *Payloads) Release(now monotonic.Time, digest message.Digest) {
 }
 
 // Write stores bytes of blob that came from source, or from this node if source
-// is nil. It drops them while the disk is failing.
+// is nil. It drops them while the disk is failing or far behind, and a pull repeats them.
 func (p *Payloads) Write(source *link.Link, blob *payload.Blob, offset uint32, data []byte) {
 	distinctBytes := 0
-	if p.config.Store.Err() == nil {
+	if p.config.Store.CanWrite(blob.Size()) {
 		distinctBytes = blob.Write(offset, data)
 	}
 	if source != nil {
@@ -212,7 +212,7 @@ func (p *Payloads) listSources(now monotonic.Time, current *pull) (sources []*li
 // request asks the current choice of source for the missing ranges.
 func (p *Payloads) request(now monotonic.Time, current *pull) {
 	sources := p.listSources(now, current)
-	if len(sources) == 0 || p.config.Store.Err() != nil {
+	if len(sources) == 0 || !p.config.Store.CanWrite(current.blob.Size()) {
 		p.cancelRequest(current)
 		return
 	}

@@ -16,6 +16,8 @@ const (
 	blockBytes = 16 << 10
 	// maxUploadCount bounds the concurrent uploads to one peer.
 	maxUploadCount = 1 << 14
+	// maxRangeCount bounds the byte ranges of those uploads at 8 MiB.
+	maxRangeCount = 1 << 20
 )
 
 // Sink is the part of a link that uploads use.
@@ -66,6 +68,13 @@ func (u *Uploads) Start(upload *Upload) error {
 	}
 	if len(u.list) == maxUploadCount {
 		return fmt.Errorf("more than %d concurrent transfers", maxUploadCount)
+	}
+	rangeCount := len(upload.Ranges)
+	for _, other := range u.list {
+		rangeCount += len(other.Ranges)
+	}
+	if rangeCount > maxRangeCount {
+		return fmt.Errorf("%d requested byte ranges exceed the limit of %d", rangeCount, maxRangeCount)
 	}
 	if len(upload.Ranges) > 0 {
 		upload.sink = u.sink
