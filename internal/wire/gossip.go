@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"fmt"
+
 	"github.com/kernwick/kernwick/internal/codec"
 	"github.com/kernwick/kernwick/internal/feed"
 	"github.com/kernwick/kernwick/internal/message"
@@ -20,6 +22,9 @@ const (
 	TypeFeedStatus
 	TypePull
 )
+
+// maxBatchLength bounds the elements of a Records or a Facts. A few bytes of each can decode to a set of 8 KiB.
+const maxBatchLength = 1024
 
 // FeedKey names the feed from the ledger of Origin to the members of Site.
 type FeedKey struct{ Site, Origin string }
@@ -77,7 +82,7 @@ func ReadSubscribe(reader *codec.Reader) Subscribe {
 // Reset restarts a subscriber that is in an older epoch or has missed purged records.
 type Reset struct {
 	Key FeedKey
-	// Head is the sender's last position. The subscriber serves the feed again once it has reached it.
+	// Head is the last position that the sender has or is loading. The subscriber serves the feed again once it has reached it.
 	Head feed.Position
 	Base feed.Base
 }
@@ -89,7 +94,13 @@ func (r *Reset) Append(buffer []byte) []byte {
 
 // ReadReset parses a Reset.
 func ReadReset(reader *codec.Reader) Reset {
-	return Reset{Key: ReadFeedKey(reader), Head: feed.Position(reader.Uint()), Base: feed.ReadBase(reader)}
+	reset := Reset{Key: ReadFeedKey(reader), Head: feed.Position(reader.Uint()), Base: feed.ReadBase(reader)}
+	for sender, tombstones := range reset.Base.Tombstones {
+		for _, tombstone := range tombstones {
+			checkOrigin(reader, reset.Key, message.ID{Sender: sender, Serial: tombstone.Serial})
+		}
+	}
+	return reset
 }
 
 // PushedRecord is a record, and its payload unless that is empty or left to a Pull.
@@ -120,14 +131,32 @@ func (r *Records) Append(buffer []byte) []byte {
 
 // ReadRecords parses a Records. Payloads alias the input.
 func ReadRecords(reader *codec.Reader) Records {
-	return Records{
+	records := Records{
 		Key:           ReadFeedKey(reader),
 		From:          readWatermark(reader),
 		PurgedThrough: feed.Position(reader.Uint()),
 		Head:          feed.Position(reader.Uint()),
-		Records: readList(reader, func(reader *codec.Reader) PushedRecord {
+		Records: readBoundedList(reader, maxBatchLength, func(reader *codec.Reader) PushedRecord {
 			return PushedRecord{Record: feed.ReadRecord(reader), Payload: reader.Bytes()}
 		}),
+	}
+	previous := records.From.Head
+	for _, pushed := range records.Records {
+		record := pushed.Record
+		if record.Position <= previous || record.Position-1 > max(previous, records.PurgedThrough) {
+			reader.Fail(fmt.Sprintf("record %d does not follow record %d", record.Position, previous))
+		}
+		if previous = record.Position; record.Kind == feed.Publish {
+			checkOrigin(reader, records.Key, record.Header.ID)
+		}
+	}
+	return records
+}
+
+// checkOrigin fails reader unless the ledger that writes the feed could have assigned id.
+func checkOrigin(reader *codec.Reader, key FeedKey, id message.ID) {
+	if id.Sender.Site() != key.Origin || id.Serial.Sequence == 0 {
+		reader.Fail(fmt.Sprintf("message %s is not from site %s", id, key.Origin))
 	}
 }
 
@@ -168,7 +197,7 @@ func (f Facts) Append(buffer []byte) []byte {
 
 // ReadFacts parses a Facts.
 func ReadFacts(reader *codec.Reader) Facts {
-	return Facts{Key: ReadFeedKey(reader), IsUrgent: reader.Bool(), Facts: readList(reader, receipt.ReadFact)}
+	return Facts{Key: ReadFeedKey(reader), IsUrgent: reader.Bool(), Facts: readBoundedList(reader, maxBatchLength, receipt.ReadFact)}
 }
 
 // FeedPoll is a Poll between relays, about the ledger of Site. Its FeedStatus

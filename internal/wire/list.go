@@ -12,8 +12,12 @@ func appendList[T any](buffer []byte, elements []T, appendElement func(*T, []byt
 }
 
 func readList[T any](reader *codec.Reader, readElement func(*codec.Reader) T) []T {
+	return readBoundedList(reader, reader.Len(), readElement)
+}
+
+func readBoundedList[T any](reader *codec.Reader, maxLength int, readElement func(*codec.Reader) T) []T {
 	var elements []T
-	for count := reader.Count(); count > 0 && reader.Err() == nil; count-- {
+	for count := reader.Bounded(uint64(maxLength)); count > 0 && reader.Err() == nil; count-- {
 		elements = append(elements, readElement(reader))
 	}
 	return elements

@@ -146,6 +146,31 @@ func TestParsersInvertEncodersAndRejectTruncation(t *testing.T) {
 	}
 }
 
+func TestFeedMessagesThatNoLedgerWritesAreRejected(t *testing.T) {
+	key := FeedKey{Site: "s01", Origin: "s00"}
+	encodeRecord := func(position feed.Position, sender message.Sender, sequence uint64) []byte {
+		header := &message.Header{ID: message.ID{Sender: sender, Serial: message.Serial{Epoch: 1, Sequence: sequence}}}
+		pushed := []PushedRecord{{Record: &feed.Record{Position: position, Header: header}}}
+		return (&Records{Key: key, From: Watermark{Epoch: 1, Head: 5}, PurgedThrough: 7, Records: pushed}).Append(nil)
+	}
+	if _, err := recoders[TypeRecords](encodeRecord(8, "s00/a", 1)); err != nil {
+		t.Errorf("a record after a purged hole was rejected: %v", err)
+	}
+	tombstones := map[message.Sender][]feed.Tombstone{"s00/a": {{Serial: message.Serial{Epoch: 1}}}}
+	for name, data := range map[string][]byte{
+		"a hole above the purge":  encodeRecord(9, "s00/a", 1),
+		"a position before From":  encodeRecord(5, "s00/a", 1),
+		"another site's sender":   encodeRecord(6, "s02/a", 1),
+		"sequence 0":              encodeRecord(6, "s00/a", 0),
+		"a tombstone, sequence 0": (&Reset{Key: key, Base: feed.Base{Tombstones: tombstones}}).Append(nil),
+		"too many facts":          Facts{Key: key, Facts: make([]receipt.Fact, maxBatchLength+1)}.Append(nil),
+	} {
+		if _, err := recoders[GetType(data)](data); err == nil {
+			t.Errorf("a message with %s was accepted", name)
+		}
+	}
+}
+
 func FuzzMessages(f *testing.F) {
 	for _, encoded := range listExamples() {
 		f.Add(encoded.data)
