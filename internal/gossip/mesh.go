@@ -91,7 +91,7 @@ func (m *gatewayMesh) handleStatus(_ monotonic.Time, from *link.Link, status wir
 	monitor, served := m.monitors[monitorKey{from, status.Site}], m.gossip.findView(status.Site)
 	if monitor != nil && served != nil {
 		monitor.HandleStatus(status.Status)
-		served.currentAt = max(served.currentAt, monitor.PeerCurrentAt())
+		served.reportedAt = max(served.reportedAt, monitor.PeerCurrentAt())
 	}
 }
 

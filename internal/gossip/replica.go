@@ -20,6 +20,8 @@ type replica struct {
 	feed *feed.Feed
 	// loadAt is the position from which the copy is complete enough to serve devices.
 	loadAt feed.Position
+	// dropped is the upstream's head when its records last did not continue the copy. It assumes that this relay has them.
+	dropped wire.Watermark
 
 	// upstream pushes the records and receives the receipts.
 	upstream                    router.Leader
@@ -41,6 +43,11 @@ func getWatermark(source *feed.Feed) wire.Watermark {
 }
 
 func (r *replica) isLoading() bool { return r.feed.Head() < r.loadAt }
+
+// isComplete reports whether the copy is loaded, and has every record that the upstream has sent.
+func (r *replica) isComplete() bool {
+	return r.view.server.IsLoaded(r.key.Origin) && !r.dropped.After(getWatermark(r.feed))
+}
 
 func (g *Gossip) setUpstream(now monotonic.Time, changed *replica, upstream router.Leader) {
 	previous := changed.upstream
@@ -108,6 +115,7 @@ type witnessCall struct {
 }
 
 func (g *Gossip) loadIfComplete(now monotonic.Time, copied *replica) {
+	copied.view.progressAt = now
 	if !copied.isLoading() {
 		copied.view.server.Load(now, copied.key.Origin, copied.feed)
 	}
@@ -122,7 +130,9 @@ func (g *Gossip) handleRecords(now monotonic.Time, from *link.Link, records *wir
 	isContiguous := records.From.Epoch == current.Base.Epoch && records.From.Head <= current.Head() &&
 		records.PurgedThrough <= max(current.Head(), current.Base.PurgedThrough)
 	if !isContiguous || current.Base.Epoch == 0 {
-		extended.needsSubscribe = extended.needsSubscribe || from == extended.upstream.Link && records.From.Epoch >= current.Base.Epoch
+		if from == extended.upstream.Link && records.From.Epoch >= current.Base.Epoch {
+			extended.dropped, extended.needsSubscribe = wire.Watermark{Epoch: records.From.Epoch, Head: records.Head}, true
+		}
 		return nil
 	}
 	for _, pushed := range records.Records {

@@ -125,6 +125,9 @@ func (g *Gossip) produceRecords(receiver *peer) bool {
 
 func (g *Gossip) sendReset(restarted *subscription, source *feed.Feed) {
 	reset := wire.Reset{Key: restarted.key, Head: source.Head(), Base: source.Base}
+	if copied := g.findReplica(restarted.key); copied != nil {
+		reset.Head = max(reset.Head, copied.loadAt)
+	}
 	restarted.peer.link.Send(feedClass, reset.Append(nil))
 	restarted.sent = wire.Watermark{Epoch: source.Base.Epoch}
 	restarted.snapshot, restarted.snapshotPurged = slices.Clone(source.GetRecordsAfter(0)), source.Base.PurgedThrough

@@ -80,7 +80,7 @@ func (t *relayTree) chooseUpstream(monotonic.Time, wire.FeedKey) router.Leader {
 func (t *relayTree) handleStatus(now monotonic.Time, from *link.Link, status wire.FeedStatus) {
 	if own := t.gossip.views[0]; status.Site == own.site {
 		t.selector.HandleStatus(now, from, status.Status)
-		own.currentAt = t.selector.CurrentAt()
+		own.reportedAt = t.selector.CurrentAt()
 	}
 }
 

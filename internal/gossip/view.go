@@ -14,10 +14,10 @@ import (
 )
 
 const (
-	// A new view reports itself current only after the feeds of other sites have
-	// had minWarmUp to arrive. An incomplete one delays that by at most maxWarmUp.
-	minWarmUp = time.Second
-	maxWarmUp = 5 * time.Second
+	// A new view reports itself current only after minWarmUp, and once it has the feed of every
+	// site. It counts the remaining sites as unreachable when no feed has made progress for loadTimeout.
+	minWarmUp   = time.Second
+	loadTimeout = 5 * time.Second
 	// viewIdleTimeout is how long the view of another site outlives its last device.
 	viewIdleTimeout = 10 * time.Second
 )
@@ -34,8 +34,11 @@ type view struct {
 	createdAt, releasedAt monotonic.Time
 	userCount             int
 	isWarm                bool
-	// currentAt is when the feed from the site's own ledger was last known to be complete.
-	currentAt monotonic.Time
+	// progressAt is when a feed that was not yet loaded last grew.
+	progressAt monotonic.Time
+	// reportedAt is when the site's own ledger had committed nothing that the neighbors have not sent.
+	// currentAt is the last such time whose records this relay has.
+	reportedAt, currentAt monotonic.Time
 }
 
 // AcquireServer returns the server for the devices of site, which is kept until ReleaseServer.
@@ -119,12 +122,17 @@ func (g *Gossip) updateUpstreams(now monotonic.Time) {
 
 func (g *Gossip) updateCurrentAt(now monotonic.Time, served *view) {
 	if replica := g.config.Router.FindReplica(served.site); replica != nil && replica.IsLeader() {
-		served.currentAt = max(served.currentAt, replica.CurrentAt())
+		served.reportedAt = max(served.reportedAt, replica.CurrentAt())
 	}
-	if age := now.Sub(served.createdAt); !served.isWarm && age >= minWarmUp {
-		served.isWarm = age >= maxWarmUp || !slices.ContainsFunc(served.replicaList, (*replica).isLoading)
+	if own := served.replicas[served.site]; own == nil || !own.isComplete() {
+		return
 	}
-	if served.isWarm && served.server.IsLoaded(served.site) {
+	served.currentAt = max(served.currentAt, served.reportedAt)
+	if !served.isWarm && served.currentAt != 0 && now.Sub(served.createdAt) >= minWarmUp {
+		lacksFeed := slices.ContainsFunc(served.replicaList, func(other *replica) bool { return !other.isComplete() })
+		served.isWarm = !lacksFeed || now.Sub(served.progressAt) >= loadTimeout
+	}
+	if served.isWarm {
 		served.server.SetCurrentAt(served.currentAt)
 	}
 }
@@ -139,7 +147,7 @@ func (g *Gossip) GetRelayAge(now monotonic.Time, site string) time.Duration {
 
 // computeRelayAge reports a relay that cannot store payloads as stale, so that its devices and subscribers move away.
 func (g *Gossip) computeRelayAge(now, currentAt monotonic.Time) time.Duration {
-	if g.config.Payloads.Store().Err() != nil {
+	if !g.config.Payloads.Store().CanWrite(0) {
 		return wire.UnknownAge
 	}
 	return wire.ComputeAge(now, currentAt)

@@ -143,3 +143,23 @@ func TestRelayThatResumesAfterThePurgeSpreadsNothing(t *testing.T) {
 	next := f.requireConfirmedWithin(time.Second, ledger.Publish{To: "site=s00"})
 	f.requireLog(formatIDs(first, id, next), f.listNodes("")...)
 }
+
+func TestRestartedRelaysWaitForTheFeedOfASlowSite(t *testing.T) {
+	t.Parallel()
+	const wanDelay = 3 * time.Second
+	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, relay: 1, robot: 3}", "{gateway: 3}"}, manualApplications: []string{robot1}})
+	f.waitUntilComplete(settleTimeout, f.publish(ledger.Publish{Sender: "s01/orders"}))
+	f.cutPaths(f.listNodes("s00"), f.listNodes("s01"))
+	f.inject(scenario.ActionWipe, robot1)()
+	f.cutPower(f.listNodes("s00")...)()
+	startedAt := f.Now()
+	f.waitUntil(2*settleTimeout, "the robot is ready", func() bool {
+		if f.Now()-startedAt > wanDelay {
+			f.SetFilter(nil)
+		}
+		return f.GetHealth(robot1).Ready
+	})
+	if count := len(f.listDurableMessages(robot1)); count != 1 {
+		t.Errorf("the robot is ready after %v with %d of 1 retained safety messages", f.Now()-startedAt, count)
+	}
+}
