@@ -71,7 +71,7 @@ func openRelayRole(now monotonic.Time, engine *Engine) (*relayRole, error) {
 	}
 	role.gossip = gossip.New(now, gossip.Config{
 		Self: self, Pool: pool, Directory: role.directory, Router: role.router, Payloads: role.payloads, Random: config.Random,
-		Fallbacks: config.Relays,
+		Fallbacks: config.Relays, MaxRemoteFeedBytes: config.Limits.WithDefaults().MaxMessageMemoryBytes,
 	})
 	role.devices = newDeviceLinks(role.gossip, role.directory)
 	role.loopback = newLoopback(engine, role.gossip.OwnServer())

@@ -35,6 +35,8 @@ type Config struct {
 	Random    *rand.ChaCha8
 	// Fallbacks has the gateways of other sites to which a relay falls back, until a gateway of its site sends a newer list.
 	Fallbacks []wire.RelayAddress
+	// MaxRemoteFeedBytes bounds the memory of the messages that other sites address to this one. It must not be 0.
+	MaxRemoteFeedBytes uint64
 }
 
 // Gossip is one relay's part in dissemination.
@@ -222,6 +224,7 @@ func (g *Gossip) Tick(now monotonic.Time) {
 	if g.reportTimer.IsDue(now, time.Second) {
 		g.needsUpstreams = true
 		g.closeIdleViews(now)
+		g.reportFeedLoads(now)
 		for _, served := range g.views {
 			presence := served.server.GetPresence()
 			presence.Relay = g.config.Self.Name

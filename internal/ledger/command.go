@@ -26,6 +26,8 @@ type command struct {
 	PurgeBefore lowerTime `cbor:"8,keyasint,omitempty"`
 	// LostEpoch is an epoch of which the history lacks entries.
 	LostEpoch message.Epoch `cbor:"9,keyasint,omitempty"`
+	// FullSites accompanies a publish, and names the sites that it must not target.
+	FullSites []string `cbor:"10,keyasint,omitempty"`
 	// Decision is a result of a clearance, for the audit log.
 	Decision *audit.Event `cbor:"20,keyasint,omitempty"`
 	// RecoveryCaller accompanies the Epoch that follows a forced recovery.
@@ -84,7 +86,7 @@ func (s *state) applyCommand(c *command) (outcome result) {
 	case c.LostEpoch != 0:
 		s.applyLostEpoch(c.LostEpoch)
 	case c.Request != nil:
-		outcome = s.applyRequestOnce(c.Request, c.Capacity)
+		outcome = s.applyRequestOnce(c.Request, c.Capacity, c.FullSites)
 	}
 	for _, batch := range c.Facts {
 		s.applyFacts(batch)
@@ -96,7 +98,7 @@ func (s *state) applyCommand(c *command) (outcome result) {
 
 // applyRequestOnce repeats the first result for a request that is issued again.
 // An accepted publish and a registration deduplicate themselves.
-func (s *state) applyRequestOnce(request *Request, limit capacity) result {
+func (s *state) applyRequestOnce(request *Request, limit capacity, fullSites []string) result {
 	if request.Register != nil {
 		return s.register(request.Register)
 	}
@@ -107,7 +109,7 @@ func (s *state) applyRequestOnce(request *Request, limit capacity) result {
 	}
 	switch {
 	case request.Publish != nil:
-		outcome = s.publish(request, limit)
+		outcome = s.publish(request, limit, fullSites)
 	case request.Expire != nil:
 		s.recordExpiry(request)
 		outcome = s.expireNow(request.Expire.ID)

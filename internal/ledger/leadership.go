@@ -44,6 +44,8 @@ type leadership struct {
 	facts     factQueue
 	watches   messageWatches
 	clearance clearanceWatches
+	// feedLoads is by target site.
+	feedLoads map[string]feedLoad
 }
 
 type proposal struct {
@@ -56,7 +58,7 @@ func (r *Replica) getWallTime() wallTime { return wallTime(r.config.WallTime().U
 
 func (r *Replica) takeOver(now monotonic.Time) {
 	r.clock.takeOver(now, r.config.Random.Uint64()|1, &r.state.Stamp)
-	r.leadership = &leadership{startedAt: now}
+	r.leadership = &leadership{startedAt: now, feedLoads: map[string]feedLoad{}}
 }
 
 func (r *Replica) stepDown() {

@@ -54,7 +54,7 @@ func computeFingerprint(request *Publish) uint64 {
 	return binary.LittleEndian.Uint64(digest[:])
 }
 
-func (s *state) publish(envelope *Request, limit capacity) result {
+func (s *state) publish(envelope *Request, limit capacity, fullSites []string) result {
 	request := envelope.Publish
 	key, fingerprint := computeKey(envelope), computeFingerprint(request)
 	if known := s.keys[key]; known != nil {
@@ -72,7 +72,8 @@ func (s *state) publish(envelope *Request, limit capacity) result {
 	for _, inSite := range targets {
 		requiredCount += inSite.Required.Len()
 	}
-	if err := cmp.Or(checkTargets(request, len(targets), requiredCount), s.checkIfLatest(request), s.checkCapacity(request, limit)); err != nil {
+	if err := cmp.Or(checkTargets(request, len(targets), requiredCount), s.checkIfLatest(request),
+		s.checkCapacity(request, limit), s.checkFullSites(request, targets, fullSites)); err != nil {
 		return result{err: err}
 	}
 	e := &entry{

@@ -95,6 +95,7 @@ func (r *Replica) submitMutation(now monotonic.Time, request *Request, c *call) 
 	switch {
 	case prepared.Publish != nil:
 		proposed.Capacity = r.config.Limits.getCapacity(prepared.Publish.Priority)
+		proposed.FullSites = r.listFullSites(now, prepared.Publish.Priority)
 		_, err = r.state.parseSelection(prepared.Publish.To, prepared.Publish.Require)
 	case prepared.Register != nil:
 		registration := *prepared.Register

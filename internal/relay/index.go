@@ -18,6 +18,26 @@ import (
 type origin struct {
 	key  wire.FeedKey
 	feed *feed.Feed
+	// memoryBytes sums estimateMemory over the messages of the feed.
+	memoryBytes uint64
+}
+
+// estimateMemory approximates the bytes that a message takes in the feed, the index and the payload store.
+func estimateMemory(header *message.Header) uint64 {
+	const messageBytes, attributeBytes, payloadDivisor = 700, 32, 512
+	total := messageBytes + int(header.Size)/payloadDivisor
+	for _, attribute := range header.Attributes {
+		total += attributeBytes + len(attribute.Key) + len(attribute.Value)
+	}
+	return uint64(total)
+}
+
+// GetMemoryBytes estimates the memory that the messages from originSite take.
+func (s *Server) GetMemoryBytes(originSite string) uint64 {
+	if loaded := s.origins[originSite]; loaded != nil {
+		return loaded.memoryBytes
+	}
+	return 0
 }
 
 // stream is the messages of one sender that target the site and are not purged.
@@ -158,6 +178,7 @@ func (s *Server) addEntry(record *feed.Record) (*stream, *entry) {
 	extended := s.getStream(header.ID.Sender)
 	extended.entries = append(extended.entries, added)
 	extended.targeted.AddAll(record.Targets)
+	extended.origin.memoryBytes += estimateMemory(header)
 	return extended, added
 }
 
@@ -215,6 +236,7 @@ func (s *Server) purge(purged []*feed.Record) {
 	for _, record := range purged {
 		if record.Kind == feed.Publish {
 			shortened := s.streams[record.Header.ID.Sender]
+			shortened.origin.memoryBytes -= estimateMemory(record.Header)
 			if serials[shortened] == nil {
 				serials[shortened] = map[message.Serial]bool{}
 			}

@@ -174,6 +174,13 @@ func (r *Router) handleGatewayMessage(now monotonic.Time, sender *peer, data []b
 			r.needsRoutes = true
 			return nil
 		})
+	case wire.TypeFeedLoad:
+		return wire.Handle(data, wire.ReadFeedLoad, func(load wire.FeedLoad) error {
+			if replica := r.FindReplica(load.Key.Origin); replica != nil {
+				replica.ObserveFeedLoad(now, load.Key.Site, int(load.Percent))
+			}
+			return nil
+		})
 	case wire.TypeStage:
 		return wire.Handle(data, wire.ReadStage, func(request wire.Stage) error {
 			r.startStage(now, request, sender.link, sender.link)

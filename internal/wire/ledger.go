@@ -16,6 +16,7 @@ const (
 	TypeStage
 	TypeStaged
 	TypePresence
+	TypeFeedLoad
 )
 
 // Leadership tells a neighbor whether the sender leads the ledger of Site.
@@ -100,4 +101,20 @@ func ReadPresence(reader *codec.Reader) Presence {
 		StorageFailed: memberset.Read(reader),
 		Transferring:  memberset.Read(reader),
 	}
+}
+
+// FeedLoad tells the leader of Key.Origin how much of their memory for its feed the relays of Key.Site use.
+type FeedLoad struct {
+	Key     FeedKey
+	Percent uint32
+}
+
+// Append appends the message.
+func (l FeedLoad) Append(buffer []byte) []byte {
+	return codec.AppendUint(l.Key.AppendAs(buffer, TypeFeedLoad), l.Percent)
+}
+
+// ReadFeedLoad parses a FeedLoad.
+func ReadFeedLoad(reader *codec.Reader) FeedLoad {
+	return FeedLoad{Key: ReadFeedKey(reader), Percent: reader.Uint32()}
 }

@@ -69,6 +69,7 @@ func listExamples() []example {
 		{"Call", append(Envelope{Site: "s00", Call: 9}.AppendPrefix(nil, TypeCall), 0xa0)},
 		{"Stage", Stage{Site: "s00", Digest: header.Digest, Size: 1 << 22, Priority: message.Bulk}.AppendAs(nil, TypeStage)},
 		{"Presence", (&Presence{Site: "s00", Relay: "g0", Connected: members, Transferring: memberset.Of(4)}).Append(nil)},
+		{"FeedLoad", FeedLoad{Key: key, Percent: 95}.Append(nil)},
 		{"RosterVersions", RosterVersions{{Site: "s00", Version: 2}}.AppendAs(nil, TypeRosterVersions)},
 	}
 }
@@ -108,6 +109,7 @@ var recoders = map[Type]func([]byte) ([]byte, error){
 	TypeCall:        newRecoder(ReadEnvelope, func(e *Envelope, buffer []byte) []byte { return append(e.AppendPrefix(buffer, TypeCall), e.Body...) }),
 	TypeStage:       newRecoder(ReadStage, func(s *Stage, buffer []byte) []byte { return s.AppendAs(buffer, TypeStage) }),
 	TypePresence:    newRecoder(ReadPresence, (*Presence).Append),
+	TypeFeedLoad:    newRecoder(ReadFeedLoad, (*FeedLoad).Append),
 	TypeRosterVersions: newRecoder(ReadRosterVersions,
 		func(v *RosterVersions, buffer []byte) []byte { return v.AppendAs(buffer, TypeRosterVersions) }),
 }

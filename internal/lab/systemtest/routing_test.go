@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/engine"
+	"github.com/kernwick/kernwick/internal/fleet"
 	"github.com/kernwick/kernwick/internal/lab/scenario"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/message"
@@ -162,4 +164,33 @@ func TestRestartedRelaysWaitForTheFeedOfASlowSite(t *testing.T) {
 	if count := len(f.listDurableMessages(robot1)); count != 1 {
 		t.Errorf("the robot is ready after %v with %d of 1 retained safety messages", f.Now()-startedAt, count)
 	}
+}
+
+func TestFullSiteRefusesTheBusyOriginOnly(t *testing.T) {
+	t.Parallel()
+	// Half of the memory holds 100 messages of 702 bytes.
+	configure := func(config *engine.Config, _ *fleet.Authority) {
+		if config.Credentials.Certificate.Site == "s00" {
+			config.Limits.MaxMessageMemoryBytes = 2 * 100 * 702
+		}
+	}
+	f := startFleet(t, fleetOptions{
+		sites: []string{defaultSite, "{gateway: 3}", "{gateway: 3}"}, limits: ledger.Limits{History: time.Second}, configure: configure,
+	})
+	const reportDelay = 1500 * time.Millisecond
+	safety := ledger.Publish{Sender: "s01/orders", Retention: 20 * time.Second}
+	normal, keyed := safety, safety
+	normal.Priority, keyed.IdempotencyKey, keyed.Payload = message.Normal, "key", []byte("close")
+	f.publish(keyed)
+	f.publishMany(94, normal)
+	f.Run(reportDelay)
+	f.requirePublishError(normal, ledger.NoCapacity)
+	f.publishMany(10, safety)
+	f.Run(reportDelay)
+	f.requirePublishError(safety, ledger.NoCapacity)
+	for _, accepted := range []ledger.Publish{keyed, {Sender: "s01/orders", To: "site=s02"}, {Sender: "s02/orders"}, {}} {
+		f.publish(accepted)
+	}
+	f.Run(30 * time.Second)
+	f.requireConfirmedWithin(time.Second, normal)
 }

@@ -1,0 +1,46 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/monotonic"
+)
+
+// feedLoad is a target site's last report of how much of their memory for this ledger's feed its relays use.
+type feedLoad struct {
+	percent    int
+	reportedAt monotonic.Time
+}
+
+// ObserveFeedLoad records a report of site. It lapses unless it is repeated, so a site that is cut off blocks no publish.
+func (r *Replica) ObserveFeedLoad(now monotonic.Time, site string, percent int) {
+	if r.leadership != nil && r.state.findSite(site) != nil {
+		r.leadership.feedLoads[site] = feedLoad{percent: percent, reportedAt: now}
+	}
+}
+
+// listFullSites returns, in order, the sites that have no room for a message of priority.
+func (r *Replica) listFullSites(now monotonic.Time, priority message.Priority) (sites []string) {
+	maxPercent := 100
+	if priority != message.Safety {
+		maxPercent -= r.config.Limits.SafetyReservePercent
+	}
+	for site, load := range r.leadership.feedLoads {
+		if load.percent >= maxPercent && isRecent(now, load.reportedAt) {
+			sites = append(sites, site)
+		}
+	}
+	slices.Sort(sites)
+	return sites
+}
+
+func (s *state) checkFullSites(request *Publish, targets []SiteTargets, fullSites []string) *Error {
+	for _, inSite := range targets {
+		if slices.Contains(fullSites, inSite.Site) {
+			return errorf(NoCapacity, "to", "the relays of site %s have no memory for more %s messages from site %s; shorten retention, or raise max_message_memory there",
+				inSite.Site, request.Priority, s.siteName)
+		}
+	}
+	return nil
+}
