@@ -73,6 +73,7 @@ type Budget struct {
 	// heldRate sums heldRate likewise, and rateLimit bounds it.
 	heldRate, rateLimit int64
 	accounts            []*Account
+	usage               usage
 
 	startupEndsAt   monotonic.Time
 	isStarting      bool
@@ -163,6 +164,9 @@ func (b *Budget) Advance(now monotonic.Time) monotonic.Time {
 	if b.isStarting && now >= b.startupEndsAt {
 		b.isStarting, b.isDirty = false, true
 	}
+	if b.usage.busyUntil != 0 && now >= b.usage.busyUntil {
+		b.usage.busyUntil, b.isDirty = 0, true
+	}
 	if b.isDirty && now >= b.nextRebalanceAt {
 		b.isDirty = false
 		b.nextRebalanceAt = now.Add(time.Duration(len(b.accounts)) * rebalanceIntervalPerAccount)
@@ -181,6 +185,8 @@ func (b *Budget) GetDeadline() monotonic.Time {
 		return b.nextRebalanceAt
 	case b.isStarting:
 		return b.startupEndsAt
+	case b.usage.busyUntil != 0:
+		return b.usage.busyUntil
 	}
 	return monotonic.Never
 }

@@ -113,8 +113,36 @@ func checkGrant(t *testing.T, name string, s *sender, window, rate int64) {
 	}
 }
 
+// The shares of a robot with a standby.
+const minWindow, steadyWindow, largeWindow, minRate, largeRate = 3584, 22080, 43520, 9765, 1_227_735
+
+func TestLeafKeepsAWindowForTheSuccessorOfASilentPrimary(t *testing.T) {
+	budget, now := NewLeafBudget(testStart, 64<<10, testRate), testStart.Add(ReclaimDelay)
+	first, second := openSender(budget, RelayWeight), openSender(budget, RelayWeight)
+	budget.SetPreferred(first.account, true)
+	settle(budget, now, first, second)
+	budget.RecordData(now, first.account, busyWindowCount*steadyWindow, 30*time.Millisecond)
+	settle(budget, now.Add(busyHold/2), first, second)
+	checkGrant(t, "the busy primary", first, largeWindow, largeRate)
+	if deadline := budget.GetDeadline(); deadline != now.Add(busyHold) {
+		t.Errorf("the deadline is %v after the last data, expected %v", deadline.Sub(now), busyHold)
+	}
+
+	// A quarter of a window per round trip is no reason for the large window.
+	for range 100 {
+		now = now.Add(30 * time.Millisecond)
+		budget.RecordData(now, first.account, steadyWindow/4, 30*time.Millisecond)
+	}
+	settle(budget, now, first, second)
+	checkGrant(t, "the primary after the transfer", first, steadyWindow, largeRate)
+
+	budget.SetPreferred(first.account, false)
+	budget.SetPreferred(second.account, true)
+	settle(budget, now.Add(time.Second), second)
+	checkGrant(t, "the new primary while the old one is silent", second, steadyWindow, largeRate)
+}
+
 func TestLeafMovesTheRateAtOnceAndTheWindowOnConfirmation(t *testing.T) {
-	const minWindow, largeWindow, minRate, largeRate = 3584, 43520, 9765, 1_227_735
 	budget := NewLeafBudget(testStart, 64<<10, testRate)
 	first, second := openSender(budget, RelayWeight), openSender(budget, RelayWeight)
 	budget.SetPreferred(first.account, true)
@@ -123,7 +151,13 @@ func TestLeafMovesTheRateAtOnceAndTheWindowOnConfirmation(t *testing.T) {
 
 	now := testStart.Add(ReclaimDelay)
 	settle(budget, now, first, second)
-	checkGrant(t, "the primary", first, largeWindow, largeRate)
+	checkGrant(t, "the idle primary", first, steadyWindow, largeRate)
+	markBusy := func(at monotonic.Time, s *sender) {
+		budget.RecordData(at, s.account, busyWindowCount*steadyWindow, time.Second)
+	}
+	markBusy(now.Add(time.Second/4), first)
+	settle(budget, now.Add(time.Second/4), first, second)
+	checkGrant(t, "the busy primary", first, largeWindow, largeRate)
 
 	budget.SetPreferred(first.account, false)
 	budget.SetPreferred(second.account, true)

@@ -12,7 +12,8 @@ const (
 	keepaliveBytesPerSecond = 512
 )
 
-// leafPolicy gives each link a minimum and the preferred link the rest. The rate
+// leafPolicy gives each link a minimum and the preferred link the rest of the rate. That
+// link gets the rest of the buffer only while it uses its steady window. The rate
 // moves without a confirmation: a sender that has not seen its new grant gets no
 // acknowledgement either, so it can send at most its window more.
 type leafPolicy struct {
@@ -53,6 +54,8 @@ func (p *leafPolicy) prepare(budget *Budget) {
 	p.preferredRate = p.minRate + max(p.poolRate-accountCount*p.minRate, 0)/preferredCount
 	if budget.isStarting {
 		p.extraWindow = p.minWindow / preferredCount
+	} else if budget.usage.busyUntil == 0 {
+		p.extraWindow = min(p.extraWindow, budget.getSteadyWindow()-p.minWindow)
 	}
 }
 

@@ -54,6 +54,8 @@ type Request struct {
 	// FeedWitness is answered with an empty Response.
 	FeedWitness *FeedWitness `cbor:"24,keyasint,omitempty"`
 
+	// Ping is answered with an empty Response.
+	Ping *Ping `cbor:"25,keyasint,omitempty"`
 	// Resolve is answered with Resolved.
 	Resolve *Resolve `cbor:"16,keyasint,omitempty"`
 	// Status is answered with Status.
@@ -71,7 +73,7 @@ type Request struct {
 	// Health is answered with Health.
 	Health *HealthQuery `cbor:"23,keyasint,omitempty"`
 	// Audit is answered with Audit.
-	Audit *AuditQuery `cbor:"30,keyasint,omitempty"`
+	Audit *AuditQuery `cbor:"25,keyasint,omitempty"`
 }
 
 // IfLatestNone is the Publish.IfLatest that requires a subject without a message.
@@ -287,3 +289,6 @@ type HealthQuery struct {
 	// IncludeMessages asks for Health.Messages.
 	IncludeMessages bool `cbor:",omitempty"`
 }
+
+// Ping asks the leader for an immediate answer, which measures the delay of its replies.
+type Ping struct{}

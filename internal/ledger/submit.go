@@ -51,6 +51,8 @@ func (r *Replica) Submit(now monotonic.Time, request *Request, respond func(*Res
 		r.readAuditLog(request.Audit, c)
 	case !r.IsLeader():
 		c.fail(r.newNotLeaderError())
+	case request.Ping != nil:
+		c.send(&Response{})
 	case request.Members != nil && request.Members.PresenceOnly:
 		r.answerQuery(now, now, request, c)
 	case request.FeedWitness != nil:

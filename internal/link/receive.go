@@ -136,6 +136,7 @@ func (l *Link) handleCreditFrames(now monotonic.Time, packet *frame.Packet) {
 }
 
 func (l *Link) handleData(now monotonic.Time, packet *frame.Packet) error {
+	l.endpoint.budget.RecordData(now, l.account, len(packet.Data), l.RTT())
 	switch {
 	case l.state != stateEstablished:
 	case packet.Kinds.Has(frame.Chunk):

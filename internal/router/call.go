@@ -34,7 +34,7 @@ func (c *call) isStream() bool {
 
 // Call sends request to the leader of site until it is answered or cancelled.
 // The responses never have the code NotLeader. A stream of states ends with
-// Unavailable when no leader is reachable.
+// Unavailable when no leader is reachable, or when its replies lag by probeTimeout.
 func (r *Router) Call(now monotonic.Time, site string, request *ledger.Request, respond func(*ledger.Response)) (cancel func()) {
 	r.now = now
 	if r.config.Directory.Get(site) == nil {
@@ -60,6 +60,9 @@ func (r *Router) Call(now monotonic.Time, site string, request *ledger.Request, 
 		return fail(respond, ledger.Unavailable, "", fmt.Sprintf("gateway %s cannot store the payload: %v", r.config.Self.Name, err))
 	}
 	started.route.calls[started.id] = started
+	if started.isStream() {
+		started.route.streamCount++
+	}
 	if started.route.leader != (Leader{}) {
 		r.dispatch(now, started)
 	}
@@ -99,6 +102,9 @@ func (r *Router) finish(ended *call) bool {
 		return false
 	}
 	delete(ended.route.calls, ended.id)
+	if ended.isStream() {
+		ended.route.streamCount--
+	}
 	delete(r.outgoing, ended.attempt)
 	ended.attempt = 0
 	if ended.blob != nil {

@@ -40,6 +40,9 @@ type route struct {
 	changedAt monotonic.Time
 	// calls has the unanswered calls by their first attempt ID.
 	calls map[uint64]*call
+	// streamCount counts the calls that are streams.
+	streamCount int
+	probe       probe
 	// needsDispatch is set when a call was turned away or the leader changed.
 	needsDispatch bool
 }
@@ -118,7 +121,7 @@ func (r *Router) tickRoutes(now monotonic.Time) {
 		if existing.needsDispatch {
 			r.dispatchCalls(now, existing)
 		}
-		if existing.leader == (Leader{}) && now.Sub(existing.changedAt) > streamTimeout {
+		if r.tickProbe(now, existing) || existing.leader == (Leader{}) && now.Sub(existing.changedAt) > streamTimeout {
 			r.interruptStreams(existing)
 		}
 	}
@@ -132,12 +135,12 @@ func (r *Router) tickRoutes(now monotonic.Time) {
 	})
 }
 
-func (r *Router) interruptStreams(leaderless *route) {
-	for _, id := range slices.Sorted(maps.Keys(leaderless.calls)) {
-		if stream := leaderless.calls[id]; stream != nil && stream.isStream() {
+func (r *Router) interruptStreams(silent *route) {
+	for _, id := range slices.Sorted(maps.Keys(silent.calls)) {
+		if stream := silent.calls[id]; stream != nil && stream.isStream() {
 			r.finish(stream)
 			stream.abort()
-			fail(stream.respond, ledger.Unavailable, "", r.config.Self.Name+" cannot reach a leader of the ledger of site "+leaderless.site)
+			fail(stream.respond, ledger.Unavailable, "", r.config.Self.Name+" cannot reach a leader of the ledger of site "+silent.site)
 		}
 	}
 }

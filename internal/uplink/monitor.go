@@ -10,6 +10,8 @@ import (
 const (
 	// staleMargin is how far a relay's age may exceed its usual age.
 	staleMargin = 500 * time.Millisecond
+	// overtakeMargin spans four polls of a search, so that packet loss alone rarely causes a failover.
+	overtakeMargin = 450 * time.Millisecond
 	// maxUsualAge bounds the usual age, so that a relay that was always far behind is stale too.
 	maxUsualAge = 2 * time.Second
 )
@@ -73,4 +75,15 @@ func (m *Monitor) PeerCurrentAt() monotonic.Time { return m.peerCurrentAt }
 func (m *Monitor) IsFresh(now monotonic.Time) bool {
 	isLate := m.unansweredSince != 0 && now.Sub(m.unansweredSince) > staleMargin
 	return m.answeredPollAt != 0 && !isLate && m.age <= m.usualAge+staleMargin
+}
+
+// isOverdue reports whether a poll has been unanswered for longer than a working relay needs.
+func (m *Monitor) isOverdue(now monotonic.Time) bool {
+	return m.unansweredSince != 0 && now.Sub(m.unansweredSince) > staleMargin/2
+}
+
+// isOvertakenBy reports whether other has answered a poll that is much later than one that is unanswered here.
+// A congested radio delays both relays, and an election delays neither, so this needs no further hold.
+func (m *Monitor) isOvertakenBy(other *Monitor) bool {
+	return m.unansweredSince != 0 && other.answeredPollAt.Sub(m.unansweredSince) >= overtakeMargin
 }

@@ -109,11 +109,15 @@ func (s *Selector) HandleStatus(now monotonic.Time, relay *link.Link, status wir
 			wasFresh := dialed.monitor.IsFresh(now)
 			dialed.monitor.HandleStatus(status)
 			s.currentAt = max(s.currentAt, dialed.monitor.PeerCurrentAt())
-			if dialed.monitor.IsFresh(now) != wasFresh {
+			if dialed.monitor.IsFresh(now) != wasFresh || s.isPrimaryOvertakenBy(dialed) {
 				s.deadline = 0
 			}
 		}
 	}
+}
+
+func (s *Selector) isPrimaryOvertakenBy(other *candidate) bool {
+	return s.primary != nil && other != s.primary && s.primary.monitor.isOvertakenBy(&other.monitor)
 }
 
 // PollEarly brings a poll forward if it is due soon. Calling it when a datagram
@@ -164,7 +168,7 @@ func (s *Selector) choosePrimary(now monotonic.Time) *candidate {
 	}
 	isPrimaryLost := s.primary == nil || !s.primary.isUsable()
 	switch {
-	case fresh != nil && (isPrimaryLost || shouldFailOver || shouldReturn):
+	case fresh != nil && (isPrimaryLost || shouldFailOver || shouldReturn || s.isPrimaryOvertakenBy(fresh)):
 		return fresh
 	case usable != nil && isPrimaryLost:
 		return usable
@@ -192,7 +196,7 @@ func (s *Selector) setPrimary(now monotonic.Time, next *candidate) {
 // sendPolls polls every relay that is due within a quarter of an interval, so that polls share wake-ups.
 func (s *Selector) sendPolls(now monotonic.Time) {
 	// Fast polls end when the search has lasted long enough to suggest that the ledger is down.
-	isSearching := s.primary != nil && !s.primary.isFresh(now) && s.rotationTimeout == minRotationTimeout
+	isSearching := s.primary != nil && (!s.primary.isFresh(now) || s.primary.monitor.isOverdue(now)) && s.rotationTimeout == minRotationTimeout
 	for _, dialed := range s.dialed {
 		if dialed.link == nil {
 			continue

@@ -146,6 +146,11 @@ func TestWrongHandoffsAreFound(t *testing.T) {
 		{"last gap notice is missing", RuleSilentlySkipped, func(f *fixture) { f.expireLast(); f.logs[robotC] = f.logs[robotC][:2] }},
 		{"gap notice too wide", RuleWrongGap, func(f *fixture) { f.expireLast(); f.logs[robotC][2] = newGap(3, 4) }},
 		{"gap notice for another zone", RuleWrongGap, func(f *fixture) { f.logs[robotB] = []Handoff{newGap(1, 1)} }},
+		{"first gap notice starts in another zone", RuleWrongGap, func(f *fixture) {
+			f.Moves = []Move{{Interval{4500 * millisecond, 4510 * millisecond}, robotB, 0}}
+			f.expireLast()
+			f.logs[robotB] = []Handoff{newGap(1, 3)}
+		}},
 		{"gap notice with a wrong reason", RuleWrongGap, func(f *fixture) { f.expireLast(); f.logs[robotC][2].Reason = "version" }},
 	})
 }

@@ -79,7 +79,7 @@ func (d *DeviceCheck) CheckHandoff(handoff Handoff) {
 			d.report(RuleSilentlySkipped, "the application got %+v, but neither %s nor a gap notice for it", handoff, skipped.id)
 		}
 	}
-	isAdjacent := handoff.FirstSequence == cursor.sequence+1
+	isAdjacent := cursor.sequence > 0 && handoff.FirstSequence == cursor.sequence+1
 	cursor.sequence = handoff.LastSequence
 	covered := cursor.takeThrough(handoff.LastSequence)
 	attempted := d.checker.senders[sender].attempted
