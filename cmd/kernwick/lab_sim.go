@@ -54,6 +54,7 @@ Several runs use consecutive seeds and all cores. A single run prints what it dr
 	flags.register(command)
 	command.Flags().BoolVar(&flags.isRandom, "random", false, "draw the fleet, traffic and faults from the seed")
 	command.Flags().IntVar(&flags.runCount, "runs", 1, "with --random, the number of runs")
+	command.Flags().DurationVar(&flags.options.Tick, "tick", sim.DefaultTick, "resolution of virtual time; 1ms simulates a large fleet faster, and adds to its latencies")
 	command.Flags().StringVar(&flags.logLevel, "log", "", "print the nodes' logs from this `level` (debug, info, warn, error), with virtual times")
 	command.Flags().StringVar(&flags.logNodes, "log-nodes", "", "with --log, a regular `expression` that selects nodes by name")
 	return command
@@ -68,6 +69,8 @@ func (f *simFlags) validate(command *cobra.Command, arguments []string) (err err
 		return fmt.Errorf("--runs %d must be positive, and needs --random", f.runCount)
 	case f.runCount > 1 && f.reportPath+f.logLevel != "":
 		return fmt.Errorf("--report and --log are for one run, but --runs is %d", f.runCount)
+	case f.options.Tick < time.Microsecond || sim.MaxTick%f.options.Tick != 0 || f.isRandom && f.options.Tick != sim.DefaultTick:
+		return fmt.Errorf("--tick %v must be at least 1us and divide %v, and cannot be changed with --random", f.options.Tick, sim.MaxTick)
 	case f.logLevel == "":
 		return nil
 	}

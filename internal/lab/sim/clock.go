@@ -6,8 +6,11 @@ import (
 	"github.com/kernwick/kernwick/internal/monotonic"
 )
 
-// tick is the resolution of virtual time. Whatever reaches a node within one tick is one batch.
-const tick = 100 * time.Microsecond
+// The default and the largest Options.Tick.
+const (
+	DefaultTick = 100 * time.Microsecond
+	MaxTick     = 2 * time.Millisecond
+)
 
 // event is something that happens at a virtual time.
 type event interface{ fire() }
@@ -23,6 +26,8 @@ const wheelSize = 4096
 // clock orders events by tick, and within a tick by when they were scheduled. It is a
 // timing wheel: an event that is more than one turn away stays in its slot until its turn.
 type clock struct {
+	// tick is the resolution of virtual time. Whatever reaches a node within one tick is one batch.
+	tick  time.Duration
 	now   monotonic.Time
 	slots [wheelSize][]scheduledEvent
 	// spare is the storage of the last slot that ran.
@@ -36,12 +41,12 @@ type scheduledEvent struct {
 
 // roundUp returns the first tick after the present one that is not before at.
 func (c *clock) roundUp(at monotonic.Time) monotonic.Time {
-	const step = monotonic.Time(tick)
+	step := monotonic.Time(c.tick)
 	return max((at+step-1)/step*step, c.now+step)
 }
 
 func (c *clock) findSlot(at monotonic.Time) *[]scheduledEvent {
-	return &c.slots[at/monotonic.Time(tick)%wheelSize]
+	return &c.slots[at/monotonic.Time(c.tick)%wheelSize]
 }
 
 // schedule fires e at roundUp(at).
@@ -57,7 +62,7 @@ func (c *clock) scheduleAfter(delay time.Duration, run func()) {
 
 // runTick advances to the next tick and fires its events.
 func (c *clock) runTick() {
-	c.now = c.now.Add(tick)
+	c.now = c.now.Add(c.tick)
 	slot := c.findSlot(c.now)
 	if len(*slot) == 0 {
 		return

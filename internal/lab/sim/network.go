@@ -182,7 +182,7 @@ func (n *network) applyNoise(p *packet) bool {
 		return false
 	}
 	drawLateTime := func() monotonic.Time {
-		return min(p.At.Add(s.drawDuration(n.noise.MaxDelay)), max(p.At, p.OfferedAt.Add(datagram.MaxLifetime-2*tick)))
+		return min(p.At.Add(s.drawDuration(n.noise.MaxDelay)), max(p.At, p.OfferedAt.Add(datagram.MaxLifetime-2*s.tick)))
 	}
 	if s.random.Float64() < n.noise.Duplication {
 		duplicate := n.allocatePacket(p.data)

@@ -80,7 +80,7 @@ func (s *Script) GetWallTime() time.Time { return wallEpoch.Add(s.sim.now.Sub(bo
 
 // Run advances virtual time by duration.
 func (s *Script) Run(duration time.Duration) {
-	for range duration / tick {
+	for range duration / s.sim.tick {
 		s.sim.step()
 	}
 }

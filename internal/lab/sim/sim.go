@@ -3,6 +3,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -39,8 +40,11 @@ const (
 // wallEpoch is the wall clock at bootTime.
 var wallEpoch = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 
-// Options selects what a run logs and measures. They do not change its course.
+// Options selects what a run logs and measures. Only Tick changes its course.
 type Options struct {
+	// Tick is the resolution of virtual time, a divisor of MaxTick. Each hop and each job takes up to one more. The default is
+	// small, to keep latencies true. 1 ms is for tens of thousands of nodes, whose workers then wait less: see journal/scale.md.
+	Tick time.Duration
 	// Log receives the nodes' logs and the faults, with virtual times. Nil disables them.
 	Log      io.Writer
 	LogLevel slog.Level
@@ -99,6 +103,7 @@ func newSimulation(s *scenario.Scenario, options Options) (*simulation, error) {
 		scenario: s, options: options, source: rand.NewChaCha8(seed),
 		preferredPositions: map[int]int{},
 	}
+	sim.tick = cmp.Or(options.Tick, DefaultTick)
 	sim.now, sim.random, sim.logger = bootTime, rand.New(sim.source), sim.newLogger("lab")
 	sim.network = network{Network: emulator.NewNetwork(s), sim: sim, partitionCounts: make([]int, len(s.Sites)), cutCounts: map[[2]int]int{}}
 	if err := sim.createFleet(); err != nil {
@@ -178,7 +183,7 @@ func (s *simulation) runUntil(ctx context.Context, isDone func() bool) error {
 		if s.options.HandleProgress != nil {
 			s.options.HandleProgress(s.formatTime())
 		}
-		for range readinessInterval / tick {
+		for range readinessInterval / s.tick {
 			s.step()
 		}
 	}

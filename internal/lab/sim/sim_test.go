@@ -120,7 +120,8 @@ func TestRandomFaultsLeaveEachLedgerAMajority(t *testing.T) {
 }
 
 func TestClockFiresEventsInOrder(t *testing.T) {
-	virtual := &clock{now: bootTime}
+	const tick = DefaultTick
+	virtual := &clock{tick: tick, now: bootTime}
 	var fired []time.Duration
 	delays := []time.Duration{wheelSize*tick + tick, 0, 3 * wheelSize * tick, tick + 1, wheelSize * tick}
 	for _, delay := range delays {
