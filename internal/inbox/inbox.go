@@ -51,7 +51,7 @@ type Config struct {
 	// A large message counts once more for each 32 KiB, and safety messages may use
 	// a quarter more. The default grows with the advertised rate, from 16,384 to 524,288.
 	MaxBacklog int
-	// SegmentBytes is the size of the log's files. The default grows with the advertised rate, from 1 to 16 MiB.
+	// SegmentBytes is the size of the log's files. The default grows with the advertised rate, from 1 to 16 MiB, plus a random part of up to a half.
 	SegmentBytes int64
 }
 
@@ -108,7 +108,11 @@ func Open(now monotonic.Time, config Config) (*Inbox, error) {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	config.MaxBacklog = cmp.Or(config.MaxBacklog, config.scaleWithRate(256, minDefaultBacklog, maxDefaultBacklog))
-	config.SegmentBytes = cmp.Or(config.SegmentBytes, int64(config.scaleWithRate(8, minSegmentBytes, maxSegmentBytes)))
+	if config.SegmentBytes == 0 {
+		// Devices that get the same messages must not all start a segment, and so all be slow, at the same instant.
+		size := uint64(config.scaleWithRate(8, minSegmentBytes, maxSegmentBytes))
+		config.SegmentBytes = int64(size + config.Random.Uint64()%(size/2))
+	}
 	log, records, err := store.Open(store.Config{
 		FS: config.FS, Name: logName, SegmentBytes: config.SegmentBytes, Submit: config.Submit, Logger: config.Logger,
 	})

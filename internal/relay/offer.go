@@ -2,6 +2,7 @@ package relay
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/kernwick/kernwick/internal/link"
 	"github.com/kernwick/kernwick/internal/message"
@@ -69,6 +70,9 @@ func (s *Session) sendNext(now monotonic.Time, progress *cursor, class link.Clas
 	}
 	s.schedule(now, progress)
 	offer.More = s.queues[class].Len() > 0
+	if class == link.Normal {
+		s.burstTimer.transmission += time.Duration(len(offer.Payload)) * time.Second / time.Duration(max(s.connection.Capabilities().BytesPerSecond, 1))
+	}
 	if class == link.Normal && !offer.More {
 		s.nextBatchAt = s.server.pacer.finishBurst(now, s.member, &s.burstTimer)
 	}

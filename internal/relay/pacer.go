@@ -15,8 +15,8 @@ const (
 	maxBurstInterval = 600 * time.Millisecond
 	// burstPhaseCount spreads the bursts of different devices over the interval.
 	burstPhaseCount = 14
-	// A burst is late if its receipt takes minLateness, and half as long again, more than the device's best.
-	minLateness = 15 * time.Millisecond
+	// A burst is late if its receipt takes longer than the device's best by minLateness, or by that best if it is more.
+	minLateness = 30 * time.Millisecond
 	// The interval is adjusted after each round of at least roundDuration and roundSampleCount bursts.
 	roundDuration    = 250 * time.Millisecond
 	roundSampleCount = 8
@@ -33,6 +33,9 @@ type burstPacer struct {
 // burstTimer measures the time from the end of one device's burst to its receipt.
 type burstTimer struct {
 	sentAt monotonic.Time
+	// transmission is the time that the burst needs at the device's rate. Without this
+	// allowance, a longer interval would make larger bursts and so lengthen itself.
+	transmission time.Duration
 	// best is the shortest time seen. It drifts upward, so that it follows a lasting change.
 	best time.Duration
 }
@@ -53,12 +56,12 @@ func (p *burstPacer) handleReceipt(now monotonic.Time, timer *burstTimer) {
 	if timer.sentAt == 0 {
 		return
 	}
-	elapsed := now.Sub(timer.sentAt)
+	elapsed, transmission := now.Sub(timer.sentAt), timer.transmission
 	if timer.best == 0 {
 		timer.best = elapsed
 	}
-	timer.sentAt, timer.best = 0, min(elapsed, timer.best+timer.best/256)
-	if p.sampleCount++; elapsed > timer.best+max(minLateness, timer.best/2) {
+	*timer = burstTimer{best: min(elapsed, timer.best+timer.best/256)}
+	if p.sampleCount++; elapsed-transmission > timer.best+max(minLateness, timer.best) {
 		p.lateCount++
 	}
 	if p.sampleCount < roundSampleCount || now.Sub(p.roundStartedAt) < roundDuration {

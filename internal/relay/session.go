@@ -252,7 +252,7 @@ func (s *Session) handleReceipt(now monotonic.Time, report wire.Receipt, isUrgen
 	s.incarnation = max(s.incarnation, report.Incarnation)
 	if isUrgent {
 		// The burst may have shared the sync of a closure, and then has no receipt of its own.
-		s.burstTimer.sentAt = 0
+		s.burstTimer = burstTimer{best: s.burstTimer.best}
 	}
 	for i := range report.Claims {
 		claim := &report.Claims[i]

@@ -10,6 +10,10 @@ const (
 	pageBytes = 4 << 10
 )
 
+// maxSyncBytes bounds one sync, and so the time for which a large payload keeps
+// the disk from an urgent sync of another log.
+const maxSyncBytes = 512 << 10
+
 var zeroPage [pageBytes]byte
 
 // segment is one file of a log. Only the newest segment is written, and only by one job at a time.
@@ -61,12 +65,17 @@ func (s *segment) create(fs FS) error {
 
 // write stores frames at offset and syncs them. Zero fill stops at limit.
 func (s *segment) write(frames []byte, offset, limit int64) error {
+	for ; len(frames) > maxSyncBytes; frames, offset = frames[maxSyncBytes:], offset+maxSyncBytes {
+		if err := s.write(frames[:maxSyncBytes], offset, limit); err != nil {
+			return err
+		}
+	}
 	if _, err := s.file.WriteAt(frames, offset); err != nil {
 		return err
 	}
 	if end := offset + int64(len(frames)); end > s.fileBytes {
 		s.fileBytes = end
-		for len(frames) <= maxSmallWriteBytes && s.fileBytes < min(end+zeroFillBytes, limit) {
+		for len(frames) <= maxSmallWriteBytes && s.fileBytes < min(end+min(limit/8, zeroFillBytes), limit) {
 			count, err := s.file.WriteAt(zeroPage[s.fileBytes%pageBytes:], s.fileBytes)
 			if err != nil {
 				return err
