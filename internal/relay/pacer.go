@@ -12,7 +12,7 @@ const (
 	// costs the device one sync and one receipt, however many messages it has.
 	// A device that was idle for the interval gets a message at once.
 	minBurstInterval = 70 * time.Millisecond
-	maxBurstInterval = 600 * time.Millisecond
+	maxBurstInterval = 300 * time.Millisecond
 	// burstPhaseCount spreads the bursts of different devices over the interval.
 	burstPhaseCount = 14
 	// A burst is late if its receipt takes longer than the device's best by minLateness, or by that best if it is more.
