@@ -1,0 +1,92 @@
+"""An HTTP client for the gateways that cluster.json lists."""
+
+import contextlib
+import http.client
+import json
+import random
+import ssl
+import threading
+import time
+import urllib.parse
+import uuid
+
+REQUEST_TIMEOUT = 0.7
+RETRYABLE_CODES = (0, 408, 429, 503)
+TRANSPORT_ERRORS = (OSError, http.client.HTTPException, ValueError)
+
+
+class ApiClient:
+    """Sends requests and timestamps them with the monotonic clock. Code 0 means no response."""
+
+    def __init__(self, cluster):
+        self.addresses = {node["name"]: node["api"] for node in cluster["nodes"] if node.get("api")}
+        self.authorization = {"Authorization": "Bearer " + cluster["token"]}
+        self.tls_context = ssl.create_default_context(cafile=cluster.get("tls_ca"))
+        self.deadline = float("inf")
+        self.failure_times = {}
+        self.thread_state = threading.local()
+
+    def choose_gateway(self):
+        """Returns a random gateway, with a lower weight for those that failed in the last 3 s."""
+        names = list(self.addresses)
+        cutoff = time.monotonic() - 3
+        weights = [0.05 if self.failure_times.get(name, 0) > cutoff else 1 for name in names]
+        return random.choices(names, weights)[0]
+
+    def create_connection(self, gateway):
+        url = urllib.parse.urlsplit(self.addresses[gateway])
+        if url.scheme == "https":
+            return http.client.HTTPSConnection(url.netloc, timeout=REQUEST_TIMEOUT, context=self.tls_context)
+        return http.client.HTTPConnection(url.netloc, timeout=REQUEST_TIMEOUT)
+
+    def send_once(self, method, path, query=None, body=None, headers=None, timeout=REQUEST_TIMEOUT):
+        gateway = self.choose_gateway()
+        connections = vars(self.thread_state)
+        connection = connections.pop(gateway, None) or self.create_connection(gateway)
+        if isinstance(body, dict):
+            body = json.dumps(body).encode()
+        result = {"gateway": gateway, "start": time.monotonic(), "code": 0, "body": {}}
+        try:
+            if connection.sock is None:
+                connection.connect()
+            connection.sock.settimeout(timeout)
+            connection.request(method, format_target(path, query), body, self.authorization | (headers or {}))
+            response = connection.getresponse()
+            result.update(body=json.loads(response.read() or "{}"), code=response.status)
+            connections[gateway] = connection
+        except TRANSPORT_ERRORS as error:
+            connection.close()
+            self.failure_times[gateway] = time.monotonic()
+            result["error"] = repr(error)
+        return result | {"end": time.monotonic()}
+
+    def send_with_retries(self, method, path, query=None, body=None, headers=None, timeout=REQUEST_TIMEOUT):
+        """Repeats one call through random gateways until it has a definite answer or `deadline` passes."""
+        headers = {"Kernwick-Call-Id": uuid.uuid4().hex} | (headers or {}) if method != "GET" else headers
+        start = time.monotonic()
+        attempt_count = 0
+        while True:
+            result = self.send_once(method, path, query, body, headers, timeout * min(1 + attempt_count // 4, 4))
+            attempt_count += 1
+            if result["code"] not in RETRYABLE_CODES or time.monotonic() > self.deadline:
+                return result | {"start": start, "attempt_count": attempt_count}
+            time.sleep(0.02)
+
+    def read_events(self, path, query, duration):
+        """Yields (open time, receive time, event name, data) until `duration` passes or the stream fails."""
+        start = time.monotonic()
+        connection = self.create_connection(self.choose_gateway())
+        with contextlib.suppress(*TRANSPORT_ERRORS), contextlib.closing(connection):
+            connection.request("GET", format_target(path, query), headers=self.authorization)
+            response = connection.getresponse()
+            event_name = ""
+            while response.status == 200 and time.monotonic() < start + duration and (line := response.readline()):
+                field, _, value = line.decode().strip().partition(": ")
+                if field == "event":
+                    event_name = value
+                elif field == "data":
+                    yield start, time.monotonic(), event_name, json.loads(value)
+
+
+def format_target(path, query):
+    return path + "?" + urllib.parse.urlencode(query) if query else path

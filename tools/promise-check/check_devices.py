@@ -1,0 +1,104 @@
+"""Checks of what the devices received, and when: promises P1, P3, P4 and P5."""
+
+from model import group_events
+
+MAX_ADDED_DELAY = 2.0
+RECOVERY_TIME = 5.0
+SITE_RECOVERY_TIME = 10.0
+
+
+def check_application_logs(record):
+    for name in record.members:
+        record.require(name in record.logs or name in record.lost_names, "record missing_summary", name)
+    for name, entries in record.logs.items():
+        entries_by_sender = group_events(entries, "sender")
+        for sender, messages in record.messages_by_sender.items():
+            check_sender_entries(record, name, messages, entries_by_sender[sender])
+
+
+def check_sender_entries(record, name, messages, entries):
+    message_ids = {message["body"]["sequence"]: message["body"]["id"] for message in messages}
+    received_sequences, gap_sequences = set(), set()
+    last_sequence = 0
+    for entry in entries:
+        first_sequence = entry.get("first_sequence") or entry["sequence"]
+        record.require(first_sequence > last_sequence, "P4 repeated_or_reordered", name, entry, "after", last_sequence)
+        last_sequence = entry.get("last_sequence") or entry["sequence"]
+        if entry.get("gap"):
+            record.coverage[f"gap notices {entry['reason']}"] += 1
+            sequences = {sequence for sequence in message_ids if first_sequence <= sequence <= last_sequence}
+            gap_sequences |= sequences
+            record.require(any(name in record.get_final_states(message_ids[sequence]) for sequence in sequences),
+                           "P4 gap_without_target", name, entry)
+            continue
+        record.coverage["messages in application logs"] += 1
+        received_sequences.add(last_sequence)
+        message = record.messages.get(entry["id"])
+        record.require(message, "P4 unknown_message", name, entry)
+        if message:
+            record.require((entry["size"], entry["sha256"]) == (message["size"], message["sha256"]),
+                           "P1 wrong_content", name, entry)
+            record.require(record.get_final_states(entry["id"]).get(name) not in (None, "version"),
+                           "P4 not_a_target", name, entry)
+    for sequence, message_id in message_ids.items():
+        if sequence not in received_sequences and name in record.get_final_states(message_id):
+            check_absent_message(record, name, message_id, sequence in gap_sequences)
+
+
+def check_absent_message(record, name, message_id, has_gap):
+    state = record.get_final_states(message_id)[name]
+    has_lost_disk = record.has_lost_disk_after(name, record.messages[message_id]["start"])
+    may_have_expired = record.get_earliest_expiry(message_id) < record.events["end"][0]["end"]
+    is_removed = name in record.removals
+    if state == "delivered":
+        record.require(has_lost_disk and (may_have_expired or is_removed), "P1 false_receipt", message_id, name)
+    record.require(has_gap or is_removed or state == "pending", "P4 missing_gap", message_id, name, state)
+
+
+def check_socket_queues(record):
+    """A weak check of P3. Linux charges a datagram up to about six times its length."""
+    for fault in record.events["fault"]:
+        if queue := fault.get("socket_queue"):
+            record.coverage["paused socket queues sampled"] += 1
+            limit = 6 * record.members[fault["name"]]["capabilities"]["buffer_bytes"]
+            record.require(queue["drop_count"] == 0 and queue["queued_bytes"] <= limit, "P3 socket_overflow",
+                           fault["name"], queue)
+
+
+def measure_probe_delay(record, message_id, message):
+    """Returns the time from the first publish attempt until every healthy target was seen as delivered."""
+    receipt_times = {}
+    for event in sorted(record.observations[message_id], key=lambda event: event["end"]):
+        for name, state in event["states"].items():
+            if state == "delivered":
+                receipt_times.setdefault(name, event["end"])
+    healthy_times = [
+        instant for name, instant in receipt_times.items()
+        if name not in record.lost_names and not record.may_be_removed_before(name, instant)
+        and not any(fault["start"] < instant and message["start"] < fault["end"] + RECOVERY_TIME
+                    for fault in record.faults[name])]
+    return max(healthy_times, default=message["start"]) - message["start"]
+
+
+def check_isolation(record):
+    """Judges P5 only with tolerated local faults: the history does not say which nodes an external fault affected."""
+    longest_duration = max((event["end"] - event["start"] for event in record.events["publish"]), default=0)
+    record.coverage["publish duration maximum (ms)"] = round(longest_duration * 1000)
+    if record.setup["local_faults"] != "tolerated":
+        return
+    delays = {}
+    for message_id, message in record.messages.items():
+        is_site_down = any(
+            kill["site"] == message["site"] and kill["start"] - 3 < message["start"] < kill["end"] + SITE_RECOVERY_TIME
+            for kill in record.events["site_kill"])
+        if message["stream"] == "probe" and not is_site_down:
+            delays[message_id] = measure_probe_delay(record, message_id, message)
+    if not delays:
+        return
+    sorted_delays = sorted(delays.values())
+    median = sorted_delays[len(delays) // 2]
+    record.coverage.update({"probe count": len(delays), "probe delay median (ms)": round(median * 1000),
+                            "probe delay maximum (ms)": round(sorted_delays[-1] * 1000)})
+    for message_id, delay in delays.items():
+        record.require(delay <= median + MAX_ADDED_DELAY, "P5 healthy_delay", message_id, f"{delay:.3f}s",
+                       "published in", record.format_interval(record.messages[message_id]))

@@ -1,0 +1,40 @@
+"""Runs every check on a record and prints the verdict."""
+
+import check_clearance
+import check_devices
+import check_ledger
+from model import Record
+
+EXAMPLE_COUNT = 5
+REQUIRED_COVERAGE = ("publish 202", "final state delivered", "messages in application logs", "clearance clear")
+
+
+def check_record(events, logs, lost_machines):
+    record = Record(events, logs, lost_machines)
+    record.require(record.events["end"], "record incomplete", "the history has no end event")
+    if record.violations:
+        return record
+    for check in (check_ledger.check_status_codes, check_ledger.check_publishes, check_ledger.check_preconditions,
+                  check_ledger.check_targets, check_ledger.check_transitions, check_ledger.check_statuses,
+                  check_devices.check_application_logs, check_devices.check_socket_queues,
+                  check_devices.check_isolation, check_clearance.check_clearances):
+        check(record)
+    for event in record.events["error"]:
+        record.require(False, "record error", event["detail"])
+    for name in REQUIRED_COVERAGE:
+        record.require(record.coverage[name], "record no_coverage", name)
+    for fault in record.events["fault"]:
+        role = "leader" if fault.get("is_leader") else record.members[fault["name"]]["class"]
+        record.coverage[f"fault {fault['action']} {role}"] += 1
+    record.coverage["fault site kill"] = len(record.events["site_kill"])
+    return record
+
+
+def print_verdict(record):
+    for name, count in sorted(record.coverage.items()):
+        print(f"{count:9}  {name}")
+    for rule, details in sorted(record.violations.items()):
+        print(f"VIOLATION {rule}: {len(details)}")
+        for detail in details[:EXAMPLE_COUNT]:
+            print(f"    {detail}")
+    print(f"violations={sum(map(len, record.violations.values()))}")

@@ -1,0 +1,153 @@
+"""Faults on the nodes of this machine: signals, and changes to `data_directory` while a node is down."""
+
+import contextlib
+import os
+import random
+import shutil
+import signal
+import subprocess
+import threading
+import time
+from pathlib import Path
+
+ACTIONS = ["pause", "pause", "kill", "wipe", "rollback"]
+
+
+class LocalNode:
+    def __init__(self, description):
+        self.name = description["name"]
+        self.site = description["site"]
+        self.is_gateway = description["class"] == "gateway"
+        self.pid = description["pid"]
+        self.command = description["command"]
+        self.udp_port = int(description["udp"].rpartition(":")[2])
+        self.data_directory = Path(description["data_directory"])
+        self.backup_directory = self.data_directory.with_name("data.backup")
+        self.process = None
+        self.lock = threading.Lock()
+
+    def is_running(self):
+        """Compares the command line too, so that a reused pid is never signalled."""
+        with contextlib.suppress(OSError):
+            return self.name.encode() in Path(f"/proc/{self.pid}/cmdline").read_bytes().split(b"\0")
+        return False
+
+    def send_signal(self, signal_number):
+        if not self.is_running():
+            raise RuntimeError(f"node {self.name} with pid {self.pid} is not running")
+        os.kill(self.pid, signal_number)
+
+    def start_process(self):
+        if self.process:
+            self.process.wait()
+        with open(self.data_directory.with_name("restart.log"), "ab") as log_file:
+            self.process = subprocess.Popen(self.command, stdin=subprocess.DEVNULL, stdout=log_file, stderr=log_file,
+                                            start_new_session=True)
+        self.pid = self.process.pid
+
+    def create_backup(self):
+        shutil.rmtree(self.backup_directory, ignore_errors=True)
+        self.send_signal(signal.SIGSTOP)
+        time.sleep(0.02)
+        try:
+            shutil.copytree(self.data_directory, self.backup_directory)
+        finally:
+            self.send_signal(signal.SIGCONT)
+
+    def replace_disk(self, action):
+        shutil.rmtree(self.data_directory)
+        if action == "rollback":
+            self.backup_directory.rename(self.data_directory)
+        else:
+            self.data_directory.mkdir()
+
+    def read_socket_queue(self):
+        for line in Path("/proc/net/udp").read_text().splitlines()[1:]:
+            fields = line.split()
+            if int(fields[1].partition(":")[2], 16) == self.udp_port:
+                return {"queued_bytes": int(fields[4].partition(":")[2], 16), "drop_count": int(fields[-1])}
+        return None
+
+
+class FaultInjector:
+    """Each `run_` method is the body of one thread, and restores its nodes before it returns."""
+
+    def __init__(self, cluster, client, history, stop_event):
+        self.nodes = [LocalNode(node) for node in cluster["nodes"] if node.get("pid")]
+        self.client = client
+        self.history = history
+        self.stop_event = stop_event
+
+    def inject_fault(self, node, action, duration, is_leader=False):
+        with node.lock:
+            if action == "rollback":
+                backup_start = time.monotonic()
+                node.create_backup()
+                self.history.write_event("fault", action="backup", name=node.name, start=backup_start,
+                                         end=time.monotonic())
+                time.sleep(2)
+            start = time.monotonic()
+            node.send_signal(signal.SIGSTOP if action == "pause" else signal.SIGKILL)
+            time.sleep(duration)
+            end = time.monotonic()
+            socket_queue = None
+            if action == "pause":
+                socket_queue = node.read_socket_queue()
+                node.send_signal(signal.SIGCONT)
+            else:
+                if action != "kill":
+                    node.replace_disk(action)
+                node.start_process()
+            self.history.write_event("fault", action=action, name=node.name, start=start, end=end,
+                                     is_leader=is_leader, socket_queue=socket_queue)
+            time.sleep(0.1)
+
+    def kill_site(self, site):
+        """Kills every node of the site, and restarts them with the disk of one gateway empty."""
+        nodes = [node for node in self.nodes if node.site == site]
+        wiped_node = random.choice([node for node in nodes if node.is_gateway])
+        with contextlib.ExitStack() as locks:
+            for node in nodes:
+                locks.enter_context(node.lock)
+            start = time.monotonic()
+            for node in nodes:
+                node.send_signal(signal.SIGKILL)
+            time.sleep(2)
+            end = time.monotonic()
+            wiped_node.replace_disk("wipe")
+            for node in nodes:
+                node.start_process()
+                self.history.write_event("fault", action="wipe" if node is wiped_node else "kill", name=node.name,
+                                         start=start, end=end)
+            self.history.write_event("site_kill", site=site, start=start, end=time.monotonic())
+            time.sleep(0.1)
+
+    def wait_for_all_voters(self, site):
+        """Returns the leader's name once every voter is current, or None once the run has ended."""
+        while not self.stop_event.wait(0.3):
+            body = self.client.send_once("GET", f"/v1/sites/{site}")["body"]
+            if body.get("quorum") and all(voter["reachable"] and not voter["recovering"] for voter in body["voters"]):
+                return body["leader"]
+        return None
+
+    def run_device_faults(self):
+        devices = [node for node in self.nodes if not node.is_gateway]
+        while not self.stop_event.wait(random.uniform(0.2, 1.5)):
+            self.inject_fault(random.choice(devices), random.choice(ACTIONS), random.uniform(0.3, 6))
+
+    def run_overlapping_gateway_faults(self):
+        """Ignores quorums, and so keeps the disks: answers may be late, but never wrong."""
+        gateways = [node for node in self.nodes if node.is_gateway]
+        while not self.stop_event.wait(random.uniform(0.2, 3)):
+            self.inject_fault(random.choice(gateways), random.choice(["pause", "kill"]), random.uniform(0.1, 2.5))
+
+    def run_gateway_faults(self, site, site_kill_time):
+        """Fails one gateway of the site at a time, as promises P5 and P6 assume."""
+        gateways = {node.name: node for node in self.nodes if node.site == site and node.is_gateway}
+        while not self.stop_event.wait(random.uniform(2, 5)) and (leader := self.wait_for_all_voters(site)):
+            if time.monotonic() > site_kill_time:
+                site_kill_time = float("inf")
+                self.kill_site(site)
+                continue
+            name = leader if leader in gateways and random.random() < 0.6 else random.choice(list(gateways))
+            self.inject_fault(gateways[name], random.choice(ACTIONS), random.uniform(0.3, 4), name == leader)

@@ -1,0 +1,89 @@
+"""Indexes a history, and answers what could have been true during an interval."""
+
+import bisect
+import math
+from collections import Counter, defaultdict
+
+from api_client import RETRYABLE_CODES
+
+
+def get_latest_effect_time(event):
+    """A change without a definite answer may take effect at any later time."""
+    return math.inf if event["code"] in RETRYABLE_CODES else event["end"]
+
+
+class Record:
+    """A history and the application logs, with the violations and the coverage that the checks find."""
+
+    def __init__(self, events, logs, lost_machines):
+        self.events = defaultdict(list)
+        for event in events:
+            self.events[event["kind"]].append(event)
+        self.setup = self.events["setup"][0]
+        self.members = {member["name"]: member for member in self.setup["members"]}
+        self.logs = logs
+        self.violations = defaultdict(list)
+        self.coverage = Counter()
+        self.lost_names = {name for name, index in self.setup["machines"].items() if index in lost_machines}
+        self.messages = {event["body"]["id"]: event for event in self.events["publish"] if event["code"] == 202}
+        self.messages_by_sender = defaultdict(list)
+        for message in sorted(self.messages.values(), key=lambda message: message["body"]["sequence"]):
+            self.messages_by_sender[message["query"]["sender"]].append(message)
+        self.final_peers = {event["id"]: event for event in self.events["peers"] if event["is_final"]}
+        self.expirations = {event["id"]: event for event in self.events["expire"]}
+        self.removals = {event["name"]: event for event in self.events["remove"]}
+        self.faults = group_events(self.events["fault"], "name")
+        self.observations = group_events(self.events["peers"] + self.events["peer_event"], "id")
+        self.position_updates = group_events(self.events["positions"], "site")
+        self.position_versions = {site: self.build_position_versions(site)
+                                  for site in {member["site"] for member in self.members.values()}}
+
+    def require(self, condition, rule, *details):
+        if not condition:
+            self.violations[rule].append(" ".join(map(str, details)))
+
+    def format_interval(self, event):
+        return f"[{event['start'] - self.setup['start']:.3f}s, {event['end'] - self.setup['start']:.3f}s]"
+
+    def build_position_versions(self, site):
+        versions = [{name: member["zones"] for name, member in self.members.items()
+                     if member["site"] == site and member["class"] == "robot"}]
+        for update in self.position_updates[site]:
+            versions.append(versions[-1] | update["changes"])
+        return versions
+
+    def get_possible_positions(self, site, start, end):
+        """Returns each version of the site's positions that may have been current within [start, end]."""
+        updates = self.position_updates[site]
+        first_index = bisect.bisect_left(updates, start, key=get_latest_effect_time)
+        last_index = bisect.bisect_right(updates, end, key=lambda update: update["start"])
+        return self.position_versions[site][first_index:last_index + 1]
+
+    def get_final_states(self, message_id):
+        return self.final_peers.get(message_id, {}).get("states", {})
+
+    def get_earliest_expiry(self, message_id):
+        message = self.messages[message_id]
+        return min(message["start"] + message["retention"], self.expirations.get(message_id, {}).get("start", math.inf))
+
+    def is_removed_before(self, name, instant):
+        removal = self.removals.get(name)
+        return bool(removal) and removal["code"] == 200 and removal["end"] < instant
+
+    def may_be_removed_before(self, name, instant):
+        return name in self.removals and self.removals[name]["start"] < instant
+
+    def is_down_throughout(self, name, start, end):
+        # A signal takes effect shortly after the recorded start.
+        return any(fault["start"] + 0.1 < start and end < fault["end"] for fault in self.faults[name])
+
+    def has_lost_disk_after(self, name, instant):
+        return name in self.lost_names or any(
+            fault["action"] in ("wipe", "rollback") and fault["end"] > instant for fault in self.faults[name])
+
+
+def group_events(events, field):
+    groups = defaultdict(list)
+    for event in events:
+        groups[event[field]].append(event)
+    return groups
