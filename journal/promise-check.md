@@ -53,3 +53,4 @@ Not tested: HTTPS (loopback serves HTTP), real power loss, partitions, rates, to
 | V3 | A selector accepts an undeclared zone. | `require=zone in (z00,z1)` completes without the robots of z01. |
 | V4 | A removed gateway answers `/readyz` with 200, while each publish through it takes 5 s and gives a 503 that blames another site. | Delete a gateway, then call it. |
 | V5 | Lab: in run f, `command` exited with "address already in use" 3.9 s after the kill of s02-robot-0001, although docs/lab-cluster.md says that a killed node finds its port again. All 364 violations name that dead robot. | Seen once. The port's holder is unknown, and may have been another user's program. |
+| V6 | Lab: a node restarted with `command` does not hold the lock of its port block, so the block is free once every first process is gone. This does not explain V5, in which first processes still ran. | Kill and restart every node, then bind TCP on the first port of the block. |
