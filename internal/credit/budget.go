@@ -37,6 +37,7 @@ type Account struct {
 	weight       Weight
 	blockedAt    monotonic.Time
 	handleChange func()
+	usage        usage
 	// preferenceGeneration is the last grant before isPreferred changed. isPreferenceConfirmed is set by a later one.
 	preferenceGeneration  uint64
 	isPreferenceConfirmed bool
@@ -73,7 +74,8 @@ type Budget struct {
 	// heldRate sums heldRate likewise, and rateLimit bounds it.
 	heldRate, rateLimit int64
 	accounts            []*Account
-	usage               usage
+	// nextIdleAt is at most the earliest busyUntil of any busy account.
+	nextIdleAt monotonic.Time
 
 	startupEndsAt   monotonic.Time
 	isStarting      bool
@@ -82,7 +84,10 @@ type Budget struct {
 }
 
 func newBudget(now monotonic.Time, bufferBytes int64) *Budget {
-	return &Budget{poolBytes: bufferBytes - bufferBytes/16, rateLimit: math.MaxInt64, startupEndsAt: now.Add(ReclaimDelay), isStarting: true}
+	return &Budget{
+		poolBytes: bufferBytes - bufferBytes/16, rateLimit: math.MaxInt64,
+		nextIdleAt: monotonic.Never, startupEndsAt: now.Add(ReclaimDelay), isStarting: true,
+	}
 }
 
 // getPoolRate returns bytesPerSecond without the handshake reserve.
@@ -119,6 +124,9 @@ func (b *Budget) Confirm(account *Account, generation uint64) {
 
 // ReportBlocked records that the sender has more data than its grant allows. Only a relay reacts.
 func (b *Budget) ReportBlocked(now monotonic.Time, account *Account) {
+	if account.blockedAt > 0 && now.Sub(account.blockedAt) <= busyHold {
+		b.markBusy(account, now.Add(blockedPeriod))
+	}
 	account.blockedAt, b.isDirty = now, true
 }
 
@@ -164,8 +172,8 @@ func (b *Budget) Advance(now monotonic.Time) monotonic.Time {
 	if b.isStarting && now >= b.startupEndsAt {
 		b.isStarting, b.isDirty = false, true
 	}
-	if b.usage.busyUntil != 0 && now >= b.usage.busyUntil {
-		b.usage.busyUntil, b.isDirty = 0, true
+	if now >= b.nextIdleAt {
+		b.expireBusyAccounts(now)
 	}
 	if b.isDirty && now >= b.nextRebalanceAt {
 		b.isDirty = false
@@ -184,11 +192,9 @@ func (b *Budget) GetDeadline() monotonic.Time {
 	case b.isDirty:
 		return b.nextRebalanceAt
 	case b.isStarting:
-		return b.startupEndsAt
-	case b.usage.busyUntil != 0:
-		return b.usage.busyUntil
+		return min(b.startupEndsAt, b.nextIdleAt)
 	}
-	return monotonic.Never
+	return b.nextIdleAt
 }
 
 // getGrowthLimit returns the bound on heldBytes for increases of existing grants.

@@ -167,7 +167,10 @@ func TestLeafMovesTheRateAtOnceAndTheWindowOnConfirmation(t *testing.T) {
 	checkGrant(t, "the old primary", first, minWindow, minRate)
 	checkGrant(t, "the new primary before the confirmation", second, 3*minWindow, largeRate)
 	settle(budget, now.Add(2*time.Second), first, second)
-	checkGrant(t, "the new primary", second, largeWindow, largeRate)
+	checkGrant(t, "the idle new primary", second, steadyWindow, largeRate)
+	markBusy(now.Add(3*time.Second), second)
+	settle(budget, now.Add(3*time.Second), first, second)
+	checkGrant(t, "the busy new primary", second, largeWindow, largeRate)
 }
 
 func TestRelaySharesItsSurplusAmongBlockedSenders(t *testing.T) {
@@ -175,18 +178,23 @@ func TestRelaySharesItsSurplusAmongBlockedSenders(t *testing.T) {
 	budget := NewRelayBudget(testStart, bufferBytes, testRate)
 	first, second, leaf := openSender(budget, RelayWeight), openSender(budget, RelayWeight), openSender(budget, LeafWeight)
 	now := testStart.Add(ReclaimDelay)
+	// A sender that stays blocked repeats its report.
 	reportBlocked := func(blocked ...*sender) (firstWindow, secondWindow int64) {
 		now = now.Add(2 * blockedPeriod)
 		for _, s := range blocked {
+			budget.ReportBlocked(now.Add(-busyHold/2), s.account)
 			budget.ReportBlocked(now, s.account)
 		}
 		settle(budget, now, first, second, leaf)
 		return first.account.Grant().Window, second.account.Grant().Window
 	}
-	for _, blocked := range []*sender{first, leaf} {
-		if firstWindow, _ := reportBlocked(blocked); firstWindow < bufferBytes/2 {
+	for _, blocked := range [][]*sender{{first}, {first, leaf}} {
+		if firstWindow, _ := reportBlocked(blocked...); firstWindow < bufferBytes/2 {
 			t.Errorf("the only blocked relay has window %d, expected at least %d", firstWindow, bufferBytes/2)
 		}
+	}
+	if firstWindow, _ := reportBlocked(leaf); firstWindow < bufferBytes/8 || firstWindow > bufferBytes/6 {
+		t.Errorf("the relay that is no longer blocked has window %d, expected %d to %d", firstWindow, bufferBytes/8, bufferBytes/6)
 	}
 	if firstWindow, secondWindow := reportBlocked(first, second); firstWindow != secondWindow || firstWindow < bufferBytes/4 {
 		t.Errorf("two blocked relays have windows %d and %d, expected equal ones of at least %d", firstWindow, secondWindow, bufferBytes/4)

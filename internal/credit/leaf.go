@@ -17,9 +17,9 @@ const (
 // moves without a confirmation: a sender that has not seen its new grant gets no
 // acknowledgement either, so it can send at most its window more.
 type leafPolicy struct {
-	poolRate                   int64
-	minWindow, minRate         int64
-	extraWindow, preferredRate int64
+	poolRate                         int64
+	minWindow, steadyWindow, minRate int64
+	extraWindow, preferredRate       int64
 }
 
 // NewLeafBudget returns the budget of a node that receives almost everything over one link at a time.
@@ -30,7 +30,7 @@ func NewLeafBudget(now monotonic.Time, bufferBytes, bytesPerSecond int64) *Budge
 	budget.spareBytes = (leafSpareCount + 1) * minWindow
 	// The pool holds at most 17 minimum windows, so their rates stay within the pool's 7/8.
 	minRate := max(bytesPerSecond/128, min(keepaliveBytesPerSecond, bytesPerSecond/20), 1)
-	budget.policy = &leafPolicy{poolRate: getPoolRate(bytesPerSecond), minWindow: minWindow, minRate: minRate}
+	budget.policy = &leafPolicy{poolRate: getPoolRate(bytesPerSecond), minWindow: minWindow, steadyWindow: budget.getSteadyWindow(), minRate: minRate}
 	return budget
 }
 
@@ -54,17 +54,18 @@ func (p *leafPolicy) prepare(budget *Budget) {
 	p.preferredRate = p.minRate + max(p.poolRate-accountCount*p.minRate, 0)/preferredCount
 	if budget.isStarting {
 		p.extraWindow = p.minWindow / preferredCount
-	} else if budget.usage.busyUntil == 0 {
-		p.extraWindow = min(p.extraWindow, budget.getSteadyWindow()-p.minWindow)
 	}
 }
 
 func (p *leafPolicy) getTargetWindow(account *Account) int64 {
 	// A standby that has died with the primary would hold the window until its lease lapses.
-	if account.isPreferred && account.isPreferenceConfirmed {
+	if !account.isPreferred || !account.isPreferenceConfirmed {
+		return p.minWindow
+	}
+	if account.isBusy() {
 		return p.minWindow + p.extraWindow
 	}
-	return p.minWindow
+	return min(p.minWindow+p.extraWindow, p.steadyWindow)
 }
 
 func (p *leafPolicy) getAdvanceWindow(budget *Budget, account *Account) int64 {

@@ -13,6 +13,8 @@ const (
 	blockedPeriod = time.Second
 	// maxLeafSurplusFactor bounds a blocked leaf's surplus, as a multiple of its default window.
 	maxLeafSurplusFactor = 7
+	// steadySurplusDivisor leaves room for several successors of a silent upstream.
+	steadySurplusDivisor = 6
 )
 
 // relayPolicy divides half of the budget by weight, and the rest among senders
@@ -24,6 +26,8 @@ type relayPolicy struct {
 	// It changes rarely, and with it every default window.
 	weightCapacity  Weight
 	windowPerWeight int64
+	// steadySurplus bounds the surplus of a relay that is not busy.
+	steadySurplus int64
 	// Leaves and relays compete separately, so that a leaf's report takes nothing from a relay.
 	leaves, relays surplusGroup
 }
@@ -95,6 +99,7 @@ func (p *relayPolicy) prepare(budget *Budget) {
 		p.weightCapacity /= 2
 	}
 	p.windowPerWeight = budget.getGrowthLimit() / 2 / int64(p.weightCapacity)
+	p.steadySurplus = budget.getGrowthLimit() / steadySurplusDivisor
 	p.divideSurplus(budget)
 }
 
@@ -117,10 +122,14 @@ func (p *relayPolicy) getDefaultWindow(weight Weight) int64 {
 
 func (p *relayPolicy) getTargetWindow(account *Account) int64 {
 	window := p.getDefaultWindow(account.weight)
-	if group := p.getGroup(account); group.isBlocked(account) {
-		window += group.window
+	switch group := p.getGroup(account); {
+	case !group.isBlocked(account):
+		return window
+	case account.isBusy() || account.weight == LeafWeight:
+		return window + group.window
+	default:
+		return window + min(group.window, p.steadySurplus)
 	}
-	return window
 }
 
 func (*relayPolicy) getAdvanceWindow(*Budget, *Account) int64 { return 0 }

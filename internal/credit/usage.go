@@ -7,20 +7,21 @@ import (
 )
 
 const (
-	// A leaf is busy once busyWindowCount steady windows have arrived within usageRoundTripCount round trips.
+	// A leaf's primary relay is busy once busyWindowCount steady windows have arrived within usageRoundTripCount round trips.
 	usageRoundTripCount = 9
 	busyWindowCount     = 4
 	// minUsagePeriod covers the time that a sender on a short path needs to react to an acknowledgement.
 	minUsagePeriod = 90 * time.Millisecond
-	// busyHold is how long a leaf stays busy after the last such period.
+	// busyHold is how long it stays busy after the last such period. A relay's sender is busy if it is blocked twice within it.
 	busyHold = 500 * time.Millisecond
 )
 
-// usage detects that the window, rather than the demand, limits what a leaf receives from its primary relay.
+// usage detects that its grant, rather than its demand, limits a sender. Only such a busy sender gets
+// most of the buffer, because the share of a sender that fails is unavailable for ReclaimDelay.
 type usage struct {
 	periodStartedAt monotonic.Time
 	periodBytes     int64
-	// busyUntil is 0 while the leaf is not busy.
+	// busyUntil is 0 while the sender is not busy.
 	busyUntil monotonic.Time
 }
 
@@ -29,16 +30,33 @@ func (b *Budget) RecordData(now monotonic.Time, account *Account, byteCount int,
 	if !account.isPreferred {
 		return
 	}
-	u := &b.usage
+	u := &account.usage
 	if now.Sub(u.periodStartedAt) > max(usageRoundTripCount*rtt, minUsagePeriod) {
 		u.periodStartedAt, u.periodBytes = now, 0
 	}
 	if u.periodBytes += int64(byteCount); u.periodBytes >= busyWindowCount*b.getSteadyWindow() {
-		b.isDirty = b.isDirty || u.busyUntil == 0
-		*u = usage{periodStartedAt: now, busyUntil: now.Add(max(busyHold, usageRoundTripCount*rtt))}
+		u.periodStartedAt, u.periodBytes = now, 0
+		b.markBusy(account, now.Add(max(busyHold, usageRoundTripCount*rtt)))
 	}
 }
 
-// getSteadyWindow returns the window of a leaf's primary relay while the leaf is not busy. The window
-// of a silent relay is held for ReclaimDelay, so an equal window must be free for its successor.
+func (a *Account) isBusy() bool { return a.usage.busyUntil != 0 }
+
+func (b *Budget) markBusy(account *Account, until monotonic.Time) {
+	b.isDirty = b.isDirty || !account.isBusy()
+	account.usage.busyUntil, b.nextIdleAt = until, min(b.nextIdleAt, until)
+}
+
+func (b *Budget) expireBusyAccounts(now monotonic.Time) {
+	b.nextIdleAt = monotonic.Never
+	for _, account := range b.accounts {
+		if until := account.usage.busyUntil; until > now {
+			b.nextIdleAt = min(b.nextIdleAt, until)
+		} else if account.isBusy() {
+			account.usage.busyUntil, b.isDirty = 0, true
+		}
+	}
+}
+
+// getSteadyWindow returns the window of a leaf's primary relay that is not busy. An equal window stays free for its successor.
 func (b *Budget) getSteadyWindow() int64 { return (b.poolBytes - b.spareBytes) * 15 / 32 }

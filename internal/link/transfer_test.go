@@ -123,7 +123,10 @@ func TestClosuresOvertakeBulkData(t *testing.T) {
 				_, gateway, leaf := newAttachedPair(t, seed, test.class)
 				leaf.bottlenecks[0].bytesPerSecond = test.throttle
 				gateway.startTransfer(leaf, Bulk, 1<<30)
-				delays = append(delays, measureClosures(gateway, leaf, 100, 203*time.Millisecond)...)
+				runDelays := measureClosures(gateway, leaf, 100, 203*time.Millisecond)
+				if delays = append(delays, runDelays...); seed == 1 {
+					checkAtMost(t, "p99 of seed 1", runDelays[98], test.p99)
+				}
 				checkAtMost(t, "unused share of the rate", 1-float64(leaf.distinctChunkBytes)/20.3/float64(test.throttle), 0.45)
 			}
 			slices.Sort(delays)

@@ -26,7 +26,8 @@ func (s *Session) schedule(now monotonic.Time, progress *cursor) {
 	}
 	progress.queuedClass = class
 	s.queues[class].Push(progress)
-	if class == link.Normal {
+	// A device that is catching up must not wait for a burst: its next messages would pass catchUpAge meanwhile.
+	if class == link.Normal && now.Sub(progress.next.arrivedAt) < 2*maxBurstInterval {
 		s.wakeNormal(now)
 	} else {
 		s.connection.Wake(class)

@@ -5,10 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/engine"
 	"github.com/kernwick/kernwick/internal/lab/scenario"
 	"github.com/kernwick/kernwick/internal/lab/sim"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/monotonic"
 )
 
 // newTraffic returns 50 messages a second to the first site's robots.
@@ -93,6 +95,33 @@ func TestFailedRelayOrLeaderAddsAtMostTwoSeconds(t *testing.T) {
 				f.requireIsolation(newTraffic(followers[1], robots...), 6*time.Second, func() { f.Apply(fault, failing) })
 			})
 		}
+	}
+}
+
+func TestStreamThroughAGatewayWithSlowRepliesEnds(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{})
+	f.inject(scenario.ActionPause, robot1)
+	id := f.publish(ledger.Publish{})
+	followers := excludeNames(f.listNodes("s00-gateway"), f.findLeader("s00"))
+	errs := map[string]*ledger.Error{}
+	for _, gateway := range followers {
+		f.Enter(gateway, func(now monotonic.Time, target *engine.Engine) {
+			request := &ledger.Request{Status: &ledger.StatusQuery{ID: id, Watch: true}}
+			target.Call(now, "s00", request, func(response *ledger.Response) { errs[gateway] = response.Err })
+		})
+	}
+	f.Run(time.Second)
+	// Acknowledgements pass, so the link stays responsive while the replies wait behind a large one.
+	slow, healthy := followers[0], followers[1]
+	f.SetFilter(func(_, to *scenario.Node, data []byte) bool { return to.Name != slow || len(data) < 200 })
+	f.publish(ledger.Publish{Size: 1000})
+	f.Enter(slow, func(now monotonic.Time, target *engine.Engine) {
+		target.Call(now, "s00", &ledger.Request{Health: &ledger.HealthQuery{}}, func(*ledger.Response) {})
+	})
+	f.waitUntil(1200*time.Millisecond, "the stream ends", func() bool { return errs[slow] != nil })
+	if f.Run(time.Second); errs[slow].Code != ledger.Unavailable || errs[healthy] != nil {
+		t.Errorf("the streams ended with %v and %v, expected Unavailable and no error", errs[slow], errs[healthy])
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 
 const (
 	targetQueueDelay   = 5 * time.Millisecond
-	maxJitterAllowance = 30 * time.Millisecond
+	maxJitterAllowance = 20 * time.Millisecond
 	// minRoundSampleCount is the least number of samples whose minimum can shrink the window.
 	minRoundSampleCount = 4
 	// idleTimeout is the time without data after which the window restarts: other links may now use the path.
