@@ -87,6 +87,8 @@ func (*payloadCounter) handleMessageChange(*entry)              {}
 func (*payloadCounter) handleAuditEvent(*audit.Event)           {}
 func (*payloadCounter) handleRosterChange()                     {}
 
+func (*payloadCounter) shareRoster(decoded *roster.Roster) *roster.Roster { return decoded }
+
 // testingT is the part of testing.TB that rapid.T has too.
 type testingT interface {
 	Helper()

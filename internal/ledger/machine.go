@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"io"
 	"slices"
 
@@ -82,6 +83,15 @@ func (m machine) handleMessageChange(e *entry) {
 	if m.leadership != nil {
 		m.leadership.watches.markChanged(e)
 	}
+}
+
+// shareRoster spares a gateway one copy of the fleet's members, about 200 bytes for each.
+func (m machine) shareRoster(decoded *roster.Roster) *roster.Roster {
+	genesis := roster.FindSite(decoded.Site, m.config.Rosters)
+	if genesis != nil && genesis.Version == decoded.Version && bytes.Equal(genesis.Append(nil), decoded.Append(nil)) {
+		return genesis
+	}
+	return decoded
 }
 
 func (m machine) handleRosterChange() {

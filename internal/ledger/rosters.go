@@ -35,7 +35,7 @@ func (s *state) importRoster(offered *roster.Roster) {
 		return
 	}
 	isGenesis := s.own == nil
-	s.installRoster(offered)
+	s.installRoster(s.observer.shareRoster(offered))
 	switch {
 	case offered.Site != s.siteName:
 	case isGenesis && offered.Version == genesisRosterVersion:

@@ -18,6 +18,8 @@ type observer interface {
 	handleFeedChange(site string)
 	handleMessageChange(*entry)
 	handleRosterChange()
+	// shareRoster returns an equal roster, which may be one that is in memory anyway.
+	shareRoster(*roster.Roster) *roster.Roster
 	handleAuditEvent(*audit.Event)
 }
 
