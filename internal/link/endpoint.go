@@ -12,11 +12,11 @@ import (
 	"github.com/kernwick/kernwick/internal/credit"
 	"github.com/kernwick/kernwick/internal/datagram"
 	"github.com/kernwick/kernwick/internal/identity"
-	"github.com/kernwick/kernwick/internal/link/fifo"
 	"github.com/kernwick/kernwick/internal/link/frame"
 	"github.com/kernwick/kernwick/internal/link/handshake"
 	"github.com/kernwick/kernwick/internal/link/recovery"
 	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/queue"
 )
 
 // egressBurst is the time that the node's own link needs for one burst of data that is not urgent.
@@ -53,11 +53,11 @@ type Endpoint struct {
 
 	timers timerHeap
 	// ready holds, for each lane, the links that may be able to send on it.
-	ready [laneCount]fifo.Queue[*Link]
+	ready [laneCount]queue.Queue[*Link]
 	// touched holds the links whose signals and timer must be examined by Flush.
-	touched fifo.Queue[*Link]
+	touched queue.Queue[*Link]
 	// unreported holds the closed links that have not had HandleDown.
-	unreported fifo.Queue[*Link]
+	unreported queue.Queue[*Link]
 	// deadline is the last result of Flush. resumedAt is when it was last missed by far.
 	deadline, resumedAt monotonic.Time
 
@@ -65,7 +65,7 @@ type Endpoint struct {
 	// replies holds handshake replies until the next Flush.
 	replies []datagram.Datagram
 	// tunnelled holds datagrams that came out of a tunnel until their carrier is processed.
-	tunnelled fifo.Queue[tunnelledDatagram]
+	tunnelled queue.Queue[tunnelledDatagram]
 	// incoming and outgoingAck are scratch space.
 	incoming    frame.Packet
 	outgoingAck frame.Acknowledgement

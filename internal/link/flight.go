@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/credit"
-	"github.com/kernwick/kernwick/internal/link/fifo"
 	"github.com/kernwick/kernwick/internal/link/frame"
 	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/queue"
 )
 
 // sentPacket is what is needed to account for a packet and to send its content again.
@@ -32,7 +32,7 @@ func (p *sentPacket) isDelayLimited() bool {
 
 // flight holds the sent packets from the oldest unresolved one on.
 type flight struct {
-	packets fifo.Queue[sentPacket]
+	packets queue.Queue[sentPacket]
 	// firstNumber is the number of the first item of packets.
 	firstNumber uint32
 	// bytes sums the cost of the unresolved packets, and elicitingCount counts those that elicit an acknowledgement.

@@ -6,13 +6,13 @@ import (
 
 	"github.com/kernwick/kernwick/internal/credit"
 	"github.com/kernwick/kernwick/internal/identity"
-	"github.com/kernwick/kernwick/internal/link/fifo"
 	"github.com/kernwick/kernwick/internal/link/frame"
 	"github.com/kernwick/kernwick/internal/link/handshake"
 	"github.com/kernwick/kernwick/internal/link/recovery"
 	"github.com/kernwick/kernwick/internal/link/stream"
 	"github.com/kernwick/kernwick/internal/message"
 	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/queue"
 )
 
 const (
@@ -91,7 +91,7 @@ type Link struct {
 type lane struct {
 	messages stream.Sender
 	// lostChunks are sent before chunks. chunkBytes sums the data of both.
-	chunks, lostChunks fifo.Queue[chunk]
+	chunks, lostChunks queue.Queue[chunk]
 	chunkBytes         int
 	// isAwake is true from Wake until Produce returns false.
 	isAwake bool

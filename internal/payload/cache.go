@@ -1,5 +1,7 @@
 package payload
 
+import "github.com/kernwick/kernwick/internal/queue"
+
 // entryOverheadBytes is charged for each cached extent, so that tiny ones are bounded too.
 const entryOverheadBytes = 64
 
@@ -7,7 +9,7 @@ const entryOverheadBytes = 64
 // insertion order: peers read a payload soon after it arrives, and a hit then costs no bookkeeping.
 type cache struct {
 	limitBytes, usedBytes int
-	queue                 []cacheEntry
+	entries               queue.Queue[cacheEntry]
 }
 
 type cacheEntry struct {
@@ -17,11 +19,11 @@ type cacheEntry struct {
 
 func (c *cache) add(cached *extent) {
 	added := cacheEntry{cached, cap(cached.data) + entryOverheadBytes}
-	c.queue, c.usedBytes = append(c.queue, added), c.usedBytes+added.costBytes
+	c.entries.Push(added)
+	c.usedBytes += added.costBytes
 	for c.usedBytes > c.limitBytes {
-		oldest := c.queue[0]
-		c.queue[0], oldest.extent.data = cacheEntry{}, nil
-		c.queue, c.usedBytes = c.queue[1:], c.usedBytes-oldest.costBytes
+		oldest := c.entries.Pop()
+		oldest.extent.data, c.usedBytes = nil, c.usedBytes-oldest.costBytes
 	}
 }
 

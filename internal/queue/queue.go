@@ -1,35 +1,54 @@
-// Package queue is a first-in, first-out queue that reuses its memory.
+// Package queue provides a first-in, first-out queue whose items are contiguous in memory.
 package queue
 
-// Queue holds elements in insertion order. The zero value is an empty queue.
+import "slices"
+
+// maxIdleCapacity is the largest capacity, in items, that an empty queue keeps.
+const maxIdleCapacity = 32 << 10
+
+// Queue reuses its storage, so a steady flow does not allocate. The zero value is empty.
 type Queue[T any] struct {
-	elements []T
-	head     int
+	storage []T
+	head    int
 }
 
-// Len returns the number of elements.
-func (q *Queue[T]) Len() int { return len(q.elements) - q.head }
+// Len returns the number of items.
+func (q *Queue[T]) Len() int { return len(q.storage) - q.head }
 
-// Push adds element at the back.
-func (q *Queue[T]) Push(element T) {
-	if len(q.elements) == cap(q.elements) && q.head > len(q.elements)/2 {
-		length := copy(q.elements, q.elements[q.head:])
-		clear(q.elements[length:])
-		q.elements, q.head = q.elements[:length], 0
+// Items returns the items, oldest first. The slice is valid until the queue changes.
+func (q *Queue[T]) Items() []T { return q.storage[q.head:] }
+
+// Push appends items.
+func (q *Queue[T]) Push(items ...T) { copy(q.Extend(len(items)), items) }
+
+// Extend appends count zero items and returns them.
+func (q *Queue[T]) Extend(count int) []T {
+	if len(q.storage)+count > cap(q.storage) && q.head >= q.Len() {
+		length := copy(q.storage, q.Items())
+		clear(q.storage[q.head:])
+		q.storage, q.head = q.storage[:length], 0
 	}
-	q.elements = append(q.elements, element)
+	length := len(q.storage)
+	q.storage = slices.Grow(q.storage, count)[:length+count]
+	return q.storage[length:]
 }
 
-// Peek returns the front element of a queue that is not empty.
-func (q *Queue[T]) Peek() T { return q.elements[q.head] }
+// Drop removes the count oldest items.
+func (q *Queue[T]) Drop(count int) {
+	clear(q.Items()[:count])
+	q.head += count
+	if q.Len() > 0 {
+		return
+	}
+	q.storage, q.head = q.storage[:0], 0
+	if cap(q.storage) > maxIdleCapacity {
+		q.storage = nil
+	}
+}
 
-// Pop removes and returns the front element of a queue that is not empty.
+// Pop removes and returns the oldest item.
 func (q *Queue[T]) Pop() T {
-	var zero T
-	element := q.elements[q.head]
-	q.elements[q.head] = zero
-	if q.head++; q.head == len(q.elements) {
-		q.elements, q.head = q.elements[:0], 0
-	}
-	return element
+	item := q.storage[q.head]
+	q.Drop(1)
+	return item
 }

@@ -108,7 +108,7 @@ func (c *cursor) markResolved(serial message.Serial) {
 	if serial.After(c.resolved) {
 		c.resolved = serial
 	}
-	for c.unresolved.Len() > 0 && !c.unresolved.Peek().After(c.resolved) {
+	for c.unresolved.Len() > 0 && !c.unresolved.Items()[0].After(c.resolved) {
 		c.unresolved.Pop()
 	}
 }

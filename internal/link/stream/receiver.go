@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/kernwick/kernwick/internal/link/fifo"
+	"github.com/kernwick/kernwick/internal/queue"
 )
 
 // maxHoleCount bounds the holes in a stream, and so the time to insert a piece.
@@ -21,7 +21,7 @@ type Limits struct {
 // Receiver reassembles messages. The zero value expects offset 0.
 type Receiver struct {
 	// buffer starts at offset base, the start of the first undelivered message.
-	buffer fifo.Queue[byte]
+	buffer queue.Queue[byte]
 	base   uint64
 	// contiguous is the first missing offset.
 	contiguous uint64

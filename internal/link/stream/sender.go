@@ -3,13 +3,13 @@ package stream
 import (
 	"encoding/binary"
 
-	"github.com/kernwick/kernwick/internal/link/fifo"
+	"github.com/kernwick/kernwick/internal/queue"
 )
 
 // Sender keeps a stream's bytes until they are acknowledged. The zero value is an empty stream.
 type Sender struct {
 	// buffer starts at offset base, below which everything is acknowledged.
-	buffer fifo.Queue[byte]
+	buffer queue.Queue[byte]
 	base   uint64
 	// next is the first offset that was never sent. Invariant: base <= next <= boundary.
 	next uint64
