@@ -47,6 +47,7 @@ func (p *peer) newLink(now monotonic.Time, id handshake.ConnectionID, remote *ha
 		l.limits.MessageBytes, initialDatagramCount = MaxLeafMessageBytes, leafInitialDatagramCount
 	}
 	l.size = recovery.NewDatagramSize(l.negotiateDatagramBytes())
+	l.packetLimit = handshake.ComputePacketLimit(l.size.Current())
 	packetBytes, rate := l.getCost(l.size.Current()), int64(remote.Capabilities.BytesPerSecond)
 	l.pacer = credit.NewBucket(now, rate, max(scaleRate(rate, pacingBurst), 2*packetBytes))
 	l.delayWindow = recovery.NewDelayWindow(packetBytes, initialDatagramCount, rate)

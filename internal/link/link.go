@@ -35,16 +35,18 @@ const (
 
 // Link is an authenticated connection to one peer. After it closes, its methods do nothing.
 type Link struct {
-	endpoint  *Endpoint
-	peer      *peer
-	remote    *handshake.Peer
-	session   *handshake.Session
-	id        handshake.ConnectionID
-	state     linkState
-	isDialer  bool
-	isTouched bool
-	createdAt monotonic.Time
-	timer     timer
+	endpoint *Endpoint
+	peer     *peer
+	remote   *handshake.Peer
+	session  *handshake.Session
+	// packetLimit is the packet number at which the session's key is exhausted.
+	packetLimit uint64
+	id          handshake.ConnectionID
+	state       linkState
+	isDialer    bool
+	isTouched   bool
+	createdAt   monotonic.Time
+	timer       timer
 	// ownNotAfter is the expiry of the certificate that this node presented.
 	ownNotAfter int64
 	// requestKey and reply belong to a responder.

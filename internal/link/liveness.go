@@ -5,7 +5,6 @@ import (
 
 	"github.com/kernwick/kernwick/internal/credit"
 	"github.com/kernwick/kernwick/internal/link/frame"
-	"github.com/kernwick/kernwick/internal/link/handshake"
 	"github.com/kernwick/kernwick/internal/monotonic"
 )
 
@@ -166,7 +165,7 @@ func (l *Link) finishFlush(now monotonic.Time) {
 	if l.failure != nil {
 		l.closeWithError(now, l.failure)
 	}
-	if l.flight.getNextNumber() >= handshake.MaxPacketCount {
+	if uint64(l.flight.getNextNumber()) >= l.packetLimit {
 		l.Close(now, "the key has reached its packet limit")
 	}
 	if l.state == stateEstablished {

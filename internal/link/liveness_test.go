@@ -168,16 +168,16 @@ func TestLimitsHoldUnderFaults(t *testing.T) {
 func injectFault(receiver *node, senders []*node) {
 	n := receiver.network
 	sender := senders[n.random.IntN(len(senders))]
-	victim := []*node{receiver, sender}[n.random.IntN(2)]
+	faulty := []*node{receiver, sender}[n.random.IntN(2)]
 	duration := time.Duration(n.random.IntN(1<<n.random.IntN(13))) * time.Millisecond
 	switch action := n.random.IntN(16); {
 	case action < 2:
-		victim.isPaused = true
-		n.schedule(n.now.Add(duration), victim.resume)
+		faulty.isPaused = true
+		n.schedule(n.now.Add(duration), faulty.resume)
 	case action == 2:
-		victim.restart()
+		faulty.restart()
 	case action == 3:
-		n.isDropped = func(from, _ *node, _ []byte) bool { return from == victim }
+		n.isDropped = func(from, _ *node, _ []byte) bool { return from == faulty }
 		n.schedule(n.now.Add(duration), func() { n.isDropped = nil })
 	case receiver.isPaused:
 	case action == 4:

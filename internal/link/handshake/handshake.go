@@ -110,6 +110,10 @@ type Accepted struct {
 
 // Finish processes a reply of at least HeaderBytes, which must come from the node expectedName.
 func (a *Attempt) Finish(reply []byte, expectedName string) (*Accepted, error) {
+	// The library does not restore its state after a reply that ends within the keys.
+	if len(reply) < prefixBytes+2*keyBytes+TagBytes {
+		return nil, ErrUnauthenticated
+	}
 	payload, sending, receiving, err := a.state.ReadMessage(nil, reply[prefixBytes:])
 	if err != nil {
 		return nil, ErrUnauthenticated

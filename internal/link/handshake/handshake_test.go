@@ -82,6 +82,11 @@ func TestCorruptReplyLeavesTheAttemptUsable(t *testing.T) {
 			t.Fatalf("error with byte %d changed is %v, expected %v", index, err, ErrUnauthenticated)
 		}
 	}
+	for length := HeaderBytes; length < len(reply); length++ {
+		if _, err := attempt.Finish(reply[:length], "gateway"); !errors.Is(err, ErrUnauthenticated) {
+			t.Fatalf("error with %d of %d bytes is %v, expected %v", length, len(reply), err, ErrUnauthenticated)
+		}
+	}
 	if _, err := attempt.Finish(reply, "gateway"); err != nil {
 		t.Error(err)
 	}
@@ -99,4 +104,12 @@ func FuzzFinish(f *testing.F) {
 			t.Errorf("reply %x was accepted", data)
 		}
 	})
+}
+
+func TestPacketLimitFollowsRFC9001(t *testing.T) {
+	for datagramBytes, expected := range map[int]uint64{1200: 1 << 28, 1 << 11: 1 << 28, 1 << 16: 1 << 23} {
+		if actual := ComputePacketLimit(datagramBytes); actual != expected {
+			t.Errorf("limit for datagrams of %d bytes is %d, expected %d", datagramBytes, actual, expected)
+		}
+	}
 }

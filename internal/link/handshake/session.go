@@ -20,10 +20,11 @@ const (
 	HeaderBytes = 9
 	// TagBytes is the length of a packet's authentication tag.
 	TagBytes = 16
-	// MaxPacketCount bounds the packets sealed with one key. It is the
-	// confidentiality limit of AES-GCM for packets of up to 2 KiB (RFC 9001 appendix B).
-	MaxPacketCount = 1 << 28
 )
+
+// ComputePacketLimit returns how many packets of up to datagramBytes one key may seal. The
+// confidentiality limit of AES-GCM is 2^28 packets of 2 KiB, and 2^23 of 64 KiB (RFC 9001 appendix B.1.1).
+func ComputePacketLimit(datagramBytes int) uint64 { return 1 << 39 / uint64(max(datagramBytes, 2<<10)) }
 
 // ConnectionID tells the receiver of a datagram which of its links or dials it belongs to.
 type ConnectionID uint32
