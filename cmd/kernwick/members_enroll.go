@@ -171,17 +171,12 @@ func newMembersKeygenCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "keygen KEY_FILE", Short: "On a device: write a private key, and print its public key for enroll", Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			file, err := os.OpenFile(arguments[0], os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-			if err != nil {
+			privateKey := generatePrivateKey()
+			if err := fleet.CreateKeyFile(arguments[0], config.EncodePrivateKey(privateKey)); err != nil {
 				return fmt.Errorf("create the key file: %w", err)
 			}
-			privateKey := generatePrivateKey()
-			_, err = file.Write(config.EncodePrivateKey(privateKey))
-			if err := cmp.Or(err, file.Sync(), file.Close()); err != nil {
-				return err
-			}
 			publicKey := config.ComputePublicKey(privateKey)
-			_, err = fmt.Fprintln(command.OutOrStdout(), base64.StdEncoding.EncodeToString(publicKey[:]))
+			_, err := fmt.Fprintln(command.OutOrStdout(), base64.StdEncoding.EncodeToString(publicKey[:]))
 			return err
 		},
 	}

@@ -80,12 +80,7 @@ func (f *Fleet) writeAuthority(directory string) error {
 	if err := cmp.Or(keyErr, tlsErr, os.MkdirAll(directory, 0o700)); err != nil {
 		return err
 	}
-	file, err := os.OpenFile(filepath.Join(directory, AuthorityFileName), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(key)
-	if err := cmp.Or(err, file.Sync(), file.Close()); err != nil {
+	if err := CreateKeyFile(filepath.Join(directory, AuthorityFileName), key); err != nil {
 		return err
 	}
 	return cmp.Or(

@@ -57,12 +57,3 @@ func (i *Issuer) renewTLSCertificate(path string) (isRenewed bool, err error) {
 	}
 	return true, replaceFile(path, encodeTLSCertificate(encoded))
 }
-
-// replaceFile writes a public file so that a node that runs from the same directory never reads a part of it.
-func replaceFile(path string, data []byte) error {
-	temporaryPath := path + ".new"
-	if err := os.WriteFile(temporaryPath, data, 0o644); err != nil {
-		return err
-	}
-	return os.Rename(temporaryPath, path)
-}

@@ -1,0 +1,44 @@
+package fleet
+
+import (
+	"cmp"
+	"os"
+	"path/filepath"
+)
+
+// CreateKeyFile durably writes a private key, which cannot be generated again. It fails if path exists.
+func CreateKeyFile(path string, key []byte) error {
+	if err := writeDurably(path, key, os.O_EXCL, 0o600); err != nil {
+		return err
+	}
+	return syncDirectory(filepath.Dir(path))
+}
+
+// replaceFile writes a public file so that a node that runs from the same directory never reads a part of it, even after a power loss.
+func replaceFile(path string, data []byte) error {
+	temporaryPath := path + ".new"
+	if err := writeDurably(temporaryPath, data, os.O_TRUNC, 0o644); err != nil {
+		return err
+	}
+	if err := os.Rename(temporaryPath, path); err != nil {
+		return err
+	}
+	return syncDirectory(filepath.Dir(path))
+}
+
+func writeDurably(path string, data []byte, flags int, mode os.FileMode) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|flags, mode)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	return cmp.Or(err, file.Sync(), file.Close())
+}
+
+func syncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(directory.Sync(), directory.Close())
+}
