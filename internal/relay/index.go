@@ -58,7 +58,7 @@ type entry struct {
 	blob *payload.Blob
 	// arrivedAt is 0 for a message that was old when it reached this relay.
 	arrivedAt monotonic.Time
-	// currentAt is the last time at which the server was current without this message.
+	// currentAt is the last time at which the server was current without this message, or 0 if that is unknown.
 	currentAt monotonic.Time
 }
 
@@ -110,7 +110,7 @@ func (s *Server) Load(now monotonic.Time, originSite string, source *feed.Feed) 
 	for _, record := range source.GetRecordsAfter(0) {
 		switch record.Kind {
 		case feed.Publish:
-			_, added := s.addEntry(record)
+			_, added := s.addEntry(record, 0)
 			s.prefetch(added, loaded)
 		case feed.Expire:
 			s.expire(now, loaded, record.Reference)
@@ -129,6 +129,10 @@ func (s *Server) Unload(now monotonic.Time, originSite string) {
 		return
 	}
 	delete(s.origins, originSite)
+	// Without the feed, the server cannot tell which of its messages a device lacks.
+	if originSite == s.config.Site {
+		s.currentAt = 0
+	}
 	for _, emptied := range s.streamList {
 		if emptied.origin != unloaded {
 			continue
@@ -167,13 +171,13 @@ func (s *Server) Append(now monotonic.Time, originSite string, record *feed.Reco
 	}
 }
 
-func (s *Server) addEntry(record *feed.Record) (*stream, *entry) {
+func (s *Server) addEntry(record *feed.Record, currentAt monotonic.Time) (*stream, *entry) {
 	header := record.Header
 	added := &entry{
 		serial:    header.ID.Serial,
 		record:    record,
 		blob:      s.config.Payloads.Store().Retain(header.Digest, header.Size),
-		currentAt: s.currentAt,
+		currentAt: currentAt,
 	}
 	extended := s.getStream(header.ID.Sender)
 	extended.entries = append(extended.entries, added)
@@ -183,7 +187,7 @@ func (s *Server) addEntry(record *feed.Record) (*stream, *entry) {
 }
 
 func (s *Server) publish(now monotonic.Time, loaded *origin, record *feed.Record, arrival Arrival) {
-	extended, added := s.addEntry(record)
+	extended, added := s.addEntry(record, s.currentAt)
 	if len(arrival.Payload) > 0 {
 		s.config.Payloads.Write(arrival.Source, added.blob, 0, arrival.Payload)
 	}

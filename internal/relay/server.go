@@ -62,7 +62,7 @@ func NewServer(config Config) *Server {
 	}
 }
 
-// CurrentAt returns the value of the last SetCurrentAt.
+// CurrentAt returns the value of the last SetCurrentAt, or 0 if the site's own feed was unloaded since.
 func (s *Server) CurrentAt() monotonic.Time { return s.currentAt }
 
 // SetCurrentAt records that the server has every message that the site's ledger had committed at currentAt.

@@ -181,3 +181,18 @@ func TestDeviceHasOneRegistrationInProgress(t *testing.T) {
 		t.Errorf("%d requests reached the ledger, expected 2", len(f.registrations))
 	}
 }
+
+func TestReloadedFeedDoesNotMakeALaggingDeviceCurrent(t *testing.T) {
+	f := newFixture(t)
+	f.attach(0)
+	f.server.SetCurrentAt(f.now)
+	f.publishClosures(testMember)
+	f.server.SetCurrentAt(f.now.Add(time.Minute))
+	f.server.Unload(f.now, testSite)
+	whileUnloaded := f.session.GetCurrentAt()
+	f.server.SetCurrentAt(f.now.Add(time.Minute))
+	f.server.Load(f.now, testSite, f.feed)
+	if afterLoad := f.session.GetCurrentAt(); max(whileUnloaded, afterLoad) > f.now {
+		t.Errorf("current at %d while unloaded and at %d afterwards, expected at most %d", whileUnloaded, afterLoad, f.now)
+	}
+}
