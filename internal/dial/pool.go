@@ -40,8 +40,8 @@ type Target struct {
 // Set is the peers that one component needs. The zero value is empty.
 type Set struct{ targets []Target }
 
-// Update makes targets the content of set. It dials the added peers and hangs
-// up on those that no set contains any more. It does not retain targets.
+// Update makes targets the content of set. It dials the added peers and
+// disconnects those that no set contains any more. It does not retain targets.
 func (p *Pool) Update(now monotonic.Time, set *Set, targets []Target) {
 	if slices.Equal(set.targets, targets) {
 		return
