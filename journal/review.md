@@ -1,0 +1,71 @@
+# Review of the message path
+
+A reader who had written none of the code followed a message from publish to clearance, and read the code against its
+dependencies. Every finding below came from reading. The system tests passed before and after.
+
+## Wrong answers
+
+| Finding | Fix | Test |
+|---|---|---|
+| A relay that had just started counted a feed that it had not heard of as complete. A wiped robot was ready after 1.26 s without another site's retained closure. | A relay is current only with every site's feed, or after 5 s without progress. A `Reset` announces the head that its sender is loading, not the part that it has. | `TestRestartedRelaysWaitForTheFeedOfASlowSite` |
+| A device that found a closure corrupt attached again, but the relay kept the higher resolved serial and reported it current. | A repeated `Attach` lowers the serial. An urgent receipt can overtake that `Attach`, so the device repeats its claim for a repeated offer. | relay: `TestDeviceIsCurrentOnlyWhileItHoldsEverySafetyMessage` |
+| When a relay reloaded a feed, a device that lacked an old closure became current as of the reload, and so possibly ready. | Loaded messages have no known time, and unloading the own feed resets the server's. | relay: `TestReloadedFeedDoesNotMakeALaggingDeviceCurrent` |
+| A relay that dropped records as not contiguous still believed its upstream's next status. | The status counts only once the copy has reached what was dropped. | None: it needs two sources and a purge at the same moment. |
+| A registration that met an overloaded ledger got no answer, so the device was not ready until it changed its relay. | It is rejected, and the device repeats it. | None |
+
+The first fix has a price: while any site is unreachable, a restarted relay reports current after 5 s instead of 1 s. It delivers meanwhile.
+
+## Crashes and growth
+
+| Finding | Fix |
+|---|---|
+| A record of another site's sender, or a tombstone with sequence 0, led to a nil dereference. A hole in the positions would hide a message. | The parser rejects them. |
+| One message of 16 MiB could decode to about 8 GB of member sets. | At most 1,024 records or facts per message. |
+| A leaf could make its relay store 16 million claims and 2 billion byte ranges, and propose one registration per message. | 32,768 claims plus one per sender, 2^20 ranges, and one registration at a time. |
+| Only background pulls respected a slow disk. Other payloads stayed in memory without limit. | Bytes are dropped, and pulled again, from 96 MiB unsynced; from 128 MiB for payloads up to 64 KiB, and the relay then reports stale. |
+| The feeds from many origins had no common bound. | See below. |
+
+`TestMutatedMessagesOfAuthenticatedPeersCrashNothing` sends mutated and misplaced messages from a leaf, a relay and a gateway. It
+found nothing further in 250 seeds. It does not mutate Raft messages or ledger requests. A leaf cannot speak for another: its index
+comes from its certificate, and it can fetch only the messages that target it.
+
+### The sum of the feeds
+
+| Option | Verdict |
+|---|---|
+| Each origin gets a fixed share of a target's memory | A hard bound, but with 60 sites the usual single busy origin would get 6,500 messages. |
+| A relay drops a feed that does not fit | A hard bound, but accepted `safety` messages would not be delivered. |
+| The target grants capacity | A cut-off site would block every fleet-wide publish. |
+| The target reports when it is full, and the report lapses | Chosen. The publish fails before it is accepted, and only for origins at or above an equal share. |
+
+## Dependencies
+
+| Assumption | Result |
+|---|---|
+| Raft's persistence order | Matches `AsyncStorageWrites`: responses wait for the sync. Votes are not stored, which is sound because no Raft ID survives a restart. Snapshots are synced, renamed, and the directory is synced. |
+| AES-GCM limits | **Mismatch.** 2^28 packets per key holds for 2 KiB, but `mtu` may be 64 KiB, where RFC 9001 gives 2^23. The limit now scales. Nonces and the order of the split keys match Noise. |
+| `flynn/noise` after a bad reply | **Mismatch.** It rolls back after a failed decryption, but not after a short message, so one truncated reply spoiled the attempt. The length is now checked first. |
+| zstd | The output is capped at the header's size, and then hashed. |
+| fsync | The logs match. **Mismatch** in the tools: a renewed certificate was renamed without a sync, and the directory entry of a private key was not synced. |
+
+## The wait of 3 s at first boot
+
+It stays. A first boot and the loss of all voters' disks look the same to the voters, and in the second case the fleet file's
+positions are wrong. Only a witness can tell them apart. A fleet file without initial zones has no such positions and no wait.
+
+## Design
+
+`link/fifo` and `queue` were one type written twice, and the payload cache had a third copy. `deadcode -test` reports nothing.
+Of the clone detector's 40 largest matches, the identical ones are import blocks and one passage of test code, and the rest match by shape only; none was changed.
+
+## What remains
+
+- While a site is cut off, only each origin's own limit bounds its feed, so the sum can exceed the target's limit after the WAN returns.
+  The feeds that a gateway holds for devices of other sites are not counted.
+- While a relay reloads another site's feed after a new epoch there, a device can become ready without that site's messages.
+- A `Reset` is one message of at most 16 MiB, and an `Attach` one of 256 KiB. About a million tombstones from one origin, or
+  about 7,000 senders on one device, would not fit. Tombstones and site names from a relay have no bound besides the message size.
+- Any leaf can claim a message of an unknown epoch. The ledger takes that as a lost history, and voids the positions from before its last cold start. That fails safe.
+- A handshake reply with a low-order ephemeral key still spoils that attempt. The dialer starts a new one.
+- Node directories that `init` and `enroll` write are not synced. Only the authority's key and a key from `keygen` are.
+- Many private methods are a single verb (`forward`, `repair`, `dispatch`), where the vocabulary rule asks for a verb and a noun.
