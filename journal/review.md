@@ -1,7 +1,7 @@
 # Review of the message path
 
 A reader who had written none of the code followed a message from publish to clearance, and read the code against its
-dependencies. Every finding below came from reading. The system tests passed before and after.
+dependencies. Every finding below but the shared CBOR key came from reading. The system tests passed before and after.
 
 ## Wrong answers
 
@@ -12,6 +12,7 @@ dependencies. Every finding below came from reading. The system tests passed bef
 | When a relay reloaded a feed, a device that lacked an old closure became current as of the reload, and so possibly ready. | Loaded messages have no known time, and unloading the own feed resets the server's. | relay: `TestReloadedFeedDoesNotMakeALaggingDeviceCurrent` |
 | A relay that dropped records as not contiguous still believed its upstream's next status. | The status counts only once the copy has reached what was dropped. | None: it needs two sources and a purge at the same moment. |
 | A registration that met an overloaded ledger got no answer, so the device was not ready until it changed its relay. | It is rejected, and the device repeats it. | None |
+| `Ping` and `Audit` shared a CBOR key, so both were omitted from requests, and the audit export of another site failed. | `Ping` has its own key. | ledger: `TestCBORKeysAreUnique` |
 
 The first fix has a price: while any site is unreachable, a restarted relay reports current after 5 s instead of 1 s. It delivers meanwhile.
 

@@ -55,7 +55,7 @@ type Request struct {
 	FeedWitness *FeedWitness `cbor:"24,keyasint,omitempty"`
 
 	// Ping is answered with an empty Response.
-	Ping *Ping `cbor:"25,keyasint,omitempty"`
+	Ping *Ping `cbor:"26,keyasint,omitempty"`
 	// Resolve is answered with Resolved.
 	Resolve *Resolve `cbor:"16,keyasint,omitempty"`
 	// Status is answered with Status.
