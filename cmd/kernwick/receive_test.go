@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kernwick/kernwick/internal/config"
 	"github.com/kernwick/kernwick/internal/fleet/fleettest"
@@ -72,7 +73,15 @@ func TestNodeDiscardsMessagesOnRequest(t *testing.T) {
 	t.Setenv("GOMAXPROCS", "2")
 	fleet := fleettest.Start(t, "{}")
 	startNodeCommand(t, fleet, "--discard")
-	fleet.WaitUntilApplied(fleet.Publish(ledger.Publish{}, []byte("unread")))
+	id, directory := fleet.Publish(ledger.Publish{ContentType: "text/plain"}, []byte("unread")), t.TempDir()
+	fleet.WaitUntilResolved(id)
+	ctx, cancel := context.WithTimeout(fleet.Context, time.Second)
+	defer cancel()
+	_, output := runInProcess(ctx, "receive", "--config", fleet.DeviceConfig, "--output-directory", directory)
+	paths, _ := filepath.Glob(filepath.Join(directory, "*.txt"))
+	if peer := fleet.GetPeer(id); len(paths) > 0 || peer.State != ledger.PeerDelivered || peer.Applied {
+		t.Errorf("the device is %+v and receive wrote %v, expected delivered, not applied and no file: %s", peer, paths, output)
+	}
 }
 
 func TestDeviceCommandsReportCauseAndExitCode(t *testing.T) {
