@@ -87,3 +87,51 @@ high jitter. Keeping two shares for it broke the 4 s limit of the transfer test.
 
 `TestClosuresOvertakeBulkData` took the second highest of 100 samples from one seed. Over 12 seeds that value was 62 to 73 ms
 before these changes and 60 to 71 ms after, around a limit of 70 ms. It now takes the p99 of all 12 seeds, with the same limit.
+
+## Failover delays, second pass
+
+The guess that the accounting of held rates caused the misses was wrong. A list of every delay above 0.7 s showed these causes.
+
+| Cause | Change | Measured on shortened scenarios |
+|---|---|---|
+| The closure had arrived, but its status stream ran through a throttled gateway. That gateway regained its leader often enough to reset the timeout. | A route with streams pings its leader, and ends them when a ping is 900 ms late | Throttled gateway: 4.14 and 2.91 s before; 0.86, 1.25 and 1.18 s with the first three changes |
+| A silent primary held 42.5 KiB of a robot's buffer for 3 s | The primary gets half until it uses that, so its successor gets as much | Not isolated. A robot's 4 MiB take 3.85 to 3.90 s, against 3.84 s. |
+| A slow primary was left after 800 ms | A standby that answers a poll 450 ms younger replaces it at once | Not isolated |
+| A relay's parent took four fifths of the surplus at its first report, and held it when it died | A sixth of the buffer, unless the report repeats | Relays 1 to 2 s after the kill: 0.97 to 1.44 s before, under 0.7 s after. A relay scanner's 4 MiB take 1.21 s; `credit.md` has 1.06 s. |
+| A device that was 2 s behind stayed there: while it waited for a burst, its next messages aged into the catch-up class | A message older than 600 ms waits for no burst | One robot was 2.6 s late for 25 s. Gone, together with a cap of 300 ms on the interval. |
+
+| Longest healthy delay in the simulator, seeds 1 to 3 | `faults.yaml` | `flat.yaml` |
+|---|---|---|
+| Before | 2.10, 3.24, 2.97 s | 2.54, 2.15, 2.50 s |
+| After | 2.35, 1.68, 1.79 s | 1.88, 1.43, 2.21 s |
+| After, without nodes that started in the last 4 s | at most 1.71 s | about 1.3 s; 1.69 s if robots at that time count |
+
+Open: the worst samples are a node's own recovery. A node counts as healthy 2 s after its start, but may grant only its spare
+shares for 3 s, and a wiped robot or a restarted relay has a megabyte to fetch. A third share at the start would raise a robot's
+rate by about 75%, but leave none for a replacement relay. It was not tried.
+
+**Real processes did not pass.** The runs had 16 cores of a machine with a load average of 100 to 290, on which a synchronous
+write of 4 KiB took 4 to 9 ms. The busiest sender publishes serially about 33 times a second, and its queue grew.
+
+| Run | Longest healthy delay | Of which acceptance | Violations |
+|---|---|---|---|
+| `faults.yaml`, seed 1 | 14.6 s | 14.4 s | 0 |
+| `faults.yaml`, seed 2 | 11.6 s | 11.5 s | 0 |
+| `faults.yaml`, seed 3 | unbounded | over 80 s | 14; the 10 listed are publishes that were unanswered at the end |
+| `slow-radio.yaml` | 1.55 s; closure p99 1.23 s, limit 0.5 s | 1.04 s | 0 |
+
+Overload is the likely cause, but no run on an idle machine has shown that. In seeds 1 and 2 notices also took 3.0 and 2.8 s at
+the time at which the wiped robots catch up, with little of it in acceptance.
+
+## Review of changed tests
+
+| Change | Verdict |
+|---|---|
+| `TestClosuresOvertakeBulkData` pools 12 seeds | Weaker: seed 1 alone gave 70.5 ms against the limit of 70 ms. Its own assertion is restored. The delay window now allows 20 ms of jitter instead of 30 ms, which gives 59.1 ms instead of 64.7 ms at the later commit, and 63.9 ms instead of 66.9 ms pooled. |
+| Credit windows | As strict: exact values of the new policy and one more case. The invariant test is unchanged. |
+| Cold start | Stricter on clearance, with four clock skews. "Expired after the outage" became "expired after the retention", which follows design rule 5. |
+| Forced recovery | Stricter: the old closure is never clear again. |
+| A gap notice may start directly after the cursor | Weaker than its reason needs: a sender's first line could start at sequence 1 whatever its targets. It now needs a previous line, and has a test. The rest is needed, because an inbox cuts a range at its cursor. |
+| Incomplete blocks | Stricter about the bytes that survive. The wait is 1 s longer, so complete blocks are no longer checked after 1 s in this test. |
+
+The two window tests in `internal/credit` changed again with the policy above, and that change has had no independent review.
