@@ -23,6 +23,12 @@ const (
 	// A leaf sends at most 14 requests in one packet lifetime. Their replies fit its handshake reserve.
 	leafRequestBurst      = 8
 	leafRequestsPerSecond = 6
+	// Each request costs both ends public-key operations. Dials that have gone unanswered
+	// for outageDuration share a lower rate, or a crowd of nodes could keep a slow relay
+	// from ever answering in time. The leaf's rate still finds a relay within a second.
+	outageDuration             = 3 * time.Second
+	leafOutageRequestInterval  = 600 * time.Millisecond
+	relayOutageRequestInterval = 25 * time.Millisecond
 )
 
 // dialer repeats handshake requests to one peer.
@@ -73,7 +79,7 @@ func (p *peer) sendRequest(now monotonic.Time) {
 		p.reconcile(now)
 		return
 	}
-	if !p.takeRequestToken(now) {
+	if !p.waitForOutageTurn(now) || !p.takeRequestToken(now) {
 		return
 	}
 	p.scheduleRequest(now)
@@ -91,6 +97,22 @@ func (p *peer) sendRequest(now monotonic.Time) {
 	if p.isRequested {
 		p.sendRequestThroughTunnels(now)
 	}
+}
+
+// waitForOutageTurn spaces the requests of a leaf that has had no link for outageDuration,
+// and those of a relay's dials that have lasted as long. It reports whether this one may be sent.
+func (p *peer) waitForOutageTurn(now monotonic.Time) bool {
+	e := p.endpoint
+	since, interval := p.dialer.startedAt, relayOutageRequestInterval
+	if e.self.Role == identity.Leaf {
+		since, interval = e.heardAt, leafOutageRequestInterval
+	}
+	if now.Sub(since) < outageDuration || e.outageTimer.IsDue(now, interval) {
+		return true
+	}
+	jitter := time.Duration(e.random.Int64N(int64(maxDialInterval / 4)))
+	e.timers.set(&p.dialer.timer, e.outageTimer.Deadline().Add(jitter))
+	return false
 }
 
 // takeRequestToken applies a leaf's rate limit. Repeated requests leave half of

@@ -44,8 +44,11 @@ type Endpoint struct {
 	budget *credit.Budget
 	// handshakeTokens limits the requests that a leaf sends and that a relay answers.
 	handshakeTokens credit.Bucket
-	answered        answeredInitiators
-	egress          credit.Bucket
+	// heardAt is when the node started, or last received a packet on a link.
+	heardAt     monotonic.Time
+	outageTimer monotonic.PeriodicTimer
+	answered    answeredInitiators
+	egress      credit.Bucket
 	// dialError is the last failure of a handshake that this node started, until one succeeds.
 	dialError error
 	// certificateCheckAt and expiryLogAt are the earliest times of the next check and of the next warning.
@@ -90,6 +93,7 @@ func NewEndpoint(now monotonic.Time, config Config) *Endpoint {
 		egress:   credit.NewBucket(now, rate, max(scaleRate(rate, egressBurst), 4*recovery.V1DatagramBytes)),
 		deadline: monotonic.Never,
 	}
+	e.heardAt = now
 	if e.self.Role == identity.Leaf {
 		e.budget = credit.NewLeafBudget(now, bufferBytes, rate)
 		e.handshakeTokens = credit.NewBucket(now, leafRequestsPerSecond, leafRequestBurst)

@@ -47,7 +47,7 @@ func (l *Link) checkLease(now monotonic.Time) {
 }
 
 func (l *Link) markHeard(now monotonic.Time) {
-	l.unansweredSince = 0
+	l.unansweredSince, l.endpoint.heardAt = 0, now
 	if l.isSilent {
 		l.isSilent = false
 		l.endpoint.handler.HandleResponsiveness(now, l)
