@@ -13,9 +13,12 @@ import (
 )
 
 const (
-	// A reply costs about 0.5 ms of CPU time, so handshakes take at most half of a core.
-	relayRepliesPerSecond = 1000
-	relayReplyBurst       = 512
+	// A reply costs about 0.5 ms of CPU time. The rate must stay below what a busy relay can
+	// compute: otherwise requests queue in its socket, and every reply comes too late to be used.
+	relayRepliesPerSecond = 250
+	relayReplyBurst       = 400
+	// gatewayReplyReserve is the part of the burst that only gateways may use, so that a ledger forms first.
+	gatewayReplyReserve = 100
 	// maxQueuedReplyCount bounds the replies between two calls of Flush.
 	maxQueuedReplyCount = 1024
 	// replySpacing is the period in which one initiator gets one new reply. It is below any interval between its requests.
@@ -68,7 +71,11 @@ func (e *Endpoint) handleRequest(now monotonic.Time, source path, data []byte) {
 		e.countDrop(DropMalformed)
 		return
 	}
-	if e.handshakeTokens.Level(now) < 1 || !e.answered.add(now, initiator{request.Peer.Certificate.Name, source.address}) {
+	requiredLevel := int64(1)
+	if request.Peer.Certificate.Role != identity.Gateway {
+		requiredLevel += gatewayReplyReserve
+	}
+	if e.handshakeTokens.Level(now) < requiredLevel || !e.answered.add(now, initiator{request.Peer.Certificate.Name, source.address}) {
 		e.countDrop(DropOverloaded)
 		return
 	}
