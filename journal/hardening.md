@@ -120,7 +120,9 @@ write of 4 KiB took 4 to 9 ms. The busiest sender publishes serially about 33 ti
 | `faults.yaml`, seed 3 | unbounded | over 80 s | 14; the 10 listed are publishes that were unanswered at the end |
 | `slow-radio.yaml` | 1.55 s; closure p99 1.23 s, limit 0.5 s | 1.04 s | 0 |
 
-Overload is the likely cause, but no run on an idle machine has shown that. In seeds 1 and 2 notices also took 3.0 and 2.8 s at
+By my mistake a second fleet of 383 processes ran during the last 70 s of seed 3 and most of `slow-radio.yaml`, so those two rows
+say nothing about the product. A repetition of seed 3 had 40% steal time, fell behind, and was stopped. In the simulator,
+`slow-radio.yaml` has a closure p99 of 287, 325 and 317 ms. Overload is the likely cause in seeds 1 and 2 as well, but no run on an idle machine has shown that. In seeds 1 and 2 notices also took 3.0 and 2.8 s at
 the time at which the wiped robots catch up, with little of it in acceptance.
 
 ## Review of changed tests
