@@ -59,7 +59,7 @@ such noise, but does not model CPU time.
 - Disk: 35 bytes per event when each receipt has 25 random members of 633. `small.yaml` (223 publishes, 250 clearances) wrote 32 KB
   for one copy of its three ledgers, or 145 bytes per publish with everything included.
 - Memory: 0.3 to 1.4 MB more on a gateway, mostly the compressor. The engine's capacity test had under 0.5 MB to spare, and its
-  allowance grew from 8 to 10 MiB.
+  allowance grew from 8 to 10 MiB; a review cut that to 9.125 MiB ([hardening](hardening.md)).
 
 Not measured: events per closure in a site of 633 devices. At worst it is two for each robot, and then a site with the benchmark's
 peak traffic around the clock exceeds the default 32 GiB before 180 days. That is reported, not silent. Merging the `applied`

@@ -137,3 +137,18 @@ the time at which the wiped robots catch up, with little of it in acceptance.
 | Incomplete blocks | Stricter about the bytes that survive. The wait is 1 s longer, so complete blocks are no longer checked after 1 s in this test. |
 
 The two window tests in `internal/credit` changed again with the policy above, and that change has had no independent review.
+
+## Review of the capacity test's allowance
+
+Commit 6e5dfb4 raised the heap allowance of `TestPublishesAreRefusedBeforeTheirMemoryExceedsTheLimit` from 8 to 10 MiB for the
+audit log. An engineer who did not write it measured the test, which accepts 29,960 messages at a limit of 32 MiB in each row.
+
+| Commit | Heap growth | Allowance | Slack | Undetected bytes per message |
+|---|---|---|---|---|
+| Before 6e5dfb4 | 39.73 MiB | 8 MiB | 0.27 MiB | 9 |
+| 6e5dfb4 | 40.80 MiB | 10 MiB | 1.20 MiB | 42 |
+| After the review | 40.88 MiB | 9.125 MiB | 0.25 MiB | 9 |
+
+Verdict: not kept. The audit log costs 1.07 MiB, so half of the raise was slack, worth about 3% of a gateway's message memory.
+The allowance now grows only by the audit log's share. The test does not assert the 512 MiB bound, before or after:
+`BenchmarkFullGateway` reports that figure, and was not run for this review.

@@ -134,8 +134,9 @@ func measureLiveHeap() float64 {
 }
 
 func TestPublishesAreRefusedBeforeTheirMemoryExceedsTheLimit(t *testing.T) {
-	// Beside the messages, the heap holds the Raft log, write buffers, and about 1 MiB for the audit log.
-	const limit, allowance = 32 << 20, 10 << 20
+	// Beside the messages, the heap holds 8 MiB for the Raft log and write buffers, and the audit log's fixed buffers.
+	const auditBytes = 1152 << 10
+	const limit, allowance = 32 << 20, 8<<20 + auditBytes
 	g := startSoleGateway(t, ledger.Limits{MaxMessageMemoryBytes: limit})
 	before := measureLiveHeap()
 	count := g.publishUntilRefused(8, 10*time.Minute)
