@@ -62,7 +62,8 @@ func (o operator) publish(commandLine string, expectedCode int) (report statusRe
 func TestPublishStatusAndClearanceExitCodes(t *testing.T) {
 	o := startOperator(t)
 	o.run(publishClosureCommand, 0, "accepted: s00~closures~", "complete: delivered to 2 of 2 required")
-	o.run(publishClosureCommand+" --level applied --wait 200ms", exitCodePending, "not applied yet")
+	o.run(publishClosureCommand+" --level applied --wait 200ms", exitCodePending, "pending: applied to 0 of 2 required")
+	o.run("status "+o.publish(publishClosureCommand, 0).ID+" --level applied --wait 200ms", exitCodePending, "not applied yet")
 	o.run(publishClosureCommand+" --min-format 2", exitCodeFailed, "failed", "refused", "version")
 
 	o.StopNode("s00-robot-0001")

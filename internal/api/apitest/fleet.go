@@ -121,7 +121,8 @@ func ReserveAddress(test testing.TB) string {
 	return ""
 }
 
-const firstPort, portCount = 10_000, 20_000
+// The range ends below 16384, where the blocks of lab clusters start: the port of a killed lab node looks free.
+const firstPort, portCount = 10_000, 6_384
 
 var (
 	portOffset    = rand.Int64N(portCount)
