@@ -85,16 +85,38 @@ func (c *Client) WatchClearance(ctx context.Context, id, zone string, level Leve
 // receiveClearances keeps the latest update in updates, and closes it at the end of the stream.
 func (c *Client) receiveClearances(ctx context.Context, request *request, updates chan clearanceUpdate) {
 	defer close(updates)
-	for clearance, err := range watch(ctx, c, request, decodeEvents[Clearance](EventClearance, EventHeartbeat)) {
-		update := clearanceUpdate{clearance: clearance, err: err}
-		if err == nil {
-			update.validUntil = time.Now().Add(time.Duration(clearance.ValidForMillis) * time.Millisecond)
-		}
+	for update, err := range watchConnections(ctx, c, request, newClearanceDecoder) {
+		update.err = err
 		select {
 		case <-updates:
 		default:
 		}
 		updates <- update
+	}
+}
+
+// A stream whose events are older than maxEventAge on arrival is replaced, at most once per minStreamLifetime.
+const (
+	maxEventAge       = 500 * time.Millisecond
+	minStreamLifetime = time.Second
+)
+
+// newClearanceDecoder counts validity from sentAt, because an event may wait in a buffer for any time.
+func newClearanceDecoder(sentAt time.Time) eventDecoder[clearanceUpdate] {
+	decode := decodeEvents[Clearance](EventClearance, EventHeartbeat)
+	return func(name string, data []byte) (clearanceUpdate, bool, error) {
+		clearance, isKnown, err := decode(name, data)
+		if !isKnown || err != nil {
+			return clearanceUpdate{}, isKnown, err
+		}
+		elapsed := time.Duration(clearance.ElapsedMillis) * time.Millisecond
+		if age := time.Since(sentAt) - elapsed; age < 0 {
+			sentAt = sentAt.Add(age) // The gateway's clock runs faster.
+		} else if age > maxEventAge && time.Since(sentAt) > minStreamLifetime {
+			return clearanceUpdate{}, true, errStreamDelayed
+		}
+		validUntil := sentAt.Add(elapsed + time.Duration(clearance.ValidForMillis)*time.Millisecond)
+		return clearanceUpdate{clearance: clearance, validUntil: validUntil}, true, nil
 	}
 }
 

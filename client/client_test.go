@@ -225,6 +225,29 @@ func TestCommentsDoNotRenewAClearance(t *testing.T) {
 	t.Error("the watch ended without reporting silence")
 }
 
+func TestDelayedEventsDoNotClearAZone(t *testing.T) {
+	var requestCount atomic.Int32
+	client := startGateways(t, func(writer http.ResponseWriter, request *http.Request) {
+		if requestCount.Add(1) > 1 {
+			fmt.Fprint(writer, "event: clearance\ndata: {\"cause\": \"superseded\"}\n\nevent: end\ndata: {}\n\n")
+			return
+		}
+		_ = http.NewResponseController(writer).Flush()
+		for range 20 {
+			time.Sleep(300 * time.Millisecond)
+			fmt.Fprint(writer, "event: heartbeat\ndata: {\"clear\": true, \"valid_for_ms\": 250, \"elapsed_ms\": 10}\n\n")
+			if http.NewResponseController(writer).Flush() != nil || request.Context().Err() != nil {
+				return
+			}
+		}
+	})
+	for clearance, err := range client.WatchClearance(t.Context(), "m1", "z01", LevelDelivered) {
+		if err != nil || clearance.Clear {
+			t.Fatalf("clearance is %+v with error %v, expected that an event which expired in transit does not clear the zone", clearance, err)
+		}
+	}
+}
+
 func TestPlainHTTPIsOnlyForLoopback(t *testing.T) {
 	for address, expected := range map[string]string{
 		"127.0.0.1:80": "http://127.0.0.1:80", "http://[::1]:80/": "http://[::1]:80", "gateway.example:80": "https://gateway.example:80",

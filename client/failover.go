@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"time"
 )
 
@@ -85,8 +86,10 @@ func (f *failover) startAttempt(ctx context.Context) time.Duration {
 		f.cancels[index] = cancel
 		f.activeCount++
 		go func() {
-			body, stream, err := f.client.attempt(attemptCtx, index, f.request)
-			f.replies <- &reply{gatewayIndex: index, body: body, stream: stream, cancel: cancel, err: err}
+			sentAt := time.Now()
+			trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { sentAt = time.Now() }}
+			body, stream, err := f.client.attempt(httptrace.WithClientTrace(attemptCtx, trace), index, f.request)
+			f.replies <- &reply{sentAt: sentAt, gatewayIndex: index, body: body, stream: stream, cancel: cancel, err: err}
 		}()
 		break
 	}

@@ -1,6 +1,10 @@
 package client
 
-import "time"
+import (
+	"fmt"
+	"math"
+	"time"
+)
 
 // Capabilities is what a member advertised when it last started.
 type Capabilities struct {
@@ -90,8 +94,34 @@ type Positions struct {
 	Positions map[string][]string `json:"positions"`
 	// SourceSequence, if set, must not be lower than that of an earlier update.
 	SourceSequence *uint64 `json:"source_sequence,omitempty"`
-	// TTL, if set, is how long the site's positions stay valid without another update. Zero means forever.
-	TTL *Duration `json:"ttl,omitempty"`
+	// TTL, if set, is how long the site's positions stay valid without another update. It must be positive, or NoTTL.
+	TTL *TTL `json:"ttl,omitempty" doc:"How long positions stay valid without a renewal, such as 10s. 0s is a 422; none lets them stay valid forever. Default: unchanged."`
+}
+
+// TTL is a Duration that can also be NoTTL.
+type TTL time.Duration
+
+// NoTTL lets positions stay valid forever. Its text is "none".
+const NoTTL TTL = math.MaxInt64
+
+const noTTLText = "none"
+
+// MarshalText implements encoding.TextMarshaler.
+func (t TTL) MarshalText() ([]byte, error) {
+	if t == NoTTL {
+		return []byte(noTTLText), nil
+	}
+	return Duration(t).MarshalText()
+}
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (t *TTL) UnmarshalText(text []byte) error {
+	if string(text) == noTTLText {
+		*t = NoTTL
+	} else if (*Duration)(t).UnmarshalText(text) != nil {
+		return fmt.Errorf("ttl %.100q must be a duration with a unit, such as 10s, or %s", text, noTTLText)
+	}
+	return nil
 }
 
 // PositionsResult answers a committed Positions.

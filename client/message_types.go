@@ -227,12 +227,12 @@ type Clearance struct {
 	Cause string `json:"cause,omitempty"`
 	// Immobilized lists the robots that would block, but are declared immobilized.
 	Immobilized []Override `json:"immobilized,omitempty"`
-	// ValidForMillis is set in event streams: without a further event within
-	// this time, the zone must be treated as not clear.
-	ValidForMillis int64 `json:"valid_for_ms,omitempty"`
+	// ValidForMillis is set in event streams: the event holds until the time at which the request
+	// was sent, plus ElapsedMillis, plus this. Without a further event, the zone is then not clear.
+	ValidForMillis int64 `json:"valid_for_ms,omitempty" doc:"In streams, the event holds until the time at which the request was sent + elapsed_ms + valid_for_ms. Never count from its arrival."`
 	// ElapsedMillis is set in event streams, to the time from the gateway's receipt of the request
 	// to this event. It lets a reader bound the age of an event that has waited in a buffer.
-	ElapsedMillis int64 `json:"elapsed_ms,omitempty"`
+	ElapsedMillis int64 `json:"elapsed_ms,omitempty" doc:"In streams, the time from the gateway's receipt of the request to the event."`
 }
 
 // IsFinal reports that the message can never clear the zone, so that waiting is useless.

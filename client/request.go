@@ -30,6 +30,8 @@ type request struct {
 
 // reply is one gateway's answer.
 type reply struct {
+	// sentAt is when the attempt had a connection, just before it wrote the request.
+	sentAt       time.Time
 	gatewayIndex int
 	// body is the whole response, unless the request is a stream.
 	body   []byte

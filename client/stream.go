@@ -35,6 +35,11 @@ func decodeEvents[T any](names ...string) eventDecoder[*T] {
 // watch yields the events of a stream until its end event. Once the stream has
 // been open, it reconnects through the next gateway for as long as ctx lasts.
 func watch[T any](ctx context.Context, client *Client, request *request, decode eventDecoder[T]) iter.Seq2[T, error] {
+	return watchConnections(ctx, client, request, func(time.Time) eventDecoder[T] { return decode })
+}
+
+// watchConnections is watch with one decoder for each connection. sentAt is no later than the gateway's receipt of the request.
+func watchConnections[T any](ctx context.Context, client *Client, request *request, newDecoder func(sentAt time.Time) eventDecoder[T]) iter.Seq2[T, error] {
 	request.isStream = true
 	return func(yield func(T, error) bool) {
 		var zero T
@@ -44,7 +49,7 @@ func watch[T any](ctx context.Context, client *Client, request *request, decode 
 			if err == nil {
 				wasOpen = true
 				var isDone bool
-				if isDone, err = readStream(client, reply, decode, yield); isDone {
+				if isDone, err = readStream(client, reply, newDecoder(reply.sentAt), yield); isDone {
 					return
 				}
 			}
@@ -73,7 +78,11 @@ func readStream[T any](client *Client, reply *reply, decode eventDecoder[T], yie
 			}
 			return problem
 		}
-		if value, isKnown, err := decode(name, data); (isKnown || err != nil) && (!yield(value, err) || err != nil) {
+		value, isKnown, err := decode(name, data)
+		if errors.Is(err, errStreamDelayed) {
+			return err
+		}
+		if (isKnown || err != nil) && (!yield(value, err) || err != nil) {
 			return errStreamDone
 		}
 		return nil
@@ -86,6 +95,9 @@ func readStream[T any](client *Client, reply *reply, decode eventDecoder[T], yie
 }
 
 var errStreamDone = errors.New("stream is done")
+
+// errStreamDelayed is the error with which a decoder asks for a new connection.
+var errStreamDelayed = errors.New("stream's events arrive late")
 
 // parseEvents calls handle for each complete event, and returns the first
 // error of handle or of reader. data is valid only during the call.

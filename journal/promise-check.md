@@ -54,3 +54,14 @@ Not tested: HTTPS (loopback serves HTTP), real power loss, partitions, rates, to
 | V4 | A removed gateway answers `/readyz` with 200, while each publish through it takes 5 s and gives a 503 that blames another site. | Delete a gateway, then call it. |
 | V5 | Lab: in run f, `command` exited with "address already in use" 3.9 s after the kill of s02-robot-0001, although docs/lab-cluster.md says that a killed node finds its port again. All 364 violations name that dead robot. | Seen once. The port's holder is unknown, and may have been another user's program. |
 | V6 | Lab: a node restarted with `command` does not hold the lock of its port block, so the block is free once every first process is gone. This does not explain V5, in which first processes still ran. | Kill and restart every node, then bind TCP on the first port of the block. |
+
+## Fixes
+
+| | Fix | Test |
+|---|---|---|
+| V1 | The docs and OpenAPI state the deadline as request time + `elapsed_ms` + `valid_for_ms`. The Go client counted from arrival too; it now uses that deadline, and replaces a stream whose events are 500 ms old. | `TestDelayedEventsDoNotClearAZone` |
+| V2 | A `ttl` of zero is a 422, in the body and the query. `none` disables it. | `TestOnlyNoneDisablesThePositionTTL` |
+| V3 | `to`, `require` and the member list reject undeclared sites and zones, also when negated. `name`, `class` and labels have no declaration and stay unchecked. | `TestSelectorsRejectUndeclaredSitesAndZones` |
+| V4 | `/readyz` fails after 5 s of staleness. A removed node learns of it from its roster or a rejected handshake; a gateway then says so on `/readyz` and `/v1`. | `TestGatewayIsNotReadyWhileItIsStale`, `TestRemovedGatewayReportsItsRemoval` |
+| V5 | Likely cause, not reproduced: the API and end-to-end tests, which others ran at the time, took free ports from 10000 to 29999 without the lab's locks. The port was 23627. They now stay below 16384. | |
+| V6 | Not fixed: docs/lab-cluster.md now states the limit. | |

@@ -32,6 +32,10 @@ func (x *exchange) authenticate(actions []token.Action) error {
 	if !slices.ContainsFunc(actions, x.claims.AllowsAction) {
 		return newTokenProblem(http.StatusForbidden, "token %q has the actions %v, and this request needs one of %v", x.claims.Name, x.claims.Actions, actions)
 	}
+	// A removed gateway reaches no ledger, and its rosters and revocations no longer change.
+	if health := x.gateway.GetHealth(); health.Removed {
+		return newGeneralProblem(http.StatusServiceUnavailable, "gateway %s; use another gateway", health.Problem)
+	}
 	return nil
 }
 

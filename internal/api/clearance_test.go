@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/api/apitest"
 )
 
 func TestClearanceFollowsPositionsAndOverrides(t *testing.T) {
@@ -58,4 +59,20 @@ func TestClearanceWatchIsNotClearWithoutAQuorum(t *testing.T) {
 	readUntil(func(clearance *client.Clearance) bool {
 		return !clearance.Clear && clearance.Cause == client.CauseSilence
 	})
+}
+
+func TestOnlyNoneDisablesThePositionTTL(t *testing.T) {
+	fleet, gateway := startFleet(t)
+	requestLine := "GET /v1/messages/" + gateway.publish(closureQuery, http.StatusAccepted).ID + "/clearance?zone=z01"
+	isStale := func() bool { return decode[client.Clearance](gateway.send(requestLine, "")).Cause == "positions_stale" }
+	gateway.send(requestLine+"&wait=30s", "").requireStatus(http.StatusOK)
+	gateway.send("PUT /v1/sites/s00/positions?ttl=1ms", `{"positions": {}}`).requireStatus(http.StatusOK)
+	apitest.WaitUntil(t, "the ttl has passed", isStale)
+	for _, ttl := range []string{"0s", "0", "0.1ns", "-1s", "9000h"} {
+		gateway.send("PUT /v1/sites/s00/positions", `{"positions": {}, "ttl": "`+ttl+`"}`).checkProblem(http.StatusUnprocessableEntity, "ttl")
+		gateway.send("PUT /v1/sites/s00/positions?ttl="+ttl, `{"positions": {}}`).checkProblem(http.StatusUnprocessableEntity, "ttl")
+	}
+	checkEqual(t, "staleness after the rejections", isStale(), true)
+	requireNoError(t, fleet.Client.SetPositions(t.Context(), "s00", client.Positions{TTL: new(client.NoTTL)}))
+	gateway.send(requestLine, "").requireStatus(http.StatusOK)
 }

@@ -88,6 +88,13 @@ func (r response) checkProblem(expectedStatusCode int, expectedParameter string)
 	return problem
 }
 
+func (r response) checkDetail(expectedStatusCode int, expectedParameter, expectedSubstring string) {
+	r.Helper()
+	if detail := r.checkProblem(expectedStatusCode, expectedParameter).Detail; !strings.Contains(detail, expectedSubstring) {
+		r.Errorf("%s: detail is %q, expected it to contain %q", r.request, detail, expectedSubstring)
+	}
+}
+
 func decode[T any](r response) (value T) {
 	r.Helper()
 	if err := json.Unmarshal(r.body, &value); err != nil {

@@ -119,7 +119,10 @@ func (x *exchange) parseEnrollment(site string, enrollment *client.Enrollment) (
 // setPositions accepts source_sequence and ttl in the body or in the query.
 func (x *exchange) setPositions() error {
 	sourceSequence := parseOptional(&x.query, "source_sequence", func(text string) (uint64, error) { return strconv.ParseUint(text, 10, 64) })
-	ttl := x.query.getDuration("ttl", 0, ledger.MaxPositionTTL)
+	ttl := parseOptional(&x.query, "ttl", func(text string) (parsed client.TTL, err error) {
+		err = parsed.UnmarshalText([]byte(text))
+		return parsed, err
+	})
 	site, err := x.getSiteRoster()
 	if err := cmp.Or(err, x.query.err); err != nil {
 		return err
@@ -133,11 +136,27 @@ func (x *exchange) setPositions() error {
 	case ttl != nil && body.TTL != nil:
 		return newProblem(http.StatusBadRequest, "ttl", x.query.getText("ttl"), "is given in both the query and the body")
 	}
-	change := &ledger.SetPositions{
-		Positions: body.Positions, SourceSequence: cmp.Or(sourceSequence, body.SourceSequence), TTL: cmp.Or(ttl, (*time.Duration)(body.TTL)),
+	change := &ledger.SetPositions{Positions: body.Positions, SourceSequence: cmp.Or(sourceSequence, body.SourceSequence)}
+	if change.TTL, err = convertTTL(cmp.Or(ttl, body.TTL)); err != nil {
+		return err
 	}
 	if _, err := x.callLedger(site.Site, &ledger.Request{SetPositions: change}, ledgerTimeout); err != nil {
 		return err
 	}
 	return writeJSON(x, http.StatusOK, client.PositionsResult{Updated: len(body.Positions)})
+}
+
+// convertTTL returns the value of ledger.SetPositions.TTL, where zero means forever.
+// A caller must ask for that by name, because a computed ttl of zero means the opposite.
+func convertTTL(ttl *client.TTL) (*time.Duration, error) {
+	switch {
+	case ttl == nil:
+		return nil, nil
+	case *ttl == client.NoTTL:
+		return new(time.Duration(0)), nil
+	case *ttl <= 0 || time.Duration(*ttl) > ledger.MaxPositionTTL:
+		return nil, newProblem(http.StatusUnprocessableEntity, "ttl", time.Duration(*ttl).String(),
+			"must be positive and at most %s; none lets positions stay valid forever", ledger.MaxPositionTTL)
+	}
+	return (*time.Duration)(ttl), nil
 }

@@ -24,6 +24,10 @@ func (x *exchange) listMembers() error {
 	if err != nil {
 		return wrapProblem(http.StatusBadRequest, "selector", selectorText, err)
 	}
+	fleet := x.gateway.GetRosters()
+	if err := selector.CheckNames(fleet, fleet); err != nil {
+		return wrapProblem(http.StatusUnprocessableEntity, "selector", selectorText, err)
+	}
 	sites := slices.DeleteFunc(x.listPermittedRosters(), func(site *roster.Roster) bool { return !selector.AllowsSite(site.Site) })
 	timeout := fanOutTimeout
 	if selector.UsesZone() {

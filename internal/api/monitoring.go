@@ -58,8 +58,12 @@ func (x *exchange) getLiveness() error {
 }
 
 func (x *exchange) getReadiness() error {
-	if health := x.gateway.GetHealth(); !health.Ready {
+	switch health := x.gateway.GetHealth(); {
+	case !health.Ready || health.Removed:
 		return newGeneralProblem(http.StatusServiceUnavailable, "gateway is not ready: %s", health.Problem)
+	case health.Staleness > ledgerTimeout:
+		return newGeneralProblem(http.StatusServiceUnavailable, "gateway is stale: it was last current with the ledger of site %s %s ago, and the limit is %s",
+			x.site, health.Staleness.Round(time.Millisecond), ledgerTimeout)
 	}
 	x.writeBody(http.StatusOK, "text/plain; charset=utf-8", []byte("ready\n"))
 	return nil

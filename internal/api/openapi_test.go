@@ -60,7 +60,7 @@ var operations = map[string]operation{
 	"GET /v1/rosters":                        {"getRosters", "Download the rosters file for a new node.", nil, nil, defaultContentType},
 	"DELETE /v1/tokens/{token_id}":           {"revokeToken", "Revoke a token.", nil, emptyType, ""},
 	"GET /healthz":                           {"getLiveness", "200 while the process runs.", nil, nil, "text/plain"},
-	"GET /readyz":                            {"getReadiness", "200 once the gateway has joined its site.", nil, nil, "text/plain"},
+	"GET /readyz":                            {"getReadiness", "200 once the gateway has joined its site; 503 if it is removed, or stale for more than 5 s.", nil, nil, "text/plain"},
 	"GET /metrics":                           {"getMetrics", "Prometheus metrics.", nil, nil, "text/plain"},
 	"GET /openapi.json":                      {"getSpecification", "This document.", nil, nil, jsonContentType},
 }
@@ -75,9 +75,9 @@ var parameterSchemas = map[string]*huma.Schema{
 	"site":                describeText("Name of a site."),
 	"token_id":            describeText("ID of a token."),
 	"sender":              describeText("Ordered stream of messages, as SITE/NAME."),
-	"to":                  describeText("Selector of the targets."),
-	"require":             describeText("Selector of the targets whose receipts count. Default: all."),
-	"selector":            describeText("Kubernetes label selector over name, site, class, zone and user labels."),
+	"to":                  describeText("Selector of the targets. An undeclared site or zone is a 422."),
+	"require":             describeText("Selector of the targets whose receipts count. Default: all. A site or zone outside the sites that to allows is a 422."),
+	"selector":            describeText("Kubernetes label selector over name, site, class, zone and user labels. An undeclared site or zone is a 422."),
 	"threshold":           describeText("all (default), a percentage such as 95%, or a count."),
 	"priority":            describeText("Default: normal.", "safety", "normal", "bulk"),
 	"retention":           describeText("How long delivery is attempted, such as 1h (default)."),
@@ -112,6 +112,7 @@ var parameterSchemas = map[string]*huma.Schema{
 func TestSpecificationMatchesRoutesAndTypes(t *testing.T) {
 	schemas := huma.NewMapRegistry("#/components/schemas/", huma.DefaultSchemaNamer)
 	schemas.RegisterTypeAlias(reflect.TypeFor[client.Duration](), reflect.TypeFor[string]())
+	schemas.RegisterTypeAlias(reflect.TypeFor[client.TTL](), reflect.TypeFor[string]())
 	schemas.Schema(reflect.TypeFor[client.PeerGroup](), true, "")
 	schemas.Schema(reflect.TypeFor[client.Progress](), true, "")
 	schemas.Schema(reflect.TypeFor[client.AuditEvent](), true, "")

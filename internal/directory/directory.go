@@ -4,6 +4,7 @@ package directory
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -149,7 +150,7 @@ func (d *Directory) Authorize(certificate *identity.Certificate) error {
 	case member == nil:
 		return fmt.Errorf("%s is not in version %d of the roster of site %s", certificate.Name, site.Version, site.Site)
 	case member.Removed:
-		return fmt.Errorf("%s was removed from site %s", certificate.Name, site.Site)
+		return errors.New(FormatRemovalPrefix(certificate.Name) + site.Site)
 	case member.Name != certificate.Name || member.PublicKey != certificate.PublicKey || member.Role != certificate.Role:
 		return fmt.Errorf("the certificate of %s does not match member %d of site %s", certificate.Name, certificate.Index, site.Site)
 	case site.Site != d.self.Site && d.isDuplicateName(member.Name):
@@ -158,6 +159,9 @@ func (d *Directory) Authorize(certificate *identity.Certificate) error {
 	}
 	return nil
 }
+
+// FormatRemovalPrefix returns the start of the error of Authorize for a removed member, by which that member learns of its removal.
+func FormatRemovalPrefix(name string) string { return name + " was removed from site " }
 
 func (d *Directory) isDuplicateName(name string) bool {
 	d.ensureIndexes()

@@ -9,14 +9,17 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/datagram"
+	"github.com/kernwick/kernwick/internal/directory"
 	"github.com/kernwick/kernwick/internal/identity"
 	"github.com/kernwick/kernwick/internal/inbox"
 	"github.com/kernwick/kernwick/internal/job"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/link"
+	"github.com/kernwick/kernwick/internal/link/handshake"
 	"github.com/kernwick/kernwick/internal/message"
 	"github.com/kernwick/kernwick/internal/monotonic"
 	"github.com/kernwick/kernwick/internal/roster"
@@ -26,6 +29,9 @@ import (
 
 // maxPassCount bounds the rounds of internal work in one Advance, so that sending is never starved.
 const maxPassCount = 4
+
+// minRemovalStaleness keeps one peer's rejection from disabling a node that its own ledger still serves.
+const minRemovalStaleness = time.Second
 
 // Config describes a node.
 type Config struct {
@@ -67,6 +73,8 @@ type Health struct {
 	Staleness time.Duration
 	// Primary names the relay that serves the node.
 	Primary string
+	// Removed means that the node has learned that it is no longer a member of its site.
+	Removed bool
 	// Problem says why the node is not ready or cannot store messages.
 	Problem string
 }
@@ -194,7 +202,10 @@ func (e *Engine) GetHealth(now monotonic.Time) Health {
 		Staleness: wire.ComputeAge(now, currentAt),
 		Primary:   e.role.getPrimary(),
 	}
-	switch {
+	health.Removed = e.isRemoved(health.Staleness)
+	switch certificate := &e.config.Credentials.Certificate; {
+	case health.Removed:
+		health.Problem = directory.FormatRemovalPrefix(certificate.Name) + certificate.Site
 	case e.inbox.IsStorageFailed():
 		health.Problem = "the disk is full or failing, or the application is not committing its messages"
 	case health.Primary == "" && e.endpoint.DialError() != nil:
@@ -207,6 +218,18 @@ func (e *Engine) GetHealth(now monotonic.Time) Health {
 		health.Problem = "fetching the retained safety messages"
 	}
 	return health
+}
+
+// isRemoved also consults the last handshake, because peers may close their links before they send the roster with the removal.
+func (e *Engine) isRemoved(staleness time.Duration) bool {
+	certificate := &e.config.Credentials.Certificate
+	if site := e.GetRoster(certificate.Site); site != nil {
+		if member := site.GetMember(certificate.Index); member != nil && member.Removed {
+			return true
+		}
+	}
+	rejection, isRejected := errors.AsType[*handshake.RejectionError](e.endpoint.DialError())
+	return isRejected && staleness > minRemovalStaleness && strings.HasPrefix(rejection.Reason, directory.FormatRemovalPrefix(certificate.Name))
 }
 
 // GetRosters returns the rosters that a relay knows, in site order. They are immutable.

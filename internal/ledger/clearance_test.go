@@ -146,7 +146,9 @@ func TestImmobilizationIsAuditedAndLimited(t *testing.T) {
 
 func TestZoneDeclaredAfterItsClosureCanBecomeClear(t *testing.T) {
 	f := newFixture(t)
-	query := ClearanceQuery{ID: f.mustPublish(newClosure("dock")), Zone: "dock"}
+	closure := newClosure("dock")
+	closure.Require = "" // A selector cannot name the zone yet.
+	query := ClearanceQuery{ID: f.mustPublish(closure), Zone: "dock"}
 	f.mustSubmit(&Request{DeclareZones: &DeclareZones{Zones: []string{"dock"}}})
 	f.setPosition("s00-robot-0", "dock")
 	f.merge("s00", newFact(query.ID, receipt.Delivered, 0, robot0))

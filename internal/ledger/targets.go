@@ -42,6 +42,25 @@ func (s *state) parseSelection(to, require string) (parsed selection, err *Error
 	return parsed, err
 }
 
+// checkNames rejects undeclared sites and zones. require can select only within the sites that to allows.
+func (l selection) checkNames(sites []*site) *Error {
+	fleet := make([]*roster.Roster, len(sites))
+	for i, known := range sites {
+		fleet[i] = known.getRoster()
+	}
+	if err := l.to.CheckNames(fleet, fleet); err != nil {
+		return errorf(Invalid, "to", "to: %v", err)
+	}
+	if l.require == nil {
+		return nil
+	}
+	targeted := slices.DeleteFunc(slices.Clone(fleet), func(r *roster.Roster) bool { return !l.to.AllowsSite(r.Site) })
+	if err := l.require.CheckNames(fleet, targeted); err != nil {
+		return errorf(Invalid, "require", "require: %v", err)
+	}
+	return nil
+}
+
 // dependsOnPositions reports whether the result in target can differ with the positions there.
 func (l selection) dependsOnPositions(target *site) bool {
 	if !l.to.UsesZone() && (l.require == nil || !l.require.UsesZone()) {
@@ -67,6 +86,9 @@ func (l selection) evaluate(target *site, zones map[string]memberset.Set) SiteTa
 func (s *state) selectTargets(request *Publish) ([]SiteTargets, *Error) {
 	selectors, err := s.parseSelection(request.To, request.Require)
 	if err != nil {
+		return nil, err
+	}
+	if err := selectors.checkNames(s.sites); err != nil {
 		return nil, err
 	}
 	var selected []SiteTargets

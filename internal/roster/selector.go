@@ -58,6 +58,40 @@ func (s *Selector) AllowsSite(site string) bool {
 	return true
 }
 
+// CheckNames returns an error if the selector names a site that is not in fleet, asks for a site that is not in scope,
+// or names a zone that no site of scope which it allows declares. Such a name would silently change the selection.
+func (s *Selector) CheckNames(fleet, scope []*Roster) error {
+	for i := range s.requirements {
+		requirement := &s.requirements[i]
+		if requirement.Key() != SiteKey && requirement.Key() != ZoneKey {
+			continue
+		}
+		for _, name := range requirement.ValuesUnsorted() {
+			if err := s.checkName(requirement, name, fleet, scope); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Selector) checkName(requirement *labels.Requirement, name string, fleet, scope []*Roster) error {
+	if requirement.Key() == ZoneKey {
+		if !slices.ContainsFunc(scope, func(r *Roster) bool { return slices.Contains(r.Zones, name) && s.AllowsSite(r.Site) }) {
+			return fmt.Errorf("zone %q is not declared in any site that can be selected", name)
+		}
+		return nil
+	}
+	hasName := func(r *Roster) bool { return r.Site == name }
+	if !slices.ContainsFunc(fleet, hasName) {
+		return fmt.Errorf("site %q is not a site of this fleet", name)
+	}
+	if !slices.ContainsFunc(scope, hasName) && requirement.Matches(singleLabel(name)) {
+		return fmt.Errorf("site %q is not among the targeted sites", name)
+	}
+	return nil
+}
+
 // Select returns the members among candidates that match. zones maps each zone
 // to the members in it. The result may be candidates itself.
 func (s *Selector) Select(index *LabelIndex, zones map[string]memberset.Set, candidates memberset.Set) memberset.Set {

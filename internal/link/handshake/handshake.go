@@ -32,6 +32,16 @@ const (
 // ErrUnauthenticated is returned for a reply that fails decryption. The Attempt remains usable.
 var ErrUnauthenticated = errors.New("handshake reply failed authentication")
 
+// RejectionError is the answer of an authenticated peer that refuses the link.
+type RejectionError struct {
+	// Peer is the name of the responder.
+	Peer string
+	// Reason may be truncated.
+	Reason string
+}
+
+func (e *RejectionError) Error() string { return "rejected by " + e.Peer + ": " + e.Reason }
+
 // Local is this node's part in handshakes.
 type Local struct {
 	Credentials  *identity.Credentials
@@ -127,7 +137,7 @@ func (a *Attempt) Finish(reply []byte, expectedName string) (*Accepted, error) {
 		return nil, fmt.Errorf("the address belongs to %s, expected %s", peer.Certificate.Name, expectedName)
 	}
 	if !reader.Bool() {
-		return nil, fmt.Errorf("rejected by %s: %s", expectedName, reader.Text(maxReasonBytes))
+		return nil, &RejectionError{Peer: expectedName, Reason: reader.Text(maxReasonBytes)}
 	}
 	grant := frame.ReadGrantFields(&reader)
 	return &Accepted{Peer: peer, Session: newSession(remoteID, sending, receiving), Grant: grant}, reader.Err()

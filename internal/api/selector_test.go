@@ -1,0 +1,28 @@
+package api_test
+
+import (
+	"net/http"
+	"testing"
+)
+
+func TestSelectorsRejectUndeclaredSitesAndZones(t *testing.T) {
+	_, gateway := startFleet(t)
+	const publish = "POST /v1/messages?sender=s00/closures&allow_empty_require=true&"
+	for _, test := range []struct{ requestLine, parameter, name string }{
+		{publish + "to=site=s00&require=zone+in+(z01,z1)", "require", `zone "z1"`},
+		{publish + "to=site=s00&require=zone=z1", "require", `zone "z1"`},
+		{publish + "to=site=s01&require=zone=z02", "require", `zone "z02"`},
+		{publish + "to=site&require=site=s01,zone=z02", "require", `zone "z02"`},
+		{publish + "to=site=s00&require=site+in+(s00,s01)", "require", `site "s01"`},
+		{publish + "to=zone!=z1", "to", `zone "z1"`},
+		{publish + "to=site+in+(s00,s1)", "to", `site "s1"`},
+		{publish + "to=site!=s1", "to", `site "s1"`},
+		{"GET /v1/members?selector=zone=z1", "selector", `zone "z1"`},
+		{"GET /v1/members?selector=site=s1", "selector", `site "s1"`},
+	} {
+		gateway.send(test.requestLine, "").checkDetail(http.StatusUnprocessableEntity, test.parameter, test.name)
+	}
+	for _, query := range []string{"to=site=s00&require=zone=z03", "to=site&require=zone=z02", "to=site!=s01&require=site!=s01"} {
+		gateway.send(publish+query, "payload").requireStatus(http.StatusAccepted)
+	}
+}
