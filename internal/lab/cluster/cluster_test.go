@@ -17,6 +17,7 @@ import (
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/lab/application"
 	"github.com/kernwick/kernwick/internal/lab/scenario"
+	"github.com/kernwick/kernwick/internal/testlock"
 	"github.com/kernwick/kernwick/internal/message"
 )
 
@@ -38,7 +39,7 @@ func TestMain(m *testing.M) {
 	if output, err := exec.Command("go", "build", "-o", testExecutable, "github.com/kernwick/kernwick/cmd/kernwick").CombinedOutput(); err != nil {
 		panic(fmt.Sprintf("build the binary: %v\n%s", err, output))
 	}
-	m.Run()
+	testlock.RunExclusive(m)
 }
 
 func requireSuccess(t *testing.T, errs ...error) {

@@ -1,0 +1,9 @@
+package ledger
+
+import (
+	"testing"
+
+	"github.com/kernwick/kernwick/internal/testlock"
+)
+
+func TestMain(m *testing.M) { testlock.RunShared(m) }
