@@ -1,0 +1,92 @@
+# Runs on many machines, and the simulator at 100,000 nodes
+
+All times are from a 32-core virtual machine that other jobs overloaded (load average 25 to 300). They are upper bounds.
+
+## Checking 340 million deliveries from a few megabytes
+
+A sender's machine sees the receipts, and a device's machine has the application log. Only small files can be collected.
+
+| Option | Outcome |
+|---|---|
+| Collect the raw event streams and logs | Rejected: an estimated 300 MB of bitmaps and 58 GB of logs for `kestrel-saturation.yaml`. |
+| Judge on the sender's machine, with the planned fault times | Rejected: a machine that resumes its nodes late would cause false misses. |
+| Exchange the real timelines through the fleet, then judge locally | Rejected: a failing product would leave no report. |
+| Condense on each machine, and run the unchanged checker in the merge | Chosen. |
+
+- **Logs** become a table of distinct lines and, for each node, runs of table entries. A digest that equals a planned
+  payload's becomes that payload's index. The merge replays every line, so nothing is sampled.
+- **Event streams** are checked locally for what needs no timeline: illegal transitions, changing sets, early outcomes. Then
+  peers that the same planned faults may touch share the time of the last of them. Refusals, receipts within 1 s of a fault's
+  start, and nodes whose disk is audited keep exact times. Messages with a clear answer stay raw.
+- Every planted defect in `checker_test.go` must also be found after condensing. On random simulated runs, every latency is
+  the same before and after.
+
+| Synthetic records of the real plan, 60 machines | All records | Largest seen | Merge | Merge's memory |
+|---|---|---|---|---|
+| `kestrel.yaml` without moves and the kill, 32 million deliveries | 5.8 MB | 1.6 MB | 15 s | 0.6 GiB |
+| `kestrel-saturation.yaml`, 343 million | 8.6 MB | 1.0 MB | 192 s | 0.8 GiB |
+
+Killed nodes cost more: `faults.yaml` on 4 loopback machines wrote 4 MB for 0.8 million deliveries. Decoding an event stream
+costs 0.9 µs per delivery if a site's receipts are scattered over 8 events, so at most about one core for 950,000 deliveries/s.
+
+**Barriers** are one-byte messages, which every machine lists through the API. Labels on members were the first idea, but each
+change would have spread a roster to every gateway and ledger during the drain. The extra reads of the load driver are divided
+among the machines; otherwise 60 drivers would each list 38,000 peers 2.5 times a second.
+
+## Making the simulator fit
+
+| Change | Effect |
+|---|---|
+| In-memory files are immutable 512-byte sectors, shared by cache and disk; zero sectors are nil | 38,000 nodes of `kestrel.yaml` have 8.5 GB of live heap. Before, 3,165 nodes peaked at 3.5 GB. |
+| A tick computes its woken nodes in parallel, and applies their outputs in order | Same result for any number of cores. Only 2 cores' worth at 100 µs ticks: one descheduled worker stalls all. |
+| `--tick 1ms` | 3 to 4.4 cores' worth. It adds about 9 ms to the median closure (52 to 62 ms), so it is not the default. |
+| A ledger shares the configured rosters instead of keeping decoded copies | 20 MB less per voter at 100,000 nodes. Without it that run thrashed at a 48 GiB limit after 1.3 s. |
+
+Wrong guess: that handshakes and disks would dominate. At 158 sites the largest term was rosters, because each of 790 voters
+holds the whole fleet. That is linear for a real gateway, and quadratic only for the simulator. Handshakes are not cached.
+
+Not built: one event queue per site, synchronized every WAN latency. It would have 50 barriers per virtual second instead of 1,000.
+
+## Cost per delivery (simulated)
+
+```sh
+GOMEMLIMIT=58GiB kernwick lab sim scenarios/scale/sites-158.yaml --tick 1ms --report report.json
+```
+
+Each node gets the same 93 messages of 1 KiB in 3 s. Each row is one run; all have no violation and amplification of at most 1.0002.
+
+| Sites | Nodes | Datagrams | Bytes | WAN bytes | Wake-ups | Syncs | Simulator CPU | Receipt frames/s | Broadcast p99 | Time, peak memory |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | 633 | 2.17 | 1,287 | 0 | 2.96 | 0.50 | 137 µs | 2,125 | 301 ms | 6 s, 0.3 GiB |
+| 6 | 3,798 | 2.21 | 1,261 | 3.5 | 2.98 | 0.49 | 145 µs | 2,991 | 479 ms | 24 s, 1.5 GiB |
+| 60 | 37,980 | 2.22 | 1,252 | 4.5 | 3.01 | 0.47 | 153 µs | 4,362 | 653 ms | 316 s, 15 GiB |
+| 158 | 100,014 | 2.02 | 1,245 | 4.7 | 2.88 | 0.46 | 149 µs | 5,567 | 466 ms | 851 s, 49 GiB |
+| `saturation.yaml`, 150 messages/s for 2 s | 38,000 | 1.44 | 1,205 | 3.1 | 1.16 | 0.11 | 99 µs | 5,169 | 1,060 ms | 410 s, 30 GiB |
+
+- Datagrams grow by at most 2% and bytes not at all. CPU grows by at most 12%, which is near the noise of this machine: an
+  earlier commit gave 130, 138 and 137 µs for 1, 6 and 60 sites. It includes the link model and garbage collection.
+- Traffic starts as soon as every node is ready, so the latencies include links that have just started. Why 158 sites
+  needed 9% fewer datagrams was not examined.
+- **Receipt frames at the busiest node do grow**, and 5,169/s at 5.7 million deliveries/s misses the target of 5,000. From 6
+  to 158 sites they grow by 17/s per site. That fits one frame per site and 40 ms at the sender's leader, on top of the claims
+  of its own devices, but the frames were not counted by source.
+
+## Gateways only, or scanners as relays too (simulated)
+
+`scenarios/scale/gateway-relays.yaml` and `scanner-relays.yaml` are 4 s of `kestrel.yaml` with 5% of the devices degraded,
+at `--tick 1ms`. Both have 926,815 deliveries and no violation. There is one run of each, with 302 closures.
+
+| | 400 relays | 15,200 relays |
+|---|---|---|
+| `amplification`, `wan_amplification` | 1.026, 1.004 | 1.018, 1.000 |
+| Closure p50, p99 | 62, 226 ms | 94, 499 ms |
+| Closure p99 in the second in which scanners pause | 228 ms | 539 ms |
+| Longest healthy delay, and for bulk | 0.48 s, 4.9 s | 1.04 s, 6.8 s |
+| Datagrams per virtual second | 0.90 million | 1.76 million |
+| Receipt frames/s at the busiest node | 4,142 | 5,581 |
+| Time, peak memory | 279 s, 15 GiB | 797 s, 25 GiB |
+
+Gossip among 15,000 relays does not amplify payloads. But each relay on a path adds a wireless hop, a paused scanner delays
+the devices behind it, and digests and polls double the datagrams. `scanner-relays.yaml` therefore misses the closure limit of
+250 ms that it inherits. **Gateways only stays the default.** Scanners should relay only where the gateways' links cannot
+carry the site's traffic, as in `flat.yaml`.
