@@ -17,8 +17,8 @@ import (
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/lab/application"
 	"github.com/kernwick/kernwick/internal/lab/scenario"
-	"github.com/kernwick/kernwick/internal/testlock"
 	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/testlock"
 )
 
 const (
