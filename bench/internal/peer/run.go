@@ -114,6 +114,8 @@ func (r *run) startAndMeasure(ctx context.Context) (result.Measurement, error) {
 	if err := r.startDevices(ctx); err != nil {
 		return result.Measurement{}, err
 	}
+	restorePriority := raisePriorities(r.brokerPID)
+	defer restorePriority()
 	return r.measureLoad(ctx, publisher)
 }
 
