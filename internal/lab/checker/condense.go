@@ -136,6 +136,9 @@ type peerClass struct {
 	// events is a hash of the faults that may touch the peers. Unless it is zero, they are all in site.
 	events uint64
 	site   int
+	// node is one more than the only peer of the class, or zero. A fault on a ledger's
+	// leader may touch each voter and does touch one, so voters share no class.
+	node int
 	// exactTime is zero if the peers may take the time of the last one.
 	exactTime time.Duration
 }
@@ -200,6 +203,9 @@ func (c *Condenser) classify(m *messageCheck, site, node int) peerClass {
 			isOver := hasEnd && event.Action != scenario.ActionRemove && end+MaxFaultLag+HealthMargin < m.publish.At
 			if !isOver && event.At-faultStartMargin <= seen.settledAt {
 				class.events, class.site = class.events*1_000_003+uint64(index)+1, site
+				if slices.ContainsFunc(event.LeaderSites, func(led int) bool { return slices.Contains(c.checker.timeline.Voters[led], node) }) {
+					class.node = node + 1
+				}
 				isExact = isExact || seen.settledAt <= event.At+faultStartMargin
 			}
 		}
