@@ -152,3 +152,18 @@ audit log. An engineer who did not write it measured the test, which accepts 29,
 Verdict: not kept. The audit log costs 1.07 MiB, so half of the raise was slack, worth about 3% of a gateway's message memory.
 The allowance now grows only by the audit log's share. The test does not assert the 512 MiB bound, before or after:
 `BenchmarkFullGateway` reports that figure, and was not run for this review.
+
+## Review of the voters' condensed receipts and of two window tests
+
+An engineer who wrote neither change reviewed both.
+
+**a4b495c (condenser): correct, and as strict.** Without it, a synthetic record with `disk_full` on the leader charges the leader's
+4.7 s to a healthy voter that confirmed after 30 ms. The fix only splits classes, so each voter keeps its own time.
+`TestCondensedRecordsKeepTheDelayOfEachVoterDuringALeaderFault` fails without it, and checks that a healthy voter at 3 s or 6 s is
+reported with that delay. The cluster run's records were not examined, so its 4.7 s is explained but not measured again.
+
+**a74cf86, b93286f, e545ca2 (`internal/credit`): the leaf test is as strict; the relay test had one gap, now closed.** The leaf test
+still compares exact values, at more steps. Its large window fell from 47,104 to 43,520 bytes. A relay that is not busy now gets
+an eighth to a sixth of the buffer instead of at least half, as `docs/link-protocol.md` specifies. But the relay test sent each BLOCKED
+twice, so a single report was no longer checked. Of 10 mutants, 2 survived the two tests: "the first report causes no rebalancing"
+and "one report marks the sender busy". With a new assertion for a single report, all 10 are detected.

@@ -178,6 +178,13 @@ func TestRelaySharesItsSurplusAmongBlockedSenders(t *testing.T) {
 	budget := NewRelayBudget(testStart, bufferBytes, testRate)
 	first, second, leaf := openSender(budget, RelayWeight), openSender(budget, RelayWeight), openSender(budget, LeafWeight)
 	now := testStart.Add(ReclaimDelay)
+	settle(budget, now, first, second, leaf)
+	now = now.Add(blockedPeriod)
+	budget.ReportBlocked(now, first.account)
+	settle(budget, now, first, second, leaf)
+	if window := first.account.Grant().Window; window < bufferBytes/8 || window > bufferBytes/6 {
+		t.Errorf("the relay that was blocked once has window %d, expected %d to %d", window, bufferBytes/8, bufferBytes/6)
+	}
 	// A sender that stays blocked repeats its report.
 	reportBlocked := func(blocked ...*sender) (firstWindow, secondWindow int64) {
 		now = now.Add(2 * blockedPeriod)
