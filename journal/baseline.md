@@ -1,0 +1,62 @@
+# The baseline, and the final timing
+
+The tag `baseline` is `47368159dc18`. It was timed against `d402e03` on the unmodified `scenarios/site.yaml`, alternately
+and without warm-up runs, on an otherwise idle 32-core AMD EPYC virtual machine. Commits after `d402e03` were not timed on
+this scenario.
+
+```sh
+kernwick lab run scenarios/site.yaml --report report.json
+```
+
+All six runs pass `expect`, with no violation, 574,747 deliveries and nothing pending.
+[docs/performance.md](../docs/performance.md) has each run of `d402e03`.
+
+| Metric | Baseline 1 | Baseline 2 | Baseline 3 | `d402e03`, range |
+|---|---|---|---|---|
+| Closure p50, ms | 72 | 72 | 67 | 62 to 64 |
+| Closure p99, ms | 183 | 161 | 143 | 117 to 122 |
+| Closure p99.9, ms | 338 | 237 | 214 | 153 to 215 |
+| Closure p99 of the first second, ms | 420 | 357 | 258 | 131 to 153 |
+| Completion p99, s | 17.7 | 17.6 | 17.6 | 17.7 to 17.8 |
+| Broadcast p99, ms | 674 | 577 | 585 | 512 to 527 |
+| Acceptance p50 / p99, ms | 10.5 / 73 | 10.5 / 63 | 8.5 / 39 | 7.1 to 7.9 / 31 to 34 |
+| Longest healthy delay, s | 1.82 | 1.66 | 1.67 | 1.07 to 1.66 |
+| Longest bulk delay, s | 7.44 | 7.08 | 7.37 | 6.23 to 6.40 |
+| Robot amplification | 1.13 | 1.13 | 1.13 | 1.13 |
+| Deliveries per CPU-second | 1,008 | 1,047 | 1,103 | 1,021 to 1,075 |
+| CPU seconds of the nodes | 570 | 549 | 521 | 535 to 563 |
+| CPU seconds of the machine, by `/proc/stat` | 610 | 590 | 555 | 439 to 477 |
+| CPU seconds of the whole command, by the hypervisor's host | 877 | 843 | 807 | 822 to 863 |
+| Private memory: gateway / robot / scanner, MB | 242 / 7.4 / 7.8 | 235 / 7.4 / 8.1 | 239 / 7.4 / 7.9 | 259 to 261 / 7.5 to 8.0 / 7.3 to 7.4 |
+
+The median closure p99 fell from 161 to 119 ms, and the ranges do not overlap. The baseline improved with each run, so the
+last pair (143 against 117 ms) is the cautious estimate. CPU time did not improve: `/proc/stat` shows a fall, but neither
+the processes' clocks nor the host does. Gateways use 9% more memory.
+
+## What changed besides the protocol
+
+Each commit ran its own lab. These runs do not separate the following changes from the product's, so part of the gain is
+the lab's. The effects are reasoned, except where a figure is given.
+
+| Change | Effect on the comparison |
+|---|---|
+| Gateways run at niceness -20 | Favours the newer commit: devices no longer preempt gateways. Acceptance p99 halved, and this may be why. |
+| A separate goroutine sends held datagrams | Favours it: the emulator adds less delay of its own. The emulator's CPU time went from 17 to 18 s to 18 to 19 s. |
+| No tick between relays | Favours it: less emulator delay on the ledger's path and between relays |
+| A 3 s warm-up before the fleet is ready | Favours it: see the first second's p99. That second has about 70 of 4,148 samples, enough to move both p99 and p99.9. |
+| Rarer stream heartbeats | Favours it slightly: less work for gateways and the client |
+
+## The peers
+
+The first comparison on an idle machine, at `7cc6da1`, is in [docs/performance.md](../docs/performance.md). Kernwick loses both workloads.
+
+- Brokers and the proxy were first given the gateways' niceness.
+- [peers.md](peers.md) asks whether the harness handicaps NATS, after 1,084 ms on a busy machine. It does not: the p99 is 231 to
+  249 ms with one device in each process and 255 ms in one run with `--nodes-per-process all`, against the earlier 272 ms.
+  Batched Mosquitto's 20,422 deliveries per CPU-second is within 2% of the earlier 20,800, under different accounting.
+- Kernwick's closure p50 on `peer-patch` is 0.7 to 2.0 s, so the delay is a sustained queue and not a tail. It was not profiled.
+  The guess is that 375 robots receiving the patch near their link rate saturate the shared disk or the gateways; the
+  peers pace at 4 Mbit/s. Slower bulk pacing is the first thing to try, since the patch has 2 to 3.5 s to spare.
+- The first of the three passes waited 44 s for the host's CPUs, against 5 to 7 s, and has Kernwick's worst run.
+- For lack of time, batched NATS ran once, and the unbatched peers on `peer-saturation` and Kernwick with `all` did not run.
+  Each pass was a separate `--repeats 1` invocation on the same machine; the plot is drawn from their merged summaries.
