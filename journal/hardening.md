@@ -167,3 +167,7 @@ still compares exact values, at more steps. Its large window fell from 47,104 to
 an eighth to a sixth of the buffer instead of at least half, as `docs/link-protocol.md` specifies. But the relay test sent each BLOCKED
 twice, so a single report was no longer checked. Of 10 mutants, 2 survived the two tests: "the first report causes no rebalancing"
 and "one report marks the sender busy". With a new assertion for a single report, all 10 are detected.
+
+## `faults.yaml` on real processes (853b711)
+
+All six runs had 0 violations. The largest healthy delay for seeds 1, 2 and 3 was 3.25, 2.03 and 4.89 s on 4 machines, and 2.47, 2.03 and 4.70 s on 5 machines with spread gateways. The 3.25 s run failed at a CPU load of 0.72. Both runs of seed 3 failed, which we attribute to the condenser defect fixed in a4b495c. The records of the rerun after that fix were not collected, so three passing seeds remain to be shown.

@@ -42,7 +42,9 @@ Manual tests at 5584932 that passed: a stream falls silent without a quorum; an 
 blocks as `restarted` until the closure is on its disk again (12 of 12); a rollback of all three voters gives no `clear`; a
 truncated upload publishes nothing; a removal that would lose the quorum is refused.
 
-Not tested: HTTPS (loopback serves HTTP), real power loss, partitions, rates, token scopes and full disks.
+Not tested in the local runs: HTTPS (loopback serves HTTP), real power loss, partitions, rates, token scopes and full disks.
+
+One run on 3 machines had two real power losses, a partition and a destroyed machine that held no leader: 3,440 publishes, 0 violations. The loss of a leader's machine has no result: the records of those runs were not collected.
 
 ## Findings
 

@@ -90,3 +90,8 @@ Gossip among 15,000 relays does not amplify payloads. But each relay on a path a
 the devices behind it, and digests and polls double the datagrams. `scanner-relays.yaml` therefore misses the closure limit of
 250 ms that it inherits. **Gateways only stays the default.** Scanners should relay only where the gateways' links cannot
 carry the site's traffic, as in `flat.yaml`.
+
+## Real processes: 38,000 nodes on 60 machines with 8 cores each
+
+- `kestrel.yaml` at d402e03 **failed**. The five sites of 1,500 nodes saturated their machines (load 0.88 to 0.95) and their ledgers were unavailable. 13,367 of 18,192 publishes had no answer. Violations: P5 2,402,060, P4 `silently_skipped` 19,997, P6 69. We attribute the last two to sites that were still down at the end; no passing run confirms that. Amplification 1.007, WAN 1.046, at most 3,827 receipt frames/s.
+- `kestrel-saturation.yaml` at 853b711 **failed** with P5 violations: 1.18 M deliveries/s, 5,880 of 9,025 publishes without an answer, 4,067 deliveries per CPU-second.

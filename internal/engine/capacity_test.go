@@ -134,6 +134,9 @@ func measureLiveHeap() float64 {
 }
 
 func TestPublishesAreRefusedBeforeTheirMemoryExceedsTheLimit(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the heap allowance is for a build without the race detector, which CI runs with -short")
+	}
 	// Beside the messages, the heap holds 8 MiB for the Raft log and write buffers, and the audit log's fixed buffers.
 	const auditBytes = 1152 << 10
 	const limit, allowance = 32 << 20, 8<<20 + auditBytes
