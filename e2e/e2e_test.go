@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/fleet/fleettest"
 )
 
 const (
@@ -141,7 +142,7 @@ func (o *operator) findStuckRobot() {
 	o.run("kernwick clearance "+id+" --zone storage --wait 30s", "clear: none of the 2 robots")
 	o.run("kernwick receive --config machines/" + robot0 + "/node.yaml --output-directory inbox --count 1; cmp closure.json inbox/*")
 
-	o.signal(robot1, syscall.SIGSTOP)
+	fleettest.PauseProcess(o, o.processes[robot1].command.Process.Pid)
 	id = o.publish(publishClosure+" --wait 500ms", exitCodePending)
 	o.waitUntilPrinted("kernwick status "+id, robot1, "unreachable", " ago")
 	o.runExpecting(exitCodePending, "kernwick clearance "+id+" --zone storage", "NOT clear", robot1)

@@ -36,3 +36,7 @@ gone fails the test, also with `-short`. Ten builds and their runs take 13 s on 
 
 The checker found all nine without a change. The restarted voter needs three different gateways in three roles, which the
 scenario's random selection first gives on seed 8; seeds 1 to 7 pass with the defect. The test therefore tries 20 seeds.
+
+## `SIGSTOP` is asynchronous
+
+The end-to-end test failed once at 317e2c5: a robot confirmed a closure that was published just after its `SIGSTOP`. In a separate experiment with one thread in a write and `fsync` loop, another thread ran for up to 159 ms after `kill` returned (40 trials). That explains the failure, but the failed run's robot directory was not kept, so its store was not inspected. Tests now use `fleettest.PauseProcess`, which waits for every thread. The lab's `pause` fault, and thus `kernwick demo`, still return once the signal is sent.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/api/apitest"
+	"github.com/kernwick/kernwick/internal/fleet/fleettest"
 )
 
 var scenarioPath = flag.String("scenario", "../../scenarios/small.yaml", "`file` with the fleet of the lab cluster")
@@ -69,7 +70,7 @@ func TestDashboardFollowsAPausedRobotAndAPausedGateway(t *testing.T) {
 		_, err := api.Wait(t.Context(), publishClosure(site.Zones[i%len(site.Zones)]), client.LevelDelivered, apitest.Timeout)
 		requireSuccess(t, err)
 	}
-	requireSuccess(t, syscall.Kill(robot.PID, syscall.SIGSTOP))
+	fleettest.PauseProcess(t, robot.PID)
 	id := publishClosure(robot.Zone)
 
 	b.open(gateway.API)
@@ -93,7 +94,7 @@ func TestDashboardFollowsAPausedRobotAndAPausedGateway(t *testing.T) {
 	b.waitForCount("#zones .pending", 0)
 	b.saveScreenshot("clear")
 
-	requireSuccess(t, syscall.Kill(gateway.PID, syscall.SIGSTOP))
+	fleettest.PauseProcess(t, gateway.PID)
 	b.waitForVerdict("unknown")
 	b.waitForText("#connection", "Not live")
 	b.waitForCount("#sites-panel.stale, #delivery-data.stale", 2)

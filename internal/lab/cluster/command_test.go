@@ -18,6 +18,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/fleet/fleettest"
 	"github.com/kernwick/kernwick/internal/lab/application"
 	"github.com/kernwick/kernwick/internal/lab/emulator"
 )
@@ -136,7 +137,7 @@ func TestConfirmedBroadcastOnTheSmallScenario(t *testing.T) {
 		t.Errorf("P3 is violated: %q", violations)
 	}
 
-	requireSuccess(t, syscall.Kill(manifest.Nodes[0].PID, syscall.SIGSTOP))
+	fleettest.PauseProcess(t, manifest.Nodes[0].PID)
 	runCommand(t, "lab", "down", "--dir", string(directory))
 	for _, node := range append(manifest.Nodes, Node{Name: "the restarted robot", PID: restartedPID}) {
 		if !hasExited(node.PID) {
@@ -159,7 +160,7 @@ func checkClosureAndVersion(s *labSession) {
 func checkPauseAndExpiry(s *labSession) {
 	const selector = "site=s00,class=robot,zone=z01"
 	robot := s.listRobots("s00", "z01")[0]
-	requireSuccess(s.T, syscall.Kill(robot.PID, syscall.SIGSTOP))
+	fleettest.PauseProcess(s.T, robot.PID)
 	missed := s.publish("s00/limits", selector, "priority=safety&retention=3s&wait=300ms", 1<<10, http.StatusConflict)
 	s.expectPeer(missed.ID, robot, "pending")
 	if outcome := s.sendRequest(http.MethodGet, "/v1/messages/"+missed.ID+"?wait=60s", nil, http.StatusConflict).Outcome; outcome != "failed" {
