@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kernwick/kernwick/internal/lab/report"
-	"github.com/kernwick/kernwick/internal/lab/run"
 	"github.com/kernwick/kernwick/internal/lab/sim"
+	"github.com/kernwick/kernwick/internal/procfs"
 )
 
 // simProgressInterval is the least real time between two lines of progress.
@@ -93,7 +93,7 @@ func (f *simFlags) executeRun(command *cobra.Command, arguments []string) (*repo
 		return nil, err
 	}
 	printedAt := time.Now()
-	f.options.ReadCPU, f.options.HandleProgress = run.ReadOwnCPU, func(virtualTime string) {
+	f.options.ReadCPU, f.options.HandleProgress = procfs.ReadOwnCPU, func(virtualTime string) {
 		if time.Since(printedAt) >= simProgressInterval {
 			printedAt = time.Now()
 			fmt.Fprintf(command.ErrOrStderr(), "simulated until t=%s\n", virtualTime)

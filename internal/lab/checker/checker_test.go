@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kernwick/kernwick/internal/lab/scenario"
 	"github.com/kernwick/kernwick/internal/message"
@@ -196,4 +197,16 @@ func TestFalseClearancesAreFound(t *testing.T) {
 			f.addAudit(robotC, 6100*millisecond, 6100*millisecond, 1, 2)
 		}},
 	})
+}
+
+// The first closure is sent at 3 s with 10 s of retention, so 20 s of history end at 33 s.
+func TestMessageMayBeMissingOnlyAfterItsHistory(t *testing.T) {
+	for answeredAt, expectedCount := range map[time.Duration]int{32 * second: 1, 33 * second: 0} {
+		f := newFixture(t)
+		f.scenario.History = 20 * second
+		f.Messages[0].Observations = append(f.Messages[0].Observations, Observation{Interval: Interval{26 * second, answeredAt}, Request: 4, IsMissing: true})
+		if actual := f.check().Violations.GetCounts()[RuleLostMessage]; actual != expectedCount {
+			t.Errorf("an answer at %v gave %d violations, expected %d", answeredAt, actual, expectedCount)
+		}
+	}
 }

@@ -1,6 +1,10 @@
 package checker
 
-import "time"
+import (
+	"time"
+
+	"github.com/kernwick/kernwick/internal/lab/scenario"
+)
 
 // NoNode is the Delay.Node of a message without a healthy device.
 const NoNode = -1
@@ -28,6 +32,9 @@ type Sample struct {
 	Rejection string
 	// Required is over the healthy required devices, and Targets over all healthy targets.
 	Required, Targets Delay
+	// Recovery is over the required devices that were paused when the message was accepted, and confirmed it
+	// without another fault. Its duration runs from the end of the pause.
+	Recovery Delay
 	// Acceptance is the time until the publish returned, and Completion until the outcome was complete. Both may be Never.
 	Acceptance, Completion time.Duration
 }
@@ -37,7 +44,8 @@ type Sample struct {
 func (m *messageCheck) measureLatency() {
 	sample := Sample{
 		Publish: m.publish.Index, ID: m.id, Rejection: m.record.Rejection,
-		Required: Delay{Node: NoNode}, Targets: Delay{Node: NoNode}, Acceptance: Never, Completion: m.measureTo(m.completedAt),
+		Required: Delay{Node: NoNode}, Targets: Delay{Node: NoNode}, Recovery: Delay{Node: NoNode},
+		Acceptance: Never, Completion: m.measureTo(m.completedAt),
 	}
 	if m.id != "" {
 		sample.Acceptance = m.measureTo(m.End)
@@ -49,7 +57,13 @@ func (m *messageCheck) measureLatency() {
 			if m.record.Rejection != "" {
 				window.End = m.End
 			}
-			if m.scenario.Nodes[node].Class.MaxFormat < m.traffic.MinFormat || !m.health.isHealthy(node, m.senderSite, window) {
+			if m.scenario.Nodes[node].Class.MaxFormat < m.traffic.MinFormat {
+				continue
+			}
+			if !m.health.isHealthy(node, m.senderSite, window) {
+				if delay, isRecovery := m.measureRecovery(node); isRecovery && site.required.possible.Contains(member) {
+					sample.Recovery.extend(delay, node)
+				}
 				continue
 			}
 			delay := m.measureTo(seen.settledAt)
@@ -64,6 +78,18 @@ func (m *messageCheck) measureLatency() {
 		}
 	}
 	m.samples = append(m.samples, sample)
+}
+
+// measureRecovery returns the time from the end of the pause that held the message back at node until its confirmation.
+func (m *messageCheck) measureRecovery(node int) (delay time.Duration, isRecovery bool) {
+	seen := &m.peers[node]
+	for _, fault := range m.health.nodeFaults[node] {
+		if fault.Action == scenario.ActionPause && fault.AppliedAt < m.Start && m.End < fault.UndoneAt && fault.End < seen.settledAt &&
+			seen.state == StateDelivered && m.health.isHealthy(node, m.senderSite, Interval{fault.End + 1, seen.settledAt}) {
+			return seen.settledAt - fault.UndoneAt, true
+		}
+	}
+	return 0, false
 }
 
 func (m *messageCheck) measureTo(at time.Duration) time.Duration {

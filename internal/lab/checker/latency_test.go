@@ -72,3 +72,28 @@ func TestTotalsCountPairs(t *testing.T) {
 		t.Errorf("totals are %+v, expected 4 delivered, 1 pending and 1 expired", totals)
 	}
 }
+
+// In each case the last closure is scheduled at 5 s, and robotC confirms it at 8 s.
+func TestRecoveryRunsFromTheEndOfAPause(t *testing.T) {
+	for _, test := range []struct {
+		name     string
+		expected Delay
+		alter    func(*fixture)
+	}{
+		{"pause", Delay{300 * millisecond, robotC}, func(f *fixture) { f.addFault(scenario.ActionPause, 4*second, 7700*millisecond, robotC) }},
+		{"pause ends before the publish", Delay{0, NoNode}, func(f *fixture) { f.addFault(scenario.ActionPause, 4*second, 4900*millisecond, robotC) }},
+		{"throttle outlasts the pause", Delay{0, NoNode}, func(f *fixture) {
+			f.addFault(scenario.ActionPause, 4*second, 6*second, robotC)
+			f.addFault(scenario.ActionThrottle, 4*second, 7*second, robotC)
+		}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			f := newFixture(t)
+			f.settle(2, StateDelivered, 8*second)
+			test.alter(f)
+			if actual := f.check().ListSamples()[2].Recovery; actual != test.expected {
+				t.Errorf("recovery is %+v, expected %+v", actual, test.expected)
+			}
+		})
+	}
+}

@@ -147,7 +147,7 @@ func (m *messageCheck) narrowSets(observation *Observation, kind string, groups 
 }
 
 func (m *messageCheck) replay(observation *Observation) {
-	if observation.IsMissing && !m.isModelUnknown {
+	if observation.IsMissing && !m.isModelUnknown && observation.End < m.Start+m.scenario.GetMinLifetime(m.traffic) {
 		m.report(RuleLostMessage, "%s does not know the accepted message", m.describe(observation))
 	}
 	for _, group := range observation.Groups {

@@ -21,6 +21,7 @@ import (
 	"github.com/kernwick/kernwick/internal/fleet/fleettest"
 	"github.com/kernwick/kernwick/internal/lab/application"
 	"github.com/kernwick/kernwick/internal/lab/emulator"
+	"github.com/kernwick/kernwick/internal/procfs"
 )
 
 // These tests act as an outside program does: with the binary, cluster.json, signals and plain HTTP.
@@ -140,7 +141,7 @@ func TestConfirmedBroadcastOnTheSmallScenario(t *testing.T) {
 	fleettest.PauseProcess(t, manifest.Nodes[0].PID)
 	runCommand(t, "lab", "down", "--dir", string(directory))
 	for _, node := range append(manifest.Nodes, Node{Name: "the restarted robot", PID: restartedPID}) {
-		if !hasExited(node.PID) {
+		if !procfs.HasExited(node.PID) {
 			t.Errorf("%s is still running after `lab down`", node.Name)
 		}
 	}
@@ -249,14 +250,14 @@ func TestInterruptedDemoStopsItsPausedRobot(t *testing.T) {
 	manifest, err := Directory(directory + "/" + entries[0].Name()).ReadManifest()
 	requireSuccess(t, err)
 	waitUntil(t, "a robot is paused", func() bool {
-		return slices.ContainsFunc(manifest.Nodes, func(node Node) bool { return strings.HasPrefix(readProcessStatus(node.PID)["State"], "T") })
+		return slices.ContainsFunc(manifest.Nodes, func(node Node) bool { return procfs.IsStopped(node.PID) })
 	})
 	requireSuccess(t, demo.Process.Signal(os.Interrupt))
 	if output, _ := io.ReadAll(pipe); demo.Wait() == nil || !strings.Contains(string(output), "interrupted") {
 		t.Errorf("the interrupted demo exited with %s:\n%s", demo.ProcessState, output)
 	}
 	expectEmptyDirectory(t, directory)
-	if index := slices.IndexFunc(manifest.Nodes, func(node Node) bool { return !hasExited(node.PID) }); index >= 0 {
+	if index := slices.IndexFunc(manifest.Nodes, func(node Node) bool { return !procfs.HasExited(node.PID) }); index >= 0 {
 		t.Errorf("%s is still running", manifest.Nodes[index].Name)
 	}
 }

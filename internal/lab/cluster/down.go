@@ -9,6 +9,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/kernwick/kernwick/internal/procfs"
 )
 
 // listNodeArguments returns the arguments that every node process of the cluster starts with. Node names follow them.
@@ -53,17 +55,11 @@ func (d Directory) StopProcesses() (processCount int, err error) {
 		}
 		for deadline := time.Now().Add(stopTimeout); len(pids) > 0 && time.Now().Before(deadline); {
 			time.Sleep(pollInterval)
-			pids = slices.DeleteFunc(pids, hasExited)
+			pids = slices.DeleteFunc(pids, procfs.HasExited)
 		}
 	}
 	if len(pids) > 0 {
 		return 0, fmt.Errorf("processes %v are still running after SIGKILL", pids)
 	}
 	return processCount, nil
-}
-
-// hasExited is also true for a process that its parent has not reaped yet.
-func hasExited(pid int) bool {
-	status := readProcessStatus(pid)
-	return len(status) == 0 || strings.HasPrefix(status["State"], "Z") && status["Threads"] == "1"
 }

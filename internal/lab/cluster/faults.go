@@ -35,8 +35,8 @@ func (n *nodeControl) isPaused() bool {
 }
 
 // Apply starts fault on the given nodes, or for partition_site on their sites. It skips
-// the nodes of other machines. Faults may overlap. An action that kills returns once
-// the node is dead and its disk is altered. move and remove are API requests, and errors here.
+// the nodes of other machines. Faults may overlap. A pause returns once the process has stopped, and an action
+// that kills once the node is dead and its disk is altered. move and remove are API requests, and errors here.
 func (c *Cluster) Apply(fault *scenario.Fault, nodes []int) error {
 	return c.changeFault(fault, nodes, 1, func(index int, control *nodeControl) error {
 		control.faults = append(control.faults, fault)
@@ -109,7 +109,7 @@ func (c *Cluster) reconcileNode(index int, control *nodeControl) error {
 		}
 	}
 	if control.isPaused() {
-		return control.process.sendSignal(syscall.SIGSTOP)
+		return control.process.pause()
 	}
 	return control.process.sendSignal(syscall.SIGCONT)
 }

@@ -12,11 +12,15 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/kernwick/kernwick/internal/procfs"
 )
 
 const (
 	// stopTimeout is how long a node may take to exit after SIGTERM, before it gets SIGKILL.
 	stopTimeout = 5 * time.Second
+	// pauseTimeout is how long the threads of a node may take to stop after SIGSTOP.
+	pauseTimeout = time.Minute
 	// nodesPerProcessor sets GOMAXPROCS for a shared process.
 	nodesPerProcessor = 64
 	// maxCrashOutputBytes bounds what a crash report quotes of the process's output.
@@ -137,6 +141,18 @@ func (p *process) sendSignal(signal syscall.Signal) error {
 	return nil
 }
 
+// pause returns once every thread of the running incarnation has stopped, or it has exited.
+func (p *process) pause() error {
+	pid, isRunning := p.getPID()
+	if err := p.sendSignal(syscall.SIGSTOP); err != nil || !isRunning {
+		return err
+	}
+	if err := procfs.WaitUntilStopped(pid, pauseTimeout); !errors.Is(err, os.ErrProcessDone) {
+		return err
+	}
+	return nil
+}
+
 // expectExit returns a channel that is closed once no incarnation is running.
 func (p *process) expectExit() <-chan struct{} {
 	p.mutex.Lock()
@@ -177,10 +193,18 @@ func (p *process) stop() error {
 	}
 }
 
-func (p *process) isRunning() bool {
+func (p *process) getPID() (pid int, isRunning bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.running != nil
+	if p.running == nil {
+		return 0, false
+	}
+	return p.running.child.Pid, true
+}
+
+func (p *process) isRunning() bool {
+	_, isRunning := p.getPID()
+	return isRunning
 }
 
 func (p *process) listCrashes() []string {

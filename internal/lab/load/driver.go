@@ -61,6 +61,8 @@ type Driver struct {
 	// isSettled is by publish, and unsettledCount counts its false entries.
 	isSettled      []bool
 	unsettledCount int
+	// isReviewed is by publish. It is set if the status was read again before the review.
+	isReviewed []bool
 	// accepted lists the accepted messages in order, and closures those that can clear a zone.
 	accepted, closures []*checker.Message
 	requestCount       int
@@ -77,7 +79,8 @@ func Start(environment Environment, s *scenario.Scenario, plan *scenario.Plan, h
 	d := &Driver{
 		Environment: environment, hooks: hooks, scenario: s, plan: plan, routes: listRoutes(s),
 		random: rand.New(rand.NewPCG(s.Seed, 0)), queues: make([][]*checker.Message, len(plan.Senders)),
-		isSettled: make([]bool, len(plan.Publishes)), positionFeeds: make([]positionFeed, len(s.Sites)),
+		isSettled: make([]bool, len(plan.Publishes)), isReviewed: make([]bool, len(plan.Publishes)),
+		positionFeeds: make([]positionFeed, len(s.Sites)),
 	}
 	d.records.Voters = environment.Voters
 	for index, publish := range plan.Publishes {

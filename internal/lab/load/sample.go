@@ -23,9 +23,26 @@ type readFunc func(route Route, id string, done func(checker.Observation, error)
 func (d *Driver) addAccepted(record *checker.Message) {
 	d.accepted = append(d.accepted, record)
 	publish := &d.plan.Publishes[record.Publish]
+	traffic := &d.scenario.Traffic[publish.Traffic]
+	// The ledger may purge the message before the review, so it is read again halfway through its history.
+	lifetime := d.scenario.GetMinLifetime(traffic)
+	if record.SentAt+lifetime < d.scenario.Duration+d.scenario.Drain+MaxReviewTime {
+		d.schedule(record.SentAt+(traffic.Retention+lifetime)/2, func() { d.readBeforePurge(record) })
+	}
 	if d.scenario.GetSubject(publish) != "" && publish.Site == d.getSenderSite(record) {
 		d.closures = append(d.closures, record)
 	}
+}
+
+func (d *Driver) readBeforePurge(record *checker.Message) {
+	route := d.drawRoute(d.getSenderSite(record))
+	request := d.newRequest(record, route)
+	d.API.GetStatus(route, record.ID, func(observation checker.Observation, err error) {
+		if d.phase == phaseLoad && !d.shouldRetry(err, func() { d.readBeforePurge(record) }) {
+			request.record(observation, err)
+			d.isReviewed[record.Publish] = true
+		}
+	})
 }
 
 // startSampling gives this machine its share of the rounds, which is its share of the publishes.
@@ -121,13 +138,17 @@ func (d *Driver) collectEvidence(record *checker.Message, site int) {
 	d.auditNodes(robots, d.Clock.Now(), func([]int) {})
 }
 
-// readAllAgain starts to read the status of every accepted message, and returns a function that reports whether that is done.
+// readAllAgain starts to read the status of every accepted message that readBeforePurge
+// has not read, and returns a function that reports whether that is done.
 func (d *Driver) readAllAgain() (isDone func() bool) {
 	queues := make([][]*checker.Message, len(d.routes))
+	remainingCount := 0
 	for _, record := range d.accepted {
-		queues[d.getSenderSite(record)] = append(queues[d.getSenderSite(record)], record)
+		if !d.isReviewed[record.Publish] {
+			queues[d.getSenderSite(record)] = append(queues[d.getSenderSite(record)], record)
+			remainingCount++
+		}
 	}
-	remainingCount := len(d.accepted)
 	var readNext func(site int)
 	readNext = func(site int) {
 		if len(queues[site]) == 0 {

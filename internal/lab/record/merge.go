@@ -96,6 +96,7 @@ func check(s *scenario.Scenario, headers []*Header, sources []Source, clockToler
 func (h *Header) addTo(run *report.Run) {
 	run.Timeline.Merge(&h.Timeline)
 	run.Machines = append(run.Machines, h.Machine)
+	run.Resources = append(run.Resources, h.Resources...)
 	run.ProcessCount += h.Machine.ProcessCount
 	run.CPU, run.EmulatorCPU, run.MachineCPU = run.CPU+h.CPU, run.EmulatorCPU+h.EmulatorCPU, run.MachineCPU+h.MachineCPU
 	for class := range h.MaxRSSBytes {

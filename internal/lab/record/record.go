@@ -19,7 +19,7 @@ import (
 )
 
 // formatName starts each file. It changes with the meaning of any field.
-const formatName = "kernwick lab record 1"
+const formatName = "kernwick lab record 2"
 
 // Header is the part of a record that is needed before any message can be checked.
 type Header struct {
@@ -39,6 +39,7 @@ type Header struct {
 	// These are as in report.Run.
 	CPU, EmulatorCPU, MachineCPU time.Duration
 	MaxRSSBytes, MaxPrivateBytes map[string]uint64
+	Resources                    []report.ResourceSample
 	// Counters is by node, and has the machine's own nodes.
 	Counters map[int]emulator.Counters
 }

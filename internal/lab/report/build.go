@@ -38,6 +38,8 @@ type Run struct {
 	// Work is set for a simulation, and Machines otherwise.
 	Work     *Work
 	Machines []Machine
+	// Resources has the samples of each machine.
+	Resources []ResourceSample
 }
 
 // Build computes the report of a run.
@@ -58,6 +60,8 @@ func Build(run *Run) *Report {
 		Evidence: Evidence{totals.Observations, totals.Clearances, totals.ClearAnswers, totals.Audits, totals.AuditedDeliveries},
 		Traffic:  map[string]Latencies{}, Faults: run.listFaults(), Series: run.buildSeries(samples),
 	}
+	r.Resources = MergeResourceSamples(run.Resources)
+	r.Growth = run.listGrowth(samples, r.Resources)
 	for _, count := range r.ViolationsByRule {
 		r.Violations += count
 	}
@@ -122,6 +126,10 @@ func (run *Run) summarizeLatencies(samples []checker.Sample) Latencies {
 		}
 		if priority == message.Safety {
 			delay, completions = sample.Required, append(completions, sample.Completion)
+			if sample.Recovery.Node != checker.NoNode {
+				latencies.MaxRecoveryDelay = max(latencies.MaxRecoveryDelay, ToMilliseconds(sample.Recovery.Duration))
+				latencies.RecoverySamples++
+			}
 		}
 		acceptances = append(acceptances, sample.Acceptance)
 		switch {
@@ -135,7 +143,7 @@ func (run *Run) summarizeLatencies(samples []checker.Sample) Latencies {
 		}
 	}
 	closures, broadcasts := delays[message.Safety], delays[message.Normal]
-	latencies.ClosureSamples = len(closures)
+	latencies.ClosureSamples, latencies.ClosureMax = len(closures), computeQuantile(closures, 1000)
 	latencies.ClosureP50, latencies.ClosureP99 = computeQuantile(closures, 500), computeQuantile(closures, 990)
 	latencies.ClosureP999, latencies.CompletionP99 = computeQuantile(closures, 999), computeQuantile(completions, 990)
 	latencies.BroadcastP50, latencies.BroadcastP99 = computeQuantile(broadcasts, 500), computeQuantile(broadcasts, 990)

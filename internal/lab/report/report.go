@@ -76,6 +76,9 @@ type Report struct {
 	WorstSamples []WorstSample        `json:"worst_samples"`
 	Faults       []Fault              `json:"faults"`
 	Series       []Second             `json:"series"`
+	// Growth and Resources need a scenario with a trend.
+	Growth    []Growth         `json:"growth,omitempty"`
+	Resources []ResourceSample `json:"resources,omitempty"`
 }
 
 // Machine is the load of one machine from the first publish to the end of the drain. A share is of the time of all its cores.
@@ -87,13 +90,19 @@ type Machine struct {
 	// StartSeconds is how long its nodes took to become ready.
 	StartSeconds float64 `json:"start_s"`
 
-	// Load is the share in which the cores were busy, and Steal the share that the hypervisor withheld.
+	// Load is the share in which the cores were not idle, and Steal the share that the hypervisor withheld.
 	Load        float64 `json:"cpu_load"`
 	Steal       float64 `json:"cpu_steal"`
 	IOWait      float64 `json:"cpu_iowait"`
-	NodeCPU     float64 `json:"node_cpu_s"`
-	DriverCPU   float64 `json:"driver_cpu_s"`
 	LoadPercent []int   `json:"cpu_load_percent_by_second"`
+
+	// BusyCPU includes NodeCPU and DriverCPU. NodeCPU is the sum of GatewayCPU and DeviceCPU, and includes EmulatorCPU.
+	BusyCPU     float64 `json:"busy_cpu_s"`
+	NodeCPU     float64 `json:"node_cpu_s"`
+	GatewayCPU  float64 `json:"gateway_cpu_s"`
+	DeviceCPU   float64 `json:"device_cpu_s"`
+	EmulatorCPU float64 `json:"emulator_cpu_s"`
+	DriverCPU   float64 `json:"driver_cpu_s"`
 
 	// MaxTimerLag and MaxFaultLag are how late the load driver ran a timer, and started or ended a fault.
 	MaxTimerLag Milliseconds `json:"max_timer_lag_ms"`
@@ -117,6 +126,7 @@ type Latencies struct {
 	ClosureP50     Milliseconds `json:"closure_p50_ms"`
 	ClosureP99     Milliseconds `json:"closure_p99_ms"`
 	ClosureP999    Milliseconds `json:"closure_p999_ms"`
+	ClosureMax     Milliseconds `json:"closure_max_ms"`
 	ClosureSamples int          `json:"closure_samples"`
 	CompletionP99  Milliseconds `json:"completion_p99_ms"`
 	BroadcastP50   Milliseconds `json:"broadcast_p50_ms"`
@@ -126,6 +136,10 @@ type Latencies struct {
 
 	MaxHealthyDelay Milliseconds `json:"max_healthy_delay_ms"`
 	MaxBulkDelay    Milliseconds `json:"max_bulk_delay_ms"`
+
+	// MaxRecoveryDelay is the longest time from the end of a device's pause until a closure that it missed was confirmed.
+	MaxRecoveryDelay Milliseconds `json:"max_recovery_delay_ms"`
+	RecoverySamples  int          `json:"recovery_samples"`
 
 	Publishes int `json:"publishes"`
 	// Unaccepted counts the publishes that were rejected or never answered.

@@ -2,6 +2,7 @@ package report
 
 import (
 	"encoding/json"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -22,8 +23,8 @@ traffic:
 expect: {closure_p99: 1000h, max_robot_amplification: 1.1, min_closure_samples: 3, required_refusals: [expired]}
 `
 
-// buildRejectedRun returns the report of a run in which both publishes were rejected.
-func buildRejectedRun(t *testing.T) *Report {
+// newRejectedRun returns a run in which both publishes were rejected.
+func newRejectedRun(t *testing.T) *Run {
 	t.Helper()
 	parsed, err := scenario.Parse([]byte(scenarioText))
 	if err != nil {
@@ -34,14 +35,14 @@ func buildRejectedRun(t *testing.T) *Report {
 	for _, publish := range plan.Publishes {
 		records.Messages = append(records.Messages, &checker.Message{Publish: publish.Index, SentAt: publish.At, AnsweredAt: publish.At, Rejection: "full"})
 	}
-	return Build(&Run{
+	return &Run{
 		Scenario: parsed, Plan: plan, Timeline: &records.Timeline, Checker: checker.CheckRecords(parsed, plan, records), Disk: DiskReal,
 		Counters: []emulator.Counters{{PayloadBytes: 100, DistinctPayloadBytes: 100}, {PayloadBytes: 150, DistinctPayloadBytes: 100}},
-	})
+	}
 }
 
 func TestEachMissedLimitIsAFailure(t *testing.T) {
-	result := buildRejectedRun(t)
+	result := Build(newRejectedRun(t))
 	failures := strings.Join(result.Failures, "\n")
 	for _, expected := range []string{"closure_p99_ms is 999999999", "robot_amplification is 1.5", "closure_samples is 2", "reason expired"} {
 		if result.Passed || !strings.Contains(failures, expected) {
@@ -54,7 +55,7 @@ func TestEachMissedLimitIsAFailure(t *testing.T) {
 }
 
 func TestReportHasThePublicFields(t *testing.T) {
-	data, err := json.Marshal(buildRejectedRun(t))
+	data, err := json.Marshal(Build(newRejectedRun(t)))
 	var fields map[string]json.RawMessage
 	if err != nil || json.Unmarshal(data, &fields) != nil {
 		t.Fatal(err)
@@ -86,5 +87,18 @@ func TestQuantileIsTheNearestRank(t *testing.T) {
 		if actual := computeQuantile(durations, perMille); actual != expected {
 			t.Errorf("quantile %d/1000 is %v, expected %v", perMille, actual, expected)
 		}
+	}
+}
+
+func TestGrowthComparesTheWindowsOverAllMachines(t *testing.T) {
+	run := newRejectedRun(t)
+	run.Scenario.Trend, run.Scenario.Expect = scenario.Trend{Window: time.Second}, scenario.Expect{MaxGrowth: new(1.2)}
+	run.Resources = []ResourceSample{
+		NewResourceSample(0, "robot", 100, 50), NewResourceSample(time.Second, "robot", 200, 50),
+		NewResourceSample(0, "robot", 300, 50), NewResourceSample(time.Second, "robot", 300, 60),
+	}
+	expected := []string{"robot mean_private_bytes grew by a factor of 1.25, expected at most 1.2"}
+	if result := Build(run); !slices.Equal(result.Failures, expected) || len(result.Resources) != 2 {
+		t.Errorf("failures are %q with resources %+v, expected %q and 2 samples", result.Failures, result.Resources, expected)
 	}
 }

@@ -20,7 +20,8 @@ func (e *execution) buildRecord() *record.Record {
 	recorded := &record.Record{Messages: e.records.Messages, Header: record.Header{
 		Scenario: e.scenario.Source, Seed: e.scenario.Seed, StartedAt: e.agreedStart, Timeline: e.records.Timeline,
 		MachineCount: e.options.Machines.GetCount(), NodesPerProcess: max(1, e.options.NodesPerProcess),
-		CPU: drained.CPU - start.CPU, EmulatorCPU: drained.EmulatorCPU - start.EmulatorCPU, MachineCPU: drained.MachineCPU - start.MachineCPU,
+		CPU: drained.CPU - start.CPU, EmulatorCPU: drained.EmulatorCPU - start.EmulatorCPU,
+		MachineCPU: e.readings[len(e.readings)-1].ComputeBusyTime(e.readings[0].CPUTimes), Resources: e.resources,
 		MaxRSSBytes: usage.MaxRSSBytes, MaxPrivateBytes: usage.MaxPrivateBytes, Counters: map[int]emulator.Counters{},
 	}}
 	var nodes []int
@@ -37,7 +38,9 @@ func (e *execution) buildRecord() *record.Record {
 	recorded.Machine = describeLoad(e.readings)
 	machine := &recorded.Machine
 	machine.Index, machine.NodeCount, machine.ProcessCount = e.options.Machines.Index, len(nodes), e.cluster.ProcessCount()
-	machine.StartSeconds, machine.NodeCPU = e.startTime.Round(time.Millisecond).Seconds(), recorded.CPU.Round(time.Millisecond).Seconds()
+	machine.StartSeconds, machine.NodeCPU = roundSeconds(e.startTime), roundSeconds(recorded.CPU)
+	gatewayCPU := drained.GatewayCPU - start.GatewayCPU
+	machine.GatewayCPU, machine.DeviceCPU, machine.EmulatorCPU = roundSeconds(gatewayCPU), roundSeconds(recorded.CPU-gatewayCPU), roundSeconds(recorded.EmulatorCPU)
 	machine.MaxTimerLag, machine.MaxFaultLag = report.ToMilliseconds(e.maxTimerLag), report.ToMilliseconds(faultLag)
 
 	violations := &checker.Violations{}

@@ -51,6 +51,7 @@ type execution struct {
 	readings                 []machineReading
 	maxTimerLag              time.Duration
 	isDrained                bool
+	resources                []report.ResourceSample
 }
 
 // Execute runs a scenario on one machine, and checks it. It writes progress lines to progress.
@@ -118,6 +119,9 @@ func (e *execution) applyLoad(ctx context.Context) error {
 		environment := load.Environment{Clock: loop, API: api, Fleet: processFleet{loop, e.cluster}, Share: e.share, Voters: voters}
 		e.scheduleProgress(load.Start(environment, e.scenario, e.plan, hooks))
 		e.measureMachine()
+		if e.scenario.Trend.Window > 0 {
+			e.measureResources(0)
+		}
 	})
 	<-loopCtx.Done()
 	loop.wait()
@@ -230,6 +234,20 @@ func (e *execution) measureMachine() {
 		e.readings = append(e.readings, readMachine())
 		e.loop.Schedule(e.loop.Now().Truncate(time.Second)+time.Second, e.measureMachine)
 	}
+}
+
+// measureResources samples memory and disk use at the given time, and repeats that until the publish phase ends.
+func (e *execution) measureResources(at time.Duration) {
+	startCall(e.loop, func() ([]cluster.Resources, error) { return e.cluster.ListResources(), nil }, func(nodes []cluster.Resources, _ error) {
+		var samples []report.ResourceSample
+		for _, node := range nodes {
+			samples = append(samples, report.NewResourceSample(at, node.Class, node.PrivateBytes, node.DiskBytes))
+		}
+		e.resources = append(e.resources, report.MergeResourceSamples(samples)...)
+		if next := at + e.scenario.Trend.GetSampleInterval(); next < e.scenario.Duration {
+			e.loop.Schedule(next, func() { e.measureResources(next) })
+		}
+	})
 }
 
 func (e *execution) scheduleProgress(driver *load.Driver) {

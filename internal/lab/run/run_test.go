@@ -86,6 +86,7 @@ func prepareMachines(t *testing.T) (*scenario.Scenario, []cluster.Options) {
 
 const machinesScenario = `duration: 3s
 drain: 20s
+trend: {window: 1s}
 classes:
   gateway: {formats: [1, 2], rate: 1Gbit, buffer: 16MiB}
   robot: {formats: [1], rate: 10Mbit, buffer: 64KiB, latency: 10ms}
@@ -123,6 +124,9 @@ func TestMachinesRunOneScenarioTogether(t *testing.T) {
 	kills := slices.DeleteFunc(result.Faults, func(fault report.Fault) bool { return fault.Action != string(scenario.ActionKill) })
 	if result.MachineCount != 3 || result.ProcessCount != 14 || result.Deliveries == 0 || len(kills) != 1 {
 		t.Errorf("the run had %d machines, %d processes, %d deliveries and kills %v", result.MachineCount, result.ProcessCount, result.Deliveries, kills)
+	}
+	if robots := result.Resources[1]; robots.NodeCount != 8 || robots.Private.Max == 0 || result.Resources[0].Disk.Total == 0 {
+		t.Errorf("the first resource samples are %+v, expected the disks of the gateways and the memory of 8 robots", result.Resources[:2])
 	}
 }
 

@@ -29,6 +29,8 @@ const (
 	maxMTU = 65535
 	// minBufferBytes holds a few datagrams.
 	minBufferBytes = 4096
+	// minHistory leaves the load driver time to read each status again.
+	minHistory = 10 * time.Second
 )
 
 // Load reads and parses the scenario file at path.
@@ -59,6 +61,8 @@ func Parse(data []byte) (*Scenario, error) {
 		"seed":     decodeScalar(&s.Seed, parseInRange(parseUnsigned, "an integer", 0, math.MaxUint64)),
 		"duration": decodeScalar(&s.Duration, parseDuration(0)),
 		"drain":    decodeScalar(&s.Drain, parseDuration(0)),
+		"history":  decodeScalar(&s.History, parseDuration(minHistory)),
+		"trend":    s.decodeTrend,
 		"wan":      s.decodeWAN,
 		"classes":  func(node *yaml.Node) error { return visitPairs(node, s.decodeClass) },
 		"expect":   s.decodeExpect,
@@ -68,6 +72,12 @@ func Parse(data []byte) (*Scenario, error) {
 	}, "classes", "sites")
 	if err != nil {
 		return nil, err
+	}
+	if s.Trend.Start+2*s.Trend.Window > s.Duration {
+		return nil, root.reject("trend", "start %v and two windows of %v exceed duration %v", s.Trend.Start, s.Trend.Window, s.Duration)
+	}
+	if s.Expect.MaxGrowth != nil && !root.has("trend") {
+		return nil, root.reject("expect", "max_growth needs trend")
 	}
 	if err := decodeEach(s.decodeSites)(root.values["sites"]); err != nil {
 		return nil, err
@@ -122,6 +132,14 @@ func (s *Scenario) parseClassName(text string) (string, error) {
 }
 
 var parseLoss = parseNumber(0, 0.99)
+
+func (s *Scenario) decodeTrend(node *yaml.Node) error {
+	_, err := decodeMapping(node, fields{
+		"start":  decodeScalar(&s.Trend.Start, parseDuration(0)),
+		"window": decodeScalar(&s.Trend.Window, parseDuration(time.Second)),
+	}, "window")
+	return err
+}
 
 func (s *Scenario) decodeWAN(node *yaml.Node) error {
 	_, err := decodeMapping(node, fields{
@@ -227,6 +245,8 @@ func (s *Scenario) decodeExpect(node *yaml.Node) error {
 		"closure_p99":             decodeOptional(&expect.ClosureP99, parseLimit),
 		"max_healthy_delay":       decodeOptional(&expect.MaxHealthyDelay, parseLimit),
 		"max_bulk_delay":          decodeOptional(&expect.MaxBulkDelay, parseLimit),
+		"max_recovery_delay":      decodeOptional(&expect.MaxRecoveryDelay, parseLimit),
+		"max_growth":              decodeOptional(&expect.MaxGrowth, parseNumber(1, 1000)),
 		"max_robot_amplification": decodeOptional(&expect.MaxRobotAmplification, parseNumber(1, 1000)),
 		"pending_after_drain":     decodeOptional(&expect.PendingAfterDrain, parseCount),
 		"min_closure_samples":     decodeScalar(&expect.MinClosureSamples, parseCount),

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/message"
 )
 
@@ -26,7 +27,10 @@ type Scenario struct {
 	Duration time.Duration
 	// Drain is the longest wait afterwards for states to settle.
 	Drain time.Duration
-	WAN   WAN
+	// History is the ledgers' limit of that name. Zero selects its default.
+	History time.Duration
+	Trend   Trend
+	WAN     WAN
 	// Classes is in file order.
 	Classes []*Class
 	// Sites has one entry per site, with each `count` expanded.
@@ -36,6 +40,18 @@ type Scenario struct {
 	Traffic []Traffic
 	Faults  []Fault
 	Expect  Expect
+}
+
+// Trend selects the two windows whose memory, disk use and latency are compared: one begins
+// at Start, and the other ends with the publish phase. A zero Window disables the comparison.
+type Trend struct {
+	Start, Window time.Duration
+}
+
+// GetSampleInterval returns the time between two measurements of memory and disk use.
+func (t Trend) GetSampleInterval() time.Duration {
+	const samplesPerWindow = 30
+	return max(time.Second, (t.Window / samplesPerWindow).Truncate(time.Second))
 }
 
 // WAN describes the network between sites.
@@ -238,7 +254,9 @@ type Expect struct {
 	ClosureP99            *time.Duration
 	MaxHealthyDelay       *time.Duration
 	MaxBulkDelay          *time.Duration
+	MaxRecoveryDelay      *time.Duration
 	MaxRobotAmplification *float64
+	MaxGrowth             *float64
 	PendingAfterDrain     *int
 	MinClosureSamples     int
 	RequiredRefusals      []string
@@ -248,6 +266,11 @@ type Expect struct {
 func (s *Scenario) ListSiteNodes(siteIndex int) []Node {
 	site := &s.Sites[siteIndex]
 	return s.Nodes[site.FirstNode : site.FirstNode+site.NodeCount]
+}
+
+// GetMinLifetime returns the least time from a publish of traffic until the ledger may purge its status.
+func (s *Scenario) GetMinLifetime(traffic *Traffic) time.Duration {
+	return traffic.Retention + ledger.Limits{History: s.History}.WithDefaults().History
 }
 
 // FindClass returns the class with the given name, or nil.

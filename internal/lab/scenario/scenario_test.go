@@ -40,10 +40,11 @@ func mustParse(t *testing.T, text string) *Scenario {
 
 func TestShippedScenariosParse(t *testing.T) {
 	paths, _ := filepath.Glob("../../../scenarios/*.yaml")
-	if len(paths) == 0 {
+	nestedPaths, _ := filepath.Glob("../../../scenarios/*/*.yaml")
+	if len(paths) == 0 || len(nestedPaths) == 0 {
 		t.Fatal("found no scenario files")
 	}
-	for _, path := range paths {
+	for _, path := range append(paths, nestedPaths...) {
 		scenario, err := Load(path)
 		if err != nil {
 			t.Fatal(err)
@@ -51,7 +52,7 @@ func TestShippedScenariosParse(t *testing.T) {
 		if len(scenario.BuildPlan().Publishes) == 0 {
 			t.Errorf("%s has no publishes", path)
 		}
-		if strings.Contains(path, "kestrel") && len(scenario.Nodes) != 38000 {
+		if strings.Contains(path, "scenarios/kestrel") && len(scenario.Nodes) != 38000 {
 			t.Errorf("%s has %d nodes, expected 38000", path, len(scenario.Nodes))
 		}
 	}

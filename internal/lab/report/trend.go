@@ -1,0 +1,102 @@
+package report
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/lab/checker"
+)
+
+// ResourceSample is the memory and disk use of the running nodes of one class at one time.
+type ResourceSample struct {
+	Second    int     `json:"second"`
+	Class     string  `json:"class"`
+	NodeCount uint64  `json:"nodes"`
+	Private   ByteUse `json:"private_bytes"`
+	Disk      ByteUse `json:"disk_bytes"`
+}
+
+// ByteUse summarizes the byte counts of several nodes.
+type ByteUse struct {
+	Total uint64 `json:"total"`
+	Max   uint64 `json:"max"`
+}
+
+func (u *ByteUse) add(other ByteUse) { u.Total, u.Max = u.Total+other.Total, max(u.Max, other.Max) }
+
+// NewResourceSample returns the sample of one node.
+func NewResourceSample(at time.Duration, class string, privateBytes, diskBytes uint64) ResourceSample {
+	return ResourceSample{int(at / time.Second), class, 1, ByteUse{privateBytes, privateBytes}, ByteUse{diskBytes, diskBytes}}
+}
+
+// MergeResourceSamples returns one sample for each second and class, in that order. It reorders samples.
+func MergeResourceSamples(samples []ResourceSample) (merged []ResourceSample) {
+	compare := func(a, b ResourceSample) int { return cmp.Or(a.Second-b.Second, cmp.Compare(a.Class, b.Class)) }
+	slices.SortFunc(samples, compare)
+	for _, sample := range samples {
+		if len(merged) == 0 || compare(merged[len(merged)-1], sample) != 0 {
+			merged = append(merged, ResourceSample{Second: sample.Second, Class: sample.Class})
+		}
+		last := &merged[len(merged)-1]
+		last.NodeCount += sample.NodeCount
+		last.Private.add(sample.Private)
+		last.Disk.add(sample.Disk)
+	}
+	return merged
+}
+
+// Growth compares one figure between the first and the last window of the scenario's trend.
+type Growth struct {
+	Name  string  `json:"name"`
+	First float64 `json:"first"`
+	Last  float64 `json:"last"`
+	Ratio float64 `json:"ratio"`
+}
+
+// listGrowth omits a figure that is zero in the first window.
+func (run *Run) listGrowth(samples []checker.Sample, resources []ResourceSample) (growth []Growth) {
+	trend := run.Scenario.Trend
+	if trend.Window == 0 {
+		return nil
+	}
+	first := run.measureWindow(trend.Start, samples, resources)
+	last := run.measureWindow(run.Scenario.Duration-trend.Window, samples, resources)
+	for _, name := range slices.Sorted(maps.Keys(first)) {
+		if first[name] > 0 {
+			growth = append(growth, Growth{name, first[name], last[name], divide(last[name], first[name])})
+		}
+	}
+	return growth
+}
+
+// measureWindow returns, by name, the closure latencies and the time averages of the resources in the window that begins at start.
+func (run *Run) measureWindow(start time.Duration, samples []checker.Sample, resources []ResourceSample) map[string]float64 {
+	isOutside := func(at time.Duration) bool { return at < start || at >= start+run.Scenario.Trend.Window }
+	series := map[string][]uint64{}
+	for _, sample := range resources {
+		if isOutside(time.Duration(sample.Second) * time.Second) {
+			continue
+		}
+		for name, value := range map[string]uint64{
+			"mean_private_bytes": sample.Private.Total / sample.NodeCount, "max_private_bytes": sample.Private.Max,
+			"mean_disk_bytes": sample.Disk.Total / sample.NodeCount, "max_disk_bytes": sample.Disk.Max,
+		} {
+			name = sample.Class + " " + name
+			series[name] = append(series[name], value)
+		}
+	}
+	latencies := run.summarizeLatencies(slices.DeleteFunc(slices.Clone(samples), func(sample checker.Sample) bool {
+		return isOutside(run.Plan.Publishes[sample.Publish].At)
+	}))
+	figures := map[string]float64{"closure_p50_ms": float64(latencies.ClosureP50), "closure_p99_ms": float64(latencies.ClosureP99)}
+	for name, values := range series {
+		var sum uint64
+		for _, value := range values {
+			sum += value
+		}
+		figures[name] = float64(sum / uint64(len(values)))
+	}
+	return figures
+}

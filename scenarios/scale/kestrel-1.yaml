@@ -1,0 +1,27 @@
+# kestrel.yaml cut to 1 site of 633 nodes, with the same mean load per node: messages to the fleet
+# keep their rate, and the other rates are divided by 60.
+seed: 7
+duration: 120s
+drain: 70s
+wan: {latency: 20ms, rate: 200Mbit, loss: 0.0005}
+classes:
+  gateway: {formats: [1, 2], rate: 1Gbit, buffer: 16MiB, latency: 200us, fsync: 1ms}
+  scanner: {formats: [1, 2], rate: 50Mbit, buffer: 1MiB, latency: 3ms, jitter: 2ms, loss: 0.001, fsync: 5ms}
+  robot:   {formats: [1], rate: 10Mbit, buffer: 64KiB, latency: 10ms, jitter: 5ms, loss: 0.01, fsync: 10ms}
+sites:
+  - {count: 1, zones: 15, radio_rate: 320Mbit, nodes: {gateway: 8, scanner: 250, robot: 375}}
+traffic:
+  - {name: closures, senders: 1, origin: local, rate: 0.917, arrival: poisson, size: 1KiB, payload: json, priority: safety, scope: zone, classes: [robot], skew: 1.0, threshold: all, retention: 60s}
+  - {name: site_closures, senders: 1, origin: local, rate: 0.167, arrival: poisson, size: 1KiB, payload: json, priority: safety, scope: site, require: zone, classes: [robot], skew: 1.0, threshold: all, retention: 60s}
+  - {name: remote_closures, senders: 1, origin: remote, rate: 0.0833, arrival: poisson, size: 1KiB, payload: json, priority: safety, scope: zone, classes: [robot], skew: 1.0, threshold: all, retention: 60s}
+  - {name: updates, senders: 4, origin: local, rate: 1.03, arrival: poisson, size: [256B, 8KiB], payload: json, priority: normal, scope: zone, classes: [scanner, robot], skew: 1.0, threshold: "95%", retention: 60s}
+  - {name: site_notices, senders: 1, origin: local, rate: 0.183, arrival: poisson, size: [512B, 4KiB], payload: json, priority: normal, scope: site, classes: [gateway, scanner, robot], skew: 1.0, threshold: "95%", retention: 60s}
+  - {name: fleet_notices, senders: 4, origin: remote, rate: 6.5, arrival: poisson, size: 1KiB, payload: json, priority: normal, scope: fleet, classes: [gateway, scanner, robot], threshold: "95%", retention: 60s}
+  - {name: patches, senders: 1, origin: remote, rate: 0.00833, arrival: poisson, size: 4MiB, payload: random, priority: bulk, scope: zone, classes: [robot], skew: 1.0, threshold: all, retention: 60s}
+faults:
+  - {at: 2s, for: 28s, every: 30s, action: pause, select: {class: robot, fraction: 0.025}}
+  - {at: 3s, for: 28s, every: 30s, action: throttle, rate: 256Kbit, select: {class: robot, fraction: 0.025}}
+  - {at: 4s, for: 28s, every: 30s, action: pause, select: {class: scanner, fraction: 0.05}}
+  - {at: 10s, every: 20s, action: move, select: {class: robot, fraction: 0.03}}
+  - {at: 60s, for: 20s, action: kill, select: {hosts_sender: closures, count: 1}}
+expect: {violations: 0, closure_p99: 250ms, max_healthy_delay: 2500ms, max_bulk_delay: 30s, max_robot_amplification: 1.25, pending_after_drain: 0}
