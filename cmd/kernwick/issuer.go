@@ -16,6 +16,7 @@ import (
 	"github.com/kernwick/kernwick/internal/identity"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/roster"
+	"github.com/kernwick/kernwick/internal/store"
 	"github.com/kernwick/kernwick/internal/token"
 )
 
@@ -121,7 +122,7 @@ func prepareNodeDirectory(directory string) error {
 	if _, err := os.Lstat(filepath.Join(directory, config.CredentialsFileName)); !errors.Is(err, os.ErrNotExist) {
 		return cmp.Or(err, fmt.Errorf("%s already holds a node, which is never overwritten: remove it or choose another directory", directory))
 	}
-	return os.MkdirAll(directory, 0o700)
+	return store.CreateDirectory(directory, 0o700)
 }
 
 func describeEnrollment(member *roster.Member) client.Enrollment {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/config"
 	"github.com/kernwick/kernwick/internal/identity"
+	"github.com/kernwick/kernwick/internal/store"
 )
 
 // The entries of a fleet directory.
@@ -35,6 +36,8 @@ type CreateOptions struct {
 	Random io.Reader
 	// Include selects the nodes whose directories are written.
 	Include func(*Member) bool
+	// IsDisposable omits the syncs of the node directories, which a test fleet does not need after a power loss.
+	IsDisposable bool
 }
 
 // GetNodeDirectory returns the directory of the named node within a fleet directory.
@@ -47,8 +50,7 @@ func GetConfigPath(directory, name string) string {
 	return filepath.Join(GetNodeDirectory(directory, name), config.FileName)
 }
 
-// Create generates a fleet and writes it to directory, which must not hold one
-// yet. It syncs only the authority's key.
+// Create generates a fleet and durably writes it to directory, which must not hold one yet.
 func Create(spec *Spec, directory string, options CreateOptions) (*Fleet, error) {
 	// An operator may have moved the authority offline, so node directories count too.
 	for _, name := range []string{AuthorityFileName, AdminTokenFileName, NodesDirectoryName} {
@@ -68,7 +70,11 @@ func Create(spec *Spec, directory string, options CreateOptions) (*Fleet, error)
 	if options.Include != nil {
 		members = slices.DeleteFunc(slices.Clone(members), func(member Member) bool { return !options.Include(&member) })
 	}
-	if err := fleet.WriteNodes(directory, members); err != nil {
+	writeNodes := fleet.WriteNodes
+	if options.IsDisposable {
+		writeNodes = fleet.writeNodeFiles
+	}
+	if err := writeNodes(directory, members); err != nil {
 		return nil, fmt.Errorf("the fleet in %s is incomplete, remove it before trying again: %w", directory, err)
 	}
 	return fleet, nil
@@ -77,21 +83,35 @@ func Create(spec *Spec, directory string, options CreateOptions) (*Fleet, error)
 func (f *Fleet) writeAuthority(directory string) error {
 	key, keyErr := encodePrivateKey(f.Authority.Key)
 	tlsAuthority, tlsErr := f.Authority.EncodeTLSAuthority()
-	if err := cmp.Or(keyErr, tlsErr, os.MkdirAll(directory, 0o700)); err != nil {
+	if err := cmp.Or(keyErr, tlsErr, store.CreateDirectory(directory, 0o700)); err != nil {
 		return err
 	}
 	if err := CreateKeyFile(filepath.Join(directory, AuthorityFileName), key); err != nil {
 		return err
 	}
 	return cmp.Or(
-		os.WriteFile(filepath.Join(directory, AdminTokenFileName), []byte(f.AdminToken+"\n"), 0o600),
-		os.WriteFile(filepath.Join(directory, TLSAuthorityFileName), tlsAuthority, 0o644),
+		writeDurably(filepath.Join(directory, AdminTokenFileName), []byte(f.AdminToken+"\n"), os.O_TRUNC, 0o600),
+		writeDurably(filepath.Join(directory, TLSAuthorityFileName), tlsAuthority, os.O_TRUNC, 0o644),
+		syncPath(directory),
 	)
 }
 
-// WriteNodes writes the directory of each member within a fleet directory.
-// Nodes with equal rosters files share one through hard links.
+// WriteNodes durably writes the directory of each member within a fleet directory.
 func (i *Issuer) WriteNodes(directory string, members []Member) error {
+	if err := store.CreateDirectory(filepath.Join(directory, NodesDirectoryName), 0o700); err != nil {
+		return err
+	}
+	if err := i.writeNodeFiles(directory, members); err != nil {
+		return err
+	}
+	// Syncing after all the writes lets the file system commit many files at once.
+	errs := make([]error, len(members))
+	runInParallel(len(members), func(index int) { errs[index] = syncFiles(GetNodeDirectory(directory, members[index].Name)) })
+	return cmp.Or(cmp.Or(errs...), syncPath(filepath.Join(directory, NodesDirectoryName)))
+}
+
+// writeNodeFiles is WriteNodes without the syncs. Nodes with equal rosters files share one through hard links.
+func (i *Issuer) writeNodeFiles(directory string, members []Member) error {
 	errs := make([]error, len(members))
 	nodes := make([]*config.Node, len(members))
 	runInParallel(len(members), func(index int) {
@@ -120,13 +140,20 @@ func (i *Issuer) WriteNodes(directory string, members []Member) error {
 	return nil
 }
 
-// WriteNode writes the files of member to nodeDirectory, which must not hold a node yet.
+// WriteNode durably writes the files of member to nodeDirectory, which must not hold a node yet.
 func (i *Issuer) WriteNode(nodeDirectory string, member *Member) error {
 	node := i.Configure(member)
-	if err := i.writeOwnFiles(nodeDirectory, member, node); err != nil || member.Role == identity.Leaf {
+	err := store.CreateDirectory(nodeDirectory, 0o700)
+	if err == nil {
+		err = i.writeOwnFiles(nodeDirectory, member, node)
+	}
+	if err == nil && member.Role != identity.Leaf {
+		err = config.WriteRosters(filepath.Join(nodeDirectory, config.RostersFileName), node.Rosters)
+	}
+	if err != nil {
 		return err
 	}
-	return config.WriteRosters(filepath.Join(nodeDirectory, config.RostersFileName), node.Rosters)
+	return syncFiles(nodeDirectory)
 }
 
 // writeOwnFiles writes everything but the rosters file.

@@ -11,7 +11,7 @@ func CreateKeyFile(path string, key []byte) error {
 	if err := writeDurably(path, key, os.O_EXCL, 0o600); err != nil {
 		return err
 	}
-	return syncDirectory(filepath.Dir(path))
+	return syncPath(filepath.Dir(path))
 }
 
 // replaceFile writes a public file so that a node that runs from the same directory never reads a part of it, even after a power loss.
@@ -23,7 +23,7 @@ func replaceFile(path string, data []byte) error {
 	if err := os.Rename(temporaryPath, path); err != nil {
 		return err
 	}
-	return syncDirectory(filepath.Dir(path))
+	return syncPath(filepath.Dir(path))
 }
 
 func writeDurably(path string, data []byte, flags int, mode os.FileMode) error {
@@ -35,10 +35,22 @@ func writeDurably(path string, data []byte, flags int, mode os.FileMode) error {
 	return cmp.Or(err, file.Sync(), file.Close())
 }
 
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
+// syncPath makes the content of a file, or the entries of a directory, durable.
+func syncPath(path string) error {
+	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
-	return cmp.Or(directory.Sync(), directory.Close())
+	return cmp.Or(file.Sync(), file.Close())
+}
+
+// syncFiles makes the files in directory and their entries durable.
+func syncFiles(directory string) error {
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		if entry.Type().IsRegular() {
+			err = cmp.Or(err, syncPath(filepath.Join(directory, entry.Name())))
+		}
+	}
+	return cmp.Or(err, syncPath(directory))
 }

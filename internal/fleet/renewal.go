@@ -14,6 +14,7 @@ import (
 	"github.com/kernwick/kernwick/internal/config"
 	"github.com/kernwick/kernwick/internal/memberset"
 	"github.com/kernwick/kernwick/internal/roster"
+	"github.com/kernwick/kernwick/internal/store"
 )
 
 // Renew signs a new certificate for the key that the member at index of site already has, and writes it to the
@@ -21,7 +22,7 @@ import (
 func (i *Issuer) Renew(directory string, site *roster.Roster, index memberset.Index) (hasTLS bool, err error) {
 	certificate := i.Authority.SignCertificate(site, index, i.NotAfter)
 	nodeDirectory := GetNodeDirectory(directory, certificate.Name)
-	if err := os.MkdirAll(nodeDirectory, 0o700); err != nil {
+	if err := store.CreateDirectory(nodeDirectory, 0o700); err != nil {
 		return false, err
 	}
 	if err := replaceFile(filepath.Join(nodeDirectory, config.RenewalFileName), config.EncodeCertificate(&certificate)); err != nil {

@@ -51,7 +51,7 @@ type Spool struct {
 
 // Open creates or recovers directory. A new one starts at initial.
 func Open(directory string, initial kernwick.Cursor) (*Spool, error) {
-	if err := os.MkdirAll(directory, 0o755); err != nil {
+	if err := store.CreateDirectory(directory, 0o755); err != nil {
 		return nil, err
 	}
 	hidden, err := store.NewOSFS(filepath.Join(directory, stateDirectoryName))

@@ -19,7 +19,7 @@ type osFS struct {
 
 // NewOSFS creates the directory if needed and locks it until Close or the end of the process.
 func NewOSFS(directory string) (FS, error) {
-	if err := createDirectory(filepath.Clean(directory)); err != nil {
+	if err := CreateDirectory(directory, 0o700); err != nil {
 		return nil, fmt.Errorf("create data directory %q: %w", directory, err)
 	}
 	file, err := os.Open(directory)
@@ -35,16 +35,17 @@ func NewOSFS(directory string) (FS, error) {
 	return &osFS{path: directory, directory: file}, nil
 }
 
-// createDirectory creates path and its missing parents, and makes each new entry durable.
-func createDirectory(path string) error {
+// CreateDirectory creates path and its missing parents, and makes each new entry durable.
+func CreateDirectory(path string, mode os.FileMode) error {
+	path = filepath.Clean(path)
 	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
 	parentPath := filepath.Dir(path)
-	if err := createDirectory(parentPath); err != nil {
+	if err := CreateDirectory(parentPath, mode); err != nil {
 		return err
 	}
-	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, os.ErrExist) {
+	if err := os.Mkdir(path, mode); err != nil && !errors.Is(err, os.ErrExist) {
 		return err
 	}
 	parent, err := os.Open(parentPath)

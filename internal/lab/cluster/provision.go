@@ -47,7 +47,7 @@ func DescribeFleet(spec *scenario.Scenario, placements []emulator.Placement) *fl
 
 // createFleet writes the credentials and the configuration of this machine's nodes, and fills c.Manifest.
 func (c *Cluster) createFleet(placements []emulator.Placement) error {
-	var options fleet.CreateOptions
+	options := fleet.CreateOptions{IsDisposable: true}
 	if path := c.options.Machines.SecretFile; path != "" {
 		secret, err := os.ReadFile(path)
 		if err != nil {
