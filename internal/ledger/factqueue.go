@@ -48,7 +48,7 @@ func (r *Replica) MergeFacts(now monotonic.Time, site string, facts []receipt.Fa
 		dueAt = now
 	}
 	for i := 0; i < len(facts) && queue.byteCount < maxQueuedFactBytes; i++ {
-		r.checkWitnessedMessage(now, message.ID{Sender: facts[i].Sender, Serial: facts[i].End()})
+		r.checkWitnessedMessage(now, message.ID{Sender: facts[i].Sender, Serial: facts[i].End()}, target, facts[i].Members)
 		if narrowed := r.state.narrowFact(target, &facts[i]); !narrowed.Members.IsEmpty() {
 			narrowed.Detail = narrowed.Detail[:min(len(narrowed.Detail), receipt.MaxDetailLength)]
 			queue.add(site, &narrowed, dueAt)

@@ -17,7 +17,7 @@ import (
 const (
 	// witnessTimeout is how long after a resumption clearance waits for that evidence. Relays repeat claims every 2 s.
 	witnessTimeout = 3 * time.Second
-	// maxEpochRaiseCount and maxRaisedEpoch bound the epochs that a faulty device can cause.
+	// maxEpochRaiseCount and maxRaisedEpoch bound the epochs that faulty nodes can cause.
 	maxEpochRaiseCount = 8
 	maxRaisedEpoch     = math.MaxUint64 / 4
 )
@@ -114,10 +114,47 @@ func (r *Replica) reportLostEpoch(now monotonic.Time, epoch message.Epoch) {
 	}
 }
 
-func (r *Replica) checkWitnessedMessage(now monotonic.Time, id message.ID) {
-	if r.state.lacksMessage(id) {
-		r.reportLostEpoch(now, id.Serial.Epoch)
+// epochClaim is one device's statement that it has a message of epoch.
+type epochClaim struct {
+	site   string
+	member memberset.Index
+	epoch  message.Epoch
+}
+
+// checkWitnessedMessage handles the statement of members of home that they have a message. The ledger cannot
+// verify it. One device is enough to void the inheritance, which fails safe and happens once for each resumption.
+// Raising the epoch needs two, because it restarts the site's feeds on every relay and cannot be undone.
+func (r *Replica) checkWitnessedMessage(now monotonic.Time, id message.ID, home *site, members memberset.Set) {
+	s, lostEpoch := r.state, id.Serial.Epoch
+	if lostEpoch > s.Epoch && id.Sender.Site() == s.siteName {
+		if lostEpoch = r.leadership.corroborateEpoch(lostEpoch, home.name, members); lostEpoch <= s.Epoch || !s.isUnaccounted(lostEpoch) {
+			lostEpoch = s.Epoch - 1 // An earlier epoch voids the inheritance without a raise.
+		}
+	} else if !s.lacksMessage(id) {
+		return
 	}
+	if s.isUnaccounted(lostEpoch) && lostEpoch > r.leadership.lostEpoch {
+		for index := range members.All() {
+			if member := home.getRoster().GetMember(index); member != nil {
+				r.config.Logger.Error("a device has a message that the ledger never accepted", "device", member.Name, "message", id.String())
+				break
+			}
+		}
+		r.reportLostEpoch(now, lostEpoch)
+	}
+}
+
+// corroborateEpoch returns the latest epoch, up to epoch, that one of members and another device have both reached, or 0.
+func (l *leadership) corroborateEpoch(epoch message.Epoch, site string, members memberset.Set) (corroborated message.Epoch) {
+	for member := range members.All() {
+		if latest := l.latestClaim; latest.site != site || latest.member != member {
+			corroborated = max(corroborated, min(epoch, latest.epoch))
+		}
+		if epoch > l.latestClaim.epoch {
+			l.latestClaim = epochClaim{site: site, member: member, epoch: epoch}
+		}
+	}
+	return corroborated
 }
 
 // checkWitnessedFeed answers once any evidence is committed, so that it survives a change of leader.

@@ -137,3 +137,39 @@ func TestDelayedCopyOfACallChangesNothing(t *testing.T) {
 	expectError(t, f.submit(newCall("first", publish)).err, Invalid, "to")
 	expectEqual(t, "targets of a retry with the same key", 1, f.mustSubmit(newCall("second", publish)).entry.requiredCount)
 }
+
+func TestOneDeviceCannotRaiseTheEpoch(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	for _, node := range c.nodes {
+		node.wallOffset = -time.Hour
+	}
+	lost := c.restartFromDisks(createEmptyDisk)
+	query := c.publishClosure("empty")
+	getEpoch := func() message.Epoch {
+		c.runFor(time.Second)
+		return c.mustCall(&Request{Health: &HealthQuery{}}).Health.Epoch
+	}
+	// Above maxRaisedEpoch, a later ledger would ignore all evidence, and relays would ignore that ledger.
+	invented := message.ID{Sender: lost.lastID.Sender, Serial: message.Serial{Epoch: maxRaisedEpoch - 1, Sequence: 1}}
+	c.confirm(invented, scanner)
+	c.mustCall(&Request{Register: &Register{Member: scanner, Nonce: 2, Resolved: []message.ID{invented}}})
+	expectEqual(t, "epoch after one device's claims", query.ID.Serial.Epoch, getEpoch())
+	// The claim may be true, so no zone is clear on inherited positions.
+	c.runFor(witnessTimeout)
+	expectEqual(t, "cause", CauseUnknownPosition, c.mustCall(&Request{Clearance: query}).Clearance.Blocking[0].Cause)
+
+	c.confirm(lost.lastID, robot1)
+	if epoch := getEpoch(); epoch <= lost.lastID.Serial.Epoch || epoch >= invented.Serial.Epoch {
+		t.Errorf("the epoch is %d after a second device's claim, expected one just above %d", epoch, lost.lastID.Serial.Epoch)
+	}
+}
+
+func TestClaimOfAnyLaterEpochVoidsInheritedPositions(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	lost := c.restartFromDisks(createEmptyDisk)
+	query := c.publishClosure("empty")
+	lost.lastID.Serial.Epoch = maxRaisedEpoch
+	c.confirm(lost.lastID, robot1, robot2)
+	c.runFor(witnessTimeout)
+	c.expectClearance(query, allPositionsUnknown)
+}

@@ -40,6 +40,8 @@ type leadership struct {
 	startedAt                       monotonic.Time
 	// lostEpoch is not 0 while evidence of a lost history is proposed and not yet applied.
 	lostEpoch message.Epoch
+	// latestClaim has the latest epoch beyond the ledger's own that a device has named.
+	latestClaim epochClaim
 
 	facts     factQueue
 	watches   messageWatches

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/consensus"
 	"github.com/kernwick/kernwick/internal/identity"
+	"github.com/kernwick/kernwick/internal/memberset"
 	"github.com/kernwick/kernwick/internal/monotonic"
 	"github.com/kernwick/kernwick/internal/roster"
 )
@@ -102,7 +103,7 @@ func (r *Replica) submitMutation(now monotonic.Time, request *Request, c *call) 
 	case prepared.Register != nil:
 		registration := *prepared.Register
 		for _, id := range registration.Resolved {
-			r.checkWitnessedMessage(now, id)
+			r.checkWitnessedMessage(now, id, r.state.own, memberset.Of(registration.Member))
 		}
 		registration.Resolved, prepared.Register = nil, &registration
 	case prepared.Remove != nil:
