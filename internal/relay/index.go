@@ -49,6 +49,9 @@ type stream struct {
 	entries []*entry
 	// targeted is a superset of the targets of entries.
 	targeted memberset.Set
+	// withheld has the unexpired safety messages from before an Unload, until the next Load.
+	// They are not served, but a device that lacks one is not current.
+	withheld []*feed.Record
 }
 
 type entry struct {
@@ -71,6 +74,18 @@ func (s *stream) getEntriesAfter(serial message.Serial) []*entry {
 		index++
 	}
 	return s.entries[index:]
+}
+
+// hasWithheldMessage reports whether a withheld message after serial targets member.
+func (s *stream) hasWithheldMessage(member memberset.Index, serial message.Serial) bool {
+	for _, record := range slices.Backward(s.withheld) {
+		if !record.Header.ID.Serial.After(serial) {
+			break
+		} else if record.Targets.Contains(member) {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *stream) findEntry(serial message.Serial) *entry {
@@ -104,6 +119,11 @@ func (s *Server) IsLoaded(originSite string) bool { return s.origins[originSite]
 func (s *Server) Load(now monotonic.Time, originSite string, source *feed.Feed) {
 	loaded := &origin{key: wire.FeedKey{Site: s.config.Site, Origin: originSite}, feed: source}
 	s.origins[originSite] = loaded
+	for _, known := range s.streamList {
+		if known.sender.Site() == originSite {
+			known.withheld = nil
+		}
+	}
 	for _, sender := range slices.Sorted(maps.Keys(source.Base.Tombstones)) {
 		s.getStream(sender)
 	}
@@ -137,10 +157,14 @@ func (s *Server) Unload(now monotonic.Time, originSite string) {
 		if emptied.origin != unloaded {
 			continue
 		}
+		var withheld []*feed.Record
 		for _, removed := range emptied.entries {
+			if !removed.isExpired() && removed.record.Header.Priority == message.Safety {
+				withheld = append(withheld, removed.record)
+			}
 			s.releasePayload(now, removed)
 		}
-		*emptied = stream{sender: emptied.sender}
+		*emptied = stream{sender: emptied.sender, withheld: withheld}
 	}
 	for _, session := range s.sessions {
 		session.closeCursors(now, originSite)
