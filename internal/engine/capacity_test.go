@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"runtime"
+	"runtime/debug"
+	"slices"
 	"testing"
 	"time"
 
@@ -134,8 +136,8 @@ func measureLiveHeap() float64 {
 }
 
 func TestPublishesAreRefusedBeforeTheirMemoryExceedsTheLimit(t *testing.T) {
-	if testing.Short() {
-		t.Skip("the heap allowance is for a build without the race detector, which CI runs with -short")
+	if build, _ := debug.ReadBuildInfo(); slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		t.Skip("the race detector pads each allocation below 16 bytes, so this heap is not that of the released binary")
 	}
 	// Beside the messages, the heap holds 8 MiB for the Raft log and write buffers, and the audit log's fixed buffers.
 	const auditBytes = 1152 << 10
