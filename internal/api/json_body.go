@@ -4,12 +4,19 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"strings"
+
+	"github.com/kernwick/kernwick/internal/roster"
 )
 
-// maxJSONBodyBytes holds the positions of every member of a full site.
-const maxJSONBodyBytes = 8 << 20
+const (
+	// maxJSONBodyBytes holds the positions of every member of a full site.
+	maxJSONBodyBytes = 8 << 20
+	// maxJSONElementCount bounds each array and object. The ledger could encode a longer one, but not decode it.
+	maxJSONElementCount = int(roster.MaxMemberCount)
+)
 
 // readJSON parses the body whatever its Content-Type, because curl sends a form type by default.
 func readJSON[T any](x *exchange) (*T, error) {
@@ -38,18 +45,21 @@ func decodeJSON[T any](body []byte) (*T, error) {
 	case decoder.InputOffset() < int64(len(body)):
 		return nil, newProblem(http.StatusBadRequest, "body", string(body), "has data after the JSON object")
 	}
-	return value, rejectRepeatedKeys(json.NewDecoder(bytes.NewReader(body)))
+	return value, checkContainers(json.NewDecoder(bytes.NewReader(body)))
 }
 
-// rejectRepeatedKeys reads one valid JSON value. The standard decoder keeps the
-// last value of a key, which would drop a zone of a robot that is listed twice.
-func rejectRepeatedKeys(decoder *json.Decoder) error {
+// checkContainers reads one valid JSON value, and rejects a repeated key or too many elements. The standard decoder
+// keeps the last value of a key, which would drop a zone of a robot that is listed twice.
+func checkContainers(decoder *json.Decoder) error {
 	first, err := decoder.Token()
 	if _, isContainer := first.(json.Delim); !isContainer {
 		return err
 	}
 	keys := map[json.Token]bool{}
-	for decoder.More() {
+	for count := 0; decoder.More(); count++ {
+		if count == maxJSONElementCount {
+			return wrapProblem(http.StatusRequestEntityTooLarge, "body", "", fmt.Errorf("body has an array or object with more than %d elements", maxJSONElementCount))
+		}
 		if first == json.Delim('{') {
 			key, _ := decoder.Token()
 			if name, _ := key.(string); keys[key] {
@@ -57,7 +67,7 @@ func rejectRepeatedKeys(decoder *json.Decoder) error {
 			}
 			keys[key] = true
 		}
-		if err := rejectRepeatedKeys(decoder); err != nil {
+		if err := checkContainers(decoder); err != nil {
 			return err
 		}
 	}
