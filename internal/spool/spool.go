@@ -80,7 +80,10 @@ func (s *Spool) recoverState() error {
 	names, err := s.hidden.List()
 	for _, name := range names {
 		if name == stagedFilePrefix+s.state.LastName {
-			err = cmp.Or(err, s.revealLastFile())
+			// The previous process may have ended between the rename of the state and its sync.
+			if err = cmp.Or(err, s.hidden.SyncDirectory()); err == nil {
+				err = s.revealLastFile()
+			}
 		} else if strings.HasPrefix(name, stagedFilePrefix) {
 			err = cmp.Or(err, s.hidden.Remove(name))
 		}
@@ -166,5 +169,6 @@ func (s *Spool) revealLastFile() error {
 	if err != nil {
 		return err
 	}
-	return cmp.Or(directory.Sync(), directory.Close())
+	// A rename changes two directories. A staged entry that came back would be revealed twice.
+	return cmp.Or(directory.Sync(), directory.Close(), s.hidden.SyncDirectory())
 }
