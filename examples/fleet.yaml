@@ -12,6 +12,10 @@ classes:
     buffer: 256KiB
     content_types: [application/json]
 
+# Clearance waits for the devices of these classes. A file with a new class must state them.
+limits:
+  robot_classes: [robot]
+
 sites:
   - name: rotterdam
     zones: [inbound, storage, packing]

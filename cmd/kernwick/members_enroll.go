@@ -25,6 +25,7 @@ type enrollOptions struct {
 	member          fleet.Member
 	capabilities    config.Capabilities
 	isRelay         bool
+	isNotRobot      bool
 	labels          []string
 	outputDirectory string
 
@@ -46,6 +47,7 @@ func newMembersEnrollCommand() *cobra.Command {
 	flags.StringVar(&options.member.Class, "class", "", "class: robot, scanner, gateway, or another with --rate and --buffer")
 	flags.StringSliceVar(&options.member.Zones, "zone", nil, "`zones` that the member is in; a robot without any blocks every clearance")
 	flags.BoolVar(&options.isRelay, "relay", false, "permit the member to relay; needs --address")
+	flags.BoolVar(&options.isNotRobot, "not-robot", false, "confirm that clearance need not wait for a class that is new to the fleet")
 	return options.bindCommand(command, "site", "class")
 }
 
@@ -141,6 +143,8 @@ func (o *enrollOptions) enroll(api *connection, publicKey identity.PublicKey) er
 	issuer, err := o.openIssuer(api)
 	if err == nil && o.member.Role == identity.Gateway {
 		issuer.Limits, err = o.loadLimits(issuer.Rosters)
+	} else if err == nil && !o.isNotRobot {
+		err = o.checkNewClass(o.member.Class, issuer.Rosters)
 	}
 	if err != nil {
 		return err

@@ -30,11 +30,11 @@ func newSitesAddCommand() *cobra.Command {
 		if index < 0 {
 			return fmt.Errorf("%s has no site named %q", arguments[1], arguments[0])
 		}
-		return options.addSite(api, &spec.Sites[index])
+		return options.addSite(api, &spec.Sites[index], spec.Limits.RobotClasses)
 	})
 }
 
-func (o *issuerOptions) addSite(api *connection, site *fleet.Site) error {
+func (o *issuerOptions) addSite(api *connection, site *fleet.Site, robotClasses []string) error {
 	issuer, err := o.openIssuer(api)
 	if err != nil {
 		return err
@@ -42,6 +42,9 @@ func (o *issuerOptions) addSite(api *connection, site *fleet.Site) error {
 		return fmt.Errorf("site %s is already in the fleet; add nodes to it with `kernwick members enroll`", site.Name)
 	}
 	if issuer.Limits, err = o.loadLimits(issuer.Rosters); err != nil {
+		return err
+	}
+	if err := checkRobotClasses(robotClasses, issuer.Limits); err != nil {
 		return err
 	}
 	genesis, members, err := fleet.GenerateSite(site, rand.Reader)

@@ -117,10 +117,27 @@ func LoadSpec(path string) (*Spec, error) {
 			return nil, err
 		}
 	}
-	if err := builder.spec.Validate(); err != nil {
+	if err := cmp.Or(builder.spec.Validate(), builder.checkRobotClassesStated(root.Key("classes"))); err != nil {
 		return nil, err
 	}
 	return &builder.spec, nil
+}
+
+// checkRobotClassesStated rejects a new class unless the file says which classes are robots.
+// With the default, a zone would be clear although robots of that class have not confirmed.
+func (b *specBuilder) checkRobotClassesStated(position yamlfile.Position) error {
+	if len(b.spec.Limits.RobotClasses) > 0 {
+		return nil
+	}
+	for _, site := range b.spec.Sites {
+		for _, node := range site.Nodes {
+			if _, isBuiltin := builtinClasses[node.Class]; !isBuiltin {
+				return position.Key(node.Class).Errorf("class %q is not built in, so limits.robot_classes must say whether clearance waits for it: "+
+					"[robot, %[1]s] if it does, or else [robot]", node.Class)
+			}
+		}
+	}
+	return nil
 }
 
 func (b *specBuilder) addSettings(file *fleetFile, root yamlfile.Position) (err error) {

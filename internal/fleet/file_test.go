@@ -93,6 +93,7 @@ func TestErrorsNameTheLineAndTheValue(t *testing.T) {
 		{oneSiteText + "      - address: 0.0.0.0:7401", "", "line 6: address 0.0.0.0:7401"},
 		{oneSiteText + "      - name: g", "", "line 6: gateway g needs an address"},
 		{oneSiteText + "  - name: s01", "", "line 6: site s01 needs at least one gateway"},
+		{devices + "class: agv\nclasses:\n  agv: {formats: [1], rate: 1Mbit, buffer: 64KiB}", "", `line 9: class "agv" is not built in, so limits.robot_classes`},
 		{oneSiteText + "classes:\n  robot: {buffer: 0}", "", "line 7: buffer 0B must be"},
 		{oneSiteText + "classes:\n  robot: {rate: 10MB}", "", `line 7: rate "10MB"`},
 		{oneSiteText + "classes:\n  robot: {formats: [2]}", "", "line 7: formats [2]"},
