@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -18,6 +19,8 @@ import (
 	"github.com/kernwick/kernwick/client"
 )
 
+var nextCursorPattern = regexp.MustCompile(`"next":"([^"]+)"`)
+
 // interfaces calls one gateway of a lab cluster in each of the three ways.
 type interfaces struct {
 	*shell
@@ -25,7 +28,7 @@ type interfaces struct {
 	url, token, binaryPath string
 }
 
-// operation is one request in each of its forms. An HTTP request with a body is a POST.
+// operation is one request in each of its forms. An HTTP request with a body is a POST. commandLine and call are optional.
 type operation struct {
 	name, target, commandLine string
 	body                      []byte
@@ -33,7 +36,7 @@ type operation struct {
 }
 
 // BenchmarkInterfaces reports the median time of each operation through HTTP, the Go client and the command.
-// The three alternate, so that they see the same cluster. journal/interfaces.md has results.
+// The three alternate, so that they see the same cluster. docs/performance-interfaces.md has results.
 func BenchmarkInterfaces(b *testing.B) {
 	i := startLabCluster(b)
 	const target = "name=s00-gateway-0000"
@@ -89,6 +92,9 @@ func (i *interfaces) measureOperation(b *testing.B, measured operation) {
 	calls := []func() error{func() error { return i.sendRequest(measured) }, measured.call, func() error { return i.runCommand(measured) }}
 	for b.Loop() {
 		for index, name := range []string{"http", "client", "cli"} {
+			if name == "client" && measured.call == nil || name == "cli" && measured.commandLine == "" {
+				continue
+			}
 			if measured.body != nil {
 				// Equal payloads are stored and replicated once.
 				_, _ = rand.Read(measured.body[:16])
@@ -108,26 +114,40 @@ func (i *interfaces) measureOperation(b *testing.B, measured operation) {
 	b.ReportMetric(0, "ns/op")
 }
 
+// sendRequest follows the cursors of a list of peers.
 func (i *interfaces) sendRequest(measured operation) error {
+	for target := measured.target; ; {
+		body, err := i.fetchPage(target, measured.body)
+		next := nextCursorPattern.FindSubmatch(body[max(len(body)-100, 0):])
+		if err != nil || next == nil || !strings.Contains(target, "/peers") {
+			return err
+		}
+		if target = measured.target + "&after=" + string(next[1]); !strings.Contains(target, "?") {
+			target = strings.Replace(target, "&", "?", 1)
+		}
+	}
+}
+
+func (i *interfaces) fetchPage(target string, requestBody []byte) ([]byte, error) {
 	method := http.MethodGet
-	if measured.body != nil {
+	if requestBody != nil {
 		method = http.MethodPost
 	}
-	request, err := http.NewRequestWithContext(i.Context(), method, i.url+measured.target, bytes.NewReader(measured.body))
+	request, err := http.NewRequestWithContext(i.Context(), method, i.url+target, bytes.NewReader(requestBody))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	request.Header.Set("Authorization", "Bearer "+i.token)
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
-	if response.StatusCode > http.StatusAccepted {
-		return fmt.Errorf("status %d: %s", response.StatusCode, body)
+	if response.StatusCode > http.StatusAccepted && response.StatusCode != http.StatusConflict {
+		return nil, fmt.Errorf("status %d: %s", response.StatusCode, body)
 	}
-	return err
+	return body, err
 }
 
 func (i *interfaces) runCommand(measured operation) error {

@@ -53,6 +53,10 @@ type Resumption struct {
 	Voters []Voter
 }
 
+// Restorer decodes a snapshot, concurrently with later calls of Apply. The group may then call
+// install in the core, which replaces the whole state, possibly with that of another history.
+type Restorer func(snapshot io.Reader) (install func(now monotonic.Time), err error)
+
 // StateMachine is the replicated state. Unless noted, the methods run in the
 // core, and may call any Group method except Advance, HandleMessage and Close.
 type StateMachine interface {
@@ -64,10 +68,8 @@ type StateMachine interface {
 	ApplyResumption(now monotonic.Time, index uint64, resumption Resumption)
 	// Snapshot captures the applied state. A job calls write, concurrently with later calls of Apply.
 	Snapshot() (write func(io.Writer) error)
-	// Restore decodes a snapshot. It runs in a job and must not touch the live
-	// state. If the checksum matches, the group calls install in the core, which
-	// replaces the whole state, possibly with that of another history.
-	Restore(snapshot io.Reader) (install func(now monotonic.Time), err error)
+	// PrepareRestore returns the function for one job that decodes a snapshot.
+	PrepareRestore() Restorer
 	// PrepareCompaction makes durable whatever the applied entries hold and the snapshot omits.
 	PrepareCompaction(done func(now monotonic.Time, err error))
 	// HandleLeadershipChange reports that the result of Leader or IsLeader changed.

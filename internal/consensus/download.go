@@ -143,15 +143,18 @@ func (g *Group) storeBatch(current *download) {
 		return
 	}
 	g.snapshots.activity = snapshotReplacing
-	files, machine := g.config.FS, g.config.StateMachine
-	endOffset := current.offset + uint64(len(current.batch))
+	files, endOffset := g.config.FS, current.offset+uint64(len(current.batch))
+	var restore Restorer
+	if endOffset == current.size {
+		restore = g.config.StateMachine.PrepareRestore()
+	}
 	var restored restoredSnapshot
 	var err error
 	g.runJob(func() {
 		if err = writeBatch(files, current.batch, current.offset); err != nil || endOffset < current.size {
 			return
 		}
-		if restored, err = restoreSnapshotFile(files, downloadFileName, machine); err == nil {
+		if restored, err = restoreSnapshotFile(files, downloadFileName, restore); err == nil {
 			err = publishSnapshotFile(files, downloadFileName)
 		}
 	}, func(now monotonic.Time) {

@@ -113,7 +113,9 @@ func (m *testMachine) Snapshot() func(io.Writer) error {
 	}
 }
 
-func (m *testMachine) Restore(snapshot io.Reader) (func(monotonic.Time), error) {
+func (m *testMachine) PrepareRestore() Restorer { return m.restoreState }
+
+func (m *testMachine) restoreState(snapshot io.Reader) (func(monotonic.Time), error) {
 	data, err := io.ReadAll(snapshot)
 	if err != nil {
 		return nil, err

@@ -55,7 +55,7 @@ func (g *Group) loadSnapshot() (snapshotInfo, error) {
 	if err := errors.Join(removeFile(files, writtenFileName), removeFile(files, downloadFileName)); err != nil {
 		return snapshotInfo{}, fmt.Errorf("remove unfinished snapshots: %w", err)
 	}
-	restored, err := restoreSnapshotFile(files, snapshotFileName, g.config.StateMachine)
+	restored, err := restoreSnapshotFile(files, snapshotFileName, g.config.StateMachine.PrepareRestore())
 	switch {
 	case err == nil:
 		g.snapshots.installLoaded = restored.install
@@ -141,10 +141,10 @@ func (g *Group) discardHistory(now monotonic.Time) {
 	g.renewIdentity(now)
 	g.snapshots.activity = snapshotReplacing
 	genesis := restoredSnapshot{snapshotInfo: snapshotInfo{members: newMembership(g.config.Voters)}}
-	files, machine, state := g.config.FS, g.config.StateMachine, g.snapshots.genesis
+	files, restore, state := g.config.FS, g.config.StateMachine.PrepareRestore(), g.snapshots.genesis
 	var err error
 	g.runJob(func() {
-		genesis.install, err = machine.Restore(bytes.NewReader(state))
+		genesis.install, err = restore(bytes.NewReader(state))
 		err = errors.Join(err, removeFile(files, snapshotFileName), files.SyncDirectory())
 	}, func(now monotonic.Time) {
 		if g.finishSnapshotActivity(now, err) {

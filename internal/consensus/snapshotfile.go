@@ -95,7 +95,7 @@ func removeFile(files store.FS, name string) error {
 }
 
 // restoreSnapshotFile verifies a file before the state machine sees any of it, and then decodes it.
-func restoreSnapshotFile(files store.FS, name string, machine StateMachine) (restoredSnapshot, error) {
+func restoreSnapshotFile(files store.FS, name string, restore Restorer) (restoredSnapshot, error) {
 	file, err := files.Open(name)
 	if err != nil {
 		return restoredSnapshot{}, err
@@ -109,7 +109,7 @@ func restoreSnapshotFile(files store.FS, name string, machine StateMachine) (res
 	if err != nil {
 		return restoredSnapshot{}, err
 	}
-	install, err := machine.Restore(bufio.NewReaderSize(state, fileBufferBytes))
+	install, err := restore(bufio.NewReaderSize(state, fileBufferBytes))
 	if err != nil {
 		return restoredSnapshot{}, fmt.Errorf("restore the snapshot at index %d: %w", info.index, err)
 	}

@@ -29,6 +29,8 @@ type soleGateway struct {
 	// longestStall is the longest real time of one Advance or one job's Finish.
 	longestStall time.Duration
 	publishCount uint64
+	// to selects the targets of each publish.
+	to string
 }
 
 func startSoleGateway(t testing.TB, limits ledger.Limits) *soleGateway {
@@ -47,7 +49,7 @@ func startSoleGateway(t testing.TB, limits ledger.Limits) *soleGateway {
 		t.Fatal(err)
 	}
 	node := generated.Configure(&generated.Members[0])
-	g := &soleGateway{t: t, now: 1, config: engine.Config{
+	g := &soleGateway{t: t, now: 1, to: "site=s00", config: engine.Config{
 		Credentials: &node.Credentials, Capabilities: capabilities, Rosters: node.Rosters, Limits: limits,
 		FS: files, Random: random, WallTime: time.Now,
 	}}
@@ -116,7 +118,7 @@ func (g *soleGateway) publishUntilRefused(payloadSize int, timeout time.Duration
 			g.publishCount++
 			payload := binary.LittleEndian.AppendUint64(make([]byte, payloadSize-8, payloadSize), g.publishCount)
 			requests[i] = &ledger.Request{Publish: &ledger.Publish{
-				Sender: "s00/closures", To: "site=s00", ContentType: "application/json", Subject: "z00",
+				Sender: "s00/closures", To: g.to, ContentType: "application/json", Subject: "z00",
 				Payload: payload, Size: uint32(len(payload)), Digest: message.ComputeDigest(payload),
 			}}
 		}
@@ -150,11 +152,12 @@ func TestPublishesAreRefusedBeforeTheirMemoryExceedsTheLimit(t *testing.T) {
 	}
 }
 
-// BenchmarkFullGateway fills a gateway to its default limits, restarts it, and lets everything expire.
+// BenchmarkFullGateway gives a gateway an hour of retention and the history before it, restarts it, and lets everything expire.
 func BenchmarkFullGateway(b *testing.B) {
 	for b.Loop() {
 		g := startSoleGateway(b, ledger.Limits{})
-		count := g.publishUntilRefused(1024, 75*time.Minute)
+		g.to = "class=robot"
+		count := g.publishUntilRefused(1024, 80*time.Minute)
 		b.ReportMetric(float64(count), "messages")
 		b.ReportMetric(measureLiveHeap()/(1<<20), "heap-MiB")
 		b.ReportMetric(g.longestStall.Seconds()*1000, "fill-stall-ms")

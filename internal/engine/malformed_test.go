@@ -127,7 +127,7 @@ func listFeedMessages() (want []byte, feedMessages [][]byte) {
 	key, id := wire.FeedKey{Site: "s01", Origin: "s00"}, message.ID{Sender: "s00/closures", Serial: message.Serial{Epoch: 300, Sequence: 43}}
 	feedMessages = [][]byte{(&wire.Reset{Key: key, Base: feed.Base{Epoch: 300}}).Append(nil)}
 	for _, record := range []*feed.Record{
-		{Position: 1, Header: &message.Header{ID: id, Size: 100}, Targets: memberset.Of(0, 2, 3)},
+		{Position: 1, Header: feed.NewHeader(&message.Header{ID: id, Size: 100}), Audience: &feed.Audience{Targets: memberset.Of(0, 2, 3)}},
 		{Position: 2, Kind: feed.Expire, Reference: 1},
 		{Position: 3, Kind: feed.Purge, Reference: 2},
 	} {

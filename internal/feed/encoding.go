@@ -15,7 +15,8 @@ func (r *Record) Append(buffer []byte) []byte {
 	if r.Kind != Publish {
 		return codec.AppendUint(buffer, r.Reference)
 	}
-	return r.Required.Append(r.Targets.Append(r.Header.Append(buffer)))
+	header := r.Header.Expand()
+	return r.Required.Append(r.Targets.Append(header.Append(buffer)))
 }
 
 // ReadRecord parses what Record.Append wrote.
@@ -26,12 +27,7 @@ func ReadRecord(reader *codec.Reader) *Record {
 		return record
 	}
 	header := message.ReadHeader(reader)
-	record.Header = &header
-	record.Targets = memberset.Read(reader)
-	record.Required = memberset.Read(reader)
-	if record.Required.Equal(record.Targets) {
-		record.Required = record.Targets
-	}
+	record.Header, record.Audience = NewHeader(&header), &Audience{Targets: memberset.Read(reader), Required: memberset.Read(reader)}
 	return record
 }
 

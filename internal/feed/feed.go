@@ -35,10 +35,8 @@ type Record struct {
 	Reference Position
 
 	// The remaining fields are set for Publish only.
-	Header  *message.Header
-	Targets memberset.Set
-	// Required is the subset of Targets that relays serve first.
-	Required memberset.Set
+	Header *Header
+	*Audience
 }
 
 // Tombstone states that Serial is the last purged message of a sender that targeted Members.
@@ -100,9 +98,10 @@ func (b *Base) addTombstone(id message.ID, targets memberset.Set) {
 // Feed is a Base and the records that it does not summarize. The zero value is
 // an empty feed. Positions ascend, with holes at or below Base.PurgedThrough.
 type Feed struct {
-	Base    Base
-	records []*Record
-	head    Position
+	Base     Base
+	records  []*Record
+	head     Position
+	interner Interner
 }
 
 // Head returns the position of the last appended record, or 0.
@@ -171,40 +170,28 @@ func (f *Feed) purge(through Position) (removed []*Record) {
 	for _, index := range slices.Backward(indexes) {
 		record := f.records[index]
 		if removed = append(removed, record); record.Kind == Publish {
-			f.Base.addTombstone(record.Header.ID, record.Targets)
+			f.Base.addTombstone(record.Header.GetID(), record.Targets)
 		}
 	}
 	f.records, f.Base.PurgedThrough = queue.RemoveIndexes(f.records, indexes), through
 	return removed
 }
 
-// shareDistance is the number of recent records in which ShareValues looks.
-const shareDistance = 8
-
-// ShareValues makes a record that was just parsed share the equal strings and sets of recent records.
+// ShareValues makes a record that was just parsed share the equal description and audience of earlier ones.
 func (f *Feed) ShareValues(record *Record) {
-	if record.Kind != Publish {
-		return
-	}
-	header := record.Header
-	for _, recent := range f.records[max(len(f.records)-shareDistance, 0):] {
-		if recent.Kind != Publish {
-			continue
-		}
-		shareText(&header.ID.Sender, recent.Header.ID.Sender)
-		shareText(&header.ContentType, recent.Header.ContentType)
-		shareText(&header.Subject, recent.Header.Subject)
-		if record.Targets.Equal(recent.Targets) {
-			record.Targets = recent.Targets
-		}
-		if record.Required.Equal(recent.Required) {
-			record.Required = recent.Required
-		}
+	if record.Kind == Publish {
+		record.Header.Description, _ = f.interner.internDescription(*record.Header.Description)
+		record.Audience, _ = f.interner.InternAudience(*record.Audience)
 	}
 }
 
-func shareText[T ~string](text *T, other T) {
-	if *text == other {
-		*text = other
+// ReplaceRecord swaps the record at the position of equal for that copy of it, so that two feeds
+// share the memory. It reports false if the feed lacks the position or already has that copy.
+func (f *Feed) ReplaceRecord(equal *Record) bool {
+	index, found := f.search(equal.Position)
+	if !found || f.records[index] == equal {
+		return false
 	}
+	f.records[index] = equal
+	return true
 }

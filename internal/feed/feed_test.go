@@ -28,7 +28,7 @@ func TestPurgeKeepsRetainedMessagesAndExactTombstones(t *testing.T) {
 			"publish": func(t *rapid.T) {
 				id := message.ID{Sender: sender, Serial: message.Serial{Epoch: 1, Sequence: uint64(len(published) + 1)}}
 				targets := memberset.Set{uint64(rapid.IntRange(1, 1<<memberCount-1).Draw(t, "targets"))}
-				record := appendRecord(Record{Kind: Publish, Header: &message.Header{ID: id}, Targets: targets})
+				record := appendRecord(Record{Kind: Publish, Header: NewHeader(&message.Header{ID: id}), Audience: &Audience{Targets: targets}})
 				published, retained = append(published, record), append(retained, record)
 			},
 			"expire": func(t *rapid.T) {
@@ -53,7 +53,7 @@ func TestPurgeKeepsRetainedMessagesAndExactTombstones(t *testing.T) {
 					}
 					for member := range record.Targets.All() {
 						if isPurged {
-							lastPurged[member] = record.Header.ID.Serial
+							lastPurged[member] = record.Header.GetSerial()
 						}
 					}
 				}

@@ -22,6 +22,9 @@ type replica struct {
 	loadAt feed.Position
 	// dropped is the upstream's head when its records last did not continue the copy. It assumes that this relay has them.
 	dropped wire.Watermark
+	// Through sharedThrough, the records are those of sharedFeed, which belongs to a ledger on this node.
+	sharedFeed    *feed.Feed
+	sharedThrough feed.Position
 
 	// upstream pushes the records and receives the receipts.
 	upstream                    router.Leader
@@ -83,6 +86,7 @@ func (g *Gossip) reset(now monotonic.Time, restarted *replica, base feed.Base, h
 		g.reportWatermark(now, restarted.key, getWatermark(current))
 	}
 	restarted.view.server.Unload(now, restarted.key.Origin)
+	restarted.sharedFeed = nil
 	restarted.feed, restarted.loadAt = &feed.Feed{Base: base}, max(head, base.PurgedThrough)
 	g.loadIfComplete(now, restarted)
 	g.wakeSubscribers(restarted.key)
@@ -170,6 +174,24 @@ func (g *Gossip) appendRecord(now monotonic.Time, extended *replica, record *fee
 	return true
 }
 
+// shareRecords swaps records that a neighbor pushed for those of source, so that a voter holds each only once.
+// After a restart, it takes several calls.
+func (r *replica) shareRecords(source *feed.Feed) {
+	const maxRecordCount = 4096
+	if source.Base.Epoch != r.feed.Base.Epoch {
+		return
+	}
+	if source != r.sharedFeed {
+		r.sharedFeed, r.sharedThrough = source, 0
+	}
+	records := source.GetRecordsAfter(r.sharedThrough)
+	for _, record := range records[:min(len(records), maxRecordCount)] {
+		if r.sharedThrough = record.Position; r.feed.ReplaceRecord(record) {
+			r.view.server.ReplaceRecord(record)
+		}
+	}
+}
+
 // copyFromLedger brings a replica up to date with a ledger on this node. A
 // follower's feed is as valid as the leader's, because it holds committed records only.
 func (g *Gossip) copyFromLedger(now monotonic.Time, key wire.FeedKey) {
@@ -179,6 +201,7 @@ func (g *Gossip) copyFromLedger(now monotonic.Time, key wire.FeedKey) {
 		return
 	}
 	source := hosted.Feed(key.Site)
+	defer extended.shareRecords(source)
 	if !getWatermark(source).After(getWatermark(extended.feed)) {
 		return
 	}

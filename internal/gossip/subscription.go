@@ -158,7 +158,7 @@ func (g *Gossip) sendRecords(next *subscription, source *feed.Feed) {
 	next.peer.link.Send(feedClass, g.scratch)
 }
 
-func (g *Gossip) findPushedPayload(header *message.Header) []byte {
+func (g *Gossip) findPushedPayload(header *feed.Header) []byte {
 	if header == nil || header.Priority == message.Bulk || header.Size > ledger.MaxInlinePayload {
 		return nil
 	}

@@ -45,18 +45,18 @@ func (s *state) recordPublish(e *entry, request *Request) {
 		Priority: e.header.Priority, Subject: e.header.Subject, To: request.Publish.To, Require: request.Publish.Require,
 		RequiredCount: int(e.requiredCount), ThresholdCount: int(e.thresholdCount), Size: e.header.Size, Digest: e.header.Digest,
 	}
-	for i := range e.progress.deliveries {
-		publication.TargetCount += e.progress.deliveries[i].record.Targets.Len()
+	for _, d := range e.allDeliveries {
+		publication.TargetCount += d.record.Targets.Len()
 	}
 	s.recordEvent(audit.Event{
-		Kind: audit.KindPublish, Caller: request.Caller, Message: audit.ConvertID(e.header.ID), Duration: e.retention, Publication: publication,
+		Kind: audit.KindPublish, Caller: request.Caller, Message: audit.ConvertID(e.getID()), Duration: e.retention, Publication: publication,
 	})
 }
 
 // recordExpiry precedes expireNow, which changes nothing for a repeated request.
 func (s *state) recordExpiry(request *Request) {
-	if e, _ := s.findEntry(request.Expire.ID); e != nil && !e.progress.isExpired {
-		s.recordEvent(audit.Event{Kind: audit.KindExpire, Caller: request.Caller, Message: audit.ConvertID(e.header.ID)})
+	if e, _ := s.findEntry(request.Expire.ID); e != nil && !e.progress.isExpired() {
+		s.recordEvent(audit.Event{Kind: audit.KindExpire, Caller: request.Caller, Message: audit.ConvertID(e.getID())})
 	}
 }
 
@@ -79,7 +79,7 @@ func (s *state) recordReceipt(e *entry, target *site, state, detail string, memb
 	if members.IsEmpty() {
 		return
 	}
-	event := audit.Event{Kind: audit.KindReceipt, Message: audit.ConvertID(e.header.ID), Members: members, State: state, Detail: detail}
+	event := audit.Event{Kind: audit.KindReceipt, Message: audit.ConvertID(e.getID()), Members: members, State: state, Detail: detail}
 	if target != s.own {
 		event.Site = target.name
 	}
@@ -93,7 +93,7 @@ func (s *state) recordReconfirmations(origin *sender, target *site, fact *receip
 		return
 	}
 	for tracked, members := range s.findNewConfirmations(origin, fact) {
-		local := tracked.entry.findDelivery(s.own)
+		local, _ := tracked.entry.findDelivery(s.own)
 		repeated := members.Intersection(local.receipts.getDelivered(local.record.Targets))
 		repeated.RemoveAll(tracked.confirmed[LevelDelivered])
 		s.recordReceipt(tracked.entry, s.own, audit.StateReconfirmed, "", repeated)

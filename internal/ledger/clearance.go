@@ -55,7 +55,7 @@ func (s *state) findMessageCause(e *entry, zone string, now upperTime) Cause {
 		return CauseSuperseded
 	case e.number <= s.History.VoidNumber:
 		return CauseHistoryLost
-	case e.progress.isExpired || now >= e.clearableUntil:
+	case e.progress.isExpired() || now >= e.clearableUntil:
 		return CauseExpired
 	case now >= s.PositionFeed.getDeadline():
 		return CausePositionsStale
@@ -74,12 +74,12 @@ type clearanceEvidence struct {
 
 func (s *state) collectEvidence(e *entry, level Level) clearanceEvidence {
 	evidence := clearanceEvidence{positioned: s.members.positioned, removed: s.own.index.Removed(), level: level}
-	local := e.findDelivery(s.own)
-	if local == nil {
+	local, isTargeted := e.findDelivery(s.own)
+	if !isTargeted {
 		return evidence
 	}
 	evidence.targets, evidence.receipts = local.record.Targets, local.receipts
-	origin := s.senders[e.header.ID.Sender]
+	origin := s.senders[e.header.Sender]
 	if position := origin.searchClosure(e); position >= 0 {
 		evidence.confirmed = origin.closures[position].confirmed
 	} else {

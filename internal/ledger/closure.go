@@ -23,7 +23,7 @@ func (s *sender) searchClosure(e *entry) int {
 
 // trackClosure starts to record confirmations of e if its subject is a zone.
 func (s *state) trackClosure(origin *sender, e *entry) {
-	if !e.progress.isExpired && slices.Contains(s.own.getRoster().Zones, e.header.Subject) && origin.searchClosure(e) < 0 {
+	if !e.progress.isExpired() && slices.Contains(s.own.getRoster().Zones, e.header.Subject) && origin.searchClosure(e) < 0 {
 		origin.closures = append(origin.closures, closure{entry: e})
 	}
 }
@@ -42,8 +42,11 @@ func (s *state) findNewConfirmations(origin *sender, fact *receipt.Fact) iter.Se
 		isSelected := false
 		for i := range origin.closures {
 			tracked := &origin.closures[i]
-			serial, local := tracked.entry.getSerial(), tracked.entry.findDelivery(s.own)
-			if local == nil || getFirstSerial(fact).After(serial) || serial.After(fact.End()) {
+			if serial := tracked.entry.getSerial(); getFirstSerial(fact).After(serial) || serial.After(fact.End()) {
+				continue
+			}
+			local, isTargeted := tracked.entry.findDelivery(s.own)
+			if !isTargeted {
 				continue
 			}
 			if !isSelected {

@@ -8,34 +8,60 @@ import (
 	"github.com/kernwick/kernwick/internal/message"
 )
 
-// entry is one message. A snapshot job reads the first group of fields, which never change.
+// entry is one message. A gateway holds 675,000 of them at the usual rate, so entry and progress
+// exactly fill the allocator's size classes of 160 and 48 bytes. Only the progress pointer changes.
 type entry struct {
-	header         message.Header
+	header feed.Header
+	// record is the Publish record for the first target site.
+	record         feed.Record
 	number         uint64
 	key            idempotencyKey
 	fingerprint    uint64
 	acceptedAt     wallTime
-	retention      time.Duration
 	clearableUntil upperTime
-	thresholdCount int32
-	requiredCount  int32
+	*terms
 
-	progress  *progress
-	heapIndex int32
-	isPurged  bool
+	progress *progress
+}
+
+// terms is the part of an entry that many messages have in common.
+type terms struct {
+	retention                     time.Duration
+	thresholdCount, requiredCount int32
+	// firstSite and firstRosterVersion belong to the first delivery.
+	firstSite          *site
+	firstRosterVersion uint64
 }
 
 // progress is the changing part of an entry. Get it from editProgress before changing it.
 type progress struct {
-	// deliveries is sorted by site name.
-	deliveries []delivery
 	// expiresAt is when expiry is due, once retention runs, and then when it happened.
-	expiresAt              lowerTime
-	completedAt, expiredAt wallTime
-	// The counts are among the required targets of all sites.
-	deliveredCount, refusedCount, appliedCount int32
-	generation                                 uint32
-	isExpired, isSuperseded                    bool
+	expiresAt   lowerTime
+	completedAt wallTime
+	// receipts belongs to the first delivery.
+	receipts *receipts
+	// expiry is nil until the message expires.
+	expiry *expiry
+	// otherSites is nil for a message to one site.
+	otherSites *otherSites
+	generation uint32
+	// unsharedUnits is the memory of the values that this message was the first to use and of its inbox entry, in units of unsharedUnitBytes.
+	unsharedUnits          uint16
+	isSuperseded, isPurged bool
+}
+
+// expiry is immutable.
+type expiry struct {
+	// record is the Expire record for the first target site.
+	record feed.Record
+	at     wallTime
+}
+
+type otherSites struct {
+	// deliveries follow the first in order of site name.
+	deliveries []delivery
+	// required counts the required targets of deliveries.
+	required Counts
 }
 
 // delivery is the state of one message in one target site.
@@ -48,59 +74,90 @@ type delivery struct {
 	expirePosition feed.Position
 }
 
-func (e *entry) getSerial() message.Serial { return e.header.ID.Serial }
+// entryView is an entry with its progress at one instant. A job may use it, but not entry.progress.
+type entryView struct {
+	entry    *entry
+	progress *progress
+}
 
-// estimateMemory approximates the bytes that e takes on a gateway: in the ledger and its feeds, the
-// relay's index, the payload store and the gateway's own inbox. BenchmarkMemory and the engine's BenchmarkFullGateway give the constants.
-func (e *entry) estimateMemory() uint64 {
-	const messageBytes, siteBytes, attributeBytes = 950, 170, 32
-	// The payload store takes about 128 bytes for each extent of 64 KiB.
-	const payloadDivisor = 512
-	total := messageBytes + siteBytes*len(e.progress.deliveries) + int(e.header.Size)/payloadDivisor
-	for _, attribute := range e.header.Attributes {
-		total += attributeBytes + len(attribute.Key) + len(attribute.Value)
+func (e *entry) getView() entryView        { return entryView{entry: e, progress: e.progress} }
+func (e *entry) getSerial() message.Serial { return e.header.GetSerial() }
+func (e *entry) getID() message.ID         { return e.header.GetID() }
+func (p *progress) isExpired() bool        { return p.expiry != nil }
+
+func (p *progress) countDeliveries() int {
+	if p.otherSites == nil {
+		return 1
 	}
-	return uint64(total)
+	return 1 + len(p.otherSites.deliveries)
+}
+
+func (p *progress) getReceipts(slot int) *receipts {
+	if slot > 0 {
+		return p.otherSites.deliveries[slot-1].receipts
+	}
+	return p.receipts
+}
+
+func (v entryView) getDelivery(slot int) delivery {
+	if slot > 0 {
+		return v.progress.otherSites.deliveries[slot-1]
+	}
+	first := delivery{site: v.entry.firstSite, record: &v.entry.record, receipts: v.progress.receipts, rosterVersion: v.entry.firstRosterVersion}
+	if v.progress.isExpired() {
+		first.expirePosition = v.progress.expiry.record.Position
+	}
+	return first
+}
+
+// allDeliveries yields each slot and its delivery, in order of site name.
+func (v entryView) allDeliveries(yield func(int, delivery) bool) {
+	for slot := range v.progress.countDeliveries() {
+		if !yield(slot, v.getDelivery(slot)) {
+			return
+		}
+	}
+}
+
+func (e *entry) allDeliveries(yield func(int, delivery) bool) { e.getView().allDeliveries(yield) }
+
+func (e *entry) findDelivery(target *site) (found delivery, isTargeted bool) {
+	for _, d := range e.allDeliveries {
+		if d.site == target {
+			return d, true
+		}
+	}
+	return delivery{}, false
 }
 
 // getOutcome is the completion test.
 func (e *entry) getOutcome(level Level) Outcome {
-	confirmedCount := e.progress.deliveredCount
+	required := e.progress.receipts.countStates(e.record.Required)
+	if others := e.progress.otherSites; others != nil {
+		required.add(others.required, 1)
+	}
+	confirmedCount := required.Delivered
 	if level == LevelApplied {
-		confirmedCount = e.progress.appliedCount
+		confirmedCount = required.Applied
 	}
 	switch {
-	case confirmedCount >= e.thresholdCount:
+	case confirmedCount >= int(e.thresholdCount):
 		return OutcomeComplete
-	case e.requiredCount-e.progress.refusedCount < e.thresholdCount:
+	case required.Total-required.Refused < int(e.thresholdCount):
 		return OutcomeFailed
 	default:
 		return OutcomePending
 	}
 }
 
-// addRequiredCounts adds, or with sign -1 subtracts, the required targets of d.
-func (p *progress) addRequiredCounts(d *delivery, sign int32) {
-	counts := d.receipts.countStates(d.record.Required)
-	p.deliveredCount += sign * int32(counts.Delivered)
-	p.refusedCount += sign * int32(counts.Refused)
-	p.appliedCount += sign * int32(counts.Applied)
-}
-
-func (e *entry) findDelivery(target *site) *delivery {
-	for i := range e.progress.deliveries {
-		if e.progress.deliveries[i].site == target {
-			return &e.progress.deliveries[i]
-		}
-	}
-	return nil
-}
-
 // editProgress returns the progress of e, after copying it if a snapshot shares it.
 func (s *state) editProgress(e *entry) *progress {
 	if e.progress.generation != s.generation {
 		copied := *e.progress
-		copied.generation, copied.deliveries = s.generation, slices.Clone(copied.deliveries)
+		copied.generation = s.generation
+		if others := copied.otherSites; others != nil {
+			copied.otherSites = &otherSites{deliveries: slices.Clone(others.deliveries), required: others.required}
+		}
 		e.progress = &copied
 	}
 	return e.progress
@@ -108,12 +165,15 @@ func (s *state) editProgress(e *entry) *progress {
 
 // setReceipts replaces the receipts of the delivery at slot and updates what follows from them.
 func (s *state) setReceipts(e *entry, slot int, updated receipts) {
-	edited := s.editProgress(e)
-	d := &edited.deliveries[slot]
-	s.recordReceipts(e, d, &updated)
-	edited.addRequiredCounts(d, -1)
-	d.receipts = s.interner.internReceipts(updated)
-	edited.addRequiredCounts(d, 1)
+	edited, before := s.editProgress(e), e.getView().getDelivery(slot)
+	s.recordReceipts(e, &before, &updated)
+	if shared := s.interner.internReceipts(updated); slot == 0 {
+		edited.receipts = shared
+	} else {
+		edited.otherSites.deliveries[slot-1].receipts = shared
+		edited.otherSites.required.add(before.receipts.countStates(before.record.Required), -1)
+		edited.otherSites.required.add(shared.countStates(before.record.Required), 1)
+	}
 	s.recordCompletion(e)
 	s.observer.handleMessageChange(e)
 }
@@ -124,22 +184,23 @@ func (s *state) recordCompletion(e *entry) {
 	}
 }
 
-// indexEntry adds e, which is the newest message of origin, to every table that finds messages.
-func (s *state) indexEntry(origin *sender, e *entry) {
+// indexEntry adds a message, which is the newest of origin, to every table that finds messages.
+func (s *state) indexEntry(origin *sender, added entryView) {
+	e := added.entry
 	s.entries = append(s.entries, e)
 	origin.entries = append(origin.entries, e)
 	if e.key != (idempotencyKey{}) {
-		s.keys[e.key] = e
+		s.keys.Put(e)
 	}
-	s.memoryBytes += e.estimateMemory()
-	if !e.progress.isExpired {
+	s.memoryBytes += added.estimateMemory()
+	s.weight += added.getWeight()
+	if !added.progress.isExpired() {
 		s.retainedBytes += uint64(e.header.Size)
 	}
-	for slot := range e.progress.deliveries {
-		target := e.progress.deliveries[slot].site
-		if origin.streams[target] == nil {
-			origin.streams[target] = &stream{}
+	for slot, d := range added.allDeliveries {
+		if origin.streams[d.site] == nil {
+			origin.streams[d.site] = &stream{}
 		}
-		origin.streams[target].append(streamItem{entry: e, slot: slot})
+		origin.streams[d.site].append(streamItem{entry: e, slot: slot}, d.receipts)
 	}
 }

@@ -23,18 +23,17 @@ type expiryHeap []*entry
 func (h *expiryHeap) Len() int { return len(*h) }
 
 func (h *expiryHeap) Less(i, j int) bool {
-	a, b := (*h)[i], (*h)[j]
-	return cmp.Or(cmp.Compare(a.progress.expiresAt, b.progress.expiresAt), cmp.Compare(a.number, b.number)) < 0
+	return compareExpiries((*h)[i].getView(), (*h)[j].getView()) < 0
 }
 
-func (h *expiryHeap) Swap(i, j int) {
-	(*h)[i], (*h)[j] = (*h)[j], (*h)[i]
-	(*h)[i].heapIndex, (*h)[j].heapIndex = int32(i), int32(j)
+func compareExpiries(a, b entryView) int {
+	return cmp.Or(cmp.Compare(a.progress.expiresAt, b.progress.expiresAt), cmp.Compare(a.entry.number, b.entry.number))
 }
+
+func (h *expiryHeap) Swap(i, j int) { (*h)[i], (*h)[j] = (*h)[j], (*h)[i] }
 
 func (h *expiryHeap) Push(element any) {
 	e, _ := element.(*entry)
-	e.heapIndex = int32(len(*h))
 	*h = append(*h, e)
 }
 
@@ -54,7 +53,7 @@ func (s *state) startRetention(number uint64) {
 	}
 	position, _ := searchNumber(s.entries, s.StartedThrough+1)
 	for _, e := range s.entries[position:] {
-		if e.number <= number && !e.progress.isExpired {
+		if e.number <= number && !e.progress.isExpired() {
 			s.editProgress(e).expiresAt = s.Stamp.Lower + lowerTime(e.retention)
 			heap.Push(&s.expiries, e)
 		}
@@ -73,7 +72,7 @@ func (s *state) expireDueMessages() {
 
 func (s *state) expireNow(id message.ID) result {
 	e, err := s.findEntry(id)
-	if err == nil && !e.progress.isExpired {
+	if err == nil && !e.progress.isExpired() {
 		s.expireMessage(e)
 	}
 	return result{entry: e, err: err}
@@ -81,21 +80,26 @@ func (s *state) expireNow(id message.ID) result {
 
 func (s *state) expireMessage(e *entry) {
 	if e.number <= s.StartedThrough {
-		heap.Remove(&s.expiries, int(e.heapIndex))
+		// A due message is the first. Only an operator's request searches further.
+		heap.Remove(&s.expiries, slices.Index(s.expiries, e))
 	}
 	edited := s.editProgress(e)
-	edited.isExpired, edited.expiresAt, edited.expiredAt = true, s.Stamp.Lower, s.Stamp.Wall
-	for slot := range edited.deliveries {
-		d := &edited.deliveries[slot]
+	edited.expiry, edited.expiresAt = &expiry{at: s.Stamp.Wall}, s.Stamp.Lower
+	for slot, d := range e.allDeliveries {
 		if pending := d.receipts.getPending(); !pending.IsEmpty() {
 			s.setReceipts(e, slot, d.receipts.withRefusal(pending, ReasonExpired, ""))
 		}
-		s.appendRecord(d.site, &feed.Record{Kind: feed.Expire, Reference: d.record.Position})
-		d.expirePosition = d.site.feed.Head()
+		record := &edited.expiry.record
+		if slot > 0 {
+			record = &feed.Record{}
+			edited.otherSites.deliveries[slot-1].expirePosition = d.site.feed.Head() + 1
+		}
+		record.Kind, record.Reference = feed.Expire, d.record.Position
+		s.appendRecord(d.site, record)
 	}
 	s.expired = append(s.expired, e)
 	s.retainedBytes -= uint64(e.header.Size)
-	s.untrackClosure(s.senders[e.header.ID.Sender], e)
+	s.untrackClosure(s.senders[e.header.Sender], e)
 	s.observer.releasePayload(&e.header)
 	s.observer.handleMessageChange(e)
 }
@@ -113,7 +117,7 @@ func (s *state) purgeMessages(cutoff lowerTime) {
 	positions, serials := map[*site]feed.Position{}, map[*sender]message.Serial{}
 	indexes, senderIndexes := make([]int, count), map[*sender][]int{}
 	for i, e := range s.expired[:count] {
-		origin := s.senders[e.header.ID.Sender]
+		origin := s.senders[e.header.Sender]
 		indexes[i], _ = searchNumber(s.entries, e.number)
 		senderIndex, _ := searchNumber(origin.entries, e.number)
 		senderIndexes[origin] = append(senderIndexes[origin], senderIndex)
@@ -121,7 +125,7 @@ func (s *state) purgeMessages(cutoff lowerTime) {
 		if e.getSerial().After(serials[origin]) {
 			serials[origin] = e.getSerial()
 		}
-		for _, d := range e.progress.deliveries {
+		for _, d := range e.allDeliveries {
 			positions[d.site] = d.expirePosition
 		}
 	}
@@ -141,9 +145,10 @@ func (s *state) purgeMessages(cutoff lowerTime) {
 }
 
 func (s *state) forgetMessage(origin *sender, e *entry) {
-	e.isPurged = true
-	s.memoryBytes -= e.estimateMemory()
-	delete(s.keys, e.key)
+	s.editProgress(e).isPurged = true
+	s.memoryBytes -= e.getView().estimateMemory()
+	s.weight -= e.getView().getWeight()
+	s.keys.Delete(e.key)
 	if subject := e.header.Subject; len(origin.subjects) > maxSubjectCount && origin.subjects[subject] == e.getSerial() &&
 		!slices.Contains(s.own.getRoster().Zones, subject) {
 		delete(origin.subjects, subject)

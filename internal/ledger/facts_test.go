@@ -138,7 +138,7 @@ func TestRefusalDetailsAreBounded(t *testing.T) {
 		f.merge("s00", fact)
 	}
 	expectEqual(t, "refused", 40, f.mustGetStatus(id).Targets.Refused)
-	expectEqual(t, "details", maxRefusalCount+1, len(f.mustFind(id).progress.deliveries[0].receipts.refusals))
+	expectEqual(t, "details", maxRefusalCount+1, len(f.mustFind(id).progress.receipts.refusals))
 }
 
 func drawFact(t *rapid.T, lastSequence uint64, outcomes ...receipt.Outcome) receipt.Fact {
@@ -171,7 +171,7 @@ func TestConfirmationsEqualTheUnionOfFactsInAnyOrder(t *testing.T) {
 					}
 				}
 			}
-			d := e.findDelivery(f.own)
+			d, _ := e.findDelivery(f.own)
 			if targets := d.record.Targets; !d.receipts.getDelivered(targets).Equal(expected[LevelDelivered].Intersection(targets)) ||
 				!d.receipts.getApplied(targets).Equal(expected[LevelApplied].Intersection(targets)) {
 				t.Fatalf("message %d has receipts %+v, expected confirmations %v", e.number, d.receipts, expected)

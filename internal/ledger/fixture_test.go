@@ -11,6 +11,7 @@ import (
 	"github.com/google/go-cmp/cmp/cmpopts"
 
 	"github.com/kernwick/kernwick/internal/audit"
+	"github.com/kernwick/kernwick/internal/feed"
 	"github.com/kernwick/kernwick/internal/identity"
 	"github.com/kernwick/kernwick/internal/memberset"
 	"github.com/kernwick/kernwick/internal/message"
@@ -80,12 +81,12 @@ func newFact(id message.ID, outcome receipt.Outcome, incarnation receipt.Incarna
 // payloadCounter is an observer that counts references to payloads.
 type payloadCounter struct{ retainedCount int }
 
-func (c *payloadCounter) retainPayload(*message.Header, []byte) { c.retainedCount++ }
-func (c *payloadCounter) releasePayload(*message.Header)        { c.retainedCount-- }
-func (*payloadCounter) handleFeedChange(string)                 {}
-func (*payloadCounter) handleMessageChange(*entry)              {}
-func (*payloadCounter) handleAuditEvent(*audit.Event)           {}
-func (*payloadCounter) handleRosterChange()                     {}
+func (c *payloadCounter) retainPayload(*feed.Header, []byte) { c.retainedCount++ }
+func (c *payloadCounter) releasePayload(*feed.Header)        { c.retainedCount-- }
+func (*payloadCounter) handleFeedChange(string)              {}
+func (*payloadCounter) handleMessageChange(*entry)           {}
+func (*payloadCounter) handleAuditEvent(*audit.Event)        {}
+func (*payloadCounter) handleRosterChange()                  {}
 
 func (*payloadCounter) shareRoster(decoded *roster.Roster) *roster.Roster { return decoded }
 
@@ -138,7 +139,7 @@ func (f *fixture) submit(request *Request) result {
 	}
 	c := &command{Request: prepared}
 	if request.Publish != nil {
-		c.Capacity = f.limits.getCapacity(request.Publish.Priority)
+		c.Capacity = f.computeCapacity(&f.limits, request.Publish.Priority)
 	}
 	return f.apply(c)
 }
@@ -154,7 +155,7 @@ func (f *fixture) mustSubmit(request *Request) result {
 
 func (f *fixture) mustPublish(request *Publish) message.ID {
 	f.t.Helper()
-	return f.mustSubmit(&Request{Publish: request}).entry.header.ID
+	return f.mustSubmit(&Request{Publish: request}).entry.getID()
 }
 
 // merge narrows and applies facts as a leader does.
@@ -217,7 +218,7 @@ func serializeView(t testingT, view *snapshotView) []byte {
 
 func expectEqual[T any](t testingT, what string, expected, actual T) {
 	t.Helper()
-	options := cmp.Options{cmpopts.EquateEmpty(), cmpopts.EquateComparable(netip.AddrPort{}, Counts{}, Threshold{})}
+	options := cmp.Options{cmpopts.EquateEmpty(), cmpopts.EquateComparable(netip.AddrPort{}, Counts{}, Threshold{}), cmp.AllowUnexported(feed.Description{})}
 	if difference := cmp.Diff(expected, actual, options); difference != "" {
 		t.Fatalf("%s (-expected +actual):\n%s", what, difference)
 	}

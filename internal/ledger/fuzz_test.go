@@ -36,7 +36,7 @@ func FuzzRequest(f *testing.F) {
 		}
 		current := newBusyFixture(t)
 		current.submit(request)
-		if _, err := restoreState(bytes.NewReader(serializeView(t, current.captureSnapshot())), "s00", &payloadCounter{}); err != nil {
+		if _, err := restoreState(bytes.NewReader(serializeView(t, current.captureSnapshot())), "s00", &payloadCounter{}, &snapshotView{}); err != nil {
 			t.Fatal(err)
 		}
 	})
@@ -55,13 +55,14 @@ func FuzzResponse(f *testing.F) {
 
 func FuzzSnapshot(f *testing.F) {
 	f.Add(serializeView(f, newBusyFixture(f).captureSnapshot()))
+	replaced := newBusyFixture(f).captureEntries()
 	f.Fuzz(func(_ *testing.T, data []byte) {
-		_, _ = restoreState(bytes.NewReader(data), "s00", &payloadCounter{})
+		_, _ = restoreState(bytes.NewReader(data), "s00", &payloadCounter{}, replaced)
 	})
 }
 
 func FuzzFacts(f *testing.F) {
-	f.Add(new(newFact(newBusyFixture(f).entries[1].header.ID, receipt.Delivered, 1, robot1)).Append(nil))
+	f.Add(new(newFact(newBusyFixture(f).entries[1].getID(), receipt.Delivered, 1, robot1)).Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		current := newBusyFixture(t)
 		current.apply(&command{Facts: []siteFacts{{Site: "s00", Data: data}}})
@@ -80,7 +81,7 @@ func FuzzThreshold(f *testing.F) {
 
 func TestResponsesSurviveTheirEncoding(t *testing.T) {
 	f := newBusyFixture(t)
-	responses := append(f.describeAllMessages(), *newEventReporter(f.entries[0])(), Response{Err: newGoneError(f.entries[0].header.ID)},
+	responses := append(f.describeAllMessages(), *newEventReporter(f.entries[0])(), Response{Err: newGoneError(f.entries[0].getID())},
 		Response{Members: &MemberList{Members: []Member{f.describeMember(0, 0), f.describeMember(robot0, 0)}}})
 	for _, response := range responses {
 		decoded, err := DecodeResponse(EncodeResponse(&response))

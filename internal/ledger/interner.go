@@ -1,14 +1,23 @@
 package ledger
 
-import "github.com/kernwick/kernwick/internal/memberset"
+import (
+	"hash/maphash"
+
+	"github.com/kernwick/kernwick/internal/feed"
+	"github.com/kernwick/kernwick/internal/memberset"
+)
 
 // internerBits is the base-2 logarithm of the slots of each cache.
 const internerBits = 11
+
+var siteSeed = maphash.MakeSeed()
 
 // interner lets equal immutable values share memory. Most messages repeat the
 // targets of an earlier one and end with the same few members missing. The
 // caches are direct-mapped: a miss costs one more copy and nothing else.
 type interner struct {
+	feed.Interner
+	terms    [1 << internerBits]*terms
 	sets     [1 << internerBits]memberset.Set
 	receipts [1 << internerBits]*receipts
 }
@@ -17,7 +26,7 @@ func (n *interner) internSet(set memberset.Set) memberset.Set {
 	if set.IsEmpty() {
 		return nil
 	}
-	slot := &n.sets[hashSet(0, set)>>(64-internerBits)]
+	slot := &n.sets[set.Hash(0)>>(64-internerBits)]
 	if !slot.Equal(set) {
 		*slot = set
 	}
@@ -25,9 +34,9 @@ func (n *interner) internSet(set memberset.Set) memberset.Set {
 }
 
 func (n *interner) internReceipts(value receipts) *receipts {
-	hash := hashSet(hashSet(0, value.awaited[LevelDelivered]), value.awaited[LevelApplied])
+	hash := value.awaited[LevelApplied].Hash(value.awaited[LevelDelivered].Hash(0))
 	for i := range value.refusals {
-		hash = hashSet(hash, value.refusals[i].Members)
+		hash = value.refusals[i].Members.Hash(hash)
 	}
 	slot := &n.receipts[hash>>(64-internerBits)]
 	if *slot == nil || !(*slot).isEqual(&value) {
@@ -39,12 +48,12 @@ func (n *interner) internReceipts(value receipts) *receipts {
 	return *slot
 }
 
-// hashSet is a multiplicative hash, of which the high bits are the usable ones.
-func hashSet(seed uint64, set memberset.Set) uint64 {
-	const multiplier = 0x9e3779b97f4a7c15
-	hash := (seed + 1) * multiplier
-	for _, word := range set {
-		hash = (hash ^ hash>>32 ^ word) * multiplier
+func (n *interner) internTerms(value terms) *terms {
+	hash := memberset.Set{uint64(value.retention), uint64(value.thresholdCount), uint64(value.requiredCount), value.firstRosterVersion}.
+		Hash(maphash.Comparable(siteSeed, value.firstSite))
+	slot := &n.terms[hash>>(64-internerBits)]
+	if *slot == nil || **slot != value {
+		*slot = new(value)
 	}
-	return hash
+	return *slot
 }

@@ -44,8 +44,8 @@ type Limits struct {
 	MaxRetainedBytes uint64
 	// MaxMessageCount bounds the messages that are not yet purged. Default 1,000,000.
 	MaxMessageCount int
-	// MaxMessageMemoryBytes bounds the estimated memory of those messages on each voter: 950 bytes, the attributes
-	// and 1/512 of the payload for each, and 170 bytes for each of its target sites. Default 256 MiB.
+	// MaxMessageMemoryBytes bounds the estimated memory of those messages on each voter: 465 bytes and 1/512 of the
+	// payload for each, 150 bytes for each further target site, and what it does not share with earlier messages. Default 352 MiB.
 	MaxMessageMemoryBytes uint64
 	// SafetyReservePercent is the share of the three limits above, and of
 	// MaxSenderCount, that only safety messages may use. Default 10.
@@ -71,7 +71,7 @@ func (l Limits) WithDefaults() Limits {
 	l.MaxPayloadBytes = cmp.Or(l.MaxPayloadBytes, 64<<20)
 	l.MaxRetainedBytes = cmp.Or(l.MaxRetainedBytes, 16<<30)
 	l.MaxMessageCount = cmp.Or(l.MaxMessageCount, 1_000_000)
-	l.MaxMessageMemoryBytes = cmp.Or(l.MaxMessageMemoryBytes, 256<<20)
+	l.MaxMessageMemoryBytes = cmp.Or(l.MaxMessageMemoryBytes, 352<<20)
 	l.SafetyReservePercent = cmp.Or(l.SafetyReservePercent, 10)
 	l.MaxSenderCount = cmp.Or(l.MaxSenderCount, 4096)
 	l.MaxRetention = cmp.Or(l.MaxRetention, 30*24*time.Hour)

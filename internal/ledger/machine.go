@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/consensus"
-	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/feed"
 	"github.com/kernwick/kernwick/internal/monotonic"
 	"github.com/kernwick/kernwick/internal/roster"
 )
@@ -33,30 +33,23 @@ func (m machine) ApplyResumption(_ monotonic.Time, _ uint64, resumption consensu
 
 func (m machine) Snapshot() func(io.Writer) error { return m.state.captureSnapshot().writeTo }
 
-func (m machine) Restore(snapshot io.Reader) (func(monotonic.Time), error) {
-	restored, err := restoreState(snapshot, m.config.Site, m)
-	if err != nil {
-		return nil, err
+func (m machine) PrepareRestore() consensus.Restorer {
+	replaced := m.state.captureEntries()
+	return func(snapshot io.Reader) (func(monotonic.Time), error) {
+		restored, err := restoreState(snapshot, m.config.Site, m, replaced)
+		if err != nil {
+			return nil, err
+		}
+		return func(now monotonic.Time) { m.installState(now, restored) }, nil
 	}
-	return func(now monotonic.Time) { m.installState(now, restored) }, nil
 }
 
-func (m machine) installState(now monotonic.Time, restored *state) {
+func (m machine) installState(now monotonic.Time, decoded *restoredState) {
 	m.stepDown()
-	replaced := m.state
+	m.state.transferPayloads(decoded.entries)
+	replaced, restored := m.state, decoded.finishRestore()
 	m.state, m.clock.id = restored, 0
 	m.clock.observeStamp(now, &replaced.Stamp, &restored.Stamp)
-	// Retaining first keeps the payloads that both states share.
-	for _, e := range restored.entries {
-		if !e.progress.isExpired {
-			m.retainPayload(&e.header, nil)
-		}
-	}
-	for _, e := range replaced.entries {
-		if !e.progress.isExpired {
-			m.releasePayload(&e.header)
-		}
-	}
 	for _, target := range slices.Concat(restored.sites, replaced.sites) {
 		m.handleFeedChange(target.name)
 	}
@@ -71,11 +64,11 @@ func (m machine) HandleLeadershipChange(now monotonic.Time) {
 	}
 }
 
-func (m machine) retainPayload(header *message.Header, inline []byte) {
+func (m machine) retainPayload(header *feed.Header, inline []byte) {
 	m.config.Host.RetainPayload(header.Digest, header.Size, inline)
 }
 
-func (m machine) releasePayload(header *message.Header) { m.config.Host.ReleasePayload(header.Digest) }
+func (m machine) releasePayload(header *feed.Header) { m.config.Host.ReleasePayload(header.Digest) }
 
 func (m machine) handleFeedChange(site string) { m.config.Host.HandleFeedChange(site) }
 

@@ -38,7 +38,7 @@ func (s *state) listPeers(query *PeersQuery) (*PeerList, *Error) {
 		return nil, err
 	}
 	list, limit := &PeerList{}, clampLimit(query.Limit, DefaultPeerLimit, MaxPeerLimit)
-	for _, d := range e.progress.deliveries {
+	for _, d := range e.allDeliveries {
 		if d.site.name < after.site {
 			continue
 		}
@@ -112,10 +112,11 @@ func (s *state) appendPeers(peers []Peer, e *entry, d *delivery, members members
 func (s *state) findBlockers(e *entry, target *site, members memberset.Set) map[memberset.Index]*message.ID {
 	blockers := map[memberset.Index]*message.ID{}
 	previous := message.Serial{Epoch: e.getSerial().Epoch, Sequence: e.getSerial().Sequence - 1}
-	for item := range s.senders[e.header.ID.Sender].streams[target].findOpen(stillPending, message.Serial{}, previous, &members) {
+	for item := range s.senders[e.header.Sender].streams[target].findOpen(stillPending, message.Serial{}, previous, &members) {
 		blocked := members.Intersection(item.getReceipts().getPending())
+		id := item.entry.getID()
 		for index := range blocked.All() {
-			blockers[index] = &item.entry.header.ID
+			blockers[index] = &id
 		}
 		members.RemoveAll(blocked)
 	}
@@ -126,7 +127,7 @@ func (s *state) findBlockers(e *entry, target *site, members memberset.Set) map[
 // delivery as a watch last reported them, or nil for none. It updates reported.
 func diffEvents(e *entry, reported []*receipts) *Events {
 	events := &Events{IsInitial: reported[0] == nil, Outcome: e.getOutcome(LevelDelivered), AppliedOutcome: e.getOutcome(LevelApplied)}
-	for slot, d := range e.progress.deliveries {
+	for slot, d := range e.allDeliveries {
 		events.PendingCount += d.receipts.getPending().Len()
 		if d.receipts != reported[slot] {
 			events.Sites = append(events.Sites, d.diffReceipts(reported[slot]))

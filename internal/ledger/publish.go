@@ -4,32 +4,11 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
-	"unique"
 
 	"github.com/kernwick/kernwick/internal/codec"
 	"github.com/kernwick/kernwick/internal/feed"
 	"github.com/kernwick/kernwick/internal/message"
 )
-
-// capacity is the part of the leader's Limits that a message of one priority may use.
-type capacity struct {
-	_                          struct{} `cbor:",toarray"`
-	RetainedBytes, MemoryBytes uint64
-	MessageCount, SenderCount  int
-}
-
-func (l *Limits) getCapacity(priority message.Priority) capacity {
-	limit := capacity{
-		RetainedBytes: l.MaxRetainedBytes, MemoryBytes: l.MaxMessageMemoryBytes, MessageCount: l.MaxMessageCount, SenderCount: l.MaxSenderCount,
-	}
-	if priority != message.Safety {
-		limit.RetainedBytes -= limit.RetainedBytes * uint64(l.SafetyReservePercent) / 100
-		limit.MemoryBytes -= limit.MemoryBytes * uint64(l.SafetyReservePercent) / 100
-		limit.MessageCount -= limit.MessageCount * l.SafetyReservePercent / 100
-		limit.SenderCount -= limit.SenderCount * l.SafetyReservePercent / 100
-	}
-	return limit
-}
 
 // idempotencyKey is a truncated SHA-256 of the sender and the client's key or the request's nonce. Zero means none.
 type idempotencyKey [16]byte
@@ -57,10 +36,10 @@ func computeFingerprint(request *Publish) uint64 {
 func (s *state) publish(envelope *Request, limit capacity, fullSites []string) result {
 	request := envelope.Publish
 	key, fingerprint := computeKey(envelope), computeFingerprint(request)
-	if known := s.keys[key]; known != nil {
+	if known := s.keys.Find(key); known != nil {
 		if known.fingerprint != fingerprint || known.header.Digest != request.Digest {
 			return result{err: errorf(Invalid, "Idempotency-Key", "Idempotency-Key %q belongs to message %s, which has other content or parameters",
-				request.IdempotencyKey, known.header.ID)}
+				request.IdempotencyKey, known.getID())}
 		}
 		return result{entry: known, isReplay: request.IdempotencyKey != ""}
 	}
@@ -76,13 +55,7 @@ func (s *state) publish(envelope *Request, limit capacity, fullSites []string) r
 		s.checkCapacity(request, limit), s.checkFullSites(request, targets, fullSites)); err != nil {
 		return result{err: err}
 	}
-	e := &entry{
-		key:            key,
-		fingerprint:    fingerprint,
-		requiredCount:  int32(requiredCount),
-		thresholdCount: int32(request.Threshold.computeCount(requiredCount)),
-	}
-	s.acceptMessage(e, request, targets)
+	e := s.acceptMessage(request, targets, key, fingerprint)
 	s.recordPublish(e, envelope)
 	return result{entry: e}
 }
@@ -116,51 +89,38 @@ func (s *state) checkIfLatest(request *Publish) *Error {
 	return nil
 }
 
-func (s *state) checkCapacity(request *Publish, limit capacity) *Error {
-	switch {
-	case s.retainedBytes+uint64(request.Size) > limit.RetainedBytes:
-		return errorf(NoCapacity, "retention", "site %s retains %d bytes, and %d more exceed the limit of %d for priority %s",
-			s.siteName, s.retainedBytes, request.Size, limit.RetainedBytes, request.Priority)
-	case len(s.entries) >= limit.MessageCount:
-		return errorf(NoCapacity, "retention", "site %s holds %d messages, and the limit for priority %s is %d",
-			s.siteName, len(s.entries), request.Priority, limit.MessageCount)
-	case s.memoryBytes >= limit.MemoryBytes:
-		return errorf(NoCapacity, "retention", "the %d messages of site %s take %d bytes of memory, and the limit for priority %s is %d",
-			len(s.entries), s.siteName, s.memoryBytes, request.Priority, limit.MemoryBytes)
-	case s.senders[request.Sender] == nil && len(s.senders) >= limit.SenderCount:
-		return errorf(NoCapacity, "sender", "sender %q exceeds the limit of %d senders of site %s for priority %s",
-			request.Sender, limit.SenderCount, s.siteName, request.Priority)
-	default:
-		return nil
-	}
-}
-
-// acceptMessage completes e, gives it the sender's next sequence and announces it. It cannot fail.
-func (s *state) acceptMessage(e *entry, request *Publish, targets []SiteTargets) {
+// acceptMessage gives the message the sender's next sequence and announces it. It cannot fail.
+func (s *state) acceptMessage(request *Publish, targets []SiteTargets, key idempotencyKey, fingerprint uint64) *entry {
 	origin := s.senders[request.Sender]
 	if origin == nil {
 		origin = s.addSender(request.Sender)
 	}
 	origin.lastSequence++
 	s.LastNumber++
-	e.number, e.acceptedAt, e.retention = s.LastNumber, s.Stamp.Wall, request.Retention
-	e.clearableUntil = s.computeDeadline(request.Retention)
-	e.header = message.Header{
+	builder := s.newEntryBuilder(&message.Header{
 		ID:       message.ID{Sender: origin.name, Serial: message.Serial{Epoch: s.Epoch, Sequence: origin.lastSequence}},
 		Priority: request.Priority, MinFormat: request.MinFormat, Size: request.Size, Digest: request.Digest,
-		ContentType: internText(request.ContentType), Subject: internText(request.Subject), Attributes: request.Attributes,
+		ContentType: request.ContentType, Subject: request.Subject, Attributes: request.Attributes,
+	}, len(targets))
+	s.observer.retainPayload(&builder.entry.header, getInlinePayload(request))
+	for _, inSite := range targets {
+		target := s.findSite(inSite.Site)
+		if target == s.own {
+			builder.addInboxMemory(target.index, inSite.Targets)
+		}
+		s.appendRecord(target, builder.addDelivery(delivery{site: target, rosterVersion: inSite.RosterVersion},
+			feed.Audience{Targets: inSite.Targets, Required: inSite.Required}, receipts{awaited: levelSets{inSite.Targets, inSite.Targets}}))
 	}
-	e.progress = &progress{generation: s.generation, deliveries: make([]delivery, len(targets))}
-	s.observer.retainPayload(&e.header, getInlinePayload(request))
-	for slot, inSite := range targets {
-		e.progress.deliveries[slot] = s.announceMessage(e, inSite)
-	}
-	s.indexEntry(origin, e)
+	builder.terms.retention = request.Retention
+	builder.terms.thresholdCount = int32(request.Threshold.computeCount(int(builder.terms.requiredCount)))
+	e := builder.finishEntry()
+	e.number, e.key, e.fingerprint = s.LastNumber, key, fingerprint
+	e.acceptedAt, e.clearableUntil = s.Stamp.Wall, s.computeDeadline(request.Retention)
+	s.indexEntry(origin, e.getView())
 	s.recordCompletion(e)
 	s.setLatest(origin, e)
+	return e
 }
-
-func internText(text string) string { return unique.Make(text).Value() }
 
 // getInlinePayload returns nil only if the log entry does not carry the payload.
 func getInlinePayload(request *Publish) []byte {
@@ -168,18 +128,6 @@ func getInlinePayload(request *Publish) []byte {
 		return []byte{}
 	}
 	return request.Payload
-}
-
-func (s *state) announceMessage(e *entry, inSite SiteTargets) delivery {
-	target, targets := s.findSite(inSite.Site), s.interner.internSet(inSite.Targets)
-	record := &feed.Record{Kind: feed.Publish, Header: &e.header, Targets: targets, Required: s.interner.internSet(inSite.Required)}
-	s.appendRecord(target, record)
-	return delivery{
-		site:          target,
-		record:        record,
-		receipts:      s.interner.internReceipts(receipts{awaited: levelSets{targets, targets}}),
-		rosterVersion: inSite.RosterVersion,
-	}
 }
 
 // findLatest returns the latest message on subject, unless there is none or it is purged.

@@ -61,7 +61,7 @@ func TestIdempotencyKeyReplaysOnlyTheSameRequest(t *testing.T) {
 	first := f.mustPublish(newPublish("class=robot", withKey))
 	f.limits.MaxMessageCount = 1
 	replay := f.mustSubmit(&Request{Publish: newPublish("class=robot", withKey, func(p *Publish) { p.ResolveError = "timeout" })})
-	if !replay.isReplay || replay.entry.header.ID != first {
+	if !replay.isReplay || replay.entry.getID() != first {
 		t.Fatalf("replay returned %+v, expected %s", replay, first)
 	}
 	otherPayload := func(p *Publish) { p.Payload, p.Digest = []byte("PAYLOAD"), message.ComputeDigest([]byte("PAYLOAD")) }
@@ -104,7 +104,7 @@ func TestIfLatestRejectsADelayedReopen(t *testing.T) {
 }
 
 func TestCapacityKeepsAReserveForSafety(t *testing.T) {
-	for name, limits := range map[string]Limits{"bytes": {MaxRetainedBytes: 70}, "messages": {MaxMessageCount: 10}, "memory": {MaxMessageMemoryBytes: 12_500}} {
+	for name, limits := range map[string]Limits{"bytes": {MaxRetainedBytes: 70}, "messages": {MaxMessageCount: 10}, "memory": {MaxMessageMemoryBytes: 6200}} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			f.limits = limits.WithDefaults()
@@ -119,6 +119,19 @@ func TestCapacityKeepsAReserveForSafety(t *testing.T) {
 			f.mustPublish(newPublish("class=robot"))
 		})
 	}
+}
+
+// A command that an earlier release stored has its limit in units of getWeight, and must have the same result on replay.
+func TestStoredPublishIsRefusedAtTheSameWeight(t *testing.T) {
+	f := newFixture(t)
+	publish := func() *Error {
+		limit := capacity{RetainedBytes: 1 << 30, Weight: 3 * (950 + 2*170), MessageCount: 100, SenderCount: 100}
+		return f.apply(&command{Request: &Request{Publish: newPublish("class=robot")}, Capacity: limit}).err
+	}
+	for range 3 {
+		expectEqual(t, "error below the limit", nil, publish())
+	}
+	expectError(t, publish(), NoCapacity, "retention")
 }
 
 func TestOnlySitesWhosePositionsMatterAreResolved(t *testing.T) {

@@ -54,7 +54,7 @@ func TestAcceptedPublishSurvivesTheLossOfTheLeader(t *testing.T) {
 	}
 	leader := c.waitForLeader()
 	expectEqual(t, "payload references", 1, leader.payloads[accepted.Digest])
-	expectEqual(t, "feed", accepted.ID, leader.replica.Feed("s01").FindRecord(1).Header.ID)
+	expectEqual(t, "feed", accepted.ID, leader.replica.Feed("s01").FindRecord(1).Header.GetID())
 }
 
 func TestIsolatedLeaderNeverAnswersClear(t *testing.T) {
@@ -133,7 +133,7 @@ func TestLedgerTimeIgnoresWallClocksAcrossALeaderChange(t *testing.T) {
 		c.runFor(endAt.Sub(c.now) - 100*time.Millisecond)
 		c.expectClearance(query, "clear")
 		c.runFor(endAt.Sub(c.now))
-		expectEqual(t, "expired early", false, c.waitForLeader().replica.state.entries[0].progress.isExpired)
+		expectEqual(t, "expired early", false, c.waitForLeader().replica.state.entries[0].progress.isExpired())
 		c.expectClearance(query, "expired")
 		c.runFor(100 * time.Millisecond)
 		expectEqual(t, "expired in time", true, c.mustCall(&Request{Status: &StatusQuery{ID: query.ID}}).Status.Expired)

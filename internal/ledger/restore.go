@@ -4,11 +4,9 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
-	"container/heap"
 	"encoding/binary"
 	"fmt"
 	"io"
-	"math"
 	"slices"
 	"time"
 
@@ -23,17 +21,67 @@ import (
 // restorer builds a state from a snapshot. The checksum is verified only
 // afterwards, so no input may make it panic.
 type restorer struct {
-	state  *state
+	restoredState
 	source *bufio.Reader
-	frame  bytes.Buffer
+	frame  []byte
+	// reusable has the sites and the remaining messages of the state that the snapshot replaces.
+	reusable    snapshotView
+	siteNumbers map[*site]int
+	encoded     []byte
 	// records collects the records of each feed.
 	records map[*site][]*feed.Record
 	err     error
 }
 
+// restoredState shares its unchanged messages and its sites with the state that it replaces, so that a
+// follower does not hold both in full. Until finishRestore, their changing fields are still those of that state.
+type restoredState struct {
+	state *state
+	// sites and entries have the values for state.sites and state.entries.
+	sites   []site
+	entries []entryView
+}
+
+// finishRestore makes the replaced state invalid.
+func (r *restoredState) finishRestore() *state {
+	for i, target := range r.state.sites {
+		target.index, target.feed = r.sites[i].index, r.sites[i].feed
+	}
+	for _, view := range r.entries {
+		view.entry.progress = view.progress
+	}
+	return r.state
+}
+
+// transferPayloads moves the references to payloads from this state to the messages of another.
+func (s *state) transferPayloads(restored []entryView) {
+	var released []*entry
+	remaining := s.entries
+	for _, view := range restored {
+		for ; len(remaining) > 0 && remaining[0].number < view.entry.number; remaining = remaining[1:] {
+			released = append(released, remaining[0])
+		}
+		if len(remaining) > 0 && remaining[0].getView() == view {
+			remaining = remaining[1:]
+		} else if !view.progress.isExpired() {
+			s.observer.retainPayload(&view.entry.header, nil)
+		}
+	}
+	// Releasing last keeps the payloads that both states have.
+	for _, e := range append(released, remaining...) {
+		if !e.progress.isExpired() {
+			s.observer.releasePayload(&e.header)
+		}
+	}
+}
+
 // restoreState reads what snapshotView.writeTo wrote. It does not call observer.
-func restoreState(source io.Reader, siteName string, observer observer) (*state, error) {
-	r := restorer{state: newState(siteName, observer), source: bufio.NewReaderSize(source, 64<<10), records: map[*site][]*feed.Record{}}
+func restoreState(source io.Reader, siteName string, observer observer, replaced *snapshotView) (*restoredState, error) {
+	r := restorer{
+		source: bufio.NewReaderSize(source, 64<<10), reusable: *replaced, siteNumbers: map[*site]int{}, records: map[*site][]*feed.Record{},
+	}
+	r.state = newState(siteName, observer)
+	r.state.generation = replaced.generation + 1
 	var header snapshotHeader
 	r.readFrames(1, func(reader *codec.Reader) { header = readSnapshotHeader(reader) })
 	r.state.scalars = header.Scalars
@@ -52,7 +100,8 @@ func restoreState(source io.Reader, siteName string, observer observer) (*state,
 	for _, known := range header.Nonces {
 		r.state.nonces.add(known)
 	}
-	return r.state, nil
+	r.rebuildExpiries()
+	return new(r.restoredState), nil
 }
 
 func (r *restorer) readFrames(count int, parse func(*codec.Reader)) {
@@ -61,14 +110,26 @@ func (r *restorer) readFrames(count int, parse func(*codec.Reader)) {
 		if length, r.err = binary.ReadUvarint(r.source); r.err != nil {
 			return
 		}
-		r.frame.Reset()
-		if _, r.err = io.CopyN(&r.frame, r.source, int64(min(length, math.MaxInt32))); r.err != nil {
+		if r.err = r.readFrame(length); r.err != nil {
 			return
 		}
-		reader := codec.NewReader(r.frame.Bytes())
+		reader := codec.NewReader(r.frame)
 		parse(&reader)
 		r.err = reader.Finish()
 	}
+}
+
+// readFrame grows the buffer only as data arrives, whatever length claims.
+func (r *restorer) readFrame(length uint64) error {
+	for r.frame = r.frame[:0]; uint64(len(r.frame)) < length; {
+		part, err := r.source.Peek(int(min(length-uint64(len(r.frame)), uint64(r.source.Size()))))
+		if err != nil {
+			return err
+		}
+		r.frame = append(r.frame, part...)
+		_, _ = r.source.Discard(len(part)) // Peek has buffered these bytes.
+	}
+	return nil
 }
 
 func readSnapshotHeader(reader *codec.Reader) snapshotHeader {
@@ -85,7 +146,12 @@ func readSnapshotHeader(reader *codec.Reader) snapshotHeader {
 
 func (r *restorer) readSite(reader *codec.Reader) {
 	index := roster.NewLabelIndex(roster.Read(reader))
-	target := &site{name: index.Roster().Site, index: index, feed: &feed.Feed{Base: feed.ReadBase(reader)}}
+	target := &site{name: index.Roster().Site}
+	if known := slices.IndexFunc(r.reusable.sites, func(view siteView) bool { return view.site.name == target.name }); known >= 0 {
+		target = r.reusable.sites[known].site
+	}
+	r.siteNumbers[target] = len(r.sites)
+	r.sites = append(r.sites, site{index: index, feed: &feed.Feed{Base: feed.ReadBase(reader)}})
 	for reader.Len() > 0 {
 		r.records[target] = append(r.records[target], feed.ReadRecord(reader))
 	}
@@ -103,45 +169,83 @@ func (r *restorer) findOrAddSender(name message.Sender) *sender {
 }
 
 func (r *restorer) readEntry(reader *codec.Reader) {
-	e := &entry{header: message.ReadHeader(reader), number: reader.Uint()}
-	copy(e.key[:], reader.Fixed(len(e.key)))
-	e.fingerprint, e.acceptedAt, e.retention = reader.Uint(), wallTime(reader.Uint()), time.Duration(reader.Uint())
-	e.clearableUntil, e.thresholdCount = upperTime(reader.Uint()), int32(reader.Uint())
-	e.progress = &progress{
-		expiresAt: lowerTime(reader.Uint()), completedAt: wallTime(reader.Uint()), expiredAt: wallTime(reader.Uint()),
-		isExpired: reader.Bool(), isSuperseded: reader.Bool(),
-		deliveries: make([]delivery, reader.Bounded(uint64(len(r.state.sites)))),
+	header, number := message.ReadHeader(reader), reader.Uint()
+	view, isUnchanged := r.findUnchangedEntry(number)
+	if isUnchanged {
+		reader.Rest()
+	} else {
+		view = r.readNewEntry(reader, &header, number)
 	}
-	for slot := range e.progress.deliveries {
-		d := &e.progress.deliveries[slot]
-		*d = r.readDelivery(reader, &e.header)
-		e.requiredCount += int32(d.record.Required.Len())
-		e.progress.addRequiredCounts(d, 1)
+	if reader.Err() != nil {
+		return
 	}
-	origin := r.findOrAddSender(e.header.ID.Sender)
-	e.header.ID.Sender, e.header.ContentType, e.header.Subject = origin.name, internText(e.header.ContentType), internText(e.header.Subject)
-	r.state.indexEntry(origin, e)
-	if !e.progress.isExpired && e.number <= r.state.StartedThrough {
-		heap.Push(&r.state.expiries, e)
+	for _, d := range view.allDeliveries {
+		r.records[d.site] = append(r.records[d.site], d.record)
 	}
+	r.entries = append(r.entries, view)
+	r.state.indexEntry(r.findOrAddSender(header.ID.Sender), view)
 }
 
-func (r *restorer) readDelivery(reader *codec.Reader, header *message.Header) delivery {
-	interner := &r.state.interner
+// findUnchangedEntry returns the message of the replaced state whose encoding equals the current frame.
+func (r *restorer) findUnchangedEntry(number uint64) (view entryView, found bool) {
+	for len(r.reusable.entries) > 0 && r.reusable.entries[0].entry.number < number {
+		r.reusable.entries = r.reusable.entries[1:]
+	}
+	if len(r.reusable.entries) == 0 {
+		return view, false
+	}
+	view = r.reusable.entries[0]
+	for _, d := range view.allDeliveries {
+		if _, exists := r.siteNumbers[d.site]; !exists {
+			return view, false
+		}
+	}
+	r.encoded = view.appendTo(r.encoded[:0], r.siteNumbers)
+	return view, bytes.Equal(r.encoded, r.frame)
+}
+
+func (r *restorer) readNewEntry(reader *codec.Reader, header *message.Header, number uint64) entryView {
+	var key idempotencyKey
+	copy(key[:], reader.Fixed(len(key)))
+	fingerprint, acceptedAt, retention := reader.Uint(), wallTime(reader.Uint()), time.Duration(reader.Uint())
+	clearableUntil, thresholdCount := upperTime(reader.Uint()), int32(reader.Uint())
+	expiresAt, completedAt, expiredAt := lowerTime(reader.Uint()), wallTime(reader.Uint()), wallTime(reader.Uint())
+	isExpired, isSuperseded, siteCount := reader.Bool(), reader.Bool(), int(reader.Bounded(uint64(len(r.state.sites))))
+	if siteCount == 0 {
+		reader.Fail("message has no target site")
+		return entryView{}
+	}
+	builder := r.state.newEntryBuilder(header, siteCount)
+	builder.terms.retention, builder.terms.thresholdCount = retention, thresholdCount
+	firstExpirePosition := r.readDelivery(reader, &builder)
+	for range siteCount - 1 {
+		r.readDelivery(reader, &builder)
+	}
+	e := builder.finishEntry()
+	e.number, e.key, e.fingerprint, e.acceptedAt, e.clearableUntil = number, key, fingerprint, acceptedAt, clearableUntil
+	e.progress.expiresAt, e.progress.completedAt, e.progress.isSuperseded = expiresAt, completedAt, isSuperseded
+	if isExpired {
+		e.progress.expiry = &expiry{record: feed.Record{Kind: feed.Expire, Position: firstExpirePosition, Reference: e.record.Position}, at: expiredAt}
+	}
+	return e.getView()
+}
+
+func (r *restorer) readDelivery(reader *codec.Reader, builder *entryBuilder) (expirePosition feed.Position) {
 	d := delivery{site: r.state.sites[reader.Bounded(uint64(len(r.state.sites)-1))], rosterVersion: reader.Uint()}
-	d.record = &feed.Record{Kind: feed.Publish, Position: feed.Position(reader.Uint()), Header: header}
+	position := feed.Position(reader.Uint())
 	d.expirePosition = feed.Position(reader.Uint())
-	d.record.Targets = interner.internSet(memberset.Read(reader))
-	d.record.Required = interner.internSet(memberset.Read(reader))
+	audience := feed.Audience{Targets: memberset.Read(reader), Required: memberset.Read(reader)}
+	if d.site == r.state.own {
+		builder.addInboxMemory(r.sites[r.siteNumbers[d.site]].index, audience.Targets)
+	}
 	value := receipts{awaited: readLevelSets(reader)}
 	for count := reader.Count(); count > 0 && reader.Err() == nil; count-- {
 		value.refusals = append(value.refusals, Refusal{
 			Reason: Reason(reader.Bounded(uint64(ReasonRemoved))), Detail: reader.Text(receipt.MaxDetailLength), Members: memberset.Read(reader),
 		})
 	}
-	d.receipts = interner.internReceipts(value)
-	r.records[d.site] = append(r.records[d.site], d.record)
-	return d
+	builder.addDelivery(d, audience, value).Position = position
+	return d.expirePosition
 }
 
 func readLevelSets(reader *codec.Reader) levelSets {
@@ -152,7 +256,7 @@ func (r *restorer) readSender(reader *codec.Reader) {
 	origin := r.findOrAddSender(message.ReadSender(reader))
 	origin.lastSequence = reader.Uint()
 	for count := reader.Count(); count > 0 && reader.Err() == nil; count-- {
-		subject := internText(reader.Text(message.MaxSubjectLength))
+		subject := reader.Text(message.MaxSubjectLength)
 		origin.subjects[subject] = message.ReadSerial(reader)
 	}
 	for reader.Len() > 0 {
@@ -176,15 +280,33 @@ func (r *restorer) readEntryNumber(reader *codec.Reader) *entry {
 }
 
 func (r *restorer) rebuildFeeds() error {
-	for _, target := range r.state.sites {
+	for i, target := range r.state.sites {
+		rebuilt := r.sites[i].feed
 		records := r.records[target]
 		slices.SortFunc(records, func(a, b *feed.Record) int { return cmp.Compare(a.Position, b.Position) })
 		for _, record := range records {
-			if record.Position <= target.feed.Head() {
+			if record.Position <= rebuilt.Head() {
 				return fmt.Errorf("feed for site %s repeats position %d", target.name, record.Position)
 			}
-			target.feed.Append(record)
+			rebuilt.Append(record)
 		}
 	}
 	return nil
+}
+
+// rebuildExpiries sorts the running retentions, since a sorted slice is a heap, and shares each first Expire record with its feed.
+func (r *restorer) rebuildExpiries() {
+	running := make([]int32, 0, len(r.entries))
+	for i, view := range r.entries {
+		if view.progress.isExpired() {
+			r.sites[r.siteNumbers[view.entry.firstSite]].feed.ReplaceRecord(&view.progress.expiry.record)
+		} else if view.entry.number <= r.state.StartedThrough {
+			running = append(running, int32(i))
+		}
+	}
+	slices.SortFunc(running, func(a, b int32) int { return compareExpiries(r.entries[a], r.entries[b]) })
+	r.state.expiries = make(expiryHeap, len(running))
+	for position, i := range running {
+		r.state.expiries[position] = r.entries[i].entry
+	}
 }

@@ -30,6 +30,8 @@ type snapshotView struct {
 	entries []entryView
 	senders []sender
 	expired []*entry
+	// generation is at least that of each progress in entries.
+	generation uint32
 }
 
 type siteView struct {
@@ -39,28 +41,29 @@ type siteView struct {
 	records []*feed.Record
 }
 
-type entryView struct {
-	entry    *entry
-	progress *progress
+// captureEntries returns a view of only the messages and the identities of the sites.
+func (s *state) captureEntries() *snapshotView {
+	view := &snapshotView{sites: make([]siteView, len(s.sites)), entries: make([]entryView, len(s.entries)), generation: s.generation}
+	s.generation++
+	for i, target := range s.sites {
+		view.sites[i].site = target
+	}
+	for i, e := range s.entries {
+		view.entries[i] = e.getView()
+	}
+	return view
 }
 
 // captureSnapshot copies pointers only. Serialization happens in writeTo, on any goroutine.
 func (s *state) captureSnapshot() *snapshotView {
-	s.generation++
-	view := &snapshotView{
-		header: snapshotHeader{
-			Version: snapshotVersion, Scalars: s.scalars, Members: slices.Clone(s.members.states), Nonces: slices.Concat(s.nonces.queues[:]...),
-			SiteCount: len(s.sites), EntryCount: len(s.entries), SenderCount: len(s.senders),
-		},
-		entries: make([]entryView, len(s.entries)),
-		expired: slices.Clone(s.expired),
+	view := s.captureEntries()
+	view.header = snapshotHeader{
+		Version: snapshotVersion, Scalars: s.scalars, Members: slices.Clone(s.members.states), Nonces: slices.Concat(s.nonces.queues[:]...),
+		SiteCount: len(s.sites), EntryCount: len(s.entries), SenderCount: len(s.senders),
 	}
-	for _, target := range s.sites {
-		view.sites = append(view.sites,
-			siteView{site: target, roster: target.getRoster(), base: target.feed.Base.Clone(), records: slices.Clone(target.feed.GetRecordsAfter(0))})
-	}
-	for i, e := range s.entries {
-		view.entries[i] = entryView{entry: e, progress: e.progress}
+	view.expired = slices.Clone(s.expired)
+	for i, target := range s.sites {
+		view.sites[i] = siteView{site: target, roster: target.getRoster(), base: target.feed.Base.Clone(), records: slices.Clone(target.feed.GetRecordsAfter(0))}
 	}
 	for _, origin := range s.listSenders() {
 		view.senders = append(view.senders, sender{
@@ -111,16 +114,21 @@ func (v *siteView) appendTo(buffer []byte) []byte {
 
 func (v entryView) appendTo(buffer []byte, siteNumbers map[*site]int) []byte {
 	e, current := v.entry, v.progress
-	buffer = append(codec.AppendUint(e.header.Append(buffer), e.number), e.key[:]...)
+	var expiredAt wallTime
+	if current.isExpired() {
+		expiredAt = current.expiry.at
+	}
+	header := e.header.Expand()
+	buffer = append(codec.AppendUint(header.Append(buffer), e.number), e.key[:]...)
 	for _, field := range [...]uint64{
 		e.fingerprint, uint64(e.acceptedAt), uint64(e.retention), uint64(e.clearableUntil), uint64(e.thresholdCount),
-		uint64(current.expiresAt), uint64(current.completedAt), uint64(current.expiredAt),
+		uint64(current.expiresAt), uint64(current.completedAt), uint64(expiredAt),
 	} {
 		buffer = codec.AppendUint(buffer, field)
 	}
-	buffer = codec.AppendBool(codec.AppendBool(buffer, current.isExpired), current.isSuperseded)
-	buffer = codec.AppendUint(buffer, len(current.deliveries))
-	for _, d := range current.deliveries {
+	buffer = codec.AppendBool(codec.AppendBool(buffer, current.isExpired()), current.isSuperseded)
+	buffer = codec.AppendUint(buffer, current.countDeliveries())
+	for _, d := range v.allDeliveries {
 		buffer = codec.AppendUint(codec.AppendUint(buffer, siteNumbers[d.site]), d.rosterVersion)
 		buffer = codec.AppendUint(codec.AppendUint(buffer, d.record.Position), d.expirePosition)
 		buffer = d.receipts.appendTo(d.record.Required.Append(d.record.Targets.Append(buffer)))

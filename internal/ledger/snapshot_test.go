@@ -46,8 +46,8 @@ func drawStep(t *rapid.T, lastSequence uint64) func(*fixture) {
 
 func (f *fixture) describeAllMessages() (descriptions []Response) {
 	for _, e := range f.entries {
-		peers, _ := f.listPeers(&PeersQuery{ID: e.header.ID})
-		clearance, _ := f.readClearance(&ClearanceQuery{ID: e.header.ID, Zone: "z0"}, f.limits.RobotClasses, upperTime(f.elapsed))
+		peers, _ := f.listPeers(&PeersQuery{ID: e.getID()})
+		clearance, _ := f.readClearance(&ClearanceQuery{ID: e.getID(), Zone: "z0"}, f.limits.RobotClasses, upperTime(f.elapsed))
 		descriptions = append(descriptions, Response{Status: f.getStatus(e), Peers: peers, Clearance: clearance})
 	}
 	return descriptions
@@ -55,17 +55,28 @@ func (f *fixture) describeAllMessages() (descriptions []Response) {
 
 func TestRestoredSnapshotBehavesLikeTheOriginal(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		original := newFixture(t)
-		for range rapid.IntRange(0, 60).Draw(t, "steps before") {
-			drawStep(t, original.LastNumber)(original)
+		// restored starts as a follower that lags behind original, or that has another history.
+		original, restored := newFixture(t), newFixture(t)
+		for _, replicas := range [][]*fixture{{original, restored}, {original}, {restored}} {
+			for range rapid.IntRange(0, 30).Draw(t, "steps before") {
+				step := drawStep(t, original.LastNumber)
+				for _, replica := range replicas {
+					step(replica)
+				}
+			}
 		}
 		view := original.captureSnapshot()
 		data := serializeView(t, view)
-		restored := &fixture{t: t, limits: original.limits, elapsed: original.elapsed}
-		var err error
-		if restored.state, err = restoreState(bytes.NewReader(data), "s00", &restored.payloads); err != nil {
+		replaced := restored.captureEntries()
+		for range rapid.IntRange(0, 5).Draw(t, "steps during the job") {
+			drawStep(t, restored.LastNumber)(restored)
+		}
+		decoded, err := restoreState(bytes.NewReader(data), "s00", &restored.payloads, replaced)
+		if err != nil {
 			t.Fatal(err)
 		}
+		restored.transferPayloads(decoded.entries)
+		restored.state, restored.elapsed = decoded.finishRestore(), original.elapsed
 		for range rapid.IntRange(0, 60).Draw(t, "steps after") {
 			step := drawStep(t, original.LastNumber)
 			step(original)
@@ -75,11 +86,28 @@ func TestRestoredSnapshotBehavesLikeTheOriginal(t *testing.T) {
 		expectEqual(t, "snapshots", serializeView(t, original.captureSnapshot()), serializeView(t, restored.captureSnapshot()))
 		expectEqual(t, "reads", original.describeAllMessages(), restored.describeAllMessages())
 		expectEqual(t, "retained bytes", original.retainedBytes, restored.retainedBytes)
-		expectEqual(t, "memory bytes", original.memoryBytes, restored.memoryBytes)
+		expectEqual(t, "weight", original.weight, restored.weight)
+		expectEqual(t, "retained payloads", original.payloads.retainedCount, restored.payloads.retainedCount)
 		for i, target := range original.sites {
 			expectEqual(t, "feed", target.feed.GetRecordsAfter(0), restored.sites[i].feed.GetRecordsAfter(0))
 		}
 	})
+}
+
+func TestRestoreSharesUnchangedMessagesWithTheReplacedState(t *testing.T) {
+	leader, follower := newFixture(t), newFixture(t)
+	var changed message.ID
+	for range 2 {
+		changed, _ = leader.mustPublish(newPublish("class=robot")), follower.mustPublish(newPublish("class=robot"))
+	}
+	leader.mustSubmit(&Request{Expire: &Expire{ID: changed}})
+	follower.apply(&command{})
+	decoded, err := restoreState(bytes.NewReader(serializeView(t, leader.captureSnapshot())), "s00", &follower.payloads, follower.captureEntries())
+	if err != nil {
+		t.Fatal(err)
+	}
+	expectEqual(t, "unchanged message is shared", true, decoded.entries[0].entry == follower.entries[0])
+	expectEqual(t, "changed message is shared", false, decoded.entries[1].entry == follower.entries[1])
 }
 
 // peerKey identifies a target in the fleet.
@@ -120,7 +148,7 @@ func TestEventsAddUpToThePeerList(t *testing.T) {
 		e := f.mustFind(f.mustPublish(newPublish("class=robot")))
 		report, peers := newEventReporter(e), map[peerKey]*Peer{}
 		for range 40 {
-			if drawStep(t, 2)(f); e.isPurged {
+			if drawStep(t, 2)(f); e.progress.isPurged {
 				return
 			}
 			if rapid.Bool().Draw(t, "is coalesced") {
@@ -129,7 +157,7 @@ func TestEventsAddUpToThePeerList(t *testing.T) {
 			if response := report(); response != nil {
 				replayEvents(t, peers, response.Events)
 			}
-			list, _ := f.listPeers(&PeersQuery{ID: e.header.ID})
+			list, _ := f.listPeers(&PeersQuery{ID: e.getID()})
 			for _, peer := range list.Peers {
 				peer.Name = ""
 				expectEqual(t, "peer", peer, *peers[peerKey{peer.Site, peer.Index}])

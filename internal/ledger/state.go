@@ -7,14 +7,15 @@ import (
 
 	"github.com/kernwick/kernwick/internal/audit"
 	"github.com/kernwick/kernwick/internal/feed"
+	"github.com/kernwick/kernwick/internal/hashindex"
 	"github.com/kernwick/kernwick/internal/message"
 	"github.com/kernwick/kernwick/internal/roster"
 )
 
 // observer receives the effects of applied commands. It must not change the state.
 type observer interface {
-	retainPayload(header *message.Header, inline []byte)
-	releasePayload(header *message.Header)
+	retainPayload(header *feed.Header, inline []byte)
+	releasePayload(header *feed.Header)
 	handleFeedChange(site string)
 	handleMessageChange(*entry)
 	handleRosterChange()
@@ -39,13 +40,13 @@ type state struct {
 
 	// entries has every message that is not purged, by ascending number.
 	entries []*entry
-	keys    map[idempotencyKey]*entry
+	keys    *hashindex.Index[idempotencyKey, entry]
 	// expiries has the retained messages whose retention has started to run.
 	expiries expiryHeap
 	// expired has the expired messages in order of expiry.
 	expired []*entry
-	// retainedBytes sums the payloads of the retained messages, and memoryBytes estimateMemory of all.
-	retainedBytes, memoryBytes uint64
+	// retainedBytes sums the payloads of the retained messages. The others sum estimateMemory and getWeight of all.
+	retainedBytes, memoryBytes, weight uint64
 
 	// generation counts snapshots. A progress of an earlier generation is shared with one and is copied on write.
 	generation uint32
@@ -101,7 +102,7 @@ func newState(siteName string, observer observer) *state {
 		siteName:  siteName,
 		observer:  observer,
 		senders:   map[message.Sender]*sender{},
-		keys:      map[idempotencyKey]*entry{},
+		keys:      hashindex.New(func(e *entry) idempotencyKey { return e.key }),
 		selectors: map[string]*roster.Selector{},
 	}
 }

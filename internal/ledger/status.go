@@ -15,35 +15,36 @@ const (
 	maxListScanCount = 20_000
 )
 
-func (c *Counts) add(other Counts) {
-	c.Total += other.Total
-	c.Delivered += other.Delivered
-	c.Pending += other.Pending
-	c.Refused += other.Refused
-	c.Applied += other.Applied
+// add adds other, or with sign -1 subtracts it.
+func (c *Counts) add(other Counts, sign int) {
+	c.Total += sign * other.Total
+	c.Delivered += sign * other.Delivered
+	c.Pending += sign * other.Pending
+	c.Refused += sign * other.Refused
+	c.Applied += sign * other.Applied
 }
 
 // summarize returns the status of e without Sites and BlockedBy. visitSite, if set, receives each site's part.
 func (e *entry) summarize(visitSite func(SiteStatus)) Status {
 	header, current := &e.header, e.progress
 	status := Status{
-		ID: header.ID, Number: e.number, Priority: header.Priority, MinFormat: header.MinFormat, Size: header.Size,
+		ID: header.GetID(), Number: e.number, Priority: header.Priority, MinFormat: header.MinFormat, Size: header.Size,
 		Digest: header.Digest, ContentType: header.ContentType, Subject: header.Subject, Attributes: header.Attributes,
 		Outcome: e.getOutcome(LevelDelivered), AppliedOutcome: e.getOutcome(LevelApplied), ThresholdCount: int(e.thresholdCount),
 		AcceptedAt: e.acceptedAt.toTime(), CompletedAt: current.completedAt.toTime(),
 		ExpiresAt: (e.acceptedAt + wallTime(e.retention)).toTime(),
-		Expired:   current.isExpired, Superseded: current.isSuperseded,
+		Expired:   current.isExpired(), Superseded: current.isSuperseded,
 	}
-	if current.isExpired && current.expiredAt.toTime().Before(status.ExpiresAt) {
-		status.ExpiresAt = max(current.expiredAt, e.acceptedAt).toTime()
+	if current.isExpired() && current.expiry.at.toTime().Before(status.ExpiresAt) {
+		status.ExpiresAt = max(current.expiry.at, e.acceptedAt).toTime()
 	}
-	for _, d := range current.deliveries {
+	for _, d := range e.allDeliveries {
 		inSite := SiteStatus{
 			Site: d.site.name, RosterVersion: d.rosterVersion,
 			Targets: d.receipts.countStates(d.record.Targets), Required: d.receipts.countStates(d.record.Required),
 		}
-		status.Targets.add(inSite.Targets)
-		status.Required.add(inSite.Required)
+		status.Targets.add(inSite.Targets, 1)
+		status.Required.add(inSite.Required, 1)
 		if visitSite != nil {
 			visitSite(inSite)
 		}
@@ -52,17 +53,17 @@ func (e *entry) summarize(visitSite func(SiteStatus)) Status {
 }
 
 func (s *state) getStatus(e *entry) *Status {
-	sites := make([]SiteStatus, 0, len(e.progress.deliveries))
+	sites := make([]SiteStatus, 0, e.progress.countDeliveries())
 	status := e.summarize(func(inSite SiteStatus) { sites = append(sites, inSite) })
 	status.Sites = sites
 	if status.Targets.Pending == 0 {
 		return &status
 	}
-	origin := s.senders[e.header.ID.Sender]
+	origin := s.senders[e.header.Sender]
 	position, _ := origin.searchSequence(e.getSerial().Sequence)
 	for _, earlier := range slices.Backward(origin.entries[max(position-blockerSearchDepth, 0):position]) {
 		if len(status.BlockedBy) < maxBlockerCount && earlier.header.Priority > e.header.Priority && sharePendingTarget(earlier, e) {
-			status.BlockedBy = append(status.BlockedBy, earlier.header.ID)
+			status.BlockedBy = append(status.BlockedBy, earlier.getID())
 		}
 	}
 	slices.Reverse(status.BlockedBy)
@@ -70,9 +71,9 @@ func (s *state) getStatus(e *entry) *Status {
 }
 
 func sharePendingTarget(earlier, later *entry) bool {
-	for _, d := range earlier.progress.deliveries {
+	for _, d := range earlier.allDeliveries {
 		if pending := d.receipts.getPending(); !pending.IsEmpty() {
-			if other := later.findDelivery(d.site); other != nil && other.receipts.getPending().Intersects(pending) {
+			if other, isTargeted := later.findDelivery(d.site); isTargeted && other.receipts.getPending().Intersects(pending) {
 				return true
 			}
 		}
@@ -127,8 +128,8 @@ func (s *state) newPeerFilter(name string) (func(*entry) bool, *Error) {
 		if index, found := home.FindLatest(name); found {
 			target := s.findSite(home.Site)
 			return func(e *entry) bool {
-				d := e.findDelivery(target)
-				return d != nil && d.record.Targets.Contains(index)
+				d, isTargeted := e.findDelivery(target)
+				return isTargeted && d.record.Targets.Contains(index)
 			}, nil
 		}
 	}

@@ -47,22 +47,22 @@ type block struct {
 	open [openKindCount]memberset.Set
 }
 
-// streamItem refers to entry.progress.deliveries[slot].
+// streamItem refers to the delivery of entry at slot.
 type streamItem struct {
 	entry *entry
 	slot  int
 }
 
-func (i streamItem) getReceipts() *receipts { return i.entry.progress.deliveries[i.slot].receipts }
+func (i streamItem) getReceipts() *receipts { return i.entry.progress.getReceipts(i.slot) }
 
-func (s *stream) append(item streamItem) {
+func (s *stream) append(item streamItem, current *receipts) {
 	if len(s.blocks) == 0 || len(s.blocks[len(s.blocks)-1].items) == blockLength {
 		s.blocks = append(s.blocks, block{})
 	}
 	last := &s.blocks[len(s.blocks)-1]
 	last.items = append(last.items, item)
 	for kind := range openKindCount {
-		last.open[kind].AddAll(item.getReceipts().getOpen(kind))
+		last.open[kind].AddAll(current.getOpen(kind))
 	}
 }
 
@@ -114,7 +114,7 @@ func compareItem(item streamItem, serial message.Serial) int {
 // dropPurged removes the purged messages, of which none follows through.
 func (s *stream) dropPurged(through message.Serial) {
 	for i := range min(s.searchBlock(through)+1, len(s.blocks)) {
-		s.blocks[i].items = slices.DeleteFunc(s.blocks[i].items, func(item streamItem) bool { return item.entry.isPurged })
+		s.blocks[i].items = slices.DeleteFunc(s.blocks[i].items, func(item streamItem) bool { return item.entry.progress.isPurged })
 	}
 	s.blocks = slices.DeleteFunc(s.blocks, func(b block) bool { return len(b.items) == 0 })
 }

@@ -97,7 +97,7 @@ func (r *Replica) submitMutation(now monotonic.Time, request *Request, c *call) 
 	proposed := command{Request: prepared}
 	switch {
 	case prepared.Publish != nil:
-		proposed.Capacity = r.config.Limits.getCapacity(prepared.Publish.Priority)
+		proposed.Capacity = r.state.computeCapacity(&r.config.Limits, prepared.Publish.Priority)
 		proposed.FullSites = r.listFullSites(now, prepared.Publish.Priority)
 		_, err = r.state.parseSelection(prepared.Publish.To, prepared.Publish.Require)
 	case prepared.Register != nil:

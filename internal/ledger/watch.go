@@ -51,7 +51,7 @@ func (r *Replica) watchMessage(request *Request, c *call) {
 }
 
 func newEventReporter(e *entry) func() *Response {
-	reported := make([]*receipts, len(e.progress.deliveries))
+	reported := make([]*receipts, e.progress.countDeliveries())
 	return func() *Response {
 		if events := diffEvents(e, reported); len(events.Sites) > 0 {
 			return &Response{Events: events, More: true}
@@ -111,8 +111,8 @@ func (m *messageWatches) notifyChanged() {
 		watched.isChanged = false
 		// A callback may cancel any watch.
 		for _, watch := range slices.Clone(watched.watches) {
-			if watched.entry.isPurged {
-				watch.call.fail(newGoneError(watched.entry.header.ID))
+			if watched.entry.progress.isPurged {
+				watch.call.fail(newGoneError(watched.entry.getID()))
 			} else {
 				watch.notify()
 			}

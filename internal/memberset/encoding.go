@@ -66,11 +66,22 @@ func Read(reader *codec.Reader) Set {
 	for run := uint64(0); run < tag/2 && reader.Err() == nil; run++ {
 		start := end + reader.Bounded(indexCount-end)
 		end = start + reader.Bounded(indexCount-start)
-		for index := start; index < end; index++ {
-			set.Add(Index(index))
-		}
+		set.addRange(start, end)
 	}
 	return set
+}
+
+// addRange inserts the indexes in [start, end).
+func (s *Set) addRange(start, end uint64) {
+	if start == end {
+		return
+	}
+	s.grow(int((end + 63) / 64))
+	for start < end {
+		length := min(end-start, 64-start%64)
+		(*s)[start/64] |= ^uint64(0) >> (64 - length) << (start % 64)
+		start += length
+	}
 }
 
 // MarshalBinary implements encoding.BinaryMarshaler with the format of Append.

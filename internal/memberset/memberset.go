@@ -48,6 +48,16 @@ func (s Set) Len() int {
 // Equal reports whether both sets have the same members.
 func (s Set) Equal(other Set) bool { return slices.Equal(s, other) }
 
+// Hash returns a multiplicative hash, of which the high bits are the best.
+func (s Set) Hash(seed uint64) uint64 {
+	const multiplier = 0x9e3779b97f4a7c15
+	hash := (seed + 1) * multiplier
+	for _, word := range s {
+		hash = (hash ^ hash>>32 ^ word) * multiplier
+	}
+	return hash
+}
+
 // Clone returns an independent copy.
 func (s Set) Clone() Set { return slices.Clone(s) }
 

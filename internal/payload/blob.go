@@ -10,6 +10,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/message"
 	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/store"
 	"github.com/kernwick/kernwick/internal/wire"
 )
 
@@ -18,27 +19,51 @@ import (
 const maxOpenExtents = 4
 
 // Blob is one payload, complete or not. It is valid while its Table holds it.
+//
+// A relay holds hundreds of thousands of blobs that nobody reads. One that is complete in a
+// single record and not cached is compact: it has no assembly, and takes 64 bytes.
 type Blob struct {
-	table  *Table
-	digest message.Digest
-	size   uint32
+	table          *Table
+	digest         message.Digest
+	size           uint32
+	referenceCount uint32
+	// record holds the payload of a compact blob.
+	record *store.Record
+	*assembly
+}
+
+// assembly is the state of a blob that is not compact.
+type assembly struct {
 	// extents are disjoint and ordered by start. open lists those without a record, oldest first.
-	extents     []*extent
-	open        []*extent
-	storedBytes uint32
-	// isUnflushed means that the blob is in Table.unflushed.
-	isUnflushed bool
-
+	extents []*extent
+	open    []*extent
 	// hash covers the bytes before hashedBytes. It is nil before the first byte and after the last.
-	hash        hash.Hash
-	hashedBytes uint32
-	isComplete  bool
-	isDeleted   bool
-	lossCount   uint32
-
-	referenceCount int
-	// expiresAt is when the table deletes the blob if it is still unreferenced.
+	hash hash.Hash
+	// expiresAt is when the table deletes the blob if it is still unreferenced. It is 0 for one that was loaded compact.
 	expiresAt monotonic.Time
+
+	storedBytes, hashedBytes uint32
+	lossCount                uint32
+	// isUnflushed means that the blob is in Table.unflushed.
+	isUnflushed           bool
+	isComplete, isDeleted bool
+}
+
+func (b *Blob) isCompact() bool { return b.assembly == nil }
+
+// expandIfCompact must precede every use of the assembly.
+func (b *Blob) expandIfCompact() {
+	if b.isCompact() {
+		b.assembly = &assembly{extents: []*extent{{end: b.size, record: b.record}}, storedBytes: b.size, isComplete: true}
+		b.record = nil
+	}
+}
+
+// compactIfIdle drops an assembly that expandIfCompact can rebuild.
+func (b *Blob) compactIfIdle() {
+	if !b.isCompact() && b.isComplete && b.IsRetained() && b.lossCount == 0 && len(b.extents) == 1 && b.extents[0].data == nil {
+		b.record, b.assembly = b.extents[0].record, nil
+	}
 }
 
 // Digest returns the SHA-256 that the complete payload has.
@@ -48,17 +73,25 @@ func (b *Blob) Digest() message.Digest { return b.digest }
 func (b *Blob) Size() uint32 { return b.size }
 
 // IsComplete reports whether all bytes are stored and match the digest. They are durable after the next Sync.
-func (b *Blob) IsComplete() bool { return b.isComplete }
+func (b *Blob) IsComplete() bool { return b.isCompact() || b.isComplete }
 
 // IsRetained reports whether the blob has a reference.
 func (b *Blob) IsRetained() bool { return b.referenceCount > 0 }
 
 // LossCount increases whenever stored bytes become missing again, through
 // corruption or a digest mismatch. An earlier request then does not cover them.
-func (b *Blob) LossCount() uint32 { return b.lossCount }
+func (b *Blob) LossCount() uint32 {
+	if b.isCompact() {
+		return 0
+	}
+	return b.lossCount
+}
 
 // GetMissingRanges returns the bytes that are not stored, in order.
 func (b *Blob) GetMissingRanges() []wire.ByteRange {
+	if b.isCompact() {
+		return nil
+	}
 	var missing []wire.ByteRange
 	var start uint32
 	for _, stored := range b.extents {
@@ -76,16 +109,19 @@ func (b *Blob) GetMissingRanges() []wire.ByteRange {
 // Write copies the bytes of data that are missing and within Size, and returns
 // their number. If they complete the blob and the digest differs, it discards all bytes.
 func (b *Blob) Write(offset uint32, data []byte) (newBytes int) {
+	if b.isCompact() {
+		return 0
+	}
 	newBytes = b.storeMissing(offset, data)
 	if newBytes > 0 {
-		b.verify(offset, data[:newBytes], newBytes == len(data))
+		b.verifyDigest(offset, data[:newBytes], newBytes == len(data))
 	}
 	return newBytes
 }
 
 // WriteVerified copies the whole payload, whose digest the caller has checked.
 func (b *Blob) WriteVerified(data []byte) {
-	if b.isComplete || len(data) != int(b.size) {
+	if b.IsComplete() || len(data) != int(b.size) {
 		return
 	}
 	b.dropExtents(b.table.log.Discard) // Nothing has verified these bytes.
@@ -144,9 +180,9 @@ func (b *Blob) fillHole(index int, offset uint32, data []byte) uint32 {
 	return count
 }
 
-// verify hashes the contiguous bytes that are not hashed yet, and checks the
+// verifyDigest hashes the contiguous bytes that are not hashed yet, and checks the
 // digest at the end. If isStored, data is what the blob holds at offset, which saves a read.
-func (b *Blob) verify(offset uint32, data []byte, isStored bool) {
+func (b *Blob) verifyDigest(offset uint32, data []byte, isStored bool) {
 	if b.hash == nil {
 		b.hash = sha256.New()
 	}

@@ -2,8 +2,8 @@ package payload
 
 import "github.com/kernwick/kernwick/internal/queue"
 
-// entryOverheadBytes is charged for each cached extent, so that tiny ones are bounded too.
-const entryOverheadBytes = 64
+// minCostBytes is the least that an extent counts as. It bounds the number of blobs that the cache keeps from being compact.
+const minCostBytes = 4 << 10
 
 // cache bounds the memory of closed extents that keep their data. It evicts in
 // insertion order: peers read a payload soon after it arrives, and a hit then costs no bookkeeping.
@@ -13,17 +13,21 @@ type cache struct {
 }
 
 type cacheEntry struct {
+	blob      *Blob
 	extent    *extent
 	costBytes int
 }
 
-func (c *cache) add(cached *extent) {
-	added := cacheEntry{cached, cap(cached.data) + entryOverheadBytes}
+func (c *cache) addExtent(owner *Blob, cached *extent) {
+	added := cacheEntry{owner, cached, max(cap(cached.data), minCostBytes)}
 	c.entries.Push(added)
 	c.usedBytes += added.costBytes
 	for c.usedBytes > c.limitBytes {
 		oldest := c.entries.Pop()
 		oldest.extent.data, c.usedBytes = nil, c.usedBytes-oldest.costBytes
+		if oldest.blob != owner {
+			oldest.blob.compactIfIdle()
+		}
 	}
 }
 
@@ -51,9 +55,9 @@ func (t *Table) allocateBuffer(size uint32) []byte {
 }
 
 // retainBuffer caches or recycles the data of an extent that was just closed.
-func (t *Table) retainBuffer(closed *extent) {
+func (t *Table) retainBuffer(owner *Blob, closed *extent) {
 	if t.cache.limitBytes > 0 {
-		t.cache.add(closed)
+		t.cache.addExtent(owner, closed)
 		return
 	}
 	if len(t.buffers.free) < maxOpenExtents {
@@ -63,7 +67,7 @@ func (t *Table) retainBuffer(closed *extent) {
 }
 
 // loadExtent reads the bytes of a closed extent from the log. It returns nil if they are corrupt.
-func (t *Table) loadExtent(stored *extent) []byte {
+func (t *Table) loadExtent(owner *Blob, stored *extent) []byte {
 	if t.buffers.bodyExtent == stored {
 		return stored.trimPrefix(t.buffers.body)
 	}
@@ -75,7 +79,7 @@ func (t *Table) loadExtent(stored *extent) []byte {
 	data := stored.trimPrefix(body)
 	if t.cache.limitBytes > 0 {
 		stored.data = data
-		t.cache.add(stored)
+		t.cache.addExtent(owner, stored)
 	} else {
 		t.buffers.body, t.buffers.bodyExtent = body, stored
 	}

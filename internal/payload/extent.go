@@ -51,17 +51,18 @@ func (b *Blob) closeExtent(closed *extent) {
 	if b.open = slices.DeleteFunc(b.open, func(other *extent) bool { return other == closed }); len(b.open) == 0 {
 		b.open = nil
 	}
-	b.table.retainBuffer(closed)
+	b.table.retainBuffer(b, closed)
 }
 
 func (b *Blob) closeOpenExtents() {
-	for len(b.open) > 0 {
+	for !b.isCompact() && len(b.open) > 0 {
 		b.closeExtent(b.open[0])
 	}
 }
 
 // dropExtents makes every byte missing.
 func (b *Blob) dropExtents(release func(*store.Record)) {
+	b.expandIfCompact()
 	for _, dropped := range b.extents {
 		if dropped.record != nil {
 			release(dropped.record)
@@ -74,7 +75,8 @@ func (b *Blob) dropExtents(release func(*store.Record)) {
 
 // dropCorruptExtent makes the bytes of one closed extent missing.
 func (b *Blob) dropCorruptExtent(corrupt *extent) {
-	index := slices.Index(b.extents, corrupt)
+	b.expandIfCompact()
+	index := slices.IndexFunc(b.extents, func(stored *extent) bool { return stored.record == corrupt.record })
 	if index < 0 {
 		return
 	}

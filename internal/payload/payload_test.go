@@ -50,6 +50,32 @@ func expectPayload(t *testing.T, blob *Blob, expected []byte) {
 	}
 }
 
+func TestBlobOutsideTheCacheIsCompactAndBehavesAlike(t *testing.T) {
+	fs := store.NewMemFS()
+	f := openStore(t, fs, minCostBytes)
+	data := storetest.GenerateBytes(1, 1000)
+	blob := f.retainPayload(data)
+	blob.WriteVerified(data)
+	for seed := range uint64(3) {
+		other := storetest.GenerateBytes(2+seed, 1000)
+		f.retainPayload(other).WriteVerified(other)
+		if !blob.isCompact() || blob.Write(0, data) != 0 {
+			t.Fatalf("after eviction %d, the blob is not compact or takes bytes", seed)
+		}
+		expectPayload(t, blob, data)
+	}
+	f.driver.RunFor(2 * time.Second)
+	f = openStore(t, fs.Crash(nil), minCostBytes)
+	retained, unreferenced := f.retainPayload(data), f.Find(message.ComputeDigest(storetest.GenerateBytes(2, 1000)))
+	if !retained.isCompact() || !unreferenced.isCompact() {
+		t.Fatal("loaded blobs are not compact")
+	}
+	f.driver.RunFor(storeGracePeriod + 2*expiryResolution)
+	if expectPayload(t, retained, data); f.Find(unreferenced.Digest()) != nil {
+		t.Error("an unreferenced blob outlived the grace period")
+	}
+}
+
 func TestOverlappingWritesInAnyOrder(t *testing.T) {
 	for seed := range uint64(60) {
 		random := rand.New(storetest.NewRandom(seed))

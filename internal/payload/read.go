@@ -10,6 +10,7 @@ import (
 // readExtent returns the bytes from offset to the end of their extent, or nil if
 // they are missing. In a table without a cache they are valid until its next call.
 func (b *Blob) readExtent(offset uint32) []byte {
+	b.expandIfCompact()
 	index, isStored := b.findExtent(offset)
 	if !isStored {
 		return nil
@@ -17,7 +18,7 @@ func (b *Blob) readExtent(offset uint32) []byte {
 	found := b.extents[index]
 	data := found.data
 	if data == nil {
-		if data = b.table.loadExtent(found); data == nil {
+		if data = b.table.loadExtent(b, found); data == nil {
 			b.dropCorruptExtent(found)
 			return nil
 		}
@@ -38,7 +39,7 @@ func (b *Blob) ReadBlock(offset uint32, limit int) []byte {
 
 // ReadAll returns the immutable payload, or nil unless the blob is complete and intact.
 func (b *Blob) ReadAll() []byte {
-	if !b.isComplete {
+	if b.expandIfCompact(); !b.isComplete {
 		return nil
 	}
 	if len(b.extents) == 1 {
@@ -76,6 +77,7 @@ type Reader struct {
 
 // NewReader returns a reader of a complete blob. It stays valid even if the blob is deleted.
 func (b *Blob) NewReader() *Reader {
+	b.expandIfCompact()
 	records := make([]*store.Record, len(b.extents))
 	for index, stored := range b.extents {
 		records[index] = stored.record
@@ -103,6 +105,7 @@ func (r *Reader) Read(buffer []byte) (int, error) {
 // Close must run in the core. If Read met a corrupt extent, Close makes it missing and returns the error.
 func (r *Reader) Close() error {
 	r.snapshot.Close()
+	defer r.blob.compactIfIdle()
 	if r.err != nil {
 		r.blob.table.logger.Error("stored payload is corrupt", "digest", r.blob.digest, "error", r.err)
 		r.blob.dropCorruptExtent(r.extents[r.nextIndex])

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/hashindex"
 	"github.com/kernwick/kernwick/internal/message"
 	"github.com/kernwick/kernwick/internal/monotonic"
 	"github.com/kernwick/kernwick/internal/store"
@@ -37,8 +38,8 @@ type Table struct {
 	blockBytes  uint32
 	gracePeriod time.Duration
 
-	blobs map[message.Digest]*Blob
-	// expiries is ordered by time. An element is stale if its blob was retained since.
+	blobs *hashindex.Index[message.Digest, Blob]
+	// expiries is ordered by time.
 	expiries []expiry
 	// unflushed has the blobs that may have open extents. flushAt is 0 until Advance has seen one.
 	unflushed []*Blob
@@ -53,6 +54,11 @@ type expiry struct {
 	at   monotonic.Time
 }
 
+// isStale reports whether the blob was retained or deleted since e was scheduled.
+func (e expiry) isStale() bool {
+	return e.blob.IsRetained() || !e.blob.isCompact() && (e.blob.isDeleted || e.blob.expiresAt > e.at)
+}
+
 // LoadTable rebuilds the blobs, all unreferenced, from the records of ExtentKind that store.Open returned.
 func LoadTable(now monotonic.Time, config TableConfig, records []*store.Record) *Table {
 	if config.Logger == nil {
@@ -60,7 +66,7 @@ func LoadTable(now monotonic.Time, config TableConfig, records []*store.Record) 
 	}
 	table := &Table{
 		log: config.Log, logger: config.Logger, blockBytes: config.BlockBytes, gracePeriod: config.GracePeriod,
-		blobs: map[message.Digest]*Blob{},
+		blobs: hashindex.New((*Blob).Digest),
 	}
 	// Newest first: a record that overlaps a newer one had been discarded.
 	for _, record := range slices.Backward(records) {
@@ -69,8 +75,8 @@ func LoadTable(now monotonic.Time, config TableConfig, records []*store.Record) 
 		}
 	}
 	for _, loaded := range table.expiries {
-		if loaded.blob.storedBytes == loaded.blob.size {
-			loaded.blob.verify(0, nil, false)
+		if !loaded.blob.isCompact() && loaded.blob.storedBytes == loaded.blob.size {
+			loaded.blob.verifyDigest(0, nil, false)
 		}
 	}
 	table.cache.limitBytes = config.CacheBytes
@@ -91,8 +97,16 @@ func (t *Table) loadRecord(now monotonic.Time, record *store.Record) (isUsed boo
 		t.logger.Error("stored extent is invalid", "error", err)
 		return false
 	}
-	blob := t.blobs[prefix.digest]
-	if blob == nil {
+	blob := t.blobs.Find(prefix.digest)
+	switch {
+	case blob == nil && len(data) == int(prefix.size) && message.ComputeDigest(data) == prefix.digest:
+		blob = &Blob{table: t, digest: prefix.digest, size: prefix.size, record: record}
+		t.blobs.Put(blob)
+		t.expiries = append(t.expiries, expiry{blob, now.Add(t.gracePeriod)})
+		return true
+	case blob != nil && blob.isCompact():
+		return false
+	case blob == nil:
 		blob = t.createBlob(prefix.digest, prefix.size)
 		t.scheduleExpiry(now, blob)
 	}
@@ -106,19 +120,19 @@ func (t *Table) loadRecord(now monotonic.Time, record *store.Record) (isUsed boo
 }
 
 func (t *Table) createBlob(digest message.Digest, size uint32) *Blob {
-	blob := &Blob{table: t, digest: digest, size: size, isComplete: size == 0 && digest == message.ComputeDigest(nil)}
-	t.blobs[digest] = blob
+	blob := &Blob{table: t, digest: digest, size: size, assembly: &assembly{isComplete: size == 0 && digest == message.ComputeDigest(nil)}}
+	t.blobs.Put(blob)
 	return blob
 }
 
 // Find returns the blob, referenced or not, or nil.
-func (t *Table) Find(digest message.Digest) *Blob { return t.blobs[digest] }
+func (t *Table) Find(digest message.Digest) *Blob { return t.blobs.Find(digest) }
 
 // Retain adds a reference to the blob, and creates it if needed. If the blob is
 // already referenced or complete, it keeps its size.
 func (t *Table) Retain(digest message.Digest, size uint32) *Blob {
-	blob := t.blobs[digest]
-	if blob != nil && blob.size != size && blob.referenceCount == 0 && !blob.isComplete {
+	blob := t.blobs.Find(digest)
+	if blob != nil && blob.size != size && blob.referenceCount == 0 && !blob.IsComplete() {
 		t.deleteBlob(blob, t.log.Discard)
 		blob = nil
 	}
@@ -126,13 +140,13 @@ func (t *Table) Retain(digest message.Digest, size uint32) *Blob {
 		blob = t.createBlob(digest, size)
 	}
 	blob.referenceCount++
-	blob.expiresAt = monotonic.Never
+	blob.compactIfIdle()
 	return blob
 }
 
 // dropReference returns the blob if that was its last reference, and otherwise nil.
 func (t *Table) dropReference(digest message.Digest) *Blob {
-	blob := t.blobs[digest]
+	blob := t.blobs.Find(digest)
 	if blob == nil || blob.referenceCount == 0 {
 		return nil
 	}
@@ -162,11 +176,12 @@ func (t *Table) Delete(digest message.Digest) {
 
 func (t *Table) deleteBlob(blob *Blob, release func(*store.Record)) {
 	blob.dropExtents(release)
-	blob.isDeleted, blob.expiresAt = true, monotonic.Never
-	delete(t.blobs, blob.digest)
+	blob.isDeleted = true
+	t.blobs.Delete(blob.digest)
 }
 
 func (t *Table) scheduleExpiry(now monotonic.Time, blob *Blob) {
+	blob.expandIfCompact()
 	blob.expiresAt = now.Add(t.gracePeriod)
 	t.expiries = append(t.expiries, expiry{blob, blob.expiresAt})
 }
@@ -187,8 +202,10 @@ func (t *Table) flushExtents(now monotonic.Time) monotonic.Time {
 		return t.flushAt
 	}
 	for _, blob := range t.unflushed {
-		blob.isUnflushed = false
-		blob.closeOpenExtents()
+		if !blob.isCompact() {
+			blob.isUnflushed = false
+			blob.closeOpenExtents()
+		}
 	}
 	t.unflushed, t.flushAt = nil, 0
 	return monotonic.Never
@@ -196,7 +213,7 @@ func (t *Table) flushExtents(now monotonic.Time) monotonic.Time {
 
 func (t *Table) deleteExpiredBlobs(now monotonic.Time) monotonic.Time {
 	for len(t.expiries) > 0 {
-		if oldest := t.expiries[0]; oldest.blob.expiresAt == oldest.at {
+		if oldest := t.expiries[0]; !oldest.isStale() {
 			if now < oldest.at {
 				return oldest.at.Add(expiryResolution)
 			}

@@ -82,7 +82,7 @@ func (f *fixture) publish(header message.Header, target memberset.Index) {
 	header.ID = newID(uint64(len(f.positions)))
 	data := storetest.GenerateBytes(header.ID.Serial.Sequence, int(header.Size))
 	header.Digest = message.ComputeDigest(data)
-	f.appendRecord(&feed.Record{Header: &header, Targets: memberset.Of(target)}, data)
+	f.appendRecord(&feed.Record{Header: feed.NewHeader(&header), Audience: &feed.Audience{Targets: memberset.Of(target)}}, data)
 }
 
 func (f *fixture) publishClosures(targets ...memberset.Index) {

@@ -23,7 +23,7 @@ type origin struct {
 }
 
 // estimateMemory approximates the bytes that a message takes in the feed, the index and the payload store.
-func estimateMemory(header *message.Header) uint64 {
+func estimateMemory(header *feed.Header) uint64 {
 	const messageBytes, attributeBytes, payloadDivisor = 700, 32, 512
 	total := messageBytes + int(header.Size)/payloadDivisor
 	for _, attribute := range header.Attributes {
@@ -79,7 +79,7 @@ func (s *stream) getEntriesAfter(serial message.Serial) []*entry {
 // hasWithheldMessage reports whether a withheld message after serial targets member.
 func (s *stream) hasWithheldMessage(member memberset.Index, serial message.Serial) bool {
 	for _, record := range slices.Backward(s.withheld) {
-		if !record.Header.ID.Serial.After(serial) {
+		if !record.Header.GetSerial().After(serial) {
 			break
 		} else if record.Targets.Contains(member) {
 			return true
@@ -195,15 +195,25 @@ func (s *Server) Append(now monotonic.Time, originSite string, record *feed.Reco
 	}
 }
 
+// ReplaceRecord follows feed.Feed.ReplaceRecord on a loaded feed.
+func (s *Server) ReplaceRecord(equal *feed.Record) {
+	if equal.Kind != feed.Publish || s.streams[equal.Header.Sender] == nil {
+		return
+	}
+	if found := s.streams[equal.Header.Sender].findEntry(equal.Header.GetSerial()); found != nil {
+		found.record = equal
+	}
+}
+
 func (s *Server) addEntry(record *feed.Record, currentAt monotonic.Time) (*stream, *entry) {
 	header := record.Header
 	added := &entry{
-		serial:    header.ID.Serial,
+		serial:    header.GetSerial(),
 		record:    record,
 		blob:      s.config.Payloads.Store().Retain(header.Digest, header.Size),
 		currentAt: currentAt,
 	}
-	extended := s.getStream(header.ID.Sender)
+	extended := s.getStream(header.Sender)
 	extended.entries = append(extended.entries, added)
 	extended.targeted.AddAll(record.Targets)
 	extended.origin.memoryBytes += estimateMemory(header)
@@ -243,7 +253,7 @@ func (s *Server) expire(now monotonic.Time, loaded *origin, position feed.Positi
 	if record == nil || record.Kind != feed.Publish {
 		return
 	}
-	id := record.Header.ID
+	id := record.Header.GetID()
 	s.releasePayload(now, s.streams[id.Sender].findEntry(id.Serial))
 	for _, session := range s.sessions {
 		if session.uploads.Len() > 0 {
@@ -263,12 +273,12 @@ func (s *Server) purge(purged []*feed.Record) {
 	serials := map[*stream]map[message.Serial]bool{}
 	for _, record := range purged {
 		if record.Kind == feed.Publish {
-			shortened := s.streams[record.Header.ID.Sender]
+			shortened := s.streams[record.Header.Sender]
 			shortened.origin.memoryBytes -= estimateMemory(record.Header)
 			if serials[shortened] == nil {
 				serials[shortened] = map[message.Serial]bool{}
 			}
-			serials[shortened][record.Header.ID.Serial] = true
+			serials[shortened][record.Header.GetSerial()] = true
 		}
 	}
 	for shortened, removed := range serials {

@@ -65,7 +65,7 @@ func (s *Session) sendNext(now monotonic.Time, progress *cursor, class link.Clas
 	if isGap {
 		progress.markSent(message.Serial{Epoch: gap.Epoch, Sequence: gap.Last}, s.member)
 	} else {
-		offer.Header = progress.next.record.Header
+		offer.Header = new(progress.next.record.Header.Expand())
 		offer.Encoding, offer.Payload = s.encodePayload(progress.next)
 		progress.markSent(progress.next.serial, s.member)
 	}

@@ -1,13 +1,16 @@
 package roster
 
-import "github.com/kernwick/kernwick/internal/memberset"
+import (
+	"github.com/kernwick/kernwick/internal/identity"
+	"github.com/kernwick/kernwick/internal/memberset"
+)
 
 // LabelIndex holds a bitmap for each label value of one roster, so that the
 // cost of a selector does not depend on the number of members. Callers must not
 // modify the sets that it returns. It is not safe for concurrent use.
 type LabelIndex struct {
-	roster        *Roster
-	live, removed memberset.Set
+	roster                  *Roster
+	live, removed, gateways memberset.Set
 	// values maps a key, then a value, to its members, removed ones included.
 	values map[string]map[string]memberset.Set
 	// names is built on first use, since most sites are never selected by name.
@@ -23,6 +26,9 @@ func NewLabelIndex(r *Roster) *LabelIndex {
 			index.removed.Add(memberIndex)
 		} else {
 			index.live.Add(memberIndex)
+		}
+		if member.Role == identity.Gateway {
+			index.gateways.Add(memberIndex)
 		}
 		index.addLabel(ClassKey, member.Class, memberIndex)
 		for key, value := range member.Labels {
@@ -49,6 +55,9 @@ func (x *LabelIndex) Live() memberset.Set { return x.live }
 
 // Removed returns the removed members.
 func (x *LabelIndex) Removed() memberset.Set { return x.removed }
+
+// Gateways returns the gateways, removed ones included.
+func (x *LabelIndex) Gateways() memberset.Set { return x.gateways }
 
 // GetClassMembers returns the members of class, removed ones included.
 func (x *LabelIndex) GetClassMembers(class string) memberset.Set { return x.values[ClassKey][class] }

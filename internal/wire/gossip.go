@@ -147,7 +147,7 @@ func ReadRecords(reader *codec.Reader) Records {
 			reader.Fail(fmt.Sprintf("record %d does not follow record %d", record.Position, previous))
 		}
 		if previous = record.Position; record.Kind == feed.Publish {
-			checkOrigin(reader, records.Key, record.Header.ID)
+			checkOrigin(reader, records.Key, record.Header.GetID())
 		}
 	}
 	return records

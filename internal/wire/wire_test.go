@@ -39,7 +39,7 @@ func listExamples() []example {
 	status := Status{Token: 7, RelayAge: 1500 * time.Microsecond, PeerAge: UnknownAge}
 	base := feed.Base{Epoch: 300, PurgedThrough: 4, Tombstones: map[message.Sender][]feed.Tombstone{id.Sender: {{Serial: previous, Members: members}}}}
 	records := []PushedRecord{
-		{Record: &feed.Record{Position: 6, Header: &header, Targets: members, Required: memberset.Of(0, 2, 4, 6, 8)}, Payload: []byte("{}")},
+		{Record: &feed.Record{Position: 6, Header: feed.NewHeader(&header), Audience: &feed.Audience{Targets: members, Required: memberset.Of(0, 2, 4, 6, 8)}}, Payload: []byte("{}")},
 		{Record: &feed.Record{Position: 7, Kind: feed.Expire, Reference: 6}},
 	}
 	fact := receipt.Fact{Claim: delivered, Members: members, Incarnations: []receipt.Incarnation{1, 1, 2, 0}}
@@ -152,7 +152,7 @@ func TestFeedMessagesThatNoLedgerWritesAreRejected(t *testing.T) {
 	key := FeedKey{Site: "s01", Origin: "s00"}
 	encodeRecord := func(position feed.Position, sender message.Sender, sequence uint64) []byte {
 		header := &message.Header{ID: message.ID{Sender: sender, Serial: message.Serial{Epoch: 1, Sequence: sequence}}}
-		pushed := []PushedRecord{{Record: &feed.Record{Position: position, Header: header}}}
+		pushed := []PushedRecord{{Record: &feed.Record{Position: position, Header: feed.NewHeader(header), Audience: &feed.Audience{}}}}
 		return (&Records{Key: key, From: Watermark{Epoch: 1, Head: 5}, PurgedThrough: 7, Records: pushed}).Append(nil)
 	}
 	if _, err := recoders[TypeRecords](encodeRecord(8, "s00/a", 1)); err != nil {

@@ -1,0 +1,132 @@
+package e2e
+
+import (
+	"crypto/rand"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kernwick/kernwick/client"
+)
+
+// A benchmark site has the members of an average warehouse. Only its gateways and the first robots run.
+const benchmarkZoneCount, robotsPerZone, benchmarkScannerCount = 15, 25, 255
+
+// benchmarkFleet is a fleet of `kernwick node` processes. Site s00 has three gateways, and every other site one.
+type benchmarkFleet struct {
+	*interfaces
+	// urls maps the name of each gateway to its API.
+	urls map[string]string
+}
+
+func formatZone(index int) string { return fmt.Sprintf("z%02d", index) }
+
+func startBenchmarkFleet(b *testing.B, siteCount, runningRobotCount int) *benchmarkFleet {
+	f := &benchmarkFleet{interfaces: &interfaces{shell: installBinary(b)}, urls: map[string]string{}}
+	var names []string
+	text := "sites:\n"
+	for siteIndex := range siteCount {
+		site, gatewayCount := fmt.Sprintf("s%02d", siteIndex), 1
+		if siteIndex == 0 {
+			gatewayCount = 3
+		}
+		var zones, gateways, devices []string
+		for index := range gatewayCount {
+			name, address := fmt.Sprintf("%s-gateway-%04d", site, index), f.reserveAddress()
+			names, gateways, f.urls[name] = append(names, name), append(gateways, fmt.Sprintf("{address: %q}", address)), "http://"+address
+		}
+		for index := range benchmarkZoneCount {
+			zones = append(zones, formatZone(index))
+			devices = append(devices, fmt.Sprintf("{class: robot, zone: %s, count: %d}", zones[index], robotsPerZone))
+		}
+		text += fmt.Sprintf("  - {name: %s, zones: [%s], gateways: [%s], devices: [%s, {class: scanner, count: %d}]}\n",
+			site, strings.Join(zones, ", "), strings.Join(gateways, ", "), strings.Join(devices, ", "), benchmarkScannerCount+3-gatewayCount)
+	}
+	for index := range runningRobotCount {
+		names = append(names, fmt.Sprintf("s00-robot-%04d", index*robotsPerZone))
+	}
+	f.writeFile("fleet.yaml", text)
+	f.run("kernwick init fleet.yaml --dir fleet; rmdir machines; ln -s fleet/nodes machines")
+	for _, name := range names {
+		f.startDiscardingNode(name)
+	}
+	f.waitUntilReady(names...)
+	f.binaryPath, f.token = strings.TrimSpace(f.run("command -v kernwick")), strings.TrimSpace(f.run("cat fleet/admin.token"))
+	f.export("KERNWICK_TOKEN", f.token)
+	f.selectGateway(names[0])
+	return f
+}
+
+func (f *benchmarkFleet) startDiscardingNode(name string) {
+	f.start(name, fmt.Sprintf("kernwick node --config machines/%s/node.yaml --discard", name))
+}
+
+// selectGateway directs all three interfaces to one gateway.
+func (f *benchmarkFleet) selectGateway(name string) {
+	var err error
+	f.url = f.urls[name]
+	f.export("KERNWICK_API", f.url)
+	f.api, err = client.New(client.Config{Addresses: []string{f.url}, Token: f.token})
+	f.requireSuccess(err)
+}
+
+// findRoles returns the leader of s00 and a follower.
+func (f *benchmarkFleet) findRoles() (leader, follower string) {
+	site, err := f.api.GetSite(f.Context(), "s00")
+	f.requireSuccess(err)
+	for _, voter := range site.Voters {
+		if voter.Name != site.Leader {
+			follower = voter.Name
+		}
+	}
+	return site.Leader, follower
+}
+
+// BenchmarkFleet times the requests whose cost grows with the fleet, for 37,980 members, through a gateway that
+// does not lead. No device runs, so every peer is pending and needs its site's presence: the most expensive case.
+func BenchmarkFleet(b *testing.B) {
+	f := startBenchmarkFleet(b, 60, 0)
+	_, follower := f.findRoles()
+	f.selectGateway(follower)
+	ctx := b.Context()
+	status, err := f.api.Publish(ctx, client.Publication{Sender: "s00/reads", To: "site", Subject: "z03"})
+	f.requireSuccess(err)
+	id, path := status.ID, "/v1/messages/"+status.ID
+	listAllPeers := func() error {
+		for _, err := range f.api.AllPeers(ctx, id, client.PeerFilter{}) {
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	operations := []operation{
+		{"status", path, "", nil, func() error { return getError(f.api.GetStatus(ctx, id, "")) }},
+		{"all-peers", path + "/peers", "status --json " + id, nil, listAllPeers},
+		{"all-peers-limit-10000", path + "/peers?limit=10000", "status " + id, nil, nil},
+		{"clearance", path + "/clearance?zone=z03", "clearance --zone z03 " + id, nil, func() error { return getError(f.api.GetClearance(ctx, id, "z03", "")) }},
+		{"members", "/v1/members", "members list --json", nil, func() error { return getError(f.api.ListMembers(ctx, "")) }},
+		{"sites", "/v1/sites", "sites", nil, func() error { return getError(f.api.ListSites(ctx)) }},
+	}
+	for _, targets := range [][2]string{{"1", "name=s41-robot-0007"}, {"633", "site=s00"}, {"1500-by-zone", "zone=z03"}, {"37980", "site"}} {
+		to, payload := targets[1], []byte(strings.Repeat(rand.Text(), 39))
+		operations = append(operations, operation{
+			"publish-to-" + targets[0], "/v1/messages?sender=s00/writes&to=" + to, "publish payload --sender s00/writes --wait 0 --to " + to, payload,
+			func() error {
+				return getError(f.api.Publish(ctx, client.Publication{Sender: "s00/writes", To: to, Payload: payload}))
+			},
+		})
+	}
+	operations = append(operations, operation{"messages", "/v1/messages", "messages list", nil, func() error { return getError(f.api.ListMessages(ctx, client.MessageFilter{})) }})
+	for _, measured := range operations {
+		b.Run(measured.name, func(b *testing.B) { f.measureOperation(b, measured) })
+	}
+}
+
+// isReady reports whether the API of a gateway answers that it is ready.
+func (f *benchmarkFleet) isReady(name string) bool {
+	response, err := (&http.Client{Timeout: time.Second}).Get(f.urls[name] + "/readyz")
+	return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+}

@@ -1,0 +1,74 @@
+package ledger
+
+import "github.com/kernwick/kernwick/internal/message"
+
+const (
+	unsharedUnitBytes = 16
+	termsBytes        = 32
+	inboxBytes        = 208
+	// payloadDivisor accounts for the payload store, which takes about 128 bytes for each extent of 64 KiB.
+	payloadDivisor = 512
+)
+
+// estimateMemory approximates the bytes that a message takes on a gateway: in the ledger and its feeds, the relay's
+// index and the payload store. BenchmarkMemory and the engine's BenchmarkFullGateway give the constants.
+// The result depends on what this replica's interner held, so applying a command must not use it.
+func (v entryView) estimateMemory() uint64 {
+	const messageBytes, otherSiteBytes = 465, 150
+	return uint64(messageBytes + otherSiteBytes*(v.progress.countDeliveries()-1) +
+		int(v.entry.header.Size)/payloadDivisor + unsharedUnitBytes*int(v.progress.unsharedUnits))
+}
+
+// getWeight returns what a message counts toward capacity.Weight. Stored commands depend on the
+// constants: with others, a replay would accept a publish that was refused, or the reverse.
+func (v entryView) getWeight() uint64 {
+	const messageWeight, siteWeight, attributeWeight, sizeDivisor = 950, 170, 32, 512
+	total := messageWeight + siteWeight*v.progress.countDeliveries() + int(v.entry.header.Size)/sizeDivisor
+	for _, attribute := range v.entry.header.Attributes {
+		total += attributeWeight + len(attribute.Key) + len(attribute.Value)
+	}
+	return uint64(total)
+}
+
+// capacity is the part of the leader's Limits that a message of one priority may use.
+type capacity struct {
+	_             struct{} `cbor:",toarray"`
+	RetainedBytes uint64
+	// Weight is the leader's state.weight plus its free memory, so it also bounds the publishes that are in flight.
+	Weight                    uint64
+	MessageCount, SenderCount int
+}
+
+func (s *state) computeCapacity(limits *Limits, priority message.Priority) capacity {
+	limit := capacity{RetainedBytes: limits.MaxRetainedBytes, MessageCount: limits.MaxMessageCount, SenderCount: limits.MaxSenderCount}
+	memoryBytes := limits.MaxMessageMemoryBytes
+	if priority != message.Safety {
+		memoryBytes -= memoryBytes * uint64(limits.SafetyReservePercent) / 100
+		limit.RetainedBytes -= limit.RetainedBytes * uint64(limits.SafetyReservePercent) / 100
+		limit.MessageCount -= limit.MessageCount * limits.SafetyReservePercent / 100
+		limit.SenderCount -= limit.SenderCount * limits.SafetyReservePercent / 100
+	}
+	if s.memoryBytes < memoryBytes {
+		limit.Weight = s.weight + memoryBytes - s.memoryBytes
+	}
+	return limit
+}
+
+func (s *state) checkCapacity(request *Publish, limit capacity) *Error {
+	switch {
+	case s.retainedBytes+uint64(request.Size) > limit.RetainedBytes:
+		return errorf(NoCapacity, "retention", "site %s retains %d bytes, and %d more exceed the limit of %d for priority %s",
+			s.siteName, s.retainedBytes, request.Size, limit.RetainedBytes, request.Priority)
+	case len(s.entries) >= limit.MessageCount:
+		return errorf(NoCapacity, "retention", "site %s holds %d messages, and the limit for priority %s is %d",
+			s.siteName, len(s.entries), request.Priority, limit.MessageCount)
+	case s.weight >= limit.Weight:
+		return errorf(NoCapacity, "retention", "the %d messages of site %s take all the memory that max_message_memory allows for priority %s",
+			len(s.entries), s.siteName, request.Priority)
+	case s.senders[request.Sender] == nil && len(s.senders) >= limit.SenderCount:
+		return errorf(NoCapacity, "sender", "sender %q exceeds the limit of %d senders of site %s for priority %s",
+			request.Sender, limit.SenderCount, s.siteName, request.Priority)
+	default:
+		return nil
+	}
+}

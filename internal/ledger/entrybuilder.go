@@ -1,0 +1,65 @@
+package ledger
+
+import (
+	"math"
+
+	"github.com/kernwick/kernwick/internal/feed"
+	"github.com/kernwick/kernwick/internal/memberset"
+	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/roster"
+)
+
+// entryBuilder assembles an entry, for a publish or from a snapshot, out of shared values.
+type entryBuilder struct {
+	interner      *interner
+	entry         *entry
+	terms         terms
+	unsharedBytes int
+}
+
+// newEntryBuilder starts a message to siteCount sites. The caller sets the scalar fields.
+func (s *state) newEntryBuilder(header *message.Header, siteCount int) entryBuilder {
+	builder := entryBuilder{interner: &s.interner, entry: &entry{progress: &progress{generation: s.generation}}}
+	builder.entry.header, builder.unsharedBytes = s.interner.InternHeader(header)
+	if siteCount > 1 {
+		builder.entry.progress.otherSites = &otherSites{deliveries: make([]delivery, 0, siteCount-1)}
+	}
+	return builder
+}
+
+// addDelivery adds the next site, and returns its Publish record, which has no position yet.
+func (b *entryBuilder) addDelivery(added delivery, audience feed.Audience, current receipts) *feed.Record {
+	audience = feed.Audience{Targets: b.interner.internSet(audience.Targets), Required: b.interner.internSet(audience.Required)}
+	shared, addedBytes := b.interner.InternAudience(audience)
+	if addedBytes > 0 {
+		// With new targets, the terms and the final receipts are probably new as well.
+		b.unsharedBytes += 2*addedBytes + termsBytes
+	}
+	b.terms.requiredCount += int32(shared.Required.Len())
+	e := b.entry
+	added.receipts = b.interner.internReceipts(current)
+	if b.terms.firstSite == nil {
+		added.record, e.progress.receipts = &e.record, added.receipts
+		b.terms.firstSite, b.terms.firstRosterVersion = added.site, added.rosterVersion
+	} else {
+		others := e.progress.otherSites
+		added.record = &feed.Record{}
+		others.deliveries = append(others.deliveries, added)
+		others.required.add(added.receipts.countStates(shared.Required), 1)
+	}
+	*added.record = feed.Record{Kind: feed.Publish, Header: &e.header, Audience: shared}
+	return added.record
+}
+
+// addInboxMemory accounts for the gateway's own inbox, which holds a message for as long as no program reads it.
+func (b *entryBuilder) addInboxMemory(own *roster.LabelIndex, targets memberset.Set) {
+	if targets.Intersects(own.Gateways()) {
+		b.unsharedBytes += inboxBytes
+	}
+}
+
+func (b *entryBuilder) finishEntry() *entry {
+	b.entry.terms = b.interner.internTerms(b.terms)
+	b.entry.progress.unsharedUnits = uint16(min((b.unsharedBytes+unsharedUnitBytes-1)/unsharedUnitBytes, math.MaxUint16))
+	return b.entry
+}
