@@ -58,7 +58,7 @@ var defects = []defect{
 	},
 	{
 		name: "early completion", scenario: "devices.yaml", expectedRule: checker.RuleWrongOutcome,
-		replacements: []replacement{{"internal/ledger/entry.go", "confirmedCount >= e.thresholdCount", "confirmedCount+1 >= e.thresholdCount"}},
+		replacements: []replacement{{"internal/ledger/entry.go", "confirmedCount >= int(e.thresholdCount)", "confirmedCount+1 >= int(e.thresholdCount)"}},
 	},
 	{
 		name: "refusal counted as delivered", scenario: "devices.yaml", expectedRule: checker.RuleWrongCounts,
