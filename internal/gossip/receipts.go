@@ -19,9 +19,11 @@ import (
 const (
 	// urgentReportSpacing is the least time between two urgent reports on one feed. The first is not delayed.
 	urgentReportSpacing = time.Millisecond
-	// Other receipts are merged for siteReportDelay at each relay, and for wanReportDelay before they leave the site.
-	siteReportDelay = 10 * time.Millisecond
-	wanReportDelay  = 40 * time.Millisecond
+	// A relay reports other receipts every localReportInterval for its own site's feed, and every remoteReportInterval for other feeds.
+	localReportInterval  = 10 * time.Millisecond
+	remoteReportInterval = 40 * time.Millisecond
+	// wanReportSpacing times the number of sites is the least interval over the WAN, so a ledger gets at most 1,000 such reports/s.
+	wanReportSpacing = time.Millisecond
 	// replayInterval is the period at which a relay repeats all claims of its devices.
 	replayInterval = 2 * time.Second
 	// maxFactsPerMessage keeps a Facts message under the link's limit.
@@ -76,16 +78,25 @@ func (g *Gossip) handleFacts(now monotonic.Time, from *link.Link, facts wire.Fac
 
 func (g *Gossip) scheduleReport(now monotonic.Time, reported *replica, isUrgent bool) {
 	if reported.reportAt == 0 {
-		reported.reportAt = now.Add(siteReportDelay)
-		if upstream := reported.upstream.Link; upstream != nil && upstream.Peer().Site != g.config.Self.Site {
-			reported.reportAt = now.Add(wanReportDelay)
-		}
+		// Aligned reports of several feeds share one wake-up, and one datagram for each upstream.
+		interval := monotonic.Time(g.getReportInterval(reported))
+		reported.reportAt = now - now%interval + interval
 		g.reporting = append(g.reporting, reported)
 	}
 	if isUrgent {
 		reported.hasUrgentReceipts = true
 		reported.reportAt = min(reported.reportAt, max(now, reported.urgentReportedAt.Add(urgentReportSpacing)))
 	}
+}
+
+func (g *Gossip) getReportInterval(reported *replica) time.Duration {
+	switch upstream, site := reported.upstream.Link, g.config.Self.Site; {
+	case upstream != nil && upstream.Peer().Site != site:
+		return max(remoteReportInterval, wanReportSpacing*time.Duration(len(reported.view.replicaList)))
+	case reported.key.Origin != site:
+		return remoteReportInterval
+	}
+	return localReportInterval
 }
 
 // ForwardReceipts sends the merged receipts that are due to their upstreams.

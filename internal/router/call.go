@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/kernwick/kernwick/internal/identity"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/link"
 	"github.com/kernwick/kernwick/internal/monotonic"
@@ -64,7 +65,9 @@ func (r *Router) Call(now monotonic.Time, site string, request *ledger.Request, 
 		started.route.streamCount++
 	}
 	if started.route.leader != (Leader{}) {
-		r.dispatch(now, started)
+		r.dispatch(now, started, started.route.leader)
+	} else if request.Resolve != nil && site != r.config.Self.Site {
+		r.dispatchThroughNeighbor(now, started)
 	}
 	return func() {
 		if r.finish(started) {
@@ -113,11 +116,22 @@ func (r *Router) finish(ended *call) bool {
 	return true
 }
 
-func (r *Router) dispatch(now monotonic.Time, pending *call) {
+// dispatchThroughNeighbor saves a remote closure the two round trips in which its route finds the
+// leader. A leader has a link to a gateway of each other site, which subscribes to its feed.
+func (r *Router) dispatchThroughNeighbor(now monotonic.Time, pending *call) {
+	for _, neighbor := range r.peers {
+		if certificate := neighbor.link.Peer(); certificate.Site == pending.route.site && certificate.Role == identity.Gateway && neighbor.link.IsResponsive() {
+			r.dispatch(now, pending, Leader{Link: neighbor.link})
+			return
+		}
+	}
+}
+
+func (r *Router) dispatch(now monotonic.Time, pending *call, leader Leader) {
 	pending.abort()
 	delete(r.outgoing, pending.attempt)
 	r.lastID++
-	attempt, site, leader := r.lastID, pending.route.site, pending.route.leader
+	attempt, site := r.lastID, pending.route.site
 	pending.attempt, pending.leader = attempt, leader
 	if leader.Replica != nil {
 		pending.abort = r.serve(now, site, &pending.request, nil, func(response *ledger.Response) {

@@ -111,7 +111,7 @@ func (r *Router) dispatchCalls(now monotonic.Time, pending *route) {
 	pending.needsDispatch = false
 	for _, id := range slices.Sorted(maps.Keys(pending.calls)) {
 		if waiting := pending.calls[id]; waiting != nil && waiting.leader != pending.leader && pending.leader != (Leader{}) {
-			r.dispatch(now, waiting)
+			r.dispatch(now, waiting, pending.leader)
 		}
 	}
 }

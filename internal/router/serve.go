@@ -17,6 +17,7 @@ const maxServedCalls = 1 << 17
 
 // handleCall serves the request of another node. A relay that is not a gateway
 // may only register devices and report feeds of its site, and that request is passed on to the leader.
+// So is a Resolve for this site from a gateway of another site.
 func (r *Router) handleCall(now monotonic.Time, caller *peer, envelope wire.Envelope) error {
 	request, err := ledger.DecodeRequest(envelope.Body)
 	if err != nil {
@@ -44,6 +45,8 @@ func (r *Router) handleCall(now monotonic.Time, caller *peer, envelope wire.Enve
 	}
 	var cancel func()
 	switch certificate := caller.link.Peer(); {
+	case certificate.Role == identity.Gateway && request.Resolve != nil && envelope.Site == r.config.Self.Site && certificate.Site != envelope.Site:
+		cancel = r.Call(now, envelope.Site, &ledger.Request{Resolve: request.Resolve}, respond)
 	case certificate.Role == identity.Gateway:
 		cancel = r.serve(now, envelope.Site, request, caller.link, respond)
 	case request.Register != nil && envelope.Site == certificate.Site:

@@ -194,3 +194,19 @@ func TestFullSiteRefusesTheBusyOriginOnly(t *testing.T) {
 	f.Run(30 * time.Second)
 	f.requireConfirmedWithin(time.Second, normal)
 }
+
+func TestFirstZoneSelectorOfARemoteSiteTakesOneRoundTrip(t *testing.T) {
+	t.Parallel()
+	const site, wanRoundTrip = "{gateway: 5, robot: 1}", 40 * time.Millisecond
+	f := startFleet(t, fleetOptions{sites: []string{site, site, site, site}})
+	// The first leader has routes to all sites from its start, and its successor does not.
+	f.inject(scenario.ActionKill, f.findLeader("s00"))
+	f.Run(settleTimeout)
+	for _, target := range []string{"s01", "s02", "s03"} {
+		startedAt := f.Now()
+		f.publish(ledger.Publish{To: "site=" + target + ",class=robot,zone=z00"})
+		if elapsed := f.Now() - startedAt; elapsed >= 2*wanRoundTrip {
+			t.Errorf("the publish to %s was accepted after %v, expected less than %v", target, elapsed, 2*wanRoundTrip)
+		}
+	}
+}
