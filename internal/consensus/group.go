@@ -151,7 +151,7 @@ func (g *Group) runTimers(now monotonic.Time) {
 
 func (g *Group) getTimerDeadline() monotonic.Time {
 	if g.role == raft.StateLeader {
-		return g.leader.tickAt
+		return min(g.leader.tickAt, g.leader.notices.getDeadline())
 	}
 	return min(g.election.deadline, g.coldStart.tickAt)
 }

@@ -44,6 +44,7 @@ type leaderState struct {
 	hasNews bool
 	// recentCommits holds the commit index at the latest ticks, oldest first.
 	recentCommits [3]uint64
+	notices       commitNotices
 
 	// changeIndex is at least the index of the latest applied membership change.
 	changeIndex     uint64
@@ -79,6 +80,7 @@ func (g *Group) beginLeadership(now monotonic.Time) {
 
 func (g *Group) advanceLeader(now monotonic.Time) {
 	state := &g.leader
+	g.sendDueCommitNotices(now)
 	isTick := now >= state.tickAt
 	if isTick {
 		state.tickAt = now.Add(heartbeatInterval)

@@ -161,9 +161,15 @@ func (g *Group) deliverMessages(now monotonic.Time, messages ...*pb.Message) {
 		if message.GetTo() == g.identity.id {
 			// The only possible error is that this run was removed from the group meanwhile.
 			_ = g.node.Step(message)
-		} else if target := g.findPeerByID(message.GetTo()); target != nil {
-			g.send(now, target, message.GetTo(), raftBody{message})
+		} else if !g.leader.notices.holdIfEmpty(now, message) {
+			g.sendRaftMessage(now, message)
 		}
+	}
+}
+
+func (g *Group) sendRaftMessage(now monotonic.Time, message *pb.Message) {
+	if target := g.findPeerByID(message.GetTo()); target != nil {
+		g.send(now, target, message.GetTo(), raftBody{message})
 	}
 }
 

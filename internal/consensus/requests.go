@@ -66,6 +66,9 @@ func (g *Group) Propose(data []byte) error {
 	return nil
 }
 
+// HasQueuedProposals reports whether the next Advance starts a round of replication, which a further proposal would share.
+func (g *Group) HasQueuedProposals() bool { return len(g.requests.proposals) > 0 }
+
 // Read calls done once the state machine holds everything that was committed before
 // the call, or with ErrNotLeader or ErrBusy (those possibly before it returns).
 func (g *Group) Read(now monotonic.Time, done func(now monotonic.Time, err error)) {

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// factDelay is how long facts that are not urgent wait for others.
+	// factDelay is how long facts that are not urgent wait for others, and the longest that urgent ones wait for a commit.
 	factDelay = 10 * time.Millisecond
 	// maxQueuedFactBytes bounds the queue. Further facts are dropped, and relays repeat them.
 	maxQueuedFactBytes = 4 << 20
@@ -22,6 +22,9 @@ type factQueue struct {
 	batches   []siteFacts
 	byteCount int
 	dueAt     monotonic.Time
+	// inFlightCount is the number of commands with facts that are not yet applied. The last was proposed at proposedAt.
+	inFlightCount int
+	proposedAt    monotonic.Time
 }
 
 func (q *factQueue) add(siteName string, fact *receipt.Fact, dueAt monotonic.Time) {
@@ -56,21 +59,44 @@ func (r *Replica) MergeFacts(now monotonic.Time, site string, facts []receipt.Fa
 	}
 }
 
+// peekBatches returns the oldest batches, as many as one command takes.
+func (q *factQueue) peekBatches() []siteFacts {
+	batchCount := 0
+	for byteCount := 0; batchCount < len(q.batches) && byteCount < factCommandBytes; batchCount++ {
+		byteCount += len(q.batches[batchCount].Data)
+	}
+	return q.batches[:batchCount]
+}
+
+func (q *factQueue) dropBatches(count int) {
+	for _, batch := range q.batches[:count] {
+		q.byteCount -= len(batch.Data)
+	}
+	clear(q.batches[:count])
+	q.batches = q.batches[count:]
+}
+
+// proposeFacts lets facts wait for the commit of earlier ones, so that a busy site's rounds follow
+// its commit latency and not its receipt rate. Facts also join every round that starts anyway.
 func (r *Replica) proposeFacts(now monotonic.Time) monotonic.Time {
 	queue := &r.leadership.facts
-	if len(queue.batches) > 0 && now < queue.dueAt {
-		return queue.dueAt
+	if len(queue.batches) == 0 {
+		return monotonic.Never
+	}
+	dueAt := queue.dueAt
+	if queue.inFlightCount > 0 {
+		dueAt = max(dueAt, queue.proposedAt.Add(factDelay))
+	}
+	if now < dueAt && !r.group.HasQueuedProposals() {
+		return dueAt
 	}
 	for len(queue.batches) > 0 {
-		batchCount, byteCount := 0, 0
-		for ; batchCount < len(queue.batches) && byteCount < factCommandBytes; batchCount++ {
-			byteCount += len(queue.batches[batchCount].Data)
-		}
-		if r.propose(now, &command{Facts: queue.batches[:batchCount]}, nil) != nil {
+		batches := queue.peekBatches()
+		if r.propose(now, &command{Facts: batches}, func(monotonic.Time, result) { queue.inFlightCount-- }) != nil {
 			break
 		}
-		clear(queue.batches[:batchCount])
-		queue.batches, queue.byteCount = queue.batches[batchCount:], queue.byteCount-byteCount
+		queue.dropBatches(len(batches))
+		queue.inFlightCount, queue.proposedAt = queue.inFlightCount+1, now
 	}
 	return monotonic.Never
 }

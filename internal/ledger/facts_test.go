@@ -150,7 +150,7 @@ func drawFact(t *rapid.T, lastSequence uint64, outcomes ...receipt.Outcome) rece
 }
 
 func TestConfirmationsEqualTheUnionOfFactsInAnyOrder(t *testing.T) {
-	const messageCount = 2*blockLength + 10
+	const messageCount = (recentBlockCount+3)*blockLength + 10
 	rapid.Check(t, func(t *rapid.T) {
 		f := newFixture(t)
 		for i := range messageCount {
@@ -175,6 +175,32 @@ func TestConfirmationsEqualTheUnionOfFactsInAnyOrder(t *testing.T) {
 			if targets := d.record.Targets; !d.receipts.getDelivered(targets).Equal(expected[LevelDelivered].Intersection(targets)) ||
 				!d.receipts.getApplied(targets).Equal(expected[LevelApplied].Intersection(targets)) {
 				t.Fatalf("message %d has receipts %+v, expected confirmations %v", e.number, d.receipts, expected)
+			}
+		}
+	})
+}
+
+func TestSummariesFindExactlyTheOpenMessagesAcrossPurges(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		f := newFixture(t)
+		for range 8 {
+			retention := time.Duration(rapid.IntRange(1, 40).Draw(t, "retention")) * time.Minute
+			for range rapid.IntRange(1, 3*blockLength).Draw(t, "messages") {
+				f.mustPublish(newPublish("site=s00,class=robot", func(p *Publish) { p.Retention = retention }))
+			}
+			f.advanceTime(time.Duration(rapid.IntRange(0, 16).Draw(t, "minutes")) * time.Minute)
+			for range 3 {
+				fact := drawFact(t, f.LastNumber, receipt.Delivered, receipt.Applied)
+				if rapid.Bool().Draw(t, "is cumulative") {
+					fact.First = 1
+				}
+				f.merge("s00", fact, fact)
+				for _, e := range f.entries {
+					if fact.First <= e.number && e.number <= fact.Last && e.progress.receipts.awaited[getFactLevel(&fact)].Intersects(fact.Members) {
+						t.Fatalf("message %d still awaits members of %+v", e.number, fact)
+					}
+				}
+				f.merge("s00", fact)
 			}
 		}
 	})

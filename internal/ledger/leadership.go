@@ -43,17 +43,20 @@ type leadership struct {
 	// latestClaim has the latest epoch beyond the ledger's own that a device has named.
 	latestClaim epochClaim
 
-	facts     factQueue
-	watches   messageWatches
-	clearance clearanceWatches
+	facts           factQueue
+	watches         messageWatches
+	clearance       clearanceWatches
+	deferredWatches deferredWatches
 	// feedLoads is by target site.
 	feedLoads map[string]feedLoad
 }
 
 type proposal struct {
 	number uint64
-	// finish receives the result, or a NotLeader error.
+	// finish receives the result, or a NotLeader error. It may be nil.
 	finish func(now monotonic.Time, outcome result)
+	// watches start when the proposal is applied.
+	watches []deferredWatch
 }
 
 func (r *Replica) getWallTime() wallTime { return wallTime(r.config.WallTime().UnixNano()) }
@@ -71,8 +74,12 @@ func (r *Replica) stepDown() {
 	r.leadership = nil
 	err := r.newNotLeaderError()
 	for _, pending := range ended.proposals {
-		pending.finish(0, result{err: err})
+		if pending.finish != nil {
+			pending.finish(0, result{err: err})
+		}
+		failWatches(pending.watches, err)
 	}
+	failWatches(ended.deferredWatches.takeAll(), err)
 	ended.watches.endAll(err)
 	ended.clearance.endAll(err)
 }
@@ -105,8 +112,8 @@ func (r *Replica) propose(now monotonic.Time, c *command, finish func(monotonic.
 		return r.convertGroupError(err)
 	}
 	lead.lastProposal, r.hasNewWork = c.Proposal, true
-	if finish != nil {
-		lead.proposals = append(lead.proposals, proposal{number: c.Proposal, finish: finish})
+	if watches := lead.deferredWatches.takeAll(); finish != nil || watches != nil {
+		lead.proposals = append(lead.proposals, proposal{number: c.Proposal, finish: finish, watches: watches})
 	}
 	return nil
 }
@@ -114,9 +121,12 @@ func (r *Replica) propose(now monotonic.Time, c *command, finish func(monotonic.
 func (r *Replica) finishProposal(now monotonic.Time, number uint64, outcome result) {
 	lead := r.leadership
 	if len(lead.proposals) > 0 && lead.proposals[0].number == number {
-		finish := lead.proposals[0].finish
+		applied := lead.proposals[0]
 		lead.proposals[0], lead.proposals = proposal{}, lead.proposals[1:]
-		finish(now, outcome)
+		r.startWatches(applied.watches)
+		if applied.finish != nil {
+			applied.finish(now, outcome)
+		}
 	}
 }
 
@@ -139,6 +149,7 @@ func (r *Replica) advanceLeadership(now monotonic.Time) monotonic.Time {
 			r.proposeEpoch(now)
 		}
 	}
+	deadline = min(deadline, r.advanceDeferredWatches(now))
 	if now < lead.retryAt {
 		return min(deadline, lead.retryAt)
 	}

@@ -12,7 +12,7 @@ func (r *Replica) answerQuery(now, currentAt monotonic.Time, request *Request, c
 	}
 	response := &Response{}
 	switch {
-	case request.Events != nil, request.Status != nil && request.Status.Watch:
+	case request.getWatchQuery() != nil:
 		r.watchMessage(request, c)
 		return
 	case request.Clearance != nil:

@@ -261,3 +261,41 @@ func TestPresenceAgesOut(t *testing.T) {
 	aged := c.mustCall(request).Members.Members[0]
 	expectEqual(t, "member", Member{Index: robot0, Connection: Unreachable, Relay: leader.name, LastSeenAt: page.Members[0].LastSeenAt}, aged)
 }
+
+func TestWatchOfAPendingMessageStartsOnlyWithProofOfLeadership(t *testing.T) {
+	for _, hasProposal := range []bool{false, true} {
+		c := newTestCluster(t, Limits{})
+		id := c.mustCall(&Request{Publish: newClosure("z0")}).Status.ID
+		request := &Request{Events: &EventsQuery{ID: id}}
+		c.runFor(time.Second)
+		for _, isIsolated := range []bool{false, true} {
+			leader := c.waitForLeader()
+			leader.isIsolated = isIsolated
+			watch := leader.submit(request)
+			if hasProposal {
+				leader.submit(&Request{Publish: newClosure("z1")})
+			}
+			c.waitUntil("the watch has a response", func() bool { return len(watch.responses) > 0 })
+			if first := watch.responses[0]; isIsolated {
+				expectError(t, first.Err, NotLeader, "")
+			} else {
+				expectEqual(t, "initial events", true, first.Events.IsInitial)
+			}
+		}
+	}
+}
+
+func TestFactsShareACommandWhileAnotherIsInFlight(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	id := c.mustCall(&Request{Publish: newPublish("site=s00,class=robot")}).Status.ID
+	c.runFor(time.Second)
+	leader := c.waitForLeader()
+	before := leader.replica.leadership.lastProposal
+	for _, robot := range allRobots {
+		c.confirm(id, robot)
+		leader.replica.Advance(leader.getTime())
+	}
+	c.runFor(time.Second)
+	expectEqual(t, "commands", 2, leader.replica.leadership.lastProposal-before)
+	expectEqual(t, "outcome", OutcomeComplete, c.mustCall(&Request{Status: &StatusQuery{ID: id}}).Status.Outcome)
+}

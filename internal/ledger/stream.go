@@ -4,13 +4,18 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/kernwick/kernwick/internal/memberset"
 	"github.com/kernwick/kernwick/internal/message"
 )
 
-// blockLength is the number of messages that one summary covers.
-const blockLength = 64
+const (
+	// blockLength is the number of messages that one summary covers.
+	blockLength = 32
+	// recentBlockCount blocks are left out of the common summary, because receipts for them are still arriving.
+	recentBlockCount = 4
+)
 
 // lastSerial follows every message.
 var lastSerial = message.Serial{Epoch: math.MaxUint64, Sequence: math.MaxUint64}
@@ -34,15 +39,19 @@ func (r *receipts) getOpen(kind openKind) memberset.Set {
 
 // stream has the messages of one sender to one site, in order. Claims are
 // cumulative and repeat, so a search skips each block in which none of the
-// claiming members is open. A member that never answers is open everywhere, but
-// is in no claim and so costs nothing.
+// claiming members is open, and usually all old blocks at once. A member that
+// never answers is open everywhere, but is in no claim and so costs nothing.
 type stream struct {
 	blocks []block
+	// oldOpen summarizes the first oldCount blocks, as block.open does its items.
+	oldOpen  [openKindCount]memberset.Set
+	oldCount int
 }
 
 type block struct {
-	// items is never empty.
-	items []streamItem
+	// items is never empty. No item follows last, or precedes first.
+	items       []streamItem
+	first, last message.Serial
 	// open has, for each kind, a superset of the union over items. A search tightens it.
 	open [openKindCount]memberset.Set
 }
@@ -55,14 +64,21 @@ type streamItem struct {
 
 func (i streamItem) getReceipts() *receipts { return i.entry.progress.getReceipts(i.slot) }
 
-func (s *stream) append(item streamItem, current *receipts) {
-	if len(s.blocks) == 0 || len(s.blocks[len(s.blocks)-1].items) == blockLength {
-		s.blocks = append(s.blocks, block{})
+func (s *stream) appendItem(item streamItem, current *receipts) {
+	serial := item.entry.getSerial()
+	if len(s.blocks) == s.oldCount || len(s.blocks[len(s.blocks)-1].items) == blockLength {
+		s.blocks = append(s.blocks, block{first: serial})
 	}
-	last := &s.blocks[len(s.blocks)-1]
-	last.items = append(last.items, item)
+	if len(s.blocks)-s.oldCount > recentBlockCount {
+		for kind := range openKindCount {
+			s.oldOpen[kind].AddAll(s.blocks[s.oldCount].open[kind])
+		}
+		s.oldCount++
+	}
+	newest := &s.blocks[len(s.blocks)-1]
+	newest.items, newest.last = append(newest.items, item), serial
 	for kind := range openKindCount {
-		last.open[kind].AddAll(current.getOpen(kind))
+		newest.open[kind].AddAll(current.getOpen(kind))
 	}
 }
 
@@ -70,27 +86,40 @@ func (s *stream) append(item streamItem, current *receipts) {
 // The loop body may replace their receipts, and may shrink *members.
 func (s *stream) findOpen(kind openKind, first, last message.Serial, members *memberset.Set) iter.Seq[streamItem] {
 	return func(yield func(streamItem) bool) {
-		for i, end := s.searchBlock(first), min(s.searchBlock(last)+1, len(s.blocks)); i < end && !members.IsEmpty(); i++ {
-			if current := &s.blocks[i]; current.open[kind].Intersects(*members) && !current.scan(kind, first, last, members, yield) {
+		start := s.oldCount
+		if s.oldOpen[kind].Intersects(*members) {
+			start = 0
+			defer s.tightenOldSummary(kind, members)
+		}
+		for i := s.searchBlock(start, first); i < len(s.blocks) && !s.blocks[i].first.After(last) && !members.IsEmpty(); i++ {
+			if current := &s.blocks[i]; current.open[kind].Intersects(*members) && !current.scanItems(kind, first, last, members, yield) {
 				return
 			}
 		}
 	}
 }
 
-// searchBlock returns the position of the first block that ends at or after serial.
-func (s *stream) searchBlock(serial message.Serial) int {
-	position, _ := slices.BinarySearchFunc(s.blocks, serial, func(b block, target message.Serial) int {
-		return b.items[len(b.items)-1].entry.getSerial().Compare(target)
-	})
-	return position
+// tightenOldSummary drops those of *members that no old block has in its summary.
+func (s *stream) tightenOldSummary(kind openKind, members *memberset.Set) {
+	closed := s.oldOpen[kind].Intersection(*members)
+	for i := s.oldCount - 1; i >= 0 && !closed.IsEmpty(); i-- {
+		closed.RemoveAll(s.blocks[i].open[kind])
+	}
+	s.oldOpen[kind].RemoveAll(closed)
 }
 
-func (b *block) scan(kind openKind, first, last message.Serial, members *memberset.Set, yield func(streamItem) bool) (keepGoing bool) {
-	start, _ := slices.BinarySearchFunc(b.items, first, compareItem)
-	end, includesLast := slices.BinarySearchFunc(b.items, last, compareItem)
-	if includesLast {
-		end++
+// searchBlock returns the position of the first block from start on that ends at or after serial.
+func (s *stream) searchBlock(start int, serial message.Serial) int {
+	return start + sort.Search(len(s.blocks)-start, func(i int) bool { return !serial.After(s.blocks[start+i].last) })
+}
+
+func (b *block) scanItems(kind openKind, first, last message.Serial, members *memberset.Set, yield func(streamItem) bool) (keepGoing bool) {
+	start, end := 0, len(b.items)
+	if first.After(b.first) {
+		start, _ = slices.BinarySearchFunc(b.items, first, compareItem)
+	}
+	if b.last.After(last) {
+		end = sort.Search(end, func(i int) bool { return b.items[i].entry.getSerial().After(last) })
 	}
 	hasMatch := false
 	for _, item := range b.items[start:max(start, end)] {
@@ -102,7 +131,7 @@ func (b *block) scan(kind openKind, first, last message.Serial, members *members
 	}
 	if !hasMatch && end-start == len(b.items) {
 		// No member is open in any item, so the summary can drop them all.
-		b.open[kind] = b.open[kind].Difference(*members)
+		b.open[kind].RemoveAll(*members)
 	}
 	return true
 }
@@ -113,8 +142,13 @@ func compareItem(item streamItem, serial message.Serial) int {
 
 // dropPurged removes the purged messages, of which none follows through.
 func (s *stream) dropPurged(through message.Serial) {
-	for i := range min(s.searchBlock(through)+1, len(s.blocks)) {
+	for i := range min(s.searchBlock(0, through)+1, len(s.blocks)) {
 		s.blocks[i].items = slices.DeleteFunc(s.blocks[i].items, func(item streamItem) bool { return item.entry.progress.isPurged })
+	}
+	for _, old := range s.blocks[:s.oldCount] {
+		if len(old.items) == 0 {
+			s.oldCount--
+		}
 	}
 	s.blocks = slices.DeleteFunc(s.blocks, func(b block) bool { return len(b.items) == 0 })
 }

@@ -58,6 +58,7 @@ func (r *Replica) Submit(now monotonic.Time, request *Request, respond func(*Res
 		r.answerQuery(now, now, request, c)
 	case request.FeedWitness != nil:
 		r.checkWitnessedFeed(now, request.FeedWitness, c)
+	case r.deferWatch(now, request, c):
 	case request.isQuery():
 		r.readLinearizably(now, c.fail, func(confirmedAt monotonic.Time) { r.answerQuery(confirmedAt, now, request, c) })
 	default:
@@ -71,6 +72,18 @@ func (r *Replica) Submit(now monotonic.Time, request *Request, respond func(*Res
 func (r *Request) isQuery() bool {
 	return r.Resolve != nil || r.Status != nil || r.List != nil || r.Peers != nil || r.Events != nil ||
 		r.Clearance != nil || r.Members != nil || r.Health != nil
+}
+
+// getWatchQuery returns nil unless r is a watch of a message's status or peers.
+func (r *Request) getWatchQuery() *StatusQuery {
+	switch {
+	case r.Events != nil:
+		return &StatusQuery{ID: r.Events.ID}
+	case r.Status != nil && r.Status.Watch:
+		return r.Status
+	default:
+		return nil
+	}
 }
 
 // readLinearizably calls read once the state holds everything that was committed before now.

@@ -33,10 +33,7 @@ func (r *Replica) checkWatchCount() *Error {
 }
 
 func (r *Replica) watchMessage(request *Request, c *call) {
-	query := request.Status
-	if request.Events != nil {
-		query = &StatusQuery{ID: request.Events.ID}
-	}
+	query := request.getWatchQuery()
 	e, err := r.state.findEntry(query.ID)
 	if err = cmp.Or(err, r.checkWatchCount()); err != nil {
 		c.fail(err)
