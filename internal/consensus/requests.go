@@ -58,13 +58,16 @@ func (g *Group) Propose(data []byte) error {
 		return fmt.Errorf("proposal size %d is outside the range 1 to %d bytes", len(data), MaxProposalBytes)
 	case !g.IsLeader():
 		return ErrNotLeader
-	case queues.unappliedBytes >= maxUnappliedBytes:
+	case g.IsBusy():
 		return ErrBusy
 	}
 	queues.unappliedBytes += len(data) + entryOverheadBytes
 	queues.proposals = append(queues.proposals, &pb.Entry{Data: data})
 	return nil
 }
+
+// IsBusy reports whether Propose would fail with ErrBusy.
+func (g *Group) IsBusy() bool { return g.requests.unappliedBytes >= maxUnappliedBytes }
 
 // HasQueuedProposals reports whether the next Advance starts a round of replication, which a further proposal would share.
 func (g *Group) HasQueuedProposals() bool { return len(g.requests.proposals) > 0 }

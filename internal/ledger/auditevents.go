@@ -66,6 +66,12 @@ func (s *state) recordReceipts(e *entry, d *delivery, updated *receipts) {
 		return
 	}
 	previous, targets := d.receipts, d.record.Targets
+	if len(updated.refusals) == 0 {
+		// The usual case, in which the members that are no longer awaited are exactly those that confirmed.
+		s.recordReceipt(e, d.site, audit.StateDelivered, "", previous.awaited[LevelDelivered].Difference(updated.awaited[LevelDelivered]))
+		s.recordReceipt(e, d.site, audit.StateApplied, "", previous.awaited[LevelApplied].Difference(updated.awaited[LevelApplied]))
+		return
+	}
 	s.recordReceipt(e, d.site, audit.StateDelivered, "", updated.getDelivered(targets).Difference(previous.getDelivered(targets)))
 	s.recordReceipt(e, d.site, audit.StateLate, "", updated.getLate().Difference(previous.getLate()))
 	s.recordReceipt(e, d.site, audit.StateApplied, "", updated.getApplied(targets).Difference(previous.getApplied(targets)))

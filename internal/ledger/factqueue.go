@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/message"
@@ -8,95 +9,130 @@ import (
 	"github.com/kernwick/kernwick/internal/receipt"
 )
 
+// Each round of consensus costs every voter a sync and several wake-ups, so the rounds of a busy site follow these
+// delays and not its receipt rate. journal/ledger-rounds.md has the measurements.
 const (
-	// factDelay is how long facts that are not urgent wait for others, and the longest that urgent ones wait for a commit.
+	// factDelay is how long ordinary facts wait for others, and the longest that urgent ones wait for the commit of earlier ones.
 	factDelay = 10 * time.Millisecond
-	// maxQueuedFactBytes bounds the queue. Further facts are dropped, and relays repeat them.
-	maxQueuedFactBytes = 4 << 20
-	// factCommandBytes is the size at which a command, or a batch within it, takes no further facts.
+	// After a proposal of ordinary facts, the next ones join a round that starts anyway no
+	// sooner than minFactSpacing, and start one of their own no sooner than maxFactSpacing.
+	minFactSpacing = 20 * time.Millisecond
+	maxFactSpacing = 40 * time.Millisecond
+	// maxQueuedFactBytes bounds each queue. Further facts are dropped, and relays repeat them.
+	maxQueuedFactBytes = 8 << 20
+	// factCommandBytes is the size at which a command takes no further facts.
 	factCommandBytes = 128 << 10
 )
 
-// factQueue has the encoded facts that the leader has not yet proposed.
+// factQueue merges the facts of one urgency that the leader has not yet proposed.
 type factQueue struct {
-	batches   []siteFacts
+	// sites is in order of arrival. Its elements beyond the length are empty batches for reuse.
+	sites     []queuedFacts
 	byteCount int
-	dueAt     monotonic.Time
-	// inFlightCount is the number of commands with facts that are not yet applied. The last was proposed at proposedAt.
+	// queuedAt is when the oldest fact arrived, and proposedAt when facts were last proposed.
+	queuedAt, proposedAt monotonic.Time
+	// inFlightCount is the number of proposals that are not yet applied.
 	inFlightCount int
-	proposedAt    monotonic.Time
 }
 
-func (q *factQueue) add(siteName string, fact *receipt.Fact, dueAt monotonic.Time) {
-	if len(q.batches) == 0 || dueAt < q.dueAt {
-		q.dueAt = dueAt
-	}
-	if last := len(q.batches) - 1; last < 0 || q.batches[last].Site != siteName || len(q.batches[last].Data) >= factCommandBytes {
-		q.batches = append(q.batches, siteFacts{Site: siteName})
-	}
-	batch := &q.batches[len(q.batches)-1]
-	q.byteCount -= len(batch.Data)
-	batch.Data = fact.Append(batch.Data)
-	q.byteCount += len(batch.Data)
+type queuedFacts struct {
+	target *site
+	batch  receipt.Batch
 }
 
-// MergeFacts queues the new part of facts about members of site. It drops them unless IsLeader.
+func (q *factQueue) isEmpty() bool { return len(q.sites) == 0 }
+
+func (q *factQueue) getBatch(now monotonic.Time, target *site) *receipt.Batch {
+	if q.isEmpty() {
+		q.queuedAt = now
+	}
+	index := slices.IndexFunc(q.sites, func(queued queuedFacts) bool { return queued.target == target })
+	if index < 0 {
+		index = len(q.sites)
+		q.sites = slices.Grow(q.sites, 1)[:index+1]
+		q.sites[index].target = target
+	}
+	return &q.sites[index].batch
+}
+
+// MergeFacts queues facts about members of site. It drops them unless IsLeader.
 func (r *Replica) MergeFacts(now monotonic.Time, site string, facts []receipt.Fact, isUrgent bool) {
+	const factBytes, incarnationBytes = 160, 16
 	target := r.state.findSite(site)
 	if target == nil || !r.IsLeader() {
 		return
 	}
-	dueAt, queue := now.Add(factDelay), &r.leadership.facts
+	queue := &r.leadership.ordinaryFacts
 	if isUrgent {
-		dueAt = now
+		queue = &r.leadership.urgentFacts
 	}
 	for i := 0; i < len(facts) && queue.byteCount < maxQueuedFactBytes; i++ {
-		r.checkWitnessedMessage(now, message.ID{Sender: facts[i].Sender, Serial: facts[i].End()}, target, facts[i].Members)
-		if narrowed := r.state.narrowFact(target, &facts[i]); !narrowed.Members.IsEmpty() {
-			narrowed.Detail = narrowed.Detail[:min(len(narrowed.Detail), receipt.MaxDetailLength)]
-			queue.add(site, &narrowed, dueAt)
+		fact := facts[i]
+		r.checkWitnessedMessage(now, message.ID{Sender: fact.Sender, Serial: fact.End()}, target, fact.Members)
+		if !hasIncarnations(&fact) {
+			fact.Incarnations = nil
+		}
+		fact.Detail = fact.Detail[:min(len(fact.Detail), receipt.MaxDetailLength)]
+		queue.getBatch(now, target).AddFact(&fact)
+		queue.byteCount += factBytes + len(fact.Detail) + 8*len(fact.Members) + incarnationBytes*len(fact.Incarnations)
+	}
+}
+
+// advanceFacts proposes the facts that are due, and returns when the others will be.
+func (r *Replica) advanceFacts(now monotonic.Time) monotonic.Time {
+	urgent, ordinary := &r.leadership.urgentFacts, &r.leadership.ordinaryFacts
+	if r.group.IsBusy() {
+		return now.Add(busyRetryDelay)
+	}
+	deadline := monotonic.Never
+	if !urgent.isEmpty() {
+		if dueAt := urgent.proposedAt.Add(factDelay); urgent.inFlightCount > 0 && now < dueAt && !r.group.HasQueuedProposals() {
+			deadline = dueAt
+		} else {
+			r.proposeFacts(now, urgent)
 		}
 	}
-}
-
-// peekBatches returns the oldest batches, as many as one command takes.
-func (q *factQueue) peekBatches() []siteFacts {
-	batchCount := 0
-	for byteCount := 0; batchCount < len(q.batches) && byteCount < factCommandBytes; batchCount++ {
-		byteCount += len(q.batches[batchCount].Data)
-	}
-	return q.batches[:batchCount]
-}
-
-func (q *factQueue) dropBatches(count int) {
-	for _, batch := range q.batches[:count] {
-		q.byteCount -= len(batch.Data)
-	}
-	clear(q.batches[:count])
-	q.batches = q.batches[count:]
-}
-
-// proposeFacts lets facts wait for the commit of earlier ones, so that a busy site's rounds follow
-// its commit latency and not its receipt rate. Facts also join every round that starts anyway.
-func (r *Replica) proposeFacts(now monotonic.Time) monotonic.Time {
-	queue := &r.leadership.facts
-	if len(queue.batches) == 0 {
-		return monotonic.Never
-	}
-	dueAt := queue.dueAt
-	if queue.inFlightCount > 0 {
-		dueAt = max(dueAt, queue.proposedAt.Add(factDelay))
-	}
-	if now < dueAt && !r.group.HasQueuedProposals() {
-		return dueAt
-	}
-	for len(queue.batches) > 0 {
-		batches := queue.peekBatches()
-		if r.propose(now, &command{Facts: batches}, func(monotonic.Time, result) { queue.inFlightCount-- }) != nil {
-			break
+	if !ordinary.isEmpty() {
+		dueAt := max(ordinary.queuedAt.Add(factDelay), ordinary.proposedAt.Add(maxFactSpacing))
+		if now < dueAt && (now < ordinary.proposedAt.Add(minFactSpacing) || !r.group.HasQueuedProposals()) {
+			return min(deadline, dueAt)
 		}
-		queue.dropBatches(len(batches))
-		queue.inFlightCount, queue.proposedAt = queue.inFlightCount+1, now
+		r.proposeFacts(now, ordinary)
 	}
-	return monotonic.Never
+	return deadline
+}
+
+// proposeFacts empties queue, and proposes the part that changes the state. If the group
+// becomes busy meanwhile, the rest is lost until relays repeat it.
+func (r *Replica) proposeFacts(now monotonic.Time, queue *factQueue) {
+	var batches []siteFacts
+	byteCount := 0
+	proposeBatches := func() {
+		if r.propose(now, &command{Facts: batches}, func(monotonic.Time, result) { queue.inFlightCount-- }) == nil {
+			queue.inFlightCount, queue.proposedAt = queue.inFlightCount+1, now
+		}
+		batches, byteCount = nil, 0
+	}
+	for i := range queue.sites {
+		target := queue.sites[i].target
+		for _, fact := range queue.sites[i].batch.Take() {
+			narrowed := r.state.narrowFact(target, &fact)
+			if narrowed.Members.IsEmpty() {
+				continue
+			}
+			if len(batches) == 0 || batches[len(batches)-1].Site != target.name {
+				batches = append(batches, siteFacts{Site: target.name})
+			}
+			data := &batches[len(batches)-1].Data
+			byteCount -= len(*data)
+			*data = narrowed.Append(*data)
+			if byteCount += len(*data); byteCount >= factCommandBytes {
+				proposeBatches()
+			}
+		}
+	}
+	if len(batches) > 0 {
+		proposeBatches()
+	}
+	queue.sites, queue.byteCount = queue.sites[:0], 0
 }

@@ -43,10 +43,10 @@ type leadership struct {
 	// latestClaim has the latest epoch beyond the ledger's own that a device has named.
 	latestClaim epochClaim
 
-	facts           factQueue
-	watches         messageWatches
-	clearance       clearanceWatches
-	deferredWatches deferredWatches
+	urgentFacts, ordinaryFacts factQueue
+	watches                    messageWatches
+	clearance                  clearanceWatches
+	deferredWatches            deferredWatches
 	// feedLoads is by target site.
 	feedLoads map[string]feedLoad
 }
@@ -144,7 +144,7 @@ func (r *Replica) advanceLeadership(now monotonic.Time) monotonic.Time {
 	if now >= lead.retryAt {
 		r.proposeRosters(now)
 		if r.state.hasEpoch() {
-			deadline = min(deadline, r.proposeFacts(now), r.proposeTick(now))
+			deadline = min(deadline, r.advanceFacts(now), r.proposeTick(now))
 		} else {
 			r.proposeEpoch(now)
 		}

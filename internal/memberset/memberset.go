@@ -99,7 +99,15 @@ func (s Set) Intersection(other Set) Set {
 
 // Difference returns a new set of the members that are not in other.
 func (s Set) Difference(other Set) Set {
-	result := s.Clone()
+	length := len(s)
+	for length > 0 && length <= len(other) && s[length-1]&^other[length-1] == 0 {
+		length--
+	}
+	if length == 0 {
+		return nil
+	}
+	result := make(Set, length)
+	copy(result, s)
 	result.RemoveAll(other)
 	return result
 }
