@@ -17,7 +17,7 @@ import (
 
 const (
 	goldenScanner = "s00-scanner-0000"
-	// fillerSender publishes enough bytes to cause a snapshot.
+	// fillerSender publishes enough bytes for three snapshots, after which the start of the log is deleted.
 	fillerSender = message.Sender("s00/filler")
 	// goldenGapCount is the purged message, and the expired one and the v2 one of each round.
 	goldenGapCount = 5
@@ -40,7 +40,7 @@ func (f *testFleet) runGoldenHistory() {
 	f.Run(2 * time.Minute)
 	f.runGoldenRound(goldenRounds[0])
 	f.mustCall("s00", ledger.Request{Remove: &ledger.Remove{Name: "s00-robot-0003"}})
-	f.publishMany(270, ledger.Publish{Sender: fillerSender, To: "name=s00-gateway-0000", Priority: message.Normal, Payload: make([]byte, ledger.MaxInlinePayload)})
+	f.publishMany(800, ledger.Publish{Sender: fillerSender, To: "name=s00-gateway-0000", Priority: message.Normal, Payload: make([]byte, ledger.MaxInlinePayload)})
 	f.Run(time.Second)
 	f.runGoldenRound(goldenRounds[1])
 	f.Run(settleTimeout)
