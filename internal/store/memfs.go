@@ -231,7 +231,7 @@ func (f *memFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	if f.isClosed {
 		return 0, newPathError("read", f.name, fs.ErrClosed)
 	}
-	count := f.inode.data.read(buffer, int(offset))
+	count := f.inode.data.read(buffer, int(min(offset, int64(f.inode.data.size))))
 	if count < len(buffer) {
 		return count, io.EOF
 	}
