@@ -61,6 +61,8 @@ Of the clone detector's 40 largest matches, the identical ones are import blocks
 
 ## What remains
 
+`release-check.md` and `assumptions.md` revisit the reload, the leaf's claim and the unsynced directories.
+
 - While a site is cut off, only each origin's own limit bounds its feed, so the sum can exceed the target's limit after the WAN returns.
   The feeds that a gateway holds for devices of other sites are not counted.
 - While a relay reloads another site's feed after a new epoch there, a device can become ready without that site's messages.

@@ -1,7 +1,7 @@
 // Command robot is a robot application that embeds a Kernwick node. It tracks the
 // closed zones, and prints whenever the robot may move or must stop.
 //
-//	robot --config /etc/kernwick/node.yaml --zone z01
+//	robot --config /var/lib/kernwick/node.yaml --zone z01
 package main
 
 import (

@@ -66,6 +66,25 @@ func TestMessagesAndReceiptsUseAThirdSite(t *testing.T) {
 	}
 }
 
+func TestRingOfOneWayLinksIsAPartition(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{sites: []string{defaultSite, defaultSite, defaultSite}})
+	f.SetFilter(func(from, to *scenario.Node, _ []byte) bool {
+		return to.SiteIndex == from.SiteIndex || to.SiteIndex == (from.SiteIndex+1)%3
+	})
+	f.Run(settleTimeout)
+	remote := f.publish(ledger.Publish{Sender: "s02/orders"})
+	closure := f.requireConfirmedWithin(500*time.Millisecond, ledger.Publish{Subject: "z00"})
+	f.Run(settleTimeout)
+	if clearance := f.getClearance(closure); !clearance.Clear {
+		t.Errorf("the clearance of a local closure is %+v", clearance)
+	}
+	f.requirePeerState(remote, robot1, ledger.PeerPending, ledger.ReasonNone)
+	f.SetFilter(nil)
+	f.waitUntilComplete(settleTimeout, remote)
+	f.requireLog(formatIDs(closure, remote), robot1, robot2, robot3)
+}
+
 func TestSiteWithoutWANConfirmsLocalClosures(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, fleetOptions{sites: []string{defaultSite, defaultSite}})

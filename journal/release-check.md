@@ -1,0 +1,76 @@
+# Known weaknesses: which are faults
+
+Each weakness that the docs or `review.md` admitted was judged by one question: can it give a wrong result or lose data under default settings?
+
+## Ready during a feed reload: a fault
+
+After another site's cold start, relays drop its feed and copy it again. With the WAN cut in the middle, a wiped robot was ready
+after 360 ms without that site's retained closure.
+
+| Option | Result |
+|---|---|
+| The relay reports stale until the feed is back | Not built: one remote site would stop every robot. |
+| A device that attaches during the reload is not current, for at most 5 s | Built. A robot that had everything and attached again became stale, and after 5 s the wrong answer returned. |
+| **The relay remembers the unloaded `safety` messages** | Chosen. Exactly the devices that lack one are not current, with no timeout. Such a device waits for the WAN, because the payloads were released. |
+
+Relays keep feeds only in memory. After all of them restart without the WAN, a wiped device is still ready after 5 s without other sites' messages.
+
+## One leaf and lost history: half a fault
+
+A leaf's claim of an unknown message had two effects.
+
+**It raised the epoch.** A claim just below `maxRaisedEpoch` moved the ledger above that bound. From there all evidence of a later
+loss was ignored, and a test with such evidence answered `clear`. A raise now needs a relay or two devices, and goes only to the
+lower of their two epochs. Evidence of any later epoch voids the inheritance. The price: if all voters are wiped, their clocks are
+behind, every relay has restarted and only one device has the last epoch, that device stays `pending` until it is wiped.
+
+**It voids inherited positions.** This stays, although a leaf should speak only for itself.
+
+| Option | Why not |
+|---|---|
+| Require two devices | A true loss with one witness would clear zones on old positions. |
+| Void only the witness's position | The same, once that position is sent again. |
+| Verify the claim | Format v1 has no signature on a message, and a wiped ledger has nothing to compare with. |
+
+It happens once for each cold start, only makes zones not clear, and the log now names the device.
+
+## Classes that clearance ignores: a fault
+
+With the default `robot_classes`, a zone with only robots of a class `agv` was clear at once. `init` printed a note, `enroll` nothing,
+and `sites add` ignored the list in its file. Counting every new class as a robot would block the zones of running fleets after an
+upgrade. So the three commands now refuse a new class until the operator has decided.
+
+## The two exceptions to P3: kept
+
+Neither changes a receipt or loses a message: a full socket drops datagrams, and they are sent again. Both depart from the letter of P3.
+
+An overtaken packet is counted as lost. The exact rule keeps a lost packet's credit for the packet lifetime of 1 s. It was built and
+measured with `go test -v ./internal/link`, three seeds each:
+
+| 4 MiB to | As released | Exact rule |
+|---|---|---|
+| A robot, 1% loss (limit 4 s) | 3.90, 3.85, 3.90 s | 4.63, 4.57, 4.90 s |
+| A robot with high jitter | 4.74, 4.84, 4.83 s | 5.79, 5.69, 5.91 s |
+| A slow robot, 5% loss | 38.5, 38.4, 38.4 s | 39.7, 39.9, 39.6 s |
+
+The exact rule for a restart is never to use the spare shares at another time, or to grant nothing for 3 s. It was not built:
+`hardening.md` shows that P5 fails without the advance from those shares.
+
+## A ring of one-way links: kept
+
+A route that is cut in one direction works through a third site. A ring has no hop that works in both directions, so no link can
+start and no grant can return. It would need forwarding without links or credit. `TestRingOfOneWayLinksIsAPartition` shows that it
+fails safe: local closures work, and other messages wait.
+
+## The heap test under the race detector
+
+The skip is right: that build disables the allocator's combining of objects below 16 bytes (`runtime/malloc.go`), so its heap is not
+the product's. Its condition was wrong, since `-race` without `-short` still ran it. It now reads the build setting.
+
+## Golden files
+
+Single records were frozen, but not the ledger's log and snapshot, nor any whole directory. The archive holds the disks of 13 simulated
+nodes after a power cut, with most ledger commands once in the snapshot and once in the log. It has no forced recovery and no lost history.
+
+Of 8 planted format changes (CBOR keys, a snapshot field, file names), the first archive detected 7. A renamed snapshot file passed,
+because the whole log was still on disk. With 800 filler messages a segment is deleted, and all 8 are detected.
