@@ -16,6 +16,8 @@ import (
 const (
 	// meshStartUp is how long a new gateway assumes that the others are alive.
 	meshStartUp = time.Second
+	// borderPollInterval is the period at which a gateway polls those of its site that do not lead the ledger.
+	borderPollInterval = 2 * pollInterval
 	// lagHold is how long a gateway must be stale, while another is fresh, to lose its WAN feeds.
 	lagHold = 400 * time.Millisecond
 	// maxOwnAge is the age beyond which this gateway counts itself as stale.
@@ -104,14 +106,23 @@ func (m *gatewayMesh) advance(monotonic.Time) monotonic.Time { return monotonic.
 func (m *gatewayMesh) tick(now monotonic.Time) {
 	config := m.gossip.config
 	for _, served := range m.gossip.views {
-		m.poll(now, monitorKey{config.Router.FindLeader(now, served.site).Link, served.site})
+		m.poll(now, monitorKey{config.Router.FindLeader(now, served.site).Link, served.site}, pollInterval)
 	}
+	// A fleet of one site has no borders.
+	if len(config.Directory.Sites()) > 1 {
+		m.updateLaggingGateways(now)
+	}
+}
+
+// updateLaggingGateways polls the other gateways of the site, and marks those that must not be borders.
+func (m *gatewayMesh) updateLaggingGateways(now monotonic.Time) {
+	config := m.gossip.config
 	isFresh := make([]bool, len(m.gateways))
 	hasFresh := false
 	for i, gateway := range m.gateways {
 		if gateway.Name == config.Self.Name {
 			isFresh[i] = m.gossip.computeRelayAge(now, m.gossip.views[0].currentAt) < maxOwnAge
-		} else if monitor := m.poll(now, monitorKey{config.Pool.Find(gateway.Name), config.Self.Site}); monitor != nil {
+		} else if monitor := m.poll(now, monitorKey{config.Pool.Find(gateway.Name), config.Self.Site}, borderPollInterval); monitor != nil {
 			isFresh[i] = monitor.IsFresh(now)
 		}
 		hasFresh = hasFresh || isFresh[i]
@@ -125,7 +136,7 @@ func (m *gatewayMesh) tick(now monotonic.Time) {
 }
 
 // poll sends a poll if one is due, and returns the monitor, or nil if there is no link.
-func (m *gatewayMesh) poll(now monotonic.Time, key monitorKey) *uplink.Monitor {
+func (m *gatewayMesh) poll(now monotonic.Time, key monitorKey, interval time.Duration) *uplink.Monitor {
 	if m.gossip.byLink[key.link] == nil {
 		return nil
 	}
@@ -134,7 +145,7 @@ func (m *gatewayMesh) poll(now monotonic.Time, key monitorKey) *uplink.Monitor {
 		monitor = &uplink.Monitor{}
 		m.monitors[key] = monitor
 	}
-	if now >= monitor.GetNextPollTime(pollInterval) {
+	if now >= monitor.GetNextPollTime(interval) {
 		key.link.Send(link.Control, wire.FeedPoll{Site: key.site, Token: monitor.StartPoll(now)}.Append(nil))
 	}
 	return monitor
