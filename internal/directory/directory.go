@@ -46,7 +46,7 @@ func Open(self *identity.Certificate, genesis []*roster.Roster, config store.Con
 	}
 	directory := &Directory{self: self, files: files, requestedAt: map[string]monotonic.Time{}}
 	for _, initial := range genesis {
-		directory.adopt(initial)
+		directory.adoptRoster(initial)
 	}
 	for _, data := range stored {
 		reader := codec.NewReader(data)
@@ -54,7 +54,7 @@ func Open(self *identity.Certificate, genesis []*roster.Roster, config store.Con
 		if err := reader.Finish(); err != nil {
 			return nil, fmt.Errorf("stored roster: %w", err)
 		}
-		directory.adopt(parsed)
+		directory.adoptRoster(parsed)
 	}
 	if directory.Get(self.Site) == nil {
 		return nil, fmt.Errorf("relay %s has no roster of its site %q", self.Name, self.Site)
@@ -77,13 +77,13 @@ func (d *Directory) Sites() []string { return d.sites }
 
 // Get returns the roster of site, or nil.
 func (d *Directory) Get(site string) *roster.Roster {
-	if index, found := d.search(site); found {
+	if index, found := d.searchSite(site); found {
 		return d.rosters[index]
 	}
 	return nil
 }
 
-func (d *Directory) search(site string) (index int, found bool) {
+func (d *Directory) searchSite(site string) (index int, found bool) {
 	return slices.BinarySearchFunc(d.rosters, site, func(r *roster.Roster, target string) int { return cmp.Compare(r.Site, target) })
 }
 
@@ -101,17 +101,17 @@ func (d *Directory) ListGateways(names []string) []dial.Target {
 
 // Update stores next if it is newer than the known roster of its site.
 func (d *Directory) Update(next *roster.Roster) {
-	if d.adopt(next) {
+	if d.adoptRoster(next) {
 		d.files.Put(next.Site, next.Append(nil))
 	}
 }
 
-func (d *Directory) adopt(next *roster.Roster) bool {
+func (d *Directory) adoptRoster(next *roster.Roster) bool {
 	d.addSite(next.Site)
 	if !d.keepsRosterOf(next.Site) {
 		return false
 	}
-	index, found := d.search(next.Site)
+	index, found := d.searchSite(next.Site)
 	if found && d.rosters[index].Version >= next.Version {
 		return false
 	}

@@ -34,7 +34,7 @@ func OpenFiles(config store.Config) (*Files, [][]byte, error) {
 			return nil, nil, fmt.Errorf("read the directory log: %w", err)
 		}
 		reader := codec.NewReader(data)
-		files.replace(reader.Text(message.MaxNameLength), record)
+		files.replaceRecord(reader.Text(message.MaxNameLength), record)
 		contents = append(contents, reader.Rest())
 	}
 	return files, contents, nil
@@ -42,12 +42,12 @@ func OpenFiles(config store.Config) (*Files, [][]byte, error) {
 
 // Put replaces the content of name.
 func (f *Files) Put(name string, content []byte) {
-	f.replace(name, f.log.Append(recordKind, codec.AppendBytes(nil, name), content))
+	f.replaceRecord(name, f.log.Append(recordKind, codec.AppendBytes(nil, name), content))
 	// The log itself reports a disk error and writes the record again when the disk recovers.
 	f.log.Sync(func(monotonic.Time, error) {})
 }
 
-func (f *Files) replace(name string, record *store.Record) {
+func (f *Files) replaceRecord(name string, record *store.Record) {
 	if previous := f.records[name]; previous != nil {
 		f.log.Release(previous)
 	}

@@ -61,8 +61,8 @@ func (g *Gossip) handleDigest(now monotonic.Time, from *link.Link, digest wire.D
 	return nil
 }
 
-// repair pulls from a neighbor that has stayed ahead, and serves the deferred requests of a replica.
-func (g *Gossip) repair(now monotonic.Time, repaired *replica) {
+// repairReplica pulls from a neighbor that has stayed ahead, and serves the deferred requests of a replica.
+func (g *Gossip) repairReplica(now monotonic.Time, repaired *replica) {
 	if ahead := repaired.lead; ahead.link != nil && now.Sub(ahead.noticedAt) >= pullDelay {
 		repaired.lead = lead{}
 		// A long catch-up that makes progress needs no second source.

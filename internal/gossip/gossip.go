@@ -108,7 +108,7 @@ func (g *Gossip) HandleDown(now monotonic.Time, closed *link.Link) {
 	g.peers = slices.DeleteFunc(g.peers, func(other *peer) bool { return other == removed })
 	removed.uploads.CancelAll()
 	for key := range removed.subscriptions {
-		g.unsubscribe(removed, key)
+		g.removeSubscription(removed, key)
 	}
 	g.updateGuestView(now, removed)
 	g.HandleResponsiveness()
@@ -140,17 +140,17 @@ func (g *Gossip) HandleMessage(now monotonic.Time, from *link.Link, data []byte)
 	case wire.TypeDigest:
 		return wire.Handle(data, wire.ReadDigest, func(digest wire.Digest) error { return g.handleDigest(now, from, digest) })
 	case wire.TypeSubscribe:
-		return wire.Handle(data, wire.ReadSubscribe, func(request wire.Subscribe) error { return g.subscribe(now, sender, request) })
+		return wire.Handle(data, wire.ReadSubscribe, func(request wire.Subscribe) error { return g.addSubscription(now, sender, request) })
 	case wire.TypeUnsubscribe:
 		return wire.Handle(data, wire.ReadFeedKey, func(key wire.FeedKey) error {
-			g.unsubscribe(sender, key)
+			g.removeSubscription(sender, key)
 			g.updateGuestView(now, sender)
 			return nil
 		})
 	case wire.TypeReset:
 		return wire.Handle(data, wire.ReadReset, func(reset wire.Reset) error {
 			if restarted := g.findReplica(reset.Key); restarted != nil {
-				g.reset(now, restarted, reset.Base, reset.Head)
+				g.resetReplica(now, restarted, reset.Base, reset.Head)
 			}
 			return nil
 		})
@@ -210,7 +210,7 @@ func (g *Gossip) Tick(now monotonic.Time) {
 	g.topology.tick(now)
 	for _, served := range g.views {
 		for _, existing := range served.replicaList {
-			g.repair(now, existing)
+			g.repairReplica(now, existing)
 		}
 	}
 	if g.digestTimer.IsDue(now, digestInterval) {

@@ -106,7 +106,7 @@ func (m *gatewayMesh) advance(monotonic.Time) monotonic.Time { return monotonic.
 func (m *gatewayMesh) tick(now monotonic.Time) {
 	config := m.gossip.config
 	for _, served := range m.gossip.views {
-		m.poll(now, monitorKey{config.Router.FindLeader(now, served.site).Link, served.site}, pollInterval)
+		m.pollNeighbor(now, monitorKey{config.Router.FindLeader(now, served.site).Link, served.site}, pollInterval)
 	}
 	// A fleet of one site has no borders.
 	if len(config.Directory.Sites()) > 1 {
@@ -122,7 +122,7 @@ func (m *gatewayMesh) updateLaggingGateways(now monotonic.Time) {
 	for i, gateway := range m.gateways {
 		if gateway.Name == config.Self.Name {
 			isFresh[i] = m.gossip.computeRelayAge(now, m.gossip.views[0].currentAt) < maxOwnAge
-		} else if monitor := m.poll(now, monitorKey{config.Pool.Find(gateway.Name), config.Self.Site}, borderPollInterval); monitor != nil {
+		} else if monitor := m.pollNeighbor(now, monitorKey{config.Pool.Find(gateway.Name), config.Self.Site}, borderPollInterval); monitor != nil {
 			isFresh[i] = monitor.IsFresh(now)
 		}
 		hasFresh = hasFresh || isFresh[i]
@@ -135,8 +135,8 @@ func (m *gatewayMesh) updateLaggingGateways(now monotonic.Time) {
 	}
 }
 
-// poll sends a poll if one is due, and returns the monitor, or nil if there is no link.
-func (m *gatewayMesh) poll(now monotonic.Time, key monitorKey, interval time.Duration) *uplink.Monitor {
+// pollNeighbor sends a pollNeighbor if one is due, and returns the monitor, or nil if there is no link.
+func (m *gatewayMesh) pollNeighbor(now monotonic.Time, key monitorKey, interval time.Duration) *uplink.Monitor {
 	if m.gossip.byLink[key.link] == nil {
 		return nil
 	}

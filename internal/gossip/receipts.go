@@ -105,7 +105,7 @@ func (g *Gossip) ForwardReceipts(now monotonic.Time) {
 		if now < reported.reportAt {
 			return false
 		}
-		g.forward(now, reported)
+		g.forwardBatch(now, reported)
 		return true
 	})
 }
@@ -118,9 +118,9 @@ func (g *Gossip) getReportDeadline() monotonic.Time {
 	return deadline
 }
 
-// forward empties the batch of a replica. Without an upstream the facts are
+// forwardBatch empties the batch of a replica. Without an upstream the facts are
 // dropped, because they are all sent again when there is one.
-func (g *Gossip) forward(now monotonic.Time, reported *replica) {
+func (g *Gossip) forwardBatch(now monotonic.Time, reported *replica) {
 	facts, isUrgent, class := reported.receipts.Take(), reported.hasUrgentReceipts, link.Normal
 	reported.reportAt, reported.hasUrgentReceipts = 0, false
 	if isUrgent {

@@ -75,8 +75,8 @@ func (g *Gossip) sendSubscribe(needed *replica, source *link.Link) {
 	}
 }
 
-// reset restarts a replica from base, unless it can continue without that.
-func (g *Gossip) reset(now monotonic.Time, restarted *replica, base feed.Base, head feed.Position) {
+// resetReplica restarts a replica from base, unless it can continue without that.
+func (g *Gossip) resetReplica(now monotonic.Time, restarted *replica, base feed.Base, head feed.Position) {
 	current := restarted.feed
 	isCovered := max(current.Head(), current.Base.PurgedThrough) >= base.PurgedThrough
 	if base.Epoch < current.Base.Epoch || base.Epoch == current.Base.Epoch && isCovered {
@@ -206,7 +206,7 @@ func (g *Gossip) copyFromLedger(now monotonic.Time, key wire.FeedKey) {
 		return
 	}
 	if source.Base.Epoch > extended.feed.Base.Epoch || source.Base.PurgedThrough > extended.feed.Head() {
-		g.reset(now, extended, source.Base.Clone(), source.Head())
+		g.resetReplica(now, extended, source.Base.Clone(), source.Head())
 	}
 	for _, record := range source.GetRecordsAfter(extended.feed.Head()) {
 		g.appendRecord(now, extended, record, relay.Arrival{IsBacklog: source.Head() > record.Position+maxLiveBacklog})

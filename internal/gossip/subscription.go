@@ -40,7 +40,7 @@ type subscription struct {
 	snapshotPurged feed.Position
 }
 
-func (g *Gossip) subscribe(now monotonic.Time, subscriber *peer, request wire.Subscribe) error {
+func (g *Gossip) addSubscription(now monotonic.Time, subscriber *peer, request wire.Subscribe) error {
 	if certificate := subscriber.link.Peer(); certificate.Role != identity.Gateway && certificate.Site != request.Key.Site {
 		return fmt.Errorf("relay %s may not subscribe to a feed for site %s", certificate.Name, request.Key.Site)
 	}
@@ -50,16 +50,16 @@ func (g *Gossip) subscribe(now monotonic.Time, subscriber *peer, request wire.Su
 	if hosted := g.config.Router.FindReplica(request.Key.Origin); hosted != nil && request.From.Epoch != hosted.Feed(request.Key.Site).Base.Epoch {
 		g.reportWatermark(now, request.Key, request.From)
 	}
-	g.unsubscribe(subscriber, request.Key)
+	g.removeSubscription(subscriber, request.Key)
 	added := &subscription{peer: subscriber, key: request.Key, sent: request.From, isOnce: request.Once}
 	subscriber.subscriptions[request.Key] = added
 	g.subscribers[request.Key] = append(g.subscribers[request.Key], added)
 	g.updateGuestView(now, subscriber)
-	added.wake()
+	added.markSendable()
 	return nil
 }
 
-func (g *Gossip) unsubscribe(subscriber *peer, key wire.FeedKey) {
+func (g *Gossip) removeSubscription(subscriber *peer, key wire.FeedKey) {
 	if removed := subscriber.subscriptions[key]; removed != nil {
 		delete(subscriber.subscriptions, key)
 		g.subscribers[key] = slices.DeleteFunc(g.subscribers[key], func(other *subscription) bool { return other == removed })
@@ -71,11 +71,11 @@ func (g *Gossip) unsubscribe(subscriber *peer, key wire.FeedKey) {
 
 func (g *Gossip) wakeSubscribers(key wire.FeedKey) {
 	for _, subscriber := range g.subscribers[key] {
-		subscriber.wake()
+		subscriber.markSendable()
 	}
 }
 
-func (s *subscription) wake() {
+func (s *subscription) markSendable() {
 	if !s.isQueued {
 		s.isQueued = true
 		s.peer.sendable.Push(s)
@@ -108,7 +108,7 @@ func (g *Gossip) produceRecords(receiver *peer) bool {
 		source := g.findSource(next.key)
 		if source == nil || !getWatermark(source).After(next.sent) {
 			if next.isOnce {
-				g.unsubscribe(receiver, next.key)
+				g.removeSubscription(receiver, next.key)
 			}
 			continue
 		}
@@ -117,7 +117,7 @@ func (g *Gossip) produceRecords(receiver *peer) bool {
 		} else {
 			g.sendRecords(next, source)
 		}
-		next.wake()
+		next.markSendable()
 		return true
 	}
 	return false

@@ -39,13 +39,13 @@ func (c *call) isStream() bool {
 func (r *Router) Call(now monotonic.Time, site string, request *ledger.Request, respond func(*ledger.Response)) (cancel func()) {
 	r.now = now
 	if r.config.Directory.Get(site) == nil {
-		return fail(respond, ledger.NotFound, "site", fmt.Sprintf("site %q does not exist", site))
+		return rejectRequest(respond, ledger.NotFound, "site", fmt.Sprintf("site %q does not exist", site))
 	}
 	if request.Recover != nil {
 		if replica := r.FindReplica(site); replica != nil {
 			return replica.Submit(now, request, respond)
 		}
-		return fail(respond, ledger.Invalid, "site",
+		return rejectRequest(respond, ledger.Invalid, "site",
 			fmt.Sprintf("gateway %s is not a voter of site %q; send the recovery to a surviving voter", r.config.Self.Name, site))
 	}
 	// An audit query needs no leader, so a voter can export while the ledger has no quorum.
@@ -58,25 +58,25 @@ func (r *Router) Call(now monotonic.Time, site string, request *ledger.Request, 
 		started.request.Nonce = r.config.Random.Uint64()
 	}
 	if err := r.storeLargePayload(started); err != nil {
-		return fail(respond, ledger.Unavailable, "", fmt.Sprintf("gateway %s cannot store the payload: %v", r.config.Self.Name, err))
+		return rejectRequest(respond, ledger.Unavailable, "", fmt.Sprintf("gateway %s cannot store the payload: %v", r.config.Self.Name, err))
 	}
 	started.route.calls[started.id] = started
 	if started.isStream() {
 		started.route.streamCount++
 	}
 	if started.route.leader != (Leader{}) {
-		r.dispatch(now, started, started.route.leader)
+		r.dispatchCall(now, started, started.route.leader)
 	} else if request.Resolve != nil && site != r.config.Self.Site {
 		r.dispatchThroughNeighbor(now, started)
 	}
 	return func() {
-		if r.finish(started) {
+		if r.finishCall(started) {
 			started.abort()
 		}
 	}
 }
 
-func fail(respond func(*ledger.Response), code ledger.Code, parameter, detail string) (cancel func()) {
+func rejectRequest(respond func(*ledger.Response), code ledger.Code, parameter, detail string) (cancel func()) {
 	respond(&ledger.Response{Err: &ledger.Error{Code: code, Parameter: parameter, Detail: detail}})
 	return func() {}
 }
@@ -99,8 +99,8 @@ func (r *Router) storeLargePayload(started *call) error {
 	return nil
 }
 
-// finish ends a call and reports whether it was still open.
-func (r *Router) finish(ended *call) bool {
+// finishCall ends a call and reports whether it was still open.
+func (r *Router) finishCall(ended *call) bool {
 	if ended.route.calls[ended.id] == nil {
 		return false
 	}
@@ -121,20 +121,20 @@ func (r *Router) finish(ended *call) bool {
 func (r *Router) dispatchThroughNeighbor(now monotonic.Time, pending *call) {
 	for _, neighbor := range r.peers {
 		if certificate := neighbor.link.Peer(); certificate.Site == pending.route.site && certificate.Role == identity.Gateway && neighbor.link.IsResponsive() {
-			r.dispatch(now, pending, Leader{Link: neighbor.link})
+			r.dispatchCall(now, pending, Leader{Link: neighbor.link})
 			return
 		}
 	}
 }
 
-func (r *Router) dispatch(now monotonic.Time, pending *call, leader Leader) {
+func (r *Router) dispatchCall(now monotonic.Time, pending *call, leader Leader) {
 	pending.abort()
 	delete(r.outgoing, pending.attempt)
 	r.lastID++
 	attempt, site := r.lastID, pending.route.site
 	pending.attempt, pending.leader = attempt, leader
 	if leader.Replica != nil {
-		pending.abort = r.serve(now, site, &pending.request, nil, func(response *ledger.Response) {
+		pending.abort = r.serveRequest(now, site, &pending.request, nil, func(response *ledger.Response) {
 			r.handleResponse(pending, attempt, response)
 		})
 		return
@@ -165,7 +165,7 @@ func (r *Router) handleResponse(pending *call, attempt uint64, response *ledger.
 		return
 	}
 	if !response.More {
-		r.finish(pending)
+		r.finishCall(pending)
 	}
 	pending.respond(response)
 }

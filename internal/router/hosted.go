@@ -80,7 +80,7 @@ func (r *Router) TakeChangedFeeds() []wire.FeedKey {
 	return changed
 }
 
-func (h *hostedLedger) advance(now monotonic.Time) monotonic.Time {
+func (h *hostedLedger) advanceReplica(now monotonic.Time) monotonic.Time {
 	deadline := h.replica.Advance(now)
 	if current := h.replica.Roster(); current != h.roster && current != nil {
 		h.roster = current
@@ -100,7 +100,7 @@ func (h *hostedLedger) advance(now monotonic.Time) monotonic.Time {
 	return deadline
 }
 
-func (h *hostedLedger) tick(now monotonic.Time) {
+func (h *hostedLedger) syncVotersAndRosters(now monotonic.Time) {
 	directory := h.router.config.Directory
 	h.router.config.Pool.Update(now, &h.voterSet, directory.ListGateways(h.replica.Voters()))
 	if !h.importTimer.IsDue(now, importInterval) {

@@ -95,7 +95,7 @@ func (r *Router) advancePublication(now monotonic.Time, waiting *publication) {
 	publish, replica := waiting.request.Publish, waiting.hosted.replica
 	if !replica.IsLeader() {
 		waiting.cancel()
-		fail(waiting.respond, ledger.NotLeader, "", "leadership changed before the publish was ordered")
+		rejectRequest(waiting.respond, ledger.NotLeader, "", "leadership changed before the publish was ordered")
 		return
 	}
 	if len(waiting.unresolvedSites) > 0 && now >= waiting.resolveDeadline && publish.ResolveError == "" {

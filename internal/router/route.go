@@ -111,7 +111,7 @@ func (r *Router) dispatchCalls(now monotonic.Time, pending *route) {
 	pending.needsDispatch = false
 	for _, id := range slices.Sorted(maps.Keys(pending.calls)) {
 		if waiting := pending.calls[id]; waiting != nil && waiting.leader != pending.leader && pending.leader != (Leader{}) {
-			r.dispatch(now, waiting, pending.leader)
+			r.dispatchCall(now, waiting, pending.leader)
 		}
 	}
 }
@@ -138,9 +138,9 @@ func (r *Router) tickRoutes(now monotonic.Time) {
 func (r *Router) interruptStreams(silent *route) {
 	for _, id := range slices.Sorted(maps.Keys(silent.calls)) {
 		if stream := silent.calls[id]; stream != nil && stream.isStream() {
-			r.finish(stream)
+			r.finishCall(stream)
 			stream.abort()
-			fail(stream.respond, ledger.Unavailable, "", r.config.Self.Name+" cannot reach a leader of the ledger of site "+silent.site)
+			rejectRequest(stream.respond, ledger.Unavailable, "", r.config.Self.Name+" cannot reach a leader of the ledger of site "+silent.site)
 		}
 	}
 }

@@ -219,7 +219,7 @@ func (r *Router) Advance(now monotonic.Time) monotonic.Time {
 	r.advancePublications(now)
 	deadline := monotonic.Never
 	for _, hosted := range r.hosted {
-		deadline = min(deadline, hosted.advance(now))
+		deadline = min(deadline, hosted.advanceReplica(now))
 	}
 	if r.needsRoutes || r.needsAdvance {
 		return now
@@ -237,7 +237,7 @@ func (r *Router) Tick(now monotonic.Time) {
 		r.needsRoutes = true
 	}
 	for _, hosted := range r.hosted {
-		hosted.tick(now)
+		hosted.syncVotersAndRosters(now)
 	}
 	r.tickRoutes(now)
 }

@@ -48,7 +48,7 @@ func (r *Router) handleCall(now monotonic.Time, caller *peer, envelope wire.Enve
 	case certificate.Role == identity.Gateway && request.Resolve != nil && envelope.Site == r.config.Self.Site && certificate.Site != envelope.Site:
 		cancel = r.Call(now, envelope.Site, &ledger.Request{Resolve: request.Resolve}, respond)
 	case certificate.Role == identity.Gateway:
-		cancel = r.serve(now, envelope.Site, request, caller.link, respond)
+		cancel = r.serveRequest(now, envelope.Site, request, caller.link, respond)
 	case request.Register != nil && envelope.Site == certificate.Site:
 		cancel = r.Call(now, envelope.Site, &ledger.Request{Register: request.Register}, respond)
 	case request.FeedWitness != nil && envelope.Site == certificate.Site:
@@ -78,11 +78,11 @@ func (p *peer) cancelServed() {
 	}
 }
 
-// serve runs request on this node's replica. caller is nil for a call of this node.
-func (r *Router) serve(now monotonic.Time, site string, request *ledger.Request, caller *link.Link, respond func(*ledger.Response)) (cancel func()) {
+// serveRequest runs request on this node's replica. caller is nil for a call of this node.
+func (r *Router) serveRequest(now monotonic.Time, site string, request *ledger.Request, caller *link.Link, respond func(*ledger.Response)) (cancel func()) {
 	hosted := r.findHosted(site)
 	if hosted == nil || !hosted.replica.IsLeader() {
-		return fail(respond, ledger.NotLeader, "", r.config.Self.Name+" does not lead the ledger of site "+site)
+		return rejectRequest(respond, ledger.NotLeader, "", r.config.Self.Name+" does not lead the ledger of site "+site)
 	}
 	if publish := request.Publish; publish != nil {
 		remoteSites := hosted.replica.ListSitesToResolve(publish)

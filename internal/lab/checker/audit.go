@@ -20,7 +20,7 @@ func (m *messageCheck) checkAudits(node int, confirmedAt time.Duration) {
 		}
 		m.totals.AuditedDeliveries++
 		if !m.holdsMessage(audit, m.summary) {
-			m.report(RuleNotOnDisk, "%s was delivered at %v, but its disk lacks the message at %v",
+			m.reportViolation(RuleNotOnDisk, "%s was delivered at %v, but its disk lacks the message at %v",
 				m.scenario.Nodes[node].Name, confirmedAt, audit.Start)
 		}
 	}

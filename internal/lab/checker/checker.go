@@ -116,7 +116,7 @@ func (c *Checker) CheckMessage(record *Message) {
 		history := &c.senders[check.publish.Sender]
 		history.attempted = append(history.attempted, check.summary)
 	}
-	check.run()
+	check.runChecks()
 }
 
 func (c *Checker) newMessageCheck(record *Message) *messageCheck {

@@ -44,7 +44,7 @@ func TestCorrectRunsHaveNoViolation(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			alter(f)
-			if details := append(f.check().Violations.ListDetails(), f.checkCondensed().Violations.ListDetails()...); len(details) > 0 {
+			if details := append(f.checkRun().Violations.ListDetails(), f.checkCondensed().Violations.ListDetails()...); len(details) > 0 {
 				t.Error(strings.Join(details, "\n"))
 			}
 		})
@@ -62,7 +62,7 @@ func checkDefects(t *testing.T, defects []defect) {
 		t.Run(planted.name, func(t *testing.T) {
 			f := newFixture(t)
 			planted.alter(f)
-			if violations := &f.check().Violations; violations.GetCounts()[planted.rule] == 0 {
+			if violations := &f.checkRun().Violations; violations.GetCounts()[planted.rule] == 0 {
 				t.Errorf("expected a violation of %q, found %q", planted.rule, violations.ListDetails())
 			}
 			if violations := &f.checkCondensed().Violations; violations.GetCounts()[planted.rule] == 0 {
@@ -128,9 +128,9 @@ func TestWrongStatesAreFound(t *testing.T) {
 		{"early completion in the stream", RuleWrongOutcome, func(f *fixture) { f.Messages[0].Observations[firstReceiptStep].Outcome = OutcomeComplete }},
 		{"early completion in a status", RuleWrongOutcome, func(f *fixture) { f.Messages[0].Observations[acceptanceStep].Outcome = OutcomeComplete }},
 		{"failed without a refusal", RuleWrongOutcome, func(f *fixture) { f.Messages[0].Observations[firstReceiptStep].Outcome = OutcomeFailed }},
-		{"version refusal of a usable message", RuleWrongRefusal, func(f *fixture) { f.settle(0, StateVersion, 4*second) }},
-		{"removed without a removal", RuleWrongRefusal, func(f *fixture) { f.settle(0, StateRemoved, 4*second) }},
-		{"early expiry", RuleEarlyExpiry, func(f *fixture) { f.expireLast(); f.settle(2, StateExpired, 14999*millisecond) }},
+		{"version refusal of a usable message", RuleWrongRefusal, func(f *fixture) { f.settleMessage(0, StateVersion, 4*second) }},
+		{"removed without a removal", RuleWrongRefusal, func(f *fixture) { f.settleMessage(0, StateRemoved, 4*second) }},
+		{"early expiry", RuleEarlyExpiry, func(f *fixture) { f.expireLast(); f.settleMessage(2, StateExpired, 14999*millisecond) }},
 	})
 }
 
@@ -179,7 +179,7 @@ func TestFalseClearancesAreFound(t *testing.T) {
 		{"robot never confirms", RuleFalseClearance, func(f *fixture) { f.expireLast(); f.addClearAnswer(2, 6*second) }},
 		{"robot has been paused since the publish", RuleFalseClearance, func(f *fixture) {
 			f.addFault(scenario.ActionPause, 4500*millisecond, 7*second, robotC)
-			f.settle(2, StateDelivered, 7100*millisecond)
+			f.settleMessage(2, StateDelivered, 7100*millisecond)
 			f.addClearAnswer(2, 6*second)
 		}},
 		{"robot has entered the zone", RuleFalseClearance, func(f *fixture) {
@@ -205,7 +205,7 @@ func TestMessageMayBeMissingOnlyAfterItsHistory(t *testing.T) {
 		f := newFixture(t)
 		f.scenario.History = 20 * second
 		f.Messages[0].Observations = append(f.Messages[0].Observations, Observation{Interval: Interval{26 * second, answeredAt}, Request: 4, IsMissing: true})
-		if actual := f.check().Violations.GetCounts()[RuleLostMessage]; actual != expectedCount {
+		if actual := f.checkRun().Violations.GetCounts()[RuleLostMessage]; actual != expectedCount {
 			t.Errorf("an answer at %v gave %d violations, expected %d", answeredAt, actual, expectedCount)
 		}
 	}

@@ -40,7 +40,7 @@ func (m *messageCheck) checkClearances() {
 			m.reportFalseClearance(m.summary, clearance, "its retention had ended")
 		}
 		for offset, node := range m.scenario.ListSiteNodes(m.senderSite) {
-			if isInZone, _ := m.locate(node.Index, clearance.Zone, clearance.Interval); isInZone && node.IsRobot() {
+			if isInZone, _ := m.locateNode(node.Index, clearance.Zone, clearance.Interval); isInZone && node.IsRobot() {
 				m.checkRobot(clearance, memberset.Index(offset), node.Index)
 			}
 		}

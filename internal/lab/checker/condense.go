@@ -111,7 +111,7 @@ func (m *messageCheck) replayWithoutModel() {
 		}
 	}
 	for index := range m.record.Observations {
-		m.replay(&m.record.Observations[index])
+		m.replayObservation(&m.record.Observations[index])
 	}
 }
 
@@ -162,7 +162,7 @@ func (c *Condenser) groupFinalStates(m *messageCheck, opening Observation) (step
 			if seen.state == StatePending {
 				continue
 			}
-			class := c.classify(m, site, node)
+			class := c.classifyPeer(m, site, node)
 			class.isRequired = m.sites[site].required.possible.Contains(member)
 			if batch == nil || class != batchClass {
 				if batch, batchClass = batches[class], class; batch == nil {
@@ -170,7 +170,7 @@ func (c *Condenser) groupFinalStates(m *messageCheck, opening Observation) (step
 					batches[class] = batch
 				}
 			}
-			batch.add(site, member, node, seen)
+			batch.addPeer(site, member, node, seen)
 		}
 	}
 	for _, batch := range slices.SortedFunc(maps.Values(batches), func(a, b *peerBatch) int { return a.lastNode - b.lastNode }) {
@@ -182,7 +182,7 @@ func (c *Condenser) groupFinalStates(m *messageCheck, opening Observation) (step
 	return steps
 }
 
-func (b *peerBatch) add(site int, member memberset.Index, node int, seen *peer) {
+func (b *peerBatch) addPeer(site int, member memberset.Index, node int, seen *peer) {
 	if len(b.groups) == 0 || b.groups[len(b.groups)-1].Site != site {
 		b.groups = append(b.groups, Group{Site: site, State: seen.state})
 	}
@@ -192,7 +192,7 @@ func (b *peerBatch) add(site int, member memberset.Index, node int, seen *peer) 
 	}
 }
 
-func (c *Condenser) classify(m *messageCheck, site, node int) peerClass {
+func (c *Condenser) classifyPeer(m *messageCheck, site, node int) peerClass {
 	seen := &m.peers[node]
 	class := peerClass{state: seen.state}
 	isExact := seen.state != StateDelivered || c.isAudited[node]

@@ -38,7 +38,7 @@ func (c *Checker) CheckDevice(node int) *DeviceCheck {
 	return &DeviceCheck{checker: c, node: device, member: member, cursors: map[int]*senderCursor{}}
 }
 
-func (d *DeviceCheck) report(rule Rule, format string, arguments ...any) {
+func (d *DeviceCheck) reportViolation(rule Rule, format string, arguments ...any) {
 	d.checker.Violations.Add(rule, "%s: %s", d.node.Name, fmt.Sprintf(format, arguments...))
 }
 
@@ -66,17 +66,17 @@ func (s *senderCursor) takeThrough(last uint64) []siteSummary {
 func (d *DeviceCheck) CheckHandoff(handoff Handoff) {
 	sender, isKnown := d.checker.senderIndexes[handoff.Sender]
 	if !isKnown {
-		d.report(RuleNotATarget, "the application got %+v, whose sender published nothing", handoff)
+		d.reportViolation(RuleNotATarget, "the application got %+v, whose sender published nothing", handoff)
 		return
 	}
 	cursor := d.getCursor(sender)
 	if handoff.FirstSequence <= cursor.sequence || handoff.LastSequence < handoff.FirstSequence {
-		d.report(RuleRepeatedHandoff, "the application got %+v after sequence %d", handoff, cursor.sequence)
+		d.reportViolation(RuleRepeatedHandoff, "the application got %+v after sequence %d", handoff, cursor.sequence)
 		return
 	}
 	for _, skipped := range cursor.takeThrough(handoff.FirstSequence - 1) {
 		if skipped.targets.certain.Contains(d.member) {
-			d.report(RuleSilentlySkipped, "the application got %+v, but neither %s nor a gap notice for it", handoff, skipped.id)
+			d.reportViolation(RuleSilentlySkipped, "the application got %+v, but neither %s nor a gap notice for it", handoff, skipped.id)
 		}
 	}
 	isAdjacent := cursor.sequence > 0 && handoff.FirstSequence == cursor.sequence+1
@@ -94,17 +94,17 @@ func (d *DeviceCheck) CheckHandoff(handoff Handoff) {
 func (d *DeviceCheck) checkDelivery(handoff Handoff, covered []siteSummary, attempted []*summary) {
 	if len(covered) == 0 || !covered[0].targets.possible.Contains(d.member) {
 		if !slices.ContainsFunc(attempted, func(m *summary) bool { return m.mayBeAccepted && m.digest == handoff.SHA256 }) {
-			d.report(RuleNotATarget, "the application got %s, which is not an accepted message that targets it", handoff.ID)
+			d.reportViolation(RuleNotATarget, "the application got %s, which is not an accepted message that targets it", handoff.ID)
 		}
 		return
 	}
 	m := covered[0]
 	if handoff.ID != m.id || handoff.Size != uint64(m.publish.Size) || handoff.SHA256 != m.digest {
-		d.report(RuleWrongBytes, "the application got %s with size %d and sha256 %s, expected %s with size %d and sha256 %s",
+		d.reportViolation(RuleWrongBytes, "the application got %s with size %d and sha256 %s, expected %s with size %d and sha256 %s",
 			handoff.ID, handoff.Size, handoff.SHA256, m.id, m.publish.Size, m.digest)
 	}
 	if d.node.Class.MaxFormat < m.traffic.MinFormat {
-		d.report(RuleUndecodable, "the application got %s, which needs format %d", m.id, m.traffic.MinFormat)
+		d.reportViolation(RuleUndecodable, "the application got %s, which needs format %d", m.id, m.traffic.MinFormat)
 	}
 }
 
@@ -117,7 +117,7 @@ func (d *DeviceCheck) checkGapRange(handoff Handoff, isAdjacent bool, covered []
 	}
 	hasUnknownMessage := len(attempted) > 0 && attempted[len(attempted)-1].mayBeAccepted
 	if !hasUnknownMessage && (!wasTarget(handoff.LastSequence) || !isAdjacent && !wasTarget(handoff.FirstSequence)) {
-		d.report(RuleWrongGap, "the gap notice %+v starts or ends with a message that did not target the node", handoff)
+		d.reportViolation(RuleWrongGap, "the gap notice %+v starts or ends with a message that did not target the node", handoff)
 	}
 }
 
@@ -129,9 +129,9 @@ func (d *DeviceCheck) checkGapContent(handoff Handoff, covered []siteSummary) {
 		switch {
 		case !m.targets.certain.Contains(d.member):
 		case m.delivered.Contains(d.member) && !d.wasDiskReplacedSince(m.Start):
-			d.report(RuleNotHandedOff, "%s is delivered, but the application got the gap notice %+v", m.id, handoff)
+			d.reportViolation(RuleNotHandedOff, "%s is delivered, but the application got the gap notice %+v", m.id, handoff)
 		case handoff.Reason == StateExpired.String() && !hasExpired, handoff.Reason != StateExpired.String() && !lacksFormat:
-			d.report(RuleWrongGap, "the reason of the gap notice %+v is not true of %s", handoff, m.id)
+			d.reportViolation(RuleWrongGap, "the reason of the gap notice %+v is not true of %s", handoff, m.id)
 		}
 	}
 }
@@ -152,9 +152,9 @@ func (d *DeviceCheck) Finish() {
 		for _, m := range d.getCursor(sender).remaining {
 			isOwed := isCaughtUp && m.settledAt <= lastWindow.Start
 			if m.delivered.Contains(d.member) && (isOwed || !isAudited && !d.wasDiskReplacedSince(m.Start)) {
-				d.report(RuleNotHandedOff, "%s is delivered, but the application never got it", m.id)
+				d.reportViolation(RuleNotHandedOff, "%s is delivered, but the application never got it", m.id)
 			} else if m.missed.Contains(d.member) && isOwed {
-				d.report(RuleSilentlySkipped, "%s is refused, but the application got neither it nor a gap notice", m.id)
+				d.reportViolation(RuleSilentlySkipped, "%s is refused, but the application got neither it nor a gap notice", m.id)
 			}
 		}
 	}

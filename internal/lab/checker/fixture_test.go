@@ -59,7 +59,7 @@ func newFixture(t *testing.T) *fixture {
 		f.Messages = append(f.Messages, &Message{
 			Publish: index, SentAt: publish.At, AnsweredAt: publish.At + 5*millisecond, ID: fmt.Sprint("m", index), Sequence: uint64(index + 1),
 		})
-		f.settle(index, StateDelivered, publish.At+50*millisecond)
+		f.settleMessage(index, StateDelivered, publish.At+50*millisecond)
 		f.logs[robotA], f.logs[robotC] = append(f.logs[robotA], f.newHandoff(index)), append(f.logs[robotC], f.newHandoff(index))
 	}
 	return f
@@ -69,8 +69,8 @@ func newGroup(state State, nodes ...memberset.Index) Group {
 	return Group{State: state, Members: memberset.Of(nodes...)}
 }
 
-// settle replaces the observations of a message: robotA is delivered after 30 ms, and robotC enters state at the given time.
-func (f *fixture) settle(index int, state State, at time.Duration) {
+// settleMessage replaces the observations of a message: robotA is delivered after 30 ms, and robotC enters state at the given time.
+func (f *fixture) settleMessage(index int, state State, at time.Duration) {
 	record := f.Messages[index]
 	outcome, counts := OutcomeComplete, Counts{Total: 2, Delivered: 2}
 	if state != StateDelivered {
@@ -133,7 +133,7 @@ func (f *fixture) addClearAnswer(index int, start time.Duration) {
 // expireLast pauses robotC, so that it misses the last message and gets a gap notice.
 func (f *fixture) expireLast() {
 	f.addFault(scenario.ActionPause, 4500*millisecond, 20*second, robotC)
-	f.settle(2, StateExpired, 15100*millisecond)
+	f.settleMessage(2, StateExpired, 15100*millisecond)
 	f.logs[robotC][2] = newGap(3, 3)
 }
 
@@ -150,12 +150,12 @@ func (f *fixture) checkCondensed() *Checker {
 	for index, record := range f.Messages {
 		f.Messages[index] = condenser.Condense(record)
 	}
-	c := f.check()
+	c := f.checkRun()
 	c.Violations.AddFindings(condenser.GetViolations().ListFindings())
 	return c
 }
 
-func (f *fixture) check() *Checker {
+func (f *fixture) checkRun() *Checker {
 	c := CheckRecords(f.scenario, f.plan, &f.Records)
 	for node := range f.scenario.Nodes {
 		device := c.CheckDevice(node)

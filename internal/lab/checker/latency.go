@@ -17,7 +17,7 @@ type Delay struct {
 	Node int
 }
 
-func (d *Delay) extend(duration time.Duration, node int) {
+func (d *Delay) recordLonger(duration time.Duration, node int) {
 	if d.Node == NoNode || duration > d.Duration {
 		*d = Delay{duration, node}
 	}
@@ -62,7 +62,7 @@ func (m *messageCheck) measureLatency() {
 			}
 			if !m.health.isHealthy(node, m.senderSite, window) {
 				if delay, isRecovery := m.measureRecovery(node); isRecovery && site.required.possible.Contains(member) {
-					sample.Recovery.extend(delay, node)
+					sample.Recovery.recordLonger(delay, node)
 				}
 				continue
 			}
@@ -71,9 +71,9 @@ func (m *messageCheck) measureLatency() {
 				delay = Never
 				m.reportMiss(node, seen.state)
 			}
-			sample.Targets.extend(delay, node)
+			sample.Targets.recordLonger(delay, node)
 			if site.required.possible.Contains(member) {
-				sample.Required.extend(delay, node)
+				sample.Required.recordLonger(delay, node)
 			}
 		}
 	}
@@ -103,8 +103,8 @@ func (m *messageCheck) measureTo(at time.Duration) time.Duration {
 // publish promised nothing, so it counts only as a miss in the latencies.
 func (m *messageCheck) reportMiss(node int, state State) {
 	if m.id != "" {
-		m.report(RuleNeverConfirmed, "the healthy target %s ended as %v", m.scenario.Nodes[node].Name, state)
+		m.reportViolation(RuleNeverConfirmed, "the healthy target %s ended as %v", m.scenario.Nodes[node].Name, state)
 	} else if m.record.Rejection == "" && m.Start != Never {
-		m.report(RuleNeverConfirmed, "publish %d to the healthy target %s was never answered", m.publish.Index, m.scenario.Nodes[node].Name)
+		m.reportViolation(RuleNeverConfirmed, "publish %d to the healthy target %s was never answered", m.publish.Index, m.scenario.Nodes[node].Name)
 	}
 }

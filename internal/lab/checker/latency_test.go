@@ -36,9 +36,9 @@ func TestOnlyHealthyDevicesCount(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			f := newFixture(t)
-			f.settle(2, StateDelivered, 8*second)
+			f.settleMessage(2, StateDelivered, 8*second)
 			test.alter(f)
-			if actual := f.check().ListSamples()[2].Required; actual != test.expected {
+			if actual := f.checkRun().ListSamples()[2].Required; actual != test.expected {
 				t.Errorf("delay is %+v, expected %+v", actual, test.expected)
 			}
 		})
@@ -48,8 +48,8 @@ func TestOnlyHealthyDevicesCount(t *testing.T) {
 func TestLatencyStartsAtTheScheduledTime(t *testing.T) {
 	f := newFixture(t)
 	f.Messages[2].SentAt, f.Messages[2].AnsweredAt = 6*second, 6005*millisecond
-	f.settle(2, StateDelivered, 6050*millisecond)
-	if sample := f.check().ListSamples()[2]; sample.Required.Duration != 1050*millisecond || sample.Completion != 1050*millisecond {
+	f.settleMessage(2, StateDelivered, 6050*millisecond)
+	if sample := f.checkRun().ListSamples()[2]; sample.Required.Duration != 1050*millisecond || sample.Completion != 1050*millisecond {
 		t.Errorf("sample is %+v, expected 1.05 s", sample)
 	}
 }
@@ -58,7 +58,7 @@ func TestRejectionIsAMiss(t *testing.T) {
 	f := newFixture(t)
 	f.Messages[2] = &Message{Publish: 2, SentAt: 5 * second, AnsweredAt: 5 * second, Rejection: "no capacity"}
 	f.logs[robotA], f.logs[robotC] = f.logs[robotA][:2], f.logs[robotC][:2]
-	c := f.check()
+	c := f.checkRun()
 	if sample := c.ListSamples()[2]; sample.Targets.Duration != Never || sample.Completion != Never || len(c.Violations.GetCounts()) > 0 {
 		t.Errorf("sample is %+v with violations %q, expected a miss and none", sample, c.Violations.ListDetails())
 	}
@@ -68,7 +68,7 @@ func TestTotalsCountPairs(t *testing.T) {
 	f := newFixture(t)
 	f.expireLast()
 	f.Messages[1].Observations = f.Messages[1].Observations[:lastStateStep]
-	if totals := f.check().GetTotals(); totals.Deliveries != 4 || totals.Pending != 1 || totals.Refusals["expired"] != 1 {
+	if totals := f.checkRun().GetTotals(); totals.Deliveries != 4 || totals.Pending != 1 || totals.Refusals["expired"] != 1 {
 		t.Errorf("totals are %+v, expected 4 delivered, 1 pending and 1 expired", totals)
 	}
 }
@@ -89,9 +89,9 @@ func TestRecoveryRunsFromTheEndOfAPause(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			f := newFixture(t)
-			f.settle(2, StateDelivered, 8*second)
+			f.settleMessage(2, StateDelivered, 8*second)
 			test.alter(f)
-			if actual := f.check().ListSamples()[2].Recovery; actual != test.expected {
+			if actual := f.checkRun().ListSamples()[2].Recovery; actual != test.expected {
 				t.Errorf("recovery is %+v, expected %+v", actual, test.expected)
 			}
 		})

@@ -45,27 +45,27 @@ type messageCheck struct {
 	expiredAt, completedAt time.Duration
 }
 
-func (m *messageCheck) report(rule Rule, format string, arguments ...any) {
+func (m *messageCheck) reportViolation(rule Rule, format string, arguments ...any) {
 	m.Violations.Add(rule, "%s (%s, sent at %v): %s", m.id, m.traffic.Name, m.Start, fmt.Sprintf(format, arguments...))
 }
 
-func (m *messageCheck) describe(observation *Observation) string {
+func (m *messageCheck) describeObservation(observation *Observation) string {
 	return fmt.Sprintf("the answer via %s at %v to a request at %v",
 		m.scenario.Nodes[observation.Gateway].Name, observation.End, observation.Start)
 }
 
-func (m *messageCheck) run() {
+func (m *messageCheck) runChecks() {
 	m.expiredAt, m.completedAt = Never, Never
 	m.selectSites()
 	m.freezeSets()
 	for index := range m.record.Observations {
-		m.replay(&m.record.Observations[index])
+		m.replayObservation(&m.record.Observations[index])
 	}
 	m.totals.Observations += len(m.record.Observations)
 	if m.id != "" {
 		m.checkStatuses()
 		m.checkClearances()
-		m.summarize()
+		m.summarizeStates()
 	}
 	m.measureLatency()
 }
@@ -137,18 +137,18 @@ func (m *messageCheck) narrowSets(observation *Observation, kind string, groups 
 			expected = getBounds(check)
 		}
 		for _, node := range m.listNodes(site, expected.certain.Difference(members)) {
-			m.report(RuleWrongTargets, "%s omits the %s %s", m.describe(observation), kind, m.scenario.Nodes[node].Name)
+			m.reportViolation(RuleWrongTargets, "%s omits the %s %s", m.describeObservation(observation), kind, m.scenario.Nodes[node].Name)
 		}
 		for _, node := range m.listNodes(site, members.Difference(expected.possible)) {
-			m.report(RuleWrongTargets, "%s lists %s, which is not a %s", m.describe(observation), m.scenario.Nodes[node].Name, kind)
+			m.reportViolation(RuleWrongTargets, "%s lists %s, which is not a %s", m.describeObservation(observation), m.scenario.Nodes[node].Name, kind)
 		}
 		*expected = bounds{members, members}
 	}
 }
 
-func (m *messageCheck) replay(observation *Observation) {
+func (m *messageCheck) replayObservation(observation *Observation) {
 	if observation.IsMissing && !m.isModelUnknown && observation.End < m.Start+m.scenario.GetMinLifetime(m.traffic) {
-		m.report(RuleLostMessage, "%s does not know the accepted message", m.describe(observation))
+		m.reportViolation(RuleLostMessage, "%s does not know the accepted message", m.describeObservation(observation))
 	}
 	for _, group := range observation.Groups {
 		site := m.findSite(group.Site)
@@ -156,7 +156,7 @@ func (m *messageCheck) replay(observation *Observation) {
 			if site != nil && site.targets.possible.Contains(member) {
 				m.replayState(observation, node, group.State, site.required.possible.Contains(member))
 			} else if !observation.IsSnapshot {
-				m.report(RuleWrongTargets, "%s has a state for %s, which is not a target", m.describe(observation), m.scenario.Nodes[node].Name)
+				m.reportViolation(RuleWrongTargets, "%s has a state for %s, which is not a target", m.describeObservation(observation), m.scenario.Nodes[node].Name)
 			}
 		}
 	}
@@ -185,7 +185,7 @@ func (m *messageCheck) replayState(observation *Observation, node int, state Sta
 			seen.settledAt--
 		}
 		if isRequired {
-			m.seenRequired.add(state)
+			m.seenRequired.addState(state)
 		}
 		if !m.isModelUnknown {
 			m.checkSettledState(observation, node, state)
@@ -193,12 +193,12 @@ func (m *messageCheck) replayState(observation *Observation, node int, state Sta
 	case seen.state == state:
 		seen.request = observation.Request
 	default:
-		m.report(RuleIllegalTransition, "%s was %v at %v, but is %v in %s",
-			m.scenario.Nodes[node].Name, seen.state, seen.settledAt, state, m.describe(observation))
+		m.reportViolation(RuleIllegalTransition, "%s was %v at %v, but is %v in %s",
+			m.scenario.Nodes[node].Name, seen.state, seen.settledAt, state, m.describeObservation(observation))
 	}
 }
 
-func (c *Counts) add(state State) {
+func (c *Counts) addState(state State) {
 	if state == StateDelivered {
 		c.Delivered++
 	} else {
@@ -212,7 +212,7 @@ func (m *messageCheck) checkSettledState(observation *Observation, node int, sta
 	hasFormat := target.Class.MaxFormat >= m.traffic.MinFormat
 	switch {
 	case state == StateDelivered && !hasFormat:
-		m.report(RuleUndecodable, "%s is delivered, but lacks format %d", target.Name, m.traffic.MinFormat)
+		m.reportViolation(RuleUndecodable, "%s is delivered, but lacks format %d", target.Name, m.traffic.MinFormat)
 	case state == StateDelivered:
 		m.checkAudits(node, observation.End)
 		m.observeRegistration(node, m.Start, observation.End)
@@ -220,19 +220,19 @@ func (m *messageCheck) checkSettledState(observation *Observation, node int, sta
 		m.observeExpiry(observation)
 	case state == StateUnknown, state == StateVersion && hasFormat,
 		state == StateRemoved && m.health.findRemoval(node).Start > observation.End:
-		m.report(RuleWrongRefusal, "nothing justifies refusing %s with reason %v in %s", target.Name, state, m.describe(observation))
+		m.reportViolation(RuleWrongRefusal, "nothing justifies refusing %s with reason %v in %s", target.Name, state, m.describeObservation(observation))
 	}
 }
 
 func (m *messageCheck) observeExpiry(observation *Observation) {
 	if m.expiredAt == Never && observation.End < m.getEarliestExpiry() {
-		m.report(RuleEarlyExpiry, "retention is %v, but it has expired in %s", m.traffic.Retention, m.describe(observation))
+		m.reportViolation(RuleEarlyExpiry, "retention is %v, but it has expired in %s", m.traffic.Retention, m.describeObservation(observation))
 	}
 	m.expiredAt = min(m.expiredAt, observation.End)
 }
 
-// summarize keeps the final states for CheckDevice, and counts them.
-func (m *messageCheck) summarize() {
+// summarizeStates keeps the final states for CheckDevice, and counts them.
+func (m *messageCheck) summarizeStates() {
 	history := &m.senders[m.publish.Sender]
 	for offset, site := range m.sites {
 		if site.targets.possible.IsEmpty() {

@@ -13,7 +13,7 @@ type bounds struct {
 	certain, possible memberset.Set
 }
 
-func (b *bounds) add(member memberset.Index, isCertain, isPossible bool) {
+func (b *bounds) addMember(member memberset.Index, isCertain, isPossible bool) {
 	if isCertain {
 		b.certain.Add(member)
 	}
@@ -22,8 +22,8 @@ func (b *bounds) add(member memberset.Index, isCertain, isPossible bool) {
 	}
 }
 
-// locate reports whether node was in zone for all of window, and whether it may have been for some of it.
-func (c *Checker) locate(node, zone int, window Interval) (isCertain, isPossible bool) {
+// locateNode reports whether node was in zone for all of window, and whether it may have been for some of it.
+func (c *Checker) locateNode(node, zone int, window Interval) (isCertain, isPossible bool) {
 	isCertain = true
 	current := c.scenario.Nodes[node].ZoneIndex
 	for _, move := range c.moves[node] {
@@ -52,14 +52,14 @@ func (c *Checker) selectTargets(publish *scenario.Publish, site int, window Inte
 		isCertain, isPossible := removal.Start > window.End, removal.End >= window.Start || !hasCurrentRoster
 		isCertainInZone, isPossibleInZone := true, true
 		if publish.Zone != scenario.AnyZone {
-			isCertainInZone, isPossibleInZone = c.locate(node.Index, publish.Zone, window)
+			isCertainInZone, isPossibleInZone = c.locateNode(node.Index, publish.Zone, window)
 		}
 		member := memberset.Index(offset)
-		required.add(member, isCertain && isCertainInZone, isPossible && isPossibleInZone)
+		required.addMember(member, isCertain && isCertainInZone, isPossible && isPossibleInZone)
 		if traffic.RequiresZone {
-			targets.add(member, isCertain, isPossible)
+			targets.addMember(member, isCertain, isPossible)
 		} else {
-			targets.add(member, isCertain && isCertainInZone, isPossible && isPossibleInZone)
+			targets.addMember(member, isCertain && isCertainInZone, isPossible && isPossibleInZone)
 		}
 	}
 	return targets, required

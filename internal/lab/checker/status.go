@@ -80,7 +80,7 @@ func (m *messageCheck) checkStatuses() {
 			m.checkCounts(observation, "required", status.Required, required, earlier.required)
 		}
 		if current.outcome != "" && earlier.outcome != "" && earlier.outcome != OutcomePending && current.outcome != earlier.outcome {
-			m.report(RuleIllegalTransition, "the outcome was %s, but is %s in %s", earlier.outcome, current.outcome, m.describe(observation))
+			m.reportViolation(RuleIllegalTransition, "the outcome was %s, but is %s in %s", earlier.outcome, current.outcome, m.describeObservation(observation))
 		}
 		earlier.merge(current)
 		byRequest[observation.Request] = earlier
@@ -89,19 +89,19 @@ func (m *messageCheck) checkStatuses() {
 	}
 	lastWindow := Interval{m.timeline.End - CatchUpTime - HealthMargin, m.timeline.End}
 	if !isReadAgain && m.End < lastWindow.Start && !m.health.outages[m.senderSite].overlaps(lastWindow) {
-		m.report(RuleLostMessage, "no gateway answered a request for its status")
+		m.reportViolation(RuleLostMessage, "no gateway answered a request for its status")
 	}
 }
 
 func (m *messageCheck) checkStatus(observation *Observation) {
 	status := observation.Status
 	if status.ID != m.id || status.Sequence != m.sequence || status.Size != m.publish.Size || status.SHA256 != m.digest {
-		m.report(RuleChangedMessage, "%s has id %s, sequence %d, size %d and sha256 %s; expected sequence %d, size %d and sha256 %s",
-			m.describe(observation), status.ID, status.Sequence, status.Size, status.SHA256, m.sequence, m.publish.Size, m.digest)
+		m.reportViolation(RuleChangedMessage, "%s has id %s, sequence %d, size %d and sha256 %s; expected sequence %d, size %d and sha256 %s",
+			m.describeObservation(observation), status.ID, status.Sequence, status.Size, status.SHA256, m.sequence, m.publish.Size, m.digest)
 	}
 	threshold := m.traffic.Threshold.ComputeCount(status.Required.Total)
 	if status.ThresholdCount != threshold {
-		m.report(RuleWrongCounts, "%s has threshold_count %d, expected %d", m.describe(observation), status.ThresholdCount, threshold)
+		m.reportViolation(RuleWrongCounts, "%s has threshold_count %d, expected %d", m.describeObservation(observation), status.ThresholdCount, threshold)
 	}
 	expected := OutcomePending
 	if status.Required.Delivered >= threshold {
@@ -110,8 +110,8 @@ func (m *messageCheck) checkStatus(observation *Observation) {
 		expected = OutcomeFailed
 	}
 	if observation.Outcome != expected {
-		m.report(RuleWrongOutcome, "%s has outcome %s with required %+v and threshold %d",
-			m.describe(observation), observation.Outcome, status.Required, threshold)
+		m.reportViolation(RuleWrongOutcome, "%s has outcome %s with required %+v and threshold %d",
+			m.describeObservation(observation), observation.Outcome, status.Required, threshold)
 	}
 }
 
@@ -119,16 +119,16 @@ func (m *messageCheck) checkCounts(observation *Observation, name string, counts
 	isFinal := counts.Pending == 0
 	switch {
 	case counts.Delivered+counts.Pending+counts.Refused != counts.Total || min(counts.Delivered, counts.Pending, counts.Refused) < 0:
-		m.report(RuleWrongCounts, "%s %+v do not add up in %s", name, counts, m.describe(observation))
+		m.reportViolation(RuleWrongCounts, "%s %+v do not add up in %s", name, counts, m.describeObservation(observation))
 	case !spans.total.contains(counts.Total):
-		m.report(RuleWrongTargets, "%s has %d %s, expected %d to %d", m.describe(observation), counts.Total, name, spans.total.low, spans.total.high)
+		m.reportViolation(RuleWrongTargets, "%s has %d %s, expected %d to %d", m.describeObservation(observation), counts.Total, name, spans.total.low, spans.total.high)
 	case counts.Delivered > spans.delivered.high || counts.Refused > spans.refused.high,
 		isFinal && (counts.Delivered < spans.delivered.low || counts.Refused < spans.refused.low):
-		m.report(RuleWrongCounts, "%s has %s %+v, but the states of the peers give %d delivered and %d refused",
-			m.describe(observation), name, counts, spans.delivered.low, spans.refused.low)
+		m.reportViolation(RuleWrongCounts, "%s has %s %+v, but the states of the peers give %d delivered and %d refused",
+			m.describeObservation(observation), name, counts, spans.delivered.low, spans.refused.low)
 	case counts.precedes(earlier):
-		m.report(RuleIllegalTransition, "%s has %s %+v, after an answer with %d delivered and %d refused of %d",
-			m.describe(observation), name, counts, earlier.Delivered, earlier.Refused, earlier.Total)
+		m.reportViolation(RuleIllegalTransition, "%s has %s %+v, after an answer with %d delivered and %d refused of %d",
+			m.describeObservation(observation), name, counts, earlier.Delivered, earlier.Refused, earlier.Total)
 	}
 }
 
@@ -147,7 +147,7 @@ func (m *messageCheck) checkOutcomeAgainstStates(observation *Observation) {
 		isPossible = total.low-m.seenRequired.Refused < threshold.ComputeCount(total.high)
 	}
 	if !isPossible {
-		m.report(RuleWrongOutcome, "%s has outcome %s, but %d of %d required peers are delivered and %d refused; the threshold is %v",
-			m.describe(observation), observation.Outcome, m.seenRequired.Delivered, total.low, m.seenRequired.Refused, threshold)
+		m.reportViolation(RuleWrongOutcome, "%s has outcome %s, but %d of %d required peers are delivered and %d refused; the threshold is %v",
+			m.describeObservation(observation), observation.Outcome, m.seenRequired.Delivered, total.low, m.seenRequired.Refused, threshold)
 	}
 }

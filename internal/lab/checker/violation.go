@@ -50,13 +50,13 @@ type Violations struct {
 func (v *Violations) Add(rule Rule, format string, arguments ...any) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	v.allocate()
+	v.allocateMaps()
 	if v.counts[rule]++; v.counts[rule] <= maxDetailsPerRule {
 		v.details[rule] = append(v.details[rule], string(rule)+": "+fmt.Sprintf(format, arguments...))
 	}
 }
 
-func (v *Violations) allocate() {
+func (v *Violations) allocateMaps() {
 	if v.counts == nil {
 		v.counts, v.details = map[Rule]int{}, map[Rule][]string{}
 	}
@@ -83,7 +83,7 @@ func (v *Violations) ListFindings() (findings []Finding) {
 func (v *Violations) AddFindings(findings []Finding) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	v.allocate()
+	v.allocateMaps()
 	for _, finding := range findings {
 		details := slices.Concat(v.details[finding.Rule], finding.Details)
 		v.details[finding.Rule] = details[:min(len(details), maxDetailsPerRule)]

@@ -114,8 +114,8 @@ func (d *Driver) waitUntil(isDone func() bool, deadline time.Duration, next func
 	}
 }
 
-// schedule calls run at the given time, unless the current phase has ended by then.
-func (d *Driver) schedule(at time.Duration, run func()) {
+// scheduleInPhase calls run at the given time, unless the current phase has ended by then.
+func (d *Driver) scheduleInPhase(at time.Duration, run func()) {
 	current := d.phase
 	d.Clock.Schedule(at, func() {
 		if d.phase == current {
@@ -129,7 +129,7 @@ func (d *Driver) shouldRetry(err error, retry func()) bool {
 	if _, isRejection := errors.AsType[*Rejection](err); err == nil || isRejection {
 		return false
 	}
-	d.schedule(d.Clock.Now()+retryDelay, retry)
+	d.scheduleInPhase(d.Clock.Now()+retryDelay, retry)
 	return true
 }
 
@@ -146,21 +146,21 @@ func (d *Driver) waitForMachines(barrier Barrier, next func()) {
 
 func (d *Driver) endLoad() {
 	d.phase = phaseReview
-	d.waitForMachines(BarrierDrained, d.review)
+	d.waitForMachines(BarrierDrained, d.startReview)
 }
 
-func (d *Driver) review() {
+func (d *Driver) startReview() {
 	if d.hooks.HandleDrained != nil {
 		d.hooks.HandleDrained()
 	}
 	drainedAt := d.Clock.Now()
 	isReviewed := d.readAllAgain()
 	d.Clock.Schedule(drainedAt+checker.CatchUpTime, func() {
-		d.waitUntil(isReviewed, drainedAt+MaxReviewTime, func() { d.waitForMachines(BarrierReviewed, d.finish) })
+		d.waitUntil(isReviewed, drainedAt+MaxReviewTime, func() { d.waitForMachines(BarrierReviewed, d.finishRun) })
 	})
 }
 
-func (d *Driver) finish() {
+func (d *Driver) finishRun() {
 	d.phase, d.records.End = phaseFinished, d.Clock.Now()
 	d.auditPausedNodes(func() { d.hooks.HandleFinished(&d.records, errors.Join(d.errs...)) })
 }

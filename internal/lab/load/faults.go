@@ -22,13 +22,13 @@ func (d *Driver) scheduleFaults() {
 		event := &d.plan.Faults[index]
 		d.unfinishedFaultCount++
 		if event.Action == scenario.ActionRollback && event.At > rollbackAge {
-			d.schedule(event.At-rollbackAge, func() { d.saveDisks(event) })
+			d.scheduleInPhase(event.At-rollbackAge, func() { d.saveDisks(event) })
 		}
 		sites, lookupAt := d.planLeaderLookup(event)
-		d.schedule(lookupAt, func() {
+		d.scheduleInPhase(lookupAt, func() {
 			d.findLeaders(sites, event.Nodes, func(nodes []int) {
 				if d.Clock.Now() < event.At {
-					d.schedule(event.At, func() { d.startFault(event, nodes) })
+					d.scheduleInPhase(event.At, func() { d.startFault(event, nodes) })
 				} else {
 					d.startFault(event, nodes)
 				}
@@ -136,7 +136,7 @@ func (d *Driver) applyFault(event *scenario.FaultEvent, nodes []int) {
 				d.unfinishedFaultCount--
 				return
 			}
-			d.schedule(d.records.Faults[index].Start+event.For, func() { d.undoFault(event, nodes, index, audits) })
+			d.scheduleInPhase(d.records.Faults[index].Start+event.For, func() { d.undoFault(event, nodes, index, audits) })
 		})
 	})
 }

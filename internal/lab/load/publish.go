@@ -13,7 +13,7 @@ func (d *Driver) schedulePublish(index int) {
 	if index == len(records) {
 		return
 	}
-	d.schedule(d.plan.Publishes[records[index].Publish].At, func() {
+	d.scheduleInPhase(d.plan.Publishes[records[index].Publish].At, func() {
 		for ; index < len(records) && d.plan.Publishes[records[index].Publish].At <= d.Clock.Now(); index++ {
 			sender := d.plan.Publishes[records[index].Publish].Sender
 			if d.queues[sender] = append(d.queues[sender], records[index]); len(d.queues[sender]) == 1 {
@@ -49,8 +49,8 @@ func (d *Driver) publishNext(sender int) {
 			return
 		}
 		record.ID, record.Sequence = answer.Status.ID, answer.Status.Sequence
-		request.record(answer, nil)
-		d.watch(record)
+		request.recordAnswer(answer, nil)
+		d.watchMessage(record)
 		d.addAccepted(record)
 	})
 }
@@ -70,15 +70,15 @@ func (d *Driver) markSettled(record *checker.Message) {
 	d.unsettledCount--
 }
 
-// watch follows the states of a message until none is pending.
-func (d *Driver) watch(record *checker.Message) {
+// watchMessage follows the states of a message until none is pending.
+func (d *Driver) watchMessage(record *checker.Message) {
 	route := d.drawRoute(d.getSenderSite(record))
 	request := d.newRequest(record, route)
 	d.API.Watch(route, record.ID, func(step Step, err error) {
-		if d.phase != phaseLoad || d.shouldRetry(err, func() { d.watch(record) }) {
+		if d.phase != phaseLoad || d.shouldRetry(err, func() { d.watchMessage(record) }) {
 			return
 		}
-		if request.record(step.Observation, err); err != nil || step.IsLast {
+		if request.recordAnswer(step.Observation, err); err != nil || step.IsLast {
 			d.markSettled(record)
 		}
 	})
@@ -99,8 +99,8 @@ func (d *Driver) newRequest(record *checker.Message, route Route) request {
 	return request{driver: d, message: record, template: template}
 }
 
-// record stores a definite answer.
-func (r *request) record(observation checker.Observation, err error) {
+// recordAnswer stores a definite answer.
+func (r *request) recordAnswer(observation checker.Observation, err error) {
 	if rejection, isRejection := errors.AsType[*Rejection](err); isRejection && rejection.IsMissing {
 		observation = checker.Observation{IsMissing: true}
 	} else if err != nil {

@@ -28,7 +28,7 @@ func (d *Driver) startMove(event *scenario.FaultEvent, nodes []int) {
 		d.unfinishedFaultCount--
 		return
 	}
-	d.schedule(d.Clock.Now()+event.For, func() {
+	d.scheduleInPhase(d.Clock.Now()+event.For, func() {
 		d.queueMoves(returns)
 		d.unfinishedFaultCount--
 	})

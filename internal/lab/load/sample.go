@@ -27,7 +27,7 @@ func (d *Driver) addAccepted(record *checker.Message) {
 	// The ledger may purge the message before the review, so it is read again halfway through its history.
 	lifetime := d.scenario.GetMinLifetime(traffic)
 	if record.SentAt+lifetime < d.scenario.Duration+d.scenario.Drain+MaxReviewTime {
-		d.schedule(record.SentAt+(traffic.Retention+lifetime)/2, func() { d.readBeforePurge(record) })
+		d.scheduleInPhase(record.SentAt+(traffic.Retention+lifetime)/2, func() { d.readBeforePurge(record) })
 	}
 	if d.scenario.GetSubject(publish) != "" && publish.Site == d.getSenderSite(record) {
 		d.closures = append(d.closures, record)
@@ -39,7 +39,7 @@ func (d *Driver) readBeforePurge(record *checker.Message) {
 	request := d.newRequest(record, route)
 	d.API.GetStatus(route, record.ID, func(observation checker.Observation, err error) {
 		if d.phase == phaseLoad && !d.shouldRetry(err, func() { d.readBeforePurge(record) }) {
-			request.record(observation, err)
+			request.recordAnswer(observation, err)
 			d.isReviewed[record.Publish] = true
 		}
 	})
@@ -55,7 +55,7 @@ func (d *Driver) startSampling() {
 
 func (d *Driver) scheduleSampling() {
 	at := d.Clock.Now().Truncate(d.sampleInterval) + d.sampleInterval
-	d.schedule(at, func() {
+	d.scheduleInPhase(at, func() {
 		if len(d.closures) > 0 {
 			d.sampleClearance(d.drawRecent(d.closures))
 		}
@@ -89,7 +89,7 @@ func (d *Driver) sampleStates(record *checker.Message, read readFunc) {
 	request := d.newRequest(record, route)
 	read(route, record.ID, func(observation checker.Observation, err error) {
 		if d.phase == phaseLoad && !d.shouldRetry(err, func() {}) {
-			request.record(observation, err)
+			request.recordAnswer(observation, err)
 		}
 	})
 }
@@ -160,7 +160,7 @@ func (d *Driver) readAllAgain() (isDone func() bool) {
 		d.API.GetStatus(route, record.ID, func(observation checker.Observation, err error) {
 			retry := func() { queues[site] = append(queues[site], record); readNext(site) }
 			if d.phase == phaseReview && !d.shouldRetry(err, retry) {
-				request.record(observation, err)
+				request.recordAnswer(observation, err)
 				remainingCount--
 				readNext(site)
 			}

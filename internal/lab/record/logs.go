@@ -48,7 +48,7 @@ type lineTable struct {
 	numbers map[checker.Handoff]int32
 }
 
-func (t *lineTable) intern(handoff checker.Handoff) int32 {
+func (t *lineTable) internLine(handoff checker.Handoff) int32 {
 	t.mutex.RLock()
 	number, isKnown := t.numbers[handoff]
 	t.mutex.RUnlock()
@@ -68,7 +68,9 @@ func CollectLogs(s *scenario.Scenario, plan *scenario.Plan, nodes []int, read Re
 	table := lineTable{numbers: map[checker.Handoff]int32{}}
 	numbers, errs := make([][]int32, len(nodes)), make([]error, len(nodes))
 	runOnAllCores(len(nodes), func(position int) {
-		errs[position] = read(nodes[position], func(handoff checker.Handoff) { numbers[position] = append(numbers[position], table.intern(handoff)) })
+		errs[position] = read(nodes[position], func(handoff checker.Handoff) {
+			numbers[position] = append(numbers[position], table.internLine(handoff))
+		})
 	})
 	payloads := map[string]int{}
 	for index, digest := range computeDigests(s, plan) {
@@ -119,8 +121,8 @@ func computeDigests(s *scenario.Scenario, plan *scenario.Plan) []string {
 	return digests
 }
 
-// check replays every line of every log through the checker.
-func (l *Logs) check(check *checker.Checker, digests []string) {
+// checkDevices replays every line of every log through the checker.
+func (l *Logs) checkDevices(check *checker.Checker, digests []string) {
 	handoffs := make([]checker.Handoff, len(l.Lines))
 	for index, line := range l.Lines {
 		if handoffs[index] = line.Handoff; line.Payload > 0 {

@@ -28,12 +28,12 @@ func Merge(sources []Source, clockTolerance time.Duration) (*report.Report, erro
 	if len(headers) == 1 {
 		clockTolerance = 0
 	}
-	return check(s, headers, sources, clockTolerance)
+	return checkRecords(s, headers, sources, clockTolerance)
 }
 
 // Check returns the report of a run of s on one machine.
 func (r *Record) Check(s *scenario.Scenario) (*report.Report, error) {
-	return check(s, []*Header{&r.Header}, []Source{r}, 0)
+	return checkRecords(s, []*Header{&r.Header}, []Source{r}, 0)
 }
 
 // readHeaders returns the header of each machine, in order.
@@ -70,7 +70,7 @@ func readHeaders(sources []Source) ([]*Header, error) {
 	return headers, nil
 }
 
-func check(s *scenario.Scenario, headers []*Header, sources []Source, clockTolerance time.Duration) (*report.Report, error) {
+func checkRecords(s *scenario.Scenario, headers []*Header, sources []Source, clockTolerance time.Duration) (*report.Report, error) {
 	run := &report.Run{
 		Scenario: s, Plan: s.BuildPlan(), Timeline: &checker.Timeline{}, Counters: make([]emulator.Counters, len(s.Nodes)),
 		MaxRSSBytes: map[string]uint64{}, MaxPrivateBytes: map[string]uint64{},
@@ -144,7 +144,7 @@ func checkLogs(run *report.Run, machineLogs []Logs) error {
 		for _, log := range logs.Nodes {
 			logCounts[log.Node]++
 		}
-		logs.check(run.Checker, digests)
+		logs.checkDevices(run.Checker, digests)
 	}
 	if node := findMiscounted(logCounts); node >= 0 {
 		return fmt.Errorf("the application log of %s is in %d records, expected 1", run.Scenario.Nodes[node].Name, logCounts[node])

@@ -79,28 +79,28 @@ type File string
 
 // ReadHeader implements Source.
 func (f File) ReadHeader() (*Header, error) {
-	record, err := f.read(false)
+	record, err := f.readFile(false)
 	return &record.Header, err
 }
 
 // ReadRecord implements Source.
-func (f File) ReadRecord() (*Record, error) { return f.read(true) }
+func (f File) ReadRecord() (*Record, error) { return f.readFile(true) }
 
-func (f File) read(hasBody bool) (*Record, error) {
+func (f File) readFile(hasBody bool) (*Record, error) {
 	record := &Record{}
 	file, err := os.Open(string(f))
 	if err != nil {
 		return record, err
 	}
 	defer file.Close()
-	if err := record.decode(file, hasBody); err != nil {
+	if err := record.decodeFrom(file, hasBody); err != nil {
 		return record, fmt.Errorf("%s is not a complete and intact record of `kernwick lab run`: %w", f, err)
 	}
 	return record, nil
 }
 
-// decode reads input to its end even without the body, since the checksum comes last.
-func (r *Record) decode(input io.Reader, hasBody bool) error {
+// decodeFrom reads input to its end even without the body, since the checksum comes last.
+func (r *Record) decodeFrom(input io.Reader, hasBody bool) error {
 	decompressor, err := zstd.NewReader(input)
 	if err != nil {
 		return err

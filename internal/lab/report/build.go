@@ -48,10 +48,10 @@ func Build(run *Run) *Report {
 	r := &Report{
 		Seed: run.Scenario.Seed, ViolationDetails: run.Checker.Violations.ListDetails(), ViolationsByRule: run.Checker.Violations.GetCounts(),
 		Latencies: run.summarizeLatencies(samples), Deliveries: totals.Deliveries,
-		DeliveriesPerSecond:    divide(float64(totals.Deliveries), max(run.Scenario.Duration, totals.LastDeliveryAt).Seconds()),
-		DeliveriesPerCPUSecond: divide(float64(totals.Deliveries), run.CPU.Seconds()),
+		DeliveriesPerSecond:    computeRatio(float64(totals.Deliveries), max(run.Scenario.Duration, totals.LastDeliveryAt).Seconds()),
+		DeliveriesPerCPUSecond: computeRatio(float64(totals.Deliveries), run.CPU.Seconds()),
 		CPUSeconds:             run.CPU.Seconds(), EmulatorCPUSeconds: run.EmulatorCPU.Seconds(),
-		EmulatorCPUShare:  divide(run.EmulatorCPU.Seconds(), run.CPU.Seconds()),
+		EmulatorCPUShare:  computeRatio(run.EmulatorCPU.Seconds(), run.CPU.Seconds()),
 		MachineCPUSeconds: run.MachineCPU.Seconds(),
 		MaxRSSBytes:       run.MaxRSSBytes, MaxPrivateBytes: run.MaxPrivateBytes,
 		PendingAfterDrain: totals.Pending, Refusals: totals.Refusals,
@@ -78,12 +78,12 @@ func Build(run *Run) *Report {
 		r.WorstSamples = append(r.WorstSamples, run.listWorstSamples(entrySamples)...)
 	}
 	r.addCounters(run)
-	r.decide(&run.Scenario.Expect, run.Err)
+	r.decideVerdict(&run.Scenario.Expect, run.Err)
 	return r
 }
 
-// divide returns the quotient with four decimals, or 0 if there is nothing to divide by.
-func divide(dividend, divisor float64) float64 {
+// computeRatio returns the quotient with four decimals, or 0 if there is nothing to computeRatio by.
+func computeRatio(dividend, divisor float64) float64 {
 	if divisor == 0 {
 		return 0
 	}
@@ -103,9 +103,9 @@ func (r *Report) addCounters(run *Run) {
 		}
 		r.MaxReceiptFramesPerSecond = max(r.MaxReceiptFramesPerSecond, counters.MaxReceiptFramesPerSecond)
 	}
-	r.Amplification = divide(float64(all.PayloadBytes), float64(all.DistinctPayloadBytes))
-	r.RobotAmplification = divide(float64(robots.PayloadBytes), float64(robots.DistinctPayloadBytes))
-	r.WANAmplification = divide(float64(all.WANPayloadBytes), float64(all.DistinctWANPayloadBytes))
+	r.Amplification = computeRatio(float64(all.PayloadBytes), float64(all.DistinctPayloadBytes))
+	r.RobotAmplification = computeRatio(float64(robots.PayloadBytes), float64(robots.DistinctPayloadBytes))
+	r.WANAmplification = computeRatio(float64(all.WANPayloadBytes), float64(all.DistinctWANPayloadBytes))
 }
 
 func (run *Run) getTraffic(sample *checker.Sample) *scenario.Traffic {

@@ -44,7 +44,7 @@ func (w *Work) computeCost(deliveries int) *Cost {
 	if w == nil {
 		return nil
 	}
-	share := func(total uint64) float64 { return divide(float64(total), float64(deliveries)) }
+	share := func(total uint64) float64 { return computeRatio(float64(total), float64(deliveries)) }
 	return &Cost{
 		w.Elapsed.Seconds(), share(w.Datagrams), share(w.Bytes), share(w.WANBytes), share(w.Wakeups), share(w.Syncs), share(uint64(w.CPU.Microseconds())),
 	}

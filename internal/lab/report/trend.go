@@ -65,7 +65,7 @@ func (run *Run) listGrowth(samples []checker.Sample, resources []ResourceSample)
 	last := run.measureWindow(run.Scenario.Duration-trend.Window, samples, resources)
 	for _, name := range slices.Sorted(maps.Keys(first)) {
 		if first[name] > 0 {
-			growth = append(growth, Growth{name, first[name], last[name], divide(last[name], first[name])})
+			growth = append(growth, Growth{name, first[name], last[name], computeRatio(last[name], first[name])})
 		}
 	}
 	return growth

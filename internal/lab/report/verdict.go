@@ -8,8 +8,8 @@ import (
 	"github.com/kernwick/kernwick/internal/lab/scenario"
 )
 
-// decide sets Passed and Failures. A violation fails the run whatever expect.Violations allows.
-func (r *Report) decide(expect *scenario.Expect, labErr error) {
+// decideVerdict sets Passed and Failures. A violation fails the run whatever expect.Violations allows.
+func (r *Report) decideVerdict(expect *scenario.Expect, labErr error) {
 	r.Failures = []string{}
 	fail := func(format string, arguments ...any) {
 		r.Failures = append(r.Failures, fmt.Sprintf(format, arguments...))

@@ -51,7 +51,7 @@ func (a *httpAPI) getClient(route load.Route) *client.Client {
 	return a.clients[route[0]]
 }
 
-func (a *httpAPI) close() {
+func (a *httpAPI) closeClients() {
 	for _, gateways := range a.clients {
 		gateways.Close()
 	}
@@ -112,18 +112,18 @@ func (a *httpAPI) Watch(route load.Route, id string, handle func(load.Step, erro
 				err = a.addGroup(&step.Observation, event.Peers)
 			}
 			if err != nil {
-				a.loop.post(func() { handle(load.Step{}, convertError(err)) })
+				a.loop.runCallback(func() { handle(load.Step{}, convertError(err)) })
 				return
 			}
 			if event.Progress != nil {
 				step.Outcome, step.IsLast = checker.Outcome(event.Progress.Outcome), event.Progress.Pending == 0
-				if a.loop.post(func() { handle(step, nil) }); step.IsLast {
+				if a.loop.runCallback(func() { handle(step, nil) }); step.IsLast {
 					return
 				}
 				step = load.Step{}
 			}
 		}
-		a.loop.post(func() {
+		a.loop.runCallback(func() {
 			handle(load.Step{}, &load.Rejection{Detail: "the event stream ended while targets were pending"})
 		})
 	})

@@ -47,18 +47,18 @@ func newBarriers(s *scenario.Scenario, manifest *cluster.Manifest, machines clus
 	return &barriers{gateways: gateways, site: site.Name, target: "site=" + site.Name + ",class=" + scenario.GatewayClass, machines: machines}, err
 }
 
-// wait returns the time of the last arrival, which is the same on every machine.
-func (b *barriers) wait(ctx context.Context, barrier load.Barrier, deadline time.Time) (lastArrival time.Time, err error) {
+// waitForBarrier returns the time of the last arrival, which is the same on every machine.
+func (b *barriers) waitForBarrier(ctx context.Context, barrier load.Barrier, deadline time.Time) (lastArrival time.Time, err error) {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	sender := b.site + "/" + labSenderPrefix + string(barrier)
-	err = retry(ctx, func() error {
+	err = retryUntilSuccess(ctx, func() error {
 		subject := fmt.Sprintf(arrivalFormat, b.machines.Index, time.Now().UnixMilli())
 		_, err := b.gateways.Publish(ctx, client.Publication{Sender: sender, To: b.target, Subject: subject, Payload: []byte{0}})
 		return err
 	})
 	if err == nil {
-		err = retry(ctx, func() (err error) {
+		err = retryUntilSuccess(ctx, func() (err error) {
 			lastArrival, err = b.findLastArrival(ctx, sender)
 			return err
 		})
@@ -105,7 +105,7 @@ func (b *barriers) findLastArrival(ctx context.Context, sender string) (time.Tim
 // probeSite returns once a message of site has reached every gateway of the fleet.
 func probeSite(ctx context.Context, gateways *client.Client, site string) error {
 	const waitTime = 2 * time.Second
-	err := retry(ctx, func() error {
+	err := retryUntilSuccess(ctx, func() error {
 		status, err := gateways.Publish(ctx, client.Publication{
 			Sender: site + "/" + labSenderPrefix + "probe", To: "class=" + scenario.GatewayClass, IdempotencyKey: "probe", Payload: []byte{0},
 		})
@@ -132,8 +132,8 @@ func listPendingSites(status *client.Status) (sites []string) {
 	return sites
 }
 
-// retry repeats attempt until it succeeds or ctx ends. It then returns the last error that ctx did not cause.
-func retry(ctx context.Context, attempt func() error) (lastErr error) {
+// retryUntilSuccess repeats attempt until it succeeds or ctx ends. It then returns the last error that ctx did not cause.
+func retryUntilSuccess(ctx context.Context, attempt func() error) (lastErr error) {
 	for {
 		err := attempt()
 		if err == nil {
@@ -142,14 +142,14 @@ func retry(ctx context.Context, attempt func() error) (lastErr error) {
 		if lastErr == nil || ctx.Err() == nil {
 			lastErr = err
 		}
-		if !sleep(ctx, barrierPollInterval) {
+		if !sleepWithContext(ctx, barrierPollInterval) {
 			return fmt.Errorf("%w: %w", context.Cause(ctx), lastErr)
 		}
 	}
 }
 
-// sleep reports whether duration passed before ctx ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
+// sleepWithContext reports whether duration passed before ctx ended.
+func sleepWithContext(ctx context.Context, duration time.Duration) bool {
 	select {
 	case <-time.After(duration):
 		return true

@@ -23,15 +23,15 @@ func (l *eventLoop) Now() time.Duration { return time.Since(l.startedAt) }
 func (l *eventLoop) Schedule(at time.Duration, run func()) {
 	at = max(at, l.Now())
 	time.AfterFunc(at-l.Now(), func() {
-		l.post(func() {
+		l.runCallback(func() {
 			l.maxTimerLag = max(l.maxTimerLag, l.Now()-at)
 			run()
 		})
 	})
 }
 
-// post runs a callback of the driver, unless the run has ended.
-func (l *eventLoop) post(run func()) {
+// runCallback runs a callback of the driver, unless the run has ended.
+func (l *eventLoop) runCallback(run func()) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.ctx.Err() == nil {
@@ -39,9 +39,9 @@ func (l *eventLoop) post(run func()) {
 	}
 }
 
-// wait returns when no callback and no blocking call is running. ctx must have ended.
-func (l *eventLoop) wait() {
-	l.post(nil)
+// waitUntilIdle returns when no callback and no blocking call is running. ctx must have ended.
+func (l *eventLoop) waitUntilIdle() {
+	l.runCallback(nil)
 	l.workers.Wait()
 }
 
@@ -49,7 +49,7 @@ func (l *eventLoop) wait() {
 func startCall[T any](l *eventLoop, call func() (T, error), done func(T, error)) {
 	l.workers.Go(func() {
 		result, err := call()
-		l.post(func() { done(result, err) })
+		l.runCallback(func() { done(result, err) })
 	})
 }
 

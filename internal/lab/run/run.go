@@ -98,7 +98,7 @@ func (e *execution) applyLoad(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	defer api.close()
+	defer api.closeClients()
 	hooks := load.Hooks{HandleDrained: e.handleDrained, HandleFinished: func(records *checker.Records, err error) {
 		e.records, e.errs = records, append(e.errs, err)
 		stopLoop()
@@ -115,7 +115,7 @@ func (e *execution) applyLoad(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	loop.post(func() {
+	loop.runCallback(func() {
 		environment := load.Environment{Clock: loop, API: api, Fleet: processFleet{loop, e.cluster}, Share: e.share, Voters: voters}
 		e.scheduleProgress(load.Start(environment, e.scenario, e.plan, hooks))
 		e.measureMachine()
@@ -124,7 +124,7 @@ func (e *execution) applyLoad(ctx context.Context) error {
 		}
 	})
 	<-loopCtx.Done()
-	loop.wait()
+	loop.waitUntilIdle()
 	if ctx.Err() != nil {
 		return fmt.Errorf("the run was interrupted after %.1f s: %w", loop.Now().Seconds(), context.Cause(ctx))
 	}
@@ -144,7 +144,7 @@ func (e *execution) waitForStart(ctx context.Context, names *converter) (voters 
 		e.startUsage, e.loop.startedAt = e.cluster.GetUsage(), time.Now()
 		return voters, nil
 	}
-	lastArrival, err := e.barriers.wait(ctx, barrierReady, deadline)
+	lastArrival, err := e.barriers.waitForBarrier(ctx, barrierReady, deadline)
 	if err != nil {
 		return nil, err
 	}
@@ -156,9 +156,9 @@ func (e *execution) waitForStart(ctx context.Context, names *converter) (voters 
 		return nil, fmt.Errorf("the agreed start was %v ago: the machines' clocks must agree", e.loop.Now())
 	}
 	// Reading the usage of every process takes a moment, which must not delay the first publish.
-	sleep(e.loop.ctx, -e.loop.Now()-time.Second)
+	sleepWithContext(e.loop.ctx, -e.loop.Now()-time.Second)
 	e.startUsage = e.cluster.GetUsage()
-	sleep(e.loop.ctx, -e.loop.Now())
+	sleepWithContext(e.loop.ctx, -e.loop.Now())
 	return voters, nil
 }
 
@@ -179,7 +179,7 @@ func (e *execution) inspectFleet(ctx context.Context, names *converter) ([][]int
 	}
 	defer gateways.Close()
 	var voters [][]int
-	err = retry(ctx, func() (err error) {
+	err = retryUntilSuccess(ctx, func() (err error) {
 		voters, err = listVoters(ctx, gateways, names)
 		return err
 	})
@@ -197,7 +197,7 @@ func (e *execution) inspectSite(ctx context.Context, names *converter, site *sce
 			return err
 		}
 	}
-	return retry(ctx, func() error { return verifyIndexes(ctx, gateways, names, site) })
+	return retryUntilSuccess(ctx, func() error { return verifyIndexes(ctx, gateways, names, site) })
 }
 
 // waitForMachines goes on after a failure too, so that this machine still writes its record.
@@ -211,10 +211,10 @@ func (e *execution) waitForMachines(barrier load.Barrier, next func()) {
 		return
 	}
 	e.loop.startAction(func() error {
-		lastArrival, err := e.barriers.wait(e.loop.ctx, barrier, deadline)
+		lastArrival, err := e.barriers.waitForBarrier(e.loop.ctx, barrier, deadline)
 		if err == nil && barrier == load.BarrierReviewed {
 			// The gateways that hold the barrier must run until every machine has read it.
-			sleep(e.loop.ctx, time.Until(lastArrival.Add(barrierMargin)))
+			sleepWithContext(e.loop.ctx, time.Until(lastArrival.Add(barrierMargin)))
 		}
 		return err
 	}, func(err error) {

@@ -38,12 +38,12 @@ type mapping struct {
 	values map[string]*yaml.Node
 }
 
-func (m mapping) has(key string) bool { return m.values[key] != nil }
+func (m mapping) hasKey(key string) bool { return m.values[key] != nil }
 
-// reject returns an error at the line of key, or of the mapping if key is absent.
-func (m mapping) reject(key, format string, arguments ...any) error {
+// rejectKey returns an error at the line of key, or of the mapping if key is absent.
+func (m mapping) rejectKey(key, format string, arguments ...any) error {
 	node := m.node
-	if m.has(key) {
+	if m.hasKey(key) {
 		node = m.values[key]
 	}
 	return newLineError(node, "%s: %s", key, fmt.Sprintf(format, arguments...))
@@ -93,8 +93,8 @@ func decodeMapping(node *yaml.Node, decoders fields, requiredKeys ...string) (ma
 		return result, err
 	}
 	for _, key := range requiredKeys {
-		if !result.has(key) {
-			return result, result.reject(key, "this key is required")
+		if !result.hasKey(key) {
+			return result, result.rejectKey(key, "this key is required")
 		}
 	}
 	return result, nil

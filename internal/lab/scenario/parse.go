@@ -74,16 +74,16 @@ func Parse(data []byte) (*Scenario, error) {
 		return nil, err
 	}
 	if s.Trend.Start+2*s.Trend.Window > s.Duration {
-		return nil, root.reject("trend", "start %v and two windows of %v exceed duration %v", s.Trend.Start, s.Trend.Window, s.Duration)
+		return nil, root.rejectKey("trend", "start %v and two windows of %v exceed duration %v", s.Trend.Start, s.Trend.Window, s.Duration)
 	}
-	if s.Expect.MaxGrowth != nil && !root.has("trend") {
-		return nil, root.reject("expect", "max_growth needs trend")
+	if s.Expect.MaxGrowth != nil && !root.hasKey("trend") {
+		return nil, root.rejectKey("expect", "max_growth needs trend")
 	}
 	if err := decodeEach(s.decodeSites)(root.values["sites"]); err != nil {
 		return nil, err
 	}
 	if !slices.ContainsFunc(s.Nodes, func(node Node) bool { return node.IsGateway() }) {
-		return nil, root.reject("sites", "the fleet needs at least one node of class %s", GatewayClass)
+		return nil, root.rejectKey("sites", "the fleet needs at least one node of class %s", GatewayClass)
 	}
 	if err := s.decodeWorkload(root); err != nil {
 		return nil, err
@@ -171,9 +171,9 @@ func (s *Scenario) decodeClass(name string, node *yaml.Node) error {
 	case err != nil:
 		return err
 	case !slices.Contains(formats, message.FormatV1):
-		return entry.reject("formats", "%v must include 1, which every node speaks", formats)
+		return entry.rejectKey("formats", "%v must include 1, which every node speaks", formats)
 	case name == GatewayClass && !class.IsRelay:
-		return entry.reject("relay", "false is impossible for class %s", GatewayClass)
+		return entry.rejectKey("relay", "false is impossible for class %s", GatewayClass)
 	}
 	class.MaxFormat = slices.Max(formats)
 	s.Classes = append(s.Classes, class)
@@ -204,11 +204,11 @@ func (s *Scenario) decodeSites(node *yaml.Node) error {
 	case err != nil:
 		return err
 	case nodeCounts[GatewayClass] == 0:
-		return entry.reject("nodes", "a site needs at least one node of class %s", GatewayClass)
+		return entry.rejectKey("nodes", "a site needs at least one node of class %s", GatewayClass)
 	case siteNodeCount > maxSiteNodeCount:
-		return entry.reject("nodes", "%d nodes exceed the limit of %d per site", siteNodeCount, maxSiteNodeCount)
+		return entry.rejectKey("nodes", "%d nodes exceed the limit of %d per site", siteNodeCount, maxSiteNodeCount)
 	case len(s.Sites)+siteCount > maxSiteCount || len(s.Nodes)+siteCount*siteNodeCount > maxNodeCount:
-		return entry.reject("count", "%d more sites exceed the limit of %d sites or %d nodes", siteCount, maxSiteCount, maxNodeCount)
+		return entry.rejectKey("count", "%d more sites exceed the limit of %d sites or %d nodes", siteCount, maxSiteCount, maxNodeCount)
 	}
 	for range siteCount {
 		s.AddSite(zoneCount, radioRate, nodeCounts)

@@ -22,7 +22,7 @@ const (
 // decodeWorkload decodes the traffic and the faults, which refer to the fleet and to each other.
 func (s *Scenario) decodeWorkload(root mapping) error {
 	var entries []mapping
-	if root.has("traffic") {
+	if root.hasKey("traffic") {
 		err := decodeEach(func(node *yaml.Node) error {
 			entry, err := s.decodeTraffic(node)
 			entries = append(entries, entry)
@@ -37,7 +37,7 @@ func (s *Scenario) decodeWorkload(root mapping) error {
 			return err
 		}
 	}
-	if !root.has("faults") {
+	if !root.hasKey("faults") {
 		return nil
 	}
 	return decodeEach(s.decodeFault)(root.values["faults"])
@@ -74,14 +74,14 @@ func (s *Scenario) decodeTraffic(node *yaml.Node) (mapping, error) {
 		return entry, err
 	}
 	if s.FindTraffic(traffic.Name) >= 0 {
-		return entry, entry.reject("name", "%q is the name of an earlier entry", traffic.Name)
+		return entry, entry.rejectKey("name", "%q is the name of an earlier entry", traffic.Name)
 	}
-	if !entry.has("classes") {
+	if !entry.hasKey("classes") {
 		for _, class := range s.Classes {
 			traffic.Classes = append(traffic.Classes, class.Name)
 		}
 	}
-	if !entry.has("senders") && !entry.has("share_senders_with") {
+	if !entry.hasKey("senders") && !entry.hasKey("share_senders_with") {
 		traffic.SenderCount = 1
 	}
 	traffic.RequiresZone = require == ScopeZone
@@ -115,21 +115,21 @@ func (t *Traffic) decodeSize(node *yaml.Node) error {
 func (s *Scenario) validateTraffic(traffic *Traffic, entry mapping) error {
 	owner := s.FindTraffic(traffic.ShareSendersWith)
 	switch {
-	case entry.has("senders") && entry.has("share_senders_with"):
-		return entry.reject("share_senders_with", "cannot be combined with senders")
-	case entry.has("share_senders_with") && (owner < 0 || s.Traffic[owner].SenderCount == 0):
-		return entry.reject("share_senders_with", "%q is not a traffic entry with senders of its own", traffic.ShareSendersWith)
-	case (traffic.Arrival == ArrivalBurst) != entry.has("burst_size"):
-		return entry.reject("burst_size", "is required with arrival burst and not allowed otherwise; arrival is %s", traffic.Arrival)
+	case entry.hasKey("senders") && entry.hasKey("share_senders_with"):
+		return entry.rejectKey("share_senders_with", "cannot be combined with senders")
+	case entry.hasKey("share_senders_with") && (owner < 0 || s.Traffic[owner].SenderCount == 0):
+		return entry.rejectKey("share_senders_with", "%q is not a traffic entry with senders of its own", traffic.ShareSendersWith)
+	case (traffic.Arrival == ArrivalBurst) != entry.hasKey("burst_size"):
+		return entry.rejectKey("burst_size", "is required with arrival burst and not allowed otherwise; arrival is %s", traffic.Arrival)
 	case traffic.RequiresZone && traffic.Scope != ScopeSite:
-		return entry.reject("require", "needs scope site, not %s", traffic.Scope)
+		return entry.rejectKey("require", "needs scope site, not %s", traffic.Scope)
 	case traffic.Start >= traffic.Stop:
-		return entry.reject("start", "%v must be before stop and duration (%v)", traffic.Start, traffic.Stop)
+		return entry.rejectKey("start", "%v must be before stop and duration (%v)", traffic.Start, traffic.Stop)
 	case traffic.Rate*(traffic.Stop-traffic.Start).Seconds() > maxPublishCount:
-		return entry.reject("rate", "%v per second exceeds the limit of %d publishes", traffic.Rate, maxPublishCount)
+		return entry.rejectKey("rate", "%v per second exceeds the limit of %d publishes", traffic.Rate, maxPublishCount)
 	}
 	if len(s.listDestinations(traffic)) == 0 {
-		return entry.reject("classes", "no %s has enough nodes of %v for threshold %v", traffic.Scope, traffic.Classes, traffic.Threshold)
+		return entry.rejectKey("classes", "no %s has enough nodes of %v for threshold %v", traffic.Scope, traffic.Classes, traffic.Threshold)
 	}
 	return nil
 }
@@ -149,15 +149,15 @@ func (s *Scenario) decodeFault(node *yaml.Node) error {
 	case err != nil:
 		return err
 	case fault.At > s.Duration+s.Drain:
-		return entry.reject("at", "%v is after the end of the run at %v", fault.At, s.Duration+s.Drain)
+		return entry.rejectKey("at", "%v is after the end of the run at %v", fault.At, s.Duration+s.Drain)
 	case fault.Every > 0 && s.Duration/fault.Every > maxFaultRepetition:
-		return entry.reject("every", "%v exceeds the limit of %d repetitions", fault.Every, maxFaultRepetition)
-	case (fault.Action == ActionThrottle) != entry.has("rate"):
-		return entry.reject("rate", "is required with action throttle and not allowed otherwise; action is %s", fault.Action)
-	case (fault.Action == ActionClockSkew) != entry.has("offset"):
-		return entry.reject("offset", "is required with action clock_skew and not allowed otherwise; action is %s", fault.Action)
-	case fault.Action == ActionRemove && entry.has("for"):
-		return entry.reject("for", "action remove cannot be undone")
+		return entry.rejectKey("every", "%v exceeds the limit of %d repetitions", fault.Every, maxFaultRepetition)
+	case (fault.Action == ActionThrottle) != entry.hasKey("rate"):
+		return entry.rejectKey("rate", "is required with action throttle and not allowed otherwise; action is %s", fault.Action)
+	case (fault.Action == ActionClockSkew) != entry.hasKey("offset"):
+		return entry.rejectKey("offset", "is required with action clock_skew and not allowed otherwise; action is %s", fault.Action)
+	case fault.Action == ActionRemove && entry.hasKey("for"):
+		return entry.rejectKey("for", "action remove cannot be undone")
 	}
 	s.Faults = append(s.Faults, fault)
 	return nil
@@ -174,15 +174,15 @@ func (s *Scenario) decodeSelection(node *yaml.Node, selection *Selection) error 
 	switch {
 	case err != nil:
 		return err
-	case entry.has("fraction") && entry.has("count"):
-		return entry.reject("count", "cannot be combined with fraction")
-	case entry.has("hosts_sender") && s.FindTraffic(selection.HostsSender) < 0:
-		return entry.reject("hosts_sender", "%q is not the name of a traffic entry", selection.HostsSender)
-	case entry.has("hosts_sender") && !slices.Contains([]string{"", GatewayClass}, selection.Class):
-		return entry.reject("class", "%q cannot host a sender; only a %s does", selection.Class, GatewayClass)
+	case entry.hasKey("fraction") && entry.hasKey("count"):
+		return entry.rejectKey("count", "cannot be combined with fraction")
+	case entry.hasKey("hosts_sender") && s.FindTraffic(selection.HostsSender) < 0:
+		return entry.rejectKey("hosts_sender", "%q is not the name of a traffic entry", selection.HostsSender)
+	case entry.hasKey("hosts_sender") && !slices.Contains([]string{"", GatewayClass}, selection.Class):
+		return entry.rejectKey("class", "%q cannot host a sender; only a %s does", selection.Class, GatewayClass)
 	}
 	matchCount := len(s.listMatchingNodes(selection))
-	if entry.has("hosts_sender") {
+	if entry.hasKey("hosts_sender") {
 		matchCount = len(s.listHostingSites(selection))
 	}
 	if matchCount < max(selection.Count, 1) {

@@ -23,15 +23,15 @@ func newEngineAPI(sim *simulation) *engineAPI {
 	return &engineAPI{sim: sim, nodeIndexes: sim.scenario.IndexNodesByName(), siteIndexes: sim.scenario.IndexSitesByName()}
 }
 
-// send starts a call that has one response.
-func (a *engineAPI) send(route load.Route, site string, request ledger.Request, done func(*ledger.Response, error)) {
-	a.stream(route, site, request, func(response *ledger.Response, err error) bool {
+// sendRequest starts a call that has one response.
+func (a *engineAPI) sendRequest(route load.Route, site string, request ledger.Request, done func(*ledger.Response, error)) {
+	a.openStream(route, site, request, func(response *ledger.Response, err error) bool {
 		done(response, err)
 		return false
 	})
 }
 
-func (a *engineAPI) stream(route load.Route, site string, request ledger.Request, handle func(*ledger.Response, error) bool) {
+func (a *engineAPI) openStream(route load.Route, site string, request ledger.Request, handle func(*ledger.Response, error) bool) {
 	request.Caller = caller
 	// The driver repeats a request only while its outcome is unknown, and the real client then keeps the call ID.
 	request.Nonce = ledger.ComputeNonce(caller, &request)
@@ -60,7 +60,7 @@ func mustParseID(text string) message.ID {
 
 func (a *engineAPI) Publish(route load.Route, publication *load.Publication, done func(checker.Observation, error)) {
 	traffic, payload := publication.Traffic, a.sim.scenario.BuildPayload(publication.Publish)
-	a.send(route, publication.Sender.Name.Site(), ledger.Request{Publish: &ledger.Publish{
+	a.sendRequest(route, publication.Sender.Name.Site(), ledger.Request{Publish: &ledger.Publish{
 		Sender: publication.Sender.Name, To: publication.To, Require: publication.Require, AllowEmptyRequire: traffic.RequiresZone,
 		Threshold: ledger.Threshold{Count: uint32(traffic.Threshold.Count), PartsPerMillion: uint32(traffic.Threshold.PartsPerMillion)},
 		Priority:  traffic.Priority, Retention: traffic.Retention, MinFormat: traffic.MinFormat,
@@ -71,7 +71,7 @@ func (a *engineAPI) Publish(route load.Route, publication *load.Publication, don
 
 func (a *engineAPI) GetStatus(route load.Route, idText string, done func(checker.Observation, error)) {
 	id := mustParseID(idText)
-	a.send(route, id.Sender.Site(), ledger.Request{Status: &ledger.StatusQuery{ID: id}},
+	a.sendRequest(route, id.Sender.Site(), ledger.Request{Status: &ledger.StatusQuery{ID: id}},
 		func(response *ledger.Response, err error) { done(convertStatus(response, err)) })
 }
 
@@ -94,7 +94,7 @@ func (a *engineAPI) ListPeers(route load.Route, idText string, done func(checker
 	id, observation := mustParseID(idText), checker.Observation{IsSnapshot: true, HasRequired: true}
 	var readPage func(after string)
 	readPage = func(after string) {
-		a.send(route, id.Sender.Site(), ledger.Request{Peers: &ledger.PeersQuery{ID: id, After: after}}, func(response *ledger.Response, err error) {
+		a.sendRequest(route, id.Sender.Site(), ledger.Request{Peers: &ledger.PeersQuery{ID: id, After: after}}, func(response *ledger.Response, err error) {
 			if err != nil {
 				done(checker.Observation{}, err)
 				return
@@ -115,7 +115,7 @@ func (a *engineAPI) ListPeers(route load.Route, idText string, done func(checker
 
 func (a *engineAPI) Watch(route load.Route, idText string, handle func(load.Step, error)) {
 	id := mustParseID(idText)
-	a.stream(route, id.Sender.Site(), ledger.Request{Events: &ledger.EventsQuery{ID: id}}, func(response *ledger.Response, err error) bool {
+	a.openStream(route, id.Sender.Site(), ledger.Request{Events: &ledger.EventsQuery{ID: id}}, func(response *ledger.Response, err error) bool {
 		if err != nil {
 			handle(load.Step{}, err)
 			return false
@@ -151,23 +151,23 @@ func (a *engineAPI) convertEvents(events *ledger.Events) load.Step {
 
 func (a *engineAPI) GetClearance(route load.Route, idText, zone string, done func(bool, error)) {
 	id := mustParseID(idText)
-	a.send(route, id.Sender.Site(), ledger.Request{Clearance: &ledger.ClearanceQuery{ID: id, Zone: zone}},
+	a.sendRequest(route, id.Sender.Site(), ledger.Request{Clearance: &ledger.ClearanceQuery{ID: id, Zone: zone}},
 		func(response *ledger.Response, err error) { done(err == nil && response.Clearance.Clear, err) })
 }
 
 func (a *engineAPI) SetPositions(route load.Route, site int, positions map[string][]string, sourceSequence uint64, done func(error)) {
 	request := ledger.Request{SetPositions: &ledger.SetPositions{Positions: positions, SourceSequence: &sourceSequence}}
-	a.send(route, a.sim.scenario.Sites[site].Name, request, func(_ *ledger.Response, err error) { done(err) })
+	a.sendRequest(route, a.sim.scenario.Sites[site].Name, request, func(_ *ledger.Response, err error) { done(err) })
 }
 
 func (a *engineAPI) RemoveMember(route load.Route, index int, done func(error)) {
 	removed := a.sim.nodes[index]
 	a.sim.logger.Info("fault starts", "action", "remove", "target", removed.Name)
-	a.send(route, removed.Site, ledger.Request{Remove: &ledger.Remove{Name: removed.Name}}, func(_ *ledger.Response, err error) { done(err) })
+	a.sendRequest(route, removed.Site, ledger.Request{Remove: &ledger.Remove{Name: removed.Name}}, func(_ *ledger.Response, err error) { done(err) })
 }
 
 func (a *engineAPI) FindLeader(route load.Route, site int, done func(int, error)) {
-	a.send(route, a.sim.scenario.Sites[site].Name, ledger.Request{Health: &ledger.HealthQuery{}}, func(response *ledger.Response, err error) {
+	a.sendRequest(route, a.sim.scenario.Sites[site].Name, ledger.Request{Health: &ledger.HealthQuery{}}, func(response *ledger.Response, err error) {
 		if err != nil {
 			done(0, err)
 			return

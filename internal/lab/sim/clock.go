@@ -49,15 +49,15 @@ func (c *clock) findSlot(at monotonic.Time) *[]scheduledEvent {
 	return &c.slots[at/monotonic.Time(c.tick)%wheelSize]
 }
 
-// schedule fires e at roundUp(at).
-func (c *clock) schedule(at monotonic.Time, e event) {
+// scheduleEvent fires e at roundUp(at).
+func (c *clock) scheduleEvent(at monotonic.Time, e event) {
 	at = c.roundUp(at)
 	slot := c.findSlot(at)
 	*slot = append(*slot, scheduledEvent{at, e})
 }
 
 func (c *clock) scheduleAfter(delay time.Duration, run func()) {
-	c.schedule(c.now.Add(delay), callback(run))
+	c.scheduleEvent(c.now.Add(delay), callback(run))
 }
 
 // runTick advances to the next tick and fires its events.

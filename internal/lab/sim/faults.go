@@ -25,7 +25,7 @@ const (
 func (s *simulation) Apply(fault *scenario.Fault, nodes []int, done func(error)) {
 	s.changeFault("fault starts", fault, nodes, 1, func(n *node) {
 		n.faults = append(n.faults, fault)
-		n.reconcile()
+		n.reconcileFaults()
 		n.alterDisk(fault.Action)
 	})
 	s.scheduleAfter(0, func() { done(nil) })
@@ -36,7 +36,7 @@ func (s *simulation) Undo(fault *scenario.Fault, nodes []int, done func(error)) 
 	s.changeFault("fault ends", fault, nodes, -1, func(n *node) {
 		position := slices.Index(n.faults, fault)
 		n.faults = slices.Delete(n.faults, position, position+1)
-		n.reconcile()
+		n.reconcileFaults()
 	})
 	s.scheduleAfter(0, func() { done(nil) })
 }
@@ -82,8 +82,8 @@ func (n *node) hasFault(action scenario.Action) bool {
 	return slices.ContainsFunc(n.faults, func(fault *scenario.Fault) bool { return fault.Action == action })
 }
 
-// reconcile makes the node's link, disk and process agree with its active faults.
-func (n *node) reconcile() {
+// reconcileFaults makes the node's link, disk and process agree with its active faults.
+func (n *node) reconcileFaults() {
 	n.link.Faults.Set(n.faults)
 	if slices.ContainsFunc(n.faults, func(fault *scenario.Fault) bool { return fault.Action.KillsNode() }) {
 		if n.process != nil {

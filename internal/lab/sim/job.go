@@ -23,7 +23,7 @@ type diskJob struct {
 
 func (p *process) startJob(submitted job.Job) {
 	s := p.node.sim
-	s.schedule(s.now.Add(s.drawJobDelay()), &diskJob{Job: submitted, process: p})
+	s.scheduleEvent(s.now.Add(s.drawJobDelay()), &diskJob{Job: submitted, process: p})
 }
 
 func (j *diskJob) fire() {
@@ -31,7 +31,7 @@ func (j *diskJob) fire() {
 	p.handleInput(func() { p.dueJobs = append(p.dueJobs, j) })
 }
 
-func (j *diskJob) step() {
+func (j *diskJob) resumeJob() {
 	p := j.process
 	if j.resume == nil {
 		j.resume, j.stop = iter.Pull(j.run)

@@ -58,8 +58,8 @@ func (n *network) findNode(address netip.AddrPort) (index int, isKnown bool) {
 	return index, index >= 0 && index < len(n.Nodes) && n.sim.nodes[index].address == address
 }
 
-// offer shows the datagram to the receiver's monitor, before anything can delay or drop it.
-func (n *network) offer(from int, offered datagram.Datagram) {
+// offerDatagram shows the datagram to the receiver's monitor, before anything can delay or drop it.
+func (n *network) offerDatagram(from int, offered datagram.Datagram) {
 	to, isKnown := n.findNode(offered.Address)
 	if !isKnown {
 		return
@@ -110,7 +110,7 @@ func (p *packet) forward() {
 		p.drop()
 		return
 	}
-	s.schedule(p.At, p)
+	s.scheduleEvent(p.At, p)
 }
 
 func (p *packet) drop() {
@@ -187,7 +187,7 @@ func (n *network) applyNoise(p *packet) bool {
 	if s.random.Float64() < n.noise.Duplication {
 		duplicate := n.allocatePacket(p.data)
 		duplicate.Transit = p.Transit
-		s.schedule(drawLateTime(), duplicate)
+		s.scheduleEvent(drawLateTime(), duplicate)
 	}
 	if s.random.Float64() < n.noise.Reordering {
 		p.At = drawLateTime()

@@ -179,18 +179,18 @@ func (p *process) scheduleAfter(delay time.Duration, run func()) {
 	p.scheduled = append(p.scheduled, scheduledEvent{p.node.sim.now.Add(delay), callback(run)})
 }
 
-func (p *process) send(datagrams []datagram.Datagram) {
+func (p *process) sendDatagrams(datagrams []datagram.Datagram) {
 	network, from := &p.node.sim.network, p.node.Index
 	if p.isStoppingBeforeSend && len(datagrams) > 0 {
 		p.isPaused = true
 		for _, held := range datagrams {
 			held.Data = slices.Clone(held.Data)
-			p.deferred = append(p.deferred, func() { network.offer(from, held) })
+			p.deferred = append(p.deferred, func() { network.offerDatagram(from, held) })
 		}
 		return
 	}
 	for _, offered := range datagrams {
-		network.offer(from, offered)
+		network.offerDatagram(from, offered)
 	}
 }
 
@@ -209,6 +209,6 @@ func (p *process) setTimer(deadline monotonic.Time) {
 	}
 	if at := s.roundUp(deadline.Add(-p.clockOrigin)); at < p.timerAt {
 		p.timerAt = at
-		s.schedule(at, p)
+		s.scheduleEvent(at, p)
 	}
 }

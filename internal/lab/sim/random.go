@@ -26,9 +26,9 @@ func ExecuteRandom(ctx context.Context, seed uint64, options Options, descriptio
 	plan := generator.scenario.BuildPlan()
 	plan.Faults, simulation.network.noise = generator.drawFaults(simulation.voters), generator.drawNoise()
 	if description != nil {
-		simulation.describe(description, plan)
+		simulation.printPlan(description, plan)
 	}
-	return simulation.execute(ctx, plan)
+	return simulation.executePlan(ctx, plan)
 }
 
 // Outcome is the result of one random run. Either Report or Err is set.
@@ -71,7 +71,7 @@ func (s *simulation) joinNames(nodes []int) string {
 	return strings.Join(names, " ")
 }
 
-func (s *simulation) describe(output io.Writer, plan *scenario.Plan) {
+func (s *simulation) printPlan(output io.Writer, plan *scenario.Plan) {
 	fmt.Fprintf(output, "wan %+v\nnoise %+v\n", s.scenario.WAN, s.network.noise)
 	for _, class := range s.scenario.Classes {
 		fmt.Fprintf(output, "class %+v\n", *class)

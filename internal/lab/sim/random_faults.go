@@ -29,7 +29,7 @@ func (g *generator) drawFaults(voters [][]int) []scenario.FaultEvent {
 	var events []scenario.FaultEvent
 	for range g.IntN(maxRandomFaultCount + 1) {
 		candidate := g.drawFault(voters)
-		if !slices.ContainsFunc(voters, func(ledger []int) bool { return !g.tolerates(ledger, events, &candidate) }) {
+		if !slices.ContainsFunc(voters, func(ledger []int) bool { return !g.keepsQuorum(ledger, events, &candidate) }) {
 			events = append(events, candidate)
 		}
 	}
@@ -93,9 +93,9 @@ func (g *generator) drawNodeAction(event *scenario.FaultEvent, node int) {
 	}
 }
 
-// tolerates reports whether a ledger keeps a majority if candidate is added to events.
+// keepsQuorum reports whether a ledger keeps a majority if candidate is added to events.
 // It assumes that all the faults that overlap candidate also overlap each other.
-func (g *generator) tolerates(ledger []int, events []scenario.FaultEvent, candidate *scenario.FaultEvent) bool {
+func (g *generator) keepsQuorum(ledger []int, events []scenario.FaultEvent, candidate *scenario.FaultEvent) bool {
 	weight := g.countFailedVoters(ledger, candidate)
 	if weight == 0 {
 		return true

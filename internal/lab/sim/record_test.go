@@ -96,7 +96,7 @@ func simulateRecordedScenario(t *testing.T) (*simulation, *scenario.Plan, *repor
 		t.Fatal(err)
 	}
 	plan := parsed.BuildPlan()
-	result, err := simulation.execute(t.Context(), plan)
+	result, err := simulation.executePlan(t.Context(), plan)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -129,7 +129,7 @@ func TestCondensingKeepsEveryLatency(t *testing.T) {
 		}
 		plan := generator.scenario.BuildPlan()
 		plan.Faults = generator.drawFaults(simulation.voters)
-		if _, err := simulation.execute(t.Context(), plan); err != nil {
+		if _, err := simulation.executePlan(t.Context(), plan); err != nil {
 			t.Fatal(err)
 		}
 		records := simulation.records

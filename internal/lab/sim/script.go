@@ -81,7 +81,7 @@ func (s *Script) GetWallTime() time.Time { return wallEpoch.Add(s.sim.now.Sub(bo
 // Run advances virtual time by duration.
 func (s *Script) Run(duration time.Duration) {
 	for range duration / s.sim.tick {
-		s.sim.step()
+		s.sim.advanceTick()
 	}
 }
 

@@ -93,7 +93,7 @@ func Execute(ctx context.Context, s *scenario.Scenario, options Options) (*repor
 	if options.Log == nil {
 		simulation.workerCount = runtime.GOMAXPROCS(0)
 	}
-	return simulation.execute(ctx, s.BuildPlan())
+	return simulation.executePlan(ctx, s.BuildPlan())
 }
 
 func newSimulation(s *scenario.Scenario, options Options) (*simulation, error) {
@@ -167,7 +167,7 @@ func (s *simulation) Now() time.Duration { return s.now.Sub(s.startedAt) }
 
 // Schedule implements load.Clock.
 func (s *simulation) Schedule(at time.Duration, run func()) {
-	s.schedule(s.startedAt.Add(at), callback(run))
+	s.scheduleEvent(s.startedAt.Add(at), callback(run))
 }
 
 func (s *simulation) drawDuration(limit time.Duration) time.Duration {
@@ -184,7 +184,7 @@ func (s *simulation) runUntil(ctx context.Context, isDone func() bool) error {
 			s.options.HandleProgress(s.formatTime())
 		}
 		for range readinessInterval / s.tick {
-			s.step()
+			s.advanceTick()
 		}
 	}
 	return nil
@@ -207,7 +207,7 @@ func (s *simulation) startFleet(ctx context.Context) error {
 	return err
 }
 
-func (s *simulation) execute(ctx context.Context, plan *scenario.Plan) (result *report.Report, err error) {
+func (s *simulation) executePlan(ctx context.Context, plan *scenario.Plan) (result *report.Report, err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			name := "the simulator"

@@ -83,7 +83,7 @@ traffic:
 			t.Fatal(err)
 		}
 		simulation.workerCount = workerCount
-		result, err := simulation.execute(t.Context(), parsed.BuildPlan())
+		result, err := simulation.executePlan(t.Context(), parsed.BuildPlan())
 		if err != nil {
 			t.Fatal(err)
 		}

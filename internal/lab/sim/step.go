@@ -30,10 +30,10 @@ type batch struct {
 	crash string
 }
 
-// step runs one tick in three phases. Events fill the batches of processes. Each process then
+// advanceTick runs one tick in three phases. Events fill the batches of processes. Each process then
 // computes without touching anything that is shared, so in any order or in parallel. Last, their
 // outputs take effect in the order in which they were woken. So the number of workers changes nothing.
-func (s *simulation) step() {
+func (s *simulation) advanceTick() {
 	s.runTick()
 	for len(s.woken) > 0 {
 		woken := s.woken
@@ -52,7 +52,7 @@ func (s *simulation) computeAll(woken []*process) {
 	var nextIndex atomic.Int64
 	work := func() {
 		for index := nextIndex.Add(1); index <= int64(len(woken)); index = nextIndex.Add(1) {
-			woken[index-1].compute()
+			woken[index-1].computeBatch()
 		}
 	}
 	var workers sync.WaitGroup
@@ -63,8 +63,8 @@ func (s *simulation) computeAll(woken []*process) {
 	workers.Wait()
 }
 
-// compute runs the process's own code on its batch.
-func (p *process) compute() {
+// computeBatch runs the process's own code on its batch.
+func (p *process) computeBatch() {
 	defer func() {
 		if cause := recover(); cause != nil {
 			p.crash = fmt.Sprintf("%v\n%s", cause, debug.Stack())
@@ -74,10 +74,10 @@ func (p *process) compute() {
 		return
 	}
 	for _, arrived := range p.arrivals {
-		arrived.handOver(p)
+		arrived.passToEngine(p)
 	}
 	for _, due := range p.dueJobs {
-		due.step()
+		due.resumeJob()
 	}
 	if p.isPaused {
 		return
@@ -99,30 +99,30 @@ func (p *process) applyOutput() {
 	s := p.node.sim
 	s.network.free = append(s.network.free, p.arrivals...)
 	for _, scheduled := range p.scheduled {
-		s.schedule(scheduled.at, scheduled.event)
+		s.scheduleEvent(scheduled.at, scheduled.event)
 	}
 	for _, syncing := range p.syncingJobs {
 		s.cost.Syncs++
-		s.schedule(s.now.Add(p.node.Class.Fsync+s.drawJobDelay()), syncing)
+		s.scheduleEvent(s.now.Add(p.node.Class.Fsync+s.drawJobDelay()), syncing)
 	}
 	if p.hasAdvanced {
 		s.cost.Wakeups++
-		p.send(p.output.Datagrams)
+		p.sendDatagrams(p.output.Datagrams)
 		for _, submitted := range p.output.Jobs {
 			p.startJob(submitted)
 		}
 		p.setTimer(p.output.Deadline)
 	}
-	p.batch = batch{arrivals: empty(p.arrivals), dueJobs: empty(p.dueJobs), syncingJobs: empty(p.syncingJobs), scheduled: empty(p.scheduled)}
+	p.batch = batch{arrivals: clearSlice(p.arrivals), dueJobs: clearSlice(p.dueJobs), syncingJobs: clearSlice(p.syncingJobs), scheduled: clearSlice(p.scheduled)}
 	p.isWoken = false
 }
 
-// empty returns the storage of list, without its references.
-func empty[T any](list []T) []T {
+// clearSlice returns the storage of list, without its references.
+func clearSlice[T any](list []T) []T {
 	clear(list)
 	return list[:0]
 }
 
-func (p *packet) handOver(target *process) {
+func (p *packet) passToEngine(target *process) {
 	target.engine.HandleDatagram(target.getTime(), datagram.Datagram{Address: p.network.sim.nodes[p.From].address, Data: p.data})
 }
