@@ -10,8 +10,10 @@ import (
 )
 
 const (
-	digestInterval = 400 * time.Millisecond
-	digestFanout   = 6
+	// A round sends a digest to digestFanout neighbors, and lasts digestSpacing for each one, but at least minDigestInterval.
+	digestFanout      = 6
+	digestSpacing     = 200 * time.Millisecond
+	minDigestInterval = 400 * time.Millisecond
 	// pullDelay gives a push that is already on its way time to arrive, so that a pull does not duplicate it.
 	pullDelay = 300 * time.Millisecond
 )
@@ -26,7 +28,7 @@ type lead struct {
 }
 
 // sendDigests sends the watermarks of the own site's feeds to random neighbors in that site.
-func (g *Gossip) sendDigests() {
+func (g *Gossip) sendDigests() (sentCount int) {
 	var digest wire.Digest
 	for _, copied := range g.views[0].replicaList {
 		if copied.feed.Head() > 0 && !copied.isLoading() {
@@ -34,15 +36,16 @@ func (g *Gossip) sendDigests() {
 		}
 	}
 	if len(digest.Entries) == 0 {
-		return
+		return 0
 	}
-	encoded, sentCount := digest.Append(nil), 0
+	encoded := digest.Append(nil)
 	for _, index := range g.random.Perm(len(g.peers)) {
 		if neighbor := g.peers[index].link; sentCount < digestFanout && neighbor.Peer().Site == g.config.Self.Site && neighbor.IsResponsive() {
 			neighbor.Send(link.Control, encoded)
 			sentCount++
 		}
 	}
+	return sentCount
 }
 
 func (g *Gossip) handleDigest(now monotonic.Time, from *link.Link, digest wire.Digest) error {

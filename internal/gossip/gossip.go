@@ -57,7 +57,8 @@ type Gossip struct {
 
 	needsUpstreams                        bool
 	routerGeneration, directoryGeneration uint64
-	digestTimer, replayTimer, reportTimer monotonic.PeriodicTimer
+	replayTimer, reportTimer              monotonic.PeriodicTimer
+	nextDigestAt                          monotonic.Time
 	receiptFrameCount                     uint64
 	scratch                               []byte
 }
@@ -213,8 +214,8 @@ func (g *Gossip) Tick(now monotonic.Time) {
 			g.repairReplica(now, existing)
 		}
 	}
-	if g.digestTimer.IsDue(now, digestInterval) {
-		g.sendDigests()
+	if now >= g.nextDigestAt {
+		g.nextDigestAt = now.Add(max(minDigestInterval, digestSpacing*time.Duration(g.sendDigests())))
 	}
 	if g.replayTimer.IsDue(now, replayInterval) {
 		for _, served := range g.views {

@@ -19,9 +19,9 @@ import (
 const (
 	// urgentReportSpacing is the least time between two urgent reports on one feed. The first is not delayed.
 	urgentReportSpacing = time.Millisecond
-	// A relay reports other receipts every localReportInterval for its own site's feed, and every remoteReportInterval for other feeds.
-	localReportInterval  = 10 * time.Millisecond
-	remoteReportInterval = 40 * time.Millisecond
+	// A gateway reports other receipts of its own site's feed every localReportInterval. All the rest wait for mergeInterval.
+	localReportInterval = 10 * time.Millisecond
+	mergeInterval       = 40 * time.Millisecond
 	// wanReportSpacing times the number of sites is the least interval over the WAN, so a ledger gets at most 1,000 such reports/s.
 	wanReportSpacing = time.Millisecond
 	// replayInterval is the period at which a relay repeats all claims of its devices.
@@ -92,9 +92,9 @@ func (g *Gossip) scheduleReport(now monotonic.Time, reported *replica, isUrgent 
 func (g *Gossip) getReportInterval(reported *replica) time.Duration {
 	switch upstream, site := reported.upstream.Link, g.config.Self.Site; {
 	case upstream != nil && upstream.Peer().Site != site:
-		return max(remoteReportInterval, wanReportSpacing*time.Duration(len(reported.view.replicaList)))
-	case reported.key.Origin != site:
-		return remoteReportInterval
+		return max(mergeInterval, wanReportSpacing*time.Duration(len(reported.view.replicaList)))
+	case reported.key.Origin != site || g.config.Self.Role != identity.Gateway:
+		return mergeInterval
 	}
 	return localReportInterval
 }
