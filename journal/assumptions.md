@@ -7,7 +7,7 @@ A row without a test or a measurement rests on reading alone.
 
 | Assumption | What is true | Fix |
 |---|---|---|
-| What the CBOR library encodes, it can decode | Only decoding has the limit of 131,072 elements. A 0.9 MB body with 140,000 zones for one robot was committed and then skipped as undecodable. Through a follower it closed the link to the leader about once a second. The caller got a 503 after 5 s. A `position` token was enough. | The API refuses more than 65,536 elements with a 413. `TestEveryAcceptedBodyCanBeDecodedByTheLedger` |
+| What the CBOR library encodes, it can decode | Only decoding has the limit of 131,072 elements. A 1 MB body with 140,000 zones for one robot was committed and then skipped as undecodable. Through a follower it closed the link to the leader about once a second. The caller got a 503 after 5 s. A `position` token was enough. | The API refuses more than 65,536 elements with a 413. `TestEveryAcceptedBodyCanBeDecodedByTheLedger` |
 | A file that was written and closed survives a power loss | It needs `fsync`, and so does its directory. `init`, `enroll` and `sites add` synced only the authority's key. `enroll` changes the roster first, so a member could be left with empty credentials. | Every file and directory is synced. `TestEveryCreatedFileAndDirectoryIsSynced` reads the calls from `strace`. |
 | Syncing the destination makes a rename durable | POSIX promises nothing about the source directory. The spool also created its directory without a sync, and trusted a state file whose rename the previous process had not synced. | Three more syncs. No test: the spool uses the real file system. |
 | `int` holds a file offset | Not on armv7. `store.MemFS` panicked in two tests under `qemu-arm`. The real file system was not affected. | The offset is clamped before the conversion. |
