@@ -91,12 +91,12 @@ func (c *Client) ExportAudit(ctx context.Context, filter AuditFilter) iter.Seq2[
 	request := newRequest(http.MethodGet, parameters, "audit")
 	request.isStream = true
 	return func(yield func(*AuditEvent, error) bool) {
-		reply, _, err := c.send(ctx, request)
+		reply, _, err := c.sendWithFailover(ctx, request)
 		if err != nil {
 			yield(nil, err)
 			return
 		}
-		defer reply.close()
+		defer reply.closeStream()
 		for decoder := json.NewDecoder(&silenceReader{reply: reply, timeout: auditSilenceTimeout}); ; {
 			event := new(AuditEvent)
 			if err := decoder.Decode(event); err != nil {

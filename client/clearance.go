@@ -10,7 +10,7 @@ import (
 
 // GetClearance asks whether every robot in zone has confirmed the message at level, now.
 func (c *Client) GetClearance(ctx context.Context, id, zone string, level Level) (*Clearance, error) {
-	return call[Clearance](ctx, c, newRequest(http.MethodGet, buildClearanceQuery(zone, level), "messages", id, "clearance"))
+	return callAPI[Clearance](ctx, c, newRequest(http.MethodGet, buildClearanceQuery(zone, level), "messages", id, "clearance"))
 }
 
 // WaitForClearance returns the clearance once it is clear or final or, as it then is, after timeout.

@@ -32,9 +32,9 @@ type failover struct {
 	lastErr       error
 }
 
-// send returns the first definite answer, which the caller must close. With an
+// sendWithFailover returns the first definite answer, which the caller must close. With an
 // error, isOutcomeUnknown reports that some gateway may yet execute the request.
-func (c *Client) send(ctx context.Context, request *request) (answer *reply, isOutcomeUnknown bool, err error) {
+func (c *Client) sendWithFailover(ctx context.Context, request *request) (answer *reply, isOutcomeUnknown bool, err error) {
 	if err := ctx.Err(); err != nil {
 		return nil, false, err
 	}
@@ -62,7 +62,7 @@ func (c *Client) send(ctx context.Context, request *request) (answer *reply, isO
 				c.preferredIndex.Store(int64(answer.gatewayIndex))
 				return answer, false, nil
 			}
-			answer.close()
+			answer.closeStream()
 			if !isTransient(answer.err) {
 				return nil, !isFinal(answer.err) && state.isOutcomeUnknown(), answer.err
 			}
@@ -88,7 +88,7 @@ func (f *failover) startAttempt(ctx context.Context) time.Duration {
 		go func() {
 			sentAt := time.Now()
 			trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { sentAt = time.Now() }}
-			body, stream, err := f.client.attempt(httptrace.WithClientTrace(attemptCtx, trace), index, f.request)
+			body, stream, err := f.client.sendAttempt(httptrace.WithClientTrace(attemptCtx, trace), index, f.request)
 			f.replies <- &reply{sentAt: sentAt, gatewayIndex: index, body: body, stream: stream, cancel: cancel, err: err}
 		}()
 		break
@@ -103,7 +103,7 @@ func (f *failover) abandonAttempts() {
 		}
 	}
 	for range f.activeCount {
-		(<-f.replies).close()
+		(<-f.replies).closeStream()
 	}
 }
 

@@ -17,12 +17,12 @@ func (c *Client) SetPositions(ctx context.Context, site string, positions Positi
 func (c *Client) ListMembers(ctx context.Context, selector string) (*MemberList, error) {
 	request := newRequest(http.MethodGet, query{}.setText("selector", selector), "members")
 	request.duration = fanOutDuration
-	return call[MemberList](ctx, c, request)
+	return callAPI[MemberList](ctx, c, request)
 }
 
 // GetMember returns one member, even if it is removed.
 func (c *Client) GetMember(ctx context.Context, name string) (*Member, error) {
-	return call[Member](ctx, c, newRequest(http.MethodGet, nil, "members", name))
+	return callAPI[Member](ctx, c, newRequest(http.MethodGet, nil, "members", name))
 }
 
 // PatchMember merges user labels.
@@ -51,14 +51,14 @@ func (c *Client) ImmobilizeMember(ctx context.Context, name string, immobilizati
 func (c *Client) ListSites(ctx context.Context) (*SiteList, error) {
 	request := newRequest(http.MethodGet, nil, "sites")
 	request.duration = fanOutDuration
-	return call[SiteList](ctx, c, request)
+	return callAPI[SiteList](ctx, c, request)
 }
 
 // GetSite returns the health of one site.
 func (c *Client) GetSite(ctx context.Context, site string) (*Site, error) {
 	request := newRequest(http.MethodGet, nil, "sites", site)
 	request.duration = fanOutDuration
-	return call[Site](ctx, c, request)
+	return callAPI[Site](ctx, c, request)
 }
 
 // AddSite adds a site to the fleet.
@@ -69,7 +69,7 @@ func (c *Client) AddSite(ctx context.Context, site NewSite) error {
 
 // DeclareZones adds zones to site.
 func (c *Client) DeclareZones(ctx context.Context, site string, zones []string) error {
-	_, err := call[struct{}](ctx, c, newJSONRequest(http.MethodPost, ZoneList{Zones: zones}, "sites", site, "zones"))
+	_, err := callAPI[struct{}](ctx, c, newJSONRequest(http.MethodPost, ZoneList{Zones: zones}, "sites", site, "zones"))
 	return err
 }
 
@@ -89,7 +89,7 @@ func (c *Client) RecoverSite(ctx context.Context, site string) error {
 
 // GetRosters returns the content of the rosters file with which a new node starts.
 func (c *Client) GetRosters(ctx context.Context) ([]byte, error) {
-	body, _, err := c.fetch(ctx, newRequest(http.MethodGet, nil, "rosters"))
+	body, _, err := c.fetchBody(ctx, newRequest(http.MethodGet, nil, "rosters"))
 	return body, err
 }
 
@@ -100,6 +100,6 @@ func (c *Client) RevokeToken(ctx context.Context, id string, expiresAt time.Time
 	if !expiresAt.IsZero() {
 		parameters.setText("expires_at", expiresAt.UTC().Format(time.RFC3339))
 	}
-	_, err := call[struct{}](ctx, c, newRequest(http.MethodDelete, parameters, "tokens", id))
+	_, err := callAPI[struct{}](ctx, c, newRequest(http.MethodDelete, parameters, "tokens", id))
 	return err
 }

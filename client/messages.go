@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"net/http"
@@ -10,9 +11,12 @@ import (
 // fanOutDuration is how long a gateway may wait for an unreachable site before it answers without it.
 const fanOutDuration = 1500 * time.Millisecond
 
+// maxPeerLimit is the largest PeerFilter.Limit that a gateway accepts.
+const maxPeerLimit = 10_000
+
 // GetStatus returns the current status of a message, with its outcome at level.
 func (c *Client) GetStatus(ctx context.Context, id string, level Level) (*Status, error) {
-	return call[Status](ctx, c, newRequest(http.MethodGet, query{}.setText("level", string(level)), "messages", id))
+	return callAPI[Status](ctx, c, newRequest(http.MethodGet, query{}.setText("level", string(level)), "messages", id))
 }
 
 // Wait returns the status once the outcome at level is not pending or, still
@@ -33,7 +37,7 @@ func (c *Client) Wait(ctx context.Context, id string, level Level, timeout time.
 
 // Expire ends the retention of a message now.
 func (c *Client) Expire(ctx context.Context, id string) (*Status, error) {
-	return call[Status](ctx, c, newRequest(http.MethodPost, nil, "messages", id, "expire"))
+	return callAPI[Status](ctx, c, newRequest(http.MethodPost, nil, "messages", id, "expire"))
 }
 
 // MessageFilter selects recent messages. Zero fields do not filter.
@@ -54,7 +58,7 @@ func (c *Client) ListMessages(ctx context.Context, filter MessageFilter) (*Messa
 		setText("outcome", string(filter.Outcome)).setInteger("limit", filter.Limit).setText("after", filter.After)
 	request := newRequest(http.MethodGet, parameters, "messages")
 	request.duration = fanOutDuration
-	return call[MessagePage](ctx, c, request)
+	return callAPI[MessagePage](ctx, c, request)
 }
 
 // PeerFilter selects the targets of a message. Zero fields do not filter.
@@ -71,11 +75,13 @@ type PeerFilter struct {
 func (c *Client) ListPeers(ctx context.Context, id string, filter PeerFilter) (*PeerPage, error) {
 	parameters := query{}.setText("state", string(filter.State)).setFlag("required_only", filter.RequiredOnly).
 		setInteger("limit", filter.Limit).setText("after", filter.After)
-	return call[PeerPage](ctx, c, newRequest(http.MethodGet, parameters, "messages", id, "peers"))
+	return callAPI[PeerPage](ctx, c, newRequest(http.MethodGet, parameters, "messages", id, "peers"))
 }
 
 // AllPeers yields the targets of a message from every page. An error ends the sequence.
+// Without filter.Limit it asks for the largest pages, since each costs two round trips.
 func (c *Client) AllPeers(ctx context.Context, id string, filter PeerFilter) iter.Seq2[*Peer, error] {
+	filter.Limit = cmp.Or(filter.Limit, maxPeerLimit)
 	return func(yield func(*Peer, error) bool) {
 		for pageFilter := filter; ; {
 			page, err := c.ListPeers(ctx, id, pageFilter)
@@ -107,7 +113,7 @@ type WatchOptions struct {
 // error, such as that of ctx, ends the sequence.
 func (c *Client) WatchPeers(ctx context.Context, id string, options WatchOptions) iter.Seq2[Event, error] {
 	parameters := query{}.setText("format", string(options.Format)).setText("level", string(options.Level))
-	return watch(ctx, c, newRequest(http.MethodGet, parameters.setSlowHeartbeat(), "messages", id, "events"), func(name string, data []byte) (event Event, isKnown bool, err error) {
+	return watchStream(ctx, c, newRequest(http.MethodGet, parameters.setSlowHeartbeat(), "messages", id, "events"), func(name string, data []byte) (event Event, isKnown bool, err error) {
 		switch name {
 		case EventPeers:
 			event.Peers, err = decodeBody[PeerGroup](data, nil)
@@ -125,5 +131,5 @@ func (c *Client) WatchStatus(ctx context.Context, id string, level Level) iter.S
 }
 
 func (c *Client) watchStatus(ctx context.Context, id string, parameters query) iter.Seq2[*Status, error] {
-	return watch(ctx, c, newRequest(http.MethodGet, parameters.setSlowHeartbeat(), "messages", id, "status", "events"), decodeEvents[Status](EventStatus))
+	return watchStream(ctx, c, newRequest(http.MethodGet, parameters.setSlowHeartbeat(), "messages", id, "status", "events"), decodeEvents[Status](EventStatus))
 }

@@ -13,14 +13,14 @@ import (
 // that arrives and gives its answer, a rejection included, to the others.
 const CallIDHeader = "Kernwick-Call-Id"
 
-// mutate sends a change that must not take effect after a later change of the same scope.
+// sendMutation sends a change that must not take effect after a later change of the same scope.
 // It first repeats each earlier one whose outcome is unknown, until that has a final answer.
-func mutate[T any](ctx context.Context, client *Client, scope string, mutation *request) (*T, error) {
+func sendMutation[T any](ctx context.Context, client *Client, scope string, mutation *request) (*T, error) {
 	if err := client.resolveMutations(ctx, scope, mutation); err != nil {
 		return nil, err
 	}
 	mutation.callID = cmp.Or(mutation.callID, rand.Text())
-	body, isOutcomeUnknown, err := client.fetch(ctx, mutation)
+	body, isOutcomeUnknown, err := client.fetchBody(ctx, mutation)
 	if isOutcomeUnknown {
 		client.addUnresolved(scope, mutation)
 		return nil, mutation.wrapUnknownOutcome(err)
@@ -28,9 +28,9 @@ func mutate[T any](ctx context.Context, client *Client, scope string, mutation *
 	return decodeBody[T](body, err)
 }
 
-// mutateResource is mutate with the request's own resource as the scope.
+// mutateResource is sendMutation with the request's own resource as the scope.
 func mutateResource[T any](ctx context.Context, client *Client, mutation *request) (*T, error) {
-	return mutate[T](ctx, client, mutation.target, mutation)
+	return sendMutation[T](ctx, client, mutation.target, mutation)
 }
 
 func (r *request) describeCall() string {
@@ -49,7 +49,7 @@ func (c *Client) resolveMutations(ctx context.Context, scope string, next *reque
 	requests := slices.Clone(c.unresolved[scope])
 	c.mutex.Unlock()
 	for _, earlier := range requests {
-		switch _, _, err := c.fetch(ctx, earlier); {
+		switch _, _, err := c.fetchBody(ctx, earlier); {
 		case isFinal(err):
 			c.removeUnresolved(scope, earlier)
 		case next.idempotencyKey != "" && next.idempotencyKey == earlier.idempotencyKey:

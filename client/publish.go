@@ -54,7 +54,7 @@ func (c *Client) Publish(ctx context.Context, publication Publication) (*Status,
 		return nil, fmt.Errorf("content type %q, idempotency key %q and call ID %q must not contain control characters",
 			publication.ContentType, publication.IdempotencyKey, publication.CallID)
 	}
-	return mutate[Status](ctx, c, "sender "+publication.Sender, publication.buildRequest())
+	return sendMutation[Status](ctx, c, "sender "+publication.Sender, publication.buildRequest())
 }
 
 func (p *Publication) buildRequest() *request {

@@ -41,7 +41,7 @@ type reply struct {
 	err    error
 }
 
-func (r *reply) close() {
+func (r *reply) closeStream() {
 	r.cancel()
 	if r.stream != nil {
 		_ = r.stream.Close()
@@ -94,8 +94,8 @@ func (q query) setFlag(name string, value bool) query {
 	return q
 }
 
-// attempt sends request to one gateway. It returns the whole body, or a stream that the caller must close.
-func (c *Client) attempt(ctx context.Context, gatewayIndex int, request *request) (body []byte, stream io.ReadCloser, err error) {
+// sendAttempt sends request to one gateway. It returns the whole body, or a stream that the caller must close.
+func (c *Client) sendAttempt(ctx context.Context, gatewayIndex int, request *request) (body []byte, stream io.ReadCloser, err error) {
 	httpRequest, err := http.NewRequestWithContext(ctx, request.method, c.baseURLs[gatewayIndex]+request.target, bytes.NewReader(request.body))
 	if err != nil {
 		return nil, nil, &Problem{Status: http.StatusBadRequest, Title: http.StatusText(http.StatusBadRequest), Detail: err.Error()}
@@ -131,25 +131,25 @@ func (c *Client) attempt(ctx context.Context, gatewayIndex int, request *request
 	return body, nil, err
 }
 
-// call sends a request that is harmless to repeat, and decodes the answer.
-func call[T any](ctx context.Context, client *Client, request *request) (*T, error) {
-	body, _, err := client.fetch(ctx, request)
+// callAPI sends a request that is harmless to repeat, and decodes the answer.
+func callAPI[T any](ctx context.Context, client *Client, request *request) (*T, error) {
+	body, _, err := client.fetchBody(ctx, request)
 	return decodeBody[T](body, err)
 }
 
 func callGateway[T any](ctx context.Context, client *Client, gatewayIndex int, request *request) (*T, error) {
 	ctx, cancel := context.WithTimeout(ctx, client.retryTimeout)
 	defer cancel()
-	body, _, err := client.attempt(ctx, gatewayIndex, request)
+	body, _, err := client.sendAttempt(ctx, gatewayIndex, request)
 	return decodeBody[T](body, err)
 }
 
-func (c *Client) fetch(ctx context.Context, request *request) (body []byte, isOutcomeUnknown bool, err error) {
-	reply, isOutcomeUnknown, err := c.send(ctx, request)
+func (c *Client) fetchBody(ctx context.Context, request *request) (body []byte, isOutcomeUnknown bool, err error) {
+	reply, isOutcomeUnknown, err := c.sendWithFailover(ctx, request)
 	if err != nil {
 		return nil, isOutcomeUnknown, err
 	}
-	reply.close()
+	reply.closeStream()
 	return reply.body, false, nil
 }
 

@@ -32,9 +32,9 @@ func decodeEvents[T any](names ...string) eventDecoder[*T] {
 	}
 }
 
-// watch yields the events of a stream until its end event. Once the stream has
+// watchStream yields the events of a stream until its end event. Once the stream has
 // been open, it reconnects through the next gateway for as long as ctx lasts.
-func watch[T any](ctx context.Context, client *Client, request *request, decode eventDecoder[T]) iter.Seq2[T, error] {
+func watchStream[T any](ctx context.Context, client *Client, request *request, decode eventDecoder[T]) iter.Seq2[T, error] {
 	return watchConnections(ctx, client, request, func(time.Time) eventDecoder[T] { return decode })
 }
 
@@ -45,7 +45,7 @@ func watchConnections[T any](ctx context.Context, client *Client, request *reque
 		var zero T
 		for wasOpen := false; ; {
 			startedAt := time.Now()
-			reply, _, err := client.send(ctx, request)
+			reply, _, err := client.sendWithFailover(ctx, request)
 			if err == nil {
 				wasOpen = true
 				var isDone bool
@@ -57,14 +57,14 @@ func watchConnections[T any](ctx context.Context, client *Client, request *reque
 				yield(zero, err)
 				return
 			}
-			sleep(ctx, retryDelay-time.Since(startedAt))
+			sleepUnlessDone(ctx, retryDelay-time.Since(startedAt))
 		}
 	}
 }
 
 // readStream reads one connection's events. Unless it is done, the error says why the stream broke.
 func readStream[T any](client *Client, reply *reply, decode eventDecoder[T], yield func(T, error) bool) (isDone bool, err error) {
-	defer reply.close()
+	defer reply.closeStream()
 	// Pings find a silent gateway sooner. This timeout covers a proxy that answers them in its place.
 	reader := &silenceReader{reply: reply, timeout: client.failoverDelay + MaxHeartbeatInterval}
 	err = parseEvents(reader, func(name string, data []byte) error {
@@ -143,7 +143,7 @@ func (r *silenceReader) Read(buffer []byte) (int, error) {
 	return r.reply.stream.Read(buffer)
 }
 
-func sleep(ctx context.Context, duration time.Duration) {
+func sleepUnlessDone(ctx context.Context, duration time.Duration) {
 	select {
 	case <-ctx.Done():
 	case <-time.After(duration):

@@ -57,7 +57,7 @@ func newAuditExplainCommand() *cobra.Command {
 			return fmt.Errorf("the audit log has no gaps, and no message %s", arguments[0])
 		}
 		result := explainClosure(events, time.Time(at))
-		if err := printResult(&api.printer, result, result.print); err != nil || len(result.Gaps) == 0 {
+		if err := printResult(&api.printer, result, result.printText); err != nil || len(result.Gaps) == 0 {
 			return err
 		}
 		return errAuditIncomplete
@@ -124,7 +124,7 @@ func collectEvidence(events []*client.AuditEvent, selected *client.AuditEvent) [
 	return robots
 }
 
-func (e *explanation) print(output io.Writer) {
+func (e *explanation) printText(output io.Writer) {
 	if event := e.Publish; event != nil {
 		fmt.Fprintf(output, "%s published by %s at %s: %s, subject %q, %d targets\n\n", event.Message, sanitizeText(event.Caller),
 			formatAuditTime(event.Time), event.Publication.Priority, event.Publication.Subject, event.Publication.TargetCount)

@@ -13,9 +13,9 @@ import (
 	"github.com/kernwick/kernwick/internal/token"
 )
 
-func (o operator) explain(arguments string) (result explanation) {
+func (o operator) explainDecision(arguments string) (result explanation) {
 	o.Helper()
-	if err := json.Unmarshal([]byte(o.run("audit explain --json "+arguments, 0)), &result); err != nil {
+	if err := json.Unmarshal([]byte(o.runCommand("audit explain --json "+arguments, 0)), &result); err != nil {
 		o.Fatal(err)
 	}
 	return result
@@ -24,12 +24,12 @@ func (o operator) explain(arguments string) (result explanation) {
 func TestAuditExplainsAClearanceAfterTheLeaderIsLost(t *testing.T) {
 	o := startOperator(t)
 	o.StopNode("s00-robot-0001")
-	id := o.publish(publishClosureCommand+" --threshold 1", 0).ID
-	o.run("clearance "+id+" --zone z01", exitCodePending)
-	o.run("members immobilize s00-robot-0001 --for 1h --reason =1+1", 0)
-	o.run("clearance "+id+" --zone z01", 0)
+	id := o.publishMessage(publishClosureCommand+" --threshold 1", 0).ID
+	o.runCommand("clearance "+id+" --zone z01", exitCodePending)
+	o.runCommand("members immobilize s00-robot-0001 --for 1h --reason =1+1", 0)
+	o.runCommand("clearance "+id+" --zone z01", 0)
 	o.StartNode("s00-robot-0001")
-	o.run("status "+id+" --wait 0", 0)
+	o.runCommand("status "+id+" --wait 0", 0)
 	for _, err := range o.Client.WatchPeers(o.Context(), id, client.WatchOptions{}) {
 		if err != nil {
 			t.Fatal(err)
@@ -41,8 +41,8 @@ func TestAuditExplainsAClearanceAfterTheLeaderIsLost(t *testing.T) {
 	}
 	o.StopNode(site.Leader)
 
-	o.run("audit explain "+id, 0, "published by admin", "z01 was clear for admin", "declared immobilized by admin")
-	result := o.explain(id)
+	o.runCommand("audit explain "+id, 0, "published by admin", "z01 was clear for admin", "declared immobilized by admin")
+	result := o.explainDecision(id)
 	if len(result.Decisions) < 2 || len(result.Robots) != 2 {
 		t.Fatalf("explanation is %+v, expected at least 2 decisions and 2 robots", result)
 	}
@@ -50,49 +50,49 @@ func TestAuditExplainsAClearanceAfterTheLeaderIsLost(t *testing.T) {
 		!immobilized.ConfirmedAt.IsZero() || immobilized.ConfirmedLaterAt.IsZero() {
 		t.Errorf("robots are %+v", result.Robots)
 	}
-	if earlier := o.explain(id + " --at " + formatAuditTime(result.Decisions[0].Time)); earlier.Robots[1].Status != "blocked: pending" {
+	if earlier := o.explainDecision(id + " --at " + formatAuditTime(result.Decisions[0].Time)); earlier.Robots[1].Status != "blocked: pending" {
 		t.Errorf("robots at the first decision are %+v", earlier.Robots)
 	}
-	o.run("audit explain "+id+"0", exitCodeError, "no message")
+	o.runCommand("audit explain "+id+"0", exitCodeError, "no message")
 
 	// A gateway of another site has no replica of this ledger.
-	rows, err := csv.NewReader(strings.NewReader(o.run("audit export --format csv --since 1h --api "+o.URLs[3], 0))).ReadAll()
+	rows, err := csv.NewReader(strings.NewReader(o.runCommand("audit export --format csv --since 1h --api "+o.URLs[3], 0))).ReadAll()
 	if err != nil || !slices.ContainsFunc(rows, func(row []string) bool { return row[3] == "immobilize" && row[11] == "'=1+1" }) {
 		t.Errorf("CSV lacks the escaped reason: %v", err)
 	}
-	if output := o.run("audit export --until 1h", 0); output != "" {
+	if output := o.runCommand("audit export --until 1h", 0); output != "" {
 		t.Errorf("export before the first event is %q", output)
 	}
 }
 
 func TestAuditExportWithoutAQuorumReportsAGap(t *testing.T) {
 	o := startOperator(t)
-	id := o.publish(publishClosureCommand, 0).ID
-	o.run("audit explain "+id, 0, "No clearance decision")
+	id := o.publishMessage(publishClosureCommand, 0).ID
+	o.runCommand("audit explain "+id, 0, "No clearance decision")
 	o.StopNode("s00-gateway-0001")
 	o.StopNode("s00-gateway-0002")
 	time.Sleep(time.Second) // The remaining voter may still be the leader.
-	o.run("audit export --site s00 --kind publish --api "+o.URLs[0], exitCodePending, id, `"kind":"gap"`, "no quorum", "no answer from s00-gateway-0001")
+	o.runCommand("audit export --site s00 --kind publish --api "+o.URLs[0], exitCodePending, id, `"kind":"gap"`, "no quorum", "no answer from s00-gateway-0001")
 }
 
 func TestAuditExportChecksScopesAndParameters(t *testing.T) {
 	o := startOperator(t)
-	id := o.publish(publishClosureCommand, 0).ID
+	id := o.publishMessage(publishClosureCommand, 0).ID
 	formatFlag := func(claims token.Claims) string { return " --token " + token.Issue(o.Authority.Key, claims) }
 	read := []token.Action{token.Read}
-	o.run("audit export"+formatFlag(token.Claims{Actions: []token.Action{token.Publish}}), exitCodeError, "[read]")
+	o.runCommand("audit export"+formatFlag(token.Claims{Actions: []token.Action{token.Publish}}), exitCodeError, "[read]")
 	otherSite := formatFlag(token.Claims{Actions: read, Sites: []string{"s01"}})
-	if output := o.run("audit export"+otherSite, 0, `"site":"s01"`); strings.Contains(output, "s00") {
+	if output := o.runCommand("audit export"+otherSite, 0, `"site":"s01"`); strings.Contains(output, "s00") {
 		t.Error("a token of s01 exported events of s00")
 	}
-	o.run("audit explain "+id+otherSite, exitCodeError, "outside the sites")
+	o.runCommand("audit explain "+id+otherSite, exitCodeError, "outside the sites")
 	oneSender := formatFlag(token.Claims{Actions: read, Senders: []message.Sender{"s00/closures"}})
-	o.run("audit export"+oneSender, exitCodeError, "limited to the senders")
-	o.run("audit explain "+id+oneSender, 0)
-	o.run("audit export --kind door", exitCodeUsage, `kind "door"`)
-	o.run("audit export --since yesterday", exitCodeUsage, "yesterday")
-	o.run("audit export --since 1h --until 2h", exitCodeUsage, "before since")
-	o.run("audit export --format xml", exitCodeUsage, `"xml"`)
+	o.runCommand("audit export"+oneSender, exitCodeError, "limited to the senders")
+	o.runCommand("audit explain "+id+oneSender, 0)
+	o.runCommand("audit export --kind door", exitCodeUsage, `kind "door"`)
+	o.runCommand("audit export --since yesterday", exitCodeUsage, "yesterday")
+	o.runCommand("audit export --since 1h --until 2h", exitCodeUsage, "before since")
+	o.runCommand("audit export --format xml", exitCodeUsage, `"xml"`)
 }
 
 func TestEscapeCell(t *testing.T) {

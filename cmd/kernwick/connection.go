@@ -42,7 +42,7 @@ func addAPIAction(command *cobra.Command, run func(api *connection, arguments []
 	flags.DurationVar(&api.timeout, "timeout", client.DefaultRetryTimeout, "how long to retry each request")
 	api.addFlag(command)
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		if err := api.open(); err != nil {
+		if err := api.openClient(); err != nil {
 			return exitError{code: exitCodeUsage, err: err}
 		}
 		defer api.Close()
@@ -51,7 +51,7 @@ func addAPIAction(command *cobra.Command, run func(api *connection, arguments []
 	return command
 }
 
-func (c *connection) open() (err error) {
+func (c *connection) openClient() (err error) {
 	c.token = strings.TrimSpace(cmp.Or(c.token, os.Getenv(tokenVariable)))
 	config := client.Config{Token: c.token, RetryTimeout: c.timeout}
 	config.Addresses = strings.FieldsFunc(cmp.Or(c.addresses, os.Getenv(apiVariable)), func(r rune) bool { return r == ',' || unicode.IsSpace(r) })

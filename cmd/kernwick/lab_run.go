@@ -24,7 +24,7 @@ func (f *scenarioFlags) registerReport(command *cobra.Command) {
 	command.Flags().StringVar(&f.reportPath, "report", "", "`file` to which the JSON report is written")
 }
 
-func (f *scenarioFlags) register(command *cobra.Command) {
+func (f *scenarioFlags) addFlags(command *cobra.Command) {
 	f.registerReport(command)
 	command.Flags().Uint64Var(&f.seed, "seed", 0, "random seed (default: the scenario's)")
 }
@@ -102,7 +102,7 @@ On several machines, each runs this command with --machines, its own --machine-i
 			return flags.publishReport(command, result)
 		},
 	}
-	flags.register(command)
+	flags.addFlags(command)
 	options.AddFlags(command.Flags())
 	command.Flags().StringVar(&recordPath, "record", "", "`file` to which this machine's record is written, for \"lab merge\"")
 	command.MarkFlagsMutuallyExclusive("record", "report")

@@ -39,7 +39,7 @@ Several runs use consecutive seeds and all cores. A single run prints what it dr
 		Example: `  kernwick lab sim scenarios/faults.yaml --report report.json
   kernwick lab sim --random --runs 1000
   kernwick lab sim --random --seed 42 --log debug --log-nodes 's00-gateway'`,
-		Args: flags.validate,
+		Args: flags.validateArguments,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if flags.isRandom && flags.runCount > 1 {
 				return flags.executeRandomRuns(command)
@@ -51,7 +51,7 @@ Several runs use consecutive seeds and all cores. A single run prints what it dr
 			return flags.publishReport(command, result)
 		},
 	}
-	flags.register(command)
+	flags.addFlags(command)
 	command.Flags().BoolVar(&flags.isRandom, "random", false, "draw the fleet, traffic and faults from the seed")
 	command.Flags().IntVar(&flags.runCount, "runs", 1, "with --random, the number of runs")
 	command.Flags().DurationVar(&flags.options.Tick, "tick", sim.DefaultTick, "resolution of virtual time; 1ms simulates a large fleet faster, and adds to its latencies")
@@ -60,8 +60,8 @@ Several runs use consecutive seeds and all cores. A single run prints what it dr
 	return command
 }
 
-// validate checks the arguments and the flags, and fills in options.
-func (f *simFlags) validate(command *cobra.Command, arguments []string) (err error) {
+// validateArguments checks the arguments and the flags, and fills in options.
+func (f *simFlags) validateArguments(command *cobra.Command, arguments []string) (err error) {
 	switch {
 	case len(arguments) > 1 || f.isRandom == (len(arguments) == 1):
 		return errors.New("give either one SCENARIO file or --random")

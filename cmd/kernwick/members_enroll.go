@@ -75,7 +75,7 @@ func (o *enrollOptions) bindCommand(command *cobra.Command, requiredFlags ...str
 		if err := cmp.Or(keyErr, o.completeMember()); err != nil {
 			return exitError{code: exitCodeUsage, err: err}
 		}
-		return o.enroll(api, publicKey)
+		return o.enrollMember(api, publicKey)
 	})
 }
 
@@ -137,7 +137,7 @@ func (o *enrollOptions) parseCapabilities() (err error) {
 	return err
 }
 
-func (o *enrollOptions) enroll(api *connection, publicKey identity.PublicKey) error {
+func (o *enrollOptions) enrollMember(api *connection, publicKey identity.PublicKey) error {
 	nodeDirectory := cmp.Or(o.outputDirectory, fleet.GetNodeDirectory(o.fleetDirectory, o.member.Name))
 	// Everything that can fail locally is checked first, because the roster change cannot be undone.
 	issuer, err := o.openIssuer(api)

@@ -26,7 +26,7 @@ func reportProgress(ctx context.Context, api *client.Client, output io.Writer, i
 	if err != nil {
 		return nil, err
 	}
-	buildStatusReport(ctx, api, status, level, false).print(output)
+	buildStatusReport(ctx, api, status, level, false, maxPrintedPeerCount).printText(output)
 	return status, nil
 }
 
@@ -35,7 +35,7 @@ func showProgress(ctx context.Context, api *client.Client, output io.Writer, id 
 	watchCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	display := startProgressDisplay(output, level)
-	defer display.stop()
+	defer display.stopDrawing()
 	for status, err := range api.WatchStatus(watchCtx, id, level) {
 		switch {
 		case err == nil && status.Outcome != client.OutcomePending:
@@ -57,16 +57,16 @@ type progressDisplay struct {
 
 func startProgressDisplay(output io.Writer, level client.Level) *progressDisplay {
 	display := &progressDisplay{updates: make(chan *client.Status), stopped: make(chan struct{})}
-	go display.run(output, level)
+	go display.drawUpdates(output, level)
 	return display
 }
 
-func (d *progressDisplay) stop() {
+func (d *progressDisplay) stopDrawing() {
 	close(d.updates)
 	<-d.stopped
 }
 
-func (d *progressDisplay) run(output io.Writer, level client.Level) {
+func (d *progressDisplay) drawUpdates(output io.Writer, level client.Level) {
 	defer close(d.stopped)
 	interval, isLive, startedAt := logRefreshInterval, isTerminalOutput(output), time.Now()
 	if isLive {

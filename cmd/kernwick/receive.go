@@ -52,7 +52,7 @@ If the node of --config is running, receive uses its socket. Otherwise it runs t
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			r.output = command.OutOrStdout()
-			err := r.run(command.Context(), slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)))
+			err := r.receiveEntries(command.Context(), slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)))
 			if errors.Is(err, errCountReached) || command.Context().Err() != nil {
 				return nil
 			}
@@ -70,7 +70,7 @@ If the node of --config is running, receive uses its socket. Otherwise it runs t
 	return command
 }
 
-func (r *receiver) run(ctx context.Context, logger *slog.Logger) error {
+func (r *receiver) receiveEntries(ctx context.Context, logger *slog.Logger) error {
 	if r.socketPath != "" {
 		return r.receiveFromSocket(ctx, r.socketPath)
 	}

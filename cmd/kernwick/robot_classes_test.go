@@ -9,9 +9,9 @@ import (
 func TestNewClassNeedsADecisionAboutClearance(t *testing.T) {
 	o := startOperator(t)
 	enroll := " --site s00 --class agv --zone z01 --formats 1 --rate 1Mbit --buffer 64KiB --dir " + o.Directory
-	o.run("members enroll agv-0"+enroll, 1, `clearance would not wait for class "agv"`, "--not-robot")
-	o.run("members enroll agv-0"+enroll+" --not-robot", 0)
-	o.run("members enroll agv-1"+enroll, 0)
+	o.runCommand("members enroll agv-0"+enroll, 1, `clearance would not wait for class "agv"`, "--not-robot")
+	o.runCommand("members enroll agv-0"+enroll+" --not-robot", 0)
+	o.runCommand("members enroll agv-1"+enroll, 0)
 
 	path := filepath.Join(t.TempDir(), "site.yaml")
 	const text = `
@@ -21,5 +21,5 @@ sites: [{name: added, gateways: [{address: "127.0.0.1:1"}], devices: [{class: tu
 	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	o.run("sites add added "+path+" --dir "+o.Directory, 1, `clearance would not wait for class "tugger"`)
+	o.runCommand("sites add added "+path+" --dir "+o.Directory, 1, `clearance would not wait for class "tugger"`)
 }

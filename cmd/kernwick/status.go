@@ -86,9 +86,13 @@ func (c *connection) reportOutcome(initial *client.Status, options waitOptions, 
 		return fmt.Errorf("message %s is accepted, but its status is unknown: %w", initial.ID, err)
 	}
 	status.Replayed = initial.Replayed
-	report := buildStatusReport(ctx, c.Client, status, options.level, includeOptional)
+	limit := maxPrintedPeerCount
+	if c.isJSON {
+		limit = 0
+	}
+	report := buildStatusReport(ctx, c.Client, status, options.level, includeOptional, limit)
 	err = printResult(&c.printer, report, func(output io.Writer) {
-		if report.print(output); status.Outcome == client.OutcomePending && !status.Expired {
+		if report.printText(output); status.Outcome == client.OutcomePending && !status.Expired {
 			fmt.Fprintf(output, "Delivery continues until %s. Follow it with: kernwick status %s --wait 1m%s\n",
 				status.ExpiresAt.Local().Format(time.DateTime), status.ID, options.formatLevelFlag())
 		}

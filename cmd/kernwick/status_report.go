@@ -20,10 +20,13 @@ type statusReport struct {
 	// MissingError says why Missing is incomplete. It does not change the outcome.
 	MissingError string `json:"missing_error,omitempty"`
 	level        client.Level
+	// omittedCount is the number of missing devices beyond the limit of the report.
+	omittedCount int
 }
 
 // buildStatusReport lists the missing devices among the required ones or, with includeOptional, among all targets.
-func buildStatusReport(ctx context.Context, api *client.Client, status *client.Status, level client.Level, includeOptional bool) *statusReport {
+// It reads no further pages once it has limit devices, unless limit is 0.
+func buildStatusReport(ctx context.Context, api *client.Client, status *client.Status, level client.Level, includeOptional bool, limit int) *statusReport {
 	report := &statusReport{Status: status, Missing: []client.Peer{}, level: cmp.Or(level, client.LevelDelivered)}
 	counts := status.Required
 	if includeOptional {
@@ -34,7 +37,7 @@ func buildStatusReport(ctx context.Context, api *client.Client, status *client.S
 	}
 	filter := client.PeerFilter{RequiredOnly: !includeOptional}
 	if counts.Refused == 0 && level != client.LevelApplied {
-		filter.State = client.StatePending
+		filter.State, filter.Limit = client.StatePending, limit
 	}
 	for peer, err := range api.AllPeers(ctx, status.ID, filter) {
 		if err != nil {
@@ -42,11 +45,15 @@ func buildStatusReport(ctx context.Context, api *client.Client, status *client.S
 		} else if peer.State != client.StateDelivered || level == client.LevelApplied && !peer.Applied {
 			report.Missing = append(report.Missing, *peer)
 		}
+		if limit > 0 && len(report.Missing) == limit {
+			report.omittedCount = counts.Total - countConfirmed(counts, level) - limit
+			break
+		}
 	}
 	return report
 }
 
-func (r *statusReport) print(output io.Writer) {
+func (r *statusReport) printText(output io.Writer) {
 	fmt.Fprintf(output, "%s: %s to %d of %d required (threshold %d) and %d of %d targets",
 		r.Outcome, r.level, countConfirmed(r.Required, r.level), r.Required.Total, r.ThresholdCount, countConfirmed(r.Targets, r.level), r.Targets.Total)
 	if r.Targets.Refused > 0 {
@@ -58,13 +65,13 @@ func (r *statusReport) print(output io.Writer) {
 	fmt.Fprintln(output)
 	if len(r.Missing) > 0 {
 		var rows [][]string
-		for _, peer := range r.Missing[:min(len(r.Missing), maxPrintedPeerCount)] {
+		for _, peer := range r.Missing {
 			rows = append(rows, []string{peer.Name, string(peer.State), describePeerCause(&peer), formatAge(peer.LastSeenAt)})
 		}
 		printTable(output, "MISSING STATE CAUSE LAST-SEEN", rows)
 	}
-	if omittedCount := len(r.Missing) - maxPrintedPeerCount; omittedCount > 0 {
-		fmt.Fprintf(output, "and %d more, which --json lists\n", omittedCount)
+	if r.omittedCount > 0 {
+		fmt.Fprintf(output, "and %d more, which --json lists\n", r.omittedCount)
 	}
 	if r.MissingError != "" {
 		fmt.Fprintln(output, "The list of missing devices is incomplete:", r.MissingError)

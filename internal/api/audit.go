@@ -37,7 +37,7 @@ func (x *exchange) exportAudit() error {
 	x.statusCode = http.StatusOK
 	setContentType(x.writer.Header(), jsonLinesContentType)
 	export := &auditExport{exchange: x, output: bufio.NewWriter(x.writer)}
-	if export.flush() != nil || x.request.Method == http.MethodHead {
+	if export.flushLines() != nil || x.request.Method == http.MethodHead {
 		return nil
 	}
 	for _, site := range sites {
@@ -46,7 +46,7 @@ func (x *exchange) exportAudit() error {
 			return nil
 		}
 	}
-	_ = cmp.Or(export.writeLine(&client.AuditEvent{Kind: client.AuditEnd}), export.flush())
+	_ = cmp.Or(export.writeLine(&client.AuditEvent{Kind: client.AuditEnd}), export.flushLines())
 	return nil
 }
 
@@ -119,7 +119,7 @@ func rankVoters(health *ledger.Health) []string {
 // writeEvents writes a space, which JSON ignores, for an empty page, so that a long search is not silent.
 func (e *auditExport) writeEvents(site string, events []audit.Event) error {
 	if len(events) == 0 {
-		_ = e.output.WriteByte(' ') // An error recurs in flush.
+		_ = e.output.WriteByte(' ') // An error recurs in flushLines.
 	}
 	rosters := e.gateway.GetRosters()
 	for i := range events {
@@ -127,7 +127,7 @@ func (e *auditExport) writeEvents(site string, events []audit.Event) error {
 			return err
 		}
 	}
-	return cmp.Or(e.flush(), e.checkTokenIsCurrent())
+	return cmp.Or(e.flushLines(), e.checkTokenIsCurrent(rosters))
 }
 
 func (e *auditExport) writeLine(event *client.AuditEvent) error {
@@ -135,7 +135,7 @@ func (e *auditExport) writeLine(event *client.AuditEvent) error {
 	return json.NewEncoder(e.output).Encode(event)
 }
 
-func (e *auditExport) flush() error {
+func (e *auditExport) flushLines() error {
 	controller := http.NewResponseController(e.writer)
 	_ = controller.SetWriteDeadline(time.Now().Add(writeTimeout))
 	return cmp.Or(e.output.Flush(), controller.Flush(), e.request.Context().Err())

@@ -16,8 +16,8 @@ import (
 
 const authorizationHeader = "Authorization"
 
-// authenticate sets x.claims if the request's token is valid and has one of actions.
-func (x *exchange) authenticate(actions []token.Action) error {
+// authenticateToken sets x.claims if the request's token is valid and has one of actions.
+func (x *exchange) authenticateToken(actions []token.Action) error {
 	scheme, text, _ := strings.Cut(x.request.Header.Get(authorizationHeader), " ")
 	if text = strings.TrimSpace(text); !strings.EqualFold(scheme, "Bearer") || text == "" {
 		return newTokenProblem(http.StatusUnauthorized, `header must have the form "Bearer TOKEN"`)
@@ -26,7 +26,8 @@ func (x *exchange) authenticate(actions []token.Action) error {
 	if x.claims, err = x.verifier.Verify(text, time.Now()); err != nil {
 		return newTokenProblem(http.StatusUnauthorized, "%v", err)
 	}
-	if err := x.checkTokenIsCurrent(); err != nil {
+	x.rosters = x.gateway.GetRosters()
+	if err := x.checkTokenIsCurrent(x.rosters); err != nil {
 		return err
 	}
 	if !slices.ContainsFunc(actions, x.claims.AllowsAction) {
@@ -45,11 +46,11 @@ func newTokenProblem(status int, format string, arguments ...any) error {
 }
 
 // checkTokenIsCurrent fails if the token has expired, or if any site has revoked it.
-func (x *exchange) checkTokenIsCurrent() error {
+func (x *exchange) checkTokenIsCurrent(rosters []*roster.Roster) error {
 	if err := x.claims.CheckExpiry(time.Now()); err != nil {
 		return newTokenProblem(http.StatusUnauthorized, "%v", err)
 	}
-	if isTokenRevoked(x.claims.ID, x.gateway.GetRosters()) {
+	if isTokenRevoked(x.claims.ID, rosters) {
 		return newTokenProblem(http.StatusUnauthorized, "token %q with ID %s is revoked", x.claims.Name, x.claims.ID)
 	}
 	return nil
@@ -64,7 +65,7 @@ func (x *exchange) authorizeSite(site, parameter, value string, unknownStatus in
 	if !x.claims.AllowsSite(site) {
 		return nil, newProblem(http.StatusForbidden, parameter, value, "is outside the sites %v of token %q", x.claims.Sites, x.claims.Name)
 	}
-	siteRoster := roster.FindSite(site, x.gateway.GetRosters())
+	siteRoster := roster.FindSite(site, x.rosters)
 	if siteRoster == nil {
 		return nil, newProblem(unknownStatus, parameter, value, "names no site of this fleet; GET /v1/sites lists them")
 	}
@@ -90,7 +91,7 @@ func (x *exchange) authorizeTargets(selectorText string) error {
 	if err != nil {
 		return wrapProblem(http.StatusBadRequest, "to", selectorText, err)
 	}
-	for _, site := range x.gateway.GetRosters() {
+	for _, site := range x.rosters {
 		if selector.AllowsSite(site.Site) && !x.claims.AllowsSite(site.Site) {
 			return newProblem(http.StatusForbidden, "to", selectorText, "can match site %s, which is outside the sites %v of token %q; add site=%s",
 				site.Site, x.claims.Sites, x.claims.Name, x.claims.Sites[0])
@@ -108,7 +109,7 @@ func (x *exchange) authorizeFleet() error {
 
 // listPermittedRosters returns the rosters of the sites that the token covers.
 func (x *exchange) listPermittedRosters() []*roster.Roster {
-	rosters := slices.DeleteFunc(slices.Clone(x.gateway.GetRosters()), func(site *roster.Roster) bool { return !x.claims.AllowsSite(site.Site) })
+	rosters := slices.DeleteFunc(slices.Clone(x.rosters), func(site *roster.Roster) bool { return !x.claims.AllowsSite(site.Site) })
 	slices.SortFunc(rosters, func(a, b *roster.Roster) int { return strings.Compare(a.Site, b.Site) })
 	return rosters
 }

@@ -111,14 +111,14 @@ func (x *exchange) streamClearance() error {
 		return err
 	}
 	stream, startedAt := newEventStream(x), time.Now()
-	return stream.finish(x.watchClearance(stream.start(), query, func(clearance *ledger.Clearance) bool {
+	return stream.finishStream(x.watchClearance(stream.startWatch(), query, func(clearance *ledger.Clearance) bool {
 		event, name := convertClearance(clearance), client.EventClearance
 		event.ValidForMillis, event.ElapsedMillis = clearance.ValidFor.Milliseconds(), time.Since(startedAt).Milliseconds()
 		if clearance.IsHeartbeat {
 			name = client.EventHeartbeat
 		}
 		appendEvent(stream, name, event)
-		return !event.IsFinal() && stream.flush()
+		return !event.IsFinal() && stream.flushEvents()
 	}))
 }
 

@@ -12,30 +12,30 @@ import (
 func TestClearanceFollowsPositionsAndOverrides(t *testing.T) {
 	fleet, gateway := startFleet(t)
 	fleet.StopNode(robot2)
-	id := gateway.publish(closureQuery, http.StatusAccepted).ID
+	id := gateway.publishMessage(closureQuery, http.StatusAccepted).ID
 	requestLine := "GET /v1/messages/" + id + "/clearance?zone=z01"
-	cleared := decode[client.Clearance](gateway.send(requestLine+"&wait=30s", "").requireStatus(http.StatusOK))
+	cleared := decodeResponse[client.Clearance](gateway.sendRequest(requestLine+"&wait=30s", "").requireStatus(http.StatusOK))
 	checkEqual(t, "clearance", cleared, client.Clearance{Clear: true, Total: 2, Blocking: []client.Blocker{}})
 
-	gateway.send("PUT /v1/sites/s00/positions", "\ufeff"+`{"positions": {"s00-robot-0002": ["z01", "z02"]}, "source_sequence": 5}`+"\r\n").requireStatus(http.StatusOK)
-	gateway.send("PUT /v1/sites/s00/positions?source_sequence=4", `{"positions": {"s00-robot-0002": ["z02"]}}`).checkProblem(http.StatusConflict, "source_sequence")
+	gateway.sendRequest("PUT /v1/sites/s00/positions", "\ufeff"+`{"positions": {"s00-robot-0002": ["z01", "z02"]}, "source_sequence": 5}`+"\r\n").requireStatus(http.StatusOK)
+	gateway.sendRequest("PUT /v1/sites/s00/positions?source_sequence=4", `{"positions": {"s00-robot-0002": ["z02"]}}`).checkProblem(http.StatusConflict, "source_sequence")
 	for _, suffix := range []string{"", "&wait=50ms"} {
-		blocked := decode[client.Clearance](gateway.send(requestLine+suffix, "").requireStatus(http.StatusConflict))
+		blocked := decodeResponse[client.Clearance](gateway.sendRequest(requestLine+suffix, "").requireStatus(http.StatusConflict))
 		checkEqual(t, "clearance", blocked, client.Clearance{Total: 3, Blocking: []client.Blocker{{Name: robot2, Cause: "pending"}}})
 	}
 
-	gateway.send("PUT /v1/members/"+robot2+"/immobilization", `{"duration": "1h", "reason": "battery removed"}`).requireStatus(http.StatusOK)
-	overridden := decode[client.Clearance](gateway.send(requestLine, "").requireStatus(http.StatusOK))
+	gateway.sendRequest("PUT /v1/members/"+robot2+"/immobilization", `{"duration": "1h", "reason": "battery removed"}`).requireStatus(http.StatusOK)
+	overridden := decodeResponse[client.Clearance](gateway.sendRequest(requestLine, "").requireStatus(http.StatusOK))
 	checkEqual(t, "caller of the override", overridden.Immobilized[0].Caller, "admin")
 
-	gateway.publish(closureQuery, http.StatusAccepted)
-	superseded := decode[client.Clearance](gateway.send(requestLine+"&wait=24h", "").requireStatus(http.StatusConflict))
+	gateway.publishMessage(closureQuery, http.StatusAccepted)
+	superseded := decodeResponse[client.Clearance](gateway.sendRequest(requestLine+"&wait=24h", "").requireStatus(http.StatusConflict))
 	checkEqual(t, "cause", superseded.Cause, "superseded")
 }
 
 func TestClearanceWatchIsNotClearWithoutAQuorum(t *testing.T) {
 	fleet, gateway := startFleet(t)
-	id := gateway.publish(closureQuery, http.StatusAccepted).ID
+	id := gateway.publishMessage(closureQuery, http.StatusAccepted).ID
 	next, stop := iter.Pull2(fleet.Client.WatchClearance(t.Context(), id, "z01", client.LevelDelivered))
 	defer stop()
 	readUntil := func(condition func(*client.Clearance) bool) {
@@ -63,16 +63,18 @@ func TestClearanceWatchIsNotClearWithoutAQuorum(t *testing.T) {
 
 func TestOnlyNoneDisablesThePositionTTL(t *testing.T) {
 	fleet, gateway := startFleet(t)
-	requestLine := "GET /v1/messages/" + gateway.publish(closureQuery, http.StatusAccepted).ID + "/clearance?zone=z01"
-	isStale := func() bool { return decode[client.Clearance](gateway.send(requestLine, "")).Cause == "positions_stale" }
-	gateway.send(requestLine+"&wait=30s", "").requireStatus(http.StatusOK)
-	gateway.send("PUT /v1/sites/s00/positions?ttl=1ms", `{"positions": {}}`).requireStatus(http.StatusOK)
+	requestLine := "GET /v1/messages/" + gateway.publishMessage(closureQuery, http.StatusAccepted).ID + "/clearance?zone=z01"
+	isStale := func() bool {
+		return decodeResponse[client.Clearance](gateway.sendRequest(requestLine, "")).Cause == "positions_stale"
+	}
+	gateway.sendRequest(requestLine+"&wait=30s", "").requireStatus(http.StatusOK)
+	gateway.sendRequest("PUT /v1/sites/s00/positions?ttl=1ms", `{"positions": {}}`).requireStatus(http.StatusOK)
 	apitest.WaitUntil(t, "the ttl has passed", isStale)
 	for _, ttl := range []string{"0s", "0", "0.1ns", "-1s", "9000h"} {
-		gateway.send("PUT /v1/sites/s00/positions", `{"positions": {}, "ttl": "`+ttl+`"}`).checkProblem(http.StatusUnprocessableEntity, "ttl")
-		gateway.send("PUT /v1/sites/s00/positions?ttl="+ttl, `{"positions": {}}`).checkProblem(http.StatusUnprocessableEntity, "ttl")
+		gateway.sendRequest("PUT /v1/sites/s00/positions", `{"positions": {}, "ttl": "`+ttl+`"}`).checkProblem(http.StatusUnprocessableEntity, "ttl")
+		gateway.sendRequest("PUT /v1/sites/s00/positions?ttl="+ttl, `{"positions": {}}`).checkProblem(http.StatusUnprocessableEntity, "ttl")
 	}
 	checkEqual(t, "staleness after the rejections", isStale(), true)
 	requireNoError(t, fleet.Client.SetPositions(t.Context(), "s00", client.Positions{TTL: new(client.NoTTL)}))
-	gateway.send(requestLine, "").requireStatus(http.StatusOK)
+	gateway.sendRequest(requestLine, "").requireStatus(http.StatusOK)
 }

@@ -44,7 +44,7 @@ type duplicateNameCache struct {
 	names   []string
 }
 
-func (c *duplicateNameCache) list(rosters []*roster.Roster) []string {
+func (c *duplicateNameCache) listNames(rosters []*roster.Roster) []string {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if !slices.Equal(c.rosters, rosters) {

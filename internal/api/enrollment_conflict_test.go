@@ -77,9 +77,9 @@ func TestNameEnrolledDuringAPartitionIsReportedAndConfinedToItsSite(t *testing.T
 	requireNoError(t, err)
 	forGateways("s00", running.StartNode)
 	apitest.WaitUntil(t, "the duplicate is reported", func() bool {
-		return slices.Contains(decode[client.Site](gateway.send("GET /v1/sites/s00", "")).DuplicateNames, "twin")
+		return slices.Contains(decodeResponse[client.Site](gateway.sendRequest("GET /v1/sites/s00", "")).DuplicateNames, "twin")
 	})
-	gateway.send("DELETE /v1/members/twin", "").checkProblem(http.StatusConflict, "name")
+	gateway.sendRequest("DELETE /v1/members/twin", "").checkProblem(http.StatusConflict, "name")
 
 	// The twin of s01 knows only a gateway of s00, at which it would displace the other twin's link.
 	issuer := &fleet.Issuer{Authority: running.Authority, Rosters: running.GetDaemon("s00-gateway-0000").GetRosters(), NotAfter: running.NotAfter}

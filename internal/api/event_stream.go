@@ -45,8 +45,8 @@ func newEventStream(x *exchange) *eventStream {
 	return &eventStream{exchange: x, heartbeatInterval: interval}
 }
 
-// start returns the context of the watch, which ends when the stream cannot continue. finish must follow.
-func (s *eventStream) start() context.Context {
+// startWatch returns the context of the watch, which ends when the stream cannot continue. finishStream must follow.
+func (s *eventStream) startWatch() context.Context {
 	s.ctx, s.cancel = context.WithCancelCause(s.request.Context())
 	s.metrics.openStreams.Inc()
 	return s.ctx
@@ -62,8 +62,8 @@ func appendEvent[T any](stream *eventStream, name string, data T) {
 	stream.batch.WriteByte('\n')
 }
 
-// flush sends the batch in one write, and reports whether the stream can continue.
-func (s *eventStream) flush() bool {
+// flushEvents sends the batch in one write, and reports whether the stream can continue.
+func (s *eventStream) flushEvents() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.statusCode == 0 {
@@ -74,8 +74,8 @@ func (s *eventStream) flush() bool {
 	return s.ctx.Err() == nil && s.request.Method != http.MethodHead
 }
 
-// finish sends the rest of the batch and the last event: the end, or err. It returns err if no event has been sent.
-func (s *eventStream) finish(err error) error {
+// finishStream sends the rest of the batch and the last event: the end, or err. It returns err if no event has been sent.
+func (s *eventStream) finishStream(err error) error {
 	defer s.metrics.openStreams.Dec()
 	defer s.cancel(nil)
 	if cause := context.Cause(s.ctx); client.GetStatusCode(cause) != 0 {
@@ -131,7 +131,7 @@ func (s *eventStream) sendHeartbeat() {
 	}
 	if s.sinceTokenCheck += s.heartbeatInterval; s.sinceTokenCheck >= tokenCheckInterval {
 		s.sinceTokenCheck = 0
-		if err := s.checkTokenIsCurrent(); err != nil {
+		if err := s.checkTokenIsCurrent(s.gateway.GetRosters()); err != nil {
 			s.cancel(err)
 			return
 		}

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/roster"
 	"github.com/kernwick/kernwick/internal/token"
 )
 
@@ -18,14 +19,16 @@ type exchange struct {
 	request *http.Request
 	// claims is nil on a public route.
 	claims *token.Claims
-	query  queryReader
+	// rosters is as of the authentication. Each call of Gateway.GetRosters waits for the core.
+	rosters []*roster.Roster
+	query   queryReader
 	// statusCode is set once the response has begun.
 	statusCode int
 }
 
-func (x *exchange) serve(route *route) error {
+func (x *exchange) serveRoute(route *route) error {
 	if len(route.actions) > 0 {
-		if err := x.authenticate(route.actions); err != nil {
+		if err := x.authenticateToken(route.actions); err != nil {
 			return err
 		}
 	}

@@ -40,8 +40,8 @@ func startFleet(t *testing.T) (*apitest.Fleet, endpoint) {
 	return fleet, endpoint{t, fleet.URLs[0], fleet.AdminToken}
 }
 
-// send takes a request line such as "GET /healthz", and header names and values in alternation.
-func (e endpoint) send(requestLine, body string, headers ...string) response {
+// sendRequest takes a request line such as "GET /healthz", and header names and values in alternation.
+func (e endpoint) sendRequest(requestLine, body string, headers ...string) response {
 	e.Helper()
 	return e.sendReader(requestLine, strings.NewReader(body), headers...)
 }
@@ -64,9 +64,9 @@ func (e endpoint) sendReader(requestLine string, body io.Reader, headers ...stri
 	return response{e.T, requestLine, received.StatusCode, received.Header, data}
 }
 
-func (e endpoint) publish(query string, expectedStatusCode int) client.Status {
+func (e endpoint) publishMessage(query string, expectedStatusCode int) client.Status {
 	e.Helper()
-	return decode[client.Status](e.send("POST /v1/messages?"+query, "payload").requireStatus(expectedStatusCode))
+	return decodeResponse[client.Status](e.sendRequest("POST /v1/messages?"+query, "payload").requireStatus(expectedStatusCode))
 }
 
 func (r response) requireStatus(expected int) response {
@@ -80,7 +80,7 @@ func (r response) requireStatus(expected int) response {
 // checkProblem also checks that the problem is well-formed.
 func (r response) checkProblem(expectedStatusCode int, expectedParameter string) client.Problem {
 	r.Helper()
-	problem := decode[client.Problem](r)
+	problem := decodeResponse[client.Problem](r)
 	if r.statusCode != expectedStatusCode || problem.Status != expectedStatusCode || problem.Parameter != expectedParameter ||
 		problem.Detail == "" || r.header.Get("Content-Type") != client.ProblemContentType {
 		r.Errorf("%s: got %d %s, expected a problem with status %d and parameter %q", r.request, r.statusCode, r.body, expectedStatusCode, expectedParameter)
@@ -95,7 +95,7 @@ func (r response) checkDetail(expectedStatusCode int, expectedParameter, expecte
 	}
 }
 
-func decode[T any](r response) (value T) {
+func decodeResponse[T any](r response) (value T) {
 	r.Helper()
 	if err := json.Unmarshal(r.body, &value); err != nil {
 		r.Fatalf("%s: body %q: %v", r.request, r.body, err)

@@ -15,7 +15,7 @@ import (
 func TestPublishIsConfirmedAndReplayedThroughAnyGateway(t *testing.T) {
 	fleet, gateway := startFleet(t)
 	const body = "sender=looks/like&a=form"
-	first := decode[client.Status](gateway.send("POST /v1/messages?wait=30s&"+closureQuery, body, "Idempotency-Key", "k1").requireStatus(http.StatusOK))
+	first := decodeResponse[client.Status](gateway.sendRequest("POST /v1/messages?wait=30s&"+closureQuery, body, "Idempotency-Key", "k1").requireStatus(http.StatusOK))
 	checkEqual(t, "outcome", first.Outcome, client.OutcomeComplete)
 	checkEqual(t, "required", first.Required, client.Counts{Total: 2, Delivered: 2})
 	checkEqual(t, "target count", first.Sites["s00"].Targets.Total, 3)
@@ -23,13 +23,13 @@ func TestPublishIsConfirmedAndReplayedThroughAnyGateway(t *testing.T) {
 	checkEqual(t, "content type", first.ContentType, "application/octet-stream")
 
 	remote := endpoint{t, fleet.URLs[4], fleet.AdminToken}
-	replay := decode[client.Status](remote.send("POST /v1/messages?wait=30s&"+closureQuery, body, "Idempotency-Key", "k1").requireStatus(http.StatusOK))
+	replay := decodeResponse[client.Status](remote.sendRequest("POST /v1/messages?wait=30s&"+closureQuery, body, "Idempotency-Key", "k1").requireStatus(http.StatusOK))
 	if replay.ID != first.ID || !replay.Replayed || first.Replayed {
 		t.Errorf("replay is %+v, expected a replay of %+v", replay, first)
 	}
-	remote.send("POST /v1/messages?"+closureQuery, "other", "Idempotency-Key", "k1").checkProblem(http.StatusUnprocessableEntity, "Idempotency-Key")
-	remote.send("POST /v1/messages?if_latest=none&"+closureQuery, body).checkProblem(http.StatusPreconditionFailed, "if_latest")
-	checkEqual(t, "sequence", remote.publish(closureQuery+"&if_latest="+first.ID, http.StatusAccepted).Sequence, first.Sequence+1)
+	remote.sendRequest("POST /v1/messages?"+closureQuery, "other", "Idempotency-Key", "k1").checkProblem(http.StatusUnprocessableEntity, "Idempotency-Key")
+	remote.sendRequest("POST /v1/messages?if_latest=none&"+closureQuery, body).checkProblem(http.StatusPreconditionFailed, "if_latest")
+	checkEqual(t, "sequence", remote.publishMessage(closureQuery+"&if_latest="+first.ID, http.StatusAccepted).Sequence, first.Sequence+1)
 }
 
 func TestPayloadLimitIsExactWithAndWithoutContentLength(t *testing.T) {
@@ -38,20 +38,20 @@ func TestPayloadLimitIsExactWithAndWithoutContentLength(t *testing.T) {
 	largest := strings.Repeat("x", apitest.MaxPayloadBytes)
 	hideLength := func(text string) io.Reader { return io.MultiReader(strings.NewReader(text)) }
 
-	gateway.send(requestLine, largest+"x", "Expect", "100-continue").checkProblem(http.StatusRequestEntityTooLarge, "Content-Length")
+	gateway.sendRequest(requestLine, largest+"x", "Expect", "100-continue").checkProblem(http.StatusRequestEntityTooLarge, "Content-Length")
 	gateway.sendReader(requestLine, hideLength(largest+"x")).checkProblem(http.StatusRequestEntityTooLarge, "body")
 	for i, body := range []io.Reader{strings.NewReader(largest), hideLength(largest)} {
-		status := decode[client.Status](gateway.sendReader(requestLine, body).requireStatus(http.StatusOK))
+		status := decodeResponse[client.Status](gateway.sendReader(requestLine, body).requireStatus(http.StatusOK))
 		checkEqual(t, "size", status.Size, len(largest))
 		checkEqual(t, "sequence", status.Sequence, uint64(i+1))
 	}
-	checkEqual(t, "size", decode[client.Status](gateway.send(requestLine, "").requireStatus(http.StatusOK)).Size, 0)
+	checkEqual(t, "size", decodeResponse[client.Status](gateway.sendRequest(requestLine, "").requireStatus(http.StatusOK)).Size, 0)
 }
 
 func TestBadRequestsNameTheParameter(t *testing.T) {
 	_, gateway := startFleet(t)
 	const publish = "POST /v1/messages?sender=s00/a&to=site"
-	message := "GET /v1/messages/" + gateway.publish(closureQuery, http.StatusAccepted).ID
+	message := "GET /v1/messages/" + gateway.publishMessage(closureQuery, http.StatusAccepted).ID
 	for _, c := range []struct {
 		requestLine, body string
 		statusCode        int
@@ -105,32 +105,32 @@ func TestBadRequestsNameTheParameter(t *testing.T) {
 		{"PUT /v1/messages", "", 405, "method"},
 		{"GET /v2", "", 404, "path"},
 	} {
-		gateway.send(c.requestLine, c.body).checkProblem(c.statusCode, c.parameter)
+		gateway.sendRequest(c.requestLine, c.body).checkProblem(c.statusCode, c.parameter)
 	}
-	checkEqual(t, "sequence after rejected publishes", gateway.publish("sender=s00/a&to=site", http.StatusAccepted).Sequence, 1)
+	checkEqual(t, "sequence after rejected publishes", gateway.publishMessage("sender=s00/a&to=site", http.StatusAccepted).Sequence, 1)
 }
 
 func TestWaitIsNotSuccessfulWhileADeviceIsMissing(t *testing.T) {
 	fleet, gateway := startFleet(t)
 	fleet.StopNode(robot1)
-	status := gateway.publish(closureQuery+"&wait=50ms", http.StatusConflict)
+	status := gateway.publishMessage(closureQuery+"&wait=50ms", http.StatusConflict)
 	checkEqual(t, "outcome", status.Outcome, client.OutcomePending)
-	gateway.send("GET /v1/messages/"+status.ID, "").requireStatus(http.StatusOK)
-	gateway.send("GET /v1/messages/"+status.ID+"?wait=0s", "").requireStatus(http.StatusConflict)
+	gateway.sendRequest("GET /v1/messages/"+status.ID, "").requireStatus(http.StatusOK)
+	gateway.sendRequest("GET /v1/messages/"+status.ID+"?wait=0s", "").requireStatus(http.StatusConflict)
 	apitest.WaitUntil(t, "only the stopped robot is pending, as unreachable", func() bool {
-		peers := decode[client.PeerPage](gateway.send("GET /v1/messages/"+status.ID+"/peers?state=pending", "")).Peers
+		peers := decodeResponse[client.PeerPage](gateway.sendRequest("GET /v1/messages/"+status.ID+"/peers?state=pending", "")).Peers
 		return len(peers) == 1 && peers[0].Name == robot1 && peers[0].Required && peers[0].Cause == client.CauseUnreachable
 	})
 
 	fleet.StartNode(robot1)
-	gateway.send("GET /v1/messages/"+status.ID+"?wait=30s", "").requireStatus(http.StatusOK)
-	applied := gateway.send("GET /v1/messages/"+status.ID+"?wait=50ms&level=applied", "").requireStatus(http.StatusConflict)
-	checkEqual(t, "outcome without an application", decode[client.Status](applied).Outcome, client.OutcomePending)
+	gateway.sendRequest("GET /v1/messages/"+status.ID+"?wait=30s", "").requireStatus(http.StatusOK)
+	applied := gateway.sendRequest("GET /v1/messages/"+status.ID+"?wait=50ms&level=applied", "").requireStatus(http.StatusConflict)
+	checkEqual(t, "outcome without an application", decodeResponse[client.Status](applied).Outcome, client.OutcomePending)
 }
 
 func TestWaitOnAFailedMessageReturnsAtOnce(t *testing.T) {
 	fleet, gateway := startFleet(t)
-	status := gateway.publish("sender=s00/a&to=site=s00,class!=gateway&attribute=b=x=y&attribute=a=&wait=24h", http.StatusConflict)
+	status := gateway.publishMessage("sender=s00/a&to=site=s00,class!=gateway&attribute=b=x=y&attribute=a=&wait=24h", http.StatusConflict)
 	checkEqual(t, "outcome", status.Outcome, client.OutcomeFailed)
 	checkEqual(t, "attributes", status.Attributes, map[string]string{"a": "", "b": "x=y"})
 
@@ -148,7 +148,7 @@ func TestWaitOnAFailedMessageReturnsAtOnce(t *testing.T) {
 func TestPeerEventsReportTheStatesAndThenEachChange(t *testing.T) {
 	fleet, gateway := startFleet(t)
 	fleet.StopNode(robot1)
-	id := gateway.publish("sender=s00/a&to=class=robot&require=site=s00", http.StatusAccepted).ID
+	id := gateway.publishMessage("sender=s00/a&to=class=robot&require=site=s00", http.StatusAccepted).ID
 	states := map[string]client.PeerState{}
 	var last client.Progress
 	for event, err := range fleet.Client.WatchPeers(t.Context(), id, client.WatchOptions{Format: client.PeerRanges}) {
@@ -160,7 +160,7 @@ func TestPeerEventsReportTheStatesAndThenEachChange(t *testing.T) {
 			}
 		} else if last = *event.Progress; last.Pending == 1 {
 			checkEqual(t, "state of the stopped robot", states["s00#4"].State, client.StatePending)
-			gateway.send("POST /v1/messages/"+id+"/expire", "").requireStatus(http.StatusOK)
+			gateway.sendRequest("POST /v1/messages/"+id+"/expire", "").requireStatus(http.StatusOK)
 		}
 	}
 	checkEqual(t, "progress", last, client.Progress{Outcome: client.OutcomeFailed})
@@ -176,7 +176,7 @@ func TestPagesCoverEveryMessageAndPeerOnce(t *testing.T) {
 	fleet, gateway := startFleet(t)
 	var expected, actual []string
 	for i := range 7 {
-		expected = append([]string{gateway.publish(fmt.Sprintf("sender=s0%d/a&to=site", i%2), http.StatusAccepted).ID}, expected...)
+		expected = append([]string{gateway.publishMessage(fmt.Sprintf("sender=s0%d/a&to=site", i%2), http.StatusAccepted).ID}, expected...)
 	}
 	for filter := (client.MessageFilter{Limit: 2}); ; {
 		page, err := fleet.Client.ListMessages(t.Context(), filter)
@@ -207,19 +207,19 @@ func TestASiteWithoutQuorumDelaysNoAnswerAboutOthers(t *testing.T) {
 	for _, name := range []string{"s01-robot-0000", "s01-gateway-0000", "s01-gateway-0001", "s01-gateway-0002"} {
 		fleet.StopNode(name)
 	}
-	id := gateway.publish("sender=s00/a&to=class=robot&require=site=s00&wait=30s", http.StatusOK).ID
-	peers := decode[client.PeerPage](gateway.send("GET /v1/messages/"+id+"/peers?state=pending", "")).Peers
+	id := gateway.publishMessage("sender=s00/a&to=class=robot&require=site=s00&wait=30s", http.StatusOK).ID
+	peers := decodeResponse[client.PeerPage](gateway.sendRequest("GET /v1/messages/"+id+"/peers?state=pending", "")).Peers
 	checkEqual(t, "pending peers", peers, []client.Peer{{
 		Name: "s01-robot-0000", Site: "s01", Index: 3, PeerState: client.PeerState{State: client.StatePending}, Cause: client.CauseSiteUnreachable,
 	}})
 
-	members := decode[client.MemberList](gateway.send("GET /v1/members?selector=class=robot", "").requireStatus(http.StatusOK))
+	members := decodeResponse[client.MemberList](gateway.sendRequest("GET /v1/members?selector=class=robot", "").requireStatus(http.StatusOK))
 	checkEqual(t, "unreachable sites", members.UnreachableSites, []string{"s01"})
 	checkEqual(t, "connection", members.Members[3].Connection, client.ConnectionUnknown)
-	sites := decode[client.SiteList](gateway.send("GET /v1/sites", "")).Sites
+	sites := decodeResponse[client.SiteList](gateway.sendRequest("GET /v1/sites", "")).Sites
 	checkEqual(t, "quorums", []bool{sites[0].Quorum, sites[1].Quorum}, []bool{true, false})
 
-	problem := gateway.send("POST /v1/messages?sender=s01/a&to=site", "").checkProblem(http.StatusServiceUnavailable, "site")
+	problem := gateway.sendRequest("POST /v1/messages?sender=s01/a&to=site", "").checkProblem(http.StatusServiceUnavailable, "site")
 	if !strings.Contains(problem.Detail, "outcome unknown") {
 		t.Errorf("detail %q does not say that the outcome is unknown", problem.Detail)
 	}

@@ -43,7 +43,7 @@ func (s *server) writeNodeMetrics(output io.Writer) {
 	writeFlag(output, "kernwick_ready", health.Ready)
 	writeGauge(output, "kernwick_staleness_seconds", health.Staleness.Seconds())
 	writeGauge(output, "kernwick_sites", len(rosters))
-	writeGauge(output, "kernwick_duplicate_names", len(s.duplicateNames.list(rosters)))
+	writeGauge(output, "kernwick_duplicate_names", len(s.duplicateNames.listNames(rosters)))
 	var disk unix.Statfs_t
 	if unix.Statfs(s.dataDirectory, &disk) == nil {
 		writeGauge(output, "kernwick_disk_available_bytes", float64(disk.Bavail)*float64(disk.Bsize))

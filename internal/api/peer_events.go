@@ -38,7 +38,7 @@ func (x *exchange) streamPeers() error {
 		return err
 	}
 	request := &ledger.Request{Events: &ledger.EventsQuery{ID: id}}
-	return stream.finish(x.watchLedger(stream.start(), id.Sender.Site(), request, ledgerTimeout, stream.handleResponse))
+	return stream.finishStream(x.watchLedger(stream.startWatch(), id.Sender.Site(), request, ledgerTimeout, stream.handleResponse))
 }
 
 func parsePeerFormat(text string) (client.PeerFormat, error) {
@@ -65,7 +65,7 @@ func (s *peerStream) handleResponse(response *ledger.Response) (keepGoing bool) 
 		outcome = events.AppliedOutcome
 	}
 	appendEvent(s.eventStream, client.EventProgress, client.Progress{Outcome: client.Outcome(outcome.String()), Pending: events.PendingCount})
-	return (events.PendingCount > 0 || s.isAwaitingApplied()) && s.flush()
+	return (events.PendingCount > 0 || s.isAwaitingApplied()) && s.flushEvents()
 }
 
 // findRoster returns a roster that names every target, unless gossip is late.

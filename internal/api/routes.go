@@ -92,7 +92,7 @@ func (s *server) bindRoute(route route) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		startedAt := time.Now()
 		x := &exchange{server: s, writer: writer, request: request}
-		if err := x.serve(&route); err != nil {
+		if err := x.serveRoute(&route); err != nil {
 			problem := s.convertError(err)
 			x.statusCode = cmp.Or(x.statusCode, problem.Status)
 			writeProblem(writer, problem)

@@ -20,9 +20,9 @@ func TestSelectorsRejectUndeclaredSitesAndZones(t *testing.T) {
 		{"GET /v1/members?selector=zone=z1", "selector", `zone "z1"`},
 		{"GET /v1/members?selector=site=s1", "selector", `site "s1"`},
 	} {
-		gateway.send(test.requestLine, "").checkDetail(http.StatusUnprocessableEntity, test.parameter, test.name)
+		gateway.sendRequest(test.requestLine, "").checkDetail(http.StatusUnprocessableEntity, test.parameter, test.name)
 	}
 	for _, query := range []string{"to=site=s00&require=zone=z03", "to=site&require=zone=z02", "to=site!=s01&require=site!=s01"} {
-		gateway.send(publish+query, "payload").requireStatus(http.StatusAccepted)
+		gateway.sendRequest(publish+query, "payload").requireStatus(http.StatusAccepted)
 	}
 }

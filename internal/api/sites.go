@@ -47,7 +47,7 @@ func (x *exchange) getSite() error {
 
 func (x *exchange) addDuplicateNames(sites []client.Site) {
 	rosters := x.gateway.GetRosters()
-	for _, name := range x.duplicateNames.list(rosters) {
+	for _, name := range x.duplicateNames.listNames(rosters) {
 		for i := range sites {
 			if _, isMember := roster.FindSite(sites[i].Name, rosters).Find(name); isMember {
 				sites[i].DuplicateNames = append(sites[i].DuplicateNames, name)

@@ -98,9 +98,9 @@ func (x *exchange) streamStatus() error {
 		return err
 	}
 	request := &ledger.Request{Status: &ledger.StatusQuery{ID: id, Watch: true, OutcomeOnly: isOutcomeOnly}}
-	return stream.finish(x.watchLedger(stream.start(), id.Sender.Site(), request, ledgerTimeout, func(response *ledger.Response) bool {
+	return stream.finishStream(x.watchLedger(stream.startWatch(), id.Sender.Site(), request, ledgerTimeout, func(response *ledger.Response) bool {
 		appendEvent(stream, client.EventStatus, convertStatus(response.Status, level))
-		return response.Status.GetOutcome(level) == ledger.OutcomePending && stream.flush()
+		return response.Status.GetOutcome(level) == ledger.OutcomePending && stream.flushEvents()
 	}))
 }
 

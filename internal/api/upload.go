@@ -45,8 +45,8 @@ type uploadBudget struct {
 	usedBytes [poolCount]int64
 }
 
-// resize changes one body's reservation, unless the pool would exceed its capacity.
-func (b *uploadBudget) resize(pool pool, oldSize, newSize, capacity int64) bool {
+// resizeReservation changes one body's reservation, unless the pool would exceed its capacity.
+func (b *uploadBudget) resizeReservation(pool pool, oldSize, newSize, capacity int64) bool {
 	if newSize <= ledger.MaxInlinePayload {
 		capacity += smallBodyReserveBytes
 	}
@@ -86,16 +86,16 @@ func (x *exchange) readBody(pool pool, limit int64) (body []byte, release func()
 		err = upload.readUnknownSize()
 	}
 	if err != nil {
-		upload.release()
+		upload.releaseBody()
 		return nil, nil, err
 	}
 	// The deadline would otherwise end a later wait.
 	_ = http.NewResponseController(x.writer).SetReadDeadline(time.Time{})
-	return upload.body, upload.release, nil
+	return upload.body, upload.releaseBody, nil
 }
 
 func (u *upload) readKnownSize() error {
-	if err := u.grow(u.request.ContentLength); err != nil {
+	if err := u.growBody(u.request.ContentLength); err != nil {
 		return err
 	}
 	u.body = u.body[:cap(u.body)]
@@ -107,7 +107,7 @@ func (u *upload) readUnknownSize() error {
 	// One byte beyond the limit tells a body of the maximum size from a larger one.
 	for int64(len(u.body)) <= u.limit {
 		if len(u.body) == cap(u.body) {
-			if err := u.grow(min(max(2*int64(len(u.body)), ledger.MaxInlinePayload), u.limit+1)); err != nil {
+			if err := u.growBody(min(max(2*int64(len(u.body)), ledger.MaxInlinePayload), u.limit+1)); err != nil {
 				return err
 			}
 		}
@@ -122,9 +122,9 @@ func (u *upload) readUnknownSize() error {
 	return newProblem(http.StatusRequestEntityTooLarge, "body", "", "of at least %d bytes exceeds the limit of %d bytes", len(u.body), u.limit)
 }
 
-// grow reserves and allocates size bytes, and extends the deadline to match.
-func (u *upload) grow(size int64) error {
-	if !u.uploads.resize(u.pool, u.reservedBytes, size, max(u.limit+1, minPoolBytes)) {
+// growBody reserves and allocates size bytes, and extends the deadline to match.
+func (u *upload) growBody(size int64) error {
+	if !u.uploads.resizeReservation(u.pool, u.reservedBytes, size, max(u.limit+1, minPoolBytes)) {
 		return newGeneralProblem(http.StatusTooManyRequests,
 			"%s uploads in progress leave no memory for a body of %d bytes on this gateway; retry, or use another gateway", u.pool, size)
 	}
@@ -135,8 +135,8 @@ func (u *upload) grow(size int64) error {
 	return nil
 }
 
-func (u *upload) release() {
-	u.uploads.resize(u.pool, u.reservedBytes, 0, 0)
+func (u *upload) releaseBody() {
+	u.uploads.resizeReservation(u.pool, u.reservedBytes, 0, 0)
 	u.reservedBytes, u.body = 0, nil
 }
 

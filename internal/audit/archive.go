@@ -42,7 +42,7 @@ type archive struct {
 	isTruncated bool
 }
 
-func (a *archive) load() error {
+func (a *archive) loadFiles() error {
 	if a.isLoaded {
 		return nil
 	}
@@ -75,9 +75,9 @@ func (a *archive) getLastFile() *logFile {
 	return &a.files[len(a.files)-1]
 }
 
-// write stores events, except those that it already has because the ledger replays its log after a restart.
-func (a *archive) write(events []Event) error {
-	if err := a.load(); err != nil {
+// writeEvents stores events, except those that it already has because the ledger replays its log after a restart.
+func (a *archive) writeEvents(events []Event) error {
+	if err := a.loadFiles(); err != nil {
 		return err
 	}
 	for len(events) > 0 {
@@ -104,7 +104,7 @@ func encodeBlock(events []Event) (encoded block, count int) {
 		if count > 0 && (event.Position.Number == 1 || event.getPrevious() != encoded.Range.Last) {
 			break
 		}
-		encoded.Range.extend(Range{Previous: event.getPrevious(), Last: event.Position, Earliest: event.Time, Latest: event.Time})
+		encoded.Range.extendRange(Range{Previous: event.getPrevious(), Last: event.Position, Earliest: event.Time, Latest: event.Time})
 		event.Position = Position{}
 		data = appendCBOR(data, &event)
 	}
@@ -115,7 +115,7 @@ func encodeBlock(events []Event) (encoded block, count int) {
 func (a *archive) writeBlock(events []Event) (count int, err error) {
 	next, count := encodeBlock(events)
 	if a.openIndex != nil && !a.fitsLastFile(&next.Range) {
-		if err := a.getLastFile().seal(a.config.FS, a.openIndex); err != nil {
+		if err := a.getLastFile().sealFile(a.config.FS, a.openIndex); err != nil {
 			return 0, err
 		}
 		a.openIndex = nil
@@ -127,7 +127,7 @@ func (a *archive) writeBlock(events []Event) (count int, err error) {
 	if err := target.appendBytes(a.config.FS, appendFrame(nil, &next)); err != nil {
 		return 0, err
 	}
-	target.extend(next.Range)
+	target.extendRange(next.Range)
 	if a.openIndex == nil {
 		a.files, a.openIndex = append(a.files, *target), &fileIndex{}
 	}
@@ -144,9 +144,9 @@ func (a *archive) fitsLastFile(next *Range) bool {
 		last.size < min(maxFileBytes, a.config.MaxBytes/minFileCount) && next.Latest-last.Earliest < Time(maxFileAge.Milliseconds())
 }
 
-// prune deletes the oldest files. A file is too old only if both this node's clock, now,
+// pruneFiles deletes the oldest files. A file is too old only if both this node's clock, now,
 // and the leader's agree, so that one wrong clock cannot delete the log on all voters.
-func (a *archive) prune(now Time) error {
+func (a *archive) pruneFiles(now Time) error {
 	expiredBefore := min(now, a.getLastFile().Latest) - Time(a.config.Retention.Milliseconds())
 	for totalBytes := a.getUsage().Bytes; len(a.files) > 1; a.files = a.files[1:] {
 		oldest := &a.files[0]

@@ -46,7 +46,7 @@ func loadFile(files store.FS, name string) (loaded logFile, err error) {
 	if index == nil {
 		index = loaded.rebuildIndex(file)
 		// A file that cannot be sealed is scanned again at the next start.
-		_ = loaded.seal(files, index)
+		_ = loaded.sealFile(files, index)
 	}
 	loaded.Range = index.Range
 	return loaded, nil
@@ -72,7 +72,7 @@ func (f *logFile) rebuildIndex(file store.File) *fileIndex {
 		if err != nil {
 			break
 		}
-		index.Range.extend(intact.Range)
+		index.Range.extendRange(intact.Range)
 		for i := range events {
 			index.addMessage(events[i].Message)
 		}
@@ -94,7 +94,7 @@ func (f *logFile) readBlocks(file store.File) iter.Seq[*block] {
 	}
 }
 
-func (f *logFile) seal(files store.FS, index *fileIndex) error {
+func (f *logFile) sealFile(files store.FS, index *fileIndex) error {
 	return f.appendBytes(files, binary.LittleEndian.AppendUint32(appendFrame(nil, index), uint32(f.size)))
 }
 

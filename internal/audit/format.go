@@ -36,8 +36,8 @@ type Range struct {
 
 func (r *Range) isEmpty() bool { return r.Last == Position{} }
 
-// extend adds next, which continues r.
-func (r *Range) extend(next Range) {
+// extendRange adds next, which continues r.
+func (r *Range) extendRange(next Range) {
 	if r.isEmpty() {
 		*r = next
 		return

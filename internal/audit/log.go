@@ -109,9 +109,9 @@ func (l *Log) startJob() {
 		usage Usage
 	)
 	run := func() {
-		err = errors.Join(l.archive.write(events), l.archive.prune(wallTime))
+		err = errors.Join(l.archive.writeEvents(events), l.archive.pruneFiles(wallTime))
 		for _, read := range reads {
-			page = l.archive.read(read.query)
+			page = l.archive.readPage(read.query)
 		}
 		usage = l.archive.getUsage()
 	}

@@ -39,11 +39,11 @@ type testVoter struct {
 
 func startVoter(t testing.TB) *testVoter {
 	v := &testVoter{t: t, disk: store.NewMemFS(), wallTime: startTime, maxBytes: 1 << 30}
-	v.start()
+	v.openLog()
 	return v
 }
 
-func (v *testVoter) start() {
+func (v *testVoter) openLog() {
 	v.driver = storetest.NewDriver()
 	v.Log = NewLog(Config{
 		FS: v.disk, Submit: v.driver.Submit, WallTime: func() time.Time { return v.wallTime.ToUTC() },
@@ -76,7 +76,7 @@ func (v *testVoter) listFiles() []string {
 	return names
 }
 
-func (v *testVoter) overwrite(name string, offset int64, data []byte) {
+func (v *testVoter) overwriteBytes(name string, offset int64, data []byte) {
 	file, err := v.disk.Open(name)
 	if err != nil {
 		file, err = v.disk.Create(name)
@@ -175,11 +175,11 @@ func TestLongLogIsReadInBoundedPages(t *testing.T) {
 		event.Time = startTime
 		v.Append(&event)
 	}
-	if page := v.archive.read(Query{}); !page.Range.isEmpty() {
+	if page := v.archive.readPage(Query{}); !page.Range.isEmpty() {
 		t.Fatal("events were written without a job")
 	}
 	expectMerge(t, "1-100000", count, Filter{}, v)
-	if page := v.archive.read(Query{}); len(page.Events) > maxPageBytes || page.Range.Last.Number == count {
+	if page := v.archive.readPage(Query{}); len(page.Events) > maxPageBytes || page.Range.Last.Number == count {
 		t.Errorf("first page has %d bytes and ends at %d", len(page.Events), page.Range.Last.Number)
 	}
 }
@@ -196,7 +196,7 @@ func TestCrashDuringAWriteKeepsEarlierEventsAndReplayAddsNoDuplicates(t *testing
 		})
 		v.appendRange(24, 30)
 		v.disk = crashed
-		v.start()
+		v.openLog()
 		expectMerge(t, "1-40", 40, Filter{}, v.appendRange(20, 40))
 	}
 }
@@ -211,14 +211,14 @@ func TestEventsOutlastAFailingDisk(t *testing.T) {
 		fail(v.disk, nil)
 		v.driver.RunFor(2 * flushDelay)
 		v.disk = v.disk.Crash(nil)
-		v.start()
+		v.openLog()
 		expectMerge(t, "1-10", 10, Filter{}, v)
 	}
 }
 
 func TestDamagedBlockIsAGapUnlessAnotherVoterHasIt(t *testing.T) {
 	v := startVoter(t).appendRange(1, 30)
-	v.overwrite(v.listFiles()[0], int64(len(fileHeader))+20, []byte("damage"))
+	v.overwriteBytes(v.listFiles()[0], int64(len(fileHeader))+20, []byte("damage"))
 	expectMerge(t, "gap 25-30", 30, Filter{}, v)
 	expectMerge(t, "1-30", 30, Filter{}, v, startVoter(t).appendRange(1, 30))
 }
@@ -238,8 +238,8 @@ func TestPruningByAgeNeedsBothClocks(t *testing.T) {
 func TestDiskBoundIsReportedAlsoAfterARestart(t *testing.T) {
 	v := startVoter(t)
 	v.maxBytes = 16 << 10
-	v.start()
-	v.appendRange(1, 200).start()
+	v.openLog()
+	v.appendRange(1, 200).openLog()
 	_, events, gaps := mergeVoters(t, 200, Filter{}, v)
 	if usage := v.GetUsage(); len(gaps) != 1 || !gaps[0].IsTruncated || !usage.IsTruncated || usage.Oldest != events[0].Time || v.disk.Size() > v.maxBytes {
 		t.Errorf("gaps are %+v, usage is %+v, and the files have %d bytes", gaps, usage, v.disk.Size())
@@ -265,7 +265,7 @@ const goldenFile = "4b57415501000000f800000036b4899082848200008207021b000001a318
 
 func startVoterWithFile(t testing.TB, content []byte) *testVoter {
 	v := startVoter(t)
-	v.overwrite(formatFileName(goldenEvents[0].Position), 0, content)
+	v.overwriteBytes(formatFileName(goldenEvents[0].Position), 0, content)
 	return v
 }
 
@@ -323,7 +323,7 @@ func BenchmarkWrite(b *testing.B) {
 			}
 		}
 		b.StartTimer()
-		storetest.Require(b, v.archive.write(events))
+		storetest.Require(b, v.archive.writeEvents(events))
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(number), "ns/event")
 	b.ReportMetric(float64(v.disk.Size())/float64(number), "bytes/event")

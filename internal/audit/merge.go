@@ -94,7 +94,7 @@ func (m *Merge) reportGap(until Time) error {
 		until, gap.IsEndUnknown = math.MaxInt64, m.Head == nil
 	}
 	// A change of leader may step the clock back within the gap.
-	if !m.Filter.overlaps(min(gap.Since, until), max(gap.Since, until)) {
+	if !m.Filter.overlapsInterval(min(gap.Since, until), max(gap.Since, until)) {
 		return nil
 	}
 	return m.HandleGap(gap)

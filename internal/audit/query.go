@@ -17,12 +17,12 @@ type Filter struct {
 	Message      MessageID
 }
 
-func (f *Filter) overlaps(earliest, latest Time) bool {
+func (f *Filter) overlapsInterval(earliest, latest Time) bool {
 	return latest >= f.Since && (f.Until == 0 || earliest <= f.Until)
 }
 
-func (f *Filter) matches(event *Event) bool {
-	return f.overlaps(event.Time, event.Time) && (len(f.Kinds) == 0 || slices.Contains(f.Kinds, event.Kind)) &&
+func (f *Filter) matchesEvent(event *Event) bool {
+	return f.overlapsInterval(event.Time, event.Time) && (len(f.Kinds) == 0 || slices.Contains(f.Kinds, event.Kind)) &&
 		(f.Message.Sender == "" || f.Message == event.Message)
 }
 
@@ -49,23 +49,23 @@ type pageBuilder struct {
 	scannedCount int
 }
 
-// accepts reports whether next continues the page, and the page has room.
-func (p *pageBuilder) accepts(next *Range) bool {
+// acceptsRange reports whether next continues the page, and the page has room.
+func (p *pageBuilder) acceptsRange(next *Range) bool {
 	return p.examined.isEmpty() || !next.Previous.After(p.After) && len(p.encoded) < maxPageBytes && p.scannedCount < maxScannedEvents
 }
 
 func (p *pageBuilder) markExamined(next Range) {
-	p.examined.extend(next)
+	p.examined.extendRange(next)
 	p.After = next.Last
 }
 
-// read treats what it cannot read as absent, so that Merge takes it from another voter or reports a gap.
-func (a *archive) read(query Query) *Page {
+// readPage treats what it cannot read as absent, so that Merge takes it from another voter or reports a gap.
+func (a *archive) readPage(query Query) *Page {
 	page := pageBuilder{Query: query}
 	for i := range a.files {
 		switch next := &a.files[i]; {
-		case !next.Last.After(page.After) || !page.accepts(&next.Range):
-		case page.Filter.overlaps(next.Earliest, next.Latest):
+		case !next.Last.After(page.After) || !page.acceptsRange(&next.Range):
+		case page.Filter.overlapsInterval(next.Earliest, next.Latest):
 			a.scanFile(next, &page)
 		default:
 			page.markExamined(next.Range)
@@ -92,7 +92,7 @@ func (a *archive) scanFile(scanned *logFile, page *pageBuilder) {
 		if !next.Range.Last.After(page.After) {
 			continue
 		}
-		if !page.accepts(&next.Range) {
+		if !page.acceptsRange(&next.Range) {
 			return
 		}
 		if page.addBlock(next) != nil {
@@ -105,13 +105,13 @@ func (a *archive) scanFile(scanned *logFile, page *pageBuilder) {
 }
 
 func (p *pageBuilder) addBlock(next *block) error {
-	if p.Filter.overlaps(next.Range.Earliest, next.Range.Latest) {
+	if p.Filter.overlapsInterval(next.Range.Earliest, next.Range.Latest) {
 		events, err := next.decodeEvents()
 		if err != nil {
 			return err
 		}
 		for i := range events {
-			if events[i].Position.After(p.After) && p.Filter.matches(&events[i]) {
+			if events[i].Position.After(p.After) && p.Filter.matchesEvent(&events[i]) {
 				p.encoded = appendCBOR(p.encoded, &events[i])
 			}
 		}

@@ -111,7 +111,7 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 		}
 	}
 	for _, n := range c.nodes {
-		n.start()
+		n.startGroup()
 	}
 	return c
 }
@@ -126,7 +126,7 @@ func (c *cluster) failf(format string, arguments ...any) {
 	c.t.Fatalf("seed %d at %s: %s", c.options.seed, time.Duration(c.now), fmt.Sprintf(format, arguments...))
 }
 
-func (c *cluster) schedule(at monotonic.Time, run func()) {
+func (c *cluster) scheduleEvent(at monotonic.Time, run func()) {
 	c.eventCount++
 	heap.Push(&c.events, event{at: at, number: c.eventCount, run: run})
 }
@@ -197,13 +197,13 @@ func (c *cluster) waitUntilConverged(timeout time.Duration) *node {
 	return c.findLeader()
 }
 
-// commit proposes count values through the leader, and waits until it has applied them.
-func (c *cluster) commit(count int) {
+// commitEntries proposes count values through the leader, and waits until it has applied them.
+func (c *cluster) commitEntries(count int) {
 	c.t.Helper()
 	leader := c.findLeader()
 	expected := leader.machine.state.count + count
 	for range count {
-		if err := leader.propose(100); err != nil {
+		if err := leader.proposeEntry(100); err != nil {
 			c.failf("propose: %v", err)
 		}
 	}
@@ -217,24 +217,24 @@ func (c *cluster) startLoad(meanInterval time.Duration, proposalBytes int) (stop
 	sendRequests = func() {
 		for _, n := range c.nodes {
 			if !isStopped && n.isRunning() && n.group.IsLeader() {
-				_ = n.propose(proposalBytes) // A full queue sheds load.
-				n.read(func(error) {})
+				_ = n.proposeEntry(proposalBytes) // A full queue sheds load.
+				n.startRead(func(error) {})
 			}
 		}
 		if !isStopped {
-			c.schedule(c.now.Add(c.drawDuration(2*meanInterval)), sendRequests)
+			c.scheduleEvent(c.now.Add(c.drawDuration(2*meanInterval)), sendRequests)
 		}
 	}
 	sendRequests()
 	return func() { isStopped = true }
 }
 
-// partition drops the messages between side and the other nodes.
-func (c *cluster) partition(side ...*node) {
+// partitionNetwork drops the messages between side and the other nodes.
+func (c *cluster) partitionNetwork(side ...*node) {
 	c.isBlocked = func(from, to *node, _ []byte) bool { return slices.Contains(side, from) != slices.Contains(side, to) }
 }
 
-func (c *cluster) transmit(from, to *node, data []byte) {
+func (c *cluster) transmitMessage(from, to *node, data []byte) {
 	c.trace = crc32.Update(c.trace^uint32(c.now), castagnoliTable, data)
 	if c.isBlocked != nil && c.isBlocked(from, to, data) || c.random.Float64() < c.lossRate {
 		return
@@ -252,7 +252,7 @@ func (c *cluster) transmit(from, to *node, data []byte) {
 		if c.random.Float64() < c.delayRate {
 			delay += c.drawDuration(5 * time.Second)
 		}
-		c.schedule(sentAt.Add(delay), func() { to.receive(from, data) })
+		c.scheduleEvent(sentAt.Add(delay), func() { to.receiveMessage(from, data) })
 	}
 }
 
@@ -260,7 +260,7 @@ func (n *node) getTime() monotonic.Time { return n.cluster.now.Add(n.clockOffset
 
 func (n *node) isRunning() bool { return n.group != nil && n.cluster.now >= n.pausedUntil }
 
-func (n *node) start() {
+func (n *node) startGroup() {
 	c := n.cluster
 	n.clockOffset, n.pausedUntil, n.wakeAt = c.drawDuration(time.Hour)-time.Duration(c.now)+1, 0, monotonic.Never
 	machine := &testMachine{node: n, state: machineState{voters: c.genesis}}
@@ -268,7 +268,7 @@ func (n *node) start() {
 	group, err := Open(n.getTime(), Config{
 		Self: n.name, Voters: c.genesis, StateMachine: machine, FS: n.disk, Random: newSource(c.random.Uint64()),
 		SnapshotThresholdBytes: c.options.snapshotThresholdBytes, Logger: n.newLogger(),
-		Send: func(name string, _ bool, data []byte) { c.transmit(n, c.findNode(name), data) },
+		Send: func(name string, _ bool, data []byte) { c.transmitMessage(n, c.findNode(name), data) },
 		Submit: func(work job.Job) {
 			n.scheduleInRun(machine, n.jobDuration/2+c.drawDuration(n.jobDuration/2), func() {
 				work.Run()
@@ -280,7 +280,7 @@ func (n *node) start() {
 		c.failf("open %s: %v", n.name, err)
 	}
 	n.group = group
-	n.advance()
+	n.advanceGroup()
 }
 
 func (n *node) newLogger() *slog.Logger {
@@ -300,7 +300,7 @@ func (n *node) newLogger() *slog.Logger {
 // scheduleInRun runs an event in the core of the run that machine belongs to, after any pause.
 func (n *node) scheduleInRun(machine *testMachine, delay time.Duration, run func()) {
 	c := n.cluster
-	c.schedule(c.now.Add(delay), func() {
+	c.scheduleEvent(c.now.Add(delay), func() {
 		switch {
 		case n.group == nil || n.machine != machine:
 		case !n.isRunning():
@@ -311,12 +311,12 @@ func (n *node) scheduleInRun(machine *testMachine, delay time.Duration, run func
 			n.scheduleInRun(machine, c.drawDuration(c.options.oneWayDelay), func() {})
 		default:
 			run()
-			n.advance()
+			n.advanceGroup()
 		}
 	})
 }
 
-func (n *node) receive(from *node, data []byte) {
+func (n *node) receiveMessage(from *node, data []byte) {
 	n.scheduleInRun(n.machine, 0, func() {
 		if err := n.group.HandleMessage(n.getTime(), from.name, data); err != nil {
 			n.cluster.failf("%s: %v", n.name, err)
@@ -324,7 +324,7 @@ func (n *node) receive(from *node, data []byte) {
 	})
 }
 
-func (n *node) advance() {
+func (n *node) advanceGroup() {
 	if !n.isRunning() {
 		return
 	}
@@ -341,36 +341,36 @@ func (n *node) advance() {
 	}
 }
 
-// crash cuts the power.
-func (n *node) crash() { n.group, n.disk = nil, n.disk.Crash(n.cluster.source) }
+// cutPower cuts the power.
+func (n *node) cutPower() { n.group, n.disk = nil, n.disk.Crash(n.cluster.source) }
 
 func (n *node) restartWithDisk(disk *store.MemFS) {
 	n.disk = disk
-	n.start()
+	n.startGroup()
 }
 
-func (n *node) restart() {
-	n.crash()
-	n.start()
+func (n *node) restartGroup() {
+	n.cutPower()
+	n.startGroup()
 }
 
-func (n *node) pause(duration time.Duration) {
+func (n *node) pauseFor(duration time.Duration) {
 	n.pausedUntil = max(n.pausedUntil, n.cluster.now.Add(duration))
 }
 
-func (n *node) propose(size int) error {
+func (n *node) proposeEntry(size int) error {
 	data := binary.LittleEndian.AppendUint64([]byte{commandValue}, n.cluster.random.Uint64())
-	defer n.advance()
+	defer n.advanceGroup()
 	return n.group.Propose(append(data, make([]byte, size)...))
 }
 
 func (n *node) proposeVoters(voters []Voter) error {
-	defer n.advance()
+	defer n.advanceGroup()
 	return n.group.Propose(appendMembership([]byte{commandVoters}, newMembership(voters)))
 }
 
-// read checks that a successful read sees every entry that any node had applied when it began.
-func (n *node) read(done func(error)) {
+// startRead checks that a successful read sees every entry that any node had applied when it began.
+func (n *node) startRead(done func(error)) {
 	expected, machine := len(n.cluster.history.records), n.machine
 	n.group.Read(n.getTime(), func(_ monotonic.Time, err error) {
 		if err == nil && machine.state.count < expected && !n.cluster.history.isSuspended {
@@ -378,5 +378,5 @@ func (n *node) read(done func(error)) {
 		}
 		done(err)
 	})
-	n.advance()
+	n.advanceGroup()
 }

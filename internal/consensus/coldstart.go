@@ -270,7 +270,7 @@ func (g *Group) collectPromises(now monotonic.Time, electors electorate, partici
 		case candidate.term < term:
 			isWaiting = true
 			if shouldAsk {
-				g.send(now, g.getPeer(candidate.Name), candidate.id, prepareBody{last: last})
+				g.sendMessage(now, g.getPeer(candidate.Name), candidate.id, prepareBody{last: last})
 			}
 		}
 	}
@@ -302,7 +302,7 @@ func (g *Group) resumeHistory(now monotonic.Time, electors electorate, promised 
 			if g.storage.canExtend(candidate.commit) {
 				members[i].voterID = candidate.id
 			} else {
-				g.send(now, g.getPeer(candidate.Name), candidate.id, discardBody{term: g.storage.term})
+				g.sendMessage(now, g.getPeer(candidate.Name), candidate.id, discardBody{term: g.storage.term})
 			}
 		}
 	}

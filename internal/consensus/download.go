@@ -74,7 +74,7 @@ func (g *Group) startBatch(now monotonic.Time, offset uint64) {
 func (g *Group) requestChunks(now monotonic.Time) {
 	current := g.download
 	current.progressAt = now
-	g.send(now, current.source, current.sourceID, fetchBody{index: current.index, offset: current.offset, mask: current.missingMask})
+	g.sendMessage(now, current.source, current.sourceID, fetchBody{index: current.index, offset: current.offset, mask: current.missingMask})
 }
 
 // handleFetch reads the requested chunks in a job and sends them.
@@ -97,7 +97,7 @@ func (g *Group) handleFetch(now monotonic.Time, target *peer, targetID uint64, r
 		for start, mask := 0, request.mask; start < len(batch); start, mask = start+chunkBytes, mask>>1 {
 			if mask&1 != 0 {
 				data := batch[start:min(start+chunkBytes, len(batch))]
-				g.send(now, target, targetID, chunkBody{index: request.index, offset: request.offset + uint64(start), data: data})
+				g.sendMessage(now, target, targetID, chunkBody{index: request.index, offset: request.offset + uint64(start), data: data})
 			}
 		}
 	})
@@ -159,7 +159,7 @@ func (g *Group) storeBatch(current *download) {
 		}
 	}, func(now monotonic.Time) {
 		if errors.Is(err, errSnapshotCorrupt) {
-			g.send(now, current.source, current.sourceID, snapshotCorruptBody{index: current.index})
+			g.sendMessage(now, current.source, current.sourceID, snapshotCorruptBody{index: current.index})
 		}
 		switch {
 		case !g.finishSnapshotActivity(now, err):

@@ -94,7 +94,7 @@ func (g *Group) contactSurvivors(now monotonic.Time, participants []participant)
 		other := g.getPeer(survivor.Name)
 		g.sendStatus(now, other, true)
 		if state.generation != 0 {
-			g.send(now, other, other.id, forceBody{generation: state.generation, survivors: newMembership(state.survivors)})
+			g.sendMessage(now, other, other.id, forceBody{generation: state.generation, survivors: newMembership(state.survivors)})
 		}
 	}
 }

@@ -132,7 +132,7 @@ func (g *Group) Advance(now monotonic.Time) monotonic.Time {
 	if g.isSnapshotDue(now) {
 		g.startSnapshot()
 	}
-	deadline := g.storage.advance(now)
+	deadline := g.storage.advanceLog(now)
 	if !isDrained || g.hasSyncedResponses() {
 		return now
 	}

@@ -138,12 +138,12 @@ func (g *Group) reviewLeadership(now monotonic.Time) bool {
 			return !state.mustResign
 		}
 	case !g.isStorageUsable(now):
-		g.resign(now, "storage failed")
+		g.resignLeadership(now, "storage failed")
 		return g.transferLeadership(now, func(member) bool { return true })
 	case isSlow:
 		// Without a healthy successor everything is slow, and another election would only add to it.
 		if g.transferLeadership(now, g.isUnpenalized) {
-			g.resign(now, "commits are slow")
+			g.resignLeadership(now, "commits are slow")
 		}
 	case now >= state.handoverAt:
 		g.handOverToPreferredVoter(now)
@@ -185,8 +185,8 @@ func (g *Group) transferLeadership(now monotonic.Time, isEligible func(member) b
 	return true
 }
 
-// resign makes this node step down even if the transfer fails, and keeps it from leading for a while.
-func (g *Group) resign(now monotonic.Time, reason string) {
+// resignLeadership makes this node step down even if the transfer fails, and keeps it from leading for a while.
+func (g *Group) resignLeadership(now monotonic.Time, reason string) {
 	health := &g.health
 	if isRecent(now, health.penaltyEndsAt, maxPenalty) {
 		health.penalty = min(2*health.penalty, maxPenalty)

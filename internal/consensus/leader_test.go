@@ -23,10 +23,10 @@ func TestFaultyLeaderIsReplaced(t *testing.T) {
 		timeout time.Duration
 		inject  func(c *cluster, leader *node)
 	}{
-		{"killed", 600 * time.Millisecond, func(_ *cluster, leader *node) { leader.crash() }},
-		{"paused", 600 * time.Millisecond, func(_ *cluster, leader *node) { leader.pause(time.Minute) }},
+		{"killed", 600 * time.Millisecond, func(_ *cluster, leader *node) { leader.cutPower() }},
+		{"paused", 600 * time.Millisecond, func(_ *cluster, leader *node) { leader.pauseFor(time.Minute) }},
 		{"reported unreachable", 150 * time.Millisecond, func(c *cluster, leader *node) {
-			leader.crash()
+			leader.cutPower()
 			c.runFor(time.Millisecond)
 			(&faultInjector{cluster: c}).reportUnreachable(leader)
 		}},
@@ -65,12 +65,12 @@ func TestHealthyLeaderIsKept(t *testing.T) {
 	follower := c.listOthers(leader)[0]
 	for range 20 {
 		c.runFor(time.Second)
-		pickOne(c.random, c.nodes...).pause(200 * time.Millisecond)
+		pickOne(c.random, c.nodes...).pauseFor(200 * time.Millisecond)
 	}
 	c.runFor(time.Second)
-	follower.pause(5 * time.Second)
+	follower.pauseFor(5 * time.Second)
 	c.runFor(6 * time.Second)
-	c.partition(follower)
+	c.partitionNetwork(follower)
 	c.runFor(5 * time.Second)
 	c.isBlocked = func(from, to *node, _ []byte) bool { return from == leader && to == follower }
 	c.runFor(5 * time.Second)
@@ -101,13 +101,13 @@ func TestLocalVotersLead(t *testing.T) {
 	if leader != c.nodes[0] {
 		t.Fatalf("remote voter %s leads after the first boot", leader.name)
 	}
-	leader.crash()
+	leader.cutPower()
 	t.Logf("replaced after %s", c.waitUntil("a remote voter leads", time.Second, func() bool { return c.findLeader() != nil }))
-	leader.start()
+	leader.startGroup()
 	c.waitUntil("the local voter leads again", 3*time.Second, leader.group.IsLeader)
 
 	c, leader = startConverged(t, clusterOptions{voterCount: 3, remoteCount: 1, oneWayDelay: wanOneWayDelay})
-	leader.crash()
+	leader.cutPower()
 	c.waitUntil("a node leads", time.Second, func() bool { return c.findLeader() != nil })
 	if c.findLeader() != c.nodes[1] {
 		t.Error("the remote voter was elected before the local one")
@@ -132,11 +132,11 @@ func TestLeaderWithoutQuorumStepsDown(t *testing.T) {
 	if age := leader.getTime().Sub(leader.group.CurrentAt()); age > heartbeatInterval+time.Millisecond {
 		t.Errorf("CurrentAt is %s old", age)
 	}
-	c.partition(leader)
+	c.partitionNetwork(leader)
 	var readErr error
-	leader.read(func(err error) { readErr = err })
+	leader.startRead(func(err error) { readErr = err })
 	c.runFor(quorumTimeout + 2*heartbeatInterval)
-	if err := leader.propose(1); !errors.Is(err, ErrNotLeader) || !errors.Is(readErr, ErrNotLeader) || leader.group.CurrentAt() != 0 {
+	if err := leader.proposeEntry(1); !errors.Is(err, ErrNotLeader) || !errors.Is(readErr, ErrNotLeader) || leader.group.CurrentAt() != 0 {
 		t.Errorf("propose error is %v and read error is %v", err, readErr)
 	}
 }
@@ -145,15 +145,15 @@ func TestFailingDiskAcknowledgesNothing(t *testing.T) {
 	c, leader := startConverged(t, clusterOptions{voterCount: 3})
 	failing, paused := c.listOthers(leader)[0], c.listOthers(leader)[1]
 	failing.disk.SetSyncError(syscall.EIO)
-	c.commit(2)
+	c.commitEntries(2)
 	c.runFor(time.Second)
 	health := leader.group.GetHealth(leader.getTime())[slices.Index(c.nodes, failing)]
 	if !health.IsStorageFailed || !health.IsReachable || health.IsRecovering || health.LagEntries != 2 {
 		t.Errorf("health is %+v", health)
 	}
-	paused.pause(time.Hour)
+	paused.pauseFor(time.Hour)
 	entryCount := len(c.history.records)
-	mustSucceed(leader.propose(1))
+	mustSucceed(leader.proposeEntry(1))
 	c.runFor(5 * time.Second)
 	if len(c.history.records) != entryCount {
 		t.Fatal("an entry was committed with a failing disk")
@@ -168,7 +168,7 @@ func TestCommitTakesOneRoundTripAndOneSync(t *testing.T) {
 	c.runFor(10 * time.Millisecond)
 	syncCounts := countSyncs(c)
 	startedAt := c.now
-	c.commit(1)
+	c.commitEntries(1)
 	if actual, limit := c.now.Sub(startedAt), 2*c.options.oneWayDelay+c.options.jobDuration*5/4; actual > limit {
 		t.Errorf("commit took %s of virtual time, expected at most %s", actual, limit)
 	}
@@ -191,7 +191,7 @@ func TestProposalsAreBounded(t *testing.T) {
 	if err := leader.group.Propose(data); !errors.Is(err, ErrBusy) || acceptedCount != maxUnappliedBytes/MaxProposalBytes {
 		t.Errorf("error after %d proposals is %v", acceptedCount, err)
 	}
-	leader.advance()
+	leader.advanceGroup()
 	c.runFor(100 * time.Millisecond)
-	c.commit(1)
+	c.commitEntries(1)
 }

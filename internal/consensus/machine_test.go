@@ -29,8 +29,8 @@ type historyRecord struct {
 	appliedAt monotonic.Time
 }
 
-// check fails the test if the state of n is not the one that other nodes had after as many entries.
-func (h *history) check(n *node) {
+// checkNode fails the test if the state of n is not the one that other nodes had after as many entries.
+func (h *history) checkNode(n *node) {
 	state := n.machine.state
 	switch {
 	case h.isSuspended || state.count == 0:
@@ -70,7 +70,7 @@ type testMachine struct {
 func (m *testMachine) extendChain(index uint64, data []byte) {
 	m.state.count++
 	m.state.hash = crc64.Update(m.state.hash+index, hashTable, data)
-	m.node.cluster.history.check(m.node)
+	m.node.cluster.history.checkNode(m.node)
 }
 
 func (m *testMachine) setVoters(voters []Voter) {
@@ -128,7 +128,7 @@ func (m *testMachine) restoreState(snapshot io.Reader) (func(monotonic.Time), er
 	return func(monotonic.Time) {
 		m.state = state
 		m.restoreCount++
-		m.node.cluster.history.check(m.node)
+		m.node.cluster.history.checkNode(m.node)
 		m.setVoters(state.voters)
 	}, reader.Err()
 }

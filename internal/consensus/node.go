@@ -119,7 +119,7 @@ func (g *Group) handleReady(now monotonic.Time, ready raft.Ready) {
 	}
 	isLeader, isNewTerm := g.role == raft.StateLeader, g.storage.term != previousTerm
 	if wasLeader && !isLeader && g.leader.slowTickCount > 0 && !g.leader.mustResign {
-		g.resign(now, "deposed while commits were slow")
+		g.resignLeadership(now, "deposed while commits were slow")
 	}
 	if isLeader && (!wasLeader || isNewTerm) {
 		g.beginLeadership(now)
@@ -169,7 +169,7 @@ func (g *Group) deliverMessages(now monotonic.Time, messages ...*pb.Message) {
 
 func (g *Group) sendRaftMessage(now monotonic.Time, message *pb.Message) {
 	if target := g.findPeerByID(message.GetTo()); target != nil {
-		g.send(now, target, message.GetTo(), raftBody{message})
+		g.sendMessage(now, target, message.GetTo(), raftBody{message})
 	}
 }
 

@@ -81,7 +81,7 @@ func (g *Group) findPeerByID(id uint64) *peer {
 	return nil
 }
 
-func (g *Group) send(now monotonic.Time, target *peer, toID uint64, content body) {
+func (g *Group) sendMessage(now monotonic.Time, target *peer, toID uint64, content body) {
 	header := envelope{
 		fromID: g.identity.id, toID: toID, lineage: g.identity.lineage,
 		sentAt: now, isPenalized: now < g.health.penaltyEndsAt,
@@ -105,7 +105,7 @@ func (g *Group) sendStatus(now monotonic.Time, target *peer, needsReply bool) {
 	status := g.buildStatus(now)
 	status.needsReply = needsReply
 	target.statusSentAt = now
-	g.send(now, target, target.id, status)
+	g.sendMessage(now, target, target.id, status)
 }
 
 // correctPeer tells the sender of a message that was dropped what this node's state is.

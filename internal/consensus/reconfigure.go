@@ -125,7 +125,7 @@ func (g *Group) checkAdmission(now monotonic.Time, candidate *peer) bool {
 		g.startCampaign(now)
 	case !g.storage.canExtend(status.commit):
 		candidate.statusAt = 0
-		g.send(now, candidate, candidate.id, discardBody{term: g.storage.term})
+		g.sendMessage(now, candidate, candidate.id, discardBody{term: g.storage.term})
 	default:
 		return true
 	}

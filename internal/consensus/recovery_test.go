@@ -19,7 +19,7 @@ func startConverged(t *testing.T, options clusterOptions) (*cluster, *node) {
 	t.Helper()
 	c := startCluster(t, options)
 	c.waitUntilConverged(3 * time.Second)
-	c.commit(5)
+	c.commitEntries(5)
 	return c, c.waitUntilConverged(time.Second)
 }
 
@@ -48,15 +48,15 @@ func TestColdStartResumesTheBestLog(t *testing.T) {
 		t.Run(fmt.Sprint(voterCount), func(t *testing.T) {
 			c, leader := startConverged(t, clusterOptions{voterCount: voterCount})
 			oldDisk, firstNonce := leader.disk.Clone(), leader.machine.lastResumption.Nonce
-			c.commit(5)
+			c.commitEntries(5)
 			for _, n := range c.nodes {
-				n.crash()
+				n.cutPower()
 			}
 			if voterCount > 1 {
 				leader.disk = oldDisk
 			}
 			for _, n := range c.nodes {
-				n.start()
+				n.startGroup()
 			}
 			resumption := c.waitUntilConverged(100 * time.Millisecond).machine.lastResumption
 			c.requireResumptionCount(2)
@@ -71,29 +71,29 @@ func TestColdStartNeedsOneMoreThanAMajority(t *testing.T) {
 	for _, voterCount := range []int{2, 3, 5} {
 		c, _ := startConverged(t, clusterOptions{voterCount: voterCount})
 		for _, n := range c.nodes {
-			n.crash()
+			n.cutPower()
 		}
 		startedCount := min(computeMajority(voterCount), voterCount-1)
 		for _, n := range c.nodes[:startedCount] {
-			n.start()
+			n.startGroup()
 		}
 		c.requireNoLeaderFor(20 * time.Second)
-		c.nodes[startedCount].start()
+		c.nodes[startedCount].startGroup()
 		c.waitUntil("a node leads", 3*time.Second, func() bool { return c.findLeader() != nil })
-		c.commit(1)
+		c.commitEntries(1)
 	}
 }
 
 func TestColdStartWithTwoEmptyDisksWaitsForAllVoters(t *testing.T) {
 	c, _ := startConverged(t, clusterOptions{voterCount: 5})
-	c.partition(c.nodes[3:]...)
-	c.commit(3)
-	c.nodes[0].crash()
+	c.partitionNetwork(c.nodes[3:]...)
+	c.commitEntries(3)
+	c.nodes[0].cutPower()
 	c.nodes[1].restartWithDisk(store.NewMemFS())
 	c.nodes[2].restartWithDisk(store.NewMemFS())
 	c.isBlocked = nil
 	c.requireNoLeaderFor(20 * time.Second)
-	c.nodes[0].start()
+	c.nodes[0].startGroup()
 	c.waitUntilConverged(2 * time.Second)
 }
 
@@ -101,7 +101,7 @@ func TestRestartedFollowerDoesNotDisturbTheLeader(t *testing.T) {
 	c, leader := startConverged(t, clusterOptions{voterCount: 3})
 	follower, eventCount := c.listOthers(leader)[0], leader.machine.leadershipEvents
 	for _, disk := range []*store.MemFS{follower.disk.Clone(), store.NewMemFS()} {
-		c.commit(5)
+		c.commitEntries(5)
 		c.waitUntilConverged(time.Second)
 		follower.restartWithDisk(disk)
 		t.Logf("readmitted after %s", c.waitUntil("the follower votes", time.Second, follower.group.isVoter))
@@ -117,20 +117,20 @@ func TestRestartedFollowerDoesNotDisturbTheLeader(t *testing.T) {
 // and then acknowledged, the two would be a majority, and would overwrite what the new leader committed.
 func TestRestartedVoterDoesNotFormAMajorityWithADeposedLeader(t *testing.T) {
 	c, deposed := startConverged(t, clusterOptions{voterCount: 3})
-	c.partition(deposed)
+	c.partitionNetwork(deposed)
 	c.waitUntil("another node leads", time.Second, func() bool { return c.findLeader() != deposed })
 	successor := c.findLeader()
-	c.commit(3)
+	c.commitEntries(3)
 
-	c.partition(successor)
+	c.partitionNetwork(successor)
 	wiped := c.listOthers(deposed, successor)[0]
 	wiped.restartWithDisk(store.NewMemFS())
 	appliedCount := deposed.machine.state.count
-	if err := deposed.propose(1); err != nil {
+	if err := deposed.proposeEntry(1); err != nil {
 		t.Fatalf("the deposed leader stepped down too early for this test: %v", err)
 	}
 	var readErr error
-	deposed.read(func(err error) { readErr = err })
+	deposed.startRead(func(err error) { readErr = err })
 	c.runFor(20 * time.Second)
 	if wiped.group.isVoter() || deposed.machine.state.count != appliedCount || !errors.Is(readErr, ErrNotLeader) {
 		c.failf("the deposed leader made progress; read error: %v", readErr)
@@ -145,9 +145,9 @@ func TestRolledBackVoterDoesNotElectALaggingPeer(t *testing.T) {
 	c, leader := startConverged(t, clusterOptions{voterCount: 3})
 	lagging, rolledBack := c.listOthers(leader)[0], c.listOthers(leader)[1]
 	oldDisk := rolledBack.disk.Clone()
-	c.partition(lagging)
-	c.commit(3)
-	leader.pause(10 * time.Second)
+	c.partitionNetwork(lagging)
+	c.commitEntries(3)
+	leader.pauseFor(10 * time.Second)
 	rolledBack.restartWithDisk(oldDisk)
 	c.isBlocked = nil
 	c.requireNoLeaderFor(9 * time.Second)
@@ -172,18 +172,18 @@ func TestVoteOfAPreviousRunElectsNoSecondLeader(t *testing.T) {
 		Term: new(leader.group.storage.term),
 	}
 	mustSucceed(candidate.group.node.Step(transfer))
-	candidate.advance()
+	candidate.advanceGroup()
 	c.runFor(5 * time.Millisecond)
 	if restarted.group.storage.vote != candidate.group.identity.id || delayedRequest == nil {
 		c.failf("%s did not vote for %s", restarted.name, candidate.name)
 	}
 
-	c.partition(candidate)
+	c.partitionNetwork(candidate)
 	restarted.restartWithDisk(store.NewMemFS())
 	c.waitUntil("the voter is readmitted", 200*time.Millisecond, restarted.group.isVoter)
-	c.partition(candidate, late)
-	c.commit(3)
-	late.receive(candidate, delayedRequest)
+	c.partitionNetwork(candidate, late)
+	c.commitEntries(3)
+	late.receiveMessage(candidate, delayedRequest)
 	c.runFor(3 * time.Second)
 	if c.findLeader() != leader {
 		c.failf("%s replaced the leader", c.findLeader().name)
@@ -196,7 +196,7 @@ func TestRestartOfAMajorityResumesTheHistory(t *testing.T) {
 	for _, voterCount := range []int{2, 3, 5} {
 		c, leader := startConverged(t, clusterOptions{voterCount: voterCount})
 		for _, n := range c.listOthers(leader)[:(voterCount+1)/2] {
-			n.restart()
+			n.restartGroup()
 		}
 		c.runFor(quorumTimeout + 2*heartbeatInterval)
 		c.waitUntilConverged(time.Second)
@@ -212,7 +212,7 @@ func (c *cluster) forceRecovery(survivors ...*node) (result error) {
 	}
 	isDone := false
 	survivors[0].group.ForceRecovery(survivors[0].getTime(), voters, func(_ monotonic.Time, err error) { result, isDone = err, true })
-	survivors[0].advance()
+	survivors[0].advanceGroup()
 	c.waitUntil("the forced recovery ends", forcedRecoveryTimeout+2*time.Second, func() bool { return isDone })
 	return result
 }
@@ -220,12 +220,12 @@ func (c *cluster) forceRecovery(survivors ...*node) (result error) {
 func TestForcedRecoveryContinuesFromTheBestSurvivor(t *testing.T) {
 	c, _ := startConverged(t, clusterOptions{voterCount: 5})
 	lagging, current := c.nodes[3], c.nodes[4]
-	c.partition(lagging)
-	c.commit(3)
+	c.partitionNetwork(lagging)
+	c.commitEntries(3)
 	c.runFor(10 * time.Millisecond)
 	c.isBlocked = nil
 	for _, n := range c.nodes[:3] {
-		n.crash()
+		n.cutPower()
 	}
 	for range 2 {
 		if err := c.forceRecovery(lagging, current); err != nil {
@@ -237,10 +237,10 @@ func TestForcedRecoveryContinuesFromTheBestSurvivor(t *testing.T) {
 		t.Errorf("resumption is %+v", resumption)
 	}
 	c.requireResumptionCount(2)
-	lagging.restart()
-	current.restart()
+	lagging.restartGroup()
+	current.restartGroup()
 	c.waitUntilConverged(time.Second)
-	c.commit(1)
+	c.commitEntries(1)
 }
 
 func TestForcedRecoveryIsRefused(t *testing.T) {
@@ -251,13 +251,13 @@ func TestForcedRecoveryIsRefused(t *testing.T) {
 			t.Errorf("error with a leader is %v", err)
 		}
 	}
-	leader.crash()
-	others[1].crash()
+	leader.cutPower()
+	others[1].cutPower()
 	if err := c.forceRecovery(others...); err == nil || !strings.Contains(err.Error(), others[1].name+" did not answer") {
 		t.Errorf("error with a dead survivor is %v", err)
 	}
-	leader.start()
-	others[1].start()
+	leader.startGroup()
+	others[1].startGroup()
 	c.waitUntilConverged(2 * time.Second)
 }
 
@@ -265,19 +265,19 @@ func TestOldMajorityCannotMergeIntoAForcedHistory(t *testing.T) {
 	for seed := range uint64(12) {
 		c, _ := startConverged(t, clusterOptions{seed: seed, voterCount: 3 + int(seed%2)*2, snapshotThresholdBytes: 1 << (10 + seed%3*5)})
 		survivor := pickOne(c.random, c.nodes...)
-		c.partition(survivor)
+		c.partitionNetwork(survivor)
 		c.runFor(2 * time.Second)
-		c.commit(1 + c.random.IntN(30))
+		c.commitEntries(1 + c.random.IntN(30))
 		c.history.isSuspended = true
 		if err := c.forceRecovery(survivor); err != nil {
 			c.failf("force recovery: %v", err)
 		}
-		c.commit(1 + c.random.IntN(30))
+		c.commitEntries(1 + c.random.IntN(30))
 		expected := survivor.machine.state
 		c.lossRate, c.delayRate, c.isBlocked = 0.1, 0.01, nil
 		for _, n := range c.listOthers(survivor) {
 			if seed%4 >= 2 {
-				n.restart()
+				n.restartGroup()
 			}
 		}
 		c.runFor(5 * time.Second)
@@ -302,22 +302,22 @@ func TestOldMajorityCannotMergeIntoAForcedHistory(t *testing.T) {
 
 func TestDeadVoterIsReplaced(t *testing.T) {
 	c, leader := startConverged(t, clusterOptions{voterCount: 3, spareCount: 1, snapshotThresholdBytes: 1 << 10})
-	c.commit(50)
+	c.commitEntries(50)
 	spare := c.nodes[3]
 	dead, kept := c.listOthers(leader)[0], c.listOthers(leader)[1]
-	dead.crash()
-	spare.crash()
+	dead.cutPower()
+	spare.cutPower()
 	desired := slices.SortedFunc(slices.Values([]Voter{{Name: leader.name}, {Name: kept.name}, {Name: spare.name}}), compareVoters)
 	mustSucceed(leader.proposeVoters(desired))
 	c.runFor(3 * time.Second)
 	if actual := leader.group.Voters(); !slices.Equal(actual, c.genesis) {
 		t.Errorf("voters are %v before the replacement runs", actual)
 	}
-	spare.start()
+	spare.startGroup()
 	c.waitUntilConverged(2 * time.Second)
-	leader.crash()
+	leader.cutPower()
 	c.waitUntil("a node leads", time.Second, func() bool { return c.findLeader() != nil })
-	c.commit(1)
+	c.commitEntries(1)
 }
 
 func TestLeaderCanBeRemoved(t *testing.T) {

@@ -116,7 +116,7 @@ func (f *faultInjector) injectFault() {
 	// A cold start without all voters makes up for one old disk only, so two need the other voters present.
 	if len(f.damaged) < 2 {
 		faults = append(faults, f.partitionRandomly, f.partitionRandomly, f.pauseNode, f.pauseNode,
-			f.togglePower, f.togglePower, (*node).restart, (*node).restart, f.degradeDisk, f.changeVoters, f.changeVoters,
+			f.togglePower, f.togglePower, (*node).restartGroup, (*node).restartGroup, f.degradeDisk, f.changeVoters, f.changeVoters,
 			f.reportUnreachable, f.startForcedRecovery, func(*node) { f.repairAll() }, func(*node) { f.repairAll() }, func(*node) { f.repairAll() })
 	}
 	index := f.random.IntN(len(faults))
@@ -133,7 +133,7 @@ func (f *faultInjector) repairAll() {
 		n.disk.SetSyncError(nil)
 		n.disk.SetWriteError(nil)
 		if n.group == nil {
-			n.start()
+			n.startGroup()
 		}
 	}
 }
@@ -147,9 +147,9 @@ func (f *faultInjector) disturbNetwork(*node) {
 func (f *faultInjector) partitionRandomly(target *node) {
 	switch other := pickOne(f.random, f.nodes...); f.random.IntN(4) {
 	case 0:
-		f.partition(target)
+		f.partitionNetwork(target)
 	case 1:
-		f.partition(target, other)
+		f.partitionNetwork(target, other)
 	case 2:
 		f.isBlocked = func(from, _ *node, _ []byte) bool { return from == target }
 	default:
@@ -159,19 +159,19 @@ func (f *faultInjector) partitionRandomly(target *node) {
 	}
 }
 
-func (f *faultInjector) pauseNode(target *node) { target.pause(f.drawDuration(3 * time.Second)) }
+func (f *faultInjector) pauseNode(target *node) { target.pauseFor(f.drawDuration(3 * time.Second)) }
 
 func (f *faultInjector) togglePower(target *node) {
 	if target.group == nil {
-		target.start()
+		target.startGroup()
 	} else {
-		target.crash()
+		target.cutPower()
 	}
 }
 
 func (f *faultInjector) restartAll(*node) {
 	for _, n := range f.nodes {
-		n.restart()
+		n.restartGroup()
 	}
 }
 
@@ -191,7 +191,7 @@ func (f *faultInjector) reportUnreachable(target *node) {
 	for _, n := range f.listOthers(target) {
 		if n.isRunning() {
 			n.group.HandleUnreachable(n.getTime(), target.name)
-			n.advance()
+			n.advanceGroup()
 		}
 	}
 }
@@ -213,7 +213,7 @@ func (f *faultInjector) damageDisk(target *node) {
 		}
 		f.damaged = append(f.damaged, target)
 	}
-	target.crash()
+	target.cutPower()
 	switch f.random.IntN(3) {
 	case 0:
 		target.restartWithDisk(store.NewMemFS())
@@ -223,7 +223,7 @@ func (f *faultInjector) damageDisk(target *node) {
 		if names, _ := target.disk.List(); len(names) > 0 {
 			f.corruptFile(target.disk, pickOne(f.random, names...))
 		}
-		target.start()
+		target.startGroup()
 	}
 }
 
@@ -247,7 +247,7 @@ func (f *faultInjector) startForcedRecovery(target *node) {
 	if target.isRunning() && f.options.spareCount == 0 && f.options.remoteCount == 0 {
 		f.hasForcedRecovery = true
 		target.group.ForceRecovery(target.getTime(), f.genesis, func(monotonic.Time, error) {})
-		target.advance()
+		target.advanceGroup()
 	}
 }
 

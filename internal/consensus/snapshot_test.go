@@ -44,7 +44,7 @@ func TestDiskAndMemoryStayFlat(t *testing.T) {
 func TestLogIsKeptUntilCompactionIsPrepared(t *testing.T) {
 	c, leader := startConverged(t, clusterOptions{voterCount: 1, snapshotThresholdBytes: 4 << 10})
 	leader.machine.compactionError = syscall.ENOSPC
-	c.commit(50)
+	c.commitEntries(50)
 	c.runFor(3 * time.Second)
 	if names, _ := leader.disk.List(); slices.Contains(names, snapshotFileName) {
 		t.Fatal("a snapshot was written although PrepareCompaction failed")
@@ -57,7 +57,7 @@ func TestLargeSnapshotCrossesALossyLink(t *testing.T) {
 	c, leader := startConverged(t, clusterOptions{
 		voterCount: 3, oneWayDelay: wanOneWayDelay, snapshotThresholdBytes: 4 << 10, stateBytes: 3*batchBytes + 1,
 	})
-	c.commit(50)
+	c.commitEntries(50)
 	c.runFor(time.Second)
 	c.lossRate, c.duplicationRate, c.delayRate = 0.03, 0.1, 0.01
 	wiped := c.listOthers(leader)[0]
@@ -70,13 +70,13 @@ func TestLargeSnapshotCrossesALossyLink(t *testing.T) {
 
 func TestCorruptSnapshotIsReplaced(t *testing.T) {
 	c, leader := startConverged(t, clusterOptions{voterCount: 3, snapshotThresholdBytes: 4 << 10})
-	c.commit(50)
+	c.commitEntries(50)
 	c.runFor(time.Second)
 	follower := c.listOthers(leader)[0]
-	follower.crash()
+	follower.cutPower()
 	c.corruptFile(follower.disk, snapshotFileName)
 	c.corruptFile(leader.disk, snapshotFileName)
-	follower.start()
+	follower.startGroup()
 	c.waitUntilConverged(5 * time.Second)
 	c.requireResumptionCount(1)
 }

@@ -215,8 +215,8 @@ func (s *storage) resetLog(snapshot snapshotInfo) {
 
 func (s *storage) isSynced() bool { return s.syncedVersion == s.version }
 
-// advance requests a sync of new writes, again after a failed one, and drives the log.
-func (s *storage) advance(now monotonic.Time) monotonic.Time {
+// advanceLog requests a sync of new writes, again after a failed one, and drives the log.
+func (s *storage) advanceLog(now monotonic.Time) monotonic.Time {
 	if version := s.version; version > s.requestedVersion && s.log.Err() == nil {
 		s.requestedVersion = version
 		s.log.Sync(func(_ monotonic.Time, err error) {

@@ -109,19 +109,19 @@ func (f *Feed) Head() Position { return f.head }
 
 // GetRecordsAfter returns the records above position. The slice is valid until the next Append.
 func (f *Feed) GetRecordsAfter(position Position) []*Record {
-	index, _ := f.search(position + 1)
+	index, _ := f.searchPosition(position + 1)
 	return f.records[index:]
 }
 
 // FindRecord returns the record at position, or nil.
 func (f *Feed) FindRecord(position Position) *Record {
-	if index, found := f.search(position); found {
+	if index, found := f.searchPosition(position); found {
 		return f.records[index]
 	}
 	return nil
 }
 
-func (f *Feed) search(position Position) (index int, found bool) {
+func (f *Feed) searchPosition(position Position) (index int, found bool) {
 	// Above PurgedThrough there are no holes, so the index follows from the distance to the head.
 	if position > f.head {
 		return len(f.records), false
@@ -144,15 +144,15 @@ func (f *Feed) Append(record *Record) (removed []*Record) {
 	f.records = append(f.records, record)
 	f.head = record.Position
 	if record.Kind == Purge && record.Reference > f.Base.PurgedThrough {
-		return f.purge(min(record.Reference, record.Position-1))
+		return f.purgeRecords(min(record.Reference, record.Position-1))
 	}
 	return nil
 }
 
-// purge visits only the records above PurgedThrough, because those below it are all retained Publish records.
-func (f *Feed) purge(through Position) (removed []*Record) {
-	start, _ := f.search(f.Base.PurgedThrough + 1)
-	end, _ := f.search(through + 1)
+// purgeRecords visits only the records above PurgedThrough, because those below it are all retained Publish records.
+func (f *Feed) purgeRecords(through Position) (removed []*Record) {
+	start, _ := f.searchPosition(f.Base.PurgedThrough + 1)
+	end, _ := f.searchPosition(through + 1)
 	var indexes []int
 	for index := start; index < end; index++ {
 		record := f.records[index]
@@ -160,7 +160,7 @@ func (f *Feed) purge(through Position) (removed []*Record) {
 			indexes = append(indexes, index)
 		}
 		if record.Kind == Expire && record.Reference < record.Position {
-			if published, found := f.search(record.Reference); found && f.records[published].Kind == Publish {
+			if published, found := f.searchPosition(record.Reference); found && f.records[published].Kind == Publish {
 				indexes = append(indexes, published)
 			}
 		}
@@ -188,7 +188,7 @@ func (f *Feed) ShareValues(record *Record) {
 // ReplaceRecord swaps the record at the position of equal for that copy of it, so that two feeds
 // share the memory. It reports false if the feed lacks the position or already has that copy.
 func (f *Feed) ReplaceRecord(equal *Record) bool {
-	index, found := f.search(equal.Position)
+	index, found := f.searchPosition(equal.Position)
 	if !found || f.records[index] == equal {
 		return false
 	}

@@ -58,7 +58,7 @@ func (x *Index[Key, Value]) Put(value *Value) {
 	key := x.getKey(value)
 	owner, hash := x.getShard(key)
 	if 4*(owner.count+1) > 3*len(owner.slots) {
-		x.resize(owner, max(2*len(owner.slots), minSlotCount))
+		x.resizeShard(owner, max(2*len(owner.slots), minSlotCount))
 	}
 	slot := x.findSlot(owner.slots, key, hash)
 	if owner.slots[slot] == nil {
@@ -86,11 +86,11 @@ func (x *Index[Key, Value]) Delete(key Key) {
 	}
 	slots[hole] = nil
 	if owner.count--; len(slots) > minSlotCount && 8*owner.count < len(slots) {
-		x.resize(owner, len(slots)/2)
+		x.resizeShard(owner, len(slots)/2)
 	}
 }
 
-func (x *Index[Key, Value]) resize(owner *shard[Value], slotCount int) {
+func (x *Index[Key, Value]) resizeShard(owner *shard[Value], slotCount int) {
 	slots, mask := make([]*Value, slotCount), uint64(slotCount-1)
 	for _, value := range owner.slots {
 		if value == nil {

@@ -54,11 +54,11 @@ func (c *testCluster) listRunningNodes() []*testNode {
 func TestEveryVoterDerivesTheSameAuditEvents(t *testing.T) {
 	c := newTestCluster(t, Limits{})
 	initialCount := len(c.exportAudit(c.nodes))
-	c.confirm(c.mustCall(&Request{Caller: "maps", Publish: newPublish("site=s00", func(p *Publish) { p.Sender = "s00/maps" })}).Status.ID, robot0)
+	c.confirmDelivery(c.mustCall(&Request{Caller: "maps", Publish: newPublish("site=s00", func(p *Publish) { p.Sender = "s00/maps" })}).Status.ID, robot0)
 	closure := &Request{Caller: "door", Nonce: 1, Publish: newClosure("z0")}
 	id := c.mustCall(closure).Status.ID
 	c.mustCall(closure)
-	c.confirm(id, robot0, robot1)
+	c.confirmDelivery(id, robot0, robot1)
 	c.runFor(time.Second)
 	c.mustCall(&Request{Register: &Register{Member: robot0, Nonce: 2, Expected: 1}})
 	leader := c.waitForLeader()
@@ -67,12 +67,12 @@ func TestEveryVoterDerivesTheSameAuditEvents(t *testing.T) {
 	c.mustCall(&Request{Caller: "feed", SetPositions: &SetPositions{Positions: map[string][]string{"s00-robot-0": {"z0"}, "s00-robot-1": {"z1", "z0"}}}})
 	c.mustCall(&Request{Caller: "admin", Immobilize: &Immobilize{Name: "s00-robot-2", Reason: "parked", Duration: time.Hour}})
 	c.mustCall(&Request{Caller: "door", Clearance: &ClearanceQuery{ID: id, Zone: "z0"}})
-	c.call(&Request{Caller: "admin", Remove: &Remove{Name: "unknown"}})
+	c.callLeader(&Request{Caller: "admin", Remove: &Remove{Name: "unknown"}})
 	c.mustCall(&Request{Caller: "admin", Remove: &Remove{Name: "s00-robot-3"}})
 	for range 2 {
 		c.mustCall(&Request{Caller: "admin", Expire: &Expire{ID: id}})
 	}
-	c.confirm(id, robot2)
+	c.confirmDelivery(id, robot2)
 	c.runFor(time.Second)
 	expected := []string{
 		"publish maps", "publish door", "receipt delivered [4 5]", "register [4]", "receipt reconfirmed [4]", "receipt applied [4]",
@@ -88,7 +88,7 @@ func TestClearAnswerIsRecordedEvenIfTheLeaderIsLostAtOnce(t *testing.T) {
 	for _, isWatch := range []bool{false, true} {
 		c := newTestCluster(t, Limits{})
 		id := c.mustCall(&Request{Publish: newClosure("z0")}).Status.ID
-		c.confirm(id, robot0, robot2)
+		c.confirmDelivery(id, robot0, robot2)
 		c.runFor(time.Second)
 		leader, isAnswered := c.waitForLeader(), false
 		leader.replica.Submit(leader.getTime(), &Request{Caller: "door", Clearance: &ClearanceQuery{ID: id, Zone: "z0", Watch: isWatch}}, func(response *Response) {
@@ -96,7 +96,7 @@ func TestClearAnswerIsRecordedEvenIfTheLeaderIsLostAtOnce(t *testing.T) {
 		})
 		leader.deadline = 0
 		c.waitUntil("the zone is clear", func() bool { return isAnswered })
-		leader.stop()
+		leader.cutPower()
 		expectEqual(t, "decisions", []string{"clearance door [4 6] [z0] clear=true blockers=0"}, c.exportAudit(c.listRunningNodes(), audit.KindClearance))
 	}
 }
@@ -104,10 +104,10 @@ func TestClearAnswerIsRecordedEvenIfTheLeaderIsLostAtOnce(t *testing.T) {
 func TestWatchRecordsChangesAndNoHeartbeats(t *testing.T) {
 	c := newTestCluster(t, Limits{})
 	id := c.mustCall(&Request{Publish: newClosure("z0")}).Status.ID
-	c.call(&Request{Clearance: &ClearanceQuery{ID: id, Zone: "z0", Watch: true}})
+	c.callLeader(&Request{Clearance: &ClearanceQuery{ID: id, Zone: "z0", Watch: true}})
 	for _, change := range []func(){
-		func() { c.confirm(id, robot0, robot1) },
-		func() { c.confirm(id, robot2) },
+		func() { c.confirmDelivery(id, robot0, robot1) },
+		func() { c.confirmDelivery(id, robot2) },
 		func() {
 			c.mustCall(&Request{SetPositions: &SetPositions{Positions: map[string][]string{"s00-robot-0": {"z1"}, "s00-robot-1": {"z0"}}}})
 		},
@@ -126,7 +126,7 @@ func TestAuditLogSurvivesAWipedVoterAndAPowerCutAfterASnapshot(t *testing.T) {
 	const publishCount = 800
 	c := newTestCluster(t, Limits{})
 	wiped := c.nodes[(slices.Index(c.nodes, c.waitForLeader())+1)%3]
-	wiped.stop()
+	wiped.cutPower()
 	wiped.disk = store.NewMemFS()
 	payload := bytes.Repeat([]byte{1}, MaxInlinePayload)
 	publish := newPublish("class=robot", func(p *Publish) {
@@ -144,10 +144,10 @@ func TestAuditLogSurvivesAWipedVoterAndAPowerCutAfterASnapshot(t *testing.T) {
 
 func TestForcedRecoveryIsRecordedWithItsCaller(t *testing.T) {
 	c := newTestCluster(t, Limits{})
-	c.nodes[0].stop()
-	c.nodes[1].stop()
+	c.nodes[0].cutPower()
+	c.nodes[1].cutPower()
 	c.runFor(5 * time.Second)
-	c.nodes[2].submit(&Request{Caller: "admin", Recover: &Recover{}})
+	c.nodes[2].submitRequest(&Request{Caller: "admin", Recover: &Recover{}})
 	expectEqual(t, "events", []string{"epoch", "epoch", "recovery admin s00-gateway-2", "history_lost"},
 		c.exportAudit(c.nodes[2:], audit.KindEpoch, audit.KindRecovery, audit.KindHistoryLost))
 }
@@ -161,7 +161,7 @@ func BenchmarkConfirmedClosure(b *testing.B) {
 			for b.Loop() {
 				id := f.mustPublish(newPublish("class=robot", func(p *Publish) { p.Priority = priority }))
 				for group := range slices.Chunk(members, 38) {
-					f.merge("s00", newFact(id, receipt.Delivered, 1, group...))
+					f.mergeFacts("s00", newFact(id, receipt.Delivered, 1, group...))
 				}
 			}
 		})

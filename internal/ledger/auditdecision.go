@@ -44,7 +44,7 @@ func (r *Replica) recordDecision(now monotonic.Time, watch *clearanceWatch, clea
 	if record.isClearInFlight = clearance.Clear && !record.isClearCommitted; record.isClearInFlight {
 		finish = func(committedAt monotonic.Time, outcome result) {
 			if record.isClearInFlight, record.isClearCommitted = false, true; outcome.err != nil {
-				watch.call.fail(outcome.err)
+				watch.call.sendError(outcome.err)
 			} else if watch.call.isActive() {
 				// The commit proves that this replica still led when it made the proposal.
 				all := &r.leadership.clearance
@@ -52,8 +52,8 @@ func (r *Replica) recordDecision(now monotonic.Time, watch *clearanceWatch, clea
 			}
 		}
 	}
-	if err := r.propose(now, &command{Decision: describeDecision(watch, clearance)}, finish); err != nil {
-		watch.call.fail(err)
+	if err := r.proposeCommand(now, &command{Decision: describeDecision(watch, clearance)}, finish); err != nil {
+		watch.call.sendError(err)
 		return false
 	}
 	record.proposed = clearance

@@ -54,10 +54,10 @@ func (r *Replica) readOwnAuditLog(query audit.Query, done func(*audit.Page)) {
 
 func answerAuditQuery(c *call, page *audit.Page) {
 	if page == nil {
-		c.fail(newError(Overloaded, "", audit.ErrBusy))
+		c.sendError(newError(Overloaded, "", audit.ErrBusy))
 		return
 	}
-	c.send(&Response{Audit: page})
+	c.sendResponse(&Response{Audit: page})
 }
 
 func (r *Replica) sendAuditExchange(voter string, exchange *auditExchange) {

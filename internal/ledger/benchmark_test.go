@@ -31,7 +31,7 @@ func (f *fixture) fillWithMessages(count int, to string) (last message.ID) {
 		last = f.mustPublish(newPublish(to, func(p *Publish) { p.IdempotencyKey = fmt.Sprint(i) }))
 		if i%1000 == 999 || i == count-1 {
 			for _, target := range f.sites {
-				f.merge(target.name, newFact(last, receipt.Applied, 1, members...))
+				f.mergeFacts(target.name, newFact(last, receipt.Applied, 1, members...))
 			}
 		}
 	}
@@ -70,7 +70,7 @@ func BenchmarkCumulativeFact(b *testing.B) {
 		b.Run(fmt.Sprintf("publish_and_new/retained=%d", retainedCount), func(b *testing.B) {
 			for b.Loop() {
 				fact.Last = f.mustPublish(newPublish("site=s01")).Serial.Sequence
-				f.merge("s01", fact)
+				f.mergeFacts("s01", fact)
 			}
 		})
 	}

@@ -32,7 +32,7 @@ func (s *state) readClearance(query *ClearanceQuery, robotClasses []string, now 
 		}
 		name := s.own.getRoster().Members[index].Name
 		if statement := s.members.states[index].Immobilization; statement.isActive(now) {
-			clearance.Overrides = append(clearance.Overrides, statement.describe(name))
+			clearance.Overrides = append(clearance.Overrides, statement.describeOverride(name))
 			validUntil = min(validUntil, statement.Deadline)
 		} else {
 			clearance.Blocking = append(clearance.Blocking, BlockingRobot{Name: name, Index: index, Cause: cause})

@@ -38,7 +38,7 @@ func newClearFixture(t *testing.T) (*fixture, ClearanceQuery) {
 	f := newFixture(t)
 	query := ClearanceQuery{ID: f.mustPublish(newClosure("z0")), Zone: "z0"}
 	f.expectClearance(query, "robot-0:pending robot-2:pending")
-	f.merge("s00", newFact(query.ID, receipt.Delivered, 1, robot0, robot2))
+	f.mergeFacts("s00", newFact(query.ID, receipt.Delivered, 1, robot0, robot2))
 	expectEqual(t, "total", 2, f.expectClearance(query, "clear").Total)
 	return f, query
 }
@@ -64,19 +64,19 @@ func TestClearanceNeedsTheCurrentIncarnation(t *testing.T) {
 	f.expectClearance(query, "clear")
 	expectEqual(t, "new start, then a delayed old one", []bool{true, false}, []bool{register(2, 1), register(1, 0)})
 	for _, incarnation := range []receipt.Incarnation{0, 1, 3} {
-		f.merge("s00", newFact(query.ID, receipt.Delivered, incarnation, robot0))
+		f.mergeFacts("s00", newFact(query.ID, receipt.Delivered, incarnation, robot0))
 		f.expectClearance(query, "robot-0:restarted")
 	}
-	f.merge("s00", newFact(query.ID, receipt.Delivered, 2, robot0))
+	f.mergeFacts("s00", newFact(query.ID, receipt.Delivered, 2, robot0))
 	f.expectClearance(query, "clear")
 }
 
 func TestClearanceAtLevelApplied(t *testing.T) {
 	f, query := newClearFixture(t)
 	query.Level = LevelApplied
-	f.merge("s00", newFact(query.ID, receipt.Applied, 1, robot0))
+	f.mergeFacts("s00", newFact(query.ID, receipt.Applied, 1, robot0))
 	f.expectClearance(query, "robot-2:not_applied")
-	f.merge("s00", newFact(query.ID, receipt.Applied, 1, robot2))
+	f.mergeFacts("s00", newFact(query.ID, receipt.Applied, 1, robot2))
 	f.expectClearance(query, "clear")
 }
 
@@ -84,7 +84,7 @@ func TestClearanceIsBlockedByRemovedRefusedAndUntargetedRobots(t *testing.T) {
 	f, query := newClearFixture(t)
 	f.mustSubmit(&Request{Remove: &Remove{Name: "s00-robot-0"}})
 	f.mustSubmit(&Request{Enroll: &Enroll{Name: "s00-new", Class: "robot", Zones: []string{"z0"}}})
-	f.merge("s00", newFact(query.ID, receipt.Refused, 1, robot1), newFact(query.ID, receipt.Delivered, 1, robot1))
+	f.mergeFacts("s00", newFact(query.ID, receipt.Refused, 1, robot1), newFact(query.ID, receipt.Delivered, 1, robot1))
 	f.setPosition("s00-robot-1", "z0")
 	f.expectClearance(query, "robot-0:removed robot-1:refused new:not_targeted")
 	for _, name := range []string{"s00-robot-0", "s00-robot-1", "s00-new"} {
@@ -124,9 +124,9 @@ func TestPositionFeedHasATTLAndASequence(t *testing.T) {
 	f.elapsed += time.Second
 	f.expectClearance(query, "positions_stale")
 	f.setPosition("s00-robot-1", "z1")
-	expectError(t, f.submit(&Request{SetPositions: &SetPositions{SourceSequence: new(uint64(4))}}).err, Conflict, "source_sequence")
+	expectError(t, f.submitRequest(&Request{SetPositions: &SetPositions{SourceSequence: new(uint64(4))}}).err, Conflict, "source_sequence")
 	for _, invalid := range []map[string][]string{{"s00-robot-1": {"z0"}, "s00-robot-9": {"z0"}}, {"s00-robot-1": {"z0", "z9"}}} {
-		expectError(t, f.submit(&Request{SetPositions: &SetPositions{Positions: invalid, TTL: new(time.Hour)}}).err, Invalid, "positions")
+		expectError(t, f.submitRequest(&Request{SetPositions: &SetPositions{Positions: invalid, TTL: new(time.Hour)}}).err, Invalid, "positions")
 	}
 	f.expectClearance(query, "positions_stale")
 	f.mustSubmit(&Request{SetPositions: &SetPositions{}})
@@ -136,7 +136,7 @@ func TestPositionFeedHasATTLAndASequence(t *testing.T) {
 func TestImmobilizationIsAuditedAndLimited(t *testing.T) {
 	f, query := newClearFixture(t)
 	f.setPosition("s00-robot-1")
-	expectError(t, f.submit(&Request{Immobilize: &Immobilize{Name: "s00-robot-1", Duration: time.Second}}).err, Invalid, "reason")
+	expectError(t, f.submitRequest(&Request{Immobilize: &Immobilize{Name: "s00-robot-1", Duration: time.Second}}).err, Invalid, "reason")
 	f.mustSubmit(&Request{Caller: "alice", Immobilize: &Immobilize{Name: "s00-robot-1", Reason: "wheels off", Duration: time.Second}})
 	expectEqual(t, "overrides", []Override{{Name: "s00-robot-1", Reason: "wheels off", Caller: "alice", Until: time.Unix(3601, 0)}},
 		f.expectClearance(query, "clear").Overrides)
@@ -151,16 +151,16 @@ func TestZoneDeclaredAfterItsClosureCanBecomeClear(t *testing.T) {
 	query := ClearanceQuery{ID: f.mustPublish(closure), Zone: "dock"}
 	f.mustSubmit(&Request{DeclareZones: &DeclareZones{Zones: []string{"dock"}}})
 	f.setPosition("s00-robot-0", "dock")
-	f.merge("s00", newFact(query.ID, receipt.Delivered, 0, robot0))
+	f.mergeFacts("s00", newFact(query.ID, receipt.Delivered, 0, robot0))
 	f.expectClearance(query, "robot-0:restarted")
-	f.merge("s00", newFact(query.ID, receipt.Delivered, 1, robot0))
+	f.mergeFacts("s00", newFact(query.ID, receipt.Delivered, 1, robot0))
 	f.expectClearance(query, "clear")
 }
 
 func TestForcedRecoveryInvalidatesPositionsAndSkipsIndexes(t *testing.T) {
 	f, query := newClearFixture(t)
 	f.applyResumption(consensus.Resumption{IsForced: true, Voters: []consensus.Voter{{Name: "s00-gateway-1"}}})
-	f.apply(&command{Epoch: 3})
+	f.stampAndApply(&command{Epoch: 3})
 	f.expectClearance(query, "history_lost robot-0:unknown_position robot-1:unknown_position robot-2:unknown_position robot-3:unknown_position")
 	expectEqual(t, "feed epoch", 8, f.findSite("s01").feed.Base.Epoch)
 	expectEqual(t, "voters", []string{"s00-gateway-1"}, f.own.getRoster().ListVoterNames(nil))
@@ -176,13 +176,13 @@ func TestForcedRecoveryInvalidatesPositionsAndSkipsIndexes(t *testing.T) {
 	f.setPosition("s00-robot-0", "z0")
 	f.expectClearance(query, "history_lost")
 	query.ID = f.mustPublish(newClosure("z0"))
-	f.merge("s00", newFact(query.ID, receipt.Delivered, 5, robot0))
+	f.mergeFacts("s00", newFact(query.ID, receipt.Delivered, 5, robot0))
 	f.expectClearance(query, "clear")
 	expectEqual(t, "incarnation that the lost history registered", 5, f.members.states[robot0].Incarnation)
 }
 
 func TestNewerOwnRosterIsAdoptedAndInvalidatesPositions(t *testing.T) {
 	f, _ := newClearFixture(t)
-	f.apply(&command{Roster: newTestRoster("s00", 5).CloneNextVersion()})
+	f.stampAndApply(&command{Roster: newTestRoster("s00", 5).CloneNextVersion()})
 	expectEqual(t, "members and positions", []int{9, 0}, []int{f.own.index.Live().Len(), f.members.positioned.Len()})
 }

@@ -28,7 +28,7 @@ type clearanceWatch struct {
 
 func (r *Replica) watchClearance(now, currentAt monotonic.Time, request *Request, c *call) {
 	if err := r.checkWatchCount(); err != nil && request.Clearance.Watch {
-		c.fail(err)
+		c.sendError(err)
 		return
 	}
 	all, watch := &r.leadership.clearance, &clearanceWatch{call: c, query: *request.Clearance, caller: request.Caller}
@@ -72,7 +72,7 @@ func (r *Replica) advanceClearanceWatches(now monotonic.Time, lead *leadership) 
 func (r *Replica) reportClearance(now, currentAt monotonic.Time, watch *clearanceWatch, isHeartbeatDue bool) monotonic.Time {
 	clearance, err := r.evaluateClearance(now, currentAt, &watch.query)
 	if err != nil {
-		watch.call.fail(err)
+		watch.call.sendError(err)
 		return monotonic.Never
 	}
 	// A single read waits out witnessTimeout, so that a first boot does not look like a stale feed.
@@ -81,13 +81,13 @@ func (r *Replica) reportClearance(now, currentAt monotonic.Time, watch *clearanc
 		return monotonic.Never
 	}
 	if !watch.query.Watch {
-		watch.call.send(&Response{Clearance: clearance})
+		watch.call.sendResponse(&Response{Clearance: clearance})
 		return monotonic.Never
 	}
 	clearance.IsHeartbeat = watch.reported != nil && clearance.hasSameResult(watch.reported)
 	if isHeartbeatDue || !clearance.IsHeartbeat {
 		watch.reported = clearance
-		watch.call.send(&Response{Clearance: clearance, More: true})
+		watch.call.sendResponse(&Response{Clearance: clearance, More: true})
 	}
 	if !clearance.Clear {
 		return monotonic.Never
@@ -97,6 +97,6 @@ func (r *Replica) reportClearance(now, currentAt monotonic.Time, watch *clearanc
 
 func (w *clearanceWatches) endAll(err *Error) {
 	for _, watch := range slices.Clone(w.watches) {
-		watch.call.fail(err)
+		watch.call.sendError(err)
 	}
 }

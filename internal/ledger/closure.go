@@ -100,7 +100,7 @@ func (s *state) confirmClosures(origin *sender, fact *receipt.Fact) {
 	}
 }
 
-func (s *state) register(request *Register) result {
+func (s *state) registerIncarnation(request *Register) result {
 	if enrolled := s.own.getRoster().GetMember(request.Member); enrolled == nil || enrolled.Removed {
 		return result{err: errorf(NotFound, "member", "site %s has no member with index %d", s.siteName, request.Member)}
 	}

@@ -58,13 +58,13 @@ func newTestCluster(t *testing.T, limits Limits) *testCluster {
 func (c *testCluster) addNode(name string) *testNode {
 	node := &testNode{cluster: c, name: name, disk: store.NewMemFS()}
 	c.nodes = append(c.nodes, node)
-	node.start()
+	node.startReplica()
 	return node
 }
 
 func (n *testNode) getTime() monotonic.Time { return n.cluster.now.Add(n.origin) }
 
-func (n *testNode) start() {
+func (n *testNode) startReplica() {
 	c := n.cluster
 	n.origin, n.events, n.deadline, n.payloads = time.Duration(c.random.Uint64()>>16), nil, 0, map[message.Digest]int{}
 	var err error
@@ -80,8 +80,8 @@ func (n *testNode) start() {
 	}
 }
 
-// stop cuts the node's power.
-func (n *testNode) stop() { n.replica, n.disk = nil, n.disk.Crash(nil) }
+// cutPower cuts the node's power.
+func (n *testNode) cutPower() { n.replica, n.disk = nil, n.disk.Crash(nil) }
 
 func (n *testNode) SendToVoter(name string, _ bool, data []byte) {
 	for _, peer := range n.cluster.nodes {
@@ -101,8 +101,8 @@ func (n *testNode) ReleasePayload(digest message.Digest)                    { n.
 func (n *testNode) SyncPayloads(done func(monotonic.Time, error))           { done(n.getTime(), nil) }
 func (*testNode) HandleFeedChange(string)                                   {}
 
-// step advances only the replicas that have an event or a deadline, as an engine does.
-func (c *testCluster) step() {
+// runStep advances only the replicas that have an event or a deadline, as an engine does.
+func (c *testCluster) runStep() {
 	c.now = c.now.Add(stepDuration)
 	for _, node := range c.nodes {
 		if events := node.events; node.replica != nil && (len(events) > 0 || node.getTime() >= node.deadline) {
@@ -117,13 +117,13 @@ func (c *testCluster) step() {
 
 func (c *testCluster) runFor(duration time.Duration) {
 	for range duration / stepDuration {
-		c.step()
+		c.runStep()
 	}
 }
 
 func (c *testCluster) waitUntil(what string, condition func() bool) {
 	c.t.Helper()
-	for deadline := c.now.Add(2 * time.Minute); !condition(); c.step() {
+	for deadline := c.now.Add(2 * time.Minute); !condition(); c.runStep() {
 		if c.now > deadline {
 			c.t.Fatalf("timeout waiting until %s", what)
 		}
@@ -153,24 +153,24 @@ func (l *responseLog) getLast() *Response {
 	return l.responses[len(l.responses)-1]
 }
 
-func (n *testNode) submit(request *Request) *responseLog {
+func (n *testNode) submitRequest(request *Request) *responseLog {
 	log := &responseLog{}
 	log.cancel = n.replica.Submit(n.getTime(), request, func(response *Response) { log.responses = append(log.responses, response) })
 	n.deadline = 0
 	return log
 }
 
-// call submits request to the leader and waits for the first response.
-func (c *testCluster) call(request *Request) *responseLog {
+// callLeader submits request to the leader and waits for the first response.
+func (c *testCluster) callLeader(request *Request) *responseLog {
 	c.t.Helper()
-	log := c.waitForLeader().submit(request)
+	log := c.waitForLeader().submitRequest(request)
 	c.waitUntil("the request is answered", func() bool { return len(log.responses) > 0 })
 	return log
 }
 
 func (c *testCluster) mustCall(request *Request) *Response {
 	c.t.Helper()
-	response := c.call(request).getLast()
+	response := c.callLeader(request).getLast()
 	if response.Err != nil {
 		c.t.Fatalf("request failed: %v", response.Err)
 	}

@@ -100,16 +100,16 @@ func (s *state) applyCommand(c *command) (outcome result) {
 // An accepted publish and a registration deduplicate themselves.
 func (s *state) applyRequestOnce(request *Request, limit capacity, fullSites []string) result {
 	if request.Register != nil {
-		return s.register(request.Register)
+		return s.registerIncarnation(request.Register)
 	}
 	outcome := result{memberName: request.getMemberName()}
 	var isKnown bool
-	if outcome.err, isKnown = s.nonces.find(request.Nonce); isKnown {
+	if outcome.err, isKnown = s.nonces.findResult(request.Nonce); isKnown {
 		return outcome
 	}
 	switch {
 	case request.Publish != nil:
-		outcome = s.publish(request, limit, fullSites)
+		outcome = s.publishMessage(request, limit, fullSites)
 	case request.Expire != nil:
 		s.recordExpiry(request)
 		outcome = s.expireNow(request.Expire.ID)
@@ -117,7 +117,7 @@ func (s *state) applyRequestOnce(request *Request, limit capacity, fullSites []s
 		outcome.err = s.applyAuditedChange(request)
 	}
 	if outcome.entry == nil && (outcome.err == nil || outcome.err.Code != Unavailable) {
-		s.nonces.add(nonceResult{Nonce: request.Nonce, Class: getNonceClass(request), Err: outcome.err})
+		s.nonces.addResult(nonceResult{Nonce: request.Nonce, Class: getNonceClass(request), Err: outcome.err})
 	}
 	return outcome
 }
@@ -127,11 +127,11 @@ func (s *state) applyMembershipChange(request *Request) *Error {
 	case request.SetPositions != nil:
 		return s.setPositions(request.SetPositions)
 	case request.Immobilize != nil:
-		return s.immobilize(request.Immobilize, request.Caller)
+		return s.immobilizeMember(request.Immobilize, request.Caller)
 	case request.SetLabels != nil:
 		return s.setLabels(request.SetLabels)
 	case request.Enroll != nil:
-		return s.enroll(request.Enroll)
+		return s.enrollMember(request.Enroll)
 	case request.Remove != nil:
 		return s.removeMember(request.Remove)
 	case request.DeclareZones != nil:

@@ -53,7 +53,7 @@ func (r *Replica) startWatches(watches []deferredWatch) {
 
 func failWatches(watches []deferredWatch, err *Error) {
 	for _, watch := range watches {
-		watch.call.fail(err)
+		watch.call.sendError(err)
 	}
 }
 

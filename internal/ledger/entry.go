@@ -134,7 +134,7 @@ func (e *entry) findDelivery(target *site) (found delivery, isTargeted bool) {
 func (e *entry) getOutcome(level Level) Outcome {
 	required := e.progress.receipts.countStates(e.record.Required)
 	if others := e.progress.otherSites; others != nil {
-		required.add(others.required, 1)
+		required.addCounts(others.required, 1)
 	}
 	confirmedCount := required.Delivered
 	if level == LevelApplied {
@@ -171,8 +171,8 @@ func (s *state) setReceipts(e *entry, slot int, updated receipts) {
 		edited.receipts = shared
 	} else {
 		edited.otherSites.deliveries[slot-1].receipts = shared
-		edited.otherSites.required.add(before.receipts.countStates(before.record.Required), -1)
-		edited.otherSites.required.add(shared.countStates(before.record.Required), 1)
+		edited.otherSites.required.addCounts(before.receipts.countStates(before.record.Required), -1)
+		edited.otherSites.required.addCounts(shared.countStates(before.record.Required), 1)
 	}
 	s.recordCompletion(e)
 	s.observer.handleMessageChange(e)

@@ -45,7 +45,7 @@ func (b *entryBuilder) addDelivery(added delivery, audience feed.Audience, curre
 		others := e.progress.otherSites
 		added.record = &feed.Record{}
 		others.deliveries = append(others.deliveries, added)
-		others.required.add(added.receipts.countStates(shared.Required), 1)
+		others.required.addCounts(added.receipts.countStates(shared.Required), 1)
 	}
 	*added.record = feed.Record{Kind: feed.Publish, Header: &e.header, Audience: shared}
 	return added.record

@@ -16,13 +16,13 @@ import (
 func TestOnlyRequiredReceiptsComplete(t *testing.T) {
 	f := newFixture(t)
 	id := f.mustPublish(newClosure("z0"))
-	f.merge("s00", newFact(id, receipt.Applied, 1, robot0, robot1, robot3, scanner))
-	f.merge("s01", newFact(id, receipt.Applied, 1, robot2))
+	f.mergeFacts("s00", newFact(id, receipt.Applied, 1, robot0, robot1, robot3, scanner))
+	f.mergeFacts("s01", newFact(id, receipt.Applied, 1, robot2))
 	status := f.mustGetStatus(id)
 	expectEqual(t, "outcome", OutcomePending, status.Outcome)
 	expectEqual(t, "targets", Counts{Total: 4, Delivered: 3, Applied: 3, Pending: 1}, status.Targets)
 
-	f.merge("s00", newFact(id, receipt.Delivered, 1, robot2))
+	f.mergeFacts("s00", newFact(id, receipt.Delivered, 1, robot2))
 	status = f.mustGetStatus(id)
 	expectEqual(t, "outcomes", []Outcome{OutcomeComplete, OutcomePending}, []Outcome{status.Outcome, status.AppliedOutcome})
 	expectEqual(t, "completed_at is set", false, status.CompletedAt.IsZero())
@@ -34,14 +34,14 @@ func TestRefusalStaysInTheDenominatorAndIsFinal(t *testing.T) {
 	id := f.mustPublish(newPublish("site=s00,class=robot", func(p *Publish) { p.Threshold.PartsPerMillion = 750_000 }))
 	refusal := newFact(id, receipt.Refused, 1, robot0, robot1)
 	refusal.Detail = "bad JSON"
-	f.merge("s00", newFact(id, receipt.Delivered, 1, robot1), refusal, newFact(id, receipt.Applied, 1, robot0))
+	f.mergeFacts("s00", newFact(id, receipt.Delivered, 1, robot1), refusal, newFact(id, receipt.Applied, 1, robot0))
 	expectEqual(t, "refused peer", Peer{Site: "s00", Name: "s00-robot-0", Index: robot0, State: PeerRefused, Required: true, Reason: ReasonVersion, Detail: "bad JSON"},
 		f.mustGetPeer(id, "s00-robot-0"))
 	expectEqual(t, "outcome", OutcomePending, f.mustGetStatus(id).Outcome)
 
 	f.mustSubmit(&Request{Remove: &Remove{Name: "s00-robot-2"}})
 	f.mustSubmit(&Request{Remove: &Remove{Name: "s00-robot-1"}})
-	f.merge("s00", newFact(id, receipt.Delivered, 1, allRobots...))
+	f.mergeFacts("s00", newFact(id, receipt.Delivered, 1, allRobots...))
 	status := f.mustGetStatus(id)
 	expectEqual(t, "outcome", OutcomeFailed, status.Outcome)
 	expectEqual(t, "required", Counts{Total: 4, Delivered: 2, Refused: 2}, status.Required)
@@ -53,8 +53,8 @@ func TestImportedRemovalRefusesPendingTargets(t *testing.T) {
 	id := f.mustPublish(newPublish("site=s01,class=robot"))
 	next := f.findSite("s01").getRoster().CloneNextVersion()
 	next.Members[robot1].Removed = true
-	f.apply(&command{Roster: next})
-	f.apply(&command{Roster: newTestRoster("s01", 4)})
+	f.stampAndApply(&command{Roster: next})
+	f.stampAndApply(&command{Roster: newTestRoster("s01", 4)})
 	expectEqual(t, "reason", ReasonRemoved, f.mustGetPeer(id, "s01-robot-1").Reason)
 	expectEqual(t, "later targets", 3, f.mustGetStatus(f.mustPublish(newPublish("site=s01,class=robot"))).Targets.Total)
 }
@@ -64,13 +64,13 @@ func TestFactNeverConfirmsALaterMessageOrAnotherEpoch(t *testing.T) {
 	first := f.mustPublish(newClosure("z0"))
 	future := newFact(first, receipt.Applied, 1, allRobots...)
 	future.Last = 100
-	f.apply(&command{Facts: []siteFacts{{Site: "s00", Data: future.Append(nil)}}})
+	f.stampAndApply(&command{Facts: []siteFacts{{Site: "s00", Data: future.Append(nil)}}})
 	second := f.mustPublish(newClosure("z0"))
 	for _, epoch := range []message.Epoch{6, 8} {
 		future.Epoch = epoch
-		f.merge("s00", future)
+		f.mergeFacts("s00", future)
 	}
-	f.merge("s00", newFact(second, receipt.Skipped, 1, allRobots...))
+	f.mergeFacts("s00", newFact(second, receipt.Skipped, 1, allRobots...))
 	expectEqual(t, "pending", []int{0, 4}, []int{f.mustGetStatus(first).Targets.Pending, f.mustGetStatus(second).Targets.Pending})
 }
 
@@ -80,7 +80,7 @@ func TestRepeatedFactIsNarrowedToWhatIsNew(t *testing.T) {
 	for range 3 * blockLength {
 		id = f.mustPublish(newPublish("class=robot"))
 	}
-	f.merge("s00", newFact(id, receipt.Delivered, 1, robot0, robot1))
+	f.mergeFacts("s00", newFact(id, receipt.Delivered, 1, robot0, robot1))
 	expectEqual(t, "repeat", nil, f.narrowFact(f.own, new(newFact(id, receipt.Delivered, 1, robot0, robot1))).Members)
 	id = f.mustPublish(newPublish("name=s00-robot-1"))
 	narrowed := f.narrowFact(f.own, new(newFact(id, receipt.Delivered, 1, robot0, robot1)))
@@ -92,7 +92,7 @@ func TestRetentionRunsFromAcceptanceAndHistoryOutlivesIt(t *testing.T) {
 	f := newFixture(t)
 	request := newPublish("site=s00,class=robot", func(p *Publish) { p.IdempotencyKey = "key" })
 	id := f.mustPublish(request)
-	f.merge("s00", newFact(id, receipt.Delivered, 1, robot0))
+	f.mergeFacts("s00", newFact(id, receipt.Delivered, 1, robot0))
 	delayed := f.mustPublish(newPublish("site=s00,class=robot"))
 	f.elapsed += 30 * time.Second
 	f.advanceTime(30*time.Second - 1)
@@ -102,7 +102,7 @@ func TestRetentionRunsFromAcceptanceAndHistoryOutlivesIt(t *testing.T) {
 	expectEqual(t, "record", &feed.Record{Position: 3, Kind: feed.Expire, Reference: 1}, f.own.feed.FindRecord(3))
 	expectEqual(t, "retained payloads", 1, f.payloads.retainedCount)
 
-	f.merge("s00", newFact(id, receipt.Delivered, 1, robot1))
+	f.mergeFacts("s00", newFact(id, receipt.Delivered, 1, robot1))
 	late := f.mustGetPeer(id, "s00-robot-1")
 	expectEqual(t, "late peer", []bool{true, true, true}, []bool{late.State == PeerRefused, late.Reason == ReasonExpired, late.LateReceipt})
 	expectEqual(t, "targets", Counts{Total: 4, Delivered: 1, Refused: 3}, f.mustGetStatus(id).Targets)
@@ -135,7 +135,7 @@ func TestRefusalDetailsAreBounded(t *testing.T) {
 	for i := range memberset.Index(40) {
 		fact := newFact(id, receipt.Refused, 0, robot0+i)
 		fact.Detail = fmt.Sprint(i)
-		f.merge("s00", fact)
+		f.mergeFacts("s00", fact)
 	}
 	expectEqual(t, "refused", 40, f.mustGetStatus(id).Targets.Refused)
 	expectEqual(t, "details", maxRefusalCount+1, len(f.mustFind(id).progress.receipts.refusals))
@@ -160,7 +160,7 @@ func TestConfirmationsEqualTheUnionOfFactsInAnyOrder(t *testing.T) {
 			return drawFact(t, messageCount, receipt.Delivered, receipt.Applied)
 		}), 1, 10).Draw(t, "facts")
 		for _, fact := range rapid.Permutation(append(facts, facts...)).Draw(t, "order") {
-			f.merge("s00", fact)
+			f.mergeFacts("s00", fact)
 		}
 		for _, e := range f.entries {
 			var expected levelSets
@@ -194,13 +194,13 @@ func TestSummariesFindExactlyTheOpenMessagesAcrossPurges(t *testing.T) {
 				if rapid.Bool().Draw(t, "is cumulative") {
 					fact.First = 1
 				}
-				f.merge("s00", fact, fact)
+				f.mergeFacts("s00", fact, fact)
 				for _, e := range f.entries {
 					if fact.First <= e.number && e.number <= fact.Last && e.progress.receipts.awaited[getFactLevel(&fact)].Intersects(fact.Members) {
 						t.Fatalf("message %d still awaits members of %+v", e.number, fact)
 					}
 				}
-				f.merge("s00", fact)
+				f.mergeFacts("s00", fact)
 			}
 		}
 	})

@@ -111,17 +111,17 @@ func newSizedFixture(t testingT, siteCount, robotCount int) *fixture {
 	f := &fixture{t: t, limits: Limits{}.WithDefaults()}
 	f.state = newState("s00", &f.payloads)
 	for i := range siteCount {
-		f.apply(&command{Roster: newTestRoster(fmt.Sprintf("s%02d", i), robotCount)})
+		f.stampAndApply(&command{Roster: newTestRoster(fmt.Sprintf("s%02d", i), robotCount)})
 	}
-	f.apply(&command{Epoch: 7})
+	f.stampAndApply(&command{Epoch: 7})
 	for _, robot := range allRobots {
 		f.mustSubmit(&Request{Register: &Register{Member: robot, Nonce: 1}})
 	}
 	return f
 }
 
-// apply stamps c and applies it after a round trip through its encoding.
-func (f *fixture) apply(c *command) result {
+// stampAndApply stamps c and applies it after a round trip through its encoding.
+func (f *fixture) stampAndApply(c *command) result {
 	f.t.Helper()
 	c.Stamp = stamp{ClockID: 1, Lower: lowerTime(f.elapsed), Upper: upperTime(f.elapsed), Wall: wallTime(f.elapsed + time.Hour), LastNumber: f.LastNumber}
 	decoded, err := decodeCBOR[command](encodeCBOR(c))
@@ -131,7 +131,7 @@ func (f *fixture) apply(c *command) result {
 	return f.applyCommand(decoded)
 }
 
-func (f *fixture) submit(request *Request) result {
+func (f *fixture) submitRequest(request *Request) result {
 	f.t.Helper()
 	prepared, err := prepareMutation(request, f.siteName, &f.limits)
 	if err != nil {
@@ -141,12 +141,12 @@ func (f *fixture) submit(request *Request) result {
 	if request.Publish != nil {
 		c.Capacity = f.computeCapacity(&f.limits, request.Publish.Priority)
 	}
-	return f.apply(c)
+	return f.stampAndApply(c)
 }
 
 func (f *fixture) mustSubmit(request *Request) result {
 	f.t.Helper()
-	outcome := f.submit(request)
+	outcome := f.submitRequest(request)
 	if outcome.err != nil {
 		f.t.Fatalf("request failed: %v", outcome.err)
 	}
@@ -158,22 +158,22 @@ func (f *fixture) mustPublish(request *Publish) message.ID {
 	return f.mustSubmit(&Request{Publish: request}).entry.getID()
 }
 
-// merge narrows and applies facts as a leader does.
-func (f *fixture) merge(siteName string, facts ...receipt.Fact) {
+// mergeFacts narrows and applies facts as a leader does.
+func (f *fixture) mergeFacts(siteName string, facts ...receipt.Fact) {
 	batch := siteFacts{Site: siteName}
 	for i := range facts {
 		if narrowed := f.narrowFact(f.findSite(siteName), &facts[i]); !narrowed.Members.IsEmpty() {
 			batch.Data = narrowed.Append(batch.Data)
 		}
 	}
-	f.apply(&command{Facts: []siteFacts{batch}})
+	f.stampAndApply(&command{Facts: []siteFacts{batch}})
 }
 
 // advanceTime starts pending retentions, lets duration pass and commits the time.
 func (f *fixture) advanceTime(duration time.Duration) {
-	f.apply(&command{})
+	f.stampAndApply(&command{})
 	f.elapsed += duration
-	f.apply(&command{PurgeBefore: lowerTime(f.elapsed - f.limits.History)})
+	f.stampAndApply(&command{PurgeBefore: lowerTime(f.elapsed - f.limits.History)})
 }
 
 func (f *fixture) mustFind(id message.ID) *entry {

@@ -11,9 +11,9 @@ import (
 func newBusyFixture(t testingT) *fixture {
 	f := newFixture(t)
 	id := f.mustPublish(newPublish("class=robot"))
-	f.merge("s01", newFact(id, receipt.Refused, 0, robot0))
+	f.mergeFacts("s01", newFact(id, receipt.Refused, 0, robot0))
 	f.advanceTime(time.Minute)
-	f.merge("s00", newFact(f.mustPublish(newClosure("z0")), receipt.Applied, 1, robot0))
+	f.mergeFacts("s00", newFact(f.mustPublish(newClosure("z0")), receipt.Applied, 1, robot0))
 	return f
 }
 
@@ -35,7 +35,7 @@ func FuzzRequest(f *testing.F) {
 			return
 		}
 		current := newBusyFixture(t)
-		current.submit(request)
+		current.submitRequest(request)
 		if _, err := restoreState(bytes.NewReader(serializeView(t, current.captureSnapshot())), "s00", &payloadCounter{}, &snapshotView{}); err != nil {
 			t.Fatal(err)
 		}
@@ -65,7 +65,7 @@ func FuzzFacts(f *testing.F) {
 	f.Add(new(newFact(newBusyFixture(f).entries[1].getID(), receipt.Delivered, 1, robot1)).Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		current := newBusyFixture(t)
-		current.apply(&command{Facts: []siteFacts{{Site: "s00", Data: data}}})
+		current.stampAndApply(&command{Facts: []siteFacts{{Site: "s00", Data: data}}})
 		current.describeAllMessages()
 	})
 }

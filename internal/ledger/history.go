@@ -109,7 +109,7 @@ func (r *Replica) reportLostEpoch(now monotonic.Time, epoch message.Epoch) {
 		return
 	}
 	r.config.Logger.Error("the ledger has lost committed history; send all positions and closures again", "lost_epoch", epoch)
-	if r.propose(now, &command{LostEpoch: epoch}, func(monotonic.Time, result) { lead.lostEpoch = 0 }) == nil {
+	if r.proposeCommand(now, &command{LostEpoch: epoch}, func(monotonic.Time, result) { lead.lostEpoch = 0 }) == nil {
 		lead.lostEpoch = epoch
 	}
 }
@@ -160,12 +160,12 @@ func (l *leadership) corroborateEpoch(epoch message.Epoch, site string, members 
 // checkWitnessedFeed answers once any evidence is committed, so that it survives a change of leader.
 func (r *Replica) checkWitnessedFeed(now monotonic.Time, witness *FeedWitness, c *call) {
 	if !r.state.lacksRecord(witness) {
-		c.send(&Response{})
+		c.sendResponse(&Response{})
 		return
 	}
 	r.reportLostEpoch(now, witness.Epoch)
-	if err := r.propose(now, &command{}, func(_ monotonic.Time, outcome result) { c.send(&Response{Err: outcome.err}) }); err != nil {
-		c.fail(err)
+	if err := r.proposeCommand(now, &command{}, func(_ monotonic.Time, outcome result) { c.sendResponse(&Response{Err: outcome.err}) }); err != nil {
+		c.sendError(err)
 	}
 }
 
@@ -181,7 +181,7 @@ func (r *Replica) isAwaitingWitnesses(now monotonic.Time) bool {
 	for index := range r.state.selectRobots(r.config.Limits.RobotClasses).All() {
 		member := &r.state.members.states[index]
 		hasInherited = hasInherited || member.IsPositionInherited
-		isAwaited = isAwaited || member.Incarnation == 0 && isRecent(now, r.presence.get(index).seenAt)
+		isAwaited = isAwaited || member.Incarnation == 0 && isRecent(now, r.presence.getMember(index).seenAt)
 	}
 	return hasInherited && isAwaited
 }

@@ -28,10 +28,10 @@ func (c *testCluster) restartFromDisks(prepareDisk func(*testNode) *store.MemFS)
 	witness := FeedWitness{Site: "s01", Epoch: lastID.Serial.Epoch, Head: c.waitForLeader().replica.Feed("s01").Head()}
 	c.runFor(2 * time.Second)
 	for i, node := range c.nodes {
-		if node.stop(); disks[i] != nil {
+		if node.cutPower(); disks[i] != nil {
 			node.disk = disks[i]
 		}
-		node.start()
+		node.startReplica()
 	}
 	return lostHistory{lastID: lastID, feed: witness}
 }
@@ -50,7 +50,7 @@ func TestEvidenceOfLostHistoryVoidsInheritedPositions(t *testing.T) {
 	}
 	witnesses := map[string]func(*testCluster, lostHistory){
 		"feed":  func(c *testCluster, lost lostHistory) { c.mustCall(&Request{FeedWitness: &lost.feed}) },
-		"claim": func(c *testCluster, lost lostHistory) { c.confirm(lost.lastID, robot1) },
+		"claim": func(c *testCluster, lost lostHistory) { c.confirmDelivery(lost.lastID, robot1) },
 		"registration": func(c *testCluster, lost lostHistory) {
 			c.mustCall(&Request{Register: &Register{Member: scanner, Nonce: 2, Resolved: []message.ID{lost.lastID}}})
 		},
@@ -67,7 +67,7 @@ func TestEvidenceOfLostHistoryVoidsInheritedPositions(t *testing.T) {
 					c.expectClearance(query, "robot-1:pending")
 					return
 				}
-				read := c.waitForLeader().submit(&Request{Clearance: query})
+				read := c.waitForLeader().submitRequest(&Request{Clearance: query})
 				c.runFor(witnessTimeout / 2)
 				report(c, lost)
 				c.runFor(witnessTimeout)
@@ -93,7 +93,7 @@ func TestRunningRobotRevealsALostRegistration(t *testing.T) {
 	leader.replica.ObservePresence(leader.getTime(), Presence{Connected: memberset.Of(robot1)})
 	query := c.publishClosure("empty")
 	c.expectClearance(query, "positions_stale")
-	c.confirm(query.ID, robot1)
+	c.confirmDelivery(query.ID, robot1)
 	c.runFor(100 * time.Millisecond)
 	c.expectClearance(query, allPositionsUnknown)
 }
@@ -127,14 +127,14 @@ func TestDelayedCopyOfACallChangesNothing(t *testing.T) {
 	moveTo := func(zone string) Request {
 		return Request{SetPositions: &SetPositions{Positions: map[string][]string{"s00-robot-0": {zone}}}}
 	}
-	expectError(t, f.submit(newCall("first", publish)).err, Invalid, "to")
+	expectError(t, f.submitRequest(newCall("first", publish)).err, Invalid, "to")
 	f.mustSubmit(newCall("first", moveTo("z1")))
 	f.mustSubmit(newCall("first", moveTo("empty")))
 	for sequence := range uint64(maxNonceCount) {
 		f.mustSubmit(newCall("feed", Request{SetPositions: &SetPositions{SourceSequence: &sequence}}))
 	}
 	f.mustSubmit(newCall("first", moveTo("z1")))
-	expectError(t, f.submit(newCall("first", publish)).err, Invalid, "to")
+	expectError(t, f.submitRequest(newCall("first", publish)).err, Invalid, "to")
 	expectEqual(t, "targets of a retry with the same key", 1, f.mustSubmit(newCall("second", publish)).entry.requiredCount)
 }
 
@@ -151,14 +151,14 @@ func TestOneDeviceCannotRaiseTheEpoch(t *testing.T) {
 	}
 	// Above maxRaisedEpoch, a later ledger would ignore all evidence, and relays would ignore that ledger.
 	invented := message.ID{Sender: lost.lastID.Sender, Serial: message.Serial{Epoch: maxRaisedEpoch - 1, Sequence: 1}}
-	c.confirm(invented, scanner)
+	c.confirmDelivery(invented, scanner)
 	c.mustCall(&Request{Register: &Register{Member: scanner, Nonce: 2, Resolved: []message.ID{invented}}})
 	expectEqual(t, "epoch after one device's claims", query.ID.Serial.Epoch, getEpoch())
 	// The claim may be true, so no zone is clear on inherited positions.
 	c.runFor(witnessTimeout)
 	expectEqual(t, "cause", CauseUnknownPosition, c.mustCall(&Request{Clearance: query}).Clearance.Blocking[0].Cause)
 
-	c.confirm(lost.lastID, robot1)
+	c.confirmDelivery(lost.lastID, robot1)
 	if epoch := getEpoch(); epoch <= lost.lastID.Serial.Epoch || epoch >= invented.Serial.Epoch {
 		t.Errorf("the epoch is %d after a second device's claim, expected one just above %d", epoch, lost.lastID.Serial.Epoch)
 	}
@@ -169,7 +169,7 @@ func TestClaimOfAnyLaterEpochVoidsInheritedPositions(t *testing.T) {
 	lost := c.restartFromDisks(createEmptyDisk)
 	query := c.publishClosure("empty")
 	lost.lastID.Serial.Epoch = maxRaisedEpoch
-	c.confirm(lost.lastID, robot1, robot2)
+	c.confirmDelivery(lost.lastID, robot1, robot2)
 	c.runFor(witnessTimeout)
 	c.expectClearance(query, allPositionsUnknown)
 }

@@ -99,8 +99,8 @@ func (r *Replica) convertGroupError(err error) *Error {
 	}
 }
 
-// propose stamps and proposes c. Unless it returns an error, it calls finish later, if that is set.
-func (r *Replica) propose(now monotonic.Time, c *command, finish func(monotonic.Time, result)) *Error {
+// proposeCommand stamps and proposes c. Unless it returns an error, it calls finish later, if that is set.
+func (r *Replica) proposeCommand(now monotonic.Time, c *command, finish func(monotonic.Time, result)) *Error {
 	lead := r.leadership
 	c.Stamp = stamp{
 		ClockID: r.clock.id, Lower: r.clock.getLower(now), Upper: r.clock.getUpper(now), Wall: r.getWallTime(),
@@ -187,7 +187,7 @@ func (r *Replica) proposeRosters(now monotonic.Time) {
 		if slices.Contains(lead.rostersInFlight, offered.Site) {
 			continue
 		}
-		err := r.propose(now, &command{Roster: offered}, func(monotonic.Time, result) { lead.rostersInFlight = lead.rostersInFlight[1:] })
+		err := r.proposeCommand(now, &command{Roster: offered}, func(monotonic.Time, result) { lead.rostersInFlight = lead.rostersInFlight[1:] })
 		if err != nil {
 			if err.Code == TooLarge {
 				r.config.Logger.Error("cannot import a roster", "site", offered.Site, "version", offered.Version, "error", err)
@@ -208,7 +208,7 @@ func (r *Replica) proposeEpoch(now monotonic.Time) {
 	}
 	seconds := uint64(max(r.config.WallTime().Unix(), 1))
 	epoch := message.Epoch(seconds<<epochRandomBits | r.config.Random.Uint64()>>(64-epochRandomBits))
-	lead.isEpochInFlight = r.propose(now, &command{Epoch: epoch, RecoveryCaller: r.recoveryCaller}, func(monotonic.Time, result) { lead.isEpochInFlight = false }) == nil
+	lead.isEpochInFlight = r.proposeCommand(now, &command{Epoch: epoch, RecoveryCaller: r.recoveryCaller}, func(monotonic.Time, result) { lead.isEpochInFlight = false }) == nil
 }
 
 // proposeTick commits ledger time when retention has to start or end, history to be purged, or a gap to be recorded.
@@ -235,6 +235,6 @@ func (r *Replica) proposeTick(now monotonic.Time) monotonic.Time {
 	if deadline := r.clock.toLocal(due); now < deadline && !isGapOpen {
 		return deadline
 	}
-	lead.isTickInFlight = r.propose(now, &tick, func(monotonic.Time, result) { lead.isTickInFlight = false }) == nil
+	lead.isTickInFlight = r.proposeCommand(now, &tick, func(monotonic.Time, result) { lead.isTickInFlight = false }) == nil
 	return monotonic.Never
 }

@@ -15,7 +15,7 @@ func (e *Enroll) toMember() roster.Member {
 	}
 }
 
-func (s *state) enroll(request *Enroll) *Error {
+func (s *state) enrollMember(request *Enroll) *Error {
 	if home, index := roster.FindMember(request.Name, s.listRosters()); home != nil {
 		if known := &home.Members[index]; home.Site == s.siteName && known.PublicKey == request.PublicKey &&
 			known.Role == request.Role && known.Class == request.Class {
@@ -121,7 +121,7 @@ func (s *state) describeMember(index memberset.Index, now upperTime) Member {
 		Zones:   current.Zones, Incarnation: current.Incarnation, Capabilities: current.Capabilities,
 	}
 	if current.Immobilization.isActive(now) {
-		member.Immobilized = new(current.Immobilization.describe(enrolled.Name))
+		member.Immobilized = new(current.Immobilization.describeOverride(enrolled.Name))
 	}
 	return member
 }

@@ -56,12 +56,12 @@ type nonceResult struct {
 	Err   *Error
 }
 
-func (t *nonceTable) find(nonce uint64) (result *Error, found bool) {
+func (t *nonceTable) findResult(nonce uint64) (result *Error, found bool) {
 	result, found = t.results[nonce]
 	return result, found
 }
 
-func (t *nonceTable) add(added nonceResult) {
+func (t *nonceTable) addResult(added nonceResult) {
 	if added.Nonce == 0 || added.Class >= nonceClassCount {
 		return
 	}

@@ -43,7 +43,7 @@ type immobilization struct {
 
 func (i *immobilization) isActive(now upperTime) bool { return i != nil && now < i.Deadline }
 
-func (i *immobilization) describe(name string) Override {
+func (i *immobilization) describeOverride(name string) Override {
 	return Override{Name: name, Reason: i.Reason, Caller: i.Caller, Until: i.Until.toTime()}
 }
 
@@ -153,7 +153,7 @@ func (s *state) checkZones(parameter, name string, zones []string) *Error {
 	return nil
 }
 
-func (s *state) immobilize(request *Immobilize, caller string) *Error {
+func (s *state) immobilizeMember(request *Immobilize, caller string) *Error {
 	index, err := s.findMember("name", request.Name)
 	if err != nil {
 		return err

@@ -19,7 +19,7 @@ type memberPresence struct {
 	seenAt, storageFailedAt, transferringAt monotonic.Time
 }
 
-func (t presenceTable) get(index memberset.Index) memberPresence {
+func (t presenceTable) getMember(index memberset.Index) memberPresence {
 	if int(index) < len(t) {
 		return t[index]
 	}
@@ -56,7 +56,7 @@ func (r *Replica) ObservePresence(now monotonic.Time, report Presence) {
 }
 
 func (r *Replica) addPresence(now monotonic.Time, member *Member) {
-	known := r.presence.get(member.Index)
+	known := r.presence.getMember(member.Index)
 	switch {
 	case isRecent(now, known.seenAt):
 		member.Connection = Connected

@@ -33,7 +33,7 @@ func computeFingerprint(request *Publish) uint64 {
 	return binary.LittleEndian.Uint64(digest[:])
 }
 
-func (s *state) publish(envelope *Request, limit capacity, fullSites []string) result {
+func (s *state) publishMessage(envelope *Request, limit capacity, fullSites []string) result {
 	request := envelope.Publish
 	key, fingerprint := computeKey(envelope), computeFingerprint(request)
 	if known := s.keys.Find(key); known != nil {

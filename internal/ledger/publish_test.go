@@ -49,7 +49,7 @@ func TestRejectedPublishConsumesNoSequence(t *testing.T) {
 		{"to", Unavailable, func(p *Publish) { p.To, p.ResolveError = "zone=z0", "timeout" }},
 	} {
 		f := newFixture(t)
-		expectError(t, f.submit(&Request{Publish: newPublish("class=robot", test.change)}).err, test.code, test.parameter)
+		expectError(t, f.submitRequest(&Request{Publish: newPublish("class=robot", test.change)}).err, test.code, test.parameter)
 		expectEqual(t, "sequence", 1, f.mustPublish(newPublish("class=robot")).Serial.Sequence)
 		expectEqual(t, "retained payloads", 1, f.payloads.retainedCount)
 	}
@@ -66,7 +66,7 @@ func TestIdempotencyKeyReplaysOnlyTheSameRequest(t *testing.T) {
 	}
 	otherPayload := func(p *Publish) { p.Payload, p.Digest = []byte("PAYLOAD"), message.ComputeDigest([]byte("PAYLOAD")) }
 	for _, request := range []*Publish{newPublish("class=scanner", withKey), newPublish("class=robot", withKey, otherPayload)} {
-		expectError(t, f.submit(&Request{Publish: request}).err, Invalid, "Idempotency-Key")
+		expectError(t, f.submitRequest(&Request{Publish: request}).err, Invalid, "Idempotency-Key")
 	}
 }
 
@@ -78,7 +78,7 @@ func TestReissuedRequestTakesEffectOnce(t *testing.T) {
 	for range 2 {
 		f.mustSubmit(move)
 		expectEqual(t, "sequence", 1, f.mustSubmit(publish).entry.getSerial().Sequence)
-		expectError(t, f.submit(rejected).err, Invalid, "to")
+		expectError(t, f.submitRequest(rejected).err, Invalid, "to")
 		if f.members.states[robot0].Zones[0] == "z1" {
 			f.setPosition("s00-robot-0", "empty")
 		}
@@ -98,7 +98,7 @@ func TestIfLatestRejectsADelayedReopen(t *testing.T) {
 	f.advanceTime(time.Minute)
 	f.advanceTime(time.Hour)
 	for _, stale := range []string{first.String(), IfLatestNone} {
-		expectError(t, f.submit(&Request{Publish: after(stale)}).err, PreconditionFailed, "if_latest")
+		expectError(t, f.submitRequest(&Request{Publish: after(stale)}).err, PreconditionFailed, "if_latest")
 	}
 	f.mustPublish(after(second.String()))
 }
@@ -111,9 +111,9 @@ func TestCapacityKeepsAReserveForSafety(t *testing.T) {
 			for range 9 {
 				f.mustPublish(newPublish("class=robot"))
 			}
-			expectError(t, f.submit(&Request{Publish: newPublish("class=robot")}).err, NoCapacity, "retention")
+			expectError(t, f.submitRequest(&Request{Publish: newPublish("class=robot")}).err, NoCapacity, "retention")
 			f.mustPublish(newClosure("z0"))
-			expectError(t, f.submit(&Request{Publish: newClosure("z0")}).err, NoCapacity, "retention")
+			expectError(t, f.submitRequest(&Request{Publish: newClosure("z0")}).err, NoCapacity, "retention")
 			f.advanceTime(time.Minute)
 			f.advanceTime(time.Hour)
 			f.mustPublish(newPublish("class=robot"))
@@ -126,7 +126,7 @@ func TestStoredPublishIsRefusedAtTheSameWeight(t *testing.T) {
 	f := newFixture(t)
 	publish := func() *Error {
 		limit := capacity{RetainedBytes: 1 << 30, Weight: 3 * (950 + 2*170), MessageCount: 100, SenderCount: 100}
-		return f.apply(&command{Request: &Request{Publish: newPublish("class=robot")}, Capacity: limit}).err
+		return f.stampAndApply(&command{Request: &Request{Publish: newPublish("class=robot")}, Capacity: limit}).err
 	}
 	for range 3 {
 		expectEqual(t, "error below the limit", nil, publish())
@@ -150,7 +150,7 @@ func TestOnlySitesWhosePositionsMatterAreResolved(t *testing.T) {
 		expectEqual(t, test.to+" "+test.require, test.expected, f.listSitesToResolve(&Publish{To: test.to, Require: test.require}))
 	}
 	request := newPublish("class=robot,zone=z0")
-	expectError(t, f.submit(&Request{Publish: request}).err, Unavailable, "to")
+	expectError(t, f.submitRequest(&Request{Publish: request}).err, Unavailable, "to")
 	request.Resolved = []SiteTargets{{Site: "s01", RosterVersion: 9, Targets: memberset.Of(robot3), Required: memberset.Of(robot3)}}
 	status := f.mustGetStatus(f.mustPublish(request))
 	expectEqual(t, "targets and version", []int{3, 9}, []int{status.Targets.Total, int(status.Sites[1].RosterVersion)})
@@ -197,7 +197,7 @@ func TestStatusNamesThePatchInFrontOfAClosure(t *testing.T) {
 	expectEqual(t, "status", []message.ID{patch}, f.mustGetStatus(closure).BlockedBy)
 	expectEqual(t, "target of both", &patch, f.mustGetPeer(closure, "s00-robot-0").BlockedBy)
 	expectEqual(t, "target of one", nil, f.mustGetPeer(closure, "s00-robot-2").BlockedBy)
-	f.merge("s00", newFact(patch, receipt.Delivered, 1, robot0))
+	f.mergeFacts("s00", newFact(patch, receipt.Delivered, 1, robot0))
 	expectEqual(t, "status after delivery", nil, f.mustGetStatus(closure).BlockedBy)
 }
 
@@ -206,7 +206,7 @@ func TestListsArePagedAndFiltered(t *testing.T) {
 	first := f.mustPublish(newPublish("name=s01-robot-0"))
 	wide := f.mustPublish(newPublish("class=robot"))
 	f.mustPublish(newPublish("class=scanner", func(p *Publish) { p.Sender = "s00/other" }))
-	f.merge("s01", newFact(wide, receipt.Delivered, 0, robot0))
+	f.mergeFacts("s01", newFact(wide, receipt.Delivered, 0, robot0))
 	listNumbers := func(query ListQuery) (numbers []uint64) {
 		for query.Limit = 1; ; {
 			page, _ := f.listMessages(&query)

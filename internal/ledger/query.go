@@ -34,7 +34,7 @@ func (r *Replica) answerQuery(now, currentAt monotonic.Time, request *Request, c
 	default:
 		response.Health = r.getHealth(now, request.Health)
 	}
-	c.send(response)
+	c.sendResponse(response)
 }
 
 func (r *Replica) evaluateClearance(now, currentAt monotonic.Time, query *ClearanceQuery) (*Clearance, *Error) {
@@ -90,7 +90,7 @@ func (r *Replica) getHealth(now monotonic.Time, query *HealthQuery) *Health {
 	}
 	health.Leader, health.Term = r.Leader()
 	for index := range live.All() {
-		if isRecent(now, r.presence.get(index).seenAt) {
+		if isRecent(now, r.presence.getMember(index).seenAt) {
 			health.ConnectedCount++
 		}
 	}

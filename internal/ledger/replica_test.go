@@ -13,7 +13,7 @@ import (
 	"github.com/kernwick/kernwick/internal/receipt"
 )
 
-func (c *testCluster) confirm(id message.ID, members ...memberset.Index) {
+func (c *testCluster) confirmDelivery(id message.ID, members ...memberset.Index) {
 	leader := c.waitForLeader()
 	leader.replica.MergeFacts(leader.getTime(), "s00", []receipt.Fact{newFact(id, receipt.Delivered, 1, members...)}, true)
 	leader.deadline = 0
@@ -22,7 +22,7 @@ func (c *testCluster) confirm(id message.ID, members ...memberset.Index) {
 // publishConfirmedClosure returns the query for a clear z0 whose closure is retained for a minute.
 func (c *testCluster) publishConfirmedClosure() *ClearanceQuery {
 	query := &ClearanceQuery{ID: c.mustCall(&Request{Publish: newClosure("z0")}).Status.ID, Zone: "z0"}
-	c.confirm(query.ID, robot0, robot2)
+	c.confirmDelivery(query.ID, robot0, robot2)
 	c.runFor(100 * time.Millisecond)
 	c.expectClearance(query, "clear")
 	return query
@@ -35,11 +35,11 @@ func (c *testCluster) expectClearance(query *ClearanceQuery, expected string) {
 
 func (c *testCluster) restartAll(outage time.Duration) {
 	for _, node := range c.nodes {
-		node.stop()
+		node.cutPower()
 	}
 	c.runFor(outage)
 	for _, node := range c.nodes {
-		node.start()
+		node.startReplica()
 	}
 }
 
@@ -47,7 +47,7 @@ func TestAcceptedPublishSurvivesTheLossOfTheLeader(t *testing.T) {
 	c := newTestCluster(t, Limits{})
 	request := &Request{Publish: newPublish("class=robot", func(p *Publish) { p.IdempotencyKey = "key" })}
 	accepted := c.mustCall(request).Status
-	c.waitForLeader().stop()
+	c.waitForLeader().cutPower()
 	replayed := c.mustCall(request).Status
 	if !replayed.Replayed || replayed.ID != accepted.ID {
 		t.Fatalf("retry returned %+v, expected a replay of %s", replayed, accepted.ID)
@@ -60,11 +60,11 @@ func TestAcceptedPublishSurvivesTheLossOfTheLeader(t *testing.T) {
 func TestIsolatedLeaderNeverAnswersClear(t *testing.T) {
 	c := newTestCluster(t, Limits{})
 	query := c.publishConfirmedClosure()
-	watch := c.call(&Request{Clearance: &ClearanceQuery{ID: query.ID, Zone: "z0", Watch: true}})
-	events := c.call(&Request{Events: &EventsQuery{ID: query.ID}})
+	watch := c.callLeader(&Request{Clearance: &ClearanceQuery{ID: query.ID, Zone: "z0", Watch: true}})
+	events := c.callLeader(&Request{Events: &EventsQuery{ID: query.ID}})
 	isolated := c.waitForLeader()
 	isolated.isIsolated = true
-	read, write := isolated.submit(&Request{Clearance: query}), isolated.submit(&Request{Publish: newClosure("z1")})
+	read, write := isolated.submitRequest(&Request{Clearance: query}), isolated.submitRequest(&Request{Publish: newClosure("z1")})
 	c.mustCall(&Request{SetPositions: &SetPositions{Positions: map[string][]string{"s00-robot-1": {"z0"}}}})
 	c.runFor(5 * time.Second)
 	for _, log := range []*responseLog{read, write, watch, events} {
@@ -77,11 +77,11 @@ func TestIsolatedLeaderNeverAnswersClear(t *testing.T) {
 func TestWatchesFollowTheMessageUntilItIsPurged(t *testing.T) {
 	c := newTestCluster(t, Limits{History: time.Second})
 	id := c.mustCall(&Request{Publish: newClosure("z0")}).Status.ID
-	events, outcomes := c.call(&Request{Events: &EventsQuery{ID: id}}), c.call(&Request{Status: &StatusQuery{ID: id, Watch: true, OutcomeOnly: true}})
-	cancelled := c.call(&Request{Status: &StatusQuery{ID: id, Watch: true}})
+	events, outcomes := c.callLeader(&Request{Events: &EventsQuery{ID: id}}), c.callLeader(&Request{Status: &StatusQuery{ID: id, Watch: true, OutcomeOnly: true}})
+	cancelled := c.callLeader(&Request{Status: &StatusQuery{ID: id, Watch: true}})
 	cancelled.cancel()
 	for _, robot := range []memberset.Index{robot0, robot2} {
-		c.confirm(id, robot)
+		c.confirmDelivery(id, robot)
 		c.runFor(8 * stepDuration)
 		expectEqual(t, "change", memberset.Of(robot), events.getLast().Events.Sites[0].Delivered)
 	}
@@ -95,8 +95,8 @@ func TestWatchesFollowTheMessageUntilItIsPurged(t *testing.T) {
 func TestWatchCountIsBounded(t *testing.T) {
 	c := newTestCluster(t, Limits{MaxWatchCount: 1})
 	request := &Request{Events: &EventsQuery{ID: c.mustCall(&Request{Publish: newClosure("z0")}).Status.ID}}
-	first := c.call(request)
-	expectError(t, c.call(request).getLast().Err, Overloaded, "")
+	first := c.callLeader(request)
+	expectError(t, c.callLeader(request).getLast().Err, Overloaded, "")
 	first.cancel()
 	c.mustCall(request)
 }
@@ -107,7 +107,7 @@ func TestClearanceWatchSendsHeartbeatsAndLapsesWithTheTTL(t *testing.T) {
 	query.Watch = true
 	staleAt := c.now.Add(1100 * time.Millisecond)
 	c.mustCall(&Request{SetPositions: &SetPositions{TTL: new(1100 * time.Millisecond)}})
-	watch := c.call(&Request{Clearance: query})
+	watch := c.callLeader(&Request{Clearance: query})
 	c.runFor(staleAt.Sub(c.now) - 10*time.Millisecond)
 	last := watch.getLast().Clearance
 	if len(watch.responses) != 5 || !last.Clear || !last.IsHeartbeat || last.ValidFor > ClearanceHeartbeatInterval {
@@ -126,7 +126,7 @@ func TestLedgerTimeIgnoresWallClocksAcrossALeaderChange(t *testing.T) {
 		endAt := c.now.Add(time.Minute)
 		query := c.publishConfirmedClosure()
 		c.runFor(20 * time.Second)
-		c.waitForLeader().stop()
+		c.waitForLeader().cutPower()
 		for _, node := range c.nodes {
 			node.wallOffset = skew
 		}
@@ -149,7 +149,7 @@ func TestColdStartBeginsAnEpochAndRetentionIgnoresTheOutage(t *testing.T) {
 	if next.Epoch <= query.ID.Serial.Epoch || next.Sequence != 2 || c.waitForLeader().replica.Feed("s00").Base.Epoch != next.Epoch {
 		t.Fatalf("serial %v does not continue %v in a new epoch", next, query.ID.Serial)
 	}
-	c.confirm(query.ID, robot1)
+	c.confirmDelivery(query.ID, robot1)
 	c.runFor(100 * time.Millisecond)
 	expectEqual(t, "targets", Counts{Total: 4, Delivered: 3, Pending: 1}, c.mustCall(&Request{Status: &StatusQuery{ID: query.ID}}).Status.Targets)
 	c.runFor(time.Minute - witnessTimeout)
@@ -189,14 +189,14 @@ func TestEmptyReplicaCatchesUpFromASnapshot(t *testing.T) {
 	c := newTestCluster(t, Limits{})
 	leader := c.waitForLeader()
 	wiped := c.nodes[(slices.Index(c.nodes, leader)+1)%3]
-	wiped.stop()
+	wiped.cutPower()
 	payload := bytes.Repeat([]byte{1}, MaxInlinePayload)
 	digest := message.ComputeDigest(payload)
 	for range 800 {
 		c.mustCall(&Request{Publish: newPublish("class=robot", func(p *Publish) { p.Payload, p.Size, p.Digest = payload, MaxInlinePayload, digest })})
 	}
 	c.runFor(15 * time.Second)
-	wiped.start()
+	wiped.startReplica()
 	c.runFor(5 * time.Second)
 	expectEqual(t, "payload references", 800, wiped.payloads[digest])
 	expectEqual(t, "state", serializeView(t, leader.replica.state.captureSnapshot()), serializeView(t, wiped.replica.state.captureSnapshot()))
@@ -204,9 +204,9 @@ func TestEmptyReplicaCatchesUpFromASnapshot(t *testing.T) {
 
 func TestGatewayIsReplaced(t *testing.T) {
 	c := newTestCluster(t, Limits{})
-	c.nodes[0].stop()
+	c.nodes[0].cutPower()
 	c.runFor(3 * time.Second)
-	expectError(t, c.call(&Request{Remove: &Remove{Name: "s00-gateway-1"}}).getLast().Err, Conflict, "name")
+	expectError(t, c.callLeader(&Request{Remove: &Remove{Name: "s00-gateway-1"}}).getLast().Err, Conflict, "name")
 	enrolled := c.mustCall(&Request{Enroll: &Enroll{Name: "spare", Class: "gateway", Role: identity.Gateway, Address: netip.MustParseAddrPort("127.0.0.1:1")}})
 	expectEqual(t, "index", robot3+1, enrolled.Member.Index)
 	c.addNode("spare")
@@ -215,7 +215,7 @@ func TestGatewayIsReplaced(t *testing.T) {
 	c.mustCall(&Request{Remove: &Remove{Name: "s00-gateway-0"}})
 	c.runFor(10 * time.Second)
 	expectEqual(t, "voters", voters, slices.Sorted(slices.Values(c.waitForLeader().replica.Voters())))
-	c.nodes[1].stop()
+	c.nodes[1].cutPower()
 	c.runFor(3 * time.Second)
 	c.publishConfirmedClosure()
 }
@@ -223,10 +223,10 @@ func TestGatewayIsReplaced(t *testing.T) {
 func TestForcedRecoveryContinuesOnTheSurvivor(t *testing.T) {
 	c := newTestCluster(t, Limits{})
 	query := c.publishConfirmedClosure()
-	c.nodes[0].stop()
-	c.nodes[1].stop()
+	c.nodes[0].cutPower()
+	c.nodes[1].cutPower()
 	c.runFor(5 * time.Second)
-	recovery := c.nodes[2].submit(&Request{Recover: &Recover{}})
+	recovery := c.nodes[2].submitRequest(&Request{Recover: &Recover{}})
 	c.waitUntil("recovery ends", func() bool { return len(recovery.responses) > 0 })
 	expectEqual(t, "error", nil, recovery.getLast().Err)
 	health := c.mustCall(&Request{Health: &HealthQuery{}}).Health
@@ -237,7 +237,7 @@ func TestForcedRecoveryContinuesOnTheSurvivor(t *testing.T) {
 
 func TestGossipedRosterIsCommittedByWhicheverReplicaLeads(t *testing.T) {
 	c := newTestCluster(t, Limits{})
-	c.waitForLeader().stop()
+	c.waitForLeader().cutPower()
 	for _, node := range c.nodes {
 		if node.replica != nil {
 			node.replica.ImportRoster(node.getTime(), newTestRoster("s01", 5).CloneNextVersion())
@@ -250,7 +250,7 @@ func TestGossipedRosterIsCommittedByWhicheverReplicaLeads(t *testing.T) {
 
 func TestPresenceAgesOut(t *testing.T) {
 	c := newTestCluster(t, Limits{})
-	c.waitForLeader().stop()
+	c.waitForLeader().cutPower()
 	leader := c.waitForLeader()
 	leader.replica.ObservePresence(leader.getTime(), Presence{Relay: leader.name, Connected: memberset.Of(robot0, 999), StorageFailed: memberset.Of(robot0)})
 	request := &Request{Members: &MembersQuery{Indexes: memberset.Of(robot0, robot1, robot2), PresenceOnly: true, Limit: 2}}
@@ -271,9 +271,9 @@ func TestWatchOfAPendingMessageStartsOnlyWithProofOfLeadership(t *testing.T) {
 		for _, isIsolated := range []bool{false, true} {
 			leader := c.waitForLeader()
 			leader.isIsolated = isIsolated
-			watch := leader.submit(request)
+			watch := leader.submitRequest(request)
 			if hasProposal {
-				leader.submit(&Request{Publish: newClosure("z1")})
+				leader.submitRequest(&Request{Publish: newClosure("z1")})
 			}
 			c.waitUntil("the watch has a response", func() bool { return len(watch.responses) > 0 })
 			if first := watch.responses[0]; isIsolated {
@@ -292,7 +292,7 @@ func TestFactsShareACommandWhileAnotherIsInFlight(t *testing.T) {
 	leader := c.waitForLeader()
 	before := leader.replica.leadership.lastProposal
 	for _, robot := range allRobots {
-		c.confirm(id, robot)
+		c.confirmDelivery(id, robot)
 		leader.replica.Advance(leader.getTime())
 	}
 	c.runFor(time.Second)

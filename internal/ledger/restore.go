@@ -98,7 +98,7 @@ func restoreState(source io.Reader, siteName string, observer observer, replaced
 		r.state.members.states[i].IsPositionInherited = member.IsPositionInherited
 	}
 	for _, known := range header.Nonces {
-		r.state.nonces.add(known)
+		r.state.nonces.addResult(known)
 	}
 	r.rebuildExpiries()
 	return new(r.restoredState), nil

@@ -23,7 +23,7 @@ func drawStep(t *rapid.T, lastSequence uint64) func(*fixture) {
 	case 0, 1, 2:
 		fact := drawFact(t, lastSequence, receipt.Delivered, receipt.Applied, receipt.Refused)
 		siteName := rapid.SampledFrom([]string{"s00", "s01"}).Draw(t, "site")
-		return func(f *fixture) { f.merge(siteName, fact) }
+		return func(f *fixture) { f.mergeFacts(siteName, fact) }
 	case 3:
 		return func(f *fixture) { f.advanceTime(duration) }
 	case 4:
@@ -41,7 +41,7 @@ func drawStep(t *rapid.T, lastSequence uint64) func(*fixture) {
 	default:
 		request.Publish = newPublish("class=robot", func(p *Publish) { p.Retention = duration })
 	}
-	return func(f *fixture) { f.submit(request) }
+	return func(f *fixture) { f.submitRequest(request) }
 }
 
 func (f *fixture) describeAllMessages() (descriptions []Response) {
@@ -101,7 +101,7 @@ func TestRestoreSharesUnchangedMessagesWithTheReplacedState(t *testing.T) {
 		changed, _ = leader.mustPublish(newPublish("class=robot")), follower.mustPublish(newPublish("class=robot"))
 	}
 	leader.mustSubmit(&Request{Expire: &Expire{ID: changed}})
-	follower.apply(&command{})
+	follower.stampAndApply(&command{})
 	decoded, err := restoreState(bytes.NewReader(serializeView(t, leader.captureSnapshot())), "s00", &follower.payloads, follower.captureEntries())
 	if err != nil {
 		t.Fatal(err)

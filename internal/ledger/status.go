@@ -15,8 +15,8 @@ const (
 	maxListScanCount = 20_000
 )
 
-// add adds other, or with sign -1 subtracts it.
-func (c *Counts) add(other Counts, sign int) {
+// addCounts adds other, or with sign -1 subtracts it.
+func (c *Counts) addCounts(other Counts, sign int) {
 	c.Total += sign * other.Total
 	c.Delivered += sign * other.Delivered
 	c.Pending += sign * other.Pending
@@ -24,8 +24,8 @@ func (c *Counts) add(other Counts, sign int) {
 	c.Applied += sign * other.Applied
 }
 
-// summarize returns the status of e without Sites and BlockedBy. visitSite, if set, receives each site's part.
-func (e *entry) summarize(visitSite func(SiteStatus)) Status {
+// summarizeStatus returns the status of e without Sites and BlockedBy. visitSite, if set, receives each site's part.
+func (e *entry) summarizeStatus(visitSite func(SiteStatus)) Status {
 	header, current := &e.header, e.progress
 	status := Status{
 		ID: header.GetID(), Number: e.number, Priority: header.Priority, MinFormat: header.MinFormat, Size: header.Size,
@@ -43,8 +43,8 @@ func (e *entry) summarize(visitSite func(SiteStatus)) Status {
 			Site: d.site.name, RosterVersion: d.rosterVersion,
 			Targets: d.receipts.countStates(d.record.Targets), Required: d.receipts.countStates(d.record.Required),
 		}
-		status.Targets.add(inSite.Targets, 1)
-		status.Required.add(inSite.Required, 1)
+		status.Targets.addCounts(inSite.Targets, 1)
+		status.Required.addCounts(inSite.Required, 1)
 		if visitSite != nil {
 			visitSite(inSite)
 		}
@@ -54,7 +54,7 @@ func (e *entry) summarize(visitSite func(SiteStatus)) Status {
 
 func (s *state) getStatus(e *entry) *Status {
 	sites := make([]SiteStatus, 0, e.progress.countDeliveries())
-	status := e.summarize(func(inSite SiteStatus) { sites = append(sites, inSite) })
+	status := e.summarizeStatus(func(inSite SiteStatus) { sites = append(sites, inSite) })
 	status.Sites = sites
 	if status.Targets.Pending == 0 {
 		return &status
@@ -94,7 +94,7 @@ func (s *state) listMessages(query *ListQuery) (*MessageList, *Error) {
 			break
 		}
 		if (query.Outcome == nil || e.getOutcome(LevelDelivered) == *query.Outcome) && isTargeted(e) {
-			list.Messages = append(list.Messages, e.summarize(nil))
+			list.Messages = append(list.Messages, e.summarizeStatus(nil))
 		}
 	}
 	return list, nil

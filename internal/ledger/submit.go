@@ -21,19 +21,19 @@ type call struct {
 
 func (c *call) isActive() bool { return c.respond != nil }
 
-func (c *call) send(response *Response) {
+func (c *call) sendResponse(response *Response) {
 	respond := c.respond
 	if !response.More {
-		c.cancel()
+		c.cancelCall()
 	}
 	if respond != nil {
 		respond(response)
 	}
 }
 
-func (c *call) fail(err *Error) { c.send(&Response{Err: err}) }
+func (c *call) sendError(err *Error) { c.sendResponse(&Response{Err: err}) }
 
-func (c *call) cancel() {
+func (c *call) cancelCall() {
 	release := c.release
 	c.respond, c.release = nil, nil
 	if release != nil {
@@ -51,22 +51,22 @@ func (r *Replica) Submit(now monotonic.Time, request *Request, respond func(*Res
 	case request.Audit != nil:
 		r.readAuditLog(request.Audit, c)
 	case !r.IsLeader():
-		c.fail(r.newNotLeaderError())
+		c.sendError(r.newNotLeaderError())
 	case request.Ping != nil:
-		c.send(&Response{})
+		c.sendResponse(&Response{})
 	case request.Members != nil && request.Members.PresenceOnly:
 		r.answerQuery(now, now, request, c)
 	case request.FeedWitness != nil:
 		r.checkWitnessedFeed(now, request.FeedWitness, c)
 	case r.deferWatch(now, request, c):
 	case request.isQuery():
-		r.readLinearizably(now, c.fail, func(confirmedAt monotonic.Time) { r.answerQuery(confirmedAt, now, request, c) })
+		r.readLinearizably(now, c.sendError, func(confirmedAt monotonic.Time) { r.answerQuery(confirmedAt, now, request, c) })
 	default:
 		if err := r.submitMutation(now, request, c); err != nil {
-			c.fail(err)
+			c.sendError(err)
 		}
 	}
-	return c.cancel
+	return c.cancelCall
 }
 
 func (r *Request) isQuery() bool {
@@ -125,13 +125,13 @@ func (r *Replica) submitMutation(now monotonic.Time, request *Request, c *call) 
 	if err != nil {
 		return err
 	}
-	return r.propose(now, &proposed, func(now monotonic.Time, outcome result) {
+	return r.proposeCommand(now, &proposed, func(now monotonic.Time, outcome result) {
 		if outcome.err != nil {
-			c.fail(outcome.err)
+			c.sendError(outcome.err)
 			return
 		}
 		r.auditMutation(prepared)
-		c.send(r.describeResult(now, outcome))
+		c.sendResponse(r.describeResult(now, outcome))
 	})
 }
 
@@ -195,14 +195,14 @@ func (r *Replica) forceRecovery(now monotonic.Time, request *Request, c *call) {
 	rosters := r.listKnownRosters()
 	for _, name := range names {
 		if home, index := roster.FindMember(name, rosters); home == nil || home.Members[index].Role != identity.Gateway {
-			c.fail(errorf(Invalid, "survivors", "survivor %q is not an enrolled gateway", name))
+			c.sendError(errorf(Invalid, "survivors", "survivor %q is not an enrolled gateway", name))
 			return
 		}
 	}
 	r.config.Logger.Warn("audit: force recovery", "caller", request.Caller, "survivors", names)
 	r.hasNewWork, r.recoveryCaller = true, request.Caller
 	r.group.ForceRecovery(now, r.describeVoters(names), func(_ monotonic.Time, err error) {
-		c.send(&Response{Err: newError(Conflict, "", err)})
+		c.sendResponse(&Response{Err: newError(Conflict, "", err)})
 	})
 }
 

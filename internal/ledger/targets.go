@@ -73,7 +73,7 @@ func (l selection) dependsOnPositions(target *site) bool {
 	return !candidates.IsEmpty()
 }
 
-func (l selection) evaluate(target *site, zones map[string]memberset.Set) SiteTargets {
+func (l selection) selectSiteTargets(target *site, zones map[string]memberset.Set) SiteTargets {
 	targets := l.to.Select(target.index, zones, target.index.Live())
 	required := targets
 	if l.require != nil && !targets.IsEmpty() {
@@ -96,9 +96,9 @@ func (s *state) selectTargets(request *Publish) ([]SiteTargets, *Error) {
 		var inSite SiteTargets
 		switch {
 		case target == s.own:
-			inSite = selectors.evaluate(target, s.members.byZone)
+			inSite = selectors.selectSiteTargets(target, s.members.byZone)
 		case !selectors.dependsOnPositions(target):
-			inSite = selectors.evaluate(target, nil)
+			inSite = selectors.selectSiteTargets(target, nil)
 		default:
 			if inSite, err = findResolvedTargets(request, target); err != nil {
 				return nil, err
@@ -145,5 +145,5 @@ func (s *state) resolveTargets(request *Resolve) (*SiteTargets, *Error) {
 	if err != nil {
 		return nil, err
 	}
-	return new(selectors.evaluate(s.own, s.members.byZone)), nil
+	return new(selectors.selectSiteTargets(s.own, s.members.byZone)), nil
 }

@@ -19,7 +19,7 @@ func prepareMutation(request *Request, siteName string, limits *Limits) (*Reques
 	prepared, err := *request, checkText("token", request.Caller, maxCallerLength)
 	if request.Publish != nil {
 		prepared.Publish = request.Publish.withDefaults()
-		return &prepared, cmp.Or(err, prepared.Publish.validate(siteName, limits))
+		return &prepared, cmp.Or(err, prepared.Publish.validateFields(siteName, limits))
 	}
 	return &prepared, cmp.Or(err, validateMembershipChange(request))
 }
@@ -31,13 +31,13 @@ func validateMembershipChange(request *Request) *Error {
 			return errorf(Invalid, "ttl", "ttl %s must be between 0 and %s", *ttl, MaxPositionTTL)
 		}
 	case request.Immobilize != nil:
-		return request.Immobilize.validate()
+		return request.Immobilize.validateFields()
 	case request.Enroll != nil:
 		return newError(Invalid, "member", new(request.Enroll.toMember()).Validate())
 	case request.DeclareZones != nil:
 		return newError(Invalid, "zones", roster.ValidateZones(request.DeclareZones.Zones))
 	case request.AddSite != nil:
-		return request.AddSite.validate()
+		return request.AddSite.validateFields()
 	case request.RevokeToken != nil:
 		if request.RevokeToken.ID == "" || request.RevokeToken.NotAfter < 0 {
 			return errorf(Invalid, "id", "token id %q must not be empty, nor its expiry %d negative", request.RevokeToken.ID, request.RevokeToken.NotAfter)
@@ -47,7 +47,7 @@ func validateMembershipChange(request *Request) *Error {
 	return nil
 }
 
-func (i *Immobilize) validate() *Error {
+func (i *Immobilize) validateFields() *Error {
 	if i.Duration < 0 || i.Duration > MaxImmobilization {
 		return errorf(Invalid, "duration", "duration %s must be between 0 and %s", i.Duration, MaxImmobilization)
 	}
@@ -57,7 +57,7 @@ func (i *Immobilize) validate() *Error {
 	return checkText("reason", i.Reason, MaxReasonLength)
 }
 
-func (a *AddSite) validate() *Error {
+func (a *AddSite) validateFields() *Error {
 	if a.Roster == nil {
 		return errorf(Invalid, "roster", "roster is required to add a site")
 	}
@@ -81,7 +81,7 @@ func (p *Publish) withDefaults() *Publish {
 	return &complete
 }
 
-func (p *Publish) validate(siteName string, limits *Limits) *Error {
+func (p *Publish) validateFields(siteName string, limits *Limits) *Error {
 	return cmp.Or(
 		p.checkSender(siteName), p.checkPayload(limits), p.checkOptions(limits), p.checkIfLatestSyntax(), p.checkAttributes(),
 		checkText("Content-Type", p.ContentType, message.MaxContentTypeLength),

@@ -36,15 +36,15 @@ func (r *Replica) watchMessage(request *Request, c *call) {
 	query := request.getWatchQuery()
 	e, err := r.state.findEntry(query.ID)
 	if err = cmp.Or(err, r.checkWatchCount()); err != nil {
-		c.fail(err)
+		c.sendError(err)
 		return
 	}
 	watch := &messageWatch{call: c, report: newEventReporter(e)}
 	if request.Events == nil {
 		watch.report = newStatusReporter(r.state, e, query.OutcomeOnly)
 	}
-	r.leadership.watches.add(e, watch)
-	watch.notify()
+	r.leadership.watches.addWatch(e, watch)
+	watch.sendChanges()
 }
 
 func newEventReporter(e *entry) func() *Response {
@@ -69,13 +69,13 @@ func newStatusReporter(current *state, e *entry, isOutcomeOnly bool) func() *Res
 	}
 }
 
-func (w *messageWatch) notify() {
+func (w *messageWatch) sendChanges() {
 	if response := w.report(); response != nil {
-		w.call.send(response)
+		w.call.sendResponse(response)
 	}
 }
 
-func (m *messageWatches) add(e *entry, watch *messageWatch) {
+func (m *messageWatches) addWatch(e *entry, watch *messageWatch) {
 	if m.byEntry == nil {
 		m.byEntry = map[*entry]*watchedMessage{}
 	}
@@ -109,9 +109,9 @@ func (m *messageWatches) notifyChanged() {
 		// A callback may cancel any watch.
 		for _, watch := range slices.Clone(watched.watches) {
 			if watched.entry.progress.isPurged {
-				watch.call.fail(newGoneError(watched.entry.getID()))
+				watch.call.sendError(newGoneError(watched.entry.getID()))
 			} else {
-				watch.notify()
+				watch.sendChanges()
 			}
 		}
 	}
@@ -121,7 +121,7 @@ func (m *messageWatches) endAll(err *Error) {
 	all := slices.SortedFunc(maps.Values(m.byEntry), func(a, b *watchedMessage) int { return cmp.Compare(a.entry.number, b.entry.number) })
 	for _, watched := range all {
 		for _, watch := range slices.Clone(watched.watches) {
-			watch.call.fail(err)
+			watch.call.sendError(err)
 		}
 	}
 }

@@ -59,7 +59,7 @@ func Read(reader *codec.Reader) Set {
 		for i := range set {
 			set[i] = binary.LittleEndian.Uint64(words[8*i:])
 		}
-		set.trim()
+		set.trimZeroWords()
 		return set
 	}
 	end := uint64(0)
@@ -76,7 +76,7 @@ func (s *Set) addRange(start, end uint64) {
 	if start == end {
 		return
 	}
-	s.grow(int((end + 63) / 64))
+	s.growToLength(int((end + 63) / 64))
 	for start < end {
 		length := min(end-start, 64-start%64)
 		(*s)[start/64] |= ^uint64(0) >> (64 - length) << (start % 64)

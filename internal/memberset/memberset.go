@@ -93,7 +93,7 @@ func (s Set) Intersection(other Set) Set {
 	for i := range result {
 		result[i] = s[i] & other[i]
 	}
-	result.trim()
+	result.trimZeroWords()
 	return result
 }
 
@@ -114,7 +114,7 @@ func (s Set) Difference(other Set) Set {
 
 // Add inserts index.
 func (s *Set) Add(index Index) {
-	s.grow(int(index/64) + 1)
+	s.growToLength(int(index/64) + 1)
 	(*s)[index/64] |= 1 << (index % 64)
 }
 
@@ -122,13 +122,13 @@ func (s *Set) Add(index Index) {
 func (s *Set) Remove(index Index) {
 	if s.Contains(index) {
 		(*s)[index/64] &^= 1 << (index % 64)
-		s.trim()
+		s.trimZeroWords()
 	}
 }
 
 // AddAll inserts every member of other.
 func (s *Set) AddAll(other Set) {
-	s.grow(len(other))
+	s.growToLength(len(other))
 	for i, word := range other {
 		(*s)[i] |= word
 	}
@@ -139,16 +139,16 @@ func (s *Set) RemoveAll(other Set) {
 	for i := range min(len(*s), len(other)) {
 		(*s)[i] &^= other[i]
 	}
-	s.trim()
+	s.trimZeroWords()
 }
 
-func (s *Set) grow(wordCount int) {
+func (s *Set) growToLength(wordCount int) {
 	if missing := wordCount - len(*s); missing > 0 {
 		*s = append(*s, make(Set, missing)...)
 	}
 }
 
-func (s *Set) trim() {
+func (s *Set) trimZeroWords() {
 	for len(*s) > 0 && (*s)[len(*s)-1] == 0 {
 		*s = (*s)[:len(*s)-1]
 	}
