@@ -95,3 +95,73 @@ carry the site's traffic, as in `flat.yaml`.
 
 - `kestrel.yaml` at d402e03 **failed**. The five sites of 1,500 nodes saturated their machines (load 0.88 to 0.95) and their ledgers were unavailable. 13,367 of 18,192 publishes had no answer. Violations: P5 2,402,060, P4 `silently_skipped` 19,997, P6 69. We attribute the last two to sites that were still down at the end; no passing run confirms that. Amplification 1.007, WAN 1.046, at most 3,827 receipt frames/s.
 - `kestrel-saturation.yaml` at 853b711 **failed** with P5 violations: 1.18 M deliveries/s, 5,880 of 9,025 publishes without an answer, 4,067 deliveries per CPU-second.
+
+## Receipt frames at the busiest node (simulated)
+
+The fleet is `saturation.yaml` with one full site and 59 sites of 12 nodes, 3 s at `--tick 1ms`. It reproduces the miss
+(5,182 frames/s against 5,169) in a minute. A temporary counter by message type gave the largest mean rate at any gateway:
+
+| Source | Before | After |
+|---|---|---|
+| Its own devices | 2,025/s | 2,022/s |
+| Other gateways of its site | 2,907/s | 1,391/s |
+| Other sites | 1,251/s | 980/s |
+| **Busiest node, busiest second** | **5,182/s** | **3,471/s** |
+| Broadcast p99 | 1,148 ms | 1,213 ms |
+
+The earlier guess, one frame per site at the sender's leader, was the smallest term. Each gateway reported every feed
+every 10 ms to its border, which then held the facts for 40 ms anyway. Now remote feeds wait up to 40 ms at every hop, the
+interval over the WAN grows by 1 ms per site beyond 40, and reports are aligned so that feeds share datagrams. The rows
+give the first two changes separately; alignment was not measured by itself. The 38,000-node simulation was not repeated.
+
+## Remote closures waited for a new link
+
+With all 400 gateways of `kestrel.yaml` and one robot per zone (simulated, 9 s, 56 samples), remote closures had a median
+of 129 ms and a maximum of 232 ms. A leader had to dial the target site's voters before it could resolve a zone there.
+
+| Option | Outcome |
+|---|---|
+| Keep a route from each leader to every other leader | Not built: 1,770 more idle WAN links, and about 280 handshakes on a gateway that has just won an election. |
+| Make the leader the border of every feed | Not built: it moves all WAN traffic to the busiest gateway. |
+| Send the first request through the gateway that already subscribes to the feed | Chosen. The first publish is accepted after 45 ms instead of 126 ms, and the maximum fell to 149 ms. |
+
+The first version of the test passed without the change: a site's first leader has routes to all sites from its start.
+
+## Where a gateway's CPU goes
+
+Wrong guess: digests, polls and WAN links. In the simulated 400-gateway fleet, gossip and routing take about 2 ms per second and gateway.
+The hottest leader received 2,980 Raft messages/s against about 160 polls, statuses and digests ([consensus](consensus.md) has the ledger's side).
+
+With real processes, 30 s of `kestrel-1.yaml` on 6 shared cores took 61 s in the gateways, 46 s in the devices and 2.7 s in the load
+driver. The gateways' profile was wake-ups: 39% in the Go scheduler, 12% in the emulator's courier and 7% in `sysmon`. The driver
+(0.3 cores at 150 publishes/s, with no part above 20%) was left alone. So the changes remove wake-ups:
+
+| Change | Effect (simulated) |
+|---|---|
+| Gateways poll each other every 300 ms, and not at all in a fleet of one site | Polls at a follower of an 8-gateway site: 47/s before, none after. A dead border is noticed up to 150 ms later. |
+| A digest round lasts 200 ms per neighbor, instead of 400 ms in all | An idle relay of `flat.yaml`: 122 to 100 calls of `Advance` per second |
+| That, and 40 ms between the reports of relays that are not gateways | Under the load of `flat.yaml`: 396 to 356 calls/s; broadcast p99 1,265 and 1,287 ms |
+
+`flat.yaml` passes in the simulator (1.9 s, amplification 1.015). With real processes before these changes, it used 3 cores
+when idle and collapsed on 5. The protocol is not at fault, but the product's 12 wake-ups per delivery at a relay are.
+
+## The machine's CPU time was too low
+
+This kernel charges user and system time by sampling at 250 Hz, and measures only idle time exactly. In the same 8 s,
+the sampled columns of `/proc/stat` gave 24.2 s, capacity less idle time 28.8 s, and the scheduler's own sum 30.5 s. The lab now
+uses the second, which needs no cgroup. Every earlier `cpu_load` and `machine_cpu_s` is too low by up to a sixth.
+
+## Single targets (simulated, one run each, before the changes above)
+
+| `scenarios/targets/` | Result | Target |
+|---|---|---|
+| `no-faults`, `robot-return` | Closure p99 110 and 99 ms; confirmed at most 908 ms after a return | 1 s |
+| `bulk-overload` | Longest closure 224 ms | 2 s |
+| `relay-loss`, `leader-loss` | Longest closure 817 and 821 ms, median 53 ms | 1 s added |
+| `mass-return` | Longest closure 1.25 s, but 2.7 s for `normal` messages and 3.3 s from a return | 2 s |
+| `idle-patch` | 4.44 to 4.88 s | 4.2 s |
+
+- The slow devices of `mass-return` had returned 2 s earlier and were still behind their own backlog. With a 14 s pause, the
+  longest healthy delay is 1.44 s, and 0.82 s without the radio's cap. The handshake limit delays some links by a further 1.3 s.
+- **Failed:** a patch takes 182 ms to be accepted, so the leader asked only a majority of the voters for it at first, to spare its
+  uplink. That gave 185 ms and was reverted. The limit is probably one link's share of a gateway's credit.

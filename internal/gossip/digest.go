@@ -18,8 +18,8 @@ const (
 	pullDelay = 300 * time.Millisecond
 )
 
-// lead records that a neighbor had records that this relay lacked.
-type lead struct {
+// missingRecords notes that a neighbor had records that this relay lacked.
+type missingRecords struct {
 	link      *link.Link
 	watermark wire.Watermark
 	// ownWatermark is what this relay had at noticedAt.
@@ -57,8 +57,8 @@ func (g *Gossip) handleDigest(now monotonic.Time, from *link.Link, digest wire.D
 		if copied == nil {
 			continue
 		}
-		if own := getWatermark(copied.feed); entry.Watermark.After(own) && !copied.lead.watermark.After(own) {
-			copied.lead = lead{link: from, watermark: entry.Watermark, ownWatermark: own, noticedAt: now}
+		if own := getWatermark(copied.feed); entry.Watermark.After(own) && !copied.missing.watermark.After(own) {
+			copied.missing = missingRecords{link: from, watermark: entry.Watermark, ownWatermark: own, noticedAt: now}
 		}
 	}
 	return nil
@@ -66,8 +66,8 @@ func (g *Gossip) handleDigest(now monotonic.Time, from *link.Link, digest wire.D
 
 // repairReplica pulls from a neighbor that has stayed ahead, and serves the deferred requests of a replica.
 func (g *Gossip) repairReplica(now monotonic.Time, repaired *replica) {
-	if ahead := repaired.lead; ahead.link != nil && now.Sub(ahead.noticedAt) >= pullDelay {
-		repaired.lead = lead{}
+	if ahead := repaired.missing; ahead.link != nil && now.Sub(ahead.noticedAt) >= pullDelay {
+		repaired.missing = missingRecords{}
 		// A long catch-up that makes progress needs no second source.
 		own := getWatermark(repaired.feed)
 		isCatchingUp := own.After(ahead.ownWatermark) && ahead.watermark.Head > own.Head+maxLiveBacklog

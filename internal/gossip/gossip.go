@@ -187,7 +187,7 @@ func (g *Gossip) Advance(now monotonic.Time) monotonic.Time {
 	for _, key := range g.config.Router.TakeChangedFeeds() {
 		g.copyFromLedger(now, key)
 	}
-	deadline := g.topology.advance(now)
+	deadline := g.topology.advanceSelection(now)
 	if g.directoryGeneration != g.config.Directory.Generation() {
 		g.directoryGeneration, g.needsUpstreams = g.config.Directory.Generation(), true
 		g.topology.handleRosterChange(now)
@@ -208,7 +208,7 @@ func (g *Gossip) Advance(now monotonic.Time) monotonic.Time {
 
 // Tick does the periodic work: polls, digests, repairs and reports.
 func (g *Gossip) Tick(now monotonic.Time) {
-	g.topology.tick(now)
+	g.topology.runPeriodicWork(now)
 	for _, served := range g.views {
 		for _, existing := range served.replicaList {
 			g.repairReplica(now, existing)

@@ -101,9 +101,9 @@ func (m *gatewayMesh) handleLinkChange() {
 	maps.DeleteFunc(m.monitors, func(key monitorKey, _ *uplink.Monitor) bool { return m.gossip.byLink[key.link] == nil })
 }
 
-func (m *gatewayMesh) advance(monotonic.Time) monotonic.Time { return monotonic.Never }
+func (m *gatewayMesh) advanceSelection(monotonic.Time) monotonic.Time { return monotonic.Never }
 
-func (m *gatewayMesh) tick(now monotonic.Time) {
+func (m *gatewayMesh) runPeriodicWork(now monotonic.Time) {
 	config := m.gossip.config
 	for _, served := range m.gossip.views {
 		m.pollNeighbor(now, monitorKey{config.Router.FindLeader(now, served.site).Link, served.site}, pollInterval)

@@ -29,7 +29,7 @@ type replica struct {
 	// upstream pushes the records and receives the receipts.
 	upstream                    router.Leader
 	needsSubscribe, needsResend bool
-	lead                        lead
+	missing                     missingRecords
 
 	receipts receipt.Batch
 	// reportAt is when receipts must be forwarded. It is 0 while the replica is not in Gossip.reporting.

@@ -14,6 +14,6 @@ type topology interface {
 	handleStatus(now monotonic.Time, from *link.Link, status wire.FeedStatus)
 	handleLinkChange()
 	handleRosterChange(now monotonic.Time)
-	advance(now monotonic.Time) (deadline monotonic.Time)
-	tick(now monotonic.Time)
+	advanceSelection(now monotonic.Time) (deadline monotonic.Time)
+	runPeriodicWork(now monotonic.Time)
 }

@@ -86,9 +86,11 @@ func (t *relayTree) handleStatus(now monotonic.Time, from *link.Link, status wir
 
 func (t *relayTree) handleLinkChange() { t.selector.HandleLinkChange() }
 
-func (t *relayTree) advance(now monotonic.Time) monotonic.Time { return t.selector.Advance(now) }
+func (t *relayTree) advanceSelection(now monotonic.Time) monotonic.Time {
+	return t.selector.Advance(now)
+}
 
-func (t *relayTree) tick(now monotonic.Time) {
+func (t *relayTree) runPeriodicWork(now monotonic.Time) {
 	if len(t.others) == 0 || !t.neighborTimer.IsDue(now, neighborInterval) {
 		return
 	}

@@ -25,9 +25,6 @@ type registration struct {
 	incarnation Incarnation
 }
 
-// Len returns the number of facts that Take would return.
-func (b *Batch) Len() int { return len(b.entries) }
-
 // AddClaim merges the claim of one member. An incarnation of 0 is not recorded.
 func (b *Batch) AddClaim(claim *Claim, member memberset.Index, incarnation Incarnation) {
 	entry := b.getEntry(claim)

@@ -90,7 +90,7 @@ func TestEqualClaimsBecomeOneFact(t *testing.T) {
 	if len(facts) != 1 || facts[0].Members.Len() != 633 || len(facts[0].Append(nil)) > 32 {
 		t.Errorf("633 equal claims became %v", facts)
 	}
-	if batch.Len() != 0 {
-		t.Errorf("Len is %d after Take", batch.Len())
+	if remaining := batch.Take(); len(remaining) != 0 {
+		t.Errorf("%d facts remain after Take, expected 0", len(remaining))
 	}
 }

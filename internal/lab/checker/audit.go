@@ -28,7 +28,7 @@ func (m *messageCheck) checkAudits(node int, confirmedAt time.Duration) {
 
 // start is one restart of a node.
 type start struct {
-	// Interval lies within the life of the process, and ends where the next fault that kills it starts.
+	// Interval lies within the lifetime of the process, and ends where the next fault that kills it starts.
 	Interval
 	// registeredBy is when the client first saw a receipt that only this process can have issued, or Never.
 	registeredBy time.Duration
@@ -41,13 +41,13 @@ func (c *Checker) listStarts(node int) []start {
 			c.health.hasFault(node, Interval{fault.End + 1, fault.End + 1}, scenario.Action.KillsNode) {
 			continue
 		}
-		life := Interval{fault.End, Never}
+		lifetime := Interval{fault.End, Never}
 		for _, next := range c.health.nodeFaults[node] {
 			if next.Action.KillsNode() && next.Start > fault.End {
-				life.End = min(life.End, next.Start)
+				lifetime.End = min(lifetime.End, next.Start)
 			}
 		}
-		starts = append(starts, start{Interval: life, registeredBy: Never})
+		starts = append(starts, start{Interval: lifetime, registeredBy: Never})
 	}
 	return starts
 }

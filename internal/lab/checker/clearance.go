@@ -98,7 +98,7 @@ func (c *Checker) checkSupersededClearances(attempted []*summary) {
 	}
 }
 
-// checkReliances checks that a robot whose restart was registered before a clear answer held the message in that life.
+// checkReliances checks that a robot whose restart was registered before a clear answer held the message in that incarnation.
 func (c *Checker) checkReliances() {
 	for _, relied := range c.reliances {
 		for _, start := range c.starts[relied.node] {
@@ -106,9 +106,9 @@ func (c *Checker) checkReliances() {
 				continue
 			}
 			for _, audit := range c.audits[relied.node] {
-				isOfThisLife := audit.Start >= relied.clearance.End &&
+				isOfThisIncarnation := audit.Start >= relied.clearance.End &&
 					!c.health.wasDiskReplaced(relied.node, Interval{relied.clearance.End, audit.Start})
-				if isOfThisLife && !c.holdsMessage(audit, relied.message) {
+				if isOfThisIncarnation && !c.holdsMessage(audit, relied.message) {
 					c.reportFalseClearance(relied.message, relied.clearance, "%s restarted at %v, and its disk lacks the message at %v",
 						c.scenario.Nodes[relied.node].Name, start.Start, audit.Start)
 					break

@@ -150,10 +150,10 @@ func (d *DeviceCheck) Finish() {
 		isCaughtUp := c.health.isHealthy(d.node.Index, c.plan.Senders[sender].Site, lastWindow) &&
 			!c.health.outages[d.node.SiteIndex].overlaps(lastWindow)
 		for _, m := range d.getCursor(sender).remaining {
-			isOwed := isCaughtUp && m.settledAt <= lastWindow.Start
-			if m.delivered.Contains(d.member) && (isOwed || !isAudited && !d.wasDiskReplacedSince(m.Start)) {
+			isDue := isCaughtUp && m.settledAt <= lastWindow.Start
+			if m.delivered.Contains(d.member) && (isDue || !isAudited && !d.wasDiskReplacedSince(m.Start)) {
 				d.reportViolation(RuleNotHandedOff, "%s is delivered, but the application never got it", m.id)
-			} else if m.missed.Contains(d.member) && isOwed {
+			} else if m.missed.Contains(d.member) && isDue {
 				d.reportViolation(RuleSilentlySkipped, "%s is refused, but the application got neither it nor a gap notice", m.id)
 			}
 		}

@@ -43,7 +43,7 @@ type progress struct {
 	outcome           Outcome
 }
 
-func (p *progress) merge(other progress) {
+func (p *progress) mergeProgress(other progress) {
 	p.targets, p.required = mergeCounts(p.targets, other.targets), mergeCounts(p.required, other.required)
 	if p.outcome == "" || p.outcome == OutcomePending && other.outcome != "" {
 		p.outcome = other.outcome
@@ -70,7 +70,7 @@ func (m *messageCheck) checkStatuses() {
 	for index := range observations {
 		observation := &observations[index]
 		earlier := byRequest[observation.Request]
-		earlier.merge(prefixes[sort.Search(index, func(i int) bool { return observations[i].End >= observation.Start })])
+		earlier.mergeProgress(prefixes[sort.Search(index, func(i int) bool { return observations[i].End >= observation.Start })])
 		current := progress{outcome: observation.Outcome}
 		if status := observation.Status; status != nil {
 			current.targets, current.required = status.Targets, status.Required
@@ -82,9 +82,9 @@ func (m *messageCheck) checkStatuses() {
 		if current.outcome != "" && earlier.outcome != "" && earlier.outcome != OutcomePending && current.outcome != earlier.outcome {
 			m.reportViolation(RuleIllegalTransition, "the outcome was %s, but is %s in %s", earlier.outcome, current.outcome, m.describeObservation(observation))
 		}
-		earlier.merge(current)
+		earlier.mergeProgress(current)
 		byRequest[observation.Request] = earlier
-		current.merge(prefixes[index])
+		current.mergeProgress(prefixes[index])
 		prefixes = append(prefixes, current)
 	}
 	lastWindow := Interval{m.timeline.End - CatchUpTime - HealthMargin, m.timeline.End}

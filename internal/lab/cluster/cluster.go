@@ -45,17 +45,17 @@ func Start(ctx context.Context, spec *scenario.Scenario, options Options) (*Clus
 	timeout := cmp.Or(options.StartTimeout, DefaultStartTimeout)
 	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("--start-timeout %s has passed", timeout))
 	defer cancel()
-	if err := cluster.start(ctx); err != nil {
+	if err := cluster.startFleet(ctx); err != nil {
 		return nil, errors.Join(err, cluster.Stop())
 	}
 	return cluster, nil
 }
 
-func (c *Cluster) start(ctx context.Context) error {
+func (c *Cluster) startFleet(ctx context.Context) error {
 	if err := c.openDirectory(); err != nil {
 		return err
 	}
-	if err := c.provision(); err != nil {
+	if err := c.provisionFiles(); err != nil {
 		return err
 	}
 	if err := c.startProcesses(); err != nil {
@@ -96,8 +96,8 @@ func (c *Cluster) openDirectory() (err error) {
 	return err
 }
 
-// provision creates the files that node processes read, and fills c.Manifest.
-func (c *Cluster) provision() error {
+// provisionFiles creates the files that node processes read, and fills c.Manifest.
+func (c *Cluster) provisionFiles() error {
 	placements, err := c.placeNodes()
 	if err != nil {
 		return err

@@ -11,8 +11,6 @@ import (
 type Usage struct {
 	// CPU is user plus system time. EmulatorCPU is the part of it that the link emulator's own code took.
 	CPU, EmulatorCPU time.Duration
-	// EmulatorWakeups counts the wake-ups of nodes that only the emulator needed. Their cost is in CPU, but not in EmulatorCPU.
-	EmulatorWakeups uint64
 	// GatewayCPU is the part of CPU that gateways took.
 	GatewayCPU time.Duration
 	// MaxRSSBytes is the peak resident memory of any node, by class. MaxPrivateBytes leaves out the
@@ -35,7 +33,6 @@ func (c *Cluster) GetUsage() Usage {
 		for _, index := range measured.nodes {
 			status := &c.state.Statuses[index]
 			usage.EmulatorCPU += time.Duration(status.EmulatorNanoseconds.Load())
-			usage.EmulatorWakeups += status.EmulatorWakeups.Load()
 			usage.Counters[index] = status.GetCounters()
 		}
 	}

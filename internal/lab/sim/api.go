@@ -46,7 +46,7 @@ func (a *engineAPI) openStream(route load.Route, site string, request ledger.Req
 	if request.Publish != nil {
 		started.uploadTime = time.Duration(request.Publish.Size) * time.Second / uploadBytesPerSecond
 	}
-	started.start()
+	started.startCall()
 }
 
 // mustParseID parses an ID that a status has returned.

@@ -60,12 +60,12 @@ type attempt struct {
 	isClosed bool
 }
 
-func (c *call) start() {
+func (c *call) startCall() {
 	c.nextPosition = c.sim.preferredPositions[c.route[0]]
 	c.scheduleAttempt(0)
 	c.sim.scheduleAfter(callTimeout+c.uploadTime, func() {
 		if !c.isDone && !c.isStreaming {
-			c.finish()
+			c.finishCall()
 			c.handle(nil, errUnanswered)
 		}
 	})
@@ -102,7 +102,7 @@ func (c *call) startAttempt() {
 	c.scheduleAttempt(failoverDelay + c.uploadTime)
 	c.sim.scheduleAfter(attemptTimeout+4*c.uploadTime, func() {
 		if !c.isStreaming {
-			started.fail()
+			started.failAttempt()
 		}
 	})
 	// A paused gateway reads the request when it resumes, even if the client has left by then.
@@ -116,7 +116,7 @@ func (c *call) startAttempt() {
 	})
 }
 
-func (c *call) finish() {
+func (c *call) finishCall() {
 	c.isDone = true
 	c.closeAttempts(nil)
 }
@@ -138,12 +138,12 @@ func (a *attempt) handleResponse(response *ledger.Response) {
 			c.isStreaming, c.sim.preferredPositions[c.route[0]] = true, a.position
 		}
 		if c.closeAttempts(a); !c.handle(response, nil) {
-			c.finish()
+			c.finishCall()
 		}
 	case isTransient(response.Err.Code):
-		a.fail()
+		a.failAttempt()
 	default:
-		c.finish()
+		c.finishCall()
 		c.handle(nil, &load.Rejection{IsMissing: response.Err.Code == ledger.NotFound || response.Err.Code == ledger.Gone, Detail: response.Err.Detail})
 	}
 }
@@ -152,8 +152,8 @@ func isTransient(code ledger.Code) bool {
 	return code == ledger.Unavailable || code == ledger.NotLeader || code == ledger.Overloaded
 }
 
-// fail ends the attempt without a definite answer, and lets the call try the next gateway.
-func (a *attempt) fail() {
+// failAttempt ends the attempt without a definite answer, and lets the call try the next gateway.
+func (a *attempt) failAttempt() {
 	if !a.isClosed {
 		a.close()
 		a.call.isStreaming = false
@@ -177,7 +177,7 @@ func (a *attempt) scheduleCancel() {
 func (p *process) breakAttempts(matches func(*attempt) bool) {
 	for _, served := range slices.Clone(p.attempts) {
 		if matches(served) {
-			served.fail()
+			served.failAttempt()
 		}
 	}
 }

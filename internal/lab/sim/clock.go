@@ -13,12 +13,12 @@ const (
 )
 
 // event is something that happens at a virtual time.
-type event interface{ fire() }
+type event interface{ handleEvent() }
 
 // callback is an event that is a function.
 type callback func()
 
-func (c callback) fire() { c() }
+func (c callback) handleEvent() { c() }
 
 // wheelSize is the number of ticks that the clock's wheel covers. It is a power of two.
 const wheelSize = 4096
@@ -71,7 +71,7 @@ func (c *clock) runTick() {
 	*slot = c.spare[:0]
 	for _, scheduled := range events {
 		if scheduled.at == c.now {
-			scheduled.fire()
+			scheduled.handleEvent()
 		} else {
 			*slot = append(*slot, scheduled)
 		}

@@ -26,7 +26,7 @@ func (p *process) startJob(submitted job.Job) {
 	s.scheduleEvent(s.now.Add(s.drawJobDelay()), &diskJob{Job: submitted, process: p})
 }
 
-func (j *diskJob) fire() {
+func (j *diskJob) handleEvent() {
 	p := j.process
 	p.handleInput(func() { p.dueJobs = append(p.dueJobs, j) })
 }
@@ -34,7 +34,7 @@ func (j *diskJob) fire() {
 func (j *diskJob) resumeJob() {
 	p := j.process
 	if j.resume == nil {
-		j.resume, j.stop = iter.Pull(j.run)
+		j.resume, j.stop = iter.Pull(j.runJob)
 		p.jobs = append(p.jobs, j)
 	}
 	p.runningJob = j
@@ -48,7 +48,7 @@ func (j *diskJob) resumeJob() {
 	j.Finish(p.getTime())
 }
 
-func (j *diskJob) run(suspend func(struct{}) bool) {
+func (j *diskJob) runJob(suspend func(struct{}) bool) {
 	// iter.Pull passes a panic on without the coroutine's stack.
 	defer func() {
 		if cause := recover(); cause != nil {

@@ -95,7 +95,7 @@ func (n *network) allocatePacket(data []byte) *packet {
 	return allocated
 }
 
-func (p *packet) fire() {
+func (p *packet) handleEvent() {
 	if p.Stage < emulator.StageDelivery {
 		p.forward()
 	} else {

@@ -164,8 +164,8 @@ func (p *process) resume() {
 	}
 }
 
-// fire is the engine's timer. A timer that an earlier one has replaced does nothing.
-func (p *process) fire() {
+// handleEvent is the engine's timer. A timer that an earlier one has replaced does nothing.
+func (p *process) handleEvent() {
 	if p.timerAt == p.node.sim.now {
 		p.timerAt = monotonic.Never
 		if p.isAlive() && !p.isPaused {
