@@ -78,6 +78,9 @@ func TestErrorsNameTheLine(t *testing.T) {
 		line           int
 	}{
 		{"seed: 1", "sead: 1", 1},
+		{"seed: 1", "history: 1s", 1},
+		{"seed: 1", "trend: {start: 1s, window: 50s}", 1},
+		{"closure_p99: 250ms", "max_growth: 1.2", 16},
 		{"duration: 100s", "duration: 100", 2},
 		{"duration: 100s", "seed: 2", 2},
 		{"rate: 1Gbit", "rate: 1GB", 4},
