@@ -188,6 +188,7 @@ func (c *Cluster) planProcesses() (err error) {
 		c.controls[index] = &nodeControl{process: current}
 	}
 	allowThreads(len(c.processes))
+	c.assignProcessors()
 	return nil
 }
 

@@ -35,6 +35,8 @@ type process struct {
 	isDetached     bool
 	isGateway      bool
 	inheritedFiles []*os.File
+	// processors is nil if the process may run on any.
+	processors []int
 
 	mutex sync.Mutex
 	// running is nil between incarnations.
@@ -79,11 +81,8 @@ func (p *process) start() (pid int, err error) {
 		// A lone node would choose this itself, but only after the runtime has allocated state for every CPU.
 		command.Env = append(os.Environ(), fmt.Sprintf("GOMAXPROCS=%d", 1+len(p.nodes)/nodesPerProcessor))
 	}
-	if err := command.Start(); err != nil {
+	if err := p.startScheduled(command); err != nil {
 		return 0, fmt.Errorf("start %s: %w", p.command[len(p.command)-1], err)
-	}
-	if p.isGateway {
-		raisePriority(command.Process.Pid)
 	}
 	p.running = &incarnation{child: command.Process, exited: make(chan struct{})}
 	go p.recordExit(command, p.running)

@@ -18,15 +18,6 @@ func newProcessAttributes(isDetached bool) *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 }
 
-// gatewayNiceness lets gateways run ahead of devices. A real gateway has its own
-// processors; here each device that it wakes would otherwise preempt it.
-const gatewayNiceness = -20
-
-// raisePriority applies gatewayNiceness to every thread of a process that leads its own group.
-func raisePriority(pid int) {
-	_ = unix.Setpriority(unix.PRIO_PGRP, pid, gatewayNiceness) // It needs CAP_SYS_NICE, and the lab works without it.
-}
-
 // readProcessCPU returns the user and system time of a running process, or 0.
 // It reads the clock of clock_getcpuclockid(3), since /proc rounds down to 10 ms.
 func readProcessCPU(pid int) time.Duration {

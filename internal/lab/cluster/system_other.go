@@ -4,6 +4,7 @@ package cluster
 
 import (
 	"errors"
+	"os/exec"
 	"syscall"
 	"time"
 )
@@ -16,4 +17,8 @@ func readProcessCPU(int) time.Duration { return 0 }
 
 func syncFileSystem(string) error { return errors.ErrUnsupported }
 
-func raisePriority(int) {}
+func listProcessors() []int { return nil }
+
+func raiseOwnPriority() {}
+
+func (p *process) startScheduled(command *exec.Cmd) error { return command.Start() }

@@ -76,6 +76,7 @@ func Record(ctx context.Context, s *scenario.Scenario, options cluster.Options, 
 		return nil, err
 	}
 	e := &execution{scenario: s, plan: s.BuildPlan(), options: options, cluster: fleet, progress: progress, startTime: time.Since(startedAt)}
+	fleet.PrioritizeClient()
 	fmt.Fprintf(progress, "ready after %.1f s with %d processes\n", e.startTime.Seconds(), fleet.ProcessCount())
 	for _, machine := range options.Machines.AssignSites(s) {
 		e.share.IsRemoteSite = append(e.share.IsRemoteSite, machine != options.Machines.Index)
