@@ -140,8 +140,10 @@ func SyncData(file *os.File) error {
 
 // syncData has a kernel worker run the sync. It returns s to the pool unless the result is unknown.
 func (s *syncer) syncData(file *os.File) (isSubmitted bool, err error) {
-	s.block = controlBlock{
-		command: commandSyncData, descriptor: uint32(file.Fd()), flags: flagSignalEventFile, eventFile: uint32(s.signal.descriptor),
+	s.block = controlBlock{command: commandSyncData, descriptor: uint32(file.Fd())}
+	delay := time.Duration(leastSyncTime.Load())
+	if delay == 0 {
+		s.block.flags, s.block.eventFile = flagSignalEventFile, uint32(s.signal.descriptor)
 	}
 	if count, _, _ := unix.RawSyscall(unix.SYS_IO_SUBMIT, s.context, 1, uintptr(unsafe.Pointer(&s.request))); count != 1 {
 		syncers.put(s)
@@ -149,14 +151,21 @@ func (s *syncer) syncData(file *os.File) (isSubmitted bool, err error) {
 	}
 	var event completion
 	var errno unix.Errno
-	err = s.signal.connection.Read(func(uintptr) bool {
+	isFinished := func(uintptr) bool {
 		var count uintptr
 		var noWait unix.Timespec
 		for errno = unix.EINTR; errno == unix.EINTR; {
 			count, _, errno = unix.RawSyscall6(unix.SYS_IO_GETEVENTS, s.context, 0, 1, uintptr(unsafe.Pointer(&event)), uintptr(unsafe.Pointer(&noWait)), 0)
 		}
 		return count != 0
-	})
+	}
+	if delay == 0 {
+		err = s.signal.connection.Read(isFinished)
+	} else {
+		for Sleep(delay); !isFinished(0); {
+			Sleep(delay / 2)
+		}
+	}
 	switch {
 	case err != nil:
 		return true, err

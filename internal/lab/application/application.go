@@ -17,15 +17,17 @@ import (
 )
 
 const (
-	// commitDelay is the time from the first uncommitted entry until the log is synced and the cursor committed.
-	commitDelay = time.Second
 	// readBufferBytes is the unit in which a large payload streams from the node's disk.
 	readBufferBytes = 32 << 10
+	// maxBatchBytes is the length from which lines are written although more entries wait.
+	maxBatchBytes = 4 << 10
 )
 
 // Run appends a line to the log at logPath for each entry of node, until ctx
 // ends or the node stops. It resumes after the entries that the log already has.
-func Run(ctx context.Context, node *kernwick.Node, logPath string) error {
+// commitDelay is the time from the first uncommitted entry until the log is synced and the cursor committed.
+// hasEntries reports whether the node has an entry to read.
+func Run(ctx context.Context, node *kernwick.Node, logPath string, commitDelay time.Duration, hasEntries func() bool) error {
 	writer, err := recoverLog(logPath)
 	if err != nil {
 		return fmt.Errorf("application log %s: %w", logPath, err)
@@ -41,10 +43,10 @@ func Run(ctx context.Context, node *kernwick.Node, logPath string) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
-		writer.runCommitter(ctx, node)
+		writer.runCommitter(ctx, node, commitDelay)
 		cancel()
 	}()
-	err = writer.logEntries(ctx, subscription)
+	err = writer.logEntries(ctx, subscription, hasEntries)
 	return errors.Join(err, writer.commit(node, true))
 }
 
@@ -90,10 +92,18 @@ func recoverLog(path string) (*logWriter, error) {
 	return writer, nil
 }
 
-func (w *logWriter) logEntries(ctx context.Context, subscription *kernwick.Subscription) error {
+func (w *logWriter) logEntries(ctx context.Context, subscription *kernwick.Subscription, hasEntries func() bool) error {
 	var recorder Recorder
-	var line []byte
+	var lines []byte
+	var ids []kernwick.ID
 	for {
+		// The lines of one burst share a write. A kill loses them together with their part of the cursor.
+		if len(lines) > 0 && (len(lines) >= maxBatchBytes || !hasEntries()) {
+			if err := w.appendLines(lines, ids); err != nil {
+				return err
+			}
+			lines, ids = lines[:0], ids[:0]
+		}
 		entry, err := subscription.Next(ctx)
 		if err != nil && ctx.Err() != nil {
 			return nil
@@ -106,20 +116,19 @@ func (w *logWriter) logEntries(ctx context.Context, subscription *kernwick.Subsc
 		} else if err != nil {
 			return err
 		}
-		line = record.appendLine(line[:0])
-		if err := w.appendLine(line, entry.ID); err != nil {
-			return err
-		}
+		lines, ids = record.appendLine(lines), append(ids, entry.ID)
 	}
 }
 
-func (w *logWriter) appendLine(line []byte, id kernwick.ID) error {
-	if _, err := aio.WriteAt(w.file, line, w.size); err != nil {
+func (w *logWriter) appendLines(lines []byte, ids []kernwick.ID) error {
+	if _, err := aio.WriteAt(w.file, lines, w.size); err != nil {
 		return err
 	}
-	w.size += int64(len(line))
+	w.size += int64(len(lines))
 	w.cursorMutex.Lock()
-	w.cursor.Advance(id)
+	for _, id := range ids {
+		w.cursor.Advance(id)
+	}
 	w.cursorMutex.Unlock()
 	w.scheduleCommit()
 	return nil
@@ -133,7 +142,7 @@ func (w *logWriter) scheduleCommit() {
 }
 
 // runCommitter returns when ctx has ended or a commit has failed.
-func (w *logWriter) runCommitter(ctx context.Context, node *kernwick.Node) {
+func (w *logWriter) runCommitter(ctx context.Context, node *kernwick.Node, commitDelay time.Duration) {
 	for {
 		select {
 		case <-w.scheduled:

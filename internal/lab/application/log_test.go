@@ -57,7 +57,7 @@ func TestRecoveryCutsATornTail(t *testing.T) {
 		} else if writer.cursor.String() != expected.String() {
 			t.Fatalf("a tail of %d B gives the cursor %s, expected %s", len(tail), writer.cursor, expected)
 		}
-		if err := errors.Join(writer.appendLine(line, testID), writer.file.Close()); err != nil {
+		if err := errors.Join(writer.appendLines(line, []kernwick.ID{testID}), writer.file.Close()); err != nil {
 			t.Fatal(err)
 		}
 		if content, _ := os.ReadFile(path); !bytes.Equal(content, slices.Concat(complete, line)) {

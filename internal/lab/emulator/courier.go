@@ -7,13 +7,17 @@ import (
 	"github.com/kernwick/kernwick/internal/monotonic"
 )
 
-// StartCourier delivers the held datagrams on a goroutine of their own until Close.
+// minCourierCount is the number of held trains from which the courier delivers them.
+// Below it, the goroutine of Receive does, in the wake-ups that it has anyway.
+const minCourierCount = 40
+
+// StartCourier delivers a large number of held datagrams on a goroutine of their own until Close.
 //
 // On loopback, a send also runs the receiver's network stack and wakes its process.
 // That is the work of the network and of other machines, and on a gateway's own
 // goroutines it would delay the ledger. It must be called before the first Send.
 func (t *Transport) StartCourier() {
-	t.outbound.courierSignal, t.outbound.isCourierIdle = make(chan struct{}, 1), true
+	t.outbound.courierSignal = make(chan struct{}, 1)
 	t.courier.Go(func() {
 		var next shipment
 		for range t.outbound.courierSignal {
@@ -25,7 +29,7 @@ func (t *Transport) StartCourier() {
 	})
 }
 
-// deliverTick sends what is due and reports whether more is held.
+// deliverTick sends what is due and reports whether the courier goes on.
 func (t *Transport) deliverTick(next *shipment) bool {
 	t.waitWhilePaused()
 	t.mutex.Lock()
@@ -37,8 +41,10 @@ func (t *Transport) deliverTick(next *shipment) bool {
 	t.sendShipment(next)
 	t.mutex.Lock()
 	t.recycleShipment(next)
-	t.outbound.isCourierIdle = len(t.outbound.line.waiting) == 0 && !t.isClosed
-	return len(t.outbound.line.waiting) > 0 && !t.isClosed
+	if t.outbound.isCourierRunning = len(t.outbound.line.waiting) >= minCourierCount/2 && !t.isClosed; !t.outbound.isCourierRunning {
+		t.inner.Wake()
+	}
+	return t.outbound.isCourierRunning
 }
 
 // stopCourier returns when the courier no longer uses the socket or the shared state.
@@ -49,5 +55,5 @@ func (t *Transport) stopCourier() {
 	if t.outbound.courierSignal != nil && !t.isClosed {
 		close(t.outbound.courierSignal)
 	}
-	t.isClosed, t.outbound.isCourierIdle = true, false
+	t.isClosed = true
 }

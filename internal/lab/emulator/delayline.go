@@ -24,10 +24,13 @@ type heldDatagram struct {
 	data    []byte
 	// isExact exempts the datagram from the tick. Between relays, a tick would be several times the link's latency.
 	isExact bool
-	// dueAt is Transit.At, rounded up to a tick unless isExact.
-	dueAt monotonic.Time
+	// dueAt is the earliest Transit.At of the train, rounded up to a tick unless isExact.
+	dueAt     monotonic.Time
+	heapIndex int
 	// isBuffered is true if the datagram counts toward the receiver's buffer in this machine's Monitor.
 	isBuffered bool
+	// next links a train: datagrams to one leaf that cross the real socket together, when the first of them is due.
+	next *heldDatagram
 }
 
 // delayLine orders datagrams by Transit.At and recycles their buffers.
@@ -55,11 +58,21 @@ func (l *delayLine) copyDatagram(original heldDatagram) *heldDatagram {
 }
 
 func (l *delayLine) push(held *heldDatagram) {
-	const tick = monotonic.Time(tickDuration)
 	if held.dueAt = held.At; !held.isExact {
-		held.dueAt = (held.At + tick - 1) / tick * tick
+		held.dueAt = roundUpToTick(held.At)
 	}
 	heap.Push(&l.waiting, held)
+}
+
+// advance makes a waiting datagram due at an earlier time.
+func (l *delayLine) advance(held *heldDatagram, at monotonic.Time) {
+	held.dueAt = roundUpToTick(at)
+	heap.Fix(&l.waiting, held.heapIndex)
+}
+
+func roundUpToTick(at monotonic.Time) monotonic.Time {
+	const tick = monotonic.Time(tickDuration)
+	return (at + tick - 1) / tick * tick
 }
 
 // popDue returns the next datagram that is due at now, or nil.
@@ -92,8 +105,16 @@ func (h datagramHeap) Len() int { return len(h) }
 func (h datagramHeap) Less(i, j int) bool {
 	return h[i].dueAt < h[j].dueAt || h[i].dueAt == h[j].dueAt && h[i].At < h[j].At
 }
-func (h datagramHeap) Swap(i, j int)     { h[i], h[j] = h[j], h[i] }
-func (h *datagramHeap) Push(element any) { *h = append(*h, element.(*heldDatagram)) }
+
+func (h datagramHeap) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].heapIndex, h[j].heapIndex = i, j
+}
+
+func (h *datagramHeap) Push(element any) {
+	element.(*heldDatagram).heapIndex = len(*h)
+	*h = append(*h, element.(*heldDatagram))
+}
 
 func (h *datagramHeap) Pop() any {
 	last := len(*h) - 1

@@ -31,11 +31,11 @@ type Socket interface {
 // A delay needs a timer, and a leaf should wake only when a real leaf would. So
 // each path has a handoff stage at which the datagram crosses the real socket:
 //
-//	to a leaf on this machine   the sender holds it until delivery and sends it unmodified
-//	to a relay on this machine  the sender sends it at once, with a trailer; the relay holds it
+//	to a leaf on this machine   the sender holds a train until its first datagram is due; the leaf holds the others
+//	to a relay on this machine  the sender sends it at once; the relay holds it
 //	to another machine          each side runs its own queues; the trailer's times are relative
 //
-// Datagrams to and from addresses outside the scenario pass unchanged.
+// A trailer carries the times. Datagrams to and from addresses outside the scenario pass unchanged.
 type Transport struct {
 	inner    Socket
 	state    *SharedState
@@ -60,7 +60,7 @@ func NewTransport(inner Socket, state *SharedState, index int, onReport func(now
 	// The clock gives each incarnation another stream.
 	seeds := rand.New(rand.NewPCG(state.Seed+uint64(index), uint64(ReadClock())))
 	transport.inbound.random = rand.New(rand.NewPCG(seeds.Uint64(), seeds.Uint64()))
-	transport.outbound.random = seeds
+	transport.outbound.random, transport.outbound.trains = seeds, map[uint32]train{}
 	monitor := &state.Nodes[index].Monitor
 	monitor.ConsumeUpTo(monitor.GetEnqueuedBytes())
 	transport.status.socketPID.Store(int32(os.Getpid()))

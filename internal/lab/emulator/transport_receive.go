@@ -55,9 +55,9 @@ func (t *Transport) Receive(deadline time.Time) ([]datagram.Datagram, error) {
 	}
 }
 
-// Sleep returns early if the node holds a datagram that is due before deadline.
+// Sleep returns early if the node holds a datagram for another node that is due before deadline.
 func (t *Transport) Sleep(deadline time.Time) {
-	t.inner.Sleep(restoreDeadline(t.beginSleep(min(convertDeadline(deadline), t.inbound.line.getDeadline()))))
+	t.inner.Sleep(restoreDeadline(t.beginSleep(convertDeadline(deadline))))
 	t.waitWhilePaused()
 	t.endSleep()
 }
@@ -66,7 +66,7 @@ func (t *Transport) Sleep(deadline time.Time) {
 func (t *Transport) beginSleep(deadline monotonic.Time) monotonic.Time {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.outbound.courierSignal == nil {
+	if !t.outbound.isCourierRunning {
 		deadline = min(deadline, t.outbound.line.getDeadline())
 	}
 	t.outbound.sleepsUntil = deadline
@@ -78,7 +78,7 @@ func (t *Transport) endSleep() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.outbound.sleepsUntil = 0
-	if len(t.outbound.line.waiting) > 0 && t.outbound.courierSignal == nil {
+	if len(t.outbound.line.waiting) > 0 && !t.outbound.isCourierRunning {
 		t.sendDue(ReadClock())
 	}
 }
@@ -115,11 +115,9 @@ func (t *Transport) admit(now monotonic.Time, received datagram.Datagram) {
 	}
 	original := heldDatagram{address: received.Address, data: received.Data, isExact: t.state.Nodes[from].IsRelay && self.IsRelay}
 	original.Transit = Transit{From: from, To: t.index, Size: uint32(len(received.Data)), Stage: t.findHandoff(from, t.index)}
-	if original.Stage != StageDelivery {
-		var isValid bool
-		if original.data, isValid = cutTrailer(received.Data, &original.Transit, t.findTrailerOrigin(now, from)); !isValid {
-			return
-		}
+	var isValid bool
+	if original.data, isValid = cutTrailer(received.Data, &original.Transit, t.findTrailerOrigin(now, from)); !isValid {
+		return
 	}
 	if original.isBuffered = IsBuffered(&self.Profile, original.data); original.isBuffered {
 		in.bufferedBytes += int64(original.Size)
@@ -128,8 +126,8 @@ func (t *Transport) admit(now monotonic.Time, received datagram.Datagram) {
 			t.checkBuffer(now, from, t.index)
 		}
 	}
-	if original.Stage == StageDelivery {
-		in.ready = append(in.ready, received)
+	if original.Stage == StageDelivery && original.At <= now {
+		in.ready = append(in.ready, datagram.Datagram{Address: received.Address, Data: original.data})
 	} else if held := in.line.copyDatagram(original); held != nil {
 		t.resume(now, held)
 		return

@@ -12,14 +12,19 @@ import (
 type outboundState struct {
 	line   delayLine
 	random *rand.Rand
+	// trains has the train in line that the next datagram to each leaf may join.
+	trains map[uint32]train
 	// inline is sent by the node's own goroutines.
 	inline shipment
-	// courierSignal is nil unless a courier goroutine serves line. isCourierIdle means that it waits for a signal.
-	courierSignal chan struct{}
-	isCourierIdle bool
+	// courierSignal is nil unless there is a courier goroutine. isCourierRunning means that it serves line.
+	courierSignal    chan struct{}
+	isCourierRunning bool
 	// sleepsUntil is the deadline of the blocked Receive, or 0 if none is blocked.
 	sleepsUntil monotonic.Time
 }
+
+// train is a list of held datagrams to one leaf. Only first is in the delay line.
+type train struct{ first, last *heldDatagram }
 
 // shipment is the datagrams of one send on the real socket.
 type shipment struct {
@@ -46,10 +51,11 @@ func (t *Transport) Send(datagrams []datagram.Datagram) {
 	}
 	t.sendDue(now)
 	switch out := &t.outbound; {
-	case out.isCourierIdle && len(out.line.waiting) > 0:
-		out.isCourierIdle = false
+	case out.isCourierRunning:
+	case out.courierSignal != nil && len(out.line.waiting) >= minCourierCount && !t.isClosed:
+		out.isCourierRunning = true
 		out.courierSignal <- struct{}{}
-	case out.courierSignal == nil && out.line.getDeadline() < out.sleepsUntil:
+	case out.line.getDeadline() < out.sleepsUntil:
 		out.sleepsUntil = 0
 		t.inner.Wake()
 	}
@@ -79,14 +85,33 @@ func (t *Transport) offer(now monotonic.Time, to uint32, offered datagram.Datagr
 // forward runs the sender's stages as far as now allows.
 func (t *Transport) forward(now monotonic.Time, held *heldDatagram, next *shipment) {
 	handoff := t.findHandoff(held.From, held.To)
+	isInTrain := held.Stage == StageDelivery
 	switch {
 	case now.Sub(held.OfferedAt) > datagram.MaxLifetime || !t.state.Advance(now, &held.Transit, handoff, t.outbound.random):
 		t.removeInFlight(held)
 		t.outbound.line.recycle(held)
-	case held.Stage < handoff || held.Stage == StageDelivery && held.At > now:
+	case held.Stage < handoff:
 		t.outbound.line.push(held)
+	case !isInTrain && held.Stage == StageDelivery && held.At > now:
+		t.extendTrain(held)
 	default:
 		next.due = append(next.due, held)
+	}
+}
+
+// extendTrain adds held to the train of its leaf.
+func (t *Transport) extendTrain(held *heldDatagram) {
+	out := &t.outbound
+	switch open := out.trains[held.To]; {
+	case open.first == nil:
+		out.line.push(held)
+		out.trains[held.To] = train{held, held}
+	case held.At < open.first.dueAt-monotonic.Time(tickDuration):
+		out.line.advance(open.first, held.At)
+		fallthrough
+	default:
+		open.last.next = held
+		out.trains[held.To] = train{open.first, held}
 	}
 }
 
@@ -100,7 +125,7 @@ func (t *Transport) removeInFlight(held *heldDatagram) {
 // courier. The caller holds t.mutex, and has just read now.
 func (t *Transport) sendDue(now monotonic.Time) {
 	next := &t.outbound.inline
-	if t.outbound.courierSignal == nil {
+	if !t.outbound.isCourierRunning {
 		t.collectDue(now, next)
 	}
 	t.prepareShipment(now, next)
@@ -111,7 +136,15 @@ func (t *Transport) sendDue(now monotonic.Time) {
 func (t *Transport) collectDue(now monotonic.Time, next *shipment) {
 	line := &t.outbound.line
 	for held := line.popDue(now); held != nil; held = line.popDue(now) {
-		t.forward(now, held, next)
+		if held.Stage == StageDelivery {
+			delete(t.outbound.trains, held.To)
+		}
+		for held != nil {
+			follower := held.next
+			held.next = nil
+			t.forward(now, held, next)
+			held = follower
+		}
 	}
 }
 
@@ -123,9 +156,7 @@ func (t *Transport) prepareShipment(now monotonic.Time, next *shipment) {
 		if held.isBuffered {
 			t.state.Nodes[held.To].Monitor.Enqueue(held.Size)
 		}
-		if held.Stage != StageDelivery {
-			held.data = appendTrailer(held.data, &held.Transit, t.findTrailerOrigin(now, held.To))
-		}
+		held.data = appendTrailer(held.data, &held.Transit, t.findTrailerOrigin(now, held.To))
 		next.batch = append(next.batch, datagram.Datagram{Address: held.address, Data: held.data})
 	}
 	t.chargeTime(now)

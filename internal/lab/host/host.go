@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/signal"
 
+	"github.com/kernwick/kernwick/internal/aio"
 	"github.com/kernwick/kernwick/internal/config"
 	"github.com/kernwick/kernwick/internal/daemon"
 	"github.com/kernwick/kernwick/internal/lab/cluster"
@@ -42,6 +43,9 @@ func Run(ctx context.Context, directory cluster.Directory, names []string, logge
 			continue
 		}
 		daemon.TuneRuntime(configuration.Credentials.Certificate.Role)
+		if profile := &state.Nodes[index].Profile; !profile.IsRelay {
+			aio.SetLeastSyncTime(profile.Fsync)
+		}
 		tasks = append(tasks, hosted.runIncarnation)
 	}
 	return errors.Join(runTasks(ctx, tasks...), state.Close())

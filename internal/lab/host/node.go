@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"runtime"
 	"syscall"
@@ -63,7 +64,7 @@ func (n *node) runIncarnation(ctx context.Context) error {
 	defer n.status.PID.Store(0)
 	tasks := []func(context.Context) error{
 		func(ctx context.Context) error {
-			return application.Run(ctx, opened, n.directory.GetApplicationLogPath(n.name))
+			return application.Run(ctx, opened, n.directory.GetApplicationLogPath(n.name), n.chooseCommitDelay(), current.daemon.HasEntries)
 		},
 		current.watchStatus,
 	}
@@ -81,6 +82,15 @@ func (n *node) runIncarnation(ctx context.Context) error {
 	}
 	current.reportCounters(emulator.ReadClock())
 	return err
+}
+
+// chooseCommitDelay keeps the application's own syncs rare, except where a power loss should often meet one.
+// The delay differs between nodes, which would otherwise all sync at once after each broadcast.
+func (n *node) chooseCommitDelay() time.Duration {
+	if n.state.HasPowerLoss {
+		return time.Second
+	}
+	return 3*time.Second + rand.N(3*time.Second)
 }
 
 // openNode waits for a killed predecessor to release the data directory and the
