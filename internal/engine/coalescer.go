@@ -11,14 +11,21 @@ const (
 	burstDatagramBytes = 900
 	// burstReadDelay lets the next datagrams of a burst share one wake-up. It is the most that it adds to a closure.
 	burstReadDelay = 4 * time.Millisecond
-	// syncReadDelay bounds the wait for a sync, and is below the link's delay for acknowledgements.
-	syncReadDelay = 15 * time.Millisecond
+	// On a busy processor, closures wait for it anyway. The delay then grows by latenessFactor times the usual lateness of a wake-up.
+	latenessFactor = 8
+	// idleLateness is what a wake-up and a read take on an idle processor.
+	idleLateness = 300 * time.Microsecond
+	// maxReadDelay is below the link's delay for acknowledgements.
+	maxReadDelay = 15 * time.Millisecond
 )
 
 // readCoalescer decides when a leaf reads its socket next. A wake-up costs a
 // device far more than the datagram that causes it (journal/wake-ups.md).
 type readCoalescer struct {
 	hasDatagram, hasBurstDatagram bool
+	// readAt is the last result of chooseReadTime, and lateness the moving average by which the driver missed it.
+	readAt   monotonic.Time
+	lateness time.Duration
 }
 
 func (c *readCoalescer) noteDatagram(size int) {
@@ -28,13 +35,17 @@ func (c *readCoalescer) noteDatagram(size int) {
 // chooseReadTime is called once after each batch of events. While a sync is running,
 // nothing that arrives could be confirmed before it ends, so reading can wait for that.
 func (c *readCoalescer) chooseReadTime(now monotonic.Time, isWaitingForSync bool) monotonic.Time {
-	received := *c
-	*c = readCoalescer{}
-	switch {
-	case received.hasDatagram && isWaitingForSync:
-		return now.Add(syncReadDelay)
-	case received.hasBurstDatagram:
-		return now.Add(burstReadDelay)
+	if c.readAt != 0 && now >= c.readAt {
+		c.lateness += (min(now.Sub(c.readAt), maxReadDelay) - c.lateness) / 8
 	}
-	return 0
+	switch {
+	case c.hasDatagram && isWaitingForSync:
+		c.readAt = now.Add(maxReadDelay)
+	case c.hasBurstDatagram:
+		c.readAt = now.Add(min(burstReadDelay+latenessFactor*max(c.lateness-idleLateness, 0), maxReadDelay))
+	default:
+		c.readAt = 0
+	}
+	c.hasDatagram, c.hasBurstDatagram = false, false
+	return c.readAt
 }

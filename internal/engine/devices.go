@@ -60,7 +60,7 @@ func (d *deviceLinks) sendRelayList(to *link.Link) {
 	}
 }
 
-func (d *deviceLinks) handleMessage(now monotonic.Time, from *link.Link, class link.Class, data []byte) error {
+func (d *deviceLinks) handleMessage(now monotonic.Time, from *link.Link, data []byte) error {
 	switch wire.GetType(data) {
 	case wire.TypeDetach:
 		d.closeSession(now, from)
@@ -72,7 +72,7 @@ func (d *deviceLinks) handleMessage(now monotonic.Time, from *link.Link, class l
 	if connected.session == nil {
 		connected.session = d.gossip.AcquireServer(now, from.Peer().Site).Open(from, from.Peer().Index)
 	}
-	return connected.session.HandleMessage(now, class, data)
+	return connected.session.HandleMessage(now, data)
 }
 
 func (d *deviceLinks) handlePoll(now monotonic.Time, from *link.Link, poll wire.Poll) {
@@ -82,7 +82,12 @@ func (d *deviceLinks) handlePoll(now monotonic.Time, from *link.Link, poll wire.
 		status.PeerAge = wire.ComputeAge(now, session.GetCurrentAt())
 	}
 	d.scratch = status.Append(d.scratch[:0])
-	from.SendNote(d.scratch, false)
+	// A poll that came with a receipt is answered with the next offer, which saves the device a wake-up.
+	mode := link.NoteDeferred
+	if from.IsAckPending() {
+		mode = link.NotePlain
+	}
+	from.SendNote(d.scratch, mode)
 }
 
 func (d *deviceLinks) produce(now monotonic.Time, to *link.Link, class link.Class) bool {

@@ -14,8 +14,8 @@ import (
 	"github.com/kernwick/kernwick/internal/wire"
 )
 
-// leafPollInterval is the period of a leaf's heartbeat to its primary relay.
-const leafPollInterval = 300 * time.Millisecond
+// leafPollInterval is how long a leaf goes without a status from its primary relay before it asks for one.
+const leafPollInterval = 580 * time.Millisecond
 
 // leafRole connects the inbox to a primary relay.
 type leafRole struct {
@@ -38,7 +38,7 @@ func openLeafRole(now monotonic.Time, engine *Engine) (*leafRole, error) {
 		Name:                engine.config.Credentials.Certificate.Name,
 		Pool:                dial.NewPool(engine.openEndpoint(now, leaf)),
 		PollInterval:        leafPollInterval,
-		SendPoll:            leaf.sendPoll,
+		SendPoll:            func(relay *link.Link, token uint64) { leaf.sendPoll(relay, token, link.NoteEliciting) },
 		HandlePrimaryChange: leaf.handlePrimaryChange,
 	})
 	leaf.selector.SetRelays(leaf.relays.Relays)
@@ -72,9 +72,9 @@ func (l *leafRole) adoptRelayList(data []byte) (isNewer bool, err error) {
 	return isNewer, err
 }
 
-func (l *leafRole) sendPoll(relay *link.Link, token uint64) {
+func (l *leafRole) sendPoll(relay *link.Link, token uint64, mode link.NoteMode) {
 	l.scratch = wire.Poll{Token: token, StorageFailed: l.engine.inbox.IsStorageFailed()}.Append(l.scratch[:0])
-	relay.SendNote(l.scratch, true)
+	relay.SendNote(l.scratch, mode)
 }
 
 func (l *leafRole) handlePrimaryChange(now monotonic.Time, previous, next *link.Link) {
@@ -90,7 +90,9 @@ func (l *leafRole) handlePrimaryChange(now monotonic.Time, previous, next *link.
 	next.SetPreferred(true)
 	l.engine.inbox.Attach(now, func(data []byte, isUrgent bool) {
 		next.Send(getReceiptClass(isUrgent), data)
-		l.selector.PollEarly(l.now)
+		if token, isDue := l.selector.StartDeferredPoll(l.now); isDue {
+			l.sendPoll(next, token, link.NoteDeferred)
+		}
 	})
 }
 
@@ -135,6 +137,7 @@ func (l *leafRole) Authorize(certificate *identity.Certificate) error {
 }
 
 func (l *leafRole) HandleUp(now monotonic.Time, changed *link.Link) {
+	changed.SetKeepalive(0) // Polls and receipts renew the leases.
 	l.HandleResponsiveness(now, changed)
 }
 

@@ -29,7 +29,6 @@ type loopback struct {
 }
 
 type loopbackMessage struct {
-	class            link.Class
 	data             []byte
 	isChunk          bool
 	transfer, offset uint64
@@ -52,8 +51,8 @@ func (l *loopback) advance(now monotonic.Time) monotonic.Time {
 	if l.session == nil {
 		l.toInbox, l.toServer = queue.Queue[loopbackMessage]{}, queue.Queue[loopbackMessage]{}
 		l.session = l.server.Open(l, l.engine.config.Credentials.Certificate.Index)
-		inbox.Attach(now, func(data []byte, isUrgent bool) {
-			l.toServer.Push(loopbackMessage{class: getReceiptClass(isUrgent), data: slices.Clone(data)})
+		inbox.Attach(now, func(data []byte, _ bool) {
+			l.toServer.Push(loopbackMessage{data: slices.Clone(data)})
 		})
 	}
 	hasWork := l.toServer.Len() > 0
@@ -78,7 +77,7 @@ func (l *loopback) advance(now monotonic.Time) monotonic.Time {
 func (l *loopback) exchange(now monotonic.Time) error {
 	for l.toServer.Len() > 0 {
 		next := l.toServer.Pop()
-		if err := l.session.HandleMessage(now, next.class, next.data); err != nil {
+		if err := l.session.HandleMessage(now, next.data); err != nil {
 			return err
 		}
 	}

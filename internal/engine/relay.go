@@ -172,7 +172,7 @@ func (r *relayRole) HandleResponsiveness(now monotonic.Time, changed *link.Link)
 func (r *relayRole) HandleMessage(now monotonic.Time, from *link.Link, class link.Class, data []byte) error {
 	switch messageType := wire.GetType(data); {
 	case isDevice(from):
-		return r.devices.handleMessage(now, from, class, data)
+		return r.devices.handleMessage(now, from, data)
 	case messageType >= wire.TypeRosterVersions:
 		return r.directory.HandleMessage(now, from, data)
 	case messageType >= wire.TypeLeadership:

@@ -89,10 +89,10 @@ func (m *gatewayMesh) chooseUpstream(now monotonic.Time, key wire.FeedKey) route
 	return config.Router.FindLeader(now, key.Origin)
 }
 
-func (m *gatewayMesh) handleStatus(_ monotonic.Time, from *link.Link, status wire.FeedStatus) {
+func (m *gatewayMesh) handleStatus(now monotonic.Time, from *link.Link, status wire.FeedStatus) {
 	monitor, served := m.monitors[monitorKey{from, status.Site}], m.gossip.findView(status.Site)
 	if monitor != nil && served != nil {
-		monitor.HandleStatus(status.Status)
+		monitor.HandleStatus(now, status.Status)
 		served.reportedAt = max(served.reportedAt, monitor.PeerCurrentAt())
 	}
 }

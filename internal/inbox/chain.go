@@ -40,6 +40,7 @@ func (in *Inbox) addPending(s *stream, added *entry) {
 
 // releaseEntry frees what an entry holds. The caller removes it from its list.
 func (in *Inbox) releaseEntry(released *entry) {
+	in.takeCachedMessage(released)
 	if released.arrival != nil {
 		in.cancelTransfer(released)
 		released.arrival = nil

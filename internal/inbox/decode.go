@@ -104,6 +104,7 @@ func (in *Inbox) storeMessage(complete *entry, header *message.Header, inline []
 	}
 	in.scratch = offer.AppendPrefix(in.scratch[:0])
 	complete.record, complete.arrival = in.log.Append(kindMessage, in.scratch[1:], inline), nil
+	in.cacheMessage(complete, header, inline)
 	in.requestSync(syncAt)
 }
 

@@ -33,7 +33,7 @@ const (
 	// commitDelay is how long a commit waits for a sync that it can share.
 	commitDelay = 500 * time.Millisecond
 	// appliedDelay is how long an Applied claim waits for a receipt that it can share.
-	appliedDelay = 300 * time.Millisecond
+	appliedDelay = 600 * time.Millisecond
 )
 
 // Config describes an Inbox.
@@ -82,6 +82,7 @@ type Inbox struct {
 	// ready lists the streams that may have an entry for the subscriber.
 	ready        []*stream
 	isSubscribed bool
+	cachedBytes  int
 
 	uplink    uplink
 	admission admission

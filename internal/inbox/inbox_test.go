@@ -21,7 +21,7 @@ import (
 func TestClaimAndEntryWaitForSync(t *testing.T) {
 	f := openInbox(t, store.NewMemFS())
 	offer := newOffer(closures, 0, 4, 1024)
-	offer.Header.Priority, offer.More = message.Safety, true
+	offer.Header.Priority = message.Safety
 	f.sendMessage(encodeOffer(offer))
 	f.Advance(f.Now)
 	f.inbox.Attach(f.Now, f.receiveMessage)

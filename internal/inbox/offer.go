@@ -72,7 +72,7 @@ func (in *Inbox) handleOffer(now monotonic.Time, offer *wire.Offer) error {
 		in.counters.PayloadBytes += uint64(header.Size)
 	}
 	syncAt := now
-	if offer.More && header.Priority != message.Safety {
+	if offer.More {
 		syncAt = now.Add(moreOffersDelay)
 	}
 	var err error

@@ -58,7 +58,9 @@ type entry struct {
 	// gap is nil for a message.
 	gap *wire.Gap
 	// arrival is nil once record is set.
-	arrival  *arrival
+	arrival *arrival
+	// cached is the message for the subscriber, or nil if it has to be read from record.
+	cached   *Entry
 	isSafety bool
 }
 

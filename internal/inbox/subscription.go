@@ -122,6 +122,8 @@ func (in *Inbox) readNextEntry(s *stream) (_ Entry, isIntact bool) {
 	index := countThrough(s.backlog, s.position)
 	next := s.backlog[index]
 	switch {
+	case next.cached != nil:
+		return *in.takeCachedMessage(next), true
 	case next.gap == nil:
 		offer, err := in.readMessage(s, index)
 		return Entry{Header: offer.Header, Payload: offer.Payload}, err == nil

@@ -74,7 +74,7 @@ func (l *Link) admitPacket(now monotonic.Time, tier credit.Tier, outstandingByte
 
 // admitData is admitPacket for class, with the limits that keep queues in the network short.
 func (l *Link) admitData(now monotonic.Time, class Class, minSize int) int {
-	if class.isDelayLimited() && !l.delayWindow.Admit(now) {
+	if class == Bulk && !l.admitBulk(now, l.getCost(minSize)) || class.isDelayLimited() && !l.delayWindow.Admit(now) {
 		return 0
 	}
 	tier := class.getTier()

@@ -50,6 +50,7 @@ func (p *peer) newLink(now monotonic.Time, id handshake.ConnectionID, remote *ha
 	l.packetLimit = handshake.ComputePacketLimit(l.size.Current())
 	packetBytes, rate := l.getCost(l.size.Current()), int64(remote.Capabilities.BytesPerSecond)
 	l.pacer = credit.NewBucket(now, rate, max(scaleRate(rate, pacingBurst), 2*packetBytes))
+	l.bulkPacer = newBulkPacer(now, rate, packetBytes)
 	l.delayWindow = recovery.NewDelayWindow(packetBytes, initialDatagramCount, rate)
 	e.links[id] = l
 	l.touch()

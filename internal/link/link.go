@@ -77,9 +77,12 @@ type Link struct {
 	pending   frame.Set
 	allowance credit.Allowance
 	// pacer spreads data that is not urgent at the peer's advertised rate.
-	pacer       credit.Bucket
-	delayWindow recovery.DelayWindow
-	size        recovery.DatagramSize
+	pacer credit.Bucket
+	// bulkPacer is charged only while the node sends safety data. Once empty, it refills until bulkResumeAt.
+	bulkPacer    credit.Bucket
+	bulkResumeAt monotonic.Time
+	delayWindow  recovery.DelayWindow
+	size         recovery.DatagramSize
 	// resumeAt is when a bucket that blocked a packet has refilled, or Never.
 	resumeAt          monotonic.Time
 	blockedReportedAt monotonic.Time
@@ -95,6 +98,8 @@ type lane struct {
 	// lostChunks are sent before chunks. chunkBytes sums the data of both.
 	chunks, lostChunks queue.Queue[chunk]
 	chunkBytes         int
+	// copyCount is how many more times the stream data that was last sent is repeated.
+	copyCount int
 	// isAwake is true from Wake until Produce returns false.
 	isAwake bool
 	// isReady is true while the link is in the endpoint's queue for this lane.
@@ -112,9 +117,22 @@ type chunk struct {
 
 // note is the latest note with one first byte. Its buffer is reused.
 type note struct {
-	data                []byte
-	elicitAck, isUnsent bool
+	data     []byte
+	mode     NoteMode
+	isUnsent bool
 }
+
+// NoteMode says when a note is sent, and whether it is acknowledged at once.
+type NoteMode uint8
+
+const (
+	// NotePlain is sent at once.
+	NotePlain NoteMode = iota
+	// NoteEliciting is sent at once, and also probes the peer.
+	NoteEliciting
+	// NoteDeferred waits for a packet that is sent for another reason.
+	NoteDeferred
+)
 
 // Peer returns the peer's verified certificate.
 func (l *Link) Peer() *identity.Certificate { return &l.remote.Certificate }
@@ -132,6 +150,9 @@ func (l *Link) IsResponsive() bool { return l.state == stateEstablished && !l.is
 
 // RTT returns the smoothed round-trip time.
 func (l *Link) RTT() time.Duration { return l.rtt.Smoothed() }
+
+// IsAckPending reports whether the peer is waiting for a packet.
+func (l *Link) IsAckPending() bool { return l.ackDueAt != monotonic.Never }
 
 // QueuedBytes returns the message and chunk bytes of class that wait for transmission or retransmission.
 func (l *Link) QueuedBytes(class Class) int { return l.lanes[class].getQueuedBytes() }
@@ -170,8 +191,8 @@ func (l *Link) SendChunk(class Class, transfer, offset uint64, data []byte) {
 }
 
 // SendNote copies an unreliable note of 1 to MaxNoteBytes bytes. It replaces an
-// unsent note with the same first byte. With elicitAck, the note also probes the peer.
-func (l *Link) SendNote(data []byte, elicitAck bool) {
+// unsent note with the same first byte.
+func (l *Link) SendNote(data []byte, mode NoteMode) {
 	if l.state != stateEstablished {
 		return
 	}
@@ -190,7 +211,7 @@ func (l *Link) SendNote(data []byte, elicitAck bool) {
 	if index == len(l.notes) {
 		l.notes = append(l.notes, note{})
 	}
-	l.notes[index] = note{data: append(l.notes[index].data[:0], data...), elicitAck: elicitAck, isUnsent: true}
+	l.notes[index] = note{data: append(l.notes[index].data[:0], data...), mode: mode, isUnsent: true}
 	l.touch()
 }
 

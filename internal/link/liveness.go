@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/credit"
+	"github.com/kernwick/kernwick/internal/identity"
 	"github.com/kernwick/kernwick/internal/link/frame"
 	"github.com/kernwick/kernwick/internal/monotonic"
 )
@@ -89,6 +90,15 @@ func (l *Link) getProbeDeadline() monotonic.Time {
 	return l.lastElicitingAt.Add(min(interval, max(remainingLease/2, maxProbeInterval)))
 }
 
+// getResumeDeadline aligns the pacing timers of a relay's links to leaves, so that they share wake-ups.
+func (l *Link) getResumeDeadline() monotonic.Time {
+	const granularity = monotonic.Time(time.Millisecond)
+	if l.resumeAt == monotonic.Never || l.Peer().Role != identity.Leaf {
+		return l.resumeAt
+	}
+	return (l.resumeAt + granularity - 1) / granularity * granularity
+}
+
 // updateTimer is called after every change of the link.
 func (l *Link) updateTimer(now monotonic.Time) {
 	deadline := monotonic.Never
@@ -96,7 +106,7 @@ func (l *Link) updateTimer(now monotonic.Time) {
 	case stateHalfOpen:
 		deadline = l.leaseExpiresAt
 	case stateEstablished:
-		deadline = min(l.leaseExpiresAt, l.resumeAt, l.getProbeDeadline(), l.getSilenceDeadline())
+		deadline = min(l.leaseExpiresAt, l.getResumeDeadline(), l.getProbeDeadline(), l.getSilenceDeadline())
 		// An overdue acknowledgement waits for credit, which comes with a packet or at resumeAt.
 		if l.ackDueAt > now {
 			deadline = min(deadline, l.ackDueAt)

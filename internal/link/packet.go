@@ -103,34 +103,35 @@ func (p *outgoingPacket) addPing() {
 	}
 }
 
-// getFirstNoteSize returns an upper bound on the frame of the first unsent note, or 0.
+// getFirstNoteSize returns an upper bound on the frame of the first note that justifies a packet, or 0.
 func (l *Link) getFirstNoteSize() int {
-	if next := l.findUnsentNote(); next != nil {
+	if next := l.findDueNote(); next != nil {
 		return noteOverheadBytes + len(next.data)
 	}
 	return 0
 }
 
-func (l *Link) findUnsentNote() *note {
+func (l *Link) findDueNote() *note {
 	for index := range l.notes {
-		if l.notes[index].isUnsent {
-			return &l.notes[index]
+		if next := &l.notes[index]; next.isUnsent && next.mode != NoteDeferred {
+			return next
 		}
 	}
 	return nil
 }
 
-func (l *Link) dropFirstNote() { l.findUnsentNote().isUnsent = false }
+func (l *Link) dropFirstNote() { l.findDueNote().isUnsent = false }
 
-// appendNotes adds unsent notes while the datagram stays within maxSize.
+// appendNotes adds the unsent notes with which the datagram stays within maxSize.
 func (l *Link) appendNotes(packet *outgoingPacket, maxSize int) {
-	for next := l.findUnsentNote(); next != nil; next = l.findUnsentNote() {
-		if packet.getSize()+noteOverheadBytes+len(next.data) > maxSize {
-			return
+	for index := range l.notes {
+		next := &l.notes[index]
+		if !next.isUnsent || packet.getSize()+noteOverheadBytes+len(next.data) > maxSize {
+			continue
 		}
 		next.isUnsent = false
-		packet.buffer = frame.AppendNote(packet.buffer, next.data, next.elicitAck)
-		if next.elicitAck {
+		packet.buffer = frame.AppendNote(packet.buffer, next.data, next.mode == NoteEliciting)
+		if next.mode == NoteEliciting {
 			packet.kinds |= frame.ElicitingNote
 		}
 	}

@@ -16,8 +16,10 @@ const (
 	maxProduceCount = 32
 	// Safety data is sent twice while the link has lost one of its last lossMemory
 	// packets, unless more than maxRepeatedBacklog bytes wait behind it.
-	lossMemory          = 1000
-	maxRepeatedBacklog  = 2400
+	lossMemory         = 1000
+	maxRepeatedBacklog = 2400
+	// maxTripledBytes bounds a leaf's receipt that is sent three times after a loss. A lost one is slow to repair, and a copy takes little airtime.
+	maxTripledBytes     = 300
 	maxCloseReasonBytes = 100
 )
 
@@ -54,6 +56,7 @@ func (l *Link) sendData(now monotonic.Time, class Class) bool {
 		lane.appendChunk(&packet, limit)
 	}
 	l.finishPacket(now, &packet, l.path)
+	l.accountForClass(now, class, int64(packet.cost))
 	return true
 }
 
@@ -80,10 +83,27 @@ func (l *Link) appendStream(packet *outgoingPacket, maxSize int) {
 	packet.buffer = append(packet.buffer, data...)
 	packet.kinds |= frame.Stream
 	packet.chunk.offset, packet.streamBytes = offset, len(data)
-	if isNew && packet.class == Safety && l.hasLeaf() && messages.UnsentBytes() <= maxRepeatedBacklog &&
-		l.flight.getNextNumber()-l.flight.lastLostNumber < lossMemory {
+	lane := &l.lanes[packet.class]
+	if isNew {
+		lane.copyCount = l.chooseCopyCount(packet)
+	}
+	if lane.copyCount > 0 {
+		lane.copyCount--
 		messages.Resend(offset, len(data))
 	}
+}
+
+// chooseCopyCount returns how many more times the new stream data of packet is sent at once.
+func (l *Link) chooseCopyCount(packet *outgoingPacket) int {
+	switch {
+	case packet.class != Safety || !l.hasLeaf() || l.lanes[Safety].messages.UnsentBytes() > maxRepeatedBacklog:
+		return 0
+	case l.flight.getNextNumber()-l.flight.lastLostNumber >= lossMemory:
+		return 0
+	case l.isFromLeaf() && l.flight.lastLostNumber > 0 && packet.streamBytes <= maxTripledBytes:
+		return 2
+	}
+	return 1
 }
 
 func (l *lane) appendChunk(packet *outgoingPacket, maxSize int) {

@@ -111,10 +111,12 @@ func TestClosuresOvertakeBulkData(t *testing.T) {
 		class    profile
 		throttle uint64
 		p99      time.Duration
+		// unusedShare is higher on a fast link, where bulk data gets half of the rate beside closures.
+		unusedShare float64
 	}{
-		{"robot", robotProfile, 10 * megabit, 25 * time.Millisecond},
-		{"throttled robot", robotProfile, megabit, 70 * time.Millisecond},
-		{"slow robot", slowRobotProfile, megabit, 120 * time.Millisecond},
+		{"robot", robotProfile, 10 * megabit, 25 * time.Millisecond, 0.55},
+		{"throttled robot", robotProfile, megabit, 70 * time.Millisecond, 0.45},
+		{"slow robot", slowRobotProfile, megabit, 120 * time.Millisecond, 0.45},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			// The p99 of one run is its second highest sample, which varies by 10 ms between seeds.
@@ -127,7 +129,7 @@ func TestClosuresOvertakeBulkData(t *testing.T) {
 				if delays = append(delays, runDelays...); seed == 1 {
 					checkAtMost(t, "p99 of seed 1", runDelays[98], test.p99)
 				}
-				checkAtMost(t, "unused share of the rate", 1-float64(leaf.distinctChunkBytes)/20.3/float64(test.throttle), 0.45)
+				checkAtMost(t, "unused share of the rate", 1-float64(leaf.distinctChunkBytes)/20.3/float64(test.throttle), test.unusedShare)
 			}
 			slices.Sort(delays)
 			checkAtMost(t, "p99", delays[len(delays)*99/100-1], test.p99)
@@ -228,7 +230,7 @@ func TestNewerNoteReplacesUnsentOne(t *testing.T) {
 	n, gateway, robot := newAttachedPair(t, 1, robotProfile)
 	robot.loss = 0
 	for _, data := range []string{"a1", "b1", "a2"} {
-		robot.find(gateway).SendNote([]byte(data), false)
+		robot.find(gateway).SendNote([]byte(data), NotePlain)
 	}
 	robot.run()
 	n.runFor(time.Second)

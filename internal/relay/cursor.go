@@ -34,6 +34,10 @@ type cursor struct {
 	resolved message.Serial
 	// latest and latestSafety are the last message, and the last safety message, that target the device.
 	latest, latestSafety message.Serial
+	// latestUrgent is the last safety message that requires the device.
+	latestUrgent message.Serial
+	// unsentSafetyCount counts the safety messages since sent last reached latestSafety.
+	unsentSafetyCount int
 	// next is the first entry after sent that targets the device, or nil.
 	next *entry
 	// purged is the last purged message that targeted the device.
@@ -52,23 +56,30 @@ func (c *cursor) isSendable() bool {
 // rewind restarts delivery after from.
 func (c *cursor) rewind(from message.Serial, member memberset.Index) {
 	c.sent, c.unresolved = from, queue.Queue[message.Serial]{}
-	c.latest, c.latestSafety = message.Serial{}, message.Serial{}
+	c.latest, c.latestSafety, c.latestUrgent, c.unsentSafetyCount = message.Serial{}, message.Serial{}, message.Serial{}, 0
 	if c.stream != nil && c.stream.targeted.Contains(member) {
 		for _, later := range c.stream.getEntriesAfter(from) {
 			if later.record.Targets.Contains(member) {
-				c.noteTargeted(later)
+				c.noteTargeted(later, member)
 			}
 		}
 	}
 	c.seek(member)
 }
 
-func (c *cursor) noteTargeted(targeted *entry) {
+func (c *cursor) noteTargeted(targeted *entry, member memberset.Index) {
 	c.latest = targeted.serial
 	if targeted.record.Header.Priority == message.Safety {
 		c.latestSafety = targeted.serial
+		c.unsentSafetyCount++
+		if targeted.record.Required.Contains(member) {
+			c.latestUrgent = targeted.serial
+		}
 	}
 }
+
+// isUrgent reports whether an unsent safety message requires the device.
+func (c *cursor) isUrgent() bool { return c.latestUrgent.After(c.sent) }
 
 // seek sets next and purged.
 func (c *cursor) seek(member memberset.Index) {
@@ -94,6 +105,9 @@ func (c *cursor) findTargeted(after message.Serial, member memberset.Index) *ent
 // markSent records an offer or a gap that ends with serial.
 func (c *cursor) markSent(serial message.Serial, member memberset.Index) {
 	c.sent = serial
+	if !c.latestSafety.After(serial) {
+		c.unsentSafetyCount = 0
+	}
 	if serial.After(c.resolved) {
 		c.unresolved.Push(serial)
 	}

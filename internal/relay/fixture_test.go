@@ -41,6 +41,9 @@ type fixture struct {
 	// positions has the position of each published message, by sequence minus 1.
 	positions []feed.Position
 
+	// isOutsideZone makes messages target the device without requiring it.
+	isOutsideZone bool
+
 	capabilities identity.Capabilities
 	isAwake      [link.ClassCount]bool
 	isClosed     bool
@@ -82,7 +85,14 @@ func (f *fixture) publish(header message.Header, target memberset.Index) {
 	header.ID = newID(uint64(len(f.positions)))
 	data := storetest.GenerateBytes(header.ID.Serial.Sequence, int(header.Size))
 	header.Digest = message.ComputeDigest(data)
-	f.appendRecord(&feed.Record{Header: feed.NewHeader(&header), Audience: &feed.Audience{Targets: memberset.Of(target)}}, data)
+	f.appendRecord(&feed.Record{Header: feed.NewHeader(&header), Audience: &feed.Audience{Targets: memberset.Of(target), Required: f.getRequired(target)}}, data)
+}
+
+func (f *fixture) getRequired(target memberset.Index) memberset.Set {
+	if f.isOutsideZone {
+		return memberset.Of(otherMember)
+	}
+	return memberset.Of(target)
 }
 
 func (f *fixture) publishClosures(targets ...memberset.Index) {
@@ -103,7 +113,7 @@ func (f *fixture) purge() {
 
 func (f *fixture) receive(data []byte) {
 	f.t.Helper()
-	storetest.Require(f.t, f.session.HandleMessage(f.now, link.Control, data))
+	storetest.Require(f.t, f.session.HandleMessage(f.now, data))
 }
 
 func (f *fixture) attach(resolved uint64) {

@@ -15,30 +15,56 @@ import (
 // a small buffer gets at most an eighth of that buffer.
 const maxInlineBytes = 16 << 10
 
+// maxHeldSafetyCount bounds the safety messages of one sender that wait for a burst,
+// because the next one that requires the device has to be sent behind them.
+const maxHeldSafetyCount = 2
+
 // schedule queues progress in the class of its next offer, if it has one.
 func (s *Session) schedule(now monotonic.Time, progress *cursor) {
 	if !progress.isSendable() {
 		return
 	}
 	class := progress.getClass(now)
-	if progress.queuedClass <= class {
+	if class < progress.queuedClass {
+		progress.queuedClass = class
+		s.queues[class].Push(progress)
+	} else if class != link.Safety {
 		return
 	}
-	progress.queuedClass = class
-	s.queues[class].Push(progress)
 	// A device that is catching up must not wait for a burst: its next messages would pass catchUpAge meanwhile.
-	if class == link.Normal && now.Sub(progress.next.arrivedAt) < 2*maxBurstInterval {
-		s.wakeNormal(now)
-	} else {
+	isLive := progress.next != nil && now.Sub(progress.next.arrivedAt) <= congestedBurstInterval
+	switch {
+	case isLive && class == link.Normal:
+		if s.server.pacer.leastInterval > minBurstInterval {
+			s.waitForPhase(now)
+		}
+		s.requestBurst(now)
+	case isLive && class == link.Safety && !progress.isUrgent() && progress.unsentSafetyCount <= maxHeldSafetyCount:
+		s.waitForPhase(now) // The other devices of the site must not queue ahead of the required ones.
+		s.requestBurst(now)
+	default:
 		s.connection.Wake(class)
 	}
 }
 
-func (s *Session) wakeNormal(now monotonic.Time) {
-	if now < s.nextBatchAt {
-		s.server.delay(s)
-	} else {
-		s.connection.Wake(link.Normal)
+// waitForPhase makes a device that has been idle wait for its phase too.
+func (s *Session) waitForPhase(now monotonic.Time) {
+	if !s.isInBurst && !s.isDelayed {
+		s.bursts.nextAt = max(s.bursts.nextAt, s.bursts.findPhaseTime(now, s.member))
+	}
+}
+
+// requestBurst sends the waiting offers that are not urgent, now or at the time of the next burst.
+func (s *Session) requestBurst(now monotonic.Time) {
+	if now < s.bursts.nextAt && !s.isInBurst {
+		s.server.delayBurst(s)
+		return
+	}
+	for _, class := range [...]link.Class{link.Safety, link.Normal} {
+		if s.queues[class].Len() > 0 {
+			s.isInBurst = true
+			s.connection.Wake(class)
+		}
 	}
 }
 
@@ -56,11 +82,26 @@ func (s *Session) Produce(now monotonic.Time, class link.Class) bool {
 			return true
 		}
 	}
+	s.finishBurst(now)
 	return s.uploads.Produce(now, class)
+}
+
+// hasBurstOffer reports whether a burst is in progress and has another offer.
+func (s *Session) hasBurstOffer() bool {
+	return s.isInBurst && s.queues[link.Safety].Len()+s.queues[link.Normal].Len() > 0
+}
+
+// finishBurst ends a burst whose offers are all sent.
+func (s *Session) finishBurst(now monotonic.Time) {
+	if s.isInBurst && !s.hasBurstOffer() {
+		s.isInBurst = false
+		s.bursts.finishBurst(now, s.member, s.server.pacer.leastInterval)
+	}
 }
 
 func (s *Session) sendNext(now monotonic.Time, progress *cursor, class link.Class) {
 	offer := wire.Offer{Previous: progress.sent}
+	wasUrgent := progress.isUrgent()
 	gap, isGap := s.findGap(progress)
 	if isGap {
 		progress.markSent(message.Serial{Epoch: gap.Epoch, Sequence: gap.Last}, s.member)
@@ -70,12 +111,10 @@ func (s *Session) sendNext(now monotonic.Time, progress *cursor, class link.Clas
 		progress.markSent(progress.next.serial, s.member)
 	}
 	s.schedule(now, progress)
-	offer.More = s.queues[class].Len() > 0
-	if class == link.Normal {
-		s.burstTimer.transmission += time.Duration(len(offer.Payload)) * time.Second / time.Duration(max(s.connection.Capabilities().BytesPerSecond, 1))
-	}
-	if class == link.Normal && !offer.More {
-		s.nextBatchAt = s.server.pacer.finishBurst(now, s.member, &s.burstTimer)
+	offer.More = !wasUrgent && (s.queues[class].Len() > 0 || s.hasBurstOffer())
+	if s.isInBurst {
+		s.bursts.noteOffer(now, progress, time.Duration(len(offer.Payload))*time.Second/time.Duration(max(s.connection.Capabilities().BytesPerSecond, 1)))
+		s.finishBurst(now)
 	}
 	if isGap {
 		s.server.scratch = gap.Append(s.server.scratch[:0])

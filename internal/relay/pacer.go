@@ -4,35 +4,87 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/memberset"
+	"github.com/kernwick/kernwick/internal/message"
 	"github.com/kernwick/kernwick/internal/monotonic"
 )
 
 const (
-	// The burst interval spaces the normal-priority messages to one device. A burst
-	// costs the device one sync and one receipt, however many messages it has.
-	// A device that was idle for the interval gets a message at once.
-	minBurstInterval = 70 * time.Millisecond
-	maxBurstInterval = 300 * time.Millisecond
+	// The burst interval spaces the messages to one device that are not urgent. A burst costs the device one sync
+	// and one receipt, however many messages it has. Each interval is minBurstInterval times a power of two.
+	minBurstInterval = 33 * time.Millisecond
+	maxBurstInterval = 8 * minBurstInterval
+	// congestedBurstInterval applies only while most devices confirm late. It is below their poll interval, so that bursts replace polls.
+	congestedBurstInterval = 2 * maxBurstInterval
+	// A device's interval grows until a burst has targetBurstLength offers.
+	targetBurstLength = 8
+	// It shrinks after maxSingleCount consecutive bursts of one offer.
+	maxSingleCount = 3
 	// burstPhaseCount spreads the bursts of different devices over the interval.
-	burstPhaseCount = 14
-	// A burst is late if its receipt takes longer than the device's best by minLateness, or by that best if it is more.
-	minLateness = 30 * time.Millisecond
-	// The interval is adjusted after each round of at least roundDuration and roundSampleCount bursts.
+	burstPhaseCount = 16
+	// A burst is late if its receipt takes longer than the device's best by minLateness, or by half of that best if it is more.
+	minLateness = 15 * time.Millisecond
+	// The least interval is adjusted after each round of at least roundDuration and roundSampleCount bursts.
 	roundDuration    = 250 * time.Millisecond
 	roundSampleCount = 8
+	// It shrinks only after calmRoundCount rounds. Otherwise it would hold the site at the edge of congestion.
+	calmRoundCount = 12
 )
 
-// burstPacer lengthens the burst interval while most devices confirm late. The
-// radio or their disks are then congested, and closures need that capacity.
-type burstPacer struct {
-	interval               time.Duration
-	roundStartedAt         monotonic.Time
-	sampleCount, lateCount int
+// burstSchedule decides when one device gets its next burst. journal/bursts.md has the measurements.
+type burstSchedule struct {
+	interval time.Duration
+	// nextAt is the earliest start of the next burst. A device that was idle until then gets a message at once.
+	nextAt, finishedAt monotonic.Time
+	// length counts the offers of the current burst, and singleCount the consecutive bursts of one offer.
+	length, singleCount int
+	timer               burstTimer
+}
+
+// finishBurst adapts the interval to the traffic. Single offers show that waiting saves nothing,
+// as with a sender that waits for each receipt.
+func (b *burstSchedule) finishBurst(now monotonic.Time, member memberset.Index, leastInterval time.Duration) {
+	// The wait differs from the interval after a change or an idle time, so the length is scaled.
+	expectedLength := int(time.Duration(b.length) * b.interval / max(now.Sub(b.finishedAt), 1))
+	if b.singleCount++; b.length > 1 {
+		b.singleCount = 0
+	}
+	if b.singleCount >= maxSingleCount || expectedLength >= 5*targetBurstLength/2 {
+		b.interval /= 2
+	} else if b.length > 1 && expectedLength < targetBurstLength {
+		b.interval *= 2
+	}
+	b.interval, b.length, b.finishedAt = max(min(b.interval, maxBurstInterval), leastInterval), 0, now
+	b.nextAt, b.timer.isOpen = b.findPhaseTime(now.Add(b.interval/8), member), false
+}
+
+// noteOffer counts the offer that progress has just sent in a burst, and times it unless an earlier burst is unconfirmed.
+func (b *burstSchedule) noteOffer(now monotonic.Time, progress *cursor, transmission time.Duration) {
+	if b.length++; b.length == 1 && b.timer.progress == nil {
+		b.timer.isOpen = true
+	}
+	if b.timer.isOpen {
+		b.timer.sentAt, b.timer.progress, b.timer.serial = now, progress, progress.sent
+		b.timer.transmission += transmission
+	}
+}
+
+// findPhaseTime returns the first time of member's phase that is not before earliest.
+func (b *burstSchedule) findPhaseTime(earliest monotonic.Time, member memberset.Index) monotonic.Time {
+	// Zones are assigned by member index too. The multiplier keeps the devices of one zone in different phases.
+	const goldenRatio = 0x9e3779b1
+	interval := monotonic.Time(b.interval)
+	phase := monotonic.Time(uint32(member)*goldenRatio/(1<<32/burstPhaseCount)) * interval / burstPhaseCount
+	return earliest + (interval+phase-earliest%interval)%interval
 }
 
 // burstTimer measures the time from the end of one device's burst to its receipt.
 type burstTimer struct {
-	sentAt monotonic.Time
+	// progress is nil unless the timer runs. It sent the burst's last offer, serial, at sentAt.
+	progress *cursor
+	serial   message.Serial
+	sentAt   monotonic.Time
+	// isOpen means that the burst has more offers.
+	isOpen bool
 	// transmission is the time that the burst needs at the device's rate. Without this
 	// allowance, a longer interval would make larger bursts and so lengthen itself.
 	transmission time.Duration
@@ -40,20 +92,17 @@ type burstTimer struct {
 	best time.Duration
 }
 
-// finishBurst starts timer, and returns the first time of member's phase that is at least half an interval away.
-func (p *burstPacer) finishBurst(now monotonic.Time, member memberset.Index, timer *burstTimer) monotonic.Time {
-	if timer.sentAt == 0 {
-		timer.sentAt = now
-	}
-	interval := monotonic.Time(p.interval)
-	phase := monotonic.Time(member%burstPhaseCount) * interval / burstPhaseCount
-	earliest := now + interval/2
-	return earliest + (interval+phase-earliest%interval)%interval
+// burstPacer lengthens every device's interval while most of them confirm late. The
+// radio or their disks are then congested, and closures need that capacity.
+type burstPacer struct {
+	leastInterval                     time.Duration
+	roundStartedAt                    monotonic.Time
+	sampleCount, lateCount, calmCount int
 }
 
-// handleReceipt stops timer, if it runs.
+// handleReceipt stops timer, if its burst is confirmed.
 func (p *burstPacer) handleReceipt(now monotonic.Time, timer *burstTimer) {
-	if timer.sentAt == 0 {
+	if timer.progress == nil || timer.isOpen || timer.serial.After(timer.progress.resolved) {
 		return
 	}
 	elapsed, transmission := now.Sub(timer.sentAt), timer.transmission
@@ -61,16 +110,19 @@ func (p *burstPacer) handleReceipt(now monotonic.Time, timer *burstTimer) {
 		timer.best = elapsed
 	}
 	*timer = burstTimer{best: min(elapsed, timer.best+timer.best/256)}
-	if p.sampleCount++; elapsed-transmission > timer.best+max(minLateness, timer.best) {
+	if p.sampleCount++; elapsed-transmission > timer.best+max(minLateness, timer.best/2) {
 		p.lateCount++
 	}
 	if p.sampleCount < roundSampleCount || now.Sub(p.roundStartedAt) < roundDuration {
 		return
 	}
+	if p.calmCount++; 3*p.lateCount > p.sampleCount {
+		p.calmCount = 0
+	}
 	if 2*p.lateCount > p.sampleCount {
-		p.interval = min(p.interval*3/2, maxBurstInterval)
-	} else if 4*p.lateCount < p.sampleCount {
-		p.interval = max(p.interval*9/10, minBurstInterval)
+		p.leastInterval = min(2*p.leastInterval, congestedBurstInterval)
+	} else if p.calmCount >= calmRoundCount {
+		p.leastInterval, p.calmCount = max(p.leastInterval/2, minBurstInterval), 0
 	}
 	p.roundStartedAt, p.sampleCount, p.lateCount = now, 0, 0
 }

@@ -42,9 +42,9 @@ type Server struct {
 	streamList []*stream
 	// sessions is in order of creation, and attached is indexed by member.
 	sessions, attached []*Session
-	// delayed has the sessions whose normal messages wait for their next burst.
+	// delayed has the sessions whose offers wait for their next burst.
 	delayed     []*Session
-	nextBatchAt monotonic.Time
+	nextBurstAt monotonic.Time
 	pacer       burstPacer
 	currentAt   monotonic.Time
 	compressor  compressor
@@ -57,8 +57,8 @@ func NewServer(config Config) *Server {
 		config:      config,
 		origins:     map[string]*origin{},
 		streams:     map[message.Sender]*stream{},
-		nextBatchAt: monotonic.Never,
-		pacer:       burstPacer{interval: minBurstInterval},
+		nextBurstAt: monotonic.Never,
+		pacer:       burstPacer{leastInterval: minBurstInterval},
 	}
 }
 
@@ -95,27 +95,27 @@ func (s *Server) ReplayClaims(now monotonic.Time, originSite string) {
 
 // Advance starts the bursts that are due and returns the time of the next one.
 func (s *Server) Advance(now monotonic.Time) monotonic.Time {
-	if now < s.nextBatchAt {
-		return s.nextBatchAt
+	if now < s.nextBurstAt {
+		return s.nextBurstAt
 	}
-	s.nextBatchAt = monotonic.Never
+	s.nextBurstAt = monotonic.Never
 	s.delayed = slices.DeleteFunc(s.delayed, func(session *Session) bool {
-		if now < session.nextBatchAt {
-			s.nextBatchAt = min(s.nextBatchAt, session.nextBatchAt)
+		if now < session.bursts.nextAt {
+			s.nextBurstAt = min(s.nextBurstAt, session.bursts.nextAt)
 			return false
 		}
 		session.isDelayed = false
-		session.wakeNormal(now)
+		session.requestBurst(now)
 		return true
 	})
-	return s.nextBatchAt
+	return s.nextBurstAt
 }
 
-func (s *Server) delay(session *Session) {
+func (s *Server) delayBurst(session *Session) {
 	if !session.isDelayed {
 		session.isDelayed = true
 		s.delayed = append(s.delayed, session)
-		s.nextBatchAt = min(s.nextBatchAt, session.nextBatchAt)
+		s.nextBurstAt = min(s.nextBurstAt, session.bursts.nextAt)
 	}
 }
 

@@ -47,12 +47,12 @@ type Session struct {
 	// claimCount is the number of claims that the cursors store.
 	claimCount int
 
-	nextBatchAt        monotonic.Time
-	burstTimer         burstTimer
-	isDelayed          bool
-	isStorageFailed    bool
-	incarnation        receipt.Incarnation
-	cancelRegistration func()
+	bursts burstSchedule
+	// isDelayed means that the session waits in Server.delayed, and isInBurst that its burst has started.
+	isDelayed, isInBurst bool
+	isStorageFailed      bool
+	incarnation          receipt.Incarnation
+	cancelRegistration   func()
 	// isRegistering limits a device to one request in the ledger at a time.
 	isRegistering bool
 	// parts holds the arguments of Connection.Send, which would otherwise be allocated for each offer.
@@ -67,6 +67,7 @@ func (s *Server) Open(connection Connection, member memberset.Index) *Session {
 		member:             member,
 		cursors:            map[message.Sender]*cursor{},
 		uploads:            s.config.Payloads.NewUploads(connection),
+		bursts:             burstSchedule{interval: minBurstInterval},
 		cancelRegistration: func() {},
 	}
 	s.sessions = append(s.sessions, session)
@@ -84,17 +85,15 @@ func (s *Session) Close() {
 	s.server.sessions, s.server.delayed = slices.DeleteFunc(s.server.sessions, isClosed), slices.DeleteFunc(s.server.delayed, isClosed)
 }
 
-// HandleMessage processes a message that the device sent in class.
-func (s *Session) HandleMessage(now monotonic.Time, class link.Class, data []byte) error {
+// HandleMessage processes a message of the device.
+func (s *Session) HandleMessage(now monotonic.Time, data []byte) error {
 	switch wire.GetType(data) {
 	case wire.TypeAttach:
 		return wire.Handle(data, wire.ReadAttach, func(attach wire.Attach) error { return s.attach(now, attach) })
 	case wire.TypeWant:
 		return wire.Handle(data, wire.ReadWant, func(want wire.Want) error { return s.handleWant(now, want) })
 	case wire.TypeReceipt:
-		return wire.Handle(data, wire.ReadReceipt, func(report wire.Receipt) error {
-			return s.handleReceipt(now, report, class == link.Safety)
-		})
+		return wire.Handle(data, wire.ReadReceipt, func(report wire.Receipt) error { return s.handleReceipt(now, report) })
 	case wire.TypeRegister:
 		return wire.Handle(data, wire.ReadRegister, func(request wire.Register) error {
 			s.register(now, request)
@@ -197,7 +196,7 @@ func (s *Session) handlePublish(now monotonic.Time, extended *stream, added *ent
 	if !added.serial.After(progress.sent) {
 		return
 	}
-	progress.noteTargeted(added)
+	progress.noteTargeted(added, s.member)
 	if progress.next == nil {
 		progress.next = added
 	}
@@ -247,22 +246,16 @@ func (s *Session) handleWant(now monotonic.Time, want wire.Want) error {
 	})
 }
 
-func (s *Session) handleReceipt(now monotonic.Time, report wire.Receipt, isUrgent bool) error {
+func (s *Session) handleReceipt(now monotonic.Time, report wire.Receipt) error {
 	// One link belongs to one start of the device, so its incarnation holds for the earlier claims too.
 	s.incarnation = max(s.incarnation, report.Incarnation)
-	if isUrgent {
-		// The burst may have shared the sync of a closure, and then has no receipt of its own.
-		s.burstTimer = burstTimer{best: s.burstTimer.best}
-	}
 	for i := range report.Claims {
 		claim := &report.Claims[i]
 		progress, err := s.getReportedCursor(claim.Sender)
 		if err != nil {
 			return err
 		}
-		if !isUrgent && claim.End().After(progress.resolved) {
-			s.server.pacer.handleReceipt(now, &s.burstTimer)
-		}
+		isUrgent := claim.End().After(progress.resolved) && progress.latestUrgent.After(progress.resolved)
 		progress.markResolved(claim.End())
 		s.schedule(now, progress)
 		if claim.Outcome != receipt.Skipped {
@@ -270,6 +263,7 @@ func (s *Session) handleReceipt(now monotonic.Time, report wire.Receipt, isUrgen
 			s.server.config.Upstream.ReportClaim(now, claim, s.member, s.incarnation, isUrgent)
 		}
 	}
+	s.server.pacer.handleReceipt(now, &s.bursts.timer)
 	return nil
 }
 

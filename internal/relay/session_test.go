@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/link"
 	"github.com/kernwick/kernwick/internal/memberset"
 	"github.com/kernwick/kernwick/internal/message"
 	"github.com/kernwick/kernwick/internal/monotonic"
@@ -94,7 +93,7 @@ func TestDeviceCannotFetchTheMessageOfAnother(t *testing.T) {
 	f.attach(0)
 	f.publish(message.Header{Size: largeSize}, otherMember)
 	for _, data := range [][]byte{encodeWant(1), encodeWant(2), wire.Facts{}.Append(nil), nil} {
-		if err := f.session.HandleMessage(f.now, link.Control, data); err == nil {
+		if err := f.session.HandleMessage(f.now, data); err == nil {
 			t.Errorf("message %x was accepted", data)
 		}
 	}

@@ -21,7 +21,10 @@ const (
 // answer, or a pause of either node, can only make the result more conservative.
 // The zero value is ready to use.
 type Monitor struct {
-	polledAt monotonic.Time
+	// polledAt is the time of the last poll that asked for a prompt answer, and tokenAt that of the last poll.
+	polledAt, tokenAt monotonic.Time
+	// deferredAnswerAt is when the answer to a deferred poll last arrived.
+	deferredAnswerAt monotonic.Time
 	// unansweredSince is the time of the oldest poll since the last answer, or 0.
 	unansweredSince monotonic.Time
 	// answeredPollAt is the time of the latest poll that was answered.
@@ -30,12 +33,13 @@ type Monitor struct {
 	peerCurrentAt  monotonic.Time
 }
 
-// GetNextPollTime returns when the poll after the last one is due.
+// GetNextPollTime returns when the next poll is due. The answer to a deferred
+// poll postpones it, unless that answer was held up for longer than interval.
 func (m *Monitor) GetNextPollTime(interval time.Duration) monotonic.Time {
 	if m.polledAt == 0 {
 		return 0
 	}
-	return m.polledAt.Add(interval)
+	return max(m.polledAt, min(m.deferredAnswerAt, m.answeredPollAt.Add(interval))).Add(interval)
 }
 
 // StartPoll records a poll and returns its token.
@@ -44,21 +48,32 @@ func (m *Monitor) StartPoll(now monotonic.Time) uint64 {
 	if m.unansweredSince == 0 {
 		m.unansweredSince = now
 	}
+	return m.issueToken(now)
+}
+
+// issueToken alone starts a deferred poll, which the relay may answer whenever it next sends.
+func (m *Monitor) issueToken(now monotonic.Time) uint64 {
+	m.tokenAt = now
 	return uint64(now) / uint64(time.Microsecond)
 }
 
 // HandleStatus records an answer.
-func (m *Monitor) HandleStatus(status wire.Status) {
+func (m *Monitor) HandleStatus(now monotonic.Time, status wire.Status) {
 	polledAt := monotonic.Time(status.Token) * monotonic.Time(time.Microsecond)
-	if polledAt <= m.answeredPollAt || polledAt > m.polledAt {
+	if polledAt <= m.answeredPollAt || polledAt > m.tokenAt {
 		return
 	}
 	if m.answeredPollAt == 0 {
 		m.usualAge = maxUsualAge
 	}
-	m.answeredPollAt, m.unansweredSince = polledAt, 0
+	m.answeredPollAt = polledAt
 	if m.polledAt.Sub(polledAt) >= time.Microsecond {
-		m.unansweredSince = polledAt
+		m.unansweredSince = max(m.unansweredSince, polledAt)
+	} else {
+		m.unansweredSince = 0
+	}
+	if polledAt > m.polledAt {
+		m.deferredAnswerAt = now
 	}
 	// The usual age follows a lower age at once and a higher one slowly.
 	m.age = status.RelayAge
@@ -77,9 +92,12 @@ func (m *Monitor) IsFresh(now monotonic.Time) bool {
 	return m.answeredPollAt != 0 && !isLate && m.age <= m.usualAge+staleMargin
 }
 
-// isOverdue reports whether a poll has been unanswered for longer than a working relay needs.
-func (m *Monitor) isOverdue(now monotonic.Time) bool {
-	return m.unansweredSince != 0 && now.Sub(m.unansweredSince) > staleMargin/2
+// getOverdueTime returns when a poll has been unanswered for longer than a working relay needs, or Never.
+func (m *Monitor) getOverdueTime() monotonic.Time {
+	if m.unansweredSince == 0 {
+		return monotonic.Never
+	}
+	return m.unansweredSince.Add(staleMargin / 2)
 }
 
 // isOvertakenBy reports whether other has answered a poll that is much later than one that is unanswered here.

@@ -14,6 +14,8 @@ import (
 
 const (
 	standbyPollInterval = 600 * time.Millisecond
+	// minDeferredPollInterval bounds the work that a busy device causes its relay.
+	minDeferredPollInterval = 100 * time.Millisecond
 	// searchInterval is the period of polls and decisions while the primary is not fresh.
 	searchInterval = 100 * time.Millisecond
 	// failoverHold is how long another relay must be fresh while the primary is not.
@@ -106,12 +108,8 @@ func (s *Selector) HandleLinkChange() { s.deadline = 0 }
 func (s *Selector) HandleStatus(now monotonic.Time, relay *link.Link, status wire.Status) {
 	for _, dialed := range s.dialed {
 		if dialed.link == relay {
-			wasFresh := dialed.monitor.IsFresh(now)
-			dialed.monitor.HandleStatus(status)
-			s.currentAt = max(s.currentAt, dialed.monitor.PeerCurrentAt())
-			if dialed.monitor.IsFresh(now) != wasFresh || s.isPrimaryOvertakenBy(dialed) {
-				s.deadline = 0
-			}
+			dialed.monitor.HandleStatus(now, status)
+			s.currentAt, s.deadline = max(s.currentAt, dialed.monitor.PeerCurrentAt()), 0
 		}
 	}
 }
@@ -120,12 +118,14 @@ func (s *Selector) isPrimaryOvertakenBy(other *candidate) bool {
 	return s.primary != nil && other != s.primary && s.primary.monitor.isOvertakenBy(&other.monitor)
 }
 
-// PollEarly brings a poll forward if it is due soon. Calling it when a datagram
-// is sent anyway saves a wake-up.
-func (s *Selector) PollEarly(now monotonic.Time) {
-	if s.deadline <= now.Add(s.config.PollInterval/4) {
-		s.deadline = 0
+// StartDeferredPoll is called when a datagram goes to the primary anyway. If isDue, that datagram should
+// carry a poll with token. The next Advance also brings forward the other polls that are due soon.
+func (s *Selector) StartDeferredPoll(now monotonic.Time) (token uint64, isDue bool) {
+	if s.primary == nil || now.Sub(s.primary.monitor.tokenAt) < minDeferredPollInterval {
+		return 0, false
 	}
+	s.deadline = 0
+	return s.primary.monitor.issueToken(now), true
 }
 
 // Advance dials, polls and changes the primary. It returns the next deadline.
@@ -196,7 +196,7 @@ func (s *Selector) setPrimary(now monotonic.Time, next *candidate) {
 // sendPolls polls every relay that is due within a quarter of an interval, so that polls share wake-ups.
 func (s *Selector) sendPolls(now monotonic.Time) {
 	// Fast polls end when the search has lasted long enough to suggest that the ledger is down.
-	isSearching := s.primary != nil && (!s.primary.isFresh(now) || s.primary.monitor.isOverdue(now)) && s.rotationTimeout == minRotationTimeout
+	isSearching := s.primary != nil && (!s.primary.isFresh(now) || now >= s.primary.monitor.getOverdueTime()) && s.rotationTimeout == minRotationTimeout
 	for _, dialed := range s.dialed {
 		if dialed.link == nil {
 			continue
@@ -207,9 +207,13 @@ func (s *Selector) sendPolls(now monotonic.Time) {
 		} else if dialed == s.primary {
 			interval = s.config.PollInterval
 		}
-		if dialed.monitor.GetNextPollTime(interval-interval/3) <= now {
+		if dialed.monitor.GetNextPollTime(interval).Add(-interval/4) <= now {
 			s.config.SendPoll(dialed.link, dialed.monitor.StartPoll(now))
 		}
 		s.deadline = min(s.deadline, dialed.monitor.GetNextPollTime(interval))
+		// A lost answer is not repeated. The search must start before the standby's next answer overtakes it.
+		if overdueAt := dialed.monitor.getOverdueTime(); dialed == s.primary && overdueAt > now {
+			s.deadline = min(s.deadline, overdueAt)
+		}
 	}
 }

@@ -1,0 +1,48 @@
+package link
+
+import (
+	"time"
+
+	"github.com/kernwick/kernwick/internal/credit"
+	"github.com/kernwick/kernwick/internal/monotonic"
+)
+
+// While a node sends safety data to leaves, bulk data leaves part of each link unused. The delay window alone keeps
+// the radio, the receivers' disks and the node's own loop full, with a short queue in front of each.
+// journal/bulk-pacing.md has the measurements.
+const (
+	safetyMemory = time.Second
+	// Bulk data then gets 1/leafBulkDivisor of a leaf's rate, and toward all relays 1/relayBulkDivisor of this node's.
+	leafBulkDivisor  = 2
+	relayBulkDivisor = 4
+	// minBulkBytesPerSecond exempts slow leaves, which take little of anything shared and whose transfers are long anyway.
+	minBulkBytesPerSecond = 500_000
+)
+
+func newBulkPacer(now monotonic.Time, bytesPerSecond, packetBytes int64) credit.Bucket {
+	return credit.NewBucket(now, max(bytesPerSecond/leafBulkDivisor, minBulkBytesPerSecond), max(scaleRate(bytesPerSecond, pacingBurst), 2*packetBytes))
+}
+
+// admitBulk reports whether a bulk packet of cost may be sent, and arranges for another attempt if not.
+func (l *Link) admitBulk(now monotonic.Time, cost int64) bool {
+	if now >= l.bulkResumeAt && l.bulkPacer.Level(now) < cost {
+		l.bulkResumeAt = l.bulkPacer.FindRefillTime(l.bulkPacer.Capacity() * 3 / 4)
+	}
+	if now < l.bulkResumeAt {
+		l.resumeAt = min(l.resumeAt, l.bulkResumeAt)
+	}
+	return now >= l.bulkResumeAt
+}
+
+// accountForClass is called for each packet with data.
+func (l *Link) accountForClass(now monotonic.Time, class Class, cost int64) {
+	switch e := l.endpoint; {
+	case class == Safety && l.hasLeaf():
+		e.bulkLimitedUntil = now.Add(safetyMemory)
+	case class != Bulk || now >= e.bulkLimitedUntil:
+	case l.hasLeaf():
+		l.bulkPacer.Take(now, cost)
+	default:
+		e.egress.Take(now, (relayBulkDivisor-1)*cost)
+	}
+}
