@@ -41,6 +41,8 @@ type Config struct {
 type Log struct {
 	archive archive
 	pending []Event
+	// spare is an empty slice for reuse.
+	spare []Event
 	// flushAt is when pending must be written.
 	flushAt   monotonic.Time
 	flushes   []func(monotonic.Time)
@@ -100,7 +102,7 @@ func (l *Log) Advance(now monotonic.Time) monotonic.Time {
 func (l *Log) startJob() {
 	config, events, flushes := l.archive.config, l.pending, l.flushes
 	reads := slices.Clone(l.reads[:min(len(l.reads), 1)])
-	l.pending, l.flushes, l.reads = nil, nil, l.reads[len(reads):]
+	l.pending, l.spare, l.flushes, l.reads = l.spare, nil, nil, l.reads[len(reads):]
 	l.flushAt, l.isWorking = monotonic.Never, true
 	wallTime := ConvertTime(config.WallTime())
 	var (
@@ -121,6 +123,9 @@ func (l *Log) startJob() {
 				config.Logger.Error("cannot write the audit log", "error", err)
 			}
 			l.pending = append(events, l.pending[:min(len(l.pending), maxPendingEventCount-len(events))]...)
+		} else if cap(events) <= 2*flushEventCount {
+			clear(events)
+			l.spare = events[:0]
 		}
 		l.isWorking, l.usage = false, usage
 		for _, done := range flushes {

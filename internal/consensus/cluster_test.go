@@ -268,7 +268,7 @@ func (n *node) startGroup() {
 	group, err := Open(n.getTime(), Config{
 		Self: n.name, Voters: c.genesis, StateMachine: machine, FS: n.disk, Random: newSource(c.random.Uint64()),
 		SnapshotThresholdBytes: c.options.snapshotThresholdBytes, Logger: n.newLogger(),
-		Send: func(name string, _ bool, data []byte) { c.transmitMessage(n, c.findNode(name), data) },
+		Send: func(name string, _ bool, data []byte) { c.transmitMessage(n, c.findNode(name), slices.Clone(data)) },
 		Submit: func(work job.Job) {
 			n.scheduleInRun(machine, n.jobDuration/2+c.drawDuration(n.jobDuration/2), func() {
 				work.Run()

@@ -84,7 +84,7 @@ type Config struct {
 	Voters []Voter
 	// StateMachine must be in its genesis state. Open takes a Snapshot of it.
 	StateMachine StateMachine
-	// Send transmits a message on a best-effort basis. It may retain data, and must not call the Group.
+	// Send transmits a message on a best-effort basis. It must not retain data or call the Group.
 	Send func(name string, isBulk bool, data []byte)
 	// FS holds the log and the snapshots, in files whose names start with "raft".
 	FS     store.FS

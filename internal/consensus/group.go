@@ -46,6 +46,8 @@ type Group struct {
 
 	// reported is what the state machine was last told.
 	reported leadership
+	// scratch holds the last message that was sent.
+	scratch []byte
 }
 
 // leadership is the result of Leader and IsLeader.

@@ -146,8 +146,8 @@ func (b chunkBody) appendTo(buffer []byte) []byte {
 
 func (b snapshotCorruptBody) appendTo(buffer []byte) []byte { return codec.AppendUint(buffer, b.index) }
 
-func encodeMessage(header envelope, content body) []byte {
-	buffer := append(make([]byte, 0, 128), byte(content.getKind()))
+func appendMessage(buffer []byte, header envelope, content body) []byte {
+	buffer = append(buffer, byte(content.getKind()))
 	for _, field := range [...]uint64{header.fromID, header.toID, header.lineage, uint64(header.sentAt)} {
 		buffer = codec.AppendUint(buffer, field)
 	}

@@ -36,9 +36,9 @@ func listSampleBodies() []body {
 
 func TestMessagesRoundTrip(t *testing.T) {
 	for _, sample := range listSampleBodies() {
-		data := encodeMessage(sampleEnvelope, sample)
+		data := appendMessage(nil, sampleEnvelope, sample)
 		header, content, err := decodeMessage(data)
-		if err != nil || !bytes.Equal(encodeMessage(header, content), data) {
+		if err != nil || !bytes.Equal(appendMessage(nil, header, content), data) {
 			t.Errorf("%+v decodes to %+v %+v with error %v", sample, header, content, err)
 		}
 	}
@@ -49,12 +49,12 @@ func TestInvalidMessagesAreRefused(t *testing.T) {
 	shortContext.Context = []byte{1}
 	for name, data := range map[string][]byte{
 		"empty":           nil,
-		"reserved sender": encodeMessage(envelope{fromID: 1}, discardBody{}),
-		"other envelope":  encodeMessage(envelope{fromID: 1001}, buildRaftBody(pb.MsgVote)),
-		"proposal":        encodeMessage(sampleEnvelope, buildRaftBody(pb.MsgProp)),
-		"short context":   encodeMessage(sampleEnvelope, shortContext),
-		"entry gap":       encodeMessage(sampleEnvelope, buildRaftBody(pb.MsgApp, &pb.Entry{Index: new(uint64(2))})),
-		"no survivors":    encodeMessage(sampleEnvelope, forceBody{generation: 1}),
+		"reserved sender": appendMessage(nil, envelope{fromID: 1}, discardBody{}),
+		"other envelope":  appendMessage(nil, envelope{fromID: 1001}, buildRaftBody(pb.MsgVote)),
+		"proposal":        appendMessage(nil, sampleEnvelope, buildRaftBody(pb.MsgProp)),
+		"short context":   appendMessage(nil, sampleEnvelope, shortContext),
+		"entry gap":       appendMessage(nil, sampleEnvelope, buildRaftBody(pb.MsgApp, &pb.Entry{Index: new(uint64(2))})),
+		"no survivors":    appendMessage(nil, sampleEnvelope, forceBody{generation: 1}),
 	} {
 		if _, _, err := decodeMessage(data); !errors.Is(err, codec.ErrMalformed) {
 			t.Errorf("%s: error is %v", name, err)
@@ -64,14 +64,14 @@ func TestInvalidMessagesAreRefused(t *testing.T) {
 
 func FuzzDecodeMessage(f *testing.F) {
 	for _, sample := range listSampleBodies() {
-		f.Add(encodeMessage(sampleEnvelope, sample))
+		f.Add(appendMessage(nil, sampleEnvelope, sample))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		header, content, err := decodeMessage(data)
 		if err != nil {
 			return
 		}
-		if actual, _, err := decodeMessage(encodeMessage(header, content)); err != nil || actual != header {
+		if actual, _, err := decodeMessage(appendMessage(nil, header, content)); err != nil || actual != header {
 			t.Errorf("envelope %+v decodes to %+v with error %v", header, actual, err)
 		}
 	})

@@ -86,7 +86,8 @@ func (g *Group) sendMessage(now monotonic.Time, target *peer, toID uint64, conte
 		fromID: g.identity.id, toID: toID, lineage: g.identity.lineage,
 		sentAt: now, isPenalized: now < g.health.penaltyEndsAt,
 	}
-	g.config.Send(target.name, content.getKind() == kindChunk, encodeMessage(header, content))
+	g.scratch = appendMessage(g.scratch[:0], header, content)
+	g.config.Send(target.name, content.getKind() == kindChunk, g.scratch)
 }
 
 func (g *Group) buildStatus(now monotonic.Time) statusBody {

@@ -118,3 +118,26 @@ func BenchmarkMemory(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkBurstReceipts applies what 16 groups of devices confirm of 80 new messages, each through another message.
+func BenchmarkBurstReceipts(b *testing.B) {
+	const groupCount, burstLength = 16, 80
+	f := newFleetFixture(b)
+	var facts [groupCount]receipt.Fact
+	for _, member := range f.listAnsweringMembers() {
+		facts[member%groupCount].Members.Add(member)
+	}
+	for b.Loop() {
+		b.StopTimer()
+		var last message.ID
+		for range burstLength {
+			last = f.mustPublish(newPublish("site=s01"))
+		}
+		for i := range facts {
+			facts[i].Claim = newFact(last, receipt.Applied, 0).Claim
+			facts[i].Last -= uint64(i * burstLength / groupCount)
+		}
+		b.StartTimer()
+		f.mergeFacts("s01", facts[:]...)
+	}
+}

@@ -164,15 +164,15 @@ func (s *state) editProgress(e *entry) *progress {
 }
 
 // setReceipts replaces the receipts of the delivery at slot and updates what follows from them.
-func (s *state) setReceipts(e *entry, slot int, updated receipts) {
+func (s *state) setReceipts(e *entry, slot int, updated *receipts) {
 	edited, before := s.editProgress(e), e.getView().getDelivery(slot)
-	s.recordReceipts(e, &before, &updated)
-	if shared := s.interner.internReceipts(updated); slot == 0 {
-		edited.receipts = shared
+	s.recordReceipts(e, &before, updated)
+	if slot == 0 {
+		edited.receipts = updated
 	} else {
-		edited.otherSites.deliveries[slot-1].receipts = shared
+		edited.otherSites.deliveries[slot-1].receipts = updated
 		edited.otherSites.required.addCounts(before.receipts.countStates(before.record.Required), -1)
-		edited.otherSites.required.addCounts(shared.countStates(before.record.Required), 1)
+		edited.otherSites.required.addCounts(updated.countStates(before.record.Required), 1)
 	}
 	s.recordCompletion(e)
 	s.observer.handleMessageChange(e)

@@ -87,7 +87,7 @@ func (s *state) expireMessage(e *entry) {
 	edited.expiry, edited.expiresAt = &expiry{at: s.Stamp.Wall}, s.Stamp.Lower
 	for slot, d := range e.allDeliveries {
 		if pending := d.receipts.getPending(); !pending.IsEmpty() {
-			s.setReceipts(e, slot, d.receipts.withRefusal(pending, ReasonExpired, ""))
+			s.setReceipts(e, slot, s.interner.internReceipts(d.receipts.withRefusal(pending, ReasonExpired, "")))
 		}
 		record := &edited.expiry.record
 		if slot > 0 {

@@ -115,11 +115,7 @@ func (r *Replica) proposeFacts(now monotonic.Time, queue *factQueue) {
 	}
 	for i := range queue.sites {
 		target := queue.sites[i].target
-		for _, fact := range queue.sites[i].batch.Take() {
-			narrowed := r.state.narrowFact(target, &fact)
-			if narrowed.Members.IsEmpty() {
-				continue
-			}
+		for _, narrowed := range r.state.reduceFacts(target, queue.sites[i].batch.Take()) {
 			if len(batches) == 0 || batches[len(batches)-1].Site != target.name {
 				batches = append(batches, siteFacts{Site: target.name})
 			}

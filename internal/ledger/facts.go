@@ -55,16 +55,32 @@ func (s *state) applyFact(target *site, fact *receipt.Fact) {
 		return
 	}
 	s.recordReconfirmations(origin, target, fact)
+	// Consecutive messages usually share their receipts, and then the result too.
+	var before, after *receipts
 	for item := range messages.findOpen(factKinds[fact.Outcome], getFirstSerial(fact), fact.End(), &fact.Members) {
-		if fact.Outcome == receipt.Refused {
-			s.setReceipts(item.entry, item.slot, item.getReceipts().withRefusal(fact.Members, ReasonVersion, fact.Detail))
-		} else {
-			s.setReceipts(item.entry, item.slot, item.getReceipts().withConfirmation(fact.Members, getFactLevel(fact)))
+		switch current := item.getReceipts(); {
+		case current == before:
+		case fact.Outcome == receipt.Refused:
+			before, after = current, s.interner.internReceipts(current.withRefusal(fact.Members, ReasonVersion, fact.Detail))
+		default:
+			before, after = current, s.interner.internReceipts(current.withConfirmation(fact.Members, getFactLevel(fact)))
 		}
+		s.setReceipts(item.entry, item.slot, after)
 	}
 	if target == s.own && hasIncarnations(fact) {
 		s.confirmClosures(origin, fact)
 	}
+}
+
+// reduceFacts returns facts that change the current state as the given ones do, and are cheaper to apply. It overwrites facts.
+func (s *state) reduceFacts(target *site, facts []receipt.Fact) []receipt.Fact {
+	changing := facts[:0]
+	for i := range facts {
+		if narrowed := s.narrowFact(target, &facts[i]); !narrowed.Members.IsEmpty() {
+			changing = append(changing, narrowed)
+		}
+	}
+	return splitOverlaps(changing)
 }
 
 // narrowFact returns the smallest fact that changes the current state as fact does. Its Members is empty if nothing changes.
@@ -119,7 +135,7 @@ func (s *state) refuseRemoved(target *site, members memberset.Set) {
 	for _, origin := range s.listSenders() {
 		if messages := origin.streams[target]; messages != nil {
 			for item := range messages.findOpen(stillPending, message.Serial{}, lastSerial, &members) {
-				s.setReceipts(item.entry, item.slot, item.getReceipts().withRefusal(members, ReasonRemoved, ""))
+				s.setReceipts(item.entry, item.slot, s.interner.internReceipts(item.getReceipts().withRefusal(members, ReasonRemoved, "")))
 			}
 		}
 	}

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -150,7 +151,7 @@ func drawFact(t *rapid.T, lastSequence uint64, outcomes ...receipt.Outcome) rece
 }
 
 func TestConfirmationsEqualTheUnionOfFactsInAnyOrder(t *testing.T) {
-	const messageCount = (recentBlockCount+3)*blockLength + 10
+	const messageCount = 2*recentBlockCount*blockLength + 10
 	rapid.Check(t, func(t *rapid.T) {
 		f := newFixture(t)
 		for i := range messageCount {
@@ -159,8 +160,8 @@ func TestConfirmationsEqualTheUnionOfFactsInAnyOrder(t *testing.T) {
 		facts := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) receipt.Fact {
 			return drawFact(t, messageCount, receipt.Delivered, receipt.Applied)
 		}), 1, 10).Draw(t, "facts")
-		for _, fact := range rapid.Permutation(append(facts, facts...)).Draw(t, "order") {
-			f.mergeFacts("s00", fact)
+		for command := range slices.Chunk(rapid.Permutation(append(facts, facts...)).Draw(t, "order"), rapid.IntRange(1, 10).Draw(t, "facts per command")) {
+			f.mergeFacts("s00", command...)
 		}
 		for _, e := range f.entries {
 			var expected levelSets
@@ -185,7 +186,7 @@ func TestSummariesFindExactlyTheOpenMessagesAcrossPurges(t *testing.T) {
 		f := newFixture(t)
 		for range 8 {
 			retention := time.Duration(rapid.IntRange(1, 40).Draw(t, "retention")) * time.Minute
-			for range rapid.IntRange(1, 3*blockLength).Draw(t, "messages") {
+			for range rapid.SampledFrom([]int{1, blockLength + 1, recentBlockCount * blockLength}).Draw(t, "messages") {
 				f.mustPublish(newPublish("site=s00,class=robot", func(p *Publish) { p.Retention = retention }))
 			}
 			f.advanceTime(time.Duration(rapid.IntRange(0, 16).Draw(t, "minutes")) * time.Minute)

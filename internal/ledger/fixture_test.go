@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -161,10 +162,8 @@ func (f *fixture) mustPublish(request *Publish) message.ID {
 // mergeFacts narrows and applies facts as a leader does.
 func (f *fixture) mergeFacts(siteName string, facts ...receipt.Fact) {
 	batch := siteFacts{Site: siteName}
-	for i := range facts {
-		if narrowed := f.narrowFact(f.findSite(siteName), &facts[i]); !narrowed.Members.IsEmpty() {
-			batch.Data = narrowed.Append(batch.Data)
-		}
+	for _, reduced := range f.reduceFacts(f.findSite(siteName), slices.Clone(facts)) {
+		batch.Data = reduced.Append(batch.Data)
 	}
 	f.stampAndApply(&command{Facts: []siteFacts{batch}})
 }

@@ -81,7 +81,7 @@ func FuzzThreshold(f *testing.F) {
 
 func TestResponsesSurviveTheirEncoding(t *testing.T) {
 	f := newBusyFixture(t)
-	responses := append(f.describeAllMessages(), *newEventReporter(f.entries[0])(), Response{Err: newGoneError(f.entries[0].getID())},
+	responses := append(f.describeAllMessages(), *newEventReporter(f.entries[0], false)(), Response{Err: newGoneError(f.entries[0].getID())},
 		Response{Members: &MemberList{Members: []Member{f.describeMember(0, 0), f.describeMember(robot0, 0)}}})
 	for _, response := range responses {
 		decoded, err := DecodeResponse(EncodeResponse(&response))

@@ -16,7 +16,7 @@ import (
 // Host is what a Replica needs from the node that runs it. OpenReplica may
 // already call RetainPayload and ReleasePayload.
 type Host interface {
-	// SendToVoter sends at most about 1 MiB, best effort, in order unless the link breaks.
+	// SendToVoter sends at most about 1 MiB, best effort, in order unless the link breaks. It does not retain data.
 	SendToVoter(name string, isBulk bool, data []byte)
 	// RetainPayload is called once for each retained message. inline is the
 	// payload if the log entry carried it, and nil on restore from a snapshot.

@@ -136,8 +136,7 @@ func (r *Replica) advanceLeadership(now monotonic.Time) monotonic.Time {
 	if lead == nil {
 		return monotonic.Never
 	}
-	lead.watches.notifyChanged()
-	deadline := r.advanceClearanceWatches(now, lead)
+	deadline := min(lead.watches.notifyChanged(now), r.advanceClearanceWatches(now, lead))
 	if r.leadership != lead {
 		return monotonic.Never
 	}
@@ -219,7 +218,7 @@ func (r *Replica) proposeTick(now monotonic.Time) monotonic.Time {
 		return monotonic.Never
 	}
 	history := lowerTime(r.config.Limits.History)
-	due, tick := r.state.Stamp.Lower+lowerTime(idleTickInterval), command{}
+	due, purgeBefore := r.state.Stamp.Lower+lowerTime(idleTickInterval), lowerTime(0)
 	if r.state.StartedThrough < r.state.LastNumber {
 		due = r.state.Stamp.Lower + lowerTime(tickDelay)
 	}
@@ -229,12 +228,12 @@ func (r *Replica) proposeTick(now monotonic.Time) monotonic.Time {
 	if len(r.state.expired) > 0 {
 		purgeAt := r.state.expired[0].progress.expiresAt + history + min(history/8+1, lowerTime(maxPurgeDelay))
 		if due = min(due, purgeAt); r.clock.getLower(now) >= purgeAt {
-			tick.PurgeBefore = r.clock.getLower(now) - history
+			purgeBefore = r.clock.getLower(now) - history
 		}
 	}
 	if deadline := r.clock.toLocal(due); now < deadline && !isGapOpen {
 		return deadline
 	}
-	lead.isTickInFlight = r.proposeCommand(now, &tick, func(monotonic.Time, result) { lead.isTickInFlight = false }) == nil
+	lead.isTickInFlight = r.proposeCommand(now, &command{PurgeBefore: purgeBefore}, func(monotonic.Time, result) { lead.isTickInFlight = false }) == nil
 	return monotonic.Never
 }

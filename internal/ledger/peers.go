@@ -125,11 +125,11 @@ func (s *state) findBlockers(e *entry, target *site, members memberset.Set) map[
 
 // diffEvents returns what changed in e since reported, which has the receipts of each
 // delivery as a watch last reported them, or nil for none. It updates reported.
-func diffEvents(e *entry, reported []*receipts) *Events {
+func diffEvents(e *entry, reported []*receipts, skipsApplied bool) *Events {
 	events := &Events{IsInitial: reported[0] == nil, Outcome: e.getOutcome(LevelDelivered), AppliedOutcome: e.getOutcome(LevelApplied)}
 	for slot, d := range e.allDeliveries {
 		events.PendingCount += d.receipts.getPending().Len()
-		if d.receipts != reported[slot] {
+		if d.receipts != reported[slot] && (!skipsApplied || events.IsInitial || !d.receipts.hasSameDeliveries(reported[slot])) {
 			events.Sites = append(events.Sites, d.diffReceipts(reported[slot]))
 			reported[slot] = d.receipts
 		}

@@ -137,7 +137,12 @@ func (r *receipts) searchRefusal(reason Reason, detail string) int {
 }
 
 func (r *receipts) isEqual(other *receipts) bool {
-	return r.awaited[LevelDelivered].Equal(other.awaited[LevelDelivered]) && r.awaited[LevelApplied].Equal(other.awaited[LevelApplied]) &&
+	return r.awaited[LevelApplied].Equal(other.awaited[LevelApplied]) && r.hasSameDeliveries(other)
+}
+
+// hasSameDeliveries reports whether r and other differ at most in who has applied the message.
+func (r *receipts) hasSameDeliveries(other *receipts) bool {
+	return r.awaited[LevelDelivered].Equal(other.awaited[LevelDelivered]) &&
 		slices.EqualFunc(r.refusals, other.refusals, func(a, b Refusal) bool {
 			return a.Reason == b.Reason && a.Detail == b.Detail && a.Members.Equal(b.Members)
 		})

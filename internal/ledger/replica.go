@@ -38,6 +38,8 @@ type Replica struct {
 	desiredVoters  []consensus.Voter
 	// hasNewWork means that the group has a proposal or a read that it has not advanced.
 	hasNewWork bool
+	// scratch holds the last message of the group.
+	scratch []byte
 
 	auditLog *audit.Log
 	// forwardedReads has the audit queries that wait for another voter, by a random ID.
@@ -73,7 +75,8 @@ func OpenReplica(now monotonic.Time, config ReplicaConfig) (*Replica, error) {
 		Self: config.Self, Voters: voters, StateMachine: machine{r},
 		FS: config.FS, Submit: config.Submit, Random: config.Random, Logger: config.Logger,
 		Send: func(name string, isBulk bool, data []byte) {
-			config.Host.SendToVoter(name, isBulk, append(append(make([]byte, 0, 1+len(data)), consensusMessage), data...))
+			r.scratch = append(append(r.scratch[:0], consensusMessage), data...)
+			config.Host.SendToVoter(name, isBulk, r.scratch)
 		},
 	})
 	if err != nil {

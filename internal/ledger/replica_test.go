@@ -299,3 +299,21 @@ func TestFactsShareACommandWhileAnotherIsInFlight(t *testing.T) {
 	expectEqual(t, "commands", 2, leader.replica.leadership.lastProposal-before)
 	expectEqual(t, "outcome", OutcomeComplete, c.mustCall(&Request{Status: &StatusQuery{ID: id}}).Status.Outcome)
 }
+
+func TestProgressOfAnOrdinaryMessageIsCoalescedButNotItsOutcome(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	id := c.mustCall(&Request{Publish: newPublish("site=s00,class=robot")}).Status.ID
+	watch, leader := c.callLeader(&Request{Events: &EventsQuery{ID: id}}), c.waitForLeader()
+	commitReceipt := func(robot memberset.Index) {
+		c.confirmDelivery(id, robot)
+		c.waitUntil("the receipt is applied", func() bool { return !leader.replica.state.entries[0].progress.receipts.getPending().Contains(robot) })
+	}
+	commitReceipt(robot0)
+	commitReceipt(robot1)
+	expectEqual(t, "pending right after the second receipt", 3, watch.getLast().Events.PendingCount)
+	c.runFor(progressInterval)
+	expectEqual(t, "pending after the interval", 2, watch.getLast().Events.PendingCount)
+	commitReceipt(robot2)
+	commitReceipt(robot3)
+	expectEqual(t, "outcome", OutcomeComplete, watch.getLast().Events.Outcome)
+}

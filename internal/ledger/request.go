@@ -256,6 +256,8 @@ type PeersQuery struct {
 // until it is cancelled or the message is purged.
 type EventsQuery struct {
 	ID message.ID
+	// SkipApplied lets a change of Applied alone wait for the next other change.
+	SkipApplied bool `cbor:",omitempty"`
 }
 
 // ClearanceQuery asks whether every robot in Zone has confirmed the message.

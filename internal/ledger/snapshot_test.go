@@ -146,7 +146,8 @@ func TestEventsAddUpToThePeerList(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		f := newFixture(t)
 		e := f.mustFind(f.mustPublish(newPublish("class=robot")))
-		report, peers := newEventReporter(e), map[peerKey]*Peer{}
+		skipsApplied := rapid.Bool().Draw(t, "skips applied")
+		report, peers := newEventReporter(e, skipsApplied), map[peerKey]*Peer{}
 		for range 40 {
 			if drawStep(t, 2)(f); e.progress.isPurged {
 				return
@@ -159,7 +160,9 @@ func TestEventsAddUpToThePeerList(t *testing.T) {
 			}
 			list, _ := f.listPeers(&PeersQuery{ID: e.getID()})
 			for _, peer := range list.Peers {
-				peer.Name = ""
+				if peer.Name = ""; skipsApplied {
+					peer.Applied = peers[peerKey{peer.Site, peer.Index}].Applied
+				}
 				expectEqual(t, "peer", peer, *peers[peerKey{peer.Site, peer.Index}])
 			}
 		}

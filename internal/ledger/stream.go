@@ -13,8 +13,9 @@ import (
 const (
 	// blockLength is the number of messages that one summary covers.
 	blockLength = 32
-	// recentBlockCount blocks are left out of the common summary, because receipts for them are still arriving.
-	recentBlockCount = 4
+	// At least recentBlockCount blocks stay out of the common summary, because receipts for them are still arriving.
+	// As many join it at once, since each addition can cost every member one pass over all blocks.
+	recentBlockCount = 12
 )
 
 // lastSerial follows every message.
@@ -69,11 +70,13 @@ func (s *stream) appendItem(item streamItem, current *receipts) {
 	if len(s.blocks) == s.oldCount || len(s.blocks[len(s.blocks)-1].items) == blockLength {
 		s.blocks = append(s.blocks, block{first: serial})
 	}
-	if len(s.blocks)-s.oldCount > recentBlockCount {
-		for kind := range openKindCount {
-			s.oldOpen[kind].AddAll(s.blocks[s.oldCount].open[kind])
+	if len(s.blocks)-s.oldCount > 2*recentBlockCount {
+		for range recentBlockCount {
+			for kind := range openKindCount {
+				s.oldOpen[kind].AddAll(s.blocks[s.oldCount].open[kind])
+			}
+			s.oldCount++
 		}
-		s.oldCount++
 	}
 	newest := &s.blocks[len(s.blocks)-1]
 	newest.items, newest.last = append(newest.items, item), serial

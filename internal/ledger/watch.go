@@ -4,19 +4,32 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/monotonic"
 )
+
+// progressInterval is the longest that watches wait for a change that decides nothing, unless the message has the priority safety.
+const progressInterval = 50 * time.Millisecond
 
 // messageWatches has the status and peer-event watches of one period of leadership.
 type messageWatches struct {
 	byEntry map[*entry]*watchedMessage
 	changed []*watchedMessage
 	count   int
+	// postponed has the messages whose progress is reported at postponedUntil.
+	postponed      []*watchedMessage
+	postponedUntil monotonic.Time
 }
 
 type watchedMessage struct {
-	entry     *entry
-	watches   []*messageWatch
-	isChanged bool
+	entry                  *entry
+	watches                []*messageWatch
+	isChanged, isPostponed bool
+	// outcomes is as of notifiedAt.
+	outcomes   outcomes
+	notifiedAt monotonic.Time
 }
 
 type messageWatch struct {
@@ -39,18 +52,20 @@ func (r *Replica) watchMessage(request *Request, c *call) {
 		c.sendError(err)
 		return
 	}
-	watch := &messageWatch{call: c, report: newEventReporter(e)}
-	if request.Events == nil {
+	watch := &messageWatch{call: c}
+	if request.Events != nil {
+		watch.report = newEventReporter(e, request.Events.SkipApplied)
+	} else {
 		watch.report = newStatusReporter(r.state, e, query.OutcomeOnly)
 	}
 	r.leadership.watches.addWatch(e, watch)
 	watch.sendChanges()
 }
 
-func newEventReporter(e *entry) func() *Response {
+func newEventReporter(e *entry, skipsApplied bool) func() *Response {
 	reported := make([]*receipts, e.progress.countDeliveries())
 	return func() *Response {
-		if events := diffEvents(e, reported); len(events.Sites) > 0 {
+		if events := diffEvents(e, reported, skipsApplied); len(events.Sites) > 0 {
 			return &Response{Events: events, More: true}
 		}
 		return nil
@@ -101,18 +116,63 @@ func (m *messageWatches) markChanged(e *entry) {
 	}
 }
 
-func (m *messageWatches) notifyChanged() {
+// notifyChanged reports the changes that are due, and returns when the others will be.
+func (m *messageWatches) notifyChanged(now monotonic.Time) monotonic.Time {
 	changed := m.changed
 	m.changed = nil
 	for _, watched := range changed {
 		watched.isChanged = false
-		// A callback may cancel any watch.
-		for _, watch := range slices.Clone(watched.watches) {
-			if watched.entry.progress.isPurged {
-				watch.call.sendError(newGoneError(watched.entry.getID()))
-			} else {
-				watch.sendChanges()
+		switch {
+		case watched.isUrgent(now):
+			watched.notifyWatches(now)
+		case !watched.isPostponed:
+			if len(m.postponed) == 0 {
+				m.postponedUntil = now.Add(progressInterval)
 			}
+			watched.isPostponed, m.postponed = true, append(m.postponed, watched)
+		}
+	}
+	if len(m.postponed) > 0 && now < m.postponedUntil {
+		return m.postponedUntil
+	}
+	postponed := m.postponed
+	m.postponed = nil
+	for _, watched := range postponed {
+		if watched.isPostponed {
+			watched.notifyWatches(now)
+		}
+	}
+	return monotonic.Never
+}
+
+// isUrgent is false only for the progress of an ordinary message that was reported recently.
+func (w *watchedMessage) isUrgent(now monotonic.Time) bool {
+	e := w.entry
+	return e.header.Priority == message.Safety || e.progress.isPurged || w.notifiedAt == 0 || now.Sub(w.notifiedAt) >= progressInterval || summarizeOutcomes(e) != w.outcomes
+}
+
+// outcomes is what a client may be waiting for.
+type outcomes struct {
+	delivered, applied Outcome
+	hasPending         bool
+}
+
+func summarizeOutcomes(e *entry) outcomes {
+	summary := outcomes{delivered: e.getOutcome(LevelDelivered), applied: e.getOutcome(LevelApplied)}
+	for slot := 0; slot < e.progress.countDeliveries() && !summary.hasPending; slot++ {
+		summary.hasPending = !e.progress.getReceipts(slot).getPending().IsEmpty()
+	}
+	return summary
+}
+
+func (w *watchedMessage) notifyWatches(now monotonic.Time) {
+	w.isPostponed, w.notifiedAt, w.outcomes = false, now, summarizeOutcomes(w.entry)
+	// A callback may cancel any watch.
+	for _, watch := range slices.Clone(w.watches) {
+		if w.entry.progress.isPurged {
+			watch.call.sendError(newGoneError(w.entry.getID()))
+		} else {
+			watch.sendChanges()
 		}
 	}
 }

@@ -21,13 +21,13 @@ const maxOpenExtents = 4
 // Blob is one payload, complete or not. It is valid while its Table holds it.
 //
 // A relay holds hundreds of thousands of blobs that nobody reads. One that is complete in a
-// single record and not cached is compact: it has no assembly, and takes 64 bytes.
+// single record and not cached, or that has no bytes yet, is compact: it has no assembly, and takes 64 bytes.
 type Blob struct {
 	table          *Table
 	digest         message.Digest
 	size           uint32
 	referenceCount uint32
-	// record holds the payload of a compact blob.
+	// record holds the payload of a compact blob, or is nil if that has no bytes.
 	record *store.Record
 	*assembly
 }
@@ -53,7 +53,11 @@ func (b *Blob) isCompact() bool { return b.assembly == nil }
 
 // expandIfCompact must precede every use of the assembly.
 func (b *Blob) expandIfCompact() {
-	if b.isCompact() {
+	switch {
+	case !b.isCompact():
+	case b.record == nil:
+		b.assembly = &assembly{}
+	default:
 		b.assembly = &assembly{extents: []*extent{{end: b.size, record: b.record}}, storedBytes: b.size, isComplete: true}
 		b.record = nil
 	}
@@ -73,7 +77,7 @@ func (b *Blob) Digest() message.Digest { return b.digest }
 func (b *Blob) Size() uint32 { return b.size }
 
 // IsComplete reports whether all bytes are stored and match the digest. They are durable after the next Sync.
-func (b *Blob) IsComplete() bool { return b.isCompact() || b.isComplete }
+func (b *Blob) IsComplete() bool { return b.record != nil || !b.isCompact() && b.isComplete }
 
 // IsRetained reports whether the blob has a reference.
 func (b *Blob) IsRetained() bool { return b.referenceCount > 0 }
@@ -89,9 +93,10 @@ func (b *Blob) LossCount() uint32 {
 
 // GetMissingRanges returns the bytes that are not stored, in order.
 func (b *Blob) GetMissingRanges() []wire.ByteRange {
-	if b.isCompact() {
+	if b.IsComplete() {
 		return nil
 	}
+	b.expandIfCompact()
 	var missing []wire.ByteRange
 	var start uint32
 	for _, stored := range b.extents {
@@ -109,9 +114,10 @@ func (b *Blob) GetMissingRanges() []wire.ByteRange {
 // Write copies the bytes of data that are missing and within Size, and returns
 // their number. If they complete the blob and the digest differs, it discards all bytes.
 func (b *Blob) Write(offset uint32, data []byte) (newBytes int) {
-	if b.isCompact() {
+	if b.IsComplete() {
 		return 0
 	}
+	b.expandIfCompact()
 	newBytes = b.storeMissing(offset, data)
 	if newBytes > 0 {
 		b.verifyDigest(offset, data[:newBytes], newBytes == len(data))

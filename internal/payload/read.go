@@ -39,10 +39,10 @@ func (b *Blob) ReadBlock(offset uint32, limit int) []byte {
 
 // ReadAll returns the immutable payload, or nil unless the blob is complete and intact.
 func (b *Blob) ReadAll() []byte {
-	if b.expandIfCompact(); !b.isComplete {
+	if !b.IsComplete() {
 		return nil
 	}
-	if len(b.extents) == 1 {
+	if b.expandIfCompact(); len(b.extents) == 1 {
 		return b.ReadBlock(0, int(b.size))
 	}
 	data := make([]byte, b.size)

@@ -120,7 +120,10 @@ func (t *Table) loadRecord(now monotonic.Time, record *store.Record) (isUsed boo
 }
 
 func (t *Table) createBlob(digest message.Digest, size uint32) *Blob {
-	blob := &Blob{table: t, digest: digest, size: size, assembly: &assembly{isComplete: size == 0 && digest == message.ComputeDigest(nil)}}
+	blob := &Blob{table: t, digest: digest, size: size}
+	if size == 0 {
+		blob.assembly = &assembly{isComplete: digest == message.ComputeDigest(nil)}
+	}
 	t.blobs.Put(blob)
 	return blob
 }
