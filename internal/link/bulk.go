@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/credit"
+	"github.com/kernwick/kernwick/internal/link/frame"
 	"github.com/kernwick/kernwick/internal/monotonic"
 )
 
@@ -34,12 +35,12 @@ func (l *Link) admitBulk(now monotonic.Time, cost int64) bool {
 	return now >= l.bulkResumeAt
 }
 
-// accountForClass is called for each packet with data.
-func (l *Link) accountForClass(now monotonic.Time, class Class, cost int64) {
-	switch e := l.endpoint; {
-	case class == Safety && l.hasLeaf():
+// chargeBulkLimits is called for each packet with data. It exempts messages, with which a returning device catches up.
+func (l *Link) chargeBulkLimits(now monotonic.Time, packet *sentPacket) {
+	switch e, cost := l.endpoint, int64(packet.cost); {
+	case packet.class == Safety && l.hasLeaf():
 		e.bulkLimitedUntil = now.Add(safetyMemory)
-	case class != Bulk || now >= e.bulkLimitedUntil:
+	case packet.class != Bulk || !packet.kinds.Has(frame.Chunk) || now >= e.bulkLimitedUntil:
 	case l.hasLeaf():
 		l.bulkPacer.Take(now, cost)
 	default:

@@ -56,7 +56,7 @@ func (l *Link) sendData(now monotonic.Time, class Class) bool {
 		lane.appendChunk(&packet, limit)
 	}
 	l.finishPacket(now, &packet, l.path)
-	l.accountForClass(now, class, int64(packet.cost))
+	l.chargeBulkLimits(now, &packet.sentPacket)
 	return true
 }
 
