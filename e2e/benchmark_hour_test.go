@@ -21,11 +21,11 @@ import (
 var hourMessageCount = flag.Int("messages", 675_000, "messages that BenchmarkFullHour publishes; the default is 75 minutes at 150 per second")
 
 const (
-	// peakRate is ten times the usual publishes per second.
-	peakRate         = 1500
-	peakDuration     = 20 * time.Second
-	fillConcurrency  = 128
-	benchmarkSenders = 32
+	// The rates are in publishes per second.
+	usualRate, peakRate = 150, 1500
+	phaseDuration       = 20 * time.Second
+	fillConcurrency     = 128
+	benchmarkSenders    = 32
 )
 
 // publishRandomMessage sends 256 to 2,047 new bytes to the robots of a zone, half of the time as a closure.
@@ -42,14 +42,14 @@ func (f *benchmarkFleet) publishRandomMessage() error {
 	return getError(f.api.Publish(f.Context(), publication))
 }
 
-// measurePeakRate publishes open-loop, and counts each latency from its scheduled time.
-func (f *benchmarkFleet) measurePeakRate(b *testing.B, label string) (publishCount int) {
-	latencies := make([]time.Duration, peakRate*peakDuration/time.Second)
+// measureOpenLoop counts each latency from its scheduled time.
+func (f *benchmarkFleet) measureOpenLoop(b *testing.B, label string, rate int) (publishCount int) {
+	latencies := make([]time.Duration, rate*int(phaseDuration/time.Second))
 	var group sync.WaitGroup
 	failures := make([]error, len(latencies))
 	dueAt, cpuBefore := time.Now(), f.readGatewayCPU()
 	for i := range latencies {
-		dueAt = dueAt.Add(time.Duration(rand.ExpFloat64() * float64(time.Second) / peakRate))
+		dueAt = dueAt.Add(time.Duration(rand.ExpFloat64() * float64(time.Second) / float64(rate)))
 		time.Sleep(time.Until(dueAt))
 		scheduledAt := dueAt
 		group.Go(func() {
@@ -142,9 +142,10 @@ func BenchmarkFullHour(b *testing.B) {
 		f := startBenchmarkFleet(b, 1, 5)
 		leader, follower := f.findRoles()
 		f.selectGateway(leader)
-		peakCount := f.measurePeakRate(b, "empty")
+		peakCount := f.measureOpenLoop(b, "empty-1500", peakRate)
 		b.ReportMetric(f.publishClosedLoop(max(*hourMessageCount-3*peakCount, 1)), "publishes/s")
-		f.measurePeakRate(b, "full")
+		f.measureOpenLoop(b, "full-150", usualRate)
+		f.measureOpenLoop(b, "full-1500", peakRate)
 		b.ReportMetric(f.readPeakMemory(leader), "leader-peak-MiB")
 		b.ReportMetric(f.readPeakMemory(follower), "follower-peak-MiB")
 		f.measureRestart(b, "restart", func() {}, follower)
