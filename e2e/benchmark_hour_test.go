@@ -151,6 +151,7 @@ func BenchmarkFullHour(b *testing.B) {
 		f.measureRestart(b, "restart", func() {}, follower)
 		f.measureRestart(b, "outage", func() { f.publishClosedLoop(peakCount) }, follower)
 		f.measureRestart(b, "empty-disk", func() { f.run("rm -r machines/" + follower + "/data") }, follower)
+		b.ReportMetric(f.readPeakMemory(leader), "serving-peak-MiB")
 		f.measureRestart(b, "cold-start", func() {}, "s00-gateway-0000", "s00-gateway-0001", "s00-gateway-0002")
 		b.ReportMetric(0, "ns/op")
 	}

@@ -15,7 +15,7 @@ const (
 	gatewayProcessorCount = 4
 	gatewayGCPercent      = 200
 	// gatewayMemoryLimit is soft. It leaves room for stacks and the runtime within 512 MiB.
-	gatewayMemoryLimit = 480 << 20
+	gatewayMemoryLimit = 464 << 20
 )
 
 var isDedicatedProcess atomic.Bool

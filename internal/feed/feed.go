@@ -104,6 +104,15 @@ type Feed struct {
 	interner Interner
 }
 
+// Restore returns the feed that has base and records, whose positions must ascend. It retains records.
+func Restore(base Base, records []*Record) *Feed {
+	restored := &Feed{Base: base, records: records}
+	if len(records) > 0 {
+		restored.head = records[len(records)-1].Position
+	}
+	return restored
+}
+
 // Head returns the position of the last appended record, or 0.
 func (f *Feed) Head() Position { return f.head }
 

@@ -86,6 +86,7 @@ func restoreState(source io.Reader, siteName string, observer observer, replaced
 	r.readFrames(1, func(reader *codec.Reader) { header = readSnapshotHeader(reader) })
 	r.state.scalars = header.Scalars
 	r.readFrames(header.SiteCount, r.readSite)
+	r.reserveEntries(header.EntryCount)
 	r.readFrames(header.EntryCount, r.readEntry)
 	r.readFrames(header.SenderCount, r.readSender)
 	r.readFrames(1, r.readExpiryOrder)
@@ -116,6 +117,18 @@ func (r *restorer) readFrames(count int, parse func(*codec.Reader)) {
 		reader := codec.NewReader(r.frame)
 		parse(&reader)
 		r.err = reader.Finish()
+	}
+}
+
+// reserveEntries avoids the garbage of growing tables at the time of a follower's highest memory use.
+func (r *restorer) reserveEntries(count int) {
+	const maxReservedCount = 1 << 20
+	count = min(max(count, 0), maxReservedCount)
+	// The headroom takes the first publishes after the restore.
+	count += count / 16
+	r.entries, r.state.entries = make([]entryView, 0, count), make([]*entry, 0, count)
+	if own := r.state.own; own != nil {
+		r.records[own] = slices.Grow(r.records[own], count)
 	}
 }
 
@@ -281,15 +294,14 @@ func (r *restorer) readEntryNumber(reader *codec.Reader) *entry {
 
 func (r *restorer) rebuildFeeds() error {
 	for i, target := range r.state.sites {
-		rebuilt := r.sites[i].feed
 		records := r.records[target]
 		slices.SortFunc(records, func(a, b *feed.Record) int { return cmp.Compare(a.Position, b.Position) })
-		for _, record := range records {
-			if record.Position <= rebuilt.Head() {
-				return fmt.Errorf("feed for site %s repeats position %d", target.name, record.Position)
+		for j := 1; j < len(records); j++ {
+			if records[j].Position == records[j-1].Position {
+				return fmt.Errorf("feed for site %s repeats position %d", target.name, records[j].Position)
 			}
-			rebuilt.Append(record)
 		}
+		r.sites[i].feed = feed.Restore(r.sites[i].feed.Base, records)
 	}
 	return nil
 }
@@ -305,7 +317,7 @@ func (r *restorer) rebuildExpiries() {
 		}
 	}
 	slices.SortFunc(running, func(a, b int32) int { return compareExpiries(r.entries[a], r.entries[b]) })
-	r.state.expiries = make(expiryHeap, len(running))
+	r.state.expiries = make(expiryHeap, len(running), cap(r.entries))
 	for position, i := range running {
 		r.state.expiries[position] = r.entries[i].entry
 	}

@@ -68,7 +68,8 @@ func (i streamItem) getReceipts() *receipts { return i.entry.progress.getReceipt
 func (s *stream) appendItem(item streamItem, current *receipts) {
 	serial := item.entry.getSerial()
 	if len(s.blocks) == s.oldCount || len(s.blocks[len(s.blocks)-1].items) == blockLength {
-		s.blocks = append(s.blocks, block{first: serial})
+		// Many streams never fill their first block.
+		s.blocks = append(s.blocks, block{first: serial, items: make([]streamItem, 0, min(len(s.blocks), 1)*blockLength)})
 	}
 	if len(s.blocks)-s.oldCount > 2*recentBlockCount {
 		for range recentBlockCount {

@@ -5,6 +5,7 @@ package transfer
 import (
 	"slices"
 	"time"
+	"unique"
 
 	"github.com/kernwick/kernwick/internal/link"
 	"github.com/kernwick/kernwick/internal/message"
@@ -48,9 +49,9 @@ type Config struct {
 type Payloads struct {
 	config Config
 	pulls  map[*payload.Blob]*pull
-	// active has the pulls that have a source or are looking for one, and background those that wait for a turn.
+	// active has the pulls that have a source or are looking for one, and background the payloads that wait for a turn.
 	active       []*pull
-	background   queue.Queue[*pull]
+	background   queue.Queue[prefetch]
 	byTransfer   map[uint64]*pull
 	lastTransfer uint64
 	// blocked has the uploads that wait for bytes of a blob.
@@ -59,10 +60,15 @@ type Payloads struct {
 	scratch  []byte
 }
 
+// prefetch is small, because a relay that starts on an empty disk queues one for each retained message.
+type prefetch struct {
+	blob *payload.Blob
+	key  unique.Handle[wire.FeedKey]
+}
+
 type pull struct {
-	blob     *payload.Blob
-	need     Need
-	isActive bool
+	blob *payload.Blob
+	need Need
 	// source is nil while no source is available.
 	source *link.Link
 	// bestSource is the source that ranked first at the last request. stallCount counts the stalls since that changed.
@@ -131,8 +137,7 @@ func (p *Payloads) NotifyWrite(blob *payload.Blob) {
 // Prefetch pulls what blob lacks when a background slot is free.
 func (p *Payloads) Prefetch(blob *payload.Blob, key wire.FeedKey) {
 	if !blob.IsComplete() && p.pulls[blob] == nil {
-		p.pulls[blob] = &pull{blob: blob, need: Need{Key: key, Class: link.Bulk}}
-		p.background.Push(p.pulls[blob])
+		p.background.Push(prefetch{blob: blob, key: unique.Make(key)})
 	}
 }
 
@@ -141,15 +146,9 @@ func (p *Payloads) Fetch(now monotonic.Time, blob *payload.Blob, need Need) {
 	if blob.IsComplete() || !blob.IsRetained() {
 		return
 	}
-	current := p.pulls[blob]
-	if current == nil {
-		current = &pull{blob: blob}
-		p.pulls[blob] = current
-	}
-	switch {
-	case !current.isActive:
-		current.need = need
-		p.activate(now, current)
+	switch current := p.pulls[blob]; {
+	case current == nil:
+		p.startPull(now, blob, need)
 	case need.Source != nil && need.Source != current.need.Source && !isUsable(current.need.Source):
 		current.need.Source, current.stallCount = need.Source, 0
 		p.request(now, current)
@@ -159,10 +158,10 @@ func (p *Payloads) Fetch(now monotonic.Time, blob *payload.Blob, need Need) {
 	}
 }
 
-func (p *Payloads) activate(now monotonic.Time, waiting *pull) {
-	waiting.isActive = true
-	p.active = append(p.active, waiting)
-	p.request(now, waiting)
+func (p *Payloads) startPull(now monotonic.Time, blob *payload.Blob, need Need) {
+	started := &pull{blob: blob, need: need}
+	p.pulls[blob], p.active = started, append(p.active, started)
+	p.request(now, started)
 }
 
 // HandleChunk stores a chunk that answers a pull.
@@ -176,8 +175,8 @@ func (p *Payloads) HandleChunk(now monotonic.Time, source *link.Link, transfer, 
 // StartBackgroundPulls fills the free background slots.
 func (p *Payloads) StartBackgroundPulls(now monotonic.Time) {
 	for p.background.Len() > 0 && len(p.active) < maxBackgroundPulls && !p.config.Store.IsCongested() {
-		if next := p.background.Pop(); !next.isActive && p.pulls[next.blob] == next {
-			p.activate(now, next)
+		if next := p.background.Pop(); p.pulls[next.blob] == nil {
+			p.Fetch(now, next.blob, Need{Key: next.key.Value(), Class: link.Bulk})
 		}
 	}
 }
