@@ -3,6 +3,7 @@ package consensus
 import (
 	"errors"
 	"io"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -66,7 +67,8 @@ func (g *Group) handleSnapshotOffer(now monotonic.Time, source *peer, message *p
 
 func (g *Group) startBatch(now monotonic.Time, offset uint64) {
 	current := g.download
-	current.offset, current.batch = offset, make([]byte, min(current.size-offset, batchBytes))
+	length := int(min(current.size-offset, batchBytes))
+	current.offset, current.batch = offset, slices.Grow(current.batch[:0], length)[:length]
 	current.missingMask = 1<<((len(current.batch)+chunkBytes-1)/chunkBytes) - 1
 	g.requestChunks(now)
 }
@@ -85,7 +87,9 @@ func (g *Group) handleFetch(now monotonic.Time, target *peer, targetID uint64, r
 		return
 	}
 	g.snapshots.fetchedAt, target.isFetchRunning = now, true
-	batch := make([]byte, min(snapshot.size-request.offset, batchBytes))
+	length := int(min(snapshot.size-request.offset, batchBytes))
+	batch := slices.Grow(g.snapshots.spareBatch, length)[:length]
+	g.snapshots.spareBatch = nil
 	var err error
 	g.runJob(func() { err = readFileRange(files, batch, request.offset) }, func(now monotonic.Time) {
 		target.isFetchRunning = false
@@ -99,6 +103,9 @@ func (g *Group) handleFetch(now monotonic.Time, target *peer, targetID uint64, r
 				data := batch[start:min(start+chunkBytes, len(batch))]
 				g.sendMessage(now, target, targetID, chunkBody{index: request.index, offset: request.offset + uint64(start), data: data})
 			}
+		}
+		if request.offset+batchBytes < snapshot.size {
+			g.snapshots.spareBatch = batch[:0]
 		}
 	})
 }

@@ -38,6 +38,8 @@ type snapshotState struct {
 	isFileCorrupt bool
 	// fetchedAt is when a follower last requested chunks.
 	fetchedAt monotonic.Time
+	// spareBatch is the buffer for the next fetch of an unfinished download.
+	spareBatch []byte
 	// genesis is the encoded genesis state.
 	genesis []byte
 	// installLoaded installs the snapshot that Open found. It runs in the first Advance.

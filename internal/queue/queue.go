@@ -29,7 +29,11 @@ func (q *Queue[T]) Extend(count int) []T {
 		q.storage, q.head = q.storage[:length], 0
 	}
 	length := len(q.storage)
-	q.storage = slices.Grow(q.storage, count)[:length+count]
+	if length+count > cap(q.storage) {
+		// slices.Grow alone adds a quarter to a large slice, so a burst would allocate five times its size.
+		q.storage = slices.Grow(q.storage, max(count, length))
+	}
+	q.storage = q.storage[:length+count]
 	return q.storage[length:]
 }
 
