@@ -250,3 +250,20 @@ func FuzzRecoverRecord(f *testing.F) {
 		}
 	})
 }
+
+func TestRestartDeletesThePayloadOfACommittedMessage(t *testing.T) {
+	f := openInbox(t, store.NewMemFS())
+	committed, uncommitted := newOffer(closures, 0, 1, 50_000), newOffer(closures, 1, 2, 50_000)
+	for _, offer := range []*wire.Offer{committed, uncommitted} {
+		f.sendOffers(offer)
+		f.serveWant(generatePayload(offer.Header), 50_000)
+	}
+	f.expectEntries("1 2")
+	f.inbox.Commit(f.Now, Cursor{closures: newSerial(1)}, nil, nil)
+	f.RunFor(time.Minute)
+	// Both payloads are still in the active segment.
+	f = openInbox(t, f.fs.Crash(nil))
+	if f.inbox.payloads.Find(committed.Header.Digest) != nil || f.inbox.payloads.Find(uncommitted.Header.Digest) == nil {
+		t.Error("expected only the payload of the uncommitted message after the restart")
+	}
+}

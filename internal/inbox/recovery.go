@@ -19,14 +19,28 @@ func (in *Inbox) recoverRecords(now monotonic.Time, records []*store.Record) {
 			unused = append(unused, record)
 		}
 	}
+	var committedPayloads []message.Digest
+	recoverMessage := func(record *store.Record, body []byte) (isUsed bool, err error) {
+		offer, err := parseMessage(body)
+		if err != nil {
+			return false, err
+		}
+		if in.retainCommittedPayload(&offer) {
+			committedPayloads = append(committedPayloads, offer.Header.Digest)
+		}
+		return in.recoverMessage(record, &offer), nil
+	}
 	for _, record := range records {
-		if record.Kind() == kindMessage && !in.recoverRecord(record, in.recoverMessage) ||
+		if record.Kind() == kindMessage && !in.recoverRecord(record, recoverMessage) ||
 			record.Kind() == kindGap && !in.recoverRecord(record, in.recoverGap) {
 			unused = append(unused, record)
 		}
 	}
 	for _, record := range unused {
 		in.log.Release(record)
+	}
+	for _, digest := range committedPayloads {
+		in.payloads.Delete(digest)
 	}
 	in.confirmDurableEntries(now)
 	if in.log.Err() != nil {
@@ -69,26 +83,33 @@ func (in *Inbox) recoverCheckpoint(record *store.Record, body []byte) (isUsed bo
 	return true, nil
 }
 
-func (in *Inbox) recoverMessage(record *store.Record, body []byte) (isUsed bool, err error) {
-	offer, err := parseMessage(body)
-	if err != nil {
-		return false, err
+// retainCommittedPayload reports whether offer is of a deleted message whose payload is still in a segment, and then retains
+// that payload for its deletion. It would otherwise count as an interrupted transfer, whose lifetime each start renews.
+func (in *Inbox) retainCommittedPayload(offer *wire.Offer) bool {
+	s, blob := in.streamsBySender[offer.Header.ID.Sender], in.payloads.Find(offer.Header.Digest)
+	if s == nil || blob == nil || offer.Encoding != wire.Absent || offer.Header.ID.Serial.After(s.deleted) {
+		return false
 	}
+	in.payloads.Retain(blob.Digest(), blob.Size())
+	return true
+}
+
+func (in *Inbox) recoverMessage(record *store.Record, offer *wire.Offer) (isUsed bool) {
 	header := offer.Header
 	s := in.findStream(header.ID.Sender)
 	if s == nil || !s.isNeeded(header.ID.Serial, offer.Previous) {
-		return false, nil
+		return false
 	}
 	stored := &entry{serial: header.ID.Serial, previous: offer.Previous, record: record, isSafety: header.Priority == message.Safety}
 	if offer.Encoding == wire.Absent {
 		if blob := in.payloads.Find(header.Digest); blob == nil || !blob.IsComplete() {
-			return false, nil
+			return false
 		}
 		stored.blob = in.payloads.Retain(header.Digest, header.Size)
 	}
 	in.addPending(s, stored)
 	in.resolveMessages(s)
-	return true, nil
+	return true
 }
 
 // recoverGap drops a gap that follows a lost record. The relay repeats it.
