@@ -18,8 +18,11 @@ TRANSPORT_ERRORS = (OSError, http.client.HTTPException, ValueError)
 class ApiClient:
     """Sends requests and timestamps them with the monotonic clock. Code 0 means no response."""
 
-    def __init__(self, cluster):
-        self.addresses = {node["name"]: node["api"] for node in cluster["nodes"] if node.get("api")}
+    def __init__(self, cluster, is_local_only=False):
+        """With `is_local_only`, it uses only the gateways of this machine, if there are any."""
+        gateways = [node for node in cluster["nodes"] if node.get("api")]
+        local_gateways = [node for node in gateways if is_local_only and node.get("pid")]
+        self.addresses = {node["name"]: node["api"] for node in local_gateways or gateways}
         self.authorization = {"Authorization": "Bearer " + cluster["token"]}
         self.tls_context = ssl.create_default_context(cafile=cluster.get("tls_ca"))
         self.deadline = float("inf")

@@ -1,9 +1,9 @@
-"""Checks that every `clear` answer could have been true at one instant of its request."""
+"""Checks that every clearance answer could have been true at one instant of its request."""
 
 import math
 
 from model import get_latest_effect_time
-from workloads import POSITION_TTL
+from position_feed import POSITION_TTL
 
 
 def check_clearances(record):
@@ -22,10 +22,17 @@ def check_clearances(record):
             record.require(event["code"] == (200 if body["clear"] else 409), "api unexpected_code", event)
         record.require(body["clear"] != bool(causes), "clearance inconsistent_body", body)
         record.require("history_lost" not in causes, "P6 history_lost", event["id"])
-        if body["clear"]:
+        if body["clear"] and event.get("level"):
+            record.coverage["clearance clear at level applied"] += 1
+        for override in body.get("immobilized") or []:
+            record.coverage["clearance with an immobilized robot"] += 1
+            record.require(record.may_be_immobilized(override["name"], event["start"], event["end"]),
+                           "clearance false_immobilization", event["id"], override, record.format_interval(event))
+        if "cause" not in body:
             objection = find_objection(record, event, supersession_times[event["id"]])
-            record.require(not objection, "clearance false_clear", event["id"], event["zone"],
-                           record.format_interval(event), event.get("gateway", "stream"), objection)
+            rule = "clearance false_clear" if body["clear"] else "clearance omitted_blocker"
+            record.require(not objection, rule, event["id"], event["zone"], record.format_interval(event),
+                           event.get("gateway", "stream"), objection)
 
 
 def find_objection(record, event, supersession_time):
@@ -50,21 +57,32 @@ def find_objection(record, event, supersession_time):
 
 
 def find_position_objection(record, event, positions):
-    message = record.messages[event["id"]]
+    """An answer asserts a confirmation by each robot in the zone that it lists as neither blocking nor immobilized."""
+    body = event["body"]
+    listed_names = {robot["name"] for robot in body["blocking"] + (body.get("immobilized") or [])}
     for name, zones in positions.items():
-        if not zones and not record.may_be_removed_before(name, event["end"]):
+        if not zones and name not in listed_names and not record.may_be_removed_before(name, event["end"]):
             return f"{name} has no position"
-    names = [name for name, zones in positions.items() if event["zone"] in zones]
-    if len(names) != event["body"]["total"]:
-        return f"total is {event['body']['total']}, but the zone has {len(names)} robots"
+    names = {name for name, zones in positions.items() if event["zone"] in zones}
+    if len(names) != body["total"]:
+        return f"total is {body['total']}, but the zone has {len(names)} robots"
+    return next(filter(None, (find_robot_objection(record, event, name) for name in names - listed_names)), None)
+
+
+def find_robot_objection(record, event, name):
     later_reads = [other for other in record.observations[event["id"]] if other["start"] > event["end"]]
-    for name in names:
-        if record.is_removed_before(name, event["start"]):
-            return f"{name} is removed"
-        if record.get_final_states(event["id"]).get(name) != "delivered":
-            return f"{name} never confirmed"
-        if any(other["states"].get(name) == "pending" for other in later_reads):
-            return f"{name} was pending in a later read"
-        if record.is_down_throughout(name, message["start"], event["end"]):
-            return f"{name} was down since before the publish"
+    if record.is_removed_before(name, event["start"]):
+        return f"{name} is removed"
+    if record.get_final_states(event["id"]).get(name) != "delivered":
+        return f"{name} never confirmed"
+    if any(other["states"].get(name) == "pending" for other in later_reads):
+        return f"{name} was pending in a later read"
+    if record.is_down_throughout(name, record.messages[event["id"]]["start"], event["end"]):
+        return f"{name} was down since before the publish"
+    if any(restart["name"] == name and restart["start"] < event["start"] and event["end"] < restart["end"]
+           for restart in record.restarts_without_payload[event["id"]]):
+        return f"{name} had registered a new start, and its disk lacked the closure"
+    if event.get("level") == "applied" and any(name not in other["applied_names"]
+                                               for other in record.get_later_peer_reads(event)):
+        return f"{name} had not applied the closure in a later read"
     return None

@@ -1,5 +1,7 @@
 """Checks of what the devices received, and when: promises P1, P3, P4 and P5."""
 
+from collections import Counter, defaultdict
+
 from model import group_events
 
 MAX_ADDED_DELAY = 2.0
@@ -26,7 +28,7 @@ def check_sender_entries(record, name, messages, entries):
         last_sequence = entry.get("last_sequence") or entry["sequence"]
         if entry.get("gap"):
             record.coverage[f"gap notices {entry['reason']}"] += 1
-            sequences = {sequence for sequence in message_ids if first_sequence <= sequence <= last_sequence}
+            sequences = {sequence for sequence in range(first_sequence, last_sequence + 1) if sequence in message_ids}
             gap_sequences |= sequences
             record.require(any(name in record.get_final_states(message_ids[sequence]) for sequence in sequences),
                            "P4 gap_without_target", name, entry)
@@ -66,39 +68,48 @@ def check_socket_queues(record):
 
 
 def measure_probe_delay(record, message_id, message):
-    """Returns the time from the first publish attempt until every healthy target was seen as delivered."""
+    """Returns the time from the first publish attempt until every healthy target was seen as delivered, or None."""
     receipt_times = {}
     for event in sorted(record.observations[message_id], key=lambda event: event["end"]):
         for name, state in event["states"].items():
             if state == "delivered":
                 receipt_times.setdefault(name, event["end"])
+    # The history does not say which nodes an external fault affected, but the recorder's machine stays up.
     healthy_times = [
-        instant for name, instant in receipt_times.items()
-        if name not in record.lost_names and not record.may_be_removed_before(name, instant)
-        and not any(fault["start"] < instant and message["start"] < fault["end"] + RECOVERY_TIME
+        receipt_times[name] for name in receipt_times.keys() & record.setup["local_names"]
+        if not record.may_be_removed_before(name, receipt_times[name])
+        and not any(fault["start"] < receipt_times[name] and message["start"] < fault["end"] + RECOVERY_TIME
                     for fault in record.faults[name])]
-    return max(healthy_times, default=message["start"]) - message["start"]
+    return max(healthy_times) - message["start"] if healthy_times else None
 
 
 def check_isolation(record):
-    """Judges P5 only with tolerated local faults: the history does not say which nodes an external fault affected."""
+    """Judges P5 for the devices of the recorder's machine, unless the local faults took quorums away."""
     longest_duration = max((event["end"] - event["start"] for event in record.events["publish"]), default=0)
     record.coverage["publish duration maximum (ms)"] = round(longest_duration * 1000)
-    if record.setup["local_faults"] != "tolerated":
+    if record.setup["local_faults"] == "overlapping":
         return
-    delays = {}
+    delays_by_stream = defaultdict(dict)
     for message_id, message in record.messages.items():
         is_site_down = any(
             kill["site"] == message["site"] and kill["start"] - 3 < message["start"] < kill["end"] + SITE_RECOVERY_TIME
             for kill in record.events["site_kill"])
-        if message["stream"] == "probe" and not is_site_down:
-            delays[message_id] = measure_probe_delay(record, message_id, message)
-    if not delays:
-        return
-    sorted_delays = sorted(delays.values())
-    median = sorted_delays[len(delays) // 2]
-    record.coverage.update({"probe count": len(delays), "probe delay median (ms)": round(median * 1000),
-                            "probe delay maximum (ms)": round(sorted_delays[-1] * 1000)})
-    for message_id, delay in delays.items():
-        record.require(delay <= median + MAX_ADDED_DELAY, "P5 healthy_delay", message_id, f"{delay:.3f}s",
-                       "published in", record.format_interval(record.messages[message_id]))
+        if message["stream"].startswith("probe") and not is_site_down:
+            if delay := measure_probe_delay(record, message_id, message):
+                delays_by_stream[message["stream"]][message_id] = delay
+    for stream, delays in delays_by_stream.items():
+        sorted_delays = sorted(delays.values())
+        median = sorted_delays[len(delays) // 2]
+        record.coverage.update({f"{stream} count": len(delays), f"{stream} delay median (ms)": round(median * 1000),
+                                f"{stream} delay maximum (ms)": round(sorted_delays[-1] * 1000)})
+        for message_id, delay in delays.items():
+            record.require(delay <= median + MAX_ADDED_DELAY, "P5 healthy_delay", message_id, f"{delay:.3f}s",
+                           "published in", record.format_interval(record.messages[message_id]))
+
+
+def measure_load(record):
+    """Adds the rate of messages that target the devices of the first site to the coverage."""
+    site = min(record.position_versions)
+    counts = Counter(int(message["end"]) for message in record.messages.values() if site in message["sites"])
+    if counts:
+        record.coverage[f"messages to {site} in the median second"] = sorted(counts.values())[len(counts) // 2]

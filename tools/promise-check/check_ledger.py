@@ -7,7 +7,7 @@ from api_client import RETRYABLE_CODES
 from model import group_events
 
 DEFINITE_CODES = {"expire": (200,), "remove": (200,), "positions": (200,), "stale_positions": (409,),
-                  "publish": (202, 412)}
+                  "publish": (202, 412), "immobilize": (200,)}
 
 
 def check_status_codes(record):
@@ -15,6 +15,8 @@ def check_status_codes(record):
         for event in record.events[kind]:
             record.coverage[f"{kind} {event['code']}"] += 1
             record.coverage["changes retried through another gateway"] += event["attempt_count"] > 1
+            if kind == "immobilize" and record.may_be_removed_before(event["name"], event["end"]):
+                continue
             record.require(event["code"] in expected_codes, "api unexpected_code", kind, event["code"], event["body"],
                            record.format_interval(event))
     for event in record.events["failed_read"]:
@@ -50,7 +52,8 @@ def check_preconditions(record):
     for sender, messages in record.messages_by_sender.items():
         latest_ids = {}
         for message in messages:
-            if subject := message["query"].get("subject"):
+            if "if_latest" in message["query"]:
+                subject = message["query"]["subject"]
                 latest_id = latest_ids.get(subject, "none")
                 record.require(message["query"]["if_latest"] == latest_id, "if_latest false_accept", message["body"]["id"])
                 successors[sender, subject, latest_id] = message
@@ -66,7 +69,8 @@ def check_targets(record):
     for message_id, final in record.final_peers.items():
         message, targets = record.messages[message_id], set(final["states"])
         selected = {name for name, member in record.members.items()
-                    if member["site"] in message["sites"] and member["class"] in message["classes"]}
+                    if member["site"] in message["sites"] and member["class"] in message["classes"]
+                    and name != message["excluded_name"]}
         removed = {name for name in selected if record.may_be_removed_before(name, message["end"])}
         # Rosters of other sites are gossiped, so only the sender's own site must exclude a removed member.
         excluded = {name for name in removed if record.is_removed_before(name, message["start"])
@@ -76,7 +80,8 @@ def check_targets(record):
         candidates = [targets]
         if zone := message["query"].get("subject"):
             versions = record.get_possible_positions(message["site"], message["start"], message["end"])
-            candidates = [{name for name in targets if zone in positions.get(name, ())} for positions in versions]
+            candidates = [{name for name in targets if zone in positions.get(name, record.members[name]["zones"])}
+                          for positions in versions]
         record.require(set(final["required_names"]) in candidates, "P2 wrong_required", message_id)
 
 
@@ -156,7 +161,7 @@ def check_status(record, message, event):
                        "P2 wrong_counts", body)
     threshold_count = compute_threshold_count(message["query"].get("threshold", "all"), required["total"])
     outcome = "pending"
-    if required["delivered"] >= threshold_count:
+    if required.get(event.get("level") or "delivered", 0) >= threshold_count:
         outcome = "complete"
     elif required["total"] - required["refused"] < threshold_count:
         outcome = "failed"

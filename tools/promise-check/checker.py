@@ -1,12 +1,14 @@
 """Runs every check on a record and prints the verdict."""
 
+import check_applied
 import check_clearance
 import check_devices
 import check_ledger
 from model import Record
 
 EXAMPLE_COUNT = 5
-REQUIRED_COVERAGE = ("publish 202", "final state delivered", "messages in application logs", "clearance clear")
+REQUIRED_COVERAGE = ("publish 202", "final state delivered", "messages in application logs", "clearance clear",
+                     "clearance clear at level applied", "clearance with an immobilized robot")
 
 
 def check_record(events, logs, lost_machines):
@@ -17,7 +19,8 @@ def check_record(events, logs, lost_machines):
     for check in (check_ledger.check_status_codes, check_ledger.check_publishes, check_ledger.check_preconditions,
                   check_ledger.check_targets, check_ledger.check_transitions, check_ledger.check_statuses,
                   check_devices.check_application_logs, check_devices.check_socket_queues,
-                  check_devices.check_isolation, check_clearance.check_clearances):
+                  check_devices.check_isolation, check_devices.measure_load, check_clearance.check_clearances,
+                  check_applied.check_applied_peers, check_applied.check_applied_counts, find_lost_leaders):
         check(record)
     for event in record.events["error"]:
         record.require(False, "record error", event["detail"])
@@ -27,7 +30,18 @@ def check_record(events, logs, lost_machines):
         role = "leader" if fault.get("is_leader") else record.members[fault["name"]]["class"]
         record.coverage[f"fault {fault['action']} {role}"] += 1
     record.coverage["fault site kill"] = len(record.events["site_kill"])
+    record.coverage["restarted robots paused without their closure"] = len(record.events["restart_without_payload"])
     return record
+
+
+def find_lost_leaders(record):
+    """Adds to the coverage each ledger whose leader was on a lost machine when that machine last answered."""
+    answer_times = [event["end"] for event in record.messages.values() if event["gateway"] in record.lost_names]
+    loss_time = max(answer_times, default=0)
+    leaders = {event["site"]: event["name"] for event in record.events["leader"] if event["end"] < loss_time}
+    for site, name in leaders.items():
+        if name in record.lost_names:
+            record.coverage[f"leader of {site} lost with its machine, at second"] = round(loss_time - record.setup["start"])
 
 
 def print_verdict(record):

@@ -1,8 +1,12 @@
 """Shows that the checker can fail: each corruption of a real record must add a violation of its rule."""
 
-import json
+import multiprocessing
+import os
 
 from checker import check_record
+from workloads import LONG_RETENTION
+
+MAX_WORKER_COUNT = 8
 
 
 def find_event(events, kind, predicate=lambda event: True):
@@ -27,7 +31,7 @@ def repeat_delivery(events, logs):
 
 def modify_payload(events, logs):
     log, index = find_probe_entry(logs)
-    log[index]["sha256"] = "0" * 64
+    log[index] = log[index] | {"sha256": "0" * 64}
 
 
 def delete_gaps(events, logs):
@@ -50,7 +54,7 @@ def lose_message(events, logs):
 
 
 def ignore_precondition(events, logs):
-    event = find_event(events, "publish", lambda event: event["code"] == 202 and "subject" in event["query"])
+    event = find_event(events, "publish", lambda event: event["code"] == 202 and "if_latest" in event["query"])
     event["query"]["if_latest"] = "another-id"
 
 
@@ -58,33 +62,120 @@ def duplicate_replay(events, logs):
     find_event(events, "replay", lambda event: not event["is_modified"])["body"]["id"] = "another-id"
 
 
+def list_clearances(events, cause):
+    return [event for event in events if event["kind"] == "clearance"
+            and cause in [item.get("cause") for item in [event["body"], *event["body"]["blocking"]]]]
+
+
 def create_false_clearance(cause):
     def corrupt_clearances(events, logs):
-        for event in events:
-            body = event.get("body", {})
-            if event["kind"] == "clearance" and cause in [item.get("cause") for item in [body, *body["blocking"]]]:
-                event.update(code=200, body={"clear": True, "total": body["total"], "blocking": []})
+        for event in list_clearances(events, cause):
+            event.update(code=200, body={"clear": True, "total": event["body"]["total"], "blocking": []})
 
     corrupt_clearances.__name__ = f"clear_despite_{cause}"
     return corrupt_clearances
 
 
-CORRUPTIONS = [
-    (delete_delivery, "P1 false_receipt"), (modify_payload, "P1 wrong_content"),
-    (revert_receipt, "P2 illegal_transition"), (complete_early, "P2 wrong_outcome"),
-    (repeat_delivery, "P4 repeated_or_reordered"), (delete_gaps, "P4 missing_gap"), (lose_message, "P6 lost_message"),
-    (ignore_precondition, "if_latest false_accept"), (duplicate_replay, "idempotency wrong_replay"),
-    *((create_false_clearance(cause), "clearance false_clear") for cause in ("superseded", "pending", "unknown_position")),
-]
+def create_omitted_blocker(cause):
+    """Replaces the blockers with `cause` by one outside the fleet, so that the answer stays not clear."""
+    def corrupt_clearances(events, logs):
+        for event in list_clearances(events, cause):
+            for robot in event["body"]["blocking"]:
+                if robot["cause"] == cause:
+                    robot["name"] = "another-robot"
+
+    corrupt_clearances.__name__ = f"omit_blocker_{cause}"
+    return corrupt_clearances
+
+
+def extend_immobilizations(events, logs):
+    for event in events:
+        if event["kind"] == "immobilize" and 0 < event["duration"] <= 1:
+            event["duration"] /= 10
+
+
+def ignore_withdrawal(events, logs):
+    withdrawal = find_event(events, "immobilize", lambda event: event["duration"] == 0 and event["code"] == 200)
+    event = find_event(events, "clearance", lambda event: event["start"] > withdrawal["end"])
+    event["body"]["immobilized"] = [{"name": withdrawal["name"]}]
+
+
+def apply_while_pending(events, logs):
+    event = find_event(events, "peers", lambda event: "pending" in event["states"].values())
+    event["applied_names"] = list(event["states"])
+
+
+def withdraw_applied(events, logs):
+    event = find_event(events, "peers", lambda event: event["applied_names"])
+    events.append(event | {"start": event["end"] + 1, "end": event["end"] + 2, "is_final": False, "applied_names": []})
+
+
+def drop_applied(events, logs):
+    message_ids = {event["body"].get("id") for event in events
+                   if event["kind"] == "publish" and event["retention"] == LONG_RETENTION}
+    for event in events:
+        if event["kind"] == "peers" and event["id"] in message_ids:
+            event["applied_names"] = []
+
+
+def count_delivered_as_applied(events, logs):
+    for event in events:
+        if event["kind"] == "status" and event["level"] == "applied":
+            event["body"]["required"]["applied"] = event["body"]["required"]["delivered"]
+
+
+def succeed_before_applied(events, logs):
+    event = find_event(events, "status", lambda event: event["level"] == "applied" and event["code"] == 409
+                       and event["body"]["required"]["pending"] == 0)
+    event["code"], event["body"]["outcome"] = 200, "complete"
+
+
+def create_delayed_probes(stream):
+    def delay_probes(events, logs):
+        for event in [event for event in events if event["kind"] == "publish" and event["stream"] == stream][::5]:
+            event["start"] -= 4
+
+    delay_probes.__name__ = f"delay_{stream}"
+    return delay_probes
+
+
+def list_corruptions(record):
+    corruptions = [
+        (delete_delivery, "P1 false_receipt"), (modify_payload, "P1 wrong_content"),
+        (revert_receipt, "P2 illegal_transition"), (complete_early, "P2 wrong_outcome"),
+        (repeat_delivery, "P4 repeated_or_reordered"), (delete_gaps, "P4 missing_gap"), (lose_message, "P6 lost_message"),
+        (ignore_precondition, "if_latest false_accept"), (duplicate_replay, "idempotency wrong_replay"),
+        (extend_immobilizations, "clearance false_immobilization"), (ignore_withdrawal, "clearance false_immobilization"),
+        (apply_while_pending, "applied false_report"), (withdraw_applied, "applied withdrawn"),
+        (drop_applied, "applied never_reported"), (count_delivered_as_applied, "applied wrong_count"),
+        (succeed_before_applied, "P2 wrong_outcome"),
+    ]
+    corruptions += [(create_false_clearance(cause), "clearance false_clear")
+                    for cause in ("superseded", "pending", "unknown_position", "not_targeted")]
+    omitted_causes = ["pending", "not_applied"] + ["restarted"] * bool(record.setup["local_faults"])
+    corruptions += [(create_omitted_blocker(cause), "clearance omitted_blocker") for cause in omitted_causes]
+    if record.setup["local_faults"] != "overlapping":
+        corruptions += [(create_delayed_probes(stream), "P5 healthy_delay") for stream in ("probe-normal", "probe-closure")]
+    return corruptions
 
 
 def check_corruptions(events, logs, lost_machines, original_record):
-    serialized_record = json.dumps([events, logs])
+    """Applies each corruption in a forked process, which has its own copy of the record."""
+    def detect_corruption(corrupt_record, rule):
+        corrupt_record(events, logs)
+        violations = check_record(events, logs, lost_machines).violations
+        raise SystemExit(len(violations.get(rule, ())) <= len(original_record.violations.get(rule, ())))
+
+    corruptions = list_corruptions(original_record)
+    worker_count = min(len(os.sched_getaffinity(0)), MAX_WORKER_COUNT)
     results = []
-    for corrupt_record, rule in CORRUPTIONS:
-        corrupted_events, corrupted_logs = json.loads(serialized_record)
-        corrupt_record(corrupted_events, corrupted_logs)
-        violations = check_record(corrupted_events, corrupted_logs, lost_machines).violations
-        results.append(len(violations.get(rule, ())) > len(original_record.violations.get(rule, ())))
-        print(f"{'detected' if results[-1] else 'MISSED'}: {corrupt_record.__name__} ({rule})")
+    for index in range(0, len(corruptions), worker_count):
+        batch = corruptions[index:index + worker_count]
+        processes = [multiprocessing.get_context("fork").Process(target=detect_corruption, args=item) for item in batch]
+        for process in processes:
+            process.start()
+        for process, (corrupt_record, rule) in zip(processes, batch):
+            process.join()
+            results.append(process.exitcode == 0)
+            print(f"{'detected' if results[-1] else 'MISSED'}: {corrupt_record.__name__} ({rule})", flush=True)
     return all(results)

@@ -10,6 +10,8 @@ import threading
 import time
 from pathlib import Path
 
+from ledger_leaders import has_current_voters
+
 ACTIONS = ["pause", "pause", "kill", "wipe", "rollback"]
 
 
@@ -17,7 +19,8 @@ class LocalNode:
     def __init__(self, description):
         self.name = description["name"]
         self.site = description["site"]
-        self.is_gateway = description["class"] == "gateway"
+        self.class_name = description["class"]
+        self.is_gateway = self.class_name == "gateway"
         self.pid = description["pid"]
         self.command = description["command"]
         self.udp_port = int(description["udp"].rpartition(":")[2])
@@ -126,7 +129,7 @@ class FaultInjector:
         """Returns the leader's name once every voter is current, or None once the run has ended."""
         while not self.stop_event.wait(0.3):
             body = self.client.send_once("GET", f"/v1/sites/{site}")["body"]
-            if body.get("quorum") and all(voter["reachable"] and not voter["recovering"] for voter in body["voters"]):
+            if has_current_voters(body):
                 return body["leader"]
         return None
 

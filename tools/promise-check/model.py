@@ -32,6 +32,8 @@ class Record:
         self.final_peers = {event["id"]: event for event in self.events["peers"] if event["is_final"]}
         self.expirations = {event["id"]: event for event in self.events["expire"]}
         self.removals = {event["name"]: event for event in self.events["remove"]}
+        self.immobilizations = group_events(self.events["immobilize"], "name")
+        self.restarts_without_payload = group_events(self.events["restart_without_payload"], "id")
         self.faults = group_events(self.events["fault"], "name")
         self.observations = group_events(self.events["peers"] + self.events["peer_event"], "id")
         self.position_updates = group_events(self.events["positions"], "site")
@@ -61,6 +63,17 @@ class Record:
 
     def get_final_states(self, message_id):
         return self.final_peers.get(message_id, {}).get("states", {})
+
+    def get_later_peer_reads(self, event):
+        return [other for other in self.observations[event["id"]] if other["kind"] == "peers" and other["start"] > event["end"]]
+
+    def may_be_immobilized(self, name, start, end):
+        """One thread sends the statements about a robot, and each replaces the previous one."""
+        statements = self.immobilizations[name]
+        replacement_times = [*map(get_latest_effect_time, statements[1:]), math.inf]
+        return any(statement["duration"] and statement["start"] < end
+                   and start < min(get_latest_effect_time(statement) + statement["duration"], replacement_time)
+                   for statement, replacement_time in zip(statements, replacement_times))
 
     def get_earliest_expiry(self, message_id):
         message = self.messages[message_id]

@@ -11,6 +11,7 @@ import storage
 from bad_input import check_bad_input
 from checker import check_record, print_verdict
 from corruptions import check_corruptions
+from ledger_leaders import print_leaders
 from recorder import record_history
 
 
@@ -51,10 +52,16 @@ def parse_arguments():
 
     record = add_command("record", run_record, "drive load through all gateways and write a history")
     record.add_argument("--output", required=True)
-    record.add_argument("--duration", type=float, default=60, help="seconds of load (default 60)")
+    record.add_argument("--duration", type=float, default=60, help="seconds of load; SIGTERM ends it early (default 60)")
+    record.add_argument("--rate", type=float, default=120,
+                        help="small messages per second to the devices of the first site (default 120)")
     record.add_argument("--drain", type=float, default=45, help="seconds to wait for pending targets (default 45)")
-    record.add_argument("--local-faults", nargs="?", const="tolerated", choices=["tolerated", "overlapping"],
-                        help="fail local nodes; overlapping also takes quorums away (default tolerated)")
+    record.add_argument("--local-faults", nargs="?", const="tolerated", choices=["tolerated", "overlapping", "restarts"],
+                        help="fail local nodes; overlapping also takes quorums away, and restarts only wipes robots "
+                             "(default tolerated)")
+    leaders = add_command("leaders", lambda options: print_leaders(options.cluster, options.timeout),
+                          "wait until every voter is current, and print each ledger's leader and its machine")
+    leaders.add_argument("--timeout", type=float, default=30, help="seconds (default 30)")
     collect = add_command("collect", run_collect, "summarize this machine's application logs")
     collect.add_argument("--output", required=True)
     check = add_command("check", run_check, "check a history and summaries against the promises", has_cluster=False)

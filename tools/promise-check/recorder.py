@@ -1,39 +1,50 @@
 """Runs the workloads and the local faults, then reads the final state of every message."""
 
 import random
+import signal
 import threading
 import time
 import traceback
 from concurrent.futures import ThreadPoolExecutor
 
+import scheduling_workloads
 from api_client import ApiClient
 from faults import FaultInjector
+from ledger_leaders import run_leader_poller
+from restart_probe import run_restart_probes
 from workloads import Workloads
 
 FINAL_READ_TIMEOUT = 60
+MAX_REMOVAL_DELAY = 60
+SUSTAINED_RATE_PER_THREAD = 5
 
 
 def record_history(cluster, history, options):
-    client = ApiClient(cluster)
-    client.deadline = time.monotonic() + options.duration + options.drain
+    client, local_client = ApiClient(cluster), ApiClient(cluster, is_local_only=True)
+    client.deadline = local_client.deadline = time.monotonic() + options.duration + options.drain
     members = client.send_with_retries("GET", "/v1/members", timeout=5)["body"]["members"]
-    workloads = Workloads(client, history, members)
+    workloads = Workloads(client, local_client, history, members)
     history.write_event("setup", run_id=workloads.run_id, members=members, local_faults=options.local_faults,
                         machines={node["name"]: node.get("machine", 0) for node in cluster["nodes"]},
+                        local_names=[node["name"] for node in cluster["nodes"] if node.get("pid")],
                         start=time.monotonic(), wall_time=time.time())
-    tasks = list_workload_tasks(workloads, options.duration)
+    tasks = list_workload_tasks(workloads, options.duration) + list_scheduling_tasks(workloads, options.rate)
     injector = FaultInjector(cluster, client, history, workloads.stop_event)
     if options.local_faults == "tolerated":
         tasks += list_fault_tasks(injector, options.duration)
     elif options.local_faults == "overlapping":
         tasks += [(injector.run_overlapping_gateway_faults,), (injector.run_device_faults,)] * 5
+    if options.local_faults:
+        tasks.append((run_restart_probes, workloads, injector))
+    signal.signal(signal.SIGTERM, lambda *_: workloads.stop_event.set())
     threads = [threading.Thread(target=run_task, args=(history, *task)) for task in tasks]
     for thread in threads:
         thread.start()
     try:
-        time.sleep(options.duration)
+        workloads.stop_event.wait(options.duration)
     finally:
         workloads.stop_event.set()
+        client.deadline = local_client.deadline = time.monotonic() + options.drain
         for thread in threads:
             thread.join()
     read_final_states(workloads, time.monotonic() + options.drain)
@@ -52,12 +63,26 @@ def run_task(history, function, *arguments):
 
 
 def list_workload_tasks(workloads, duration):
-    tasks = [(workloads.run_removals, duration * 0.7)]
+    tasks = [(workloads.run_removals, min(duration * 0.7, MAX_REMOVAL_DELAY))]
     tasks += [(workloads.run_status_poller,), (workloads.run_clearance_poller,), (workloads.run_clearance_watcher,)] * 4
     for site in workloads.sites:
         tasks += [(workloads.run_mixed_sender, site, stream) for stream in ("orders", "orders", "maps")]
         tasks += [(workloads.run_closure_sender, site)] * 3
-        tasks += [(workloads.run_position_feed, site), (workloads.run_latency_probe, site)]
+        tasks += [(workloads.run_position_feed, site), (run_leader_poller, workloads, site)]
+        tasks += [(workloads.run_latency_probe, site, kind) for kind in ("safety", "normal", "closure")]
+    return tasks
+
+
+def list_scheduling_tasks(workloads, rate):
+    """Divides `rate` among the sites, with two threads on each sender."""
+    tasks = []
+    for index in range(round(rate / SUSTAINED_RATE_PER_THREAD)):
+        site = workloads.sites[index // 2 % len(workloads.sites)]
+        tasks.append((scheduling_workloads.run_sustained_sender, workloads, site, f"sustained{index // 2}",
+                      SUSTAINED_RATE_PER_THREAD))
+    for function in (scheduling_workloads.run_priority_sequences, scheduling_workloads.run_alternating_closures,
+                     scheduling_workloads.run_immobilizations, scheduling_workloads.run_applied_reader):
+        tasks += [(function, workloads, site) for site in workloads.sites]
     return tasks
 
 
@@ -69,15 +94,22 @@ def list_fault_tasks(injector, duration):
 
 
 def read_final_states(workloads, drain_deadline):
+    def is_settled(fields):
+        if "pending" in fields["states"].values():
+            return False
+        delivered_names = {name for name, state in fields["states"].items() if state == "delivered"}
+        return (fields["id"] not in workloads.long_retention_ids
+                or delivered_names - workloads.removed_names <= set(fields["applied_names"]))
+
     def read_message(message_id):
-        while True:
-            states = workloads.read_peers(message_id, is_final=True)
-            if not states or "pending" not in states.values() or time.monotonic() > drain_deadline:
+        while fields := workloads.fetch_peers(message_id, is_final=True):
+            if is_settled(fields) or time.monotonic() > drain_deadline:
+                workloads.history.write_event("peers", **fields)
                 break
             time.sleep(0.5)
         workloads.read_status(message_id, is_final=True)
 
-    workloads.client.deadline = drain_deadline + FINAL_READ_TIMEOUT
+    workloads.local_client.deadline = drain_deadline + FINAL_READ_TIMEOUT
     with ThreadPoolExecutor(32) as executor:
         list(executor.map(read_message, workloads.message_ids))
     time.sleep(5)  # Restarted nodes fetch their retained messages, and applications write their logs.

@@ -7,23 +7,26 @@ import time
 import uuid
 
 from api_client import REQUEST_TIMEOUT
+from position_feed import POSITION_TTL, PositionFeed
 
-POSITION_TTL = 4
 LONG_RETENTION = 1800
 
 
 class Workloads:
-    def __init__(self, client, history, members):
+    def __init__(self, client, local_client, history, members):
         self.client = client
+        self.local_client = local_client
         self.history = history
         self.members = members
         self.sites = sorted({member["site"] for member in members})
         self.run_id = uuid.uuid4().hex[:6]
         self.stop_event = threading.Event()
         self.message_ids = []
+        self.long_retention_ids = set()
         self.closures = []
         self.latest_closure_ids = {}
         self.removed_names = set()
+        self.position_feeds = {site: PositionFeed(self, site) for site in self.sites}
 
     def get_robots(self, site):
         return [member for member in self.members if member["site"] == site and member["class"] == "robot"]
@@ -39,58 +42,78 @@ class Workloads:
         result = self.client.send_with_retries(method, path, body=request_body)
         self.history.write_event(kind, **fields, **result)
 
-    def publish_message(self, site, stream, size, sites, classes, retention, **parameters):
-        """Publishes a unique payload, and sometimes repeats its key. Returns the message ID or None."""
+    def publish_message(self, site, stream, size, sites, classes, retention, excluded_name=None, content=None,
+                        **parameters):
+        """Publishes a unique key and `content`, or else `size` random bytes. Returns the message ID or None."""
         key = uuid.uuid4().hex
-        payload = key.encode() + random.randbytes(size)
+        payload = key.encode() + (content or random.randbytes(size))
         selector = f"site in ({','.join(sites)}),class in ({','.join(classes)})"
+        if excluded_name:
+            selector += f",name!={excluded_name}"
+        is_probe = stream.startswith("probe")
+        client = self.local_client if is_probe else self.client
         query = {"sender": f"{site}/{stream}-{self.run_id}", "to": selector, "retention": f"{retention}s"} | parameters
         timeout = REQUEST_TIMEOUT + size / 2**19
 
         def send_payload(body):
-            return self.client.send_with_retries("POST", "/v1/messages", query, body, {"Idempotency-Key": key}, timeout)
+            return client.send_with_retries("POST", "/v1/messages", query, body, {"Idempotency-Key": key}, timeout)
 
         result = send_payload(payload)
+        result["body"].pop("sites", None)
         self.history.write_event(
             "publish", key=key, query=query, site=site, stream=stream, sites=sites, classes=classes,
-            retention=retention, size=len(payload), sha256=hashlib.sha256(payload).hexdigest(), **result)
+            excluded_name=excluded_name, retention=retention, size=len(payload),
+            sha256=hashlib.sha256(payload).hexdigest(), **result)
         message_id = result["body"].get("id")
         if message_id:
             self.message_ids.append(message_id)
-            if stream != "probe" and random.random() < 0.2:
+            if retention == LONG_RETENTION:
+                self.long_retention_ids.add(message_id)
+            if not is_probe and random.random() < 0.1:
                 is_modified = random.random() < 0.3
                 replay = send_payload(payload + b"x" * is_modified)
+                replay["body"].pop("sites", None)
                 self.history.write_event("replay", id=message_id, is_modified=is_modified, **replay)
         return message_id
 
-    def read_peers(self, message_id, is_final=False):
-        """Reads every page of a message's peers. Returns the states by name, or None after a failure."""
-        send = self.client.send_with_retries if is_final else self.client.send_once
-        query = {"limit": random.choice([40, 1000, 1000])}
+    def expire_message(self, message_id):
+        self.long_retention_ids.discard(message_id)
+        self.send_change("expire", "POST", f"/v1/messages/{message_id}/expire", id=message_id)
+
+    def fetch_peers(self, message_id, is_final):
+        """Reads every page of a message's peers. Returns the fields of a `peers` event, or None after a failure."""
+        send = self.local_client.send_with_retries if is_final else self.client.send_once
+        query = {"limit": 1000 if is_final else random.choice([40, 1000, 1000])}
         start = time.monotonic()
-        states, required_names = {}, []
+        peers = []
         while True:
             result = send("GET", f"/v1/messages/{message_id}/peers", query, timeout=1.2)
             if result["code"] != 200:
                 self.history.write_event("failed_read", id=message_id, **result)
                 return None
-            for peer in result["body"]["peers"]:
-                states[peer["name"]] = peer.get("reason") or peer["state"]
-                required_names += [peer["name"]] * peer["required"]
+            peers += result["body"]["peers"]
             if "next" not in result["body"]:
                 break
             query["after"] = result["body"]["next"]
-        self.history.write_event("peers", id=message_id, start=start, end=result["end"], gateway=result["gateway"],
-                                 states=states, required_names=required_names, is_final=is_final)
-        return states
+        return {"id": message_id, "start": start, "end": result["end"], "gateway": result["gateway"], "is_final": is_final,
+                "states": {peer["name"]: peer.get("reason") or peer["state"] for peer in peers},
+                "required_names": [peer["name"] for peer in peers if peer["required"]],
+                "applied_names": [peer["name"] for peer in peers if peer["applied"]]}
 
-    def read_status(self, message_id, is_final=False):
-        send = self.client.send_with_retries if is_final else self.client.send_once
-        query = {"wait": "100ms"} if not is_final and random.random() < 0.3 else None
+    def read_peers(self, message_id):
+        """Records a message's peers. Returns the states by name, which are empty after a failure."""
+        fields = self.fetch_peers(message_id, is_final=False)
+        if fields:
+            self.history.write_event("peers", **fields)
+        return fields["states"] if fields else {}
+
+    def read_status(self, message_id, query=None, is_final=False):
+        send = self.local_client.send_with_retries if is_final else self.client.send_once
+        query = query or {}
         result = send("GET", f"/v1/messages/{message_id}", query)
         result["body"].pop("sites", None)
         kind = "status" if "outcome" in result["body"] else "failed_read"
-        self.history.write_event(kind, id=message_id, has_wait=bool(query), **result)
+        self.history.write_event(kind, id=message_id, has_wait="wait" in query, level=query.get("level"), **result)
 
     def run_mixed_sender(self, site, stream):
         while self.wait_for_next_operation(0.35):
@@ -104,7 +127,7 @@ class Workloads:
             retention = random.choice([1, 3, 8, LONG_RETENTION, LONG_RETENTION])
             message_id = self.publish_message(site, stream, size, sites, classes, retention, **parameters)
             if message_id and random.random() < 0.08:
-                self.send_change("expire", "POST", f"/v1/messages/{message_id}/expire", id=message_id)
+                self.expire_message(message_id)
 
     def run_closure_sender(self, site):
         """Competes with the site's other closure threads. All wake at the same multiples of 0.8 s."""
@@ -119,38 +142,31 @@ class Workloads:
                 self.closures.append((message_id, zone))
                 self.read_clearance(message_id, zone, {"wait": "300ms"})
                 if random.random() < 0.1:
-                    self.send_change("expire", "POST", f"/v1/messages/{message_id}/expire", id=message_id)
+                    self.expire_message(message_id)
 
     def run_position_feed(self, site):
         """Moves robots in two steps, and sometimes loses a position or lets the ttl pass."""
-        positions = {robot["name"]: robot["zones"] for robot in self.get_robots(site)}
-        sequence = self.client.send_with_retries("GET", f"/v1/sites/{site}")["body"]["source_sequence"] + 10
-
-        def send_positions(kind, changes, source_sequence):
-            body = {"positions": changes, "source_sequence": source_sequence, "ttl": f"{POSITION_TTL}s"}
-            self.send_change(kind, "PUT", f"/v1/sites/{site}/positions", body, site=site, changes=changes)
-
+        feed = self.position_feeds[site]
         while self.wait_for_next_operation(0.2):
-            name = random.choice(sorted(positions.keys() - self.removed_names))
-            destination = random.choice(self.get_zones(site))
-            transit_zones = [] if random.random() < 0.1 else sorted({destination, *positions[name]})
-            for zones in (transit_zones, [destination]):
-                sequence += 1
-                send_positions("positions", {name: zones}, sequence)
+            with feed.lock:
+                name = feed.choose_robot()
+                destination = random.choice(self.get_zones(site))
+                feed.move_robot(name, [] if random.random() < 0.1 else sorted({destination, *feed.positions[name]}))
                 time.sleep(0.1)
-            positions[name] = [destination]
-            if random.random() < 0.1:
-                send_positions("stale_positions", {name: []}, sequence - 1)
-            if random.random() < 0.01:
-                self.stop_event.wait(POSITION_TTL + 1.5)
+                feed.move_robot(name, [destination])
+                if random.random() < 0.1:
+                    feed.send_stale_update(name)
+                if random.random() < 0.01:
+                    self.stop_event.wait(POSITION_TTL + 1.5)
 
     def choose_closure(self):
         return random.choice(self.closures[-4 * len(self.sites):])
 
     def read_clearance(self, message_id, zone, query=None):
-        result = self.client.send_once("GET", f"/v1/messages/{message_id}/clearance", {"zone": zone} | (query or {}))
+        query = {"zone": zone} | (query or {})
+        result = self.client.send_once("GET", f"/v1/messages/{message_id}/clearance", query)
         kind = "clearance" if "clear" in result["body"] else "failed_read"
-        self.history.write_event(kind, id=message_id, zone=zone, **result)
+        self.history.write_event(kind, id=message_id, zone=zone, level=query.get("level"), **result)
 
     def run_clearance_poller(self):
         while self.wait_for_next_operation(0.03):
@@ -173,13 +189,13 @@ class Workloads:
     def run_status_poller(self):
         while self.wait_for_next_operation(0.04):
             if self.message_ids:
-                message_id = random.choice(self.message_ids[-random.choice([3, 20, 200]):])
-                self.read_status(message_id)
+                message_id = random.choice(self.message_ids[-random.choice([3, 20, 200, 1000]):])
+                self.read_status(message_id, {"wait": "100ms"} if random.random() < 0.3 else None)
                 self.read_peers(message_id)
 
     def watch_peers(self, message_id, duration):
         """Records the peer events of one stream. Returns whether the stream reached its end."""
-        for start, end, name, data in self.client.read_events(f"/v1/messages/{message_id}/events", None, duration):
+        for start, end, name, data in self.local_client.read_events(f"/v1/messages/{message_id}/events", None, duration):
             if name == "peers":
                 states = dict.fromkeys(data["names"], data.get("reason") or data["state"])
                 self.history.write_event("peer_event", id=message_id, start=start, end=end, states=states)
@@ -187,11 +203,15 @@ class Workloads:
                 return True
         return False
 
-    def run_latency_probe(self, site):
-        """Publishes to the site's devices and watches the receipts, for promise P5."""
+    def run_latency_probe(self, site, kind):
+        """Publishes to the site's devices and watches the receipts, for promise P5. `kind` is a priority or "closure"."""
         while self.wait_for_next_operation(0.2):
-            message_id = self.publish_message(site, "probe", 900, [site], ["robot", "scanner"], LONG_RETENTION,
-                                              priority="safety")
+            parameters = {"priority": kind}
+            if kind == "closure":
+                zone = random.choice(self.get_zones(site))
+                parameters = {"priority": "safety", "subject": zone, "require": f"zone={zone}", "allow_empty_require": "true"}
+            message_id = self.publish_message(site, f"probe-{kind}", 900, [site], ["robot", "scanner"], LONG_RETENTION,
+                                              **parameters)
             deadline = time.monotonic() + 3
             while message_id and time.monotonic() < deadline:
                 if self.watch_peers(message_id, deadline - time.monotonic()):
