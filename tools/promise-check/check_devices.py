@@ -1,5 +1,6 @@
 """Checks of what the devices received, and when: promises P1, P3, P4 and P5."""
 
+import math
 from collections import Counter, defaultdict
 
 from model import group_events
@@ -67,18 +68,33 @@ def check_socket_queues(record):
                            fault["name"], queue)
 
 
-def measure_probe_delay(record, message_id, message):
-    """Returns the time from the first publish attempt until every healthy target was seen as delivered, or None."""
+def get_receipt_times(record, message_id):
     receipt_times = {}
     for event in sorted(record.observations[message_id], key=lambda event: event["end"]):
         for name, state in event["states"].items():
             if state == "delivered":
                 receipt_times.setdefault(name, event["end"])
+    return receipt_times
+
+
+def get_recovery_time(record, fault, message):
+    """A device that lost its disk refetches every retained message, and only `safety` messages pass that backlog."""
+    recovery_time = fault["end"] + RECOVERY_TIME
+    if message["query"]["priority"] == "safety" or fault["action"] not in ("wipe", "rollback"):
+        return recovery_time
+    receipt_times = [get_receipt_times(record, probe["body"]["id"]).get(fault["name"], math.inf)
+                     for probe in record.messages_by_sender[message["query"]["sender"]] if probe["start"] > fault["end"]]
+    return max(recovery_time, min(receipt_times, default=math.inf))
+
+
+def measure_probe_delay(record, message_id, message):
+    """Returns the time from the first publish attempt until every healthy target was seen as delivered, or None."""
     # The history does not say which nodes an external fault affected, but the recorder's machine stays up.
+    local_names = set(record.setup["local_names"])
     healthy_times = [
-        receipt_times[name] for name in receipt_times.keys() & record.setup["local_names"]
-        if not record.may_be_removed_before(name, receipt_times[name])
-        and not any(fault["start"] < receipt_times[name] and message["start"] < fault["end"] + RECOVERY_TIME
+        instant for name, instant in get_receipt_times(record, message_id).items()
+        if name in local_names and not record.may_be_removed_before(name, instant)
+        and not any(fault["start"] < instant and message["start"] < get_recovery_time(record, fault, message)
                     for fault in record.faults[name])]
     return max(healthy_times) - message["start"] if healthy_times else None
 

@@ -73,12 +73,12 @@ def run_immobilizations(workloads, site):
 
 
 def run_applied_reader(workloads, site):
-    """Follows a closure at `level=applied` for longer than the application's commit interval of 1 s."""
+    """Follows a closure at `level=applied` for longer than the application's commit interval."""
     while workloads.wait_for_next_operation(0.3):
         zone = random.choice(workloads.get_zones(site))
         message_id = publish_closure(workloads, site, "applied", zone)
-        deadline = time.monotonic() + 2.5
-        while message_id and time.monotonic() < deadline and workloads.wait_for_next_operation(0.15):
-            workloads.read_clearance(message_id, zone, {"level": "applied"})
+        deadline = time.monotonic() + 6
+        while message_id and time.monotonic() < deadline and workloads.wait_for_next_operation(0.2):
             workloads.read_status(message_id, {"level": "applied", "wait": "50ms"})
+            workloads.read_clearance(message_id, zone, {"level": "applied"})
             workloads.read_peers(message_id)
