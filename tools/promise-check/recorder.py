@@ -14,7 +14,7 @@ from ledger_leaders import run_leader_poller
 from restart_probe import run_restart_probes
 from workloads import Workloads
 
-FINAL_READ_TIMEOUT = 60
+FINAL_READ_TIMEOUT = 180
 MAX_REMOVAL_DELAY = 60
 SUSTAINED_RATE_PER_THREAD = 5
 

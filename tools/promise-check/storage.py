@@ -1,15 +1,15 @@
 """The two file formats: the history of a run, and the summary of one machine's application logs."""
 
-import gzip
 import json
+import lzma
 import threading
 
 
 class HistoryWriter:
-    """Appends events from any thread to a gzip file of JSON lines."""
+    """Appends events from any thread to an xz file of JSON lines."""
 
     def __init__(self, path):
-        self.file = gzip.open(path, "wt", compresslevel=3)
+        self.file = lzma.open(path, "wt", preset=1)
         self.lock = threading.Lock()
 
     def write_event(self, kind, **fields):
@@ -22,7 +22,7 @@ class HistoryWriter:
 
 
 def read_history(path):
-    with gzip.open(path, "rt") as file:
+    with lzma.open(path, "rt") as file:
         return [json.loads(line) for line in file]
 
 
@@ -35,7 +35,7 @@ def write_summary(cluster, path):
             with open(node["application_log"]) as file:
                 lines = [line for line in file if line.endswith("\n")]
             logs[node["name"]] = [line_indexes.setdefault(line, len(line_indexes)) for line in lines]
-    with gzip.open(path, "wt") as file:
+    with lzma.open(path, "wt", preset=1) as file:
         json.dump({"entries": [json.loads(line) for line in line_indexes], "logs": logs}, file)
     return len(logs)
 
@@ -44,7 +44,7 @@ def read_summaries(paths):
     """Returns the application log entries by node name."""
     logs = {}
     for path in paths:
-        with gzip.open(path, "rt") as file:
+        with lzma.open(path, "rt") as file:
             summary = json.load(file)
         for name, indexes in summary["logs"].items():
             logs[name] = [summary["entries"][index] for index in indexes]
