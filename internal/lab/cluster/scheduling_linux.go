@@ -12,6 +12,14 @@ import (
 // raisedNiceness needs CAP_SYS_NICE. The lab works without it, so errors of scheduling calls are ignored.
 const raisedNiceness = -20
 
+// raisedIOPriority is IOPRIO_CLASS_RT. A real gateway does not share its disk with the devices.
+const raisedIOPriority = 1 << 13
+
+func setIOPriority(priority uintptr) {
+	const whoThread = 1 // IOPRIO_WHO_PROCESS
+	_, _, _ = unix.Syscall(unix.SYS_IOPRIO_SET, whoThread, 0, priority)
+}
+
 // initialNiceness is what devices get, also after raiseOwnPriority.
 var initialNiceness = getThreadNiceness()
 
@@ -62,6 +70,8 @@ func (p *process) startScheduled(command *exec.Cmd) error {
 			assigned.Set(processor)
 		}
 		_ = unix.SchedSetaffinity(0, &assigned)
+		setIOPriority(raisedIOPriority)
+		defer setIOPriority(0)
 		defer func() { _ = unix.SchedSetaffinity(0, &allowed) }()
 	}
 	return command.Start()
