@@ -57,7 +57,7 @@ func TestClosureOfAnotherZoneWaitsForABurstOrARequiredClosure(t *testing.T) {
 	f.isOutsideZone = true
 	f.publishClosures(testMember)
 	f.expectSent()
-	f.now = f.now.Add(minBurstInterval)
+	f.now = f.now.Add(sharedBurstInterval)
 	f.server.Advance(f.now)
 	f.expectSent("safety offer 1 after 0")
 

@@ -34,8 +34,8 @@ type cursor struct {
 	resolved message.Serial
 	// latest and latestSafety are the last message, and the last safety message, that target the device.
 	latest, latestSafety message.Serial
-	// latestUrgent is the last safety message that requires the device.
-	latestUrgent message.Serial
+	// latestUrgent is the last safety message that requires the device, and latestNarrow the last of those that is not wide.
+	latestUrgent, latestNarrow message.Serial
 	// unsentSafetyCount counts the safety messages since sent last reached latestSafety.
 	unsentSafetyCount int
 	// next is the first entry after sent that targets the device, or nil.
@@ -56,24 +56,27 @@ func (c *cursor) isSendable() bool {
 // rewind restarts delivery after from.
 func (c *cursor) rewind(from message.Serial, member memberset.Index) {
 	c.sent, c.unresolved = from, queue.Queue[message.Serial]{}
-	c.latest, c.latestSafety, c.latestUrgent, c.unsentSafetyCount = message.Serial{}, message.Serial{}, message.Serial{}, 0
+	c.latest, c.latestSafety, c.latestUrgent, c.latestNarrow = message.Serial{}, message.Serial{}, message.Serial{}, message.Serial{}
+	c.unsentSafetyCount = 0
 	if c.stream != nil && c.stream.targeted.Contains(member) {
 		for _, later := range c.stream.getEntriesAfter(from) {
 			if later.record.Targets.Contains(member) {
-				c.noteTargeted(later, member)
+				c.noteTargeted(later, member, false)
 			}
 		}
 	}
 	c.seek(member)
 }
 
-func (c *cursor) noteTargeted(targeted *entry, member memberset.Index) {
+func (c *cursor) noteTargeted(targeted *entry, member memberset.Index, isWide bool) {
 	c.latest = targeted.serial
 	if targeted.record.Header.Priority == message.Safety {
 		c.latestSafety = targeted.serial
 		c.unsentSafetyCount++
 		if targeted.record.Required.Contains(member) {
-			c.latestUrgent = targeted.serial
+			if c.latestUrgent = targeted.serial; !isWide {
+				c.latestNarrow = targeted.serial
+			}
 		}
 	}
 }

@@ -233,10 +233,11 @@ func (s *Server) publish(now monotonic.Time, loaded *origin, record *feed.Record
 			s.config.Payloads.Fetch(now, added.blob, transfer.Need{Key: loaded.key, Class: transfer.GetClass(header.Priority, header.Size)})
 		}
 	}
+	isWide := record.Header.Priority == message.Safety && s.noteClosure(now, record.Required)
 	for _, isRequired := range [...]bool{true, false} {
 		for _, session := range s.sessions {
 			if record.Targets.Contains(session.member) && record.Required.Contains(session.member) == isRequired && session.isAttached() {
-				session.handlePublish(now, extended, added)
+				session.handlePublish(now, extended, added, isWide)
 			}
 		}
 	}

@@ -35,10 +35,12 @@ func (s *Session) schedule(now monotonic.Time, progress *cursor) {
 	isLive := progress.next != nil && now.Sub(progress.next.arrivedAt) <= congestedBurstInterval
 	switch {
 	case isLive && class == link.Normal:
-		if s.server.pacer.leastInterval > minBurstInterval {
+		if s.server.pacer.getLeastInterval(now) > minBurstInterval {
 			s.waitForPhase(now)
 		}
 		s.requestBurst(now)
+	case isLive && class == link.Safety && progress.isUrgent() && !progress.latestNarrow.After(progress.sent):
+		s.requestClosureBurst(now)
 	case isLive && class == link.Safety && !progress.isUrgent() && progress.unsentSafetyCount <= maxHeldSafetyCount:
 		s.waitForPhase(now) // The other devices of the site must not queue ahead of the required ones.
 		s.requestBurst(now)
@@ -50,8 +52,21 @@ func (s *Session) schedule(now monotonic.Time, progress *cursor) {
 // waitForPhase makes a device that has been idle wait for its phase too.
 func (s *Session) waitForPhase(now monotonic.Time) {
 	if !s.isInBurst && !s.isDelayed {
-		s.bursts.nextAt = max(s.bursts.nextAt, s.bursts.findPhaseTime(now, s.member))
+		s.bursts.interval = max(s.bursts.interval, s.server.pacer.getLeastInterval(now))
+		s.bursts.nextAt = max(s.bursts.nextAt, findPhaseTime(now, s.member, s.bursts.interval))
 	}
+}
+
+// requestClosureBurst sends a wide closure at once, or in the device's phase of the closure interval.
+func (s *Session) requestClosureBurst(now monotonic.Time) {
+	dueAt := now
+	if interval := s.server.closurePacer.interval; interval > 0 {
+		dueAt = findPhaseTime(now, s.member, interval)
+	}
+	if !s.isDelayed || dueAt < s.bursts.nextAt {
+		s.bursts.nextAt = dueAt
+	}
+	s.requestBurst(now)
 }
 
 // requestBurst sends the waiting offers that are not urgent, now or at the time of the next burst.
@@ -95,7 +110,7 @@ func (s *Session) hasBurstOffer() bool {
 func (s *Session) finishBurst(now monotonic.Time) {
 	if s.isInBurst && !s.hasBurstOffer() {
 		s.isInBurst = false
-		s.bursts.finishBurst(now, s.member, s.server.pacer.leastInterval)
+		s.bursts.finishBurst(now, s.member, s.server.pacer.getLeastInterval(now))
 	}
 }
 
@@ -111,7 +126,10 @@ func (s *Session) sendNext(now monotonic.Time, progress *cursor, class link.Clas
 		progress.markSent(progress.next.serial, s.member)
 	}
 	s.schedule(now, progress)
-	offer.More = !wasUrgent && (s.queues[class].Len() > 0 || s.hasBurstOffer())
+	offer.More = s.queues[class].Len() > 0 || s.hasBurstOffer()
+	if wasUrgent {
+		offer.More = s.isInBurst && s.queues[link.Safety].Len() > 0
+	}
 	if s.isInBurst {
 		s.bursts.noteOffer(now, progress, time.Duration(len(offer.Payload))*time.Second/time.Duration(max(s.connection.Capabilities().BytesPerSecond, 1)))
 		s.finishBurst(now)

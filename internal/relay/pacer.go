@@ -15,6 +15,10 @@ const (
 	maxBurstInterval = 8 * minBurstInterval
 	// congestedBurstInterval applies only while most devices confirm late. It is below their poll interval, so that bursts replace polls.
 	congestedBurstInterval = 2 * maxBurstInterval
+	// For closureMemory after a closure, the interval is at least sharedBurstInterval. A broadcast would otherwise
+	// fill the radio at once, or start a sync on every device at once, in front of the next closure.
+	sharedBurstInterval = 4 * minBurstInterval
+	closureMemory       = 2 * time.Second
 	// A device's interval grows until a burst has targetBurstLength offers.
 	targetBurstLength = 8
 	// It shrinks after maxSingleCount consecutive bursts of one offer.
@@ -54,7 +58,7 @@ func (b *burstSchedule) finishBurst(now monotonic.Time, member memberset.Index, 
 		b.interval *= 2
 	}
 	b.interval, b.length, b.finishedAt = max(min(b.interval, maxBurstInterval), leastInterval), 0, now
-	b.nextAt, b.timer.isOpen = b.findPhaseTime(now.Add(b.interval/8), member), false
+	b.nextAt, b.timer.isOpen = findPhaseTime(now.Add(b.interval/8), member, b.interval), false
 }
 
 // noteOffer counts the offer that progress has just sent in a burst, and times it unless an earlier burst is unconfirmed.
@@ -69,10 +73,10 @@ func (b *burstSchedule) noteOffer(now monotonic.Time, progress *cursor, transmis
 }
 
 // findPhaseTime returns the first time of member's phase that is not before earliest.
-func (b *burstSchedule) findPhaseTime(earliest monotonic.Time, member memberset.Index) monotonic.Time {
+func findPhaseTime(earliest monotonic.Time, member memberset.Index, period time.Duration) monotonic.Time {
 	// Zones are assigned by member index too. The multiplier keeps the devices of one zone in different phases.
 	const goldenRatio = 0x9e3779b1
-	interval := monotonic.Time(b.interval)
+	interval := monotonic.Time(period)
 	phase := monotonic.Time(uint32(member)*goldenRatio/(1<<32/burstPhaseCount)) * interval / burstPhaseCount
 	return earliest + (interval+phase-earliest%interval)%interval
 }
@@ -92,12 +96,27 @@ type burstTimer struct {
 	best time.Duration
 }
 
+// isLate reports whether a burst is unconfirmed, and has taken much longer than the device needs.
+func (t *burstTimer) isLate(now monotonic.Time) bool {
+	return t.progress != nil && t.best != 0 && now.Sub(t.sentAt)-t.transmission > t.best+max(minLateness, t.best/2)
+}
+
 // burstPacer lengthens every device's interval while most of them confirm late. The
 // radio or their disks are then congested, and closures need that capacity.
 type burstPacer struct {
+	// closureAt is when the last safety message for the site arrived, or 0.
+	closureAt                         monotonic.Time
 	leastInterval                     time.Duration
 	roundStartedAt                    monotonic.Time
 	sampleCount, lateCount, calmCount int
+}
+
+// getLeastInterval returns the lower bound of every device's interval.
+func (p *burstPacer) getLeastInterval(now monotonic.Time) time.Duration {
+	if p.closureAt != 0 && now.Sub(p.closureAt) < closureMemory {
+		return max(p.leastInterval, sharedBurstInterval)
+	}
+	return p.leastInterval
 }
 
 // handleReceipt stops timer, if its burst is confirmed.
@@ -105,14 +124,14 @@ func (p *burstPacer) handleReceipt(now monotonic.Time, timer *burstTimer) {
 	if timer.progress == nil || timer.isOpen || timer.serial.After(timer.progress.resolved) {
 		return
 	}
-	elapsed, transmission := now.Sub(timer.sentAt), timer.transmission
+	elapsed := now.Sub(timer.sentAt)
 	if timer.best == 0 {
 		timer.best = elapsed
 	}
-	*timer = burstTimer{best: min(elapsed, timer.best+timer.best/256)}
-	if p.sampleCount++; elapsed-transmission > timer.best+max(minLateness, timer.best/2) {
+	if p.sampleCount++; timer.isLate(now) {
 		p.lateCount++
 	}
+	*timer = burstTimer{best: min(elapsed, timer.best+timer.best/256)}
 	if p.sampleCount < roundSampleCount || now.Sub(p.roundStartedAt) < roundDuration {
 		return
 	}
@@ -120,7 +139,7 @@ func (p *burstPacer) handleReceipt(now monotonic.Time, timer *burstTimer) {
 		p.calmCount = 0
 	}
 	if 2*p.lateCount > p.sampleCount {
-		p.leastInterval = min(2*p.leastInterval, congestedBurstInterval)
+		p.leastInterval = min(2*p.getLeastInterval(now), congestedBurstInterval)
 	} else if p.calmCount >= calmRoundCount {
 		p.leastInterval, p.calmCount = max(p.leastInterval/2, minBurstInterval), 0
 	}

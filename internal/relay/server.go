@@ -43,12 +43,13 @@ type Server struct {
 	// sessions is in order of creation, and attached is indexed by member.
 	sessions, attached []*Session
 	// delayed has the sessions whose offers wait for their next burst.
-	delayed     []*Session
-	nextBurstAt monotonic.Time
-	pacer       burstPacer
-	currentAt   monotonic.Time
-	compressor  compressor
-	scratch     []byte
+	delayed      []*Session
+	nextBurstAt  monotonic.Time
+	pacer        burstPacer
+	currentAt    monotonic.Time
+	compressor   compressor
+	closurePacer closurePacer
+	scratch      []byte
 }
 
 // NewServer returns a server without feeds or sessions.
@@ -111,12 +112,28 @@ func (s *Server) Advance(now monotonic.Time) monotonic.Time {
 	return s.nextBurstAt
 }
 
+// noteClosure tells the pacers of a safety message, and reports whether it is wide.
+func (s *Server) noteClosure(now monotonic.Time, required memberset.Set) (isWide bool) {
+	s.pacer.closureAt = now
+	requiredCount, lateCount := 0, 0
+	for member := range required.All() {
+		if session := s.findAttached(member); session != nil {
+			if requiredCount++; session.bursts.timer.isLate(now) {
+				lateCount++
+			}
+		}
+	}
+	if requiredCount >= minWideCount {
+		s.closurePacer.handleWideClosure(now, requiredCount, lateCount)
+	}
+	return requiredCount >= minWideCount
+}
+
 func (s *Server) delayBurst(session *Session) {
 	if !session.isDelayed {
-		session.isDelayed = true
-		s.delayed = append(s.delayed, session)
-		s.nextBurstAt = min(s.nextBurstAt, session.bursts.nextAt)
+		session.isDelayed, s.delayed = true, append(s.delayed, session)
 	}
+	s.nextBurstAt = min(s.nextBurstAt, session.bursts.nextAt)
 }
 
 func (s *Server) findAttached(member memberset.Index) *Session {

@@ -190,13 +190,13 @@ func (s *Session) closeCursors(now monotonic.Time, originSite string) {
 	}
 }
 
-func (s *Session) handlePublish(now monotonic.Time, extended *stream, added *entry) {
+func (s *Session) handlePublish(now monotonic.Time, extended *stream, added *entry, isWide bool) {
 	progress := s.getCursor(extended.sender)
 	progress.stream = extended
 	if !added.serial.After(progress.sent) {
 		return
 	}
-	progress.noteTargeted(added, s.member)
+	progress.noteTargeted(added, s.member, isWide)
 	if progress.next == nil {
 		progress.next = added
 	}
