@@ -130,3 +130,32 @@ func (f *benchmarkFleet) isReady(name string) bool {
 	response, err := (&http.Client{Timeout: time.Second}).Get(f.urls[name] + "/readyz")
 	return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
 }
+
+// BenchmarkSmallPublishDuringUpload reports the median, over the uploads, of the slowest small publish that the same gateway accepts meanwhile.
+func BenchmarkSmallPublishDuringUpload(b *testing.B) {
+	f := startBenchmarkFleet(b, 1, 0)
+	leader, _ := f.findRoles()
+	f.selectGateway(leader)
+	for _, size := range []int{4 << 20, 64 << 20} {
+		b.Run(fmt.Sprintf("%dMiB", size>>20), func(b *testing.B) {
+			var slowest, uploads []time.Duration
+			upload := client.Publication{Sender: "s00/maps", To: "class=robot", Priority: "bulk", Retention: time.Second, Payload: make([]byte, size)}
+			for b.Loop() {
+				_, _ = rand.Read(upload.Payload)
+				result, startedAt, longest := make(chan error, 1), time.Now(), time.Duration(0)
+				go func() { result <- getError(f.api.Publish(b.Context(), upload)) }()
+				for len(result) == 0 {
+					sentAt := time.Now()
+					f.requireSuccess(f.publishRandomMessage())
+					longest = max(longest, time.Since(sentAt))
+				}
+				f.requireSuccess(<-result)
+				slowest, uploads = append(slowest, longest), append(uploads, time.Since(startedAt))
+			}
+			reportMedian(b, "slowest-ms", slowest)
+			reportMedian(b, "upload-ms", uploads)
+			b.ReportMetric(f.readPeakMemory(leader), "peak-MiB")
+			b.ReportMetric(0, "ns/op")
+		})
+	}
+}

@@ -108,10 +108,14 @@ func (i *interfaces) measureOperation(b *testing.B, measured operation) {
 		}
 	}
 	for name, samples := range durations {
-		slices.Sort(samples)
-		b.ReportMetric(samples[len(samples)/2].Seconds()*1000, name+"-ms")
+		reportMedian(b, name+"-ms", samples)
 	}
 	b.ReportMetric(0, "ns/op")
+}
+
+func reportMedian(b *testing.B, unit string, samples []time.Duration) {
+	slices.Sort(samples)
+	b.ReportMetric(samples[len(samples)/2].Seconds()*1000, unit)
 }
 
 // sendRequest follows the cursors of a list of peers.

@@ -74,6 +74,9 @@ func (s *Store) CanWrite(size uint32) bool {
 // IsCongested reports whether callers should postpone writes that nobody waits for, because too much data waits for the disk.
 func (s *Store) IsCongested() bool { return s.log.BufferedBytes() >= congestionBytes }
 
+// UnsyncedBytes returns the size of the data that waits in memory for the disk.
+func (s *Store) UnsyncedBytes() int { return s.log.BufferedBytes() }
+
 // CorruptionCount returns the number of damaged regions found on the disk.
 func (s *Store) CorruptionCount() int { return s.log.CorruptionCount() }
 

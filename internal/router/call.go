@@ -52,6 +52,13 @@ func (r *Router) Call(now monotonic.Time, site string, request *ledger.Request, 
 	if replica := r.FindReplica(site); request.Audit != nil && replica != nil && slices.Contains(replica.Voters(), r.config.Self.Name) {
 		return replica.Submit(now, request, respond)
 	}
+	if request.Publish != nil && len(request.Publish.Payload) > writeSliceBytes {
+		return r.startPayloadWrite(site, request, respond)
+	}
+	return r.startCall(now, site, request, respond)
+}
+
+func (r *Router) startCall(now monotonic.Time, site string, request *ledger.Request, respond func(*ledger.Response)) (cancel func()) {
 	r.lastID++
 	started := &call{id: r.lastID, route: r.getRoute(now, site), request: *request, respond: respond, abort: func() {}}
 	if started.request.Nonce == 0 {

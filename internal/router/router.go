@@ -58,10 +58,11 @@ type Router struct {
 
 	lastID uint64
 	// outgoing has the calls that wait for a reply from another node, by attempt ID.
-	outgoing     map[uint64]*call
-	publications []*publication
-	stages       []*stage
-	// needsAdvance is set when a publication or a stage can make progress.
+	outgoing      map[uint64]*call
+	publications  []*publication
+	stages        []*stage
+	payloadWrites []*payloadWrite
+	// needsAdvance is set when a payload write, a publication or a stage can make progress.
 	needsAdvance bool
 
 	directoryGeneration uint64
@@ -215,6 +216,7 @@ func (r *Router) Advance(now monotonic.Time) monotonic.Time {
 		r.updateRoutes(now)
 	}
 	r.needsAdvance = false
+	r.advancePayloadWrites(now)
 	r.advanceStages(now)
 	r.advancePublications(now)
 	deadline := monotonic.Never
