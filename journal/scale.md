@@ -112,7 +112,8 @@ The fleet is `saturation.yaml` with one full site and 59 sites of 12 nodes, 3 s 
 The earlier guess, one frame per site at the sender's leader, was the smallest term. Each gateway reported every feed
 every 10 ms to its border, which then held the facts for 40 ms anyway. Now remote feeds wait up to 40 ms at every hop, the
 interval over the WAN grows by 1 ms per site beyond 40, and reports are aligned so that feeds share datagrams. The rows
-give the first two changes separately; alignment was not measured by itself. The 38,000-node simulation was not repeated.
+give the first two changes separately; alignment was not measured by itself. `saturation.yaml` itself, with 38,000 nodes and the later
+changes to bursts and the ledger, gives **3,797 frames/s** (one run, no violation).
 
 ## Remote closures waited for a new link
 
@@ -165,3 +166,24 @@ uses the second, which needs no cgroup. Every earlier `cpu_load` and `machine_cp
   longest healthy delay is 1.44 s, and 0.82 s without the radio's cap. The handshake limit delays some links by a further 1.3 s.
 - **Failed:** a patch takes 182 ms to be accepted, so the leader asked only a majority of the voters for it at first, to spare its
   uplink. That gave 185 ms and was reverted. The limit is probably one link's share of a gateway's credit.
+
+## The soak
+
+`soak.yaml` was cut to 65 real processes, a quarter of the publish rate and 20 minutes, with the same faults. Each ratio
+is of minutes 15 to 20 over minutes 5 to 10. Neither run had a violation.
+
+| Figure | First run | With the fix |
+|---|---|---|
+| Robot disk, mean and largest | **1.80, 1.67** | 0.89, 0.91 |
+| Gateway disk, mean | 1.08 | 1.08 |
+| Private memory, worst figure of any class | 1.16 | 1.17 |
+| Closure p50, p99 | 1.06, 1.03 | **1.26, 1.47** |
+
+- **A leak.** At each start, an inbox took the payloads of committed patches, whose segments were not deleted yet, for interrupted
+  transfers and kept them for a further 10 minutes. A robot that restarted more often than that never freed them. Recovery now deletes them.
+- The audit log grows by design, and is about the size of the gateways' growth.
+- The second run failed its latency limit. Its last window shared the machine with a 38,000-node simulation, which is the likely cause. It was not repeated.
+- A first attempt at the full rate on 3 cores was overloaded from its first second: the gateways alone need that much.
+- Nine simulated minutes at full size (5.0 million deliveries) had no violation, but missed `max_healthy_delay` with 6.3 s. The cases
+  examined were robots of the busiest zone, back from 50 s of isolation or a wipe. They count as healthy after 2 s, but have about 3.2 MB of backlog: 2.6 s at
+  their link's rate, and 5.1 s as measured on an otherwise idle radio. The limit was left as it is.
