@@ -1,6 +1,6 @@
 # The independent promise check
 
-Written by a helper that did not write the product and did not read the lab's checker. The tool is `tools/promise-check`.
+Written by someone who did not write the product and did not read the lab's checker. The tool is `tools/promise-check`.
 
 ## Promises, and the evidence for each
 
@@ -67,3 +67,61 @@ One run on 3 machines had two real power losses, a partition and a destroyed mac
 | V4 | `/readyz` fails after 5 s of staleness. A removed node learns of it from its roster or a rejected handshake; a gateway then says so on `/readyz` and `/v1`. | `TestGatewayIsNotReadyWhileItIsStale`, `TestRemovedGatewayReportsItsRemoval` |
 | V5 | Likely cause, not reproduced: the API and end-to-end tests, which others ran at the time, took free ports from 10000 to 29999 without the lab's locks. The port was 23627. They now stay below 16384. | |
 | V6 | Not fixed: docs/lab-cluster.md now states the limit. | |
+
+# Second check: delivery scheduling
+
+The product began to hold `normal` messages and unrequired `safety` messages for bursts, to defer polls, to merge receipt
+facts and to serve the inbox from memory. The first check sent about 30 messages/s and probed only `safety` latency, so it
+would have missed most of that. The additions come from the documents, not from the product's code.
+
+| Workload | What a defect would look like |
+|---|---|
+| 120 small messages/s to the same devices, three priorities, retention from 1 s | A lost, repeated or reordered entry; a receipt for a message that then becomes a gap |
+| Move, closure with `require`, move, clearance, peers | `clear` although the second robot's copy is still held |
+| 3 to 6 messages of any priority and size, then a closure of the same sender | A closure that passes its sender's earlier messages |
+| Latency probes for `normal` messages and for unrequired targets of closures | A held message that waits beyond P5 |
+| A closure that excludes one robot, then an immobilization | A statement that outlasts its duration or withdrawal |
+| Status, clearance and peers at `level=applied` | `applied` without a log line, withdrawn, never reported, or counted early |
+| Wipe a robot, pause it when `incarnation` rises, read clearance, search its disk | An old receipt that still counts |
+
+Answers that are not clear are now checked too: each robot in the zone that they do not list must have confirmed. With devices
+failing, few answers about a given robot are `clear`, so the restart probe would otherwise rarely test anything. The self-test has 25
+corruptions, and all were detected in runs a and m. In run f, all 42 violations from the corruption for `restarted` came from the new rule.
+
+## Results
+
+Every run with faults is listed. Each had 4 cores of a machine with a load average of 12 to 52, and all but e left less than a quarter of them idle.
+
+| Run | Commit | Fleet, faults | Accepted | To s00, per s | Slowest probe | Violations |
+|---|---|---|---|---|---|---|
+| a | fe492b7 | 91 nodes, 40 s, tolerated | 5,671 | 121 | 1.45 s, and C2 | C1, C2 |
+| b | 90de1b5 | 91 nodes, 60 s, tolerated | 8,425 | 120 | 2.10 s, and C2 | 2 of W1; 2 of C2 |
+| c | 3b269e9 | 91 nodes, 80 s, tolerated | 10,566 | 112 | 2.18 s | 0 |
+| m | 3b269e9 | 84 nodes as four machines on loopback: one paused, one killed and resumed, s00's leader's lost | 11,987 | 121 | 1.60 s | 0 |
+| d | 62ce2d7 | 91 nodes, 80 s, overlapping | 9,401 | 96 | | 0 |
+| e | 62ce2d7 | 66 nodes with borrowed voters, 70 s, overlapping | 5,482 | 66 | | 17 of W2 |
+| f | 62ce2d7 | 144 nodes with relays, 70 s, tolerated, `--rate 100` | 9,013 | 99 | 1.64 s | 0 |
+| n | 62ce2d7 | As m with 252 nodes, `--rate 30`; 3.9 of 4 cores busy | 4,062 | 25 | over 3 s | 3 of W3 |
+| g | 85e2446 | 91 nodes, 90 s, tolerated; 7% idle | 6,249 | 54 | 3.42 s | 1 of W3 |
+| h | 85e2446 | 91 nodes, 60 s, tolerated | 4,276 | 55 | 2.94 s | 0 |
+
+Runs g and h reached half the rate, and I suspected 85e2446. Alternating 15 s runs without faults gave 80 and 55 messages/s
+before it and 59 and 64 after it, so the machine had become slower.
+
+## Findings
+
+| | Finding |
+|---|---|
+| W1 | Two retained messages stayed `delivered` and never `applied` on a robot that was wiped before its commit was reported. Later messages of that sender became `applied`. The sender's leader was paused meanwhile. Seen once; a wipe of 6 robots without gateway faults did not reproduce it. |
+| W2 | The peer list showed `applied` with `expired` for 17 messages for which the application had only gap notices. The counts excluded them. The robot was wiped after those notices, while gateways restarted. Inferred cause: a relay with an old view served the messages again, below the application's cursor. |
+| W3 | Probes exceeded the median by more than 2 s with saturated cores, which P5 excludes. In g, one robot took 3.42 s (median 1.03 s) when the leader was killed. In n, three probes of unrequired closure targets took over 3 s (median 1.09 s) around the faults. Neither is explained further. |
+
+## Errors of the checker
+
+| | Error | Correction |
+|---|---|---|
+| C1 | It expected `outcome` to ignore `level`. | At `level=applied`, the outcome follows the `applied` count. |
+| C2 | The new `normal` probe counted a robot as healthy 5 s after a wipe, while it still refetched thousands of retained messages. Its `safety` probes took 0.4 s meanwhile. | For that probe, a device that lost its disk is healthy once it has confirmed a later probe. The rule for `safety` probes is unchanged. |
+
+A wrong guess: `applied` arrived after 2.5 s in run b and 0.5 s in run a, which looked like a regression. The lab's application
+had changed its commit interval from 1 s to between 3 and 6 s.
