@@ -2,6 +2,7 @@ package inbox
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/kernwick/kernwick/internal/message"
 	"github.com/kernwick/kernwick/internal/monotonic"
@@ -9,7 +10,7 @@ import (
 	"github.com/kernwick/kernwick/internal/wire"
 )
 
-// maxRunsPerSender bounds the claims that are kept after they were sent once.
+// maxRunsPerSender bounds the claims that are kept after they were sent, and reported as applied, once.
 const maxRunsPerSender = 64
 
 // confirmDurableEntries turns the resolved entries that are durable into claims,
@@ -41,7 +42,6 @@ func (in *Inbox) confirmStream(now monotonic.Time, s *stream) {
 	in.markReady(s)
 	if in.uplink.send != nil {
 		in.uplink.claims = append(in.uplink.claims, s.runs[countRunsThrough(s.runs, before):]...)
-		s.dropOldRuns()
 	}
 }
 
@@ -69,17 +69,16 @@ func (s *stream) extendRuns(confirmed *entry) {
 	s.runs = append(s.runs, run)
 }
 
+// dropOldRuns keeps the runs that still have to be reported as applied. The backlog's limit bounds them.
 func (s *stream) dropOldRuns() {
-	s.runs = slices.Delete(s.runs, 0, max(0, len(s.runs)-maxRunsPerSender))
+	if excessCount := len(s.runs) - maxRunsPerSender; excessCount > 0 {
+		s.runs = slices.Delete(s.runs, 0, min(excessCount, countRunsThrough(s.runs, s.reportedApplied)))
+	}
 }
 
 // countRunsThrough returns the number of runs that end at or before serial.
 func countRunsThrough(runs []receipt.Claim, serial message.Serial) int {
-	count := len(runs)
-	for count > 0 && runs[count-1].End().After(serial) {
-		count--
-	}
-	return count
+	return sort.Search(len(runs), func(index int) bool { return runs[index].End().After(serial) })
 }
 
 // trimRuns appends to result the parts of runs at or before end.

@@ -141,9 +141,16 @@ func TestOldRunsAreDroppedOnlyAfterTheyWereSent(t *testing.T) {
 		offers[index].Header.ContentType = "text/plain"
 	}
 	f.sendOffers(offers...)
+	if len(f.claims) != 200 {
+		t.Fatalf("%d claims, expected 200", len(f.claims))
+	}
+	f.commitThrough(200)
+	f.RunFor(appliedDelay)
+	f.claims = nil
 	f.inbox.Attach(f.Now, f.receiveMessage)
-	if len(f.claims) != 200+maxRunsPerSender || f.claims[200].First != 200-maxRunsPerSender+1 {
-		t.Fatalf("%d claims, expected 200 and then the last %d", len(f.claims), maxRunsPerSender)
+	// Every second run is also applied.
+	if expected := maxRunsPerSender * 3 / 2; len(f.claims) != expected || f.claims[0].First != 200-maxRunsPerSender+1 {
+		t.Fatalf("%d claims, expected %d for the last %d runs", len(f.claims), expected, maxRunsPerSender)
 	}
 }
 
@@ -376,5 +383,21 @@ func BenchmarkDeliverAndCommit(b *testing.B) {
 		if f.inbox.Next(); sequence%100 == 0 {
 			f.commitThrough(sequence)
 		}
+	}
+}
+
+func TestEveryRunIsReportedAsAppliedHoweverManyGapsFollow(t *testing.T) {
+	const messageCount = 2 * maxRunsPerSender
+	f := openInbox(t, store.NewMemFS())
+	for sequence := uint64(1); sequence < 2*messageCount; sequence += 2 {
+		f.sendOffers(newOffer(closures, sequence-1, sequence, 10))
+		f.sendGap(newGap(sequence, sequence+1, sequence+1))
+	}
+	f.readEntries()
+	f.claims = nil
+	f.commitThrough(2 * messageCount)
+	f.RunFor(appliedDelay)
+	if len(f.claims) != messageCount {
+		t.Errorf("%d claims after the commit, expected one Applied claim for each of %d messages", len(f.claims), messageCount)
 	}
 }

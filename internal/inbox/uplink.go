@@ -89,7 +89,6 @@ func (in *Inbox) sendAllClaims() {
 	for _, s := range in.streams {
 		in.uplink.claims = append(in.uplink.claims, s.runs...)
 		s.reportedApplied = message.Serial{}
-		s.dropOldRuns()
 	}
 	in.sendClaims(false)
 	in.uplink.claims = nil
@@ -109,6 +108,7 @@ func (in *Inbox) sendClaims(isUrgent bool) {
 		in.uplink.appliedAt = monotonic.Never
 		for _, s := range in.streams {
 			in.uplink.claims = s.appendAppliedClaims(in.uplink.claims)
+			s.dropOldRuns()
 		}
 	}
 	for claims := range slices.Chunk(in.uplink.claims, maxClaimsPerReceipt) {

@@ -50,13 +50,11 @@ func (r *receipts) getLate() memberset.Set {
 	return r.getExpired().Difference(r.awaited[LevelDelivered])
 }
 
-// getApplied includes expired targets with a late receipt.
+// getApplied omits expired targets: an application may have committed the gap notice, and not the message.
 func (r *receipts) getApplied(targets memberset.Set) memberset.Set {
 	applied := targets.Difference(r.awaited[LevelApplied])
 	for i := range r.refusals {
-		if r.refusals[i].Reason != ReasonExpired {
-			applied.RemoveAll(r.refusals[i].Members)
-		}
+		applied.RemoveAll(r.refusals[i].Members)
 	}
 	return applied
 }
