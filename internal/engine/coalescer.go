@@ -19,7 +19,7 @@ const (
 	maxReadDelay = 15 * time.Millisecond
 )
 
-// readCoalescer decides when a leaf reads its socket next. A wake-up costs a
+// readCoalescer decides when a device reads its socket next. A wake-up costs a
 // device far more than the datagram that causes it (journal/wake-ups.md).
 type readCoalescer struct {
 	hasDatagram, hasBurstDatagram bool

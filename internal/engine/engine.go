@@ -175,8 +175,8 @@ func (e *Engine) Advance(now monotonic.Time) Output {
 	clear(e.returnedJobs)
 	e.jobs, e.returnedJobs = e.returnedJobs[:0], e.jobs
 	output := Output{Datagrams: datagrams, Jobs: e.returnedJobs, Deadline: max(now, min(deadline, linkDeadline))}
-	if e.relay == nil {
-		output.ReadAt = e.coalescer.chooseReadTime(now, e.inbox.IsWaitingForSync())
+	if e.config.Credentials.Certificate.Role != identity.Gateway {
+		output.ReadAt = e.coalescer.chooseReadTime(now, e.relay == nil && e.inbox.IsWaitingForSync())
 	}
 	return output
 }

@@ -19,8 +19,9 @@ import (
 )
 
 const (
-	// tickInterval is the period of a relay's retries, polls and timeouts.
-	tickInterval = 50 * time.Millisecond
+	// The tick is the period of retries, polls and timeouts. Only a gateway's decides how fast a ledger's leader is found.
+	gatewayTickInterval = 50 * time.Millisecond
+	relayTickInterval   = 100 * time.Millisecond
 	// The payload caches hold what many devices read at about the same time.
 	gatewayCacheBytes = 48 << 20
 	relayCacheBytes   = 6 << 20
@@ -38,13 +39,14 @@ type relayRole struct {
 	// links has every established link, for revocation.
 	links               []*link.Link
 	directoryGeneration uint64
+	tickInterval        time.Duration
 	tickTimer           monotonic.PeriodicTimer
 }
 
 func openRelayRole(now monotonic.Time, engine *Engine) (*relayRole, error) {
 	config := engine.config
 	self := &config.Credentials.Certificate
-	role := &relayRole{engine: engine}
+	role := &relayRole{engine: engine, tickInterval: relayTickInterval}
 	pool := dial.NewPool(engine.openEndpoint(now, role))
 	var err error
 	if role.directory, err = directory.Open(self, config.Rosters, engine.getStoreConfig()); err != nil {
@@ -52,7 +54,7 @@ func openRelayRole(now monotonic.Time, engine *Engine) (*relayRole, error) {
 	}
 	storeConfig := payload.StoreConfig{FS: config.FS, Submit: engine.submit, CacheBytes: relayCacheBytes, Logger: config.Logger}
 	if self.Role == identity.Gateway {
-		storeConfig.CacheBytes = gatewayCacheBytes
+		storeConfig.CacheBytes, role.tickInterval = gatewayCacheBytes, gatewayTickInterval
 	}
 	payloadStore, err := payload.OpenStore(now, storeConfig)
 	if err != nil {
@@ -81,7 +83,7 @@ func openRelayRole(now monotonic.Time, engine *Engine) (*relayRole, error) {
 // advance runs the components in the order in which work flows: receipts into
 // the ledgers, records out of them, offers into the own inbox, writes to the disk.
 func (r *relayRole) advance(now monotonic.Time) monotonic.Time {
-	if r.tickTimer.IsDue(now, tickInterval) {
+	if r.tickTimer.IsDue(now, r.tickInterval) {
 		r.router.Tick(now)
 		r.gossip.Tick(now)
 		r.payloads.Tick(now)
