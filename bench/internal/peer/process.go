@@ -53,17 +53,3 @@ func readProcessCPU(pids ...int) (time.Duration, error) {
 	}
 	return total, nil
 }
-
-// readMachineCPU returns the busy time of all cores since boot, by the definition of the lab's machine_cpu_s.
-func readMachineCPU() (time.Duration, error) {
-	const tickDuration = 10 * time.Millisecond
-	content, err := os.ReadFile("/proc/stat")
-	if err != nil {
-		return 0, err
-	}
-	var user, nice, system, idle, ioWait, irq, softIRQ int64
-	if _, err := fmt.Sscanf(string(content), "cpu %d %d %d %d %d %d %d", &user, &nice, &system, &idle, &ioWait, &irq, &softIRQ); err != nil {
-		return 0, fmt.Errorf("parse /proc/stat: %w", err)
-	}
-	return time.Duration(user+nice+system+irq+softIRQ) * tickDuration, nil
-}

@@ -18,6 +18,7 @@ import (
 	"github.com/kernwick/kernwick/bench/internal/result"
 	"github.com/kernwick/kernwick/bench/internal/workload"
 	"github.com/kernwick/kernwick/internal/lab/scenario"
+	"github.com/kernwick/kernwick/internal/procfs"
 )
 
 const (
@@ -154,7 +155,7 @@ func (r *run) measureLoad(ctx context.Context, publisher broker.Publisher) (resu
 	measurement.BrokerCPUSeconds = (after.broker - before.broker).Seconds()
 	measurement.CPUSeconds = measurement.BrokerCPUSeconds + (after.devices - before.devices).Seconds()
 	measurement.HarnessCPUSeconds = (after.harness - before.harness).Seconds()
-	measurement.MachineCPUSeconds = (after.machine - before.machine).Seconds() - measurement.HarnessCPUSeconds
+	measurement.MachineCPUSeconds = after.machine.ComputeBusyTime(before.machine).Seconds() - measurement.HarnessCPUSeconds
 	return measurement, errors.Join(context.Cause(ctx), beforeErr, afterErr)
 }
 
@@ -190,14 +191,17 @@ func sleepUntil(ctx context.Context, deadline time.Time) error {
 }
 
 // usage is CPU time so far. The harness is this process: the publisher and the links.
-type usage struct{ broker, devices, harness, machine time.Duration }
+type usage struct {
+	broker, devices, harness time.Duration
+	machine                  procfs.CPUTimes
+}
 
 func (r *run) readUsage() (usage, error) {
 	var current usage
-	var errs [4]error
+	var errs [3]error
 	current.broker, errs[0] = readProcessCPU(r.brokerPID)
 	current.devices, errs[1] = readProcessCPU(r.devicePIDs...)
 	current.harness, errs[2] = readProcessCPU(os.Getpid())
-	current.machine, errs[3] = readMachineCPU()
+	current.machine = procfs.ReadCPUTimes()
 	return current, errors.Join(errs[:]...)
 }
