@@ -48,26 +48,26 @@ func startBenchmarkFleet(b *testing.B, siteCount, runningRobotCount int) *benchm
 		names = append(names, fmt.Sprintf("s00-robot-%04d", index*robotsPerZone))
 	}
 	f.writeFile("fleet.yaml", text)
-	f.run("kernwick init fleet.yaml --dir fleet; rmdir machines; ln -s fleet/nodes machines")
+	f.runCommandLine("kernwick init fleet.yaml --dir fleet; rmdir machines; ln -s fleet/nodes machines")
 	for _, name := range names {
 		f.startDiscardingNode(name)
 	}
 	f.waitUntilReady(names...)
-	f.binaryPath, f.token = strings.TrimSpace(f.run("command -v kernwick")), strings.TrimSpace(f.run("cat fleet/admin.token"))
-	f.export("KERNWICK_TOKEN", f.token)
+	f.binaryPath, f.token = strings.TrimSpace(f.runCommandLine("command -v kernwick")), strings.TrimSpace(f.runCommandLine("cat fleet/admin.token"))
+	f.exportVariable("KERNWICK_TOKEN", f.token)
 	f.selectGateway(names[0])
 	return f
 }
 
 func (f *benchmarkFleet) startDiscardingNode(name string) {
-	f.start(name, fmt.Sprintf("kernwick node --config machines/%s/node.yaml --discard", name))
+	f.startCommand(name, fmt.Sprintf("kernwick node --config machines/%s/node.yaml --discard", name))
 }
 
 // selectGateway directs all three interfaces to one gateway.
 func (f *benchmarkFleet) selectGateway(name string) {
 	var err error
 	f.url = f.urls[name]
-	f.export("KERNWICK_API", f.url)
+	f.exportVariable("KERNWICK_API", f.url)
 	f.api, err = client.New(client.Config{Addresses: []string{f.url}, Token: f.token})
 	f.requireSuccess(err)
 }

@@ -109,7 +109,7 @@ func (f *benchmarkFleet) readGatewayCPU() (total time.Duration) {
 // measureRestart kills gateways, calls duringOutage, and reports the time until they are ready and vote again.
 func (f *benchmarkFleet) measureRestart(b *testing.B, label string, duringOutage func(), names ...string) {
 	for _, name := range names {
-		f.stop(name, syscall.SIGKILL)
+		f.stopCommand(name, syscall.SIGKILL)
 	}
 	duringOutage()
 	startedAt := time.Now()
@@ -150,7 +150,7 @@ func BenchmarkFullHour(b *testing.B) {
 		b.ReportMetric(f.readPeakMemory(follower), "follower-peak-MiB")
 		f.measureRestart(b, "restart", func() {}, follower)
 		f.measureRestart(b, "outage", func() { f.publishClosedLoop(peakCount) }, follower)
-		f.measureRestart(b, "empty-disk", func() { f.run("rm -r machines/" + follower + "/data") }, follower)
+		f.measureRestart(b, "empty-disk", func() { f.runCommandLine("rm -r machines/" + follower + "/data") }, follower)
 		b.ReportMetric(f.readPeakMemory(leader), "serving-peak-MiB")
 		f.measureRestart(b, "cold-start", func() {}, "s00-gateway-0000", "s00-gateway-0001", "s00-gateway-0002")
 		b.ReportMetric(0, "ns/op")

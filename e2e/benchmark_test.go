@@ -42,7 +42,7 @@ func BenchmarkInterfaces(b *testing.B) {
 	const target = "name=s00-gateway-0000"
 	status, err := i.api.Publish(b.Context(), client.Publication{Sender: "s00/reads", To: "site"})
 	i.requireSuccess(err)
-	i.run("kernwick status " + status.ID + " --wait 30s")
+	i.runCommandLine("kernwick status " + status.ID + " --wait 30s")
 	ctx, id := b.Context(), status.ID
 	operations := []operation{
 		{"status", "/v1/messages/" + id, "status " + id, nil, func() error { return getError(i.api.GetStatus(ctx, id, "")) }},
@@ -72,16 +72,16 @@ func startLabCluster(b *testing.B) *interfaces {
 	i := &interfaces{shell: installBinary(b)}
 	scenario, err := filepath.Abs("../scenarios/small.yaml")
 	i.requireSuccess(err)
-	i.binaryPath = strings.TrimSpace(i.run("command -v kernwick"))
+	i.binaryPath = strings.TrimSpace(i.runCommandLine("command -v kernwick"))
 	b.Cleanup(func() { i.requireSuccess(exec.Command(i.binaryPath, "lab", "down", "--dir", i.directory+"/lab").Run()) })
-	i.run(fmt.Sprintf("kernwick lab up %q --dir lab", scenario))
+	i.runCommandLine(fmt.Sprintf("kernwick lab up %q --dir lab", scenario))
 	cluster := decodeOutput[struct {
 		Token string
 		Nodes []struct{ API string }
-	}](i.shell, i.run("cat lab/cluster.json"))
+	}](i.shell, i.runCommandLine("cat lab/cluster.json"))
 	i.url, i.token = cluster.Nodes[0].API, cluster.Token
-	i.export("KERNWICK_API", i.url)
-	i.export("KERNWICK_TOKEN", i.token)
+	i.exportVariable("KERNWICK_API", i.url)
+	i.exportVariable("KERNWICK_TOKEN", i.token)
 	i.api, err = client.New(client.Config{Addresses: []string{i.url}, Token: i.token})
 	i.requireSuccess(err)
 	return i

@@ -81,7 +81,7 @@ func (o *operator) followQuickStart() {
 	}
 	replacer := strings.NewReplacer("go install ./cmd/kernwick", "",
 		"127.0.0.1:7401", o.reserveAddress(), "127.0.0.1:7402", o.reserveAddress(), "127.0.0.1:7403", o.reserveAddress())
-	o.run(replacer.Replace(script)+"wait", "clear: none of the 2 robots", "pending: delivered to 1 of 2", "MISSING")
+	o.runCommandLine(replacer.Replace(script)+"wait", "clear: none of the 2 robots", "pending: delivered to 1 of 2", "MISSING")
 }
 
 // describeOfflineSites binds the gateways' addresses, so that datagrams to them reach no other program.
@@ -101,8 +101,8 @@ func (o *operator) describeOfflineSites() string {
 }
 
 func (o *operator) startFleet() {
-	o.run("kernwick version", "kernwick ", "linux/")
-	o.run("kernwick completion bash | bash -n")
+	o.runCommandLine("kernwick version", "kernwick ", "linux/")
+	o.runCommandLine("kernwick completion bash | bash -n")
 	address0, address1 := o.reserveAddress(), o.reserveAddress()
 	publicAddress := strings.Replace(address0, "127.0.0.1", "192.0.2.10", 1)
 	o.writeFile("closure.json", `{"closed": "storage"}`)
@@ -114,67 +114,67 @@ sites:
     gateways: [{address: %q, api: %q}, {address: %q}, {address: %q}]
     devices: [{class: robot, count: 2, zone: storage}]
 `, address0, publicAddress, address1, o.reserveAddress())+o.describeOfflineSites())
-	o.run("umask 000; kernwick init fleet.yaml --dir fleet", "sites: 60", "KERNWICK_CA")
+	o.runCommandLine("umask 000; kernwick init fleet.yaml --dir fleet", "sites: 60", "KERNWICK_CA")
 	o.runExpecting(exitCodeError, "kernwick init fleet.yaml --dir fleet", "never overwritten")
 
 	// An API off loopback needs TLS. The test then serves that configuration on loopback.
-	o.run("grep -v tls_ fleet/nodes/" + gateway0 + "/node.yaml >fleet/nodes/" + gateway0 + "/plain.yaml")
+	o.runCommandLine("grep -v tls_ fleet/nodes/" + gateway0 + "/node.yaml >fleet/nodes/" + gateway0 + "/plain.yaml")
 	o.runExpecting(exitCodeError, "kernwick node --config fleet/nodes/"+gateway0+"/plain.yaml", "needs tls_certificate")
-	o.run(fmt.Sprintf("sed -i s/%s/%s/ fleet/nodes/%s/node.yaml", publicAddress, address0, gateway0))
+	o.runCommandLine(fmt.Sprintf("sed -i s/%s/%s/ fleet/nodes/%s/node.yaml", publicAddress, address0, gateway0))
 
 	o.deployNodes(gateway0, gateway1, gateway2, robot0, robot1, scanner)
 	o.secureURL, o.plainURL = "https://"+address0, "http://"+address1
-	o.export("KERNWICK_API", o.secureURL)
-	o.export("KERNWICK_TOKEN", o.run("cat fleet/admin.token"))
+	o.exportVariable("KERNWICK_API", o.secureURL)
+	o.exportVariable("KERNWICK_TOKEN", o.runCommandLine("cat fleet/admin.token"))
 	o.waitUntilReady(gateway0, gateway1, gateway2, robot0, robot1, scanner)
 	o.runExpecting(exitCodeError, "kernwick members list", "tls-ca.pem")
-	o.export("KERNWICK_CA", "fleet/tls-ca.pem")
+	o.exportVariable("KERNWICK_CA", "fleet/tls-ca.pem")
 	o.waitUntilPrinted("kernwick sites | grep rotterdam", "yes", "3/3")
 }
 
-func (o *operator) publish(commandLine string, expectedCode int) (id string) {
+func (o *operator) publishMessage(commandLine string, expectedCode int) (id string) {
 	o.Helper()
 	return decodeOutput[client.Status](o.shell, o.runExpecting(expectedCode, commandLine+" --json")).ID
 }
 
 func (o *operator) findStuckRobot() {
-	id := o.publish(publishClosure, 0)
-	o.run("kernwick clearance "+id+" --zone storage --wait 30s", "clear: none of the 2 robots")
-	o.run("kernwick receive --config machines/" + robot0 + "/node.yaml --output-directory inbox --count 1; cmp closure.json inbox/*")
+	id := o.publishMessage(publishClosure, 0)
+	o.runCommandLine("kernwick clearance "+id+" --zone storage --wait 30s", "clear: none of the 2 robots")
+	o.runCommandLine("kernwick receive --config machines/" + robot0 + "/node.yaml --output-directory inbox --count 1; cmp closure.json inbox/*")
 
 	fleettest.PauseProcess(o, o.processes[robot1].command.Process.Pid)
-	id = o.publish(publishClosure+" --wait 500ms", exitCodePending)
+	id = o.publishMessage(publishClosure+" --wait 500ms", exitCodePending)
 	o.waitUntilPrinted("kernwick status "+id, robot1, "unreachable", " ago")
 	o.runExpecting(exitCodePending, "kernwick clearance "+id+" --zone storage", "NOT clear", robot1)
-	o.run("kernwick members immobilize " + robot1 + " --for 2h --reason 'battery removed'")
-	o.run("kernwick clearance "+id+" --zone storage", "battery removed")
-	o.run("kernwick members immobilize " + robot1 + " --withdraw")
-	o.signal(robot1, syscall.SIGCONT)
-	o.run("kernwick status "+id+" --wait 30s", "complete")
-	o.run("kernwick clearance "+id+" --zone storage --wait 30s", "clear: none")
-	o.export("ID", id)
+	o.runCommandLine("kernwick members immobilize " + robot1 + " --for 2h --reason 'battery removed'")
+	o.runCommandLine("kernwick clearance "+id+" --zone storage", "battery removed")
+	o.runCommandLine("kernwick members immobilize " + robot1 + " --withdraw")
+	o.signalCommand(robot1, syscall.SIGCONT)
+	o.runCommandLine("kernwick status "+id+" --wait 30s", "complete")
+	o.runCommandLine("kernwick clearance "+id+" --zone storage --wait 30s", "clear: none")
+	o.exportVariable("ID", id)
 }
 
 // investigateIncident reads what findStuckRobot did. The zone was first clear while robot1 was immobilized.
 func (o *operator) investigateIncident() {
-	o.run("kernwick audit explain $ID", robot0, robot1, "immobilized", "admin")
-	o.run("kernwick audit export --site rotterdam --since 24h --format csv", "publish", "clearance", "battery removed")
-	o.run(curl+"--fail --location "+o.secureURL, "<title>Kernwick</title>")
+	o.runCommandLine("kernwick audit explain $ID", robot0, robot1, "immobilized", "admin")
+	o.runCommandLine("kernwick audit export --site rotterdam --since 24h --format csv", "publish", "clearance", "battery removed")
+	o.runCommandLine(curl+"--fail --location "+o.secureURL, "<title>Kernwick</title>")
 }
 
 func (o *operator) checkTokens() {
-	o.export("DOOR", o.run("kernwick tokens create door-7 --dir fleet --action publish --site rotterdam --sender rotterdam/closures"))
-	o.export("VIEWER", o.run("kernwick tokens create viewer --dir fleet --action read"))
-	id := o.publish("KERNWICK_TOKEN=$DOOR "+publishClosure, 0)
+	o.exportVariable("DOOR", o.runCommandLine("kernwick tokens create door-7 --dir fleet --action publish --site rotterdam --sender rotterdam/closures"))
+	o.exportVariable("VIEWER", o.runCommandLine("kernwick tokens create viewer --dir fleet --action read"))
+	id := o.publishMessage("KERNWICK_TOKEN=$DOOR "+publishClosure, 0)
 	o.runExpecting(exitCodeError, "KERNWICK_TOKEN=$DOOR "+publishNotice+"site=rotterdam", "outside the senders")
 	o.runExpecting(exitCodeError, "KERNWICK_TOKEN=$DOOR "+publishClosure+" --to class=robot", "outside the sites")
 	o.runExpecting(exitCodeError, "KERNWICK_TOKEN=$VIEWER "+publishClosure, "needs one of [publish]")
 	o.runExpecting(exitCodeError, "KERNWICK_TOKEN=$VIEWER kernwick members move "+robot0+" --zone packing", "needs one of [position]")
 
 	// The stream is open on another gateway than the one that takes the revocation.
-	o.start("watch", "env KERNWICK_TOKEN=$VIEWER kernwick clearance "+id+" --zone storage --watch --api "+o.plainURL)
+	o.startCommand("watch", "env KERNWICK_TOKEN=$VIEWER kernwick clearance "+id+" --zone storage --watch --api "+o.plainURL)
 	o.waitUntilLogged("watch", "clear: none")
-	o.run("kernwick tokens revoke $VIEWER")
+	o.runCommandLine("kernwick tokens revoke $VIEWER")
 	if exitCode := o.waitForExit("watch"); exitCode != exitCodeError || !containsAll(o.readLog("watch"), []string{"NOT clear", "is revoked"}) {
 		o.Fatalf("the watch exited with code %d, expected it to end as not clear and revoked:\n%s", exitCode, o.readLog("watch"))
 	}
@@ -182,26 +182,26 @@ func (o *operator) checkTokens() {
 }
 
 func (o *operator) enrollWithDeviceKey() {
-	o.export("KEY", o.run("kernwick members keygen device.key"))
-	o.run("kernwick members enroll r17 --site rotterdam --class robot --zone packing --dir fleet --public-key $KEY")
+	o.exportVariable("KEY", o.runCommandLine("kernwick members keygen device.key"))
+	o.runCommandLine("kernwick members enroll r17 --site rotterdam --class robot --zone packing --dir fleet --public-key $KEY")
 	o.runExpecting(1, "grep -r PRIVATE fleet/nodes/r17")
-	o.run("cp -r fleet/nodes/r17 machines/; cat device.key >>machines/r17/credentials.pem")
+	o.runCommandLine("cp -r fleet/nodes/r17 machines/; cat device.key >>machines/r17/credentials.pem")
 	o.startNode("r17")
-	o.publish(publishNotice+"name=r17", 0)
+	o.publishMessage(publishNotice+"name=r17", 0)
 }
 
 func (o *operator) removeStolenScanner() {
-	o.run("kernwick members remove " + scanner)
+	o.runCommandLine("kernwick members remove " + scanner)
 	o.waitUntilPrinted(formatHealthCommand(scanner), "was removed from site rotterdam")
-	o.run("kernwick members enroll " + scanner + " --site rotterdam --class scanner --dir fleet --output-directory machines/replacement")
-	o.stop(scanner, syscall.SIGTERM)
+	o.runCommandLine("kernwick members enroll " + scanner + " --site rotterdam --class scanner --dir fleet --output-directory machines/replacement")
+	o.stopCommand(scanner, syscall.SIGTERM)
 	o.startNode(scanner)
 	o.waitUntilPrinted(formatHealthCommand(scanner), "was removed from site rotterdam", `"ready":false`)
-	id := o.publish(publishNotice+"name="+scanner+" --wait 1s", exitCodePending)
+	id := o.publishMessage(publishNotice+"name="+scanner+" --wait 1s", exitCodePending)
 	o.startNode("replacement")
-	o.run("kernwick status "+id+" --wait 30s", "complete")
-	o.run(formatHealthCommand(scanner), `"ready":false`)
-	o.stop(scanner, syscall.SIGTERM)
+	o.runCommandLine("kernwick status "+id+" --wait 30s", "complete")
+	o.runCommandLine(formatHealthCommand(scanner), `"ready":false`)
+	o.stopCommand(scanner, syscall.SIGTERM)
 }
 
 func (o *operator) addSite() {
@@ -211,17 +211,17 @@ func (o *operator) addSite() {
     gateways: [{address: %q}, {address: %q}, {address: %q}]
     devices: [{name: tugger-01, class: robot, zone: dock}]
 `, o.reserveAddress(), o.reserveAddress(), o.reserveAddress()))
-	o.run("kernwick sites add antwerp antwerp.yaml --dir fleet")
+	o.runCommandLine("kernwick sites add antwerp antwerp.yaml --dir fleet")
 	o.deployNodes("antwerp-gateway-0000", "antwerp-gateway-0001", "antwerp-gateway-0002", "tugger-01")
 	o.waitUntilReady("tugger-01")
-	o.run(publishNotice+"class=robot", "4 of 4 targets")
-	o.run("kernwick publish closure.json --sender antwerp/notices --to class=robot", "4 of 4 targets")
-	o.run(curl+o.secureURL+"/metrics", "kernwick_sites 61\n")
+	o.runCommandLine(publishNotice+"class=robot", "4 of 4 targets")
+	o.runCommandLine("kernwick publish closure.json --sender antwerp/notices --to class=robot", "4 of 4 targets")
+	o.runCommandLine(curl+o.secureURL+"/metrics", "kernwick_sites 61\n")
 }
 
 func (o *operator) enrollOneNameTwice() {
 	for _, site := range []string{"rotterdam", "antwerp"} {
-		o.start("enroll-"+site, fmt.Sprintf("kernwick members enroll twin --site %s --class scanner --dir fleet --output-directory twin-%[1]s", site))
+		o.startCommand("enroll-"+site, fmt.Sprintf("kernwick members enroll twin --site %s --class scanner --dir fleet --output-directory twin-%[1]s", site))
 	}
 	successCount := 0
 	for _, site := range []string{"rotterdam", "antwerp"} {
@@ -229,7 +229,7 @@ func (o *operator) enrollOneNameTwice() {
 			successCount++
 		}
 	}
-	list := decodeOutput[client.MemberList](o.shell, o.run("kernwick members list -l 'name=twin,site in (rotterdam,antwerp)' --json"))
+	list := decodeOutput[client.MemberList](o.shell, o.runCommandLine("kernwick members list -l 'name=twin,site in (rotterdam,antwerp)' --json"))
 	if successCount > 1 || len(list.Members) != successCount {
 		o.Fatalf("%d enrollments succeeded, and the members are %+v", successCount, list.Members)
 	}
@@ -238,52 +238,52 @@ func (o *operator) enrollOneNameTwice() {
 // enrollShortLivedDevices renews one of two certificates that expire during the following steps.
 func (o *operator) enrollShortLivedDevices() {
 	for _, name := range []string{"renewed", "forgotten"} {
-		o.run("kernwick members enroll " + name + " --site rotterdam --class scanner --dir fleet --lifetime 20s")
+		o.runCommandLine("kernwick members enroll " + name + " --site rotterdam --class scanner --dir fleet --lifetime 20s")
 		o.deployNodes(name)
 		o.waitUntilReady(name)
 		o.waitUntilLogged(name, "expires within 30 days")
 	}
-	o.run("kernwick members renew renewed --dir fleet")
-	o.run("cp fleet/nodes/renewed/certificate.pem machines/renewed/; cp fleet/nodes/renewed/certificate.pem machines/forgotten/")
-	o.signal("renewed", syscall.SIGHUP)
-	o.signal("forgotten", syscall.SIGHUP)
+	o.runCommandLine("kernwick members renew renewed --dir fleet")
+	o.runCommandLine("cp fleet/nodes/renewed/certificate.pem machines/renewed/; cp fleet/nodes/renewed/certificate.pem machines/forgotten/")
+	o.signalCommand("renewed", syscall.SIGHUP)
+	o.signalCommand("forgotten", syscall.SIGHUP)
 	o.waitUntilLogged("renewed", "adopted a renewed certificate")
 	o.waitUntilLogged("forgotten", "cannot use the renewed certificate", "it is for renewed")
 }
 
 func (o *operator) checkExpiry() {
 	o.waitUntilPrinted(formatHealthCommand("forgotten"), "authentication failed: certificate of forgotten expired")
-	id := o.publish(publishNotice+"'name in (renewed,forgotten)' --wait 1s", exitCodePending)
+	id := o.publishMessage(publishNotice+"'name in (renewed,forgotten)' --wait 1s", exitCodePending)
 	o.waitUntilPrinted("kernwick status "+id, "delivered to 1 of 2", "forgotten", "unreachable")
 	o.waitUntilPrinted("cat logs/rotterdam-gateway-*.log", "certificate of forgotten expired")
 
-	o.stop("renewed", syscall.SIGTERM)
+	o.stopCommand("renewed", syscall.SIGTERM)
 	o.startNode("renewed")
 	o.waitUntilReady("renewed")
 
-	o.run("KERNWICK_API= kernwick members renew " + robot0 + " --dir fleet --rosters fleet/nodes/" + gateway0 + "/rosters.bin")
-	o.run("kernwick members renew forgotten --dir fleet; cp fleet/nodes/forgotten/certificate.pem machines/forgotten/")
-	o.signal("forgotten", syscall.SIGHUP)
-	o.run("kernwick status "+id+" --wait 30s", "complete")
+	o.runCommandLine("KERNWICK_API= kernwick members renew " + robot0 + " --dir fleet --rosters fleet/nodes/" + gateway0 + "/rosters.bin")
+	o.runCommandLine("kernwick members renew forgotten --dir fleet; cp fleet/nodes/forgotten/certificate.pem machines/forgotten/")
+	o.signalCommand("forgotten", syscall.SIGHUP)
+	o.runCommandLine("kernwick status "+id+" --wait 30s", "complete")
 }
 
 // renewSite leaves out a robot that is offline, which returns with its old certificate.
 func (o *operator) renewSite() {
-	o.stop(robot1, syscall.SIGTERM)
+	o.stopCommand(robot1, syscall.SIGTERM)
 	const expiryCommand = "/metrics | grep -E 'certificate=\"(node|tls)\"'"
-	before := o.run(curl + o.secureURL + expiryCommand)
-	o.run("kernwick members renew --site rotterdam --dir fleet --lifetime 100000h", "TLS certificates: 1")
-	o.run("cp fleet/nodes/" + gateway0 + "/tls-certificate.pem machines/" + gateway0)
+	before := o.runCommandLine(curl + o.secureURL + expiryCommand)
+	o.runCommandLine("kernwick members renew --site rotterdam --dir fleet --lifetime 100000h", "TLS certificates: 1")
+	o.runCommandLine("cp fleet/nodes/" + gateway0 + "/tls-certificate.pem machines/" + gateway0)
 	for _, name := range []string{gateway0, gateway1, gateway2, robot0} {
-		o.run(fmt.Sprintf("cp fleet/nodes/%s/certificate.pem machines/%[1]s/", name))
-		o.signal(name, syscall.SIGHUP)
+		o.runCommandLine(fmt.Sprintf("cp fleet/nodes/%s/certificate.pem machines/%[1]s/", name))
+		o.signalCommand(name, syscall.SIGHUP)
 		o.waitUntilLogged(name, "adopted a renewed certificate")
 	}
 	o.writeFile("old-expiry", before)
 	o.waitUntilPrinted(curl+o.secureURL+expiryCommand+" | grep -cvxFf old-expiry", "2")
-	id := o.publish(publishClosure+" --wait 0", exitCodePending)
+	id := o.publishMessage(publishClosure+" --wait 0", exitCodePending)
 	o.startNode(robot1)
-	o.run("kernwick clearance "+id+" --zone storage --wait 30s", "clear: none")
+	o.runCommandLine("kernwick clearance "+id+" --zone storage --wait 30s", "clear: none")
 }
 
 func (o *operator) checkMetrics() {
@@ -293,39 +293,39 @@ func (o *operator) checkMetrics() {
 	o.waitUntilPrinted(curl+o.secureURL+"/metrics", append(names, "kernwick_ledger_quorum 1\n", "kernwick_ledger_active_voters 3\n",
 		`kernwick_pending_messages{priority="safety"} 0`, `kernwick_completion_p99_seconds{priority="safety"}`)...)
 	o.runExpecting(1, curl+o.secureURL+"/metrics | grep -e robot -e closures")
-	o.run(curl+o.secureURL+"/openapi.json", `"openapi"`)
+	o.runCommandLine(curl+o.secureURL+"/openapi.json", `"openapi"`)
 }
 
 // replaceGateway ends with only the new gateway running. A restarted robot finds it, although its node.yaml does not list it.
 func (o *operator) replaceGateway() {
-	o.stop(gateway2, syscall.SIGKILL)
+	o.stopCommand(gateway2, syscall.SIGKILL)
 	o.waitUntilPrinted("kernwick sites | grep rotterdam", "2/3", gateway2)
-	o.run("kernwick gateways add rotterdam-spare --site rotterdam --address " + o.reserveAddress() + " --dir fleet")
+	o.runCommandLine("kernwick gateways add rotterdam-spare --site rotterdam --address " + o.reserveAddress() + " --dir fleet")
 	o.deployNodes("rotterdam-spare")
 	o.waitUntilPrinted("kernwick members list -l site=rotterdam,name=rotterdam-spare", " connected")
-	o.run("kernwick gateways replace " + gateway2 + " rotterdam-spare")
+	o.runCommandLine("kernwick gateways replace " + gateway2 + " rotterdam-spare")
 
-	o.stop(gateway1, syscall.SIGKILL)
-	o.publish(publishClosure, 0)
+	o.stopCommand(gateway1, syscall.SIGKILL)
+	o.publishMessage(publishClosure, 0)
 	o.waitUntilPrinted("kernwick audit explain $ID", robot0, robot1, "immobilized")
-	o.stop(robot0, syscall.SIGTERM)
-	o.stop(gateway0, syscall.SIGTERM)
+	o.stopCommand(robot0, syscall.SIGTERM)
+	o.stopCommand(gateway0, syscall.SIGTERM)
 	o.startNode(robot0)
 	o.waitUntilPrinted(formatHealthCommand(robot0), `"relay":"rotterdam-spare"`)
 }
 
 func (o *operator) checkSecrets() {
-	o.run(`grep -rlE 'PRIVATE KEY|^kw1\.' fleet machines device.key >secret-files; grep -q authority.key secret-files`)
-	if exposed := o.run(`find $(cat secret-files) -perm /077`); exposed != "" {
+	o.runCommandLine(`grep -rlE 'PRIVATE KEY|^kw1\.' fleet machines device.key >secret-files; grep -q authority.key secret-files`)
+	if exposed := o.runCommandLine(`find $(cat secret-files) -perm /077`); exposed != "" {
 		o.Errorf("other users can read:\n%s", exposed)
 	}
 	// Each line of a key, and the signature of each token.
-	o.run(`sed -sn '/BEGIN.*PRIVATE KEY/,/END/p' $(cat secret-files) | grep -v -e ----- | grep -E '.{20}' >secrets`)
-	o.run(`printf '%s\n' "$KERNWICK_TOKEN" "$DOOR" "$VIEWER" | cut -d. -f3 >>secrets`)
+	o.runCommandLine(`sed -sn '/BEGIN.*PRIVATE KEY/,/END/p' $(cat secret-files) | grep -v -e ----- | grep -E '.{20}' >secrets`)
+	o.runCommandLine(`printf '%s\n' "$KERNWICK_TOKEN" "$DOOR" "$VIEWER" | cut -d. -f3 >>secrets`)
 	o.runExpecting(1, "grep -rlFf secrets logs machines/*/data")
 
-	o.stop(robot0, syscall.SIGTERM)
-	o.run("chmod 644 machines/" + robot0 + "/credentials.pem")
+	o.stopCommand(robot0, syscall.SIGTERM)
+	o.runCommandLine("chmod 644 machines/" + robot0 + "/credentials.pem")
 	o.startNode(robot0)
 	o.waitUntilLogged(robot0, "can read a private key")
 }

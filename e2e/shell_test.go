@@ -42,11 +42,11 @@ func installBinary(t testing.TB) *shell {
 	if output, err := install.CombinedOutput(); err != nil {
 		t.Fatalf("go install: %v\n%s", err, output)
 	}
-	s.export("PATH", binaryDirectory+":"+os.Getenv("PATH"))
-	s.run("mkdir logs machines")
+	s.exportVariable("PATH", binaryDirectory+":"+os.Getenv("PATH"))
+	s.runCommandLine("mkdir logs machines")
 	t.Cleanup(func() {
 		for name := range s.processes {
-			s.stop(name, syscall.SIGKILL)
+			s.stopCommand(name, syscall.SIGKILL)
 			if t.Failed() {
 				t.Logf("log of %s:\n%s", name, s.readLog(name))
 			}
@@ -55,7 +55,7 @@ func installBinary(t testing.TB) *shell {
 	return s
 }
 
-func (s *shell) export(name, value string) {
+func (s *shell) exportVariable(name, value string) {
 	s.environment = append(s.environment, name+"="+strings.TrimSpace(value))
 }
 
@@ -65,8 +65,8 @@ func (s *shell) newCommand(ctx context.Context, commandLine string) *exec.Cmd {
 	return command
 }
 
-// execute returns the standard output, both outputs, and the exit code.
-func (s *shell) execute(commandLine string) (output, printed string, exitCode int) {
+// executeCommandLine returns the standard output, both outputs, and the exit code.
+func (s *shell) executeCommandLine(commandLine string) (output, printed string, exitCode int) {
 	ctx, cancel := context.WithTimeout(s.Context(), commandTimeout)
 	defer cancel()
 	var standardOutput, errorOutput bytes.Buffer
@@ -81,7 +81,7 @@ func (s *shell) execute(commandLine string) (output, printed string, exitCode in
 // runExpecting returns the standard output, after checking the exit code and that the command printed each of expectedTexts.
 func (s *shell) runExpecting(expectedCode int, commandLine string, expectedTexts ...string) string {
 	s.Helper()
-	output, printed, exitCode := s.execute(commandLine)
+	output, printed, exitCode := s.executeCommandLine(commandLine)
 	if exitCode != expectedCode || !containsAll(printed, expectedTexts) {
 		s.Fatalf("$ %s\n%s\nexit code is %d; expected %d and the texts %q", commandLine, printed, exitCode, expectedCode, expectedTexts)
 	}
@@ -89,7 +89,7 @@ func (s *shell) runExpecting(expectedCode int, commandLine string, expectedTexts
 	return output
 }
 
-func (s *shell) run(commandLine string, expectedTexts ...string) string {
+func (s *shell) runCommandLine(commandLine string, expectedTexts ...string) string {
 	s.Helper()
 	return s.runExpecting(0, commandLine, expectedTexts...)
 }
@@ -98,7 +98,7 @@ func (s *shell) run(commandLine string, expectedTexts ...string) string {
 func (s *shell) waitUntilPrinted(commandLine string, expectedTexts ...string) {
 	s.Helper()
 	for deadline := time.Now().Add(commandTimeout); ; time.Sleep(100 * time.Millisecond) {
-		if _, printed, _ := s.execute(commandLine); containsAll(printed, expectedTexts) {
+		if _, printed, _ := s.executeCommandLine(commandLine); containsAll(printed, expectedTexts) {
 			return
 		} else if time.Now().After(deadline) {
 			s.Fatalf("$ %s\n%s\ntimeout of %s waiting for the texts %q", commandLine, printed, commandTimeout, expectedTexts)
@@ -146,8 +146,8 @@ func (s *shell) waitUntilLogged(name string, expectedTexts ...string) {
 	s.waitUntilPrinted("cat logs/"+name+".log", expectedTexts...)
 }
 
-// start runs a command in the background until stop or the end of the test.
-func (s *shell) start(name, commandLine string) {
+// startCommand runs a command in the background until stopCommand or the end of the test.
+func (s *shell) startCommand(name, commandLine string) {
 	s.Helper()
 	log, err := os.OpenFile(s.getLogPath(name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	s.requireSuccess(err)
@@ -162,12 +162,12 @@ func (s *shell) start(name, commandLine string) {
 	}()
 }
 
-func (s *shell) signal(name string, signal syscall.Signal) {
+func (s *shell) signalCommand(name string, signal syscall.Signal) {
 	s.Helper()
 	s.requireSuccess(s.processes[name].command.Process.Signal(signal))
 }
 
-func (s *shell) stop(name string, signal syscall.Signal) {
+func (s *shell) stopCommand(name string, signal syscall.Signal) {
 	s.Helper()
 	_ = s.processes[name].command.Process.Signal(signal) // It may have exited.
 	s.waitForExit(name)
@@ -187,14 +187,14 @@ func (s *shell) waitForExit(name string) (exitCode int) {
 func (s *shell) deployNodes(names ...string) {
 	s.Helper()
 	for _, name := range names {
-		s.run(fmt.Sprintf("cp -r fleet/nodes/%s machines/", name))
+		s.runCommandLine(fmt.Sprintf("cp -r fleet/nodes/%s machines/", name))
 		s.startNode(name)
 	}
 }
 
 func (s *shell) startNode(name string) {
 	s.Helper()
-	s.start(name, fmt.Sprintf("kernwick node --config machines/%s/node.yaml --log-format json", name))
+	s.startCommand(name, fmt.Sprintf("kernwick node --config machines/%s/node.yaml --log-format json", name))
 }
 
 func formatHealthCommand(name string) string {

@@ -20,7 +20,7 @@ func NewBucket(now monotonic.Time, tokensPerSecond, capacity int64) Bucket {
 
 // Resize changes the rate and the capacity. It adds no tokens.
 func (b *Bucket) Resize(now monotonic.Time, tokensPerSecond, capacity int64) {
-	b.refill(now)
+	b.refillTokens(now)
 	b.rate, b.capacity = float64(tokensPerSecond), float64(capacity)
 	b.level = min(b.level, b.capacity)
 }
@@ -30,13 +30,13 @@ func (b *Bucket) Capacity() int64 { return int64(b.capacity) }
 
 // Level returns the number of tokens at now.
 func (b *Bucket) Level(now monotonic.Time) int64 {
-	b.refill(now)
+	b.refillTokens(now)
 	return int64(b.level)
 }
 
 // Take removes count tokens.
 func (b *Bucket) Take(now monotonic.Time, count int64) {
-	b.refill(now)
+	b.refillTokens(now)
 	b.level -= float64(count)
 }
 
@@ -50,7 +50,7 @@ func (b *Bucket) FindRefillTime(count int64) monotonic.Time {
 	return b.updatedAt.Add(time.Duration(math.Ceil(missing/b.rate*float64(time.Second))) + time.Microsecond)
 }
 
-func (b *Bucket) refill(now monotonic.Time) {
+func (b *Bucket) refillTokens(now monotonic.Time) {
 	if now > b.updatedAt {
 		b.level = min(b.capacity, b.level+b.rate*float64(now-b.updatedAt)/float64(time.Second))
 		b.updatedAt = now

@@ -53,8 +53,8 @@ func (a *Account) IsConfirmed() bool { return a.isConfirmed }
 type policy interface {
 	// getInitialWindow returns the window of a new account, or 0 to refuse it.
 	getInitialWindow(budget *Budget, weight Weight) int64
-	// prepare is called once before getTargetWindow and getRate are called for each account.
-	prepare(budget *Budget)
+	// prepareShares is called once before getTargetWindow and getRate are called for each account.
+	prepareShares(budget *Budget)
 	getTargetWindow(account *Account) int64
 	// getAdvanceWindow returns the window up to which an account may grow into the spare bytes.
 	getAdvanceWindow(budget *Budget, account *Account) int64
@@ -178,7 +178,7 @@ func (b *Budget) Advance(now monotonic.Time) monotonic.Time {
 	if b.isDirty && now >= b.nextRebalanceAt {
 		b.isDirty = false
 		b.nextRebalanceAt = now.Add(time.Duration(len(b.accounts)) * rebalanceIntervalPerAccount)
-		b.policy.prepare(b)
+		b.policy.prepareShares(b)
 		for _, account := range b.accounts {
 			b.adjustGrant(account)
 		}

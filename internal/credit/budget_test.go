@@ -31,17 +31,17 @@ func openSender(budget *Budget, weight Weight) *sender {
 	return s
 }
 
-func (s *sender) confirm(budget *Budget, index int) {
+func (s *sender) confirmGrant(budget *Budget, index int) {
 	s.grants = s.grants[index:]
 	budget.Confirm(s.account, s.grants[0].Generation)
 }
 
-// settle confirms grants until they stop changing.
-func settle(budget *Budget, now monotonic.Time, senders ...*sender) {
+// confirmGrantsUntilStable confirms grants until they stop changing.
+func confirmGrantsUntilStable(budget *Budget, now monotonic.Time, senders ...*sender) {
 	for step := range 4 {
 		budget.Advance(now.Add(time.Duration(step) * 10 * time.Millisecond))
 		for _, s := range senders {
-			s.confirm(budget, len(s.grants)-1)
+			s.confirmGrant(budget, len(s.grants)-1)
 		}
 	}
 }
@@ -60,7 +60,7 @@ func changeRandomSender(random *rand.Rand, now monotonic.Time, budget *Budget, s
 	case action == 3:
 		budget.ReportBlocked(now, s.account)
 	default:
-		s.confirm(budget, random.IntN(len(s.grants)))
+		s.confirmGrant(budget, random.IntN(len(s.grants)))
 	}
 	return senders
 }
@@ -120,9 +120,9 @@ func TestLeafKeepsAWindowForTheSuccessorOfASilentPrimary(t *testing.T) {
 	budget, now := NewLeafBudget(testStart, 64<<10, testRate), testStart.Add(ReclaimDelay)
 	first, second := openSender(budget, RelayWeight), openSender(budget, RelayWeight)
 	budget.SetPreferred(first.account, true)
-	settle(budget, now, first, second)
+	confirmGrantsUntilStable(budget, now, first, second)
 	budget.RecordData(now, first.account, busyWindowCount*steadyWindow, 30*time.Millisecond)
-	settle(budget, now.Add(busyHold/2), first, second)
+	confirmGrantsUntilStable(budget, now.Add(busyHold/2), first, second)
 	checkGrant(t, "the busy primary", first, largeWindow, largeRate)
 	if deadline := budget.GetDeadline(); deadline != now.Add(busyHold) {
 		t.Errorf("the deadline is %v after the last data, expected %v", deadline.Sub(now), busyHold)
@@ -133,12 +133,12 @@ func TestLeafKeepsAWindowForTheSuccessorOfASilentPrimary(t *testing.T) {
 		now = now.Add(30 * time.Millisecond)
 		budget.RecordData(now, first.account, steadyWindow/4, 30*time.Millisecond)
 	}
-	settle(budget, now, first, second)
+	confirmGrantsUntilStable(budget, now, first, second)
 	checkGrant(t, "the primary after the transfer", first, steadyWindow, largeRate)
 
 	budget.SetPreferred(first.account, false)
 	budget.SetPreferred(second.account, true)
-	settle(budget, now.Add(time.Second), second)
+	confirmGrantsUntilStable(budget, now.Add(time.Second), second)
 	checkGrant(t, "the new primary while the old one is silent", second, steadyWindow, largeRate)
 }
 
@@ -146,30 +146,30 @@ func TestLeafMovesTheRateAtOnceAndTheWindowOnConfirmation(t *testing.T) {
 	budget := NewLeafBudget(testStart, 64<<10, testRate)
 	first, second := openSender(budget, RelayWeight), openSender(budget, RelayWeight)
 	budget.SetPreferred(first.account, true)
-	settle(budget, testStart, first, second)
+	confirmGrantsUntilStable(budget, testStart, first, second)
 	checkGrant(t, "the primary during start-up", first, 2*minWindow, largeRate)
 
 	now := testStart.Add(ReclaimDelay)
-	settle(budget, now, first, second)
+	confirmGrantsUntilStable(budget, now, first, second)
 	checkGrant(t, "the idle primary", first, steadyWindow, largeRate)
 	markBusy := func(at monotonic.Time, s *sender) {
 		budget.RecordData(at, s.account, busyWindowCount*steadyWindow, time.Second)
 	}
 	markBusy(now.Add(time.Second/4), first)
-	settle(budget, now.Add(time.Second/4), first, second)
+	confirmGrantsUntilStable(budget, now.Add(time.Second/4), first, second)
 	checkGrant(t, "the busy primary", first, largeWindow, largeRate)
 
 	budget.SetPreferred(first.account, false)
 	budget.SetPreferred(second.account, true)
-	settle(budget, now.Add(time.Second/2))
+	confirmGrantsUntilStable(budget, now.Add(time.Second/2))
 	checkGrant(t, "a silent new primary", second, minWindow, largeRate)
-	settle(budget, now.Add(time.Second), second)
+	confirmGrantsUntilStable(budget, now.Add(time.Second), second)
 	checkGrant(t, "the old primary", first, minWindow, minRate)
 	checkGrant(t, "the new primary before the confirmation", second, 3*minWindow, largeRate)
-	settle(budget, now.Add(2*time.Second), first, second)
+	confirmGrantsUntilStable(budget, now.Add(2*time.Second), first, second)
 	checkGrant(t, "the idle new primary", second, steadyWindow, largeRate)
 	markBusy(now.Add(3*time.Second), second)
-	settle(budget, now.Add(3*time.Second), first, second)
+	confirmGrantsUntilStable(budget, now.Add(3*time.Second), first, second)
 	checkGrant(t, "the busy new primary", second, largeWindow, largeRate)
 }
 
@@ -178,10 +178,10 @@ func TestRelaySharesItsSurplusAmongBlockedSenders(t *testing.T) {
 	budget := NewRelayBudget(testStart, bufferBytes, testRate)
 	first, second, leaf := openSender(budget, RelayWeight), openSender(budget, RelayWeight), openSender(budget, LeafWeight)
 	now := testStart.Add(ReclaimDelay)
-	settle(budget, now, first, second, leaf)
+	confirmGrantsUntilStable(budget, now, first, second, leaf)
 	now = now.Add(blockedPeriod)
 	budget.ReportBlocked(now, first.account)
-	settle(budget, now, first, second, leaf)
+	confirmGrantsUntilStable(budget, now, first, second, leaf)
 	if window := first.account.Grant().Window; window < bufferBytes/8 || window > bufferBytes/6 {
 		t.Errorf("the relay that was blocked once has window %d, expected %d to %d", window, bufferBytes/8, bufferBytes/6)
 	}
@@ -192,7 +192,7 @@ func TestRelaySharesItsSurplusAmongBlockedSenders(t *testing.T) {
 			budget.ReportBlocked(now.Add(-busyHold/2), s.account)
 			budget.ReportBlocked(now, s.account)
 		}
-		settle(budget, now, first, second, leaf)
+		confirmGrantsUntilStable(budget, now, first, second, leaf)
 		return first.account.Grant().Window, second.account.Grant().Window
 	}
 	for _, blocked := range [][]*sender{{first}, {first, leaf}} {

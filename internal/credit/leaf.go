@@ -41,7 +41,7 @@ func (p *leafPolicy) getInitialWindow(budget *Budget, _ Weight) int64 {
 	return p.minWindow
 }
 
-func (p *leafPolicy) prepare(budget *Budget) {
+func (p *leafPolicy) prepareShares(budget *Budget) {
 	var preferredCount int64
 	for _, account := range budget.accounts {
 		if account.isPreferred {

@@ -44,8 +44,8 @@ func (g *surplusGroup) isBlocked(account *Account) bool {
 	return account.blockedAt > 0 && g.lastBlockedAt.Sub(account.blockedAt) <= blockedPeriod
 }
 
-// divide shares surplus. A quarter share stays free for the next blocked sender, even if the others are paused.
-func (g *surplusGroup) divide(surplus, maxWindow int64) {
+// divideSurplus shares surplus. A quarter share stays free for the next blocked sender, even if the others are paused.
+func (g *surplusGroup) divideSurplus(surplus, maxWindow int64) {
 	share := min(max(surplus, 0)*4/(4*g.blockedCount+1), maxWindow)
 	if share < g.window || share > g.window+g.window/4 {
 		g.window = share - share/16 // The margin absorbs new links without changing these grants.
@@ -58,7 +58,7 @@ func NewRelayBudget(now monotonic.Time, bufferBytes, bytesPerSecond int64) *Budg
 	budget.spareBytes = budget.poolBytes / 8
 	budget.rateLimit = getPoolRate(bytesPerSecond)
 	budget.policy = &relayPolicy{weightCapacity: minWeightCapacity}
-	budget.policy.prepare(budget)
+	budget.policy.prepareShares(budget)
 	return budget
 }
 
@@ -78,7 +78,7 @@ func (p *relayPolicy) getGroup(account *Account) *surplusGroup {
 	return &p.relays
 }
 
-func (p *relayPolicy) prepare(budget *Budget) {
+func (p *relayPolicy) prepareShares(budget *Budget) {
 	// Senders of the previous run get no acknowledgement, so they hold window but no rate.
 	// The few bytes that a starting relay may grant can therefore carry a larger share of its rate.
 	ratedBytes := budget.poolBytes
@@ -112,8 +112,8 @@ func (p *relayPolicy) divideSurplus(budget *Budget) {
 			group.blockedCount++
 		}
 	}
-	p.leaves.divide(surplus/2, maxLeafSurplusFactor*p.getDefaultWindow(LeafWeight))
-	p.relays.divide(surplus-p.leaves.blockedCount*p.leaves.window, budget.poolBytes)
+	p.leaves.divideSurplus(surplus/2, maxLeafSurplusFactor*p.getDefaultWindow(LeafWeight))
+	p.relays.divideSurplus(surplus-p.leaves.blockedCount*p.leaves.window, budget.poolBytes)
 }
 
 func (p *relayPolicy) getDefaultWindow(weight Weight) int64 {

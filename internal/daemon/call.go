@@ -30,11 +30,11 @@ func (q *responseQueue) push(response *ledger.Response) {
 		q.responses = append(q.responses, response)
 	}
 	q.mutex.Unlock()
-	notify(q.signal)
+	signalWithoutBlocking(q.signal)
 }
 
-// notify fills a channel of capacity 1 without blocking.
-func notify(signal chan<- struct{}) {
+// signalWithoutBlocking fills a channel of capacity 1 without blocking.
+func signalWithoutBlocking(signal chan<- struct{}) {
 	select {
 	case signal <- struct{}{}:
 	default:

@@ -36,7 +36,7 @@ func (d *Daemon) Subscribe(cursor inbox.Cursor) (*Subscription, error) {
 func (d *Daemon) wakeSubscription() {
 	if d.subscription != nil {
 		d.subscription.isWaiting = false
-		notify(d.subscription.signal)
+		signalWithoutBlocking(d.subscription.signal)
 	}
 }
 

@@ -54,46 +54,46 @@ func startBrowser(t *testing.T) *browser {
 	return &browser{t, ctx}
 }
 
-func (b *browser) do(steps ...chromedp.Action[chromedp.Void]) {
+func (b *browser) runActions(steps ...chromedp.Action[chromedp.Void]) {
 	b.Helper()
 	ctx, cancel := context.WithTimeout(b.ctx, apitest.Timeout)
 	defer cancel()
 	requireSuccess(b.T, chromedp.Do(ctx, steps...))
 }
 
-func evaluate[T any](b *browser, expression string) T {
+func evaluateExpression[T any](b *browser, expression string) T {
 	b.Helper()
 	value, err := chromedp.Run(b.ctx, chromedp.Evaluate[T](expression))
 	requireSuccess(b.T, err)
 	return value
 }
 
-// open also records every script error and policy violation, and fails the test at its end if there is one.
-func (b *browser) open(url string) {
+// openPage also records every script error and policy violation, and fails the test at its end if there is one.
+func (b *browser) openPage(url string) {
 	b.Helper()
-	b.do(chromedp.Navigate(url), chromedp.Evaluate[chromedp.Void](`
+	b.runActions(chromedp.Navigate(url), chromedp.Evaluate[chromedp.Void](`
 		window.errors = [];
 		for (const type of ["error", "unhandledrejection", "securitypolicyviolation"]) {
 			addEventListener(type, (event) => errors.push(String(event.message ?? event.reason ?? event.violatedDirective)));
 		}`))
 	b.Cleanup(func() {
-		if errors := evaluate[[]string](b, "errors"); len(errors) > 0 {
+		if errors := evaluateExpression[[]string](b, "errors"); len(errors) > 0 {
 			b.Errorf("page errors: %q", errors)
 		}
 		if b.Failed() {
-			b.Logf("page text: %.2000q", evaluate[string](b, "document.body.innerText"))
+			b.Logf("page text: %.2000q", evaluateExpression[string](b, "document.body.innerText"))
 		}
 	})
 }
 
 func (b *browser) signIn(token string) {
 	b.Helper()
-	b.do(chromedp.WaitVisible("#token"), chromedp.SetValue("#token", token), chromedp.Click("#sign-in button"))
+	b.runActions(chromedp.WaitVisible("#token"), chromedp.SetValue("#token", token), chromedp.Click("#sign-in button"))
 }
 
 func (b *browser) waitUntil(expression string) {
 	b.Helper()
-	apitest.WaitUntil(b.T, expression, func() bool { return evaluate[bool](b, "Boolean("+expression+")") })
+	apitest.WaitUntil(b.T, expression, func() bool { return evaluateExpression[bool](b, "Boolean("+expression+")") })
 }
 
 // waitForText waits until the element that selector matches shows text.

@@ -73,13 +73,13 @@ func TestDashboardFollowsAPausedRobotAndAPausedGateway(t *testing.T) {
 	fleettest.PauseProcess(t, robot.PID)
 	id := publishClosure(robot.Zone)
 
-	b.open(gateway.API)
+	b.openPage(gateway.API)
 	b.signIn("wrong")
 	b.waitForText("#sign-in-error", "token")
 	b.saveScreenshot("sign-in")
 	b.signIn(cluster.Token)
 	b.waitForText("#messages a", "pending")
-	b.do(chromedp.Click("#messages a"))
+	b.runActions(chromedp.Click("#messages a"))
 	b.waitForText("#message-id", id)
 	b.waitForVerdict("not-clear")
 	b.waitForText("#verdict-robots", robot.Name)
@@ -105,7 +105,7 @@ func TestDashboardFollowsAPausedRobotAndAPausedGateway(t *testing.T) {
 	b.waitForVerdict("clear")
 	publishClosure(robot.Zone)
 	b.waitForText("#verdict-reason", "supersedes")
-	if count := evaluate[int](b, "localStorage.length + document.cookie.length"); count != 0 {
+	if count := evaluateExpression[int](b, "localStorage.length + document.cookie.length"); count != 0 {
 		t.Errorf("the page stores %d items beyond the session, expected none", count)
 	}
 }

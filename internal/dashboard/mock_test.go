@@ -111,7 +111,7 @@ func (g *mockGateway) streamClearance(writer http.ResponseWriter, request *http.
 
 func openMockDashboard(t *testing.T) (*browser, *mockGateway) {
 	b, gateway := startBrowser(t), startMockGateway(t)
-	b.open(gateway.url + dashboard.Path + "#site=s00&message=" + mockID)
+	b.openPage(gateway.url + dashboard.Path + "#site=s00&message=" + mockID)
 	b.signIn("token")
 	b.waitForVerdict("clear")
 	return b, gateway
@@ -131,7 +131,7 @@ func TestFullFleetFitsThePageAndMarkupStaysText(t *testing.T) {
 	b.waitForCount(".stale", 0)
 	b.saveScreenshot("fleet")
 	for _, width := range []int64{1280, 400} {
-		b.do(chromedp.EmulateViewport(width, 860))
+		b.runActions(chromedp.EmulateViewport(width, 860))
 		b.waitUntil("document.documentElement.scrollWidth <= innerWidth")
 	}
 	b.saveScreenshot("narrow")
@@ -141,14 +141,14 @@ func TestDelayedClearanceEventsNeverShowClear(t *testing.T) {
 	b, gateway := openMockDashboard(t)
 	gateway.isDelayed.Store(true)
 	b.waitForVerdict("unknown")
-	b.do(chromedp.Evaluate[chromedp.Void](`
+	b.runActions(chromedp.Evaluate[chromedp.Void](`
 		window.verdicts = [];
 		new MutationObserver((records) => verdicts.push(...records.map((record) => record.oldValue), clearance.dataset.verdict))
 			.observe(clearance, { attributeFilter: ["data-verdict"], attributeOldValue: true });`))
 	for gateway.delayedCount.Load() < 3 {
 		time.Sleep(client.HeartbeatInterval)
 	}
-	if verdicts := strings.Fields(evaluate[string](b, "[...new Set(verdicts)].join(' ')")); len(verdicts) != 1 || verdicts[0] != "unknown" {
+	if verdicts := strings.Fields(evaluateExpression[string](b, "[...new Set(verdicts)].join(' ')")); len(verdicts) != 1 || verdicts[0] != "unknown" {
 		t.Errorf("verdicts are %q, expected only unknown", verdicts)
 	}
 	gateway.isDelayed.Store(false)
@@ -157,7 +157,7 @@ func TestDelayedClearanceEventsNeverShowClear(t *testing.T) {
 
 func TestHiddenTabShowsUnknownAtOnce(t *testing.T) {
 	b, _ := openMockDashboard(t)
-	b.do(chromedp.Evaluate[chromedp.Void](`
+	b.runActions(chromedp.Evaluate[chromedp.Void](`
 		document.addEventListener("visibilitychange", () => window.verdictWhenHidden ??= document.hidden && clearance.dataset.verdict);`))
 	b.setWindowState("minimized")
 	b.waitUntil("window.verdictWhenHidden === 'unknown'")

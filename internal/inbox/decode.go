@@ -48,7 +48,7 @@ func (in *Inbox) completeMessage(s *stream, complete *entry, header *message.Hea
 		task.blobReader = complete.blob.NewReader()
 	}
 	s.decoderCount++
-	in.config.Submit(job.Job{Run: task.run, Finish: task.finish})
+	in.config.Submit(job.Job{Run: task.runDecoder, Finish: task.finishDecoding})
 }
 
 func (s *stream) canStartDecoder() bool {
@@ -122,7 +122,7 @@ type decoding struct {
 	err        error
 }
 
-func (d *decoding) run() {
+func (d *decoding) runDecoder() {
 	defer func() {
 		if value := recover(); value != nil {
 			d.err = fmt.Errorf("panic: %v", value)
@@ -137,7 +137,7 @@ func (d *decoding) run() {
 	d.err = d.decoder(&header, reader)
 }
 
-func (d *decoding) finish(now monotonic.Time) {
+func (d *decoding) finishDecoding(now monotonic.Time) {
 	in, s := d.inbox, d.stream
 	isIntact := d.blobReader == nil || d.blobReader.Close() == nil && d.entry.blob.IsComplete()
 	if in.isClosed {

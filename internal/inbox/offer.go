@@ -133,7 +133,7 @@ func (in *Inbox) extractPayload(offer *wire.Offer) (inline []byte, isPresent boo
 	}
 	var err error
 	if inline = offer.Payload; offer.Encoding == wire.Zstd {
-		inline, err = in.decompress(inline, header.Size)
+		inline, err = in.decompressPayload(inline, header.Size)
 	}
 	if err != nil || len(inline) != int(header.Size) || message.ComputeDigest(inline) != header.Digest {
 		in.config.Logger.Warn("inline payload does not match its header; fetching it", "id", header.ID, "error", err)
@@ -142,8 +142,8 @@ func (in *Inbox) extractPayload(offer *wire.Offer) (inline []byte, isPresent boo
 	return inline, true
 }
 
-// decompress decodes a zstd frame of at most size bytes. Most devices never need the decoder.
-func (in *Inbox) decompress(frame []byte, size uint32) (_ []byte, err error) {
+// decompressPayload decodes a zstd frame of at most size bytes. Most devices never need the decoder.
+func (in *Inbox) decompressPayload(frame []byte, size uint32) (_ []byte, err error) {
 	if in.decompressor == nil {
 		in.decompressor, err = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderLowmem(true),
 			zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxMemory(8*maxInlineBytes))

@@ -39,7 +39,7 @@ func Run(ctx context.Context, config Config) error {
 	defer node.Close()
 	for loggedError := ""; ; {
 		current := session{config: &config, node: node, acks: make(chan kernwick.ID, ackQueueLength)}
-		err := current.run(ctx)
+		err := current.runUntilFailure(ctx)
 		switch {
 		case ctx.Err() != nil:
 			return nil
@@ -57,8 +57,8 @@ func Run(ctx context.Context, config Config) error {
 	}
 }
 
-// run returns the first failure.
-func (s *session) run(ctx context.Context) error {
+// runUntilFailure returns the first failure.
+func (s *session) runUntilFailure(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	health, err := s.node.GetHealth(ctx)

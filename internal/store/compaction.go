@@ -99,7 +99,7 @@ func (l *Log) copyRecords(source *segment) {
 		for index, record := range records {
 			if failures[index] != nil {
 				l.reportCorruption(failures[index])
-				record.detach()
+				record.detachFromSegment()
 			} else if !record.isReclaimed {
 				l.pending.addCopy(record, bodies[index])
 			}
@@ -109,11 +109,11 @@ func (l *Log) copyRecords(source *segment) {
 
 // addCopy adds a record that is already in a segment, and pins that segment.
 func (b *batch) addCopy(record *Record, body []byte) {
-	b.add(record, body)
-	b.pin(record.segment)
+	b.appendFrame(record, body)
+	b.pinSegment(record.segment)
 }
 
-func (b *batch) pin(source *segment) {
+func (b *batch) pinSegment(source *segment) {
 	if !slices.Contains(b.pinned, source) {
 		source.pinCount++
 		b.pinned = append(b.pinned, source)

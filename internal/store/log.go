@@ -67,7 +67,7 @@ type Log struct {
 func (l *Log) Append(kind byte, parts ...[]byte) *Record {
 	record := &Record{batch: l.pending, sequence: l.nextSequence, kind: kind}
 	l.nextSequence++
-	body := l.pending.add(record, parts...)
+	body := l.pending.appendFrame(record, parts...)
 	record.offset = int64(len(l.pending.data) - len(body))
 	record.size, record.checksum = uint32(len(body)), computeChecksum(body)
 	return record
@@ -76,7 +76,7 @@ func (l *Log) Append(kind byte, parts ...[]byte) *Record {
 // Read copies the body of record to the start of buffer, which grows if needed
 // and may be nil. Every error wraps ErrCorrupt.
 func (l *Log) Read(record *Record, buffer []byte) ([]byte, error) {
-	body, err := record.locate().read(buffer)
+	body, err := record.getLocation().readBody(buffer)
 	if err != nil {
 		l.reportCorruption(err)
 	}
@@ -95,7 +95,7 @@ func (l *Log) Release(record *Record) {
 
 // Discard is Release without the wait, so it frees space even on a full disk.
 func (l *Log) Discard(record *Record) {
-	record.detach()
+	record.detachFromSegment()
 	record.isReclaimed, l.mayHaveGarbage = true, true
 }
 
@@ -168,7 +168,7 @@ func (l *Log) Close() error {
 	}
 	l.isClosed = true
 	if l.active != nil && !l.isWriteRunning {
-		l.active.seal(l.active.syncedBytes)
+		l.active.writeSeal(l.active.syncedBytes)
 	}
 	return errors.Join(err, l.closeIdleFiles())
 }

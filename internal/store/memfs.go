@@ -118,7 +118,7 @@ func (m *MemFS) Crash(random *rand.ChaCha8) *MemFS {
 	}
 	crashed := NewMemFS()
 	for _, name := range slices.Sorted(maps.Keys(entries)) {
-		crashed.entries[name] = entries[name].crash(survives)
+		crashed.entries[name] = entries[name].simulateCrash(survives)
 	}
 	crashed.durableEntries = maps.Clone(crashed.entries)
 	return crashed

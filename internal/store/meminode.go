@@ -27,7 +27,7 @@ func (n *memInode) writeBack(disk *memContent, survives func() bool) {
 	}
 }
 
-func (n *memInode) crash(survives func() bool) *memInode {
+func (n *memInode) simulateCrash(survives func() bool) *memInode {
 	disk := n.durable.clone()
 	if n.writeBack(&disk, survives); survives() {
 		disk.extend(n.data.size) // The new length was written without its data.

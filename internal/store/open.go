@@ -29,7 +29,7 @@ func Open(config Config) (*Log, []*Record, error) {
 		log.pending = &batch{}
 		return nil, nil, errors.Join(fmt.Errorf("open log %q: %w", config.Name, err), log.Close())
 	}
-	return log, state.finish(), nil
+	return log, state.finishRecovery(), nil
 }
 
 // recovery is the state of Open. It reads the segments from the newest to the oldest.
@@ -116,7 +116,7 @@ func (r *recovery) syncTail(loaded *segment, start int64) bool {
 	}
 	if err != nil {
 		r.log.setFailure(err)
-		r.log.pending.pin(loaded)
+		r.log.pending.pinSegment(loaded)
 	}
 	return err == nil
 }
@@ -127,10 +127,10 @@ func (r *recovery) addRecord(loaded *segment, found scannedFrame, isDurable bool
 		if known.isDurable || !isDurable {
 			return
 		}
-		known.detach()
+		known.detachFromSegment()
 	}
 	record := &Record{sequence: found.sequence, size: found.size, checksum: found.bodyChecksum, kind: found.kind, isDurable: isDurable}
-	loaded.adopt(record, found.offset+frameHeaderBytes)
+	loaded.attachRecord(record, found.offset+frameHeaderBytes)
 	r.records[record.sequence] = record
 	r.log.nextSequence = max(r.log.nextSequence, record.sequence+1)
 	if !isDurable {
@@ -138,8 +138,8 @@ func (r *recovery) addRecord(loaded *segment, found scannedFrame, isDurable bool
 	}
 }
 
-// finish orders the records, and queues those that are not durable like a failed write.
-func (r *recovery) finish() []*Record {
+// finishRecovery orders the records, and queues those that are not durable like a failed write.
+func (r *recovery) finishRecovery() []*Record {
 	records := slices.SortedFunc(maps.Values(r.records), func(a, b *Record) int { return cmp.Compare(a.sequence, b.sequence) })
 	for _, record := range records {
 		if !record.isDurable {

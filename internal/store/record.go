@@ -43,7 +43,7 @@ type location struct {
 	checksum uint32
 }
 
-func (r *Record) locate() location {
+func (r *Record) getLocation() location {
 	found := location{segment: r.segment, offset: r.offset, size: r.size, checksum: r.checksum}
 	if r.batch != nil {
 		found.memory = r.batch.data[r.offset:][:r.size]
@@ -51,8 +51,8 @@ func (r *Record) locate() location {
 	return found
 }
 
-// read copies the verified body to the start of buffer, which grows if needed.
-func (l location) read(buffer []byte) ([]byte, error) {
+// readBody copies the verified body to the start of buffer, which grows if needed.
+func (l location) readBody(buffer []byte) ([]byte, error) {
 	if l.memory != nil {
 		return append(buffer[:0], l.memory...), nil
 	}
@@ -80,7 +80,7 @@ func (l *Log) NewSnapshot(records []*Record) *Snapshot {
 	snapshot := &Snapshot{log: l, locations: make([]location, len(records))}
 	l.snapshotCount++
 	for index, record := range records {
-		found := record.locate()
+		found := record.getLocation()
 		found.memory = slices.Clone(found.memory)
 		if found.segment != nil {
 			found.segment.pinCount++
@@ -92,7 +92,7 @@ func (l *Log) NewSnapshot(records []*Record) *Snapshot {
 
 // Read is Log.Read for the record with that index. Any goroutine may call it.
 func (s *Snapshot) Read(index int, buffer []byte) ([]byte, error) {
-	return s.locations[index].read(buffer)
+	return s.locations[index].readBody(buffer)
 }
 
 // Close lets the log delete the segments again. The core calls it, once.

@@ -34,24 +34,24 @@ type segment struct {
 	pinCount int
 }
 
-// adopt makes the frame whose body is at offset the location of record.
-func (s *segment) adopt(record *Record, offset int64) {
-	record.detach()
+// attachRecord makes the frame whose body is at offset the location of record.
+func (s *segment) attachRecord(record *Record, offset int64) {
+	record.detachFromSegment()
 	record.segment, record.offset = s, offset
 	s.liveBytes += record.getFrameBytes()
 	s.records = append(s.records, record)
 }
 
-// detach makes the current copy of the record garbage.
-func (r *Record) detach() {
+// detachFromSegment makes the current copy of the record garbage.
+func (r *Record) detachFromSegment() {
 	if r.segment != nil {
 		r.segment.liveBytes -= r.getFrameBytes()
 	}
 	r.segment, r.batch = nil, nil
 }
 
-// create makes the file, with its header and a durable directory entry.
-func (s *segment) create(fs FS) error {
+// createFile makes the file, with its header and a durable directory entry.
+func (s *segment) createFile(fs FS) error {
 	file, err := fs.Create(s.name)
 	if err != nil {
 		return err
@@ -63,10 +63,10 @@ func (s *segment) create(fs FS) error {
 	return fs.SyncDirectory()
 }
 
-// write stores frames at offset and syncs them. Zero fill stops at limit.
-func (s *segment) write(frames []byte, offset, limit int64) error {
+// writeFrames stores frames at offset and syncs them. Zero fill stops at limit.
+func (s *segment) writeFrames(frames []byte, offset, limit int64) error {
 	for ; len(frames) > maxSyncBytes; frames, offset = frames[maxSyncBytes:], offset+maxSyncBytes {
-		if err := s.write(frames[:maxSyncBytes], offset, limit); err != nil {
+		if err := s.writeFrames(frames[:maxSyncBytes], offset, limit); err != nil {
 			return err
 		}
 	}
@@ -86,9 +86,9 @@ func (s *segment) write(frames []byte, offset, limit int64) error {
 	return s.file.Sync()
 }
 
-// seal records that the last batch, which ends at syncedBytes, is durable. The
+// writeSeal records that the last batch, which ends at syncedBytes, is durable. The
 // seal only sharpens the diagnosis of later damage, so it needs no sync and may fail.
-func (s *segment) seal(syncedBytes int64) {
+func (s *segment) writeSeal(syncedBytes int64) {
 	header := make([]byte, frameHeaderBytes)
 	frame{syncedBytes: uint32(syncedBytes)}.encode(header, s.id, syncedBytes)
 	_, _ = s.file.WriteAt(header, syncedBytes)

@@ -19,8 +19,8 @@ type batch struct {
 	waiters  []func(monotonic.Time, error)
 }
 
-// add appends a frame for record and returns its body.
-func (b *batch) add(record *Record, parts ...[]byte) []byte {
+// appendFrame appends a frame for record and returns its body.
+func (b *batch) appendFrame(record *Record, parts ...[]byte) []byte {
 	b.records = append(b.records, record)
 	b.data = append(b.data, zeroPage[:frameHeaderBytes]...)
 	start := len(b.data)
@@ -33,8 +33,8 @@ func (b *batch) add(record *Record, parts ...[]byte) []byte {
 	return b.data[start:]
 }
 
-// notify calls and removes the waiters. They may add new ones.
-func (b *batch) notify(now monotonic.Time, err error) {
+// notifyWaiters calls and removes the waiters. They may add new ones.
+func (b *batch) notifyWaiters(now monotonic.Time, err error) {
 	count := len(b.waiters)
 	for index := range count {
 		b.waiters[index](now, err)
@@ -58,10 +58,10 @@ func (w *write) getOffset() int64 { return max(w.syncedBytes, segmentHeaderBytes
 
 func (w *write) run() {
 	if w.previous != nil {
-		w.previous.seal(w.previous.syncedBytes)
+		w.previous.writeSeal(w.previous.syncedBytes)
 	}
 	if w.syncedBytes == 0 {
-		if w.err = w.target.create(w.config.FS); w.err != nil {
+		if w.err = w.target.createFile(w.config.FS); w.err != nil {
 			return
 		}
 	}
@@ -71,7 +71,7 @@ func (w *write) run() {
 		header.encode(w.batch.data[position:], w.target.id, w.getOffset()+position)
 		position += record.getFrameBytes()
 	}
-	w.err = w.target.write(w.batch.data, w.getOffset(), w.config.SegmentBytes)
+	w.err = w.target.writeFrames(w.batch.data, w.getOffset(), w.config.SegmentBytes)
 }
 
 func (l *Log) getBackgroundBytes() int { return int(min(l.config.SegmentBytes/4, maxBackgroundBytes)) }
@@ -88,7 +88,7 @@ func (l *Log) advanceWrites(now monotonic.Time) monotonic.Time {
 		if len(l.pending.waiters) == 0 {
 			return monotonic.Never
 		}
-		l.pending.notify(now, nil)
+		l.pending.notifyWaiters(now, nil)
 		return now // The callbacks may have left work for components that were already advanced.
 	case len(l.pending.waiters) == 0 && len(l.pending.data) < l.getBackgroundBytes():
 		if l.backgroundAt == 0 {
@@ -132,13 +132,13 @@ func (l *Log) finishWrite(now monotonic.Time, write *write) {
 	if write.err != nil {
 		l.retryDelay = min(max(2*l.retryDelay, minRetryDelay), maxRetryDelay)
 		l.retryAt = now.Add(l.retryDelay)
-		write.batch.notify(now, l.err)
-		l.pending.notify(now, l.err)
+		write.batch.notifyWaiters(now, l.err)
+		l.pending.notifyWaiters(now, l.err)
 		return
 	}
 	l.retryDelay = 0
-	write.batch.notify(now, nil)
-	l.recycle(write.batch)
+	write.batch.notifyWaiters(now, nil)
+	l.recycleBatch(write.batch)
 }
 
 // recordWrite applies the result of a write to the segments and records.
@@ -161,7 +161,7 @@ func (l *Log) recordWrite(write *write) {
 	end := write.getOffset()
 	for _, record := range write.batch.records {
 		if !record.isReclaimed {
-			write.target.adopt(record, end+frameHeaderBytes)
+			write.target.attachRecord(record, end+frameHeaderBytes)
 		}
 		record.isDurable = true
 		end += record.getFrameBytes()
@@ -183,8 +183,8 @@ func (l *Log) setFailure(cause error) {
 	l.err = fmt.Errorf("write log %q: %w", l.config.Name, cause)
 }
 
-// recycle keeps the buffers of a finished batch, unless a burst has made them large.
-func (l *Log) recycle(finished *batch) {
+// recycleBatch keeps the buffers of a finished batch, unless a burst has made them large.
+func (l *Log) recycleBatch(finished *batch) {
 	if cap(finished.data) <= 3*l.getBackgroundBytes() {
 		clear(finished.records)
 		clear(finished.released)

@@ -14,13 +14,13 @@ import (
 )
 
 // RunExclusive runs tests that start a large fleet, while no other test binary holds the lock.
-func RunExclusive(m *testing.M) { run(m, syscall.LOCK_EX) }
+func RunExclusive(m *testing.M) { runWithLock(m, syscall.LOCK_EX) }
 
 // RunShared runs tests that use much CPU or disk time, while no large fleet is running.
-func RunShared(m *testing.M) { run(m, syscall.LOCK_SH) }
+func RunShared(m *testing.M) { runWithLock(m, syscall.LOCK_SH) }
 
-// run takes the lock before m.Run starts the test timeout.
-func run(m *testing.M, mode int) {
+// runWithLock takes the lock before m.Run starts the test timeout.
+func runWithLock(m *testing.M, mode int) {
 	file, err := os.OpenFile(filepath.Join(os.TempDir(), fmt.Sprintf("kernwick-tests-%d.lock", os.Getuid())), os.O_CREATE|os.O_RDWR, 0o600)
 	if err != nil {
 		panic(err)

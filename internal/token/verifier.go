@@ -37,7 +37,7 @@ func (v *Verifier) Verify(text string, wallTime time.Time) (*Claims, error) {
 		if claims, err = Verify(v.authority, text); err != nil {
 			return nil, err
 		}
-		v.store(key, claims)
+		v.cacheClaims(key, claims)
 	}
 	if err := claims.CheckExpiry(wallTime); err != nil {
 		return nil, err
@@ -45,7 +45,7 @@ func (v *Verifier) Verify(text string, wallTime time.Time) (*Claims, error) {
 	return claims, nil
 }
 
-func (v *Verifier) store(key [sha256.Size]byte, claims *Claims) {
+func (v *Verifier) cacheClaims(key [sha256.Size]byte, claims *Claims) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	if len(v.cache) >= maxCacheSize {

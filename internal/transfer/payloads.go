@@ -99,7 +99,7 @@ func (p *Payloads) Release(now monotonic.Time, digest message.Digest) {
 	blob := p.config.Store.Find(digest)
 	p.config.Store.Release(now, digest)
 	if unneeded := p.pulls[blob]; unneeded != nil && !blob.IsRetained() {
-		p.finish(unneeded)
+		p.finishPull(unneeded)
 	}
 }
 
@@ -130,7 +130,7 @@ func (p *Payloads) NotifyWrite(blob *payload.Blob) {
 		}
 	}
 	if completed := p.pulls[blob]; completed != nil && blob.IsComplete() {
-		p.finish(completed)
+		p.finishPull(completed)
 	}
 }
 
@@ -151,17 +151,17 @@ func (p *Payloads) Fetch(now monotonic.Time, blob *payload.Blob, need Need) {
 		p.startPull(now, blob, need)
 	case need.Source != nil && need.Source != current.need.Source && !isUsable(current.need.Source):
 		current.need.Source, current.stallCount = need.Source, 0
-		p.request(now, current)
+		p.requestMissingRanges(now, current)
 	case need.Class < current.need.Class:
 		current.need.Class = need.Class
-		p.request(now, current)
+		p.requestMissingRanges(now, current)
 	}
 }
 
 func (p *Payloads) startPull(now monotonic.Time, blob *payload.Blob, need Need) {
 	started := &pull{blob: blob, need: need}
 	p.pulls[blob], p.active = started, append(p.active, started)
-	p.request(now, started)
+	p.requestMissingRanges(now, started)
 }
 
 // HandleChunk stores a chunk that answers a pull.
@@ -187,15 +187,15 @@ func (p *Payloads) Tick(now monotonic.Time) {
 		switch {
 		case current.blob.IsComplete() || !current.blob.IsRetained():
 			p.NotifyWrite(current.blob)
-			p.finish(current)
+			p.finishPull(current)
 		case !isUsable(current.source):
-			p.request(now, current)
+			p.requestMissingRanges(now, current)
 		case now.Sub(current.progressAt) > stallTimeout:
 			current.stallCount++
-			p.request(now, current)
+			p.requestMissingRanges(now, current)
 		case now.Sub(current.progressAt) > idleTimeout:
 			if sources := p.listSources(now, current); len(sources) > 0 && sources[0] != current.bestSource {
-				p.request(now, current)
+				p.requestMissingRanges(now, current)
 			}
 		}
 	}
@@ -208,8 +208,8 @@ func (p *Payloads) listSources(now monotonic.Time, current *pull) (sources []*li
 	return append(sources, p.config.ListSources(now, current.need.Key)...)
 }
 
-// request asks the current choice of source for the missing ranges.
-func (p *Payloads) request(now monotonic.Time, current *pull) {
+// requestMissingRanges asks the current choice of source for the missing ranges.
+func (p *Payloads) requestMissingRanges(now monotonic.Time, current *pull) {
 	sources := p.listSources(now, current)
 	if len(sources) == 0 || !p.config.Store.CanWrite(current.blob.Size()) {
 		p.cancelRequest(current)
@@ -245,7 +245,7 @@ func (p *Payloads) cancelRequest(current *pull) {
 	}
 }
 
-func (p *Payloads) finish(current *pull) {
+func (p *Payloads) finishPull(current *pull) {
 	p.cancelRequest(current)
 	delete(p.pulls, current.blob)
 	if index := slices.Index(p.active, current); index >= 0 {

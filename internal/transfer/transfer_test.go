@@ -48,20 +48,20 @@ func (f *fixture) produceAll() {
 	}
 }
 
-// retain returns an empty blob and the payload that belongs in it.
-func (f *fixture) retain(seed uint64, size int) (*payload.Blob, []byte) {
+// retainBlob returns an empty blob and the payload that belongs in it.
+func (f *fixture) retainBlob(seed uint64, size int) (*payload.Blob, []byte) {
 	data := storetest.GenerateBytes(seed, size)
 	return f.payloads.Store().Retain(message.ComputeDigest(data), uint32(size)), data
 }
 
-func (f *fixture) pull(transfer uint64, blob *payload.Blob, ranges ...wire.ByteRange) error {
+func (f *fixture) pullRanges(transfer uint64, blob *payload.Blob, ranges ...wire.ByteRange) error {
 	return f.uploads.HandlePull(wire.Pull{Transfer: transfer, Digest: blob.Digest(), Class: uint8(link.Bulk), Ranges: ranges})
 }
 
 func TestUploadForwardsBytesBeforeThePayloadIsComplete(t *testing.T) {
 	f := newFixture(t)
-	blob, data := f.retain(1, 50_000)
-	storetest.Require(t, f.pull(1, blob, wire.ByteRange{Start: 100, End: 50_000}))
+	blob, data := f.retainBlob(1, 50_000)
+	storetest.Require(t, f.pullRanges(1, blob, wire.ByteRange{Start: 100, End: 50_000}))
 	for start := 0; start < len(data); start += 10_000 {
 		f.produceAll()
 		if f.payloads.pulls[blob] == nil {
@@ -79,12 +79,12 @@ func TestUploadForwardsBytesBeforeThePayloadIsComplete(t *testing.T) {
 
 func TestUploadsTakeTurnsAndAPullReplacesTheEarlierOne(t *testing.T) {
 	f := newFixture(t)
-	blob, data := f.retain(1, 2*blockBytes)
+	blob, data := f.retainBlob(1, 2*blockBytes)
 	f.payloads.Write(nil, blob, 0, data)
 	for _, transfer := range []uint64{1, 1, 2, 3} {
-		storetest.Require(t, f.pull(transfer, blob, wire.ByteRange{End: blob.Size()}))
+		storetest.Require(t, f.pullRanges(transfer, blob, wire.ByteRange{End: blob.Size()}))
 	}
-	storetest.Require(t, f.pull(3, blob))
+	storetest.Require(t, f.pullRanges(3, blob))
 	if f.produceAll(); !slices.Equal(f.order, []uint64{1, 2, 1, 2}) {
 		t.Errorf("chunks of transfers %v, expected 1 and 2 in turn", f.order)
 	}
@@ -92,8 +92,8 @@ func TestUploadsTakeTurnsAndAPullReplacesTheEarlierOne(t *testing.T) {
 
 func TestCancelAndReleaseLeaveNoState(t *testing.T) {
 	f := newFixture(t)
-	blob, _ := f.retain(1, 100)
-	storetest.Require(t, f.pull(1, blob, wire.ByteRange{End: 100}))
+	blob, _ := f.retainBlob(1, 100)
+	storetest.Require(t, f.pullRanges(1, blob, wire.ByteRange{End: 100}))
 	f.produceAll()
 	f.uploads.CancelAll()
 	f.payloads.Release(f.Now, blob.Digest())
@@ -104,12 +104,12 @@ func TestCancelAndReleaseLeaveNoState(t *testing.T) {
 
 func TestInvalidPullsAreRejected(t *testing.T) {
 	f := newFixture(t)
-	blob, _ := f.retain(1, 100)
+	blob, _ := f.retainBlob(1, 100)
 	ranges := slices.Repeat([]wire.ByteRange{{End: 1}}, maxRangeCount)
-	storetest.Require(t, f.pull(1, blob, ranges...))
+	storetest.Require(t, f.pullRanges(1, blob, ranges...))
 	for name, err := range map[string]error{
-		"a range beyond the payload": f.pull(2, blob, wire.ByteRange{End: 101}),
-		"too many ranges in total":   f.pull(2, blob, wire.ByteRange{End: 1}),
+		"a range beyond the payload": f.pullRanges(2, blob, wire.ByteRange{End: 101}),
+		"too many ranges in total":   f.pullRanges(2, blob, wire.ByteRange{End: 1}),
 		"an unknown class":           f.uploads.HandlePull(wire.Pull{Class: uint8(link.ClassCount)}),
 	} {
 		if err == nil {
@@ -131,7 +131,7 @@ func TestStalledDiskBoundsBufferedBytesAndKeepsRoomForSmallPayloads(t *testing.T
 		blob = f.payloads.Store().Retain(message.ComputeDigest(data), size)
 		f.payloads.Write(nil, blob, 0, data)
 	}
-	closure, content := f.retain(1, 1024)
+	closure, content := f.retainBlob(1, 1024)
 	if f.payloads.Write(nil, closure, 0, content); !closure.IsComplete() {
 		t.Error("a small payload was dropped")
 	}

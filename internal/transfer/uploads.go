@@ -105,7 +105,7 @@ func (u *Uploads) Cancel(matches func(*Upload) bool) bool {
 		if !matches(upload) {
 			return false
 		}
-		u.unblock(upload)
+		u.unblockUpload(upload)
 		return true
 	})
 	return len(u.list) < previousCount
@@ -114,7 +114,7 @@ func (u *Uploads) Cancel(matches func(*Upload) bool) bool {
 // CancelAll removes every upload.
 func (u *Uploads) CancelAll() { u.Cancel(func(*Upload) bool { return true }) }
 
-func (u *Uploads) unblock(upload *Upload) {
+func (u *Uploads) unblockUpload(upload *Upload) {
 	if !upload.isBlocked {
 		return
 	}
@@ -131,7 +131,7 @@ func (u *Uploads) Promote(sender message.Sender) {
 	for _, upload := range u.list {
 		if upload.ID.Sender == sender && upload.Class > link.Promoted {
 			upload.Class = link.Promoted
-			u.unblock(upload)
+			u.unblockUpload(upload)
 			upload.resume()
 		}
 	}

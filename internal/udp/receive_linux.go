@@ -24,7 +24,7 @@ type receiver struct {
 	names     []unix.RawSockaddrInet6
 	slots     []byte
 	slotBytes int
-	// poll and pollTimer are the methods of Socket, bound once so that a wait does not allocate.
+	// poll and pollTimer are Socket.pollDatagrams and Socket.pollTimer, bound once so that a wait does not allocate.
 	poll, pollTimer func(uintptr) bool
 
 	deadline  time.Time
@@ -38,7 +38,7 @@ func (r *receiver) initialize(socket *Socket, config *Config) {
 	r.slotBytes = config.computeSlotBytes()
 	r.headers, r.vectors, r.names = make([]multiHeader, count), make([]unix.Iovec, count), make([]unix.RawSockaddrInet6, count)
 	r.slots = make([]byte, count*r.slotBytes)
-	r.poll, r.pollTimer = socket.poll, socket.pollTimer
+	r.poll, r.pollTimer = socket.pollDatagrams, socket.pollTimer
 	for i := range count {
 		r.vectors[i].Base = &r.slots[i*r.slotBytes]
 		r.vectors[i].SetLen(r.slotBytes)
@@ -90,8 +90,8 @@ func (s *Socket) pollTimer(epoll uintptr) bool {
 // Wake makes the current Receive or Sleep return, or else the next one.
 func (s *Socket) Wake() { s.waiter.wake() }
 
-// poll reads the socket, and reports whether Receive should return.
-func (s *Socket) poll(epoll uintptr) bool {
+// pollDatagrams reads the socket, and reports whether Receive should return.
+func (s *Socket) pollDatagrams(epoll uintptr) bool {
 	r := &s.receiver
 	for {
 		count, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(s.descriptor),

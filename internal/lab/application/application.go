@@ -47,7 +47,7 @@ func Run(ctx context.Context, node *kernwick.Node, logPath string, commitDelay t
 		cancel()
 	}()
 	err = writer.logEntries(ctx, subscription, hasEntries)
-	return errors.Join(err, writer.commit(node, true))
+	return errors.Join(err, writer.commitCursor(node, true))
 }
 
 // logWriter uses package aio, as the node does, so that the lab adds few wake-ups to those that it measures.
@@ -155,14 +155,14 @@ func (w *logWriter) runCommitter(ctx context.Context, node *kernwick.Node, commi
 		case <-w.scheduled:
 		default:
 		}
-		if w.commit(node, false) != nil {
+		if w.commitCursor(node, false) != nil {
 			return
 		}
 	}
 }
 
-// commit makes the lines durable first, because the node then deletes their messages. If isLast, it closes the log.
-func (w *logWriter) commit(node *kernwick.Node, isLast bool) error {
+// commitCursor makes the lines durable first, because the node then deletes their messages. If isLast, it closes the log.
+func (w *logWriter) commitCursor(node *kernwick.Node, isLast bool) error {
 	w.commitMutex.Lock()
 	defer w.commitMutex.Unlock()
 	w.cursorMutex.Lock()

@@ -54,7 +54,7 @@ func mergeCounts(a, b Counts) Counts {
 	return Counts{Total: max(a.Total, b.Total), Delivered: max(a.Delivered, b.Delivered), Refused: max(a.Refused, b.Refused)}
 }
 
-func (c Counts) precedes(earlier Counts) bool {
+func (c Counts) hasRegressedFrom(earlier Counts) bool {
 	return c.Delivered < earlier.Delivered || c.Refused < earlier.Refused || earlier.Total != 0 && c.Total != earlier.Total
 }
 
@@ -126,7 +126,7 @@ func (m *messageCheck) checkCounts(observation *Observation, name string, counts
 		isFinal && (counts.Delivered < spans.delivered.low || counts.Refused < spans.refused.low):
 		m.reportViolation(RuleWrongCounts, "%s has %s %+v, but the states of the peers give %d delivered and %d refused",
 			m.describeObservation(observation), name, counts, spans.delivered.low, spans.refused.low)
-	case counts.precedes(earlier):
+	case counts.hasRegressedFrom(earlier):
 		m.reportViolation(RuleIllegalTransition, "%s has %s %+v, after an answer with %d delivered and %d refused of %d",
 			m.describeObservation(observation), name, counts, earlier.Delivered, earlier.Refused, earlier.Total)
 	}

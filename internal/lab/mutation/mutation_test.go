@@ -58,8 +58,8 @@ func buildProduct(t *testing.T, replacements []replacement) string {
 	return binaryPath
 }
 
-// simulate returns the report of one run. If the run crashed, that is empty but for its Failures.
-func simulate(t *testing.T, binaryPath, scenario string, seed int) (result report.Report) {
+// runSimulation returns the report of one run. If the run crashed, that is empty but for its Failures.
+func runSimulation(t *testing.T, binaryPath, scenario string, seed int) (result report.Report) {
 	t.Helper()
 	reportPath := filepath.Join(t.TempDir(), "report.json")
 	run := exec.CommandContext(t.Context(), binaryPath, "lab", "sim", filepath.Join("testdata", scenario), "--seed", strconv.Itoa(seed), "--report", reportPath)
@@ -80,7 +80,7 @@ func TestUnmodifiedProductPasses(t *testing.T) {
 	binaryPath := buildProduct(t, nil)
 	for scenario, seeds := range scenarioSeeds {
 		for _, seed := range seeds {
-			if result := simulate(t, binaryPath, scenario, seed); !result.Passed {
+			if result := runSimulation(t, binaryPath, scenario, seed); !result.Passed {
 				t.Errorf("%s with seed %d: violations %q, failures %q", scenario, seed, result.ViolationDetails, result.Failures)
 			}
 		}
@@ -94,7 +94,7 @@ func TestCheckerReportsPlantedDefect(t *testing.T) {
 			t.Parallel()
 			binaryPath := buildProduct(t, planted.replacements)
 			for _, seed := range scenarioSeeds[planted.scenario] {
-				result := simulate(t, binaryPath, planted.scenario, seed)
+				result := runSimulation(t, binaryPath, planted.scenario, seed)
 				t.Logf("seed %d: violations %v, failures %.200q", seed, result.ViolationsByRule, result.Failures)
 				if !result.Passed && result.ViolationsByRule[planted.expectedRule] > 0 {
 					return

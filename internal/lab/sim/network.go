@@ -78,7 +78,7 @@ func (n *network) offerDatagram(from int, offered datagram.Datagram) {
 	var survives bool
 	passesFilter := n.filter == nil || n.filter(n.sim.nodes[from], n.sim.nodes[to], offered.Data)
 	if sent.Transit, survives = n.Launch(now, uint32(from), uint32(to), size, n.sim.random); survives && passesFilter {
-		sent.forward()
+		sent.advanceTransit()
 	} else {
 		sent.drop()
 	}
@@ -97,13 +97,13 @@ func (n *network) allocatePacket(data []byte) *packet {
 
 func (p *packet) handleEvent() {
 	if p.Stage < emulator.StageDelivery {
-		p.forward()
+		p.advanceTransit()
 	} else {
 		p.deliver()
 	}
 }
 
-func (p *packet) forward() {
+func (p *packet) advanceTransit() {
 	n, s := p.network, p.network.sim
 	if !n.Advance(s.now, &p.Transit, emulator.StageDelivery, s.random) || n.cutCounts[[2]int{int(p.From), int(p.To)}] > 0 ||
 		p.Stage == emulator.StageDelivery && !n.applyNoise(p) {
@@ -134,7 +134,7 @@ func (p *packet) deliver() {
 		p.isBuffered, waitingBytes = false, p.Size
 	}
 	if !target.isPaused {
-		target.wake()
+		target.scheduleAdvance()
 		target.arrivals = append(target.arrivals, p)
 		return
 	}

@@ -97,7 +97,7 @@ func (n *node) start() {
 	if p.engine, err = engine.New(p.getTime(), engineConfig); err != nil {
 		panic(fmt.Errorf("start: %w", err))
 	}
-	p.wake()
+	p.scheduleAdvance()
 	n.application.start(p)
 }
 
@@ -135,8 +135,8 @@ func (p *process) getTime() monotonic.Time { return p.node.sim.now.Add(p.clockOr
 
 func (p *process) isAlive() bool { return p.node.process == p }
 
-// wake makes the engine advance at the end of this tick.
-func (p *process) wake() {
+// scheduleAdvance makes the engine advance at the end of this tick.
+func (p *process) scheduleAdvance() {
 	s := p.node.sim
 	if s.active = p.node; !p.isWoken {
 		p.isWoken, s.woken = true, append(s.woken, p)
@@ -150,7 +150,7 @@ func (p *process) handleInput(input func()) {
 	case p.isPaused:
 		p.deferred = append(p.deferred, input)
 	default:
-		p.wake()
+		p.scheduleAdvance()
 		input()
 	}
 }
@@ -158,7 +158,7 @@ func (p *process) handleInput(input func()) {
 func (p *process) resume() {
 	deferred := p.deferred
 	p.isPaused, p.isStoppingBeforeSend, p.deferred = false, false, nil
-	p.wake()
+	p.scheduleAdvance()
 	for _, input := range deferred {
 		input()
 	}
@@ -169,7 +169,7 @@ func (p *process) handleEvent() {
 	if p.timerAt == p.node.sim.now {
 		p.timerAt = monotonic.Never
 		if p.isAlive() && !p.isPaused {
-			p.wake()
+			p.scheduleAdvance()
 		}
 	}
 }

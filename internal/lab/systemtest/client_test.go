@@ -45,8 +45,8 @@ func (f *testFleet) tryCall(gateway, site string, request ledger.Request, timeou
 	return response
 }
 
-// call returns the response to request, which may be an error.
-func (f *testFleet) call(site string, request ledger.Request) *ledger.Response {
+// callLedger returns the response to request, which may be an error.
+func (f *testFleet) callLedger(site string, request ledger.Request) *ledger.Response {
 	f.t.Helper()
 	gateway := f.selectGateway(site)
 	response := f.tryCall(gateway, site, request, settleTimeout)
@@ -58,7 +58,7 @@ func (f *testFleet) call(site string, request ledger.Request) *ledger.Response {
 
 func (f *testFleet) mustCall(site string, request ledger.Request) *ledger.Response {
 	f.t.Helper()
-	response := f.call(site, request)
+	response := f.callLedger(site, request)
 	if response.Err != nil {
 		f.t.Fatalf("t=%v: request failed with code %v: %v", f.Now(), response.Err.Code, response.Err)
 	}
@@ -81,7 +81,7 @@ func (f *testFleet) buildPublish(template ledger.Publish) *ledger.Publish {
 	return &template
 }
 
-func (f *testFleet) publish(template ledger.Publish) message.ID {
+func (f *testFleet) publishMessage(template ledger.Publish) message.ID {
 	f.t.Helper()
 	publish := f.buildPublish(template)
 	id := f.mustCall(publish.Sender.Site(), ledger.Request{Publish: publish}).Status.ID
@@ -92,7 +92,7 @@ func (f *testFleet) publish(template ledger.Publish) message.ID {
 func (f *testFleet) publishMany(count int, template ledger.Publish) (ids []message.ID) {
 	f.t.Helper()
 	for range count {
-		ids = append(ids, f.publish(template))
+		ids = append(ids, f.publishMessage(template))
 	}
 	return ids
 }
@@ -100,7 +100,7 @@ func (f *testFleet) publishMany(count int, template ledger.Publish) (ids []messa
 func (f *testFleet) requirePublishError(template ledger.Publish, expected ledger.Code) (detail string) {
 	f.t.Helper()
 	publish := f.buildPublish(template)
-	err := f.call(publish.Sender.Site(), ledger.Request{Publish: publish}).Err
+	err := f.callLedger(publish.Sender.Site(), ledger.Request{Publish: publish}).Err
 	if err == nil || err.Code != expected {
 		f.t.Fatalf("publish returned error %#v, expected code %v", err, expected)
 	}
@@ -172,7 +172,7 @@ func (f *testFleet) waitUntilSettled(id message.ID) (status *ledger.Status) {
 func (f *testFleet) requireConfirmedWithin(limit time.Duration, template ledger.Publish) message.ID {
 	f.t.Helper()
 	deadline := f.Now() + limit
-	id := f.publish(template)
+	id := f.publishMessage(template)
 	if f.waitUntilComplete(settleTimeout, id); f.Now() > deadline {
 		f.t.Errorf("%s was complete after %v, expected at most %v", id, f.Now()-deadline+limit, limit)
 	}

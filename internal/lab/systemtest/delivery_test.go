@@ -23,13 +23,13 @@ func TestPayloadsUpToTheLimitArriveIntact(t *testing.T) {
 	f := startFleet(t, fleetOptions{limits: ledger.Limits{MaxPayloadBytes: maxPayloadBytes}})
 	var ids []message.ID
 	for _, size := range []uint32{65_535, 65_536, 65_537, maxPayloadBytes} {
-		ids = append(ids, f.publish(ledger.Publish{Size: size, Priority: message.Normal}))
+		ids = append(ids, f.publishMessage(ledger.Publish{Size: size, Priority: message.Normal}))
 	}
 	detail := f.requirePublishError(ledger.Publish{Size: maxPayloadBytes + 1}, ledger.TooLarge)
 	if !strings.Contains(detail, strconv.Itoa(maxPayloadBytes+1)) || !strings.Contains(detail, strconv.Itoa(maxPayloadBytes)) {
 		t.Errorf("error %q does not name the size and the limit", detail)
 	}
-	if ids = append(ids, f.publish(ledger.Publish{})); ids[4].Serial.Sequence != 5 {
+	if ids = append(ids, f.publishMessage(ledger.Publish{})); ids[4].Serial.Sequence != 5 {
 		t.Errorf("the publish after the rejected one is %s, expected sequence 5", ids[4])
 	}
 	f.waitUntilComplete(time.Minute, ids...)
@@ -43,9 +43,9 @@ func TestExpiredMessagesInFlightReleaseTheirCredit(t *testing.T) {
 	expired := f.publishMany(8, ledger.Publish{Size: 200_000, Retention: 20 * time.Second})
 	f.Run(200 * time.Millisecond)
 	// The paused robot consumes nothing, so the running transfers fill its window.
-	resume := f.inject(scenario.ActionPause, robot1)
+	resume := f.injectFault(scenario.ActionPause, robot1)
 	f.Run(500 * time.Millisecond)
-	heal := f.inject(scenario.ActionIsolate, robot1)
+	heal := f.injectFault(scenario.ActionIsolate, robot1)
 	resume()
 	f.Run(21 * time.Second)
 	heal()
@@ -72,9 +72,9 @@ func TestDeliveredMeansDecodedAndNotApplied(t *testing.T) {
 		}
 	}})
 	for _, size := range []uint32{1024, 100_000} {
-		id := f.publish(ledger.Publish{Size: size, ContentType: "application/map"})
+		id := f.publishMessage(ledger.Publish{Size: size, ContentType: "application/map"})
 		f.waitUntilSettled(id)
-		f.inject(scenario.ActionKill, robot1, robot2)()
+		f.injectFault(scenario.ActionKill, robot1, robot2)()
 		f.waitUntilReady(robot1, robot2)
 		f.Run(5 * time.Second)
 		if peer := f.getPeer(id, robot1); peer.Reason != ledger.ReasonVersion || !strings.Contains(peer.Detail, cause) || peer.LateReceipt {
@@ -93,8 +93,8 @@ func TestDeliveredMeansDecodedAndNotApplied(t *testing.T) {
 func TestRemovedTargetStaysInTheDenominator(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, fleetOptions{})
-	heal := f.inject(scenario.ActionIsolate, robot3)
-	id := f.publish(ledger.Publish{Subject: "z00"})
+	heal := f.injectFault(scenario.ActionIsolate, robot3)
+	id := f.publishMessage(ledger.Publish{Subject: "z00"})
 	f.waitUntilDelivered(settleTimeout, id, robot1, robot2)
 	f.mustCall("s00", ledger.Request{Remove: &ledger.Remove{Name: robot3}})
 	heal()
@@ -124,9 +124,9 @@ func TestMixedFormatsDeliverWhatEachPeerCanRepresent(t *testing.T) {
 			f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, v1relay: 3, relay: 2, scanner: 8, robot: 3}"}})
 			prepare(f)
 			compressible := []byte(strings.Repeat(`{"speed_limit":500}`, 200))
-			first := f.publish(ledger.Publish{To: "site=s00", Payload: compressible})
-			second := f.publish(ledger.Publish{To: "site=s00", Payload: compressible[1:], Attributes: []message.Attribute{{Key: "map", Value: "7"}}})
-			third := f.publish(ledger.Publish{To: "site=s00", Size: 50_000})
+			first := f.publishMessage(ledger.Publish{To: "site=s00", Payload: compressible})
+			second := f.publishMessage(ledger.Publish{To: "site=s00", Payload: compressible[1:], Attributes: []message.Attribute{{Key: "map", Value: "7"}}})
+			third := f.publishMessage(ledger.Publish{To: "site=s00", Size: 50_000})
 			f.waitUntilComplete(settleTimeout, first, third)
 			f.waitUntilSettled(second)
 			v1Peers := slices.Concat(f.listNodes("s00-robot"), f.listNodes("s00-v1relay"))
@@ -145,13 +145,13 @@ func TestClosurePromotesThePatchThatBlocksIt(t *testing.T) {
 	f := startFleet(t, fleetOptions{})
 	var competitors []message.ID
 	for _, sender := range []message.Sender{"s00/maps", "s00/firmware", "s00/catalog"} {
-		competitors = append(competitors, f.publish(ledger.Publish{Sender: sender, To: "name=" + robot1, Size: 2 * patchBytes, Priority: message.Bulk}))
+		competitors = append(competitors, f.publishMessage(ledger.Publish{Sender: sender, To: "name=" + robot1, Size: 2 * patchBytes, Priority: message.Bulk}))
 	}
-	patch := f.publish(ledger.Publish{To: "name=" + robot1, Size: patchBytes, Priority: message.Bulk})
+	patch := f.publishMessage(ledger.Publish{To: "name=" + robot1, Size: patchBytes, Priority: message.Bulk})
 	f.Run(500 * time.Millisecond)
 	// Without promotion the patch gets at most a quarter of the link.
 	deadline := f.Now() + 3*patchBytes*time.Second/(2*robotBytesPerSecond)
-	closure := f.publish(ledger.Publish{Subject: "z00"})
+	closure := f.publishMessage(ledger.Publish{Subject: "z00"})
 	f.waitUntilDelivered(500*time.Millisecond, closure, robot2, robot3)
 	unrelated := f.requireConfirmedWithin(500*time.Millisecond, ledger.Publish{Sender: "s00/doors"})
 

@@ -108,11 +108,11 @@ func startFleet(t *testing.T, options fleetOptions) *testFleet {
 	}
 	f.Script, err = sim.StartScript(t.Context(), parsed, scriptOptions)
 	requireNoError(t, err)
-	t.Cleanup(f.finish)
+	t.Cleanup(f.finishRun)
 	return f
 }
 
-func (f *testFleet) finish() {
+func (f *testFleet) finishRun() {
 	for _, violation := range f.ListLimitViolations() {
 		f.t.Errorf("P3: %s", violation)
 	}
@@ -143,8 +143,8 @@ func excludeNames(names []string, excluded ...string) []string {
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(excluded, name) })
 }
 
-// inject starts a fault that has no parameters. The client avoids the nodes until undo is called.
-func (f *testFleet) inject(action scenario.Action, names ...string) (undo func()) {
+// injectFault starts a fault that has no parameters. The client avoids the nodes until undo is called.
+func (f *testFleet) injectFault(action scenario.Action, names ...string) (undo func()) {
 	undoFault := f.Apply(scenario.Fault{Action: action}, names...)
 	for _, name := range names {
 		f.faultCounts[name]++
@@ -159,7 +159,7 @@ func (f *testFleet) inject(action scenario.Action, names ...string) (undo func()
 
 // cutPower kills the nodes and discards every unsynced write.
 func (f *testFleet) cutPower(names ...string) (restart func()) {
-	restart = f.inject(scenario.ActionKill, names...)
+	restart = f.injectFault(scenario.ActionKill, names...)
 	for _, name := range names {
 		f.SetDisk(name, f.GetDisk(name).Crash(nil))
 	}

@@ -35,8 +35,8 @@ func buildGoldenClosure(round string) ledger.Publish {
 
 // runGoldenHistory leaves every kind of record on the disks.
 func (f *testFleet) runGoldenHistory() {
-	f.inject(scenario.ActionKill, robot3)
-	f.publish(ledger.Publish{Retention: time.Second, Size: 10})
+	f.injectFault(scenario.ActionKill, robot3)
+	f.publishMessage(ledger.Publish{Retention: time.Second, Size: 10})
 	f.Run(2 * time.Minute)
 	f.runGoldenRound(goldenRounds[0])
 	f.mustCall("s00", ledger.Request{Remove: &ledger.Remove{Name: "s00-robot-0003"}})
@@ -54,15 +54,15 @@ func (f *testFleet) runGoldenRound(round string) {
 			target.Inbox().Commit(now, inbox.Cursor{closure.Sender: closure.Serial}, []byte("state"), nil)
 		}
 	})
-	f.publish(ledger.Publish{
+	f.publishMessage(ledger.Publish{
 		To: "class!=gateway", Priority: message.Bulk, Threshold: ledger.Threshold{PartsPerMillion: 500_000}, Payload: bytes.Repeat([]byte(round), 30_000),
 	})
-	f.publish(ledger.Publish{
+	f.publishMessage(ledger.Publish{
 		To: "site=s00,class!=gateway", Priority: message.Normal, Threshold: ledger.Threshold{Count: 1},
 		Attributes: []message.Attribute{{Key: "round", Value: round}}, Payload: bytes.Repeat([]byte(round), 1000),
 	})
-	f.publish(ledger.Publish{Sender: "s01/orders", To: "class=robot", Size: 10})
-	expired := f.publish(ledger.Publish{Size: 10})
+	f.publishMessage(ledger.Publish{Sender: "s01/orders", To: "class=robot", Size: 10})
+	expired := f.publishMessage(ledger.Publish{Size: 10})
 	f.Run(2 * time.Second)
 	for _, request := range []ledger.Request{
 		{Expire: &ledger.Expire{ID: expired}},

@@ -109,7 +109,7 @@ func loadGoldenFleet(t *testing.T, archivePath string) *goldenFleet {
 	}
 	f := &goldenFleet{testFleet: startFleet(t, options), startFunctions: map[string]func(){}}
 	for _, name := range f.listNodes("") {
-		f.startFunctions[name] = f.inject(scenario.ActionKill, name)
+		f.startFunctions[name] = f.injectFault(scenario.ActionKill, name)
 		entries, err := fs.ReadDir(archive, path.Join(name, config.DataDirectoryName))
 		requireNoError(t, err)
 		disk := store.NewMemFS()
@@ -137,7 +137,7 @@ func (f *goldenFleet) requireGoldenFleetContinues() {
 		}
 	}
 	f.requirePublishError(ledger.Publish{Subject: "z00", IfLatest: retained[0].String()}, ledger.PreconditionFailed)
-	next := f.publish(ledger.Publish{})
+	next := f.publishMessage(ledger.Publish{})
 	if !next.Serial.After(retained[len(retained)-1].Serial) {
 		f.t.Errorf("%s does not follow %s", next, retained[len(retained)-1])
 	}

@@ -26,15 +26,15 @@ func TestWipedVotersDoNotReturnToTheInitialPositions(t *testing.T) {
 			t.Parallel()
 			f := startFleet(t, fleetOptions{sites: test.sites})
 			f.requireConfirmedWithin(settleTimeout, ledger.Publish{To: test.to})
-			restarts := []func(){f.inject(scenario.ActionWipe, f.listNodes("s00-gateway")...)}
+			restarts := []func(){f.injectFault(scenario.ActionWipe, f.listNodes("s00-gateway")...)}
 			for prefix, action := range test.faults {
-				restarts = append(restarts, f.inject(action, f.listNodes(prefix)...))
+				restarts = append(restarts, f.injectFault(action, f.listNodes(prefix)...))
 			}
 			f.Run(time.Minute)
 			for _, restart := range restarts {
 				restart()
 			}
-			closure := f.publish(ledger.Publish{To: "site=s00,class=robot", Subject: "z00"})
+			closure := f.publishMessage(ledger.Publish{To: "site=s00,class=robot", Subject: "z00"})
 			for end := f.Now() + settleTimeout; f.Now() < end; f.Run(pollInterval) {
 				if clearance := f.getClearance(closure); clearance.Clear {
 					t.Fatalf("t=%v: clearance is %+v before the positions were sent again", f.Now(), clearance)
@@ -52,7 +52,7 @@ func TestAnotherSiteServesARelayWhoseGatewayIsDead(t *testing.T) {
 	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 1, relay: 2, robot: 1}", defaultSite}})
 	remote := ledger.Publish{Sender: "s01/orders", To: "site=s00,class!=gateway"}
 	f.requireConfirmedWithin(time.Second, remote)
-	restart := f.inject(scenario.ActionKill, f.listNodes("s00-gateway")...)
+	restart := f.injectFault(scenario.ActionKill, f.listNodes("s00-gateway")...)
 	f.requireConfirmedWithin(isolationLimit, remote)
 	remote.Size = 100_000
 	f.requireConfirmedWithin(isolationLimit, remote)

@@ -24,7 +24,7 @@ func TestPausedRobotCostsNoMemoryAndLosesNothing(t *testing.T) {
 		before := measureHeap()
 		f = startFleet(t, fleetOptions{robotClass: fastRobotClass, discardsLog: true})
 		template := ledger.Publish{To: "name=" + robot2, Size: messageBytes, Priority: message.Normal}
-		if resume = f.inject(scenario.ActionPause, robot1); isPaused {
+		if resume = f.injectFault(scenario.ActionPause, robot1); isPaused {
 			template.To = "name in (" + robot1 + "," + robot2 + ")"
 		}
 		ids = f.publishMany(messageCount, template)
@@ -46,11 +46,11 @@ func TestPausedRobotCostsNoMemoryAndLosesNothing(t *testing.T) {
 func TestExhaustedRetentionRejectsPublishesAndKeepsTheSafetyReserve(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, fleetOptions{limits: ledger.Limits{MaxRetainedBytes: 100_000}})
-	resume := f.inject(scenario.ActionPause, robot1)
+	resume := f.injectFault(scenario.ActionPause, robot1)
 	bulk := ledger.Publish{Size: 10_000, Priority: message.Bulk}
 	ids := f.publishMany(9, bulk)
 	f.requirePublishError(bulk, ledger.NoCapacity)
-	ids = append(ids, f.publish(ledger.Publish{}))
+	ids = append(ids, f.publishMessage(ledger.Publish{}))
 	resume()
 	f.waitUntilComplete(settleTimeout, ids...)
 	f.requireLog(formatIDs(ids...), robot1)
@@ -60,7 +60,7 @@ func TestSlowSubscriberDoesNotDelayOthers(t *testing.T) {
 	t.Parallel()
 	tests := map[string]func(*testFleet){
 		"application stops reading": func(*testFleet) {},
-		"process is paused":         func(f *testFleet) { f.inject(scenario.ActionPause, robot1) },
+		"process is paused":         func(f *testFleet) { f.injectFault(scenario.ActionPause, robot1) },
 		"link is throttled": func(f *testFleet) {
 			f.Apply(scenario.Fault{Action: scenario.ActionThrottle, BytesPerSecond: 2000}, robot1)
 		},
@@ -101,8 +101,8 @@ func TestFailedRelayOrLeaderAddsAtMostTwoSeconds(t *testing.T) {
 func TestStreamThroughAGatewayWithSlowRepliesEnds(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, fleetOptions{})
-	f.inject(scenario.ActionPause, robot1)
-	id := f.publish(ledger.Publish{})
+	f.injectFault(scenario.ActionPause, robot1)
+	id := f.publishMessage(ledger.Publish{})
 	followers := excludeNames(f.listNodes("s00-gateway"), f.findLeader("s00"))
 	errs := map[string]*ledger.Error{}
 	for _, gateway := range followers {
@@ -115,7 +115,7 @@ func TestStreamThroughAGatewayWithSlowRepliesEnds(t *testing.T) {
 	// Acknowledgements pass, so the link stays responsive while the replies wait behind a large one.
 	slow, healthy := followers[0], followers[1]
 	f.SetFilter(func(_, to *scenario.Node, data []byte) bool { return to.Name != slow || len(data) < 200 })
-	f.publish(ledger.Publish{Size: 1000})
+	f.publishMessage(ledger.Publish{Size: 1000})
 	f.Enter(slow, func(now monotonic.Time, target *engine.Engine) {
 		target.Call(now, "s00", &ledger.Request{Health: &ledger.HealthQuery{}}, func(*ledger.Response) {})
 	})
@@ -144,8 +144,8 @@ func TestLeafThatLosesBothRelaysFindsAThird(t *testing.T) {
 				t.Fatalf("%s has links to %v, expected a primary and a standby", robot1, relays)
 			}
 			gateway := excludeNames(f.listNodes("s00-gateway"), relays...)[0]
-			f.requireIsolation(newTraffic(gateway, robot1, robot2, robot3), 4*time.Second, func() { f.inject(action, relays...) })
-			f.waitUntilComplete(isolationLimit, f.publish(ledger.Publish{}))
+			f.requireIsolation(newTraffic(gateway, robot1, robot2, robot3), 4*time.Second, func() { f.injectFault(action, relays...) })
+			f.waitUntilComplete(isolationLimit, f.publishMessage(ledger.Publish{}))
 		})
 	}
 }
@@ -164,7 +164,7 @@ func TestRestartOfABusyGatewayDoesNotDelayAnotherSite(t *testing.T) {
 	retryCounts := map[time.Duration]int{}
 	f.requireIsolation(stream, 8*time.Second, func() {
 		killedAt := f.Now()
-		f.Schedule(outage, f.inject(scenario.ActionKill, gateway))
+		f.Schedule(outage, f.injectFault(scenario.ActionKill, gateway))
 		f.SetFilter(func(from, to *scenario.Node, _ []byte) bool {
 			if age := f.Now() - killedAt; from.IsRobot() && to.Name == gateway && age > 2*time.Second && age < outage {
 				retryCounts[age.Truncate(10*time.Millisecond)]++

@@ -24,7 +24,7 @@ func TestSlowTransferKeepsItsLinkAndResumesAfterResets(t *testing.T) {
 				t.Parallel()
 				f := startFleet(t, fleetOptions{robotClass: strings.Replace(defaultRobotClass, "1Mbit", advertisedRate, 1)})
 				f.Apply(scenario.Fault{Action: scenario.ActionThrottle, BytesPerSecond: bytesPerSecond}, robot1)
-				id := f.publish(ledger.Publish{To: "name=" + robot1, Size: size, Priority: message.Bulk})
+				id := f.publishMessage(ledger.Publish{To: "name=" + robot1, Size: size, Priority: message.Bulk})
 				for resetCount := 0; f.getStatus(id).Outcome != ledger.OutcomeComplete; resetCount++ {
 					if resetCount == 8 {
 						t.Fatalf("the transfer is incomplete after %v", f.Now())
@@ -34,7 +34,7 @@ func TestSlowTransferKeepsItsLinkAndResumesAfterResets(t *testing.T) {
 					if f.Run(resetInterval - reconnectTime); f.countLogLines(robot1, "lease lapsed") > timeoutCount {
 						t.Errorf("t=%v: a link timed out while data was flowing", f.Now())
 					}
-					f.inject(scenario.ActionKill, map[string]string{"relay": f.GetHealth(robot1).Primary, "robot": robot1}[restarted])()
+					f.injectFault(scenario.ActionKill, map[string]string{"relay": f.GetHealth(robot1).Primary, "robot": robot1}[restarted])()
 				}
 				f.requireLog(formatIDs(id), robot1)
 				if receivedBytes := f.GetCounters(robot1).PayloadBytes; receivedBytes > size*5/4 {
@@ -49,9 +49,9 @@ func TestIdentitySurvivesAnAddressChange(t *testing.T) {
 	t.Parallel()
 	const size = 4_000_000
 	f := startFleet(t, fleetOptions{})
-	id := f.publish(ledger.Publish{Size: size, Priority: message.Bulk})
+	id := f.publishMessage(ledger.Publish{Size: size, Priority: message.Bulk})
 	f.Run(30 * time.Second)
-	heal := f.inject(scenario.ActionIsolate, robot1)
+	heal := f.injectFault(scenario.ActionIsolate, robot1)
 	// The address is reserved for documentation, and exists only in the simulation.
 	f.SetAddress(robot2, f.SetAddress(robot1, netip.MustParseAddrPort("192.0.2.1:7400")))
 	f.Run(5 * time.Second)
@@ -83,7 +83,7 @@ func TestPathThatDropsLargePacketsStillDelivers(t *testing.T) {
 				}
 				return true
 			})
-			id := f.publish(ledger.Publish{To: "site=s00", Size: 100_000, Priority: message.Normal})
+			id := f.publishMessage(ledger.Publish{To: "site=s00", Size: 100_000, Priority: message.Normal})
 			f.waitUntilComplete(settleTimeout, id)
 			if f.requireLog(formatIDs(id), f.listNodes("")...); droppedCount == 0 {
 				t.Error("no packet exceeded the path's MTU")
@@ -107,16 +107,16 @@ func TestOfflineNodeRejoinsOnlyWhileItsCertificateIsValid(t *testing.T) {
 			certificate.Sign(authority.Key)
 		}
 	}})
-	startRobot1, startRobot2 := f.inject(scenario.ActionKill, robot1), f.inject(scenario.ActionKill, robot2)
+	startRobot1, startRobot2 := f.injectFault(scenario.ActionKill, robot1), f.injectFault(scenario.ActionKill, robot2)
 	renew := func(name string) {
 		renewed[name] = true
-		f.inject(scenario.ActionKill, name)()
+		f.injectFault(scenario.ActionKill, name)()
 		f.waitUntilReady(name)
 	}
 	for _, name := range excludeNames(f.listNodes(""), robot1, robot2) {
 		renew(name)
 	}
-	id := f.publish(ledger.Publish{})
+	id := f.publishMessage(ledger.Publish{})
 	startRobot1()
 	f.waitUntilDelivered(settleTimeout, id, robot1, robot3)
 

@@ -16,8 +16,8 @@ func TestReturningDeviceGetsGapNoticesForPurgedMessages(t *testing.T) {
 	const relay = "s00-relay-0000"
 	tests := map[string]func(*testFleet){
 		"relays keep running": func(*testFleet) {},
-		"its relay restarts":  func(f *testFleet) { f.inject(scenario.ActionKill, relay)() },
-		"its relay is wiped":  func(f *testFleet) { f.inject(scenario.ActionWipe, relay)() },
+		"its relay restarts":  func(f *testFleet) { f.injectFault(scenario.ActionKill, relay)() },
+		"its relay is wiped":  func(f *testFleet) { f.injectFault(scenario.ActionWipe, relay)() },
 		"every relay restarts": func(f *testFleet) {
 			f.cutPower(excludeNames(f.listNodes(""), f.listNodes("s00-robot")...)...)()
 		},
@@ -31,12 +31,12 @@ func TestReturningDeviceGetsGapNoticesForPurgedMessages(t *testing.T) {
 				})
 				retained, brief := ledger.Publish{Sender: sender}, ledger.Publish{Sender: sender, Retention: 2 * time.Second}
 				first := f.requireConfirmedWithin(time.Second, brief)
-				start := f.inject(scenario.ActionKill, robot1)
+				start := f.injectFault(scenario.ActionKill, robot1)
 				ids := slices.Concat([]message.ID{first}, f.publishMany(3, brief), f.publishMany(1, retained), f.publishMany(2, brief))
 				brief.To = "name=" + robot2
-				last := f.publish(brief)
+				last := f.publishMessage(brief)
 				f.waitUntil(time.Minute, "the messages are purged", func() bool {
-					err := f.call(sender.Site(), ledger.Request{Status: &ledger.StatusQuery{ID: last}}).Err
+					err := f.callLedger(sender.Site(), ledger.Request{Status: &ledger.StatusQuery{ID: last}}).Err
 					return err != nil && err.Code == ledger.Gone
 				})
 				f.Run(time.Second)
@@ -65,17 +65,17 @@ func TestForcedRecoveryKeepsAcceptedMessages(t *testing.T) {
 				survivor = excludeNames(gateways, survivor)[0]
 			}
 			const remoteRobot = "s01-robot-0000"
-			resume := f.inject(scenario.ActionPause, robot1, remoteRobot)
-			ids := []message.ID{f.publish(ledger.Publish{To: "class=robot", Subject: "z00"}), f.publish(ledger.Publish{To: "class=robot", Size: 100_000})}
+			resume := f.injectFault(scenario.ActionPause, robot1, remoteRobot)
+			ids := []message.ID{f.publishMessage(ledger.Publish{To: "class=robot", Subject: "z00"}), f.publishMessage(ledger.Publish{To: "class=robot", Size: 100_000})}
 			f.waitUntilDelivered(settleTimeout, ids[1], robot2)
-			f.inject(scenario.ActionWipe, excludeNames(gateways, survivor)...)
+			f.injectFault(scenario.ActionWipe, excludeNames(gateways, survivor)...)
 			if response := f.tryCall(survivor, "s00", ledger.Request{Status: &ledger.StatusQuery{ID: ids[0]}}, 3*time.Second); response != nil {
 				t.Fatalf("a ledger without a quorum answered %+v", response)
 			}
 			f.mustCall("s00", ledger.Request{Recover: &ledger.Recover{}})
 			f.requirePeerState(ids[1], robot2, ledger.PeerDelivered, ledger.ReasonNone)
 			f.requirePeerState(ids[1], robot1, ledger.PeerPending, ledger.ReasonNone)
-			closure := f.publish(ledger.Publish{To: "class=robot", Subject: "z00"})
+			closure := f.publishMessage(ledger.Publish{To: "class=robot", Subject: "z00"})
 			if closure.Serial.Epoch <= ids[1].Serial.Epoch {
 				t.Errorf("%s is not in a later epoch than %s", closure, ids[1])
 			}
@@ -104,11 +104,11 @@ func TestWipedRobotIsReadyOnlyWithEveryRetainedSafetyMessage(t *testing.T) {
 			t.Parallel()
 			f := startFleet(t, fleetOptions{sites: []string{defaultSite, "{gateway: 3}"}, manualApplications: []string{robot1}})
 			ids := f.publishMany(100, ledger.Publish{})
-			closure := f.publish(ledger.Publish{Size: 100_000, Subject: "z00"})
-			ids = append(ids, closure, f.publish(ledger.Publish{Sender: "s01/orders", Size: 300_000}))
+			closure := f.publishMessage(ledger.Publish{Size: 100_000, Subject: "z00"})
+			ids = append(ids, closure, f.publishMessage(ledger.Publish{Sender: "s01/orders", Size: 300_000}))
 			f.waitUntilComplete(2*settleTimeout, ids...)
 			incarnation := f.getMember("s00", robot1).Incarnation
-			f.inject(scenario.ActionWipe, robot1)()
+			f.injectFault(scenario.ActionWipe, robot1)()
 			restartRelays(f)
 			f.waitUntil(settleTimeout, "the new start is registered", func() bool { return f.getMember("s00", robot1).Incarnation > incarnation })
 			f.waitUntil(2*settleTimeout, "the robot is ready", func() bool {
@@ -141,7 +141,7 @@ func TestIsolatedRelayCannotKeepItsDevicesFresh(t *testing.T) {
 			f.faultCounts[relay]++
 			f.Run(pollInterval) // Datagrams that are already on their path arrive.
 			cutAt := f.Now()
-			reopening := f.publish(ledger.Publish{Subject: "z00"})
+			reopening := f.publishMessage(ledger.Publish{Subject: "z00"})
 			if response := f.tryCall(relay, "s00", ledger.Request{Clearance: &ledger.ClearanceQuery{ID: closure, Zone: "z00"}}, time.Second); response != nil && response.Err == nil {
 				t.Errorf("the isolated relay answered %+v for a superseded closure", response.Clearance)
 			}
@@ -167,7 +167,7 @@ func TestDiskAndMemoryStayFlat(t *testing.T) {
 	const period, sampleInterval = 90 * time.Second, 10 * time.Second
 	f := startFleet(t, fleetOptions{robotClass: fastRobotClass, limits: ledger.Limits{History: 2 * time.Second}, discardsLog: true})
 	// A dead target keeps every message pending until it expires.
-	f.inject(scenario.ActionKill, robot2, robot3)
+	f.injectFault(scenario.ActionKill, robot2, robot3)
 	gateway := f.selectGateway("s00")
 	measurePeaks := func() map[string]int64 {
 		peaks := map[string]int64{}

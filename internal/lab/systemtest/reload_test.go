@@ -13,7 +13,7 @@ import (
 // The feed has one retained safety message for the robots.
 func stallFeedReload(t *testing.T) *testFleet {
 	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, relay: 1, robot: 3}", "{gateway: 3}"}, manualApplications: []string{robot1}})
-	f.waitUntilComplete(settleTimeout, f.publish(ledger.Publish{Sender: "s01/orders"}))
+	f.waitUntilComplete(settleTimeout, f.publishMessage(ledger.Publish{Sender: "s01/orders"}))
 	for range 2000 {
 		f.startPublish("s01-gateway-0000", ledger.Publish{Sender: "s01/notices", To: "name=s00-gateway-0000", Priority: message.Normal, Size: 1})
 		f.Run(time.Millisecond)
@@ -38,7 +38,7 @@ func stallFeedReload(t *testing.T) *testFleet {
 func TestWipedRobotIsNotReadyWhileAFeedIsReloaded(t *testing.T) {
 	t.Parallel()
 	f := stallFeedReload(t)
-	f.inject(scenario.ActionWipe, robot1)()
+	f.injectFault(scenario.ActionWipe, robot1)()
 	f.Schedule(settleTimeout, func() { f.SetFilter(nil) })
 	duration := f.waitUntil(2*settleTimeout, "the robot is ready", func() bool { return f.GetHealth(robot1).Ready })
 	if count := len(f.listDurableMessages(robot1)); count != 1 {
@@ -49,7 +49,7 @@ func TestWipedRobotIsNotReadyWhileAFeedIsReloaded(t *testing.T) {
 func TestStalledFeedReloadDelaysNoCurrentRobot(t *testing.T) {
 	t.Parallel()
 	f := stallFeedReload(t)
-	f.inject(scenario.ActionKill, robot1)()
+	f.injectFault(scenario.ActionKill, robot1)()
 	for end := f.Now() + settleTimeout; f.Now() < end; f.Run(pollInterval) {
 		if health := f.GetHealth(robot2); health.Staleness > time.Second {
 			t.Fatalf("t=%v: a robot that has every message reports %+v", f.Now(), health)

@@ -18,7 +18,7 @@ func TestAnotherSiteServesDevicesWhoseGatewaysAreDead(t *testing.T) {
 	f := startFleet(t, fleetOptions{sites: []string{defaultSite, defaultSite}})
 	robots, remote := f.listNodes("s00-robot"), ledger.Publish{Sender: "s01/orders"}
 	first := f.requireConfirmedWithin(time.Second, remote)
-	restart := f.inject(scenario.ActionKill, f.listNodes("s00-gateway")...)
+	restart := f.injectFault(scenario.ActionKill, f.listNodes("s00-gateway")...)
 	second := f.requireConfirmedWithin(isolationLimit+200*time.Millisecond, remote)
 	remote.Size = 100_000
 	third := f.requireConfirmedWithin(3*time.Second, remote)
@@ -55,7 +55,7 @@ func TestMessagesAndReceiptsUseAThirdSite(t *testing.T) {
 			remote := ledger.Publish{Sender: "s02/orders"}
 			ids := []message.ID{f.requireConfirmedWithin(isolationLimit+200*time.Millisecond, remote)}
 			// New links must find the route too, and so must a large payload and a zone selector.
-			f.inject(scenario.ActionKill, f.listNodes("s00-gateway")...)()
+			f.injectFault(scenario.ActionKill, f.listNodes("s00-gateway")...)()
 			f.waitUntilReady(f.listNodes("s00-gateway")...)
 			remote.Size = 100_000
 			ids = append(ids, f.requireConfirmedWithin(settleTimeout, remote))
@@ -73,7 +73,7 @@ func TestRingOfOneWayLinksIsAPartition(t *testing.T) {
 		return to.SiteIndex == from.SiteIndex || to.SiteIndex == (from.SiteIndex+1)%3
 	})
 	f.Run(settleTimeout)
-	remote := f.publish(ledger.Publish{Sender: "s02/orders"})
+	remote := f.publishMessage(ledger.Publish{Sender: "s02/orders"})
 	closure := f.requireConfirmedWithin(500*time.Millisecond, ledger.Publish{Subject: "z00"})
 	f.Run(settleTimeout)
 	if clearance := f.getClearance(closure); !clearance.Clear {
@@ -89,7 +89,7 @@ func TestSiteWithoutWANConfirmsLocalClosures(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, fleetOptions{sites: []string{defaultSite, defaultSite}})
 	heal := f.Apply(scenario.Fault{Action: scenario.ActionPartitionSite}, robot1)
-	remote := f.publish(ledger.Publish{Sender: "s01/orders"})
+	remote := f.publishMessage(ledger.Publish{Sender: "s01/orders"})
 	confirmClosure := func(limit time.Duration) message.ID {
 		id := f.requireConfirmedWithin(limit, ledger.Publish{Require: "zone=z00", Subject: "z00"})
 		if clearance := f.getClearance(id); !clearance.Clear {
@@ -102,7 +102,7 @@ func TestSiteWithoutWANConfirmsLocalClosures(t *testing.T) {
 	f.cutPower(f.listNodes("s00")...)()
 	f.waitUntilReady(f.listNodes("s00")...)
 	ids = append(ids, confirmClosure(500*time.Millisecond))
-	f.inject(scenario.ActionKill, f.findLeader("s00"))
+	f.injectFault(scenario.ActionKill, f.findLeader("s00"))
 	ids = append(ids, confirmClosure(isolationLimit))
 	f.requirePeerState(remote, robot1, ledger.PeerPending, ledger.ReasonNone)
 	heal()
@@ -121,7 +121,7 @@ func TestDigestAndPullRepairARelayWithoutAnUpstream(t *testing.T) {
 	var ids []message.ID
 	for _, template := range []ledger.Publish{{}, {Size: 100_000}, {Sender: "s01/orders"}} {
 		template.To = "site=s00"
-		ids = append(ids, f.publish(template))
+		ids = append(ids, f.publishMessage(template))
 		f.waitUntil(isolationLimit, "the relay has pulled the message", func() bool { return len(f.ListHandoffs(cutRelay)) == len(ids) })
 	}
 	f.requireLog(formatIDs(ids...), cutRelay)
@@ -151,7 +151,7 @@ func TestRelayThatResumesAfterThePurgeSpreadsNothing(t *testing.T) {
 	first := f.requireConfirmedWithin(time.Second, ledger.Publish{To: "site=s00"})
 	idleBytes := measureSentBytes()
 	id := f.requireConfirmedWithin(time.Second, ledger.Publish{To: "site=s00", Retention: 5 * time.Second})
-	resume := f.inject(scenario.ActionPause, "s00-relay-0000", f.findLeader("s00"))
+	resume := f.injectFault(scenario.ActionPause, "s00-relay-0000", f.findLeader("s00"))
 	f.Run(pause)
 	payloadBytes, _ := sumCounters()
 	resume()
@@ -169,9 +169,9 @@ func TestRestartedRelaysWaitForTheFeedOfASlowSite(t *testing.T) {
 	t.Parallel()
 	const wanDelay = 3 * time.Second
 	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, relay: 1, robot: 3}", "{gateway: 3}"}, manualApplications: []string{robot1}})
-	f.waitUntilComplete(settleTimeout, f.publish(ledger.Publish{Sender: "s01/orders"}))
+	f.waitUntilComplete(settleTimeout, f.publishMessage(ledger.Publish{Sender: "s01/orders"}))
 	f.cutPaths(f.listNodes("s00"), f.listNodes("s01"))
-	f.inject(scenario.ActionWipe, robot1)()
+	f.injectFault(scenario.ActionWipe, robot1)()
 	f.cutPower(f.listNodes("s00")...)()
 	startedAt := f.Now()
 	f.waitUntil(2*settleTimeout, "the robot is ready", func() bool {
@@ -200,7 +200,7 @@ func TestFullSiteRefusesTheBusyOriginOnly(t *testing.T) {
 	safety := ledger.Publish{Sender: "s01/orders", Retention: 20 * time.Second}
 	normal, keyed := safety, safety
 	normal.Priority, keyed.IdempotencyKey, keyed.Payload = message.Normal, "key", []byte("close")
-	f.publish(keyed)
+	f.publishMessage(keyed)
 	f.publishMany(94, normal)
 	f.Run(reportDelay)
 	f.requirePublishError(normal, ledger.NoCapacity)
@@ -208,7 +208,7 @@ func TestFullSiteRefusesTheBusyOriginOnly(t *testing.T) {
 	f.Run(reportDelay)
 	f.requirePublishError(safety, ledger.NoCapacity)
 	for _, accepted := range []ledger.Publish{keyed, {Sender: "s01/orders", To: "site=s02"}, {Sender: "s02/orders"}, {}} {
-		f.publish(accepted)
+		f.publishMessage(accepted)
 	}
 	f.Run(30 * time.Second)
 	f.requireConfirmedWithin(time.Second, normal)
@@ -219,11 +219,11 @@ func TestFirstZoneSelectorOfARemoteSiteTakesOneRoundTrip(t *testing.T) {
 	const site, wanRoundTrip = "{gateway: 5, robot: 1}", 40 * time.Millisecond
 	f := startFleet(t, fleetOptions{sites: []string{site, site, site, site}})
 	// The first leader has routes to all sites from its start, and its successor does not.
-	f.inject(scenario.ActionKill, f.findLeader("s00"))
+	f.injectFault(scenario.ActionKill, f.findLeader("s00"))
 	f.Run(settleTimeout)
 	for _, target := range []string{"s01", "s02", "s03"} {
 		startedAt := f.Now()
-		f.publish(ledger.Publish{To: "site=" + target + ",class=robot,zone=z00"})
+		f.publishMessage(ledger.Publish{To: "site=" + target + ",class=robot,zone=z00"})
 		if elapsed := f.Now() - startedAt; elapsed >= 2*wanRoundTrip {
 			t.Errorf("the publish to %s was accepted after %v, expected less than %v", target, elapsed, 2*wanRoundTrip)
 		}

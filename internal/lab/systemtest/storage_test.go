@@ -45,7 +45,7 @@ func TestDeliveredMessageSurvivesPowerLoss(t *testing.T) {
 	var ids []message.ID
 	for _, size := range []uint32{1024, 100_000} {
 		for _, priority := range []message.Priority{message.Safety, message.Normal, message.Bulk} {
-			ids = append(ids, f.publish(ledger.Publish{Size: size, Priority: priority}))
+			ids = append(ids, f.publishMessage(ledger.Publish{Size: size, Priority: priority}))
 			f.waitUntilDelivered(settleTimeout, ids[len(ids)-1], robot1)
 			restart := f.cutPower(robot1)
 			if durable := f.listDurableMessages(robot1); !slices.Equal(durable, formatIDs(ids...)) {
@@ -60,7 +60,7 @@ func TestAcceptedMessageSurvivesPowerLossAndALostMachine(t *testing.T) {
 	t.Parallel()
 	tests := map[string]func(f *testFleet, leader string){
 		"every gateway loses power": func(f *testFleet, _ string) { f.cutPower(f.listNodes("s00-gateway")...)() },
-		"the leader is lost":        func(f *testFleet, leader string) { f.inject(scenario.ActionWipe, leader) },
+		"the leader is lost":        func(f *testFleet, leader string) { f.injectFault(scenario.ActionWipe, leader) },
 		"both": func(f *testFleet, leader string) {
 			restart := f.cutPower(f.listNodes("s00-gateway")...)
 			f.SetDisk(leader, store.NewMemFS())
@@ -73,8 +73,8 @@ func TestAcceptedMessageSurvivesPowerLossAndALostMachine(t *testing.T) {
 			for _, size := range []uint32{1024, 100_000} {
 				f := startFleet(t, fleetOptions{gatewayClass: slowDiskGatewayClass})
 				robots, leader := f.listNodes("s00-robot"), f.findLeader("s00")
-				heal := f.inject(scenario.ActionIsolate, robots...)
-				id := f.publish(ledger.Publish{Size: size})
+				heal := f.injectFault(scenario.ActionIsolate, robots...)
+				id := f.publishMessage(ledger.Publish{Size: size})
 				startFault(f, leader)
 				if status := f.getStatus(id); status.Targets.Pending != len(robots) || status.Digest != f.digests[id.String()] {
 					t.Fatalf("status is %+v, expected the accepted message with %d pending targets", status, len(robots))
@@ -137,7 +137,7 @@ func TestApplicationCommitsEachMessageOnceAcrossCrashes(t *testing.T) {
 	}
 	// With an old or empty disk the relay sends everything again, and the application's own cursor excludes it.
 	for _, disk := range []*store.MemFS{oldDisk, store.NewMemFS()} {
-		start := f.inject(scenario.ActionKill, robot1)
+		start := f.injectFault(scenario.ActionKill, robot1)
 		f.SetDisk(robot1, disk)
 		start()
 		f.Enter(robot1, func(_ monotonic.Time, node *engine.Engine) { node.Inbox().Subscribe(cursor) })
@@ -153,7 +153,7 @@ func TestTornTailLosesNoAcknowledgedMessage(t *testing.T) {
 	ids := f.publishMany(3, ledger.Publish{})
 	f.waitUntilComplete(settleTimeout, ids...)
 	payload := f.generatePayload(16)
-	ids = append(ids, f.publish(ledger.Publish{Payload: payload}))
+	ids = append(ids, f.publishMessage(ledger.Publish{Payload: payload}))
 	var fileName string
 	var written []byte
 	f.waitUntil(settleTimeout, "the last message is written", func() bool {
@@ -171,7 +171,7 @@ func TestTornTailLosesNoAcknowledgedMessage(t *testing.T) {
 	}
 	for end := tailStart; end <= bytes.Index(written, payload)+len(payload); end++ {
 		for _, zeroCount := range []int{0, 4096} {
-			start := f.inject(scenario.ActionKill, robot1)
+			start := f.injectFault(scenario.ActionKill, robot1)
 			f.SetDisk(robot1, syncedDisk.Clone())
 			storetest.WriteFile(t, f.GetDisk(robot1), fileName, slices.Concat(written[:end], make([]byte, zeroCount)))
 			if durable := f.listDurableMessages(robot1); len(durable) < 3 || !slices.Equal(durable[:3], formatIDs(ids[:3]...)) {
@@ -192,13 +192,13 @@ func TestFlippedBitIsReportedAndRepaired(t *testing.T) {
 		t.Run(relay, func(t *testing.T) {
 			t.Parallel()
 			f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, relay: 1, robot: 3}"}, manualApplications: []string{robot1}})
-			startRobot2 := f.inject(scenario.ActionKill, robot2)
+			startRobot2 := f.injectFault(scenario.ActionKill, robot2)
 			payload := f.generatePayload(1024)
 			ids := slices.Concat(f.publishMany(49, ledger.Publish{}), f.publishMany(1, ledger.Publish{Payload: payload}), f.publishMany(50, ledger.Publish{}))
 			f.waitUntilDelivered(settleTimeout, ids[99], robot1)
 			f.Run(5 * time.Second)
 			corrupt := func(name string) {
-				start := f.inject(scenario.ActionKill, name)
+				start := f.injectFault(scenario.ActionKill, name)
 				for fileName := "any"; fileName != ""; fileName, _ = findFile(t, f.GetDisk(name), payload) {
 					storetest.FlipBit(t, f.GetDisk(name), payload)
 				}
@@ -229,16 +229,16 @@ func TestRobotWithAFailingDiskStaysPendingAndRecovers(t *testing.T) {
 			const size = 4_000_000
 			f := startFleet(t, fleetOptions{robotClass: fastRobotClass, manualApplications: []string{robot1}})
 			earlier := f.requireConfirmedWithin(time.Second, ledger.Publish{})
-			id := f.publish(ledger.Publish{Size: size, Priority: message.Bulk})
+			id := f.publishMessage(ledger.Publish{Size: size, Priority: message.Bulk})
 			f.waitUntil(settleTimeout, "half of the payload has arrived", func() bool { return f.GetCounters(robot1).PayloadBytes > size/2 })
-			repair := f.inject(action, robot1)
+			repair := f.injectFault(action, robot1)
 			for range 2 {
 				f.Run(settleTimeout)
 				f.requirePeerState(id, robot1, ledger.PeerPending, ledger.ReasonNone)
 				if health := f.GetHealth(robot1); !strings.Contains(health.Problem, "disk") || !f.getMember("s00", robot1).StorageFailed {
 					t.Errorf("t=%v: neither the robot (%+v) nor the ledger may hide the failing disk", f.Now(), health)
 				}
-				f.inject(scenario.ActionKill, robot1)()
+				f.injectFault(scenario.ActionKill, robot1)()
 			}
 			if durable := f.listDurableMessages(robot1); !slices.Equal(durable, formatIDs(earlier)) {
 				t.Errorf("the disk holds %v, expected %s", durable, earlier)
@@ -261,7 +261,7 @@ func TestLedgerWithFailingDisksAcceptsNothingAndRecovers(t *testing.T) {
 			f := startFleet(t, fleetOptions{robotClass: fastRobotClass})
 			gateways := f.listNodes("s00-gateway")
 			ids := []message.ID{f.requireConfirmedWithin(time.Second, ledger.Publish{})}
-			repair := f.inject(action, gateways...)
+			repair := f.injectFault(action, gateways...)
 			templates := []ledger.Publish{
 				{Payload: f.generatePayload(4_000_000), IdempotencyKey: "patch"}, {Payload: f.generatePayload(1024), IdempotencyKey: "closure"},
 			}
@@ -271,13 +271,13 @@ func TestLedgerWithFailingDisksAcceptsNothingAndRecovers(t *testing.T) {
 				if response != nil && response.Err == nil {
 					t.Fatalf("%s was accepted while no disk works", response.Status.ID)
 				}
-				f.inject(scenario.ActionKill, gateways[0])()
+				f.injectFault(scenario.ActionKill, gateways[0])()
 			}
 			f.Run(time.Second)
 			repair()
 			f.Run(5 * time.Second)
 			for _, template := range templates {
-				ids = append(ids, f.publish(template))
+				ids = append(ids, f.publishMessage(template))
 			}
 			f.waitUntilComplete(2*settleTimeout, ids...)
 			slices.SortFunc(ids, func(a, b message.ID) int { return a.Serial.Compare(b.Serial) })
