@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"github.com/kernwick/kernwick/internal/procfs"
 )
 
 // processGroup is the child processes of one run. They are killed when its context ends.
@@ -39,17 +39,15 @@ func (g *processGroup) startCommand(command *exec.Cmd) error {
 	return nil
 }
 
-// readProcessCPU returns the user plus system time of the processes so far.
-func readProcessCPU(pids ...int) (time.Duration, error) {
-	const schedulerClock = 2 // CPUCLOCK_SCHED
+// sumProcessCPU returns the user plus system time of the processes so far.
+func sumProcessCPU(pids ...int) (time.Duration, error) {
 	var total time.Duration
 	for _, pid := range pids {
-		var value unix.Timespec
-		// This is the clock ID that clock_getcpuclockid(3) returns.
-		if err := unix.ClockGettime(int32(^pid<<3|schedulerClock), &value); err != nil {
-			return 0, fmt.Errorf("read the CPU time of process %d: %w", pid, err)
+		processCPU, err := procfs.ReadProcessCPU(pid)
+		if err != nil {
+			return 0, err
 		}
-		total += time.Duration(value.Nano())
+		total += processCPU
 	}
 	return total, nil
 }

@@ -199,9 +199,9 @@ type usage struct {
 func (r *run) readUsage() (usage, error) {
 	var current usage
 	var errs [3]error
-	current.broker, errs[0] = readProcessCPU(r.brokerPID)
-	current.devices, errs[1] = readProcessCPU(r.devicePIDs...)
-	current.harness, errs[2] = readProcessCPU(os.Getpid())
+	current.broker, errs[0] = sumProcessCPU(r.brokerPID)
+	current.devices, errs[1] = sumProcessCPU(r.devicePIDs...)
+	current.harness, errs[2] = sumProcessCPU(os.Getpid())
 	current.machine = procfs.ReadCPUTimes()
 	return current, errors.Join(errs[:]...)
 }

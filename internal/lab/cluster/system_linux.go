@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -16,17 +15,6 @@ func newProcessAttributes(isDetached bool) *syscall.SysProcAttr {
 		return &syscall.SysProcAttr{Setsid: true}
 	}
 	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
-}
-
-// readProcessCPU returns the user and system time of a running process, or 0.
-// It reads the clock of clock_getcpuclockid(3), since /proc rounds down to 10 ms.
-func readProcessCPU(pid int) time.Duration {
-	const schedulerClock = 2
-	var reading unix.Timespec
-	if unix.ClockGettime(int32(^pid<<3|schedulerClock), &reading) != nil {
-		return 0
-	}
-	return time.Duration(reading.Nano())
 }
 
 // syncFileSystem makes everything on the file system of directory durable.

@@ -6,14 +6,11 @@ import (
 	"errors"
 	"os/exec"
 	"syscall"
-	"time"
 )
 
 // These let the binary build on other systems. Start fails there before it calls them, for lack of /proc.
 
 func newProcessAttributes(bool) *syscall.SysProcAttr { return nil }
-
-func readProcessCPU(int) time.Duration { return 0 }
 
 func syncFileSystem(string) error { return errors.ErrUnsupported }
 

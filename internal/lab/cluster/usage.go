@@ -52,7 +52,8 @@ func (p *process) sampleUsage() processUsage {
 	}
 	p.usage.samplePeaks(p.running.child.Pid)
 	sample := p.usage
-	sample.cpu += readProcessCPU(p.running.child.Pid)
+	runningCPU, _ := procfs.ReadProcessCPU(p.running.child.Pid) // The result is 0 once the process has been reaped.
+	sample.cpu += runningCPU
 	return sample
 }
 

@@ -1,0 +1,11 @@
+//go:build !linux
+
+package procfs
+
+import (
+	"errors"
+	"time"
+)
+
+// ReadProcessCPU needs Linux.
+func ReadProcessCPU(int) (time.Duration, error) { return 0, errors.ErrUnsupported }
