@@ -14,8 +14,9 @@ one of them pending. The cost of a fact has to follow what is new in it.
 | A watermark per (sender, site, member) | Not built. A member that missed one expired message can still send a late receipt, so its watermark stays there until the purge and its claims scan everything after it. It also needs a table of senders times members. |
 | **Blocks of 128 messages, each with the union of its open members** | 9 to 13 µs at 540,000 messages, 0.13 to 0.18 µs at 1,000 (three runs, alternating with the first row) |
 
-The dead robot is in every union but in no claim, so it costs nothing. The cost is still linear, in blocks; a second level would
-remove that, and 13 µs did not justify it. The leader runs the same search before it proposes, and proposes only the members and
+Blocks now have 32 messages, and all old blocks share one more summary: 0.27 µs at 540,000 messages ([rounds](ledger-rounds.md)).
+The dead robot is in every union but in no claim, so it costs nothing.
+The leader runs the same search before it proposes, and proposes only the members and
 sequences that change something, so repeated facts never reach the log. No fact is stored, so none can confirm a later message.
 
 ## Memory and snapshots
@@ -33,10 +34,48 @@ With sharing, half of a fleet-wide message is its 60 feed records. The rosters o
 100,000 messages occupies the core for 3.9 ms; writing it takes 43 ms in a job, at 160 B per message. A publish to 38,000 targets takes
 58 µs, with encoding and decoding of the command, and its status 12 µs.
 
+The figures and defaults of this section are those before [the hour of retention](#an-hour-of-retention).
+
 **Wrong first guess:** a limit on the number of messages bounds memory. A fleet-wide message is 18 times as large as a local one, so
 `Limits.MaxMessageMemoryBytes` now bounds an estimate as well. The default admits about 317,000 single-site or 17,000 fleet-wide
 messages below the safety reserve, retained and history together. A site that sustains more than 18 fleet-wide messages a second needs
 a shorter `History` than 15 minutes, or a higher limit.
+
+## An hour of retention
+
+**Problem.** 150 messages a second with 1 h of retention and 15 min of history are 675,000 messages. A publish got a 507 at about
+190,000, and the engine's `BenchmarkFullGateway` held 323 MiB at 239,000. No single table was at fault, and inline payloads and the Raft log were
+bounded already. These are the sizes of the allocations for one message:
+
+| Holder | Before | After | Change |
+|---|---|---|---|
+| Ledger entry, progress, delivery and feed record | 416 | 208 | Sender, epoch, texts, targets and terms are shared values. The first site's record is inside the entry. Counts are computed. |
+| Idempotency keys and payloads by digest | about 115 | about 25 | `hashindex` stores one pointer, where a Go map stores the key again |
+| Blob, extent list and extent | 200 | 64 | A blob outside the cache drops everything but its log record |
+| Log record, relay entry, and a pointer in each table | about 170 | about 170 | None |
+| A follower's second copy of each record | 208 | 0 | The leader's push arrives before the follower applies the entry. The relay now swaps its copy for the ledger's. |
+
+The parts were not measured one by one. Together, the benchmark holds 331 MiB at 720,000 messages (with the robot as the only target, where it
+had also targeted the gateway's unread inbox), and `BenchmarkMemory` gives 289 B instead of 523 B for the ledger alone.
+
+Not built: encoding old messages into blocks without pointers, or moving them to disk. It would save about half again and most of the
+collector's work, but the relay and the transfers hold pointers to records and blobs.
+
+**A trap.** Lowering the constants of the memory estimate would have changed the result of stored commands: a replay would accept a publish that was
+refused, and shift every later sequence number. The old formula therefore stays as the replicated *weight*. The leader alone
+uses the real estimate, and sends its weight plus its free memory as the limit. That also lets the estimate depend on what the interner holds.
+
+**Restarts needed more than the steady state.** Peak resident MiB in `BenchmarkFullHour`, one or two runs for each step, with the last column sampled every 5 s until the last row:
+
+| Step | Outage, then a snapshot | Empty disk | Leader that serves them |
+|---|---|---|---|
+| Compact messages, and a restore that shares unchanged ones (`GOMEMLIMIT` 448 MiB) | 521 to 530 | 632 | about 520 |
+| No assembly for a blob without bytes; limit 480 MiB | 560 | 579 | about 524 |
+| A 16-byte queue element for each missing payload; tables reserved on restore; limit 464 MiB | 519 | 495 | about 555 |
+| Reused snapshot buffers, and queues that double | 510 to 529 (three runs) | 478 to 484 | 474 to 504, or 938 after [an overload](user-paths.md) |
+
+Wrong guess: that the leader's peak was live data. It allocated 780 MB to send a snapshot of 110 MB, most of it because a link's
+buffer grew by a quarter at a time for each batch, and the collector fell behind.
 
 ## Two clocks
 
