@@ -83,9 +83,9 @@ func (d *deviceLinks) handlePoll(now monotonic.Time, from *link.Link, poll wire.
 	}
 	d.scratch = status.Append(d.scratch[:0])
 	// A poll that came with a receipt is answered with the next offer, which saves the device a wake-up.
-	mode := link.NoteDeferred
-	if from.IsAckPending() {
-		mode = link.NotePlain
+	mode := link.NotePlain
+	if from.CanDeferAnswer() {
+		mode = link.NoteDeferred
 	}
 	from.SendNote(d.scratch, mode)
 }

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// A reply costs about 0.5 ms of CPU time. The rate must stay below what a busy relay can
+	// A reply costs about 0.3 ms of CPU time. The rate must stay below what a busy relay can
 	// compute: otherwise requests queue in its socket, and every reply comes too late to be used.
 	relayRepliesPerSecond = 250
 	relayReplyBurst       = 400

@@ -20,9 +20,9 @@ const (
 	requestRepeatPeriod = 550 * time.Millisecond
 	replyTimeout        = credit.Lease - 400*time.Millisecond
 
-	// A leaf sends at most 14 requests in one packet lifetime. Their replies fit its handshake reserve.
+	// A leaf sends at most 11 requests in one packet lifetime. Their replies fit its handshake reserve.
 	leafRequestBurst      = 8
-	leafRequestsPerSecond = 6
+	leafRequestsPerSecond = 3
 	// Each request costs both ends public-key operations. Dials that have gone unanswered
 	// for outageDuration share a lower rate, or a crowd of nodes could keep a slow relay
 	// from ever answering in time. The leaf's rate still finds a relay within a second.

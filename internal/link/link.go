@@ -151,8 +151,10 @@ func (l *Link) IsResponsive() bool { return l.state == stateEstablished && !l.is
 // RTT returns the smoothed round-trip time.
 func (l *Link) RTT() time.Duration { return l.rtt.Smoothed() }
 
-// IsAckPending reports whether the peer is waiting for a packet.
-func (l *Link) IsAckPending() bool { return l.ackDueAt != monotonic.Never }
+// CanDeferAnswer reports, during HandleNote, whether the note came with stream data and its sender waits for no packet.
+func (l *Link) CanDeferAnswer() bool {
+	return l.endpoint.incoming.Kinds.Has(frame.Stream) && l.ackDueAt == monotonic.Never
+}
 
 // QueuedBytes returns the message and chunk bytes of class that wait for transmission or retransmission.
 func (l *Link) QueuedBytes(class Class) int { return l.lanes[class].getQueuedBytes() }

@@ -32,7 +32,7 @@ func (s *Session) schedule(now monotonic.Time, progress *cursor) {
 		return
 	}
 	// A device that is catching up must not wait for a burst: its next messages would pass catchUpAge meanwhile.
-	isLive := progress.next != nil && now.Sub(progress.next.arrivedAt) <= congestedBurstInterval
+	isLive := progress.next != nil && now.Sub(progress.next.arrivedAt) <= maxSafetyDelay
 	switch {
 	case isLive && class == link.Normal:
 		if s.server.pacer.getLeastInterval(now) > minBurstInterval {
@@ -43,6 +43,9 @@ func (s *Session) schedule(now monotonic.Time, progress *cursor) {
 		s.requestClosureBurst(now)
 	case isLive && class == link.Safety && !progress.isUrgent() && progress.unsentSafetyCount <= maxHeldSafetyCount:
 		s.waitForPhase(now) // The other devices of the site must not queue ahead of the required ones.
+		if s.bursts.interval > maxSafetyDelay {
+			s.bursts.nextAt = min(s.bursts.nextAt, findPhaseTime(now, s.member, maxSafetyDelay))
+		}
 		s.requestBurst(now)
 	default:
 		s.connection.Wake(class)

@@ -13,8 +13,10 @@ const (
 	// and one receipt, however many messages it has. Each interval is minBurstInterval times a power of two.
 	minBurstInterval = 33 * time.Millisecond
 	maxBurstInterval = 8 * minBurstInterval
-	// congestedBurstInterval applies only while most devices confirm late. It is below their poll interval, so that bursts replace polls.
-	congestedBurstInterval = 2 * maxBurstInterval
+	// Longer intervals apply only while most devices confirm late.
+	congestedBurstInterval = 4 * maxBurstInterval
+	// maxSafetyDelay bounds the wait of a safety message that does not require the device.
+	maxSafetyDelay = 2 * maxBurstInterval
 	// For closureMemory after a closure, the interval is at least sharedBurstInterval. A broadcast would otherwise
 	// fill the radio at once, or start a sync on every device at once, in front of the next closure.
 	sharedBurstInterval = 4 * minBurstInterval

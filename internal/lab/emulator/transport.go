@@ -42,6 +42,7 @@ type Transport struct {
 	index    uint32
 	status   *Status
 	isWoken  atomic.Bool
+	isCoarse bool
 	onReport func(now monotonic.Time)
 
 	// inbound belongs to the goroutine that calls Receive.

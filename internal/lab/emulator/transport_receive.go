@@ -32,7 +32,11 @@ func (t *Transport) Receive(deadline time.Time) ([]datagram.Datagram, error) {
 	returnAt := convertDeadline(deadline)
 	for {
 		enqueuedBytes := monitor.GetEnqueuedBytes()
-		batch, err := t.inner.Receive(restoreDeadline(t.beginSleep(min(returnAt, in.line.getDeadline()))))
+		wakeAt := t.beginSleep(min(returnAt, in.line.getDeadline()))
+		if t.isCoarse {
+			wakeAt = t.sleepUntilCoarseTick(wakeAt)
+		}
+		batch, err := t.inner.Receive(restoreDeadline(wakeAt))
 		if err != nil {
 			return nil, err
 		}
@@ -53,6 +57,24 @@ func (t *Transport) Receive(deadline time.Time) ([]datagram.Datagram, error) {
 		}
 		t.status.EmulatorWakeups.Add(1)
 	}
+}
+
+// coarseTickDuration is the resolution of a Transport after UseCoarseTicks.
+const coarseTickDuration = 2 * time.Millisecond
+
+// UseCoarseTicks makes a busy node wake only once per coarseTickDuration, which delays each datagram by up to that
+// much more. It is for a gateway that shares one processor with many devices, and must be called before Receive.
+func (t *Transport) UseCoarseTicks() { t.isCoarse = true }
+
+// sleepUntilCoarseTick leaves the socket alone until the next tick if wakeAt is near, and returns the deadline for reading it.
+func (t *Transport) sleepUntilCoarseTick(wakeAt monotonic.Time) monotonic.Time {
+	const tick = monotonic.Time(coarseTickDuration)
+	now := ReadClock()
+	if wakeAt <= now || wakeAt > now+2*tick {
+		return wakeAt
+	}
+	t.inner.Sleep(restoreDeadline((now/tick + 1) * tick))
+	return now
 }
 
 // Sleep returns early if the node holds a datagram for another node that is due before deadline.

@@ -117,6 +117,8 @@ func (i *incarnation) configureDaemon(options *daemon.Options) error {
 		transport := emulator.NewTransport(socket, i.state, i.index, i.reportCounters)
 		if link.IsRelay && runtime.GOMAXPROCS(0) > 1 {
 			transport.StartCourier()
+		} else if link.IsRelay && runtime.NumCPU() == 1 {
+			transport.UseCoarseTicks()
 		}
 		return transport
 	}

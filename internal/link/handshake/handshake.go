@@ -4,6 +4,7 @@ package handshake
 
 import (
 	"bytes"
+	"crypto/ecdh"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -48,6 +49,8 @@ type Local struct {
 	Capabilities *identity.Capabilities
 	Random       io.Reader
 	WallTime     func() time.Time
+	// staticKey is Credentials.PrivateKey, from the first handshake on.
+	staticKey *ecdh.PrivateKey
 }
 
 // Peer is what the other node presented.
@@ -57,8 +60,14 @@ type Peer struct {
 }
 
 func (l *Local) newState(isInitiator bool) (*noise.HandshakeState, error) {
+	if l.staticKey == nil {
+		var err error
+		if l.staticKey, err = ecdh.X25519().NewPrivateKey(l.Credentials.PrivateKey[:]); err != nil {
+			return nil, err
+		}
+	}
 	return noise.NewHandshakeState(noise.Config{
-		CipherSuite:   noise.NewCipherSuite(noise.DH25519, noise.CipherAESGCM, noise.HashSHA256),
+		CipherSuite:   noise.NewCipherSuite(&x25519{keys: []*ecdh.PrivateKey{l.staticKey}}, noise.CipherAESGCM, noise.HashSHA256),
 		Pattern:       noise.HandshakeIX,
 		Initiator:     isInitiator,
 		Prologue:      []byte(prologue),
