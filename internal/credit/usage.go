@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// A leaf's primary relay is busy once busyWindowCount steady windows have arrived within usageRoundTripCount round trips.
+	// A leaf's primary relay is busy once busyWindowCount steady windows, or smaller granted ones, have arrived within usageRoundTripCount round trips.
 	usageRoundTripCount = 9
 	busyWindowCount     = 4
 	// minUsagePeriod covers the time that a sender on a short path needs to react to an acknowledgement.
@@ -34,7 +34,7 @@ func (b *Budget) RecordData(now monotonic.Time, account *Account, byteCount int,
 	if now.Sub(u.periodStartedAt) > max(usageRoundTripCount*rtt, minUsagePeriod) {
 		u.periodStartedAt, u.periodBytes = now, 0
 	}
-	if u.periodBytes += int64(byteCount); u.periodBytes >= busyWindowCount*b.getSteadyWindow() {
+	if u.periodBytes += int64(byteCount); u.periodBytes >= busyWindowCount*min(b.getSteadyWindow(), account.grant.Window) {
 		u.periodStartedAt, u.periodBytes = now, 0
 		b.markBusy(account, now.Add(max(busyHold, usageRoundTripCount*rtt)))
 	}

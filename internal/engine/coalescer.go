@@ -23,6 +23,8 @@ const (
 // device far more than the datagram that causes it (journal/wake-ups.md).
 type readCoalescer struct {
 	hasDatagram, hasBurstDatagram bool
+	// enabledAt follows the start-up period, in which a small window makes each late acknowledgement costly.
+	enabledAt monotonic.Time
 	// readAt is the last result of chooseReadTime, and lateness the moving average by which the driver missed it.
 	readAt   monotonic.Time
 	lateness time.Duration
@@ -39,6 +41,7 @@ func (c *readCoalescer) chooseReadTime(now monotonic.Time, isWaitingForSync bool
 		c.lateness += (min(now.Sub(c.readAt), maxReadDelay) - c.lateness) / 8
 	}
 	switch {
+	case now < c.enabledAt:
 	case c.hasDatagram && isWaitingForSync:
 		c.readAt = now.Add(maxReadDelay)
 	case c.hasBurstDatagram:

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/credit"
 	"github.com/kernwick/kernwick/internal/datagram"
 	"github.com/kernwick/kernwick/internal/directory"
 	"github.com/kernwick/kernwick/internal/identity"
@@ -118,7 +119,7 @@ func New(now monotonic.Time, config Config) (*Engine, error) {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	engine := &Engine{config: config}
+	engine := &Engine{config: config, coalescer: readCoalescer{enabledAt: now.Add(credit.ReclaimDelay)}}
 	var err error
 	engine.inbox, err = inbox.Open(now, inbox.Config{
 		FS: config.FS, Submit: engine.submit, Capabilities: config.Capabilities, Random: config.Random, Logger: config.Logger,

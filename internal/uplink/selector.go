@@ -37,6 +37,8 @@ type Config struct {
 	Pool         *dial.Pool
 	PollInterval time.Duration
 	SendPoll     func(relay *link.Link, token uint64)
+	// IsTransferring, which may be nil, postpones the return to a better-ranked relay: a transfer would restart slowly.
+	IsTransferring func() bool
 	// HandlePrimaryChange reports a new primary. Either link may be nil, and previous may be closed.
 	HandlePrimaryChange func(now monotonic.Time, previous, next *link.Link)
 }
@@ -160,7 +162,8 @@ func (s *Selector) choosePrimary(now monotonic.Time) *candidate {
 		}
 	}
 	isPrimaryFresh := s.primary != nil && s.primary.isFresh(now)
-	shouldReturn := s.returnTimer.Update(now, isPrimaryFresh && fresh != s.primary, returnHold)
+	shouldReturn := s.returnTimer.Update(now, isPrimaryFresh && fresh != s.primary, returnHold) &&
+		(s.config.IsTransferring == nil || !s.config.IsTransferring())
 	shouldFailOver := s.failoverTimer.Update(now, !isPrimaryFresh && fresh != nil, failoverHold)
 	shouldRotate := s.rotationTimer.Update(now, fresh == nil && usable != nil, s.rotationTimeout)
 	if fresh != nil {
