@@ -62,7 +62,7 @@ func (p *leafPolicy) getTargetWindow(account *Account) int64 {
 	if !account.isPreferred || !account.isPreferenceConfirmed {
 		return p.minWindow
 	}
-	if account.isBusy() {
+	if account.IsBusy() {
 		return p.minWindow + p.extraWindow
 	}
 	return min(p.minWindow+p.extraWindow, p.steadyWindow)

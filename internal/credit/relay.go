@@ -125,7 +125,7 @@ func (p *relayPolicy) getTargetWindow(account *Account) int64 {
 	switch group := p.getGroup(account); {
 	case !group.isBlocked(account):
 		return window
-	case account.isBusy() || account.weight == LeafWeight:
+	case account.IsBusy() || account.weight == LeafWeight:
 		return window + group.window
 	default:
 		return window + min(group.window, p.steadySurplus)

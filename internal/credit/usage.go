@@ -40,10 +40,11 @@ func (b *Budget) RecordData(now monotonic.Time, account *Account, byteCount int,
 	}
 }
 
-func (a *Account) isBusy() bool { return a.usage.busyUntil != 0 }
+// IsBusy reports whether the grant limits the sender.
+func (a *Account) IsBusy() bool { return a.usage.busyUntil != 0 }
 
 func (b *Budget) markBusy(account *Account, until monotonic.Time) {
-	b.isDirty = b.isDirty || !account.isBusy()
+	b.isDirty = b.isDirty || !account.IsBusy()
 	account.usage.busyUntil, b.nextIdleAt = until, min(b.nextIdleAt, until)
 }
 
@@ -52,7 +53,7 @@ func (b *Budget) expireBusyAccounts(now monotonic.Time) {
 	for _, account := range b.accounts {
 		if until := account.usage.busyUntil; until > now {
 			b.nextIdleAt = min(b.nextIdleAt, until)
-		} else if account.isBusy() {
+		} else if account.IsBusy() {
 			account.usage.busyUntil, b.isDirty = 0, true
 		}
 	}

@@ -39,7 +39,6 @@ func openLeafRole(now monotonic.Time, engine *Engine) (*leafRole, error) {
 		Pool:                dial.NewPool(engine.openEndpoint(now, leaf)),
 		PollInterval:        leafPollInterval,
 		SendPoll:            func(relay *link.Link, token uint64) { leaf.sendPoll(relay, token, link.NoteEliciting) },
-		IsTransferring:      engine.inbox.IsTransferring,
 		HandlePrimaryChange: leaf.handlePrimaryChange,
 	})
 	leaf.selector.SetRelays(leaf.relays.Relays)

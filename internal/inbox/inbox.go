@@ -161,10 +161,7 @@ func (in *Inbox) Advance(now monotonic.Time) monotonic.Time {
 }
 
 // IsWaitingForSync reports whether a sync is running and no transfer is open.
-func (in *Inbox) IsWaitingForSync() bool { return in.runningSyncCount > 0 && !in.IsTransferring() }
-
-// IsTransferring reports whether a payload is being fetched.
-func (in *Inbox) IsTransferring() bool { return len(in.transfers) > 0 }
+func (in *Inbox) IsWaitingForSync() bool { return in.runningSyncCount > 0 && len(in.transfers) == 0 }
 
 func (in *Inbox) requestSync(at monotonic.Time) { in.syncAt = min(in.syncAt, at) }
 

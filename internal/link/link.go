@@ -148,6 +148,9 @@ func (l *Link) Format() message.Format {
 // IsResponsive is false while the peer has been silent for several probe timeouts, and after the link closes.
 func (l *Link) IsResponsive() bool { return l.state == stateEstablished && !l.isSilent }
 
+// IsBusy reports whether the peer sends as much as its grant allows.
+func (l *Link) IsBusy() bool { return l.account.IsBusy() }
+
 // RTT returns the smoothed round-trip time.
 func (l *Link) RTT() time.Duration { return l.rtt.Smoothed() }
 

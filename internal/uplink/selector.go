@@ -37,8 +37,6 @@ type Config struct {
 	Pool         *dial.Pool
 	PollInterval time.Duration
 	SendPoll     func(relay *link.Link, token uint64)
-	// IsTransferring, which may be nil, postpones the return to a better-ranked relay: a transfer would restart slowly.
-	IsTransferring func() bool
 	// HandlePrimaryChange reports a new primary. Either link may be nil, and previous may be closed.
 	HandlePrimaryChange func(now monotonic.Time, previous, next *link.Link)
 }
@@ -162,8 +160,8 @@ func (s *Selector) choosePrimary(now monotonic.Time) *candidate {
 		}
 	}
 	isPrimaryFresh := s.primary != nil && s.primary.isFresh(now)
-	shouldReturn := s.returnTimer.Update(now, isPrimaryFresh && fresh != s.primary, returnHold) &&
-		(s.config.IsTransferring == nil || !s.config.IsTransferring())
+	// A transfer or a catch-up would restart slowly on another link.
+	shouldReturn := s.returnTimer.Update(now, isPrimaryFresh && fresh != s.primary, returnHold) && !s.primary.link.IsBusy()
 	shouldFailOver := s.failoverTimer.Update(now, !isPrimaryFresh && fresh != nil, failoverHold)
 	shouldRotate := s.rotationTimer.Update(now, fresh == nil && usable != nil, s.rotationTimeout)
 	if fresh != nil {
@@ -171,6 +169,8 @@ func (s *Selector) choosePrimary(now monotonic.Time) *candidate {
 	}
 	isPrimaryLost := s.primary == nil || !s.primary.isUsable()
 	switch {
+	case s.isAwaitingBestRelay(now):
+		return nil
 	case fresh != nil && (isPrimaryLost || shouldFailOver || shouldReturn || s.isPrimaryOvertakenBy(fresh)):
 		return fresh
 	case usable != nil && isPrimaryLost:
@@ -181,6 +181,11 @@ func (s *Selector) choosePrimary(now monotonic.Time) *candidate {
 		return usable
 	}
 	return s.primary
+}
+
+// isAwaitingBestRelay gives the first dial to the best-ranked relay its grace, which saves a return to it.
+func (s *Selector) isAwaitingBestRelay(now monotonic.Time) bool {
+	return s.primary == nil && len(s.dialed) > 0 && !s.dialed[0].isUsable() && now.Sub(s.dialed[0].missingSince) < dialGrace
 }
 
 func (s *Selector) setPrimary(now monotonic.Time, next *candidate) {
