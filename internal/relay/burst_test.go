@@ -73,3 +73,19 @@ func TestClosureOfAnotherZoneWaitsForABurstOrARequiredClosure(t *testing.T) {
 	f.publishClosures(testMember)
 	f.expectSent("safety offer 4 after 3", "safety offer 5 after 4", "safety offer 6 after 5")
 }
+
+// The device delays its sync after an offer with More.
+func TestRequiredClosureDoesNotDelayItsSyncForLaterOffers(t *testing.T) {
+	f := newFixture(t)
+	f.attach(0)
+	f.isOutsideZone = true
+	f.publishClosures(testMember)
+	f.isOutsideZone = false
+	f.publishClosures(testMember)
+	f.isOutsideZone = true
+	f.publishClosures(testMember, testMember)
+	f.expectSent("safety offer 1 after 0", "safety offer 2 after 1", "safety offer 3 after 2", "safety offer 4 after 3")
+	if expected := []bool{false, false, true, false}; !slices.Equal(f.moreFlags, expected) {
+		t.Errorf("More flags %v, expected %v", f.moreFlags, expected)
+	}
+}

@@ -48,6 +48,8 @@ type fixture struct {
 	isAwake      [link.ClassCount]bool
 	isClosed     bool
 	sent         []string
+	// moreFlags has Offer.More of every offer so far.
+	moreFlags []bool
 
 	reportedClaims []receipt.Claim
 	registrations  []func(wire.Registered)
@@ -158,6 +160,7 @@ func (f *fixture) Send(class link.Class, parts ...[]byte) {
 	switch wire.GetType(parts[0]) {
 	case wire.TypeOffer:
 		offer := wire.ReadOffer(&reader)
+		f.moreFlags = append(f.moreFlags, offer.More)
 		description = fmt.Sprintf("offer %d after %d", offer.Header.ID.Serial.Sequence, offer.Previous.Sequence)
 	case wire.TypeGap:
 		gap := wire.ReadGap(&reader)
