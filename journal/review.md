@@ -71,4 +71,44 @@ Of the clone detector's 40 largest matches, the identical ones are import blocks
 - Any leaf can claim a message of an unknown epoch. The ledger takes that as a lost history, and voids the positions from before its last cold start. That fails safe.
 - A handshake reply with a low-order ephemeral key still spoils that attempt. The dialer starts a new one.
 - Node directories that `init` and `enroll` write are not synced. Only the authority's key and a key from `keygen` are.
-- Many private methods are a single verb (`forward`, `repair`, `dispatch`), where the vocabulary rule asks for a verb and a noun.
+
+# Second review: delivery scheduling and the lab's link model
+
+Another reader who had written none of the code read the changes since 1fc132d to `relay`, `link`, `uplink`, `engine`, `inbox`,
+the ledger's receipts and the lab's emulator and application. The findings come from reading; only the last was reproduced.
+
+| Question | Result |
+|---|---|
+| Can a receipt or a clearance be false? | No path found. The inbox's cache serves only confirmed entries, and a claim still needs a durable record. |
+| Can a deferred poll make a device look current? | No. The age is computed when the poll arrives and subtracted from the time at which it was sent, however late the answer is. |
+| Can an offer be held for ever? | No path found. A held session is in `Server.delayed`, its time does not increase while it waits with offers, and a burst wakes both classes. |
+| Can the emulator deliver early? | No. A train crosses the real socket early, but its leaf holds each datagram until the exact time in the trailer. |
+
+| Finding | Consequence |
+|---|---|
+| The relay defers the Status for every poll whose packet elicits no acknowledgement, not only for one that came with a receipt. | The C example gets it with the answer to its next PING, up to 250 ms later, and overstates its staleness. docs/wire-format.md now says how to get a prompt answer. |
+| The lab's application commits every 3 to 6 s instead of every second, and batches its writes. | The workload has fewer syncs, so figures from before and after differ by more than the product. docs/lab-cluster.md was outdated. |
+| A burst that `Produce` delays is scheduled after the engine has computed its deadline. | It can wait for the next event, at most one tick of 50 or 100 ms. Not changed. |
+| Withheld messages do not expire before their feed is loaded again, and a load forgets them even if it does not reach them yet. | A device can stay stale beyond retention, or count as current without another site's message while the relay catches up. Not changed. |
+| `bench/` did not build: `lab/scenario` had begun to import `ledger`, and `bench/go.sum` lacked its modules. | Fixed. |
+
+## Changed tests
+
+| Test | Verdict |
+|---|---|
+| `TestClosuresOvertakeBulkData`, unused share 0.45 to 0.55 | Looser, for a deliberate trade-off whose floor is 0.5. The p99 limits are unchanged, and `TestTransferUsesTheRateWithoutDuplicates` covers a link without closures. |
+| `TestClaimAndEntryWaitForSync` | As strict for P1. It no longer shows that a closure is synced at once, which is now the relay's decision. `TestRequiredClosureDoesNotDelayItsSyncForLaterOffers` covers that, and fails when the rule is removed. |
+| `TestFlippedBitIsRefetched`, `TestOldRunsAreDroppedOnlyAfterTheyWereSent` | As strict. |
+| Correction C1 of the promise check | Right. |
+| Correction C2 | Acceptable. A wiped device that never recovers escapes the `normal` probe, but not the rule that nothing stays pending. |
+
+## Design
+
+- No product package imports `lab`, and the imports follow the layers of docs/architecture.md.
+- `deadcode -test` reports nothing. Without tests it reports only test support and two methods of the public API.
+- The clone detector's identical matches are import blocks and one passage of test code. A search by function name found what it
+  missed: `bench` had its own readers of a process's CPU clock and of the machine's CPU time. The second still summed user and system ticks,
+  which undercounts short wake-ups, so brokers and Kernwick were measured differently. Both now come from `procfs`.
+- `fleet` and `lab/cluster` each have a `runInParallel` of 12 lines, with and without errors. They stay.
+- About 90 private functions of one verb now have a noun, and the emulator's "courier" and "shipment" have technical names. Those that
+  remain are conventional on their receiver (`validate`, `clone`, `push`, `close`, `advance`) or are fixture steps.
