@@ -64,7 +64,7 @@ func (g *soleGateway) start() {
 	if g.engine, err = engine.New(g.now, g.config); err != nil {
 		g.t.Fatal(err)
 	}
-	g.call(&ledger.Request{Health: &ledger.HealthQuery{}})
+	g.sendRequests(&ledger.Request{Health: &ledger.HealthQuery{}})
 }
 
 func (g *soleGateway) measureStall(run func()) {
@@ -73,7 +73,7 @@ func (g *soleGateway) measureStall(run func()) {
 	g.longestStall = max(g.longestStall, time.Since(startedAt))
 }
 
-func (g *soleGateway) step() {
+func (g *soleGateway) advanceEngine() {
 	var output engine.Output
 	g.now = max(g.now, g.deadline)
 	g.measureStall(func() { output = g.engine.Advance(g.now) })
@@ -87,12 +87,12 @@ func (g *soleGateway) step() {
 
 func (g *soleGateway) runFor(duration time.Duration) {
 	for end := g.now.Add(duration); g.now < end; {
-		g.step()
+		g.advanceEngine()
 	}
 }
 
-// call sends the requests at once, and returns the number of those refused for lack of capacity.
-func (g *soleGateway) call(requests ...*ledger.Request) (refusedCount int) {
+// sendRequests sends the requests at once, and returns the number of those refused for lack of capacity.
+func (g *soleGateway) sendRequests(requests ...*ledger.Request) (refusedCount int) {
 	openCount := len(requests)
 	for _, request := range requests {
 		g.engine.Call(g.now, "s00", request, func(response *ledger.Response) {
@@ -104,7 +104,7 @@ func (g *soleGateway) call(requests ...*ledger.Request) (refusedCount int) {
 		})
 	}
 	for g.deadline = g.now; openCount > 0; {
-		g.step()
+		g.advanceEngine()
 	}
 	return refusedCount
 }
@@ -122,7 +122,7 @@ func (g *soleGateway) publishUntilRefused(payloadSize int, timeout time.Duration
 				Payload: payload, Size: uint32(len(payload)), Digest: message.ComputeDigest(payload),
 			}}
 		}
-		refusedCount := g.call(requests...)
+		refusedCount := g.sendRequests(requests...)
 		if acceptedCount += batchLength - refusedCount; refusedCount > 0 {
 			break
 		}

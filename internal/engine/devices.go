@@ -90,7 +90,7 @@ func (d *deviceLinks) handlePoll(now monotonic.Time, from *link.Link, poll wire.
 	from.SendNote(d.scratch, mode)
 }
 
-func (d *deviceLinks) produce(now monotonic.Time, to *link.Link, class link.Class) bool {
+func (d *deviceLinks) produceMessage(now monotonic.Time, to *link.Link, class link.Class) bool {
 	connected := d.devices[to]
 	return connected != nil && connected.session != nil && connected.session.Produce(now, class)
 }

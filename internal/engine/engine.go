@@ -122,7 +122,7 @@ func New(now monotonic.Time, config Config) (*Engine, error) {
 	engine := &Engine{config: config, coalescer: readCoalescer{enabledAt: now.Add(credit.ReclaimDelay)}}
 	var err error
 	engine.inbox, err = inbox.Open(now, inbox.Config{
-		FS: config.FS, Submit: engine.submit, Capabilities: config.Capabilities, Random: config.Random, Logger: config.Logger,
+		FS: config.FS, Submit: engine.submitJob, Capabilities: config.Capabilities, Random: config.Random, Logger: config.Logger,
 		FindDecoder: config.FindDecoder,
 	})
 	if err != nil {
@@ -141,10 +141,10 @@ func New(now monotonic.Time, config Config) (*Engine, error) {
 	return engine, nil
 }
 
-func (e *Engine) submit(work job.Job) { e.jobs = append(e.jobs, work) }
+func (e *Engine) submitJob(work job.Job) { e.jobs = append(e.jobs, work) }
 
 func (e *Engine) getStoreConfig() store.Config {
-	return store.Config{FS: e.config.FS, Submit: e.submit, Logger: e.config.Logger}
+	return store.Config{FS: e.config.FS, Submit: e.submitJob, Logger: e.config.Logger}
 }
 
 func (e *Engine) openEndpoint(now monotonic.Time, handler link.Handler) *link.Endpoint {

@@ -56,7 +56,7 @@ func (l *loopback) advance(now monotonic.Time) monotonic.Time {
 		})
 	}
 	hasWork := l.toServer.Len() > 0
-	if err := l.exchange(now); err != nil {
+	if err := l.exchangeMessages(now); err != nil {
 		l.engine.config.Logger.Warn("reattaching the own inbox", "error", err)
 		l.isClosed = true
 	}
@@ -74,7 +74,7 @@ func (l *loopback) advance(now monotonic.Time) monotonic.Time {
 	return deadline
 }
 
-func (l *loopback) exchange(now monotonic.Time) error {
+func (l *loopback) exchangeMessages(now monotonic.Time) error {
 	for l.toServer.Len() > 0 {
 		next := l.toServer.Pop()
 		if err := l.session.HandleMessage(now, next.data); err != nil {
@@ -82,7 +82,7 @@ func (l *loopback) exchange(now monotonic.Time) error {
 		}
 	}
 	inbox := l.engine.inbox
-	for budget := loopbackBytesPerAdvance; l.toInbox.Len() > 0 || budget > 0 && !inbox.IsCongested() && l.produce(now); {
+	for budget := loopbackBytesPerAdvance; l.toInbox.Len() > 0 || budget > 0 && !inbox.IsCongested() && l.produceMessage(now); {
 		next := l.toInbox.Pop()
 		budget -= len(next.data)
 		if next.isChunk {
@@ -94,8 +94,8 @@ func (l *loopback) exchange(now monotonic.Time) error {
 	return nil
 }
 
-// produce asks the session for one message of the most urgent class that has one.
-func (l *loopback) produce(now monotonic.Time) bool {
+// produceMessage asks the session for one message of the most urgent class that has one.
+func (l *loopback) produceMessage(now monotonic.Time) bool {
 	for class := range link.ClassCount {
 		if l.isAwake[class] && l.session.Produce(now, class) {
 			return true

@@ -52,7 +52,7 @@ func openRelayRole(now monotonic.Time, engine *Engine) (*relayRole, error) {
 	if role.directory, err = directory.Open(self, config.Rosters, engine.getStoreConfig()); err != nil {
 		return nil, err
 	}
-	storeConfig := payload.StoreConfig{FS: config.FS, Submit: engine.submit, CacheBytes: relayCacheBytes, Logger: config.Logger}
+	storeConfig := payload.StoreConfig{FS: config.FS, Submit: engine.submitJob, CacheBytes: relayCacheBytes, Logger: config.Logger}
 	if self.Role == identity.Gateway {
 		storeConfig.CacheBytes, role.tickInterval = gatewayCacheBytes, gatewayTickInterval
 	}
@@ -65,7 +65,7 @@ func openRelayRole(now monotonic.Time, engine *Engine) (*relayRole, error) {
 		ListSources: func(now monotonic.Time, key wire.FeedKey) []*link.Link { return role.gossip.ListSources(now, key) },
 	})
 	role.router, err = router.New(now, router.Config{
-		Self: self, Pool: pool, Directory: role.directory, Payloads: role.payloads, FS: config.FS, Submit: engine.submit,
+		Self: self, Pool: pool, Directory: role.directory, Payloads: role.payloads, FS: config.FS, Submit: engine.submitJob,
 		Random: config.Random, WallTime: config.WallTime, Logger: config.Logger, Limits: config.Limits,
 	})
 	if err != nil {
@@ -201,7 +201,7 @@ func (r *relayRole) HandleChunk(now monotonic.Time, from *link.Link, transfer, o
 
 func (r *relayRole) Produce(now monotonic.Time, to *link.Link, class link.Class) bool {
 	if isDevice(to) {
-		return r.devices.produce(now, to, class)
+		return r.devices.produceMessage(now, to, class)
 	}
 	return r.gossip.Produce(now, to, class)
 }

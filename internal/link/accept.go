@@ -99,12 +99,12 @@ func (e *Endpoint) acceptRequest(now monotonic.Time, source path, request *hands
 		return nil, err
 	}
 	if p := e.peers[certificate.Name]; p != nil && p.accepting != nil {
-		p.accepting.discard(now)
+		p.accepting.discardState(now)
 	}
 	p := e.ensurePeer(certificate.Name)
 	link := p.newLink(now, e.allocateID(), &request.Peer, source)
 	if link == nil {
-		p.reconcile(now)
+		p.reconcileState(now)
 		return nil, errBufferExhausted
 	}
 	p.accepting, link.requestKey, e.requests[key] = link, key, link
@@ -113,7 +113,7 @@ func (e *Endpoint) acceptRequest(now monotonic.Time, source path, request *hands
 	e.budget.Confirm(link.account, grant.Generation)
 	var err error
 	if link.reply, link.session, err = request.Accept(link.id, grant); err != nil {
-		link.discard(now)
+		link.discardState(now)
 	}
 	return link.reply, err
 }
@@ -158,5 +158,5 @@ func (l *Link) completeAccept(now monotonic.Time) {
 	if existing != nil {
 		existing.shutDown(now, "replaced by a new link")
 	}
-	l.establish(now)
+	l.markEstablished(now)
 }

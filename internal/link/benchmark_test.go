@@ -19,7 +19,7 @@ func (discardingHandler) HandleChunk(monotonic.Time, *Link, uint64, uint64, []by
 func newExchange(t testing.TB, send func(*Link)) func() {
 	n, gateway, robot := newAttachedPair(t, 1, robotProfile)
 	gateway.endpoint.handler, robot.endpoint.handler = discardingHandler{gateway.recorder}, discardingHandler{robot.recorder}
-	gatewayLink, robotLink, now := gateway.find(robot), robot.find(gateway), n.now
+	gatewayLink, robotLink, now := gateway.findLink(robot), robot.findLink(gateway), n.now
 	deliver := func(from, to *node) {
 		datagrams, _ := from.endpoint.Flush(now)
 		now = now.Add(time.Millisecond)
@@ -101,9 +101,9 @@ func FuzzHandlePacket(f *testing.F) {
 		n, gateway, robot := newAttachedPair(t, 1, robotProfile)
 		other := attachLeaf(n, "a-other", robotProfile, gateway)
 		gateway.endpoint.handler = discardingHandler{gateway.recorder}
-		data := robot.find(gateway).session.Seal(append(make([]byte, handshake.HeaderBytes), plaintext...), 1000)
+		data := robot.findLink(gateway).session.Seal(append(make([]byte, handshake.HeaderBytes), plaintext...), 1000)
 		gateway.endpoint.HandleDatagram(n.now, datagram.Datagram{Address: robot.address, Data: data})
-		gateway.run()
+		gateway.receiveAndFlush()
 		n.runFor(3 * time.Second)
 		checkEqual(t, "closed links of another leaf", other.downCount, 0)
 	})

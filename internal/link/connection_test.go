@@ -25,8 +25,8 @@ func checkDelivery(first, second *node) {
 	n := first.network
 	n.t.Helper()
 	firstCount, secondCount := len(first.messages[Safety]), len(second.messages[Safety])
-	first.send(second, Safety, testPayload[:closureBytes])
-	second.send(first, Safety, testPayload[:closureBytes])
+	first.sendMessage(second, Safety, testPayload[:closureBytes])
+	second.sendMessage(first, Safety, testPayload[:closureBytes])
 	n.waitUntil(time.Second, "a message in each direction", func() bool {
 		return len(first.messages[Safety]) > firstCount && len(second.messages[Safety]) > secondCount
 	})
@@ -37,8 +37,8 @@ func TestHandshakeTakesOneRoundTrip(t *testing.T) {
 	gateway, robot := n.addNode("a-gateway", gatewayProfile), n.addNode("a-robot", robotProfile)
 	robot.loss, robot.jitter = 0, 0
 	robot.dial(gateway)
-	checkAtMost(t, "duration", n.waitUntil(time.Second, "a link", func() bool { return robot.find(gateway) != nil }), 22*time.Millisecond)
-	checkEqual(t, "the responder has a link before the first packet", gateway.find(robot) != nil, false)
+	checkAtMost(t, "duration", n.waitUntil(time.Second, "a link", func() bool { return robot.findLink(gateway) != nil }), 22*time.Millisecond)
+	checkEqual(t, "the responder has a link before the first packet", gateway.findLink(robot) != nil, false)
 	robotLink, gatewayLink := n.connect(robot, gateway)
 	checkEqual(t, "peer of the robot", *robotLink.Peer(), gateway.credentials.Certificate)
 	checkEqual(t, "buffer of the robot", gatewayLink.Capabilities().BufferBytes, 64<<10)
@@ -153,11 +153,11 @@ func TestLinkLastsWhileEitherSideNeedsIt(t *testing.T) {
 	second.dial(first)
 	n.runFor(time.Second)
 	first.endpoint.Disconnect(n.now, second.name)
-	first.run()
+	first.receiveAndFlush()
 	n.runFor(5 * time.Second)
 	checkEqual(t, "closed links", first.downCount+second.downCount, 0)
 	second.endpoint.Disconnect(n.now, first.name)
-	second.run()
+	second.receiveAndFlush()
 	n.runFor(10 * time.Millisecond)
 	checkEqual(t, "closed links", first.downCount+second.downCount, 2)
 	n.runFor(credit.ReclaimDelay)
@@ -169,16 +169,16 @@ func TestLinkLastsWhileEitherSideNeedsIt(t *testing.T) {
 func TestHandlerErrorAndOversizedMessageCloseTheLink(t *testing.T) {
 	n, gateway, robot := newAttachedPair(t, 1, robotProfile)
 	gateway.handleMessage = func(*Link, Class, []byte) error { return errors.New("invalid message") }
-	closed := robot.find(gateway)
+	closed := robot.findLink(gateway)
 	closed.Send(Control, []byte("first"))
-	robot.send(gateway, Control, []byte("second"))
+	robot.sendMessage(gateway, Control, []byte("second"))
 	n.waitUntil(time.Second, "a new link", func() bool { return robot.upCount == 2 && gateway.upCount == 2 })
 	checkEqual(t, "delivered messages", len(gateway.messages[Control]), 1)
 
 	closed.Send(Control, []byte("ignored"))
 	closed.Wake(Bulk)
 	closed.Close(n.now, "ignored")
-	gateway.send(robot, Normal, testPayload[:MaxLeafMessageBytes+1])
+	gateway.sendMessage(robot, Normal, testPayload[:MaxLeafMessageBytes+1])
 	n.runFor(100 * time.Millisecond)
 	checkEqual(t, "closed links of the robot", robot.downCount, 2)
 }
@@ -186,7 +186,7 @@ func TestHandlerErrorAndOversizedMessageCloseTheLink(t *testing.T) {
 func TestEndpointCloseNotifiesPeers(t *testing.T) {
 	n, gateway, robot := newAttachedPair(t, 1, robotProfile)
 	gateway.endpoint.Close(n.now)
-	gateway.run()
+	gateway.receiveAndFlush()
 	n.runFor(20 * time.Millisecond)
 	checkEqual(t, "closed links", robot.downCount+gateway.downCount, 2)
 	n.runFor(5 * time.Second)
@@ -218,15 +218,15 @@ func TestLinkEndsWithItsCertificateUnlessItIsRenewed(t *testing.T) {
 		each.endpoint.RenewCertificate(certificate)
 	}
 	n.runFor(5 * time.Second)
-	checkEqual(t, "expiry that the gateway sees", gateway.find(renewed).Peer().NotAfter, testWallTime.Unix()+3601)
-	checkEqual(t, "expiry that the robot sees", expiring.find(gateway).Peer().NotAfter, testWallTime.Unix()+3601)
+	checkEqual(t, "expiry that the gateway sees", gateway.findLink(renewed).Peer().NotAfter, testWallTime.Unix()+3601)
+	checkEqual(t, "expiry that the robot sees", expiring.findLink(gateway).Peer().NotAfter, testWallTime.Unix()+3601)
 
-	link := gateway.find(renewed)
+	link := gateway.findLink(renewed)
 	wallTime = wallTime.Add(time.Minute)
-	n.waitUntil(2*time.Second, "the end of the link", func() bool { return gateway.find(expiring) == nil })
+	n.waitUntil(2*time.Second, "the end of the link", func() bool { return gateway.findLink(expiring) == nil })
 	n.runFor(5 * time.Second)
-	checkEqual(t, "link of the renewed robot", gateway.find(renewed), link)
-	checkEqual(t, "link of the expired robot", gateway.find(expiring), nil)
+	checkEqual(t, "link of the renewed robot", gateway.findLink(renewed), link)
+	checkEqual(t, "link of the expired robot", gateway.findLink(expiring), nil)
 	if err := expiring.endpoint.DialError(); err == nil || !strings.Contains(err.Error(), "authentication failed: certificate of a-expiring expired") {
 		t.Errorf("dial error is %v, expected an authentication error", err)
 	}

@@ -56,13 +56,13 @@ func (p *peer) startDialing(now monotonic.Time) {
 func (p *peer) scheduleRequest(now monotonic.Time) {
 	d := &p.dialer
 	jitterFactor := 0.75 + p.endpoint.random.Float64()/2
-	p.endpoint.timers.set(&d.timer, now.Add(time.Duration(float64(d.backoff)*jitterFactor)))
+	p.endpoint.timers.setDeadline(&d.timer, now.Add(time.Duration(float64(d.backoff)*jitterFactor)))
 	d.backoff = min(max(2*d.backoff, minDialInterval), maxDialInterval)
 }
 
 func (p *peer) stopDialing() {
 	p.dialer.startedAt = 0
-	p.endpoint.timers.set(&p.dialer.timer, monotonic.Never)
+	p.endpoint.timers.setDeadline(&p.dialer.timer, monotonic.Never)
 	p.discardAttempt()
 }
 
@@ -76,7 +76,7 @@ func (p *peer) discardAttempt() {
 func (p *peer) sendRequest(now monotonic.Time) {
 	e, d := p.endpoint, &p.dialer
 	if !p.isNeeded(now) {
-		p.reconcile(now)
+		p.reconcileState(now)
 		return
 	}
 	if !p.waitForOutageTurn(now) || !p.takeRequestToken(now) {
@@ -111,7 +111,7 @@ func (p *peer) waitForOutageTurn(now monotonic.Time) bool {
 		return true
 	}
 	jitter := time.Duration(e.random.Int64N(int64(maxDialInterval / 4)))
-	e.timers.set(&p.dialer.timer, e.outageTimer.Deadline().Add(jitter))
+	e.timers.setDeadline(&p.dialer.timer, e.outageTimer.Deadline().Add(jitter))
 	return false
 }
 
@@ -128,7 +128,7 @@ func (p *peer) takeRequestToken(now monotonic.Time) bool {
 	}
 	if e.handshakeTokens.Level(now) < requiredLevel {
 		jitter := time.Duration(e.random.Int64N(int64(minDialInterval)))
-		e.timers.set(&p.dialer.timer, e.handshakeTokens.FindRefillTime(requiredLevel).Add(jitter))
+		e.timers.setDeadline(&p.dialer.timer, e.handshakeTokens.FindRefillTime(requiredLevel).Add(jitter))
 		return false
 	}
 	e.handshakeTokens.Take(now, 1)
@@ -175,5 +175,5 @@ func (e *Endpoint) handleReply(now monotonic.Time, source path, data []byte) {
 	link.ownInterest = 1
 	link.pending |= frame.Grant
 	p.dialer.lastError, e.dialError = "", nil
-	link.establish(now)
+	link.markEstablished(now)
 }

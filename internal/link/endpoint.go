@@ -160,14 +160,14 @@ func (e *Endpoint) Connect(now monotonic.Time, name string, address netip.AddrPo
 	}
 	p := e.ensurePeer(name)
 	p.isRequested, p.address = true, address
-	p.reconcile(now)
+	p.reconcileState(now)
 }
 
 // Disconnect undoes Connect. The link closes once the peer does not need it either.
 func (e *Endpoint) Disconnect(now monotonic.Time, name string) {
 	if p := e.peers[name]; p != nil {
 		p.isRequested = false
-		p.reconcile(now)
+		p.reconcileState(now)
 	}
 }
 
@@ -188,12 +188,12 @@ func (e *Endpoint) Close(now monotonic.Time) {
 	for _, name := range slices.Sorted(maps.Keys(e.peers)) {
 		p := e.peers[name]
 		if p.accepting != nil {
-			p.accepting.discard(now)
+			p.accepting.discardState(now)
 		}
 		if p.link != nil {
 			p.link.Close(now, "node is stopping")
 		}
-		p.reconcile(now)
+		p.reconcileState(now)
 	}
 }
 

@@ -49,7 +49,7 @@ type flight struct {
 
 func (f *flight) getNextNumber() uint32 { return f.firstNumber + uint32(f.packets.Len()) }
 
-func (f *flight) add(packet *sentPacket) {
+func (f *flight) addPacket(packet *sentPacket) {
 	f.packets.Extend(1)[0] = *packet
 	f.bytes += int64(packet.cost)
 	f.unrequestedBytes += int64(packet.cost)
@@ -61,7 +61,7 @@ func (f *flight) add(packet *sentPacket) {
 	}
 }
 
-func (f *flight) resolve(packet *sentPacket) {
+func (f *flight) resolvePacket(packet *sentPacket) {
 	packet.isResolved = true
 	f.bytes -= int64(packet.cost)
 	f.unrequestedBytes = min(f.unrequestedBytes, f.bytes)
@@ -113,7 +113,7 @@ func (l *Link) handleAckedPacket(now monotonic.Time, packet *sentPacket) int64 {
 	if packet.isResolved {
 		return 0
 	}
-	l.flight.resolve(packet)
+	l.flight.resolvePacket(packet)
 	l.size.HandleAcked(now, int(packet.size))
 	if packet.kinds.Has(frame.Stream) {
 		l.lanes[packet.class].messages.Acknowledge(packet.chunk.offset, packet.streamBytes)
@@ -146,7 +146,7 @@ func (l *Link) detectLosses(now monotonic.Time, ackDelay time.Duration) {
 }
 
 func (l *Link) handleLostPacket(now monotonic.Time, packet *sentPacket) {
-	l.flight.resolve(packet)
+	l.flight.resolvePacket(packet)
 	l.endpoint.counters.LostPackets++
 	l.pending |= packet.kinds & (frame.Grant | frame.Confirm | frame.Blocked | frame.Interest)
 	lane := &l.lanes[packet.class]

@@ -53,7 +53,7 @@ func (p *peer) newLink(now monotonic.Time, id handshake.ConnectionID, remote *ha
 	l.bulkPacer = newBulkPacer(now, rate, packetBytes)
 	l.delayWindow = recovery.NewDelayWindow(packetBytes, initialDatagramCount, rate)
 	e.links[id] = l
-	l.touch()
+	l.scheduleFlush()
 	return l
 }
 
@@ -86,11 +86,11 @@ func (l *Link) negotiateDatagramBytes() int {
 func (l *Link) handleGrantChange() {
 	l.limits.ReorderBytes = max(l.limits.ReorderBytes, l.account.Grant().Window)
 	l.pending |= frame.Grant
-	l.touch()
+	l.scheduleFlush()
 }
 
-// establish makes l the peer's link, which must have none.
-func (l *Link) establish(now monotonic.Time) {
+// markEstablished makes l the peer's link, which must have none.
+func (l *Link) markEstablished(now monotonic.Time) {
 	e, p := l.endpoint, l.peer
 	e.reportClosedLinks(now)
 	l.state, p.link = stateEstablished, l
@@ -115,7 +115,7 @@ func (l *Link) updateInterest(now monotonic.Time) {
 	} else if isNeeded != (l.ownInterest%2 == 1) {
 		l.ownInterest++
 		l.pending |= frame.Interest
-		l.touch()
+		l.scheduleFlush()
 	}
 }
 
@@ -137,8 +137,8 @@ func (l *Link) shutDown(now monotonic.Time, reason string) {
 	l.state, l.pending, l.closeReason = stateClosed, 0, reason
 	e.budget.Close(l.account)
 	p.closed = append(p.closed, l)
-	l.touch()
-	p.reconcile(now)
+	l.scheduleFlush()
+	p.reconcileState(now)
 }
 
 // closeWithError closes the link because of a defect in this node or in the peer.
@@ -149,27 +149,27 @@ func (l *Link) closeWithError(now monotonic.Time, err error) {
 	}
 }
 
-// discard forgets a link on which the peer can send no more, and releases its credit.
-func (l *Link) discard(now monotonic.Time) {
+// discardState forgets a link on which the peer can send no more, and releases its credit.
+func (l *Link) discardState(now monotonic.Time) {
 	if l.state < stateClosed {
 		l.shutDown(now, "discarded")
 	}
 	e, p := l.endpoint, l.peer
 	l.state = stateDiscarded
 	e.budget.Release(l.account)
-	e.timers.set(&l.timer, monotonic.Never)
+	e.timers.setDeadline(&l.timer, monotonic.Never)
 	delete(e.links, l.id)
 	if !l.isDialer {
 		delete(e.requests, l.requestKey)
 	}
 	p.closed = slices.DeleteFunc(p.closed, func(other *Link) bool { return other == l })
-	p.reconcile(now)
+	p.reconcileState(now)
 }
 
 // discardClosedLinks is called when the peer has proved that it uses a newer link.
 func (p *peer) discardClosedLinks(now monotonic.Time) {
 	for len(p.closed) > 0 {
-		p.closed[0].discard(now)
+		p.closed[0].discardState(now)
 	}
 }
 

@@ -175,9 +175,9 @@ func (l *Link) Send(class Class, parts ...[]byte) {
 	messages, limit := &l.lanes[class].messages, l.limits.MessageBytes
 	switch {
 	case size > limit:
-		l.fail(fmt.Errorf("message of %d bytes exceeds the limit of %d", size, limit))
+		l.recordFailure(fmt.Errorf("message of %d bytes exceeds the limit of %d", size, limit))
 	case messages.BufferedBytes()+size > maxBacklogFactor*limit:
-		l.fail(fmt.Errorf("backlog of class %d exceeds the limit of %d bytes", class, maxBacklogFactor*limit))
+		l.recordFailure(fmt.Errorf("backlog of class %d exceeds the limit of %d bytes", class, maxBacklogFactor*limit))
 	default:
 		messages.Write(size, parts...)
 		l.scheduleLane(class)
@@ -202,7 +202,7 @@ func (l *Link) SendNote(data []byte, mode NoteMode) {
 		return
 	}
 	if len(data) == 0 || len(data) > MaxNoteBytes {
-		l.fail(fmt.Errorf("note of %d bytes must have 1 to %d", len(data), MaxNoteBytes))
+		l.recordFailure(fmt.Errorf("note of %d bytes must have 1 to %d", len(data), MaxNoteBytes))
 		return
 	}
 	index := 0
@@ -210,14 +210,14 @@ func (l *Link) SendNote(data []byte, mode NoteMode) {
 		index++
 	}
 	if index == maxNoteKindCount {
-		l.fail(fmt.Errorf("note with first byte %d exceeds the limit of %d kinds", data[0], maxNoteKindCount))
+		l.recordFailure(fmt.Errorf("note with first byte %d exceeds the limit of %d kinds", data[0], maxNoteKindCount))
 		return
 	}
 	if index == len(l.notes) {
 		l.notes = append(l.notes, note{})
 	}
 	l.notes[index] = note{data: append(l.notes[index].data[:0], data...), mode: mode, isUnsent: true}
-	l.touch()
+	l.scheduleFlush()
 }
 
 // Wake asks for calls of Handler.Produce whenever class can send, until one returns false.
@@ -232,7 +232,7 @@ func (l *Link) Wake(class Class) {
 // sent for interval. With 0, the link probes only when its lease needs it.
 func (l *Link) SetKeepalive(interval time.Duration) {
 	l.keepalive = interval
-	l.touch()
+	l.scheduleFlush()
 }
 
 // SetPreferred gives the peer most of a leaf's receive buffer and rate. On a relay it has no effect.
@@ -251,7 +251,7 @@ func (l *Link) Close(now monotonic.Time, reason string) {
 	}
 }
 
-func (l *Link) fail(err error) {
+func (l *Link) recordFailure(err error) {
 	l.failure = err
-	l.touch()
+	l.scheduleFlush()
 }

@@ -114,14 +114,14 @@ func (l *Link) updateTimer(now monotonic.Time) {
 	case stateClosed:
 		deadline = l.lastReceivedAt.Add(credit.ReclaimDelay)
 	}
-	l.endpoint.timers.set(&l.timer, deadline)
+	l.endpoint.timers.setDeadline(&l.timer, deadline)
 }
 
 func (l *Link) handleTimer(now monotonic.Time) {
-	l.touch()
+	l.scheduleFlush()
 	l.checkLease(now)
 	if l.state == stateClosed && now >= l.lastReceivedAt.Add(credit.ReclaimDelay) {
-		l.discard(now)
+		l.discardState(now)
 	}
 	if l.state != stateEstablished {
 		return

@@ -36,9 +36,9 @@ func TestShortOutageKeepsTheLink(t *testing.T) {
 
 func TestPausedPeerBecomesUnresponsiveAndRecovers(t *testing.T) {
 	n, gateway, robot := newAttachedPair(t, 1, robotProfile)
-	link := robot.find(gateway)
+	link := robot.findLink(gateway)
 	link.SetKeepalive(100 * time.Millisecond)
-	robot.run()
+	robot.receiveAndFlush()
 	n.runFor(time.Second)
 	gateway.isPaused = true
 	checkAtMost(t, "detection", n.waitUntil(time.Second, "silence", func() bool { return !link.IsResponsive() }), 420*time.Millisecond)
@@ -51,7 +51,7 @@ func TestPausedPeerBecomesUnresponsiveAndRecovers(t *testing.T) {
 func TestOwnPauseIsNotThePeersSilence(t *testing.T) {
 	n, gateway, robot := newAttachedPair(t, 1, robotProfile)
 	n.isDropped = func(*node, *node, []byte) bool { return true }
-	robot.send(gateway, Control, []byte("lost"))
+	robot.sendMessage(gateway, Control, []byte("lost"))
 	robot.isPaused = true
 	n.runFor(600 * time.Millisecond)
 	n.isDropped = nil
@@ -67,17 +67,17 @@ func TestLongPauseStaysWithinTheBufferAndReconnectsAtOnce(t *testing.T) {
 	n.runFor(time.Second)
 	robot.isPaused = true
 	for range 100 {
-		if gateway.find(robot) != nil {
-			gateway.send(robot, Safety, testPayload[:closureBytes])
+		if gateway.findLink(robot) != nil {
+			gateway.sendMessage(robot, Safety, testPayload[:closureBytes])
 		}
 		n.runFor(100 * time.Millisecond)
 	}
 	checkEqual(t, "closed links of the gateway", gateway.downCount, 1)
 	robot.resume()
-	n.waitUntil(50*time.Millisecond, "a new link", func() bool { return gateway.find(robot) != nil })
-	robot.find(gateway).SetPreferred(true)
+	n.waitUntil(50*time.Millisecond, "a new link", func() bool { return gateway.findLink(robot) != nil })
+	robot.findLink(gateway).SetPreferred(true)
 	robot.hasByte, robot.distinctChunkBytes = nil, 0
-	robot.run()
+	robot.receiveAndFlush()
 	gateway.startTransfer(robot, Bulk, 1<<20)
 	waitForTransfer(robot, 1<<20, 1300*time.Millisecond)
 }
@@ -122,8 +122,8 @@ func TestRelayWithASmallBufferServesManyLeaves(t *testing.T) {
 	}
 	n.waitUntil(time.Second, "every link", func() bool { return gateway.upCount == len(robots) })
 	for _, robot := range robots {
-		robot.send(gateway, Control, testPayload[:5000])
-		gateway.send(robot, Normal, testPayload[:5000])
+		robot.sendMessage(gateway, Control, testPayload[:5000])
+		gateway.sendMessage(robot, Normal, testPayload[:5000])
 	}
 	n.waitUntil(5*time.Second, "every message", func() bool { return len(gateway.messages[Control]) == len(robots) })
 	n.runFor(5 * time.Second)
@@ -143,11 +143,11 @@ func TestLimitsHoldUnderFaults(t *testing.T) {
 			for range 120 {
 				injectFault(receiver, senders)
 				for _, sender := range senders {
-					if link := sender.find(receiver); link != nil && !sender.isPaused {
-						sender.send(receiver, Safety, testPayload[:closureBytes])
+					if link := sender.findLink(receiver); link != nil && !sender.isPaused {
+						sender.sendMessage(receiver, Safety, testPayload[:closureBytes])
 						sender.sources[sourceKey{link, Normal}] = &source{size: 1 << 30}
 						link.Wake(Normal)
-						sender.run()
+						sender.receiveAndFlush()
 					}
 				}
 				n.runFor(time.Duration(n.random.IntN(500)) * time.Millisecond)
@@ -173,12 +173,12 @@ func injectFault(receiver *node, senders []*node) {
 	switch action := n.random.IntN(16); {
 	case action < 2:
 		faulty.isPaused = true
-		n.schedule(n.now.Add(duration), faulty.resume)
+		n.scheduleEvent(n.now.Add(duration), faulty.resume)
 	case action == 2:
 		faulty.restart()
 	case action == 3:
 		n.isDropped = func(from, _ *node, _ []byte) bool { return from == faulty }
-		n.schedule(n.now.Add(duration), func() { n.isDropped = nil })
+		n.scheduleEvent(n.now.Add(duration), func() { n.isDropped = nil })
 	case receiver.isPaused:
 	case action == 4:
 		receiver.endpoint.Disconnect(n.now, sender.name)
@@ -186,10 +186,10 @@ func injectFault(receiver *node, senders []*node) {
 		receiver.dial(sender)
 	default:
 		for _, other := range senders {
-			if link := receiver.find(other); link != nil {
+			if link := receiver.findLink(other); link != nil {
 				link.SetPreferred(other == sender)
 			}
 		}
 	}
-	receiver.run()
+	receiver.receiveAndFlush()
 }

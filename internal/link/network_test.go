@@ -73,8 +73,8 @@ func newNetwork(t testing.TB, seed uint64) *network {
 	return &network{t: t, now: monotonic.Time(time.Hour), random: rand.New(rand.NewPCG(seed, 0)), nodes: map[netip.AddrPort]*node{}}
 }
 
-func (n *network) schedule(at monotonic.Time, run func()) {
-	n.events.set(&timer{expire: func(monotonic.Time) { run() }}, at)
+func (n *network) scheduleEvent(at monotonic.Time, run func()) {
+	n.events.setDeadline(&timer{expire: func(monotonic.Time) { run() }}, at)
 }
 
 func (n *network) runFor(duration time.Duration) {
@@ -103,8 +103,8 @@ func (n *network) waitUntil(timeout time.Duration, description string, isDone fu
 func (n *network) connect(dialer, listener *node) (dialerLink, listenerLink *Link) {
 	n.t.Helper()
 	dialer.dial(listener)
-	n.waitUntil(5*time.Second, "a link", func() bool { return dialer.find(listener) != nil && listener.find(dialer) != nil })
-	return dialer.find(listener), listener.find(dialer)
+	n.waitUntil(5*time.Second, "a link", func() bool { return dialer.findLink(listener) != nil && listener.findLink(dialer) != nil })
+	return dialer.findLink(listener), listener.findLink(dialer)
 }
 
 func (n *network) transmit(from *node, sent datagram.Datagram) {
@@ -135,9 +135,9 @@ func (n *network) transmit(from *node, sent datagram.Datagram) {
 func (n *network) propagate(from, to *node, departure monotonic.Time, data []byte, bufferedBytes int) {
 	delay := from.latency + to.latency + time.Duration(n.random.Int64N(int64(from.jitter+to.jitter)+1))
 	arrival := queuedDatagram{datagram.Datagram{Address: from.address, Data: bytes.Clone(data)}, bufferedBytes}
-	n.schedule(departure.Add(delay), func() {
+	n.scheduleEvent(departure.Add(delay), func() {
 		to.socket = append(to.socket, arrival)
-		to.run()
+		to.receiveAndFlush()
 	})
 }
 
@@ -214,7 +214,7 @@ func (n *network) addNode(name string, class profile) *node {
 		profile: class, network: n, name: name, credentials: createCredentials(n.random, name, name[:1], class.role),
 		bottlenecks: []*bottleneck{{bytesPerSecond: class.capabilities.BytesPerSecond}},
 	}
-	added.wakeUp.expire = func(monotonic.Time) { added.run() }
+	added.wakeUp.expire = func(monotonic.Time) { added.receiveAndFlush() }
 	added.moveToNewAddress()
 	added.restart()
 	return added
@@ -240,11 +240,11 @@ func (n *node) restart() {
 
 func (n *node) resume() {
 	n.isPaused = false
-	n.run()
+	n.receiveAndFlush()
 }
 
-// run reads the socket and flushes. Tests call it after they use the endpoint.
-func (n *node) run() {
+// receiveAndFlush reads the socket and flushes. Tests call it after they use the endpoint.
+func (n *node) receiveAndFlush() {
 	if n.isPaused {
 		return
 	}
@@ -264,26 +264,26 @@ func (n *node) run() {
 	if n.idleFlushCount > 1 {
 		n.network.t.Fatalf("%s returned deadline %d at %d without progress", n.name, deadline, now)
 	}
-	n.network.events.set(&n.wakeUp, deadline)
+	n.network.events.setDeadline(&n.wakeUp, deadline)
 }
 
 func (n *node) dial(other *node) {
 	n.endpoint.Connect(n.network.now, other.name, other.address)
-	n.run()
+	n.receiveAndFlush()
 }
 
-func (n *node) find(other *node) *Link { return n.endpoint.Find(other.name) }
+func (n *node) findLink(other *node) *Link { return n.endpoint.Find(other.name) }
 
-// send sends one message to other and flushes.
-func (n *node) send(other *node, class Class, data []byte) {
-	n.find(other).Send(class, data)
-	n.run()
+// sendMessage sends one message to other and flushes.
+func (n *node) sendMessage(other *node, class Class, data []byte) {
+	n.findLink(other).Send(class, data)
+	n.receiveAndFlush()
 }
 
 // startTransfer sends size bytes of testPayload to other in chunks.
 func (n *node) startTransfer(other *node, class Class, size int) {
-	link := n.find(other)
+	link := n.findLink(other)
 	n.sources[sourceKey{link, class}] = &source{size: size}
 	link.Wake(class)
-	n.run()
+	n.receiveAndFlush()
 }

@@ -26,7 +26,7 @@ type outgoingPacket struct {
 func (p *outgoingPacket) getSize() int { return len(p.buffer) + handshake.TagBytes }
 
 func (l *Link) newPacket() outgoingPacket {
-	return outgoingPacket{buffer: l.endpoint.output.reserve(l.size.Current())[:handshake.HeaderBytes]}
+	return outgoingPacket{buffer: l.endpoint.output.reserveBuffer(l.size.Current())[:handshake.HeaderBytes]}
 }
 
 // getDueSignals returns the pending frames that justify a packet now.
@@ -144,7 +144,7 @@ func (l *Link) finishPacket(now monotonic.Time, packet *outgoingPacket, destinat
 	cost := l.getCost(len(data))
 	packet.sentAt, packet.size, packet.cost = now, int32(len(data)), int32(cost)
 	packet.isEliciting = packet.kinds.Has(getElicitingKinds(e.self.Role))
-	l.flight.add(&packet.sentPacket)
+	l.flight.addPacket(&packet.sentPacket)
 	l.allowance.Tokens.Take(now, cost)
 	l.pacer.Take(now, cost)
 	if packet.isDelayLimited() {
@@ -169,6 +169,6 @@ func (l *Link) finishPacket(now monotonic.Time, packet *outgoingPacket, destinat
 		return
 	}
 	e.egress.Take(now, cost)
-	e.output.keep(len(data))
+	e.output.commitReservation(len(data))
 	e.emitDatagram(destination.address, data)
 }

@@ -40,8 +40,8 @@ func (p *peer) isNeeded(now monotonic.Time) bool {
 	return (p.isRequested || now < p.transitUntil) && !p.endpoint.isClosed
 }
 
-// reconcile dials, stops dialing, updates the link's interest or deletes p, as its state requires.
-func (p *peer) reconcile(now monotonic.Time) {
+// reconcileState dials, stops dialing, updates the link's interest or deletes p, as its state requires.
+func (p *peer) reconcileState(now monotonic.Time) {
 	switch {
 	case p.link != nil:
 		p.stopDialing()

@@ -39,7 +39,7 @@ func (l *Link) handlePacket(now monotonic.Time, source path, data []byte) {
 		l.closeWithError(now, err)
 		return
 	}
-	l.touch()
+	l.scheduleFlush()
 	if l.state == stateClosed || packet.Kinds.Has(frame.Close) {
 		l.handleClosingPacket(now, packet)
 		return
@@ -72,7 +72,7 @@ func (l *Link) handleClosingPacket(now monotonic.Time, packet *frame.Packet) {
 		l.closeReason = ""
 		l.endpoint.budget.Release(l.account)
 	default:
-		l.discard(now)
+		l.discardState(now)
 	}
 }
 

@@ -43,16 +43,16 @@ type output struct {
 	arena []byte
 }
 
-// reserve returns an empty slice with the capacity for a datagram of size bytes.
-func (o *output) reserve(size int) []byte {
+// reserveBuffer returns an empty slice with the capacity for a datagram of size bytes.
+func (o *output) reserveBuffer(size int) []byte {
 	if cap(o.arena)-len(o.arena) < size {
 		o.arena = make([]byte, 0, 2*cap(o.arena)+size) // Earlier datagrams keep the old array.
 	}
 	return o.arena[len(o.arena):]
 }
 
-// keep protects the first size bytes of the last reservation until the next Flush.
-func (o *output) keep(size int) { o.arena = o.arena[:len(o.arena)+size] }
+// commitReservation protects the first size bytes of the last reservation until the next Flush.
+func (o *output) commitReservation(size int) { o.arena = o.arena[:len(o.arena)+size] }
 
 func (e *Endpoint) emitDatagram(address netip.AddrPort, data []byte) {
 	e.counters.SentDatagrams++
@@ -108,7 +108,7 @@ func (e *Endpoint) sendReadyLanes(now monotonic.Time) monotonic.Time {
 		} else {
 			link.lanes[class].isReady = false
 		}
-		link.touch()
+		link.scheduleFlush()
 	}
 	return now
 }
@@ -135,8 +135,8 @@ func (l *Link) sendBurst(now monotonic.Time, class Class) bool {
 	return true
 }
 
-// touch makes the next Flush call finishFlush.
-func (l *Link) touch() {
+// scheduleFlush makes the next Flush call finishFlush.
+func (l *Link) scheduleFlush() {
 	if !l.isTouched {
 		l.isTouched = true
 		l.endpoint.touched.Push(l)
@@ -148,7 +148,7 @@ func (l *Link) scheduleLane(class Class) {
 		lane.isReady = true
 		l.endpoint.ready[class].Push(l)
 	}
-	l.touch()
+	l.scheduleFlush()
 }
 
 // scheduleLanes retries the lanes that were blocked.

@@ -17,8 +17,8 @@ type timer struct {
 // timerHeap orders the running timers by deadline.
 type timerHeap []*timer
 
-// set starts or moves t. A deadline of Never stops it.
-func (h *timerHeap) set(t *timer, deadline monotonic.Time) {
+// setDeadline starts or moves t. A deadline of Never stops it.
+func (h *timerHeap) setDeadline(t *timer, deadline monotonic.Time) {
 	t.deadline = deadline
 	switch {
 	case t.position > 0 && deadline == monotonic.Never:

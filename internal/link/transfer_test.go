@@ -18,7 +18,7 @@ func attachLeaf(n *network, name string, class profile, gateway *node) *node {
 	leaf := n.addNode(name, class)
 	link, _ := n.connect(leaf, gateway)
 	link.SetPreferred(true)
-	leaf.run()
+	leaf.receiveAndFlush()
 	return leaf
 }
 
@@ -47,7 +47,7 @@ func measureClosures(sender, receiver *node, count int, interval time.Duration) 
 		return nil
 	}
 	for range count {
-		sender.send(receiver, Safety, testPayload[:closureBytes])
+		sender.sendMessage(receiver, Safety, testPayload[:closureBytes])
 		n.runFor(interval)
 	}
 	n.waitUntil(2*time.Second, "every closure", func() bool { return len(delays) == count })
@@ -199,7 +199,7 @@ func TestMessagesArriveOnceAndInOrder(t *testing.T) {
 			}
 			class, data := Class(n.random.IntN(int(ClassCount))), testPayload[n.random.IntN(1000):][:n.random.IntN(1<<n.random.IntN(17))]
 			expected[to][class] = append(expected[to][class], data)
-			from.send(to, class, data)
+			from.sendMessage(to, class, data)
 			n.runFor(time.Duration(n.random.IntN(20)) * time.Millisecond)
 		}
 		n.waitUntil(time.Minute, fmt.Sprint("every message with seed ", seed), func() bool {
@@ -219,7 +219,7 @@ func TestBlackHoleReducesTheDatagramSize(t *testing.T) {
 	for _, maxSize := range []int{1400, 1200, 1172, 600} {
 		n, gateway, scanner := newAttachedPair(t, 1, scannerProfile)
 		n.isDropped = func(_, _ *node, data []byte) bool { return len(data) > maxSize }
-		gateway.send(scanner, Normal, testPayload[:100_000])
+		gateway.sendMessage(scanner, Normal, testPayload[:100_000])
 		gateway.startTransfer(scanner, Bulk, 100_000)
 		waitForTransfer(scanner, 100_000, 2*time.Second)
 		n.waitUntil(time.Second, "the message", func() bool { return len(scanner.messages[Normal]) == 1 })
@@ -230,9 +230,9 @@ func TestNewerNoteReplacesUnsentOne(t *testing.T) {
 	n, gateway, robot := newAttachedPair(t, 1, robotProfile)
 	robot.loss = 0
 	for _, data := range []string{"a1", "b1", "a2"} {
-		robot.find(gateway).SendNote([]byte(data), NotePlain)
+		robot.findLink(gateway).SendNote([]byte(data), NotePlain)
 	}
-	robot.run()
+	robot.receiveAndFlush()
 	n.runFor(time.Second)
 	if actual := string(bytes.Join(gateway.notes, []byte(" "))); actual != "a2 b1" {
 		t.Errorf("notes are %q, expected %q", actual, "a2 b1")

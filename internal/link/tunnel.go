@@ -138,7 +138,7 @@ func (e *Endpoint) requestTransit(now monotonic.Time, envelope *frame.Envelope) 
 	if target.link == nil {
 		target.transitUntil = now.Add(transitDialPeriod)
 	}
-	target.reconcile(now)
+	target.reconcileState(now)
 	return target
 }
 

@@ -49,7 +49,7 @@ func TestDialUsesATunnel(t *testing.T) {
 	forEachCut(t, func(t *testing.T, a, b, c *node, cut func()) {
 		n := a.network
 		b.endpoint.Disconnect(n.now, c.name) // The forwarder has to dial the target.
-		b.run()
+		b.receiveAndFlush()
 		cut()
 		start := n.now
 		link, _ := n.connect(a, c)
@@ -60,7 +60,7 @@ func TestDialUsesATunnel(t *testing.T) {
 		checkDelivery(a, c)
 		checkReturnToDirectPath(t, a, b, c)
 		checkEqual(t, "the link is responsive", link.IsResponsive(), true)
-		checkEqual(t, "the forwarder keeps its link to the target", b.find(c) != nil, false)
+		checkEqual(t, "the forwarder keeps its link to the target", b.findLink(c) != nil, false)
 	})
 }
 

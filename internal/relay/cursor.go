@@ -53,8 +53,8 @@ func (c *cursor) isSendable() bool {
 	return (c.next != nil || c.purged.After(c.sent)) && c.unresolved.Len() < maxUnresolvedOffers
 }
 
-// rewind restarts delivery after from.
-func (c *cursor) rewind(from message.Serial, member memberset.Index) {
+// restartAfter restarts delivery after from.
+func (c *cursor) restartAfter(from message.Serial, member memberset.Index) {
 	c.sent, c.unresolved = from, queue.Queue[message.Serial]{}
 	c.latest, c.latestSafety, c.latestUrgent, c.latestNarrow = message.Serial{}, message.Serial{}, message.Serial{}, message.Serial{}
 	c.unsentSafetyCount = 0
@@ -65,7 +65,7 @@ func (c *cursor) rewind(from message.Serial, member memberset.Index) {
 			}
 		}
 	}
-	c.seek(member)
+	c.seekNextEntry(member)
 }
 
 func (c *cursor) noteTargeted(targeted *entry, member memberset.Index, isWide bool) {
@@ -84,8 +84,8 @@ func (c *cursor) noteTargeted(targeted *entry, member memberset.Index, isWide bo
 // isUrgent reports whether an unsent safety message requires the device.
 func (c *cursor) isUrgent() bool { return c.latestUrgent.After(c.sent) }
 
-// seek sets next and purged.
-func (c *cursor) seek(member memberset.Index) {
+// seekNextEntry sets next and purged.
+func (c *cursor) seekNextEntry(member memberset.Index) {
 	c.next, c.purged = nil, message.Serial{}
 	if c.stream == nil || c.stream.origin == nil {
 		return
@@ -115,7 +115,7 @@ func (c *cursor) markSent(serial message.Serial, member memberset.Index) {
 		c.unresolved.Push(serial)
 	}
 	if c.latest.After(serial) {
-		c.seek(member)
+		c.seekNextEntry(member)
 	} else {
 		c.next = nil
 	}

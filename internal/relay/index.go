@@ -69,7 +69,7 @@ func (e *entry) isExpired() bool { return e.blob == nil }
 
 // getEntriesAfter returns the entries that follow serial.
 func (s *stream) getEntriesAfter(serial message.Serial) []*entry {
-	index, found := s.search(serial)
+	index, found := s.searchSerial(serial)
 	if found {
 		index++
 	}
@@ -89,13 +89,13 @@ func (s *stream) hasWithheldMessage(member memberset.Index, serial message.Seria
 }
 
 func (s *stream) findEntry(serial message.Serial) *entry {
-	if index, found := s.search(serial); found {
+	if index, found := s.searchSerial(serial); found {
 		return s.entries[index]
 	}
 	return nil
 }
 
-func (s *stream) search(serial message.Serial) (index int, found bool) {
+func (s *stream) searchSerial(serial message.Serial) (index int, found bool) {
 	return slices.BinarySearchFunc(s.entries, serial, func(e *entry, target message.Serial) int { return e.serial.Compare(target) })
 }
 
@@ -131,9 +131,9 @@ func (s *Server) Load(now monotonic.Time, originSite string, source *feed.Feed) 
 		switch record.Kind {
 		case feed.Publish:
 			_, added := s.addEntry(record, 0)
-			s.prefetch(added, loaded)
+			s.prefetchPayload(added, loaded)
 		case feed.Expire:
-			s.expire(now, loaded, record.Reference)
+			s.expireEntry(now, loaded, record.Reference)
 		case feed.Purge:
 		}
 	}
@@ -187,11 +187,11 @@ func (s *Server) Append(now monotonic.Time, originSite string, record *feed.Reco
 	loaded := s.origins[originSite]
 	switch record.Kind {
 	case feed.Publish:
-		s.publish(now, loaded, record, arrival)
+		s.handlePublish(now, loaded, record, arrival)
 	case feed.Expire:
-		s.expire(now, loaded, record.Reference)
+		s.expireEntry(now, loaded, record.Reference)
 	case feed.Purge:
-		s.purge(purged)
+		s.purgeEntries(purged)
 	}
 }
 
@@ -220,13 +220,13 @@ func (s *Server) addEntry(record *feed.Record, currentAt monotonic.Time) (*strea
 	return extended, added
 }
 
-func (s *Server) publish(now monotonic.Time, loaded *origin, record *feed.Record, arrival Arrival) {
+func (s *Server) handlePublish(now monotonic.Time, loaded *origin, record *feed.Record, arrival Arrival) {
 	extended, added := s.addEntry(record, s.currentAt)
 	if len(arrival.Payload) > 0 {
 		s.config.Payloads.Write(arrival.Source, added.blob, 0, arrival.Payload)
 	}
 	if arrival.IsBacklog {
-		s.prefetch(added, loaded)
+		s.prefetchPayload(added, loaded)
 	} else {
 		added.arrivedAt = now
 		if header := record.Header; header.Size <= s.config.MaxPrefetchBytes {
@@ -243,13 +243,13 @@ func (s *Server) publish(now monotonic.Time, loaded *origin, record *feed.Record
 	}
 }
 
-func (s *Server) prefetch(added *entry, loaded *origin) {
+func (s *Server) prefetchPayload(added *entry, loaded *origin) {
 	if added.record.Header.Size <= s.config.MaxPrefetchBytes {
 		s.config.Payloads.Prefetch(added.blob, loaded.key)
 	}
 }
 
-func (s *Server) expire(now monotonic.Time, loaded *origin, position feed.Position) {
+func (s *Server) expireEntry(now monotonic.Time, loaded *origin, position feed.Position) {
 	record := loaded.feed.FindRecord(position)
 	if record == nil || record.Kind != feed.Publish {
 		return
@@ -270,7 +270,7 @@ func (s *Server) releasePayload(now monotonic.Time, expired *entry) {
 	}
 }
 
-func (s *Server) purge(purged []*feed.Record) {
+func (s *Server) purgeEntries(purged []*feed.Record) {
 	serials := map[*stream]map[message.Serial]bool{}
 	for _, record := range purged {
 		if record.Kind == feed.Publish {

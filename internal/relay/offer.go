@@ -19,8 +19,8 @@ const maxInlineBytes = 16 << 10
 // because the next one that requires the device has to be sent behind them.
 const maxHeldSafetyCount = 2
 
-// schedule queues progress in the class of its next offer, if it has one.
-func (s *Session) schedule(now monotonic.Time, progress *cursor) {
+// scheduleCursor queues progress in the class of its next offer, if it has one.
+func (s *Session) scheduleCursor(now monotonic.Time, progress *cursor) {
 	if !progress.isSendable() {
 		return
 	}
@@ -128,7 +128,7 @@ func (s *Session) sendNext(now monotonic.Time, progress *cursor, class link.Clas
 		offer.Encoding, offer.Payload = s.encodePayload(progress.next)
 		progress.markSent(progress.next.serial, s.member)
 	}
-	s.schedule(now, progress)
+	s.scheduleCursor(now, progress)
 	offer.More = s.queues[class].Len() > 0 || s.hasBurstOffer()
 	if wasUrgent {
 		offer.More = s.isInBurst && s.queues[link.Safety].Len() > 0

@@ -32,8 +32,8 @@ const (
 	// The least interval is adjusted after each round of at least roundDuration and roundSampleCount bursts.
 	roundDuration    = 250 * time.Millisecond
 	roundSampleCount = 8
-	// It shrinks only after calmRoundCount rounds. Otherwise it would hold the site at the edge of congestion.
-	calmRoundCount = 12
+	// It shrinks only after minUncongestedRoundCount rounds. Otherwise it would hold the site at the edge of congestion.
+	minUncongestedRoundCount = 12
 )
 
 // burstSchedule decides when one device gets its next burst. journal/bursts.md has the measurements.
@@ -107,10 +107,10 @@ func (t *burstTimer) isLate(now monotonic.Time) bool {
 // radio or their disks are then congested, and closures need that capacity.
 type burstPacer struct {
 	// closureAt is when the last safety message for the site arrived, or 0.
-	closureAt                         monotonic.Time
-	leastInterval                     time.Duration
-	roundStartedAt                    monotonic.Time
-	sampleCount, lateCount, calmCount int
+	closureAt                                     monotonic.Time
+	leastInterval                                 time.Duration
+	roundStartedAt                                monotonic.Time
+	sampleCount, lateCount, uncongestedRoundCount int
 }
 
 // getLeastInterval returns the lower bound of every device's interval.
@@ -137,13 +137,13 @@ func (p *burstPacer) handleReceipt(now monotonic.Time, timer *burstTimer) {
 	if p.sampleCount < roundSampleCount || now.Sub(p.roundStartedAt) < roundDuration {
 		return
 	}
-	if p.calmCount++; 3*p.lateCount > p.sampleCount {
-		p.calmCount = 0
+	if p.uncongestedRoundCount++; 3*p.lateCount > p.sampleCount {
+		p.uncongestedRoundCount = 0
 	}
 	if 2*p.lateCount > p.sampleCount {
 		p.leastInterval = min(2*p.getLeastInterval(now), congestedBurstInterval)
-	} else if p.calmCount >= calmRoundCount {
-		p.leastInterval, p.calmCount = max(p.leastInterval/2, minBurstInterval), 0
+	} else if p.uncongestedRoundCount >= minUncongestedRoundCount {
+		p.leastInterval, p.uncongestedRoundCount = max(p.leastInterval/2, minBurstInterval), 0
 	}
 	p.roundStartedAt, p.sampleCount, p.lateCount = now, 0, 0
 }

@@ -89,14 +89,14 @@ func (s *Session) Close() {
 func (s *Session) HandleMessage(now monotonic.Time, data []byte) error {
 	switch wire.GetType(data) {
 	case wire.TypeAttach:
-		return wire.Handle(data, wire.ReadAttach, func(attach wire.Attach) error { return s.attach(now, attach) })
+		return wire.Handle(data, wire.ReadAttach, func(attach wire.Attach) error { return s.handleAttach(now, attach) })
 	case wire.TypeWant:
 		return wire.Handle(data, wire.ReadWant, func(want wire.Want) error { return s.handleWant(now, want) })
 	case wire.TypeReceipt:
 		return wire.Handle(data, wire.ReadReceipt, func(report wire.Receipt) error { return s.handleReceipt(now, report) })
 	case wire.TypeRegister:
 		return wire.Handle(data, wire.ReadRegister, func(request wire.Register) error {
-			s.register(now, request)
+			s.handleRegister(now, request)
 			return nil
 		})
 	default:
@@ -121,7 +121,7 @@ func (s *Session) GetCurrentAt() monotonic.Time {
 
 func (s *Session) isAttached() bool { return s.server.findAttached(s.member) == s }
 
-func (s *Session) attach(now monotonic.Time, attach wire.Attach) error {
+func (s *Session) handleAttach(now monotonic.Time, attach wire.Attach) error {
 	isRepeated := s.isAttached()
 	s.uploads.CancelAll()
 	s.server.setAttached(s.member, s)
@@ -142,8 +142,8 @@ func (s *Session) attach(now monotonic.Time, attach wire.Attach) error {
 			progress.resolved = message.Serial{}
 		}
 		progress.markResolved(resolved[progress])
-		progress.rewind(resolved[progress], s.member)
-		s.schedule(now, progress)
+		progress.restartAfter(resolved[progress], s.member)
+		s.scheduleCursor(now, progress)
 	}
 	return nil
 }
@@ -171,8 +171,8 @@ func (s *Session) openCursors(now monotonic.Time, loaded *origin) {
 		if known.origin == loaded && s.isAttached() {
 			progress := s.getCursor(known.sender)
 			progress.stream = known
-			progress.rewind(progress.sent, s.member)
-			s.schedule(now, progress)
+			progress.restartAfter(progress.sent, s.member)
+			s.scheduleCursor(now, progress)
 		}
 	}
 }
@@ -185,7 +185,7 @@ func (s *Session) closeCursors(now monotonic.Time, originSite string) {
 			if progress.unresolved.Len() > 0 {
 				s.connection.Close(now, "the feed from site "+originSite+" restarted")
 			}
-			progress.rewind(progress.sent, s.member)
+			progress.restartAfter(progress.sent, s.member)
 		}
 	}
 }
@@ -203,7 +203,7 @@ func (s *Session) handlePublish(now monotonic.Time, extended *stream, added *ent
 	if added.record.Header.Priority == message.Safety {
 		s.uploads.Promote(extended.sender)
 	}
-	s.schedule(now, progress)
+	s.scheduleCursor(now, progress)
 }
 
 func (s *Session) handleExpiry(now monotonic.Time, id message.ID) {
@@ -215,8 +215,8 @@ func (s *Session) handleExpiry(now monotonic.Time, id message.ID) {
 // offerAgain repeats the unresolved offers of a sender, so that an expired one becomes a gap.
 func (s *Session) offerAgain(now monotonic.Time, progress *cursor) {
 	if progress.sent.After(progress.resolved) {
-		progress.rewind(progress.resolved, s.member)
-		s.schedule(now, progress)
+		progress.restartAfter(progress.resolved, s.member)
+		s.scheduleCursor(now, progress)
 	}
 }
 
@@ -257,7 +257,7 @@ func (s *Session) handleReceipt(now monotonic.Time, report wire.Receipt) error {
 		}
 		isUrgent := claim.End().After(progress.resolved) && progress.latestUrgent.After(progress.resolved)
 		progress.markResolved(claim.End())
-		s.schedule(now, progress)
+		s.scheduleCursor(now, progress)
 		if claim.Outcome != receipt.Skipped {
 			s.claimCount += progress.storeClaim(claim, s.claimCount < maxSessionClaims)
 			s.server.config.Upstream.ReportClaim(now, claim, s.member, s.incarnation, isUrgent)
@@ -290,7 +290,7 @@ func (s *Session) replayClaims(now monotonic.Time, originSite string) {
 	}
 }
 
-func (s *Session) register(now monotonic.Time, request wire.Register) {
+func (s *Session) handleRegister(now monotonic.Time, request wire.Register) {
 	if s.isRegistering {
 		return
 	}

@@ -64,8 +64,8 @@ func (l *delayLine) push(held *heldDatagram) {
 	heap.Push(&l.waiting, held)
 }
 
-// advance makes a waiting datagram due at an earlier time.
-func (l *delayLine) advance(held *heldDatagram, at monotonic.Time) {
+// decreaseDueTime makes a waiting datagram due at an earlier time.
+func (l *delayLine) decreaseDueTime(held *heldDatagram, at monotonic.Time) {
 	held.dueAt = roundUpToTick(at)
 	heap.Fix(&l.waiting, held.heapIndex)
 }
@@ -83,7 +83,7 @@ func (l *delayLine) popDue(now monotonic.Time) *heldDatagram {
 	return heap.Pop(&l.waiting).(*heldDatagram)
 }
 
-func (l *delayLine) recycle(held *heldDatagram) {
+func (l *delayLine) recycleDatagram(held *heldDatagram) {
 	l.heldBytes -= int(held.Size)
 	if len(l.free) < maxFreeCount {
 		l.free = append(l.free, held)

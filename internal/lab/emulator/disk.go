@@ -52,8 +52,8 @@ func (d *Disk) Freeze() {
 	d.isFrozen = true
 }
 
-// change runs apply unless the disk is frozen, or is full while needsSpace is true.
-func (d *Disk) change(operation, name string, needsSpace bool, apply func() error) error {
+// applyChange runs apply unless the disk is frozen, or is full while needsSpace is true.
+func (d *Disk) applyChange(operation, name string, needsSpace bool, apply func() error) error {
 	d.freezeMutex.RLock()
 	defer d.freezeMutex.RUnlock()
 	switch {
@@ -66,7 +66,7 @@ func (d *Disk) change(operation, name string, needsSpace bool, apply func() erro
 }
 
 func (d *Disk) changeDirectory(operation, name string, needsSpace bool, apply func() error) error {
-	return d.change(operation, name, needsSpace, func() error {
+	return d.applyChange(operation, name, needsSpace, func() error {
 		d.directoryMutex.Lock()
 		defer d.directoryMutex.Unlock()
 		if d.undo != nil {
@@ -165,7 +165,7 @@ type diskFile struct {
 }
 
 func (f *diskFile) WriteAt(data []byte, offset int64) (byteCount int, err error) {
-	err = f.disk.change("write", f.name, true, func() error {
+	err = f.disk.applyChange("write", f.name, true, func() error {
 		if f.journal != nil {
 			byteCount, err = f.journal.writeAt(f.File, data, offset)
 		} else {
@@ -177,7 +177,7 @@ func (f *diskFile) WriteAt(data []byte, offset int64) (byteCount int, err error)
 }
 
 func (f *diskFile) Sync() error {
-	return f.disk.change("sync", f.name, false, func() error {
+	return f.disk.applyChange("sync", f.name, false, func() error {
 		if f.journal == nil {
 			return f.disk.syncSlowly(f.File.Sync)
 		}

@@ -91,11 +91,11 @@ type NodeState struct {
 // NewNetwork returns the idle network of a scenario, on the heap.
 func NewNetwork(spec *scenario.Scenario) *Network {
 	network := &Network{Sites: make([]SiteState, len(spec.Sites)), Nodes: make([]NodeState, len(spec.Nodes))}
-	network.configure(spec)
+	network.applyScenario(spec)
 	return network
 }
 
-func (n *Network) configure(spec *scenario.Scenario) {
+func (n *Network) applyScenario(spec *scenario.Scenario) {
 	n.WAN = spec.WAN
 	for index := range spec.Sites {
 		n.Sites[index].RadioBytesPerSecond = spec.Sites[index].RadioBytesPerSecond

@@ -105,7 +105,7 @@ func CreateSharedState(path string, spec *scenario.Scenario, placements []Placem
 	}
 	*(*sharedHeader)(unsafe.Pointer(&mapping[0])) = header
 	state := newSharedState(mapping)
-	state.configure(spec)
+	state.applyScenario(spec)
 	for index, placement := range placements {
 		state.Statuses[index].machine = uint32(placement.Machine)
 		state.routes[index] = route{key: computeRouteKey(placement.Address), node: uint64(index)}

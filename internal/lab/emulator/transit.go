@@ -93,7 +93,7 @@ func (n *Network) Advance(now monotonic.Time, transit *Transit, limit Stage, ran
 		if transit.Stage == stageDownlink {
 			exitDeadline = min(exitDeadline, transit.At.Add(computeDuration(receiver.BufferBytes, bytesPerSecond)))
 		}
-		if !next.admit(now, transit, computeDuration(uint64(transit.Size), bytesPerSecond), exitDeadline) {
+		if !next.admitTransit(now, transit, computeDuration(uint64(transit.Size), bytesPerSecond), exitDeadline) {
 			return false
 		}
 	}
@@ -137,11 +137,11 @@ type queue struct {
 	busyUntil atomic.Int64
 }
 
-// admit sets transit.At to the time at which the datagram leaves the queue, or
+// admitTransit sets transit.At to the time at which the datagram leaves the queue, or
 // returns false if that would be after exitDeadline. Capacity is taken from now
 // on, also for a later arrival, so that no reservation leaves an idle gap. A
 // caller that is late waits for the present backlog, but not for its own lateness.
-func (q *queue) admit(now monotonic.Time, transit *Transit, serialization time.Duration, exitDeadline monotonic.Time) bool {
+func (q *queue) admitTransit(now monotonic.Time, transit *Transit, serialization time.Duration, exitDeadline monotonic.Time) bool {
 	for {
 		busyUntil := q.busyUntil.Load()
 		start := max(monotonic.Time(busyUntil), now)

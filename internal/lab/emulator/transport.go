@@ -48,10 +48,10 @@ type Transport struct {
 	// inbound belongs to the goroutine that calls Receive.
 	inbound inboundState
 	// mutex protects outbound and isClosed.
-	mutex    sync.Mutex
-	outbound outboundState
-	isClosed bool
-	courier  sync.WaitGroup
+	mutex            sync.Mutex
+	outbound         outboundState
+	isClosed         bool
+	backgroundSender sync.WaitGroup
 }
 
 // NewTransport wraps the bound socket of the node with the given index. Receive
@@ -77,7 +77,7 @@ func (t *Transport) Wake() {
 // Close closes the socket. Datagrams that the node still holds are lost.
 func (t *Transport) Close() error {
 	t.status.socketPID.Store(0)
-	t.stopCourier()
+	t.stopBackgroundSender()
 	return t.inner.Close()
 }
 

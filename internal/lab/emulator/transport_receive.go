@@ -26,7 +26,7 @@ type inboundState struct {
 func (t *Transport) Receive(deadline time.Time) ([]datagram.Datagram, error) {
 	in, monitor := &t.inbound, &t.state.Nodes[t.index].Monitor
 	for _, held := range in.lent {
-		in.line.recycle(held)
+		in.line.recycleDatagram(held)
 	}
 	in.ready, in.lent = in.ready[:0], in.lent[:0]
 	returnAt := convertDeadline(deadline)
@@ -88,7 +88,7 @@ func (t *Transport) Sleep(deadline time.Time) {
 func (t *Transport) beginSleep(deadline monotonic.Time) monotonic.Time {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if !t.outbound.isCourierRunning {
+	if !t.outbound.isBackgroundRunning {
 		deadline = min(deadline, t.outbound.line.getDeadline())
 	}
 	t.outbound.sleepsUntil = deadline
@@ -100,7 +100,7 @@ func (t *Transport) endSleep() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.outbound.sleepsUntil = 0
-	if len(t.outbound.line.waiting) > 0 && !t.outbound.isCourierRunning {
+	if len(t.outbound.line.waiting) > 0 && !t.outbound.isBackgroundRunning {
 		t.sendDue(ReadClock())
 	}
 }
@@ -109,14 +109,14 @@ func (t *Transport) endSleep() {
 func (t *Transport) collectReady(now monotonic.Time, batch []datagram.Datagram) {
 	in := &t.inbound
 	for _, received := range batch {
-		t.admit(now, received)
+		t.admitDatagram(now, received)
 	}
 	for held := in.line.popDue(now); held != nil; held = in.line.popDue(now) {
 		if held.Stage != StageDelivery {
-			t.resume(now, held)
+			t.runReceiverStages(now, held)
 			continue
 		}
-		t.consume(held)
+		t.countConsumedBytes(held)
 		in.ready = append(in.ready, datagram.Datagram{Address: held.address, Data: held.data})
 		in.lent = append(in.lent, held)
 	}
@@ -127,8 +127,8 @@ func (t *Transport) collectReady(now monotonic.Time, batch []datagram.Datagram) 
 	t.chargeTime(now)
 }
 
-// admit takes over a datagram at its handoff stage.
-func (t *Transport) admit(now monotonic.Time, received datagram.Datagram) {
+// admitDatagram takes over a datagram at its handoff stage.
+func (t *Transport) admitDatagram(now monotonic.Time, received datagram.Datagram) {
 	in, self := &t.inbound, &t.state.Nodes[t.index]
 	from, isKnown := t.state.FindNode(received.Address)
 	if !isKnown {
@@ -151,23 +151,23 @@ func (t *Transport) admit(now monotonic.Time, received datagram.Datagram) {
 	if original.Stage == StageDelivery && original.At <= now {
 		in.ready = append(in.ready, datagram.Datagram{Address: received.Address, Data: original.data})
 	} else if held := in.line.copyDatagram(original); held != nil {
-		t.resume(now, held)
+		t.runReceiverStages(now, held)
 		return
 	}
-	t.consume(&original)
+	t.countConsumedBytes(&original)
 }
 
-// resume runs the receiver's stages as far as now allows.
-func (t *Transport) resume(now monotonic.Time, held *heldDatagram) {
+// runReceiverStages runs the receiver's stages as far as now allows.
+func (t *Transport) runReceiverStages(now monotonic.Time, held *heldDatagram) {
 	if t.state.Advance(now, &held.Transit, StageDelivery, t.inbound.random) {
 		t.inbound.line.push(held)
 		return
 	}
-	t.consume(held)
-	t.inbound.line.recycle(held)
+	t.countConsumedBytes(held)
+	t.inbound.line.recycleDatagram(held)
 }
 
-func (t *Transport) consume(held *heldDatagram) {
+func (t *Transport) countConsumedBytes(held *heldDatagram) {
 	if held.isBuffered {
 		t.inbound.consumedBytes += int64(held.Size)
 	}

@@ -15,10 +15,10 @@ type outboundState struct {
 	// trains has the train in line that the next datagram to each leaf may join.
 	trains map[uint32]train
 	// inline is sent by the node's own goroutines.
-	inline shipment
-	// courierSignal is nil unless there is a courier goroutine. isCourierRunning means that it serves line.
-	courierSignal    chan struct{}
-	isCourierRunning bool
+	inline outboundBatch
+	// backgroundSignal is nil unless there is a background sender goroutine. isBackgroundRunning means that it serves line.
+	backgroundSignal    chan struct{}
+	isBackgroundRunning bool
 	// sleepsUntil is the deadline of the blocked Receive, or 0 if none is blocked.
 	sleepsUntil monotonic.Time
 }
@@ -26,8 +26,8 @@ type outboundState struct {
 // train is a list of held datagrams to one leaf. Only first is in the delay line.
 type train struct{ first, last *heldDatagram }
 
-// shipment is the datagrams of one send on the real socket.
-type shipment struct {
+// outboundBatch is the datagrams of one send on the real socket.
+type outboundBatch struct {
 	// due holds the datagrams that have reached their handoff, and batch what the socket sends.
 	due   []*heldDatagram
 	batch []datagram.Datagram
@@ -44,25 +44,25 @@ func (t *Transport) Send(datagrams []datagram.Datagram) {
 	now := ReadClock()
 	for _, offered := range datagrams {
 		if to, isKnown := t.state.FindNode(offered.Address); isKnown {
-			t.offer(now, to, offered)
+			t.offerDatagram(now, to, offered)
 		} else {
 			t.outbound.inline.batch = append(t.outbound.inline.batch, offered)
 		}
 	}
 	t.sendDue(now)
 	switch out := &t.outbound; {
-	case out.isCourierRunning:
-	case out.courierSignal != nil && len(out.line.waiting) >= minCourierCount && !t.isClosed:
-		out.isCourierRunning = true
-		out.courierSignal <- struct{}{}
+	case out.isBackgroundRunning:
+	case out.backgroundSignal != nil && len(out.line.waiting) >= minBackgroundTrainCount && !t.isClosed:
+		out.isBackgroundRunning = true
+		out.backgroundSignal <- struct{}{}
 	case out.line.getDeadline() < out.sleepsUntil:
 		out.sleepsUntil = 0
 		t.inner.Wake()
 	}
 }
 
-// offer shows the datagram to the receiver's monitor, before anything can delay or drop it.
-func (t *Transport) offer(now monotonic.Time, to uint32, offered datagram.Datagram) {
+// offerDatagram shows the datagram to the receiver's monitor, before anything can delay or drop it.
+func (t *Transport) offerDatagram(now monotonic.Time, to uint32, offered datagram.Datagram) {
 	receiver, size := &t.state.Nodes[to], uint32(len(offered.Data))
 	monitor := &receiver.Monitor
 	monitor.RateBreaches.Record(now, t.index, monitor.ChargeRate(now, size, &receiver.Profile))
@@ -75,21 +75,21 @@ func (t *Transport) offer(now monotonic.Time, to uint32, offered datagram.Datagr
 	original := heldDatagram{Transit: transit, address: offered.Address, data: offered.Data, isBuffered: isBuffered}
 	if survives {
 		if held := t.outbound.line.copyDatagram(original); held != nil {
-			t.forward(now, held, &t.outbound.inline)
+			t.runSenderStages(now, held, &t.outbound.inline)
 			return
 		}
 	}
 	t.removeInFlight(&original)
 }
 
-// forward runs the sender's stages as far as now allows.
-func (t *Transport) forward(now monotonic.Time, held *heldDatagram, next *shipment) {
+// runSenderStages runs the sender's stages as far as now allows.
+func (t *Transport) runSenderStages(now monotonic.Time, held *heldDatagram, next *outboundBatch) {
 	handoff := t.findHandoff(held.From, held.To)
 	isInTrain := held.Stage == StageDelivery
 	switch {
 	case now.Sub(held.OfferedAt) > datagram.MaxLifetime || !t.state.Advance(now, &held.Transit, handoff, t.outbound.random):
 		t.removeInFlight(held)
-		t.outbound.line.recycle(held)
+		t.outbound.line.recycleDatagram(held)
 	case held.Stage < handoff:
 		t.outbound.line.push(held)
 	case !isInTrain && held.Stage == StageDelivery && held.At > now:
@@ -107,7 +107,7 @@ func (t *Transport) extendTrain(held *heldDatagram) {
 		out.line.push(held)
 		out.trains[held.To] = train{held, held}
 	case held.At < open.first.dueAt-monotonic.Time(tickDuration):
-		out.line.advance(open.first, held.At)
+		out.line.decreaseDueTime(open.first, held.At)
 		fallthrough
 	default:
 		open.last.next = held
@@ -122,18 +122,18 @@ func (t *Transport) removeInFlight(held *heldDatagram) {
 }
 
 // sendDue sends every datagram that has reached its handoff and is not left to the
-// courier. The caller holds t.mutex, and has just read now.
+// background sender. The caller holds t.mutex, and has just read now.
 func (t *Transport) sendDue(now monotonic.Time) {
 	next := &t.outbound.inline
-	if !t.outbound.isCourierRunning {
+	if !t.outbound.isBackgroundRunning {
 		t.collectDue(now, next)
 	}
-	t.prepareShipment(now, next)
-	t.sendShipment(next)
-	t.recycleShipment(next)
+	t.prepareBatch(now, next)
+	t.sendBatch(next)
+	t.recycleBatch(next)
 }
 
-func (t *Transport) collectDue(now monotonic.Time, next *shipment) {
+func (t *Transport) collectDue(now monotonic.Time, next *outboundBatch) {
 	line := &t.outbound.line
 	for held := line.popDue(now); held != nil; held = line.popDue(now) {
 		if held.Stage == StageDelivery {
@@ -142,13 +142,13 @@ func (t *Transport) collectDue(now monotonic.Time, next *shipment) {
 		for held != nil {
 			follower := held.next
 			held.next = nil
-			t.forward(now, held, next)
+			t.runSenderStages(now, held, next)
 			held = follower
 		}
 	}
 }
 
-func (t *Transport) prepareShipment(now monotonic.Time, next *shipment) {
+func (t *Transport) prepareBatch(now monotonic.Time, next *outboundBatch) {
 	// The socket can segment consecutive datagrams to one address from a single write.
 	slices.SortStableFunc(next.due, func(a, b *heldDatagram) int { return cmp.Compare(a.To, b.To) })
 	for _, held := range next.due {
@@ -162,15 +162,15 @@ func (t *Transport) prepareShipment(now monotonic.Time, next *shipment) {
 	t.chargeTime(now)
 }
 
-func (t *Transport) sendShipment(next *shipment) {
+func (t *Transport) sendBatch(next *outboundBatch) {
 	if len(next.batch) > 0 && !t.status.IsKillRequested.Load() {
 		t.inner.Send(next.batch)
 	}
 }
 
-func (t *Transport) recycleShipment(sent *shipment) {
+func (t *Transport) recycleBatch(sent *outboundBatch) {
 	for _, held := range sent.due {
-		t.outbound.line.recycle(held)
+		t.outbound.line.recycleDatagram(held)
 	}
 	sent.due, sent.batch = sent.due[:0], sent.batch[:0]
 }

@@ -171,7 +171,7 @@ func revertWrites(path, journalPath string, random *rand.Rand) error {
 	}
 	if random.IntN(2) == 0 {
 		records = records[random.IntN(len(records)):]
-		records[0].tear(random)
+		records[0].simulateTornWrite(random)
 	}
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
@@ -186,9 +186,9 @@ func revertWrites(path, journalPath string, random *rand.Rand) error {
 	return errors.Join(err, file.Close())
 }
 
-// tear shrinks the record so that the first sectors of its write survive. If the
+// simulateTornWrite shrinks the record so that the first sectors of its write survive. If the
 // write extended the file, either the new length survives too, with zeros, or it does not.
-func (r *undoRecord) tear(random *rand.Rand) {
+func (r *undoRecord) simulateTornWrite(random *rand.Rand) {
 	end := r.offset + r.length
 	boundary := max(r.offset, (r.offset+random.Int64N(r.length+1))/sectorBytes*sectorBytes)
 	r.previousData = r.previousData[min(boundary-r.offset, int64(len(r.previousData))):]

@@ -116,7 +116,7 @@ func (i *incarnation) configureDaemon(options *daemon.Options) error {
 	options.WrapTransport = func(socket daemon.Transport) daemon.Transport {
 		transport := emulator.NewTransport(socket, i.state, i.index, i.reportCounters)
 		if link.IsRelay && runtime.GOMAXPROCS(0) > 1 {
-			transport.StartCourier()
+			transport.StartBackgroundSender()
 		} else if link.IsRelay && runtime.NumCPU() == 1 {
 			transport.UseCoarseTicks()
 		}

@@ -82,7 +82,7 @@ func (w *DelayWindow) Adjust(now monotonic.Time, sample time.Duration, rtt *RTT,
 	// Jitter looks like a queue. Its allowance is bounded, because a queue also causes jitter.
 	target := targetQueueDelay + w.transmissionTime + min(2*rtt.variation, maxJitterAllowance)
 	if queueDelay := sample - rtt.Base(); queueDelay < target && now.Sub(w.limitedAt) <= 2*sample+MaxAckDelay {
-		w.grow(ackedBytes, queueDelay < target/2)
+		w.increaseWindow(ackedBytes, queueDelay < target/2)
 	}
 	if now.Add(-sample) < w.round.startedAt {
 		return // The packet was sent before the last change.
@@ -97,7 +97,7 @@ func (w *DelayWindow) Adjust(now monotonic.Time, sample time.Duration, rtt *RTT,
 	}
 }
 
-func (w *DelayWindow) grow(ackedBytes int64, isQueueEmpty bool) {
+func (w *DelayWindow) increaseWindow(ackedBytes int64, isQueueEmpty bool) {
 	switch additive := w.datagramBytes * ackedBytes / w.size; {
 	case w.isSlowStart && isQueueEmpty:
 		w.size += ackedBytes
