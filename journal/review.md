@@ -86,7 +86,7 @@ the ledger's receipts and the lab's emulator and application. The findings come 
 
 | Finding | Consequence |
 |---|---|
-| The relay defers the Status for every poll whose packet elicits no acknowledgement, not only for one that came with a receipt. | The C example gets it with the answer to its next PING, up to 250 ms later, and overstates its staleness. docs/wire-format.md now says how to get a prompt answer. |
+| The relay deferred the Status for every poll whose packet elicited no acknowledgement, not only for one that came with a receipt. | The C example got it with the answer to its next PING, up to 250 ms later, and overstated its staleness. Fixed: only a poll that comes with stream data is deferred. |
 | The lab's application commits every 3 to 6 s instead of every second, and batches its writes. | The workload has fewer syncs, so figures from before and after differ by more than the product. docs/lab-cluster.md was outdated. |
 | A burst that `Produce` delays is scheduled after the engine has computed its deadline. | It can wait for the next event, at most one tick of 50 or 100 ms. Not changed. |
 | Withheld messages do not expire before their feed is loaded again, and a load forgets them even if it does not reach them yet. | A device can stay stale beyond retention, or count as current without another site's message while the relay catches up. Not changed. |
