@@ -210,3 +210,16 @@ func TestMessageMayBeMissingOnlyAfterItsHistory(t *testing.T) {
 		}
 	}
 }
+
+func TestGapNoticeMayStartEarlyOnlyAfterAPurge(t *testing.T) {
+	// Messages are retained for 10 s, and the run ends at 30 s. No message has sequence 0.
+	for history, expectedCount := range map[time.Duration]int{10 * second: 0, 20 * second: 1} {
+		f := newFixture(t)
+		f.scenario.History = history
+		f.expireLast()
+		f.logs[robotC] = []Handoff{newGap(0, 3)}
+		if violations := &f.checkRun().Violations; violations.GetCounts()[RuleWrongGap] != expectedCount {
+			t.Errorf("history %v gives %q, expected %d violations of %q", history, violations.ListDetails(), expectedCount, RuleWrongGap)
+		}
+	}
+}
