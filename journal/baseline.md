@@ -60,3 +60,13 @@ The first comparison on an idle machine, at `7cc6da1`, is in [docs/performance.m
 - The first of the three passes waited 44 s for the host's CPUs, against 5 to 7 s, and has Kernwick's worst run.
 - For lack of time, batched NATS ran once, and the unbatched peers on `peer-saturation` and Kernwick with `all` did not run.
   Each pass was a separate `--repeats 1` invocation on the same machine; the plot is drawn from their merged summaries.
+
+## At 3581489
+
+The alternating runs against `baseline` are in [docs/performance.md](../docs/performance.md). The interleaved comparison with
+the peers was not repeated, so its plot, which showed 7cc6da1, is removed.
+
+- `relay-loss.yaml` failed on real processes with a delay of 7.3 s and little host contention; the simulator gives 0.8 s. Not examined.
+- `robot-return.yaml` failed with 6.6 s while the host withheld 513 CPU seconds. It needs a repeat.
+- Soak, 30 minutes, 0 violations: memory grew by at most 4% and closure p99 by 8%. It **failed** two checks: the gateways' largest
+  disk use grew by a factor of 1.27 (113 to 144 MB; limit 1.2), and the longest healthy delay was 5.4 s (limit 2.5 s).

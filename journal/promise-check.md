@@ -125,3 +125,12 @@ before it and 59 and 64 after it, so the machine had become slower.
 
 A wrong guess: `applied` arrived after 2.5 s in run b and 0.5 s in run a, which looked like a regression. The lab's application
 had changed its commit interval from 1 s to between 3 and 6 s.
+
+## On four machines, at 3581489
+
+W1 and W2 are fixed in this commit. Both runs had 252 nodes and new workloads, and neither had a violation.
+
+| Faults | Accepted publishes | Slowest probe |
+|---|---|---|
+| Partition, real power loss | 33,697 | closure 0.90 s, normal 2.42 s |
+| The same, and the machine with the leaders of two sites destroyed | 16,910 | 1.19 s |

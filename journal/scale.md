@@ -95,6 +95,9 @@ carry the site's traffic, as in `flat.yaml`.
 
 - `kestrel.yaml` at d402e03 **failed**. The five sites of 1,500 nodes saturated their machines (load 0.88 to 0.95) and their ledgers were unavailable. 13,367 of 18,192 publishes had no answer. Violations: P5 2,402,060, P4 `silently_skipped` 19,997, P6 69. We attribute the last two to sites that were still down at the end; no passing run confirms that. Amplification 1.007, WAN 1.046, at most 3,827 receipt frames/s.
 - `kestrel-saturation.yaml` at 853b711 **failed** with P5 violations: 1.18 M deliveries/s, 5,880 of 9,025 publishes without an answer, 4,067 deliveries per CPU-second.
+- A later `kestrel.yaml` run failed with one saturated site; its figures are in [docs/performance.md](../docs/performance.md). That site alone had a closure p99 of 573 ms on a fast machine and collapsed on a slow one.
+- Both scenarios were started at 3581489, but the machines were released before the records were collected: **no result**.
+- `long-pause.yaml` on an overloaded machine reported 5 `wrong_gap` violations. We attribute them to the checker, which rejected a gap notice that starts early after a purge (design 3.5). The rule is relaxed; the change has had no second reader, and the run was not repeated.
 
 ## Receipt frames at the busiest node (simulated)
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/lab/scenario"
+	"github.com/kernwick/kernwick/internal/memberset"
 	"github.com/kernwick/kernwick/internal/message"
 )
 
@@ -212,14 +213,18 @@ func TestMessageMayBeMissingOnlyAfterItsHistory(t *testing.T) {
 }
 
 func TestGapNoticeMayStartEarlyOnlyAfterAPurge(t *testing.T) {
-	// Messages are retained for 10 s, and the run ends at 30 s. No message has sequence 0.
+	// Message 3 is sent at 5 s with 10 s of retention, and the run ends at 30 s. Message 2 has no targets.
 	for history, expectedCount := range map[time.Duration]int{10 * second: 0, 20 * second: 1} {
 		f := newFixture(t)
 		f.scenario.History = history
-		f.expireLast()
-		f.logs[robotC] = []Handoff{newGap(0, 3)}
-		if violations := &f.checkRun().Violations; violations.GetCounts()[RuleWrongGap] != expectedCount {
-			t.Errorf("history %v gives %q, expected %d violations of %q", history, violations.ListDetails(), expectedCount, RuleWrongGap)
+		device := f.checkRun().CheckDevice(robotC)
+		message := &summary{traffic: &scenario.Traffic{Retention: 10 * second}, Interval: Interval{Start: 5 * second}}
+		untargeted, targeted := siteSummary{summary: message}, siteSummary{summary: new(*message)}
+		untargeted.sequence, targeted.sequence = 2, 3
+		targeted.targets.possible = memberset.Of(device.member)
+		device.checkGapRange(newGap(2, 3), false, []siteSummary{untargeted, targeted}, nil)
+		if actual := device.checker.Violations.GetCounts()[RuleWrongGap]; actual != expectedCount {
+			t.Errorf("history %v gives %d violations of %q, expected %d", history, actual, RuleWrongGap, expectedCount)
 		}
 	}
 }
