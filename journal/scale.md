@@ -97,7 +97,7 @@ carry the site's traffic, as in `flat.yaml`.
 - `kestrel-saturation.yaml` at 853b711 **failed** with P5 violations: 1.18 M deliveries/s, 5,880 of 9,025 publishes without an answer, 4,067 deliveries per CPU-second.
 - A later `kestrel.yaml` run failed with one saturated site; its figures are in [docs/performance.md](../docs/performance.md). That site alone had a closure p99 of 573 ms on a fast machine and collapsed on a slow one.
 - Both scenarios were started at 3581489, but the machines were released before the records were collected: **no result**.
-- `long-pause.yaml` on an overloaded machine reported 5 `wrong_gap` violations. We attribute them to the checker, which rejected a gap notice that starts early after a purge (design 3.5). The rule is relaxed; the change has had no second reader, and the run was not repeated.
+- `long-pause.yaml` on an overloaded machine reported 5 `wrong_gap` violations. We attribute them to the checker, which rejected a gap notice that starts early after a purge (design 3.5). The rule is relaxed, and the run was not repeated. A second reader found the relaxation justified but too broad. It now needs the last message of the notice to be purgeable. Still open: it compares with the end of the run and not the time of the notice, and accepts any start and reason. It cannot hide loss, duplication or reordering.
 
 ## Receipt frames at the busiest node (simulated)
 

@@ -111,14 +111,14 @@ func (d *DeviceCheck) checkDelivery(handoff Handoff, covered []siteSummary, atte
 // checkGapRange checks that a gap notice ends with a message that targeted the
 // node. It must also start with one, unless it is adjacent to the previous line
 // of its sender: it is then the remainder of a range, whose next target only a relay knows.
-// A notice for a message that may have been purged can start earlier too, because a tombstone has only the last target.
+// A notice whose last message may have been purged can start earlier too, because a tombstone has only the last target.
 func (d *DeviceCheck) checkGapRange(handoff Handoff, isAdjacent bool, covered []siteSummary, attempted []*summary) {
 	wasTarget := func(sequence uint64) bool {
 		return slices.ContainsFunc(covered, func(m siteSummary) bool { return m.sequence == sequence && m.targets.possible.Contains(d.member) })
 	}
 	hasUnknownMessage := len(attempted) > 0 && attempted[len(attempted)-1].mayBeAccepted
 	mayBePurged := slices.ContainsFunc(covered, func(m siteSummary) bool {
-		return m.targets.possible.Contains(d.member) && m.Start+d.checker.scenario.GetMinLifetime(m.traffic) <= d.checker.timeline.End
+		return m.sequence == handoff.LastSequence && m.Start+d.checker.scenario.GetMinLifetime(m.traffic) <= d.checker.timeline.End
 	})
 	if !hasUnknownMessage && (!wasTarget(handoff.LastSequence) || !isAdjacent && !mayBePurged && !wasTarget(handoff.FirstSequence)) {
 		d.reportViolation(RuleWrongGap, "the gap notice %+v starts or ends with a message that did not target the node", handoff)
