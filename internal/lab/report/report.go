@@ -107,6 +107,8 @@ type Machine struct {
 	// MaxTimerLag and MaxFaultLag are how late the load driver ran a timer, and started or ended a fault.
 	MaxTimerLag Milliseconds `json:"max_timer_lag_ms"`
 	MaxFaultLag Milliseconds `json:"max_fault_lag_ms"`
+	// MaxSyncTime is the longest sync of one block that the lab made beside the nodes.
+	MaxSyncTime Milliseconds `json:"max_sync_ms"`
 	// DroppedDatagrams counts those that the kernel dropped because a socket's buffer was full.
 	DroppedDatagrams  uint64 `json:"udp_buffer_drops"`
 	MinAvailableBytes uint64 `json:"min_available_memory_bytes"`

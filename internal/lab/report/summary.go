@@ -61,8 +61,8 @@ func (r *Report) printMachines(output io.Writer) {
 	if len(r.Machines) > 1 {
 		fmt.Fprintf(output, "CPU of all nodes %.2f s, of all %d machines %.2f s; the busiest follows\n", r.CPUSeconds, len(r.Machines), r.MachineCPUSeconds)
 	}
-	fmt.Fprintf(output, "machine %d: %d nodes ready after %.1f s; CPU load %.2f, steal %.2f; timers up to %v ms late\n",
-		busiest.Index, busiest.NodeCount, busiest.StartSeconds, busiest.Load, busiest.Steal, busiest.MaxTimerLag)
+	fmt.Fprintf(output, "machine %d: %d nodes ready after %.1f s; CPU load %.2f, steal %.2f; timers up to %v ms late; longest sync %v ms\n",
+		busiest.Index, busiest.NodeCount, busiest.StartSeconds, busiest.Load, busiest.Steal, busiest.MaxTimerLag, busiest.MaxSyncTime)
 	fmt.Fprintf(output, "machine %d: CPU %.2f s: gateways %.2f s and devices %.2f s (%.2f s of both in the emulator), load driver %.2f s\n",
 		busiest.Index, busiest.BusyCPU, busiest.GatewayCPU, busiest.DeviceCPU, busiest.EmulatorCPU, busiest.DriverCPU)
 	fmt.Fprint(output, "peak private memory:")

@@ -49,7 +49,7 @@ type execution struct {
 	// startUsage and drainedUsage enclose the time whose CPU counts, and readings covers it.
 	startUsage, drainedUsage cluster.Usage
 	readings                 []machineReading
-	maxTimerLag              time.Duration
+	maxTimerLag, maxSyncTime time.Duration
 	isDrained                bool
 	resources                []report.ResourceSample
 }
@@ -124,8 +124,10 @@ func (e *execution) applyLoad(ctx context.Context) error {
 			e.measureResources(0)
 		}
 	})
+	e.maxSyncTime, err = measureLongestSync(loopCtx, string(e.options.Directory))
 	<-loopCtx.Done()
 	loop.waitUntilIdle()
+	e.errs = append(e.errs, err)
 	if ctx.Err() != nil {
 		return fmt.Errorf("the run was interrupted after %.1f s: %w", loop.Now().Seconds(), context.Cause(ctx))
 	}
