@@ -171,3 +171,26 @@ and "one report marks the sender busy". With a new assertion for a single report
 ## `faults.yaml` on real processes (853b711)
 
 All six runs had 0 violations. The largest healthy delay for seeds 1, 2 and 3 was 3.25, 2.03 and 4.89 s on 4 machines, and 2.47, 2.03 and 4.70 s on 5 machines with spread gateways. The 3.25 s run failed at a CPU load of 0.72. Both runs of seed 3 failed, which we attribute to the condenser defect fixed in a4b495c. The records of the rerun after that fix were not collected, so three passing seeds remain to be shown.
+
+## Ready without another site's safety messages
+
+A relay that had started counted a site as unreachable after 5 s without progress. With the WAN cut, a power cut of the site and a
+wiped robot, the robot was ready without a message that it had confirmed before, through each of the four relays of the test.
+`Load` also dropped the withheld messages of a feed that did not reach them yet.
+
+| Option | Result |
+|---|---|
+| Wait for every site | One unreachable site stops every robot of the fleet after a power cut. Rejected. |
+| Commit each remote safety message in the target site's ledger | A Raft round for each message and site, and a new kind of feed record that released relays reject. Not built. |
+| Store the remote feeds on the gateways | It would also deliver without the WAN. But up to 500,000 records are read at each start, and a restored feed looks complete although the origin has more, which needs a new acknowledgement. Not built. |
+| A stored summary on each relay, without gossip | A wiped relay knows nothing, and its devices become ready. |
+| **A stored summary, which neighbors exchange** | Chosen. It is the last unexpired safety message of each sender for each member, the same structure as the tombstones, with the feed's watermark. |
+
+- One rule replaces the withheld lists: a summary applies while the loaded feed is behind its watermark.
+- A released relay closes a link on an unknown message, so summaries are sent only on request. The request is a Subscribe with an
+  empty origin, which a released relay ignores.
+- A summary is durable, so a ledger that was wiped and restarted in an earlier epoch would have kept robots unready for good. The
+  summary is now evidence of lost history, like a feed.
+- Receipts do not wait for the summary's sync. That would put a relay's disk into the path of every remote closure, to cover a
+  power cut of all relays within one sync of the arrival.
+- Not solvable: a message that never reached the site. Only waiting for every site could cover it.

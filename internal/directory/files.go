@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/kernwick/kernwick/internal/codec"
@@ -12,26 +13,26 @@ import (
 // recordKind is the only kind in the log: a length-prefixed name, then the content.
 const recordKind = 1
 
-// Files keeps the latest content under each of a few names. A write that is
-// lost in a crash does no harm, because gossip delivers the content again.
+// Files keeps the latest content under each of a few names. Nothing waits for a write, so a crash can lose the last ones.
 type Files struct {
 	log     *store.Log
 	records map[string]*store.Record
 }
 
 // OpenFiles returns the readable contents in the order in which they were written. A name may occur more than once.
+// The default of config.Name is "directory".
 func OpenFiles(config store.Config) (*Files, [][]byte, error) {
-	config.Name, config.SegmentBytes = "directory", 256<<10
+	config.Name, config.SegmentBytes = cmp.Or(config.Name, "directory"), 256<<10
 	log, records, err := store.Open(config)
 	if err != nil {
-		return nil, nil, fmt.Errorf("open the directory log: %w", err)
+		return nil, nil, fmt.Errorf("open the %s log: %w", config.Name, err)
 	}
 	files := &Files{log: log, records: map[string]*store.Record{}}
 	var contents [][]byte
 	for _, record := range records {
 		data, err := log.Read(record, nil)
 		if err != nil {
-			return nil, nil, fmt.Errorf("read the directory log: %w", err)
+			return nil, nil, fmt.Errorf("read the %s log: %w", config.Name, err)
 		}
 		reader := codec.NewReader(data)
 		files.replaceRecord(reader.Text(message.MaxNameLength), record)
@@ -46,6 +47,9 @@ func (f *Files) Put(name string, content []byte) {
 	// The log itself reports a disk error and writes the record again when the disk recovers.
 	f.log.Sync(func(monotonic.Time, error) {})
 }
+
+// IsWriting reports whether a content is not yet durable.
+func (f *Files) IsWriting() bool { return f.log.BufferedBytes() > 0 }
 
 func (f *Files) replaceRecord(name string, record *store.Record) {
 	if previous := f.records[name]; previous != nil {

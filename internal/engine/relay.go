@@ -29,13 +29,14 @@ const (
 
 // relayRole composes the components of a relay or gateway, and dispatches link events to them.
 type relayRole struct {
-	engine    *Engine
-	directory *directory.Directory
-	payloads  *transfer.Payloads
-	router    *router.Router
-	gossip    *gossip.Gossip
-	devices   *deviceLinks
-	loopback  *loopback
+	engine       *Engine
+	directory    *directory.Directory
+	payloads     *transfer.Payloads
+	router       *router.Router
+	gossip       *gossip.Gossip
+	devices      *deviceLinks
+	loopback     *loopback
+	summaryFiles *directory.Files
 	// links has every established link, for revocation.
 	links               []*link.Link
 	directoryGeneration uint64
@@ -71,13 +72,32 @@ func openRelayRole(now monotonic.Time, engine *Engine) (*relayRole, error) {
 	if err != nil {
 		return nil, errors.Join(err, payloadStore.Close(), role.directory.Close())
 	}
-	role.gossip = gossip.New(now, gossip.Config{
-		Self: self, Pool: pool, Directory: role.directory, Router: role.router, Payloads: role.payloads, Random: config.Random,
-		Fallbacks: config.Relays, MaxRemoteFeedBytes: config.Limits.WithDefaults().MaxMessageMemoryBytes,
-	})
+	if err := role.openGossip(now, pool); err != nil {
+		return nil, errors.Join(err, role.router.Close(), payloadStore.Close(), role.directory.Close())
+	}
 	role.devices = newDeviceLinks(role.gossip, role.directory)
 	role.loopback = newLoopback(engine, role.gossip.OwnServer())
 	return role, nil
+}
+
+func (r *relayRole) openGossip(now monotonic.Time, pool *dial.Pool) error {
+	config, storeConfig := r.engine.config, r.engine.getStoreConfig()
+	storeConfig.Name = "safety"
+	files, stored, err := directory.OpenFiles(storeConfig)
+	if err != nil {
+		return err
+	}
+	r.summaryFiles = files
+	r.gossip = gossip.New(now, gossip.Config{
+		Self: &config.Credentials.Certificate, Pool: pool, Directory: r.directory, Router: r.router, Payloads: r.payloads, Random: config.Random,
+		SummaryFiles: files, Fallbacks: config.Relays, MaxRemoteFeedBytes: config.Limits.WithDefaults().MaxMessageMemoryBytes,
+	})
+	for _, data := range stored {
+		if err := r.gossip.AdoptStoredSummary(data); err != nil {
+			return errors.Join(fmt.Errorf("stored safety summary: %w", err), files.Close())
+		}
+	}
+	return nil
 }
 
 // advance runs the components in the order in which work flows: receipts into
@@ -123,7 +143,7 @@ func (r *relayRole) addCounters(counters *Counters) {
 }
 
 func (r *relayRole) close() error {
-	return errors.Join(r.router.Close(), r.payloads.Store().Close(), r.directory.Close())
+	return errors.Join(r.router.Close(), r.payloads.Store().Close(), r.directory.Close(), r.summaryFiles.Close())
 }
 
 func isDevice(established *link.Link) bool { return established.Peer().Role == identity.Leaf }

@@ -1,9 +1,6 @@
 package feed
 
 import (
-	"maps"
-	"slices"
-
 	"github.com/kernwick/kernwick/internal/codec"
 	"github.com/kernwick/kernwick/internal/memberset"
 	"github.com/kernwick/kernwick/internal/message"
@@ -31,32 +28,12 @@ func ReadRecord(reader *codec.Reader) *Record {
 	return record
 }
 
-// Append appends the base, with senders in name order.
+// Append appends the base.
 func (b *Base) Append(buffer []byte) []byte {
-	buffer = codec.AppendUint(codec.AppendUint(buffer, b.Epoch), b.PurgedThrough)
-	buffer = codec.AppendUint(buffer, len(b.Tombstones))
-	for _, sender := range slices.Sorted(maps.Keys(b.Tombstones)) {
-		buffer = codec.AppendUint(codec.AppendBytes(buffer, sender), len(b.Tombstones[sender]))
-		for _, tombstone := range b.Tombstones[sender] {
-			buffer = tombstone.Members.Append(tombstone.Serial.Append(buffer))
-		}
-	}
-	return buffer
+	return b.Tombstones.Append(codec.AppendUint(codec.AppendUint(buffer, b.Epoch), b.PurgedThrough))
 }
 
 // ReadBase parses what Base.Append wrote.
 func ReadBase(reader *codec.Reader) Base {
-	base := Base{
-		Epoch:         message.Epoch(reader.Uint()),
-		PurgedThrough: Position(reader.Uint()),
-		Tombstones:    map[message.Sender][]Tombstone{},
-	}
-	for range reader.Count() {
-		sender := message.ReadSender(reader)
-		for range reader.Count() {
-			tombstone := Tombstone{Serial: message.ReadSerial(reader), Members: memberset.Read(reader)}
-			base.Tombstones[sender] = append(base.Tombstones[sender], tombstone)
-		}
-	}
-	return base
+	return Base{Epoch: message.Epoch(reader.Uint()), PurgedThrough: Position(reader.Uint()), Tombstones: ReadLastSerials(reader)}
 }

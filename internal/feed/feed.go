@@ -39,21 +39,14 @@ type Record struct {
 	*Audience
 }
 
-// Tombstone states that Serial is the last purged message of a sender that targeted Members.
-type Tombstone struct {
-	Serial  message.Serial
-	Members memberset.Set
-}
-
 // Base summarizes the purged part of a feed. A replica that missed purged
 // records restarts from the Base.
 type Base struct {
 	// Epoch is the ledger epoch. Positions of different epochs are not comparable.
 	Epoch         message.Epoch
 	PurgedThrough Position
-	// Tombstones has, for each sender, tombstones with disjoint members. The
-	// slices and sets are replaced, never modified.
-	Tombstones map[message.Sender][]Tombstone
+	// Tombstones has the last purged message of each sender for each member.
+	Tombstones LastSerials
 }
 
 // Clone returns a copy that later purges do not change.
@@ -64,35 +57,7 @@ func (b Base) Clone() Base {
 
 // FindLastPurged returns the last purged message of sender that targeted member, or the zero Serial.
 func (b *Base) FindLastPurged(sender message.Sender, member memberset.Index) message.Serial {
-	for _, tombstone := range b.Tombstones[sender] {
-		if tombstone.Members.Contains(member) {
-			return tombstone.Serial
-		}
-	}
-	return message.Serial{}
-}
-
-func (b *Base) addTombstone(id message.ID, targets memberset.Set) {
-	var updated []Tombstone
-	for _, tombstone := range b.Tombstones[id.Sender] {
-		if tombstone.Members.Intersects(targets) {
-			if tombstone.Serial.After(id.Serial) {
-				targets = targets.Difference(tombstone.Members)
-			} else {
-				tombstone.Members = tombstone.Members.Difference(targets)
-			}
-		}
-		if !tombstone.Members.IsEmpty() {
-			updated = append(updated, tombstone)
-		}
-	}
-	if !targets.IsEmpty() {
-		updated = append(updated, Tombstone{Serial: id.Serial, Members: targets})
-	}
-	if b.Tombstones == nil {
-		b.Tombstones = map[message.Sender][]Tombstone{}
-	}
-	b.Tombstones[id.Sender] = updated
+	return b.Tombstones.Find(sender, member)
 }
 
 // Feed is a Base and the records that it does not summarize. The zero value is
@@ -179,7 +144,7 @@ func (f *Feed) purgeRecords(through Position) (removed []*Record) {
 	for _, index := range slices.Backward(indexes) {
 		record := f.records[index]
 		if removed = append(removed, record); record.Kind == Publish {
-			f.Base.addTombstone(record.Header.GetID(), record.Targets)
+			f.Base.Tombstones.Add(record.Header.GetID(), record.Targets)
 		}
 	}
 	f.records, f.Base.PurgedThrough = queue.RemoveIndexes(f.records, indexes), through

@@ -32,7 +32,7 @@ func (g *Gossip) sendDigests() (sentCount int) {
 	var digest wire.Digest
 	for _, copied := range g.views[0].replicaList {
 		if copied.feed.Head() > 0 && !copied.isLoading() {
-			digest.Entries = append(digest.Entries, wire.DigestEntry{Origin: copied.key.Origin, Watermark: getWatermark(copied.feed)})
+			digest.Entries = append(digest.Entries, wire.DigestEntry{Origin: copied.key.Origin, Watermark: wire.GetWatermark(copied.feed)})
 		}
 	}
 	if len(digest.Entries) == 0 {
@@ -57,7 +57,7 @@ func (g *Gossip) handleDigest(now monotonic.Time, from *link.Link, digest wire.D
 		if copied == nil {
 			continue
 		}
-		if own := getWatermark(copied.feed); entry.Watermark.After(own) && !copied.missing.watermark.After(own) {
+		if own := wire.GetWatermark(copied.feed); entry.Watermark.After(own) && !copied.missing.watermark.After(own) {
 			copied.missing = missingRecords{link: from, watermark: entry.Watermark, ownWatermark: own, noticedAt: now}
 		}
 	}
@@ -69,7 +69,7 @@ func (g *Gossip) repairReplica(now monotonic.Time, repaired *replica) {
 	if ahead := repaired.missing; ahead.link != nil && now.Sub(ahead.noticedAt) >= pullDelay {
 		repaired.missing = missingRecords{}
 		// A long catch-up that makes progress needs no second source.
-		own := getWatermark(repaired.feed)
+		own := wire.GetWatermark(repaired.feed)
 		isCatchingUp := own.After(ahead.ownWatermark) && ahead.watermark.Head > own.Head+maxLiveBacklog
 		if ahead.watermark.After(own) && !isCatchingUp && ahead.link != repaired.upstream.Link {
 			g.sendSubscribe(repaired, ahead.link)

@@ -33,6 +33,8 @@ type Config struct {
 	Router    *router.Router
 	Payloads  *transfer.Payloads
 	Random    *rand.ChaCha8
+	// SummaryFiles stores the safety summaries of the relay's own site.
+	SummaryFiles *directory.Files
 	// Fallbacks has the gateways of other sites to which a relay falls back, until a gateway of its site sends a newer list.
 	Fallbacks []wire.RelayAddress
 	// MaxRemoteFeedBytes bounds the memory of the messages that other sites address to this one. It must not be 0.
@@ -74,6 +76,13 @@ type peer struct {
 	polls []wire.FeedPoll
 	// holdsView marks a relay of another site for which this gateway replicates that site's feeds.
 	holdsView bool
+	// summarySites has the sites whose safety summaries the relay has asked for.
+	summarySites map[string]bool
+}
+
+// mayReplicate reports whether the relay is permitted to hold the feeds for site.
+func (p *peer) mayReplicate(site string) bool {
+	return p.link.Peer().Role == identity.Gateway || p.link.Peer().Site == site
 }
 
 // New returns the gossip state of a relay that has no neighbors yet.
@@ -96,8 +105,13 @@ func (g *Gossip) ReceiptFrameCount() uint64 { return g.receiptFrameCount }
 
 // HandleUp adds a link to another relay.
 func (g *Gossip) HandleUp(added *link.Link) {
-	g.byLink[added] = &peer{link: added, uploads: g.config.Payloads.NewUploads(added), subscriptions: map[wire.FeedKey]*subscription{}}
+	g.byLink[added] = &peer{
+		link: added, uploads: g.config.Payloads.NewUploads(added), subscriptions: map[wire.FeedKey]*subscription{}, summarySites: map[string]bool{},
+	}
 	g.peers = append(g.peers, g.byLink[added])
+	if site := g.config.Self.Site; added.Peer().Site == site {
+		requestSummaries(added, site)
+	}
 	g.sendFallbacks(added)
 	g.HandleResponsiveness()
 }
@@ -155,6 +169,8 @@ func (g *Gossip) HandleMessage(now monotonic.Time, from *link.Link, data []byte)
 			}
 			return nil
 		})
+	case wire.TypeSafetySummary:
+		return wire.Handle(data, wire.ReadSafetySummary, func(summary wire.SafetySummary) error { return g.handleSummary(sender, summary) })
 	case wire.TypeRelayList:
 		return wire.Handle(data, wire.ReadRelayList, func(list wire.RelayList) error {
 			g.handleFallbacks(now, from, list)
@@ -203,7 +219,7 @@ func (g *Gossip) Advance(now monotonic.Time) monotonic.Time {
 		g.updateCurrentAt(now, served)
 		deadline = min(deadline, served.server.Advance(now))
 	}
-	return min(deadline, g.getReportDeadline())
+	return min(deadline, g.getReportDeadline(), g.storeSummaries(now))
 }
 
 // Tick does the periodic work: polls, digests, repairs and reports.
@@ -226,6 +242,7 @@ func (g *Gossip) Tick(now monotonic.Time) {
 		g.needsUpstreams = true
 		g.closeIdleViews(now)
 		g.reportFeedLoads(now)
+		g.reportSummaryEpochs(now)
 		for _, served := range g.views {
 			presence := served.server.GetPresence()
 			presence.Relay = g.config.Self.Name

@@ -41,15 +41,11 @@ func newReplica(served *view, origin string) *replica {
 	return &replica{view: served, key: wire.FeedKey{Site: served.site, Origin: origin}, feed: &feed.Feed{}}
 }
 
-func getWatermark(source *feed.Feed) wire.Watermark {
-	return wire.Watermark{Epoch: source.Base.Epoch, Head: source.Head()}
-}
-
 func (r *replica) isLoading() bool { return r.feed.Head() < r.loadAt }
 
 // isComplete reports whether the copy is loaded, and has every record that the upstream has sent.
 func (r *replica) isComplete() bool {
-	return r.view.server.IsLoaded(r.key.Origin) && !r.dropped.After(getWatermark(r.feed))
+	return r.view.server.IsLoaded(r.key.Origin) && !r.dropped.After(wire.GetWatermark(r.feed))
 }
 
 func (g *Gossip) setUpstream(now monotonic.Time, changed *replica, upstream router.Leader) {
@@ -62,6 +58,9 @@ func (g *Gossip) setUpstream(now monotonic.Time, changed *replica, upstream rout
 		if previous.Link != nil {
 			previous.Link.Send(link.Control, changed.key.AppendAs(nil, wire.TypeUnsubscribe))
 		}
+		if changed.key.Origin == changed.key.Site {
+			requestSummaries(upstream.Link, changed.key.Site)
+		}
 		g.sendSubscribe(changed, upstream.Link)
 	}
 	g.resendReceipts(now, changed)
@@ -70,7 +69,7 @@ func (g *Gossip) setUpstream(now monotonic.Time, changed *replica, upstream rout
 // sendSubscribe asks source, unless it is nil, for the missing records. Only the upstream keeps pushing.
 func (g *Gossip) sendSubscribe(needed *replica, source *link.Link) {
 	if source != nil {
-		request := wire.Subscribe{Key: needed.key, From: getWatermark(needed.feed), Once: source != needed.upstream.Link}
+		request := wire.Subscribe{Key: needed.key, From: wire.GetWatermark(needed.feed), Once: source != needed.upstream.Link}
 		source.Send(link.Control, request.Append(nil))
 	}
 }
@@ -83,7 +82,7 @@ func (g *Gossip) resetReplica(now monotonic.Time, restarted *replica, base feed.
 		return
 	}
 	if base.Epoch != current.Base.Epoch {
-		g.reportWatermark(now, restarted.key, getWatermark(current))
+		g.reportWatermark(now, restarted.key, wire.GetWatermark(current))
 	}
 	restarted.view.server.Unload(now, restarted.key.Origin)
 	restarted.sharedFeed = nil
@@ -202,7 +201,7 @@ func (g *Gossip) copyFromLedger(now monotonic.Time, key wire.FeedKey) {
 	}
 	source := hosted.Feed(key.Site)
 	defer extended.shareRecords(source)
-	if !getWatermark(source).After(getWatermark(extended.feed)) {
+	if !wire.GetWatermark(source).After(wire.GetWatermark(extended.feed)) {
 		return
 	}
 	if source.Base.Epoch > extended.feed.Base.Epoch || source.Base.PurgedThrough > extended.feed.Head() {

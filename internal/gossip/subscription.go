@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/feed"
-	"github.com/kernwick/kernwick/internal/identity"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/link"
 	"github.com/kernwick/kernwick/internal/message"
@@ -41,8 +40,12 @@ type subscription struct {
 }
 
 func (g *Gossip) addSubscription(now monotonic.Time, subscriber *peer, request wire.Subscribe) error {
-	if certificate := subscriber.link.Peer(); certificate.Role != identity.Gateway && certificate.Site != request.Key.Site {
-		return fmt.Errorf("relay %s may not subscribe to a feed for site %s", certificate.Name, request.Key.Site)
+	if !subscriber.mayReplicate(request.Key.Site) {
+		return fmt.Errorf("relay %s may not subscribe to a feed for site %s", subscriber.link.Peer().Name, request.Key.Site)
+	}
+	if request.Key.Origin == "" {
+		g.sendSummaries(subscriber, request.Key.Site)
+		return nil
 	}
 	if len(subscriber.subscriptions) >= maxSubscriptions {
 		return fmt.Errorf("more than %d subscriptions", maxSubscriptions)
@@ -106,7 +109,7 @@ func (g *Gossip) produceRecords(receiver *peer) bool {
 			continue
 		}
 		source := g.findSource(next.key)
-		if source == nil || !getWatermark(source).After(next.sent) {
+		if source == nil || !wire.GetWatermark(source).After(next.sent) {
 			if next.isOnce {
 				g.removeSubscription(receiver, next.key)
 			}

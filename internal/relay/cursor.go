@@ -150,9 +150,6 @@ func (c *cursor) getClass(now monotonic.Time) link.Class {
 
 // getCurrentAt returns the last time at which the device lacked no safety message of the sender.
 func (c *cursor) getCurrentAt(member memberset.Index) monotonic.Time {
-	if c.stream != nil && c.stream.hasWithheldMessage(member, c.resolved) {
-		return 0
-	}
 	if c.latestSafety.After(c.resolved) {
 		for _, later := range c.stream.getEntriesAfter(c.resolved) {
 			if later.record.Header.Priority == message.Safety && later.record.Targets.Contains(member) {

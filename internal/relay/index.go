@@ -49,9 +49,6 @@ type stream struct {
 	entries []*entry
 	// targeted is a superset of the targets of entries.
 	targeted memberset.Set
-	// withheld has the unexpired safety messages from before an Unload, until the next Load.
-	// They are not served, but a device that lacks one is not current.
-	withheld []*feed.Record
 }
 
 type entry struct {
@@ -74,18 +71,6 @@ func (s *stream) getEntriesAfter(serial message.Serial) []*entry {
 		index++
 	}
 	return s.entries[index:]
-}
-
-// hasWithheldMessage reports whether a withheld message after serial targets member.
-func (s *stream) hasWithheldMessage(member memberset.Index, serial message.Serial) bool {
-	for _, record := range slices.Backward(s.withheld) {
-		if !record.Header.GetSerial().After(serial) {
-			break
-		} else if record.Targets.Contains(member) {
-			return true
-		}
-	}
-	return false
 }
 
 func (s *stream) findEntry(serial message.Serial) *entry {
@@ -119,11 +104,6 @@ func (s *Server) IsLoaded(originSite string) bool { return s.origins[originSite]
 func (s *Server) Load(now monotonic.Time, originSite string, source *feed.Feed) {
 	loaded := &origin{key: wire.FeedKey{Site: s.config.Site, Origin: originSite}, feed: source}
 	s.origins[originSite] = loaded
-	for _, known := range s.streamList {
-		if known.sender.Site() == originSite {
-			known.withheld = nil
-		}
-	}
 	for _, sender := range slices.Sorted(maps.Keys(source.Base.Tombstones)) {
 		s.getStream(sender)
 	}
@@ -137,6 +117,7 @@ func (s *Server) Load(now monotonic.Time, originSite string, source *feed.Feed) 
 		case feed.Purge:
 		}
 	}
+	s.rebuildSummary(loaded)
 	for _, session := range s.sessions {
 		session.openCursors(now, loaded)
 	}
@@ -153,18 +134,15 @@ func (s *Server) Unload(now monotonic.Time, originSite string) {
 	if originSite == s.config.Site {
 		s.currentAt = 0
 	}
+	s.withholdSummary(unloaded)
 	for _, emptied := range s.streamList {
 		if emptied.origin != unloaded {
 			continue
 		}
-		var withheld []*feed.Record
 		for _, removed := range emptied.entries {
-			if !removed.isExpired() && removed.record.Header.Priority == message.Safety {
-				withheld = append(withheld, removed.record)
-			}
 			s.releasePayload(now, removed)
 		}
-		*emptied = stream{sender: emptied.sender, withheld: withheld}
+		*emptied = stream{sender: emptied.sender}
 	}
 	for _, session := range s.sessions {
 		session.closeCursors(now, originSite)
@@ -193,6 +171,7 @@ func (s *Server) Append(now monotonic.Time, originSite string, record *feed.Reco
 	case feed.Purge:
 		s.purgeEntries(purged)
 	}
+	s.updateSummary(loaded, record)
 }
 
 // ReplaceRecord follows feed.Feed.ReplaceRecord on a loaded feed.

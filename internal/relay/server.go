@@ -40,6 +40,7 @@ type Server struct {
 	streams map[message.Sender]*stream
 	// streamList has the values of streams in order of creation.
 	streamList []*stream
+	summaries  safetySummaries
 	// sessions is in order of creation, and attached is indexed by member.
 	sessions, attached []*Session
 	// delayed has the sessions whose offers wait for their next burst.
@@ -58,6 +59,7 @@ func NewServer(config Config) *Server {
 		config:      config,
 		origins:     map[string]*origin{},
 		streams:     map[message.Sender]*stream{},
+		summaries:   safetySummaries{byOrigin: map[string]*safetySummary{}},
 		nextBurstAt: monotonic.Never,
 		pacer:       burstPacer{leastInterval: minBurstInterval},
 	}

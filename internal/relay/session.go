@@ -109,7 +109,7 @@ func (s *Session) SetStorageFailed(isFailed bool) { s.isStorageFailed = isFailed
 
 // GetCurrentAt returns the last time at which the device had every committed safety message that targets it, or 0.
 func (s *Session) GetCurrentAt() monotonic.Time {
-	if !s.isAttached() {
+	if !s.isAttached() || s.lacksWithheldMessage() {
 		return 0
 	}
 	currentAt := s.server.currentAt

@@ -21,6 +21,7 @@ const (
 	TypeFeedPoll
 	TypeFeedStatus
 	TypePull
+	TypeSafetySummary
 )
 
 // maxBatchLength bounds the elements of a Records or a Facts. A few bytes of each can decode to a set of 8 KiB.
@@ -47,6 +48,11 @@ func ReadName(reader *codec.Reader) string { return reader.Text(message.MaxNameL
 type Watermark struct {
 	Epoch message.Epoch
 	Head  feed.Position
+}
+
+// GetWatermark returns the watermark of source.
+func GetWatermark(source *feed.Feed) Watermark {
+	return Watermark{Epoch: source.Base.Epoch, Head: source.Head()}
 }
 
 // After reports whether w has records that other lacks.
@@ -95,12 +101,31 @@ func (r *Reset) Append(buffer []byte) []byte {
 // ReadReset parses a Reset.
 func ReadReset(reader *codec.Reader) Reset {
 	reset := Reset{Key: ReadFeedKey(reader), Head: feed.Position(reader.Uint()), Base: feed.ReadBase(reader)}
-	for sender, tombstones := range reset.Base.Tombstones {
-		for _, tombstone := range tombstones {
-			checkOrigin(reader, reset.Key, message.ID{Sender: sender, Serial: tombstone.Serial})
-		}
-	}
+	checkOrigins(reader, reset.Key, reset.Base.Tombstones)
 	return reset
+}
+
+// SafetySummary states which safety messages a device needs from a feed, so that a relay that lacks
+// the feed can tell whether the device is current. A Subscribe with an empty origin asks for
+// all summaries of a site. A relay of the first release ignores that request and never sends it.
+type SafetySummary struct {
+	Key FeedKey
+	// Watermark is the last record that LastSerials accounts for.
+	Watermark Watermark
+	// LastSerials summarizes the safety messages that had not expired at Watermark.
+	LastSerials feed.LastSerials
+}
+
+// Append appends the message.
+func (s *SafetySummary) Append(buffer []byte) []byte {
+	return s.LastSerials.Append(s.Watermark.appendTo(s.Key.AppendAs(buffer, TypeSafetySummary)))
+}
+
+// ReadSafetySummary parses a SafetySummary.
+func ReadSafetySummary(reader *codec.Reader) SafetySummary {
+	summary := SafetySummary{Key: ReadFeedKey(reader), Watermark: readWatermark(reader), LastSerials: feed.ReadLastSerials(reader)}
+	checkOrigins(reader, summary.Key, summary.LastSerials)
+	return summary
 }
 
 // PushedRecord is a record, and its payload unless that is empty or left to a Pull.
@@ -157,6 +182,14 @@ func ReadRecords(reader *codec.Reader) Records {
 func checkOrigin(reader *codec.Reader, key FeedKey, id message.ID) {
 	if id.Sender.Site() != key.Origin || id.Serial.Sequence == 0 {
 		reader.Fail(fmt.Sprintf("message %s is not from site %s", id, key.Origin))
+	}
+}
+
+func checkOrigins(reader *codec.Reader, key FeedKey, serials feed.LastSerials) {
+	for sender, elements := range serials {
+		for _, last := range elements {
+			checkOrigin(reader, key, message.ID{Sender: sender, Serial: last.Serial})
+		}
 	}
 }
 

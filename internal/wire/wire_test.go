@@ -37,7 +37,7 @@ func listExamples() []example {
 	key, watermark, members := FeedKey{Site: "s01", Origin: "s00"}, Watermark{Epoch: 300, Head: 5}, memberset.Of(3, 4, 5, 200)
 	ranges := []ByteRange{{0, 100}, {300, 70000}}
 	status := Status{Token: 7, RelayAge: 1500 * time.Microsecond, PeerAge: UnknownAge}
-	base := feed.Base{Epoch: 300, PurgedThrough: 4, Tombstones: map[message.Sender][]feed.Tombstone{id.Sender: {{Serial: previous, Members: members}}}}
+	base := feed.Base{Epoch: 300, PurgedThrough: 4, Tombstones: feed.LastSerials{id.Sender: {{Serial: previous, Members: members}}}}
 	records := []PushedRecord{
 		{Record: &feed.Record{Position: 6, Header: feed.NewHeader(&header), Audience: &feed.Audience{Targets: members, Required: memberset.Of(0, 2, 4, 6, 8)}}, Payload: []byte("{}")},
 		{Record: &feed.Record{Position: 7, Kind: feed.Expire, Reference: 6}},
@@ -65,6 +65,7 @@ func listExamples() []example {
 		{"FeedPoll", FeedPoll{Site: "s01", Token: 7}.Append(nil)},
 		{"FeedStatus", FeedStatus{Site: "s01", Status: status}.Append(nil)},
 		{"Pull", (&Pull{Key: key, Transfer: 1, Digest: header.Digest, Class: 4, Ranges: ranges}).Append(nil)},
+		{"SafetySummary", (&SafetySummary{Key: key, Watermark: watermark, LastSerials: base.Tombstones}).Append(nil)},
 		{"Leadership", Leadership{Site: "s00", Term: 4, IsLeader: true}.Append(nil)},
 		{"Call", append(Envelope{Site: "s00", Call: 9}.AppendPrefix(nil, TypeCall), 0xa0)},
 		{"Stage", Stage{Site: "s00", Digest: header.Digest, Size: 1 << 22, Priority: message.Bulk}.AppendAs(nil, TypeStage)},
@@ -86,30 +87,31 @@ func newRecoder[T any](read func(*codec.Reader) T, write func(*T, []byte) []byte
 
 // recoders has, for each layout, a function that parses a message and encodes it again.
 var recoders = map[Type]func([]byte) ([]byte, error){
-	TypeAttach:      newRecoder(ReadAttach, (*Attach).Append),
-	TypeOffer:       newRecoder(ReadOffer, func(o *Offer, buffer []byte) []byte { return append(o.AppendPrefix(buffer), o.Payload...) }),
-	TypeGap:         newRecoder(ReadGap, (*Gap).Append),
-	TypeWant:        newRecoder(ReadWant, (*Want).Append),
-	TypeReceipt:     newRecoder(ReadReceipt, (*Receipt).Append),
-	TypeRegister:    newRecoder(ReadRegister, (*Register).Append),
-	TypeRegistered:  newRecoder(ReadRegistered, (*Registered).Append),
-	TypePoll:        newRecoder(ReadPoll, (*Poll).Append),
-	TypeStatus:      newRecoder(ReadStatus, (*Status).Append),
-	TypeRelayList:   newRecoder(ReadRelayList, (*RelayList).Append),
-	TypeSubscribe:   newRecoder(ReadSubscribe, (*Subscribe).Append),
-	TypeUnsubscribe: newRecoder(ReadFeedKey, func(k *FeedKey, buffer []byte) []byte { return k.AppendAs(buffer, TypeUnsubscribe) }),
-	TypeReset:       newRecoder(ReadReset, (*Reset).Append),
-	TypeRecords:     newRecoder(ReadRecords, (*Records).Append),
-	TypeDigest:      newRecoder(ReadDigest, (*Digest).Append),
-	TypeFacts:       newRecoder(ReadFacts, (*Facts).Append),
-	TypeFeedPoll:    newRecoder(ReadFeedPoll, (*FeedPoll).Append),
-	TypeFeedStatus:  newRecoder(ReadFeedStatus, (*FeedStatus).Append),
-	TypePull:        newRecoder(ReadPull, (*Pull).Append),
-	TypeLeadership:  newRecoder(ReadLeadership, (*Leadership).Append),
-	TypeCall:        newRecoder(ReadEnvelope, func(e *Envelope, buffer []byte) []byte { return append(e.AppendPrefix(buffer, TypeCall), e.Body...) }),
-	TypeStage:       newRecoder(ReadStage, func(s *Stage, buffer []byte) []byte { return s.AppendAs(buffer, TypeStage) }),
-	TypePresence:    newRecoder(ReadPresence, (*Presence).Append),
-	TypeFeedLoad:    newRecoder(ReadFeedLoad, (*FeedLoad).Append),
+	TypeAttach:        newRecoder(ReadAttach, (*Attach).Append),
+	TypeOffer:         newRecoder(ReadOffer, func(o *Offer, buffer []byte) []byte { return append(o.AppendPrefix(buffer), o.Payload...) }),
+	TypeGap:           newRecoder(ReadGap, (*Gap).Append),
+	TypeWant:          newRecoder(ReadWant, (*Want).Append),
+	TypeReceipt:       newRecoder(ReadReceipt, (*Receipt).Append),
+	TypeRegister:      newRecoder(ReadRegister, (*Register).Append),
+	TypeRegistered:    newRecoder(ReadRegistered, (*Registered).Append),
+	TypePoll:          newRecoder(ReadPoll, (*Poll).Append),
+	TypeStatus:        newRecoder(ReadStatus, (*Status).Append),
+	TypeRelayList:     newRecoder(ReadRelayList, (*RelayList).Append),
+	TypeSubscribe:     newRecoder(ReadSubscribe, (*Subscribe).Append),
+	TypeUnsubscribe:   newRecoder(ReadFeedKey, func(k *FeedKey, buffer []byte) []byte { return k.AppendAs(buffer, TypeUnsubscribe) }),
+	TypeReset:         newRecoder(ReadReset, (*Reset).Append),
+	TypeRecords:       newRecoder(ReadRecords, (*Records).Append),
+	TypeDigest:        newRecoder(ReadDigest, (*Digest).Append),
+	TypeFacts:         newRecoder(ReadFacts, (*Facts).Append),
+	TypeFeedPoll:      newRecoder(ReadFeedPoll, (*FeedPoll).Append),
+	TypeFeedStatus:    newRecoder(ReadFeedStatus, (*FeedStatus).Append),
+	TypePull:          newRecoder(ReadPull, (*Pull).Append),
+	TypeSafetySummary: newRecoder(ReadSafetySummary, (*SafetySummary).Append),
+	TypeLeadership:    newRecoder(ReadLeadership, (*Leadership).Append),
+	TypeCall:          newRecoder(ReadEnvelope, func(e *Envelope, buffer []byte) []byte { return append(e.AppendPrefix(buffer, TypeCall), e.Body...) }),
+	TypeStage:         newRecoder(ReadStage, func(s *Stage, buffer []byte) []byte { return s.AppendAs(buffer, TypeStage) }),
+	TypePresence:      newRecoder(ReadPresence, (*Presence).Append),
+	TypeFeedLoad:      newRecoder(ReadFeedLoad, (*FeedLoad).Append),
 	TypeRosterVersions: newRecoder(ReadRosterVersions,
 		func(v *RosterVersions, buffer []byte) []byte { return v.AppendAs(buffer, TypeRosterVersions) }),
 }
@@ -158,7 +160,7 @@ func TestFeedMessagesThatNoLedgerWritesAreRejected(t *testing.T) {
 	if _, err := recoders[TypeRecords](encodeRecord(8, "s00/a", 1)); err != nil {
 		t.Errorf("a record after a purged hole was rejected: %v", err)
 	}
-	tombstones := map[message.Sender][]feed.Tombstone{"s00/a": {{Serial: message.Serial{Epoch: 1}}}}
+	tombstones := feed.LastSerials{"s00/a": {{Serial: message.Serial{Epoch: 1}}}}
 	for name, data := range map[string][]byte{
 		"a hole above the purge":  encodeRecord(9, "s00/a", 1),
 		"a position before From":  encodeRecord(5, "s00/a", 1),

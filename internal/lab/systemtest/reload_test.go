@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/engine"
+	"github.com/kernwick/kernwick/internal/fleet"
 	"github.com/kernwick/kernwick/internal/lab/scenario"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/message"
@@ -58,4 +60,72 @@ func TestStalledFeedReloadDelaysNoCurrentRobot(t *testing.T) {
 	if health := f.GetHealth(robot1); !health.Ready {
 		t.Errorf("a robot that restarted with every message reports %+v", health)
 	}
+}
+
+// restartWithoutWAN confirms a safety message from s01, cuts the WAN, wipes robot1 and the
+// nodes of wiped, and cuts the power of all of s00.
+func restartWithoutWAN(t *testing.T, publish ledger.Publish, delay time.Duration, wiped ...string) *testFleet {
+	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, relay: 1, robot: 3}", "{gateway: 3}"}, manualApplications: []string{robot1}})
+	publish.Sender = "s01/orders"
+	f.waitUntilComplete(settleTimeout, f.publishMessage(publish))
+	f.Run(delay)
+	f.cutPaths(f.listNodes("s00"), f.listNodes("s01"))
+	f.cutPower(f.listNodes("s00")...)()
+	f.injectFault(scenario.ActionWipe, append(wiped, robot1)...)()
+	return f
+}
+
+func TestWipedRobotIsNotReadyWithoutTheSafetyMessageOfAnUnreachableSite(t *testing.T) {
+	t.Parallel()
+	for _, relay := range []string{"s00-gateway-0000", "s00-gateway-0001", "s00-gateway-0002", "s00-relay-0000"} {
+		t.Run("served by the wiped "+relay, func(t *testing.T) {
+			t.Parallel()
+			f := restartWithoutWAN(t, ledger.Publish{}, 0, relay)
+			f.SetFilter(func(from, to *scenario.Node, _ []byte) bool {
+				return from.SiteIndex == to.SiteIndex && (from.Name != robot1 || to.Name == relay)
+			})
+			f.waitUntilReady(robot2, robot3)
+			closure := f.requireConfirmedWithin(isolationLimit, ledger.Publish{})
+			if f.Run(settleTimeout); f.GetHealth(robot1).Ready {
+				t.Fatalf("the robot is ready with %v, expected also the message from s01 beside %s", f.listDurableMessages(robot1), closure)
+			}
+			f.SetFilter(nil)
+			f.waitUntilReady(robot1)
+			if count := len(f.listDurableMessages(robot1)); count != 2 {
+				t.Errorf("the robot is ready with %d of 2 retained safety messages", count)
+			}
+		})
+	}
+}
+
+func TestUnreachableSiteDelaysNoRobotThatLacksNoSafetyMessage(t *testing.T) {
+	t.Parallel()
+	for name, publish := range map[string]ledger.Publish{
+		"expired": {Retention: time.Second}, "normal": {Priority: message.Normal}, "other target": {To: "name=" + robot2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := restartWithoutWAN(t, publish, 3*time.Second)
+			f.waitUntilReady(f.listNodes("s00")...)
+		})
+	}
+}
+
+func TestSummaryOfALostHistoryDoesNotKeepARobotFromBeingReady(t *testing.T) {
+	t.Parallel()
+	var clockOffset time.Duration
+	configure := func(config *engine.Config, _ *fleet.Authority) {
+		getWallTime := config.WallTime
+		config.WallTime = func() time.Time { return getWallTime().Add(clockOffset) }
+	}
+	f := startFleet(t, fleetOptions{sites: []string{defaultSite, "{gateway: 3}"}, configure: configure})
+	f.waitUntilComplete(settleTimeout, f.publishMessage(ledger.Publish{Sender: "s01/orders"}))
+	// The new epoch of s01 precedes the lost one, and only the summaries remember that one.
+	restartGateways := f.cutPower(f.listNodes("s00-gateway")...)
+	restartOthers := f.injectFault(scenario.ActionWipe, append(f.listNodes("s01"), f.listNodes("s00-robot")...)...)
+	clockOffset = -time.Hour
+	restartGateways()
+	restartOthers()
+	f.waitUntilReady(f.listNodes("")...)
+	f.requireConfirmedWithin(isolationLimit, ledger.Publish{Sender: "s01/orders"})
 }

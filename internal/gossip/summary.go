@@ -1,0 +1,80 @@
+package gossip
+
+import (
+	"fmt"
+
+	"github.com/kernwick/kernwick/internal/link"
+	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/wire"
+)
+
+// Feeds are kept in memory, so a site whose relays all restart without the WAN has none from other sites.
+// Each relay therefore stores a wire.SafetySummary of each such feed, and asks its neighbors for theirs.
+
+// AdoptStoredSummary passes one content of Config.SummaryFiles to the server of the relay's own site.
+func (g *Gossip) AdoptStoredSummary(data []byte) error {
+	return wire.Handle(data, wire.ReadSafetySummary, func(stored wire.SafetySummary) error {
+		g.OwnServer().AdoptSummary(stored)
+		g.OwnServer().TakeChangedSummaries() // It is on the disk already.
+		return nil
+	})
+}
+
+// storeSummaries starts a write of the changed summaries. Changes during one write share the next.
+func (g *Gossip) storeSummaries(now monotonic.Time) monotonic.Time {
+	files := g.config.SummaryFiles
+	if !files.IsWriting() {
+		for _, changed := range g.OwnServer().TakeChangedSummaries() {
+			files.Put(changed.Key.Origin, changed.Append(nil))
+		}
+	}
+	return files.Advance(now)
+}
+
+// requestSummaries asks source, unless it is nil, for the summaries of site that it has or later adopts.
+func requestSummaries(source *link.Link, site string) {
+	if source != nil {
+		source.Send(link.Control, wire.Subscribe{Key: wire.FeedKey{Site: site}}.Append(nil))
+	}
+}
+
+// sendSummaries answers requestSummaries. On feedClass they precede any status that makes the subscriber current.
+func (g *Gossip) sendSummaries(subscriber *peer, site string) {
+	if g.config.Directory.Get(site) == nil {
+		return
+	}
+	subscriber.summarySites[site] = true
+	if served := g.findView(site); served != nil {
+		for _, summary := range served.server.ListSummaries() {
+			subscriber.link.Send(feedClass, summary.Append(nil))
+		}
+	}
+}
+
+func (g *Gossip) handleSummary(sender *peer, summary wire.SafetySummary) error {
+	if !sender.mayReplicate(summary.Key.Site) {
+		return fmt.Errorf("relay %s may not summarize a feed for site %s", sender.link.Peer().Name, summary.Key.Site)
+	}
+	if served := g.findView(summary.Key.Site); served == nil || !served.server.AdoptSummary(summary) {
+		return nil
+	}
+	encoded := summary.Append(nil)
+	for _, neighbor := range g.peers {
+		if neighbor != sender && neighbor.summarySites[summary.Key.Site] {
+			neighbor.link.Send(feedClass, encoded)
+		}
+	}
+	return nil
+}
+
+// reportSummaryEpochs tells a ledger of a summary from a later epoch than its feed's. A ledger that has
+// lost its history then moves past that epoch. Until then the summary would keep devices from being current.
+func (g *Gossip) reportSummaryEpochs(now monotonic.Time) {
+	for _, served := range g.views {
+		for _, summary := range served.server.ListSummaries() {
+			if copied := served.replicas[summary.Key.Origin]; copied != nil && copied.isComplete() && summary.Watermark.Epoch > copied.feed.Base.Epoch {
+				g.reportWatermark(now, summary.Key, summary.Watermark)
+			}
+		}
+	}
+}

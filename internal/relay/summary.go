@@ -1,0 +1,169 @@
+package relay
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/feed"
+	"github.com/kernwick/kernwick/internal/memberset"
+	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/wire"
+)
+
+// safetySummaries has a summary for each other site that has sent a safety message. A server
+// is current without the feeds of unreachable sites, but a device that lacks a summarized message is not.
+type safetySummaries struct {
+	byOrigin map[string]*safetySummary
+	// withheld has the summaries whose feed is not loaded through their watermark. The others follow their feed.
+	withheld []*safetySummary
+	// changed has the summaries that changed since TakeChangedSummaries.
+	changed []*safetySummary
+}
+
+type safetySummary struct {
+	wire.SafetySummary
+	// staleStreams has the streams for which LastSerials still names an expired message.
+	staleStreams []*stream
+}
+
+func appendDistinct[T comparable](list []T, element T) []T {
+	if slices.Contains(list, element) {
+		return list
+	}
+	return append(list, element)
+}
+
+func (s *safetySummaries) ensureSummary(key wire.FeedKey) *safetySummary {
+	if s.byOrigin[key.Origin] == nil {
+		s.byOrigin[key.Origin] = &safetySummary{SafetySummary: wire.SafetySummary{Key: key}}
+	}
+	return s.byOrigin[key.Origin]
+}
+
+// refreshSummary drops the expired messages from summary, and returns the result. It is valid until the feed changes.
+func (s *safetySummary) refreshSummary() *wire.SafetySummary {
+	for _, stale := range s.staleStreams {
+		s.summarizeStream(stale)
+	}
+	s.staleStreams = nil
+	return &s.SafetySummary
+}
+
+func (s *safetySummary) summarizeStream(source *stream) {
+	delete(s.LastSerials, source.sender)
+	var covered memberset.Set
+	for _, candidate := range slices.Backward(source.entries) {
+		if candidate.isExpired() || candidate.record.Header.Priority != message.Safety {
+			continue
+		}
+		previousCount := covered.Len()
+		if covered.AddAll(candidate.record.Targets); covered.Len() > previousCount {
+			s.LastSerials.Add(candidate.record.Header.GetID(), candidate.record.Targets)
+		}
+	}
+}
+
+// rebuildSummary derives the summary from the index, unless the known one is ahead of the feed.
+func (s *Server) rebuildSummary(loaded *origin) {
+	known, watermark := s.summaries.byOrigin[loaded.key.Origin], wire.GetWatermark(loaded.feed)
+	if loaded.key.Origin == s.config.Site || known != nil && known.Watermark.After(watermark) {
+		return
+	}
+	rebuilt := safetySummary{SafetySummary: wire.SafetySummary{Key: loaded.key, Watermark: watermark}}
+	for _, source := range s.streamList {
+		if source.origin == loaded {
+			rebuilt.summarizeStream(source)
+		}
+	}
+	if known == nil && len(rebuilt.LastSerials) == 0 {
+		return
+	}
+	known = s.summaries.ensureSummary(loaded.key)
+	*known = rebuilt
+	s.summaries.withheld = slices.DeleteFunc(s.summaries.withheld, func(other *safetySummary) bool { return other == known })
+	s.summaries.changed = appendDistinct(s.summaries.changed, known)
+}
+
+// updateSummary accounts for a record that was just indexed.
+func (s *Server) updateSummary(loaded *origin, record *feed.Record) {
+	if loaded.key.Origin == s.config.Site {
+		return
+	}
+	summary := s.summaries.byOrigin[loaded.key.Origin]
+	switch {
+	case summary != nil && slices.Contains(s.summaries.withheld, summary):
+		s.rebuildSummary(loaded)
+		return
+	case record.Kind == feed.Publish && record.Header.Priority == message.Safety:
+		summary = s.summaries.ensureSummary(loaded.key)
+		summary.LastSerials.Add(record.Header.GetID(), record.Targets)
+	case record.Kind == feed.Expire && summary != nil && summary.namesMessage(loaded.feed.FindRecord(record.Reference)):
+		expired := loaded.feed.FindRecord(record.Reference)
+		summary.staleStreams = appendDistinct(summary.staleStreams, s.streams[expired.Header.Sender])
+	default:
+		return
+	}
+	summary.Watermark = wire.GetWatermark(loaded.feed)
+	s.summaries.changed = appendDistinct(s.summaries.changed, summary)
+}
+
+// namesMessage reports whether record, which may be nil, is the last safety message of its sender for some member.
+func (s *safetySummary) namesMessage(record *feed.Record) bool {
+	return record != nil && record.Kind == feed.Publish &&
+		slices.ContainsFunc(s.LastSerials[record.Header.Sender], func(last feed.LastSerial) bool { return last.Serial == record.Header.GetSerial() })
+}
+
+// withholdSummary keeps the summary of a feed whose index is about to be emptied.
+func (s *Server) withholdSummary(unloaded *origin) {
+	if summary := s.summaries.byOrigin[unloaded.key.Origin]; summary != nil {
+		summary.refreshSummary()
+		s.summaries.withheld = appendDistinct(s.summaries.withheld, summary)
+	}
+}
+
+// AdoptSummary keeps a stored or received summary if it is ahead of what the server has of that feed, and reports whether it was.
+func (s *Server) AdoptSummary(offered wire.SafetySummary) bool {
+	known, loaded := s.summaries.byOrigin[offered.Key.Origin], s.origins[offered.Key.Origin]
+	if offered.Key.Origin == s.config.Site || known != nil && !offered.Watermark.After(known.Watermark) ||
+		loaded != nil && !offered.Watermark.After(wire.GetWatermark(loaded.feed)) {
+		return false
+	}
+	known = s.summaries.ensureSummary(offered.Key)
+	*known = safetySummary{SafetySummary: offered}
+	s.summaries.withheld = appendDistinct(s.summaries.withheld, known)
+	s.summaries.changed = appendDistinct(s.summaries.changed, known)
+	return true
+}
+
+// ListSummaries returns every summary, in order of origin. They are valid until a feed changes.
+func (s *Server) ListSummaries() (summaries []*wire.SafetySummary) {
+	for _, originSite := range slices.Sorted(maps.Keys(s.summaries.byOrigin)) {
+		summaries = append(summaries, s.summaries.byOrigin[originSite].refreshSummary())
+	}
+	return summaries
+}
+
+// TakeChangedSummaries is ListSummaries for those that have changed since the last call.
+func (s *Server) TakeChangedSummaries() (summaries []*wire.SafetySummary) {
+	for _, changed := range s.summaries.changed {
+		summaries = append(summaries, changed.refreshSummary())
+	}
+	s.summaries.changed = nil
+	return summaries
+}
+
+// lacksWithheldMessage reports whether the device lacks a safety message that the server knows only from a summary.
+func (s *Session) lacksWithheldMessage() bool {
+	for _, summary := range s.server.summaries.withheld {
+		for sender := range summary.LastSerials {
+			var resolved message.Serial
+			if progress := s.cursors[sender]; progress != nil {
+				resolved = progress.resolved
+			}
+			if summary.LastSerials.Find(sender, s.member).After(resolved) {
+				return true
+			}
+		}
+	}
+	return false
+}
