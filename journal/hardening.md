@@ -194,3 +194,17 @@ wiped robot, the robot was ready without a message that it had confirmed before,
 - Receipts do not wait for the summary's sync. That would put a relay's disk into the path of every remote closure, to cover a
   power cut of all relays within one sync of the arrival.
 - Not solvable: a message that never reached the site. Only waiting for every site could cover it.
+
+## Waiting publishes
+
+Bodies were bounded at 24 MiB for each priority, but a request costs about 40 KiB beside its body. That allowed 24,000 waiting
+publishes of 1 KiB, and any number of empty ones. A leader reached 938 MiB (`user-paths.md`).
+
+| Option | Result |
+|---|---|
+| Charge 40 KiB to the upload budget | It is charged after authentication, which waits for the core's lock, so a slow core still collects requests without a bound |
+| One count for each priority | Publishes for a cut-off site wait 5 s each, so 200 a second would make the gateway refuse its own site's closures |
+| **Counts by priority and by site, taken after the token's signature is checked** | Chosen |
+| A 429 when too many publishes are in their `wait` | It would refuse a closure because earlier ones are unconfirmed. The message is accepted instead, and its wait ends at once. |
+
+Above 1,024 publishes a second to one gateway, the burst after an election now gets some 429s, which the client retries elsewhere.

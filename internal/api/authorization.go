@@ -16,8 +16,8 @@ import (
 
 const authorizationHeader = "Authorization"
 
-// authenticateToken sets x.claims if the request's token is valid and has one of actions.
-func (x *exchange) authenticateToken(actions []token.Action) error {
+// verifyToken sets x.claims if the request's token is signed and has not expired.
+func (x *exchange) verifyToken() error {
 	scheme, text, _ := strings.Cut(x.request.Header.Get(authorizationHeader), " ")
 	if text = strings.TrimSpace(text); !strings.EqualFold(scheme, "Bearer") || text == "" {
 		return newTokenProblem(http.StatusUnauthorized, `header must have the form "Bearer TOKEN"`)
@@ -26,6 +26,11 @@ func (x *exchange) authenticateToken(actions []token.Action) error {
 	if x.claims, err = x.verifier.Verify(text, time.Now()); err != nil {
 		return newTokenProblem(http.StatusUnauthorized, "%v", err)
 	}
+	return nil
+}
+
+// authorizeActions sets x.rosters, and checks that the verified token is not revoked and has one of actions.
+func (x *exchange) authorizeActions(actions []token.Action) error {
 	x.rosters = x.gateway.GetRosters()
 	if err := x.checkTokenIsCurrent(x.rosters); err != nil {
 		return err

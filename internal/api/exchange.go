@@ -22,19 +22,31 @@ type exchange struct {
 	// rosters is as of the authentication. Each call of Gateway.GetRosters waits for the core.
 	rosters []*roster.Roster
 	query   queryReader
+	// releaseSubmission frees the slot of a publish.
+	releaseSubmission func()
 	// statusCode is set once the response has begun.
 	statusCode int
 }
 
 func (x *exchange) serveRoute(route *route) error {
+	var queryErr error
+	x.query, queryErr = parseQuery(x.request.URL.RawQuery, route.parameters)
 	if len(route.actions) > 0 {
-		if err := x.authenticateToken(route.actions); err != nil {
+		if err := x.verifyToken(); err != nil {
+			return err
+		}
+		if route.isPublish() {
+			if err := x.admitPublish(); err != nil {
+				return err
+			}
+			defer x.releaseSubmission()
+		}
+		if err := x.authorizeActions(route.actions); err != nil {
 			return err
 		}
 	}
-	var err error
-	if x.query, err = parseQuery(x.request.URL.RawQuery, route.parameters); err != nil {
-		return err
+	if queryErr != nil {
+		return queryErr
 	}
 	return route.handle(x)
 }

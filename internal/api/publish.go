@@ -31,12 +31,18 @@ func (x *exchange) publishMessage() error {
 	if err != nil {
 		return err
 	}
+	x.releaseSubmission()
 	x.writer.Header().Set("Location", "/v1/messages/"+status.ID.String())
 	if wait == nil {
 		return writeJSON(x, http.StatusAccepted, convertStatus(status, level))
 	}
-	// The message is accepted, so its ID must reach the caller even if the wait fails.
-	result := convertStatus(x.waitForOutcome(status, level, *wait), level)
+	// The message is accepted, so its ID must reach the caller even if the wait fails or has no slot.
+	latest := status
+	if release, _ := x.publishSlots.acquireSlots(slotKey{kind: outcomeWait, priority: publish.Priority}); release != nil {
+		defer release()
+		latest = x.waitForOutcome(status, level, *wait)
+	}
+	result := convertStatus(latest, level)
 	result.Replayed = status.Replayed
 	return writeWaitResult(x, result)
 }

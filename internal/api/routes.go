@@ -23,6 +23,8 @@ type route struct {
 	handle func(*exchange) error
 }
 
+func (r *route) isPublish() bool { return r.method == http.MethodPost && r.path == "/v1/messages" }
+
 func listRoutes() []route {
 	read := []token.Action{token.Read}
 	readMessages := []token.Action{token.Read, token.Publish}

@@ -50,6 +50,7 @@ type server struct {
 	logger         *slog.Logger
 	verifier       *token.Verifier
 	uploads        *uploadBudget
+	publishSlots   publishSlots
 	metrics        *serverMetrics
 	duplicateNames duplicateNameCache
 	// tls is nil if the server uses plain HTTP.
