@@ -3,15 +3,15 @@
 import random
 import time
 
-from workloads import LONG_RETENTION
+from workloads import LONG_RETENTION, build_closure_parameters
 
 DEVICE_CLASSES = ["robot", "scanner"]
 
 
 def publish_closure(workloads, site, stream, zone, size=900, **parameters):
     """Publishes to every robot of the site, and requires those in `zone`."""
-    return workloads.publish_message(site, stream, size, [site], ["robot"], LONG_RETENTION, priority="safety",
-                                     subject=zone, require=f"zone={zone}", allow_empty_require="true", **parameters)
+    return workloads.publish_message(site, stream, size, [site], ["robot"], LONG_RETENTION,
+                                     **build_closure_parameters(zone), **parameters)
 
 
 def run_sustained_sender(workloads, site, stream, rate):

@@ -12,6 +12,11 @@ from position_feed import POSITION_TTL, PositionFeed
 LONG_RETENTION = 1800
 
 
+def build_closure_parameters(zone):
+    """Returns the publish parameters of a closure that requires the robots in `zone`."""
+    return {"priority": "safety", "subject": zone, "require": f"zone={zone}", "allow_empty_require": "true"}
+
+
 class Workloads:
     def __init__(self, client, local_client, history, members):
         self.client = client
@@ -135,8 +140,7 @@ class Workloads:
             zone = random.choice(self.get_zones(site))
             message_id = self.publish_message(
                 site, "closures", 900, [site], ["robot"], random.choice([2, LONG_RETENTION, LONG_RETENTION]),
-                priority="safety", subject=zone, require=f"zone={zone}", allow_empty_require="true",
-                if_latest=self.latest_closure_ids.get((site, zone), "none"))
+                if_latest=self.latest_closure_ids.get((site, zone), "none"), **build_closure_parameters(zone))
             if message_id:
                 self.latest_closure_ids[site, zone] = message_id
                 self.closures.append((message_id, zone))
@@ -208,8 +212,7 @@ class Workloads:
         while self.wait_for_next_operation(0.2):
             parameters = {"priority": kind}
             if kind == "closure":
-                zone = random.choice(self.get_zones(site))
-                parameters = {"priority": "safety", "subject": zone, "require": f"zone={zone}", "allow_empty_require": "true"}
+                parameters = build_closure_parameters(random.choice(self.get_zones(site)))
             message_id = self.publish_message(site, f"probe-{kind}", 900, [site], ["robot", "scanner"], LONG_RETENTION,
                                               **parameters)
             deadline = time.monotonic() + 3
