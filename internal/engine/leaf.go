@@ -161,7 +161,11 @@ func (l *leafRole) HandleMessage(now monotonic.Time, from *link.Link, _ link.Cla
 	if from != l.selector.Primary() {
 		return nil
 	}
-	return l.engine.inbox.HandleMessage(now, data)
+	err := l.engine.inbox.HandleMessage(now, data)
+	if l.engine.inbox.IsSyncDue(now) {
+		from.DeferAck(now) // The receipt carries it.
+	}
+	return err
 }
 
 func (l *leafRole) HandleNote(now monotonic.Time, from *link.Link, data []byte) error {

@@ -163,6 +163,9 @@ func (in *Inbox) Advance(now monotonic.Time) monotonic.Time {
 // IsWaitingForSync reports whether a sync is running and no transfer is open.
 func (in *Inbox) IsWaitingForSync() bool { return in.runningSyncCount > 0 && len(in.transfers) == 0 }
 
+// IsSyncDue reports whether the next Advance starts a sync, because no further offer is announced.
+func (in *Inbox) IsSyncDue(now monotonic.Time) bool { return in.syncAt <= now }
+
 func (in *Inbox) requestSync(at monotonic.Time) { in.syncAt = min(in.syncAt, at) }
 
 // finishSync is the only path to a Delivered claim, besides recovery.

@@ -69,6 +69,8 @@ type Link struct {
 	lastReceivedAt monotonic.Time
 	// ackDueAt is when an acknowledgement must be sent, or Never.
 	ackDueAt monotonic.Time
+	// isAckPinned makes DeferAck do nothing until the next acknowledgement is sent.
+	isAckPinned bool
 
 	// Sending.
 	lanes [laneCount]lane

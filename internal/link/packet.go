@@ -154,7 +154,7 @@ func (l *Link) finishPacket(now monotonic.Time, packet *outgoingPacket, destinat
 	if l.ackDueAt != monotonic.Never {
 		l.answeredAt = now
 	}
-	l.ackDueAt, l.isProbeDue = monotonic.Never, false
+	l.ackDueAt, l.isAckPinned, l.isProbeDue = monotonic.Never, false, false
 	if packet.kinds.Has(frame.Confirm) {
 		l.allowance.Confirm()
 	}

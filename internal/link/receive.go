@@ -29,6 +29,7 @@ func (l *Link) handlePacket(now monotonic.Time, source path, data []byte) {
 	// After a pause, the packets in the socket must not postpone the release of the peer's credit.
 	l.checkLease(now)
 	isFirst := l.received.IsEmpty()
+	isInOrder := isFirst || l.received.IsNewest(number-1)
 	if !l.received.Add(now, number, l.flight.getNextNumber()) {
 		e.countDrop(DropReplayed)
 		return
@@ -44,7 +45,7 @@ func (l *Link) handlePacket(now monotonic.Time, source path, data []byte) {
 		l.handleClosingPacket(now, packet)
 		return
 	}
-	l.lastReceivedAt = now
+	l.lastReceivedAt, l.isAckPinned = now, l.isAckPinned || !isInOrder
 	if l.received.IsNewest(number) {
 		l.followPath(now, source)
 	}
@@ -79,6 +80,8 @@ func (l *Link) handleClosingPacket(now monotonic.Time, packet *frame.Packet) {
 func (l *Link) handleFrames(now monotonic.Time, packet *frame.Packet) error {
 	if packet.Kinds.Has(frame.Ping) {
 		l.ackDueAt = now
+		// With Normal stream data, a PING only keeps the window open. Any other is a probe or clocks the delay window.
+		l.isAckPinned = l.isAckPinned || !packet.Kinds.Has(frame.Stream) || Class(packet.StreamIndex) != Normal
 	} else if packet.Kinds.Has(getElicitingKinds(l.Peer().Role)) {
 		l.scheduleAck(now)
 	}
@@ -121,6 +124,15 @@ func (l *Link) isFromLeaf() bool { return l.endpoint.self.Role == identity.Leaf 
 
 func (l *Link) scheduleAck(now monotonic.Time) {
 	l.ackDueAt = min(l.ackDueAt, (now.Add(ackDelay)/ackGranularity+1)*ackGranularity)
+}
+
+// DeferAck tells the link that the peer's burst has ended and that an answer follows soon. The pending
+// acknowledgement then waits up to ackDelay for that answer, unless it answers a probe or reports a loss.
+func (l *Link) DeferAck(now monotonic.Time) {
+	if l.ackDueAt != monotonic.Never && !l.isAckPinned {
+		l.ackDueAt, l.isAckPinned = monotonic.Never, true
+		l.scheduleAck(now)
+	}
 }
 
 func (l *Link) handleCreditFrames(now monotonic.Time, packet *frame.Packet) {
