@@ -9,8 +9,11 @@ import (
 const (
 	// burstDatagramBytes is the size from which a datagram is likely to be part of a burst.
 	burstDatagramBytes = 900
-	// burstReadDelay lets the next datagrams of a burst share one wake-up. It is the most that it adds to a closure.
+	// burstReadDelay lets the next datagrams of a burst share one wake-up. The delay is longer only while
+	// the rest of a burst is expected to occupy the link, when a closure would queue behind it anyway.
 	burstReadDelay = 4 * time.Millisecond
+	// burstEndMargin covers packet headers and a burst that is slightly longer than expected.
+	burstEndMargin = 2 * time.Millisecond
 	// On a busy processor, closures wait for it anyway. The delay then grows by latenessFactor times the usual lateness of a wake-up.
 	latenessFactor = 8
 	// idleLateness is what a wake-up and a read take on an idle processor.
@@ -28,6 +31,28 @@ type readCoalescer struct {
 	// readAt is the last result of chooseReadTime, and lateness the moving average by which the driver missed it.
 	readAt   monotonic.Time
 	lateness time.Duration
+
+	// bytesPerSecond is the advertised rate, at which a burst arrives.
+	bytesPerSecond uint64
+	// burstBytes counts the offers since the last burst ended. recentBurstBytes has the totals of the last two bursts.
+	burstBytes       int
+	recentBurstBytes [2]int
+}
+
+// noteOffer counts a message of size bytes from the primary relay. isLast means that it ends a burst.
+func (c *readCoalescer) noteOffer(size int, isLast bool) {
+	if c.burstBytes += size; isLast {
+		c.burstBytes, c.recentBurstBytes = 0, [2]int{c.burstBytes, c.recentBurstBytes[0]}
+	}
+}
+
+// estimateRemainingTime returns how long the current burst lasts if it is as long as the shorter of the last two.
+func (c *readCoalescer) estimateRemainingTime() time.Duration {
+	remainingBytes := min(c.recentBurstBytes[0], c.recentBurstBytes[1]) - c.burstBytes
+	if c.burstBytes == 0 || remainingBytes <= 0 {
+		return 0
+	}
+	return time.Duration(remainingBytes)*time.Second/time.Duration(max(c.bytesPerSecond, 1)) + burstEndMargin
 }
 
 func (c *readCoalescer) noteDatagram(size int) {
@@ -45,7 +70,8 @@ func (c *readCoalescer) chooseReadTime(now monotonic.Time, isWaitingForSync bool
 	case c.hasDatagram && isWaitingForSync:
 		c.readAt = now.Add(maxReadDelay)
 	case c.hasBurstDatagram:
-		c.readAt = now.Add(min(burstReadDelay+latenessFactor*max(c.lateness-idleLateness, 0), maxReadDelay))
+		delay := max(burstReadDelay+latenessFactor*max(c.lateness-idleLateness, 0), c.estimateRemainingTime())
+		c.readAt = now.Add(min(delay, maxReadDelay))
 	default:
 		c.readAt = 0
 	}

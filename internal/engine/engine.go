@@ -119,7 +119,8 @@ func New(now monotonic.Time, config Config) (*Engine, error) {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	engine := &Engine{config: config, coalescer: readCoalescer{enabledAt: now.Add(credit.ReclaimDelay)}}
+	engine := &Engine{config: config}
+	engine.coalescer = readCoalescer{enabledAt: now.Add(credit.ReclaimDelay), bytesPerSecond: config.Capabilities.BytesPerSecond}
 	var err error
 	engine.inbox, err = inbox.Open(now, inbox.Config{
 		FS: config.FS, Submit: engine.submitJob, Capabilities: config.Capabilities, Random: config.Random, Logger: config.Logger,

@@ -162,9 +162,11 @@ func (l *leafRole) HandleMessage(now monotonic.Time, from *link.Link, _ link.Cla
 		return nil
 	}
 	err := l.engine.inbox.HandleMessage(now, data)
-	if l.engine.inbox.IsSyncDue(now) {
+	isBurstEnd := l.engine.inbox.IsSyncDue(now)
+	if isBurstEnd {
 		from.DeferAck(now) // The receipt carries it.
 	}
+	l.engine.coalescer.noteOffer(len(data), isBurstEnd)
 	return err
 }
 
