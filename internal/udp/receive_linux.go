@@ -1,9 +1,11 @@
 package udp
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"time"
 	"unsafe"
 
@@ -17,13 +19,25 @@ import (
 // waiting before one yields to the other goroutines.
 const maxBusyCount = 8
 
-// receiver holds the buffers of recvmmsg and the state of one Receive.
+// maxCoalescedBytes bounds one message with generic receive offload (GRO): consecutive
+// datagrams from one address that pass through the network stack and the socket together.
+const maxCoalescedBytes = 64 << 10
+
+// coalescingControl is the control message UDP_GRO. Go pads it as CMSG_SPACE does.
+type coalescingControl struct {
+	header       unix.Cmsghdr
+	segmentBytes int32
+}
+
+// receiver holds the arguments of recvmsg and the state of one Receive.
 type receiver struct {
-	headers   []multiHeader
-	vectors   []unix.Iovec
-	names     []unix.RawSockaddrInet6
-	slots     []byte
-	slotBytes int
+	header  unix.Msghdr
+	vector  unix.Iovec
+	name    unix.RawSockaddrInet6
+	control coalescingControl
+	// arena holds the data of datagrams without gaps, so a small batch touches few pages.
+	arena                              []byte
+	maxDatagramBytes, maxDatagramCount int
 	// poll and pollTimer are Socket.pollDatagrams and Socket.pollTimer, bound once so that a wait does not allocate.
 	poll, pollTimer func(uintptr) bool
 
@@ -34,18 +48,14 @@ type receiver struct {
 }
 
 func (r *receiver) initialize(socket *Socket, config *Config) {
-	count := config.computeSlotCount()
-	r.slotBytes = config.computeSlotBytes()
-	r.headers, r.vectors, r.names = make([]multiHeader, count), make([]unix.Iovec, count), make([]unix.RawSockaddrInet6, count)
-	r.slots = make([]byte, count*r.slotBytes)
+	r.maxDatagramBytes, r.maxDatagramCount = config.computeSlotBytes(), config.computeSlotCount()
+	r.arena = make([]byte, r.maxDatagramCount*r.maxDatagramBytes+maxCoalescedBytes)
 	r.poll, r.pollTimer = socket.pollDatagrams, socket.pollTimer
-	for i := range count {
-		r.vectors[i].Base = &r.slots[i*r.slotBytes]
-		r.vectors[i].SetLen(r.slotBytes)
-		r.headers[i].header = unix.Msghdr{
-			Name: (*byte)(unsafe.Pointer(&r.names[i])), Namelen: unix.SizeofSockaddrInet6, Iov: &r.vectors[i], Iovlen: 1,
-		}
+	r.vector.SetLen(maxCoalescedBytes)
+	r.header = unix.Msghdr{
+		Name: (*byte)(unsafe.Pointer(&r.name)), Iov: &r.vector, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&r.control)),
 	}
+	_ = unix.SetsockoptInt(socket.descriptor, unix.IPPROTO_UDP, unix.UDP_GRO, 1) // Without it, each message is one datagram.
 }
 
 // Receive blocks until datagrams arrive, Wake is called, or the deadline passes;
@@ -93,17 +103,16 @@ func (s *Socket) Wake() { s.waiter.wake() }
 // pollDatagrams reads the socket, and reports whether Receive should return.
 func (s *Socket) pollDatagrams(epoll uintptr) bool {
 	r := &s.receiver
-	for {
-		count, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(s.descriptor),
-			uintptr(unsafe.Pointer(&r.headers[0])), uintptr(len(r.headers)), 0, 0, 0)
+	for free := r.arena; len(r.datagrams) < r.maxDatagramCount; {
+		r.vector.Base, r.header.Namelen, r.control.segmentBytes = &free[0], unix.SizeofSockaddrInet6, 0
+		r.header.SetControllen(int(unsafe.Sizeof(r.control)))
+		length, _, errno := unix.RawSyscall(unix.SYS_RECVMSG, uintptr(s.descriptor), uintptr(unsafe.Pointer(&r.header)), 0)
 		switch errno {
 		case 0:
-			if r.collectDatagrams(int(count)); len(r.datagrams) > 0 {
-				return true
-			}
+			free = free[r.collectDatagrams(free[:length]):]
 		case unix.EINTR, unix.ENOMEM:
 		case unix.EAGAIN:
-			if !s.waiter.armTimer(r.deadline) {
+			if len(r.datagrams) > 0 || !s.waiter.armTimer(r.deadline) {
 				return true
 			}
 			s.waiter.setListening(epoll, true)
@@ -114,16 +123,23 @@ func (s *Socket) pollDatagrams(epoll uintptr) bool {
 			return true
 		}
 	}
+	return true
 }
 
-// collectDatagrams appends the first count slots to datagrams, except truncated ones.
-func (r *receiver) collectDatagrams(count int) {
-	for i := range count {
-		received := &r.headers[i]
-		received.header.Namelen = unix.SizeofSockaddrInet6
-		if received.header.Flags&unix.MSG_TRUNC == 0 {
-			slot := r.slots[i*r.slotBytes:][:received.length:r.slotBytes]
-			r.datagrams = append(r.datagrams, datagram.Datagram{Address: decodeAddress(&r.names[i]), Data: slot})
+// collectDatagrams splits the message that was just read into datagrams, and drops
+// those that exceed maxDatagramBytes. It returns the number of bytes that the others occupy.
+func (r *receiver) collectDatagrams(data []byte) (keptBytes int) {
+	segmentBytes := cmp.Or(int(r.control.segmentBytes), len(data), 1)
+	if segmentBytes > r.maxDatagramBytes {
+		tail := data[len(data)-len(data)%segmentBytes:] // The last datagram may be shorter.
+		if len(tail) > r.maxDatagramBytes {
+			return 0
 		}
+		data = data[:copy(data, tail)]
 	}
+	address := decodeAddress(&r.name)
+	for segment := range slices.Chunk(data, segmentBytes) {
+		r.datagrams = append(r.datagrams, datagram.Datagram{Address: address, Data: segment})
+	}
+	return len(data)
 }
