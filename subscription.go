@@ -1,11 +1,11 @@
 package kernwick
 
 import (
-	"bytes"
 	"context"
 	"io"
 
 	"github.com/kernwick/kernwick/internal/daemon"
+	"github.com/kernwick/kernwick/internal/inbox"
 	"github.com/kernwick/kernwick/internal/message"
 	"github.com/kernwick/kernwick/internal/store"
 )
@@ -111,9 +111,8 @@ func (s *Subscription) Next(ctx context.Context) (Entry, error) {
 		// One allocation holds the message and its reader.
 		combined := &struct {
 			Message
-			reader bytes.Reader
-		}{Message: exportMessage(next.Header)}
-		combined.reader.Reset(next.Payload)
+			reader inlinePayload
+		}{exportMessage(next.Header), inlinePayload{next}}
 		combined.Payload, entry.Message = &combined.reader, &combined.Message
 	default:
 		entry.Message = new(exportMessage(next.Header))
@@ -135,6 +134,40 @@ func exportMessage(header *message.Header) Message {
 		exported.Attributes[attribute.Key] = attribute.Value
 	}
 	return exported
+}
+
+// inlinePayload reads a payload from memory, and recycles that memory after the last byte.
+type inlinePayload struct {
+	// entry.Payload is the unread part.
+	entry inbox.Entry
+}
+
+func (p *inlinePayload) Read(buffer []byte) (int, error) {
+	if len(p.entry.Payload) == 0 {
+		return 0, io.EOF
+	}
+	length := copy(buffer, p.entry.Payload)
+	p.consumeBytes(length)
+	return length, nil
+}
+
+// WriteTo spares io.Copy its buffer.
+func (p *inlinePayload) WriteTo(writer io.Writer) (int64, error) {
+	if len(p.entry.Payload) == 0 {
+		return 0, nil
+	}
+	length, err := writer.Write(p.entry.Payload)
+	if p.consumeBytes(length); err == nil && len(p.entry.Payload) > 0 {
+		err = io.ErrShortWrite
+	}
+	return int64(length), err
+}
+
+func (p *inlinePayload) consumeBytes(length int) {
+	if p.entry.Payload = p.entry.Payload[length:]; len(p.entry.Payload) == 0 {
+		p.entry.Recycle()
+		p.entry = inbox.Entry{}
+	}
 }
 
 // maxLockedReadBytes bounds one read under the node's lock, so that a large buffer does not delay the protocol.

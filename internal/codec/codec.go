@@ -116,7 +116,15 @@ func (r *Reader) Fixed(length int) []byte {
 func (r *Reader) Bytes() []byte { return r.Fixed(r.Count()) }
 
 // Text reads a length-prefixed field of at most limit bytes and copies it.
-func (r *Reader) Text(limit int) string { return string(r.Fixed(int(r.Bounded(uint64(limit))))) }
+func (r *Reader) Text(limit int) string { return r.TextReusing(limit, "") }
+
+// TextReusing is Text, but returns previous instead of a copy if the field equals it.
+func (r *Reader) TextReusing(limit int, previous string) string {
+	if field := r.Fixed(int(r.Bounded(uint64(limit)))); string(field) != previous {
+		return string(field)
+	}
+	return previous
+}
 
 // Rest reads all remaining bytes.
 func (r *Reader) Rest() []byte { return r.Fixed(len(r.data)) }

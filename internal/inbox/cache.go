@@ -1,7 +1,7 @@
 package inbox
 
 import (
-	"slices"
+	"sync"
 
 	"github.com/kernwick/kernwick/internal/message"
 )
@@ -11,22 +11,45 @@ const (
 	maxCachedBytes = 128 << 10
 	// cachedHeaderBytes is the approximate memory of a header.
 	cachedHeaderBytes = 256
+	// maxSlackBytes keeps small messages out of recycled buffers that are far larger.
+	maxSlackBytes = 8 << 10
 )
+
+// cachedMessage is a copy of a stored message.
+type cachedMessage struct {
+	header  message.Header
+	payload []byte
+}
+
+// idleMessages holds the copies that the subscriber has recycled. Without it they are two thirds of a device's garbage.
+var idleMessages = sync.Pool{New: func() any { return new(cachedMessage) }}
 
 // cacheMessage spares a subscriber that keeps up the read and the parsing of the stored record.
 func (in *Inbox) cacheMessage(stored *entry, header *message.Header, inline []byte) {
 	size := cachedHeaderBytes + len(inline)
 	if in.isSubscribed && stored.blob == nil && len(header.Attributes) == 0 && in.cachedBytes+size <= maxCachedBytes {
-		stored.cached = &Entry{Header: header, Payload: slices.Clone(inline)}
-		in.cachedBytes += size
+		cached := idleMessages.Get().(*cachedMessage)
+		if cap(cached.payload) > maxSlackBytes+2*len(inline) {
+			cached.payload = nil
+		}
+		cached.header, cached.payload = *header, append(cached.payload[:0], inline...)
+		stored.cached, in.cachedBytes = cached, in.cachedBytes+cap(cached.payload)+cachedHeaderBytes
 	}
 }
 
 // takeCachedMessage removes the cached copy of stored and returns it, or nil.
-func (in *Inbox) takeCachedMessage(stored *entry) *Entry {
+func (in *Inbox) takeCachedMessage(stored *entry) *cachedMessage {
 	cached := stored.cached
 	if stored.cached = nil; cached != nil {
-		in.cachedBytes -= cachedHeaderBytes + len(cached.Payload)
+		in.cachedBytes -= cachedHeaderBytes + cap(cached.payload)
 	}
 	return cached
+}
+
+// Recycle lets a later entry reuse the memory of Header and Payload. It is optional, may be
+// called once and on any goroutine, and the caller must not use either field afterwards.
+func (e Entry) Recycle() {
+	if e.cached != nil {
+		idleMessages.Put(e.cached)
+	}
 }

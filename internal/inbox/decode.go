@@ -28,7 +28,7 @@ const (
 var ErrDecoderUnavailable = errors.New("decoder is unavailable")
 
 // completeMessage stores a pending message whose payload, inline or in its blob,
-// is verified. If its content type has a decoder, that runs first.
+// is verified. If its content type has a decoder, that runs first. It retains neither header nor inline.
 func (in *Inbox) completeMessage(s *stream, complete *entry, header *message.Header, inline []byte, syncAt monotonic.Time) {
 	var decoder func(*message.Header, io.Reader) error
 	if in.config.FindDecoder != nil {
@@ -38,6 +38,7 @@ func (in *Inbox) completeMessage(s *stream, complete *entry, header *message.Hea
 		in.storeMessage(complete, header, inline, syncAt)
 		return
 	}
+	header = new(*header)
 	complete.arrival = &arrival{stream: s, header: header, phase: phaseDecoding}
 	if !s.canStartDecoder() {
 		in.postponeDecoding(complete, inline)

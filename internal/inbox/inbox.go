@@ -98,6 +98,9 @@ type Inbox struct {
 	onSync func(monotonic.Time, error)
 
 	decompressor *zstd.Decoder
+	// offerHeader and decompressed hold the offer that is being handled.
+	offerHeader  message.Header
+	decompressed []byte
 	scratch      []byte
 	counters     Counters
 	isClosed     bool

@@ -2,6 +2,7 @@ package inbox
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -20,7 +21,7 @@ func (in *Inbox) HandleMessage(now monotonic.Time, data []byte) error {
 	reader := codec.NewReader(data)
 	switch messageType := wire.Type(reader.Byte()); messageType {
 	case wire.TypeOffer:
-		offer := wire.ReadOffer(&reader)
+		offer := wire.ReadOfferInto(&reader, &in.offerHeader)
 		if err := reader.Finish(); err != nil {
 			return fmt.Errorf("offer: %w", err)
 		}
@@ -108,7 +109,7 @@ func (in *Inbox) acceptOffer(now monotonic.Time, s *stream, offer *wire.Offer, s
 		in.payloads.Release(now, header.Digest)
 		return fmt.Errorf("offer %s has size %d, but the payload with its digest has %d bytes", header.ID, header.Size, added.blob.Size())
 	}
-	added.arrival = &arrival{stream: s, header: header}
+	added.arrival = &arrival{stream: s, header: new(*header)}
 	in.addPending(s, added)
 	return nil
 }
@@ -142,7 +143,7 @@ func (in *Inbox) extractPayload(offer *wire.Offer) (inline []byte, isPresent boo
 	return inline, true
 }
 
-// decompressPayload decodes a zstd frame of at most size bytes. Most devices never need the decoder.
+// decompressPayload decodes a zstd frame of at most size bytes. The result is valid until the next call. Most devices never need the decoder.
 func (in *Inbox) decompressPayload(frame []byte, size uint32) (_ []byte, err error) {
 	if in.decompressor == nil {
 		in.decompressor, err = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderLowmem(true),
@@ -151,7 +152,8 @@ func (in *Inbox) decompressPayload(frame []byte, size uint32) (_ []byte, err err
 			return nil, err
 		}
 	}
-	return in.decompressor.DecodeAll(frame, make([]byte, 0, size))
+	in.decompressed = slices.Grow(in.decompressed[:0], int(size))
+	return in.decompressor.DecodeAll(frame, in.decompressed[:0:size])
 }
 
 func (in *Inbox) handleGap(now monotonic.Time, gap wire.Gap) error {

@@ -60,7 +60,7 @@ type entry struct {
 	// arrival is nil once record is set.
 	arrival *arrival
 	// cached is the message for the subscriber, or nil if it has to be read from record.
-	cached   *Entry
+	cached   *cachedMessage
 	isSafety bool
 }
 

@@ -44,6 +44,8 @@ type Entry struct {
 	Payload []byte
 	// Gap is nil for a message.
 	Gap *GapNotice
+	// cached holds Header and Payload, or is nil.
+	cached *cachedMessage
 }
 
 // ID returns the sender and its cursor position after the entry.
@@ -123,7 +125,8 @@ func (in *Inbox) readNextEntry(s *stream) (_ Entry, isIntact bool) {
 	next := s.backlog[index]
 	switch {
 	case next.cached != nil:
-		return *in.takeCachedMessage(next), true
+		cached := in.takeCachedMessage(next)
+		return Entry{Header: &cached.header, Payload: cached.payload, cached: cached}, true
 	case next.gap == nil:
 		offer, err := in.readMessage(s, index)
 		return Entry{Header: offer.Header, Payload: offer.Payload}, err == nil

@@ -99,15 +99,18 @@ func (h *Header) Append(buffer []byte) []byte {
 }
 
 // ReadHeader parses what Header.Append wrote.
-func ReadHeader(reader *codec.Reader) Header {
+func ReadHeader(reader *codec.Reader) Header { return ReadNextHeader(reader, &Header{}) }
+
+// ReadNextHeader is ReadHeader, but shares the strings that equal those of previous.
+func ReadNextHeader(reader *codec.Reader, previous *Header) Header {
 	header := Header{
-		ID:          ReadID(reader),
+		ID:          ID{Sender: Sender(reader.TextReusing(MaxSenderLength, string(previous.ID.Sender))), Serial: ReadSerial(reader)},
 		Priority:    Priority(reader.Bounded(uint64(Bulk))),
 		MinFormat:   Format(reader.Bounded(uint64(FormatV2))),
 		Size:        uint32(reader.Bounded(MaxPayloadSize)),
 		Digest:      ReadDigest(reader),
-		ContentType: reader.Text(MaxContentTypeLength),
-		Subject:     reader.Text(MaxSubjectLength),
+		ContentType: reader.TextReusing(MaxContentTypeLength, previous.ContentType),
+		Subject:     reader.TextReusing(MaxSubjectLength, previous.Subject),
 	}
 	if header.MinFormat >= FormatV2 {
 		for range reader.Bounded(MaxAttributeCount) {

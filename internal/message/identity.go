@@ -94,8 +94,12 @@ type ID struct {
 
 // String returns the URL-safe form SITE~NAME~EPOCH~SEQUENCE, with the epoch in base 36.
 func (id ID) String() string {
-	return strings.Replace(string(id.Sender), "/", "~", 1) + "~" +
-		strconv.FormatUint(uint64(id.Serial.Epoch), 36) + "~" + strconv.FormatUint(id.Serial.Sequence, 10)
+	text := append(make([]byte, 0, 96), id.Sender...)
+	if separator := strings.IndexByte(string(id.Sender), '/'); separator >= 0 {
+		text[separator] = '~'
+	}
+	text = strconv.AppendUint(append(text, '~'), uint64(id.Serial.Epoch), 36)
+	return string(strconv.AppendUint(append(text, '~'), id.Serial.Sequence, 10))
 }
 
 // ParseID parses the result of ID.String.

@@ -85,11 +85,14 @@ func (o *Offer) AppendPrefix(buffer []byte) []byte {
 }
 
 // ReadOffer parses an Offer. Payload aliases the input.
-func ReadOffer(reader *codec.Reader) Offer {
+func ReadOffer(reader *codec.Reader) Offer { return ReadOfferInto(reader, new(message.Header)) }
+
+// ReadOfferInto is ReadOffer with header as the storage of Offer.Header. It reuses the strings in header.
+func ReadOfferInto(reader *codec.Reader, header *message.Header) Offer {
 	flags := reader.Byte()
 	offer := Offer{More: flags&offerMoreFlag != 0, Encoding: Encoding(flags &^ offerMoreFlag), Previous: message.ReadSerial(reader)}
-	header := message.ReadHeader(reader)
-	offer.Header, offer.Payload = &header, reader.Rest()
+	*header = message.ReadNextHeader(reader, header)
+	offer.Header, offer.Payload = header, reader.Rest()
 	if offer.Encoding > Zstd {
 		reader.Fail("unknown payload encoding")
 	}
