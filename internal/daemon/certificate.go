@@ -7,6 +7,8 @@ import (
 
 	"github.com/kernwick/kernwick/internal/config"
 	"github.com/kernwick/kernwick/internal/identity"
+	"github.com/kernwick/kernwick/internal/job"
+	"github.com/kernwick/kernwick/internal/monotonic"
 )
 
 const (
@@ -65,37 +67,37 @@ func (d *Daemon) ReloadCertificate() error {
 }
 
 // checkCertificates looks for a renewal and, at most once in renewalWarningInterval, logs what needs an operator.
-func (d *Daemon) checkCertificates(warnedAt time.Time) (nextWarnedAt time.Time) {
+func (d *Daemon) checkCertificates() {
 	err := d.ReloadCertificate()
-	if time.Since(warnedAt) < renewalWarningInterval {
-		return warnedAt
+	if time.Since(d.certificateWarnedAt) < renewalWarningInterval {
+		return
 	}
 	status := d.GetCertificateStatus()
 	if err != nil {
 		d.logger.Warn("cannot use the renewed certificate", "error", err)
-		warnedAt = time.Now()
+		d.certificateWarnedAt = time.Now()
 	}
 	if status.NotAfter < d.wallTime().Add(RenewalPeriod).Unix() {
 		d.logger.Warn("this node's certificate expires within 30 days or has expired; run `kernwick members renew`",
 			"expires_at", identity.FormatExpiry(status.NotAfter))
-		warnedAt = time.Now()
+		d.certificateWarnedAt = time.Now()
 	}
 	if names := status.ExpiringPeers; len(names) > 0 {
 		d.logger.Warn("certificates of connected peers expire within 30 days; run `kernwick members renew`", "peer_count", len(names),
 			"earliest_expiry", identity.FormatExpiry(status.EarliestPeerNotAfter), "peers", names[:min(len(names), maxLoggedPeerCount)])
-		warnedAt = time.Now()
+		d.certificateWarnedAt = time.Now()
 	}
-	return warnedAt
 }
 
-// watchCertificates repeats checkCertificates until the node stops.
-func (d *Daemon) watchCertificates(warnedAt time.Time) {
-	for {
-		select {
-		case <-d.done:
-			return
-		case <-time.After(renewalCheckInterval):
-			warnedAt = d.checkCertificates(warnedAt)
-		}
+// startCertificateCheck runs checkCertificates as a job if that is due. A Go timer
+// would instead make the runtime program a kernel timer for each wait of the process.
+func (d *Daemon) startCertificateCheck(now monotonic.Time) {
+	if now < d.certificateCheckAt {
+		return
 	}
+	d.certificateCheckAt = monotonic.Never
+	d.startJob(job.Job{
+		Run:    d.checkCertificates,
+		Finish: func(now monotonic.Time) { d.certificateCheckAt = now.Add(renewalCheckInterval) },
+	})
 }

@@ -86,11 +86,15 @@ type Daemon struct {
 	done         chan struct{}
 	closeOnce    sync.Once
 	closeErr     error
+	// certificateWarnedAt belongs to checkCertificates, which never runs twice at once.
+	certificateWarnedAt time.Time
 
 	mutex  sync.Mutex
 	engine *engine.Engine
 	// certificate is the configured one, or its latest renewal.
 	certificate identity.Certificate
+	// certificateCheckAt is Never while a check runs.
+	certificateCheckAt monotonic.Time
 	// err says why the node has stopped, and is nil until then.
 	err error
 	// receiverDeadline is when the receiver runs next at the latest.
@@ -129,11 +133,12 @@ func Start(node *config.Node, options Options) (*Daemon, error) {
 	if err != nil {
 		return nil, errors.Join(err, d.transport.Close(), d.fs.Close())
 	}
+	d.certificateCheckAt = readClock().Add(renewalCheckInterval)
 	d.logConfigurationRisks(node)
 	if options.OnStart != nil {
 		options.OnStart(d)
 	}
-	go d.watchCertificates(d.checkCertificates(time.Time{}))
+	d.checkCertificates()
 	go d.runReceiver()
 	return d, nil
 }

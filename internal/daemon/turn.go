@@ -139,10 +139,11 @@ func (d *Daemon) advanceEngine(now monotonic.Time) (deadline, readAt monotonic.T
 	for _, next := range output.Jobs {
 		d.startJob(next)
 	}
+	d.startCertificateCheck(now)
 	if d.subscription != nil && d.subscription.isWaiting && d.engine.Inbox().HasEntries() {
 		d.wakeSubscription()
 	}
-	return max(output.Deadline, now), output.ReadAt
+	return max(min(output.Deadline, d.certificateCheckAt), now), output.ReadAt
 }
 
 // startJob gives a job to an idle worker or to a new one. The core bounds the
