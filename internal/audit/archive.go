@@ -17,6 +17,8 @@ const (
 	maxFileAge   = 24 * time.Hour
 	// minFileCount keeps the steps small under a low Config.MaxBytes.
 	minFileCount = 16
+	// minRetentionFileCount does the same under a short Config.Retention.
+	minRetentionFileCount = 8
 	// truncationMarker is an empty file that exists while Config.MaxBytes, and not Config.Retention, limits the log.
 	truncationMarker = filePrefix + "truncated"
 )
@@ -139,9 +141,9 @@ func (a *archive) writeBlock(events []Event) (count int, err error) {
 }
 
 func (a *archive) fitsLastFile(next *Range) bool {
-	last := a.getLastFile()
+	last, maxAge := a.getLastFile(), min(maxFileAge, a.config.Retention/minRetentionFileCount)
 	return next.Previous == last.Last && next.Last.Epoch == last.Last.Epoch &&
-		last.size < min(maxFileBytes, a.config.MaxBytes/minFileCount) && next.Latest-last.Earliest < Time(maxFileAge.Milliseconds())
+		last.size < min(maxFileBytes, a.config.MaxBytes/minFileCount) && next.Latest-last.Earliest < Time(maxAge.Milliseconds())
 }
 
 // pruneFiles deletes the oldest files. A file is too old only if both this node's clock, now,

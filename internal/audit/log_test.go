@@ -235,6 +235,12 @@ func TestPruningByAgeNeedsBothClocks(t *testing.T) {
 	}
 }
 
+func TestRetentionBelowADayBoundsTheLog(t *testing.T) {
+	v := startVoter(t)
+	v.archive.config.Retention, v.wallTime = 8*time.Hour, startTime+20*hour
+	expectMerge(t, "gap 12-20", 20, Filter{}, v.appendRange(1, 20))
+}
+
 func TestDiskBoundIsReportedAlsoAfterARestart(t *testing.T) {
 	v := startVoter(t)
 	v.maxBytes = 16 << 10

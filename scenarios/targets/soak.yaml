@@ -4,6 +4,7 @@ seed: 2
 duration: 30m
 drain: 50s
 history: 1m
+audit_retention: 3m
 trend: {start: 5m, window: 10m}
 wan: {latency: 20ms, rate: 200Mbit, loss: 0.0005}
 classes:

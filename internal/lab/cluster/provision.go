@@ -20,7 +20,7 @@ const minSecretBytes = 16
 // A gateway serves its API on the TCP port with the number of its UDP port.
 func DescribeFleet(spec *scenario.Scenario, placements []emulator.Placement) *fleet.Spec {
 	result := &fleet.Spec{Sites: make([]fleet.Site, len(spec.Sites))}
-	result.Limits.History = spec.History
+	result.Limits.History, result.Limits.AuditRetention = spec.History, spec.AuditRetention
 	for index, site := range spec.Sites {
 		result.Sites[index] = fleet.Site{Name: site.Name, Zones: site.Zones}
 	}

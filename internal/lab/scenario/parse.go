@@ -58,17 +58,18 @@ func Parse(data []byte) (*Scenario, error) {
 	}
 	s := &Scenario{}
 	root, err := decodeMapping(document.Content[0], fields{
-		"seed":     decodeScalar(&s.Seed, parseInRange(parseUnsigned, "an integer", 0, math.MaxUint64)),
-		"duration": decodeScalar(&s.Duration, parseDuration(0)),
-		"drain":    decodeScalar(&s.Drain, parseDuration(0)),
-		"history":  decodeScalar(&s.History, parseDuration(minHistory)),
-		"trend":    s.decodeTrend,
-		"wan":      s.decodeWAN,
-		"classes":  func(node *yaml.Node) error { return visitPairs(node, s.decodeClass) },
-		"expect":   s.decodeExpect,
-		"sites":    deferDecoding,
-		"traffic":  deferDecoding,
-		"faults":   deferDecoding,
+		"seed":            decodeScalar(&s.Seed, parseInRange(parseUnsigned, "an integer", 0, math.MaxUint64)),
+		"duration":        decodeScalar(&s.Duration, parseDuration(0)),
+		"drain":           decodeScalar(&s.Drain, parseDuration(0)),
+		"history":         decodeScalar(&s.History, parseDuration(minHistory)),
+		"audit_retention": decodeScalar(&s.AuditRetention, parseDuration(time.Second)),
+		"trend":           s.decodeTrend,
+		"wan":             s.decodeWAN,
+		"classes":         func(node *yaml.Node) error { return visitPairs(node, s.decodeClass) },
+		"expect":          s.decodeExpect,
+		"sites":           deferDecoding,
+		"traffic":         deferDecoding,
+		"faults":          deferDecoding,
 	}, "classes", "sites")
 	if err != nil {
 		return nil, err

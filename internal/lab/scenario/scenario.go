@@ -27,10 +27,10 @@ type Scenario struct {
 	Duration time.Duration
 	// Drain is the longest wait afterwards for states to settle.
 	Drain time.Duration
-	// History is the ledgers' limit of that name. Zero selects its default.
-	History time.Duration
-	Trend   Trend
-	WAN     WAN
+	// History and AuditRetention are the ledgers' limits of those names. Zero selects the default.
+	History, AuditRetention time.Duration
+	Trend                   Trend
+	WAN                     WAN
 	// Classes is in file order.
 	Classes []*Class
 	// Sites has one entry per site, with each `count` expanded.
