@@ -81,6 +81,14 @@ type Budget struct {
 	isStarting      bool
 	isDirty         bool
 	nextRebalanceAt monotonic.Time
+	// phases has the future changes of the pool, in order.
+	phases []phase
+}
+
+// phase is a size of the pool after a start.
+type phase struct {
+	startsAt              monotonic.Time
+	poolBytes, spareBytes int64
 }
 
 func newBudget(now monotonic.Time, bufferBytes int64) *Budget {
@@ -172,6 +180,9 @@ func (b *Budget) Advance(now monotonic.Time) monotonic.Time {
 	if b.isStarting && now >= b.startupEndsAt {
 		b.isStarting, b.isDirty = false, true
 	}
+	for ; len(b.phases) > 0 && now >= b.phases[0].startsAt; b.phases = b.phases[1:] {
+		b.poolBytes, b.spareBytes, b.isDirty = b.phases[0].poolBytes, b.phases[0].spareBytes, true
+	}
 	if now >= b.nextIdleAt {
 		b.expireBusyAccounts(now)
 	}
@@ -193,6 +204,8 @@ func (b *Budget) GetDeadline() monotonic.Time {
 		return b.nextRebalanceAt
 	case b.isStarting:
 		return min(b.startupEndsAt, b.nextIdleAt)
+	case len(b.phases) > 0:
+		return min(b.phases[0].startsAt, b.nextIdleAt)
 	}
 	return b.nextIdleAt
 }

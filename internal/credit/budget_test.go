@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/datagram"
 	"github.com/kernwick/kernwick/internal/monotonic"
 )
 
@@ -121,7 +122,7 @@ func TestLeafKeepsAWindowForTheSuccessorOfASilentPrimary(t *testing.T) {
 	first, second := openSender(budget, RelayWeight), openSender(budget, RelayWeight)
 	budget.SetPreferred(first.account, true)
 	confirmGrantsUntilStable(budget, now, first, second)
-	budget.RecordData(now, first.account, busyWindowCount*steadyWindow, 30*time.Millisecond)
+	budget.RecordData(now, first.account, busyWindowCount*steadyWindow, false, 30*time.Millisecond)
 	confirmGrantsUntilStable(budget, now.Add(busyHold/2), first, second)
 	checkGrant(t, "the busy primary", first, largeWindow, largeRate)
 	if deadline := budget.GetDeadline(); deadline != now.Add(busyHold) {
@@ -131,7 +132,7 @@ func TestLeafKeepsAWindowForTheSuccessorOfASilentPrimary(t *testing.T) {
 	// A quarter of a window per round trip is no reason for the large window.
 	for range 100 {
 		now = now.Add(30 * time.Millisecond)
-		budget.RecordData(now, first.account, steadyWindow/4, 30*time.Millisecond)
+		budget.RecordData(now, first.account, steadyWindow/4, false, 30*time.Millisecond)
 	}
 	confirmGrantsUntilStable(budget, now, first, second)
 	checkGrant(t, "the primary after the transfer", first, steadyWindow, largeRate)
@@ -153,7 +154,7 @@ func TestLeafMovesTheRateAtOnceAndTheWindowOnConfirmation(t *testing.T) {
 	confirmGrantsUntilStable(budget, now, first, second)
 	checkGrant(t, "the idle primary", first, steadyWindow, largeRate)
 	markBusy := func(at monotonic.Time, s *sender) {
-		budget.RecordData(at, s.account, busyWindowCount*steadyWindow, time.Second)
+		budget.RecordData(at, s.account, busyWindowCount*steadyWindow, false, time.Second)
 	}
 	markBusy(now.Add(time.Second/4), first)
 	confirmGrantsUntilStable(budget, now.Add(time.Second/4), first, second)
@@ -171,6 +172,25 @@ func TestLeafMovesTheRateAtOnceAndTheWindowOnConfirmation(t *testing.T) {
 	markBusy(now.Add(3*time.Second), second)
 	confirmGrantsUntilStable(budget, now.Add(3*time.Second), first, second)
 	checkGrant(t, "the busy new primary", second, largeWindow, largeRate)
+}
+
+func TestBusyPrimaryGetsItsWindowInStepsAfterAStart(t *testing.T) {
+	budget := NewLeafBudget(testStart, 64<<10, testRate)
+	primary, standby := openSender(budget, RelayWeight), openSender(budget, RelayWeight)
+	budget.SetPreferred(primary.account, true)
+	const drainDelay = FullWindowLease + datagram.MaxLifetime
+	for _, step := range []struct {
+		elapsed time.Duration
+		window  int64
+	}{
+		{0, 3 * minWindow}, {drainDelay - 200*time.Millisecond, 3 * minWindow},
+		{drainDelay, largeWindow - minWindow}, {ReclaimDelay - 200*time.Millisecond, largeWindow - minWindow}, {ReclaimDelay, largeWindow},
+	} {
+		now := testStart.Add(step.elapsed)
+		budget.RecordData(now, primary.account, steadyWindow, true, 30*time.Millisecond)
+		confirmGrantsUntilStable(budget, now, primary, standby)
+		checkGrant(t, "the primary after "+step.elapsed.String(), primary, step.window, largeRate)
+	}
 }
 
 func TestRelaySharesItsSurplusAmongBlockedSenders(t *testing.T) {

@@ -15,6 +15,9 @@ const (
 	// ReclaimDelay is the time after the last packet from a sender at which its
 	// lease has lapsed and the network holds none of its packets.
 	ReclaimDelay = Lease + datagram.MaxLifetime
+	// FullWindowLease is the part of a lease in which a sender may fill a leaf's whole window with data.
+	// Afterwards GetRenewalLimit applies, so a leaf that restarts can soon grant most of its buffer again.
+	FullWindowLease = 400 * time.Millisecond
 	// MinWindow is the smallest window of a grant.
 	MinWindow = 512
 	// MinBufferBytes is the smallest buffer that a Budget can divide.

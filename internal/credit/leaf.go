@@ -1,6 +1,9 @@
 package credit
 
-import "github.com/kernwick/kernwick/internal/monotonic"
+import (
+	"github.com/kernwick/kernwick/internal/datagram"
+	"github.com/kernwick/kernwick/internal/monotonic"
+)
 
 const (
 	// leafSpareCount is the number of minimum shares that a leaf keeps for new links.
@@ -8,6 +11,10 @@ const (
 	// While the large share is unavailable, the preferred link gets an advance from the spare shares: one that is
 	// kept for this after a start, and failoverAdvanceCount until the lease of a silent relay has lapsed.
 	failoverAdvanceCount = 2
+	// renewalShareCount is the number of minimum shares that a sender may use after FullWindowLease.
+	renewalShareCount = 2
+	// minRenewalBufferBytes exempts smaller buffers from FullWindowLease: those shares would not carry a closure and its copy.
+	minRenewalBufferBytes = 64 << 10
 	// keepaliveBytesPerSecond is the rate that a standby relay needs to answer polls and renew its lease.
 	keepaliveBytesPerSecond = 512
 )
@@ -20,18 +27,43 @@ type leafPolicy struct {
 	poolRate                         int64
 	minWindow, steadyWindow, minRate int64
 	extraWindow, preferredRate       int64
+	// idleWindow bounds the window of a preferred link that is not busy.
+	idleWindow int64
 }
 
 // NewLeafBudget returns the budget of a node that receives almost everything over one link at a time.
 func NewLeafBudget(now monotonic.Time, bufferBytes, bytesPerSecond int64) *Budget {
 	budget := newBudget(now, bufferBytes)
-	// A 64 KiB buffer gives 3.5 KiB, which carries full v1 datagrams.
-	minWindow := max(bufferBytes*7/128, MinWindow)
+	minWindow := getLeafMinWindow(bufferBytes)
 	budget.spareBytes = (leafSpareCount + 1) * minWindow
+	if bufferBytes >= minRenewalBufferBytes {
+		// Once the full windows of the previous run have left the network, its senders need about the spare shares.
+		budget.startupEndsAt = now.Add(FullWindowLease + datagram.MaxLifetime)
+		budget.phases = []phase{
+			{startsAt: budget.startupEndsAt, poolBytes: budget.poolBytes - budget.spareBytes, spareBytes: minWindow},
+			{startsAt: now.Add(ReclaimDelay), poolBytes: budget.poolBytes, spareBytes: budget.spareBytes},
+		}
+	}
 	// The pool holds at most 17 minimum windows, so their rates stay within the pool's 7/8.
 	minRate := max(bytesPerSecond/128, min(keepaliveBytesPerSecond, bytesPerSecond/20), 1)
 	budget.policy = &leafPolicy{poolRate: getPoolRate(bytesPerSecond), minWindow: minWindow, steadyWindow: budget.getSteadyWindow(), minRate: minRate}
 	return budget
+}
+
+// getLeafMinWindow gives 3.5 KiB of a 64 KiB buffer, which carries full v1 datagrams.
+func getLeafMinWindow(bufferBytes int64) int64 { return max(bufferBytes*7/128, MinWindow) }
+
+// GetRenewalLimit is Allowance.GetLimit for data to a leaf with a buffer of bufferBytes, from FullWindowLease until the lease is renewed.
+func GetRenewalLimit(bufferBytes int64, tier Tier) int64 {
+	if bufferBytes < minRenewalBufferBytes {
+		return bufferBytes
+	}
+	allowance := Allowance{Grant: Grant{Window: renewalShareCount * getLeafMinWindow(bufferBytes)}}
+	limit := allowance.GetLimit(Urgent)
+	if tier == Ordinary {
+		limit -= urgentReserveBytes / 2
+	}
+	return limit
 }
 
 func (p *leafPolicy) getInitialWindow(budget *Budget, _ Weight) int64 {
@@ -52,8 +84,8 @@ func (p *leafPolicy) prepareShares(budget *Budget) {
 	accountCount := int64(len(budget.accounts))
 	p.extraWindow = max(budget.getGrowthLimit()-accountCount*p.minWindow, 0) / preferredCount
 	p.preferredRate = p.minRate + max(p.poolRate-accountCount*p.minRate, 0)/preferredCount
-	if budget.isStarting {
-		p.extraWindow = p.minWindow / preferredCount
+	if p.idleWindow = p.steadyWindow; budget.isStarting {
+		p.idleWindow = p.minWindow + p.minWindow/preferredCount
 	}
 }
 
@@ -65,7 +97,7 @@ func (p *leafPolicy) getTargetWindow(account *Account) int64 {
 	if account.IsBusy() {
 		return p.minWindow + p.extraWindow
 	}
-	return min(p.minWindow+p.extraWindow, p.steadyWindow)
+	return min(p.minWindow+p.extraWindow, p.idleWindow)
 }
 
 func (p *leafPolicy) getAdvanceWindow(budget *Budget, account *Account) int64 {

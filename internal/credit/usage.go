@@ -26,9 +26,13 @@ type usage struct {
 }
 
 // RecordData counts byteCount bytes of data that arrived for account, whose round-trip time is rtt. A relay ignores it.
-func (b *Budget) RecordData(now monotonic.Time, account *Account, byteCount int, rtt time.Duration) {
+// Chunks belong to a transfer or a catch-up, which would soon be limited, so one window of them is enough.
+func (b *Budget) RecordData(now monotonic.Time, account *Account, byteCount int, isChunk bool, rtt time.Duration) {
 	if !account.isPreferred {
 		return
+	}
+	if isChunk {
+		byteCount *= busyWindowCount
 	}
 	u := &account.usage
 	if now.Sub(u.periodStartedAt) > max(usageRoundTripCount*rtt, minUsagePeriod) {

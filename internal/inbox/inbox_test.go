@@ -209,6 +209,18 @@ func TestTransfersAreLimitedAndResumeAfterAttach(t *testing.T) {
 	}
 }
 
+func TestSmallPayloadsHaveMoreTransfers(t *testing.T) {
+	f := openInbox(t, store.NewMemFS())
+	for sequence := range uint64(maxSmallTransfersPerSender + 1) {
+		offer := newOffer(closures, sequence, sequence+1, 1000)
+		offer.Encoding, offer.Payload = wire.Absent, nil
+		f.sendOffers(offer)
+	}
+	if len(f.wants) != maxSmallTransfersPerSender {
+		t.Errorf("%d wants, expected %d", len(f.wants), maxSmallTransfersPerSender)
+	}
+}
+
 func TestDamagedPayloadIsFetchedAgain(t *testing.T) {
 	f := openInbox(t, store.NewMemFS())
 	offer := newOffer(closures, 0, 1, 1500)

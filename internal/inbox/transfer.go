@@ -10,6 +10,8 @@ import (
 
 const (
 	maxTransfersPerSender = 8
+	// maxSmallTransfersPerSender is the limit for a payload of one block. One sender's backlog can then fill the link.
+	maxSmallTransfersPerSender = 32
 	// maxRangesPerWant keeps a Want small. The last range then includes stored bytes.
 	maxRangesPerWant = 64
 )
@@ -20,16 +22,23 @@ func (in *Inbox) startTransfers(s *stream) {
 		return
 	}
 	for _, candidate := range s.pending {
-		if s.openTransferCount == maxTransfersPerSender {
-			return
-		}
 		if candidate.isFetching() && candidate.arrival.transferID == 0 {
+			if s.openTransferCount >= getTransferLimit(candidate.blob.Size()) {
+				return
+			}
 			in.lastTransferID++
 			in.transfers[in.lastTransferID], candidate.arrival.transferID = candidate, in.lastTransferID
 			s.openTransferCount++
 			in.sendWant(candidate)
 		}
 	}
+}
+
+func getTransferLimit(payloadBytes uint32) int {
+	if payloadBytes <= blockBytes {
+		return maxSmallTransfersPerSender
+	}
+	return maxTransfersPerSender
 }
 
 func (in *Inbox) sendWant(fetched *entry) {

@@ -82,9 +82,15 @@ func (l *Link) admitData(now monotonic.Time, class Class, minSize int) int {
 		l.resumeAt = min(l.resumeAt, l.pacer.FindRefillTime(max(cost, l.pacer.Capacity()/2)))
 		return 0
 	}
+	outstandingBytes := l.getOutstandingBytes()
 	// A retransmission fills a hole, for which the peer has space. Charging it again could deadlock the stream.
 	if l.lanes[class].messages.ResendBytes() > 0 {
-		return l.admitPacket(now, tier, l.flight.bytes, minSize)
+		outstandingBytes = l.flight.bytes
 	}
-	return l.admitPacket(now, tier, l.getOutstandingBytes(), minSize)
+	if l.Peer().Role == identity.Leaf && now >= l.leaseExpiresAt.Add(credit.FullWindowLease-credit.Lease) {
+		limit := credit.GetRenewalLimit(int64(l.Capabilities().BufferBytes), tier)
+		outstandingBytes += max(l.allowance.GetLimit(tier)-limit, 0)
+		minSize = min(minSize, int(limit/2)) // A large datagram is cut, or it would never fit.
+	}
+	return l.admitPacket(now, tier, outstandingBytes, minSize)
 }

@@ -18,6 +18,8 @@ const (
 	relayBulkDivisor = 4
 	// minBulkBytesPerSecond exempts slow leaves, which take little of anything shared and whose transfers are long anyway.
 	minBulkBytesPerSecond = 500_000
+	// unpacedPayloadBytes exempts the start of each payload to a leaf, and so all of a small one.
+	unpacedPayloadBytes = 16 << 10
 )
 
 func newBulkPacer(now monotonic.Time, bytesPerSecond, packetBytes int64) credit.Bucket {
@@ -35,15 +37,15 @@ func (l *Link) admitBulk(now monotonic.Time, cost int64) bool {
 	return now >= l.bulkResumeAt
 }
 
-// chargeBulkLimits is called for each packet with data. It exempts messages, with which a returning device catches up.
+// chargeBulkLimits is called for each packet with data. It exempts messages and small payloads, with which a returning device catches up.
 func (l *Link) chargeBulkLimits(now monotonic.Time, packet *sentPacket) {
 	switch e, cost := l.endpoint, int64(packet.cost); {
 	case packet.class == Safety && l.hasLeaf():
 		e.bulkLimitedUntil = now.Add(safetyMemory)
 	case packet.class != Bulk || !packet.kinds.Has(frame.Chunk) || now >= e.bulkLimitedUntil:
-	case l.hasLeaf():
-		l.bulkPacer.Take(now, cost)
-	default:
+	case !l.hasLeaf():
 		e.egress.Take(now, (relayBulkDivisor-1)*cost)
+	case packet.chunk.offset >= unpacedPayloadBytes:
+		l.bulkPacer.Take(now, cost)
 	}
 }

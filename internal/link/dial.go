@@ -25,9 +25,9 @@ const (
 	leafRequestsPerSecond = 3
 	// Each request costs both ends public-key operations. Dials that have gone unanswered
 	// for outageDuration share a lower rate, or a crowd of nodes could keep a slow relay
-	// from ever answering in time. The leaf's rate still finds a relay within a second.
+	// from ever answering in time. The leaf's rate is just below leafRequestsPerSecond.
 	outageDuration             = 3 * time.Second
-	leafOutageRequestInterval  = 600 * time.Millisecond
+	leafOutageRequestInterval  = 350 * time.Millisecond
 	relayOutageRequestInterval = 25 * time.Millisecond
 )
 

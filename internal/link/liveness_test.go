@@ -92,6 +92,27 @@ func TestRestartedPeerReplacesItsLink(t *testing.T) {
 	checkDelivery(gateway, robot)
 }
 
+func TestFullWindowNeedsARecentAcknowledgement(t *testing.T) {
+	n, gateway, robot := newAttachedPair(t, 1, robotProfile)
+	robot.isPaused = true
+	n.runFor(credit.FullWindowLease)
+	gateway.startTransfer(robot, Normal, 1<<20)
+	n.runFor(100 * time.Millisecond)
+	const renewalWindow = 7168
+	checkAtMost(t, "bytes in flight", int(gateway.findLink(robot).flight.bytes), renewalWindow-closureBytes)
+	robot.resume()
+	waitForTransfer(robot, 1<<20, 2*time.Second)
+}
+
+func TestRoundTripBeyondTheFullWindowLeaseStillCarriesLargeDatagrams(t *testing.T) {
+	class := scannerProfile
+	class.latency, class.loss = credit.FullWindowLease*3/5, 0
+	class.capabilities.BufferBytes, class.capabilities.DatagramBytes = 64<<10, 8972
+	_, gateway, leaf := newAttachedPair(t, 1, class)
+	gateway.startTransfer(leaf, Normal, 100_000)
+	waitForTransfer(leaf, 100_000, 20*time.Second)
+}
+
 func TestLeafReplacesBothRelaysAtOnce(t *testing.T) {
 	n, primary, robot := newAttachedPair(t, 1, robotProfile)
 	standby := n.addNode("a-standby", gatewayProfile)

@@ -148,7 +148,7 @@ func (l *Link) handleCreditFrames(now monotonic.Time, packet *frame.Packet) {
 }
 
 func (l *Link) handleData(now monotonic.Time, packet *frame.Packet) error {
-	l.endpoint.budget.RecordData(now, l.account, len(packet.Data), l.RTT())
+	l.endpoint.budget.RecordData(now, l.account, len(packet.Data), packet.Kinds.Has(frame.Chunk), l.RTT())
 	switch {
 	case l.state != stateEstablished:
 	case packet.Kinds.Has(frame.Chunk):

@@ -10,11 +10,14 @@ import (
 	"github.com/kernwick/kernwick/internal/monotonic"
 	"github.com/kernwick/kernwick/internal/queue"
 	"github.com/kernwick/kernwick/internal/receipt"
+	"github.com/kernwick/kernwick/internal/transfer"
 )
 
 const (
 	// maxUnresolvedOffers bounds, per sender, what a device must hold behind an unresolved message.
 	maxUnresolvedOffers = 256
+	// maxDeferredOffers is that bound while the device fetches its backlog.
+	maxDeferredOffers = 64
 	// catchUpAge is the age beyond which a message counts as catch-up traffic, which yields to live traffic.
 	catchUpAge = 2 * time.Second
 	// maxStoredClaims bounds the claims kept for replay, per device and sender.
@@ -36,6 +39,9 @@ type cursor struct {
 	latest, latestSafety message.Serial
 	// latestUrgent is the last safety message that requires the device, and latestNarrow the last of those that is not wide.
 	latestUrgent, latestNarrow message.Serial
+	// deferred has the unresolved offers that left out a small payload. deferredBacklog is the last old message among them.
+	deferred        []deferredOffer
+	deferredBacklog message.Serial
 	// unsentSafetyCount counts the safety messages since sent last reached latestSafety.
 	unsentSafetyCount int
 	// next is the first entry after sent that targets the device, or nil.
@@ -48,16 +54,38 @@ type cursor struct {
 	claims      []receipt.Claim
 }
 
+type deferredOffer struct{ serial, previous message.Serial }
+
+func (c *cursor) findDeferredOffer(serial message.Serial) (offer deferredOffer, found bool) {
+	index, found := slices.BinarySearchFunc(c.deferred, serial, func(o deferredOffer, target message.Serial) int { return o.serial.Compare(target) })
+	if found {
+		offer = c.deferred[index]
+	}
+	return offer, found
+}
+
 // isSendable reports whether there is an offer or gap to send, and room for it on the device.
 func (c *cursor) isSendable() bool {
-	return (c.next != nil || c.purged.After(c.sent)) && c.unresolved.Len() < maxUnresolvedOffers
+	limit := maxUnresolvedOffers
+	if c.isFetchingBacklog() {
+		limit = maxDeferredOffers
+	}
+	return (c.next != nil || c.purged.After(c.sent)) && c.unresolved.Len() < limit
+}
+
+// isFetchingBacklog reports whether an old message that was offered without its payload is unresolved.
+func (c *cursor) isFetchingBacklog() bool { return c.deferredBacklog.After(c.resolved) }
+
+// isBacklog reports whether the message is catch-up traffic.
+func (e *entry) isBacklog(now monotonic.Time) bool {
+	return e.arrivedAt == 0 || now.Sub(e.arrivedAt) >= catchUpAge
 }
 
 // restartAfter restarts delivery after from.
 func (c *cursor) restartAfter(from message.Serial, member memberset.Index) {
 	c.sent, c.unresolved = from, queue.Queue[message.Serial]{}
 	c.latest, c.latestSafety, c.latestUrgent, c.latestNarrow = message.Serial{}, message.Serial{}, message.Serial{}, message.Serial{}
-	c.unsentSafetyCount = 0
+	c.unsentSafetyCount, c.deferred, c.deferredBacklog = 0, nil, message.Serial{}
 	if c.stream != nil && c.stream.targeted.Contains(member) {
 		for _, later := range c.stream.getEntriesAfter(from) {
 			if later.record.Targets.Contains(member) {
@@ -128,13 +156,16 @@ func (c *cursor) markResolved(serial message.Serial) {
 	for c.unresolved.Len() > 0 && !c.unresolved.Items()[0].After(c.resolved) {
 		c.unresolved.Pop()
 	}
+	if c.deferred = slices.DeleteFunc(c.deferred, func(o deferredOffer) bool { return !o.serial.After(c.resolved) }); len(c.deferred) == 0 {
+		c.deferred = nil
+	}
 }
 
 // getClass returns the link class for the next offer or gap. Whatever precedes
 // a safety message of the same sender is promoted, because that message waits for it.
 func (c *cursor) getClass(now monotonic.Time) link.Class {
 	priority := message.Bulk
-	if c.next != nil && c.next.arrivedAt != 0 && now.Sub(c.next.arrivedAt) < catchUpAge {
+	if c.next != nil && !c.next.isBacklog(now) {
 		priority = c.next.record.Header.Priority
 	}
 	switch {
@@ -146,6 +177,19 @@ func (c *cursor) getClass(now monotonic.Time) link.Class {
 		return link.Normal
 	}
 	return link.Bulk
+}
+
+// getChunkClass returns the link class for the payload of requested. A deferred payload is catch-up traffic.
+func (c *cursor) getChunkClass(requested *entry) link.Class {
+	header := requested.record.Header
+	class := transfer.GetClass(header.Priority, header.Size)
+	if _, isDeferred := c.findDeferredOffer(requested.serial); isDeferred {
+		class = link.Bulk
+	}
+	if !requested.serial.After(c.latestSafety) {
+		class = min(class, link.Promoted)
+	}
+	return class
 }
 
 // getCurrentAt returns the last time at which the device lacked no safety message of the sender.

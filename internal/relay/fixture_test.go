@@ -50,6 +50,8 @@ type fixture struct {
 	sent         []string
 	// moreFlags has Offer.More of every offer so far.
 	moreFlags []bool
+	// inlineBytes sums the payloads in offers.
+	inlineBytes int
 
 	reportedClaims []receipt.Claim
 	registrations  []func(wire.Registered)
@@ -161,6 +163,7 @@ func (f *fixture) Send(class link.Class, parts ...[]byte) {
 	case wire.TypeOffer:
 		offer := wire.ReadOffer(&reader)
 		f.moreFlags = append(f.moreFlags, offer.More)
+		f.inlineBytes += len(parts[1])
 		description = fmt.Sprintf("offer %d after %d", offer.Header.ID.Serial.Sequence, offer.Previous.Sequence)
 	case wire.TypeGap:
 		gap := wire.ReadGap(&reader)

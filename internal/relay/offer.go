@@ -15,6 +15,13 @@ import (
 // a small buffer gets at most an eighth of that buffer.
 const maxInlineBytes = 16 << 10
 
+const (
+	// A buffer is small if it holds less than 1/smallBufferDivisor of a second at the device's rate.
+	smallBufferDivisor = 10
+	// minDeferredBytes is the smallest payload that is worth a request and a packet of its own.
+	minDeferredBytes = 512
+)
+
 // maxHeldSafetyCount bounds the safety messages of one sender that wait for a burst,
 // because the next one that requires the device has to be sent behind them.
 const maxHeldSafetyCount = 2
@@ -126,6 +133,9 @@ func (s *Session) sendNext(now monotonic.Time, progress *cursor, class link.Clas
 	} else {
 		offer.Header = new(progress.next.record.Header.Expand())
 		offer.Encoding, offer.Payload = s.encodePayload(progress.next)
+		if offer.Encoding == wire.Plain && s.deferPayload(now, progress) {
+			offer.Encoding, offer.Payload = wire.Absent, nil
+		}
 		progress.markSent(progress.next.serial, s.member)
 	}
 	s.scheduleCursor(now, progress)
@@ -145,6 +155,40 @@ func (s *Session) sendNext(now monotonic.Time, progress *cursor, class link.Clas
 	s.parts = [2][]byte{s.server.scratch, offer.Payload}
 	s.connection.Send(class, s.parts[:]...)
 	s.parts = [2][]byte{}
+}
+
+// deferPayload reports whether the device must fetch the payload of the next offer, and records that.
+//
+// After a loss, the stream data behind the hole occupies the device's window until the hole is repaired.
+// Chunks do not, so they keep a link with a small buffer full. journal/catch-up.md has the measurements.
+func (s *Session) deferPayload(now monotonic.Time, progress *cursor) bool {
+	next, capabilities := progress.next, s.connection.Capabilities()
+	hasSmallBuffer := capabilities.BufferBytes < capabilities.BytesPerSecond/smallBufferDivisor
+	if !hasSmallBuffer || next.record.Header.Size < minDeferredBytes {
+		return false
+	}
+	// A live message waits for the backlog of its sender, so its payload must not overtake that.
+	if next.isBacklog(now) {
+		progress.deferredBacklog = next.serial
+	} else if !progress.isFetchingBacklog() {
+		return false
+	}
+	progress.deferred = append(progress.deferred, deferredOffer{serial: next.serial, previous: progress.sent})
+	return true
+}
+
+// withdrawDeferredOffer replaces the deferred offer of an expired message with a gap, and reports whether there
+// was one. The oldest messages of a backlog expire continually, so repeating every later offer would fill the link.
+func (s *Session) withdrawDeferredOffer(progress *cursor, serial message.Serial) bool {
+	offer, found := progress.findDeferredOffer(serial)
+	if found {
+		gap := wire.Gap{
+			Previous: offer.previous, Sender: progress.sender, Epoch: serial.Epoch, First: serial.Sequence, Last: serial.Sequence, Reason: wire.GapExpired,
+		}
+		s.server.scratch = gap.Append(s.server.scratch[:0])
+		s.connection.Send(link.Promoted, s.server.scratch)
+	}
+	return found
 }
 
 // findGap returns the gap that comes next in place of an offer, if there is one.

@@ -207,7 +207,7 @@ func (s *Session) handlePublish(now monotonic.Time, extended *stream, added *ent
 }
 
 func (s *Session) handleExpiry(now monotonic.Time, id message.ID) {
-	if s.uploads.Cancel(func(upload *transfer.Upload) bool { return upload.ID == id }) {
+	if s.uploads.Cancel(func(upload *transfer.Upload) bool { return upload.ID == id }) && !s.withdrawDeferredOffer(s.cursors[id.Sender], id.Serial) {
 		s.offerAgain(now, s.cursors[id.Sender])
 	}
 }
@@ -228,6 +228,9 @@ func (s *Session) handleWant(now monotonic.Time, want wire.Want) error {
 	var requested *entry
 	if progress != nil && progress.stream != nil {
 		requested = progress.stream.findEntry(want.ID.Serial)
+		if (requested == nil || requested.isExpired()) && s.withdrawDeferredOffer(progress, want.ID.Serial) {
+			return nil
+		}
 	}
 	if requested == nil || !requested.record.Targets.Contains(s.member) {
 		return fmt.Errorf("message %s is not known to target this device", want.ID)
@@ -236,11 +239,7 @@ func (s *Session) handleWant(now monotonic.Time, want wire.Want) error {
 		s.offerAgain(now, progress)
 		return nil
 	}
-	header := requested.record.Header
-	class := transfer.GetClass(header.Priority, header.Size)
-	if progress.latestSafety.After(requested.serial) {
-		class = min(class, link.Promoted)
-	}
+	class := progress.getChunkClass(requested)
 	return s.uploads.Start(&transfer.Upload{
 		Transfer: want.Transfer, Blob: requested.blob, Key: progress.stream.origin.key, Class: class, Ranges: want.Ranges, ID: want.ID,
 	})

@@ -90,6 +90,18 @@ func TestUploadsTakeTurnsAndAPullReplacesTheEarlierOne(t *testing.T) {
 	}
 }
 
+func TestSmallPayloadsPrecedeLargeOnes(t *testing.T) {
+	f := newFixture(t)
+	for index, size := range []int{2 * blockBytes, 1000, blockBytes} {
+		blob, data := f.retainBlob(uint64(index), size)
+		f.payloads.Write(nil, blob, 0, data)
+		storetest.Require(t, f.pullRanges(uint64(index+1), blob, wire.ByteRange{End: blob.Size()}))
+	}
+	if f.produceAll(); !slices.Equal(f.order, []uint64{2, 3, 1, 1}) {
+		t.Errorf("chunks of transfers %v, expected 2 and 3 before 1", f.order)
+	}
+}
+
 func TestCancelAndReleaseLeaveNoState(t *testing.T) {
 	f := newFixture(t)
 	blob, _ := f.retainBlob(1, 100)

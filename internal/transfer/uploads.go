@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/link"
@@ -139,9 +140,14 @@ func (u *Uploads) Promote(sender message.Sender) {
 
 // Produce sends one block of class and reports whether there was one. An upload
 // that reaches bytes that this relay lacks waits for them to be pulled.
+// Payloads of one block go first: a device that catches up must not share its link with a patch.
 func (u *Uploads) Produce(now monotonic.Time, class link.Class) bool {
+	return u.sendBlock(now, class, blockBytes) || u.sendBlock(now, class, math.MaxUint32)
+}
+
+func (u *Uploads) sendBlock(now monotonic.Time, class link.Class, maxPayloadBytes uint32) bool {
 	for index, upload := range u.list {
-		if upload.Class != class || upload.isBlocked {
+		if upload.Class != class || upload.isBlocked || upload.Blob.Size() > maxPayloadBytes {
 			continue
 		}
 		next := &upload.Ranges[0]

@@ -25,6 +25,10 @@ const (
 func (s *Selector) updateDialed(now monotonic.Time) monotonic.Time {
 	deadline := monotonic.Never
 	usableCount, pendingCount, overdueCount := 0, 0, 0
+	// A primary of low rank counts too: a third link would take a share of its window.
+	if s.primary != nil && s.primary.isUsable() {
+		usableCount++
+	}
 	s.dialed, s.targets = s.dialed[:0], s.targets[:0]
 	for _, next := range s.candidates {
 		isNeeded := usableCount < connectedRelayCount && now >= next.skipUntil
@@ -41,8 +45,9 @@ func (s *Selector) updateDialed(now monotonic.Time) monotonic.Time {
 		s.dialed = append(s.dialed, next)
 		s.targets = append(s.targets, dial.Target{Name: next.relay.Name, Address: next.relay.Address})
 		if next.isUsable() {
-			next.missingSince = 0
-			usableCount++
+			if next.missingSince = 0; next != s.primary {
+				usableCount++
+			}
 			continue
 		}
 		if next.missingSince == 0 {

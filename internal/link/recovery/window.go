@@ -101,7 +101,7 @@ func (w *DelayWindow) increaseWindow(ackedBytes int64, isQueueEmpty bool) {
 	switch additive := w.datagramBytes * ackedBytes / w.size; {
 	case w.isSlowStart && isQueueEmpty:
 		w.size += ackedBytes
-	case isQueueEmpty:
+	case w.isSlowStart || isQueueEmpty:
 		w.size += max(ackedBytes/4, additive)
 	default:
 		w.size += additive

@@ -1,0 +1,73 @@
+package relay
+
+import (
+	"testing"
+
+	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/wire"
+)
+
+const smallSize = 1000
+
+// newBacklogFixture returns a robot that has attached to messageCount old messages.
+func newBacklogFixture(t *testing.T, priority message.Priority, messageCount int) *fixture {
+	f := newFixture(t)
+	f.capabilities.BytesPerSecond = 1_250_000
+	for range messageCount {
+		f.publish(message.Header{Priority: priority, Size: smallSize}, testMember)
+	}
+	f.now = f.now.Add(catchUpAge)
+	f.attach(0)
+	return f
+}
+
+func encodeSmallWant(sequence uint64) []byte {
+	return (&wire.Want{Transfer: sequence, ID: newID(sequence), Ranges: []wire.ByteRange{{End: smallSize}}}).Append(nil)
+}
+
+func TestOnlyASmallBufferFetchesItsBacklog(t *testing.T) {
+	for bufferBytes, expectedBytes := range map[uint64]int{64 << 10: 0, 1 << 20: smallSize} {
+		f := newBacklogFixture(t, message.Normal, 1)
+		f.capabilities.BufferBytes = bufferBytes
+		if f.expectSent("bulk offer 1 after 0"); f.inlineBytes != expectedBytes {
+			t.Errorf("a buffer of %d bytes got %d inline bytes, expected %d", bufferBytes, f.inlineBytes, expectedBytes)
+		}
+	}
+}
+
+func TestLivePayloadFollowsTheBacklogOfItsSender(t *testing.T) {
+	f := newBacklogFixture(t, message.Safety, 1)
+	f.publish(message.Header{Priority: message.Safety, Size: smallSize}, testMember)
+	f.expectSent("promoted offer 1 after 0", "safety offer 2 after 1")
+	f.receive(encodeSmallWant(1))
+	f.receive(encodeSmallWant(2))
+	f.expectSent("promoted chunk at 0", "promoted chunk at 0")
+	f.confirm(1, 1)
+	f.publish(message.Header{Priority: message.Safety, Size: smallSize}, testMember)
+	if f.expectSent("safety offer 3 after 2"); f.inlineBytes != smallSize {
+		t.Errorf("%d inline bytes, expected only the %d of message 3", f.inlineBytes, smallSize)
+	}
+}
+
+func TestDeferredOffersAreBounded(t *testing.T) {
+	f := newBacklogFixture(t, message.Normal, maxDeferredOffers+5)
+	if count := len(f.takeSent()); count != maxDeferredOffers {
+		t.Fatalf("%d offers, expected %d", count, maxDeferredOffers)
+	}
+	f.confirm(1, 1)
+	f.expectSent("bulk offer 65 after 64")
+}
+
+func TestExpiryWithdrawsOnlyItsOwnDeferredOffer(t *testing.T) {
+	f := newBacklogFixture(t, message.Normal, 4)
+	f.takeSent()
+	f.receive(encodeSmallWant(2))
+	f.expire(1, 2)
+	f.expectSent("promoted expired 2-2 after 1")
+	f.purge()
+	f.expire(3)
+	for _, sequence := range []uint64{1, 3, 4} {
+		f.receive(encodeSmallWant(sequence))
+	}
+	f.expectSent("promoted expired 1-1 after 0", "promoted expired 3-3 after 2", "bulk chunk at 0")
+}
