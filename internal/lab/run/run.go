@@ -124,7 +124,7 @@ func (e *execution) applyLoad(ctx context.Context) error {
 			e.measureResources(0)
 		}
 	})
-	e.maxSyncTime, err = measureLongestSync(loopCtx, string(e.options.Directory))
+	e.maxSyncTime, err = measureLongestSync(loopCtx, e.options.Directory)
 	<-loopCtx.Done()
 	loop.waitUntilIdle()
 	e.errs = append(e.errs, err)
