@@ -47,3 +47,24 @@ makes the workload lighter, so CPU figures before and after it are not like for 
 When the machine is more than full, leaves time out, dial further relays and spend 45% of their time on X25519. The Noise library derived
 the public key again for every operation; keeping the key halves that. A leaf now sustains 3 requests per second instead of 6. A site on a
 machine that is too slow still changes its leader every few seconds until the load falls: a leader cannot tell its own slowness from everyone's.
+
+## A loop device, and niceness that did nothing
+
+The lab now syncs one block every 100 ms beside the nodes (`max_sync_ms`), which showed the first of two causes outside the product.
+Each row is 25 s of site `s00` on the same five 8-core machines, whose speed varies from run to run.
+
+| Change | Longest sync | Acceptance p99 | Closure p99 |
+|---|---|---|---|
+| Data directories on a loop device, as in all earlier fleet runs (two machines, three runs each) | 116 to 2,665 ms | 1.2 s to no answer | 1.6 s to no answer |
+| On the machine's own ext4 disk | 6 to 21 ms | 88 to 2,134 ms | 0.3 to 2.5 s |
+| Each gateway in a session of its own (**kept**) | | 38 to 545 ms | 0.26 to 1.6 s |
+| That, with the group's niceness at -20 | | 109 to 3,985 ms | 1.9 to 33 s: the devices starve |
+| Instead, devices kept off the leader's processor | | 140 to 1,654 ms | 0.7 to 2.4 s |
+| Instead, gateways under `SCHED_FIFO` (three machines) | | 84 to 199 ms | 0.9 to 1.2 s |
+
+A trace of the leader's processor during slow publishes showed the leader runnable at niceness -20, and devices at niceness 0 getting 30 to 45% of
+the time. EEVDF places a waking task at the average virtual time, where it is eligible at once, so a stream of short wake-ups beats any weight.
+With automatic grouping, a session is one entity, and all devices together compete as one.
+
+What remains is load. Of the 8 cores, the idle fleet takes 10%, closures 18%, `normal` messages 37% and patches 25%. The same site has a closure
+p99 of 69 ms in the simulator. Transparent huge pages saved 0 to 19% of the CPU time, within the machines' variation, and raised a robot to 11.7 MiB.

@@ -76,7 +76,7 @@ func (p *process) start() (pid int, err error) {
 	defer log.Close()
 	command := exec.Command(p.command[0], p.command[1:]...)
 	command.Stdout, command.Stderr, command.ExtraFiles = log, log, p.inheritedFiles
-	command.SysProcAttr = newProcessAttributes(p.isDetached)
+	command.SysProcAttr = p.newAttributes()
 	if !p.isGateway {
 		// A lone node would choose this itself, but only after the runtime has allocated state for every CPU.
 		command.Env = append(os.Environ(), fmt.Sprintf("GOMAXPROCS=%d", 1+len(p.nodes)/nodesPerProcessor))

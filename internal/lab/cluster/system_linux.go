@@ -8,13 +8,15 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// newProcessAttributes keeps a node out of the terminal's process group, so that
+// newAttributes keeps a node out of the terminal's process group, so that
 // Ctrl-C reaches only the lab. A node that is not detached dies with the lab.
-func newProcessAttributes(isDetached bool) *syscall.SysProcAttr {
-	if isDetached {
+// A gateway gets a session, which Linux schedules as one group. Within the devices' group,
+// each device that wakes would preempt it whatever its niceness (journal/crowded-machines.md).
+func (p *process) newAttributes() *syscall.SysProcAttr {
+	if p.isDetached {
 		return &syscall.SysProcAttr{Setsid: true}
 	}
-	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	return &syscall.SysProcAttr{Setsid: p.isGateway, Setpgid: !p.isGateway, Pdeathsig: syscall.SIGKILL}
 }
 
 // syncFileSystem makes everything on the file system of directory durable.

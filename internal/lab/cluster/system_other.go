@@ -10,7 +10,7 @@ import (
 
 // These let the binary build on other systems. Start fails there before it calls them, for lack of /proc.
 
-func newProcessAttributes(bool) *syscall.SysProcAttr { return nil }
+func (*process) newAttributes() *syscall.SysProcAttr { return nil }
 
 func syncFileSystem(string) error { return errors.ErrUnsupported }
 
