@@ -212,19 +212,48 @@ func TestMessageMayBeMissingOnlyAfterItsHistory(t *testing.T) {
 	}
 }
 
+// Messages 1 and 2 have no targets. Message 3 is sent at 5 s and may be purged from 25 s. The run ends at 30 s.
 func TestGapNoticeMayStartEarlyOnlyAfterAPurge(t *testing.T) {
-	// Message 3 is sent at 5 s with 10 s of retention, and the run ends at 30 s. Message 2 has no targets.
-	for history, expectedCount := range map[time.Duration]int{10 * second: 0, 20 * second: 1} {
-		f := newFixture(t)
-		f.scenario.History = history
-		device := f.checkRun().CheckDevice(robotC)
-		message := &summary{traffic: &scenario.Traffic{Retention: 10 * second}, Interval: Interval{Start: 5 * second}}
-		untargeted, targeted := siteSummary{summary: message}, siteSummary{summary: new(*message)}
-		untargeted.sequence, targeted.sequence = 2, 3
-		targeted.targets.possible = memberset.Of(device.member)
-		device.checkGapRange(newGap(2, 3), false, []siteSummary{untargeted, targeted}, nil)
-		if actual := device.checker.Violations.GetCounts()[RuleWrongGap]; actual != expectedCount {
-			t.Errorf("history %v gives %d violations of %q, expected %d", history, actual, RuleWrongGap, expectedCount)
-		}
+	type purgeCase struct {
+		*fixture
+		gap Handoff
+		// receiptAt is when the client saw the receipt of message 4.
+		receiptAt time.Duration
+	}
+	for _, test := range []struct {
+		name          string
+		expectedCount int
+		alter         func(*purgeCase)
+	}{
+		{"tombstone", 0, func(*purgeCase) {}},
+		{"history outlasts the run", 1, func(c *purgeCase) { c.scenario.History = 20 * second }},
+		{"later receipt precedes the purge", 1, func(c *purgeCase) { c.receiptAt = 24 * second }},
+		{"wipe after that receipt", 0, func(c *purgeCase) {
+			c.receiptAt = 24 * second
+			c.addFault(scenario.ActionWipe, 26*second, 27*second, robotC)
+		}},
+		{"start after sequence 1", 1, func(c *purgeCase) { c.gap.FirstSequence = 2 }},
+		{"reason other than expired", 1, func(c *purgeCase) { c.gap.Reason = "version" }},
+		{"end that did not target the node", 1, func(c *purgeCase) { c.gap.LastSequence = 2 }},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			c := purgeCase{fixture: newFixture(t), gap: newGap(1, 3), receiptAt: 26 * second}
+			c.scenario.History = 10 * second
+			test.alter(&c)
+			device := c.checkRun().CheckDevice(robotC)
+			messages := make([]siteSummary, 4)
+			for index := range messages {
+				messages[index].summary = &summary{
+					sequence: uint64(index + 1), traffic: &c.scenario.Traffic[0], Interval: Interval{Start: time.Duration(index+3) * second},
+				}
+			}
+			messages[2].targets.possible = memberset.Of(robotC)
+			messages[3].delivered, messages[3].settledAt = memberset.Of(robotC), c.receiptAt
+			device.getCursor(0).remaining = messages
+			device.CheckHandoff(c.gap)
+			if violations := &device.checker.Violations; violations.GetCounts()[RuleWrongGap] != test.expectedCount {
+				t.Errorf("violations are %q, expected %d of %q", violations.ListDetails(), test.expectedCount, RuleWrongGap)
+			}
+		})
 	}
 }

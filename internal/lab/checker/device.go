@@ -7,6 +7,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/lab/scenario"
 	"github.com/kernwick/kernwick/internal/memberset"
+	"github.com/kernwick/kernwick/internal/message"
 )
 
 // CatchUpTime is how long a node without faults may take to hand its application what it is owed:
@@ -111,18 +112,37 @@ func (d *DeviceCheck) checkDelivery(handoff Handoff, covered []siteSummary, atte
 // checkGapRange checks that a gap notice ends with a message that targeted the
 // node. It must also start with one, unless it is adjacent to the previous line
 // of its sender: it is then the remainder of a range, whose next target only a relay knows.
-// A notice whose last message may have been purged can start earlier too, because a tombstone has only the last target.
+// A notice from a tombstone is either adjacent too, or starts at sequence 1.
 func (d *DeviceCheck) checkGapRange(handoff Handoff, isAdjacent bool, covered []siteSummary, attempted []*summary) {
 	wasTarget := func(sequence uint64) bool {
 		return slices.ContainsFunc(covered, func(m siteSummary) bool { return m.sequence == sequence && m.targets.possible.Contains(d.member) })
 	}
 	hasUnknownMessage := len(attempted) > 0 && attempted[len(attempted)-1].mayBeAccepted
-	mayBePurged := slices.ContainsFunc(covered, func(m siteSummary) bool {
-		return m.sequence == handoff.LastSequence && m.Start+d.checker.scenario.GetMinLifetime(m.traffic) <= d.checker.timeline.End
-	})
-	if !hasUnknownMessage && (!wasTarget(handoff.LastSequence) || !isAdjacent && !mayBePurged && !wasTarget(handoff.FirstSequence)) {
+	if !hasUnknownMessage && (!wasTarget(handoff.LastSequence) ||
+		!isAdjacent && !wasTarget(handoff.FirstSequence) && !d.mayBeFromTombstone(handoff, covered[len(covered)-1].summary)) {
 		d.reportViolation(RuleWrongGap, "the gap notice %+v starts or ends with a message that did not target the node", handoff)
 	}
+}
+
+// mayBeFromTombstone reports whether a sender's first notice, which ends with last, is what a purge leaves.
+func (d *DeviceCheck) mayBeFromTombstone(handoff Handoff, last *summary) bool {
+	return handoff.FirstSequence == 1 && handoff.Reason == StateExpired.String() &&
+		last.Start+d.checker.scenario.GetMinLifetime(last.traffic) <= d.findLatestHandoffTime(handoff.Sender)
+}
+
+// findLatestHandoffTime returns a time by which the node had stored the current line of sender. The log has no
+// times, but a receipt for a later message proves that every earlier one was resolved on the node's disk.
+func (d *DeviceCheck) findLatestHandoffTime(sender message.Sender) time.Duration {
+	latest := d.checker.timeline.End
+	for _, later := range d.getCursor(d.checker.senderIndexes[sender]).remaining {
+		if later.Start >= latest {
+			break
+		}
+		if later.delivered.Contains(d.member) && !d.wasDiskReplacedSince(later.Start) {
+			latest = min(latest, later.settledAt)
+		}
+	}
+	return latest
 }
 
 // checkGapContent checks that the node will never get the messages in a gap notice, for the reason that it gives.

@@ -6,17 +6,33 @@ import (
 	"github.com/kernwick/kernwick/internal/lab/scenario"
 )
 
+type delayCase struct {
+	name     string
+	expected Delay
+	alter    func(*fixture)
+}
+
+// runDelayCases checks one delay of the last closure, which robotC confirms at 8 s.
+func runDelayCases(t *testing.T, getDelay func(Sample) Delay, cases []delayCase) {
+	for _, test := range cases {
+		t.Run(test.name, func(t *testing.T) {
+			f := newFixture(t)
+			f.settleMessage(2, StateDelivered, 8*second)
+			test.alter(f)
+			if actual := getDelay(f.checkRun().ListSamples()[2]); actual != test.expected {
+				t.Errorf("delay is %+v, expected %+v", actual, test.expected)
+			}
+		})
+	}
+}
+
 // In each case the last closure is scheduled at 5 s, robotA confirms it after 30 ms, and robotC after 3 s.
 func TestOnlyHealthyDevicesCount(t *testing.T) {
 	slow, fast, none := Delay{3 * second, robotC}, Delay{30 * millisecond, robotA}, Delay{0, NoNode}
 	addPartition := func(f *fixture, site int) {
 		f.Faults = append(f.Faults, Fault{Interval: Interval{6 * second, 7 * second}, Action: scenario.ActionPartitionSite, Sites: []int{site}})
 	}
-	for _, test := range []struct {
-		name     string
-		expected Delay
-		alter    func(*fixture)
-	}{
+	runDelayCases(t, func(sample Sample) Delay { return sample.Required }, []delayCase{
 		{"no fault", slow, func(*fixture) {}},
 		{"fault ends just before the margin", slow, func(f *fixture) { f.addFault(scenario.ActionPause, 0, 2999*millisecond, robotC) }},
 		{"fault ends within the margin", fast, func(f *fixture) { f.addFault(scenario.ActionPause, 0, 3001*millisecond, robotC) }},
@@ -33,16 +49,7 @@ func TestOnlyHealthyDevicesCount(t *testing.T) {
 		{"partition with a local quorum", slow, func(f *fixture) { addPartition(f, 0) }},
 		{"partition from borrowed voters", fast, func(f *fixture) { f.Voters[0] = []int{gatewayA, 7, 8}; addPartition(f, 1) }},
 		{"partition of a remote sender", fast, func(f *fixture) { f.plan.Senders[0].Site = 1; addPartition(f, 1) }},
-	} {
-		t.Run(test.name, func(t *testing.T) {
-			f := newFixture(t)
-			f.settleMessage(2, StateDelivered, 8*second)
-			test.alter(f)
-			if actual := f.checkRun().ListSamples()[2].Required; actual != test.expected {
-				t.Errorf("delay is %+v, expected %+v", actual, test.expected)
-			}
-		})
-	}
+	})
 }
 
 func TestLatencyStartsAtTheScheduledTime(t *testing.T) {
@@ -75,25 +82,12 @@ func TestTotalsCountPairs(t *testing.T) {
 
 // In each case the last closure is scheduled at 5 s, and robotC confirms it at 8 s.
 func TestRecoveryRunsFromTheEndOfAPause(t *testing.T) {
-	for _, test := range []struct {
-		name     string
-		expected Delay
-		alter    func(*fixture)
-	}{
+	runDelayCases(t, func(sample Sample) Delay { return sample.Recovery }, []delayCase{
 		{"pause", Delay{300 * millisecond, robotC}, func(f *fixture) { f.addFault(scenario.ActionPause, 4*second, 7700*millisecond, robotC) }},
 		{"pause ends before the publish", Delay{0, NoNode}, func(f *fixture) { f.addFault(scenario.ActionPause, 4*second, 4900*millisecond, robotC) }},
 		{"throttle outlasts the pause", Delay{0, NoNode}, func(f *fixture) {
 			f.addFault(scenario.ActionPause, 4*second, 6*second, robotC)
 			f.addFault(scenario.ActionThrottle, 4*second, 7*second, robotC)
 		}},
-	} {
-		t.Run(test.name, func(t *testing.T) {
-			f := newFixture(t)
-			f.settleMessage(2, StateDelivered, 8*second)
-			test.alter(f)
-			if actual := f.checkRun().ListSamples()[2].Recovery; actual != test.expected {
-				t.Errorf("recovery is %+v, expected %+v", actual, test.expected)
-			}
-		})
-	}
+	})
 }

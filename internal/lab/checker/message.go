@@ -180,7 +180,7 @@ func (m *messageCheck) replayState(observation *Observation, node int, state Sta
 		seen.pendingAt = max(seen.pendingAt, observation.Start)
 	case seen.state == StatePending:
 		seen.state, seen.settledAt, seen.request = state, observation.End, observation.Request
-		m.settledAt = observation.End
+		m.settledAt = max(m.settledAt, observation.End)
 		if observation.LastNode > 0 && observation.LastNode != node+1 {
 			seen.settledAt--
 		}
