@@ -16,7 +16,7 @@ or has just restarted. The options below were weighed by counterexample. The mea
 ## Consequences
 
 - A timeout proves nothing: the packet may be in a paused process's socket. Only a later acknowledged packet frees a lost
-  one. So a full window can deadlock, and part of it is reserved for probes, which are spaced to last the lease.
+  one (but see "Late packets"). So a full window can deadlock, and part of it is reserved for probes, which are spaced to last the lease.
 - ACKs are in flight too. A sender adds PING when they pile up. The threshold must exceed one ACK, or two small windows would
   answer each other forever.
 - After a decrease, the packets in flight may exceed the new window and all be lost. Probes therefore use the old window
@@ -44,3 +44,51 @@ leaf's report would take the surplus of the relay's upstream gateway.
 With `surplus / (N + 1/2)` for each of N blocked senders, 4 MiB reached a 50 Mbit/s scanner that is a relay in 1.22 s. With
 `N + 1/4` it takes 1.06 s. The line rate would allow 0.7 s: the rest is the share that stays free for new and idle links.
 A 200 KiB buffer accepts 300 leaves within a second of its start. It cannot accept more than 375, at 512 bytes each.
+
+## Late packets
+
+A packet's credit was freed as soon as later ones overtook it by the reorder window, about 8 ms. No test had delayed packets on a full
+window. With 2 to 50% of them late by up to 1 s, `TestLimitsHoldUnderFaults` exceeded the buffer in 69 of 200 seeds, and a plain transfer
+did in 17 of 24. A sender cannot tell a late packet from a lost one, so every lost packet must keep its credit for 1 s. At 10 Mbit/s and
+1% loss that is 12 KB on average, beside about 36 KB in flight, and data could use 40 KB of the robot's window.
+
+| Option | 4 MiB on one link, 3 seeds | `idle-patch.yaml`, seed 2 |
+|---|---|---|
+| Before | 3.85 to 3.92 s | 4.57 s |
+| Count them against the window | 4.59 to 4.86 s | 6.43 s |
+| The same, with two spare shares instead of four | 4.05 to 4.33 s | 5.17 s |
+| With one | 3.87 to 4.27 s | 4.92 s |
+| With none, so no restart or new link has room | 3.79 to 4.15 s | 4.63 s |
+| **Let them overdraw into the spare shares, by 7/23 of each window** | 3.85 to 3.96 s | 4.73 s |
+
+- An overdraft for the busy window only made the slow robot 4 to 6% slower (39.5 to 40.7 s), because it stays at the steady window.
+  In proportion to every window it takes 38.4 to 38.7 s, against 38.1 to 38.3 s before.
+- Holding credit only on links that have shown a late packet was not built: the first incident would still exceed the buffer.
+- A timer cannot free the credit, because the late packet may have reached a paused socket. An acknowledgement of a packet sent 1 s later does.
+- A CLOSE can overtake packets too. Freeing the window at once gave 66,704 outstanding bytes in a directed test; the random one missed it.
+- A path that drops large packets cost a whole window, and so 1 s, for each of the five detection rounds, and its test timed out. After
+  half a window is overtaken, large packets now go one at a time.
+- Overdrafts and the advance of a failover both use the spare shares, so the budget counts overdrafts and the advance waits. The successor
+  of a busy primary keeps the standby's share until 1 s after that primary's last packet.
+
+Afterwards 0 of the 200 seeds exceed the buffer; they include restarts and failovers.
+
+## Restarts: not closed
+
+A new run grants the spare shares at once, although the previous one may have lent them. These rows were measured after start-up and
+acknowledgements had been made faster, and are the mean and the maximum of the 12 patches of seeds 1 to 4, and the wipes that needed a refetch.
+
+| Variant | `idle-patch.yaml` | Refetch after a wipe, `catch-up.yaml` |
+|---|---|---|
+| Neither fix | 4.18 s, at most 4.35 s | 2.43 to 2.61 s |
+| **Late packets only** | 4.36 s, at most 4.58 s | 2.42 to 2.69 s |
+| Also 4.7 KB that only a start may grant (prototype) | 4.82 s, at most 5.13 s | 2.92 to 3.17 s |
+
+The prototype costs 15% of a patch's time and has room for one link in the first 1.4 s, so no standby. It is still not a bound: each start of a
+crash loop grants those bytes again, and a relay with a small buffer needs more than its spare part for its links.
+
+| Other option | Why not |
+|---|---|
+| Grant nothing for 3 s after a start | A bound for any number of restarts, at no cost to patches. Every restarted device is ready 3 s later, and a restarted voter is missing 3 s longer. Not measured. |
+| A mark on disk while the spare shares are lent, and wait only then | A sync before each start and each patch, and a restored disk lacks the mark. |
+| Grants that grow with the run's age, so that short runs sum to the spare shares | The first link of 512 bytes would have to wait 0.1 s, and a full datagram 0.75 s, even with all four shares never lent. |

@@ -208,3 +208,17 @@ publishes of 1 KiB, and any number of empty ones. A leader reached 938 MiB (`use
 | A 429 when too many publishes are in their `wait` | It would refuse a closure because earlier ones are unconfirmed. The message is accepted instead, and its wait ends at once. |
 
 Above 1,024 publishes a second to one gateway, the burst after an election now gets some 429s, which the client retries elsewhere.
+
+## One device can void inherited positions
+
+Kept. A device that holds a message which the ledger lacks is in one of two states that the ledger cannot tell apart: it is faulty, or it is
+the only witness of a lost history, because the message targeted only it or only it kept its disk.
+
+| Option | Counterexample |
+|---|---|
+| Require two devices, or a relay | All voters are restored from a backup, the relays restart, and one robot has a lost "reopen". The old closure and positions clear the zone. |
+| Believe robots of the site only | The only witness is a scanner, or a device of another site. |
+| Void for a limited time until a second witness appears | The same false clear, later. |
+| Let the device prove its message with a signature of the ledger | Offers of wire format v1 carry none, and the format is frozen. |
+
+The device only states what it holds, so it speaks for itself. The effect is "not clear" until positions and closures are sent again, once for each cold start.

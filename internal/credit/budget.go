@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/queue"
 )
 
 // Weight is a sender's claim on a relay's buffer, relative to other senders.
@@ -38,6 +39,7 @@ type Account struct {
 	blockedAt    monotonic.Time
 	handleChange func()
 	usage        usage
+	overdraft    overdraft
 	// preferenceGeneration is the last grant before isPreferred changed. isPreferenceConfirmed is set by a later one.
 	preferenceGeneration  uint64
 	isPreferenceConfirmed bool
@@ -74,6 +76,8 @@ type Budget struct {
 	// heldRate sums heldRate likewise, and rateLimit bounds it.
 	heldRate, rateLimit int64
 	accounts            []*Account
+	releases            queue.Queue[release]
+	overdrafts          overdrafts
 	// nextIdleAt is at most the earliest busyUntil of any busy account.
 	nextIdleAt monotonic.Time
 
@@ -89,6 +93,12 @@ type Budget struct {
 type phase struct {
 	startsAt              monotonic.Time
 	poolBytes, spareBytes int64
+}
+
+// release is a closed account whose last packets may be in the network until at.
+type release struct {
+	account *Account
+	at      monotonic.Time
 }
 
 func newBudget(now monotonic.Time, bufferBytes int64) *Budget {
@@ -107,12 +117,13 @@ func getPoolRate(bytesPerSecond int64) int64 {
 // exhausted. Advance calls handleChange whenever it changes the grant.
 func (b *Budget) Open(weight Weight, handleChange func()) *Account {
 	window := b.policy.getInitialWindow(b, weight)
-	if window == 0 || b.heldBytes+window > b.poolBytes {
+	if window == 0 || b.heldBytes+window > b.poolBytes || window > b.overdrafts.getMaxWindow(&Account{}, b.heldBytes) {
 		return nil
 	}
 	account := &Account{heldWindow: window, weight: weight, handleChange: handleChange}
 	account.grant = Grant{Generation: 1, Window: window, BytesPerSecond: b.reserveRate(account, window)}
 	b.heldBytes += window
+	b.overdrafts.followWindow(account, window)
 	b.accounts = append(b.accounts, account)
 	b.isDirty = true
 	return account
@@ -149,11 +160,24 @@ func (b *Budget) SetPreferred(account *Account, isPreferred bool) {
 // Close stops granting to account. Its window stays reserved until Release.
 func (b *Budget) Close(account *Account) {
 	b.accounts = slices.DeleteFunc(b.accounts, func(other *Account) bool { return other == account })
+	b.overdrafts.followWindow(account, 0)
 	b.isDirty = true
 }
 
 // Release frees the window of a closed account whose sender can send no more.
 func (b *Budget) Release(account *Account) { b.reduceHeldShares(account, Grant{}) }
+
+// ReleaseAt calls Release at releaseAt, which must not precede that of an earlier call.
+func (b *Budget) ReleaseAt(account *Account, releaseAt monotonic.Time) {
+	b.releases.Push(release{account: account, at: releaseAt})
+}
+
+func (b *Budget) getReleaseDeadline() monotonic.Time {
+	if b.releases.Len() == 0 {
+		return monotonic.Never
+	}
+	return b.releases.Items()[0].at
+}
 
 func (b *Budget) reduceHeldShares(account *Account, kept Grant) {
 	if kept.Window < account.heldWindow {
@@ -183,6 +207,10 @@ func (b *Budget) Advance(now monotonic.Time) monotonic.Time {
 	for ; len(b.phases) > 0 && now >= b.phases[0].startsAt; b.phases = b.phases[1:] {
 		b.poolBytes, b.spareBytes, b.isDirty = b.phases[0].poolBytes, b.phases[0].spareBytes, true
 	}
+	b.isDirty = b.overdrafts.shrinkDue(now) || b.isDirty
+	for now >= b.getReleaseDeadline() {
+		b.Release(b.releases.Pop().account)
+	}
 	if now >= b.nextIdleAt {
 		b.expireBusyAccounts(now)
 	}
@@ -199,6 +227,10 @@ func (b *Budget) Advance(now monotonic.Time) monotonic.Time {
 
 // GetDeadline returns when Advance has work to do.
 func (b *Budget) GetDeadline() monotonic.Time {
+	return min(b.getReleaseDeadline(), b.overdrafts.getDeadline(), b.getRebalanceDeadline())
+}
+
+func (b *Budget) getRebalanceDeadline() monotonic.Time {
 	switch {
 	case b.isDirty:
 		return b.nextRebalanceAt
@@ -221,6 +253,7 @@ func (b *Budget) getGrowthLimit() int64 {
 func (b *Budget) adjustGrant(account *Account) {
 	target := b.policy.getTargetWindow(account)
 	window := min(target, max(account.heldWindow+max(b.getGrowthLimit()-b.heldBytes, 0), b.policy.getAdvanceWindow(b, account)))
+	window = min(window, b.overdrafts.getMaxWindow(account, b.heldBytes))
 	if current := account.grant.Window; window < target && window < current+current/8 {
 		window = current // A small partial increase is not worth a packet.
 	}
@@ -231,6 +264,9 @@ func (b *Budget) adjustGrant(account *Account) {
 	if window > account.heldWindow {
 		b.heldBytes += window - account.heldWindow
 		account.heldWindow = window
+	}
+	if window != account.grant.Window {
+		b.overdrafts.followWindow(account, window)
 	}
 	account.grant = Grant{Generation: account.grant.Generation + 1, Window: window, BytesPerSecond: rate}
 	account.isConfirmed = false

@@ -166,6 +166,8 @@ func TestLeafMovesTheRateAtOnceAndTheWindowOnConfirmation(t *testing.T) {
 	checkGrant(t, "a silent new primary", second, minWindow, largeRate)
 	confirmGrantsUntilStable(budget, now.Add(time.Second), second)
 	checkGrant(t, "the old primary", first, minWindow, minRate)
+	checkGrant(t, "the new primary while the old one's overtaken packets may arrive", second, minWindow, largeRate)
+	confirmGrantsUntilStable(budget, now.Add(time.Second/4+datagram.MaxLifetime), second)
 	checkGrant(t, "the new primary before the confirmation", second, 3*minWindow, largeRate)
 	confirmGrantsUntilStable(budget, now.Add(2*time.Second), first, second)
 	checkGrant(t, "the idle new primary", second, steadyWindow, largeRate)

@@ -19,16 +19,17 @@ const (
 // usage detects that its grant, rather than its demand, limits a sender. Only such a busy sender gets
 // most of the buffer, because the share of a sender that fails is unavailable for ReclaimDelay.
 type usage struct {
+	lastReceivedAt  monotonic.Time
 	periodStartedAt monotonic.Time
 	periodBytes     int64
 	// busyUntil is 0 while the sender is not busy.
 	busyUntil monotonic.Time
 }
 
-// RecordData counts byteCount bytes of data that arrived for account, whose round-trip time is rtt. A relay ignores it.
+// RecordData counts a packet with byteCount bytes of data that arrived for account, whose round-trip time is rtt. A relay ignores it.
 // Chunks belong to a transfer or a catch-up, which would soon be limited, so one window of them is enough.
 func (b *Budget) RecordData(now monotonic.Time, account *Account, byteCount int, isChunk bool, rtt time.Duration) {
-	if !account.isPreferred {
+	if account.usage.lastReceivedAt = now; !account.isPreferred {
 		return
 	}
 	if isChunk {

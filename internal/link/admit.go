@@ -6,6 +6,7 @@ import (
 	"github.com/kernwick/kernwick/internal/credit"
 	"github.com/kernwick/kernwick/internal/identity"
 	"github.com/kernwick/kernwick/internal/link/frame"
+	"github.com/kernwick/kernwick/internal/link/recovery"
 	"github.com/kernwick/kernwick/internal/monotonic"
 )
 
@@ -39,6 +40,21 @@ func (l *Link) getOutstandingBytes() int64 {
 	return bytes
 }
 
+// getOvertakenCharge returns the part of the overtaken packets that counts against the window.
+func (l *Link) getOvertakenCharge() int64 {
+	bytes := l.flight.overtaken.bytes
+	if bytes == 0 || l.Peer().Role != identity.Leaf {
+		return bytes
+	}
+	return max(bytes-credit.GetLeafOverdraft(l.allowance.Grant.Window), 0)
+}
+
+// waitsForLargePacket allows one large packet at a time after half a window was lost, until one arrives.
+// A path that drops them would otherwise cost a window, and so a packet lifetime, for each attempt.
+func (l *Link) waitsForLargePacket(size int) bool {
+	return l.flight.isPathSuspect && size > recovery.MinDatagramBytes && l.flight.bytes > recovery.MinDatagramBytes && l.flight.elicitingCount > 0
+}
+
 // admitPacket returns the size of the largest datagram of tier that the grant allows
 // now. If that is below minSize, it returns 0 and arranges for another attempt.
 func (l *Link) admitPacket(now monotonic.Time, tier credit.Tier, outstandingBytes int64, minSize int) int {
@@ -46,11 +62,14 @@ func (l *Link) admitPacket(now monotonic.Time, tier credit.Tier, outstandingByte
 		return 0
 	}
 	tokens, tokenReserve := &l.allowance.Tokens, l.allowance.GetTokenReserve(tier)
-	freeWindow, freeTokens := l.allowance.GetLimit(tier)-outstandingBytes, tokens.Level(now)-tokenReserve
+	freeWindow, freeTokens := l.allowance.GetLimit(tier)-outstandingBytes-l.getOvertakenCharge(), tokens.Level(now)-tokenReserve
 	cost := l.getCost(minSize)
 	switch {
 	case freeWindow < cost:
-		if l.flight.elicitingCount == 0 && l.state == stateEstablished {
+		if releaseAt := l.flight.overtaken.getReleaseTime(); freeWindow+l.flight.bytes < cost && now < releaseAt && releaseAt != monotonic.Never {
+			// No acknowledgement can make room before then.
+			l.resumeAt = min(l.resumeAt, releaseAt)
+		} else if l.flight.elicitingCount == 0 && l.state == stateEstablished {
 			// Nothing else would make the peer acknowledge what fills the window.
 			l.pending |= frame.Ping
 			l.isProbeDue = true
@@ -78,6 +97,9 @@ func (l *Link) admitData(now monotonic.Time, class Class, minSize int) int {
 		return 0
 	}
 	tier := class.getTier()
+	if tier == credit.Ordinary && l.waitsForLargePacket(minSize) {
+		return 0
+	}
 	if cost := l.getCost(minSize); tier == credit.Ordinary && l.pacer.Level(now) < cost {
 		l.resumeAt = min(l.resumeAt, l.pacer.FindRefillTime(max(cost, l.pacer.Capacity()/2)))
 		return 0

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/credit"
 	"github.com/kernwick/kernwick/internal/link/frame"
+	"github.com/kernwick/kernwick/internal/link/recovery"
 	"github.com/kernwick/kernwick/internal/monotonic"
 	"github.com/kernwick/kernwick/internal/queue"
 )
@@ -21,7 +22,7 @@ type sentPacket struct {
 	kinds       frame.Set
 	class       Class
 	isEliciting bool
-	// isResolved means acknowledged or lost.
+	// isResolved means acknowledged or overtaken.
 	isResolved bool
 }
 
@@ -45,6 +46,9 @@ type flight struct {
 	ackedSentAt monotonic.Time
 	// lastLostNumber is the number of the latest lost packet, or 0.
 	lastLostNumber uint32
+	overtaken      overtakenPackets
+	// isPathSuspect means that half a window was overtaken, and that no large packet has arrived since.
+	isPathSuspect bool
 }
 
 func (f *flight) getNextNumber() uint32 { return f.firstNumber + uint32(f.packets.Len()) }
@@ -105,6 +109,7 @@ func (l *Link) handleAck(now monotonic.Time, ack *frame.Acknowledgement) error {
 	if largest+1 == f.ackedEnd {
 		l.detectLosses(now, ack.Delay)
 	}
+	f.overtaken.releasePackets(ack, f.ackedSentAt)
 	return nil
 }
 
@@ -114,6 +119,7 @@ func (l *Link) handleAckedPacket(now monotonic.Time, packet *sentPacket) int64 {
 		return 0
 	}
 	l.flight.resolvePacket(packet)
+	l.flight.isPathSuspect = l.flight.isPathSuspect && packet.size <= recovery.MinDatagramBytes
 	l.size.HandleAcked(now, int(packet.size))
 	if packet.kinds.Has(frame.Stream) {
 		l.lanes[packet.class].messages.Acknowledge(packet.chunk.offset, packet.streamBytes)
@@ -138,6 +144,8 @@ func (l *Link) detectLosses(now monotonic.Time, ackDelay time.Duration) {
 				return
 			}
 			f.lastLostNumber = f.firstNumber
+			f.overtaken.addPacket(f.firstNumber, packet)
+			f.isPathSuspect = f.isPathSuspect || f.overtaken.bytes > l.allowance.Grant.Window/2
 			l.handleLostPacket(now, packet)
 		}
 		f.packets.Drop(1)

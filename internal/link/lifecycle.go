@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/credit"
+	"github.com/kernwick/kernwick/internal/datagram"
 	"github.com/kernwick/kernwick/internal/identity"
 	"github.com/kernwick/kernwick/internal/link/frame"
 	"github.com/kernwick/kernwick/internal/link/handshake"
@@ -156,7 +157,7 @@ func (l *Link) discardState(now monotonic.Time) {
 	}
 	e, p := l.endpoint, l.peer
 	l.state = stateDiscarded
-	e.budget.Release(l.account)
+	l.releaseCredit(now)
 	e.timers.setDeadline(&l.timer, monotonic.Never)
 	delete(e.links, l.id)
 	if !l.isDialer {
@@ -164,6 +165,16 @@ func (l *Link) discardState(now monotonic.Time) {
 	}
 	p.closed = slices.DeleteFunc(p.closed, func(other *Link) bool { return other == l })
 	p.reconcileState(now)
+}
+
+// releaseCredit frees the window of a link on which the peer has stopped sending. The packet that
+// showed this may have overtaken others, so they get their lifetime, unless the lease has covered it.
+func (l *Link) releaseCredit(now monotonic.Time) {
+	if l.received.IsEmpty() && !l.isDialer || now >= l.lastReceivedAt.Add(credit.ReclaimDelay) {
+		l.endpoint.budget.Release(l.account)
+	} else {
+		l.endpoint.budget.ReleaseAt(l.account, now.Add(datagram.MaxLifetime))
+	}
 }
 
 // discardClosedLinks is called when the peer has proved that it uses a newer link.

@@ -83,7 +83,7 @@ func (l *Link) getProbeDeadline() monotonic.Time {
 	// The probes that still fit the window must last for most of the lease.
 	remainingLease := l.leaseExpiresAt.Sub(l.lastElicitingAt)
 	if l.probeCount > 0 {
-		remainingCount := max((l.allowance.GetLimit(credit.Probe)-l.flight.bytes)/probeCost, 1)
+		remainingCount := max((l.allowance.GetLimit(credit.Probe)-l.flight.bytes-l.getOvertakenCharge())/probeCost, 1)
 		interval = max(interval, remainingLease/time.Duration(2*remainingCount))
 	}
 	// A pause of the peer inflates the estimate, which must not postpone the probe beyond the lease.

@@ -153,10 +153,10 @@ func TestRelayWithASmallBufferServesManyLeaves(t *testing.T) {
 
 // TestLimitsHoldUnderFaults relies on the network's monitor while every sender has unlimited data.
 func TestLimitsHoldUnderFaults(t *testing.T) {
-	for seed := range uint64(16) {
+	for seed := range uint64(64) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			n := newNetwork(t, seed)
-			n.duplication = 0.01
+			n.duplication, n.reordering = 0.01, []float64{0, 0.02, 0.1, 0.5}[seed/16]
 			receiverClass := []profile{robotProfile, slowRobotProfile, robotProfile, scannerProfile}[seed%4]
 			receiverClass.capabilities.BytesPerSecond = min(receiverClass.capabilities.BytesPerSecond, 10*megabit)
 			receiver := n.addNode("a-receiver", receiverClass)
@@ -173,7 +173,7 @@ func TestLimitsHoldUnderFaults(t *testing.T) {
 				}
 				n.runFor(time.Duration(n.random.IntN(500)) * time.Millisecond)
 			}
-			n.isDropped = nil
+			n.isDropped, n.reordering = nil, 0
 			for _, member := range append(senders, receiver) {
 				clear(member.sources)
 				member.resume()

@@ -67,6 +67,10 @@ type network struct {
 	// isDropped, if set, selects datagrams to lose.
 	isDropped   func(from, to *node, data []byte) bool
 	duplication float64
+	// reordering is the share of datagrams that arrive up to datagram.MaxLifetime after they were sent.
+	reordering float64
+	// isLate, if set, selects the senders whose datagrams take all of datagram.MaxLifetime.
+	isLate func(from *node) bool
 }
 
 func newNetwork(t testing.TB, seed uint64) *network {
@@ -135,7 +139,13 @@ func (n *network) transmit(from *node, sent datagram.Datagram) {
 func (n *network) propagate(from, to *node, departure monotonic.Time, data []byte, bufferedBytes int) {
 	delay := from.latency + to.latency + time.Duration(n.random.Int64N(int64(from.jitter+to.jitter)+1))
 	arrival := queuedDatagram{datagram.Datagram{Address: from.address, Data: bytes.Clone(data)}, bufferedBytes}
-	n.scheduleEvent(departure.Add(delay), func() {
+	arrivalAt := departure.Add(delay)
+	if n.isLate != nil && n.isLate(from) {
+		arrivalAt = max(arrivalAt, n.now.Add(datagram.MaxLifetime))
+	} else if n.reordering > 0 && n.random.Float64() < n.reordering {
+		arrivalAt = max(arrivalAt, n.now.Add(datagram.MaxLifetime-time.Duration(n.random.Int64N(1<<n.random.IntN(30)))))
+	}
+	n.scheduleEvent(arrivalAt, func() {
 		to.socket = append(to.socket, arrival)
 		to.receiveAndFlush()
 	})

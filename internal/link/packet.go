@@ -35,7 +35,7 @@ func (l *Link) getDueSignals() frame.Set {
 	if signals.Has(frame.Grant) && l.account.IsConfirmed() {
 		signals &^= frame.Grant
 	}
-	if signals.Has(frame.Confirm) && !l.allowance.CanConfirm(l.getOutstandingBytes()) {
+	if signals.Has(frame.Confirm) && !l.allowance.CanConfirm(l.getOutstandingBytes()+l.flight.overtaken.bytes) {
 		signals &^= frame.Confirm
 	}
 	return signals

@@ -71,7 +71,7 @@ func (l *Link) handleClosingPacket(now monotonic.Time, packet *frame.Packet) {
 	case l.state == stateEstablished:
 		l.Close(now, "closed by the peer: "+string(packet.Data))
 		l.closeReason = ""
-		l.endpoint.budget.Release(l.account)
+		l.releaseCredit(now)
 	default:
 		l.discardState(now)
 	}

@@ -3,6 +3,7 @@
 #include "ranges.h"
 
 enum { LEASE = 2 * SECOND, MIN_REORDER_WINDOW = 2 * MILLISECOND, MAX_ACK_DELAY = 60 * SECOND, MIN_WINDOW = 512 };
+enum { PACKET_LIFETIME = SECOND };
 
 typedef struct {
     Microseconds delay;
@@ -45,6 +46,10 @@ void apply_grant(Credit *credit, Grant grant, Microseconds now) {
     credit->grant = grant;
 }
 
+int64_t get_charged_bytes(const Credit *credit) {
+    return credit->outstanding_bytes + credit->older.cost + credit->newer.cost;
+}
+
 int64_t get_allowance(Credit *credit, bool is_probe, Microseconds now) {
     // Probes also have reserved slots in `sent`.
     size_t slot_count = is_probe ? 1 : MAX_OUTSTANDING_PACKETS / 4;
@@ -54,7 +59,7 @@ int64_t get_allowance(Credit *credit, bool is_probe, Microseconds now) {
     refill_tokens(credit, now);
     int64_t window = credit->grant.window;
     window = is_probe ? MAX(window, credit->earlier_window) : window - MIN(window / 2, 1024);
-    return MIN(window - credit->outstanding_bytes, (int64_t)credit->tokens);
+    return MIN(window - get_charged_bytes(credit), (int64_t)credit->tokens);
 }
 
 void record_sent_packet(Credit *credit, int64_t cost, size_t stream_bytes, Microseconds now) {
@@ -115,14 +120,22 @@ size_t apply_ack(Credit *credit, Reader *reader, Microseconds now) {
     for (SentPacket *packet = credit->sent; packet < credit->sent + MAX_OUTSTANDING_PACKETS; packet++) {
         if (packet->cost == 0 || packet->number > largest_number)
             continue;
-        if (is_acknowledged(&ack, packet->number))
+        if (is_acknowledged(&ack, packet->number)) {
             acknowledged_stream_bytes += packet->stream_bytes;
-        else if (largest.sent_at + ack.delay - packet->sent_at < reorder_window)
+        } else if (largest.sent_at + ack.delay - packet->sent_at >= reorder_window) {
+            credit->newer.cost += packet->cost;
+            credit->newer.expires_at = MAX(credit->newer.expires_at, packet->sent_at + PACKET_LIFETIME);
+        } else {
             continue;
+        }
         credit->outstanding_bytes -= packet->cost;
         credit->outstanding_count--;
         credit->has_outstanding_data &= packet->stream_bytes == 0;
         packet->cost = 0;
+    }
+    if (largest.sent_at >= credit->older.expires_at) {
+        credit->older = largest.sent_at >= credit->newer.expires_at ? (OvertakenPackets){0} : credit->newer;
+        credit->newer = (OvertakenPackets){0};
     }
     return acknowledged_stream_bytes;
 }

@@ -13,9 +13,15 @@ typedef struct {
 typedef struct {
     uint64_t number;
     Microseconds sent_at;
-    int64_t cost; // 0 once the packet is acknowledged or proven lost
+    int64_t cost; // 0 once the packet is acknowledged or overtaken
     size_t stream_bytes;
 } SentPacket;
+
+// Packets that were overtaken. They count against the window until a packet sent at `expires_at` is acknowledged.
+typedef struct {
+    int64_t cost;
+    Microseconds expires_at;
+} OvertakenPackets;
 
 typedef struct {
     Grant grant;
@@ -26,6 +32,7 @@ typedef struct {
     int64_t outstanding_bytes;
     size_t outstanding_count;
     bool has_outstanding_data;
+    OvertakenPackets older, newer; // Only `newer` grows, so that `older` expires under continuous loss.
     SentPacket sent[MAX_OUTSTANDING_PACKETS]; // By number, modulo the length
 } Credit;
 
@@ -35,6 +42,8 @@ Grant read_grant(Reader *reader);
 void start_credit(Credit *credit, Grant grant, Microseconds requested_at, Microseconds now);
 void apply_grant(Credit *credit, Grant grant, Microseconds now);
 
+// Returns the bytes that count against the window.
+int64_t get_charged_bytes(const Credit *credit);
 // Returns the highest cost that a packet may have now. A probe may also use the reserved part of the window.
 int64_t get_allowance(Credit *credit, bool is_probe, Microseconds now);
 // Charges the packet with `next_number`.

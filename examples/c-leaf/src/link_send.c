@@ -138,7 +138,7 @@ static bool send_due_frames(Link *link, bool is_probe, Microseconds now) {
     write_u8(&confirmed_packet, FRAME_CONFIRM);
     write_uint(&confirmed_packet, credit->grant.generation);
     bool has_confirm =
-        link->is_confirm_due && credit->outstanding_bytes + get_cost(&confirmed_packet) <= credit->grant.window;
+        link->is_confirm_due && get_charged_bytes(credit) + get_cost(&confirmed_packet) <= credit->grant.window;
     if (has_confirm)
         packet = confirmed_packet;
     size_t stream_bytes = has_data_to_send(link) ? write_stream(link, &packet, get_allowance(credit, false, now)) : 0;
