@@ -146,7 +146,9 @@ func Start(node *config.Node, options Options) (*Daemon, error) {
 // openTransport returns the capabilities, with a buffer that the kernel can really hold.
 func (d *Daemon) openTransport(node *config.Node, wrap func(Transport) Transport) (identity.Capabilities, error) {
 	capabilities := node.Capabilities
-	socket, err := udp.Listen(udp.Config{Address: node.Listen, BufferBytes: capabilities.BufferBytes, DatagramBytes: capabilities.DatagramBytes})
+	socket, err := udp.Listen(udp.Config{
+		Address: node.Listen, BufferBytes: capabilities.BufferBytes, DatagramBytes: capabilities.DatagramBytes, BlocksThread: hasReceiverProcessor(),
+	})
 	if err != nil {
 		return capabilities, err
 	}

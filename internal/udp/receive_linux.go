@@ -88,11 +88,17 @@ func (s *Socket) Sleep(deadline time.Time) {
 }
 
 // pollTimer reports whether Sleep should return.
-func (s *Socket) pollTimer(epoll uintptr) bool {
+func (s *Socket) pollTimer(epoll uintptr) bool { return s.prepareWait(epoll, false) }
+
+// prepareWait sets up a wait in the runtime's poller, unless the deadline has passed.
+func (s *Socket) prepareWait(epoll uintptr, isListening bool) (hasDeadlinePassed bool) {
+	if s.waiter.isWoken.Load() {
+		return false // The wait fails at once.
+	}
 	if !s.waiter.armTimer(s.receiver.deadline) {
 		return true
 	}
-	s.waiter.setListening(epoll, false)
+	s.waiter.setListening(epoll, isListening)
 	s.receiver.busyCount = 0
 	return false
 }
@@ -112,12 +118,14 @@ func (s *Socket) pollDatagrams(epoll uintptr) bool {
 			free = free[r.collectDatagrams(free[:length]):]
 		case unix.EINTR, unix.ENOMEM:
 		case unix.EAGAIN:
-			if len(r.datagrams) > 0 || !s.waiter.armTimer(r.deadline) {
+			if len(r.datagrams) > 0 {
 				return true
 			}
-			s.waiter.setListening(epoll, true)
-			r.busyCount = 0
-			return false
+			if s.waiter.waitOnThread(epoll, r.deadline) {
+				r.busyCount = 0
+				continue
+			}
+			return s.prepareWait(epoll, true)
 		default:
 			r.err = fmt.Errorf("receive on UDP address %s: %w", s.address, errno)
 			return true

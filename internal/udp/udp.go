@@ -31,6 +31,9 @@ type Config struct {
 	BufferBytes uint64
 	// DatagramBytes is the size of the largest datagram to receive. One that exceeds it by far is dropped.
 	DatagramBytes uint32
+	// BlocksThread makes a short wait of Receive keep its thread and its Go processor. That saves a
+	// busy gateway 6% of its CPU time, and needs a processor to spare. See journal/leaf-cpu.md.
+	BlocksThread bool
 }
 
 func (c *Config) computeSlotBytes() int { return max(minSlotBytes, int(c.DatagramBytes)+64) }

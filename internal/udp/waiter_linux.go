@@ -29,9 +29,11 @@ type waiter struct {
 	// armedDeadline is when the timer expires, or zero if it is disarmed.
 	armedDeadline time.Time
 	isWoken       atomic.Bool
+	// thread is nil unless short waits block the thread.
+	thread *threadWaiter
 }
 
-func newWaiter(socket int) (*waiter, error) {
+func newWaiter(socket int, blocksThread bool) (*waiter, error) {
 	timer, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
 	if err != nil {
 		return nil, err
@@ -48,6 +50,9 @@ func newWaiter(socket int) (*waiter, error) {
 		unix.SetNonblock(epoll, true), // os.NewFile polls only a non-blocking descriptor.
 	)
 	w := &waiter{epoll: os.NewFile(uintptr(epoll), "epoll"), socket: socket, timer: timer, isListening: true}
+	if err == nil && blocksThread {
+		w.thread, err = newThreadWaiter(socket)
+	}
 	if err == nil {
 		w.connection, err = w.epoll.SyscallConn()
 	}
@@ -76,11 +81,31 @@ func (w *waiter) waitUntil(poll func(uintptr) bool) error {
 
 var errWoken = errors.New("woken")
 
-// wake makes no system call.
+// wake makes no system call, unless the thread is blocked.
 func (w *waiter) wake() {
 	if !w.isWoken.Swap(true) {
 		_ = w.epoll.SetReadDeadline(expiredDeadline) // It fails only after close.
+		if w.thread != nil {
+			w.thread.interruptWait()
+		}
 	}
+}
+
+// waitOnThread blocks the thread until the socket is readable, deadline passes or wake is called. It reports
+// false at once if the runtime's poller should wait instead. Only poll may call it.
+func (w *waiter) waitOnThread(epoll uintptr, deadline time.Time) bool {
+	if w.thread == nil || deadline.IsZero() || w.isWoken.Load() {
+		return false
+	}
+	timeout := time.Until(deadline)
+	if timeout <= 0 || timeout > maxThreadWait {
+		return false
+	}
+	// The runtime's poller must see no event meanwhile, or it would wake another thread.
+	w.armTimer(time.Time{})
+	w.setListening(epoll, false)
+	w.thread.waitForSocket(deadline, &w.isWoken)
+	return true
 }
 
 // armTimer makes the timer expire at deadline, or never if that is zero. It
@@ -116,4 +141,10 @@ func (w *waiter) setListening(epoll uintptr, isListening bool) {
 	_, _, _ = unix.RawSyscall6(unix.SYS_EPOLL_CTL, epoll, unix.EPOLL_CTL_MOD, uintptr(w.socket), uintptr(unsafe.Pointer(&event)), 0, 0)
 }
 
-func (w *waiter) close() error { return cmp.Or(w.epoll.Close(), unix.Close(w.timer)) }
+func (w *waiter) close() error {
+	err := cmp.Or(w.epoll.Close(), unix.Close(w.timer)) // The first waits for poll to return.
+	if w.thread != nil {
+		err = cmp.Or(err, w.thread.close())
+	}
+	return err
+}
