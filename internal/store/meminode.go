@@ -70,7 +70,7 @@ func (c *memContent) write(data []byte, offset int) {
 func (c *memContent) read(buffer []byte, offset int) (count int) {
 	buffer = buffer[:max(0, min(len(buffer), c.size-offset))]
 	for count < len(buffer) {
-		position, content := offset+count, zeroPage[:sectorBytes]
+		position, content := offset+count, zeroBytes[:sectorBytes]
 		if sector := c.sectors[position/sectorBytes]; sector != nil {
 			content = sector[:]
 		}

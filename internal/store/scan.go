@@ -83,7 +83,7 @@ func findNextFrame(content []byte, segmentID uint64, offset int64) int64 {
 
 // findDataEnd returns the length of content without its trailing zeros.
 func findDataEnd(content []byte) int64 {
-	for bytes.HasSuffix(content, zeroPage[:sectorBytes]) {
+	for bytes.HasSuffix(content, zeroBytes[:sectorBytes]) {
 		content = content[:len(content)-sectorBytes]
 	}
 	return int64(len(bytes.TrimRight(content, "\x00")))
@@ -97,7 +97,7 @@ func isIncompleteWrite(content []byte, damage region) bool {
 	}
 	for start := damage.start; start < damage.end; {
 		end := min((start/sectorBytes+1)*sectorBytes, int64(len(content)))
-		if bytes.Equal(content[start:end], zeroPage[:end-start]) {
+		if bytes.Equal(content[start:end], zeroBytes[:end-start]) {
 			return true
 		}
 		start = end

@@ -5,16 +5,16 @@ package store
 const (
 	zeroFillBytes      = 256 << 10
 	maxSmallWriteBytes = 32 << 10
-	// pageBytes is the size of each zero write. A larger one makes Linux
-	// allocate large folios, which cost more CPU in every later sync.
-	pageBytes = 4 << 10
+	// zeroWriteBytes is the size of each zero write, and so of the kernel's folios.
+	// Smaller ones need more calls, and larger ones cost more CPU in every later sync.
+	zeroWriteBytes = 32 << 10
 )
 
 // maxSyncBytes bounds one sync, and so the time for which a large payload keeps
 // the disk from an urgent sync of another log.
 const maxSyncBytes = 512 << 10
 
-var zeroPage [pageBytes]byte
+var zeroBytes [zeroWriteBytes]byte
 
 // segment is one file of a log. Only the newest segment is written, and only by one job at a time.
 type segment struct {
@@ -76,7 +76,7 @@ func (s *segment) writeFrames(frames []byte, offset, limit int64) error {
 	if end := offset + int64(len(frames)); end > s.fileBytes {
 		s.fileBytes = end
 		for len(frames) <= maxSmallWriteBytes && s.fileBytes < min(end+min(limit/8, zeroFillBytes), limit) {
-			count, err := s.file.WriteAt(zeroPage[s.fileBytes%pageBytes:], s.fileBytes)
+			count, err := s.file.WriteAt(zeroBytes[s.fileBytes%zeroWriteBytes:], s.fileBytes)
 			if err != nil {
 				return err
 			}

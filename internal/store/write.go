@@ -22,7 +22,7 @@ type batch struct {
 // appendFrame appends a frame for record and returns its body.
 func (b *batch) appendFrame(record *Record, parts ...[]byte) []byte {
 	b.records = append(b.records, record)
-	b.data = append(b.data, zeroPage[:frameHeaderBytes]...)
+	b.data = append(b.data, zeroBytes[:frameHeaderBytes]...)
 	start := len(b.data)
 	for _, part := range parts {
 		if len(part) > cap(b.data)-len(b.data) {
