@@ -95,7 +95,7 @@ type role interface {
 	// getCurrentAt returns when the inbox last held every safety message of the site's ledger, or 0.
 	getCurrentAt() monotonic.Time
 	getPrimary() string
-	addCounters(*Counters)
+	getCounters(linkCounters link.Counters) Counters
 	close() error
 }
 
@@ -246,11 +246,7 @@ func (e *Engine) GetRosters() []*roster.Roster {
 func (e *Engine) GetRoster(site string) *roster.Roster { return roster.FindSite(site, e.GetRosters()) }
 
 // GetCounters returns the totals since New.
-func (e *Engine) GetCounters() Counters {
-	counters := Counters{Link: e.endpoint.Counters()}
-	e.role.addCounters(&counters)
-	return counters
-}
+func (e *Engine) GetCounters() Counters { return e.role.getCounters(e.endpoint.Counters()) }
 
 // RenewCertificate replaces the node's certificate with one that differs only in its expiry.
 func (e *Engine) RenewCertificate(renewed identity.Certificate) { e.endpoint.RenewCertificate(renewed) }

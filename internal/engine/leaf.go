@@ -120,10 +120,12 @@ func (l *leafRole) getPrimary() string {
 	return ""
 }
 
-func (l *leafRole) addCounters(counters *Counters) {
+func (l *leafRole) getCounters(linkCounters link.Counters) Counters {
+	counters := Counters{Link: linkCounters}
 	received := l.engine.inbox.Counters()
 	counters.PayloadBytes = received.PayloadBytes + counters.Link.DuplicateStreamBytes
 	counters.DistinctPayloadBytes = received.DistinctPayloadBytes
+	return counters
 }
 
 func (l *leafRole) close() error { return l.files.Close() }

@@ -134,12 +134,14 @@ func (r *relayRole) getCurrentAt() monotonic.Time { return r.loopback.getCurrent
 
 func (r *relayRole) getPrimary() string { return r.engine.config.Credentials.Certificate.Name }
 
-func (r *relayRole) addCounters(counters *Counters) {
+func (r *relayRole) getCounters(linkCounters link.Counters) Counters {
+	counters := Counters{Link: linkCounters}
 	received := r.payloads.Counters()
 	counters.PayloadBytes = received.Bytes + counters.Link.DuplicateStreamBytes
 	counters.DistinctPayloadBytes = received.DistinctBytes
 	counters.WANPayloadBytes, counters.DistinctWANPayloadBytes = received.WANBytes, received.DistinctWANBytes
 	counters.ReceiptFrames = r.gossip.ReceiptFrameCount() + r.devices.receiptFrameCount
+	return counters
 }
 
 func (r *relayRole) close() error {

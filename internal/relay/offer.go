@@ -131,7 +131,8 @@ func (s *Session) sendNext(now monotonic.Time, progress *cursor, class link.Clas
 	if isGap {
 		progress.markSent(message.Serial{Epoch: gap.Epoch, Sequence: gap.Last}, s.member)
 	} else {
-		offer.Header = new(progress.next.record.Header.Expand())
+		s.server.offerHeader = progress.next.record.Header.Expand()
+		offer.Header = &s.server.offerHeader
 		offer.Encoding, offer.Payload = s.encodePayload(progress.next)
 		if offer.Encoding == wire.Plain && s.deferPayload(now, progress) {
 			offer.Encoding, offer.Payload = wire.Absent, nil

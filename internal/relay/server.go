@@ -50,7 +50,9 @@ type Server struct {
 	currentAt    monotonic.Time
 	compressor   compressor
 	closurePacer closurePacer
-	scratch      []byte
+	// offerHeader and scratch hold the offer that is being encoded.
+	offerHeader message.Header
+	scratch     []byte
 }
 
 // NewServer returns a server without feeds or sessions.
