@@ -8,6 +8,7 @@ const (
 	// zeroWriteBytes is the size of each zero write, and so of the kernel's folios.
 	// Smaller ones need more calls, and larger ones cost more CPU in every later sync.
 	zeroWriteBytes = 32 << 10
+	pageBytes      = 4 << 10
 )
 
 // maxSyncBytes bounds one sync, and so the time for which a large payload keeps
@@ -75,8 +76,9 @@ func (s *segment) writeFrames(frames []byte, offset, limit int64) error {
 	}
 	if end := offset + int64(len(frames)); end > s.fileBytes {
 		s.fileBytes = end
+		writeBytes := min(max(limit/32/pageBytes, 1)*pageBytes, zeroWriteBytes) // A small segment must not overshoot its limit by far.
 		for len(frames) <= maxSmallWriteBytes && s.fileBytes < min(end+min(limit/8, zeroFillBytes), limit) {
-			count, err := s.file.WriteAt(zeroBytes[s.fileBytes%zeroWriteBytes:], s.fileBytes)
+			count, err := s.file.WriteAt(zeroBytes[s.fileBytes%writeBytes:writeBytes], s.fileBytes)
 			if err != nil {
 				return err
 			}
