@@ -149,10 +149,13 @@ func (a *archive) fitsLastFile(next *Range) bool {
 // pruneFiles deletes the oldest files. A file is too old only if both this node's clock, now,
 // and the leader's agree, so that one wrong clock cannot delete the log on all voters.
 func (a *archive) pruneFiles(now Time) error {
-	expiredBefore := min(now, a.getLastFile().Latest) - Time(a.config.Retention.Milliseconds())
+	leaderTime := a.getLastFile().Latest
+	expiredBefore := min(now, leaderTime) - Time(a.config.Retention.Milliseconds())
 	for totalBytes := a.getUsage().Bytes; len(a.files) > 1; a.files = a.files[1:] {
 		oldest := &a.files[0]
-		isExpired := oldest.Latest < expiredBefore
+		// A time that both clocks put in the future is wrong, and would stop all pruning. The next plausible file stands in for it.
+		plausibleIndex := slices.IndexFunc(a.files, func(f logFile) bool { return f.Latest <= max(now, leaderTime) })
+		isExpired := a.files[plausibleIndex].Latest < expiredBefore
 		if !isExpired && totalBytes <= a.config.MaxBytes {
 			break
 		}

@@ -241,6 +241,19 @@ func TestRetentionBelowADayBoundsTheLog(t *testing.T) {
 	expectMerge(t, "gap 12-20", 20, Filter{}, v.appendRange(1, 20))
 }
 
+func TestFileFromAClockInTheFutureExpiresWithTheNextFile(t *testing.T) {
+	v := startVoter(t)
+	skewed := newEvent(1)
+	skewed.Time += 10_000 * hour
+	v.Append(&skewed)
+	v.driver.RunFor(flushDelay)
+	v.openLog() // Seals the file.
+	v.archive.config.Retention, v.wallTime = 8*time.Hour, startTime+10*hour
+	expectMerge(t, "1-10", 10, Filter{}, v.appendRange(2, 10))
+	v.wallTime += hour
+	expectMerge(t, "gap 3-11", 11, Filter{}, v.appendRange(11, 11))
+}
+
 func TestDiskBoundIsReportedAlsoAfterARestart(t *testing.T) {
 	v := startVoter(t)
 	v.maxBytes = 16 << 10
