@@ -121,4 +121,7 @@ func (l *loopback) Format() message.Format { return l.engine.config.Capabilities
 
 func (l *loopback) IsResponsive() bool { return true }
 
+// IsWindowLimited implements relay.Connection.
+func (*loopback) IsWindowLimited() bool { return false }
+
 func (l *loopback) Close(monotonic.Time, string) { l.isClosed = true }

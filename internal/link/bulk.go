@@ -26,6 +26,9 @@ func newBulkPacer(now monotonic.Time, bytesPerSecond, packetBytes int64) credit.
 	return credit.NewBucket(now, max(bytesPerSecond/leafBulkDivisor, minBulkBytesPerSecond), max(scaleRate(bytesPerSecond, pacingBurst), 2*packetBytes))
 }
 
+// IsWindowLimited reports whether the path has room for so much catch-up data that a loss would exhaust the granted window.
+func (l *Link) IsWindowLimited() bool { return l.delayWindow.Size() >= l.allowance.Grant.Window/2 }
+
 // admitBulk reports whether a bulk packet of cost may be sent, and arranges for another attempt if not.
 func (l *Link) admitBulk(now monotonic.Time, cost int64) bool {
 	if now >= l.bulkResumeAt && l.bulkPacer.Level(now) < cost {

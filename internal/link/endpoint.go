@@ -32,7 +32,8 @@ type Endpoint struct {
 	counters Counters
 	isClosed bool
 
-	peers map[string]*peer
+	peers     map[string]*peer
+	baselines baselines
 	// links holds half-open and closed links too, until their credit is released.
 	links map[handshake.ConnectionID]*Link
 	dials map[handshake.ConnectionID]*peer
@@ -85,15 +86,16 @@ func NewEndpoint(now monotonic.Time, config Config) *Endpoint {
 		local: handshake.Local{
 			Credentials: config.Credentials, Capabilities: &config.Capabilities, Random: config.Random, WallTime: config.WallTime,
 		},
-		handler:  config.Handler,
-		logger:   cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		random:   rand.New(config.Random),
-		peers:    map[string]*peer{},
-		links:    map[handshake.ConnectionID]*Link{},
-		dials:    map[handshake.ConnectionID]*peer{},
-		requests: map[handshake.RequestKey]*Link{},
-		egress:   credit.NewBucket(now, rate, max(scaleRate(rate, egressBurst), 4*recovery.V1DatagramBytes)),
-		deadline: monotonic.Never,
+		handler:   config.Handler,
+		logger:    cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		random:    rand.New(config.Random),
+		peers:     map[string]*peer{},
+		links:     map[handshake.ConnectionID]*Link{},
+		dials:     map[handshake.ConnectionID]*peer{},
+		requests:  map[handshake.RequestKey]*Link{},
+		egress:    credit.NewBucket(now, rate, max(scaleRate(rate, egressBurst), 4*recovery.V1DatagramBytes)),
+		deadline:  monotonic.Never,
+		baselines: baselines{},
 	}
 	e.heardAt = now
 	if e.self.Role == identity.Leaf {

@@ -95,6 +95,7 @@ func (l *Link) markEstablished(now monotonic.Time) {
 	e, p := l.endpoint, l.peer
 	e.reportClosedLinks(now)
 	l.state, p.link = stateEstablished, l
+	l.restoreBaseline()
 	if l.joinsGateways() {
 		e.gateways = append(e.gateways, l)
 	}
@@ -125,6 +126,7 @@ func (l *Link) shutDown(now monotonic.Time, reason string) {
 	e, p := l.endpoint, l.peer
 	if l.state == stateEstablished {
 		p.link = nil
+		l.saveBaseline()
 		e.gateways = slices.DeleteFunc(e.gateways, func(other *Link) bool { return other == l })
 		e.unreported.Push(l)
 		e.logger.Debug("link is down", "peer", p.name, "reason", reason)

@@ -12,7 +12,7 @@ const smallSize = 1000
 // newBacklogFixture returns a robot that has attached to messageCount old messages.
 func newBacklogFixture(t *testing.T, priority message.Priority, messageCount int) *fixture {
 	f := newFixture(t)
-	f.capabilities.BytesPerSecond = 1_250_000
+	f.isWindowLimited = true
 	for range messageCount {
 		f.publish(message.Header{Priority: priority, Size: smallSize}, testMember)
 	}
@@ -25,12 +25,12 @@ func encodeSmallWant(sequence uint64) []byte {
 	return (&wire.Want{Transfer: sequence, ID: newID(sequence), Ranges: []wire.ByteRange{{End: smallSize}}}).Append(nil)
 }
 
-func TestOnlyASmallBufferFetchesItsBacklog(t *testing.T) {
-	for bufferBytes, expectedBytes := range map[uint64]int{64 << 10: 0, 1 << 20: smallSize} {
+func TestBacklogIsFetchedOnlyWhileTheWindowLimitsIt(t *testing.T) {
+	for isWindowLimited, expectedBytes := range map[bool]int{true: 0, false: smallSize} {
 		f := newBacklogFixture(t, message.Normal, 1)
-		f.capabilities.BufferBytes = bufferBytes
+		f.isWindowLimited = isWindowLimited
 		if f.expectSent("bulk offer 1 after 0"); f.inlineBytes != expectedBytes {
-			t.Errorf("a buffer of %d bytes got %d inline bytes, expected %d", bufferBytes, f.inlineBytes, expectedBytes)
+			t.Errorf("isWindowLimited %t gives %d inline bytes, expected %d", isWindowLimited, f.inlineBytes, expectedBytes)
 		}
 	}
 }

@@ -44,10 +44,10 @@ type fixture struct {
 	// isOutsideZone makes messages target the device without requiring it.
 	isOutsideZone bool
 
-	capabilities identity.Capabilities
-	isAwake      [link.ClassCount]bool
-	isClosed     bool
-	sent         []string
+	capabilities              identity.Capabilities
+	isAwake                   [link.ClassCount]bool
+	isClosed, isWindowLimited bool
+	sent                      []string
 	// moreFlags has Offer.More of every offer so far.
 	moreFlags []bool
 	// inlineBytes sums the payloads in offers.
@@ -181,6 +181,7 @@ func (f *fixture) SendChunk(class link.Class, _, offset uint64, _ []byte) {
 func (f *fixture) Wake(class link.Class)                { f.isAwake[class] = true }
 func (f *fixture) Capabilities() *identity.Capabilities { return &f.capabilities }
 func (f *fixture) Format() message.Format               { return f.capabilities.MaxFormat }
+func (f *fixture) IsWindowLimited() bool                { return f.isWindowLimited }
 func (f *fixture) IsResponsive() bool                   { return true }
 func (f *fixture) Close(monotonic.Time, string)         { f.isClosed = true }
 

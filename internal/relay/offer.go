@@ -15,12 +15,8 @@ import (
 // a small buffer gets at most an eighth of that buffer.
 const maxInlineBytes = 16 << 10
 
-const (
-	// A buffer is small if it holds less than 1/smallBufferDivisor of a second at the device's rate.
-	smallBufferDivisor = 10
-	// minDeferredBytes is the smallest payload that is worth a request and a packet of its own.
-	minDeferredBytes = 512
-)
+// minDeferredBytes is the smallest payload that is worth a request and a packet of its own.
+const minDeferredBytes = 512
 
 // maxHeldSafetyCount bounds the safety messages of one sender that wait for a burst,
 // because the next one that requires the device has to be sent behind them.
@@ -161,11 +157,10 @@ func (s *Session) sendNext(now monotonic.Time, progress *cursor, class link.Clas
 // deferPayload reports whether the device must fetch the payload of the next offer, and records that.
 //
 // After a loss, the stream data behind the hole occupies the device's window until the hole is repaired.
-// Chunks do not, so they keep a link with a small buffer full. journal/catch-up.md has the measurements.
+// Chunks do not, so they keep such a link full, but cost more airtime. journal/catch-up.md has the measurements.
 func (s *Session) deferPayload(now monotonic.Time, progress *cursor) bool {
-	next, capabilities := progress.next, s.connection.Capabilities()
-	hasSmallBuffer := capabilities.BufferBytes < capabilities.BytesPerSecond/smallBufferDivisor
-	if !hasSmallBuffer || next.record.Header.Size < minDeferredBytes {
+	next := progress.next
+	if next.record.Header.Size < minDeferredBytes || !s.connection.IsWindowLimited() {
 		return false
 	}
 	// A live message waits for the backlog of its sender, so its payload must not overtake that.

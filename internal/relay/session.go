@@ -29,6 +29,7 @@ type Connection interface {
 	Capabilities() *identity.Capabilities
 	Format() message.Format
 	IsResponsive() bool
+	IsWindowLimited() bool
 	Close(now monotonic.Time, reason string)
 }
 

@@ -18,6 +18,8 @@ const (
 	timerGranularity = 2 * time.Millisecond
 	// basePeriod is how long the lowest sample is remembered, at least.
 	basePeriod = time.Minute
+	// inheritedBasePeriod is short, because the path may have become slower since the earlier link.
+	inheritedBasePeriod = 3 * time.Second
 )
 
 // RTT estimates the round-trip time, as in RFC 9002 section 5.
@@ -26,6 +28,8 @@ type RTT struct {
 	// currentBase and previousBase are the lowest samples of two consecutive periods.
 	currentBase, previousBase time.Duration
 	periodEndsAt              monotonic.Time
+	// inheritedBase takes the place of previousBase in the first period, unless it is 0.
+	inheritedBase time.Duration
 }
 
 // NewRTT returns an estimate that the first sample replaces. A guess of 0 means unknown.
@@ -40,7 +44,11 @@ func NewRTT(guess time.Duration) RTT {
 // AddSample adds a round-trip time that excludes the receiver's acknowledgement delay.
 func (r *RTT) AddSample(now monotonic.Time, sample time.Duration) {
 	if r.periodEndsAt == 0 {
+		inheritedBase := r.inheritedBase
 		*r = RTT{smoothed: sample, variation: sample / 4, currentBase: sample}
+		if inheritedBase > 0 {
+			r.previousBase, r.periodEndsAt = inheritedBase, now.Add(inheritedBasePeriod)
+		}
 	}
 	if now >= r.periodEndsAt {
 		r.previousBase, r.currentBase, r.periodEndsAt = r.currentBase, sample, now.Add(basePeriod)
@@ -49,6 +57,9 @@ func (r *RTT) AddSample(now monotonic.Time, sample time.Duration) {
 	r.variation += ((r.smoothed - sample).Abs() - r.variation) / 8
 	r.smoothed += (sample - r.smoothed) / 8
 }
+
+// InheritBase makes the base of an earlier link over the same path count for a short time after the first sample.
+func (r *RTT) InheritBase(base time.Duration) { r.inheritedBase = base }
 
 // Restart lets the next sample replace the estimate, because the path has changed.
 func (r *RTT) Restart() { r.periodEndsAt = 0 }

@@ -7,7 +7,9 @@ import (
 )
 
 const (
-	targetQueueDelay   = 5 * time.Millisecond
+	targetQueueDelay = 5 * time.Millisecond
+	// promotedQueueDelay is added for data that a closure waits for, so that other links' windows yield to it.
+	promotedQueueDelay = 8 * time.Millisecond
 	maxJitterAllowance = 20 * time.Millisecond
 	// minRoundSampleCount is the least number of samples whose minimum can shrink the window.
 	minRoundSampleCount = 4
@@ -78,9 +80,12 @@ func (w *DelayWindow) HandleLost(size int64) {
 }
 
 // Adjust takes the round-trip sample of an acknowledgement that covered ackedBytes of this window.
-func (w *DelayWindow) Adjust(now monotonic.Time, sample time.Duration, rtt *RTT, ackedBytes int64) {
+func (w *DelayWindow) Adjust(now monotonic.Time, sample time.Duration, rtt *RTT, ackedBytes int64, isPromoted bool) {
 	// Jitter looks like a queue. Its allowance is bounded, because a queue also causes jitter.
 	target := targetQueueDelay + w.transmissionTime + min(2*rtt.variation, maxJitterAllowance)
+	if isPromoted {
+		target += promotedQueueDelay
+	}
 	if queueDelay := sample - rtt.Base(); queueDelay < target && now.Sub(w.limitedAt) <= 2*sample+MaxAckDelay {
 		w.increaseWindow(ackedBytes, queueDelay < target/2)
 	}
