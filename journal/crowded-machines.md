@@ -57,7 +57,7 @@ Each row is 25 s of site `s00` on the same five 8-core machines, whose speed var
 |---|---|---|---|
 | Data directories on a loop device, as in all earlier fleet runs (two machines, three runs each) | 116 to 2,665 ms | 1.2 s to no answer | 1.6 s to no answer |
 | On the machine's own ext4 disk | 6 to 21 ms | 88 to 2,134 ms | 0.3 to 2.5 s |
-| Each gateway in a session of its own (**kept**) | | 38 to 545 ms | 0.26 to 1.6 s |
+| Each gateway in a session of its own | | 38 to 545 ms | 0.26 to 1.6 s |
 | That, with the group's niceness at -20 | | 109 to 3,985 ms | 1.9 to 33 s: the devices starve |
 | Instead, devices kept off the leader's processor | | 140 to 1,654 ms | 0.7 to 2.4 s |
 | Instead, gateways under `SCHED_FIFO` (three machines) | | 84 to 199 ms | 0.9 to 1.2 s |
@@ -65,6 +65,17 @@ Each row is 25 s of site `s00` on the same five 8-core machines, whose speed var
 A trace of the leader's processor during slow publishes showed the leader runnable at niceness -20, and devices at niceness 0 getting 30 to 45% of
 the time. EEVDF places a waking task at the average virtual time, where it is eligible at once, so a stream of short wake-ups beats any weight.
 With automatic grouping, a session is one entity, and all devices together compete as one.
+
+A second series alternated the variants for 16 s each on five other machines, where the same work took 87 to 163 CPU seconds. Medians:
+
+| Gateways | Acceptance p99 | Closure p99 | Longest delay |
+|---|---|---|---|
+| In the devices' session (10 runs) | 775 ms | 993 ms | 1.8 s |
+| In their own (10 runs) | 145 ms | 960 ms | 2.2 s |
+| In their own, at group niceness 5 (5 runs, **kept**) | 239 ms | 499 ms | 1.4 s |
+| In their own, not pinned (5 runs) | 200 ms | 576 ms | 1.6 s |
+
+The differences are within the machines' variation, except for the acceptance.
 
 What remains is load. Of the 8 cores, the idle fleet takes 10%, closures 18%, `normal` messages 37% and patches 25%. The same site has a closure
 p99 of 69 ms in the simulator. Transparent huge pages saved 0 to 19% of the CPU time, within the machines' variation, and raised a robot to 11.7 MiB.

@@ -56,3 +56,9 @@ all blocks again. The first benchmark, with one fact at a time, had hidden that.
 
 An event stream got a reply for each change of `applied`, even at the level `delivered`, where it ignores them. The leader now skips those, and
 reports the progress of messages that are not `safety` every 50 ms. Neither was measured by itself.
+
+## Searching a block
+
+At a site of 1,500 nodes, `scanItems` took 15% of the leader's time. We gave items their sequence as an offset, and tested the shared target
+set before the receipts. **That gained nothing measurable and was reverted** (697 and 706 of 8,000 samples on slow machines): the cost is the one load of each entry, for
+`applied` facts, which each name one device and reach back over several seconds of messages.

@@ -63,3 +63,20 @@ A program on the Unix socket may be absent or may crash during a decode. Neither
 `kernwick node` as a robot had 3.0 to 3.7 MiB of private memory after small messages, and 4.0 to 6.2 MiB after three 4 MiB payloads. It had 6 or 7 threads, against a goal of 5, whether or not `GOMAXPROCS=1` came from the environment. An idle leaf switched context 7 to 9 times a second.
 
 `kernwick init` took 7.2 s for 38,040 nodes in 60 sites (one run), and wrote 453 MiB, nearly all of it one directory and two file system blocks per node. The 420 gateways share one 2.3 MB rosters file.
+
+## A gateway's monitor thread
+
+With 125 devices, the 8 gateways of `site.yaml` still used 2.3 cores, so their cost follows the publishes and not the deliveries. The Go runtime's monitor
+took 15% of it and its scheduler 19%. Each cell is the gateways' CPU seconds for 19 s of traffic, on three 8-core machines. Closure p99 was 65 to 74 ms in all runs but one.
+
+| Gateways | Machine 1 | Machine 2 | Machine 3 |
+|---|---|---|---|
+| 4 processors (before and after the other rows) | 48.4, 47.1 | 43.7, 45.7 | 56.7, 55.1 |
+| 1 ms of timer slack for the monitor | 45.8 | 41.1 | 51.5 |
+| 1 ms of timer slack for every thread (**kept**), twice | 44.2, 46.4 | 41.5, 41.5 | 46.2, 53.1 |
+| 2 processors | 48.2 | 45.6 | 52.8 |
+| 1 processor | 40.3 | 33.0 | 43.8 |
+
+The protocol's deadlines use a timerfd, which has no slack. A process cannot set the slack of its other threads without a privilege, so the systemd
+unit and the lab set it before the start. Changing the processor count with the load was not built: that call waits for the end of a collection,
+which is when the further processors are needed.

@@ -201,6 +201,6 @@ func (s *state) indexEntry(origin *sender, added entryView) {
 		if origin.streams[d.site] == nil {
 			origin.streams[d.site] = &stream{}
 		}
-		origin.streams[d.site].appendItem(e, slot, d.receipts)
+		origin.streams[d.site].appendItem(streamItem{entry: e, slot: slot}, d.receipts)
 	}
 }

@@ -65,7 +65,7 @@ func (s *state) applyFact(target *site, fact *receipt.Fact) {
 		default:
 			before, after = current, s.interner.internReceipts(current.withConfirmation(fact.Members, getFactLevel(fact)))
 		}
-		s.setReceipts(item.entry, int(item.slot), after)
+		s.setReceipts(item.entry, item.slot, after)
 	}
 	if target == s.own && hasIncarnations(fact) {
 		s.confirmClosures(origin, fact)
@@ -135,7 +135,7 @@ func (s *state) refuseRemoved(target *site, members memberset.Set) {
 	for _, origin := range s.listSenders() {
 		if messages := origin.streams[target]; messages != nil {
 			for item := range messages.findOpen(stillPending, message.Serial{}, lastSerial, &members) {
-				s.setReceipts(item.entry, int(item.slot), s.interner.internReceipts(item.getReceipts().withRefusal(members, ReasonRemoved, "")))
+				s.setReceipts(item.entry, item.slot, s.interner.internReceipts(item.getReceipts().withRefusal(members, ReasonRemoved, "")))
 			}
 		}
 	}

@@ -50,7 +50,7 @@ type stream struct {
 }
 
 type block struct {
-	// items is never empty. No item follows last, or precedes first, and all have the same epoch.
+	// items is never empty. No item follows last, or precedes first.
 	items       []streamItem
 	first, last message.Serial
 	// open has, for each kind, a superset of the union over items. A search tightens it.
@@ -60,25 +60,14 @@ type block struct {
 // streamItem refers to the delivery of entry at slot.
 type streamItem struct {
 	entry *entry
-	slot  uint16
-	// offset is the entry's sequence less that of block.first. A search reads it and not the entry, which is rarely in a cache.
-	offset uint32
+	slot  int
 }
 
-func (i streamItem) getReceipts() *receipts { return i.entry.progress.getReceipts(int(i.slot)) }
+func (i streamItem) getReceipts() *receipts { return i.entry.progress.getReceipts(i.slot) }
 
-// isOpen tries the targets first, because many messages share them and they take fewer loads to reach.
-func (i streamItem) isOpen(kind openKind, members memberset.Set) bool {
-	return (i.slot > 0 || i.entry.record.Targets.Intersects(members)) && i.getReceipts().getOpen(kind).Intersects(members)
-}
-
-func (b *block) hasRoom(serial message.Serial) bool {
-	return len(b.items) < blockLength && serial.Epoch == b.first.Epoch && serial.Sequence-b.first.Sequence <= math.MaxUint32
-}
-
-func (s *stream) appendItem(added *entry, slot int, current *receipts) {
-	serial := added.getSerial()
-	if len(s.blocks) == s.oldCount || !s.blocks[len(s.blocks)-1].hasRoom(serial) {
+func (s *stream) appendItem(item streamItem, current *receipts) {
+	serial := item.entry.getSerial()
+	if len(s.blocks) == s.oldCount || len(s.blocks[len(s.blocks)-1].items) == blockLength {
 		// Many streams never fill their first block.
 		s.blocks = append(s.blocks, block{first: serial, items: make([]streamItem, 0, min(len(s.blocks), 1)*blockLength)})
 	}
@@ -91,7 +80,6 @@ func (s *stream) appendItem(added *entry, slot int, current *receipts) {
 		}
 	}
 	newest := &s.blocks[len(s.blocks)-1]
-	item := streamItem{entry: added, slot: uint16(slot), offset: uint32(serial.Sequence - newest.first.Sequence)}
 	newest.items, newest.last = append(newest.items, item), serial
 	for kind := range openKindCount {
 		newest.open[kind].AddAll(current.getOpen(kind))
@@ -132,14 +120,14 @@ func (s *stream) searchBlock(start int, serial message.Serial) int {
 func (b *block) scanItems(kind openKind, first, last message.Serial, members *memberset.Set, yield func(streamItem) bool) (keepGoing bool) {
 	start, end := 0, len(b.items)
 	if first.After(b.first) {
-		start = sort.Search(end, func(i int) bool { return !first.After(b.getSerial(i)) })
+		start, _ = slices.BinarySearchFunc(b.items, first, compareItem)
 	}
 	if b.last.After(last) {
-		end = sort.Search(end, func(i int) bool { return b.getSerial(i).After(last) })
+		end = sort.Search(end, func(i int) bool { return b.items[i].entry.getSerial().After(last) })
 	}
 	hasMatch := false
 	for _, item := range b.items[start:max(start, end)] {
-		if item.isOpen(kind, *members) {
+		if item.getReceipts().getOpen(kind).Intersects(*members) {
 			if hasMatch = true; !yield(item) {
 				return false
 			}
@@ -152,8 +140,8 @@ func (b *block) scanItems(kind openKind, first, last message.Serial, members *me
 	return true
 }
 
-func (b *block) getSerial(index int) message.Serial {
-	return message.Serial{Epoch: b.first.Epoch, Sequence: b.first.Sequence + uint64(b.items[index].offset)}
+func compareItem(item streamItem, serial message.Serial) int {
+	return item.entry.getSerial().Compare(serial)
 }
 
 // dropPurged removes the purged messages, of which none follows through.

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"runtime"
@@ -12,6 +13,9 @@ import (
 
 // raisedNiceness needs CAP_SYS_NICE. The lab works without it, so errors of scheduling calls are ignored.
 const raisedNiceness = -20
+
+// gatewayGroupNiceness weighs a gateway's session against that of all devices. At 0, devices on its processor starve.
+const gatewayGroupNiceness = "5"
 
 // raisedIOPriority is IOPRIO_CLASS_RT. A real gateway does not share its disk with the devices.
 const raisedIOPriority = 1 << 13
@@ -85,5 +89,11 @@ func (p *process) startScheduled(command *exec.Cmd) error {
 		defer setIOPriority(0)
 		defer func() { _ = unix.SchedSetaffinity(0, &allowed) }()
 	}
-	return command.Start()
+	if err := command.Start(); err != nil {
+		return err
+	}
+	if p.isGateway && !p.isDetached {
+		_ = os.WriteFile(fmt.Sprintf("/proc/%d/autogroup", command.Process.Pid), []byte(gatewayGroupNiceness), 0)
+	}
+	return nil
 }
