@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/memberset"
 	"github.com/kernwick/kernwick/internal/message"
 )
 
@@ -41,6 +42,24 @@ func TestBurstLengthFollowsTheMessageRate(t *testing.T) {
 			t.Errorf("one message per %v gives bursts of %v, expected %d to %d", test.period, steady, test.shortest, test.longest)
 		}
 	}
+}
+
+func TestIdleDeviceWaitsForItsPhaseOnlyForAMessageWithManyTargets(t *testing.T) {
+	f := newFixture(t)
+	f.attach(0)
+	f.publish(message.Header{Priority: message.Normal, Size: 10}, testMember)
+	f.expectSent("normal offer 1 after 0")
+
+	var others []memberset.Index
+	for index := range memberset.Index(minPhasedTargetCount) {
+		others = append(others, index)
+	}
+	f.now = findPhaseTime(f.now.Add(time.Second), testMember, minBurstInterval).Add(time.Millisecond)
+	f.publish(message.Header{Priority: message.Normal, Size: 10}, testMember, others...)
+	f.expectSent()
+	f.now = f.now.Add(minBurstInterval)
+	f.server.Advance(f.now)
+	f.expectSent("normal offer 2 after 1")
 }
 
 func TestClosureThatRequiresTheDeviceNeverWaitsForABurst(t *testing.T) {

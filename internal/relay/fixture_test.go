@@ -84,12 +84,13 @@ func (f *fixture) appendRecord(record *feed.Record, data []byte) {
 }
 
 // publish appends the sender's next message, with a generated payload of header.Size bytes.
-func (f *fixture) publish(header message.Header, target memberset.Index) {
+func (f *fixture) publish(header message.Header, target memberset.Index, otherTargets ...memberset.Index) {
 	f.positions = append(f.positions, f.feed.Head()+1)
 	header.ID = newID(uint64(len(f.positions)))
 	data := storetest.GenerateBytes(header.ID.Serial.Sequence, int(header.Size))
 	header.Digest = message.ComputeDigest(data)
-	f.appendRecord(&feed.Record{Header: feed.NewHeader(&header), Audience: &feed.Audience{Targets: memberset.Of(target), Required: f.getRequired(target)}}, data)
+	targets := memberset.Of(append(otherTargets, target)...)
+	f.appendRecord(&feed.Record{Header: feed.NewHeader(&header), Audience: &feed.Audience{Targets: targets, Required: f.getRequired(target)}}, data)
 }
 
 func (f *fixture) getRequired(target memberset.Index) memberset.Set {

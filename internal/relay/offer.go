@@ -38,7 +38,7 @@ func (s *Session) scheduleCursor(now monotonic.Time, progress *cursor) {
 	isLive := progress.next != nil && now.Sub(progress.next.arrivedAt) <= maxSafetyDelay
 	switch {
 	case isLive && class == link.Normal:
-		if s.server.pacer.getLeastInterval(now) > minBurstInterval {
+		if s.server.pacer.getLeastInterval(now) > minBurstInterval || !s.isInBurst && progress.next.record.Targets.Len() >= minPhasedTargetCount {
 			s.waitForPhase(now)
 		}
 		s.requestBurst(now)

@@ -21,6 +21,9 @@ const (
 	// fill the radio at once, or start a sync on every device at once, in front of the next closure.
 	sharedBurstInterval = 4 * minBurstInterval
 	closureMemory       = 2 * time.Second
+	// A message to minPhasedTargetCount devices of a site reaches idle ones in their phases too. All
+	// of them would otherwise wake and sync at once, and delay the ledger's commit of the next message.
+	minPhasedTargetCount = 128
 	// A device's interval grows until a burst has targetBurstLength offers.
 	targetBurstLength = 8
 	// It shrinks after maxSingleCount consecutive bursts of one offer.
