@@ -147,7 +147,8 @@ func Start(node *config.Node, options Options) (*Daemon, error) {
 func (d *Daemon) openTransport(node *config.Node, wrap func(Transport) Transport) (identity.Capabilities, error) {
 	capabilities := node.Capabilities
 	socket, err := udp.Listen(udp.Config{
-		Address: node.Listen, BufferBytes: capabilities.BufferBytes, DatagramBytes: capabilities.DatagramBytes, BlocksThread: hasReceiverProcessor(),
+		Address: node.Listen, BufferBytes: capabilities.BufferBytes, DatagramBytes: capabilities.DatagramBytes,
+		BlocksThread: hasReceiverProcessor(), IgnoresQuietArrivals: d.Certificate().Role == identity.Leaf,
 	})
 	if err != nil {
 		return capabilities, err

@@ -15,4 +15,6 @@ type Datagram struct {
 	// Address is the source of a received datagram and the destination of a sent one.
 	Address netip.AddrPort
 	Data    []byte
+	// IsQuiet means that the receiver need not wake for the datagram, because the rest of its burst follows.
+	IsQuiet bool
 }

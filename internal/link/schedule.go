@@ -102,8 +102,12 @@ func (e *Endpoint) sendReadyLanes(now monotonic.Time) monotonic.Time {
 		case class.getTier() == credit.Ordinary && e.egress.Level(now) <= 0:
 			return e.egress.FindRefillTime(e.egress.Capacity() / 2)
 		}
-		link := e.ready[class].Pop()
-		if link.sendBurst(now, class) {
+		link, firstIndex := e.ready[class].Pop(), len(e.output.datagrams)
+		maySendMore := link.sendBurst(now, class)
+		if class == Normal {
+			link.markQuietDatagrams(now, e.output.datagrams[firstIndex:])
+		}
+		if maySendMore {
 			e.ready[class].Push(link)
 		} else {
 			link.lanes[class].isReady = false

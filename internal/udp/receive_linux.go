@@ -36,7 +36,8 @@ type receiver struct {
 	name    unix.RawSockaddrInet6
 	control coalescingControl
 	// arena holds the data of datagrams without gaps, so a small batch touches few pages.
-	arena                              []byte
+	// free is its unused end.
+	arena, free                        []byte
 	maxDatagramBytes, maxDatagramCount int
 	// poll and pollTimer are Socket.pollDatagrams and Socket.pollTimer, bound once so that a wait does not allocate.
 	poll, pollTimer func(uintptr) bool
@@ -55,7 +56,11 @@ func (r *receiver) initialize(socket *Socket, config *Config) {
 	r.header = unix.Msghdr{
 		Name: (*byte)(unsafe.Pointer(&r.name)), Iov: &r.vector, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&r.control)),
 	}
-	_ = unix.SetsockoptInt(socket.descriptor, unix.IPPROTO_UDP, unix.UDP_GRO, 1) // Without it, each message is one datagram.
+	enableGRO(socket.descriptor)
+}
+
+func enableGRO(descriptor int) {
+	_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_UDP, unix.UDP_GRO, 1) // Without it, each message is one datagram.
 }
 
 // Receive blocks until datagrams arrive, Wake is called, or the deadline passes;
@@ -69,7 +74,7 @@ func (s *Socket) Receive(deadline time.Time) ([]datagram.Datagram, error) {
 		aio.WakeMonitor()
 		runtime.Gosched()
 	}
-	r.deadline, r.datagrams = deadline, r.datagrams[:0]
+	r.deadline, r.datagrams, r.free = deadline, r.datagrams[:0], r.arena
 	err := s.waiter.waitUntil(r.poll)
 	for errors.Is(err, errWoken) {
 		r.deadline = expiredDeadline
@@ -109,34 +114,48 @@ func (s *Socket) Wake() { s.waiter.wake() }
 // pollDatagrams reads the socket, and reports whether Receive should return.
 func (s *Socket) pollDatagrams(epoll uintptr) bool {
 	r := &s.receiver
-	for free := r.arena; len(r.datagrams) < r.maxDatagramCount; {
-		r.vector.Base, r.header.Namelen, r.control.segmentBytes = &free[0], unix.SizeofSockaddrInet6, 0
-		r.header.SetControllen(int(unsafe.Sizeof(r.control)))
-		length, _, errno := unix.RawSyscall(unix.SYS_RECVMSG, uintptr(s.descriptor), uintptr(unsafe.Pointer(&r.header)), 0)
-		switch errno {
-		case 0:
-			free = free[r.collectDatagrams(free[:length]):]
-		case unix.EINTR, unix.ENOMEM:
-		case unix.EAGAIN:
-			if len(r.datagrams) > 0 {
-				return true
-			}
-			if s.waiter.waitOnThread(epoll, r.deadline) {
-				r.busyCount = 0
-				continue
-			}
-			return s.prepareWait(epoll, true)
-		default:
-			r.err = fmt.Errorf("receive on UDP address %s: %w", s.address, errno)
-			return true
+	for s.readDatagrams(s.descriptor); len(r.datagrams) == 0 && r.err == nil; s.readDatagrams(s.descriptor) {
+		if s.waiter.waitOnThread(epoll, r.deadline) {
+			r.busyCount = 0
+		} else if s.prepareWait(epoll, true) {
+			break
+		} else {
+			return false
 		}
+	}
+	if s.quietDescriptor != noDescriptor {
+		// Reading them last finds all that precede the datagram which ended the wait. They are then moved to the front.
+		mainCount := len(r.datagrams)
+		s.readDatagrams(s.quietDescriptor)
+		r.datagrams = append(r.datagrams, r.datagrams[:mainCount]...)
+		r.datagrams = slices.Delete(r.datagrams, 0, mainCount)
 	}
 	return true
 }
 
+// readDatagrams appends to the result of Receive until the socket descriptor is empty or the result is full.
+func (s *Socket) readDatagrams(descriptor int) {
+	r := &s.receiver
+	for len(r.datagrams) < r.maxDatagramCount {
+		r.vector.Base, r.header.Namelen, r.control.segmentBytes = &r.free[0], unix.SizeofSockaddrInet6, 0
+		r.header.SetControllen(int(unsafe.Sizeof(r.control)))
+		length, _, errno := unix.RawSyscall(unix.SYS_RECVMSG, uintptr(descriptor), uintptr(unsafe.Pointer(&r.header)), 0)
+		switch errno {
+		case 0:
+			r.free = r.free[r.collectDatagrams(r.free[:length], descriptor == s.quietDescriptor):]
+		case unix.EINTR, unix.ENOMEM:
+		case unix.EAGAIN:
+			return
+		default:
+			r.err = fmt.Errorf("receive on UDP address %s: %w", s.address, errno)
+			return
+		}
+	}
+}
+
 // collectDatagrams splits the message that was just read into datagrams, and drops
 // those that exceed maxDatagramBytes. It returns the number of bytes that the others occupy.
-func (r *receiver) collectDatagrams(data []byte) (keptBytes int) {
+func (r *receiver) collectDatagrams(data []byte, isQuiet bool) (keptBytes int) {
 	segmentBytes := cmp.Or(int(r.control.segmentBytes), len(data), 1)
 	if segmentBytes > r.maxDatagramBytes {
 		tail := data[len(data)-len(data)%segmentBytes:] // The last datagram may be shorter.
@@ -147,7 +166,7 @@ func (r *receiver) collectDatagrams(data []byte) (keptBytes int) {
 	}
 	address := decodeAddress(&r.name)
 	for segment := range slices.Chunk(data, segmentBytes) {
-		r.datagrams = append(r.datagrams, datagram.Datagram{Address: address, Data: segment})
+		r.datagrams = append(r.datagrams, datagram.Datagram{Address: address, Data: segment, IsQuiet: isQuiet})
 	}
 	return len(data)
 }

@@ -22,13 +22,33 @@ type segmentControl struct {
 	segmentBytes uint16
 }
 
+// controls holds the control messages of one send, which uses either or both.
+type controls struct {
+	class   classControl
+	segment segmentControl
+}
+
+// attachTo adds the control messages that first and the number of its segments need to header.
+func (c *controls) attachTo(header *unix.Msghdr, first *datagram.Datagram, segmentCount int) {
+	start, end := unsafe.Offsetof(c.segment), unsafe.Offsetof(c.segment)
+	if first.IsQuiet {
+		c.class, start = newQuietControl(first.Address), 0
+	}
+	if segmentCount > 1 {
+		c.segment, end = segmentControl{unix.Cmsghdr{Level: unix.IPPROTO_UDP, Type: unix.UDP_SEGMENT}, uint16(len(first.Data))}, unsafe.Sizeof(*c)
+		c.segment.header.SetLen(unix.CmsgLen(2))
+	}
+	header.Control = (*byte)(unsafe.Add(unsafe.Pointer(c), start))
+	header.SetControllen(int(end - start))
+}
+
 // sender holds the arguments of sendmmsg. Each datagram has one vector, so GSO copies nothing.
 type sender struct {
 	mutex     sync.Mutex
 	socket    *Socket
 	headers   []multiHeader
 	names     []unix.RawSockaddrInet6
-	controls  []segmentControl
+	controls  []controls
 	vectors   []unix.Iovec
 	canUseGSO bool
 }
@@ -36,7 +56,7 @@ type sender struct {
 func (s *sender) initialize(socket *Socket, config *Config) {
 	s.socket = socket
 	count := config.computeSlotCount()
-	s.headers, s.names, s.controls = make([]multiHeader, count), make([]unix.RawSockaddrInet6, count), make([]segmentControl, count)
+	s.headers, s.names, s.controls = make([]multiHeader, count), make([]unix.RawSockaddrInet6, count), make([]controls, count)
 	s.vectors = make([]unix.Iovec, 4*count)
 	_, err := unix.GetsockoptInt(socket.descriptor, unix.IPPROTO_UDP, unix.UDP_SEGMENT)
 	s.canUseGSO = err == nil
@@ -100,26 +120,21 @@ func (s *sender) prepareMessages(datagrams []datagram.Datagram, useGSO bool) []m
 			segmentCount = countSegments(datagrams[first:])
 		}
 		header.SetIovlen(segmentCount)
-		if segmentCount > 1 {
-			control := &s.controls[count]
-			*control = segmentControl{unix.Cmsghdr{Level: unix.IPPROTO_UDP, Type: unix.UDP_SEGMENT}, uint16(len(datagrams[first].Data))}
-			control.header.SetLen(unix.CmsgLen(2))
-			header.Control = (*byte)(unsafe.Pointer(control))
-			header.SetControllen(int(unsafe.Sizeof(*control)))
-		}
+		s.controls[count].attachTo(header, &datagrams[first], segmentCount)
 		first += segmentCount
 	}
 	return s.headers[:count]
 }
 
 // countSegments returns how many leading datagrams can form one GSO message:
-// they have one destination and one size, but the last may be shorter.
+// they have one destination, one code point and one size, but the last may be shorter.
 func countSegments(datagrams []datagram.Datagram) int {
 	size := len(datagrams[0].Data)
 	limit := min(len(datagrams), maxSegmentCount, maxSegmentedBytes/max(size, 1))
 	count := 1
 	for ; count < limit && len(datagrams[count-1].Data) == size; count++ {
-		if next := &datagrams[count]; next.Address != datagrams[0].Address || len(next.Data) > size || len(next.Data) == 0 {
+		next := &datagrams[count]
+		if next.Address != datagrams[0].Address || next.IsQuiet != datagrams[0].IsQuiet || len(next.Data) > size || len(next.Data) == 0 {
 			break
 		}
 	}

@@ -18,12 +18,14 @@ import (
 // Its calls never block in the kernel, so they are raw system calls: an
 // ordinary one would wake the Go runtime's monitor thread on each turn.
 type Socket struct {
-	descriptor  int
-	isIPv6      bool
-	address     netip.AddrPort
-	bufferBytes uint64
-	waiter      *waiter
-	receiver    receiver
+	descriptor int
+	// quietDescriptor is the socket for quiet datagrams, or noDescriptor.
+	quietDescriptor int
+	isIPv6          bool
+	address         netip.AddrPort
+	bufferBytes     uint64
+	waiter          *waiter
+	receiver        receiver
 
 	// closeMutex keeps Close from releasing descriptor during a Send.
 	closeMutex sync.RWMutex
@@ -31,6 +33,8 @@ type Socket struct {
 	// senders lets two calls of Send run at once.
 	senders [2]sender
 }
+
+const noDescriptor = -1
 
 // tinyDatagramFactor enlarges the request, so that the buffer also holds datagrams
 // of about 50 bytes where the kernel allows that. An empty buffer takes no memory.
@@ -44,9 +48,9 @@ type multiHeader struct {
 
 // Listen opens a socket.
 func Listen(config Config) (*Socket, error) {
-	socket, err := bindSocket(cmp.Or(config.Address, netip.AddrPortFrom(netip.IPv6Unspecified(), 0)))
+	socket, err := bindSocket(cmp.Or(config.Address, netip.AddrPortFrom(netip.IPv6Unspecified(), 0)), false)
 	if !config.Address.IsValid() && errors.Is(err, unix.EAFNOSUPPORT) {
-		socket, err = bindSocket(netip.AddrPortFrom(netip.IPv4Unspecified(), 0))
+		socket, err = bindSocket(netip.AddrPortFrom(netip.IPv4Unspecified(), 0), false)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("listen on UDP address %s: %w", config.Address, err)
@@ -60,11 +64,14 @@ func Listen(config Config) (*Socket, error) {
 		_ = unix.Close(socket.descriptor)
 		return nil, fmt.Errorf("poll UDP address %s: %w", socket.address, err)
 	}
+	if config.IgnoresQuietArrivals {
+		socket.quietDescriptor = socket.openQuietSocket()
+	}
 	return socket, nil
 }
 
-func bindSocket(address netip.AddrPort) (*Socket, error) {
-	socket := &Socket{isIPv6: !address.Addr().Unmap().Is4()}
+func bindSocket(address netip.AddrPort, sharesPort bool) (*Socket, error) {
+	socket := &Socket{quietDescriptor: noDescriptor, isIPv6: !address.Addr().Unmap().Is4()}
 	family := unix.AF_INET
 	if socket.isIPv6 {
 		family = unix.AF_INET6
@@ -76,6 +83,9 @@ func bindSocket(address netip.AddrPort) (*Socket, error) {
 	socket.descriptor = descriptor
 	if socket.isIPv6 {
 		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_IPV6, unix.IPV6_V6ONLY, 0) // Without it, IPv6 still works.
+	}
+	if sharesPort {
+		_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1) // Without it, bind fails.
 	}
 	var name unix.RawSockaddrInet6
 	length := socket.encodeAddress(&name, address)
@@ -118,7 +128,11 @@ func (s *Socket) Close() error {
 		return net.ErrClosed
 	}
 	s.isClosed = true
-	return cmp.Or(s.waiter.close(), unix.Close(s.descriptor))
+	err := cmp.Or(s.waiter.close(), unix.Close(s.descriptor))
+	if s.quietDescriptor != noDescriptor {
+		err = cmp.Or(err, unix.Close(s.quietDescriptor))
+	}
+	return err
 }
 
 // encodeAddress writes address in the socket's family and returns the length of

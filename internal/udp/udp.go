@@ -34,6 +34,9 @@ type Config struct {
 	// BlocksThread makes a short wait of Receive keep its thread and its Go processor. That saves a
 	// busy gateway 6% of its CPU time, and needs a processor to spare. See journal/leaf-cpu.md.
 	BlocksThread bool
+	// IgnoresQuietArrivals keeps a datagram with IsQuiet from ending the wait of Receive. It is part
+	// of the next result that has another cause. Only Linux supports this.
+	IgnoresQuietArrivals bool
 }
 
 func (c *Config) computeSlotBytes() int { return max(minSlotBytes, int(c.DatagramBytes)+64) }

@@ -11,6 +11,8 @@ import (
 const (
 	// tickDuration is the resolution of delays. Datagrams that are due in one tick share a wake-up.
 	tickDuration = time.Millisecond
+	// maxQuietDelay is how late a quiet datagram reaches the socket if no other follows it.
+	maxQuietDelay = 20 * time.Millisecond
 	// maxHeldBytes bounds a delay line, which drops what it cannot hold.
 	maxHeldBytes = 128 << 20
 	// maxFreeCount bounds the buffers that a delay line keeps for reuse.
@@ -24,13 +26,24 @@ type heldDatagram struct {
 	data    []byte
 	// isExact exempts the datagram from the tick. Between relays, a tick would be several times the link's latency.
 	isExact bool
-	// dueAt is the earliest Transit.At of the train, rounded up to a tick unless isExact.
+	// isQuiet is Datagram.IsQuiet, on a path within this machine.
+	isQuiet bool
+	// dueAt is the earliest getWakeTime of the train, rounded up to a tick unless isExact.
 	dueAt     monotonic.Time
 	heapIndex int
 	// isBuffered is true if the datagram counts toward the receiver's buffer in this machine's Monitor.
 	isBuffered bool
 	// next links a train: datagrams to one leaf that cross the real socket together, when the first of them is due.
 	next *heldDatagram
+}
+
+// getWakeTime returns when a process has to handle the datagram. A quiet one
+// wakes nobody when it arrives, so it can wait for the rest of its burst.
+func (h *heldDatagram) getWakeTime() monotonic.Time {
+	if h.isQuiet && h.Stage == StageDelivery {
+		return h.At.Add(maxQuietDelay)
+	}
+	return h.At
 }
 
 // delayLine orders datagrams by Transit.At and recycles their buffers.
@@ -58,8 +71,8 @@ func (l *delayLine) copyDatagram(original heldDatagram) *heldDatagram {
 }
 
 func (l *delayLine) push(held *heldDatagram) {
-	if held.dueAt = held.At; !held.isExact {
-		held.dueAt = roundUpToTick(held.At)
+	if held.dueAt = held.getWakeTime(); !held.isExact {
+		held.dueAt = roundUpToTick(held.dueAt)
 	}
 	heap.Push(&l.waiting, held)
 }

@@ -2,6 +2,7 @@ package emulator
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/datagram"
@@ -9,7 +10,9 @@ import (
 )
 
 type inboundState struct {
-	line   delayLine
+	line delayLine
+	// quiet holds the quiet datagrams that came with a train before their time. They never end a wait.
+	quiet  []*heldDatagram
 	random *rand.Rand
 	// ready is the result of Receive, and lent holds the buffers that it refers to.
 	ready []datagram.Datagram
@@ -108,6 +111,12 @@ func (t *Transport) endSleep() {
 // collectReady admits batch, and moves each datagram that is due to inbound.ready.
 func (t *Transport) collectReady(now monotonic.Time, batch []datagram.Datagram) {
 	in := &t.inbound
+	in.quiet = slices.DeleteFunc(in.quiet, func(held *heldDatagram) bool {
+		if held.At <= now {
+			t.lendDatagram(held)
+		}
+		return held.At <= now
+	})
 	for _, received := range batch {
 		t.admitDatagram(now, received)
 	}
@@ -116,15 +125,20 @@ func (t *Transport) collectReady(now monotonic.Time, batch []datagram.Datagram) 
 			t.runReceiverStages(now, held)
 			continue
 		}
-		t.countConsumedBytes(held)
-		in.ready = append(in.ready, datagram.Datagram{Address: held.address, Data: held.data})
-		in.lent = append(in.lent, held)
+		t.lendDatagram(held)
 	}
 	if in.consumedBytes > 0 {
 		t.state.Nodes[t.index].Monitor.Consume(in.consumedBytes)
 		in.bufferedBytes, in.consumedBytes = in.bufferedBytes-in.consumedBytes, 0
 	}
 	t.chargeTime(now)
+}
+
+// lendDatagram adds held to the result of Receive.
+func (t *Transport) lendDatagram(held *heldDatagram) {
+	t.countConsumedBytes(held)
+	t.inbound.ready = append(t.inbound.ready, datagram.Datagram{Address: held.address, Data: held.data})
+	t.inbound.lent = append(t.inbound.lent, held)
 }
 
 // admitDatagram takes over a datagram at its handoff stage.
@@ -150,7 +164,10 @@ func (t *Transport) admitDatagram(now monotonic.Time, received datagram.Datagram
 	}
 	if original.Stage == StageDelivery && original.At <= now {
 		in.ready = append(in.ready, datagram.Datagram{Address: received.Address, Data: original.data})
-	} else if held := in.line.copyDatagram(original); held != nil {
+	} else if held := in.line.copyDatagram(original); held != nil && received.IsQuiet {
+		in.quiet = append(in.quiet, held)
+		return
+	} else if held != nil {
 		t.runReceiverStages(now, held)
 		return
 	}

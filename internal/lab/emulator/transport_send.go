@@ -73,6 +73,7 @@ func (t *Transport) offerDatagram(now monotonic.Time, to uint32, offered datagra
 	}
 	transit, survives := t.state.Launch(now, t.index, to, size, t.outbound.random)
 	original := heldDatagram{Transit: transit, address: offered.Address, data: offered.Data, isBuffered: isBuffered}
+	original.isQuiet = offered.IsQuiet && !t.isRemote(to)
 	if survives {
 		if held := t.outbound.line.copyDatagram(original); held != nil {
 			t.runSenderStages(now, held, &t.outbound.inline)
@@ -106,8 +107,8 @@ func (t *Transport) extendTrain(held *heldDatagram) {
 	case open.first == nil:
 		out.line.push(held)
 		out.trains[held.To] = train{held, held}
-	case held.At < open.first.dueAt-monotonic.Time(tickDuration):
-		out.line.decreaseDueTime(open.first, held.At)
+	case held.getWakeTime() < open.first.dueAt-monotonic.Time(tickDuration):
+		out.line.decreaseDueTime(open.first, held.getWakeTime())
 		fallthrough
 	default:
 		open.last.next = held
@@ -157,7 +158,7 @@ func (t *Transport) prepareBatch(now monotonic.Time, next *outboundBatch) {
 			t.state.Nodes[held.To].Monitor.Enqueue(held.Size)
 		}
 		held.data = appendTrailer(held.data, &held.Transit, t.findTrailerOrigin(now, held.To))
-		next.batch = append(next.batch, datagram.Datagram{Address: held.address, Data: held.data})
+		next.batch = append(next.batch, datagram.Datagram{Address: held.address, Data: held.data, IsQuiet: held.isQuiet})
 	}
 	t.chargeTime(now)
 }

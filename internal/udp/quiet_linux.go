@@ -1,0 +1,64 @@
+package udp
+
+import (
+	"net/netip"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// A quiet datagram has quietCodePoint in its IP header. The kernel steers it to a second socket on the
+// same port, which nobody waits for, so a burst wakes the receiver only with its last datagram. On a
+// network that clears the code point, every datagram reaches the main socket. See journal/leaf-cpu.md.
+const (
+	// quietCodePoint is a DSCP value for local use (RFC 2474, pool 2).
+	quietCodePoint = 3
+	// networkHeaderOffset is SKF_NET_OFF, the address of the IP header in a socket filter.
+	networkHeaderOffset = 1<<32 - 0x100000
+)
+
+// steeringProgram returns the index of the socket in its SO_REUSEPORT group: 1 for a quiet datagram, else 0.
+var steeringProgram = [...]unix.SockFilter{
+	{Code: unix.BPF_LD | unix.BPF_H | unix.BPF_ABS, K: networkHeaderOffset},
+	{Code: unix.BPF_JMP | unix.BPF_JSET | unix.BPF_K, K: 0x2000, Jf: 1}, // Set in version 6, clear in version 4.
+	{Code: unix.BPF_ALU | unix.BPF_RSH | unix.BPF_K, K: 4},              // The traffic class of IPv6 is 4 bits higher.
+	{Code: unix.BPF_ALU | unix.BPF_AND | unix.BPF_K, K: 0xfc},
+	{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: quietCodePoint << 2, Jf: 1},
+	{Code: unix.BPF_RET | unix.BPF_K, K: 1},
+	{Code: unix.BPF_RET | unix.BPF_K, K: 0},
+}
+
+// openQuietSocket returns the second socket, or noDescriptor if the kernel cannot steer datagrams.
+// The main socket was bound without SO_REUSEPORT, so a port that another node uses is still an error.
+func (s *Socket) openQuietSocket() int {
+	if unix.SetsockoptInt(s.descriptor, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1) != nil {
+		return noDescriptor
+	}
+	quiet, err := bindSocket(s.address, true)
+	if err != nil {
+		return noDescriptor
+	}
+	program := unix.SockFprog{Len: uint16(len(steeringProgram)), Filter: &steeringProgram[0]}
+	if unix.SetsockoptSockFprog(s.descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF, &program) != nil {
+		_ = unix.Close(quiet.descriptor)
+		return noDescriptor
+	}
+	quiet.resizeBuffers(s.bufferBytes)
+	enableGRO(quiet.descriptor)
+	return quiet.descriptor
+}
+
+// classControl is the control message IP_TOS or IPV6_TCLASS. Go pads it as CMSG_SPACE does.
+type classControl struct {
+	header       unix.Cmsghdr
+	trafficClass int32
+}
+
+func newQuietControl(destination netip.AddrPort) classControl {
+	control := classControl{unix.Cmsghdr{Level: unix.IPPROTO_IPV6, Type: unix.IPV6_TCLASS}, quietCodePoint << 2}
+	if destination.Addr().Unmap().Is4() {
+		control.header = unix.Cmsghdr{Level: unix.IPPROTO_IP, Type: unix.IP_TOS}
+	}
+	control.header.SetLen(unix.CmsgLen(int(unsafe.Sizeof(control.trafficClass))))
+	return control
+}
