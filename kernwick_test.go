@@ -79,6 +79,31 @@ func TestMessagesArriveInOrderWithTheirFieldsAndBytes(t *testing.T) {
 	}
 }
 
+func TestUnreadPayloadSurvivesTheReuseOfOthers(t *testing.T) {
+	t.Parallel()
+	fleet := fleettest.Start(t, "{}")
+	subscription := subscribe(t, openNode(t, fleet), kernwick.Cursor{})
+	publishAndRead := func(text string) io.Reader {
+		return readEntry(t, fleet, subscription, fleet.Publish(ledger.Publish{Priority: message.Normal}, []byte(text))).Message.Payload
+	}
+	partial := publishAndRead("first payload")
+	if _, err := io.ReadFull(partial, make([]byte, len("first "))); err != nil {
+		t.Fatal(err)
+	}
+	for _, expected := range []string{"second payload", "third", "fourth payload"} {
+		var actual bytes.Buffer
+		reader := publishAndRead(expected)
+		for range 2 { // The second copy finds the end.
+			if _, err := io.Copy(&actual, reader); err != nil || actual.String() != expected {
+				t.Errorf("payload is %q with error %v, expected %q", actual.String(), err, expected)
+			}
+		}
+	}
+	if rest, err := io.ReadAll(partial); err != nil || string(rest) != "payload" {
+		t.Errorf("the rest of the first payload is %q with error %v", rest, err)
+	}
+}
+
 func TestRestartResumesAtTheCommittedCursorWithItsState(t *testing.T) {
 	t.Parallel()
 	fleet := fleettest.Start(t, "{}")

@@ -130,15 +130,15 @@ func (n *network) transmit(from *node, sent datagram.Datagram) {
 	for _, queue := range to.bottlenecks {
 		departure = queue.enqueue(departure, size)
 	}
-	n.propagate(from, to, departure, sent.Data, bufferedBytes)
+	n.propagate(from, to, departure, sent, bufferedBytes)
 	if n.random.Float64() < n.duplication {
-		n.propagate(from, to, departure, sent.Data, 0)
+		n.propagate(from, to, departure, sent, 0)
 	}
 }
 
-func (n *network) propagate(from, to *node, departure monotonic.Time, data []byte, bufferedBytes int) {
+func (n *network) propagate(from, to *node, departure monotonic.Time, sent datagram.Datagram, bufferedBytes int) {
 	delay := from.latency + to.latency + time.Duration(n.random.Int64N(int64(from.jitter+to.jitter)+1))
-	arrival := queuedDatagram{datagram.Datagram{Address: from.address, Data: bytes.Clone(data)}, bufferedBytes}
+	arrival := queuedDatagram{datagram.Datagram{Address: from.address, Data: bytes.Clone(sent.Data)}, bufferedBytes}
 	arrivalAt := departure.Add(delay)
 	if n.isLate != nil && n.isLate(from) {
 		arrivalAt = max(arrivalAt, n.now.Add(datagram.MaxLifetime))
@@ -146,8 +146,10 @@ func (n *network) propagate(from, to *node, departure monotonic.Time, data []byt
 		arrivalAt = max(arrivalAt, n.now.Add(datagram.MaxLifetime-time.Duration(n.random.Int64N(1<<n.random.IntN(30)))))
 	}
 	n.scheduleEvent(arrivalAt, func() {
-		to.socket = append(to.socket, arrival)
-		to.receiveAndFlush()
+		if to.socket = append(to.socket, arrival); !sent.IsQuiet {
+			to.arrivalWakeCount++
+			to.receiveAndFlush()
+		}
 	})
 }
 
@@ -196,6 +198,8 @@ type node struct {
 	monitor     monitor
 	// idleFlushCount counts consecutive flushes that sent nothing but asked for another at once.
 	idleFlushCount int
+	// arrivalWakeCount counts the datagrams that were not quiet.
+	arrivalWakeCount int
 }
 
 func createCredentials(random *rand.Rand, name, site string, role identity.Role) *identity.Credentials {

@@ -5,6 +5,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/kernwick/kernwick/internal/datagram"
 )
 
 // A quiet datagram has quietCodePoint in its IP header. The kernel steers it to a second socket on the
@@ -39,13 +41,30 @@ func (s *Socket) openQuietSocket() int {
 		return noDescriptor
 	}
 	program := unix.SockFprog{Len: uint16(len(steeringProgram)), Filter: &steeringProgram[0]}
-	if unix.SetsockoptSockFprog(s.descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF, &program) != nil {
+	if unix.SetsockoptSockFprog(s.descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF, &program) != nil || !s.verifySteering(quiet.descriptor) {
 		_ = unix.Close(quiet.descriptor)
 		return noDescriptor
 	}
 	quiet.resizeBuffers(s.bufferBytes)
 	enableGRO(quiet.descriptor)
 	return quiet.descriptor
+}
+
+// verifySteering sends a datagram of each kind to the socket itself. A sandbox that
+// accepts the filter and ignores it would otherwise hide closures in the quiet socket.
+func (s *Socket) verifySteering(quietDescriptor int) bool {
+	self := s.address
+	if self.Addr().IsUnspecified() {
+		self = netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), self.Port())
+	}
+	s.Send([]datagram.Datagram{{Address: self, Data: []byte("quiet"), IsQuiet: true}, {Address: self, Data: []byte("plain")}})
+	hasReceived := func(descriptor int, expected string) bool {
+		buffer := make([]byte, len(expected))
+		_, err := unix.Read(descriptor, buffer)
+		return err == nil && string(buffer) == expected
+	}
+	hasQuiet, hasPlain := hasReceived(quietDescriptor, "quiet"), hasReceived(s.descriptor, "plain")
+	return hasQuiet && hasPlain
 }
 
 // classControl is the control message IP_TOS or IPV6_TCLASS. Go pads it as CMSG_SPACE does.

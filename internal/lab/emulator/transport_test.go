@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -25,7 +26,7 @@ type testFleet struct {
 
 func listenOnLoopback(t *testing.T) *udp.Socket {
 	t.Helper()
-	socket, err := udp.Listen(udp.Config{Address: netip.MustParseAddrPort("127.0.0.1:0"), BufferBytes: 100_000})
+	socket, err := udp.Listen(udp.Config{Address: netip.MustParseAddrPort("127.0.0.1:0"), BufferBytes: 100_000, IgnoresQuietArrivals: true})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -113,6 +114,29 @@ func TestEveryPathDeliversUnchangedAndNeverEarly(t *testing.T) {
 				t.Errorf("path %+v with machines %v took only %s", path, machines, delay)
 			}
 		}
+	}
+}
+
+func TestQuietDatagramBehindATrainWakesNobody(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux steers quiet datagrams")
+	}
+	fleet := newTestFleet(t, nil)
+	fleet.startReceiver(gateway)
+	quiet := datagram.Datagram{Address: fleet.sockets[robot].Address(), Data: testPayload, IsQuiet: true}
+	// The train leaves with the plain datagram, before the time of the quiet ones behind it.
+	fleet.transports[gateway].Send([]datagram.Datagram{{Address: quiet.Address, Data: testPayload}, quiet, quiet})
+	sentAt := time.Now()
+	for receivedCount := 0; receivedCount < 3; {
+		deadline := time.Now().Add(100 * time.Millisecond)
+		batch, err := fleet.transports[robot].Receive(deadline)
+		if err != nil || time.Since(sentAt) > testTimeout {
+			t.Fatalf("received %d of 3 datagrams: %v", receivedCount, err)
+		}
+		if receivedCount > 0 && time.Now().Before(deadline) {
+			t.Errorf("%d quiet datagrams ended the wait", len(batch))
+		}
+		receivedCount += len(batch)
 	}
 }
 
