@@ -117,11 +117,12 @@ func (s *Socket) pollDatagrams(epoll uintptr) bool {
 	for s.readDatagrams(s.descriptor); len(r.datagrams) == 0 && r.err == nil; s.readDatagrams(s.descriptor) {
 		if s.waiter.waitOnThread(epoll, r.deadline) {
 			r.busyCount = 0
-		} else if s.prepareWait(epoll, true) {
-			break
-		} else {
+			continue
+		}
+		if !s.prepareWait(epoll, true) {
 			return false
 		}
+		break
 	}
 	if s.quietDescriptor != noDescriptor {
 		// Reading them last finds all that precede the datagram which ended the wait. They are then moved to the front.
