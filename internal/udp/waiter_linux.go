@@ -3,7 +3,6 @@ package udp
 import (
 	"cmp"
 	"errors"
-	"math"
 	"net"
 	"os"
 	"sync/atomic"
@@ -21,32 +20,31 @@ import (
 // each datagram sent (EPOLLOUT). Its own timers have a resolution of 1 ms, and
 // cost two wake-ups and one of the monitor thread. See journal/runtime.md.
 type waiter struct {
-	epoll         *os.File
-	connection    syscall.RawConn
-	socket, timer int
+	epoll      *os.File
+	connection syscall.RawConn
+	socket     int
+	timer      timerFile
 	// isListening is false while the socket is taken out of the wait.
 	isListening bool
-	// armedDeadline is when the timer expires, or zero if it is disarmed.
-	armedDeadline time.Time
-	isWoken       atomic.Bool
+	isWoken     atomic.Bool
 	// thread is nil unless short waits block the thread.
 	thread *threadWaiter
 }
 
 func newWaiter(socket int, blocksThread bool) (*waiter, error) {
-	timer, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
+	timer, err := openTimerFile()
 	if err != nil {
 		return nil, err
 	}
 	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
-		_ = unix.Close(timer)
+		_ = timer.close()
 		return nil, err
 	}
 	event := unix.EpollEvent{Events: unix.EPOLLIN}
 	err = cmp.Or(
 		unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, socket, &event),
-		unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, timer, &event),
+		unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, timer.descriptor, &event),
 		unix.SetNonblock(epoll, true), // os.NewFile polls only a non-blocking descriptor.
 	)
 	w := &waiter{epoll: os.NewFile(uintptr(epoll), "epoll"), socket: socket, timer: timer, isListening: true}
@@ -111,19 +109,10 @@ func (w *waiter) waitOnThread(epoll uintptr, deadline time.Time) bool {
 // armTimer makes the timer expire at deadline, or never if that is zero. It
 // reports false if the deadline has passed. Only poll may call it.
 func (w *waiter) armTimer(deadline time.Time) bool {
-	var setting unix.ItimerSpec
-	if !deadline.IsZero() {
-		remaining := time.Until(deadline)
-		if remaining <= 0 {
-			return false
-		}
-		// The limit keeps the seconds within 32 bits.
-		setting.Value = unix.NsecToTimespec(int64(min(remaining, math.MaxInt32*time.Second)))
+	if !deadline.IsZero() && time.Until(deadline) <= 0 {
+		return false
 	}
-	if !deadline.Equal(w.armedDeadline) {
-		w.armedDeadline = deadline
-		_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(w.timer), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
-	}
+	w.timer.setDeadline(deadline)
 	return true
 }
 
@@ -142,7 +131,7 @@ func (w *waiter) setListening(epoll uintptr, isListening bool) {
 }
 
 func (w *waiter) close() error {
-	err := cmp.Or(w.epoll.Close(), unix.Close(w.timer)) // The first waits for poll to return.
+	err := cmp.Or(w.epoll.Close(), w.timer.close()) // The first waits for poll to return.
 	if w.thread != nil {
 		err = cmp.Or(err, w.thread.close())
 	}
