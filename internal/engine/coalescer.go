@@ -20,6 +20,9 @@ const (
 	idleLateness = 300 * time.Microsecond
 	// maxReadDelay is below the link's delay for acknowledgements.
 	maxReadDelay = 15 * time.Millisecond
+	// Chunks that take saturationPercent of the rate in one saturationPeriod need the whole window, which a read delay would waste.
+	saturationPeriod  = 40 * time.Millisecond
+	saturationPercent = 65
 )
 
 // readCoalescer decides when a device reads its socket next. A wake-up costs a
@@ -37,6 +40,20 @@ type readCoalescer struct {
 	// burstBytes counts the offers since the last burst ended. recentBurstBytes has the totals of the last two bursts.
 	burstBytes       int
 	recentBurstBytes [2]int
+
+	// chunkBytes counts the chunks since chunksSince. Reads are not delayed until saturatedUntil.
+	chunkBytes                  uint64
+	chunksSince, saturatedUntil monotonic.Time
+}
+
+func (c *readCoalescer) noteChunk(now monotonic.Time, size int) {
+	if elapsed := now.Sub(c.chunksSince); elapsed >= saturationPeriod {
+		if float64(c.chunkBytes)*100 >= saturationPercent*float64(c.bytesPerSecond)*elapsed.Seconds() {
+			c.saturatedUntil = now.Add(3 * saturationPeriod)
+		}
+		c.chunkBytes, c.chunksSince = 0, now
+	}
+	c.chunkBytes += uint64(size)
 }
 
 // noteOffer counts a message of size bytes from the primary relay. isLast means that it ends a burst.
@@ -66,7 +83,8 @@ func (c *readCoalescer) chooseReadTime(now monotonic.Time, isWaitingForSync bool
 		c.lateness += (min(now.Sub(c.readAt), maxReadDelay) - c.lateness) / 8
 	}
 	switch {
-	case now < c.enabledAt:
+	case now < max(c.enabledAt, c.saturatedUntil):
+		c.readAt = 0
 	case c.hasDatagram && isWaitingForSync:
 		c.readAt = now.Add(maxReadDelay)
 	case c.hasBurstDatagram:
