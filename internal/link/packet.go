@@ -83,8 +83,10 @@ func (l *Link) requestAck(packet *outgoingPacket, size int, isDelayLimited bool)
 	if isDelayLimited {
 		threshold = min(threshold/2, l.delayWindow.Size()/4)
 		// The wait for an acknowledgement would exhaust the window. Under heavy jitter, each further one may report a false loss.
-		if l.flight.bytes > l.allowance.Grant.Window*2/3 && l.rtt.ReorderWindow() < l.rtt.Base()*2/3 {
-			threshold /= 2
+		if charge := l.getOvertakenCharge(); l.flight.bytes+charge > l.allowance.Grant.Window*2/3 && l.rtt.ReorderWindow() < l.rtt.Base()*2/3 {
+			if threshold /= 2; charge > 0 {
+				threshold /= 3
+			}
 		}
 	}
 	if l.flight.unrequestedBytes+l.getCost(size) >= max(threshold, minAckRequestBytes) {
