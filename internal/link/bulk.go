@@ -5,6 +5,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/credit"
 	"github.com/kernwick/kernwick/internal/link/frame"
+	"github.com/kernwick/kernwick/internal/link/recovery"
 	"github.com/kernwick/kernwick/internal/monotonic"
 )
 
@@ -28,6 +29,16 @@ func newBulkPacer(now monotonic.Time, bytesPerSecond, packetBytes int64) credit.
 
 // IsWindowLimited reports whether the path has room for so much catch-up data that a loss would exhaust the granted window.
 func (l *Link) IsWindowLimited() bool { return l.delayWindow.Size() >= l.allowance.Grant.Window/2 }
+
+func (l *Link) getUrgency(now monotonic.Time) recovery.Urgency {
+	switch {
+	case l.lanes[Promoted].isAwake:
+		return recovery.BeforeClosure
+	case l.hasLeaf() && now >= l.endpoint.bulkLimitedUntil:
+		return recovery.WithoutClosures
+	}
+	return recovery.BesideClosures
+}
 
 // admitBulk reports whether a bulk packet of cost may be sent, and arranges for another attempt if not.
 func (l *Link) admitBulk(now monotonic.Time, cost int64) bool {

@@ -79,15 +79,27 @@ func (w *DelayWindow) HandleLost(size int64) {
 	w.round.lostCount++
 }
 
+// Urgency says how a window's data relates to closures.
+type Urgency uint8
+
+const (
+	// BesideClosures means that the node sends closures, which must find the queue short.
+	BesideClosures Urgency = iota
+	// WithoutClosures means that it has sent none lately. The window then opens faster.
+	WithoutClosures
+	// BeforeClosure means that a closure waits for the data.
+	BeforeClosure
+)
+
 // Adjust takes the round-trip sample of an acknowledgement that covered ackedBytes of this window.
-func (w *DelayWindow) Adjust(now monotonic.Time, sample time.Duration, rtt *RTT, ackedBytes int64, isPromoted bool) {
+func (w *DelayWindow) Adjust(now monotonic.Time, sample time.Duration, rtt *RTT, ackedBytes int64, urgency Urgency) {
 	// Jitter looks like a queue. Its allowance is bounded, because a queue also causes jitter.
 	target := targetQueueDelay + w.transmissionTime + min(2*rtt.variation, maxJitterAllowance)
-	if isPromoted {
+	if urgency == BeforeClosure {
 		target += promotedQueueDelay
 	}
 	if queueDelay := sample - rtt.Base(); queueDelay < target && now.Sub(w.limitedAt) <= 2*sample+MaxAckDelay {
-		w.increaseWindow(ackedBytes, queueDelay < target/2)
+		w.increaseWindow(ackedBytes, queueDelay < target/2 || w.isSlowStart && urgency == WithoutClosures)
 	}
 	if now.Add(-sample) < w.round.startedAt {
 		return // The packet was sent before the last change.
