@@ -74,3 +74,24 @@ which the event was written. No clocks are compared. `TestDelayedClearanceEvents
 
 Screenshots showed three defects that the assertions had missed: a font ligature turned `9x4` in an ID into `9×4`, device names
 wrapped at their hyphens, and the banner did not name the site, though zone names repeat between sites.
+
+## Growth during the soak
+
+Gateways' disks grew by 16 MB between the soak's two windows. These are the files of all 8 gateways in MB, in a simulated soak with 75 devices and the full publish rate.
+
+| Files | Minute 4 | Minute 8 | Minute 11 |
+|---|---|---|---|
+| Payloads | 668 | 604 | 588 |
+| Raft log and snapshots | 52 | 49 | 59 |
+| The gateways' own inboxes | 11 | 21 | 26 |
+| Audit, 180 days | 14.5 | 29.3 | 40.7 |
+| Audit, 3 minutes | 10.6 | 16.6 | 27.9 |
+| Audit, 3 minutes, with the second fix | 10.6 | 9.7 | 13.1 |
+
+An inbox grows by 0.4 MB per minute until its segment of 15 to 23 MiB is full, and is then deleted. The audit log had two defects.
+
+- A file was sealed only after a day or 4 MiB, so a short retention had no effect. It is now also sealed after an eighth of the retention.
+- The soak sets the leader's clock a day ahead for 10 s. The file with those times was never old enough, and the files behind it waited too.
+  It now expires with the next file. Letting any later file's age count was rejected: a clock that jumps back would delete the whole log.
+
+**Failed:** a stronger zstd level saved 4% (3.40 to 3.27 MB per minute on five voters). Digests, which do not compress, are 40% of the log.

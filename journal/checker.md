@@ -33,6 +33,9 @@ healthy devices at 9 s. A real run of a 58-node copy showed nothing there, which
 - Wrong guess: that a gap notice starts at a message that targeted the node. Three of 600 random runs failed that rule. In each,
   the notice was the remainder of a longer range and began right after the application's cursor, and only a relay could know its first
   target. That case is now allowed. The end must still be a target, and each target inside must really be missed.
+- A tombstone's notice may start earlier. The first rule for that accepted any start and any reason, if the last message could be purged by the end
+  of the run. Such a notice is adjacent or starts at sequence 1, and its reason is `expired`. The log has no times, so the purge
+  must be possible before the device's next receipt from that sender, unless its disk was replaced afterwards.
 
 ## The simulator
 

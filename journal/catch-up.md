@@ -1,0 +1,66 @@
+# Catching up after an absence
+
+## Problem
+
+The soak's longest healthy delay was 5.4 s against a limit of 2.5 s. A robot counts as healthy 2 s after a fault, and a live message
+waits for its sender's backlog. So the whole backlog must arrive within 4.5 s of the return. In the busiest zone that is 3.2 MB of
+payload and about 3.8 MB on the link: 3.1 s at the granted rate, which leaves 1.4 s for everything else.
+
+Every second of the soak above 2.5 s followed an isolation (3.1 to 4.5 s), a wipe (2.7 to 5.4 s) or, once, the end of a throttle or
+pause (3.2 s). `scenarios/targets/catch-up.yaml` is that zone alone, and simulates in 25 s. A trace of the relay's link showed three causes.
+
+1. **Stream data ran at 70% of the rate.** After each loss, the bytes behind the hole occupy the robot's window until the repair
+   arrives. The window holds 35 ms, so 1% loss stalls the link for about 30 of every 100 ms. Chunks go to the disk at once and stall nothing.
+2. **A restarted robot granted 7 KB for 3 s**, or 0.18 MB/s, because its previous run's grants might still be in use.
+3. **An isolated robot asked for a link every 600 ms.**
+
+## One robot
+
+Longest healthy delay in ms, over 4 or 5 seeds of `kernwick lab sim scenarios/targets/catch-up.yaml --seed N`. Each row includes the earlier ones.
+
+| Change | After isolation | After a wipe |
+|---|---|---|
+| None | 2,829 to 3,748 | 4,797 to 5,181 |
+| Offers of a backlog omit their payloads. The robot fetches 32 per sender at once, ahead of patches and exempt from their pacing. | 1,789 to 2,475 | 4,012 to 4,494 |
+| An expiry withdraws one offer; a request every 350 ms; the full window after 1.4 s (measured together) | 1,684 to 2,123 | 2,526 to 2,763 |
+| Denser acknowledgements; a third share for a busy primary in the first 1.4 s | 1,459 to 2,001 | 2,378 to 2,629 |
+| Overtaken packets hold credit ([credit](credit.md)), and the changes for many robots below | 1,550 to 2,226 | 2,372 to 2,673 |
+
+- **Failed at first:** the oldest messages of a backlog expire while they are fetched. Each expiry repeated all of its sender's
+  offers and transfers, and reset their class. A deferred offer now keeps its predecessor, so one gap can replace it.
+- **The full window after 1.4 s.** A sender may fill a leaf's window only within 400 ms of sending an acknowledged packet, and
+  7 KB of it afterwards. One packet lifetime later, the previous run's large windows are gone. The cost falls on round trips
+  above 400 ms, where a relay is almost never fresh anyway. Each 100 ms less would gain about 75 ms, and slow down more such links.
+- A primary of third rank used to keep two standbys, whose share took 8% of its window. It now keeps one.
+
+### A wipe in the busiest zone is at the limit
+
+The link is full from 1.4 s after the start until the last message. Before that it carries 0.4 MB. That puts the mean at about
+2.5 s, and the size of the backlog varies by 0.1 s. About half of such wipes still miss the limit, by up to 0.2 s.
+
+| Option | Why not |
+|---|---|
+| Skip what the application's cursor covers | It would remove the backlog. But a cursor does not say whether a message was delivered or refused, so no true receipt follows from it, and every start must refetch. |
+| Deliver what follows the cursor first, and refetch the rest behind it | The right fix if this case matters. It needs two positions per sender in the inbox and in the relay. Not built. |
+| Fetch the oldest message of any sender first | About 0.1 s, but one sender's long backlog would block the others. |
+| Record the time of the previous run's end outside the data directory | A stale record would break the buffer limit. |
+
+## Many robots
+
+In `mass-return.yaml` the radio is full for 2.8 s, and an equal share is 140 KB/s. The robots of the busiest zone need 1.6 MB.
+One simulated run each; the rows after the second were cut to 30 s.
+
+| Change | Longest healthy delay | Longest closure | From a return until its closures are confirmed |
+|---|---|---|---|
+| None | 2,731 | 1,189 | 3,206 |
+| The changes above | 2,233 | 1,310 | 3,325 |
+| A new link inherits the base round trip of the previous one for 3 s | 2,120 | 1,107 | 3,066 |
+| Payloads are omitted only while the delay window exceeds half of the grant | 2,167 | 1,116 | 3,122 |
+| Promoted data tolerates 4 ms more queue | 1,731 | 434 | 2,422 |
+| **8 ms more** | 1,551 | 141 | 1,952 |
+
+- Wrong guess: the handshake limit. Most robots had a link after 40 ms, and the few that took 1.1 s finished first. They had
+  measured their base on a full radio (36 ms against 21), and starved the early ones, as latecomers do in LEDBAT.
+- On a full radio, requests for payloads only cost airtime. Omitting fewer payloads did not change the delay, but it cut the receipt frames at one gateway from 14,300 to 7,600 per second.
+- In the second of the return, the closure p50 and p99 of the other robots were 76 and 140 ms before, and 77 and 141 ms after.
+  A promoted patch can now keep 8 ms more queue on a radio that it fills. That case is not measured.
