@@ -26,7 +26,7 @@ out of the page cache. Filling in 4 KiB writes used less CPU than one large writ
 large write creates large folios; I did not confirm it. The cost of the Go runtime around the system calls is a separate
 subject, in `runtime.md`.
 
-Choice: buffered writes into space that was zero-filled in 4 KiB writes. The fill is lazy, 256 KiB after a small write that
+Choice: buffered writes into space that was zero-filled in 4 KiB writes (later 32 KiB: [leaf-cpu.md](leaf-cpu.md)). The fill is lazy, 256 KiB after a small write that
 extends the file. A start then writes nothing, and bulk data, which needs few syncs, is not written twice.
 
 Recycling segments would also avoid the fill. I rejected it without measuring: old content in a torn sector looks like
