@@ -129,3 +129,19 @@ func TestSummaryOfALostHistoryDoesNotKeepARobotFromBeingReady(t *testing.T) {
 	f.waitUntilReady(f.listNodes("")...)
 	f.requireConfirmedWithin(isolationLimit, ledger.Publish{Sender: "s01/orders"})
 }
+
+func TestGatewayOfAnotherSiteKnowsWhichSafetyMessageARobotLacks(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{sites: []string{defaultSite, "{gateway: 3}", "{gateway: 3}"}})
+	f.waitUntilComplete(settleTimeout, f.publishMessage(ledger.Publish{Sender: "s02/orders", To: "name=" + robot1}))
+	restart := f.injectFault(scenario.ActionKill, f.listNodes("s02")...)
+	f.cutPaths([]string{robot1, robot2}, f.listNodes("s00-gateway"))
+	f.injectFault(scenario.ActionWipe, robot1, robot2)()
+	f.Run(settleTimeout)
+	f.waitUntilReady(robot2)
+	if f.Run(settleTimeout); f.GetHealth(robot1).Ready {
+		t.Fatalf("the robot reports %+v without the message from s02", f.GetHealth(robot1))
+	}
+	restart()
+	f.waitUntilReady(robot1)
+}
