@@ -73,6 +73,24 @@ did in 17 of 24. A sender cannot tell a late packet from a lost one, so every lo
 
 Afterwards 0 of the 200 seeds exceed the buffer; they include restarts and failovers.
 
+### Small windows
+
+Gateways with the default 16 MiB showed no cost beyond that of patches, but small ones give each leaf 512 to 1,300 bytes, of which
+one lost receipt takes a third. Data then waited a second for room for a whole packet. The rows are closure p99 of `no-faults.yaml`, seeds 1 to 3, with other
+gateway buffers: 69 KiB (the stock kernel's) with 3 gateways, 55 devices and a quarter of the closures and updates; the others with the whole site for 25 s.
+
+| Variant | 69 KiB | 208 KiB | 1 MiB |
+|---|---|---|---|
+| Before overtaken packets counted | 107 to 159 ms | 184 to 1,167 ms | 105 to 131 ms |
+| They count | 1,052 to 1,806 ms | 1,938 to 3,207 ms | 137 to 439 ms |
+| A probe carries BLOCKED, and packets shrink by the overtaken bytes | 723 to 930 ms | 1,419 to 4,296 ms | 128 to 305 ms |
+| Also no copies of receipts in such a window | 822 to 1,311 ms | 1,436 to 2,880 ms | 167 to 192 ms |
+| **The probe, and urgent data takes any free room** | 175 to 303 ms | 1,219 to 1,716 ms | 130 to 250 ms |
+| Also lost stream bytes count once instead of twice | 235 to 298 ms | | |
+| Also an overdraft of 7/32 toward relays (prototype) | 105 to 169 ms | | |
+
+The last row needs the relay to account for overdrafts, which would lower the number of links that a small buffer accepts by an eighth. It was not finished.
+
 ## Restarts: not closed
 
 A new run grants the spare shares at once, although the previous one may have lent them. These rows were measured after start-up and
@@ -89,6 +107,7 @@ crash loop grants those bytes again, and a relay with a small buffer needs more 
 
 | Other option | Why not |
 |---|---|
-| Grant nothing for 3 s after a start | A bound for any number of restarts, at no cost to patches. Every restarted device is ready 3 s later, and a restarted voter is missing 3 s longer. Not measured. |
+| Neither dial nor accept for 3 s after a start | A bound for any number of restarts, at no cost to patches. But the refetch after a wipe takes 4.50 to 4.91 s, against a limit of 2.5 s, and closure p99 in `catch-up.yaml` rises from 67 to 93 ms to 1.2 to 1.6 s. |
+| The same, but 1.4 s on a leaf | 2.80 to 3.81 s, and 101 to 220 ms. This prototype kept the grants from 1.4 to 3 s, which would have to shrink for a bound. `faults.yaml` has 2.22, 2.32 and 2.56 s, against 2.5 s. |
 | A mark on disk while the spare shares are lent, and wait only then | A sync before each start and each patch, and a restored disk lacks the mark. |
 | Grants that grow with the run's age, so that short runs sum to the spare shares | The first link of 512 bytes would have to wait 0.1 s, and a full datagram 0.75 s, even with all four shares never lent. |

@@ -14,6 +14,8 @@ const (
 	// The IP and UDP headers, which grants count.
 	ipv4HeaderBytes = 28
 	ipv6HeaderBytes = 48
+	// minFragmentBytes is the least data that justifies a packet.
+	minFragmentBytes = 16
 	// blockedInterval is the least time between two BLOCKED frames.
 	blockedInterval = 250 * time.Millisecond
 )
@@ -69,6 +71,10 @@ func (l *Link) admitPacket(now monotonic.Time, tier credit.Tier, outstandingByte
 		if releaseAt := l.flight.overtaken.getReleaseTime(); freeWindow+l.flight.bytes < cost && now < releaseAt && releaseAt != monotonic.Never {
 			// No acknowledgement can make room before then.
 			l.resumeAt = min(l.resumeAt, releaseAt)
+			if l.canReportBlocked(now) {
+				l.isProbeDue = true
+				l.pending |= frame.Ping
+			}
 		} else if l.flight.elicitingCount == 0 && l.state == stateEstablished {
 			// Nothing else would make the peer acknowledge what fills the window.
 			l.pending |= frame.Ping
@@ -84,11 +90,24 @@ func (l *Link) admitPacket(now monotonic.Time, tier credit.Tier, outstandingByte
 	default:
 		return int(min(freeWindow, freeTokens) - l.getCost(0))
 	}
-	if l.Peer().Role != identity.Leaf && l.state == stateEstablished && now.Sub(l.blockedReportedAt) >= blockedInterval {
+	if l.canReportBlocked(now) {
 		l.blockedReportedAt = now
 		l.pending |= frame.Blocked
 	}
 	return 0
+}
+
+func (l *Link) canReportBlocked(now monotonic.Time) bool {
+	return l.Peer().Role != identity.Leaf && l.state == stateEstablished && now.Sub(l.blockedReportedAt) >= blockedInterval
+}
+
+// getLeastSize returns the size that urgent data of size accepts, after headerSize bytes of other frames. In a small
+// window, waiting for room for all of it could take as long as the lifetime of an overtaken packet.
+func (l *Link) getLeastSize(class Class, headerSize, size int) int {
+	if class.getTier() == credit.Urgent && l.getOvertakenCharge() > 0 {
+		return min(size, headerSize+1+maxChunkHeaderBytes+minFragmentBytes)
+	}
+	return size
 }
 
 // admitData is admitPacket for class, with the limits that keep queues in the network short.

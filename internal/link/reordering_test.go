@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/kernwick/kernwick/internal/credit"
 )
 
 // The network checks the limits, and counts a late datagram against the buffer until it has been read.
@@ -47,4 +49,28 @@ func TestWindowOfAClosedLinkCoversThePacketsThatItsCloseOvertook(t *testing.T) {
 		gateway.startTransfer(robot, Normal, 1<<30)
 		n.runFor(2 * time.Second)
 	}
+}
+
+func TestLostPacketDoesNotBlockTheReceiptsInAMinimumWindow(t *testing.T) {
+	n, small := newNetwork(t, 1), gatewayProfile
+	small.capabilities.BufferBytes = credit.MinBufferBytes
+	gateway := n.addNode("a-gateway", small)
+	lossless := robotProfile
+	lossless.loss = 0
+	// A starting relay with so many links has no surplus for a blocked one.
+	var robot *node
+	for index := range 28 {
+		robot = attachLeaf(n, fmt.Sprint("a-leaf", index), lossless, gateway)
+	}
+	n.runFor(200 * time.Millisecond)
+	isFirst := true
+	n.isDropped = func(from, _ *node, _ []byte) bool {
+		isDropped := from == robot && isFirst
+		isFirst = isFirst && !isDropped
+		return isDropped
+	}
+	robot.sendMessage(gateway, Control, testPayload[:100])
+	n.runFor(100 * time.Millisecond)
+	robot.sendMessage(gateway, Control, testPayload[:200])
+	checkAtMost(t, "delay", n.waitUntil(2*time.Second, "both messages", func() bool { return len(gateway.messages[Control]) == 2 }), 200*time.Millisecond)
 }

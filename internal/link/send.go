@@ -41,7 +41,7 @@ func (l *Link) sendData(now monotonic.Time, class Class) bool {
 	maxSize := l.getMaxSize()
 	packet := l.startPacket(now, maxSize)
 	size := min(packet.getSize()+1+maxChunkHeaderBytes+lane.getQueuedBytes(), maxSize)
-	admittedSize := l.admitData(now, class, size)
+	admittedSize := l.admitData(now, class, l.getLeastSize(class, packet.getSize(), size))
 	if admittedSize == 0 {
 		return false
 	}
