@@ -73,10 +73,11 @@ took 15% of it and its scheduler 19%. Each cell is the gateways' CPU seconds for
 |---|---|---|---|
 | 4 processors (before and after the other rows) | 48.4, 47.1 | 43.7, 45.7 | 56.7, 55.1 |
 | 1 ms of timer slack for the monitor | 45.8 | 41.1 | 51.5 |
-| 1 ms of timer slack for every thread (**kept**), twice | 44.2, 46.4 | 41.5, 41.5 | 46.2, 53.1 |
+| 1 ms of timer slack for every thread, twice | 44.2, 46.4 | 41.5, 41.5 | 46.2, 53.1 |
 | 2 processors | 48.2 | 45.6 | 52.8 |
 | 1 processor | 40.3 | 33.0 | 43.8 |
 
-The protocol's deadlines use a timerfd, which has no slack. A process cannot set the slack of its other threads without a privilege, so the systemd
-unit and the lab set it before the start. Changing the processor count with the load was not built: that call waits for the end of a collection,
+**Timer slack is not used.** On the 32-core machine it saved 14% of the gateways' CPU time on `site.yaml` (37 to 41 s against 43 to 46 s, six
+runs each), but acceptance p50 rose from 6.0 to 7.4 ms and closure p50 from 57.7 to 61.2 ms in every run. The likely cause is the scheduler's short sleep before it takes another
+processor's goroutine, which gets the same slack. `TimerSlackNSec=1ms` in the systemd unit selects it; commit 4da4749 has it in the lab. Changing the processor count with the load was not built: that call waits for the end of a collection,
 which is when the further processors are needed.

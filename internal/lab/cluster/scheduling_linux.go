@@ -6,7 +6,6 @@ import (
 	"os/exec"
 	"runtime"
 	"strconv"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -19,14 +18,6 @@ const gatewayGroupNiceness = "5"
 
 // raisedIOPriority is IOPRIO_CLASS_RT. A real gateway does not share its disk with the devices.
 const raisedIOPriority = 1 << 13
-
-// gatewayTimerSlack is TimerSlackNSec of the systemd unit. It spaces the polls of the Go runtime's monitor thread (journal/runtime.md).
-const gatewayTimerSlack = time.Millisecond
-
-// setTimerSlack restores the default for a slack of 0.
-func setTimerSlack(slack time.Duration) {
-	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0)
-}
 
 func setIOPriority(priority uintptr) {
 	const whoThread = 1 // IOPRIO_WHO_PROCESS
@@ -66,16 +57,14 @@ func raiseOwnPriority() {
 	}
 }
 
-// startScheduled starts command with the niceness, timer slack and processors of p. The child
-// inherits them from the calling thread, so its Go runtime sees them from the start.
+// startScheduled starts command with the niceness and processors of p. The child
+// inherits both from the calling thread, so its Go runtime sees them from the start.
 func (p *process) startScheduled(command *exec.Cmd) error {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	niceness, ownNiceness := initialNiceness, getThreadNiceness()
 	if p.isGateway {
 		niceness = raisedNiceness
-		setTimerSlack(gatewayTimerSlack)
-		defer setTimerSlack(0)
 	}
 	_ = unix.Setpriority(unix.PRIO_PROCESS, 0, niceness)
 	defer func() { _ = unix.Setpriority(unix.PRIO_PROCESS, 0, ownNiceness) }()
