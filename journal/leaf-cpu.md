@@ -25,8 +25,8 @@ half of `peer-saturation.yaml`: 4 gateways and 313 devices. A cell has the chang
 | `UDP_GRO`, and one `recvmsg` per message into a packed buffer | -8.4, -0.8% | -11.5, -3.1% | yes |
 | Recycled payload copies and headers | -7.5, -8.1% | -1.4, -1.0% | yes; a robot's peak fell from 5.4 to 3.2 MiB |
 | No pending Go timer, so `epoll_wait` needs no kernel timer | -1.3, -0.1% | -0.3, +1.7% | yes, though within the noise: it removed a goroutine |
-| A gateway waits up to 5 ms in `ppoll` instead of in Go's poller, with two more Go processors | -0.2, -1.4% | -3.6, -5.7% | yes |
-| That wait ends by a timerfd, because its timeout had the gateway's 1 ms of timer slack | -1.6, -1.1% | +0.8, +2.2% | yes; on half of `site.yaml`, closure p99 88 to 76 ms for 8% more gateway time (one pair) |
+| A gateway waits up to 5 ms in `ppoll` instead of in Go's poller, which wakes a second thread each time | -0.2, -1.4% | -3.6, -5.7% | no, see the next row |
+| The same, once gateways had 1 ms of timer slack (four pairs) | +0.9 to -0.7% | -1.1 to -3.1% | no: acceptance p50 rose by 0.7 ms. Probably a goroutine that the receiver had readied waited for the scheduler's 3 us sleep, which the slack stretches |
 | Zero fill in 32 KiB instead of 4 KiB writes | -2.0, -3.9% | +0.4, 0% | yes |
 | **Quiet datagrams** (below) | **-23.1, -19.5%** | +0.6, +2.6% | yes |
 | Six small changes together: deadlines inside the timer heap, a route cache in the emulator, no clearing of acknowledged bytes, no first `io_getevents`, two allocations | -0.2, +0.2% | -1.0, -0.3% | only the allocations |
@@ -35,6 +35,14 @@ half of `peer-saturation.yaml`: 4 gateways and 313 devices. A cell has the chang
 | Huge pages for text and heap, on a 1,000-node site with 11 messages/s per device | -3.7, -6.4% | +0.9, -1.6% | no: 2.4 MiB more on each robot |
 | Bursts of 20 messages instead of 10 (one pair, before quiet datagrams) | -10.7% | +2.3% | no: broadcast p50 118 to 313 ms |
 | Quiet bulk datagrams, except those with a PING, on a site with a patch every second | -6.2, +1.5% | +6.6, +8.4% | no: each change of the mark splits a GSO message |
+
+All kept changes, with the ledger's and the links' changes of the same hours, against the code before them, in simultaneous pairs on a contended host.
+These runs still had the `ppoll` wait.
+
+| Scenario | Deliveries per CPU-second, before | After | Devices | Gateways |
+|---|---|---|---|---|
+| Half of `peer-saturation.yaml` | 10,051, 10,084, 10,053 | 13,124, 13,386, 13,912 | -32 to -36% | -12 to -16% |
+| 20 s of `site.yaml` | 2,369, 2,341 | 2,539, 2,521 | -9% | -5% |
 
 ## Quiet datagrams
 

@@ -148,7 +148,7 @@ func (d *Daemon) openTransport(node *config.Node, wrap func(Transport) Transport
 	capabilities := node.Capabilities
 	socket, err := udp.Listen(udp.Config{
 		Address: node.Listen, BufferBytes: capabilities.BufferBytes, DatagramBytes: capabilities.DatagramBytes,
-		BlocksThread: hasReceiverProcessor(), IgnoresQuietArrivals: d.Certificate().Role == identity.Leaf,
+		IgnoresQuietArrivals: d.Certificate().Role == identity.Leaf,
 	})
 	if err != nil {
 		return capabilities, err

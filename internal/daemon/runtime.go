@@ -28,11 +28,6 @@ func ensurePreemption() {
 	}
 }
 
-// hasReceiverProcessor reports whether the receiver may keep a Go processor while it waits.
-func hasReceiverProcessor() bool {
-	return isDedicatedProcess.Load() && runtime.GOMAXPROCS(0) >= gatewayProcessorCount
-}
-
 // TuneRuntime sets up the Go runtime for a process that is only a node of the
 // given role. GOMAXPROCS, GOGC and GOMEMLIMIT in the environment take precedence.
 //
@@ -45,9 +40,7 @@ func TuneRuntime(role identity.Role) {
 		aio.AllowInlineWrites()
 	}
 	if role == identity.Gateway {
-		if processorCount = min(gatewayProcessorCount, runtime.GOMAXPROCS(0)); processorCount > 1 {
-			processorCount += 2 // The receiver and a sync each keep one while they are blocked.
-		}
+		processorCount = min(gatewayProcessorCount, runtime.GOMAXPROCS(0))
 		if os.Getenv("GOGC") == "" {
 			debug.SetGCPercent(gatewayGCPercent)
 		}

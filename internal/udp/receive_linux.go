@@ -97,9 +97,6 @@ func (s *Socket) pollTimer(epoll uintptr) bool { return s.prepareWait(epoll, fal
 
 // prepareWait sets up a wait in the runtime's poller, unless the deadline has passed.
 func (s *Socket) prepareWait(epoll uintptr, isListening bool) (hasDeadlinePassed bool) {
-	if s.waiter.isWoken.Load() {
-		return false // The wait fails at once.
-	}
 	if !s.waiter.armTimer(s.receiver.deadline) {
 		return true
 	}
@@ -114,15 +111,9 @@ func (s *Socket) Wake() { s.waiter.wake() }
 // pollDatagrams reads the socket, and reports whether Receive should return.
 func (s *Socket) pollDatagrams(epoll uintptr) bool {
 	r := &s.receiver
-	for s.readDatagrams(s.descriptor); len(r.datagrams) == 0 && r.err == nil; s.readDatagrams(s.descriptor) {
-		if s.waiter.waitOnThread(epoll, r.deadline) {
-			r.busyCount = 0
-			continue
-		}
-		if !s.prepareWait(epoll, true) {
-			return false
-		}
-		break
+	s.readDatagrams(s.descriptor)
+	if len(r.datagrams) == 0 && r.err == nil && !s.prepareWait(epoll, true) {
+		return false
 	}
 	if s.quietDescriptor != noDescriptor {
 		// Reading them last finds all that precede the datagram which ended the wait. They are then moved to the front.

@@ -60,7 +60,7 @@ func Listen(config Config) (*Socket, error) {
 	for i := range socket.senders {
 		socket.senders[i].initialize(socket, &config)
 	}
-	if socket.waiter, err = newWaiter(socket.descriptor, config.BlocksThread); err != nil {
+	if socket.waiter, err = newWaiter(socket.descriptor); err != nil {
 		_ = unix.Close(socket.descriptor)
 		return nil, fmt.Errorf("poll UDP address %s: %w", socket.address, err)
 	}

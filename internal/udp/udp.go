@@ -31,9 +31,6 @@ type Config struct {
 	BufferBytes uint64
 	// DatagramBytes is the size of the largest datagram to receive. One that exceeds it by far is dropped.
 	DatagramBytes uint32
-	// BlocksThread makes a short wait of Receive keep its thread and its Go processor. That saves a
-	// busy gateway 6% of its CPU time, and needs a processor to spare. See journal/leaf-cpu.md.
-	BlocksThread bool
 	// IgnoresQuietArrivals keeps a datagram with IsQuiet from ending the wait of Receive. It is part
 	// of the next result that has another cause. Only Linux supports this.
 	IgnoresQuietArrivals bool

@@ -3,6 +3,7 @@ package udp
 import (
 	"cmp"
 	"errors"
+	"math"
 	"net"
 	"os"
 	"sync/atomic"
@@ -20,37 +21,33 @@ import (
 // each datagram sent (EPOLLOUT). Its own timers have a resolution of 1 ms, and
 // cost two wake-ups and one of the monitor thread. See journal/runtime.md.
 type waiter struct {
-	epoll      *os.File
-	connection syscall.RawConn
-	socket     int
-	timer      timerFile
+	epoll         *os.File
+	connection    syscall.RawConn
+	socket, timer int
 	// isListening is false while the socket is taken out of the wait.
 	isListening bool
-	isWoken     atomic.Bool
-	// thread is nil unless short waits block the thread.
-	thread *threadWaiter
+	// armedDeadline is when the timer expires, or zero if it is disarmed.
+	armedDeadline time.Time
+	isWoken       atomic.Bool
 }
 
-func newWaiter(socket int, blocksThread bool) (*waiter, error) {
-	timer, err := openTimerFile()
+func newWaiter(socket int) (*waiter, error) {
+	timer, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
 	if err != nil {
 		return nil, err
 	}
 	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
-		_ = timer.close()
+		_ = unix.Close(timer)
 		return nil, err
 	}
 	event := unix.EpollEvent{Events: unix.EPOLLIN}
 	err = cmp.Or(
 		unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, socket, &event),
-		unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, timer.descriptor, &event),
+		unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, timer, &event),
 		unix.SetNonblock(epoll, true), // os.NewFile polls only a non-blocking descriptor.
 	)
 	w := &waiter{epoll: os.NewFile(uintptr(epoll), "epoll"), socket: socket, timer: timer, isListening: true}
-	if err == nil && blocksThread {
-		w.thread, err = newThreadWaiter(socket)
-	}
 	if err == nil {
 		w.connection, err = w.epoll.SyscallConn()
 	}
@@ -79,40 +76,29 @@ func (w *waiter) waitUntil(poll func(uintptr) bool) error {
 
 var errWoken = errors.New("woken")
 
-// wake makes no system call, unless the thread is blocked.
+// wake makes no system call.
 func (w *waiter) wake() {
 	if !w.isWoken.Swap(true) {
 		_ = w.epoll.SetReadDeadline(expiredDeadline) // It fails only after close.
-		if w.thread != nil {
-			w.thread.interruptWait()
-		}
 	}
-}
-
-// waitOnThread blocks the thread until the socket is readable, deadline passes or wake is called. It reports
-// false at once if the runtime's poller should wait instead. Only poll may call it.
-func (w *waiter) waitOnThread(epoll uintptr, deadline time.Time) bool {
-	if w.thread == nil || deadline.IsZero() || w.isWoken.Load() {
-		return false
-	}
-	timeout := time.Until(deadline)
-	if timeout <= 0 || timeout > maxThreadWait {
-		return false
-	}
-	// The runtime's poller must see no event meanwhile, or it would wake another thread.
-	w.armTimer(time.Time{})
-	w.setListening(epoll, false)
-	w.thread.waitForSocket(deadline, &w.isWoken)
-	return true
 }
 
 // armTimer makes the timer expire at deadline, or never if that is zero. It
 // reports false if the deadline has passed. Only poll may call it.
 func (w *waiter) armTimer(deadline time.Time) bool {
-	if !deadline.IsZero() && time.Until(deadline) <= 0 {
-		return false
+	var setting unix.ItimerSpec
+	if !deadline.IsZero() {
+		remaining := time.Until(deadline)
+		if remaining <= 0 {
+			return false
+		}
+		// The limit keeps the seconds within 32 bits.
+		setting.Value = unix.NsecToTimespec(int64(min(remaining, math.MaxInt32*time.Second)))
 	}
-	w.timer.setDeadline(deadline)
+	if !deadline.Equal(w.armedDeadline) {
+		w.armedDeadline = deadline
+		_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(w.timer), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
+	}
 	return true
 }
 
@@ -130,10 +116,4 @@ func (w *waiter) setListening(epoll uintptr, isListening bool) {
 	_, _, _ = unix.RawSyscall6(unix.SYS_EPOLL_CTL, epoll, unix.EPOLL_CTL_MOD, uintptr(w.socket), uintptr(unsafe.Pointer(&event)), 0, 0)
 }
 
-func (w *waiter) close() error {
-	err := cmp.Or(w.epoll.Close(), w.timer.close()) // The first waits for poll to return.
-	if w.thread != nil {
-		err = cmp.Or(err, w.thread.close())
-	}
-	return err
-}
+func (w *waiter) close() error { return cmp.Or(w.epoll.Close(), unix.Close(w.timer)) }
