@@ -111,3 +111,6 @@ crash loop grants those bytes again, and a relay with a small buffer needs more 
 | The same, but 1.4 s on a leaf | 2.80 to 3.81 s, and 101 to 220 ms. This prototype kept the grants from 1.4 to 3 s, which would have to shrink for a bound. `faults.yaml` has 2.22, 2.32 and 2.56 s, against 2.5 s. |
 | A mark on disk while the spare shares are lent, and wait only then | A sync before each start and each patch, and a restored disk lacks the mark. |
 | Grants that grow with the run's age, so that short runs sum to the spare shares | The first link of 512 bytes would have to wait 0.1 s, and a full datagram 0.75 s, even with all four shares never lent. |
+
+The systemd unit now waits 3 s after the node stops, and P3 names that time as an assumption. It gives the bound of the 3 s silence wherever the
+unit runs the node, and costs nothing after a longer outage. The lab restarts nodes sooner than that, with the limits monitor on, and has not seen a breach.
