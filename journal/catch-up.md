@@ -26,6 +26,9 @@ Longest healthy delay in ms, over 4 or 5 seeds of `kernwick lab sim scenarios/ta
 | Denser acknowledgements; a third share for a busy primary in the first 1.4 s | 1,459 to 2,001 | 2,378 to 2,629 |
 | Overtaken packets hold credit ([credit](credit.md)), and the changes for many robots below | 1,550 to 2,226 | 2,372 to 2,673 |
 
+With every change, four seeds give 1,492 to 1,809 and 2,374 to 2,751. Two runs on real processes gave 1,664 to 2,062 and 2,539 to 2,588.
+The first 388 s of `soak.yaml` at full size, simulated with `--tick 1ms`, have the wipe that took 5,444 ms on real processes. It now takes 2,434 ms.
+
 - **Failed at first:** the oldest messages of a backlog expire while they are fetched. Each expiry repeated all of its sender's
   offers and transfers, and reset their class. A deferred offer now keeps its predecessor, so one gap can replace it.
 - **The full window after 1.4 s.** A sender may fill a leaf's window only within 400 ms of sending an acknowledged packet, and
@@ -36,7 +39,7 @@ Longest healthy delay in ms, over 4 or 5 seeds of `kernwick lab sim scenarios/ta
 ### A wipe in the busiest zone is at the limit
 
 The link is full from 1.4 s after the start until the last message. Before that it carries 0.4 MB. That puts the mean at about
-2.5 s, and the size of the backlog varies by 0.1 s. About half of such wipes still miss the limit, by up to 0.2 s.
+2.5 s, and the size of the backlog varies by 0.1 s. More than half of such wipes still miss the limit, by up to 0.25 s.
 
 | Option | Why not |
 |---|---|
@@ -58,6 +61,8 @@ One simulated run each; the rows after the second were cut to 30 s.
 | Payloads are omitted only while the delay window exceeds half of the grant | 2,167 | 1,116 | 3,122 |
 | Promoted data tolerates 4 ms more queue | 1,731 | 434 | 2,422 |
 | **8 ms more** | 1,551 | 141 | 1,952 |
+
+The whole file then passes with 1,774 ms, a longest closure of 123 ms, and 2,101 ms from a return.
 
 - Wrong guess: the handshake limit. Most robots had a link after 40 ms, and the few that took 1.1 s finished first. They had
   measured their base on a full radio (36 ms against 21), and starved the early ones, as latecomers do in LEDBAT.
