@@ -37,12 +37,13 @@ half of `peer-saturation.yaml`: 4 gateways and 313 devices. A cell has the chang
 | Quiet bulk datagrams, except those with a PING, on a site with a patch every second | -6.2, +1.5% | +6.6, +8.4% | no: each change of the mark splits a GSO message |
 
 All kept changes, with the ledger's and the links' changes of the same hours, against the code before them, in simultaneous pairs on a contended host.
-These runs still had the `ppoll` wait.
+The first two rows still had the `ppoll` wait.
 
 | Scenario | Deliveries per CPU-second, before | After | Devices | Gateways |
 |---|---|---|---|---|
 | Half of `peer-saturation.yaml` | 10,051, 10,084, 10,053 | 13,124, 13,386, 13,912 | -32 to -36% | -12 to -16% |
 | 20 s of `site.yaml` | 2,369, 2,341 | 2,539, 2,521 | -9% | -5% |
+| 12 s of the 1,000-node site | 2,786, 2,720 | 2,900, 2,836 | -9% | +3%, cause not isolated |
 
 ## Quiet datagrams
 
