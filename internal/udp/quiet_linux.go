@@ -13,8 +13,9 @@ import (
 // same port, which nobody waits for, so a burst wakes the receiver only with its last datagram. On a
 // network that clears the code point, every datagram reaches the main socket. See journal/leaf-cpu.md.
 const (
-	// quietCodePoint is a DSCP value for local use (RFC 2474, pool 2).
-	quietCodePoint = 3
+	// quietCodePoint is a DSCP value for local use (RFC 2474, pool 2). Linux queues it in the band of unmarked
+	// packets. It would put 3 in a lower band, where the last datagram of a burst overtakes the others.
+	quietCodePoint = 7
 	// networkHeaderOffset is SKF_NET_OFF, the address of the IP header in a socket filter.
 	networkHeaderOffset = 1<<32 - 0x100000
 )

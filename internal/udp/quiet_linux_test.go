@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/kernwick/kernwick/internal/datagram"
 )
 
@@ -56,5 +58,21 @@ func TestQuietSocketDoesNotShareItsPortWithAnotherNode(t *testing.T) {
 	config.Address = first.Address()
 	if _, err := Listen(config); !errors.Is(err, syscall.EADDRINUSE) {
 		t.Errorf("the second Listen returned %v, expected EADDRINUSE", err)
+	}
+}
+
+func TestQuietDatagramsShareTheQueueOfPlainOnes(t *testing.T) {
+	// The default priomap of tc-prio(8), which pfifo_fast and fq use too.
+	bandByPriority := [...]int{1, 2, 2, 2, 1, 2, 0, 0}
+	socket := openSocket(t, loopback, 64<<10)
+	if err := unix.SetsockoptInt(socket.descriptor, unix.IPPROTO_IP, unix.IP_TOS, quietCodePoint<<2); err != nil {
+		t.Fatal(err)
+	}
+	priority, err := unix.GetsockoptInt(socket.descriptor, unix.SOL_SOCKET, unix.SO_PRIORITY)
+	if err != nil {
+		t.Skip("the kernel does not report priorities:", err)
+	}
+	if actual, expected := bandByPriority[priority], bandByPriority[0]; actual != expected {
+		t.Errorf("DSCP %d has priority %d in band %d, expected band %d", quietCodePoint, priority, actual, expected)
 	}
 }
