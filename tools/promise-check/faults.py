@@ -65,11 +65,15 @@ class LocalNode:
             self.data_directory.mkdir()
 
     def read_socket_queue(self):
-        for line in Path("/proc/net/udp").read_text().splitlines()[1:]:
-            fields = line.split()
-            if int(fields[1].partition(":")[2], 16) == self.udp_port:
-                return {"queued_bytes": int(fields[4].partition(":")[2], 16), "drop_count": int(fields[-1])}
-        return None
+        """Sums over the sockets on the node's port, of which a device has two."""
+        rows = [line.split() for line in Path("/proc/net/udp").read_text().splitlines()[1:]]
+        sockets = [fields for fields in rows if int(fields[1].partition(":")[2], 16) == self.udp_port]
+        if not sockets:
+            return None
+        return {
+            "queued_bytes": sum(int(fields[4].partition(":")[2], 16) for fields in sockets),
+            "drop_count": sum(int(fields[-1]) for fields in sockets),
+        }
 
 
 class FaultInjector:
