@@ -26,7 +26,7 @@ half of `peer-saturation.yaml`: 4 gateways and 313 devices. A cell has the chang
 | Recycled payload copies and headers | -7.5, -8.1% | -1.4, -1.0% | yes; a robot's peak fell from 5.4 to 3.2 MiB |
 | No pending Go timer, so `epoll_wait` needs no kernel timer | -1.3, -0.1% | -0.3, +1.7% | yes, though within the noise: it removed a goroutine |
 | A gateway waits up to 5 ms in `ppoll` instead of in Go's poller, which wakes a second thread each time | -0.2, -1.4% | -3.6, -5.7% | no, see the next row |
-| The same, once gateways had 1 ms of timer slack (four pairs) | +0.9 to -0.7% | -1.1 to -3.1% | no: acceptance p50 rose by 0.7 ms. Probably a goroutine that the receiver had readied waited for the scheduler's 3 us sleep, which the slack stretches |
+| The same, once gateways had 1 ms of timer slack (four pairs) | +0.9 to -0.7% | -1.1 to -3.1% | no: acceptance p50 rose by 0.7 ms. Probably a goroutine that the receiver had readied waited for the scheduler's 3 us sleep, which the slack stretches. The slack was later dropped, and this wait (commit 961086c) was not measured again |
 | Zero fill in 32 KiB instead of 4 KiB writes | -2.0, -3.9% | +0.4, 0% | yes |
 | **Quiet datagrams** (below) | **-23.1, -19.5%** | +0.6, +2.6% | yes |
 | Six small changes together: deadlines inside the timer heap, a route cache in the emulator, no clearing of acknowledged bytes, no first `io_getevents`, two allocations | -0.2, +0.2% | -1.0, -0.3% | only the allocations |
