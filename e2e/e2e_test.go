@@ -71,11 +71,19 @@ func TestOperateAFleetWithTheInstalledBinary(t *testing.T) {
 	}
 }
 
+// synchronousKill makes `kill -STOP PID` wait for its effect. Linux gives the signal to one
+// thread, and the others run on for as long as that one waits for a disk or a processor.
+const synchronousKill = `kill() {
+	builtin kill "$@"
+	while [ "$1" = -STOP ] && grep -h ^State /proc/$2/task/*/status | grep -qv stopped; do sleep 0.01; done
+}
+`
+
 // followQuickStart runs the page's commands as they are written, except for the installation and the ports.
 func (o *operator) followQuickStart() {
 	page, err := os.ReadFile("../docs/quick-start.md")
 	o.requireSuccess(err)
-	script := "mkdir quick-start; cd quick-start; trap 'kill -KILL $(jobs -p) 2>/dev/null || true' EXIT\n"
+	script := synchronousKill + "mkdir quick-start; cd quick-start; trap 'builtin kill -KILL $(jobs -p) 2>/dev/null || true' EXIT\n"
 	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(string(page), -1) {
 		script += block[1]
 	}
