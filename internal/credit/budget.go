@@ -253,7 +253,7 @@ func (b *Budget) getGrowthLimit() int64 {
 func (b *Budget) adjustGrant(account *Account) {
 	target := b.policy.getTargetWindow(account)
 	window := min(target, max(account.heldWindow+max(b.getGrowthLimit()-b.heldBytes, 0), b.policy.getAdvanceWindow(b, account)))
-	window = min(window, b.overdrafts.getMaxWindow(account, b.heldBytes))
+	window = min(window, b.overdrafts.getMaxWindow(account, b.heldBytes+b.getStandbyReserve()))
 	if current := account.grant.Window; window < target && window < current+current/8 {
 		window = current // A small partial increase is not worth a packet.
 	}

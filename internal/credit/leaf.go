@@ -35,7 +35,7 @@ type leafPolicy struct {
 func NewLeafBudget(now monotonic.Time, bufferBytes, bytesPerSecond int64) *Budget {
 	budget := newBudget(now, bufferBytes)
 	minWindow := getLeafMinWindow(bufferBytes)
-	budget.overdrafts.limit = budget.poolBytes
+	budget.overdrafts = overdrafts{limit: budget.poolBytes, linkBytes: minWindow + GetLeafOverdraft(minWindow) + 1}
 	budget.spareBytes = (leafSpareCount + 1) * minWindow
 	if bufferBytes >= minRenewalBufferBytes {
 		// Once the full windows of the previous run have left the network, its senders need about the spare shares.

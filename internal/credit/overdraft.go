@@ -19,6 +19,8 @@ func GetLeafOverdraft(window int64) int64 { return window * overdraftNumerator /
 type overdrafts struct {
 	// limit bounds bytes plus Budget.heldBytes. It is 0 on a relay, which allows no overdraft.
 	limit, bytes int64
+	// linkBytes is the first window of a link, with its overdraft rounded up.
+	linkBytes int64
 	// shrinking has the accounts whose overdraft exceeds that of their grant.
 	shrinking []*Account
 }
@@ -38,6 +40,15 @@ func (o *overdrafts) getMaxWindow(account *Account, heldBytes int64) int64 {
 	available := o.limit - (heldBytes - account.heldWindow) - (o.bytes - account.overdraft.bytes)
 	fitting := available * overdraftDenominator / (overdraftDenominator + overdraftNumerator)
 	return max(min(fitting, available-account.overdraft.bytes), account.grant.Window)
+}
+
+// getStandbyReserve returns the bytes that a leaf's only link must leave for a second one. Its
+// overdraft would otherwise fill the spare shares, and the leaf would have no standby during a transfer.
+func (b *Budget) getStandbyReserve() int64 {
+	if len(b.accounts) > 1 {
+		return 0
+	}
+	return b.overdrafts.linkBytes
 }
 
 // followWindow is called with each new window of account, and with 0 when it is closed. A sender learns

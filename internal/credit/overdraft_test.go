@@ -54,3 +54,19 @@ func TestWindowsAndOverdraftsOfALeafFitItsBuffer(t *testing.T) {
 		}
 	}
 }
+
+func TestBusyPrimaryLeavesRoomForAStandby(t *testing.T) {
+	for bufferBytes := int64(MinBufferBytes); bufferBytes < 1<<20; bufferBytes += bufferBytes/16 + 1 {
+		budget, now := NewLeafBudget(testStart, bufferBytes, testRate), testStart.Add(ReclaimDelay)
+		primary := openSender(budget, RelayWeight)
+		budget.SetPreferred(primary.account, true)
+		for range 3 {
+			now = now.Add(busyHold / 2)
+			budget.RecordData(now, primary.account, int(bufferBytes), true, 30*time.Millisecond)
+			confirmGrantsUntilStable(budget, now, primary)
+		}
+		if window := primary.account.Grant().Window; window < bufferBytes/2 || openSender(budget, RelayWeight) == nil {
+			t.Errorf("buffer of %d bytes: the primary has a window of %d, expected half of the buffer and room for a standby", bufferBytes, window)
+		}
+	}
+}
