@@ -11,6 +11,7 @@ import urllib.parse
 import uuid
 
 REQUEST_TIMEOUT = 0.7
+BURST_TIMEOUT = 3
 RETRYABLE_CODES = (0, 408, 429, 503)
 TRANSPORT_ERRORS = (OSError, http.client.HTTPException, ValueError)
 
@@ -20,6 +21,7 @@ class ApiClient:
 
     def __init__(self, cluster, is_local_only=False):
         """With `is_local_only`, it uses only the gateways of this machine, if there are any."""
+        self.cluster = cluster
         gateways = [node for node in cluster["nodes"] if node.get("api")]
         local_gateways = [node for node in gateways if is_local_only and node.get("pid")]
         self.addresses = {node["name"]: node["api"] for node in local_gateways or gateways}
@@ -89,6 +91,34 @@ class ApiClient:
                     event_name = value
                 elif field == "data":
                     yield start, time.monotonic(), event_name, json.loads(value)
+
+
+def send_burst(cluster, gateway, requests):
+    """Publishes each (query, payload, key) on its own connection, all bodies at once. Returns [] if it cannot connect."""
+    client = ApiClient(cluster)
+    with contextlib.ExitStack() as stack:
+        connections = [stack.enter_context(contextlib.closing(client.create_connection(gateway))) for _ in requests]
+        try:
+            for connection in connections:
+                connection.connect()
+        except TRANSPORT_ERRORS:
+            return []
+        results = [{"gateway": gateway, "start": time.monotonic(), "code": 0, "body": {}, "attempt_count": 1}
+                   for _ in requests]
+        with contextlib.suppress(*TRANSPORT_ERRORS):
+            for connection, (query, payload, key) in zip(connections, requests):
+                headers = client.authorization | {"Idempotency-Key": key, "Content-Length": len(payload)}
+                connection.request("POST", format_target("/v1/messages", query), headers=headers)
+            for connection, (_, payload, _) in zip(connections, requests):
+                connection.send(payload)
+        deadline = time.monotonic() + BURST_TIMEOUT
+        for connection, result in zip(connections, results):
+            with contextlib.suppress(*TRANSPORT_ERRORS):
+                connection.sock.settimeout(max(deadline - time.monotonic(), 0.001))
+                response = connection.getresponse()
+                result.update(body=json.loads(response.read()), code=response.status)
+            result["end"] = time.monotonic()
+        return results
 
 
 def format_target(path, query):

@@ -4,11 +4,14 @@ import check_applied
 import check_clearance
 import check_devices
 import check_ledger
+import check_overload
+import check_readiness
 from model import Record
 
 EXAMPLE_COUNT = 5
 REQUIRED_COVERAGE = ("publish 202", "final state delivered", "messages in application logs", "clearance clear",
-                     "clearance clear at level applied", "clearance with an immobilized robot")
+                     "clearance clear at level applied", "clearance with an immobilized robot", "publish 429",
+                     "wide burst messages", "health ready", "health not ready", "socket device restarts")
 
 
 def check_record(events, logs, lost_machines):
@@ -20,7 +23,10 @@ def check_record(events, logs, lost_machines):
                   check_ledger.check_targets, check_ledger.check_transitions, check_ledger.check_statuses,
                   check_devices.check_application_logs, check_devices.check_socket_queues,
                   check_devices.check_isolation, check_devices.measure_load, check_clearance.check_clearances,
-                  check_applied.check_applied_peers, check_applied.check_applied_counts, find_lost_leaders):
+                  check_applied.check_applied_peers, check_applied.check_applied_counts,
+                  check_overload.check_refused_publishes, check_overload.measure_bursts,
+                  check_readiness.check_health_reads, check_readiness.check_site_outages,
+                  check_readiness.check_registrations, find_lost_leaders):
         check(record)
     for event in record.events["error"]:
         record.require(False, "record error", event["detail"])

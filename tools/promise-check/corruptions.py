@@ -13,24 +13,24 @@ def find_event(events, kind, predicate=lambda event: True):
     return next(event for event in events if event["kind"] == kind and predicate(event))
 
 
-def find_probe_entry(logs):
-    """Returns a log and the index of a probe message in it. Probes do not expire during a run."""
+def find_entry(logs, stream="probe-"):
+    """Returns a log and the index of a message of `stream` in it. The streams used here do not expire during a run."""
     return next((log, index) for log in logs.values() for index, entry in enumerate(log)
-                if "/probe-" in entry["sender"] and "sha256" in entry)
+                if f"/{stream}" in entry["sender"] and "sha256" in entry)
 
 
 def delete_delivery(events, logs):
-    log, index = find_probe_entry(logs)
+    log, index = find_entry(logs)
     del log[index]
 
 
 def repeat_delivery(events, logs):
-    log, index = find_probe_entry(logs)
+    log, index = find_entry(logs)
     log.append(log[index])
 
 
 def modify_payload(events, logs):
-    log, index = find_probe_entry(logs)
+    log, index = find_entry(logs)
     log[index] = log[index] | {"sha256": "0" * 64}
 
 
@@ -139,6 +139,64 @@ def create_delayed_probes(stream):
     return delay_probes
 
 
+def deliver_refused_publish(events, logs):
+    log, index = find_entry(logs, "overload")
+    log.append(log[index] | {"sha256": find_event(events, "refused_publish")["sha256"]})
+
+
+def accept_refused_publish(events, logs):
+    """Reports a 429 for a publish that the ledger has accepted."""
+    event = find_event(events, "publish", lambda event: event["stream"] == "overload" and event["body"]["sequence"] == 1)
+    message_id = event["body"]["id"]
+    events[:] = [other for other in events if other.get("id") != message_id]
+    event.update(kind="refused_publish", code=429)
+
+
+def lose_overload_message(events, logs):
+    log, index = find_entry(logs, "overload")
+    del log[index]
+
+
+def refuse_safety_publish(events, logs):
+    find_event(events, "refused_publish")["query"]["priority"] = "safety"
+
+
+def truncate_burst_payload(events, logs):
+    log, index = find_entry(logs, "burst")
+    log[index] = log[index] | {"size": log[index]["size"] - 1}
+
+
+def swap_burst_entries(events, logs):
+    log, index = find_entry(logs, "burst")
+    next_index = next(other for other in range(index + 1, len(log)) if log[other]["sender"] == log[index]["sender"])
+    log[index], log[next_index] = log[next_index], log[index]
+
+
+def report_ready_early(events, logs):
+    for event in events:
+        if event["kind"] == "health":
+            event["body"]["ready"] = True
+
+
+def refetch_only_local_messages(events, logs):
+    """A wiped device gets the messages of other sites a minute late."""
+    for event in events:
+        if event["kind"] == "socket_entry" and event["disk_index"]:
+            event["end"] += 60 * (event["entry"]["sender"].partition("/")[0] != event["name"].partition("-")[0])
+
+
+def cap_staleness(events, logs):
+    """Staleness does not grow beyond 500 ms once the device is ready."""
+    for event in events:
+        if event["kind"] == "health" and event["body"]["ready"]:
+            event["body"]["staleness_ms"] = min(event["body"]["staleness_ms"], 500)
+
+
+def skip_registration(events, logs):
+    event = find_event(events, "ready", lambda event: event["previous_incarnation"])
+    event["incarnation"] = event["previous_incarnation"]
+
+
 def list_corruptions(record):
     corruptions = [
         (delete_delivery, "P1 false_receipt"), (modify_payload, "P1 wrong_content"),
@@ -149,7 +207,14 @@ def list_corruptions(record):
         (apply_while_pending, "applied false_report"), (withdraw_applied, "applied withdrawn"),
         (drop_applied, "applied never_reported"), (count_delivered_as_applied, "applied wrong_count"),
         (succeed_before_applied, "P2 wrong_outcome"),
+        (deliver_refused_publish, "overload refused_but_delivered"), (accept_refused_publish, "P4 unexplained_sequence"),
+        (lose_overload_message, "P1 false_receipt"), (refuse_safety_publish, "overload safety_refused"),
+        (truncate_burst_payload, "P1 wrong_content"), (swap_burst_entries, "P4 repeated_or_reordered"),
+        (report_ready_early, "ready missing_message"), (refetch_only_local_messages, "ready missing_message"),
+        (cap_staleness, "staleness too_low"), (skip_registration, "ready not_registered"),
     ]
+    if record.coverage["health reads during a site kill"]:
+        corruptions.append((cap_staleness, "staleness without_ledger"))
     corruptions += [(create_false_clearance(cause), "clearance false_clear")
                     for cause in ("superseded", "pending", "unknown_position", "not_targeted")]
     omitted_causes = ["pending", "not_applied"] + ["restarted"] * bool(record.setup["local_faults"])

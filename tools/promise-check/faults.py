@@ -119,6 +119,7 @@ class FaultInjector:
             start = time.monotonic()
             for node in nodes:
                 node.send_signal(signal.SIGKILL)
+            killed_time = time.monotonic()
             time.sleep(2)
             end = time.monotonic()
             wiped_node.replace_disk("wipe")
@@ -126,7 +127,8 @@ class FaultInjector:
                 node.start_process()
                 self.history.write_event("fault", action="wipe" if node is wiped_node else "kill", name=node.name,
                                          start=start, end=end)
-            self.history.write_event("site_kill", site=site, start=start, end=time.monotonic())
+            self.history.write_event("site_kill", site=site, start=start, killed_time=killed_time, restart_time=end,
+                                     end=time.monotonic())
             time.sleep(0.1)
 
     def wait_for_all_voters(self, site):

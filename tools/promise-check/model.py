@@ -21,7 +21,7 @@ class Record:
             self.events[event["kind"]].append(event)
         self.setup = self.events["setup"][0]
         self.members = {member["name"]: member for member in self.setup["members"]}
-        self.logs = logs
+        self.logs = logs | build_socket_logs(self.events["socket_entry"])
         self.violations = defaultdict(list)
         self.coverage = Counter()
         self.lost_names = {name for name, index in self.setup["machines"].items() if index in lost_machines}
@@ -93,6 +93,12 @@ class Record:
     def has_lost_disk_after(self, name, instant):
         return name in self.lost_names or any(
             fault["action"] in ("wipe", "rollback") and fault["end"] > instant for fault in self.faults[name])
+
+
+def build_socket_logs(events):
+    """Returns each socket device's entries since its last wipe, which also empties its application."""
+    return {name: [event["entry"] for event in entries if event["disk_index"] == entries[-1]["disk_index"]]
+            for name, entries in group_events(events, "name").items()}
 
 
 def group_events(events, field):

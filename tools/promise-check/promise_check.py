@@ -16,7 +16,7 @@ from recorder import record_history
 
 
 def read_cluster(path):
-    return json.loads(Path(path).read_text())
+    return json.loads(Path(path).read_text()) | {"fleet_directory": Path(path).resolve().with_name("fleet")}
 
 
 def run_record(options):

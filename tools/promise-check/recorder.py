@@ -1,12 +1,15 @@
 """Runs the workloads and the local faults, then reads the final state of every message."""
 
+import multiprocessing
 import random
 import signal
 import threading
 import time
 import traceback
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 
+import burst_workloads
+import readiness_workloads
 import scheduling_workloads
 from api_client import ApiClient
 from faults import FaultInjector
@@ -20,6 +23,12 @@ SUSTAINED_RATE_PER_THREAD = 5
 
 
 def record_history(cluster, history, options):
+    with (ProcessPoolExecutor(2, multiprocessing.get_context("spawn")) as process_pool,
+          readiness_workloads.start_socket_devices(cluster, history) as devices):
+        run_workloads(cluster, history, options, process_pool, devices)
+
+
+def run_workloads(cluster, history, options, process_pool, devices):
     client, local_client = ApiClient(cluster), ApiClient(cluster, is_local_only=True)
     client.deadline = local_client.deadline = time.monotonic() + options.duration + options.drain
     members = client.send_with_retries("GET", "/v1/members", timeout=5)["body"]["members"]
@@ -29,6 +38,11 @@ def record_history(cluster, history, options):
                         local_names=[node["name"] for node in cluster["nodes"] if node.get("pid")],
                         start=time.monotonic(), wall_time=time.time())
     tasks = list_workload_tasks(workloads, options.duration) + list_scheduling_tasks(workloads, options.rate)
+    tasks += [(burst_workloads.run_wide_bursts, workloads, process_pool),
+              (burst_workloads.run_overload, workloads, process_pool)]
+    for device in devices:
+        tasks.append((readiness_workloads.run_health_reader, workloads, device))
+        tasks += [(readiness_workloads.run_safety_sender, workloads, device, is_local) for is_local in (True, False)]
     injector = FaultInjector(cluster, client, history, workloads.stop_event)
     if options.local_faults == "tolerated":
         tasks += list_fault_tasks(injector, options.duration)

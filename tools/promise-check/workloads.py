@@ -1,5 +1,6 @@
 """The client workloads. Each `run_` method is the body of one thread."""
 
+import dataclasses
 import hashlib
 import random
 import threading
@@ -15,6 +16,29 @@ LONG_RETENTION = 1800
 def build_closure_parameters(zone):
     """Returns the publish parameters of a closure that requires the robots in `zone`."""
     return {"priority": "safety", "subject": zone, "require": f"zone={zone}", "allow_empty_require": "true"}
+
+
+@dataclasses.dataclass
+class Publication:
+    key: str
+    query: dict
+    site: str
+    stream: str
+    sites: list[str]
+    classes: list[str]
+    excluded_name: str | None
+    retention: int
+    payload: bytes
+
+    def send(self, client):
+        return client.send_with_retries("POST", "/v1/messages", self.query, self.payload, {"Idempotency-Key": self.key},
+                                        REQUEST_TIMEOUT + len(self.payload) / 2**19)
+
+    def get_fields(self):
+        """Returns the fields of a history event, with the size and digest in place of the payload."""
+        fields = vars(self) | {"size": len(self.payload), "sha256": hashlib.sha256(self.payload).hexdigest()}
+        del fields["payload"]
+        return fields
 
 
 class Workloads:
@@ -47,38 +71,38 @@ class Workloads:
         result = self.client.send_with_retries(method, path, body=request_body)
         self.history.write_event(kind, **fields, **result)
 
-    def publish_message(self, site, stream, size, sites, classes, retention, excluded_name=None, content=None,
-                        **parameters):
-        """Publishes a unique key and `content`, or else `size` random bytes. Returns the message ID or None."""
-        key = uuid.uuid4().hex
-        payload = key.encode() + (content or random.randbytes(size))
+    def create_publication(self, site, stream, content, sites, classes, retention, excluded_name=None, key=None,
+                           **parameters):
+        """The payload is the idempotency key followed by `content`."""
+        key = key or uuid.uuid4().hex
         selector = f"site in ({','.join(sites)}),class in ({','.join(classes)})"
         if excluded_name:
             selector += f",name!={excluded_name}"
-        is_probe = stream.startswith("probe")
-        client = self.local_client if is_probe else self.client
         query = {"sender": f"{site}/{stream}-{self.run_id}", "to": selector, "retention": f"{retention}s"} | parameters
-        timeout = REQUEST_TIMEOUT + size / 2**19
+        return Publication(key, query, site, stream, sites, classes, excluded_name, retention, key.encode() + content)
 
-        def send_payload(body):
-            return client.send_with_retries("POST", "/v1/messages", query, body, {"Idempotency-Key": key}, timeout)
-
-        result = send_payload(payload)
+    def record_publish(self, publication, result):
+        """Returns the message ID or None."""
         result["body"].pop("sites", None)
-        self.history.write_event(
-            "publish", key=key, query=query, site=site, stream=stream, sites=sites, classes=classes,
-            excluded_name=excluded_name, retention=retention, size=len(payload),
-            sha256=hashlib.sha256(payload).hexdigest(), **result)
+        self.history.write_event("publish", **publication.get_fields(), **result)
         message_id = result["body"].get("id")
         if message_id:
             self.message_ids.append(message_id)
-            if retention == LONG_RETENTION:
+            if publication.retention == LONG_RETENTION:
                 self.long_retention_ids.add(message_id)
-            if not is_probe and random.random() < 0.1:
-                is_modified = random.random() < 0.3
-                replay = send_payload(payload + b"x" * is_modified)
-                replay["body"].pop("sites", None)
-                self.history.write_event("replay", id=message_id, is_modified=is_modified, **replay)
+        return message_id
+
+    def publish_message(self, site, stream, size, sites, classes, retention, content=None, **parameters):
+        """Publishes `content`, or else `size` random bytes, and sometimes replays that. Returns the message ID or None."""
+        publication = self.create_publication(site, stream, content or random.randbytes(size), sites, classes, retention,
+                                              **parameters)
+        is_probe = stream.startswith("probe")
+        message_id = self.record_publish(publication, publication.send(self.local_client if is_probe else self.client))
+        if message_id and not is_probe and random.random() < 0.1:
+            is_modified = random.random() < 0.3
+            replay = dataclasses.replace(publication, payload=publication.payload + b"x" * is_modified).send(self.client)
+            replay["body"].pop("sites", None)
+            self.history.write_event("replay", id=message_id, is_modified=is_modified, **replay)
         return message_id
 
     def expire_message(self, message_id):
