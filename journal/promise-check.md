@@ -134,3 +134,37 @@ W1 and W2 are fixed in this commit. Both runs had 252 nodes and new workloads, a
 |---|---|---|
 | Partition, real power loss | 33,697 | closure 0.90 s, normal 2.42 s |
 | The same, and the machine with the leaders of two sites destroyed | 16,910 | 1.19 s |
+
+# Third check: readiness, overload and wide bursts
+
+Written from the design's sections 1 to 3 and the docs, without reading the product's source. These promises had no check:
+
+| Promise | Now |
+|---|---|
+| A ready device is registered and holds every retained `safety` message, also with an empty disk and from other sites | Checked |
+| Staleness is the time since the device was current; a relay without a ledger cannot refresh it | Checked |
+| The Unix socket hands over each entry once and in order, from the application's cursor | Checked, across kills |
+| A 429 publishes nothing; each priority has its own limit | Checked for the limit of 256 publishes to another site |
+| Payloads survive any packing into datagrams | Checked for 20 to 60 simultaneous messages of 288 B to 16 KiB, a third of them compressible |
+| 507 and the `safety` reserve; decoders; full disks; token scopes; a removed node's access; `late_receipt`; `blocked_by`; P3's rates; forced recovery; routes through a third site | Still unchecked here |
+
+**How to see what a device holds.** The health has no list of messages, and the application lags behind the node. Waiting for
+the subscription to drain would forgive an early `ready`, because the missing message arrives meanwhile. The application
+therefore records each entry before it commits it. A message that it has not recorded when the health arrives must be among that
+health's `uncommitted_count`. With a count of 0 this is exactly the documented rule for moving. Otherwise it is a lower bound,
+since another waiting entry can stand in for the missing one. For a pause, the request is written before SIGCONT.
+
+**How to get a 429.** A separate process opens 404 connections, sends the headers, and then all bodies in one loop. About a third are
+refused. A refused publish is never repeated. Up to three refused keys are then used with other content, which must succeed.
+
+The self-test has 11 new corruptions, 36 in all. Each was detected in run r1.
+
+## Results
+
+Every run is listed. The runs on one machine had 5 to 8 cores of a shared machine.
+
+| Run | Commit | Fleet, faults | Accepted | 429 | Burst messages | Health reads; restarts | Slowest probe | Violations |
+|---|---|---|---|---|---|---|---|---|
+| r1 | 6f15e49 | 91 nodes, 45 s, tolerated, `--rate 60` | 6,380 | 720 | 248 | 1,246; 15 | 2.62 s | 0 |
+| m1 | 6f15e49 | 84 nodes as four machines on loopback, 55 s, `--rate 60`: one paused, one killed and resumed, s00's leader's lost | 8,380 | 645 | 472 | 1,342; 24 | 1.35 s | 0 |
+| r2 | 620d8f7 | 91 nodes, 90 s, overlapping, `--rate 60` | 9,529 | 1,296 | 691 | 2,386; 29 | | 0 |
