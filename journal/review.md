@@ -112,3 +112,56 @@ the ledger's receipts and the lab's emulator and application. The findings come 
 - `fleet` and `lab/cluster` each have a `runInParallel` of 12 lines, with and without errors. They stay.
 - About 90 private functions of one verb now have a noun, and the emulator's "courier" and "shipment" have technical names. Those that
   remain are conventional on their receiver (`validate`, `clone`, `push`, `close`, `advance`) or are fixture steps.
+
+# Third review: quiet datagrams, overtaken packets and safety summaries
+
+| Finding | Evidence | Consequence |
+|---|---|---|
+| Linux gives DSCP 3 the priority `TC_PRIO_BULK`, which is the lowest band of `pfifo_fast`. | Behind a 10 Mbit/s `tbf`, a burst of 8 arrived as 0, 7, 1, ..., 6. Loopback has no queue, so the lab could not show it. | Fixed with DSCP 7, which arrived in order. |
+| A leaf's only link, once busy, took the whole buffer with its window and overdraft. No standby could connect until the transfer ended. | The first table below | Fixed: that link leaves room for a second. |
+| Overtaken packets fill the window at 10% loss. The stalled primary then counts as idle, and its window is halved. | The second table | Documented, not fixed. |
+| The promise check read only the first of a device's two sockets. | `read_socket_queue` | Fixed. |
+| A summary expires only through its origin. | Reading | A wiped device stays unready while that site is lost. Documented. |
+
+Both tables are simulations of 3 gateways and 12 robots, seeds 1 to 4, with 20 closures and 22 updates per second and a patch every 10 s.
+In the first, patches have 4 MiB and a gateway pauses for 4 s every 10 s. In the second, they have 1 MiB, no gateway fails, and the loss is 10%.
+
+| Failover during a patch | Closure p99 | Longest healthy delay |
+|---|---|---|
+| Before overtaken packets counted | 0.63 to 0.80 s | 1.2 to 1.5 s |
+| They count | 0.73 to 1.57 s | 1.7 to 2.8 s |
+| Wrong guess: the successor's advance does not wait for the overdraft | 0.66 to 1.46 s | 1.4 to 2.5 s |
+| **Room for a standby** | 0.73 to 0.89 s | 1.5 to 1.7 s |
+| Two of five gateways pause together, before overtaken packets counted | 0.75 to 1.11 s | 1.8 to 3.2 s |
+| The same, now | 1.11 to 1.48 s | 2.1 to 3.2 s |
+
+| 10% loss | Closure p99 | Longest healthy delay | Longest patch |
+|---|---|---|---|
+| Before overtaken packets counted | 0.18 to 0.20 s | 1.3 to 1.4 s | 2.9 to 4.1 s |
+| **They count** | 0.50 to 0.75 s | 2.5 to 4.0 s | 10 to 16 s |
+| Bulk data leaves twice the charge above an eighth of the window | 0.47 to 0.54 s | 3.1 to 5.2 s | 31 to 35 s |
+| It leaves that charge once, up to a quarter of the window | 0.53 to 0.60 s | 3.2 to 3.9 s | 19 to 22 s |
+| A primary stays busy for 1.5 s instead of 0.5 s | 0.23 to 0.65 s | 1.9 to 4.4 s | 5.9 to 8.5 s |
+| That, with twice the charge | 0.26 to 0.45 s | 1.7 to 3.0 s | 12 to 16 s |
+| That, with the charge once | 0.25 to 0.70 s | 1.8 to 4.2 s | 8.6 to 11 s |
+
+A longer busy time helps most, but it also prolongs the time in which a failover finds the buffer taken, at any loss. That cost was not measured.
+
+## Checked without a finding
+
+- A recycled message leaves the inbox once, is recycled after its last byte, and shares only immutable strings with the application.
+- A deferred acknowledgement changes no receipt. An expiry withdraws an offer only after a committed expiry or purge.
+- The main socket binds without `SO_REUSEPORT`, so a second node still gets `EADDRINUSE`. A process of the same user that sets the option can bind the port; it can also read the node's key.
+- The receive arena always has 64 KiB free, so `UDP_GRO` truncates nothing. The socket tests also pass on 32-bit x86.
+- Two sites of real processes were upgraded one gateway at a time from the previous release, with old and new robots, and one gateway was
+  downgraded again. Every publish completed, also an old robot's backlog from new relays.
+
+## Changed tests
+
+| Test | Verdict |
+|---|---|
+| `TestLeafMovesTheRateAtOnceAndTheWindowOnConfirmation` | Looser: the successor of a busy primary waits up to 1 s for its advance. P3 needs that, and it adds about 0.1 s to closure p99 above. |
+| `TestLimitsHoldUnderFaults`, `TestGapNoticeMayStartEarlyOnlyAfterAPurge`, the rule `wrong_gap` | Stricter. |
+| The checker takes the latest instead of the last replayed time at which a message settled | A gap notice can be due slightly later. That is the field's definition. |
+| `audit_retention: 3m` in `soak.yaml` | Looser, but right for a test of leaks, since the log grows for 180 days by design. The soak no longer shows that growth. |
+| The emulator holds a quiet datagram until the next plain one | It spares the leaf only the wake-ups that the product's second socket avoids. But a burst then takes one `recvmsg`, and on a radio one for each datagram. |
