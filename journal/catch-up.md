@@ -69,3 +69,21 @@ The whole file then passes with 1,774 ms, a longest closure of 123 ms, and 2,101
 - On a full radio, requests for payloads only cost airtime. Omitting fewer payloads did not change the delay, but it cut the receipt frames at one gateway from 14,300 to 7,600 per second.
 - In the second of the return, the closure p50 and p99 of the other robots were 76 and 140 ms before, and 77 and 141 ms after.
   A promoted patch can now keep 8 ms more queue on a radio that it fills. That case is not measured.
+
+## When a message stops being live
+
+The promise check saw a `normal` message reach a healthy robot after 5.6 s, against a median of 0.5 s, when the leader was killed during two patches. A message
+became catch-up traffic at an age of 2 s, which a failover plus a burst interval can reach, and then waited in the bulk class. The age is now 5 s.
+Longest healthy delay in the simulator, in ms:
+
+| Case | 2 s | 5 s |
+|---|---|---|
+| Two of five gateways pause during a patch, seeds 1 to 4 | 2,191; 2,049; 2,791; 3,194 | 2,191; 2,049; 2,381; 2,558 |
+| The promise check's site (5 Mbit/s, 3% loss), small messages, seeds 1 and 2; 1,407 and 1,322 without faults | 2,284; 3,002 | 2,252; 2,427 |
+| The same site, bursts of 47 messages; 1,723 and 1,917 without faults | 3,634; 3,713 | 3,604; 3,902 |
+| `faults.yaml`, seeds 1 to 3 | 1,799; 1,861; 1,919 | 1,852; 1,863; 1,891 |
+| `catch-up.yaml`, seeds 1 to 4 | 2,692; 2,484; 2,538; 2,568 | 2,697; 2,428; 2,601; 2,578 |
+
+A failover adds 1.9 to 2.0 s to such a burst, which is all that P5 allows. The successor has only the standby's window until the failed relay's packets have expired.
+
+`mass-return.yaml` still passes, with 1,956 instead of 1,731 ms.

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"testing"
+	"time"
 
 	"github.com/kernwick/kernwick/internal/message"
 	"github.com/kernwick/kernwick/internal/wire"
@@ -70,4 +71,13 @@ func TestExpiryWithdrawsOnlyItsOwnDeferredOffer(t *testing.T) {
 		f.receive(encodeSmallWant(sequence))
 	}
 	f.expectSent("promoted expired 1-1 after 0", "promoted expired 3-3 after 2", "bulk chunk at 0")
+}
+
+func TestMessagesThatAFailoverDelayedKeepTheirClass(t *testing.T) {
+	const longestFailover = 2 * time.Second
+	f := newFixture(t)
+	f.publish(message.Header{Priority: message.Normal, Size: smallSize}, testMember)
+	f.now = f.now.Add(longestFailover + congestedBurstInterval)
+	f.attach(0)
+	f.expectSent("normal offer 1 after 0")
 }

@@ -19,7 +19,8 @@ const (
 	// maxDeferredOffers is that bound while the device fetches its backlog.
 	maxDeferredOffers = 64
 	// catchUpAge is the age beyond which a message counts as catch-up traffic, which yields to live traffic.
-	catchUpAge = 2 * time.Second
+	// It exceeds a failover plus the longest burst interval, or a failover would put live messages behind patches.
+	catchUpAge = 5 * time.Second
 	// maxStoredClaims bounds the claims kept for replay, per device and sender.
 	maxStoredClaims = 1024
 	// notQueued is the queuedClass of a cursor that is in no queue.
