@@ -61,6 +61,7 @@ def run_workloads(cluster, history, options, process_pool, devices):
         client.deadline = local_client.deadline = time.monotonic() + options.drain
         for thread in threads:
             thread.join()
+        workloads.late_watch_pool.shutdown()
     read_final_states(workloads, time.monotonic() + options.drain)
     if options.local_faults:
         for node in injector.nodes:

@@ -6,11 +6,14 @@ import random
 import threading
 import time
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 
 from api_client import REQUEST_TIMEOUT
 from position_feed import POSITION_TTL, PositionFeed
 
 LONG_RETENTION = 1800
+PROBE_WATCH_TIME = 3
+LATE_PROBE_WATCH_TIME = 4
 
 
 def build_closure_parameters(zone):
@@ -50,6 +53,7 @@ class Workloads:
         self.sites = sorted({member["site"] for member in members})
         self.run_id = uuid.uuid4().hex[:6]
         self.stop_event = threading.Event()
+        self.late_watch_pool = ThreadPoolExecutor(64)
         self.message_ids = []
         self.long_retention_ids = set()
         self.closures = []
@@ -231,6 +235,15 @@ class Workloads:
                 return True
         return False
 
+    def watch_until_resolved(self, message_id, timeout):
+        """Reopens the stream after failures. Returns whether it reached its end within `timeout` seconds."""
+        deadline = time.monotonic() + timeout
+        while time.monotonic() < deadline:
+            if self.watch_peers(message_id, deadline - time.monotonic()):
+                return True
+            time.sleep(0.02)
+        return False
+
     def run_latency_probe(self, site, kind):
         """Publishes to the site's devices and watches the receipts, for promise P5. `kind` is a priority or "closure"."""
         while self.wait_for_next_operation(0.2):
@@ -239,11 +252,9 @@ class Workloads:
                 parameters = build_closure_parameters(random.choice(self.get_zones(site)))
             message_id = self.publish_message(site, f"probe-{kind}", 900, [site], ["robot", "scanner"], LONG_RETENTION,
                                               **parameters)
-            deadline = time.monotonic() + 3
-            while message_id and time.monotonic() < deadline:
-                if self.watch_peers(message_id, deadline - time.monotonic()):
-                    break
-                time.sleep(0.02)
+            if message_id and not self.watch_until_resolved(message_id, PROBE_WATCH_TIME):
+                # Measures late receipts without delaying the next probe.
+                self.late_watch_pool.submit(self.watch_until_resolved, message_id, LATE_PROBE_WATCH_TIME)
 
     def run_removals(self, delay):
         if self.stop_event.wait(delay):
