@@ -168,3 +168,34 @@ Every run is listed. The runs on one machine had 5 to 8 cores of a shared machin
 | r1 | 6f15e49 | 91 nodes, 45 s, tolerated, `--rate 60` | 6,380 | 720 | 248 | 1,246; 15 | 2.62 s | 0 |
 | m1 | 6f15e49 | 84 nodes as four machines on loopback, 55 s, `--rate 60`: one paused, one killed and resumed, s00's leader's lost | 8,380 | 645 | 472 | 1,342; 24 | 1.35 s | 0 |
 | r2 | 620d8f7 | 91 nodes, 90 s, overlapping, `--rate 60` | 9,529 | 1,296 | 691 | 2,386; 29 | | 0 |
+| r3 | 620d8f7 | 144 nodes with relays, 60 s, tolerated, `--rate 40`; load average 75 | 4,721 | 720 | 398 | 721; 28 | over 3 s | 5 of X1 |
+| r4 | 620d8f7 | The same on tmpfs; 23% idle | 5,663 | 864 | 497 | 796; 20 | 4.27 s | 6 of X1 |
+| r5 | 620d8f7 | 72 nodes with relays on tmpfs, 100 s, tolerated, `--rate 40`; 41% idle | 10,629 | 1,298 | 845 | 3,178; 22 | 5.57 s | 2 of X1 |
+| r6 | 620d8f7 | The same with `restarts`, so no relay fails; 38% idle | 11,494 | 1,441 | 766 | 3,144; 22 | 1.51 s | 0 |
+| f1 | dc7f47a | 91 nodes on tmpfs, 90 s, tolerated; 32% idle | 17,733 | 1,432 | 715 | 1,633; 30 | 1.97 s | 0 |
+| f2 | dc7f47a | As r5; 61% idle | 11,084 | 1,444 | 977 | 3,861; 20 | 6.28 s | 7 of X1 |
+| f3 | dc7f47a | As r5; 43% idle | 10,986 | 1,446 | 949 | 3,776; 24 | 3.74 s | 2 of X1 |
+
+Before f1's load, all 141 bad-input cases had the documented code. All 36 corruptions of f1 were detected.
+
+## X1: a relay's failure can add more than 2 s on slow, lossy links
+
+**Open at dc7f47a.** It appears with the robots of `fleet-with-relays.yaml` (5 Mbit/s, 3% loss), and in no run with 10 Mbit/s and
+1% loss. No other rule was violated in those runs. To reproduce it, start `fleet-with-relays-small.yaml` and use
+`record --duration 100 --rate 40 --local-faults`.
+
+| Guess | Test | Result |
+|---|---|---|
+| The shared disk | r4, on tmpfs | Wrong |
+| Saturated cores | r5, half the fleet | Wrong |
+| The new bursts alone | r6, no relay faults | Wrong: 802 probes, at most 0.41 s for `safety` and 1.51 s for `normal` |
+| A `normal` message that is 2 s old joins the bulk class and waits behind patches | dc7f47a raises that age to 5 s; f2 and f3 | At most a part of the cause: 9 of 537 probes still miss |
+
+Of those 9, three had one failed relay: `normal` probes of 6.3 and 3.5 s, and an unrequired closure target at 2.4 s (median 0.3 s).
+The 6.3 s followed 98 burst messages and a 600 kB patch. In the other six, two relays of the site failed during or just before the probe,
+because the injector fails hubs independently of gateways: `safety` 3.5 s, closures 3.3 and 3.4 s, `normal` 3.7 to 4.6 s. In f2,
+only one to three robots were late each time.
+
+**An error of the recorder.** A probe was watched for 3 s, and a later receipt was dated by the final read. With a median above 1 s,
+that could turn a probe within the limit into a violation, so three of r3's five are undecided. From r4 on, another thread watches for 4 s more. The limit and
+the probes' schedule are unchanged.
