@@ -91,3 +91,12 @@ job unless stated. They show the protocol's waits, not CPU time or a real disk.
 and averages about 350 committed entries and 4 resumptions. No seed ever failed on the real code, so I
 checked the simulation with mutants, 400 seeds each: acknowledging before the sync fails 77 seeds, and a cold
 start with a bare majority fails 2. Promoting a learner that has not caught up fails none.
+
+## Copies of an append to a wiped voter
+
+One of 12,000 random simulations (seed 1002900) broke P5: a wiped voter had not been admitted 3 s after its start, so the isolation of the
+leader left no quorum. A burst of loss had held its first append of 130 KB for 1.6 s. The heartbeats behind it were then answered together, the
+library repeated the append for each answer, and 5.8 MB of copies blocked the link. The leader now drops an append that repeats the previous one within a heartbeat interval.
+
+Wrong guess: that lost packets, which hold their credit for 1 s, starved Raft. They caused only the first stall. Reserving a quarter of a
+gateway's window for control data did not fix the seed, and was dropped.

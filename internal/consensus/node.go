@@ -168,9 +168,27 @@ func (g *Group) deliverMessages(now monotonic.Time, messages ...*pb.Message) {
 }
 
 func (g *Group) sendRaftMessage(now monotonic.Time, message *pb.Message) {
-	if target := g.findPeerByID(message.GetTo()); target != nil {
+	if target := g.findPeerByID(message.GetTo()); target != nil && !target.isRepeatedAppend(now, message) {
 		g.sendMessage(now, target, message.GetTo(), raftBody{message})
 	}
+}
+
+// appendKey identifies the index in a follower's log at which an append starts.
+type appendKey struct{ toID, term, index uint64 }
+
+// isRepeatedAppend records message, and reports whether it repeats entries that were just sent. While the library
+// probes a follower, it repeats the append for each answer to a heartbeat. Heartbeats queue behind a large
+// append, so their answers arrive together, and the copies would block the link for seconds.
+func (p *peer) isRepeatedAppend(now monotonic.Time, message *pb.Message) bool {
+	if message.GetType() != pb.MsgApp || len(message.GetEntries()) == 0 {
+		return false
+	}
+	key := appendKey{toID: message.GetTo(), term: message.GetTerm(), index: message.GetIndex()}
+	if key == p.lastAppend && isRecent(now, p.lastAppendAt, heartbeatInterval) {
+		return true
+	}
+	p.lastAppend, p.lastAppendAt = key, now
+	return false
 }
 
 func (g *Group) applyEntry(now monotonic.Time, entry *pb.Entry) {

@@ -37,6 +37,9 @@ type peer struct {
 	respondedID    uint64
 	respondedAt    monotonic.Time
 	isFetchRunning bool
+	// lastAppend describes the last append with entries, which was sent at lastAppendAt.
+	lastAppend   appendKey
+	lastAppendAt monotonic.Time
 }
 
 // hasStatus reports whether status is recent and comes from the run that was heard last.

@@ -344,3 +344,35 @@ func TestWipedFirstVoterRejoinsAGrownGroup(t *testing.T) {
 		c.requireResumptionCount(1)
 	}
 }
+
+func TestQueuedHeartbeatsDoNotMultiplyTheAppendToAWipedVoter(t *testing.T) {
+	c, leader := startConverged(t, clusterOptions{voterCount: 3})
+	wiped := c.listOthers(leader)[0]
+	var heldAnswers [][]byte
+	appendCount, hasRejected := 0, false
+	c.isBlocked = func(from, to *node, data []byte) bool {
+		switch {
+		case from == wiped && isRaftMessage(data, pb.MsgAppResp):
+			hasRejected = true
+		case to == wiped && hasRejected && isRaftMessage(data, pb.MsgApp):
+			appendCount++
+			return true
+		case from == wiped && hasRejected && isRaftMessage(data, pb.MsgHeartbeatResp):
+			heldAnswers = append(heldAnswers, data)
+			return true
+		}
+		return false
+	}
+	wiped.restartWithDisk(store.NewMemFS())
+	c.waitUntil("5 heartbeats are answered", 2*time.Second, func() bool { return len(heldAnswers) >= 5 })
+	appendCount = 0
+	for _, answer := range heldAnswers {
+		leader.receiveMessage(wiped, answer)
+	}
+	c.runFor(time.Millisecond)
+	if appendCount != 1 {
+		t.Errorf("%d answers caused %d appends, expected 1", len(heldAnswers), appendCount)
+	}
+	c.isBlocked = nil
+	c.waitUntilConverged(2 * time.Second)
+}
