@@ -84,6 +84,6 @@ Longest healthy delay in the simulator, in ms:
 | `faults.yaml`, seeds 1 to 3 | 1,799; 1,861; 1,919 | 1,852; 1,863; 1,891 |
 | `catch-up.yaml`, seeds 1 to 4 | 2,692; 2,484; 2,538; 2,568 | 2,697; 2,428; 2,601; 2,578 |
 
-A failover adds 1.9 to 2.0 s to such a burst, which is all that P5 allows. The successor has only the standby's window until the failed relay's packets have expired.
+That did not end the misses. Their main cause was [the failed relay's window](credit.md#the-window-of-a-failed-primary).
 
 `mass-return.yaml` still passes, with 1,956 instead of 1,731 ms.

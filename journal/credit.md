@@ -114,3 +114,15 @@ crash loop grants those bytes again, and a relay with a small buffer needs more 
 
 The systemd unit now waits 3 s after the node stops, and P3 names that time as an assumption. It gives the bound of the 3 s silence wherever the
 unit runs the node, and costs nothing after a longer outage. The lab restarts nodes sooner than that, with the limits monitor on, and has not seen a breach.
+
+## The window of a failed primary
+
+The promise check kept finding devices that were 3.3 to 6.3 s late after a relay failure, on links of 5 Mbit/s with 3% loss and transfers in flight. A busy
+primary held the whole buffer for 3 s after its last packet, and its successor had at most 10.5 KB. The rule that lets a restarted leaf grant its
+buffer after 1.4 s proves the same of a silent relay, so the leaf now takes that window back then. Longest healthy delay in the simulator, seeds 1 to 4:
+
+| Case | Held for 3 s | For 1.4 s |
+|---|---|---|
+| That site, bursts of 47 messages (1.7 to 1.9 s without faults) | 3.51 to 3.90 s | 2.26 to 2.46 s |
+| That site, single `normal` messages (1.3 to 1.4 s without faults) | 2.39 to 2.62 s | 1.70 to 2.01 s |
+| Two of five gateways pause during a patch | 2.05 to 2.38 s | 1.73 to 1.87 s |

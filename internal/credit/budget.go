@@ -35,6 +35,7 @@ type Account struct {
 	heldRate     int64
 	isConfirmed  bool
 	isPreferred  bool
+	isClosed     bool
 	weight       Weight
 	blockedAt    monotonic.Time
 	handleChange func()
@@ -71,6 +72,8 @@ type Budget struct {
 	// spareBytes is the part of the pool that only new accounts and advances may use. It is all
 	// that a node grants while the grants of its previous run may be outstanding.
 	spareBytes int64
+	// renewalWindow is what a sender may use after FullWindowLease, or 0 if that lease does not apply.
+	renewalWindow int64
 	// heldBytes sums heldWindow over open accounts and closed ones that are not released.
 	heldBytes int64
 	// heldRate sums heldRate likewise, and rateLimit bounds it.
@@ -161,11 +164,23 @@ func (b *Budget) SetPreferred(account *Account, isPreferred bool) {
 func (b *Budget) Close(account *Account) {
 	b.accounts = slices.DeleteFunc(b.accounts, func(other *Account) bool { return other == account })
 	b.overdrafts.followWindow(account, 0)
+	account.isClosed = true
 	b.isDirty = true
 }
 
 // Release frees the window of a closed account whose sender can send no more.
 func (b *Budget) Release(account *Account) { b.reduceHeldShares(account, Grant{}) }
+
+// CanReclaimFullWindow reports whether account holds a large window that its current grant no longer gives.
+func (b *Budget) CanReclaimFullWindow(account *Account) bool {
+	return b.renewalWindow > 0 && account.heldWindow > b.renewalWindow && (account.isClosed || account.grant.Window <= b.renewalWindow)
+}
+
+// ReclaimFullWindow frees that window, if the sender has been silent for FullWindowReclaimDelay. The
+// acknowledgement that would let it use more than the renewal window also carries its current grant.
+func (b *Budget) ReclaimFullWindow(account *Account) {
+	b.reduceHeldShares(account, Grant{Window: b.renewalWindow, BytesPerSecond: account.heldRate})
+}
 
 // ReleaseAt calls Release at releaseAt, which must not precede that of an earlier call.
 func (b *Budget) ReleaseAt(account *Account, releaseAt monotonic.Time) {

@@ -18,6 +18,8 @@ const (
 	// FullWindowLease is the part of a lease in which a sender may fill a leaf's whole window with data.
 	// Afterwards GetRenewalLimit applies, so a leaf that restarts can soon grant most of its buffer again.
 	FullWindowLease = 400 * time.Millisecond
+	// FullWindowReclaimDelay is the time after the last packet from a sender at which the network holds no more of its packets than that limit.
+	FullWindowReclaimDelay = FullWindowLease + datagram.MaxLifetime
 	// MinWindow is the smallest window of a grant.
 	MinWindow = 512
 	// MinBufferBytes is the smallest buffer that a Budget can divide.

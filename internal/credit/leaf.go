@@ -1,7 +1,6 @@
 package credit
 
 import (
-	"github.com/kernwick/kernwick/internal/datagram"
 	"github.com/kernwick/kernwick/internal/monotonic"
 )
 
@@ -9,7 +8,7 @@ const (
 	// leafSpareCount is the number of minimum shares that a leaf keeps for new links.
 	leafSpareCount = 3
 	// While the large share is unavailable, the preferred link gets an advance from the spare shares: one that is
-	// kept for this after a start, and failoverAdvanceCount until the lease of a silent relay has lapsed.
+	// kept for this after a start, and failoverAdvanceCount until the window of a silent relay is reclaimed.
 	failoverAdvanceCount = 2
 	// renewalShareCount is the number of minimum shares that a sender may use after FullWindowLease.
 	renewalShareCount = 2
@@ -39,7 +38,8 @@ func NewLeafBudget(now monotonic.Time, bufferBytes, bytesPerSecond int64) *Budge
 	budget.spareBytes = (leafSpareCount + 1) * minWindow
 	if bufferBytes >= minRenewalBufferBytes {
 		// Once the full windows of the previous run have left the network, its senders need about the spare shares.
-		budget.startupEndsAt = now.Add(FullWindowLease + datagram.MaxLifetime)
+		budget.startupEndsAt = now.Add(FullWindowReclaimDelay)
+		budget.renewalWindow = renewalShareCount * minWindow
 		budget.phases = []phase{
 			{startsAt: budget.startupEndsAt, poolBytes: budget.poolBytes - budget.spareBytes, spareBytes: minWindow},
 			{startsAt: now.Add(ReclaimDelay), poolBytes: budget.poolBytes, spareBytes: budget.spareBytes},

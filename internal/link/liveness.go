@@ -114,12 +114,23 @@ func (l *Link) updateTimer(now monotonic.Time) {
 	case stateClosed:
 		deadline = l.lastReceivedAt.Add(credit.ReclaimDelay)
 	}
-	l.endpoint.timers.setDeadline(&l.timer, deadline)
+	l.endpoint.timers.setDeadline(&l.timer, min(deadline, l.getReclaimDeadline()))
+}
+
+// getReclaimDeadline returns when the large window of a leaf's former primary is free for its successor.
+func (l *Link) getReclaimDeadline() monotonic.Time {
+	if l.state == stateDiscarded || !l.endpoint.budget.CanReclaimFullWindow(l.account) {
+		return monotonic.Never
+	}
+	return l.lastReceivedAt.Add(credit.FullWindowReclaimDelay)
 }
 
 func (l *Link) handleTimer(now monotonic.Time) {
 	l.scheduleFlush()
 	l.checkLease(now)
+	if now >= l.getReclaimDeadline() {
+		l.endpoint.budget.ReclaimFullWindow(l.account)
+	}
 	if l.state == stateClosed && now >= l.lastReceivedAt.Add(credit.ReclaimDelay) {
 		l.discardState(now)
 	}
