@@ -77,12 +77,28 @@ func Build(run *Run) *Report {
 		r.Traffic[run.Scenario.Traffic[index].Name] = run.summarizeLatencies(entrySamples)
 		r.WorstSamples = append(r.WorstSamples, run.listWorstSamples(entrySamples)...)
 	}
+	r.Sites = run.summarizeSites(samples)
 	r.addCounters(run)
 	r.decideVerdict(&run.Scenario.Expect, run.Err)
 	return r
 }
 
-// computeRatio returns the quotient with four decimals, or 0 if there is nothing to computeRatio by.
+// summarizeSites groups samples by target site. It omits the messages to the whole fleet.
+func (run *Run) summarizeSites(samples []checker.Sample) map[string]Latencies {
+	bySite := map[int][]checker.Sample{}
+	for _, sample := range samples {
+		if site := run.Plan.Publishes[sample.Publish].Site; site != scenario.AnySite {
+			bySite[site] = append(bySite[site], sample)
+		}
+	}
+	summaries := map[string]Latencies{}
+	for site, siteSamples := range bySite {
+		summaries[run.Scenario.Sites[site].Name] = run.summarizeLatencies(siteSamples)
+	}
+	return summaries
+}
+
+// computeRatio returns the quotient with four decimals, or 0 if divisor is 0.
 func computeRatio(dividend, divisor float64) float64 {
 	if divisor == 0 {
 		return 0

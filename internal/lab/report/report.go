@@ -73,6 +73,7 @@ type Report struct {
 
 	Evidence     Evidence             `json:"evidence"`
 	Traffic      map[string]Latencies `json:"traffic"`
+	Sites        map[string]Latencies `json:"sites"`
 	WorstSamples []WorstSample        `json:"worst_samples"`
 	Faults       []Fault              `json:"faults"`
 	Series       []Second             `json:"series"`
@@ -123,7 +124,7 @@ const (
 	DiskSimulated Disk = "simulated"
 )
 
-// Latencies summarizes the samples of all messages, or of one traffic entry. A percentile without samples is 0.
+// Latencies summarizes the samples of all messages, or of one traffic entry or site. A percentile without samples is 0.
 type Latencies struct {
 	ClosureP50     Milliseconds `json:"closure_p50_ms"`
 	ClosureP99     Milliseconds `json:"closure_p99_ms"`

@@ -49,7 +49,7 @@ func TestEachMissedLimitIsAFailure(t *testing.T) {
 			t.Errorf("failures lack %q:\n%s", expected, failures)
 		}
 	}
-	if result.Amplification != 1.25 || result.Unaccepted != 2 || len(result.Series) != 2 || result.WorstSamples[0].Rejection != "full" {
+	if result.Amplification != 1.25 || result.Unaccepted != 2 || result.Sites["s00"].Unaccepted != 2 || len(result.Series) != 2 || result.WorstSamples[0].Rejection != "full" {
 		t.Errorf("unexpected report %+v", result)
 	}
 }
