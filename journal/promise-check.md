@@ -175,14 +175,24 @@ Every run is listed. The runs on one machine had 5 to 8 cores of a shared machin
 | f1 | dc7f47a | 91 nodes on tmpfs, 90 s, tolerated; 32% idle | 17,733 | 1,432 | 715 | 1,633; 30 | 1.97 s | 0 |
 | f2 | dc7f47a | As r5; 61% idle | 11,084 | 1,444 | 977 | 3,861; 20 | 6.28 s | 7 of X1 |
 | f3 | dc7f47a | As r5; 43% idle | 10,986 | 1,446 | 949 | 3,776; 24 | 3.74 s | 2 of X1 |
+| f4 | 2e68dbf | As f1; 59% idle | 19,565 | 1,441 | 572 | 5,602; 33 | over 7 s | 7 of X1 |
+| g1 | 31ff6e9 | As r5 | 10,464 | 1,153 | 758 | 4,328; 28 | 2.33 s | 1 of X1 |
+| g2 | 31ff6e9 | As r5; 72% idle | 11,036 | 1,442 | 1,026 | 4,516; 26 | 4.59 s | 1 of X1 |
+| g3 | 31ff6e9 | As f1; 50% idle | 19,341 | 1,440 | 938 | 5,123; 31 | 3.99 s | 2 of X1 |
+| v | 31ff6e9 | 252 nodes on four machines, about 100 s; see below | 20,290 | 1,297 | 700 | 2,207; 46 | 1.85 s | 0 |
 
-Before f1's load, all 141 bad-input cases had the documented code. All 36 corruptions of f1 were detected.
+Before the load of f1, f4 and g3, all 141 bad-input cases had the documented code. All 36 corruptions of f1 were detected.
+My own timeout ended g1's script after the recorder had finished; its logs were collected from the same cluster afterwards.
 
-## X1: a relay's failure can add more than 2 s on slow, lossy links
+Run v had four virtual machines with 8 cores each, HTTPS, and each ledger's voters on three machines. One machine was partitioned for 10 s, the one with
+s00's devices lost power and resumed 8 s later, and the one with s00's leader was destroyed at second 73. The surviving application logs
+held 1,327,967 messages, and 4,686 clearance answers were `clear`. Only the destroyed machine's nodes stayed `pending`. P5 was
+judged for the devices of the recorder's machine only, on 203 probes.
 
-**Open at dc7f47a.** It appears with the robots of `fleet-with-relays.yaml` (5 Mbit/s, 3% loss), and in no run with 10 Mbit/s and
-1% loss. No other rule was violated in those runs. To reproduce it, start `fleet-with-relays-small.yaml` and use
-`record --duration 100 --rate 40 --local-faults`.
+## X1: a relay's failure can add more than 2 s during bursts and bulk transfers
+
+**Reduced, but open at 31ff6e9.** No other rule was violated in any run. To reproduce it, start `fleet.yaml` and use
+`record --duration 90 --local-faults`, or `fleet-with-relays-small.yaml` (5 Mbit/s, 3% loss) with `--duration 100 --rate 40`.
 
 | Guess | Test | Result |
 |---|---|---|
@@ -190,11 +200,24 @@ Before f1's load, all 141 bad-input cases had the documented code. All 36 corrup
 | Saturated cores | r5, half the fleet | Wrong |
 | The new bursts alone | r6, no relay faults | Wrong: 802 probes, at most 0.41 s for `safety` and 1.51 s for `normal` |
 | A `normal` message that is 2 s old joins the bulk class and waits behind patches | dc7f47a raises that age to 5 s; f2 and f3 | At most a part of the cause: 9 of 537 probes still miss |
+| It needs slow, lossy links, since r1 and f1 passed | f4 | Wrong: 7 of 116 `normal` probes at 10 Mbit/s and 1% loss, each around a gateway's failure or return |
+| A failed relay keeps the robot's buffer for 3 s (found in the product, not by this check) | 31ff6e9 shortens that to 1.4 s; g1 to g3 | Fewer misses: 2 of 571 probes in place of 9 of 537, and 2 of 115 `normal` probes in place of 7 of 116. The faults are random and the samples small. |
 
-Of those 9, three had one failed relay: `normal` probes of 6.3 and 3.5 s, and an unrequired closure target at 2.4 s (median 0.3 s).
+Of the 9 in f2 and f3, three had one failed relay: `normal` probes of 6.3 and 3.5 s, and an unrequired closure target at 2.4 s (median 0.3 s).
 The 6.3 s followed 98 burst messages and a 600 kB patch. In the other six, two relays of the site failed during or just before the probe,
 because the injector fails hubs independently of gateways: `safety` 3.5 s, closures 3.3 and 3.4 s, `normal` 3.7 to 4.6 s. In f2,
 only one to three robots were late each time.
+
+The four misses at 31ff6e9, each for one or two robots:
+
+| Run | Probe | Delay | Limit | Relay faults of the site, relative to the publish |
+|---|---|---|---|---|
+| g1 | closure | 2.33 s | 2.24 s | The leader rolled back at 0.0 s, and a hub at 0.7 s |
+| g2 | `normal` | 4.59 s | 2.81 s | A hub rolled back at 0.2 s, and the leader killed at 1.1 s |
+| g3 | `normal` | 3.99 s | 2.41 s | A gateway killed at 0.4 s; another had restarted at -2.1 s |
+| g3 | `normal` | 2.414 s | 2.411 s | A gateway paused at 0.3 s |
+
+Probes that require every target with `safety` priority took at most 1.67 s in those runs.
 
 **An error of the recorder.** A probe was watched for 3 s, and a later receipt was dated by the final read. With a median above 1 s,
 that could turn a probe within the limit into a violation, so three of r3's five are undecided. From r4 on, another thread watches for 4 s more. The limit and
