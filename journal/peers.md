@@ -35,3 +35,28 @@ They show that the harness works at full size. They are not results.
 - NATS's p99 is four times the earlier 272 ms. The busy machine, the layout, the proxy and `aio` all differ, and one run
   cannot separate them. If an idle machine does not bring `--nodes-per-process all` near 272 ms, this harness handicaps the
   peers, and the earlier figure is the fair one.
+
+## Interleaved results
+
+Commit `dc7f47a`, NATS 2.15.3 and Mosquitto 2.0.11, on a 32-core AMD EPYC virtual machine that ran nothing else. There were three
+passes over both workloads, each starting with the next system, and a `sync` before each run. Cells list passes 1, 2 and 3. No run
+had a violation or a pending delivery. [comparison.svg](../docs/images/comparison.svg) plots the medians and the worst runs.
+
+| `peer-patch` | Closure p50, ms | Closure p99, ms | Patch, s | CPU seconds |
+|---|---|---|---|---|
+| Kernwick | 183, 158, 176 | 559, 229, 352 | 8.31, 7.81, 7.95 | 228, 225, 225 |
+| NATS | 177, 151, 154 | 293, 254, 236 | 8.56, 8.47, 8.48 | 184, 162, 163 |
+| Mosquitto | 142, 138, 150 | 535, 249, 357 | 8.49, 8.48, 8.54 | 143, 135, 140 |
+
+| `peer-saturation` | Broadcast p50, ms | Broadcast p99, ms | Deliveries per CPU-second | Per CPU-second of the machine |
+|---|---|---|---|---|
+| Kernwick | 124, 125, 151 | 291, 384, 375 | 15,890; 15,882; 14,531 | 11,707; 11,664; 10,740 |
+| Mosquitto, batched | 100, 99, 99 | 142, 141, 141 | 21,099; 20,964; 20,803 | 13,518; 12,877; 13,272 |
+| NATS, batched | 99, 100, 109 | 143, 143, 157 | 18,648; 17,823; 16,197 | 11,853; 11,360; 8,980 |
+
+- By medians, Kernwick's closure p99 is 1.39 times NATS's, against a target of 0.5. Its patch takes 0.94 times as long.
+- Its deliveries per CPU-second are 0.76 times Mosquitto's, against a target of 2, and its broadcast p99 is 2.7 times as long.
+- The host was contended in passes 1 and 3: the virtual CPUs waited 197, 23 and 169 s for it. Kernwick's `peer-patch` runs had a
+  `cpu_steal` of 0.19, 0.01 and 0.15, and their p99 follows that order. The harness does not record steal for the peers, so these
+  runs do not rank the closure p99 reliably. In the quiet pass the three systems are within 11%, still far from the target.
+- NATS's median p99 of 254 ms is below the earlier harness's 272 ms, so this harness does not handicap it.
