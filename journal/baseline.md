@@ -63,10 +63,23 @@ The first comparison on an idle machine, at `7cc6da1`, is in [docs/performance.m
 
 ## At 3581489
 
-The alternating runs against `baseline` are in [docs/performance.md](../docs/performance.md). The interleaved comparison with
-the peers was not repeated, so its plot, which showed 7cc6da1, is removed.
+Closure p99 on `site.yaml` was 104.3, 90.5 and 88.2 ms against the baseline's 261.5, 167.3 and 160.1, with 1,587 to 1,790 deliveries per CPU-second.
 
 - `relay-loss.yaml` failed on real processes with a delay of 7.3 s and little host contention; the simulator gives 0.8 s. Not examined.
 - `robot-return.yaml` failed with 6.6 s while the host withheld 513 CPU seconds. It needs a repeat.
 - Soak, 30 minutes, 0 violations: memory grew by at most 4% and closure p99 by 8%. It **failed** two checks: the gateways' largest
   disk use grew by a factor of 1.27 (113 to 144 MB; limit 1.2), and the longest healthy delay was 5.4 s (limit 2.5 s).
+
+## At dc7f47a
+
+The alternating runs against `baseline` and the peers are in [docs/performance.md](../docs/performance.md). Against 05cb7f6, the gain is CPU time:
+`peer-saturation.yaml` went from about 10,600 to 15,900 deliveries per CPU-second ([leaf-cpu.md](leaf-cpu.md)). Closure p99 did not improve.
+
+- The 7.3 s of `relay-loss.yaml` did not recur in seven runs on 8 and 32 cores, which gave 1.4 to 2.3 s. Its cause is unknown. The lab now reports disk stalls, which it could not show then.
+- `robot-return.yaml` passes on a quiet host.
+- Reasoned, not measured: p99 sits at a cliff. Both copies of a closure are lost toward one of 25 robots in 0.25% of closures, and each such loss also delays the next closures to that robot.
+  A third copy would raise `robot_amplification` from 1.13 to about 1.26, beyond the scenario's limit, so it was not built.
+- Three product changes followed dc7f47a, all on failure paths: [repeated appends](consensus.md#copies-of-an-append-to-a-wiped-voter),
+  [a failed primary's window](credit.md#the-window-of-a-failed-primary) and [stream timeouts](release-check.md#the-second-soak-and-streams-on-a-throttled-gateway).
+- `faults.yaml` at 31ff6e9, on a shared host, had no violation with 1,100 device power losses for each of three seeds. Seeds 2 and 3 passed. Seed 1 **failed** its delay limit with 4.2 s,
+  in seconds in which the hypervisor withheld 36 to 40% of the processors. It was not repeated.

@@ -74,3 +74,19 @@ nodes after a power cut, with most ledger commands once in the snapshot and once
 
 Of 8 planted format changes (CBOR keys, a snapshot field, file names), the first archive detected 7. A renamed snapshot file passed,
 because the whole log was still on disk. With 800 filler messages a segment is deleted, and all 8 are detected.
+
+## The second soak, and streams on a throttled gateway
+
+At dc7f47a, with other jobs on the machine, the soak had no violation in 16.7 million deliveries. Memory and the gateways' disk were flat (factors of at most 1.05). It **failed** three limits:
+
+| Limit | Result | Cause |
+|---|---|---|
+| Closure p99 grows by at most 1.2 | 278 to 416 ms; p50 62 to 59 ms | Not established. The p99 is set by the seconds of gateway faults, and simulations shared the second window. |
+| A robot's largest disk use, likewise | 6.5 to 10.5 MB; mean 0.84 to 0.87 MB | The difference is one 4 MiB patch on one robot. Not examined further. |
+| Longest healthy delay of 2.5 s | 3.27 s, in one of two seconds above the limit | Below. The other second is a wipe in the busiest zone ([catch-up.md](catch-up.md)). |
+
+The four slowest messages were published just before a gateway was throttled, and all ended at the same instant, so the late part was probably the client's event stream.
+A gateway ended its streams when a ping to the leader was overdue, but sent no ping while it had no leader, and extended the timeout by a round-trip time that the throttle had
+already inflated. Now the ping also waits for a leader, and only a leader in another site extends it, by at most 400 ms. In 64 simulations with six throttled
+leaders each, runs with a delay above 2.5 s fell from 15 to 8, and above 3 s from 5 to 1; without a fault the delay is 0.4 s. So **a throttled leader can still add more than 2 s.**
+The guess for the rest is the lab's client, which draws a random gateway for each new stream, also the throttled one. The change has no test of its own.

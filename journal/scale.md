@@ -97,7 +97,18 @@ carry the site's traffic, as in `flat.yaml`.
 - `kestrel-saturation.yaml` at 853b711 **failed** with P5 violations: 1.18 M deliveries/s, 5,880 of 9,025 publishes without an answer, 4,067 deliveries per CPU-second.
 - A later `kestrel.yaml` run failed with one saturated site; its figures are in [docs/performance.md](../docs/performance.md). That site alone had a closure p99 of 573 ms on a fast machine and collapsed on a slow one.
 - Both scenarios were started at 3581489, but the machines were released before the records were collected: **no result**.
-- `long-pause.yaml` on an overloaded machine reported 5 `wrong_gap` violations. We attribute them to the checker, which rejected a gap notice that starts early after a purge (design 3.5). The rule is relaxed, and the run was not repeated. A second reader found the relaxation justified but too broad. It now needs the last message of the notice to be purgeable. Still open: it compares with the end of the run and not the time of the notice, and accepts any start and reason. It cannot hide loss, duplication or reordering.
+- All of these runs kept their data on a loop device, whose syncs stalled for seconds ([crowded-machines.md](crowded-machines.md)).
+- On the machines' own disks, `kestrel.yaml` ran twice **without a violation**, at dc7f47a and 31ff6e9, with a closure p99 of 3.4 and 4.4 s. Before each run, the same
+  8 s workload took 10 to 48 and 14 to 58 CPU seconds on the 60 machines, and the fastest got the largest sites. Site `s00` still filled its machine in every
+  cluster of patches, and fell behind for up to 12 s. The report now has latencies by site, which shows that no other site did.
+- `kestrel-saturation.yaml` ran at 50, 150 and 25 messages/s, in that order, at dc7f47a. The results are in [docs/performance.md](../docs/performance.md).
+  A site that falls behind recovers slowly. The guess is that its messages become catch-up traffic, which is sent without bursts and so costs more.
+- `long-pause.yaml` once reported 5 `wrong_gap` violations, because the checker rejected a gap notice that starts early after a purge (design 3.5). The rule now
+  accepts only the form that a tombstone gives. The repeat on 8 cores had no violation, and gateway memory grew by 2% (largest) and 5% (mean). That machine
+  was too slow for the file's delay limit: 2.44 s against 2 s.
+- `flat.yaml` passed once (1.70 s) and failed once (3.33 s) on real processes. The late nodes are the restarted relays themselves, which count as healthy
+  after 2 s, have 1 MB to fetch, and grant only an eighth of their buffer for 3 s. The simulator gives 2.3 to 3.1 s at 05cb7f6 and 2.6 to 2.9 s at 31ff6e9,
+  so the pass was luck. Not counting overtaken packets toward relays, which would break P3, gave 1.9 and 2.5 s.
 
 ## Receipt frames at the busiest node (simulated)
 
