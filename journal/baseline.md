@@ -75,7 +75,8 @@ Closure p99 on `site.yaml` was 104.3, 90.5 and 88.2 ms against the baseline's 26
 The alternating runs against `baseline` and the peers are in [docs/performance.md](../docs/performance.md). Against 05cb7f6, the gain is CPU time:
 `peer-saturation.yaml` went from about 10,600 to 15,900 deliveries per CPU-second ([leaf-cpu.md](leaf-cpu.md)). Closure p99 did not improve.
 
-- The 7.3 s of `relay-loss.yaml` did not recur in seven runs on 8 and 32 cores, which gave 1.4 to 2.3 s. Its cause is unknown. The lab now reports disk stalls, which it could not show then.
+- The 7.3 s of `relay-loss.yaml` did not recur in eleven runs on 8 and 32 cores, which gave 1.4 to 2.3 s. Its cause is unknown. The lab now reports disk stalls, which it could not show then.
+- A first alternating series, at dc7f47a, gave a closure p99 of 94.7, 96.5 and 92.9 ms against 205.6, 180.5 and 160.9. `relay-loss.yaml` then missed its 2 s once in three runs (2.03 s).
 - `robot-return.yaml` passes on a quiet host.
 - Reasoned, not measured: p99 sits at a cliff. Both copies of a closure are lost toward one of 25 robots in 0.25% of closures, and each such loss also delays the next closures to that robot.
   A third copy would raise `robot_amplification` from 1.13 to about 1.26, beyond the scenario's limit, so it was not built.

@@ -222,3 +222,19 @@ Probes that require every target with `safety` priority took at most 1.67 s in t
 **An error of the recorder.** A probe was watched for 3 s, and a later receipt was dated by the final read. With a median above 1 s,
 that could turn a probe within the limit into a violation, so three of r3's five are undecided. From r4 on, another thread watches for 4 s more. The limit and
 the probes' schedule are unchanged.
+
+## Sixteen more runs, at 6de7c40
+
+Each ran alone on an 8-core machine with a real disk, from a build that differs only in its log level.
+
+| Fleet | Runs | Probes | Result |
+|---|---|---|---|
+| `fleet.yaml` | 8 | 3,938 | No P5 miss; the slowest probe took 2.4 s in total. Seven runs had no violation. One **failed** with 5,980, all from the tool's defect below. |
+| `fleet-with-relays-small.yaml` (5 Mbit/s, 3% loss) | 8 | 2,328 | **6 P5 misses** in four runs, and nothing else: five `normal` probes at 3.0 to 5.8 s for one or two robots, and a `safety` probe at 2.7 s for many devices. |
+
+- **The tool's defect.** That machine's ephemeral ports overlap the lab's. A socket device restarted while `s00-robot-0016` was down and got its port, so the robot
+  could not start, and the emulator took the socket device for that robot. Socket devices now keep one port, as they did in the second eight runs.
+- **The P5 misses are open.** One had no relay fault within 1.8 s, and in another the fault began 3 s after the publish, so failover is not their only cause. The guess is that the
+  `normal` class starves behind promoted transfers and bursts while lost packets hold the window ([credit.md](credit.md#late-packets)). The simulator has not reproduced them.
+- The `safety` miss was a pause of the leader 3.2 s after another voter's restart. That voter may not have been admitted yet.
+- A second reader accepted the 7 s watch of late probes: the limit is unchanged, and a late probe now gets its real delay.

@@ -43,6 +43,7 @@ class SocketDevice:
         self.disk_index = 0
         self.process = self.application_thread = self.start_time = None
         self.enroll_member(cluster, formats)
+        self.assign_port()
 
     def enroll_member(self, cluster, formats):
         environment = {"KERNWICK_API": ",".join(node["api"] for node in cluster["nodes"] if node.get("api")),
@@ -51,6 +52,15 @@ class SocketDevice:
                         "--not-robot", "--formats", formats, "--rate", "10Mbit", "--buffer", "64KiB",
                         "--dir", cluster["fleet_directory"]],
                        env=os.environ | environment, stdout=subprocess.DEVNULL, check=True)
+
+    def assign_port(self):
+        """A new ephemeral port at each start could be that of a lab node which is down at that moment."""
+        with socket.socket(type=socket.SOCK_DGRAM) as probe:
+            probe.bind(("", 0))
+            port = probe.getsockname()[1]
+        path = self.directory / "node.yaml"
+        lines = [line for line in path.read_text().splitlines() if not line.startswith("listen:")]
+        path.write_text("\n".join([*lines, f"listen: 0.0.0.0:{port}", ""]))
 
     def start_process(self):
         self.start_time = time.monotonic()
