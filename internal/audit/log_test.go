@@ -282,6 +282,12 @@ const goldenFile = "4b57415501000000f800000036b4899082848200008207021b000001a318
 	"646561646d696e1b000001a3185c50000210065e18d173cd4900000054791cc782848200008207021b000001a318933e801b000001a318ca2d00a16c" +
 	"7330302f636c6f737572657382836c7330302f636c6f73757265730701836c7330302f636c6f7375726573070108010000"
 
+func TestGoldenTruncationMarker(t *testing.T) {
+	if expected := "audit-truncated"; truncationMarker != expected {
+		t.Errorf("the marker is %s, expected %s", truncationMarker, expected)
+	}
+}
+
 func startVoterWithFile(t testing.TB, content []byte) *testVoter {
 	v := startVoter(t)
 	v.overwriteBytes(formatFileName(goldenEvents[0].Position), 0, content)

@@ -73,6 +73,21 @@ func TestGoldenDataDirectoriesOpenWhole(t *testing.T) {
 	}
 }
 
+// The archive data-v1 precedes safety-ID.log. Every robot is a target of the retained safety messages of s01/orders.
+func TestGoldenSafetySummariesNameTheMessagesOfAnUnreachableSite(t *testing.T) {
+	t.Parallel()
+	f := loadGoldenFleet(t, "testdata/data-v2.zip")
+	f.SetDisk(robot1, store.NewMemFS())
+	f.SetDisk(goldenScanner, store.NewMemFS())
+	f.startNodes(slices.Concat(f.listNodes("s00-gateway"), f.listNodes("s00-relay"), []string{robot1, robot2, goldenScanner}))
+	f.waitUntilReady(robot2, goldenScanner)
+	if f.Run(settleTimeout); f.GetHealth(robot1).Ready {
+		t.Fatalf("the wiped robot is ready with %v, expected also the messages from s01", f.listDurableMessages(robot1))
+	}
+	f.startNodes(f.listNodes("s01-gateway"))
+	f.waitUntilReady(robot1)
+}
+
 // goldenFleet is a fleet whose nodes start on the disks of a golden archive.
 type goldenFleet struct {
 	*testFleet

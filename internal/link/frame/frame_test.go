@@ -49,6 +49,14 @@ func TestGoldenFrames(t *testing.T) {
 	}
 }
 
+func TestGoldenEnvelope(t *testing.T) {
+	envelope := Envelope{Route: []string{"a", "b", "c"}, Hop: 1, Address: netip.MustParseAddrPort("192.0.2.1:7400"), Datagram: []byte("hi")}
+	const expected = "01 03 0161 0162 0163 04c0000201 e839 6869"
+	if actual := hex.EncodeToString(envelope.Append(nil)); actual != strings.ReplaceAll(expected, " ", "") {
+		t.Errorf("encoding is %s, expected %s", actual, expected)
+	}
+}
+
 func TestMalformedFramesAreRejected(t *testing.T) {
 	for name, plaintext := range map[string]string{
 		"type 0": "\x00\x00", "unknown stream": "\x16\x00", "truncated ACK": "\x02\x00\x01\x09\x00", "range below 0": "\x02\x00\x00\x01\x02",

@@ -1,0 +1,99 @@
+package ledger
+
+import (
+	"encoding"
+	"fmt"
+	"maps"
+	"os"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/google/go-cmp/cmp"
+
+	"github.com/kernwick/kernwick/internal/codec"
+)
+
+// cborSchema has one line for each field, array layout and enumeration value that the CBOR encoding depends on.
+type cborSchema map[string]bool
+
+// addType adds the lines of encoded and of the types in it, and returns how a field of that type is described.
+func (s cborSchema) addType(encoded reflect.Type) string {
+	if reflect.PointerTo(encoded).Implements(reflect.TypeFor[encoding.BinaryMarshaler]()) {
+		return "binary " + encoded.String()
+	}
+	switch encoded.Kind() {
+	case reflect.Pointer:
+		return s.addType(encoded.Elem())
+	case reflect.Slice:
+		return "[]" + s.addType(encoded.Elem())
+	case reflect.Array:
+		return fmt.Sprintf("[%d]%s", encoded.Len(), s.addType(encoded.Elem()))
+	case reflect.Map:
+		return fmt.Sprintf("map[%s]%s", s.addType(encoded.Key()), s.addType(encoded.Elem()))
+	case reflect.Struct:
+		s.addFields(encoded)
+		return encoded.String()
+	case reflect.Uint8:
+		s.addValueNames(encoded)
+	}
+	return encoded.Kind().String()
+}
+
+func (s cborSchema) addFields(encoded reflect.Type) {
+	var fields []string
+	isArray := false
+	for field := range encoded.Fields() {
+		tag := field.Tag.Get("cbor")
+		if isArray = isArray || tag == ",toarray"; (field.IsExported() || field.Anonymous) && tag != "-" {
+			fields = append(fields, strings.TrimSpace(fmt.Sprint(field.Name, " ", s.addType(field.Type), " ", tag)))
+		}
+	}
+	if isArray {
+		fields = []string{"[" + strings.Join(fields, ", ") + "]"}
+	}
+	for _, field := range fields {
+		s[encoded.String()+" "+field] = true
+	}
+}
+
+// addValueNames skips the values without a name. Their text has their number, also if fmt reports a panic of String.
+func (s cborSchema) addValueNames(encoded reflect.Type) {
+	value := reflect.New(encoded).Elem()
+	for number := range uint64(256) {
+		value.SetUint(number)
+		if name := fmt.Sprint(value); !strings.Contains(name, fmt.Sprint(number)) {
+			s[fmt.Sprintf("%s %d %q", encoded, number, name)] = true
+		}
+	}
+}
+
+// Logs and snapshots of earlier releases have these encodings, and gateways exchange them during a rolling upgrade.
+func TestCBORSchemaKeepsItsReleasedLines(t *testing.T) {
+	schema := cborSchema{}
+	for _, encoded := range []reflect.Type{
+		reflect.TypeFor[command](), reflect.TypeFor[snapshotHeader](), reflect.TypeFor[Response](), reflect.TypeFor[auditExchange](),
+	} {
+		schema.addType(encoded)
+	}
+	released, err := os.ReadFile("testdata/cbor-schema.txt")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if difference := cmp.Diff(strings.Split(strings.TrimSpace(string(released)), "\n"), slices.Sorted(maps.Keys(schema))); difference != "" {
+		t.Errorf("testdata/cbor-schema.txt differs. Add new lines to it; removing a key, type or value breaks an upgrade (-released +actual):\n%s", difference)
+	}
+}
+
+func TestMessagesBetweenVotersKeepTheirReleasedBytes(t *testing.T) {
+	var querier clock
+	query := querier.makeQuery(300)
+	reader := codec.NewReader(query[1:])
+	leader := clock{boundedID: 7, upperOffset: int64(time.Microsecond)}
+	actual := fmt.Sprintf("%x %x %x", []byte{consensusMessage, auditMessage}, query, leader.answerQuery(24, &reader))
+	if expected := "0003 01ac02 02ac02078008"; actual != expected {
+		t.Errorf("the other kinds, the clock query and its answer are %s, expected %s", actual, expected)
+	}
+}
