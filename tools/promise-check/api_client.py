@@ -12,6 +12,7 @@ import uuid
 
 REQUEST_TIMEOUT = 0.7
 BURST_TIMEOUT = 3
+MAX_RECORDED_ATTEMPTS = 16
 RETRYABLE_CODES = (0, 408, 429, 503)
 TRANSPORT_ERRORS = (OSError, http.client.HTTPException, ValueError)
 
@@ -44,8 +45,8 @@ class ApiClient:
             return http.client.HTTPSConnection(url.netloc, timeout=REQUEST_TIMEOUT, context=self.tls_context)
         return http.client.HTTPConnection(url.netloc, timeout=REQUEST_TIMEOUT)
 
-    def send_once(self, method, path, query=None, body=None, headers=None, timeout=REQUEST_TIMEOUT):
-        gateway = self.choose_gateway()
+    def send_once(self, method, path, query=None, body=None, headers=None, timeout=REQUEST_TIMEOUT, gateway=None):
+        gateway = gateway or self.choose_gateway()
         connections = vars(self.thread_state)
         connection = connections.pop(gateway, None) or self.create_connection(gateway)
         if isinstance(body, dict):
@@ -70,11 +71,14 @@ class ApiClient:
         headers = {"Kernwick-Call-Id": uuid.uuid4().hex} | (headers or {}) if method != "GET" else headers
         start = time.monotonic()
         attempt_count = 0
+        failed_attempts = []
         while True:
             result = self.send_once(method, path, query, body, headers, timeout * min(1 + attempt_count // 4, 4))
             attempt_count += 1
             if result["code"] not in RETRYABLE_CODES or time.monotonic() > self.deadline:
-                return result | {"start": start, "attempt_count": attempt_count}
+                return result | {"start": start, "attempt_count": attempt_count, "failed_attempts": failed_attempts}
+            if len(failed_attempts) < MAX_RECORDED_ATTEMPTS:
+                failed_attempts.append([result["gateway"], result["code"], round(result["end"] - result["start"], 3)])
             time.sleep(0.02)
 
     def read_events(self, path, query, duration):

@@ -120,7 +120,8 @@ def check_isolation(record):
                                 f"{stream} delay maximum (ms)": round(sorted_delays[-1] * 1000)})
         for message_id, delay in delays.items():
             record.require(delay <= median + MAX_ADDED_DELAY, "P5 healthy_delay", message_id, f"{delay:.3f}s",
-                           "published in", record.format_interval(record.messages[message_id]))
+                           "published in", record.format_interval(record.messages[message_id]),
+                           "after the failed attempts", record.messages[message_id].get("failed_attempts"))
 
 
 def measure_load(record):

@@ -7,7 +7,7 @@ from api_client import RETRYABLE_CODES
 from model import group_events
 
 DEFINITE_CODES = {"expire": (200,), "remove": (200,), "positions": (200,), "stale_positions": (409,),
-                  "publish": (202, 412), "immobilize": (200,)}
+                  "publish": (202, 412), "immobilize": (200,), "revoke": (200, 204)}
 
 
 def check_status_codes(record):

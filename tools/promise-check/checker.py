@@ -1,17 +1,23 @@
 """Runs every check on a record and prints the verdict."""
 
 import check_applied
+import check_capacity
 import check_clearance
 import check_devices
 import check_ledger
 import check_overload
 import check_readiness
+import check_recovery
+import check_tokens
 from model import Record
 
 EXAMPLE_COUNT = 5
 REQUIRED_COVERAGE = ("publish 202", "final state delivered", "messages in application logs", "clearance clear",
                      "clearance clear at level applied", "clearance with an immobilized robot", "publish 429",
-                     "wide burst messages", "health ready", "health not ready", "socket device restarts")
+                     "wide burst messages", "health ready", "health not ready", "socket device restarts",
+                     *(f"recovery {cause}: clearance reads" for cause in check_recovery.CAUSES),
+                     "recovery rollback: health reads", "token requests permitted", "token requests denied",
+                     "revoked token refused", "capacity 507")
 
 
 def check_record(events, logs, lost_machines):
@@ -26,7 +32,10 @@ def check_record(events, logs, lost_machines):
                   check_applied.check_applied_peers, check_applied.check_applied_counts,
                   check_overload.check_refused_publishes, check_overload.measure_bursts,
                   check_readiness.check_health_reads, check_readiness.check_site_outages,
-                  check_readiness.check_registrations, find_lost_leaders):
+                  check_readiness.check_registrations, check_recovery.check_blocked_intervals,
+                  check_recovery.check_timeouts, check_tokens.check_scopes, check_tokens.check_denied_publishes,
+                  check_tokens.check_revocations, check_capacity.check_sender_limits, check_capacity.check_refusals,
+                  find_lost_leaders):
         check(record)
     for event in record.events["error"]:
         record.require(False, "record error", event["detail"])

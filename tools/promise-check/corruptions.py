@@ -3,6 +3,7 @@
 import multiprocessing
 import os
 
+import check_recovery
 from checker import check_record
 from workloads import LONG_RETENTION
 
@@ -192,9 +193,81 @@ def cap_staleness(events, logs):
             event["body"]["staleness_ms"] = min(event["body"]["staleness_ms"], 500)
 
 
+def reset_staleness(events, logs):
+    for event in events:
+        if event["kind"] == "health":
+            event["body"]["staleness_ms"] = 0
+
+
 def skip_registration(events, logs):
     event = find_event(events, "ready", lambda event: event["previous_incarnation"])
     event["incarnation"] = event["previous_incarnation"]
+
+
+def list_recovery_reads(events, kind, cause):
+    """Returns the reads of `kind` within the intervals in which `cause` kept a gated robot from confirming."""
+    intervals = [event for event in events if event["kind"] == "blocked_interval" and event["cause"] == cause]
+    return [event for event in events if event["kind"] == kind and any(
+        interval["name"] == event["name"] and interval["start"] <= event["start"] and event["end"] <= interval["end"]
+        for interval in intervals)]
+
+
+def create_early_recovery(cause):
+    def count_unconfirmed_robot(events, logs):
+        for event in list_recovery_reads(events, "gated_clearance", cause):
+            event["body"] = {"clear": True, "total": 1, "blocking": []}
+
+    count_unconfirmed_robot.__name__ = f"clear_despite_{cause}"
+    return count_unconfirmed_robot
+
+
+def report_ready_after_rollback(events, logs):
+    for event in list_recovery_reads(events, "gated_health", "rollback"):
+        event["body"]["ready"] = True
+
+
+def confirm_before_verdict(events, logs):
+    for event in list_recovery_reads(events, "gated_status", "undecoded"):
+        event["body"]["targets"]["delivered"] = 1
+
+
+def block_after_restart(events, logs):
+    find_event(events, "recovery_step", lambda event: event["step"] == "confirmation")["is_complete"] = False
+
+
+def create_ignored_scope(token_name, operation):
+    def permit_request(events, logs):
+        find_event(events, "token_request", lambda event: (event["token_name"], event["operation"], event["code"])
+                   == (token_name, operation, 403))["code"] = 200
+
+    permit_request.__name__ = f"permit_{operation}_to_{token_name}"
+    return permit_request
+
+
+def deny_permitted_request(events, logs):
+    find_event(events, "token_request", lambda event: event["code"] == 200)["code"] = 403
+
+
+def deliver_denied_publish(events, logs):
+    log, index = find_entry(logs)
+    denial = find_event(events, "token_request", lambda event: event["code"] == 403 and "sha256" in event)
+    log.append(log[index] | {"sender": "s00/denied", "sha256": denial["sha256"]})
+
+
+def accept_revoked_token(events, logs):
+    find_event(events, "revoked_token_request", lambda event: event["code"] == 401)["code"] = 200
+
+
+def use_safety_reserve(events, logs):
+    find_event(events, "capacity_publish", lambda event: event["priority"] == "safety" and event["code"] == 202)["priority"] = "normal"
+
+
+def omit_safety_reserve(events, logs):
+    find_event(events, "capacity_publish", lambda event: event["priority"] == "safety" and event["code"] == 202)["code"] = 507
+
+
+def store_refused_message(events, logs):
+    find_event(events, "capacity_retry")["body"]["sequence"] = 2
 
 
 def list_corruptions(record):
@@ -212,9 +285,18 @@ def list_corruptions(record):
         (truncate_burst_payload, "P1 wrong_content"), (swap_burst_entries, "P4 repeated_or_reordered"),
         (report_ready_early, "ready missing_message"), (refetch_only_local_messages, "ready missing_message"),
         (cap_staleness, "staleness too_low"), (skip_registration, "ready not_registered"),
+        (report_ready_after_rollback, "recovery false_ready"), (confirm_before_verdict, "P1 receipt_before_verdict"),
+        (block_after_restart, "recovery timeout"),
+        (create_ignored_scope("reader", "publish"), "token wrong_answer"),
+        (create_ignored_scope("locator", "move_in_other_site"), "token wrong_answer"),
+        (deny_permitted_request, "token wrong_answer"), (deliver_denied_publish, "token denied_but_delivered"),
+        (accept_revoked_token, "token accepted_after_revocation"),
+        (use_safety_reserve, "capacity wrong_limit"), (omit_safety_reserve, "capacity wrong_limit"),
+        (store_refused_message, "capacity refusal_had_an_effect"),
     ]
+    corruptions += [(create_early_recovery(cause), "recovery false_clear") for cause in check_recovery.CAUSES]
     if record.coverage["health reads during a site kill"]:
-        corruptions.append((cap_staleness, "staleness without_ledger"))
+        corruptions.append((reset_staleness, "staleness without_ledger"))
     corruptions += [(create_false_clearance(cause), "clearance false_clear")
                     for cause in ("superseded", "pending", "unknown_position", "not_targeted")]
     omitted_causes = ["pending", "not_applied"] + ["restarted"] * bool(record.setup["local_faults"])

@@ -12,9 +12,13 @@ import burst_workloads
 import readiness_workloads
 import scheduling_workloads
 from api_client import ApiClient
+from capacity_workload import exhaust_senders
 from faults import FaultInjector
+from gated_robot import start_gated_robots
 from ledger_leaders import run_leader_poller
+from recovery_workload import run_recovery_rounds
 from restart_probe import run_restart_probes
+from token_workload import TokenWorkload
 from workloads import Workloads
 
 FINAL_READ_TIMEOUT = 180
@@ -24,15 +28,19 @@ SUSTAINED_RATE_PER_THREAD = 5
 
 def record_history(cluster, history, options):
     with (ProcessPoolExecutor(2, multiprocessing.get_context("spawn")) as process_pool,
+          start_gated_robots(cluster, history) as gated_robots,
           readiness_workloads.start_socket_devices(cluster, history) as devices):
-        run_workloads(cluster, history, options, process_pool, devices)
+        run_workloads(cluster, history, options, process_pool, devices, gated_robots)
 
 
-def run_workloads(cluster, history, options, process_pool, devices):
+def run_workloads(cluster, history, options, process_pool, devices, gated_robots):
     client, local_client = ApiClient(cluster), ApiClient(cluster, is_local_only=True)
     client.deadline = local_client.deadline = time.monotonic() + options.duration + options.drain
     members = client.send_with_retries("GET", "/v1/members", timeout=5)["body"]["members"]
-    workloads = Workloads(client, local_client, history, members)
+    gated_names = [robot.name for robot in gated_robots]
+    members = [member for member in members if member["name"] not in gated_names]
+    workloads = Workloads(client, local_client, history, members, gated_names)
+    token_workload = TokenWorkload(workloads)
     history.write_event("setup", run_id=workloads.run_id, members=members, local_faults=options.local_faults,
                         machines={node["name"]: node.get("machine", 0) for node in cluster["nodes"]},
                         local_names=[node["name"] for node in cluster["nodes"] if node.get("pid")],
@@ -43,6 +51,8 @@ def run_workloads(cluster, history, options, process_pool, devices):
     for device in devices:
         tasks.append((readiness_workloads.run_health_reader, workloads, device))
         tasks += [(readiness_workloads.run_safety_sender, workloads, device, is_local) for is_local in (True, False)]
+    tasks += [(run_recovery_rounds, workloads, robot, index) for index, robot in enumerate(gated_robots)]
+    tasks.append((token_workload.run_requests,))
     injector = FaultInjector(cluster, client, history, workloads.stop_event)
     if options.local_faults == "tolerated":
         tasks += list_fault_tasks(injector, options.duration)
@@ -63,6 +73,8 @@ def run_workloads(cluster, history, options, process_pool, devices):
             thread.join()
         workloads.late_watch_pool.shutdown()
     read_final_states(workloads, time.monotonic() + options.drain)
+    run_task(history, token_workload.send_revoked_tokens)
+    run_task(history, exhaust_senders, workloads)
     if options.local_faults:
         for node in injector.nodes:
             if not node.is_running():

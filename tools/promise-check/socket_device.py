@@ -1,83 +1,42 @@
-"""A `kernwick node` process outside the lab's emulator, and its application on the Unix socket."""
+"""A device whose application reads the Unix socket and commits each entry."""
 
 import contextlib
 import hashlib
-import http.client
 import json
-import os
 import shutil
-import socket
-import subprocess
 import threading
 import time
 
 from api_client import TRANSPORT_ERRORS
+from node_process import SOCKET_TIMEOUT, NodeProcess, UnixConnection
 
 MONITOR_CLASS = "monitor"
-SOCKET_TIMEOUT = 30
 
 
-class UnixConnection(http.client.HTTPConnection):
-    def __init__(self, path, timeout):
-        super().__init__("localhost", timeout=timeout)
-        self.path = path
-
-    def connect(self):
-        self.sock = socket.socket(socket.AF_UNIX)
-        self.sock.settimeout(self.timeout)
-        self.sock.connect(str(self.path))
-
-
-class SocketDevice:
+class SocketDevice(NodeProcess):
     """The application's cursor survives a kill, and is lost with the disk. `disk_index` counts the wipes."""
 
     def __init__(self, cluster, history, site, formats):
+        super().__init__(cluster, f"{site}-{MONITOR_CLASS}", site,
+                         ["--class", MONITOR_CLASS, "--not-robot", "--formats", formats, "--rate", "10Mbit", "--buffer", "64KiB"])
         self.history = history
-        self.site = site
-        self.name = f"{site}-{MONITOR_CLASS}"
-        self.executable = next(node["command"][0] for node in cluster["nodes"] if node.get("command"))
-        self.directory = cluster["fleet_directory"] / "nodes" / self.name
-        self.socket_path = self.directory / "kernwick.sock"
         self.health_connection = UnixConnection(self.socket_path, SOCKET_TIMEOUT)
         self.cursor = {}
         self.disk_index = 0
-        self.process = self.application_thread = self.start_time = None
-        self.enroll_member(cluster, formats)
-        self.assign_port()
-
-    def enroll_member(self, cluster, formats):
-        environment = {"KERNWICK_API": ",".join(node["api"] for node in cluster["nodes"] if node.get("api")),
-                       "KERNWICK_TOKEN": cluster["token"], "KERNWICK_CA": cluster.get("tls_ca", "")}
-        subprocess.run([self.executable, "members", "enroll", self.name, "--site", self.site, "--class", MONITOR_CLASS,
-                        "--not-robot", "--formats", formats, "--rate", "10Mbit", "--buffer", "64KiB",
-                        "--dir", cluster["fleet_directory"]],
-                       env=os.environ | environment, stdout=subprocess.DEVNULL, check=True)
-
-    def assign_port(self):
-        """A new ephemeral port at each start could be that of a lab node which is down at that moment."""
-        with socket.socket(type=socket.SOCK_DGRAM) as probe:
-            probe.bind(("", 0))
-            port = probe.getsockname()[1]
-        path = self.directory / "node.yaml"
-        lines = [line for line in path.read_text().splitlines() if not line.startswith("listen:")]
-        path.write_text("\n".join([*lines, f"listen: 0.0.0.0:{port}", ""]))
+        self.application_thread = None
 
     def start_process(self):
-        self.start_time = time.monotonic()
-        with open(self.directory / "node.log", "ab") as log_file:
-            self.process = subprocess.Popen([self.executable, "node", "--config", self.directory / "node.yaml"],
-                                            stdin=subprocess.DEVNULL, stdout=log_file, stderr=log_file)
+        super().start_process()
         self.application_thread = threading.Thread(target=self.run_application)
         self.application_thread.start()
 
     def kill_process(self):
-        self.process.kill()
-        self.process.wait()
+        super().kill_process()
         self.application_thread.join()
         self.health_connection.close()
 
     def wipe_disk(self):
-        shutil.rmtree(self.directory / "data")
+        shutil.rmtree(self.data_directory)
         self.cursor = {}
         self.disk_index += 1
 

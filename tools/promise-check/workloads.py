@@ -45,7 +45,9 @@ class Publication:
 
 
 class Workloads:
-    def __init__(self, client, local_client, history, members):
+    def __init__(self, client, local_client, history, members, reserved_names):
+        """`reserved_names` are robots that have their own workload, and that no publication of this class selects."""
+        self.reserved_names = reserved_names
         self.client = client
         self.local_client = local_client
         self.history = history
@@ -80,8 +82,7 @@ class Workloads:
         """The payload is the idempotency key followed by `content`."""
         key = key or uuid.uuid4().hex
         selector = f"site in ({','.join(sites)}),class in ({','.join(classes)})"
-        if excluded_name:
-            selector += f",name!={excluded_name}"
+        selector += f",name notin ({','.join(filter(None, [*self.reserved_names, excluded_name]))})"
         query = {"sender": f"{site}/{stream}-{self.run_id}", "to": selector, "retention": f"{retention}s"} | parameters
         return Publication(key, query, site, stream, sites, classes, excluded_name, retention, key.encode() + content)
 
@@ -215,7 +216,7 @@ class Workloads:
             for start, end, name, data in self.client.read_events(path, {"zone": zone}, 5):
                 if name in ("clearance", "heartbeat"):
                     # The read is at most one validity period (1 s) older than the event.
-                    read_start = start + max(0, data["elapsed_ms"] / 1000 - 1)
+                    read_start = start + max(0, data.get("elapsed_ms", 0) / 1000 - 1)
                     self.history.write_event("clearance", id=message_id, zone=zone, start=read_start, end=end, body=data)
 
     def run_status_poller(self):
