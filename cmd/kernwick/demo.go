@@ -30,8 +30,8 @@ const (
 	demoSite = "s00"
 	// demoTimeout bounds a step that is expected to succeed.
 	demoTimeout = time.Minute
-	// demoPauseDuration is how long the demo shows the paused robot as pending.
-	demoPauseDuration = 2 * time.Second
+	// demoPauseDuration is how long the demo shows the paused robot as pending. Its site needs about 3 s to call it unreachable.
+	demoPauseDuration = 4 * time.Second
 )
 
 func newDemoCommand() *cobra.Command {
@@ -102,6 +102,10 @@ func runDemoSteps(ctx context.Context, output io.Writer, running *cluster.Cluste
 	if err := steps.showOutcome(ctx, id, "z00", true); err != nil {
 		return err
 	}
+	// Robots outside the zone get the closure later, and the paused one would be reported as behind it.
+	if err := steps.waitUntilResolved(ctx, id); err != nil {
+		return err
+	}
 
 	index := slices.IndexFunc(running.Nodes, func(node cluster.Node) bool { return node.Class == scenario.RobotClass && node.Zone == "z01" })
 	name, pause := running.Nodes[index].Name, &scenario.Fault{Action: scenario.ActionPause}
@@ -133,6 +137,17 @@ func (d demo) publishClosure(ctx context.Context, zone string) (id string, err e
 		return "", fmt.Errorf("publish the closure of zone %s: %w", zone, err)
 	}
 	return status.ID, nil
+}
+
+func (d demo) waitUntilResolved(ctx context.Context, id string) error {
+	ctx, cancel := context.WithTimeout(ctx, demoTimeout)
+	defer cancel()
+	for _, err := range d.api.WatchPeers(ctx, id, client.WatchOptions{}) {
+		if err != nil {
+			return fmt.Errorf("wait for every target of %s: %w", id, err)
+		}
+	}
+	return nil
 }
 
 // showOutcome prints the progress of the closure and then the clearance of zone, which must equal isClearExpected.
