@@ -236,5 +236,36 @@ Each ran alone on an 8-core machine with a real disk, from a build that differs 
   could not start, and the emulator took the socket device for that robot. Socket devices now keep one port, as they did in the second eight runs.
 - **The P5 misses are open.** One had no relay fault within 1.8 s, and in another the fault began 3 s after the publish, so failover is not their only cause. The guess is that the
   `normal` class starves behind promoted transfers and bursts while lost packets hold the window ([credit.md](credit.md#late-packets)). The simulator has not reproduced them.
-- The `safety` miss was a pause of the leader 3.2 s after another voter's restart. That voter may not have been admitted yet.
+- The `safety` miss was a pause of the leader 3.2 s after another voter's restart. The first guess, that this voter was not yet admitted, was wrong: the logs show that it was elected 0.4 s later.
+  The publish returned only when the paused gateway resumed. All gateways of another site were down, and the recorder's client lengthens its timeout after refused connections too, so it probably
+  waited at the paused one. Its retry policy is unchanged, but it now records the failed attempts of each call.
 - A second reader accepted the 7 s watch of late probes: the limit is unchanged, and a late probe now gets its real delay.
+
+# Fourth check: rollbacks, tokens and capacity
+
+The earlier restart probe wiped a robot and raced its refetch with SIGSTOP. That cannot test a robot that keeps its disk, which confirms again within a round trip.
+
+| Way to hold a restarted robot unconfirmed | Verdict |
+|---|---|
+| SIGSTOP after the registration | A race, which a robot with its disk always wins. |
+| Damage the closure of a lab robot | Undecidable: if its application has committed, a new receipt is right. |
+| **An own robot with a socket decoder** | Chosen for a rollback and for damage. The recorder withholds the verdict for as long as it reads. |
+| **A file size limit of 0** | Chosen for an intact disk. docs/storage.md says that a killed node syncs its last batch again before it confirms it. |
+
+These robots are in a zone of their own, and every other selector excludes them by name, so the earlier probes keep their targets, rate and faults.
+The only capacity that a run can fill under default limits is the 4,096 senders. That happens after the load, since a ledger never forgets a sender.
+
+Every run is listed. Each had 4 cores of a shared machine and tmpfs, so none judges P5.
+
+| Run | Fleet, faults | Restarts of gated robots | Token requests | Violations |
+|---|---|---|---|---|
+| a | 45 nodes, 30 s, `restarts` | 24 | 483 | 1 error of the recorder: it required `elapsed_ms`, which the docs say is absent when 0 |
+| b | 45 nodes, 100 s, tolerated | 63 | 1,104 | 2 of P5, at 2.55 and 2.60 s: a leader was killed and restarted 0.45 s later, and publishes stalled for 2.0 s |
+| m | 56 nodes as four machines on loopback: one paused, one killed and resumed, s00's leader's lost | 72 | 983 | 0 |
+| x | 45 nodes, 20 s, a build with two planted defects | | | 255, as intended |
+
+In run x a registration did not withdraw confirmations, and `ready` needed only the registration. The new rules reported 61 false clearances after a
+rollback, 40 after damage and 33 with an unwritable disk, and 106 false `ready`.
+
+The self-test has 15 new corruptions, 51 in all. Run b detected all but an old one, which changed only `ready` answers, and the killed site's socket device
+had given none. It now changes every answer.

@@ -165,3 +165,53 @@ A longer busy time helps most, but it also prolongs the time in which a failover
 | The checker takes the latest instead of the last replayed time at which a message settled | A gap notice can be due slightly later. That is the field's definition. |
 | `audit_retention: 3m` in `soak.yaml` | Looser, but right for a test of leaks, since the log grows for 180 days by design. The soak no longer shows that growth. |
 | The emulator holds a quiet datagram until the next plain one | It spares the leaf only the wake-ups that the product's second socket avoids. But a burst then takes one `recvmsg`, and on a radio one for each datagram. |
+
+# Fourth review: failover changes, frozen formats and the docs
+
+## Second readings
+
+These come from reading; none was reproduced.
+
+| Change | Verdict |
+|---|---|
+| dc7f47a: a message is catch-up traffic after 5 s instead of 2 s | Accepted. It changes only a class, and no receipt or limit. A device that was away for less than 5 s now gets its `safety` backlog without the delay-based window; that cost was not measured. |
+| 2e68dbf: an append with the same start is not repeated within 100 ms | Accepted. Raft tolerates a lost message. The worst case is the first append after a successful probe, which the next heartbeat repairs. |
+| 31ff6e9: a leaf reclaims a silent primary's window after 1.4 s | Right for data in the network, with two omissions; see below. |
+| 6de7c40: the ping to the leader also waits while there is none | No promise is affected, since an ended stream gives no answer. It had no test. The first ping of a new route gets no allowance for distance, so the first stream to a site 300 ms or more away may get a needless 503. |
+| `synchronousKill` in the quick-start test | As strict. The assertions, the 3 s wait and the page's commands are unchanged. It only waits until the pause has begun, and under `bash -e` a failed `kill` still fails the script. |
+
+**The argument for 31ff6e9.** The leaf last heard the primary at T, so it has acknowledged only packets sent before T, and the primary may fill its window only
+until T + 0.4 s. Those packets are gone at T + 1.4 s. An overdraft consists of packets from before T. A later acknowledgement carries the unconfirmed lower
+grant, and a closed link acknowledges nothing. The argument omits:
+
+- Stream bytes that the leaf holds behind a hole. They count against the window, and stayed in memory until the link was discarded at 3 s. The limits monitor cannot see them.
+- Packets without data, which may use the old window until the sender confirms. They are a few dozen of about 64 bytes, and the handshake reserve covers them.
+
+## Formats that were not frozen
+
+| Format | Now frozen by |
+|---|---|
+| `safety-ID.log` | The archive `data-v2`. Its relays start without the other site, and a wiped robot must stay unready while one with its disk becomes ready. The record's bytes are also in a test that `-update` does not rewrite. |
+| CBOR of calls, replies and audit exchanges; the commands of a forced recovery and of lost history, which no archive has | `internal/ledger/testdata/cbor-schema.txt`: every key, array layout and named value |
+| Messages between voters, and the entry of a forced recovery | Bytes in `consensus` and `ledger` |
+| The tunnel envelope, seven message types that share a layout, the audit log's truncation marker | One test each |
+
+All 10 planted changes were detected. Each changed the writer and the reader alike: the log's name, the order of the feed key, of the watermark and of a
+serial and its set, an added field, an omitted type byte, the key of `LostEpoch`, the error codes, the kind of a forced change, and two status flags. The archive
+alone missed the watermark, which only orders summaries; the byte test detects it.
+
+## The docs, as a new user
+
+Every command of the README, the quick start, and the pages on the command line, operations, audit, MQTT, devices, storage and the lab ran in a clean clone, as did the four examples.
+Not run: `dpkg` and `systemctl`, the scenarios and benchmarks that need more than 4 cores, and a real forced recovery, which `e2e` covers.
+
+| Finding | Consequence |
+|---|---|
+| The demo reported its paused robot as `blocked` behind the previous closure. The operations guide answers that cause with an expiry. | Fixed: it waits for all targets before the pause, and long enough for `unreachable`. |
+| No page said that a sender is never forgotten, so generated names fill a site for good. | Documented. |
+| The security page excuses a revoked token only in a site that is cut off. **A gateway that started on an empty disk accepted one** in 3 of 12 restarts, twice for a publish. | See the last section. |
+
+Two caveats describe a loss under default settings, and remain. A new voter does not copy the audit log, so replacing all voters in turn leaves the earlier events
+unreadable through the API; an export reports the gap. And a site has no position `ttl` until its feed sets one, so a dead feed is not noticed.
+
+`deadcode -test` reports nothing. Of the clone detector's 25 largest matches, the identical ones are import blocks and one passage of test code.
