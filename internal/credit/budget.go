@@ -36,6 +36,7 @@ type Account struct {
 	isConfirmed  bool
 	isPreferred  bool
 	isClosed     bool
+	isSilent     bool
 	weight       Weight
 	blockedAt    monotonic.Time
 	handleChange func()
@@ -116,13 +117,19 @@ func getPoolRate(bytesPerSecond int64) int64 {
 	return bytesPerSecond - min(max(bytesPerSecond/100, 2000), bytesPerSecond/8)
 }
 
+// CanOpen reports whether the buffer has room for another account of weight.
+func (b *Budget) CanOpen(weight Weight) bool {
+	window := b.policy.getInitialWindow(b, weight)
+	return window > 0 && b.heldBytes+window <= b.poolBytes && window <= b.overdrafts.getMaxWindow(&Account{}, b.heldBytes)
+}
+
 // Open returns an account with an unconfirmed grant, or nil if the buffer is
 // exhausted. Advance calls handleChange whenever it changes the grant.
 func (b *Budget) Open(weight Weight, handleChange func()) *Account {
-	window := b.policy.getInitialWindow(b, weight)
-	if window == 0 || b.heldBytes+window > b.poolBytes || window > b.overdrafts.getMaxWindow(&Account{}, b.heldBytes) {
+	if !b.CanOpen(weight) {
 		return nil
 	}
+	window := b.policy.getInitialWindow(b, weight)
 	account := &Account{heldWindow: window, weight: weight, handleChange: handleChange}
 	account.grant = Grant{Generation: 1, Window: window, BytesPerSecond: b.reserveRate(account, window)}
 	b.heldBytes += window
@@ -158,6 +165,12 @@ func (b *Budget) SetPreferred(account *Account, isPreferred bool) {
 		account.isPreferred, b.isDirty = isPreferred, true
 		account.preferenceGeneration, account.isPreferenceConfirmed = account.grant.Generation, false
 	}
+}
+
+// SetSilent records whether the sender of account has stopped answering. A leaf gives such
+// a sender the minimum, even if it has no other relay yet: the link to another one needs that credit.
+func (b *Budget) SetSilent(account *Account, isSilent bool) {
+	account.isSilent, b.isDirty = isSilent, true
 }
 
 // Close stops granting to account. Its window stays reserved until Release.

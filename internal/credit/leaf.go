@@ -92,7 +92,7 @@ func (p *leafPolicy) prepareShares(budget *Budget) {
 
 func (p *leafPolicy) getTargetWindow(account *Account) int64 {
 	// A standby that has died with the primary would hold the window until its lease lapses.
-	if !account.isPreferred || !account.isPreferenceConfirmed {
+	if !account.isPreferred || !account.isPreferenceConfirmed || account.isSilent {
 		return p.minWindow
 	}
 	if account.IsBusy() {

@@ -42,11 +42,16 @@ func (o *overdrafts) getMaxWindow(account *Account, heldBytes int64) int64 {
 	return max(min(fitting, available-account.overdraft.bytes), account.grant.Window)
 }
 
-// getStandbyReserve returns the bytes that a leaf's only link must leave for a second one. Its
+// getStandbyReserve returns the bytes that a leaf's only responsive link must leave for a second one. Its
 // overdraft would otherwise fill the spare shares, and the leaf would have no standby during a transfer.
 func (b *Budget) getStandbyReserve() int64 {
-	if len(b.accounts) > 1 {
-		return 0
+	responsiveCount := 0
+	for _, account := range b.accounts {
+		if !account.isSilent {
+			if responsiveCount++; responsiveCount > 1 {
+				return 0
+			}
+		}
 	}
 	return b.overdrafts.linkBytes
 }

@@ -31,6 +31,9 @@ func (p *Pool) FindUsable(name string) *link.Link {
 	return nil
 }
 
+// HasLinkCredit reports whether a dial can succeed now. See link.Endpoint.HasLinkCredit.
+func (p *Pool) HasLinkCredit() bool { return p.endpoint.HasLinkCredit() }
+
 // Target is a peer to dial.
 type Target struct {
 	Name    string

@@ -15,6 +15,8 @@ import (
 const (
 	minDialInterval = 100 * time.Millisecond
 	maxDialInterval = 800 * time.Millisecond
+	// CreditPollInterval is the period at which a dial that waits for HasLinkCredit checks it again.
+	CreditPollInterval = 50 * time.Millisecond
 	// The first lease is timed from the first transmission of a request. So a request
 	// is repeated only for requestRepeatPeriod, and its reply is used only within replyTimeout.
 	requestRepeatPeriod = 550 * time.Millisecond
@@ -73,10 +75,19 @@ func (p *peer) discardAttempt() {
 	}
 }
 
+// HasLinkCredit is false while a leaf's buffer cannot take another link. Its dials then wait, since it would have to drop each reply.
+func (e *Endpoint) HasLinkCredit() bool {
+	return e.self.Role != identity.Leaf || e.budget.CanOpen(credit.RelayWeight)
+}
+
 func (p *peer) sendRequest(now monotonic.Time) {
 	e, d := p.endpoint, &p.dialer
 	if !p.isNeeded(now) {
 		p.reconcileState(now)
+		return
+	}
+	if !e.HasLinkCredit() {
+		e.timers.setDeadline(&d.timer, now.Add(CreditPollInterval))
 		return
 	}
 	if !p.waitForOutageTurn(now) || !p.takeRequestToken(now) {

@@ -74,7 +74,9 @@ type Link struct {
 
 	// Sending.
 	lanes [laneCount]lane
-	notes []note
+	// promotedRunLength counts the Promoted packets since the last Normal one.
+	promotedRunLength int
+	notes             []note
 	// pending holds the kinds of frames, other than data and notes, that wait for a packet.
 	pending   frame.Set
 	allowance credit.Allowance
@@ -104,6 +106,8 @@ type lane struct {
 	copyCount int
 	// isAwake is true from Wake until Produce returns false.
 	isAwake bool
+	// wasBlocked is true if the lane's last turn ended before its data did.
+	wasBlocked bool
 	// isReady is true while the link is in the endpoint's queue for this lane.
 	isReady bool
 }
@@ -111,6 +115,8 @@ type lane struct {
 func (l *lane) getQueuedBytes() int {
 	return l.messages.UnsentBytes() + l.messages.ResendBytes() + l.chunkBytes
 }
+
+func (l *lane) hasData() bool { return l.isAwake || l.getQueuedBytes() > 0 }
 
 type chunk struct {
 	transfer, offset uint64

@@ -6,6 +6,7 @@ import (
 	"github.com/kernwick/kernwick/internal/credit"
 	"github.com/kernwick/kernwick/internal/identity"
 	"github.com/kernwick/kernwick/internal/link/frame"
+	"github.com/kernwick/kernwick/internal/link/stream"
 	"github.com/kernwick/kernwick/internal/monotonic"
 )
 
@@ -50,9 +51,16 @@ func (l *Link) checkLease(now monotonic.Time) {
 func (l *Link) markHeard(now monotonic.Time) {
 	l.unansweredSince, l.endpoint.heardAt = 0, now
 	if l.isSilent {
-		l.isSilent = false
-		l.endpoint.handler.HandleResponsiveness(now, l)
+		l.setSilent(now, false)
 	}
+}
+
+func (l *Link) setSilent(now monotonic.Time, isSilent bool) {
+	l.isSilent = isSilent
+	if l.isFromLeaf() {
+		l.endpoint.budget.SetSilent(l.account, isSilent)
+	}
+	l.endpoint.handler.HandleResponsiveness(now, l)
 }
 
 // getSilenceDeadline excludes the time for which this node was stalled.
@@ -125,11 +133,22 @@ func (l *Link) getReclaimDeadline() monotonic.Time {
 	return l.lastReceivedAt.Add(credit.FullWindowReclaimDelay)
 }
 
+// reclaimFullWindow closes a link whose stream data waits behind a hole, because that data takes space in the window too.
+func (l *Link) reclaimFullWindow(now monotonic.Time) {
+	for index := range l.receivers {
+		if l.receivers[index].HasHole() {
+			l.Close(now, "silent with incomplete stream data")
+			l.receivers[index] = stream.Receiver{}
+		}
+	}
+	l.endpoint.budget.ReclaimFullWindow(l.account)
+}
+
 func (l *Link) handleTimer(now monotonic.Time) {
 	l.scheduleFlush()
 	l.checkLease(now)
 	if now >= l.getReclaimDeadline() {
-		l.endpoint.budget.ReclaimFullWindow(l.account)
+		l.reclaimFullWindow(now)
 	}
 	if l.state == stateClosed && now >= l.lastReceivedAt.Add(credit.ReclaimDelay) {
 		l.discardState(now)
@@ -145,8 +164,7 @@ func (l *Link) handleTimer(now monotonic.Time) {
 	}
 	l.scheduleLanes()
 	if now >= l.getSilenceDeadline() {
-		l.isSilent = true
-		l.endpoint.handler.HandleResponsiveness(now, l)
+		l.setSilent(now, true)
 	}
 }
 

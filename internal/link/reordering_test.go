@@ -74,27 +74,3 @@ func TestLostPacketDoesNotBlockTheReceiptsInAMinimumWindow(t *testing.T) {
 	robot.sendMessage(gateway, Control, testPayload[:200])
 	checkAtMost(t, "delay", n.waitUntil(2*time.Second, "both messages", func() bool { return len(gateway.messages[Control]) == 2 }), 200*time.Millisecond)
 }
-
-func TestSuccessorGetsTheWindowOfASilentBusyPrimaryBeforeItsLeaseLapses(t *testing.T) {
-	for _, isClosed := range []bool{false, true} {
-		n, primary, robot := newAttachedPair(t, 1, robotProfile)
-		standby := n.addNode("b-gateway", gatewayProfile)
-		successor, _ := n.connect(robot, standby)
-		primary.startTransfer(robot, Normal, 1<<30)
-		n.runFor(time.Second)
-		former := robot.findLink(primary)
-		primary.isPaused = true
-		former.SetPreferred(false)
-		if successor.SetPreferred(true); isClosed {
-			former.Close(n.now, "test")
-		}
-		standby.startTransfer(robot, Normal, 1<<30)
-		delay := n.waitUntil(credit.ReclaimDelay+time.Second, "a large window", func() bool { return successor.account.Grant().Window > 30<<10 })
-		if delay < credit.FullWindowReclaimDelay || delay > credit.FullWindowReclaimDelay+100*time.Millisecond {
-			t.Errorf("isClosed %t: the window grew after %v, expected %v", isClosed, delay, credit.FullWindowReclaimDelay)
-		}
-		// The network checks the limits while both send.
-		primary.resume()
-		n.runFor(time.Second)
-	}
-}

@@ -17,6 +17,9 @@ const (
 
 	// burstDatagramCount is the most that one link sends before the next has its turn.
 	burstDatagramCount = 16
+	// maxPromotedRunLength is the number of Promoted packets after which waiting Normal data gets one. A
+	// promoted patch would otherwise block the normal messages of every other sender for as long as it takes.
+	maxPromotedRunLength = 2
 	// maxFlushDatagramCount and maxFlushTurnCount bound one Flush, so that input is not kept waiting.
 	maxFlushDatagramCount = 256
 	maxFlushTurnCount     = 4096
@@ -110,7 +113,8 @@ func (e *Endpoint) sendReadyLanes(now monotonic.Time) monotonic.Time {
 		if maySendMore {
 			e.ready[class].Push(link)
 		} else {
-			link.lanes[class].isReady = false
+			lane := &link.lanes[class]
+			lane.isReady, lane.wasBlocked = false, lane.hasData()
 		}
 		link.scheduleFlush()
 	}
@@ -129,6 +133,9 @@ func (e *Endpoint) findReadyLane() (Class, bool) {
 // sendBurst takes one turn, and reports whether the lane may be able to send more.
 func (l *Link) sendBurst(now monotonic.Time, class Class) bool {
 	for range burstDatagramCount {
+		if class == Promoted && l.promotedRunLength >= maxPromotedRunLength && l.lanes[Normal].hasData() && l.sendData(now, Normal) {
+			continue
+		}
 		if !l.sendData(now, class) {
 			return false
 		}
@@ -158,7 +165,7 @@ func (l *Link) scheduleLane(class Class) {
 // scheduleLanes retries the lanes that were blocked.
 func (l *Link) scheduleLanes() {
 	for class := range Class(laneCount) {
-		if lane := &l.lanes[class]; lane.isAwake || lane.getQueuedBytes() > 0 {
+		if l.lanes[class].hasData() {
 			l.scheduleLane(class)
 		}
 	}

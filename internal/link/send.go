@@ -57,6 +57,12 @@ func (l *Link) sendData(now monotonic.Time, class Class) bool {
 	}
 	l.finishPacket(now, &packet, l.path)
 	l.chargeBulkLimits(now, &packet.sentPacket)
+	switch class {
+	case Promoted:
+		l.promotedRunLength++
+	case Normal:
+		l.promotedRunLength = 0
+	}
 	return true
 }
 
@@ -98,12 +104,20 @@ func (l *Link) chooseCopyCount(packet *outgoingPacket) int {
 	switch {
 	case packet.class != Safety || !l.hasLeaf() || l.lanes[Safety].messages.UnsentBytes() > maxRepeatedBacklog:
 		return 0
+	case !l.isFromLeaf() && l.isSafetyWindowLimited():
+		return 0
 	case l.flight.getNextNumber()-l.flight.lastLostNumber >= lossMemory:
 		return 0
 	case l.isFromLeaf() && l.flight.lastLostNumber > 0 && packet.streamBytes <= maxTripledBytes:
 		return 2
 	}
 	return 1
+}
+
+// isSafetyWindowLimited reports whether a copy would take the place of waiting safety data, as after a failover.
+func (l *Link) isSafetyWindowLimited() bool {
+	lane := &l.lanes[Safety]
+	return lane.wasBlocked && 3*int64(lane.messages.BufferedBytes()) > l.allowance.GetLimit(credit.Urgent)
 }
 
 func (l *lane) appendChunk(packet *outgoingPacket, maxSize int) {

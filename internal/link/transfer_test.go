@@ -137,6 +137,18 @@ func TestClosuresOvertakeBulkData(t *testing.T) {
 	}
 }
 
+func TestNormalMessagesPassAPromotedTransfer(t *testing.T) {
+	n, gateway, robot := newAttachedPair(t, 1, slowRobotProfile)
+	gateway.startTransfer(robot, Promoted, 1<<30)
+	n.runFor(2 * time.Second)
+	sendMessages(gateway, robot, Normal, 20)
+	startBytes := robot.distinctChunkBytes
+	n.waitUntil(2*time.Second, "the normal messages", func() bool { return len(robot.messages[Normal]) == 20 })
+	if promotedBytes := robot.distinctChunkBytes - startBytes; promotedBytes < 20*closureBytes {
+		t.Errorf("the promoted transfer got %d bytes meanwhile, expected more than the normal messages", promotedBytes)
+	}
+}
+
 func TestSharedRadioKeepsAShortQueue(t *testing.T) {
 	n := newNetwork(t, 1)
 	gateway, radio := n.addNode("a-gateway", gatewayProfile), &bottleneck{bytesPerSecond: 100 * megabit}

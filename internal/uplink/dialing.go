@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/dial"
+	"github.com/kernwick/kernwick/internal/link"
 	"github.com/kernwick/kernwick/internal/monotonic"
 )
 
@@ -20,23 +21,36 @@ const (
 	dialCoolDown     = 5 * time.Second
 )
 
+// dialCounts classifies the relays that rank before a candidate.
+type dialCounts struct{ usable, pending, overdue int }
+
+// allowsDial reports whether a first dial to next is needed.
+func (c dialCounts) allowsDial(next *candidate) bool {
+	// A fallback that answered first would take the credit for the link to a nearer relay.
+	if next.isFallback() && c.usable > 0 && c.pending > 0 {
+		return false
+	}
+	return c.usable+c.pending < connectedRelayCount+c.overdue && c.pending+c.overdue < maxParallelDials
+}
+
 // updateDialed dials the primary, and relays in order of preference until two
 // are usable. It returns when the decision must be made again.
 func (s *Selector) updateDialed(now monotonic.Time) monotonic.Time {
 	deadline := monotonic.Never
-	usableCount, pendingCount, overdueCount := 0, 0, 0
+	var counts dialCounts
 	// A primary of low rank counts too: a third link would take a share of its window.
 	if s.primary != nil && s.primary.isUsable() {
-		usableCount++
+		counts.usable++
 	}
+	hasCredit := s.config.Pool.HasLinkCredit()
 	s.dialed, s.targets = s.dialed[:0], s.targets[:0]
 	for _, next := range s.candidates {
-		isNeeded := usableCount < connectedRelayCount && now >= next.skipUntil
+		isNeeded := counts.usable < connectedRelayCount && now >= next.skipUntil
 		if isNeeded && next.missingSince == 0 && !next.isUsable() {
-			isNeeded = usableCount+pendingCount < connectedRelayCount+overdueCount && pendingCount+overdueCount < maxParallelDials
+			isNeeded = counts.allowsDial(next)
 		}
 		if !isNeeded && next != s.primary {
-			if usableCount < connectedRelayCount && next.skipUntil > now {
+			if counts.usable < connectedRelayCount && next.skipUntil > now {
 				deadline = min(deadline, next.skipUntil)
 			}
 			*next = candidate{relay: next.relay, skipUntil: next.skipUntil}
@@ -46,22 +60,25 @@ func (s *Selector) updateDialed(now monotonic.Time) monotonic.Time {
 		s.targets = append(s.targets, dial.Target{Name: next.relay.Name, Address: next.relay.Address})
 		if next.isUsable() {
 			if next.missingSince = 0; next != s.primary {
-				usableCount++
+				counts.usable++
 			}
 			continue
 		}
-		if next.missingSince == 0 {
+		// A dial that waits for this node's credit says nothing about the relay.
+		if next.missingSince == 0 || !hasCredit && next.link == nil && now.Sub(next.missingSince) <= dialGrace {
 			next.missingSince = now
 		}
 		if graceEnd := next.missingSince.Add(dialGrace); now < graceEnd {
-			pendingCount++
-			deadline = min(deadline, graceEnd)
+			counts.pending++
+			if deadline = min(deadline, graceEnd); !hasCredit {
+				deadline = min(deadline, now.Add(link.CreditPollInterval))
+			}
 		} else {
-			overdueCount++
+			counts.overdue++
 		}
 	}
 	s.config.Pool.Update(now, &s.dialSet, s.targets)
-	if usableCount < connectedRelayCount && pendingCount+overdueCount >= maxParallelDials && s.hasUndialed(now) {
+	if counts.usable < connectedRelayCount && counts.pending+counts.overdue >= maxParallelDials && s.hasUndialed(now) {
 		s.suspendOverdueDials(now)
 		deadline = min(deadline, now.Add(dialGrace))
 	}

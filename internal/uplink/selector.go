@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/datagram"
 	"github.com/kernwick/kernwick/internal/dial"
 	"github.com/kernwick/kernwick/internal/link"
 	"github.com/kernwick/kernwick/internal/monotonic"
@@ -16,6 +17,8 @@ const (
 	standbyPollInterval = 600 * time.Millisecond
 	// minDeferredPollInterval bounds the work that a busy device causes its relay.
 	minDeferredPollInterval = 100 * time.Millisecond
+	// busyPollInterval applies to a primary whose grant limits it. Its backlog would grow fastest if it failed.
+	busyPollInterval = 150 * time.Millisecond
 	// searchInterval is the period of polls and decisions while the primary is not fresh.
 	searchInterval = 100 * time.Millisecond
 	// failoverHold is how long another relay must be fresh while the primary is not.
@@ -23,6 +26,8 @@ const (
 	failoverHold = 200 * time.Millisecond
 	// returnHold is how long a better-ranked relay must be fresh before the node returns to it.
 	returnHold = 3 * time.Second
+	// fallbackReturnHold takes its place while the primary has weight 0.
+	fallbackReturnHold = 200 * time.Millisecond
 	// When no connected relay is fresh, the node tries the next one after a
 	// timeout that doubles each time, because the ledger itself may be down.
 	minRotationTimeout     = time.Second
@@ -54,6 +59,8 @@ type candidate struct {
 
 func (c *candidate) isUsable() bool { return c.link != nil && c.link.IsResponsive() }
 
+func (c *candidate) isFallback() bool { return c.relay.Weight == 0 }
+
 func (c *candidate) isFresh(now monotonic.Time) bool { return c.isUsable() && c.monitor.IsFresh(now) }
 
 // Selector keeps a primary relay and a connected standby.
@@ -65,10 +72,10 @@ type Selector struct {
 	primary            *candidate
 	primaryLink        *link.Link
 
-	failoverTimer, returnTimer, rotationTimer monotonic.HoldTimer
-	rotationTimeout                           time.Duration
-	currentAt, deadline                       monotonic.Time
-	targets                                   []dial.Target
+	failoverTimer, returnTimer, idleTimer, rotationTimer monotonic.HoldTimer
+	rotationTimeout                                      time.Duration
+	currentAt, deadline                                  monotonic.Time
+	targets                                              []dial.Target
 }
 
 // NewSelector returns a selector without relays.
@@ -160,8 +167,7 @@ func (s *Selector) choosePrimary(now monotonic.Time) *candidate {
 		}
 	}
 	isPrimaryFresh := s.primary != nil && s.primary.isFresh(now)
-	// A transfer or a catch-up would restart slowly on another link.
-	shouldReturn := s.returnTimer.Update(now, isPrimaryFresh && fresh != s.primary, returnHold) && !s.primary.link.IsBusy()
+	shouldReturn := s.updateReturnTimer(now, isPrimaryFresh && fresh != s.primary, fresh)
 	shouldFailOver := s.failoverTimer.Update(now, !isPrimaryFresh && fresh != nil, failoverHold)
 	shouldRotate := s.rotationTimer.Update(now, fresh == nil && usable != nil, s.rotationTimeout)
 	if fresh != nil {
@@ -181,6 +187,17 @@ func (s *Selector) choosePrimary(now monotonic.Time) *candidate {
 		return usable
 	}
 	return s.primary
+}
+
+// updateReturnTimer reports whether the node must leave a working primary for best.
+func (s *Selector) updateReturnTimer(now monotonic.Time, isOutranked bool, best *candidate) bool {
+	// The round trip to another site limits a small window to a fraction of the link's rate.
+	if isOutranked && s.primary.isFallback() && !best.isFallback() {
+		return s.returnTimer.Update(now, true, fallbackReturnHold)
+	}
+	// The successor of a busy relay gets a small window until that relay's packets have left the network.
+	isIdle := s.idleTimer.Update(now, isOutranked && !s.primary.link.IsBusy(), datagram.MaxLifetime)
+	return s.returnTimer.Update(now, isOutranked, returnHold) && isIdle
 }
 
 // isAwaitingBestRelay gives the first dial to the best-ranked relay its grace, which saves a return to it.
@@ -213,7 +230,9 @@ func (s *Selector) sendPolls(now monotonic.Time) {
 		if isSearching {
 			interval = searchInterval
 		} else if dialed == s.primary {
-			interval = s.config.PollInterval
+			if interval = s.config.PollInterval; dialed.link.IsBusy() {
+				interval = min(interval, busyPollInterval)
+			}
 		}
 		if dialed.monitor.GetNextPollTime(interval).Add(-interval/4) <= now {
 			s.config.SendPoll(dialed.link, dialed.monitor.StartPoll(now))
