@@ -29,6 +29,7 @@ func (s *stream) isNeeded(serial, previous message.Serial) bool {
 
 // addPending inserts a message for which isNeeded is true.
 func (in *Inbox) addPending(s *stream, added *entry) {
+	s.hasSafety = s.hasSafety || added.isSafety
 	index, isKnown := searchEntries(s.pending, added.serial)
 	if isKnown {
 		in.releaseEntry(s.pending[index])
@@ -69,8 +70,12 @@ func (in *Inbox) addGap(s *stream, gap wire.Gap) {
 
 // advanceStream resolves all that is resolvable, and fills the free decoder and transfer slots.
 func (in *Inbox) advanceStream(now monotonic.Time, s *stream) {
+	if s.parent != nil {
+		in.advanceRefetch(now, s)
+		return
+	}
 	in.completeMessages(now, s)
-	for in.resolveMessage(s) || in.resolveGap(s) {
+	for in.resolveMessage(s) || in.resolveGap(s) || in.skipCommitted(s) {
 		in.requestSync(now.Add(moreOffersDelay))
 	}
 	in.startTransfers(s)
@@ -96,12 +101,17 @@ func (in *Inbox) resolveGap(s *stream) bool {
 	s.gaps = slices.DeleteFunc(s.gaps, func(gap wire.Gap) bool { return !getGapEnd(&gap).After(resolved) })
 	for index := range s.gaps {
 		if part := s.trimGap(&s.gaps[index]); part != nil {
-			in.scratch = part.Append(in.scratch[:0])
-			in.appendToBacklog(s, &entry{serial: getGapEnd(part), gap: part, record: in.log.Append(kindGap, in.scratch[1:])})
+			in.storeGap(s, part)
 			return true
 		}
 	}
 	return false
+}
+
+// storeGap resolves a gap that follows the resolved serial.
+func (in *Inbox) storeGap(s *stream, gap *wire.Gap) {
+	in.scratch = gap.Append(in.scratch[:0])
+	in.appendToBacklog(s, &entry{serial: getGapEnd(gap), gap: gap, record: in.log.Append(kindGap, in.scratch[1:])})
 }
 
 // trimGap returns the part of gap between the resolved serial and the first

@@ -60,18 +60,27 @@ func (s *stream) extendRuns(confirmed *entry) {
 			run.Outcome, run.Detail = receipt.Refused, gap.Detail
 		}
 	}
-	if len(s.runs) > 0 {
-		if last := &s.runs[len(s.runs)-1]; last.Epoch == epoch && last.Outcome == run.Outcome && last.Detail == run.Detail {
+	s.runs = appendRun(s.runs, run)
+}
+
+// appendRun appends the next run of a sender, or extends the last one if the outcome is the same.
+func appendRun(runs []receipt.Claim, run receipt.Claim) []receipt.Claim {
+	if len(runs) > 0 {
+		if last := &runs[len(runs)-1]; last.Epoch == run.Epoch && last.Outcome == run.Outcome && last.Detail == run.Detail {
 			last.Last = run.Last
-			return
+			return runs
 		}
 	}
-	s.runs = append(s.runs, run)
+	return append(runs, run)
 }
 
 // dropOldRuns keeps the runs that still have to be reported as applied. The backlog's limit bounds them.
 func (s *stream) dropOldRuns() {
-	if excessCount := len(s.runs) - maxRunsPerSender; excessCount > 0 {
+	limit := maxRunsPerSender
+	if s.refetch != nil {
+		limit += 2 * len(s.refetch.pending) // Each of these splits a run until it is fetched.
+	}
+	if excessCount := len(s.runs) - limit; excessCount > 0 {
 		s.runs = slices.Delete(s.runs, 0, min(excessCount, countRunsThrough(s.runs, s.reportedApplied)))
 	}
 }

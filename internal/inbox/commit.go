@@ -144,27 +144,31 @@ func (in *Inbox) writeCheckpoint(now monotonic.Time) {
 		notify(now, err)
 		return
 	}
-	deleted := in.appendCheckpoint()
+	positions := in.appendCheckpoint()
 	in.commits.isSyncing = true
 	in.log.Sync(func(now monotonic.Time, err error) {
 		in.commits.isSyncing = false
 		if err != nil {
 			in.requestCheckpoint(now)
 		} else {
-			in.markApplied(now, deleted)
+			in.finishCheckpoint(now, positions)
 		}
 		notify(now, err)
 	})
 }
 
-// appendCheckpoint deletes the committed entries. It returns stream.deleted for each stream.
-func (in *Inbox) appendCheckpoint() []message.Serial {
-	deleted := make([]message.Serial, len(in.streams))
+// checkpointPosition is what a checkpoint has of stream.committed and stream.deleted.
+type checkpointPosition struct{ committed, deleted message.Serial }
+
+// appendCheckpoint deletes the committed entries. It returns the position of each stream.
+func (in *Inbox) appendCheckpoint() []checkpointPosition {
+	positions := make([]checkpointPosition, len(in.streams))
 	buffer := codec.AppendUint(in.scratch[:0], len(in.streams))
 	var element senderCheckpoint
 	for index, s := range in.streams {
-		deleted[index] = s.getSerialBefore(s.countCommitted())
-		element = senderCheckpoint{s.sender, s.committed, deleted[index], s.released, trimRuns(element.runs[:0], s.runs, deleted[index])}
+		deleted := s.getSerialBefore(s.countCommitted())
+		positions[index] = checkpointPosition{s.committed, deleted}
+		element = senderCheckpoint{s.sender, s.committed, deleted, s.released, trimRuns(element.runs[:0], s.runs, deleted)}
 		buffer = element.appendTo(buffer)
 	}
 	previous := in.commits.record
@@ -176,7 +180,7 @@ func (in *Inbox) appendCheckpoint() []message.Serial {
 	for _, s := range in.streams {
 		in.deleteCommitted(s)
 	}
-	return deleted
+	return positions
 }
 
 func (s *stream) countCommitted() int { return countThrough(s.backlog[:s.confirmedCount], s.committed) }
@@ -191,10 +195,14 @@ func (in *Inbox) deleteCommitted(s *stream) {
 	s.backlog, s.confirmedCount = removeFirst(s.backlog, count), s.confirmedCount-count
 }
 
-func (in *Inbox) markApplied(now monotonic.Time, deleted []message.Serial) {
-	for index, serial := range deleted {
-		if s := in.streams[index]; s.applied != serial {
-			s.applied, in.uplink.appliedAt = serial, min(in.uplink.appliedAt, now.Add(appliedDelay))
+func (in *Inbox) finishCheckpoint(now monotonic.Time, positions []checkpointPosition) {
+	for index, position := range positions {
+		s := in.streams[index]
+		if s.applied != position.deleted {
+			s.applied, in.uplink.appliedAt = position.deleted, min(in.uplink.appliedAt, now.Add(appliedDelay))
+		}
+		if s.durableCommitted = position.committed; len(s.pending) > 0 && s.committed.After(s.getResolved()) {
+			in.advanceStream(now, s)
 		}
 	}
 }

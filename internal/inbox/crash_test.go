@@ -38,6 +38,8 @@ type crashModel struct {
 	random *rand.Rand
 
 	history []published
+	// highestPriority bounds the priorities in history. The zero value allows all.
+	highestPriority message.Priority
 	// inFlight delivers messages and chunks.
 	inFlight []func()
 	// claimed is the highest outcome, Delivered or Applied, or the other outcome, claimed for a message.
@@ -68,7 +70,7 @@ func (m *crashModel) generateHistory(sender message.Sender) {
 	for range 20 {
 		sequence := previous + 1 + m.random.Uint64N(3)
 		offer := newOffer(sender, previous, sequence, []uint32{0, 10, 10, 300, 300, 1024, 1024, 5000, 5000, 40_000}[m.random.IntN(10)])
-		offer.More, offer.Header.Priority = m.random.IntN(2) == 0, message.Priority(m.random.IntN(3))
+		offer.More, offer.Header.Priority = m.random.IntN(2) == 0, max(message.Priority(m.random.IntN(3)), m.highestPriority)
 		next := published{id: offer.Header.ID, payload: generatePayload(offer.Header), description: fmt.Sprint(sequence)}
 		switch m.random.IntN(8) {
 		case 0:

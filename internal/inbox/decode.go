@@ -90,7 +90,7 @@ func (in *Inbox) refetchPayload(damaged *entry) {
 
 func (in *Inbox) retryDecoders(now monotonic.Time) {
 	in.decoderRetryAt = monotonic.Never
-	for _, s := range in.streams {
+	for _, s := range slices.Concat(in.streams, in.refetches) {
 		if s.isDecoderUnavailable {
 			s.isDecoderUnavailable = false
 			in.advanceStream(now, s)

@@ -27,6 +27,8 @@ const (
 	blockBytes      = 32 << 10
 	// partialPayloadLifetime is how long an interrupted transfer can be resumed without an offer.
 	partialPayloadLifetime = 10 * time.Minute
+	// reofferTimeout is how long after an Attach the relay may take to offer an interrupted transfer again, on an idle link.
+	reofferTimeout = 10 * time.Second
 
 	// moreOffersDelay is how long a sync waits for the offer that Offer.More announced.
 	moreOffersDelay = 50 * time.Millisecond
@@ -79,6 +81,8 @@ type Inbox struct {
 	streamsBySender map[message.Sender]*stream
 	// unsynced lists the streams with resolved entries that are not confirmed yet.
 	unsynced []*stream
+	// refetches lists each stream.refetch that is not nil.
+	refetches []*stream
 	// ready lists the streams that may have an entry for the subscriber.
 	ready        []*stream
 	isSubscribed bool
@@ -179,8 +183,12 @@ func (in *Inbox) finishSync(now monotonic.Time, err error) {
 		return
 	}
 	isUrgent := in.confirmDurableEntries(now)
+	in.confirmRefetches(now)
 	if len(in.uplink.claims) > 0 {
 		in.sendClaims(isUrgent)
+	}
+	for _, refetch := range in.refetches {
+		in.advanceRefetch(now, refetch)
 	}
 }
 

@@ -88,6 +88,9 @@ func (in *Inbox) handleOffer(now monotonic.Time, offer *wire.Offer) error {
 	if in.syncAt != monotonic.Never {
 		in.requestSync(syncAt)
 	}
+	if !offer.More {
+		in.deleteAbandonedPayloads(now)
+	}
 	return err
 }
 
@@ -164,6 +167,10 @@ func (in *Inbox) handleGap(now monotonic.Time, gap wire.Gap) error {
 	s := in.findStream(gap.Sender)
 	if s != nil {
 		in.repeatClaim(s, getGapEnd(&gap))
+		if s.refetch != nil && gap.Reason == wire.GapExpired {
+			in.addGap(s.refetch, gap)
+			in.advanceRefetch(now, s.refetch)
+		}
 	}
 	// A gap may be all that blocks a safety message, so it is admitted like one.
 	if (s == nil || getGapEnd(&gap).After(s.getResolved())) && in.admitEntry(s, getGapEnd(&gap), true) {

@@ -76,7 +76,7 @@ func (in *Inbox) recoverCheckpoint(record *store.Record, body []byte) (isUsed bo
 		s := in.findStream(element.sender)
 		s.committed, s.deleted, s.released, s.runs = element.committed, element.deleted, element.released, element.runs
 		if in.log.IsDurable(record) {
-			s.applied = s.deleted
+			s.applied, s.durableCommitted = s.deleted, s.committed
 		}
 	}
 	in.commits.record, in.commits.state = record, slices.Clone(parsed.state)

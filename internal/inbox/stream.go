@@ -35,6 +35,8 @@ type stream struct {
 
 	// committed is the application's cursor. It may be ahead of resolved, or behind deleted.
 	committed message.Serial
+	// durableCommitted is committed in the last durable checkpoint.
+	durableCommitted message.Serial
 	// released is the last entry that was committed without being handled. Applied claims start after it.
 	released message.Serial
 	// applied is deleted in the last durable checkpoint, and reportedApplied is what the relay knows of it.
@@ -44,6 +46,12 @@ type stream struct {
 	// lastSafety is the last confirmed safety message.
 	lastSafety message.Serial
 
+	// refetch is nil, or holds the committed messages that are fetched for their receipts. It uses only the
+	// fields through isDecoderUnavailable, and parent, which points back.
+	refetch, parent *stream
+
+	// hasSafety means that a safety message has been pending since Open.
+	hasSafety           bool
 	isUnsynced, isReady bool
 }
 

@@ -130,6 +130,8 @@ func (in *Inbox) readNextEntry(s *stream) (_ Entry, isIntact bool) {
 	case next.gap == nil:
 		offer, err := in.readMessage(s, index)
 		return Entry{Header: offer.Header, Payload: offer.Payload}, err == nil
+	case next.gap.Reason == wire.GapExpired && next.gap.Detail == committedDetail:
+		return s.newGapNotice(next.gap.First, next.serial, GapDeleted, ""), true
 	case next.gap.Reason == wire.GapExpired:
 		return s.newGapNotice(next.gap.First, next.serial, GapExpired, ""), true
 	default:

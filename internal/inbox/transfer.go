@@ -26,12 +26,16 @@ func (in *Inbox) startTransfers(s *stream) {
 			if s.openTransferCount >= getTransferLimit(candidate.blob.Size()) {
 				return
 			}
-			in.lastTransferID++
-			in.transfers[in.lastTransferID], candidate.arrival.transferID = candidate, in.lastTransferID
-			s.openTransferCount++
-			in.sendWant(candidate)
+			in.openTransfer(candidate)
 		}
 	}
+}
+
+func (in *Inbox) openTransfer(fetched *entry) {
+	in.lastTransferID++
+	in.transfers[in.lastTransferID], fetched.arrival.transferID = fetched, in.lastTransferID
+	fetched.arrival.stream.openTransferCount++
+	in.sendWant(fetched)
 }
 
 func getTransferLimit(payloadBytes uint32) int {
@@ -110,13 +114,25 @@ func (in *Inbox) forgetOffers(now monotonic.Time) {
 	in.uplink.orphans = nil
 	for _, s := range in.streams {
 		s.gaps = nil
-		s.pending = slices.DeleteFunc(s.pending, func(candidate *entry) bool {
-			if !candidate.isFetching() {
-				return false
-			}
-			in.closeTransfer(candidate)
-			in.payloads.Release(now, candidate.blob.Digest())
-			return true
-		})
+		in.forgetMissingPayloads(now, s)
+	}
+}
+
+func (in *Inbox) forgetMissingPayloads(now monotonic.Time, s *stream) {
+	s.pending = slices.DeleteFunc(s.pending, func(candidate *entry) bool {
+		if !candidate.isFetching() {
+			return false
+		}
+		in.closeTransfer(candidate)
+		in.payloads.Release(now, candidate.blob.Digest())
+		return true
+	})
+}
+
+// deleteAbandonedPayloads is called for the last offer of a burst. If the link has no other work, the relay has offered
+// every message that it retains, so no transfer will resume the partial payloads that are still unreferenced.
+func (in *Inbox) deleteAbandonedPayloads(now monotonic.Time) {
+	if len(in.transfers) == 0 && now.Sub(in.uplink.attachedAt) >= reofferTimeout {
+		in.payloads.DeleteUnreferenced()
 	}
 }

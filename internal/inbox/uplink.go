@@ -18,6 +18,9 @@ type uplink struct {
 	send func(data []byte, urgent bool)
 	// mustReattach means that stored data was lost, and the relay has to repeat it.
 	mustReattach bool
+	// attachedAt is the time of the last Attach, and refetchAttachCount the number of them since a refetch last progressed.
+	attachedAt         monotonic.Time
+	refetchAttachCount int
 	// orphans are the payloads of corrupt messages. Their intact extents are used again.
 	orphans []message.Digest
 
@@ -35,7 +38,7 @@ type uplink struct {
 // reliable; urgent selects the safety channel instead of the control channel.
 func (in *Inbox) Attach(now monotonic.Time, send func(data []byte, urgent bool)) {
 	in.forgetOffers(now)
-	in.uplink.send, in.uplink.mustReattach = send, false
+	in.uplink.send, in.uplink.mustReattach, in.uplink.attachedAt = send, false, now
 	in.admission.isStalled, in.admission.resumeCost = false, 0
 	var attach wire.Attach
 	for _, s := range in.streams {
@@ -48,6 +51,7 @@ func (in *Inbox) Attach(now monotonic.Time, send func(data []byte, urgent bool))
 	if in.uplink.registeredAt == 0 {
 		in.sendRegister()
 	}
+	in.resumeRefetches(now)
 }
 
 // Detach stops sending until the next Attach.

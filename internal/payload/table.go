@@ -194,6 +194,9 @@ func (t *Table) Advance(now monotonic.Time) monotonic.Time {
 	return min(t.flushExtents(now), t.deleteExpiredBlobs(now))
 }
 
+// DeleteUnreferenced ends the grace period of every unreferenced blob.
+func (t *Table) DeleteUnreferenced() { t.deleteExpiredBlobs(monotonic.Never) }
+
 func (t *Table) flushExtents(now monotonic.Time) monotonic.Time {
 	if len(t.unflushed) == 0 {
 		return monotonic.Never

@@ -81,3 +81,26 @@ func TestMessagesThatAFailoverDelayedKeepTheirClass(t *testing.T) {
 	f.attach(0)
 	f.expectSent("normal offer 1 after 0")
 }
+
+func TestResolvedMessageIsSentLastOrWithdrawn(t *testing.T) {
+	f := newBacklogFixture(t, message.Normal, 4)
+	f.takeSent()
+	f.confirm(1, 4)
+	f.receive(encodeSmallWant(2))
+	f.expire(1, 2)
+	f.expectSent("promoted expired 2-2 after 1")
+	f.purge()
+	f.expire(3)
+	for _, sequence := range []uint64{1, 3, 4} {
+		f.receive(encodeSmallWant(sequence))
+	}
+	f.expectSent("promoted expired 1-1 after 0", "promoted expired 3-3 after 2", "bulk chunk at 0")
+}
+
+func TestUnknownResolvedMessageIsNotDeclaredExpired(t *testing.T) {
+	f := newBacklogFixture(t, message.Normal, 1)
+	f.attach(5)
+	if err := f.session.HandleMessage(f.now, encodeSmallWant(3)); err == nil {
+		t.Errorf("a Want for message 3 is answered with %q, expected an error", f.takeSent())
+	}
+}

@@ -181,7 +181,11 @@ func (c *cursor) getClass(now monotonic.Time) link.Class {
 }
 
 // getChunkClass returns the link class for the payload of requested. A deferred payload is catch-up traffic.
+// Nothing waits for the payload of a resolved message.
 func (c *cursor) getChunkClass(requested *entry) link.Class {
+	if !requested.serial.After(c.resolved) {
+		return link.Bulk
+	}
 	header := requested.record.Header
 	class := transfer.GetClass(header.Priority, header.Size)
 	if _, isDeferred := c.findDeferredOffer(requested.serial); isDeferred {
