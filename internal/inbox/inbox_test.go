@@ -209,6 +209,16 @@ func TestTransfersAreLimitedAndResumeAfterAttach(t *testing.T) {
 	}
 }
 
+func TestPayloadsOfSeveralSecondsAreFetchedInOrder(t *testing.T) {
+	f, first := openInbox(t, store.NewMemFS()), newOffer(patches, 0, 1, minOpenTransferBytes)
+	if f.sendOffers(first, newOffer(patches, 1, 2, minOpenTransferBytes)); len(f.wants) != 1 {
+		t.Fatalf("%d Wants, expected 1", len(f.wants))
+	}
+	if f.serveWant(generatePayload(first.Header), minOpenTransferBytes); len(f.wants) != 2 {
+		t.Fatalf("%d Wants after the first payload, expected 2", len(f.wants))
+	}
+}
+
 func TestSmallPayloadsHaveMoreTransfers(t *testing.T) {
 	f := openInbox(t, store.NewMemFS())
 	for sequence := range uint64(maxSmallTransfersPerSender + 1) {

@@ -56,7 +56,7 @@ func (in *Inbox) advanceRefetch(now monotonic.Time, refetch *stream) {
 	}
 }
 
-// startRefetchTransfers requests a payload only after the claim of its gap, so that the relay sends it last.
+// startRefetchTransfers requests a payload only after the claim of its gap, so that the relay sends it in the bulk class.
 func (in *Inbox) startRefetchTransfers(refetch *stream) {
 	if in.uplink.send == nil || in.uplink.mustReattach {
 		return

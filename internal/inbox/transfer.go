@@ -1,6 +1,7 @@
 package inbox
 
 import (
+	"math"
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/message"
@@ -10,6 +11,7 @@ import (
 
 const (
 	maxTransfersPerSender = 8
+	minOpenTransferBytes  = 1 << 20
 	// maxSmallTransfersPerSender is the limit for a payload of one block. One sender's backlog can then fill the link.
 	maxSmallTransfersPerSender = 32
 	// maxRangesPerWant keeps a Want small. The last range then includes stored bytes.
@@ -23,7 +25,7 @@ func (in *Inbox) startTransfers(s *stream) {
 	}
 	for _, candidate := range s.pending {
 		if candidate.isFetching() && candidate.arrival.transferID == 0 {
-			if s.openTransferCount >= getTransferLimit(candidate.blob.Size()) {
+			if s.openTransferCount >= in.getTransferLimit(candidate.blob.Size()) {
 				return
 			}
 			in.openTransfer(candidate)
@@ -38,11 +40,12 @@ func (in *Inbox) openTransfer(fetched *entry) {
 	in.sendWant(fetched)
 }
 
-func getTransferLimit(payloadBytes uint32) int {
+// getTransferLimit allows about one second of the link. Concurrent large transfers would all finish late, and fill the disk meanwhile.
+func (in *Inbox) getTransferLimit(payloadBytes uint32) int {
 	if payloadBytes <= blockBytes {
 		return maxSmallTransfersPerSender
 	}
-	return maxTransfersPerSender
+	return min(max(in.config.scaleWithRate(1, minOpenTransferBytes, math.MaxInt32)/int(payloadBytes), 1), maxTransfersPerSender)
 }
 
 func (in *Inbox) sendWant(fetched *entry) {
