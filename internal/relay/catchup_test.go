@@ -82,7 +82,7 @@ func TestMessagesThatAFailoverDelayedKeepTheirClass(t *testing.T) {
 	f.expectSent("normal offer 1 after 0")
 }
 
-func TestResolvedMessageIsSentLastOrWithdrawn(t *testing.T) {
+func TestResolvedMessageIsSentAsBulkOrWithdrawn(t *testing.T) {
 	f := newBacklogFixture(t, message.Normal, 4)
 	f.takeSent()
 	f.confirm(1, 4)

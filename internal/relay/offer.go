@@ -173,10 +173,14 @@ func (s *Session) deferPayload(now monotonic.Time, progress *cursor) bool {
 	return true
 }
 
-// withdrawDeferredOffer replaces the deferred offer of an expired message with a gap, and reports whether there
-// was one. The oldest messages of a backlog expire continually, so repeating every later offer would fill the link.
-func (s *Session) withdrawDeferredOffer(progress *cursor, serial message.Serial) bool {
+// withdrawMessage sends a gap for one expired message that has a deferred offer or is resolved, and reports whether it did.
+// The oldest messages of a backlog expire continually, so repeating every later offer would fill the link.
+func (s *Session) withdrawMessage(progress *cursor, serial message.Serial) bool {
 	offer, found := progress.findDeferredOffer(serial)
+	if !found && progress.isResolvedAndKnown(serial, s.member) {
+		// The device fetches it only for its receipt. This gap resolves nothing, so its predecessor need not target the device.
+		offer.previous, found = message.Serial{Epoch: serial.Epoch, Sequence: serial.Sequence - 1}, true
+	}
 	if found {
 		gap := wire.Gap{
 			Previous: offer.previous, Sender: progress.sender, Epoch: serial.Epoch, First: serial.Sequence, Last: serial.Sequence, Reason: wire.GapExpired,

@@ -213,26 +213,6 @@ func (s *Session) handleExpiry(now monotonic.Time, id message.ID) {
 	}
 }
 
-// withdrawMessage sends a gap for one expired message that is resolved or has a deferred offer, and reports whether it did.
-// A device fetches a resolved message for its receipt only. Its gap resolves nothing, so the predecessor need not target the device.
-func (s *Session) withdrawMessage(progress *cursor, serial message.Serial) bool {
-	if serial.After(progress.resolved) {
-		return s.withdrawDeferredOffer(progress, serial)
-	}
-	known := progress.stream
-	if serial.Sequence == 0 || known.origin == nil ||
-		known.findEntry(serial) == nil && serial.After(known.origin.feed.Base.FindLastPurged(progress.sender, s.member)) {
-		return false // The relay does not know the message, so it may be retained.
-	}
-	gap := wire.Gap{
-		Previous: message.Serial{Epoch: serial.Epoch, Sequence: serial.Sequence - 1},
-		Sender:   progress.sender, Epoch: serial.Epoch, First: serial.Sequence, Last: serial.Sequence, Reason: wire.GapExpired,
-	}
-	s.server.scratch = gap.Append(s.server.scratch[:0])
-	s.connection.Send(link.Promoted, s.server.scratch)
-	return true
-}
-
 // offerAgain repeats the unresolved offers of a sender, so that an expired one becomes a gap.
 func (s *Session) offerAgain(now monotonic.Time, progress *cursor) {
 	if progress.sent.After(progress.resolved) {
