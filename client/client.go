@@ -1,6 +1,6 @@
 // Package client calls the HTTP API of a Kernwick fleet. It fails over among
 // several gateways, makes every publish idempotent, and resumes event streams.
-// It depends only on the standard library, and its types define the API's JSON.
+// It needs no module but this one, and its types define the API's JSON.
 package client
 
 import (
@@ -14,8 +14,9 @@ import (
 	"net/url"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
+
+	"github.com/kernwick/kernwick/internal/hedge"
 )
 
 // Defaults of Config.
@@ -54,8 +55,9 @@ type Client struct {
 	requestTransport *http.Transport
 	// streamTransport uses HTTP/2, so that leaving a stream does not close a connection.
 	streamTransport *http.Transport
-	// preferredIndex selects the gateway that answered last.
-	preferredIndex atomic.Int64
+	// policy selects the gateways. Its times count from createdAt.
+	policy    *hedge.Policy
+	createdAt time.Time
 
 	mutex sync.Mutex
 	// unresolved has, by scope, the mutations that returned ErrOutcomeUnknown.
@@ -73,6 +75,8 @@ func New(config Config) (*Client, error) {
 		retryTimeout:     cmp.Or(config.RetryTimeout, DefaultRetryTimeout),
 		requestTransport: newTransport(config.RootCAs),
 		streamTransport:  newTransport(config.RootCAs),
+		policy:           hedge.NewPolicy(len(config.Addresses)),
+		createdAt:        time.Now(),
 		unresolved:       map[string][]*request{},
 	}
 	client.requestTransport.Protocols.SetHTTP1(true)

@@ -72,8 +72,30 @@ func TestPublishFailsOverWithOneKeyAndRemembersTheGateway(t *testing.T) {
 			respondWith(http.StatusAccepted, `{"id": "m1"}`)(writer, request)
 		})
 	status, err := client.Publish(t.Context(), Publication{Sender: "s00/a"})
-	if err != nil || status.ID != "m1" || client.preferredIndex.Load() != 2 {
-		t.Errorf("status is %+v with error %v from gateway %d, expected m1 from gateway 2", status, err, client.preferredIndex.Load())
+	if preferredIndex := client.policy.PlanRequest(0, 0, 0).Order[0]; err != nil || status.ID != "m1" || preferredIndex != 2 {
+		t.Errorf("status is %+v with error %v from gateway %d, expected m1 from gateway 2", status, err, preferredIndex)
+	}
+}
+
+func TestClientLeavesAGatewayThatAnswersSlowlyButBeforeTheFailoverDelay(t *testing.T) {
+	var requestCount atomic.Int32
+	client := startGateways(t,
+		func(writer http.ResponseWriter, request *http.Request) {
+			if requestCount.Add(1) > 1 {
+				staySilent(writer, request)
+				return
+			}
+			time.Sleep(50 * time.Millisecond)
+			respondWith(http.StatusAccepted, `{"id": "slow"}`)(writer, request)
+		},
+		respondWith(http.StatusAccepted, `{"id": "fast"}`))
+	client.failoverDelay = time.Hour
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	for _, expected := range []string{"slow", "fast", "fast"} {
+		if status, err := client.Publish(ctx, Publication{Sender: "s00/a"}); err != nil || status.ID != expected {
+			t.Fatalf("status is %+v with error %v, expected ID %s", status, err, expected)
+		}
 	}
 }
 
@@ -261,8 +283,9 @@ func TestPlainHTTPIsOnlyForLoopback(t *testing.T) {
 
 func TestClientImportsOnlyTheStandardLibrary(t *testing.T) {
 	output, err := exec.Command("go", "list", "-deps", "-f", "{{if not .Standard}}{{.ImportPath}}{{end}}").Output()
-	if imports := strings.Fields(string(output)); err != nil || len(imports) != 1 {
-		t.Errorf("packages outside the standard library are %v with error %v, expected only the client", imports, err)
+	expected := []string{"github.com/kernwick/kernwick/internal/hedge", "github.com/kernwick/kernwick/client"}
+	if imports := strings.Fields(string(output)); err != nil || !slices.Equal(imports, expected) {
+		t.Errorf("packages outside the standard library are %v with error %v, expected %v", imports, err, expected)
 	}
 }
 

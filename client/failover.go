@@ -10,6 +10,8 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"time"
+
+	"github.com/kernwick/kernwick/internal/hedge"
 )
 
 // retryDelay is the mean pause after each gateway has failed once more.
@@ -24,7 +26,9 @@ type failover struct {
 	// cancels is indexed by gateway, and is not nil while an attempt is in progress.
 	cancels     []context.CancelFunc
 	activeCount int
-	nextIndex   int
+	plan        hedge.Plan
+	// nextPosition indexes plan.Order.
+	nextPosition int
 	// failureCount counts the failed attempts, and refusalCount those that could not connect.
 	failureCount, refusalCount int
 	// mayHaveEffect records a failed attempt that a gateway may have executed.
@@ -39,12 +43,13 @@ func (c *Client) sendWithFailover(ctx context.Context, request *request) (answer
 		return nil, false, err
 	}
 	state := failover{
-		client: c, request: request, nextIndex: int(c.preferredIndex.Load()),
+		client: c, request: request, plan: c.policy.PlanRequest(time.Since(c.createdAt), c.failoverDelay, request.duration),
 		replies: make(chan *reply), cancels: make([]context.CancelFunc, len(c.baseURLs)),
 	}
 	defer state.abandonAttempts()
 	deadline := time.Now().Add(c.retryTimeout + request.duration)
-	timer := time.NewTimer(state.startAttempt(ctx))
+	state.startAttempt(ctx)
+	timer := time.NewTimer(state.plan.FirstDelay)
 	defer timer.Stop()
 	for {
 		select {
@@ -54,12 +59,13 @@ func (c *Client) sendWithFailover(ctx context.Context, request *request) (answer
 			if time.Now().After(deadline) {
 				return nil, state.isOutcomeUnknown(), state.explainFailure()
 			}
-			timer.Reset(state.startAttempt(ctx))
+			state.startAttempt(ctx)
+			timer.Reset(c.failoverDelay + request.duration)
 		case answer := <-state.replies:
 			state.cancels[answer.gatewayIndex] = nil
 			state.activeCount--
 			if answer.err == nil {
-				c.preferredIndex.Store(int64(answer.gatewayIndex))
+				c.policy.RecordAnswer(state.plan, answer.gatewayIndex, time.Since(answer.sentAt))
 				return answer, false, nil
 			}
 			answer.closeStream()
@@ -74,11 +80,11 @@ func (c *Client) sendWithFailover(ctx context.Context, request *request) (answer
 	}
 }
 
-// startAttempt tries the next idle gateway, and returns how long to wait before trying another.
-func (f *failover) startAttempt(ctx context.Context) time.Duration {
+// startAttempt tries the next idle gateway.
+func (f *failover) startAttempt(ctx context.Context) {
 	for range f.cancels {
-		index := f.nextIndex
-		f.nextIndex = (index + 1) % len(f.cancels)
+		index := f.plan.Order[f.nextPosition]
+		f.nextPosition = (f.nextPosition + 1) % len(f.cancels)
 		if f.cancels[index] != nil {
 			continue
 		}
@@ -91,9 +97,8 @@ func (f *failover) startAttempt(ctx context.Context) time.Duration {
 			body, stream, err := f.client.sendAttempt(httptrace.WithClientTrace(attemptCtx, trace), index, f.request)
 			f.replies <- &reply{sentAt: sentAt, gatewayIndex: index, body: body, stream: stream, cancel: cancel, err: err}
 		}()
-		break
+		return
 	}
-	return f.client.failoverDelay + f.request.duration
 }
 
 func (f *failover) abandonAttempts() {

@@ -90,7 +90,7 @@ func readStream[T any](client *Client, reply *reply, decode eventDecoder[T], yie
 	if errors.Is(err, errStreamDone) {
 		return true, nil
 	}
-	client.preferredIndex.CompareAndSwap(int64(reply.gatewayIndex), int64((reply.gatewayIndex+1)%len(client.baseURLs)))
+	client.policy.RecordBrokenStream(reply.gatewayIndex)
 	return false, err
 }
 

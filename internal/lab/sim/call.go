@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/hedge"
 	"github.com/kernwick/kernwick/internal/lab/load"
 	"github.com/kernwick/kernwick/internal/lab/scenario"
 	"github.com/kernwick/kernwick/internal/ledger"
@@ -40,9 +41,11 @@ type call struct {
 	// uploadTime is added to the time that an attempt may take.
 	uploadTime time.Duration
 
+	policy   *hedge.Policy
+	plan     hedge.Plan
 	attempts []*attempt
-	// nextPosition indexes route, and startedCount counts the attempts so far.
-	nextPosition, startedCount int
+	// startedCount counts the attempts so far.
+	startedCount int
 	// timerCount identifies the timer that starts the next attempt.
 	timerCount int
 	// isStreaming means that the one remaining attempt has answered.
@@ -54,14 +57,19 @@ type attempt struct {
 	call    *call
 	process *process
 	// position indexes the call's route.
-	position int
+	position  int
+	startedAt time.Duration
 	// cancel is nil until the gateway has passed the request to its engine.
 	cancel   func()
 	isClosed bool
 }
 
 func (c *call) startCall() {
-	c.nextPosition = c.sim.preferredPositions[c.route[0]]
+	if c.sim.policies[c.route[0]] == nil {
+		c.sim.policies[c.route[0]] = hedge.NewPolicy(len(c.route))
+	}
+	c.policy = c.sim.policies[c.route[0]]
+	c.plan = c.policy.PlanRequest(c.sim.Now(), failoverDelay, c.uploadTime)
 	c.scheduleAttempt(0)
 	c.sim.scheduleAfter(callTimeout+c.uploadTime, func() {
 		if !c.isDone && !c.isStreaming {
@@ -90,16 +98,18 @@ func (c *call) scheduleRetry() {
 }
 
 func (c *call) startAttempt() {
-	position := c.nextPosition
+	position, delay := c.plan.Order[c.startedCount%len(c.route)], failoverDelay+c.uploadTime
 	gateway := c.sim.nodes[c.route[position]].process
-	c.nextPosition, c.startedCount = (position+1)%len(c.route), c.startedCount+1
+	if c.startedCount++; c.startedCount == 1 {
+		delay = c.plan.FirstDelay
+	}
 	if gateway == nil || slices.ContainsFunc(c.attempts, func(a *attempt) bool { return a.process == gateway }) {
 		c.scheduleRetry()
 		return
 	}
-	started := &attempt{call: c, process: gateway, position: position}
+	started := &attempt{call: c, process: gateway, position: position, startedAt: c.sim.Now()}
 	c.attempts, gateway.attempts = append(c.attempts, started), append(gateway.attempts, started)
-	c.scheduleAttempt(failoverDelay + c.uploadTime)
+	c.scheduleAttempt(delay)
 	c.sim.scheduleAfter(attemptTimeout+4*c.uploadTime, func() {
 		if !c.isStreaming {
 			started.failAttempt()
@@ -135,7 +145,8 @@ func (a *attempt) handleResponse(response *ledger.Response) {
 	case a.isClosed:
 	case response.Err == nil:
 		if !c.isStreaming {
-			c.isStreaming, c.sim.preferredPositions[c.route[0]] = true, a.position
+			c.isStreaming = true
+			c.policy.RecordAnswer(c.plan, a.position, c.sim.Now()-a.startedAt)
 		}
 		if c.closeAttempts(a); !c.handle(response, nil) {
 			c.finishCall()
@@ -156,7 +167,10 @@ func isTransient(code ledger.Code) bool {
 func (a *attempt) failAttempt() {
 	if !a.isClosed {
 		a.close()
-		a.call.isStreaming = false
+		if c := a.call; c.isStreaming {
+			c.policy.RecordBrokenStream(a.position)
+			c.isStreaming, c.startedCount, c.plan = false, 0, c.policy.PlanRequest(c.sim.Now(), failoverDelay, c.uploadTime)
+		}
 		a.call.scheduleRetry()
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/fleet"
+	"github.com/kernwick/kernwick/internal/hedge"
 	"github.com/kernwick/kernwick/internal/lab/checker"
 	"github.com/kernwick/kernwick/internal/lab/cluster"
 	"github.com/kernwick/kernwick/internal/lab/emulator"
@@ -78,8 +79,8 @@ type simulation struct {
 	cost report.Work
 	// startedAt is the start of the publish phase, or 0 before it.
 	startedAt monotonic.Time
-	// preferredPositions has, by the first gateway of a route, the position in it of the gateway that answered last.
-	preferredPositions map[int]int
+	// policies has the state of each client, by the first gateway of its route.
+	policies map[int]*hedge.Policy
 	// records is set when the load driver has finished.
 	records *checker.Records
 }
@@ -101,7 +102,7 @@ func newSimulation(s *scenario.Scenario, options Options) (*simulation, error) {
 	binary.LittleEndian.PutUint64(seed[:], s.Seed)
 	sim := &simulation{
 		scenario: s, options: options, source: rand.NewChaCha8(seed),
-		preferredPositions: map[int]int{},
+		policies: map[int]*hedge.Policy{},
 	}
 	sim.tick = cmp.Or(options.Tick, DefaultTick)
 	sim.now, sim.random, sim.logger = bootTime, rand.New(sim.source), sim.newLogger("lab")
