@@ -162,6 +162,12 @@ func (l *Link) IsBusy() bool { return l.account.IsBusy() }
 // RTT returns the smoothed round-trip time.
 func (l *Link) RTT() time.Duration { return l.rtt.Smoothed() }
 
+// LatestRTT returns the last sample of the round-trip time.
+func (l *Link) LatestRTT() time.Duration { return l.rtt.Latest() }
+
+// BaseRTT returns the round-trip time with empty queues.
+func (l *Link) BaseRTT() time.Duration { return l.rtt.Base() }
+
 // CanDeferAnswer reports, during HandleNote, whether the note came with stream data and its sender waits for no packet.
 func (l *Link) CanDeferAnswer() bool {
 	return l.endpoint.incoming.Kinds.Has(frame.Stream) && l.ackDueAt == monotonic.Never

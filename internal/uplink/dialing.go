@@ -45,7 +45,7 @@ func (s *Selector) updateDialed(now monotonic.Time) monotonic.Time {
 	hasCredit := s.config.Pool.HasLinkCredit()
 	s.dialed, s.targets = s.dialed[:0], s.targets[:0]
 	for _, next := range s.candidates {
-		isNeeded := counts.usable < connectedRelayCount && now >= next.skipUntil
+		isNeeded := counts.usable < connectedRelayCount && s.isDialable(now, next)
 		if isNeeded && next.missingSince == 0 && !next.isUsable() {
 			isNeeded = counts.allowsDial(next)
 		}
@@ -83,6 +83,14 @@ func (s *Selector) updateDialed(now monotonic.Time) monotonic.Time {
 		deadline = min(deadline, now.Add(dialGrace))
 	}
 	return deadline
+}
+
+// isDialable excludes a second fallback beside a busy one. It would take the last credit for a link, and block the return to this site.
+func (s *Selector) isDialable(now monotonic.Time, next *candidate) bool {
+	if primary := s.primary; next.isFallback() && primary != nil && primary.isFallback() && primary.isUsable() && primary.link.IsBusy() {
+		return false
+	}
+	return now >= next.skipUntil
 }
 
 func (s *Selector) hasUndialed(now monotonic.Time) bool {

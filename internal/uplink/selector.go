@@ -3,6 +3,7 @@
 package uplink
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -24,6 +25,9 @@ const (
 	// failoverHold is how long another relay must be fresh while the primary is not.
 	// After a ledger election all relays recover within it, and nobody moves.
 	failoverHold = 200 * time.Millisecond
+	// slowMargin is by how much a relay's round-trip time may exceed that of another fresh one. A throttled
+	// relay can stay fresh for seconds while the window of its link no longer carries the node's messages.
+	slowMargin = 100 * time.Millisecond
 	// returnHold is how long a better-ranked relay must be fresh before the node returns to it.
 	returnHold = 3 * time.Second
 	// fallbackReturnHold takes its place while the primary has weight 0.
@@ -63,6 +67,10 @@ func (c *candidate) isFallback() bool { return c.relay.Weight == 0 }
 
 func (c *candidate) isFresh(now monotonic.Time) bool { return c.isUsable() && c.monitor.IsFresh(now) }
 
+func (c *candidate) isSlowerThan(other *candidate) bool {
+	return c.link.LatestRTT() > other.link.LatestRTT()+slowMargin
+}
+
 // Selector keeps a primary relay and a connected standby.
 type Selector struct {
 	config Config
@@ -71,6 +79,8 @@ type Selector struct {
 	dialSet            dial.Set
 	primary            *candidate
 	primaryLink        *link.Link
+	// slowSince is since when the primary has been slower than a fresh relay, or 0.
+	slowSince monotonic.Time
 
 	failoverTimer, returnTimer, idleTimer, rotationTimer monotonic.HoldTimer
 	rotationTimeout                                      time.Duration
@@ -167,18 +177,21 @@ func (s *Selector) choosePrimary(now monotonic.Time) *candidate {
 		}
 	}
 	isPrimaryFresh := s.primary != nil && s.primary.isFresh(now)
-	shouldReturn := s.updateReturnTimer(now, isPrimaryFresh && fresh != s.primary, fresh)
+	shouldReturn := s.updateReturnTimer(now, isPrimaryFresh && fresh != s.primary && !fresh.isSlowerThan(s.primary), fresh)
 	shouldFailOver := s.failoverTimer.Update(now, !isPrimaryFresh && fresh != nil, failoverHold)
 	shouldRotate := s.rotationTimer.Update(now, fresh == nil && usable != nil, s.rotationTimeout)
 	if fresh != nil {
 		s.rotationTimeout = minRotationTimeout
 	}
 	isPrimaryLost := s.primary == nil || !s.primary.isUsable()
+	faster := s.selectFasterRelay(now)
 	switch {
 	case s.isAwaitingBestRelay(now):
 		return nil
 	case fresh != nil && (isPrimaryLost || shouldFailOver || shouldReturn || s.isPrimaryOvertakenBy(fresh)):
 		return fresh
+	case faster != nil:
+		return faster
 	case usable != nil && isPrimaryLost:
 		return usable
 	case shouldRotate:
@@ -200,6 +213,23 @@ func (s *Selector) updateReturnTimer(now monotonic.Time, isOutranked bool, best 
 	return s.returnTimer.Update(now, isOutranked, returnHold) && isIdle
 }
 
+// selectFasterRelay updates slowSince, and returns a fresh relay once a second poll has confirmed that it is faster than
+// the primary. Congestion of this node's own link delays those polls too, and so causes no failover.
+// A fallback does not count, because the node would return from it as soon as the primary's queue had drained.
+func (s *Selector) selectFasterRelay(now monotonic.Time) *candidate {
+	index := slices.IndexFunc(s.dialed, func(other *candidate) bool {
+		return s.primary != nil && s.primary.isUsable() && other.isFresh(now) && !other.isFallback() && s.primary.isSlowerThan(other)
+	})
+	if index < 0 {
+		s.slowSince = 0
+		return nil
+	}
+	if s.slowSince = cmp.Or(s.slowSince, now); s.dialed[index].monitor.answeredPollAt.Sub(s.slowSince) < searchInterval {
+		return nil
+	}
+	return s.dialed[index]
+}
+
 // isAwaitingBestRelay gives the first dial to the best-ranked relay its grace, which saves a return to it.
 func (s *Selector) isAwaitingBestRelay(now monotonic.Time) bool {
 	return s.primary == nil && len(s.dialed) > 0 && !s.dialed[0].isUsable() && now.Sub(s.dialed[0].missingSince) < dialGrace
@@ -212,7 +242,7 @@ func (s *Selector) setPrimary(now monotonic.Time, next *candidate) {
 	}
 	s.primary = next
 	if previous := s.primaryLink; previous != nextLink {
-		s.primaryLink = nextLink
+		s.primaryLink, s.slowSince = nextLink, 0
 		s.failoverTimer, s.returnTimer, s.rotationTimer = monotonic.HoldTimer{}, monotonic.HoldTimer{}, monotonic.HoldTimer{}
 		s.config.HandlePrimaryChange(now, previous, nextLink)
 	}
@@ -221,7 +251,8 @@ func (s *Selector) setPrimary(now monotonic.Time, next *candidate) {
 // sendPolls polls every relay that is due within a quarter of an interval, so that polls share wake-ups.
 func (s *Selector) sendPolls(now monotonic.Time) {
 	// Fast polls end when the search has lasted long enough to suggest that the ledger is down.
-	isSearching := s.primary != nil && (!s.primary.isFresh(now) || now >= s.primary.monitor.getOverdueTime()) && s.rotationTimeout == minRotationTimeout
+	isSearching := s.primary != nil && s.rotationTimeout == minRotationTimeout &&
+		(!s.primary.isFresh(now) || s.slowSince != 0 || now >= s.primary.monitor.getOverdueTime())
 	for _, dialed := range s.dialed {
 		if dialed.link == nil {
 			continue

@@ -24,7 +24,7 @@ const (
 
 // RTT estimates the round-trip time, as in RFC 9002 section 5.
 type RTT struct {
-	smoothed, variation time.Duration
+	latest, smoothed, variation time.Duration
 	// currentBase and previousBase are the lowest samples of two consecutive periods.
 	currentBase, previousBase time.Duration
 	periodEndsAt              monotonic.Time
@@ -38,7 +38,7 @@ func NewRTT(guess time.Duration) RTT {
 		guess = initialRTT
 	}
 	guess = min(guess, initialRTT)
-	return RTT{smoothed: guess, variation: guess / 4, currentBase: guess, previousBase: guess}
+	return RTT{latest: guess, smoothed: guess, variation: guess / 4, currentBase: guess, previousBase: guess}
 }
 
 // AddSample adds a round-trip time that excludes the receiver's acknowledgement delay.
@@ -53,7 +53,7 @@ func (r *RTT) AddSample(now monotonic.Time, sample time.Duration) {
 	if now >= r.periodEndsAt {
 		r.previousBase, r.currentBase, r.periodEndsAt = r.currentBase, sample, now.Add(basePeriod)
 	}
-	r.currentBase = min(r.currentBase, sample)
+	r.latest, r.currentBase = sample, min(r.currentBase, sample)
 	r.variation += ((r.smoothed - sample).Abs() - r.variation) / 8
 	r.smoothed += (sample - r.smoothed) / 8
 }
@@ -63,6 +63,9 @@ func (r *RTT) InheritBase(base time.Duration) { r.inheritedBase = base }
 
 // Restart lets the next sample replace the estimate, because the path has changed.
 func (r *RTT) Restart() { r.periodEndsAt = 0 }
+
+// Latest returns the last sample.
+func (r *RTT) Latest() time.Duration { return r.latest }
 
 // Smoothed returns the moving average.
 func (r *RTT) Smoothed() time.Duration { return r.smoothed }
