@@ -16,7 +16,8 @@ const (
 	// staggerStep separates the campaigns of the voters, in order of preference, to avoid split votes.
 	staggerStep = 50 * time.Millisecond
 	// penaltyDelay postpones the campaigns of a penalized voter, so that it wins only if no other can.
-	penaltyDelay = 1500 * time.Millisecond
+	// It exceeds every stagger, and adds to the failover whenever that voter has the best log.
+	penaltyDelay = 400 * time.Millisecond
 	// The interval between unsuccessful campaigns doubles from minRetryInterval, maxRetryDoublings times.
 	minRetryInterval  = 250 * time.Millisecond
 	maxRetryDoublings = 2

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/kernwick/kernwick/internal/monotonic"
@@ -76,6 +77,8 @@ func (g *Group) beginLeadership(now monotonic.Time) {
 		electedAt: now, tickAt: now, changeIndex: lastIndex, recentCommits: [3]uint64{lastIndex, lastIndex, lastIndex},
 	}
 	g.election.leaderName, g.election.campaignCount = g.config.Self, 0
+	// A leader does not review the cold start, so the wait from before its election must not continue after its term.
+	g.coldStart.eligibleAt = 0
 }
 
 func (g *Group) advanceLeader(now monotonic.Time) {
@@ -141,14 +144,25 @@ func (g *Group) reviewLeadership(now monotonic.Time) bool {
 		g.resignLeadership(now, "storage failed")
 		return g.transferLeadership(now, func(member) bool { return true })
 	case isSlow:
-		// Without a healthy successor everything is slow, and another election would only add to it.
-		if g.transferLeadership(now, g.isUnpenalized) {
-			g.resignLeadership(now, "commits are slow")
-		}
+		g.handOverToHealthyVoter(now, "commits are slow")
 	case now >= state.handoverAt:
 		g.handOverToPreferredVoter(now)
 	}
 	return true
+}
+
+// HandleCongestion reports a standing queue on this node's own link. A leader then hands over to another voter.
+func (g *Group) HandleCongestion(now monotonic.Time) {
+	if g.IsLeader() && g.leader.transferDeadline == 0 {
+		g.handOverToHealthyVoter(now, "its link is congested")
+	}
+}
+
+// handOverToHealthyVoter resigns unless every responsive voter is penalized. Then everything is slow, and another election would only add to it.
+func (g *Group) handOverToHealthyVoter(now monotonic.Time, reason string) {
+	if g.transferLeadership(now, g.isUnpenalized) {
+		g.resignLeadership(now, reason)
+	}
 }
 
 // handOverToPreferredVoter moves leadership from a voter that is to be removed, and from a remote voter to a local one.
@@ -181,8 +195,19 @@ func (g *Group) transferLeadership(now monotonic.Time, isEligible func(member) b
 		return false
 	}
 	g.node.TransferLeader(best.voterID)
+	g.requestEarlyCampaign(now, best.voterID)
 	g.leader.transferDeadline = now.Add(transferTimeout)
 	return true
+}
+
+// requestEarlyCampaign queues the request for a campaign behind the last append to id. The library sends it only
+// when that append is acknowledged, which costs a throttled leader a second pass through its queue.
+// Like any vote request, it is safe at any time.
+func (g *Group) requestEarlyCampaign(now monotonic.Time, id uint64) {
+	lastIndex := g.storage.getLast().index
+	if progress := g.getProgress(id); progress.State == tracker.StateReplicate && progress.Match < lastIndex && progress.Next > lastIndex {
+		g.sendRaftMessage(now, &pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(g.identity.id), To: &id, Term: new(g.storage.term)})
+	}
 }
 
 // resignLeadership makes this node step down even if the transfer fails, and keeps it from leading for a while.
@@ -250,14 +275,16 @@ func (g *Group) hasQuorum(now monotonic.Time) bool {
 	return responsiveCount >= computeMajority(voterCount) || isRecent(now, g.leader.electedAt, quorumTimeout)
 }
 
-func (g *Group) getMatchIndex(id uint64) (matchIndex uint64) {
+func (g *Group) getProgress(id uint64) (found tracker.Progress) {
 	g.node.WithProgress(func(candidateID uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if candidateID == id {
-			matchIndex = progress.Match
+			found = progress
 		}
 	})
-	return matchIndex
+	return found
 }
+
+func (g *Group) getMatchIndex(id uint64) uint64 { return g.getProgress(id).Match }
 
 // isCaughtUp reports whether a run has acknowledged what was committed a few ticks ago.
 func (g *Group) isCaughtUp(id uint64) bool { return g.getMatchIndex(id) >= g.leader.recentCommits[0] }

@@ -195,3 +195,45 @@ func TestProposalsAreBounded(t *testing.T) {
 	c.runFor(100 * time.Millisecond)
 	c.commitEntries(1)
 }
+
+func TestDeposedLeaderStartsNoColdStart(t *testing.T) {
+	for seed := range uint64(4) {
+		c, first := startConverged(t, clusterOptions{seed: seed, voterCount: 5})
+		c.runFor(statusLifetime)
+		// Before it wins this election, the successor is able to coordinate a cold start.
+		first.pauseFor(time.Second)
+		c.runFor(deadlockWait + 2*time.Second)
+		leader := c.findLeader()
+		id := leader.group.identity.id
+		c.isBlocked = func(from, _ *node, _ []byte) bool { return from == leader }
+		mustSucceed(leader.proposeEntry(1)) // The best log coordinates.
+		c.runFor(2 * time.Second)
+		if leader.group.identity.id != id {
+			c.failf("%s gave up its vote in a cold start, although a majority was running", leader.name)
+		}
+	}
+}
+
+func TestPenalizedVoterWithTheBestLogIsElectedWithinASecond(t *testing.T) {
+	c, leader := startConverged(t, clusterOptions{voterCount: 3})
+	penalized, lagging := c.listOthers(leader)[0], c.listOthers(leader)[1]
+	penalized.group.resignLeadership(penalized.getTime(), "test")
+	penalized.group.resetElectionTimer(penalized.getTime())
+	c.partitionNetwork(lagging)
+	c.commitEntries(1)
+	leader.cutPower()
+	c.isBlocked = nil
+	c.waitUntil("the penalized voter leads", time.Second, penalized.group.IsLeader)
+}
+
+func TestCongestedLeaderHandsOverInOneTrip(t *testing.T) {
+	c, leader := startConverged(t, clusterOptions{voterCount: 3, oneWayDelay: wanOneWayDelay})
+	_, term := leader.group.Leader()
+	mustSucceed(leader.proposeEntry(1))
+	entryCount := len(c.history.records)
+	leader.group.HandleCongestion(leader.getTime())
+	c.waitUntil("a follower campaigns", wanOneWayDelay*3/2, func() bool {
+		return slices.ContainsFunc(c.listOthers(leader), func(n *node) bool { return n.group.storage.term > term })
+	})
+	c.waitUntil("the successor commits the entry", 6*wanOneWayDelay, func() bool { return len(c.history.records) > entryCount })
+}

@@ -110,6 +110,9 @@ func (r *Replica) HandleVoterUnreachable(now monotonic.Time, name string) {
 	r.group.HandleUnreachable(now, name)
 }
 
+// HandleCongestion reports a standing queue on this node's own link.
+func (r *Replica) HandleCongestion(now monotonic.Time) { r.group.HandleCongestion(now) }
+
 // Advance proposes, applies and notifies what is due, and returns the next deadline.
 func (r *Replica) Advance(now monotonic.Time) monotonic.Time {
 	r.advanceLeadership(now)

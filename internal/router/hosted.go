@@ -26,8 +26,9 @@ type hostedLedger struct {
 	voterSet  dial.Set
 	announced wire.Leadership
 	// roster is the last roster that the replica passed to the directory.
-	roster      *roster.Roster
-	importTimer monotonic.PeriodicTimer
+	roster          *roster.Roster
+	importTimer     monotonic.PeriodicTimer
+	congestionTimer monotonic.HoldTimer
 }
 
 // openLedgers opens a replica for each site whose roster names this node as a voter.

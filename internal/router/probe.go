@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/ledger"
@@ -11,9 +12,9 @@ const (
 	// probeInterval is the period at which a route with streams pings its leader.
 	probeInterval = 150 * time.Millisecond
 	// probeTimeout is how long a ping may be unanswered before the streams end. It outlasts most elections.
-	probeTimeout = 900 * time.Millisecond
-	// maxDistantRTT bounds probe.baseRTT, which may first be measured while the gateway is already throttled.
-	maxDistantRTT = 400 * time.Millisecond
+	probeTimeout = 600 * time.Millisecond
+	// maxDistantRTT bounds its extension for a distant ledger, whose link may have been made while the gateway was throttled.
+	maxDistantRTT = 700 * time.Millisecond
 )
 
 // probe measures how far the replies of a leader lag. A throttled gateway still has a
@@ -21,24 +22,36 @@ const (
 type probe struct {
 	sentAt    monotonic.Time
 	isPending bool
-	// baseRTT is the lowest round-trip time to the leader of term, which extends the timeout for a distant ledger.
-	baseRTT time.Duration
-	term    uint64
+	// unconfirmedSince is when the pending ping was sent, or when a quorum last confirmed this node as the leader, or 0.
+	unconfirmedSince monotonic.Time
 }
 
 // tickProbe pings the leader of probed if it has streams, and reports whether the ping is overdue.
 func (r *Router) tickProbe(now monotonic.Time, probed *route) (isOverdue bool) {
-	state := &probed.probe
-	// The ping also waits while there is no leader, because a throttled gateway keeps losing and finding it.
-	if !state.isPending && probed.streamCount > 0 && probed.leader.Replica == nil && now.Sub(state.sentAt) >= probeInterval {
-		if leader := probed.leader; leader.Link != nil && (state.term != leader.Term || leader.Link.RTT() < state.baseRTT) {
-			state.baseRTT, state.term = min(leader.Link.RTT(), maxDistantRTT), leader.Term
-			if leader.Link.Peer().Site == r.config.Self.Site {
-				state.baseRTT = 0
-			}
-		}
-		state.sentAt, state.isPending = now, true
-		r.Call(now, probed.site, &ledger.Request{Ping: &ledger.Ping{}}, func(*ledger.Response) { state.isPending = false })
+	state, leader := &probed.probe, probed.leader
+	switch {
+	case leader.Replica != nil:
+		// A leader that is cut off would answer its own ping, and learns of its successor late.
+		state.unconfirmedSince = cmp.Or(leader.Replica.CurrentAt(), state.unconfirmedSince)
+	case state.isPending:
+	case probed.streamCount == 0:
+		state.unconfirmedSince = 0
+	case now.Sub(state.sentAt) >= probeInterval:
+		// The ping also waits while there is no leader, because a throttled gateway keeps losing and finding it.
+		state.sentAt, state.isPending, state.unconfirmedSince = now, true, cmp.Or(state.unconfirmedSince, now)
+		r.Call(now, probed.site, &ledger.Request{Ping: &ledger.Ping{}}, func(*ledger.Response) { state.isPending, state.unconfirmedSince = false, 0 })
 	}
-	return state.isPending && now.Sub(state.sentAt) > probeTimeout+state.baseRTT
+	age := now.Sub(cmp.Or(state.unconfirmedSince, now))
+	return age > probeTimeout && age > probeTimeout+r.getDistantRTT(probed.site)
+}
+
+// getDistantRTT returns the longest round-trip time, without queues, to a voter of site that is in another site than this gateway.
+func (r *Router) getDistantRTT(site string) time.Duration {
+	var longest time.Duration
+	for _, voter := range r.ListVoterLinks(site) {
+		if voter.Peer().Site != r.config.Self.Site {
+			longest = max(longest, voter.BaseRTT())
+		}
+	}
+	return min(longest, maxDistantRTT)
 }

@@ -18,6 +18,10 @@ const (
 	// streamTimeout is how long a stream of states waits for a leader. Its silence
 	// would otherwise look like "no change" on a gateway that is cut off.
 	streamTimeout = 750 * time.Millisecond
+	// A route links to all voters until searchHold after its leader's packets have queued for maxLeaderDelay.
+	// A throttled leader stays responsive, and its notice that it was replaced can take seconds.
+	maxLeaderDelay = 100 * time.Millisecond
+	searchHold     = 2 * time.Second
 )
 
 // Leader is the way to the leader of a ledger. At most one of Replica and Link
@@ -30,7 +34,7 @@ type Leader struct {
 }
 
 // route follows the leader of one site. It links to all voters until one says
-// that it leads, and then to that one only.
+// that it leads, and then to that one only, unless its link is slow.
 type route struct {
 	site    string
 	leader  Leader
@@ -38,6 +42,8 @@ type route struct {
 	usedAt  monotonic.Time
 	// changedAt is when leader last changed.
 	changedAt monotonic.Time
+	// searchEndsAt is when the route drops its links to the other voters, or 0.
+	searchEndsAt monotonic.Time
 	// calls has the unanswered calls by their first attempt ID.
 	calls map[uint64]*call
 	// streamCount counts the calls that are streams.
@@ -79,7 +85,7 @@ func (r *Router) updateRoute(now monotonic.Time, updated *route) {
 	if r.config.Self.Role == identity.Gateway {
 		leader = r.chooseLeader(updated.site)
 		var names []string
-		if leader.Link != nil {
+		if leader.Link != nil && updated.searchEndsAt == 0 {
 			names = []string{leader.Link.Peer().Name}
 		} else if site := r.config.Directory.Get(updated.site); site != nil && leader.Replica == nil {
 			names = site.ListVoterNames(r.config.Directory.Rosters())
@@ -118,6 +124,7 @@ func (r *Router) dispatchCalls(now monotonic.Time, pending *route) {
 
 func (r *Router) tickRoutes(now monotonic.Time) {
 	for _, existing := range r.routeList {
+		r.updateSearch(now, existing)
 		if existing.needsDispatch {
 			r.dispatchCalls(now, existing)
 		}
@@ -133,6 +140,16 @@ func (r *Router) tickRoutes(now monotonic.Time) {
 		delete(r.routes, existing.site)
 		return true
 	})
+}
+
+func (r *Router) updateSearch(now monotonic.Time, updated *route) {
+	wasSearching := updated.searchEndsAt != 0
+	if leader := updated.leader.Link; leader != nil && getQueueingDelay(leader) > maxLeaderDelay {
+		updated.searchEndsAt = now.Add(searchHold)
+	} else if now >= updated.searchEndsAt {
+		updated.searchEndsAt = 0
+	}
+	r.needsRoutes = r.needsRoutes || wasSearching != (updated.searchEndsAt != 0)
 }
 
 func (r *Router) interruptStreams(silent *route) {

@@ -240,6 +240,7 @@ func (r *Router) Tick(now monotonic.Time) {
 	}
 	for _, hosted := range r.hosted {
 		hosted.syncVotersAndRosters(now)
+		hosted.checkCongestion(now)
 	}
 	r.tickRoutes(now)
 }

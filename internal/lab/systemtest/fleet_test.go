@@ -32,6 +32,7 @@ const (
 	settleTimeout = 10 * time.Second
 	pollInterval  = 5 * time.Millisecond
 
+	defaultWANLatency   = 20 * time.Millisecond
 	defaultGatewayClass = "{formats: [1, 2], rate: 1Gbit, buffer: 16MiB, latency: 200us, fsync: 1ms}"
 	defaultRobotClass   = "{formats: [1], rate: 1Mbit, buffer: 64KiB, latency: 10ms, jitter: 5ms, loss: 0.01, fsync: 10ms}"
 	fastRobotClass      = "{formats: [1], rate: 10Mbit, buffer: 64KiB, latency: 10ms, jitter: 5ms, loss: 0.01, fsync: 10ms}"
@@ -39,7 +40,7 @@ const (
 
 	scenarioTemplate = `
 seed: %d
-wan: {latency: 20ms, rate: 200Mbit, loss: 0.0005}
+wan: {latency: %v, rate: 200Mbit, loss: 0.0005}
 classes:
   gateway: %s
   robot: %s
@@ -62,6 +63,7 @@ type fleetOptions struct {
 	// sites has the node counts of each site. Every site has the one zone z00.
 	sites                    []string
 	gatewayClass, robotClass string
+	wanLatency               time.Duration
 	limits                   ledger.Limits
 	manualApplications       []string
 	configure                func(*engine.Config, *fleet.Authority)
@@ -87,7 +89,8 @@ func startFleet(t *testing.T, options fleetOptions) *testFleet {
 	if testing.Short() {
 		t.Skip("a simulated fleet runs in one goroutine, so the short run under the race detector gains nothing from it")
 	}
-	text := fmt.Sprintf(scenarioTemplate, *fleetSeed, cmp.Or(options.gatewayClass, defaultGatewayClass), cmp.Or(options.robotClass, defaultRobotClass))
+	text := fmt.Sprintf(scenarioTemplate, *fleetSeed, cmp.Or(options.wanLatency, defaultWANLatency),
+		cmp.Or(options.gatewayClass, defaultGatewayClass), cmp.Or(options.robotClass, defaultRobotClass))
 	if options.sites == nil {
 		options.sites = []string{defaultSite}
 	}

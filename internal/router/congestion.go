@@ -1,0 +1,42 @@
+package router
+
+import (
+	"time"
+
+	"github.com/kernwick/kernwick/internal/link"
+	"github.com/kernwick/kernwick/internal/monotonic"
+)
+
+// A leader is congested if packets to and from every other voter have queued for minQueueingDelay throughout
+// congestionHold. The commit latency cannot show that so soon, because it includes the syncs of several disks.
+const (
+	minQueueingDelay = 20 * time.Millisecond
+	congestionHold   = 300 * time.Millisecond
+)
+
+func getQueueingDelay(measured *link.Link) time.Duration {
+	return measured.LatestRTT() - measured.BaseRTT()
+}
+
+// checkCongestion moves the leadership away from this gateway if its own link is congested.
+func (h *hostedLedger) checkCongestion(now monotonic.Time) {
+	if h.congestionTimer.Update(now, h.replica.IsLeader() && h.isCongested(), congestionHold) {
+		h.replica.HandleCongestion(now)
+	}
+}
+
+// isCongested needs two voters, one of them in this site. The queue could otherwise be that of the other voter, or of the WAN.
+func (h *hostedLedger) isCongested() bool {
+	delayedCount, hasLocalVoter := 0, false
+	for _, name := range h.replica.Voters() {
+		voter := h.router.config.Pool.Find(name)
+		if voter == nil {
+			continue
+		}
+		if getQueueingDelay(voter) < minQueueingDelay {
+			return false
+		}
+		delayedCount, hasLocalVoter = delayedCount+1, hasLocalVoter || voter.Peer().Site == h.router.config.Self.Site
+	}
+	return delayedCount >= 2 && hasLocalVoter
+}
