@@ -102,3 +102,45 @@ func TestGrowthComparesTheWindowsOverAllMachines(t *testing.T) {
 		t.Errorf("failures are %q with resources %+v, expected %q and 2 samples", result.Failures, result.Resources, expected)
 	}
 }
+
+func TestGrowthSeparatesFailoversFromOtherClosures(t *testing.T) {
+	const window, faultPeriod, closuresPerSecond = 600 * time.Second, 100 * time.Second, 10
+	type phase struct{ tailDelay, failoverDelay, failoverDuration time.Duration }
+	first := phase{60 * time.Millisecond, 900 * time.Millisecond, 900 * time.Millisecond}
+	for name, test := range map[string]struct {
+		last     phase
+		expected []string
+	}{
+		"failovers delay 1.1% instead of 0.9% of the closures": {phase{first.tailDelay, first.failoverDelay, 1100 * time.Millisecond}, nil},
+		"failovers are slower":                                 {phase{first.tailDelay, 1100 * time.Millisecond, first.failoverDuration}, []string{"relay_fault_closure_ms"}},
+		"the tail is slower":                                   {phase{75 * time.Millisecond, first.failoverDelay, first.failoverDuration}, []string{"closure_p99_ms"}},
+	} {
+		run := newRejectedRun(t)
+		run.Scenario.Duration, run.Scenario.Trend, run.Plan.Publishes = 2*window, scenario.Trend{Window: window}, nil
+		var samples []checker.Sample
+		for at := time.Duration(0); at < 2*window; at += time.Second / closuresPerSecond {
+			current, delay := []phase{first, test.last}[at/window], 50*time.Millisecond
+			sinceFault := (at + faultPeriod/2) % faultPeriod
+			if sinceFault == 0 {
+				fault := checker.Fault{Interval: checker.Interval{Start: at, End: at + 5*time.Second}, Action: scenario.ActionPause, Nodes: []int{0}}
+				run.Timeline.Faults = append(run.Timeline.Faults, fault)
+			}
+			if sinceFault < current.failoverDuration {
+				delay = current.failoverDelay
+			} else if len(samples)%50 == 0 {
+				delay = current.tailDelay
+			}
+			samples = append(samples, checker.Sample{Publish: len(samples), ID: "id", Required: checker.Delay{Duration: delay, Node: 1}})
+			run.Plan.Publishes = append(run.Plan.Publishes, scenario.Publish{At: at})
+		}
+		var grown []string
+		for _, growth := range run.listGrowth(samples, nil) {
+			if growth.Ratio > 1.2 {
+				grown = append(grown, growth.Name)
+			}
+		}
+		if !slices.Equal(grown, test.expected) {
+			t.Errorf("%s: %q grew, expected %q", name, grown, test.expected)
+		}
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/lab/checker"
+	"github.com/kernwick/kernwick/internal/lab/scenario"
 )
 
 // ResourceSample is the memory and disk use of the running nodes of one class at one time.
@@ -87,10 +88,9 @@ func (run *Run) measureWindow(start time.Duration, samples []checker.Sample, res
 			series[name] = append(series[name], value)
 		}
 	}
-	latencies := run.summarizeLatencies(slices.DeleteFunc(slices.Clone(samples), func(sample checker.Sample) bool {
+	figures := run.measureClosures(slices.DeleteFunc(slices.Clone(samples), func(sample checker.Sample) bool {
 		return isOutside(run.Plan.Publishes[sample.Publish].At)
 	}))
-	figures := map[string]float64{"closure_p50_ms": float64(latencies.ClosureP50), "closure_p99_ms": float64(latencies.ClosureP99)}
 	for name, values := range series {
 		var sum uint64
 		for _, value := range values {
@@ -99,4 +99,39 @@ func (run *Run) measureWindow(start time.Duration, samples []checker.Sample, res
 		figures[name] = float64(sum / uint64(len(values)))
 	}
 	return figures
+}
+
+// measureClosures measures the tail of the closures around the faults of relays, and that of the others, separately.
+// Failovers can delay about 1% of all closures, whose p99 then says only whether it was a little more or less.
+// journal/soak.md has the measurements.
+func (run *Run) measureClosures(samples []checker.Sample) map[string]float64 {
+	undisturbed := slices.Clone(samples)
+	var longestByFault []Milliseconds
+	for _, fault := range run.listRelayFaults() {
+		isDisturbed := func(sample checker.Sample) bool {
+			at := run.Plan.Publishes[sample.Publish].At
+			return fault.Overlaps(checker.Interval{Start: at - checker.HealthMargin, End: at + checker.HealthMargin})
+		}
+		undisturbed = slices.DeleteFunc(undisturbed, isDisturbed)
+		disturbed := slices.DeleteFunc(slices.Clone(samples), func(sample checker.Sample) bool { return !isDisturbed(sample) })
+		if latencies := run.summarizeLatencies(disturbed); latencies.ClosureSamples > 0 {
+			longestByFault = append(longestByFault, latencies.ClosureMax)
+		}
+	}
+	figures := map[string]float64{
+		"closure_p50_ms": float64(run.summarizeLatencies(samples).ClosureP50),
+		"closure_p99_ms": float64(run.summarizeLatencies(undisturbed).ClosureP99),
+	}
+	if slices.Sort(longestByFault); len(longestByFault) > 0 {
+		figures["relay_fault_closure_ms"] = float64(longestByFault[len(longestByFault)/2])
+	}
+	return figures
+}
+
+// listRelayFaults returns the faults that make a relay unhealthy, and that end.
+func (run *Run) listRelayFaults() []checker.Fault {
+	return slices.DeleteFunc(slices.Clone(run.Timeline.Faults), func(fault checker.Fault) bool {
+		return fault.End == checker.Never || fault.Action == scenario.ActionMove || fault.Action == scenario.ActionClockSkew ||
+			!slices.ContainsFunc(fault.Nodes, func(node int) bool { return run.Scenario.Nodes[node].Class.IsRelay })
+	})
 }
