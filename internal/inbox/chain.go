@@ -71,11 +71,11 @@ func (in *Inbox) addGap(s *stream, gap wire.Gap) {
 // advanceStream resolves all that is resolvable, and fills the free decoder and transfer slots.
 func (in *Inbox) advanceStream(now monotonic.Time, s *stream) {
 	if s.parent != nil {
-		in.advanceRefetch(now, s)
+		in.advanceRefetch(now, s.parent.refetch)
 		return
 	}
 	in.completeMessages(now, s)
-	for in.resolveMessage(s) || in.resolveGap(s) || in.skipCommitted(s) {
+	for in.resolveMessage(s) || in.resolveGap(s) || in.skipCommitted(now, s) {
 		in.requestSync(now.Add(moreOffersDelay))
 	}
 	in.startTransfers(s)

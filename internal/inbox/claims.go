@@ -78,7 +78,7 @@ func appendRun(runs []receipt.Claim, run receipt.Claim) []receipt.Claim {
 func (s *stream) dropOldRuns() {
 	limit := maxRunsPerSender
 	if s.refetch != nil {
-		limit += 2 * len(s.refetch.pending) // Each of these splits a run until it is fetched.
+		limit += 2 * len(s.refetch.offers) // Each of these splits a run until it is fetched.
 	}
 	if excessCount := len(s.runs) - limit; excessCount > 0 {
 		s.runs = slices.Delete(s.runs, 0, min(excessCount, countRunsThrough(s.runs, s.reportedApplied)))

@@ -22,6 +22,8 @@ type commits struct {
 	state []byte
 	// record is the last checkpoint, or nil.
 	record *store.Record
+	// superseded has the records that the next checkpoint makes obsolete.
+	superseded []*store.Record
 	// isDirty means that a new checkpoint is needed. It is written with the next sync, or at dueAt.
 	isDirty bool
 	dueAt   monotonic.Time
@@ -177,6 +179,10 @@ func (in *Inbox) appendCheckpoint() []checkpointPosition {
 	if previous != nil {
 		in.log.Release(previous)
 	}
+	for _, record := range in.commits.superseded {
+		in.log.Release(record)
+	}
+	in.commits.superseded = nil
 	for _, s := range in.streams {
 		in.deleteCommitted(s)
 	}

@@ -90,7 +90,11 @@ func (in *Inbox) refetchPayload(damaged *entry) {
 
 func (in *Inbox) retryDecoders(now monotonic.Time) {
 	in.decoderRetryAt = monotonic.Never
-	for _, s := range slices.Concat(in.streams, in.refetches) {
+	for _, r := range in.refetches {
+		r.queue.isDecoderUnavailable = false
+		in.advanceRefetch(now, r)
+	}
+	for _, s := range in.streams {
 		if s.isDecoderUnavailable {
 			s.isDecoderUnavailable = false
 			in.advanceStream(now, s)

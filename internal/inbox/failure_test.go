@@ -198,18 +198,40 @@ func TestRecordsMatchGoldenBytes(t *testing.T) {
 	f.sendOffers(newOffer(closures, 0, 1, 3))
 	f.sendGap(newGap(1, 2, 3))
 	f.inbox.Commit(f.Now, Cursor{closures: newSerial(3)}, []byte("state"), nil)
+	if actual := f.closeAndListRecords(); !slices.Equal(actual, expected) {
+		t.Fatalf("records = %q, expected %q", actual, expected)
+	}
+}
+
+func TestRefetchRecordsMatchGoldenBytes(t *testing.T) {
+	const sender = "0b73302f636c6f7375726573"
+	f := openWipedInbox(t, 1)
+	offer := newOffer(closures, 0, 1, 3)
+	offer.Encoding, offer.Payload = wire.Absent, nil
+	f.sendOffers(offer)
+	actual := f.closeAndListRecords()
+	for _, expected := range []string{
+		"05" + "00" + "0000" + sender + "0101" + "010103" + "7ec06a05dfdb0b5918cd2d3c21bd1def1bb11bacd242cf8ab0d7710d6e744318" + "0000",
+		"03" + "0000" + sender + "010101" + "00" + "09636f6d6d6974746564",
+	} {
+		if !slices.Contains(actual, expected) {
+			t.Errorf("records = %q, expected %q among them", actual, expected)
+		}
+	}
+}
+
+// closeAndListRecords returns the kind and body of each record, in hexadecimal.
+func (f *fixture) closeAndListRecords() (actual []string) {
+	t := f.t
 	storetest.Require(t, f.inbox.Close())
 	log, records, err := store.Open(store.Config{FS: f.fs, Name: "inbox"})
 	storetest.Require(t, err)
-	var actual []string
 	for _, record := range records {
 		body, err := log.Read(record, nil)
 		storetest.Require(t, err)
 		actual = append(actual, hex.EncodeToString(append([]byte{record.Kind()}, body...)))
 	}
-	if !slices.Equal(actual, expected) {
-		t.Fatalf("records = %q, expected %q", actual, expected)
-	}
+	return actual
 }
 
 func FuzzHandleMessage(f *testing.F) {

@@ -82,7 +82,7 @@ type Inbox struct {
 	// unsynced lists the streams with resolved entries that are not confirmed yet.
 	unsynced []*stream
 	// refetches lists each stream.refetch that is not nil.
-	refetches []*stream
+	refetches []*refetch
 	// ready lists the streams that may have an entry for the subscriber.
 	ready        []*stream
 	isSubscribed bool
@@ -154,6 +154,7 @@ func (in *Inbox) Advance(now monotonic.Time) monotonic.Time {
 		in.retryDecoders(now)
 	}
 	in.resumeIfRecovered(now)
+	refetchRetryAt := in.retryRefetches(now)
 	if now >= min(in.syncAt, in.commits.dueAt) {
 		in.syncAt = monotonic.Never
 		in.writeCheckpoint(now)
@@ -164,7 +165,7 @@ func (in *Inbox) Advance(now monotonic.Time) monotonic.Time {
 	if now >= in.uplink.appliedAt {
 		in.sendClaims(false)
 	}
-	return min(deadline, in.syncAt, in.commits.dueAt, in.uplink.appliedAt, in.decoderRetryAt)
+	return min(deadline, in.syncAt, in.commits.dueAt, in.uplink.appliedAt, in.decoderRetryAt, refetchRetryAt)
 }
 
 // IsWaitingForSync reports whether a sync is running and no transfer is open.
@@ -187,8 +188,8 @@ func (in *Inbox) finishSync(now monotonic.Time, err error) {
 	if len(in.uplink.claims) > 0 {
 		in.sendClaims(isUrgent)
 	}
-	for _, refetch := range in.refetches {
-		in.advanceRefetch(now, refetch)
+	for _, r := range in.refetches {
+		in.advanceRefetch(now, r)
 	}
 }
 

@@ -167,8 +167,8 @@ func (in *Inbox) handleGap(now monotonic.Time, gap wire.Gap) error {
 	s := in.findStream(gap.Sender)
 	if s != nil {
 		in.repeatClaim(s, getGapEnd(&gap))
-		if s.refetch != nil && gap.Reason == wire.GapExpired {
-			in.addGap(s.refetch, gap)
+		if s.refetch != nil && gap.Reason == wire.GapExpired && !getGapStart(&gap).After(s.getResolved()) {
+			in.addGap(&s.refetch.queue, gap)
 			in.advanceRefetch(now, s.refetch)
 		}
 	}

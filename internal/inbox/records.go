@@ -18,6 +18,8 @@ const (
 	kindGap
 	// kindCheckpoint is a checkpoint. The last one replaces all others.
 	kindCheckpoint
+	// kindRefetch is a wire.Offer without its type byte and payload, of a committed message that is still to be fetched.
+	kindRefetch
 )
 
 // checkpoint holds the application's commit, and all that remains of deleted entries.

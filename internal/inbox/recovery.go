@@ -36,13 +36,19 @@ func (in *Inbox) recoverRecords(now monotonic.Time, records []*store.Record) {
 			unused = append(unused, record)
 		}
 	}
+	in.confirmDurableEntries(now)
+	recoverRefetch := func(record *store.Record, body []byte) (bool, error) { return in.recoverRefetch(now, record, body) }
+	for _, record := range records {
+		if record.Kind() == kindRefetch && !in.recoverRecord(record, recoverRefetch) {
+			unused = append(unused, record)
+		}
+	}
 	for _, record := range unused {
 		in.log.Release(record)
 	}
 	for _, digest := range committedPayloads {
 		in.payloads.Delete(digest)
 	}
-	in.confirmDurableEntries(now)
 	if in.log.Err() != nil {
 		in.PrepareStorage(now)
 	}

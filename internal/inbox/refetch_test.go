@@ -111,18 +111,27 @@ func TestRefetchClaimsNeverSpanAnExpiryOrARefusal(t *testing.T) {
 	f.expectClaims("delivered 1-1, skipped 2-2, delivered 3-3, refused 4-4 decoder: rejected, delivered 5-5, applied 1-1, applied 3-3, applied 5-5")
 }
 
-func TestRefetchResumesAfterAttachUntilRelaysKeepRejectingIt(t *testing.T) {
-	f := openWipedInbox(t, 1)
-	f.sendOffers(newFetchedChain(1)...)
-	for attachCount := 1; attachCount <= maxRefetchAttaches+1; attachCount++ {
+func TestRefetchResumesAfterEachAttachAndRestart(t *testing.T) {
+	f, offers := openWipedInbox(t, 2), newFetchedChain(2)
+	f.sendOffers(offers...)
+	f.serveOffer(offers[0])
+	f.commitThrough(2)
+	for attemptIndex := range 10 {
+		if attemptIndex%5 == 0 {
+			f = openInbox(t, f.fs.Crash(nil))
+		}
 		f.inbox.Attach(f.Now, f.receiveMessage)
-		if isExpected := attachCount <= maxRefetchAttaches; (len(f.wants) == 1) != isExpected {
-			t.Fatalf("Attach %d is followed by %d Wants", attachCount, len(f.wants))
+		f.RunFor(maxRefetchRetryDelay)
+		if len(f.wants) == 0 || slices.ContainsFunc(f.wants, func(want wire.Want) bool { return want.ID != offers[1].Header.ID }) {
+			t.Fatalf("attempt %d has the Wants %v, expected only some for message 2", attemptIndex, f.wants)
 		}
 	}
+	f.claims = nil
+	f.serveOffer(offers[1])
+	f.expectClaims("delivered 1-2, applied 1-2")
 }
 
-// TestRefetchClaimsAreTrueAndComplete reorders and repeats the relay's messages, while the cursor covers half of them.
+// TestRefetchClaimsAreTrueAndComplete reorders and repeats the relay's messages, and cuts the power, while the cursor covers half of them.
 func TestRefetchClaimsAreTrueAndComplete(t *testing.T) {
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
@@ -140,7 +149,11 @@ func TestRefetchClaimsAreTrueAndComplete(t *testing.T) {
 					t.Fatalf("%d of %d messages are claimed, and the application has %v", len(m.claimed), len(m.history), m.processed)
 				}
 				m.claims = slices.DeleteFunc(m.claims, func(claim receipt.Claim) bool { return claim.Outcome == receipt.Skipped })
-				m.collectClaims()
+				if m.collectClaims(); stepCount < 300 && m.random.IntN(40) == 0 {
+					m.fixture, m.inFlight = openInbox(t, m.fs.Crash(source), rejectInvalidSubject), nil
+					m.inbox.Subscribe(maps.Clone(m.cursor))
+					clear(m.claimed) // Each start has to claim every message.
+				}
 				for _, known := range m.history {
 					if known.outcome == receipt.Skipped {
 						m.claimed[known.id] = known.outcome

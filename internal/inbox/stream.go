@@ -46,9 +46,9 @@ type stream struct {
 	// lastSafety is the last confirmed safety message.
 	lastSafety message.Serial
 
-	// refetch is nil, or holds the committed messages that are fetched for their receipts. It uses only the
-	// fields through isDecoderUnavailable, and parent, which points back.
-	refetch, parent *stream
+	// refetch is nil unless committed messages are being fetched. parent is nil except in refetch.queue.
+	refetch *refetch
+	parent  *stream
 
 	// hasSafety means that a safety message has been pending since Open.
 	hasSafety           bool

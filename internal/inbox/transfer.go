@@ -96,6 +96,9 @@ func (in *Inbox) HandleChunk(now monotonic.Time, transfer, offset uint64, data [
 	}
 	newBytes := fetched.blob.Write(uint32(offset), data)
 	in.counters.DistinctPayloadBytes += uint64(newBytes)
+	if parent := fetched.arrival.stream.parent; parent != nil {
+		parent.refetch.noteProgress(now)
+	}
 	switch {
 	case fetched.blob.IsComplete():
 		if newBytes > 0 { // Otherwise another transfer of the same payload was faster, and this one gets cancelled.
@@ -117,19 +120,15 @@ func (in *Inbox) forgetOffers(now monotonic.Time) {
 	in.uplink.orphans = nil
 	for _, s := range in.streams {
 		s.gaps = nil
-		in.forgetMissingPayloads(now, s)
+		s.pending = slices.DeleteFunc(s.pending, func(candidate *entry) bool {
+			if !candidate.isFetching() {
+				return false
+			}
+			in.closeTransfer(candidate)
+			in.payloads.Release(now, candidate.blob.Digest())
+			return true
+		})
 	}
-}
-
-func (in *Inbox) forgetMissingPayloads(now monotonic.Time, s *stream) {
-	s.pending = slices.DeleteFunc(s.pending, func(candidate *entry) bool {
-		if !candidate.isFetching() {
-			return false
-		}
-		in.closeTransfer(candidate)
-		in.payloads.Release(now, candidate.blob.Digest())
-		return true
-	})
 }
 
 // deleteAbandonedPayloads is called for the last offer of a burst. If the link has no other work, the relay has offered

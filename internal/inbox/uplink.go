@@ -18,9 +18,7 @@ type uplink struct {
 	send func(data []byte, urgent bool)
 	// mustReattach means that stored data was lost, and the relay has to repeat it.
 	mustReattach bool
-	// attachedAt is the time of the last Attach, and refetchAttachCount the number of them since a refetch last progressed.
-	attachedAt         monotonic.Time
-	refetchAttachCount int
+	attachedAt   monotonic.Time
 	// orphans are the payloads of corrupt messages. Their intact extents are used again.
 	orphans []message.Digest
 
@@ -51,7 +49,6 @@ func (in *Inbox) Attach(now monotonic.Time, send func(data []byte, urgent bool))
 	if in.uplink.registeredAt == 0 {
 		in.sendRegister()
 	}
-	in.resumeRefetches(now)
 }
 
 // Detach stops sending until the next Attach.

@@ -100,7 +100,6 @@ func TestResolvedMessageIsSentAsBulkOrWithdrawn(t *testing.T) {
 func TestUnknownResolvedMessageIsNotDeclaredExpired(t *testing.T) {
 	f := newBacklogFixture(t, message.Normal, 1)
 	f.attach(5)
-	if err := f.session.HandleMessage(f.now, encodeSmallWant(3)); err == nil {
-		t.Errorf("a Want for message 3 is answered with %q, expected an error", f.takeSent())
-	}
+	f.receive(encodeSmallWant(3))
+	f.expectSent()
 }

@@ -65,11 +65,14 @@ func (c *cursor) findDeferredOffer(serial message.Serial) (offer deferredOffer, 
 	return offer, found
 }
 
-// isResolvedAndKnown reports whether the device has resolved serial, and the relay has its entry or has purged it.
-// A relay that lags may lack a message that is still retained.
+// isResolvedAndKnown reports whether the device has resolved serial, and the relay has its entry, has purged it,
+// or has the feed of a later epoch. A relay that lags may lack a message that is still retained.
 func (c *cursor) isResolvedAndKnown(serial message.Serial, member memberset.Index) bool {
-	return serial.Sequence > 0 && !serial.After(c.resolved) && c.stream.origin != nil &&
-		(c.stream.findEntry(serial) != nil || !serial.After(c.stream.origin.feed.Base.FindLastPurged(c.sender, member)))
+	if serial.Sequence == 0 || serial.After(c.resolved) || c.stream.origin == nil {
+		return false
+	}
+	base := &c.stream.origin.feed.Base
+	return c.stream.findEntry(serial) != nil || serial.Epoch < base.Epoch || !serial.After(base.FindLastPurged(c.sender, member))
 }
 
 // isSendable reports whether there is an offer or gap to send, and room for it on the device.

@@ -233,6 +233,9 @@ func (s *Session) handleWant(now monotonic.Time, want wire.Want) error {
 			return nil
 		}
 	}
+	if requested == nil && progress != nil && !want.ID.Serial.After(progress.resolved) {
+		return nil // The device knows the message from another relay, and repeats the Want.
+	}
 	if requested == nil || !requested.record.Targets.Contains(s.member) {
 		return fmt.Errorf("message %s is not known to target this device", want.ID)
 	}
