@@ -112,8 +112,9 @@ func TestGrowthSeparatesFailoversFromOtherClosures(t *testing.T) {
 		expected []string
 	}{
 		"failovers delay 1.1% instead of 0.9% of the closures": {phase{first.tailDelay, first.failoverDelay, 1100 * time.Millisecond}, nil},
-		"failovers are slower":                                 {phase{first.tailDelay, 1100 * time.Millisecond, first.failoverDuration}, []string{"relay_fault_closure_ms"}},
-		"the tail is slower":                                   {phase{75 * time.Millisecond, first.failoverDelay, first.failoverDuration}, []string{"closure_p99_ms"}},
+		"failovers are slower":                                 {phase{first.tailDelay, 1100 * time.Millisecond, 1100 * time.Millisecond}, []string{"disturbed_closure_mean_ms"}},
+		"failovers last longer":                                {phase{first.tailDelay, first.failoverDelay, 1300 * time.Millisecond}, []string{"disturbed_closure_mean_ms"}},
+		"the tail is slower":                                   {phase{75 * time.Millisecond, first.failoverDelay, first.failoverDuration}, []string{"undisturbed_closure_p99_ms"}},
 	} {
 		run := newRejectedRun(t)
 		run.Scenario.Duration, run.Scenario.Trend, run.Plan.Publishes = 2*window, scenario.Trend{Window: window}, nil
@@ -135,7 +136,7 @@ func TestGrowthSeparatesFailoversFromOtherClosures(t *testing.T) {
 		}
 		var grown []string
 		for _, growth := range run.listGrowth(samples, nil) {
-			if growth.Ratio > 1.2 {
+			if growth.HasLimit && growth.Ratio > 1.2 {
 				grown = append(grown, growth.Name)
 			}
 		}

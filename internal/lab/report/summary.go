@@ -33,7 +33,11 @@ func (r *Report) PrintSummary(output io.Writer) {
 		r.printMachines(output)
 	}
 	for _, growth := range r.Growth {
-		fmt.Fprintf(output, "trend of %s: %.0f, then %.0f (factor %.2f)\n", growth.Name, growth.First, growth.Last, growth.Ratio)
+		remark := ""
+		if !growth.HasLimit {
+			remark = "; no limit"
+		}
+		fmt.Fprintf(output, "trend of %s: %.0f, then %.0f (factor %.2f%s)\n", growth.Name, growth.First, growth.Last, growth.Ratio, remark)
 	}
 	r.PrintFailures(output)
 	fmt.Fprintf(output, "closure_p99_ms=%v deliveries_per_cpu_s=%.0f violations=%d\n", r.ClosureP99, r.DeliveriesPerCPUSecond, r.Violations)

@@ -54,7 +54,12 @@ type Growth struct {
 	First float64 `json:"first"`
 	Last  float64 `json:"last"`
 	Ratio float64 `json:"ratio"`
+	// HasLimit says whether max_growth applies.
+	HasLimit bool `json:"has_limit"`
 }
+
+// overallP99Name names the one figure without a limit.
+const overallP99Name = "closure_p99_ms"
 
 // listGrowth omits a figure that is zero in the first window.
 func (run *Run) listGrowth(samples []checker.Sample, resources []ResourceSample) (growth []Growth) {
@@ -66,7 +71,7 @@ func (run *Run) listGrowth(samples []checker.Sample, resources []ResourceSample)
 	last := run.measureWindow(run.Scenario.Duration-trend.Window, samples, resources)
 	for _, name := range slices.Sorted(maps.Keys(first)) {
 		if first[name] > 0 {
-			growth = append(growth, Growth{name, first[name], last[name], computeRatio(last[name], first[name])})
+			growth = append(growth, Growth{name, first[name], last[name], computeRatio(last[name], first[name]), name != overallP99Name})
 		}
 	}
 	return growth
@@ -101,31 +106,27 @@ func (run *Run) measureWindow(start time.Duration, samples []checker.Sample, res
 	return figures
 }
 
-// measureClosures measures the tail of the closures around the faults of relays, and that of the others, separately.
-// Failovers can delay about 1% of all closures, whose p99 then says only whether it was a little more or less.
-// journal/soak.md has the measurements.
+// measureClosures measures the closures around the faults of relays, and the others, separately. Failovers can delay about
+// 1% of all closures, whose p99 then says only whether it was a little more or less. journal/soak.md has the measurements.
 func (run *Run) measureClosures(samples []checker.Sample) map[string]float64 {
-	undisturbed := slices.Clone(samples)
-	var longestByFault []Milliseconds
-	for _, fault := range run.listRelayFaults() {
-		isDisturbed := func(sample checker.Sample) bool {
-			at := run.Plan.Publishes[sample.Publish].At
-			return fault.Overlaps(checker.Interval{Start: at - checker.HealthMargin, End: at + checker.HealthMargin})
+	faults := run.listRelayFaults()
+	var undisturbed []checker.Sample
+	var disturbedCount, disturbedSum float64
+	for index, sample := range samples {
+		at := run.Plan.Publishes[sample.Publish].At
+		margin := checker.Interval{Start: at - checker.HealthMargin, End: at + checker.HealthMargin}
+		if !slices.ContainsFunc(faults, func(fault checker.Fault) bool { return fault.Overlaps(margin) }) {
+			undisturbed = append(undisturbed, sample)
+		} else if single := run.summarizeLatencies(samples[index : index+1]); single.ClosureSamples > 0 {
+			disturbedCount, disturbedSum = disturbedCount+1, disturbedSum+float64(single.ClosureMax)
 		}
-		undisturbed = slices.DeleteFunc(undisturbed, isDisturbed)
-		disturbed := slices.DeleteFunc(slices.Clone(samples), func(sample checker.Sample) bool { return !isDisturbed(sample) })
-		if latencies := run.summarizeLatencies(disturbed); latencies.ClosureSamples > 0 {
-			longestByFault = append(longestByFault, latencies.ClosureMax)
-		}
 	}
-	figures := map[string]float64{
-		"closure_p50_ms": float64(run.summarizeLatencies(samples).ClosureP50),
-		"closure_p99_ms": float64(run.summarizeLatencies(undisturbed).ClosureP99),
+	all := run.summarizeLatencies(samples)
+	return map[string]float64{
+		"closure_p50_ms": float64(all.ClosureP50), overallP99Name: float64(all.ClosureP99),
+		"undisturbed_closure_p99_ms": float64(run.summarizeLatencies(undisturbed).ClosureP99),
+		"disturbed_closure_mean_ms":  computeRatio(disturbedSum, disturbedCount),
 	}
-	if slices.Sort(longestByFault); len(longestByFault) > 0 {
-		figures["relay_fault_closure_ms"] = float64(longestByFault[len(longestByFault)/2])
-	}
-	return figures
 }
 
 // listRelayFaults returns the faults that make a relay unhealthy, and that end.

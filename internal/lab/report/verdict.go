@@ -39,7 +39,7 @@ func (r *Report) decideVerdict(expect *scenario.Expect, labErr error) {
 		fail("robot_amplification is %v, expected at most %v", r.RobotAmplification, *limit)
 	}
 	for _, growth := range r.Growth {
-		if limit := expect.MaxGrowth; limit != nil && growth.Ratio > *limit {
+		if limit := expect.MaxGrowth; limit != nil && growth.HasLimit && growth.Ratio > *limit {
 			fail("%s grew by a factor of %v, expected at most %v", growth.Name, growth.Ratio, *limit)
 		}
 	}

@@ -50,7 +50,7 @@ type Trend struct {
 
 // GetSampleInterval returns the time between two measurements of memory and disk use.
 func (t Trend) GetSampleInterval() time.Duration {
-	const samplesPerWindow = 30
+	const samplesPerWindow = 200 // With 30, the soak sampled in phase with its patches and faults.
 	return max(time.Second, (t.Window / samplesPerWindow).Truncate(time.Second))
 }
 
