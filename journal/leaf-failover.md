@@ -38,3 +38,16 @@ cumulative. Without faults, a similar single site has 0.7 s and 1.3 s for the `p
 - Not built: a smaller overdraft computed from the holes that the leaf has seen. At 1% to 3% loss those holes are as large as the overdraft.
 
 A second reader found that the window of a silent primary was reclaimed while its stream data still waited behind a hole. Such a link is now closed.
+
+A later change of timing made the test of the return fail for 8 of 9 seeds: a busy leaf with a primary and a standby in the other site had no credit for a link to its own. It now keeps no such standby while it is busy.
+
+## On real processes
+
+Sixteen runs of the promise check, each alone on an 8-core machine, before that last change:
+
+| Fleet | Probes | P5 misses | Slowest probe |
+|---|---|---|---|
+| `fleet-with-relays-small.yaml` (5 Mbit/s, 3% loss) | 2,434 | 0 (before: 6 of 2,328) | 2.11 s |
+| `fleet.yaml` | 4,161 | 1 (before: 0 of 3,938) | 2.84 s, against a limit of 2.63 s |
+
+The miss was a closure's unrequired target on the slowest machine. Such a target waits up to 0.53 s for its burst, the first receipt was seen only after 0.93 s, and the leader was paused at 1.41 s. The cause of that first delay is not established.

@@ -90,3 +90,16 @@ A gateway ended its streams when a ping to the leader was overdue, but sent no p
 already inflated. Now the ping also waits for a leader, and only a leader in another site extends it, by at most 400 ms. In 64 simulations with six throttled
 leaders each, runs with a delay above 2.5 s fell from 15 to 8, and above 3 s from 5 to 1; without a fault the delay is 0.4 s. So **a throttled leader can still add more than 2 s.**
 The guess for the rest is the lab's client, which draws a random gateway for each new stream, also the throttled one. The change has no test of its own.
+
+## Staleness after a relay's pause: a fault
+
+One of 16 runs of the promise check had a device with a staleness of 137 ms that lacked another site's `safety` message, which its site had received 650 ms earlier.
+Its gateway had been paused. It was current with the site's own ledger again at once, but still had to catch up on the other site's feed.
+
+| Option | Result |
+|---|---|
+| Say that staleness covers only the site's own ledger | The design says just that, but `ready` has the same gap, and a long pause makes the missing message arbitrarily old. |
+| A gateway is current only as of its last poll of every other gateway | Exact, but each failed gateway would add up to a second to every device's staleness. Not built. |
+| **Send changed safety summaries before each status, and at once from the border** | Chosen. Only the devices that lack a message are affected, and gateways that subscribe to the feed get nothing more. |
+
+The test reproduces the symptom in 2 of 84 phases without the change. A message that was known from a summary also counted as new when its record arrived; that is fixed too.

@@ -78,6 +78,8 @@ type peer struct {
 	holdsView bool
 	// summarySites has the sites whose safety summaries the relay has asked for.
 	summarySites map[string]bool
+	// summaryWatermarks has the watermark of the last summary of each feed that was sent to the relay.
+	summaryWatermarks map[wire.FeedKey]wire.Watermark
 }
 
 // mayReplicate reports whether the relay is permitted to hold the feeds for site.
@@ -107,6 +109,7 @@ func (g *Gossip) ReceiptFrameCount() uint64 { return g.receiptFrameCount }
 func (g *Gossip) HandleUp(added *link.Link) {
 	g.byLink[added] = &peer{
 		link: added, uploads: g.config.Payloads.NewUploads(added), subscriptions: map[wire.FeedKey]*subscription{}, summarySites: map[string]bool{},
+		summaryWatermarks: map[wire.FeedKey]wire.Watermark{},
 	}
 	g.peers = append(g.peers, g.byLink[added])
 	if site := g.config.Self.Site; added.Peer().Site == site {

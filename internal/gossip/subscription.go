@@ -181,7 +181,7 @@ func (p *peer) handlePoll(poll wire.FeedPoll) error {
 }
 
 // produceStatus answers a poll. The poller is as current as this relay only if
-// every record of the site's own feed is ahead of the answer on the stream.
+// every record of the site's own feed, and the summaries of the others, are ahead of the answer on the stream.
 func (g *Gossip) produceStatus(now monotonic.Time, poller *peer) bool {
 	if len(poller.polls) == 0 {
 		return false
@@ -194,6 +194,9 @@ func (g *Gossip) produceStatus(now monotonic.Time, poller *peer) bool {
 		if subscribed.sent.Epoch == source.Base.Epoch && subscribed.sent.Head >= source.Head() {
 			status.PeerAge = status.RelayAge
 		}
+	}
+	for _, summary := range g.listSummaries(poll.Site) {
+		poller.updateSummary(summary)
 	}
 	g.scratch = wire.FeedStatus{Site: poll.Site, Status: status}.Append(g.scratch[:0])
 	poller.link.Send(feedClass, g.scratch)

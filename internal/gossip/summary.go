@@ -3,6 +3,7 @@ package gossip
 import (
 	"fmt"
 
+	"github.com/kernwick/kernwick/internal/identity"
 	"github.com/kernwick/kernwick/internal/link"
 	"github.com/kernwick/kernwick/internal/monotonic"
 	"github.com/kernwick/kernwick/internal/wire"
@@ -26,6 +27,7 @@ func (g *Gossip) storeSummaries(now monotonic.Time) monotonic.Time {
 	if !files.IsWriting() {
 		for _, changed := range g.OwnServer().TakeChangedSummaries() {
 			files.Put(changed.Key.Origin, changed.Append(nil))
+			g.announceSummary(changed)
 		}
 	}
 	return files.Advance(now)
@@ -44,10 +46,40 @@ func (g *Gossip) sendSummaries(subscriber *peer, site string) {
 		return
 	}
 	subscriber.summarySites[site] = true
+	for _, summary := range g.listSummaries(site) {
+		subscriber.sendSummary(summary)
+	}
+}
+
+func (g *Gossip) listSummaries(site string) []*wire.SafetySummary {
 	if served := g.findView(site); served != nil {
-		for _, summary := range served.server.ListSummaries() {
-			subscriber.link.Send(feedClass, summary.Append(nil))
-		}
+		return served.server.ListSummaries()
+	}
+	return nil
+}
+
+func (p *peer) sendSummary(summary *wire.SafetySummary) {
+	p.summaryWatermarks[summary.Key] = summary.Watermark
+	p.link.Send(feedClass, summary.Append(nil))
+}
+
+// updateSummary sends a changed summary to a gateway that takes the feed from elsewhere. After a pause, or while
+// the border changes, that gateway would otherwise report devices as current that lack a message of this summary.
+func (p *peer) updateSummary(summary *wire.SafetySummary) {
+	isUpdatable := p.link.Peer().Role == identity.Gateway && p.summarySites[summary.Key.Site] && p.subscriptions[summary.Key] == nil
+	if isUpdatable && summary.Watermark.After(p.summaryWatermarks[summary.Key]) {
+		p.sendSummary(summary)
+	}
+}
+
+// announceSummary updates the other gateways if the feed of summary enters the site here.
+func (g *Gossip) announceSummary(summary *wire.SafetySummary) {
+	copied := g.findReplica(summary.Key)
+	if copied == nil || copied.upstream.Link != nil && copied.upstream.Link.Peer().Site == summary.Key.Site {
+		return
+	}
+	for _, neighbor := range g.peers {
+		neighbor.updateSummary(summary)
 	}
 }
 
@@ -58,10 +90,9 @@ func (g *Gossip) handleSummary(sender *peer, summary wire.SafetySummary) error {
 	if served := g.findView(summary.Key.Site); served == nil || !served.server.AdoptSummary(summary) {
 		return nil
 	}
-	encoded := summary.Append(nil)
 	for _, neighbor := range g.peers {
 		if neighbor != sender && neighbor.summarySites[summary.Key.Site] {
-			neighbor.link.Send(feedClass, encoded)
+			neighbor.sendSummary(&summary)
 		}
 	}
 	return nil

@@ -200,7 +200,11 @@ func (s *Server) addEntry(record *feed.Record, currentAt monotonic.Time) (*strea
 }
 
 func (s *Server) handlePublish(now monotonic.Time, loaded *origin, record *feed.Record, arrival Arrival) {
-	extended, added := s.addEntry(record, s.currentAt)
+	currentAt := s.currentAt
+	if s.summaries.isWithheld(loaded.key.Origin) {
+		currentAt = 0 // The message may have reached the site before that time.
+	}
+	extended, added := s.addEntry(record, currentAt)
 	if len(arrival.Payload) > 0 {
 		s.config.Payloads.Write(arrival.Source, added.blob, 0, arrival.Payload)
 	}

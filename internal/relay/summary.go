@@ -40,6 +40,10 @@ func (s *safetySummaries) ensureSummary(key wire.FeedKey) *safetySummary {
 	return s.byOrigin[key.Origin]
 }
 
+func (s *safetySummaries) isWithheld(originSite string) bool {
+	return slices.ContainsFunc(s.withheld, func(summary *safetySummary) bool { return summary.Key.Origin == originSite })
+}
+
 // refreshSummary drops the expired messages from summary, and returns the result. It is valid until the feed changes.
 func (s *safetySummary) refreshSummary() *wire.SafetySummary {
 	for _, stale := range s.staleStreams {
@@ -91,7 +95,7 @@ func (s *Server) updateSummary(loaded *origin, record *feed.Record) {
 	}
 	summary := s.summaries.byOrigin[loaded.key.Origin]
 	switch {
-	case summary != nil && slices.Contains(s.summaries.withheld, summary):
+	case s.summaries.isWithheld(loaded.key.Origin):
 		s.rebuildSummary(loaded)
 		return
 	case record.Kind == feed.Publish && record.Header.Priority == message.Safety:

@@ -42,6 +42,20 @@ func TestLoadKeepsWithheldMessagesUntilTheFeedReachesThem(t *testing.T) {
 	}
 }
 
+func TestDeviceIsNotCurrentWhileItFetchesASummarizedMessage(t *testing.T) {
+	f, source := newFixture(t), &feed.Feed{Base: feed.Base{Epoch: 1}}
+	f.receive(wire.Attach{}.Append(nil))
+	f.server.Load(f.now, remoteSite, source)
+	closure := newRemoteClosure(1, testMember)
+	summary := wire.SafetySummary{Key: wire.FeedKey{Origin: remoteSite}, Watermark: wire.Watermark{Epoch: 1, Head: 1}}
+	summary.LastSerials.Add(closure.Header.GetID(), closure.Targets)
+	f.server.AdoptSummary(summary)
+	f.server.SetCurrentAt(f.now)
+	if f.appendRemote(source, closure); f.session.GetCurrentAt() != 0 {
+		t.Error("the device is current as of a time at which the server knew of the message")
+	}
+}
+
 func TestSummaryFallsBackToAnEarlierMessageWhenTheLastExpires(t *testing.T) {
 	f, source := newFixture(t), &feed.Feed{Base: feed.Base{Epoch: 1}}
 	f.server.Load(f.now, remoteSite, source)
