@@ -30,7 +30,16 @@ func (x *exchange) verifyToken() error {
 }
 
 // authorizeActions sets x.rosters, and checks that the verified token is not revoked and has one of actions.
+// After a start it waits for the current rosters, because the disk may lack a revocation.
 func (x *exchange) authorizeActions(actions []token.Action) error {
+	health := x.gateway.GetHealth()
+	for ; health.IsLoadingRosters; health = x.gateway.GetHealth() {
+		select {
+		case <-time.After(rosterPollInterval):
+		case <-x.request.Context().Done():
+			return newGeneralProblem(http.StatusServiceUnavailable, "gateway has just started and is loading the rosters; use another gateway")
+		}
+	}
 	x.rosters = x.gateway.GetRosters()
 	if err := x.checkTokenIsCurrent(x.rosters); err != nil {
 		return err
@@ -39,7 +48,7 @@ func (x *exchange) authorizeActions(actions []token.Action) error {
 		return newTokenProblem(http.StatusForbidden, "token %q has the actions %v, and this request needs one of %v", x.claims.Name, x.claims.Actions, actions)
 	}
 	// A removed gateway reaches no ledger, and its rosters and revocations no longer change.
-	if health := x.gateway.GetHealth(); health.Removed {
+	if health.Removed {
 		return newGeneralProblem(http.StatusServiceUnavailable, "gateway %s; use another gateway", health.Problem)
 	}
 	return nil

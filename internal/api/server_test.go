@@ -13,8 +13,10 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/engine"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/roster"
 	"github.com/kernwick/kernwick/internal/token"
 )
 
@@ -81,6 +83,33 @@ func TestAClearanceWaitDiscardsResponsesThatWereQueuedDuringAPause(t *testing.T)
 		x := newTestExchange(&server{gateway: gateway, logger: slog.Default()}, nil, 0)
 		if clearance := x.waitForClearance(ctx, ledger.ClearanceQuery{}, &client.Clearance{}); clearance.Clear || gateway.callCount != 2 {
 			t.Errorf("clearance is %+v after %d watches, expected not clear after 2", clearance, gateway.callCount)
+		}
+	})
+}
+
+// restartedGateway learns of a revocation at loadedAt.
+type restartedGateway struct {
+	Gateway
+	loadedAt time.Time
+}
+
+func (g restartedGateway) GetHealth() engine.Health {
+	return engine.Health{IsLoadingRosters: time.Now().Before(g.loadedAt)}
+}
+
+func (g restartedGateway) GetRosters() []*roster.Roster {
+	if time.Now().Before(g.loadedAt) {
+		return nil
+	}
+	return []*roster.Roster{{RevokedTokens: []roster.RevokedToken{{ID: "revoked"}}}}
+}
+
+func TestAuthorizationWaitsForTheRostersAfterAStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		x := newTestExchange(&server{gateway: restartedGateway{loadedAt: time.Now().Add(time.Second)}}, nil, 0)
+		x.claims = &token.Claims{ID: "revoked", Actions: []token.Action{token.Read}}
+		if err := x.authorizeActions(x.claims.Actions); client.GetStatusCode(err) != http.StatusUnauthorized {
+			t.Errorf("error is %v, expected status 401", err)
 		}
 	})
 }

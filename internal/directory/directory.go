@@ -36,6 +36,8 @@ type Directory struct {
 	requestedAt map[string]monotonic.Time
 	digestTimer monotonic.PeriodicTimer
 	digestCount int
+	// announcedVersions has the highest version of each kept roster that a neighbor has announced.
+	announcedVersions map[string]uint64
 }
 
 // Open returns the newer of the stored and the genesis roster of each site.
@@ -44,7 +46,7 @@ func Open(self *identity.Certificate, genesis []*roster.Roster, config store.Con
 	if err != nil {
 		return nil, err
 	}
-	directory := &Directory{self: self, files: files, requestedAt: map[string]monotonic.Time{}}
+	directory := &Directory{self: self, files: files, requestedAt: map[string]monotonic.Time{}, announcedVersions: map[string]uint64{}}
 	for _, initial := range genesis {
 		directory.adoptRoster(initial)
 	}

@@ -29,6 +29,16 @@ func (d *Directory) HandleDown(peer *link.Link) {
 	d.peers = slices.DeleteFunc(d.peers, func(other *link.Link) bool { return other == peer })
 }
 
+// IsBehind reports whether a neighbor has announced a newer roster than this node has.
+func (d *Directory) IsBehind() bool {
+	for site, version := range d.announcedVersions {
+		if version > d.getVersion(site) {
+			return true
+		}
+	}
+	return false
+}
+
 func (d *Directory) getVersion(site string) uint64 {
 	if known := d.Get(site); known != nil {
 		return known.Version
@@ -86,6 +96,9 @@ func (d *Directory) requestNewer(now monotonic.Time, peer *link.Link, versions w
 	for _, offered := range versions {
 		if d.self.Role != identity.Gateway {
 			d.addSite(offered.Site)
+		}
+		if d.keepsRosterOf(offered.Site) {
+			d.announcedVersions[offered.Site] = max(d.announcedVersions[offered.Site], offered.Version)
 		}
 		requestedAt, isRequested := d.requestedAt[offered.Site]
 		version := d.getVersion(offered.Site)

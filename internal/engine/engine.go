@@ -76,6 +76,8 @@ type Health struct {
 	Primary string
 	// Removed means that the node has learned that it is no longer a member of its site.
 	Removed bool
+	// IsLoadingRosters means that a gateway has just started, and may lack recent roster changes such as revoked tokens.
+	IsLoadingRosters bool
 	// Problem says why the node is not ready or cannot store messages.
 	Problem string
 }
@@ -204,6 +206,7 @@ func (e *Engine) GetHealth(now monotonic.Time) Health {
 		Staleness: wire.ComputeAge(now, currentAt),
 		Primary:   e.role.getPrimary(),
 	}
+	health.IsLoadingRosters = e.relay != nil && e.relay.router.IsLoadingRosters()
 	health.Removed = e.isRemoved(health.Staleness)
 	switch certificate := &e.config.Credentials.Certificate; {
 	case health.Removed:

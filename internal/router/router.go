@@ -65,6 +65,8 @@ type Router struct {
 	// needsAdvance is set when a payload write, a publication or a stage can make progress.
 	needsAdvance bool
 
+	// rosterDeadline is 0 once the rosters are loaded.
+	rosterDeadline      monotonic.Time
 	directoryGeneration uint64
 	scratch             []byte
 }
@@ -82,6 +84,7 @@ type peer struct {
 func New(now monotonic.Time, config Config) (*Router, error) {
 	router := &Router{
 		config: config, now: now, byLink: map[*link.Link]*peer{}, routes: map[string]*route{}, outgoing: map[uint64]*call{},
+		rosterDeadline: now.Add(rosterLoadTimeout),
 	}
 	if err := router.openLedgers(now); err != nil {
 		return nil, errors.Join(err, router.Close())
@@ -243,6 +246,7 @@ func (r *Router) Tick(now monotonic.Time) {
 		hosted.checkCongestion(now)
 	}
 	r.tickRoutes(now)
+	r.tickRosterLoad(now)
 }
 
 func (r *Router) sendEnvelope(to *link.Link, class link.Class, messageType wire.Type, envelope wire.Envelope) {
