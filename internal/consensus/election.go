@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kernwick/kernwick/internal/monotonic"
 )
@@ -16,7 +17,7 @@ const (
 	// staggerStep separates the campaigns of the voters, in order of preference, to avoid split votes.
 	staggerStep = 50 * time.Millisecond
 	// penaltyDelay postpones the campaigns of a penalized voter, so that it wins only if no other can.
-	// It exceeds every stagger, and adds to the failover whenever that voter has the best log.
+	// It exceeds every stagger, and adds to the failover if every voter is penalized.
 	penaltyDelay = 400 * time.Millisecond
 	// The interval between unsuccessful campaigns doubles from minRetryInterval, maxRetryDoublings times.
 	minRetryInterval  = 250 * time.Millisecond
@@ -34,6 +35,8 @@ type electionState struct {
 	campaignCount int
 	campaignedAt  monotonic.Time
 	hasUsedGrace  bool
+	// hasBetterLog means that a candidate had a worse log, so that this voter campaigns after its stagger alone.
+	hasBetterLog bool
 
 	// leaderName led in leaderTerm. leaderHeardAt estimates when it sent its latest message.
 	leaderName    string
@@ -61,10 +64,25 @@ func (g *Group) resetElectionTimer(now monotonic.Time) {
 			}
 		}
 	}
+	if state.hasBetterLog {
+		state.deadline = now.Add(state.stagger)
+		return
+	}
 	if now < g.health.penaltyEndsAt {
 		state.stagger += penaltyDelay
 	}
 	state.deadline = now.Add(baseElectionTimeout<<min(state.campaignCount/2, maxRetryDoublings) + state.stagger)
+}
+
+// observeCandidate notes a request for a vote. The late appends of a throttled leader leave the followers with
+// different logs, and the election would wait for the timeout of the best one. That leader's own log does not count.
+func (g *Group) observeCandidate(now monotonic.Time, request *pb.Message) {
+	state := &g.election
+	isWorse := position{term: request.GetLogTerm(), index: request.GetIndex()}.compare(g.storage.getLast()) < 0
+	if isWorse && request.GetTerm() > g.storage.term && state.leaderName != g.config.Self && !state.hasBetterLog {
+		state.hasBetterLog = true
+		g.resetElectionTimer(now)
+	}
 }
 
 // observeLeader notes a message from a leader, and reports whether the library should handle it.
@@ -79,6 +97,7 @@ func (g *Group) observeLeader(now monotonic.Time, sender *peer, term uint64, sen
 	offset := now.Sub(sentAt)
 	if term != state.leaderTerm {
 		state.leaderName, state.leaderTerm, state.clockOffset, state.campaignCount = sender.name, term, offset, 0
+		state.hasBetterLog = false
 		g.resetElectionTimer(now)
 	}
 	state.clockOffset, state.offsetAt = min(offset, state.clockOffset+now.Sub(state.offsetAt)/clockDriftDivisor), now
@@ -90,7 +109,7 @@ func (g *Group) observeLeader(now monotonic.Time, sender *peer, term uint64, sen
 	state.leaderHeardAt = max(state.leaderHeardAt, now.Add(-queueingDelay))
 	if queueingDelay < leaderLease {
 		state.deadline = state.leaderHeardAt.Add(baseElectionTimeout + state.stagger)
-		state.campaignCount, state.hasUsedGrace = 0, false
+		state.campaignCount, state.hasUsedGrace, state.hasBetterLog = 0, false, false
 	}
 	return true
 }
@@ -115,7 +134,7 @@ func (g *Group) advanceElection(now monotonic.Time) {
 		state.deadline, state.hasUsedGrace = now.Add(stallGrace), true
 		return
 	}
-	if !g.isVoter() || !g.isStorageUsable(now) {
+	if state.hasBetterLog = false; !g.isVoter() || !g.isStorageUsable(now) {
 		g.resetElectionTimer(now)
 		mustSucceed(g.node.ForgetLeader())
 		return

@@ -76,7 +76,7 @@ func (g *Group) beginLeadership(now monotonic.Time) {
 	g.leader = leaderState{
 		electedAt: now, tickAt: now, changeIndex: lastIndex, recentCommits: [3]uint64{lastIndex, lastIndex, lastIndex},
 	}
-	g.election.leaderName, g.election.campaignCount = g.config.Self, 0
+	g.election.leaderName, g.election.campaignCount, g.election.hasBetterLog = g.config.Self, 0, false
 	// A leader does not review the cold start, so the wait from before its election must not continue after its term.
 	g.coldStart.eligibleAt = 0
 }

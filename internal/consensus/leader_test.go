@@ -214,16 +214,29 @@ func TestDeposedLeaderStartsNoColdStart(t *testing.T) {
 	}
 }
 
-func TestPenalizedVoterWithTheBestLogIsElectedWithinASecond(t *testing.T) {
+func (n *node) addPenalty() {
+	n.group.resignLeadership(n.getTime(), "test")
+	n.group.resetElectionTimer(n.getTime())
+}
+
+func TestVoterWithTheBestLogCampaignsRightAfterAWorseCandidate(t *testing.T) {
 	c, leader := startConverged(t, clusterOptions{voterCount: 3})
-	penalized, lagging := c.listOthers(leader)[0], c.listOthers(leader)[1]
-	penalized.group.resignLeadership(penalized.getTime(), "test")
-	penalized.group.resetElectionTimer(penalized.getTime())
+	penalized, lagging := c.listOthers(leader)[1], c.listOthers(leader)[0]
+	penalized.addPenalty()
 	c.partitionNetwork(lagging)
 	c.commitEntries(1)
 	leader.cutPower()
 	c.isBlocked = nil
-	c.waitUntil("the penalized voter leads", time.Second, penalized.group.IsLeader)
+	c.waitUntil("the penalized voter leads", 600*time.Millisecond, penalized.group.IsLeader)
+}
+
+func TestPenalizedVotersElectALeaderWithinASecond(t *testing.T) {
+	c, leader := startConverged(t, clusterOptions{voterCount: 3})
+	for _, follower := range c.listOthers(leader) {
+		follower.addPenalty()
+	}
+	leader.cutPower()
+	c.waitUntil("a penalized voter leads", time.Second, func() bool { return c.findLeader() != nil })
 }
 
 func TestCongestedLeaderHandsOverInOneTrip(t *testing.T) {

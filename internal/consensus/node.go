@@ -77,6 +77,9 @@ func (g *Group) handleRaftMessage(now monotonic.Time, sender *peer, header envel
 		if g.hasLiveLeader(now) {
 			return nil
 		}
+		g.observeCandidate(now, message)
+	case pb.MsgVote:
+		g.observeCandidate(now, message)
 	}
 	// A leader with a failing disk still needs responses to transfer leadership.
 	if g.role != raft.StateLeader && !g.isStorageUsable(now) {
