@@ -108,7 +108,7 @@ carry the site's traffic, as in `flat.yaml`.
   was too slow for the file's delay limit: 2.44 s against 2 s.
 - `flat.yaml` passed once (1.70 s) and failed once (3.33 s) on real processes. The late nodes are the restarted relays themselves, which count as healthy
   after 2 s, have 1 MB to fetch, and grant only an eighth of their buffer for 3 s. The simulator gives 2.3 to 3.1 s at 05cb7f6 and 2.6 to 2.9 s at 31ff6e9,
-  so the pass was luck. Not counting overtaken packets toward relays, which would break P3, gave 1.9 and 2.5 s.
+  so the pass was luck. Not counting overtaken packets toward relays, which would break P3, gave 1.9 and 2.5 s. That explanation was wrong: see [relay-restart.md](relay-restart.md).
 
 ## Receipt frames at the busiest node (simulated)
 

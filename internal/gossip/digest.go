@@ -70,7 +70,7 @@ func (g *Gossip) repairReplica(now monotonic.Time, repaired *replica) {
 		repaired.missing = missingRecords{}
 		// A long catch-up that makes progress needs no second source.
 		own := wire.GetWatermark(repaired.feed)
-		isCatchingUp := own.After(ahead.ownWatermark) && ahead.watermark.Head > own.Head+maxLiveBacklog
+		isCatchingUp := own.After(ahead.ownWatermark) && (repaired.isLoading() || ahead.watermark.Head > own.Head+maxLiveBacklog)
 		if ahead.watermark.After(own) && !isCatchingUp && ahead.link != repaired.upstream.Link {
 			g.sendSubscribe(repaired, ahead.link)
 		}

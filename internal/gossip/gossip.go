@@ -72,7 +72,7 @@ type peer struct {
 	subscriptions map[wire.FeedKey]*subscription
 	// sendable has the subscriptions that may have records to send.
 	sendable queue.Queue[*subscription]
-	// polls are answered once sendable is empty.
+	// polls are answered once sendable is empty, unless isLoading.
 	polls []wire.FeedPoll
 	// holdsView marks a relay of another site for which this gateway replicates that site's feeds.
 	holdsView bool
@@ -196,6 +196,10 @@ func (g *Gossip) Produce(now monotonic.Time, to *link.Link, class link.Class) bo
 	receiver := g.byLink[to]
 	if receiver == nil {
 		return false
+	}
+	// A relay that is loading a feed would otherwise take this one for slow, and change its parent again and again.
+	if class == feedClass && receiver.isLoading() && g.produceStatus(now, receiver) {
+		return true
 	}
 	return class == feedClass && (g.produceRecords(receiver) || g.produceStatus(now, receiver)) || receiver.uploads.Produce(now, class)
 }

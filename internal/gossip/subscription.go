@@ -30,6 +30,8 @@ type subscription struct {
 	key  wire.FeedKey
 	// sent is the last record that the neighbor has or was sent.
 	sent wire.Watermark
+	// loadAt is the head at the last reset. The neighbor may have the payloads through it on its disk, and pulls the others.
+	loadAt feed.Position
 	// isOnce ends the subscription at the head.
 	isOnce   bool
 	isQueued bool
@@ -132,7 +134,7 @@ func (g *Gossip) sendReset(restarted *subscription, source *feed.Feed) {
 		reset.Head = max(reset.Head, copied.loadAt)
 	}
 	restarted.peer.link.Send(feedClass, reset.Append(nil))
-	restarted.sent = wire.Watermark{Epoch: source.Base.Epoch}
+	restarted.sent, restarted.loadAt = wire.Watermark{Epoch: source.Base.Epoch}, reset.Head
 	restarted.snapshot, restarted.snapshotPurged = slices.Clone(source.GetRecordsAfter(0)), source.Base.PurgedThrough
 }
 
@@ -147,7 +149,7 @@ func (g *Gossip) sendRecords(next *subscription, source *feed.Feed) {
 	const typicalRecordBytes = 128
 	for size := 0; size < recordsBytes && len(unsent) > 0; unsent = unsent[1:] {
 		pushed := wire.PushedRecord{Record: unsent[0]}
-		if !isSnapshot && source.Head() <= pushed.Record.Position+maxLiveBacklog {
+		if pushed.Record.Position > next.loadAt && source.Head() <= pushed.Record.Position+maxLiveBacklog {
 			pushed.Payload = g.findPushedPayload(pushed.Record.Header)
 		}
 		records.Records = append(records.Records, pushed)
@@ -171,6 +173,11 @@ func (g *Gossip) findPushedPayload(header *feed.Header) []byte {
 	return nil
 }
 
+// isLoading reports whether the next records for the relay belong to its first copy of a feed.
+func (p *peer) isLoading() bool {
+	return p.sendable.Len() > 0 && p.sendable.Items()[0].sent.Head < p.sendable.Items()[0].loadAt
+}
+
 func (p *peer) handlePoll(poll wire.FeedPoll) error {
 	p.polls = append(slices.DeleteFunc(p.polls, func(older wire.FeedPoll) bool { return older.Site == poll.Site }), poll)
 	if len(p.polls) > maxSubscriptions {
@@ -190,7 +197,7 @@ func (g *Gossip) produceStatus(now monotonic.Time, poller *peer) bool {
 	poller.polls = slices.Delete(poller.polls, 0, 1)
 	status := wire.Status{Token: poll.Token, RelayAge: g.computeRelayAge(now, g.getCurrentAt(poll.Site)), PeerAge: wire.UnknownAge}
 	key := wire.FeedKey{Site: poll.Site, Origin: poll.Site}
-	if subscribed, source := poller.subscriptions[key], g.findSource(key); subscribed != nil && source != nil {
+	if subscribed, source := poller.subscriptions[key], g.findSource(key); subscribed != nil && source != nil && poller.sendable.Len() == 0 {
 		if subscribed.sent.Epoch == source.Base.Epoch && subscribed.sent.Head >= source.Head() {
 			status.PeerAge = status.RelayAge
 		}

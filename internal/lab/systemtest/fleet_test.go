@@ -46,6 +46,7 @@ classes:
   robot: %s
   scanner: {formats: [1, 2], rate: 50Mbit, buffer: 1MiB, latency: 3ms, jitter: 2ms, loss: 0.001, fsync: 5ms}
   relay: {formats: [1, 2], rate: 1Gbit, buffer: 4MiB, latency: 1ms, fsync: 2ms, relay: true}
+  slowrelay: {formats: [1, 2], rate: 10Mbit, buffer: 256KiB, latency: 3ms, jitter: 2ms, loss: 0.01, relay: true}
   v1relay: {formats: [1], rate: 1Gbit, buffer: 4MiB, latency: 1ms, fsync: 2ms, relay: true}
 sites:
 `
