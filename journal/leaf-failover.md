@@ -51,3 +51,14 @@ Sixteen runs of the promise check, each alone on an 8-core machine, before that 
 | `fleet.yaml` | 4,161 | 1 (before: 0 of 3,938) | 2.84 s, against a limit of 2.63 s |
 
 The miss was a closure's unrequired target on the slowest machine. Such a target waits up to 0.53 s for its burst, the first receipt was seen only after 0.93 s, and the leader was paused at 1.41 s. The cause of that first delay is not established.
+
+## Buffers below 64 KiB
+
+I generated 256 scenarios with 1 to 4 sites, six kinds of radio, three buffer sizes and three single faults each, and read the traces of those above 2.5 s.
+
+| Cause | What was done |
+|---|---|
+| A robot with 32 KiB. It has no early reclaim, so the successor of a busy primary had 1.8 KB for 0.6 s and 4.7 KB for 2 s more. | Its busy window is now 14.7 KB instead of 21.8 KB. The four cases fell from 3.5, 3.4, 2.8 and 2.6 s to 1.9, 1.6, 0.9 and 1.3 s. **Their patches take 1.2 to 2.1 times as long.** With 16.4 KB, which an existing test expected, the first case took 3.6 s, so that test now expects 45% of such a buffer. |
+| A remote sender's publish with `zone` to a partitioned site, which the client repeats before its next one | As designed. The docs now say so. |
+| A sender above its rate of one publish per commit, with voters 120 ms away | The client's own queue; it needs no fault. |
+| The only gateway of a site fails, with 120 ms to the next site | Up to 3.3 s, which is 1.6 to 2.0 s more than the first seconds of those runs. Not changed. |

@@ -25,6 +25,7 @@ const (
 type leafPolicy struct {
 	poolRate                         int64
 	minWindow, steadyWindow, minRate int64
+	maxWindow                        int64
 	extraWindow, preferredRate       int64
 	// idleWindow bounds the window of a preferred link that is not busy.
 	idleWindow int64
@@ -36,7 +37,10 @@ func NewLeafBudget(now monotonic.Time, bufferBytes, bytesPerSecond int64) *Budge
 	minWindow := getLeafMinWindow(bufferBytes)
 	budget.overdrafts = overdrafts{limit: budget.poolBytes, linkBytes: minWindow + GetLeafOverdraft(minWindow) + 1}
 	budget.spareBytes = (leafSpareCount + 1) * minWindow
+	// Without FullWindowLease, the successor of a silent primary has only the remainder until ReclaimDelay.
+	maxWindow := bufferBytes * 9 / 20
 	if bufferBytes >= minRenewalBufferBytes {
+		maxWindow = bufferBytes
 		// Once the full windows of the previous run have left the network, its senders need about the spare shares.
 		budget.startupEndsAt = now.Add(FullWindowReclaimDelay)
 		budget.renewalWindow = renewalShareCount * minWindow
@@ -47,7 +51,9 @@ func NewLeafBudget(now monotonic.Time, bufferBytes, bytesPerSecond int64) *Budge
 	}
 	// The pool holds at most 17 minimum windows, so their rates stay within the pool's 7/8.
 	minRate := max(bytesPerSecond/128, min(keepaliveBytesPerSecond, bytesPerSecond/20), 1)
-	budget.policy = &leafPolicy{poolRate: getPoolRate(bytesPerSecond), minWindow: minWindow, steadyWindow: budget.getSteadyWindow(), minRate: minRate}
+	budget.policy = &leafPolicy{
+		poolRate: getPoolRate(bytesPerSecond), minWindow: minWindow, steadyWindow: budget.getSteadyWindow(), maxWindow: maxWindow, minRate: minRate,
+	}
 	return budget
 }
 
@@ -85,6 +91,7 @@ func (p *leafPolicy) prepareShares(budget *Budget) {
 	accountCount := int64(len(budget.accounts))
 	p.extraWindow = max(budget.getGrowthLimit()-accountCount*p.minWindow, 0) / preferredCount
 	p.preferredRate = p.minRate + max(p.poolRate-accountCount*p.minRate, 0)/preferredCount
+	p.extraWindow = min(p.extraWindow, p.maxWindow-p.minWindow)
 	if p.idleWindow = p.steadyWindow; budget.isStarting {
 		p.idleWindow = p.minWindow + p.minWindow/preferredCount
 	}

@@ -65,8 +65,12 @@ func TestBusyPrimaryLeavesRoomForAStandby(t *testing.T) {
 			budget.RecordData(now, primary.account, int(bufferBytes), true, 30*time.Millisecond)
 			confirmGrantsUntilStable(budget, now, primary)
 		}
-		if window := primary.account.Grant().Window; window < bufferBytes/2 || openSender(budget, RelayWeight) == nil {
-			t.Errorf("buffer of %d bytes: the primary has a window of %d, expected half of the buffer and room for a standby", bufferBytes, window)
+		expected := bufferBytes / 2
+		if bufferBytes < minRenewalBufferBytes {
+			expected = bufferBytes * 9 / 20
+		}
+		if window := primary.account.Grant().Window; window < expected || openSender(budget, RelayWeight) == nil {
+			t.Errorf("buffer of %d bytes: the primary has a window of %d, expected at least %d and room for a standby", bufferBytes, window, expected)
 		}
 	}
 }

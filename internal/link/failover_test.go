@@ -67,14 +67,7 @@ func TestSafetyBacklogIsNotCopiedInTheSmallWindowAfterAFailover(t *testing.T) {
 	class := robotProfile
 	class.loss, class.jitter = 0, 0
 	n, primary, robot := newAttachedPair(t, 1, class)
-	standby := n.addNode("b-gateway", gatewayProfile)
-	successor, _ := n.connect(robot, standby)
-	primary.startTransfer(robot, Normal, 1<<30)
-	n.runFor(time.Second)
-	primary.isPaused = true
-	robot.findLink(primary).SetPreferred(false)
-	successor.SetPreferred(true)
-	n.runFor(100 * time.Millisecond)
+	standby := failOverFromBusyPrimary(n, primary, robot)
 	// Each closure is written only when the link asks for it, as a relay does.
 	const closureCount = 10
 	link := standby.findLink(robot)
@@ -85,4 +78,27 @@ func TestSafetyBacklogIsNotCopiedInTheSmallWindowAfterAFailover(t *testing.T) {
 		}
 	}
 	checkAtMost(t, "duplicate bytes", robot.endpoint.Counters().DuplicateStreamBytes, 2*closureBytes)
+}
+
+func TestSuccessorOfABusyPrimaryGetsAFifthOfASmallBufferAtOnce(t *testing.T) {
+	class := robotProfile
+	class.capabilities.BufferBytes = 32 << 10
+	n, primary, robot := newAttachedPair(t, 1, class)
+	successor := failOverFromBusyPrimary(n, primary, robot)
+	if window := robot.findLink(successor).account.Grant().Window; window < 32<<10/5 {
+		t.Errorf("the successor's window is %d, expected at least %d", window, 32<<10/5)
+	}
+}
+
+// failOverFromBusyPrimary pauses primary during a transfer, and returns the standby 100 ms after robot has preferred it.
+func failOverFromBusyPrimary(n *network, primary, robot *node) *node {
+	standby := n.addNode("b-gateway", gatewayProfile)
+	successor, _ := n.connect(robot, standby)
+	primary.startTransfer(robot, Normal, 1<<30)
+	n.runFor(time.Second)
+	primary.isPaused = true
+	robot.findLink(primary).SetPreferred(false)
+	successor.SetPreferred(true)
+	n.runFor(100 * time.Millisecond)
+	return standby
 }
