@@ -31,6 +31,6 @@ def check_denied_publishes(record):
 
 def check_revocations(record):
     for event in record.events["revoked_token_request"]:
-        record.coverage["revoked token refused"] += event["code"] == 401
-        record.require(event["code"] in (0, 401), "token accepted_after_revocation", event["token_id"], event["gateway"],
-                       event["code"])
+        record.coverage["revoked token refused" + " after a restart" * event["is_after_restart"]] += event["code"] == 401
+        record.require(event["code"] == 401, "token accepted_after_revocation", event["token_id"], event["gateway"],
+                       event["code"], record.format_interval(event))

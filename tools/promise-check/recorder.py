@@ -56,6 +56,8 @@ def run_workloads(cluster, history, options, process_pool, devices, gated_robots
     injector = FaultInjector(cluster, client, history, workloads.stop_event)
     if options.local_faults == "tolerated":
         tasks += list_fault_tasks(injector, options.duration)
+        tasks += [(token_workload.run_restart_probe, [node for node in injector.nodes if node.is_gateway and node.site == site])
+                  for site in workloads.sites]
     elif options.local_faults == "overlapping":
         tasks += [(injector.run_overlapping_gateway_faults,), (injector.run_device_faults,)] * 5
     if options.local_faults:

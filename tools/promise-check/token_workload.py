@@ -6,12 +6,14 @@ import random
 import time
 import uuid
 
+from api_client import RETRYABLE_CODES, ApiClient
 from node_process import run_fleet_command
 
 OPERATIONS = ["publish", "publish_as_other_sender", "publish_from_other_site", "publish_to_other_site", "publish_to_every_site",
               "read_message", "read_other_sender", "read_other_site", "expire_message", "expire_other_sender",
               "read_member", "read_member_of_other_site", "move", "move_in_other_site", "immobilize", "read_rosters"]
 REVOCATION_INTERVAL = 15
+RESTART_POLL_INTERVAL = 0.002
 
 
 class TokenWorkload:
@@ -92,14 +94,30 @@ class TokenWorkload:
         self.workloads.send_change("revoke", "DELETE", f"/v1/tokens/{token['id']}")
         self.revoked_tokens.append(token)
 
+    def send_revoked_token(self, client, gateway, token, is_after_restart=False):
+        """Returns whether the gateway gave a definite answer."""
+        result = client.send_once("GET", f"/v1/sites/{self.site}", headers=build_authorization(token["token"]), gateway=gateway)
+        if result["code"] in RETRYABLE_CODES:
+            return False
+        self.workloads.history.write_event("revoked_token_request", token_id=token["id"], is_after_restart=is_after_restart,
+                                           **result | {"body": None})
+        return True
+
+    def run_restart_probe(self, gateways):
+        """Makes a token that was revoked long ago the first request to a gateway that restarts, perhaps on an old disk."""
+        client, stop_event = ApiClient(self.client.cluster), self.workloads.stop_event
+        while not stop_event.wait(0.1):
+            for node in gateways:
+                if len(self.revoked_tokens) > 1 and not node.is_running():
+                    while (not self.send_revoked_token(client, node.name, self.revoked_tokens[-2], is_after_restart=True)
+                           and not stop_event.wait(RESTART_POLL_INTERVAL)):
+                        pass
+
     def send_revoked_tokens(self):
         """Is called after the final reads, when every revocation has had time to spread."""
         for gateway in self.client.addresses:
             for token in self.revoked_tokens:
-                result = self.client.send_once("GET", f"/v1/sites/{self.site}", headers=build_authorization(token["token"]),
-                                               gateway=gateway)
-                self.workloads.history.write_event("revoked_token_request", token_id=token["id"], **result | {"body": None})
-                if result["code"] == 0:
+                if not self.send_revoked_token(self.client, gateway, token):
                     break
 
 
