@@ -255,7 +255,7 @@ The earlier restart probe wiped a robot and raced its refetch with SIGSTOP. That
 These robots are in a zone of their own, and every other selector excludes them by name, so the earlier probes keep their targets, rate and faults.
 The only capacity that a run can fill under default limits is the 4,096 senders. That happens after the load, since a ledger never forgets a sender.
 
-Every run is listed. Each had 4 cores of a shared machine and tmpfs, so none judges P5.
+Every run is listed; the first four are at 9afd4ea. Each had 4 cores of a shared machine and tmpfs, so none judges P5.
 
 | Run | Fleet, faults | Restarts of gated robots | Token requests | Violations |
 |---|---|---|---|---|
@@ -263,9 +263,17 @@ Every run is listed. Each had 4 cores of a shared machine and tmpfs, so none jud
 | b | 45 nodes, 100 s, tolerated | 63 | 1,104 | 2 of P5, at 2.55 and 2.60 s: a leader was killed and restarted 0.45 s later, and publishes stalled for 2.0 s |
 | m | 56 nodes as four machines on loopback: one paused, one killed and resumed, s00's leader's lost | 72 | 983 | 0 |
 | x | 45 nodes, 20 s, a build with two planted defects | | | 255, as intended |
+| c | As b for 120 s, at ff7c5e4 | 83 | 1,709 | 0 |
+| d | 66 nodes with borrowed voters, 90 s, overlapping, at ff7c5e4 | 15 | 210 | 0 |
+| e | As b for 150 s, at 5380113 | 103 | 1,958 | 16 of `staleness too_low`, all from one gateway's pause ([release-check.md](release-check.md#staleness-after-a-relays-pause-a-fault)) |
+| f | As e, at a7a38a7 | 105 | 1,999 | 0 |
+| g | As e, on the product of 9afd4ea, with a revoked token for each restarting gateway | 104 | 2,028 | 11 of 31 such gateways accepted it; 2 of P5, at 3.0 and 5.5 s |
+| h | As g, at 26471c6 | 106 | 2,260 | 0; 41 of 41 refused it |
+| n | As m, at ae59a36 | 63 | 798 | 0 |
+| u | As b for 70 s. The fleet started at 9afd4ea, and each restarted node ran ae59a36. | 48 | 872 | 0 |
 
 In run x a registration did not withdraw confirmations, and `ready` needed only the registration. The new rules reported 61 false clearances after a
 rollback, 40 after damage and 33 with an unwritable disk, and 106 false `ready`.
 
 The self-test has 15 new corruptions, 51 in all. Run b detected all but an old one, which changed only `ready` answers, and the killed site's socket device
-had given none. It now changes every answer.
+had given none. It now changes every answer. Run n detected all 50 that apply without a site kill.

@@ -177,14 +177,14 @@ These come from reading; none was reproduced.
 | dc7f47a: a message is catch-up traffic after 5 s instead of 2 s | Accepted. It changes only a class, and no receipt or limit. A device that was away for less than 5 s now gets its `safety` backlog without the delay-based window; that cost was not measured. |
 | 2e68dbf: an append with the same start is not repeated within 100 ms | Accepted. Raft tolerates a lost message. The worst case is the first append after a successful probe, which the next heartbeat repairs. |
 | 31ff6e9: a leaf reclaims a silent primary's window after 1.4 s | Right for data in the network, with two omissions; see below. |
-| 6de7c40: the ping to the leader also waits while there is none | No promise is affected, since an ended stream gives no answer. It had no test. The first ping of a new route gets no allowance for distance, so the first stream to a site 300 ms or more away may get a needless 503. |
+| 6de7c40: the ping to the leader also waits while there is none | No promise is affected, since an ended stream gives no answer. It had no test. The first ping of a new route gets no allowance for distance, so the first stream to a site 300 ms or more away may get a needless 503. 5380113 added the tests and the allowance. |
 | `synchronousKill` in the quick-start test | As strict. The assertions, the 3 s wait and the page's commands are unchanged. It only waits until the pause has begun, and under `bash -e` a failed `kill` still fails the script. |
 
 **The argument for 31ff6e9.** The leaf last heard the primary at T, so it has acknowledged only packets sent before T, and the primary may fill its window only
 until T + 0.4 s. Those packets are gone at T + 1.4 s. An overdraft consists of packets from before T. A later acknowledgement carries the unconfirmed lower
 grant, and a closed link acknowledges nothing. The argument omits:
 
-- Stream bytes that the leaf holds behind a hole. They count against the window, and stayed in memory until the link was discarded at 3 s. The limits monitor cannot see them.
+- Stream bytes that the leaf holds behind a hole. They count against the window, and stayed in memory until the link was discarded at 3 s. The limits monitor cannot see them. Fixed: the reclaim closes such a link.
 - Packets without data, which may use the old window until the sender confirms. They are a few dozen of about 64 bytes, and the handshake reserve covers them.
 
 ## Formats that were not frozen
@@ -203,15 +203,37 @@ alone missed the watermark, which only orders summaries; the byte test detects i
 ## The docs, as a new user
 
 Every command of the README, the quick start, and the pages on the command line, operations, audit, MQTT, devices, storage and the lab ran in a clean clone, as did the four examples.
-Not run: `dpkg` and `systemctl`, the scenarios and benchmarks that need more than 4 cores, and a real forced recovery, which `e2e` covers.
+`lab sim --random` ran 20 seeds instead of 1,000, and `Interfaces` one iteration. Not run: `dpkg` and `systemctl`, the large scenarios, the other benchmarks, and a real forced recovery, which `e2e` covers.
 
 | Finding | Consequence |
 |---|---|
 | The demo reported its paused robot as `blocked` behind the previous closure. The operations guide answers that cause with an expiry. | Fixed: it waits for all targets before the pause, and long enough for `unreachable`. |
+| The dashboard's `-screenshots` needs an existing directory. | Documented. |
 | No page said that a sender is never forgotten, so generated names fill a site for good. | Documented. |
-| The security page excuses a revoked token only in a site that is cut off. **A gateway that started on an empty disk accepted one** in 3 of 12 restarts, twice for a publish. | See the last section. |
+| The security page excuses a revoked token only in a site that is cut off. **A gateway that started on an empty disk accepted one** in 3 of 12 restarts, twice for a publish. | Fixed: a starting gateway holds requests until it has its leader's rosters, for at most 5 s. |
 
 Two caveats describe a loss under default settings, and remain. A new voter does not copy the audit log, so replacing all voters in turn leaves the earlier events
 unreadable through the API; an export reports the gap. And a site has no position `ttl` until its feed sets one, so a dead feed is not noticed.
 
 `deadcode -test` reports nothing. Of the clone detector's 25 largest matches, the identical ones are import blocks and one passage of test code.
+
+## The changes after 9afd4ea
+
+| Change | Verdict |
+|---|---|
+| 6e6f112: dials wait for credit; `normal` data shares the link with promoted data | No promise is broken. A closure behind its sender's patch can take 1.5 times as long. |
+| fe7b2f5: committed messages are fetched last after a wipe | **A regression, reproduced.** A restart forgot the rest, so a zone with a `normal` closure stayed blocked until its expiry. No claim spans a gap, and no `safety` message is skipped. |
+| e728b87: that refetch is stored | Fixes it. |
+| 5f2f202, ff7c5e4, 36ff44e, 1aea1e0, 26471c6 | Accepted. They change the order of transfers, and the choice of a gateway, relay or leader. Every copy of a hedged change has one call ID. |
+| 5380113: a congested leader hands over | Accepted. The early campaign is safe because no read uses a lease. Three publishes of 16 MiB on 100 Mbit/s caused no handover. A saturated processor looks like congestion too, which was not measured. |
+| a7a38a7: summaries precede a status | Accepted. Its test fails in only 2 of 84 phases without the change. |
+| c7e370e: requests wait for the rosters | Accepted, and confirmed by the promise check. |
+| 23961df: polls are answered during a first copy | Accepted. Such an answer has no age for the peer, so it makes nobody current. |
+
+| Changed test | Verdict |
+|---|---|
+| The soak's trend, first with the median over faults of the longest closure | Rejected: it missed a slowdown of one kind of failover, and a longer one with the same peak. |
+| The same with the mean of the disturbed closures and the p99 of the others; 200 samples per window | As strict. The overall p99 is still printed. |
+| `TestBusyPrimaryLeavesRoomForAStandby`, 50% to 45% below 64 KiB | Looser, for a deliberate trade-off. A new test requires the successor's share. |
+| `TestClientImportsOnlyTheStandardLibrary` | It now allows exactly one internal package. |
+| `TestUnknownResolvedMessageIsNotDeclaredExpired`, the test of the penalized voter | As strict, and stricter. |
