@@ -36,17 +36,49 @@ The first 388 s of `soak.yaml` at full size, simulated with `--tick 1ms`, have t
   above 400 ms, where a relay is almost never fresh anyway. Each 100 ms less would gain about 75 ms, and slow down more such links.
 - A primary of third rank used to keep two standbys, whose share took 8% of its window. It now keeps one.
 
-### A wipe in the busiest zone is at the limit
+### A wipe in the busiest zone, fetched in order
 
 The link is full from 1.4 s after the start until the last message. Before that it carries 0.4 MB. That puts the mean at about
-2.5 s, and the size of the backlog varies by 0.1 s. More than half of such wipes still miss the limit, by up to 0.25 s.
+2.5 s, and the size of the backlog varies by 0.1 s. More than half of such wipes missed the limit, by up to 0.25 s.
 
 | Option | Why not |
 |---|---|
 | Skip what the application's cursor covers | It would remove the backlog. But a cursor does not say whether a message was delivered or refused, so no true receipt follows from it, and every start must refetch. |
-| Deliver what follows the cursor first, and refetch the rest behind it | The right fix if this case matters. It needs two positions per sender in the inbox and in the relay. Not built. |
+| Deliver what follows the cursor first, and refetch the rest behind it | The right fix if this case matters. Built later: see the next section. |
 | Fetch the oldest message of any sender first | About 0.1 s, but one sender's long backlog would block the others. |
 | Record the time of the previous run's end outside the data directory | A stale record would break the buffer limit. |
+
+### Committed messages go last
+
+The link was already full, so only fewer bytes ahead of a live message could help. The application has handled most of the backlog
+(2.3 of 3.2 MB are not closures), and the node deletes those messages as soon as they arrive. They matter only for their receipts.
+
+A message whose payload is missing, and that a durable commit covers, is now resolved with a stored gap and claimed as skipped, which
+relays do not forward. A relay already served a `Want` for any retained message, so format v1 is unchanged and the relay needs no second
+cursor. The device fetches the payload afterwards, checks, decodes and syncs it, and replaces the skipped run with the true outcome.
+
+| Longest healthy delay after a wipe, ms | Before | After |
+|---|---|---|
+| `lab sim catch-up.yaml`, seeds 1 to 4, the wipes with a backlog | 2,428 to 2,697 | 581 to 802 |
+| Real processes, that zone with 17 wipes; the application commits after 1 s, as in the soak | | 590 to 784 |
+| The same; it commits after 3 to 6 s, as in scenarios without a power loss | | 1,532 to 2,863 |
+| `lab run catch-up.yaml`, seeds 1 and 2, which also commits that late | | 2,695 (**a miss**) and 1,634 |
+
+The lab's application was left as it is. `kernwick receive` commits at start.
+
+| Option | Why not |
+|---|---|
+| Skip up to the cursor of `Subscribe`, without a commit | It would cover the last two rows. But the application may return with an older cursor, and could then not read a later message that is already `delivered`: against P1. |
+| Skip `safety` messages too | A relay takes a resolved one as held, so the robot would be ready without it. They are promoted, and done after 2 s. |
+| Fetch the newest first, and let the oldest expire | By estimate 0.35 s, and the receipts of the oldest are lost. |
+
+- **Failed at first:** the list of skipped messages was only in memory, and was given up after four Attaches. I took that for a lost
+  receipt at worst. The review showed that a restart during the refetch left a zone with a `normal` closure blocked, since each start must
+  confirm again. Each skipped offer is now stored until a checkpoint has its outcome, and its `Want` repeats until it is answered.
+- The simulator's application always commits after 1 s, so only the real processes showed the dependence on that delay.
+
+A return from isolation has no such shortcut, and is now the slowest case: 1.4 to 2.0 s simulated, and 1.7 to 2.2 s on real processes. A trace
+shows 0.1 to 0.5 s until there is a link, and then 1.05 MB/s of payload on a link of 1.25 MB/s.
 
 ## Many robots
 
