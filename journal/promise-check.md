@@ -277,3 +277,17 @@ rollback, 40 after damage and 33 with an unwritable disk, and 106 false `ready`.
 
 The self-test has 15 new corruptions, 51 in all. Run b detected all but an old one, which changed only `ready` answers, and the killed site's socket device
 had given none. It now changes every answer. Run n detected all 50 that apply without a site kill.
+
+## The recorder delayed its own probes
+
+On slow machines, `fleet.yaml` had 10 P5 misses in 8 runs, and one probe's receipts were dated at steps of 0.3 s. The probes shared one interpreter, and the lock of
+the compressed history, with about 100 threads, and read their next event only after they had written the previous one. They now have their own process, and
+hand their events to a queue. Their code, limit and retry policy are unchanged, and no lag excuses a probe.
+
+| `fleet.yaml`, 30 s, `restarts`, 4 cores, one run each | Probes | Closure median, maximum | `safety` median, maximum | Lag in the median second, maximum |
+|---|---|---|---|---|
+| In the recorder's process | 330 | 371, 1,484 ms | 224, 1,328 ms | 198, 705 ms (that process, in the second run) |
+| **In their own** | 570 | 157, 351 ms | 96, 204 ms | 14, 72 ms |
+
+The check became stricter in two ways: the limit is the median + 2 s, and each probe thread waits for its previous probe, so it now sends more.
+Earlier P5 figures from this tool include that lag.

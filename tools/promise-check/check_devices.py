@@ -124,6 +124,14 @@ def check_isolation(record):
                            "after the failed attempts", record.messages[message_id].get("failed_attempts"))
 
 
+def measure_recorder_lag(record):
+    """Adds to the coverage how late each process of the recorder ran. No lag excuses a probe."""
+    for process, events in group_events(record.events["lag"], "process").items():
+        durations = sorted(round(event["duration"] * 1000) for event in events)
+        record.coverage.update({f"recorder lag of the {process}, median second (ms)": durations[len(durations) // 2],
+                                f"recorder lag of the {process}, maximum (ms)": durations[-1]})
+
+
 def measure_load(record):
     """Adds the rate of messages that target the devices of the first site to the coverage."""
     site = min(record.position_versions)

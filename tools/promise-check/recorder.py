@@ -3,9 +3,7 @@
 import multiprocessing
 import random
 import signal
-import threading
 import time
-import traceback
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 
 import burst_workloads
@@ -16,6 +14,7 @@ from capacity_workload import exhaust_senders
 from faults import FaultInjector
 from gated_robot import start_gated_robots
 from ledger_leaders import run_leader_poller
+from probe_process import measure_lag, run_probe_process
 from recovery_workload import run_recovery_rounds
 from restart_probe import run_restart_probes
 from token_workload import TokenWorkload
@@ -52,7 +51,7 @@ def run_workloads(cluster, history, options, process_pool, devices, gated_robots
         tasks.append((readiness_workloads.run_health_reader, workloads, device))
         tasks += [(readiness_workloads.run_safety_sender, workloads, device, is_local) for is_local in (True, False)]
     tasks += [(run_recovery_rounds, workloads, robot, index) for index, robot in enumerate(gated_robots)]
-    tasks.append((token_workload.run_requests,))
+    tasks += [(token_workload.run_requests,), (run_probe_process, workloads, options.drain), (measure_lag, workloads, "workloads")]
     injector = FaultInjector(cluster, client, history, workloads.stop_event)
     if options.local_faults == "tolerated":
         tasks += list_fault_tasks(injector, options.duration)
@@ -63,9 +62,7 @@ def run_workloads(cluster, history, options, process_pool, devices, gated_robots
     if options.local_faults:
         tasks.append((run_restart_probes, workloads, injector))
     signal.signal(signal.SIGTERM, lambda *_: workloads.stop_event.set())
-    threads = [threading.Thread(target=run_task, args=(history, *task)) for task in tasks]
-    for thread in threads:
-        thread.start()
+    threads = workloads.start_tasks(tasks)
     try:
         workloads.stop_event.wait(options.duration)
     finally:
@@ -73,22 +70,14 @@ def run_workloads(cluster, history, options, process_pool, devices, gated_robots
         client.deadline = local_client.deadline = time.monotonic() + options.drain
         for thread in threads:
             thread.join()
-        workloads.late_watch_pool.shutdown()
     read_final_states(workloads, time.monotonic() + options.drain)
-    run_task(history, token_workload.send_revoked_tokens)
-    run_task(history, exhaust_senders, workloads)
+    workloads.run_task(token_workload.send_revoked_tokens)
+    workloads.run_task(exhaust_senders, workloads)
     if options.local_faults:
         for node in injector.nodes:
             if not node.is_running():
                 history.write_event("error", detail=f"node {node.name} has exited")
     history.write_event("end", end=time.monotonic())
-
-
-def run_task(history, function, *arguments):
-    try:
-        function(*arguments)
-    except Exception:  # The checker reports it, so that a dead thread cannot pass as a quiet run.
-        history.write_event("error", detail=traceback.format_exc())
 
 
 def list_workload_tasks(workloads, duration):
@@ -98,7 +87,6 @@ def list_workload_tasks(workloads, duration):
         tasks += [(workloads.run_mixed_sender, site, stream) for stream in ("orders", "orders", "maps")]
         tasks += [(workloads.run_closure_sender, site)] * 3
         tasks += [(workloads.run_position_feed, site), (run_leader_poller, workloads, site)]
-        tasks += [(workloads.run_latency_probe, site, kind) for kind in ("safety", "normal", "closure")]
     return tasks
 
 

@@ -5,6 +5,7 @@ import hashlib
 import random
 import threading
 import time
+import traceback
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 
@@ -63,6 +64,19 @@ class Workloads:
         self.removed_names = set()
         self.position_feeds = {site: PositionFeed(self, site) for site in self.sites}
 
+    def run_task(self, function, *arguments):
+        try:
+            function(*arguments)
+        except Exception:  # The checker reports it, so that a dead thread cannot pass as a quiet run.
+            self.history.write_event("error", detail=traceback.format_exc())
+
+    def start_tasks(self, tasks):
+        """Returns one started thread for each (function, *arguments)."""
+        threads = [threading.Thread(target=self.run_task, args=task) for task in tasks]
+        for thread in threads:
+            thread.start()
+        return threads
+
     def get_robots(self, site):
         return [member for member in self.members if member["site"] == site and member["class"] == "robot"]
 
@@ -92,10 +106,13 @@ class Workloads:
         self.history.write_event("publish", **publication.get_fields(), **result)
         message_id = result["body"].get("id")
         if message_id:
-            self.message_ids.append(message_id)
-            if publication.retention == LONG_RETENTION:
-                self.long_retention_ids.add(message_id)
+            self.add_message(message_id, publication.retention)
         return message_id
+
+    def add_message(self, message_id, retention):
+        self.message_ids.append(message_id)
+        if retention == LONG_RETENTION:
+            self.long_retention_ids.add(message_id)
 
     def publish_message(self, site, stream, size, sites, classes, retention, content=None, **parameters):
         """Publishes `content`, or else `size` random bytes, and sometimes replays that. Returns the message ID or None."""
