@@ -271,6 +271,8 @@ Every run is listed; the first four are at 9afd4ea. Each had 4 cores of a shared
 | h | As g, at 26471c6 | 106 | 2,260 | 0; 41 of 41 refused it |
 | n | As m, at ae59a36 | 63 | 798 | 0 |
 | u | As b for 70 s. The fleet started at 9afd4ea, and each restarted node ran ae59a36. | 48 | 872 | 0 |
+| r | `fleet-with-relays-small.yaml`, 120 s, tolerated, at ae59a36 | 49 | 1,459 | 0 |
+| o | As m, at a141cae | 64 | 753 | 0 |
 
 In run x a registration did not withdraw confirmations, and `ready` needed only the registration. The new rules reported 61 false clearances after a
 rollback, 40 after damage and 33 with an unwritable disk, and 106 false `ready`.
