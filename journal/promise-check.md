@@ -293,3 +293,12 @@ hand their events to a queue. Their code, limit and retry policy are unchanged, 
 
 The check became stricter in two ways: the limit is the median + 2 s, and each probe thread waits for its previous probe, so it now sends more.
 Earlier P5 figures from this tool include that lag.
+
+## A probe's stream retried paused gateways
+
+One `safety` probe in about 8,000 was accepted after 0.007 s, but its first successful stream opened at 2.18 s and showed the receipts at 2.27 s (limit 2.14 s),
+while 2 of 7 gateways were paused and a closure probe of the same site, 0.03 s later, took 0.27 s.
+Three timeouts of 0.7 s on paused gateways fit these times, but that is an inference: failed streams were not recorded, and a running gateway also sends no header before its first event.
+A second reading of the code, without a run, found the check wrong in either case, because the API tells a client to reconnect through another gateway, and `read_events` could choose the silent one again at full weight.
+A stream that fails before its header now lowers that gateway's weight, as a failed request does, and each probe stream that stops before `end` is an `incomplete_stream` event with its gateway and times.
+The limit, the timeouts and the start of the measurement are unchanged and every failed attempt still counts, so a delay in delivery or in the ledger is still a miss; only repeated attempts on a gateway that has just failed become rare.

@@ -81,13 +81,18 @@ class ApiClient:
                 failed_attempts.append([result["gateway"], result["code"], round(result["end"] - result["start"], 3)])
             time.sleep(0.02)
 
-    def read_events(self, path, query, duration):
+    def read_events(self, path, query, duration, gateway=None):
         """Yields (open time, receive time, event name, data) until `duration` passes or the stream fails."""
         start = time.monotonic()
-        connection = self.create_connection(self.choose_gateway())
+        gateway = gateway or self.choose_gateway()
+        connection = self.create_connection(gateway)
         with contextlib.suppress(*TRANSPORT_ERRORS), contextlib.closing(connection):
-            connection.request("GET", format_target(path, query), headers=self.authorization)
-            response = connection.getresponse()
+            try:
+                connection.request("GET", format_target(path, query), headers=self.authorization)
+                response = connection.getresponse()
+            except TRANSPORT_ERRORS:
+                self.failure_times[gateway] = time.monotonic()
+                raise
             event_name = ""
             while response.status == 200 and time.monotonic() < start + duration and (line := response.readline()):
                 field, _, value = line.decode().strip().partition(": ")

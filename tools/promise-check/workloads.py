@@ -245,12 +245,16 @@ class Workloads:
 
     def watch_peers(self, message_id, duration):
         """Records the peer events of one stream. Returns whether the stream reached its end."""
-        for start, end, name, data in self.local_client.read_events(f"/v1/messages/{message_id}/events", None, duration):
+        gateway = self.local_client.choose_gateway()
+        open_time = time.monotonic()
+        path = f"/v1/messages/{message_id}/events"
+        for start, end, name, data in self.local_client.read_events(path, None, duration, gateway):
             if name == "peers":
                 states = dict.fromkeys(data["names"], data.get("reason") or data["state"])
                 self.history.write_event("peer_event", id=message_id, start=start, end=end, states=states)
             elif name == "end":
                 return True
+        self.history.write_event("incomplete_stream", id=message_id, gateway=gateway, start=open_time, end=time.monotonic())
         return False
 
     def watch_until_resolved(self, message_id, timeout):
