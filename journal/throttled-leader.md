@@ -86,3 +86,16 @@ included, and may draw the paused gateway again. That fits, but the run did not 
 - A busy device on another site's gateway kept a second one as its standby, which took its last credit, so it could not return. `TestBusyLeafReturnsFromAnotherSite` failed for 11 of 12 seeds, and now for none.
 - A gateway with an empty disk accepted a revoked token in 3 of 12 restarts. It now holds requests until it has its leader's rosters: none of 24, after about 70 ms. Waiting until no roster request
   was open took the whole timeout of 5 s once, so it compares versions instead.
+
+## A leader without CPU time looked congested
+
+In `kestrel.yaml` with these changes, the machine of the busiest site reached 98% load, and its leaders resigned eight times in 25 s because of "congestion". That ledger then accepted
+nothing for 68 s, and the run had 327 P5 violations. Earlier commits had fallen behind by at most 12 s there. Why it stayed down so long is not established, since the logs were not kept.
+The guess is the handshakes of 59 sites that searched for the leader.
+
+| That site alone, overloaded, on eight 8-core machines | Resignations for congestion in 30 s |
+|---|---|
+| With the rule | 0 to 9, in 5 of 8 runs |
+| Not within 1 s after a link timer ran 10 ms late | 0 in 16 runs |
+
+The committed rule uses all of the node's deadlines, because a link can have no timer for a long time. Other sites now also keep their links to all voters for 15 s instead of 2 s.

@@ -114,6 +114,8 @@ type Engine struct {
 	jobs, returnedJobs []job.Job
 	// hasLinkEvent is set by the handlers. After a Flush it means that another Advance is due.
 	hasLinkEvent bool
+	// deadline is that of the last Output.
+	deadline monotonic.Time
 }
 
 // New opens the node's storage.
@@ -167,6 +169,9 @@ func (e *Engine) HandleDatagram(now monotonic.Time, received datagram.Datagram) 
 
 // Advance does the work that the events since the last call, and the passing of time, have made due.
 func (e *Engine) Advance(now monotonic.Time) Output {
+	if e.relay != nil && e.deadline != 0 {
+		e.relay.router.ReportLateness(now, now.Sub(e.deadline))
+	}
 	deadline := now
 	for pass := 0; pass < maxPassCount && deadline <= now; pass++ {
 		deadline = e.role.advance(now)
@@ -179,6 +184,7 @@ func (e *Engine) Advance(now monotonic.Time) Output {
 	clear(e.returnedJobs)
 	e.jobs, e.returnedJobs = e.returnedJobs[:0], e.jobs
 	output := Output{Datagrams: datagrams, Jobs: e.returnedJobs, Deadline: max(now, min(deadline, linkDeadline))}
+	e.deadline = output.Deadline
 	if e.config.Credentials.Certificate.Role != identity.Gateway {
 		output.ReadAt = e.coalescer.chooseReadTime(now, e.relay == nil && e.inbox.IsWaitingForSync())
 	}

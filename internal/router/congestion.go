@@ -12,7 +12,17 @@ import (
 const (
 	minQueueingDelay = 20 * time.Millisecond
 	congestionHold   = 300 * time.Millisecond
+	// A node that runs minLag after its deadline counts as short of CPU time for lagMemory.
+	minLag    = 10 * time.Millisecond
+	lagMemory = time.Second
 )
+
+// ReportLateness records how long after its deadline the node runs. Its round-trip times include that delay.
+func (r *Router) ReportLateness(now monotonic.Time, lateness time.Duration) {
+	if lateness >= minLag {
+		r.laggingUntil = now.Add(lagMemory)
+	}
+}
 
 func getQueueingDelay(measured *link.Link) time.Duration {
 	return measured.LatestRTT() - measured.BaseRTT()
@@ -20,7 +30,9 @@ func getQueueingDelay(measured *link.Link) time.Duration {
 
 // checkCongestion moves the leadership away from this gateway if its own link is congested.
 func (h *hostedLedger) checkCongestion(now monotonic.Time) {
-	if h.congestionTimer.Update(now, h.replica.IsLeader() && h.isCongested(), congestionHold) {
+	// A lack of CPU time looks like a queue, and each election would then add to the load.
+	isCongested := h.replica.IsLeader() && now >= h.router.laggingUntil && h.isCongested()
+	if h.congestionTimer.Update(now, isCongested, congestionHold) {
 		h.replica.HandleCongestion(now)
 	}
 }

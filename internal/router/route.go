@@ -21,7 +21,8 @@ const (
 	// A route links to all voters until searchHold after its leader's packets have queued for maxLeaderDelay.
 	// A throttled leader stays responsive, and its notice that it was replaced can take seconds.
 	maxLeaderDelay = 100 * time.Millisecond
-	searchHold     = 2 * time.Second
+	// searchHold is long, because the handshakes of every site would add to the load of a busy one each time.
+	searchHold = 15 * time.Second
 )
 
 // Leader is the way to the leader of a ledger. At most one of Replica and Link

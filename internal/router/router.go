@@ -69,6 +69,8 @@ type Router struct {
 	rosterDeadline      monotonic.Time
 	directoryGeneration uint64
 	scratch             []byte
+	// laggingUntil is set by ReportLateness.
+	laggingUntil monotonic.Time
 }
 
 // peer is a link to another relay.

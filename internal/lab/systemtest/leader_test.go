@@ -116,6 +116,25 @@ func TestOnlyALeaderWithAStandingQueueOfItsOwnIsReplaced(t *testing.T) {
 	}
 }
 
+func TestLeaderThatIsShortOfCPUTimeIsNotTakenForCongested(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{robotClass: fastRobotClass})
+	leader := f.findLeader("s00")
+	for index := range 8 {
+		f.startSerialPublisher(excludeNames(f.listNodes("s00-gateway"), leader)[0], message.Sender(fmt.Sprint("s00/orders-", index)), 1024)
+	}
+	f.Run(time.Second)
+	for range 100 {
+		resume := f.injectFault(scenario.ActionPause, leader)
+		f.Run(45 * time.Millisecond)
+		resume()
+		f.Run(200 * time.Microsecond)
+	}
+	if count := f.countLogLines(leader, "its link is congested"); count > 0 {
+		t.Errorf("%s resigned %d times because of its link", leader, count)
+	}
+}
+
 func TestAnotherSiteFindsTheSuccessorOfAThrottledLeader(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, fleetOptions{sites: []string{defaultSite, defaultSite}, robotClass: fastRobotClass})
