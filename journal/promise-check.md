@@ -302,3 +302,23 @@ Three timeouts of 0.7 s on paused gateways fit these times, but that is an infer
 A second reading of the code, without a run, found the check wrong in either case, because the API tells a client to reconnect through another gateway, and `read_events` could choose the silent one again at full weight.
 A stream that fails before its header now lowers that gateway's weight, as a failed request does, and each probe stream that stops before `end` is an `incomplete_stream` event with its gateway and times.
 The limit, the timeouts and the start of the measurement are unchanged and every failed attempt still counts, so a delay in delivery or in the ledger is still a miss; only repeated attempts on a gateway that has just failed become rare.
+
+## The last runs
+
+Each single-machine run had an 8-core machine of its own, and each row of them is eight runs.
+
+| Commit | Fleet | Probes | Result |
+|---|---|---|---|
+| 6e6f112 | Both | 6,595 | [One P5 miss](leaf-failover.md#on-real-processes), and [one staleness fault](release-check.md#staleness-after-a-relays-pause-a-fault) |
+| 9fe3b26 | Both | | Small: no violation. `fleet.yaml`: the 10 misses of the recorder's lag, above. |
+| a141cae | `fleet-with-relays-small.yaml` | 2,427 | The one miss above |
+| a141cae | `fleet.yaml` | 5,422 | No violation |
+| 15cbeb6 | Four machines | 290 | No violation in 16,417 accepted messages |
+| **048c96b** | `fleet-with-relays-small.yaml` | 2,477 | No violation; the slowest probe took 1.78 s |
+| **048c96b** | `fleet.yaml` | 5,402 | **One P5 miss**, at 2.29 s against 2.16 s, and nothing else |
+| **048c96b** | Four machines | 333 | No violation in 24,576 accepted messages, 1,606,498 handoffs and 6,117 `clear` answers |
+
+In that miss the recorded attempts show the cause. Gateways of two sites were paused. The publish timed out on one for 0.7 s, and the stream timed out twice on the other, despite its low weight.
+The first stream on a running gateway had every healthy receipt after 0.04 s. The product cannot shorten those timeouts, and the tool was left as it is.
+
+The four-machine runs had a partition, a real power loss, and the destruction of the machine of `s00`'s leader under load. Also at 048c96b, 12,000 random simulations with 48,012 faults had no violation.

@@ -99,3 +99,7 @@ The guess is the handshakes of 59 sites that searched for the leader.
 | Not within 1 s after a link timer ran 10 ms late | 0 in 16 runs |
 
 The committed rule uses all of the node's deadlines, because a link can have no timer for a long time. Other sites now also keep their links to all voters for 15 s instead of 2 s.
+
+With both changes, `kestrel.yaml` had no violation and a closure p99 of 1.8 s, although that machine was again above 90% for 30 s. Its leader resigned once, for slow commits.
+That is one run, on another machine, and it does not show that a saturated site recovers from a lost leader. 24 other machines logged one or two resignations, whose reasons and times were not kept.
+A leader that is throttled to 20 or 1 Mbit/s is still replaced: the longest delay was 0.6 to 1.2 s in six runs on real processes.
