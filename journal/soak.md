@@ -64,3 +64,20 @@ failover, the slower polls gave only 1.03 on the small site, against 0.94, and t
 `kernwick lab sim scenarios/targets/soak.yaml --tick 1ms` passes with all of this: no violation in 16.7 million deliveries, a longest healthy delay of
 2,167 ms, and no limited figure above 1.06. The simulator does not measure memory. The slowest case is a return from isolation in the
 busiest zone: of 171 such returns in 18 runs of that zone, the median was 1,591 ms and the longest 2,329 ms.
+
+## On real processes
+
+| | 9fe3b26, on 16 cores of a shared machine | 048c96b, on 32 cores |
+|---|---|---|
+| Verdict | Passed | **Failed** two limits |
+| Violations, of 16.7 million deliveries | 0 | 0 |
+| Memory and disk, largest factor | 1.03 | 1.08 |
+| Undisturbed closure p99 | 139, then 100 ms | 339, then 254 ms |
+| Disturbed closure mean | 95, then 103 ms | 95, then **257 ms** |
+| Overall closure p99, without a limit | 269, then 351 ms | 659, then 1,046 ms |
+| Longest healthy delay (limit 2.5 s) | 2.46 s | **3.15 s** |
+
+Other jobs disturbed the first window of the first run, which could hide a growth. The second run has two causes:
+
+- From second 1,195 to 1,275 the hypervisor withheld 19 to 41% of the processors. A gateway's isolation fell into that time, and closures took up to 3.06 s.
+- **Without any steal**, a robot of the busiest zone had been throttled to 256 Kbit/s for 18 s. Messages published 2 s after the end of that fault waited 3.15 s, presumably behind its backlog. This is open.

@@ -40,7 +40,7 @@ func NewLeafBudget(now monotonic.Time, bufferBytes, bytesPerSecond int64) *Budge
 	// Without FullWindowLease, the successor of a silent primary has only the remainder until ReclaimDelay.
 	maxWindow := bufferBytes * 9 / 20
 	if bufferBytes >= minRenewalBufferBytes {
-		maxWindow = bufferBytes
+		maxWindow = budget.poolBytes
 		// Once the full windows of the previous run have left the network, its senders need about the spare shares.
 		budget.startupEndsAt = now.Add(FullWindowReclaimDelay)
 		budget.renewalWindow = renewalShareCount * minWindow
