@@ -80,4 +80,9 @@ busiest zone: of 171 such returns in 18 runs of that zone, the median was 1,591 
 Other jobs disturbed the first window of the first run, which could hide a growth. The second run has two causes:
 
 - From second 1,195 to 1,275 the hypervisor withheld 19 to 41% of the processors. A gateway's isolation fell into that time, and closures took up to 3.06 s.
-- **Without any steal**, a robot of the busiest zone had been throttled to 256 Kbit/s for 18 s. Messages published 2 s after the end of that fault waited 3.15 s, presumably behind its backlog. This is open.
+- **Without any steal**, a robot of the busiest zone had been throttled to 256 Kbit/s for 18 s. Messages published 2 s after the end of that fault waited 3.15 s. This is open.
+
+The simulator reproduces the second: `catch-up.yaml` for 70 s, with `{at: 3s, for: 18s, every: 22s, action: throttle, rate: 256Kbit, select: {class: robot, fraction: 0.3}}` as its only fault.
+Seed 3 gives 2.8 s. The worst of seeds 1 to 6 at 9afd4ea is 1.5 s, so it is probably a regression from the failover on a long round trip.
+In the trace, the robot leaves its primary 0.7 s after the throttle ends. That relay still has about 20 KB of stream data to repair, at the standby's rate of 9.8 KB/s, and cannot confirm its
+smaller window until then. The successor therefore has at most 10.7 KB for 3.2 s. Not built: a larger rate for a former primary until it confirms, or closing its link after about 1 s.
