@@ -59,9 +59,8 @@ func TestDeferredOffersAreBounded(t *testing.T) {
 	f.expectSent("bulk offer 65 after 64")
 }
 
-func TestExpiryWithdrawsOnlyItsOwnDeferredOffer(t *testing.T) {
-	f := newBacklogFixture(t, message.Normal, 4)
-	f.takeSent()
+// expectWithdrawalsOfExpiredRequests expires messages 1 to 3 of 4, around a purge and the requests for them.
+func (f *fixture) expectWithdrawalsOfExpiredRequests() {
 	f.receive(encodeSmallWant(2))
 	f.expire(1, 2)
 	f.expectSent("promoted expired 2-2 after 1")
@@ -71,6 +70,12 @@ func TestExpiryWithdrawsOnlyItsOwnDeferredOffer(t *testing.T) {
 		f.receive(encodeSmallWant(sequence))
 	}
 	f.expectSent("promoted expired 1-1 after 0", "promoted expired 3-3 after 2", "bulk chunk at 0")
+}
+
+func TestExpiryWithdrawsOnlyItsOwnDeferredOffer(t *testing.T) {
+	f := newBacklogFixture(t, message.Normal, 4)
+	f.takeSent()
+	f.expectWithdrawalsOfExpiredRequests()
 }
 
 func TestMessagesThatAFailoverDelayedKeepTheirClass(t *testing.T) {
@@ -86,15 +91,7 @@ func TestResolvedMessageIsSentAsBulkOrWithdrawn(t *testing.T) {
 	f := newBacklogFixture(t, message.Normal, 4)
 	f.takeSent()
 	f.confirm(1, 4)
-	f.receive(encodeSmallWant(2))
-	f.expire(1, 2)
-	f.expectSent("promoted expired 2-2 after 1")
-	f.purge()
-	f.expire(3)
-	for _, sequence := range []uint64{1, 3, 4} {
-		f.receive(encodeSmallWant(sequence))
-	}
-	f.expectSent("promoted expired 1-1 after 0", "promoted expired 3-3 after 2", "bulk chunk at 0")
+	f.expectWithdrawalsOfExpiredRequests()
 }
 
 func TestUnknownResolvedMessageIsNotDeclaredExpired(t *testing.T) {
