@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/lab/scenario"
 	"github.com/kernwick/kernwick/internal/memberset"
 )
 
@@ -76,7 +75,7 @@ func (m *messageCheck) checkRobot(clearance Clearance, member memberset.Index, n
 // wasStoppedThroughout reports whether node was paused or dead for all of window.
 func (c *Checker) wasStoppedThroughout(node int, window Interval) bool {
 	return slices.ContainsFunc(c.health.nodeFaults[node], func(fault *Fault) bool {
-		return (fault.Action == scenario.ActionPause || fault.Action.KillsNode()) &&
+		return (fault.Action.PausesNode() || fault.Action.KillsNode()) &&
 			fault.AppliedAt < window.Start && window.End < fault.UndoneAt
 	})
 }

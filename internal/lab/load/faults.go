@@ -178,7 +178,7 @@ func (d *Driver) auditNodes(nodes []int, end time.Duration, next func(audits []i
 func (d *Driver) auditPausedNodes(next func()) {
 	var paused []int
 	for _, fault := range d.records.Faults {
-		if fault.Action == scenario.ActionPause && fault.End == checker.Never {
+		if fault.Action.PausesNode() && fault.End == checker.Never {
 			paused = append(paused, fault.Nodes...)
 		}
 	}

@@ -204,11 +204,20 @@ const (
 	ActionMove          Action = "move"
 )
 
-// Actions lists every fault action.
+// The actions that only the simulator has. A scenario file cannot name them.
+const (
+	// ActionStopClock is a pause during which the node's clocks do not advance, as in a paused virtual machine.
+	ActionStopClock Action = "stop_clock"
+)
+
+// Actions lists the actions of a scenario file.
 var Actions = []Action{
 	ActionPause, ActionThrottle, ActionIsolate, ActionPartitionSite, ActionKill, ActionPowerLoss,
 	ActionWipe, ActionRollback, ActionDiskFull, ActionClockSkew, ActionRemove, ActionMove,
 }
+
+// PausesNode reports whether the action suspends the node's process.
+func (a Action) PausesNode() bool { return a == ActionPause || a == ActionStopClock }
 
 // KillsNode reports whether the action ends the node's process.
 func (a Action) KillsNode() bool {

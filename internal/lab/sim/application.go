@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"time"
 	"unique"
 
@@ -25,6 +27,10 @@ type application struct {
 	isCommitScheduled bool
 	// isDisabled leaves the inbox to a script.
 	isDisabled bool
+}
+
+func (a *application) clone() application {
+	return application{log: slices.Clone(a.log), cursor: maps.Clone(a.cursor), isDisabled: a.isDisabled}
 }
 
 func (a *application) start(p *process) {

@@ -198,7 +198,7 @@ func (p *process) breakAttempts(matches func(*attempt) bool) {
 
 // breakSilentStreams moves the streams away from a gateway that is still paused.
 func (p *process) breakSilentStreams() {
-	if p.node.hasFault(scenario.ActionPause) {
+	if p.node.hasMatchingFault(scenario.Action.PausesNode) {
 		p.breakAttempts(func(served *attempt) bool { return served.call.isStreaming })
 	}
 }

@@ -79,13 +79,17 @@ func (s *simulation) changeFault(event string, fault *scenario.Fault, nodes []in
 }
 
 func (n *node) hasFault(action scenario.Action) bool {
-	return slices.ContainsFunc(n.faults, func(fault *scenario.Fault) bool { return fault.Action == action })
+	return n.hasMatchingFault(func(active scenario.Action) bool { return active == action })
+}
+
+func (n *node) hasMatchingFault(matches func(scenario.Action) bool) bool {
+	return slices.ContainsFunc(n.faults, func(fault *scenario.Fault) bool { return matches(fault.Action) })
 }
 
 // reconcileFaults makes the node's link, disk and process agree with its active faults.
 func (n *node) reconcileFaults() {
 	n.link.Faults.Set(n.faults)
-	if slices.ContainsFunc(n.faults, func(fault *scenario.Fault) bool { return fault.Action.KillsNode() }) {
+	if n.hasMatchingFault(scenario.Action.KillsNode) {
 		if n.process != nil {
 			n.kill()
 		}
@@ -96,13 +100,17 @@ func (n *node) reconcileFaults() {
 	if n.process == nil {
 		n.start()
 	}
-	p := n.process
+	p, hasPause := n.process, n.hasMatchingFault(scenario.Action.PausesNode)
+	p.setClockStopped(n.hasFault(scenario.ActionStopClock))
 	switch isStopped := p.isPaused || p.isStoppingBeforeSend; {
-	case n.hasFault(scenario.ActionPause) && !isStopped:
+	case p.clockStoppedAt != 0 && !p.isPaused:
+		p.isPaused = true
+		n.sim.scheduleAfter(streamTimeout, p.breakSilentStreams)
+	case hasPause && !isStopped:
 		p.isStoppingBeforeSend = n.sim.network.noise.PausesBeforeSend && n.sim.random.IntN(2) == 0
 		p.isPaused = !p.isStoppingBeforeSend
 		n.sim.scheduleAfter(streamTimeout, p.breakSilentStreams)
-	case !n.hasFault(scenario.ActionPause) && isStopped:
+	case !hasPause && isStopped:
 		p.resume()
 	}
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/datagram"
 	"github.com/kernwick/kernwick/internal/engine"
+	"github.com/kernwick/kernwick/internal/fleet"
 	"github.com/kernwick/kernwick/internal/lab/emulator"
 	"github.com/kernwick/kernwick/internal/lab/scenario"
 	"github.com/kernwick/kernwick/internal/monotonic"
@@ -22,6 +24,8 @@ const maxOverdueCount = 10_000
 // node is one simulated machine. It outlives its processes.
 type node struct {
 	*scenario.Node
+	// member is the node's identity, which a clone shares with its original.
+	member *fleet.Member
 	sim    *simulation
 	link   *emulator.NodeState
 	logger *slog.Logger
@@ -47,7 +51,10 @@ type process struct {
 	engine *engine.Engine
 	// clockOrigin makes the monotonic clock differ between nodes and between incarnations.
 	clockOrigin time.Duration
-	isWoken     bool
+	// clockStoppedAt is the simulation's time at which the clocks stopped, or 0. wallClockLag is the total of the earlier stops.
+	clockStoppedAt monotonic.Time
+	wallClockLag   time.Duration
+	isWoken        bool
 	batch
 	// timerAt is the simulation's time of the earliest scheduled timer, or Never.
 	timerAt      monotonic.Time
@@ -68,16 +75,23 @@ type process struct {
 	nextReportAt monotonic.Time
 }
 
-func newNode(sim *simulation, index int) *node {
-	spec := &sim.scenario.Nodes[index]
+func newNode(sim *simulation, spec *scenario.Node, member *fleet.Member) *node {
+	index := spec.Index
 	return &node{
-		Node: spec, sim: sim, link: &sim.network.Nodes[index], logger: sim.newLogger(spec.Name),
+		Node: spec, member: member, sim: sim, link: &sim.network.Nodes[index], logger: sim.newLogger(spec.Name),
 		address: getAddress(index), disk: store.NewMemFS(), savedDisk: store.NewMemFS(),
 	}
 }
 
 // start begins a new incarnation.
 func (n *node) start() {
+	if err := n.tryStart(); err != nil {
+		panic(fmt.Errorf("start: %w", err))
+	}
+}
+
+// tryStart is start for a disk that the node may refuse. The node is then dead.
+func (n *node) tryStart() error {
 	s := n.sim
 	s.active = n
 	p := &process{node: n, clockOrigin: s.drawDuration(1000 * time.Hour), timerAt: monotonic.Never, reporter: emulator.NewCounterReporter(&n.status)}
@@ -85,20 +99,22 @@ func (n *node) start() {
 	n.disk.SetHook(p.waitForSync)
 	var seed [32]byte
 	_, _ = s.source.Read(seed[:]) // Read never fails.
-	config := s.fleet.Configure(&s.fleet.Members[n.Index])
+	config := s.fleet.Configure(n.member)
 	engineConfig := engine.Config{
 		Credentials: &config.Credentials, Capabilities: config.Capabilities, Rosters: config.Rosters, Relays: config.Relays,
-		Limits: config.Limits, FS: n.disk, Random: rand.NewChaCha8(seed), WallTime: n.getWallTime, Logger: n.logger,
+		Limits: config.Limits, FS: n.disk, Random: rand.NewChaCha8(seed), WallTime: p.getWallTime, Logger: n.logger,
 	}
 	if n.configure != nil {
 		n.configure(&engineConfig)
 	}
 	var err error
 	if p.engine, err = engine.New(p.getTime(), engineConfig); err != nil {
-		panic(fmt.Errorf("start: %w", err))
+		n.process = nil
+		return err
 	}
 	p.scheduleAdvance()
 	n.application.start(p)
+	return nil
 }
 
 // kill ends the process at once. Its unfinished jobs no longer reach the node's disk.
@@ -112,8 +128,9 @@ func (n *node) kill() {
 	p.breakAttempts(func(*attempt) bool { return true })
 }
 
-func (n *node) getWallTime() time.Time {
-	return wallEpoch.Add(n.sim.now.Sub(bootTime) + time.Duration(n.link.Faults.ClockOffset.Load()))
+func (p *process) getWallTime() time.Time {
+	n := p.node
+	return wallEpoch.Add(n.sim.now.Sub(bootTime) - p.wallClockLag + time.Duration(n.link.Faults.ClockOffset.Load()))
 }
 
 func (n *node) isReady() bool {
@@ -131,7 +148,20 @@ func (n *node) reportCounters() {
 	}
 }
 
-func (p *process) getTime() monotonic.Time { return p.node.sim.now.Add(p.clockOrigin) }
+func (p *process) getTime() monotonic.Time {
+	return cmp.Or(p.clockStoppedAt, p.node.sim.now).Add(p.clockOrigin)
+}
+
+// setClockStopped stops the clocks, or lets them continue from where they stopped.
+func (p *process) setClockStopped(isStopped bool) {
+	now := p.node.sim.now
+	if isStopped {
+		p.clockStoppedAt = cmp.Or(p.clockStoppedAt, now)
+	} else if p.clockStoppedAt != 0 {
+		lag := now.Sub(p.clockStoppedAt)
+		p.clockOrigin, p.wallClockLag, p.clockStoppedAt = p.clockOrigin-lag, p.wallClockLag+lag, 0
+	}
+}
 
 func (p *process) isAlive() bool { return p.node.process == p }
 

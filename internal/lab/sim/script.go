@@ -142,6 +142,25 @@ func (s *Script) GetDisk(name string) *store.MemFS { return s.findNode(name).dis
 // SetDisk replaces the data directory of a dead node.
 func (s *Script) SetDisk(name string, disk *store.MemFS) { s.findNode(name).disk = disk }
 
+// RestartOnDisk kills a node, if it runs, and starts it on disk. It returns the error with which the node refused to start.
+// The node is then dead until another RestartOnDisk, and must get no fault.
+func (s *Script) RestartOnDisk(name string, disk *store.MemFS) error {
+	n := s.findNode(name)
+	if n.process != nil {
+		n.kill()
+	}
+	n.disk = disk
+	return n.tryStart()
+}
+
+// StartClone starts a second machine, at a new address, with the identity of a node and a copy of its disk.
+// The methods of the script accept the returned name.
+func (s *Script) StartClone(name string) (cloneName string) {
+	clone := s.sim.startClone(s.findNode(name))
+	s.nodeIndexes[clone.Name] = clone.Index
+	return clone.Name
+}
+
 // ListHandoffs returns the application log of a node.
 func (s *Script) ListHandoffs(name string) (handoffs []*checker.Handoff) {
 	for _, handoff := range s.findNode(name).application.log {

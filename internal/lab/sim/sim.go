@@ -111,7 +111,7 @@ func newSimulation(s *scenario.Scenario, options Options) (*simulation, error) {
 		return nil, err
 	}
 	for index := range s.Nodes {
-		sim.nodes = append(sim.nodes, newNode(sim, index))
+		sim.nodes = append(sim.nodes, newNode(sim, &s.Nodes[index], &sim.fleet.Members[index]))
 	}
 	return sim, nil
 }
