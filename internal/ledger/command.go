@@ -136,6 +136,8 @@ func (s *state) applyMembershipChange(request *Request) *Error {
 		return s.removeMember(request.Remove)
 	case request.DeclareZones != nil:
 		return s.declareZones(request.DeclareZones.Zones)
+	case request.SetSettings != nil:
+		return s.setSettings(request.SetSettings)
 	case request.SetVoters != nil:
 		return s.setVoters(request.SetVoters.Names)
 	case request.AddSite != nil:

@@ -217,7 +217,7 @@ func (r *Replica) proposeTick(now monotonic.Time) monotonic.Time {
 	if lead.isTickInFlight || len(r.state.entries) == 0 && !isGapOpen {
 		return monotonic.Never
 	}
-	history := lowerTime(r.config.Limits.History)
+	history := lowerTime(r.getSettings().GetHistory())
 	due, purgeBefore := r.state.Stamp.Lower+lowerTime(idleTickInterval), lowerTime(0)
 	if r.state.StartedThrough < r.state.LastNumber {
 		due = r.state.Stamp.Lower + lowerTime(tickDelay)

@@ -41,7 +41,7 @@ func (r *Replica) evaluateClearance(now, currentAt monotonic.Time, query *Cleara
 	if query.Level > LevelApplied {
 		return nil, errorf(Invalid, "level", "level %s must be delivered or applied", query.Level)
 	}
-	clearance, err := r.state.readClearance(query, r.config.Limits.RobotClasses, r.clock.getUpper(now))
+	clearance, err := r.state.readClearance(query, r.getSettings().RobotClasses, r.clock.getUpper(now))
 	if err != nil {
 		return nil, err
 	}
@@ -78,12 +78,12 @@ func (r *Replica) getHealth(now monotonic.Time, query *HealthQuery) *Health {
 	current, live := r.state, r.state.own.index.Live()
 	health := &Health{
 		Site: r.config.Site, Epoch: current.Epoch, RosterVersion: r.Roster().Version, Zones: r.Roster().Zones, MemberCount: live.Len(),
-		UnknownPositionCount: current.selectRobots(r.config.Limits.RobotClasses).Difference(current.members.positioned).Len(),
+		UnknownPositionCount: current.selectRobots(r.getSettings().RobotClasses).Difference(current.members.positioned).Len(),
 		PositionsStale:       r.clock.getUpper(now) >= current.PositionFeed.getDeadline(),
 		SourceSequence:       current.PositionFeed.SourceSequence,
 		SenderCount:          len(current.senders), MessageCount: len(current.entries),
 		RetainedCount: len(current.entries) - len(current.expired), RetainedBytes: current.retainedBytes, MessageMemoryBytes: current.memoryBytes,
-		AuditHead: current.AuditHead, AuditUsage: r.auditLog.GetUsage(),
+		Settings: r.Roster().Settings, AuditHead: current.AuditHead, AuditUsage: r.auditLog.GetUsage(),
 	}
 	if query.IncludeMessages {
 		health.Messages = current.computeMessageStatistics(r.getWallTime())

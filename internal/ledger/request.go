@@ -53,6 +53,8 @@ type Request struct {
 	Recover *Recover `cbor:"15,keyasint,omitempty"`
 	// FeedWitness is answered with an empty Response.
 	FeedWitness *FeedWitness `cbor:"24,keyasint,omitempty"`
+	// SetSettings is answered with an empty Response.
+	SetSettings *SetSettings `cbor:"50,keyasint,omitempty"`
 
 	// Ping is answered with an empty Response.
 	Ping *Ping `cbor:"26,keyasint,omitempty"`
@@ -148,6 +150,8 @@ type SetPositions struct {
 	// TTL, if set, is how long positions stay valid from now; zero means forever.
 	// If it is nil, an empty batch or one with a SourceSequence renews the last TTL.
 	TTL *time.Duration
+	// Source names the feed. It is Request.Caller if empty.
+	Source string `cbor:",omitempty"`
 }
 
 // Immobilize states that a robot cannot move, so that it does not block clearance.
@@ -189,6 +193,13 @@ type Remove struct {
 // DeclareZones adds zones to the site.
 type DeclareZones struct {
 	Zones []string
+}
+
+// SetSettings replaces the site's settings, except PositionsNeverLapse, which SetPositions.TTL controls.
+type SetSettings struct {
+	Settings roster.Settings
+	// IfRosterVersion, unless zero, must be the version of the site's roster.
+	IfRosterVersion uint64
 }
 
 // SetVoters replaces the voters of the site's ledger.

@@ -9,6 +9,7 @@ import (
 	"github.com/kernwick/kernwick/internal/memberset"
 	"github.com/kernwick/kernwick/internal/message"
 	"github.com/kernwick/kernwick/internal/receipt"
+	"github.com/kernwick/kernwick/internal/roster"
 	"github.com/kernwick/kernwick/internal/wire"
 )
 
@@ -263,12 +264,20 @@ type Health struct {
 	Voters        []VoterHealth
 	RosterVersion uint64
 	Zones         []string
+	// Settings is zero until every voter is upgraded.
+	Settings roster.Settings
 
 	MemberCount, ConnectedCount int
 	// UnknownPositionCount is the number of robots without a position.
 	UnknownPositionCount int
 	PositionsStale       bool
 	SourceSequence       uint64
+	// LapsedPositionCount is the number of robots whose position is past its ttl.
+	LapsedPositionCount int
+	// ImmobilizedCount is the number of immobilizations in force.
+	ImmobilizedCount int
+	// Duplicates names the members whose identity several machines use.
+	Duplicates []string
 
 	SenderCount int
 	// MessageCount includes expired messages that are not yet purged.

@@ -88,6 +88,9 @@ func checkRosterSize(checked *roster.Roster) *Error {
 		return errorf(NoCapacity, "", "the roster of site %s would have %d members in %d bytes; the limits are %d and %d",
 			checked.Site, len(checked.Members), size, roster.MaxMemberCount, maxRosterBytes)
 	}
+	if count := checked.CountTokenEntries(); count > roster.MaxRevokedTokenCount {
+		return errorf(NoCapacity, "", "the settings and revoked tokens of site %s would take %d entries; the limit is %d", checked.Site, count, roster.MaxRevokedTokenCount)
+	}
 	return nil
 }
 
@@ -203,12 +206,12 @@ func (s *state) revokeToken(token roster.RevokedToken) *Error {
 		return nil
 	}
 	next := s.own.getRoster().CloneNextVersion()
-	if len(next.RevokedTokens) >= roster.MaxRevokedTokenCount {
+	if next.CountTokenEntries() >= roster.MaxRevokedTokenCount {
 		next.RevokedTokens = slices.DeleteFunc(next.RevokedTokens, func(revoked roster.RevokedToken) bool {
 			return revoked.NotAfter != 0 && revoked.NotAfter < s.Stamp.Wall.toTime().Unix()
 		})
 	}
-	if len(next.RevokedTokens) >= roster.MaxRevokedTokenCount {
+	if next.CountTokenEntries() >= roster.MaxRevokedTokenCount {
 		return errorf(NoCapacity, "id", "token %q exceeds the limit of %d revoked tokens of site %s", token.ID, roster.MaxRevokedTokenCount, s.siteName)
 	}
 	next.RevokedTokens = append(next.RevokedTokens, token)

@@ -119,6 +119,8 @@ func (r *Replica) submitMutation(now monotonic.Time, request *Request, c *call) 
 			r.checkWitnessedMessage(now, id, r.state.own, memberset.Of(registration.Member))
 		}
 		registration.Resolved, prepared.Register = nil, &registration
+	case prepared.SetSettings != nil:
+		err = r.state.checkUpgraded("changing the settings")
 	case prepared.Remove != nil:
 		err = r.checkWorkingQuorumWithout(now, prepared.Remove.Name)
 	}

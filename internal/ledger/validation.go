@@ -36,6 +36,8 @@ func validateMembershipChange(request *Request) *Error {
 		return newError(Invalid, "member", new(request.Enroll.toMember()).Validate())
 	case request.DeclareZones != nil:
 		return newError(Invalid, "zones", roster.ValidateZones(request.DeclareZones.Zones))
+	case request.SetSettings != nil:
+		return newError(Invalid, "settings", request.SetSettings.Settings.Validate())
 	case request.AddSite != nil:
 		return request.AddSite.validateFields()
 	case request.RevokeToken != nil:

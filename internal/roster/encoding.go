@@ -23,8 +23,9 @@ func (r *Roster) Append(buffer []byte) []byte {
 	for _, voter := range r.Voters {
 		buffer = codec.AppendUint(codec.AppendBytes(buffer, voter.Site), voter.Index)
 	}
-	buffer = codec.AppendUint(buffer, len(r.RevokedTokens))
-	for _, token := range r.RevokedTokens {
+	entries := slices.Concat(r.RevokedTokens, r.Settings.encodeEntries())
+	buffer = codec.AppendUint(buffer, len(entries))
+	for _, token := range entries {
 		buffer = codec.AppendUint(codec.AppendBytes(buffer, token.ID), token.NotAfter)
 	}
 	return buffer
@@ -39,10 +40,7 @@ func Read(reader *codec.Reader) *Roster {
 	for range reader.Bounded(MaxVoterCount) {
 		r.Voters = append(r.Voters, Voter{Site: readName(reader), Index: memberset.Index(reader.Bounded(uint64(memberset.MaxIndex)))})
 	}
-	for count := reader.Bounded(MaxRevokedTokenCount); count > 0 && reader.Err() == nil; count-- {
-		r.RevokedTokens = append(r.RevokedTokens,
-			RevokedToken{ID: reader.Text(MaxTokenIDLength), NotAfter: int64(reader.Bounded(math.MaxInt64))})
-	}
+	r.readTokenTable(reader)
 	return r
 }
 

@@ -51,6 +51,7 @@ type Roster struct {
 	Members       []Member
 	Voters        []Voter
 	RevokedTokens []RevokedToken
+	Settings      Settings
 }
 
 // Find returns the index of the member that has name and is not removed.
@@ -92,5 +93,6 @@ func (r *Roster) CloneNextVersion() *Roster {
 		Members:       slices.Clone(r.Members),
 		Voters:        slices.Clone(r.Voters),
 		RevokedTokens: slices.Clone(r.RevokedTokens),
+		Settings:      r.Settings,
 	}
 }

@@ -38,6 +38,9 @@ func (r *Roster) Validate() error {
 	if len(r.Voters) == 0 || len(r.Voters) > MaxVoterCount {
 		return fmt.Errorf("site %s has %d voters and needs 1 to %d", r.Site, len(r.Voters), MaxVoterCount)
 	}
+	if err := r.Settings.Validate(); err != nil && !r.Settings.IsZero() {
+		return fmt.Errorf("settings of site %s: %w", r.Site, err)
+	}
 	names := make(map[string]bool, len(r.Members))
 	for i := range r.Members {
 		member := &r.Members[i]
