@@ -101,6 +101,7 @@ var parameterSchemas = map[string]*huma.Schema{
 	"allow_empty_require": {Type: huma.TypeBoolean, Description: "Accept a require that matches no target."},
 	"heartbeat":           {Type: huma.TypeString, Description: "The period of comment lines, from 250ms (the default) to 4s."},
 	"outcome_only":        {Type: huma.TypeBoolean, Description: "Send only changes of the outcome."},
+	"include_removed":     {Type: huma.TypeBoolean, Description: "Also list removed members."},
 	"required_only":       {Type: huma.TypeBoolean, Description: "Only targets whose receipts count."},
 	"min_format":          {Type: huma.TypeInteger, Description: "Lowest wire format that may receive the message.", Enum: []any{1, 2}},
 	"limit":               {Type: huma.TypeInteger, Description: "Size of a page."},

@@ -43,7 +43,7 @@ func listRoutes() []route {
 		{http.MethodGet, "/v1/messages/{id}/clearance/events", readMessages, strings.Fields("zone level"), (*exchange).streamClearance},
 		{http.MethodPost, "/v1/messages/{id}/expire", publish, nil, (*exchange).expireMessage},
 
-		{http.MethodGet, "/v1/members", read, strings.Fields("selector"), (*exchange).listMembers},
+		{http.MethodGet, "/v1/members", read, strings.Fields("selector include_removed"), (*exchange).listMembers},
 		{http.MethodGet, "/v1/members/{name}", read, nil, (*exchange).getMember},
 		{http.MethodPatch, "/v1/members/{name}", admin, nil, (*exchange).patchMember},
 		{http.MethodDelete, "/v1/members/{name}", admin, nil, (*exchange).removeMember},
