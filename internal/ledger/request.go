@@ -55,7 +55,13 @@ type Request struct {
 	FeedWitness *FeedWitness `cbor:"24,keyasint,omitempty"`
 	// SetSettings is answered with an empty Response.
 	SetSettings *SetSettings `cbor:"50,keyasint,omitempty"`
+	// CloseZone is answered with ClosureID.
+	CloseZone *CloseZone `cbor:"40,keyasint,omitempty"`
+	// ReleaseZone is answered with an empty Response.
+	ReleaseZone *ReleaseZone `cbor:"41,keyasint,omitempty"`
 
+	// Zones is answered with Zones.
+	Zones *ZonesQuery `cbor:"42,keyasint,omitempty"`
 	// Ping is answered with an empty Response.
 	Ping *Ping `cbor:"26,keyasint,omitempty"`
 	// Resolve is answered with Resolved.
@@ -271,7 +277,7 @@ type EventsQuery struct {
 	SkipApplied bool `cbor:",omitempty"`
 }
 
-// ClearanceQuery asks whether every robot in Zone has confirmed the message.
+// ClearanceQuery asks whether every robot in Zone has confirmed the message or, with a zero ID, the zone's closure.
 type ClearanceQuery struct {
 	ID    message.ID
 	Zone  string

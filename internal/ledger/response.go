@@ -31,6 +31,8 @@ type Response struct {
 	Member     *Member          `cbor:"10,keyasint,omitempty"`
 	Members    *MemberList      `cbor:"11,keyasint,omitempty"`
 	Health     *Health          `cbor:"12,keyasint,omitempty"`
+	ClosureID  string           `cbor:"40,keyasint,omitempty"`
+	Zones      *ZoneList        `cbor:"41,keyasint,omitempty"`
 	Audit      *audit.Page      `cbor:"20,keyasint,omitempty"`
 }
 
@@ -204,6 +206,12 @@ type Clearance struct {
 	IsHeartbeat bool
 	// Robots is the set that Total counts.
 	Robots memberset.Set
+
+	// The remaining fields are empty in the clearance of a message.
+	Zone    string   `cbor:",omitempty"`
+	Holders []Holder `cbor:",omitempty"`
+	// Stopped lists the robots that would block without their stop guarantee.
+	Stopped []BlockingRobot `cbor:",omitempty"`
 }
 
 // BlockingRobot is a robot that prevents clearance.

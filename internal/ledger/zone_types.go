@@ -1,0 +1,64 @@
+package ledger
+
+import "time"
+
+const (
+	// RecoveryHolder closes every zone after a loss of history. Only an administrator releases it.
+	RecoveryHolder = "recovery"
+	// MaxHolderCount bounds the closures of one zone.
+	MaxHolderCount = 64
+)
+
+// Causes that only the clearance of a zone has.
+const (
+	// CauseOpen means that no holder has closed the zone.
+	CauseOpen Cause = "open"
+	// CauseUnsupported means that the robot's class does not read zone state, and that no closure of the zone has a payload.
+	CauseUnsupported Cause = "unsupported"
+)
+
+// CloseZone closes a zone for a holder, in place of that holder's earlier closure.
+type CloseZone struct {
+	Zone, Holder string
+	Reason       string      `cbor:",omitempty"`
+	Payload      ZonePayload `cbor:",omitzero"`
+	// IsAdministrator permits replacing the closure of another Request.Caller.
+	IsAdministrator bool `cbor:",omitempty"`
+}
+
+// ReleaseZone ends a holder's closure, if ClosureID is its latest.
+type ReleaseZone struct {
+	Zone, Holder, ClosureID string
+	// Payload is published once the zone has no holder.
+	Payload ZonePayload `cbor:",omitzero"`
+	// IsAdministrator permits releasing the closure of another Request.Caller.
+	IsAdministrator bool `cbor:",omitempty"`
+}
+
+// ZonePayload is what robots can read about a closure or a reopening. Without Data there is none.
+type ZonePayload struct {
+	ContentType string
+	Data        []byte
+}
+
+// ZonesQuery lists the declared zones with their holders and clearances.
+type ZonesQuery struct {
+	Level Level
+	// Watch streams each change, and a heartbeat about every ClearanceHeartbeatInterval.
+	Watch bool
+}
+
+// ZoneList has the clearance of each declared zone at one instant. A zone is closed if it has Holders.
+type ZoneList struct {
+	Zones []Clearance
+	// ValidFor and IsHeartbeat are as in Clearance, for the whole list.
+	ValidFor    time.Duration
+	IsHeartbeat bool
+}
+
+// Holder describes one standing closure of a zone.
+type Holder struct {
+	Name, ClosureID, Reason, Caller string
+	ClosedAt                        time.Time
+	PayloadSize                     int
+}
