@@ -86,6 +86,10 @@ type Config struct {
 	StateMachine StateMachine
 	// Send transmits a message on a best-effort basis. It must not retain data or call the Group.
 	Send func(name string, isBulk bool, data []byte)
+	// GetHoldings returns this node's copy of the data outside the log, and SendHoldings is like Send for a message to
+	// HandleHoldings. They are nil if entries refer to no such data.
+	GetHoldings  func() Holdings
+	SendHoldings func(name string, data []byte)
 	// FS holds the log and the snapshots, in files whose names start with "raft".
 	FS     store.FS
 	Submit job.Submit
@@ -106,6 +110,10 @@ type VoterHealth struct {
 	IsReachable bool
 	// IsRecovering reports that the voter has restarted and does not count toward a quorum yet.
 	IsRecovering bool
+	// IsIncomplete reports that the voter lacks entries, or data outside the log, other than those of the last 2 s.
+	IsIncomplete bool
+	// MissingBytes is Holdings.MissingBytes.
+	MissingBytes uint64
 	// IsStorageFailed reports that the voter's disk is failing.
 	IsStorageFailed bool
 	// LagEntries is the number of committed entries that the voter has not acknowledged.

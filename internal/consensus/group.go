@@ -25,6 +25,8 @@ type Group struct {
 	// role and leaderID are the library's state as of the last raft.Ready.
 	role     raft.StateType
 	leaderID uint64
+	// leaderCommit is the leader's commit index according to its latest append or snapshot offer.
+	leaderCommit uint64
 	// unsynced holds the responses that wait for a sync, oldest first.
 	unsynced []unsyncedResponses
 
@@ -44,6 +46,7 @@ type Group struct {
 	snapshots snapshotState
 	download  *download
 
+	holdingsTimer monotonic.PeriodicTimer
 	// reported is what the state machine was last told.
 	reported leadership
 	// scratch holds the last message that was sent.
@@ -149,6 +152,7 @@ func (g *Group) runTimers(now monotonic.Time) {
 	}
 	g.advanceElection(now)
 	g.advanceColdStart(now)
+	g.reportHoldings(now)
 }
 
 func (g *Group) getTimerDeadline() monotonic.Time {

@@ -46,6 +46,7 @@ type leaderState struct {
 	// recentCommits holds the commit index at the latest ticks, oldest first.
 	recentCommits [3]uint64
 	notices       commitNotices
+	completion    completionState
 
 	// changeIndex is at least the index of the latest applied membership change.
 	changeIndex     uint64
@@ -75,6 +76,7 @@ func (g *Group) beginLeadership(now monotonic.Time) {
 	lastIndex := g.storage.getLast().index
 	g.leader = leaderState{
 		electedAt: now, tickAt: now, changeIndex: lastIndex, recentCommits: [3]uint64{lastIndex, lastIndex, lastIndex},
+		completion: newCompletionState(lastIndex),
 	}
 	g.election.leaderName, g.election.campaignCount, g.election.hasBetterLog = g.config.Self, 0, false
 	// A leader does not review the cold start, so the wait from before its election must not continue after its term.
@@ -93,6 +95,7 @@ func (g *Group) advanceLeader(now monotonic.Time) {
 		}
 		copy(state.recentCommits[:], state.recentCommits[1:])
 		state.recentCommits[len(state.recentCommits)-1] = g.storage.commit
+		g.tickCompletion(now)
 		g.sendHeartbeats(now)
 	}
 	if g.IsLeader() && (isTick || state.hasNews) {
@@ -167,7 +170,7 @@ func (g *Group) handOverToHealthyVoter(now monotonic.Time, reason string) {
 
 // handOverToPreferredVoter moves leadership from a voter that is to be removed, and from a remote voter to a local one.
 func (g *Group) handOverToPreferredVoter(now monotonic.Time) {
-	isLeaving := !g.isDesired(g.config.Self)
+	isLeaving := !g.isDesired(g.config.Self) && g.areDesiredVotersComplete(now)
 	if !isLeaving && !g.getMembers().findByName(g.config.Self).IsRemote {
 		return
 	}

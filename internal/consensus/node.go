@@ -68,6 +68,9 @@ func (g *Group) handleRaftMessage(now monotonic.Time, sender *peer, header envel
 		if !g.observeLeader(now, sender, message.GetTerm(), header.sentAt) {
 			return nil
 		}
+		if message.GetType() != pb.MsgHeartbeat && message.GetTerm() >= g.storage.term {
+			g.leaderCommit = max(message.GetCommit(), message.GetSnapshot().GetMetadata().GetIndex())
+		}
 	case pb.MsgAppResp, pb.MsgHeartbeatResp:
 		if message.GetTerm() == g.storage.term {
 			sender.respondedID, sender.respondedAt = header.fromID, now
@@ -214,6 +217,7 @@ func (g *Group) applyMembership(now monotonic.Time, previous membership, change 
 	g.reconfigureNode(previous.buildConfState(), g.getMembers().buildConfState())
 	g.leader.changeIndex, g.leader.isChangePending = max(g.leader.changeIndex, g.applied.index), false
 	g.leader.hasNews = true
+	g.leader.completion.barrierIndex = g.storage.getLast().index + uint64(len(g.requests.proposals))
 	if g.identity.lineage != 0 && g.storage.log.Err() == nil {
 		// A cold start needs the voters of every membership that is not known to be superseded.
 		g.storage.writeState()

@@ -40,6 +40,7 @@ type peer struct {
 	// lastAppend describes the last append with entries, which was sent at lastAppendAt.
 	lastAppend   appendKey
 	lastAppendAt monotonic.Time
+	holdings     holdingsView
 }
 
 // hasStatus reports whether status is recent and comes from the run that was heard last.
@@ -129,18 +130,23 @@ func (g *Group) handleStatus(now monotonic.Time, sender *peer, header envelope, 
 	}
 }
 
+// IsReachable reports whether name is this node, or has sent it a message within the last second.
+func (g *Group) IsReachable(now monotonic.Time, name string) bool {
+	return name == g.config.Self || isRecent(now, g.getPeer(name).heardAt, statusLifetime)
+}
+
 // GetHealth returns the state of each voter, learner and desired voter.
 func (g *Group) GetHealth(now monotonic.Time) []VoterHealth {
 	var result []VoterHealth
 	for _, candidate := range g.listMembersAndDesired() {
 		health := VoterHealth{
 			Voter: candidate.Voter, IsLeader: candidate.Name == g.reported.name, IsLearner: candidate.voterID == 0,
+			IsReachable: g.IsReachable(now, candidate.Name),
 		}
 		if candidate.Name == g.config.Self {
-			health.IsReachable, health.IsRecovering, health.IsStorageFailed = true, !g.isVoter(), !g.isStorageUsable(now)
+			health.IsRecovering, health.IsStorageFailed = !g.isVoter(), !g.isStorageUsable(now)
 		} else {
 			other := g.getPeer(candidate.Name)
-			health.IsReachable = isRecent(now, other.heardAt, statusLifetime)
 			health.SinceContact = now.Sub(max(other.heardAt, g.openedAt))
 			health.IsRecovering = health.IsReachable && other.id != candidate.voterID
 			health.IsStorageFailed = other.hasStatus(now) && other.status.isStorageFailed
@@ -148,6 +154,10 @@ func (g *Group) GetHealth(now monotonic.Time) []VoterHealth {
 				matchIndex := g.getMatchIndex(cmp.Or(candidate.learnerID, candidate.voterID))
 				health.LagEntries = g.storage.commit - min(matchIndex, g.storage.commit)
 			}
+		}
+		if g.role == raft.StateLeader && health.IsReachable {
+			holdings, isComplete := g.getHoldings(now, candidate.Name, 0)
+			health.IsIncomplete, health.MissingBytes = !isComplete, holdings.MissingBytes
 		}
 		result = append(result, health)
 	}

@@ -91,6 +91,9 @@ func (g *Group) canRemoveVoter(now monotonic.Time, leaving member) bool {
 	isResponsive := func(candidate member) bool {
 		return candidate.Name == g.config.Self || g.getPeer(candidate.Name).hasResponded(now, candidate.voterID, leaderLease)
 	}
+	if isResponsive(leaving) && !g.areDesiredVotersComplete(now) {
+		return false
+	}
 	voterCount, responsiveCount, missingCount, readyCount := 0, 0, 0, 0
 	for _, candidate := range g.listMembersAndDesired() {
 		switch {
