@@ -41,7 +41,7 @@ type Log struct {
 
 	// segments is ordered by ID and includes active.
 	segments []*segment
-	// active receives the next write. It is nil after Open and after a failed write.
+	// active receives the next write. It is nil before the first write and after a failed one.
 	active        *segment
 	nextSegmentID uint64
 	nextSequence  uint64
@@ -159,13 +159,7 @@ func (l *Log) Close() error {
 	if l.isClosed {
 		return nil
 	}
-	var err error
-	if l.writing == nil && len(l.pending.records) > 0 {
-		write := l.prepareWrite()
-		write.run()
-		l.recordWrite(write)
-		err = write.err
-	}
+	err := l.writePending()
 	l.isClosed = true
 	if l.active != nil && !l.isWriteRunning {
 		l.active.writeSeal(l.active.syncedBytes)

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"syscall"
 )
 
 // Operation names a mutating call of a MemFS.
@@ -30,6 +31,7 @@ type MemFS struct {
 	// changes are the directory changes since the last SyncDirectory.
 	changes           []directoryChange
 	writeErr, syncErr error
+	isReadOnly        bool
 	hook              func(Operation, string)
 }
 
@@ -60,11 +62,26 @@ func (m *MemFS) SetWriteError(err error) {
 }
 
 // SetSyncError makes Sync and SyncDirectory fail with err until it is called with
-// nil. As on Linux, the data of a failed Sync stays readable and is never written.
+// nil. As on ext4, the sectors of a failed Sync stay readable until a power loss, and
+// never become durable, even if they are written and synced again.
 func (m *MemFS) SetSyncError(err error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.syncErr = err
+}
+
+// SetReadOnly makes every call that changes a file or the directory fail with syscall.EROFS.
+func (m *MemFS) SetReadOnly(isReadOnly bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.isReadOnly = isReadOnly
+}
+
+// SetUnreadable makes each read of the sector at offset of an existing file fail with syscall.EIO, also after Clone and Crash.
+func (m *MemFS) SetUnreadable(name string, offset int) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.entries[name].unreadable = append(m.entries[name].unreadable, span{offset, offset + 1})
 }
 
 // SetHook installs a function that runs before each mutating call. It may call Crash or Clone.
@@ -157,6 +174,9 @@ func newPathError(operation Operation, name string, err error) error {
 func (m *MemFS) Create(name string) (File, error) {
 	m.lockFor(OperationCreate, name)
 	defer m.mutex.Unlock()
+	if m.isReadOnly {
+		return nil, newPathError(OperationCreate, name, syscall.EROFS)
+	}
 	if m.writeErr != nil {
 		return nil, newPathError(OperationCreate, name, m.writeErr)
 	}
@@ -179,6 +199,9 @@ func (m *MemFS) Open(name string) (File, error) {
 func (m *MemFS) Rename(oldName, newName string) error {
 	m.lockFor(OperationRename, oldName)
 	defer m.mutex.Unlock()
+	if m.isReadOnly {
+		return newPathError(OperationRename, oldName, syscall.EROFS)
+	}
 	if m.entries[oldName] == nil {
 		return newPathError(OperationRename, oldName, fs.ErrNotExist)
 	}
@@ -190,6 +213,9 @@ func (m *MemFS) Rename(oldName, newName string) error {
 func (m *MemFS) Remove(name string) error {
 	m.lockFor(OperationRemove, name)
 	defer m.mutex.Unlock()
+	if m.isReadOnly {
+		return newPathError(OperationRemove, name, syscall.EROFS)
+	}
 	if m.entries[name] == nil {
 		return newPathError(OperationRemove, name, fs.ErrNotExist)
 	}
@@ -231,6 +257,9 @@ func (f *memFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	if f.isClosed {
 		return 0, newPathError("read", f.name, fs.ErrClosed)
 	}
+	if slices.ContainsFunc(f.inode.unreadable, span{int(offset), int(offset) + len(buffer)}.sharesSector) {
+		return 0, newPathError("read", f.name, syscall.EIO)
+	}
 	count := f.inode.data.read(buffer, int(min(offset, int64(f.inode.data.size))))
 	if count < len(buffer) {
 		return count, io.EOF
@@ -241,6 +270,9 @@ func (f *memFile) ReadAt(buffer []byte, offset int64) (int, error) {
 func (f *memFile) WriteAt(data []byte, offset int64) (count int, err error) {
 	f.fs.lockFor(OperationWrite, f.name)
 	defer f.fs.mutex.Unlock()
+	if f.fs.isReadOnly {
+		return 0, newPathError(OperationWrite, f.name, syscall.EROFS)
+	}
 	if f.isClosed {
 		return 0, newPathError(OperationWrite, f.name, fs.ErrClosed)
 	}
@@ -263,6 +295,7 @@ func (f *memFile) Sync() error {
 	defer f.fs.mutex.Unlock()
 	defer func() { f.inode.dirty = nil }()
 	if f.fs.syncErr != nil {
+		f.inode.lost = append(f.inode.lost, f.inode.dirty...)
 		return newPathError(OperationSync, f.name, f.fs.syncErr)
 	}
 	f.inode.writeBack(&f.inode.durable, func() bool { return true })

@@ -7,19 +7,31 @@ type memInode struct {
 	data, durable memContent
 	// dirty lists the unsynced writes.
 	dirty []span
+	// lost lists the writes of failed syncs. Their sectors never reach the disk again.
+	lost []span
+	// unreadable lists the bytes whose sectors fail every read.
+	unreadable []span
 }
 
 type span struct{ start, end int }
 
-func (n *memInode) clone() *memInode {
-	return &memInode{data: n.data.clone(), durable: n.durable.clone(), dirty: slices.Clone(n.dirty)}
+// sharesSector reports whether s and other have bytes in the same sector.
+func (s span) sharesSector(other span) bool {
+	return s.start/sectorBytes*sectorBytes < other.end && other.start/sectorBytes*sectorBytes < s.end
 }
 
-// writeBack applies to disk each dirty sector for which survives returns true.
+func (n *memInode) clone() *memInode {
+	return &memInode{
+		data: n.data.clone(), durable: n.durable.clone(),
+		dirty: slices.Clone(n.dirty), lost: slices.Clone(n.lost), unreadable: slices.Clone(n.unreadable),
+	}
+}
+
+// writeBack applies to disk each dirty sector that is not lost and for which survives returns true.
 func (n *memInode) writeBack(disk *memContent, survives func() bool) {
 	for _, write := range n.dirty {
 		for start := write.start / sectorBytes * sectorBytes; start < write.end; start += sectorBytes {
-			if survives() {
+			if survives() && !slices.ContainsFunc(n.lost, span{start, start + 1}.sharesSector) {
 				disk.extend(min(start+sectorBytes, n.data.size))
 				disk.sectors[start/sectorBytes] = n.data.sectors[start/sectorBytes]
 			}
@@ -32,7 +44,7 @@ func (n *memInode) simulateCrash(survives func() bool) *memInode {
 	if n.writeBack(&disk, survives); survives() {
 		disk.extend(n.data.size) // The new length was written without its data.
 	}
-	return &memInode{data: disk, durable: disk.clone()}
+	return &memInode{data: disk, durable: disk.clone(), unreadable: slices.Clone(n.unreadable)}
 }
 
 type memSector [sectorBytes]byte

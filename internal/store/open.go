@@ -13,8 +13,8 @@ import (
 // of the appended records that includes all synced ones, without those that are
 // corrupt and without some of the released ones. The caller releases what it does not need.
 //
-// The records are durable, unless Err is not nil: then Open could not sync the
-// newest ones, and they are durable after the first successful Sync.
+// The records are durable, unless Err is not nil: then Open could not copy those
+// without proof of a sync, and they are durable after the first successful Sync.
 func Open(config Config) (*Log, []*Record, error) {
 	config.SegmentBytes = cmp.Or(config.SegmentBytes, defaultSegmentBytes)
 	if config.SegmentBytes < 0 || config.SegmentBytes > maxSegmentBytes {
@@ -24,7 +24,7 @@ func Open(config Config) (*Log, []*Record, error) {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	log := &Log{config: config, pending: &batch{}, nextSegmentID: 1, nextSequence: 1, mayHaveGarbage: true}
-	state := recovery{log: log, records: map[uint64]*Record{}, unsyncedBodies: map[*Record][]byte{}}
+	state := recovery{log: log, records: map[uint64]*Record{}, unprovenBodies: map[*Record][]byte{}}
 	if err := state.loadSegments(); err != nil {
 		log.pending = &batch{}
 		return nil, nil, errors.Join(fmt.Errorf("open log %q: %w", config.Name, err), log.Close())
@@ -32,15 +32,13 @@ func Open(config Config) (*Log, []*Record, error) {
 	return log, state.finishRecovery(), nil
 }
 
-// recovery is the state of Open. It reads the segments from the newest to the oldest.
+// recovery is the state of Open. It reads the segments from the newest to the oldest, and writes to none of them.
 type recovery struct {
 	log     *Log
 	records map[uint64]*Record
-	// unsyncedBodies has the records that could not be made durable.
-	unsyncedBodies map[*Record][]byte
-	// isSettled means that a newer segment had a successful sync, so nothing older is only in the page cache.
-	isSettled bool
-	content   []byte
+	// unprovenBodies has the records for which no later frame of their segment proves a successful sync.
+	unprovenBodies map[*Record][]byte
+	content        []byte
 }
 
 func (r *recovery) loadSegments() error {
@@ -53,7 +51,9 @@ func (r *recovery) loadSegments() error {
 			loaded := &segment{id: id, name: name}
 			r.log.segments = slices.Insert(r.log.segments, 0, loaded)
 			r.log.nextSegmentID = max(r.log.nextSegmentID, id+1)
-			if err := r.loadSegment(loaded); err != nil {
+			if err := r.loadSegment(loaded); IsMediaError(err) {
+				r.log.reportCorruption(fmt.Errorf("%w: %w", ErrCorrupt, err))
+			} else if err != nil {
 				return fmt.Errorf("segment %s: %w", name, err)
 			}
 		}
@@ -61,25 +61,13 @@ func (r *recovery) loadSegments() error {
 	return nil
 }
 
-func (r *recovery) readContent(loaded *segment) error {
+func (r *recovery) loadSegment(loaded *segment) error {
 	file, err := r.log.config.FS.Open(loaded.name)
 	if err != nil {
 		return err
 	}
 	loaded.file = file
-	size, err := file.Size()
-	if err != nil {
-		return err
-	}
-	r.content = slices.Grow(r.content[:0], int(size))[:size]
-	if count, err := file.ReadAt(r.content, 0); count < len(r.content) {
-		return err
-	}
-	return nil
-}
-
-func (r *recovery) loadSegment(loaded *segment) error {
-	if err := r.readContent(loaded); err != nil {
+	if r.content, err = ReadContent(file, r.content); err != nil {
 		return err
 	}
 	found, err := scanSegment(r.content, loaded.id)
@@ -87,44 +75,20 @@ func (r *recovery) loadSegment(loaded *segment) error {
 		return err
 	}
 	for _, damage := range found.corrupt {
-		r.log.reportCorruption(fmt.Errorf("%w: checksum mismatch in bytes %d to %d of %s", ErrCorrupt, damage.start, damage.end, loaded.name))
+		r.log.reportCorruption(fmt.Errorf("%w: bytes %d to %d of %s are unreadable or have a checksum mismatch", ErrCorrupt, damage.start, damage.end, loaded.name))
 	}
-	if len(found.frames) > 0 {
-		loaded.syncedBytes = found.frames[len(found.frames)-1].getEnd()
-	}
-	isTailDurable := r.isSettled || r.syncTail(loaded, found.syncedBytes)
-	r.isSettled = r.isSettled || found.syncedBytes > 0
 	for _, frame := range found.frames {
-		r.addRecord(loaded, frame, isTailDurable || frame.offset < found.syncedBytes)
+		loaded.syncedBytes = frame.getEnd()
+		r.addRecord(loaded, frame, frame.offset < found.syncedBytes)
 	}
 	return nil
-}
-
-// syncTail makes the last batch of a segment durable, and reports whether it
-// succeeded. It writes the bytes again, because a failed sync of an earlier
-// process leaves them in the page cache, marked as clean.
-func (r *recovery) syncTail(loaded *segment, start int64) bool {
-	if start >= loaded.syncedBytes {
-		return true
-	}
-	_, err := loaded.file.WriteAt(r.content[start:loaded.syncedBytes], start)
-	if err == nil {
-		err = loaded.file.Sync()
-	}
-	if err == nil && start == 0 {
-		err = r.log.config.FS.SyncDirectory()
-	}
-	if err != nil {
-		r.log.setFailure(err)
-		r.log.pending.pinSegment(loaded)
-	}
-	return err == nil
 }
 
 // addRecord keeps the newest durable copy of each record, or else the newest copy.
 func (r *recovery) addRecord(loaded *segment, found scannedFrame, isDurable bool) {
 	if known := r.records[found.sequence]; known != nil {
-		if known.isDurable || !isDurable {
+		// The checksums differ if an earlier Open could not read this frame, and so used its sequence again.
+		if known.isDurable || !isDurable || known.checksum != found.bodyChecksum {
 			return
 		}
 		known.detachFromSegment()
@@ -134,20 +98,19 @@ func (r *recovery) addRecord(loaded *segment, found scannedFrame, isDurable bool
 	r.records[record.sequence] = record
 	r.log.nextSequence = max(r.log.nextSequence, record.sequence+1)
 	if !isDurable {
-		r.unsyncedBodies[record] = slices.Clone(r.content[record.offset:found.getEnd()])
+		r.unprovenBodies[record] = slices.Clone(r.content[record.offset:found.getEnd()])
 	}
 }
 
-// finishRecovery orders the records, and queues those that are not durable like a failed write.
+// finishRecovery orders the records, and copies the unproven ones to a new segment. A failed sync of an earlier
+// process leaves them readable in the page cache, in a range that ext4 does not make durable even if it is written again.
 func (r *recovery) finishRecovery() []*Record {
 	records := slices.SortedFunc(maps.Values(r.records), func(a, b *Record) int { return cmp.Compare(a.sequence, b.sequence) })
 	for _, record := range records {
 		if !record.isDurable {
-			r.log.pending.addCopy(record, r.unsyncedBodies[record])
+			r.log.pending.addCopy(record, r.unprovenBodies[record])
 		}
 	}
-	if r.log.err != nil {
-		r.log.writing, r.log.pending = r.log.pending, &batch{}
-	}
+	_ = r.log.writePending() // Err reports a failure, and Advance repeats the write.
 	return records
 }

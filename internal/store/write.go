@@ -103,8 +103,18 @@ func (l *Log) advanceWrites(now monotonic.Time) monotonic.Time {
 	return monotonic.Never
 }
 
+// writePending writes the pending records without a job, unless a write is running or failing.
+func (l *Log) writePending() error {
+	if l.writing != nil || len(l.pending.records) == 0 {
+		return nil
+	}
+	write := l.prepareWrite()
+	write.run()
+	l.recordWrite(write)
+	return write.err
+}
+
 // prepareWrite selects the failed batch, or else the pending one, and its segment.
-// A batch is never split, so every older segment is settled once it is durable.
 func (l *Log) prepareWrite() *write {
 	if l.writing == nil {
 		l.writing, l.pending, l.spare, l.backgroundAt = l.pending, l.spare, nil, 0
