@@ -16,6 +16,7 @@ import (
 
 func newInitCommand() *cobra.Command {
 	var directory string
+	var allowSingleVoter bool
 	command := &cobra.Command{
 		Use:   "init FLEET.yaml --dir DIR",
 		Short: "Create a fleet's authority, and the credentials and configuration of each node",
@@ -31,9 +32,12 @@ never overwritten.`,
 			if err != nil {
 				return err
 			}
-			for _, note := range spec.Notes {
-				fmt.Fprintf(command.ErrOrStderr(), "Note: %s.\n", note)
+			if count := spec.CountGateways(); count < fleet.MinVoterCount && !allowSingleVoter {
+				return fmt.Errorf("%s has %d of the %d gateways that a fleet needs. Each ledger would have one voter: the loss of its disk loses accepted messages, "+
+					"and a restored disk can report a zone as clear that is not. Add gateways or, for a test fleet, pass --allow-single-voter",
+					arguments[0], count, fleet.MinVoterCount)
 			}
+			printNotes(command, spec)
 			created, err := fleet.Create(spec, directory, fleet.CreateOptions{})
 			if err != nil {
 				return err
@@ -43,8 +47,15 @@ never overwritten.`,
 		},
 	}
 	command.Flags().StringVar(&directory, "dir", "", "directory to create the fleet in")
+	command.Flags().BoolVar(&allowSingleVoter, "allow-single-voter", false, "accept fewer than 3 gateways, with which the loss of one disk loses data")
 	cobra.CheckErr(command.MarkFlagRequired("dir"))
 	return command
+}
+
+func printNotes(command *cobra.Command, spec *fleet.Spec) {
+	for _, note := range spec.Notes {
+		fmt.Fprintf(command.ErrOrStderr(), "Note: %s.\n", note)
+	}
 }
 
 func printFleetSummary(output io.Writer, created *fleet.Fleet, directory string) {

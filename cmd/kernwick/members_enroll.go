@@ -15,6 +15,8 @@ import (
 	"github.com/kernwick/kernwick/internal/fleet"
 	"github.com/kernwick/kernwick/internal/identity"
 	"github.com/kernwick/kernwick/internal/memberset"
+	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/roster"
 	"github.com/kernwick/kernwick/internal/units"
 	"github.com/kernwick/kernwick/internal/yamlfile"
 )
@@ -22,9 +24,9 @@ import (
 // enrollOptions holds the flags that describe a new member.
 type enrollOptions struct {
 	issuerOptions
-	member          fleet.Member
-	capabilities    config.Capabilities
-	isRelay         bool
+	member fleet.Member
+	// overrides holds the flags that replace a setting of the class.
+	overrides       fleet.Class
 	isNotRobot      bool
 	labels          []string
 	outputDirectory string
@@ -44,9 +46,9 @@ func newMembersEnrollCommand() *cobra.Command {
 		PreRunE: rejectEmptyFlags,
 	}
 	flags := command.Flags()
-	flags.StringVar(&options.member.Class, "class", "", "class: robot, scanner, gateway, or another with --rate and --buffer")
+	flags.StringVar(&options.member.Class, "class", "", "a class of the fleet file, or a new one with --formats, --rate and --buffer")
 	flags.StringSliceVar(&options.member.Zones, "zone", nil, "`zones` that the member is in; a robot without any blocks every clearance")
-	flags.BoolVar(&options.isRelay, "relay", false, "permit the member to relay; needs --address")
+	flags.BoolVar(&options.overrides.Relay, "relay", false, "permit the member to relay; needs --address (default by class)")
 	flags.BoolVar(&options.isNotRobot, "not-robot", false, "confirm that clearance need not wait for a class that is new to the fleet")
 	return options.bindCommand(command, "site", "class")
 }
@@ -61,18 +63,19 @@ func (o *enrollOptions) bindCommand(command *cobra.Command, requiredFlags ...str
 	flags.StringVar(&o.listen, "listen", "", "local UDP `IP:PORT` (default --address)")
 	flags.StringVar(&o.apiListen, "api-listen", "", "`IP:PORT` of a gateway's API (default --listen)")
 	flags.StringSliceVar(&o.member.APIHosts, "api-host", nil, "further DNS `names` for a gateway's TLS certificate")
-	flags.IntSliceVar(&o.capabilities.Formats, "formats", nil, "wire formats: 1 or 1,2 (default by class)")
+	flags.IntSliceVar(&o.overrides.Formats, "formats", nil, "wire formats: 1 or 1,2 (default by class)")
 	flags.StringVar(&o.rate, "rate", "", "receive rate, such as 10Mbit (default by class)")
 	flags.StringVar(&o.buffer, "buffer", "", "receive buffer, such as 64KiB (default by class)")
-	flags.IntVar(&o.capabilities.MTU, "mtu", 0, "MTU of the link (default 1500)")
-	flags.StringSliceVar(&o.capabilities.ContentTypes, "content-type", nil, "media `types` that the application accepts (default all)")
+	flags.IntVar(&o.overrides.MTU, "mtu", 0, "MTU of the link (default by class)")
+	flags.StringSliceVar(&o.overrides.ContentTypes, "content-type", nil, "media `types` that the application accepts (default by class)")
+	flags.StringSliceVar(&o.overrides.SocketDecoders, "socket-decoder", nil, "media `types` that a program must accept before the receipt (default by class)")
 	flags.StringVar(&o.outputDirectory, "output-directory", "", "`directory` of the new node (default FLEET_DIRECTORY/nodes/NAME)")
 	o.addFlags(command)
 	markRequired(command, requiredFlags...)
 	return addAPIAction(command, func(api *connection, arguments []string) error {
 		o.member.Name = arguments[0]
 		publicKey, keyErr := o.selectKey()
-		if err := cmp.Or(keyErr, o.completeMember()); err != nil {
+		if err := cmp.Or(keyErr, o.parseMemberFlags()); err != nil {
 			return exitError{code: exitCodeUsage, err: err}
 		}
 		return o.enrollMember(api, publicKey)
@@ -97,19 +100,24 @@ func generatePrivateKey() (key identity.PrivateKey) {
 	return key
 }
 
-func (o *enrollOptions) completeMember() (err error) {
+func (o *enrollOptions) parseMemberFlags() (err error) {
 	node := &o.member.Node
-	if node.Labels, err = parseAssignments("--label", o.labels); err != nil {
-		return err
+	node.Labels, err = parseAssignments("--label", o.labels)
+	return cmp.Or(err, message.ValidateName("--site", o.member.Site), parseAddressFlag("--address", o.address, &node.Address),
+		parseAddressFlag("--listen", o.listen, &node.Listen), parseAddressFlag("--api-listen", o.apiListen, &node.API),
+		parseUnitFlag("--rate", o.rate, &o.overrides.Rate, units.ParseBitRate), parseUnitFlag("--buffer", o.buffer, &o.overrides.Buffer, units.ParseBytes))
+}
+
+func parseUnitFlag[T units.BitRate | units.Bytes](name, text string, value *T, parse func(string) (T, error)) (err error) {
+	if text == "" {
+		return nil
 	}
-	err = cmp.Or(o.parseCapabilities(), parseAddressFlag("--address", o.address, &node.Address),
-		parseAddressFlag("--listen", o.listen, &node.Listen), parseAddressFlag("--api-listen", o.apiListen, &node.API))
-	if node.Class == fleet.GatewayClass {
-		node.Role, node.API = identity.Gateway, cmp.Or(node.API, node.Listen, node.Address)
-	} else if o.isRelay {
-		node.Role = identity.Relay
+	if *value, err = parse(text); err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	} else if *value == 0 {
+		return fmt.Errorf("%s %s must be positive", name, text)
 	}
-	return cmp.Or(err, node.Validate())
+	return nil
 }
 
 func parseAddressFlag(name, text string, address *netip.AddrPort) (err error) {
@@ -119,28 +127,39 @@ func parseAddressFlag(name, text string, address *netip.AddrPort) (err error) {
 	return err
 }
 
-func (o *enrollOptions) parseCapabilities() (err error) {
-	defaults, isBuiltin := fleet.GetBuiltinCapabilities(o.member.Class)
-	if !isBuiltin && (o.rate == "" || o.buffer == "" || o.capabilities.Formats == nil) {
-		return fmt.Errorf("--class %q is not robot, scanner or gateway, so it needs --formats, --rate and --buffer", o.member.Class)
+// applyClass gives the member the settings of its class in the fleet directory, except those that a flag replaces.
+func (o *enrollOptions) applyClass(command *cobra.Command, rosters []*roster.Roster) error {
+	stored, err := fleet.LoadClasses(o.fleetDirectory, o.member.Site, rosters)
+	if err != nil {
+		return err
 	}
-	if o.capabilities.Formats == nil {
-		o.capabilities.Formats = defaults.Formats
+	node := &o.member.Node
+	node.Class = stored.Classes.MatchName(node.Class)
+	if err := stored.CheckKnown(node.Class); err != nil {
+		return err
 	}
-	if o.capabilities.Rate, err = units.ParseBitRate(cmp.Or(o.rate, defaults.Rate.String())); err != nil {
-		return fmt.Errorf("--rate: %w", err)
+	base, isKnown := stored.Classes[node.Class]
+	if !isKnown && (o.rate == "" || o.buffer == "" || o.overrides.Formats == nil) {
+		err = fmt.Errorf("--class %q is not one of %v, so it needs --formats, --rate and --buffer", node.Class, stored.Classes.ListNames())
 	}
-	if o.capabilities.Buffer, err = units.ParseBytes(cmp.Or(o.buffer, defaults.Buffer.String())); err != nil {
-		return fmt.Errorf("--buffer: %w", err)
+	base.Relay = base.Relay && !command.Flags().Changed("relay")
+	if node.Class == fleet.GatewayClass {
+		node.API = cmp.Or(node.API, node.Listen, node.Address)
 	}
-	o.member.Capabilities, err = o.capabilities.Convert(yamlfile.Position{})
-	return err
+	class := o.overrides.InheritFrom(&base, yamlfile.Position{})
+	if err := cmp.Or(err, class.ConfigureNode(node, yamlfile.Position{}), node.Validate()); err != nil {
+		return exitError{code: exitCodeUsage, err: err}
+	}
+	return nil
 }
 
 func (o *enrollOptions) enrollMember(api *connection, publicKey identity.PublicKey) error {
 	nodeDirectory := cmp.Or(o.outputDirectory, fleet.GetNodeDirectory(o.fleetDirectory, o.member.Name))
 	// Everything that can fail locally is checked first, because the roster change cannot be undone.
 	issuer, err := o.openIssuer(api)
+	if err == nil {
+		err = o.applyClass(api.command, issuer.Rosters)
+	}
 	if err == nil && o.member.Role == identity.Gateway {
 		issuer.Limits, err = o.loadLimits(issuer.Rosters)
 	} else if err == nil && !o.isNotRobot {

@@ -21,8 +21,9 @@ type operator struct {
 	*apitest.Fleet
 }
 
-func startOperator(t *testing.T) operator {
-	running := apitest.StartFleet(t)
+func startOperator(t *testing.T) operator { return connectOperator(t, apitest.StartFleet(t)) }
+
+func connectOperator(t *testing.T, running *apitest.Fleet) operator {
 	t.Setenv(apiVariable, strings.Join(running.URLs, ", "))
 	t.Setenv(tokenVariable, running.AdminToken+"\r\n")
 	return operator{t, running}

@@ -14,7 +14,7 @@ func (o *issuerOptions) checkNewClass(class string, rosters []*roster.Roster) er
 	hasMember := func(site *roster.Roster) bool {
 		return slices.ContainsFunc(site.Members, func(member roster.Member) bool { return member.Class == class })
 	}
-	if _, isBuiltin := fleet.GetBuiltinCapabilities(class); isBuiltin || slices.ContainsFunc(rosters, hasMember) {
+	if fleet.IsBuiltinClass(class) || slices.ContainsFunc(rosters, hasMember) {
 		return nil
 	}
 	limits, err := o.loadLimits(rosters)

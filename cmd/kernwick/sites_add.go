@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"crypto/rand"
 	"fmt"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/fleet"
+	"github.com/kernwick/kernwick/internal/message"
 	"github.com/kernwick/kernwick/internal/roster"
 )
 
@@ -17,30 +19,36 @@ func newSitesAddCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "add SITE FLEET.yaml --dir FLEET_DIRECTORY",
 		Short: "Add a site to a running fleet, and write the configuration of its nodes",
-		Long:  "Add the site that FLEET.yaml describes under the name SITE to a running fleet, and write the\nconfiguration of its nodes. The other sites in the file are ignored.",
+		Long:  "Add the site that FLEET.yaml describes under the name SITE to a running fleet, and write the\nconfiguration of its nodes. The other sites in the file are ignored. Its classes inherit\nevery key that they do not state from those of the fleet.",
 		Args:  cobra.ExactArgs(2),
 	}
 	options.addFlags(command)
 	return addAPIAction(command, func(api *connection, arguments []string) error {
-		spec, err := fleet.LoadSpec(arguments[1])
-		if err != nil {
-			return err
-		}
-		index := slices.IndexFunc(spec.Sites, func(site fleet.Site) bool { return site.Name == arguments[0] })
-		if index < 0 {
-			return fmt.Errorf("%s has no site named %q", arguments[1], arguments[0])
-		}
-		return options.addSite(api, &spec.Sites[index], spec.Limits.RobotClasses)
+		return options.addSite(api, arguments[0], arguments[1])
 	})
 }
 
-func (o *issuerOptions) addSite(api *connection, site *fleet.Site, robotClasses []string) error {
+func (o *issuerOptions) addSite(api *connection, name, specPath string) error {
 	issuer, err := o.openIssuer(api)
+	if err := cmp.Or(message.ValidateName("SITE", name), err); err != nil {
+		return err
+	} else if roster.FindSite(name, issuer.Rosters) != nil {
+		return fmt.Errorf("site %s is already in the fleet; add nodes to it with `kernwick members enroll`", name)
+	}
+	stored, err := fleet.LoadClasses(o.fleetDirectory, name, issuer.Rosters)
 	if err != nil {
 		return err
-	} else if roster.FindSite(site.Name, issuer.Rosters) != nil {
-		return fmt.Errorf("site %s is already in the fleet; add nodes to it with `kernwick members enroll`", site.Name)
 	}
+	spec, err := stored.LoadSpec(specPath)
+	if err != nil {
+		return err
+	}
+	printNotes(api.command, spec)
+	index := slices.IndexFunc(spec.Sites, func(site fleet.Site) bool { return site.Name == name })
+	if index < 0 {
+		return fmt.Errorf("%s has no site named %q", specPath, name)
+	}
+	site, robotClasses := &spec.Sites[index], spec.Limits.RobotClasses
 	if issuer.Limits, err = o.loadLimits(issuer.Rosters); err != nil {
 		return err
 	}
@@ -61,7 +69,7 @@ func (o *issuerOptions) addSite(api *connection, site *fleet.Site, robotClasses 
 		request.Members = append(request.Members, describeEnrollment(&genesis.Members[i]))
 	}
 	// The keys are written first, because a site whose keys were lost could never start.
-	if err := issuer.WriteNodes(o.fleetDirectory, members); err != nil {
+	if err := cmp.Or(stored.WriteSiteClasses(o.fleetDirectory, name, spec.Classes), issuer.WriteNodes(o.fleetDirectory, members)); err != nil {
 		return err
 	}
 	nodesDirectory := fleet.GetNodeDirectory(o.fleetDirectory, "")

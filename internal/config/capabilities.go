@@ -80,7 +80,8 @@ func ValidateContentTypes(patterns []string, position yamlfile.Position) error {
 	return nil
 }
 
-func describeCapabilities(capabilities *identity.Capabilities) Capabilities {
+// DescribeCapabilities is the inverse of Capabilities.Convert.
+func DescribeCapabilities(capabilities *identity.Capabilities) Capabilities {
 	return Capabilities{
 		Formats:      []int{1, 2}[:capabilities.MaxFormat],
 		Rate:         units.BitRate(8 * capabilities.BytesPerSecond),

@@ -219,7 +219,7 @@ func Write(directory string, node *Node) error {
 	file := nodeFile{
 		Listen: Address(node.Listen), Credentials: CredentialsFileName, DataDirectory: node.DataDirectory, Socket: node.Socket,
 		SocketDecoders: node.SocketDecoders,
-		Capabilities:   describeCapabilities(&node.Capabilities), Limits: describeLimits(&node.Limits),
+		Capabilities:   DescribeCapabilities(&node.Capabilities), Limits: describeLimits(&node.Limits),
 		API: apiFile{Listen: Address(node.API.Listen), TLSCertificate: node.API.TLSCertificate, TLSKey: node.API.TLSKey},
 	}
 	for _, relay := range node.Relays {

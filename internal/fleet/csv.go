@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -34,33 +35,70 @@ func (b *specBuilder) addDeviceFile(path string, data []byte) error {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	data = bytes.ReplaceAll(bytes.ReplaceAll(data, []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n"))
-	reader, header := findHeader(data)
+	reader, header, titleRows := findHeader(data)
 	if reader == nil {
 		return fmt.Errorf("%s has no header row with the columns name and class", path)
 	}
 	line, _ := reader.FieldPos(0)
-	if err := b.checkHeader(path, header); err != nil {
+	if err := cmp.Or(b.checkTitleRows(header, titleRows), b.checkQuotes(header, header, reader.Comma), b.checkHeader(path, header)); err != nil {
 		return yamlfile.AtLine(path, line).Wrap(err)
 	}
-	for {
+	for initialCount := b.nodeCount; ; {
 		row, err := reader.Read()
-		if errors.Is(err, io.EOF) {
+		switch {
+		case errors.Is(err, io.EOF) && b.nodeCount == initialCount:
+			return fmt.Errorf("%s has no device below its header: export it again, or remove it from device_files", path)
+		case errors.Is(err, io.EOF):
 			return nil
-		} else if err != nil {
+		case err != nil:
 			return fmt.Errorf("%s: %w", path, err)
 		}
 		line, _ = reader.FieldPos(0)
-		if err := b.addRow(header, row, yamlfile.AtLine(path, line)); err != nil {
+		position := yamlfile.AtLine(path, line)
+		if err := cmp.Or(position.Wrap(b.checkQuotes(header, row, reader.Comma)), b.addRow(header, row, position)); err != nil {
 			return err
 		}
 	}
 }
 
+func (b *specBuilder) isClassName(cell string) bool {
+	_, isKnown := b.spec.Classes[b.spec.Classes.MatchName(strings.TrimSpace(cell))]
+	return isKnown
+}
+
+// checkTitleRows rejects a device above the header, as in a sheet that was sorted together with its header.
+func (b *specBuilder) checkTitleRows(header []string, titleRows [][]string) error {
+	nameIndex, classIndex := slices.Index(header, "name"), slices.Index(header, "class")
+	for _, row := range titleRows {
+		if len(row) > max(nameIndex, classIndex) && row[nameIndex] != "" && b.isClassName(row[classIndex]) {
+			return fmt.Errorf("the header is below the row of device %q: move it to the top", row[nameIndex])
+		}
+	}
+	return nil
+}
+
+// checkQuotes rejects a cell of several lines that may contain a row. Two stray quotes, such as
+// ditto marks, are valid CSV and turn every row between them into the text of one cell.
+func (b *specBuilder) checkQuotes(header, row []string, separator rune) error {
+	for index, cell := range row {
+		separatorCount := strings.Count(cell, string(separator))
+		if separatorCount == 0 || !strings.Contains(cell, "\n") {
+			continue
+		}
+		fields := strings.FieldsFunc(cell, func(r rune) bool { return r == separator || r == '\n' })
+		if separatorCount >= len(header)-1 || slices.ContainsFunc(fields, b.isClassName) {
+			return fmt.Errorf("column %d starts with a quote that ends on a later line, and the text %.80q between them looks like a device: "+
+				"remove the quotes, or the line breaks in that cell", index+1, cell)
+		}
+	}
+	return nil
+}
+
 // findHeader returns the first row that has the columns name and class under
-// one of csvSeparators, and a reader of the rows below it. The reader is nil if there is no such row.
-func findHeader(data []byte) (*csv.Reader, []string) {
+// one of csvSeparators, a reader of the rows below it, and the rows above it. The reader is nil if there is no such row.
+func findHeader(data []byte) (reader *csv.Reader, header []string, titleRows [][]string) {
 	for _, separator := range csvSeparators {
-		reader := csv.NewReader(bytes.NewReader(data))
+		reader, titleRows = csv.NewReader(bytes.NewReader(data)), nil
 		// TrimLeadingSpace would merge the separators around an empty cell if they are tabs.
 		reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = separator, -1, separator != '\t'
 		for range maxTitleRowCount + 1 {
@@ -69,11 +107,12 @@ func findHeader(data []byte) (*csv.Reader, []string) {
 				row[i] = normalizeColumn(row[i])
 			}
 			if err == nil && slices.Contains(row, "name") && slices.Contains(row, "class") {
-				return reader, row
+				return reader, row, titleRows
 			}
+			titleRows = append(titleRows, row)
 		}
 	}
-	return nil, nil
+	return nil, nil, nil
 }
 
 // normalizeColumn lowers the letter case of everything but a label's key.

@@ -66,6 +66,11 @@ func Create(spec *Spec, directory string, options CreateOptions) (*Fleet, error)
 	if err := fleet.writeAuthority(directory); err != nil {
 		return nil, err
 	}
+	if len(spec.Classes) > 0 {
+		if err := writeClasses(getClassesPath(directory, ""), spec.Classes); err != nil {
+			return nil, err
+		}
+	}
 	members := fleet.Members
 	if options.Include != nil {
 		members = slices.DeleteFunc(slices.Clone(members), func(member Member) bool { return !options.Include(&member) })

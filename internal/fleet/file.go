@@ -3,7 +3,6 @@ package fleet
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"net/netip"
 	"path/filepath"
 	"slices"
@@ -11,30 +10,11 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/config"
-	"github.com/kernwick/kernwick/internal/identity"
-	"github.com/kernwick/kernwick/internal/message"
-	"github.com/kernwick/kernwick/internal/units"
 	"github.com/kernwick/kernwick/internal/yamlfile"
 )
 
-// GatewayClass is the class of every gateway.
-const GatewayClass = "gateway"
-
 // maxNodeCount bounds the nodes of a fleet file, because a count is cheap to state and costly to expand.
 const maxNodeCount = 1 << 20
-
-// builtinClasses holds the classes that need no declaration.
-var builtinClasses = map[string]config.Capabilities{
-	GatewayClass: {Formats: []int{1, 2}, Rate: 1 * units.Gbit, Buffer: 16 * units.MiB},
-	"scanner":    {Formats: []int{1, 2}, Rate: 50 * units.Mbit, Buffer: 1 * units.MiB},
-	"robot":      {Formats: []int{1}, Rate: 10 * units.Mbit, Buffer: 64 * units.KiB},
-}
-
-// GetBuiltinCapabilities returns the defaults of the class gateway, scanner or robot, and whether class is one of those.
-func GetBuiltinCapabilities(class string) (capabilities config.Capabilities, found bool) {
-	capabilities, found = builtinClasses[class]
-	return capabilities, found
-}
 
 // fleetFile is the layout of a fleet file.
 type fleetFile struct {
@@ -46,9 +26,7 @@ type fleetFile struct {
 }
 
 type classFile struct {
-	config.Capabilities `yaml:",inline"`
-	Relay               bool     `yaml:"relay"`
-	SocketDecoders      []string `yaml:"socket_decoders"`
+	Class `yaml:",inline"`
 }
 
 type siteFile struct {
@@ -82,8 +60,8 @@ type deviceFile struct {
 // specBuilder expands a fleetFile.
 type specBuilder struct {
 	spec Spec
-	// classes holds, for each class, a node with its Class, Role and Capabilities.
-	classes map[string]Node
+	// stored holds the classes that the file inherits.
+	stored *StoredClasses
 	// nameCounts holds how many names were generated with each prefix.
 	nameCounts map[string]int
 	nodeCount  int
@@ -91,13 +69,21 @@ type specBuilder struct {
 
 // LoadSpec reads and validates a fleet file, and the device files that it names.
 func LoadSpec(path string) (*Spec, error) {
+	return (&StoredClasses{Classes: builtinClasses}).LoadSpec(path)
+}
+
+// LoadSpec reads a fleet file whose classes inherit from s.
+func (s *StoredClasses) LoadSpec(path string) (*Spec, error) {
 	var file fleetFile
 	root, err := yamlfile.Load(path, &file)
 	if err != nil {
 		return nil, err
 	}
-	builder := specBuilder{classes: make(map[string]Node), nameCounts: make(map[string]int)}
-	if err := cmp.Or(builder.addClasses(file.Classes, root.Key("classes")), builder.addSettings(&file, root)); err != nil {
+	builder := specBuilder{stored: s, nameCounts: make(map[string]int)}
+	if builder.spec.Classes, err = s.Classes.mergeDeclared(file.Classes, root.Key("classes")); err != nil {
+		return nil, err
+	}
+	if err := builder.addSettings(&file, root); err != nil {
 		return nil, err
 	}
 	for index := range file.Sites {
@@ -117,23 +103,25 @@ func LoadSpec(path string) (*Spec, error) {
 			return nil, err
 		}
 	}
-	if err := cmp.Or(builder.spec.Validate(), builder.checkRobotClassesStated(root.Key("classes"))); err != nil {
+	if err := cmp.Or(builder.spec.Validate(), builder.checkRobotClasses(root)); err != nil {
 		return nil, err
 	}
 	return &builder.spec, nil
 }
 
-// checkRobotClassesStated rejects a new class unless the file says which classes are robots.
-// With the default, a zone would be clear although robots of that class have not confirmed.
-func (b *specBuilder) checkRobotClassesStated(position yamlfile.Position) error {
-	if len(b.spec.Limits.RobotClasses) > 0 {
-		return nil
-	}
+// checkRobotClasses rejects a file with which a zone could be clear although robots in it have not confirmed:
+// one with a new class that does not say which classes are robots, or one that exempts the class robot.
+func (b *specBuilder) checkRobotClasses(root yamlfile.Position) error {
+	stated := b.spec.Limits.RobotClasses
 	for _, site := range b.spec.Sites {
 		for _, node := range site.Nodes {
-			if _, isBuiltin := builtinClasses[node.Class]; !isBuiltin {
-				return position.Key(node.Class).Errorf("class %q is not built in, so limits.robot_classes must say whether clearance waits for it: "+
+			switch {
+			case len(stated) == 0 && !IsBuiltinClass(node.Class):
+				return root.Key("classes").Key(node.Class).Errorf("class %q is not built in, so limits.robot_classes must say whether clearance waits for it: "+
 					"[robot, %[1]s] if it does, or else [robot]", node.Class)
+			case len(stated) > 0 && node.Class == RobotClass && !slices.Contains(stated, RobotClass):
+				return root.Key("limits").Key("robot_classes").Errorf("robot_classes %v omits the class robot, so clearance would not wait for %s: "+
+					"add robot, or give such devices another class", stated, node.Name)
 			}
 		}
 	}
@@ -149,7 +137,7 @@ func (b *specBuilder) addSettings(file *fleetFile, root yamlfile.Position) (err 
 	}
 	// A misspelt class would exempt its robots from every clearance.
 	for index, class := range file.Limits.RobotClasses {
-		if _, isKnown := b.classes[class]; !isKnown {
+		if _, isKnown := b.spec.Classes[class]; !isKnown && !IsBuiltinClass(class) {
 			return root.Key("limits").Key("robot_classes").Index(index).Wrap(b.describeUnknownClass(class))
 		}
 	}
@@ -158,48 +146,30 @@ func (b *specBuilder) addSettings(file *fleetFile, root yamlfile.Position) (err 
 	return err
 }
 
-func (b *specBuilder) addClasses(declared map[string]classFile, position yamlfile.Position) error {
-	names := slices.Concat(slices.Sorted(maps.Keys(builtinClasses)), slices.Sorted(maps.Keys(declared)))
-	for _, name := range names {
-		file, defaults, position := declared[name], builtinClasses[name], position.Key(name)
-		if err := message.ValidateName("class", name); err != nil {
-			return position.Wrap(err)
-		}
-		if other := matchName(name, slices.Collect(maps.Keys(b.classes))); other != name {
-			return position.Errorf("class %q differs from class %q only in letter case", name, other)
-		}
-		if file.Formats == nil {
-			file.Formats = defaults.Formats
-		}
-		if _, isSet := position.FindValue("rate"); !isSet {
-			file.Rate = cmp.Or(file.Rate, defaults.Rate)
-		}
-		if _, isSet := position.FindValue("buffer"); !isSet {
-			file.Buffer = cmp.Or(file.Buffer, defaults.Buffer)
-		}
-		capabilities, err := file.Convert(position)
-		if err := cmp.Or(err, config.ValidateContentTypes(file.SocketDecoders, position.Key("socket_decoders"))); err != nil {
-			return err
-		}
-		class := Node{Class: name, Capabilities: capabilities, SocketDecoders: file.SocketDecoders}
-		if name == GatewayClass {
-			class.Role = identity.Gateway
-		} else if file.Relay {
-			class.Role = identity.Relay
-		}
-		b.classes[name] = class
-	}
-	return nil
+func (b *specBuilder) describeUnknownClass(class string) error {
+	return cmp.Or(b.stored.CheckKnown(class),
+		fmt.Errorf("class %q is not one of %s; declare it under classes", class, strings.Join(b.spec.Classes.ListNames(), ", ")))
 }
 
-func (b *specBuilder) describeUnknownClass(class string) error {
-	return fmt.Errorf("class %q is not one of %s; declare it under classes", class, strings.Join(slices.Sorted(maps.Keys(b.classes)), ", "))
+// newClassNode returns a node with only the settings of the named class.
+func (b *specBuilder) newClassNode(name string, position yamlfile.Position) (Node, error) {
+	node := Node{Class: b.spec.Classes.MatchName(name)}
+	class, isKnown := b.spec.Classes[node.Class]
+	if !isKnown {
+		return node, position.Wrap(b.describeUnknownClass(name))
+	}
+	err := class.ConfigureNode(&node, position)
+	return node, err
 }
 
 func (b *specBuilder) addSite(file *siteFile, position yamlfile.Position) error {
 	site := Site{Name: file.Name, Zones: file.Zones, position: position}
+	template, err := b.newClassNode(GatewayClass, position.Key("gateways"))
+	if err != nil {
+		return err
+	}
 	for index, gateway := range file.Gateways {
-		node := b.buildNode(&site, GatewayClass, &gateway.memberFile, position.Key("gateways").Index(index))
+		node := b.buildNode(&site, template, &gateway.memberFile, position.Key("gateways").Index(index))
 		node.API, node.APIHosts = cmp.Or(netip.AddrPort(gateway.API), node.Listen, node.Address), gateway.APIHosts
 		site.Nodes = append(site.Nodes, node)
 	}
@@ -217,11 +187,11 @@ func (b *specBuilder) addDevices(site *Site, file *deviceFile, position yamlfile
 	if file.Count != nil {
 		count = *file.Count
 	}
-	class := matchName(file.Class, slices.Collect(maps.Keys(b.classes)))
-	switch _, isKnown := b.classes[class]; {
-	case !isKnown:
-		return position.Key("class").Wrap(b.describeUnknownClass(file.Class))
-	case class == GatewayClass:
+	template, err := b.newClassNode(file.Class, position.Key("class"))
+	switch {
+	case err != nil:
+		return err
+	case template.Class == GatewayClass:
 		return position.Key("class").Errorf("class %q is not for devices: list gateways under the site's gateways", file.Class)
 	case count < 0 || count > maxSiteNodeCount:
 		return position.Key("count").Errorf("count %d must be between 0 and %d", count, maxSiteNodeCount)
@@ -231,21 +201,20 @@ func (b *specBuilder) addDevices(site *Site, file *deviceFile, position yamlfile
 		return position.Errorf("the fleet has more than the limit of %d nodes", maxNodeCount)
 	}
 	for range count {
-		site.Nodes = append(site.Nodes, b.buildNode(site, class, &file.memberFile, position))
+		site.Nodes = append(site.Nodes, b.buildNode(site, template, &file.memberFile, position))
 	}
 	return nil
 }
 
-// buildNode names a node without a name SITE-CLASS-NNNN.
-func (b *specBuilder) buildNode(site *Site, class string, file *memberFile, position yamlfile.Position) Node {
-	node := b.classes[class]
+// buildNode completes a copy of the node of a class. The default name is SITE-CLASS-NNNN.
+func (b *specBuilder) buildNode(site *Site, node Node, file *memberFile, position yamlfile.Position) Node {
 	node.Name, node.Labels, node.position = file.Name, file.Labels, position
 	node.Address, node.Listen = netip.AddrPort(file.Address), netip.AddrPort(file.Listen)
 	if file.Zone != "" {
 		node.Zones = []string{matchName(file.Zone, site.Zones)}
 	}
 	if node.Name == "" {
-		prefix := site.Name + "-" + class
+		prefix := site.Name + "-" + node.Class
 		node.Name = fmt.Sprintf("%s-%04d", prefix, b.nameCounts[prefix])
 		b.nameCounts[prefix]++
 	}

@@ -81,6 +81,13 @@ func TestUnknownSpreadsheetColumnIsReported(t *testing.T) {
 	}
 }
 
+func TestRemarkOfSeveralLinesIsAccepted(t *testing.T) {
+	spec, err := loadTexts(t, oneSiteText+"device_files: [devices.csv]\n", "name,class,note\nr1,robot,\"new wheels,\nold robot\"\nr2,robot,\n")
+	if err != nil || len(spec.Sites[0].Nodes) != 3 {
+		t.Errorf("LoadSpec = %+v, %v", spec, err)
+	}
+}
+
 func TestErrorsNameTheLineAndTheValue(t *testing.T) {
 	const devices, csv = oneSiteText + "    devices:\n      - ", oneSiteText + "device_files: [devices.csv]\n"
 	for _, test := range []struct{ fleetText, csvText, expected string }{
@@ -108,6 +115,13 @@ func TestErrorsNameTheLineAndTheValue(t *testing.T) {
 		{devices + "{class: robot, zone: z09}", "", `line 7: zone "z09"`},
 		{devices + "{class: robot, name: ../r}", "", `line 7: name "../r"`},
 		{devices + "{class: robot, labels: {zone: z00}}", "", "line 7: "},
+		{devices + "{class: robot}\nlimits: {robot_classes: [scanner]}", "", "line 8: robot_classes [scanner] omits the class robot"},
+		{csv, "name,class\n,\n", "has no device below its header"},
+		{csv, "name,class,note\nr1,robot,\"\nr2,robot,\"\nr3,robot,\n", "line 2: column 3 starts with a quote"},
+		{csv, "note;name;class\n\";r1;robot\n\";r2;robot\n", "line 2: column 1 starts with a quote"},
+		{csv, "name,class,note,zone,site\nr1,robot,\"old\nr2,Robot,12\"\n", "line 2: column 3 starts with a quote"},
+		{csv, "name,class,\"\nr1,robot,\"\nr2,robot\n", "line 1: column 3 starts with a quote"},
+		{csv, "agv1,robot\nname,class\nr2,robot\n", `line 2: the header is below the row of device "agv1"`},
 		{csv, "r1,robot\n", "no header row"},
 		{csv, "name,class,Name\n", `devices.csv: line 1: column "name" appears twice`},
 		{csv, "name,class\nr1,robot\n\nr1,robot\n", `devices.csv: line 4: name "r1" appears twice`},

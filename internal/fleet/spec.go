@@ -22,6 +22,8 @@ const DefaultCertificateLifetime = 10 * 365 * 24 * time.Hour
 // Spec describes a fleet.
 type Spec struct {
 	Sites []Site
+	// Classes is stored in the fleet directory for later members. The nodes of Sites already have their settings.
+	Classes Classes
 	// Limits applies to every gateway.
 	Limits ledger.Limits
 	// CertificateLifetime is DefaultCertificateLifetime if it is zero.
@@ -77,6 +79,18 @@ func (s *Spec) Validate() error {
 		}
 	}
 	return nil
+}
+
+// CountGateways returns the number of gateways in all sites.
+func (s *Spec) CountGateways() (count int) {
+	for _, site := range s.Sites {
+		for _, node := range site.Nodes {
+			if node.Role == identity.Gateway {
+				count++
+			}
+		}
+	}
+	return count
 }
 
 func (s *Site) validate() error {

@@ -67,8 +67,14 @@ type runningNode struct {
 // StartFleet returns once every node is ready.
 func StartFleet(test testing.TB) *Fleet {
 	test.Helper()
+	return StartFleetFrom(test, fleetFile)
+}
+
+// StartFleetFrom is StartFleet for the text of another fleet file.
+func StartFleetFrom(test testing.TB, text string) *Fleet {
+	test.Helper()
 	started := &Fleet{Directory: filepath.Join(test.TempDir(), "fleet"), test: test, nodes: map[string]*runningNode{}}
-	spec, err := fleet.LoadSpec(WriteFleetFile(test, fleetFile))
+	spec, err := fleet.LoadSpec(WriteFleetFile(test, text))
 	if err == nil {
 		started.Fleet, err = fleet.Create(spec, started.Directory, fleet.CreateOptions{})
 	}

@@ -1,0 +1,119 @@
+package fleet
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"path/filepath"
+	"reflect"
+
+	"go.yaml.in/yaml/v3"
+
+	"github.com/kernwick/kernwick/internal/config"
+	"github.com/kernwick/kernwick/internal/identity"
+	"github.com/kernwick/kernwick/internal/roster"
+	"github.com/kernwick/kernwick/internal/yamlfile"
+)
+
+// ClassesFileName is the file of a fleet directory from which later members get the settings of their class.
+// It has the layout of a fleet file, of which only the key classes is used.
+const ClassesFileName = "classes.yaml"
+
+// StoredClasses is what a fleet directory records about the classes.
+type StoredClasses struct {
+	Classes Classes
+	// missingPath is set if Classes is inferred, because this classes file does not exist.
+	missingPath string
+}
+
+// getClassesPath returns the classes file of an added site or, if site is empty, of the fleet.
+func getClassesPath(directory, site string) string {
+	if site == "" {
+		return filepath.Join(directory, ClassesFileName)
+	}
+	return filepath.Join(directory, "classes."+site+".yaml")
+}
+
+func writeClasses(path string, classes Classes) error {
+	text, err := yaml.Marshal(map[string]Classes{"classes": classes})
+	if err != nil {
+		return err
+	}
+	return replaceFile(path, append([]byte("# Members that are enrolled later get these settings. An edit changes no existing node.\n"), text...))
+}
+
+// LoadClasses returns the classes that a fleet directory has for site, which may be new. rosters are those of the running fleet.
+func LoadClasses(directory, site string, rosters []*roster.Roster) (*StoredClasses, error) {
+	fleetPath := getClassesPath(directory, "")
+	for _, path := range []string{getClassesPath(directory, site), fleetPath} {
+		var file fleetFile
+		root, err := yamlfile.Load(path, &file)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		classes, err := builtinClasses.mergeDeclared(file.Classes, root.Key("classes"))
+		return &StoredClasses{Classes: classes}, err
+	}
+	classes := inferClasses(directory, rosters)
+	if own := roster.FindSite(site, rosters); own != nil {
+		maps.Copy(classes, inferClasses(directory, []*roster.Roster{own}))
+	}
+	return &StoredClasses{Classes: classes, missingPath: fleetPath}, nil
+}
+
+// CheckKnown fails if the fleet file may have stated settings for the named class that s lacks.
+func (s *StoredClasses) CheckKnown(name string) error {
+	if _, isKnown := s.Classes[name]; isKnown || s.missingPath == "" {
+		return nil
+	}
+	return fmt.Errorf("the settings of class %q are unknown, because %s does not exist and the first nodes of that class are absent or differ: "+
+		"copy the fleet file to that path", name, s.missingPath)
+}
+
+// WriteSiteClasses durably stores the classes of an added site, if they differ from s.
+func (s *StoredClasses) WriteSiteClasses(directory, site string, classes Classes) error {
+	// A file would turn each class that could not be inferred into its built-in default.
+	if s.missingPath != "" || reflect.DeepEqual(classes, s.Classes) {
+		return nil
+	}
+	return writeClasses(getClassesPath(directory, site), classes)
+}
+
+// inferClasses returns each class on which the genesis members of sites agree. Other members
+// prove nothing: their settings came from flags and built-in defaults.
+func inferClasses(directory string, sites []*roster.Roster) Classes {
+	var members []roster.Member
+	for _, site := range sites {
+		members = append(members, listGenesisMembers(directory, site)...)
+	}
+	settings := make([]*Class, len(members))
+	runInParallel(len(members), func(index int) {
+		if node, err := config.Load(GetConfigPath(directory, members[index].Name)); err == nil &&
+			node.Credentials.Certificate.PublicKey == members[index].PublicKey {
+			settings[index] = &Class{
+				Capabilities: config.DescribeCapabilities(&node.Capabilities), Relay: members[index].Role == identity.Relay, SocketDecoders: node.SocketDecoders,
+			}
+		}
+	})
+	classes, isAmbiguous := Classes{}, map[string]bool{}
+	for index, class := range settings {
+		if name := members[index].Class; class != nil {
+			other, isKnown := classes[name]
+			classes[name], isAmbiguous[name] = *class, isAmbiguous[name] || isKnown && !reflect.DeepEqual(other, *class)
+		}
+	}
+	maps.DeleteFunc(classes, func(name string, _ Class) bool { return isAmbiguous[name] })
+	return classes
+}
+
+// listGenesisMembers reads the first roster of site from the directory of its first gateway. It returns nil if that is absent.
+func listGenesisMembers(directory string, site *roster.Roster) []roster.Member {
+	rosters, _ := config.ReadRosters(filepath.Join(GetNodeDirectory(directory, site.Members[0].Name), config.RostersFileName))
+	if genesis := roster.FindSite(site.Site, rosters); genesis != nil && genesis.Version == 1 {
+		return genesis.Members
+	}
+	return nil
+}
