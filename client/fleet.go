@@ -9,13 +9,27 @@ import (
 // SetPositions returns once the positions are committed. After ErrOutcomeUnknown, the next
 // call for site first repeats this one, so that a delayed copy cannot overwrite a later position.
 func (c *Client) SetPositions(ctx context.Context, site string, positions Positions) error {
-	_, err := mutateResource[PositionsResult](ctx, c, newJSONRequest(http.MethodPut, positions, "sites", site, "positions"))
+	_, err := c.ReportPositions(ctx, site, positions)
 	return err
+}
+
+// ReportPositions is SetPositions with the result, which a feed needs for Positions.AsOf.
+func (c *Client) ReportPositions(ctx context.Context, site string, positions Positions) (*PositionsResult, error) {
+	return mutateResource[PositionsResult](ctx, c, newJSONRequest(http.MethodPut, positions, "sites", site, "positions"))
 }
 
 // ListMembers returns the members that match selector, or all if it is empty.
 func (c *Client) ListMembers(ctx context.Context, selector string) (*MemberList, error) {
-	request := newRequest(http.MethodGet, query{}.setText("selector", selector), "members")
+	return c.listMembers(ctx, selector, false)
+}
+
+// ListMembersWithRemoved is ListMembers with the removed members too.
+func (c *Client) ListMembersWithRemoved(ctx context.Context, selector string) (*MemberList, error) {
+	return c.listMembers(ctx, selector, true)
+}
+
+func (c *Client) listMembers(ctx context.Context, selector string, includeRemoved bool) (*MemberList, error) {
+	request := newRequest(http.MethodGet, query{}.setText("selector", selector).setFlag("include_removed", includeRemoved), "members")
 	request.duration = fanOutDuration
 	return callAPI[MemberList](ctx, c, request)
 }
@@ -33,6 +47,11 @@ func (c *Client) PatchMember(ctx context.Context, name string, patch MemberPatch
 // RemoveMember removes a member permanently. Its pending messages become refused.
 func (c *Client) RemoveMember(ctx context.Context, name string) (*Member, error) {
 	return mutateResource[Member](ctx, c, newRequest(http.MethodDelete, nil, "members", name))
+}
+
+// RemoveMemberOffSite removes a member, unless it is removed already, and declares that it has left its site. It then blocks no zone.
+func (c *Client) RemoveMemberOffSite(ctx context.Context, name string) (*Member, error) {
+	return mutateResource[Member](ctx, c, newRequest(http.MethodDelete, query{}.setFlag("off_site", true), "members", name))
 }
 
 // EnrollMember adds a member to site. Repeating it with the same name and key returns the same member.

@@ -38,6 +38,10 @@ type Member struct {
 	Labels map[string]string `json:"labels"`
 	// Zones is the member's position. It is empty if the position is unknown.
 	Zones []string `json:"zones"`
+	// PositionSource is the feed that reported Zones.
+	PositionSource string `json:"position_source,omitempty"`
+	// PositionLapsed reports that Zones is past its ttl, and must be reported again.
+	PositionLapsed bool `json:"position_lapsed,omitempty"`
 	// Address is the UDP address of a relay or gateway.
 	Address       string        `json:"address,omitempty"`
 	Capabilities  *Capabilities `json:"capabilities,omitempty"`
@@ -52,6 +56,10 @@ type Member struct {
 	// Voter reports that the member votes in its own site's ledger.
 	Voter   bool `json:"voter,omitempty"`
 	Removed bool `json:"removed,omitempty"`
+	// OffSite reports that a removed member is declared to have left the site, so that it blocks no zone.
+	OffSite bool `json:"off_site,omitempty"`
+	// Duplicate reports that several devices use the member's credentials.
+	Duplicate bool `json:"duplicate,omitempty"`
 }
 
 // MemberList is the members that match a selector.
@@ -92,16 +100,20 @@ type Immobilization struct {
 type Positions struct {
 	// Positions maps a member's name to its zones. An empty list means an unknown position.
 	Positions map[string][]string `json:"positions"`
-	// SourceSequence, if set, must not be lower than that of an earlier update.
+	// Source names the feed. The default is the name of the token.
+	Source string `json:"source,omitempty"`
+	// SourceSequence, if set, must not be lower than that of an earlier update of Source.
 	SourceSequence *uint64 `json:"source_sequence,omitempty"`
-	// TTL, if set, is how long the site's positions stay valid without another update. It must be positive, or NoTTL.
-	TTL *TTL `json:"ttl,omitempty" doc:"How long positions stay valid without a renewal, such as 10s. 0s is a 422; none lets them stay valid forever. Default: unchanged."`
+	// AsOf is a PositionsResult.LedgerTime from before the positions were measured. If it is set, TTL counts from then.
+	AsOf string `json:"as_of,omitempty" doc:"The ledger_time of an answer that preceded the measurement. The ttl counts from then."`
+	// TTL is how long the positions of Source stay valid without another update: positive, or NoTTL. The default is 10 s.
+	TTL *TTL `json:"ttl,omitempty" doc:"How long the source's positions stay valid without a renewal. Default: 10s. An administrator's none switches lapsing off for the site."`
 }
 
 // TTL is a Duration that can also be NoTTL.
 type TTL time.Duration
 
-// NoTTL lets positions stay valid forever. Its text is "none".
+// NoTTL switches lapsing off for the site, and needs an administrator. Its text is "none".
 const NoTTL TTL = math.MaxInt64
 
 const noTTLText = "none"
@@ -128,6 +140,10 @@ func (t *TTL) UnmarshalText(text []byte) error {
 type PositionsResult struct {
 	// Updated is the number of members that the update named.
 	Updated int `json:"updated"`
+	// LedgerTime is an opaque value for a later Positions.AsOf.
+	LedgerTime string `json:"ledger_time,omitempty"`
+	// Lapsed lists the source's members that must be reported again.
+	Lapsed []string `json:"lapsed,omitempty"`
 }
 
 // Voter is one gateway that votes in a site's ledger.
@@ -161,6 +177,12 @@ type Site struct {
 	Senders          int    `json:"senders"`
 	RetainedMessages int    `json:"retained_messages"`
 	RetainedBytes    uint64 `json:"retained_bytes"`
+	// LapsedPositions is the number of robots whose position is past its ttl.
+	LapsedPositions int `json:"lapsed_positions"`
+	// Immobilized is the number of robots that are declared immobilized.
+	Immobilized int `json:"immobilized"`
+	// DuplicateIdentities lists the members whose credentials several devices use.
+	DuplicateIdentities []string `json:"duplicate_identities,omitempty"`
 	// DuplicateNames lists the members whose name another site has too. Other sites reject them until one is removed.
 	DuplicateNames []string `json:"duplicate_names,omitempty"`
 	// Audit describes the audit log on the leader.
@@ -190,6 +212,8 @@ type NewSite struct {
 	Members []Enrollment `json:"members"`
 	// Voters names gateways, of this site or of others.
 	Voters []string `json:"voters"`
+	// Settings defaults to the robot classes of all other sites, without any declaration.
+	Settings *Settings `json:"settings,omitempty"`
 }
 
 // VoterList replaces the voters of a site's ledger.

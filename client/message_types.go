@@ -1,6 +1,9 @@
 package client
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Outcome says whether a message has reached its threshold.
 type Outcome string
@@ -186,6 +189,7 @@ const (
 	EventProgress  = "progress"
 	EventStatus    = "status"
 	EventClearance = "clearance"
+	EventZones     = "zones"
 	EventHeartbeat = "heartbeat"
 	// EventEnd says that no state can change any more.
 	EventEnd = "end"
@@ -196,7 +200,8 @@ const (
 // Blocker is a member that prevents clearance.
 type Blocker struct {
 	Name string `json:"name"`
-	// Cause is "pending", "refused", "removed", "not_targeted", "restarted", "not_applied" or "unknown_position".
+	// Cause is "pending", "refused", "removed", "not_targeted", "restarted", "not_applied",
+	// "unknown_position", "positions_stale", "duplicate" or "unsupported".
 	Cause string `json:"cause"`
 }
 
@@ -218,15 +223,21 @@ const CauseLedgerDistant = "ledger_distant"
 
 // Clearance says whether every robot in a zone has confirmed a closure.
 type Clearance struct {
-	Clear bool `json:"clear"`
+	// Zone is set in the clearance of a zone.
+	Zone  string `json:"zone,omitempty"`
+	Clear bool   `json:"clear"`
 	// Total is the number of robots positioned in the zone.
 	Total    int       `json:"total"`
 	Blocking []Blocker `json:"blocking"`
-	// Cause is a reason that concerns no single robot, such as "subject_mismatch",
-	// "superseded", "expired" or "positions_stale".
+	// Cause is a reason that concerns no single robot, such as "open" or "positions_stale"
+	// or, for a message, "subject_mismatch", "not_safety", "wrong_site", "superseded" or "expired".
 	Cause string `json:"cause,omitempty"`
 	// Immobilized lists the robots that would block, but are declared immobilized.
 	Immobilized []Override `json:"immobilized,omitempty"`
+	// Stopped lists the robots that have not confirmed, and count only by the stop guarantee of their class.
+	Stopped []Blocker `json:"stopped,omitempty"`
+	// Holders lists, in the clearance of a zone, its standing closures.
+	Holders []Holder `json:"holders,omitzero"`
 	// ValidForMillis is set in event streams: the event holds until the time at which the request
 	// was sent, plus ElapsedMillis, plus this. Without a further event, the zone is then not clear.
 	ValidForMillis int64 `json:"valid_for_ms,omitempty" doc:"In streams, the event holds until the time at which the request was sent + elapsed_ms + valid_for_ms. Never count from its arrival."`
@@ -237,5 +248,5 @@ type Clearance struct {
 
 // IsFinal reports that the message can never clear the zone, so that waiting is useless.
 func (c *Clearance) IsFinal() bool {
-	return c.Cause == "subject_mismatch" || c.Cause == "superseded" || c.Cause == "expired" || c.Cause == "history_lost"
+	return slices.Contains([]string{"subject_mismatch", "not_safety", "wrong_site", "superseded", "expired", "history_lost"}, c.Cause)
 }

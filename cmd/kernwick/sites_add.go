@@ -35,7 +35,7 @@ func (o *issuerOptions) addSite(api *connection, name, specPath string) error {
 	} else if roster.FindSite(name, issuer.Rosters) != nil {
 		return fmt.Errorf("site %s is already in the fleet; add nodes to it with `kernwick members enroll`", name)
 	}
-	stored, err := fleet.LoadClasses(o.fleetDirectory, name, issuer.Rosters)
+	stored, err := fleet.LoadClasses(o.fleetDirectory, "", issuer.Rosters)
 	if err != nil {
 		return err
 	}

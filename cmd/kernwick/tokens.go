@@ -36,13 +36,13 @@ func newTokensCreateCommand() *cobra.Command {
 		Use:     "create NAME --action ACTION --dir FLEET_DIRECTORY",
 		Short:   "Sign a token with the fleet authority",
 		Long:    "Sign a token with the fleet authority, and print it. No gateway is contacted, and no copy is kept:\nrecord the ID, which revocation needs.",
-		Example: "  kernwick tokens create door-s00 --dir fleet --action publish,read --site s00 --sender s00/closures",
+		Example: "  kernwick tokens create door-s00 --dir fleet --action zone --site s00",
 		Args:    cobra.ExactArgs(1),
 		RunE:    options.createToken,
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.fleetDirectory, "dir", "", fleetDirectoryHelp)
-	flags.StringSliceVar(&options.actions, "action", nil, "permitted `actions`: read, publish, position, admin")
+	flags.StringSliceVar(&options.actions, "action", nil, "permitted `actions`: read, publish, position, zone, immobilize, admin")
 	flags.StringSliceVar(&options.sites, "site", nil, "permitted `sites` (default all)")
 	flags.StringSliceVar(&options.senders, "sender", nil, "permitted `senders`, each as SITE/NAME (default all)")
 	flags.DurationVar(&options.lifetime, "lifetime", defaultTokenLifetime, "validity of the token; 0 for no expiry")

@@ -26,9 +26,10 @@ type operation struct {
 }
 
 var (
-	statusType = reflect.TypeFor[client.Status]()
-	memberType = reflect.TypeFor[client.Member]()
-	emptyType  = reflect.TypeFor[struct{}]()
+	statusType   = reflect.TypeFor[client.Status]()
+	memberType   = reflect.TypeFor[client.Member]()
+	settingsType = reflect.TypeFor[client.Settings]()
+	emptyType    = reflect.TypeFor[struct{}]()
 )
 
 const eventStreamType = "text/event-stream"
@@ -54,6 +55,8 @@ var operations = map[string]operation{
 	"PUT /v1/sites/{site}/positions":         {"setPositions", "Change the zones of the named members.", reflect.TypeFor[client.Positions](), reflect.TypeFor[client.PositionsResult](), ""},
 	"POST /v1/sites/{site}/members":          {"enrollMember", "Add a member.", reflect.TypeFor[client.Enrollment](), memberType, ""},
 	"POST /v1/sites/{site}/zones":            {"declareZones", "Add zones.", reflect.TypeFor[client.ZoneList](), emptyType, ""},
+	"GET /v1/sites/{site}/settings":          {"getSettings", "Read the settings of the site's ledger.", nil, settingsType, ""},
+	"PUT /v1/sites/{site}/settings":          {"setSettings", "Replace the settings of the site's ledger.", settingsType, settingsType, ""},
 	"PUT /v1/sites/{site}/voters":            {"setVoters", "Replace the voters of the site's ledger.", reflect.TypeFor[client.VoterList](), emptyType, ""},
 	"POST /v1/sites/{site}/recover":          {"recoverSite", "Make this gateway the only voter of a ledger that has lost its quorum.", nil, emptyType, ""},
 	"GET /v1/audit":                          {"exportAudit", "Export the audit log, one AuditEvent on each line. The last has the kind end.", nil, nil, jsonLinesContentType},
@@ -71,7 +74,7 @@ func describeText(description string, values ...any) *huma.Schema {
 
 var parameterSchemas = map[string]*huma.Schema{
 	"id":                  describeText("ID that a publish returned."),
-	"name":                describeText("Name of a member."),
+	"name":                describeText("Name of a member, or SITE/NAME if several sites have or had that name."),
 	"site":                describeText("Name of a site."),
 	"token_id":            describeText("ID of a token."),
 	"sender":              describeText("Ordered stream of messages, as SITE/NAME."),
@@ -92,6 +95,9 @@ var parameterSchemas = map[string]*huma.Schema{
 	"format":              describeText("How peers are identified. Default: names.", "names", "ranges"),
 	"zone":                describeText("Zone in the sender's site."),
 	"ttl":                 describeText("Alternative to the field in the body."),
+	"source":              describeText("Alternative to the field in the body."),
+	"as_of":               describeText("Alternative to the field in the body."),
+	"off_site":            {Type: huma.TypeBoolean, Description: "Declare that the robot has left the site, so that it blocks no zone. It may be removed already."},
 	"confirm":             describeText("The site's name."),
 	"expires_at":          describeText("Expiry of the token (RFC 3339), after which the revocation is forgotten."),
 	"since":               describeText("Earliest time (RFC 3339)."),

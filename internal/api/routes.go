@@ -30,6 +30,7 @@ func listRoutes() []route {
 	readMessages := []token.Action{token.Read, token.Publish}
 	publish := []token.Action{token.Publish}
 	position := []token.Action{token.Position}
+	immobilize := []token.Action{token.Immobilize}
 	admin := []token.Action{token.Admin}
 	return []route{
 		{http.MethodPost, "/v1/messages", publish, strings.Fields(
@@ -46,15 +47,17 @@ func listRoutes() []route {
 		{http.MethodGet, "/v1/members", read, strings.Fields("selector include_removed"), (*exchange).listMembers},
 		{http.MethodGet, "/v1/members/{name}", read, nil, (*exchange).getMember},
 		{http.MethodPatch, "/v1/members/{name}", admin, nil, (*exchange).patchMember},
-		{http.MethodDelete, "/v1/members/{name}", admin, nil, (*exchange).removeMember},
-		{http.MethodPut, "/v1/members/{name}/immobilization", admin, nil, (*exchange).immobilizeMember},
+		{http.MethodDelete, "/v1/members/{name}", admin, strings.Fields("off_site"), (*exchange).removeMember},
+		{http.MethodPut, "/v1/members/{name}/immobilization", immobilize, nil, (*exchange).immobilizeMember},
 
 		{http.MethodGet, "/v1/sites", read, nil, (*exchange).listSites},
 		{http.MethodPost, "/v1/sites", admin, nil, (*exchange).addSite},
 		{http.MethodGet, "/v1/sites/{site}", read, nil, (*exchange).getSite},
-		{http.MethodPut, "/v1/sites/{site}/positions", position, strings.Fields("source_sequence ttl"), (*exchange).setPositions},
+		{http.MethodPut, "/v1/sites/{site}/positions", position, strings.Fields("source source_sequence as_of ttl"), (*exchange).setPositions},
 		{http.MethodPost, "/v1/sites/{site}/members", admin, nil, (*exchange).enrollMember},
 		{http.MethodPost, "/v1/sites/{site}/zones", admin, nil, (*exchange).declareZones},
+		{http.MethodGet, "/v1/sites/{site}/settings", read, nil, (*exchange).getSettings},
+		{http.MethodPut, "/v1/sites/{site}/settings", admin, nil, (*exchange).setSettings},
 		{http.MethodPut, "/v1/sites/{site}/voters", admin, nil, (*exchange).setVoters},
 		{http.MethodPost, "/v1/sites/{site}/recover", admin, strings.Fields("confirm"), (*exchange).recoverSite},
 		{http.MethodGet, "/v1/audit", read, strings.Fields("site since until kind message"), (*exchange).exportAudit},

@@ -1,10 +1,12 @@
 package fleet
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
+	"os"
 	"path/filepath"
 	"reflect"
 
@@ -40,10 +42,11 @@ func writeClasses(path string, classes Classes) error {
 	if err != nil {
 		return err
 	}
-	return replaceFile(path, append([]byte("# Members that are enrolled later get these settings. An edit changes no existing node.\n"), text...))
+	text = append([]byte("# Members that are enrolled later get these settings. An edit changes no existing node.\n"), text...)
+	return cmp.Or(writeDurably(path, text, os.O_TRUNC, 0o644), syncPath(filepath.Dir(path)))
 }
 
-// LoadClasses returns the classes that a fleet directory has for site, which may be new. rosters are those of the running fleet.
+// LoadClasses returns the classes that a fleet directory has for site or, if it is empty, for a new site. rosters are those of the running fleet.
 func LoadClasses(directory, site string, rosters []*roster.Roster) (*StoredClasses, error) {
 	fleetPath := getClassesPath(directory, "")
 	for _, path := range []string{getClassesPath(directory, site), fleetPath} {
@@ -75,11 +78,12 @@ func (s *StoredClasses) CheckKnown(name string) error {
 
 // WriteSiteClasses durably stores the classes of an added site, if they differ from s.
 func (s *StoredClasses) WriteSiteClasses(directory, site string, classes Classes) error {
-	// A file would turn each class that could not be inferred into its built-in default.
-	if s.missingPath != "" || reflect.DeepEqual(classes, s.Classes) {
-		return nil
+	path := getClassesPath(directory, site)
+	// With inferred classes, a file would turn each unknown class into its built-in default.
+	if s.missingPath == "" && !reflect.DeepEqual(classes, s.Classes) {
+		return writeClasses(path, classes)
 	}
-	return writeClasses(getClassesPath(directory, site), classes)
+	return os.RemoveAll(path) // An earlier attempt may have written it.
 }
 
 // inferClasses returns each class on which the genesis members of sites agree. Other members

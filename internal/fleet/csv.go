@@ -35,12 +35,14 @@ func (b *specBuilder) addDeviceFile(path string, data []byte) error {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	data = bytes.ReplaceAll(bytes.ReplaceAll(data, []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n"))
-	reader, header, titleRows := findHeader(data)
+	reader, topRows := findHeader(data)
 	if reader == nil {
 		return fmt.Errorf("%s has no header row with the columns name and class", path)
 	}
 	line, _ := reader.FieldPos(0)
-	if err := cmp.Or(b.checkTitleRows(header, titleRows), b.checkQuotes(header, header, reader.Comma), b.checkHeader(path, header)); err != nil {
+	titleRows, headerRow := topRows[:len(topRows)-1], topRows[len(topRows)-1]
+	header := normalizeHeader(headerRow)
+	if err := cmp.Or(b.checkTitleRows(header, titleRows), b.checkQuotes(header, headerRow, reader.Comma), b.checkHeader(path, header)); err != nil {
 		return yamlfile.AtLine(path, line).Wrap(err)
 	}
 	for initialCount := b.nodeCount; ; {
@@ -94,25 +96,30 @@ func (b *specBuilder) checkQuotes(header, row []string, separator rune) error {
 	return nil
 }
 
-// findHeader returns the first row that has the columns name and class under
-// one of csvSeparators, a reader of the rows below it, and the rows above it. The reader is nil if there is no such row.
-func findHeader(data []byte) (reader *csv.Reader, header []string, titleRows [][]string) {
+// findHeader returns the rows through the first that has the columns name and class under one of
+// csvSeparators, and a reader of the rows below it. The reader is nil if there is no such row.
+func findHeader(data []byte) (reader *csv.Reader, topRows [][]string) {
 	for _, separator := range csvSeparators {
-		reader, titleRows = csv.NewReader(bytes.NewReader(data)), nil
+		reader, topRows = csv.NewReader(bytes.NewReader(data)), nil
 		// TrimLeadingSpace would merge the separators around an empty cell if they are tabs.
 		reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = separator, -1, separator != '\t'
 		for range maxTitleRowCount + 1 {
 			row, err := reader.Read()
-			for i := range row {
-				row[i] = normalizeColumn(row[i])
+			topRows = append(topRows, row)
+			if header := normalizeHeader(row); err == nil && slices.Contains(header, "name") && slices.Contains(header, "class") {
+				return reader, topRows
 			}
-			if err == nil && slices.Contains(row, "name") && slices.Contains(row, "class") {
-				return reader, row, titleRows
-			}
-			titleRows = append(titleRows, row)
 		}
 	}
-	return nil, nil, nil
+	return nil, nil
+}
+
+func normalizeHeader(row []string) []string {
+	header := make([]string, len(row))
+	for index, cell := range row {
+		header[index] = normalizeColumn(cell)
+	}
+	return header
 }
 
 // normalizeColumn lowers the letter case of everything but a label's key.

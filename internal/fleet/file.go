@@ -3,6 +3,7 @@ package fleet
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"net/netip"
 	"path/filepath"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/config"
+	"github.com/kernwick/kernwick/internal/roster"
 	"github.com/kernwick/kernwick/internal/yamlfile"
 )
 
@@ -26,7 +28,12 @@ type fleetFile struct {
 }
 
 type classFile struct {
-	Class `yaml:",inline"`
+	Class         `yaml:",inline"`
+	ZoneState     bool `yaml:"zone_state"`
+	StopGuarantee *struct {
+		MaxStaleness time.Duration `yaml:"max_staleness"`
+		BrakingTime  time.Duration `yaml:"braking_time"`
+	} `yaml:"stop_guarantee"`
 }
 
 type siteFile struct {
@@ -143,7 +150,21 @@ func (b *specBuilder) addSettings(file *fleetFile, root yamlfile.Position) (err 
 	}
 	b.spec.CertificateLifetime = file.CertificateLifetime
 	b.spec.Limits, err = file.Limits.Convert(root.Key("limits"))
-	return err
+	return cmp.Or(err, b.addDeclarations(file.Classes, root.Key("classes")))
+}
+
+func (b *specBuilder) addDeclarations(classes map[string]classFile, position yamlfile.Position) error {
+	b.spec.ClassSettings = map[string]roster.ClassSettings{}
+	for _, name := range slices.Sorted(maps.Keys(classes)) {
+		declared := roster.ClassSettings{ZoneState: classes[name].ZoneState, StopGuarantee: (*roster.StopGuarantee)(classes[name].StopGuarantee)}
+		if err := declared.Validate(); err != nil {
+			return position.Key(name).Key("stop_guarantee").Wrap(err)
+		}
+		if declared.ZoneState {
+			b.spec.ClassSettings[name] = declared
+		}
+	}
+	return nil
 }
 
 func (b *specBuilder) describeUnknownClass(class string) error {

@@ -76,7 +76,7 @@ func Generate(spec *Spec, random io.Reader) (*Fleet, error) {
 		fleet.Rosters, fleet.Members = append(fleet.Rosters, site), append(fleet.Members, members...)
 	}
 	for _, site := range fleet.Rosters {
-		site.Voters = SelectVoters(site, fleet.Rosters)
+		site.Voters, site.Settings = SelectVoters(site, fleet.Rosters), spec.BuildSettings()
 	}
 	return fleet, nil
 }

@@ -24,6 +24,10 @@ type Spec struct {
 	Sites []Site
 	// Classes is stored in the fleet directory for later members. The nodes of Sites already have their settings.
 	Classes Classes
+	// ClassSettings has the declarations of each class that makes any, for the ledger of every site.
+	ClassSettings map[string]roster.ClassSettings
+	// PositionsNeverLapse is for test fleets without a position feed.
+	PositionsNeverLapse bool
 	// Limits applies to every gateway.
 	Limits ledger.Limits
 	// CertificateLifetime is DefaultCertificateLifetime if it is zero.
@@ -78,7 +82,16 @@ func (s *Spec) Validate() error {
 			return err
 		}
 	}
-	return nil
+	return new(s.BuildSettings()).Validate()
+}
+
+// BuildSettings returns the settings with which the ledger of a new site starts.
+func (s *Spec) BuildSettings() roster.Settings {
+	settings := roster.Settings{RobotClasses: s.Limits.WithDefaults().RobotClasses, History: s.Limits.History, PositionsNeverLapse: s.PositionsNeverLapse}
+	if len(s.ClassSettings) > 0 {
+		settings.Classes = s.ClassSettings
+	}
+	return settings
 }
 
 // CountGateways returns the number of gateways in all sites.

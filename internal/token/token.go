@@ -35,16 +35,20 @@ const (
 	Publish Action = "publish"
 	// Position covers updating the positions of members.
 	Position Action = "position"
+	// Zone covers reading and closing zones, and releasing the closures that a token of the same name made.
+	Zone Action = "zone"
+	// Immobilize covers stating that a robot cannot move.
+	Immobilize Action = "immobilize"
 	// Admin covers every request.
 	Admin Action = "admin"
 )
 
-// ParseAction parses "read", "publish", "position" or "admin".
+// ParseAction parses the name of an action.
 func ParseAction(text string) (Action, error) {
-	if action := Action(text); slices.Contains([]Action{Read, Publish, Position, Admin}, action) {
+	if action := Action(text); slices.Contains([]Action{Read, Publish, Position, Zone, Immobilize, Admin}, action) {
 		return action, nil
 	}
-	return "", fmt.Errorf("action %q must be read, publish, position or admin", text)
+	return "", fmt.Errorf("action %q must be read, publish, position, zone, immobilize or admin", text)
 }
 
 // Claims is what a token states about its bearer.

@@ -76,6 +76,7 @@ func StartFleetFrom(test testing.TB, text string) *Fleet {
 	started := &Fleet{Directory: filepath.Join(test.TempDir(), "fleet"), test: test, nodes: map[string]*runningNode{}}
 	spec, err := fleet.LoadSpec(WriteFleetFile(test, text))
 	if err == nil {
+		spec.PositionsNeverLapse = true
 		started.Fleet, err = fleet.Create(spec, started.Directory, fleet.CreateOptions{})
 	}
 	if err != nil {

@@ -54,6 +54,12 @@ func StartRobot(t *testing.T) *Fleet {
 	return startFleet(t, "robot", "{}")
 }
 
+// StartRobotWith is StartRobot with a change to the class robot, such as "{zone_state: true}".
+func StartRobotWith(t *testing.T, robotClass string) *Fleet {
+	t.Helper()
+	return startFleet(t, "robot", robotClass)
+}
+
 func startFleet(t *testing.T, className, deviceClass string) *Fleet {
 	t.Helper()
 	directory := t.TempDir()
@@ -63,6 +69,7 @@ func startFleet(t *testing.T, className, deviceClass string) *Fleet {
 	RequireSuccess(t, os.WriteFile(specPath, []byte(text), 0o600))
 	spec, err := fleet.LoadSpec(specPath)
 	RequireSuccess(t, err)
+	spec.PositionsNeverLapse = true
 	_, err = fleet.Create(spec, directory, fleet.CreateOptions{})
 	RequireSuccess(t, err)
 	configuration, err := config.Load(fleet.GetConfigPath(directory, "gateway"))
@@ -149,4 +156,22 @@ func (f *Fleet) WaitUntilResolved(id message.ID) ledger.Peer {
 func (f *Fleet) WaitUntilApplied(id message.ID) {
 	f.t.Helper()
 	f.WaitUntil(id.String()+" is applied", func() bool { return f.GetPeer(id).Applied })
+}
+
+// CloseZone closes Zone for holder, and returns the closure's ID.
+func (f *Fleet) CloseZone(holder string, payload ledger.ZonePayload) (closureID string) {
+	f.t.Helper()
+	return f.sendRequest(&ledger.Request{CloseZone: &ledger.CloseZone{Zone: Zone, Holder: holder, Payload: payload}}).ClosureID
+}
+
+// ReleaseZone ends a closure of Zone.
+func (f *Fleet) ReleaseZone(holder, closureID string, payload ledger.ZonePayload) {
+	f.t.Helper()
+	f.sendRequest(&ledger.Request{ReleaseZone: &ledger.ReleaseZone{Zone: Zone, Holder: holder, ClosureID: closureID, Payload: payload}})
+}
+
+// GetZoneClearance returns the clearance of Zone.
+func (f *Fleet) GetZoneClearance(level ledger.Level) *ledger.Clearance {
+	f.t.Helper()
+	return f.sendRequest(&ledger.Request{Clearance: &ledger.ClearanceQuery{Zone: Zone, Level: level}}).Clearance
 }

@@ -1,0 +1,44 @@
+package client
+
+import (
+	"context"
+	"net/http"
+)
+
+// Settings is what the answers of a site's ledger depend on.
+type Settings struct {
+	// RobotClasses lists the classes whose members must confirm for clearance.
+	RobotClasses []string `json:"robot_classes"`
+	// Classes has the declarations of the classes that make any.
+	Classes map[string]ClassSettings `json:"classes,omitempty"`
+	// History is how long a status and an idempotency key outlive retention. Zero means 15 minutes.
+	History Duration `json:"history,omitempty"`
+	// PositionsNeverLapse reports the effect of NoTTL. SetSettings ignores it.
+	PositionsNeverLapse bool `json:"positions_never_lapse,omitempty" readOnly:"true"`
+	// RosterVersion is the version that was read. Unless it is zero, SetSettings fails with status 409 after any later change of the roster.
+	RosterVersion uint64 `json:"roster_version,omitempty" doc:"In a request, a precondition: any other current version is a 409."`
+}
+
+// ClassSettings is what the fleet declares about the application of a class.
+type ClassSettings struct {
+	// ZoneState declares that the application reads zone state.
+	ZoneState bool `json:"zone_state"`
+	// StopGuarantee requires ZoneState.
+	StopGuarantee *StopGuarantee `json:"stop_guarantee,omitempty"`
+}
+
+// StopGuarantee declares that a robot stands still within BrakingTime once its staleness reaches MaxStaleness, also if its node hangs.
+type StopGuarantee struct {
+	MaxStaleness Duration `json:"max_staleness"`
+	BrakingTime  Duration `json:"braking_time"`
+}
+
+// GetSettings returns the settings of site.
+func (c *Client) GetSettings(ctx context.Context, site string) (*Settings, error) {
+	return callAPI[Settings](ctx, c, newRequest(http.MethodGet, nil, "sites", site, "settings"))
+}
+
+// SetSettings replaces the settings of site, and returns the current ones.
+func (c *Client) SetSettings(ctx context.Context, site string, settings Settings) (*Settings, error) {
+	return mutateResource[Settings](ctx, c, newJSONRequest(http.MethodPut, settings, "sites", site, "settings"))
+}

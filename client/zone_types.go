@@ -1,0 +1,64 @@
+package client
+
+import "time"
+
+// CauseOpen is the Clearance.Cause of a zone that no holder has closed.
+const CauseOpen = "open"
+
+// MaxZonePayloadBytes bounds the payload of a Closure or a Release.
+const MaxZonePayloadBytes = 16 << 10
+
+// Closure closes a zone for one holder, in place of that holder's earlier closure.
+type Closure struct {
+	Site, Zone string
+	// Holder names who needs the zone closed, such as a door. The zone is closed while it has any holder.
+	Holder string
+	Reason string
+	// Payload is optional. Every robot of the site gets it as a message, and again after each start while the closure stands.
+	Payload     []byte
+	ContentType string
+	// Level applies to the clearance in the result.
+	Level Level
+}
+
+// ClosureResult is a committed Closure, and the clearance of its zone.
+type ClosureResult struct {
+	// ClosureID is the Release.ClosureID that ends this closure.
+	ClosureID string `json:"closure_id"`
+	Clearance
+}
+
+// Release ends the closure of one holder.
+type Release struct {
+	Site, Zone, Holder string
+	// ClosureID must be the holder's latest, so that a delayed release cannot end a newer closure.
+	ClosureID string
+	// Payload is optional. Every robot of the site gets it as a message if the zone then has no holder.
+	Payload     []byte
+	ContentType string
+}
+
+// Holder is one standing closure of a zone.
+type Holder struct {
+	Name      string `json:"name"`
+	ClosureID string `json:"closure_id"`
+	Reason    string `json:"reason,omitempty"`
+	// Caller names the token that made the closure.
+	Caller      string    `json:"caller,omitempty"`
+	ClosedAt    time.Time `json:"closed_at"`
+	PayloadSize int       `json:"payload_size,omitempty"`
+}
+
+// ZoneState is the state of one declared zone. Only a closed zone can be clear.
+type ZoneState struct {
+	Clearance
+	Closed bool `json:"closed"`
+}
+
+// ZoneStates is every declared zone of a site at one instant.
+type ZoneStates struct {
+	Zones []ZoneState `json:"zones"`
+	// ValidForMillis and ElapsedMillis are set in event streams, and are as in Clearance.
+	ValidForMillis int64 `json:"valid_for_ms,omitempty" doc:"As in Clearance, for every zone."`
+	ElapsedMillis  int64 `json:"elapsed_ms,omitempty" doc:"As in Clearance."`
+}
