@@ -98,11 +98,10 @@ func (c *Client) SetVoters(ctx context.Context, site string, voters []string) er
 	return err
 }
 
-// RecoverSite makes the gateway at the first configured address the only voter
-// of the ledger of site. It is for a quorum that is lost permanently, and
-// discards the changes that this gateway had not received.
+// RecoverSite continues the ledger of site with the voters that the gateway at the first configured
+// address can reach, from the best of their logs. It is for a quorum that is lost permanently.
 func (c *Client) RecoverSite(ctx context.Context, site string) error {
-	_, err := callGateway[struct{}](ctx, c, 0, newRequest(http.MethodPost, query{}.setText("confirm", site), "sites", site, "recover"))
+	_, err := c.RecoverSiteWithReport(ctx, site)
 	return err
 }
 

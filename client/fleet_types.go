@@ -152,13 +152,20 @@ type Voter struct {
 	// Reachable and Lag are the leader's view. Lag counts the committed log entries that the voter lacks.
 	Reachable bool   `json:"reachable"`
 	Lag       uint64 `json:"lag"`
-	// Recovering reports that the voter is new or has restarted, and does not vote until it has caught up.
+	// Recovering reports that the voter is still copying log entries, payloads or audit events, and is no redundancy yet.
 	Recovering    bool `json:"recovering"`
 	StorageFailed bool `json:"storage_failed"`
+	// MissingBytes is the size of the retained payloads that the voter lacks, for the log entries that it has.
+	MissingBytes uint64 `json:"missing_bytes"`
+	// Leaving reports that the voter stays only until its replacements have caught up.
+	Leaving bool `json:"leaving,omitempty"`
+	// LastTerm and LastIndex identify the voter's last log entry while the site has no quorum. The greater pair is the better log.
+	LastTerm  uint64 `json:"last_term,omitempty"`
+	LastIndex uint64 `json:"last_index,omitempty"`
 }
 
 // Site is the health of one site. Without a quorum, only Name, Zones, Members,
-// RosterVersion and the names of Voters are known.
+// RosterVersion and each voter's report of itself are known.
 type Site struct {
 	Name string `json:"name"`
 	// Quorum reports that the site's ledger answered.

@@ -58,7 +58,7 @@ var operations = map[string]operation{
 	"GET /v1/sites/{site}/settings":          {"getSettings", "Read the settings of the site's ledger.", nil, settingsType, ""},
 	"PUT /v1/sites/{site}/settings":          {"setSettings", "Replace the settings of the site's ledger.", settingsType, settingsType, ""},
 	"PUT /v1/sites/{site}/voters":            {"setVoters", "Replace the voters of the site's ledger.", reflect.TypeFor[client.VoterList](), emptyType, ""},
-	"POST /v1/sites/{site}/recover":          {"recoverSite", "Make this gateway the only voter of a ledger that has lost its quorum.", nil, emptyType, ""},
+	"POST /v1/sites/{site}/recover":          {"recoverSite", "Continue a ledger that has lost its quorum with the voters that this gateway can reach.", nil, reflect.TypeFor[client.Recovery](), ""},
 	"GET /v1/audit":                          {"exportAudit", "Export the audit log, one AuditEvent on each line. The last has the kind end.", nil, nil, jsonLinesContentType},
 	"GET /v1/rosters":                        {"getRosters", "Download the rosters file for a new node.", nil, nil, defaultContentType},
 	"DELETE /v1/tokens/{token_id}":           {"revokeToken", "Revoke a token.", nil, emptyType, ""},
