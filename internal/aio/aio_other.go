@@ -22,3 +22,6 @@ func WriteAt(file *os.File, data []byte, offset int64) (int, error) {
 
 // Sleep is time.Sleep.
 func Sleep(duration time.Duration) { time.Sleep(duration) }
+
+// Stat is os.Stat.
+func Stat(path string) (FileStatus, error) { return convertFileInfo(os.Stat(path)) }

@@ -113,11 +113,13 @@ func Start(node *config.Node, options Options) (*Daemon, error) {
 	if d.wallTime == nil {
 		d.wallTime = time.Now
 	}
-	var err error
-	if d.fs, err = store.NewOSFS(node.DataDirectory); err != nil {
+	files, err := store.NewOSFS(node.DataDirectory)
+	if err != nil {
 		return nil, fmt.Errorf("open data_directory: %w", err)
 	}
-	if options.WrapFS != nil {
+	// Only a new start withdraws the node's confirmations and fetches the lost data again.
+	files.SetLossHandler(func(cause error) { d.stop(fmt.Errorf("data_directory: %w; start the node again", cause)) })
+	if d.fs = files; options.WrapFS != nil {
 		d.fs = options.WrapFS(d.fs)
 	}
 	capabilities, err := d.openTransport(node, options.WrapTransport)
@@ -131,7 +133,7 @@ func Start(node *config.Node, options Options) (*Daemon, error) {
 		FS: d.fs, Random: rand.NewChaCha8(seed), WallTime: d.wallTime, Logger: d.logger, FindDecoder: options.findDecoder,
 	})
 	if err != nil {
-		return nil, errors.Join(err, d.transport.Close(), d.fs.Close())
+		return nil, errors.Join(fmt.Errorf("start with data_directory %s: %w", node.DataDirectory, err), d.transport.Close(), d.fs.Close())
 	}
 	d.certificateCheckAt = readClock().Add(renewalCheckInterval)
 	d.logConfigurationRisks(node)
@@ -235,7 +237,7 @@ func (d *Daemon) GetCounters() engine.Counters {
 	return d.engine.GetCounters()
 }
 
-// Done is closed when the node stops, through Close or because its socket failed.
+// Done is closed when the node stops, through Close, or because its socket failed or its files were deleted.
 func (d *Daemon) Done() <-chan struct{} { return d.done }
 
 // Err says why the node has stopped. It is nil while the node runs.

@@ -51,7 +51,7 @@ func TestReleasedRecordThatReappearsFromPageCacheIsMadeDurable(t *testing.T) {
 	f.log.Release(f.appendAndSync(make([]byte, segmentBytes))[0])
 	f.appendAndSync([]byte("later"))
 	storetest.Require(t, f.log.Close())
-	expected := append(bodies, []byte("later"))
+	expected := [][]byte{bodies[0], bodies[1], []byte("later")}
 	openLog(t, fs).expectRecovered(expected, 0)
 	openLog(t, fs.Crash(nil)).expectRecovered(expected, 0)
 }
