@@ -50,7 +50,7 @@ func (m *messageCheck) hasExpiredBefore(at time.Duration) bool {
 	window := Interval{m.Start, at}
 	hasLedgerFault := slices.ContainsFunc(m.timeline.Voters[m.senderSite], func(voter int) bool {
 		return !m.health.isHealthy(voter, m.senderSite, window)
-	})
+	}) || slices.ContainsFunc(m.timeline.VoterChanges, func(change VoterChange) bool { return change.Site == m.senderSite && change.Start <= at })
 	return m.expiredAt < at || !hasLedgerFault && m.End+m.traffic.Retention+maxExpiryLag < at
 }
 

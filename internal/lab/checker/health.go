@@ -17,6 +17,10 @@ func (list intervals) overlaps(window Interval) bool {
 	return slices.ContainsFunc(list, window.Overlaps)
 }
 
+func (list intervals) selectOverlapping(window Interval) intervals {
+	return slices.DeleteFunc(slices.Clone(list), func(span Interval) bool { return !span.Overlaps(window) })
+}
+
 // health answers which faults touched a node, a ledger or a route at a given time.
 type health struct {
 	scenario *scenario.Scenario
@@ -43,6 +47,13 @@ func newHealth(s *scenario.Scenario, timeline *Timeline) *health {
 	}
 	for site, voters := range timeline.Voters {
 		h.outages = append(h.outages, h.findOutages(site, voters))
+	}
+	for _, change := range timeline.VoterChanges {
+		site := change.Site
+		union := slices.Compact(slices.Sorted(slices.Values(slices.Concat(timeline.Voters[site], change.Voters))))
+		h.outages[site] = slices.Concat(h.outages[site].selectOverlapping(Interval{-Never, change.End}),
+			h.findOutages(site, union).selectOverlapping(change.Interval),
+			h.findOutages(site, change.Voters).selectOverlapping(Interval{change.Start, Never}))
 	}
 	return h
 }

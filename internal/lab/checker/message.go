@@ -231,6 +231,19 @@ func (m *messageCheck) observeExpiry(observation *Observation) {
 	m.expiredAt = min(m.expiredAt, observation.End)
 }
 
+// checkCatchUp checks that a target that returned long before the end of retention could still get the message.
+func (m *messageCheck) checkCatchUp(node int) {
+	limit, state, target := m.scenario.Expect.MaxCatchUpTime, m.peers[node].state, &m.scenario.Nodes[node]
+	if limit == nil || state != StatePending && state != StateExpired {
+		return
+	}
+	end := min(m.getEarliestExpiry(), m.timeline.End)
+	window := Interval{end - *limit, end}
+	if m.End <= window.Start && m.health.isHealthy(node, m.senderSite, window) && !m.health.outages[target.SiteIndex].overlaps(window) {
+		m.reportViolation(RuleLostPayload, "%s ended as %v, although it had no fault from %v to %v", target.Name, state, window.Start, end)
+	}
+}
+
 // summarizeStates keeps the final states for CheckDevice, and counts them.
 func (m *messageCheck) summarizeStates() {
 	history := &m.senders[m.publish.Sender]
@@ -240,6 +253,9 @@ func (m *messageCheck) summarizeStates() {
 		}
 		result := siteSummary{summary: m.summary, targets: site.targets}
 		for member, node := range m.listNodes(m.firstSite+offset, site.targets.possible) {
+			if site.targets.certain.Contains(member) {
+				m.checkCatchUp(node)
+			}
 			switch seen := &m.peers[node]; seen.state {
 			case StatePending:
 				m.totals.Pending++

@@ -28,9 +28,11 @@ type Records struct {
 
 // Timeline is what happened to the fleet. Every message is checked against it.
 type Timeline struct {
-	// Voters has, for each site, the nodes that vote in its ledger.
+	// Voters has, for each site, the nodes that vote in its ledger at the start.
 	Voters [][]int
-	Faults []Fault
+	// VoterChanges has at most one entry per site.
+	VoterChanges []VoterChange
+	Faults       []Fault
 	// Moves is ordered by Start.
 	Moves  []Move
 	Audits []Audit
@@ -57,6 +59,13 @@ type Fault struct {
 	Planned Interval
 	// The fault was certainly in effect from AppliedAt until UndoneAt. Both may be Never.
 	AppliedAt, UndoneAt time.Duration
+}
+
+// VoterChange runs from the first request until the ledger reported that the new voters had caught up.
+type VoterChange struct {
+	Interval
+	Site   int
+	Voters []int
 }
 
 // Move is a change of position, from the first request until it was acknowledged.

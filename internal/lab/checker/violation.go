@@ -32,9 +32,11 @@ const (
 	RuleWrongGap          Rule = "P4 wrong_gap"
 	RuleNeverConfirmed    Rule = "P5 never_confirmed"
 	RuleLostMessage       Rule = "P6 lost_message"
+	RuleLostPayload       Rule = "P6 lost_payload"
 	RuleChangedMessage    Rule = "P6 changed_message"
 	RuleWrongSequence     Rule = "P6 wrong_sequence"
 	RuleFalseClearance    Rule = "clearance false_clear"
+	RuleFalseFreshness    Rule = "device false_fresh"
 	// RuleCrash is a node that ended without a fault that kills it.
 	RuleCrash Rule = "node crash"
 )

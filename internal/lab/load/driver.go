@@ -93,6 +93,7 @@ func Start(environment Environment, s *scenario.Scenario, plan *scenario.Plan, h
 		d.zones = append(d.zones, s.Nodes[index].ZoneIndex)
 	}
 	d.scheduleFaults()
+	d.scheduleVoterChanges()
 	d.schedulePublish(0)
 	d.startSampling()
 	d.Clock.Schedule(s.Duration, func() {

@@ -64,6 +64,13 @@ type API interface {
 	FindLeader(route Route, site int, done func(node int, err error))
 }
 
+// VoterAPI changes the voters of a ledger.
+type VoterAPI interface {
+	SetVoters(route Route, site int, voters []int, done func(error))
+	// ListVoters returns whether each present voter has caught up.
+	ListVoters(route Route, site int, done func(hasCaughtUp map[int]bool, err error))
+}
+
 // Fleet injects faults. Overlapping faults on one node end when the last one is undone.
 type Fleet interface {
 	// Apply starts any fault but move and remove. A partition applies to the sites of nodes.
@@ -80,7 +87,9 @@ type Fleet interface {
 type Environment struct {
 	Clock Clock
 	API   API
-	Fleet Fleet
+	// VoterAPI may be nil if the plan has no voter change.
+	VoterAPI VoterAPI
+	Fleet    Fleet
 	Share
 	// Voters has, for each site, the nodes that vote in its ledger.
 	Voters [][]int

@@ -22,6 +22,18 @@ type Plan struct {
 	// Publishes and Faults are ordered by time.
 	Publishes []Publish
 	Faults    []FaultEvent
+	// VoterChanges has at most one entry per site. Only random runs have any.
+	VoterChanges []VoterChange
+}
+
+// VoterChange replaces the voters of a site.
+type VoterChange struct {
+	At   time.Duration
+	Site int
+	// Voters indexes Scenario.Nodes.
+	Voters []int
+	// NextFault, if not nil, starts as soon as the ledger reports that the new voters have caught up.
+	NextFault *FaultEvent
 }
 
 // Sender is one ordered stream.

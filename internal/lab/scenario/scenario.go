@@ -208,6 +208,8 @@ const (
 const (
 	// ActionStopClock is a pause during which the node's clocks do not advance, as in a paused virtual machine.
 	ActionStopClock Action = "stop_clock"
+	// ActionForeignDisk restarts the node on a copy of another node's disk and, if it refuses that, on an empty one.
+	ActionForeignDisk Action = "foreign_disk"
 )
 
 // Actions lists the actions of a scenario file.
@@ -225,7 +227,9 @@ func (a Action) KillsNode() bool {
 }
 
 // ReplacesDisk reports whether the action discards synced data.
-func (a Action) ReplacesDisk() bool { return a == ActionWipe || a == ActionRollback }
+func (a Action) ReplacesDisk() bool {
+	return a == ActionWipe || a == ActionRollback || a == ActionForeignDisk
+}
 
 // Fault is one entry of the fault schedule.
 type Fault struct {
@@ -269,6 +273,8 @@ type Expect struct {
 	PendingAfterDrain     *int
 	MinClosureSamples     int
 	RequiredRefusals      []string
+	// MaxCatchUpTime is how long a device without faults may take to confirm its backlog. Only random runs set it.
+	MaxCatchUpTime *time.Duration
 }
 
 // ListSiteNodes returns the nodes of the site with the given index.

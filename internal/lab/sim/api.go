@@ -175,3 +175,21 @@ func (a *engineAPI) FindLeader(route load.Route, site int, done func(int, error)
 		done(a.nodeIndexes[response.Health.Leader], nil)
 	})
 }
+
+func (a *engineAPI) SetVoters(route load.Route, site int, voters []int, done func(error)) {
+	names := a.sim.listNames(voters)
+	a.sim.logger.Info("voter change starts", "voters", names)
+	a.sendRequest(route, a.sim.scenario.Sites[site].Name, ledger.Request{SetVoters: &ledger.SetVoters{Names: names}}, func(_ *ledger.Response, err error) { done(err) })
+}
+
+func (a *engineAPI) ListVoters(route load.Route, site int, done func(map[int]bool, error)) {
+	a.sendRequest(route, a.sim.scenario.Sites[site].Name, ledger.Request{Health: &ledger.HealthQuery{}}, func(response *ledger.Response, err error) {
+		hasCaughtUp := map[int]bool{}
+		if err == nil {
+			for _, voter := range response.Health.Voters {
+				hasCaughtUp[a.nodeIndexes[voter.Name]] = !voter.Recovering
+			}
+		}
+		done(hasCaughtUp, err)
+	})
+}

@@ -23,6 +23,7 @@ const commitDelay = time.Second
 type application struct {
 	// The logs share equal lines, so that a delivery costs one pointer.
 	log               []unique.Handle[checker.Handoff]
+	claims            []freshnessClaim
 	cursor            inbox.Cursor
 	isCommitScheduled bool
 	// isDisabled leaves the inbox to a script.

@@ -95,8 +95,7 @@ func (n *node) reconcileFaults() {
 		}
 		return
 	}
-	n.disk.SetWriteError(n.selectError(scenario.ActionDiskFull, syscall.ENOSPC))
-	n.disk.SetSyncError(n.selectError(actionFailSync, syscall.EIO))
+	n.setDiskErrors()
 	if n.process == nil {
 		n.start()
 	}
@@ -113,6 +112,11 @@ func (n *node) reconcileFaults() {
 	case !hasPause && isStopped:
 		p.resume()
 	}
+}
+
+func (n *node) setDiskErrors() {
+	n.disk.SetWriteError(n.selectError(scenario.ActionDiskFull, syscall.ENOSPC))
+	n.disk.SetSyncError(n.selectError(actionFailSync, syscall.EIO))
 }
 
 // selectError returns err if a fault with action is active.
@@ -132,5 +136,16 @@ func (n *node) alterDisk(action scenario.Action) {
 		n.disk = store.NewMemFS()
 	case scenario.ActionRollback:
 		n.disk = n.savedDisk.Clone()
+	case scenario.ActionForeignDisk:
+		n.disk, n.hadForeignDisk = n.drawOtherNode().disk.Clone(), true
 	}
+}
+
+// drawOtherNode returns a node with another identity, and of the same class if there is one.
+func (n *node) drawOtherNode() *node {
+	others := slices.DeleteFunc(slices.Clone(n.sim.nodes), func(other *node) bool { return other.member == n.member })
+	if peers := slices.DeleteFunc(slices.Clone(others), func(other *node) bool { return other.Class != n.Class }); len(peers) > 0 {
+		others = peers
+	}
+	return others[n.sim.random.IntN(len(others))]
 }

@@ -35,6 +35,7 @@ type node struct {
 	configure func(*engine.Config)
 	// disk is the data directory, and savedDisk the copy that a rollback restores.
 	disk, savedDisk *store.MemFS
+	hadForeignDisk  bool
 	// faults lists the active faults. It may hold one several times.
 	faults      []*scenario.Fault
 	application application
@@ -85,7 +86,14 @@ func newNode(sim *simulation, spec *scenario.Node, member *fleet.Member) *node {
 
 // start begins a new incarnation.
 func (n *node) start() {
-	if err := n.tryStart(); err != nil {
+	err := n.tryStart()
+	if err != nil && n.hadForeignDisk {
+		n.logger.Info("the node refused its disk, and gets an empty one", "error", err)
+		n.disk = store.NewMemFS()
+		n.setDiskErrors()
+		err = n.tryStart()
+	}
+	if err != nil {
 		panic(fmt.Errorf("start: %w", err))
 	}
 }

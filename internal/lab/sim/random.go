@@ -23,8 +23,8 @@ func ExecuteRandom(ctx context.Context, seed uint64, options Options, descriptio
 	if err != nil {
 		return nil, err
 	}
-	plan := generator.scenario.BuildPlan()
-	plan.Faults, simulation.network.noise = generator.drawFaults(simulation.voters), generator.drawNoise()
+	plan := generator.drawPlan(simulation.voters)
+	simulation.network.noise = generator.drawNoise()
 	if description != nil {
 		simulation.printPlan(description, plan)
 	}
@@ -63,13 +63,14 @@ func ExecuteRandomRuns(ctx context.Context, firstSeed uint64, runCount int, hand
 	return context.Cause(ctx)
 }
 
-func (s *simulation) joinNames(nodes []int) string {
-	var names []string
+func (s *simulation) listNames(nodes []int) (names []string) {
 	for _, index := range nodes {
 		names = append(names, s.nodes[index].Name)
 	}
-	return strings.Join(names, " ")
+	return names
 }
+
+func (s *simulation) joinNames(nodes []int) string { return strings.Join(s.listNames(nodes), " ") }
 
 func (s *simulation) printPlan(output io.Writer, plan *scenario.Plan) {
 	fmt.Fprintf(output, "wan %+v\nnoise %+v\n", s.scenario.WAN, s.network.noise)
@@ -85,6 +86,12 @@ func (s *simulation) printPlan(output io.Writer, plan *scenario.Plan) {
 	}
 	for _, traffic := range s.scenario.Traffic {
 		fmt.Fprintf(output, "traffic %+v\n", traffic)
+	}
+	for _, change := range plan.VoterChanges {
+		fmt.Fprintf(output, "voters of %s from %v: %s\n", s.scenario.Sites[change.Site].Name, change.At, s.joinNames(change.Voters))
+		if next := change.NextFault; next != nil {
+			fmt.Fprintf(output, "fault after that for %v: %s %s\n", next.For, next.Action, s.joinNames(next.Nodes))
+		}
 	}
 	for _, event := range plan.Faults {
 		targets := s.joinNames(event.Nodes)

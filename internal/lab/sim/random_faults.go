@@ -9,11 +9,8 @@ import (
 )
 
 const (
-	maxRandomFaultCount = 12
-	// recoveryTime is how long a voter still counts as failed after its fault, because it has to catch up.
-	recoveryTime = 3 * time.Second
-	// wholeLedger is a weight that no ledger tolerates beside another failure.
-	wholeLedger = -1
+	maxRandomFaultCount    = 12
+	maxRandomSequenceCount = 4
 )
 
 // nodeActions are the faults of single nodes, each as often as it should be drawn.
@@ -23,17 +20,35 @@ var nodeActions = []scenario.Action{
 	scenario.ActionDiskFull, actionFailSync, scenario.ActionClockSkew,
 }
 
+// drawPlan may add traffic to the scenario.
+func (g *generator) drawPlan(voters [][]int) *scenario.Plan {
+	changes := g.drawVoterChanges(voters)
+	var absences []scenario.FaultEvent
+	for _, change := range changes {
+		absences = append(absences, g.addPendingPayloads(change)...)
+	}
+	plan := g.scenario.BuildPlan()
+	plan.VoterChanges, plan.Faults = changes, append(absences, g.drawFaults(voters, changes...)...)
+	slices.SortStableFunc(plan.Faults, func(a, b scenario.FaultEvent) int { return cmp.Compare(a.At, b.At) })
+	removeDisabledFaults(plan)
+	return plan
+}
+
 // drawFaults returns a schedule in which at most a minority of each ledger has
 // failed at once, except during the power loss of a whole site.
-func (g *generator) drawFaults(voters [][]int) []scenario.FaultEvent {
+func (g *generator) drawFaults(voters [][]int, changes ...scenario.VoterChange) []scenario.FaultEvent {
 	var events []scenario.FaultEvent
+	budget := g.newFailureBudget(voters, changes)
 	for range g.IntN(maxRandomFaultCount + 1) {
-		candidate := g.drawFault(voters)
-		if !slices.ContainsFunc(voters, func(ledger []int) bool { return !g.keepsQuorum(ledger, events, &candidate) }) {
+		if candidate := g.drawFault(voters); budget.admitFault(candidate) {
 			events = append(events, candidate)
 		}
 	}
-	slices.SortStableFunc(events, func(a, b scenario.FaultEvent) int { return cmp.Compare(a.At, b.At) })
+	for range g.IntN(maxRandomSequenceCount + 1) {
+		if sequence := g.drawSequence(); budget.admitSequence(sequence) {
+			events = append(events, sequence...)
+		}
+	}
 	return events
 }
 
@@ -91,48 +106,4 @@ func (g *generator) drawNodeAction(event *scenario.FaultEvent, node int) {
 	case scenario.ActionClockSkew:
 		event.Offset = drawOne(g, -24*time.Hour, -time.Second, time.Second, 24*time.Hour)
 	}
-}
-
-// keepsQuorum reports whether a ledger keeps a majority if candidate is added to events.
-// It assumes that all the faults that overlap candidate also overlap each other.
-func (g *generator) keepsQuorum(ledger []int, events []scenario.FaultEvent, candidate *scenario.FaultEvent) bool {
-	weight := g.countFailedVoters(ledger, candidate)
-	if weight == 0 {
-		return true
-	}
-	for index := range events {
-		event := &events[index]
-		other := g.countFailedVoters(ledger, event)
-		if other == 0 || event.At > candidate.At+candidate.For+recoveryTime || candidate.At > event.At+event.For+recoveryTime {
-			continue
-		}
-		if weight == wholeLedger || other == wholeLedger {
-			return false
-		}
-		weight += other
-	}
-	return weight <= (len(ledger)-1)/2
-}
-
-// countFailedVoters returns how many of a ledger's voters a fault can take from its majority.
-func (g *generator) countFailedVoters(ledger []int, event *scenario.FaultEvent) int {
-	count := 0
-	for _, voter := range ledger {
-		site := g.scenario.Nodes[voter].SiteIndex
-		if slices.Contains(event.Nodes, voter) || slices.Contains(event.Sites, site) {
-			count++
-		}
-	}
-	switch {
-	case event.Action == scenario.ActionClockSkew:
-		return 0
-	case len(event.LeaderSites) > 0:
-		// The leader is not known in advance, and may vote in any ledger that borrows voters.
-		return 1
-	case event.Action == scenario.ActionPartitionSite:
-		return min(count, len(ledger)-count)
-	case event.Action == scenario.ActionPowerLoss && len(event.Nodes) > 1 && count > 0:
-		return wholeLedger
-	}
-	return min(count, 1)
 }

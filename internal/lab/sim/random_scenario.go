@@ -14,6 +14,8 @@ const (
 	// randomDuration is the publish phase of a random run. randomDrain outlasts every retention.
 	randomDuration = 10 * time.Second
 	randomDrain    = 40 * time.Second
+	// randomCatchUpTime lets the slowest robot reconnect and fetch the traffic of a whole run.
+	randomCatchUpTime = 8 * time.Second
 )
 
 // generator draws a random run.
@@ -38,7 +40,7 @@ func (g *generator) drawDuration(low, high time.Duration) time.Duration {
 func newGenerator(seed uint64) *generator {
 	noPending := 0
 	g := &generator{Rand: rand.New(rand.NewPCG(seed, 1)), scenario: &scenario.Scenario{
-		Seed: seed, Duration: randomDuration, Drain: randomDrain, Expect: scenario.Expect{PendingAfterDrain: &noPending},
+		Seed: seed, Duration: randomDuration, Drain: randomDrain, Expect: scenario.Expect{PendingAfterDrain: &noPending, MaxCatchUpTime: new(randomCatchUpTime)},
 	}}
 	g.scenario.WAN = scenario.WAN{
 		Latency:        g.drawDuration(2*time.Millisecond, 40*time.Millisecond),

@@ -79,6 +79,8 @@ type simulation struct {
 	cost report.Work
 	// startedAt is the start of the publish phase, or 0 before it.
 	startedAt monotonic.Time
+	// isChecked is set from the publish phase on, unless a script drives the fleet.
+	isChecked bool
 	// policies has the state of each client, by the first gateway of its route.
 	policies map[int]*hedge.Policy
 	// records is set when the load driver has finished.
@@ -225,9 +227,10 @@ func (s *simulation) executePlan(ctx context.Context, plan *scenario.Plan) (resu
 		return nil, err
 	}
 	s.logger.Info("every node is ready")
-	s.startedAt = s.now
+	s.startedAt, s.isChecked = s.now, true
 	run := &report.Run{Scenario: s.scenario, Plan: plan, ProcessCount: 1, MachineCount: 1, Disk: report.DiskSimulated}
-	environment := load.Environment{Clock: s, API: newEngineAPI(s), Fleet: s, Voters: s.voters, CanAuditRunningNode: true}
+	api := newEngineAPI(s)
+	environment := load.Environment{Clock: s, API: api, VoterAPI: api, Fleet: s, Voters: s.voters, CanAuditRunningNode: true}
 	startCost := s.getCost()
 	load.Start(environment, s.scenario, plan, load.Hooks{
 		HandleDrained:  func() { run.Work = new(s.getCost().Subtract(startCost)) },
@@ -251,12 +254,8 @@ func (s *simulation) getCost() report.Work {
 
 // checkNodes checks the application logs and the links, and collects the counters.
 func (s *simulation) checkNodes(run *report.Run) {
-	for _, n := range s.nodes {
-		device := run.Checker.CheckDevice(n.Index)
-		for _, handoff := range n.application.log {
-			device.CheckHandoff(handoff.Value())
-		}
-		device.Finish()
+	for _, n := range s.nodes[:len(s.scenario.Nodes)] {
+		n.application.checkLog(run.Checker.CheckDevice(n.Index))
 		n.reportCounters()
 		run.Counters = append(run.Counters, n.status.GetCounters())
 	}

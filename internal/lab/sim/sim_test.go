@@ -104,15 +104,15 @@ func TestRandomFaultsLeaveEachLedgerAMajority(t *testing.T) {
 		events := generator.drawFaults(simulation.voters)
 		for _, voters := range simulation.voters {
 			for _, start := range events {
-				failedCount := 0
+				failed := map[int]bool{}
 				for _, event := range events {
 					isActive := event.At <= start.At && (event.For == 0 || start.At <= event.At+event.For)
 					if isActive && event.Action != scenario.ActionClockSkew && len(event.Nodes) == 1 && slices.Contains(voters, event.Nodes[0]) {
-						failedCount++
+						failed[event.Nodes[0]] = true
 					}
 				}
-				if 2*failedCount >= len(voters) {
-					t.Errorf("seed %d fails %d of voters %v at %v", seed, failedCount, voters, start.At)
+				if 2*len(failed) >= len(voters) {
+					t.Errorf("seed %d fails %d of voters %v at %v", seed, len(failed), voters, start.At)
 				}
 			}
 		}
