@@ -14,6 +14,7 @@ import (
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/fleet/fleettest"
+	"github.com/kernwick/kernwick/internal/message"
 )
 
 const patchBytes = 4 << 20
@@ -35,10 +36,12 @@ func buildLeaf(t *testing.T) string {
 		fleettest.SkipOutsideCI(t, "the OpenSSL headers (Debian: libssl-dev) are not installed")
 	}
 	// Reading the sources makes them part of the key of go test's cache.
-	fleettest.RequireSuccess(t, os.CopyFS(t.TempDir(), os.DirFS("src")))
+	for _, sources := range []string{"src", "testdata"} {
+		fleettest.RequireSuccess(t, os.CopyFS(t.TempDir(), os.DirFS(sources)))
+	}
 	directory := t.TempDir()
 	output, err := exec.Command(fleettest.RequireProgram(t, "make"), "BUILD_DIRECTORY="+directory,
-		"CFLAGS=-O1 -g -Werror -fsanitize=address,undefined -fno-sanitize-recover=all").CombinedOutput()
+		"CFLAGS=-O1 -g -Werror -fsanitize=address,undefined -fno-sanitize-recover=all", "LDFLAGS=testdata/faults.c -Wl,--wrap=fsync").CombinedOutput()
 	if err != nil {
 		t.Fatalf("make: %v\n%s", err, output)
 	}
@@ -48,24 +51,26 @@ func buildLeaf(t *testing.T) string {
 func TestLeaf(t *testing.T) {
 	program := buildLeaf(t)
 	for name, test := range map[string]func(*fixture){
-		"ConfirmsClosureAndPatch":          func(f *fixture) { f.confirmClosureAndPatch(f.Gateway.Address().String()) },
-		"ConfirmsThroughLossAndReordering": testLossyNetwork,
-		"KeepsOrderWhenItsTableOverflows":  testBacklog,
-		"ResumesAfterKillAndReportsGaps":   testRestart,
-		"SkipsRelaysOfOtherNameOrFleet":    testWrongRelay,
+		"ConfirmsClosureAndPatch":           func(f *fixture) { f.confirmClosureAndPatch(f.Gateway.Address().String()) },
+		"ConfirmsThroughLossAndReordering":  testLossyNetwork,
+		"KeepsOrderWhenItsTableOverflows":   testBacklog,
+		"ResumesAfterKillAndReportsGaps":    testRestart,
+		"SkipsRelaysOfOtherNameOrFleet":     testWrongRelay,
+		"GrowsStaleWhileBlockedOrKilled":    testBlockedSync,
+		"ConfirmsNothingFromAFailedSync":    testFailedSync,
+		"RefusesAnotherDevicesDirectory":    testForeignDirectory,
+		"ExitsWhenItsDirectoryIsLost":       testLostDirectory,
+		"HasNoLimitOnSenders":               testManySenders,
+		"OpensTheCombinedClaimsFile":        testCombinedClaimsFile,
+		"ReportsAcknowledgedFilesAsApplied": testApplied,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := &fixture{Fleet: fleettest.StartRobot(t), t: t, program: program, outputDirectory: t.TempDir()}
+			f := &fixture{Fleet: fleettest.StartRobot(t), t: t, program: program, outputDirectory: filepath.Join(t.TempDir(), "messages")}
 			f.gateways, _ = f.ServeAPI()
 			test(f)
 		})
 	}
-}
-
-func (f *fixture) startLeaf(relays ...string) (output *fleettest.Output, kill func()) {
-	credentials := filepath.Join(filepath.Dir(f.DeviceConfig), "credentials.pem")
-	return f.StartProcess(f.program, append([]string{credentials, f.outputDirectory}, relays...)...)
 }
 
 func (f *fixture) getRelay() string { return "gateway=" + f.Gateway.Address().String() }
@@ -73,6 +78,7 @@ func (f *fixture) getRelay() string { return "gateway=" + f.Gateway.Address().St
 // published is a message, and the payload that its file must have.
 type published struct {
 	*client.Status
+	id      message.ID
 	payload []byte
 }
 
@@ -82,7 +88,9 @@ func (f *fixture) publish(publication client.Publication, size int) published {
 	_, _ = rand.Read(publication.Payload)
 	status, err := f.gateways.Publish(f.Context, publication)
 	fleettest.RequireSuccess(f.t, err)
-	return published{status, publication.Payload}
+	id, err := message.ParseID(status.ID)
+	fleettest.RequireSuccess(f.t, err)
+	return published{status, id, publication.Payload}
 }
 
 func (f *fixture) publishClosure() published {
@@ -113,27 +121,27 @@ func (f *fixture) expectDelivered(messages ...published) {
 	}
 }
 
-func (f *fixture) waitUntilClear(closure published) {
+func (f *fixture) waitUntilClear(closure published, level client.Level) {
 	f.t.Helper()
 	f.WaitUntil("the zone is clear", func() bool {
-		clearance, err := f.gateways.GetClearance(f.Context, closure.ID, fleettest.Zone, client.LevelDelivered)
+		clearance, err := f.gateways.GetClearance(f.Context, closure.ID, fleettest.Zone, level)
 		return err == nil && clearance.Clear && clearance.Total == 1
 	})
 }
 
 func (f *fixture) confirmClosureAndPatch(address string) {
-	output, _ := f.startLeaf("gateway=" + address)
+	device := f.startLeaf("gateway=" + address)
 	closure := f.publishClosure()
 	f.expectDelivered(closure)
-	f.waitUntilClear(closure)
+	f.waitUntilClear(closure, client.LevelDelivered)
 	f.expectDelivered(f.publish(client.Publication{Priority: "bulk"}, patchBytes))
 	// The sizes surround the limit of an inline payload.
 	for _, size := range []int{0, 1, 4096, 4097} {
 		f.expectDelivered(f.publish(client.Publication{}, size))
 	}
-	f.WaitUntil("the leaf is fresh", func() bool { return len(output.GetLines("fresh")) > 0 })
+	f.WaitUntil("the leaf is fresh", device.isFresh)
 	fleettest.RequireSuccess(f.t, f.Gateway.Close())
-	f.WaitUntilLastLine(output, "stale")
+	f.WaitUntil("the leaf is stale", func() bool { return !device.isFresh() })
 }
 
 func testLossyNetwork(f *fixture) {
@@ -147,47 +155,42 @@ func testBacklog(f *fixture) {
 	for index := range 80 {
 		messages = append(messages, f.publish(client.Publication{Priority: []string{"bulk", "normal", "safety"}[index%3]}, 60*index))
 	}
-	output, _ := f.startLeaf(f.getRelay())
+	device := f.startLeaf(f.getRelay())
 	f.expectDelivered(messages...)
-	f.WaitUntil("each file is reported", func() bool { return len(output.GetLines("file")) >= len(messages) })
-	if lines := output.GetLines("file"); len(lines) != len(messages) || !slices.IsSorted(lines) {
+	f.WaitUntil("each file is reported", func() bool { return len(device.output.GetLines("file")) >= len(messages) })
+	if lines := device.output.GetLines("file"); len(lines) != len(messages) || !slices.IsSorted(lines) {
 		f.t.Errorf("expected %d files in order, got:\n%s", len(messages), strings.Join(lines, "\n"))
 	}
 }
 
 func testRestart(f *fixture) {
-	_, kill := f.startLeaf(f.getRelay())
+	first := f.startLeaf(f.getRelay())
 	closure := f.publishClosure()
 	f.expectDelivered(closure)
 	interrupted := f.publish(client.Publication{Priority: "bulk"}, 200<<10)
-	kill()
+	first.kill()
 	expired := f.publish(client.Publication{}, 10)
 	_, err := f.gateways.Expire(f.Context, expired.ID)
 	fleettest.RequireSuccess(f.t, err)
 	refused := f.publish(client.Publication{MinFormat: 2}, 10)
 	last := f.publish(client.Publication{}, 10)
 
-	output, _ := f.startLeaf(f.getRelay())
+	device := f.startLeaf(f.getRelay())
 	f.expectDelivered(interrupted, last)
 	f.expectFile(expired, client.OutcomeFailed, "gap", []byte("3 3 expired\n"))
 	f.expectFile(refused, client.OutcomeFailed, "gap", []byte("4 4 version\nmin_format is 2"))
 	// Clearance needs the stored claim again, under the new incarnation.
-	f.waitUntilClear(closure)
-	if lines := output.GetLines("file"); strings.HasSuffix(lines[0], "01.bin") {
+	f.waitUntilClear(closure, client.LevelDelivered)
+	if lines := device.output.GetLines("file"); strings.HasSuffix(lines[0], "01.bin") {
 		f.t.Errorf("the closure was written again: %q", lines)
 	}
 }
 
 func testWrongRelay(f *fixture) {
 	closure := f.publishClosure()
-	command := exec.CommandContext(f.Context, f.program, filepath.Join(filepath.Dir(f.DeviceConfig), "credentials.pem"), f.outputDirectory,
-		"other="+f.Gateway.Address().String(), "gateway="+fleettest.Start(f.t, "{}").Gateway.Address().String(), f.getRelay())
-	var log fleettest.Output
-	command.Stderr = &log
-	fleettest.RequireSuccess(f.t, command.Start())
-	defer func() { _, _ = command.Process.Kill(), command.Wait() }()
+	log := &f.startLeaf("other="+f.Gateway.Address().String(), "gateway="+fleettest.Start(f.t, "{}").Gateway.Address().String(), f.getRelay()).log
 	f.expectDelivered(closure)
-	f.WaitUntilLastLine(&log, "relay gateway: link is up")
+	f.WaitUntilLastLine(log, "relay gateway: link is up")
 	if len(log.GetLines("relay other: the certificate has another name")) == 0 || len(log.GetLines("relay other: link is up")) > 0 {
 		f.t.Errorf("log = %q", log.GetLines(""))
 	}

@@ -2,12 +2,19 @@
 
 #include "files.h"
 
+#include <dirent.h>
+#include <errno.h>
+#include <stdio.h>
 #include <string.h>
 
-#define CLAIMS_PATH STATE_DIRECTORY "/claims"
+#define SENDERS_DIRECTORY STATE_DIRECTORY "/senders"
+// The first release kept up to 64 claims of all senders in this file.
+#define COMBINED_PATH STATE_DIRECTORY "/claims"
+enum { MAX_COMBINED_CLAIM_COUNT = 64 };
 
-// The file holds the claims in their wire encoding, followed by the SHA-256 of those bytes.
-static uint8_t file_content[MAX_CLAIM_COUNT * MAX_ENCODED_CLAIM_BYTES + DIGEST_BYTES];
+// A file holds claims in their wire encoding, followed by the SHA-256 of those bytes.
+static uint8_t file_content[MAX_COMBINED_CLAIM_COUNT * MAX_ENCODED_CLAIM_BYTES + DIGEST_BYTES];
+static DIR *senders_directory;
 
 bool is_after(Serial serial, Serial other) {
     return serial.epoch != other.epoch ? serial.epoch > other.epoch : serial.sequence > other.sequence;
@@ -32,80 +39,124 @@ void write_claim(Writer *writer, const Claim *claim) {
         write_text(writer, claim->detail);
 }
 
-static void read_claim(Reader *reader, Claim *claim) {
-    read_text(reader, claim->sender, sizeof claim->sender);
-    claim->last.epoch = read_uint(reader);
-    claim->first = read_uint(reader);
-    claim->last.sequence = read_uint(reader);
-    claim->outcome = read_u8(reader);
-    if (claim->outcome == OUTCOME_REFUSED)
-        read_text(reader, claim->detail, sizeof claim->detail);
+static Claim read_claim(Reader *reader) {
+    Claim claim = {0};
+    read_text(reader, claim.sender, sizeof claim.sender);
+    claim.last.epoch = read_uint(reader);
+    claim.first = read_uint(reader);
+    claim.last.sequence = read_uint(reader);
+    claim.outcome = read_u8(reader);
+    if (claim.outcome == OUTCOME_REFUSED)
+        read_text(reader, claim.detail, sizeof claim.detail);
+    return claim;
 }
 
-void load_claims(ClaimTable *table) {
-    size_t length = load_file(CLAIMS_PATH, file_content, sizeof file_content);
-    if (length == 0)
-        return;
+// `name` is a sender, or the name of its file.
+static Path get_claims_path(const char *name) {
+    Path path;
+    snprintf(path.text, sizeof path.text, SENDERS_DIRECTORY "/%.*s", MAX_SENDER_BYTES, name);
+    char *slash = strchr(path.text + sizeof SENDERS_DIRECTORY, '/');
+    if (slash)
+        *slash = '~';
+    return path;
+}
+
+// Returns a reader of the claims in `path`. It is valid until the next load or save.
+static Reader load_claims_file(const char *path) {
+    size_t length = load_file(path, file_content, sizeof file_content);
     Reader reader = {.rest = {file_content, length - MIN(length, DIGEST_BYTES)}};
     uint8_t digest[DIGEST_BYTES];
     compute_digest(digest, reader.rest, (Slice){0});
-    if (memcmp(digest, file_content + reader.rest.length, DIGEST_BYTES) != 0)
-        exit_with_error(CLAIMS_PATH " is corrupt; delete it to receive every retained message again");
-    while (reader.rest.length > 0 && table->count < MAX_CLAIM_COUNT)
-        read_claim(&reader, &table->claims[table->count++]);
+    if (length > 0 && memcmp(digest, file_content + reader.rest.length, DIGEST_BYTES) != 0)
+        exit_with_error("%s is corrupt; delete it to receive its retained messages again", path);
+    return reader;
 }
 
-static void save_claims(const ClaimTable *table) {
+// Forgetting the oldest claim is safe: at worst, its messages stay pending until they expire.
+static void append_claim(ClaimList *list, const Claim *claim) {
+    if (list->count == MAX_CLAIM_COUNT)
+        memmove(list->claims, list->claims + 1, --list->count * sizeof(Claim));
+    list->claims[list->count++] = *claim;
+}
+
+void load_claims(ClaimList *list, const char *sender) {
+    list->count = 0;
+    list->applied = (Serial){0};
+    for (Reader reader = load_claims_file(get_claims_path(sender).text); reader.rest.length > 0;) {
+        Claim claim = read_claim(&reader);
+        if (claim.outcome == OUTCOME_APPLIED)
+            list->applied = claim.last;
+        else
+            append_claim(list, &claim);
+    }
+}
+
+void save_claims(const ClaimList *list) {
     Writer writer = MAKE_WRITER(file_content);
-    for (size_t index = 0; index < table->count; index++)
-        write_claim(&writer, &table->claims[index]);
+    for (size_t index = 0; index < list->count; index++)
+        write_claim(&writer, &list->claims[index]);
+    Claim applied = {.last = list->applied, .outcome = OUTCOME_APPLIED};
+    write_claim(&writer, &applied);
     uint8_t digest[DIGEST_BYTES];
     compute_digest(digest, get_written(&writer), (Slice){0});
     write_fixed(&writer, digest, DIGEST_BYTES);
-    create_file(CLAIMS_PATH ".new", get_written(&writer));
-    rename_durably(CLAIMS_PATH ".new", STATE_DIRECTORY, CLAIMS_PATH);
+    replace_file(SENDERS_DIRECTORY, get_claims_path(list->claims[0].sender).text, get_written(&writer));
 }
 
-// Returns the index of the sender's last claim, or -1.
-static int find_last_claim(const ClaimTable *table, const char *sender) {
-    int index = (int)table->count - 1;
-    while (index >= 0 && strcmp(table->claims[index].sender, sender) != 0)
-        index--;
-    return index;
-}
-
-Serial get_resolved_serial(const ClaimTable *table, const char *sender) {
-    int index = find_last_claim(table, sender);
-    return index < 0 ? (Serial){0} : table->claims[index].last;
-}
-
-bool is_last_claim(const ClaimTable *table, const Claim *claim) {
-    return claim - table->claims == find_last_claim(table, claim->sender);
-}
-
-// Forgetting a claim is safe: at worst, its messages stay pending until they expire.
-static void evict_oldest_claim(ClaimTable *table, const char *new_sender) {
-    for (Claim *claim = table->claims; claim < table->claims + table->count; claim++) {
-        if (!is_last_claim(table, claim) || strcmp(claim->sender, new_sender) == 0) {
-            memmove(claim, claim + 1, (size_t)(table->claims + --table->count - claim) * sizeof(Claim));
-            return;
+// Moves the claims of COMBINED_PATH to their senders' files. It can be repeated after a crash.
+static void split_combined_file(void) {
+    for (size_t offset = 0;;) {
+        Reader reader = load_claims_file(COMBINED_PATH);
+        read_fixed(&reader, offset);
+        if (reader.rest.length == 0)
+            break;
+        Claim claim = read_claim(&reader);
+        offset = (size_t)(reader.rest.data - file_content);
+        ClaimList list;
+        load_claims(&list, claim.sender);
+        if (is_after(claim.last, get_resolved_serial(&list))) {
+            append_claim(&list, &claim);
+            save_claims(&list);
         }
     }
-    exit_with_error("sender %s exceeds MAX_CLAIM_COUNT of %d senders", new_sender, MAX_CLAIM_COUNT);
+    remove(COMBINED_PATH);
 }
 
-void store_claim(ClaimTable *table, Claim claim) {
-    int index = find_last_claim(table, claim.sender);
-    Claim *previous = index >= 0 && table->claims[index].last.epoch == claim.last.epoch ? &table->claims[index] : NULL;
-    uint64_t first_unresolved = previous ? previous->last.sequence + 1 : 1;
-    claim.first = claim.outcome == OUTCOME_DELIVERED ? first_unresolved : MAX(claim.first, first_unresolved);
-    if (previous && previous->outcome == OUTCOME_DELIVERED && claim.outcome == OUTCOME_DELIVERED) {
-        claim.first = previous->first;
-        *previous = claim;
-    } else {
-        if (table->count == MAX_CLAIM_COUNT)
-            evict_oldest_claim(table, claim.sender);
-        table->claims[table->count++] = claim;
+void open_claims(void) {
+    create_directory(SENDERS_DIRECTORY, STATE_DIRECTORY);
+    senders_directory = opendir(SENDERS_DIRECTORY);
+    check_system_call(senders_directory ? 0 : -1, "open", SENDERS_DIRECTORY);
+    split_combined_file();
+}
+
+void rewind_senders(void) {
+    rewinddir(senders_directory);
+}
+
+bool load_next_claims(ClaimList *list) {
+    for (list->count = 0; list->count == 0;) {
+        errno = 0;
+        const struct dirent *file = readdir(senders_directory);
+        check_system_call(-errno, "read", SENDERS_DIRECTORY);
+        if (!file)
+            return false;
+        if (strchr(file->d_name, '~'))
+            load_claims(list, file->d_name);
     }
-    save_claims(table);
+    return true;
+}
+
+Serial get_resolved_serial(const ClaimList *list) {
+    return list->count == 0 ? (Serial){0} : list->claims[list->count - 1].last;
+}
+
+void add_claim(ClaimList *list, Claim claim) {
+    Serial resolved = get_resolved_serial(list);
+    Claim *previous = list->count > 0 && resolved.epoch == claim.last.epoch ? &list->claims[list->count - 1] : NULL;
+    uint64_t first_unresolved = previous ? resolved.sequence + 1 : 1;
+    claim.first = claim.outcome == OUTCOME_DELIVERED ? first_unresolved : MAX(claim.first, first_unresolved);
+    if (previous && previous->outcome == OUTCOME_DELIVERED && claim.outcome == OUTCOME_DELIVERED)
+        previous->last = claim.last;
+    else
+        append_claim(list, &claim);
 }

@@ -1,15 +1,15 @@
-// The device's claims. They are its only durable state: a sender's last claim ends at its resolved serial.
+// The device's claims, in one file per sender, so that memory does not limit the number of senders.
 #pragma once
 
 #include "codec.h"
 
-enum { MAX_SENDER_BYTES = 127, MAX_DETAIL_BYTES = 200, MAX_CLAIM_COUNT = 64, MAX_ENCODED_CLAIM_BYTES = 368 };
+enum { MAX_SENDER_BYTES = 127, MAX_DETAIL_BYTES = 200, MAX_CLAIM_COUNT = 16, MAX_ENCODED_CLAIM_BYTES = 368 };
 
 typedef struct {
     uint64_t epoch, sequence;
 } Serial;
 
-typedef enum { OUTCOME_DELIVERED = 0, OUTCOME_REFUSED = 2, OUTCOME_SKIPPED = 3 } Outcome;
+typedef enum { OUTCOME_DELIVERED = 0, OUTCOME_APPLIED = 1, OUTCOME_REFUSED = 2, OUTCOME_SKIPPED = 3 } Outcome;
 
 typedef struct {
     char sender[MAX_SENDER_BYTES + 1];
@@ -17,24 +17,34 @@ typedef struct {
     Serial last;
     Outcome outcome;
     char detail[MAX_DETAIL_BYTES + 1];
-    bool is_sent;
 } Claim;
 
-// The claims of one sender ascend.
+// The latest claims of one sender. They ascend, and the last one ends at the sender's resolved serial.
 typedef struct {
     Claim claims[MAX_CLAIM_COUNT];
     size_t count;
-} ClaimTable;
+    Serial applied; // The last entry that the application has handled
+} ClaimList;
 
 bool is_after(Serial serial, Serial other);
 Serial read_serial(Reader *reader);
 void write_id(Writer *writer, const char *sender, Serial serial);
 void write_claim(Writer *writer, const Claim *claim);
 
-void load_claims(ClaimTable *table);
-Serial get_resolved_serial(const ClaimTable *table, const char *sender);
-bool is_last_claim(const ClaimTable *table, const Claim *claim);
+// Prepares the claims in the working directory.
+void open_claims(void);
 
-// Adds the claim for a sender's next entry, and returns once the table is synced.
-// It chooses `first` of a delivered claim, and keeps other claims from overlapping resolved sequences.
-void store_claim(ClaimTable *table, Claim claim);
+// Loads the claims of `sender`. The list of an unknown sender is empty.
+void load_claims(ClaimList *list, const char *sender);
+Serial get_resolved_serial(const ClaimList *list);
+
+// load_next_claims loads each sender's claims once after a rewind, and then returns false.
+void rewind_senders(void);
+bool load_next_claims(ClaimList *list);
+
+// Adds the claim for the sender's next entry. It chooses `first` of a delivered claim, and keeps other claims from
+// overlapping resolved sequences.
+void add_claim(ClaimList *list, Claim claim);
+
+// Returns once `list`, which must not be empty, is synced.
+void save_claims(const ClaimList *list);

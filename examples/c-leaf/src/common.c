@@ -9,11 +9,7 @@
 
 Microseconds read_clock(void) {
     struct timespec now;
-#ifdef CLOCK_BOOTTIME
-    clock_gettime(CLOCK_BOOTTIME, &now);
-#else
-    clock_gettime(CLOCK_MONOTONIC, &now);
-#endif
+    check_system_call(clock_gettime(CLOCK_BOOTTIME, &now), "read", "CLOCK_BOOTTIME");
     return (Microseconds)now.tv_sec * SECOND + now.tv_nsec / 1000;
 }
 

@@ -18,7 +18,7 @@ enum {
 typedef int64_t Microseconds;
 enum { MILLISECOND = 1000, SECOND = 1000 * MILLISECOND };
 
-// Returns the monotonic time. It includes suspend where the system has such a clock.
+// Returns the monotonic time. A port must also use a clock that includes suspend.
 Microseconds read_clock(void);
 
 // Prints a line to standard error, and exits with status 1.

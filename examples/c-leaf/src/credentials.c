@@ -35,6 +35,13 @@ void load_credentials(Credentials *credentials, const char *path) {
                                                  KEY_BYTES + SIGNATURE_BYTES, MAX_CERTIFICATE_BYTES);
     load_block(path, "KERNWICK AUTHORITY PUBLIC KEY", credentials->authority_key, KEY_BYTES, KEY_BYTES);
     load_block(path, "KERNWICK PRIVATE KEY", credentials->private_key, KEY_BYTES, KEY_BYTES);
+
+    Reader reader = {.rest = {credentials->certificate, credentials->certificate_length}};
+    read_bytes(&reader); // name
+    read_text(&reader, credentials->site, sizeof credentials->site);
+    read_uint(&reader); // index
+    compute_digest(credentials->identity, (Slice){credentials->authority_key, KEY_BYTES},
+                   (Slice){credentials->certificate, credentials->certificate_length - reader.rest.length});
 }
 
 const char *verify_relay_certificate(Reader *reader, const Credentials *credentials, const char *expected_name,

@@ -10,6 +10,9 @@ typedef struct {
     size_t certificate_length;
     uint8_t authority_key[KEY_BYTES];
     uint8_t private_key[KEY_BYTES];
+    char site[MAX_NAME_BYTES + 1];
+    // A digest of the fleet authority and the device's name, site and index. A renewed certificate keeps it.
+    uint8_t identity[DIGEST_BYTES];
 } Credentials;
 
 // Exits if the file lacks a block.

@@ -15,16 +15,28 @@ enum {
 
 enum { POLL_INTERVAL = 300 * MILLISECOND, MAX_ENCODED_ID_BYTES = MAX_SENDER_BYTES + 21 };
 
+enum {
+    MAX_RECEIPT_BYTES = 12 + MAX_ENCODED_CLAIM_BYTES,
+    // Receipts are added only below this length of the send buffer, so that a new one never waits behind many others.
+    MAX_RECEIPT_BACKLOG_BYTES = 1024,
+    // An Attach omits further senders. The relay learns their serials from the repeated claims.
+    MAX_ATTACH_SENDER_COUNT = 64,
+};
+
+_Static_assert(MAX_RECEIPT_BACKLOG_BYTES + (MAX_CLAIM_COUNT + 1) * (10 + MAX_RECEIPT_BYTES) <= SEND_BUFFER_BYTES,
+               "the receipts of one sender exceed SEND_BUFFER_BYTES");
+
 #define UNKNOWN_AGE UINT32_MAX
 
-void open_device(Device *device) {
-    load_claims(&device->inbox.claims);
+void open_device(Device *device, const char *site) {
+    snprintf(device->inbox.zone_state.sender, MAX_SENDER_BYTES + 1, "%s/kernwick.zones", site);
+    open_claims();
     fill_random(&device->nonce, sizeof device->nonce);
 }
 
-static void repeat_claims(ClaimTable *table) {
-    for (size_t index = 0; index < table->count; index++)
-        table->claims[index].is_sent = false;
+static void repeat_claims(Device *device) {
+    rewind_senders();
+    device->is_repeating_claims = true;
 }
 
 static bool handle_registered(Device *device, Reader *reader, Microseconds now) {
@@ -37,7 +49,7 @@ static bool handle_registered(Device *device, Reader *reader, Microseconds now) 
     if (is_accepted) {
         device->incarnation = incarnation;
         device->registered_at = now;
-        repeat_claims(&device->inbox.claims);
+        repeat_claims(device);
     } else {
         device->expected_incarnation = incarnation;
         device->is_register_due = true;
@@ -87,23 +99,17 @@ LinkHandler attach_device(Device *device) {
 }
 
 static void send_attach(Device *device, Link *link) {
-    ClaimTable *table = &device->inbox.claims;
-    size_t sender_count = 0;
-    for (size_t index = 0; index < table->count; index++)
-        sender_count += is_last_claim(table, &table->claims[index]);
-    uint8_t buffer[2 + MAX_CLAIM_COUNT * MAX_ENCODED_ID_BYTES];
-    Writer message = MAKE_WRITER(buffer);
-    write_u8(&message, MESSAGE_ATTACH);
-    write_uint(&message, sender_count);
-    for (const Claim *claim = table->claims; claim < table->claims + table->count; claim++)
-        if (is_last_claim(table, claim))
-            write_id(&message, claim->sender, claim->last);
+    uint8_t buffer[2 + MAX_ATTACH_SENDER_COUNT * MAX_ENCODED_ID_BYTES] = {MESSAGE_ATTACH}, *sender_count = &buffer[1];
+    Writer message = {.data = buffer, .capacity = sizeof buffer, .length = 2};
+    rewind_senders();
+    for (ClaimList list; *sender_count < MAX_ATTACH_SENDER_COUNT && load_next_claims(&list); ++*sender_count)
+        write_id(&message, list.claims[0].sender, get_resolved_serial(&list));
     if (!queue_message(link, get_written(&message)))
         return;
     device->is_attach_due = false;
     device->is_register_due = device->incarnation == 0;
     clear_entries(&device->inbox);
-    repeat_claims(table);
+    repeat_claims(device);
 }
 
 static void send_register(Device *device, Link *link) {
@@ -115,14 +121,51 @@ static void send_register(Device *device, Link *link) {
     device->is_register_due = !queue_message(link, get_written(&message));
 }
 
-static void send_receipt(const Device *device, Link *link, Claim *claim) {
-    uint8_t buffer[12 + MAX_ENCODED_CLAIM_BYTES];
+bool can_send_receipts(const Device *device, const Link *link) {
+    return !device->is_attach_due && link->send_length < MAX_RECEIPT_BACKLOG_BYTES;
+}
+
+static void send_receipt(const Device *device, Link *link, const Claim *claim) {
+    verify_output_directory();
+    uint8_t buffer[MAX_RECEIPT_BYTES];
     Writer message = MAKE_WRITER(buffer);
     write_u8(&message, MESSAGE_RECEIPT);
     write_uint(&message, device->incarnation);
     write_uint(&message, 1);
     write_claim(&message, claim);
-    claim->is_sent = queue_message(link, get_written(&message));
+    queue_message(link, get_written(&message));
+}
+
+// Claims the delivered messages that follow `after`, through the applied serial, as applied.
+static void send_applied_claims(const Device *device, Link *link, const ClaimList *list, Serial after) {
+    for (size_t index = 0; index < list->count; index++) {
+        Claim claim = list->claims[index];
+        if (claim.outcome != OUTCOME_DELIVERED || !is_after(claim.last, after) ||
+            is_after((Serial){claim.last.epoch, claim.first}, list->applied))
+            continue;
+        claim.outcome = OUTCOME_APPLIED;
+        claim.last = is_after(claim.last, list->applied) ? list->applied : claim.last;
+        send_receipt(device, link, &claim);
+    }
+}
+
+void apply_entries(const Device *device, Link *link, const char *sender, Serial serial) {
+    ClaimList list;
+    load_claims(&list, sender);
+    Serial previous = list.applied;
+    if (!is_after(serial, previous) || is_after(serial, get_resolved_serial(&list)))
+        return;
+    list.applied = serial;
+    save_claims(&list);
+    send_applied_claims(device, link, &list, previous);
+}
+
+static void repeat_next_claims(Device *device, Link *link) {
+    ClaimList list;
+    device->is_repeating_claims = load_next_claims(&list);
+    for (size_t index = 0; index < list.count; index++)
+        send_receipt(device, link, &list.claims[index]);
+    send_applied_claims(device, link, &list, (Serial){0});
 }
 
 static void send_want(Device *device, Link *link, Entry *entry) {
@@ -152,16 +195,18 @@ static void send_due_messages(Device *device, Link *link) {
     Inbox *inbox = &device->inbox;
     if (device->is_register_due)
         send_register(device, link);
-    for (Claim *claim = inbox->claims.claims; claim < inbox->claims.claims + inbox->claims.count; claim++)
-        if (!claim->is_sent)
-            send_receipt(device, link, claim);
+    while (device->is_repeating_claims && can_send_receipts(device, link))
+        repeat_next_claims(device, link);
     for (Entry *entry = inbox->entries; entry < inbox->entries + MAX_ENTRY_COUNT; entry++)
-        if (entry->transfer == 0 && needs_payload(inbox, entry))
+        if (entry->transfer == 0 && needs_payload(entry))
             send_want(device, link, entry);
 }
 
 Microseconds advance_device(Device *device, Link *link, Microseconds now) {
-    bool has_resolved = resolve_next_entry(&device->inbox);
+    ClaimList list;
+    bool has_resolved = can_send_receipts(device, link) && resolve_next_entry(&device->inbox, &list);
+    if (has_resolved)
+        send_receipt(device, link, &list.claims[list.count - 1]);
     device->is_attach_due |= needs_attach(&device->inbox);
     if (device->is_attach_due)
         send_attach(device, link);
@@ -172,7 +217,6 @@ Microseconds advance_device(Device *device, Link *link, Microseconds now) {
     return has_resolved ? now : device->polled_at + POLL_INTERVAL;
 }
 
-bool is_fresh(const Device *device, Microseconds max_staleness, Microseconds now) {
-    return device->incarnation != 0 && device->current_at > device->registered_at &&
-           now - device->current_at <= max_staleness;
+bool is_ready(const Device *device) {
+    return device->incarnation != 0 && device->current_at > device->registered_at;
 }

@@ -6,15 +6,15 @@
 
 typedef struct {
     Inbox inbox;
-    bool is_attach_due, is_register_due;
+    bool is_attach_due, is_register_due, is_repeating_claims;
     uint64_t nonce, expected_incarnation, last_transfer;
     uint64_t incarnation; // 0 until the registration is accepted
     Microseconds registered_at, polled_at;
     Microseconds current_at; // When the device last held every safety message, or 0
 } Device;
 
-// Loads the claims from the working directory.
-void open_device(Device *device);
+// Opens the claims in the working directory.
+void open_device(Device *device, const char *site);
 
 // Prepares for a new link, and returns its handler.
 LinkHandler attach_device(Device *device);
@@ -22,5 +22,11 @@ LinkHandler attach_device(Device *device);
 // Resolves at most one entry, queues the messages that are due, and returns the time for the next call.
 Microseconds advance_device(Device *device, Link *link, Microseconds now);
 
-// Reports whether the device is ready, with a staleness of at most `max_staleness`.
-bool is_fresh(const Device *device, Microseconds max_staleness, Microseconds now);
+// Reports whether the link can take the receipts of one more entry or acknowledgement.
+bool can_send_receipts(const Device *device, const Link *link);
+
+// Reports the messages of `sender` through `serial` as applied. It requires can_send_receipts.
+void apply_entries(const Device *device, Link *link, const char *sender, Serial serial);
+
+// Reports whether the device has been current since it registered this start.
+bool is_ready(const Device *device);

@@ -1,7 +1,5 @@
 #include "inbox.h"
 
-#include "files.h"
-
 #include <inttypes.h>
 #include <stdio.h>
 #include <string.h>
@@ -11,39 +9,42 @@ enum { ENCODING_MASK = 3, ENCODING_ABSENT = 0, ENCODING_PLAIN = 1, GAP_EXPIRED =
 // Slots that only an entry that is next may take, so that one sender's backlog does not block the others.
 enum { RESERVED_ENTRY_COUNT = MAX_ENTRY_COUNT / 4 };
 
-typedef struct {
-    char text[MAX_SENDER_BYTES + 64];
-} Path;
-
 static Path get_spool_path(const Inbox *inbox, const Entry *entry) {
     Path path;
     snprintf(path.text, sizeof path.text, STATE_DIRECTORY "/spool-%d", (int)(entry - inbox->entries));
     return path;
 }
 
-static Path get_output_path(const Claim *claim) {
+Path format_entry_name(const char *sender, Serial serial, const char *extension) {
     Path path;
-    snprintf(path.text, sizeof path.text, "%s~%020" PRIu64 "~%020" PRIu64 ".%s", claim->sender, claim->last.epoch,
-             claim->last.sequence, claim->outcome == OUTCOME_DELIVERED ? "bin" : "gap");
+    snprintf(path.text, sizeof path.text, "%s~%020" PRIu64 "~%020" PRIu64 "%s", sender, serial.epoch, serial.sequence,
+             extension);
     *strchr(path.text, '/') = '~';
     return path;
 }
 
-// The sender becomes part of a file name, so it must be two names and one slash.
-static void read_sender(Reader *reader, char sender[MAX_SENDER_BYTES + 1]) {
+// Sets the sender and its resolved serial. The sender becomes part of a file name, so it must be two names and one
+// slash.
+static void read_sender(Reader *reader, Entry *entry) {
+    char *sender = entry->claim.sender;
     static const char alphabet[] = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789-_.";
     read_text(reader, sender, MAX_SENDER_BYTES + 1);
     const char *slash = sender + strspn(sender, alphabet);
-    if (*slash != '/' || slash[1 + strspn(slash + 1, alphabet)] != '\0')
+    if (*slash != '/' || slash[1 + strspn(slash + 1, alphabet)] != '\0') {
         reader->has_failed = true;
+        return;
+    }
+    ClaimList list;
+    load_claims(&list, sender);
+    entry->resolved = get_resolved_serial(&list);
 }
 
-static bool is_resolved(const Inbox *inbox, const Entry *entry) {
-    return !is_after(entry->claim.last, get_resolved_serial(&inbox->claims, entry->claim.sender));
+static bool is_resolved(const Entry *entry) {
+    return !is_after(entry->claim.last, entry->resolved);
 }
 
-static bool is_next(const Inbox *inbox, const Entry *entry) {
-    return entry->is_used && !is_after(entry->previous, get_resolved_serial(&inbox->claims, entry->claim.sender));
+static bool is_next(const Entry *entry) {
+    return entry->is_used && !is_after(entry->previous, entry->resolved);
 }
 
 static bool is_complete(const Entry *entry) {
@@ -57,7 +58,7 @@ static bool is_duplicate(const Entry *entry, const Entry *other) {
 }
 
 static void add_entry(Inbox *inbox, const Entry *entry, Slice content) {
-    if (is_resolved(inbox, entry))
+    if (is_resolved(entry))
         return;
     Entry *free_slot = NULL;
     size_t free_count = 0;
@@ -69,7 +70,7 @@ static void add_entry(Inbox *inbox, const Entry *entry, Slice content) {
             return;
         }
     }
-    if (free_count <= (is_next(inbox, entry) ? 0 : RESERVED_ENTRY_COUNT)) {
+    if (free_count <= (is_next(entry) ? 0 : RESERVED_ENTRY_COUNT)) {
         inbox->has_dropped_entry = true;
         return;
     }
@@ -81,7 +82,7 @@ bool store_offer(Inbox *inbox, Reader *reader) {
     Entry entry = {.is_used = true, .claim.outcome = OUTCOME_DELIVERED};
     uint8_t encoding = read_u8(reader) & ENCODING_MASK;
     entry.previous = read_serial(reader);
-    read_sender(reader, entry.claim.sender);
+    read_sender(reader, &entry);
     entry.claim.last = read_serial(reader);
     read_u8(reader); // priority
     uint8_t min_format = read_u8(reader);
@@ -102,7 +103,7 @@ bool store_gap(Inbox *inbox, Reader *reader) {
     Entry entry = {.is_used = true};
     Claim *claim = &entry.claim;
     entry.previous = read_serial(reader);
-    read_sender(reader, claim->sender);
+    read_sender(reader, &entry);
     claim->last.epoch = read_uint(reader);
     claim->first = read_uint(reader);
     claim->last.sequence = read_uint(reader);
@@ -111,9 +112,11 @@ bool store_gap(Inbox *inbox, Reader *reader) {
     if (!is_fully_read(reader) || reason > GAP_CONTENT_TYPE || claim->first > claim->last.sequence)
         return false;
     claim->outcome = reason == GAP_EXPIRED ? OUTCOME_SKIPPED : OUTCOME_REFUSED;
+    if (entry.resolved.epoch == claim->last.epoch)
+        claim->first = MAX(claim->first, entry.resolved.sequence + 1);
     // The gap ends the transfers that it covers, and so always finds a slot if one of them is next.
     for (Entry *other = inbox->entries; other < inbox->entries + MAX_ENTRY_COUNT; other++)
-        if (needs_payload(inbox, other) && strcmp(other->claim.sender, claim->sender) == 0 && is_next(inbox, &entry) &&
+        if (needs_payload(other) && strcmp(other->claim.sender, claim->sender) == 0 && is_next(&entry) &&
             !is_after(other->claim.last, claim->last))
             other->is_used = false;
     char notice[MAX_DETAIL_BYTES + 96];
@@ -135,43 +138,67 @@ bool store_chunk(Inbox *inbox, uint64_t transfer, uint64_t offset, Slice data) {
     return true;
 }
 
-bool needs_payload(const Inbox *inbox, const Entry *entry) {
-    return is_next(inbox, entry) && !is_complete(entry);
+bool needs_payload(const Entry *entry) {
+    return is_next(entry) && !is_complete(entry);
 }
 
-static void resolve_entry(Inbox *inbox, Entry *entry) {
-    Path spool_path = get_spool_path(inbox, entry), output_path = get_output_path(&entry->claim);
-    if (entry->claim.outcome == OUTCOME_DELIVERED && !has_digest(spool_path.text, entry->digest)) {
-        fprintf(stderr, "the digest of %s does not match; fetching it again\n", output_path.text);
+// A gap or a state that does not parse leaves the device without a state.
+static void store_zone_state(ZoneState *state, Claim *claim, const char *spool_path) {
+    Microseconds max_staleness;
+    if (claim->outcome == OUTCOME_DELIVERED && !parse_zone_state(spool_path, &max_staleness, NULL)) {
+        claim->outcome = OUTCOME_REFUSED;
+        claim->first = claim->last.sequence;
+        strcpy(claim->detail, "the zone state is malformed");
+    }
+    rename_durably(spool_path, STATE_DIRECTORY, ZONE_STATE_PATH);
+    state->serial = claim->outcome == OUTCOME_DELIVERED ? claim->last : (Serial){0};
+}
+
+static bool resolve_entry(Inbox *inbox, Entry *entry, ClaimList *list) {
+    Claim *claim = &entry->claim;
+    Path spool_path = get_spool_path(inbox, entry);
+    Path name = format_entry_name(claim->sender, claim->last, claim->outcome == OUTCOME_DELIVERED ? ".bin" : ".gap");
+    if (claim->outcome == OUTCOME_DELIVERED && !has_digest(spool_path.text, entry->digest)) {
+        fprintf(stderr, "the digest of %s does not match; fetching it again\n", name.text);
         entry->is_used = false;
         inbox->has_dropped_entry = true;
-        return;
+        return false;
     }
-    rename_durably(spool_path.text, ".", output_path.text);
-    store_claim(&inbox->claims, entry->claim);
-    printf("file %s\n", output_path.text);
-    for (Entry *other = inbox->entries; other < inbox->entries + MAX_ENTRY_COUNT; other++)
-        other->is_used = other->is_used && !is_resolved(inbox, other);
+    bool is_zone_state = strcmp(claim->sender, inbox->zone_state.sender) == 0;
+    if (is_zone_state)
+        store_zone_state(&inbox->zone_state, claim, spool_path.text);
+    else
+        rename_durably(spool_path.text, ".", name.text);
+    load_claims(list, claim->sender);
+    add_claim(list, *claim);
+    save_claims(list);
+    if (!is_zone_state)
+        printf("file %s\n", name.text);
+    for (Entry *other = inbox->entries; other < inbox->entries + MAX_ENTRY_COUNT; other++) {
+        if (other->is_used && strcmp(other->claim.sender, entry->claim.sender) == 0) {
+            other->resolved = entry->claim.last;
+            other->is_used = !is_resolved(other);
+        }
+    }
+    return true;
 }
 
-bool resolve_next_entry(Inbox *inbox) {
+bool resolve_next_entry(Inbox *inbox, ClaimList *list) {
     // A gap may cover an offer that is complete. The lower serial goes first, so that the offer is not lost.
     Entry *chosen = NULL;
     for (Entry *entry = inbox->entries; entry < inbox->entries + MAX_ENTRY_COUNT; entry++) {
-        if (!is_next(inbox, entry) || !is_complete(entry))
+        if (!is_next(entry) || !is_complete(entry))
             continue;
         if (!chosen ||
             (strcmp(chosen->claim.sender, entry->claim.sender) == 0 && is_after(chosen->claim.last, entry->claim.last)))
             chosen = entry;
     }
-    if (chosen)
-        resolve_entry(inbox, chosen);
-    return chosen != NULL;
+    return chosen && resolve_entry(inbox, chosen, list);
 }
 
 bool needs_attach(const Inbox *inbox) {
     for (const Entry *entry = inbox->entries; entry < inbox->entries + MAX_ENTRY_COUNT; entry++)
-        if (is_next(inbox, entry))
+        if (is_next(entry))
             return false;
     return inbox->has_dropped_entry;
 }

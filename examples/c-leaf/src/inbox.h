@@ -1,9 +1,8 @@
 // Offers and gaps that are not yet resolved. Their payloads wait on disk, and become files in their sender's order.
 #pragma once
 
-#include "claims.h"
-#include "crypto.h"
 #include "ranges.h"
+#include "zones.h"
 
 enum { MAX_ENTRY_COUNT = 32 };
 
@@ -11,6 +10,7 @@ typedef struct {
     bool is_used;
     Claim claim; // What the device claims once the entry is resolved
     Serial previous;
+    Serial resolved; // Of the sender
     uint64_t size;
     uint8_t digest[DIGEST_BYTES];
     RangeSet received;
@@ -18,10 +18,13 @@ typedef struct {
 } Entry;
 
 typedef struct {
-    ClaimTable claims;
+    ZoneState zone_state;
     Entry entries[MAX_ENTRY_COUNT];
     bool has_dropped_entry; // Only another Attach brings it back.
 } Inbox;
+
+// Returns SITE~NAME~EPOCH~SEQUENCE, followed by `extension`.
+Path format_entry_name(const char *sender, Serial serial, const char *extension);
 
 // These read the fields after the type, and return false if they are malformed.
 bool store_offer(Inbox *inbox, Reader *reader);
@@ -31,10 +34,11 @@ bool store_gap(Inbox *inbox, Reader *reader);
 bool store_chunk(Inbox *inbox, uint64_t transfer, uint64_t offset, Slice data);
 
 // Reports whether the entry is next in its sender's order and lacks payload bytes.
-bool needs_payload(const Inbox *inbox, const Entry *entry);
+bool needs_payload(const Entry *entry);
 
 // Writes the file and the claim of one entry that is next and complete. Returns false if there is none.
-bool resolve_next_entry(Inbox *inbox);
+// `list` gets the claims of its sender.
+bool resolve_next_entry(Inbox *inbox, ClaimList *list);
 
 // Reports whether an entry was dropped, and no entry can make progress any more.
 bool needs_attach(const Inbox *inbox);

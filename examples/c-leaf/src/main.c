@@ -1,5 +1,5 @@
 // A minimal Kernwick leaf: the arguments, the socket and the event loop.
-#include "device.h"
+#include "application.h"
 #include "files.h"
 
 #include <arpa/inet.h>
@@ -12,7 +12,6 @@
 
 enum {
     MAX_RELAY_COUNT = 8,
-    MAX_STALENESS = 2 * SECOND,
     // At most one request, and so one new link, per interval keeps the small grants within their three shares.
     DIAL_INTERVAL = SECOND,
     MAX_DIAL_JITTER = 250 * MILLISECOND,
@@ -43,26 +42,25 @@ static Relay parse_relay(char *text) {
     return relay;
 }
 
-static void report_freshness(void) {
-    static bool was_fresh;
-    if (was_fresh != is_fresh(&device, MAX_STALENESS, read_clock())) {
-        was_fresh = !was_fresh;
-        puts(was_fresh ? "fresh" : "stale");
-    }
-}
-
-static void wait_for_datagram(int socket_descriptor, Microseconds deadline) {
-    report_freshness();
+// A negative `input_descriptor` is ignored.
+static void wait_for_data(int socket_descriptor, int input_descriptor, Microseconds deadline) {
+    report_status(&device);
     Microseconds remaining = deadline - read_clock();
     int timeout_ms = (int)((MIN(MAX(remaining, 0), MAX_WAIT_TIME) + MILLISECOND - 1) / MILLISECOND);
-    poll(&(struct pollfd){.fd = socket_descriptor, .events = POLLIN}, 1, timeout_ms);
+    struct pollfd sources[] = {{.fd = socket_descriptor, .events = POLLIN}, {.fd = input_descriptor, .events = POLLIN}};
+    poll(sources, 2, timeout_ms);
 }
 
 static void run_link(Link *link) {
     while (!link->close_reason) {
+        char sender[MAX_SENDER_BYTES + 1];
+        Serial serial;
+        if (can_send_receipts(&device, link) && read_acknowledgement(sender, &serial))
+            apply_entries(&device, link, sender, serial);
         Microseconds device_deadline = advance_device(&device, link, read_clock());
         Microseconds link_deadline = flush_link(link, read_clock());
-        wait_for_datagram(link->socket, MIN(device_deadline, link_deadline));
+        int input_descriptor = can_send_receipts(&device, link) ? get_input_descriptor() : -1;
+        wait_for_data(link->socket, input_descriptor, MIN(device_deadline, link_deadline));
         for (int count = 0; count < MAX_DATAGRAMS_PER_ACK && !link->close_reason; count++) {
             ssize_t length = recv(link->socket, datagram, sizeof datagram, 0);
             if (length < 0)
@@ -86,7 +84,7 @@ static void dial_relay(int socket_descriptor, const Relay *relay) {
         send(socket_descriptor, request.data, request.length, 0);
 
     for (bool was_accepted = false; read_clock() < deadline;) {
-        wait_for_datagram(socket_descriptor, deadline);
+        wait_for_data(socket_descriptor, -1, deadline);
         HandshakeResult result;
         ssize_t length = recv(socket_descriptor, datagram, sizeof datagram, 0);
         if (was_accepted || length < 0 || !finish_handshake(&handshake, datagram, (size_t)length, &result))
@@ -115,8 +113,8 @@ int main(int argc, char **argv) {
         relays[index] = parse_relay(argv[3 + index]);
     setvbuf(stdout, NULL, _IOLBF, 0);
     load_credentials(&credentials, argv[1]);
-    enter_output_directory(argv[2]);
-    open_device(&device);
+    enter_output_directory(argv[2], credentials.identity);
+    open_device(&device, credentials.site);
 
     for (int index = 0;; index = (index + 1) % relay_count) {
         // Each attempt has a new socket, which picks up a changed local address.

@@ -1,0 +1,19 @@
+// The state messages of the site's zones. Each has the whole state, so only the latest one is kept.
+#pragma once
+
+#include "claims.h"
+#include "files.h"
+
+#include <stdio.h>
+
+#define ZONE_STATE_PATH STATE_DIRECTORY "/zones"
+
+typedef struct {
+    char sender[MAX_SENDER_BYTES + 1];
+    // The sender's last resolved entry, if that is a state that was delivered since this start. Otherwise zero.
+    Serial serial;
+} ZoneState;
+
+// Returns false if the file is not a state message. It writes the closed zones, separated by commas, to
+// `closed_output` unless that is NULL. It uses constant memory.
+bool parse_zone_state(const char *path, Microseconds *max_staleness, FILE *closed_output);

@@ -1,0 +1,145 @@
+package cleaf
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/fleet/fleettest"
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/receipt"
+)
+
+// getFaultPath returns the path of a control file of testdata/faults.c.
+func (f *fixture) getFaultPath(name string) string {
+	return filepath.Join(f.outputDirectory, "..", name)
+}
+
+func (f *fixture) expectPending(sent published) {
+	f.t.Helper()
+	if peer := f.GetPeer(sent.id); peer.State != ledger.PeerPending {
+		f.t.Fatalf("message %s is %s, expected pending", sent.ID, peer.State)
+	}
+}
+
+func testBlockedSync(f *fixture) {
+	device := f.startLeaf(f.getRelay())
+	f.WaitUntil("the leaf is fresh", device.isFresh)
+	fleettest.RequireSuccess(f.t, os.WriteFile(f.getFaultPath("block"), nil, 0o600))
+	closure := f.publishClosure()
+	f.WaitUntil("the blocked leaf is stale", func() bool {
+		_, err := os.Stat(f.getFaultPath("blocked"))
+		return err == nil && !device.isFresh()
+	})
+	f.expectPending(closure)
+	fleettest.RequireSuccess(f.t, os.Remove(f.getFaultPath("blocked")))
+	f.expectDelivered(closure)
+	f.WaitUntil("the leaf is fresh again", device.isFresh)
+	device.kill()
+	f.WaitUntil("the killed leaf is stale", func() bool { return !device.isFresh() })
+}
+
+// A message takes four syncs: its file, the output directory, its claims, and their directory.
+func testFailedSync(f *fixture) {
+	device := f.startLeaf(f.getRelay())
+	for successCount := range 4 {
+		f.WaitUntil("the leaf is fresh", device.isFresh)
+		fleettest.RequireSuccess(f.t, os.WriteFile(f.getFaultPath("fail"), make([]byte, successCount), 0o600))
+		closure := f.publishClosure()
+		device.expectExit("fsync")
+		f.expectPending(closure)
+		device = f.startLeaf(f.getRelay())
+		f.expectDelivered(closure)
+	}
+}
+
+func testForeignDirectory(f *fixture) {
+	device := f.startLeaf(f.getRelay())
+	f.expectDelivered(f.publishClosure())
+	device.kill()
+	other := *f
+	other.Fleet = fleettest.StartRobot(f.t)
+	other.startLeaf(other.getRelay()).expectExit("belongs to another device or fleet")
+}
+
+func testLostDirectory(f *fixture) {
+	closure := f.publishClosure()
+	for _, loseDirectory := range []func() error{
+		func() error { return os.RemoveAll(f.outputDirectory) },
+		func() error { return os.RemoveAll(filepath.Join(f.outputDirectory, ".kernwick")) },
+		func() error { return os.Rename(f.outputDirectory, f.outputDirectory+".moved") },
+	} {
+		device := f.startLeaf(f.getRelay())
+		f.WaitUntil("the leaf is fresh", device.isFresh)
+		f.expectDelivered(closure)
+		fleettest.RequireSuccess(f.t, loseDirectory())
+		device.expectExit("was deleted, moved or replaced")
+	}
+}
+
+func testManySenders(f *fixture) {
+	const senderCount = 200
+	for range 2 {
+		var ids []message.ID
+		for index := range senderCount {
+			ids = append(ids, f.Publish(ledger.Publish{Sender: message.Sender(fmt.Sprintf("s00/door-%d", index)), Priority: message.Safety}, []byte("closure")))
+		}
+		device := f.startLeaf(f.getRelay())
+		for _, id := range ids {
+			if peer := f.WaitUntilResolved(id); peer.State != ledger.PeerDelivered {
+				f.t.Fatalf("message %s is %s", id, peer.State)
+			}
+		}
+		f.WaitUntil("the leaf is fresh", device.isFresh)
+		if fileCount := len(device.output.GetLines("file")); fileCount != senderCount {
+			f.t.Errorf("the leaf wrote %d files, expected %d", fileCount, senderCount)
+		}
+		device.kill()
+	}
+	// Only the repeated claims tell the relay about the senders that the Attach omits.
+	device := f.startLeaf(f.getRelay())
+	f.WaitUntil("the leaf is fresh", device.isFresh)
+	if lines := device.output.GetLines("file"); len(lines) > 0 {
+		f.t.Errorf("the leaf wrote %q again", lines)
+	}
+}
+
+func testCombinedClaimsFile(f *fixture) {
+	claimed, next := f.publishClosure(), f.publishClosure()
+	claim := receipt.Claim{Sender: claimed.id.Sender, Epoch: claimed.id.Serial.Epoch, First: 1, Last: 1, Outcome: receipt.Delivered}
+	content := claim.Append(nil)
+	digest := sha256.Sum256(content)
+	fleettest.RequireSuccess(f.t, os.MkdirAll(filepath.Join(f.outputDirectory, ".kernwick"), 0o700))
+	fleettest.RequireSuccess(f.t, os.WriteFile(filepath.Join(f.outputDirectory, ".kernwick", "claims"), append(content, digest[:]...), 0o600))
+	f.startLeaf(f.getRelay())
+	f.expectDelivered(next)
+	paths, err := filepath.Glob(filepath.Join(f.outputDirectory, "*.bin"))
+	if peer := f.WaitUntilResolved(claimed.id); err != nil || len(paths) != 1 || peer.State != ledger.PeerDelivered {
+		f.t.Errorf("files = %q and the claimed message is %s, expected one file and delivered (%v)", paths, peer.State, err)
+	}
+}
+
+func testApplied(f *fixture) {
+	first, refused, closure, last := f.publish(client.Publication{}, 10), f.publish(client.Publication{MinFormat: 2}, 10), f.publishClosure(), f.publish(client.Publication{}, 10)
+	device := f.startLeaf(f.getRelay())
+	f.expectDelivered(first, closure, last)
+	if f.GetPeer(first.id).Applied {
+		f.t.Fatal("a message is applied without an acknowledgement")
+	}
+	for _, invalid := range []string{"", "done", "../..~x~1~1", string(make([]byte, 1000)), fmt.Sprintf("s00~test~%d~5", first.id.Serial.Epoch)} {
+		device.acknowledgeEntry(invalid)
+	}
+	device.acknowledgeEntry(device.waitForFileName(2) + "\r")
+	f.WaitUntilApplied(first.id)
+	f.WaitUntilApplied(closure.id)
+
+	device.kill()
+	f.WaitUntil("the leaf is fresh", f.startLeaf(f.getRelay()).isFresh)
+	f.waitUntilClear(closure, client.LevelApplied)
+	if f.GetPeer(refused.id).Applied || f.GetPeer(last.id).Applied {
+		f.t.Error("a refused or later message is applied")
+	}
+}
