@@ -12,6 +12,7 @@ import (
 	"github.com/eclipse/paho.golang/paho"
 
 	"github.com/kernwick/kernwick"
+	"github.com/kernwick/kernwick/internal/boottime"
 	"github.com/kernwick/kernwick/internal/local"
 )
 
@@ -24,6 +25,7 @@ const (
 // session is one connection to the broker and one subscription to the node. A failure of either ends both.
 type session struct {
 	config *Config
+	bootID string
 	topics topics
 	node   *local.Client
 	broker *paho.Client
@@ -35,10 +37,17 @@ func Run(ctx context.Context, config Config) error {
 	if err := config.Validate(); err != nil {
 		return err
 	}
+	if config.readClock == nil {
+		config.readClock = boottime.Now
+	}
+	bootID, err := readBootID()
+	if err != nil {
+		return err
+	}
 	node := local.NewClient(config.SocketPath)
 	defer node.Close()
 	for loggedError := ""; ; {
-		current := session{config: &config, node: node, acks: make(chan kernwick.ID, ackQueueLength)}
+		current := session{config: &config, bootID: bootID, node: node, acks: make(chan kernwick.ID, ackQueueLength)}
 		err := current.runUntilFailure(ctx)
 		switch {
 		case ctx.Err() != nil:
@@ -81,10 +90,6 @@ func (s *session) runUntilFailure(ctx context.Context) error {
 
 // connectToBroker opens a connection that lasts until ctx ends. It ends without a DISCONNECT, so the broker always publishes the will.
 func (s *session) connectToBroker(ctx context.Context, clientID string, fail func(error)) error {
-	will, err := buildWill(s.topics.status)
-	if err != nil {
-		return err
-	}
 	connection, err := new(net.Dialer).DialContext(ctx, "tcp", s.config.BrokerAddress)
 	if err != nil {
 		return err
@@ -99,8 +104,9 @@ func (s *session) connectToBroker(ctx context.Context, clientID string, fail fun
 		},
 	})
 	answer, err := s.broker.Connect(ctx, &paho.Connect{
-		ClientID: clientID, CleanStart: true, KeepAlive: keepAliveSeconds, WillMessage: will,
-		Username: s.config.Username, UsernameFlag: s.config.Username != "",
+		ClientID: clientID, CleanStart: true, KeepAlive: keepAliveSeconds,
+		WillMessage: &paho.WillMessage{Topic: s.topics.status, QoS: 1, Retain: true, Payload: disconnectedStatus},
+		Username:    s.config.Username, UsernameFlag: s.config.Username != "",
 		Password: []byte(s.config.Password), PasswordFlag: s.config.Password != "",
 	})
 	if err != nil && answer != nil {

@@ -8,6 +8,8 @@ import (
 	"net"
 	"net/netip"
 	"time"
+
+	"github.com/kernwick/kernwick/internal/monotonic"
 )
 
 // CommitMode selects the event after which the node may delete an entry.
@@ -33,6 +35,8 @@ type Config struct {
 	// RetryInterval is the time between attempts to connect, and between repetitions of an entry.
 	RetryInterval time.Duration
 	Logger        *slog.Logger
+	// readClock is boottime.Now unless a test sets it.
+	readClock func() monotonic.Time
 }
 
 // Defaults of Config.

@@ -81,9 +81,9 @@ func (f *fixture) startBridge() (stop func()) {
 // consumer is the robot's application.
 type consumer struct {
 	*fixture
-	client       *paho.Client
-	entries      chan *paho.Publish
-	latestStatus atomic.Pointer[status]
+	client                       *paho.Client
+	entries                      chan *paho.Publish
+	latestStatus, retainedStatus atomic.Pointer[status]
 }
 
 func (f *fixture) connectConsumer(filter string) *consumer {
@@ -99,6 +99,9 @@ func (f *fixture) connectConsumer(filter string) *consumer {
 		}
 		var latest status
 		err := json.Unmarshal(received.Packet.Payload, &latest)
+		if received.Packet.Retain {
+			c.retainedStatus.Store(&latest)
+		}
 		c.latestStatus.Store(&latest)
 		return true, err
 	})

@@ -10,14 +10,13 @@ import (
 	"github.com/eclipse/paho.golang/paho"
 
 	"github.com/kernwick/kernwick/internal/local"
+	"github.com/kernwick/kernwick/internal/monotonic"
 )
 
 const (
 	statusInterval = 250 * time.Millisecond
 	// statusValidity is how long a consumer may rely on one status.
 	statusValidity = time.Second
-	// statusExpirySeconds removes a retained status that no will has replaced, as after a crash of the broker.
-	statusExpirySeconds = 2
 	// unknownStalenessMilliseconds exceeds every limit, and fits a 32-bit integer.
 	unknownStalenessMilliseconds = math.MaxInt32
 )
@@ -29,17 +28,18 @@ type status struct {
 	ValidForMilliseconds  int64  `json:"valid_for_ms,omitempty"`
 	UncommittedCount      int    `json:"uncommitted_count,omitempty"`
 	Problem               string `json:"problem,omitempty"`
+	deadline
 }
 
 // statusTracker turns the node's health into that of the application behind the broker,
 // which is current only as far as it has been handed the node's entries.
 type statusTracker struct {
 	// currentAt is when the node last was current with nothing left to forward, or zero.
-	currentAt time.Time
+	currentAt monotonic.Time
 }
 
 // computeStatus takes a health that was requested at requestedAt.
-func (t *statusTracker) computeStatus(health local.Health, requestedAt, now time.Time) status {
+func (t *statusTracker) computeStatus(health local.Health, requestedAt, now monotonic.Time) status {
 	if health.Ready && health.UncommittedCount == 0 {
 		t.currentAt = requestedAt.Add(-time.Duration(min(health.StalenessMilliseconds, unknownStalenessMilliseconds)) * time.Millisecond)
 	}
@@ -47,8 +47,7 @@ func (t *statusTracker) computeStatus(health local.Health, requestedAt, now time
 		StalenessMilliseconds: unknownStalenessMilliseconds, ValidForMilliseconds: statusValidity.Milliseconds(),
 		UncommittedCount: health.UncommittedCount, Problem: health.Problem,
 	}
-	if !t.currentAt.IsZero() {
-		// The node's own value also counts suspend, which this process's clock does not.
+	if t.currentAt != 0 {
 		staleness := max(now.Sub(t.currentAt).Milliseconds()+1, health.StalenessMilliseconds)
 		result.Ready, result.StalenessMilliseconds = health.Ready, min(staleness, unknownStalenessMilliseconds)
 	} else if health.Ready {
@@ -57,25 +56,39 @@ func (t *statusTracker) computeStatus(health local.Health, requestedAt, now time
 	return result
 }
 
-// publishStatuses uses QoS 0, so that a broker does not queue old ones for an absent consumer.
+// disconnectedStatus is the only status that is retained, because a broker restores retained messages after a power loss.
+var disconnectedStatus = fmt.Appendf(nil, `{"ready":false,"staleness_ms":%d,"problem":"the bridge is not connected","valid_until_ms":0}`, unknownStalenessMilliseconds)
+
+// publishTransient uses QoS 0 without the retain flag, so that a broker keeps nothing for an absent consumer.
+func (s *session) publishTransient(ctx context.Context, topic string, payload []byte) error {
+	_, err := s.broker.Publish(ctx, &paho.Publish{Topic: topic, Payload: payload, Properties: &paho.PublishProperties{ContentType: jsonContentType}})
+	if err != nil {
+		return fmt.Errorf("publish to %s: %w", topic, err)
+	}
+	return nil
+}
+
 func (s *session) publishStatuses(ctx context.Context) error {
+	// This replaces a ready status that an earlier release has retained.
+	if _, err := s.broker.Publish(ctx, &paho.Publish{Topic: s.topics.status, Retain: true, Payload: disconnectedStatus}); err != nil {
+		return fmt.Errorf("publish to %s: %w", s.topics.status, err)
+	}
 	var tracker statusTracker
 	for {
-		requestedAt := time.Now()
+		requestedAt := s.config.readClock()
 		health, err := s.node.GetHealth(ctx)
 		if err != nil {
 			return err
 		}
-		payload, err := json.Marshal(tracker.computeStatus(health, requestedAt, time.Now()))
+		now := s.config.readClock()
+		current := tracker.computeStatus(health, requestedAt, now)
+		current.deadline = newDeadline(s.bootID, now.Add(statusValidity))
+		payload, err := json.Marshal(current)
 		if err != nil {
 			return err
 		}
-		_, err = s.broker.Publish(ctx, &paho.Publish{
-			Topic: s.topics.status, Retain: true, Payload: payload,
-			Properties: &paho.PublishProperties{ContentType: jsonContentType, MessageExpiry: new(uint32(statusExpirySeconds))},
-		})
-		if err != nil {
-			return fmt.Errorf("publish to %s: %w", s.topics.status, err)
+		if err := s.publishTransient(ctx, s.topics.status, payload); err != nil {
+			return err
 		}
 		select {
 		case <-ctx.Done():
@@ -83,9 +96,4 @@ func (s *session) publishStatuses(ctx context.Context) error {
 		case <-time.After(statusInterval):
 		}
 	}
-}
-
-func buildWill(topic string) (*paho.WillMessage, error) {
-	payload, err := json.Marshal(status{StalenessMilliseconds: unknownStalenessMilliseconds, Problem: "the bridge is not connected"})
-	return &paho.WillMessage{Topic: topic, QoS: 1, Retain: true, Payload: payload}, err
 }

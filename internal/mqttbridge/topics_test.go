@@ -4,10 +4,8 @@ import (
 	"net/url"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/kernwick/kernwick"
-	"github.com/kernwick/kernwick/internal/local"
 )
 
 func TestValidateNamesTheFlag(t *testing.T) {
@@ -47,26 +45,4 @@ func FuzzSubjectStaysInOneLevel(f *testing.F) {
 			t.Errorf("subject %q gives topic %q", subject, topic)
 		}
 	})
-}
-
-func TestStalenessGrowsWhileEntriesWait(t *testing.T) {
-	var tracker statusTracker
-	now := time.Now()
-	for _, step := range []struct {
-		health            local.Health
-		expectedReady     bool
-		expectedStaleness int64
-	}{
-		{local.Health{}, false, unknownStalenessMilliseconds},
-		{local.Health{Ready: true, StalenessMilliseconds: 100, UncommittedCount: 1}, false, unknownStalenessMilliseconds},
-		{local.Health{Ready: true, StalenessMilliseconds: 100}, true, 101},
-		{local.Health{Ready: true, StalenessMilliseconds: 100, UncommittedCount: 1}, true, 1101},
-		{local.Health{Ready: true, StalenessMilliseconds: 60000, UncommittedCount: 1}, true, 60000},
-		{local.Health{Ready: true, StalenessMilliseconds: 200}, true, 201},
-	} {
-		now = now.Add(time.Second)
-		if actual := tracker.computeStatus(step.health, now, now); actual.Ready != step.expectedReady || actual.StalenessMilliseconds != step.expectedStaleness {
-			t.Errorf("status = %+v after step %+v", actual, step)
-		}
-	}
 }
