@@ -139,7 +139,7 @@ func (s *state) applyMembershipChange(request *Request) *Error {
 	case request.SetSettings != nil:
 		return s.setSettings(request.SetSettings)
 	case request.SetVoters != nil:
-		return s.setVoters(request.SetVoters.Names)
+		return s.setVoters(request.SetVoters)
 	case request.AddSite != nil:
 		return s.addSite(request.AddSite.Roster)
 	case request.RevokeToken != nil:

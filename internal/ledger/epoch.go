@@ -20,7 +20,7 @@ const (
 func (s *state) applyResumption(resumption consensus.Resumption) {
 	s.NeedsEpoch = true
 	if resumption.IsForced {
-		s.RecoveredVoters = nil
+		s.RecoveredVoters, s.LeavingVoters = nil, nil
 		for _, voter := range resumption.Voters {
 			s.RecoveredVoters = append(s.RecoveredVoters, voter.Name)
 		}

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/consensus"
 	"github.com/kernwick/kernwick/internal/job"
 	"github.com/kernwick/kernwick/internal/memberset"
 	"github.com/kernwick/kernwick/internal/message"
@@ -42,6 +43,8 @@ type ReplicaConfig struct {
 	Logger   *slog.Logger
 	Limits   Limits
 	Host     Host
+	// GetPayloadHoldings says which of the retained payloads are durable. Nil means all.
+	GetPayloadHoldings func() consensus.Holdings
 }
 
 // Presence is what one relay sees of the site's members. Each relay reports about once a second.

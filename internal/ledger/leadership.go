@@ -38,6 +38,10 @@ type leadership struct {
 	rostersInFlight                 []string
 	isEpochInFlight, isTickInFlight bool
 	startedAt                       monotonic.Time
+	// voterChangesInFlight counts the commands with SetVoters that are proposed and not yet applied.
+	voterChangesInFlight int
+	// finishedRosterVersion is the last roster for which finishVoterChange has made its proposal.
+	finishedRosterVersion uint64
 	// lostEpoch is not 0 while evidence of a lost history is proposed and not yet applied.
 	lostEpoch message.Epoch
 	// latestClaim has the latest epoch beyond the ledger's own that a device has named.
@@ -143,6 +147,7 @@ func (r *Replica) advanceLeadership(now monotonic.Time) monotonic.Time {
 	if now >= lead.retryAt {
 		r.proposeRosters(now)
 		if r.state.hasEpoch() {
+			r.finishVoterChange(now)
 			deadline = min(deadline, r.advanceFacts(now), r.proposeTick(now))
 		} else {
 			r.proposeEpoch(now)

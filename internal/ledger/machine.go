@@ -93,7 +93,7 @@ func (m machine) handleRosterChange() {
 	if m.state.RecoveredVoters != nil {
 		voters = m.describeVoters(m.state.RecoveredVoters)
 	} else if m.state.own != nil {
-		voters = listDesiredVoters(m.state.own.getRoster(), m.state.listRosters())
+		voters = m.state.listStayingVoters()
 	}
 	if len(voters) == 0 {
 		return

@@ -76,6 +76,9 @@ func (s *state) removeMember(request *Remove) *Error {
 		next.Members[index] = roster.Member{}
 	}
 	next.Members[index].Removed = true
+	if slices.Contains(next.Voters, asVoter) {
+		s.forgetRemovedVoter(name)
+	}
 	next.Voters = slices.DeleteFunc(next.Voters, func(voter roster.Voter) bool { return voter == asVoter })
 	s.installRoster(next)
 	return nil

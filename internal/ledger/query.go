@@ -94,11 +94,6 @@ func (r *Replica) getHealth(now monotonic.Time, query *HealthQuery) *Health {
 			health.ConnectedCount++
 		}
 	}
-	for _, voter := range r.group.GetHealth(now) {
-		health.Voters = append(health.Voters, VoterHealth{
-			Name: voter.Name, Reachable: voter.IsLeader || voter.IsReachable, Recovering: voter.IsRecovering || voter.IsLearner,
-			StorageFailed: voter.IsStorageFailed, Lag: voter.LagEntries,
-		})
-	}
+	health.Voters = r.listVoterHealth(now)
 	return health
 }

@@ -3,7 +3,6 @@ package ledger
 import (
 	"fmt"
 	"log/slog"
-	"slices"
 
 	"github.com/kernwick/kernwick/internal/audit"
 	"github.com/kernwick/kernwick/internal/codec"
@@ -72,7 +71,7 @@ func OpenReplica(now monotonic.Time, config ReplicaConfig) (*Replica, error) {
 	r.offerGenesisRosters()
 	var err error
 	r.group, err = consensus.Open(now, consensus.Config{
-		Self: config.Self, Voters: voters, StateMachine: machine{r},
+		Self: config.Self, Voters: voters, StateMachine: machine{r}, GetHoldings: r.getHoldings, SendHoldings: r.sendHoldings,
 		FS: config.FS, Submit: config.Submit, Random: config.Random, Logger: config.Logger,
 		Send: func(name string, isBulk bool, data []byte) {
 			r.scratch = append(append(r.scratch[:0], consensusMessage), data...)
@@ -92,6 +91,8 @@ func (r *Replica) HandleMessage(now monotonic.Time, from string, data []byte) er
 	case reader.Err() != nil:
 	case kind == consensusMessage:
 		return r.group.HandleMessage(now, from, reader.Rest())
+	case kind == holdingsMessage:
+		return r.group.HandleHoldings(now, from, reader.Rest())
 	case kind == auditMessage:
 		return r.handleAuditExchange(from, reader.Rest())
 	case kind == clockQueryMessage:
@@ -157,17 +158,6 @@ func (r *Replica) Leader() (name string, term uint64) {
 // IsLeader reports whether this replica leads and is able to serve.
 func (r *Replica) IsLeader() bool {
 	return r.leadership != nil && r.state.hasEpoch() && !r.clock.isGapOpen(&r.state.Stamp)
-}
-
-// Voters returns the names of the nodes that take part in the ledger, including those that are joining.
-func (r *Replica) Voters() []string {
-	var names []string
-	for _, voter := range slices.Concat(r.group.Voters(), r.desiredVoters) {
-		if !slices.Contains(names, voter.Name) {
-			names = append(names, voter.Name)
-		}
-	}
-	return names
 }
 
 // CurrentAt returns an instant such that the feeds hold everything that was committed before it, or 0 unless IsLeader.

@@ -49,7 +49,7 @@ type Request struct {
 	AddSite *AddSite `cbor:"13,keyasint,omitempty"`
 	// RevokeToken is answered with an empty Response.
 	RevokeToken *roster.RevokedToken `cbor:"14,keyasint,omitempty"`
-	// Recover is answered with an empty Response.
+	// Recover is answered, through the router, with the Health of the survey that found the survivors.
 	Recover *Recover `cbor:"15,keyasint,omitempty"`
 	// FeedWitness is answered with an empty Response.
 	FeedWitness *FeedWitness `cbor:"24,keyasint,omitempty"`
@@ -212,6 +212,8 @@ type SetSettings struct {
 type SetVoters struct {
 	// Names are gateways of any site.
 	Names []string
+	// Leaving is set by the leader: those of Names that stay only until the others have caught up.
+	Leaving []string `cbor:",omitempty"`
 }
 
 // AddSite imports the genesis roster of a new site. Gossip spreads it from there.
@@ -307,6 +309,8 @@ type MembersQuery struct {
 type HealthQuery struct {
 	// IncludeMessages asks for Health.Messages.
 	IncludeMessages bool `cbor:",omitempty"`
+	// IsSurvey makes the router ask each voter about itself, which needs no leader. The answer has only Site and Voters.
+	IsSurvey bool `cbor:",omitempty"`
 }
 
 // Ping asks the leader for an immediate answer, which measures the delay of its replies.

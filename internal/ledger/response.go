@@ -303,9 +303,15 @@ type Health struct {
 type VoterHealth struct {
 	Name      string
 	Reachable bool
-	// Recovering means that the voter is catching up and does not count toward a quorum yet.
+	// Recovering means that the voter is copying log entries, payloads or audit events, and is no redundancy yet.
 	Recovering    bool
 	StorageFailed bool
 	// Lag is the number of committed log entries that the voter has not acknowledged.
 	Lag uint64
+	// MissingBytes is the size of the retained payloads that the voter lacks, for the entries that it has.
+	MissingBytes uint64 `cbor:",omitempty"`
+	// Leaving means that the voter stays only until its replacements have caught up.
+	Leaving bool `cbor:",omitempty"`
+	// LastTerm and LastIndex identify the voter's last log entry. Only a survey sets them.
+	LastTerm, LastIndex uint64 `cbor:",omitempty"`
 }

@@ -140,13 +140,14 @@ func findVoterMember(voter roster.Voter, rosters []*roster.Roster) *roster.Membe
 	return nil
 }
 
-func (s *state) setVoters(names []string) *Error {
+func (s *state) setVoters(request *SetVoters) *Error {
 	next, rosters := s.own.getRoster().CloneNextVersion(), s.listRosters()
-	if least := min(faultTolerantVoterCount, len(next.Voters)); len(names) < max(least, 1) || len(names) > roster.MaxVoterCount {
-		return errorf(Invalid, "voters", "voters has %d names and needs %d to %d", len(names), max(least, 1), roster.MaxVoterCount)
+	least := max(min(faultTolerantVoterCount, len(next.Voters)-len(s.LeavingVoters)), 1)
+	if count := len(request.Names) - len(request.Leaving); count < least || len(request.Names) > roster.MaxVoterCount {
+		return errorf(Invalid, "voters", "voters has %d names and needs %d to %d", count, least, roster.MaxVoterCount)
 	}
 	next.Voters = nil
-	for _, name := range names {
+	for _, name := range request.Names {
 		home, index := roster.FindMember(name, rosters)
 		if home == nil || home.Members[index].Role != identity.Gateway {
 			return errorf(Invalid, "voters", "voter %q is not an enrolled gateway", name)
@@ -157,6 +158,7 @@ func (s *state) setVoters(names []string) *Error {
 		}
 		next.Voters = append(next.Voters, voter)
 	}
+	s.LeavingVoters = request.Leaving
 	s.installRoster(next)
 	return nil
 }

@@ -63,6 +63,8 @@ type scalars struct {
 	NeedsEpoch bool
 	// RecoveredVoters is the voter set of a forced recovery, until the next epoch begins.
 	RecoveredVoters []string
+	// LeavingVoters are the voters of the roster that an unfinished change replaces.
+	LeavingVoters []string `cbor:",omitempty"`
 	// Stamp belongs to the last applied command.
 	Stamp stamp
 	// IsRosterAhead means that a newer own roster arrived before the epoch began.

@@ -107,6 +107,7 @@ func (r *Replica) submitMutation(now monotonic.Time, request *Request, c *call) 
 	if err != nil {
 		return err
 	}
+	propose := r.proposeCommand
 	proposed := command{Request: prepared}
 	switch {
 	case prepared.Publish != nil:
@@ -122,12 +123,15 @@ func (r *Replica) submitMutation(now monotonic.Time, request *Request, c *call) 
 	case prepared.SetSettings != nil:
 		err = r.state.checkUpgraded("changing the settings")
 	case prepared.Remove != nil:
-		err = r.checkWorkingQuorumWithout(now, prepared.Remove.Name)
+		err = cmp.Or(r.checkWorkingQuorumWithout(now, prepared.Remove.Name), r.checkVoterRemoval(now, prepared.Remove.Name))
+	case prepared.SetVoters != nil:
+		prepared.SetVoters, err = r.planVoterChange(prepared.SetVoters.Names)
+		propose = r.proposeVoterChange
 	}
 	if err != nil {
 		return err
 	}
-	return r.proposeCommand(now, &proposed, func(now monotonic.Time, outcome result) {
+	return propose(now, &proposed, func(now monotonic.Time, outcome result) {
 		if outcome.err != nil {
 			c.sendError(outcome.err)
 			return

@@ -1,0 +1,159 @@
+package ledger
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/consensus"
+	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/roster"
+)
+
+// A change of voters takes two commands. The first adds the new voters to the roster and marks the old ones as leaving.
+// The second drops those, once the consensus group consists of the others and these have every payload. In between,
+// the roster makes a leaving voter keep and serve its replica, also after a restart, and keeps the new voters from
+// taking their empty disks for a first boot.
+
+// holdingsMessage is the first byte of a message for consensus.Group.HandleHoldings.
+const holdingsMessage = 16
+
+// Voters returns the names of the nodes that take part in the ledger, including those that are joining or leaving.
+func (r *Replica) Voters() []string {
+	var names []string
+	for _, name := range slices.Concat(r.QuorumVoters(), listVoterNames(r.desiredVoters), r.state.LeavingVoters) {
+		if !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// QuorumVoters returns the names of the voters of which a majority commits an entry.
+func (r *Replica) QuorumVoters() []string { return listVoterNames(r.group.Voters()) }
+
+// AppliedIndex returns the index of the last applied log entry.
+func (r *Replica) AppliedIndex() uint64 { return r.group.AppliedIndex() }
+
+// GetProgress returns the state of this replica's own log.
+func (r *Replica) GetProgress(now monotonic.Time) consensus.Progress { return r.group.GetProgress(now) }
+
+func listVoterNames(voters []consensus.Voter) []string {
+	names := make([]string, len(voters))
+	for i, voter := range voters {
+		names[i] = voter.Name
+	}
+	return names
+}
+
+func (r *Replica) getHoldings() consensus.Holdings {
+	holdings := consensus.Holdings{CompleteIndex: math.MaxUint64}
+	if r.config.GetPayloadHoldings != nil {
+		holdings = r.config.GetPayloadHoldings()
+	}
+	return holdings
+}
+
+func (r *Replica) sendHoldings(name string, data []byte) {
+	r.scratch = append(append(r.scratch[:0], holdingsMessage), data...)
+	r.config.Host.SendToVoter(name, false, r.scratch)
+}
+
+// listStayingVoters returns the voters of the roster that are not leaving.
+func (s *state) listStayingVoters() []consensus.Voter {
+	voters := listDesiredVoters(s.own.getRoster(), s.listRosters())
+	return slices.DeleteFunc(voters, func(voter consensus.Voter) bool { return slices.Contains(s.LeavingVoters, voter.Name) })
+}
+
+// forgetRemovedVoter cancels the departure of the leaving voters if one that was to stay is removed.
+func (s *state) forgetRemovedVoter(name string) {
+	if index := slices.Index(s.LeavingVoters, name); index >= 0 {
+		s.LeavingVoters = slices.Concat(s.LeavingVoters[:index], s.LeavingVoters[index+1:])
+	} else {
+		s.LeavingVoters = nil
+	}
+}
+
+// planVoterChange returns the first command of a change to names.
+func (r *Replica) planVoterChange(names []string) (*SetVoters, *Error) {
+	current := listVoterNames(listDesiredVoters(r.Roster(), r.Rosters()))
+	leaving := slices.DeleteFunc(current, func(name string) bool { return slices.Contains(names, name) })
+	if len(names) <= roster.MaxVoterCount && len(names)+len(leaving) > roster.MaxVoterCount {
+		return nil, errorf(Invalid, "voters", "voters has %d names and replaces %d others, which exceeds the limit of %d together; replace fewer at a time",
+			len(names), len(leaving), roster.MaxVoterCount)
+	}
+	return &SetVoters{Names: slices.Concat(names, leaving), Leaving: leaving}, nil
+}
+
+// proposeVoterChange is proposeCommand for a command with SetVoters.
+func (r *Replica) proposeVoterChange(now monotonic.Time, change *command, finish func(monotonic.Time, result)) *Error {
+	lead := r.leadership
+	err := r.proposeCommand(now, change, func(now monotonic.Time, outcome result) {
+		lead.voterChangesInFlight--
+		finish(now, outcome)
+	})
+	if err == nil {
+		lead.voterChangesInFlight++
+	}
+	return err
+}
+
+// finishVoterChange proposes the second command. Behind the first command of a later change, it would undo that one.
+func (r *Replica) finishVoterChange(now monotonic.Time) {
+	lead := r.leadership
+	if len(r.state.LeavingVoters) == 0 || lead.voterChangesInFlight > 0 ||
+		lead.finishedRosterVersion == r.Roster().Version || !r.group.IsVoterChangeComplete(now) {
+		return
+	}
+	names := listVoterNames(r.desiredVoters)
+	err := r.proposeVoterChange(now, &command{Request: &Request{SetVoters: &SetVoters{Names: names}}}, func(_ monotonic.Time, outcome result) {
+		if outcome.err != nil && outcome.err.Code != NotLeader {
+			r.config.Logger.Error("cannot finish the change of voters", "voters", names, "error", outcome.err)
+		}
+	})
+	if err == nil {
+		lead.finishedRosterVersion = r.Roster().Version
+	}
+}
+
+func (r *Replica) listVoterHealth(now monotonic.Time) (voters []VoterHealth) {
+	for _, voter := range r.group.GetHealth(now) {
+		voters = append(voters, VoterHealth{
+			Name: voter.Name, Reachable: voter.IsReachable, Recovering: voter.IsRecovering || voter.IsLearner || voter.IsIncomplete,
+			StorageFailed: voter.IsStorageFailed, Lag: voter.LagEntries, MissingBytes: voter.MissingBytes,
+			Leaving: slices.Contains(r.state.LeavingVoters, voter.Name),
+		})
+	}
+	for _, name := range r.state.LeavingVoters {
+		if !slices.ContainsFunc(voters, func(voter VoterHealth) bool { return voter.Name == name }) {
+			voters = append(voters, VoterHealth{Name: name, Reachable: r.group.IsReachable(now, name), Leaving: true})
+		}
+	}
+	return voters
+}
+
+// checkVoterRemoval refuses to remove a running voter while fewer than a majority of the staying voters have all that it may have.
+func (r *Replica) checkVoterRemoval(now monotonic.Time, name string) *Error {
+	var isSource bool
+	var stayingCount, completeCount int
+	var incomplete *VoterHealth
+	for _, voter := range r.listVoterHealth(now) {
+		if !voter.Leaving {
+			stayingCount++
+		}
+		switch {
+		case voter.Name == name:
+			isSource = voter.Reachable && !voter.Recovering
+		case voter.Leaving || !voter.Reachable:
+		case voter.Recovering:
+			incomplete = cmp.Or(incomplete, &voter)
+		default:
+			completeCount++
+		}
+	}
+	if isSource && incomplete != nil && completeCount <= stayingCount/2 {
+		return errorf(Conflict, "name", "removing %q could lose messages of site %s, because voter %s is catching up and lacks %d bytes of payloads; try again when it is active",
+			name, r.config.Site, incomplete.Name, incomplete.MissingBytes)
+	}
+	return nil
+}
