@@ -20,6 +20,8 @@ type Response struct {
 	Err *Error `cbor:"1,keyasint,omitempty"`
 	// More means that the request is a watch and further responses follow.
 	More bool `cbor:"2,keyasint,omitempty"`
+	// Elapsed is set in watches of clearances and zones: the time on the leader from the start of the watch to this response, from which ValidFor counts.
+	Elapsed time.Duration `cbor:"52,keyasint,omitempty"`
 
 	Status     *Status          `cbor:"3,keyasint,omitempty"`
 	Registered *wire.Registered `cbor:"4,keyasint,omitempty"`
