@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/kernwick/kernwick/internal/inbox"
+	"github.com/kernwick/kernwick/internal/message"
 )
 
 // MaxStateBytes bounds the state of [Node.CommitState].
@@ -19,16 +20,23 @@ type commitResult struct {
 // reports those messages as applied, and deletes them. It never deletes a message before.
 //
 // Commit does not block: the node batches commits and stores them within about
-// half a second. Call [Node.Sync] to wait for that.
-func (n *Node) Commit(cursor Cursor) error { return n.CommitState(cursor, nil) }
+// half a second. Call [Node.Sync] to wait for that. The state of [Node.CommitState] stays.
+func (n *Node) Commit(cursor Cursor) error { return n.storeCommit(cursor, nil) }
 
 // CommitState is [Node.Commit], and stores the program's state in the same
 // record. After a crash, [Node.Committed] returns a state and a cursor that
-// belong together, so each entry affects the state exactly once. Each commit
-// replaces the state, and [Node.Commit] stores an empty one.
+// belong together, so each entry affects the state exactly once. An empty or nil state erases the stored one.
 func (n *Node) CommitState(cursor Cursor, state []byte) error {
+	if state == nil {
+		state = []byte{}
+	}
+	return n.storeCommit(cursor, state)
+}
+
+// storeCommit keeps the stored state if state is nil.
+func (n *Node) storeCommit(cursor Cursor, state []byte) error {
 	result := &commitResult{done: make(chan struct{})}
-	err := n.daemon.Commit(cursor.positions, state, func(err error) {
+	err := n.daemon.Commit(n.presentCursor(cursor), state, func(err error) {
 		result.err = err
 		close(result.done)
 	})
@@ -42,7 +50,7 @@ func (n *Node) CommitState(cursor Cursor, state []byte) error {
 // [Node.Commit] does, but never reports them as applied. It is for a program that
 // forwards messages without learning whether they were handled. It also withholds
 // reports that are still unsent for earlier messages of those senders. The stored state stays.
-func (n *Node) Release(cursor Cursor) error { return n.daemon.Release(cursor.positions) }
+func (n *Node) Release(cursor Cursor) error { return n.daemon.Release(n.presentCursor(cursor)) }
 
 // CountUncommitted returns the number of entries that the program has yet to commit, read
 // or not. If it is 0 after a call of [Node.Health], the program has handled all that the node then held.
@@ -65,7 +73,19 @@ func (n *Node) Sync(ctx context.Context) error {
 }
 
 // Committed returns the cursor and the state of the latest commit. Both are empty on a new disk.
+// The cursor has no gaps, because the disk that holds it also holds those.
 func (n *Node) Committed() (Cursor, []byte) {
 	positions, state := n.daemon.GetCommitted()
-	return Cursor{positions: positions}, state
+	var cursor Cursor
+	for sender, serial := range positions {
+		cursor.Advance(exportID(message.ID{Sender: sender, Serial: serial}))
+	}
+	return cursor, state
+}
+
+// presentCursor tells the node of the gaps in cursor, and returns its positions.
+func (n *Node) presentCursor(cursor Cursor) inbox.Cursor {
+	positions, gaps := importCursor(cursor)
+	n.daemon.NoteGaps(gaps)
+	return positions
 }

@@ -1,9 +1,10 @@
 package kernwick
 
 import (
+	"cmp"
 	"fmt"
-	"maps"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/kernwick/kernwick/internal/inbox"
@@ -19,6 +20,8 @@ type ID struct {
 	Epoch uint64
 	// Sequence counts all messages of the sender, including those that target other devices.
 	Sequence uint64
+	// GapStart is the first sequence of a gap notice, and 0 for a message. The text form omits it.
+	GapStart uint64
 }
 
 // ParseID parses the result of [ID.String].
@@ -47,11 +50,15 @@ func (id *ID) UnmarshalText(text []byte) (err error) {
 	return err
 }
 
-// Cursor holds, for each sender, the last entry that the program has handled. It
-// refers to no local file, so it stays valid on a replaced disk. The zero value
-// precedes every entry. As with a map, copies may share storage; see [Cursor.Clone].
+// maxGapsPerSender bounds a cursor. Beyond it, the two oldest gaps of a sender become one wider gap.
+const maxGapsPerSender = 16
+
+// Cursor holds, for each sender, the last entry that the program has handled, and
+// the gap notices up to there. It refers to no local file, so it stays valid on a replaced
+// disk. The zero value precedes every entry. A copy is independent of the original.
 type Cursor struct {
-	positions inbox.Cursor
+	_    [0]func() // Equal cursors may have different pointers, so == must not compile.
+	tree *positionTree
 }
 
 // NewCursor returns the cursor that follows the entries with the given IDs, in any order.
@@ -65,52 +72,114 @@ func NewCursor(ids ...ID) Cursor {
 
 // Advance records that the entry with id, and every earlier one of its sender, is handled. It never moves back.
 func (c *Cursor) Advance(id ID) {
-	if c.Covers(id) {
+	updated := c.tree.findPosition(id.Sender)
+	if serial := importID(id).Serial; serial.After(updated.serial) {
+		updated.serial = serial
+	} else if !id.isGap() {
 		return
 	}
-	if c.positions == nil {
-		c.positions = make(inbox.Cursor)
+	if id.isGap() {
+		updated.gaps = addGap(updated.gaps, id)
 	}
-	c.positions[message.Sender(id.Sender)] = importID(id).Serial
+	c.tree = c.tree.withPosition(updated)
+}
+
+func (id ID) isGap() bool { return id.GapStart > 0 && id.GapStart <= id.Sequence }
+
+// addGap returns a new array with gaps and added.
+func addGap(gaps []ID, added ID) []ID {
+	sorted := append(slices.Clone(gaps), added)
+	slices.SortFunc(sorted, func(a, b ID) int { return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.GapStart, b.GapStart)) })
+	merged := sorted[:1]
+	for _, gap := range sorted[1:] {
+		if last := &merged[len(merged)-1]; last.Epoch == gap.Epoch && gap.GapStart-1 <= last.Sequence {
+			last.Sequence = max(last.Sequence, gap.Sequence)
+		} else {
+			merged = append(merged, gap)
+		}
+	}
+	if len(merged) <= maxGapsPerSender {
+		return merged
+	}
+	for index := range len(merged) - 1 {
+		if merged[index].Epoch == merged[index+1].Epoch {
+			merged[index+1].GapStart = merged[index].GapStart
+			return slices.Delete(merged, index, index+1)
+		}
+	}
+	return merged[1:]
 }
 
 // Covers reports whether the entry with id is handled.
 func (c Cursor) Covers(id ID) bool {
-	return !importID(id).Serial.After(c.positions[message.Sender(id.Sender)])
+	return !importID(id).Serial.After(c.tree.findPosition(id.Sender).serial)
 }
 
-// Clone returns an independent copy.
-func (c Cursor) Clone() Cursor { return Cursor{positions: maps.Clone(c.positions)} }
+// Clone returns a copy, as an assignment does.
+func (c Cursor) Clone() Cursor { return c }
 
-// IDs returns the position of each sender, sorted by sender. [NewCursor] is its inverse.
+// IDs returns the position of each sender, sorted by sender. [NewCursor] of these and [Cursor.Gaps] restores the cursor.
 func (c Cursor) IDs() []ID {
-	ids := make([]ID, 0, len(c.positions))
-	for _, sender := range slices.Sorted(maps.Keys(c.positions)) {
-		ids = append(ids, exportID(message.ID{Sender: sender, Serial: c.positions[sender]}))
-	}
+	ids := []ID{}
+	c.tree.visitPositions(func(p *position) { ids = append(ids, p.getID()) })
 	return ids
 }
 
-// String returns the IDs, separated by commas.
+// Gaps returns the ranges that the program got as gap notices, sorted by sender. A node
+// that fetches their messages again, as after a wipe, refuses them instead of confirming them.
+func (c Cursor) Gaps() (gaps []ID) {
+	c.tree.visitPositions(func(p *position) { gaps = append(gaps, p.gaps...) })
+	return gaps
+}
+
+// Select returns the part of the cursor that concerns sender, for a program that stores one row per sender.
+func (c Cursor) Select(sender string) Cursor {
+	found := c.tree.findPosition(sender)
+	return NewCursor(append(slices.Clone(found.gaps), found.getID())...)
+}
+
+func (p *position) getID() ID {
+	return exportID(message.ID{Sender: message.Sender(p.sender), Serial: p.serial})
+}
+
+func importCursor(cursor Cursor) (positions inbox.Cursor, gaps []inbox.GapNotice) {
+	positions = inbox.Cursor{}
+	cursor.tree.visitPositions(func(p *position) {
+		sender := message.Sender(p.sender)
+		positions[sender] = p.serial
+		for _, gap := range p.gaps {
+			gaps = append(gaps, inbox.GapNotice{Sender: sender, Epoch: message.Epoch(gap.Epoch), First: gap.GapStart, Last: gap.Sequence})
+		}
+	})
+	return positions, gaps
+}
+
+// gapSeparator joins the ID of a gap and its first sequence in the text of a cursor.
+const gapSeparator = ":"
+
+// String returns the IDs, separated by commas. Each follows its sender's gaps, which have the form ID:FIRST_SEQUENCE.
 func (c Cursor) String() string {
-	texts := make([]string, 0, len(c.positions))
-	for _, id := range c.IDs() {
-		texts = append(texts, id.String())
-	}
+	var texts []string
+	c.tree.visitPositions(func(p *position) {
+		for _, gap := range p.gaps {
+			texts = append(texts, gap.String()+gapSeparator+strconv.FormatUint(gap.GapStart, 10))
+		}
+		texts = append(texts, p.getID().String())
+	})
 	return strings.Join(texts, ",")
 }
 
 // MarshalText implements encoding.TextMarshaler with the format of [Cursor.String].
 func (c Cursor) MarshalText() ([]byte, error) { return []byte(c.String()), nil }
 
-// UnmarshalText implements encoding.TextUnmarshaler. It accepts IDs in any order, and ignores white space around them.
+// UnmarshalText implements encoding.TextUnmarshaler. It accepts elements in any order, and ignores white space around them.
 func (c *Cursor) UnmarshalText(text []byte) error {
 	var parsed Cursor
 	for field := range strings.SplitSeq(string(text), ",") {
 		if field = strings.TrimSpace(field); field == "" {
 			continue
 		}
-		id, err := ParseID(field)
+		id, err := parseCursorElement(field)
 		if err != nil {
 			return fmt.Errorf("cursor: %w", err)
 		}
@@ -118,4 +187,16 @@ func (c *Cursor) UnmarshalText(text []byte) error {
 	}
 	*c = parsed
 	return nil
+}
+
+func parseCursorElement(text string) (ID, error) {
+	idText, startText, isGap := strings.Cut(text, gapSeparator)
+	id, err := ParseID(idText)
+	if err != nil || !isGap {
+		return id, err
+	}
+	if id.GapStart, err = strconv.ParseUint(startText, 10, 64); err != nil || !id.isGap() {
+		return ID{}, fmt.Errorf("gap %q must end with a first sequence from 1 to %d", text, id.Sequence)
+	}
+	return id, nil
 }

@@ -55,6 +55,15 @@ func WithLogger(logger *slog.Logger) Option {
 	}
 }
 
+// WithCursor presents a cursor that the program stores itself, before the node confirms anything. Without it, a node
+// on a replaced disk learns of the cursor's gaps only from the first [Node.Subscribe] or [Node.Commit].
+func WithCursor(cursor Cursor) Option {
+	return func(options *daemon.Options) error {
+		options.AddStartHook(func(started *daemon.Daemon) { (&Node{daemon: started}).presentCursor(cursor) })
+		return nil
+	}
+}
+
 // Open starts the node that configPath describes: a node.yaml that `kernwick init`
 // wrote, or its directory. It does not wait for the network.
 func Open(configPath string, options ...Option) (*Node, error) {

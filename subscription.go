@@ -87,7 +87,7 @@ type Subscription struct {
 
 // Subscribe starts delivery after cursor. A node has one subscription: an earlier one ends with [ErrReplaced].
 func (n *Node) Subscribe(cursor Cursor) (*Subscription, error) {
-	inner, err := n.daemon.Subscribe(cursor.Clone().positions)
+	inner, err := n.daemon.Subscribe(n.presentCursor(cursor))
 	if err != nil {
 		return nil, err
 	}
@@ -103,6 +103,7 @@ func (s *Subscription) Next(ctx context.Context) (Entry, error) {
 	entry := Entry{ID: exportID(next.ID())}
 	switch gap := next.Gap; {
 	case gap != nil:
+		entry.ID.GapStart = gap.First
 		entry.Gap = &Gap{
 			Sender: string(gap.Sender), Epoch: uint64(gap.Epoch), FirstSequence: gap.First, LastSequence: gap.Last,
 			Reason: GapReason(gap.Reason), Detail: gap.Detail,

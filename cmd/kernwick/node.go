@@ -77,7 +77,7 @@ func openNode(configPath string, configuration *config.Node, logger *slog.Logger
 	daemon.TuneRuntime(configuration.Credentials.Certificate.Role)
 	var started *daemon.Daemon
 	node, err := kernwick.Open(configPath, append(options, kernwick.WithLogger(logger), func(options *daemon.Options) error {
-		options.OnStart = func(d *daemon.Daemon) { started = d }
+		options.AddStartHook(func(d *daemon.Daemon) { started = d })
 		return nil
 	})...)
 	return node, started, err

@@ -95,7 +95,30 @@ func (d *Daemon) ReadPayload(id message.ID, offset int64, buffer []byte) (int, e
 	return length, err
 }
 
-// Commit stores cursor and state in one record. Unless it returns an error, it calls done,
+// AddStartHook makes OnStart also call hook.
+func (o *Options) AddStartHook(hook func(*Daemon)) {
+	previous := o.OnStart
+	o.OnStart = func(started *Daemon) {
+		if previous != nil {
+			previous(started)
+		}
+		hook(started)
+	}
+}
+
+// NoteGaps calls inbox.Inbox.NoteGap for each gap notice of a cursor.
+func (d *Daemon) NoteGaps(gaps []inbox.GapNotice) {
+	if len(gaps) == 0 {
+		return
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, gap := range gaps {
+		d.engine.Inbox().NoteGap(gap)
+	}
+}
+
+// Commit stores cursor and state in one record. A nil state keeps the stored one. Unless it returns an error, it calls done,
 // under the lock, when the record is durable or has failed, unless the node stops first.
 func (d *Daemon) Commit(cursor inbox.Cursor, state []byte, done func(error)) error {
 	var argumentErr error

@@ -8,7 +8,8 @@ import (
 const (
 	minDefaultBacklog = 1 << 14
 	maxDefaultBacklog = 1 << 19
-	maxSenderCount    = 8192
+	// maxSenderCount is what 64 sites can have with the default max_sender_count.
+	maxSenderCount = 1 << 18
 	// maxUnresolvedCount is four times what one relay may have outstanding for a sender.
 	maxUnresolvedCount = 1024
 	// The unsynced data is bounded by a quarter second at the advertised rate, within these limits.
@@ -41,13 +42,21 @@ func (in *Inbox) getBufferLimit() int {
 	return in.config.scaleWithRate(4, minBufferBytes, maxBufferBytes)
 }
 
+// getBufferedBytes excludes the commit that is being synced, which may be larger than the limit by itself.
+func (in *Inbox) getBufferedBytes() int {
+	if in.commits.isSyncing {
+		return in.log.BufferedBytes() - in.commits.checkpoints.lastBytes
+	}
+	return in.log.BufferedBytes()
+}
+
 // admitBytes reports whether the log can take more data. Safety messages have a reserve.
 func (in *Inbox) admitBytes(isSafety bool) bool {
 	limit := in.getBufferLimit()
 	if isSafety {
 		limit *= 2
 	}
-	isAdmitted := in.log.Err() == nil && in.log.BufferedBytes() < limit
+	isAdmitted := in.log.Err() == nil && in.getBufferedBytes() < limit
 	in.admission.isStalled = in.admission.isStalled || !isAdmitted
 	return isAdmitted
 }
@@ -81,7 +90,7 @@ func (in *Inbox) admitEntry(s *stream, serial message.Serial, isSafety bool) boo
 // resumeIfRecovered sends a fresh Attach when dropped or lost data can be accepted again.
 func (in *Inbox) resumeIfRecovered(now monotonic.Time) {
 	state := &in.admission
-	isDue := in.uplink.mustReattach || state.isStalled || state.backlogCost < state.resumeCost
+	isDue := in.uplink.mustReattach || state.isStalled || state.backlogCost < state.resumeCost || in.uplink.isPartial != in.hasManySenders()
 	if isDue && in.uplink.send != nil && in.log.Err() == nil && !in.IsCongested() {
 		in.Attach(now, in.uplink.send)
 	}
@@ -89,7 +98,7 @@ func (in *Inbox) resumeIfRecovered(now monotonic.Time) {
 
 // IsCongested reports whether half of the write buffer is used. A source that
 // pauses meanwhile never has data dropped for lack of buffer.
-func (in *Inbox) IsCongested() bool { return in.log.BufferedBytes() >= in.getBufferLimit()/2 }
+func (in *Inbox) IsCongested() bool { return in.getBufferedBytes() >= in.getBufferLimit()/2 }
 
 // IsStorageFailed reports whether the disk is full or failing, or the application's backlog is at its bound.
 func (in *Inbox) IsStorageFailed() bool {

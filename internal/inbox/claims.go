@@ -30,7 +30,11 @@ func (in *Inbox) confirmStream(now monotonic.Time, s *stream) {
 	before := s.getConfirmed()
 	for s.confirmedCount < len(s.backlog) && in.log.IsDurable(s.backlog[s.confirmedCount].record) {
 		confirmed := s.backlog[s.confirmedCount]
-		s.extendRuns(confirmed)
+		if refusal, isMissed := in.missed.findRefusal(s.sender, confirmed); isMissed {
+			s.runs = appendRun(s.runs, refusal)
+		} else {
+			s.extendRuns(confirmed)
+		}
 		s.confirmedCount++
 		if confirmed.isSafety {
 			s.lastSafety = confirmed.serial
@@ -85,6 +89,10 @@ func (s *stream) dropOldRuns() {
 	}
 }
 
+func containsSerial(run *receipt.Claim, serial message.Serial) bool {
+	return run.Epoch == serial.Epoch && run.First <= serial.Sequence && serial.Sequence <= run.Last
+}
+
 // countRunsThrough returns the number of runs that end at or before serial.
 func countRunsThrough(runs []receipt.Claim, serial message.Serial) int {
 	return sort.Search(len(runs), func(index int) bool { return runs[index].End().After(serial) })
@@ -103,7 +111,7 @@ func trimRuns(result, runs []receipt.Claim, end message.Serial) []receipt.Claim 
 
 // appendAppliedClaims appends the Delivered runs that the application has committed since the last report.
 func (s *stream) appendAppliedClaims(claims []receipt.Claim) []receipt.Claim {
-	if s.reportedApplied == s.applied {
+	if s.reportedApplied == s.applied || s.needsReplay {
 		return claims
 	}
 	count := len(claims)

@@ -2,10 +2,8 @@ package inbox
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 
-	"github.com/kernwick/kernwick/internal/codec"
 	"github.com/kernwick/kernwick/internal/message"
 	"github.com/kernwick/kernwick/internal/monotonic"
 	"github.com/kernwick/kernwick/internal/store"
@@ -19,9 +17,8 @@ type Cursor map[message.Sender]message.Serial
 
 // commits is the state of the application's commits.
 type commits struct {
-	state []byte
-	// record is the last checkpoint, or nil.
-	record *store.Record
+	state       []byte
+	checkpoints checkpointStore
 	// superseded has the records that the next checkpoint makes obsolete.
 	superseded []*store.Record
 	// isDirty means that a new checkpoint is needed. It is written with the next sync, or at dueAt.
@@ -34,7 +31,7 @@ type commits struct {
 
 // Commit stores cursor and state in one record, and then deletes the messages
 // through cursor. It copies both. A sender that cursor omits keeps its position;
-// state always replaces the stored one, also when it is nil.
+// a nil state keeps the stored one.
 //
 // done may be nil. It runs when the record is durable, which takes up to 500 ms,
 // or with an error. An invalid argument is reported before Commit returns.
@@ -47,7 +44,9 @@ func (in *Inbox) Commit(now monotonic.Time, cursor Cursor, state []byte, done fu
 		return
 	}
 	in.applyCursor(cursor, func(s *stream, serial message.Serial) { s.committed = serial })
-	in.commits.state = append(in.commits.state[:0], state...)
+	if state != nil {
+		in.commits.state = append(in.commits.state[:0], state...)
+	}
 	if done != nil {
 		in.commits.waiters = append(in.commits.waiters, done)
 	}
@@ -100,10 +99,16 @@ func (in *Inbox) validateCommit(cursor Cursor, state []byte) error {
 
 // applyCursor calls apply for each sender of cursor. It creates missing streams in a deterministic order.
 func (in *Inbox) applyCursor(cursor Cursor, apply func(*stream, message.Serial)) {
-	for _, sender := range slices.Sorted(maps.Keys(cursor)) {
-		if len(sender) > message.MaxSenderLength {
-			continue
+	var missing []message.Sender
+	for sender, serial := range cursor {
+		if s := in.streamsBySender[sender]; s != nil {
+			apply(s, serial)
+		} else if len(sender) <= message.MaxSenderLength {
+			missing = append(missing, sender)
 		}
+	}
+	slices.Sort(missing)
+	for _, sender := range missing {
 		if s := in.findStream(sender); s != nil {
 			apply(s, cursor[sender])
 		}
@@ -165,23 +170,16 @@ type checkpointPosition struct{ committed, deleted message.Serial }
 // appendCheckpoint deletes the committed entries. It returns the position of each stream.
 func (in *Inbox) appendCheckpoint() []checkpointPosition {
 	positions := make([]checkpointPosition, len(in.streams))
-	buffer := codec.AppendUint(in.scratch[:0], len(in.streams))
-	var element senderCheckpoint
 	for index, s := range in.streams {
-		deleted := s.getSerialBefore(s.countCommitted())
-		positions[index] = checkpointPosition{s.committed, deleted}
-		element = senderCheckpoint{s.sender, s.committed, deleted, s.released, trimRuns(element.runs[:0], s.runs, deleted)}
-		buffer = element.appendTo(buffer)
+		positions[index] = checkpointPosition{s.committed, s.getSerialBefore(s.countCommitted())}
 	}
-	previous := in.commits.record
-	in.commits.record, in.commits.isDirty, in.scratch = in.log.Append(kindCheckpoint, buffer, in.commits.state), false, buffer
+	in.missed.refusals = slices.DeleteFunc(in.missed.refusals, in.isSettled)
+	supersededRanges := in.missed.appendRecord(in.log)
+	in.commits.checkpoints.appendCommit(in.log, in.streams, in.commits.state)
+	in.commits.isDirty = false
 	// The releases follow the checkpoint, so they take effect only when it is durable.
-	if previous != nil {
-		in.log.Release(previous)
-	}
-	for _, record := range in.commits.superseded {
-		in.log.Release(record)
-	}
+	releaseRecords(in.log, supersededRanges)
+	releaseRecords(in.log, in.commits.superseded...)
 	in.commits.superseded = nil
 	for _, s := range in.streams {
 		in.deleteCommitted(s)

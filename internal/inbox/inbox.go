@@ -79,6 +79,8 @@ type Inbox struct {
 	// streams is in order of creation, which keeps all output deterministic.
 	streams         []*stream
 	streamsBySender map[message.Sender]*stream
+	// senderBytes sums estimateClaimBytes over streams.
+	senderBytes int
 	// unsynced lists the streams with resolved entries that are not confirmed yet.
 	unsynced []*stream
 	// refetches lists each stream.refetch that is not nil.
@@ -91,6 +93,8 @@ type Inbox struct {
 	uplink    uplink
 	admission admission
 	commits   commits
+	replay    replay
+	missed    missedRanges
 
 	// transfers maps the ID of each open Want to its entry.
 	transfers      map[uint64]*entry
@@ -162,10 +166,11 @@ func (in *Inbox) Advance(now monotonic.Time) monotonic.Time {
 		in.log.Sync(in.onSync)
 	}
 	deadline := min(in.payloads.Advance(now), in.log.Advance(now))
+	in.advanceReplay(now)
 	if now >= in.uplink.appliedAt {
 		in.sendClaims(false)
 	}
-	return min(deadline, in.syncAt, in.commits.dueAt, in.uplink.appliedAt, in.decoderRetryAt, refetchRetryAt)
+	return min(deadline, in.syncAt, in.commits.dueAt, in.uplink.appliedAt, in.decoderRetryAt, refetchRetryAt, in.replay.getDeadline())
 }
 
 // IsWaitingForSync reports whether a sync is running and no transfer is open.

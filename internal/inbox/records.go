@@ -20,6 +20,10 @@ const (
 	kindCheckpoint
 	// kindRefetch is a wire.Offer without its type byte and payload, of a committed message that is still to be fetched.
 	kindRefetch
+	// kindUpdate is the CRC-32 of a kindCheckpoint, then a checkpoint of the senders that differ from it. The last one replaces all others.
+	kindUpdate
+	// kindMissed is a sequence of claims, one for each range in missedRanges.
+	kindMissed
 )
 
 // checkpoint holds the application's commit, and all that remains of deleted entries.

@@ -13,12 +13,7 @@ import (
 // order of arrival. Nothing but an unbroken chain of readable entries advances a
 // stream, so a lost record is fetched again.
 func (in *Inbox) recoverRecords(now monotonic.Time, records []*store.Record) {
-	var unused []*store.Record
-	for _, record := range slices.Backward(records) {
-		if record.Kind() == kindCheckpoint && (in.commits.record != nil || !in.recoverRecord(record, in.recoverCheckpoint)) {
-			unused = append(unused, record)
-		}
-	}
+	unused := in.recoverCommit(records)
 	var committedPayloads []message.Digest
 	recoverMessage := func(record *store.Record, body []byte) (isUsed bool, err error) {
 		offer, err := parseMessage(body)
@@ -32,6 +27,7 @@ func (in *Inbox) recoverRecords(now monotonic.Time, records []*store.Record) {
 	}
 	for _, record := range records {
 		if record.Kind() == kindMessage && !in.recoverRecord(record, recoverMessage) ||
+			record.Kind() == kindMissed && !in.recoverRecord(record, in.recoverMissed) ||
 			record.Kind() == kindGap && !in.recoverRecord(record, in.recoverGap) {
 			unused = append(unused, record)
 		}
@@ -73,20 +69,53 @@ func (in *Inbox) recoverRecord(record *store.Record, load func(*store.Record, []
 	return isUsed
 }
 
+// recoverCommit loads the last readable checkpoint and its last readable update, and returns the other records of those kinds.
+func (in *Inbox) recoverCommit(records []*store.Record) (unused []*store.Record) {
+	stored := &in.commits.checkpoints
+	var updates []*store.Record
+	for _, record := range slices.Backward(records) {
+		switch kind := record.Kind(); {
+		case kind == kindUpdate && stored.base == nil:
+			updates = append(updates, record)
+		case kind == kindUpdate, kind == kindCheckpoint && (stored.base != nil || !in.recoverRecord(record, in.recoverCheckpoint)):
+			unused = append(unused, record)
+		}
+	}
+	for _, record := range updates {
+		if stored.update != nil || !in.recoverRecord(record, in.recoverUpdate) {
+			unused = append(unused, record)
+		}
+	}
+	return unused
+}
+
 func (in *Inbox) recoverCheckpoint(record *store.Record, body []byte) (isUsed bool, err error) {
 	parsed, err := parseCheckpoint(body)
-	if err != nil {
-		return false, err
+	if err == nil {
+		in.commits.checkpoints.base, in.commits.checkpoints.baseChecksum = record, computeChecksum(body)
+		in.loadCheckpoint(parsed, in.log.IsDurable(record))
 	}
+	return err == nil, err
+}
+
+func (in *Inbox) recoverUpdate(record *store.Record, body []byte) (isUsed bool, err error) {
+	parsed, err := in.commits.checkpoints.parseUpdate(body)
+	if err == nil {
+		in.commits.checkpoints.update = record
+		in.loadCheckpoint(parsed, in.log.IsDurable(record))
+	}
+	return err == nil, err
+}
+
+func (in *Inbox) loadCheckpoint(parsed checkpoint, isDurable bool) {
 	for _, element := range parsed.senders {
 		s := in.findStream(element.sender)
 		s.committed, s.deleted, s.released, s.runs = element.committed, element.deleted, element.released, element.runs
-		if in.log.IsDurable(record) {
+		if isDurable {
 			s.applied, s.durableCommitted = s.deleted, s.committed
 		}
 	}
-	in.commits.record, in.commits.state = record, slices.Clone(parsed.state)
-	return true, nil
+	in.commits.state = slices.Clone(parsed.state)
 }
 
 // retainCommittedPayload reports whether offer is of a deleted message whose payload is still in a segment, and then retains

@@ -160,10 +160,11 @@ func (in *Inbox) confirmRefetches(now monotonic.Time) {
 			if next.record == nil || !in.log.IsDurable(next.record) || next.serial.After(s.getConfirmed()) {
 				break
 			}
-			epoch := next.serial.Epoch
-			in.claimRefetched(s, receipt.Claim{
-				Epoch: epoch, First: getFirstSequenceAfter(next.previous, epoch, 1), Last: next.serial.Sequence, Outcome: receipt.Delivered,
-			})
+			claim, isMissed := in.missed.findRefusal(s.sender, next)
+			if epoch := next.serial.Epoch; !isMissed {
+				claim = receipt.Claim{Epoch: epoch, First: getFirstSequenceAfter(next.previous, epoch, 1), Last: next.serial.Sequence, Outcome: receipt.Delivered}
+			}
+			in.claimRefetched(s, claim)
 			in.releaseOffers(now, r, next.serial, next.serial)
 			in.releaseEntry(next)
 			queue.pending = removeFirst(queue.pending, 1)
@@ -203,9 +204,7 @@ func (in *Inbox) claimRefetched(s *stream, claim receipt.Claim) {
 
 // findRun returns the run that contains serial, or nil.
 func (s *stream) findRun(serial message.Serial) *receipt.Claim {
-	index := slices.IndexFunc(s.runs, func(run receipt.Claim) bool {
-		return run.Epoch == serial.Epoch && run.First <= serial.Sequence && serial.Sequence <= run.Last
-	})
+	index := slices.IndexFunc(s.runs, func(run receipt.Claim) bool { return containsSerial(&run, serial) })
 	if index < 0 {
 		return nil
 	}

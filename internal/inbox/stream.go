@@ -51,7 +51,9 @@ type stream struct {
 	parent  *stream
 
 	// hasSafety means that a safety message has been pending since Open.
-	hasSafety           bool
+	hasSafety bool
+	// needsReplay means that the relay has yet to get runs.
+	needsReplay         bool
 	isUnsynced, isReady bool
 }
 
@@ -100,6 +102,7 @@ func (in *Inbox) findStream(sender message.Sender) *stream {
 	if found == nil && len(in.streams) < maxSenderCount {
 		found = &stream{sender: sender}
 		in.streams, in.streamsBySender[sender] = append(in.streams, found), found
+		in.senderBytes += estimateClaimBytes(sender)
 	}
 	return found
 }

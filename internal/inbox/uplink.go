@@ -19,6 +19,8 @@ type uplink struct {
 	// mustReattach means that stored data was lost, and the relay has to repeat it.
 	mustReattach bool
 	attachedAt   monotonic.Time
+	// isPartial means that the last Attach was marked as partial. Until then a relay limits the number of senders.
+	isPartial bool
 	// orphans are the payloads of corrupt messages. Their intact extents are used again.
 	orphans []message.Digest
 
@@ -38,21 +40,16 @@ func (in *Inbox) Attach(now monotonic.Time, send func(data []byte, urgent bool))
 	in.forgetOffers(now)
 	in.uplink.send, in.uplink.mustReattach, in.uplink.attachedAt = send, false, now
 	in.admission.isStalled, in.admission.resumeCost = false, 0
-	var attach wire.Attach
-	for _, s := range in.streams {
-		if confirmed := s.getConfirmed(); confirmed != (message.Serial{}) {
-			attach.Resolved = append(attach.Resolved, message.ID{Sender: s.sender, Serial: confirmed})
-		}
-	}
-	in.sendMessage(attach.Append(nil), false)
-	in.sendAllClaims()
+	in.uplink.isPartial = in.hasManySenders()
+	in.sendMessage(in.buildAttach().Append(nil), false)
+	in.startReplay(now)
 	if in.uplink.registeredAt == 0 {
 		in.sendRegister()
 	}
 }
 
 // Detach stops sending until the next Attach.
-func (in *Inbox) Detach() { in.uplink.send = nil }
+func (in *Inbox) Detach() { in.uplink.send, in.replay.waiting = nil, nil }
 
 // RegisteredAt returns when the ledger's acceptance of this start arrived, or 0.
 func (in *Inbox) RegisteredAt() monotonic.Time { return in.uplink.registeredAt }
@@ -74,32 +71,10 @@ func (in *Inbox) handleRegistered(now monotonic.Time, answer wire.Registered) {
 	case in.uplink.registeredAt != 0:
 	case answer.Accepted:
 		in.uplink.incarnation, in.uplink.registeredAt = answer.Incarnation, now
-		in.sendAllClaims()
+		in.startReplay(now)
 	default:
 		in.uplink.expected = answer.Incarnation
 		in.sendRegister()
-	}
-}
-
-// sendAllClaims repeats every retained run, for a relay or an incarnation that has not seen it.
-func (in *Inbox) sendAllClaims() {
-	if in.uplink.send == nil {
-		return
-	}
-	in.uplink.appliedAt = 0
-	for _, s := range in.streams {
-		in.uplink.claims = append(in.uplink.claims, s.runs...)
-		s.reportedApplied = message.Serial{}
-	}
-	in.sendClaims(false)
-	in.uplink.claims = nil
-}
-
-// repeatClaim answers an offer or gap that ends with a confirmed serial. The
-// first receipt may have overtaken an Attach, which made the relay forget it.
-func (in *Inbox) repeatClaim(s *stream, serial message.Serial) {
-	if len(s.runs) > 0 && !serial.After(s.getConfirmed()) {
-		in.sendMessage(wire.Receipt{Incarnation: in.uplink.incarnation, Claims: s.runs[len(s.runs)-1:]}.Append(in.scratch[:0]), false)
 	}
 }
 
@@ -112,8 +87,12 @@ func (in *Inbox) sendClaims(isUrgent bool) {
 			s.dropOldRuns()
 		}
 	}
-	for claims := range slices.Chunk(in.uplink.claims, maxClaimsPerReceipt) {
-		in.sendMessage(wire.Receipt{Incarnation: in.uplink.incarnation, Claims: claims}.Append(in.scratch[:0]), isUrgent)
-	}
+	in.sendReceipts(in.uplink.claims, isUrgent)
 	in.uplink.claims = in.uplink.claims[:0]
+}
+
+func (in *Inbox) sendReceipts(claims []receipt.Claim, isUrgent bool) {
+	for part := range slices.Chunk(claims, maxClaimsPerReceipt) {
+		in.sendMessage(wire.Receipt{Incarnation: in.uplink.incarnation, Claims: part}.Append(in.scratch[:0]), isUrgent)
+	}
 }

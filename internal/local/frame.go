@@ -19,6 +19,8 @@ type Description struct {
 	ID     kernwick.ID `json:"id"`
 	Sender string      `json:"sender"`
 	Size   int64       `json:"size"`
+	// Position is the sender's part of the cursor after the entry. A subscription sets it if that part has gaps.
+	Position string `json:"position,omitempty"`
 
 	Sequence    uint64            `json:"sequence,omitempty"`
 	Priority    kernwick.Priority `json:"priority,omitempty"`
@@ -52,6 +54,7 @@ func Describe(entry kernwick.Entry) Description {
 // buildEntry is the inverse of Describe.
 func (d *Description) buildEntry(payload io.Reader) (kernwick.Entry, error) {
 	if d.Gap {
+		d.ID.GapStart = d.FirstSequence
 		return kernwick.Entry{ID: d.ID, Gap: &kernwick.Gap{
 			Sender: d.Sender, Epoch: d.ID.Epoch, FirstSequence: d.FirstSequence, LastSequence: d.LastSequence, Reason: d.Reason, Detail: d.Detail,
 		}}, nil
@@ -68,8 +71,13 @@ func (d *Description) buildEntry(payload io.Reader) (kernwick.Entry, error) {
 	return kernwick.Entry{ID: d.ID, Message: message}, nil
 }
 
-func writeFrame(writer io.Writer, entry kernwick.Entry) error {
-	if err := json.NewEncoder(writer).Encode(Describe(entry)); err != nil || entry.Message == nil {
+// writeFrame writes entry. cursor is that of the subscription after entry, or the zero value.
+func writeFrame(writer io.Writer, entry kernwick.Entry, cursor kernwick.Cursor) error {
+	description := Describe(entry)
+	if position := cursor.Select(entry.ID.Sender); len(position.Gaps()) > 0 {
+		description.Position = position.String()
+	}
+	if err := json.NewEncoder(writer).Encode(description); err != nil || entry.Message == nil {
 		return err
 	}
 	_, err := io.CopyN(writer, entry.Message.Payload, entry.Message.Size)
@@ -84,8 +92,9 @@ type subscribeBody struct {
 // commitBody is the request of PUT /v1/commit and the response of GET /v1/commit.
 type commitBody struct {
 	Cursor *kernwick.Cursor `json:"cursor"`
-	State  []byte           `json:"state,omitempty"`
-	Sync   bool             `json:"sync,omitempty"`
+	// State is nil if the body has none, which keeps the stored one.
+	State []byte `json:"state,omitempty"`
+	Sync  bool   `json:"sync,omitempty"`
 }
 
 // releaseBody is the request of PUT /v1/release.

@@ -1,14 +1,13 @@
 package local
 
 import (
-	"bufio"
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -117,35 +116,42 @@ func TestListenReplacesOnlyAStaleSocket(t *testing.T) {
 	}
 }
 
-func TestPythonExampleDecodesAndKeepsItsStateAcrossRestarts(t *testing.T) {
+func TestCommitWithoutAStateKeepsTheStoredOne(t *testing.T) {
 	t.Parallel()
-	fleettest.RequireProgram(t, "python3")
 	path := filepath.Join(t.TempDir(), "socket")
-	fleet := startServer(t, path)
-	// runRobot starts the example, requires its output, and kills it once payload is applied.
-	runRobot := func(payload string, expectedLines ...string) {
-		id := fleet.Publish(jsonPublish, []byte(payload))
-		if peer := fleet.GetPeer(id); peer.State != ledger.PeerPending {
-			t.Errorf("state without a program = %s", peer.State)
+	fleet, client := startServer(t, path), NewClient(path)
+	defer client.Close()
+	for _, step := range []struct{ body, expected string }{
+		{`{"cursor": "", "state": "YWJj"}`, "abc"}, {`{"cursor": ""}`, "abc"}, {`{"cursor": "", "state": ""}`, ""},
+	} {
+		body, err := client.sendRequest(fleet.Context, http.MethodPut, "/v1/commit", strings.NewReader(step.body))
+		fleettest.RequireSuccess(t, err)
+		if _, state, err := client.GetCommitted(fleet.Context); errors.Join(err, body.Close()) != nil || string(state) != step.expected {
+			t.Errorf("state after %s = %q with error %v, expected %q", step.body, state, err, step.expected)
 		}
-		robot := exec.CommandContext(fleet.Context, "python3", "-B", "../../examples/python/robot.py", path)
-		robot.Stderr = t.Output()
-		output, err := robot.StdoutPipe()
-		fleettest.RequireSuccess(t, errors.Join(err, robot.Start()))
-		defer func() { _, _ = robot.Process.Kill(), robot.Wait() }()
-		lines := bufio.NewScanner(output)
-		for _, expected := range expectedLines {
-			if lines.Scan(); !strings.HasPrefix(lines.Text(), expected) {
-				t.Fatalf("output = %q, expected %q", lines.Text(), expected)
-			}
-		}
-		fleet.WaitUntilApplied(id)
 	}
-	runRobot(`{"zone": "z01", "closed": true}`, "closed zones: ['z01']")
-	invalid := fleet.Publish(jsonPublish, []byte(`{"zone": 1}`))
-	runRobot(`{"zone": "z02", "closed": true}`, "missed messages of s00/test: version", "closed zones: ['z01', 'z02']")
-	if peer := fleet.GetPeer(invalid); peer.State != ledger.PeerRefused || !strings.Contains(peer.Detail, "expected an object") {
-		t.Errorf("peer = %+v", peer)
+}
+
+func TestFramesCarryTheGapsOfTheirSender(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "socket")
+	fleet, client := startServer(t, path), NewClient(path)
+	defer client.Close()
+	rejected, later := fleet.Publish(jsonPublish, nil).String(), fleet.Publish(ledger.Publish{}, nil).String()
+	send := func(method, path, text string) io.Reader {
+		body, err := client.sendRequest(fleet.Context, method, path, strings.NewReader(text))
+		fleettest.RequireSuccess(t, err)
+		t.Cleanup(func() { _ = body.Close() })
+		return body
+	}
+	send(http.MethodPost, "/v1/decode", "")
+	send(http.MethodPut, "/v1/verdicts/"+rejected, `{"accept": false}`)
+	frames, gap := json.NewDecoder(send(http.MethodPost, "/v1/subscribe", "")), rejected+":1,"
+	for _, id := range []string{rejected, later} {
+		var frame Description
+		if err := frames.Decode(&frame); err != nil || frame.ID.String() != id || frame.Position != gap+id {
+			t.Errorf("frame = %+v with error %v, expected the position %s", frame, err, gap+id)
+		}
 	}
 }
 

@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// maxBodyBytes allows the largest state in base64, and a cursor of several thousand senders.
-	maxBodyBytes      = 2*kernwick.MaxStateBytes + 1<<20
+	// maxBodyBytes allows the largest state in base64, and a cursor of the most senders that a node can have.
+	maxBodyBytes      = 64 << 20
 	readHeaderTimeout = 10 * time.Second
 )
 
@@ -100,7 +100,7 @@ func (s *Server) handleSubscribe(writer http.ResponseWriter, request *http.Reque
 		if errors.Is(err, kernwick.ErrReplaced) {
 			return
 		}
-		if err != nil || writeFrame(writer, entry) != nil {
+		if body.Cursor.Advance(entry.ID); err != nil || writeFrame(writer, entry, *body.Cursor) != nil {
 			// A body that ends properly means "replaced". This one must not.
 			panic(http.ErrAbortHandler)
 		}
@@ -126,7 +126,12 @@ func (s *Server) handlePutCommit(writer http.ResponseWriter, request *http.Reque
 			fmt.Errorf("state of %d bytes exceeds the limit of %d", len(body.State), kernwick.MaxStateBytes))
 		return
 	}
-	err := s.node.CommitState(*body.Cursor, body.State)
+	var err error
+	if body.State == nil {
+		err = s.node.Commit(*body.Cursor)
+	} else {
+		err = s.node.CommitState(*body.Cursor, body.State)
+	}
 	if err == nil && body.Sync {
 		err = s.node.Sync(request.Context())
 	}

@@ -53,6 +53,8 @@ type cursor struct {
 	unresolved  queue.Queue[message.Serial]
 	queuedClass link.Class
 	claims      []receipt.Claim
+	// isCounted means that the session's senderBudget includes the sender.
+	isCounted bool
 }
 
 type deferredOffer struct{ serial, previous message.Serial }

@@ -64,6 +64,11 @@ type entry struct {
 
 func (e *entry) isExpired() bool { return e.blob == nil }
 
+// hasTargeted reports whether a retained or purged message may have targeted member.
+func (s *stream) hasTargeted(member memberset.Index) bool {
+	return s.targeted.Contains(member) || s.origin != nil && s.origin.feed.Base.FindLastPurged(s.sender, member) != message.Serial{}
+}
+
 // getEntriesAfter returns the entries that follow serial.
 func (s *stream) getEntriesAfter(serial message.Serial) []*entry {
 	index, found := s.searchSerial(serial)

@@ -24,7 +24,7 @@ const maxHeldSafetyCount = 2
 
 // scheduleCursor queues progress in the class of its next offer, if it has one.
 func (s *Session) scheduleCursor(now monotonic.Time, progress *cursor) {
-	if !progress.isSendable() {
+	if !progress.isSendable() || !s.senders.admitSender(progress) {
 		return
 	}
 	class := progress.getClass(now)

@@ -81,7 +81,7 @@ func (s *Server) GetPresence() wire.Presence {
 			continue
 		}
 		presence.Connected.Add(session.member)
-		if session.isStorageFailed {
+		if session.isStorageFailed || session.senders.isExhausted() {
 			presence.StorageFailed.Add(session.member)
 		}
 		if session.uploads.Len() > 0 {

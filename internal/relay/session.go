@@ -42,6 +42,9 @@ type Session struct {
 	cursors map[message.Sender]*cursor
 	// cursorList has the values of cursors in order of creation.
 	cursorList []*cursor
+	senders    senderBudget
+	// skipsClaimed means that a claim may move a cursor forward. After a repeated Attach, a claim may predate a loss.
+	skipsClaimed bool
 	// queues has the sendable cursors by class. An element counts only while its queuedClass matches.
 	queues  [link.ClassCount]queue.Queue[*cursor]
 	uploads *transfer.Uploads
@@ -90,7 +93,10 @@ func (s *Session) Close() {
 func (s *Session) HandleMessage(now monotonic.Time, data []byte) error {
 	switch wire.GetType(data) {
 	case wire.TypeAttach:
-		return wire.Handle(data, wire.ReadAttach, func(attach wire.Attach) error { return s.handleAttach(now, attach) })
+		return wire.Handle(data, wire.ReadAttach, func(attach wire.Attach) error {
+			s.handleAttach(now, attach)
+			return nil
+		})
 	case wire.TypeWant:
 		return wire.Handle(data, wire.ReadWant, func(want wire.Want) error { return s.handleWant(now, want) })
 	case wire.TypeReceipt:
@@ -122,20 +128,20 @@ func (s *Session) GetCurrentAt() monotonic.Time {
 
 func (s *Session) isAttached() bool { return s.server.findAttached(s.member) == s }
 
-func (s *Session) handleAttach(now monotonic.Time, attach wire.Attach) error {
+func (s *Session) handleAttach(now monotonic.Time, attach wire.Attach) {
 	isRepeated := s.isAttached()
 	s.uploads.CancelAll()
 	s.server.setAttached(s.member, s)
+	s.senders.isUnlimited, s.skipsClaimed = attach.IsPartial(), attach.IsPartial() && !isRepeated
 	resolved := make(map[*cursor]message.Serial, len(attach.Resolved))
 	for _, id := range attach.Resolved {
-		progress, err := s.getReportedCursor(id.Sender)
-		if err != nil {
-			return err
+		if progress := s.findReportedCursor(id.Sender); progress != nil {
+			resolved[progress] = id.Serial
+			s.senders.addSender(progress, id.Serial)
 		}
-		resolved[progress] = id.Serial
 	}
 	for _, known := range s.server.streamList {
-		s.getCursor(known.sender).stream = known
+		s.bindCursor(known)
 	}
 	for _, progress := range s.cursorList {
 		// A device attaches again when it has lost messages, so its earlier receipts no longer show what it holds.
@@ -146,32 +152,43 @@ func (s *Session) handleAttach(now monotonic.Time, attach wire.Attach) error {
 		progress.restartAfter(resolved[progress], s.member)
 		s.scheduleCursor(now, progress)
 	}
-	return nil
 }
 
 func (s *Session) getCursor(sender message.Sender) *cursor {
 	progress := s.cursors[sender]
 	if progress == nil {
-		progress = &cursor{sender: sender, queuedClass: notQueued}
+		progress = &cursor{sender: sender, stream: s.server.streams[sender], queuedClass: notQueued}
 		s.cursors[sender] = progress
 		s.cursorList = append(s.cursorList, progress)
 	}
 	return progress
 }
 
-func (s *Session) getReportedCursor(sender message.Sender) (*cursor, error) {
-	if len(s.cursors) >= len(s.server.streams)+maxReportedSenders {
-		return nil, fmt.Errorf("device reports more than %d unknown senders", maxReportedSenders)
+// findReportedCursor is getCursor for a sender that the device names. It returns nil if there are too many unknown ones.
+func (s *Session) findReportedCursor(sender message.Sender) *cursor {
+	if s.server.streams[sender] == nil && len(s.cursors) >= len(s.server.streams)+maxReportedSenders && !s.server.summaries.namesSender(sender) {
+		return s.cursors[sender]
 	}
-	return s.getCursor(sender), nil
+	return s.getCursor(sender)
+}
+
+// bindCursor returns the cursor in known, or nil if the device has not named the sender and was never its target.
+func (s *Session) bindCursor(known *stream) *cursor {
+	if s.cursors[known.sender] == nil && !known.hasTargeted(s.member) {
+		return nil
+	}
+	progress := s.getCursor(known.sender)
+	progress.stream = known
+	return progress
 }
 
 // openCursors resumes delivery from a feed that was just loaded.
 func (s *Session) openCursors(now monotonic.Time, loaded *origin) {
 	for _, known := range s.server.streamList {
-		if known.origin == loaded && s.isAttached() {
-			progress := s.getCursor(known.sender)
-			progress.stream = known
+		if known.origin != loaded || !s.isAttached() {
+			continue
+		}
+		if progress := s.bindCursor(known); progress != nil {
 			progress.restartAfter(progress.sent, s.member)
 			s.scheduleCursor(now, progress)
 		}
@@ -254,12 +271,16 @@ func (s *Session) handleReceipt(now monotonic.Time, report wire.Receipt) error {
 	s.incarnation = max(s.incarnation, report.Incarnation)
 	for i := range report.Claims {
 		claim := &report.Claims[i]
-		progress, err := s.getReportedCursor(claim.Sender)
-		if err != nil {
-			return err
+		progress := s.findReportedCursor(claim.Sender)
+		if progress == nil {
+			continue // The device repeats the claim when it is offered a message of that sender.
 		}
+		s.senders.addSender(progress, claim.End())
 		isUrgent := claim.End().After(progress.resolved) && progress.latestUrgent.After(progress.resolved)
 		progress.markResolved(claim.End())
+		if s.skipsClaimed && claim.End().After(progress.sent) {
+			progress.restartAfter(claim.End(), s.member) // The Attach omitted the sender.
+		}
 		s.scheduleCursor(now, progress)
 		if claim.Outcome != receipt.Skipped {
 			s.claimCount += progress.storeClaim(claim, s.claimCount < maxSessionClaims)

@@ -40,6 +40,11 @@ func (s *safetySummaries) ensureSummary(key wire.FeedKey) *safetySummary {
 	return s.byOrigin[key.Origin]
 }
 
+func (s *safetySummaries) namesSender(sender message.Sender) bool {
+	summary := s.byOrigin[sender.Site()]
+	return summary != nil && summary.LastSerials[sender] != nil
+}
+
 func (s *safetySummaries) isWithheld(originSite string) bool {
 	return slices.ContainsFunc(s.withheld, func(summary *safetySummary) bool { return summary.Key.Origin == originSite })
 }

@@ -39,6 +39,15 @@ type Attach struct {
 	Resolved []message.ID
 }
 
+// MarkPartial states that the device omits senders to keep its Attach small. The mark is a
+// last element with the zero ID, which has no effect on a relay that does not look for it.
+func (a *Attach) MarkPartial() { a.Resolved = append(a.Resolved, message.ID{}) }
+
+// IsPartial reports whether MarkPartial was called.
+func (a Attach) IsPartial() bool {
+	return len(a.Resolved) > 0 && a.Resolved[len(a.Resolved)-1] == message.ID{}
+}
+
 // Append appends the message.
 func (a Attach) Append(buffer []byte) []byte {
 	return appendList(append(buffer, byte(TypeAttach)), a.Resolved, (*message.ID).Append)

@@ -1,0 +1,72 @@
+package kernwick
+
+import (
+	"hash/maphash"
+
+	"github.com/kernwick/kernwick/internal/message"
+)
+
+// position is the part of a cursor that concerns one sender.
+type position struct {
+	sender string
+	serial message.Serial
+	// gaps are disjoint, ascend, and end at or before serial. The array is immutable.
+	gaps []ID
+}
+
+// positionTree is an immutable treap, ordered by sender. An update copies one path, so
+// copies of a Cursor are independent and Advance takes logarithmic time. nil is the empty tree.
+type positionTree struct {
+	position
+	priority    uint64
+	left, right *positionTree
+}
+
+var prioritySeed = maphash.MakeSeed()
+
+// findPosition returns the position of sender, which has the zero serial if the tree lacks it.
+func (t *positionTree) findPosition(sender string) position {
+	switch {
+	case t == nil:
+		return position{sender: sender}
+	case sender == t.sender:
+		return t.position
+	case sender < t.sender:
+		return t.left.findPosition(sender)
+	}
+	return t.right.findPosition(sender)
+}
+
+// withPosition returns a tree that contains updated. Its root is always a new node.
+func (t *positionTree) withPosition(updated position) *positionTree {
+	if t == nil {
+		return &positionTree{position: updated, priority: maphash.String(prioritySeed, updated.sender)}
+	}
+	root := new(*t)
+	switch {
+	case updated.sender == t.sender:
+		root.position = updated
+	case updated.sender < t.sender:
+		child := t.left.withPosition(updated)
+		if root.left = child; child.priority > root.priority {
+			root.left, child.right = child.right, root
+			return child
+		}
+	default:
+		child := t.right.withPosition(updated)
+		if root.right = child; child.priority > root.priority {
+			root.right, child.left = child.left, root
+			return child
+		}
+	}
+	return root
+}
+
+// visitPositions calls visit in order of sender.
+func (t *positionTree) visitPositions(visit func(*position)) {
+	if t != nil {
+		t.left.visitPositions(visit)
+		visit(&t.position)
+		t.right.visitPositions(visit)
+	}
+}

@@ -1,0 +1,54 @@
+package inbox
+
+import (
+	"testing"
+
+	"github.com/kernwick/kernwick/internal/store"
+)
+
+// presentGap commits a cursor through last, whose application got message 2 as a gap notice.
+func (f *fixture) presentGap(last uint64) {
+	f.inbox.NoteGap(GapNotice{Sender: closures, Epoch: 1, First: 2, Last: 2})
+	f.commitThrough(last)
+}
+
+const claimsAroundGap = "delivered 1-1, refused 2-2 " + missedDetail + ", delivered 3-3"
+
+func TestMessageInAGapOfTheCursorIsRefusedAlsoAfterRestarts(t *testing.T) {
+	f := openInbox(t, store.NewMemFS())
+	f.presentGap(3)
+	for range 2 {
+		f = openInbox(t, f.fs.Crash(nil))
+		f.commitThrough(3)
+	}
+	f.sendOffers(newChain(closures, 1, 3)...)
+	f.RunFor(commitDelay + appliedDelay)
+	f.expectClaims(claimsAroundGap + ", applied 1-1, applied 3-3")
+	if f.presentGap(3); len(f.inbox.missed.refusals) > 0 || f.inbox.missed.record != nil {
+		t.Errorf("the settled ranges %v are still stored", f.inbox.missed.refusals)
+	}
+}
+
+func TestRefetchRefusesAMessageInAGapOfTheCursor(t *testing.T) {
+	f, offers := openInbox(t, store.NewMemFS()), newFetchedChain(3)
+	f.presentGap(3)
+	f.sendOffers(offers...)
+	f.commitThrough(3)
+	f.RunFor(appliedDelay)
+	f.commitThrough(3)
+	f.expectClaims("skipped 1-3")
+	for _, offer := range offers {
+		f.serveOffer(offer)
+	}
+	f.expectClaims(claimsAroundGap + ", applied 1-1, applied 3-3")
+}
+
+func TestLateCursorWithdrawsTheConfirmationOfItsGap(t *testing.T) {
+	f := openInbox(t, store.NewMemFS())
+	f.sendOffers(newChain(closures, 1, 3)...)
+	f.expectClaims("delivered 1-3")
+	f.presentGap(3)
+	f.RunFor(appliedDelay)
+	f.expectClaims("applied 1-1, applied 3-3")
+	openInbox(t, f.fs.Crash(nil)).expectClaims(claimsAroundGap + ", applied 1-1, applied 3-3")
+}

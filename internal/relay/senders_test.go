@@ -1,0 +1,82 @@
+package relay
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/kernwick/kernwick/internal/feed"
+	"github.com/kernwick/kernwick/internal/link"
+	"github.com/kernwick/kernwick/internal/memberset"
+	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/wire"
+)
+
+func newLongID(senderIndex int) message.ID {
+	return message.ID{Sender: message.Sender(fmt.Sprintf("s00/%063d", senderIndex)), Serial: message.Serial{Epoch: 1, Sequence: 1}}
+}
+
+func (f *fixture) publishFromNewSender(senderIndex int, priority message.Priority, target memberset.Index) {
+	header := message.Header{ID: newLongID(senderIndex), Priority: priority, Digest: message.ComputeDigest(nil)}
+	f.appendRecord(&feed.Record{Header: feed.NewHeader(&header), Audience: &feed.Audience{Targets: memberset.Of(target), Required: memberset.Of(target)}}, nil)
+}
+
+func (f *fixture) attachPartially() {
+	var attach wire.Attach
+	attach.MarkPartial()
+	f.receive(attach.Append(nil))
+}
+
+func TestSendersOfOtherDevicesCostASessionNoCursor(t *testing.T) {
+	f := newFixture(t)
+	for index := range 100 {
+		f.publishFromNewSender(index, message.Bulk, otherMember)
+	}
+	f.publishClosures(testMember)
+	f.attach(1)
+	f.server.Unload(f.now, testSite)
+	f.server.Load(f.now, testSite, f.feed)
+	if len(f.session.cursors) != 1 {
+		t.Errorf("the session has %d cursors, expected 1", len(f.session.cursors))
+	}
+}
+
+func TestDeviceThatListsEverySenderCanAlwaysAttach(t *testing.T) {
+	const senderCount = 4000
+	f := newFixture(t)
+	f.attach(0)
+	for index := range senderCount {
+		f.publishFromNewSender(index, message.Bulk, testMember)
+	}
+	offerCount := len(f.takeSent())
+	attach := wire.Attach{Resolved: slices.Repeat([]message.ID{newLongID(0)}, offerCount+100)}
+	if size := len(attach.Append(nil)); size > link.MaxLeafMessageBytes || !f.server.GetPresence().StorageFailed.Contains(testMember) {
+		t.Fatalf("100 further senders make an Attach of %d bytes; the presence is %+v", size, f.server.GetPresence())
+	}
+	f.publishClosures(testMember)
+	f.expectSent("safety offer 1 after 0")
+	if f.attachPartially(); len(f.takeSent()) != senderCount+1 {
+		t.Error("a device with a partial Attach is not offered every sender")
+	}
+}
+
+func TestClaimOfAnOmittedSenderEndsItsRepeatedOffers(t *testing.T) {
+	f := newFixture(t)
+	f.publishClosures(testMember, testMember, testMember)
+	f.attachPartially()
+	f.confirm(1, 2)
+	f.expectSent("safety offer 3 after 2")
+}
+
+func TestManyUnknownSendersDoNotCloseTheLink(t *testing.T) {
+	f := newFixture(t)
+	var attach wire.Attach
+	for index := range 2 * maxReportedSenders {
+		attach.Resolved = append(attach.Resolved, newLongID(index))
+	}
+	f.receive(attach.Append(nil))
+	f.publishClosures(testMember)
+	if f.expectSent("safety offer 1 after 0"); len(f.session.cursors) > maxReportedSenders+1 {
+		t.Errorf("the session has %d cursors", len(f.session.cursors))
+	}
+}
