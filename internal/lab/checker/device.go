@@ -8,6 +8,7 @@ import (
 	"github.com/kernwick/kernwick/internal/lab/scenario"
 	"github.com/kernwick/kernwick/internal/memberset"
 	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/zonestate"
 )
 
 // CatchUpTime is how long a node without faults may take to hand its application what it is owed:
@@ -66,7 +67,9 @@ func (s *senderCursor) takeThrough(last uint64) []siteSummary {
 // CheckHandoff checks the next line of the log.
 func (d *DeviceCheck) CheckHandoff(handoff Handoff) {
 	sender, isKnown := d.checker.senderIndexes[handoff.Sender]
-	if !isKnown {
+	if zonestate.IsReserved(handoff.Sender) && d.node.IsRobot() {
+		return // CheckZones covers what a robot knows of zones.
+	} else if !isKnown {
 		d.reportViolation(RuleNotATarget, "the application got %+v, whose sender published nothing", handoff)
 		return
 	}

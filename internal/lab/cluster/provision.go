@@ -11,6 +11,7 @@ import (
 	"github.com/kernwick/kernwick/internal/identity"
 	"github.com/kernwick/kernwick/internal/lab/emulator"
 	"github.com/kernwick/kernwick/internal/lab/scenario"
+	"github.com/kernwick/kernwick/internal/roster"
 )
 
 // minSecretBytes is the least length of Machines.SecretFile.
@@ -19,7 +20,10 @@ const minSecretBytes = 16
 // DescribeFleet returns the fleet of a scenario. placements is indexed as spec.Nodes is.
 // A gateway serves its API on the TCP port with the number of its UDP port.
 func DescribeFleet(spec *scenario.Scenario, placements []emulator.Placement) *fleet.Spec {
-	result := &fleet.Spec{Sites: make([]fleet.Site, len(spec.Sites))}
+	result := &fleet.Spec{Sites: make([]fleet.Site, len(spec.Sites)), PositionsNeverLapse: true}
+	if robots := spec.FindClass(scenario.RobotClass); robots != nil && robots.ZoneState {
+		result.ClassSettings = map[string]roster.ClassSettings{robots.Name: robots.ClassSettings}
+	}
 	result.Limits.History, result.Limits.AuditRetention = spec.History, spec.AuditRetention
 	for index, site := range spec.Sites {
 		result.Sites[index] = fleet.Site{Name: site.Name, Zones: site.Zones}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/memberset"
 	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/roster"
 	"github.com/kernwick/kernwick/internal/units"
 )
 
@@ -156,17 +157,19 @@ func (s *Scenario) decodeClass(name string, node *yaml.Node) error {
 		return err
 	}
 	class := &Class{Name: name, IsRelay: name == GatewayClass, MTU: defaultMTU}
+	class.ZoneState = name == RobotClass
 	var formats []message.Format
 	entry, err := decodeMapping(node, fields{
-		"formats": decodeList(&formats, parseFormat),
-		"rate":    decodeScalar(&class.BytesPerSecond, parseRate),
-		"buffer":  decodeScalar(&class.BufferBytes, parseSize(minBufferBytes, 1<<40)),
-		"latency": decodeScalar(&class.Latency, parseDuration(0)),
-		"jitter":  decodeScalar(&class.Jitter, parseDuration(0)),
-		"loss":    decodeScalar(&class.Loss, parseLoss),
-		"fsync":   decodeScalar(&class.Fsync, parseDuration(0)),
-		"relay":   decodeScalar(&class.IsRelay, parseBoolean),
-		"mtu":     decodeScalar(&class.MTU, parseInteger(minMTU, maxMTU)),
+		"formats":        decodeList(&formats, parseFormat),
+		"rate":           decodeScalar(&class.BytesPerSecond, parseRate),
+		"buffer":         decodeScalar(&class.BufferBytes, parseSize(minBufferBytes, 1<<40)),
+		"latency":        decodeScalar(&class.Latency, parseDuration(0)),
+		"jitter":         decodeScalar(&class.Jitter, parseDuration(0)),
+		"loss":           decodeScalar(&class.Loss, parseLoss),
+		"fsync":          decodeScalar(&class.Fsync, parseDuration(0)),
+		"relay":          decodeScalar(&class.IsRelay, parseBoolean),
+		"mtu":            decodeScalar(&class.MTU, parseInteger(minMTU, maxMTU)),
+		"stop_guarantee": class.decodeStopGuarantee,
 	}, "formats", "rate", "buffer")
 	switch {
 	case err != nil:
@@ -175,10 +178,22 @@ func (s *Scenario) decodeClass(name string, node *yaml.Node) error {
 		return entry.rejectKey("formats", "%v must include 1, which every node speaks", formats)
 	case name == GatewayClass && !class.IsRelay:
 		return entry.rejectKey("relay", "false is impossible for class %s", GatewayClass)
+	case name != RobotClass && class.StopGuarantee != nil:
+		return entry.rejectKey("stop_guarantee", "applies only to class %s, not %s", RobotClass, name)
 	}
 	class.MaxFormat = slices.Max(formats)
 	s.Classes = append(s.Classes, class)
 	return nil
+}
+
+func (c *Class) decodeStopGuarantee(node *yaml.Node) error {
+	c.StopGuarantee = &roster.StopGuarantee{}
+	parse := parseInRange(time.ParseDuration, "a duration with a unit", time.Millisecond, roster.MaxStopDuration)
+	_, err := decodeMapping(node, fields{
+		"max_staleness": decodeScalar(&c.StopGuarantee.MaxStaleness, parse),
+		"braking_time":  decodeScalar(&c.StopGuarantee.BrakingTime, parse),
+	}, "max_staleness", "braking_time")
+	return err
 }
 
 func (s *Scenario) decodeSites(node *yaml.Node) error {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/roster"
 )
 
 // The classes that have a meaning of their own. A scenario may define others.
@@ -80,6 +81,8 @@ type Class struct {
 	IsRelay bool
 	// MTU is the largest IP packet that the node's link carries.
 	MTU int
+	// ClassSettings is zero except for RobotClass.
+	roster.ClassSettings
 }
 
 // Site is one warehouse.

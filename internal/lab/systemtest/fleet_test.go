@@ -61,13 +61,17 @@ const (
 
 // fleetOptions describes a fleet. The zero value is one defaultSite.
 type fleetOptions struct {
-	// sites has the node counts of each site. Every site has the one zone z00.
+	// sites has the node counts of each site.
 	sites                    []string
 	gatewayClass, robotClass string
 	wanLatency               time.Duration
 	limits                   ledger.Limits
 	manualApplications       []string
 	configure                func(*engine.Config, *fleet.Authority)
+	// zoneCount is the number of zones of each site, z00 and on. The default is 1.
+	zoneCount int
+	// hasZoneState makes the ledger send the robots the state of the zones.
+	hasZoneState bool
 	// discardsLog keeps the nodes' logs out of a measurement of memory.
 	discardsLog bool
 }
@@ -96,10 +100,11 @@ func startFleet(t *testing.T, options fleetOptions) *testFleet {
 		options.sites = []string{defaultSite}
 	}
 	for _, nodes := range options.sites {
-		text += "  - {count: 1, zones: 1, nodes: " + nodes + "}\n"
+		text += fmt.Sprintf("  - {count: 1, zones: %d, nodes: %s}\n", max(options.zoneCount, 1), nodes)
 	}
 	parsed, err := scenario.Parse([]byte(text))
 	requireNoError(t, err)
+	parsed.FindClass(scenario.RobotClass).ZoneState = options.hasZoneState
 	f := &testFleet{t: t, scenario: parsed, random: rand.NewChaCha8([32]byte{}), faultCounts: map[string]int{}, digests: map[string]message.Digest{}}
 	scriptOptions := sim.ScriptOptions{ManualApplications: options.manualApplications}
 	if !options.discardsLog {
