@@ -18,7 +18,9 @@
 // handle each entry exactly once, store the cursor atomically with the effects:
 // in the program's own transaction, or with [Node.CommitState].
 //
-// A robot may move only while [Node.Ready] is true and [Node.Staleness] is below its own limit.
+// An entry may be a gap notice: assume the worst of the messages that it stands for.
+//
+// A robot may move only while [Node.Zones] allows it.
 package kernwick
 
 import (

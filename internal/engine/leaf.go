@@ -106,6 +106,7 @@ func getReceiptClass(isUrgent bool) link.Class {
 func (l *leafRole) advance(now monotonic.Time) monotonic.Time {
 	l.now = now
 	l.selector.Advance(now)
+	l.engine.inbox.PruneZonePayloads(now, l.getCurrentAt())
 	inboxDeadline := l.engine.inbox.Advance(now)
 	// A receipt that the inbox has just sent may have brought a poll forward.
 	return min(inboxDeadline, l.selector.Advance(now), l.files.Advance(now))

@@ -74,7 +74,7 @@ func (in *Inbox) admitEntry(s *stream, serial message.Serial, isSafety bool) boo
 	if isSafety {
 		limit += limit / 4
 	}
-	if in.admission.backlogCost >= limit {
+	if in.admission.backlogCost >= limit && s.sender != in.zones.stateSender {
 		in.admission.resumeCost = max(in.admission.resumeCost, limit-limit/8)
 		return false
 	}

@@ -39,9 +39,16 @@ func (in *Inbox) confirmStream(now monotonic.Time, s *stream) {
 		if confirmed.isSafety {
 			s.lastSafety = confirmed.serial
 		}
+		if (confirmed.isSafety || confirmed.gap != nil) && s.sender != in.zones.stateSender && s.sender != in.zones.payloadSender {
+			s.lastCritical = confirmed.serial
+			in.markCritical(s)
+		}
 		if !confirmed.serial.After(s.committed) {
 			in.requestCheckpoint(now) // The cursor is ahead of the disk, so the entry can be deleted.
 		}
+	}
+	if s.sender == in.zones.stateSender && s.getConfirmed() != before {
+		in.consumeStates(now, s)
 	}
 	in.markReady(s)
 	if in.uplink.send != nil {

@@ -43,7 +43,10 @@ func (in *Inbox) Commit(now monotonic.Time, cursor Cursor, state []byte, done fu
 		}
 		return
 	}
-	in.applyCursor(cursor, func(s *stream, serial message.Serial) { s.committed = serial })
+	in.applyCursor(cursor, func(s *stream, serial message.Serial) {
+		s.committed = serial
+		in.markCritical(s)
+	})
 	if state != nil {
 		in.commits.state = append(in.commits.state[:0], state...)
 	}
@@ -78,6 +81,23 @@ func (in *Inbox) CountUncommitted() (count int) {
 	return count
 }
 
+func (in *Inbox) markCritical(s *stream) {
+	if !s.isCritical && s.lastCritical.After(s.committed) {
+		s.isCritical, in.critical = true, append(in.critical, s)
+	}
+}
+
+// hasUncommittedSafety reports whether the lastCritical of any stream is uncommitted.
+func (in *Inbox) hasUncommittedSafety() bool {
+	for _, s := range slices.Backward(in.critical) {
+		if s.lastCritical.After(s.committed) {
+			return true
+		}
+		s.isCritical, in.critical = false, in.critical[:len(in.critical)-1]
+	}
+	return false
+}
+
 func (in *Inbox) validateCommit(cursor Cursor, state []byte) error {
 	if len(state) > MaxStateBytes {
 		return fmt.Errorf("state of %d bytes exceeds the limit of %d", len(state), MaxStateBytes)
@@ -101,6 +121,9 @@ func (in *Inbox) validateCommit(cursor Cursor, state []byte) error {
 func (in *Inbox) applyCursor(cursor Cursor, apply func(*stream, message.Serial)) {
 	var missing []message.Sender
 	for sender, serial := range cursor {
+		if sender == in.zones.stateSender {
+			continue
+		}
 		if s := in.streamsBySender[sender]; s != nil {
 			apply(s, serial)
 		} else if len(sender) <= message.MaxSenderLength {
@@ -119,7 +142,7 @@ func (in *Inbox) applyCursor(cursor Cursor, apply func(*stream, message.Serial))
 func (in *Inbox) GetCommitted() (Cursor, []byte) {
 	cursor := Cursor{}
 	for _, s := range in.streams {
-		if s.committed != (message.Serial{}) {
+		if s.committed != (message.Serial{}) && s.sender != in.zones.stateSender {
 			cursor[s.sender] = s.committed
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/kernwick/kernwick/internal/payload"
 	"github.com/kernwick/kernwick/internal/receipt"
 	"github.com/kernwick/kernwick/internal/wire"
+	"github.com/kernwick/kernwick/internal/zonestate"
 )
 
 const (
@@ -31,7 +32,9 @@ var ErrDecoderUnavailable = errors.New("decoder is unavailable")
 // is verified. If its content type has a decoder, that runs first. It retains neither header nor inline.
 func (in *Inbox) completeMessage(s *stream, complete *entry, header *message.Header, inline []byte, syncAt monotonic.Time) {
 	var decoder func(*message.Header, io.Reader) error
-	if in.config.FindDecoder != nil {
+	if s.sender == in.zones.stateSender {
+		decoder = in.zones.parseState(complete.serial, complete.readPayload(inline))
+	} else if in.config.FindDecoder != nil {
 		decoder = in.config.FindDecoder(header.ContentType)
 	}
 	if decoder == nil {
@@ -50,6 +53,14 @@ func (in *Inbox) completeMessage(s *stream, complete *entry, header *message.Hea
 	}
 	s.decoderCount++
 	in.config.Submit(job.Job{Run: task.runDecoder, Finish: task.finishDecoding})
+}
+
+// readPayload returns the payload of a complete message, which is inline unless it has a blob. It returns nil if the blob is corrupt.
+func (e *entry) readPayload(inline []byte) []byte {
+	if e.blob != nil {
+		return e.blob.ReadAll()
+	}
+	return inline
 }
 
 func (s *stream) canStartDecoder() bool {
@@ -110,6 +121,9 @@ func (in *Inbox) storeMessage(complete *entry, header *message.Header, inline []
 	in.scratch = offer.AppendPrefix(in.scratch[:0])
 	complete.record, complete.arrival = in.log.Append(kindMessage, in.scratch[1:], inline), nil
 	in.cacheMessage(complete, header, inline)
+	if header.ID.Sender == in.zones.payloadSender && header.Size <= zonestate.MaxPayloadBytes {
+		in.zones.addPayload(header, complete.readPayload(inline))
+	}
 	in.requestSync(syncAt)
 }
 

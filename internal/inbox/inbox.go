@@ -44,6 +44,8 @@ type Config struct {
 	Submit       job.Submit
 	Capabilities identity.Capabilities
 	Random       *rand.ChaCha8
+	// Site is the node's site. If it is empty, zone states are handed to the subscriber like other messages.
+	Site string
 	// Logger may be nil.
 	Logger *slog.Logger
 	// FindDecoder returns the function that must accept a payload before it is
@@ -85,6 +87,8 @@ type Inbox struct {
 	unsynced []*stream
 	// refetches lists each stream.refetch that is not nil.
 	refetches []*refetch
+	// critical lists the streams whose lastCritical may be uncommitted.
+	critical []*stream
 	// ready lists the streams that may have an entry for the subscriber.
 	ready        []*stream
 	isSubscribed bool
@@ -95,6 +99,7 @@ type Inbox struct {
 	commits   commits
 	replay    replay
 	missed    missedRanges
+	zones     zoneTracker
 
 	// transfers maps the ID of each open Want to its entry.
 	transfers      map[uint64]*entry
@@ -141,11 +146,13 @@ func Open(now monotonic.Time, config Config) (*Inbox, error) {
 		uplink:          uplink{nonce: config.Random.Uint64(), appliedAt: monotonic.Never},
 		commits:         commits{dueAt: monotonic.Never},
 		transfers:       map[uint64]*entry{},
+		zones:           newZoneTracker(config.Site),
 		syncAt:          monotonic.Never,
 		decoderRetryAt:  monotonic.Never,
 	}
 	in.onSync = in.finishSync
 	in.recoverRecords(now, records)
+	in.zones.zones = Zones{}
 	return in, nil
 }
 

@@ -123,7 +123,7 @@ func (in *Inbox) findRefusal(header *message.Header) (reason wire.GapReason, det
 	if header.MinFormat > max(capabilities.MaxFormat, message.FormatV1) {
 		return wire.GapFormat, fmt.Sprintf("message needs wire format v%d; the device has v%d", header.MinFormat, capabilities.MaxFormat)
 	}
-	if !capabilities.AcceptsContentType(header.ContentType) {
+	if !capabilities.AcceptsContentType(header.ContentType) && header.ID.Sender != in.zones.stateSender {
 		return wire.GapContentType, fmt.Sprintf("content type %q is not accepted", header.ContentType)
 	}
 	return reason, ""

@@ -88,6 +88,7 @@ func (in *Inbox) startReplay(now monotonic.Time) {
 		s.needsReplay, s.reportedApplied = true, message.Serial{}
 	}
 	in.continueReplay(now, firstReplayBytes)
+	in.sendHandledState()
 }
 
 func (in *Inbox) advanceReplay(now monotonic.Time) {

@@ -45,6 +45,8 @@ type stream struct {
 	position message.Serial
 	// lastSafety is the last confirmed safety message.
 	lastSafety message.Serial
+	// lastCritical is the last confirmed safety message or gap, unless the sender is reserved for zones.
+	lastCritical message.Serial
 
 	// refetch is nil unless committed messages are being fetched. parent is nil except in refetch.queue.
 	refetch *refetch
@@ -53,8 +55,8 @@ type stream struct {
 	// hasSafety means that a safety message has been pending since Open.
 	hasSafety bool
 	// needsReplay means that the relay has yet to get runs.
-	needsReplay         bool
-	isUnsynced, isReady bool
+	needsReplay                     bool
+	isUnsynced, isReady, isCritical bool
 }
 
 // entry is a message or a resolved gap. A long backlog consists of these, so it is small.

@@ -71,7 +71,7 @@ func (in *Inbox) Subscribe(cursor Cursor) {
 func (s *stream) hasEntry() bool { return s.getConfirmed().After(s.position) }
 
 func (in *Inbox) markReady(s *stream) {
-	if !s.isReady && s.hasEntry() {
+	if !s.isReady && s.hasEntry() && s.sender != in.zones.stateSender {
 		s.isReady, in.ready = true, append(in.ready, s)
 	}
 }

@@ -32,13 +32,29 @@ func NewClient(path string) *Client {
 // Close releases idle connections.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 
-// sendCursor sends a request whose body has only cursor.
-func (c *Client) sendCursor(ctx context.Context, method, path string, cursor kernwick.Cursor) (io.ReadCloser, error) {
-	encoded, err := json.Marshal(commitBody{Cursor: &cursor})
+func sendJSON[T any](ctx context.Context, c *Client, method, path string, body T) (io.ReadCloser, error) {
+	encoded, err := json.Marshal(body)
 	if err != nil {
 		return nil, err
 	}
 	return c.sendRequest(ctx, method, path, bytes.NewReader(encoded))
+}
+
+func putJSON[T any](ctx context.Context, c *Client, path string, body T) error {
+	response, err := sendJSON(ctx, c, http.MethodPut, path, body)
+	if err != nil {
+		return err
+	}
+	return response.Close()
+}
+
+func getJSON[T any](ctx context.Context, c *Client, path string, result *T) error {
+	response, err := c.sendRequest(ctx, http.MethodGet, path, nil)
+	if err != nil {
+		return err
+	}
+	defer response.Close()
+	return json.NewDecoder(response).Decode(result)
 }
 
 // sendRequest returns the body of a successful response.
@@ -62,44 +78,26 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, body io.R
 
 // GetHealth returns the node's current state.
 func (c *Client) GetHealth(ctx context.Context) (health Health, err error) {
-	body, err := c.sendRequest(ctx, http.MethodGet, "/v1/health", nil)
-	if err != nil {
-		return health, err
-	}
-	defer body.Close()
-	err = json.NewDecoder(body).Decode(&health)
+	err = getJSON(ctx, c, "/v1/health", &health)
 	return health, err
 }
 
 // GetCommitted returns the cursor and the state of the node's latest commit.
 func (c *Client) GetCommitted(ctx context.Context) (kernwick.Cursor, []byte, error) {
-	body, err := c.sendRequest(ctx, http.MethodGet, "/v1/commit", nil)
-	if err != nil {
-		return kernwick.Cursor{}, nil, err
-	}
-	defer body.Close()
 	var cursor kernwick.Cursor
 	commit := commitBody{Cursor: &cursor}
-	err = json.NewDecoder(body).Decode(&commit)
+	err := getJSON(ctx, c, "/v1/commit", &commit)
 	return cursor, commit.State, err
 }
 
 // Commit is kernwick.Node.Commit.
 func (c *Client) Commit(ctx context.Context, cursor kernwick.Cursor) error {
-	return c.putCursor(ctx, "/v1/commit", cursor)
+	return putJSON(ctx, c, "/v1/commit", commitBody{Cursor: &cursor})
 }
 
 // Release is kernwick.Node.Release.
 func (c *Client) Release(ctx context.Context, cursor kernwick.Cursor) error {
-	return c.putCursor(ctx, "/v1/release", cursor)
-}
-
-func (c *Client) putCursor(ctx context.Context, path string, cursor kernwick.Cursor) error {
-	body, err := c.sendCursor(ctx, http.MethodPut, path, cursor)
-	if err != nil {
-		return err
-	}
-	return body.Close()
+	return putJSON(ctx, c, "/v1/release", releaseBody{Cursor: &cursor})
 }
 
 // Stream is a subscription through the socket.
@@ -111,7 +109,7 @@ type Stream struct {
 
 // Subscribe starts delivery after cursor. The stream lasts until ctx ends or it is closed.
 func (c *Client) Subscribe(ctx context.Context, cursor kernwick.Cursor) (*Stream, error) {
-	body, err := c.sendCursor(ctx, http.MethodPost, "/v1/subscribe", cursor)
+	body, err := sendJSON(ctx, c, http.MethodPost, "/v1/subscribe", subscribeBody{Cursor: &cursor})
 	if err != nil {
 		return nil, err
 	}

@@ -39,6 +39,9 @@ func (s *Server) HandoffCount() uint64 { return s.handoffCount.Load() }
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /v1/health", s.handleHealth)
+	mux.HandleFunc("GET "+zonesPath, s.handleZones)
+	mux.HandleFunc("GET "+zonesPath+"/payloads/{sha256}", s.handleZonePayload)
+	mux.HandleFunc("PUT "+zonesPath+"/handled", s.handleZonesHandled)
 	mux.HandleFunc("POST /v1/subscribe", s.handleSubscribe)
 	mux.HandleFunc("GET /v1/commit", s.handleGetCommit)
 	mux.HandleFunc("PUT /v1/commit", s.handlePutCommit)
@@ -60,7 +63,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 // rejectQuery keeps a cursor in the URL from being ignored.
 func rejectQuery(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.URL.RawQuery != "" {
+		if request.URL.RawQuery != "" && request.URL.Path != zonesPath {
 			writeProblem(writer, http.StatusBadRequest, fmt.Errorf("query %q is not supported: send parameters as a JSON body", request.URL.RawQuery))
 			return
 		}

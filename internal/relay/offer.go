@@ -9,6 +9,7 @@ import (
 	"github.com/kernwick/kernwick/internal/monotonic"
 	"github.com/kernwick/kernwick/internal/receipt"
 	"github.com/kernwick/kernwick/internal/wire"
+	"github.com/kernwick/kernwick/internal/zonestate"
 )
 
 // maxInlineBytes bounds a payload that travels inside its offer. A device with
@@ -216,7 +217,7 @@ func (s *Session) findGap(progress *cursor) (wire.Gap, bool) {
 	case header.MinFormat > s.connection.Capabilities().MaxFormat:
 		gap.Reason = wire.GapFormat
 		gap.Detail = fmt.Sprintf("min_format is %d and the device speaks format %d", header.MinFormat, s.connection.Capabilities().MaxFormat)
-	case !s.connection.Capabilities().AcceptsContentType(header.ContentType):
+	case !s.connection.Capabilities().AcceptsContentType(header.ContentType) && progress.sender != zonestate.GetStateSender(s.server.config.Site):
 		gap.Reason = wire.GapContentType
 		gap.Detail = fmt.Sprintf("the application does not accept content type %q", header.ContentType)
 		gap.Detail = gap.Detail[:min(len(gap.Detail), receipt.MaxDetailLength)]
