@@ -105,6 +105,7 @@ func startFleet(t *testing.T, options fleetOptions) *testFleet {
 	parsed, err := scenario.Parse([]byte(text))
 	requireNoError(t, err)
 	parsed.FindClass(scenario.RobotClass).ZoneState = options.hasZoneState
+	parsed.History = options.limits.History
 	f := &testFleet{t: t, scenario: parsed, random: rand.NewChaCha8([32]byte{}), faultCounts: map[string]int{}, digests: map[string]message.Digest{}}
 	scriptOptions := sim.ScriptOptions{ManualApplications: options.manualApplications}
 	if !options.discardsLog {
