@@ -13,18 +13,23 @@ import (
 // clearanceCauses explains the causes of the API to an operator.
 var clearanceCauses = map[string]string{
 	"subject_mismatch":        "the message's subject is not this zone",
+	client.CauseOpen:          "no holder has closed the zone",
+	"not_safety":              "the message's priority is not safety",
+	"wrong_site":              "the message's sender is not of the zone's site",
 	"superseded":              "the sender has a later message on this subject",
 	"expired":                 "the message's retention has ended",
 	"history_lost":            "the ledger has lost history since this message; publish the closure again",
-	"positions_stale":         "the position feed is past its ttl, or the ledger has just restarted",
+	"positions_stale":         "a position is past its ttl or was never reported, or the ledger has just restarted",
 	client.CauseSilence:       "no gateway is answering",
 	client.CauseLedgerDistant: "the site's ledger is too far from this gateway for a watch; use a gateway of that site",
 	"pending":                 "has not confirmed the closure",
 	"refused":                 "refused the closure",
-	"removed":                 "is removed, and blocks until it is positioned elsewhere",
+	"removed":                 "is removed, and blocks until `kernwick members remove --off-site`",
 	"not_targeted":            "is not a target of the message",
 	"restarted":               "has not confirmed the closure since it restarted",
 	"not_applied":             "its application has not committed the closure",
+	"duplicate":               "shares its credentials with another running device",
+	"unsupported":             "its class lacks zone_state, and no closure of the zone has a payload",
 	"unknown_position":        "has no position; set one with `kernwick members move`",
 }
 

@@ -76,6 +76,7 @@ func printFleetSummary(output io.Writer, created *fleet.Fleet, directory string)
 		}
 	}
 	fmt.Fprintf(output, "Clearance waits only for these classes (limits.robot_classes): %s.\n", strings.Join(created.Limits.WithDefaults().RobotClasses, ", "))
+	fmt.Fprintln(output, "No zone is clear until a feed reports the positions of its site, or `kernwick sites settings SITE --positions-never-lapse`.")
 	if len(gateways) < fleet.MinVoterCount {
 		fmt.Fprintln(output, "Warning: with fewer than 3 gateways, the loss of one machine can lose accepted messages.")
 	}

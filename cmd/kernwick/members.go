@@ -21,10 +21,16 @@ func newMembersCommand() *cobra.Command {
 
 func newMembersListCommand() *cobra.Command {
 	var selector string
+	var includeRemoved bool
 	command := &cobra.Command{Use: "list", Short: "List members with their position and connection state", Args: cobra.NoArgs}
 	command.Flags().StringVarP(&selector, "selector", "l", "", "only members that match, such as site=s00,class=robot")
+	command.Flags().BoolVar(&includeRemoved, "removed", false, "also list removed members; such a robot blocks until it is off site")
 	return addAPIAction(command, func(api *connection, _ []string) error {
-		list, err := api.ListMembers(command.Context(), selector)
+		listMembers := api.ListMembers
+		if includeRemoved {
+			listMembers = api.ListMembersWithRemoved
+		}
+		list, err := listMembers(command.Context(), selector)
 		if err != nil {
 			return err
 		}
@@ -43,14 +49,21 @@ func newMembersListCommand() *cobra.Command {
 }
 
 func describeMemberState(member *client.Member) string {
+	var flags []string
+	for name, isSet := range map[string]bool{
+		"storage_full": member.StorageFailed, "immobilized": member.Immobilized != nil, "position_lapsed": member.PositionLapsed,
+		"duplicate": member.Duplicate, "off_site": member.OffSite,
+	} {
+		if isSet {
+			flags = append(flags, name)
+		}
+	}
+	slices.Sort(flags)
 	state := string(member.Connection)
-	if member.StorageFailed {
-		state += ",storage_full"
+	if member.Removed {
+		state = "removed"
 	}
-	if member.Immobilized != nil {
-		state += ",immobilized"
-	}
-	return state
+	return strings.Join(slices.Insert(flags, 0, state), ",")
 }
 
 func formatLabels(labels map[string]string) string {
@@ -63,11 +76,13 @@ func formatLabels(labels map[string]string) string {
 
 func newMembersMoveCommand() *cobra.Command {
 	var zones []string
+	var ttl time.Duration
 	command := &cobra.Command{
 		Use: "move NAME --zone ZONE", Short: "Set the zones that a member is in", Args: cobra.ExactArgs(1),
-		Long: "Set the zones that a member is in. List both zones before a robot crosses from one\nto the other, and only the new one after it has left the old.",
+		Long: "Set the zones that a member is in. List both zones before a robot crosses from one\nto the other, and only the new one after it has left the old. Unless lapsing is off, the position\nlapses after --ttl. Each member has a source of its own, so the command renews no other position.",
 	}
 	command.Flags().StringSliceVar(&zones, "zone", nil, "`zones`, separated by commas; empty for an unknown position")
+	command.Flags().DurationVar(&ttl, "ttl", 0, "how long the position stays valid; also switches lapsing on for the site (default 10s)")
 	markRequired(command, "zone")
 	return addAPIAction(command, func(api *connection, arguments []string) error {
 		member, err := api.GetMember(command.Context(), arguments[0])
@@ -75,10 +90,15 @@ func newMembersMoveCommand() *cobra.Command {
 			return err
 		}
 		member.Zones = zones
-		if err := api.SetPositions(command.Context(), member.Site, client.Positions{Positions: map[string][]string{member.Name: zones}}); err != nil {
+		update := client.Positions{Positions: map[string][]string{member.Name: zones}, Source: fmt.Sprintf("manual-%d", member.Index)}
+		if command.Flags().Changed("ttl") {
+			// A source remembers its ttl, which must not apply to a later command without --ttl.
+			update.TTL, update.Source = (*client.TTL)(&ttl), update.Source+"-ttl"
+		}
+		if err := api.SetPositions(command.Context(), member.Site, update); err != nil {
 			return err
 		}
-		return printSentence(&api.printer, member, fmt.Sprintf("%s is in %v", member.Name, zones))
+		return printSentence(&api.printer, member, fmt.Sprintf("%s is in %v of site %s", member.Name, zones, member.Site))
 	})
 }
 
@@ -104,14 +124,20 @@ func newMembersLabelCommand() *cobra.Command {
 }
 
 func newMembersRemoveCommand() *cobra.Command {
+	var isOffSite bool
 	command := &cobra.Command{
 		Use: "remove NAME", Short: "Remove a member permanently", Args: cobra.ExactArgs(1),
 		Long: "Remove a member permanently. It loses access, and its pending messages become refused (removed).\n" +
-			"A removed robot blocks the clearance of its zones until `kernwick members move` positions it elsewhere.\n" +
-			"If several sites have the name, write it as SITE/NAME.",
+			"A removed robot blocks clearance until it is declared --off-site, with its removal or later.\n" +
+			"If several sites have or had the name, write it as SITE/NAME.",
 	}
+	command.Flags().BoolVar(&isOffSite, "off-site", false, "declare that the robot has left the site, so that it blocks no zone")
 	return addAPIAction(command, func(api *connection, arguments []string) error {
-		member, err := api.RemoveMember(command.Context(), arguments[0])
+		removeMember := api.RemoveMember
+		if isOffSite {
+			removeMember = api.RemoveMemberOffSite
+		}
+		member, err := removeMember(command.Context(), arguments[0])
 		if err != nil {
 			return err
 		}

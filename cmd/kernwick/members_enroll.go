@@ -163,7 +163,7 @@ func (o *enrollOptions) enrollMember(api *connection, publicKey identity.PublicK
 	if err == nil && o.member.Role == identity.Gateway {
 		issuer.Limits, err = o.loadLimits(issuer.Rosters)
 	} else if err == nil && !o.isNotRobot {
-		err = o.checkNewClass(o.member.Class, issuer.Rosters)
+		err = o.checkRobotClass(o.member.Class, o.member.Site, issuer.Rosters)
 	}
 	if err != nil {
 		return err

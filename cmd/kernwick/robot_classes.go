@@ -5,36 +5,34 @@ import (
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/fleet"
-	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/roster"
 )
 
-// checkNewClass keeps the first robot of a class from joining while clearance ignores that class.
-func (o *issuerOptions) checkNewClass(class string, rosters []*roster.Roster) error {
-	hasMember := func(site *roster.Roster) bool {
-		return slices.ContainsFunc(site.Members, func(member roster.Member) bool { return member.Class == class })
+// checkRobotClass keeps a robot from joining a site whose clearance ignores its class. A class counts as
+// no robot only if it is built in or has a member already, and if no site lists it in robot_classes.
+func (o *issuerOptions) checkRobotClass(class, siteName string, rosters []*roster.Roster) error {
+	site := roster.FindSite(siteName, rosters)
+	if site == nil {
+		return fmt.Errorf("--site %q is not a site of the fleet; `kernwick sites` lists them", siteName)
 	}
-	if fleet.IsBuiltinClass(class) || slices.ContainsFunc(rosters, hasMember) {
+	hasMember := func(other *roster.Roster) bool {
+		return slices.ContainsFunc(other.Members, func(member roster.Member) bool { return member.Class == class })
+	}
+	isRobotIn := func(other *roster.Roster) bool { return slices.Contains(other.Settings.RobotClasses, class) }
+	if class != fleet.RobotClass && !slices.ContainsFunc(rosters, isRobotIn) && (fleet.IsBuiltinClass(class) || slices.ContainsFunc(rosters, hasMember)) {
 		return nil
 	}
-	limits, err := o.loadLimits(rosters)
-	if err == nil {
-		err = checkRobotClasses([]string{class}, limits)
-	}
-	if err != nil {
-		return fmt.Errorf("%w; or pass --not-robot if clearance need not wait for --class %s", err, class)
-	}
-	return nil
-}
-
-// checkRobotClasses requires that the clearance of gateways with limits waits for each of classes.
-func checkRobotClasses(classes []string, limits ledger.Limits) error {
-	actual := limits.WithDefaults().RobotClasses
-	for _, class := range classes {
-		if !slices.Contains(actual, class) {
-			return fmt.Errorf("clearance would not wait for class %q, because the gateways have limits.robot_classes %v: "+
-				"add it in every gateway's node.yaml, also in --dir, and restart them one at a time", class, actual)
+	robotClasses := site.Settings.RobotClasses
+	if site.Settings.IsZero() {
+		limits, err := o.loadLimits(rosters)
+		if err != nil {
+			return err
 		}
+		robotClasses = limits.WithDefaults().RobotClasses
 	}
-	return nil
+	if slices.Contains(robotClasses, class) {
+		return nil
+	}
+	return fmt.Errorf("clearance would not wait for class %q, because site %s has robot_classes %v: "+
+		"run `kernwick sites settings %[2]s --class %[1]s --robot`, or pass --not-robot if it need not wait", class, siteName, robotClasses)
 }

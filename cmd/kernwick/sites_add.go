@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kernwick/kernwick/client"
+	httpapi "github.com/kernwick/kernwick/internal/api"
 	"github.com/kernwick/kernwick/internal/fleet"
 	"github.com/kernwick/kernwick/internal/message"
 	"github.com/kernwick/kernwick/internal/roster"
@@ -48,20 +49,18 @@ func (o *issuerOptions) addSite(api *connection, name, specPath string) error {
 	if index < 0 {
 		return fmt.Errorf("%s has no site named %q", specPath, name)
 	}
-	site, robotClasses := &spec.Sites[index], spec.Limits.RobotClasses
+	site := &spec.Sites[index]
 	if issuer.Limits, err = o.loadLimits(issuer.Rosters); err != nil {
-		return err
-	}
-	if err := checkRobotClasses(robotClasses, issuer.Limits); err != nil {
 		return err
 	}
 	genesis, members, err := fleet.GenerateSite(site, rand.Reader)
 	if err != nil {
 		return err
 	}
+	genesis.Settings = httpapi.InheritSettings(spec.BuildSettings(), issuer.Rosters, issuer.Limits)
 	issuer.Rosters = append(issuer.Rosters, genesis)
 	genesis.Voters = fleet.SelectVoters(genesis, issuer.Rosters)
-	request := client.NewSite{Name: site.Name, Zones: site.Zones, Voters: genesis.ListVoterNames(issuer.Rosters)}
+	request := client.NewSite{Name: site.Name, Zones: site.Zones, Voters: genesis.ListVoterNames(issuer.Rosters), Settings: httpapi.ConvertSettings(&genesis.Settings)}
 	for i := range genesis.Members {
 		if other, _ := roster.FindMember(genesis.Members[i].Name, issuer.Rosters); other != genesis {
 			return fmt.Errorf("name %q is already a member of site %s", genesis.Members[i].Name, other.Site)

@@ -1,0 +1,24 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/kernwick/kernwick/client"
+)
+
+// listRobotAdvice returns a line for each condition of the site's robots that needs an operator.
+func listRobotAdvice(site *client.Site) (lines []string) {
+	addLine := func(isRelevant bool, text string) {
+		if isRelevant {
+			lines = append(lines, fmt.Sprintf("%s: %s. See `kernwick members list --removed -l site=%[1]s`.\n", site.Name, text))
+		}
+	}
+	addLine(site.PositionsStale || site.LapsedPositions > 0,
+		fmt.Sprintf("positions are stale (%d lapsed), which blocks every zone. Check the position feed", site.LapsedPositions))
+	addLine(site.UnknownPositions > 0, fmt.Sprintf("%d robots have no position, which blocks every zone", site.UnknownPositions))
+	addLine(site.Immobilized > 0, fmt.Sprintf("%d robots are declared immobilized, so clearance does not wait for them", site.Immobilized))
+	for _, name := range site.DuplicateIdentities {
+		addLine(true, fmt.Sprintf("several devices use the credentials of %s. Stop all but one", name))
+	}
+	return lines
+}

@@ -1,0 +1,125 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/kernwick/kernwick/client"
+)
+
+// classFlagNames lists the flags that change the class that --class names.
+var classFlagNames = []string{"robot", "zone-state", "max-staleness", "no-stop-guarantee"}
+
+// settingsChange holds the flags that change the settings of a site.
+type settingsChange struct {
+	flags                                        *pflag.FlagSet
+	class                                        string
+	isRobot, hasZoneState, shouldRemoveGuarantee bool
+	guarantee                                    client.StopGuarantee
+	history                                      time.Duration
+}
+
+func newSitesSettingsCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "settings SITE...", Short: "Show or change the robot classes and class declarations of sites", Args: cobra.MinimumNArgs(1),
+		Long: "Show the settings in the ledger of each site. Flags change them first; an absent flag changes nothing.\n" +
+			"A changed stop guarantee applies to each robot from its next start.",
+		Example: "  kernwick sites settings rotterdam --class agv --robot\n" +
+			"  kernwick sites settings rotterdam --class robot --zone-state --max-staleness 2s --braking-time 1s",
+	}
+	change := settingsChange{flags: command.Flags()}
+	change.flags.StringVar(&change.class, "class", "", "the class that the other flags change")
+	change.flags.BoolVar(&change.isRobot, "robot", false, "whether clearance waits for the class")
+	change.flags.BoolVar(&change.hasZoneState, "zone-state", false, "whether the application of every member of the class reads zone state")
+	change.flags.DurationVar((*time.Duration)(&change.guarantee.MaxStaleness), "max-staleness", 0, "stop guarantee: the staleness at which a robot brakes by itself")
+	change.flags.DurationVar((*time.Duration)(&change.guarantee.BrakingTime), "braking-time", 0, "stop guarantee: the longest time from then until it stands still")
+	change.flags.BoolVar(&change.shouldRemoveGuarantee, "no-stop-guarantee", false, "withdraw the stop guarantee")
+	change.flags.DurationVar(&change.history, "history", 0, "how long a status and an idempotency key outlive retention")
+	shouldNeverLapse := change.flags.Bool("positions-never-lapse", false, "for a site without a position feed: keep each position valid until it is changed, or until an update has a ttl")
+	command.MarkFlagsRequiredTogether("max-staleness", "braking-time")
+	command.MarkFlagsMutuallyExclusive("max-staleness", "no-stop-guarantee")
+	command.PreRunE = func(_ *cobra.Command, _ []string) error {
+		if (change.class != "") != slices.ContainsFunc(classFlagNames, change.flags.Changed) {
+			return errors.New("--class and at least one of --robot, --zone-state, --max-staleness and --no-stop-guarantee must be given together")
+		}
+		return nil
+	}
+	return addAPIAction(command, func(api *connection, sites []string) error {
+		results := map[string]*client.Settings{}
+		for _, site := range sites {
+			if *shouldNeverLapse {
+				if err := api.SetPositions(command.Context(), site, client.Positions{Positions: map[string][]string{}, TTL: new(client.NoTTL)}); err != nil {
+					return fmt.Errorf("switch lapsing off in site %s: %w", site, err)
+				}
+			}
+			settings, err := api.GetSettings(command.Context(), site)
+			if err == nil && (change.class != "" || change.flags.Changed("history")) {
+				settings, err = api.SetSettings(command.Context(), site, change.applyTo(*settings))
+			}
+			if err != nil {
+				return fmt.Errorf("settings of site %s: %w", site, err)
+			}
+			results[site] = settings
+		}
+		return printResult(&api.printer, results, func(output io.Writer) { printSettings(output, results) })
+	})
+}
+
+func (c *settingsChange) applyTo(settings client.Settings) client.Settings {
+	if c.flags.Changed("history") {
+		settings.History = client.Duration(c.history)
+	}
+	if c.class == "" {
+		return settings
+	}
+	if c.flags.Changed("robot") {
+		settings.RobotClasses = slices.DeleteFunc(settings.RobotClasses, func(name string) bool { return name == c.class })
+	}
+	if c.isRobot {
+		settings.RobotClasses = append(settings.RobotClasses, c.class)
+	}
+	declared := settings.Classes[c.class]
+	if c.flags.Changed("zone-state") {
+		declared.ZoneState = c.hasZoneState
+	}
+	if c.flags.Changed("max-staleness") {
+		declared.StopGuarantee = &c.guarantee
+	} else if c.shouldRemoveGuarantee {
+		declared.StopGuarantee = nil
+	}
+	if settings.Classes == nil {
+		settings.Classes = map[string]client.ClassSettings{}
+	}
+	settings.Classes[c.class] = declared
+	return settings
+}
+
+func printSettings(output io.Writer, sites map[string]*client.Settings) {
+	var siteRows, classRows [][]string
+	for _, site := range slices.Sorted(maps.Keys(sites)) {
+		settings := sites[site]
+		siteRows = append(siteRows, []string{site, time.Duration(settings.History).String(), strconv.FormatBool(!settings.PositionsNeverLapse)})
+		names := slices.AppendSeq(slices.Clone(settings.RobotClasses), maps.Keys(settings.Classes))
+		slices.Sort(names)
+		for _, name := range slices.Compact(names) {
+			declared, guaranteeText := settings.Classes[name], ""
+			if guarantee := declared.StopGuarantee; guarantee != nil {
+				guaranteeText = fmt.Sprintf("%s + %s", time.Duration(guarantee.MaxStaleness), time.Duration(guarantee.BrakingTime))
+			}
+			classRows = append(classRows, []string{
+				site, name, strconv.FormatBool(slices.Contains(settings.RobotClasses, name)), strconv.FormatBool(declared.ZoneState), guaranteeText,
+			})
+		}
+	}
+	printTable(output, "SITE HISTORY POSITIONS-LAPSE", siteRows)
+	fmt.Fprintln(output)
+	printTable(output, "SITE CLASS ROBOT ZONE-STATE STOP-GUARANTEE", classRows)
+}
