@@ -140,6 +140,7 @@ func (g distantGateway) Call(ctx context.Context, _ string, request *ledger.Requ
 	response := &ledger.Response{Clearance: &ledger.Clearance{Clear: true, ValidFor: ledger.MaxClearanceValidity}, More: request.Clearance.Watch}
 	for time.Sleep(g.roundTrip); ctx.Err() == nil && handle(response) && response.More; {
 		time.Sleep(ledger.ClearanceHeartbeatInterval)
+		response.Elapsed += ledger.ClearanceHeartbeatInterval
 	}
 	return ctx.Err()
 }
