@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"net/netip"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/kernwick/kernwick/client"
@@ -33,7 +32,11 @@ func (x *exchange) patchMember() error {
 }
 
 func (x *exchange) removeMember() error {
-	return x.changeMember(&ledger.Request{Remove: &ledger.Remove{Name: x.getMemberName()}})
+	removal := &ledger.Remove{Name: x.getMemberName(), IsOffSite: x.query.getFlag("off_site")}
+	if x.query.err != nil {
+		return x.query.err
+	}
+	return x.changeMember(&ledger.Request{Remove: removal})
 }
 
 func (x *exchange) immobilizeMember() error {
@@ -48,11 +51,11 @@ func (x *exchange) immobilizeMember() error {
 
 // changeMember sends request to the site of the member that the path names.
 func (x *exchange) changeMember(request *ledger.Request) error {
-	site, _, err := x.findMember()
+	site, _, err := x.resolveMember()
 	if err != nil {
 		return err
 	}
-	response, err := x.callLedger(site, request, ledgerTimeout)
+	response, err := x.callLedgerAsOfArrival(site, request)
 	if err != nil {
 		return err
 	}
@@ -72,10 +75,10 @@ func (x *exchange) enrollMember() error {
 	if err != nil {
 		return err
 	}
-	response, err := x.callLedger(site.Site, &ledger.Request{Enroll: &ledger.Enroll{
+	response, err := x.callLedgerAsOfArrival(site.Site, &ledger.Request{Enroll: &ledger.Enroll{
 		Name: member.Name, Class: member.Class, Role: member.Role, PublicKey: member.PublicKey, Labels: member.Labels,
 		Zones: member.InitialZones, Address: member.Address, BytesPerSecond: member.BytesPerSecond,
-	}}, ledgerTimeout)
+	}})
 	if err != nil {
 		return err
 	}
@@ -114,49 +117,4 @@ func (x *exchange) parseEnrollment(site string, enrollment *client.Enrollment) (
 		return member, newProblem(http.StatusConflict, "name", member.Name, "is already a member of site %s", other.Site)
 	}
 	return member, nil
-}
-
-// setPositions accepts source_sequence and ttl in the body or in the query.
-func (x *exchange) setPositions() error {
-	sourceSequence := parseOptional(&x.query, "source_sequence", func(text string) (uint64, error) { return strconv.ParseUint(text, 10, 64) })
-	ttl := parseOptional(&x.query, "ttl", func(text string) (parsed client.TTL, err error) {
-		err = parsed.UnmarshalText([]byte(text))
-		return parsed, err
-	})
-	site, err := x.getSiteRoster()
-	if err := cmp.Or(err, x.query.err); err != nil {
-		return err
-	}
-	body, err := readJSON[client.Positions](x)
-	switch {
-	case err != nil:
-		return err
-	case sourceSequence != nil && body.SourceSequence != nil:
-		return newProblem(http.StatusBadRequest, "source_sequence", x.query.getText("source_sequence"), "is given in both the query and the body")
-	case ttl != nil && body.TTL != nil:
-		return newProblem(http.StatusBadRequest, "ttl", x.query.getText("ttl"), "is given in both the query and the body")
-	}
-	change := &ledger.SetPositions{Positions: body.Positions, SourceSequence: cmp.Or(sourceSequence, body.SourceSequence)}
-	if change.TTL, err = convertTTL(cmp.Or(ttl, body.TTL)); err != nil {
-		return err
-	}
-	if _, err := x.callLedger(site.Site, &ledger.Request{SetPositions: change}, ledgerTimeout); err != nil {
-		return err
-	}
-	return writeJSON(x, http.StatusOK, client.PositionsResult{Updated: len(body.Positions)})
-}
-
-// convertTTL returns the value of ledger.SetPositions.TTL, where zero means forever.
-// A caller must ask for that by name, because a computed ttl of zero means the opposite.
-func convertTTL(ttl *client.TTL) (*time.Duration, error) {
-	switch {
-	case ttl == nil:
-		return nil, nil
-	case *ttl == client.NoTTL:
-		return new(time.Duration(0)), nil
-	case *ttl <= 0 || time.Duration(*ttl) > ledger.MaxPositionTTL:
-		return nil, newProblem(http.StatusUnprocessableEntity, "ttl", time.Duration(*ttl).String(),
-			"must be positive and at most %s; none lets positions stay valid forever", ledger.MaxPositionTTL)
-	}
-	return (*time.Duration)(ttl), nil
 }

@@ -20,6 +20,10 @@ const everyMember = roster.SiteKey
 // answer is listed from its gossiped roster, unless the selector needs its positions.
 func (x *exchange) listMembers() error {
 	selectorText := cmp.Or(x.query.values.Get("selector"), everyMember)
+	includeRemoved := x.query.getFlag("include_removed")
+	if x.query.err != nil {
+		return x.query.err
+	}
 	selector, err := roster.ParseSelector(selectorText)
 	if err != nil {
 		return wrapProblem(http.StatusBadRequest, "selector", selectorText, err)
@@ -35,7 +39,7 @@ func (x *exchange) listMembers() error {
 	}
 	list := client.MemberList{Members: []client.Member{}}
 	for i, result := range fanOut(sites, func(site *roster.Roster) ([]ledger.Member, error) {
-		return x.fetchMembers(site.Site, ledger.MembersQuery{Selector: selectorText}, timeout)
+		return x.fetchMembers(site.Site, ledger.MembersQuery{Selector: selectorText, IncludeRemoved: includeRemoved}, timeout)
 	}) {
 		if isUnavailable(result.err) && !selector.UsesZone() {
 			list.UnreachableSites = append(list.UnreachableSites, sites[i].Site)
@@ -79,7 +83,7 @@ func listGossipedMembers(site *roster.Roster, selector *roster.Selector) []ledge
 }
 
 func (x *exchange) getMember() error {
-	site, index, err := x.findMember()
+	site, index, err := x.resolveMember()
 	if err != nil {
 		return err
 	}
@@ -98,28 +102,6 @@ func (x *exchange) getMemberName() string {
 	return text[strings.IndexByte(text, '/')+1:]
 }
 
-// findMember locates the authorized member that the path names, preferring one that is not removed.
-func (x *exchange) findMember() (site string, index memberset.Index, err error) {
-	name, rosters := x.getMemberName(), x.gateway.GetRosters()
-	if qualifier, _, isQualified := strings.Cut(x.request.PathValue("name"), "/"); isQualified {
-		rosters = slices.DeleteFunc(slices.Clone(rosters), func(other *roster.Roster) bool { return other.Site != qualifier })
-	}
-	siteRoster, index := roster.FindMember(name, rosters)
-	if other, _ := roster.FindMember(name, rosters[slices.Index(rosters, siteRoster)+1:]); other != nil {
-		return "", 0, newProblem(http.StatusConflict, "name", name, "belongs to members of the sites %s and %s; write it as SITE/NAME", siteRoster.Site, other.Site)
-	}
-	for i := 0; siteRoster == nil && i < len(rosters); i++ {
-		if latest, isFound := rosters[i].FindLatest(name); isFound {
-			siteRoster, index = rosters[i], latest
-		}
-	}
-	if siteRoster == nil {
-		return "", 0, newUnknownMemberProblem(x.request.PathValue("name"))
-	}
-	_, err = x.authorizeSite(siteRoster.Site, "name", name, http.StatusNotFound)
-	return siteRoster.Site, index, err
-}
-
 func newUnknownMemberProblem(name string) error {
 	return newProblem(http.StatusNotFound, "name", name, "is not a member of this fleet; GET /v1/members lists them")
 }
@@ -130,6 +112,7 @@ func convertMember(member *ledger.Member) client.Member {
 		Labels: member.Labels, Zones: append([]string{}, member.Zones...), Voter: member.IsVoter, Removed: member.Removed,
 		Incarnation: int(member.Incarnation), Connection: client.Connection(member.Connection.String()),
 		StorageFailed: member.StorageFailed, Relay: member.Relay, LastSeenAt: member.LastSeenAt.UTC(),
+		PositionSource: member.PositionSource, PositionLapsed: member.PositionLapsed, Duplicate: member.Duplicate, OffSite: member.OffSite,
 	}
 	if result.Labels == nil {
 		result.Labels = map[string]string{}

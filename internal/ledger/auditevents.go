@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/kernwick/kernwick/internal/audit"
 	"github.com/kernwick/kernwick/internal/memberset"
@@ -38,6 +39,10 @@ func (s *state) recordEpoch() {
 
 func (s *state) recordPosition(index memberset.Index, caller string) {
 	s.recordEvent(audit.Event{Kind: audit.KindPosition, Caller: caller, Members: memberset.Of(index), Zones: s.members.states[index].Zones})
+}
+
+func (s *state) recordPositionTTL(ttl time.Duration, caller string) {
+	s.recordEvent(audit.Event{Kind: audit.KindPositionTTL, Caller: caller, Duration: ttl})
 }
 
 func (s *state) recordPublish(e *entry, request *Request) {
@@ -112,45 +117,21 @@ func (s *state) recordRegistration(index memberset.Index) {
 
 // applyAuditedChange applies a membership change and records it unless it fails.
 func (s *state) applyAuditedChange(request *Request) *Error {
-	moved, previousTTL := s.listMovedMembers(request.SetPositions), s.PositionFeed.TTL
 	if err := s.applyMembershipChange(request); err != nil {
 		return err
 	}
-	if event := describeChange(request); event.Kind != 0 {
+	if event := s.describeChange(request); event.Kind != 0 {
 		event.Caller = request.Caller
 		if index, found := s.own.index.FindLatest(request.getMemberName()); found && request.getMemberName() != "" {
 			event.Members = memberset.Of(index)
 		}
 		s.recordEvent(event)
 	}
-	for index := range moved.All() {
-		s.recordPosition(index, request.Caller)
-	}
-	if s.PositionFeed.TTL != previousTTL {
-		s.recordEvent(audit.Event{Kind: audit.KindPositionTTL, Caller: request.Caller, Duration: s.PositionFeed.TTL})
-	}
 	return nil
 }
 
-// listMovedMembers omits the positions that request, which may be nil, only repeats.
-func (s *state) listMovedMembers(request *SetPositions) (moved memberset.Set) {
-	if request == nil {
-		return nil
-	}
-	for name, zones := range request.Positions {
-		if index, found := s.own.index.FindLatest(name); found && !hasSameElements(zones, s.members.states[index].Zones) {
-			moved.Add(index)
-		}
-	}
-	return moved
-}
-
-func hasSameElements(unsorted, sorted []string) bool {
-	return slices.Equal(unsorted, sorted) || slices.Equal(slices.Compact(slices.Sorted(slices.Values(unsorted))), sorted)
-}
-
 // describeChange returns the zero Event for positions.
-func describeChange(request *Request) audit.Event {
+func (s *state) describeChange(request *Request) audit.Event {
 	switch {
 	case request.Immobilize != nil:
 		return audit.Event{Kind: audit.KindImmobilize, Duration: request.Immobilize.Duration, Detail: request.Immobilize.Reason}
@@ -158,6 +139,10 @@ func describeChange(request *Request) audit.Event {
 		return audit.Event{Kind: audit.KindLabels, Detail: formatLabelChange(request.SetLabels)}
 	case request.Enroll != nil:
 		return audit.Event{Kind: audit.KindEnroll, Zones: request.Enroll.Zones, Detail: request.Enroll.Class}
+	case request.SetSettings != nil:
+		return audit.Event{Kind: audit.KindSettings, Detail: s.getSettings().String()}
+	case request.Remove != nil && request.Remove.IsOffSite:
+		return audit.Event{Kind: audit.KindRemove, Detail: "off site"}
 	case request.Remove != nil:
 		return audit.Event{Kind: audit.KindRemove}
 	case request.DeclareZones != nil:

@@ -25,7 +25,7 @@ func describeClearance(clearance *Clearance) string {
 
 func (f *fixture) expectClearance(query ClearanceQuery, expected string) *Clearance {
 	f.t.Helper()
-	clearance, err := f.readClearance(&query, f.limits.RobotClasses, upperTime(f.elapsed))
+	clearance, err := f.readClearance(&query, upperTime(f.elapsed))
 	if err != nil {
 		f.t.Fatalf("read clearance: %v", err)
 	}
@@ -106,7 +106,7 @@ func TestClearanceNeedsTheLatestRetainedMessageOnTheZone(t *testing.T) {
 	f, query := newClearFixture(t)
 	f.expectClearance(ClearanceQuery{ID: query.ID, Zone: "empty"}, "subject_mismatch")
 	f.expectClearance(ClearanceQuery{ID: f.mustPublish(newClosure("empty")), Zone: "empty"}, "clear")
-	_, err := f.readClearance(&ClearanceQuery{ID: query.ID, Zone: "z9"}, nil, 0)
+	_, err := f.readClearance(&ClearanceQuery{ID: query.ID, Zone: "z9"}, 0)
 	expectError(t, err, Invalid, "zone")
 
 	f.elapsed = time.Minute - time.Millisecond
@@ -118,17 +118,17 @@ func TestClearanceNeedsTheLatestRetainedMessageOnTheZone(t *testing.T) {
 	f.expectClearance(query, "superseded")
 }
 
-func TestPositionFeedHasATTLAndASequence(t *testing.T) {
+func TestPositionsShareATTLAndASequenceBeforeTheUpgrade(t *testing.T) {
 	f, query := newClearFixture(t)
 	f.mustSubmit(&Request{SetPositions: &SetPositions{TTL: new(time.Second), SourceSequence: new(uint64(5))}})
 	f.elapsed += time.Second
-	f.expectClearance(query, "positions_stale")
+	f.expectClearance(query, allLapsed)
 	f.setPosition("s00-robot-1", "z1")
 	expectError(t, f.submitRequest(&Request{SetPositions: &SetPositions{SourceSequence: new(uint64(4))}}).err, Conflict, "source_sequence")
 	for _, invalid := range []map[string][]string{{"s00-robot-1": {"z0"}, "s00-robot-9": {"z0"}}, {"s00-robot-1": {"z0", "z9"}}} {
 		expectError(t, f.submitRequest(&Request{SetPositions: &SetPositions{Positions: invalid, TTL: new(time.Hour)}}).err, Invalid, "positions")
 	}
-	f.expectClearance(query, "positions_stale")
+	f.expectClearance(query, allLapsed)
 	f.mustSubmit(&Request{SetPositions: &SetPositions{}})
 	f.expectClearance(query, "clear")
 }

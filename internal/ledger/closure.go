@@ -73,7 +73,7 @@ func (s *state) selectCurrentMembers(fact *receipt.Fact) (current, adopted membe
 		switch member, claimed := &s.members.states[index], fact.Incarnations[position]; {
 		case claimed != 0 && claimed == member.Incarnation:
 			current.Add(index)
-		case claimed > member.Incarnation && member.RegisteredEpoch != s.Epoch:
+		case s.isRegistrationLost(member, claimed):
 			adopted.Add(index)
 		}
 		position++
@@ -107,8 +107,11 @@ func (s *state) registerIncarnation(request *Register) result {
 	member := &s.members.states[request.Member]
 	isAccepted := member.Incarnation != 0 && member.Nonce != 0 && member.Nonce == request.Nonce
 	if !isAccepted && request.Expected == member.Incarnation {
-		s.setIncarnation(request.Member, max(member.Incarnation+1, 1), request.Nonce)
+		s.setIncarnation(request.Member, max(member.getHighestIncarnation()+1, 1), request.Nonce)
 		member.Capabilities, member.RegisteredEpoch = &request.Capabilities, s.Epoch
+		if request.FollowsRecentStart && member.Incarnation > 1 && s.isUpgraded() {
+			member.UnprovenUntil = s.computeDeadline(duplicateDetectionTime)
+		}
 		isAccepted = true
 	}
 	return result{registered: &wire.Registered{Accepted: isAccepted, Incarnation: member.Incarnation}}
@@ -116,8 +119,15 @@ func (s *state) registerIncarnation(request *Register) result {
 
 // setIncarnation withdraws everything that the member confirmed before, since its disk may be old or empty.
 func (s *state) setIncarnation(index memberset.Index, incarnation receipt.Incarnation, nonce uint64) {
-	s.members.states[index].Incarnation, s.members.states[index].Nonce = incarnation, nonce
+	member := &s.members.states[index]
 	s.recordRegistration(index)
+	if s.isUpgraded() {
+		if member.HighestIncarnation = member.getHighestIncarnation(); incarnation > member.HighestIncarnation {
+			member.HighestIncarnation, member.RegisteredAt = 0, s.Stamp.Upper
+			s.endImmobilization(index, "the robot started again")
+		}
+	}
+	member.Incarnation, member.Nonce = incarnation, nonce
 	restarted := memberset.Of(index)
 	for _, origin := range s.senders {
 		for i := range origin.closures {

@@ -40,11 +40,13 @@ type testNode struct {
 	payloads   map[message.Digest]int
 }
 
+// newTestCluster returns a cluster whose positions do not lapse.
 func newTestCluster(t *testing.T, limits Limits) *testCluster {
 	c := &testCluster{
 		t: t, now: 1, random: rand.NewChaCha8([32]byte{}), limits: limits,
 		rosters: []*roster.Roster{newTestRoster("s00", 4), newTestRoster("s01", 4)},
 	}
+	c.rosters[0].Settings = roster.Settings{RobotClasses: []string{"robot"}, History: limits.History, PositionsNeverLapse: true}
 	for _, name := range c.rosters[0].ListVoterNames(nil) {
 		c.addNode(name)
 	}

@@ -32,6 +32,9 @@ type command struct {
 	Decision *audit.Event `cbor:"20,keyasint,omitempty"`
 	// RecoveryCaller accompanies the Epoch that follows a forced recovery.
 	RecoveryCaller string `cbor:"21,keyasint,omitempty"`
+	// Upgrade has the first settings of a ledger that an earlier release created.
+	Upgrade   *roster.Settings `cbor:"50,keyasint,omitempty"`
+	Duplicate *duplicateChange `cbor:"51,keyasint,omitempty"`
 }
 
 // stamp is the leader's view at the instant at which it proposed a command. clock.go explains the two times.
@@ -69,10 +72,10 @@ type result struct {
 }
 
 func (s *state) applyCommand(c *command) (outcome result) {
-	if c.Stamp.FollowsGap && c.Stamp.ClockID != s.Stamp.ClockID {
+	followsGap := c.Stamp.FollowsGap && c.Stamp.ClockID != s.Stamp.ClockID
+	if s.Stamp = c.Stamp; followsGap {
 		s.lapseDeadlines()
 	}
-	s.Stamp = c.Stamp
 	s.startRetention(c.Stamp.LastNumber)
 	switch {
 	case c.Roster != nil:
@@ -83,6 +86,10 @@ func (s *state) applyCommand(c *command) (outcome result) {
 		s.beginEpoch(c.Epoch, c.RecoveryCaller)
 	case c.Decision != nil:
 		s.recordEvent(*c.Decision)
+	case c.Upgrade != nil:
+		outcome.err = s.applyUpgrade(*c.Upgrade)
+	case c.Duplicate != nil:
+		outcome.err = s.applyDuplicateChange(c.Duplicate)
 	case c.LostEpoch != 0:
 		s.applyLostEpoch(c.LostEpoch)
 	case c.Request != nil:
@@ -125,13 +132,13 @@ func (s *state) applyRequestOnce(request *Request, limit capacity, fullSites []s
 func (s *state) applyMembershipChange(request *Request) *Error {
 	switch {
 	case request.SetPositions != nil:
-		return s.setPositions(request.SetPositions)
+		return s.setPositions(request)
 	case request.Immobilize != nil:
-		return s.immobilizeMember(request.Immobilize, request.Caller)
+		return s.immobilizeMember(request.Immobilize, request.Caller, s.getIssueTime(request))
 	case request.SetLabels != nil:
 		return s.setLabels(request.SetLabels)
 	case request.Enroll != nil:
-		return s.enrollMember(request.Enroll)
+		return s.enrollMember(request.Enroll, s.getIssueTime(request))
 	case request.Remove != nil:
 		return s.removeMember(request.Remove)
 	case request.DeclareZones != nil:

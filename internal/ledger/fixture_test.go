@@ -49,6 +49,13 @@ func newTestRoster(siteName string, robotCount int) *roster.Roster {
 	return r
 }
 
+// allLapsed describes a clearance in which no position is valid.
+const allLapsed = "positions_stale robot-0:positions_stale robot-1:positions_stale robot-2:positions_stale robot-3:positions_stale"
+
+func getInitialPositions() map[string][]string {
+	return map[string][]string{"s00-robot-0": {"z0"}, "s00-robot-1": {"z1"}, "s00-robot-2": {"z0"}, "s00-robot-3": {"z1"}}
+}
+
 func newPublish(to string, options ...func(*Publish)) *Publish {
 	payload := []byte("payload")
 	request := &Publish{
@@ -88,6 +95,10 @@ func (*payloadCounter) handleFeedChange(string)              {}
 func (*payloadCounter) handleMessageChange(*entry)           {}
 func (*payloadCounter) handleAuditEvent(*audit.Event)        {}
 func (*payloadCounter) handleRosterChange()                  {}
+
+func (*payloadCounter) combineAnnouncements() *roster.Settings {
+	return &roster.Settings{RobotClasses: []string{"robot"}}
+}
 
 func (*payloadCounter) shareRoster(decoded *roster.Roster) *roster.Roster { return decoded }
 
@@ -217,7 +228,7 @@ func serializeView(t testingT, view *snapshotView) []byte {
 
 func expectEqual[T any](t testingT, what string, expected, actual T) {
 	t.Helper()
-	options := cmp.Options{cmpopts.EquateEmpty(), cmpopts.EquateComparable(netip.AddrPort{}, Counts{}, Threshold{}), cmp.AllowUnexported(feed.Description{})}
+	options := cmp.Options{cmpopts.EquateEmpty(), cmpopts.EquateComparable(netip.AddrPort{}, Counts{}, Threshold{}, Time{}), cmp.AllowUnexported(feed.Description{}, Clearance{})}
 	if difference := cmp.Diff(expected, actual, options); difference != "" {
 		t.Fatalf("%s (-expected +actual):\n%s", what, difference)
 	}

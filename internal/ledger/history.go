@@ -178,7 +178,7 @@ func (r *Replica) isResumptionRecent(now monotonic.Time) bool {
 // void. A robot that is connected and has never registered either is about to, or did so in a lost history.
 func (r *Replica) isAwaitingWitnesses(now monotonic.Time) bool {
 	hasInherited, isAwaited := false, r.leadership.lostEpoch != 0 || r.isResumptionRecent(now)
-	for index := range r.state.selectRobots(r.getSettings().RobotClasses).All() {
+	for index := range r.state.selectRobots().All() {
 		member := &r.state.members.states[index]
 		hasInherited = hasInherited || member.IsPositionInherited
 		isAwaited = isAwaited || member.Incarnation == 0 && isRecent(now, r.presence.getMember(index).seenAt)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/consensus"
+	"github.com/kernwick/kernwick/internal/memberset"
 	"github.com/kernwick/kernwick/internal/message"
 	"github.com/kernwick/kernwick/internal/monotonic"
 	"github.com/kernwick/kernwick/internal/roster"
@@ -53,6 +54,10 @@ type leadership struct {
 	deferredWatches            deferredWatches
 	// feedLoads is by target site.
 	feedLoads map[string]feedLoad
+	// sightings has the members that have been duplicates in this period.
+	sightings map[memberset.Index]sightingRun
+	// startHeardAt is when a StartReport last named each member.
+	startHeardAt map[memberset.Index]monotonic.Time
 }
 
 type proposal struct {
@@ -67,7 +72,10 @@ func (r *Replica) getWallTime() wallTime { return wallTime(r.config.WallTime().U
 
 func (r *Replica) takeOver(now monotonic.Time) {
 	r.clock.takeOver(now, r.config.Random.Uint64()|1, &r.state.Stamp)
-	r.leadership = &leadership{startedAt: now, feedLoads: map[string]feedLoad{}}
+	r.leadership = &leadership{
+		startedAt: now, feedLoads: map[string]feedLoad{},
+		sightings: map[memberset.Index]sightingRun{}, startHeardAt: map[memberset.Index]monotonic.Time{},
+	}
 }
 
 func (r *Replica) stepDown() {
@@ -222,7 +230,7 @@ func (r *Replica) proposeTick(now monotonic.Time) monotonic.Time {
 	if lead.isTickInFlight || len(r.state.entries) == 0 && !isGapOpen {
 		return monotonic.Never
 	}
-	history := lowerTime(r.getSettings().GetHistory())
+	history := lowerTime(r.state.getSettings().GetHistory())
 	due, purgeBefore := r.state.Stamp.Lower+lowerTime(idleTickInterval), lowerTime(0)
 	if r.state.StartedThrough < r.state.LastNumber {
 		due = r.state.Stamp.Lower + lowerTime(tickDelay)

@@ -3,6 +3,8 @@ package ledger
 import (
 	"cmp"
 	"time"
+
+	"github.com/kernwick/kernwick/internal/roster"
 )
 
 // Fixed limits and defaults of requests.
@@ -17,17 +19,20 @@ const (
 	MaxImmobilization = 24 * time.Hour
 	// MaxPositionTTL bounds SetPositions.TTL.
 	MaxPositionTTL = 365 * 24 * time.Hour
+	// MaxPositionSourceCount bounds the sources of positions in one site.
+	MaxPositionSourceCount = 1024
 	// MaxZonesPerMember bounds the zones of one position.
 	MaxZonesPerMember = 64
 	// MaxSiteCount bounds the sites of a fleet.
 	MaxSiteCount = 1024
 
-	DefaultRetention = time.Hour
-	DefaultListLimit = 100
-	MaxListLimit     = 1000
-	DefaultPeerLimit = 1000
-	MaxPeerLimit     = 10_000
-	MaxMemberLimit   = 2000
+	DefaultPositionTTL = 10 * time.Second
+	DefaultRetention   = time.Hour
+	DefaultListLimit   = 100
+	MaxListLimit       = 1000
+	DefaultPeerLimit   = 1000
+	MaxPeerLimit       = 10_000
+	MaxMemberLimit     = 2000
 
 	// ClearanceHeartbeatInterval is the longest silence of a healthy clearance watch.
 	ClearanceHeartbeatInterval = 250 * time.Millisecond
@@ -55,6 +60,7 @@ type Limits struct {
 	// MaxRetention bounds the retention of a message. Default 30 days.
 	MaxRetention time.Duration
 	// History is how long status and idempotency key outlive retention. Default 15 minutes.
+	// Like RobotClasses, it is only the first value of the site's roster.Settings.
 	History time.Duration
 	// MaxWatchCount bounds the open watches on the leader. Default 100,000.
 	MaxWatchCount int
@@ -75,7 +81,7 @@ func (l Limits) WithDefaults() Limits {
 	l.SafetyReservePercent = cmp.Or(l.SafetyReservePercent, 10)
 	l.MaxSenderCount = cmp.Or(l.MaxSenderCount, 4096)
 	l.MaxRetention = cmp.Or(l.MaxRetention, 30*24*time.Hour)
-	l.History = cmp.Or(l.History, 15*time.Minute)
+	l.History = cmp.Or(l.History, roster.DefaultHistory)
 	l.MaxWatchCount = cmp.Or(l.MaxWatchCount, 100_000)
 	l.AuditRetention = cmp.Or(l.AuditRetention, 180*24*time.Hour)
 	l.MaxAuditBytes = cmp.Or(l.MaxAuditBytes, 32<<30)

@@ -15,7 +15,7 @@ func (e *Enroll) toMember() roster.Member {
 	}
 }
 
-func (s *state) enrollMember(request *Enroll) *Error {
+func (s *state) enrollMember(request *Enroll, issuedAt upperTime) *Error {
 	if home, index := roster.FindMember(request.Name, s.listRosters()); home != nil {
 		if known := &home.Members[index]; home.Site == s.siteName && known.PublicKey == request.PublicKey &&
 			known.Role == request.Role && known.Class == request.Class {
@@ -31,7 +31,11 @@ func (s *state) enrollMember(request *Enroll) *Error {
 	if err := s.growRoster(next); err != nil {
 		return err
 	}
-	s.members.setZones(memberset.Index(len(next.Members)-1), request.Zones)
+	index := memberset.Index(len(next.Members) - 1)
+	s.members.setZones(index, request.Zones)
+	if s.isUpgraded() {
+		s.members.states[index].Report = positionReport{IssuedAt: issuedAt, Deadline: issuedAt + upperTime(DefaultPositionTTL)}
+	}
 	return nil
 }
 
@@ -59,11 +63,20 @@ func (s *state) setLabels(request *SetLabels) *Error {
 }
 
 func (s *state) removeMember(request *Remove) *Error {
-	name := request.Name
-	index, err := s.findMember("name", name)
-	if err != nil || s.own.getRoster().Members[index].Removed {
-		return err
+	index, err := s.findMember("name", request.Name)
+	if err == nil && !s.own.getRoster().Members[index].Removed {
+		err = s.removeFromRoster(index, request)
 	}
+	if err == nil && request.IsOffSite {
+		s.members.setZones(index, nil)
+		s.members.states[index].IsOffSite = true
+		s.clearanceVersion++
+	}
+	return err
+}
+
+func (s *state) removeFromRoster(index memberset.Index, request *Remove) *Error {
+	name := request.Name
 	if request.IsWithdrawal && s.members.states[index].Incarnation != 0 {
 		return errorf(Conflict, "name", "member %q has already started, so its enrollment cannot be withdrawn", name)
 	}
@@ -122,6 +135,9 @@ func (s *state) describeMember(index memberset.Index, now upperTime) Member {
 		Labels: enrolled.Labels, Address: enrolled.Address, Removed: enrolled.Removed,
 		IsVoter: slices.Contains(own.Voters, roster.Voter{Site: s.siteName, Index: index}),
 		Zones:   current.Zones, Incarnation: current.Incarnation, Capabilities: current.Capabilities,
+		PositionSource: current.Report.Source,
+		PositionLapsed: s.findPositionCause(index, now) == CausePositionsStale && slices.Contains(s.getSettings().RobotClasses, enrolled.Class),
+		Duplicate:      current.Duplicate != nil, OffSite: current.IsOffSite,
 	}
 	if current.Immobilization.isActive(now) {
 		member.Immobilized = new(current.Immobilization.describeOverride(enrolled.Name))

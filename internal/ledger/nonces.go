@@ -35,7 +35,8 @@ func getNonceClass(request *Request) nonceClass {
 // whichever gateway they pass. The same callID with another request is another call.
 func ComputeNonce(callID string, request *Request) uint64 {
 	content := *request
-	if content.Nonce = 0; content.Publish != nil {
+	content.Nonce, content.IssuedAt = 0, Time{}
+	if content.Publish != nil {
 		publish := *content.Publish
 		publish.Payload, content.Publish = nil, &publish
 	}

@@ -1,142 +1,158 @@
 package ledger
 
 import (
+	"cmp"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/identity"
 	"github.com/kernwick/kernwick/internal/memberset"
-	"github.com/kernwick/kernwick/internal/message"
-	"github.com/kernwick/kernwick/internal/receipt"
 )
 
-// memberTable has what changes too often to be in the roster, for the members of the own site.
-type memberTable struct {
-	// states is as long as the roster's Members.
-	states []memberState
-	// byZone and positioned index memberState.Zones.
-	byZone     map[string]memberset.Set
-	positioned memberset.Set
+// issueTimeTolerance is the error up to which the issue times of two requests do not show their order.
+const issueTimeTolerance = 250 * time.Millisecond
+
+// positionReport is the origin and the validity of one member's position. The zero value has lapsed.
+type positionReport struct {
+	// Source is empty if no feed can renew the position.
+	Source   string    `cbor:"1,keyasint,omitempty"`
+	IssuedAt upperTime `cbor:"2,keyasint,omitempty"`
+	Deadline upperTime `cbor:"3,keyasint,omitempty"`
 }
 
-// memberState's slices and pointers are replaced, never modified.
-type memberState struct {
-	Incarnation receipt.Incarnation `cbor:"1,keyasint,omitempty"`
-	// Nonce and RegisteredEpoch belong to the last accepted registration.
-	Nonce           uint64                 `cbor:"2,keyasint,omitempty"`
-	RegisteredEpoch message.Epoch          `cbor:"3,keyasint,omitempty"`
-	Capabilities    *identity.Capabilities `cbor:"4,keyasint,omitempty"`
-	Zones           []string               `cbor:"5,keyasint,omitempty"`
-	Immobilization  *immobilization        `cbor:"6,keyasint,omitempty"`
-	// IsPositionInherited means that Zones was set before the last resumption.
-	IsPositionInherited bool `cbor:"7,keyasint,omitempty"`
+// isOvertaken reports whether a request was issued before an event that the ledger has applied first.
+func isOvertaken(issuedAt, eventAt upperTime) bool {
+	return issuedAt+upperTime(issueTimeTolerance) < eventAt
 }
 
-// immobilization is the audited statement that a robot cannot move.
-type immobilization struct {
-	Reason, Caller string
-	Deadline       upperTime
-	Until          wallTime
-}
-
-func (i *immobilization) isActive(now upperTime) bool { return i != nil && now < i.Deadline }
-
-func (i *immobilization) describeOverride(name string) Override {
-	return Override{Name: name, Reason: i.Reason, Caller: i.Caller, Until: i.Until.toTime()}
-}
-
-// positionFeed is the state of the source of positions.
-type positionFeed struct {
-	SourceSequence uint64
-	// TTL is zero if positions stay valid forever.
-	TTL      time.Duration
-	Deadline upperTime
-}
-
-func (f *positionFeed) getDeadline() upperTime {
-	if f.TTL == 0 {
-		return math.MaxInt64
-	}
-	return f.Deadline
-}
-
-func (t *memberTable) setZones(index memberset.Index, zones []string) {
-	if t.byZone == nil {
-		t.byZone = map[string]memberset.Set{}
-	}
-	for _, zone := range t.states[index].Zones {
-		members := t.byZone[zone]
-		members.Remove(index)
-		t.byZone[zone] = members
-	}
-	t.positioned.Remove(index)
-	t.states[index].IsPositionInherited = false
-	t.states[index].Zones = slices.Compact(slices.Sorted(slices.Values(zones)))
-	for _, zone := range zones {
-		members := t.byZone[zone]
-		members.Add(index)
-		t.byZone[zone] = members
-		t.positioned.Add(index)
+// getPositionDeadline returns when the position of a member lapses.
+func (s *state) getPositionDeadline(index memberset.Index) upperTime {
+	switch {
+	case !s.isUpgraded():
+		return s.PositionFeed.getDeadline()
+	case s.getSettings().PositionsNeverLapse:
+		return noDeadline
+	default:
+		return cmp.Or(s.members.states[index].Report.Deadline, unknownPast)
 	}
 }
 
-// findMember returns the last member of the own site that was enrolled as name, even if it is removed.
-func (s *state) findMember(parameter, name string) (memberset.Index, *Error) {
-	index, found := s.own.index.FindLatest(name)
-	if !found {
-		return 0, errorf(NotFound, parameter, "site %s has no member %q", s.siteName, name)
+// listLapsedRobots returns the names of the robots whose known position has lapsed.
+func (s *state) listLapsedRobots(now upperTime) (names []string) {
+	for index := range s.selectRobots().Intersection(s.members.positioned).All() {
+		if now >= s.getPositionDeadline(index) {
+			names = append(names, s.own.getRoster().Members[index].Name)
+		}
 	}
-	return index, nil
+	return names
 }
 
-// computeDeadline returns the upper time at which duration, counted from the current command, ends.
-func (s *state) computeDeadline(duration time.Duration) upperTime {
-	return s.Stamp.Upper + upperTime(duration)
-}
-
-// lapseDeadlines ends the position TTL and each immobilization, which are statements about real time.
-func (s *state) lapseDeadlines() {
-	s.PositionFeed.Deadline = math.MinInt64
-	for i := range s.members.states {
-		s.members.states[i].Immobilization = nil
+func (s *state) setPositions(request *Request) *Error {
+	batch := request.SetPositions
+	if !s.isUpgraded() {
+		return s.setPositionsBeforeUpgrade(batch, request.Caller)
 	}
-	s.clearanceVersion++
-}
-
-func (s *state) setPositions(request *SetPositions) *Error {
-	if err := s.checkPositions(request); err != nil {
+	sourceName := cmp.Or(batch.Source, request.Caller, unnamedSource)
+	source := s.PositionSources[sourceName]
+	source.TTL = cmp.Or(source.TTL, s.PositionFeed.TTL)
+	if err := cmp.Or(checkSourceSequence(batch, source.Sequence), s.checkPositions(batch)); err != nil {
 		return err
 	}
-	for name, zones := range request.Positions {
-		index, _ := s.own.index.FindLatest(name)
-		s.members.setZones(index, zones)
+	issuedAt := s.getIssueTime(request)
+	report := positionReport{Source: sourceName, IssuedAt: issuedAt, Deadline: issuedAt + upperTime(source.chooseTTL(batch))}
+	sources, err := s.copySourcesWith(sourceName, source.withBatch(batch, s.Stamp.Upper))
+	if err == nil && batch.TTL != nil {
+		err = s.switchLapsing(*batch.TTL, report.Deadline, request.Caller)
 	}
-	if request.SourceSequence != nil {
-		s.PositionFeed.SourceSequence = *request.SourceSequence
+	if err != nil {
+		return err
 	}
-	if request.TTL != nil {
-		s.PositionFeed.TTL = *request.TTL
-	}
-	// An operator who moves one robot says nothing about the positions of the others.
-	if request.TTL != nil || request.SourceSequence != nil || len(request.Positions) == 0 {
-		s.PositionFeed.Deadline = s.computeDeadline(s.PositionFeed.TTL)
+	s.PositionSources, s.PositionFeed.SourceSequence = sources, max(s.PositionFeed.SourceSequence, sources[sourceName].Sequence)
+	s.renewPositions(report)
+	for index := range s.selectNamedMembers(batch).All() {
+		s.reportPosition(index, batch.Positions[s.own.getRoster().Members[index].Name], report, request.Caller)
 	}
 	s.clearanceVersion++
 	return nil
 }
 
-func (s *state) checkPositions(request *SetPositions) *Error {
-	if sequence := request.SourceSequence; sequence != nil && *sequence < s.PositionFeed.SourceSequence {
-		return errorf(Conflict, "source_sequence", "source_sequence %d is lower than the last one, %d", *sequence, s.PositionFeed.SourceSequence)
+// switchLapsing switches lapsing off for a ttl of zero, and on for any other.
+// The positions that were valid without a limit then stay valid until deadline at least.
+func (s *state) switchLapsing(ttl time.Duration, deadline upperTime, caller string) *Error {
+	settings := *s.getSettings()
+	if settings.PositionsNeverLapse == (ttl == 0) {
+		return nil
 	}
-	for _, name := range slices.Sorted(maps.Keys(request.Positions)) {
+	settings.PositionsNeverLapse = ttl == 0
+	if err := s.installSettings(settings); err != nil {
+		return err
+	}
+	s.PositionFeed.TTL = 0
+	s.extendPositions(deadline)
+	s.recordPositionTTL(ttl, caller)
+	return nil
+}
+
+func (s *state) extendPositions(deadline upperTime) {
+	for index := range s.members.positioned.All() {
+		report := &s.members.states[index].Report
+		report.Deadline = max(report.Deadline, deadline)
+	}
+}
+
+// renewPositions applies renewal to the positions of its source that have not lapsed and are not newer.
+func (s *state) renewPositions(renewal positionReport) {
+	for index := range s.members.positioned.All() {
+		report := &s.members.states[index].Report
+		if report.Source == renewal.Source && s.Stamp.Upper < report.Deadline && !isOvertaken(renewal.IssuedAt, report.IssuedAt) {
+			*report = renewal
+		}
+	}
+}
+
+// reportPosition sets one position. If a delayed report contradicts a newer one, neither is reliable, so the position lapses.
+func (s *state) reportPosition(index memberset.Index, zones []string, report positionReport, caller string) {
+	member := &s.members.states[index]
+	hasMoved := s.moveMember(index, zones, caller)
+	switch {
+	case !isOvertaken(report.IssuedAt, member.Report.IssuedAt):
+		member.Report = report
+	case hasMoved:
+		member.Report.Deadline = 0
+	}
+	if hasMoved {
+		member.MovedAt = s.Stamp.Upper
+		s.endImmobilization(index, "the robot changed zone")
+	}
+	member.IsOffSite = member.IsOffSite && len(zones) == 0
+}
+
+// moveMember sets the zones of a member. If they differ from its earlier ones, it records that and returns true.
+func (s *state) moveMember(index memberset.Index, zones []string, caller string) (hasMoved bool) {
+	previous := s.members.states[index].Zones
+	s.members.setZones(index, zones)
+	if hasMoved = !slices.Equal(previous, s.members.states[index].Zones); hasMoved {
+		s.recordPosition(index, caller)
+	}
+	return hasMoved
+}
+
+// selectNamedMembers requires that batch has passed checkPositions.
+func (s *state) selectNamedMembers(batch *SetPositions) (named memberset.Set) {
+	for name := range batch.Positions {
+		index, _ := s.own.index.FindLatest(name)
+		named.Add(index)
+	}
+	return named
+}
+
+func (s *state) checkPositions(batch *SetPositions) *Error {
+	for _, name := range slices.Sorted(maps.Keys(batch.Positions)) {
 		if _, err := s.findMember("positions", name); err != nil {
 			err.Code = Invalid
 			return err
 		}
-		if err := s.checkZones("positions", name, request.Positions[name]); err != nil {
+		if err := s.checkZones("positions", name, batch.Positions[name]); err != nil {
 			return err
 		}
 	}
@@ -150,23 +166,5 @@ func (s *state) checkZones(parameter, name string, zones []string) *Error {
 	if err := s.own.getRoster().CheckZonesDeclared(zones); err != nil {
 		return errorf(Invalid, parameter, "position of %s: %v", name, err)
 	}
-	return nil
-}
-
-func (s *state) immobilizeMember(request *Immobilize, caller string) *Error {
-	index, err := s.findMember("name", request.Name)
-	if err != nil {
-		return err
-	}
-	s.members.states[index].Immobilization = nil
-	if request.Duration > 0 {
-		s.members.states[index].Immobilization = &immobilization{
-			Reason:   request.Reason,
-			Caller:   caller,
-			Deadline: s.computeDeadline(request.Duration),
-			Until:    s.Stamp.Wall + wallTime(request.Duration),
-		}
-	}
-	s.clearanceVersion++
 	return nil
 }

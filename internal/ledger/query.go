@@ -41,12 +41,12 @@ func (r *Replica) evaluateClearance(now, currentAt monotonic.Time, query *Cleara
 	if query.Level > LevelApplied {
 		return nil, errorf(Invalid, "level", "level %s must be delivered or applied", query.Level)
 	}
-	clearance, err := r.state.readClearance(query, r.getSettings().RobotClasses, r.clock.getUpper(now))
+	clearance, err := r.state.readClearance(query, r.clock.getUpper(now))
 	if err != nil {
 		return nil, err
 	}
 	if clearance.Clear && r.isAwaitingWitnesses(now) {
-		clearance.Clear, clearance.Cause = false, CausePositionsStale
+		clearance.deny(CausePositionsStale)
 	}
 	clearance.ValidFor = max(min(clearance.ValidFor, MaxClearanceValidity-now.Sub(currentAt)), 0)
 	return clearance, nil
@@ -78,12 +78,22 @@ func (r *Replica) getHealth(now monotonic.Time, query *HealthQuery) *Health {
 	current, live := r.state, r.state.own.index.Live()
 	health := &Health{
 		Site: r.config.Site, Epoch: current.Epoch, RosterVersion: r.Roster().Version, Zones: r.Roster().Zones, MemberCount: live.Len(),
-		UnknownPositionCount: current.selectRobots(r.getSettings().RobotClasses).Difference(current.members.positioned).Len(),
-		PositionsStale:       r.clock.getUpper(now) >= current.PositionFeed.getDeadline(),
+		UnknownPositionCount: current.selectRobots().Difference(current.members.positioned).Len(),
+		LapsedPositionCount:  len(current.listLapsedRobots(r.clock.getUpper(now))),
 		SourceSequence:       current.PositionFeed.SourceSequence,
 		SenderCount:          len(current.senders), MessageCount: len(current.entries),
 		RetainedCount: len(current.entries) - len(current.expired), RetainedBytes: current.retainedBytes, MessageMemoryBytes: current.memoryBytes,
 		Settings: r.Roster().Settings, AuditHead: current.AuditHead, AuditUsage: r.auditLog.GetUsage(),
+	}
+	health.PositionsStale = health.LapsedPositionCount > 0
+	for i := range current.members.states {
+		member := &current.members.states[i]
+		if member.Immobilization.isActive(r.clock.getUpper(now)) {
+			health.ImmobilizedCount++
+		}
+		if member.Duplicate != nil && live.Contains(memberset.Index(i)) {
+			health.Duplicates = append(health.Duplicates, r.Roster().Members[i].Name)
+		}
 	}
 	if query.IncludeMessages {
 		health.Messages = current.computeMessageStatistics(r.getWallTime())

@@ -32,6 +32,7 @@ type Replica struct {
 	// leadership is nil unless the group's leader is this node.
 	leadership *leadership
 	presence   presenceTable
+	upgrade    upgradeProgress
 	// offeredRosters has the genesis and gossiped rosters that are newer than the committed ones, sorted by site.
 	offeredRosters []*roster.Roster
 	desiredVoters  []consensus.Voter
@@ -66,6 +67,7 @@ func OpenReplica(now monotonic.Time, config ReplicaConfig) (*Replica, error) {
 	}
 	config.Logger = config.Logger.With("ledger", config.Site)
 	r := &Replica{config: config, clock: clock{lowerOffset: -int64(now)}}
+	r.upgrade.announcements = map[string]announcement{}
 	r.state = newState(config.Site, machine{r})
 	r.openAuditLog()
 	r.offerGenesisRosters()
@@ -95,6 +97,8 @@ func (r *Replica) HandleMessage(now monotonic.Time, from string, data []byte) er
 		return r.group.HandleHoldings(now, from, reader.Rest())
 	case kind == auditMessage:
 		return r.handleAuditExchange(from, reader.Rest())
+	case kind == announcementMessage:
+		return r.handleAnnouncement(now, from, reader.Rest())
 	case kind == clockQueryMessage:
 		r.config.Host.SendToVoter(from, false, r.clock.answerQuery(now, &reader))
 	case kind == clockAnswerMessage && r.leadership == nil:
@@ -120,7 +124,7 @@ func (r *Replica) Advance(now monotonic.Time) monotonic.Time {
 	for range maxAdvanceRounds {
 		r.hasNewWork = false
 		deadline := r.group.Advance(now)
-		deadline = min(deadline, r.advanceLeadership(now), r.synchronizeClock(now), r.auditLog.Advance(now))
+		deadline = min(deadline, r.advanceLeadership(now), r.advanceUpgrade(now), r.synchronizeClock(now), r.auditLog.Advance(now))
 		if !r.hasNewWork {
 			return deadline
 		}

@@ -106,7 +106,7 @@ func TestClearanceWatchSendsHeartbeatsAndLapsesWithTheTTL(t *testing.T) {
 	query := c.publishConfirmedClosure()
 	query.Watch = true
 	staleAt := c.now.Add(1100 * time.Millisecond)
-	c.mustCall(&Request{SetPositions: &SetPositions{TTL: new(1100 * time.Millisecond)}})
+	c.mustCall(&Request{SetPositions: &SetPositions{Positions: getInitialPositions(), TTL: new(1100 * time.Millisecond)}})
 	watch := c.callLeader(&Request{Clearance: query})
 	c.runFor(staleAt.Sub(c.now) - 10*time.Millisecond)
 	last := watch.getLast().Clearance
@@ -114,10 +114,10 @@ func TestClearanceWatchSendsHeartbeatsAndLapsesWithTheTTL(t *testing.T) {
 		t.Fatalf("after %d responses the last is %+v, expected a heartbeat that ends with the TTL", len(watch.responses), last)
 	}
 	c.runFor(20 * time.Millisecond)
-	expectEqual(t, "after the TTL", "positions_stale", describeClearance(watch.getLast().Clearance))
-	c.mustCall(&Request{SetPositions: &SetPositions{}})
+	expectEqual(t, "after the TTL", allLapsed, describeClearance(watch.getLast().Clearance))
+	c.mustCall(&Request{SetPositions: &SetPositions{Positions: getInitialPositions()}})
 	c.runFor(10 * time.Millisecond)
-	expectEqual(t, "after renewal", "clear", describeClearance(watch.getLast().Clearance))
+	expectEqual(t, "after a new report", "clear", describeClearance(watch.getLast().Clearance))
 }
 
 func TestLedgerTimeIgnoresWallClocksAcrossALeaderChange(t *testing.T) {
@@ -170,7 +170,11 @@ func TestColdStartEndsTheTTLAndImmobilizationsWhateverTheWallClock(t *testing.T)
 		c.restartAll(outage)
 		c.waitForLeader()
 		c.runFor(witnessTimeout)
-		c.expectClearance(query, "positions_stale robot-1:pending")
+		c.expectClearance(query, allLapsed)
+		positions := getInitialPositions()
+		positions["s00-robot-1"] = []string{"z0"}
+		c.mustCall(&Request{SetPositions: &SetPositions{Positions: positions}})
+		c.expectClearance(query, "robot-1:pending")
 		c.mustCall(&Request{SetPositions: &SetPositions{Positions: map[string][]string{"s00-robot-1": {"z1"}}, SourceSequence: new(uint64(1))}})
 		c.expectClearance(query, "clear")
 	}

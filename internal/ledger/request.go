@@ -24,6 +24,9 @@ type Request struct {
 	Nonce uint64 `cbor:"1,keyasint,omitempty"`
 	// Caller names the API token, for the audit log.
 	Caller string `cbor:"2,keyasint,omitempty"`
+	// IssuedAt is no later than the caller's statement in a SetPositions, an Immobilize or an Enroll.
+	// The statement's duration counts from then, or from the proposal if IssuedAt is zero.
+	IssuedAt Time `cbor:"51,keyasint,omitzero"`
 
 	// Publish is answered with Status.
 	Publish *Publish `cbor:"3,keyasint,omitempty"`
@@ -31,7 +34,7 @@ type Request struct {
 	Expire *Expire `cbor:"4,keyasint,omitempty"`
 	// Register is answered with Registered.
 	Register *Register `cbor:"5,keyasint,omitempty"`
-	// SetPositions is answered with an empty Response.
+	// SetPositions is answered with Time and Lapsed.
 	SetPositions *SetPositions `cbor:"6,keyasint,omitempty"`
 	// Immobilize is answered with Member.
 	Immobilize *Immobilize `cbor:"7,keyasint,omitempty"`
@@ -51,7 +54,7 @@ type Request struct {
 	RevokeToken *roster.RevokedToken `cbor:"14,keyasint,omitempty"`
 	// Recover is answered, through the router, with the Health of the survey that found the survivors.
 	Recover *Recover `cbor:"15,keyasint,omitempty"`
-	// FeedWitness is answered with an empty Response.
+	// FeedWitness is answered with Time if it has Starts, and otherwise with an empty Response.
 	FeedWitness *FeedWitness `cbor:"24,keyasint,omitempty"`
 	// SetSettings is answered with an empty Response.
 	SetSettings *SetSettings `cbor:"50,keyasint,omitempty"`
@@ -62,7 +65,7 @@ type Request struct {
 
 	// Zones is answered with Zones.
 	Zones *ZonesQuery `cbor:"42,keyasint,omitempty"`
-	// Ping is answered with an empty Response.
+	// Ping is answered with Time.
 	Ping *Ping `cbor:"26,keyasint,omitempty"`
 	// Resolve is answered with Resolved.
 	Resolve *Resolve `cbor:"16,keyasint,omitempty"`
@@ -138,6 +141,8 @@ type Register struct {
 	Capabilities identity.Capabilities
 	// Resolved has the member's last message from each sender of the site, which can reveal a lost history.
 	Resolved []message.ID `cbor:",omitempty"`
+	// FollowsRecentStart is set by the leader if the previous start may still be running.
+	FollowsRecentStart bool `cbor:",omitempty"`
 }
 
 // FeedWitness states that a relay had the ledger's feed for Site through Head, in an epoch that may be lost.
@@ -145,16 +150,17 @@ type FeedWitness struct {
 	Site  string
 	Epoch message.Epoch
 	Head  feed.Position
+	// Starts replaces the other fields. It is not a request of its own, for which a gateway of an earlier release would close the link.
+	Starts *StartReport `cbor:",omitempty"`
 }
 
-// SetPositions changes the zones of the named members, all or none.
+// SetPositions changes the zones of the named members, all or none, and renews the other positions of its source that have not lapsed.
 type SetPositions struct {
 	// Positions maps a name to its zones. No zones means an unknown position.
 	Positions map[string][]string
-	// SourceSequence, if set, must not be lower than the last one.
+	// SourceSequence, if set, must not be lower than the last one of the source.
 	SourceSequence *uint64
-	// TTL, if set, is how long positions stay valid from now; zero means forever.
-	// If it is nil, an empty batch or one with a SourceSequence renews the last TTL.
+	// TTL, if set, is how long positions stay valid. Zero switches lapsing off for the site, and any other value switches it on.
 	TTL *time.Duration
 	// Source names the feed. It is Request.Caller if empty.
 	Source string `cbor:",omitempty"`
@@ -194,6 +200,8 @@ type Remove struct {
 	// IsWithdrawal undoes an enrollment. It also erases the name and the class, so that a robot that
 	// never ran blocks no zone. It fails for a member that has registered a start.
 	IsWithdrawal bool `cbor:",omitempty"`
+	// IsOffSite states that the member, which may already be removed, has left the site and blocks no zone.
+	IsOffSite bool `cbor:",omitempty"`
 }
 
 // DeclareZones adds zones to the site.

@@ -18,6 +18,8 @@ import (
 // Wall-clock times are for display, and no decision depends on them.
 type Response struct {
 	Err *Error `cbor:"1,keyasint,omitempty"`
+	// IsRecorded means that Err is committed under the request's Nonce, so every copy of the request gets it.
+	IsRecorded bool `cbor:"53,keyasint,omitempty"`
 	// More means that the request is a watch and further responses follow.
 	More bool `cbor:"2,keyasint,omitempty"`
 	// Elapsed is set in watches of clearances and zones: the time on the leader from the start of the watch to this response, from which ValidFor counts.
@@ -36,6 +38,9 @@ type Response struct {
 	ClosureID  string           `cbor:"40,keyasint,omitempty"`
 	Zones      *ZoneList        `cbor:"41,keyasint,omitempty"`
 	Audit      *audit.Page      `cbor:"20,keyasint,omitempty"`
+	Time       Time             `cbor:"50,keyasint,omitzero"`
+	// Lapsed names the robots of the site whose position must be reported again.
+	Lapsed []string `cbor:"51,keyasint,omitempty"`
 }
 
 // SiteTargets is the result of the selectors of a publish in one site.
@@ -175,17 +180,20 @@ type Cause string
 // Causes that concern the whole clearance.
 const (
 	CauseSubjectMismatch Cause = "subject_mismatch"
+	CauseNotSafety       Cause = "not_safety"
+	CauseWrongSite       Cause = "wrong_site"
 	CauseSuperseded      Cause = "superseded"
 	CauseExpired         Cause = "expired"
 	CauseHistoryLost     Cause = "history_lost"
 	CausePositionsStale  Cause = "positions_stale"
 )
 
-// Causes that concern one robot.
+// Causes that concern one robot. CausePositionsStale is one too.
 const (
 	CausePending         Cause = "pending"
 	CauseRefused         Cause = "refused"
 	CauseRemoved         Cause = "removed"
+	CauseDuplicate       Cause = "duplicate"
 	CauseNotTargeted     Cause = "not_targeted"
 	CauseRestarted       Cause = "restarted"
 	CauseNotApplied      Cause = "not_applied"
@@ -208,6 +216,8 @@ type Clearance struct {
 	IsHeartbeat bool
 	// Robots is the set that Total counts.
 	Robots memberset.Set
+	// isProvisional means that the zone becomes clear within duplicateDetectionTime unless the state changes.
+	isProvisional bool
 
 	// The remaining fields are empty in the clearance of a message.
 	Zone    string   `cbor:",omitempty"`
@@ -255,6 +265,13 @@ type Member struct {
 	Relay string `cbor:"18,keyasint,omitempty"`
 	// LastSeenAt is zero if no relay has reported the member to this replica.
 	LastSeenAt time.Time `cbor:"19,keyasint,omitzero"`
+
+	// PositionSource is the source that can renew Zones, if any.
+	PositionSource string `cbor:"20,keyasint,omitempty"`
+	PositionLapsed bool   `cbor:"21,keyasint,omitempty"`
+	// Duplicate means that several machines use the member's identity.
+	Duplicate bool `cbor:"22,keyasint,omitempty"`
+	OffSite   bool `cbor:"23,keyasint,omitempty"`
 }
 
 // MemberList is one page of members.

@@ -2,19 +2,13 @@ package ledger
 
 import "github.com/kernwick/kernwick/internal/roster"
 
-// getSettings returns the site's settings, which are zero unless isUpgraded. The caller must not modify them.
-func (s *state) getSettings() *roster.Settings { return &s.own.getRoster().Settings }
-
-// isUpgraded reports whether the ledger has settings, which implies that no voter runs release 0.1.
-// Until then a command must change the state, audit events included, exactly as that release does.
-func (s *state) isUpgraded() bool { return s.own != nil && !s.getSettings().IsZero() }
-
-// checkUpgraded refuses an operation that a voter on release 0.1 would apply differently.
-func (s *state) checkUpgraded(operation string) *Error {
+// getSettings returns the site's settings, which the caller must not modify.
+// Unless isUpgraded, they are not replicated, and only reads may depend on them.
+func (s *state) getSettings() *roster.Settings {
 	if s.isUpgraded() {
-		return nil
+		return &s.own.getRoster().Settings
 	}
-	return errorf(Conflict, "", "%s requires that every voter of site %s is upgraded and running", operation, s.siteName)
+	return s.observer.combineAnnouncements()
 }
 
 func (s *state) setSettings(request *SetSettings) *Error {
@@ -30,12 +24,4 @@ func (s *state) installSettings(settings roster.Settings) *Error {
 	next := s.own.getRoster().CloneNextVersion()
 	next.Settings = settings
 	return s.growRoster(next)
-}
-
-// getSettings returns the settings by which the leader answers.
-func (r *Replica) getSettings() *roster.Settings {
-	if r.state.isUpgraded() {
-		return r.state.getSettings()
-	}
-	return &roster.Settings{RobotClasses: r.config.Limits.RobotClasses, History: r.config.Limits.History}
 }

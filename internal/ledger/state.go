@@ -22,6 +22,8 @@ type observer interface {
 	// shareRoster returns an equal roster, which may be one that is in memory anyway.
 	shareRoster(*roster.Roster) *roster.Roster
 	handleAuditEvent(*audit.Event)
+	// combineAnnouncements returns the settings that apply while the ledger has none.
+	combineAnnouncements() *roster.Settings
 }
 
 // state is the deterministic state machine. Only applyCommand and applyResumption change what a snapshot holds.
@@ -73,6 +75,10 @@ type scalars struct {
 	// LastNumber is the number of the last accepted message. Retention runs for those through StartedThrough.
 	LastNumber, StartedThrough uint64
 	PositionFeed               positionFeed
+	// PositionSources is replaced, never modified.
+	PositionSources map[string]positionSource `cbor:",omitempty"`
+	// Timeline is that of each Time that is still comparable with Stamp.
+	Timeline uint64 `cbor:",omitempty"`
 	// AuditHead is the last audit event.
 	AuditHead audit.Position
 }

@@ -3,8 +3,7 @@ package ledger
 import (
 	"cmp"
 	"slices"
-
-	"github.com/kernwick/kernwick/internal/roster"
+	"strings"
 )
 
 const (
@@ -115,25 +114,30 @@ func (s *state) listCandidates(query *ListQuery) []*entry {
 	return candidates
 }
 
-// newPeerFilter returns a test for messages that target the member name, or all messages if name is empty.
+// newPeerFilter returns a test for messages that target the member NAME or SITE/NAME, or all messages if name is empty.
 func (s *state) newPeerFilter(name string) (func(*entry) bool, *Error) {
 	if name == "" {
 		return func(*entry) bool { return true }, nil
 	}
-	rosters := s.listRosters()
-	if home, _ := roster.FindMember(name, rosters); home != nil {
-		rosters = []*roster.Roster{home}
+	siteName, memberName, isQualified := strings.Cut(name, "/")
+	if !isQualified {
+		memberName = name
 	}
-	for _, home := range rosters {
-		if index, found := home.FindLatest(name); found {
-			target := s.findSite(home.Site)
-			return func(e *entry) bool {
-				d, isTargeted := e.findDelivery(target)
-				return isTargeted && d.record.Targets.Contains(index)
-			}, nil
-		}
+	homes := slices.DeleteFunc(slices.Clone(s.sites), func(home *site) bool {
+		_, found := home.getRoster().FindLatest(memberName)
+		return !found || isQualified && home.name != siteName
+	})
+	switch {
+	case len(homes) == 0:
+		return nil, errorf(Invalid, "peer", "peer %q is not a member of any site", name)
+	case len(homes) > 1:
+		return nil, errorf(Conflict, "peer", "peer %q belongs to current or removed members of the sites %s and %s; write it as SITE/NAME", name, homes[0].name, homes[1].name)
 	}
-	return nil, errorf(Invalid, "peer", "peer %q is not a member of any site", name)
+	index, _ := homes[0].getRoster().FindLatest(memberName)
+	return func(e *entry) bool {
+		d, isTargeted := e.findDelivery(homes[0])
+		return isTargeted && d.record.Targets.Contains(index)
+	}, nil
 }
 
 func clampLimit(requested, defaultLimit, maxLimit int) int {

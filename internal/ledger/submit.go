@@ -53,9 +53,11 @@ func (r *Replica) Submit(now monotonic.Time, request *Request, respond func(*Res
 	case !r.IsLeader():
 		c.sendError(r.newNotLeaderError())
 	case request.Ping != nil:
-		c.sendResponse(&Response{})
+		c.sendResponse(&Response{Time: r.readTime(now)})
 	case request.Members != nil && request.Members.PresenceOnly:
 		r.answerQuery(now, now, request, c)
+	case request.FeedWitness != nil && request.FeedWitness.Starts != nil:
+		c.sendResponse(&Response{Time: r.observeStarts(now, request.FeedWitness.Starts)})
 	case request.FeedWitness != nil:
 		r.checkWitnessedFeed(now, request.FeedWitness, c)
 	case r.deferWatch(now, request, c):
@@ -119,11 +121,15 @@ func (r *Replica) submitMutation(now monotonic.Time, request *Request, c *call) 
 		for _, id := range registration.Resolved {
 			r.checkWitnessedMessage(now, id, r.state.own, memberset.Of(registration.Member))
 		}
+		registration.FollowsRecentStart = r.mayStillRun(now, registration.Member)
 		registration.Resolved, prepared.Register = nil, &registration
 	case prepared.SetSettings != nil:
 		err = r.state.checkUpgraded("changing the settings")
 	case prepared.Remove != nil:
 		err = cmp.Or(r.checkWorkingQuorumWithout(now, prepared.Remove.Name), r.checkVoterRemoval(now, prepared.Remove.Name))
+		if prepared.Remove.IsOffSite {
+			err = cmp.Or(err, r.state.checkUpgraded("off_site"))
+		}
 	case prepared.SetVoters != nil:
 		prepared.SetVoters, err = r.planVoterChange(prepared.SetVoters.Names)
 		propose = r.proposeVoterChange
@@ -133,11 +139,11 @@ func (r *Replica) submitMutation(now monotonic.Time, request *Request, c *call) 
 	}
 	return propose(now, &proposed, func(now monotonic.Time, outcome result) {
 		if outcome.err != nil {
-			c.sendError(outcome.err)
+			c.sendResponse(&Response{Err: outcome.err, IsRecorded: outcome.err.Code != NotLeader && outcome.err.Code != Unavailable})
 			return
 		}
 		r.auditMutation(prepared)
-		c.sendResponse(r.describeResult(now, outcome))
+		c.sendResponse(r.describeResult(now, prepared, outcome))
 	})
 }
 
@@ -157,11 +163,14 @@ func (r *Replica) checkWorkingQuorumWithout(now monotonic.Time, name string) *Er
 	return checkQuorum(name, r.config.Site, workingCount, len(voters))
 }
 
-func (r *Replica) describeResult(now monotonic.Time, outcome result) *Response {
+func (r *Replica) describeResult(now monotonic.Time, request *Request, outcome result) *Response {
 	response := &Response{Registered: outcome.registered}
 	if outcome.entry != nil {
 		response.Status = r.state.getStatus(outcome.entry)
 		response.Status.Replayed = outcome.isReplay
+	}
+	if request.SetPositions != nil {
+		response.Time, response.Lapsed = r.readTime(now), r.state.listLapsedRobots(r.clock.getUpper(now))
 	}
 	if outcome.memberName != "" {
 		if index, found := r.state.own.index.FindLatest(outcome.memberName); found {
@@ -187,6 +196,8 @@ func (r *Replica) auditMutation(request *Request) {
 		logger.Info("audit: remove", "caller", caller, "name", request.Remove.Name)
 	case request.SetLabels != nil:
 		logger.Info("audit: set labels", "caller", caller, "name", request.SetLabels.Name)
+	case request.SetSettings != nil:
+		logger.Info("audit: set settings", "caller", caller, "settings", r.state.getSettings().String())
 	case request.SetVoters != nil:
 		logger.Info("audit: set voters", "caller", caller, "voters", request.SetVoters.Names)
 	case request.AddSite != nil:

@@ -30,6 +30,7 @@ func validateMembershipChange(request *Request) *Error {
 		if ttl := request.SetPositions.TTL; ttl != nil && (*ttl < 0 || *ttl > MaxPositionTTL) {
 			return errorf(Invalid, "ttl", "ttl %s must be between 0 and %s", *ttl, MaxPositionTTL)
 		}
+		return checkText("source", request.SetPositions.Source, maxCallerLength)
 	case request.Immobilize != nil:
 		return request.Immobilize.validateFields()
 	case request.Enroll != nil:

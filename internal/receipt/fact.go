@@ -70,6 +70,13 @@ func ReadClaim(reader *codec.Reader) Claim {
 // Incarnation counts the registered starts of one device. Zero means not registered.
 type Incarnation uint32
 
+// Start is one registered run of a member's node.
+type Start struct {
+	_           struct{} `cbor:",toarray"`
+	Member      memberset.Index
+	Incarnation Incarnation
+}
+
 // Fact is a claim that a set of members of one site have each made.
 type Fact struct {
 	Claim

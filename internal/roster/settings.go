@@ -47,7 +47,7 @@ type StopGuarantee struct {
 	MaxStaleness, BrakingTime time.Duration
 }
 
-// IsZero reports whether the settings are absent, as in a roster of release 0.1.
+// IsZero reports whether the settings are absent, as in a roster of an earlier release.
 func (s *Settings) IsZero() bool {
 	return len(s.RobotClasses) == 0 && len(s.Classes) == 0 && s.History == 0 && !s.PositionsNeverLapse
 }

@@ -1,0 +1,164 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/audit"
+	"github.com/kernwick/kernwick/internal/datagram"
+	"github.com/kernwick/kernwick/internal/memberset"
+	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/receipt"
+)
+
+// A start ends before the next one registers, unless two machines use one identity. Relays therefore report which
+// starts they hear from, and one that is heard after a later registration is a duplicate. See journal/duplicate-identities.md.
+const (
+	// StartReportInterval is the period of a relay's StartReport.
+	StartReportInterval = 500 * time.Millisecond
+	// duplicateDetectionTime is how long after a registration the previous start has to show that it still runs.
+	duplicateDetectionTime = 2 * time.Second
+	// duplicateTimeout is how long only one start must be heard before the others count as ended.
+	duplicateTimeout = 5 * time.Second
+	// maxSightingGap is the longest silence of a start that counts as heard without interruption.
+	maxSightingGap = 3 * StartReportInterval
+)
+
+// StartReport lists the starts from which a relay has received data after the response that had the time Since.
+type StartReport struct {
+	_      struct{} `cbor:",toarray"`
+	Since  Time
+	Starts []receipt.Start
+}
+
+// duplicate is the evidence that several machines use one identity. Its
+// fields are zero while a delayed packet of an ended start could explain it.
+type duplicate struct {
+	// Original is the earliest start that is known to have run beside another. It is taken for the real device.
+	Original receipt.Incarnation `cbor:"1,keyasint,omitempty"`
+	// LatestCopy is the latest start that is known to have run beside Original.
+	LatestCopy receipt.Incarnation `cbor:"2,keyasint,omitempty"`
+}
+
+// canBeRealDevice is false for a start that has run beside the original, which may be paused or cut off rather than off.
+func (d *duplicate) canBeRealDevice(incarnation receipt.Incarnation) bool {
+	return incarnation == d.Original || incarnation > d.LatestCopy
+}
+
+// duplicateChange is the leader's conclusion from its sightings of Start.
+type duplicateChange struct {
+	Start receipt.Start `cbor:"1,keyasint"`
+	// RegisteredAt must still be that of the member.
+	RegisteredAt upperTime `cbor:"2,keyasint"`
+	// Evidence is nil if Start is the only one that is left.
+	Evidence *duplicate `cbor:"3,keyasint,omitempty"`
+}
+
+// sightingRun is the period in which the leader has had reports of one start of a duplicate, and of no other.
+type sightingRun struct {
+	incarnation     receipt.Incarnation
+	firstAt, lastAt upperTime
+}
+
+func (m *memberState) getHighestIncarnation() receipt.Incarnation {
+	return max(m.Incarnation, m.HighestIncarnation)
+}
+
+// isRegistrationLost reports whether a device can have got incarnation only from a history that the ledger has lost.
+func (s *state) isRegistrationLost(member *memberState, incarnation receipt.Incarnation) bool {
+	return incarnation > member.getHighestIncarnation() && member.RegisteredEpoch != s.Epoch
+}
+
+func (m *memberState) mayHaveUndetectedDuplicate(now upperTime) bool {
+	return m.UnprovenUntil != 0 && now < m.UnprovenUntil
+}
+
+func (s *state) applyDuplicateChange(change *duplicateChange) *Error {
+	index, incarnation := change.Start.Member, change.Start.Incarnation
+	if int(index) >= len(s.members.states) || s.members.states[index].RegisteredAt != change.RegisteredAt {
+		return errorf(Conflict, "member", "member %d has registered again", index)
+	}
+	member := &s.members.states[index]
+	wasDuplicate := member.Duplicate != nil
+	member.Duplicate = change.Evidence
+	event := audit.Event{Kind: audit.KindDuplicate, Members: memberset.Of(index)}
+	switch {
+	case !wasDuplicate && change.Evidence != nil:
+		event.State, event.Detail = "detected", fmt.Sprintf("incarnation %d runs beside incarnation %d", incarnation, member.Incarnation)
+		s.recordEvent(event)
+	case wasDuplicate && change.Evidence == nil:
+		event.State, event.Detail = "ended", fmt.Sprintf("only incarnation %d runs", incarnation)
+		s.recordEvent(event)
+		if incarnation != member.Incarnation {
+			s.setIncarnation(index, incarnation, 0)
+		}
+	}
+	s.clearanceVersion++
+	return nil
+}
+
+// observeStarts handles a relay's report, and returns the time for its next one.
+func (r *Replica) observeStarts(now monotonic.Time, report *StartReport) Time {
+	// A leader that has just resumed from a pause may yet read old packets, so it states only a time that a quorum has confirmed.
+	confirmedAt := r.group.CurrentAt()
+	if confirmedAt == 0 || !r.state.isUpgraded() {
+		return Time{}
+	}
+	isDated := report.Since != (Time{}) && report.Since.Timeline == r.state.Timeline
+	for _, start := range report.Starts {
+		if start.Incarnation != 0 && r.state.own.index.Live().Contains(start.Member) {
+			if r.leadership.startHeardAt[start.Member] = now; isDated {
+				r.observeStart(now, start, report.Since.Upper)
+			}
+		}
+	}
+	return r.readTime(confirmedAt)
+}
+
+// mayStillRun reports whether a start of member was heard recently, or the leader is too new to know.
+func (r *Replica) mayStillRun(now monotonic.Time, member memberset.Index) bool {
+	return now.Sub(max(r.leadership.startHeardAt[member], r.leadership.startedAt)) < maxSightingGap
+}
+
+// observeStart handles a start from which a relay has received data after since.
+func (r *Replica) observeStart(now monotonic.Time, start receipt.Start, since upperTime) {
+	member := &r.state.members.states[start.Member]
+	isCurrent := start.Incarnation == member.Incarnation
+	if isCurrent && member.Duplicate == nil || since <= member.RegisteredAt || r.state.isRegistrationLost(member, start.Incarnation) {
+		return
+	}
+	evidence := *cmp.Or(member.Duplicate, &duplicate{})
+	isProven := !isCurrent && since > member.RegisteredAt+upperTime(datagram.MaxLifetime)
+	if isProven && (evidence.Original == 0 || start.Incarnation <= evidence.Original) {
+		evidence = duplicate{Original: min(start.Incarnation, member.Incarnation), LatestCopy: max(start.Incarnation, member.getHighestIncarnation())}
+	}
+	change := &duplicateChange{Start: start, RegisteredAt: member.RegisteredAt}
+	switch duration := r.leadership.extendSightingRun(start, since); {
+	case member.Duplicate == nil || *member.Duplicate != evidence:
+		change.Evidence = &evidence
+		r.proposeDuplicateChange(now, change, "several machines use the identity of one member; switch off the copy")
+	case duration >= duplicateTimeout && since > member.RegisteredAt+upperTime(duplicateTimeout) && evidence.canBeRealDevice(start.Incarnation):
+		r.proposeDuplicateChange(now, change, "only one machine still uses the identity of a member")
+	}
+}
+
+// extendSightingRun returns for how long start is the only one of its member that is reported.
+func (l *leadership) extendSightingRun(start receipt.Start, since upperTime) time.Duration {
+	run := l.sightings[start.Member]
+	if run.incarnation != start.Incarnation || since > run.lastAt+upperTime(maxSightingGap) {
+		run.incarnation, run.firstAt = start.Incarnation, max(since, run.lastAt)
+	}
+	run.lastAt = max(since, run.lastAt)
+	l.sightings[start.Member] = run
+	return time.Duration(run.lastAt - run.firstAt)
+}
+
+// proposeDuplicateChange ignores a refusal, since the next report leads to the same change.
+func (r *Replica) proposeDuplicateChange(now monotonic.Time, change *duplicateChange, warning string) {
+	_ = r.proposeCommand(now, &command{Duplicate: change}, func(_ monotonic.Time, outcome result) {
+		if outcome.err == nil {
+			r.config.Logger.Warn("duplicate identity: "+warning, "name", r.Roster().Members[change.Start.Member].Name, "incarnation", change.Start.Incarnation)
+		}
+	})
+}

@@ -1,0 +1,74 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/identity"
+	"github.com/kernwick/kernwick/internal/memberset"
+	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/receipt"
+)
+
+// memberTable has what changes too often to be in the roster, for the members of the own site.
+type memberTable struct {
+	// states is as long as the roster's Members.
+	states []memberState
+	// byZone and positioned index memberState.Zones.
+	byZone     map[string]memberset.Set
+	positioned memberset.Set
+}
+
+// memberState's slices and pointers are replaced, never modified.
+type memberState struct {
+	Incarnation receipt.Incarnation `cbor:"1,keyasint,omitempty"`
+	// Nonce and RegisteredEpoch belong to the last accepted registration.
+	Nonce           uint64                 `cbor:"2,keyasint,omitempty"`
+	RegisteredEpoch message.Epoch          `cbor:"3,keyasint,omitempty"`
+	Capabilities    *identity.Capabilities `cbor:"4,keyasint,omitempty"`
+	Zones           []string               `cbor:"5,keyasint,omitempty"`
+	Immobilization  *immobilization        `cbor:"6,keyasint,omitempty"`
+	// IsPositionInherited means that Zones was set before the last resumption.
+	IsPositionInherited bool `cbor:"7,keyasint,omitempty"`
+	// Report says how long Zones is valid.
+	Report positionReport `cbor:"8,keyasint,omitzero"`
+	// RegisteredAt is the time of the last registration, and MovedAt that of the last change of Zones by a report.
+	RegisteredAt upperTime `cbor:"9,keyasint,omitempty"`
+	MovedAt      upperTime `cbor:"10,keyasint,omitempty"`
+	// IsOffSite means that the member is removed and has left the site.
+	IsOffSite bool `cbor:"11,keyasint,omitempty"`
+	// Duplicate is set while several machines may be using the member's identity.
+	Duplicate *duplicate `cbor:"12,keyasint,omitempty"`
+	// HighestIncarnation is set while Incarnation is an earlier one, which has outlived a duplicate.
+	HighestIncarnation receipt.Incarnation `cbor:"13,keyasint,omitempty"`
+	// UnprovenUntil, unless zero, is when a previous start that still runs will have been detected.
+	UnprovenUntil upperTime `cbor:"14,keyasint,omitempty"`
+}
+
+func (t *memberTable) setZones(index memberset.Index, zones []string) {
+	if t.byZone == nil {
+		t.byZone = map[string]memberset.Set{}
+	}
+	for _, zone := range t.states[index].Zones {
+		members := t.byZone[zone]
+		members.Remove(index)
+		t.byZone[zone] = members
+	}
+	t.positioned.Remove(index)
+	t.states[index].IsPositionInherited = false
+	t.states[index].Zones = slices.Compact(slices.Sorted(slices.Values(zones)))
+	for _, zone := range zones {
+		members := t.byZone[zone]
+		members.Add(index)
+		t.byZone[zone] = members
+		t.positioned.Add(index)
+	}
+}
+
+// findMember returns the last member of the own site that was enrolled as name, even if it is removed.
+func (s *state) findMember(parameter, name string) (memberset.Index, *Error) {
+	index, found := s.own.index.FindLatest(name)
+	if !found {
+		return 0, errorf(NotFound, parameter, "site %s has no member %q", s.siteName, name)
+	}
+	return index, nil
+}

@@ -1,0 +1,70 @@
+package ledger
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+)
+
+// unnamedSource is the source of a request that has neither a source nor a caller.
+const unnamedSource = "default"
+
+// positionSource is the state of one position feed.
+type positionSource struct {
+	Sequence uint64 `cbor:"1,keyasint,omitempty"`
+	// TTL is the last ttl that the source has stated, or zero.
+	TTL    time.Duration `cbor:"2,keyasint,omitempty"`
+	UsedAt upperTime     `cbor:"3,keyasint,omitempty"`
+}
+
+// chooseTTL returns the ttl of batch. One without a ttl never gets more than the source has last stated.
+func (p positionSource) chooseTTL(batch *SetPositions) time.Duration {
+	switch stated := cmp.Or(p.TTL, DefaultPositionTTL); {
+	case batch.TTL != nil:
+		return *batch.TTL
+	case len(batch.Positions) == 0:
+		return stated
+	default:
+		return min(stated, DefaultPositionTTL)
+	}
+}
+
+func (p positionSource) withBatch(batch *SetPositions, now upperTime) positionSource {
+	if batch.SourceSequence != nil {
+		p.Sequence = *batch.SourceSequence
+	}
+	if batch.TTL != nil {
+		p.TTL = *batch.TTL
+	}
+	p.UsedAt = now
+	return p
+}
+
+func checkSourceSequence(batch *SetPositions, last uint64) *Error {
+	if sequence := batch.SourceSequence; sequence != nil && *sequence < last {
+		return errorf(Conflict, "source_sequence", "source_sequence %d is lower than the last one, %d", *sequence, last)
+	}
+	return nil
+}
+
+// copySourcesWith returns the table of sources with name set to source.
+// A full table drops the least recently used source that has no valid position.
+func (s *state) copySourcesWith(name string, source positionSource) (map[string]positionSource, *Error) {
+	sources := make(map[string]positionSource, len(s.PositionSources)+1)
+	maps.Copy(sources, s.PositionSources)
+	if sources[name] = source; len(sources) <= MaxPositionSourceCount {
+		return sources, nil
+	}
+	idle := maps.Clone(s.PositionSources)
+	for i := range s.members.states {
+		if report := &s.members.states[i].Report; s.Stamp.Upper < report.Deadline {
+			delete(idle, report.Source)
+		}
+	}
+	if len(idle) == 0 {
+		return nil, errorf(NoCapacity, "source", "source %q exceeds the limit of %d sources with valid positions in site %s", name, MaxPositionSourceCount, s.siteName)
+	}
+	delete(sources, slices.MinFunc(slices.Sorted(maps.Keys(idle)), func(a, b string) int { return cmp.Compare(idle[a].UsedAt, idle[b].UsedAt) }))
+	return sources, nil
+}

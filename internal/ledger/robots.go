@@ -1,0 +1,92 @@
+package ledger
+
+import (
+	"time"
+
+	"github.com/kernwick/kernwick/internal/memberset"
+)
+
+// selectRobots returns the members that can block a zone. A removed robot may
+// still drive, so it is among them until it is off site or its name is enrolled again.
+func (s *state) selectRobots() memberset.Set {
+	var robots memberset.Set
+	for _, class := range s.getSettings().RobotClasses {
+		robots.AddAll(s.own.index.GetClassMembers(class))
+	}
+	for index := range robots.Intersection(s.own.index.Removed()).All() {
+		if latest, _ := s.own.index.FindLatest(s.own.getRoster().Members[index].Name); latest != index || s.members.states[index].IsOffSite {
+			robots.Remove(index)
+		}
+	}
+	return robots
+}
+
+// evaluateRobots returns the clearance of zone as far as the robots decide it. For each robot in the zone or
+// among outsiders whose position and identity are in order, findCause says why its confirmation is lacking, or returns "".
+// If the zone is clear, ValidFor ends no later than each position and each override in use.
+func (s *state) evaluateRobots(zone string, now upperTime, outsiders memberset.Set, findCause func(memberset.Index) Cause) *Clearance {
+	robots := s.selectRobots()
+	inZone := robots.Intersection(s.members.byZone[zone])
+	clearance := &Clearance{Total: inZone.Len(), Robots: inZone, ValidFor: MaxClearanceValidity}
+	validUntil, provisionalCount := now+upperTime(MaxClearanceValidity), 0
+	for index := range robots.All() {
+		member, name := &s.members.states[index], s.own.getRoster().Members[index].Name
+		cause, isProvisional := s.findPositionCause(index, now), false
+		if cause == "" && (inZone.Contains(index) || outsiders.Contains(index)) {
+			cause, isProvisional = s.findCauseInZone(index, now, findCause)
+		}
+		switch {
+		case cause == "":
+			validUntil = min(validUntil, s.getPositionDeadline(index))
+		case member.Immobilization.isActive(now):
+			clearance.Overrides = append(clearance.Overrides, member.Immobilization.describeOverride(name))
+			validUntil = min(validUntil, member.Immobilization.Deadline)
+		default:
+			clearance.Blocking = append(clearance.Blocking, BlockingRobot{Name: name, Index: index, Cause: cause})
+			if cause == CausePositionsStale {
+				clearance.Cause = cause
+			} else if isProvisional {
+				provisionalCount++
+			}
+		}
+	}
+	if clearance.Clear = len(clearance.Blocking) == 0; clearance.Clear {
+		clearance.ValidFor = time.Duration(validUntil - now)
+	}
+	clearance.isProvisional = !clearance.Clear && provisionalCount == len(clearance.Blocking)
+	return clearance
+}
+
+// findPositionCause returns why a robot may be in any zone, or "".
+func (s *state) findPositionCause(robot memberset.Index, now upperTime) Cause {
+	switch {
+	case !s.members.positioned.Contains(robot):
+		return CauseUnknownPosition
+	case now >= s.getPositionDeadline(robot):
+		return CausePositionsStale
+	default:
+		return ""
+	}
+}
+
+// findCauseInZone returns why a robot blocks its zone, or "". A provisional cause ends within duplicateDetectionTime.
+func (s *state) findCauseInZone(robot memberset.Index, now upperTime, findCause func(memberset.Index) Cause) (cause Cause, isProvisional bool) {
+	member := &s.members.states[robot]
+	switch {
+	case s.own.index.Removed().Contains(robot):
+		return CauseRemoved, false
+	case member.Duplicate != nil:
+		return CauseDuplicate, false
+	}
+	if cause = findCause(robot); cause == "" && member.mayHaveUndetectedDuplicate(now) {
+		return CauseRestarted, true
+	}
+	return cause, false
+}
+
+// deny makes the zone not clear for a cause that concerns the whole clearance. An empty cause changes nothing.
+func (c *Clearance) deny(cause Cause) {
+	if cause != "" {
+		c.Clear, c.Cause, c.ValidFor, c.isProvisional = false, cause, MaxClearanceValidity, false
+	}
+}
