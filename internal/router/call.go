@@ -42,11 +42,10 @@ func (r *Router) Call(now monotonic.Time, site string, request *ledger.Request, 
 		return rejectRequest(respond, ledger.NotFound, "site", fmt.Sprintf("site %q does not exist", site))
 	}
 	if request.Recover != nil {
-		if replica := r.FindReplica(site); replica != nil {
-			return replica.Submit(now, request, respond)
-		}
-		return rejectRequest(respond, ledger.Invalid, "site",
-			fmt.Sprintf("gateway %s is not a voter of site %q; send the recovery to a surviving voter", r.config.Self.Name, site))
+		return r.startRecovery(now, site, *request, respond)
+	}
+	if request.Health != nil && request.Health.IsSurvey {
+		return r.startSurvey(now, site, surveyTimeout, func(_ monotonic.Time, health *ledger.Health) { respond(&ledger.Response{Health: health}) })
 	}
 	// An audit query needs no leader, so a voter can export while the ledger has no quorum.
 	if replica := r.FindReplica(site); request.Audit != nil && replica != nil && slices.Contains(replica.Voters(), r.config.Self.Name) {
@@ -153,7 +152,10 @@ func (r *Router) dispatchCall(now monotonic.Time, pending *call, leader Leader) 
 
 func (r *Router) handleReply(from *link.Link, reply wire.Envelope) error {
 	pending := r.outgoing[reply.Call]
-	if pending == nil || pending.leader.Link != from {
+	if pending == nil {
+		return r.handleSurveyReply(from, reply)
+	}
+	if pending.leader.Link != from {
 		return nil
 	}
 	response, err := ledger.DecodeResponse(reply.Body)

@@ -3,6 +3,7 @@ package router
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/dial"
@@ -10,6 +11,7 @@ import (
 	"github.com/kernwick/kernwick/internal/link"
 	"github.com/kernwick/kernwick/internal/message"
 	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/queue"
 	"github.com/kernwick/kernwick/internal/roster"
 	"github.com/kernwick/kernwick/internal/store"
 	"github.com/kernwick/kernwick/internal/wire"
@@ -29,31 +31,45 @@ type hostedLedger struct {
 	roster          *roster.Roster
 	importTimer     monotonic.PeriodicTimer
 	congestionTimer monotonic.HoldTimer
+
+	holdings holdingsTracker
+	// pins is ordered by time.
+	pins queue.Queue[pin]
+	// currentAt is when the replica was opened, or had last applied all that its leader had committed.
+	currentAt monotonic.Time
 }
 
 // openLedgers opens a replica for each site whose roster names this node as a voter.
 func (r *Router) openLedgers(now monotonic.Time) error {
 	config := r.config
 	r.directoryGeneration = config.Directory.Generation()
-	self := roster.Voter{Site: config.Self.Site, Index: config.Self.Index}
+	// A payload that one ledger has pinned is no longer unreferenced.
+	listStoredPayloads := sync.OnceValue(config.Payloads.Store().ListUnreferenced)
 	for _, site := range config.Directory.Rosters() {
-		if !slices.Contains(site.Voters, self) || r.findHosted(site.Site) != nil {
+		if !slices.Contains(site.Voters, r.getOwnVoter()) || r.findHosted(site.Site) != nil {
 			continue
 		}
 		hosted := &hostedLedger{router: r, site: site.Site, announced: wire.Leadership{Site: site.Site}}
+		hosted.holdings, hosted.currentAt = holdingsTracker{store: config.Payloads.Store()}, now
 		// No name contains '~', so the prefix of one site never starts that of another.
 		files := store.WithPrefix(config.FS, "ledger~"+site.Site+"~")
 		var err error
 		hosted.replica, err = ledger.OpenReplica(now, ledger.ReplicaConfig{
 			Site: site.Site, Self: config.Self.Name, Rosters: config.Directory.Rosters(), FS: files, Submit: config.Submit,
 			Random: config.Random, WallTime: config.WallTime, Logger: config.Logger, Limits: config.Limits, Host: hosted,
+			GetPayloadHoldings: hosted.holdings.getHoldings,
 		})
 		if err != nil {
 			return fmt.Errorf("open the ledger of site %s: %w", site.Site, err)
 		}
+		hosted.pinStoredPayloads(now, listStoredPayloads())
 		r.hosted = append(r.hosted, hosted)
 	}
 	return nil
+}
+
+func (r *Router) getOwnVoter() roster.Voter {
+	return roster.Voter{Site: r.config.Self.Site, Index: r.config.Self.Index}
 }
 
 func (r *Router) findHosted(site string) *hostedLedger {
@@ -83,6 +99,7 @@ func (r *Router) TakeChangedFeeds() []wire.FeedKey {
 
 func (h *hostedLedger) advanceReplica(now monotonic.Time) monotonic.Time {
 	deadline := h.replica.Advance(now)
+	h.holdings.setAppliedIndex(h.replica.AppliedIndex())
 	if current := h.replica.Roster(); current != h.roster && current != nil {
 		h.roster = current
 		h.router.config.Directory.Update(current)
@@ -132,7 +149,9 @@ func (h *hostedLedger) RetainPayload(digest message.Digest, size uint32, inline 
 	if len(inline) == int(size) {
 		blob.WriteVerified(inline)
 		payloads.NotifyWrite(blob)
+		return
 	}
+	h.holdings.addPayload(blob)
 	// Every voter repairs its copy, so that the next loss of a machine is survivable too.
 	payloads.Prefetch(blob, wire.FeedKey{Site: h.site, Origin: h.site})
 }

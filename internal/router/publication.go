@@ -14,6 +14,8 @@ import (
 const (
 	// resolveTimeout covers an election in the remote site.
 	resolveTimeout = 2500 * time.Millisecond
+	// confirmationLifetime is the age at which a voter must confirm a payload again, because its pin ends.
+	confirmationLifetime = 10 * time.Second
 	// stageInterval is the period at which voters that have not confirmed a payload are asked again.
 	stageInterval = 500 * time.Millisecond
 )
@@ -31,9 +33,17 @@ type publication struct {
 	resolveDeadline monotonic.Time
 	cancels         []func()
 
-	stagedVoters []string
-	nextStageAt  monotonic.Time
-	isFinished   bool
+	// confirmations is by voter.
+	confirmations map[string]confirmation
+	nextStageAt   monotonic.Time
+	isFinished    bool
+}
+
+// confirmation is a voter's statement that a payload is durable.
+type confirmation struct {
+	// link carried it, or is nil for this node. A voter whose link has closed may have lost its disk.
+	link       *link.Link
+	receivedAt monotonic.Time
 }
 
 func (r *Router) startPublication(now monotonic.Time, hosted *hostedLedger, request *ledger.Request, remoteSites []string,
@@ -41,7 +51,7 @@ func (r *Router) startPublication(now monotonic.Time, hosted *hostedLedger, requ
 ) (cancel func()) {
 	publish := *request.Publish
 	started := &publication{
-		hosted: hosted, request: *request, respond: respond, caller: caller,
+		hosted: hosted, request: *request, respond: respond, caller: caller, confirmations: map[string]confirmation{},
 		unresolvedSites: slices.Clone(remoteSites), resolveDeadline: now.Add(resolveTimeout),
 	}
 	started.request.Publish = &publish
@@ -74,10 +84,10 @@ func (p *publication) cancel() {
 	p.cancels = nil
 }
 
-func (r *Router) handleStaged(voter string, staged wire.Stage) {
+func (r *Router) handleStaged(now monotonic.Time, voter string, from *link.Link, staged wire.Stage) {
 	for _, waiting := range r.publications {
-		if waiting.hosted.site == staged.Site && waiting.request.Publish.Digest == staged.Digest && !slices.Contains(waiting.stagedVoters, voter) {
-			waiting.stagedVoters = append(waiting.stagedVoters, voter)
+		if waiting.hosted.site == staged.Site && waiting.request.Publish.Digest == staged.Digest {
+			waiting.confirmations[voter] = confirmation{link: from, receivedAt: now}
 		}
 	}
 }
@@ -115,8 +125,11 @@ func (r *Router) stageOnMajority(now monotonic.Time, waiting *publication) bool 
 	if publish.Size <= ledger.MaxInlinePayload {
 		return true
 	}
-	voters := waiting.hosted.replica.Voters()
-	missing := slices.DeleteFunc(slices.Clone(voters), func(voter string) bool { return slices.Contains(waiting.stagedVoters, voter) })
+	voters := waiting.hosted.replica.QuorumVoters()
+	missing := slices.DeleteFunc(slices.Clone(voters), func(voter string) bool {
+		latest, isConfirmed := waiting.confirmations[voter]
+		return isConfirmed && now.Sub(latest.receivedAt) < confirmationLifetime && (latest.link == nil || r.byLink[latest.link] != nil)
+	})
 	if 2*len(missing) < len(voters) {
 		return true
 	}

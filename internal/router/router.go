@@ -62,6 +62,7 @@ type Router struct {
 	publications  []*publication
 	stages        []*stage
 	payloadWrites []*payloadWrite
+	surveys       []*survey
 	// needsAdvance is set when a payload write, a publication or a stage can make progress.
 	needsAdvance bool
 
@@ -194,7 +195,7 @@ func (r *Router) handleGatewayMessage(now monotonic.Time, sender *peer, data []b
 		})
 	case wire.TypeStaged:
 		return wire.Handle(data, wire.ReadStage, func(staged wire.Stage) error {
-			r.handleStaged(sender.link.Peer().Name, staged)
+			r.handleStaged(now, sender.link.Peer().Name, sender.link, staged)
 			return nil
 		})
 	default:
@@ -224,6 +225,7 @@ func (r *Router) Advance(now monotonic.Time) monotonic.Time {
 	r.advancePayloadWrites(now)
 	r.advanceStages(now)
 	r.advancePublications(now)
+	r.advanceSurveys(now)
 	deadline := monotonic.Never
 	for _, hosted := range r.hosted {
 		deadline = min(deadline, hosted.advanceReplica(now))
@@ -246,6 +248,8 @@ func (r *Router) Tick(now monotonic.Time) {
 	for _, hosted := range r.hosted {
 		hosted.syncVotersAndRosters(now)
 		hosted.checkCongestion(now)
+		hosted.holdings.updateHoldings()
+		hosted.releasePins(now)
 	}
 	r.tickRoutes(now)
 	r.tickRosterLoad(now)

@@ -80,6 +80,10 @@ func (p *peer) cancelServed() {
 
 // serveRequest runs request on this node's replica. caller is nil for a call of this node.
 func (r *Router) serveRequest(now monotonic.Time, site string, request *ledger.Request, caller *link.Link, respond func(*ledger.Response)) (cancel func()) {
+	if request.Health != nil && request.Health.IsSurvey {
+		respond(&ledger.Response{Health: &ledger.Health{Site: site, Voters: []ledger.VoterHealth{r.describeOwnReplica(now, site)}}})
+		return func() {}
+	}
 	hosted := r.findHosted(site)
 	if hosted == nil || !hosted.replica.IsLeader() {
 		return rejectRequest(respond, ledger.NotLeader, "", r.config.Self.Name+" does not lead the ledger of site "+site)

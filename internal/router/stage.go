@@ -14,9 +14,10 @@ import (
 const stageTimeout = 4 * stageInterval
 
 // stage is a voter's work to make a large payload durable before its message is
-// ordered. The payload store keeps the payload for a while afterwards, until the ledger retains it.
+// ordered. A pin then keeps the payload until the ledger retains it.
 type stage struct {
 	request wire.Stage
+	hosted  *hostedLedger
 	blob    *payload.Blob
 	// leader gets the confirmation. It is nil if this node is the leader.
 	leader      *link.Link
@@ -27,12 +28,16 @@ type stage struct {
 
 // startStage pulls a payload from source, or renews the stage that already does.
 func (r *Router) startStage(now monotonic.Time, request wire.Stage, source, leader *link.Link) {
+	hosted := r.findHosted(request.Site)
+	if hosted == nil || leader != nil && now.Sub(hosted.currentAt) > maxStagingLag {
+		return
+	}
 	index := slices.IndexFunc(r.stages, func(existing *stage) bool {
 		return existing.request == request && existing.leader == leader && !existing.isFinished
 	})
 	if index < 0 {
 		index = len(r.stages)
-		r.stages = append(r.stages, &stage{request: request, leader: leader, blob: r.config.Payloads.Store().Retain(request.Digest, request.Size)})
+		r.stages = append(r.stages, &stage{request: request, hosted: hosted, leader: leader, blob: r.config.Payloads.Store().Retain(request.Digest, request.Size)})
 		r.needsAdvance = true
 	}
 	r.stages[index].requestedAt = now
@@ -51,20 +56,22 @@ func (r *Router) advanceStages(now monotonic.Time) {
 		}
 		if !running.isSyncing && running.blob.IsComplete() {
 			running.isSyncing = true
-			r.config.Payloads.Store().Sync(func(_ monotonic.Time, err error) { r.finishStage(running, err) })
+			r.config.Payloads.Store().Sync(func(now monotonic.Time, err error) { r.finishStage(now, running, err) })
 		}
 		return false
 	})
 }
 
 // finishStage confirms a synced payload. After a disk error the leader's next request starts a new stage.
-func (r *Router) finishStage(synced *stage, err error) {
+func (r *Router) finishStage(now monotonic.Time, synced *stage, err error) {
 	synced.isFinished, r.needsAdvance = true, true
-	switch {
-	case err != nil || !synced.blob.IsComplete():
-	case synced.leader == nil:
-		r.handleStaged(r.config.Self.Name, synced.request)
-	default:
+	if err != nil || !synced.blob.IsComplete() {
+		return
+	}
+	synced.hosted.pinPayload(now, synced.blob)
+	if synced.leader == nil {
+		r.handleStaged(now, r.config.Self.Name, nil, synced.request)
+	} else {
 		synced.leader.Send(link.Control, synced.request.AppendAs(nil, wire.TypeStaged))
 	}
 }

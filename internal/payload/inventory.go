@@ -10,3 +10,14 @@ func (t *Table) ListUnreferenced() []*Blob {
 	}
 	return blobs
 }
+
+// MissingBytes returns the number of bytes that are not stored.
+func (b *Blob) MissingBytes() uint32 {
+	switch {
+	case b.IsComplete():
+		return 0
+	case b.isCompact():
+		return b.size
+	}
+	return b.size - b.storedBytes
+}
