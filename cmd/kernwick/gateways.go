@@ -90,18 +90,19 @@ func newGatewaysReplaceCommand() *cobra.Command {
 		Use:   "replace OLD NEW",
 		Short: "Move every vote of a gateway to another, and remove it",
 		Long: "Move the vote of gateway OLD to gateway NEW in every ledger, then remove OLD. First create NEW with\n" +
-			"`kernwick gateways add` and start it. If the command fails halfway, run it again.",
+			"`kernwick gateways add` and start it. The command waits until NEW has copied the retained payloads\n" +
+			"and the audit log. If it fails halfway, run it again.",
 		Args: cobra.ExactArgs(2),
 	}
 	return addAPIAction(command, func(api *connection, arguments []string) error {
-		oldName, newName := arguments[0], arguments[1]
-		if err := api.checkReplacement(oldName, newName); err != nil {
+		oldName, newName, err := api.resolveReplacement(arguments[0], arguments[1])
+		if err != nil {
 			return err
 		}
 		if err := api.moveVotes(oldName, newName); err != nil {
 			return err
 		}
-		member, err := api.RemoveMember(command.Context(), oldName)
+		member, err := api.RemoveMember(command.Context(), arguments[0])
 		if err != nil {
 			return err
 		}
@@ -109,22 +110,24 @@ func newGatewaysReplaceCommand() *cobra.Command {
 	})
 }
 
-func (c *connection) checkReplacement(oldName, newName string) error {
-	if oldName == newName {
-		return exitError{code: exitCodeUsage, err: fmt.Errorf("OLD and NEW are both %q", oldName)}
-	}
-	for _, name := range []string{oldName, newName} {
-		member, err := c.GetMember(c.command.Context(), name)
+// resolveReplacement checks two arguments of the form NAME or SITE/NAME, and returns the names.
+func (c *connection) resolveReplacement(oldArgument, newArgument string) (oldName, newName string, err error) {
+	var names [2]string
+	for i, argument := range []string{oldArgument, newArgument} {
+		member, err := c.GetMember(c.command.Context(), argument)
 		switch {
+		case oldArgument == newArgument || err == nil && member.Name == names[0]:
+			return "", "", exitError{code: exitCodeUsage, err: fmt.Errorf("OLD and NEW are both %q", oldArgument)}
 		case err != nil:
-			return err
+			return "", "", err
 		case member.Role != identity.Gateway.String():
-			return fmt.Errorf("%s is a %s and not a gateway; `kernwick gateways` lists them", name, member.Role)
-		case name == newName && (member.Removed || member.Connection != client.Connected):
-			return fmt.Errorf("%s is not connected, and a voter that is down weakens the quorum: start it with `kernwick node` first", name)
+			return "", "", fmt.Errorf("%s is a %s and not a gateway; `kernwick gateways` lists them", argument, member.Role)
+		case argument == newArgument && (member.Removed || member.Connection != client.Connected):
+			return "", "", fmt.Errorf("%s is not connected, and a voter that is down weakens the quorum: start it with `kernwick node` first", argument)
 		}
+		names[i] = member.Name
 	}
-	return nil
+	return names[0], names[1], nil
 }
 
 func (c *connection) moveVotes(oldName, newName string) error {
@@ -133,18 +136,18 @@ func (c *connection) moveVotes(oldName, newName string) error {
 		return err
 	}
 	for _, site := range list.Sites {
-		// A recovering NEW is the result of an earlier run of this command, which this run completes.
-		index := slices.IndexFunc(site.Voters, func(voter client.Voter) bool { return voter.Name == newName })
-		isInProgress := index >= 0 && site.Voters[index].Recovering
-		voters := listVoterNames(&site)
-		if !slices.Contains(voters, oldName) && !isInProgress {
+		if !slices.Contains(listVoterNames(&site), oldName) {
 			continue
 		}
-		if index >= 0 && !isInProgress {
-			return fmt.Errorf("%s already votes in site %s: choose its voters with `kernwick sites set-voters`, then run this command again", newName, site.Name)
+		// A leaving OLD is the result of an earlier run of this command, which this run completes.
+		voters := listStayingVoters(&site)
+		if index := slices.Index(voters, oldName); index >= 0 {
+			if site.Quorum && slices.Contains(voters, newName) {
+				return fmt.Errorf("%s already votes in site %s: choose its voters with `kernwick sites set-voters`, then run this command again", newName, site.Name)
+			}
+			voters[index] = newName
 		}
-		voters = append(slices.DeleteFunc(voters, func(name string) bool { return name == oldName || name == newName }), newName)
-		if err := c.SetVoters(c.command.Context(), site.Name, voters); err != nil {
+		if err := c.changeVoters(site.Name, voters); err != nil {
 			return fmt.Errorf("set the voters of site %s: %w", site.Name, err)
 		}
 	}

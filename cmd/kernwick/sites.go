@@ -37,33 +37,17 @@ func listSites(api *connection, _ []string) error {
 func formatSiteRow(site *client.Site) []string {
 	zoneCount := strconv.Itoa(len(site.Zones))
 	if !site.Quorum {
-		return []string{site.Name, "NO", "", fmt.Sprintf("?/%d", len(site.Voters)), fmt.Sprintf("?/%d", site.Members), zoneCount, "", ""}
+		return []string{site.Name, "NO", "", formatRatio(0, len(site.Voters)), fmt.Sprintf("?/%d", site.Members), zoneCount, "", ""}
 	}
 	return []string{
-		site.Name, "yes", site.Leader, formatRatio(len(site.Voters)-len(listInactiveVoters(site)), len(site.Voters)),
+		site.Name, "yes", site.Leader, formatRatio(countActiveVoters(site), len(site.Voters)),
 		formatRatio(site.Connected, site.Members), zoneCount, strconv.Itoa(site.RetainedMessages), humanize.IBytes(site.RetainedBytes),
 	}
 }
 
-func listInactiveVoters(site *client.Site) []string {
-	var names []string
-	for _, voter := range site.Voters {
-		if !voter.Reachable || voter.Recovering || voter.StorageFailed {
-			names = append(names, voter.Name)
-		}
-	}
-	return names
-}
-
 // listSiteAdvice returns a line for each condition that needs an operator.
 func listSiteAdvice(site *client.Site) (lines []string) {
-	inactive := strings.Join(listInactiveVoters(site), ", ")
-	if !site.Quorum {
-		lines = append(lines, fmt.Sprintf("%s: no quorum among its voters %s. Start or reconnect them; if most are lost permanently, see `kernwick sites recover --help`.\n",
-			site.Name, inactive))
-	} else if inactive != "" {
-		lines = append(lines, fmt.Sprintf("%s: voters that are unreachable, catching up or without a disk: %s. See `kernwick gateways replace --help`.\n", site.Name, inactive))
-	}
+	lines = listVoterAdvice(site)
 	for _, name := range site.DuplicateNames {
 		lines = append(lines, fmt.Sprintf("%s: another site also has a member named %s, so other sites reject it. Remove one with `kernwick members remove SITE/%[2]s`.\n",
 			site.Name, name))
@@ -93,40 +77,5 @@ func newSitesZonesCommand() *cobra.Command {
 			return err
 		}
 		return printSentence(&api.printer, client.ZoneList{Zones: zones}, fmt.Sprintf("declared the zones %v in site %s", zones, site))
-	})
-}
-
-func newSitesVotersCommand() *cobra.Command {
-	command := &cobra.Command{Use: "set-voters SITE GATEWAY...", Short: "Replace the voters of a site's ledger", Args: cobra.MinimumNArgs(2)}
-	return addAPIAction(command, func(api *connection, arguments []string) error {
-		site, voters := arguments[0], arguments[1:]
-		if err := api.SetVoters(command.Context(), site, voters); err != nil {
-			return err
-		}
-		return printSentence(&api.printer, client.VoterList{Voters: voters}, fmt.Sprintf("the voters of site %s are %v", site, voters))
-	})
-}
-
-func newSitesRecoverCommand() *cobra.Command {
-	var isConfirmed bool
-	command := &cobra.Command{
-		Use:   "recover SITE --api SURVIVING_VOTER --accept-data-loss",
-		Short: "Restart the ledger of a site that has lost its quorum permanently",
-		Long: "Make the gateway at the first --api address the only voter of the site's ledger, under a new epoch.\n\n" +
-			"Use it only if most voters are lost permanently, and are powered off: if they are merely cut off,\n" +
-			"the ledger forks. Changes that this gateway had not received are lost, and no zone is clear until\n" +
-			"positions are sent again. Afterwards restore redundancy with `kernwick sites set-voters`.",
-		Args: cobra.ExactArgs(1),
-	}
-	command.Flags().BoolVar(&isConfirmed, "accept-data-loss", false, "confirm that accepted messages may be lost")
-	return addAPIAction(command, func(api *connection, arguments []string) error {
-		if !isConfirmed {
-			return exitError{code: exitCodeUsage, err: fmt.Errorf("recovering site %s can lose accepted messages: confirm with --accept-data-loss", arguments[0])}
-		}
-		if err := api.RecoverSite(command.Context(), arguments[0]); err != nil {
-			return err
-		}
-		return printSentence(&api.printer, struct{}{},
-			fmt.Sprintf("recovered site %s with one voter. Send its positions again, then run: kernwick sites set-voters %[1]s GATEWAY...", arguments[0]))
 	})
 }

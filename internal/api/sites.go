@@ -2,21 +2,12 @@ package api
 
 import (
 	"net/http"
-	"slices"
-	"strings"
-	"time"
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/config"
 	"github.com/kernwick/kernwick/internal/identity"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/roster"
-)
-
-const (
-	// reconfigurationTimeout lets a new voter receive a snapshot.
-	reconfigurationTimeout      = 20 * time.Second
-	reconfigurationPollInterval = 50 * time.Millisecond
 )
 
 func (x *exchange) listSites() error {
@@ -56,7 +47,7 @@ func (x *exchange) addDuplicateNames(sites []client.Site) {
 	}
 }
 
-// describeSite falls back to the gossiped roster if the site's ledger does not answer.
+// describeSite falls back to the gossiped roster and a survey of the voters if the site's ledger does not answer.
 func (x *exchange) describeSite(siteRoster *roster.Roster) (client.Site, error) {
 	response, err := x.callLedger(siteRoster.Site, &ledger.Request{Health: &ledger.HealthQuery{}}, fanOutTimeout)
 	if err == nil {
@@ -68,9 +59,7 @@ func (x *exchange) describeSite(siteRoster *roster.Roster) (client.Site, error) 
 		Name: siteRoster.Site, RosterVersion: siteRoster.Version, Zones: append([]string{}, siteRoster.Zones...),
 		Members: roster.NewLabelIndex(siteRoster).Live().Len(),
 	}
-	for _, name := range siteRoster.ListVoterNames(x.gateway.GetRosters()) {
-		site.Voters = append(site.Voters, client.Voter{Name: name})
-	}
+	site.Voters = x.surveyVoters(siteRoster)
 	return site, nil
 }
 
@@ -79,15 +68,12 @@ func convertHealth(health *ledger.Health) client.Site {
 		Name: health.Site, Quorum: true, Leader: health.Leader, Term: health.Term, RosterVersion: health.RosterVersion,
 		Zones: append([]string{}, health.Zones...), Members: health.MemberCount, Connected: health.ConnectedCount,
 		UnknownPositions: health.UnknownPositionCount, PositionsStale: health.PositionsStale, SourceSequence: health.SourceSequence,
+		LapsedPositions: health.LapsedPositionCount, Immobilized: health.ImmobilizedCount, DuplicateIdentities: health.Duplicates,
 		Senders: health.SenderCount, RetainedMessages: health.RetainedCount, RetainedBytes: health.RetainedBytes,
 	}
 	usage := health.AuditUsage
 	site.Audit = client.AuditUsage{Bytes: usage.Bytes, OldestAt: usage.Oldest.ToUTC(), Truncated: usage.IsTruncated, Failing: usage.IsFailing}
-	for _, voter := range health.Voters {
-		site.Voters = append(site.Voters, client.Voter{
-			Name: voter.Name, Reachable: voter.Reachable, Lag: voter.Lag, Recovering: voter.Recovering, StorageFailed: voter.StorageFailed,
-		})
-	}
+	site.Voters = convertVoters(health.Voters)
 	return site
 }
 
@@ -125,7 +111,7 @@ func (x *exchange) buildRoster(site *client.NewSite) (*roster.Roster, error) {
 		}
 		genesis.Voters = append(genesis.Voters, roster.Voter{Site: voterSite.Site, Index: index})
 	}
-	return genesis, nil
+	return genesis, x.addGenesisSettings(genesis, site.Settings)
 }
 
 func (x *exchange) declareZones() error {
@@ -141,58 +127,6 @@ func (x *exchange) declareZones() error {
 		func(rosters []*roster.Roster) bool {
 			return roster.FindSite(site.Site, rosters).CheckZonesDeclared(list.Zones) == nil
 		})
-}
-
-// setVoters returns 200 only when the new set is in force, since the operator may then stop an old voter.
-func (x *exchange) setVoters() error {
-	site, err := x.getSiteRoster()
-	if err != nil {
-		return err
-	}
-	list, err := readJSON[client.VoterList](x)
-	if err != nil {
-		return err
-	}
-	if _, err := x.callLedger(site.Site, &ledger.Request{SetVoters: &ledger.SetVoters{Names: list.Voters}}, ledgerTimeout); err != nil {
-		return err
-	}
-	for deadline := time.Now().Add(reconfigurationTimeout); ; time.Sleep(reconfigurationPollInterval) {
-		response, err := x.callLedger(site.Site, &ledger.Request{Health: &ledger.HealthQuery{}}, ledgerTimeout)
-		if err != nil {
-			return err
-		}
-		voters := response.Health.Voters
-		index := slices.IndexFunc(voters, func(voter ledger.VoterHealth) bool {
-			return voter.Recovering || !slices.Contains(list.Voters, voter.Name)
-		})
-		if index < 0 && len(voters) == len(list.Voters) {
-			return writeJSON(x, http.StatusOK, struct{}{})
-		} else if time.Now().After(deadline) {
-			return newProblem(http.StatusServiceUnavailable, "voters", strings.Join(list.Voters, ","),
-				"is committed but not in force after %s; keep the old voters running until GET /v1/sites/%s shows no voter as recovering", reconfigurationTimeout, site.Site)
-		}
-	}
-}
-
-// recoverSite refuses while the ledger answers, because a recovery beside a live quorum forks the ledger.
-func (x *exchange) recoverSite() error {
-	site, err := x.getSiteRoster()
-	if err != nil {
-		return err
-	}
-	if confirmation := x.query.values.Get("confirm"); confirmation != site.Site {
-		return newProblem(http.StatusBadRequest, "confirm", confirmation, "must be the site's name %q, because a recovery can lose accepted messages", site.Site)
-	}
-	response, err := x.callLedger(site.Site, &ledger.Request{Health: &ledger.HealthQuery{}}, ledgerTimeout)
-	if err == nil {
-		return newProblem(http.StatusConflict, "site", site.Site, "has a quorum, led by %s, and needs no recovery", response.Health.Leader)
-	} else if !isUnavailable(err) {
-		return err
-	}
-	if _, err := x.callLedger(site.Site, &ledger.Request{Recover: &ledger.Recover{}}, ledgerTimeout); err != nil {
-		return err
-	}
-	return writeJSON(x, http.StatusOK, struct{}{})
 }
 
 // getRosters returns every site, because even a leaf falls back to the gateways of others.

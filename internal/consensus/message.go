@@ -157,6 +157,12 @@ func appendMessage(buffer []byte, header envelope, content body) []byte {
 // decodeMessage parses data. Only a chunkBody aliases it.
 func decodeMessage(data []byte) (envelope, body, error) {
 	reader := codec.NewReader(data)
+	kind, header := readEnvelope(&reader)
+	content := readBody(&reader, kind, header)
+	return header, content, reader.Finish()
+}
+
+func readEnvelope(reader *codec.Reader) (messageKind, envelope) {
 	kind := messageKind(reader.Byte())
 	header := envelope{
 		fromID: reader.Uint(), toID: reader.Uint(), lineage: reader.Uint(),
@@ -165,8 +171,7 @@ func decodeMessage(data []byte) (envelope, body, error) {
 	if header.fromID <= maxPlaceholderID || header.fromID > math.MaxInt64 {
 		reader.Fail(fmt.Sprintf("sender ID %d is reserved", header.fromID))
 	}
-	content := readBody(&reader, kind, header)
-	return header, content, reader.Finish()
+	return kind, header
 }
 
 func readBody(reader *codec.Reader, kind messageKind, header envelope) body {

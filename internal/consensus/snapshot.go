@@ -55,14 +55,14 @@ func (g *Group) loadSnapshot() (snapshotInfo, error) {
 	g.snapshots.genesis = genesis.Bytes()
 	files := g.config.FS
 	if err := errors.Join(removeFile(files, writtenFileName), removeFile(files, downloadFileName)); err != nil {
-		return snapshotInfo{}, fmt.Errorf("remove unfinished snapshots: %w", err)
+		g.config.Logger.Warn("cannot remove unfinished Raft snapshots", "error", err)
 	}
 	restored, err := restoreSnapshotFile(files, snapshotFileName, g.config.StateMachine.PrepareRestore())
 	switch {
 	case err == nil:
 		g.snapshots.installLoaded = restored.install
 		return restored.snapshotInfo, nil
-	case errors.Is(err, errSnapshotCorrupt):
+	case errors.Is(err, errSnapshotCorrupt) || store.IsMediaError(err):
 		g.config.Logger.Error("ignoring the Raft snapshot", "error", err)
 	case !errors.Is(err, fs.ErrNotExist):
 		return snapshotInfo{}, fmt.Errorf("load %s: %w", snapshotFileName, err)

@@ -1,7 +1,6 @@
 package router
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -60,6 +59,7 @@ func (r *Router) advanceSurveys(now monotonic.Time) {
 		r.surveys = slices.DeleteFunc(r.surveys, func(other *survey) bool { return other == current })
 		r.config.Pool.Update(now, &current.dialSet, nil)
 		if current.finish != nil {
+			setLags(current.health.Voters)
 			current.finish(now, &current.health)
 		}
 	}
@@ -120,9 +120,9 @@ func (r *Router) startRecovery(now monotonic.Time, site string, request ledger.R
 	}
 	var cancelStep func()
 	cancelStep = r.startSurvey(now, site, recoverySurveyTimeout, func(now monotonic.Time, health *ledger.Health) {
-		survivors, err := selectSurvivors(health.Voters)
+		survivors, err := ledger.SelectSurvivors(health.Voters)
 		if err != nil {
-			rejectRequest(respond, ledger.Conflict, "site", err.Error())
+			respond(&ledger.Response{Err: err})
 			return
 		}
 		request.Recover = &ledger.Recover{Survivors: slices.Concat(survivors, request.Recover.Survivors)}
@@ -136,25 +136,11 @@ func (r *Router) startRecovery(now monotonic.Time, site string, request ledger.R
 	return func() { cancelStep() }
 }
 
-// selectSurvivors returns the reachable voters with a working disk. It fails if another reachable voter has a better log than all of them.
-func selectSurvivors(voters []ledger.VoterHealth) (names []string, err error) {
-	isBetter := func(a, b ledger.VoterHealth) bool {
-		return cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex)) > 0
-	}
-	var best ledger.VoterHealth
-	for _, voter := range voters {
-		if voter.Reachable && !voter.StorageFailed {
-			names = append(names, voter.Name)
-			if isBetter(voter, best) {
-				best = voter
-			}
+// setLags measures each log that is known against the best one.
+func setLags(voters []ledger.VoterHealth) {
+	for i, voter := range voters {
+		if best := slices.MaxFunc(voters, ledger.CompareLogs); voter.Reachable {
+			voters[i].Lag = best.LastIndex - min(voter.LastIndex, best.LastIndex)
 		}
 	}
-	for _, voter := range voters {
-		if isBetter(voter, best) {
-			return nil, fmt.Errorf("voter %s has the best log, which ends at index %d, but its disk is failing; repair the disk, or stop the gateway to recover without that log",
-				voter.Name, voter.LastIndex)
-		}
-	}
-	return names, nil
 }

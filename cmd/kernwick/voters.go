@@ -1,0 +1,154 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/kernwick/kernwick/client"
+)
+
+const (
+	voterProgressInterval = 2 * time.Second
+	// voterStallTimeout is how long a command waits for a change of voters that needs an operator.
+	voterStallTimeout = 30 * time.Second
+)
+
+func isVoterWorking(voter client.Voter) bool { return voter.Reachable && !voter.StorageFailed }
+
+func isVoterActive(voter client.Voter) bool {
+	return isVoterWorking(voter) && !voter.Recovering && !voter.Leaving
+}
+
+func countActiveVoters(site *client.Site) (count int) {
+	for _, voter := range site.Voters {
+		if isVoterActive(voter) {
+			count++
+		}
+	}
+	return count
+}
+
+func listStayingVoters(site *client.Site) (names []string) {
+	for _, voter := range site.Voters {
+		if !voter.Leaving {
+			names = append(names, voter.Name)
+		}
+	}
+	return names
+}
+
+// listVoterAdvice returns a line for each voter that is not active, or for every voter of a site without a quorum.
+func listVoterAdvice(site *client.Site) (lines []string) {
+	if !site.Quorum {
+		lines = append(lines, site.Name+": no quorum among its voters. Start or reconnect them; if some are lost permanently, see `kernwick sites recover --help`.\n")
+	}
+	for _, voter := range site.Voters {
+		if !site.Quorum || !isVoterActive(voter) {
+			lines = append(lines, fmt.Sprintf("%s: voter %s %s.\n", site.Name, voter.Name, describeVoter(voter, site.Quorum)))
+		}
+	}
+	return lines
+}
+
+func describeVoter(voter client.Voter, hasQuorum bool) string {
+	missing := fmt.Sprintf("lacks %d log entries and %s of payloads", voter.Lag, humanize.IBytes(voter.MissingBytes))
+	switch {
+	case voter.Leaving:
+		return "leaves once the others have caught up"
+	case !voter.Reachable && hasQuorum:
+		return "is unreachable. Start it, or see `kernwick gateways replace --help`"
+	case !voter.Reachable:
+		return "is unreachable"
+	case voter.StorageFailed:
+		return "has a failing disk"
+	case !hasQuorum:
+		return fmt.Sprintf("is reachable; its log ends at index %d, and it %s", voter.LastIndex, missing)
+	case voter.Lag == 0 && voter.MissingBytes == 0:
+		return "is catching up"
+	}
+	return "is catching up: it " + missing
+}
+
+// changeVoters sets the voters of a site, and reports the progress until they have all data, however long they copy it.
+func (c *connection) changeVoters(siteName string, voters []string) error {
+	ctx, result := c.command.Context(), make(chan error, 1)
+	go func() { result <- c.SetVoters(ctx, siteName, voters) }()
+	var requestErr error
+	for progressAt := time.Now(); requestErr == nil || time.Since(progressAt) < voterStallTimeout; {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case requestErr = <-result:
+			if !errors.Is(requestErr, client.ErrOutcomeUnknown) {
+				return requestErr
+			}
+		case <-time.After(voterProgressInterval):
+		}
+		site, err := c.GetSite(ctx, siteName)
+		if err != nil || !site.Quorum || !slices.Equal(slices.Sorted(slices.Values(listStayingVoters(site))), slices.Sorted(slices.Values(voters))) {
+			continue
+		}
+		if !slices.ContainsFunc(site.Voters, func(voter client.Voter) bool { return voter.Recovering || voter.Leaving }) {
+			return nil
+		}
+		fmt.Fprint(c.command.ErrOrStderr(), strings.Join(listVoterAdvice(site), ""))
+		if slices.ContainsFunc(site.Voters, func(voter client.Voter) bool { return isVoterWorking(voter) && voter.Recovering }) {
+			progressAt = time.Now()
+		}
+	}
+	return requestErr
+}
+
+func newSitesVotersCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "set-voters SITE GATEWAY...", Short: "Replace the voters of a site's ledger", Args: cobra.MinimumNArgs(2),
+		Long: "Replace the voters of a site's ledger, and wait until they have copied its log, retained payloads and audit log.\n" +
+			"The old voters stay until then. The change continues if the command is interrupted.",
+	}
+	return addAPIAction(command, func(api *connection, arguments []string) error {
+		site, voters := arguments[0], arguments[1:]
+		if err := api.changeVoters(site, voters); err != nil {
+			return err
+		}
+		return printSentence(&api.printer, client.VoterList{Voters: voters}, fmt.Sprintf("the voters of site %s are %v", site, voters))
+	})
+}
+
+func newSitesRecoverCommand() *cobra.Command {
+	var isConfirmed bool
+	command := &cobra.Command{
+		Use:   "recover SITE --api SURVIVING_VOTER --accept-data-loss",
+		Short: "Restart the ledger of a site that has lost its quorum permanently",
+		Long: "Continue the site's ledger, under a new epoch, with every voter that the gateway at the first --api\n" +
+			"address can reach, from the best of their logs. `kernwick sites` shows which those are.\n\n" +
+			"Use it only if the others are lost permanently, and are powered off: if they are merely cut off,\n" +
+			"the ledger forks. Changes that only they had are lost, so the holder `recovery` closes every zone.",
+		Args: cobra.ExactArgs(1),
+	}
+	command.Flags().BoolVar(&isConfirmed, "accept-data-loss", false, "confirm that accepted messages may be lost")
+	return addAPIAction(command, func(api *connection, arguments []string) error {
+		if !isConfirmed {
+			return exitError{code: exitCodeUsage, err: fmt.Errorf("recovering site %s can lose accepted messages: confirm with --accept-data-loss", arguments[0])}
+		}
+		recovery, err := api.RecoverSiteWithReport(command.Context(), arguments[0])
+		if err != nil {
+			return err
+		}
+		return printSentence(&api.printer, recovery, describeRecovery(arguments[0], recovery))
+	})
+}
+
+func describeRecovery(site string, recovery *client.Recovery) string {
+	text := fmt.Sprintf("recovered site %s from the best log of %s.\n", site, strings.Join(recovery.Voters, ", "))
+	if len(recovery.Excluded) > 0 {
+		text += fmt.Sprintf("Unreachable or with a failing disk, and no longer voters: %s. What only they had is lost.\n", strings.Join(recovery.Excluded, ", "))
+	}
+	return text + "Send the positions again, close the zones that must be closed, and release the holder `recovery` in each zone.\n" +
+		fmt.Sprintf("Then restore redundancy: kernwick sites set-voters %s GATEWAY...", site)
+}
