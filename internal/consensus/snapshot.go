@@ -9,6 +9,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/job"
 	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/store"
 )
 
 const (

@@ -24,6 +24,8 @@ type call struct {
 	// leader received the current attempt. It is zero while the call waits for a leader.
 	leader  Leader
 	attempt uint64
+	// isRepeated means that an earlier attempt may have taken effect.
+	isRepeated bool
 	// abort cancels the current attempt.
 	abort func()
 }
@@ -138,7 +140,7 @@ func (r *Router) dispatchCall(now monotonic.Time, pending *call, leader Leader) 
 	delete(r.outgoing, pending.attempt)
 	r.lastID++
 	attempt, site := r.lastID, pending.route.site
-	pending.attempt, pending.leader = attempt, leader
+	pending.attempt, pending.leader, pending.isRepeated = attempt, leader, pending.attempt != 0
 	if leader.Replica != nil {
 		pending.abort = r.serveRequest(now, site, &pending.request, nil, func(response *ledger.Response) {
 			r.handleResponse(pending, attempt, response)
@@ -172,6 +174,10 @@ func (r *Router) handleResponse(pending *call, attempt uint64, response *ledger.
 	if response.Err != nil && response.Err.Code == ledger.NotLeader {
 		pending.leader, pending.route.needsDispatch = Leader{}, true
 		return
+	}
+	if response.Err != nil && response.Err.Code == ledger.Overloaded && pending.isRepeated {
+		// Overloaded would tell the caller that nothing has changed.
+		response = &ledger.Response{Err: &ledger.Error{Code: ledger.Unavailable, Detail: response.Err.Detail}}
 	}
 	if !response.More {
 		r.finishCall(pending)
