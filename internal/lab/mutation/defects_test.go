@@ -75,11 +75,11 @@ var defects = []defect{
 		name: "stale clearance read", scenario: "devices.yaml", expectedRule: checker.RuleFalseClearance,
 		replacements: []replacement{{"internal/ledger/clearance.go", "func (s *state) readClearance(", `
 			var clearAnswers = map[ClearanceQuery]Clearance{}
-			func (s *state) readClearance(query *ClearanceQuery, robotClasses []string, now upperTime) (*Clearance, *Error) {
+			func (s *state) readClearance(query *ClearanceQuery, now upperTime) (*Clearance, *Error) {
 				if cached, found := clearAnswers[*query]; found {
 					return &cached, nil
 				}
-				clearance, err := s.readCurrentClearance(query, robotClasses, now)
+				clearance, err := s.readCurrentClearance(query, now)
 				if err == nil && clearance.Clear {
 					clearAnswers[*query] = *clearance
 				}
