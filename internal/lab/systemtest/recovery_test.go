@@ -75,13 +75,14 @@ func TestForcedRecoveryKeepsAcceptedMessages(t *testing.T) {
 			f.mustCall("s00", ledger.Request{Recover: &ledger.Recover{}})
 			f.requirePeerState(ids[1], robot2, ledger.PeerDelivered, ledger.ReasonNone)
 			f.requirePeerState(ids[1], robot1, ledger.PeerPending, ledger.ReasonNone)
-			closure := f.publishMessage(ledger.Publish{To: "class=robot", Subject: "z00"})
+			closure := f.publishMessage(ledger.Publish{To: "class=robot", Require: "site=s00", Subject: "z00"})
 			if closure.Serial.Epoch <= ids[1].Serial.Epoch {
 				t.Errorf("%s is not in a later epoch than %s", closure, ids[1])
 			}
 			resume()
 			ids = append(ids, closure)
 			f.waitUntilComplete(settleTimeout, ids...)
+			f.waitUntilDelivered(settleTimeout, closure, f.listNodes("s01-robot")...)
 			f.requireLog(formatIDs(ids...), robot1, robot2, remoteRobot, "s01-robot-0001")
 			if clearance := f.getClearance(closure); clearance.Clear {
 				t.Errorf("clearance is %+v before the positions were sent again", clearance)
