@@ -102,6 +102,7 @@ type Daemon struct {
 	// deferredCount is the number of events since the last Advance.
 	deferredCount int
 	subscription  *Subscription
+	zoneWatch     zoneWatch
 }
 
 // Start opens the socket and the data directory, and runs the node until Close.
@@ -255,6 +256,7 @@ func (d *Daemon) stop(reason error) {
 		d.err = reason
 		close(d.done)
 		d.wakeSubscription()
+		d.zoneWatch.notify()
 	}
 }
 
