@@ -3,10 +3,11 @@ package audit
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/kernwick/kernwick/internal/store"
 )
 
 const (
@@ -19,8 +20,6 @@ const (
 	minFileCount = 16
 	// minRetentionFileCount does the same under a short Config.Retention.
 	minRetentionFileCount = 8
-	// truncationMarker is an empty file that exists while Config.MaxBytes, and not Config.Retention, limits the log.
-	truncationMarker = filePrefix + "truncated"
 )
 
 // Usage describes the files of one voter.
@@ -39,9 +38,19 @@ type archive struct {
 	isLoaded bool
 	// files is sorted by position.
 	files []logFile
-	// openIndex belongs to the last file, and is nil if that takes no further blocks.
-	openIndex   *fileIndex
-	isTruncated bool
+	// live takes the events that the ledger derives, and copied those from other voters.
+	live, copied openFile
+	isTruncated  bool
+	// prunedThrough is the last event that is known to have been deleted on purpose.
+	prunedThrough Position
+	// hasUnknownFile means that a file has a later format version.
+	hasUnknownFile bool
+}
+
+// openFile is a file that takes further blocks. The zero value is none.
+type openFile struct {
+	name  string
+	index fileIndex
 }
 
 func (a *archive) loadFiles() error {
@@ -54,17 +63,24 @@ func (a *archive) loadFiles() error {
 	}
 	a.files, a.isTruncated = nil, slices.Contains(names, truncationMarker)
 	for _, name := range names {
+		if strings.HasPrefix(name, filePrefix) && strings.HasSuffix(name, store.TemporarySuffix) {
+			_ = a.config.FS.Remove(name) // The next start tries again.
+		}
 		if !strings.HasPrefix(name, filePrefix) || !strings.HasSuffix(name, fileSuffix) {
 			continue
 		}
 		switch loaded, err := loadFile(a.config.FS, name); {
-		case errors.Is(err, errVersion):
+		case errors.Is(err, errVersion) || store.IsMediaError(err):
 			a.config.Logger.Error("ignoring an audit file", "file", name, "error", err)
+			a.hasUnknownFile = a.hasUnknownFile || errors.Is(err, errVersion)
 		case err != nil:
 			return fmt.Errorf("audit file %s: %w", name, err)
 		case !loaded.isEmpty():
 			a.files = append(a.files, loaded)
 		}
+	}
+	if a.isTruncated && len(a.files) > 0 {
+		a.prunedThrough = a.files[0].Previous
 	}
 	a.isLoaded = true
 	return nil
@@ -82,15 +98,25 @@ func (a *archive) writeEvents(events []Event) error {
 	if err := a.loadFiles(); err != nil {
 		return err
 	}
+	for i := range a.files {
+		if err := a.files[i].ensureDurable(a.config.FS); err != nil {
+			return err
+		}
+	}
+	return a.writeBlocks(&a.live, events, func(at Position) bool { return at.After(a.getLastFile().Last) })
+}
+
+// writeBlocks stores each run of consecutive events, from its first one for which isNeeded is true.
+func (a *archive) writeBlocks(open *openFile, events []Event, isNeeded func(Position) bool) error {
 	for len(events) > 0 {
-		if !events[0].Position.After(a.getLastFile().Last) {
+		if !isNeeded(events[0].Position) {
 			events = events[1:]
 			continue
 		}
-		count, err := a.writeBlock(events)
+		count, err := a.writeBlock(open, events)
 		if err != nil {
 			// After a failed sync the rest of the file is unreliable, so the next attempt starts another.
-			a.openIndex = nil
+			*open = openFile{}
 			return err
 		}
 		events = events[count:]
@@ -99,11 +125,11 @@ func (a *archive) writeEvents(events []Event) error {
 }
 
 // encodeBlock takes the longest run at the start of events that fits a block.
-func encodeBlock(events []Event) (encoded block, count int) {
+func (a *archive) encodeBlock(events []Event) (encoded block, count int) {
 	var data []byte
 	for ; count < len(events) && len(data) < blockBytes; count++ {
 		event := events[count]
-		if count > 0 && (event.Position.Number == 1 || event.getPrevious() != encoded.Range.Last) {
+		if count > 0 && (event.Position.Number == 1 || event.getPrevious() != encoded.Range.Last || !a.fitsPeriod(&encoded.Range, event.Time)) {
 			break
 		}
 		encoded.Range.extendRange(Range{Previous: event.getPrevious(), Last: event.Position, Earliest: event.Time, Latest: event.Time})
@@ -114,78 +140,45 @@ func encodeBlock(events []Event) (encoded block, count int) {
 	return encoded, count
 }
 
-func (a *archive) writeBlock(events []Event) (count int, err error) {
-	next, count := encodeBlock(events)
-	if a.openIndex != nil && !a.fitsLastFile(&next.Range) {
-		if err := a.getLastFile().sealFile(a.config.FS, a.openIndex); err != nil {
+func (a *archive) searchFile(name string) (index int, found bool) {
+	return slices.BinarySearchFunc(a.files, name, func(f logFile, name string) int { return strings.Compare(f.name, name) })
+}
+
+func (a *archive) writeBlock(open *openFile, events []Event) (count int, err error) {
+	next, count := a.encodeBlock(events)
+	target := &logFile{name: formatFileName(events[0].Position)}
+	if index, isOpen := a.searchFile(open.name); isOpen && a.fitsFile(&a.files[index], &next.Range) {
+		target = &a.files[index]
+	} else if isOpen {
+		if err := a.files[index].sealFile(a.config.FS, &open.index); err != nil {
 			return 0, err
 		}
-		a.openIndex = nil
 	}
-	target := a.getLastFile()
-	if a.openIndex == nil {
-		target = &logFile{name: formatFileName(events[0].Position)}
-	}
+	isNew := target.isEmpty()
 	if err := target.appendBytes(a.config.FS, appendFrame(nil, &next)); err != nil {
 		return 0, err
 	}
 	target.extendRange(next.Range)
-	if a.openIndex == nil {
-		a.files, a.openIndex = append(a.files, *target), &fileIndex{}
+	if isNew {
+		index, _ := a.searchFile(target.name)
+		a.files, *open = slices.Insert(a.files, index, *target), openFile{name: target.name}
 	}
-	a.openIndex.Range = target.Range
+	open.index.Range = target.Range
 	for i := range count {
-		a.openIndex.addMessage(events[i].Message)
+		open.index.addMessage(events[i].Message)
 	}
 	return count, nil
 }
 
-func (a *archive) fitsLastFile(next *Range) bool {
-	last, maxAge := a.getLastFile(), min(maxFileAge, a.config.Retention/minRetentionFileCount)
-	return next.Previous == last.Last && next.Last.Epoch == last.Last.Epoch &&
-		last.size < min(maxFileBytes, a.config.MaxBytes/minFileCount) && next.Latest-last.Earliest < Time(maxAge.Milliseconds())
+func (a *archive) fitsFile(file *logFile, next *Range) bool {
+	return next.Previous == file.Last && next.Last.Epoch == file.Last.Epoch && file.size < min(maxFileBytes, a.config.MaxBytes/minFileCount) &&
+		a.fitsPeriod(&file.Range, next.Latest)
 }
 
-// pruneFiles deletes the oldest files. A file is too old only if both this node's clock, now,
-// and the leader's agree, so that one wrong clock cannot delete the log on all voters.
-func (a *archive) pruneFiles(now Time) error {
-	leaderTime := a.getLastFile().Latest
-	expiredBefore := min(now, leaderTime) - Time(a.config.Retention.Milliseconds())
-	for totalBytes := a.getUsage().Bytes; len(a.files) > 1; a.files = a.files[1:] {
-		oldest := &a.files[0]
-		// A time that both clocks put in the future is wrong, and would stop all pruning. The next plausible file stands in for it.
-		plausibleIndex := slices.IndexFunc(a.files, func(f logFile) bool { return f.Latest <= max(now, leaderTime) })
-		isExpired := a.files[plausibleIndex].Latest < expiredBefore
-		if !isExpired && totalBytes <= a.config.MaxBytes {
-			break
-		}
-		if !isExpired {
-			a.config.Logger.Warn("the audit log exceeds max_audit_size, so events are deleted before the end of audit_retention",
-				"max_audit_size", a.config.MaxBytes, "audit_retention", a.config.Retention, "deleted_through", oldest.Latest.ToUTC())
-		}
-		if err := a.config.FS.Remove(oldest.name); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-		totalBytes -= oldest.size
-		if err := a.setTruncated(!isExpired); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (a *archive) setTruncated(isTruncated bool) error {
-	if isTruncated == a.isTruncated {
-		return nil
-	}
-	if a.isTruncated = isTruncated; !isTruncated {
-		return a.config.FS.Remove(truncationMarker)
-	}
-	marker, err := a.config.FS.Create(truncationMarker)
-	if err != nil {
-		return err
-	}
-	return errors.Join(marker.Close(), a.config.FS.SyncDirectory())
+// fitsPeriod reports whether an event at instant may be pruned together with those of earlier.
+func (a *archive) fitsPeriod(earlier *Range, instant Time) bool {
+	maxAge := Time(min(maxFileAge, a.config.Retention/minRetentionFileCount).Milliseconds())
+	return instant-earlier.Earliest < maxAge && earlier.Latest-instant < maxAge
 }
 
 func (a *archive) getUsage() Usage {

@@ -20,6 +20,8 @@ type logFile struct {
 	name string
 	size int64
 	Range
+	// missingIndex is not nil if an earlier process left the file unsealed.
+	missingIndex *fileIndex
 }
 
 // formatFileName returns a name that sorts by the position of the file's first event.
@@ -27,7 +29,7 @@ func formatFileName(first Position) string {
 	return fmt.Sprintf("%s%016x-%016x%s", filePrefix, uint64(first.Epoch), first.Number, fileSuffix)
 }
 
-// loadFile describes an existing file. It seals one that the previous run was still writing.
+// loadFile describes an existing file.
 func loadFile(files store.FS, name string) (loaded logFile, err error) {
 	file, err := files.Open(name)
 	if err != nil {
@@ -45,8 +47,7 @@ func loadFile(files store.FS, name string) (loaded logFile, err error) {
 	index := loaded.readIndex(file)
 	if index == nil {
 		index = loaded.rebuildIndex(file)
-		// A file that cannot be sealed is scanned again at the next start.
-		_ = loaded.sealFile(files, index)
+		loaded.missingIndex = index
 	}
 	loaded.Range = index.Range
 	return loaded, nil
@@ -94,8 +95,30 @@ func (f *logFile) readBlocks(file store.File) iter.Seq[*block] {
 	}
 }
 
+// appendSeal appends the end of a file whose blocks take f.size bytes.
+func (f *logFile) appendSeal(buffer []byte, index *fileIndex) []byte {
+	return binary.LittleEndian.AppendUint32(appendFrame(buffer, index), uint32(f.size))
+}
+
 func (f *logFile) sealFile(files store.FS, index *fileIndex) error {
-	return f.appendBytes(files, binary.LittleEndian.AppendUint32(appendFrame(nil, index), uint32(f.size)))
+	return f.appendBytes(files, f.appendSeal(nil, index))
+}
+
+// ensureDurable replaces a file that an earlier process left unsealed with a sealed copy. If the
+// sync of its last block failed, that block is readable, but no further sync of the file stores it.
+func (f *logFile) ensureDurable(files store.FS) error {
+	if f.missingIndex == nil {
+		return nil
+	}
+	content, err := store.ReadFile(files, f.name)
+	if err != nil {
+		return err
+	}
+	content = f.appendSeal(content, f.missingIndex)
+	if err = store.ReplaceFile(files, f.name, content); err == nil {
+		f.size, f.missingIndex = int64(len(content)), nil
+	}
+	return err
 }
 
 // appendBytes makes data durable. It creates the file if f.size is 0.

@@ -49,6 +49,22 @@ type Log struct {
 	reads     []pendingRead
 	isWorking bool
 	usage     Usage
+
+	// head is the last event of the ledger's applied state.
+	head Position
+	// holes is what the files lacked after the last job. It is incomplete while listedSkipCount is below skipCount,
+	// the number of times that head has moved by other than one event.
+	holes                      []hole
+	skipCount, listedSkipCount uint64
+	// copy is a page of another voter that waits for a job, or nil.
+	copy *pendingCopy
+	// copier is nil until StartCopying.
+	copier *copier
+}
+
+type pendingCopy struct {
+	page *Page
+	done func(now monotonic.Time, isStored bool)
 }
 
 type pendingRead struct {
@@ -63,8 +79,20 @@ func NewLog(config Config) *Log {
 
 // Append queues an event. It ignores one that is not after the last one on disk.
 func (l *Log) Append(event *Event) {
+	if l.setHead(event.getPrevious()); l.head == (Position{}) {
+		l.skipCount++ // Other voters may have the events of a history that the ledger has lost.
+	}
+	l.head = event.Position
 	if len(l.pending) < maxPendingEventCount {
 		l.pending = append(l.pending, *event)
+	}
+}
+
+// setHead notices that the ledger has restored a snapshot.
+func (l *Log) setHead(head Position) {
+	if head != l.head {
+		l.head = head
+		l.skipCount++
 	}
 }
 
@@ -85,37 +113,53 @@ func (l *Log) GetUsage() Usage { return l.usage }
 
 // Advance starts a job if one is due, and returns the next deadline.
 func (l *Log) Advance(now monotonic.Time) monotonic.Time {
-	if len(l.pending) > 0 {
+	if l.copier == nil {
+		return l.advanceJobs(now)
+	}
+	return min(l.copier.advanceQueries(now), l.advanceJobs(now))
+}
+
+func (l *Log) advanceJobs(now monotonic.Time) monotonic.Time {
+	hasSkipped := l.listedSkipCount < l.skipCount
+	if len(l.pending) > 0 || hasSkipped {
 		l.flushAt = min(l.flushAt, now.Add(flushDelay))
 	}
 	if l.isWorking {
 		return monotonic.Never
 	}
-	if now < l.flushAt && len(l.flushes)+len(l.reads) == 0 && (len(l.pending) < flushEventCount || l.usage.IsFailing) {
+	isRequested := len(l.flushes)+len(l.reads) > 0 || l.copy != nil
+	isEarly := (len(l.pending) >= flushEventCount || hasSkipped) && !l.usage.IsFailing
+	if now < l.flushAt && !isRequested && !isEarly {
 		return l.flushAt
 	}
 	l.startJob()
 	return monotonic.Never
 }
 
-// startJob writes the pending events, prunes, and answers at most one query.
+// startJob writes the pending events and copy, prunes, and answers at most one query.
 func (l *Log) startJob() {
 	config, events, flushes := l.archive.config, l.pending, l.flushes
 	reads := slices.Clone(l.reads[:min(len(l.reads), 1)])
 	l.pending, l.spare, l.flushes, l.reads = l.spare, nil, nil, l.reads[len(reads):]
 	l.flushAt, l.isWorking = monotonic.Never, true
+	copied, head, skipCount := l.copy, l.head, l.skipCount
+	l.copy = nil
 	wallTime := ConvertTime(config.WallTime())
 	var (
 		err   error
 		page  *Page
 		usage Usage
+		holes []hole
 	)
 	run := func() {
-		err = errors.Join(l.archive.writeEvents(events), l.archive.pruneFiles(wallTime))
+		if err = l.archive.writeEvents(events); err == nil && copied != nil {
+			err = l.archive.fillHoles(copied.page, head)
+		}
+		err = errors.Join(err, l.archive.pruneFiles(wallTime))
 		for _, read := range reads {
 			page = l.archive.readPage(read.query)
 		}
-		usage = l.archive.getUsage()
+		usage, holes = l.archive.getUsage(), l.archive.listHoles(head)
 	}
 	config.Submit(job.Job{Run: run, Finish: func(now monotonic.Time) {
 		if usage.IsFailing = err != nil; usage.IsFailing {
@@ -128,6 +172,12 @@ func (l *Log) startJob() {
 			l.spare = events[:0]
 		}
 		l.isWorking, l.usage = false, usage
+		if err == nil {
+			l.holes, l.listedSkipCount = holes, skipCount
+		}
+		if copied != nil {
+			copied.done(now, err == nil)
+		}
 		for _, done := range flushes {
 			done(now)
 		}

@@ -139,7 +139,8 @@ func TestAuditLogSurvivesAWipedVoterAndAPowerCutAfterASnapshot(t *testing.T) {
 	c.waitForLeader()
 	c.runFor(10 * time.Second)
 	expectEqual(t, "merged log", slices.Repeat([]string{"publish"}, publishCount), c.exportAudit(append([]*testNode{wiped}, c.nodes...), audit.KindPublish))
-	expectEqual(t, "start of the wiped voter's log", "gap", c.exportAudit([]*testNode{wiped}, audit.KindPublish)[0])
+	expectEqual(t, "log of the wiped voter", slices.Repeat([]string{"publish"}, publishCount), c.exportAudit([]*testNode{wiped}, audit.KindPublish))
+	expectEqual(t, "missing events", 0, wiped.replica.countMissingAuditEvents())
 }
 
 func TestForcedRecoveryIsRecordedWithItsCaller(t *testing.T) {

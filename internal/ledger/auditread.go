@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/kernwick/kernwick/internal/audit"
 	"github.com/kernwick/kernwick/internal/monotonic"
 )
@@ -28,7 +30,19 @@ func (r *Replica) openAuditLog() {
 		FS: config.FS, Submit: config.Submit, WallTime: config.WallTime, Logger: config.Logger,
 		Retention: config.Limits.AuditRetention, MaxBytes: int64(config.Limits.MaxAuditBytes),
 	})
+	r.auditLog.StartCopying(audit.CopyConfig{
+		GetHead: func() audit.Position { return r.state.AuditHead },
+		ListSources: func() []string {
+			return slices.DeleteFunc(r.Voters(), func(name string) bool { return name == config.Self })
+		},
+		SendQuery: func(voter string, id uint64, query audit.Query) {
+			r.sendAuditExchange(voter, &auditExchange{ID: id, Query: &query})
+		},
+	})
 }
+
+// countMissingAuditEvents is 0 once this voter has copied the audit history that the reachable voters hold.
+func (r *Replica) countMissingAuditEvents() uint64 { return r.auditLog.CountMissingEvents() }
 
 func (m machine) handleAuditEvent(event *audit.Event) { m.auditLog.Append(event) }
 
@@ -73,6 +87,8 @@ func (r *Replica) handleAuditExchange(from string, data []byte) error {
 		r.readOwnAuditLog(*exchange.Query, func(page *audit.Page) { r.sendAuditExchange(from, &auditExchange{ID: exchange.ID, Page: page}) })
 	} else if waiting := r.forwardedReads[exchange.ID]; waiting != nil {
 		answerAuditQuery(waiting, exchange.Page)
+	} else {
+		r.auditLog.HandlePage(from, exchange.ID, exchange.Page)
 	}
 	return nil
 }

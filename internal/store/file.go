@@ -9,8 +9,8 @@ import (
 const (
 	// unreadableFill replaces bytes that cannot be read. It is not zero, which would look like an incomplete write.
 	unreadableFill = 0xff
-	// temporarySuffix marks the file that ReplaceFile is writing.
-	temporarySuffix = ".new"
+	// TemporarySuffix marks the file that ReplaceFile is writing.
+	TemporarySuffix = ".new"
 )
 
 // IsMediaError reports whether err means that the device or the file system has lost stored data.
@@ -41,9 +41,19 @@ func ReadContent(file File, buffer []byte) ([]byte, error) {
 	return content, nil
 }
 
+// ReadFile is ReadContent of the file name.
+func ReadFile(files FS, name string) ([]byte, error) {
+	file, err := files.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	content, err := ReadContent(file, nil)
+	return content, errors.Join(err, file.Close())
+}
+
 // ReplaceFile atomically and durably gives name the content, in a new file.
 func ReplaceFile(files FS, name string, content []byte) error {
-	temporaryName := name + temporarySuffix
+	temporaryName := name + TemporarySuffix
 	file, err := files.Create(temporaryName)
 	if err != nil {
 		return err

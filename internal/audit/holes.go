@@ -1,0 +1,58 @@
+package audit
+
+import "slices"
+
+// hole is the positions between after and before, of which a voter has no event.
+type hole struct{ after, before Position }
+
+func (h hole) containsPosition(at Position) bool { return at.After(h.after) && h.before.After(at) }
+
+// estimateEventCount is exact within one epoch, and at least 1.
+func (h hole) estimateEventCount() uint64 {
+	if h.after.Epoch == h.before.Epoch {
+		return h.before.Number - h.after.Number - 1
+	}
+	return max(h.before.Number-1, 1)
+}
+
+func (r *Range) getFirst() Position {
+	if r.Previous.Epoch == r.Last.Epoch {
+		return Position{Epoch: r.Last.Epoch, Number: r.Previous.Number + 1}
+	}
+	return Position{Epoch: r.Last.Epoch, Number: 1}
+}
+
+// listHoles returns, in order, where events through head may be missing that were not pruned.
+func (a *archive) listHoles(head Position) (holes []hole) {
+	if a.hasUnknownFile {
+		return nil // A copy could overwrite it.
+	}
+	last := a.prunedThrough
+	for i := range a.files {
+		next := &a.files[i]
+		// An epoch without a predecessor may follow a lost history, whose events other voters still have.
+		if first := next.getFirst(); first.After(last) && (next.Previous != last || last == Position{}) {
+			holes = append(holes, hole{last, first})
+		}
+		if next.Last.After(last) {
+			last = next.Last
+		}
+	}
+	if head.After(last) {
+		holes = append(holes, hole{last, Position{Epoch: head.Epoch, Number: head.Number + 1}})
+	}
+	return holes
+}
+
+// fillHoles stores those events of an unfiltered page that the files lack.
+func (a *archive) fillHoles(page *Page, head Position) error {
+	events, err := decodeEvents(page.Events)
+	if err != nil {
+		return err
+	}
+	holes := a.listHoles(head)
+	events = slices.DeleteFunc(events, func(event Event) bool {
+		return !slices.ContainsFunc(holes, func(h hole) bool { return h.containsPosition(event.Position) })
+	})
+	return a.writeBlocks(&a.copied, events, func(Position) bool { return true })
+}

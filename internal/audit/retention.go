@@ -1,0 +1,74 @@
+package audit
+
+import (
+	"errors"
+	"io/fs"
+)
+
+const (
+	// truncationMarker is an empty file that exists while Config.MaxBytes, and not Config.Retention, limits the log.
+	truncationMarker = filePrefix + "truncated"
+	// earliestPlausibleTime is the start of 2020. An earlier time comes from a clock that was not set after a boot.
+	earliestPlausibleTime Time = 1_577_836_800_000
+)
+
+// pruneFiles deletes the oldest files, but never the last.
+func (a *archive) pruneFiles(now Time) error {
+	expiredCount := a.countExpiredFiles(now)
+	for totalBytes := a.getUsage().Bytes; len(a.files) > 1; a.files, expiredCount = a.files[1:], expiredCount-1 {
+		oldest, isExpired := &a.files[0], expiredCount > 0
+		if !isExpired && totalBytes <= a.config.MaxBytes {
+			break
+		}
+		if !isExpired {
+			a.config.Logger.Warn("the audit log exceeds max_audit_size, so events are deleted before the end of audit_retention",
+				"max_audit_size", a.config.MaxBytes, "audit_retention", a.config.Retention, "deleted_through", oldest.Latest.ToUTC())
+		}
+		if err := a.config.FS.Remove(oldest.name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		totalBytes, a.prunedThrough = totalBytes-oldest.size, oldest.Last
+		if err := a.setTruncated(!isExpired); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *archive) setTruncated(isTruncated bool) error {
+	if isTruncated == a.isTruncated {
+		return nil
+	}
+	if a.isTruncated = isTruncated; !isTruncated {
+		return a.config.FS.Remove(truncationMarker)
+	}
+	marker, err := a.config.FS.Create(truncationMarker)
+	if err != nil {
+		return err
+	}
+	return errors.Join(marker.Close(), a.config.FS.SyncDirectory())
+}
+
+// countExpiredFiles counts a file only if both this node's clock, now, and the leader's agree, so that one wrong clock
+// cannot delete the log on all voters. A file with a wrong time expires with the next plausible one, which is younger.
+func (a *archive) countExpiredFiles(now Time) (count int) {
+	leaderTime := a.getLastFile().Latest
+	expiredBefore := min(now, leaderTime) - Time(a.config.Retention.Milliseconds())
+	var lowest Time
+	if now >= earliestPlausibleTime {
+		lowest = earliestPlausibleTime
+	}
+	for index, file := range a.files {
+		if file.Latest < lowest || file.Latest > max(now, leaderTime) {
+			continue
+		}
+		if lowest = file.Latest; lowest >= expiredBefore {
+			break
+		}
+		// The file before a backward step of the clock stays, because only it shows that the next times are wrong.
+		if index+1 < len(a.files) && a.files[index+1].Latest >= lowest {
+			count = index + 1
+		}
+	}
+	return count
+}
