@@ -41,6 +41,15 @@ func OpenFiles(config store.Config) (*Files, [][]byte, error) {
 	return files, contents, nil
 }
 
+// ReadFiles returns the contents that OpenFiles would, without changing the directory.
+func ReadFiles(directory store.FS) ([][]byte, error) {
+	files, contents, err := OpenFiles(store.Config{FS: store.WithoutWrites(directory)})
+	if err != nil {
+		return nil, err
+	}
+	return contents, files.Close()
+}
+
 // Put replaces the content of name.
 func (f *Files) Put(name string, content []byte) {
 	f.replaceRecord(name, f.log.Append(recordKind, codec.AppendBytes(nil, name), content))

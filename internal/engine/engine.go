@@ -116,6 +116,8 @@ type Engine struct {
 	hasLinkEvent bool
 	// deadline is that of the last Output.
 	deadline monotonic.Time
+	// adoptAt is when to write the owner of the data directory, or Never unless that has data and no owner.
+	adoptAt monotonic.Time
 }
 
 // New opens the node's storage.
@@ -125,10 +127,13 @@ func New(now monotonic.Time, config Config) (*Engine, error) {
 	}
 	engine := &Engine{config: config}
 	engine.coalescer = readCoalescer{enabledAt: now.Add(credit.ReclaimDelay), bytesPerSecond: config.Capabilities.BytesPerSecond}
-	var err error
+	err := engine.claimDirectory(now)
+	if err != nil {
+		return nil, err
+	}
 	engine.inbox, err = inbox.Open(now, inbox.Config{
-		FS: config.FS, Submit: engine.submitJob, Capabilities: config.Capabilities, Random: config.Random, Logger: config.Logger,
-		FindDecoder: config.FindDecoder,
+		FS: engine.config.FS, Submit: engine.submitJob, Capabilities: config.Capabilities, Random: config.Random, Logger: config.Logger,
+		FindDecoder: config.FindDecoder, Site: config.Credentials.Certificate.Site,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the inbox: %w", err)
@@ -176,6 +181,7 @@ func (e *Engine) Advance(now monotonic.Time) Output {
 	for pass := 0; pass < maxPassCount && deadline <= now; pass++ {
 		deadline = e.role.advance(now)
 	}
+	e.advanceAdoption(now)
 	e.hasLinkEvent = false
 	datagrams, linkDeadline := e.endpoint.Flush(now)
 	if e.hasLinkEvent {
@@ -225,6 +231,9 @@ func (e *Engine) GetHealth(now monotonic.Time) Health {
 		health.Problem = "no relay is reachable"
 	case registeredAt == 0:
 		health.Problem = "this start is not yet registered in the site's ledger"
+		if e.adoptAt != monotonic.Never {
+			health.Problem += "; the data directory names no owner, and relays refuse it if it is a copy of another node's"
+		}
 	case !health.Ready:
 		health.Problem = "fetching the retained safety messages"
 	}

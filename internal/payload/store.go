@@ -38,6 +38,9 @@ type Store struct {
 	*Table
 }
 
+// IsStoreFile reports whether name is that of a Store's file in a data directory.
+func IsStoreFile(name string) bool { return store.IsSegmentName(storeLogName, name) }
+
 // OpenStore loads the payloads that FS holds.
 func OpenStore(now monotonic.Time, config StoreConfig) (*Store, error) {
 	log, records, err := store.Open(store.Config{

@@ -34,6 +34,12 @@ func parseSegmentName(logName, fileName string) (id uint64, isSegment bool) {
 	return id, err == nil && fileName == formatSegmentName(logName, id)
 }
 
+// IsSegmentName reports whether fileName is a segment of the log logName.
+func IsSegmentName(logName, fileName string) bool {
+	_, isSegment := parseSegmentName(logName, fileName)
+	return isSegment
+}
+
 func encodeSegmentHeader(version uint32) []byte {
 	header := binary.LittleEndian.AppendUint32([]byte(segmentMagic), version)
 	return binary.LittleEndian.AppendUint32(header, computeChecksum(header))

@@ -1,0 +1,69 @@
+package ledger
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/kernwick/kernwick/internal/codec"
+	"github.com/kernwick/kernwick/internal/consensus"
+	"github.com/kernwick/kernwick/internal/roster"
+	"github.com/kernwick/kernwick/internal/store"
+)
+
+// No name contains siteSeparator, so the prefix of one site's files never starts that of another.
+const (
+	siteSeparator = "~"
+	filePrefix    = "ledger" + siteSeparator
+)
+
+// IsLedgerFile reports whether name is that of a replica's file in a data directory.
+func IsLedgerFile(name string) bool { return strings.HasPrefix(name, filePrefix) }
+
+// SelectFiles returns the part of a data directory that holds the replica of site.
+func SelectFiles(files store.FS, site string) store.FS {
+	return store.WithPrefix(files, filePrefix+site+siteSeparator)
+}
+
+// ReadStoredRosters returns the rosters in the snapshots and logs of a data directory, which it does not change.
+func ReadStoredRosters(files store.FS) (rosters []*roster.Roster, err error) {
+	names, err := files.List()
+	if err != nil {
+		return nil, err
+	}
+	var sites []string
+	for _, name := range names {
+		if IsLedgerFile(name) {
+			sites = append(sites, strings.Split(name, siteSeparator)[1])
+		}
+	}
+	for _, site := range slices.Compact(sites) {
+		proposals, err := consensus.ReadStored(SelectFiles(files, site), func(snapshot io.Reader) error {
+			found, err := readSnapshotRosters(snapshot)
+			rosters = append(rosters, found...)
+			return err
+		})
+		if err != nil {
+			return nil, fmt.Errorf("read the ledger of site %s: %w", site, err)
+		}
+		for _, data := range proposals {
+			if stored, err := decodeCBOR[command](data); err == nil && stored.Roster != nil {
+				rosters = append(rosters, stored.Roster)
+			}
+		}
+	}
+	return rosters, nil
+}
+
+func readSnapshotRosters(snapshot io.Reader) (rosters []*roster.Roster, err error) {
+	r := restorer{source: bufio.NewReader(snapshot)}
+	var header snapshotHeader
+	r.readFrames(1, func(reader *codec.Reader) { header = readSnapshotHeader(reader) })
+	r.readFrames(header.SiteCount, func(reader *codec.Reader) {
+		rosters = append(rosters, roster.Read(reader))
+		reader.Rest() // The site's feed.
+	})
+	return rosters, r.err
+}
