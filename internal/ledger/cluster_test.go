@@ -28,27 +28,33 @@ const stepDuration = time.Millisecond
 
 // testNode is the Host of one replica. Each node's monotonic clock has another origin.
 type testNode struct {
-	cluster    *testCluster
-	name       string
-	replica    *Replica
-	disk       *store.MemFS
-	origin     time.Duration
-	wallOffset time.Duration
-	isIsolated bool
-	events     []func()
-	deadline   monotonic.Time
-	payloads   map[message.Digest]int
+	cluster            *testCluster
+	name               string
+	replica            *Replica
+	disk               *store.MemFS
+	origin             time.Duration
+	wallOffset         time.Duration
+	isIsolated         bool
+	dropsAnnouncements bool
+	events             []func()
+	deadline           monotonic.Time
+	payloads           map[message.Digest]int
 }
 
 // newTestCluster returns a cluster whose positions do not lapse.
 func newTestCluster(t *testing.T, limits Limits) *testCluster {
+	return startTestCluster(t, limits, roster.Settings{RobotClasses: []string{"robot"}, History: limits.History, PositionsNeverLapse: true})
+}
+
+// startTestCluster returns a cluster with genesis settings. If those are zero, its nodes act as those of an earlier release.
+func startTestCluster(t *testing.T, limits Limits, settings roster.Settings) *testCluster {
 	c := &testCluster{
 		t: t, now: 1, random: rand.NewChaCha8([32]byte{}), limits: limits,
 		rosters: []*roster.Roster{newTestRoster("s00", 4), newTestRoster("s01", 4)},
 	}
-	c.rosters[0].Settings = roster.Settings{RobotClasses: []string{"robot"}, History: limits.History, PositionsNeverLapse: true}
+	c.rosters[0].Settings = settings
 	for _, name := range c.rosters[0].ListVoterNames(nil) {
-		c.addNode(name)
+		c.addNode(name).dropsAnnouncements = settings.IsZero()
 	}
 	for _, robot := range allRobots {
 		c.mustCall(&Request{Register: &Register{Member: robot, Nonce: 1}})
@@ -86,6 +92,9 @@ func (n *testNode) startReplica() {
 func (n *testNode) cutPower() { n.replica, n.disk = nil, n.disk.Crash(nil) }
 
 func (n *testNode) SendToVoter(name string, _ bool, data []byte) {
+	if n.dropsAnnouncements && data[0] == announcementMessage {
+		return
+	}
 	for _, peer := range n.cluster.nodes {
 		if peer.name == name && peer.replica != nil && !peer.isIsolated && !n.isIsolated {
 			data = bytes.Clone(data)

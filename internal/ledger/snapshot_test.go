@@ -19,7 +19,7 @@ func drawStep(t *rapid.T, lastSequence uint64) func(*fixture) {
 	name, zone := fmt.Sprintf("s00-robot-%d", robot), rapid.SampledFrom([]string{"z0", "z1"}).Draw(t, "zone")
 	duration := time.Duration(rapid.IntRange(1, 12).Draw(t, "minutes")) * time.Minute
 	request := &Request{Nonce: rapid.Uint64Range(0, 200).Draw(t, "nonce")}
-	switch rapid.IntRange(0, 11).Draw(t, "kind") {
+	switch rapid.IntRange(0, 12).Draw(t, "kind") {
 	case 0, 1, 2:
 		fact := drawFact(t, lastSequence, receipt.Delivered, receipt.Applied, receipt.Refused)
 		siteName := rapid.SampledFrom([]string{"s00", "s01"}).Draw(t, "site")
@@ -38,6 +38,8 @@ func drawStep(t *rapid.T, lastSequence uint64) func(*fixture) {
 		request.Remove = &Remove{Name: name}
 	case 9:
 		request.Expire = &Expire{ID: message.ID{Sender: testSender, Serial: message.Serial{Epoch: 7, Sequence: lastSequence}}}
+	case 12:
+		return func(f *fixture) { f.stampAndApply(&command{Upgrade: f.payloads.combineAnnouncements()}) }
 	default:
 		request.Publish = newPublish("class=robot", func(p *Publish) { p.Retention = duration })
 	}

@@ -1,0 +1,80 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/audit"
+	"github.com/kernwick/kernwick/internal/receipt"
+)
+
+// runStarts reports for duration, as a relay does, that the given incarnations of robot0 run and confirm the closure of query.
+func (c *testCluster) runStarts(query *ClearanceQuery, duration time.Duration, incarnations ...receipt.Incarnation) {
+	var report StartReport
+	for _, incarnation := range incarnations {
+		report.Starts = append(report.Starts, receipt.Start{Member: robot0, Incarnation: incarnation})
+	}
+	for range duration / StartReportInterval {
+		report.Since = c.mustCall(&Request{FeedWitness: &FeedWitness{Starts: &report}}).Time
+		leader := c.waitForLeader()
+		for _, incarnation := range incarnations {
+			leader.replica.MergeFacts(leader.getTime(), "s00", []receipt.Fact{newFact(query.ID, receipt.Delivered, incarnation, robot0)}, true)
+		}
+		c.runFor(StartReportInterval)
+	}
+}
+
+func (c *testCluster) registerStart(expected receipt.Incarnation) receipt.Incarnation {
+	return c.mustCall(&Request{Register: &Register{Member: robot0, Nonce: c.random.Uint64(), Expected: expected}}).Registered.Incarnation
+}
+
+func newDuplicateCluster(t *testing.T) (*testCluster, *ClearanceQuery) {
+	c := newTestCluster(t, Limits{})
+	query := c.publishConfirmedClosure()
+	c.runStarts(query, 2*duplicateTimeout, 1, c.registerStart(1))
+	c.expectClearance(query, "robot-0:duplicate")
+	expectEqual(t, "duplicates", []string{"s00-robot-0"}, c.getHealth().Duplicates)
+	return c, query
+}
+
+func TestOriginalCountsAgainOnceItsCopyHasStopped(t *testing.T) {
+	c, query := newDuplicateCluster(t)
+	c.runFor(2 * duplicateTimeout)
+	c.runStarts(query, duplicateTimeout/2, 1)
+	c.expectClearance(query, "robot-0:duplicate")
+	c.runStarts(query, duplicateTimeout, 1)
+	c.expectClearance(query, "clear")
+	expectEqual(t, "next incarnation", 3, c.registerStart(1))
+	expectEqual(t, "events", []string{"duplicate detected incarnation 1 runs beside incarnation 2 [4]", "duplicate ended only incarnation 1 runs [4]"},
+		c.exportAudit(c.nodes, audit.KindDuplicate))
+}
+
+func TestCopyCountsOnlyAfterARestartWithoutTheOriginal(t *testing.T) {
+	c, query := newDuplicateCluster(t)
+	c.runStarts(query, duplicateTimeout, 1, c.registerStart(2))
+	c.runStarts(query, 2*duplicateTimeout, 3)
+	c.expectClearance(query, "robot-0:duplicate")
+	c.runStarts(query, 2*duplicateTimeout, c.registerStart(3))
+	c.expectClearance(query, "clear")
+}
+
+func TestPausedCopyIsDetectedAgainWhenItResumes(t *testing.T) {
+	c, query := newDuplicateCluster(t)
+	c.runStarts(query, 2*duplicateTimeout, 1)
+	c.runStarts(query, time.Second, 1, 2)
+	c.expectClearance(query, "robot-0:duplicate")
+}
+
+func TestOnlyAStartThatFollowsARecentOneWaitsForDetection(t *testing.T) {
+	for downtime, expected := range map[time.Duration]string{0: "robot-0:restarted", maxSightingGap: "clear"} {
+		c := newTestCluster(t, Limits{})
+		query := c.publishConfirmedClosure()
+		c.runStarts(query, time.Second, 1)
+		c.runFor(downtime)
+		c.runStarts(query, StartReportInterval, c.registerStart(1))
+		query.Watch = true
+		c.expectClearance(query, expected)
+		c.runStarts(query, duplicateDetectionTime, 2)
+		c.expectClearance(query, "clear")
+	}
+}

@@ -1,0 +1,96 @@
+package ledger
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/audit"
+	"github.com/kernwick/kernwick/internal/receipt"
+	"github.com/kernwick/kernwick/internal/roster"
+)
+
+func (c *testCluster) getHealth() *Health { return c.mustCall(&Request{Health: &HealthQuery{}}).Health }
+
+func TestUpgradeWaitsForEveryVoterAndCombinesTheirSettings(t *testing.T) {
+	c := startTestCluster(t, Limits{}, roster.Settings{})
+	c.mustCall(&Request{Enroll: &Enroll{Name: "s00-agv", Class: "agv", Zones: []string{"empty"}}})
+	c.mustCall(&Request{SetPositions: &SetPositions{TTL: new(time.Duration(0))}})
+	query := &ClearanceQuery{ID: c.mustCall(&Request{Publish: newClosure("empty")}).Status.ID, Zone: "empty"}
+	change := &Request{Caller: "admin", SetSettings: &SetSettings{Settings: roster.Settings{RobotClasses: []string{"robot"}}}}
+	for index, limits := range []Limits{{RobotClasses: []string{"agv"}}, {History: time.Hour}, {}} {
+		expectError(t, c.callLeader(change).getLast().Err, Conflict, "")
+		c.nodes[index].cutPower()
+		c.limits, c.nodes[index].dropsAnnouncements = limits, false
+		c.nodes[index].startReplica()
+		c.runFor(2 * time.Second)
+	}
+	expectEqual(t, "settings", roster.Settings{RobotClasses: []string{"agv", "robot"}, History: time.Hour, PositionsNeverLapse: true}, c.getHealth().Settings)
+	for range 4 {
+		c.expectClearance(query, "agv:not_targeted")
+		leader := c.waitForLeader()
+		leader.cutPower()
+		c.waitForLeader()
+		leader.startReplica()
+		c.runFor(time.Second)
+	}
+
+	change.SetSettings.IfRosterVersion = c.getHealth().RosterVersion
+	c.mustCall(change)
+	expectError(t, c.callLeader(change).getLast().Err, Conflict, "roster_version")
+	c.expectClearance(query, "clear")
+	expectEqual(t, "events", []string{
+		"settings robot_classes=agv,robot history=1h0m0s positions_lapse=false", "settings admin robot_classes=robot history=15m0s positions_lapse=false",
+	}, c.exportAudit(c.nodes, audit.KindSettings))
+}
+
+func TestPositionsFromBeforeTheUpgradeLapse(t *testing.T) {
+	for ttl, statedTTL := range map[time.Duration]*time.Duration{DefaultPositionTTL: nil, time.Second: new(time.Second)} {
+		f, query := newClearFixture(t)
+		f.mustSubmit(&Request{SetPositions: &SetPositions{TTL: statedTTL}})
+		f.stampAndApply(&command{Upgrade: &roster.Settings{RobotClasses: []string{"robot"}}})
+		for range 2 {
+			f.elapsed += ttl - 1
+			f.expectClearance(query, "clear")
+			f.elapsed++
+			f.expectClearance(query, allLapsed)
+			f.mustSubmit(newReport("feed", getInitialPositions()))
+		}
+	}
+}
+
+// newGoldenFixture returns the state in testdata/settings.snapshot, which later versions must read.
+func newGoldenFixture(t *testing.T) *fixture {
+	f, _ := newUpgradedFixture(t)
+	f.mustSubmit(&Request{Caller: "other", SetPositions: &SetPositions{
+		Positions: map[string][]string{"s00-robot-1": {"z0"}}, SourceSequence: new(uint64(5)), TTL: new(time.Minute),
+	}})
+	f.mustSubmit(&Request{Remove: &Remove{Name: "s00-robot-3", IsOffSite: true}})
+	for _, start := range []receipt.Start{{Member: robot0, Incarnation: 1}, {Member: robot2, Incarnation: 1}} {
+		f.mustSubmit(&Request{Register: &Register{Member: start.Member, Nonce: 2, Expected: 1, FollowsRecentStart: true}})
+		f.stampAndApply(&command{Duplicate: &duplicateChange{Start: start, RegisteredAt: f.Stamp.Upper, Evidence: &duplicate{Original: 1, LatestCopy: 2}}})
+	}
+	f.stampAndApply(&command{Duplicate: &duplicateChange{Start: receipt.Start{Member: robot2, Incarnation: 1}, RegisteredAt: f.Stamp.Upper}})
+	return f
+}
+
+func TestStoredSnapshotKeepsSettingsSourcesAndDuplicates(t *testing.T) {
+	expected := newGoldenFixture(t)
+	data, err := os.ReadFile("testdata/settings.snapshot")
+	if err != nil {
+		t.Fatal(err)
+	}
+	decoded, err := restoreState(bytes.NewReader(data), "s00", &payloadCounter{}, &snapshotView{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	restored := decoded.finishRestore()
+	expectEqual(t, "settings", expected.getSettings(), restored.getSettings())
+	expectEqual(t, "timeline", expected.Timeline, restored.Timeline)
+	expectEqual(t, "sources", expected.PositionSources, restored.PositionSources)
+	for _, robot := range allRobots {
+		expectEqual(t, fmt.Sprint("member ", robot), expected.members.states[robot], restored.members.states[robot])
+	}
+}
