@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/monotonic"
 	"github.com/kernwick/kernwick/internal/roster"
 	"github.com/kernwick/kernwick/internal/token"
 )
@@ -17,6 +18,8 @@ type exchange struct {
 	*server
 	writer  http.ResponseWriter
 	request *http.Request
+	// arrivedAt is the earliest time at which the request may have reached this machine.
+	arrivedAt monotonic.Time
 	// claims is nil on a public route.
 	claims *token.Claims
 	// rosters is as of the authentication. Each call of Gateway.GetRosters waits for the core.

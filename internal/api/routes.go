@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/boottime"
 	"github.com/kernwick/kernwick/internal/dashboard"
 	"github.com/kernwick/kernwick/internal/token"
 )
@@ -96,7 +97,7 @@ func (s *server) bindRoute(route route) http.HandlerFunc {
 	observe := s.metrics.newRouteObserver(route.method, route.path)
 	return func(writer http.ResponseWriter, request *http.Request) {
 		startedAt := time.Now()
-		x := &exchange{server: s, writer: writer, request: request}
+		x := &exchange{server: s, writer: writer, request: request, arrivedAt: s.stalls.getEarliestArrival(boottime.Now())}
 		if err := x.serveRoute(&route); err != nil {
 			problem := s.convertError(err)
 			x.statusCode = cmp.Or(x.statusCode, problem.Status)

@@ -53,6 +53,7 @@ type server struct {
 	publishSlots   publishSlots
 	metrics        *serverMetrics
 	duplicateNames duplicateNameCache
+	stalls         stallMonitor
 	// tls is nil if the server uses plain HTTP.
 	tls *tlsSource
 }
@@ -70,6 +71,9 @@ func Serve(ctx context.Context, gateway Gateway, node *config.Node, logger *slog
 func ServeListener(ctx context.Context, listener net.Listener, gateway Gateway, node *config.Node, logger *slog.Logger) error {
 	defer listener.Close()
 	apiServer := newServer(gateway, node, logger)
+	ctx, stopTicks := context.WithCancel(ctx)
+	defer stopTicks()
+	go apiServer.stalls.recordTicks(ctx)
 	httpServer := &http.Server{
 		Handler:           apiServer.buildHandler(),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
