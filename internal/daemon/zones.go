@@ -48,7 +48,10 @@ func (d *Daemon) GetZones() (engine.Zones, <-chan struct{}) {
 		return engine.Zones{Problem: d.err.Error()}, nil
 	}
 	zones := d.engine.GetZones(readClock())
-	return zones, nil
+	if d.zoneWatch.compareZones(zones); d.zoneWatch.changed == nil {
+		d.zoneWatch.changed = make(chan struct{})
+	}
+	return zones, d.zoneWatch.changed
 }
 
 // AcknowledgeZones reports the zone state with id as applied.
