@@ -50,6 +50,7 @@ type Server struct {
 	currentAt    monotonic.Time
 	compressor   compressor
 	closurePacer closurePacer
+	starts       heardStarts
 	// offerHeader and scratch hold the offer that is being encoded.
 	offerHeader message.Header
 	scratch     []byte

@@ -111,8 +111,11 @@ func (s *Session) HandleMessage(now monotonic.Time, data []byte) error {
 	}
 }
 
-// SetStorageFailed records whether the device reports a full or failing disk.
-func (s *Session) SetStorageFailed(isFailed bool) { s.isStorageFailed = isFailed }
+// SetStorageFailed records, for each poll, whether the device reports a full or failing disk.
+func (s *Session) SetStorageFailed(isFailed bool) {
+	s.isStorageFailed = isFailed
+	s.noteStart(0)
+}
 
 // GetCurrentAt returns the last time at which the device had every committed safety message that targets it, or 0.
 func (s *Session) GetCurrentAt() monotonic.Time {
@@ -268,7 +271,7 @@ func (s *Session) handleWant(now monotonic.Time, want wire.Want) error {
 
 func (s *Session) handleReceipt(now monotonic.Time, report wire.Receipt) error {
 	// One link belongs to one start of the device, so its incarnation holds for the earlier claims too.
-	s.incarnation = max(s.incarnation, report.Incarnation)
+	s.noteStart(report.Incarnation)
 	for i := range report.Claims {
 		claim := &report.Claims[i]
 		progress := s.findReportedCursor(claim.Sender)
@@ -327,7 +330,9 @@ func (s *Session) handleRegister(now monotonic.Time, request wire.Register) {
 	}
 	s.cancelRegistration = s.server.config.Upstream.Register(now, s.member, request, s.connection.Capabilities(), resolved,
 		func(result wire.Registered) {
-			s.isRegistering = false
+			if s.isRegistering = false; result.Accepted {
+				s.noteStart(result.Incarnation)
+			}
 			s.connection.Send(link.Control, result.Append(nil))
 		})
 }
