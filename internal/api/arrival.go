@@ -54,12 +54,11 @@ func (m *stallMonitor) getEarliestArrival(now monotonic.Time) monotonic.Time {
 // long it waits in this gateway or on its way to the leader. Unless request has an IssuedAt, it first reads the ledger's time.
 func (x *exchange) callLedgerAsOfArrival(site string, request *ledger.Request) (*ledger.Response, error) {
 	if request.IssuedAt == (ledger.Time{}) {
-		arrivedAt := boottime.Now()
 		response, err := x.callLedger(site, &ledger.Request{Ping: &ledger.Ping{}}, ledgerTimeout)
 		if err != nil {
 			return nil, err
 		}
-		request.IssuedAt = response.Time.Add(-boottime.Since(arrivedAt))
+		request.IssuedAt = response.Time.Add(-boottime.Since(x.arrivedAt))
 	}
 	return x.callLedger(site, request, ledgerTimeout)
 }

@@ -21,6 +21,8 @@ const (
 	duplicateDetectionTime = 2 * time.Second
 	// duplicateTimeout is how long only one start must be heard before the others count as ended.
 	duplicateTimeout = 5 * time.Second
+	// replacementTimeout replaces duplicateTimeout if that start is the later one, and the earlier one was heard only briefly.
+	replacementTimeout = time.Minute
 	// maxSightingGap is the longest silence of a start that counts as heard without interruption.
 	maxSightingGap = 3 * StartReportInterval
 )
@@ -125,7 +127,14 @@ func (r *Replica) mayStillRun(now monotonic.Time, member memberset.Index) bool {
 func (r *Replica) observeStart(now monotonic.Time, start receipt.Start, since upperTime) {
 	member := &r.state.members.states[start.Member]
 	isCurrent := start.Incarnation == member.Incarnation
-	if isCurrent && member.Duplicate == nil || since <= member.RegisteredAt || r.state.isRegistrationLost(member, start.Incarnation) {
+	if isCurrent && member.Duplicate == nil || since <= member.RegisteredAt {
+		return
+	}
+	if r.state.isRegistrationLost(member, start.Incarnation) {
+		// An earlier epoch voids the inheritance without a raise.
+		if r.state.isUnaccounted(r.state.Epoch - 1) {
+			r.reportLostEpoch(now, r.state.Epoch-1)
+		}
 		return
 	}
 	evidence := *cmp.Or(member.Duplicate, &duplicate{})
@@ -134,11 +143,15 @@ func (r *Replica) observeStart(now monotonic.Time, start receipt.Start, since up
 		evidence = duplicate{Original: min(start.Incarnation, member.Incarnation), LatestCopy: max(start.Incarnation, member.getHighestIncarnation())}
 	}
 	change := &duplicateChange{Start: start, RegisteredAt: member.RegisteredAt}
-	switch duration := r.leadership.extendSightingRun(start, since); {
+	timeout := duplicateTimeout
+	if isCurrent && evidence.Original == 0 {
+		timeout = replacementTimeout
+	}
+	switch duration := min(r.leadership.extendSightingRun(start, since), time.Duration(since-member.RegisteredAt)); {
 	case member.Duplicate == nil || *member.Duplicate != evidence:
 		change.Evidence = &evidence
 		r.proposeDuplicateChange(now, change, "several machines use the identity of one member; switch off the copy")
-	case duration >= duplicateTimeout && since > member.RegisteredAt+upperTime(duplicateTimeout) && evidence.canBeRealDevice(start.Incarnation):
+	case duration >= timeout && evidence.canBeRealDevice(start.Incarnation):
 		r.proposeDuplicateChange(now, change, "only one machine still uses the identity of a member")
 	}
 }

@@ -78,3 +78,23 @@ func TestOnlyAStartThatFollowsARecentOneWaitsForDetection(t *testing.T) {
 		c.expectClearance(query, "clear")
 	}
 }
+
+func TestBriefOverlapEndsWithoutARestart(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	query := c.publishConfirmedClosure()
+	c.registerStart(1)
+	c.runFor(StartReportInterval)
+	c.runStarts(query, 2*StartReportInterval, 1, 2)
+	c.runStarts(query, replacementTimeout-time.Second, 2)
+	expectEqual(t, "duplicates", []string{"s00-robot-0"}, c.getHealth().Duplicates)
+	c.runStarts(query, 3*time.Second, 2)
+	expectEqual(t, "duplicates", nil, c.getHealth().Duplicates)
+}
+
+func TestStartThatTheLedgerNeverRegisteredRevealsALostHistory(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	query := c.publishConfirmedClosure()
+	c.restartAll(time.Second)
+	c.runStarts(&ClearanceQuery{}, witnessTimeout, 2)
+	expectEqual(t, "cause", CauseHistoryLost, c.mustCall(&Request{Clearance: query}).Clearance.Cause)
+}

@@ -1,0 +1,38 @@
+# Two machines with one identity
+
+## Problem
+
+A copy of a robot's directory registered a later incarnation. Its receipts then cleared the zone while the real robot lacked the
+closure, and after the copy stopped, the robot's older incarnation never counted again. Wire format v1 cannot change, and devices
+on the earlier release register only once for each start.
+
+## Options
+
+| Evidence | Verdict |
+|---|---|
+| Two addresses, or two relays at once | Rejected: roaming and failover look the same. |
+| A receipt with an old incarnation | Rejected: relays replay a dead session's claims, and merging keeps only the highest incarnation. |
+| Data from an old incarnation after the next registration | Chosen. A relay learns a link's incarnation from Registered or from any Receipt. |
+
+"After" needs an order between a relay and the ledger. Each report's response carries a ledger time, and the next report lists the
+starts heard since that response, so a delayed report proves nothing new. The time is one that a quorum has confirmed: a leader
+that resumes from a pause would otherwise date its socket's old packets as new. The report travels in `FeedWitness`, because an
+older gateway closes the link of a relay that sends an unknown request.
+
+## Recovery
+
+Making the device register again would need new firmware, and two live machines would take turns. The ledger instead returns to the
+surviving incarnation, and remembers the highest so that it never reuses one.
+
+"The copy was switched off" and "the original is paused" both leave one start. The ledger takes the earlier start for the real
+robot. It counts again after 5 s alone, whereas the later one needs a restart. Within a packet lifetime of the registration, a
+late packet could explain the evidence, so that case ends after a minute.
+
+## The time before detection
+
+Confirmations of a new start wait 2 s. At first that applied to every restart, which delayed a robot that had been off for hours and
+protected nothing. It now applies only if the member was heard in the last 1.5 s.
+
+In the simulator (`TestClonedRobotBlocksItsZoneUntilTheCopyStops`, seeds 1 to 30, 60 closures each) no answer was falsely clear.
+The duplicate blocked 0.1 to 0.8 s after the copy was ready. The zone was clear 5.3 to 7.7 s after the copy stopped, and 13.4 s in
+one run. 180 restarts behind a paused relay caused no report.
