@@ -57,6 +57,8 @@ type Session struct {
 	isStorageFailed      bool
 	incarnation          receipt.Incarnation
 	cancelRegistration   func()
+	// hasForeignInbox makes the session ignore the device, which thus stays unreachable and unregistered.
+	hasForeignInbox bool
 	// isRegistering limits a device to one request in the ledger at a time.
 	isRegistering bool
 	// parts holds the arguments of Connection.Send, which would otherwise be allocated for each offer.
@@ -91,6 +93,9 @@ func (s *Session) Close() {
 
 // HandleMessage processes a message of the device.
 func (s *Session) HandleMessage(now monotonic.Time, data []byte) error {
+	if s.hasForeignInbox {
+		return nil
+	}
 	switch wire.GetType(data) {
 	case wire.TypeAttach:
 		return wire.Handle(data, wire.ReadAttach, func(attach wire.Attach) error {
@@ -133,6 +138,9 @@ func (s *Session) isAttached() bool { return s.server.findAttached(s.member) == 
 
 func (s *Session) handleAttach(now monotonic.Time, attach wire.Attach) {
 	isRepeated := s.isAttached()
+	if s.hasForeignInbox = !isRepeated && slices.ContainsFunc(attach.Resolved, s.isForeignPosition); s.hasForeignInbox {
+		return
+	}
 	s.uploads.CancelAll()
 	s.server.setAttached(s.member, s)
 	s.senders.isUnlimited, s.skipsClaimed = attach.IsPartial(), attach.IsPartial() && !isRepeated
