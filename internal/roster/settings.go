@@ -97,12 +97,13 @@ func (s *Settings) listClassNames() []string { return slices.Sorted(maps.Keys(s.
 
 // String returns every setting as KEY=VALUE, for logs.
 func (s *Settings) String() string {
-	text := fmt.Sprintf("robot_classes=%s history=%s positions_lapse=%t", strings.Join(s.RobotClasses, ","), s.GetHistory(), !s.PositionsNeverLapse)
+	var text strings.Builder
+	fmt.Fprintf(&text, "robot_classes=%s history=%s positions_lapse=%t", strings.Join(s.RobotClasses, ","), s.GetHistory(), !s.PositionsNeverLapse)
 	for _, name := range s.listClassNames() {
-		text += fmt.Sprintf(" %s.zone_state=%t", name, s.Classes[name].ZoneState)
+		fmt.Fprintf(&text, " %s.zone_state=%t", name, s.Classes[name].ZoneState)
 		if guarantee := s.Classes[name].StopGuarantee; guarantee != nil {
-			text += fmt.Sprintf(" %[1]s.max_staleness=%[2]s %[1]s.braking_time=%[3]s", name, guarantee.MaxStaleness, guarantee.BrakingTime)
+			fmt.Fprintf(&text, " %[1]s.max_staleness=%[2]s %[1]s.braking_time=%[3]s", name, guarantee.MaxStaleness, guarantee.BrakingTime)
 		}
 	}
-	return text
+	return text.String()
 }
