@@ -51,6 +51,9 @@ func (r *Replica) getHoldings() consensus.Holdings {
 	if r.config.GetPayloadHoldings != nil {
 		holdings = r.config.GetPayloadHoldings()
 	}
+	if r.countMissingAuditEvents() > 0 {
+		holdings.CompleteIndex = 0
+	}
 	return holdings
 }
 
