@@ -21,6 +21,8 @@ older gateway closes the link of a relay that sends an unknown request.
 
 ## Recovery
 
+While a member is a duplicate, the leader ignores its receipts, which relays repeat anyway.
+
 Making the device register again would need new firmware, and two live machines would take turns. The ledger instead returns to the
 surviving incarnation, and remembers the highest so that it never reuses one.
 

@@ -113,7 +113,13 @@ func (x *exchange) parseEnrollment(site string, enrollment *client.Enrollment) (
 			return member, newProblem(http.StatusUnprocessableEntity, "address", enrollment.Address, "must have the form IP:PORT")
 		}
 	}
-	if other, _ := roster.FindMember(member.Name, x.gateway.GetRosters()); other != nil && other.Site != site {
+	// Gossip may not yet have brought a removal in the other site.
+	var other *roster.Roster
+	isFree := func(rosters []*roster.Roster) bool {
+		other, _ = roster.FindMember(member.Name, rosters)
+		return other == nil || other.Site == site
+	}
+	if !isFree(x.waitForRosters(isFree)) {
 		return member, newProblem(http.StatusConflict, "name", member.Name, "is already a member of site %s", other.Site)
 	}
 	return member, nil

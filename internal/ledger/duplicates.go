@@ -83,7 +83,7 @@ func (s *state) applyDuplicateChange(change *duplicateChange) *Error {
 	}
 	member := &s.members.states[index]
 	wasDuplicate := member.Duplicate != nil
-	member.Duplicate = change.Evidence
+	s.members.setDuplicate(index, change.Evidence)
 	event := audit.Event{Kind: audit.KindDuplicate, Members: memberset.Of(index)}
 	switch {
 	case !wasDuplicate && change.Evidence != nil:
@@ -98,6 +98,18 @@ func (s *state) applyDuplicateChange(change *duplicateChange) *Error {
 	}
 	s.clearanceVersion++
 	return nil
+}
+
+// omitDuplicates removes the members of the own site from fact whose claim may be that of a copy. Relays repeat the claims later.
+func (s *state) omitDuplicates(fact *receipt.Fact) {
+	if s.members.duplicates.IsEmpty() {
+		return
+	}
+	remaining := fact.Members.Difference(s.members.duplicates)
+	if fact.Incarnations != nil {
+		fact.Incarnations = selectIncarnations(fact, remaining)
+	}
+	fact.Members = remaining
 }
 
 // observeStarts handles a relay's report, and returns the time for its next one.

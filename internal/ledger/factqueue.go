@@ -72,6 +72,9 @@ func (r *Replica) MergeFacts(now monotonic.Time, site string, facts []receipt.Fa
 		if !hasIncarnations(&fact) {
 			fact.Incarnations = nil
 		}
+		if target == r.state.own {
+			r.state.omitDuplicates(&fact)
+		}
 		fact.Detail = fact.Detail[:min(len(fact.Detail), receipt.MaxDetailLength)]
 		queue.getBatch(now, target).AddFact(&fact)
 		queue.byteCount += factBytes + len(fact.Detail) + 8*len(fact.Members) + incarnationBytes*len(fact.Incarnations)

@@ -16,6 +16,8 @@ type memberTable struct {
 	// byZone and positioned index memberState.Zones.
 	byZone     map[string]memberset.Set
 	positioned memberset.Set
+	// duplicates indexes memberState.Duplicate.
+	duplicates memberset.Set
 }
 
 // memberState's slices and pointers are replaced, never modified.
@@ -61,6 +63,14 @@ func (t *memberTable) setZones(index memberset.Index, zones []string) {
 		members.Add(index)
 		t.byZone[zone] = members
 		t.positioned.Add(index)
+	}
+}
+
+func (t *memberTable) setDuplicate(index memberset.Index, evidence *duplicate) {
+	if t.states[index].Duplicate = evidence; evidence != nil {
+		t.duplicates.Add(index)
+	} else {
+		t.duplicates.Remove(index)
 	}
 }
 
