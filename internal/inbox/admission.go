@@ -3,6 +3,7 @@ package inbox
 import (
 	"github.com/kernwick/kernwick/internal/message"
 	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/store"
 )
 
 const (
@@ -20,6 +21,10 @@ const (
 // admission bounds memory. Data that does not fit is dropped, and a fresh
 // Attach makes the relay repeat it once there is room.
 type admission struct {
+	config  *Config
+	log     *store.Log
+	commits *commits
+
 	// backlogCost is the sum of entry.getCost over all backlogs.
 	backlogCost int
 	// resumeCost is the backlogCost below which dropped offers fit again, or 0 if none was dropped for it.
@@ -38,59 +43,59 @@ func (e *entry) getCost() int {
 	return 1 + int(e.blob.Size()/blockBytes)
 }
 
-func (in *Inbox) getBufferLimit() int {
-	return in.config.scaleWithRate(4, minBufferBytes, maxBufferBytes)
+func (a *admission) getBufferLimit() int {
+	return a.config.scaleWithRate(4, minBufferBytes, maxBufferBytes)
 }
 
 // getBufferedBytes excludes the commit that is being synced, which may be larger than the limit by itself.
-func (in *Inbox) getBufferedBytes() int {
-	if in.commits.isSyncing {
-		return in.log.BufferedBytes() - in.commits.checkpoints.lastBytes
+func (a *admission) getBufferedBytes() int {
+	if a.commits.isSyncing {
+		return a.log.BufferedBytes() - a.commits.checkpoints.lastBytes
 	}
-	return in.log.BufferedBytes()
+	return a.log.BufferedBytes()
 }
 
 // admitBytes reports whether the log can take more data. Safety messages have a reserve.
-func (in *Inbox) admitBytes(isSafety bool) bool {
-	limit := in.getBufferLimit()
+func (a *admission) admitBytes(isSafety bool) bool {
+	limit := a.getBufferLimit()
 	if isSafety {
 		limit *= 2
 	}
-	isAdmitted := in.log.Err() == nil && in.getBufferedBytes() < limit
-	in.admission.isStalled = in.admission.isStalled || !isAdmitted
+	isAdmitted := a.log.Err() == nil && a.getBufferedBytes() < limit
+	a.isStalled = a.isStalled || !isAdmitted
 	return isAdmitted
 }
 
 // admitEntry reports whether s, which is nil if there are too many senders, can take an offer or a gap.
-func (in *Inbox) admitEntry(s *stream, serial message.Serial, isSafety bool) bool {
+func (a *admission) admitEntry(s *stream, serial message.Serial, isSafety bool) bool {
 	if s == nil {
-		if !in.admission.hasTooManySenders {
-			in.config.Logger.Error("inbox ignores new senders", "max_sender_count", maxSenderCount)
+		if !a.hasTooManySenders {
+			a.config.Logger.Error("inbox ignores new senders", "max_sender_count", maxSenderCount)
 		}
-		in.admission.hasTooManySenders = true
+		a.hasTooManySenders = true
 		return false
 	}
-	limit := in.config.MaxBacklog
+	limit := a.config.MaxBacklog
 	if isSafety {
 		limit += limit / 4
 	}
-	if in.admission.backlogCost >= limit && s.sender != in.zones.stateSender {
-		in.admission.resumeCost = max(in.admission.resumeCost, limit-limit/8)
+	if a.backlogCost >= limit && !s.isZoneState {
+		a.resumeCost = max(a.resumeCost, limit-limit/8)
 		return false
 	}
-	// After corruption, a whole backlog can be pending. What precedes it must still get in.
+	// After corruption, a whole backlog can be pending. What precedes it must still get a.
 	laterCount := len(s.pending) - countThrough(s.pending, serial)
-	if len(s.pending)-laterCount+len(s.gaps) >= maxUnresolvedCount || len(s.pending) >= 2*in.config.MaxBacklog+maxUnresolvedCount {
-		in.admission.isStalled = true
+	if len(s.pending)-laterCount+len(s.gaps) >= maxUnresolvedCount || len(s.pending) >= 2*a.config.MaxBacklog+maxUnresolvedCount {
+		a.isStalled = true
 		return false
 	}
-	return in.admitBytes(isSafety)
+	return a.admitBytes(isSafety)
 }
 
 // resumeIfRecovered sends a fresh Attach when dropped or lost data can be accepted again.
 func (in *Inbox) resumeIfRecovered(now monotonic.Time) {
 	state := &in.admission
-	isDue := in.uplink.mustReattach || state.isStalled || state.backlogCost < state.resumeCost || in.uplink.isPartial != in.hasManySenders()
+	isDue := in.uplink.mustReattach || state.isStalled || state.backlogCost < state.resumeCost || in.uplink.isPartial != in.streams.hasManySenders()
 	if isDue && in.uplink.send != nil && in.log.Err() == nil && !in.IsCongested() {
 		in.Attach(now, in.uplink.send)
 	}
@@ -98,7 +103,9 @@ func (in *Inbox) resumeIfRecovered(now monotonic.Time) {
 
 // IsCongested reports whether half of the write buffer is used. A source that
 // pauses meanwhile never has data dropped for lack of buffer.
-func (in *Inbox) IsCongested() bool { return in.getBufferedBytes() >= in.getBufferLimit()/2 }
+func (in *Inbox) IsCongested() bool {
+	return in.admission.getBufferedBytes() >= in.admission.getBufferLimit()/2
+}
 
 // IsStorageFailed reports whether the disk is full or failing, or the application's backlog is at its bound.
 func (in *Inbox) IsStorageFailed() bool {

@@ -25,23 +25,23 @@ type cachedMessage struct {
 var idleMessages = sync.Pool{New: func() any { return new(cachedMessage) }}
 
 // cacheMessage spares a subscriber that keeps up the read and the parsing of the stored record.
-func (in *Inbox) cacheMessage(stored *entry, header *message.Header, inline []byte) {
+func (sub *subscriber) cacheMessage(stored *entry, header *message.Header, inline []byte) {
 	size := cachedHeaderBytes + len(inline)
-	if in.isSubscribed && stored.blob == nil && len(header.Attributes) == 0 && in.cachedBytes+size <= maxCachedBytes {
+	if sub.isSubscribed && stored.blob == nil && len(header.Attributes) == 0 && sub.cachedBytes+size <= maxCachedBytes {
 		cached := idleMessages.Get().(*cachedMessage)
 		if cap(cached.payload) > maxSlackBytes+2*len(inline) {
 			cached.payload = nil
 		}
 		cached.header, cached.payload = *header, append(cached.payload[:0], inline...)
-		stored.cached, in.cachedBytes = cached, in.cachedBytes+cap(cached.payload)+cachedHeaderBytes
+		stored.cached, sub.cachedBytes = cached, sub.cachedBytes+cap(cached.payload)+cachedHeaderBytes
 	}
 }
 
 // takeCachedMessage removes the cached copy of stored and returns it, or nil.
-func (in *Inbox) takeCachedMessage(stored *entry) *cachedMessage {
+func (sub *subscriber) takeCachedMessage(stored *entry) *cachedMessage {
 	cached := stored.cached
 	if stored.cached = nil; cached != nil {
-		in.cachedBytes -= cachedHeaderBytes + cap(cached.payload)
+		sub.cachedBytes -= cachedHeaderBytes + cap(cached.payload)
 	}
 	return cached
 }

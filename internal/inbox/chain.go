@@ -41,9 +41,9 @@ func (in *Inbox) addPending(s *stream, added *entry) {
 
 // releaseEntry frees what an entry holds. The caller removes it from its list.
 func (in *Inbox) releaseEntry(released *entry) {
-	in.takeCachedMessage(released)
+	in.subscriber.takeCachedMessage(released)
 	if released.arrival != nil {
-		in.cancelTransfer(released)
+		in.transfers.cancelTransfer(released)
 		released.arrival = nil
 	}
 	if released.record != nil {
@@ -78,7 +78,7 @@ func (in *Inbox) advanceStream(now monotonic.Time, s *stream) {
 	for in.resolveMessage(s) || in.resolveGap(s) || in.skipCommitted(now, s) {
 		in.requestSync(now.Add(moreOffersDelay))
 	}
-	in.startTransfers(s)
+	in.transfers.startTransfers(s)
 }
 
 // resolveMessage moves the next stored message to the backlog, if it is not blocked.
@@ -163,7 +163,7 @@ func (in *Inbox) rewindStream(s *stream, index int) {
 		switch {
 		case offset == 0 && later.blob != nil:
 			in.log.Release(later.record)
-			in.uplink.orphans = append(in.uplink.orphans, later.blob.Digest())
+			in.transfers.orphans = append(in.transfers.orphans, later.blob.Digest())
 		case offset == 0 || later.gap != nil:
 			in.releaseEntry(later)
 		default:

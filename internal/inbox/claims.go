@@ -30,7 +30,7 @@ func (in *Inbox) confirmStream(now monotonic.Time, s *stream) {
 	before := s.getConfirmed()
 	for s.confirmedCount < len(s.backlog) && in.log.IsDurable(s.backlog[s.confirmedCount].record) {
 		confirmed := s.backlog[s.confirmedCount]
-		if refusal, isMissed := in.missed.findRefusal(s.sender, confirmed); isMissed {
+		if refusal, isMissed := s.findRefusal(confirmed); isMissed {
 			s.runs = appendRun(s.runs, refusal)
 		} else {
 			s.extendRuns(confirmed)
@@ -39,18 +39,18 @@ func (in *Inbox) confirmStream(now monotonic.Time, s *stream) {
 		if confirmed.isSafety {
 			s.lastSafety = confirmed.serial
 		}
-		if (confirmed.isSafety || confirmed.gap != nil) && s.sender != in.zones.stateSender && s.sender != in.zones.payloadSender {
+		if (confirmed.isSafety || confirmed.gap != nil) && !s.isZoneState && s.sender != in.zones.payloadSender {
 			s.lastCritical = confirmed.serial
-			in.markCritical(s)
+			in.subscriber.markCritical(s)
 		}
 		if !confirmed.serial.After(s.committed) {
-			in.requestCheckpoint(now) // The cursor is ahead of the disk, so the entry can be deleted.
+			in.commits.requestCheckpoint(now) // The cursor is ahead of the disk, so the entry can be deleted.
 		}
 	}
-	if s.sender == in.zones.stateSender && s.getConfirmed() != before {
+	if s.isZoneState && s.getConfirmed() != before {
 		in.consumeStates(now, s)
 	}
-	in.markReady(s)
+	in.subscriber.markReady(s)
 	if in.uplink.send != nil {
 		in.uplink.claims = append(in.uplink.claims, s.runs[countRunsThrough(s.runs, before):]...)
 	}

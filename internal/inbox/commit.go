@@ -43,9 +43,9 @@ func (in *Inbox) Commit(now monotonic.Time, cursor Cursor, state []byte, done fu
 		}
 		return
 	}
-	in.applyCursor(cursor, func(s *stream, serial message.Serial) {
+	in.streams.applyCursor(cursor, func(s *stream, serial message.Serial) {
 		s.committed = serial
-		in.markCritical(s)
+		in.subscriber.markCritical(s)
 	})
 	if state != nil {
 		in.commits.state = append(in.commits.state[:0], state...)
@@ -53,7 +53,7 @@ func (in *Inbox) Commit(now monotonic.Time, cursor Cursor, state []byte, done fu
 	if done != nil {
 		in.commits.waiters = append(in.commits.waiters, done)
 	}
-	in.requestCheckpoint(now)
+	in.commits.requestCheckpoint(now)
 }
 
 // Release is Commit with the stored state, except that the messages that it newly covers are never claimed as Applied.
@@ -61,7 +61,7 @@ func (in *Inbox) Release(now monotonic.Time, cursor Cursor) error {
 	if err := in.validateCommit(cursor, nil); err != nil {
 		return err
 	}
-	in.applyCursor(cursor, func(s *stream, serial message.Serial) {
+	in.streams.applyCursor(cursor, func(s *stream, serial message.Serial) {
 		if serial.After(s.committed) {
 			s.committed = serial
 			if serial.After(s.released) {
@@ -69,88 +69,38 @@ func (in *Inbox) Release(now monotonic.Time, cursor Cursor) error {
 			}
 		}
 	})
-	in.requestCheckpoint(now)
+	in.commits.requestCheckpoint(now)
 	return nil
 }
 
 // CountUncommitted returns the number of entries that the application can read and has not committed.
 func (in *Inbox) CountUncommitted() (count int) {
-	for _, s := range in.streams {
+	for _, s := range in.streams.list {
 		count += s.confirmedCount - s.countCommitted()
 	}
 	return count
-}
-
-func (in *Inbox) markCritical(s *stream) {
-	if !s.isCritical && s.lastCritical.After(s.committed) {
-		s.isCritical, in.critical = true, append(in.critical, s)
-	}
-}
-
-// hasUncommittedSafety reports whether the lastCritical of any stream is uncommitted.
-func (in *Inbox) hasUncommittedSafety() bool {
-	for _, s := range slices.Backward(in.critical) {
-		if s.lastCritical.After(s.committed) {
-			return true
-		}
-		s.isCritical, in.critical = false, in.critical[:len(in.critical)-1]
-	}
-	return false
 }
 
 func (in *Inbox) validateCommit(cursor Cursor, state []byte) error {
 	if len(state) > MaxStateBytes {
 		return fmt.Errorf("state of %d bytes exceeds the limit of %d", len(state), MaxStateBytes)
 	}
-	senderCount := len(in.streams)
-	for sender := range cursor {
-		if in.streamsBySender[sender] == nil {
-			if _, err := message.ParseSender(string(sender)); err != nil {
-				return fmt.Errorf("cursor: %w", err)
-			}
-			senderCount++
-		}
-	}
-	if senderCount > maxSenderCount {
-		return fmt.Errorf("cursor raises the number of senders to %d; the limit is %d", senderCount, maxSenderCount)
-	}
-	return nil
-}
-
-// applyCursor calls apply for each sender of cursor. It creates missing streams in a deterministic order.
-func (in *Inbox) applyCursor(cursor Cursor, apply func(*stream, message.Serial)) {
-	var missing []message.Sender
-	for sender, serial := range cursor {
-		if sender == in.zones.stateSender {
-			continue
-		}
-		if s := in.streamsBySender[sender]; s != nil {
-			apply(s, serial)
-		} else if len(sender) <= message.MaxSenderLength {
-			missing = append(missing, sender)
-		}
-	}
-	slices.Sort(missing)
-	for _, sender := range missing {
-		if s := in.findStream(sender); s != nil {
-			apply(s, cursor[sender])
-		}
-	}
+	return in.streams.validateCursor(cursor)
 }
 
 // GetCommitted returns copies of the cursor and state of the last Commit, also one before a restart.
 func (in *Inbox) GetCommitted() (Cursor, []byte) {
 	cursor := Cursor{}
-	for _, s := range in.streams {
-		if s.committed != (message.Serial{}) && s.sender != in.zones.stateSender {
+	for _, s := range in.streams.list {
+		if s.committed != (message.Serial{}) && !s.isZoneState {
 			cursor[s.sender] = s.committed
 		}
 	}
 	return cursor, slices.Clone(in.commits.state)
 }
 
-func (in *Inbox) requestCheckpoint(now monotonic.Time) {
-	in.commits.isDirty, in.commits.dueAt = true, min(in.commits.dueAt, now.Add(commitDelay))
+func (c *commits) requestCheckpoint(now monotonic.Time) {
+	c.isDirty, c.dueAt = true, min(c.dueAt, now.Add(commitDelay))
 }
 
 // writeCheckpoint adds a checkpoint to the sync that is about to start, if one is needed.
@@ -170,7 +120,7 @@ func (in *Inbox) writeCheckpoint(now monotonic.Time) {
 		}
 	}
 	if err := in.log.Err(); err != nil {
-		in.requestCheckpoint(now)
+		in.commits.requestCheckpoint(now)
 		notify(now, err)
 		return
 	}
@@ -179,7 +129,7 @@ func (in *Inbox) writeCheckpoint(now monotonic.Time) {
 	in.log.Sync(func(now monotonic.Time, err error) {
 		in.commits.isSyncing = false
 		if err != nil {
-			in.requestCheckpoint(now)
+			in.commits.requestCheckpoint(now)
 		} else {
 			in.finishCheckpoint(now, positions)
 		}
@@ -192,19 +142,18 @@ type checkpointPosition struct{ committed, deleted message.Serial }
 
 // appendCheckpoint deletes the committed entries. It returns the position of each stream.
 func (in *Inbox) appendCheckpoint() []checkpointPosition {
-	positions := make([]checkpointPosition, len(in.streams))
-	for index, s := range in.streams {
+	positions := make([]checkpointPosition, len(in.streams.list))
+	for index, s := range in.streams.list {
 		positions[index] = checkpointPosition{s.committed, s.getSerialBefore(s.countCommitted())}
 	}
-	in.missed.refusals = slices.DeleteFunc(in.missed.refusals, in.isSettled)
 	supersededRanges := in.missed.appendRecord(in.log)
-	in.commits.checkpoints.appendCommit(in.log, in.streams, in.commits.state)
+	in.commits.checkpoints.appendCommit(in.log, in.streams.list, in.commits.state)
 	in.commits.isDirty = false
 	// The releases follow the checkpoint, so they take effect only when it is durable.
 	releaseRecords(in.log, supersededRanges)
 	releaseRecords(in.log, in.commits.superseded...)
 	in.commits.superseded = nil
-	for _, s := range in.streams {
+	for _, s := range in.streams.list {
 		in.deleteCommitted(s)
 	}
 	return positions
@@ -224,7 +173,7 @@ func (in *Inbox) deleteCommitted(s *stream) {
 
 func (in *Inbox) finishCheckpoint(now monotonic.Time, positions []checkpointPosition) {
 	for index, position := range positions {
-		s := in.streams[index]
+		s := in.streams.list[index]
 		if s.applied != position.deleted {
 			s.applied, in.uplink.appliedAt = position.deleted, min(in.uplink.appliedAt, now.Add(appliedDelay))
 		}

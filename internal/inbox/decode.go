@@ -32,7 +32,7 @@ var ErrDecoderUnavailable = errors.New("decoder is unavailable")
 // is verified. If its content type has a decoder, that runs first. It retains neither header nor inline.
 func (in *Inbox) completeMessage(s *stream, complete *entry, header *message.Header, inline []byte, syncAt monotonic.Time) {
 	var decoder func(*message.Header, io.Reader) error
-	if s.sender == in.zones.stateSender {
+	if s.isZoneState {
 		decoder = in.zones.parseState(complete.serial, complete.readPayload(inline))
 	} else if in.config.FindDecoder != nil {
 		decoder = in.config.FindDecoder(header.ContentType)
@@ -84,19 +84,13 @@ func (in *Inbox) completeMessages(now monotonic.Time, s *stream) {
 		case state == nil || state.phase == phaseDecoding:
 		case candidate.blob != nil && !candidate.blob.IsComplete():
 			if state.phase == phaseWaiting {
-				in.refetchPayload(candidate)
+				in.transfers.refetchPayload(candidate)
 			}
 		case state.phase == phaseFetching || s.canStartDecoder():
-			in.cancelTransfer(candidate)
+			in.transfers.cancelTransfer(candidate)
 			in.completeMessage(s, candidate, state.header, nil, now)
 		}
 	}
-}
-
-// refetchPayload handles a payload that became corrupt before it was decoded.
-// The relay may have changed since the offer, so it has to offer the message again.
-func (in *Inbox) refetchPayload(damaged *entry) {
-	damaged.arrival.phase, in.uplink.mustReattach = phaseFetching, true
 }
 
 func (in *Inbox) retryDecoders(now monotonic.Time) {
@@ -105,7 +99,7 @@ func (in *Inbox) retryDecoders(now monotonic.Time) {
 		r.queue.isDecoderUnavailable = false
 		in.advanceRefetch(now, r)
 	}
-	for _, s := range in.streams {
+	for _, s := range in.streams.list {
 		if s.isDecoderUnavailable {
 			s.isDecoderUnavailable = false
 			in.advanceStream(now, s)
@@ -120,7 +114,7 @@ func (in *Inbox) storeMessage(complete *entry, header *message.Header, inline []
 	}
 	in.scratch = offer.AppendPrefix(in.scratch[:0])
 	complete.record, complete.arrival = in.log.Append(kindMessage, in.scratch[1:], inline), nil
-	in.cacheMessage(complete, header, inline)
+	in.subscriber.cacheMessage(complete, header, inline)
 	if header.ID.Sender == in.zones.payloadSender && header.Size <= zonestate.MaxPayloadBytes {
 		in.zones.addPayload(header, complete.readPayload(inline))
 	}
@@ -166,7 +160,7 @@ func (d *decoding) finishDecoding(now monotonic.Time) {
 	switch {
 	case d.entry.arrival == nil: // The entry was released meanwhile.
 	case !isIntact:
-		in.refetchPayload(d.entry)
+		in.transfers.refetchPayload(d.entry)
 	case errors.Is(d.err, ErrDecoderUnavailable):
 		in.postponeDecoding(d.entry, d.inline)
 		s.isDecoderUnavailable, in.decoderRetryAt = true, min(in.decoderRetryAt, now.Add(decoderRetryDelay))

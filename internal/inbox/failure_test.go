@@ -20,7 +20,7 @@ func TestFlippedBitIsRefetched(t *testing.T) {
 	for name, isRestarted := range map[string]bool{"found at open": true, "found by the application": false} {
 		t.Run(name, func(t *testing.T) {
 			f := openInbox(t, store.NewMemFS())
-			f.inbox.cachedBytes = maxCachedBytes // The application is far behind, so it reads from the disk.
+			f.inbox.subscriber.cachedBytes = maxCachedBytes // The application is far behind, so it reads from the disk.
 			offers := newChain(closures, 1, 100)
 			f.sendOffers(offers...)
 			f.sendGap(newGap(100, 101, 101))

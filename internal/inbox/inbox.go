@@ -10,8 +10,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/klauspost/compress/zstd"
-
 	"github.com/kernwick/kernwick/internal/identity"
 	"github.com/kernwick/kernwick/internal/job"
 	"github.com/kernwick/kernwick/internal/message"
@@ -78,45 +76,30 @@ type Inbox struct {
 	log      *store.Log
 	payloads *payload.Table
 
-	// streams is in order of creation, which keeps all output deterministic.
-	streams         []*stream
-	streamsBySender map[message.Sender]*stream
-	// senderBytes sums estimateClaimBytes over streams.
-	senderBytes int
+	// No part refers back to the Inbox.
+	streams    streamTable
+	offers     offerReader
+	admission  admission
+	transfers  transferTable
+	uplink     uplink
+	subscriber subscriber
+	commits    commits
+	missed     missedRanges
+	zones      zoneTracker
+
 	// unsynced lists the streams with resolved entries that are not confirmed yet.
 	unsynced []*stream
 	// refetches lists each stream.refetch that is not nil.
 	refetches []*refetch
-	// critical lists the streams whose lastCritical may be uncommitted.
-	critical []*stream
-	// ready lists the streams that may have an entry for the subscriber.
-	ready        []*stream
-	isSubscribed bool
-	cachedBytes  int
-
-	uplink    uplink
-	admission admission
-	commits   commits
-	replay    replay
-	missed    missedRanges
-	zones     zoneTracker
-
-	// transfers maps the ID of each open Want to its entry.
-	transfers      map[uint64]*entry
-	lastTransferID uint64
 
 	syncAt, decoderRetryAt monotonic.Time
 	runningSyncCount       int
 	// onSync is finishSync, bound once to save an allocation per sync.
 	onSync func(monotonic.Time, error)
 
-	decompressor *zstd.Decoder
-	// offerHeader and decompressed hold the offer that is being handled.
-	offerHeader  message.Header
-	decompressed []byte
-	scratch      []byte
-	counters     Counters
-	isClosed     bool
+	scratch  []byte
+	counters Counters
+	isClosed bool
 }
 
 // Open recovers the inbox that config.FS holds, or starts an empty one.
@@ -142,14 +125,16 @@ func Open(now monotonic.Time, config Config) (*Inbox, error) {
 		payloads: payload.LoadTable(now, payload.TableConfig{
 			Log: log, BlockBytes: blockBytes, GracePeriod: partialPayloadLifetime, Logger: config.Logger,
 		}, records),
-		streamsBySender: map[message.Sender]*stream{},
-		uplink:          uplink{nonce: config.Random.Uint64(), appliedAt: monotonic.Never},
-		commits:         commits{dueAt: monotonic.Never},
-		transfers:       map[uint64]*entry{},
-		zones:           newZoneTracker(config.Site),
-		syncAt:          monotonic.Never,
-		decoderRetryAt:  monotonic.Never,
+		commits:        commits{dueAt: monotonic.Never},
+		zones:          newZoneTracker(config.Site),
+		syncAt:         monotonic.Never,
+		decoderRetryAt: monotonic.Never,
 	}
+	in.streams = streamTable{stateSender: in.zones.stateSender, bySender: map[message.Sender]*stream{}}
+	in.offers = offerReader{config: &in.config, stateSender: in.zones.stateSender}
+	in.admission = admission{config: &in.config, log: log, commits: &in.commits}
+	in.uplink = uplink{config: &in.config, streams: &in.streams, nonce: config.Random.Uint64(), appliedAt: monotonic.Never}
+	in.transfers = transferTable{config: &in.config, streams: &in.streams, uplink: &in.uplink, payloads: in.payloads, byID: map[uint64]*entry{}}
 	in.onSync = in.finishSync
 	in.recoverRecords(now, records)
 	in.zones.zones = Zones{}
@@ -173,15 +158,17 @@ func (in *Inbox) Advance(now monotonic.Time) monotonic.Time {
 		in.log.Sync(in.onSync)
 	}
 	deadline := min(in.payloads.Advance(now), in.log.Advance(now))
-	in.advanceReplay(now)
+	in.uplink.advanceReplay(now)
 	if now >= in.uplink.appliedAt {
-		in.sendClaims(false)
+		in.uplink.sendClaims(false)
 	}
-	return min(deadline, in.syncAt, in.commits.dueAt, in.uplink.appliedAt, in.decoderRetryAt, refetchRetryAt, in.replay.getDeadline())
+	return min(deadline, in.syncAt, in.commits.dueAt, in.uplink.appliedAt, in.decoderRetryAt, refetchRetryAt, in.uplink.replay.getDeadline())
 }
 
 // IsWaitingForSync reports whether a sync is running and no transfer is open.
-func (in *Inbox) IsWaitingForSync() bool { return in.runningSyncCount > 0 && len(in.transfers) == 0 }
+func (in *Inbox) IsWaitingForSync() bool {
+	return in.runningSyncCount > 0 && len(in.transfers.byID) == 0
+}
 
 // IsSyncDue reports whether the next Advance starts a sync, because no further offer is announced.
 func (in *Inbox) IsSyncDue(now monotonic.Time) bool { return in.syncAt <= now }
@@ -198,7 +185,7 @@ func (in *Inbox) finishSync(now monotonic.Time, err error) {
 	isUrgent := in.confirmDurableEntries(now)
 	in.confirmRefetches(now)
 	if len(in.uplink.claims) > 0 {
-		in.sendClaims(isUrgent)
+		in.uplink.sendClaims(isUrgent)
 	}
 	for _, r := range in.refetches {
 		in.advanceRefetch(now, r)

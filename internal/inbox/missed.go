@@ -16,8 +16,8 @@ const missedDetail = "the application already got a gap notice for this message"
 // missedRanges has the ranges that the application got as gap notices, perhaps from another disk, and
 // whose messages this disk may still fetch. The application never gets those, so they are refused.
 type missedRanges struct {
-	// refusals has one Refused claim for each range.
-	refusals []receipt.Claim
+	// streams has each stream whose missed is not empty.
+	streams []*stream
 	// record is nil, or the kindMissed record with the body stored.
 	record *store.Record
 	stored []byte
@@ -27,33 +27,41 @@ type missedRanges struct {
 // notice of a cursor before Subscribe, Commit or Release. The next commit makes it durable.
 func (in *Inbox) NoteGap(gap GapNotice) {
 	refusal := receipt.Claim{Sender: gap.Sender, Epoch: gap.Epoch, First: gap.First, Last: gap.Last, Outcome: receipt.Refused, Detail: missedDetail}
-	if len(gap.Sender) > message.MaxSenderLength || gap.First > gap.Last || in.isSettled(refusal) || slices.Contains(in.missed.refusals, refusal) {
-		return
+	s := in.streams.bySender[gap.Sender]
+	if s == nil && in.streams.validateCursor(Cursor{gap.Sender: refusal.End()}) == nil {
+		s = in.streams.findStream(gap.Sender)
 	}
-	in.missed.refusals = append(in.missed.refusals, refusal)
-	s := in.streamsBySender[gap.Sender]
-	if s == nil {
+	if s == nil || gap.First > gap.Last || !in.missed.addRange(s, refusal) {
 		return
 	}
 	// A message that was confirmed before the cursor was presented is neither confirmed again nor applied.
 	first, _ := searchEntries(s.backlog[:s.confirmedCount], message.Serial{Epoch: gap.Epoch, Sequence: gap.First})
 	for _, confirmed := range s.backlog[first:countThrough(s.backlog[:s.confirmedCount], refusal.End())] {
-		if claim, isMissed := in.missed.findRefusal(s.sender, confirmed); isMissed {
+		if claim, isMissed := s.findRefusal(confirmed); isMissed {
 			s.replaceOutcome(claim)
 		}
 	}
 }
 
-// isSettled reports whether no message in the range of refusal can be confirmed any more.
-func (in *Inbox) isSettled(refusal receipt.Claim) bool {
-	s := in.streamsBySender[refusal.Sender]
-	return s != nil && s.refetch == nil && !refusal.End().After(s.applied)
+func (m *missedRanges) addRange(s *stream, refusal receipt.Claim) (isAdded bool) {
+	if s.isSettled(refusal) || slices.Contains(s.missed, refusal) {
+		return false
+	}
+	if s.missed = append(s.missed, refusal); len(s.missed) == 1 {
+		m.streams = append(m.streams, s)
+	}
+	return true
 }
 
-// findRefusal returns the claim for an entry of sender, if it is a message in a missed range.
-func (m *missedRanges) findRefusal(sender message.Sender, candidate *entry) (_ receipt.Claim, isMissed bool) {
-	for _, refusal := range m.refusals {
-		if refusal.Sender == sender && candidate.gap == nil && containsSerial(&refusal, candidate.serial) {
+// isSettled reports whether no message in the range of refusal can be confirmed any more.
+func (s *stream) isSettled(refusal receipt.Claim) bool {
+	return s.refetch == nil && !refusal.End().After(s.applied)
+}
+
+// findRefusal returns the claim for candidate, if it is a message in a missed range.
+func (s *stream) findRefusal(candidate *entry) (_ receipt.Claim, isMissed bool) {
+	for _, refusal := range s.missed {
+		if candidate.gap == nil && containsSerial(&refusal, candidate.serial) {
 			refusal.First, refusal.Last = candidate.serial.Sequence, candidate.serial.Sequence
 			return refusal, true
 		}
@@ -61,12 +69,16 @@ func (m *missedRanges) findRefusal(sender message.Sender, candidate *entry) (_ r
 	return receipt.Claim{}, false
 }
 
-// appendRecord stores the ranges if they have changed. It precedes the checkpoint whose cursor covers them.
+// appendRecord stores the unsettled ranges if they have changed. It precedes the checkpoint whose cursor covers them.
 func (m *missedRanges) appendRecord(log *store.Log) (superseded *store.Record) {
 	var body []byte
-	for index := range m.refusals {
-		body = m.refusals[index].Append(body)
-	}
+	m.streams = slices.DeleteFunc(m.streams, func(s *stream) bool {
+		s.missed = slices.DeleteFunc(s.missed, s.isSettled)
+		for index := range s.missed {
+			body = s.missed[index].Append(body)
+		}
+		return len(s.missed) == 0
+	})
 	if bytes.Equal(body, m.stored) {
 		return nil
 	}
@@ -84,8 +96,8 @@ func (in *Inbox) recoverMissed(record *store.Record, body []byte) (isUsed bool, 
 		if err := reader.Err(); err != nil {
 			return false, err
 		}
-		if !slices.Contains(in.missed.refusals, refusal) {
-			in.missed.refusals = append(in.missed.refusals, refusal)
+		if s := in.streams.findStream(refusal.Sender); s != nil {
+			in.missed.addRange(s, refusal)
 		}
 	}
 	in.commits.superseded = append(in.commits.superseded, record)

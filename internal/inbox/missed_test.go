@@ -24,8 +24,8 @@ func TestMessageInAGapOfTheCursorIsRefusedAlsoAfterRestarts(t *testing.T) {
 	f.sendOffers(newChain(closures, 1, 3)...)
 	f.RunFor(commitDelay + appliedDelay)
 	f.expectClaims(claimsAroundGap + ", applied 1-1, applied 3-3")
-	if f.presentGap(3); len(f.inbox.missed.refusals) > 0 || f.inbox.missed.record != nil {
-		t.Errorf("the settled ranges %v are still stored", f.inbox.missed.refusals)
+	if f.presentGap(3); len(f.inbox.missed.streams) > 0 || f.inbox.missed.record != nil {
+		t.Errorf("the settled ranges %v are still stored", f.inbox.streams.list[0].missed)
 	}
 }
 

@@ -53,7 +53,7 @@ func (in *Inbox) recoverRecords(now monotonic.Time, records []*store.Record) {
 // PrepareStorage writes a checkpoint at once. After Open that creates the next
 // segment, which the first message would otherwise have to wait for.
 func (in *Inbox) PrepareStorage(now monotonic.Time) {
-	in.requestCheckpoint(now)
+	in.commits.requestCheckpoint(now)
 	in.requestSync(now)
 }
 
@@ -109,7 +109,7 @@ func (in *Inbox) recoverUpdate(record *store.Record, body []byte) (isUsed bool, 
 
 func (in *Inbox) loadCheckpoint(parsed checkpoint, isDurable bool) {
 	for _, element := range parsed.senders {
-		s := in.findStream(element.sender)
+		s := in.streams.findStream(element.sender)
 		s.committed, s.deleted, s.released, s.runs = element.committed, element.deleted, element.released, element.runs
 		if isDurable {
 			s.applied, s.durableCommitted = s.deleted, s.committed
@@ -121,7 +121,7 @@ func (in *Inbox) loadCheckpoint(parsed checkpoint, isDurable bool) {
 // retainCommittedPayload reports whether offer is of a deleted message whose payload is still in a segment, and then retains
 // that payload for its deletion. It would otherwise count as an interrupted transfer, whose lifetime each start renews.
 func (in *Inbox) retainCommittedPayload(offer *wire.Offer) bool {
-	s, blob := in.streamsBySender[offer.Header.ID.Sender], in.payloads.Find(offer.Header.Digest)
+	s, blob := in.streams.bySender[offer.Header.ID.Sender], in.payloads.Find(offer.Header.Digest)
 	if s == nil || blob == nil || offer.Encoding != wire.Absent || offer.Header.ID.Serial.After(s.deleted) {
 		return false
 	}
@@ -131,7 +131,7 @@ func (in *Inbox) retainCommittedPayload(offer *wire.Offer) bool {
 
 func (in *Inbox) recoverMessage(record *store.Record, offer *wire.Offer) (isUsed bool) {
 	header := offer.Header
-	s := in.findStream(header.ID.Sender)
+	s := in.streams.findStream(header.ID.Sender)
 	if s == nil || !s.isNeeded(header.ID.Serial, offer.Previous) {
 		return false
 	}
@@ -153,7 +153,7 @@ func (in *Inbox) recoverGap(record *store.Record, body []byte) (isUsed bool, err
 	if err != nil {
 		return false, err
 	}
-	s := in.findStream(gap.Sender)
+	s := in.streams.findStream(gap.Sender)
 	if s == nil || gap.Previous != s.getResolved() {
 		return false, nil
 	}

@@ -49,7 +49,7 @@ func (in *Inbox) skipCommitted(now monotonic.Time, s *stream) bool {
 		s.refetch != nil && (len(s.refetch.offers) >= maxUnresolvedCount || s.refetch.hasOffer(serial)) {
 		return false
 	}
-	in.cancelTransfer(skipped)
+	in.transfers.cancelTransfer(skipped)
 	s.pending, skipped.previous = removeFirst(s.pending, 1), resolved
 	// The offer precedes the gap, so no torn write leaves the gap alone.
 	in.scratch = (&wire.Offer{Previous: resolved, Header: skipped.arrival.header}).AppendPrefix(in.scratch[:0])
@@ -82,7 +82,7 @@ func (in *Inbox) recoverRefetch(now monotonic.Time, record *store.Record, body [
 		return false, err
 	}
 	header, serial := offer.Header, offer.Header.ID.Serial
-	s := in.streamsBySender[header.ID.Sender]
+	s := in.streams.bySender[header.ID.Sender]
 	if s == nil || serial.After(s.getResolved()) || s.refetch != nil && s.refetch.hasOffer(serial) {
 		return false, nil
 	}
@@ -110,7 +110,7 @@ func (in *Inbox) retryRefetches(now monotonic.Time) monotonic.Time {
 			r.retryAt = now.Add(r.retryDelay)
 			for _, candidate := range r.queue.pending {
 				if candidate.isFetching() && candidate.arrival.transferID != 0 && !candidate.blob.IsComplete() {
-					in.sendWant(candidate)
+					in.transfers.sendWant(candidate)
 				}
 			}
 			in.advanceRefetch(now, r)
@@ -132,11 +132,11 @@ func (in *Inbox) advanceRefetch(now monotonic.Time, r *refetch) {
 	}
 	for _, candidate := range queue.pending {
 		if candidate.isFetching() && candidate.arrival.transferID == 0 {
-			limit := min(in.getTransferLimit(candidate.blob.Size()), maxRefetchTransfers)
+			limit := min(in.transfers.getTransferLimit(candidate.blob.Size()), maxRefetchTransfers)
 			if candidate.serial.After(queue.parent.getConfirmed()) || queue.openTransferCount >= limit {
 				return
 			}
-			in.openTransfer(candidate)
+			in.transfers.openTransfer(candidate)
 		}
 	}
 }
@@ -150,7 +150,7 @@ func (in *Inbox) confirmRefetches(now monotonic.Time) {
 				if getGapEnd(&gap).After(s.getConfirmed()) {
 					return false
 				}
-				in.claimRefetched(s, receipt.Claim{Epoch: gap.Epoch, First: gap.First, Last: gap.Last, Outcome: receipt.Refused, Detail: gap.Detail})
+				in.uplink.claimRefetched(s, receipt.Claim{Epoch: gap.Epoch, First: gap.First, Last: gap.Last, Outcome: receipt.Refused, Detail: gap.Detail})
 			}
 			in.releaseOffers(now, r, getGapStart(&gap), getGapEnd(&gap))
 			return true
@@ -160,18 +160,18 @@ func (in *Inbox) confirmRefetches(now monotonic.Time) {
 			if next.record == nil || !in.log.IsDurable(next.record) || next.serial.After(s.getConfirmed()) {
 				break
 			}
-			claim, isMissed := in.missed.findRefusal(s.sender, next)
+			claim, isMissed := s.findRefusal(next)
 			if epoch := next.serial.Epoch; !isMissed {
 				claim = receipt.Claim{Epoch: epoch, First: getFirstSequenceAfter(next.previous, epoch, 1), Last: next.serial.Sequence, Outcome: receipt.Delivered}
 			}
-			in.claimRefetched(s, claim)
+			in.uplink.claimRefetched(s, claim)
 			in.releaseOffers(now, r, next.serial, next.serial)
 			in.releaseEntry(next)
 			queue.pending = removeFirst(queue.pending, 1)
 		}
 		if len(queue.pending)+len(queue.gaps) == 0 {
 			s.refetch, s.reportedApplied, in.uplink.appliedAt = nil, message.Serial{}, now
-			in.requestCheckpoint(now)
+			in.commits.requestCheckpoint(now)
 		}
 		return s.refetch == nil
 	})
@@ -187,19 +187,6 @@ func (in *Inbox) releaseOffers(now monotonic.Time, r *refetch, first, last messa
 		}
 		return isReleased
 	})
-}
-
-// claimRefetched queues the claim for a refetched message.
-func (in *Inbox) claimRefetched(s *stream, claim receipt.Claim) {
-	claim.Sender = s.sender
-	run := s.replaceOutcome(claim)
-	if in.uplink.send != nil {
-		in.uplink.claims = append(slices.DeleteFunc(in.uplink.claims, func(waiting receipt.Claim) bool {
-			isShorter := waiting.Last <= run.Last
-			waiting.Last = run.Last
-			return isShorter && waiting == run
-		}), run)
-	}
 }
 
 // findRun returns the run that contains serial, or nil.

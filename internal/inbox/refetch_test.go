@@ -72,7 +72,7 @@ func TestOnlyADurableCommitSkipsMessages(t *testing.T) {
 	f.sendOffers(append(newFetchedChain(2), newOffer(closures, 2, 3, 10))...)
 	f.inbox.Commit(f.Now, Cursor{closures: newSerial(2)}, nil, nil)
 	f.sendMessage(encodeOffer(newOffer(closures, 3, 4, 10)))
-	if resolved := f.inbox.streams[0].getResolved(); resolved != newSerial(0) {
+	if resolved := f.inbox.streams.list[0].getResolved(); resolved != newSerial(0) {
 		t.Fatalf("resolved = %v before the commit is durable, expected none", resolved)
 	}
 	f.RunFor(moreOffersDelay)

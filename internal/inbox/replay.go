@@ -1,8 +1,6 @@
 package inbox
 
 import (
-	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -38,86 +36,48 @@ func (r *replay) getDeadline() monotonic.Time {
 	return r.dueAt
 }
 
-// rankStreams returns the streams with a confirmed entry. If an Attach cannot list them
-// all, they are ordered by the cost of their omission, and then from the newest.
-func (in *Inbox) rankStreams() []*stream {
-	ranked := slices.DeleteFunc(slices.Clone(in.streams), func(s *stream) bool { return s.getConfirmed() == message.Serial{} })
-	if in.hasManySenders() {
-		slices.Reverse(ranked)
-		slices.SortStableFunc(ranked, func(a, b *stream) int { return cmp.Compare(b.getOmissionCost(), a.getOmissionCost()) })
-	}
-	return ranked
-}
-
-// getOmissionCost bounds the messages that a relay would offer again. Safety messages and refetches come first.
-func (s *stream) getOmissionCost() uint64 {
-	cost := min(s.getConfirmed().Sequence, math.MaxInt64)
-	if s.hasSafety || s.refetch != nil {
-		cost += math.MaxInt64
-	}
-	return cost
-}
-
-func (in *Inbox) hasManySenders() bool { return in.senderBytes > maxAttachBytes }
-
-func estimateClaimBytes(sender message.Sender) int { return len(sender) + claimOverheadBytes }
-
-func (in *Inbox) buildAttach() (attach wire.Attach) {
-	budget := maxAttachBytes
-	for _, s := range in.rankStreams() {
-		if budget -= estimateClaimBytes(s.sender); budget < 0 {
-			break
-		}
-		attach.Resolved = append(attach.Resolved, message.ID{Sender: s.sender, Serial: s.getConfirmed()})
-	}
-	if in.hasManySenders() {
-		attach.MarkPartial()
-	}
-	return attach
-}
-
-func (in *Inbox) startReplay(now monotonic.Time) {
-	if in.uplink.send == nil {
+func (u *uplink) startReplay(now monotonic.Time) {
+	if u.send == nil {
 		return
 	}
-	if in.replay.waiting = in.rankStreams(); len(in.replay.waiting) == 0 && in.uplink.registeredAt != 0 {
+	if u.replay.waiting = u.streams.rankStreams(); len(u.replay.waiting) == 0 && u.registeredAt != 0 {
 		// The relay learns from receipts which start a link belongs to.
-		in.sendMessage(wire.Receipt{Incarnation: in.uplink.incarnation}.Append(in.scratch[:0]), false)
+		u.sendMessage(wire.Receipt{Incarnation: u.incarnation}.Append(u.scratch[:0]), false)
 	}
-	for _, s := range in.replay.waiting {
+	for _, s := range u.replay.waiting {
 		s.needsReplay, s.reportedApplied = true, message.Serial{}
 	}
-	in.continueReplay(now, firstReplayBytes)
-	in.sendHandledState()
+	u.continueReplay(now, firstReplayBytes)
+	u.sendHandledState()
 }
 
-func (in *Inbox) advanceReplay(now monotonic.Time) {
-	if now >= in.replay.getDeadline() {
-		in.continueReplay(now, in.config.scaleWithRate(replayDivisor, minReplayBytes, firstReplayBytes))
+func (u *uplink) advanceReplay(now monotonic.Time) {
+	if now >= u.replay.getDeadline() {
+		u.continueReplay(now, u.config.scaleWithRate(replayDivisor, minReplayBytes, firstReplayBytes))
 	}
 }
 
-func (in *Inbox) continueReplay(now monotonic.Time, budget int) {
-	r := &in.replay
+func (u *uplink) continueReplay(now monotonic.Time, budget int) {
+	r := &u.replay
 	for ; budget > 0 && len(r.waiting) > 0; r.waiting = r.waiting[1:] {
 		if s := r.waiting[0]; s.needsReplay {
 			budget -= 2 * len(s.runs) * estimateClaimBytes(s.sender) // A run may also be claimed as applied.
-			in.queueRuns(s)
+			u.queueRuns(s)
 		}
 	}
 	r.dueAt = now.Add(replayInterval)
-	in.sendClaims(false)
-	in.uplink.claims = nil
+	u.sendClaims(false)
+	u.claims = nil
 }
 
-func (in *Inbox) queueRuns(s *stream) {
+func (u *uplink) queueRuns(s *stream) {
 	s.needsReplay = false
-	in.uplink.claims, in.uplink.appliedAt = append(in.uplink.claims, s.runs...), 0
+	u.claims, u.appliedAt = append(u.claims, s.runs...), 0
 }
 
 // repeatClaim answers an offer or gap that ends with a confirmed serial. The Attach may have
 // omitted the sender, or the first receipt may have overtaken it, which made the relay forget it.
-func (in *Inbox) repeatClaim(s *stream, serial message.Serial) {
+func (u *uplink) repeatClaim(s *stream, serial message.Serial) {
 	if len(s.runs) == 0 || serial.After(s.getConfirmed()) {
 		return
 	}
@@ -126,5 +86,5 @@ func (in *Inbox) repeatClaim(s *stream, serial message.Serial) {
 		s.needsReplay = false
 		claims = s.appendAppliedClaims(slices.Clone(s.runs))
 	}
-	in.sendReceipts(claims, false)
+	u.sendReceipts(claims, false)
 }

@@ -15,6 +15,8 @@ import (
 // Invariant: deleted <= confirmed <= resolved.
 type stream struct {
 	sender message.Sender
+	// isZoneState means that the node consumes the entries itself.
+	isZoneState bool
 
 	// pending has the messages after resolved, in order. Each is incomplete or waits for an earlier one.
 	pending []*entry
@@ -35,6 +37,8 @@ type stream struct {
 
 	// committed is the application's cursor. It may be ahead of resolved, or behind deleted.
 	committed message.Serial
+	// missed has a Refused claim for each unsettled gap of the application's cursor.
+	missed []receipt.Claim
 	// durableCommitted is committed in the last durable checkpoint.
 	durableCommitted message.Serial
 	// released is the last entry that was committed without being handled. Applied claims start after it.
@@ -97,17 +101,6 @@ const (
 )
 
 func (e *entry) isFetching() bool { return e.arrival != nil && e.arrival.phase == phaseFetching }
-
-// findStream returns the stream of sender, which it creates if needed, or nil if there are too many.
-func (in *Inbox) findStream(sender message.Sender) *stream {
-	found := in.streamsBySender[sender]
-	if found == nil && len(in.streams) < maxSenderCount {
-		found = &stream{sender: sender}
-		in.streams, in.streamsBySender[sender] = append(in.streams, found), found
-		in.senderBytes += estimateClaimBytes(sender)
-	}
-	return found
-}
 
 // getSerialBefore returns the end of the first count entries of the backlog.
 func (s *stream) getSerialBefore(count int) message.Serial {

@@ -58,63 +58,38 @@ func (e Entry) ID() message.ID {
 
 // Subscribe makes Next start after cursor. It replaces the earlier subscription.
 func (in *Inbox) Subscribe(cursor Cursor) {
-	in.isSubscribed = true
-	for _, s := range in.streams {
+	in.subscriber.isSubscribed = true
+	for _, s := range in.streams.list {
 		s.position = message.Serial{}
 	}
-	in.applyCursor(cursor, func(s *stream, serial message.Serial) { s.position = serial })
-	for _, s := range in.streams {
-		in.markReady(s)
-	}
-}
-
-func (s *stream) hasEntry() bool { return s.getConfirmed().After(s.position) }
-
-func (in *Inbox) markReady(s *stream) {
-	if !s.isReady && s.hasEntry() && s.sender != in.zones.stateSender {
-		s.isReady, in.ready = true, append(in.ready, s)
+	in.streams.applyCursor(cursor, func(s *stream, serial message.Serial) { s.position = serial })
+	for _, s := range in.streams.list {
+		in.subscriber.markReady(s)
 	}
 }
 
 // HasEntries reports whether Next has an entry, unless that turns out to be corrupt.
 func (in *Inbox) HasEntries() bool {
-	return in.isSubscribed && slices.ContainsFunc(in.ready, (*stream).hasEntry)
+	return in.subscriber.isSubscribed && slices.ContainsFunc(in.subscriber.ready, (*stream).hasEntry)
 }
 
 // Next returns the subscriber's next durable entry. Each sender's entries are in
 // order. Senders take turns, but those with a waiting safety message come first.
 func (in *Inbox) Next() (Entry, bool) {
-	for in.isSubscribed && len(in.ready) > 0 {
-		index := in.selectReadyStream()
-		s := in.ready[index]
-		s.isReady, in.ready = false, slices.Delete(in.ready, index, index+1)
+	for in.subscriber.isSubscribed && len(in.subscriber.ready) > 0 {
+		index := in.subscriber.selectReadyStream()
+		s := in.subscriber.ready[index]
+		s.isReady, in.subscriber.ready = false, slices.Delete(in.subscriber.ready, index, index+1)
 		if !s.hasEntry() {
 			continue
 		}
 		if next, isIntact := in.readNextEntry(s); isIntact {
 			s.position = next.ID().Serial
-			in.markReady(s)
+			in.subscriber.markReady(s)
 			return next, true
 		}
 	}
 	return Entry{}, false
-}
-
-// selectReadyStream prefers a stream whose next entry is a safety message, then one that has any.
-func (in *Inbox) selectReadyStream() int {
-	selected := -1
-	for index, s := range in.ready {
-		if !s.lastSafety.After(s.position) || !s.hasEntry() {
-			continue
-		}
-		if next := countThrough(s.backlog, s.position); next < len(s.backlog) && s.backlog[next].isSafety {
-			return index
-		}
-		if selected < 0 {
-			selected = index
-		}
-	}
-	return max(selected, 0)
 }
 
 func (in *Inbox) readNextEntry(s *stream) (_ Entry, isIntact bool) {
@@ -125,7 +100,7 @@ func (in *Inbox) readNextEntry(s *stream) (_ Entry, isIntact bool) {
 	next := s.backlog[index]
 	switch {
 	case next.cached != nil:
-		cached := in.takeCachedMessage(next)
+		cached := in.subscriber.takeCachedMessage(next)
 		return Entry{Header: &cached.header, Payload: cached.payload, cached: cached}, true
 	case next.gap == nil:
 		offer, err := in.readMessage(s, index)
@@ -166,7 +141,7 @@ func (in *Inbox) readMessage(s *stream, index int) (offer wire.Offer, err error)
 // If the error wraps store.ErrCorrupt, the inbox fetches the message again, and
 // Next returns it and the sender's later entries again.
 func (in *Inbox) ReadPayload(id message.ID, offset int64, buffer []byte) (int, error) {
-	s := in.streamsBySender[id.Sender]
+	s := in.streams.bySender[id.Sender]
 	if s == nil {
 		return 0, fmt.Errorf("id %s: %w", id, ErrNotStored)
 	}

@@ -37,8 +37,6 @@ type zoneTracker struct {
 	// unconfirmed has the parsed states that are not yet resolved and durable.
 	unconfirmed map[message.Serial]*zonestate.State
 	payloads    zonePayloads
-	// handled is the Applied claim for the last state that the application has acknowledged, or zero.
-	handled receipt.Claim
 }
 
 func newZoneTracker(site string) zoneTracker {
@@ -84,14 +82,14 @@ func (in *Inbox) consumeStates(now monotonic.Time, s *stream) {
 	last := s.backlog[s.confirmedCount-1]
 	s.committed, s.released = last.serial, last.serial
 	if in.zones.confirmEntry(last); s.confirmedCount >= maxStoredStates {
-		in.requestCheckpoint(now)
+		in.commits.requestCheckpoint(now)
 	}
 }
 
 // GetZones returns the zones as of the last receipt.
 func (in *Inbox) GetZones() Zones {
 	zones := in.zones.zones
-	zones.SafetyWaiting = in.hasUncommittedSafety()
+	zones.SafetyWaiting = in.subscriber.hasUncommittedSafety()
 	return zones
 }
 
@@ -101,18 +99,12 @@ func (in *Inbox) AcknowledgeZones(id message.ID) error {
 	if id.Sender != z.stateSender || id.Serial.Sequence == 0 || id.Serial.After(z.zones.ID.Serial) {
 		return fmt.Errorf("id %s is not a zone state that this start of the node has reported", id)
 	}
-	run := in.streamsBySender[id.Sender].findRun(id.Serial)
-	if run != nil && run.Outcome == receipt.Delivered && id.Serial.After(z.handled.End()) {
-		z.handled = receipt.Claim{Sender: id.Sender, Epoch: run.Epoch, First: run.First, Last: id.Serial.Sequence, Outcome: receipt.Applied}
-		in.sendHandledState()
+	run := in.streams.bySender[id.Sender].findRun(id.Serial)
+	if run != nil && run.Outcome == receipt.Delivered && id.Serial.After(in.uplink.handledState.End()) {
+		in.uplink.handledState = receipt.Claim{Sender: id.Sender, Epoch: run.Epoch, First: run.First, Last: id.Serial.Sequence, Outcome: receipt.Applied}
+		in.uplink.sendHandledState()
 	}
 	return nil
-}
-
-func (in *Inbox) sendHandledState() {
-	if in.zones.handled.Last > 0 {
-		in.sendReceipts([]receipt.Claim{in.zones.handled}, true)
-	}
 }
 
 // PruneZonePayloads frees the payloads that no state will list, given when the node was last current with its site's ledger.

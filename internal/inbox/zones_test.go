@@ -124,8 +124,8 @@ func TestStatesPassAFullBacklogAndDoNotAccumulate(t *testing.T) {
 		f.sendOffers(newStateOffer(sequence+1, fmt.Sprint(sequence)))
 		f.RunFor(commitDelay / 10)
 	}
-	if f.expectZones("999="); len(f.inbox.streamsBySender[stateSender].backlog) > 2*maxStoredStates || len(f.attaches) != 1 {
-		t.Errorf("%d states are stored after %d Attaches", len(f.inbox.streamsBySender[stateSender].backlog), len(f.attaches))
+	if f.expectZones("999="); len(f.inbox.streams.bySender[stateSender].backlog) > 2*maxStoredStates || len(f.attaches) != 1 {
+		t.Errorf("%d states are stored after %d Attaches", len(f.inbox.streams.bySender[stateSender].backlog), len(f.attaches))
 	}
 }
 
