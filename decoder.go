@@ -1,10 +1,13 @@
 package kernwick
 
 import (
+	"fmt"
 	"io"
+	"slices"
 
 	"github.com/kernwick/kernwick/internal/config"
 	"github.com/kernwick/kernwick/internal/daemon"
+	"github.com/kernwick/kernwick/internal/identity"
 	"github.com/kernwick/kernwick/internal/inbox"
 	"github.com/kernwick/kernwick/internal/message"
 	"github.com/kernwick/kernwick/internal/yamlfile"
@@ -34,4 +37,14 @@ func WithDecoder(contentType string, decode Decoder) Option {
 		options.Decoders = append(options.Decoders, daemon.Decoder{ContentType: contentType, Decode: run})
 		return config.ValidateContentTypes([]string{contentType}, yamlfile.Position{})
 	}
+}
+
+// requireDecoders keeps a node from confirming, without a verdict, a content type for which its configuration requires one.
+func requireDecoders(contentTypes []string, decoders []daemon.Decoder) error {
+	for _, contentType := range contentTypes {
+		if !slices.ContainsFunc(decoders, func(decoder daemon.Decoder) bool { return identity.MatchContentType(decoder.ContentType, contentType) }) {
+			return fmt.Errorf("socket_decoders lists %q, but an embedded node serves no socket: pass WithDecoder for that content type", contentType)
+		}
+	}
+	return nil
 }

@@ -24,11 +24,13 @@
 package kernwick
 
 import (
+	"cmp"
 	"log/slog"
 	"math"
 	"sync/atomic"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/boottime"
 	"github.com/kernwick/kernwick/internal/config"
 	"github.com/kernwick/kernwick/internal/daemon"
 	"github.com/kernwick/kernwick/internal/wire"
@@ -37,12 +39,13 @@ import (
 // ErrClosed is the result of a call that overlaps or follows [Node.Close].
 var ErrClosed = daemon.ErrClosed
 
-// UnknownStaleness is the staleness of a node that has not been current since it started. It exceeds every limit.
+// UnknownStaleness is the staleness of a node that has not been current since it started or was suspended. It exceeds every limit.
 const UnknownStaleness = time.Duration(math.MaxInt64)
 
 // Node is a running node. It is safe for concurrent use.
 type Node struct {
 	daemon     *daemon.Daemon
+	suspends   *suspendDetector
 	lastCommit atomic.Pointer[commitResult]
 }
 
@@ -79,11 +82,15 @@ func Open(configPath string, options ...Option) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := requireDecoders(configuration.SocketDecoders, daemonOptions.Decoders); err != nil {
+		return nil, err
+	}
+	suspends := newSuspendDetector(openSuspendCounter())
 	started, err := daemon.Start(configuration, daemonOptions)
 	if err != nil {
 		return nil, err
 	}
-	return &Node{daemon: started}, nil
+	return &Node{daemon: started, suspends: suspends}, nil
 }
 
 // Close waits for running decoders, stores the last commit and stops the node.
@@ -115,9 +122,12 @@ type Health struct {
 
 // Health returns the node's current state.
 func (n *Node) Health() Health {
+	askedAt := boottime.Now()
 	health := n.daemon.GetHealth()
 	if health.Staleness >= wire.UnknownAge {
 		health.Staleness = UnknownStaleness
+	} else if n.suspends.hasSuspendedSince(askedAt.Add(-health.Staleness)) {
+		health.Staleness, health.Problem = UnknownStaleness, cmp.Or(health.Problem, suspendProblem)
 	}
 	return Health{Ready: health.Ready, Staleness: health.Staleness, Relay: health.Primary, Problem: health.Problem}
 }

@@ -27,10 +27,11 @@ type Zones struct {
 	// Problem explains why the state is not current, for a log.
 	Problem string
 	// Changed is closed when the node stops, or a field other than ValidFor and Problem changes.
-	// It may be closed late when the validity ends, and a renewal does not close it.
+	// The end or renewal of the validity, and a suspend, may close it late or not at all.
 	Changed <-chan struct{}
 
-	askedAt monotonic.Time
+	askedAt  monotonic.Time
+	suspends *suspendDetector
 }
 
 // ZonePayload is the payload with which Holder has closed Zone.
@@ -48,7 +49,7 @@ type ZonePayload struct {
 // those that it can reach before it stands still. It is false once ValidFor has passed, also in suspend.
 func (z Zones) AllowsMotion(names ...string) bool {
 	isClosed := func(name string) bool { return slices.Contains(z.Closed, name) }
-	return z.Current && boottime.Since(z.askedAt) < z.ValidFor && !slices.ContainsFunc(names, isClosed)
+	return z.Current && boottime.Since(z.askedAt) < z.ValidFor && !z.suspends.hasSuspendedSince(z.askedAt) && !slices.ContainsFunc(names, isClosed)
 }
 
 // Zones returns the zone state. It waits for neither the network nor a sync. Call it when
@@ -56,9 +57,12 @@ func (z Zones) AllowsMotion(names ...string) bool {
 func (n *Node) Zones() Zones {
 	askedAt := boottime.Now()
 	known, changed := n.daemon.GetZones()
+	if known.ValidFor > 0 && n.suspends.hasSuspendedSince(askedAt.Add(known.ValidFor-known.State.GetMaxStaleness())) {
+		known.ValidFor, known.Problem = 0, suspendProblem
+	}
 	zones := Zones{
 		Current: known.ValidFor > 0, ValidFor: known.ValidFor, SafetyWaiting: known.SafetyWaiting, Problem: known.Problem,
-		Changed: changed, askedAt: askedAt,
+		Changed: changed, askedAt: askedAt, suspends: n.suspends,
 	}
 	if known.State != nil {
 		zones.ID, zones.Closed = exportID(known.ID), slices.Clone(known.State.Closed)

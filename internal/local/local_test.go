@@ -23,6 +23,12 @@ var jsonPublish = ledger.Publish{ContentType: "application/json"}
 func startServer(t *testing.T, path string) *fleettest.Fleet {
 	t.Helper()
 	fleet := fleettest.Start(t, "{}")
+	serveDevice(t, fleet, path)
+	return fleet
+}
+
+func serveDevice(t *testing.T, fleet *fleettest.Fleet, path string) {
+	t.Helper()
 	ctx, cancel := context.WithCancel(fleet.Context)
 	decoders := NewDecoders(ctx)
 	node, err := kernwick.Open(fleet.DeviceConfig, kernwick.WithLogger(fleettest.NewLogger(t)), kernwick.WithDecoder("application/json", decoders.Decode))
@@ -35,7 +41,6 @@ func startServer(t *testing.T, path string) *fleettest.Fleet {
 		cancel()
 		fleettest.RequireSuccess(t, errors.Join(<-result, node.Close()))
 	})
-	return fleet
 }
 
 func TestStreamDeliversPayloadsAndEndsWhenReplaced(t *testing.T) {
@@ -82,6 +87,10 @@ func TestInvalidRequestsNameTheCause(t *testing.T) {
 		{http.MethodPost, "/v1/subscribe", `{"cursor": "42"}`, 400, "42"},
 		{http.MethodPost, "/v1/subscribe", `{"cursr": ""}`, 400, "cursr"},
 		{http.MethodPost, "/v1/subscribe?cursor=x", ``, 400, "cursor=x"},
+		{http.MethodGet, "/v1/zones?wait=5", ``, 400, "must be a duration"},
+		{http.MethodGet, "/v1/zones?handled=1", ``, 400, "handled"},
+		{http.MethodPut, "/v1/zones/handled", `{}`, 400, "id is required"},
+		{http.MethodPut, "/v1/zones/handled", `{"id": "s00~a~1~1"}`, 409, "not a zone state"},
 		{http.MethodPut, "/v1/commit", `{}`, 400, "cursor is required"},
 		{http.MethodPut, "/v1/commit", `{"cursor": ""} {}`, 400, "data follows"},
 		{http.MethodPut, "/v1/commit", `{"cursor": "", "state": "` + strings.Repeat("AAAA", kernwick.MaxStateBytes/3+1) + `"}`, 413, "limit"},
