@@ -10,5 +10,9 @@ func (s *Session) isForeignPosition(resolved message.ID) bool {
 		return false
 	}
 	last := known.findEntry(resolved.Serial)
-	return last != nil && !last.isExpired() && !last.record.Targets.Contains(s.member)
+	if last == nil || last.isExpired() || last.record.Targets.Contains(s.member) {
+		return false
+	}
+	// A gap for purged messages may end with any earlier message.
+	return resolved.Serial.After(known.origin.feed.Base.FindLastPurged(resolved.Sender, s.member))
 }

@@ -43,6 +43,9 @@ func (l *Log) deleteSegments(dead []*segment) {
 	var failure error
 	l.submitCompaction(func() {
 		for _, segment := range dead {
+			if segment.file == nil {
+				continue // It could not be created or opened.
+			}
 			failure = errors.Join(failure, segment.closeFile())
 			if err := l.config.FS.Remove(segment.name); !errors.Is(err, fs.ErrNotExist) {
 				failure = errors.Join(failure, err)
