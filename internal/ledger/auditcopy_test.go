@@ -1,0 +1,35 @@
+package ledger
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/store"
+)
+
+// auditDroppingHost loses every audit query.
+type auditDroppingHost struct{ Host }
+
+func (h auditDroppingHost) SendToVoter(name string, isBulk bool, data []byte) {
+	if data[0] != auditMessage {
+		h.Host.SendToVoter(name, isBulk, data)
+	}
+}
+
+func TestVoterIsRecoveringUntilItHasTheAuditHistory(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	wiped := c.nodes[(slices.Index(c.nodes, c.waitForLeader())+1)%3]
+	wiped.disk = store.NewMemFS()
+	wiped.startReplica()
+	wiped.replica.config.Host = auditDroppingHost{wiped}
+	isRecovering := func() bool {
+		voters := c.mustCall(&Request{Health: &HealthQuery{}}).Health.Voters
+		return slices.ContainsFunc(voters, func(voter VoterHealth) bool { return voter.Name == wiped.name && voter.Recovering })
+	}
+	if c.runFor(30 * time.Second); !isRecovering() {
+		t.Fatal("the voter is caught up although no other voter has answered an audit query")
+	}
+	wiped.replica.config.Host = wiped
+	c.waitUntil("the voter is caught up", func() bool { return !isRecovering() })
+}
