@@ -88,7 +88,10 @@ class InputChecker:
             self.check_request([404], "GET", target)
         for suffix in ("/clearance?zone=z99", "/clearance/events?zone=z99"):
             self.check_request([422], "GET", path + suffix)
-        self.check_request([409], "GET", path + "/clearance?zone=z01")
+        self.check_request([409], "GET", path + "/clearance?zone=z00")  # Its priority is not `safety`.
+        closure_id = self.check_publish([200], subject="z00", priority="safety", wait="10s")["id"]
+        self.check_request([200], "GET", f"/v1/messages/{closure_id}/clearance?zone=z00&wait=10s")
+        self.check_request([409], "GET", f"/v1/messages/{closure_id}/clearance?zone=z01")
         robot = "s00-robot-0000"
         for body in (b"", b"{", b"[]", b"[" * 100_000, {"position": {}}, {"positions": {robot: "z00"}},
                      {"positions": {robot: ["z99"]}}, {"positions": {}, "ttl": "-1s"}, {"positions": {}, "ttl": 10},
@@ -115,7 +118,7 @@ class InputChecker:
         os.kill(robot["pid"], signal.SIGSTOP)
         try:
             self.check_command(3, *publish, "--wait", "1s")
-            message_id = self.check_publish([409], subject=robot["zone"], wait="1s")["id"]
+            message_id = self.check_publish([409], subject=robot["zone"], priority="safety", wait="1s")["id"]
             self.check_command(3, "status", message_id)
             self.check_command(3, "clearance", message_id, "--zone", robot["zone"])
         finally:

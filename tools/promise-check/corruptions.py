@@ -89,6 +89,13 @@ def create_omitted_blocker(cause):
     return corrupt_clearances
 
 
+def renew_lapsed_positions(events, logs):
+    """Makes each site's first update, which reports every robot, precede the others by more than the ttl."""
+    for site in {event["site"] for event in events if event["kind"] == "positions"}:
+        first_update = find_event(events, "positions", lambda event: event["site"] == site)
+        first_update.update(start=first_update["start"] - 60, end=first_update["end"] - 60)
+
+
 def extend_immobilizations(events, logs):
     for event in events:
         if event["kind"] == "immobilize" and 0 < event["duration"] <= 1:
@@ -276,6 +283,7 @@ def list_corruptions(record):
         (revert_receipt, "P2 illegal_transition"), (complete_early, "P2 wrong_outcome"),
         (repeat_delivery, "P4 repeated_or_reordered"), (delete_gaps, "P4 missing_gap"), (lose_message, "P6 lost_message"),
         (ignore_precondition, "if_latest false_accept"), (duplicate_replay, "idempotency wrong_replay"),
+        (renew_lapsed_positions, "clearance false_clear"),
         (extend_immobilizations, "clearance false_immobilization"), (ignore_withdrawal, "clearance false_immobilization"),
         (apply_while_pending, "applied false_report"), (withdraw_applied, "applied withdrawn"),
         (drop_applied, "applied never_reported"), (count_delivered_as_applied, "applied wrong_count"),

@@ -5,6 +5,7 @@ import math
 from collections import Counter, defaultdict
 
 from api_client import RETRYABLE_CODES
+from position_feed import POSITION_TTL
 
 
 def get_latest_effect_time(event):
@@ -39,6 +40,7 @@ class Record:
         self.position_updates = group_events(self.events["positions"], "site")
         self.position_versions = {site: self.build_position_versions(site)
                                   for site in {member["site"] for member in self.members.values()}}
+        self.lapsed_versions = {site: self.build_lapsed_versions(site) for site in self.position_versions}
 
     def require(self, condition, rule, *details):
         if not condition:
@@ -54,12 +56,24 @@ class Record:
             versions.append(versions[-1] | update["changes"])
         return versions
 
-    def get_possible_positions(self, site, start, end):
-        """Returns each version of the site's positions that may have been current within [start, end]."""
+    def build_lapsed_versions(self, site):
+        """Returns, for each version of the positions, the robots that were not reported since the ttl last passed."""
+        versions, deadline = [set()], math.inf
+        for update in self.position_updates[site]:
+            names = self.position_versions[site][0].keys() if deadline < update["start"] else versions[-1]
+            versions.append(names - update["changes"].keys())
+            deadline = get_latest_effect_time(update) + POSITION_TTL
+        return versions
+
+    def get_possible_versions(self, site, start, end):
+        """Returns the slice of the versions of the site's positions that may have been current within [start, end]."""
         updates = self.position_updates[site]
         first_index = bisect.bisect_left(updates, start, key=get_latest_effect_time)
         last_index = bisect.bisect_right(updates, end, key=lambda update: update["start"])
-        return self.position_versions[site][first_index:last_index + 1]
+        return slice(first_index, last_index + 1)
+
+    def get_possible_positions(self, site, start, end):
+        return self.position_versions[site][self.get_possible_versions(site, start, end)]
 
     def get_final_states(self, message_id):
         return self.final_peers.get(message_id, {}).get("states", {})

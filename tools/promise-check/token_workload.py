@@ -8,6 +8,7 @@ import uuid
 
 from api_client import RETRYABLE_CODES, ApiClient
 from node_process import run_fleet_command
+from position_feed import POSITION_SOURCE
 
 OPERATIONS = ["publish", "publish_as_other_sender", "publish_from_other_site", "publish_to_other_site", "publish_to_every_site",
               "read_message", "read_other_sender", "read_other_site", "expire_message", "expire_other_sender",
@@ -46,7 +47,7 @@ class TokenWorkload:
         """Returns the method, path, query and body."""
         own_id, other_id = self.message_ids[self.sender], self.message_ids[self.other_sender]
         # The feeds have sent a higher `source_sequence`, so a permitted update is a 409.
-        stale_update = {"positions": {}, "source_sequence": 1}
+        stale_update = {"positions": {}, "source": POSITION_SOURCE, "source_sequence": 1}
         return {
             "publish": self.build_publish(self.sender, f"site={self.site},"),
             "publish_as_other_sender": self.build_publish(self.other_sender, f"site={self.site},"),

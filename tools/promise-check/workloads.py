@@ -90,6 +90,7 @@ class Workloads:
     def send_change(self, kind, method, path, request_body=None, **fields):
         result = self.client.send_with_retries(method, path, body=request_body)
         self.history.write_event(kind, **fields, **result)
+        return result
 
     def create_publication(self, site, stream, content, sites, classes, retention, excluded_name=None, key=None,
                            **parameters):
