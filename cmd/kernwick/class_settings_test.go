@@ -76,6 +76,9 @@ func TestFleetDirectoryWithoutClassesFileNeverYieldsDefaults(t *testing.T) {
 	o.runCommand("members enroll r8 --site s00 --class robot --zone z01 --rate 10Mbit --dir "+o.Directory, 0)
 	o.checkLaterMembersGetClassSettings()
 
+	for _, name := range []string{"monitor-0", "monitor-1"} {
+		o.runCommand("members enroll "+name+" --site s00 --class monitor --not-robot --formats 1 --rate 1Mbit --buffer 64KiB --dir "+o.Directory, 0, "only the flags")
+	}
 	enrollScanner := "members enroll handheld --site s00 --class scanner --dir " + o.Directory
 	o.runCommand(enrollScanner, exitCodeError, `class "scanner" are unknown`, classesPath)
 	fleettest.RequireSuccess(t, os.Rename(apitest.WriteFleetFile(t, fleetWithClassSettings), classesPath))

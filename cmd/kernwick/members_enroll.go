@@ -141,6 +141,8 @@ func (o *enrollOptions) applyClass(command *cobra.Command, rosters []*roster.Ros
 	base, isKnown := stored.Classes[node.Class]
 	if !isKnown && (o.rate == "" || o.buffer == "" || o.overrides.Formats == nil) {
 		err = fmt.Errorf("--class %q is not one of %v, so it needs --formats, --rate and --buffer", node.Class, stored.Classes.ListNames())
+	} else if !isKnown {
+		fmt.Fprintf(command.ErrOrStderr(), "Note: %s has no class %s, so only the flags set its capabilities and decoders.\n", fleet.ClassesFileName, node.Class)
 	}
 	base.Relay = base.Relay && !command.Flags().Changed("relay")
 	if node.Class == fleet.GatewayClass {

@@ -9,11 +9,11 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 
 	"go.yaml.in/yaml/v3"
 
 	"github.com/kernwick/kernwick/internal/config"
-	"github.com/kernwick/kernwick/internal/identity"
 	"github.com/kernwick/kernwick/internal/roster"
 	"github.com/kernwick/kernwick/internal/yamlfile"
 )
@@ -27,6 +27,8 @@ type StoredClasses struct {
 	Classes Classes
 	// missingPath is set if Classes is inferred, because this classes file does not exist.
 	missingPath string
+	// originalMembers is set with missingPath, to the members that a fleet file described or may have described.
+	originalMembers []roster.Member
 }
 
 // getClassesPath returns the classes file of an added site or, if site is empty, of the fleet.
@@ -64,12 +66,21 @@ func LoadClasses(directory, site string, rosters []*roster.Roster) (*StoredClass
 	if own := roster.FindSite(site, rosters); own != nil {
 		maps.Copy(classes, inferClasses(directory, []*roster.Roster{own}))
 	}
-	return &StoredClasses{Classes: classes, missingPath: fleetPath}, nil
+	stored := &StoredClasses{Classes: classes, missingPath: fleetPath}
+	for _, other := range rosters {
+		members := listGenesisMembers(directory, other)
+		if members == nil {
+			members = other.Members
+		}
+		stored.originalMembers = append(stored.originalMembers, members...)
+	}
+	return stored, nil
 }
 
 // CheckKnown fails if the fleet file may have stated settings for the named class that s lacks.
 func (s *StoredClasses) CheckKnown(name string) error {
-	if _, isKnown := s.Classes[name]; isKnown || s.missingPath == "" {
+	isOriginal := IsBuiltinClass(name) || slices.ContainsFunc(s.originalMembers, func(member roster.Member) bool { return member.Class == name })
+	if _, isKnown := s.Classes[name]; isKnown || !isOriginal || s.missingPath == "" {
 		return nil
 	}
 	return fmt.Errorf("the settings of class %q are unknown, because %s does not exist and the first nodes of that class are absent or differ: "+
@@ -97,9 +108,7 @@ func inferClasses(directory string, sites []*roster.Roster) Classes {
 	runInParallel(len(members), func(index int) {
 		if node, err := config.Load(GetConfigPath(directory, members[index].Name)); err == nil &&
 			node.Credentials.Certificate.PublicKey == members[index].PublicKey {
-			settings[index] = &Class{
-				Capabilities: config.DescribeCapabilities(&node.Capabilities), Relay: members[index].Role == identity.Relay, SocketDecoders: node.SocketDecoders,
-			}
+			settings[index] = new(describeClass(members[index].Role, &node.Capabilities, node.SocketDecoders))
 		}
 	})
 	classes, isAmbiguous := Classes{}, map[string]bool{}

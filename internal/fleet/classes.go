@@ -41,6 +41,24 @@ func IsBuiltinClass(name string) bool {
 	return isBuiltin
 }
 
+// listClasses returns s.Classes or, for a Spec that no file described, the settings of its nodes.
+func (s *Spec) listClasses() Classes {
+	if s.Classes != nil {
+		return s.Classes
+	}
+	classes := maps.Clone(builtinClasses)
+	for _, site := range slices.Backward(s.Sites) {
+		for _, node := range site.Nodes {
+			classes[node.Class] = describeClass(node.Role, &node.Capabilities, node.SocketDecoders)
+		}
+	}
+	return classes
+}
+
+func describeClass(role identity.Role, capabilities *identity.Capabilities, socketDecoders []string) Class {
+	return Class{Capabilities: config.DescribeCapabilities(capabilities), Relay: role == identity.Relay, SocketDecoders: socketDecoders}
+}
+
 // ListNames returns the sorted names.
 func (c Classes) ListNames() []string { return slices.Sorted(maps.Keys(c)) }
 

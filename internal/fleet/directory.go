@@ -66,10 +66,8 @@ func Create(spec *Spec, directory string, options CreateOptions) (*Fleet, error)
 	if err := fleet.writeAuthority(directory); err != nil {
 		return nil, err
 	}
-	if len(spec.Classes) > 0 {
-		if err := writeClasses(getClassesPath(directory, ""), spec.Classes); err != nil {
-			return nil, err
-		}
+	if err := writeClasses(getClassesPath(directory, ""), spec.listClasses()); err != nil {
+		return nil, err
 	}
 	members := fleet.Members
 	if options.Include != nil {
