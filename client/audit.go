@@ -15,9 +15,15 @@ const auditSilenceTimeout = time.Minute
 
 // Some values of AuditEvent.Kind. docs/audit.md lists all.
 const (
-	AuditPublish   = "publish"
-	AuditReceipt   = "receipt"
-	AuditClearance = "clearance"
+	AuditPublish     = "publish"
+	AuditReceipt     = "receipt"
+	AuditClearance   = "clearance"
+	AuditHistoryLost = "history_lost"
+	AuditZoneClose   = "zone_close"
+	AuditZoneRelease = "zone_release"
+	// AuditZoneClear starts a clear period of a zone, or changes its exceptions, and AuditZoneClearEnd ends it.
+	AuditZoneClear    = "zone_clear"
+	AuditZoneClearEnd = "zone_clear_end"
 	// AuditGap stands for events that no voter could supply.
 	AuditGap = "gap"
 	// AuditEnd is the last line of an export that was not interrupted.
@@ -39,7 +45,7 @@ type AuditEvent struct {
 	// Members are, in a clearance, the robots that were positioned in the zone.
 	Members []string `json:"members,omitempty"`
 	Zones   []string `json:"zones,omitempty"`
-	// State is, in a receipt, "delivered", "applied", "refused", "late" or "reconfirmed".
+	// State is, in a receipt, "delivered", "applied", "refused", "late" or "reconfirmed". In a closure or a release it is the holder.
 	State    string   `json:"state,omitempty"`
 	Detail   string   `json:"detail,omitempty"`
 	Duration Duration `json:"duration,omitempty"`

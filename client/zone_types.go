@@ -1,9 +1,18 @@
 package client
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // CauseOpen is the Clearance.Cause of a zone that no holder has closed.
 const CauseOpen = "open"
+
+// CauseReleased is the Clearance.Cause of a zone that other holders keep closed, but not the one that asks.
+const CauseReleased = "released"
+
+// CauseStopped is the Blocker.Cause with which the audit log lists a robot in Clearance.Stopped.
+const CauseStopped = "stopped"
 
 // MaxZonePayloadBytes bounds the payload of a Closure or a Release.
 const MaxZonePayloadBytes = 16 << 10
@@ -47,6 +56,17 @@ type Holder struct {
 	Caller      string    `json:"caller,omitempty"`
 	ClosedAt    time.Time `json:"closed_at"`
 	PayloadSize int       `json:"payload_size,omitempty"`
+}
+
+// RequireHolder returns the clearance of a zone as it applies to holder: not clear unless a closure
+// of that holder stands, because the others may reopen the zone at any time.
+func (c *Clearance) RequireHolder(holder string) *Clearance {
+	if !c.Clear || slices.ContainsFunc(c.Holders, func(other Holder) bool { return other.Name == holder }) {
+		return c
+	}
+	released := *c
+	released.Clear, released.Cause = false, CauseReleased
+	return &released
 }
 
 // ZoneState is the state of one declared zone. Only a closed zone can be clear.

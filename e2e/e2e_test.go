@@ -297,7 +297,7 @@ func (o *operator) renewSite() {
 func (o *operator) checkMetrics() {
 	rules, err := os.ReadFile("../packaging/alerts.yaml")
 	o.requireSuccess(err)
-	names := regexp.MustCompile(`kernwick_\w+`).FindAllString(string(rules), -1)
+	names := regexp.MustCompile(`kernwick_\w+`).FindAllString(strings.ReplaceAll(string(rules), "instance:kernwick_site:info", ""), -1)
 	o.waitUntilPrinted(curl+o.secureURL+"/metrics", append(names, "kernwick_ledger_quorum 1\n", "kernwick_ledger_active_voters 3\n",
 		`kernwick_pending_messages{priority="safety"} 0`, `kernwick_completion_p99_seconds{priority="safety"}`)...)
 	o.runExpecting(1, curl+o.secureURL+"/metrics | grep -e robot -e closures")

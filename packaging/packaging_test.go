@@ -97,8 +97,9 @@ func checkRelease(t *testing.T, target architecture, isNative bool) {
 	})
 }
 
-// TestAlertRules checks the syntax. The end-to-end test checks the metric names against a running gateway.
+// TestAlertRules checks the syntax, and which alerts fire. The end-to-end test checks the metric names against a running gateway.
 func TestAlertRules(t *testing.T) {
 	requireProgram(t, "promtool")
 	runCommand(t, ".", strings.Fields("promtool check rules alerts.yaml"), "SUCCESS")
+	runCommand(t, "testdata", strings.Fields("promtool test rules alerts_test.yaml"), "SUCCESS")
 }

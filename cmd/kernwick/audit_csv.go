@@ -73,7 +73,7 @@ func escapeCell(text string) string {
 // listConcernedRobots returns the robots in the zone, and those that may have been because their position was unknown.
 func listConcernedRobots(event *client.AuditEvent) []string {
 	names := slices.Clone(event.Members)
-	for _, robot := range event.Decision.Blocking {
+	for _, robot := range slices.Concat(event.Decision.Blocking, event.Decision.Stopped) {
 		names = append(names, robot.Name)
 	}
 	for _, robot := range event.Decision.Immobilized {
@@ -105,6 +105,11 @@ func describeRobot(decision *client.AuditDecision, name string) string {
 		if robot.Name == name {
 			return fmt.Sprintf("not confirmed, but declared immobilized by %s until %s: %s", robot.Caller, formatAuditTime(robot.Until), robot.Reason)
 		}
+	}
+	if slices.ContainsFunc(decision.Stopped, func(robot client.Blocker) bool { return robot.Name == name }) {
+		return "not confirmed, but stopped by the guarantee of its class"
+	} else if decision.Cause == client.CauseOpen {
+		return "in the open zone"
 	}
 	return "confirmed"
 }

@@ -35,25 +35,26 @@ type robotEvidence struct {
 }
 
 func newAuditExplainCommand() *cobra.Command {
-	var at timeFlag
+	var at, since timeFlag
 	command := &cobra.Command{
-		Use: "explain ID", Short: "Show who had a closure when its zone was declared clear", Args: cobra.ExactArgs(1),
-		Long: "List the clearance decisions on a message and, for the first that was clear, each robot in the zone\n" +
+		Use: "explain SITE/ZONE|ID", Short: "Show who had a closure when its zone was declared clear", Args: cobra.ExactArgs(1),
+		Long: "For a zone, list its closures, releases and clear periods and, for the last such period, each robot in it.\n\n" +
+			"For a message, list its clearance decisions and, for the first that was clear, each robot in the zone\n" +
 			"with the time of its receipt, or why it did not block. The exit code is 3 if events may be missing.",
 	}
 	command.Flags().Var(&at, "at", "explain the last decision at or before this time, as RFC 3339 or an age such as 2h")
+	command.Flags().Var(&since, "since", "for a zone, the start of the period (default 24h before --at)")
 	return addAPIAction(command, func(api *connection, arguments []string) error {
+		if strings.Contains(arguments[0], "/") {
+			return api.explainZone(arguments[0], time.Time(since), time.Time(at))
+		}
 		if arguments[0] == "" {
 			return exitError{code: exitCodeUsage, err: fmt.Errorf("ID %q must be the ID of a message", arguments[0])}
 		}
-		var events []*client.AuditEvent
-		for event, err := range api.ExportAudit(command.Context(), client.AuditFilter{Message: arguments[0]}) {
-			if err != nil {
-				return err
-			}
-			events = append(events, event)
-		}
-		if len(events) == 0 {
+		events, err := api.fetchAuditEvents(client.AuditFilter{Message: arguments[0]})
+		if err != nil {
+			return err
+		} else if len(events) == 0 {
 			return fmt.Errorf("the audit log has no gaps, and no message %s", arguments[0])
 		}
 		result := explainClosure(events, time.Time(at))
@@ -62,6 +63,16 @@ func newAuditExplainCommand() *cobra.Command {
 		}
 		return errAuditIncomplete
 	})
+}
+
+func (c *connection) fetchAuditEvents(filter client.AuditFilter) (events []*client.AuditEvent, err error) {
+	for event, err := range c.ExportAudit(c.command.Context(), filter) {
+		if err != nil {
+			return nil, err
+		}
+		events = append(events, event)
+	}
+	return events, nil
 }
 
 // explainClosure takes the events of one message, in order.

@@ -1,8 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
+	"iter"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,6 +16,7 @@ import (
 var clearanceCauses = map[string]string{
 	"subject_mismatch":        "the message's subject is not this zone",
 	client.CauseOpen:          "no holder has closed the zone",
+	client.CauseReleased:      "this holder's closure has been released",
 	"not_safety":              "the message's priority is not safety",
 	"wrong_site":              "the message's sender is not of the zone's site",
 	"superseded":              "the sender has a later message on this subject",
@@ -34,46 +37,56 @@ var clearanceCauses = map[string]string{
 	"unknown_position":        "has no position; set one with `kernwick members move`",
 }
 
+// clearanceOptions holds the flags of a question about clearance.
+type clearanceOptions struct {
+	waitOptions
+	isWatch bool
+}
+
+func (o *clearanceOptions) addFlags(command *cobra.Command) {
+	o.waitOptions.addFlags(command, 0)
+	command.Flags().BoolVar(&o.isWatch, "watch", false, "print each change until interrupted, and not clear when the gateways are silent")
+	command.MarkFlagsMutuallyExclusive("wait", "watch")
+}
+
 func newClearanceCommand() *cobra.Command {
-	var options waitOptions
+	var options clearanceOptions
 	var zone string
-	var isWatch bool
 	command := &cobra.Command{
 		Use:   "clearance ID --zone ZONE",
-		Short: "Ask whether every robot now in a zone has confirmed a closure",
+		Short: "Ask whether every robot now in a zone has confirmed a message",
 		Long: "Ask whether every robot now in a zone has confirmed a closure. The answer holds for\none instant; --watch prints each change.\n\n" +
 			"Exit code: 0 clear, 3 not clear yet, 4 this message can never clear the zone, 1 error, 2 usage.",
 		Args: cobra.ExactArgs(1),
 	}
-	options.addFlags(command, 0)
+	options.addFlags(command)
 	command.Flags().StringVar(&zone, "zone", "", "zone in the sender's site")
-	command.Flags().BoolVar(&isWatch, "watch", false, "print each change until interrupted, and not clear when the gateways are silent")
-	command.MarkFlagsMutuallyExclusive("wait", "watch")
 	markRequired(command, "zone")
 	return addAPIAction(command, func(api *connection, arguments []string) error {
-		if isWatch {
-			return api.watchZone(arguments[0], zone, options.level)
+		if options.isWatch {
+			return api.printClearanceChanges(zone, api.WatchClearance(command.Context(), arguments[0], zone, options.level))
 		}
 		clearance, err := api.WaitForClearance(command.Context(), arguments[0], zone, options.level, options.wait)
 		if err != nil {
 			return err
 		}
-		if err := api.printClearance(zone, clearance); err != nil {
-			return err
-		}
-		return selectExitError(clearance.Clear, clearance.IsFinal())
+		return api.reportClearance(zone, clearance)
 	})
 }
 
-// watchZone never exits with 0, and its last output is never clear, since nothing is known once it stops.
-func (c *connection) watchZone(id, zone string, level client.Level) error {
+func (c *connection) reportClearance(zone string, clearance *client.Clearance) error {
+	return cmp.Or(c.printClearance(zone, clearance), selectExitError(clearance.Clear, clearance.IsFinal()))
+}
+
+// printClearanceChanges never exits with 0, and its last output is never clear, since nothing is known once it stops.
+func (c *connection) printClearanceChanges(zone string, changes iter.Seq2[*client.Clearance, error]) error {
 	ctx, isClear := c.command.Context(), false
 	defer func() {
 		if isClear {
 			_ = c.printClearance(zone, &client.Clearance{Cause: client.CauseSilence, Blocking: []client.Blocker{}})
 		}
 	}()
-	for clearance, err := range c.WatchClearance(ctx, id, zone, level) {
+	for clearance, err := range changes {
 		if ctx.Err() != nil {
 			return exitError{code: exitCodePending}
 		} else if err != nil {
@@ -88,7 +101,11 @@ func (c *connection) watchZone(id, zone string, level client.Level) error {
 }
 
 func (c *connection) printClearance(zone string, clearance *client.Clearance) error {
-	return printResult(&c.printer, clearance, func(output io.Writer) {
+	return printResult(&c.printer, clearance, newClearancePrinter(zone, clearance))
+}
+
+func newClearancePrinter(zone string, clearance *client.Clearance) func(io.Writer) {
+	return func(output io.Writer) {
 		switch {
 		case clearance.Clear:
 			fmt.Fprintf(output, "clear: none of the %d robots in %s blocks\n", clearance.Total, zone)
@@ -107,7 +124,10 @@ func (c *connection) printClearance(zone string, clearance *client.Clearance) er
 		for _, override := range clearance.Immobilized {
 			fmt.Fprintln(output, describeOverride(&override))
 		}
-	})
+		for _, robot := range clearance.Stopped {
+			fmt.Fprintf(output, "%s has not confirmed, and counts as stopped by the guarantee of its class\n", robot.Name)
+		}
+	}
 }
 
 func describeOverride(override *client.Override) string {

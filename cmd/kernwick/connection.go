@@ -105,7 +105,8 @@ func selectAdvice(err error) string {
 	case isUntrusted:
 		return "The gateway's certificate is signed by the fleet authority: set " + caVariable + " or --ca to the fleet's tls-ca.pem."
 	case errors.Is(err, client.ErrOutcomeUnknown):
-		return "The message may be accepted. Run the same command with that --idempotency-key before this sender publishes again."
+		return "The change may still take effect. Repeat a publish with that --idempotency-key before its sender publishes again; " +
+			"after a closure or a release, see `kernwick zones list`."
 	case errors.Is(err, client.ErrUnreachable):
 		return "Check " + apiVariable + " or --api, and that `kernwick node` runs on the gateway. List several gateways to fail over."
 	case status == http.StatusUnauthorized || status == http.StatusForbidden:

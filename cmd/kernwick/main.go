@@ -50,6 +50,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newInitCommand(),
 		newNodeCommand(),
+		newZonesCommand(),
 		newPublishCommand(),
 		newStatusCommand(),
 		newClearanceCommand(),

@@ -33,7 +33,12 @@ func convertAuditEvent(site string, event *audit.Event, rosters []*roster.Roster
 	if d := event.Decision; d != nil {
 		clearance := client.Clearance{Clear: d.IsClear, Cause: d.Cause, Total: len(result.Members), Blocking: []client.Blocker{}}
 		for _, robot := range d.Blockers {
-			clearance.Blocking = append(clearance.Blocking, client.Blocker{Name: getMemberName(memberSite, memberRoster, robot.Member), Cause: robot.Cause})
+			blocker := client.Blocker{Name: getMemberName(memberSite, memberRoster, robot.Member), Cause: robot.Cause}
+			if robot.Cause == client.CauseStopped {
+				clearance.Stopped = append(clearance.Stopped, blocker)
+			} else {
+				clearance.Blocking = append(clearance.Blocking, blocker)
+			}
 		}
 		for _, o := range d.Overrides {
 			clearance.Immobilized = append(clearance.Immobilized, client.Override{Name: o.Name, Reason: o.Reason, Caller: o.Caller, Until: o.Until.ToUTC()})

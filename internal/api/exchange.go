@@ -83,3 +83,11 @@ func writeJSON[T any](x *exchange, statusCode int, value T) error {
 	}
 	return err
 }
+
+// getPayloadContentType returns the type with which devices get the body.
+func (x *exchange) getPayloadContentType() string {
+	if contentType := x.request.Header.Get("Content-Type"); contentType != "" && contentType != formContentType {
+		return contentType
+	}
+	return defaultContentType
+}

@@ -21,8 +21,9 @@ const ledgerMetricsLifetime = 2 * time.Second
 type ledgerSample struct {
 	mutex   sync.Mutex
 	takenAt time.Time
-	// health is nil if the ledger did not answer.
+	// health and zones are nil if the ledger did not answer.
 	health *ledger.Health
+	zones  *ledger.ZoneList
 }
 
 func writeGauge[T int | int64 | uint64 | float64](output io.Writer, name string, value T) {
@@ -89,25 +90,43 @@ func (s *server) writeCertificateMetrics(output io.Writer) {
 }
 
 // sampleLedger does not use the request's context, so that a scrape that leaves early cannot record a lost quorum.
-func (s *server) sampleLedger() *ledger.Health {
+func (s *server) sampleLedger() (*ledger.Health, *ledger.ZoneList) {
 	sample := &s.metrics.ledger
 	sample.mutex.Lock()
 	defer sample.mutex.Unlock()
 	if time.Since(sample.takenAt) >= ledgerMetricsLifetime {
-		ctx, cancel := context.WithTimeout(context.Background(), fanOutTimeout)
-		defer cancel()
-		sample.health = nil
-		_ = s.gateway.Call(ctx, s.site, &ledger.Request{Health: &ledger.HealthQuery{IncludeMessages: true}}, func(response *ledger.Response) bool {
-			sample.health = response.Health
-			return false
-		})
-		sample.takenAt = time.Now()
+		requests := []*ledger.Request{{Health: &ledger.HealthQuery{IncludeMessages: true}}, {Zones: &ledger.ZonesQuery{}}}
+		results := fanOut(requests, s.queryOwnLedger)
+		sample.health, sample.zones, sample.takenAt = results[0].value.Health, results[1].value.Zones, time.Now()
 	}
-	return sample.health
+	return sample.health, sample.zones
+}
+
+func (s *server) queryOwnLedger(request *ledger.Request) (response ledger.Response, err error) {
+	ctx, cancel := context.WithTimeout(context.Background(), fanOutTimeout)
+	defer cancel()
+	err = s.gateway.Call(ctx, s.site, request, func(first *ledger.Response) bool {
+		response = *first
+		return false
+	})
+	return response, err
+}
+
+func writeZoneMetrics(output io.Writer, zones []ledger.Clearance) {
+	for _, zone := range zones {
+		label := fmt.Sprintf("{zone=%q}", zone.Zone)
+		writeFlag(output, "kernwick_zone_closed"+label, len(zone.Holders) > 0)
+		writeFlag(output, "kernwick_zone_clear"+label, zone.Clear)
+		writeGauge(output, "kernwick_zone_blocking_robots"+label, len(zone.Blocking))
+		writeGauge(output, "kernwick_zone_stopped_robots"+label, len(zone.Stopped))
+	}
 }
 
 func (s *server) writeLedgerMetrics(output io.Writer) {
-	health := s.sampleLedger()
+	health, zones := s.sampleLedger()
+	if zones != nil {
+		writeZoneMetrics(output, zones.Zones)
+	}
 	if writeFlag(output, "kernwick_ledger_quorum", health != nil); health == nil {
 		return
 	}

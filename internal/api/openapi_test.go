@@ -32,7 +32,10 @@ var (
 	emptyType    = reflect.TypeFor[struct{}]()
 )
 
-const eventStreamType = "text/event-stream"
+const (
+	eventStreamType = "text/event-stream"
+	zonePath        = "/v1/sites/{site}/zones/{zone}"
+)
 
 var operations = map[string]operation{
 	"POST /v1/messages":                      {"publishMessage", "Publish the body. 202 once accepted or, with wait, 200 if complete and otherwise 409.", nil, statusType, ""},
@@ -44,6 +47,8 @@ var operations = map[string]operation{
 	"GET /v1/messages/{id}/clearance":        {"getClearance", "Ask whether a zone is clear. 200 if it is and otherwise 409.", nil, reflect.TypeFor[client.Clearance](), ""},
 	"GET /v1/messages/{id}/clearance/events": {"streamClearance", "Stream clearance and heartbeat events (Clearance). Silence means not clear.", nil, nil, eventStreamType},
 	"POST /v1/messages/{id}/expire":          {"expireMessage", "End retention now.", nil, statusType, ""},
+	"GET /v1/sites/{site}/zones":             {"listZones", "List the zones with their holders and clearances.", nil, reflect.TypeFor[client.ZoneStates](), ""},
+	"GET /v1/sites/{site}/zones/events":      {"streamZones", "Stream zones and heartbeat events (ZoneStates). Silence means not clear.", nil, nil, eventStreamType},
 	"GET /v1/members":                        {"listMembers", "List members.", nil, reflect.TypeFor[client.MemberList](), ""},
 	"GET /v1/members/{name}":                 {"getMember", "Read one member.", nil, memberType, ""},
 	"PATCH /v1/members/{name}":               {"patchMember", "Merge user labels. A null value deletes a label.", reflect.TypeFor[client.MemberPatch](), memberType, ""},
@@ -66,6 +71,11 @@ var operations = map[string]operation{
 	"GET /readyz":                            {"getReadiness", "200 once the gateway has joined its site; 503 if it is removed, or stale for more than 5 s.", nil, nil, "text/plain"},
 	"GET /metrics":                           {"getMetrics", "Prometheus metrics.", nil, nil, "text/plain"},
 	"GET /openapi.json":                      {"getSpecification", "This document.", nil, nil, jsonContentType},
+
+	"PUT " + zonePath + "/closures/{holder}":    {"closeZone", "Close a zone. 202 once committed or, with wait, 200 if clear and otherwise 409.", nil, reflect.TypeFor[client.ClosureResult](), ""},
+	"DELETE " + zonePath + "/closures/{holder}": {"releaseZone", "Release a closure. 412 unless closure_id is the holder's latest.", nil, emptyType, ""},
+	"GET " + zonePath + "/clearance":            {"getZoneClearance", "Ask whether a zone is closed and clear. 200 if it is and otherwise 409.", nil, reflect.TypeFor[client.Clearance](), ""},
+	"GET " + zonePath + "/clearance/events":     {"streamZoneClearance", "Stream clearance and heartbeat events (Clearance). Silence means not clear.", nil, nil, eventStreamType},
 }
 
 func describeText(description string, values ...any) *huma.Schema {
@@ -93,7 +103,10 @@ var parameterSchemas = map[string]*huma.Schema{
 	"state":               describeText("Only targets in this state.", "pending", "delivered", "refused"),
 	"after":               describeText("The next of the previous page."),
 	"format":              describeText("How peers are identified. Default: names.", "names", "ranges"),
-	"zone":                describeText("Zone in the sender's site."),
+	"zone":                describeText("A declared zone of the site or, for a message, of its sender's site."),
+	"holder":              describeText("Name of who needs the zone closed, such as a door."),
+	"reason":              describeText("Why the zone is closed."),
+	"closure_id":          describeText("ID that the holder's latest closure returned."),
 	"ttl":                 describeText("Alternative to the field in the body."),
 	"source":              describeText("Alternative to the field in the body."),
 	"as_of":               describeText("Alternative to the field in the body."),
@@ -176,9 +189,13 @@ func describeRoute(t *testing.T, schemas huma.Registry, route *route) *huma.Oper
 	}
 	if documented.request != nil {
 		result.RequestBody = &huma.RequestBody{Required: true, Content: describeJSON(jsonContentType, documented.request)}
-	} else if documented.id == "publishMessage" {
+	} else if slices.Contains([]string{"publishMessage", "closeZone", "releaseZone"}, documented.id) {
 		result.RequestBody = &huma.RequestBody{Content: map[string]*huma.MediaType{"*/*": {Schema: &huma.Schema{Type: huma.TypeString, Format: "binary"}}}}
+	}
+	if route.method != http.MethodGet && slices.Contains(route.parameters, "wait") {
 		result.Responses["202"] = &huma.Response{Description: "Accepted", Content: success.Content}
+	}
+	if route.isPublish() {
 		result.Parameters = append(result.Parameters,
 			&huma.Param{Name: idempotencyKeyHeader, In: "header", Schema: describeText("A repeated key of the sender returns the same message.")})
 	}
@@ -190,7 +207,7 @@ func describeParameters(t *testing.T, route *route, operationID string) (paramet
 		parameters = append(parameters, &huma.Param{Name: match[1], In: "path", Required: true})
 	}
 	for _, name := range route.parameters {
-		isRequired := name == "to" || name == "zone" || name == "confirm" || name == "sender" && operationID == "publishMessage"
+		isRequired := name == "to" || name == "zone" || name == "confirm" || name == "closure_id" || name == "sender" && operationID == "publishMessage"
 		parameters = append(parameters, &huma.Param{Name: name, In: "query", Required: isRequired})
 	}
 	for _, parameter := range parameters {

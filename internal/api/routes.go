@@ -30,6 +30,8 @@ func listRoutes() []route {
 	read := []token.Action{token.Read}
 	readMessages := []token.Action{token.Read, token.Publish}
 	publish := []token.Action{token.Publish}
+	readZones := []token.Action{token.Read, token.Zone}
+	zone := []token.Action{token.Zone}
 	position := []token.Action{token.Position}
 	immobilize := []token.Action{token.Immobilize}
 	admin := []token.Action{token.Admin}
@@ -44,6 +46,13 @@ func listRoutes() []route {
 		{http.MethodGet, "/v1/messages/{id}/clearance", readMessages, strings.Fields("zone wait level"), (*exchange).getClearance},
 		{http.MethodGet, "/v1/messages/{id}/clearance/events", readMessages, strings.Fields("zone level"), (*exchange).streamClearance},
 		{http.MethodPost, "/v1/messages/{id}/expire", publish, nil, (*exchange).expireMessage},
+
+		{http.MethodGet, "/v1/sites/{site}/zones", readZones, strings.Fields("level"), (*exchange).listZones},
+		{http.MethodGet, "/v1/sites/{site}/zones/events", readZones, strings.Fields("level"), (*exchange).streamZones},
+		{http.MethodPut, "/v1/sites/{site}/zones/{zone}/closures/{holder}", zone, strings.Fields("wait level reason"), (*exchange).closeZone},
+		{http.MethodDelete, "/v1/sites/{site}/zones/{zone}/closures/{holder}", zone, strings.Fields("closure_id"), (*exchange).releaseZone},
+		{http.MethodGet, "/v1/sites/{site}/zones/{zone}/clearance", readZones, strings.Fields("wait level"), (*exchange).getZoneClearance},
+		{http.MethodGet, "/v1/sites/{site}/zones/{zone}/clearance/events", readZones, strings.Fields("level"), (*exchange).streamZoneClearance},
 
 		{http.MethodGet, "/v1/members", read, strings.Fields("selector include_removed"), (*exchange).listMembers},
 		{http.MethodGet, "/v1/members/{name}", read, nil, (*exchange).getMember},

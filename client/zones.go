@@ -1,0 +1,83 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+)
+
+// CloseZone returns once the closure is committed. It stands until ReleaseZone. After ErrOutcomeUnknown, the
+// next change of that holder and zone first repeats this one, so that a delayed copy cannot take effect after it.
+func (c *Client) CloseZone(ctx context.Context, closure Closure) (*ClosureResult, error) {
+	path := buildClosurePath(closure.Site, closure.Zone, closure.Holder)
+	request := newRequest(http.MethodPut, buildLevelQuery(closure.Level).setText("reason", closure.Reason), path...)
+	request.body, request.contentType = closure.Payload, closure.ContentType
+	return sendMutation[ClosureResult](ctx, c, strings.Join(path, "/"), request)
+}
+
+// ReleaseZone returns once the release is committed. It fails with status 412 unless release.ClosureID is the holder's latest.
+func (c *Client) ReleaseZone(ctx context.Context, release Release) error {
+	path := buildClosurePath(release.Site, release.Zone, release.Holder)
+	request := newRequest(http.MethodDelete, query{}.setText("closure_id", release.ClosureID), path...)
+	request.body, request.contentType = release.Payload, release.ContentType
+	_, err := sendMutation[struct{}](ctx, c, strings.Join(path, "/"), request)
+	return err
+}
+
+// GetZoneClearance asks whether zone is closed and every robot in it has confirmed that at level, now.
+func (c *Client) GetZoneClearance(ctx context.Context, site, zone string, level Level) (*Clearance, error) {
+	return callAPI[Clearance](ctx, c, newRequest(http.MethodGet, buildLevelQuery(level), "sites", site, "zones", zone, "clearance"))
+}
+
+// WaitForZoneClearance returns the clearance once it is clear or, as it then is, after timeout.
+func (c *Client) WaitForZoneClearance(ctx context.Context, site, zone string, level Level, timeout time.Duration) (*Clearance, error) {
+	return waitForClearance(ctx, timeout,
+		func(ctx context.Context) iter.Seq2[*Clearance, error] {
+			return c.WatchZoneClearance(ctx, site, zone, level)
+		},
+		func(ctx context.Context) (*Clearance, error) { return c.GetZoneClearance(ctx, site, zone, level) })
+}
+
+// WatchZoneClearance is WatchClearance for a zone. It also yields each change of the holders, and ends only with an error.
+func (c *Client) WatchZoneClearance(ctx context.Context, site, zone string, level Level) iter.Seq2[*Clearance, error] {
+	return c.watchClearance(ctx, newRequest(http.MethodGet, buildLevelQuery(level), "sites", site, "zones", zone, "clearance", "events"))
+}
+
+// ListZones returns every declared zone of site with its holders and its clearance.
+func (c *Client) ListZones(ctx context.Context, site string, level Level) (*ZoneStates, error) {
+	return callAPI[ZoneStates](ctx, c, newRequest(http.MethodGet, buildLevelQuery(level), "sites", site, "zones"))
+}
+
+// WatchZones yields the zones of site and each change. Whenever no gateway renews them in time,
+// it yields the last known holders with every zone not clear, and with CauseSilence.
+func (c *Client) WatchZones(ctx context.Context, site string, level Level) iter.Seq2[*ZoneStates, error] {
+	return watchValidity(ctx, c, newRequest(http.MethodGet, buildLevelQuery(level), "sites", site, "zones", "events"), validityRules[ZoneStates]{
+		eventNames: []string{EventZones, EventHeartbeat},
+		getPeriod:  func(states *ZoneStates) (int64, int64) { return states.ElapsedMillis, states.ValidForMillis },
+		lapse:      lapseZones,
+		isSame: func(a, b *ZoneStates) bool {
+			return slices.EqualFunc(a.Zones, b.Zones, func(a, b ZoneState) bool { return isSameClearance(&a.Clearance, &b.Clearance) })
+		},
+	})
+}
+
+func lapseZones(latest *ZoneStates) *ZoneStates {
+	lapsed := &ZoneStates{Zones: []ZoneState{}}
+	if latest == nil {
+		return lapsed
+	}
+	for _, zone := range latest.Zones {
+		zone.Clearance = Clearance{Zone: zone.Zone, Holders: zone.Holders, Cause: CauseSilence, Blocking: []Blocker{}}
+		lapsed.Zones = append(lapsed.Zones, zone)
+	}
+	return lapsed
+}
+
+func buildClosurePath(site, zone, holder string) []string {
+	return []string{"sites", site, "zones", zone, "closures", holder}
+}
+
+func buildLevelQuery(level Level) query { return query{}.setText("level", string(level)) }

@@ -1,0 +1,62 @@
+rule_files: [../alerts.yaml]
+evaluation_interval: 15s
+tests:
+  - name: a blocked zone is critical once for its site, and a clear zone is not
+    interval: 15s
+    input_series:
+      - {series: 'up{job="kernwick", instance="a1"}', values: 1x20}
+      - {series: 'up{job="kernwick", instance="a2"}', values: 1x20}
+      - {series: 'up{job="kernwick", instance="b1"}', values: 1x20}
+      - {series: 'kernwick_info{job="kernwick", instance="a1", site="a"}', values: 1x20}
+      - {series: 'kernwick_info{job="kernwick", instance="a2", site="a"}', values: 1x20}
+      - {series: 'kernwick_info{job="kernwick", instance="b1", site="b"}', values: 1x20}
+      - {series: 'kernwick_zone_closed{instance="a1", zone="dock"}', values: 1x20}
+      - {series: 'kernwick_zone_clear{instance="a1", zone="dock"}', values: 0x20}
+      - {series: 'kernwick_zone_closed{instance="a2", zone="dock"}', values: 1x20}
+      - {series: 'kernwick_zone_clear{instance="a2", zone="dock"}', values: 0x20}
+      - {series: 'kernwick_zone_closed{instance="a1", zone="open"}', values: 0x20}
+      - {series: 'kernwick_zone_clear{instance="a1", zone="open"}', values: 0x20}
+      # In site b, an immobilized robot without a position leaves a message pending.
+      - {series: 'kernwick_zone_closed{instance="b1", zone="dock"}', values: 1x20}
+      - {series: 'kernwick_zone_clear{instance="b1", zone="dock"}', values: 1x20}
+      - {series: 'kernwick_unknown_positions{instance="b1"}', values: 1x20}
+      - {series: 'kernwick_oldest_pending_message_age_seconds{instance="b1", priority="safety"}', values: 0+15x20}
+    promql_expr_test:
+      - expr: count by (alertname, severity, site, zone) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="KernwickZoneNotClear", severity="critical", site="a", zone="dock"}', value: 1}
+          - {labels: '{alertname="KernwickSafetyMessagePending", severity="warning", site="b"}', value: 1}
+
+  - name: a site stays critical after its last gateway has stopped
+    interval: 1m
+    input_series:
+      - {series: 'up{job="kernwick", instance="a1"}', values: 1 0x600}
+      - {series: 'up{job="kernwick", instance="a2"}', values: 1x4 0x600}
+      - {series: 'up{job="kernwick", instance="b1"}', values: 1x600}
+      - {series: 'kernwick_info{job="kernwick", instance="a1", site="a"}', values: 1 stale}
+      - {series: 'kernwick_info{job="kernwick", instance="a2", site="a"}', values: 1x4 stale}
+      - {series: 'kernwick_info{job="kernwick", instance="b1", site="b"}', values: 1x600}
+      - {series: 'kernwick_ledger_quorum{instance="a2"}', values: 1 0x3 stale}
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 4m
+        exp_samples: [{labels: '{alertname="KernwickNoQuorum", site="a"}', value: 1}]
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 9h
+        exp_samples:
+          - {labels: '{alertname="KernwickSiteDown", site="a"}', value: 1}
+          - {labels: '{alertname="KernwickGatewayDown", site="a"}', value: 2}
+
+  - name: a gateway that first answered late keeps its site
+    interval: 1m
+    input_series:
+      - {series: 'up{job="kernwick", instance="a1"}', values: 0x2 1x2 0x5}
+      - {series: 'kernwick_info{job="kernwick", instance="a1", site="a"}', values: _x3 1x2 stale}
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 2m
+        exp_samples: [{labels: '{alertname="KernwickSiteDown"}', value: 1}]
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 9m
+        exp_samples: [{labels: '{alertname="KernwickSiteDown", site="a"}', value: 1}]
