@@ -58,7 +58,7 @@ func (x *exchange) closeZone() error {
 // readHolderClearance never fails, because the closure is committed and the caller needs its ID. The zone is
 // not clear for a holder that has been released meanwhile, since the other holders may reopen it at any time.
 func (x *exchange) readHolderClearance(query ledger.ClearanceQuery, holder string, wait *time.Duration) *client.Clearance {
-	clearance, err := x.readClearance(x.request.PathValue("site"), query, wait)
+	clearance, err := x.pollClearance(x.request.PathValue("site"), query, wait)
 	if err != nil {
 		return &client.Clearance{Zone: query.Zone, Cause: client.CauseSilence, Blocking: []client.Blocker{}}
 	}
@@ -83,7 +83,7 @@ func (x *exchange) getZoneClearance() error {
 	if err != nil {
 		return err
 	}
-	clearance, err := x.readClearance(site, query, wait)
+	clearance, err := x.pollClearance(site, query, wait)
 	if err != nil {
 		return err
 	}
@@ -96,7 +96,10 @@ func (x *exchange) streamZoneClearance() error {
 	if err != nil {
 		return err
 	}
-	return x.serveClearanceStream(site, query)
+	return streamReads(x, client.EventClearance, func() (*client.Clearance, error) { return x.pollClearance(site, query, nil) },
+		func(event *client.Clearance, elapsed, validFor int64) {
+			event.ElapsedMillis, event.ValidForMillis = elapsed, validFor
+		})
 }
 
 func (x *exchange) listZones() error {
@@ -113,21 +116,20 @@ func (x *exchange) listZones() error {
 }
 
 func (x *exchange) streamZones() error {
-	query := &ledger.ZonesQuery{Level: x.query.getLevel(), Watch: true}
+	query := &ledger.ZonesQuery{Level: x.query.getLevel()}
 	site, err := x.getZoneSite()
 	if err != nil {
 		return err
 	}
-	stream := newEventStream(x)
-	return stream.finishStream(x.watchValidResponses(stream.startWatch(), site, ledger.Request{Zones: query}, func(response *ledger.Response) bool {
-		event, name := convertZones(response.Zones), client.EventZones
-		event.ValidForMillis, event.ElapsedMillis = response.Zones.ValidFor.Milliseconds(), stream.getElapsedMillis()
-		if response.Zones.IsHeartbeat {
-			name = client.EventHeartbeat
+	return streamReads(x, client.EventZones, func() (*client.ZoneStates, error) {
+		response, err := x.callLedger(site, &ledger.Request{Zones: query}, ledgerTimeout)
+		if err != nil {
+			return nil, err
 		}
-		appendEvent(stream, name, event)
-		return stream.flushEvents()
-	}))
+		return convertZones(response.Zones), nil
+	}, func(event *client.ZoneStates, elapsed, validFor int64) {
+		event.ElapsedMillis, event.ValidForMillis = elapsed, validFor
+	})
 }
 
 func convertZones(list *ledger.ZoneList) *client.ZoneStates {
