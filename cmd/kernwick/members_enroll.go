@@ -4,13 +4,17 @@ import (
 	"cmp"
 	"crypto/rand"
 	"encoding/base64"
+	"errors"
 	"fmt"
+	"net/http"
 	"net/netip"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/config"
 	"github.com/kernwick/kernwick/internal/fleet"
 	"github.com/kernwick/kernwick/internal/identity"
@@ -20,6 +24,9 @@ import (
 	"github.com/kernwick/kernwick/internal/units"
 	"github.com/kernwick/kernwick/internal/yamlfile"
 )
+
+// removalSpreadTimeout is how long an enrollment waits until its site learns of a removal in another.
+const removalSpreadTimeout = 5 * time.Second
 
 // enrollOptions holds the flags that describe a new member.
 type enrollOptions struct {
@@ -173,7 +180,7 @@ func (o *enrollOptions) enrollMember(api *connection, publicKey identity.PublicK
 	if err := prepareNodeDirectory(nodeDirectory); err != nil {
 		return err
 	}
-	member, err := api.EnrollMember(api.command.Context(), o.member.Site, describeEnrollment(new(o.member.Describe(publicKey))))
+	member, err := api.enrollWhenNameIsFree(o.member.Site, describeEnrollment(new(o.member.Describe(publicKey))))
 	if err != nil {
 		_ = os.Remove(nodeDirectory) // It is removed only if it is empty.
 		return err
@@ -190,6 +197,20 @@ func (o *enrollOptions) enrollMember(api *connection, publicKey identity.PublicK
 		text += ", append the device's key file to its " + config.CredentialsFileName + ","
 	}
 	return printSentence(&api.printer, member, text+" and run: kernwick node --config "+filepath.Join(nodeDirectory, config.FileName))
+}
+
+// enrollWhenNameIsFree repeats an enrollment that fails only because gossip has not yet brought a removal to site.
+func (c *connection) enrollWhenNameIsFree(site string, enrollment client.Enrollment) (*client.Member, error) {
+	for deadline := time.Now().Add(removalSpreadTimeout); ; time.Sleep(rosterPollInterval) {
+		member, err := c.EnrollMember(c.command.Context(), site, enrollment)
+		problem, _ := errors.AsType[*client.Problem](err)
+		if problem == nil || problem.Status != http.StatusConflict || problem.Parameter != "name" || time.Now().After(deadline) {
+			return member, err
+		}
+		if list, listErr := c.ListMembers(c.command.Context(), "name="+enrollment.Name); listErr != nil || len(list.Members) > 0 {
+			return nil, err
+		}
+	}
 }
 
 func newMembersKeygenCommand() *cobra.Command {

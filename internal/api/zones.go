@@ -135,7 +135,7 @@ func (x *exchange) streamZones() error {
 func convertZones(list *ledger.ZoneList) *client.ZoneStates {
 	result := &client.ZoneStates{Zones: make([]client.ZoneState, len(list.Zones))}
 	for i := range list.Zones {
-		result.Zones[i] = client.ZoneState{Clearance: *convertClearance(&list.Zones[i]), Closed: len(list.Zones[i].Holders) > 0}
+		result.Zones[i] = client.ZoneState{Clearance: *convertZoneClearance(&list.Zones[i]), Closed: len(list.Zones[i].Holders) > 0}
 	}
 	return result
 }
