@@ -47,6 +47,8 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
+	sites := newSitesCommand()
+	sites.AddCommand(newSitesSettingsCommand())
 	root.AddCommand(
 		newInitCommand(),
 		newNodeCommand(),
@@ -56,7 +58,7 @@ func newRootCommand() *cobra.Command {
 		newClearanceCommand(),
 		newMessagesCommand(),
 		newMembersCommand(),
-		newSitesCommand(),
+		sites,
 		newGatewaysCommand(),
 		newTokensCommand(),
 		newAuditCommand(),
