@@ -22,6 +22,8 @@ type ID struct {
 	Sequence uint64
 	// GapStart is the first sequence of a gap notice, and 0 for a message. The text form omits it.
 	GapStart uint64
+	// GapExpired means that the gap notice has the reason [GapExpired]. The text form omits it.
+	GapExpired bool
 }
 
 // ParseID parses the result of [ID.String].
@@ -50,7 +52,8 @@ func (id *ID) UnmarshalText(text []byte) (err error) {
 	return err
 }
 
-// maxGapsPerSender bounds a cursor. Beyond it, the two oldest gaps of a sender become one wider gap.
+// maxGapsPerSender bounds a cursor. Beyond it, the oldest expired gap of a sender is dropped, since no ledger
+// can report its messages as delivered any more. If none is expired, the two oldest become one wider gap.
 const maxGapsPerSender = 16
 
 // Cursor holds, for each sender, the last entry that the program has handled, and
@@ -93,13 +96,16 @@ func addGap(gaps []ID, added ID) []ID {
 	merged := sorted[:1]
 	for _, gap := range sorted[1:] {
 		if last := &merged[len(merged)-1]; last.Epoch == gap.Epoch && gap.GapStart-1 <= last.Sequence {
-			last.Sequence = max(last.Sequence, gap.Sequence)
+			last.Sequence, last.GapExpired = max(last.Sequence, gap.Sequence), last.GapExpired && gap.GapExpired
 		} else {
 			merged = append(merged, gap)
 		}
 	}
 	if len(merged) <= maxGapsPerSender {
 		return merged
+	}
+	if index := slices.IndexFunc(merged, func(gap ID) bool { return gap.GapExpired }); index >= 0 {
+		return slices.Delete(merged, index, index+1)
 	}
 	for index := range len(merged) - 1 {
 		if merged[index].Epoch == merged[index+1].Epoch {
@@ -157,12 +163,19 @@ func importCursor(cursor Cursor) (positions inbox.Cursor, gaps []inbox.GapNotice
 // gapSeparator joins the ID of a gap and its first sequence in the text of a cursor.
 const gapSeparator = ":"
 
-// String returns the IDs, separated by commas. Each follows its sender's gaps, which have the form ID:FIRST_SEQUENCE.
+const expiredSuffix = gapSeparator + string(GapExpired)
+
+// String returns the IDs, separated by commas. Each follows its sender's gaps, which have the
+// form ID:FIRST_SEQUENCE or ID:FIRST_SEQUENCE:expired.
 func (c Cursor) String() string {
 	var texts []string
 	c.tree.visitPositions(func(p *position) {
 		for _, gap := range p.gaps {
-			texts = append(texts, gap.String()+gapSeparator+strconv.FormatUint(gap.GapStart, 10))
+			text := gap.String() + gapSeparator + strconv.FormatUint(gap.GapStart, 10)
+			if gap.GapExpired {
+				text += expiredSuffix
+			}
+			texts = append(texts, text)
 		}
 		texts = append(texts, p.getID().String())
 	})
@@ -195,6 +208,7 @@ func parseCursorElement(text string) (ID, error) {
 	if err != nil || !isGap {
 		return id, err
 	}
+	startText, id.GapExpired = strings.CutSuffix(startText, expiredSuffix)
 	if id.GapStart, err = strconv.ParseUint(startText, 10, 64); err != nil || !id.isGap() {
 		return ID{}, fmt.Errorf("gap %q must end with a first sequence from 1 to %d", text, id.Sequence)
 	}

@@ -79,3 +79,16 @@ func TestCursorRecordsGapsWithinABound(t *testing.T) {
 		}
 	}
 }
+
+func TestExpiredGapsNeverWidenAnother(t *testing.T) {
+	cursor := kernwick.NewCursor(kernwick.ID{Sender: "s00/a", Epoch: 1, Sequence: 1, GapStart: 1})
+	for sequence := uint64(4); sequence <= 100; sequence += 2 {
+		cursor.Advance(kernwick.ID{Sender: "s00/a", Epoch: 1, Sequence: sequence, GapStart: sequence, GapExpired: true})
+		if err := cursor.UnmarshalText([]byte(cursor.String())); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if !strings.HasPrefix(cursor.String(), "s00~a~1~1:1,s00~a~1~72:72:expired,") {
+		t.Errorf("cursor = %s, expected the first gap and the last 15", cursor)
+	}
+}

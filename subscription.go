@@ -103,7 +103,7 @@ func (s *Subscription) Next(ctx context.Context) (Entry, error) {
 	entry := Entry{ID: exportID(next.ID())}
 	switch gap := next.Gap; {
 	case gap != nil:
-		entry.ID.GapStart = gap.First
+		entry.ID.GapStart, entry.ID.GapExpired = gap.First, gap.Reason == inbox.GapExpired
 		entry.Gap = &Gap{
 			Sender: string(gap.Sender), Epoch: uint64(gap.Epoch), FirstSequence: gap.First, LastSequence: gap.Last,
 			Reason: GapReason(gap.Reason), Detail: gap.Detail,

@@ -16,6 +16,10 @@ A cursor without gaps has its earlier text. Go programs need no change, because 
 refuses a message in a gap, so that the publisher gets a final state. It stores the ranges until it has passed them,
 since it may restart and fetch before the application returns.
 
+A sender keeps 16 gaps. At first the oldest simply merged, on the guess that so many are rare. The promise check then found 55 messages
+that were never applied: a paused device got 20 expired gaps between live messages within one commit, and the merged gap covered those messages.
+Now an expired gap is dropped first, and a gap never affects a message that this disk handed over.
+
 Two cases remain. A cursor that a program rebuilds from IDs is indistinguishable from one without gaps. And a node confirms without
 waiting for an application, so it can claim `delivered` before it has seen the cursor; it then never claims `applied`.
 `WithCursor`, or a commit before the first verdict on the socket, avoids the second.

@@ -35,9 +35,12 @@ func (in *Inbox) NoteGap(gap GapNotice) {
 		return
 	}
 	// A message that was confirmed before the cursor was presented is neither confirmed again nor applied.
+	// A merged gap also spans messages that the application got. If it ends with a gap of this disk, they came from this disk.
+	last, isFound := searchEntries(s.backlog, refusal.End())
+	isFromThisDisk := isFound && s.backlog[last].gap != nil
 	first, _ := searchEntries(s.backlog[:s.confirmedCount], message.Serial{Epoch: gap.Epoch, Sequence: gap.First})
 	for _, confirmed := range s.backlog[first:countThrough(s.backlog[:s.confirmedCount], refusal.End())] {
-		if claim, isMissed := s.findRefusal(confirmed); isMissed {
+		if claim, isMissed := s.findRefusal(confirmed); isMissed && !confirmed.isRead && (!confirmed.isRecovered || !isFromThisDisk) {
 			s.replaceOutcome(claim)
 		}
 	}

@@ -52,3 +52,20 @@ func TestLateCursorWithdrawsTheConfirmationOfItsGap(t *testing.T) {
 	f.expectClaims("applied 1-1, applied 3-3")
 	openInbox(t, f.fs.Crash(nil)).expectClaims(claimsAroundGap + ", applied 1-1, applied 3-3")
 }
+
+func TestMergedGapDoesNotWithdrawAMessageThatThisDiskHandedOver(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		f := openInbox(t, store.NewMemFS())
+		f.sendGap(newGap(0, 1, 1))
+		f.sendOffers(newOffer(closures, 1, 2, 1))
+		f.sendGap(newGap(2, 3, 3))
+		if f.expectEntries("expired:1-1 2 expired:3-3"); restarts {
+			f = openInbox(t, f.fs.Crash(nil))
+		}
+		f.claims = nil
+		f.inbox.NoteGap(GapNotice{Sender: closures, Epoch: 1, First: 1, Last: 3})
+		f.commitThrough(3)
+		f.RunFor(appliedDelay)
+		f.expectClaims("applied 2-2")
+	}
+}

@@ -135,7 +135,7 @@ func (in *Inbox) recoverMessage(record *store.Record, offer *wire.Offer) (isUsed
 	if s == nil || !s.isNeeded(header.ID.Serial, offer.Previous) {
 		return false
 	}
-	stored := &entry{serial: header.ID.Serial, previous: offer.Previous, record: record, isSafety: header.Priority == message.Safety}
+	stored := &entry{serial: header.ID.Serial, previous: offer.Previous, record: record, isRecovered: true, isSafety: header.Priority == message.Safety}
 	if offer.Encoding == wire.Absent {
 		if blob := in.payloads.Find(header.Digest); blob == nil || !blob.IsComplete() {
 			return false

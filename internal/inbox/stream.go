@@ -78,6 +78,8 @@ type entry struct {
 	// cached is the message for the subscriber, or nil if it has to be read from record.
 	cached   *cachedMessage
 	isSafety bool
+	// isRead means that a subscriber has got the entry since Open. For a recovered message, that is unknown before.
+	isRead, isRecovered bool
 }
 
 // arrival is the state of a message that is being fetched or decoded.

@@ -98,6 +98,7 @@ func (in *Inbox) readNextEntry(s *stream) (_ Entry, isIntact bool) {
 	}
 	index := countThrough(s.backlog, s.position)
 	next := s.backlog[index]
+	next.isRead = true
 	switch {
 	case next.cached != nil:
 		cached := in.subscriber.takeCachedMessage(next)

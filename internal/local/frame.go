@@ -54,7 +54,7 @@ func Describe(entry kernwick.Entry) Description {
 // buildEntry is the inverse of Describe.
 func (d *Description) buildEntry(payload io.Reader) (kernwick.Entry, error) {
 	if d.Gap {
-		d.ID.GapStart = d.FirstSequence
+		d.ID.GapStart, d.ID.GapExpired = d.FirstSequence, d.Reason == kernwick.GapExpired
 		return kernwick.Entry{ID: d.ID, Gap: &kernwick.Gap{
 			Sender: d.Sender, Epoch: d.ID.Epoch, FirstSequence: d.FirstSequence, LastSequence: d.LastSequence, Reason: d.Reason, Detail: d.Detail,
 		}}, nil
