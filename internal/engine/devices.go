@@ -7,6 +7,7 @@ import (
 	"github.com/kernwick/kernwick/internal/monotonic"
 	"github.com/kernwick/kernwick/internal/relay"
 	"github.com/kernwick/kernwick/internal/roster"
+	"github.com/kernwick/kernwick/internal/uplink"
 	"github.com/kernwick/kernwick/internal/wire"
 )
 
@@ -27,6 +28,7 @@ type device struct {
 	// fetches the feeds of another site only when it serves a device of that site.
 	session          *relay.Session
 	relayListVersion uint64
+	polls            uplink.PollHistory
 }
 
 func newDeviceLinks(gossip *gossip.Gossip, directory *directory.Directory) *deviceLinks {
@@ -77,9 +79,11 @@ func (d *deviceLinks) handleMessage(now monotonic.Time, from *link.Link, data []
 
 func (d *deviceLinks) handlePoll(now monotonic.Time, from *link.Link, poll wire.Poll) {
 	status := wire.Status{Token: poll.Token, RelayAge: d.gossip.GetRelayAge(now, from.Peer().Site), PeerAge: wire.UnknownAge}
-	if session := d.devices[from].session; session != nil {
+	connected := d.devices[from]
+	connected.polls.RecordPoll(now, poll.Token)
+	if session := connected.session; session != nil {
 		session.SetStorageFailed(poll.StorageFailed)
-		status.PeerAge = wire.ComputeAge(now, session.GetCurrentAt())
+		status.PeerAge = connected.polls.ComputeDeviceAge(now, session.GetCurrentAt())
 	}
 	d.scratch = status.Append(d.scratch[:0])
 	// A poll that came with a receipt is answered with the next offer, which saves the device a wake-up.

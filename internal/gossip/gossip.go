@@ -72,8 +72,9 @@ type peer struct {
 	subscriptions map[wire.FeedKey]*subscription
 	// sendable has the subscriptions that may have records to send.
 	sendable queue.Queue[*subscription]
-	// polls are answered once sendable is empty, unless isLoading.
-	polls []wire.FeedPoll
+	// polls is by site. unansweredPolls are answered once sendable is empty, unless isLoading.
+	polls           map[string]*sitePolls
+	unansweredPolls []*sitePolls
 	// holdsView marks a relay of another site for which this gateway replicates that site's feeds.
 	holdsView bool
 	// summarySites has the sites whose safety summaries the relay has asked for.
@@ -109,7 +110,7 @@ func (g *Gossip) ReceiptFrameCount() uint64 { return g.receiptFrameCount }
 func (g *Gossip) HandleUp(added *link.Link) {
 	g.byLink[added] = &peer{
 		link: added, uploads: g.config.Payloads.NewUploads(added), subscriptions: map[wire.FeedKey]*subscription{}, summarySites: map[string]bool{},
-		summaryWatermarks: map[wire.FeedKey]wire.Watermark{},
+		summaryWatermarks: map[wire.FeedKey]wire.Watermark{}, polls: map[string]*sitePolls{},
 	}
 	g.peers = append(g.peers, g.byLink[added])
 	if site := g.config.Self.Site; added.Peer().Site == site {
@@ -147,7 +148,7 @@ func (g *Gossip) HandleMessage(now monotonic.Time, from *link.Link, data []byte)
 	case wire.TypeFacts:
 		return wire.Handle(data, wire.ReadFacts, func(facts wire.Facts) error { return g.handleFacts(now, from, facts) })
 	case wire.TypeFeedPoll:
-		return wire.Handle(data, wire.ReadFeedPoll, sender.handlePoll)
+		return wire.Handle(data, wire.ReadFeedPoll, func(poll wire.FeedPoll) error { return sender.handlePoll(now, poll) })
 	case wire.TypeFeedStatus:
 		return wire.Handle(data, wire.ReadFeedStatus, func(status wire.FeedStatus) error {
 			g.topology.handleStatus(now, from, status)

@@ -127,7 +127,10 @@ func (g *Gossip) updateCurrentAt(now monotonic.Time, served *view) {
 	if own := served.replicas[served.site]; own == nil || !own.isComplete() {
 		return
 	}
-	served.currentAt = max(served.currentAt, served.reportedAt)
+	if served.reportedAt > served.currentAt {
+		served.currentAt = served.reportedAt
+		g.confirmPolls(served)
+	}
 	if !served.isWarm && served.currentAt != 0 && now.Sub(served.createdAt) >= minWarmUp {
 		lacksFeed := slices.ContainsFunc(served.replicaList, func(other *replica) bool { return !other.isComplete() })
 		served.isWarm = !lacksFeed || now.Sub(served.progressAt) >= loadTimeout

@@ -8,7 +8,8 @@ import (
 )
 
 // Ledger time is a pair of clocks, in nanoseconds. Within one period of leadership both
-// follow the leader's monotonic clock. A new leader cannot know exactly how much
+// follow the leader's monotonic clock, and the upper one adds what that clock loses (see peerClocks).
+// A new leader cannot know exactly how much
 // time has passed since the last command, so it rounds one down and the other up.
 type (
 	// lowerTime never advances more than real time. Expiry uses it and is never early.
@@ -37,6 +38,12 @@ type clock struct {
 	boundedID uint64
 	// queriedAt is when the last query was sent, and nextQueryAt when the next is due.
 	queriedAt, nextQueryAt monotonic.Time
+	// lostSinceQuery is what observeReading has added to upperOffset since queriedAt.
+	lostSinceQuery time.Duration
+	peers          peerClocks
+	// probedAt is when the clocks of the other voters were last probed.
+	probedAt     monotonic.Time
+	heldMessages []heldMessage
 }
 
 func (c *clock) getLower(now monotonic.Time) lowerTime { return lowerTime(int64(now) + c.lowerOffset) }
@@ -57,13 +64,25 @@ func (c *clock) observeStamp(now monotonic.Time, previous, applied *stamp) {
 	}
 }
 
+// observeReading advances the upper clock by the time for which this node's clock has stood still.
+func (c *clock) observeReading(now monotonic.Time, reading clockReading) {
+	if !c.peers.hasRun(reading) {
+		c.peers.addRun(now, reading)
+		c.probedAt = 0
+	}
+	lost := c.peers.measureLoss(now, reading)
+	c.upperOffset += int64(lost)
+	c.lostSinceQuery += lost
+}
+
 // takeOver continues both clocks under id. Without a bound from the previous leader, as after a cold
 // start, nothing reliable measures the time since last. Its first stamp then ends the deadlines in real time.
 func (c *clock) takeOver(now monotonic.Time, id uint64, last *stamp) {
-	c.id, c.followsGap = id, c.boundedID != last.ClockID || c.boundedID == 0
+	c.id, c.followsGap = id, c.boundedID != last.ClockID || c.boundedID == 0 || !c.peers.isVerified() && !c.peers.isVerifying(now)
 	if c.followsGap {
 		upper := last.Upper + upperTime(c.getLower(now)-last.Lower)
 		c.upperOffset, c.boundedID = int64(upper)-int64(now), 0
+		c.peers.markVerified(now)
 	}
 }
 
@@ -75,7 +94,7 @@ func (c *clock) makeQuery(now monotonic.Time) []byte {
 	if now < c.nextQueryAt {
 		return nil
 	}
-	c.queriedAt, c.nextQueryAt = now, now.Add(clockRetryInterval)
+	c.queriedAt, c.nextQueryAt, c.lostSinceQuery = now, now.Add(clockRetryInterval), 0
 	return codec.AppendUint([]byte{clockQueryMessage}, now)
 }
 
@@ -89,9 +108,10 @@ func (c *clock) handleAnswer(now monotonic.Time, reader *codec.Reader, last *sta
 	if reader.Finish() != nil || queriedAt != c.queriedAt || id != last.ClockID || id == 0 {
 		return
 	}
-	isPrompt := now.Sub(queriedAt) <= maxClockRoundTrip
+	isPrompt := now.Sub(queriedAt)+c.lostSinceQuery <= maxClockRoundTrip
 	if isPrompt || c.boundedID != id {
-		c.upperOffset, c.boundedID = upper-int64(queriedAt), id
+		c.upperOffset, c.boundedID = upper-int64(queriedAt)+int64(c.lostSinceQuery), id
+		c.peers.markVerified(queriedAt)
 	}
 	if isPrompt {
 		c.nextQueryAt = now.Add(clockSyncInterval)

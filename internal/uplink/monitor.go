@@ -57,10 +57,16 @@ func (m *Monitor) issueToken(now monotonic.Time) uint64 {
 	return uint64(now) / uint64(time.Microsecond)
 }
 
-// HandleStatus records an answer.
+// HandleStatus records an answer. A further answer to the same poll can only lower the peer age.
 func (m *Monitor) HandleStatus(now monotonic.Time, status wire.Status) {
 	polledAt := monotonic.Time(status.Token) * monotonic.Time(time.Microsecond)
-	if polledAt <= m.answeredPollAt || polledAt > m.tokenAt {
+	if polledAt > m.tokenAt {
+		return
+	}
+	if status.PeerAge < wire.UnknownAge {
+		m.peerCurrentAt = max(m.peerCurrentAt, polledAt.Add(-status.PeerAge))
+	}
+	if polledAt <= m.answeredPollAt {
 		return
 	}
 	if m.answeredPollAt == 0 {
@@ -78,9 +84,6 @@ func (m *Monitor) HandleStatus(now monotonic.Time, status wire.Status) {
 	// The usual age follows a lower age at once and a higher one slowly.
 	m.age = status.RelayAge
 	m.usualAge = min(m.age, m.usualAge+10*time.Millisecond, maxUsualAge)
-	if status.PeerAge < wire.UnknownAge {
-		m.peerCurrentAt = max(m.peerCurrentAt, polledAt.Add(-status.PeerAge))
-	}
 }
 
 // PeerCurrentAt returns the latest time at which this node was current according to the relay, or 0.
