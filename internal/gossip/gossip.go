@@ -234,6 +234,7 @@ func (g *Gossip) Advance(now monotonic.Time) monotonic.Time {
 func (g *Gossip) Tick(now monotonic.Time) {
 	g.topology.runPeriodicWork(now)
 	for _, served := range g.views {
+		served.reportStarts(now)
 		for _, existing := range served.replicaList {
 			g.repairReplica(now, existing)
 		}

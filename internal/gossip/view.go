@@ -27,6 +27,7 @@ type view struct {
 	gossip *Gossip
 	site   string
 	server *relay.Server
+	starts startReporter
 	// replicas has the feed from each origin site, and replicaList the same in order of creation.
 	replicas    map[string]*replica
 	replicaList []*replica
@@ -79,6 +80,7 @@ func (g *Gossip) closeIdleViews(now monotonic.Time) {
 		return isIdle
 	})
 	for _, closed := range idle {
+		closed.starts.cancelReport()
 		for _, dropped := range closed.replicaList {
 			g.setUpstream(now, dropped, router.Leader{})
 			closed.server.Unload(now, dropped.key.Origin)
