@@ -48,6 +48,9 @@ func (l *loopback) getCurrentAt() monotonic.Time {
 // advance exchanges the queued messages and runs the inbox. It returns the next deadline.
 func (l *loopback) advance(now monotonic.Time) monotonic.Time {
 	inbox := l.engine.inbox
+	if l.engine.isInboxCheckPending(now) {
+		return inbox.Advance(now)
+	}
 	if l.session == nil {
 		l.toInbox, l.toServer = queue.Queue[loopbackMessage]{}, queue.Queue[loopbackMessage]{}
 		l.session = l.server.Open(l, l.engine.config.Credentials.Certificate.Index)
