@@ -32,9 +32,10 @@ type Checker struct {
 	// starts has, by node, its restarts in order.
 	starts [][]start
 	// reliances lists the clear answers that depend on a restarted robot.
-	reliances []reliance
-	samples   []Sample
-	totals    Totals
+	reliances      []reliance
+	samples        []Sample
+	closureSamples []ClosureSample
+	totals         Totals
 }
 
 // senderHistory is what the checker keeps about the messages of one sender.
@@ -81,7 +82,7 @@ type Totals struct {
 	// LastDeliveryAt is when the client saw the last receipt.
 	LastDeliveryAt time.Duration
 	// These count how much evidence the checks had.
-	Observations, Clearances, ClearAnswers, Audits, AuditedDeliveries int
+	Observations, Clearances, ClearAnswers, Audits, AuditedDeliveries, ZoneViews, StoppedRobots int
 }
 
 // New returns a checker for a run of plan.

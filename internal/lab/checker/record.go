@@ -24,6 +24,7 @@ const Never time.Duration = math.MaxInt64
 type Records struct {
 	Timeline
 	Messages []*Message
+	Zones    ZoneLog
 }
 
 // Timeline is what happened to the fleet. Every message is checked against it.

@@ -56,6 +56,9 @@ func (d Directory) GetApplicationLogPath(name string) string {
 	return d.getNodePath(name, "application.log")
 }
 
+// GetZoneLogPath locates what the named robot knew of the zones.
+func (d Directory) GetZoneLogPath(name string) string { return d.getNodePath(name, "zones.log") }
+
 // GetDiskPaths locates the named node's disk.
 func (d Directory) GetDiskPaths(name string) emulator.DiskPaths {
 	return emulator.DiskPaths{Data: d.getNodePath(name, "data"), Undo: d.getNodePath(name, "undo")}

@@ -32,12 +32,15 @@ var getClockOrigin = sync.OnceValue(func() time.Time {
 // ReadClock returns a time that all processes of one machine can compare.
 func ReadClock() monotonic.Time { return monotonic.Time(time.Since(getClockOrigin())) }
 
+// ConvertTime returns what ReadClock returns at the given time.
+func ConvertTime(at time.Time) monotonic.Time { return monotonic.Time(at.Sub(getClockOrigin())) }
+
 // convertDeadline maps the zero time, which means no deadline, to monotonic.Never.
 func convertDeadline(deadline time.Time) monotonic.Time {
 	if deadline.IsZero() {
 		return monotonic.Never
 	}
-	return monotonic.Time(deadline.Sub(getClockOrigin()))
+	return ConvertTime(deadline)
 }
 
 // restoreDeadline is the inverse of convertDeadline.

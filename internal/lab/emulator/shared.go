@@ -29,6 +29,8 @@ type SharedOptions struct {
 	Seed uint64
 	// HasPowerLoss makes each Disk record what a power loss would discard.
 	HasPowerLoss bool
+	// HasClosures makes each robot log what it knows of the zones.
+	HasClosures bool
 }
 
 // SharedState is a Network in a mapped file, with what the processes of one

@@ -56,6 +56,7 @@ func (n *node) runIncarnation(ctx context.Context) error {
 		return nil
 	}
 	current := &incarnation{node: n, reporter: emulator.NewCounterReporter(n.status)}
+	startedAt := emulator.ReadClock()
 	opened, err := current.openNode()
 	if err != nil {
 		n.status.PID.Store(previousPID) // That process may still be running the node.
@@ -67,6 +68,14 @@ func (n *node) runIncarnation(ctx context.Context) error {
 			return application.Run(ctx, opened, n.directory.GetApplicationLogPath(n.name), n.chooseCommitDelay(), current.daemon.HasEntries)
 		},
 		current.watchStatus,
+	}
+	if isRobot := n.state.Nodes[n.index].IsOnRadio; isRobot {
+		tasks = append(tasks, func(ctx context.Context) error { return application.AcknowledgeZones(ctx, opened) })
+		if n.state.HasClosures {
+			tasks = append(tasks, func(ctx context.Context) error {
+				return application.LogZones(ctx, opened, n.directory.GetZoneLogPath(n.name), startedAt)
+			})
+		}
 	}
 	if configuration := current.daemon.Config(); configuration.API.Listen.IsValid() {
 		tasks = append(tasks, func(ctx context.Context) error { return api.Serve(ctx, current.daemon, configuration, n.logger) })

@@ -67,6 +67,10 @@ type Driver struct {
 	accepted, closures []*checker.Message
 	requestCount       int
 
+	holders map[Holding]*holder
+	// unfinishedClosureCount counts the closures that are yet to be made or released.
+	unfinishedClosureCount int
+
 	// unfinishedFaultCount counts the faults that are yet to be applied or undone.
 	unfinishedFaultCount int
 	// zones is by node, and positionFeeds by site.
@@ -95,9 +99,10 @@ func Start(environment Environment, s *scenario.Scenario, plan *scenario.Plan, h
 	d.scheduleFaults()
 	d.scheduleVoterChanges()
 	d.schedulePublish(0)
+	d.scheduleClosures()
 	d.startSampling()
 	d.Clock.Schedule(s.Duration, func() {
-		d.waitUntil(func() bool { return d.unsettledCount == 0 && d.unfinishedFaultCount == 0 }, s.Duration+s.Drain, d.endLoad)
+		d.waitUntil(func() bool { return d.unsettledCount+d.unfinishedFaultCount+d.unfinishedClosureCount == 0 }, s.Duration+s.Drain, d.endLoad)
 	})
 	return d
 }

@@ -51,6 +51,7 @@ type Step struct {
 // API is the fleet's public interface. Each request fails over along its route.
 // The driver fills in the times, the request number and the gateway of an observation.
 type API interface {
+	ZoneAPI
 	Publish(route Route, publication *Publication, done func(checker.Observation, error))
 	GetStatus(route Route, id string, done func(checker.Observation, error))
 	ListPeers(route Route, id string, done func(checker.Observation, error))
@@ -62,6 +63,28 @@ type API interface {
 	RemoveMember(route Route, node int, done func(error))
 	// FindLeader returns the node that leads the ledger of site.
 	FindLeader(route Route, site int, done func(node int, err error))
+}
+
+// Holding names one holder of one zone.
+type Holding struct {
+	Site, Zone, Holder string
+}
+
+// ClosureRequest is the parameters of one request that closes a zone.
+type ClosureRequest struct {
+	Holding
+	// Reason differs between any two closures of a run.
+	Reason      string
+	ContentType string
+	Payload     []byte
+}
+
+// ZoneAPI is the part of API that is about zones.
+type ZoneAPI interface {
+	CloseZone(route Route, closure *ClosureRequest, done func(closureID string, err error))
+	ReleaseZone(route Route, holding Holding, closureID string, done func(error))
+	// GetZoneClearance waits for up to wait until the zone is clear.
+	GetZoneClearance(route Route, site, zone string, wait time.Duration, done func(isClear bool, err error))
 }
 
 // VoterAPI changes the voters of a ledger.

@@ -28,12 +28,16 @@ func (d *Driver) getSenderSite(record *checker.Message) int {
 	return d.plan.Senders[d.plan.Publishes[record.Publish].Sender].Site
 }
 
+func (d *Driver) getSenderRoute(sender int) Route {
+	routes := d.routes[d.plan.Senders[sender].Site]
+	return routes[sender/len(d.routes)%len(routes)]
+}
+
 // publishNext sends the first publish in a sender's queue, until it has a definite answer.
 func (d *Driver) publishNext(sender int) {
 	record := d.queues[sender][0]
 	record.SentAt = min(record.SentAt, d.Clock.Now())
-	routes := d.routes[d.plan.Senders[sender].Site]
-	route := routes[sender/len(d.routes)%len(routes)]
+	route := d.getSenderRoute(sender)
 	request := d.newRequest(record, route)
 	d.API.Publish(route, d.buildPublication(record), func(answer checker.Observation, err error) {
 		if d.phase != phaseLoad || d.shouldRetry(err, func() { d.publishNext(sender) }) {

@@ -80,9 +80,12 @@ func checkRecords(s *scenario.Scenario, headers []*Header, sources []Source, clo
 		header.addTo(run)
 	}
 	run.Checker = checker.New(s, run.Plan, run.Timeline.Widen(clockTolerance))
+	var zones checker.ZoneLog
 	for _, header := range headers {
 		run.Checker.Violations.AddFindings(header.Findings)
+		zones.Merge(&header.Zones, clockTolerance)
 	}
+	run.Checker.CheckZones(&zones)
 	logs, err := checkMessages(run, sources)
 	if err != nil {
 		return nil, err

@@ -19,7 +19,7 @@ import (
 )
 
 // formatName starts each file. It changes with the meaning of any field.
-const formatName = "kernwick lab record 2"
+const formatName = "kernwick lab record 3"
 
 // Header is the part of a record that is needed before any message can be checked.
 type Header struct {
@@ -31,6 +31,8 @@ type Header struct {
 	MachineCount, NodesPerProcess int
 	Machine                       report.Machine
 	Timeline                      checker.Timeline
+	// Zones has the closures of the machine's sites, and the views of its robots.
+	Zones checker.ZoneLog
 
 	// Findings has the violations that the machine found by itself, and Errors what it could not do.
 	Findings []checker.Finding

@@ -57,8 +57,11 @@ func Build(run *Run) *Report {
 		PendingAfterDrain: totals.Pending, Refusals: totals.Refusals,
 		NodeCount: len(run.Scenario.Nodes), ProcessCount: run.ProcessCount, MachineCount: run.MachineCount,
 		NodesPerProcess: run.NodesPerProcess, Disk: run.Disk, Machines: run.Machines, CostPerDelivery: run.Work.computeCost(totals.Deliveries),
-		Evidence: Evidence{totals.Observations, totals.Clearances, totals.ClearAnswers, totals.Audits, totals.AuditedDeliveries},
-		Traffic:  map[string]Latencies{}, Faults: run.listFaults(), Series: run.buildSeries(samples),
+		Evidence: Evidence{
+			totals.Observations, totals.Clearances, totals.ClearAnswers, totals.Audits, totals.AuditedDeliveries, totals.ZoneViews, totals.StoppedRobots,
+		},
+		ZoneLatencies: summarizeClosures(run.Checker.ListClosureSamples()),
+		Traffic:       map[string]Latencies{}, Faults: run.listFaults(), Series: run.buildSeries(samples),
 	}
 	r.Resources = MergeResourceSamples(run.Resources)
 	r.Growth = run.listGrowth(samples, r.Resources)
@@ -165,6 +168,19 @@ func (run *Run) summarizeLatencies(samples []checker.Sample) Latencies {
 	latencies.BroadcastP50, latencies.BroadcastP99 = computeQuantile(broadcasts, 500), computeQuantile(broadcasts, 990)
 	latencies.AcceptanceP50, latencies.AcceptanceP99 = computeQuantile(acceptances, 500), computeQuantile(acceptances, 990)
 	return latencies
+}
+
+func summarizeClosures(samples []checker.ClosureSample) ZoneLatencies {
+	var all, first []time.Duration
+	for _, sample := range samples {
+		if all = append(all, sample.Clearance); sample.WasOpen {
+			first = append(first, sample.Clearance)
+		}
+	}
+	return ZoneLatencies{
+		ClearanceP50: computeQuantile(all, 500), ClearanceP99: computeQuantile(all, 990), ClearanceMax: computeQuantile(all, 1000),
+		ClearanceSamples: len(all), FirstClearanceP99: computeQuantile(first, 990), FirstClearanceSamples: len(first),
+	}
 }
 
 // computeQuantile sorts durations, and returns the least one that is at least as long as perMille of them.

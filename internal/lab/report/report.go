@@ -40,6 +40,7 @@ type Report struct {
 	ViolationsByRule map[checker.Rule]int `json:"violations_by_rule,omitempty"`
 
 	Latencies
+	ZoneLatencies
 
 	Deliveries             int     `json:"deliveries"`
 	DeliveriesPerSecond    float64 `json:"deliveries_per_s"`
@@ -151,6 +152,17 @@ type Latencies struct {
 	WithoutHealthyDevice int `json:"messages_without_healthy_device"`
 }
 
+// ZoneLatencies summarizes the times from a scheduled closure until its zone was clear, whatever faults its robots had.
+type ZoneLatencies struct {
+	ClearanceP50     Milliseconds `json:"clearance_p50_ms"`
+	ClearanceP99     Milliseconds `json:"clearance_p99_ms"`
+	ClearanceMax     Milliseconds `json:"clearance_max_ms"`
+	ClearanceSamples int          `json:"clearance_samples"`
+	// These omit the closures of a zone that was closed already.
+	FirstClearanceP99     Milliseconds `json:"first_clearance_p99_ms"`
+	FirstClearanceSamples int          `json:"first_clearance_samples"`
+}
+
 // Evidence says how much the checks had to work on.
 type Evidence struct {
 	Observations      int `json:"observations"`
@@ -158,6 +170,8 @@ type Evidence struct {
 	ClearAnswers      int `json:"clear_answers"`
 	Audits            int `json:"disk_audits"`
 	AuditedDeliveries int `json:"audited_deliveries"`
+	ZoneViews         int `json:"current_zone_states"`
+	StoppedRobots     int `json:"uses_of_stop_guarantee"`
 }
 
 // WorstSample is one of the slowest messages of a traffic entry.

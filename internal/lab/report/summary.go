@@ -54,6 +54,10 @@ func (r *Report) printLatencies(output io.Writer) {
 			printClosures("  "+name+":", entry)
 		}
 	}
+	if r.ClearanceSamples > 0 {
+		fmt.Fprintf(output, "zone clearance p50 %v ms, p99 %v ms, longest %v ms over %d closures; p99 %v ms over the %d that found the zone open\n",
+			r.ClearanceP50, r.ClearanceP99, r.ClearanceMax, r.ClearanceSamples, r.FirstClearanceP99, r.FirstClearanceSamples)
+	}
 	fmt.Fprintf(output, "broadcast p99 %v ms; longest healthy delay %v ms, for bulk %v ms\n", r.BroadcastP99, r.MaxHealthyDelay, r.MaxBulkDelay)
 	if r.RecoverySamples > 0 {
 		fmt.Fprintf(output, "%d closures waited for a paused device, and were confirmed at most %v ms after its return\n", r.RecoverySamples, r.MaxRecoveryDelay)

@@ -27,6 +27,7 @@ func (r *Report) decideVerdict(expect *scenario.Expect, labErr error) {
 	}{
 		{"closure_p50_ms", r.ClosureP50, expect.ClosureP50},
 		{"closure_p99_ms", r.ClosureP99, expect.ClosureP99},
+		{"clearance_p99_ms", r.ClearanceP99, expect.ClearanceP99},
 		{"max_healthy_delay_ms", r.MaxHealthyDelay, expect.MaxHealthyDelay},
 		{"max_bulk_delay_ms", r.MaxBulkDelay, expect.MaxBulkDelay},
 		{"max_recovery_delay_ms", r.MaxRecoveryDelay, expect.MaxRecoveryDelay},

@@ -32,7 +32,8 @@ func (e *execution) buildRecord() *record.Record {
 	}
 	var logErr error
 	recorded.Logs, logErr = record.CollectLogs(e.scenario, e.plan, nodes, e.readLog)
-	e.errs = append(e.errs, logErr)
+	e.errs = append(e.errs, logErr, e.readZoneViews(nodes))
+	recorded.Zones = e.records.Zones
 
 	faultLag := measureFaultLag(e.records.Faults)
 	recorded.Machine = describeLoad(e.readings)
@@ -71,6 +72,31 @@ func (e *execution) readLog(node int, visit func(checker.Handoff)) error {
 		}
 		return nil
 	})
+}
+
+// readZoneViews adds the zone log of each robot among nodes to the records.
+func (e *execution) readZoneViews(nodes []int) error {
+	if !e.scenario.ClosesZones() {
+		return nil
+	}
+	origin, views := emulator.ConvertTime(e.loop.startedAt), map[int][]checker.ZoneView{}
+	e.records.Zones.Views = views
+	for _, node := range nodes {
+		if !e.scenario.Nodes[node].IsRobot() {
+			continue
+		}
+		lines, err := application.ReadZoneLog(e.cluster.Directory.GetZoneLogPath(e.cluster.Nodes[node].Name))
+		if err != nil {
+			return err
+		}
+		for _, line := range lines {
+			views[node] = append(views[node], checker.ZoneView{
+				Interval:  checker.Interval{Start: line.AskedAt.Sub(origin), End: line.AnsweredAt.Sub(origin)},
+				StartedAt: line.StartedAt.Sub(origin), ValidFor: line.ValidFor, Closed: line.Closed,
+			})
+		}
+	}
+	return nil
 }
 
 // measureFaultLag returns the longest time by which a fault started or ended later than planned.

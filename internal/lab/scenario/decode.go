@@ -49,6 +49,15 @@ func (m mapping) rejectKey(key, format string, arguments ...any) error {
 	return newLineError(node, "%s: %s", key, fmt.Sprintf(format, arguments...))
 }
 
+func (m mapping) requireKeys(keys ...string) error {
+	for _, key := range keys {
+		if !m.hasKey(key) {
+			return m.rejectKey(key, "this key is required")
+		}
+	}
+	return nil
+}
+
 func resolveAlias(node *yaml.Node) *yaml.Node {
 	if node.Kind == yaml.AliasNode {
 		return node.Alias
@@ -92,12 +101,7 @@ func decodeMapping(node *yaml.Node, decoders fields, requiredKeys ...string) (ma
 	if err != nil {
 		return result, err
 	}
-	for _, key := range requiredKeys {
-		if !result.hasKey(key) {
-			return result, result.rejectKey(key, "this key is required")
-		}
-	}
-	return result, nil
+	return result, result.requireKeys(requiredKeys...)
 }
 
 // deferDecoding accepts a value that is decoded after the keys that it depends on.

@@ -259,6 +259,7 @@ func (s *Scenario) decodeExpect(node *yaml.Node) error {
 		"violations":              decodeScalar(&expect.Violations, parseCount),
 		"closure_p50":             decodeOptional(&expect.ClosureP50, parseLimit),
 		"closure_p99":             decodeOptional(&expect.ClosureP99, parseLimit),
+		"clearance_p99":           decodeOptional(&expect.ClearanceP99, parseLimit),
 		"max_healthy_delay":       decodeOptional(&expect.MaxHealthyDelay, parseLimit),
 		"max_bulk_delay":          decodeOptional(&expect.MaxBulkDelay, parseLimit),
 		"max_recovery_delay":      decodeOptional(&expect.MaxRecoveryDelay, parseLimit),

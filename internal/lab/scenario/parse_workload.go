@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/zonestate"
 )
 
 // Limits of a scenario's workload. They bound the memory of its plan.
@@ -51,6 +53,8 @@ func (s *Scenario) decodeTraffic(node *yaml.Node) (mapping, error) {
 	var require Scope
 	entry, err := decodeMapping(node, fields{
 		"name":               decodeScalar(&traffic.Name, parseName),
+		"operation":          decodeScalar(&traffic.Operation, parseChoice(OperationPublish, OperationCloseZone)),
+		"hold":               decodeScalar(&traffic.Hold, parseDuration(0)),
 		"senders":            decodeScalar(&traffic.SenderCount, parseInteger(1, maxSenderCount)),
 		"share_senders_with": decodeScalar(&traffic.ShareSendersWith, parseName),
 		"origin":             decodeScalar(&traffic.Origin, parseChoice(OriginLocal, OriginRemote)),
@@ -69,14 +73,19 @@ func (s *Scenario) decodeTraffic(node *yaml.Node) (mapping, error) {
 		"min_format":         decodeScalar(&traffic.MinFormat, parseFormat),
 		"start":              decodeScalar(&traffic.Start, parseDuration(0)),
 		"stop":               decodeScalar(&traffic.Stop, parseDuration(0)),
-	}, "name", "rate", "size", "scope")
+	}, "name", "rate")
+	if err == nil && traffic.Operation == OperationCloseZone {
+		err = traffic.completeClosures(entry, require)
+	} else if err == nil {
+		err = validatePublishKeys(entry)
+	}
 	if err != nil {
 		return entry, err
 	}
 	if s.FindTraffic(traffic.Name) >= 0 {
 		return entry, entry.rejectKey("name", "%q is the name of an earlier entry", traffic.Name)
 	}
-	if !entry.hasKey("classes") {
+	if !entry.hasKey("classes") && traffic.Operation != OperationCloseZone {
 		for _, class := range s.Classes {
 			traffic.Classes = append(traffic.Classes, class.Name)
 		}
@@ -88,6 +97,34 @@ func (s *Scenario) decodeTraffic(node *yaml.Node) (mapping, error) {
 	traffic.Stop = min(traffic.Stop, s.Duration)
 	s.Traffic = append(s.Traffic, traffic)
 	return entry, nil
+}
+
+func validatePublishKeys(entry mapping) error {
+	if entry.hasKey("hold") {
+		return entry.rejectKey("hold", "needs operation %s", OperationCloseZone)
+	}
+	return entry.requireKeys("size", "scope")
+}
+
+// completeClosures sets the defaults of an entry that closes zones, and rejects what no closure can have.
+func (t *Traffic) completeClosures(entry mapping, require Scope) error {
+	robots := []string{RobotClass}
+	switch t.Scope = cmp.Or(t.Scope, ScopeZone); {
+	case t.Scope != ScopeZone && require != ScopeZone:
+		return entry.rejectKey("scope", "%s names no zone to close", t.Scope)
+	case entry.hasKey("priority") && t.Priority != message.Safety:
+		return entry.rejectKey("priority", "%s is impossible for a closure, which has priority safety", t.Priority)
+	case entry.hasKey("classes") && !slices.Equal(t.Classes, robots):
+		return entry.rejectKey("classes", "%v is impossible for a closure, which goes to %v", t.Classes, robots)
+	case t.Threshold != Threshold{}:
+		return entry.rejectKey("threshold", "%v is impossible for a closure, which needs all", t.Threshold)
+	case t.MinFormat != message.FormatV1:
+		return entry.rejectKey("min_format", "%d is impossible for a closure, which needs format 1", t.MinFormat)
+	case t.MaxSize > zonestate.MaxPayloadBytes:
+		return entry.rejectKey("size", "%d bytes exceed the limit of %d for a closure", t.MaxSize, zonestate.MaxPayloadBytes)
+	}
+	t.Priority, t.Classes = message.Safety, robots
+	return nil
 }
 
 func parsePriority(text string) (message.Priority, error) {

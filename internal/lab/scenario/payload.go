@@ -17,6 +17,9 @@ func (k PayloadKind) GetContentType() string {
 
 // BuildPayload generates the bytes of a publish. They are new for each message, and the same for the same seed.
 func (s *Scenario) BuildPayload(publish *Publish) []byte {
+	if publish.Size == 0 {
+		return nil
+	}
 	if s.Traffic[publish.Traffic].Payload == PayloadJSON {
 		return buildJSON(int(publish.Size), rand.New(rand.NewPCG(s.Seed, payloadStream+uint64(publish.Index))))
 	}

@@ -19,9 +19,11 @@ const AnyZone = -1
 // scenario, so every machine of a run computes the same one.
 type Plan struct {
 	Senders []Sender
-	// Publishes and Faults are ordered by time.
+	// Publishes, Closures and Faults are ordered by time.
 	Publishes []Publish
-	Faults    []FaultEvent
+	// Closures has the operations of the entries that close zones. One of Size 0 has no payload.
+	Closures []Publish
+	Faults   []FaultEvent
 	// VoterChanges has at most one entry per site. Only random runs have any.
 	VoterChanges []VoterChange
 }
@@ -50,7 +52,7 @@ type Destination struct {
 
 // Publish is one scheduled message.
 type Publish struct {
-	// Index is the position in Plan.Publishes.
+	// Index is the position in Plan.Publishes or Plan.Closures.
 	Index int
 	At    time.Duration
 	// Traffic indexes Scenario.Traffic, and Sender indexes Plan.Senders.
@@ -82,9 +84,11 @@ func (s *Scenario) BuildPlan() *Plan {
 		}
 		s.planTraffic(plan, trafficIndex, senders)
 	}
-	slices.SortStableFunc(plan.Publishes, func(a, b Publish) int { return cmp.Compare(a.At, b.At) })
-	for index := range plan.Publishes {
-		plan.Publishes[index].Index = index
+	for _, operations := range [][]Publish{plan.Publishes, plan.Closures} {
+		slices.SortStableFunc(operations, func(a, b Publish) int { return cmp.Compare(a.At, b.At) })
+		for index := range operations {
+			operations[index].Index = index
+		}
 	}
 	return plan
 }
@@ -148,6 +152,10 @@ func (s *Scenario) planTraffic(plan *Plan, trafficIndex int, senders []int) {
 			localSenders[site] = append(localSenders[site], sender)
 		}
 	}
+	operations := &plan.Publishes
+	if traffic.Operation == OperationCloseZone {
+		operations = &plan.Closures
+	}
 	destinations := s.listDestinations(traffic)
 	drawRank := newZipfSampler(len(destinations), traffic.Skew)
 	for _, at := range drawArrivals(traffic, random) {
@@ -156,8 +164,8 @@ func (s *Scenario) planTraffic(plan *Plan, trafficIndex int, senders []int) {
 		if len(candidates) == 0 {
 			candidates = senders
 		}
-		size := float64(traffic.MinSize) * math.Pow(float64(traffic.MaxSize)/float64(traffic.MinSize), random.Float64())
-		plan.Publishes = append(plan.Publishes, Publish{
+		size := float64(traffic.MinSize) * math.Pow(float64(traffic.MaxSize)/float64(max(traffic.MinSize, 1)), random.Float64())
+		*operations = append(*operations, Publish{
 			At: at, Traffic: trafficIndex, Sender: candidates[random.IntN(len(candidates))],
 			Destination: destination, Size: uint32(math.Round(size)),
 		})

@@ -158,9 +158,22 @@ const (
 	ScopeFleet Scope = "fleet"
 )
 
-// Traffic is one stream of publishes.
+// Operation is the request that a traffic entry repeats.
+type Operation string
+
+// The operations. The zero value also publishes.
+const (
+	OperationPublish Operation = "publish"
+	// OperationCloseZone closes a zone, with the sender's name as the holder, waits until it is clear, and releases it.
+	OperationCloseZone Operation = "close_zone"
+)
+
+// Traffic is one stream of publishes or of closures.
 type Traffic struct {
-	Name string
+	Name      string
+	Operation Operation
+	// Hold is the least time for which a closure stands. It stands until its zone is clear, but does not wait longer than Retention for that.
+	Hold time.Duration
 	// SenderCount is 0 if ShareSendersWith names another entry.
 	SenderCount      int
 	ShareSendersWith string
@@ -268,6 +281,7 @@ type Expect struct {
 	Violations            int
 	ClosureP50            *time.Duration
 	ClosureP99            *time.Duration
+	ClearanceP99          *time.Duration
 	MaxHealthyDelay       *time.Duration
 	MaxBulkDelay          *time.Duration
 	MaxRecoveryDelay      *time.Duration
@@ -289,6 +303,11 @@ func (s *Scenario) ListSiteNodes(siteIndex int) []Node {
 // GetMinLifetime returns the least time from a publish of traffic until the ledger may purge its status.
 func (s *Scenario) GetMinLifetime(traffic *Traffic) time.Duration {
 	return traffic.Retention + ledger.Limits{History: s.History}.WithDefaults().History
+}
+
+// ClosesZones reports whether any traffic entry closes zones.
+func (s *Scenario) ClosesZones() bool {
+	return slices.ContainsFunc(s.Traffic, func(traffic Traffic) bool { return traffic.Operation == OperationCloseZone })
 }
 
 // FindClass returns the class with the given name, or nil.

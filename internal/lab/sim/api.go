@@ -31,7 +31,7 @@ func (a *engineAPI) sendRequest(route load.Route, site string, request ledger.Re
 	})
 }
 
-func (a *engineAPI) openStream(route load.Route, site string, request ledger.Request, handle func(*ledger.Response, error) bool) {
+func (a *engineAPI) openStream(route load.Route, site string, request ledger.Request, handle func(*ledger.Response, error) bool) *call {
 	request.Caller = caller
 	// The driver repeats a request only while its outcome is unknown, and the real client then keeps the call ID.
 	request.Nonce = ledger.ComputeNonce(caller, &request)
@@ -47,6 +47,7 @@ func (a *engineAPI) openStream(route load.Route, site string, request ledger.Req
 		started.uploadTime = time.Duration(request.Publish.Size) * time.Second / uploadBytesPerSecond
 	}
 	started.startCall()
+	return started
 }
 
 // mustParseID parses an ID that a status has returned.

@@ -39,6 +39,7 @@ type node struct {
 	// faults lists the active faults. It may hold one several times.
 	faults      []*scenario.Fault
 	application application
+	robot       robot
 	status      emulator.Status
 	// burstEndsAt is the end of the burst of loss on the node's downlink.
 	burstEndsAt monotonic.Time
@@ -50,6 +51,8 @@ type node struct {
 type process struct {
 	node   *node
 	engine *engine.Engine
+	// startedAt is in the simulation's time.
+	startedAt monotonic.Time
 	// clockOrigin makes the monotonic clock differ between nodes and between incarnations.
 	clockOrigin time.Duration
 	// clockStoppedAt is the simulation's time at which the clocks stopped, or 0. wallClockLag is the total of the earlier stops.
@@ -102,7 +105,7 @@ func (n *node) start() {
 func (n *node) tryStart() error {
 	s := n.sim
 	s.active = n
-	p := &process{node: n, clockOrigin: s.drawDuration(1000 * time.Hour), timerAt: monotonic.Never, reporter: emulator.NewCounterReporter(&n.status)}
+	p := &process{node: n, startedAt: s.now, clockOrigin: s.drawDuration(1000 * time.Hour), timerAt: monotonic.Never, reporter: emulator.NewCounterReporter(&n.status)}
 	n.process = p
 	n.disk.SetHook(p.waitForSync)
 	var seed [32]byte

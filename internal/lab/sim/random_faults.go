@@ -28,7 +28,7 @@ func (g *generator) drawPlan(voters [][]int) *scenario.Plan {
 		absences = append(absences, g.addPendingPayloads(change)...)
 	}
 	plan := g.scenario.BuildPlan()
-	plan.VoterChanges, plan.Faults = changes, append(absences, g.drawFaults(voters, changes...)...)
+	plan.VoterChanges, plan.Faults = changes, slices.Concat(absences, g.drawFaults(voters, changes...), g.drawTrips())
 	slices.SortStableFunc(plan.Faults, func(a, b scenario.FaultEvent) int { return cmp.Compare(a.At, b.At) })
 	removeDisabledFaults(plan)
 	return plan

@@ -54,6 +54,7 @@ func newGenerator(seed uint64) *generator {
 		})
 	}
 	g.drawTraffic()
+	g.drawZones()
 	return g
 }
 

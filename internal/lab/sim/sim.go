@@ -81,6 +81,8 @@ type simulation struct {
 	startedAt monotonic.Time
 	// isChecked is set from the publish phase on, unless a script drives the fleet.
 	isChecked bool
+	// hasClosures is set with it if the plan closes zones.
+	hasClosures bool
 	// policies has the state of each client, by the first gateway of its route.
 	policies map[int]*hedge.Policy
 	// records is set when the load driver has finished.
@@ -227,7 +229,7 @@ func (s *simulation) executePlan(ctx context.Context, plan *scenario.Plan) (resu
 		return nil, err
 	}
 	s.logger.Info("every node is ready")
-	s.startedAt, s.isChecked = s.now, true
+	s.startedAt, s.isChecked, s.hasClosures = s.now, true, len(plan.Closures) > 0
 	run := &report.Run{Scenario: s.scenario, Plan: plan, ProcessCount: 1, MachineCount: 1, Disk: report.DiskSimulated}
 	api := newEngineAPI(s)
 	environment := load.Environment{Clock: s, API: api, VoterAPI: api, Fleet: s, Voters: s.voters, CanAuditRunningNode: true}
@@ -252,13 +254,17 @@ func (s *simulation) getCost() report.Work {
 	return cost
 }
 
-// checkNodes checks the application logs and the links, and collects the counters.
+// checkNodes checks the application logs, the zones and the links, and collects the counters.
 func (s *simulation) checkNodes(run *report.Run) {
+	zones := &s.records.Zones
+	zones.Views, zones.HasEveryView = map[int][]checker.ZoneView{}, true
 	for _, n := range s.nodes[:len(s.scenario.Nodes)] {
+		zones.Views[n.Index] = n.robot.views
 		n.application.checkLog(run.Checker.CheckDevice(n.Index))
 		n.reportCounters()
 		run.Counters = append(run.Counters, n.status.GetCounters())
 	}
+	run.Checker.CheckZones(zones)
 	for _, detail := range s.network.ListViolations(s.startedAt, func(index int) string { return s.nodes[index].Name }) {
 		run.Checker.Violations.Add(checker.RuleLimitExceeded, "%s", detail)
 	}

@@ -86,6 +86,7 @@ func (p *process) computeBatch() {
 	n.application.readEntries(p)
 	p.output, p.hasAdvanced = p.engine.Advance(p.getTime()), true
 	n.application.recordFreshness(p)
+	n.robot.readZones(p)
 	if now := n.sim.now; now >= p.nextReportAt {
 		p.nextReportAt = now - now%monotonic.Time(emulator.ReportInterval) + monotonic.Time(emulator.ReportInterval)
 		n.reportCounters()
