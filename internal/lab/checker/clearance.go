@@ -38,6 +38,9 @@ func (m *messageCheck) checkClearances() {
 		if m.hasExpiredBefore(clearance.Start) {
 			m.reportFalseClearance(m.summary, clearance, "its retention had ended")
 		}
+		if m.havePositionsLapsed(m.senderSite, clearance.Interval) {
+			m.reportFalseClearance(m.summary, clearance, "the positions had lapsed")
+		}
 		for offset, node := range m.scenario.ListSiteNodes(m.senderSite) {
 			if isInZone, _ := m.locateNode(node.Index, clearance.Zone, clearance.Interval); isInZone && node.IsRobot() {
 				m.checkRobot(clearance, memberset.Index(offset), node.Index)
@@ -65,6 +68,7 @@ func (m *messageCheck) checkRobot(clearance Clearance, member memberset.Index, n
 		m.reportFalseClearance(m.summary, clearance, "%s is in the zone and was still pending at %v", name, seen.pendingAt)
 	case m.health.findRemoval(node).End < clearance.Start:
 		m.reportFalseClearance(m.summary, clearance, "%s is in the zone and is removed", name)
+	case m.health.hasUndetectableClone(node, clearance.End):
 	case m.wasStoppedThroughout(node, Interval{m.Start, clearance.End}):
 		m.reportFalseClearance(m.summary, clearance, "%s is in the zone and has not run since the publish", name)
 	case len(m.starts[node]) > 0:

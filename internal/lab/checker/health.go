@@ -41,6 +41,10 @@ func newHealth(s *scenario.Scenario, timeline *Timeline) *health {
 		if fault.Action == scenario.ActionMove || fault.Action == scenario.ActionClockSkew {
 			continue
 		}
+		if fault.Action == scenario.ActionClone && fault.End != Never {
+			fault = new(*fault)
+			fault.End += cloneRecoveryTime
+		}
 		for _, node := range fault.Nodes {
 			h.nodeFaults[node] = append(h.nodeFaults[node], fault)
 		}
@@ -76,10 +80,11 @@ func (h *health) hasFault(node int, window Interval, matches func(scenario.Actio
 	})
 }
 
-// wasDiskReplaced reports whether a wipe or a rollback of node began during window.
+// wasDiskReplaced reports whether node got another disk during window, or a clone could confirm from its own.
 func (h *health) wasDiskReplaced(node int, window Interval) bool {
 	return slices.ContainsFunc(h.nodeFaults[node], func(fault *Fault) bool {
-		return fault.Action.ReplacesDisk() && window.Overlaps(Interval{fault.Start, fault.AppliedAt})
+		return fault.Action.ReplacesDisk() && window.Overlaps(Interval{fault.Start, fault.AppliedAt}) ||
+			fault.Action == scenario.ActionClone && window.Overlaps(Interval{fault.Start, fault.UndoneAt})
 	})
 }
 

@@ -35,8 +35,10 @@ type Timeline struct {
 	VoterChanges []VoterChange
 	Faults       []Fault
 	// Moves is ordered by Start.
-	Moves  []Move
-	Audits []Audit
+	Moves []Move
+	// PositionReports is ordered by Start.
+	PositionReports []PositionReport
+	Audits          []Audit
 	// End is when the clients stopped.
 	End time.Duration
 }
@@ -73,6 +75,12 @@ type VoterChange struct {
 type Move struct {
 	Interval
 	Node, Zone int
+}
+
+// PositionReport is a report of all robots of a site by Plan.PositionFeed, from the first request until it was acknowledged.
+type PositionReport struct {
+	Interval
+	Site int
 }
 
 // Audit lists what a node's disk would hold after a power loss.

@@ -55,7 +55,7 @@ func (c *Checker) checkCurrentView(robot *scenario.Node, view ZoneView, historie
 func (c *Checker) checkProgress(closure *Closure) {
 	planned, end := &c.plan.Closures[closure.Index], min(closure.Release.Start, c.timeline.End-CatchUpTime, c.scenario.Duration+c.scenario.Drain)
 	window := Interval{end - CatchUpTime, end}
-	if closure.ClearAt != Never || closure.Rejection != "" || closure.Closing.Start > window.Start {
+	if closure.ClearAt != Never || closure.Rejection != "" || closure.Closing.Start > window.Start || c.mayPositionsLapse(planned.Site, window) {
 		return
 	}
 	if !slices.ContainsFunc(c.scenario.ListSiteNodes(planned.Site), func(node scenario.Node) bool {
@@ -91,6 +91,9 @@ func (z *zoneCheck) checkClearAnswer() {
 		z.reportViolation(RuleOpenZoneClear, "no holder had closed it")
 		return
 	}
+	if z.havePositionsLapsed(z.Site, z.Interval) {
+		z.reportViolation(RuleFalseClearance, "the positions had lapsed")
+	}
 	for _, node := range z.scenario.ListSiteNodes(z.Site) {
 		if isInZone, _ := z.locateNode(node.Index, z.Zone, z.Interval); isInZone && node.IsRobot() {
 			z.checkRobot(&node, closed.Start)
@@ -108,7 +111,7 @@ func (z *zoneCheck) checkRobot(robot *scenario.Node, closedAt time.Duration) {
 	switch guarantee := robot.Class.StopGuarantee; {
 	case z.health.findRemoval(robot.Index).End < z.Start:
 		z.reportViolation(RuleUnconfirmedRobot, "%s is in the zone and is removed", robot.Name)
-	case motion.hasClosure:
+	case motion.hasClosure, z.health.hasUndetectableClone(robot.Index, z.End):
 	case guarantee == nil:
 		z.reportViolation(RuleUnconfirmedRobot, "%s is in the zone and lacks the closure", robot.Name)
 	default:

@@ -3,6 +3,7 @@ package load
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/lab/checker"
@@ -73,9 +74,9 @@ type Driver struct {
 
 	// unfinishedFaultCount counts the faults that are yet to be applied or undone.
 	unfinishedFaultCount int
-	// zones is by node, and positionFeeds by site.
-	zones         []int
-	positionFeeds []positionFeed
+	// zones and reportedZones are by node, and positionFeeds by site. reportedZones omits the moves that wait in a feed.
+	zones, reportedZones []int
+	positionFeeds        []positionFeed
 }
 
 // Start schedules the whole run. The caller must not run a callback of the environment meanwhile.
@@ -96,6 +97,8 @@ func Start(environment Environment, s *scenario.Scenario, plan *scenario.Plan, h
 	for index := range s.Nodes {
 		d.zones = append(d.zones, s.Nodes[index].ZoneIndex)
 	}
+	d.reportedZones = slices.Clone(d.zones)
+	d.renewPositions()
 	d.scheduleFaults()
 	d.scheduleVoterChanges()
 	d.schedulePublish(0)

@@ -41,6 +41,15 @@ type Publication struct {
 	IdempotencyKey string
 }
 
+// PositionBatch is the parameters of one request that sets positions.
+type PositionBatch struct {
+	Positions map[string][]string
+	// SourceSequence makes the ledger ignore the batch after one with a higher value.
+	SourceSequence uint64
+	// TTL is nil unless the plan has a position feed, as only a simulation's can.
+	TTL *time.Duration
+}
+
 // Step is one batch of a message's event stream.
 type Step struct {
 	checker.Observation
@@ -58,8 +67,7 @@ type API interface {
 	// Watch calls handle for each step, until the last one or an error.
 	Watch(route Route, id string, handle func(Step, error))
 	GetClearance(route Route, id, zone string, done func(isClear bool, err error))
-	// SetPositions ignores a batch with a lower sourceSequence than an earlier one.
-	SetPositions(route Route, site int, positions map[string][]string, sourceSequence uint64, done func(error))
+	SetPositions(route Route, site int, batch PositionBatch, done func(error))
 	RemoveMember(route Route, node int, done func(error))
 	// FindLeader returns the node that leads the ledger of site.
 	FindLeader(route Route, site int, done func(node int, err error))

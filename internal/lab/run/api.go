@@ -137,8 +137,8 @@ func (a *httpAPI) GetClearance(route load.Route, id, zone string, done func(bool
 	}, done)
 }
 
-func (a *httpAPI) SetPositions(route load.Route, site int, positions map[string][]string, sourceSequence uint64, done func(error)) {
-	gateways, batch := a.getClient(route), client.Positions{Positions: positions, SourceSequence: &sourceSequence}
+func (a *httpAPI) SetPositions(route load.Route, site int, moves load.PositionBatch, done func(error)) {
+	gateways, batch := a.getClient(route), client.Positions{Positions: moves.Positions, SourceSequence: &moves.SourceSequence}
 	a.loop.startAction(func() error {
 		return convertError(gateways.SetPositions(a.loop.ctx, a.scenario.Sites[site].Name, batch))
 	}, done)

@@ -26,6 +26,13 @@ type Plan struct {
 	Faults   []FaultEvent
 	// VoterChanges has at most one entry per site. Only random runs have any.
 	VoterChanges []VoterChange
+	PositionFeed PositionFeed
+}
+
+// PositionFeed reports the position of every robot several times per TTL, except
+// from SilentFrom to SilentUntil. With a TTL of zero there is no feed, and positions never lapse.
+type PositionFeed struct {
+	TTL, SilentFrom, SilentUntil time.Duration
 }
 
 // VoterChange replaces the voters of a site.

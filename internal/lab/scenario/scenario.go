@@ -226,6 +226,8 @@ const (
 	ActionStopClock Action = "stop_clock"
 	// ActionForeignDisk restarts the node on a copy of another node's disk and, if it refuses that, on an empty one.
 	ActionForeignDisk Action = "foreign_disk"
+	// ActionClone runs a second machine with the node's identity and a copy of its disk.
+	ActionClone Action = "clone"
 )
 
 // Actions lists the actions of a scenario file.

@@ -156,8 +156,8 @@ func (a *engineAPI) GetClearance(route load.Route, idText, zone string, done fun
 		func(response *ledger.Response, err error) { done(err == nil && response.Clearance.Clear, err) })
 }
 
-func (a *engineAPI) SetPositions(route load.Route, site int, positions map[string][]string, sourceSequence uint64, done func(error)) {
-	request := ledger.Request{SetPositions: &ledger.SetPositions{Positions: positions, SourceSequence: &sourceSequence}}
+func (a *engineAPI) SetPositions(route load.Route, site int, batch load.PositionBatch, done func(error)) {
+	request := ledger.Request{SetPositions: &ledger.SetPositions{Positions: batch.Positions, SourceSequence: &batch.SourceSequence, TTL: batch.TTL}}
 	a.sendRequest(route, a.sim.scenario.Sites[site].Name, request, func(_ *ledger.Response, err error) { done(err) })
 }
 

@@ -25,13 +25,14 @@ type application struct {
 	log               []unique.Handle[checker.Handoff]
 	claims            []freshnessClaim
 	cursor            inbox.Cursor
+	gaps              []inbox.GapNotice
 	isCommitScheduled bool
 	// isDisabled leaves the inbox to a script.
 	isDisabled bool
 }
 
 func (a *application) clone() application {
-	return application{log: slices.Clone(a.log), cursor: maps.Clone(a.cursor), isDisabled: a.isDisabled}
+	return application{log: slices.Clone(a.log), cursor: maps.Clone(a.cursor), gaps: slices.Clone(a.gaps), isDisabled: a.isDisabled}
 }
 
 func (a *application) start(p *process) {
@@ -42,6 +43,9 @@ func (a *application) start(p *process) {
 		a.cursor = inbox.Cursor{}
 	} else {
 		a.scheduleCommit(p)
+	}
+	for _, gap := range a.gaps {
+		p.engine.Inbox().NoteGap(gap)
 	}
 	p.engine.Inbox().Subscribe(a.cursor)
 }
@@ -59,6 +63,10 @@ func (a *application) readEntries(p *process) {
 			panic(fmt.Errorf("read the payload of %s: %w", entry.ID(), err))
 		}
 		a.log = append(a.log, unique.Make(handoff))
+		if entry.Gap != nil {
+			a.gaps = append(a.gaps, *entry.Gap)
+			source.NoteGap(*entry.Gap)
+		}
 		a.cursor[handoff.Sender] = entry.ID().Serial
 		a.scheduleCommit(p)
 	}

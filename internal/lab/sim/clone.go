@@ -16,7 +16,18 @@ func (s *simulation) startClone(original *node) *node {
 	}
 	clone := newNode(s, &spec, original.member)
 	clone.configure, clone.disk, clone.application = original.configure, original.disk.Clone(), original.application.clone()
+	clone.hadForeignDisk = original.hadForeignDisk
 	s.nodes = append(s.nodes, clone)
 	clone.start()
 	return clone
+}
+
+// changeCloneCount starts a clone of original, or switches its oldest one off.
+func (s *simulation) changeCloneCount(original *node, countChange int) {
+	if countChange > 0 {
+		original.clones = append(original.clones, s.startClone(original))
+	} else {
+		original.clones[0].kill()
+		original.clones = original.clones[1:]
+	}
 }

@@ -66,6 +66,10 @@ func (s *simulation) changeFault(event string, fault *scenario.Fault, nodes []in
 			s.network.partitionCounts[site] += countChange
 			s.network.Sites[site].IsPartitioned.Store(s.network.partitionCounts[site] > 0)
 		}
+	case scenario.ActionClone:
+		for _, index := range nodes {
+			s.changeCloneCount(s.nodes[index], countChange)
+		}
 	case actionCutPair:
 		s.network.cutCounts[[2]int{nodes[1], nodes[0]}] += countChange
 		fallthrough

@@ -43,6 +43,7 @@ type node struct {
 	status      emulator.Status
 	// burstEndsAt is the end of the burst of loss on the node's downlink.
 	burstEndsAt monotonic.Time
+	clones      []*node
 	// process is nil while the node is dead.
 	process *process
 }

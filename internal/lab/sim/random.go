@@ -72,10 +72,16 @@ func (s *simulation) listNames(nodes []int) (names []string) {
 
 func (s *simulation) joinNames(nodes []int) string { return strings.Join(s.listNames(nodes), " ") }
 
+func formatClass(class scenario.Class) string {
+	guarantee := class.StopGuarantee
+	class.StopGuarantee = nil // A nested pointer would print as an address.
+	return strings.Replace(fmt.Sprintf("%+v", class), "<nil>", fmt.Sprintf("%+v", guarantee), 1)
+}
+
 func (s *simulation) printPlan(output io.Writer, plan *scenario.Plan) {
-	fmt.Fprintf(output, "wan %+v\nnoise %+v\n", s.scenario.WAN, s.network.noise)
+	fmt.Fprintf(output, "wan %+v\nnoise %+v\nposition feed %+v\n", s.scenario.WAN, s.network.noise, plan.PositionFeed)
 	for _, class := range s.scenario.Classes {
-		fmt.Fprintf(output, "class %+v\n", *class)
+		fmt.Fprintf(output, "class %s\n", formatClass(*class))
 	}
 	for index, site := range s.scenario.Sites {
 		counts := map[string]int{}

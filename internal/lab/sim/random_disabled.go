@@ -10,7 +10,5 @@ import (
 func removeDisabledFaults(plan *scenario.Plan) {
 	plan.Faults = slices.DeleteFunc(plan.Faults, func(event scenario.FaultEvent) bool { return event.Action == scenario.ActionForeignDisk })
 
-	plan.VoterChanges = nil
-
 	plan.Faults = slices.DeleteFunc(plan.Faults, func(event scenario.FaultEvent) bool { return event.Action == scenario.ActionStopClock })
 }

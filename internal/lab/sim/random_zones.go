@@ -35,3 +35,13 @@ func (g *generator) drawTrips() (trips []scenario.FaultEvent) {
 	}
 	return trips
 }
+
+// drawPositionFeed lets positions lapse in a third of the runs.
+func (g *generator) drawPositionFeed() scenario.PositionFeed {
+	if g.IntN(3) != 0 {
+		return scenario.PositionFeed{}
+	}
+	feed := scenario.PositionFeed{TTL: g.drawMilliseconds(1000, 3000), SilentFrom: g.drawDuration(0, randomDuration)}
+	feed.SilentUntil = feed.SilentFrom + g.drawDuration(0, 8*time.Second)
+	return feed
+}

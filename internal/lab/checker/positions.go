@@ -1,0 +1,33 @@
+package checker
+
+import "time"
+
+// listPositionValidity returns when the positions of site were certainly valid, and when they may have been.
+// They do not lapse before the first report.
+func (c *Checker) listPositionValidity(site int) (certain, possible periods) {
+	addTTL := func(at time.Duration) time.Duration { return at + min(c.plan.PositionFeed.TTL, Never-at) }
+	certain, possible = periods{{-Never, Never}}, periods{{-Never, Never}}
+	for _, report := range c.timeline.PositionReports {
+		if report.Site != site {
+			continue
+		}
+		certain[0].End, possible[0].End = min(certain[0].End, addTTL(report.Start)), min(possible[0].End, report.End)
+		if possible = append(possible, Interval{report.Start, addTTL(report.End)}); report.End < addTTL(report.Start) {
+			certain = append(certain, Interval{report.End, addTTL(report.Start)})
+		}
+	}
+	return mergeIntervals(certain), mergeIntervals(possible)
+}
+
+// havePositionsLapsed reports whether the positions of site were past their ttl for all of window.
+func (c *Checker) havePositionsLapsed(site int, window Interval) bool {
+	_, possible := c.listPositionValidity(site)
+	_, mayBeValid := possible.findOverlap(window)
+	return !mayBeValid
+}
+
+// mayPositionsLapse reports whether the positions of site may have been past their ttl during window.
+func (c *Checker) mayPositionsLapse(site int, window Interval) bool {
+	certain, _ := c.listPositionValidity(site)
+	return !certain.contains(window)
+}
