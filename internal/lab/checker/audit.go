@@ -15,7 +15,7 @@ func (c *Checker) holdsMessage(audit *Audit, m *summary) bool {
 // was on each later image of the node's disk, unless the disk was replaced in between.
 func (m *messageCheck) checkAudits(node int, confirmedAt time.Duration) {
 	for _, audit := range m.audits[node] {
-		if confirmedAt >= audit.End || m.health.wasDiskReplaced(node, Interval{m.Start, audit.Start}) {
+		if confirmedAt >= audit.End || m.health.wasDiskReplaced(node, Interval{m.Start, audit.Start}) || m.health.hasClone(node, Interval{m.Start, confirmedAt}) {
 			continue
 		}
 		m.totals.AuditedDeliveries++

@@ -26,3 +26,10 @@ func (h *health) hasUndetectableClone(node int, at time.Duration) bool {
 			slices.ContainsFunc(h.nodeFaults[node], func(other *Fault) bool { return other != clone && other.Overlaps(window) })
 	})
 }
+
+// hasClone reports whether a clone of node ran during window.
+func (h *health) hasClone(node int, window Interval) bool {
+	return slices.ContainsFunc(h.nodeFaults[node], func(fault *Fault) bool {
+		return fault.Action == scenario.ActionClone && window.Overlaps(Interval{fault.Start, fault.UndoneAt})
+	})
+}

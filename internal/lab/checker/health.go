@@ -83,9 +83,8 @@ func (h *health) hasFault(node int, window Interval, matches func(scenario.Actio
 // wasDiskReplaced reports whether node got another disk during window, or a clone could confirm from its own.
 func (h *health) wasDiskReplaced(node int, window Interval) bool {
 	return slices.ContainsFunc(h.nodeFaults[node], func(fault *Fault) bool {
-		return fault.Action.ReplacesDisk() && window.Overlaps(Interval{fault.Start, fault.AppliedAt}) ||
-			fault.Action == scenario.ActionClone && window.Overlaps(Interval{fault.Start, fault.UndoneAt})
-	})
+		return fault.Action.ReplacesDisk() && window.Overlaps(Interval{fault.Start, fault.AppliedAt})
+	}) || h.hasClone(node, window)
 }
 
 // findRemoval returns the time from the first request to remove node until its acknowledgement.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -91,7 +92,7 @@ func newNode(sim *simulation, spec *scenario.Node, member *fleet.Member) *node {
 // start begins a new incarnation.
 func (n *node) start() {
 	err := n.tryStart()
-	if err != nil && n.hadForeignDisk {
+	if errors.Is(err, engine.ErrForeignDirectory) && n.hadForeignDisk {
 		n.logger.Info("the node refused its disk, and gets an empty one", "error", err)
 		n.disk = store.NewMemFS()
 		n.setDiskErrors()

@@ -8,7 +8,7 @@ import (
 
 // removeDisabledFaults removes the faults that the product does not survive yet.
 func removeDisabledFaults(plan *scenario.Plan) {
-	plan.Faults = slices.DeleteFunc(plan.Faults, func(event scenario.FaultEvent) bool { return event.Action == scenario.ActionForeignDisk })
+	plan.Closures = nil
 
 	plan.Faults = slices.DeleteFunc(plan.Faults, func(event scenario.FaultEvent) bool { return event.Action == scenario.ActionStopClock })
 }
