@@ -11,4 +11,6 @@ func removeDisabledFaults(plan *scenario.Plan) {
 	plan.Closures = nil
 
 	plan.Faults = slices.DeleteFunc(plan.Faults, func(event scenario.FaultEvent) bool { return event.Action == scenario.ActionStopClock })
+
+	plan.Faults = slices.DeleteFunc(plan.Faults, func(event scenario.FaultEvent) bool { return event.Action == scenario.ActionClone })
 }
