@@ -92,9 +92,11 @@ func (r *Replica) HandleMessage(now monotonic.Time, from string, data []byte) er
 	switch kind := reader.Byte(); {
 	case reader.Err() != nil:
 	case kind == consensusMessage:
-		return r.group.HandleMessage(now, from, reader.Rest())
+		return r.handleConsensusMessage(now, from, reader.Rest())
 	case kind == holdingsMessage:
 		return r.group.HandleHoldings(now, from, reader.Rest())
+	case kind == clockProbeMessage || kind == clockEchoMessage:
+		return r.handleClockReading(now, from, kind, &reader)
 	case kind == auditMessage:
 		return r.handleAuditExchange(from, reader.Rest())
 	case kind == announcementMessage:
@@ -124,24 +126,12 @@ func (r *Replica) Advance(now monotonic.Time) monotonic.Time {
 	for range maxAdvanceRounds {
 		r.hasNewWork = false
 		deadline := r.group.Advance(now)
-		deadline = min(deadline, r.advanceLeadership(now), r.advanceUpgrade(now), r.synchronizeClock(now), r.auditLog.Advance(now))
+		deadline = min(deadline, r.advanceLeadership(now), r.advanceUpgrade(now), r.advanceClock(now), r.auditLog.Advance(now))
 		if !r.hasNewWork {
 			return deadline
 		}
 	}
 	return now
-}
-
-// synchronizeClock keeps a follower able to continue the leader's upper clock.
-func (r *Replica) synchronizeClock(now monotonic.Time) monotonic.Time {
-	leader, _ := r.group.Leader()
-	if leader == "" || leader == r.config.Self || r.state.Stamp.ClockID == 0 {
-		return monotonic.Never
-	}
-	if query := r.clock.makeQuery(now); query != nil {
-		r.config.Host.SendToVoter(leader, false, query)
-	}
-	return r.clock.nextQueryAt
 }
 
 // Close ends every request in progress with NotLeader and releases the files.
