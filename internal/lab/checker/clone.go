@@ -11,8 +11,21 @@ const (
 	// cloneDetectionTime is how long a robot and its clone must both run before the ledger has to know of that.
 	cloneDetectionTime = 4 * time.Second
 	// cloneRecoveryTime is how long after the end of its clone a node still counts as unhealthy.
-	cloneRecoveryTime = 8 * time.Second
+	cloneRecoveryTime = 15 * time.Second
 )
+
+// extendClone adds the time for which the ledger goes on ignoring the real node. If that restarted
+// beside the clone, the ledger takes it for the copy until it restarts once more.
+func extendClone(clone Fault, faults []Fault) *Fault {
+	if clone.End == Never || slices.ContainsFunc(faults, func(other Fault) bool {
+		return other.Action.KillsNode() && other.Overlaps(clone.Interval) && slices.Contains(other.Nodes, clone.Nodes[0])
+	}) {
+		clone.End = Never
+	} else {
+		clone.End += cloneRecoveryTime
+	}
+	return &clone
+}
 
 // hasUndetectableClone reports whether a clone of node, started before at, could not be told from
 // a restart: the real node or the ledger was silent at first, or the real node restarted beside it.

@@ -41,9 +41,8 @@ func newHealth(s *scenario.Scenario, timeline *Timeline) *health {
 		if fault.Action == scenario.ActionMove || fault.Action == scenario.ActionClockSkew {
 			continue
 		}
-		if fault.Action == scenario.ActionClone && fault.End != Never {
-			fault = new(*fault)
-			fault.End += cloneRecoveryTime
+		if fault.Action == scenario.ActionClone {
+			fault = extendClone(*fault, timeline.Faults)
 		}
 		for _, node := range fault.Nodes {
 			h.nodeFaults[node] = append(h.nodeFaults[node], fault)

@@ -13,6 +13,7 @@ import (
 // newZoneFixture closes z00 from 10 s to 20 s. Its robots may move until 11.5 s, and robotA has the closure after 30 ms.
 func newZoneFixture(t *testing.T) *fixture {
 	f := newFixture(t)
+	f.scenario.Drain = 20 * second
 	f.plan.Closures = []scenario.Publish{{At: 10 * second}}
 	f.Zones = ZoneLog{HasEveryView: true, Views: map[int][]ZoneView{}, Closures: []*Closure{{
 		Closing: Interval{10 * second, 10005 * millisecond}, Release: Interval{20 * second, 20005 * millisecond}, ClearAt: 14 * second,
