@@ -31,13 +31,13 @@ func (d *decisionRecord) needsProposal(clearance *Clearance, isHeartbeatDue bool
 
 // recordDecision reports whether clearance may be sent now. If not, the watch has
 // failed, or is evaluated again when the event is committed.
-func (r *Replica) recordDecision(now monotonic.Time, watch *clearanceWatch, clearance *Clearance, isHeartbeatDue bool) bool {
-	record := &watch.record
+func (r *Replica) recordDecision(round *clearanceRound, watch *clearanceWatch, clearance *Clearance) bool {
+	now, record := round.now, &watch.record
 	if record.isClearInFlight {
 		return false
 	}
 	record.isClearCommitted = record.isClearCommitted && clearance.Clear
-	if !record.needsProposal(clearance, isHeartbeatDue) {
+	if !record.needsProposal(clearance, round.isHeartbeatDue) {
 		return true
 	}
 	var finish func(monotonic.Time, result)
@@ -45,14 +45,13 @@ func (r *Replica) recordDecision(now monotonic.Time, watch *clearanceWatch, clea
 		finish = func(committedAt monotonic.Time, outcome result) {
 			if record.isClearInFlight, record.isClearCommitted = false, true; outcome.err != nil {
 				watch.call.sendError(outcome.err)
-			} else if watch.call.isActive() {
+			} else {
 				// The commit proves that this replica still led when it made the proposal.
-				all := &r.leadership.clearance
-				all.lapseAt = min(all.lapseAt, r.reportClearance(committedAt, now, watch, true))
+				r.reportClearance(&clearanceRound{now: committedAt, currentAt: now, isHeartbeatDue: true}, watch)
 			}
 		}
 	}
-	if err := r.proposeCommand(now, &command{Decision: describeDecision(watch, clearance)}, finish); err != nil {
+	if err := r.proposeCommand(now, &command{Decision: describeMessageDecision(watch, clearance)}, finish); err != nil {
 		watch.call.sendError(err)
 		return false
 	}
@@ -60,8 +59,8 @@ func (r *Replica) recordDecision(now monotonic.Time, watch *clearanceWatch, clea
 	return finish == nil
 }
 
-func describeDecision(watch *clearanceWatch, clearance *Clearance) *audit.Event {
-	decision := &audit.Decision{IsWatch: watch.query.Watch, IsClear: clearance.Clear, Level: watch.query.Level.String(), Cause: string(clearance.Cause)}
+func describeDecision(clearance *Clearance, level Level) *audit.Decision {
+	decision := &audit.Decision{IsClear: clearance.Clear, Level: level.String(), Cause: string(clearance.Cause)}
 	for _, robot := range clearance.Blocking {
 		decision.Blockers = append(decision.Blockers, audit.Blocker{Member: robot.Index, Cause: string(robot.Cause)})
 	}
@@ -69,6 +68,12 @@ func describeDecision(watch *clearanceWatch, clearance *Clearance) *audit.Event 
 		decision.Overrides = append(decision.Overrides,
 			audit.Override{Name: override.Name, Reason: override.Reason, Caller: override.Caller, Until: audit.ConvertTime(override.Until)})
 	}
+	return decision
+}
+
+func describeMessageDecision(watch *clearanceWatch, clearance *Clearance) *audit.Event {
+	decision := describeDecision(clearance, watch.query.Level)
+	decision.IsWatch = watch.query.Watch
 	return &audit.Event{
 		Kind: audit.KindClearance, Caller: watch.caller, Message: audit.ConvertID(watch.query.ID),
 		Members: clearance.Robots, Zones: []string{watch.query.Zone}, Decision: decision,

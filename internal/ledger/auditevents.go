@@ -60,14 +60,14 @@ func (s *state) recordPublish(e *entry, request *Request) {
 
 // recordExpiry precedes expireNow, which changes nothing for a repeated request.
 func (s *state) recordExpiry(request *Request) {
-	if e, _ := s.findEntry(request.Expire.ID); e != nil && !e.progress.isExpired() {
+	if e, _ := s.findEntry(request.Expire.ID); e != nil && !e.progress.isExpired() && !e.isZoneMessage() {
 		s.recordEvent(audit.Event{Kind: audit.KindExpire, Caller: request.Caller, Message: audit.ConvertID(e.getID())})
 	}
 }
 
 // recordReceipts records how updated differs from the receipts of d, if e is a safety message or can clear a zone.
 func (s *state) recordReceipts(e *entry, d *delivery, updated *receipts) {
-	if e.header.Priority != message.Safety && (e.header.Subject == "" || !slices.Contains(s.own.getRoster().Zones, e.header.Subject)) {
+	if e.isZoneMessage() || e.header.Priority != message.Safety && (e.header.Subject == "" || !slices.Contains(s.own.getRoster().Zones, e.header.Subject)) {
 		return
 	}
 	previous, targets := d.receipts, d.record.Targets

@@ -104,5 +104,6 @@ func (c *clearanceEvidence) findRobotCause(robot memberset.Index) Cause {
 
 func (c *Clearance) hasSameResult(other *Clearance) bool {
 	return c.Clear == other.Clear && c.Cause == other.Cause && c.Total == other.Total &&
-		slices.Equal(c.Blocking, other.Blocking) && slices.Equal(c.Overrides, other.Overrides)
+		slices.Equal(c.Blocking, other.Blocking) && slices.Equal(c.Overrides, other.Overrides) &&
+		slices.Equal(c.Holders, other.Holders) && slices.Equal(c.Stopped, other.Stopped)
 }

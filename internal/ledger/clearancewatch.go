@@ -6,48 +6,82 @@ import (
 	"github.com/kernwick/kernwick/internal/monotonic"
 )
 
-// clearanceWatches has the clearance watches of one period of leadership. They
-// share one linearizable read for each change of the state and each heartbeat.
+// clearanceWatches has the watches of clearances and zone lists of one period of leadership.
+// They share one linearizable read for each change of the state and each heartbeat.
 type clearanceWatches struct {
+	// watches includes ended ones until the next round. count does not.
 	watches   []*clearanceWatch
+	count     int
 	isReading bool
-	// version is the state's clearanceVersion at the last evaluation.
+	// version is the state's clearanceVersion at the last round.
 	version uint64
-	// heartbeatAt is when every watch is next reported. lapseAt is when a clear result may lapse.
-	heartbeatAt, lapseAt monotonic.Time
+	// heartbeatAt is when every watch is next reported. changeAt is when a result may change by itself.
+	heartbeatAt, changeAt monotonic.Time
 }
 
 // clearanceWatch is a stream, or a single read until it is answered.
 type clearanceWatch struct {
-	call     *call
-	query    ClearanceQuery
-	caller   string
-	reported *Clearance
-	record   decisionRecord
+	call *call
+	// query has no Zone in the watch of a zone list.
+	query     ClearanceQuery
+	isList    bool
+	caller    string
+	startedAt monotonic.Time
+	// reported has the clearances of the last response, which other watches may share.
+	reported []*Clearance
+	// isWithheld means that the last result waits for the commit of a clear period's start.
+	isWithheld bool
+	// record is used for the clearance of a message.
+	record decisionRecord
+}
+
+// clearanceRound evaluates watches at now, on a state that was current at currentAt.
+type clearanceRound struct {
+	now, currentAt monotonic.Time
+	isHeartbeatDue bool
+	results        map[ClearanceQuery]*Clearance
 }
 
 func (r *Replica) watchClearance(now, currentAt monotonic.Time, request *Request, c *call) {
-	if err := r.checkWatchCount(); err != nil && request.Clearance.Watch {
+	all, watch := &r.leadership.clearance, &clearanceWatch{call: c, caller: request.Caller, startedAt: now, isList: request.Clearance == nil}
+	if watch.isList {
+		watch.query = ClearanceQuery{Level: request.Zones.Level, Watch: request.Zones.Watch}
+	} else {
+		watch.query = *request.Clearance
+	}
+	if err := r.checkClearanceWatch(watch); err != nil {
 		c.sendError(err)
 		return
 	}
-	all, watch := &r.leadership.clearance, &clearanceWatch{call: c, query: *request.Clearance, caller: request.Caller}
-	if len(all.watches) == 0 {
-		all.version, all.heartbeatAt, all.lapseAt = r.state.clearanceVersion, now.Add(ClearanceHeartbeatInterval), monotonic.Never
+	if all.count == 0 {
+		all.watches, all.version, all.heartbeatAt, all.changeAt = nil, r.state.clearanceVersion, now.Add(ClearanceHeartbeatInterval), monotonic.Never
 	}
-	all.watches = append(all.watches, watch)
-	c.release = func() {
-		all.watches = slices.DeleteFunc(all.watches, func(other *clearanceWatch) bool { return other == watch })
-	}
-	all.lapseAt = min(all.lapseAt, r.reportClearance(now, currentAt, watch, true))
+	all.watches, all.count = append(all.watches, watch), all.count+1
+	c.release = func() { all.count-- }
+	r.reportClearance(&clearanceRound{now: now, currentAt: currentAt, isHeartbeatDue: true}, watch)
 }
+
+func (r *Replica) checkClearanceWatch(watch *clearanceWatch) *Error {
+	if level := watch.query.Level; level > LevelApplied {
+		return errorf(Invalid, "level", "level %s must be delivered or applied", level)
+	}
+	if err := r.checkWatchCount(); err != nil && watch.query.Watch {
+		return err
+	}
+	if !watch.isList && watch.query.isOfZone() {
+		return r.state.checkZoneDeclared(watch.query.Zone)
+	}
+	return nil
+}
+
+func (q *ClearanceQuery) isOfZone() bool { return q.ID.Sender == "" }
 
 func (r *Replica) advanceClearanceWatches(now monotonic.Time, lead *leadership) monotonic.Time {
 	all := &lead.clearance
-	if len(all.watches) == 0 || all.isReading {
+	if all.count == 0 || all.isReading {
 		return monotonic.Never
 	}
-	if dueAt := min(all.heartbeatAt, all.lapseAt); now < dueAt && all.version == r.state.clearanceVersion {
+	if dueAt := min(all.heartbeatAt, all.changeAt); now < dueAt && all.version == r.state.clearanceVersion {
 		return dueAt
 	}
 	all.isReading = true
@@ -56,47 +90,112 @@ func (r *Replica) advanceClearanceWatches(now monotonic.Time, lead *leadership) 
 		all.endAll(err)
 	}
 	r.readLinearizably(now, fail, func(confirmedAt monotonic.Time) {
-		isHeartbeatDue := confirmedAt >= all.heartbeatAt
-		if isHeartbeatDue {
+		round := &clearanceRound{now: confirmedAt, currentAt: now, isHeartbeatDue: confirmedAt >= all.heartbeatAt}
+		if round.isHeartbeatDue {
 			all.heartbeatAt = now.Add(ClearanceHeartbeatInterval)
 		}
-		all.isReading, all.version, all.lapseAt = false, r.state.clearanceVersion, monotonic.Never
-		for _, watch := range slices.Clone(all.watches) {
-			all.lapseAt = min(all.lapseAt, r.reportClearance(confirmedAt, now, watch, isHeartbeatDue))
+		all.isReading, all.version, all.changeAt = false, r.state.clearanceVersion, monotonic.Never
+		all.watches = slices.DeleteFunc(all.watches, func(watch *clearanceWatch) bool { return !watch.call.isActive() })
+		for _, watch := range all.watches {
+			r.reportClearance(round, watch)
 		}
 	})
 	return monotonic.Never
 }
 
-// reportClearance sends the result if it has changed or a heartbeat is due. It returns when a clear result lapses.
-func (r *Replica) reportClearance(now, currentAt monotonic.Time, watch *clearanceWatch, isHeartbeatDue bool) monotonic.Time {
-	clearance, err := r.evaluateClearance(now, currentAt, &watch.query)
+// reportWithheldClearances follows the commit of a clear period's start.
+func (r *Replica) reportWithheldClearances(now, currentAt monotonic.Time) {
+	round := &clearanceRound{now: now, currentAt: currentAt, isHeartbeatDue: true}
+	for _, watch := range r.leadership.clearance.watches {
+		if watch.isWithheld {
+			r.reportClearance(round, watch)
+		}
+	}
+}
+
+// reportClearance sends the result if it has changed or a heartbeat is due.
+func (r *Replica) reportClearance(round *clearanceRound, watch *clearanceWatch) {
+	if !watch.call.isActive() {
+		return
+	}
+	clearances, err := r.evaluateWatch(round, watch)
 	if err != nil {
 		watch.call.sendError(err)
-		return monotonic.Never
+		return
 	}
-	// A single read waits out witnessTimeout, so that a first boot does not look like a stale feed.
-	isPremature := !watch.query.Watch && clearance.Cause == CausePositionsStale && r.isResumptionRecent(now)
-	if isPremature || !r.recordDecision(now, watch, clearance, isHeartbeatDue) {
-		return monotonic.Never
+	if !r.admitResult(round, watch, clearances) {
+		return
 	}
-	if !watch.query.Watch {
-		watch.call.sendResponse(&Response{Clearance: clearance})
-		return monotonic.Never
+	isUnchanged := watch.reported != nil && slices.EqualFunc(clearances, watch.reported, (*Clearance).hasSameResult)
+	if round.isHeartbeatDue || !isUnchanged {
+		watch.reported = clearances
+		watch.call.sendResponse(watch.describeResult(round, isUnchanged))
 	}
-	clearance.IsHeartbeat = watch.reported != nil && clearance.hasSameResult(watch.reported)
-	if isHeartbeatDue || !clearance.IsHeartbeat {
-		watch.reported = clearance
-		watch.call.sendResponse(&Response{Clearance: clearance, More: true})
+}
+
+// evaluateWatch returns one clearance, or one for each zone of a list.
+func (r *Replica) evaluateWatch(round *clearanceRound, watch *clearanceWatch) ([]*Clearance, *Error) {
+	zones := []string{watch.query.Zone}
+	if watch.isList {
+		zones = r.Roster().Zones
 	}
-	if !clearance.Clear {
-		return monotonic.Never
+	if round.results == nil {
+		round.results = map[ClearanceQuery]*Clearance{}
 	}
-	return now.Add(clearance.ValidFor)
+	all, clearances := &r.leadership.clearance, make([]*Clearance, len(zones))
+	for i, zone := range zones {
+		query := ClearanceQuery{ID: watch.query.ID, Zone: zone, Level: watch.query.Level}
+		if round.results[query] == nil {
+			clearance, changeAt, err := r.evaluateClearance(round.now, &query)
+			if err != nil {
+				return nil, err
+			}
+			round.results[query], all.changeAt = clearance, min(all.changeAt, changeAt)
+		}
+		clearances[i] = round.results[query]
+	}
+	return clearances, nil
+}
+
+// admitResult reports whether clearances may be sent now. If not, the watch has failed, or a later round reports it.
+func (r *Replica) admitResult(round *clearanceRound, watch *clearanceWatch, clearances []*Clearance) bool {
+	// A single read waits for a cause that ends by itself, so that a first boot does not look like a stale feed.
+	if !watch.isList && !watch.query.Watch &&
+		(clearances[0].isProvisional || clearances[0].Cause == CausePositionsStale && r.isResumptionRecent(round.now)) {
+		return false
+	}
+	if !watch.query.isOfZone() {
+		return r.recordDecision(round, watch, clearances[0])
+	}
+	watch.isWithheld = slices.ContainsFunc(clearances, func(clearance *Clearance) bool { return !r.isAudited(round.now, clearance) })
+	return !watch.isWithheld
+}
+
+// describeResult returns the response for w.reported.
+func (w *clearanceWatch) describeResult(round *clearanceRound, isHeartbeat bool) *Response {
+	validFor, copies := MaxClearanceValidity-round.now.Sub(round.currentAt), make([]Clearance, len(w.reported))
+	for _, clearance := range w.reported {
+		validFor = min(validFor, clearance.ValidFor)
+	}
+	validFor = max(validFor, 0)
+	for i, clearance := range w.reported {
+		copies[i] = *clearance
+		copies[i].ValidFor, copies[i].IsHeartbeat = validFor, isHeartbeat
+	}
+	response := &Response{More: w.query.Watch}
+	if w.query.Watch {
+		response.Elapsed = round.now.Sub(w.startedAt)
+	}
+	if w.isList {
+		response.Zones = &ZoneList{Zones: copies, ValidFor: validFor, IsHeartbeat: isHeartbeat}
+	} else {
+		response.Clearance = &copies[0]
+	}
+	return response
 }
 
 func (w *clearanceWatches) endAll(err *Error) {
-	for _, watch := range slices.Clone(w.watches) {
+	for _, watch := range w.watches {
 		watch.call.sendError(err)
 	}
 }

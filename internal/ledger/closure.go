@@ -23,7 +23,7 @@ func (s *sender) searchClosure(e *entry) int {
 
 // trackClosure starts to record confirmations of e if its subject is a zone.
 func (s *state) trackClosure(origin *sender, e *entry) {
-	if !e.progress.isExpired() && slices.Contains(s.own.getRoster().Zones, e.header.Subject) && origin.searchClosure(e) < 0 {
+	if !e.progress.isExpired() && !e.isZoneMessage() && slices.Contains(s.own.getRoster().Zones, e.header.Subject) && origin.searchClosure(e) < 0 {
 		origin.closures = append(origin.closures, closure{entry: e})
 	}
 }
@@ -112,6 +112,7 @@ func (s *state) registerIncarnation(request *Register) result {
 		if request.FollowsRecentStart && member.Incarnation > 1 && s.isUpgraded() {
 			member.UnprovenUntil = s.computeDeadline(duplicateDetectionTime)
 		}
+		s.registerGuarantee(request.Member)
 		isAccepted = true
 	}
 	return result{registered: &wire.Registered{Accepted: isAccepted, Incarnation: member.Incarnation}}
@@ -129,6 +130,7 @@ func (s *state) setIncarnation(index memberset.Index, incarnation receipt.Incarn
 	}
 	member.Incarnation, member.Nonce = incarnation, nonce
 	restarted := memberset.Of(index)
+	s.resetZoneRobots(restarted)
 	for _, origin := range s.senders {
 		for i := range origin.closures {
 			for level, confirmed := range origin.closures[i].confirmed {

@@ -20,7 +20,7 @@ type command struct {
 	Roster  *roster.Roster `cbor:"4,keyasint,omitempty"`
 	Facts   []siteFacts    `cbor:"5,keyasint,omitempty"`
 	Request *Request       `cbor:"6,keyasint,omitempty"`
-	// Capacity accompanies a publish.
+	// Capacity accompanies a publish or a change of a zone.
 	Capacity capacity `cbor:"7,keyasint,omitzero"`
 	// PurgeBefore purges the messages that expired before that time.
 	PurgeBefore lowerTime `cbor:"8,keyasint,omitempty"`
@@ -29,7 +29,8 @@ type command struct {
 	// FullSites accompanies a publish, and names the sites that it must not target.
 	FullSites []string `cbor:"10,keyasint,omitempty"`
 	// Decision is a result of a clearance, for the audit log.
-	Decision *audit.Event `cbor:"20,keyasint,omitempty"`
+	Decision     *audit.Event  `cbor:"20,keyasint,omitempty"`
+	ZoneDecision *zoneDecision `cbor:"40,keyasint,omitempty"`
 	// RecoveryCaller accompanies the Epoch that follows a forced recovery.
 	RecoveryCaller string `cbor:"21,keyasint,omitempty"`
 	// Upgrade has the first settings of a ledger that an earlier release created.
@@ -90,6 +91,8 @@ func (s *state) applyCommand(c *command) (outcome result) {
 		outcome.err = s.applyUpgrade(*c.Upgrade)
 	case c.Duplicate != nil:
 		outcome.err = s.applyDuplicateChange(c.Duplicate)
+	case c.ZoneDecision != nil:
+		s.applyZoneDecision(c.ZoneDecision)
 	case c.LostEpoch != 0:
 		s.applyLostEpoch(c.LostEpoch)
 	case c.Request != nil:
@@ -98,6 +101,7 @@ func (s *state) applyCommand(c *command) (outcome result) {
 	for _, batch := range c.Facts {
 		s.applyFacts(batch)
 	}
+	s.publishZones()
 	s.expireDueMessages()
 	s.purgeMessages(c.PurgeBefore)
 	return outcome
@@ -117,6 +121,10 @@ func (s *state) applyRequestOnce(request *Request, limit capacity, fullSites []s
 	switch {
 	case request.Publish != nil:
 		outcome = s.publishMessage(request, limit, fullSites)
+	case request.CloseZone != nil:
+		outcome.err = s.closeZone(request, limit)
+	case request.ReleaseZone != nil:
+		outcome.err = s.releaseZone(request, limit)
 	case request.Expire != nil:
 		s.recordExpiry(request)
 		outcome = s.expireNow(request.Expire.ID)

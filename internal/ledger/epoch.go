@@ -50,6 +50,9 @@ func (s *state) beginEpoch(proposed message.Epoch, recoveryCaller string) {
 func (s *state) setEpoch(epoch message.Epoch) {
 	s.Epoch = epoch
 	s.recordEpoch()
+	// A robot may hold a later state from a history that is lost.
+	s.zones.State.Sent = nil
+	s.requestZoneBroadcast()
 	for _, target := range s.sites {
 		target.feed.Base.Epoch = s.Epoch
 		s.observer.handleFeedChange(target.name)

@@ -53,7 +53,7 @@ func (s *state) startRetention(number uint64) {
 	}
 	position, _ := searchNumber(s.entries, s.StartedThrough+1)
 	for _, e := range s.entries[position:] {
-		if e.number <= number && !e.progress.isExpired() {
+		if e.number <= number && !e.progress.isExpired() && !e.isZoneMessage() {
 			s.editProgress(e).expiresAt = s.Stamp.Lower + lowerTime(e.retention)
 			heap.Push(&s.expiries, e)
 		}
@@ -72,6 +72,9 @@ func (s *state) expireDueMessages() {
 
 func (s *state) expireNow(id message.ID) result {
 	e, err := s.findEntry(id)
+	if err == nil && e.isZoneMessage() {
+		return result{err: errorf(Conflict, "id", "message %s carries the state of zones, and expires when it is superseded", id)}
+	}
 	if err == nil && !e.progress.isExpired() {
 		s.expireMessage(e)
 	}
@@ -79,7 +82,7 @@ func (s *state) expireNow(id message.ID) result {
 }
 
 func (s *state) expireMessage(e *entry) {
-	if e.number <= s.StartedThrough {
+	if e.number <= s.StartedThrough && !e.isZoneMessage() {
 		// A due message is the first. Only an operator's request searches further.
 		heap.Remove(&s.expiries, slices.Index(s.expiries, e))
 	}

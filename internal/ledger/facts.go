@@ -69,6 +69,7 @@ func (s *state) applyFact(target *site, fact *receipt.Fact) {
 	}
 	if target == s.own && hasIncarnations(fact) {
 		s.confirmClosures(origin, fact)
+		s.confirmZones(fact)
 	}
 }
 
@@ -105,6 +106,10 @@ func (s *state) narrowFact(target *site, fact *receipt.Fact) receipt.Fact {
 		confirmsClosure := false
 		for tracked, members := range s.findNewConfirmations(origin, fact) {
 			include(tracked.entry, members)
+			confirmsClosure = true
+		}
+		for confirmation := range s.findZoneConfirmations(fact) {
+			include(confirmation.entry, confirmation.members)
 			confirmsClosure = true
 		}
 		if confirmsClosure {

@@ -99,6 +99,7 @@ func (s *state) voidInheritance() {
 			s.recordPosition(memberset.Index(i), "")
 		}
 	}
+	s.closeZonesForRecovery()
 	s.clearanceVersion++
 }
 

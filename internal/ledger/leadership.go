@@ -51,6 +51,7 @@ type leadership struct {
 	urgentFacts, ordinaryFacts factQueue
 	watches                    messageWatches
 	clearance                  clearanceWatches
+	clearPeriods               clearPeriods
 	deferredWatches            deferredWatches
 	// feedLoads is by target site.
 	feedLoads map[string]feedLoad
@@ -73,7 +74,8 @@ func (r *Replica) getWallTime() wallTime { return wallTime(r.config.WallTime().U
 func (r *Replica) takeOver(now monotonic.Time) {
 	r.clock.takeOver(now, r.config.Random.Uint64()|1, &r.state.Stamp)
 	r.leadership = &leadership{
-		startedAt: now, feedLoads: map[string]feedLoad{},
+		startedAt: now, clearPeriods: clearPeriods{byZone: map[string]*clearPeriod{}},
+		feedLoads: map[string]feedLoad{},
 		sightings: map[memberset.Index]sightingRun{}, startHeardAt: map[memberset.Index]monotonic.Time{},
 	}
 }
@@ -156,7 +158,7 @@ func (r *Replica) advanceLeadership(now monotonic.Time) monotonic.Time {
 		r.proposeRosters(now)
 		if r.state.hasEpoch() {
 			r.finishVoterChange(now)
-			deadline = min(deadline, r.advanceFacts(now), r.proposeTick(now))
+			deadline = min(deadline, r.advanceClearPeriods(now), r.advanceFacts(now), r.proposeTick(now))
 		} else {
 			r.proposeEpoch(now)
 		}
@@ -227,13 +229,16 @@ func (r *Replica) proposeEpoch(now monotonic.Time) {
 func (r *Replica) proposeTick(now monotonic.Time) monotonic.Time {
 	lead := r.leadership
 	isGapOpen := r.clock.isGapOpen(&r.state.Stamp)
-	if lead.isTickInFlight || len(r.state.entries) == 0 && !isGapOpen {
+	if lead.isTickInFlight || len(r.state.entries) == 0 && r.state.zones.Unpublished == nil && !isGapOpen {
 		return monotonic.Never
 	}
 	history := lowerTime(r.state.getSettings().GetHistory())
 	due, purgeBefore := r.state.Stamp.Lower+lowerTime(idleTickInterval), lowerTime(0)
 	if r.state.StartedThrough < r.state.LastNumber {
 		due = r.state.Stamp.Lower + lowerTime(tickDelay)
+	}
+	if r.state.zones.Unpublished != nil {
+		due = min(due, r.state.zones.NextBroadcastAt)
 	}
 	if len(r.state.expiries) > 0 {
 		due = min(due, r.state.expiries[0].progress.expiresAt+lowerTime(tickDelay))

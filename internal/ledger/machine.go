@@ -21,6 +21,7 @@ func (m machine) Apply(now monotonic.Time, index uint64, data []byte) {
 		return
 	}
 	m.clock.observeStamp(now, &m.state.Stamp, &applied.Stamp)
+	m.state.appliedAt = now
 	outcome := m.state.applyCommand(applied)
 	if m.leadership != nil && applied.Stamp.ClockID == m.clock.id {
 		m.finishProposal(now, applied.Proposal, outcome)
@@ -49,6 +50,7 @@ func (m machine) installState(now monotonic.Time, decoded *restoredState) {
 	m.state.transferPayloads(decoded.entries)
 	replaced, restored := m.state, decoded.finishRestore()
 	m.state, m.clock.id = restored, 0
+	restored.zones.setAppliedAt(now)
 	m.clock.observeStamp(now, &replaced.Stamp, &restored.Stamp)
 	for _, target := range slices.Concat(restored.sites, replaced.sites) {
 		m.handleFeedChange(target.name)

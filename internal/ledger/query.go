@@ -15,7 +15,7 @@ func (r *Replica) answerQuery(now, currentAt monotonic.Time, request *Request, c
 	case request.getWatchQuery() != nil:
 		r.watchMessage(request, c)
 		return
-	case request.Clearance != nil:
+	case request.Clearance != nil || request.Zones != nil:
 		r.watchClearance(now, currentAt, request, c)
 		return
 	case request.Status != nil:
@@ -37,19 +37,21 @@ func (r *Replica) answerQuery(now, currentAt monotonic.Time, request *Request, c
 	c.sendResponse(response)
 }
 
-func (r *Replica) evaluateClearance(now, currentAt monotonic.Time, query *ClearanceQuery) (*Clearance, *Error) {
-	if query.Level > LevelApplied {
-		return nil, errorf(Invalid, "level", "level %s must be delivered or applied", query.Level)
-	}
-	clearance, err := r.state.readClearance(query, r.clock.getUpper(now))
-	if err != nil {
-		return nil, err
+// evaluateClearance also returns when the result may change although the state does not. It fails only for a message.
+func (r *Replica) evaluateClearance(now monotonic.Time, query *ClearanceQuery) (clearance *Clearance, changeAt monotonic.Time, err *Error) {
+	changeAt = monotonic.Never
+	if query.isOfZone() {
+		clearance, changeAt = r.state.readZoneClearance(query.Zone, query.Level, now, r.clock.getUpper(now))
+	} else if clearance, err = r.state.readClearance(query, r.clock.getUpper(now)); err != nil {
+		return nil, changeAt, err
 	}
 	if clearance.Clear && r.isAwaitingWitnesses(now) {
 		clearance.deny(CausePositionsStale)
 	}
-	clearance.ValidFor = max(min(clearance.ValidFor, MaxClearanceValidity-now.Sub(currentAt)), 0)
-	return clearance, nil
+	if clearance.Clear {
+		changeAt = now.Add(clearance.ValidFor)
+	}
+	return clearance, changeAt, nil
 }
 
 func (r *Replica) listMembers(now monotonic.Time, query *MembersQuery) (*MemberList, *Error) {

@@ -159,7 +159,7 @@ func (r *Replica) CurrentAt() monotonic.Time {
 	if !r.IsLeader() {
 		return 0
 	}
-	return r.group.CurrentAt()
+	return r.getZonesPublishedAt(r.group.CurrentAt())
 }
 
 // Feed returns the feed for a target site, which the caller must not modify. After

@@ -84,7 +84,7 @@ func restoreState(source io.Reader, siteName string, observer observer, replaced
 	r.state.generation = replaced.generation + 1
 	var header snapshotHeader
 	r.readFrames(1, func(reader *codec.Reader) { header = readSnapshotHeader(reader) })
-	r.state.scalars = header.Scalars
+	r.state.scalars, r.state.zones = header.Scalars, header.Zones
 	r.readFrames(header.SiteCount, r.readSite)
 	r.reserveEntries(header.EntryCount)
 	r.readFrames(header.EntryCount, r.readEntry)
@@ -313,7 +313,7 @@ func (r *restorer) rebuildExpiries() {
 	for i, view := range r.entries {
 		if view.progress.isExpired() {
 			r.sites[r.siteNumbers[view.entry.firstSite]].feed.ReplaceRecord(&view.progress.expiry.record)
-		} else if view.entry.number <= r.state.StartedThrough {
+		} else if view.entry.number <= r.state.StartedThrough && !view.entry.isZoneMessage() {
 			running = append(running, int32(i))
 		}
 	}

@@ -21,6 +21,7 @@ type snapshotHeader struct {
 	Members                            []memberState
 	Nonces                             []nonceResult
 	SiteCount, EntryCount, SenderCount int
+	Zones                              zoneTable `cbor:",omitzero"`
 }
 
 // snapshotView refers only to values that later commands do not modify.
@@ -59,7 +60,7 @@ func (s *state) captureSnapshot() *snapshotView {
 	view := s.captureEntries()
 	view.header = snapshotHeader{
 		Version: snapshotVersion, Scalars: s.scalars, Members: slices.Clone(s.members.states), Nonces: slices.Concat(s.nonces.queues[:]...),
-		SiteCount: len(s.sites), EntryCount: len(s.entries), SenderCount: len(s.senders),
+		SiteCount: len(s.sites), EntryCount: len(s.entries), SenderCount: len(s.senders), Zones: s.zones.cloneTable(),
 	}
 	view.expired = slices.Clone(s.expired)
 	for i, target := range s.sites {

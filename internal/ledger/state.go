@@ -9,6 +9,7 @@ import (
 	"github.com/kernwick/kernwick/internal/feed"
 	"github.com/kernwick/kernwick/internal/hashindex"
 	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/monotonic"
 	"github.com/kernwick/kernwick/internal/roster"
 )
 
@@ -39,6 +40,7 @@ type state struct {
 	members memberTable
 	senders map[message.Sender]*sender
 	nonces  nonceTable
+	zones   zoneTable
 
 	// entries has every message that is not purged, by ascending number.
 	entries []*entry
@@ -50,6 +52,8 @@ type state struct {
 	// retainedBytes sums the payloads of the retained messages. The others sum estimateMemory and getWeight of all.
 	retainedBytes, memoryBytes, weight uint64
 
+	// appliedAt is the time of the command in progress on this replica's clock. Nothing replicated depends on it.
+	appliedAt monotonic.Time
 	// generation counts snapshots. A progress of an earlier generation is shared with one and is copied on write.
 	generation uint32
 	// clearanceVersion changes whenever the result of a clearance may have.

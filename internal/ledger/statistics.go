@@ -27,7 +27,7 @@ func (s *state) computeMessageStatistics(now wallTime) []MessageStatistics {
 	var latencies [priorityCount][]time.Duration
 	for _, e := range s.entries {
 		switch priority, completedAt := e.header.Priority, e.progress.completedAt; {
-		case e.progress.isPurged:
+		case e.progress.isPurged || e.isZoneMessage():
 		case completedAt == 0 && e.getOutcome(LevelDelivered) == OutcomePending:
 			statistics[priority].PendingCount++
 			statistics[priority].OldestPendingAge = max(statistics[priority].OldestPendingAge, time.Duration(now-e.acceptedAt))

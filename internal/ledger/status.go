@@ -92,7 +92,7 @@ func (s *state) listMessages(query *ListQuery) (*MessageList, *Error) {
 			list.Next = e.number + 1
 			break
 		}
-		if (query.Outcome == nil || e.getOutcome(LevelDelivered) == *query.Outcome) && isTargeted(e) {
+		if (query.Sender != "" || !e.isZoneMessage()) && (query.Outcome == nil || e.getOutcome(LevelDelivered) == *query.Outcome) && isTargeted(e) {
 			list.Messages = append(list.Messages, e.summarizeStatus(nil))
 		}
 	}

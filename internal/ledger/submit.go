@@ -7,6 +7,7 @@ import (
 	"github.com/kernwick/kernwick/internal/consensus"
 	"github.com/kernwick/kernwick/internal/identity"
 	"github.com/kernwick/kernwick/internal/memberset"
+	"github.com/kernwick/kernwick/internal/message"
 	"github.com/kernwick/kernwick/internal/monotonic"
 	"github.com/kernwick/kernwick/internal/roster"
 )
@@ -73,7 +74,7 @@ func (r *Replica) Submit(now monotonic.Time, request *Request, respond func(*Res
 
 func (r *Request) isQuery() bool {
 	return r.Resolve != nil || r.Status != nil || r.List != nil || r.Peers != nil || r.Events != nil ||
-		r.Clearance != nil || r.Members != nil || r.Health != nil
+		r.Clearance != nil || r.Zones != nil || r.Members != nil || r.Health != nil
 }
 
 // getWatchQuery returns nil unless r is a watch of a message's status or peers.
@@ -116,6 +117,9 @@ func (r *Replica) submitMutation(now monotonic.Time, request *Request, c *call) 
 		proposed.Capacity = r.state.computeCapacity(&r.config.Limits, prepared.Publish.Priority)
 		proposed.FullSites = r.listFullSites(now, prepared.Publish.Priority)
 		_, err = r.state.parseSelection(prepared.Publish.To, prepared.Publish.Require)
+	case prepared.CloseZone != nil || prepared.ReleaseZone != nil:
+		prepared.Nonce = cmp.Or(prepared.Nonce, r.config.Random.Uint64())
+		proposed.Capacity, err = r.state.computeCapacity(&r.config.Limits, message.Safety), r.state.checkUpgraded("changing a zone")
 	case prepared.Register != nil:
 		registration := *prepared.Register
 		for _, id := range registration.Resolved {
@@ -165,6 +169,9 @@ func (r *Replica) checkWorkingQuorumWithout(now monotonic.Time, name string) *Er
 
 func (r *Replica) describeResult(now monotonic.Time, request *Request, outcome result) *Response {
 	response := &Response{Registered: outcome.registered}
+	if request.CloseZone != nil {
+		response.ClosureID = formatClosureID(request.Nonce)
+	}
 	if outcome.entry != nil {
 		response.Status = r.state.getStatus(outcome.entry)
 		response.Status.Replayed = outcome.isReplay

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/message"
 	"github.com/kernwick/kernwick/internal/roster"
+	"github.com/kernwick/kernwick/internal/zonestate"
 )
 
 // maxCallerLength bounds Request.Caller, in bytes.
@@ -31,6 +32,10 @@ func validateMembershipChange(request *Request) *Error {
 			return errorf(Invalid, "ttl", "ttl %s must be between 0 and %s", *ttl, MaxPositionTTL)
 		}
 		return checkText("source", request.SetPositions.Source, maxCallerLength)
+	case request.CloseZone != nil:
+		return request.CloseZone.validateFields()
+	case request.ReleaseZone != nil:
+		return request.ReleaseZone.Payload.validateFields()
 	case request.Immobilize != nil:
 		return request.Immobilize.validateFields()
 	case request.Enroll != nil:
@@ -96,6 +101,9 @@ func (p *Publish) validateFields(siteName string, limits *Limits) *Error {
 func (p *Publish) checkSender(siteName string) *Error {
 	if _, err := message.ParseSender(string(p.Sender)); err != nil {
 		return newError(Invalid, "sender", err)
+	}
+	if zonestate.IsReserved(p.Sender) {
+		return errorf(Invalid, "sender", "sender %q is reserved for the state of zones", p.Sender)
 	}
 	if p.Sender.Site() != siteName {
 		return errorf(Invalid, "sender", "sender %q does not belong to site %s", p.Sender, siteName)

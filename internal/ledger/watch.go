@@ -39,7 +39,7 @@ type messageWatch struct {
 }
 
 func (r *Replica) checkWatchCount() *Error {
-	if limit := r.config.Limits.MaxWatchCount; r.leadership.watches.count+len(r.leadership.clearance.watches) >= limit {
+	if limit := r.config.Limits.MaxWatchCount; r.leadership.watches.count+r.leadership.clearance.count >= limit {
 		return errorf(Overloaded, "", "the ledger of site %s has reached its limit of %d watches", r.config.Site, limit)
 	}
 	return nil

@@ -1,0 +1,96 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/memberset"
+	"github.com/kernwick/kernwick/internal/monotonic"
+)
+
+// readZoneClearance evaluates a declared zone at one instant, which is now on this replica's clock and upper in
+// ledger time. nextStopTime is when the stop guarantee next applies to a blocking robot, or Never.
+func (s *state) readZoneClearance(name string, level Level, now monotonic.Time, upper upperTime) (clearance *Clearance, nextStopTime monotonic.Time) {
+	z, robots := s.zones.findZone(name), s.selectRobots()
+	nextStopTime = monotonic.Never
+	if !z.isClosed() {
+		inZone := robots.Intersection(s.members.byZone[name])
+		return &Clearance{Zone: name, Cause: CauseOpen, Total: inZone.Len(), Robots: inZone, ValidFor: MaxClearanceValidity}, nextStopTime
+	}
+	readers := s.selectStateReaders()
+	// Without a payload, nothing keeps a robot that does not read state out of the zone, wherever it is.
+	var uninformed memberset.Set
+	if !slices.ContainsFunc(z.Closures, func(closure zoneClosure) bool { return len(closure.Payload.Data) > 0 }) {
+		uninformed = robots.Intersection(s.own.index.Live()).Difference(readers)
+	}
+	var stopped []BlockingRobot
+	clearance = s.evaluateRobots(name, upper, uninformed, func(index memberset.Index) Cause {
+		if !readers.Contains(index) {
+			return s.findPayloadCause(z, index, level)
+		}
+		cause := s.findStateCause(z, index, level)
+		if cause == "" || cause == CauseRefused {
+			return cause
+		}
+		if stopTime := s.computeStopTime(z, index); now < stopTime {
+			nextStopTime = min(nextStopTime, stopTime)
+			return cause
+		}
+		stopped = append(stopped, BlockingRobot{Name: s.own.getRoster().Members[index].Name, Index: index, Cause: cause})
+		return ""
+	})
+	clearance.Zone, clearance.Stopped = name, stopped
+	for i := range z.Closures {
+		closure := &z.Closures[i]
+		clearance.Holders = append(clearance.Holders, Holder{
+			Name: closure.Holder, ClosureID: closure.ID, Reason: closure.Reason, Caller: closure.Caller,
+			ClosedAt: closure.ClosedAt.toTime(), PayloadSize: len(closure.Payload.Data),
+		})
+	}
+	return clearance, nextStopTime
+}
+
+// findStateCause returns "" if the robot has confirmed, since its latest start, a state since which z has stayed closed.
+func (s *state) findStateCause(z *zone, index memberset.Index, level Level) Cause {
+	switch robot := s.zones.getRobot(index); {
+	case robot.Confirmed[level] >= z.FirstSequence:
+		return ""
+	case s.hasRefused(&s.zones.State, index):
+		return CauseRefused
+	case robot.Confirmed[LevelDelivered] >= z.FirstSequence:
+		return CauseNotApplied
+	case robot.FirstSequence > z.FirstSequence:
+		return CauseRestarted
+	default:
+		return CausePending
+	}
+}
+
+// findPayloadCause returns "" if the robot has confirmed the payload of any closure of z since its latest start.
+func (s *state) findPayloadCause(z *zone, index memberset.Index, level Level) Cause {
+	cause := CauseUnsupported
+	for payload := range z.allPayloads {
+		switch {
+		case payload.Confirmed[level].Contains(index):
+			return ""
+		case payload.Confirmed[LevelDelivered].Contains(index):
+			cause = CauseNotApplied
+		case cause != CauseUnsupported:
+		case s.hasRefused(&payload.Publication, index):
+			cause = CauseRefused
+		default:
+			cause = CausePending
+		}
+	}
+	return cause
+}
+
+// hasRefused reports whether the member has refused its latest message of p.
+func (s *state) hasRefused(p *publication, index memberset.Index) bool {
+	for _, latest := range p.Messages {
+		if latest.Members.Contains(index) {
+			e := s.findNumberedEntry(latest.Number)
+			return e != nil && e.progress.receipts.findRefusal(index) != nil
+		}
+	}
+	return false
+}

@@ -1,0 +1,153 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/kernwick/kernwick/internal/audit"
+	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/zonestate"
+)
+
+func (c *CloseZone) validateFields() *Error {
+	if strings.EqualFold(c.Holder, RecoveryHolder) {
+		return errorf(Invalid, "holder", "holder %q is reserved", c.Holder)
+	}
+	return cmp.Or(newError(Invalid, "holder", message.ValidateName("holder", c.Holder)),
+		checkText("reason", c.Reason, MaxReasonLength), c.Payload.validateFields())
+}
+
+func (p *ZonePayload) validateFields() *Error {
+	if len(p.Data) > zonestate.MaxPayloadBytes {
+		return errorf(TooLarge, "body", "payload of %d bytes exceeds the limit of %d", len(p.Data), zonestate.MaxPayloadBytes)
+	}
+	return checkText("Content-Type", p.ContentType, message.MaxContentTypeLength)
+}
+
+// formatClosureID derives the ID from the request's nonce, so that every copy of a call returns the same one.
+func formatClosureID(nonce uint64) string { return fmt.Sprintf("%016x", nonce) }
+
+func (s *state) checkZoneDeclared(name string) *Error {
+	return newError(Invalid, "zone", s.own.getRoster().CheckZonesDeclared([]string{name}))
+}
+
+// checkZoneChange requires a declared zone, and room for the change's messages and for addedBytes more of payloads.
+func (s *state) checkZoneChange(name string, addedBytes int, limit capacity) *Error {
+	if err := s.checkZoneDeclared(name); err != nil {
+		return err
+	}
+	if addedBytes > 0 {
+		if total := s.zones.sumPayloadBytes(); total+addedBytes > zonestate.MaxSitePayloadBytes {
+			return errorf(NoCapacity, "body", "the zones of site %s have %d bytes of payloads, and %d more exceed the limit of %d",
+				s.siteName, total, addedBytes, zonestate.MaxSitePayloadBytes)
+		}
+	}
+	// Users' senders must not keep the reserved ones out.
+	limit.SenderCount = len(s.senders) + 1
+	return s.checkCapacity(&Publish{Priority: message.Safety}, limit)
+}
+
+func (c *zoneClosure) checkOwner(caller string, isAdministrator bool) *Error {
+	if isAdministrator || c.Caller == caller && c.Holder != RecoveryHolder {
+		return nil
+	}
+	if c.Holder == RecoveryHolder {
+		return errorf(Conflict, "holder", "only an administrator can release the closure of holder %q", c.Holder)
+	}
+	return errorf(Conflict, "holder", "the closure of holder %q belongs to token %q; only that token or an administrator can change it", c.Holder, c.Caller)
+}
+
+func (s *state) closeZone(envelope *Request, limit capacity) *Error {
+	request := envelope.CloseZone
+	addedBytes := len(request.Payload.Data)
+	if replaced := s.zones.findClosure(request.Zone, request.Holder); replaced != nil {
+		if err := replaced.checkOwner(envelope.Caller, request.IsAdministrator); err != nil {
+			return err
+		}
+		addedBytes -= len(replaced.Payload.Data)
+	} else if known := s.zones.findZone(request.Zone); known != nil && len(known.Closures) >= MaxHolderCount {
+		return errorf(NoCapacity, "holder", "holder %q exceeds the limit of %d holders of zone %s", request.Holder, MaxHolderCount, request.Zone)
+	}
+	if err := s.checkZoneChange(request.Zone, addedBytes, limit); err != nil {
+		return err
+	}
+	s.addClosure(request.Zone, zoneClosure{
+		Holder: request.Holder, ID: formatClosureID(envelope.Nonce), Reason: request.Reason, Caller: envelope.Caller,
+		Payload: newPublishedPayload(request.Payload),
+	})
+	s.recordEvent(audit.Event{Kind: audit.KindZoneClose, Caller: envelope.Caller, Zones: []string{request.Zone}, State: request.Holder, Detail: request.Reason})
+	return nil
+}
+
+// addClosure replaces any closure of the same holder. A zone that was already closed keeps its confirmations.
+func (s *state) addClosure(name string, closure zoneClosure) {
+	z := s.zones.findOrAddZone(name)
+	if !z.isClosed() {
+		s.startClosedPeriod(z)
+		s.withdrawPayload(&z.Reopening)
+	}
+	closure.ClosedAt = s.Stamp.Wall
+	if position, found := z.searchHolder(closure.Holder); !found {
+		z.Closures = slices.Insert(z.Closures, position, closure)
+	} else {
+		if replaced := &z.Closures[position].Payload; replaced.Digest == closure.Payload.Digest && replaced.ContentType == closure.Payload.ContentType {
+			closure.Payload = *replaced
+		} else {
+			s.withdrawPayload(replaced)
+		}
+		z.Closures[position] = closure
+	}
+	s.noteZoneChange(name)
+}
+
+func (s *state) startClosedPeriod(z *zone) {
+	s.zones.LastPeriod++
+	z.Period, z.FirstSequence, z.closedAt = s.zones.LastPeriod, s.getNextStateSequence(), s.appliedAt
+}
+
+func (s *state) releaseZone(envelope *Request, limit capacity) *Error {
+	request := envelope.ReleaseZone
+	z, closure := s.zones.findZone(request.Zone), s.zones.findClosure(request.Zone, request.Holder)
+	if closure == nil {
+		return cmp.Or(s.checkZoneDeclared(request.Zone), errorf(PreconditionFailed, "closure_id", "holder %q has no closure of zone %s", request.Holder, request.Zone))
+	}
+	if closure.ID != request.ClosureID {
+		return errorf(PreconditionFailed, "closure_id", "closure_id %q is not the latest of holder %q in zone %s", request.ClosureID, request.Holder, request.Zone)
+	}
+	addedBytes := len(request.Payload.Data) - len(closure.Payload.Data)
+	if err := cmp.Or(closure.checkOwner(envelope.Caller, request.IsAdministrator), s.checkZoneChange(request.Zone, addedBytes, limit)); err != nil {
+		return err
+	}
+	s.withdrawPayload(&closure.Payload)
+	z.Closures = slices.DeleteFunc(z.Closures, func(other zoneClosure) bool { return other.Holder == request.Holder })
+	if len(request.Payload.Data) > 0 {
+		z.Reopening = newPublishedPayload(request.Payload)
+	}
+	s.recordEvent(audit.Event{Kind: audit.KindZoneRelease, Caller: envelope.Caller, Zones: []string{request.Zone}, State: request.Holder})
+	if !z.isClosed() {
+		s.endClearPeriod(z, CauseOpen)
+	}
+	s.noteZoneChange(request.Zone)
+	return nil
+}
+
+// closeZonesForRecovery follows a loss of history, which may have held closures, releases and registrations.
+func (s *state) closeZonesForRecovery() {
+	if !s.isUpgraded() {
+		return
+	}
+	for i := range s.zones.Robots {
+		s.zones.Robots[i].IsGuaranteeSuspended = true
+	}
+	s.resetZoneRobots(s.own.index.Live())
+	for _, name := range s.own.getRoster().Zones {
+		z := s.zones.findOrAddZone(name)
+		s.endClearPeriod(z, CauseHistoryLost)
+		s.startClosedPeriod(z)
+		s.addClosure(name, zoneClosure{
+			Holder: RecoveryHolder, ID: fmt.Sprintf("%x-%d", s.Epoch, z.Period), Reason: "the ledger has lost history, which may have held closures",
+		})
+	}
+}

@@ -1,0 +1,58 @@
+package ledger
+
+import (
+	"time"
+
+	"github.com/kernwick/kernwick/internal/memberset"
+	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/roster"
+	"github.com/kernwick/kernwick/internal/zonestate"
+)
+
+// clockRateDivisor gives a margin of 2%, for a robot's clock that is 1% slow and a voter's that is 1% fast.
+const clockRateDivisor = 50
+
+func (r zoneRobot) getMaxStaleness() time.Duration {
+	if r.Guarantee == nil {
+		return zonestate.DefaultMaxStaleness
+	}
+	return r.Guarantee.MaxStaleness
+}
+
+func (s *state) getDeclaredGuarantee(index memberset.Index) *roster.StopGuarantee {
+	return s.getSettings().Classes[s.own.getRoster().Members[index].Class].StopGuarantee
+}
+
+// registerGuarantee fixes the limits of the start that a member has just registered.
+func (s *state) registerGuarantee(index memberset.Index) {
+	declared := s.getDeclaredGuarantee(index)
+	if declared == nil && s.zones.getRobot(index).Guarantee == nil {
+		return
+	}
+	robot := s.zones.editRobot(index)
+	previous := robot.getMaxStaleness()
+	robot.Guarantee = declared
+	if previous > robot.getMaxStaleness() {
+		robot.EarlierMaxStaleness, robot.guaranteeChangedAt = max(robot.EarlierMaxStaleness, previous), s.appliedAt
+	}
+}
+
+// computeStopTime returns the time, on this replica's clock, from which a robot has the closure of z or
+// stands still, or Never if the robot has no guarantee. journal/zones.md has the argument.
+func (s *state) computeStopTime(z *zone, index memberset.Index) monotonic.Time {
+	robot, declared := s.zones.getRobot(index), s.getDeclaredGuarantee(index)
+	if robot.Guarantee == nil || declared == nil || robot.IsGuaranteeSuspended {
+		return monotonic.Never
+	}
+	brakingTime := max(robot.Guarantee.BrakingTime, declared.BrakingTime)
+	addStopDuration := func(start monotonic.Time, maxStaleness time.Duration) monotonic.Time {
+		duration := maxStaleness + brakingTime
+		return start.Add(duration + duration/clockRateDivisor)
+	}
+	stopTime := addStopDuration(z.closedAt, max(robot.Guarantee.MaxStaleness, declared.MaxStaleness))
+	if robot.EarlierMaxStaleness > 0 {
+		// The application may hold an answer that its node gave before the registration.
+		stopTime = max(stopTime, addStopDuration(robot.guaranteeChangedAt, robot.EarlierMaxStaleness))
+	}
+	return stopTime
+}

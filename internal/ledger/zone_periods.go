@@ -1,0 +1,140 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/audit"
+	"github.com/kernwick/kernwick/internal/monotonic"
+)
+
+// The leader evaluates every closed zone, with or without a watch, and commits the start and the end of
+// each period in which it is clear at LevelDelivered. A caller is told "clear" only once that start is committed.
+
+// causeStopped marks, in the audit log, a robot that counted only by its stop guarantee.
+const causeStopped = "stopped"
+
+// zoneDecision is the start or the end of a clear period, or a change of its exceptions.
+type zoneDecision struct {
+	// Period is the zone.Period that the leader evaluated.
+	Period uint64
+	Event  audit.Event
+}
+
+// clearPeriods is what the leader has proposed in one period of leadership.
+type clearPeriods struct {
+	// byZone has the last proposal for each zone.
+	byZone map[string]*clearPeriod
+	// version is the state's clearanceVersion at the last evaluation, and dueAt is when a result may change by itself.
+	version uint64
+	dueAt   monotonic.Time
+}
+
+type clearPeriod struct {
+	// closedPeriod is the zone.Period, and clearance the last proposed result.
+	closedPeriod uint64
+	clearance    *Clearance
+	isCommitted  bool
+}
+
+func (s *state) applyZoneDecision(decision *zoneDecision) {
+	if len(decision.Event.Zones) != 1 {
+		return
+	}
+	z, isStart := s.zones.findZone(decision.Event.Zones[0]), decision.Event.Kind == audit.KindZoneClear
+	if z.isClosed() && z.Period == decision.Period && (isStart || z.IsInClearPeriod) {
+		z.IsInClearPeriod = isStart
+		s.recordEvent(decision.Event)
+	}
+}
+
+func (s *state) endClearPeriod(z *zone, cause Cause) {
+	if z.IsInClearPeriod {
+		z.IsInClearPeriod = false
+		s.recordEvent(describeZoneDecision(&Clearance{Zone: z.Name, Cause: cause}))
+	}
+}
+
+func describeZoneDecision(clearance *Clearance) audit.Event {
+	event := audit.Event{
+		Kind: audit.KindZoneClearEnd, Members: clearance.Robots, Zones: []string{clearance.Zone}, Decision: describeDecision(clearance, LevelDelivered),
+	}
+	if clearance.Clear {
+		event.Kind = audit.KindZoneClear
+	}
+	for _, robot := range clearance.Stopped {
+		event.Decision.Blockers = append(event.Decision.Blockers, audit.Blocker{Member: robot.Index, Cause: causeStopped})
+	}
+	return event
+}
+
+// advanceClearPeriods returns when it must run again, unless the state changes.
+func (r *Replica) advanceClearPeriods(now monotonic.Time) monotonic.Time {
+	periods := &r.leadership.clearPeriods
+	if now < periods.dueAt && periods.version == r.state.clearanceVersion {
+		return periods.dueAt
+	}
+	periods.version, periods.dueAt = r.state.clearanceVersion, monotonic.Never
+	for i := range r.state.zones.Zones {
+		if z := &r.state.zones.Zones[i]; z.isClosed() {
+			clearance, changeAt, _ := r.evaluateClearance(now, &ClearanceQuery{Zone: z.Name})
+			periods.dueAt = min(periods.dueAt, changeAt, now.Add(ClearanceHeartbeatInterval))
+			if r.recordClearPeriod(now, z, clearance) != nil {
+				periods.dueAt = min(periods.dueAt, r.leadership.retryAt)
+			}
+		}
+	}
+	return periods.dueAt
+}
+
+// recordClearPeriod proposes what the audit log lacks of clearance, the result for z.
+func (r *Replica) recordClearPeriod(now monotonic.Time, z *zone, clearance *Clearance) *Error {
+	periods := &r.leadership.clearPeriods
+	period := periods.findPeriod(z)
+	switch {
+	case !clearance.Clear && period == nil && !z.IsInClearPeriod:
+		return nil
+	case period != nil && period.clearance.Clear == clearance.Clear && (!clearance.Clear || !clearance.addsException(period.clearance)):
+		return nil
+	case period == nil || !period.clearance.Clear || !clearance.Clear:
+		period = &clearPeriod{closedPeriod: z.Period}
+	}
+	decision := &zoneDecision{Period: z.Period, Event: describeZoneDecision(clearance)}
+	err := r.proposeCommand(now, &command{ZoneDecision: decision}, func(committedAt monotonic.Time, outcome result) {
+		if outcome.err == nil && clearance.Clear && !period.isCommitted {
+			period.isCommitted = true
+			// The commit proves that this replica still led when it made the proposal.
+			r.reportWithheldClearances(committedAt, now)
+		}
+	})
+	if err == nil {
+		period.clearance, periods.byZone[z.Name] = clearance, period
+	}
+	return err
+}
+
+func (p *clearPeriods) findPeriod(z *zone) *clearPeriod {
+	if period := p.byZone[z.Name]; period != nil && period.closedPeriod == z.Period {
+		return period
+	}
+	return nil
+}
+
+// addsException reports whether c relies on an immobilization or a stop guarantee that earlier does not.
+func (c *Clearance) addsException(earlier *Clearance) bool {
+	return slices.ContainsFunc(c.Overrides, func(override Override) bool { return !slices.Contains(earlier.Overrides, override) }) ||
+		slices.ContainsFunc(c.Stopped, func(robot BlockingRobot) bool { return !slices.Contains(earlier.Stopped, robot) })
+}
+
+// isAudited reports whether a zone's clearance may be sent.
+func (r *Replica) isAudited(now monotonic.Time, clearance *Clearance) bool {
+	if !clearance.Clear {
+		return true
+	}
+	periods := &r.leadership.clearPeriods
+	period := periods.findPeriod(r.state.zones.findZone(clearance.Zone))
+	if period == nil || !period.clearance.Clear {
+		periods.dueAt, r.hasNewWork = now, true
+		return false
+	}
+	return period.isCommitted
+}

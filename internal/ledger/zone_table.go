@@ -1,0 +1,164 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/memberset"
+	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/monotonic"
+)
+
+// zoneTable is the state of the site's zones. Its exported fields are replicated. Its sets, the
+// data of its payloads and each publication's Messages are replaced, never modified.
+type zoneTable struct {
+	// Zones has each zone that was ever closed, in name order.
+	Zones []zone `cbor:"1,keyasint,omitempty"`
+	// Robots is by member index, and may be shorter than the roster.
+	Robots     []zoneRobot `cbor:"2,keyasint,omitempty"`
+	LastPeriod uint64      `cbor:"3,keyasint,omitempty"`
+
+	State publication `cbor:"4,keyasint,omitzero"`
+	// Subscribers get the state. A member never leaves the set, because it would take its last state for the current one.
+	Subscribers memberset.Set `cbor:"5,keyasint,omitzero"`
+	// Superseded has the numbers of the retained messages that no member needs, oldest first.
+	Superseded []uint64 `cbor:"6,keyasint,omitempty"`
+	// Unpublished is the stamp of the first change that some member has not been sent, or nil.
+	Unpublished *stamp `cbor:"7,keyasint,omitempty"`
+	// NextBroadcastAt is the earliest time of the next publication to every member.
+	NextBroadcastAt lowerTime `cbor:"8,keyasint,omitempty"`
+	// RosterVersion is the version of the own roster that the publications account for.
+	RosterVersion uint64 `cbor:"9,keyasint,omitempty"`
+
+	// urgent has the members in the zones that the command in progress has changed.
+	urgent memberset.Set
+}
+
+type zone struct {
+	Name string `cbor:"1,keyasint"`
+	// Closures is in order of holder.
+	Closures []zoneClosure `cbor:"2,keyasint,omitempty"`
+	// Period identifies the time for which the zone has stayed closed. Every state from FirstSequence on belongs to it.
+	Period        uint64 `cbor:"3,keyasint,omitempty"`
+	FirstSequence uint64 `cbor:"4,keyasint,omitempty"`
+	// Reopening is published only while the zone is open.
+	Reopening publishedPayload `cbor:"5,keyasint,omitzero"`
+	// IsInClearPeriod means that the audit log has the start of a clear period, and not its end.
+	IsInClearPeriod bool `cbor:"6,keyasint,omitempty"`
+
+	// closedAt is when this replica applied the start of Period.
+	closedAt monotonic.Time
+}
+
+// zoneClosure is one holder's closure of a zone.
+type zoneClosure struct {
+	Holder   string           `cbor:"1,keyasint"`
+	ID       string           `cbor:"2,keyasint"`
+	Reason   string           `cbor:"3,keyasint,omitempty"`
+	Caller   string           `cbor:"4,keyasint,omitempty"`
+	ClosedAt wallTime         `cbor:"5,keyasint"`
+	Payload  publishedPayload `cbor:"6,keyasint,omitzero"`
+}
+
+type publishedPayload struct {
+	ZonePayload `cbor:"1,keyasint"`
+	Digest      message.Digest `cbor:"4,keyasint"`
+	Publication publication    `cbor:"2,keyasint,omitzero"`
+	// Confirmed has, for each level, the robots that have confirmed the payload since their latest start.
+	Confirmed levelSets `cbor:"3,keyasint,omitzero"`
+}
+
+func newPublishedPayload(payload ZonePayload) publishedPayload {
+	if len(payload.Data) == 0 {
+		return publishedPayload{}
+	}
+	return publishedPayload{ZonePayload: payload, Digest: message.ComputeDigest(payload.Data)}
+}
+
+func (z *zone) isClosed() bool { return z != nil && len(z.Closures) > 0 }
+
+func (z *zone) searchHolder(holder string) (position int, found bool) {
+	return slices.BinarySearchFunc(z.Closures, holder, func(c zoneClosure, target string) int { return cmp.Compare(c.Holder, target) })
+}
+
+// allPayloads yields the payloads that robots must have: those of the closures, or that of the reopening.
+func (z *zone) allPayloads(yield func(*publishedPayload) bool) {
+	if !z.isClosed() && len(z.Reopening.Data) > 0 {
+		yield(&z.Reopening)
+	}
+	for i := range z.Closures {
+		if payload := &z.Closures[i].Payload; len(payload.Data) > 0 && !yield(payload) {
+			return
+		}
+	}
+}
+
+// allPayloads yields zone.allPayloads of every zone, each with the zone's name.
+func (t *zoneTable) allPayloads(yield func(string, *publishedPayload) bool) {
+	for i := range t.Zones {
+		for payload := range t.Zones[i].allPayloads {
+			if !yield(t.Zones[i].Name, payload) {
+				return
+			}
+		}
+	}
+}
+
+func (t *zoneTable) sumPayloadBytes() (total int) {
+	for i := range t.Zones {
+		total += len(t.Zones[i].Reopening.Data)
+		for j := range t.Zones[i].Closures {
+			total += len(t.Zones[i].Closures[j].Payload.Data)
+		}
+	}
+	return total
+}
+
+func (t *zoneTable) searchZone(name string) (position int, found bool) {
+	return slices.BinarySearchFunc(t.Zones, name, func(z zone, target string) int { return cmp.Compare(z.Name, target) })
+}
+
+// findZone returns nil for a zone that was never closed. The result is valid until a zone is added.
+func (t *zoneTable) findZone(name string) *zone {
+	if position, found := t.searchZone(name); found {
+		return &t.Zones[position]
+	}
+	return nil
+}
+
+func (t *zoneTable) findOrAddZone(name string) *zone {
+	position, found := t.searchZone(name)
+	if !found {
+		t.Zones = slices.Insert(t.Zones, position, zone{Name: name})
+	}
+	return &t.Zones[position]
+}
+
+func (t *zoneTable) findClosure(name, holder string) *zoneClosure {
+	if z := t.findZone(name); z != nil {
+		if position, found := z.searchHolder(holder); found {
+			return &z.Closures[position]
+		}
+	}
+	return nil
+}
+
+// cloneTable returns a copy that later commands do not change.
+func (t *zoneTable) cloneTable() zoneTable {
+	clone := *t
+	clone.Zones, clone.Robots, clone.Superseded = slices.Clone(t.Zones), slices.Clone(t.Robots), slices.Clone(t.Superseded)
+	for i := range clone.Zones {
+		clone.Zones[i].Closures = slices.Clone(clone.Zones[i].Closures)
+	}
+	return clone
+}
+
+// setAppliedAt follows a restore, after which this replica knows only that everything was committed before now.
+func (t *zoneTable) setAppliedAt(now monotonic.Time) {
+	for i := range t.Zones {
+		t.Zones[i].closedAt = now
+	}
+	for i := range t.Robots {
+		t.Robots[i].guaranteeChangedAt = now
+	}
+}
