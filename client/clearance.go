@@ -15,9 +15,17 @@ func (c *Client) GetClearance(ctx context.Context, id, zone string, level Level)
 
 // WaitForClearance returns the clearance once it is clear or final or, as it then is, after timeout.
 func (c *Client) WaitForClearance(ctx context.Context, id, zone string, level Level, timeout time.Duration) (*Clearance, error) {
+	return waitForClearance(ctx, timeout,
+		func(ctx context.Context) iter.Seq2[*Clearance, error] { return c.WatchClearance(ctx, id, zone, level) },
+		func(ctx context.Context) (*Clearance, error) { return c.GetClearance(ctx, id, zone, level) })
+}
+
+func waitForClearance(
+	ctx context.Context, timeout time.Duration, watch func(context.Context) iter.Seq2[*Clearance, error], get func(context.Context) (*Clearance, error),
+) (*Clearance, error) {
 	watchCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	for clearance, err := range c.WatchClearance(watchCtx, id, zone, level) {
+	for clearance, err := range watch(watchCtx) {
 		if err != nil && watchCtx.Err() == nil {
 			return nil, err
 		}
@@ -25,104 +33,57 @@ func (c *Client) WaitForClearance(ctx context.Context, id, zone string, level Le
 			return clearance, nil
 		}
 		if err == nil && clearance.Cause == CauseLedgerDistant {
-			if clearance, err := c.GetClearance(ctx, id, zone, level); err != nil || clearance.Clear {
+			if clearance, err := get(ctx); err != nil || clearance.Clear {
 				return clearance, err
 			}
 		}
 	}
-	return c.GetClearance(ctx, id, zone, level)
+	return get(ctx)
 }
 
 // distantLedgerTimeout is how long CauseLedgerDistant stands, whose events are further apart than their validity.
 const distantLedgerTimeout = 5 * time.Second
 
-// clearanceUpdate is a clearance and the end of its validity, or the end of the stream.
-type clearanceUpdate struct {
-	clearance  *Clearance
-	validUntil time.Time
-	err        error
-}
+// CauseLapsed is the cause that a watch reports between the end of a clear answer's validity and the next event, or CauseSilence.
+const CauseLapsed = "lapsed"
 
-// WatchClearance yields the clearance and each change. Whenever no gateway
-// renews it in time, it yields a clearance that is not clear, with CauseSilence.
+// WatchClearance yields the clearance and each change. Whenever no gateway renews it in
+// time, it yields a clearance that is not clear, with CauseLapsed or CauseSilence.
 // A slow consumer skips to the latest state. The sequence ends with a final
 // clearance or an error; from then on the zone must be treated as not clear.
 func (c *Client) WatchClearance(ctx context.Context, id, zone string, level Level) iter.Seq2[*Clearance, error] {
-	return func(yield func(*Clearance, error) bool) {
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		updates := make(chan clearanceUpdate, 1)
-		go c.receiveClearances(ctx, newRequest(http.MethodGet, buildClearanceQuery(zone, level), "messages", id, "clearance", "events"), updates)
-		var previous *Clearance
-		var expiry <-chan time.Time
-		for {
-			current := &Clearance{Cause: CauseSilence, Blocking: []Blocker{}}
-			select {
-			case <-expiry:
-			case update, isOpen := <-updates:
-				if !isOpen {
-					return
-				} else if update.err != nil {
-					yield(nil, update.err)
-					return
-				}
-				if update.clearance.Cause == CauseLedgerDistant {
-					current, expiry = update.clearance, time.After(distantLedgerTimeout)
-				} else if validity := time.Until(update.validUntil); validity > 0 {
-					current, expiry = update.clearance, time.After(validity)
-				} else if !update.clearance.Clear {
-					current = update.clearance
-				}
-			}
-			if !isSameClearance(previous, current) && !yield(current, nil) {
-				return
-			}
-			previous = current
-		}
-	}
+	return c.watchClearance(ctx, newRequest(http.MethodGet, buildClearanceQuery(zone, level), "messages", id, "clearance", "events"))
 }
 
-// receiveClearances keeps the latest update in updates, and closes it at the end of the stream.
-func (c *Client) receiveClearances(ctx context.Context, request *request, updates chan clearanceUpdate) {
-	defer close(updates)
-	for update, err := range watchConnections(ctx, c, request, newClearanceDecoder) {
-		update.err = err
-		select {
-		case <-updates:
-		default:
-		}
-		updates <- update
-	}
-}
-
-// A stream whose events are older than maxEventAge on arrival is replaced, at most once per minStreamLifetime.
-const (
-	maxEventAge       = 500 * time.Millisecond
-	minStreamLifetime = time.Second
-)
-
-// newClearanceDecoder counts validity from sentAt, because an event may wait in a buffer for any time.
-func newClearanceDecoder(sentAt time.Time) eventDecoder[clearanceUpdate] {
-	decode := decodeEvents[Clearance](EventClearance, EventHeartbeat)
-	return func(name string, data []byte) (clearanceUpdate, bool, error) {
-		clearance, isKnown, err := decode(name, data)
-		if !isKnown || err != nil {
-			return clearanceUpdate{}, isKnown, err
-		}
-		elapsed := time.Duration(clearance.ElapsedMillis) * time.Millisecond
-		if age := time.Since(sentAt) - elapsed; age < 0 {
-			sentAt = sentAt.Add(age) // The gateway's clock runs faster.
-		} else if age > maxEventAge && time.Since(sentAt) > minStreamLifetime {
-			return clearanceUpdate{}, true, errStreamDelayed
-		}
-		validUntil := sentAt.Add(elapsed + time.Duration(clearance.ValidForMillis)*time.Millisecond)
-		return clearanceUpdate{clearance: clearance, validUntil: validUntil}, true, nil
-	}
+func (c *Client) watchClearance(ctx context.Context, request *request) iter.Seq2[*Clearance, error] {
+	return watchValidity(ctx, c, request, validityRules[Clearance]{
+		eventNames: []string{EventClearance, EventHeartbeat},
+		getPeriod: func(event *Clearance) (elapsedMillis, validForMillis int64) {
+			if event.Cause == CauseLedgerDistant {
+				return event.ElapsedMillis, distantLedgerTimeout.Milliseconds()
+			}
+			return event.ElapsedMillis, event.ValidForMillis
+		},
+		lapse: func(latest *Clearance) *Clearance {
+			if latest != nil && latest.IsFinal() {
+				return latest
+			}
+			return &Clearance{Cause: CauseSilence, Blocking: []Blocker{}}
+		},
+		awaitRenewal: func(latest *Clearance) *Clearance {
+			if !latest.Clear {
+				return latest
+			}
+			return &Clearance{Cause: CauseLapsed, Blocking: []Blocker{}}
+		},
+		isSame: isSameClearance,
+	})
 }
 
 func isSameClearance(previous, current *Clearance) bool {
-	return previous != nil && previous.Clear == current.Clear && previous.Cause == current.Cause && previous.Total == current.Total &&
-		slices.Equal(previous.Blocking, current.Blocking) &&
+	return previous.Clear == current.Clear && previous.Cause == current.Cause && previous.Total == current.Total &&
+		slices.Equal(previous.Blocking, current.Blocking) && slices.Equal(previous.Stopped, current.Stopped) &&
+		slices.EqualFunc(previous.Holders, current.Holders, func(a, b Holder) bool { return a.ClosureID == b.ClosureID }) &&
 		slices.EqualFunc(previous.Immobilized, current.Immobilized, func(a, b Override) bool { return a.Name == b.Name })
 }
 

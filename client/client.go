@@ -16,7 +16,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/boottime"
 	"github.com/kernwick/kernwick/internal/hedge"
+	"github.com/kernwick/kernwick/internal/monotonic"
 )
 
 // Defaults of Config.
@@ -58,10 +60,12 @@ type Client struct {
 	// policy selects the gateways. Its times count from createdAt.
 	policy    *hedge.Policy
 	createdAt time.Time
+	retries   retryBudget
+	// readClock counts suspend.
+	readClock func() monotonic.Time
 
-	mutex sync.Mutex
-	// unresolved has, by scope, the mutations that returned ErrOutcomeUnknown.
-	unresolved map[string][]*request
+	mutex  sync.Mutex
+	scopes map[string]*mutationScope
 }
 
 // New validates config. It opens no connection.
@@ -77,7 +81,8 @@ func New(config Config) (*Client, error) {
 		streamTransport:  newTransport(config.RootCAs),
 		policy:           hedge.NewPolicy(len(config.Addresses)),
 		createdAt:        time.Now(),
-		unresolved:       map[string][]*request{},
+		readClock:        boottime.Now,
+		scopes:           map[string]*mutationScope{},
 	}
 	client.requestTransport.Protocols.SetHTTP1(true)
 	client.streamTransport.Protocols.SetHTTP2(true)

@@ -162,7 +162,7 @@ func TestCopiesOfAMutationShareACallIDThatARetryDoesNot(t *testing.T) {
 			next(writer, request)
 		}
 	}
-	client := startGateways(t, record(staySilent), record(respondWith(http.StatusUnprocessableEntity, `{"detail": "no targets"}`)))
+	client := startGateways(t, record(staySilent), record(respondWith(http.StatusUnprocessableEntity, `{"detail": "no targets", "final": true}`)))
 	var seen []string
 	for range 2 {
 		_, err := client.Publish(t.Context(), Publication{Sender: "s00/a", IdempotencyKey: "key"})
@@ -283,8 +283,9 @@ func TestPlainHTTPIsOnlyForLoopback(t *testing.T) {
 
 func TestClientImportsOnlyTheStandardLibrary(t *testing.T) {
 	output, err := exec.Command("go", "list", "-deps", "-f", "{{if not .Standard}}{{.ImportPath}}{{end}}").Output()
-	expected := []string{"github.com/kernwick/kernwick/internal/hedge", "github.com/kernwick/kernwick/client"}
-	if imports := strings.Fields(string(output)); err != nil || !slices.Equal(imports, expected) {
+	const module = "github.com/kernwick/kernwick/"
+	expected := []string{module + "client", module + "internal/boottime", module + "internal/hedge", module + "internal/monotonic"}
+	if imports := slices.Sorted(strings.FieldsSeq(string(output))); err != nil || !slices.Equal(imports, expected) {
 		t.Errorf("packages outside the standard library are %v with error %v, expected %v", imports, err, expected)
 	}
 }

@@ -2,143 +2,179 @@ package client
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"net"
-	"net/http"
 	"net/http/httptrace"
+	"slices"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/hedge"
 )
 
-// retryDelay is the mean pause after each gateway has failed once more.
-const retryDelay = 100 * time.Millisecond
+// rejectionWaitFactor times the failover delay is how long the other copies of a change may take to answer after one was rejected.
+const rejectionWaitFactor = 4
 
 // failover is the state of one request across gateways. Each gateway has at
 // most one attempt in progress, and a slow attempt continues beside later ones.
 type failover struct {
-	client  *Client
-	request *request
-	replies chan *reply
-	// cancels is indexed by gateway, and is not nil while an attempt is in progress.
-	cancels     []context.CancelFunc
-	activeCount int
-	plan        hedge.Plan
+	client   *Client
+	request  *request
+	replies  chan *reply
+	gateways []gatewayState
+	plan     hedge.Plan
 	// nextPosition indexes plan.Order.
 	nextPosition int
-	// failureCount counts the failed attempts, and refusalCount those that could not connect.
-	failureCount, refusalCount int
-	// mayHaveEffect records a failed attempt that a gateway may have executed.
-	mayHaveEffect bool
-	lastErr       error
+	deadline     time.Time
+	lastErr      error
+}
+
+// gatewayState is what one request knows about one gateway.
+type gatewayState struct {
+	// cancel is not nil while an attempt is in progress.
+	cancel       context.CancelFunc
+	failureCount int
+	retryAt      time.Time
+	wasConnected bool
+	// hasRejected means that a further attempt would get the same rejection.
+	hasRejected bool
 }
 
 // sendWithFailover returns the first definite answer, which the caller must close. With an
-// error, isOutcomeUnknown reports that some gateway may yet execute the request.
+// error, isOutcomeUnknown reports that some gateway may have executed the change, or may yet.
 func (c *Client) sendWithFailover(ctx context.Context, request *request) (answer *reply, isOutcomeUnknown bool, err error) {
 	if err := ctx.Err(); err != nil {
-		return nil, false, err
+		return nil, len(request.unknownCopies) > 0, err
 	}
 	state := failover{
 		client: c, request: request, plan: c.policy.PlanRequest(time.Since(c.createdAt), c.failoverDelay, request.duration),
-		replies: make(chan *reply), cancels: make([]context.CancelFunc, len(c.baseURLs)),
+		replies: make(chan *reply), gateways: make([]gatewayState, len(c.baseURLs)), deadline: time.Now().Add(c.retryTimeout + request.duration),
 	}
-	defer state.abandonAttempts()
-	deadline := time.Now().Add(c.retryTimeout + request.duration)
-	state.startAttempt(ctx)
-	timer := time.NewTimer(state.plan.FirstDelay)
+	answer, err = state.waitForAnswer(ctx)
+	state.abandonAttempts()
+	if response, found := errors.AsType[*responseError](err); found && ctx.Err() == nil {
+		err = response.Problem
+	}
+	return answer, !isFinal(err) && len(request.unknownCopies) > 0, err
+}
+
+func (f *failover) waitForAnswer(ctx context.Context) (*reply, error) {
+	f.startNextAttempt(ctx)
+	timer := time.NewTimer(f.plan.FirstDelay)
 	defer timer.Stop()
 	for {
 		select {
 		case <-ctx.Done():
-			return nil, state.isOutcomeUnknown(), errors.Join(ctx.Err(), state.lastErr)
+			return nil, errors.Join(ctx.Err(), f.lastErr)
 		case <-timer.C:
-			if time.Now().After(deadline) {
-				return nil, state.isOutcomeUnknown(), state.explainFailure()
+			if !time.Now().Before(f.deadline) {
+				return nil, f.explainFailure()
 			}
-			state.startAttempt(ctx)
-			timer.Reset(c.failoverDelay + request.duration)
-		case answer := <-state.replies:
-			state.cancels[answer.gatewayIndex] = nil
-			state.activeCount--
+			timer.Reset(min(f.startNextAttempt(ctx), time.Until(f.deadline)))
+		case answer := <-f.replies:
+			f.gateways[answer.gatewayIndex].cancel = nil
 			if answer.err == nil {
-				c.policy.RecordAnswer(state.plan, answer.gatewayIndex, time.Since(answer.sentAt))
-				return answer, false, nil
+				f.client.policy.RecordAnswer(f.plan, answer.gatewayIndex, f.client.readClock().Sub(answer.sentAt))
+				f.client.retries.recordAnswer()
+				return answer, nil
 			}
 			answer.closeStream()
-			if !isTransient(answer.err) {
-				return nil, !isFinal(answer.err) && state.isOutcomeUnknown(), answer.err
+			if isFinal(answer.err) {
+				return nil, answer.err
 			}
-			if state.recordFailure(answer.err); state.isRefusedByAll() {
-				return nil, false, state.explainFailure()
+			if f.recordFailure(answer); f.hasFailed() {
+				return nil, f.explainFailure()
 			}
-			timer.Reset(state.getRetryDelay())
+			timer.Reset(0)
 		}
 	}
 }
 
-// startAttempt tries the next idle gateway.
-func (f *failover) startAttempt(ctx context.Context) {
-	for range f.cancels {
+// startNextAttempt tries the next gateway that may be tried, and returns the delay until it should be called again.
+func (f *failover) startNextAttempt(ctx context.Context) time.Duration {
+	failoverDelay := f.client.failoverDelay + f.request.duration
+	delay := failoverDelay
+	for range f.gateways {
 		index := f.plan.Order[f.nextPosition]
-		f.nextPosition = (f.nextPosition + 1) % len(f.cancels)
-		if f.cancels[index] != nil {
-			continue
+		f.nextPosition = (f.nextPosition + 1) % len(f.gateways)
+		switch gateway := &f.gateways[index]; {
+		case gateway.cancel != nil || gateway.hasRejected:
+		case time.Now().Before(gateway.retryAt):
+			delay = min(delay, time.Until(gateway.retryAt))
+		case gateway.failureCount > 0 && !f.client.retries.takeRetry(f.client.readClock()):
+			delay = min(delay, drawBackoff(gateway.failureCount, 0))
+		default:
+			f.startAttempt(ctx, index)
+			return failoverDelay
 		}
-		attemptCtx, cancel := context.WithCancel(ctx)
-		f.cancels[index] = cancel
-		f.activeCount++
-		go func() {
-			sentAt := time.Now()
-			trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { sentAt = time.Now() }}
-			body, stream, err := f.client.sendAttempt(httptrace.WithClientTrace(attemptCtx, trace), index, f.request)
-			f.replies <- &reply{sentAt: sentAt, gatewayIndex: index, body: body, stream: stream, cancel: cancel, err: err}
-		}()
-		return
 	}
+	return delay
+}
+
+func (f *failover) startAttempt(ctx context.Context, gatewayIndex int) {
+	ctx, cancel := context.WithCancel(ctx)
+	f.gateways[gatewayIndex].cancel = cancel
+	go func() {
+		answer := &reply{gatewayIndex: gatewayIndex, cancel: cancel}
+		trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) {
+			answer.sentAt = f.client.readClock()
+			answer.connectionCount++
+		}}
+		answer.body, answer.stream, answer.err = f.client.sendAttempt(httptrace.WithClientTrace(ctx, trace), gatewayIndex, f.request)
+		f.replies <- answer
+	}()
 }
 
 func (f *failover) abandonAttempts() {
-	for _, cancel := range f.cancels {
-		if cancel != nil {
-			cancel()
+	activeCount := 0
+	for _, gateway := range f.gateways {
+		if gateway.cancel != nil {
+			gateway.cancel()
+			activeCount++
 		}
 	}
-	for range f.activeCount {
-		(<-f.replies).closeStream()
+	for range activeCount {
+		abandoned := <-f.replies
+		abandoned.closeStream()
+		f.request.recordCopy(abandoned)
 	}
 }
 
-func (f *failover) isOutcomeUnknown() bool { return f.mayHaveEffect || f.activeCount > 0 }
-
-// isRefusedByAll reports that no gateway accepted a connection, which usually means a wrong address.
-func (f *failover) isRefusedByAll() bool {
-	return f.refusalCount == len(f.cancels) && f.failureCount == f.refusalCount && f.activeCount == 0
+func (f *failover) recordFailure(answer *reply) {
+	f.request.recordCopy(answer)
+	gateway := &f.gateways[answer.gatewayIndex]
+	gateway.failureCount++
+	gateway.retryAt = time.Now().Add(drawBackoff(gateway.failureCount, getRetryAfter(answer.err)))
+	gateway.wasConnected = gateway.wasConnected || answer.connectionCount > 0
+	gateway.hasRejected = !isTransient(answer.err)
+	if deadline := time.Now().Add(rejectionWaitFactor*f.client.failoverDelay + f.request.duration); gateway.hasRejected && deadline.Before(f.deadline) {
+		f.deadline = deadline
+	}
+	if rankExplanation(answer.err) >= rankExplanation(f.lastErr) {
+		f.lastErr = answer.err
+	}
 }
 
-func (f *failover) recordFailure(err error) {
-	f.failureCount++
-	status := GetStatusCode(err)
+// rankExplanation is higher for an error that tells the caller more.
+func rankExplanation(err error) int {
 	switch {
-	case isConnectError(err):
-		f.refusalCount++
-	case status != http.StatusTooManyRequests:
-		f.mayHaveEffect = true
+	case isGatewayRejection(err):
+		return 2
+	case GetStatusCode(err) != 0:
+		return 1
 	}
-	// A gateway's own explanation says more than a connection error.
-	if status != 0 || GetStatusCode(f.lastErr) == 0 {
-		f.lastErr = err
-	}
+	return 0
 }
 
-func (f *failover) getRetryDelay() time.Duration {
-	if f.failureCount < len(f.cancels) {
-		return 0
+// hasFailed reports that no further attempt or answer can change the result.
+func (f *failover) hasFailed() bool {
+	isActive := slices.ContainsFunc(f.gateways, func(gateway gatewayState) bool { return gateway.cancel != nil })
+	if isGatewayRejection(f.lastErr) && (!f.request.isChange() || !isActive && len(f.request.unknownCopies) == 0) {
+		return true
 	}
-	return retryDelay/2 + rand.N(retryDelay)
+	isRejectedByAll := !slices.ContainsFunc(f.gateways, func(gateway gatewayState) bool { return !gateway.hasRejected })
+	// That usually means a wrong address.
+	isRefusedByAll := !slices.ContainsFunc(f.gateways, func(gateway gatewayState) bool { return gateway.wasConnected || gateway.failureCount == 0 })
+	return isRejectedByAll || isRefusedByAll && !isActive
 }
 
 func (f *failover) explainFailure() error {
@@ -149,27 +185,4 @@ func (f *failover) explainFailure() error {
 		return fmt.Errorf("%w: %w", ErrUnreachable, f.lastErr)
 	}
 	return f.lastErr
-}
-
-func isTransient(err error) bool {
-	switch GetStatusCode(err) {
-	case 0, http.StatusRequestTimeout, http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
-		return true
-	}
-	return false
-}
-
-// isFinal reports whether every other copy of the request has the same result, as it has with a
-// call ID. A token that is refused now may have been valid when an earlier copy arrived.
-func isFinal(err error) bool {
-	status := GetStatusCode(err)
-	return err == nil || !isTransient(err) && status != http.StatusUnauthorized && status != http.StatusForbidden
-}
-
-// isConnectError reports a failure before any byte of the request was sent.
-func isConnectError(err error) bool {
-	operationErr, isOperationErr := errors.AsType[*net.OpError](err)
-	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	_, isNotTLS := errors.AsType[tls.RecordHeaderError](err)
-	return isOperationErr && operationErr.Op == "dial" || isUntrusted || isNotTLS
 }

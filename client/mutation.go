@@ -15,8 +15,10 @@ const CallIDHeader = "Kernwick-Call-Id"
 
 // sendMutation sends a change that must not take effect after a later change of the same scope.
 // It first repeats each earlier one whose outcome is unknown, until that has a final answer.
-func sendMutation[T any](ctx context.Context, client *Client, scope string, mutation *request) (*T, error) {
-	if err := client.resolveMutations(ctx, scope, mutation); err != nil {
+func sendMutation[T any](ctx context.Context, client *Client, scopeName string, mutation *request) (*T, error) {
+	scope := client.acquireScope(scopeName)
+	defer client.releaseScope(scope)
+	if err := client.admitMutation(ctx, scope, mutation); err != nil {
 		return nil, err
 	}
 	mutation.callID = cmp.Or(mutation.callID, rand.Text())
@@ -25,6 +27,7 @@ func sendMutation[T any](ctx context.Context, client *Client, scope string, muta
 		client.addUnresolved(scope, mutation)
 		return nil, mutation.wrapUnknownOutcome(err)
 	}
+	scope.slots.release()
 	return decodeBody[T](body, err)
 }
 
@@ -34,6 +37,9 @@ func mutateResource[T any](ctx context.Context, client *Client, mutation *reques
 }
 
 func (r *request) describeCall() string {
+	if r.callID == "" {
+		return r.method + " " + r.target
+	}
 	if r.idempotencyKey == "" {
 		return "call ID " + r.callID
 	}
@@ -44,37 +50,53 @@ func (r *request) wrapUnknownOutcome(cause error) error {
 	return fmt.Errorf("%w for %s: %w", ErrOutcomeUnknown, r.describeCall(), cause)
 }
 
-func (c *Client) resolveMutations(ctx context.Context, scope string, next *request) error {
-	c.mutex.Lock()
-	requests := slices.Clone(c.unresolved[scope])
-	c.mutex.Unlock()
-	for _, earlier := range requests {
-		switch _, _, err := c.fetchBody(ctx, earlier); {
-		case isFinal(err):
-			c.removeUnresolved(scope, earlier)
-		case next.idempotencyKey != "" && next.idempotencyKey == earlier.idempotencyKey:
-			return earlier.wrapUnknownOutcome(err)
-		default:
-			return fmt.Errorf("not sent, because the earlier request for %s with %s is unresolved: %w", scope, earlier.describeCall(), err)
+// resolveMutations repeats the unresolved mutations, oldest first. The caller holds scope.admission.
+func (c *Client) resolveMutations(ctx context.Context, scope *mutationScope) error {
+	for earlier := c.findOldestUnresolved(scope); earlier != nil; earlier = c.findOldestUnresolved(scope) {
+		if _, isOutcomeUnknown, err := c.fetchBody(ctx, earlier); isOutcomeUnknown {
+			return err
 		}
+		c.mutex.Lock()
+		scope.unresolved = slices.Delete(scope.unresolved, 0, 1)
+		c.mutex.Unlock()
+		scope.slots.release()
 	}
 	return nil
 }
 
-func (c *Client) addUnresolved(scope string, unresolved *request) {
+func (c *Client) findOldestUnresolved(scope *mutationScope) *request {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(scope.unresolved) == 0 {
+		return nil
+	}
+	return scope.unresolved[0]
+}
+
+func (c *Client) addUnresolved(scope *mutationScope, unresolved *request) {
 	// The caller may reuse its payload once the call has returned.
 	retained := *unresolved
 	retained.body = bytes.Clone(unresolved.body)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.unresolved[scope] = append(c.unresolved[scope], &retained)
+	scope.unresolved = append(scope.unresolved, &retained)
+	select {
+	case scope.hasUnresolved <- struct{}{}:
+	default:
+	}
 }
 
-func (c *Client) removeUnresolved(scope string, resolved *request) {
+// explainUnsent returns the error of next, which was not sent. Its outcome is still unknown if it repeats an unresolved call.
+func (c *Client) explainUnsent(scope *mutationScope, next *request, cause error) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.unresolved[scope] = slices.DeleteFunc(c.unresolved[scope], func(other *request) bool { return other == resolved })
-	if len(c.unresolved[scope]) == 0 {
-		delete(c.unresolved, scope)
+	for _, earlier := range scope.unresolved {
+		if next.callID == earlier.callID || next.idempotencyKey != "" && next.idempotencyKey == earlier.idempotencyKey {
+			return earlier.wrapUnknownOutcome(cause)
+		}
 	}
+	if len(scope.unresolved) == 0 {
+		return fmt.Errorf("request for %s not sent: %w", scope.name, cause)
+	}
+	return fmt.Errorf("not sent, because the earlier request for %s with %s is unresolved: %w", scope.name, scope.unresolved[0].describeCall(), cause)
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
+	"time"
 )
 
 // maxProblemBytes bounds the error body that the client reads.
@@ -30,6 +32,8 @@ type Problem struct {
 	// Parameter and Value identify the input at fault, if there is one.
 	Parameter string `json:"parameter,omitempty"`
 	Value     string `json:"value,omitempty"`
+	// Final means that every copy of the request with the same call ID gets this rejection, through any gateway.
+	Final bool `json:"final,omitempty" doc:"Every copy of the request with the same call ID gets this rejection. Otherwise another copy may take effect."`
 }
 
 func (p *Problem) Error() string { return fmt.Sprintf("%s (%d %s)", p.Detail, p.Status, p.Title) }
@@ -42,13 +46,31 @@ func GetStatusCode(err error) int {
 	return 0
 }
 
+// responseError is a Problem with what else the response says.
+type responseError struct {
+	*Problem
+	isProblemDocument bool
+	retryAfter        time.Duration
+}
+
+func (e *responseError) Unwrap() error { return e.Problem }
+
+func getRetryAfter(err error) time.Duration {
+	if response, found := errors.AsType[*responseError](err); found {
+		return response.retryAfter
+	}
+	return 0
+}
+
 // readProblem converts an error response, which may come from a proxy instead of a gateway.
-func readProblem(response *http.Response) *Problem {
+func readProblem(response *http.Response) error {
 	body, _ := io.ReadAll(io.LimitReader(response.Body, maxProblemBytes))
 	var problem Problem
-	if json.Unmarshal(body, &problem) != nil || problem.Detail == "" {
+	isProblemDocument := json.Unmarshal(body, &problem) == nil && problem.Detail != ""
+	if !isProblemDocument {
 		problem = Problem{Detail: fmt.Sprintf("%s answered %.200q", response.Request.URL.Host, body)}
 	}
 	problem.Status, problem.Title = response.StatusCode, http.StatusText(response.StatusCode)
-	return &problem
+	seconds, _ := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 16)
+	return &responseError{Problem: &problem, isProblemDocument: isProblemDocument, retryAfter: time.Duration(seconds) * time.Second}
 }

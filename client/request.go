@@ -11,6 +11,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/kernwick/kernwick/internal/monotonic"
 )
 
 // request is one API call, which may be sent to several gateways.
@@ -26,13 +28,17 @@ type request struct {
 	// duration is how long a healthy gateway may need, beyond an ordinary request.
 	duration time.Duration
 	isStream bool
+	// unknownCopies has the indexes of the gateways that may have executed a copy of this change, or may yet.
+	unknownCopies []int
 }
 
 // reply is one gateway's answer.
 type reply struct {
 	// sentAt is when the attempt had a connection, just before it wrote the request.
-	sentAt       time.Time
-	gatewayIndex int
+	sentAt monotonic.Time
+	// connectionCount is above 1 if package http has repeated the request by itself, after a connection broke.
+	connectionCount int
+	gatewayIndex    int
 	// body is the whole response, unless the request is a stream.
 	body   []byte
 	stream io.ReadCloser
@@ -133,7 +139,10 @@ func (c *Client) sendAttempt(ctx context.Context, gatewayIndex int, request *req
 
 // callAPI sends a request that is harmless to repeat, and decodes the answer.
 func callAPI[T any](ctx context.Context, client *Client, request *request) (*T, error) {
-	body, _, err := client.fetchBody(ctx, request)
+	body, isOutcomeUnknown, err := client.fetchBody(ctx, request)
+	if isOutcomeUnknown {
+		return nil, request.wrapUnknownOutcome(err)
+	}
 	return decodeBody[T](body, err)
 }
 

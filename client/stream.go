@@ -9,6 +9,8 @@ import (
 	"iter"
 	"slices"
 	"time"
+
+	"github.com/kernwick/kernwick/internal/monotonic"
 )
 
 // maxEventBytes bounds one line of an event stream. It holds the names of a full site.
@@ -35,11 +37,11 @@ func decodeEvents[T any](names ...string) eventDecoder[*T] {
 // watchStream yields the events of a stream until its end event. Once the stream has
 // been open, it reconnects through the next gateway for as long as ctx lasts.
 func watchStream[T any](ctx context.Context, client *Client, request *request, decode eventDecoder[T]) iter.Seq2[T, error] {
-	return watchConnections(ctx, client, request, func(time.Time) eventDecoder[T] { return decode })
+	return watchConnections(ctx, client, request, func(monotonic.Time) eventDecoder[T] { return decode })
 }
 
 // watchConnections is watch with one decoder for each connection. sentAt is no later than the gateway's receipt of the request.
-func watchConnections[T any](ctx context.Context, client *Client, request *request, newDecoder func(sentAt time.Time) eventDecoder[T]) iter.Seq2[T, error] {
+func watchConnections[T any](ctx context.Context, client *Client, request *request, newDecoder func(sentAt monotonic.Time) eventDecoder[T]) iter.Seq2[T, error] {
 	request.isStream = true
 	return func(yield func(T, error) bool) {
 		var zero T

@@ -1,21 +1,12 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"time"
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/ledger"
-)
-
-const (
-	// maxClearanceGap is the longest time between two responses of a clearance watch
-	// for which the second still counts as fresh.
-	maxClearanceGap = 2 * ledger.ClearanceHeartbeatInterval
-	// maxClearanceDelay is the longest delay after which a response is still valid until the next one, with 50 ms to spare.
-	maxClearanceDelay = ledger.MaxClearanceValidity - ledger.ClearanceHeartbeatInterval - 50*time.Millisecond
-
-	causeLedgerDistant = ledger.Cause(client.CauseLedgerDistant)
 )
 
 func (x *exchange) parseClearanceQuery() (query ledger.ClearanceQuery, err error) {
@@ -31,10 +22,19 @@ func (x *exchange) getClearance() error {
 	if err != nil {
 		return err
 	}
-	startedAt := time.Now()
-	response, err := x.callLedger(query.ID.Sender.Site(), &ledger.Request{Clearance: &query}, ledgerTimeout)
+	clearance, err := x.readClearance(query, wait)
 	if err != nil {
 		return err
+	}
+	return writeJSON(x, selectStatusCode(clearance.Clear), clearance)
+}
+
+// readClearance asks the ledger. Unless wait is nil, it waits that long for a clear or final answer.
+func (x *exchange) readClearance(query ledger.ClearanceQuery, wait *time.Duration) (*client.Clearance, error) {
+	startedAt := time.Now()
+	response, err := x.callLedger(x.getClearanceSite(query), &ledger.Request{Clearance: &query}, ledgerTimeout)
+	if err != nil {
+		return nil, err
 	}
 	clearance := convertClearance(response.Clearance)
 	if wait != nil && !isSettled(clearance) {
@@ -42,7 +42,12 @@ func (x *exchange) getClearance() error {
 		defer cancel()
 		clearance = x.waitForClearance(ctx, query, clearance)
 	}
-	return writeJSON(x, selectStatusCode(clearance.Clear), clearance)
+	return clearance, nil
+}
+
+// getClearanceSite returns the site in the path of a zone's request, or that of the message's sender.
+func (x *exchange) getClearanceSite(query ledger.ClearanceQuery) string {
+	return cmp.Or(x.request.PathValue("site"), query.ID.Sender.Site())
 }
 
 func isSettled(clearance *client.Clearance) bool { return clearance.Clear || clearance.IsFinal() }
@@ -53,7 +58,7 @@ func (x *exchange) waitForClearance(ctx context.Context, query ledger.ClearanceQ
 		err := x.watchClearance(ctx, query, func(clearance *ledger.Clearance) bool {
 			if clearance.Cause == causeLedgerDistant {
 				// A single read claims no period of validity, so it works at any distance.
-				if response, err := x.callLedger(query.ID.Sender.Site(), &ledger.Request{Clearance: &query}, ledgerTimeout); err == nil {
+				if response, err := x.callLedger(x.getClearanceSite(query), &ledger.Request{Clearance: &query}, ledgerTimeout); err == nil {
 					clearance = response.Clearance
 				}
 			}
@@ -66,43 +71,9 @@ func (x *exchange) waitForClearance(ctx context.Context, query ledger.ClearanceQ
 	}
 }
 
-// watchClearance passes only fresh responses to handle. After a gap, such as a
-// pause of this process or of a link, queued responses may be arbitrarily old,
-// so it discards them and starts a new watch.
-//
-// The time until the first response bounds the delay of each, and is deducted from their
-// validity. A long delay counts only if it recurs, since an election causes one too. If too
-// little validity would remain, the zone is not clear, and a new watch measures the delay again.
 func (x *exchange) watchClearance(ctx context.Context, query ledger.ClearanceQuery, handle func(*ledger.Clearance) (keepGoing bool)) error {
 	query.Watch = true
-	var delay time.Duration
-	for {
-		previousAt, isFirst, shouldRestart := time.Now(), true, false
-		err := x.watchLedger(ctx, query.ID.Sender.Site(), &ledger.Request{Clearance: new(query)}, ledgerTimeout, func(response *ledger.Response) bool {
-			now := time.Now()
-			gap := now.Sub(previousAt)
-			shouldRestart = gap > maxClearanceGap && (!isFirst || delay <= maxClearanceGap)
-			if previousAt = now; isFirst {
-				delay, isFirst = gap, false
-			}
-			if shouldRestart || !handle(deductDelay(*response.Clearance, delay)) {
-				return false
-			}
-			shouldRestart = delay > maxClearanceDelay
-			return !shouldRestart
-		})
-		if err != nil || !shouldRestart {
-			return err
-		}
-	}
-}
-
-func deductDelay(clearance ledger.Clearance, delay time.Duration) *ledger.Clearance {
-	clearance.ValidFor = max(clearance.ValidFor-delay, 0)
-	if clearance.Clear && delay > maxClearanceDelay {
-		clearance.Clear, clearance.Cause = false, causeLedgerDistant
-	}
-	return &clearance
+	return x.watchValidResponses(ctx, x.getClearanceSite(query), ledger.Request{Clearance: &query}, func(response *ledger.Response) bool { return handle(response.Clearance) })
 }
 
 func (x *exchange) streamClearance() error {
@@ -110,10 +81,14 @@ func (x *exchange) streamClearance() error {
 	if err != nil {
 		return err
 	}
-	stream, startedAt := newEventStream(x), time.Now()
+	return x.serveClearanceStream(query)
+}
+
+func (x *exchange) serveClearanceStream(query ledger.ClearanceQuery) error {
+	stream := newEventStream(x)
 	return stream.finishStream(x.watchClearance(stream.startWatch(), query, func(clearance *ledger.Clearance) bool {
 		event, name := convertClearance(clearance), client.EventClearance
-		event.ValidForMillis, event.ElapsedMillis = clearance.ValidFor.Milliseconds(), time.Since(startedAt).Milliseconds()
+		event.ValidForMillis, event.ElapsedMillis = clearance.ValidFor.Milliseconds(), stream.getElapsedMillis()
 		if clearance.IsHeartbeat {
 			name = client.EventHeartbeat
 		}
@@ -132,7 +107,7 @@ func convertClearance(clearance *ledger.Clearance) *client.Clearance {
 	for _, override := range clearance.Overrides {
 		result.Immobilized = append(result.Immobilized, convertOverride(override))
 	}
-	return result
+	return addZoneFields(result, clearance)
 }
 
 func convertOverride(override ledger.Override) client.Override {

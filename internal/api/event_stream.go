@@ -19,8 +19,9 @@ const tokenCheckInterval = 2 * time.Second
 // flush, so that an error before it is an ordinary problem with its status code.
 type eventStream struct {
 	*exchange
-	ctx    context.Context
-	cancel context.CancelCauseFunc
+	ctx       context.Context
+	cancel    context.CancelCauseFunc
+	startedAt time.Time
 	// batch holds the events since the last flush. Only the handler's goroutine uses it.
 	batch bytes.Buffer
 
@@ -42,8 +43,11 @@ func newEventStream(x *exchange) *eventStream {
 		}
 		return interval, nil
 	})
-	return &eventStream{exchange: x, heartbeatInterval: interval}
+	return &eventStream{exchange: x, startedAt: time.Now(), heartbeatInterval: interval}
 }
+
+// getElapsedMillis returns the elapsed_ms of an event that is made now.
+func (s *eventStream) getElapsedMillis() int64 { return time.Since(s.startedAt).Milliseconds() }
 
 // startWatch returns the context of the watch, which ends when the stream cannot continue. finishStream must follow.
 func (s *eventStream) startWatch() context.Context {
@@ -105,6 +109,7 @@ func (s *eventStream) writeBatch() {
 	if s.statusCode == 0 {
 		s.statusCode = http.StatusOK
 		setContentType(s.writer.Header(), "text/event-stream")
+		s.writer.Header().Set("X-Accel-Buffering", "no") // nginx would otherwise hold the events back.
 		s.extendWriteDeadline()
 	}
 	// An error recurs in the next flush.

@@ -147,5 +147,6 @@ func (u *upload) convertReadError(err error) error {
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		return newGeneralProblem(http.StatusRequestTimeout, "body arrived at less than %d bytes per second", minUploadBytesPerSecond)
 	}
-	return wrapProblem(http.StatusBadRequest, "body", "", err)
+	// Not a 400, which says that every copy of the request is malformed.
+	return wrapProblem(http.StatusRequestTimeout, "body", "", err)
 }

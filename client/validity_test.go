@@ -1,0 +1,39 @@
+package client
+
+import (
+	"errors"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/monotonic"
+)
+
+func TestClearanceLapsesByTheClockThatCountsSuspendAndIsSilentOnlyLater(t *testing.T) {
+	client := startGateways(t, sendThenStaySilent("event: clearance\ndata: {\"clear\": true, \"valid_for_ms\": 100}\n\n"))
+	client.streamTransport.HTTP2 = nil
+	var now atomic.Int64
+	client.readClock = func() monotonic.Time { return monotonic.Time(now.Load()) }
+	var causes []string
+	for clearance, err := range client.WatchClearance(t.Context(), "m1", "z01", LevelDelivered) {
+		if err != nil {
+			t.Fatal(err)
+		}
+		if causes = append(causes, clearance.Cause); clearance.Cause == CauseSilence {
+			break
+		}
+		now.Add(int64(300 * time.Millisecond))
+	}
+	if expected := []string{"", CauseLapsed, CauseSilence}; !slices.Equal(causes, expected) {
+		t.Errorf("causes are %q, expected %q", causes, expected)
+	}
+}
+
+func TestEventFromATimeThatThisClockMissedIsDiscarded(t *testing.T) {
+	rules := validityRules[Clearance]{eventNames: []string{EventClearance}, getPeriod: func(*Clearance) (int64, int64) { return 250, 1000 }}
+	decode := rules.newDecoder(func() monotonic.Time { return 1 }, 1)
+	if _, _, err := decode(EventClearance, []byte(`{"clear": true}`)); !errors.Is(err, errStreamDelayed) {
+		t.Errorf("error is %v, expected errStreamDelayed", err)
+	}
+}

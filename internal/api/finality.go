@@ -1,0 +1,24 @@
+package api
+
+import (
+	"net/http"
+	"strings"
+
+	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/ledger"
+)
+
+// markFinal sets problem.Final if every copy of the request gets the error of failed.
+// The codes also cover a leader of a version that does not set IsRecorded.
+func markFinal(problem *client.Problem, failed *ledger.Response) *client.Problem {
+	problem.Final = failed.IsRecorded || failed.Err.Code == ledger.Invalid || failed.Err.Code == ledger.PreconditionFailed
+	return problem
+}
+
+// markMalformed sets problem.Final for a request that no gateway accepts. One of a later version may know a name that this one does not.
+func markMalformed(problem *client.Problem) *client.Problem {
+	if problem.Status == http.StatusBadRequest && !strings.Contains(problem.Detail, "unknown") {
+		problem.Final = true
+	}
+	return problem
+}

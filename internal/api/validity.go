@@ -1,0 +1,74 @@
+package api
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/ledger"
+)
+
+const (
+	// maxUsualAge is the age of a response above which a new watch measures the delay again.
+	maxUsualAge = 2 * ledger.ClearanceHeartbeatInterval
+	// maxAgeGrowth is how much older than the first a response of a distant ledger may be.
+	maxAgeGrowth = 50 * time.Millisecond
+	// maxClearanceDelay is the longest delay after which a response is still valid until the next one.
+	maxClearanceDelay = ledger.MaxClearanceValidity - ledger.ClearanceHeartbeatInterval - maxAgeGrowth
+
+	causeLedgerDistant = ledger.Cause(client.CauseLedgerDistant)
+)
+
+// watchValidResponses watches a clearance or a zone list, and passes responses whose ValidFor counts from the call of handle.
+//
+// The leader made each response no earlier than its Elapsed after the request was sent, which bounds
+// its age whatever has delayed it. A response that is older than usual is discarded, and a new watch
+// starts. A long first delay counts only if it recurs, since an election causes one too.
+func (x *exchange) watchValidResponses(ctx context.Context, site string, request ledger.Request, handle func(*ledger.Response) (keepGoing bool)) error {
+	var firstAge time.Duration
+	for {
+		sentAt, isFirst, shouldRestart := time.Now(), true, false
+		err := x.watchLedger(ctx, site, new(request), ledgerTimeout, func(response *ledger.Response) bool {
+			age := max(time.Since(sentAt)-response.Elapsed, 0)
+			if isFirst {
+				shouldRestart = age > maxUsualAge && firstAge <= maxUsualAge
+				firstAge, isFirst = age, false
+			} else {
+				shouldRestart = age > max(maxUsualAge, firstAge+maxAgeGrowth)
+			}
+			if shouldRestart || !handle(deductAge(*response, age)) {
+				return false
+			}
+			shouldRestart = age > maxClearanceDelay
+			return !shouldRestart
+		})
+		if err != nil || !shouldRestart {
+			return err
+		}
+	}
+}
+
+// deductAge copies what it changes, because a ledger on this gateway retains the response.
+func deductAge(response ledger.Response, age time.Duration) *ledger.Response {
+	if response.Clearance != nil {
+		response.Clearance = new(*response.Clearance)
+		shortenClearance(response.Clearance, age)
+	}
+	if response.Zones != nil {
+		list := *response.Zones
+		list.Zones, list.ValidFor = slices.Clone(list.Zones), max(list.ValidFor-age, 0)
+		for index := range list.Zones {
+			shortenClearance(&list.Zones[index], age)
+		}
+		response.Zones = &list
+	}
+	return &response
+}
+
+func shortenClearance(clearance *ledger.Clearance, age time.Duration) {
+	clearance.ValidFor = max(clearance.ValidFor-age, 0)
+	if clearance.Clear && age > maxClearanceDelay {
+		clearance.Clear, clearance.Cause = false, causeLedgerDistant
+	}
+}
