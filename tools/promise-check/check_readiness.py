@@ -58,7 +58,7 @@ def check_site_outages(record):
     for kill in record.events["site_kill"]:
         for health in record.events["health"]:
             if health["body"]["site"] == kill["site"] and kill["start"] < health["end"] < kill["restart_time"]:
-                record.coverage["health reads during a site kill"] += 1
+                record.coverage["health reads during a site kill"] += health["start"] - ROUNDING_MARGIN >= kill["killed_time"] + SIGNAL_MARGIN
                 record.require(get_current_time(health) < kill["killed_time"] + SIGNAL_MARGIN, "staleness without_ledger",
                                record.format_interval(health), health["body"])
 
