@@ -31,6 +31,7 @@ With --commit ack, the robot's application publishes each message's ID to PREFIX
 message is then reported as applied. With --commit broker, the broker's acknowledgement frees
 the message, and it is never reported as applied.
 
+The closed zones go to PREFIX/zones, with the deadline until which the robot may move.
 Gap notices go to PREFIX/gaps/SENDER, and ready and staleness to PREFIX/status.`,
 		Example: "  kernwick bridge mqtt --config /etc/kernwick/node.yaml --topic 'uagv/v2/acme/{node}/{subject}' --commit broker",
 		Args:    cobra.NoArgs,

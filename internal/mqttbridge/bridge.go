@@ -29,7 +29,8 @@ type session struct {
 	topics topics
 	node   *local.Client
 	broker *paho.Client
-	acks   chan kernwick.ID
+	// entryAcks has the acknowledgements of entries, and zoneAcks those of zone states.
+	entryAcks, zoneAcks chan kernwick.ID
 }
 
 // Run forwards entries until ctx ends or another program subscribes to the node. It outlasts restarts of the node and the broker.
@@ -47,7 +48,10 @@ func Run(ctx context.Context, config Config) error {
 	node := local.NewClient(config.SocketPath)
 	defer node.Close()
 	for loggedError := ""; ; {
-		current := session{config: &config, bootID: bootID, node: node, acks: make(chan kernwick.ID, ackQueueLength)}
+		current := session{
+			config: &config, bootID: bootID, node: node,
+			entryAcks: make(chan kernwick.ID, ackQueueLength), zoneAcks: make(chan kernwick.ID, ackQueueLength),
+		}
 		err := current.runUntilFailure(ctx)
 		switch {
 		case ctx.Err() != nil:
@@ -84,6 +88,8 @@ func (s *session) runUntilFailure(ctx context.Context) error {
 	var group sync.WaitGroup
 	group.Go(func() { cancel(s.publishStatuses(ctx)) })
 	group.Go(func() { cancel(s.forwardEntries(ctx)) })
+	group.Go(func() { cancel(s.publishZones(ctx)) })
+	group.Go(func() { cancel(s.forwardZoneAcks(ctx)) })
 	group.Wait()
 	return context.Cause(ctx)
 }

@@ -40,7 +40,11 @@ func newConfig(socketPath, brokerAddress string, mode CommitMode) Config {
 
 func startFixture(t *testing.T, mode CommitMode) *fixture {
 	t.Parallel()
-	f := &fixture{Fleet: fleettest.Start(t, "{}"), t: t}
+	return startDevice(t, fleettest.Start(t, "{}"), mode)
+}
+
+func startDevice(t *testing.T, fleet *fleettest.Fleet, mode CommitMode) *fixture {
+	f := &fixture{Fleet: fleet, t: t}
 	f.config = newConfig(filepath.Join(t.TempDir(), "socket"), fleettest.FindFreeAddress(t), mode)
 	f.config.Logger = fleettest.NewLogger(t)
 	f.startNode()
@@ -84,6 +88,7 @@ type consumer struct {
 	client                       *paho.Client
 	entries                      chan *paho.Publish
 	latestStatus, retainedStatus atomic.Pointer[status]
+	latestZones                  atomic.Pointer[zonesNotice]
 }
 
 func (f *fixture) connectConsumer(filter string) *consumer {
@@ -93,6 +98,12 @@ func (f *fixture) connectConsumer(filter string) *consumer {
 	c := &consumer{fixture: f, entries: make(chan *paho.Publish, 4096)}
 	c.client = paho.NewClient(paho.ClientConfig{Conn: packets.NewThreadSafeConn(connection)})
 	c.client.AddOnPublishReceived(func(received paho.PublishReceived) (bool, error) {
+		if received.Packet.Topic == "kernwick/device/zones" {
+			var latest zonesNotice
+			err := json.Unmarshal(received.Packet.Payload, &latest)
+			c.latestZones.Store(&latest)
+			return true, err
+		}
 		if received.Packet.Topic != "kernwick/device/status" {
 			c.entries <- received.Packet
 			return true, nil

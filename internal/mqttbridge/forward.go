@@ -70,7 +70,7 @@ func (s *session) publishUntilAccepted(ctx context.Context, id kernwick.ID, publ
 func (s *session) waitForAck(ctx context.Context, expected kernwick.ID) (isAcknowledged bool, err error) {
 	for timeout := time.After(s.config.RetryInterval); ; {
 		select {
-		case id := <-s.acks:
+		case id := <-s.entryAcks:
 			if id == expected {
 				return true, nil
 			}
@@ -88,8 +88,12 @@ func (s *session) handleAck(received paho.PublishReceived) (isHandled bool, err 
 		s.config.Logger.Warn("the payload of an acknowledgement must be an entry's id", "topic", s.topics.ack, "payload_bytes", len(received.Packet.Payload))
 		return true, nil
 	}
+	acks := s.entryAcks
+	if isZoneState(id) {
+		acks = s.zoneAcks
+	}
 	select {
-	case s.acks <- id:
+	case acks <- id:
 	default:
 	}
 	return true, nil
