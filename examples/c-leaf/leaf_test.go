@@ -63,10 +63,12 @@ func TestLeaf(t *testing.T) {
 		"HasNoLimitOnSenders":               testManySenders,
 		"OpensTheCombinedClaimsFile":        testCombinedClaimsFile,
 		"ReportsAcknowledgedFilesAsApplied": testApplied,
+		"KeepsAZoneClosedAcrossARestart":    testStandingClosure,
+		"FetchesALargeZoneState":            testLargeZoneState,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := &fixture{Fleet: fleettest.StartRobot(t), t: t, program: program, outputDirectory: filepath.Join(t.TempDir(), "messages")}
+			f := &fixture{Fleet: fleettest.StartRobotWith(t, fmt.Sprintf("{zone_state: %t}", strings.Contains(name, "Zone"))), t: t, program: program, outputDirectory: filepath.Join(t.TempDir(), "messages")}
 			f.gateways, _ = f.ServeAPI()
 			test(f)
 		})

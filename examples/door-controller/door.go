@@ -1,108 +1,77 @@
+//go:build linux
+
 package main
 
 import (
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
-	"io"
+	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/kernwick/kernwick/client"
 )
 
 const (
-	// closureContentType is what examples/robot decodes.
-	closureContentType = "application/vnd.example.closure+json"
-	// retention bounds a visit: an expired closure clears nothing.
-	retention = 12 * time.Hour
+	pollInterval = 100 * time.Millisecond
+	// maxClearanceAge is how long after its request a clearance keeps the door unlocked.
+	maxClearanceAge = time.Second
 )
 
-var errStaffLeft = errors.New("staff have left")
-
 type door struct {
-	gateways     *client.Client
-	sender, zone string
-	output       io.Writer
+	gateways           *client.Client
+	site, zone, holder string
 }
 
-// admitStaff closes the zone, controls the lock until staffLeft is closed, and then reopens the zone.
+// admitStaff closes the zone, controls the lock until staffLeft is closed, and then releases the zone.
 // On an error the door is locked against entry and the zone stays closed.
 func (d *door) admitStaff(ctx context.Context, staffLeft <-chan struct{}) error {
-	d.lockDoor("the zone is not closed yet")
-	// Closing is always safe, so it has no precondition.
-	closure, err := d.publishZoneState(ctx, true, "")
+	fmt.Println("locked: the zone is not closed yet")
+	closure, err := d.gateways.CloseZone(ctx, client.Closure{Site: d.site, Zone: d.zone, Holder: d.holder, Reason: "staff in the zone"})
 	if err != nil {
 		return fmt.Errorf("close zone %s: %w", d.zone, err)
 	}
-	watchCtx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	go func() {
+	for {
+		fmt.Println(d.chooseCommand(ctx, closure.ClosureID))
 		select {
+		case <-time.After(pollInterval):
+		case <-ctx.Done():
+			fmt.Println("locked: shutting down")
+			return fmt.Errorf("zone %s is not released: %w", d.zone, ctx.Err())
 		case <-staffLeft:
-			cancel(errStaffLeft)
-		case <-watchCtx.Done():
-		}
-	}()
-	err = d.followClearance(watchCtx, closure.ID)
-	d.lockDoor("the visit has ended")
-	if !errors.Is(context.Cause(watchCtx), errStaffLeft) {
-		return fmt.Errorf("zone %s stays closed: %w", d.zone, err)
-	}
-	// With if_latest, a delayed request fails instead of cancelling a newer closure.
-	if _, err := d.publishZoneState(ctx, false, closure.ID); err != nil {
-		return fmt.Errorf("reopen zone %s: %w", d.zone, err)
-	}
-	return nil
-}
-
-// publishZoneState tells every robot of the site, because any of them may enter. Those in the zone are served first.
-func (d *door) publishZoneState(ctx context.Context, isClosed bool, ifLatest string) (*client.Status, error) {
-	payload, err := json.Marshal(struct {
-		Zone     string `json:"zone"`
-		IsClosed bool   `json:"closed"`
-	}{d.zone, isClosed})
-	if err != nil {
-		return nil, err
-	}
-	site, _, _ := strings.Cut(d.sender, "/")
-	return d.gateways.Publish(ctx, client.Publication{
-		Sender: d.sender, To: "class=robot,site=" + site, Require: "zone=" + d.zone, AllowEmptyRequire: true,
-		Priority: "safety", Retention: retention, Subject: d.zone, IfLatest: ifLatest,
-		ContentType: closureContentType, Payload: payload,
-	})
-}
-
-// followClearance returns why it ended. The watcher reports silence of the gateways as not clear.
-func (d *door) followClearance(ctx context.Context, id string) error {
-	for clearance, err := range d.gateways.WatchClearance(ctx, id, d.zone, client.LevelApplied) {
-		switch {
-		case err != nil:
-			return err
-		case clearance.Clear:
-			d.unlockDoor()
-		case clearance.IsFinal():
-			return fmt.Errorf("closure %s can no longer clear it: %s", id, clearance.Cause)
-		default:
-			d.lockDoor(describeBlockers(clearance))
+			fmt.Println("locked: the visit has ended")
+			// With the closure's ID, a delayed request fails instead of releasing a newer closure.
+			return d.gateways.ReleaseZone(ctx, client.Release{Site: d.site, Zone: d.zone, Holder: d.holder, ClosureID: closure.ClosureID})
 		}
 	}
-	return errors.New("the clearance stream ended")
+}
+
+func (d *door) chooseCommand(ctx context.Context, closureID string) string {
+	// The clock is read first, so that no delay can extend the deadline.
+	var askedAt unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &askedAt); err != nil {
+		return "locked: read CLOCK_BOOTTIME: " + err.Error()
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxClearanceAge)
+	defer cancel()
+	clearance, err := d.gateways.GetZoneClearance(ctx, d.site, d.zone, client.LevelApplied)
+	switch {
+	case err != nil:
+		return "locked: no clearance: " + err.Error()
+	case !clearance.Clear:
+		return "locked: " + describeBlockers(clearance)
+	case !slices.ContainsFunc(clearance.Holders, func(holder client.Holder) bool { return holder.ClosureID == closureID }):
+		return "locked: the closure was released or replaced" // The remaining holders may release the zone at any time.
+	}
+	return fmt.Sprint("unlocked until ", (time.Duration(askedAt.Nano()) + maxClearanceAge).Milliseconds())
 }
 
 func describeBlockers(clearance *client.Clearance) string {
-	var reasons []string
-	if clearance.Cause != "" {
-		reasons = append(reasons, clearance.Cause)
-	}
+	reasons := []string{clearance.Cause}
 	for _, blocker := range clearance.Blocking {
 		reasons = append(reasons, blocker.Name+" is "+blocker.Cause)
 	}
-	return strings.Join(reasons, ", ")
+	return strings.TrimPrefix(strings.Join(reasons, ", "), ", ")
 }
-
-// lockDoor and unlockDoor stand for the hardware, which must also lock when this process stops or hangs.
-func (d *door) lockDoor(reason string) { fmt.Fprintln(d.output, "locked:", reason) }
-
-func (d *door) unlockDoor() { fmt.Fprintln(d.output, "unlocked") }

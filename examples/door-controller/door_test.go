@@ -1,92 +1,146 @@
+//go:build linux
+
 package main
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"io"
-	"net/http"
-	"strings"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/kernwick/kernwick"
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/api"
+	"github.com/kernwick/kernwick/internal/boottime"
+	"github.com/kernwick/kernwick/internal/fleet"
 	"github.com/kernwick/kernwick/internal/fleet/fleettest"
 )
 
-// fixture is a running door controller, and one robot in its zone.
+// TestMain runs the controller instead of the tests in the process that startVisit starts.
+func TestMain(m *testing.M) {
+	if slices.Contains(os.Args, "--holder") {
+		main()
+		return
+	}
+	m.Run()
+}
+
+// fixture is the process of a door controller, and one robot in its zone.
 type fixture struct {
 	*fleettest.Fleet
-	t            *testing.T
-	door         door
-	output       fleettest.Output
-	staffLeft    chan struct{}
-	result       chan error
-	stopAPI      func()
-	node         *kernwick.Node
-	subscription *kernwick.Subscription
+	t        *testing.T
+	gateways *client.Client
+	process  *exec.Cmd
+	button   io.Writer
+	output   fleettest.Output
+	// stopAPI stops the API that the controller uses.
+	stopAPI func()
 }
 
 // startVisit returns once the door is unlocked, and checks that it stayed locked until the robot applied the closure.
 func startVisit(t *testing.T) *fixture {
 	t.Parallel()
-	f := &fixture{Fleet: fleettest.StartRobot(t), t: t, staffLeft: make(chan struct{}), result: make(chan error, 1)}
-	f.door = door{sender: "s00/door-1", zone: fleettest.Zone, output: &f.output}
-	f.door.gateways, f.stopAPI = f.ServeAPI()
-	f.RunInBackground(func(ctx context.Context) error {
-		f.result <- f.door.admitStaff(ctx, f.staffLeft)
-		return nil
-	})
+	f := &fixture{Fleet: fleettest.StartRobotWith(t, "{zone_state: true}"), t: t}
+	f.gateways, _ = f.ServeAPI()
+	f.startController()
 	f.WaitUntilLastLine(&f.output, "locked: device is pending")
 
-	var err error
-	f.node, err = kernwick.Open(f.DeviceConfig, kernwick.WithLogger(fleettest.NewLogger(t)))
+	node, err := kernwick.Open(f.DeviceConfig, kernwick.WithLogger(fleettest.NewLogger(t)))
 	fleettest.RequireSuccess(t, err)
-	t.Cleanup(func() { _ = f.node.Close() })
-	f.subscription, err = f.node.Subscribe(kernwick.Cursor{})
-	fleettest.RequireSuccess(t, err)
-	id := f.expectPayload(`{"zone":"z01","closed":true}`)
+	t.Cleanup(func() { _ = node.Close() })
 	f.WaitUntilLastLine(&f.output, "locked: device is not_applied")
 	if len(f.output.GetLines("unlocked")) > 0 {
-		t.Fatalf("output before the robot's commit = %q", f.output.GetLines(""))
+		t.Fatalf("output before the robot's acknowledgement = %q", f.output.GetLines(""))
 	}
-	fleettest.RequireSuccess(t, f.node.Commit(kernwick.NewCursor(id)))
-	f.WaitUntilLastLine(&f.output, "unlocked")
+	f.RunInBackground(func(ctx context.Context) (err error) {
+		for ; err == nil && ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+			if zones := node.Zones(); zones.Current {
+				err = node.AcknowledgeZones(zones.ID)
+			}
+		}
+		return err
+	})
+	f.WaitUntil("the door is unlocked", f.isUnlocked)
 	return f
 }
 
-func (f *fixture) expectPayload(expected string) kernwick.ID {
-	entry, err := f.subscription.Next(f.Context)
+func (f *fixture) startController() {
+	token, err := os.ReadFile(filepath.Join(f.DeviceConfig, "../../..", fleet.AdminTokenFileName))
 	fleettest.RequireSuccess(f.t, err)
-	if payload, err := io.ReadAll(entry.Message.Payload); err != nil || string(payload) != expected {
-		f.t.Fatalf("payload = %s, expected %s (%v)", payload, expected, err)
-	}
-	return entry.ID
+	listener, err := net.Listen("tcp4", "127.0.0.1:0")
+	fleettest.RequireSuccess(f.t, err)
+	f.stopAPI = f.RunInBackground(func(ctx context.Context) error {
+		return api.ServeListener(ctx, listener, f.Gateway, f.Gateway.Config(), fleettest.NewLogger(f.t))
+	})
+	f.process = exec.CommandContext(f.Context, os.Args[0], "--site", "s00", "--zone", fleettest.Zone, "--holder", "door-1")
+	f.process.Env = append(os.Environ(), "KERNWICK_API="+listener.Addr().String(), "KERNWICK_TOKEN="+string(token), "KERNWICK_CA=")
+	f.process.Stdout, f.process.Stderr = &f.output, f.t.Output()
+	f.button, err = f.process.StdinPipe()
+	fleettest.RequireSuccess(f.t, errors.Join(err, f.process.Start()))
+	f.t.Cleanup(func() { _, _ = f.process.Process.Kill(), f.process.Wait() })
 }
 
-func TestZoneReopensOnceStaffHaveLeft(t *testing.T) {
-	f := startVisit(t)
-	close(f.staffLeft)
-	fleettest.RequireSuccess(t, <-f.result)
+func (f *fixture) isUnlocked() bool {
+	var deadline int64
+	lines := f.output.GetLines("")
+	_, err := fmt.Sscanf(lines[len(lines)-1], "unlocked until %d", &deadline)
+	return err == nil && time.Duration(boottime.Now()).Milliseconds() < deadline
+}
+
+// endVisit presses the button, and returns the result of the process.
+func (f *fixture) endVisit() error {
+	fmt.Fprintln(f.button)
 	f.WaitUntilLastLine(&f.output, "locked: the visit has ended")
-	f.expectPayload(`{"zone":"z01","closed":false}`)
+	return f.process.Wait()
+}
+
+func (f *fixture) closeZone(holder string) {
+	_, err := f.gateways.CloseZone(f.Context, client.Closure{Site: "s00", Zone: fleettest.Zone, Holder: holder})
+	fleettest.RequireSuccess(f.t, err)
+}
+
+func (f *fixture) expectOnlyHolder(expected string) {
+	f.t.Helper()
+	clearance, err := f.gateways.GetZoneClearance(f.Context, "s00", fleettest.Zone, client.LevelDelivered)
+	if err != nil || len(clearance.Holders) != 1 || clearance.Holders[0].Name != expected {
+		f.t.Errorf("clearance = %+v, expected only the holder %s (%v)", clearance, expected, err)
+	}
+}
+
+func TestOnlyTheOwnClosureIsReleasedOnceStaffHaveLeft(t *testing.T) {
+	f := startVisit(t)
+	f.closeZone("door-2")
+	fleettest.RequireSuccess(t, f.endVisit())
+	f.expectOnlyHolder("door-2")
 }
 
 func TestDoorLocksOnSilence(t *testing.T) {
 	f := startVisit(t)
 	f.stopAPI()
-	f.WaitUntilLastLine(&f.output, "locked: "+client.CauseSilence)
+	f.WaitUntil("the door is locked", func() bool { return len(f.output.GetLines("locked: no clearance")) > 0 && !f.isUnlocked() })
 }
 
-func TestNewerClosureLocksTheDoorAndIsNotCancelled(t *testing.T) {
+func TestHungControllerLeavesTheDoorLockedAndTheZoneClosed(t *testing.T) {
 	f := startVisit(t)
-	page, err := f.door.gateways.ListMessages(f.Context, client.MessageFilter{Sender: f.door.sender})
-	fleettest.RequireSuccess(t, err)
-	_, err = f.door.publishZoneState(f.Context, true, "")
-	fleettest.RequireSuccess(t, err)
-	if err := <-f.result; err == nil || !strings.Contains(err.Error(), "superseded") {
-		t.Errorf("admitStaff returned %v", err)
+	f.WaitUntil("the deadline is renewed", func() bool { return len(f.output.GetLines("unlocked")) > 2 })
+	fleettest.PauseProcess(t, f.process.Process.Pid)
+	f.WaitUntil("the door is locked", func() bool { return !f.isUnlocked() })
+	f.expectOnlyHolder("door-1")
+}
+
+func TestNewerClosureLocksTheDoorAndIsNotReleased(t *testing.T) {
+	f := startVisit(t)
+	f.closeZone("door-1")
+	f.WaitUntilLastLine(&f.output, "locked: the closure was released or replaced")
+	if f.endVisit() == nil {
+		t.Error("the release of a replaced closure succeeded")
 	}
-	f.WaitUntilLastLine(&f.output, "locked: the visit has ended")
-	if _, err := f.door.publishZoneState(f.Context, false, page.Messages[0].ID); client.GetStatusCode(err) != http.StatusPreconditionFailed {
-		t.Errorf("a delayed reopening returned %v, expected status 412", err)
-	}
+	f.expectOnlyHolder("door-1")
 }

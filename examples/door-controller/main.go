@@ -1,13 +1,17 @@
+//go:build linux
+
 // Command door-controller closes a zone to robots, and unlocks its door only while
 // every robot in the zone is confirmed to have applied the closure.
 //
-//	door-controller --sender rotterdam/door-1 --zone inbound
+//	door-controller --site rotterdam --zone inbound --holder door-1
 //
 // It reads KERNWICK_API, KERNWICK_TOKEN and KERNWICK_CA. A line on standard input
-// stands for the button that staff press once they have left, and reopens the
+// stands for the button that staff press once they have left, and releases the
 // zone. Any other end of the program leaves the zone closed.
 //
-// Kernwick is not a certified safety interlock.
+// Its output stands for the commands to the lock: "locked: REASON", or "unlocked until T"
+// with T in milliseconds of CLOCK_BOOTTIME. The lock must close against entry by itself
+// at T, because this process can hang. Kernwick is not a certified safety interlock.
 package main
 
 import (
@@ -32,12 +36,13 @@ func main() {
 }
 
 func runCommand() (err error) {
-	controller := door{output: os.Stdout}
-	flag.StringVar(&controller.sender, "sender", "", "this door's sender, as SITE/door-NAME")
+	var controller door
+	flag.StringVar(&controller.site, "site", "", "the door's site")
 	flag.StringVar(&controller.zone, "zone", "", "the zone behind the door")
+	flag.StringVar(&controller.holder, "holder", "", "the door's name, which no other door may use")
 	flag.Parse()
-	if controller.sender == "" || controller.zone == "" {
-		return fmt.Errorf("--sender %q and --zone %q are both required", controller.sender, controller.zone)
+	if controller.site == "" || controller.zone == "" || controller.holder == "" {
+		return fmt.Errorf("--site %q, --zone %q and --holder %q are all required", controller.site, controller.zone, controller.holder)
 	}
 	if controller.gateways, err = createClient(); err != nil {
 		return err

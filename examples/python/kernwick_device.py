@@ -7,20 +7,16 @@ import base64
 import http.client
 import json
 import socket
+import time
+import urllib.parse
 
 
 class NodeError(Exception):
     """The node refused a request."""
 
 
-class _UnixConnection(http.client.HTTPConnection):
-    def __init__(self, socket_path):
-        super().__init__("localhost")
-        self._socket_path = socket_path
-
-    def connect(self):
-        self.sock = socket.socket(socket.AF_UNIX)
-        self.sock.connect(self._socket_path)
+# What any call can raise if the node refuses, stops or hangs.
+NODE_ERRORS = (NodeError, OSError, http.client.HTTPException, json.JSONDecodeError)
 
 
 def _read_frame(response):
@@ -29,27 +25,32 @@ def _read_frame(response):
     if not line:
         return None
     entry = json.loads(line)
-    entry["payload"] = response.read(entry["size"])
+    # read(0) would block until the next frame.
+    entry["payload"] = response.read(entry["size"]) if entry["size"] else b""
     if len(entry["payload"]) != entry["size"]:
         raise ConnectionError(f"the payload of {entry['id']} is incomplete")
     return entry
 
 
 def advance_cursor(cursor, entry):
-    """Return the cursor that follows entry. A cursor is one ID per sender, separated by commas."""
+    """Return the cursor that follows entry. A cursor is each sender's position, separated by commas."""
     sender_prefix = entry["sender"].replace("/", "~") + "~"
     others = [item for item in cursor.split(",") if item and not item.startswith(sender_prefix)]
-    return ",".join([*others, entry["id"]])
+    return ",".join([*others, entry.get("position", entry["id"])])
 
 
 class Device:
     """Each call uses its own connection, so threads may share a Device."""
 
-    def __init__(self, socket_path):
+    def __init__(self, socket_path, timeout_seconds=2):
         self._socket_path = socket_path
+        self._timeout_seconds = timeout_seconds
 
-    def _send_request(self, method, path, body=None):
-        connection = _UnixConnection(self._socket_path)
+    def _send_request(self, method, path, body=None, has_timeout=True):
+        connection = http.client.HTTPConnection("localhost")
+        connection.sock = socket.socket(socket.AF_UNIX)
+        connection.sock.settimeout(self._timeout_seconds if has_timeout else None)
+        connection.sock.connect(self._socket_path)
         headers = {"Content-Type": "application/json", "Connection": "close"}
         connection.request(method, path, None if body is None else json.dumps(body), headers)
         response = connection.getresponse()
@@ -58,10 +59,21 @@ class Device:
                 raise NodeError(f"{method} {path}: {response.status} {response.read().decode()}")
         return response
 
-    def get_health(self):
-        """Return a dictionary with "ready" and "staleness_ms"."""
-        with self._send_request("GET", "/v1/health") as response:
-            return json.load(response)
+    def get_zones(self, previous=None, wait_seconds=0):
+        """Return "closed", "current" and "valid_until_ms", which is the CLOCK_BOOTTIME at which a robot must stop.
+
+        Wait at most wait_seconds, which must be below the timeout, for a change since the result previous.
+        """
+        query = {"after": previous["version"], "wait": f"{wait_seconds}s"} if previous else {}
+        # The clock is read first, so that a pause of the node or of this process cannot extend the deadline.
+        asked_at_ms = time.clock_gettime_ns(time.CLOCK_BOOTTIME) // 1_000_000
+        with self._send_request("GET", f"/v1/zones?{urllib.parse.urlencode(query)}") as response:
+            zones = json.load(response)
+        return zones | {"valid_until_ms": asked_at_ms + zones["valid_for_ms"]}
+
+    def acknowledge_zones(self, zones):
+        """Report a result of get_zones as applied."""
+        self._send_request("PUT", "/v1/zones/handled", {"id": zones["id"]}).close()
 
     def get_committed(self):
         """Return the cursor and the state (bytes) of the latest commit."""
@@ -69,20 +81,24 @@ class Device:
             body = json.load(response)
         return body["cursor"], base64.b64decode(body.get("state", ""))
 
-    def commit(self, cursor, state=b"", sync=False):
-        """Store cursor and state in one record. With sync, wait until it is durable."""
-        body = {"cursor": cursor, "state": base64.b64encode(state).decode(), "sync": sync}
+    def commit(self, cursor, state=None, sync=False):
+        """Store cursor and state in one record. None keeps the stored state. With sync, wait until it is durable."""
+        body = {"cursor": cursor, "sync": sync} | ({} if state is None else {"state": base64.b64encode(state).decode()})
         self._send_request("PUT", "/v1/commit", body).close()
 
-    def subscribe(self, cursor):
-        """Yield each message and gap notice after cursor, until another subscriber replaces this one."""
-        with self._send_request("POST", "/v1/subscribe", {"cursor": cursor}) as response:
+    def release(self, cursor):
+        """Free the entries up to cursor without reporting them as applied."""
+        self._send_request("PUT", "/v1/release", {"cursor": cursor}).close()
+
+    def subscribe(self, cursor=None):
+        """Yield each entry after cursor, by default the committed one, until another subscriber replaces this one."""
+        with self._send_request("POST", "/v1/subscribe", {"cursor": cursor}, has_timeout=False) as response:
             while entry := _read_frame(response):
                 yield entry
 
     def decode_next(self, decode):
         """Wait for a message of a type in socket_decoders. Reject it if decode raises ValueError."""
-        with self._send_request("POST", "/v1/decode") as response:
+        with self._send_request("POST", "/v1/decode", has_timeout=False) as response:
             message = _read_frame(response)
         try:
             decode(message)

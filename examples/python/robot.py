@@ -1,60 +1,53 @@
-"""A robot that tracks closed zones. Usage: python3 robot.py SOCKET
+"""A robot whose class has zone_state. Usage: python3 robot.py SOCKET ZONE
 
-It expects payloads such as {"zone": "z01", "closed": true}. With
-`socket_decoders: [application/json]` in the node's configuration, a message is
-confirmed only after parse_closure has accepted it.
-
-The closed zones are committed with the cursor, so each message changes them
-exactly once, whenever the robot loses power. The program exits if the node
-stops; run it under a supervisor.
+Its output stands for the commands to the motor controller: "stop: REASON", or
+"move until T" with T in milliseconds of CLOCK_BOOTTIME. The controller must stop
+by itself at T, because this process can hang.
 """
 
-import json
+import contextlib
 import sys
 import threading
+import time
 
-from kernwick_device import Device, NodeError, advance_cursor
+from kernwick_device import NODE_ERRORS, Device, advance_cursor
 
-MAX_STALENESS_MS = 5000
-
-
-def parse_closure(message):
-    """Return the zone and whether it is closed, or raise ValueError."""
-    match json.loads(message["payload"]):
-        case {"zone": str(zone), "closed": bool(is_closed)}:
-            return zone, is_closed
-    raise ValueError('expected an object with "zone" (string) and "closed" (boolean)')
+RENEWAL_INTERVAL_SECONDS = 0.1
 
 
-def run_decoder(device):
+def release_entries(device):
+    """Free the other messages without reporting them as applied. An application that acts on them commits them.
+
+    A gap cannot hide a closure, because each zone state is complete.
+    """
+    while True:
+        with contextlib.suppress(*NODE_ERRORS):
+            for entry in device.subscribe():
+                device.release(advance_cursor("", entry))
+        time.sleep(RENEWAL_INTERVAL_SECONDS)
+
+
+def choose_command(zones, zone):
+    if zone in zones["closed"]:
+        return f"stop: zone {zone} is closed"
+    if not zones["current"]:
+        return f"stop: not current: {zones.get('problem')}"
+    return f"move until {zones['valid_until_ms']}"
+
+
+def control_motors(device, zone):
+    threading.Thread(target=release_entries, args=(device,), daemon=True).start()
+    zones = None
     while True:
         try:
-            device.decode_next(parse_closure)
-        except NodeError as error:  # The verdict came too late, and the node offers the message again.
-            print(error, file=sys.stderr)
-
-
-def is_current(device):
-    """The robot may move only while this holds."""
-    health = device.get_health()
-    return health["ready"] and health["staleness_ms"] <= MAX_STALENESS_MS
-
-
-def main():
-    device = Device(sys.argv[1])
-    threading.Thread(target=run_decoder, args=(device,), daemon=True).start()
-    cursor, state = device.get_committed()
-    closed_zones = set(json.loads(state or "[]"))
-    for entry in device.subscribe(cursor):
-        if entry.get("gap"):
-            print(f"missed messages of {entry['sender']}: {entry['reason']}", flush=True)
-        elif entry.get("content_type", "").startswith("application/json"):
-            zone, is_closed = parse_closure(entry)
-            closed_zones = closed_zones | {zone} if is_closed else closed_zones - {zone}
-            print(f"closed zones: {sorted(closed_zones)}, current: {is_current(device)}", flush=True)
-        cursor = advance_cursor(cursor, entry)
-        device.commit(cursor, json.dumps(sorted(closed_zones)).encode())
+            zones = device.get_zones(zones, RENEWAL_INTERVAL_SECONDS)
+            print(choose_command(zones, zone), flush=True)
+            if zones["current"]:  # This is reported as applied, so the motors get their command first.
+                device.acknowledge_zones(zones)
+        except NODE_ERRORS as error:
+            print(f"stop: the node does not answer: {error}", flush=True)
+            time.sleep(RENEWAL_INTERVAL_SECONDS)
 
 
 if __name__ == "__main__":
-    main()
+    control_motors(Device(sys.argv[1]), sys.argv[2])

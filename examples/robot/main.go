@@ -1,32 +1,98 @@
-// Command robot is a robot application that embeds a Kernwick node. It tracks the
-// closed zones, and prints whenever the robot may move or must stop.
+//go:build linux
+
+// Command robot is a robot application that embeds a Kernwick node. Its class needs zone_state.
 //
 //	robot --config /var/lib/kernwick/node.yaml --zone z01
+//
+// Its output stands for the commands to the motor controller: "stop: REASON", or "move until T" with T in
+// milliseconds of CLOCK_BOOTTIME. The controller must stop by itself at T, because this process can hang.
 package main
 
 import (
 	"context"
+	"errors"
 	"flag"
+	"fmt"
 	"log"
 	"os"
 	"os/signal"
-	"syscall"
+	"slices"
 	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kernwick/kernwick"
 )
 
+// renewalInterval is the time between commands while the zone state does not change.
+const renewalInterval = 100 * time.Millisecond
+
 func main() {
-	config := robotConfig{output: os.Stdout}
-	flag.StringVar(&config.nodeConfigPath, "config", "node.yaml", "the node's node.yaml")
-	flag.StringVar(&config.zone, "zone", "", "the zone that the robot is in")
-	flag.DurationVar(&config.maxStaleness, "max-staleness", 2*time.Second, "the staleness at which the robot stops")
+	configPath := flag.String("config", "node.yaml", "the node's node.yaml")
+	zone := flag.String("zone", "", "the zone that the robot is in")
 	flag.Parse()
-	if config.zone == "" {
+	if *zone == "" {
 		log.Fatal("--zone is required")
 	}
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := runRobot(ctx, config)
-	stop()
+	node, err := kernwick.Open(*configPath)
 	if err != nil {
 		log.Fatal(err)
 	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, unix.SIGTERM)
+	go func() {
+		if err := releaseEntries(ctx, node); ctx.Err() == nil {
+			log.Fatal(err)
+		}
+	}()
+	err = controlMotors(ctx, node, *zone)
+	stop()
+	if err := errors.Join(err, node.Close()); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func controlMotors(ctx context.Context, node *kernwick.Node, zone string) error {
+	defer fmt.Println("stop: shutting down")
+	for ctx.Err() == nil {
+		// The clock is read first, so that a pause of this process cannot extend the deadline.
+		var askedAt unix.Timespec
+		if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &askedAt); err != nil {
+			return fmt.Errorf("read CLOCK_BOOTTIME: %w", err)
+		}
+		zones := node.Zones()
+		switch {
+		case slices.Contains(zones.Closed, zone):
+			fmt.Println("stop: zone", zone, "is closed")
+		case !zones.Current:
+			fmt.Println("stop: not current:", zones.Problem)
+		default:
+			fmt.Println("move until", (time.Duration(askedAt.Nano()) + zones.ValidFor).Milliseconds())
+		}
+		// This is reported as applied, so the motors get their command first.
+		if zones.Current {
+			if err := node.AcknowledgeZones(zones.ID); err != nil {
+				return err
+			}
+		}
+		select {
+		case <-ctx.Done():
+		case <-zones.Changed:
+		case <-time.After(renewalInterval):
+		}
+	}
+	return nil
+}
+
+// releaseEntries frees the other messages without reporting them as applied. An application that acts on them commits them instead.
+// A gap cannot hide a closure, because each zone state is complete.
+func releaseEntries(ctx context.Context, node *kernwick.Node) error {
+	cursor, _ := node.Committed()
+	subscription, err := node.Subscribe(cursor)
+	for err == nil {
+		var entry kernwick.Entry
+		if entry, err = subscription.Next(ctx); err == nil {
+			err = node.Release(kernwick.NewCursor(entry.ID))
+		}
+	}
+	return err
 }

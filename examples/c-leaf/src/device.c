@@ -99,11 +99,14 @@ LinkHandler attach_device(Device *device) {
 }
 
 static void send_attach(Device *device, Link *link) {
-    uint8_t buffer[2 + MAX_ATTACH_SENDER_COUNT * MAX_ENCODED_ID_BYTES] = {MESSAGE_ATTACH}, *sender_count = &buffer[1];
+    uint8_t buffer[2 + (MAX_ATTACH_SENDER_COUNT + 1) * MAX_ENCODED_ID_BYTES] = {MESSAGE_ATTACH};
+    uint8_t *sender_count = &buffer[1];
     Writer message = {.data = buffer, .capacity = sizeof buffer, .length = 2};
     rewind_senders();
     for (ClaimList list; *sender_count < MAX_ATTACH_SENDER_COUNT && load_next_claims(&list); ++*sender_count)
         write_id(&message, list.claims[0].sender, get_resolved_serial(&list));
+    write_id(&message, "", (Serial){0}); // The zero ID states that the list may be partial.
+    ++*sender_count;
     if (!queue_message(link, get_written(&message)))
         return;
     device->is_attach_due = false;

@@ -142,6 +142,10 @@ bool needs_payload(const Entry *entry) {
     return is_next(entry) && !is_complete(entry);
 }
 
+static bool is_zone_entry(const Inbox *inbox, const Entry *entry) {
+    return strcmp(entry->claim.sender, inbox->zone_state.sender) == 0;
+}
+
 // A gap or a state that does not parse leaves the device without a state.
 static void store_zone_state(ZoneState *state, Claim *claim, const char *spool_path) {
     Microseconds max_staleness;
@@ -164,7 +168,7 @@ static bool resolve_entry(Inbox *inbox, Entry *entry, ClaimList *list) {
         inbox->has_dropped_entry = true;
         return false;
     }
-    bool is_zone_state = strcmp(claim->sender, inbox->zone_state.sender) == 0;
+    bool is_zone_state = is_zone_entry(inbox, entry);
     if (is_zone_state)
         store_zone_state(&inbox->zone_state, claim, spool_path.text);
     else
@@ -189,8 +193,8 @@ bool resolve_next_entry(Inbox *inbox, ClaimList *list) {
     for (Entry *entry = inbox->entries; entry < inbox->entries + MAX_ENTRY_COUNT; entry++) {
         if (!is_next(entry) || !is_complete(entry))
             continue;
-        if (!chosen ||
-            (strcmp(chosen->claim.sender, entry->claim.sender) == 0 && is_after(chosen->claim.last, entry->claim.last)))
+        bool has_same_sender = chosen && strcmp(chosen->claim.sender, entry->claim.sender) == 0;
+        if (has_same_sender ? is_after(chosen->claim.last, entry->claim.last) : !chosen || is_zone_entry(inbox, entry))
             chosen = entry;
     }
     return chosen && resolve_entry(inbox, chosen, list);
