@@ -31,13 +31,13 @@ kept running after its own was deleted.
 ## Stops under load
 
 Three gateways and the robots ran as processes on loopback of a shared machine. For 50 s each robot got 150 messages/s of 300 B from
-ten senders, and another zone changed once a second. A lapsed deadline counts as a stop. Each figure is one run.
+ten senders, and another zone changed once a second. A lapsed deadline counts as a stop.
 
 | Robot | Stops, `normal` messages | Stops, `safety` messages |
 |---|---|---|
-| Go, with the earlier rule "no entry is uncommitted" | 383 | Not run |
-| Go, Python, C and MQTT, with zone state | 0 each | 0 each |
+| Go, with the earlier rule "no entry is uncommitted" | 383 in one run | Not run |
+| Go, Python, C and MQTT, with zone state | 0 each in two runs | 0 each in one run |
 
-No deadline came closer than 1.19 s.
+No deadline came closer than 0.99 s.
 
 The door reads the clearance every 100 ms instead of using the client's watch, which yields only changes and so cannot renew a deadline.
