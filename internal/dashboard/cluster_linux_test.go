@@ -78,6 +78,7 @@ func TestDashboardFollowsAPausedRobotAndAPausedGateway(t *testing.T) {
 	b.waitForText("#sign-in-error", "token")
 	b.saveScreenshot("sign-in")
 	b.signIn(cluster.Token)
+	b.waitForCount("#zone-states .open", len(site.Zones))
 	b.waitForText("#messages a", "pending")
 	b.runActions(chromedp.Click("#messages a"))
 	b.waitForText("#message-id", id)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -47,6 +48,7 @@ func buildSites() (list client.SiteList) {
 			Voters: []client.Voter{{Reachable: true}, {Reachable: true}, {Name: name + "-gateway-0002", Reachable: i != 7}},
 		})
 	}
+	list.Sites[50].Connected = 3
 	return list
 }
 
@@ -71,7 +73,13 @@ func startMockGateway(t *testing.T) *mockGateway {
 	withMarkup := status
 	withMarkup.ID, withMarkup.Subject = "other", markup
 	serveJSON(mux, "/v1/sites", buildSites())
-	serveJSON(mux, "/v1/members", buildMembers())
+	mux.HandleFunc("GET /v1/members", func(writer http.ResponseWriter, request *http.Request) {
+		list := buildMembers()
+		if list.Members[303].Removed = true; !request.URL.Query().Has("include_removed") {
+			list.Members = slices.Delete(list.Members, 303, 304)
+		}
+		_ = json.NewEncoder(writer).Encode(list)
+	})
 	serveJSON(mux, "/v1/messages", client.MessagePage{Messages: []client.Status{status, withMarkup}})
 	serveJSON(mux, "/v1/messages/{id}", status)
 	serveJSON(mux, "/v1/messages/{id}/peers", client.PeerPage{Peers: []client.Peer{{Name: "s00-robot-0300", Cause: client.CauseStorageFull}}})
@@ -88,7 +96,10 @@ func startMockGateway(t *testing.T) *mockGateway {
 		sendEvent(writer, client.EventEnd, struct{}{})
 	})
 	mux.HandleFunc("GET /v1/messages/{id}/clearance/events", gateway.streamClearance)
-	server := httptest.NewServer(mux)
+	mux.HandleFunc("GET /v1/sites/{site}/zones/events", gateway.streamZones)
+	server := httptest.NewUnstartedServer(requireReadToken(mux))
+	server.EnableHTTP2 = true
+	server.StartTLS()
 	t.Cleanup(func() { server.CloseClientConnections(); server.Close() })
 	gateway.url = server.URL
 	return gateway

@@ -1,5 +1,5 @@
 // Requests to the gateway that served the page.
-import { sleep, startStopwatch } from "./clock.js";
+import { recordGatewayTime, sleep, startStopwatch } from "./clock.js";
 
 const tokenKey = "kernwick-token";
 const requestTimeoutMillis = 7000;
@@ -22,9 +22,10 @@ const describeError = (error) => (error instanceof Problem ? error.message : "Th
 
 async function sendRequest(path, signal) {
   const response = await fetch(`../v1/${path}`, { signal, cache: "no-store", headers: { Authorization: `Bearer ${getToken()}` } });
+  recordGatewayTime(response.headers.get("Date"));
   if (response.ok) return response;
   const { detail } = await response.json();
-  if (response.status === 401) setToken(null, detail);
+  if (response.status === 401 || (response.status === 403 && path === "sites")) setToken(null, detail);
   throw new Problem(detail);
 }
 

@@ -6,6 +6,14 @@ export function startStopwatch() {
   return () => Math.max(performance.now() - monotonicStart, Date.now() - wallStart);
 }
 
+// getGatewayTime returns the wall time of the gateway, on which the times in its answers are, in milliseconds.
+export let getGatewayTime = () => Date.now();
+
+export function recordGatewayTime(dateHeader) {
+  const offset = Date.parse(dateHeader) - performance.now();
+  if (!Number.isNaN(offset)) getGatewayTime = () => performance.now() + offset;
+}
+
 // sleep also ends when signal is aborted.
 export function sleep(milliseconds, signal) {
   return new Promise((resolve) => {

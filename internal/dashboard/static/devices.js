@@ -29,10 +29,10 @@ function describeCause(member, target, peer) {
 export function renderDevices({ members, targets, pendingPeers, subject }) {
   const peers = new Map(pendingPeers.map((peer) => [peer.name, peer]));
   const listed = new Set(members.map((member) => member.index));
-  // A removed member is not listed, but may be a target.
+  // A removed member whose name was enrolled again is not listed, but may be a target.
   const unlisted = [...targets.keys()].filter((index) => members.length > 0 && !listed.has(index))
-    .map((index) => ({ index, name: `member ${index}`, zones: [] }));
-  const devices = [...members, ...unlisted].map((member) => {
+    .map((index) => ({ index, name: `a replaced device (index ${index})`, zones: [] }));
+  const devices = [...members.filter((member) => !member.removed || targets.has(member.index)), ...unlisted].map((member) => {
     const target = targets.get(member.index);
     const isMissing = target !== undefined && target.state !== "delivered";
     return { ...member, state: target?.state ?? "untargeted", required: target?.required, cause: isMissing ? describeCause(member, target, peers.get(member.name)) : "" };

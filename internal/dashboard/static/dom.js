@@ -1,4 +1,5 @@
 // The page builds elements only with these functions, which insert strings as text.
+import { getGatewayTime } from "./clock.js";
 
 export const getElement = (id) => document.getElementById(id);
 
@@ -19,7 +20,11 @@ export function setChildren(id, children) {
   children.forEach((child, index) => {
     const existing = parent.children[index];
     if (!existing) parent.append(child);
-    else if (!existing.isEqualNode(child)) existing.replaceWith(child);
+    else if (!existing.isEqualNode(child)) {
+      const hadFocus = existing === document.activeElement;
+      existing.replaceWith(child);
+      if (hadFocus) child.focus({ preventScroll: true });
+    }
   });
   while (parent.children.length > children.length) parent.lastElementChild.remove();
 }
@@ -29,7 +34,7 @@ export function createLink(selection, isCurrent, properties, ...children) {
 }
 
 export function formatAge(time) {
-  const seconds = Math.max(0, Math.round((Date.now() - Date.parse(time)) / 1000));
+  const seconds = Math.max(0, Math.round((getGatewayTime() - Date.parse(time)) / 1000));
   if (seconds < 120) return `${seconds} s ago`;
   if (seconds < 7200) return `${Math.round(seconds / 60)} min ago`;
   return `${Math.round(seconds / 3600)} h ago`;

@@ -4,6 +4,7 @@ import { getElement, setText } from "./dom.js";
 import { MessageView } from "./message.js";
 import { followMessages } from "./messages.js";
 import { renderSites } from "./sites.js";
+import { followZones } from "./zones.js";
 
 const sitesIntervalMillis = 2000;
 
@@ -15,7 +16,7 @@ let sites = null;
 const getSelection = () => Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
 
 function select(selection) {
-  location.hash = new URLSearchParams(selection).toString();
+  location.hash = new URLSearchParams(Object.entries(selection).filter(([, value]) => value)).toString();
 }
 
 // A browser delays the timers of a hidden page, so such a page stops and shows its data as unknown.
@@ -52,13 +53,15 @@ function restartView() {
   view.abort();
   if (session.signal.aborted) return;
   view = new AbortController();
-  const { site, message, target } = getSelection();
+  const { site, message, target, sender = "", pending } = getSelection();
   getElement("message").hidden = !message;
   getElement("no-selection").hidden = Boolean(message);
   if (sites.value) renderFleet();
   if (site) {
-    const search = getElement("message-search").value.trim();
-    followMessages({ site, sender: search.includes("/") ? search : "", isPendingOnly: getElement("pending-only").checked, selectedID: message }, view.signal);
+    getElement("message-search").value = sender;
+    getElement("pending-only").checked = Boolean(pending);
+    followZones(site, view.signal);
+    followMessages({ site, ...(sender && { sender }), ...(pending && { pending }) }, message, view.signal);
   }
   if (message) {
     const getZones = (name) => sites.value?.sites.find((candidate) => candidate.name === name)?.zones;
@@ -80,10 +83,12 @@ getElement("sign-out").addEventListener("click", () => {
 getElement("message-filter").addEventListener("submit", (event) => {
   event.preventDefault();
   const search = getElement("message-search").value.trim();
-  if (search && !search.includes("/")) select({ site: getSelection().site ?? "", message: search });
-  else restartView();
+  const { site, pending } = getSelection();
+  if (search.includes("~")) select({ site: search.split("~")[0], message: search });
+  else if (search.includes("/")) select({ site: search.split("/")[0], sender: search, pending });
+  else select({ site, sender: search && `${site}/${search}`, pending });
 });
-getElement("pending-only").addEventListener("change", restartView);
+getElement("pending-only").addEventListener("change", (event) => select({ ...getSelection(), pending: event.target.checked }));
 getElement("target-site").addEventListener("change", (event) => select({ ...getSelection(), target: event.target.value }));
 addEventListener("tokenchange", (event) => {
   setText("sign-in-error", event.detail);

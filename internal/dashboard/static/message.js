@@ -78,7 +78,7 @@ export class MessageView {
     const senderSite = getSenderSite(status);
     if (!this.#members) {
       this.#targetSite = [this.#targetSite, senderSite, ...Object.keys(status.sites)].find((site) => Object.hasOwn(status.sites, site));
-      const query = new URLSearchParams({ selector: `site=${this.#targetSite}` });
+      const query = new URLSearchParams({ selector: `site=${this.#targetSite}`, include_removed: true });
       this.#members = new Poll(`members?${query}`, detailIntervalMillis, this.#signal, this.#scheduleRender);
     }
     if (!this.#hasClearance && this.#getZones(senderSite)?.includes(status.subject)) {

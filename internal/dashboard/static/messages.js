@@ -5,7 +5,8 @@ import { createElement, createLink, formatAge, getElement, outcomeClasses, setCh
 const pollIntervalMillis = 1500;
 const pageSize = 50;
 
-export function followMessages({ site, sender, isPendingOnly, selectedID }, signal) {
+export function followMessages(filter, selectedID, signal) {
+  const { site, sender, pending: isPendingOnly } = filter;
   const query = new URLSearchParams({ limit: pageSize, ...(sender ? { sender } : { site }), ...(isPendingOnly && { outcome: "pending" }) });
   const list = getElement("messages");
   let shown = [];
@@ -16,16 +17,17 @@ export function followMessages({ site, sender, isPendingOnly, selectedID }, sign
     // Rows must not move under the pointer or the focus.
     const isHeld = shown.length > 0 && list.matches(":hover, :has(:focus-visible)");
     shown = isHeld ? shown.map((status) => latest.find(({ id }) => id === status.id) ?? status) : latest;
+    setText("messages-held", isHeld ? "Paused while the pointer or the focus is in the list." : "");
     list.classList.toggle("stale", !poll.isFresh());
     setText("messages-note", poll.error || (shown.length === 0 ? "No messages." : ""));
-    setChildren("messages", shown.map((status) => createRow(site, status, status.id === selectedID)));
+    setChildren("messages", shown.map((status) => createRow(filter, status, status.id === selectedID)));
   });
 }
 
-function createRow(site, status, isSelected) {
+function createRow(filter, status, isSelected) {
   const title = [status.sender, status.subject].filter(Boolean).join(" · ");
   const details = [`#${status.sequence}`, status.priority, formatAge(status.accepted_at), status.superseded && "superseded"];
-  return createLink({ site, message: status.id }, isSelected, {},
+  return createLink({ ...filter, message: status.id }, isSelected, {},
     createElement("span", {}, title),
     createElement("span", { className: outcomeClasses[status.outcome] }, status.outcome),
     createElement("small", {}, details.filter(Boolean).join(" · ")),

@@ -1,12 +1,17 @@
 // The sites and their quorum health.
 import { createElement, createLink, formatCount, getElement, setChildren, setText } from "./dom.js";
 
+const usualOfflineShare = 0.02;
+
 function listProblems(site) {
   if (!site.quorum) return [{ severity: "bad", text: "no quorum, or cut off from this gateway" }];
   const inactiveVoters = site.voters.filter((voter) => !voter.reachable || voter.recovering || voter.storage_failed);
+  const offlineCount = site.members - site.connected;
   return [
     site.positions_stale && { severity: "bad", text: "positions are stale, so no zone is clear" },
     site.unknown_positions > 0 && { severity: "bad", text: `${formatCount(site.unknown_positions, "robot")} without a position, so no zone is clear` },
+    offlineCount > site.members * usualOfflineShare &&
+      { severity: offlineCount >= site.connected ? "bad" : "warning", text: `${offlineCount} of ${site.members} members are offline` },
     inactiveVoters.length > 0 && { severity: "warning", text: `not voting: ${inactiveVoters.map((voter) => voter.name).join(", ")}` },
     site.audit?.failing && { severity: "warning", text: "the audit log cannot be written" },
     site.audit?.truncated && { severity: "warning", text: "max_audit_size is deleting audit events early" },

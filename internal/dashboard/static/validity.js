@@ -1,0 +1,49 @@
+// Streams of states that hold only for a period.
+import { followStream } from "./api.js";
+import { startStopwatch } from "./clock.js";
+
+// The page changes this long before a result lapses, to allow for a late timer and for painting.
+const safetyMarginMillis = 100;
+// A single timeout would not count the time for which the computer sleeps.
+const lapseCheckIntervalMillis = 40;
+
+// followValidStates calls showState for each state that is still valid, and showUnknown whenever none is.
+export function followValidStates(path, signal, { eventName, showState, showUnknown, isFinal = () => false }) {
+  let lapseTimer;
+  const endValidity = (reason) => {
+    clearInterval(lapseTimer);
+    showUnknown(reason);
+  };
+  const handleConnect = () => {
+    const getRemainingMillis = createValidityClock();
+    return (name, state) => {
+      if (name !== eventName && name !== "heartbeat") return;
+      clearInterval(lapseTimer);
+      if (!isFinal(state)) {
+        const remainingMillis = getRemainingMillis(state) - safetyMarginMillis;
+        if (!(remainingMillis > 0)) throw new Error(`the state lapsed ${-remainingMillis} ms ago`);
+        const getAge = startStopwatch();
+        lapseTimer = setInterval(() => {
+          if (getAge() >= remainingMillis) endValidity("The gateway has not renewed its answer.");
+        }, lapseCheckIntervalMillis);
+      }
+      showState(state);
+    };
+  };
+  endValidity("Waiting for the gateway.");
+  signal.addEventListener("abort", () => endValidity("This page is not updating."));
+  followStream(path, signal, handleConnect, endValidity);
+}
+
+// createValidityClock must be called before the request is sent. An event may wait in any buffer, so its arrival
+// proves nothing. It was written elapsed_ms after the gateway got the request, and thus no earlier than that long after this call.
+function createValidityClock() {
+  const getElapsedMillis = startStopwatch();
+  // If the gateway's clock runs fast, events seem to arrive before they were written. That lead is taken off.
+  let leadMillis = 0;
+  return ({ elapsed_ms: writtenAt = 0, valid_for_ms: validFor = 0 }) => {
+    const now = getElapsedMillis();
+    leadMillis = Math.max(leadMillis, writtenAt - now);
+    return writtenAt - leadMillis + validFor - now;
+  };
+}
