@@ -79,6 +79,9 @@ func TestDashboardFollowsAPausedRobotAndAPausedGateway(t *testing.T) {
 	b.saveScreenshot("sign-in")
 	b.signIn(cluster.Token)
 	b.waitForCount("#zone-states .open", len(site.Zones))
+	_, err = api.CloseZone(t.Context(), client.Closure{Site: robot.Site, Zone: robot.Zone, Holder: "door-1", Reason: "fallen box"})
+	requireSuccess(t, err)
+	b.waitForText("#zone-states .not-clear", robot.Name)
 	b.waitForText("#messages a", "pending")
 	b.runActions(chromedp.Click("#messages a"))
 	b.waitForText("#message-id", id)
@@ -93,6 +96,7 @@ func TestDashboardFollowsAPausedRobotAndAPausedGateway(t *testing.T) {
 	requireSuccess(t, syscall.Kill(robot.PID, syscall.SIGCONT))
 	b.waitForVerdict("clear")
 	b.waitForCount("#zones .pending", 0)
+	b.waitForText("#zone-states .clear", "door-1")
 	b.saveScreenshot("clear")
 
 	fleettest.PauseProcess(t, gateway.PID)
@@ -100,6 +104,7 @@ func TestDashboardFollowsAPausedRobotAndAPausedGateway(t *testing.T) {
 	b.waitForText("#connection", "Not live")
 	b.waitForCount("#sites-panel.stale, #delivery-data.stale", 2)
 	b.waitForVerdict("unknown")
+	b.waitForCount("#zone-states .unknown", len(site.Zones))
 	b.saveScreenshot("unknown")
 
 	requireSuccess(t, syscall.Kill(gateway.PID, syscall.SIGCONT))
