@@ -3,8 +3,8 @@ package kernwick
 import (
 	"context"
 
-	"github.com/kernwick/kernwick/internal/inbox"
-	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/device/inbox"
+	"github.com/kernwick/kernwick/internal/model/message"
 )
 
 // MaxStateBytes bounds the state of [Node.CommitState].

@@ -8,9 +8,9 @@ import (
 	"testing"
 
 	"github.com/kernwick/kernwick"
-	"github.com/kernwick/kernwick/internal/fleet/fleettest"
+	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
 	"github.com/kernwick/kernwick/internal/ledger"
-	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/model/message"
 )
 
 func TestCommitKeepsTheStoredState(t *testing.T) {

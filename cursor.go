@@ -7,8 +7,8 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/kernwick/kernwick/internal/inbox"
-	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/device/inbox"
+	"github.com/kernwick/kernwick/internal/model/message"
 )
 
 // ID identifies a message, and is the position of an entry in its sender's stream.

@@ -3,7 +3,7 @@ package kernwick
 import (
 	"hash/maphash"
 
-	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/model/message"
 )
 
 // position is the part of a cursor that concerns one sender.

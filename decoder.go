@@ -5,12 +5,12 @@ import (
 	"io"
 	"slices"
 
-	"github.com/kernwick/kernwick/internal/config"
-	"github.com/kernwick/kernwick/internal/daemon"
-	"github.com/kernwick/kernwick/internal/identity"
-	"github.com/kernwick/kernwick/internal/inbox"
-	"github.com/kernwick/kernwick/internal/message"
-	"github.com/kernwick/kernwick/internal/yamlfile"
+	"github.com/kernwick/kernwick/internal/base/yamlfile"
+	"github.com/kernwick/kernwick/internal/device/inbox"
+	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/node/config"
+	"github.com/kernwick/kernwick/internal/node/daemon"
 )
 
 // ErrDecoderUnavailable is returned or wrapped by a decoder that cannot decide

@@ -30,10 +30,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/boottime"
-	"github.com/kernwick/kernwick/internal/config"
-	"github.com/kernwick/kernwick/internal/daemon"
-	"github.com/kernwick/kernwick/internal/wire"
+	"github.com/kernwick/kernwick/internal/base/boottime"
+	"github.com/kernwick/kernwick/internal/model/wire"
+	"github.com/kernwick/kernwick/internal/node/config"
+	"github.com/kernwick/kernwick/internal/node/daemon"
 )
 
 // ErrClosed is the result of a call that overlaps or follows [Node.Close].

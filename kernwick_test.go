@@ -18,9 +18,9 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"github.com/kernwick/kernwick"
-	"github.com/kernwick/kernwick/internal/fleet/fleettest"
+	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
 	"github.com/kernwick/kernwick/internal/ledger"
-	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/model/message"
 )
 
 func openNode(t *testing.T, fleet *fleettest.Fleet, options ...kernwick.Option) *kernwick.Node {
@@ -233,7 +233,7 @@ func TestPackageImportsNoHTTPOrCommandLineLibrary(t *testing.T) {
 	output, err := exec.Command("go", "list", "-deps", ".").Output()
 	fleettest.RequireSuccess(t, err)
 	for name := range strings.FieldsSeq(string(output)) {
-		for _, forbidden := range []string{"net/http", "spf13", "huma", "VictoriaMetrics", "kernwick/internal/api", "kernwick/internal/lab"} {
+		for _, forbidden := range []string{"net/http", "spf13", "huma", "VictoriaMetrics", "kernwick/internal/gateway/api", "kernwick/lab"} {
 			if strings.Contains(name, forbidden) {
 				t.Errorf("package kernwick depends on %s", name)
 			}

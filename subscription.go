@@ -4,10 +4,10 @@ import (
 	"context"
 	"io"
 
-	"github.com/kernwick/kernwick/internal/daemon"
-	"github.com/kernwick/kernwick/internal/inbox"
-	"github.com/kernwick/kernwick/internal/message"
-	"github.com/kernwick/kernwick/internal/store"
+	"github.com/kernwick/kernwick/internal/device/inbox"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/node/daemon"
+	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
 var (

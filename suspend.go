@@ -5,8 +5,8 @@ import (
 	"os"
 	"sync"
 
-	"github.com/kernwick/kernwick/internal/boottime"
-	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/base/boottime"
+	"github.com/kernwick/kernwick/internal/base/monotonic"
 )
 
 const suspendProblem = "the device was suspended, and has not been current since"

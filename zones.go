@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/boottime"
-	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/base/boottime"
+	"github.com/kernwick/kernwick/internal/base/monotonic"
 )
 
 // Zones says whether a robot may move, and which zones of its site are closed. The zero value allows no motion.

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick"
-	"github.com/kernwick/kernwick/internal/fleet/fleettest"
+	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
 	"github.com/kernwick/kernwick/internal/ledger"
-	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/model/message"
 )
 
 const zoneStateClass = "{zone_state: true, content_types: [text/plain]}"

@@ -16,9 +16,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/boottime"
-	"github.com/kernwick/kernwick/internal/hedge"
-	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/base/boottime"
+	"github.com/kernwick/kernwick/internal/base/hedge"
+	"github.com/kernwick/kernwick/internal/base/monotonic"
 )
 
 // Defaults of Config.

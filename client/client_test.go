@@ -284,7 +284,7 @@ func TestPlainHTTPIsOnlyForLoopback(t *testing.T) {
 func TestClientImportsOnlyTheStandardLibrary(t *testing.T) {
 	output, err := exec.Command("go", "list", "-deps", "-f", "{{if not .Standard}}{{.ImportPath}}{{end}}").Output()
 	const module = "github.com/kernwick/kernwick/"
-	expected := []string{module + "client", module + "internal/boottime", module + "internal/hedge", module + "internal/monotonic"}
+	expected := []string{module + "client", module + "internal/base/boottime", module + "internal/base/hedge", module + "internal/base/monotonic"}
 	if imports := slices.Sorted(strings.FieldsSeq(string(output))); err != nil || !slices.Equal(imports, expected) {
 		t.Errorf("packages outside the standard library are %v with error %v, expected %v", imports, err, expected)
 	}

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/hedge"
+	"github.com/kernwick/kernwick/internal/base/hedge"
 )
 
 // rejectionWaitFactor times the failover delay is how long the other copies of a change may take to answer after one was rejected.

@@ -12,7 +12,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/base/monotonic"
 )
 
 // request is one API call, which may be sent to several gateways.

@@ -10,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/base/monotonic"
 )
 
 // maxEventBytes bounds one line of an event stream. It holds the names of a full site.

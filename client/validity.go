@@ -5,7 +5,7 @@ import (
 	"iter"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/base/monotonic"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/base/monotonic"
 )
 
 func TestClearanceLapsesByTheClockThatCountsSuspendAndIsSilentOnlyLater(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/api/apitest"
+	"github.com/kernwick/kernwick/internal/gateway/api/apitest"
 )
 
 // commandTimeout is generous, because the test asserts no speed.

@@ -87,7 +87,7 @@ job unless stated. They show the protocol's waits, not CPU time or a real disk.
 | Leader throttled to 1 Mbit/s | 497 to 551 ms |
 | Leader throttled to just below its load | 1.6 to 2.3 s, because the queue grows slowly |
 
-`go test ./internal/consensus -run TestRandomFaults -consensus.seeds 20000` passes. A seed injects 40 faults,
+`go test ./internal/ledger/consensus -run TestRandomFaults -consensus.seeds 20000` passes. A seed injects 40 faults,
 and averages about 350 committed entries and 4 resumptions. No seed ever failed on the real code, so I
 checked the simulation with mutants, 400 seeds each: acknowledging before the sync fails 77 seeds, and a cold
 start with a bare majority fails 2. Promoting a learner that has not caught up fails none.

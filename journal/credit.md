@@ -4,7 +4,7 @@
 
 A node's buffer and rate must hold over all links, counting headers, retransmissions and ACKs, also while the node is paused
 or has just restarted. The options below were weighed by counterexample. The measured figures are from the virtual network in
-`internal/link`, which checks both limits on every datagram that is offered to a node.
+`internal/transport/link`, which checks both limits on every datagram that is offered to a node.
 
 | Option | Why not |
 |---|---|

@@ -33,7 +33,7 @@ Snapshots and the spool already wrote new files.
 | `statx` of every file after each sync | 11 µs with 4 files, but 2.5 to 2.8 ms with 1,000, which is a gateway with 16 GiB of payloads |
 | `statx` of the directory, and of the files only if its time has changed | Chosen: 2.1 to 2.3 µs and no allocation, with either number of files |
 
-A write of 1 KiB and its sync took 580 to 770 µs on the same busy virtual machine (`go test ./internal/store -bench . -cpu 1`, three runs).
+A write of 1 KiB and its sync took 580 to 770 µs on the same busy virtual machine (`go test ./internal/storage/store -bench . -cpu 1`, three runs).
 Two changes within one tick have the same time, so the full check repeats for 20 ms after a change, and once more.
 
 The first plan was to treat the loss as a failed write, and retry in a new file. But that retry succeeds, and confirms a message

@@ -136,7 +136,7 @@ the time at which the wiped robots catch up, with little of it in acceptance.
 | A gap notice may start directly after the cursor | Weaker than its reason needs: a sender's first line could start at sequence 1 whatever its targets. It now needs a previous line, and has a test. The rest is needed, because an inbox cuts a range at its cursor. |
 | Incomplete blocks | Stricter about the bytes that survive. The wait is 1 s longer, so complete blocks are no longer checked after 1 s in this test. |
 
-The two window tests in `internal/credit` changed again with the policy above, and that change has had no independent review.
+The two window tests in `internal/transport/credit` changed again with the policy above, and that change has had no independent review.
 
 ## Review of the capacity test's allowance
 
@@ -162,7 +162,7 @@ An engineer who wrote neither change reviewed both.
 `TestCondensedRecordsKeepTheDelayOfEachVoterDuringALeaderFault` fails without it, and checks that a healthy voter at 3 s or 6 s is
 reported with that delay. The cluster run's records were not examined, so its 4.7 s is explained but not measured again.
 
-**a74cf86, b93286f, e545ca2 (`internal/credit`): the leaf test is as strict; the relay test had one gap, now closed.** The leaf test
+**a74cf86, b93286f, e545ca2 (`internal/transport/credit`): the leaf test is as strict; the relay test had one gap, now closed.** The leaf test
 still compares exact values, at more steps. Its large window fell from 47,104 to 43,520 bytes. A relay that is not busy now gets
 an eighth to a sixth of the buffer instead of at least half, as `docs/link-protocol.md` specifies. But the relay test sent each BLOCKED
 twice, so a single report was no longer checked. Of 10 mutants, 2 survived the two tests: "the first report causes no rebalancing"

@@ -45,7 +45,7 @@ upgrade. So the three commands now refuse a new class until the operator has dec
 Neither changes a receipt or loses a message: a full socket drops datagrams, and they are sent again. Both depart from the letter of P3.
 
 An overtaken packet is counted as lost. The exact rule keeps a lost packet's credit for the packet lifetime of 1 s. It was built and
-measured with `go test -v ./internal/link`, three seeds each:
+measured with `go test -v ./internal/transport/link`, three seeds each:
 
 | 4 MiB to | As released | Exact rule |
 |---|---|---|

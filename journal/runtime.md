@@ -36,7 +36,7 @@ The inner epoll has a second purpose. Go registers a socket for `EPOLLOUT` too, 
 
 Raw `fdatasync` stops the whole process for the 10 ms that robot flash takes, so it is only a reference. It does show what the last row hides: about 200 us of the sync now runs in a kernel worker, and is not charged to the process. **The machine saves about 40%, although the process's own counter shows 67%.** A comparison of CPU per delivery with another system must use machine-wide CPU time, or say so.
 
-`internal/aio` implements the last row and falls back to the ordinary calls. The raw write is enabled only in a process that is just a leaf, because the kernel may delay a write and the runtime cannot preempt a raw call. Reads use `RWF_NOWAIT`, which cannot block. io_uring was not tried: container runtimes often forbid it.
+`internal/storage/aio` implements the last row and falls back to the ordinary calls. The raw write is enabled only in a process that is just a leaf, because the kernel may delay a write and the runtime cannot preempt a raw call. Reads use `RWF_NOWAIT`, which cannot block. io_uring was not tried: container runtimes often forbid it.
 
 With an ordinary blocking call on one processor, other goroutines waited 0.27 ms on average (at most 0.8 ms) for the monitor to hand the processor over. The fallback is therefore slower but does not stall the node.
 

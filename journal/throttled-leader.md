@@ -18,7 +18,7 @@ The figures are longest healthy delays in the simulator. A gain that is not list
 | A robot left its relay after 1.0 to 1.5 s at 1 Mbit/s, and after 4 s at 5 Mbit/s. The windows bound the relay's queue at about 400 ms, so it stayed fresh while the `normal` class starved. | A node leaves a primary whose latest round trip is 100 ms above a fresh standby's, once a second poll confirms it | Directed test: 8.3 to 0.7 s. Without the second poll, a throttled robot changed its relay 8 times in 5 s. |
 | At 20 Mbit/s commits took a constant 50 to 100 ms. That is neither 200 ms nor growing, but a sender of 34 closures a second falls behind. | The leader resigns when its round trips to all voters have been 20 ms above their minimum for 300 ms | 4.4 to 1.2 s, with the first three changes |
 | A throttled or isolated leader ended its own streams after 2.0 to 2.3 s, since it pinged only after stepping down | Its last quorum read counts as the ping | Isolated leader: 2.1 to 1.3 s, likewise |
-| Clients stayed on a gateway that answered in 100 to 400 ms, or on one in another site. Acceptance took up to 2.4 s. | After a slow answer, a small request also goes to a second gateway after 25 ms (`internal/hedge`, shared by the Go client and the simulator) | Random gateway at 5 Mbit/s: 2.8 to 2.1 s |
+| Clients stayed on a gateway that answered in 100 to 400 ms, or on one in another site. Acceptance took up to 2.4 s. | After a slow answer, a small request also goes to a second gateway after 25 ms (`internal/base/hedge`, shared by the Go client and the simulator) | Random gateway at 5 Mbit/s: 2.8 to 2.1 s |
 | Streams lagged by up to 1 s without ending. A transfer passed the leader's queue twice. | The ping's timeout is 600 ms instead of 900 ms. The request to campaign follows the last append at once. | Leader at 5 Mbit/s: 2.4 to 2.0 s, together |
 | Other sites linked only to the former leader, which stayed responsive, until its lease lapsed | A route links to all voters while its leader's packets queue for 100 ms | Three sites, 256 Kbit/s: 3.3 to 2.1 s |
 | Late appends left two followers one entry apart. The worse one campaigned and lost, and the throttled leader was elected again. | A voter campaigns right after a candidate with a worse log | Three gateways, 3 Mbit/s: 3.5 to 2.3 s |

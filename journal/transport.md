@@ -5,7 +5,7 @@
 A closure must reach a robot over a lossy, reordering radio ahead of a 4 MiB patch, the robot's buffer and rate must hold
 summed over all of its links, and the same code must run in a deterministic simulator. TCP has no priorities and no limit
 across connections. quic-go owns its goroutines and timers and limits offsets, not packets. Neither was measured: both fail
-a requirement. `internal/link` is a small QUIC-like protocol with a Noise handshake and no I/O.
+a requirement. `internal/transport/link` is a small QUIC-like protocol with a Noise handshake and no I/O.
 
 All numbers are from the package's virtual network. "Robot" is 10 Mbit/s, 64 KiB, 10 + 0..5 ms each way and 1% loss. "Slow
 robot" is 1 Mbit/s, 20 + 0..20 ms and 5% loss. Delays are one-way. Each figure is one seeded run unless it is a range.

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/message"
-	"github.com/kernwick/kernwick/internal/token"
+	"github.com/kernwick/kernwick/internal/gateway/token"
+	"github.com/kernwick/kernwick/internal/model/message"
 )
 
 func (o operator) explainDecision(arguments string) (result explanation) {

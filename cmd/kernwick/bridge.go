@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kernwick/kernwick/internal/config"
-	"github.com/kernwick/kernwick/internal/mqttbridge"
+	"github.com/kernwick/kernwick/internal/device/mqttbridge"
+	"github.com/kernwick/kernwick/internal/node/config"
 )
 
 func newBridgeCommand() *cobra.Command {

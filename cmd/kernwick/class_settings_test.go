@@ -8,10 +8,10 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
-	"github.com/kernwick/kernwick/internal/api/apitest"
-	"github.com/kernwick/kernwick/internal/config"
-	"github.com/kernwick/kernwick/internal/fleet"
-	"github.com/kernwick/kernwick/internal/fleet/fleettest"
+	"github.com/kernwick/kernwick/internal/gateway/api/apitest"
+	"github.com/kernwick/kernwick/internal/gateway/fleet"
+	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
+	"github.com/kernwick/kernwick/internal/node/config"
 )
 
 const fleetWithClassSettings = `

@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/lab/cluster"
-	"github.com/kernwick/kernwick/internal/lab/scenario"
+	"github.com/kernwick/kernwick/lab/cluster"
+	"github.com/kernwick/kernwick/lab/scenario"
 )
 
 const demoScenario = `

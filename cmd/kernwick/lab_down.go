@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kernwick/kernwick/internal/lab/cluster"
+	"github.com/kernwick/kernwick/lab/cluster"
 )
 
 func newLabDownCommand() *cobra.Command {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kernwick/kernwick/internal/lab/record"
+	"github.com/kernwick/kernwick/lab/record"
 )
 
 func newLabMergeCommand() *cobra.Command {

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kernwick/kernwick/internal/lab/cluster"
-	"github.com/kernwick/kernwick/internal/lab/host"
+	"github.com/kernwick/kernwick/lab/cluster"
+	"github.com/kernwick/kernwick/lab/host"
 )
 
 func newLabNodeCommand() *cobra.Command {

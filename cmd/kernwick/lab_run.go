@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kernwick/kernwick/internal/lab/cluster"
-	"github.com/kernwick/kernwick/internal/lab/report"
-	"github.com/kernwick/kernwick/internal/lab/run"
-	"github.com/kernwick/kernwick/internal/lab/scenario"
+	"github.com/kernwick/kernwick/lab/cluster"
+	"github.com/kernwick/kernwick/lab/report"
+	"github.com/kernwick/kernwick/lab/run"
+	"github.com/kernwick/kernwick/lab/scenario"
 )
 
 // scenarioFlags are the flags that `lab run` and `lab sim` share.

@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kernwick/kernwick/internal/lab/report"
-	"github.com/kernwick/kernwick/internal/lab/sim"
-	"github.com/kernwick/kernwick/internal/procfs"
+	"github.com/kernwick/kernwick/internal/base/procfs"
+	"github.com/kernwick/kernwick/lab/report"
+	"github.com/kernwick/kernwick/lab/sim"
 )
 
 // simProgressInterval is the least real time between two lines of progress.

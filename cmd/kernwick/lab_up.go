@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kernwick/kernwick/internal/lab/cluster"
-	"github.com/kernwick/kernwick/internal/lab/scenario"
+	"github.com/kernwick/kernwick/lab/cluster"
+	"github.com/kernwick/kernwick/lab/scenario"
 )
 
 func newLabUpCommand() *cobra.Command {

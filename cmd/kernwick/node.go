@@ -15,10 +15,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kernwick/kernwick"
-	"github.com/kernwick/kernwick/internal/api"
-	"github.com/kernwick/kernwick/internal/config"
-	"github.com/kernwick/kernwick/internal/daemon"
-	"github.com/kernwick/kernwick/internal/local"
+	"github.com/kernwick/kernwick/internal/device/local"
+	"github.com/kernwick/kernwick/internal/gateway/api"
+	"github.com/kernwick/kernwick/internal/node/config"
+	"github.com/kernwick/kernwick/internal/node/daemon"
 )
 
 // unreadWarningInterval is how long entries may wait with no reader before the node says so, and says so again.

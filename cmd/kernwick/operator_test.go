@@ -8,9 +8,9 @@ import (
 	"testing"
 
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/api/apitest"
-	"github.com/kernwick/kernwick/internal/config"
-	"github.com/kernwick/kernwick/internal/fleet"
+	"github.com/kernwick/kernwick/internal/gateway/api/apitest"
+	"github.com/kernwick/kernwick/internal/gateway/fleet"
+	"github.com/kernwick/kernwick/internal/node/config"
 )
 
 const publishClosureCommand = "publish - --sender s00/closures --priority safety --subject z01 --to site=s00,class=robot --require zone=z01"

@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/model/message"
 )
 
 const defaultPublishWait = 30 * time.Second

@@ -11,9 +11,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kernwick/kernwick"
-	"github.com/kernwick/kernwick/internal/config"
-	"github.com/kernwick/kernwick/internal/local"
-	"github.com/kernwick/kernwick/internal/spool"
+	"github.com/kernwick/kernwick/internal/device/local"
+	"github.com/kernwick/kernwick/internal/device/spool"
+	"github.com/kernwick/kernwick/internal/node/config"
 )
 
 // receiver is one run of the receive command.

@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/config"
-	"github.com/kernwick/kernwick/internal/fleet/fleettest"
+	"github.com/kernwick/kernwick/internal/device/local"
+	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
 	"github.com/kernwick/kernwick/internal/ledger"
-	"github.com/kernwick/kernwick/internal/local"
+	"github.com/kernwick/kernwick/internal/node/config"
 )
 
 // runInProcess runs the command line, and returns its exit code and all of its output.

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/kernwick/kernwick/internal/fleet"
-	"github.com/kernwick/kernwick/internal/roster"
+	"github.com/kernwick/kernwick/internal/gateway/fleet"
+	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
 // checkRobotClass keeps a robot from joining a site whose clearance ignores its class. A class counts as

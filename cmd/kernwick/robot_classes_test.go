@@ -3,7 +3,7 @@ package main
 import (
 	"testing"
 
-	"github.com/kernwick/kernwick/internal/api/apitest"
+	"github.com/kernwick/kernwick/internal/gateway/api/apitest"
 )
 
 func TestNewClassNeedsADecisionAboutClearance(t *testing.T) {

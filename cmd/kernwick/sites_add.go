@@ -9,10 +9,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kernwick/kernwick/client"
-	httpapi "github.com/kernwick/kernwick/internal/api"
-	"github.com/kernwick/kernwick/internal/fleet"
-	"github.com/kernwick/kernwick/internal/message"
-	"github.com/kernwick/kernwick/internal/roster"
+	httpapi "github.com/kernwick/kernwick/internal/gateway/api"
+	"github.com/kernwick/kernwick/internal/gateway/fleet"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
 func newSitesAddCommand() *cobra.Command {

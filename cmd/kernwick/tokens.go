@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kernwick/kernwick/internal/fleet"
-	"github.com/kernwick/kernwick/internal/message"
-	"github.com/kernwick/kernwick/internal/token"
+	"github.com/kernwick/kernwick/internal/gateway/fleet"
+	"github.com/kernwick/kernwick/internal/gateway/token"
+	"github.com/kernwick/kernwick/internal/model/message"
 )
 
 const defaultTokenLifetime = 365 * 24 * time.Hour

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/model/message"
 )
 
 const zoneExitCodesHelp = "Exit code: 0 clear, 3 not clear, 1 error, 2 usage."

@@ -13,8 +13,8 @@ import (
 	"testing"
 
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/fleet/fleettest"
-	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
+	"github.com/kernwick/kernwick/internal/model/message"
 )
 
 const patchBytes = 4 << 20

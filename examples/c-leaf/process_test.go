@@ -10,9 +10,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/boottime"
-	"github.com/kernwick/kernwick/internal/fleet/fleettest"
-	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/base/boottime"
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
 )
 
 // leaf is a running process of the leaf, as its application sees it.

@@ -7,10 +7,10 @@ import (
 	"path/filepath"
 
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/fleet/fleettest"
+	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
 	"github.com/kernwick/kernwick/internal/ledger"
-	"github.com/kernwick/kernwick/internal/message"
-	"github.com/kernwick/kernwick/internal/receipt"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/receipt"
 )
 
 // getFaultPath returns the path of a control file of testdata/faults.c.

@@ -5,8 +5,8 @@ import (
 	"strings"
 
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/boottime"
-	"github.com/kernwick/kernwick/internal/fleet/fleettest"
+	"github.com/kernwick/kernwick/internal/base/boottime"
+	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
 )
 
 // waitForZones returns the name of a valid state that has the closed zones.

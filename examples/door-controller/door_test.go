@@ -17,10 +17,10 @@ import (
 
 	"github.com/kernwick/kernwick"
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/api"
-	"github.com/kernwick/kernwick/internal/boottime"
-	"github.com/kernwick/kernwick/internal/fleet"
-	"github.com/kernwick/kernwick/internal/fleet/fleettest"
+	"github.com/kernwick/kernwick/internal/base/boottime"
+	"github.com/kernwick/kernwick/internal/gateway/api"
+	"github.com/kernwick/kernwick/internal/gateway/fleet"
+	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
 )
 
 // TestMain runs the controller instead of the tests in the process that startVisit starts.

@@ -9,9 +9,9 @@ import (
 	"testing"
 
 	"github.com/kernwick/kernwick"
-	"github.com/kernwick/kernwick/internal/fleet/fleettest"
+	"github.com/kernwick/kernwick/internal/device/local"
+	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
 	"github.com/kernwick/kernwick/internal/ledger"
-	"github.com/kernwick/kernwick/internal/local"
 )
 
 func TestClientDecodesReportsGapsAndKeepsState(t *testing.T) {

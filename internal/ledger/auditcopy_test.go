@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/store"
+	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
 // auditDroppingHost loses every audit query.

@@ -1,8 +1,8 @@
 package ledger
 
 import (
-	"github.com/kernwick/kernwick/internal/audit"
-	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger/audit"
 )
 
 // A clearance is a read on the leader, so the leader proposes its result as an event.

@@ -3,8 +3,8 @@ package ledger
 import (
 	"slices"
 
-	"github.com/kernwick/kernwick/internal/audit"
-	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger/audit"
 )
 
 // maxForwardedReadCount bounds the audit queries that wait for other voters.

@@ -1,6 +1,6 @@
 package ledger
 
-import "github.com/kernwick/kernwick/internal/message"
+import "github.com/kernwick/kernwick/internal/model/message"
 
 const (
 	unsharedUnitBytes = 16

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/memberset"
-	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/message"
 )
 
 // readClearance evaluates a clearance of a message at now. If the zone is clear, ValidFor ends no later than the retention.

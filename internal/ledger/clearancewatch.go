@@ -3,7 +3,7 @@ package ledger
 import (
 	"slices"
 
-	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/base/monotonic"
 )
 
 // clearanceWatches has the watches of clearances and zone lists of one period of leadership.

@@ -3,8 +3,8 @@ package ledger
 import (
 	"time"
 
-	"github.com/kernwick/kernwick/internal/codec"
-	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/codec"
 )
 
 // Ledger time is a pair of clocks, in nanoseconds. Within one period of leadership both

@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/base/monotonic"
 )
 
 // verificationTimeout outlasts the time for which a leader continues without a quorum.

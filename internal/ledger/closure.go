@@ -4,9 +4,9 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/kernwick/kernwick/internal/memberset"
-	"github.com/kernwick/kernwick/internal/receipt"
-	"github.com/kernwick/kernwick/internal/wire"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/receipt"
+	"github.com/kernwick/kernwick/internal/model/wire"
 )
 
 // closure is a retained message that is its sender's latest on a subject that names a zone.

@@ -7,11 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/job"
-	"github.com/kernwick/kernwick/internal/message"
-	"github.com/kernwick/kernwick/internal/monotonic"
-	"github.com/kernwick/kernwick/internal/roster"
-	"github.com/kernwick/kernwick/internal/store"
+	"github.com/kernwick/kernwick/internal/base/job"
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/roster"
+	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
 // testCluster runs the replicas of site s00 in virtual time. Messages and jobs take one step.

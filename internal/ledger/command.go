@@ -3,10 +3,10 @@ package ledger
 import (
 	"time"
 
-	"github.com/kernwick/kernwick/internal/audit"
-	"github.com/kernwick/kernwick/internal/message"
-	"github.com/kernwick/kernwick/internal/roster"
-	"github.com/kernwick/kernwick/internal/wire"
+	"github.com/kernwick/kernwick/internal/ledger/audit"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/roster"
+	"github.com/kernwick/kernwick/internal/model/wire"
 )
 
 // command is one entry of the consensus log. One with only a stamp advances ledger time.

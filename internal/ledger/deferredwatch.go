@@ -3,7 +3,7 @@ package ledger
 import (
 	"time"
 
-	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/base/monotonic"
 )
 
 // maxWatchDelay is how long a watch waits for a proposal before it starts with a read of its own.

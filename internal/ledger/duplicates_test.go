@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/audit"
-	"github.com/kernwick/kernwick/internal/receipt"
+	"github.com/kernwick/kernwick/internal/ledger/audit"
+	"github.com/kernwick/kernwick/internal/model/receipt"
 )
 
 // runStarts reports for duration, as a relay does, that the given incarnations of robot0 run and confirm the closure of query.

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/feed"
-	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/model/feed"
+	"github.com/kernwick/kernwick/internal/model/message"
 )
 
 // entry is one message. A gateway holds 675,000 of them at the usual rate, so entry and progress

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"strings"
 
-	"github.com/kernwick/kernwick/internal/audit"
-	"github.com/kernwick/kernwick/internal/consensus"
-	"github.com/kernwick/kernwick/internal/message"
-	"github.com/kernwick/kernwick/internal/roster"
+	"github.com/kernwick/kernwick/internal/ledger/audit"
+	"github.com/kernwick/kernwick/internal/ledger/consensus"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
 // A forced recovery skips what the lost part of the history may have assigned.

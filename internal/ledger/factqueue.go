@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/message"
-	"github.com/kernwick/kernwick/internal/monotonic"
-	"github.com/kernwick/kernwick/internal/receipt"
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/receipt"
 )
 
 // Each round of consensus costs every voter a sync and several wake-ups, so the rounds of a busy site follow these

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/kernwick/kernwick/internal/receipt"
+	"github.com/kernwick/kernwick/internal/model/receipt"
 )
 
 // maxSplitCount bounds the facts that are split against each other, which takes quadratic time.

@@ -3,8 +3,8 @@ package ledger
 import (
 	"slices"
 
-	"github.com/kernwick/kernwick/internal/message"
-	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/message"
 )
 
 // feedLoad is a target site's last report of how much of their memory for this ledger's feed its relays use.

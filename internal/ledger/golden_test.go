@@ -13,7 +13,7 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
-	"github.com/kernwick/kernwick/internal/codec"
+	"github.com/kernwick/kernwick/internal/model/codec"
 )
 
 // cborSchema has one line for each field, array layout and enumeration value that the CBOR encoding depends on.

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/memberset"
-	"github.com/kernwick/kernwick/internal/message"
-	"github.com/kernwick/kernwick/internal/store"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
 const allPositionsUnknown = "robot-0:unknown_position robot-1:unknown_position robot-2:unknown_position robot-3:unknown_position"

@@ -1,8 +1,8 @@
 package ledger
 
 import (
-	"github.com/kernwick/kernwick/internal/audit"
-	"github.com/kernwick/kernwick/internal/memberset"
+	"github.com/kernwick/kernwick/internal/ledger/audit"
+	"github.com/kernwick/kernwick/internal/model/memberset"
 )
 
 // immobilization is the audited statement that a robot cannot move.

@@ -3,8 +3,8 @@ package ledger
 import (
 	"hash/maphash"
 
-	"github.com/kernwick/kernwick/internal/feed"
-	"github.com/kernwick/kernwick/internal/memberset"
+	"github.com/kernwick/kernwick/internal/model/feed"
+	"github.com/kernwick/kernwick/internal/model/memberset"
 )
 
 // internerBits is the base-2 logarithm of the slots of each cache.

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/roster"
+	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
 // Fixed limits and defaults of requests.

@@ -3,7 +3,7 @@ package ledger
 import (
 	"testing"
 
-	"github.com/kernwick/kernwick/internal/testlock"
+	"github.com/kernwick/kernwick/internal/base/testlock"
 )
 
 func TestMain(m *testing.M) { testlock.RunShared(m) }

@@ -4,8 +4,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/kernwick/kernwick/internal/memberset"
-	"github.com/kernwick/kernwick/internal/roster"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
 func (e *Enroll) toMember() roster.Member {

@@ -3,9 +3,9 @@ package ledger
 import (
 	"testing"
 
-	"github.com/kernwick/kernwick/internal/identity"
-	"github.com/kernwick/kernwick/internal/memberset"
-	"github.com/kernwick/kernwick/internal/roster"
+	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
 func TestEnrollKeepsNamesUniqueAndIndexesFresh(t *testing.T) {

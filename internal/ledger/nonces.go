@@ -4,7 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 
-	"github.com/kernwick/kernwick/internal/codec"
+	"github.com/kernwick/kernwick/internal/model/codec"
 )
 
 // maxNonceCount bounds the remembered results of one class. The oldest is forgotten first.

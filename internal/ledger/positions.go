@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/memberset"
+	"github.com/kernwick/kernwick/internal/model/memberset"
 )
 
 // issueTimeTolerance is the error up to which the issue times of two requests do not show their order.

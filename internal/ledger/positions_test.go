@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/message"
-	"github.com/kernwick/kernwick/internal/receipt"
-	"github.com/kernwick/kernwick/internal/roster"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/receipt"
+	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
 // newUpgradedFixture is newClearFixture with default settings, in which the source "feed" has just reported every position.

@@ -3,8 +3,8 @@ package ledger
 import (
 	"time"
 
-	"github.com/kernwick/kernwick/internal/memberset"
-	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/memberset"
 )
 
 // presenceTimeout is how long a relay's report holds. It tolerates one lost report.

@@ -5,9 +5,9 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 
-	"github.com/kernwick/kernwick/internal/codec"
-	"github.com/kernwick/kernwick/internal/feed"
-	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/model/codec"
+	"github.com/kernwick/kernwick/internal/model/feed"
+	"github.com/kernwick/kernwick/internal/model/message"
 )
 
 // idempotencyKey is a truncated SHA-256 of the sender and the client's key or the request's nonce. Zero means none.

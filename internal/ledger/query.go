@@ -1,8 +1,8 @@
 package ledger
 
 import (
-	"github.com/kernwick/kernwick/internal/memberset"
-	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/memberset"
 )
 
 // answerQuery answers from a state that was current at currentAt.

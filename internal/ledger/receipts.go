@@ -4,7 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/kernwick/kernwick/internal/memberset"
+	"github.com/kernwick/kernwick/internal/model/memberset"
 )
 
 // maxRefusalCount bounds the refusals with distinct details of one delivery. Further ones lose their detail.

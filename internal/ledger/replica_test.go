@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/identity"
-	"github.com/kernwick/kernwick/internal/memberset"
-	"github.com/kernwick/kernwick/internal/message"
-	"github.com/kernwick/kernwick/internal/receipt"
+	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/receipt"
 )
 
 func (c *testCluster) confirmDelivery(id message.ID, members ...memberset.Index) {

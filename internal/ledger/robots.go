@@ -3,7 +3,7 @@ package ledger
 import (
 	"time"
 
-	"github.com/kernwick/kernwick/internal/memberset"
+	"github.com/kernwick/kernwick/internal/model/memberset"
 )
 
 // selectRobots returns the members that can block a zone. A removed robot may

@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/kernwick/kernwick/internal/consensus"
-	"github.com/kernwick/kernwick/internal/feed"
-	"github.com/kernwick/kernwick/internal/identity"
-	"github.com/kernwick/kernwick/internal/memberset"
-	"github.com/kernwick/kernwick/internal/roster"
+	"github.com/kernwick/kernwick/internal/ledger/consensus"
+	"github.com/kernwick/kernwick/internal/model/feed"
+	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
 const (

@@ -1,6 +1,6 @@
 package ledger
 
-import "github.com/kernwick/kernwick/internal/roster"
+import "github.com/kernwick/kernwick/internal/model/roster"
 
 // getSettings returns the site's settings, which the caller must not modify.
 // Unless isUpgraded, they are not replicated, and only reads may depend on them.

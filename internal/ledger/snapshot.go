@@ -6,9 +6,9 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/kernwick/kernwick/internal/codec"
-	"github.com/kernwick/kernwick/internal/feed"
-	"github.com/kernwick/kernwick/internal/roster"
+	"github.com/kernwick/kernwick/internal/model/codec"
+	"github.com/kernwick/kernwick/internal/model/feed"
+	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
 // A snapshot is a sequence of length-prefixed frames: snapshotHeader in CBOR, then

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/model/message"
 )
 
 // completionWindow is the period that the latencies of MessageStatistics describe.

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/kernwick/kernwick/internal/codec"
-	"github.com/kernwick/kernwick/internal/consensus"
-	"github.com/kernwick/kernwick/internal/roster"
-	"github.com/kernwick/kernwick/internal/store"
+	"github.com/kernwick/kernwick/internal/ledger/consensus"
+	"github.com/kernwick/kernwick/internal/model/codec"
+	"github.com/kernwick/kernwick/internal/model/roster"
+	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
 // No name contains siteSeparator, so the prefix of one site's files never starts that of another.

@@ -3,8 +3,8 @@ package ledger
 import (
 	"slices"
 
-	"github.com/kernwick/kernwick/internal/memberset"
-	"github.com/kernwick/kernwick/internal/roster"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
 // Bounds of the cache of parsed selectors. A full cache is emptied.

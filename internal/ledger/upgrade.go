@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/audit"
-	"github.com/kernwick/kernwick/internal/monotonic"
-	"github.com/kernwick/kernwick/internal/roster"
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger/audit"
+	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
 // A ledger that an earlier release created has no settings. Its voters may still run that release, which would

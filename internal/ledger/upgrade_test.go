@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/audit"
-	"github.com/kernwick/kernwick/internal/receipt"
-	"github.com/kernwick/kernwick/internal/roster"
+	"github.com/kernwick/kernwick/internal/ledger/audit"
+	"github.com/kernwick/kernwick/internal/model/receipt"
+	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
 func (c *testCluster) getHealth() *Health { return c.mustCall(&Request{Health: &HealthQuery{}}).Health }

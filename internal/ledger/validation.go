@@ -6,9 +6,9 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"github.com/kernwick/kernwick/internal/message"
-	"github.com/kernwick/kernwick/internal/roster"
-	"github.com/kernwick/kernwick/internal/zonestate"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/roster"
+	"github.com/kernwick/kernwick/internal/model/zonestate"
 )
 
 // maxCallerLength bounds Request.Caller, in bytes.

@@ -5,9 +5,9 @@ import (
 	"math"
 	"slices"
 
-	"github.com/kernwick/kernwick/internal/consensus"
-	"github.com/kernwick/kernwick/internal/monotonic"
-	"github.com/kernwick/kernwick/internal/roster"
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger/consensus"
+	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
 // A change of voters takes two commands. The first adds the new voters to the roster and marks the old ones as leaving.

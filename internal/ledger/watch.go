@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/message"
-	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/message"
 )
 
 // progressInterval is the longest that watches wait for a change that decides nothing, unless the message has the priority safety.

@@ -3,8 +3,8 @@ package ledger
 import (
 	"slices"
 
-	"github.com/kernwick/kernwick/internal/memberset"
-	"github.com/kernwick/kernwick/internal/monotonic"
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/memberset"
 )
 
 // readZoneClearance evaluates a declared zone at one instant, which is now on this replica's clock and upper in

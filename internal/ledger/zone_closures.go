@@ -6,9 +6,9 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/kernwick/kernwick/internal/audit"
-	"github.com/kernwick/kernwick/internal/message"
-	"github.com/kernwick/kernwick/internal/zonestate"
+	"github.com/kernwick/kernwick/internal/ledger/audit"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/zonestate"
 )
 
 func (c *CloseZone) validateFields() *Error {

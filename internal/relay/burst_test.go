@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/memberset"
-	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/message"
 )
 
 // runTraffic publishes one message per period, confirms each burst at once, and returns the lengths of the bursts.

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/message"
-	"github.com/kernwick/kernwick/internal/wire"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/wire"
 )
 
 const smallSize = 1000

@@ -3,8 +3,8 @@ package relay
 import (
 	"github.com/klauspost/compress/zstd"
 
-	"github.com/kernwick/kernwick/internal/message"
-	"github.com/kernwick/kernwick/internal/queue"
+	"github.com/kernwick/kernwick/internal/base/queue"
+	"github.com/kernwick/kernwick/internal/model/message"
 )
 
 const (

@@ -4,13 +4,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/link"
-	"github.com/kernwick/kernwick/internal/memberset"
-	"github.com/kernwick/kernwick/internal/message"
-	"github.com/kernwick/kernwick/internal/monotonic"
-	"github.com/kernwick/kernwick/internal/queue"
-	"github.com/kernwick/kernwick/internal/receipt"
-	"github.com/kernwick/kernwick/internal/transfer"
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/base/queue"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/receipt"
+	"github.com/kernwick/kernwick/internal/relay/transfer"
+	"github.com/kernwick/kernwick/internal/transport/link"
 )
 
 const (

@@ -1,6 +1,6 @@
 package relay
 
-import "github.com/kernwick/kernwick/internal/message"
+import "github.com/kernwick/kernwick/internal/model/message"
 
 // isForeignPosition reports whether resolved, from an Attach, is a retained message that does not target the
 // device. No relay offers it such a message, so its inbox was another node's, and none of its claims is true.

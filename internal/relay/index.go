@@ -4,14 +4,14 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/kernwick/kernwick/internal/feed"
-	"github.com/kernwick/kernwick/internal/link"
-	"github.com/kernwick/kernwick/internal/memberset"
-	"github.com/kernwick/kernwick/internal/message"
-	"github.com/kernwick/kernwick/internal/monotonic"
-	"github.com/kernwick/kernwick/internal/payload"
-	"github.com/kernwick/kernwick/internal/transfer"
-	"github.com/kernwick/kernwick/internal/wire"
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/feed"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/wire"
+	"github.com/kernwick/kernwick/internal/relay/transfer"
+	"github.com/kernwick/kernwick/internal/storage/payload"
+	"github.com/kernwick/kernwick/internal/transport/link"
 )
 
 // origin is a feed that the server has loaded.

@@ -4,12 +4,12 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/link"
-	"github.com/kernwick/kernwick/internal/message"
-	"github.com/kernwick/kernwick/internal/monotonic"
-	"github.com/kernwick/kernwick/internal/receipt"
-	"github.com/kernwick/kernwick/internal/wire"
-	"github.com/kernwick/kernwick/internal/zonestate"
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/receipt"
+	"github.com/kernwick/kernwick/internal/model/wire"
+	"github.com/kernwick/kernwick/internal/model/zonestate"
+	"github.com/kernwick/kernwick/internal/transport/link"
 )
 
 // maxInlineBytes bounds a payload that travels inside its offer. A device with

@@ -3,8 +3,8 @@ package relay
 import (
 	"cmp"
 
-	"github.com/kernwick/kernwick/internal/link"
-	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/transport/link"
 )
 
 // A sixteenth of each limit of a device is reserved for senders of safety messages, and for growing sequences.

@@ -6,11 +6,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/memberset"
-	"github.com/kernwick/kernwick/internal/message"
-	"github.com/kernwick/kernwick/internal/monotonic"
-	"github.com/kernwick/kernwick/internal/receipt"
-	"github.com/kernwick/kernwick/internal/wire"
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/receipt"
+	"github.com/kernwick/kernwick/internal/model/wire"
 )
 
 func TestOfferNamesThePreviousMessageThatTargetedTheDevice(t *testing.T) {

@@ -1,6 +1,6 @@
 package relay
 
-import "github.com/kernwick/kernwick/internal/receipt"
+import "github.com/kernwick/kernwick/internal/model/receipt"
 
 // maxHeardStartCount bounds one report to the ledger.
 const maxHeardStartCount = 1 << 16

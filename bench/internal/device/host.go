@@ -15,7 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kernwick/kernwick/bench/internal/broker"
-	"github.com/kernwick/kernwick/internal/aio"
+	"github.com/kernwick/kernwick/internal/storage/aio"
 )
 
 const (

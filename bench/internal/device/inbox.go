@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/bench/internal/broker"
-	"github.com/kernwick/kernwick/internal/aio"
+	"github.com/kernwick/kernwick/internal/storage/aio"
 )
 
 // storage is an append-only file.

@@ -13,8 +13,8 @@ import (
 
 	"github.com/kernwick/kernwick/bench/internal/result"
 	"github.com/kernwick/kernwick/bench/internal/workload"
-	"github.com/kernwick/kernwick/internal/lab/report"
-	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/lab/report"
 )
 
 // Options describe one run.

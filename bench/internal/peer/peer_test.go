@@ -8,7 +8,7 @@ import (
 	"github.com/kernwick/kernwick/bench/internal/broker"
 	"github.com/kernwick/kernwick/bench/internal/device"
 	"github.com/kernwick/kernwick/bench/internal/workload"
-	"github.com/kernwick/kernwick/internal/lab/report"
+	"github.com/kernwick/kernwick/lab/report"
 )
 
 func loadStreams(t *testing.T, name string, system System) (*workload.Workload, []*stream) {

@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/procfs"
+	"github.com/kernwick/kernwick/internal/base/procfs"
 )
 
 // processGroup is the child processes of one run. They are killed when its context ends.

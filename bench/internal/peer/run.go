@@ -17,8 +17,8 @@ import (
 	"github.com/kernwick/kernwick/bench/internal/link"
 	"github.com/kernwick/kernwick/bench/internal/result"
 	"github.com/kernwick/kernwick/bench/internal/workload"
-	"github.com/kernwick/kernwick/internal/lab/scenario"
-	"github.com/kernwick/kernwick/internal/procfs"
+	"github.com/kernwick/kernwick/internal/base/procfs"
+	"github.com/kernwick/kernwick/lab/scenario"
 )
 
 const (

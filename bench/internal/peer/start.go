@@ -15,7 +15,7 @@ import (
 	"github.com/kernwick/kernwick/bench/internal/broker"
 	"github.com/kernwick/kernwick/bench/internal/device"
 	"github.com/kernwick/kernwick/bench/internal/link"
-	"github.com/kernwick/kernwick/internal/lab/scenario"
+	"github.com/kernwick/kernwick/lab/scenario"
 )
 
 const (

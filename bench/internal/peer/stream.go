@@ -8,7 +8,7 @@ import (
 	"github.com/kernwick/kernwick/bench/internal/broker"
 	"github.com/kernwick/kernwick/bench/internal/device"
 	"github.com/kernwick/kernwick/bench/internal/workload"
-	"github.com/kernwick/kernwick/internal/lab/scenario"
+	"github.com/kernwick/kernwick/lab/scenario"
 )
 
 // The tuned settings. README.md lists them with their purpose.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/kernwick/kernwick/bench/internal/device"
 	"github.com/kernwick/kernwick/bench/internal/result"
-	"github.com/kernwick/kernwick/internal/lab/report"
+	"github.com/kernwick/kernwick/lab/report"
 )
 
 // tracker turns the devices' cumulative receipts into the time at which each message was confirmed by all.

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/kernwick/kernwick/bench/internal/result"
-	"github.com/kernwick/kernwick/internal/lab/report"
+	"github.com/kernwick/kernwick/lab/report"
 )
 
 func checkSVG(t *testing.T, draw func(io.Writer) error, expectedParts ...string) {

@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"github.com/kernwick/kernwick/bench/internal/result"
-	"github.com/kernwick/kernwick/internal/lab/report"
+	"github.com/kernwick/kernwick/lab/report"
 )
 
 // The geometry of the line chart, in pixels. series.svg.tmpl has the rest.

@@ -9,7 +9,7 @@ import (
 	"os"
 	"slices"
 
-	"github.com/kernwick/kernwick/internal/lab/report"
+	"github.com/kernwick/kernwick/lab/report"
 )
 
 // Kernwick is the name of the system that the others are compared with.

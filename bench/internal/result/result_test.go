@@ -3,7 +3,7 @@ package result
 import (
 	"testing"
 
-	"github.com/kernwick/kernwick/internal/lab/report"
+	"github.com/kernwick/kernwick/lab/report"
 )
 
 func buildRun(workload, system string, p99, patchTime report.Milliseconds, cpuSeconds float64) Run {

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/kernwick/kernwick/internal/lab/scenario"
-	"github.com/kernwick/kernwick/internal/message"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/lab/scenario"
 )
 
 // Workload is one site with a stream of small broadcasts and, optionally, a stream of patches.

@@ -1,0 +1,135 @@
+package inbox
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/receipt"
+	"github.com/kernwick/kernwick/internal/model/wire"
+)
+
+// maxRunsPerSender bounds the claims that are kept after they were sent, and reported as applied, once.
+const maxRunsPerSender = 64
+
+// confirmDurableEntries turns the resolved entries that are durable into claims,
+// and releases them to the application. It reports whether one is a safety message.
+func (in *Inbox) confirmDurableEntries(now monotonic.Time) (hasSafety bool) {
+	in.unsynced = slices.DeleteFunc(in.unsynced, func(s *stream) bool {
+		lastSafety := s.lastSafety
+		in.confirmStream(now, s)
+		hasSafety = hasSafety || s.lastSafety != lastSafety
+		s.isUnsynced = s.confirmedCount < len(s.backlog)
+		return !s.isUnsynced
+	})
+	return hasSafety
+}
+
+func (in *Inbox) confirmStream(now monotonic.Time, s *stream) {
+	before := s.getConfirmed()
+	for s.confirmedCount < len(s.backlog) && in.log.IsDurable(s.backlog[s.confirmedCount].record) {
+		confirmed := s.backlog[s.confirmedCount]
+		if refusal, isMissed := s.findRefusal(confirmed); isMissed {
+			s.runs = appendRun(s.runs, refusal)
+		} else {
+			s.extendRuns(confirmed)
+		}
+		s.confirmedCount++
+		if confirmed.isSafety {
+			s.lastSafety = confirmed.serial
+		}
+		if (confirmed.isSafety || confirmed.gap != nil) && !s.isZoneState && s.sender != in.zones.payloadSender {
+			s.lastCritical = confirmed.serial
+			in.subscriber.markCritical(s)
+		}
+		if !confirmed.serial.After(s.committed) {
+			in.commits.requestCheckpoint(now) // The cursor is ahead of the disk, so the entry can be deleted.
+		}
+	}
+	if s.isZoneState && s.getConfirmed() != before {
+		in.consumeStates(now, s)
+	}
+	in.subscriber.markReady(s)
+	if in.uplink.send != nil {
+		in.uplink.claims = append(in.uplink.claims, s.runs[countRunsThrough(s.runs, before):]...)
+	}
+}
+
+// extendRuns adds the outcome of the entry after the last confirmed one. A
+// Delivered run starts right after the last gap, even if the first messages there
+// targeted other devices. Healthy devices thus make equal claims, which relays merge.
+func (s *stream) extendRuns(confirmed *entry) {
+	epoch := confirmed.serial.Epoch
+	run := receipt.Claim{
+		Sender: s.sender, Epoch: epoch, Outcome: receipt.Delivered,
+		First: getFirstSequenceAfter(s.getConfirmed(), epoch, 1), Last: confirmed.serial.Sequence,
+	}
+	if gap := confirmed.gap; gap != nil {
+		run.First, run.Outcome = max(run.First, gap.First), receipt.Skipped
+		if gap.Reason != wire.GapExpired {
+			run.Outcome, run.Detail = receipt.Refused, gap.Detail
+		}
+	}
+	s.runs = appendRun(s.runs, run)
+}
+
+// appendRun appends the next run of a sender, or extends the last one if the outcome is the same.
+func appendRun(runs []receipt.Claim, run receipt.Claim) []receipt.Claim {
+	if len(runs) > 0 {
+		if last := &runs[len(runs)-1]; last.Epoch == run.Epoch && last.Outcome == run.Outcome && last.Detail == run.Detail {
+			last.Last = run.Last
+			return runs
+		}
+	}
+	return append(runs, run)
+}
+
+// dropOldRuns keeps the runs that still have to be reported as applied. The backlog's limit bounds them.
+func (s *stream) dropOldRuns() {
+	limit := maxRunsPerSender
+	if s.refetch != nil {
+		limit += 2 * len(s.refetch.offers) // Each of these splits a run until it is fetched.
+	}
+	if excessCount := len(s.runs) - limit; excessCount > 0 {
+		s.runs = slices.Delete(s.runs, 0, min(excessCount, countRunsThrough(s.runs, s.reportedApplied)))
+	}
+}
+
+func containsSerial(run *receipt.Claim, serial message.Serial) bool {
+	return run.Epoch == serial.Epoch && run.First <= serial.Sequence && serial.Sequence <= run.Last
+}
+
+// countRunsThrough returns the number of runs that end at or before serial.
+func countRunsThrough(runs []receipt.Claim, serial message.Serial) int {
+	return sort.Search(len(runs), func(index int) bool { return runs[index].End().After(serial) })
+}
+
+// trimRuns appends to result the parts of runs at or before end.
+func trimRuns(result, runs []receipt.Claim, end message.Serial) []receipt.Claim {
+	count := countRunsThrough(runs, end)
+	result = append(result, runs[:count]...)
+	if count < len(runs) && runs[count].Epoch == end.Epoch && runs[count].First <= end.Sequence {
+		result = append(result, runs[count])
+		result[len(result)-1].Last = end.Sequence
+	}
+	return result
+}
+
+// appendAppliedClaims appends the Delivered runs that the application has committed since the last report.
+func (s *stream) appendAppliedClaims(claims []receipt.Claim) []receipt.Claim {
+	if s.reportedApplied == s.applied || s.needsReplay {
+		return claims
+	}
+	count := len(claims)
+	claims = trimRuns(claims, s.runs[countRunsThrough(s.runs, s.reportedApplied):], s.applied)
+	s.reportedApplied = s.applied
+	for _, run := range claims[count:] {
+		if run.Outcome == receipt.Delivered && run.End().After(s.released) {
+			run.First, run.Outcome = getFirstSequenceAfter(s.released, run.Epoch, run.First), receipt.Applied
+			claims[count] = run
+			count++
+		}
+	}
+	return claims[:count]
+}

@@ -1,0 +1,184 @@
+package inbox
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/storage/store"
+)
+
+// MaxStateBytes bounds the state that an application stores with its cursor.
+const MaxStateBytes = 1 << 20
+
+// Cursor has, for each sender, the last message or gap that the application has processed.
+type Cursor map[message.Sender]message.Serial
+
+// commits is the state of the application's commits.
+type commits struct {
+	state       []byte
+	checkpoints checkpointStore
+	// superseded has the records that the next checkpoint makes obsolete.
+	superseded []*store.Record
+	// isDirty means that a new checkpoint is needed. It is written with the next sync, or at dueAt.
+	isDirty bool
+	dueAt   monotonic.Time
+	waiters []func(monotonic.Time, error)
+	// isSyncing limits the buffer to one checkpoint, however slow the disk is.
+	isSyncing bool
+}
+
+// Commit stores cursor and state in one record, and then deletes the messages
+// through cursor. It copies both. A sender that cursor omits keeps its position;
+// a nil state keeps the stored one.
+//
+// done may be nil. It runs when the record is durable, which takes up to 500 ms,
+// or with an error. An invalid argument is reported before Commit returns.
+// After a disk error the commit still takes effect once the disk recovers.
+func (in *Inbox) Commit(now monotonic.Time, cursor Cursor, state []byte, done func(now monotonic.Time, err error)) {
+	if err := in.validateCommit(cursor, state); err != nil {
+		if done != nil {
+			done(now, err)
+		}
+		return
+	}
+	in.streams.applyCursor(cursor, func(s *stream, serial message.Serial) {
+		s.committed = serial
+		in.subscriber.markCritical(s)
+	})
+	if state != nil {
+		in.commits.state = append(in.commits.state[:0], state...)
+	}
+	if done != nil {
+		in.commits.waiters = append(in.commits.waiters, done)
+	}
+	in.commits.requestCheckpoint(now)
+}
+
+// Release is Commit with the stored state, except that the messages that it newly covers are never claimed as Applied.
+func (in *Inbox) Release(now monotonic.Time, cursor Cursor) error {
+	if err := in.validateCommit(cursor, nil); err != nil {
+		return err
+	}
+	in.streams.applyCursor(cursor, func(s *stream, serial message.Serial) {
+		if serial.After(s.committed) {
+			s.committed = serial
+			if serial.After(s.released) {
+				s.released = serial
+			}
+		}
+	})
+	in.commits.requestCheckpoint(now)
+	return nil
+}
+
+// CountUncommitted returns the number of entries that the application can read and has not committed.
+func (in *Inbox) CountUncommitted() (count int) {
+	for _, s := range in.streams.list {
+		count += s.confirmedCount - s.countCommitted()
+	}
+	return count
+}
+
+func (in *Inbox) validateCommit(cursor Cursor, state []byte) error {
+	if len(state) > MaxStateBytes {
+		return fmt.Errorf("state of %d bytes exceeds the limit of %d", len(state), MaxStateBytes)
+	}
+	return in.streams.validateCursor(cursor)
+}
+
+// GetCommitted returns copies of the cursor and state of the last Commit, also one before a restart.
+func (in *Inbox) GetCommitted() (Cursor, []byte) {
+	cursor := Cursor{}
+	for _, s := range in.streams.list {
+		if s.committed != (message.Serial{}) && !s.isZoneState {
+			cursor[s.sender] = s.committed
+		}
+	}
+	return cursor, slices.Clone(in.commits.state)
+}
+
+func (c *commits) requestCheckpoint(now monotonic.Time) {
+	c.isDirty, c.dueAt = true, min(c.dueAt, now.Add(commitDelay))
+}
+
+// writeCheckpoint adds a checkpoint to the sync that is about to start, if one is needed.
+func (in *Inbox) writeCheckpoint(now monotonic.Time) {
+	if !in.commits.isDirty {
+		return
+	}
+	if in.commits.isSyncing {
+		in.commits.dueAt = now.Add(commitDelay)
+		return
+	}
+	waiters := in.commits.waiters
+	in.commits.waiters, in.commits.dueAt = nil, monotonic.Never
+	notify := func(now monotonic.Time, err error) {
+		for _, done := range waiters {
+			done(now, err)
+		}
+	}
+	if err := in.log.Err(); err != nil {
+		in.commits.requestCheckpoint(now)
+		notify(now, err)
+		return
+	}
+	positions := in.appendCheckpoint()
+	in.commits.isSyncing = true
+	in.log.Sync(func(now monotonic.Time, err error) {
+		in.commits.isSyncing = false
+		if err != nil {
+			in.commits.requestCheckpoint(now)
+		} else {
+			in.finishCheckpoint(now, positions)
+		}
+		notify(now, err)
+	})
+}
+
+// checkpointPosition is what a checkpoint has of stream.committed and stream.deleted.
+type checkpointPosition struct{ committed, deleted message.Serial }
+
+// appendCheckpoint deletes the committed entries. It returns the position of each stream.
+func (in *Inbox) appendCheckpoint() []checkpointPosition {
+	positions := make([]checkpointPosition, len(in.streams.list))
+	for index, s := range in.streams.list {
+		positions[index] = checkpointPosition{s.committed, s.getSerialBefore(s.countCommitted())}
+	}
+	supersededRanges := in.missed.appendRecord(in.log)
+	in.commits.checkpoints.appendCommit(in.log, in.streams.list, in.commits.state)
+	in.commits.isDirty = false
+	// The releases follow the checkpoint, so they take effect only when it is durable.
+	releaseRecords(in.log, supersededRanges)
+	releaseRecords(in.log, in.commits.superseded...)
+	in.commits.superseded = nil
+	for _, s := range in.streams.list {
+		in.deleteCommitted(s)
+	}
+	return positions
+}
+
+func (s *stream) countCommitted() int { return countThrough(s.backlog[:s.confirmedCount], s.committed) }
+
+func (in *Inbox) deleteCommitted(s *stream) {
+	count := s.countCommitted()
+	for _, committed := range s.backlog[:count] {
+		in.admission.backlogCost -= committed.getCost()
+		in.releaseEntry(committed)
+	}
+	s.deleted = s.getSerialBefore(count)
+	s.backlog, s.confirmedCount = removeFirst(s.backlog, count), s.confirmedCount-count
+}
+
+func (in *Inbox) finishCheckpoint(now monotonic.Time, positions []checkpointPosition) {
+	for index, position := range positions {
+		s := in.streams.list[index]
+		if s.applied != position.deleted {
+			s.applied, in.uplink.appliedAt = position.deleted, min(in.uplink.appliedAt, now.Add(appliedDelay))
+		}
+		if s.durableCommitted = position.committed; len(s.pending) > 0 && s.committed.After(s.getResolved()) {
+			in.advanceStream(now, s)
+		}
+	}
+}

@@ -1,0 +1,213 @@
+// Package inbox is the receiving side of a node. It puts each sender's offers in
+// order, makes them durable, reports receipts, and hands messages to the
+// application exactly once. docs/storage.md describes its records and recovery.
+package inbox
+
+import (
+	"cmp"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/job"
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/storage/payload"
+	"github.com/kernwick/kernwick/internal/storage/store"
+)
+
+const (
+	logName         = "inbox"
+	minSegmentBytes = 1 << 20
+	maxSegmentBytes = 16 << 20
+	blockBytes      = 32 << 10
+	// partialPayloadLifetime is how long an interrupted transfer can be resumed without an offer.
+	partialPayloadLifetime = 10 * time.Minute
+	// reofferTimeout is how long after an Attach the relay may take to offer an interrupted transfer again, on an idle link.
+	reofferTimeout = 10 * time.Second
+
+	// moreOffersDelay is how long a sync waits for the offer that Offer.More announced.
+	moreOffersDelay = 50 * time.Millisecond
+	// commitDelay is how long a commit waits for a sync that it can share.
+	commitDelay = 500 * time.Millisecond
+	// appliedDelay is how long an Applied claim waits for a receipt that it can share.
+	appliedDelay = 600 * time.Millisecond
+)
+
+// Config describes an Inbox.
+type Config struct {
+	FS           store.FS
+	Submit       job.Submit
+	Capabilities identity.Capabilities
+	Random       *rand.ChaCha8
+	// Site is the node's site. If it is empty, zone states are handed to the subscriber like other messages.
+	Site string
+	// Logger may be nil.
+	Logger *slog.Logger
+	// FindDecoder returns the function that must accept a payload before it is
+	// delivered, or nil. It may be nil itself. Decoders run in jobs, several at once.
+	FindDecoder func(contentType string) func(*message.Header, io.Reader) error
+	// MaxBacklog bounds the uncommitted messages, at about 150 bytes of memory each.
+	// A large message counts once more for each 32 KiB, and safety messages may use
+	// a quarter more. The default grows with the advertised rate, from 16,384 to 524,288.
+	MaxBacklog int
+	// SegmentBytes is the size of the log's files. The default grows with the advertised rate, from 1 to 16 MiB, plus a random part of up to a half.
+	SegmentBytes int64
+}
+
+// scaleWithRate returns the advertised bytes per second divided by divisor, within the limits.
+func (c *Config) scaleWithRate(divisor, lowest, highest uint64) int {
+	return int(min(max(c.Capabilities.BytesPerSecond/divisor, lowest), highest))
+}
+
+// Counters are totals since Open.
+type Counters struct {
+	// PayloadBytes were received, and DistinctPayloadBytes of them were not duplicates.
+	PayloadBytes, DistinctPayloadBytes uint64
+	// CorruptionCount is the number of damaged regions found on the disk.
+	CorruptionCount uint64
+}
+
+// Inbox is not safe for concurrent use. Call Advance after any other method.
+type Inbox struct {
+	config   Config
+	log      *store.Log
+	payloads *payload.Table
+
+	// No part refers back to the Inbox.
+	streams    streamTable
+	offers     offerReader
+	admission  admission
+	transfers  transferTable
+	uplink     uplink
+	subscriber subscriber
+	commits    commits
+	missed     missedRanges
+	zones      zoneTracker
+
+	// unsynced lists the streams with resolved entries that are not confirmed yet.
+	unsynced []*stream
+	// refetches lists each stream.refetch that is not nil.
+	refetches []*refetch
+
+	syncAt, decoderRetryAt monotonic.Time
+	runningSyncCount       int
+	// onSync is finishSync, bound once to save an allocation per sync.
+	onSync func(monotonic.Time, error)
+
+	scratch  []byte
+	counters Counters
+	isClosed bool
+}
+
+// Open recovers the inbox that config.FS holds, or starts an empty one.
+func Open(now monotonic.Time, config Config) (*Inbox, error) {
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	config.MaxBacklog = cmp.Or(config.MaxBacklog, config.scaleWithRate(256, minDefaultBacklog, maxDefaultBacklog))
+	if config.SegmentBytes == 0 {
+		// Devices that get the same messages must not all start a segment, and so all be slow, at the same instant.
+		size := uint64(config.scaleWithRate(8, minSegmentBytes, maxSegmentBytes))
+		config.SegmentBytes = int64(size + config.Random.Uint64()%(size/2))
+	}
+	log, records, err := store.Open(store.Config{
+		FS: config.FS, Name: logName, SegmentBytes: config.SegmentBytes, Submit: config.Submit, Logger: config.Logger,
+	})
+	if err != nil {
+		return nil, err
+	}
+	in := &Inbox{
+		config: config,
+		log:    log,
+		payloads: payload.LoadTable(now, payload.TableConfig{
+			Log: log, BlockBytes: blockBytes, GracePeriod: partialPayloadLifetime, Logger: config.Logger,
+		}, records),
+		commits:        commits{dueAt: monotonic.Never},
+		zones:          newZoneTracker(config.Site),
+		syncAt:         monotonic.Never,
+		decoderRetryAt: monotonic.Never,
+	}
+	in.streams = streamTable{stateSender: in.zones.stateSender, bySender: map[message.Sender]*stream{}}
+	in.offers = offerReader{config: &in.config, stateSender: in.zones.stateSender}
+	in.admission = admission{config: &in.config, log: log, commits: &in.commits}
+	in.uplink = uplink{config: &in.config, streams: &in.streams, nonce: config.Random.Uint64(), appliedAt: monotonic.Never}
+	in.transfers = transferTable{config: &in.config, streams: &in.streams, uplink: &in.uplink, payloads: in.payloads, byID: map[uint64]*entry{}}
+	in.onSync = in.finishSync
+	in.recoverRecords(now, records)
+	in.zones.zones = Zones{}
+	return in, nil
+}
+
+// Advance starts the syncs and sends the messages that are due, and returns when to call it again.
+func (in *Inbox) Advance(now monotonic.Time) monotonic.Time {
+	if in.isClosed {
+		return monotonic.Never
+	}
+	if now >= in.decoderRetryAt {
+		in.retryDecoders(now)
+	}
+	in.resumeIfRecovered(now)
+	refetchRetryAt := in.retryRefetches(now)
+	if now >= min(in.syncAt, in.commits.dueAt) {
+		in.syncAt = monotonic.Never
+		in.writeCheckpoint(now)
+		in.runningSyncCount++
+		in.log.Sync(in.onSync)
+	}
+	deadline := min(in.payloads.Advance(now), in.log.Advance(now))
+	in.uplink.advanceReplay(now)
+	if now >= in.uplink.appliedAt {
+		in.uplink.sendClaims(false)
+	}
+	return min(deadline, in.syncAt, in.commits.dueAt, in.uplink.appliedAt, in.decoderRetryAt, refetchRetryAt, in.uplink.replay.getDeadline())
+}
+
+// IsWaitingForSync reports whether a sync is running and no transfer is open.
+func (in *Inbox) IsWaitingForSync() bool {
+	return in.runningSyncCount > 0 && len(in.transfers.byID) == 0
+}
+
+// IsSyncDue reports whether the next Advance starts a sync, because no further offer is announced.
+func (in *Inbox) IsSyncDue(now monotonic.Time) bool { return in.syncAt <= now }
+
+func (in *Inbox) requestSync(at monotonic.Time) { in.syncAt = min(in.syncAt, at) }
+
+// finishSync is the only path to a Delivered claim, besides recovery.
+func (in *Inbox) finishSync(now monotonic.Time, err error) {
+	in.runningSyncCount--
+	if err != nil {
+		in.requestSync(now) // The log paces the retries.
+		return
+	}
+	isUrgent := in.confirmDurableEntries(now)
+	in.confirmRefetches(now)
+	if len(in.uplink.claims) > 0 {
+		in.uplink.sendClaims(isUrgent)
+	}
+	for _, r := range in.refetches {
+		in.advanceRefetch(now, r)
+	}
+}
+
+// Counters returns the totals since Open.
+func (in *Inbox) Counters() Counters {
+	counters := in.counters
+	counters.CorruptionCount = uint64(in.log.CorruptionCount())
+	return counters
+}
+
+// Close writes the last commit, unless a write is running or failing, and closes
+// the files. It does not call the callbacks of unfinished commits.
+func (in *Inbox) Close() error {
+	if in.isClosed {
+		return nil
+	}
+	in.isClosed, in.uplink.send = true, nil
+	if in.commits.isDirty && in.log.Err() == nil {
+		in.appendCheckpoint()
+	}
+	return in.log.Close()
+}

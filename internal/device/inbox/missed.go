@@ -1,0 +1,108 @@
+package inbox
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/model/codec"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/receipt"
+	"github.com/kernwick/kernwick/internal/storage/store"
+)
+
+// missedDetail explains the refusal of a message that the application's cursor passed with a gap notice.
+const missedDetail = "the application already got a gap notice for this message"
+
+// missedRanges has the ranges that the application got as gap notices, perhaps from another disk, and
+// whose messages this disk may still fetch. The application never gets those, so they are refused.
+type missedRanges struct {
+	// streams has each stream whose missed is not empty.
+	streams []*stream
+	// record is nil, or the kindMissed record with the body stored.
+	record *store.Record
+	stored []byte
+}
+
+// NoteGap records that the application has handled gap; its reason is ignored. Call it for each gap
+// notice of a cursor before Subscribe, Commit or Release. The next commit makes it durable.
+func (in *Inbox) NoteGap(gap GapNotice) {
+	refusal := receipt.Claim{Sender: gap.Sender, Epoch: gap.Epoch, First: gap.First, Last: gap.Last, Outcome: receipt.Refused, Detail: missedDetail}
+	s := in.streams.bySender[gap.Sender]
+	if s == nil && in.streams.validateCursor(Cursor{gap.Sender: refusal.End()}) == nil {
+		s = in.streams.findStream(gap.Sender)
+	}
+	if s == nil || gap.First > gap.Last || !in.missed.addRange(s, refusal) {
+		return
+	}
+	// A message that was confirmed before the cursor was presented is neither confirmed again nor applied.
+	// A merged gap also spans messages that the application got. If it ends with a gap of this disk, they came from this disk.
+	last, isFound := searchEntries(s.backlog, refusal.End())
+	isFromThisDisk := isFound && s.backlog[last].gap != nil
+	first, _ := searchEntries(s.backlog[:s.confirmedCount], message.Serial{Epoch: gap.Epoch, Sequence: gap.First})
+	for _, confirmed := range s.backlog[first:countThrough(s.backlog[:s.confirmedCount], refusal.End())] {
+		if claim, isMissed := s.findRefusal(confirmed); isMissed && !confirmed.isRead && (!confirmed.isRecovered || !isFromThisDisk) {
+			s.replaceOutcome(claim)
+		}
+	}
+}
+
+func (m *missedRanges) addRange(s *stream, refusal receipt.Claim) (isAdded bool) {
+	if s.isSettled(refusal) || slices.Contains(s.missed, refusal) {
+		return false
+	}
+	if s.missed = append(s.missed, refusal); len(s.missed) == 1 {
+		m.streams = append(m.streams, s)
+	}
+	return true
+}
+
+// isSettled reports whether no message in the range of refusal can be confirmed any more.
+func (s *stream) isSettled(refusal receipt.Claim) bool {
+	return s.refetch == nil && !refusal.End().After(s.applied)
+}
+
+// findRefusal returns the claim for candidate, if it is a message in a missed range.
+func (s *stream) findRefusal(candidate *entry) (_ receipt.Claim, isMissed bool) {
+	for _, refusal := range s.missed {
+		if candidate.gap == nil && containsSerial(&refusal, candidate.serial) {
+			refusal.First, refusal.Last = candidate.serial.Sequence, candidate.serial.Sequence
+			return refusal, true
+		}
+	}
+	return receipt.Claim{}, false
+}
+
+// appendRecord stores the unsettled ranges if they have changed. It precedes the checkpoint whose cursor covers them.
+func (m *missedRanges) appendRecord(log *store.Log) (superseded *store.Record) {
+	var body []byte
+	m.streams = slices.DeleteFunc(m.streams, func(s *stream) bool {
+		s.missed = slices.DeleteFunc(s.missed, s.isSettled)
+		for index := range s.missed {
+			body = s.missed[index].Append(body)
+		}
+		return len(s.missed) == 0
+	})
+	if bytes.Equal(body, m.stored) {
+		return nil
+	}
+	superseded = m.record
+	if m.record, m.stored = nil, body; len(body) > 0 {
+		m.record = log.Append(kindMissed, body)
+	}
+	return superseded
+}
+
+// recoverMissed adds the ranges of a record. A range never becomes false, so superseded records are harmless.
+func (in *Inbox) recoverMissed(record *store.Record, body []byte) (isUsed bool, err error) {
+	for reader := codec.NewReader(body); reader.Len() > 0; {
+		refusal := receipt.ReadClaim(&reader)
+		if err := reader.Err(); err != nil {
+			return false, err
+		}
+		if s := in.streams.findStream(refusal.Sender); s != nil {
+			in.missed.addRange(s, refusal)
+		}
+	}
+	in.commits.superseded = append(in.commits.superseded, record)
+	return true, nil
+}

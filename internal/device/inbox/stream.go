@@ -1,0 +1,151 @@
+package inbox
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/receipt"
+	"github.com/kernwick/kernwick/internal/model/wire"
+	"github.com/kernwick/kernwick/internal/storage/payload"
+	"github.com/kernwick/kernwick/internal/storage/store"
+)
+
+// stream is the state of one sender.
+// Invariant: deleted <= confirmed <= resolved.
+type stream struct {
+	sender message.Sender
+	// isZoneState means that the node consumes the entries itself.
+	isZoneState bool
+
+	// pending has the messages after resolved, in order. Each is incomplete or waits for an earlier one.
+	pending []*entry
+	// gaps wait for an earlier message. They are stored only when they are resolved.
+	gaps              []wire.Gap
+	openTransferCount int
+	decoderCount      int
+	// isDecoderUnavailable pauses decoding until Inbox.decoderRetryAt.
+	isDecoderUnavailable bool
+
+	// backlog has the entries in (deleted, resolved], in order. The first confirmedCount are durable.
+	backlog        []*entry
+	confirmedCount int
+	// deleted is the last entry that was committed and released.
+	deleted message.Serial
+	// runs are the outcomes through the last confirmed entry, oldest first.
+	runs []receipt.Claim
+
+	// committed is the application's cursor. It may be ahead of resolved, or behind deleted.
+	committed message.Serial
+	// missed has a Refused claim for each unsettled gap of the application's cursor.
+	missed []receipt.Claim
+	// durableCommitted is committed in the last durable checkpoint.
+	durableCommitted message.Serial
+	// released is the last entry that was committed without being handled. Applied claims start after it.
+	released message.Serial
+	// applied is deleted in the last durable checkpoint, and reportedApplied is what the relay knows of it.
+	applied, reportedApplied message.Serial
+	// position is the last entry that the subscriber got.
+	position message.Serial
+	// lastSafety is the last confirmed safety message.
+	lastSafety message.Serial
+	// lastCritical is the last confirmed safety message or gap, unless the sender is reserved for zones.
+	lastCritical message.Serial
+
+	// refetch is nil unless committed messages are being fetched. parent is nil except in refetch.queue.
+	refetch *refetch
+	parent  *stream
+
+	// hasSafety means that a safety message has been pending since Open.
+	hasSafety bool
+	// needsReplay means that the relay has yet to get runs.
+	needsReplay                     bool
+	isUnsynced, isReady, isCritical bool
+}
+
+// entry is a message or a resolved gap. A long backlog consists of these, so it is small.
+type entry struct {
+	// serial is the last serial of a gap.
+	serial, previous message.Serial
+	// record is nil until a message is complete and decoded.
+	record *store.Record
+	// blob is nil if the record contains the payload.
+	blob *payload.Blob
+	// gap is nil for a message.
+	gap *wire.Gap
+	// arrival is nil once record is set.
+	arrival *arrival
+	// cached is the message for the subscriber, or nil if it has to be read from record.
+	cached   *cachedMessage
+	isSafety bool
+	// isRead means that a subscriber has got the entry since Open. For a recovered message, that is unknown before.
+	isRead, isRecovered bool
+}
+
+// arrival is the state of a message that is being fetched or decoded.
+type arrival struct {
+	stream *stream
+	header *message.Header
+	// transferID is 0 unless a Want is open. lossCount is that of the blob when it was sent.
+	transferID uint64
+	lossCount  uint32
+	phase      phase
+}
+
+type phase uint8
+
+const (
+	// phaseFetching means that bytes of the payload are missing.
+	phaseFetching phase = iota
+	// phaseWaiting means that the payload is complete, and the decoder is busy or unavailable.
+	phaseWaiting
+	phaseDecoding
+)
+
+func (e *entry) isFetching() bool { return e.arrival != nil && e.arrival.phase == phaseFetching }
+
+// getSerialBefore returns the end of the first count entries of the backlog.
+func (s *stream) getSerialBefore(count int) message.Serial {
+	if count == 0 {
+		return s.deleted
+	}
+	return s.backlog[count-1].serial
+}
+
+// getResolved returns the serial through which every message is stored, refused or skipped.
+func (s *stream) getResolved() message.Serial { return s.getSerialBefore(len(s.backlog)) }
+
+// getConfirmed returns the durable part of getResolved.
+func (s *stream) getConfirmed() message.Serial { return s.getSerialBefore(s.confirmedCount) }
+
+// searchEntries returns the index of the first entry at or after serial, and whether it is at serial.
+func searchEntries(entries []*entry, serial message.Serial) (int, bool) {
+	return slices.BinarySearchFunc(entries, serial, func(e *entry, serial message.Serial) int { return e.serial.Compare(serial) })
+}
+
+// countThrough returns the number of entries at or before serial.
+func countThrough(entries []*entry, serial message.Serial) int {
+	return sort.Search(len(entries), func(index int) bool { return entries[index].serial.After(serial) })
+}
+
+// removeFirst removes count entries, in time that does not grow with a long
+// remainder. A short remainder moves to the front, so that appends reuse the array.
+func removeFirst(entries []*entry, count int) []*entry {
+	const smallCount = 64
+	switch {
+	case count == len(entries) && cap(entries) > smallCount:
+		return nil
+	case len(entries) <= smallCount:
+		return slices.Delete(entries, 0, count)
+	}
+	clear(entries[:count])
+	return entries[count:]
+}
+
+// getFirstSequenceAfter returns where a range that starts at first in epoch continues after serial.
+func getFirstSequenceAfter(serial message.Serial, epoch message.Epoch, first uint64) uint64 {
+	if serial.Epoch == epoch {
+		return max(first, serial.Sequence+1)
+	}
+	return first
+}

@@ -1,0 +1,108 @@
+package inbox
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/wire"
+)
+
+// streamTable has the stream of each sender. Senders are never forgotten.
+type streamTable struct {
+	// stateSender is the sender of zone states, or empty.
+	stateSender message.Sender
+	// list is in order of creation, which keeps all output deterministic.
+	list     []*stream
+	bySender map[message.Sender]*stream
+	// senderBytes sums estimateClaimBytes over list.
+	senderBytes int
+}
+
+// findStream returns the stream of sender, which it creates if needed, or nil if there are too many.
+func (t *streamTable) findStream(sender message.Sender) *stream {
+	found := t.bySender[sender]
+	if found == nil && len(t.list) < maxSenderCount {
+		found = &stream{sender: sender, isZoneState: sender == t.stateSender && sender != ""}
+		t.list, t.bySender[sender] = append(t.list, found), found
+		t.senderBytes += estimateClaimBytes(sender)
+	}
+	return found
+}
+
+func (t *streamTable) validateCursor(cursor Cursor) error {
+	senderCount := len(t.list)
+	for sender := range cursor {
+		if t.bySender[sender] == nil {
+			if _, err := message.ParseSender(string(sender)); err != nil {
+				return fmt.Errorf("cursor: %w", err)
+			}
+			senderCount++
+		}
+	}
+	if senderCount > maxSenderCount {
+		return fmt.Errorf("cursor raises the number of senders to %d; the limit is %d", senderCount, maxSenderCount)
+	}
+	return nil
+}
+
+// applyCursor calls apply for each sender of cursor. It creates missing streams in a deterministic order.
+func (t *streamTable) applyCursor(cursor Cursor, apply func(*stream, message.Serial)) {
+	var missing []message.Sender
+	for sender, serial := range cursor {
+		if sender == t.stateSender {
+			continue
+		}
+		if s := t.bySender[sender]; s != nil {
+			apply(s, serial)
+		} else if len(sender) <= message.MaxSenderLength {
+			missing = append(missing, sender)
+		}
+	}
+	slices.Sort(missing)
+	for _, sender := range missing {
+		if s := t.findStream(sender); s != nil {
+			apply(s, cursor[sender])
+		}
+	}
+}
+
+// rankStreams returns the streams with a confirmed entry. If an Attach cannot list them
+// all, they are ordered by the cost of their omission, and then from the newest.
+func (t *streamTable) rankStreams() []*stream {
+	ranked := slices.DeleteFunc(slices.Clone(t.list), func(s *stream) bool { return s.getConfirmed() == message.Serial{} })
+	if t.hasManySenders() {
+		slices.Reverse(ranked)
+		slices.SortStableFunc(ranked, func(a, b *stream) int { return cmp.Compare(b.getOmissionCost(), a.getOmissionCost()) })
+	}
+	return ranked
+}
+
+// getOmissionCost bounds the messages that a relay would offer again. Safety messages and refetches come first.
+func (s *stream) getOmissionCost() uint64 {
+	cost := min(s.getConfirmed().Sequence, math.MaxInt64)
+	if s.hasSafety || s.refetch != nil {
+		cost += math.MaxInt64
+	}
+	return cost
+}
+
+func (t *streamTable) hasManySenders() bool { return t.senderBytes > maxAttachBytes }
+
+func estimateClaimBytes(sender message.Sender) int { return len(sender) + claimOverheadBytes }
+
+func (t *streamTable) buildAttach() (attach wire.Attach) {
+	budget := maxAttachBytes
+	for _, s := range t.rankStreams() {
+		if budget -= estimateClaimBytes(s.sender); budget < 0 {
+			break
+		}
+		attach.Resolved = append(attach.Resolved, message.ID{Sender: s.sender, Serial: s.getConfirmed()})
+	}
+	if t.hasManySenders() {
+		attach.MarkPartial()
+	}
+	return attach
+}

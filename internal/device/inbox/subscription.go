@@ -1,0 +1,181 @@
+package inbox
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/wire"
+	"github.com/kernwick/kernwick/internal/storage/store"
+)
+
+// ErrNotStored is wrapped by the error for a message that is not delivered, or is already deleted.
+var ErrNotStored = errors.New("message is not in the inbox")
+
+// GapReason says why the application will never get a range of messages.
+type GapReason string
+
+const (
+	// GapExpired means that retention ended before the messages arrived.
+	GapExpired GapReason = "expired"
+	// GapVersion means that the format, the content type or the decoder made the messages unusable.
+	GapVersion GapReason = "version"
+	// GapDeleted means that the messages were committed before, and the subscriber's cursor is older.
+	GapDeleted GapReason = "deleted"
+)
+
+// GapNotice stands for the messages of Sender in Epoch, with a sequence in [First, Last], that targeted this node.
+type GapNotice struct {
+	Sender      message.Sender
+	Epoch       message.Epoch
+	First, Last uint64
+	Reason      GapReason
+	// Detail explains GapVersion.
+	Detail string
+}
+
+// Entry is a message or a gap notice. The caller owns all of it.
+type Entry struct {
+	// Header is nil for a gap notice.
+	Header *message.Header
+	// Payload is nil if it was streamed to the disk. ReadPayload reads every payload.
+	Payload []byte
+	// Gap is nil for a message.
+	Gap *GapNotice
+	// cached holds Header and Payload, or is nil.
+	cached *cachedMessage
+}
+
+// ID returns the sender and its cursor position after the entry.
+func (e Entry) ID() message.ID {
+	if e.Gap != nil {
+		return message.ID{Sender: e.Gap.Sender, Serial: message.Serial{Epoch: e.Gap.Epoch, Sequence: e.Gap.Last}}
+	}
+	return e.Header.ID
+}
+
+// Subscribe makes Next start after cursor. It replaces the earlier subscription.
+func (in *Inbox) Subscribe(cursor Cursor) {
+	in.subscriber.isSubscribed = true
+	for _, s := range in.streams.list {
+		s.position = message.Serial{}
+	}
+	in.streams.applyCursor(cursor, func(s *stream, serial message.Serial) { s.position = serial })
+	for _, s := range in.streams.list {
+		in.subscriber.markReady(s)
+	}
+}
+
+// HasEntries reports whether Next has an entry, unless that turns out to be corrupt.
+func (in *Inbox) HasEntries() bool {
+	return in.subscriber.isSubscribed && slices.ContainsFunc(in.subscriber.ready, (*stream).hasEntry)
+}
+
+// Next returns the subscriber's next durable entry. Each sender's entries are in
+// order. Senders take turns, but those with a waiting safety message come first.
+func (in *Inbox) Next() (Entry, bool) {
+	for in.subscriber.isSubscribed && len(in.subscriber.ready) > 0 {
+		index := in.subscriber.selectReadyStream()
+		s := in.subscriber.ready[index]
+		s.isReady, in.subscriber.ready = false, slices.Delete(in.subscriber.ready, index, index+1)
+		if !s.hasEntry() {
+			continue
+		}
+		if next, isIntact := in.readNextEntry(s); isIntact {
+			s.position = next.ID().Serial
+			in.subscriber.markReady(s)
+			return next, true
+		}
+	}
+	return Entry{}, false
+}
+
+func (in *Inbox) readNextEntry(s *stream) (_ Entry, isIntact bool) {
+	if s.deleted.After(s.position) {
+		return s.newGapNotice(1, s.deleted, GapDeleted, ""), true
+	}
+	index := countThrough(s.backlog, s.position)
+	next := s.backlog[index]
+	next.isRead = true
+	switch {
+	case next.cached != nil:
+		cached := in.subscriber.takeCachedMessage(next)
+		return Entry{Header: &cached.header, Payload: cached.payload, cached: cached}, true
+	case next.gap == nil:
+		offer, err := in.readMessage(s, index)
+		return Entry{Header: offer.Header, Payload: offer.Payload}, err == nil
+	case next.gap.Reason == wire.GapExpired && next.gap.Detail == committedDetail:
+		return s.newGapNotice(next.gap.First, next.serial, GapDeleted, ""), true
+	case next.gap.Reason == wire.GapExpired:
+		return s.newGapNotice(next.gap.First, next.serial, GapExpired, ""), true
+	default:
+		return s.newGapNotice(next.gap.First, next.serial, GapVersion, next.gap.Detail), true
+	}
+}
+
+// newGapNotice returns a notice for the part of a range that follows the subscriber's position.
+func (s *stream) newGapNotice(first uint64, end message.Serial, reason GapReason, detail string) Entry {
+	return Entry{Gap: &GapNotice{
+		Sender: s.sender, Epoch: end.Epoch, First: getFirstSequenceAfter(s.position, end.Epoch, first), Last: end.Sequence,
+		Reason: reason, Detail: detail,
+	}}
+}
+
+// readMessage reads the record of the message at index of the backlog.
+func (in *Inbox) readMessage(s *stream, index int) (offer wire.Offer, err error) {
+	body, err := in.log.Read(s.backlog[index].record, nil)
+	if err == nil {
+		offer, err = parseMessage(body)
+	}
+	if err != nil {
+		in.rewindStream(s, index)
+	} else if offer.Encoding == wire.Absent {
+		offer.Payload = nil
+	}
+	return offer, err
+}
+
+// ReadPayload reads the payload of an uncommitted message, like io.ReaderAt.
+//
+// If the error wraps store.ErrCorrupt, the inbox fetches the message again, and
+// Next returns it and the sender's later entries again.
+func (in *Inbox) ReadPayload(id message.ID, offset int64, buffer []byte) (int, error) {
+	s := in.streams.bySender[id.Sender]
+	if s == nil {
+		return 0, fmt.Errorf("id %s: %w", id, ErrNotStored)
+	}
+	index, isFound := searchEntries(s.backlog[:s.confirmedCount], id.Serial)
+	if !isFound || s.backlog[index].gap != nil {
+		return 0, fmt.Errorf("id %s: %w", id, ErrNotStored)
+	}
+	if offset < 0 {
+		return 0, fmt.Errorf("offset %d must not be negative", offset)
+	}
+	count, err := in.copyPayload(s, index, offset, buffer)
+	if err != nil {
+		if resolved := s.getResolved(); s.position.After(resolved) {
+			s.position = resolved
+		}
+		return 0, fmt.Errorf("payload of %s will be fetched again: %w", id, err)
+	}
+	if count < len(buffer) {
+		return count, io.EOF
+	}
+	return count, nil
+}
+
+func (in *Inbox) copyPayload(s *stream, index int, offset int64, buffer []byte) (int, error) {
+	blob := s.backlog[index].blob
+	if blob == nil {
+		offer, err := in.readMessage(s, index)
+		return copy(buffer, offer.Payload[min(offset, int64(len(offer.Payload))):]), err
+	}
+	count := blob.CopyTo(buffer, uint32(min(offset, int64(blob.Size()))))
+	if !blob.IsComplete() {
+		in.rewindStream(s, index)
+		return 0, store.ErrCorrupt
+	}
+	return count, nil
+}

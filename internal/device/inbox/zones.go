@@ -1,0 +1,113 @@
+package inbox
+
+import (
+	"fmt"
+	"io"
+	"maps"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/receipt"
+	"github.com/kernwick/kernwick/internal/model/zonestate"
+)
+
+// maxStoredStates is the number of stored states that is worth a sync of its own to delete them.
+const maxStoredStates = 64
+
+// Zones is what the node knows of its site's zones. The caller must not modify any of it.
+type Zones struct {
+	// State is nil unless the last confirmed entry of the state sender is a state that arrived since Open.
+	State *zonestate.State
+	// ID is that of the last entry of the state sender that was confirmed since Open, or zero.
+	ID message.ID
+	// Payloads has an element for each of State.Payloads.
+	Payloads []ZonePayload
+	// Revision increases whenever a field above changes.
+	Revision uint64
+	// SafetyWaiting means that a safety message or a gap notice of another sender is uncommitted.
+	SafetyWaiting bool
+}
+
+// zoneTracker follows the zone states, which the node consumes in place of the application.
+// It keeps them only in memory, because the ledger repeats the state after each registration.
+type zoneTracker struct {
+	// The senders are empty if Config.Site is.
+	stateSender, payloadSender message.Sender
+	zones                      Zones
+	// unconfirmed has the parsed states that are not yet resolved and durable.
+	unconfirmed map[message.Serial]*zonestate.State
+	payloads    zonePayloads
+}
+
+func newZoneTracker(site string) zoneTracker {
+	if site == "" {
+		return zoneTracker{}
+	}
+	return zoneTracker{
+		stateSender: zonestate.GetStateSender(site), payloadSender: zonestate.GetPayloadSender(site),
+		unconfirmed: map[message.Serial]*zonestate.State{},
+	}
+}
+
+// parseState keeps a state until it is confirmed. If data is no state, it returns a decoder that rejects the message.
+func (z *zoneTracker) parseState(serial message.Serial, data []byte) (reject func(*message.Header, io.Reader) error) {
+	state, err := zonestate.Decode(data)
+	if err != nil {
+		return func(*message.Header, io.Reader) error { return err }
+	}
+	z.unconfirmed[serial] = &state
+	return nil
+}
+
+// confirmEntry makes the last confirmed entry of the state sender the current one.
+func (z *zoneTracker) confirmEntry(last *entry) {
+	z.zones.ID, z.zones.State = message.ID{Sender: z.stateSender, Serial: last.serial}, nil
+	if last.gap == nil {
+		z.zones.State = z.unconfirmed[last.serial]
+	}
+	maps.DeleteFunc(z.unconfirmed, func(serial message.Serial, _ *zonestate.State) bool { return !serial.After(last.serial) })
+	z.zones.Payloads = z.payloads.listPayloads(z.zones.State)
+	z.zones.Revision++
+}
+
+func (z *zoneTracker) addPayload(header *message.Header, data []byte) {
+	if isListed := z.payloads.addPayload(header, data); isListed {
+		z.zones.Payloads = z.payloads.listPayloads(z.zones.State)
+		z.zones.Revision++
+	}
+}
+
+// consumeStates releases the confirmed entries of the state sender, of which there is at least one.
+func (in *Inbox) consumeStates(now monotonic.Time, s *stream) {
+	last := s.backlog[s.confirmedCount-1]
+	s.committed, s.released = last.serial, last.serial
+	if in.zones.confirmEntry(last); s.confirmedCount >= maxStoredStates {
+		in.commits.requestCheckpoint(now)
+	}
+}
+
+// GetZones returns the zones as of the last receipt.
+func (in *Inbox) GetZones() Zones {
+	zones := in.zones.zones
+	zones.SafetyWaiting = in.subscriber.hasUncommittedSafety()
+	return zones
+}
+
+// AcknowledgeZones claims the state with id, and the delivered ones right before it, as applied.
+func (in *Inbox) AcknowledgeZones(id message.ID) error {
+	z := &in.zones
+	if id.Sender != z.stateSender || id.Serial.Sequence == 0 || id.Serial.After(z.zones.ID.Serial) {
+		return fmt.Errorf("id %s is not a zone state that this start of the node has reported", id)
+	}
+	run := in.streams.bySender[id.Sender].findRun(id.Serial)
+	if run != nil && run.Outcome == receipt.Delivered && id.Serial.After(in.uplink.handledState.End()) {
+		in.uplink.handledState = receipt.Claim{Sender: id.Sender, Epoch: run.Epoch, First: run.First, Last: id.Serial.Sequence, Outcome: receipt.Applied}
+		in.uplink.sendHandledState()
+	}
+	return nil
+}
+
+// PruneZonePayloads frees the payloads that no state will list, given when the node was last current with its site's ledger.
+func (in *Inbox) PruneZonePayloads(now, currentAt monotonic.Time) {
+	in.zones.payloads.pruneUnlisted(now, currentAt)
+}

@@ -1,0 +1,174 @@
+package inbox
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/wire"
+	"github.com/kernwick/kernwick/internal/model/zonestate"
+	"github.com/kernwick/kernwick/internal/storage/store"
+	"github.com/kernwick/kernwick/internal/storage/store/storetest"
+)
+
+var stateSender, payloadSender = zonestate.GetStateSender("s0"), zonestate.GetPayloadSender("s0")
+
+func withSite(config *Config) { config.Site = "s0" }
+
+func newSafetyOffer(sender message.Sender, sequence uint64, data []byte) *wire.Offer {
+	offer := newOffer(sender, sequence-1, sequence, 0)
+	offer.Payload, offer.Header.Size, offer.Header.Digest, offer.Header.Priority = data, uint32(len(data)), message.ComputeDigest(data), message.Safety
+	return offer
+}
+
+// newStateOffer returns a state in which the payload of each closed zone is its name.
+func newStateOffer(sequence uint64, closed ...string) *wire.Offer {
+	state := zonestate.State{MaxStalenessMS: 2000, Closed: closed}
+	for _, zone := range closed {
+		state.Payloads = append(state.Payloads, zonestate.Payload{Zone: zone, Holder: "door", SHA256: message.ComputeDigest([]byte(zone)).String()})
+	}
+	offer := newSafetyOffer(stateSender, sequence, state.Encode())
+	offer.Header.ContentType = zonestate.ContentType
+	return offer
+}
+
+// expectZones compares the closed zones, each with its payload, or "none".
+func (f *fixture) expectZones(expected string) {
+	f.t.Helper()
+	zones := f.inbox.GetZones()
+	var actual []string
+	if zones.State == nil {
+		actual = []string{"none"}
+	}
+	for _, payload := range zones.Payloads {
+		actual = append(actual, fmt.Sprintf("%s=%s", payload.Zone, payload.Data))
+	}
+	if strings.Join(actual, " ") != expected {
+		f.t.Fatalf("zones = %q, expected %q", actual, expected)
+	}
+}
+
+func (f *fixture) acknowledgeState(sequence uint64) error {
+	return f.inbox.AcknowledgeZones(message.ID{Sender: stateSender, Serial: newSerial(sequence)})
+}
+
+func TestStatesBypassTheApplicationAndAreAppliedOnlyWhenAcknowledged(t *testing.T) {
+	f := openInbox(t, store.NewMemFS(), withSite, withDecoder(func(*message.Header, io.Reader) error { return errors.New("rejected") }),
+		func(config *Config) { config.Capabilities.ContentTypes = []string{"text/plain"} })
+	f.sendOffers(newStateOffer(1), newStateOffer(2, "a"), newStateOffer(3, "a", "b"))
+	f.inbox.Commit(f.Now, Cursor{stateSender: newSerial(9)}, nil, nil)
+	f.RunFor(commitDelay + appliedDelay)
+	f.expectClaims("delivered 1-3")
+	f.expectZones("a= b=")
+	f.inbox.Subscribe(Cursor{})
+	f.expectEntries("")
+	if cursor, _ := f.inbox.GetCommitted(); len(cursor) > 0 || f.inbox.CountUncommitted() > 0 {
+		t.Errorf("cursor = %v with %d uncommitted entries", cursor, f.inbox.CountUncommitted())
+	}
+	if f.acknowledgeState(4) == nil {
+		t.Error("a future state was acknowledged")
+	}
+	storetest.Require(t, errors.Join(f.acknowledgeState(2), f.acknowledgeState(2), f.acknowledgeState(1)))
+	f.expectClaims("applied 1-2")
+	f.inbox.Attach(f.Now, f.receiveMessage)
+	f.expectClaims("delivered 1-3, applied 1-2")
+}
+
+func TestStateOfAnEarlierStartDoesNotCount(t *testing.T) {
+	f := openInbox(t, store.NewMemFS(), withSite)
+	f.sendOffers(newStateOffer(1, "a"))
+	storetest.Require(t, f.acknowledgeState(1))
+	f = openInbox(t, f.fs.Crash(nil), withSite)
+	f.expectZones("none")
+	f.expectEntries("")
+	if f.expectClaims("delivered 1-1"); f.acknowledgeState(1) == nil {
+		t.Error("the state of an earlier start was acknowledged")
+	}
+}
+
+func TestSkippedOrRefusedStateEndsTheEarlierOne(t *testing.T) {
+	f := openInbox(t, store.NewMemFS(), withSite)
+	f.sendOffers(newStateOffer(1, "a"))
+	f.sendGap(&wire.Gap{Previous: newSerial(1), Sender: stateSender, Epoch: 1, First: 2, Last: 100_000})
+	f.expectZones("none")
+	f.claims = nil
+	storetest.Require(t, f.acknowledgeState(100_000))
+	f.expectClaims("")
+	f.sendOffers(newStateOffer(100_001, "b"))
+	f.expectZones("b=")
+	f.sendOffers(newSafetyOffer(stateSender, 100_002, []byte("{}")))
+	f.expectZones("none")
+	f.expectEntries("")
+	if last := f.claims[len(f.claims)-1]; !strings.Contains(last.Detail, "zone state must have") {
+		t.Errorf("claim of an invalid state = %+v", last)
+	}
+}
+
+func TestLargeStateAndPayloadAreFetched(t *testing.T) {
+	f, zone := openInbox(t, store.NewMemFS(), withSite), strings.Repeat("z", fetchedBytes)
+	for _, offer := range []*wire.Offer{newStateOffer(1, zone), newSafetyOffer(payloadSender, 1, []byte(zone))} {
+		f.sendOffers(&wire.Offer{Header: offer.Header})
+		f.serveWant(offer.Payload, offer.Header.Size)
+	}
+	f.expectZones(zone + "=" + zone)
+}
+
+func TestStatesPassAFullBacklogAndDoNotAccumulate(t *testing.T) {
+	f := openInbox(t, store.NewMemFS(), withSite, func(config *Config) { config.MaxBacklog = 4 })
+	f.sendOffers(newChain(closures, 1, 4)...)
+	for sequence := range uint64(1000) {
+		f.sendOffers(newStateOffer(sequence+1, fmt.Sprint(sequence)))
+		f.RunFor(commitDelay / 10)
+	}
+	if f.expectZones("999="); len(f.inbox.streams.bySender[stateSender].backlog) > 2*maxStoredStates || len(f.attaches) != 1 {
+		t.Errorf("%d states are stored after %d Attaches", len(f.inbox.streams.bySender[stateSender].backlog), len(f.attaches))
+	}
+}
+
+func TestPayloadLastsAsLongAsItsClosure(t *testing.T) {
+	f := openInbox(t, store.NewMemFS(), withSite)
+	prune := func(staleness time.Duration) {
+		for range 2 {
+			f.RunFor(time.Second)
+			f.inbox.PruneZonePayloads(f.Now, f.Now.Add(-staleness))
+		}
+	}
+	f.sendOffers(newSafetyOffer(payloadSender, 1, []byte("a")), newSafetyOffer(payloadSender, 2, []byte("reopened")))
+	prune(time.Minute)
+	f.sendOffers(newStateOffer(1, "a", "b"))
+	f.expectZones("a=a b=")
+	f.sendOffers(newSafetyOffer(payloadSender, 3, []byte("b")))
+	f.inbox.Commit(f.Now, Cursor{payloadSender: newSerial(3)}, nil, nil)
+	f.sendGap(&wire.Gap{Previous: newSerial(1), Sender: stateSender, Epoch: 1, First: 2, Last: 2})
+	prune(0)
+	f.sendOffers(newStateOffer(3, "b"))
+	prune(0)
+	if f.expectZones("b=b"); len(f.inbox.zones.payloads.stored) != 1 {
+		t.Errorf("%d payloads are stored, expected 1", len(f.inbox.zones.payloads.stored))
+	}
+}
+
+func TestOnlySafetyMessagesAndGapsOfOtherSendersCountAsWaiting(t *testing.T) {
+	f := openInbox(t, store.NewMemFS(), withSite)
+	for index, step := range []struct {
+		run      func()
+		expected bool
+	}{
+		{func() {
+			f.sendOffers(newStateOffer(1), newSafetyOffer(payloadSender, 1, nil), newOffer(closures, 0, 1, 1))
+		}, false},
+		{func() { f.sendOffers(newSafetyOffer(closures, 2, nil), newOffer(closures, 2, 3, 1)) }, true},
+		{func() { f.commitThrough(2) }, false},
+		{func() { f.sendGap(newGap(3, 4, 4)) }, true},
+		{func() { f = openInbox(t, f.fs.Crash(nil), withSite) }, true},
+		{func() { f.commitThrough(4) }, false},
+	} {
+		if step.run(); f.inbox.GetZones().SafetyWaiting != step.expected {
+			t.Errorf("SafetyWaiting after step %d is not %t", index, step.expected)
+		}
+	}
+}

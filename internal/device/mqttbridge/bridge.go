@@ -1,0 +1,125 @@
+package mqttbridge
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/eclipse/paho.golang/packets"
+	"github.com/eclipse/paho.golang/paho"
+
+	"github.com/kernwick/kernwick"
+	"github.com/kernwick/kernwick/internal/base/boottime"
+	"github.com/kernwick/kernwick/internal/device/local"
+)
+
+const (
+	keepAliveSeconds = 5
+	// ackQueueLength bounds the unread acknowledgements. A dropped one costs a repetition.
+	ackQueueLength = 16
+)
+
+// session is one connection to the broker and one subscription to the node. A failure of either ends both.
+type session struct {
+	config *Config
+	bootID string
+	topics topics
+	node   *local.Client
+	broker *paho.Client
+	// entryAcks has the acknowledgements of entries, and zoneAcks those of zone states.
+	entryAcks, zoneAcks chan kernwick.ID
+}
+
+// Run forwards entries until ctx ends or another program subscribes to the node. It outlasts restarts of the node and the broker.
+func Run(ctx context.Context, config Config) error {
+	if err := config.Validate(); err != nil {
+		return err
+	}
+	if config.readClock == nil {
+		config.readClock = boottime.Now
+	}
+	bootID, err := readBootID()
+	if err != nil {
+		return err
+	}
+	node := local.NewClient(config.SocketPath)
+	defer node.Close()
+	for loggedError := ""; ; {
+		current := session{
+			config: &config, bootID: bootID, node: node,
+			entryAcks: make(chan kernwick.ID, ackQueueLength), zoneAcks: make(chan kernwick.ID, ackQueueLength),
+		}
+		err := current.runUntilFailure(ctx)
+		switch {
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, kernwick.ErrReplaced):
+			return fmt.Errorf("another program reads the node's inbox: %w", err)
+		case err.Error() != loggedError:
+			loggedError = err.Error()
+			config.Logger.Warn("the bridge is not forwarding, and will retry", "error", err)
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(config.RetryInterval):
+		}
+	}
+}
+
+// runUntilFailure returns the first failure.
+func (s *session) runUntilFailure(ctx context.Context) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	health, err := s.node.GetHealth(ctx)
+	if err != nil {
+		return err
+	}
+	if s.topics, err = newTopics(s.config.TopicTemplate, s.config.PrefixTemplate, health.Name, health.Site); err != nil {
+		return err
+	}
+	if err := s.connectToBroker(ctx, "kernwick-"+health.Name, cancel); err != nil {
+		return fmt.Errorf("broker %s: %w", s.config.BrokerAddress, err)
+	}
+	s.config.Logger.Info("the bridge is connected", "broker", s.config.BrokerAddress, "status_topic", s.topics.status, "commit", s.config.CommitMode)
+	var group sync.WaitGroup
+	group.Go(func() { cancel(s.publishStatuses(ctx)) })
+	group.Go(func() { cancel(s.forwardEntries(ctx)) })
+	group.Go(func() { cancel(s.publishZones(ctx)) })
+	group.Go(func() { cancel(s.forwardZoneAcks(ctx)) })
+	group.Wait()
+	return context.Cause(ctx)
+}
+
+// connectToBroker opens a connection that lasts until ctx ends. It ends without a DISCONNECT, so the broker always publishes the will.
+func (s *session) connectToBroker(ctx context.Context, clientID string, fail func(error)) error {
+	connection, err := new(net.Dialer).DialContext(ctx, "tcp", s.config.BrokerAddress)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, func() { _ = connection.Close() })
+	s.broker = paho.NewClient(paho.ClientConfig{
+		Conn:              packets.NewThreadSafeConn(connection),
+		OnPublishReceived: []func(paho.PublishReceived) (bool, error){s.handleAck},
+		OnClientError:     func(err error) { fail(fmt.Errorf("broker %s: %w", s.config.BrokerAddress, err)) },
+		OnServerDisconnect: func(disconnect *paho.Disconnect) {
+			fail(fmt.Errorf("broker %s disconnected with reason code %#x", s.config.BrokerAddress, disconnect.ReasonCode))
+		},
+	})
+	answer, err := s.broker.Connect(ctx, &paho.Connect{
+		ClientID: clientID, CleanStart: true, KeepAlive: keepAliveSeconds,
+		WillMessage: &paho.WillMessage{Topic: s.topics.status, QoS: 1, Retain: true, Payload: disconnectedStatus},
+		Username:    s.config.Username, UsernameFlag: s.config.Username != "",
+		Password: []byte(s.config.Password), PasswordFlag: s.config.Password != "",
+	})
+	if err != nil && answer != nil {
+		return fmt.Errorf("connection refused: %s", (&packets.Connack{ReasonCode: answer.ReasonCode}).Reason())
+	}
+	if err == nil && s.config.CommitMode == CommitOnAck {
+		_, err = s.broker.Subscribe(ctx, &paho.Subscribe{Subscriptions: []paho.SubscribeOptions{{Topic: s.topics.ack, QoS: 1, NoLocal: true}}})
+	}
+	return err
+}

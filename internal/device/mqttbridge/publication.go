@@ -1,0 +1,54 @@
+package mqttbridge
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+
+	"github.com/eclipse/paho.golang/paho"
+
+	"github.com/kernwick/kernwick"
+	"github.com/kernwick/kernwick/internal/device/local"
+)
+
+const (
+	jsonContentType = "application/json"
+	// maxPayloadBytes leaves room for the topic and the properties in MQTT's largest packet.
+	maxPayloadBytes = 255 << 20
+)
+
+// buildPublication reads the payload of entry, and returns its MQTT message.
+func buildPublication(entry kernwick.Entry, topics *topics) (publication *paho.Publish, err error) {
+	properties := &paho.PublishProperties{ResponseTopic: topics.ack}
+	properties.User.Add("id", entry.ID.String()).Add("sender", entry.ID.Sender).
+		Add("epoch", strconv.FormatUint(entry.ID.Epoch, 10)).Add("sequence", strconv.FormatUint(entry.ID.Sequence, 10))
+	publication = &paho.Publish{QoS: 1, Properties: properties}
+	message := entry.Message
+	if message == nil {
+		publication.Topic, publication.Retain, properties.ContentType = topics.gapsPrefix+entry.ID.Sender, true, jsonContentType
+		publication.Payload, err = json.Marshal(local.Describe(entry))
+		return publication, err
+	}
+	if message.Size > maxPayloadBytes {
+		return nil, fmt.Errorf("message %s has %d bytes, above MQTT's limit of %d", entry.ID, message.Size, maxPayloadBytes)
+	}
+	// Brokers disconnect for some Unicode characters, so publishers' text is sent as ASCII.
+	properties.User.Add("priority", string(message.Priority)).Add("subject", escapeText(message.Subject))
+	for _, key := range slices.Sorted(maps.Keys(message.Attributes)) {
+		properties.User.Add("attribute."+escapeText(key), escapeText(message.Attributes[key]))
+	}
+	properties.ContentType = message.ContentType
+	if strings.ContainsFunc(message.ContentType, func(character rune) bool { return character > unicode.MaxASCII }) {
+		properties.ContentType = escapeText(message.ContentType)
+	}
+	publication.Topic, publication.Payload = topics.getMessageTopic(message), make([]byte, message.Size)
+	if _, err := io.ReadFull(message.Payload, publication.Payload); err != nil {
+		return nil, fmt.Errorf("read message %s from the node: %w", entry.ID, err)
+	}
+	return publication, nil
+}

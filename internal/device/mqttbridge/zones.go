@@ -1,0 +1,69 @@
+package mqttbridge
+
+import (
+	"context"
+	"encoding/json"
+	"time"
+
+	"github.com/kernwick/kernwick"
+	"github.com/kernwick/kernwick/internal/device/local"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/zonestate"
+)
+
+// zonesInterval is the time between publications while the zone state does not change.
+const zonesInterval = 100 * time.Millisecond
+
+// zonesNotice is the payload of the zones topic.
+type zonesNotice struct {
+	ID      kernwick.ID `json:"id,omitzero"`
+	Closed  []string    `json:"closed"`
+	Current bool        `json:"current"`
+	Problem string      `json:"problem,omitempty"`
+	deadline
+}
+
+// publishZones repeats the whole state, so a consumer that starts needs no history. It does not wait for entries.
+// It publishes nothing before the first state, which a device of a class without zone_state never gets.
+func (s *session) publishZones(ctx context.Context) (err error) {
+	var zones local.Zones
+	for hasHadState := false; ; {
+		requestedAt := s.config.readClock()
+		if zones, err = s.node.GetZones(ctx, zones.Version, zonesInterval); err != nil {
+			return err
+		}
+		if hasHadState = hasHadState || zones.ID != (kernwick.ID{}); !hasHadState {
+			continue
+		}
+		validFor := time.Duration(zones.ValidForMilliseconds) * time.Millisecond
+		payload, err := json.Marshal(zonesNotice{
+			ID: zones.ID, Closed: zones.Closed, Current: zones.Current, Problem: zones.Problem,
+			deadline: newDeadline(s.bootID, requestedAt.Add(validFor)),
+		})
+		if err != nil {
+			return err
+		}
+		if err := s.publishTransient(ctx, s.topics.zones, payload); err != nil {
+			return err
+		}
+	}
+}
+
+func isZoneState(id kernwick.ID) bool {
+	sender := message.Sender(id.Sender)
+	return sender == zonestate.GetStateSender(sender.Site())
+}
+
+// forwardZoneAcks survives an ID that the node refuses. The session's other requests detect a failure of the node.
+func (s *session) forwardZoneAcks(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case id := <-s.zoneAcks:
+			if err := s.node.AcknowledgeZones(ctx, id); err != nil && ctx.Err() == nil {
+				s.config.Logger.Warn("the node did not accept the acknowledgement of a zone state", "id", id, "error", err)
+			}
+		}
+	}
+}

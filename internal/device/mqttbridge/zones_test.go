@@ -1,0 +1,60 @@
+package mqttbridge
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
+	"github.com/kernwick/kernwick/internal/ledger"
+)
+
+// waitForZones returns a valid notice that has the closed zones.
+func (c *consumer) waitForZones(closed ...string) (notice *zonesNotice) {
+	c.t.Helper()
+	c.WaitUntil("the zone state is current", func() bool {
+		notice = c.latestZones.Load()
+		return notice != nil && notice.Current && notice.isValid(c.t) && slices.Equal(notice.Closed, closed)
+	})
+	return notice
+}
+
+func TestRebootedRobotLearnsAndAcknowledgesAStandingClosure(t *testing.T) {
+	t.Parallel()
+	f := startDevice(t, fleettest.StartRobotWith(t, "{zone_state: true}"), CommitOnAck)
+	gateways, _ := f.ServeAPI()
+	isClear := func(level client.Level) bool {
+		clearance, err := gateways.GetZoneClearance(f.Context, "s00", fleettest.Zone, level)
+		fleettest.RequireSuccess(t, err)
+		return clearance.Clear
+	}
+	f.Publish(ledger.Publish{}, nil) // An entry that is never acknowledged must not delay the zone state.
+	robot, stopBridge := f.connectConsumer("kernwick/device/zones"), f.startBridge()
+	openState := robot.waitForZones().ID
+	_, err := gateways.CloseZone(f.Context, client.Closure{Site: "s00", Zone: fleettest.Zone, Holder: "door"})
+	fleettest.RequireSuccess(t, err)
+	for _, isRebooted := range []bool{false, true} {
+		if isRebooted {
+			stopBridge()
+			f.stopNode()
+			f.killBroker()
+			f.startBroker("allow_anonymous true")
+			f.startNode()
+			robot, stopBridge = f.connectConsumer("kernwick/device/zones"), f.startBridge()
+		}
+		closedState := robot.waitForZones(fleettest.Zone).ID
+		futureState := closedState
+		futureState.Sequence += 100
+		robot.sendAck(openState.String())
+		robot.sendAck(futureState.String())
+		f.WaitUntil("the closure is delivered", func() bool { return isClear(client.LevelDelivered) })
+		f.connectConsumer("kernwick/device/zones").waitForZones(fleettest.Zone)
+		if isClear(client.LevelApplied) {
+			t.Fatal("the closure is applied without an acknowledgement since the start")
+		}
+		robot.sendAck(closedState.String())
+		f.WaitUntil("the closure is applied", func() bool { return isClear(client.LevelApplied) })
+	}
+	f.stopNode()
+	f.WaitUntil("the zone state has lapsed", func() bool { return !robot.latestZones.Load().isValid(t) })
+}

@@ -1,0 +1,109 @@
+package uplink
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/transport/dial"
+	"github.com/kernwick/kernwick/internal/transport/link"
+)
+
+const (
+	// connectedRelayCount is the primary and the standby.
+	connectedRelayCount = 2
+	// dialGrace is how long a dial may take before further relays are dialed in parallel.
+	dialGrace = 150 * time.Millisecond
+	// maxParallelDials bounds the unanswered dials. At the bound, dials older than
+	// dialTimeout are suspended for dialCoolDown to make room for other relays.
+	maxParallelDials = 6
+	dialTimeout      = 450 * time.Millisecond
+	dialCoolDown     = 5 * time.Second
+)
+
+// dialCounts classifies the relays that rank before a candidate.
+type dialCounts struct{ usable, pending, overdue int }
+
+// allowsDial reports whether a first dial to next is needed.
+func (c dialCounts) allowsDial(next *candidate) bool {
+	// A fallback that answered first would take the credit for the link to a nearer relay.
+	if next.isFallback() && c.usable > 0 && c.pending > 0 {
+		return false
+	}
+	return c.usable+c.pending < connectedRelayCount+c.overdue && c.pending+c.overdue < maxParallelDials
+}
+
+// updateDialed dials the primary, and relays in order of preference until two
+// are usable. It returns when the decision must be made again.
+func (s *Selector) updateDialed(now monotonic.Time) monotonic.Time {
+	deadline := monotonic.Never
+	var counts dialCounts
+	// A primary of low rank counts too: a third link would take a share of its window.
+	if s.primary != nil && s.primary.isUsable() {
+		counts.usable++
+	}
+	hasCredit := s.config.Pool.HasLinkCredit()
+	s.dialed, s.targets = s.dialed[:0], s.targets[:0]
+	for _, next := range s.candidates {
+		isNeeded := counts.usable < connectedRelayCount && s.isDialable(now, next)
+		if isNeeded && next.missingSince == 0 && !next.isUsable() {
+			isNeeded = counts.allowsDial(next)
+		}
+		if !isNeeded && next != s.primary {
+			if counts.usable < connectedRelayCount && next.skipUntil > now {
+				deadline = min(deadline, next.skipUntil)
+			}
+			*next = candidate{relay: next.relay, skipUntil: next.skipUntil}
+			continue
+		}
+		s.dialed = append(s.dialed, next)
+		s.targets = append(s.targets, dial.Target{Name: next.relay.Name, Address: next.relay.Address})
+		if next.isUsable() {
+			if next.missingSince = 0; next != s.primary {
+				counts.usable++
+			}
+			continue
+		}
+		// A dial that waits for this node's credit says nothing about the relay.
+		if next.missingSince == 0 || !hasCredit && next.link == nil && now.Sub(next.missingSince) <= dialGrace {
+			next.missingSince = now
+		}
+		if graceEnd := next.missingSince.Add(dialGrace); now < graceEnd {
+			counts.pending++
+			if deadline = min(deadline, graceEnd); !hasCredit {
+				deadline = min(deadline, now.Add(link.CreditPollInterval))
+			}
+		} else {
+			counts.overdue++
+		}
+	}
+	s.config.Pool.Update(now, &s.dialSet, s.targets)
+	if counts.usable < connectedRelayCount && counts.pending+counts.overdue >= maxParallelDials && s.hasUndialed(now) {
+		s.suspendOverdueDials(now)
+		deadline = min(deadline, now.Add(dialGrace))
+	}
+	return deadline
+}
+
+// isDialable excludes a second fallback beside a busy one. It would take the last credit for a link, and block the return to this site.
+func (s *Selector) isDialable(now monotonic.Time, next *candidate) bool {
+	if primary := s.primary; next.isFallback() && primary != nil && primary.isFallback() && primary.isUsable() && primary.link.IsBusy() {
+		return false
+	}
+	return now >= next.skipUntil
+}
+
+func (s *Selector) hasUndialed(now monotonic.Time) bool {
+	return slices.ContainsFunc(s.candidates, func(c *candidate) bool {
+		return now >= c.skipUntil && c.link == nil && c.missingSince == 0
+	})
+}
+
+func (s *Selector) suspendOverdueDials(now monotonic.Time) {
+	for _, dialed := range s.dialed {
+		if dialed.missingSince != 0 && now.Sub(dialed.missingSince) >= dialTimeout {
+			// Jitter is not needed: nodes rank relays differently and start at different times.
+			dialed.skipUntil = now.Add(min(dialCoolDown, time.Duration(len(s.candidates))*dialTimeout/maxParallelDials))
+		}
+	}
+}

@@ -1,0 +1,142 @@
+package api
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/audit"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/roster"
+)
+
+const (
+	jsonLinesContentType = "application/jsonl"
+	// auditTimeout is how long an export waits for each answer. It covers an election.
+	auditTimeout = 3 * time.Second
+)
+
+// auditExport writes the response of one export.
+type auditExport struct {
+	*exchange
+	output *bufio.Writer
+}
+
+// exportAudit cannot report an error once the response has begun, so only a finished export has the last line.
+func (x *exchange) exportAudit() error {
+	filter, sites, err := x.parseAuditQuery()
+	if err != nil {
+		return err
+	}
+	x.statusCode = http.StatusOK
+	setContentType(x.writer.Header(), jsonLinesContentType)
+	export := &auditExport{exchange: x, output: bufio.NewWriter(x.writer)}
+	if export.flushLines() != nil || x.request.Method == http.MethodHead {
+		return nil
+	}
+	for _, site := range sites {
+		if err := export.writeSite(site, filter); err != nil {
+			x.logger.Warn("an audit export is interrupted", "caller", x.claims.Name, "site", site.Site, "error", err)
+			return nil
+		}
+	}
+	_ = cmp.Or(export.writeLine(&client.AuditEvent{Kind: client.AuditEnd}), export.flushLines())
+	return nil
+}
+
+func (x *exchange) parseAuditQuery() (filter audit.Filter, sites []*roster.Roster, err error) {
+	filter = audit.Filter{Since: x.query.getAuditTime("since"), Until: x.query.getAuditTime("until"), Kinds: parseParameter(&x.query, "kind", nil, audit.ParseKinds)}
+	site, id := x.query.getText("site"), parseOptional(&x.query, "message", message.ParseID)
+	switch {
+	case x.query.err != nil:
+		err = x.query.err
+	case filter.Until != 0 && filter.Until < filter.Since:
+		err = newProblem(http.StatusBadRequest, "until", x.query.values.Get("until"), "is before since %q", x.query.values.Get("since"))
+	case id != nil && site != "" && site != id.Sender.Site():
+		err = newProblem(http.StatusUnprocessableEntity, "site", site, "is not the site of message %s", id)
+	case id != nil:
+		filter.Message, site = audit.ConvertID(*id), id.Sender.Site()
+		err = x.authorizeSender(id.Sender, "message", id.String(), http.StatusNotFound)
+	case len(x.claims.Senders) > 0:
+		err = newProblem(http.StatusForbidden, "message", "", "is required, because token %q is limited to the senders %v", x.claims.Name, x.claims.Senders)
+	case site != "":
+		_, err = x.authorizeSite(site, "site", site, http.StatusUnprocessableEntity)
+	}
+	sites = slices.DeleteFunc(x.listPermittedRosters(), func(candidate *roster.Roster) bool { return site != "" && candidate.Site != site })
+	return filter, sites, err
+}
+
+func (q *queryReader) getAuditTime(name string) audit.Time {
+	return parseParameter(q, name, 0, func(text string) (audit.Time, error) {
+		instant, err := time.Parse(time.RFC3339, text)
+		if err != nil || instant.UnixMilli() < 0 {
+			return 0, fmt.Errorf("%s %q must be a time since 1970 such as 2030-01-31T12:00:00Z", name, text)
+		}
+		return max(audit.ConvertTime(instant), 1), nil
+	})
+}
+
+func (e *auditExport) writeSite(site *roster.Roster, filter audit.Filter) error {
+	merge := &audit.Merge{
+		Voters: site.ListVoterNames(e.gateway.GetRosters()), Filter: filter,
+		Fetch: func(voter string, query audit.Query) (*audit.Page, error) {
+			response, err := e.callLedger(site.Site, &ledger.Request{Audit: &ledger.AuditQuery{Voter: voter, Query: query}}, auditTimeout)
+			if err != nil {
+				return nil, err
+			}
+			return response.Audit, nil
+		},
+		HandleEvents: func(events []audit.Event) error { return e.writeEvents(site.Site, events) },
+		HandleGap:    func(gap audit.Gap) error { return e.writeLine(convertGap(site.Site, &gap)) },
+	}
+	if response, err := e.callLedger(site.Site, &ledger.Request{Health: &ledger.HealthQuery{}}, auditTimeout); err == nil {
+		merge.Head, merge.Voters = &response.Health.AuditHead, rankVoters(response.Health)
+	}
+	return merge.Run()
+}
+
+// rankVoters puts healthy followers before the leader, which has other work, and unreachable voters last.
+func rankVoters(health *ledger.Health) []string {
+	var followers, others []string
+	for _, voter := range health.Voters {
+		switch {
+		case voter.Name == health.Leader:
+		case voter.Reachable:
+			followers = append(followers, voter.Name)
+		default:
+			others = append(others, voter.Name)
+		}
+	}
+	return slices.Concat(followers, []string{health.Leader}, others)
+}
+
+// writeEvents writes a space, which JSON ignores, for an empty page, so that a long search is not silent.
+func (e *auditExport) writeEvents(site string, events []audit.Event) error {
+	if len(events) == 0 {
+		_ = e.output.WriteByte(' ') // An error recurs in flushLines.
+	}
+	rosters := e.gateway.GetRosters()
+	for i := range events {
+		if err := e.writeLine(convertAuditEvent(site, &events[i], rosters)); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(e.flushLines(), e.checkTokenIsCurrent(rosters))
+}
+
+func (e *auditExport) writeLine(event *client.AuditEvent) error {
+	_ = http.NewResponseController(e.writer).SetWriteDeadline(time.Now().Add(writeTimeout))
+	return json.NewEncoder(e.output).Encode(event)
+}
+
+func (e *auditExport) flushLines() error {
+	controller := http.NewResponseController(e.writer)
+	_ = controller.SetWriteDeadline(time.Now().Add(writeTimeout))
+	return cmp.Or(e.output.Flush(), controller.Flush(), e.request.Context().Err())
+}

@@ -1,0 +1,67 @@
+package api
+
+import (
+	"cmp"
+	"encoding/hex"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/ledger/audit"
+	"github.com/kernwick/kernwick/internal/model/roster"
+)
+
+// convertAuditEvent names members by the current rosters, which keep removed members and never reuse an index.
+func convertAuditEvent(site string, event *audit.Event, rosters []*roster.Roster) *client.AuditEvent {
+	result := &client.AuditEvent{
+		Time: event.Time.ToUTC(), Kind: event.Kind.String(), Site: site, Caller: event.Caller, Message: event.Message.String(),
+		Position: fmt.Sprintf("%s~%d", strconv.FormatUint(uint64(event.Position.Epoch), 36), event.Position.Number),
+		Zones:    event.Zones, State: event.State, Detail: event.Detail, Duration: client.Duration(event.Duration),
+	}
+	memberSite := cmp.Or(event.Site, site)
+	memberRoster := roster.FindSite(memberSite, rosters)
+	for index := range event.Members.All() {
+		result.Members = append(result.Members, getMemberName(memberSite, memberRoster, index))
+	}
+	if p := event.Publication; p != nil {
+		result.Publication = &client.AuditPublication{
+			Priority: p.Priority.String(), Subject: p.Subject, To: p.To, Require: p.Require, TargetCount: p.TargetCount,
+			RequiredCount: p.RequiredCount, ThresholdCount: p.ThresholdCount, Size: int(p.Size), SHA256: hex.EncodeToString(p.Digest[:]),
+		}
+	}
+	if d := event.Decision; d != nil {
+		clearance := client.Clearance{Clear: d.IsClear, Cause: d.Cause, Total: len(result.Members), Blocking: []client.Blocker{}}
+		for _, robot := range d.Blockers {
+			blocker := client.Blocker{Name: getMemberName(memberSite, memberRoster, robot.Member), Cause: robot.Cause}
+			if robot.Cause == client.CauseStopped {
+				clearance.Stopped = append(clearance.Stopped, blocker)
+			} else {
+				clearance.Blocking = append(clearance.Blocking, blocker)
+			}
+		}
+		for _, o := range d.Overrides {
+			clearance.Immobilized = append(clearance.Immobilized, client.Override{Name: o.Name, Reason: o.Reason, Caller: o.Caller, Until: o.Until.ToUTC()})
+		}
+		result.Decision = &client.AuditDecision{Clearance: clearance, Level: client.Level(d.Level), Watch: d.IsWatch}
+	}
+	return result
+}
+
+func convertGap(site string, gap *audit.Gap) *client.AuditEvent {
+	var detail string
+	switch {
+	case gap.IsEndUnknown:
+		detail = "the ledger has no quorum or is unreachable, so its latest events may be missing"
+	case gap.IsTruncated:
+		detail = "older events are missing: max_audit_size has deleted some before the end of audit_retention"
+	case gap.Since == 0 && gap.Until != 0:
+		detail = "older events are missing: they are past audit_retention, or were only on voters that were since replaced or wiped"
+	default:
+		detail = "events are missing: each voter that answered was absent, was wiped, or could not write or read them"
+	}
+	if len(gap.SilentVoters) > 0 {
+		detail += "; no answer from " + strings.Join(gap.SilentVoters, ", ")
+	}
+	return &client.AuditEvent{Kind: client.AuditGap, Site: site, Time: gap.Since.ToUTC(), Until: gap.Until.ToUTC(), Detail: detail}
+}

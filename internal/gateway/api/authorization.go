@@ -1,0 +1,166 @@
+package api
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/gateway/token"
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/roster"
+)
+
+const authorizationHeader = "Authorization"
+
+// verifyToken sets x.claims if the request's token is signed and has not expired.
+func (x *exchange) verifyToken() error {
+	scheme, text, _ := strings.Cut(x.request.Header.Get(authorizationHeader), " ")
+	if text = strings.TrimSpace(text); !strings.EqualFold(scheme, "Bearer") || text == "" {
+		return newTokenProblem(http.StatusUnauthorized, `header must have the form "Bearer TOKEN"`)
+	}
+	var err error
+	if x.claims, err = x.verifier.Verify(text, time.Now()); err != nil {
+		return newTokenProblem(http.StatusUnauthorized, "%v", err)
+	}
+	return nil
+}
+
+// authorizeActions sets x.rosters, and checks that the verified token is not revoked and has one of actions.
+// After a start it waits for the current rosters, because the disk may lack a revocation.
+func (x *exchange) authorizeActions(actions []token.Action) error {
+	health := x.gateway.GetHealth()
+	for ; health.IsLoadingRosters; health = x.gateway.GetHealth() {
+		select {
+		case <-time.After(rosterPollInterval):
+		case <-x.request.Context().Done():
+			return newGeneralProblem(http.StatusServiceUnavailable, "gateway has just started and is loading the rosters; use another gateway")
+		}
+	}
+	x.rosters = x.gateway.GetRosters()
+	if err := x.checkTokenIsCurrent(x.rosters); err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(actions, x.claims.AllowsAction) {
+		return newTokenProblem(http.StatusForbidden, "token %q has the actions %v, and this request needs one of %v", x.claims.Name, x.claims.Actions, actions)
+	}
+	// A removed gateway reaches no ledger, and its rosters and revocations no longer change.
+	if health.Removed {
+		return newGeneralProblem(http.StatusServiceUnavailable, "gateway %s; use another gateway", health.Problem)
+	}
+	return nil
+}
+
+// newTokenProblem never repeats the header's value.
+func newTokenProblem(status int, format string, arguments ...any) error {
+	return wrapProblem(status, authorizationHeader, "", fmt.Errorf(format, arguments...))
+}
+
+// checkTokenIsCurrent fails if the token has expired, or if any site has revoked it.
+func (x *exchange) checkTokenIsCurrent(rosters []*roster.Roster) error {
+	if err := x.claims.CheckExpiry(time.Now()); err != nil {
+		return newTokenProblem(http.StatusUnauthorized, "%v", err)
+	}
+	if isTokenRevoked(x.claims.ID, rosters) {
+		return newTokenProblem(http.StatusUnauthorized, "token %q with ID %s is revoked", x.claims.Name, x.claims.ID)
+	}
+	return nil
+}
+
+func isTokenRevoked(id string, rosters []*roster.Roster) bool {
+	return slices.ContainsFunc(rosters, func(site *roster.Roster) bool { return site.IsTokenRevoked(id) })
+}
+
+// authorizeSite returns the roster of site, which the value of parameter names.
+func (x *exchange) authorizeSite(site, parameter, value string, unknownStatus int) (*roster.Roster, error) {
+	if !x.claims.AllowsSite(site) {
+		return nil, newProblem(http.StatusForbidden, parameter, value, "is outside the sites %v of token %q", x.claims.Sites, x.claims.Name)
+	}
+	siteRoster := roster.FindSite(site, x.rosters)
+	if siteRoster == nil {
+		return nil, newProblem(unknownStatus, parameter, value, "names no site of this fleet; GET /v1/sites lists them")
+	}
+	return siteRoster, nil
+}
+
+func (x *exchange) authorizeSender(sender message.Sender, parameter, value string, unknownStatus int) error {
+	if _, err := x.authorizeSite(sender.Site(), parameter, value, unknownStatus); err != nil {
+		return err
+	}
+	if !x.claims.AllowsSender(sender) {
+		return newProblem(http.StatusForbidden, parameter, value, "is outside the senders %v of token %q", x.claims.Senders, x.claims.Name)
+	}
+	return nil
+}
+
+// authorizeTargets keeps the messages of a token that is limited to some sites within them.
+func (x *exchange) authorizeTargets(selectorText string) error {
+	if len(x.claims.Sites) == 0 {
+		return nil
+	}
+	selector, err := roster.ParseSelector(selectorText)
+	if err != nil {
+		return wrapProblem(http.StatusBadRequest, "to", selectorText, err)
+	}
+	for _, site := range x.rosters {
+		if selector.AllowsSite(site.Site) && !x.claims.AllowsSite(site.Site) {
+			return newProblem(http.StatusForbidden, "to", selectorText, "can match site %s, which is outside the sites %v of token %q; add site=%s",
+				site.Site, x.claims.Sites, x.claims.Name, x.claims.Sites[0])
+		}
+	}
+	return nil
+}
+
+func (x *exchange) authorizeFleet() error {
+	if len(x.claims.Sites) > 0 {
+		return newTokenProblem(http.StatusForbidden, "token %q is limited to the sites %v, and this request concerns the whole fleet", x.claims.Name, x.claims.Sites)
+	}
+	return nil
+}
+
+// listPermittedRosters returns the rosters of the sites that the token covers.
+func (x *exchange) listPermittedRosters() []*roster.Roster {
+	rosters := slices.DeleteFunc(slices.Clone(x.rosters), func(site *roster.Roster) bool { return !x.claims.AllowsSite(site.Site) })
+	slices.SortFunc(rosters, func(a, b *roster.Roster) int { return strings.Compare(a.Site, b.Site) })
+	return rosters
+}
+
+// getMessageID returns the authorized ID in the path, or the first error in the
+// query, so handlers call it after they have read their parameters.
+func (x *exchange) getMessageID() (message.ID, error) {
+	if x.query.err != nil {
+		return message.ID{}, x.query.err
+	}
+	text := x.request.PathValue("id")
+	id, err := message.ParseID(text)
+	if err != nil {
+		return id, wrapProblem(http.StatusNotFound, "id", text, err)
+	}
+	return id, x.authorizeSender(id.Sender, "id", text, http.StatusNotFound)
+}
+
+// getSiteRoster returns the roster of the authorized site in the path.
+func (x *exchange) getSiteRoster() (*roster.Roster, error) {
+	site := x.request.PathValue("site")
+	return x.authorizeSite(site, "site", site, http.StatusNotFound)
+}
+
+// revokeToken commits the revocation in the gateway's own site, whose roster then spreads it.
+func (x *exchange) revokeToken() error {
+	revocation := &roster.RevokedToken{ID: x.request.PathValue("token_id")}
+	revocation.NotAfter = parseParameter(&x.query, "expires_at", 0, func(text string) (int64, error) {
+		expiresAt, err := time.Parse(time.RFC3339, text)
+		if err != nil || expiresAt.Before(time.Now()) {
+			return 0, fmt.Errorf("expires_at %q must be a future time such as 2030-01-31T12:00:00Z", text)
+		}
+		return expiresAt.Unix(), nil
+	})
+	if err := cmp.Or(x.authorizeFleet(), x.query.err); err != nil {
+		return err
+	}
+	return x.commitRosterChange(x.site, &ledger.Request{RevokeToken: revocation},
+		func(rosters []*roster.Roster) bool { return isTokenRevoked(revocation.ID, rosters) })
+}

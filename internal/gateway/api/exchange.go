@@ -1,0 +1,93 @@
+package api
+
+import (
+	"encoding/json"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/gateway/token"
+	"github.com/kernwick/kernwick/internal/model/roster"
+)
+
+const jsonContentType = "application/json"
+
+// exchange is one request and its response.
+type exchange struct {
+	*server
+	writer  http.ResponseWriter
+	request *http.Request
+	// arrivedAt is the earliest time at which the request may have reached this machine.
+	arrivedAt monotonic.Time
+	// claims is nil on a public route.
+	claims *token.Claims
+	// rosters is as of the authentication. Each call of Gateway.GetRosters waits for the core.
+	rosters []*roster.Roster
+	query   queryReader
+	// releaseSubmission frees the slot of a publish.
+	releaseSubmission func()
+	// statusCode is set once the response has begun.
+	statusCode int
+}
+
+func (x *exchange) serveRoute(route *route) error {
+	var queryErr error
+	x.query, queryErr = parseQuery(x.request.URL.RawQuery, route.parameters)
+	if len(route.actions) > 0 {
+		if err := x.verifyToken(); err != nil {
+			return err
+		}
+		if route.isPublish() {
+			if err := x.admitPublish(); err != nil {
+				return err
+			}
+			defer x.releaseSubmission()
+		}
+		if err := x.authorizeActions(route.actions); err != nil {
+			return err
+		}
+	}
+	if queryErr != nil {
+		return queryErr
+	}
+	return route.handle(x)
+}
+
+func (x *exchange) writeBody(statusCode int, contentType string, body []byte) {
+	x.statusCode = statusCode
+	writeBody(x.writer, statusCode, contentType, body)
+}
+
+// writeBody ignores write errors, which mean that the client has left.
+func writeBody(writer http.ResponseWriter, statusCode int, contentType string, body []byte) {
+	header := writer.Header()
+	setContentType(header, contentType)
+	header.Set("Content-Length", strconv.Itoa(len(body)))
+	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(writeTimeout))
+	writer.WriteHeader(statusCode)
+	_, _ = writer.Write(body)
+}
+
+// setContentType also forbids caching, since a cached answer could report an old clearance.
+func setContentType(header http.Header, contentType string) {
+	header.Set("Content-Type", contentType)
+	header.Set("Cache-Control", "no-store")
+	header.Set("X-Content-Type-Options", "nosniff")
+}
+
+func writeJSON[T any](x *exchange, statusCode int, value T) error {
+	body, err := json.Marshal(value)
+	if err == nil {
+		x.writeBody(statusCode, jsonContentType, append(body, '\n'))
+	}
+	return err
+}
+
+// getPayloadContentType returns the type with which devices get the body.
+func (x *exchange) getPayloadContentType() string {
+	if contentType := x.request.Header.Get("Content-Type"); contentType != "" && contentType != formContentType {
+		return contentType
+	}
+	return defaultContentType
+}

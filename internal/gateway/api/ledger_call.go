@@ -1,0 +1,133 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/model/roster"
+)
+
+const (
+	// ledgerTimeout covers an election, after which a silent ledger has probably lost its quorum.
+	ledgerTimeout = 5 * time.Second
+	// fanOutTimeout is how long a request about several sites waits for each.
+	fanOutTimeout = 1200 * time.Millisecond
+	// rosterTimeout is how long a request waits for gossip to bring a committed roster.
+	rosterTimeout      = 2 * time.Second
+	rosterPollInterval = 10 * time.Millisecond
+)
+
+// callLedger sends a request that has one response.
+func (x *exchange) callLedger(site string, request *ledger.Request, timeout time.Duration) (response *ledger.Response, err error) {
+	err = x.watchLedger(x.request.Context(), site, request, timeout, func(first *ledger.Response) bool {
+		response = first
+		return false
+	})
+	return response, err
+}
+
+// watchLedger passes each successful response to handle. It fails with status
+// 503 if the first takes longer than timeout, or when ctx is done.
+func (x *exchange) watchLedger(
+	ctx context.Context, site string, request *ledger.Request, timeout time.Duration, handle func(*ledger.Response) (keepGoing bool),
+) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	timer := time.AfterFunc(timeout, cancel)
+	defer timer.Stop()
+	request.Caller = x.claims.Name
+	if callID := x.request.Header.Get(client.CallIDHeader); callID != "" {
+		request.Nonce = ledger.ComputeNonce(callID, request)
+	}
+	var ledgerErr *ledger.Error
+	err := x.gateway.Call(ctx, site, request, func(response *ledger.Response) bool {
+		timer.Stop()
+		ledgerErr = response.Err
+		return ledgerErr == nil && handle(response)
+	})
+	switch {
+	case ledgerErr != nil:
+		return x.convertLedgerError(ledgerErr)
+	case errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded):
+		return newProblem(http.StatusServiceUnavailable, "site", site,
+			"did not answer within %s: its ledger has no quorum or is cut off from this gateway; GET /v1/sites shows which", timeout.Round(time.Millisecond))
+	case err != nil:
+		return newGeneralProblem(http.StatusServiceUnavailable, "request to site %s: %v", site, err)
+	}
+	return nil
+}
+
+func (x *exchange) convertLedgerError(err *ledger.Error) *client.Problem {
+	problem := newGeneralProblem(convertErrorCode(err.Code), "%.1000s", err.Detail)
+	if problem.Parameter = err.Parameter; err.Parameter != "" {
+		problem.Value = truncateValue(cmp.Or(x.query.values.Get(err.Parameter), x.request.PathValue(err.Parameter), x.request.Header.Get(err.Parameter)))
+	}
+	return problem
+}
+
+func convertErrorCode(code ledger.Code) int {
+	switch code {
+	case ledger.Invalid:
+		return http.StatusUnprocessableEntity
+	case ledger.NotFound:
+		return http.StatusNotFound
+	case ledger.Gone:
+		return http.StatusGone
+	case ledger.Conflict:
+		return http.StatusConflict
+	case ledger.PreconditionFailed:
+		return http.StatusPreconditionFailed
+	case ledger.TooLarge:
+		return http.StatusRequestEntityTooLarge
+	case ledger.NoCapacity:
+		return http.StatusInsufficientStorage
+	case ledger.Overloaded:
+		return http.StatusTooManyRequests
+	default:
+		return http.StatusServiceUnavailable
+	}
+}
+
+func isUnavailable(err error) bool { return client.GetStatusCode(err) == http.StatusServiceUnavailable }
+
+// siteResult is the answer of one site to a request about several.
+type siteResult[T any] struct {
+	value T
+	err   error
+}
+
+// fanOut calls fetch concurrently for each input, so that the slowest site alone sets the duration.
+func fanOut[Input, T any](inputs []Input, fetch func(Input) (T, error)) []siteResult[T] {
+	results := make([]siteResult[T], len(inputs))
+	var group sync.WaitGroup
+	for i, input := range inputs {
+		group.Go(func() { results[i].value, results[i].err = fetch(input) })
+	}
+	group.Wait()
+	return results
+}
+
+// waitForRosters returns the gateway's rosters once they satisfy isCurrent, or after rosterTimeout.
+func (x *exchange) waitForRosters(isCurrent func([]*roster.Roster) bool) []*roster.Roster {
+	for deadline := time.Now().Add(rosterTimeout); ; time.Sleep(rosterPollInterval) {
+		if rosters := x.gateway.GetRosters(); isCurrent(rosters) || time.Now().After(deadline) || x.request.Context().Err() != nil {
+			return rosters
+		}
+	}
+}
+
+// commitRosterChange answers once the change is committed and, if gossip is
+// timely, visible to the next request through this gateway.
+func (x *exchange) commitRosterChange(site string, request *ledger.Request, isVisible func([]*roster.Roster) bool) error {
+	if _, err := x.callLedger(site, request, ledgerTimeout); err != nil {
+		return err
+	}
+	x.waitForRosters(isVisible)
+	return writeJSON(x, http.StatusOK, struct{}{})
+}

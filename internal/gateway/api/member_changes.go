@@ -1,0 +1,126 @@
+package api
+
+import (
+	"cmp"
+	"encoding/base64"
+	"maps"
+	"net/http"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/roster"
+)
+
+func (x *exchange) patchMember() error {
+	patch, err := readJSON[client.MemberPatch](x)
+	if err != nil {
+		return err
+	}
+	change := &ledger.SetLabels{Name: x.getMemberName(), Set: map[string]string{}}
+	for _, key := range slices.Sorted(maps.Keys(patch.Labels)) {
+		if value := patch.Labels[key]; value == nil {
+			change.Delete = append(change.Delete, key)
+		} else {
+			change.Set[key] = *value
+		}
+	}
+	return x.changeMember(&ledger.Request{SetLabels: change})
+}
+
+func (x *exchange) removeMember() error {
+	removal := &ledger.Remove{Name: x.getMemberName(), IsOffSite: x.query.getFlag("off_site")}
+	if x.query.err != nil {
+		return x.query.err
+	}
+	return x.changeMember(&ledger.Request{Remove: removal})
+}
+
+func (x *exchange) immobilizeMember() error {
+	statement, err := readJSON[client.Immobilization](x)
+	if err != nil {
+		return err
+	}
+	return x.changeMember(&ledger.Request{Immobilize: &ledger.Immobilize{
+		Name: x.getMemberName(), Reason: statement.Reason, Duration: time.Duration(statement.Duration),
+	}})
+}
+
+// changeMember sends request to the site of the member that the path names.
+func (x *exchange) changeMember(request *ledger.Request) error {
+	site, _, err := x.resolveMember()
+	if err != nil {
+		return err
+	}
+	response, err := x.callLedgerAsOfArrival(site, request)
+	if err != nil {
+		return err
+	}
+	return writeJSON(x, http.StatusOK, convertMember(response.Member))
+}
+
+func (x *exchange) enrollMember() error {
+	site, err := x.getSiteRoster()
+	if err != nil {
+		return err
+	}
+	enrollment, err := readJSON[client.Enrollment](x)
+	if err != nil {
+		return err
+	}
+	member, err := x.parseEnrollment(site.Site, enrollment)
+	if err != nil {
+		return err
+	}
+	response, err := x.callLedgerAsOfArrival(site.Site, &ledger.Request{Enroll: &ledger.Enroll{
+		Name: member.Name, Class: member.Class, Role: member.Role, PublicKey: member.PublicKey, Labels: member.Labels,
+		Zones: member.InitialZones, Address: member.Address, BytesPerSecond: member.BytesPerSecond,
+	}})
+	if err != nil {
+		return err
+	}
+	if err := x.confirmUniqueName(response.Member); err != nil {
+		return err
+	}
+	x.waitForRosters(func(rosters []*roster.Roster) bool {
+		return roster.FindSite(site.Site, rosters).GetMember(response.Member.Index) != nil
+	})
+	return writeJSON(x, http.StatusOK, convertMember(response.Member))
+}
+
+// parseEnrollment also checks that no other site has the name, since links and paths identify a member by name alone.
+func (x *exchange) parseEnrollment(site string, enrollment *client.Enrollment) (member roster.Member, err error) {
+	member = roster.Member{
+		Name: enrollment.Name, Class: enrollment.Class, Labels: enrollment.Labels,
+		InitialZones: enrollment.Zones, BytesPerSecond: enrollment.BytesPerSecond,
+	}
+	roles := []identity.Role{identity.Leaf, identity.Relay, identity.Gateway}
+	roleIndex := slices.IndexFunc(roles, func(role identity.Role) bool { return role.String() == cmp.Or(enrollment.Role, "leaf") })
+	if roleIndex < 0 {
+		return member, newProblem(http.StatusUnprocessableEntity, "role", enrollment.Role, "must be leaf, relay or gateway")
+	}
+	member.Role = roles[roleIndex]
+	if len(enrollment.PublicKey) != len(member.PublicKey) {
+		return member, newProblem(http.StatusUnprocessableEntity, "public_key", base64.StdEncoding.EncodeToString(enrollment.PublicKey),
+			"must be the base64 form of %d bytes", len(member.PublicKey))
+	}
+	member.PublicKey = identity.PublicKey(enrollment.PublicKey)
+	if enrollment.Address != "" {
+		if member.Address, err = netip.ParseAddrPort(enrollment.Address); err != nil {
+			return member, newProblem(http.StatusUnprocessableEntity, "address", enrollment.Address, "must have the form IP:PORT")
+		}
+	}
+	// Gossip may not yet have brought a removal in the other site.
+	var other *roster.Roster
+	isFree := func(rosters []*roster.Roster) bool {
+		other, _ = roster.FindMember(member.Name, rosters)
+		return other == nil || other.Site == site
+	}
+	if !isFree(x.waitForRosters(isFree)) {
+		return member, newProblem(http.StatusConflict, "name", member.Name, "is already a member of site %s", other.Site)
+	}
+	return member, nil
+}

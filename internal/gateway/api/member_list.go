@@ -1,0 +1,133 @@
+package api
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/roster"
+)
+
+// everyMember is the selector that matches the whole fleet.
+const everyMember = roster.SiteKey
+
+// listMembers asks each site that the selector allows. A site that does not
+// answer is listed from its gossiped roster, unless the selector needs its positions.
+func (x *exchange) listMembers() error {
+	selectorText := cmp.Or(x.query.values.Get("selector"), everyMember)
+	includeRemoved := x.query.getFlag("include_removed")
+	if x.query.err != nil {
+		return x.query.err
+	}
+	selector, err := roster.ParseSelector(selectorText)
+	if err != nil {
+		return wrapProblem(http.StatusBadRequest, "selector", selectorText, err)
+	}
+	fleet := x.gateway.GetRosters()
+	if err := selector.CheckNames(fleet, fleet); err != nil {
+		return wrapProblem(http.StatusUnprocessableEntity, "selector", selectorText, err)
+	}
+	sites := slices.DeleteFunc(x.listPermittedRosters(), func(site *roster.Roster) bool { return !selector.AllowsSite(site.Site) })
+	timeout := fanOutTimeout
+	if selector.UsesZone() {
+		timeout = ledgerTimeout
+	}
+	list := client.MemberList{Members: []client.Member{}}
+	for i, result := range fanOut(sites, func(site *roster.Roster) ([]ledger.Member, error) {
+		return x.fetchMembers(site.Site, ledger.MembersQuery{Selector: selectorText, IncludeRemoved: includeRemoved}, timeout)
+	}) {
+		if isUnavailable(result.err) && !selector.UsesZone() {
+			list.UnreachableSites = append(list.UnreachableSites, sites[i].Site)
+			result.value = listGossipedMembers(sites[i], selector)
+		} else if result.err != nil {
+			return result.err
+		}
+		for j := range result.value {
+			list.Members = append(list.Members, convertMember(&result.value[j]))
+		}
+	}
+	return writeJSON(x, http.StatusOK, list)
+}
+
+// fetchMembers reads every page of query. timeout applies to each.
+func (x *exchange) fetchMembers(site string, query ledger.MembersQuery, timeout time.Duration) ([]ledger.Member, error) {
+	var members []ledger.Member
+	for {
+		response, err := x.callLedger(site, &ledger.Request{Members: new(query)}, timeout)
+		if err != nil {
+			return nil, err
+		}
+		members = append(members, response.Members.Members...)
+		if query.Start = response.Members.Next; query.Start == 0 {
+			return members, nil
+		}
+	}
+}
+
+func listGossipedMembers(site *roster.Roster, selector *roster.Selector) []ledger.Member {
+	var members []ledger.Member
+	labelIndex := roster.NewLabelIndex(site)
+	for index := range selector.SelectIgnoringZone(labelIndex, labelIndex.Live()).All() {
+		member := site.GetMember(index)
+		members = append(members, ledger.Member{
+			Index: index, Site: site.Site, Name: member.Name, Class: member.Class, Role: member.Role, Labels: member.Labels, Address: member.Address,
+			IsVoter: slices.Contains(site.Voters, roster.Voter{Site: site.Site, Index: index}),
+		})
+	}
+	return members
+}
+
+func (x *exchange) getMember() error {
+	site, index, err := x.resolveMember()
+	if err != nil {
+		return err
+	}
+	members, err := x.fetchMembers(site, ledger.MembersQuery{Indexes: memberset.Of(index), IncludeRemoved: true}, ledgerTimeout)
+	if err != nil {
+		return err
+	} else if len(members) == 0 {
+		return newUnknownMemberProblem(x.request.PathValue("name"))
+	}
+	return writeJSON(x, http.StatusOK, convertMember(&members[0]))
+}
+
+// getMemberName returns the name in the path, which may have the form SITE/NAME.
+func (x *exchange) getMemberName() string {
+	text := x.request.PathValue("name")
+	return text[strings.IndexByte(text, '/')+1:]
+}
+
+func newUnknownMemberProblem(name string) error {
+	return newProblem(http.StatusNotFound, "name", name, "is not a member of this fleet; GET /v1/members lists them")
+}
+
+func convertMember(member *ledger.Member) client.Member {
+	result := client.Member{
+		Name: member.Name, Site: member.Site, Index: int(member.Index), Class: member.Class, Role: member.Role.String(),
+		Labels: member.Labels, Zones: append([]string{}, member.Zones...), Voter: member.IsVoter, Removed: member.Removed,
+		Incarnation: int(member.Incarnation), Connection: client.Connection(member.Connection.String()),
+		StorageFailed: member.StorageFailed, Relay: member.Relay, LastSeenAt: member.LastSeenAt.UTC(),
+		PositionSource: member.PositionSource, PositionLapsed: member.PositionLapsed, Duplicate: member.Duplicate, OffSite: member.OffSite,
+	}
+	if result.Labels == nil {
+		result.Labels = map[string]string{}
+	}
+	if member.Address.IsValid() {
+		result.Address = member.Address.String()
+	}
+	if member.Immobilized != nil {
+		result.Immobilized = new(convertOverride(*member.Immobilized))
+	}
+	if capabilities := member.Capabilities; capabilities != nil {
+		result.Capabilities = &client.Capabilities{
+			MaxFormat: int(capabilities.MaxFormat), BufferBytes: capabilities.BufferBytes, BytesPerSecond: capabilities.BytesPerSecond,
+			DatagramBytes: int(capabilities.DatagramBytes), ContentTypes: capabilities.ContentTypes,
+		}
+	}
+	return result
+}

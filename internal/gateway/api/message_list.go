@@ -1,0 +1,142 @@
+package api
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/model/message"
+)
+
+// siteCursor is the position of a listing in one site's ledger.
+type siteCursor struct {
+	site string
+	// before is ledger.ListQuery.Before.
+	before uint64
+}
+
+// siteListing is the part of one site's page that the merge has not yet taken.
+type siteListing struct {
+	site string
+	ledger.MessageList
+}
+
+// listMessages merges the pages of the sites concerned, newest first. Its cursor
+// has the position in each site that has further messages.
+func (x *exchange) listMessages() error {
+	filter := ledger.ListQuery{
+		Sender:  parseParameter(&x.query, "sender", "", message.ParseSender),
+		Peer:    x.query.getText("peer"),
+		Outcome: parseOptional(&x.query, "outcome", ledger.ParseOutcome),
+		Limit:   cmp.Or(x.query.getInteger("limit", ledger.MaxListLimit), ledger.DefaultListLimit),
+	}
+	cursors, err := x.selectCursors(filter.Sender)
+	if err != nil {
+		return err
+	}
+	timeout := fanOutTimeout
+	if len(cursors) == 1 {
+		timeout = ledgerTimeout
+	}
+	results := fanOut(cursors, func(cursor siteCursor) (*ledger.Response, error) {
+		siteFilter := filter
+		siteFilter.Before = cursor.before
+		return x.callLedger(cursor.site, &ledger.Request{List: &siteFilter}, timeout)
+	})
+	page := client.MessagePage{Messages: []client.Status{}}
+	var listings []*siteListing
+	for i, result := range results {
+		switch {
+		case result.err == nil:
+			listings = append(listings, &siteListing{cursors[i].site, *result.value.List})
+		case isUnavailable(result.err) && len(cursors) > 1:
+			page.UnreachableSites = append(page.UnreachableSites, cursors[i].site)
+		default:
+			return result.err
+		}
+	}
+	for range filter.Limit {
+		if status := takeNewest(listings); status != nil && x.claims.AllowsSender(status.ID.Sender) {
+			page.Messages = append(page.Messages, *convertStatus(status, ledger.LevelDelivered))
+		}
+	}
+	page.Next = formatCursors(listings)
+	return writeJSON(x, http.StatusOK, page)
+}
+
+func (x *exchange) selectCursors(sender message.Sender) ([]siteCursor, error) {
+	site := x.query.getText("site")
+	cursors := parseOptional(&x.query, "after", parseCursors)
+	err := x.query.err
+	switch {
+	case err != nil:
+	case sender != "" && site != "" && site != sender.Site():
+		err = newProblem(http.StatusUnprocessableEntity, "site", site, "is not the site of sender %s", sender)
+	case sender != "":
+		site, err = sender.Site(), x.authorizeSender(sender, "sender", string(sender), http.StatusUnprocessableEntity)
+	case site != "":
+		_, err = x.authorizeSite(site, "site", site, http.StatusUnprocessableEntity)
+	}
+	if err != nil {
+		return nil, err
+	}
+	var selected []siteCursor
+	for _, candidate := range x.listPermittedRosters() {
+		cursor, isListed := siteCursor{site: candidate.Site}, true
+		if cursors != nil {
+			cursor.before, isListed = (*cursors)[cursor.site]
+		}
+		if isListed && (site == "" || site == cursor.site) {
+			selected = append(selected, cursor)
+		}
+	}
+	return selected, nil
+}
+
+// takeNewest removes and returns the latest message of all listings, or nil.
+func takeNewest(listings []*siteListing) *ledger.Status {
+	var newest *siteListing
+	for _, listing := range listings {
+		if len(listing.Messages) > 0 && (newest == nil || listing.Messages[0].AcceptedAt.After(newest.Messages[0].AcceptedAt)) {
+			newest = listing
+		}
+	}
+	if newest == nil {
+		return nil
+	}
+	status := &newest.Messages[0]
+	newest.Messages = newest.Messages[1:]
+	return status
+}
+
+func formatCursors(listings []*siteListing) string {
+	var fields []string
+	for _, listing := range listings {
+		if len(listing.Messages) > 0 {
+			fields = append(fields, listing.site, strconv.FormatUint(listing.Messages[0].Number+1, 10))
+		} else if listing.Next != 0 {
+			fields = append(fields, listing.site, strconv.FormatUint(listing.Next, 10))
+		}
+	}
+	return strings.Join(fields, "~")
+}
+
+// parseCursors returns ledger.ListQuery.Before by site.
+func parseCursors(text string) (map[string]uint64, error) {
+	cursors := map[string]uint64{}
+	for rest, hasMore := text, true; hasMore; {
+		var site, number string
+		site, rest, _ = strings.Cut(rest, "~")
+		number, rest, hasMore = strings.Cut(rest, "~")
+		before, err := strconv.ParseUint(number, 10, 64)
+		if err != nil || len(cursors) >= ledger.MaxSiteCount {
+			return nil, fmt.Errorf(`after %q is not the "next" of a previous page`, text)
+		}
+		cursors[site] = before
+	}
+	return cursors, nil
+}

@@ -1,0 +1,167 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/VictoriaMetrics/metrics"
+	"golang.org/x/sys/unix"
+
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/transport/link"
+)
+
+// ledgerMetricsLifetime bounds the work that scrapes, which need no token, can cause on the ledger's leader.
+const ledgerMetricsLifetime = 2 * time.Second
+
+// ledgerSample is the latest answer of the own site's ledger.
+type ledgerSample struct {
+	mutex   sync.Mutex
+	takenAt time.Time
+	// health and zones are nil if the ledger did not answer.
+	health *ledger.Health
+	zones  *ledger.ZoneList
+}
+
+func writeGauge[T int | int64 | uint64 | float64](output io.Writer, name string, value T) {
+	metrics.WriteGaugeFloat64(output, name, float64(value))
+}
+
+func writeFlag(output io.Writer, name string, isSet bool) {
+	value := 0
+	if isSet {
+		value = 1
+	}
+	writeGauge(output, name, value)
+}
+
+func (s *server) writeNodeMetrics(output io.Writer) {
+	health, rosters := s.gateway.GetHealth(), s.gateway.GetRosters()
+	writeGauge(output, fmt.Sprintf("kernwick_info{site=%q}", s.site), 1)
+	writeFlag(output, "kernwick_ready", health.Ready)
+	writeGauge(output, "kernwick_staleness_seconds", health.Staleness.Seconds())
+	writeGauge(output, "kernwick_sites", len(rosters))
+	writeGauge(output, "kernwick_duplicate_names", len(s.duplicateNames.listNames(rosters)))
+	var disk unix.Statfs_t
+	if unix.Statfs(s.dataDirectory, &disk) == nil {
+		writeGauge(output, "kernwick_disk_available_bytes", float64(disk.Bavail)*float64(disk.Bsize))
+		writeGauge(output, "kernwick_disk_size_bytes", float64(disk.Blocks)*float64(disk.Bsize))
+	}
+	s.writeTrafficMetrics(output)
+	s.writeCertificateMetrics(output)
+	s.writeLedgerMetrics(output)
+}
+
+func (s *server) writeTrafficMetrics(output io.Writer) {
+	counters := s.gateway.GetCounters()
+	metrics.WriteCounterUint64(output, "kernwick_payload_bytes_total", counters.PayloadBytes)
+	metrics.WriteCounterUint64(output, "kernwick_distinct_payload_bytes_total", counters.DistinctPayloadBytes)
+	metrics.WriteCounterUint64(output, "kernwick_wan_payload_bytes_total", counters.WANPayloadBytes)
+	metrics.WriteCounterUint64(output, "kernwick_distinct_wan_payload_bytes_total", counters.DistinctWANPayloadBytes)
+	metrics.WriteCounterUint64(output, "kernwick_receipt_frames_total", counters.ReceiptFrames)
+	links := &counters.Link
+	writeGauge(output, "kernwick_links", links.OpenedLinks-links.ClosedLinks)
+	metrics.WriteCounterUint64(output, "kernwick_closed_links_total", links.ClosedLinks)
+	metrics.WriteCounterUint64(output, "kernwick_sent_bytes_total", links.SentBytes)
+	metrics.WriteCounterUint64(output, "kernwick_received_bytes_total", links.ReceivedBytes)
+	metrics.WriteCounterUint64(output, "kernwick_sent_datagrams_total", links.SentDatagrams)
+	metrics.WriteCounterUint64(output, "kernwick_lost_datagrams_total", links.LostPackets)
+	for reason := range link.DropReasonCount {
+		metrics.WriteCounterUint64(output, fmt.Sprintf("kernwick_dropped_datagrams_total{reason=%q}", reason), links.Drops[reason])
+	}
+}
+
+func (s *server) writeCertificateMetrics(output io.Writer) {
+	const name = "kernwick_certificate_expiry_timestamp_seconds"
+	status := s.gateway.GetCertificateStatus()
+	writeGauge(output, name+`{certificate="node"}`, status.NotAfter)
+	if status.EarliestPeerNotAfter != 0 {
+		writeGauge(output, name+`{certificate="earliest_peer"}`, status.EarliestPeerNotAfter)
+	}
+	if s.tls != nil {
+		if certificate, err := s.tls.getCertificate(nil); err == nil && certificate.Leaf != nil {
+			writeGauge(output, name+`{certificate="tls"}`, certificate.Leaf.NotAfter.Unix())
+		}
+	}
+	writeGauge(output, "kernwick_expiring_peer_certificates", len(status.ExpiringPeers))
+}
+
+// sampleLedger does not use the request's context, so that a scrape that leaves early cannot record a lost quorum.
+func (s *server) sampleLedger() (*ledger.Health, *ledger.ZoneList) {
+	sample := &s.metrics.ledger
+	sample.mutex.Lock()
+	defer sample.mutex.Unlock()
+	if time.Since(sample.takenAt) >= ledgerMetricsLifetime {
+		requests := []*ledger.Request{{Health: &ledger.HealthQuery{IncludeMessages: true}}, {Zones: &ledger.ZonesQuery{}}}
+		results := fanOut(requests, s.queryOwnLedger)
+		sample.health, sample.zones, sample.takenAt = results[0].value.Health, results[1].value.Zones, time.Now()
+	}
+	return sample.health, sample.zones
+}
+
+func (s *server) queryOwnLedger(request *ledger.Request) (response ledger.Response, err error) {
+	ctx, cancel := context.WithTimeout(context.Background(), fanOutTimeout)
+	defer cancel()
+	err = s.gateway.Call(ctx, s.site, request, func(first *ledger.Response) bool {
+		response = *first
+		return false
+	})
+	return response, err
+}
+
+func writeZoneMetrics(output io.Writer, zones []ledger.Clearance) {
+	for _, zone := range zones {
+		label := fmt.Sprintf("{zone=%q}", zone.Zone)
+		writeFlag(output, "kernwick_zone_closed"+label, len(zone.Holders) > 0)
+		writeFlag(output, "kernwick_zone_clear"+label, zone.Clear)
+		writeGauge(output, "kernwick_zone_blocking_robots"+label, len(zone.Blocking))
+		writeGauge(output, "kernwick_zone_stopped_robots"+label, len(zone.Stopped))
+	}
+}
+
+func (s *server) writeLedgerMetrics(output io.Writer) {
+	health, zones := s.sampleLedger()
+	if zones != nil {
+		writeZoneMetrics(output, zones.Zones)
+	}
+	if writeFlag(output, "kernwick_ledger_quorum", health != nil); health == nil {
+		return
+	}
+	activeCount, maxLag := 0, uint64(0)
+	for _, voter := range health.Voters {
+		if voter.Reachable && !voter.Recovering && !voter.StorageFailed {
+			activeCount++
+		}
+		maxLag = max(maxLag, voter.Lag)
+	}
+	writeGauge(output, "kernwick_ledger_term", health.Term)
+	writeGauge(output, "kernwick_ledger_voters", len(health.Voters))
+	writeGauge(output, "kernwick_ledger_active_voters", activeCount)
+	writeGauge(output, "kernwick_ledger_max_lag_entries", maxLag)
+	writeGauge(output, "kernwick_members", health.MemberCount)
+	writeGauge(output, "kernwick_connected_members", health.ConnectedCount)
+	writeGauge(output, "kernwick_unknown_positions", health.UnknownPositionCount)
+	writeGauge(output, "kernwick_lapsed_positions", health.LapsedPositionCount)
+	writeGauge(output, "kernwick_immobilized_robots", health.ImmobilizedCount)
+	writeGauge(output, "kernwick_duplicate_identities", len(health.Duplicates))
+	writeFlag(output, "kernwick_positions_stale", health.PositionsStale)
+	writeGauge(output, `kernwick_capacity_used_ratio{limit="max_retained"}`, float64(health.RetainedBytes)/float64(s.limits.MaxRetainedBytes))
+	writeGauge(output, `kernwick_capacity_used_ratio{limit="max_message_count"}`, float64(health.MessageCount)/float64(s.limits.MaxMessageCount))
+	writeGauge(output, `kernwick_capacity_used_ratio{limit="max_message_memory"}`, float64(health.MessageMemoryBytes)/float64(s.limits.MaxMessageMemoryBytes))
+	writeGauge(output, `kernwick_capacity_used_ratio{limit="max_sender_count"}`, float64(health.SenderCount)/float64(s.limits.MaxSenderCount))
+	writeGauge(output, "kernwick_audit_bytes", health.AuditUsage.Bytes)
+	writeFlag(output, "kernwick_audit_failing", health.AuditUsage.IsFailing)
+	writeFlag(output, "kernwick_audit_truncated", health.AuditUsage.IsTruncated)
+	for _, messages := range health.Messages {
+		label := fmt.Sprintf("{priority=%q}", messages.Priority)
+		writeGauge(output, "kernwick_pending_messages"+label, messages.PendingCount)
+		writeGauge(output, "kernwick_oldest_pending_message_age_seconds"+label, messages.OldestPendingAge.Seconds())
+		if messages.CompletedCount > 0 {
+			writeGauge(output, "kernwick_completion_median_seconds"+label, messages.MedianLatency.Seconds())
+			writeGauge(output, "kernwick_completion_p99_seconds"+label, messages.P99Latency.Seconds())
+		}
+	}
+}

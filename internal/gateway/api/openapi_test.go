@@ -1,0 +1,219 @@
+package api
+
+import (
+	"bytes"
+	"encoding/json"
+	"flag"
+	"net/http"
+	"os"
+	"reflect"
+	"regexp"
+	"slices"
+	"testing"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"github.com/kernwick/kernwick/client"
+)
+
+var shouldUpdate = flag.Bool("update", false, "rewrite openapi.json")
+
+// operation documents one route. request and response are JSON types, or nil if the content is of mediaType.
+type operation struct {
+	id, summary       string
+	request, response reflect.Type
+	mediaType         string
+}
+
+var (
+	statusType   = reflect.TypeFor[client.Status]()
+	memberType   = reflect.TypeFor[client.Member]()
+	settingsType = reflect.TypeFor[client.Settings]()
+	emptyType    = reflect.TypeFor[struct{}]()
+)
+
+const (
+	eventStreamType = "text/event-stream"
+	zonePath        = "/v1/sites/{site}/zones/{zone}"
+)
+
+var operations = map[string]operation{
+	"POST /v1/messages":                      {"publishMessage", "Publish the body. 202 once accepted or, with wait, 200 if complete and otherwise 409.", nil, statusType, ""},
+	"GET /v1/messages":                       {"listMessages", "List recent messages, newest first.", nil, reflect.TypeFor[client.MessagePage](), ""},
+	"GET /v1/messages/{id}":                  {"getStatus", "Read the status. With wait, 200 if complete and otherwise 409.", nil, statusType, ""},
+	"GET /v1/messages/{id}/status/events":    {"streamStatus", "Stream status events (Status) until the outcome is not pending.", nil, nil, eventStreamType},
+	"GET /v1/messages/{id}/peers":            {"listPeers", "List the state of each target.", nil, reflect.TypeFor[client.PeerPage](), ""},
+	"GET /v1/messages/{id}/events":           {"streamPeers", "Stream peers (PeerGroup) and progress (Progress) events until no target is pending.", nil, nil, eventStreamType},
+	"GET /v1/messages/{id}/clearance":        {"getClearance", "Ask whether a zone is clear. 200 if it is and otherwise 409.", nil, reflect.TypeFor[client.Clearance](), ""},
+	"GET /v1/messages/{id}/clearance/events": {"streamClearance", "Stream clearance and heartbeat events (Clearance). Silence means not clear.", nil, nil, eventStreamType},
+	"POST /v1/messages/{id}/expire":          {"expireMessage", "End retention now.", nil, statusType, ""},
+	"GET /v1/sites/{site}/zones":             {"listZones", "List the zones with their holders and clearances.", nil, reflect.TypeFor[client.ZoneStates](), ""},
+	"GET /v1/sites/{site}/zones/events":      {"streamZones", "Stream zones and heartbeat events (ZoneStates). Silence means not clear.", nil, nil, eventStreamType},
+	"GET /v1/members":                        {"listMembers", "List members.", nil, reflect.TypeFor[client.MemberList](), ""},
+	"GET /v1/members/{name}":                 {"getMember", "Read one member.", nil, memberType, ""},
+	"PATCH /v1/members/{name}":               {"patchMember", "Merge user labels. A null value deletes a label.", reflect.TypeFor[client.MemberPatch](), memberType, ""},
+	"DELETE /v1/members/{name}":              {"removeMember", "Remove a member permanently.", nil, memberType, ""},
+	"PUT /v1/members/{name}/immobilization":  {"immobilizeMember", "State that a robot cannot move.", reflect.TypeFor[client.Immobilization](), memberType, ""},
+	"GET /v1/sites":                          {"listSites", "List the health of each site.", nil, reflect.TypeFor[client.SiteList](), ""},
+	"POST /v1/sites":                         {"addSite", "Add a site.", reflect.TypeFor[client.NewSite](), emptyType, ""},
+	"GET /v1/sites/{site}":                   {"getSite", "Read the health of one site.", nil, reflect.TypeFor[client.Site](), ""},
+	"PUT /v1/sites/{site}/positions":         {"setPositions", "Change the zones of the named members.", reflect.TypeFor[client.Positions](), reflect.TypeFor[client.PositionsResult](), ""},
+	"POST /v1/sites/{site}/members":          {"enrollMember", "Add a member.", reflect.TypeFor[client.Enrollment](), memberType, ""},
+	"POST /v1/sites/{site}/zones":            {"declareZones", "Add zones.", reflect.TypeFor[client.ZoneList](), emptyType, ""},
+	"GET /v1/sites/{site}/settings":          {"getSettings", "Read the settings of the site's ledger.", nil, settingsType, ""},
+	"PUT /v1/sites/{site}/settings":          {"setSettings", "Replace the settings of the site's ledger.", settingsType, settingsType, ""},
+	"PUT /v1/sites/{site}/voters":            {"setVoters", "Replace the voters of the site's ledger.", reflect.TypeFor[client.VoterList](), emptyType, ""},
+	"POST /v1/sites/{site}/recover":          {"recoverSite", "Continue a ledger that has lost its quorum with the voters that this gateway can reach.", nil, reflect.TypeFor[client.Recovery](), ""},
+	"GET /v1/audit":                          {"exportAudit", "Export the audit log, one AuditEvent on each line. The last has the kind end.", nil, nil, jsonLinesContentType},
+	"GET /v1/rosters":                        {"getRosters", "Download the rosters file for a new node.", nil, nil, defaultContentType},
+	"DELETE /v1/tokens/{token_id}":           {"revokeToken", "Revoke a token.", nil, emptyType, ""},
+	"GET /healthz":                           {"getLiveness", "200 while the process runs.", nil, nil, "text/plain"},
+	"GET /readyz":                            {"getReadiness", "200 once the gateway has joined its site; 503 if it is removed, or stale for more than 5 s.", nil, nil, "text/plain"},
+	"GET /metrics":                           {"getMetrics", "Prometheus metrics.", nil, nil, "text/plain"},
+	"GET /openapi.json":                      {"getSpecification", "This document.", nil, nil, jsonContentType},
+
+	"PUT " + zonePath + "/closures/{holder}":    {"closeZone", "Close a zone. 202 once committed or, with wait, 200 if clear and otherwise 409.", nil, reflect.TypeFor[client.ClosureResult](), ""},
+	"DELETE " + zonePath + "/closures/{holder}": {"releaseZone", "Release a closure. 412 unless closure_id is the holder's latest.", nil, emptyType, ""},
+	"GET " + zonePath + "/clearance":            {"getZoneClearance", "Ask whether a zone is closed and clear. 200 if it is and otherwise 409.", nil, reflect.TypeFor[client.Clearance](), ""},
+	"GET " + zonePath + "/clearance/events":     {"streamZoneClearance", "Stream clearance and heartbeat events (Clearance). Silence means not clear.", nil, nil, eventStreamType},
+}
+
+func describeText(description string, values ...any) *huma.Schema {
+	return &huma.Schema{Type: huma.TypeString, Description: description, Enum: values}
+}
+
+var parameterSchemas = map[string]*huma.Schema{
+	"id":                  describeText("ID that a publish returned."),
+	"name":                describeText("Name of a member, or SITE/NAME if several sites have or had that name."),
+	"site":                describeText("Name of a site."),
+	"token_id":            describeText("ID of a token."),
+	"sender":              describeText("Ordered stream of messages, as SITE/NAME."),
+	"to":                  describeText("Selector of the targets. An undeclared site or zone is a 422."),
+	"require":             describeText("Selector of the targets whose receipts count. Default: all. A site or zone outside the sites that to allows is a 422."),
+	"selector":            describeText("Kubernetes label selector over name, site, class, zone and user labels. An undeclared site or zone is a 422."),
+	"threshold":           describeText("all (default), a percentage such as 95%, or a count."),
+	"priority":            describeText("Default: normal.", "safety", "normal", "bulk"),
+	"retention":           describeText("How long delivery is attempted, such as 1h (default)."),
+	"subject":             describeText("A later message of the sender on this subject supersedes this one for clearance."),
+	"if_latest":           describeText("ID that the subject's latest message must have, or none."),
+	"wait":                describeText("How long to wait for success, such as 30s."),
+	"level":               describeText("Receipt that counts. Default: delivered.", "delivered", "applied"),
+	"peer":                describeText("Name of a target."),
+	"outcome":             describeText("Only messages with this outcome.", "pending", "complete", "failed"),
+	"state":               describeText("Only targets in this state.", "pending", "delivered", "refused"),
+	"after":               describeText("The next of the previous page."),
+	"format":              describeText("How peers are identified. Default: names.", "names", "ranges"),
+	"zone":                describeText("A declared zone of the site or, for a message, of its sender's site."),
+	"holder":              describeText("Name of who needs the zone closed, such as a door."),
+	"reason":              describeText("Why the zone is closed."),
+	"closure_id":          describeText("ID that the holder's latest closure returned."),
+	"ttl":                 describeText("Alternative to the field in the body."),
+	"source":              describeText("Alternative to the field in the body."),
+	"as_of":               describeText("Alternative to the field in the body."),
+	"off_site":            {Type: huma.TypeBoolean, Description: "Declare that the robot has left the site, so that it blocks no zone. It may be removed already."},
+	"confirm":             describeText("The site's name."),
+	"expires_at":          describeText("Expiry of the token (RFC 3339), after which the revocation is forgotten."),
+	"since":               describeText("Earliest time (RFC 3339)."),
+	"until":               describeText("Latest time (RFC 3339)."),
+	"kind":                describeText("Kinds of audit event, separated by commas."),
+	"message":             describeText("Only the events of the message with this ID."),
+	"allow_empty_require": {Type: huma.TypeBoolean, Description: "Accept a require that matches no target."},
+	"heartbeat":           {Type: huma.TypeString, Description: "The period of comment lines, from 250ms (the default) to 4s."},
+	"outcome_only":        {Type: huma.TypeBoolean, Description: "Send only changes of the outcome."},
+	"include_removed":     {Type: huma.TypeBoolean, Description: "Also list removed members."},
+	"required_only":       {Type: huma.TypeBoolean, Description: "Only targets whose receipts count."},
+	"min_format":          {Type: huma.TypeInteger, Description: "Lowest wire format that may receive the message.", Enum: []any{1, 2}},
+	"limit":               {Type: huma.TypeInteger, Description: "Size of a page."},
+	"source_sequence":     {Type: huma.TypeInteger, Description: "Alternative to the field in the body."},
+	"attribute":           {Type: huma.TypeArray, Description: "KEY=VALUE. Needs wire format 2.", Items: describeText("")},
+}
+
+// TestSpecificationMatchesRoutesAndTypes builds the specification here, so that the binary does not link its generator.
+func TestSpecificationMatchesRoutesAndTypes(t *testing.T) {
+	schemas := huma.NewMapRegistry("#/components/schemas/", huma.DefaultSchemaNamer)
+	schemas.RegisterTypeAlias(reflect.TypeFor[client.Duration](), reflect.TypeFor[string]())
+	schemas.RegisterTypeAlias(reflect.TypeFor[client.TTL](), reflect.TypeFor[string]())
+	schemas.Schema(reflect.TypeFor[client.PeerGroup](), true, "")
+	schemas.Schema(reflect.TypeFor[client.Progress](), true, "")
+	schemas.Schema(reflect.TypeFor[client.AuditEvent](), true, "")
+	document := &huma.OpenAPI{
+		OpenAPI: "3.1.0", Info: &huma.Info{Title: "Kernwick", Version: "1", Description: "Confirmed broadcast to fleets of devices."},
+		Components: &huma.Components{Schemas: schemas, SecuritySchemes: map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer"}}},
+	}
+	for _, route := range listRoutes() {
+		document.AddOperation(describeRoute(t, schemas, &route))
+	}
+	for _, schema := range schemas.Map() {
+		schema.AdditionalProperties = nil // Responses may gain fields.
+	}
+	schemas.Map()["MemberPatch"].Properties["labels"].AdditionalProperties = &huma.Schema{Type: huma.TypeString, Nullable: true}
+	expected, err := json.MarshalIndent(document, "", "  ")
+	if expected = append(expected, '\n'); err == nil && *shouldUpdate {
+		err = os.WriteFile("openapi.json", expected, 0o644)
+	} else if !bytes.Equal(specification, expected) {
+		t.Error("openapi.json is out of date: run go test ./internal/gateway/api -run Specification -update")
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func describeRoute(t *testing.T, schemas huma.Registry, route *route) *huma.Operation {
+	documented, isDocumented := operations[route.method+" "+route.path]
+	if !isDocumented {
+		t.Fatalf("%s %s is not documented", route.method, route.path)
+	}
+	describeJSON := func(mediaType string, jsonType reflect.Type) map[string]*huma.MediaType {
+		return map[string]*huma.MediaType{mediaType: {Schema: schemas.Schema(jsonType, true, "Empty")}}
+	}
+	success := &huma.Response{Description: "Success", Content: map[string]*huma.MediaType{documented.mediaType: {}}}
+	if documented.response != nil {
+		success.Content = describeJSON(jsonContentType, documented.response)
+	}
+	result := &huma.Operation{
+		Method: route.method, Path: route.path, OperationID: documented.id, Summary: documented.summary,
+		Parameters: describeParameters(t, route, documented.id),
+		Responses: map[string]*huma.Response{
+			"200": success, "default": {Description: "Error", Content: describeJSON(client.ProblemContentType, reflect.TypeFor[client.Problem]())},
+		},
+	}
+	if len(route.actions) > 0 {
+		result.Security = []map[string][]string{{"token": {}}}
+	}
+	if route.method != http.MethodGet {
+		result.Parameters = append(result.Parameters, &huma.Param{Name: client.CallIDHeader, In: "header",
+			Schema: describeText("Random for each call, and equal in its copies. All copies get the ledger's first answer, a rejection included.")})
+	}
+	if slices.Contains(route.parameters, "wait") {
+		result.Responses["409"] = &huma.Response{Description: "Not complete, or not clear", Content: success.Content}
+	}
+	if documented.request != nil {
+		result.RequestBody = &huma.RequestBody{Required: true, Content: describeJSON(jsonContentType, documented.request)}
+	} else if slices.Contains([]string{"publishMessage", "closeZone", "releaseZone"}, documented.id) {
+		result.RequestBody = &huma.RequestBody{Content: map[string]*huma.MediaType{"*/*": {Schema: &huma.Schema{Type: huma.TypeString, Format: "binary"}}}}
+	}
+	if route.method != http.MethodGet && slices.Contains(route.parameters, "wait") {
+		result.Responses["202"] = &huma.Response{Description: "Accepted", Content: success.Content}
+	}
+	if route.isPublish() {
+		result.Parameters = append(result.Parameters,
+			&huma.Param{Name: idempotencyKeyHeader, In: "header", Schema: describeText("A repeated key of the sender returns the same message.")})
+	}
+	return result
+}
+
+func describeParameters(t *testing.T, route *route, operationID string) (parameters []*huma.Param) {
+	for _, match := range regexp.MustCompile(`\{(\w+)\}`).FindAllStringSubmatch(route.path, -1) {
+		parameters = append(parameters, &huma.Param{Name: match[1], In: "path", Required: true})
+	}
+	for _, name := range route.parameters {
+		isRequired := name == "to" || name == "zone" || name == "confirm" || name == "closure_id" || name == "sender" && operationID == "publishMessage"
+		parameters = append(parameters, &huma.Param{Name: name, In: "query", Required: isRequired})
+	}
+	for _, parameter := range parameters {
+		if parameter.Schema = parameterSchemas[parameter.Name]; parameter.Schema == nil {
+			t.Fatalf("parameter %s of %s is not documented", parameter.Name, route.path)
+		}
+	}
+	return parameters
+}

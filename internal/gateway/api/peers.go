@@ -1,0 +1,109 @@
+package api
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/roster"
+)
+
+// presenceTimeout is short because presence only annotates an answer. It is
+// below client.DefaultFailoverDelay, so a cut-off site causes no failover.
+const presenceTimeout = 400 * time.Millisecond
+
+func (x *exchange) listPeers() error {
+	query := &ledger.PeersQuery{
+		State:        parseOptional(&x.query, "state", ledger.ParsePeerState),
+		RequiredOnly: x.query.getFlag("required_only"),
+		Limit:        x.query.getInteger("limit", ledger.MaxPeerLimit),
+		After:        x.query.values.Get("after"),
+	}
+	var err error
+	if query.ID, err = x.getMessageID(); err != nil {
+		return err
+	}
+	response, err := x.callLedger(query.ID.Sender.Site(), &ledger.Request{Peers: query}, ledgerTimeout)
+	if err != nil {
+		return err
+	}
+	peers := response.Peers.Peers
+	presence := x.fetchPresence(peers)
+	page := client.PeerPage{Peers: make([]client.Peer, len(peers)), Next: response.Peers.Next}
+	for i := range peers {
+		page.Peers[i] = convertPeer(&peers[i], presence[peers[i].Site])
+		if peers[i].Name == "" {
+			page.Peers[i].Name = getMemberName(peers[i].Site, roster.FindSite(peers[i].Site, x.gateway.GetRosters()), peers[i].Index)
+		}
+	}
+	return writeJSON(x, http.StatusOK, page)
+}
+
+// fetchPresence returns the members, by index, of each site that has pending peers and answers in time.
+func (x *exchange) fetchPresence(peers []ledger.Peer) map[string][]ledger.Member {
+	pending := map[string]memberset.Set{}
+	for i := range peers {
+		if peer := &peers[i]; peer.State == ledger.PeerPending {
+			members := pending[peer.Site]
+			members.Add(peer.Index)
+			pending[peer.Site] = members
+		}
+	}
+	sites := slices.Collect(maps.Keys(pending))
+	presence := map[string][]ledger.Member{}
+	for i, result := range fanOut(sites, func(site string) ([]ledger.Member, error) {
+		return x.fetchMembers(site, ledger.MembersQuery{Indexes: pending[site], PresenceOnly: true, IncludeRemoved: true}, presenceTimeout)
+	}) {
+		if result.err == nil {
+			presence[sites[i]] = result.value
+		}
+	}
+	return presence
+}
+
+func convertPeer(peer *ledger.Peer, sitePresence []ledger.Member) client.Peer {
+	result := client.Peer{Name: peer.Name, Site: peer.Site, Index: int(peer.Index), PeerState: client.PeerState{
+		State: client.State(peer.State.String()), Required: peer.Required, Reason: peer.Reason.String(), Detail: peer.Detail,
+		LateReceipt: peer.LateReceipt, Applied: peer.Applied,
+	}}
+	if peer.State != ledger.PeerPending {
+		return result
+	}
+	if peer.BlockedBy != nil {
+		result.BlockedBy = peer.BlockedBy.String()
+	}
+	position, isFound := slices.BinarySearchFunc(sitePresence, peer.Index, func(m ledger.Member, index memberset.Index) int { return cmp.Compare(m.Index, index) })
+	if !isFound {
+		result.Cause = client.CauseSiteUnreachable
+		return result
+	}
+	member := &sitePresence[position]
+	result.LastSeenAt = member.LastSeenAt.UTC()
+	switch {
+	case member.Connection == ledger.Unreachable:
+		result.Cause = client.CauseUnreachable
+	case member.StorageFailed:
+		result.Cause, result.Detail = client.CauseStorageFull, "the device's disk is full or failing"
+	case peer.BlockedBy != nil:
+		result.Cause = client.CauseBlocked
+	case member.Transferring:
+		result.Cause = client.CauseTransferring
+	}
+	return result
+}
+
+// getMemberName returns SITE#INDEX for a member that gossip has not yet brought to this gateway.
+func getMemberName(site string, siteRoster *roster.Roster, index memberset.Index) string {
+	if siteRoster != nil {
+		if member := siteRoster.GetMember(index); member != nil && member.Name != "" {
+			return member.Name
+		}
+	}
+	return fmt.Sprintf("%s#%d", site, index)
+}

@@ -1,0 +1,125 @@
+package api
+
+import (
+	"cmp"
+	"errors"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/base/boottime"
+	"github.com/kernwick/kernwick/internal/gateway/dashboard"
+	"github.com/kernwick/kernwick/internal/gateway/token"
+)
+
+// route is one operation of the API.
+type route struct {
+	method, path string
+	// actions lists the token actions of which one is needed. Without any, the route is public.
+	actions []token.Action
+	// parameters lists the accepted query parameters.
+	parameters []string
+	// handle writes the response, or returns an error, usually a *client.Problem.
+	handle func(*exchange) error
+}
+
+func (r *route) isPublish() bool { return r.method == http.MethodPost && r.path == "/v1/messages" }
+
+func listRoutes() []route {
+	read := []token.Action{token.Read}
+	readMessages := []token.Action{token.Read, token.Publish}
+	publish := []token.Action{token.Publish}
+	readZones := []token.Action{token.Read, token.Zone}
+	zone := []token.Action{token.Zone}
+	position := []token.Action{token.Position}
+	immobilize := []token.Action{token.Immobilize}
+	admin := []token.Action{token.Admin}
+	return []route{
+		{http.MethodPost, "/v1/messages", publish, strings.Fields(
+			"sender to require allow_empty_require threshold priority retention min_format subject if_latest attribute wait level"), (*exchange).publishMessage},
+		{http.MethodGet, "/v1/messages", readMessages, strings.Fields("site sender peer outcome limit after"), (*exchange).listMessages},
+		{http.MethodGet, "/v1/messages/{id}", readMessages, strings.Fields("wait level"), (*exchange).getStatus},
+		{http.MethodGet, "/v1/messages/{id}/status/events", readMessages, strings.Fields("level outcome_only heartbeat"), (*exchange).streamStatus},
+		{http.MethodGet, "/v1/messages/{id}/peers", readMessages, strings.Fields("state required_only limit after"), (*exchange).listPeers},
+		{http.MethodGet, "/v1/messages/{id}/events", readMessages, strings.Fields("format level heartbeat"), (*exchange).streamPeers},
+		{http.MethodGet, "/v1/messages/{id}/clearance", readMessages, strings.Fields("zone wait level"), (*exchange).getClearance},
+		{http.MethodGet, "/v1/messages/{id}/clearance/events", readMessages, strings.Fields("zone level"), (*exchange).streamClearance},
+		{http.MethodPost, "/v1/messages/{id}/expire", publish, nil, (*exchange).expireMessage},
+
+		{http.MethodGet, "/v1/sites/{site}/zones", readZones, strings.Fields("level"), (*exchange).listZones},
+		{http.MethodGet, "/v1/sites/{site}/zones/events", readZones, strings.Fields("level"), (*exchange).streamZones},
+		{http.MethodPut, "/v1/sites/{site}/zones/{zone}/closures/{holder}", zone, strings.Fields("wait level reason"), (*exchange).closeZone},
+		{http.MethodDelete, "/v1/sites/{site}/zones/{zone}/closures/{holder}", zone, strings.Fields("closure_id"), (*exchange).releaseZone},
+		{http.MethodGet, "/v1/sites/{site}/zones/{zone}/clearance", readZones, strings.Fields("wait level"), (*exchange).getZoneClearance},
+		{http.MethodGet, "/v1/sites/{site}/zones/{zone}/clearance/events", readZones, strings.Fields("level"), (*exchange).streamZoneClearance},
+
+		{http.MethodGet, "/v1/members", read, strings.Fields("selector include_removed"), (*exchange).listMembers},
+		{http.MethodGet, "/v1/members/{name}", read, nil, (*exchange).getMember},
+		{http.MethodPatch, "/v1/members/{name}", admin, nil, (*exchange).patchMember},
+		{http.MethodDelete, "/v1/members/{name}", admin, strings.Fields("off_site"), (*exchange).removeMember},
+		{http.MethodPut, "/v1/members/{name}/immobilization", immobilize, nil, (*exchange).immobilizeMember},
+
+		{http.MethodGet, "/v1/sites", read, nil, (*exchange).listSites},
+		{http.MethodPost, "/v1/sites", admin, nil, (*exchange).addSite},
+		{http.MethodGet, "/v1/sites/{site}", read, nil, (*exchange).getSite},
+		{http.MethodPut, "/v1/sites/{site}/positions", position, strings.Fields("source source_sequence as_of ttl"), (*exchange).setPositions},
+		{http.MethodPost, "/v1/sites/{site}/members", admin, nil, (*exchange).enrollMember},
+		{http.MethodPost, "/v1/sites/{site}/zones", admin, nil, (*exchange).declareZones},
+		{http.MethodGet, "/v1/sites/{site}/settings", read, nil, (*exchange).getSettings},
+		{http.MethodPut, "/v1/sites/{site}/settings", admin, nil, (*exchange).setSettings},
+		{http.MethodPut, "/v1/sites/{site}/voters", admin, nil, (*exchange).setVoters},
+		{http.MethodPost, "/v1/sites/{site}/recover", admin, strings.Fields("confirm"), (*exchange).recoverSite},
+		{http.MethodGet, "/v1/audit", read, strings.Fields("site since until kind message"), (*exchange).exportAudit},
+		{http.MethodGet, "/v1/rosters", admin, nil, (*exchange).getRosters},
+		{http.MethodDelete, "/v1/tokens/{token_id}", admin, strings.Fields("expires_at"), (*exchange).revokeToken},
+
+		{http.MethodGet, "/healthz", nil, nil, (*exchange).getLiveness},
+		{http.MethodGet, "/readyz", nil, nil, (*exchange).getReadiness},
+		{http.MethodGet, "/metrics", nil, nil, (*exchange).getMetrics},
+		{http.MethodGet, "/openapi.json", nil, nil, (*exchange).getSpecification},
+	}
+}
+
+func (s *server) buildHandler() http.Handler {
+	mux := http.NewServeMux()
+	methodsByPath := map[string][]string{}
+	for _, route := range listRoutes() {
+		mux.HandleFunc(route.method+" "+route.path, s.bindRoute(route))
+		methodsByPath[route.path] = append(methodsByPath[route.path], route.method)
+	}
+	for path, methods := range methodsByPath {
+		mux.HandleFunc(path, func(writer http.ResponseWriter, request *http.Request) {
+			allowed := strings.Join(methods, ", ")
+			writer.Header().Set("Allow", allowed)
+			writeProblem(writer, newProblem(http.StatusMethodNotAllowed, "method", request.Method, "is not allowed on %s; use %s", path, allowed))
+		})
+	}
+	dashboard.Register(mux)
+	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
+		writeProblem(writer, newProblem(http.StatusNotFound, "path", request.URL.Path, "is not part of the API; /openapi.json lists the paths"))
+	})
+	return mux
+}
+
+func (s *server) bindRoute(route route) http.HandlerFunc {
+	observe := s.metrics.newRouteObserver(route.method, route.path)
+	return func(writer http.ResponseWriter, request *http.Request) {
+		startedAt := time.Now()
+		x := &exchange{server: s, writer: writer, request: request, arrivedAt: s.stalls.getEarliestArrival(boottime.Now())}
+		if err := x.serveRoute(&route); err != nil {
+			problem := s.convertError(err)
+			x.statusCode = cmp.Or(x.statusCode, problem.Status)
+			writeProblem(writer, problem)
+		}
+		observe(x.statusCode, startedAt)
+	}
+}
+
+func (s *server) convertError(err error) *client.Problem {
+	if problem, isProblem := errors.AsType[*client.Problem](err); isProblem {
+		return problem
+	}
+	s.logger.Error("API request failed", "error", err)
+	return newGeneralProblem(http.StatusInternalServerError, "%v", err)
+}

@@ -1,0 +1,137 @@
+// Package api is the HTTP server of a gateway. It authenticates and validates
+// each request, passes it to the ledger of the site concerned, and converts the
+// answer to the JSON types of package client. docs/http-api.md describes it.
+package api
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/gateway/token"
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/model/roster"
+	"github.com/kernwick/kernwick/internal/node/config"
+	"github.com/kernwick/kernwick/internal/node/daemon"
+	"github.com/kernwick/kernwick/internal/node/engine"
+)
+
+const (
+	readHeaderTimeout = 10 * time.Second
+	writeTimeout      = 30 * time.Second
+	idleTimeout       = 2 * time.Minute
+	shutdownTimeout   = 2 * time.Second
+	// maxHeaderBytes leaves room for two percent-encoded selectors of the maximum length.
+	maxHeaderBytes = 7 * roster.MaxSelectorLength
+	// maxStreamsPerConnection lets one HTTP/2 connection follow every message in flight.
+	maxStreamsPerConnection = 4096
+)
+
+// Gateway is the running node behind the server. *daemon.Daemon implements it.
+type Gateway interface {
+	Call(ctx context.Context, site string, request *ledger.Request, handle func(*ledger.Response) (keepGoing bool)) error
+	GetHealth() engine.Health
+	GetRosters() []*roster.Roster
+	GetCounters() engine.Counters
+	GetCertificateStatus() daemon.CertificateStatus
+}
+
+// server holds what all requests share.
+type server struct {
+	gateway Gateway
+	// site is the gateway's own site.
+	site           string
+	dataDirectory  string
+	limits         ledger.Limits
+	logger         *slog.Logger
+	verifier       *token.Verifier
+	uploads        *uploadBudget
+	publishSlots   publishSlots
+	metrics        *serverMetrics
+	duplicateNames duplicateNameCache
+	stalls         stallMonitor
+	// tls is nil if the server uses plain HTTP.
+	tls *tlsSource
+}
+
+// Serve serves the API on node.API.Listen until ctx is done.
+func Serve(ctx context.Context, gateway Gateway, node *config.Node, logger *slog.Logger) error {
+	listener, err := net.Listen("tcp", node.API.Listen.String())
+	if err != nil {
+		return fmt.Errorf("api.listen %s: %w", node.API.Listen, err)
+	}
+	return ServeListener(ctx, listener, gateway, node, logger)
+}
+
+// ServeListener is Serve on an open listener, which it closes.
+func ServeListener(ctx context.Context, listener net.Listener, gateway Gateway, node *config.Node, logger *slog.Logger) error {
+	defer listener.Close()
+	apiServer := newServer(gateway, node, logger)
+	ctx, stopTicks := context.WithCancel(ctx)
+	defer stopTicks()
+	go apiServer.stalls.recordTicks(ctx)
+	httpServer := &http.Server{
+		Handler:           apiServer.buildHandler(),
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+		ReadHeaderTimeout: readHeaderTimeout,
+		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    maxHeaderBytes,
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreamsPerConnection, WriteByteTimeout: writeTimeout},
+		Protocols:         new(http.Protocols),
+	}
+	httpServer.Protocols.SetHTTP1(true)
+	httpServer.Protocols.SetHTTP2(true)
+	httpServer.Protocols.SetUnencryptedHTTP2(true)
+
+	served := make(chan error, 1)
+	go func() { served <- serveConnections(httpServer, listener, apiServer.tls) }()
+	select {
+	case err := <-served:
+		return err
+	case <-ctx.Done():
+	}
+	shutdownCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+	defer cancel()
+	if httpServer.Shutdown(shutdownCtx) != nil {
+		return httpServer.Close()
+	}
+	return nil
+}
+
+func serveConnections(httpServer *http.Server, listener net.Listener, source *tlsSource) error {
+	if source == nil {
+		if address, isTCP := listener.Addr().(*net.TCPAddr); !isTCP || !address.IP.IsLoopback() {
+			return fmt.Errorf("api.listen %s is not a loopback address, so it needs a TLS certificate and key", listener.Addr())
+		}
+		return httpServer.Serve(listener)
+	}
+	if _, err := source.getCertificate(nil); err != nil {
+		return err
+	}
+	httpServer.TLSConfig = &tls.Config{GetCertificate: source.getCertificate}
+	return httpServer.ServeTLS(listener, "", "")
+}
+
+func newServer(gateway Gateway, node *config.Node, logger *slog.Logger) *server {
+	uploads := &uploadBudget{}
+	var source *tlsSource
+	if node.API.TLSCertificate != "" {
+		source = &tlsSource{settings: node.API, logger: logger}
+	}
+	return &server{
+		gateway:       gateway,
+		site:          node.Credentials.Certificate.Site,
+		dataDirectory: node.DataDirectory,
+		limits:        node.Limits.WithDefaults(),
+		tls:           source,
+		logger:        logger,
+		verifier:      token.NewVerifier(node.Credentials.Authority),
+		uploads:       uploads,
+		metrics:       newServerMetrics(uploads),
+	}
+}

@@ -1,0 +1,136 @@
+package api
+
+import (
+	"net/http"
+
+	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/roster"
+	"github.com/kernwick/kernwick/internal/node/config"
+)
+
+func (x *exchange) listSites() error {
+	list := client.SiteList{Sites: []client.Site{}}
+	for _, result := range fanOut(x.listPermittedRosters(), x.describeSite) {
+		if result.err != nil {
+			return result.err
+		}
+		list.Sites = append(list.Sites, result.value)
+	}
+	x.addDuplicateNames(list.Sites)
+	return writeJSON(x, http.StatusOK, list)
+}
+
+func (x *exchange) getSite() error {
+	siteRoster, err := x.getSiteRoster()
+	if err != nil {
+		return err
+	}
+	site, err := x.describeSite(siteRoster)
+	if err != nil {
+		return err
+	}
+	sites := []client.Site{site}
+	x.addDuplicateNames(sites)
+	return writeJSON(x, http.StatusOK, sites[0])
+}
+
+func (x *exchange) addDuplicateNames(sites []client.Site) {
+	rosters := x.gateway.GetRosters()
+	for _, name := range x.duplicateNames.listNames(rosters) {
+		for i := range sites {
+			if _, isMember := roster.FindSite(sites[i].Name, rosters).Find(name); isMember {
+				sites[i].DuplicateNames = append(sites[i].DuplicateNames, name)
+			}
+		}
+	}
+}
+
+// describeSite falls back to the gossiped roster and a survey of the voters if the site's ledger does not answer.
+func (x *exchange) describeSite(siteRoster *roster.Roster) (client.Site, error) {
+	response, err := x.callLedger(siteRoster.Site, &ledger.Request{Health: &ledger.HealthQuery{}}, fanOutTimeout)
+	if err == nil {
+		return convertHealth(response.Health), nil
+	} else if !isUnavailable(err) {
+		return client.Site{}, err
+	}
+	site := client.Site{
+		Name: siteRoster.Site, RosterVersion: siteRoster.Version, Zones: append([]string{}, siteRoster.Zones...),
+		Members: roster.NewLabelIndex(siteRoster).Live().Len(),
+	}
+	site.Voters = x.surveyVoters(siteRoster)
+	return site, nil
+}
+
+func convertHealth(health *ledger.Health) client.Site {
+	site := client.Site{
+		Name: health.Site, Quorum: true, Leader: health.Leader, Term: health.Term, RosterVersion: health.RosterVersion,
+		Zones: append([]string{}, health.Zones...), Members: health.MemberCount, Connected: health.ConnectedCount,
+		UnknownPositions: health.UnknownPositionCount, PositionsStale: health.PositionsStale, SourceSequence: health.SourceSequence,
+		LapsedPositions: health.LapsedPositionCount, Immobilized: health.ImmobilizedCount, DuplicateIdentities: health.Duplicates,
+		Senders: health.SenderCount, RetainedMessages: health.RetainedCount, RetainedBytes: health.RetainedBytes,
+	}
+	usage := health.AuditUsage
+	site.Audit = client.AuditUsage{Bytes: usage.Bytes, OldestAt: usage.Oldest.ToUTC(), Truncated: usage.IsTruncated, Failing: usage.IsFailing}
+	site.Voters = convertVoters(health.Voters)
+	return site
+}
+
+// addSite commits the new roster in the gateway's own site, from where gossip spreads it.
+func (x *exchange) addSite() error {
+	if err := x.authorizeFleet(); err != nil {
+		return err
+	}
+	site, err := readJSON[client.NewSite](x)
+	if err != nil {
+		return err
+	}
+	genesis, err := x.buildRoster(site)
+	if err != nil {
+		return err
+	}
+	return x.commitRosterChange(x.site, &ledger.Request{AddSite: &ledger.AddSite{Roster: genesis}},
+		func(rosters []*roster.Roster) bool { return roster.FindSite(site.Name, rosters) != nil })
+}
+
+func (x *exchange) buildRoster(site *client.NewSite) (*roster.Roster, error) {
+	genesis := &roster.Roster{Site: site.Name, Version: 1, Zones: site.Zones}
+	for i := range site.Members {
+		member, err := x.parseEnrollment(site.Name, &site.Members[i])
+		if err != nil {
+			return nil, err
+		}
+		genesis.Members = append(genesis.Members, member)
+	}
+	rosters := append([]*roster.Roster{genesis}, x.gateway.GetRosters()...)
+	for _, name := range site.Voters {
+		voterSite, index := roster.FindMember(name, rosters)
+		if voterSite == nil || voterSite.GetMember(index).Role != identity.Gateway {
+			return nil, newProblem(http.StatusUnprocessableEntity, "voters", name, "is not a gateway of this fleet or of the new site")
+		}
+		genesis.Voters = append(genesis.Voters, roster.Voter{Site: voterSite.Site, Index: index})
+	}
+	return genesis, x.addGenesisSettings(genesis, site.Settings)
+}
+
+func (x *exchange) declareZones() error {
+	site, err := x.getSiteRoster()
+	if err != nil {
+		return err
+	}
+	list, err := readJSON[client.ZoneList](x)
+	if err != nil {
+		return err
+	}
+	return x.commitRosterChange(site.Site, &ledger.Request{DeclareZones: &ledger.DeclareZones{Zones: list.Zones}},
+		func(rosters []*roster.Roster) bool {
+			return roster.FindSite(site.Site, rosters).CheckZonesDeclared(list.Zones) == nil
+		})
+}
+
+// getRosters returns every site, because even a leaf falls back to the gateways of others.
+func (x *exchange) getRosters() error {
+	x.writeBody(http.StatusOK, defaultContentType, config.EncodeRosters(x.gateway.GetRosters()))
+	return nil
+}

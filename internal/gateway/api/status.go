@@ -1,0 +1,146 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/model/message"
+)
+
+// finalReadTimeout bounds the read that refreshes the counts at the end of an unsuccessful wait.
+const finalReadTimeout = 500 * time.Millisecond
+
+func (x *exchange) getStatus() error {
+	wait, level := x.query.getWait(), x.query.getLevel()
+	id, err := x.getMessageID()
+	if err != nil {
+		return err
+	}
+	startedAt := time.Now()
+	status, err := x.readStatus(id, ledgerTimeout)
+	if err != nil {
+		return err
+	}
+	if wait == nil {
+		return writeJSON(x, http.StatusOK, convertStatus(status, level))
+	}
+	return writeWaitResult(x, convertStatus(x.waitForOutcome(status, level, *wait-time.Since(startedAt)), level))
+}
+
+func (x *exchange) readStatus(id message.ID, timeout time.Duration) (*ledger.Status, error) {
+	response, err := x.callLedger(id.Sender.Site(), &ledger.Request{Status: &ledger.StatusQuery{ID: id}}, timeout)
+	if err != nil {
+		return nil, err
+	}
+	return response.Status, nil
+}
+
+// waitForOutcome returns the latest status that it could obtain. If the ledger
+// does not answer, that status is pending, which no caller can take for success.
+func (x *exchange) waitForOutcome(status *ledger.Status, level ledger.Level, wait time.Duration) *ledger.Status {
+	isPending := func() bool { return status.GetOutcome(level) == ledger.OutcomePending }
+	if !isPending() || wait <= 0 {
+		return status
+	}
+	ctx, cancel := context.WithTimeout(x.request.Context(), wait)
+	defer cancel()
+	for {
+		request := &ledger.Request{Status: &ledger.StatusQuery{ID: status.ID, Watch: true, OutcomeOnly: true}}
+		err := x.watchLedger(ctx, status.ID.Sender.Site(), request, wait, func(response *ledger.Response) bool {
+			status = response.Status
+			return isPending()
+		})
+		if !shouldWatchAgain(ctx, err) {
+			break
+		}
+	}
+	if isPending() {
+		if latest, err := x.readStatus(status.ID, finalReadTimeout); err == nil {
+			return latest
+		}
+	}
+	return status
+}
+
+// shouldWatchAgain pauses and returns true if a watch ended with a temporary error before ctx did.
+func shouldWatchAgain(ctx context.Context, err error) bool {
+	if !isUnavailable(err) && client.GetStatusCode(err) != http.StatusTooManyRequests {
+		return false
+	}
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(client.HeartbeatInterval):
+		return true
+	}
+}
+
+func writeWaitResult(x *exchange, status *client.Status) error {
+	return writeJSON(x, selectStatusCode(status.Outcome == client.OutcomeComplete), status)
+}
+
+// selectStatusCode keeps a client that checks only the status code from taking pending for confirmed.
+func selectStatusCode(isSuccess bool) int {
+	if isSuccess {
+		return http.StatusOK
+	}
+	return http.StatusConflict
+}
+
+func (x *exchange) streamStatus() error {
+	level, isOutcomeOnly := x.query.getLevel(), x.query.getFlag("outcome_only")
+	stream := newEventStream(x)
+	id, err := x.getMessageID()
+	if err != nil {
+		return err
+	}
+	request := &ledger.Request{Status: &ledger.StatusQuery{ID: id, Watch: true, OutcomeOnly: isOutcomeOnly}}
+	return stream.finishStream(x.watchLedger(stream.startWatch(), id.Sender.Site(), request, ledgerTimeout, func(response *ledger.Response) bool {
+		appendEvent(stream, client.EventStatus, convertStatus(response.Status, level))
+		return response.Status.GetOutcome(level) == ledger.OutcomePending && stream.flushEvents()
+	}))
+}
+
+func convertStatus(status *ledger.Status, level ledger.Level) *client.Status {
+	result := &client.Status{
+		ID:             status.ID.String(),
+		Sender:         string(status.ID.Sender),
+		Sequence:       status.ID.Serial.Sequence,
+		Outcome:        client.Outcome(status.GetOutcome(level).String()),
+		ThresholdCount: status.ThresholdCount,
+		Targets:        convertCounts(status.Targets),
+		Required:       convertCounts(status.Required),
+		Sites:          make(map[string]client.SiteCounts, len(status.Sites)),
+		Priority:       status.Priority.String(),
+		Subject:        status.Subject,
+		ContentType:    status.ContentType,
+		Attributes:     make(map[string]string, len(status.Attributes)),
+		Size:           int(status.Size),
+		SHA256:         status.Digest.String(),
+		AcceptedAt:     status.AcceptedAt.UTC(),
+		CompletedAt:    status.CompletedAt.UTC(),
+		ExpiresAt:      status.ExpiresAt.UTC(),
+		Expired:        status.Expired,
+		Superseded:     status.Superseded,
+		Replayed:       status.Replayed,
+	}
+	for _, site := range status.Sites {
+		result.Sites[site.Site] = client.SiteCounts{
+			Targets: convertCounts(site.Targets), Required: convertCounts(site.Required), RosterVersion: site.RosterVersion,
+		}
+	}
+	for _, attribute := range status.Attributes {
+		result.Attributes[attribute.Key] = attribute.Value
+	}
+	for _, id := range status.BlockedBy {
+		result.BlockedBy = append(result.BlockedBy, id.String())
+	}
+	return result
+}
+
+func convertCounts(counts ledger.Counts) client.Counts {
+	return client.Counts{Total: counts.Total, Delivered: counts.Delivered, Pending: counts.Pending, Refused: counts.Refused, Applied: counts.Applied}
+}

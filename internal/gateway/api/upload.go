@@ -1,0 +1,152 @@
+package api
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/model/message"
+)
+
+const (
+	// minPoolBytes keeps concurrent uploads possible under a low payload limit.
+	minPoolBytes = 16 << 20
+	// smallBodyReserveBytes is the part of each pool that only bodies up to ledger.MaxInlinePayload may use.
+	smallBodyReserveBytes = 8 << 20
+	// An upload may take uploadBaseTimeout plus its size at minUploadBytesPerSecond.
+	uploadBaseTimeout       = 10 * time.Second
+	minUploadBytesPerSecond = 128 << 10
+)
+
+// pool selects an independent memory budget: a message.Priority, or controlPool.
+type pool uint8
+
+const (
+	controlPool = pool(message.Bulk) + 1
+	poolCount   = controlPool + 1
+)
+
+func (p pool) String() string {
+	if p == controlPool {
+		return "control"
+	}
+	return message.Priority(p).String()
+}
+
+// uploadBudget bounds the memory of request bodies. Each pool has room for one
+// body of the maximum size, so uploads of one priority cannot starve another.
+type uploadBudget struct {
+	mutex     sync.Mutex
+	usedBytes [poolCount]int64
+}
+
+// resizeReservation changes one body's reservation, unless the pool would exceed its capacity.
+func (b *uploadBudget) resizeReservation(pool pool, oldSize, newSize, capacity int64) bool {
+	if newSize <= ledger.MaxInlinePayload {
+		capacity += smallBodyReserveBytes
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if newSize > oldSize && b.usedBytes[pool]+newSize-oldSize > capacity {
+		return false
+	}
+	b.usedBytes[pool] += newSize - oldSize
+	return true
+}
+
+func (b *uploadBudget) getUsedBytes(pool pool) int64 {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.usedBytes[pool]
+}
+
+// upload is one request body that is being read.
+type upload struct {
+	*exchange
+	pool                 pool
+	limit, reservedBytes int64
+	startedAt            time.Time
+	body                 []byte
+}
+
+// readBody reads at most limit bytes. Unless it fails, the caller must call release when it has finished with the body.
+func (x *exchange) readBody(pool pool, limit int64) (body []byte, release func(), err error) {
+	if size := x.request.ContentLength; size > limit {
+		return nil, nil, newProblem(http.StatusRequestEntityTooLarge, "Content-Length", strconv.FormatInt(size, 10), "exceeds the limit of %d bytes", limit)
+	}
+	upload := &upload{exchange: x, pool: pool, limit: limit, startedAt: time.Now()}
+	if x.request.ContentLength >= 0 {
+		err = upload.readKnownSize()
+	} else {
+		err = upload.readUnknownSize()
+	}
+	if err != nil {
+		upload.releaseBody()
+		return nil, nil, err
+	}
+	// The deadline would otherwise end a later wait.
+	_ = http.NewResponseController(x.writer).SetReadDeadline(time.Time{})
+	return upload.body, upload.releaseBody, nil
+}
+
+func (u *upload) readKnownSize() error {
+	if err := u.growBody(u.request.ContentLength); err != nil {
+		return err
+	}
+	u.body = u.body[:cap(u.body)]
+	_, err := io.ReadFull(u.request.Body, u.body)
+	return u.convertReadError(err)
+}
+
+func (u *upload) readUnknownSize() error {
+	// One byte beyond the limit tells a body of the maximum size from a larger one.
+	for int64(len(u.body)) <= u.limit {
+		if len(u.body) == cap(u.body) {
+			if err := u.growBody(min(max(2*int64(len(u.body)), ledger.MaxInlinePayload), u.limit+1)); err != nil {
+				return err
+			}
+		}
+		count, err := u.request.Body.Read(u.body[len(u.body):cap(u.body)])
+		u.body = u.body[:len(u.body)+count]
+		if errors.Is(err, io.EOF) && int64(len(u.body)) <= u.limit {
+			return nil
+		} else if err != nil && !errors.Is(err, io.EOF) {
+			return u.convertReadError(err)
+		}
+	}
+	return newProblem(http.StatusRequestEntityTooLarge, "body", "", "of at least %d bytes exceeds the limit of %d bytes", len(u.body), u.limit)
+}
+
+// growBody reserves and allocates size bytes, and extends the deadline to match.
+func (u *upload) growBody(size int64) error {
+	if !u.uploads.resizeReservation(u.pool, u.reservedBytes, size, max(u.limit+1, minPoolBytes)) {
+		return newGeneralProblem(http.StatusTooManyRequests,
+			"%s uploads in progress leave no memory for a body of %d bytes on this gateway; retry, or use another gateway", u.pool, size)
+	}
+	u.reservedBytes = size
+	u.body = append(make([]byte, 0, size), u.body...)
+	deadline := u.startedAt.Add(uploadBaseTimeout + time.Duration(size)*time.Second/minUploadBytesPerSecond)
+	_ = http.NewResponseController(u.writer).SetReadDeadline(deadline)
+	return nil
+}
+
+func (u *upload) releaseBody() {
+	u.uploads.resizeReservation(u.pool, u.reservedBytes, 0, 0)
+	u.reservedBytes, u.body = 0, nil
+}
+
+func (u *upload) convertReadError(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return newGeneralProblem(http.StatusRequestTimeout, "body arrived at less than %d bytes per second", minUploadBytesPerSecond)
+	}
+	// Not a 400, which says that every copy of the request is malformed.
+	return wrapProblem(http.StatusRequestTimeout, "body", "", err)
+}

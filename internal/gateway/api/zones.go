@@ -1,0 +1,141 @@
+package api
+
+import (
+	"cmp"
+	"net/http"
+	"time"
+
+	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/gateway/token"
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/model/message"
+)
+
+// getZoneSite returns the authorized site in the path, or the first error in the
+// query, so handlers call it after they have read their parameters.
+func (x *exchange) getZoneSite() (string, error) {
+	_, err := x.getSiteRoster()
+	return x.request.PathValue("site"), cmp.Or(err, x.query.err)
+}
+
+func (x *exchange) parseZoneClearanceQuery() ledger.ClearanceQuery {
+	return ledger.ClearanceQuery{Zone: x.request.PathValue("zone"), Level: x.query.getLevel()}
+}
+
+// commitZoneChange reads the body into payload, which is a field of request, and sends request to the site in the path.
+func (x *exchange) commitZoneChange(request *ledger.Request, payload *ledger.ZonePayload) (*ledger.Response, error) {
+	site, err := x.getZoneSite()
+	if err != nil {
+		return nil, err
+	}
+	body, release, err := x.readBody(pool(message.Safety), client.MaxZonePayloadBytes)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	if len(body) > 0 {
+		*payload = ledger.ZonePayload{ContentType: x.getPayloadContentType(), Data: body}
+	}
+	return x.callLedger(site, request, ledgerTimeout)
+}
+
+func (x *exchange) closeZone() error {
+	wait, query := x.query.getWait(), x.parseZoneClearanceQuery()
+	closure := &ledger.CloseZone{
+		Zone: query.Zone, Holder: x.request.PathValue("holder"), Reason: x.query.values.Get("reason"), IsAdministrator: x.claims.AllowsAction(token.Admin),
+	}
+	response, err := x.commitZoneChange(&ledger.Request{CloseZone: closure}, &closure.Payload)
+	if err != nil {
+		return err
+	}
+	result := client.ClosureResult{ClosureID: response.ClosureID, Clearance: *x.readHolderClearance(query, closure.Holder, wait)}
+	if wait == nil {
+		return writeJSON(x, http.StatusAccepted, result)
+	}
+	return writeJSON(x, selectStatusCode(result.Clear), result)
+}
+
+// readHolderClearance never fails, because the closure is committed and the caller needs its ID. The zone is
+// not clear for a holder that has been released meanwhile, since the other holders may reopen it at any time.
+func (x *exchange) readHolderClearance(query ledger.ClearanceQuery, holder string, wait *time.Duration) *client.Clearance {
+	clearance, err := x.pollClearance(x.request.PathValue("site"), query, wait)
+	if err != nil {
+		return &client.Clearance{Zone: query.Zone, Cause: client.CauseSilence, Blocking: []client.Blocker{}}
+	}
+	return clearance.RequireHolder(holder)
+}
+
+func (x *exchange) releaseZone() error {
+	release := &ledger.ReleaseZone{
+		Zone: x.request.PathValue("zone"), Holder: x.request.PathValue("holder"), ClosureID: x.query.getText("closure_id"),
+		IsAdministrator: x.claims.AllowsAction(token.Admin),
+	}
+	x.query.requireParameters("closure_id")
+	if _, err := x.commitZoneChange(&ledger.Request{ReleaseZone: release}, &release.Payload); err != nil {
+		return err
+	}
+	return writeJSON(x, http.StatusOK, struct{}{})
+}
+
+func (x *exchange) getZoneClearance() error {
+	wait, query := x.query.getWait(), x.parseZoneClearanceQuery()
+	site, err := x.getZoneSite()
+	if err != nil {
+		return err
+	}
+	clearance, err := x.pollClearance(site, query, wait)
+	if err != nil {
+		return err
+	}
+	return writeJSON(x, selectStatusCode(clearance.Clear), clearance)
+}
+
+func (x *exchange) streamZoneClearance() error {
+	query := x.parseZoneClearanceQuery()
+	site, err := x.getZoneSite()
+	if err != nil {
+		return err
+	}
+	return streamReads(x, client.EventClearance, func() (*client.Clearance, error) { return x.pollClearance(site, query, nil) },
+		func(event *client.Clearance, elapsed, validFor int64) {
+			event.ElapsedMillis, event.ValidForMillis = elapsed, validFor
+		})
+}
+
+func (x *exchange) listZones() error {
+	query := &ledger.ZonesQuery{Level: x.query.getLevel()}
+	site, err := x.getZoneSite()
+	if err != nil {
+		return err
+	}
+	response, err := x.callLedger(site, &ledger.Request{Zones: query}, ledgerTimeout)
+	if err != nil {
+		return err
+	}
+	return writeJSON(x, http.StatusOK, convertZones(response.Zones))
+}
+
+func (x *exchange) streamZones() error {
+	query := &ledger.ZonesQuery{Level: x.query.getLevel()}
+	site, err := x.getZoneSite()
+	if err != nil {
+		return err
+	}
+	return streamReads(x, client.EventZones, func() (*client.ZoneStates, error) {
+		response, err := x.callLedger(site, &ledger.Request{Zones: query}, ledgerTimeout)
+		if err != nil {
+			return nil, err
+		}
+		return convertZones(response.Zones), nil
+	}, func(event *client.ZoneStates, elapsed, validFor int64) {
+		event.ElapsedMillis, event.ValidForMillis = elapsed, validFor
+	})
+}
+
+func convertZones(list *ledger.ZoneList) *client.ZoneStates {
+	result := &client.ZoneStates{Zones: make([]client.ZoneState, len(list.Zones))}
+	for i := range list.Zones {
+		result.Zones[i] = client.ZoneState{Clearance: *convertZoneClearance(&list.Zones[i]), Closed: len(list.Zones[i].Holders) > 0}
+	}
+	return result
+}

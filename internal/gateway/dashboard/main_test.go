@@ -1,0 +1,9 @@
+package dashboard_test
+
+import (
+	"testing"
+
+	"github.com/kernwick/kernwick/internal/base/testlock"
+)
+
+func TestMain(m *testing.M) { testlock.RunShared(m) }

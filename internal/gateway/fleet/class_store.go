@@ -1,0 +1,132 @@
+package fleet
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+
+	"go.yaml.in/yaml/v3"
+
+	"github.com/kernwick/kernwick/internal/base/yamlfile"
+	"github.com/kernwick/kernwick/internal/model/roster"
+	"github.com/kernwick/kernwick/internal/node/config"
+)
+
+// ClassesFileName is the file of a fleet directory from which later members get the settings of their class.
+// It has the layout of a fleet file, of which only the key classes is used.
+const ClassesFileName = "classes.yaml"
+
+// StoredClasses is what a fleet directory records about the classes.
+type StoredClasses struct {
+	Classes Classes
+	// missingPath is set if Classes is inferred, because this classes file does not exist.
+	missingPath string
+	// originalMembers is set with missingPath, to the members that a fleet file described or may have described.
+	originalMembers []roster.Member
+}
+
+// getClassesPath returns the classes file of an added site or, if site is empty, of the fleet.
+func getClassesPath(directory, site string) string {
+	if site == "" {
+		return filepath.Join(directory, ClassesFileName)
+	}
+	return filepath.Join(directory, "classes."+site+".yaml")
+}
+
+func writeClasses(path string, classes Classes) error {
+	text, err := yaml.Marshal(map[string]Classes{"classes": classes})
+	if err != nil {
+		return err
+	}
+	text = append([]byte("# Members that are enrolled later get these settings. An edit changes no existing node.\n"), text...)
+	return cmp.Or(writeDurably(path, text, os.O_TRUNC, 0o644), syncPath(filepath.Dir(path)))
+}
+
+// LoadClasses returns the classes that a fleet directory has for site or, if it is empty, for a new site. rosters are those of the running fleet.
+func LoadClasses(directory, site string, rosters []*roster.Roster) (*StoredClasses, error) {
+	fleetPath := getClassesPath(directory, "")
+	for _, path := range []string{getClassesPath(directory, site), fleetPath} {
+		var file fleetFile
+		root, err := yamlfile.Load(path, &file)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		classes, err := builtinClasses.mergeDeclared(file.Classes, root.Key("classes"))
+		return &StoredClasses{Classes: classes}, err
+	}
+	classes := inferClasses(directory, rosters)
+	if own := roster.FindSite(site, rosters); own != nil {
+		maps.Copy(classes, inferClasses(directory, []*roster.Roster{own}))
+	}
+	stored := &StoredClasses{Classes: classes, missingPath: fleetPath}
+	for _, other := range rosters {
+		members := listGenesisMembers(directory, other)
+		if members == nil {
+			members = other.Members
+		}
+		stored.originalMembers = append(stored.originalMembers, members...)
+	}
+	return stored, nil
+}
+
+// CheckKnown fails if the fleet file may have stated settings for the named class that s lacks.
+func (s *StoredClasses) CheckKnown(name string) error {
+	isOriginal := IsBuiltinClass(name) || slices.ContainsFunc(s.originalMembers, func(member roster.Member) bool { return member.Class == name })
+	if _, isKnown := s.Classes[name]; isKnown || !isOriginal || s.missingPath == "" {
+		return nil
+	}
+	return fmt.Errorf("the settings of class %q are unknown, because %s does not exist and the first nodes of that class are absent or differ: "+
+		"copy the fleet file to that path", name, s.missingPath)
+}
+
+// WriteSiteClasses durably stores the classes of an added site, if they differ from s.
+func (s *StoredClasses) WriteSiteClasses(directory, site string, classes Classes) error {
+	path := getClassesPath(directory, site)
+	// With inferred classes, a file would turn each unknown class into its built-in default.
+	if s.missingPath == "" && !reflect.DeepEqual(classes, s.Classes) {
+		return writeClasses(path, classes)
+	}
+	return os.RemoveAll(path) // An earlier attempt may have written it.
+}
+
+// inferClasses returns each class on which the genesis members of sites agree. Other members
+// prove nothing: their settings came from flags and built-in defaults.
+func inferClasses(directory string, sites []*roster.Roster) Classes {
+	var members []roster.Member
+	for _, site := range sites {
+		members = append(members, listGenesisMembers(directory, site)...)
+	}
+	settings := make([]*Class, len(members))
+	runInParallel(len(members), func(index int) {
+		if node, err := config.Load(GetConfigPath(directory, members[index].Name)); err == nil &&
+			node.Credentials.Certificate.PublicKey == members[index].PublicKey {
+			settings[index] = new(describeClass(members[index].Role, &node.Capabilities, node.SocketDecoders))
+		}
+	})
+	classes, isAmbiguous := Classes{}, map[string]bool{}
+	for index, class := range settings {
+		if name := members[index].Class; class != nil {
+			other, isKnown := classes[name]
+			classes[name], isAmbiguous[name] = *class, isAmbiguous[name] || isKnown && !reflect.DeepEqual(other, *class)
+		}
+	}
+	maps.DeleteFunc(classes, func(name string, _ Class) bool { return isAmbiguous[name] })
+	return classes
+}
+
+// listGenesisMembers reads the first roster of site from the directory of its first gateway. It returns nil if that is absent.
+func listGenesisMembers(directory string, site *roster.Roster) []roster.Member {
+	rosters, _ := config.ReadRosters(filepath.Join(GetNodeDirectory(directory, site.Members[0].Name), config.RostersFileName))
+	if genesis := roster.FindSite(site.Site, rosters); genesis != nil && genesis.Version == 1 {
+		return genesis.Members
+	}
+	return nil
+}

@@ -1,0 +1,177 @@
+package fleet
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/node/config"
+	"github.com/kernwick/kernwick/internal/storage/store"
+)
+
+// The entries of a fleet directory.
+const (
+	AuthorityFileName    = "authority.key"
+	AdminTokenFileName   = "admin.token"
+	TLSAuthorityFileName = "tls-ca.pem"
+	NodesDirectoryName   = "nodes"
+)
+
+// The further files of a gateway whose API uses HTTPS.
+const (
+	TLSCertificateFileName = "tls-certificate.pem"
+	tlsKeyFileName         = "tls-key.pem"
+)
+
+// CreateOptions changes what Create writes. The zero value creates a whole fleet with new random keys.
+type CreateOptions struct {
+	// Random is the source of every key. Machines that use equal sources create the same fleet.
+	Random io.Reader
+	// Include selects the nodes whose directories are written.
+	Include func(*Member) bool
+	// IsDisposable omits the syncs of the node directories, which a test fleet does not need after a power loss.
+	IsDisposable bool
+}
+
+// GetNodeDirectory returns the directory of the named node within a fleet directory.
+func GetNodeDirectory(directory, name string) string {
+	return filepath.Join(directory, NodesDirectoryName, name)
+}
+
+// GetConfigPath returns the configuration file of the named node within a fleet directory.
+func GetConfigPath(directory, name string) string {
+	return filepath.Join(GetNodeDirectory(directory, name), config.FileName)
+}
+
+// Create generates a fleet and durably writes it to directory, which must not hold one yet.
+func Create(spec *Spec, directory string, options CreateOptions) (*Fleet, error) {
+	// An operator may have moved the authority offline, so node directories count too.
+	for _, name := range []string{AuthorityFileName, AdminTokenFileName, NodesDirectoryName} {
+		if _, err := os.Lstat(filepath.Join(directory, name)); err == nil {
+			return nil, fmt.Errorf("%s already holds a fleet (%s exists), which is never overwritten: "+
+				"use another directory, or add nodes with `kernwick members enroll`", directory, name)
+		}
+	}
+	fleet, err := Generate(spec, cmp.Or(options.Random, rand.Reader))
+	if err != nil {
+		return nil, err
+	}
+	if err := fleet.writeAuthority(directory); err != nil {
+		return nil, err
+	}
+	if err := writeClasses(getClassesPath(directory, ""), spec.listClasses()); err != nil {
+		return nil, err
+	}
+	members := fleet.Members
+	if options.Include != nil {
+		members = slices.DeleteFunc(slices.Clone(members), func(member Member) bool { return !options.Include(&member) })
+	}
+	writeNodes := fleet.WriteNodes
+	if options.IsDisposable {
+		writeNodes = fleet.writeNodeFiles
+	}
+	if err := writeNodes(directory, members); err != nil {
+		return nil, fmt.Errorf("the fleet in %s is incomplete, remove it before trying again: %w", directory, err)
+	}
+	return fleet, nil
+}
+
+func (f *Fleet) writeAuthority(directory string) error {
+	key, keyErr := encodePrivateKey(f.Authority.Key)
+	tlsAuthority, tlsErr := f.Authority.EncodeTLSAuthority()
+	if err := cmp.Or(keyErr, tlsErr, store.CreateDirectory(directory, 0o700)); err != nil {
+		return err
+	}
+	if err := CreateKeyFile(filepath.Join(directory, AuthorityFileName), key); err != nil {
+		return err
+	}
+	return cmp.Or(
+		writeDurably(filepath.Join(directory, AdminTokenFileName), []byte(f.AdminToken+"\n"), os.O_TRUNC, 0o600),
+		writeDurably(filepath.Join(directory, TLSAuthorityFileName), tlsAuthority, os.O_TRUNC, 0o644),
+		syncPath(directory),
+	)
+}
+
+// WriteNodes durably writes the directory of each member within a fleet directory.
+func (i *Issuer) WriteNodes(directory string, members []Member) error {
+	if err := store.CreateDirectory(filepath.Join(directory, NodesDirectoryName), 0o700); err != nil {
+		return err
+	}
+	if err := i.writeNodeFiles(directory, members); err != nil {
+		return err
+	}
+	// Syncing after all the writes lets the file system commit many files at once.
+	errs := make([]error, len(members))
+	runInParallel(len(members), func(index int) { errs[index] = syncFiles(GetNodeDirectory(directory, members[index].Name)) })
+	return cmp.Or(cmp.Or(errs...), syncPath(filepath.Join(directory, NodesDirectoryName)))
+}
+
+// writeNodeFiles is WriteNodes without the syncs. Nodes with equal rosters files share one through hard links.
+func (i *Issuer) writeNodeFiles(directory string, members []Member) error {
+	errs := make([]error, len(members))
+	nodes := make([]*config.Node, len(members))
+	runInParallel(len(members), func(index int) {
+		member := &members[index]
+		nodes[index] = i.Configure(member)
+		errs[index] = i.writeOwnFiles(GetNodeDirectory(directory, member.Name), member, nodes[index])
+	})
+	if err := cmp.Or(errs...); err != nil {
+		return err
+	}
+	firstPaths := make(map[string]string) // By site for relays; under "" for gateways.
+	for index := range members {
+		member, key := &members[index], ""
+		if member.Role == identity.Relay {
+			key = member.Site
+		}
+		path := filepath.Join(GetNodeDirectory(directory, member.Name), config.RostersFileName)
+		if member.Role == identity.Leaf || firstPaths[key] != "" && os.Link(firstPaths[key], path) == nil {
+			continue
+		}
+		if err := config.WriteRosters(path, nodes[index].Rosters); err != nil {
+			return err
+		}
+		firstPaths[key] = path
+	}
+	return nil
+}
+
+// WriteNode durably writes the files of member to nodeDirectory, which must not hold a node yet.
+func (i *Issuer) WriteNode(nodeDirectory string, member *Member) error {
+	node := i.Configure(member)
+	err := store.CreateDirectory(nodeDirectory, 0o700)
+	if err == nil {
+		err = i.writeOwnFiles(nodeDirectory, member, node)
+	}
+	if err == nil && member.Role != identity.Leaf {
+		err = config.WriteRosters(filepath.Join(nodeDirectory, config.RostersFileName), node.Rosters)
+	}
+	if err != nil {
+		return err
+	}
+	return syncFiles(nodeDirectory)
+}
+
+// writeOwnFiles writes everything but the rosters file.
+func (i *Issuer) writeOwnFiles(nodeDirectory string, member *Member, node *config.Node) error {
+	if err := config.Write(nodeDirectory, node); errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("%s already holds a node, which is never overwritten", nodeDirectory)
+	} else if err != nil || node.API.TLSKey == "" {
+		return err
+	}
+	certificate, key, err := i.Authority.issueTLSCertificate(&member.Node, i.NotAfter)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(
+		os.WriteFile(filepath.Join(nodeDirectory, TLSCertificateFileName), certificate, 0o644),
+		os.WriteFile(filepath.Join(nodeDirectory, tlsKeyFileName), key, 0o600),
+	)
+}

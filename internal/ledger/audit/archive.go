@@ -1,0 +1,193 @@
+package audit
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/storage/store"
+)
+
+const (
+	// blockBytes is the size, before compression, at which a block takes no further events.
+	blockBytes = 64 << 10
+	// A file is sealed at maxFileBytes or maxFileAge, which are thus the steps of pruning.
+	maxFileBytes = 4 << 20
+	maxFileAge   = 24 * time.Hour
+	// minFileCount keeps the steps small under a low Config.MaxBytes.
+	minFileCount = 16
+	// minRetentionFileCount does the same under a short Config.Retention.
+	minRetentionFileCount = 8
+)
+
+// Usage describes the files of one voter.
+type Usage struct {
+	Bytes  int64
+	Oldest Time
+	// IsTruncated means that the disk bound has deleted events before the end of their retention.
+	IsTruncated bool
+	// IsFailing means that the last write failed.
+	IsFailing bool
+}
+
+// archive is the files of a Log. Its methods block, and one job at a time calls them.
+type archive struct {
+	config   *Config
+	isLoaded bool
+	// files is sorted by position.
+	files []logFile
+	// live takes the events that the ledger derives, and copied those from other voters.
+	live, copied openFile
+	isTruncated  bool
+	// prunedThrough is the last event that is known to have been deleted on purpose.
+	prunedThrough Position
+	// hasUnknownFile means that a file has a later format version.
+	hasUnknownFile bool
+}
+
+// openFile is a file that takes further blocks. The zero value is none.
+type openFile struct {
+	name  string
+	index fileIndex
+}
+
+func (a *archive) loadFiles() error {
+	if a.isLoaded {
+		return nil
+	}
+	names, err := a.config.FS.List()
+	if err != nil {
+		return err
+	}
+	a.files, a.isTruncated = nil, slices.Contains(names, truncationMarker)
+	for _, name := range names {
+		if strings.HasPrefix(name, filePrefix) && strings.HasSuffix(name, store.TemporarySuffix) {
+			_ = a.config.FS.Remove(name) // The next start tries again.
+		}
+		if !strings.HasPrefix(name, filePrefix) || !strings.HasSuffix(name, fileSuffix) {
+			continue
+		}
+		switch loaded, err := loadFile(a.config.FS, name); {
+		case errors.Is(err, errVersion) || store.IsMediaError(err):
+			a.config.Logger.Error("ignoring an audit file", "file", name, "error", err)
+			a.hasUnknownFile = a.hasUnknownFile || errors.Is(err, errVersion)
+		case err != nil:
+			return fmt.Errorf("audit file %s: %w", name, err)
+		case !loaded.isEmpty():
+			a.files = append(a.files, loaded)
+		}
+	}
+	if a.isTruncated && len(a.files) > 0 {
+		a.prunedThrough = a.files[0].Previous
+	}
+	a.isLoaded = true
+	return nil
+}
+
+func (a *archive) getLastFile() *logFile {
+	if len(a.files) == 0 {
+		return &logFile{}
+	}
+	return &a.files[len(a.files)-1]
+}
+
+// writeEvents stores events, except those that it already has because the ledger replays its log after a restart.
+func (a *archive) writeEvents(events []Event) error {
+	if err := a.loadFiles(); err != nil {
+		return err
+	}
+	for i := range a.files {
+		if err := a.files[i].ensureDurable(a.config.FS); err != nil {
+			return err
+		}
+	}
+	return a.writeBlocks(&a.live, events, func(at Position) bool { return at.After(a.getLastFile().Last) })
+}
+
+// writeBlocks stores each run of consecutive events, from its first one for which isNeeded is true.
+func (a *archive) writeBlocks(open *openFile, events []Event, isNeeded func(Position) bool) error {
+	for len(events) > 0 {
+		if !isNeeded(events[0].Position) {
+			events = events[1:]
+			continue
+		}
+		count, err := a.writeBlock(open, events)
+		if err != nil {
+			// After a failed sync the rest of the file is unreliable, so the next attempt starts another.
+			*open = openFile{}
+			return err
+		}
+		events = events[count:]
+	}
+	return nil
+}
+
+// encodeBlock takes the longest run at the start of events that fits a block.
+func (a *archive) encodeBlock(events []Event) (encoded block, count int) {
+	var data []byte
+	for ; count < len(events) && len(data) < blockBytes; count++ {
+		event := events[count]
+		if count > 0 && (event.Position.Number == 1 || event.getPrevious() != encoded.Range.Last || !a.fitsPeriod(&encoded.Range, event.Time)) {
+			break
+		}
+		encoded.Range.extendRange(Range{Previous: event.getPrevious(), Last: event.Position, Earliest: event.Time, Latest: event.Time})
+		event.Position = Position{}
+		data = appendCBOR(data, &event)
+	}
+	encoded.Events = compressEvents(data)
+	return encoded, count
+}
+
+func (a *archive) searchFile(name string) (index int, found bool) {
+	return slices.BinarySearchFunc(a.files, name, func(f logFile, name string) int { return strings.Compare(f.name, name) })
+}
+
+func (a *archive) writeBlock(open *openFile, events []Event) (count int, err error) {
+	next, count := a.encodeBlock(events)
+	target := &logFile{name: formatFileName(events[0].Position)}
+	if index, isOpen := a.searchFile(open.name); isOpen && a.fitsFile(&a.files[index], &next.Range) {
+		target = &a.files[index]
+	} else if isOpen {
+		if err := a.files[index].sealFile(a.config.FS, &open.index); err != nil {
+			return 0, err
+		}
+	}
+	isNew := target.isEmpty()
+	if err := target.appendBytes(a.config.FS, appendFrame(nil, &next)); err != nil {
+		return 0, err
+	}
+	target.extendRange(next.Range)
+	if isNew {
+		index, _ := a.searchFile(target.name)
+		a.files, *open = slices.Insert(a.files, index, *target), openFile{name: target.name}
+	}
+	open.index.Range = target.Range
+	for i := range count {
+		open.index.addMessage(events[i].Message)
+	}
+	return count, nil
+}
+
+func (a *archive) fitsFile(file *logFile, next *Range) bool {
+	return next.Previous == file.Last && next.Last.Epoch == file.Last.Epoch && file.size < min(maxFileBytes, a.config.MaxBytes/minFileCount) &&
+		a.fitsPeriod(&file.Range, next.Latest)
+}
+
+// fitsPeriod reports whether an event at instant may be pruned together with those of earlier.
+func (a *archive) fitsPeriod(earlier *Range, instant Time) bool {
+	maxAge := Time(min(maxFileAge, a.config.Retention/minRetentionFileCount).Milliseconds())
+	return instant-earlier.Earliest < maxAge && earlier.Latest-instant < maxAge
+}
+
+func (a *archive) getUsage() Usage {
+	usage := Usage{IsTruncated: a.isTruncated}
+	for i := range a.files {
+		usage.Bytes += a.files[i].size
+	}
+	if len(a.files) > 0 {
+		usage.Oldest = a.files[0].Earliest
+	}
+	return usage
+}

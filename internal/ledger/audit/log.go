@@ -1,0 +1,188 @@
+package audit
+
+import (
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/job"
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/storage/store"
+)
+
+const (
+	// flushDelay is long because the consensus log keeps the events recoverable until Flush.
+	flushDelay = 5 * time.Second
+	// flushEventCount starts a write before flushDelay has passed.
+	flushEventCount = 2048
+	// maxPendingEventCount bounds the memory while the disk fails. Further events become a gap in this voter's log.
+	maxPendingEventCount = 1 << 17
+	// maxPendingReadCount bounds the queries that wait for the disk.
+	maxPendingReadCount = 16
+)
+
+// ErrBusy means that too many queries are in progress.
+var ErrBusy = errors.New("too many audit exports are in progress")
+
+// Config holds the parameters of NewLog.
+type Config struct {
+	// FS holds the files, whose names start with "audit-".
+	FS        store.FS
+	Submit    job.Submit
+	WallTime  func() time.Time
+	Logger    *slog.Logger
+	Retention time.Duration
+	MaxBytes  int64
+}
+
+// Log is one voter's audit log. It is part of the protocol core, which only
+// queues events: jobs encode, compress, write and read them, one job at a time.
+type Log struct {
+	archive archive
+	pending []Event
+	// spare is an empty slice for reuse.
+	spare []Event
+	// flushAt is when pending must be written.
+	flushAt   monotonic.Time
+	flushes   []func(monotonic.Time)
+	reads     []pendingRead
+	isWorking bool
+	usage     Usage
+
+	// head is the last event of the ledger's applied state.
+	head Position
+	// holes is what the files lacked after the last job. It is incomplete while listedSkipCount is below skipCount,
+	// the number of times that head has moved by other than one event.
+	holes                      []hole
+	skipCount, listedSkipCount uint64
+	// copy is a page of another voter that waits for a job, or nil.
+	copy *pendingCopy
+	// copier is nil until StartCopying.
+	copier *copier
+}
+
+type pendingCopy struct {
+	page *Page
+	done func(now monotonic.Time, isStored bool)
+}
+
+type pendingRead struct {
+	query Query
+	done  func(*Page)
+}
+
+// NewLog returns a log that loads its files in its first job. It holds no file open between jobs.
+func NewLog(config Config) *Log {
+	return &Log{archive: archive{config: &config}, flushAt: monotonic.Never}
+}
+
+// Append queues an event. It ignores one that is not after the last one on disk.
+func (l *Log) Append(event *Event) {
+	if l.setHead(event.getPrevious()); l.head == (Position{}) {
+		l.skipCount++ // Other voters may have the events of a history that the ledger has lost.
+	}
+	l.head = event.Position
+	if len(l.pending) < maxPendingEventCount {
+		l.pending = append(l.pending, *event)
+	}
+}
+
+// setHead notices that the ledger has restored a snapshot.
+func (l *Log) setHead(head Position) {
+	if head != l.head {
+		l.head = head
+		l.skipCount++
+	}
+}
+
+// Flush calls done once every appended event is durable, or the attempt has failed.
+func (l *Log) Flush(done func(monotonic.Time)) { l.flushes = append(l.flushes, done) }
+
+// Read calls done with a page of the log, which includes the events appended so far.
+func (l *Log) Read(query Query, done func(*Page)) error {
+	if len(l.reads) >= maxPendingReadCount {
+		return ErrBusy
+	}
+	l.reads = append(l.reads, pendingRead{query, done})
+	return nil
+}
+
+// GetUsage describes the files as of the last job.
+func (l *Log) GetUsage() Usage { return l.usage }
+
+// Advance starts a job if one is due, and returns the next deadline.
+func (l *Log) Advance(now monotonic.Time) monotonic.Time {
+	if l.copier == nil {
+		return l.advanceJobs(now)
+	}
+	return min(l.copier.advanceQueries(now), l.advanceJobs(now))
+}
+
+func (l *Log) advanceJobs(now monotonic.Time) monotonic.Time {
+	hasSkipped := l.listedSkipCount < l.skipCount
+	if len(l.pending) > 0 || hasSkipped {
+		l.flushAt = min(l.flushAt, now.Add(flushDelay))
+	}
+	if l.isWorking {
+		return monotonic.Never
+	}
+	isRequested := len(l.flushes)+len(l.reads) > 0 || l.copy != nil
+	isEarly := (len(l.pending) >= flushEventCount || hasSkipped) && !l.usage.IsFailing
+	if now < l.flushAt && !isRequested && !isEarly {
+		return l.flushAt
+	}
+	l.startJob()
+	return monotonic.Never
+}
+
+// startJob writes the pending events and copy, prunes, and answers at most one query.
+func (l *Log) startJob() {
+	config, events, flushes := l.archive.config, l.pending, l.flushes
+	reads := slices.Clone(l.reads[:min(len(l.reads), 1)])
+	l.pending, l.spare, l.flushes, l.reads = l.spare, nil, nil, l.reads[len(reads):]
+	l.flushAt, l.isWorking = monotonic.Never, true
+	copied, head, skipCount := l.copy, l.head, l.skipCount
+	l.copy = nil
+	wallTime := ConvertTime(config.WallTime())
+	var (
+		err   error
+		page  *Page
+		usage Usage
+		holes []hole
+	)
+	run := func() {
+		if err = l.archive.writeEvents(events); err == nil && copied != nil {
+			err = l.archive.fillHoles(copied.page, head)
+		}
+		err = errors.Join(err, l.archive.pruneFiles(wallTime))
+		for _, read := range reads {
+			page = l.archive.readPage(read.query)
+		}
+		usage, holes = l.archive.getUsage(), l.archive.listHoles(head)
+	}
+	config.Submit(job.Job{Run: run, Finish: func(now monotonic.Time) {
+		if usage.IsFailing = err != nil; usage.IsFailing {
+			if !l.usage.IsFailing {
+				config.Logger.Error("cannot write the audit log", "error", err)
+			}
+			l.pending = append(events, l.pending[:min(len(l.pending), maxPendingEventCount-len(events))]...)
+		} else if cap(events) <= 2*flushEventCount {
+			clear(events)
+			l.spare = events[:0]
+		}
+		l.isWorking, l.usage = false, usage
+		if err == nil {
+			l.holes, l.listedSkipCount = holes, skipCount
+		}
+		if copied != nil {
+			copied.done(now, err == nil)
+		}
+		for _, done := range flushes {
+			done(now)
+		}
+		for _, read := range reads {
+			read.done(page)
+		}
+	}})
+}

@@ -1,0 +1,109 @@
+package consensus
+
+import (
+	"math"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+)
+
+// generationShift places the number of forced recoveries in the top bits of a term,
+// so that every log of a recovered history is better than every log of the old one.
+const (
+	generationShift = 48
+	maxGeneration   = 1<<(63-generationShift) - 1
+)
+
+// lineageTimeout is how long a run waits for a leader of its own lineage before it joins an older one.
+const lineageTimeout = 2 * time.Second
+
+func getGeneration(term uint64) uint64 { return term >> generationShift }
+
+// identity is one run of a node, as Raft sees it.
+//
+// A node that starts may have lost votes and entries, which Raft does not tolerate. It does tolerate
+// a node that stops for good, so each run is a new Raft node with a random ID, and keeps its disk
+// only as a head start. The run counts toward no quorum until the leader has committed two membership
+// changes without it: one adds it as a learner, and once it has caught up, the other replaces the previous
+// run's ID by it (reconfigure.go). A deposed leader cannot commit them. Delayed votes and acknowledgements
+// of the previous run carry the previous ID. If too few runs are left to commit, see coldstart.go.
+type identity struct {
+	id uint64
+	// lineage is the term of the cold start whose successors this run exchanges Raft messages with.
+	// It is 0 until the run joins a cold start or is contacted, and then never changes.
+	lineage   uint64
+	createdAt monotonic.Time
+	// resumedMembers is what the coordinator of a cold start uses until it has applied the entry at resumptionIndex.
+	resumedMembers  membership
+	resumptionIndex uint64
+}
+
+// chooseRaftID is the rule that blocks a restarted voter: no membership contains the ID that it returns,
+// so the run's votes and acknowledgements count for nothing until it is admitted.
+func (g *Group) chooseRaftID() uint64 {
+	return maxPlaceholderID + 1 + g.random.Uint64N(math.MaxInt64-maxPlaceholderID)
+}
+
+// renewIdentity ends this run, as far as Raft can tell, and begins another.
+func (g *Group) renewIdentity(now monotonic.Time) {
+	g.identity = identity{id: g.chooseRaftID(), createdAt: now}
+	g.election.leaderHeardAt = 0
+	g.download = nil
+	g.coldStart.isCoordinating, g.coldStart.tickAt = false, now
+	g.rebuildNode(now)
+}
+
+// getMembers returns the membership that the library uses.
+func (g *Group) getMembers() membership {
+	if g.applied.index < g.identity.resumptionIndex {
+		return g.identity.resumedMembers
+	}
+	return g.appliedMembers
+}
+
+func (g *Group) isVoter() bool {
+	return g.getMembers().findByName(g.config.Self).voterID == g.identity.id
+}
+
+// bindLineage reports whether this run may handle a Raft message of lineage. The first message decides.
+func (g *Group) bindLineage(lineage uint64) bool {
+	if g.identity.lineage == 0 && getGeneration(lineage) >= getGeneration(g.storage.term) {
+		g.identity.lineage = lineage
+	}
+	return g.identity.lineage == lineage
+}
+
+// leaveSupersededHistory renews the identity if a peer's status shows that this run's lineage has ended.
+func (g *Group) leaveSupersededHistory(now monotonic.Time, header envelope, status statusBody) {
+	if generation := getGeneration(status.term); generation > getGeneration(g.storage.term) {
+		// The term is durable and spreads, and no cold start resumes a log of an older generation.
+		g.config.Logger.Warn("a forced recovery superseded this node's Raft history", "generation", generation)
+		g.storage.raiseTerm(generation << generationShift)
+		g.renewIdentity(now)
+		return
+	}
+	if getGeneration(status.term) < getGeneration(g.storage.term) {
+		return
+	}
+	g.deferToGrownGroup(now, status.commit)
+	own := g.identity.lineage
+	if !status.isLeader || header.toID != g.identity.id || own == 0 || own == header.lineage || g.hasLiveLeader(now) {
+		return
+	}
+	if header.lineage > own || !isRecent(now, max(g.identity.createdAt, g.election.leaderHeardAt), lineageTimeout) {
+		g.renewIdentity(now)
+	}
+}
+
+// deferToGrownGroup handles a disk from the time when this node was the sole voter. A sole voter
+// resumes without asking anyone, so only a peer that has committed more can reveal that the disk is old.
+func (g *Group) deferToGrownGroup(now monotonic.Time, peerCommit position) {
+	last := g.storage.getLast()
+	if peerCommit.index <= last.index || getGeneration(peerCommit.term) < getGeneration(last.term) || len(g.Voters()) > 1 {
+		return
+	}
+	g.coldStart.retryAt = now.Add(lineageTimeout)
+	if g.isVoter() {
+		g.discardHistory(now)
+	}
+}

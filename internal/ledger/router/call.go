@@ -1,0 +1,186 @@
+package router
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/wire"
+	"github.com/kernwick/kernwick/internal/storage/payload"
+	"github.com/kernwick/kernwick/internal/transport/link"
+)
+
+// call is a request of this node. It is issued again, as a new attempt, whenever the leader changes.
+type call struct {
+	id      uint64
+	route   *route
+	request ledger.Request
+	respond func(*ledger.Response)
+	// blob holds a large payload until the leader has pulled it.
+	blob *payload.Blob
+
+	// leader received the current attempt. It is zero while the call waits for a leader.
+	leader  Leader
+	attempt uint64
+	// isRepeated means that an earlier attempt may have taken effect.
+	isRepeated bool
+	// abort cancels the current attempt.
+	abort func()
+}
+
+// isStream is false for a clearance watch, whose heartbeats already expose a silence.
+func (c *call) isStream() bool {
+	return c.request.Events != nil || c.request.Status != nil && c.request.Status.Watch
+}
+
+// Call sends request to the leader of site until it is answered or cancelled.
+// The responses never have the code NotLeader. A stream of states ends with
+// Unavailable when no leader is reachable, or when its replies lag by probeTimeout.
+func (r *Router) Call(now monotonic.Time, site string, request *ledger.Request, respond func(*ledger.Response)) (cancel func()) {
+	r.now = now
+	if r.config.Directory.Get(site) == nil {
+		return rejectRequest(respond, ledger.NotFound, "site", fmt.Sprintf("site %q does not exist", site))
+	}
+	if request.Recover != nil {
+		return r.startRecovery(now, site, *request, respond)
+	}
+	if request.Health != nil && request.Health.IsSurvey {
+		return r.startSurvey(now, site, surveyTimeout, func(_ monotonic.Time, health *ledger.Health) { respond(&ledger.Response{Health: health}) })
+	}
+	// An audit query needs no leader, so a voter can export while the ledger has no quorum.
+	if replica := r.FindReplica(site); request.Audit != nil && replica != nil && slices.Contains(replica.Voters(), r.config.Self.Name) {
+		return replica.Submit(now, request, respond)
+	}
+	if request.Publish != nil && len(request.Publish.Payload) > writeSliceBytes {
+		return r.startPayloadWrite(site, request, respond)
+	}
+	return r.startCall(now, site, request, respond)
+}
+
+func (r *Router) startCall(now monotonic.Time, site string, request *ledger.Request, respond func(*ledger.Response)) (cancel func()) {
+	r.lastID++
+	started := &call{id: r.lastID, route: r.getRoute(now, site), request: *request, respond: respond, abort: func() {}}
+	if started.request.Nonce == 0 {
+		started.request.Nonce = r.config.Random.Uint64()
+	}
+	if err := r.storeLargePayload(started); err != nil {
+		return rejectRequest(respond, ledger.Unavailable, "", fmt.Sprintf("gateway %s cannot store the payload: %v", r.config.Self.Name, err))
+	}
+	started.route.calls[started.id] = started
+	if started.isStream() {
+		started.route.streamCount++
+	}
+	if started.route.leader != (Leader{}) {
+		r.dispatchCall(now, started, started.route.leader)
+	} else if request.Resolve != nil && site != r.config.Self.Site {
+		r.dispatchThroughNeighbor(now, started)
+	}
+	return func() {
+		if r.finishCall(started) {
+			started.abort()
+		}
+	}
+}
+
+func rejectRequest(respond func(*ledger.Response), code ledger.Code, parameter, detail string) (cancel func()) {
+	respond(&ledger.Response{Err: &ledger.Error{Code: code, Parameter: parameter, Detail: detail}})
+	return func() {}
+}
+
+// storeLargePayload moves a payload that does not fit a ledger entry from the request to the payload store.
+func (r *Router) storeLargePayload(started *call) error {
+	if started.request.Publish == nil || len(started.request.Publish.Payload) <= ledger.MaxInlinePayload {
+		return nil
+	}
+	payloads := r.config.Payloads
+	if err := payloads.Store().Err(); err != nil {
+		return err
+	}
+	publish := *started.request.Publish
+	started.blob = payloads.Store().Retain(publish.Digest, publish.Size)
+	started.blob.WriteVerified(publish.Payload)
+	payloads.NotifyWrite(started.blob)
+	publish.Payload = nil
+	started.request.Publish = &publish
+	return nil
+}
+
+// finishCall ends a call and reports whether it was still open.
+func (r *Router) finishCall(ended *call) bool {
+	if ended.route.calls[ended.id] == nil {
+		return false
+	}
+	delete(ended.route.calls, ended.id)
+	if ended.isStream() {
+		ended.route.streamCount--
+	}
+	delete(r.outgoing, ended.attempt)
+	ended.attempt = 0
+	if ended.blob != nil {
+		r.config.Payloads.Release(r.now, ended.blob.Digest())
+	}
+	return true
+}
+
+// dispatchThroughNeighbor saves a remote closure the two round trips in which its route finds the
+// leader. A leader has a link to a gateway of each other site, which subscribes to its feed.
+func (r *Router) dispatchThroughNeighbor(now monotonic.Time, pending *call) {
+	for _, neighbor := range r.peers {
+		if certificate := neighbor.link.Peer(); certificate.Site == pending.route.site && certificate.Role == identity.Gateway && neighbor.link.IsResponsive() {
+			r.dispatchCall(now, pending, Leader{Link: neighbor.link})
+			return
+		}
+	}
+}
+
+func (r *Router) dispatchCall(now monotonic.Time, pending *call, leader Leader) {
+	pending.abort()
+	delete(r.outgoing, pending.attempt)
+	r.lastID++
+	attempt, site := r.lastID, pending.route.site
+	pending.attempt, pending.leader, pending.isRepeated = attempt, leader, pending.attempt != 0
+	if leader.Replica != nil {
+		pending.abort = r.serveRequest(now, site, &pending.request, nil, func(response *ledger.Response) {
+			r.handleResponse(pending, attempt, response)
+		})
+		return
+	}
+	r.outgoing[attempt] = pending
+	r.sendEnvelope(leader.Link, link.Control, wire.TypeCall, wire.Envelope{Site: site, Call: attempt, Body: ledger.EncodeRequest(&pending.request)})
+	pending.abort = func() { r.sendEnvelope(leader.Link, link.Control, wire.TypeCancel, wire.Envelope{Call: attempt}) }
+}
+
+func (r *Router) handleReply(from *link.Link, reply wire.Envelope) error {
+	pending := r.outgoing[reply.Call]
+	if pending == nil {
+		return r.handleSurveyReply(from, reply)
+	}
+	if pending.leader.Link != from {
+		return nil
+	}
+	response, err := ledger.DecodeResponse(reply.Body)
+	if err == nil {
+		r.handleResponse(pending, reply.Call, response)
+	}
+	return err
+}
+
+func (r *Router) handleResponse(pending *call, attempt uint64, response *ledger.Response) {
+	if pending.attempt != attempt {
+		return
+	}
+	if response.Err != nil && response.Err.Code == ledger.NotLeader {
+		pending.leader, pending.route.needsDispatch = Leader{}, true
+		return
+	}
+	if response.Err != nil && response.Err.Code == ledger.Overloaded && pending.isRepeated {
+		// Overloaded would tell the caller that nothing has changed.
+		response = &ledger.Response{Err: &ledger.Error{Code: ledger.Unavailable, Detail: response.Err.Detail}}
+	}
+	if !response.More {
+		r.finishCall(pending)
+	}
+	pending.respond(response)
+}

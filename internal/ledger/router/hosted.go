@@ -1,0 +1,169 @@
+package router
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/base/queue"
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/roster"
+	"github.com/kernwick/kernwick/internal/model/wire"
+	"github.com/kernwick/kernwick/internal/storage/store"
+	"github.com/kernwick/kernwick/internal/transport/dial"
+	"github.com/kernwick/kernwick/internal/transport/link"
+)
+
+// importInterval is the period at which a ledger and the directory exchange the rosters of all sites.
+const importInterval = 100 * time.Millisecond
+
+// hostedLedger is this gateway's replica of one site's ledger. It implements ledger.Host.
+type hostedLedger struct {
+	router    *Router
+	site      string
+	replica   *ledger.Replica
+	voterSet  dial.Set
+	announced wire.Leadership
+	// roster is the last roster that the replica passed to the directory.
+	roster          *roster.Roster
+	importTimer     monotonic.PeriodicTimer
+	congestionTimer monotonic.HoldTimer
+
+	holdings holdingsTracker
+	// pins is ordered by time.
+	pins queue.Queue[pin]
+	// currentAt is when the replica was opened, or had last applied all that its leader had committed.
+	currentAt monotonic.Time
+}
+
+// openLedgers opens a replica for each site whose roster names this node as a voter.
+func (r *Router) openLedgers(now monotonic.Time) error {
+	config := r.config
+	r.directoryGeneration = config.Directory.Generation()
+	// A payload that one ledger has pinned is no longer unreferenced.
+	listStoredPayloads := sync.OnceValue(config.Payloads.Store().ListUnreferenced)
+	for _, site := range config.Directory.Rosters() {
+		if !slices.Contains(site.Voters, r.getOwnVoter()) || r.findHosted(site.Site) != nil {
+			continue
+		}
+		hosted := &hostedLedger{router: r, site: site.Site, announced: wire.Leadership{Site: site.Site}}
+		hosted.holdings, hosted.currentAt = holdingsTracker{store: config.Payloads.Store()}, now
+		// No name contains '~', so the prefix of one site never starts that of another.
+		files := store.WithPrefix(config.FS, "ledger~"+site.Site+"~")
+		var err error
+		hosted.replica, err = ledger.OpenReplica(now, ledger.ReplicaConfig{
+			Site: site.Site, Self: config.Self.Name, Rosters: config.Directory.Rosters(), FS: files, Submit: config.Submit,
+			Random: config.Random, WallTime: config.WallTime, Logger: config.Logger, Limits: config.Limits, Host: hosted,
+			GetPayloadHoldings: hosted.holdings.getHoldings,
+		})
+		if err != nil {
+			return fmt.Errorf("open the ledger of site %s: %w", site.Site, err)
+		}
+		hosted.pinStoredPayloads(now, listStoredPayloads())
+		r.hosted = append(r.hosted, hosted)
+	}
+	return nil
+}
+
+func (r *Router) getOwnVoter() roster.Voter {
+	return roster.Voter{Site: r.config.Self.Site, Index: r.config.Self.Index}
+}
+
+func (r *Router) findHosted(site string) *hostedLedger {
+	for _, hosted := range r.hosted {
+		if hosted.site == site {
+			return hosted
+		}
+	}
+	return nil
+}
+
+// FindReplica returns this node's replica of the ledger of site, or nil.
+func (r *Router) FindReplica(site string) *ledger.Replica {
+	if hosted := r.findHosted(site); hosted != nil {
+		return hosted.replica
+	}
+	return nil
+}
+
+// TakeChangedFeeds returns the feeds that the hosted ledgers have changed since
+// the last call. The slice is valid until a ledger runs again.
+func (r *Router) TakeChangedFeeds() []wire.FeedKey {
+	changed := r.changedFeeds
+	r.changedFeeds = changed[:0]
+	return changed
+}
+
+func (h *hostedLedger) advanceReplica(now monotonic.Time) monotonic.Time {
+	deadline := h.replica.Advance(now)
+	h.holdings.setAppliedIndex(h.replica.AppliedIndex())
+	if current := h.replica.Roster(); current != h.roster && current != nil {
+		h.roster = current
+		h.router.config.Directory.Update(current)
+	}
+	leadership := wire.Leadership{Site: h.site}
+	if h.replica.IsLeader() {
+		_, leadership.Term = h.replica.Leader()
+		leadership.IsLeader = true
+	}
+	if leadership != h.announced {
+		h.announced, h.router.needsRoutes = leadership, true
+		for _, neighbor := range h.router.peers {
+			neighbor.link.Send(link.Control, leadership.Append(nil))
+		}
+	}
+	return deadline
+}
+
+func (h *hostedLedger) syncVotersAndRosters(now monotonic.Time) {
+	directory := h.router.config.Directory
+	h.router.config.Pool.Update(now, &h.voterSet, directory.ListGateways(h.replica.Voters()))
+	if !h.importTimer.IsDue(now, importInterval) {
+		return
+	}
+	// Followers get the rosters too, because a forced recovery must not lose a removal that only gossip holds.
+	for _, gossiped := range directory.Rosters() {
+		h.replica.ImportRoster(now, gossiped)
+	}
+	for _, imported := range h.replica.Rosters() {
+		directory.Update(imported)
+	}
+}
+
+func (h *hostedLedger) SendToVoter(name string, isBulk bool, data []byte) {
+	class := link.Control
+	if isBulk {
+		class = link.Normal
+	}
+	if voter := h.router.config.Pool.Find(name); voter != nil && voter.QueuedBytes(class) < maxQueuedBytes {
+		h.router.sendEnvelope(voter, class, wire.TypeRaft, wire.Envelope{Site: h.site, Body: data})
+	}
+}
+
+func (h *hostedLedger) RetainPayload(digest message.Digest, size uint32, inline []byte) {
+	payloads := h.router.config.Payloads
+	blob := payloads.Store().Retain(digest, size)
+	if len(inline) == int(size) {
+		blob.WriteVerified(inline)
+		payloads.NotifyWrite(blob)
+		return
+	}
+	h.holdings.addPayload(blob)
+	// Every voter repairs its copy, so that the next loss of a machine is survivable too.
+	payloads.Prefetch(blob, wire.FeedKey{Site: h.site, Origin: h.site})
+}
+
+func (h *hostedLedger) ReleasePayload(digest message.Digest) {
+	h.router.config.Payloads.Release(h.router.now, digest)
+}
+
+func (h *hostedLedger) SyncPayloads(done func(now monotonic.Time, err error)) {
+	h.router.config.Payloads.Store().Sync(done)
+}
+
+func (h *hostedLedger) HandleFeedChange(site string) {
+	h.router.changedFeeds = append(h.router.changedFeeds, wire.FeedKey{Site: site, Origin: h.site})
+}

@@ -1,0 +1,69 @@
+package router
+
+import (
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/storage/payload"
+)
+
+// writeSliceBytes bounds the time for which one payload occupies the core, to about half a millisecond.
+const writeSliceBytes = 256 << 10
+
+// maxUnsyncedBytes pauses a write. Growing a larger write buffer would occupy the core for tens of milliseconds.
+const maxUnsyncedBytes = 8 << 20
+
+// payloadWrite copies the payload of a publish to the payload store, one slice in each Advance, and then starts the call.
+type payloadWrite struct {
+	site    string
+	request ledger.Request
+	respond func(*ledger.Response)
+	blob    *payload.Blob
+	offset  int
+	// cancelCall is set once the call has started.
+	cancelCall  func()
+	isCancelled bool
+}
+
+func (r *Router) startPayloadWrite(site string, request *ledger.Request, respond func(*ledger.Response)) (cancel func()) {
+	blob := r.config.Payloads.Store().Retain(request.Publish.Digest, request.Publish.Size)
+	started := &payloadWrite{site: site, request: *request, respond: respond, blob: blob}
+	r.payloadWrites, r.needsAdvance = append(r.payloadWrites, started), true
+	return func() {
+		if started.isCancelled = true; started.cancelCall != nil {
+			started.cancelCall()
+		}
+	}
+}
+
+func (r *Router) advancePayloadWrites(now monotonic.Time) {
+	// A response may start another write.
+	for _, running := range slices.Clone(r.payloadWrites) {
+		if !running.isCancelled && !r.writeNextSlice(running) {
+			continue
+		}
+		r.payloadWrites = slices.DeleteFunc(r.payloadWrites, func(other *payloadWrite) bool { return other == running })
+		if !running.isCancelled {
+			running.cancelCall = r.startCall(now, running.site, &running.request, running.respond)
+		}
+		running.request = ledger.Request{}
+		r.config.Payloads.Release(now, running.blob.Digest())
+	}
+}
+
+// writeNextSlice reports whether the write has ended. It waits for the disk, so that the payload is not in memory twice.
+func (r *Router) writeNextSlice(running *payloadWrite) (isFinished bool) {
+	payloads, publish := r.config.Payloads, running.request.Publish
+	if running.blob.IsComplete() || running.offset == len(publish.Payload) || payloads.Store().Err() != nil {
+		return true
+	}
+	if publish.Priority == message.Safety || payloads.Store().UnsyncedBytes() < maxUnsyncedBytes {
+		end := min(running.offset+writeSliceBytes, len(publish.Payload))
+		running.blob.Write(uint32(running.offset), publish.Payload[running.offset:end])
+		payloads.NotifyWrite(running.blob)
+		running.offset, r.needsAdvance = end, true
+	}
+	return false
+}

@@ -1,0 +1,148 @@
+package router
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/model/wire"
+	"github.com/kernwick/kernwick/internal/transport/link"
+)
+
+const (
+	// resolveTimeout covers an election in the remote site.
+	resolveTimeout = 2500 * time.Millisecond
+	// confirmationLifetime is the age at which a voter must confirm a payload again, because its pin ends.
+	confirmationLifetime = 10 * time.Second
+	// stageInterval is the period at which voters that have not confirmed a payload are asked again.
+	stageInterval = 500 * time.Millisecond
+)
+
+// publication prepares a publish on the leader. Before the ledger may order it,
+// other sites must have evaluated zone selectors on their current positions, and
+// a large payload must be on the disks of a majority of voters (promise P6).
+type publication struct {
+	hosted  *hostedLedger
+	request ledger.Request
+	respond func(*ledger.Response)
+	caller  *link.Link
+
+	unresolvedSites []string
+	resolveDeadline monotonic.Time
+	cancels         []func()
+
+	// confirmations is by voter.
+	confirmations map[string]confirmation
+	nextStageAt   monotonic.Time
+	isFinished    bool
+}
+
+// confirmation is a voter's statement that a payload is durable.
+type confirmation struct {
+	// link carried it, or is nil for this node. A voter whose link has closed may have lost its disk.
+	link       *link.Link
+	receivedAt monotonic.Time
+}
+
+func (r *Router) startPublication(now monotonic.Time, hosted *hostedLedger, request *ledger.Request, remoteSites []string,
+	caller *link.Link, respond func(*ledger.Response),
+) (cancel func()) {
+	publish := *request.Publish
+	started := &publication{
+		hosted: hosted, request: *request, respond: respond, caller: caller, confirmations: map[string]confirmation{},
+		unresolvedSites: slices.Clone(remoteSites), resolveDeadline: now.Add(resolveTimeout),
+	}
+	started.request.Publish = &publish
+	r.publications = append(r.publications, started)
+	for _, site := range remoteSites {
+		resolve := &ledger.Request{Resolve: &ledger.Resolve{To: publish.To, Require: publish.Require}}
+		started.cancels = append(started.cancels, r.Call(now, site, resolve, func(response *ledger.Response) {
+			started.handleResolved(site, response)
+			r.needsAdvance = true
+		}))
+	}
+	r.needsAdvance = true
+	return started.cancel
+}
+
+func (p *publication) handleResolved(site string, response *ledger.Response) {
+	p.unresolvedSites = slices.DeleteFunc(p.unresolvedSites, func(other string) bool { return other == site })
+	if publish := p.request.Publish; response.Resolved != nil {
+		publish.Resolved = append(publish.Resolved, *response.Resolved)
+	} else {
+		publish.ResolveError = fmt.Sprintf("site %s could not evaluate the zone selector: %v", site, response.Err)
+	}
+}
+
+func (p *publication) cancel() {
+	p.isFinished = true
+	for _, cancel := range p.cancels {
+		cancel()
+	}
+	p.cancels = nil
+}
+
+func (r *Router) handleStaged(now monotonic.Time, voter string, from *link.Link, staged wire.Stage) {
+	for _, waiting := range r.publications {
+		if waiting.hosted.site == staged.Site && waiting.request.Publish.Digest == staged.Digest {
+			waiting.confirmations[voter] = confirmation{link: from, receivedAt: now}
+		}
+	}
+}
+
+func (r *Router) advancePublications(now monotonic.Time) {
+	for _, waiting := range r.publications {
+		if !waiting.isFinished {
+			r.advancePublication(now, waiting)
+		}
+	}
+	r.publications = slices.DeleteFunc(r.publications, func(waiting *publication) bool { return waiting.isFinished })
+}
+
+func (r *Router) advancePublication(now monotonic.Time, waiting *publication) {
+	publish, replica := waiting.request.Publish, waiting.hosted.replica
+	if !replica.IsLeader() {
+		waiting.cancel()
+		rejectRequest(waiting.respond, ledger.NotLeader, "", "leadership changed before the publish was ordered")
+		return
+	}
+	if len(waiting.unresolvedSites) > 0 && now >= waiting.resolveDeadline && publish.ResolveError == "" {
+		publish.ResolveError = fmt.Sprintf("the selector uses zone, and site %s did not report its positions within %s",
+			waiting.unresolvedSites[0], resolveTimeout)
+	}
+	// With a ResolveError the ledger only answers a replay, which needs no payload.
+	if publish.ResolveError != "" || r.stageOnMajority(now, waiting) && len(waiting.unresolvedSites) == 0 {
+		waiting.cancel()
+		waiting.cancels = []func(){replica.Submit(now, &waiting.request, waiting.respond)}
+	}
+}
+
+// stageOnMajority asks the voters for the payload's storage and reports whether a majority has confirmed it.
+func (r *Router) stageOnMajority(now monotonic.Time, waiting *publication) bool {
+	publish := waiting.request.Publish
+	if publish.Size <= ledger.MaxInlinePayload {
+		return true
+	}
+	voters := waiting.hosted.replica.QuorumVoters()
+	missing := slices.DeleteFunc(slices.Clone(voters), func(voter string) bool {
+		latest, isConfirmed := waiting.confirmations[voter]
+		return isConfirmed && now.Sub(latest.receivedAt) < confirmationLifetime && (latest.link == nil || r.byLink[latest.link] != nil)
+	})
+	if 2*len(missing) < len(voters) {
+		return true
+	}
+	if now >= waiting.nextStageAt {
+		waiting.nextStageAt = now.Add(stageInterval)
+		request := wire.Stage{Site: waiting.hosted.site, Digest: publish.Digest, Size: publish.Size, Priority: publish.Priority}
+		// The leader pulls first even if it has confirmed, because the others pull from it.
+		r.startStage(now, request, waiting.caller, nil)
+		for _, name := range missing {
+			if voter := r.config.Pool.Find(name); voter != nil {
+				voter.Send(link.Control, request.AppendAs(nil, wire.TypeStage))
+			}
+		}
+	}
+	return false
+}

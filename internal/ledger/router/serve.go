@@ -1,0 +1,98 @@
+package router
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/wire"
+	"github.com/kernwick/kernwick/internal/transport/link"
+)
+
+// maxServedCalls bounds the open calls of one peer.
+const maxServedCalls = 1 << 17
+
+// handleCall serves the request of another node. A relay that is not a gateway
+// may only register devices and report feeds of its site, and that request is passed on to the leader.
+// So is a Resolve for this site from a gateway of another site.
+func (r *Router) handleCall(now monotonic.Time, caller *peer, envelope wire.Envelope) error {
+	request, err := ledger.DecodeRequest(envelope.Body)
+	if err != nil {
+		return err
+	}
+	if len(caller.served) >= maxServedCalls || caller.served[envelope.Call] != nil {
+		return fmt.Errorf("call %d is a duplicate or exceeds the limit of %d open calls", envelope.Call, maxServedCalls)
+	}
+	// Long listings yield to the replies that closures wait for.
+	class := link.Safety
+	if request.Members != nil || request.List != nil || request.Peers != nil || request.Audit != nil {
+		class = link.Normal
+	}
+	id, isOpen := envelope.Call, true
+	respond := func(response *ledger.Response) {
+		if !response.More {
+			isOpen = false
+			delete(caller.served, id)
+		}
+		if caller.link.QueuedBytes(class) > maxQueuedBytes {
+			caller.link.Close(r.now, "replies are not being read")
+			return
+		}
+		r.sendEnvelope(caller.link, class, wire.TypeReply, wire.Envelope{Call: id, Body: ledger.EncodeResponse(response)})
+	}
+	var cancel func()
+	switch certificate := caller.link.Peer(); {
+	case certificate.Role == identity.Gateway && request.Resolve != nil && envelope.Site == r.config.Self.Site && certificate.Site != envelope.Site:
+		cancel = r.Call(now, envelope.Site, &ledger.Request{Resolve: request.Resolve}, respond)
+	case certificate.Role == identity.Gateway:
+		cancel = r.serveRequest(now, envelope.Site, request, caller.link, respond)
+	case request.Register != nil && envelope.Site == certificate.Site:
+		cancel = r.Call(now, envelope.Site, &ledger.Request{Register: request.Register}, respond)
+	case request.FeedWitness != nil && envelope.Site == certificate.Site:
+		cancel = r.Call(now, envelope.Site, &ledger.Request{FeedWitness: request.FeedWitness}, respond)
+	default:
+		return fmt.Errorf("relay %s may only register devices and report feeds of site %s", certificate.Name, certificate.Site)
+	}
+	if isOpen {
+		caller.served[id] = cancel
+	}
+	return nil
+}
+
+func (p *peer) handleCancel(envelope wire.Envelope) error {
+	if cancel := p.served[envelope.Call]; cancel != nil {
+		delete(p.served, envelope.Call)
+		cancel()
+	}
+	return nil
+}
+
+func (p *peer) cancelServed() {
+	served := p.served
+	p.served = nil
+	for _, id := range slices.Sorted(maps.Keys(served)) {
+		served[id]()
+	}
+}
+
+// serveRequest runs request on this node's replica. caller is nil for a call of this node.
+func (r *Router) serveRequest(now monotonic.Time, site string, request *ledger.Request, caller *link.Link, respond func(*ledger.Response)) (cancel func()) {
+	if request.Health != nil && request.Health.IsSurvey {
+		respond(&ledger.Response{Health: &ledger.Health{Site: site, Voters: []ledger.VoterHealth{r.describeOwnReplica(now, site)}}})
+		return func() {}
+	}
+	hosted := r.findHosted(site)
+	if hosted == nil || !hosted.replica.IsLeader() {
+		return rejectRequest(respond, ledger.NotLeader, "", r.config.Self.Name+" does not lead the ledger of site "+site)
+	}
+	if publish := request.Publish; publish != nil {
+		remoteSites := hosted.replica.ListSitesToResolve(publish)
+		if len(remoteSites) > 0 || publish.Size > ledger.MaxInlinePayload {
+			return r.startPublication(now, hosted, request, remoteSites, caller, respond)
+		}
+	}
+	return hosted.replica.Submit(now, request, respond)
+}

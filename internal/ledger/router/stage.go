@@ -1,0 +1,77 @@
+package router
+
+import (
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/wire"
+	"github.com/kernwick/kernwick/internal/relay/transfer"
+	"github.com/kernwick/kernwick/internal/storage/payload"
+	"github.com/kernwick/kernwick/internal/transport/link"
+)
+
+// stageTimeout ends a stage that the leader no longer asks for.
+const stageTimeout = 4 * stageInterval
+
+// stage is a voter's work to make a large payload durable before its message is
+// ordered. A pin then keeps the payload until the ledger retains it.
+type stage struct {
+	request wire.Stage
+	hosted  *hostedLedger
+	blob    *payload.Blob
+	// leader gets the confirmation. It is nil if this node is the leader.
+	leader      *link.Link
+	requestedAt monotonic.Time
+	isSyncing   bool
+	isFinished  bool
+}
+
+// startStage pulls a payload from source, or renews the stage that already does.
+func (r *Router) startStage(now monotonic.Time, request wire.Stage, source, leader *link.Link) {
+	hosted := r.findHosted(request.Site)
+	if hosted == nil || leader != nil && now.Sub(hosted.currentAt) > maxStagingLag {
+		return
+	}
+	index := slices.IndexFunc(r.stages, func(existing *stage) bool {
+		return existing.request == request && existing.leader == leader && !existing.isFinished
+	})
+	if index < 0 {
+		index = len(r.stages)
+		r.stages = append(r.stages, &stage{request: request, hosted: hosted, leader: leader, blob: r.config.Payloads.Store().Retain(request.Digest, request.Size)})
+		r.needsAdvance = true
+	}
+	r.stages[index].requestedAt = now
+	r.config.Payloads.Fetch(now, r.stages[index].blob, transfer.Need{
+		Key:    wire.FeedKey{Site: request.Site, Origin: request.Site},
+		Class:  transfer.GetClass(request.Priority, request.Size),
+		Source: source,
+	})
+}
+
+func (r *Router) advanceStages(now monotonic.Time) {
+	r.stages = slices.DeleteFunc(r.stages, func(running *stage) bool {
+		if running.isFinished || now.Sub(running.requestedAt) > stageTimeout {
+			r.config.Payloads.Release(now, running.request.Digest)
+			return true
+		}
+		if !running.isSyncing && running.blob.IsComplete() {
+			running.isSyncing = true
+			r.config.Payloads.Store().Sync(func(now monotonic.Time, err error) { r.finishStage(now, running, err) })
+		}
+		return false
+	})
+}
+
+// finishStage confirms a synced payload. After a disk error the leader's next request starts a new stage.
+func (r *Router) finishStage(now monotonic.Time, synced *stage, err error) {
+	synced.isFinished, r.needsAdvance = true, true
+	if err != nil || !synced.blob.IsComplete() {
+		return
+	}
+	synced.hosted.pinPayload(now, synced.blob)
+	if synced.leader == nil {
+		r.handleStaged(now, r.config.Self.Name, nil, synced.request)
+	} else {
+		synced.leader.Send(link.Control, synced.request.AppendAs(nil, wire.TypeStaged))
+	}
+}

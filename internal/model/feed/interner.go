@@ -1,0 +1,61 @@
+package feed
+
+import (
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/model/message"
+)
+
+const (
+	// maxInternedCount bounds each table of an Interner. A full table is emptied.
+	maxInternedCount = 2048
+
+	// The sizes of the allocations, without the strings and sets that they refer to.
+	descriptionBytes, attributeBytes, audienceBytes = 96, 32, 48
+)
+
+// Interner lets records share equal descriptions and audiences. The zero value is ready for use.
+type Interner struct {
+	descriptions map[descriptionKey]*Description
+	audiences    map[uint64]*Audience
+}
+
+// InternHeader converts header. addedBytes is the memory of its Description, or 0 if that is shared.
+func (n *Interner) InternHeader(header *message.Header) (converted Header, addedBytes int) {
+	description, addedBytes := n.internDescription(newDescription(header))
+	return Header{Description: description, Sequence: header.ID.Serial.Sequence, Digest: header.Digest, Size: header.Size}, addedBytes
+}
+
+func (n *Interner) internDescription(value Description) (shared *Description, addedBytes int) {
+	if known := n.descriptions[value.descriptionKey]; known != nil && slices.Equal(known.Attributes, value.Attributes) {
+		return known, 0
+	}
+	addedBytes = descriptionBytes + len(value.Sender) + len(value.ContentType) + len(value.Subject)
+	for _, attribute := range value.Attributes {
+		addedBytes += attributeBytes + len(attribute.Key) + len(attribute.Value)
+	}
+	return putBounded(&n.descriptions, value.descriptionKey, new(value)), addedBytes
+}
+
+// InternAudience returns an audience that equals value. addedBytes is its memory, or 0 if it is shared.
+func (n *Interner) InternAudience(value Audience) (shared *Audience, addedBytes int) {
+	hash := value.Required.Hash(value.Targets.Hash(0))
+	if known := n.audiences[hash]; known != nil && known.Targets.Equal(value.Targets) && known.Required.Equal(value.Required) {
+		return known, 0
+	}
+	addedBytes = audienceBytes + 8*cap(value.Targets)
+	if value.Required.Equal(value.Targets) {
+		value.Required = value.Targets
+	} else {
+		addedBytes += 8 * cap(value.Required)
+	}
+	return putBounded(&n.audiences, hash, new(value)), addedBytes
+}
+
+func putBounded[Key comparable, Value any](table *map[Key]*Value, key Key, value *Value) *Value {
+	if *table == nil || len(*table) == maxInternedCount {
+		*table = map[Key]*Value{}
+	}
+	(*table)[key] = value
+	return value
+}

@@ -1,0 +1,73 @@
+package identity
+
+import (
+	"math"
+	"strings"
+
+	"github.com/kernwick/kernwick/internal/model/codec"
+	"github.com/kernwick/kernwick/internal/model/message"
+)
+
+// MaxContentTypeCount bounds Capabilities.ContentTypes.
+const MaxContentTypeCount = 16
+
+// Capabilities is what a node advertises in each handshake.
+type Capabilities struct {
+	// MaxFormat is the highest wire format of the node. Every node speaks v1.
+	MaxFormat message.Format
+	// BufferBytes bounds the bytes sent to the node and not yet consumed, over all links.
+	BufferBytes uint64
+	// BytesPerSecond bounds the node's receive rate, over all links.
+	BytesPerSecond uint64
+	// DatagramBytes is the largest UDP payload that the node accepts.
+	DatagramBytes uint32
+	// ContentTypes lists the media types that the application accepts, each
+	// "type/subtype" or "type/*". An empty list accepts every type.
+	ContentTypes []string
+}
+
+// AcceptsContentType reports whether the application accepts contentType.
+// Parameters such as charset, and letter case, are ignored.
+func (c *Capabilities) AcceptsContentType(contentType string) bool {
+	for _, pattern := range c.ContentTypes {
+		if MatchContentType(pattern, contentType) {
+			return true
+		}
+	}
+	return len(c.ContentTypes) == 0
+}
+
+// MatchContentType reports whether contentType matches pattern, which is "type/subtype" or "type/*".
+func MatchContentType(pattern, contentType string) bool {
+	mediaType, _, _ := strings.Cut(contentType, ";")
+	if mainType, isWildcard := strings.CutSuffix(pattern, "/*"); isWildcard {
+		mediaType, _, _ = strings.Cut(mediaType, "/")
+		pattern = mainType
+	}
+	return strings.EqualFold(pattern, strings.TrimSpace(mediaType))
+}
+
+// Append appends the capabilities.
+func (c *Capabilities) Append(buffer []byte) []byte {
+	buffer = codec.AppendUint(buffer, c.MaxFormat)
+	buffer = codec.AppendUint(codec.AppendUint(buffer, c.BufferBytes), c.BytesPerSecond)
+	buffer = codec.AppendUint(codec.AppendUint(buffer, c.DatagramBytes), len(c.ContentTypes))
+	for _, contentType := range c.ContentTypes {
+		buffer = codec.AppendBytes(buffer, contentType)
+	}
+	return buffer
+}
+
+// ReadCapabilities parses what Capabilities.Append wrote.
+func ReadCapabilities(reader *codec.Reader) Capabilities {
+	capabilities := Capabilities{
+		MaxFormat:      message.Format(reader.Bounded(math.MaxUint8)),
+		BufferBytes:    reader.Bounded(1 << 40),
+		BytesPerSecond: reader.Bounded(1 << 40),
+		DatagramBytes:  uint32(reader.Bounded(math.MaxUint16)),
+	}
+	for range reader.Bounded(MaxContentTypeCount) {
+		capabilities.ContentTypes = append(capabilities.ContentTypes, reader.Text(message.MaxContentTypeLength))
+	}
+	return capabilities
+}

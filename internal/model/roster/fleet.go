@@ -1,0 +1,118 @@
+package roster
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/wire"
+)
+
+// fallbackRelayCount is the number of gateways of other sites in a relay list.
+const fallbackRelayCount = 3
+
+// FindSite returns the roster of site, or nil.
+func FindSite(site string, rosters []*Roster) *Roster {
+	for _, candidate := range rosters {
+		if candidate.Site == site {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// FindMember returns the roster and the index of the member that has name and is not removed, or a nil roster.
+func FindMember(name string, rosters []*Roster) (*Roster, memberset.Index) {
+	for _, candidate := range rosters {
+		if index, found := candidate.Find(name); found {
+			return candidate, index
+		}
+	}
+	return nil, 0
+}
+
+// ListDuplicateNames returns, in order, the names that members of several sites have. Two sites
+// can commit one name while they are cut off from each other. Removed members do not count.
+func ListDuplicateNames(rosters []*Roster) []string {
+	memberCount := 0
+	for _, site := range rosters {
+		memberCount += len(site.Members)
+	}
+	var duplicates []string
+	isUsed := make(map[string]bool, memberCount)
+	for _, site := range rosters {
+		for i := range site.Members {
+			if member := &site.Members[i]; !member.Removed {
+				if isUsed[member.Name] {
+					duplicates = append(duplicates, member.Name)
+				}
+				isUsed[member.Name] = true
+			}
+		}
+	}
+	slices.Sort(duplicates)
+	return slices.Compact(duplicates)
+}
+
+// ListVoterNames returns the names of the voters of r, omitting those that rosters does not describe.
+func (r *Roster) ListVoterNames(rosters []*Roster) []string {
+	var names []string
+	for _, voter := range r.Voters {
+		home := r
+		if voter.Site != r.Site {
+			home = FindSite(voter.Site, rosters)
+		}
+		if home != nil && home.GetMember(voter.Index) != nil {
+			names = append(names, home.Members[voter.Index].Name)
+		}
+	}
+	return names
+}
+
+// ListRelays returns the relays of site weighted by rate, then up to three
+// gateways of other sites with weight 0. Those come from the sites that follow
+// site in name order, one from each in turn, so that fallback load is spread.
+func ListRelays(site string, rosters []*Roster) []wire.RelayAddress {
+	var relays []wire.RelayAddress
+	if own := FindSite(site, rosters); own != nil {
+		for _, member := range own.listMembers(identity.Relay) {
+			relays = append(relays, wire.RelayAddress{Name: member.Name, Address: member.Address, Weight: max(member.BytesPerSecond, 1)})
+		}
+	}
+	return append(relays, ListFallbacks(site, rosters)...)
+}
+
+// ListFallbacks returns the gateways of other sites that serve site while its own do not, with weight 0.
+func ListFallbacks(site string, rosters []*Roster) (relays []wire.RelayAddress) {
+	for _, member := range listFallbackGateways(site, rosters) {
+		relays = append(relays, wire.RelayAddress{Name: member.Name, Address: member.Address})
+	}
+	return relays
+}
+
+func listFallbackGateways(site string, rosters []*Roster) []*Member {
+	others := slices.DeleteFunc(slices.Clone(rosters), func(r *Roster) bool { return r.Site == site })
+	slices.SortFunc(others, func(a, b *Roster) int { return cmp.Compare(a.Site, b.Site) })
+	first, _ := slices.BinarySearchFunc(others, site, func(r *Roster, name string) int { return cmp.Compare(r.Site, name) })
+	var chosen []*Member
+	for rank := range fallbackRelayCount {
+		for offset := 0; offset < len(others) && len(chosen) < fallbackRelayCount; offset++ {
+			if gateways := others[(first+offset)%len(others)].listMembers(identity.Gateway); rank < len(gateways) {
+				chosen = append(chosen, gateways[rank])
+			}
+		}
+	}
+	return chosen
+}
+
+// listMembers returns the members that have at least minRole and are not removed.
+func (r *Roster) listMembers(minRole identity.Role) []*Member {
+	var members []*Member
+	for i := range r.Members {
+		if member := &r.Members[i]; member.Role >= minRole && !member.Removed {
+			members = append(members, member)
+		}
+	}
+	return members
+}

@@ -1,0 +1,98 @@
+// Package roster describes the members of a site and selects among them.
+package roster
+
+import (
+	"net/netip"
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+)
+
+// Member is one enrolled node.
+type Member struct {
+	Name      string
+	Class     string
+	Role      identity.Role
+	PublicKey identity.PublicKey
+	Labels    map[string]string
+	// Address and BytesPerSecond are set for relays and gateways only.
+	Address        netip.AddrPort
+	BytesPerSecond uint64
+	// InitialZones is the member's position when a ledger starts without state.
+	// Later positions are not part of the roster. Empty means unknown.
+	InitialZones []string
+	// Removed is final. Enrolling the name again adds a member with a new index.
+	Removed bool
+}
+
+// Voter is a gateway, of any site, that votes in a site's ledger.
+type Voter struct {
+	Site  string
+	Index memberset.Index
+}
+
+// RevokedToken names an API token that no gateway may accept.
+type RevokedToken struct {
+	ID string
+	// NotAfter is the token's last valid second in Unix time, after which the entry may be dropped. Zero means never.
+	NotAfter int64
+}
+
+// Roster is one version of a site's membership. It is immutable: a change
+// produces a copy with a higher Version. Positions and incarnations change too
+// often to be gossiped and are kept in the site's ledger instead.
+type Roster struct {
+	Site    string
+	Version uint64
+	Zones   []string
+	// Members is indexed by memberset.Index. An index that a forced recovery
+	// skipped holds a removed member without a name.
+	Members       []Member
+	Voters        []Voter
+	RevokedTokens []RevokedToken
+	Settings      Settings
+}
+
+// Find returns the index of the member that has name and is not removed.
+func (r *Roster) Find(name string) (index memberset.Index, found bool) {
+	index, found = r.FindLatest(name)
+	return index, found && !r.Members[index].Removed
+}
+
+// FindLatest returns the index of the last member enrolled as name, even if it is removed.
+func (r *Roster) FindLatest(name string) (index memberset.Index, found bool) {
+	for i := len(r.Members) - 1; i >= 0 && name != ""; i-- {
+		if r.Members[i].Name == name {
+			return memberset.Index(i), true
+		}
+	}
+	return 0, false
+}
+
+// GetMember returns the member at index, even if it is removed, or nil if this version has no such index.
+func (r *Roster) GetMember(index memberset.Index) *Member {
+	if int(index) >= len(r.Members) {
+		return nil
+	}
+	return &r.Members[index]
+}
+
+// IsTokenRevoked reports whether this site has revoked the token with id.
+func (r *Roster) IsTokenRevoked(id string) bool {
+	return slices.ContainsFunc(r.RevokedTokens, func(token RevokedToken) bool { return token.ID == id })
+}
+
+// CloneNextVersion returns a copy with the next version. The caller may modify
+// its slices, but must replace the maps and slices within a member.
+func (r *Roster) CloneNextVersion() *Roster {
+	return &Roster{
+		Site:          r.Site,
+		Version:       r.Version + 1,
+		Zones:         slices.Clone(r.Zones),
+		Members:       slices.Clone(r.Members),
+		Voters:        slices.Clone(r.Voters),
+		RevokedTokens: slices.Clone(r.RevokedTokens),
+		Settings:      r.Settings,
+	}
+}

@@ -1,0 +1,137 @@
+package roster
+
+import (
+	"bytes"
+	"fmt"
+	"net/netip"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+	"github.com/google/go-cmp/cmp/cmpopts"
+
+	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+)
+
+func newTestRoster(site string) *Roster {
+	address := netip.MustParseAddrPort("127.0.0.1:7000")
+	return &Roster{
+		Site: site, Version: 3, Zones: []string{"a", "b"}, Voters: []Voter{{Site: site}},
+		RevokedTokens: []RevokedToken{{ID: "token", NotAfter: 9}},
+		Members: []Member{
+			{Name: site + "-gateway", Class: "gateway", Role: identity.Gateway, Address: address, BytesPerSecond: 100},
+			{Name: site + "-relay", Class: "scanner", Role: identity.Relay, Address: address, BytesPerSecond: 5},
+			{Name: "r0", Class: "robot", Removed: true},
+			{Name: "r0", Class: "robot", Labels: map[string]string{"ring": "1", "model": "m"}, InitialZones: []string{"a"}},
+			{Name: "r1", Class: "robot", Labels: map[string]string{"ring": "2"}, PublicKey: identity.PublicKey{7}},
+			{Name: "old", Class: "gateway", Role: identity.Gateway, Address: address, Removed: true},
+		},
+	}
+}
+
+func selectIndexes(selector *Selector) []memberset.Index {
+	index := NewLabelIndex(newTestRoster("s0"))
+	zones := map[string]memberset.Set{"a": memberset.Of(2, 3, 4), "b": memberset.Of(1, 4)}
+	return slices.Collect(selector.Select(index, zones, index.Live()).All())
+}
+
+func TestSelect(t *testing.T) {
+	for text, expected := range map[string][]memberset.Index{
+		"site": {0, 1, 3, 4}, "site=s1": nil, "site notin (s1),class=robot": {3, 4}, "!site": nil,
+		"name=r0": {3}, "name!=r0": {0, 1, 4}, "name in (r1, old)": {4},
+		"zone=a": {3, 4}, "zone=a,zone=b": {4}, "zone!=a": {0, 1}, "zone": {1, 3, 4}, "!zone": {0},
+		"ring>1": {4}, "ring<2": {3}, "ring": {3, 4}, "!model,class==robot": {4}, "color=red": nil, "color!=red": {0, 1, 3, 4},
+	} {
+		selector, err := ParseSelector(text)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if actual := selectIndexes(selector); !slices.Equal(actual, expected) {
+			t.Errorf("selector %q matches %v, expected %v", text, actual, expected)
+		}
+	}
+	for _, text := range []string{"", " ", "zone in (a", "a=b c", strings.Repeat("a,", MaxSelectorLength)} {
+		if _, err := ParseSelector(text); err == nil {
+			t.Errorf("selector %.20q was accepted", text)
+		}
+	}
+}
+
+func TestFindSkipsRemovedMembers(t *testing.T) {
+	r := newTestRoster("s0")
+	if index, found := r.Find("r0"); !found || index != 3 {
+		t.Errorf("r0 has index %d, expected 3", index)
+	}
+	_, isLive := r.Find("old")
+	if _, isKnown := r.FindLatest("old"); isLive || !isKnown {
+		t.Errorf("removed member: live %t, known %t", isLive, isKnown)
+	}
+}
+
+func TestListRelaysAddsGatewaysOfTheFollowingSites(t *testing.T) {
+	var rosters []*Roster
+	for _, site := range []string{"s4", "s0", "s3", "s1", "s2"} {
+		rosters = append(rosters, newTestRoster(site))
+	}
+	var actual []string
+	for _, relay := range ListRelays("s3", rosters) {
+		actual = append(actual, fmt.Sprint(relay.Name, "=", relay.Weight))
+	}
+	if expected := []string{"s3-gateway=100", "s3-relay=5", "s4-gateway=0", "s0-gateway=0", "s1-gateway=0"}; !slices.Equal(actual, expected) {
+		t.Errorf("relays are %v, expected %v", actual, expected)
+	}
+}
+
+func TestValidateNamesTheProblem(t *testing.T) {
+	if err := newTestRoster("s0").Validate(); err != nil {
+		t.Fatal(err)
+	}
+	for expected, change := range map[string]func(*Roster){
+		`"r0" occurs twice`:   func(r *Roster) { r.Members[4].Name = "r0" },
+		`zone "c" is not`:     func(r *Roster) { r.Members[4].InitialZones = []string{"c"} },
+		`"site" is built in`:  func(r *Roster) { r.Members[4].Labels["site"] = "x" },
+		`value "two words"`:   func(r *Roster) { r.Members[4].Labels["a"] = "two words" },
+		"address is required": func(r *Roster) { r.Members[4].Role = identity.Relay },
+		"has 0 voters":        func(r *Roster) { r.Voters = nil },
+	} {
+		r := newTestRoster("s0")
+		change(r)
+		if err := r.Validate(); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error is %v, expected one that contains %q", err, expected)
+		}
+	}
+}
+
+func TestEncodingRoundTrip(t *testing.T) {
+	expected, actual := newTestRoster("s0"), &Roster{}
+	if err := actual.UnmarshalBinary(expected.Append(nil)); err != nil {
+		t.Fatal(err)
+	}
+	if difference := cmp.Diff(expected, actual, cmpopts.EquateComparable(netip.AddrPort{})); difference != "" {
+		t.Error(difference)
+	}
+}
+
+func FuzzRead(f *testing.F) {
+	f.Add(newTestRoster("s0").Append(nil))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var first, second Roster
+		if first.UnmarshalBinary(data) != nil {
+			return
+		}
+		if err := second.UnmarshalBinary(first.Append(nil)); err != nil || !bytes.Equal(first.Append(nil), second.Append(nil)) {
+			t.Fatalf("encoding is not stable: %v", err)
+		}
+	})
+}
+
+func FuzzParseSelector(f *testing.F) {
+	f.Add("site=s0,zone in (a,b),!ring")
+	f.Fuzz(func(_ *testing.T, text string) {
+		if selector, err := ParseSelector(text); err == nil {
+			selectIndexes(selector)
+		}
+	})
+}

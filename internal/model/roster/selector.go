@@ -1,0 +1,158 @@
+package roster
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"k8s.io/apimachinery/pkg/labels"
+	"k8s.io/apimachinery/pkg/selection"
+
+	"github.com/kernwick/kernwick/internal/model/memberset"
+)
+
+// The built-in label keys.
+const (
+	NameKey  = "name"
+	SiteKey  = "site"
+	ClassKey = "class"
+	ZoneKey  = "zone"
+)
+
+// MaxSelectorLength bounds the text of a selector, in bytes.
+const MaxSelectorLength = 64 << 10
+
+// Selector is a conjunction of requirements in Kubernetes label syntax. A member
+// may be in several zones: "zone=a" matches if any of them is a, and "zone!=a" if none is.
+type Selector struct {
+	requirements labels.Requirements
+}
+
+// ParseSelector parses text. An empty selector is an error, because it would match the whole fleet.
+func ParseSelector(text string) (*Selector, error) {
+	if len(text) > MaxSelectorLength {
+		return nil, fmt.Errorf("selector of %d bytes exceeds the limit of %d", len(text), MaxSelectorLength)
+	}
+	requirements, err := labels.ParseToRequirements(text)
+	if err != nil {
+		return nil, fmt.Errorf("selector %q: %w", text, err)
+	}
+	if len(requirements) == 0 {
+		return nil, errors.New(`selector is empty; "site" selects every member of the fleet`)
+	}
+	return &Selector{requirements: requirements}, nil
+}
+
+// UsesZone reports whether the result depends on positions.
+func (s *Selector) UsesZone() bool {
+	return slices.ContainsFunc(s.requirements, func(r labels.Requirement) bool { return r.Key() == ZoneKey })
+}
+
+// AllowsSite reports whether site satisfies the requirements on the key "site".
+func (s *Selector) AllowsSite(site string) bool {
+	for i := range s.requirements {
+		if requirement := &s.requirements[i]; requirement.Key() == SiteKey && !requirement.Matches(singleLabel(site)) {
+			return false
+		}
+	}
+	return true
+}
+
+// CheckNames returns an error if the selector names a site that is not in fleet, asks for a site that is not in scope,
+// or names a zone that no site of scope which it allows declares. Such a name would silently change the selection.
+func (s *Selector) CheckNames(fleet, scope []*Roster) error {
+	for i := range s.requirements {
+		requirement := &s.requirements[i]
+		if requirement.Key() != SiteKey && requirement.Key() != ZoneKey {
+			continue
+		}
+		for _, name := range requirement.ValuesUnsorted() {
+			if err := s.checkName(requirement, name, fleet, scope); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Selector) checkName(requirement *labels.Requirement, name string, fleet, scope []*Roster) error {
+	if requirement.Key() == ZoneKey {
+		if !slices.ContainsFunc(scope, func(r *Roster) bool { return slices.Contains(r.Zones, name) && s.AllowsSite(r.Site) }) {
+			return fmt.Errorf("zone %q is not declared in any site that can be selected", name)
+		}
+		return nil
+	}
+	hasName := func(r *Roster) bool { return r.Site == name }
+	if !slices.ContainsFunc(fleet, hasName) {
+		return fmt.Errorf("site %q is not a site of this fleet", name)
+	}
+	if !slices.ContainsFunc(scope, hasName) && requirement.Matches(singleLabel(name)) {
+		return fmt.Errorf("site %q is not among the targeted sites", name)
+	}
+	return nil
+}
+
+// Select returns the members among candidates that match. zones maps each zone
+// to the members in it. The result may be candidates itself.
+func (s *Selector) Select(index *LabelIndex, zones map[string]memberset.Set, candidates memberset.Set) memberset.Set {
+	candidates = s.SelectIgnoringZone(index, candidates)
+	for i := range s.requirements {
+		if requirement := &s.requirements[i]; requirement.Key() == ZoneKey {
+			candidates = filterMembers(requirement, candidates, collectMembers(requirement, zones, (*memberset.Set).AddAll))
+		}
+	}
+	return candidates
+}
+
+// SelectIgnoringZone returns the members among candidates that would match in a suitable position.
+func (s *Selector) SelectIgnoringZone(index *LabelIndex, candidates memberset.Set) memberset.Set {
+	if !s.AllowsSite(index.roster.Site) {
+		return nil
+	}
+	for i := range s.requirements {
+		switch requirement := &s.requirements[i]; requirement.Key() {
+		case SiteKey, ZoneKey:
+		case NameKey:
+			candidates = filterMembers(requirement, candidates, collectMembers(requirement, index.getNames(), (*memberset.Set).Add))
+		default:
+			values := index.values[requirement.Key()]
+			candidates = filterMembers(requirement, candidates, collectMembers(requirement, values, (*memberset.Set).AddAll))
+		}
+	}
+	return candidates
+}
+
+// collectMembers returns the members that have a value which requirement accepts or, if it is negative, excludes.
+func collectMembers[T memberset.Set | memberset.Index](
+	requirement *labels.Requirement, values map[string]T, add func(*memberset.Set, T),
+) (collected memberset.Set) {
+	if operator := requirement.Operator(); operator != selection.Exists && operator != selection.DoesNotExist &&
+		operator != selection.GreaterThan && operator != selection.LessThan {
+		for _, value := range requirement.ValuesUnsorted() {
+			if members, found := values[value]; found {
+				add(&collected, members)
+			}
+		}
+		return collected
+	}
+	for value, members := range values {
+		if requirement.Operator() == selection.DoesNotExist || requirement.Matches(singleLabel(value)) {
+			add(&collected, members)
+		}
+	}
+	return collected
+}
+
+func filterMembers(requirement *labels.Requirement, candidates, collected memberset.Set) memberset.Set {
+	if operator := requirement.Operator(); operator == selection.NotIn || operator == selection.NotEquals || operator == selection.DoesNotExist {
+		return candidates.Difference(collected)
+	}
+	return candidates.Intersection(collected)
+}
+
+// singleLabel implements labels.Labels with one value for every key.
+type singleLabel string
+
+func (singleLabel) Has(string) bool                { return true }
+func (l singleLabel) Get(string) string            { return string(l) }
+func (l singleLabel) Lookup(string) (string, bool) { return string(l), true }

@@ -1,0 +1,109 @@
+package roster
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/model/message"
+)
+
+// Bounds and defaults of Settings.
+const (
+	MaxClassCount = 64
+	// MaxStopDuration bounds each duration of a StopGuarantee.
+	MaxStopDuration = time.Hour
+	MaxHistory      = 365 * 24 * time.Hour
+	DefaultHistory  = 15 * time.Minute
+)
+
+// Settings has what the answers of a site's ledger depend on, so that they are the same whichever voter leads.
+// Its slice and its map are replaced, never modified.
+type Settings struct {
+	// RobotClasses lists the classes whose members must confirm for clearance. It is required.
+	RobotClasses []string
+	// Classes has the declarations of the classes that make any.
+	Classes map[string]ClassSettings
+	// History is how long status and idempotency key outlive retention. Zero means DefaultHistory.
+	History time.Duration
+	// PositionsNeverLapse keeps each position valid until it is changed.
+	PositionsNeverLapse bool
+}
+
+// ClassSettings is what the fleet declares about the application of a class.
+type ClassSettings struct {
+	// ZoneState means that the application reads zone state.
+	ZoneState bool
+	// StopGuarantee is nil unless the class has one. It requires ZoneState.
+	StopGuarantee *StopGuarantee
+}
+
+// StopGuarantee declares that a robot stands still within BrakingTime once its staleness reaches MaxStaleness.
+type StopGuarantee struct {
+	MaxStaleness, BrakingTime time.Duration
+}
+
+// IsZero reports whether the settings are absent, as in a roster of an earlier release.
+func (s *Settings) IsZero() bool {
+	return len(s.RobotClasses) == 0 && len(s.Classes) == 0 && s.History == 0 && !s.PositionsNeverLapse
+}
+
+// GetHistory returns History or its default.
+func (s *Settings) GetHistory() time.Duration { return cmp.Or(s.History, DefaultHistory) }
+
+// Validate checks settings that an operator supplied.
+func (s *Settings) Validate() error {
+	if len(s.RobotClasses) == 0 {
+		return errors.New("robot_classes must name at least one class")
+	}
+	if count := max(len(s.RobotClasses), len(s.Classes)); count > MaxClassCount {
+		return fmt.Errorf("%d classes exceed the limit of %d", count, MaxClassCount)
+	}
+	if s.History < 0 || s.History > MaxHistory {
+		return fmt.Errorf("history %s must be between 0 and %s", s.History, MaxHistory)
+	}
+	for _, name := range slices.Concat(s.RobotClasses, s.listClassNames()) {
+		if err := message.ValidateName("class", name); err != nil {
+			return err
+		}
+		if err := s.Classes[name].Validate(); err != nil {
+			return fmt.Errorf("class %s: %w", name, err)
+		}
+	}
+	return nil
+}
+
+// Validate checks the stop guarantee.
+func (c ClassSettings) Validate() error {
+	switch guarantee := c.StopGuarantee; {
+	case guarantee == nil:
+		return nil
+	case !c.ZoneState:
+		return errors.New("stop_guarantee requires zone_state")
+	case guarantee.MaxStaleness <= 0 || guarantee.MaxStaleness > MaxStopDuration:
+		return fmt.Errorf("max_staleness %s must be positive and at most %s", guarantee.MaxStaleness, MaxStopDuration)
+	case guarantee.BrakingTime <= 0 || guarantee.BrakingTime > MaxStopDuration:
+		return fmt.Errorf("braking_time %s must be positive and at most %s", guarantee.BrakingTime, MaxStopDuration)
+	default:
+		return nil
+	}
+}
+
+func (s *Settings) listClassNames() []string { return slices.Sorted(maps.Keys(s.Classes)) }
+
+// String returns every setting as KEY=VALUE, for logs.
+func (s *Settings) String() string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "robot_classes=%s history=%s positions_lapse=%t", strings.Join(s.RobotClasses, ","), s.GetHistory(), !s.PositionsNeverLapse)
+	for _, name := range s.listClassNames() {
+		fmt.Fprintf(&text, " %s.zone_state=%t", name, s.Classes[name].ZoneState)
+		if guarantee := s.Classes[name].StopGuarantee; guarantee != nil {
+			fmt.Fprintf(&text, " %[1]s.max_staleness=%[2]s %[1]s.braking_time=%[3]s", name, guarantee.MaxStaleness, guarantee.BrakingTime)
+		}
+	}
+	return text.String()
+}

@@ -1,0 +1,82 @@
+package roster
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/model/codec"
+)
+
+// The encoding of a roster has no optional fields, and a relay rejects trailing bytes. The settings are therefore
+// split over entries of the token table whose IDs begin with settingsPrefix, which no token ID can contain.
+// A relay that does not know settings stores and forwards those entries unchanged. See journal/site-settings.md.
+const settingsPrefix = "\x00"
+
+// CountTokenEntries returns the length of the encoded token table, which MaxRevokedTokenCount bounds.
+func (r *Roster) CountTokenEntries() int {
+	return len(r.RevokedTokens) + len(r.Settings.encodeEntries())
+}
+
+func (s *Settings) encodeEntries() (entries []RevokedToken) {
+	if s.IsZero() {
+		return nil
+	}
+	for part := range slices.Chunk(s.appendTo(nil), MaxTokenIDLength-len(settingsPrefix)) {
+		entries = append(entries, RevokedToken{ID: settingsPrefix + string(part)})
+	}
+	return entries
+}
+
+func (r *Roster) readTokenTable(reader *codec.Reader) {
+	var encodedSettings []byte
+	for count := reader.Bounded(MaxRevokedTokenCount); count > 0 && reader.Err() == nil; count-- {
+		entry := RevokedToken{ID: reader.Text(MaxTokenIDLength), NotAfter: int64(reader.Bounded(math.MaxInt64))}
+		if part, isSettings := strings.CutPrefix(entry.ID, settingsPrefix); isSettings {
+			encodedSettings = append(encodedSettings, part...)
+		} else {
+			r.RevokedTokens = append(r.RevokedTokens, entry)
+		}
+	}
+	if len(encodedSettings) == 0 {
+		return
+	}
+	settingsReader := codec.NewReader(encodedSettings)
+	r.Settings = readSettings(&settingsReader)
+	if err := settingsReader.Finish(); err != nil {
+		reader.Fail("settings: " + err.Error())
+	}
+}
+
+func (s *Settings) appendTo(buffer []byte) []byte {
+	buffer = codec.AppendBool(codec.AppendUint(appendNames(buffer, s.RobotClasses), s.History), s.PositionsNeverLapse)
+	buffer = codec.AppendUint(buffer, len(s.Classes))
+	for _, name := range s.listClassNames() {
+		class := s.Classes[name]
+		buffer = codec.AppendBool(codec.AppendBool(codec.AppendBytes(buffer, name), class.ZoneState), class.StopGuarantee != nil)
+		if class.StopGuarantee != nil {
+			buffer = codec.AppendUint(codec.AppendUint(buffer, class.StopGuarantee.MaxStaleness), class.StopGuarantee.BrakingTime)
+		}
+	}
+	return buffer
+}
+
+func readSettings(reader *codec.Reader) Settings {
+	settings := Settings{RobotClasses: readNames(reader), History: readDuration(reader), PositionsNeverLapse: reader.Bool()}
+	for range reader.Bounded(MaxClassCount) {
+		name, class := readName(reader), ClassSettings{ZoneState: reader.Bool()}
+		if reader.Bool() {
+			class.StopGuarantee = &StopGuarantee{MaxStaleness: readDuration(reader), BrakingTime: readDuration(reader)}
+		}
+		if settings.Classes == nil {
+			settings.Classes = map[string]ClassSettings{}
+		}
+		settings.Classes[name] = class
+	}
+	return settings
+}
+
+func readDuration(reader *codec.Reader) time.Duration {
+	return time.Duration(reader.Bounded(math.MaxInt64))
+}

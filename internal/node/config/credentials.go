@@ -1,0 +1,67 @@
+package config
+
+import (
+	"crypto/ecdh"
+	"crypto/ed25519"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/model/identity"
+)
+
+// The PEM block types of a credentials file.
+const (
+	certificateBlockType = "KERNWICK CERTIFICATE"
+	privateKeyBlockType  = "KERNWICK PRIVATE KEY"
+	authorityBlockType   = "KERNWICK AUTHORITY PUBLIC KEY"
+)
+
+// EncodeCredentials returns the content of a credentials file. If the private key is zero, it
+// is left out, and the device that generated the key appends the result of EncodePrivateKey.
+func EncodeCredentials(credentials *identity.Credentials) []byte {
+	data := slices.Concat(
+		EncodeCertificate(&credentials.Certificate),
+		pem.EncodeToMemory(&pem.Block{Type: authorityBlockType, Bytes: credentials.Authority}),
+	)
+	if credentials.PrivateKey == (identity.PrivateKey{}) {
+		return data
+	}
+	return append(data, EncodePrivateKey(credentials.PrivateKey)...)
+}
+
+// EncodePrivateKey returns the PEM block of a node's private key.
+func EncodePrivateKey(key identity.PrivateKey) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: privateKeyBlockType, Bytes: key[:]})
+}
+
+// DecodeCredentials parses a credentials file, and checks that the private key
+// matches the certificate. It does not verify the certificate.
+func DecodeCredentials(data []byte) (identity.Credentials, error) {
+	blocks := decodeBlocks(data)
+	certificate, err := decodeCertificate(blocks)
+	credentials := identity.Credentials{Certificate: certificate, Authority: blocks[authorityBlockType]}
+	switch {
+	case err != nil:
+		return identity.Credentials{}, err
+	case len(blocks[privateKeyBlockType]) != len(credentials.PrivateKey):
+		return identity.Credentials{}, fmt.Errorf("block %s is missing or invalid", privateKeyBlockType)
+	case len(credentials.Authority) != ed25519.PublicKeySize:
+		return identity.Credentials{}, fmt.Errorf("block %s is missing or invalid", authorityBlockType)
+	}
+	credentials.PrivateKey = identity.PrivateKey(blocks[privateKeyBlockType])
+	if ComputePublicKey(credentials.PrivateKey) != credentials.Certificate.PublicKey {
+		return identity.Credentials{}, errors.New("the private key does not match the certificate")
+	}
+	return credentials, nil
+}
+
+// ComputePublicKey returns the X25519 public key of privateKey.
+func ComputePublicKey(privateKey identity.PrivateKey) identity.PublicKey {
+	key, err := ecdh.X25519().NewPrivateKey(privateKey[:])
+	if err != nil {
+		panic(err) // Every 32-byte value is a valid key.
+	}
+	return identity.PublicKey(key.PublicKey().Bytes())
+}

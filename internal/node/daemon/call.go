@@ -1,0 +1,89 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger"
+)
+
+// maxQueuedResponseCount bounds the responses of one call that its handler has not yet taken.
+const maxQueuedResponseCount = 1024
+
+// ErrSlowReader ends a watch whose handler fell too far behind. Issuing the request again resumes from the current state.
+var ErrSlowReader = errors.New("the reader of the stream is too slow")
+
+// responseQueue passes responses from the core to the caller. The daemon's lock is not needed to take them.
+type responseQueue struct {
+	signal chan struct{}
+
+	mutex         sync.Mutex
+	responses     []*ledger.Response
+	hasOverflowed bool
+}
+
+func (q *responseQueue) push(response *ledger.Response) {
+	q.mutex.Lock()
+	if q.hasOverflowed = q.hasOverflowed || len(q.responses) == maxQueuedResponseCount; !q.hasOverflowed {
+		q.responses = append(q.responses, response)
+	}
+	q.mutex.Unlock()
+	signalWithoutBlocking(q.signal)
+}
+
+// signalWithoutBlocking fills a channel of capacity 1 without blocking.
+func signalWithoutBlocking(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}
+
+func (q *responseQueue) takeAll() (responses []*ledger.Response, hasOverflowed bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	responses, q.responses = q.responses, nil
+	return responses, q.hasOverflowed
+}
+
+// Call sends request to the ledger of site, and calls handle with each response,
+// on the caller's goroutine. It returns nil after a response without More, or
+// when handle returns false; a failed request is a response with Err. Otherwise
+// it returns the error of ctx, ErrSlowReader or the reason why the node stopped.
+func (d *Daemon) Call(ctx context.Context, site string, request *ledger.Request, handle func(*ledger.Response) (keepGoing bool)) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	queue := &responseQueue{signal: make(chan struct{}, 1)}
+	var cancel func()
+	if err := d.runTurn(func(now monotonic.Time) { cancel = d.engine.Call(now, site, request, queue.push) }); err != nil {
+		return err
+	}
+	isFinished := false
+	defer func() {
+		if !isFinished {
+			_ = d.runTurn(func(monotonic.Time) { cancel() }) // A stopped node has no calls left.
+		}
+	}()
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-d.done:
+			return d.Err()
+		case <-queue.signal:
+		}
+		responses, hasOverflowed := queue.takeAll()
+		for _, response := range responses {
+			isFinished = !response.More
+			if !handle(response) || isFinished {
+				return nil
+			}
+		}
+		if hasOverflowed {
+			return ErrSlowReader
+		}
+	}
+}

@@ -1,0 +1,278 @@
+// Package daemon runs the protocol core on a real socket, disk and clock.
+//
+// One lock guards the engine. Whichever goroutine has an event (the receiver, a
+// job worker, an API call, the application) takes the lock, hands the event to
+// the engine, advances it and sends the output, so an event costs no hand-off
+// between threads. journal/runtime.md has the measurements.
+package daemon
+
+import (
+	"cmp"
+	cryptorand "crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/job"
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/base/units"
+	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/roster"
+	"github.com/kernwick/kernwick/internal/model/wire"
+	"github.com/kernwick/kernwick/internal/node/config"
+	"github.com/kernwick/kernwick/internal/node/engine"
+	"github.com/kernwick/kernwick/internal/storage/store"
+	"github.com/kernwick/kernwick/internal/transport/udp"
+)
+
+// ErrClosed is the result of a call that overlaps or follows Close.
+var ErrClosed = errors.New("the node is closed")
+
+// Options replaces parts of a node's environment. Every field is optional.
+type Options struct {
+	// WrapTransport decorates the UDP socket.
+	WrapTransport func(Transport) Transport
+	// WrapFS decorates the data directory.
+	WrapFS func(store.FS) store.FS
+	// WallTime replaces time.Now.
+	WallTime func() time.Time
+	// Logger replaces slog.Default.
+	Logger *slog.Logger
+	// Decoders is searched in order for the content type of each message.
+	Decoders []Decoder
+	// OnStart runs within Start, before the first Receive.
+	OnStart func(*Daemon)
+}
+
+// Decoder accepts or rejects messages before their receipts. Decode runs without the lock.
+type Decoder struct {
+	// ContentType is "type/subtype" or "type/*".
+	ContentType string
+	Decode      func(*message.Header, io.Reader) error
+}
+
+func (o *Options) findDecoder(contentType string) func(*message.Header, io.Reader) error {
+	for _, decoder := range o.Decoders {
+		if identity.MatchContentType(decoder.ContentType, contentType) {
+			return decoder.Decode
+		}
+	}
+	return nil
+}
+
+// Daemon is a running node. It is safe for concurrent use.
+type Daemon struct {
+	config    *config.Node
+	address   netip.AddrPort
+	wallTime  func() time.Time
+	logger    *slog.Logger
+	transport Transport
+	fs        store.FS
+
+	// contenderCount is the number of goroutines that have an event and wait for mutex or hold it.
+	contenderCount atomic.Int32
+	// idleWorkers is unbuffered, so a send succeeds only if a worker waits.
+	idleWorkers  chan job.Job
+	runningJobs  sync.WaitGroup
+	receiverDone chan struct{}
+	done         chan struct{}
+	closeOnce    sync.Once
+	closeErr     error
+	// certificateWarnedAt belongs to checkCertificates, which never runs twice at once.
+	certificateWarnedAt time.Time
+
+	mutex  sync.Mutex
+	engine *engine.Engine
+	// certificate is the configured one, or its latest renewal.
+	certificate identity.Certificate
+	// certificateCheckAt is Never while a check runs.
+	certificateCheckAt monotonic.Time
+	// err says why the node has stopped, and is nil until then.
+	err error
+	// receiverDeadline is when the receiver runs next at the latest.
+	receiverDeadline monotonic.Time
+	// deferredCount is the number of events since the last Advance.
+	deferredCount int
+	subscription  *Subscription
+	zoneWatch     zoneWatch
+}
+
+// Start opens the socket and the data directory, and runs the node until Close.
+func Start(node *config.Node, options Options) (*Daemon, error) {
+	d := &Daemon{
+		config: node, certificate: node.Credentials.Certificate, wallTime: options.WallTime, logger: cmp.Or(options.Logger, slog.Default()),
+		idleWorkers: make(chan job.Job), receiverDone: make(chan struct{}), done: make(chan struct{}),
+	}
+	if d.wallTime == nil {
+		d.wallTime = time.Now
+	}
+	files, err := store.NewOSFS(node.DataDirectory)
+	if err != nil {
+		return nil, fmt.Errorf("open data_directory: %w", err)
+	}
+	// Only a new start withdraws the node's confirmations and fetches the lost data again.
+	files.SetLossHandler(func(cause error) { d.stop(fmt.Errorf("data_directory: %w; start the node again", cause)) })
+	if d.fs = files; options.WrapFS != nil {
+		d.fs = options.WrapFS(d.fs)
+	}
+	capabilities, err := d.openTransport(node, options.WrapTransport)
+	if err != nil {
+		return nil, errors.Join(err, d.fs.Close())
+	}
+	var seed [32]byte
+	_, _ = cryptorand.Read(seed[:]) // It never fails.
+	d.engine, err = engine.New(readClock(), engine.Config{
+		Credentials: &node.Credentials, Capabilities: capabilities, Rosters: node.Rosters, Relays: node.Relays, Limits: node.Limits,
+		FS: d.fs, Random: rand.NewChaCha8(seed), WallTime: d.wallTime, Logger: d.logger, FindDecoder: options.findDecoder,
+	})
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("start with data_directory %s: %w", node.DataDirectory, err), d.transport.Close(), d.fs.Close())
+	}
+	d.certificateCheckAt = readClock().Add(renewalCheckInterval)
+	d.logConfigurationRisks(node)
+	if options.OnStart != nil {
+		options.OnStart(d)
+	}
+	d.checkCertificates()
+	go d.runReceiver()
+	return d, nil
+}
+
+// openTransport returns the capabilities, with a buffer that the kernel can really hold.
+func (d *Daemon) openTransport(node *config.Node, wrap func(Transport) Transport) (identity.Capabilities, error) {
+	capabilities := node.Capabilities
+	socket, err := udp.Listen(udp.Config{
+		Address: node.Listen, BufferBytes: capabilities.BufferBytes, DatagramBytes: capabilities.DatagramBytes,
+		IgnoresQuietArrivals: d.Certificate().Role == identity.Leaf,
+	})
+	if err != nil {
+		return capabilities, err
+	}
+	if socket.BufferBytes() < capabilities.BufferBytes {
+		d.logger.Warn("the kernel limits the socket buffer, so the node advertises less than is configured; raise net.core.rmem_max",
+			"configured_buffer", units.Bytes(capabilities.BufferBytes), "advertised_buffer", units.Bytes(socket.BufferBytes()),
+			"required_rmem_max", udp.ComputeRequiredLimit(capabilities.BufferBytes))
+		capabilities.BufferBytes = socket.BufferBytes()
+	}
+	d.transport, d.address = socket, socket.Address()
+	if wrap != nil {
+		d.transport = wrap(socket)
+	}
+	return capabilities, nil
+}
+
+const minDurableGatewayCount = 3
+
+func (d *Daemon) logConfigurationRisks(node *config.Node) {
+	if err := d.Certificate().VerifySignature(node.Credentials.Authority); err != nil {
+		d.logger.Warn("peers reject this node's certificate", "error", err)
+	}
+	for _, path := range node.ExposedSecretPaths {
+		d.logger.Warn("every user of this machine can read a private key; run chmod 600 on it", "path", path)
+	}
+	if d.Certificate().Role != identity.Gateway {
+		return
+	}
+	gatewayCount := 0
+	for _, site := range d.engine.GetRosters() {
+		for i := range site.Members {
+			if member := &site.Members[i]; member.Role == identity.Gateway && !member.Removed {
+				gatewayCount++
+			}
+		}
+	}
+	if gatewayCount < minDurableGatewayCount {
+		d.logger.Warn("the fleet has fewer than 3 gateways, so the loss of one machine can lose accepted messages (promise P6 does not hold)",
+			"gateway_count", gatewayCount)
+	}
+}
+
+// Certificate returns the node's configured certificate, whose expiry a renewal may have replaced. The caller must not modify it.
+func (d *Daemon) Certificate() *identity.Certificate { return &d.config.Credentials.Certificate }
+
+// Config returns the argument of Start. The caller must not modify it.
+func (d *Daemon) Config() *config.Node { return d.config }
+
+// Address returns the local address of the UDP socket.
+func (d *Daemon) Address() netip.AddrPort { return d.address }
+
+// WallTime reads the node's wall clock.
+func (d *Daemon) WallTime() time.Time { return d.wallTime() }
+
+// GetHealth reports readiness and staleness at this instant. A closed node is not ready.
+func (d *Daemon) GetHealth() engine.Health {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.err != nil {
+		return engine.Health{Staleness: wire.UnknownAge, Problem: d.err.Error()}
+	}
+	return d.engine.GetHealth(readClock())
+}
+
+// GetRosters returns the latest known roster of each site.
+func (d *Daemon) GetRosters() []*roster.Roster {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return slices.Clone(d.engine.GetRosters())
+}
+
+// GetRoster returns the latest known roster of site, or nil.
+func (d *Daemon) GetRoster(site string) *roster.Roster {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.engine.GetRoster(site)
+}
+
+// GetCounters returns the counters since Start.
+func (d *Daemon) GetCounters() engine.Counters {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.engine.GetCounters()
+}
+
+// Done is closed when the node stops, through Close, or because its socket failed or its files were deleted.
+func (d *Daemon) Done() <-chan struct{} { return d.done }
+
+// Err says why the node has stopped. It is nil while the node runs.
+func (d *Daemon) Err() error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.err
+}
+
+// stop ends all turns, unless they have already ended.
+func (d *Daemon) stop(reason error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.err == nil {
+		d.err = reason
+		close(d.done)
+		d.wakeSubscription()
+		d.zoneWatch.notify()
+	}
+}
+
+// Close waits for running disk jobs and decoders, tells the peers, and releases the socket and the data directory.
+func (d *Daemon) Close() error {
+	d.closeOnce.Do(func() {
+		d.stop(ErrClosed)
+		d.transport.Wake()
+		<-d.receiverDone
+		d.runningJobs.Wait()
+		close(d.idleWorkers)
+
+		d.mutex.Lock()
+		d.transport.Send(d.engine.Close(readClock()).Datagrams)
+		d.mutex.Unlock()
+		d.closeErr = errors.Join(d.transport.Close(), d.fs.Close())
+	})
+	return d.closeErr
+}

@@ -1,0 +1,158 @@
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/device/inbox"
+	"github.com/kernwick/kernwick/internal/model/message"
+)
+
+// ErrReplaced ends a subscription when a later one starts.
+var ErrReplaced = errors.New("a later subscription has replaced this one")
+
+// Subscription reads the inbox. One goroutine at a time may use it.
+type Subscription struct {
+	daemon *Daemon
+	signal chan struct{}
+	// isWaiting is guarded by the daemon's lock.
+	isWaiting bool
+}
+
+// Subscribe restarts delivery after cursor, and ends the previous subscription.
+func (d *Daemon) Subscribe(cursor inbox.Cursor) (*Subscription, error) {
+	subscription := &Subscription{daemon: d, signal: make(chan struct{}, 1)}
+	err := d.runTurn(func(monotonic.Time) {
+		d.wakeSubscription()
+		d.subscription = subscription
+		d.engine.Inbox().Subscribe(cursor)
+	})
+	return subscription, err
+}
+
+func (d *Daemon) wakeSubscription() {
+	if d.subscription != nil {
+		d.subscription.isWaiting = false
+		signalWithoutBlocking(d.subscription.signal)
+	}
+}
+
+// Next blocks until there is an entry.
+func (s *Subscription) Next(ctx context.Context) (inbox.Entry, error) {
+	for ctx.Err() == nil {
+		if entry, found, err := s.takeEntry(); found || err != nil {
+			return entry, err
+		}
+		select {
+		case <-s.signal:
+			ensurePreemption()
+		case <-ctx.Done():
+		}
+	}
+	return inbox.Entry{}, ctx.Err()
+}
+
+// takeEntry does not advance the engine, because handing over an entry sends nothing.
+func (s *Subscription) takeEntry() (entry inbox.Entry, found bool, err error) {
+	d := s.daemon
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	switch {
+	case d.err != nil:
+		return entry, false, d.err
+	case d.subscription != s:
+		return entry, false, ErrReplaced
+	case d.engine.Inbox().HasEntries():
+		if entry, found = d.engine.Inbox().Next(); !found {
+			d.transport.Wake() // The record was corrupt, and the next turn requests it again.
+		}
+	}
+	s.isWaiting = !found
+	return entry, found, nil
+}
+
+// HasEntries reports whether the subscription has an entry to read.
+func (d *Daemon) HasEntries() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.err == nil && d.engine.Inbox().HasEntries()
+}
+
+// ReadPayload reads the payload of an uncommitted message, as io.ReaderAt does.
+func (d *Daemon) ReadPayload(id message.ID, offset int64, buffer []byte) (int, error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.err != nil {
+		return 0, d.err
+	}
+	length, err := d.engine.Inbox().ReadPayload(id, offset, buffer)
+	if err != nil && !errors.Is(err, io.EOF) {
+		d.transport.Wake() // The next turn requests a corrupt payload again.
+	}
+	return length, err
+}
+
+// AddStartHook makes OnStart also call hook.
+func (o *Options) AddStartHook(hook func(*Daemon)) {
+	previous := o.OnStart
+	o.OnStart = func(started *Daemon) {
+		if previous != nil {
+			previous(started)
+		}
+		hook(started)
+	}
+}
+
+// NoteGaps calls inbox.Inbox.NoteGap for each gap notice of a cursor.
+func (d *Daemon) NoteGaps(gaps []inbox.GapNotice) {
+	if len(gaps) == 0 {
+		return
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, gap := range gaps {
+		d.engine.Inbox().NoteGap(gap)
+	}
+}
+
+// Commit stores cursor and state in one record. A nil state keeps the stored one. Unless it returns an error, it calls done,
+// under the lock, when the record is durable or has failed, unless the node stops first.
+func (d *Daemon) Commit(cursor inbox.Cursor, state []byte, done func(error)) error {
+	var argumentErr error
+	err := d.runTurn(func(now monotonic.Time) {
+		hasReturned := false
+		d.engine.Inbox().Commit(now, cursor, state, func(_ monotonic.Time, err error) {
+			if hasReturned {
+				done(err)
+			} else {
+				argumentErr = err
+			}
+		})
+		hasReturned = true
+	})
+	return cmp.Or(err, argumentErr)
+}
+
+// Release commits cursor without a claim that the messages are applied.
+func (d *Daemon) Release(cursor inbox.Cursor) error {
+	var argumentErr error
+	err := d.runTurn(func(now monotonic.Time) { argumentErr = d.engine.Inbox().Release(now, cursor) })
+	return cmp.Or(err, argumentErr)
+}
+
+// CountUncommitted returns the number of readable entries after the committed cursor.
+func (d *Daemon) CountUncommitted() int {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.engine.Inbox().CountUncommitted()
+}
+
+// GetCommitted returns the stored cursor and state.
+func (d *Daemon) GetCommitted() (inbox.Cursor, []byte) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.engine.Inbox().GetCommitted()
+}

@@ -1,0 +1,54 @@
+package daemon
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+	"sync/atomic"
+
+	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/storage/aio"
+)
+
+const (
+	// The engine runs under one lock, so further processors serve only HTTP, hashing and the collector.
+	gatewayProcessorCount = 4
+	gatewayGCPercent      = 200
+	// gatewayMemoryLimit is soft. It leaves room for stacks and the runtime within 512 MiB.
+	gatewayMemoryLimit = 464 << 20
+)
+
+var isDedicatedProcess atomic.Bool
+
+// ensurePreemption precedes the code of a program that embeds the node. On a single
+// processor, a long computation in that code would otherwise stop the protocol.
+func ensurePreemption() {
+	if !isDedicatedProcess.Load() && runtime.GOMAXPROCS(0) == 1 {
+		aio.WakeMonitor()
+	}
+}
+
+// TuneRuntime sets up the Go runtime for a process that is only a node of the
+// given role. GOMAXPROCS, GOGC and GOMEMLIMIT in the environment take precedence.
+//
+// With a second processor, each goroutine that becomes runnable wakes a thread
+// that searches for work, so everything but a gateway gets one.
+func TuneRuntime(role identity.Role) {
+	isDedicatedProcess.Store(true)
+	processorCount := 1
+	if role == identity.Leaf {
+		aio.AllowInlineWrites()
+	}
+	if role == identity.Gateway {
+		processorCount = min(gatewayProcessorCount, runtime.GOMAXPROCS(0))
+		if os.Getenv("GOGC") == "" {
+			debug.SetGCPercent(gatewayGCPercent)
+		}
+		if os.Getenv("GOMEMLIMIT") == "" {
+			debug.SetMemoryLimit(gatewayMemoryLimit)
+		}
+	}
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(processorCount)
+	}
+}

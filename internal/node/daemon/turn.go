@@ -1,0 +1,176 @@
+package daemon
+
+import (
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/job"
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/transport/datagram"
+)
+
+const (
+	// clockOrigin keeps readings positive after the core subtracts any age from them.
+	clockOrigin = monotonic.Time(365 * 24 * time.Hour)
+
+	// A batch of drainThreshold datagrams suggests that the socket has more. The receiver then reads
+	// again before it advances the engine, but at most until it has handled maxDrainCount.
+	drainThreshold = 16
+	maxDrainCount  = 512
+
+	// maxDeferredCount bounds the events that share one Advance while goroutines contend for the lock.
+	maxDeferredCount = 16
+
+	// maxReceiverDelay is how far past its deadline the receiver may be before other goroutines stop advancing the engine.
+	maxReceiverDelay = 20 * time.Millisecond
+)
+
+var pastDeadline = time.Unix(1, 0)
+
+// runReceiver feeds datagrams and timeouts to the engine until the node stops.
+func (d *Daemon) runReceiver() {
+	defer close(d.receiverDone)
+	// The conversion is cached, because an unchanged deadline saves the transport a system call.
+	deadline, convertedDeadline := pastDeadline, monotonic.Time(0)
+	for drainedCount := 0; ; {
+		datagrams, err := d.transport.Receive(deadline)
+		if err != nil {
+			d.logger.Error("the node stops, because its socket failed", "error", err)
+			d.stop(err)
+			return
+		}
+		drainedCount += len(datagrams)
+		shouldDrain := len(datagrams) >= drainThreshold && drainedCount < maxDrainCount
+		next, readAt, isRunning := d.runReceiverTurn(datagrams, shouldDrain)
+		if !isRunning {
+			return
+		}
+		if !shouldDrain {
+			drainedCount = 0
+		}
+		if readAt != 0 {
+			d.transport.Sleep(convertDeadline(readAt))
+			next = 0
+		}
+		if next != convertedDeadline || len(datagrams) == 0 {
+			deadline, convertedDeadline = convertDeadline(next), next
+		}
+	}
+}
+
+// runReceiverTurn returns the time of the next turn, which is 0 if shouldDrain. Unless
+// readAt is 0, the receiver sleeps until then, and datagrams do not wake it.
+func (d *Daemon) runReceiverTurn(datagrams []datagram.Datagram, shouldDrain bool) (next, readAt monotonic.Time, isRunning bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.err != nil {
+		return 0, 0, false
+	}
+	now := readClock()
+	for _, received := range datagrams {
+		d.engine.HandleDatagram(now, received)
+	}
+	if len(datagrams) > 0 {
+		now = readClock()
+	}
+	if shouldDrain {
+		d.receiverDeadline = 0
+		return 0, 0, true
+	}
+	if next, readAt = d.advanceEngine(now); readAt != 0 {
+		next = min(next, readAt)
+		readAt = next
+	}
+	d.receiverDeadline = next
+	return next, readAt, true
+}
+
+func convertDeadline(deadline monotonic.Time) time.Time {
+	if deadline == monotonic.Never {
+		return time.Time{}
+	}
+	remaining := deadline.Sub(readClock())
+	return time.Now().Add(remaining)
+}
+
+// runTurn calls handle under the lock, then advances the engine. It returns an
+// error, and does not call handle, if the node has stopped.
+func (d *Daemon) runTurn(handle func(now monotonic.Time)) error {
+	d.contenderCount.Add(1)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.err != nil {
+		return d.err
+	}
+	handle(readClock())
+	d.finishTurn()
+	return nil
+}
+
+// finishTurn advances the engine, unless another goroutine is about to.
+func (d *Daemon) finishTurn() {
+	d.deferredCount++
+	if d.contenderCount.Add(-1) > 0 && d.deferredCount < maxDeferredCount {
+		return
+	}
+	now := readClock()
+	// If the receiver is draining, or is late as after a pause of the process, the socket may hold
+	// the answers that timers are waiting for. The receiver reads them first and then advances.
+	if now.Sub(d.receiverDeadline) > maxReceiverDelay {
+		d.transport.Wake()
+		return
+	}
+	// On a leaf's single processor, waking the receiver is a goroutine switch, which costs far less
+	// than the wake-up of the process at a deadline that no longer applies.
+	deadline, _ := d.advanceEngine(now)
+	if deadline < d.receiverDeadline || deadline > d.receiverDeadline && d.Certificate().Role == identity.Leaf {
+		d.receiverDeadline = deadline
+		d.transport.Wake()
+	}
+}
+
+// advanceEngine sends the engine's datagrams, starts its jobs and returns its deadline and Output.ReadAt.
+func (d *Daemon) advanceEngine(now monotonic.Time) (deadline, readAt monotonic.Time) {
+	d.deferredCount = 0
+	output := d.engine.Advance(now)
+	if len(output.Datagrams) > 0 {
+		d.transport.Send(output.Datagrams)
+	}
+	for _, next := range output.Jobs {
+		d.startJob(next)
+	}
+	d.startCertificateCheck(now)
+	d.zoneWatch.checkEngine(now, d.engine)
+	if d.subscription != nil && d.subscription.isWaiting && d.engine.Inbox().HasEntries() {
+		d.wakeSubscription()
+	}
+	return max(min(output.Deadline, d.certificateCheckAt), now), output.ReadAt
+}
+
+// startJob gives a job to an idle worker or to a new one. The core bounds the
+// number of jobs in progress, and so the number of workers. Workers are kept
+// because their stacks have grown to what a turn needs.
+func (d *Daemon) startJob(next job.Job) {
+	d.runningJobs.Add(1)
+	select {
+	case d.idleWorkers <- next:
+	default:
+		go func() {
+			for isOpen := true; isOpen; next, isOpen = <-d.idleWorkers {
+				d.runJob(next)
+			}
+		}()
+	}
+}
+
+func (d *Daemon) runJob(next job.Job) {
+	defer d.runningJobs.Done()
+	ensurePreemption()
+	next.Run()
+	if d.runTurn(next.Finish) != nil {
+		// The node is closing. Its logs must still learn the result before they are closed.
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		next.Finish(readClock())
+	}
+}

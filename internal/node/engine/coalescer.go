@@ -1,0 +1,98 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+)
+
+const (
+	// burstDatagramBytes is the size from which a datagram is likely to be part of a burst.
+	burstDatagramBytes = 900
+	// burstReadDelay lets the next datagrams of a burst share one wake-up. The delay is longer only while
+	// the rest of a burst is expected to occupy the link, when a closure would queue behind it anyway.
+	burstReadDelay = 4 * time.Millisecond
+	// burstEndMargin covers packet headers and a burst that is slightly longer than expected.
+	burstEndMargin = 2 * time.Millisecond
+	// On a busy processor, closures wait for it anyway. The delay then grows by latenessFactor times the usual lateness of a wake-up.
+	latenessFactor = 8
+	// idleLateness is what a wake-up and a read take on an idle processor.
+	idleLateness = 300 * time.Microsecond
+	// maxReadDelay is below the link's delay for acknowledgements.
+	maxReadDelay = 15 * time.Millisecond
+	// Chunks that take saturationPercent of the rate in one saturationPeriod need the whole window, which a read delay would waste.
+	saturationPeriod  = 40 * time.Millisecond
+	saturationPercent = 65
+)
+
+// readCoalescer decides when a device reads its socket next. A wake-up costs a
+// device far more than the datagram that causes it (journal/wake-ups.md).
+type readCoalescer struct {
+	hasDatagram, hasBurstDatagram bool
+	// enabledAt follows the start-up period, in which a small window makes each late acknowledgement costly.
+	enabledAt monotonic.Time
+	// readAt is the last result of chooseReadTime, and lateness the moving average by which the driver missed it.
+	readAt   monotonic.Time
+	lateness time.Duration
+
+	// bytesPerSecond is the advertised rate, at which a burst arrives.
+	bytesPerSecond uint64
+	// burstBytes counts the offers since the last burst ended. recentBurstBytes has the totals of the last two bursts.
+	burstBytes       int
+	recentBurstBytes [2]int
+
+	// chunkBytes counts the chunks since chunksSince. Reads are not delayed until saturatedUntil.
+	chunkBytes                  uint64
+	chunksSince, saturatedUntil monotonic.Time
+}
+
+func (c *readCoalescer) noteChunk(now monotonic.Time, size int) {
+	if elapsed := now.Sub(c.chunksSince); elapsed >= saturationPeriod {
+		if float64(c.chunkBytes)*100 >= saturationPercent*float64(c.bytesPerSecond)*elapsed.Seconds() {
+			c.saturatedUntil = now.Add(3 * saturationPeriod)
+		}
+		c.chunkBytes, c.chunksSince = 0, now
+	}
+	c.chunkBytes += uint64(size)
+}
+
+// noteOffer counts a message of size bytes from the primary relay. isLast means that it ends a burst.
+func (c *readCoalescer) noteOffer(size int, isLast bool) {
+	if c.burstBytes += size; isLast {
+		c.burstBytes, c.recentBurstBytes = 0, [2]int{c.burstBytes, c.recentBurstBytes[0]}
+	}
+}
+
+// estimateRemainingTime returns how long the current burst lasts if it is as long as the shorter of the last two.
+func (c *readCoalescer) estimateRemainingTime() time.Duration {
+	remainingBytes := min(c.recentBurstBytes[0], c.recentBurstBytes[1]) - c.burstBytes
+	if c.burstBytes == 0 || remainingBytes <= 0 {
+		return 0
+	}
+	return time.Duration(remainingBytes)*time.Second/time.Duration(max(c.bytesPerSecond, 1)) + burstEndMargin
+}
+
+func (c *readCoalescer) noteDatagram(size int) {
+	c.hasDatagram, c.hasBurstDatagram = true, c.hasBurstDatagram || size >= burstDatagramBytes
+}
+
+// chooseReadTime is called once after each batch of events. While a sync is running,
+// nothing that arrives could be confirmed before it ends, so reading can wait for that.
+func (c *readCoalescer) chooseReadTime(now monotonic.Time, isWaitingForSync bool) monotonic.Time {
+	if c.readAt != 0 && now >= c.readAt {
+		c.lateness += (min(now.Sub(c.readAt), maxReadDelay) - c.lateness) / 8
+	}
+	switch {
+	case now < max(c.enabledAt, c.saturatedUntil):
+		c.readAt = 0
+	case c.hasDatagram && isWaitingForSync:
+		c.readAt = now.Add(maxReadDelay)
+	case c.hasBurstDatagram:
+		delay := max(burstReadDelay+latenessFactor*max(c.lateness-idleLateness, 0), c.estimateRemainingTime())
+		c.readAt = now.Add(min(delay, maxReadDelay))
+	default:
+		c.readAt = 0
+	}
+	c.hasDatagram, c.hasBurstDatagram = false, false
+	return c.readAt
+}

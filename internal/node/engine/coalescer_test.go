@@ -1,0 +1,33 @@
+package engine
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+)
+
+func TestReadDelayCoversTheShorterOfTheLastTwoBursts(t *testing.T) {
+	const now, offerBytes = monotonic.Time(time.Hour), 1000
+	for _, test := range []struct {
+		burstLengths []int
+		expected     time.Duration
+	}{
+		{[]int{10}, burstReadDelay},
+		{[]int{10, 10}, 9*time.Millisecond + burstEndMargin},
+		{[]int{10, 2}, burstReadDelay},
+		{[]int{50, 50}, maxReadDelay},
+	} {
+		coalescer := readCoalescer{bytesPerSecond: 1000 * offerBytes}
+		for _, length := range test.burstLengths {
+			for index := range length {
+				coalescer.noteOffer(offerBytes, index == length-1)
+			}
+		}
+		coalescer.noteDatagram(offerBytes)
+		coalescer.noteOffer(offerBytes, false)
+		if actual := coalescer.chooseReadTime(now, false).Sub(now); actual != test.expected {
+			t.Errorf("the read delay after bursts of %v is %s, expected %s", test.burstLengths, actual, test.expected)
+		}
+	}
+}

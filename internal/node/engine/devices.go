@@ -1,0 +1,100 @@
+package engine
+
+import (
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/device/uplink"
+	"github.com/kernwick/kernwick/internal/model/roster"
+	"github.com/kernwick/kernwick/internal/model/wire"
+	"github.com/kernwick/kernwick/internal/relay"
+	"github.com/kernwick/kernwick/internal/relay/directory"
+	"github.com/kernwick/kernwick/internal/relay/gossip"
+	"github.com/kernwick/kernwick/internal/transport/link"
+)
+
+// genesisRosterVersion is the roster version whose relays a device has in its configuration.
+const genesisRosterVersion = 1
+
+// deviceLinks connects the links of leaves to the server of their site.
+type deviceLinks struct {
+	gossip            *gossip.Gossip
+	directory         *directory.Directory
+	devices           map[*link.Link]*device
+	receiptFrameCount uint64
+	scratch           []byte
+}
+
+type device struct {
+	// session is nil while this relay is only the device's standby, so a gateway
+	// fetches the feeds of another site only when it serves a device of that site.
+	session          *relay.Session
+	relayListVersion uint64
+	polls            uplink.PollHistory
+}
+
+func newDeviceLinks(gossip *gossip.Gossip, directory *directory.Directory) *deviceLinks {
+	return &deviceLinks{gossip: gossip, directory: directory, devices: map[*link.Link]*device{}}
+}
+
+func (d *deviceLinks) handleUp(added *link.Link) {
+	d.devices[added] = &device{relayListVersion: genesisRosterVersion}
+	d.sendRelayList(added)
+}
+
+func (d *deviceLinks) handleDown(now monotonic.Time, closed *link.Link) {
+	d.closeSession(now, closed)
+	delete(d.devices, closed)
+}
+
+func (d *deviceLinks) closeSession(now monotonic.Time, owner *link.Link) {
+	if connected := d.devices[owner]; connected.session != nil {
+		connected.session.Close()
+		connected.session = nil
+		d.gossip.ReleaseServer(now, owner.Peer().Site)
+	}
+}
+
+func (d *deviceLinks) sendRelayList(to *link.Link) {
+	site, connected := d.directory.Get(to.Peer().Site), d.devices[to]
+	if site.Version > connected.relayListVersion {
+		connected.relayListVersion = site.Version
+		list := wire.RelayList{Version: site.Version, Relays: roster.ListRelays(site.Site, d.directory.Rosters())}
+		to.Send(link.Normal, list.Append(nil))
+	}
+}
+
+func (d *deviceLinks) handleMessage(now monotonic.Time, from *link.Link, data []byte) error {
+	switch wire.GetType(data) {
+	case wire.TypeDetach:
+		d.closeSession(now, from)
+		return nil
+	case wire.TypeReceipt:
+		d.receiptFrameCount++
+	}
+	connected := d.devices[from]
+	if connected.session == nil {
+		connected.session = d.gossip.AcquireServer(now, from.Peer().Site).Open(from, from.Peer().Index)
+	}
+	return connected.session.HandleMessage(now, data)
+}
+
+func (d *deviceLinks) handlePoll(now monotonic.Time, from *link.Link, poll wire.Poll) {
+	status := wire.Status{Token: poll.Token, RelayAge: d.gossip.GetRelayAge(now, from.Peer().Site), PeerAge: wire.UnknownAge}
+	connected := d.devices[from]
+	connected.polls.RecordPoll(now, poll.Token)
+	if session := connected.session; session != nil {
+		session.SetStorageFailed(poll.StorageFailed)
+		status.PeerAge = connected.polls.ComputeDeviceAge(now, session.GetCurrentAt())
+	}
+	d.scratch = status.Append(d.scratch[:0])
+	// A poll that came with a receipt is answered with the next offer, which saves the device a wake-up.
+	mode := link.NotePlain
+	if from.CanDeferAnswer() {
+		mode = link.NoteDeferred
+	}
+	from.SendNote(d.scratch, mode)
+}
+
+func (d *deviceLinks) produceMessage(now monotonic.Time, to *link.Link, class link.Class) bool {
+	connected := d.devices[to]
+	return connected != nil && connected.session != nil && connected.session.Produce(now, class)
+}

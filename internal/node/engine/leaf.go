@@ -1,0 +1,191 @@
+package engine
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/device/uplink"
+	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/wire"
+	"github.com/kernwick/kernwick/internal/relay/directory"
+	"github.com/kernwick/kernwick/internal/transport/dial"
+	"github.com/kernwick/kernwick/internal/transport/link"
+)
+
+// leafPollInterval is how long a leaf goes without a status from its primary relay before it asks for one.
+const leafPollInterval = 580 * time.Millisecond
+
+// leafRole connects the inbox to a primary relay.
+type leafRole struct {
+	engine   *Engine
+	selector *uplink.Selector
+	files    *directory.Files
+	relays   wire.RelayList
+	// now is the time of the Advance in progress.
+	now     monotonic.Time
+	scratch []byte
+}
+
+func openLeafRole(now monotonic.Time, engine *Engine) (*leafRole, error) {
+	files, stored, err := directory.OpenFiles(engine.getStoreConfig())
+	if err != nil {
+		return nil, err
+	}
+	leaf := &leafRole{engine: engine, files: files, relays: wire.RelayList{Relays: engine.config.Relays}}
+	leaf.selector = uplink.NewSelector(uplink.Config{
+		Name:                engine.config.Credentials.Certificate.Name,
+		Pool:                dial.NewPool(engine.openEndpoint(now, leaf)),
+		PollInterval:        leafPollInterval,
+		SendPoll:            func(relay *link.Link, token uint64) { leaf.sendPoll(relay, token, link.NoteEliciting) },
+		HandlePrimaryChange: leaf.handlePrimaryChange,
+	})
+	leaf.selector.SetRelays(leaf.relays.Relays)
+	for _, data := range stored {
+		if _, err := leaf.adoptRelayList(data); err != nil {
+			return nil, fmt.Errorf("stored relay list: %w", err)
+		}
+	}
+	return leaf, nil
+}
+
+// adoptRelayList parses a RelayList and uses it if it is newer. A list from a
+// relay that knows no other site has no fallback relays, so the known ones stay.
+func (l *leafRole) adoptRelayList(data []byte) (isNewer bool, err error) {
+	err = wire.Handle(data, wire.ReadRelayList, func(list wire.RelayList) error {
+		if isNewer = list.Version > l.relays.Version; !isNewer {
+			return nil
+		}
+		isFallback := func(relay wire.RelayAddress) bool { return relay.Weight == 0 }
+		if !slices.ContainsFunc(list.Relays, isFallback) {
+			for _, known := range l.relays.Relays {
+				if isFallback(known) {
+					list.Relays = append(list.Relays, known)
+				}
+			}
+		}
+		l.relays = list
+		l.selector.SetRelays(list.Relays)
+		return nil
+	})
+	return isNewer, err
+}
+
+func (l *leafRole) sendPoll(relay *link.Link, token uint64, mode link.NoteMode) {
+	l.scratch = wire.Poll{Token: token, StorageFailed: l.engine.inbox.IsStorageFailed()}.Append(l.scratch[:0])
+	relay.SendNote(l.scratch, mode)
+}
+
+func (l *leafRole) handlePrimaryChange(now monotonic.Time, previous, next *link.Link) {
+	if previous != nil {
+		l.engine.inbox.Detach()
+		previous.SetPreferred(false)
+		previous.Send(link.Control, []byte{byte(wire.TypeDetach)})
+	}
+	if next == nil {
+		return
+	}
+	l.engine.config.Logger.Debug("primary relay changed", "relay", next.Peer().Name)
+	next.SetPreferred(true)
+	l.engine.inbox.Attach(now, func(data []byte, isUrgent bool) {
+		next.Send(getReceiptClass(isUrgent), data)
+		if token, isDue := l.selector.StartDeferredPoll(l.now); isDue {
+			l.sendPoll(next, token, link.NoteDeferred)
+		}
+	})
+}
+
+func getReceiptClass(isUrgent bool) link.Class {
+	if isUrgent {
+		return link.Safety
+	}
+	return link.Control
+}
+
+func (l *leafRole) advance(now monotonic.Time) monotonic.Time {
+	l.now = now
+	l.selector.Advance(now)
+	l.engine.inbox.PruneZonePayloads(now, l.getCurrentAt())
+	inboxDeadline := l.engine.inbox.Advance(now)
+	// A receipt that the inbox has just sent may have brought a poll forward.
+	return min(inboxDeadline, l.selector.Advance(now), l.files.Advance(now))
+}
+
+func (l *leafRole) getCurrentAt() monotonic.Time { return l.selector.CurrentAt() }
+
+func (l *leafRole) getPrimary() string {
+	if primary := l.selector.Primary(); primary != nil && primary.IsResponsive() {
+		return primary.Peer().Name
+	}
+	return ""
+}
+
+func (l *leafRole) getCounters(linkCounters link.Counters) Counters {
+	counters := Counters{Link: linkCounters}
+	received := l.engine.inbox.Counters()
+	counters.PayloadBytes = received.PayloadBytes + counters.Link.DuplicateStreamBytes
+	counters.DistinctPayloadBytes = received.DistinctPayloadBytes
+	return counters
+}
+
+func (l *leafRole) close() error { return l.files.Close() }
+
+func (l *leafRole) Authorize(certificate *identity.Certificate) error {
+	isListed := slices.ContainsFunc(l.relays.Relays, func(relay wire.RelayAddress) bool { return relay.Name == certificate.Name })
+	if certificate.Role == identity.Leaf || !isListed {
+		return fmt.Errorf("%s is not a relay of this device", certificate.Name)
+	}
+	return nil
+}
+
+func (l *leafRole) HandleUp(now monotonic.Time, changed *link.Link) {
+	changed.SetKeepalive(0) // Polls and receipts renew the leases.
+	l.HandleResponsiveness(now, changed)
+}
+
+func (l *leafRole) HandleDown(now monotonic.Time, changed *link.Link) {
+	l.HandleResponsiveness(now, changed)
+}
+
+func (l *leafRole) HandleResponsiveness(monotonic.Time, *link.Link) {
+	l.engine.hasLinkEvent = true
+	l.selector.HandleLinkChange()
+}
+
+func (l *leafRole) HandleMessage(now monotonic.Time, from *link.Link, _ link.Class, data []byte) error {
+	if wire.GetType(data) == wire.TypeRelayList {
+		isNewer, err := l.adoptRelayList(data)
+		if isNewer {
+			l.files.Put("relays", l.relays.Append(nil))
+		}
+		return err
+	}
+	if from != l.selector.Primary() {
+		return nil
+	}
+	err := l.engine.inbox.HandleMessage(now, data)
+	isBurstEnd := l.engine.inbox.IsSyncDue(now)
+	if isBurstEnd {
+		from.DeferAck(now) // The receipt carries it.
+	}
+	l.engine.coalescer.noteOffer(len(data), isBurstEnd)
+	return err
+}
+
+func (l *leafRole) HandleNote(now monotonic.Time, from *link.Link, data []byte) error {
+	if wire.GetType(data) != wire.TypeStatus {
+		return wire.RejectType(data)
+	}
+	return wire.Handle(data, wire.ReadStatus, func(status wire.Status) error {
+		l.selector.HandleStatus(now, from, status)
+		return nil
+	})
+}
+
+func (l *leafRole) HandleChunk(now monotonic.Time, _ *link.Link, transfer, offset uint64, data []byte) {
+	l.engine.coalescer.noteChunk(now, len(data))
+	l.engine.inbox.HandleChunk(now, transfer, offset, data)
+}
+
+func (l *leafRole) Produce(monotonic.Time, *link.Link, link.Class) bool { return false }

@@ -1,0 +1,130 @@
+package engine
+
+import (
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/base/queue"
+	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/relay"
+	"github.com/kernwick/kernwick/internal/transport/link"
+)
+
+// loopbackBytesPerAdvance bounds the time that feeding the own inbox takes from other work.
+const loopbackBytesPerAdvance = 128 << 10
+
+// loopback attaches a relay's own inbox to its own server, with the same
+// messages as a link would carry. It implements relay.Connection.
+type loopback struct {
+	engine  *Engine
+	server  *relay.Server
+	session *relay.Session
+
+	toInbox, toServer queue.Queue[loopbackMessage]
+	isAwake           [link.ClassCount]bool
+	isClosed          bool
+	// currentAt is the highest value that a session has reported.
+	currentAt monotonic.Time
+}
+
+type loopbackMessage struct {
+	data             []byte
+	isChunk          bool
+	transfer, offset uint64
+}
+
+func newLoopback(engine *Engine, server *relay.Server) *loopback {
+	return &loopback{engine: engine, server: server}
+}
+
+func (l *loopback) getCurrentAt() monotonic.Time {
+	if l.session != nil {
+		l.currentAt = max(l.currentAt, l.session.GetCurrentAt())
+	}
+	return l.currentAt
+}
+
+// advance exchanges the queued messages and runs the inbox. It returns the next deadline.
+func (l *loopback) advance(now monotonic.Time) monotonic.Time {
+	inbox := l.engine.inbox
+	if l.engine.isInboxCheckPending(now) {
+		return inbox.Advance(now)
+	}
+	if l.session == nil {
+		l.toInbox, l.toServer = queue.Queue[loopbackMessage]{}, queue.Queue[loopbackMessage]{}
+		l.session = l.server.Open(l, l.engine.config.Credentials.Certificate.Index)
+		inbox.Attach(now, func(data []byte, _ bool) {
+			l.toServer.Push(loopbackMessage{data: slices.Clone(data)})
+		})
+	}
+	hasWork := l.toServer.Len() > 0
+	if err := l.exchangeMessages(now); err != nil {
+		l.engine.config.Logger.Warn("reattaching the own inbox", "error", err)
+		l.isClosed = true
+	}
+	if l.isClosed {
+		inbox.Detach()
+		l.session.Close()
+		l.session, l.isClosed = nil, false
+		return now
+	}
+	l.session.SetStorageFailed(inbox.IsStorageFailed())
+	deadline := inbox.Advance(now)
+	if hasWork || l.toServer.Len() > 0 || !inbox.IsCongested() && slices.Contains(l.isAwake[:], true) {
+		return now
+	}
+	return deadline
+}
+
+func (l *loopback) exchangeMessages(now monotonic.Time) error {
+	for l.toServer.Len() > 0 {
+		next := l.toServer.Pop()
+		if err := l.session.HandleMessage(now, next.data); err != nil {
+			return err
+		}
+	}
+	inbox := l.engine.inbox
+	for budget := loopbackBytesPerAdvance; l.toInbox.Len() > 0 || budget > 0 && !inbox.IsCongested() && l.produceMessage(now); {
+		next := l.toInbox.Pop()
+		budget -= len(next.data)
+		if next.isChunk {
+			inbox.HandleChunk(now, next.transfer, next.offset, next.data)
+		} else if err := inbox.HandleMessage(now, next.data); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// produceMessage asks the session for one message of the most urgent class that has one.
+func (l *loopback) produceMessage(now monotonic.Time) bool {
+	for class := range link.ClassCount {
+		if l.isAwake[class] && l.session.Produce(now, class) {
+			return true
+		}
+		l.isAwake[class] = false
+	}
+	return false
+}
+
+func (l *loopback) Send(_ link.Class, parts ...[]byte) {
+	l.toInbox.Push(loopbackMessage{data: slices.Concat(parts...)})
+}
+
+func (l *loopback) SendChunk(_ link.Class, transfer, offset uint64, data []byte) {
+	l.toInbox.Push(loopbackMessage{data: data, isChunk: true, transfer: transfer, offset: offset})
+}
+
+func (l *loopback) Wake(class link.Class) { l.isAwake[class] = true }
+
+func (l *loopback) Capabilities() *identity.Capabilities { return &l.engine.config.Capabilities }
+
+func (l *loopback) Format() message.Format { return l.engine.config.Capabilities.MaxFormat }
+
+func (l *loopback) IsResponsive() bool { return true }
+
+// IsWindowLimited implements relay.Connection.
+func (*loopback) IsWindowLimited() bool { return false }
+
+func (l *loopback) Close(monotonic.Time, string) { l.isClosed = true }

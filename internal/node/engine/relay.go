@@ -1,0 +1,229 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger/router"
+	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/wire"
+	"github.com/kernwick/kernwick/internal/relay/directory"
+	"github.com/kernwick/kernwick/internal/relay/gossip"
+	"github.com/kernwick/kernwick/internal/relay/transfer"
+	"github.com/kernwick/kernwick/internal/storage/payload"
+	"github.com/kernwick/kernwick/internal/transport/dial"
+	"github.com/kernwick/kernwick/internal/transport/link"
+)
+
+const (
+	// The tick is the period of retries, polls and timeouts. Only a gateway's decides how fast a ledger's leader is found.
+	gatewayTickInterval = 50 * time.Millisecond
+	relayTickInterval   = 100 * time.Millisecond
+	// The payload caches hold what many devices read at about the same time.
+	gatewayCacheBytes = 48 << 20
+	relayCacheBytes   = 6 << 20
+)
+
+// relayRole composes the components of a relay or gateway, and dispatches link events to them.
+type relayRole struct {
+	engine       *Engine
+	directory    *directory.Directory
+	payloads     *transfer.Payloads
+	router       *router.Router
+	gossip       *gossip.Gossip
+	devices      *deviceLinks
+	loopback     *loopback
+	summaryFiles *directory.Files
+	// links has every established link, for revocation.
+	links               []*link.Link
+	directoryGeneration uint64
+	tickInterval        time.Duration
+	tickTimer           monotonic.PeriodicTimer
+}
+
+func openRelayRole(now monotonic.Time, engine *Engine) (*relayRole, error) {
+	config := engine.config
+	self := &config.Credentials.Certificate
+	role := &relayRole{engine: engine, tickInterval: relayTickInterval}
+	pool := dial.NewPool(engine.openEndpoint(now, role))
+	var err error
+	if role.directory, err = directory.Open(self, config.Rosters, engine.getStoreConfig()); err != nil {
+		return nil, err
+	}
+	storeConfig := payload.StoreConfig{FS: config.FS, Submit: engine.submitJob, CacheBytes: relayCacheBytes, Logger: config.Logger}
+	if self.Role == identity.Gateway {
+		storeConfig.CacheBytes, role.tickInterval = gatewayCacheBytes, gatewayTickInterval
+	}
+	payloadStore, err := payload.OpenStore(now, storeConfig)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("open the payload store: %w", err), role.directory.Close())
+	}
+	role.payloads = transfer.New(transfer.Config{
+		Site: self.Site, Store: payloadStore,
+		ListSources: func(now monotonic.Time, key wire.FeedKey) []*link.Link { return role.gossip.ListSources(now, key) },
+	})
+	role.router, err = router.New(now, router.Config{
+		Self: self, Pool: pool, Directory: role.directory, Payloads: role.payloads, FS: config.FS, Submit: engine.submitJob,
+		Random: config.Random, WallTime: config.WallTime, Logger: config.Logger, Limits: config.Limits,
+	})
+	if err != nil {
+		return nil, errors.Join(err, payloadStore.Close(), role.directory.Close())
+	}
+	if err := role.openGossip(now, pool); err != nil {
+		return nil, errors.Join(err, role.router.Close(), payloadStore.Close(), role.directory.Close())
+	}
+	role.devices = newDeviceLinks(role.gossip, role.directory)
+	role.loopback = newLoopback(engine, role.gossip.OwnServer())
+	return role, nil
+}
+
+func (r *relayRole) openGossip(now monotonic.Time, pool *dial.Pool) error {
+	config, storeConfig := r.engine.config, r.engine.getStoreConfig()
+	storeConfig.Name = "safety"
+	files, stored, err := directory.OpenFiles(storeConfig)
+	if err != nil {
+		return err
+	}
+	r.summaryFiles = files
+	r.gossip = gossip.New(now, gossip.Config{
+		Self: &config.Credentials.Certificate, Pool: pool, Directory: r.directory, Router: r.router, Payloads: r.payloads, Random: config.Random,
+		SummaryFiles: files, Fallbacks: config.Relays, MaxRemoteFeedBytes: config.Limits.WithDefaults().MaxMessageMemoryBytes,
+	})
+	for _, data := range stored {
+		if err := r.gossip.AdoptStoredSummary(data); err != nil {
+			return errors.Join(fmt.Errorf("stored safety summary: %w", err), files.Close())
+		}
+	}
+	return nil
+}
+
+// advance runs the components in the order in which work flows: receipts into
+// the ledgers, records out of them, offers into the own inbox, writes to the disk.
+func (r *relayRole) advance(now monotonic.Time) monotonic.Time {
+	if r.tickTimer.IsDue(now, r.tickInterval) {
+		r.router.Tick(now)
+		r.gossip.Tick(now)
+		r.payloads.Tick(now)
+	}
+	r.gossip.ForwardReceipts(now)
+	deadline := min(r.tickTimer.Deadline(), r.router.Advance(now), r.directory.Advance(now))
+	if r.directoryGeneration != r.directory.Generation() {
+		r.applyRosters(now)
+	}
+	deadline = min(deadline, r.gossip.Advance(now), r.loopback.advance(now))
+	r.payloads.StartBackgroundPulls(now)
+	return min(deadline, r.payloads.Store().Advance(now))
+}
+
+// applyRosters ends the links of removed members and tells devices about changed relays.
+func (r *relayRole) applyRosters(now monotonic.Time) {
+	r.directoryGeneration = r.directory.Generation()
+	for _, established := range r.links {
+		if err := r.Authorize(established.Peer()); err != nil {
+			established.Close(now, err.Error())
+		} else if isDevice(established) {
+			r.devices.sendRelayList(established)
+		}
+	}
+}
+
+func (r *relayRole) getCurrentAt() monotonic.Time { return r.loopback.getCurrentAt() }
+
+func (r *relayRole) getPrimary() string { return r.engine.config.Credentials.Certificate.Name }
+
+func (r *relayRole) getCounters(linkCounters link.Counters) Counters {
+	counters := Counters{Link: linkCounters}
+	received := r.payloads.Counters()
+	counters.PayloadBytes = received.Bytes + counters.Link.DuplicateStreamBytes
+	counters.DistinctPayloadBytes = received.DistinctBytes
+	counters.WANPayloadBytes, counters.DistinctWANPayloadBytes = received.WANBytes, received.DistinctWANBytes
+	counters.ReceiptFrames = r.gossip.ReceiptFrameCount() + r.devices.receiptFrameCount
+	return counters
+}
+
+func (r *relayRole) close() error {
+	return errors.Join(r.router.Close(), r.payloads.Store().Close(), r.directory.Close(), r.summaryFiles.Close())
+}
+
+func isDevice(established *link.Link) bool { return established.Peer().Role == identity.Leaf }
+
+func (r *relayRole) Authorize(certificate *identity.Certificate) error {
+	if r.gossip.IsFallback(certificate) {
+		return nil
+	}
+	return r.directory.Authorize(certificate)
+}
+
+func (r *relayRole) HandleUp(now monotonic.Time, added *link.Link) {
+	r.engine.hasLinkEvent = true
+	r.links = append(r.links, added)
+	// The member may have been removed since its handshake began.
+	if err := r.Authorize(added.Peer()); err != nil {
+		added.Close(now, err.Error())
+	}
+	if isDevice(added) {
+		r.devices.handleUp(added)
+		return
+	}
+	r.directory.HandleUp(added)
+	r.router.HandleUp(added)
+	r.gossip.HandleUp(added)
+}
+
+func (r *relayRole) HandleDown(now monotonic.Time, closed *link.Link) {
+	r.engine.hasLinkEvent = true
+	r.links = slices.DeleteFunc(r.links, func(other *link.Link) bool { return other == closed })
+	if isDevice(closed) {
+		r.devices.handleDown(now, closed)
+		return
+	}
+	r.directory.HandleDown(closed)
+	r.router.HandleDown(now, closed)
+	r.gossip.HandleDown(now, closed)
+}
+
+func (r *relayRole) HandleResponsiveness(now monotonic.Time, changed *link.Link) {
+	if !isDevice(changed) {
+		r.engine.hasLinkEvent = true
+		r.router.HandleResponsiveness(now, changed)
+		r.gossip.HandleResponsiveness()
+	}
+}
+
+func (r *relayRole) HandleMessage(now monotonic.Time, from *link.Link, class link.Class, data []byte) error {
+	switch messageType := wire.GetType(data); {
+	case isDevice(from):
+		return r.devices.handleMessage(now, from, data)
+	case messageType >= wire.TypeRosterVersions:
+		return r.directory.HandleMessage(now, from, data)
+	case messageType >= wire.TypeLeadership:
+		return r.router.HandleMessage(now, from, data)
+	}
+	return r.gossip.HandleMessage(now, from, data)
+}
+
+func (r *relayRole) HandleNote(now monotonic.Time, from *link.Link, data []byte) error {
+	if !isDevice(from) || wire.GetType(data) != wire.TypePoll {
+		return wire.RejectType(data)
+	}
+	return wire.Handle(data, wire.ReadPoll, func(poll wire.Poll) error {
+		r.devices.handlePoll(now, from, poll)
+		return nil
+	})
+}
+
+func (r *relayRole) HandleChunk(now monotonic.Time, from *link.Link, transfer, offset uint64, data []byte) {
+	if !isDevice(from) {
+		r.payloads.HandleChunk(now, from, transfer, offset, data)
+	}
+}
+
+func (r *relayRole) Produce(now monotonic.Time, to *link.Link, class link.Class) bool {
+	if isDevice(to) {
+		return r.devices.produceMessage(now, to, class)
+	}
+	return r.gossip.Produce(now, to, class)
+}

@@ -1,0 +1,95 @@
+package engine
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/model/codec"
+	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/roster"
+	"github.com/kernwick/kernwick/internal/model/wire"
+	"github.com/kernwick/kernwick/internal/relay/directory"
+	"github.com/kernwick/kernwick/internal/storage/payload"
+)
+
+func isDataFile(name string) bool {
+	return strings.HasSuffix(name, ".log") || ledger.IsLedgerFile(name)
+}
+
+// checkUnmarkedDirectory searches a directory without an owner for proof that
+// it is foreign. relay.Session checks its inbox, which needs the feeds.
+func checkUnmarkedDirectory(config *Config, names []string) error {
+	evidence, err := findForeignEvidence(config, names)
+	if err != nil {
+		return fmt.Errorf("check a data directory without the file %s: %w", OwnerFileName, err)
+	} else if evidence != "" {
+		return newForeignDirectoryError(config.getOwner(), evidence)
+	}
+	return nil
+}
+
+// findForeignEvidence returns "" if there is none.
+func findForeignEvidence(config *Config, names []string) (string, error) {
+	self := &config.Credentials.Certificate
+	switch {
+	case self.Role != identity.Gateway && slices.ContainsFunc(names, ledger.IsLedgerFile):
+		return "it holds the ledger of a gateway", nil
+	case self.Role == identity.Leaf && slices.ContainsFunc(names, payload.IsStoreFile):
+		return "it holds the payloads of a relay", nil
+	}
+	rosters, err := ledger.ReadStoredRosters(config.FS)
+	if err != nil {
+		return "", err
+	}
+	contents, err := directory.ReadFiles(config.FS)
+	if err != nil {
+		return "", err
+	}
+	for _, content := range contents {
+		reader := codec.NewReader(content)
+		if self.Role != identity.Leaf {
+			if stored := roster.Read(&reader); reader.Finish() == nil {
+				rosters = append(rosters, stored)
+			}
+		} else if wire.Type(reader.Byte()) == wire.TypeRelayList {
+			if name := findForeignRelay(wire.ReadRelayList(&reader).Relays, config.Relays); name != "" {
+				return "it holds the relay list of the site of " + name, nil
+			}
+		}
+	}
+	for _, stored := range rosters {
+		if self.Role == identity.Relay && stored.Site != self.Site {
+			return "it holds the roster of site " + stored.Site, nil
+		}
+		if own := roster.FindSite(stored.Site, config.Rosters); own != nil && !shareMember(own, stored) {
+			return "it holds another fleet's roster of site " + stored.Site, nil
+		}
+	}
+	return "", nil
+}
+
+// shareMember reports whether the rosters have one key at the same index. All versions of a site's roster do, because removed members stay in it.
+func shareMember(first, second *roster.Roster) bool {
+	for index := range min(len(first.Members), len(second.Members)) {
+		if key := first.Members[index].PublicKey; key != (identity.PublicKey{}) && key == second.Members[index].PublicKey {
+			return true
+		}
+	}
+	return false
+}
+
+// findForeignRelay returns a relay of the stored list's own site that configured has as a
+// fallback, and thus in another site. It returns "" if the two lists' own sites share a relay.
+func findForeignRelay(stored, configured []wire.RelayAddress) (name string) {
+	for _, relay := range configured {
+		if slices.ContainsFunc(stored, func(other wire.RelayAddress) bool { return other.Name == relay.Name && other.Weight > 0 }) {
+			if relay.Weight > 0 {
+				return ""
+			}
+			name = relay.Name
+		}
+	}
+	return name
+}

@@ -1,0 +1,271 @@
+// Package transfer moves payloads by byte range. A relay forwards each range as
+// soon as it has it, and pulls a range from one source at a time.
+package transfer
+
+import (
+	"slices"
+	"time"
+	"unique"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/base/queue"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/wire"
+	"github.com/kernwick/kernwick/internal/storage/payload"
+	"github.com/kernwick/kernwick/internal/transport/link"
+)
+
+const (
+	// stallTimeout is how long a pull may make no progress before it moves to the next source.
+	stallTimeout = time.Second
+	// idleTimeout is how long a pull may make no progress before it follows a change of the best source.
+	idleTimeout = 100 * time.Millisecond
+	// maxBackgroundPulls bounds the concurrent pulls that nobody waits for.
+	maxBackgroundPulls = 32
+	// maxPullRanges bounds the ranges in one Pull. The rest is pulled after a stall.
+	maxPullRanges = 4096
+)
+
+// Need says where a missing payload can be found and how urgent it is.
+type Need struct {
+	Key   wire.FeedKey
+	Class link.Class
+	// Source, if set, is tried before the sources of the feed.
+	Source *link.Link
+}
+
+// Counters are totals of payload bytes that arrived from other relays.
+type Counters struct{ Bytes, DistinctBytes, WANBytes, DistinctWANBytes uint64 }
+
+// Config holds the dependencies of Payloads.
+type Config struct {
+	Site  string
+	Store *payload.Store
+	// ListSources returns the usable links that may have payloads of a feed, the best first.
+	ListSources func(now monotonic.Time, key wire.FeedKey) []*link.Link
+}
+
+// Payloads is a relay's payload store together with the pulls that fill it.
+type Payloads struct {
+	config Config
+	pulls  map[*payload.Blob]*pull
+	// active has the pulls that have a source or are looking for one, and background the payloads that wait for a turn.
+	active       []*pull
+	background   queue.Queue[prefetch]
+	byTransfer   map[uint64]*pull
+	lastTransfer uint64
+	// blocked has the uploads that wait for bytes of a blob.
+	blocked  map[*payload.Blob][]*Upload
+	counters Counters
+	scratch  []byte
+}
+
+// prefetch is small, because a relay that starts on an empty disk queues one for each retained message.
+type prefetch struct {
+	blob *payload.Blob
+	key  unique.Handle[wire.FeedKey]
+}
+
+type pull struct {
+	blob *payload.Blob
+	need Need
+	// source is nil while no source is available.
+	source *link.Link
+	// bestSource is the source that ranked first at the last request. stallCount counts the stalls since that changed.
+	bestSource *link.Link
+	stallCount int
+	transfer   uint64
+	progressAt monotonic.Time
+}
+
+// New returns Payloads over config.Store.
+func New(config Config) *Payloads {
+	return &Payloads{
+		config:     config,
+		pulls:      map[*payload.Blob]*pull{},
+		byTransfer: map[uint64]*pull{},
+		blocked:    map[*payload.Blob][]*Upload{},
+	}
+}
+
+// Store returns the underlying store.
+func (p *Payloads) Store() *payload.Store { return p.config.Store }
+
+// Counters returns the totals since New.
+func (p *Payloads) Counters() Counters { return p.counters }
+
+// Release drops a reference, and stops pulling a payload that has none left.
+func (p *Payloads) Release(now monotonic.Time, digest message.Digest) {
+	blob := p.config.Store.Find(digest)
+	p.config.Store.Release(now, digest)
+	if unneeded := p.pulls[blob]; unneeded != nil && !blob.IsRetained() {
+		p.finishPull(unneeded)
+	}
+}
+
+// Write stores bytes of blob that came from source, or from this node if source
+// is nil. It drops them while the disk is failing or far behind, and a pull repeats them.
+func (p *Payloads) Write(source *link.Link, blob *payload.Blob, offset uint32, data []byte) {
+	distinctBytes := 0
+	if p.config.Store.CanWrite(blob.Size()) {
+		distinctBytes = blob.Write(offset, data)
+	}
+	if source != nil {
+		p.counters.Bytes += uint64(len(data))
+		p.counters.DistinctBytes += uint64(distinctBytes)
+		if source.Peer().Site != p.config.Site {
+			p.counters.WANBytes += uint64(len(data))
+			p.counters.DistinctWANBytes += uint64(distinctBytes)
+		}
+	}
+	p.NotifyWrite(blob)
+}
+
+// NotifyWrite resumes the uploads that wait for blob, and ends its pull if it is complete.
+func (p *Payloads) NotifyWrite(blob *payload.Blob) {
+	if uploads, found := p.blocked[blob]; found {
+		delete(p.blocked, blob)
+		for _, upload := range uploads {
+			upload.resume()
+		}
+	}
+	if completed := p.pulls[blob]; completed != nil && blob.IsComplete() {
+		p.finishPull(completed)
+	}
+}
+
+// Prefetch pulls what blob lacks when a background slot is free.
+func (p *Payloads) Prefetch(blob *payload.Blob, key wire.FeedKey) {
+	if !blob.IsComplete() && p.pulls[blob] == nil {
+		p.background.Push(prefetch{blob: blob, key: unique.Make(key)})
+	}
+}
+
+// Fetch pulls what blob lacks now, or raises the class of a running pull.
+func (p *Payloads) Fetch(now monotonic.Time, blob *payload.Blob, need Need) {
+	if blob.IsComplete() || !blob.IsRetained() {
+		return
+	}
+	switch current := p.pulls[blob]; {
+	case current == nil:
+		p.startPull(now, blob, need)
+	case need.Source != nil && need.Source != current.need.Source && !isUsable(current.need.Source):
+		current.need.Source, current.stallCount = need.Source, 0
+		p.requestMissingRanges(now, current)
+	case need.Class < current.need.Class:
+		current.need.Class = need.Class
+		p.requestMissingRanges(now, current)
+	}
+}
+
+func (p *Payloads) startPull(now monotonic.Time, blob *payload.Blob, need Need) {
+	started := &pull{blob: blob, need: need}
+	p.pulls[blob], p.active = started, append(p.active, started)
+	p.requestMissingRanges(now, started)
+}
+
+// HandleChunk stores a chunk that answers a pull.
+func (p *Payloads) HandleChunk(now monotonic.Time, source *link.Link, transfer, offset uint64, data []byte) {
+	if current := p.byTransfer[transfer]; current != nil && offset+uint64(len(data)) <= uint64(current.blob.Size()) {
+		current.progressAt = now
+		p.Write(source, current.blob, uint32(offset), data)
+	}
+}
+
+// StartBackgroundPulls fills the free background slots.
+func (p *Payloads) StartBackgroundPulls(now monotonic.Time) {
+	for p.background.Len() > 0 && len(p.active) < maxBackgroundPulls && !p.config.Store.IsCongested() {
+		if next := p.background.Pop(); p.pulls[next.blob] == nil {
+			p.Fetch(now, next.blob, Need{Key: next.key.Value(), Class: link.Bulk})
+		}
+	}
+}
+
+// Tick moves the pulls whose source is lost or has stalled.
+func (p *Payloads) Tick(now monotonic.Time) {
+	for _, current := range slices.Clone(p.active) {
+		switch {
+		case current.blob.IsComplete() || !current.blob.IsRetained():
+			p.NotifyWrite(current.blob)
+			p.finishPull(current)
+		case !isUsable(current.source):
+			p.requestMissingRanges(now, current)
+		case now.Sub(current.progressAt) > stallTimeout:
+			current.stallCount++
+			p.requestMissingRanges(now, current)
+		case now.Sub(current.progressAt) > idleTimeout:
+			if sources := p.listSources(now, current); len(sources) > 0 && sources[0] != current.bestSource {
+				p.requestMissingRanges(now, current)
+			}
+		}
+	}
+}
+
+func (p *Payloads) listSources(now monotonic.Time, current *pull) (sources []*link.Link) {
+	if isUsable(current.need.Source) {
+		sources = append(sources, current.need.Source)
+	}
+	return append(sources, p.config.ListSources(now, current.need.Key)...)
+}
+
+// requestMissingRanges asks the current choice of source for the missing ranges.
+func (p *Payloads) requestMissingRanges(now monotonic.Time, current *pull) {
+	sources := p.listSources(now, current)
+	if len(sources) == 0 || !p.config.Store.CanWrite(current.blob.Size()) {
+		p.cancelRequest(current)
+		return
+	}
+	if sources[0] != current.bestSource {
+		current.bestSource, current.stallCount = sources[0], 0
+	}
+	if source := sources[current.stallCount%len(sources)]; source != current.source {
+		p.cancelRequest(current)
+		p.lastTransfer++
+		current.source, current.transfer = source, p.lastTransfer
+		p.byTransfer[current.transfer] = current
+	}
+	current.progressAt = now
+	missing := current.blob.GetMissingRanges()
+	p.sendPull(current, missing[:min(len(missing), maxPullRanges)])
+}
+
+func (p *Payloads) sendPull(current *pull, ranges []wire.ByteRange) {
+	request := wire.Pull{
+		Key: current.need.Key, Transfer: current.transfer, Digest: current.blob.Digest(), Class: uint8(current.need.Class), Ranges: ranges,
+	}
+	p.scratch = request.Append(p.scratch[:0])
+	current.source.Send(link.Control, p.scratch)
+}
+
+func (p *Payloads) cancelRequest(current *pull) {
+	if current.source != nil {
+		p.sendPull(current, nil)
+		delete(p.byTransfer, current.transfer)
+		current.source = nil
+	}
+}
+
+func (p *Payloads) finishPull(current *pull) {
+	p.cancelRequest(current)
+	delete(p.pulls, current.blob)
+	if index := slices.Index(p.active, current); index >= 0 {
+		p.active = slices.Delete(p.active, index, index+1)
+	}
+}
+
+func isUsable(source *link.Link) bool { return source != nil && source.IsResponsive() }
+
+// GetClass returns the link class for the chunks of a payload. A large safety
+// payload yields to small ones, which would otherwise queue behind it.
+func GetClass(priority message.Priority, size uint32) link.Class {
+	const maxSafetyClassBytes = 64 << 10
+	switch {
+	case priority == message.Bulk:
+		return link.Bulk
+	case priority == message.Normal:
+		return link.Normal
+	case size > maxSafetyClassBytes:
+		return link.Promoted
+	}
+	return link.Safety
+}

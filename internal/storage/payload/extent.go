@@ -1,0 +1,90 @@
+package payload
+
+import (
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/model/codec"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/storage/store"
+)
+
+// ExtentKind is the kind of the log records that a Table writes. Other users of the log take other values.
+const ExtentKind byte = 1
+
+// extent is the stored bytes in [start, end) of a blob. It lies within one block.
+type extent struct {
+	start, end uint32
+	// record is nil while the extent is open, and can grow.
+	record *store.Record
+	// data has the bytes while the extent is open or cached. It is only appended to.
+	data []byte
+}
+
+// extentPrefix precedes the payload bytes in a record.
+type extentPrefix struct {
+	digest      message.Digest
+	size, start uint32
+}
+
+func (p *extentPrefix) appendTo(buffer []byte) []byte {
+	return codec.AppendUint(codec.AppendUint(append(buffer, p.digest[:]...), p.size), p.start)
+}
+
+// parseExtent splits the body of a record.
+func parseExtent(body []byte) (extentPrefix, []byte, error) {
+	reader := codec.NewReader(body)
+	prefix := extentPrefix{message.ReadDigest(&reader), uint32(reader.Bounded(message.MaxPayloadSize)), reader.Uint32()}
+	if reader.Len() == 0 || uint64(prefix.start)+uint64(reader.Len()) > uint64(prefix.size) {
+		reader.Fail("extent is empty or ends after its payload")
+	}
+	return prefix, reader.Rest(), reader.Err()
+}
+
+// trimPrefix returns the payload bytes in the body of the extent's record.
+func (e *extent) trimPrefix(body []byte) []byte { return body[len(body)-int(e.end-e.start):] }
+
+// closeExtent moves an open extent to the log.
+func (b *Blob) closeExtent(closed *extent) {
+	prefix := extentPrefix{b.digest, b.size, closed.start}
+	b.table.prefix = prefix.appendTo(b.table.prefix[:0])
+	closed.record = b.table.log.Append(ExtentKind, b.table.prefix, closed.data)
+	if b.open = slices.DeleteFunc(b.open, func(other *extent) bool { return other == closed }); len(b.open) == 0 {
+		b.open = nil
+	}
+	b.table.retainBuffer(b, closed)
+}
+
+func (b *Blob) closeOpenExtents() {
+	for !b.isCompact() && len(b.open) > 0 {
+		b.closeExtent(b.open[0])
+	}
+}
+
+// dropExtents makes every byte missing.
+func (b *Blob) dropExtents(release func(*store.Record)) {
+	b.expandIfCompact()
+	for _, dropped := range b.extents {
+		if dropped.record != nil {
+			release(dropped.record)
+		}
+		dropped.data = nil
+	}
+	b.extents, b.open, b.storedBytes = nil, nil, 0
+	b.resetVerification()
+}
+
+// dropCorruptExtent makes the bytes of one closed extent missing.
+func (b *Blob) dropCorruptExtent(corrupt *extent) {
+	b.expandIfCompact()
+	index := slices.IndexFunc(b.extents, func(stored *extent) bool { return stored.record == corrupt.record })
+	if index < 0 {
+		return
+	}
+	b.table.log.Discard(corrupt.record)
+	b.extents = slices.Delete(b.extents, index, index+1)
+	b.storedBytes -= corrupt.end - corrupt.start
+	b.lossCount++
+	b.resetVerification()
+}
+
+func (b *Blob) resetVerification() { b.hash, b.hashedBytes, b.isComplete = nil, 0, false }

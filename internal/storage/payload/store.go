@@ -1,0 +1,87 @@
+package payload
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/job"
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/storage/store"
+)
+
+const (
+	storeLogName      = "payload"
+	storeSegmentBytes = 16 << 20
+	storeBlockBytes   = 64 << 10
+	// storeGracePeriod lets a restarted relay learn again which payloads its feeds refer to.
+	storeGracePeriod = 60 * time.Second
+	// congestionBytes is the amount of unsynced data from which the store asks for backpressure.
+	congestionBytes = 32 << 20
+	// maxUnsyncedBytes bounds the unsynced data. The last reserveBytes of it are for payloads of one block, such as closures.
+	maxUnsyncedBytes = 128 << 20
+	reserveBytes     = 32 << 20
+)
+
+// StoreConfig describes a Store.
+type StoreConfig struct {
+	FS     store.FS
+	Submit job.Submit
+	// CacheBytes bounds the recent payload bytes that are served from memory.
+	CacheBytes int
+	// Logger may be nil.
+	Logger *slog.Logger
+}
+
+// Store is a relay's payloads: a Table with a log of its own. An unreferenced
+// blob, which every blob is after a restart, survives for 60 s.
+type Store struct {
+	*Table
+}
+
+// IsStoreFile reports whether name is that of a Store's file in a data directory.
+func IsStoreFile(name string) bool { return store.IsSegmentName(storeLogName, name) }
+
+// OpenStore loads the payloads that FS holds.
+func OpenStore(now monotonic.Time, config StoreConfig) (*Store, error) {
+	log, records, err := store.Open(store.Config{
+		FS: config.FS, Name: storeLogName, SegmentBytes: storeSegmentBytes, Submit: config.Submit, Logger: config.Logger,
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &Store{LoadTable(now, TableConfig{
+		Log: log, BlockBytes: storeBlockBytes, CacheBytes: config.CacheBytes, GracePeriod: storeGracePeriod, Logger: config.Logger,
+	}, records)}, nil
+}
+
+// Sync calls done, never before it returns, when every blob that is complete now is durable, or with an error.
+func (s *Store) Sync(done func(now monotonic.Time, err error)) { s.log.Sync(done) }
+
+// Advance starts the jobs that are due and returns when to call it again.
+func (s *Store) Advance(now monotonic.Time) monotonic.Time {
+	return min(s.Table.Advance(now), s.log.Advance(now))
+}
+
+// Err is not nil while the disk is failing. Written bytes then stay in memory.
+func (s *Store) Err() error { return s.log.Err() }
+
+// CanWrite reports whether the store takes more bytes of a payload of that size. It does not while the disk is failing or far behind.
+func (s *Store) CanWrite(size uint32) bool {
+	limitBytes := maxUnsyncedBytes
+	if size > storeBlockBytes {
+		limitBytes -= reserveBytes
+	}
+	return s.Err() == nil && s.log.BufferedBytes() < limitBytes
+}
+
+// IsCongested reports whether callers should postpone writes that nobody waits for, because too much data waits for the disk.
+func (s *Store) IsCongested() bool { return s.log.BufferedBytes() >= congestionBytes }
+
+// UnsyncedBytes returns the size of the data that waits in memory for the disk.
+func (s *Store) UnsyncedBytes() int { return s.log.BufferedBytes() }
+
+// CorruptionCount returns the number of damaged regions found on the disk.
+func (s *Store) CorruptionCount() int { return s.log.CorruptionCount() }
+
+// Close closes the log.
+func (s *Store) Close() error { return s.log.Close() }

@@ -1,0 +1,232 @@
+package payload
+
+import (
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/hashindex"
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/storage/store"
+)
+
+const (
+	// expiryResolution lets one wake-up delete many blobs.
+	expiryResolution = time.Second
+	// flushInterval bounds how long an extent stays open, and so what a crash loses of a slow transfer.
+	flushInterval = time.Second
+)
+
+// TableConfig describes a Table.
+type TableConfig struct {
+	Log *store.Log
+	// BlockBytes bounds the size of an extent, which is the unit of buffering and of loss in a crash.
+	BlockBytes uint32
+	// CacheBytes bounds the recently written or read bytes that stay in memory. It may be 0.
+	CacheBytes int
+	// GracePeriod is how long an unreferenced blob survives.
+	GracePeriod time.Duration
+	// Logger may be nil.
+	Logger *slog.Logger
+}
+
+// Table holds reference-counted blobs in a log that its owner advances and syncs.
+type Table struct {
+	log         *store.Log
+	logger      *slog.Logger
+	blockBytes  uint32
+	gracePeriod time.Duration
+
+	blobs *hashindex.Index[message.Digest, Blob]
+	// expiries is ordered by time.
+	expiries []expiry
+	// unflushed has the blobs that may have open extents. flushAt is 0 until Advance has seen one.
+	unflushed []*Blob
+	flushAt   monotonic.Time
+	cache     cache
+	buffers   buffers
+	prefix    []byte
+}
+
+type expiry struct {
+	blob *Blob
+	at   monotonic.Time
+}
+
+// isStale reports whether the blob was retained or deleted since e was scheduled.
+func (e expiry) isStale() bool {
+	return e.blob.IsRetained() || !e.blob.isCompact() && (e.blob.isDeleted || e.blob.expiresAt > e.at)
+}
+
+// LoadTable rebuilds the blobs, all unreferenced, from the records of ExtentKind that store.Open returned.
+func LoadTable(now monotonic.Time, config TableConfig, records []*store.Record) *Table {
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	table := &Table{
+		log: config.Log, logger: config.Logger, blockBytes: config.BlockBytes, gracePeriod: config.GracePeriod,
+		blobs: hashindex.New((*Blob).Digest),
+	}
+	// Newest first: a record that overlaps a newer one had been discarded.
+	for _, record := range slices.Backward(records) {
+		if record.Kind() == ExtentKind && !table.loadRecord(now, record) {
+			table.log.Discard(record)
+		}
+	}
+	for _, loaded := range table.expiries {
+		if !loaded.blob.isCompact() && loaded.blob.storedBytes == loaded.blob.size {
+			loaded.blob.verifyDigest(0, nil, false)
+		}
+	}
+	table.cache.limitBytes = config.CacheBytes
+	if config.CacheBytes > 0 {
+		table.buffers = buffers{} // Cached slices are retained by readers, so none is reused.
+	}
+	return table
+}
+
+func (t *Table) loadRecord(now monotonic.Time, record *store.Record) (isUsed bool) {
+	body, err := t.log.Read(record, t.buffers.body)
+	if err != nil {
+		return false
+	}
+	t.buffers.body = body
+	prefix, data, err := parseExtent(body)
+	if err != nil {
+		t.logger.Error("stored extent is invalid", "error", err)
+		return false
+	}
+	blob := t.blobs.Find(prefix.digest)
+	switch {
+	case blob == nil && len(data) == int(prefix.size) && message.ComputeDigest(data) == prefix.digest:
+		blob = &Blob{table: t, digest: prefix.digest, size: prefix.size, record: record}
+		t.blobs.Put(blob)
+		t.expiries = append(t.expiries, expiry{blob, now.Add(t.gracePeriod)})
+		return true
+	case blob != nil && blob.isCompact():
+		return false
+	case blob == nil:
+		blob = t.createBlob(prefix.digest, prefix.size)
+		t.scheduleExpiry(now, blob)
+	}
+	loaded := &extent{start: prefix.start, end: prefix.start + uint32(len(data)), record: record}
+	index, _ := blob.findExtent(loaded.start)
+	if blob.size != prefix.size || index < len(blob.extents) && blob.extents[index].start < loaded.end {
+		return false
+	}
+	blob.extents, blob.storedBytes = slices.Insert(blob.extents, index, loaded), blob.storedBytes+uint32(len(data))
+	return true
+}
+
+func (t *Table) createBlob(digest message.Digest, size uint32) *Blob {
+	blob := &Blob{table: t, digest: digest, size: size}
+	if size == 0 {
+		blob.assembly = &assembly{isComplete: digest == message.ComputeDigest(nil)}
+	}
+	t.blobs.Put(blob)
+	return blob
+}
+
+// Find returns the blob, referenced or not, or nil.
+func (t *Table) Find(digest message.Digest) *Blob { return t.blobs.Find(digest) }
+
+// Retain adds a reference to the blob, and creates it if needed. If the blob is
+// already referenced or complete, it keeps its size.
+func (t *Table) Retain(digest message.Digest, size uint32) *Blob {
+	blob := t.blobs.Find(digest)
+	if blob != nil && blob.size != size && blob.referenceCount == 0 && !blob.IsComplete() {
+		t.deleteBlob(blob, t.log.Discard)
+		blob = nil
+	}
+	if blob == nil {
+		blob = t.createBlob(digest, size)
+	}
+	blob.referenceCount++
+	blob.compactIfIdle()
+	return blob
+}
+
+// dropReference returns the blob if that was its last reference, and otherwise nil.
+func (t *Table) dropReference(digest message.Digest) *Blob {
+	blob := t.blobs.Find(digest)
+	if blob == nil || blob.referenceCount == 0 {
+		return nil
+	}
+	if blob.referenceCount--; blob.referenceCount > 0 {
+		return nil
+	}
+	return blob
+}
+
+// Release drops a reference. After the last one, the blob survives for the grace period.
+func (t *Table) Release(now monotonic.Time, digest message.Digest) {
+	blob := t.dropReference(digest)
+	if blob == nil {
+		return
+	}
+	blob.closeOpenExtents()
+	t.scheduleExpiry(now, blob)
+}
+
+// Delete drops a reference. After the last one, the blob is deleted without a
+// grace period, and leaves the disk when all records appended so far are durable.
+func (t *Table) Delete(digest message.Digest) {
+	if blob := t.dropReference(digest); blob != nil {
+		t.deleteBlob(blob, t.log.Release)
+	}
+}
+
+func (t *Table) deleteBlob(blob *Blob, release func(*store.Record)) {
+	blob.dropExtents(release)
+	blob.isDeleted = true
+	t.blobs.Delete(blob.digest)
+}
+
+func (t *Table) scheduleExpiry(now monotonic.Time, blob *Blob) {
+	blob.expandIfCompact()
+	blob.expiresAt = now.Add(t.gracePeriod)
+	t.expiries = append(t.expiries, expiry{blob, blob.expiresAt})
+}
+
+// Advance moves old open extents to the log, deletes the blobs whose grace period has ended, and returns when to call it again.
+func (t *Table) Advance(now monotonic.Time) monotonic.Time {
+	return min(t.flushExtents(now), t.deleteExpiredBlobs(now))
+}
+
+// DeleteUnreferenced ends the grace period of every unreferenced blob.
+func (t *Table) DeleteUnreferenced() { t.deleteExpiredBlobs(monotonic.Never) }
+
+func (t *Table) flushExtents(now monotonic.Time) monotonic.Time {
+	if len(t.unflushed) == 0 {
+		return monotonic.Never
+	}
+	if t.flushAt == 0 {
+		t.flushAt = now.Add(flushInterval)
+	}
+	if now < t.flushAt {
+		return t.flushAt
+	}
+	for _, blob := range t.unflushed {
+		if !blob.isCompact() {
+			blob.isUnflushed = false
+			blob.closeOpenExtents()
+		}
+	}
+	t.unflushed, t.flushAt = nil, 0
+	return monotonic.Never
+}
+
+func (t *Table) deleteExpiredBlobs(now monotonic.Time) monotonic.Time {
+	for len(t.expiries) > 0 {
+		if oldest := t.expiries[0]; !oldest.isStale() {
+			if now < oldest.at {
+				return oldest.at.Add(expiryResolution)
+			}
+			t.deleteBlob(oldest.blob, t.log.Discard)
+		}
+		t.expiries[0] = expiry{}
+		t.expiries = t.expiries[1:]
+	}
+	return monotonic.Never
+}

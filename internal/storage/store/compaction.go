@@ -1,0 +1,124 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/base/job"
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+)
+
+// collectGarbage starts a job that deletes the dead segments, or else one that
+// copies records out of a mostly dead segment. Inactive segments therefore take
+// at most twice their live bytes plus two segments.
+func (l *Log) collectGarbage() {
+	l.mayHaveGarbage = false
+	var dead []*segment
+	l.segments = slices.DeleteFunc(l.segments, func(candidate *segment) bool {
+		isDead := candidate != l.active && candidate.liveBytes == 0 && candidate.pinCount == 0
+		if isDead {
+			dead = append(dead, candidate)
+		}
+		return isDead
+	})
+	if len(dead) > 0 {
+		l.deleteSegments(dead)
+	} else if source := l.findCompactionSource(); source != nil {
+		l.copyRecords(source)
+	}
+}
+
+func (l *Log) submitCompaction(run, finish func()) {
+	l.isCompactionRunning = true
+	l.config.Submit(job.Job{Run: run, Finish: func(monotonic.Time) {
+		l.isCompactionRunning, l.mayHaveGarbage = false, true
+		finish()
+	}})
+}
+
+// deleteSegments does not sync the directory: a segment that reappears holds
+// only released records and duplicates.
+func (l *Log) deleteSegments(dead []*segment) {
+	var failure error
+	l.submitCompaction(func() {
+		for _, segment := range dead {
+			if segment.file == nil {
+				continue // It could not be created or opened.
+			}
+			failure = errors.Join(failure, segment.closeFile())
+			if err := l.config.FS.Remove(segment.name); !errors.Is(err, fs.ErrNotExist) {
+				failure = errors.Join(failure, err)
+			}
+		}
+	}, func() {
+		if failure != nil {
+			l.config.Logger.Warn("cannot delete a segment before the next start", "log", l.config.Name, "error", failure)
+		}
+	})
+}
+
+// findCompactionSource returns the segment with the lowest share of live bytes, if there is too much garbage.
+func (l *Log) findCompactionSource() (source *segment) {
+	if l.err != nil {
+		return nil
+	}
+	var totalBytes, liveBytes int64
+	lowestShare := 0.5
+	for _, candidate := range l.segments {
+		if candidate == l.active {
+			continue
+		}
+		// The lower bound accounts for the zero fill of a segment that ended early.
+		size := max(candidate.syncedBytes, min(zeroFillBytes, l.config.SegmentBytes))
+		totalBytes, liveBytes = totalBytes+size, liveBytes+candidate.liveBytes
+		if share := float64(candidate.liveBytes) / float64(size); share < lowestShare && candidate.pinCount == 0 {
+			source, lowestShare = candidate, share
+		}
+	}
+	if totalBytes <= 2*(liveBytes+l.config.SegmentBytes) || len(l.pending.pinned) > 0 {
+		return nil
+	}
+	return source
+}
+
+// copyRecords reads one background write's worth of live records, and adds
+// them to the pending batch. They move when that is durable.
+func (l *Log) copyRecords(source *segment) {
+	source.records = slices.DeleteFunc(source.records, func(record *Record) bool { return record.segment != source })
+	var records []*Record
+	for size := 0; len(records) < len(source.records) && size < l.getBackgroundBytes(); {
+		record := source.records[len(records)]
+		records, size = append(records, record), size+int(record.getFrameBytes())
+	}
+	snapshot := l.NewSnapshot(records)
+	bodies, failures := make([][]byte, len(records)), make([]error, len(records))
+	l.submitCompaction(func() {
+		for index := range records {
+			bodies[index], failures[index] = snapshot.Read(index, nil)
+		}
+	}, func() {
+		snapshot.Close()
+		for index, record := range records {
+			if failures[index] != nil {
+				l.reportCorruption(failures[index])
+				record.detachFromSegment()
+			} else if !record.isReclaimed {
+				l.pending.addCopy(record, bodies[index])
+			}
+		}
+	})
+}
+
+// addCopy adds a record that is already in a segment, and pins that segment.
+func (b *batch) addCopy(record *Record, body []byte) {
+	b.appendFrame(record, body)
+	b.pinSegment(record.segment)
+}
+
+func (b *batch) pinSegment(source *segment) {
+	if !slices.Contains(b.pinned, source) {
+		source.pinCount++
+		b.pinned = append(b.pinned, source)
+	}
+}

@@ -1,0 +1,180 @@
+package store
+
+import (
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/job"
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+)
+
+const (
+	defaultSegmentBytes = 16 << 20
+	maxSegmentBytes     = 1 << 30
+	// maxBackgroundBytes bounds the data that waits for a background write,
+	// and so the data that an urgent Sync has to write along with its own.
+	maxBackgroundBytes = 1 << 20
+	// backgroundDelay bounds the time for which data stays in memory when nobody calls Sync.
+	backgroundDelay = time.Second
+	minRetryDelay   = 50 * time.Millisecond
+	maxRetryDelay   = time.Second
+)
+
+// Config describes a Log.
+type Config struct {
+	FS FS
+	// Name is the prefix of the segment files. Logs with different names can share an FS.
+	Name string
+	// SegmentBytes is the size from which the next write starts a new segment; default 16 MiB.
+	// A quarter of it, up to 1 MiB, is the amount of buffered data that starts a background write.
+	SegmentBytes int64
+	Submit       job.Submit
+	// Logger may be nil.
+	Logger *slog.Logger
+}
+
+// Log is an append-only set of records with group commit. It is not safe for
+// concurrent use. Only Open, Read and Close block; other I/O runs in jobs.
+type Log struct {
+	config Config
+
+	// segments is ordered by ID and includes active.
+	segments []*segment
+	// active receives the next write. It is nil before the first write and after a failed one.
+	active        *segment
+	nextSegmentID uint64
+	nextSequence  uint64
+
+	// pending collects appends. writing is in a job, or has failed and waits for
+	// retryAt, or is nil. spare is an empty batch for reuse, or nil.
+	pending, writing, spare *batch
+	isWriteRunning          bool
+	backgroundAt            monotonic.Time
+	retryAt                 monotonic.Time
+	retryDelay              time.Duration
+	err                     error
+
+	mayHaveGarbage      bool
+	isCompactionRunning bool
+	snapshotCount       int
+	corruptionCount     int
+	isClosed            bool
+}
+
+// Append adds a record whose body is the concatenation of parts, which it
+// copies. The record is readable at once, and durable after a successful Sync.
+func (l *Log) Append(kind byte, parts ...[]byte) *Record {
+	record := &Record{batch: l.pending, sequence: l.nextSequence, kind: kind}
+	l.nextSequence++
+	body := l.pending.appendFrame(record, parts...)
+	record.offset = int64(len(l.pending.data) - len(body))
+	record.size, record.checksum = uint32(len(body)), computeChecksum(body)
+	return record
+}
+
+// Read copies the body of record to the start of buffer, which grows if needed
+// and may be nil. Every error wraps ErrCorrupt.
+func (l *Log) Read(record *Record, buffer []byte) ([]byte, error) {
+	body, err := record.getLocation().readBody(buffer)
+	if err != nil {
+		l.reportCorruption(err)
+	}
+	return body, err
+}
+
+// Release makes record reclaimable once all records appended before this call
+// are durable. A later Open may return any subset of the released records.
+func (l *Log) Release(record *Record) {
+	if newest := l.findNewestBatch(); newest != nil {
+		newest.released = append(newest.released, record)
+		return
+	}
+	l.Discard(record)
+}
+
+// Discard is Release without the wait, so it frees space even on a full disk.
+func (l *Log) Discard(record *Record) {
+	record.detachFromSegment()
+	record.isReclaimed, l.mayHaveGarbage = true, true
+}
+
+// Sync calls done, never before it returns, when everything appended so far is
+// durable or an attempt to write it has failed. The next Advance starts the write.
+func (l *Log) Sync(done func(now monotonic.Time, err error)) {
+	target := l.findNewestBatch()
+	if target == nil {
+		target = l.pending
+	}
+	target.waiters = append(target.waiters, done)
+}
+
+// findNewestBatch returns the last batch with data that is not durable, or nil.
+func (l *Log) findNewestBatch() *batch {
+	if len(l.pending.records) > 0 {
+		return l.pending
+	}
+	return l.writing
+}
+
+// IsDurable reports whether record survives a power loss.
+func (l *Log) IsDurable(record *Record) bool { return record.isDurable }
+
+// BufferedBytes returns the size of the data that is held in memory until it is durable.
+func (l *Log) BufferedBytes() int {
+	if l.writing == nil {
+		return len(l.pending.data)
+	}
+	return len(l.pending.data) + len(l.writing.data)
+}
+
+// Err returns the error of the last write or sync, or nil if it succeeded. The
+// log keeps the records and retries by itself; callers stop appending meanwhile.
+func (l *Log) Err() error { return l.err }
+
+// CorruptionCount returns the number of damaged regions that Open found in
+// synced data, plus the number of failed reads since. A torn tail does not count.
+func (l *Log) CorruptionCount() int { return l.corruptionCount }
+
+func (l *Log) reportCorruption(err error) {
+	l.corruptionCount++
+	l.config.Logger.Error("stored data is corrupt", "log", l.config.Name, "error", err)
+}
+
+// Advance starts the jobs that are due and returns when to call it again.
+func (l *Log) Advance(now monotonic.Time) monotonic.Time {
+	if l.isClosed {
+		return monotonic.Never
+	}
+	if l.mayHaveGarbage && !l.isCompactionRunning {
+		l.collectGarbage()
+	}
+	return l.advanceWrites(now)
+}
+
+// Close writes buffered records, unless a write is running or failing, and
+// closes the files, or lets the last running job do so. It does not call the
+// callbacks of unfinished Sync calls.
+func (l *Log) Close() error {
+	if l.isClosed {
+		return nil
+	}
+	err := l.writePending()
+	l.isClosed = true
+	if l.active != nil && !l.isWriteRunning {
+		l.active.writeSeal(l.active.syncedBytes)
+	}
+	return errors.Join(err, l.closeIdleFiles())
+}
+
+// closeIdleFiles closes the files of a closed log, once no job can be using them.
+func (l *Log) closeIdleFiles() (err error) {
+	if !l.isClosed || l.isWriteRunning || l.snapshotCount > 0 {
+		return nil
+	}
+	for _, segment := range l.segments {
+		err = errors.Join(err, segment.closeFile())
+	}
+	l.segments = nil
+	return err
+}

@@ -1,0 +1,204 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/base/job"
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+)
+
+// batch is the frames of one write and sync. The frame headers are filled in
+// by the job, because they depend on the location.
+type batch struct {
+	data    []byte
+	records []*Record
+	// released and pinned wait until the batch is durable.
+	released []*Record
+	pinned   []*segment
+	waiters  []func(monotonic.Time, error)
+}
+
+// appendFrame appends a frame for record and returns its body.
+func (b *batch) appendFrame(record *Record, parts ...[]byte) []byte {
+	b.records = append(b.records, record)
+	b.data = append(b.data, zeroBytes[:frameHeaderBytes]...)
+	start := len(b.data)
+	for _, part := range parts {
+		if len(part) > cap(b.data)-len(b.data) {
+			b.data = slices.Grow(b.data, max(len(part), len(b.data)))
+		}
+		b.data = append(b.data, part...)
+	}
+	return b.data[start:]
+}
+
+// notifyWaiters calls and removes the waiters. They may add new ones.
+func (b *batch) notifyWaiters(now monotonic.Time, err error) {
+	count := len(b.waiters)
+	for index := range count {
+		b.waiters[index](now, err)
+	}
+	b.waiters = slices.Delete(b.waiters, 0, count)
+}
+
+// write is one attempt to make a batch durable.
+type write struct {
+	config *Config
+	batch  *batch
+	target *segment
+	// syncedBytes is the durable length of target before the write. It is 0 for a new segment.
+	syncedBytes int64
+	// previous is the full segment that target succeeds, or nil.
+	previous *segment
+	err      error
+}
+
+func (w *write) getOffset() int64 { return max(w.syncedBytes, segmentHeaderBytes) }
+
+func (w *write) run() {
+	if w.previous != nil {
+		w.previous.writeSeal(w.previous.syncedBytes)
+	}
+	if w.syncedBytes == 0 {
+		if w.err = w.target.createFile(w.config.FS); w.err != nil {
+			return
+		}
+	}
+	var position int64
+	for _, record := range w.batch.records {
+		header := frame{record.checksum, record.size, uint32(w.syncedBytes), record.sequence, record.kind}
+		header.encode(w.batch.data[position:], w.target.id, w.getOffset()+position)
+		position += record.getFrameBytes()
+	}
+	w.err = w.target.writeFrames(w.batch.data, w.getOffset(), w.config.SegmentBytes)
+}
+
+func (l *Log) getBackgroundBytes() int { return int(min(l.config.SegmentBytes/4, maxBackgroundBytes)) }
+
+func (l *Log) advanceWrites(now monotonic.Time) monotonic.Time {
+	switch {
+	case l.isWriteRunning:
+		return monotonic.Never
+	case l.writing != nil:
+		if now < l.retryAt {
+			return l.retryAt
+		}
+	case len(l.pending.records) == 0:
+		if len(l.pending.waiters) == 0 {
+			return monotonic.Never
+		}
+		l.pending.notifyWaiters(now, nil)
+		return now // The callbacks may have left work for components that were already advanced.
+	case len(l.pending.waiters) == 0 && len(l.pending.data) < l.getBackgroundBytes():
+		if l.backgroundAt == 0 {
+			l.backgroundAt = now.Add(backgroundDelay)
+		}
+		if now < l.backgroundAt {
+			return l.backgroundAt
+		}
+	}
+	write := l.prepareWrite()
+	l.config.Submit(job.Job{Run: write.run, Finish: func(now monotonic.Time) { l.finishWrite(now, write) }})
+	return monotonic.Never
+}
+
+// writePending writes the pending records without a job, unless a write is running or failing.
+func (l *Log) writePending() error {
+	if l.writing != nil || len(l.pending.records) == 0 {
+		return nil
+	}
+	write := l.prepareWrite()
+	write.run()
+	l.recordWrite(write)
+	return write.err
+}
+
+// prepareWrite selects the failed batch, or else the pending one, and its segment.
+func (l *Log) prepareWrite() *write {
+	if l.writing == nil {
+		l.writing, l.pending, l.spare, l.backgroundAt = l.pending, l.spare, nil, 0
+		if l.pending == nil {
+			l.pending = &batch{}
+		}
+	}
+	l.isWriteRunning = true
+	next := &write{config: &l.config, batch: l.writing, target: l.active}
+	if l.active == nil || l.active.syncedBytes >= l.config.SegmentBytes {
+		next.previous = l.active
+		next.target = &segment{id: l.nextSegmentID, name: formatSegmentName(l.config.Name, l.nextSegmentID)}
+		l.nextSegmentID++
+	}
+	next.syncedBytes = next.target.syncedBytes
+	return next
+}
+
+func (l *Log) finishWrite(now monotonic.Time, write *write) {
+	l.recordWrite(write)
+	if l.isClosed {
+		_ = l.closeIdleFiles() // Close has returned, so nobody takes the error.
+		return
+	}
+	if write.err != nil {
+		l.retryDelay = min(max(2*l.retryDelay, minRetryDelay), maxRetryDelay)
+		l.retryAt = now.Add(l.retryDelay)
+		write.batch.notifyWaiters(now, l.err)
+		l.pending.notifyWaiters(now, l.err)
+		return
+	}
+	l.retryDelay = 0
+	write.batch.notifyWaiters(now, nil)
+	l.recycleBatch(write.batch)
+}
+
+// recordWrite applies the result of a write to the segments and records.
+func (l *Log) recordWrite(write *write) {
+	l.isWriteRunning = false
+	if write.syncedBytes == 0 {
+		l.segments, l.active, l.mayHaveGarbage = append(l.segments, write.target), write.target, true
+	}
+	if write.err != nil {
+		// The kernel may have dropped the dirty pages, so this file is never written or synced again.
+		l.active, l.mayHaveGarbage = nil, true
+		l.setFailure(write.err)
+		return
+	}
+	if l.err != nil {
+		l.config.Logger.Info("storage has recovered", "log", l.config.Name)
+		l.mayHaveGarbage = true
+	}
+	l.writing, l.err = nil, nil
+	end := write.getOffset()
+	for _, record := range write.batch.records {
+		if !record.isReclaimed {
+			write.target.attachRecord(record, end+frameHeaderBytes)
+		}
+		record.isDurable = true
+		end += record.getFrameBytes()
+	}
+	write.target.syncedBytes = end
+	for _, record := range write.batch.released {
+		l.Discard(record)
+	}
+	for _, segment := range write.batch.pinned {
+		segment.pinCount--
+		l.mayHaveGarbage = true
+	}
+}
+
+func (l *Log) setFailure(cause error) {
+	if l.err == nil {
+		l.config.Logger.Error("storage is failing; unsynced records stay in memory", "log", l.config.Name, "error", cause)
+	}
+	l.err = fmt.Errorf("write log %q: %w", l.config.Name, cause)
+}
+
+// recycleBatch keeps the buffers of a finished batch, unless a burst has made them large.
+func (l *Log) recycleBatch(finished *batch) {
+	if cap(finished.data) <= 3*l.getBackgroundBytes() {
+		clear(finished.records)
+		clear(finished.released)
+		*finished = batch{data: finished.data[:0], records: finished.records[:0], released: finished.released[:0], waiters: finished.waiters}
+		l.spare = finished
+	}
+}

@@ -1,0 +1,43 @@
+// Package credit keeps the traffic toward a node within its advertised buffer
+// and rate, summed over all links. The receiver divides a Budget into one Grant
+// per link, and each sender obeys its grant through an Allowance.
+package credit
+
+import (
+	"time"
+
+	"github.com/kernwick/kernwick/internal/transport/datagram"
+)
+
+const (
+	// Lease is how long a grant stays valid after the sender sent a packet that was acknowledged.
+	Lease = 2 * time.Second
+	// ReclaimDelay is the time after the last packet from a sender at which its
+	// lease has lapsed and the network holds none of its packets.
+	ReclaimDelay = Lease + datagram.MaxLifetime
+	// FullWindowLease is the part of a lease in which a sender may fill a leaf's whole window with data.
+	// Afterwards GetRenewalLimit applies, so a leaf that restarts can soon grant most of its buffer again.
+	FullWindowLease = 400 * time.Millisecond
+	// FullWindowReclaimDelay is the time after the last packet from a sender at which the network holds no more of its packets than that limit.
+	FullWindowReclaimDelay = FullWindowLease + datagram.MaxLifetime
+	// MinWindow is the smallest window of a grant.
+	MinWindow = 512
+	// MinBufferBytes is the smallest buffer that a Budget can divide.
+	MinBufferBytes = 16 << 10
+)
+
+// Grant is one link's share of a receiver's buffer and rate. Both count whole
+// IP packets, headers included.
+type Grant struct {
+	// Generation increases with each change, so that reordered grants are harmless.
+	Generation uint64
+	// Window bounds the bytes that are sent and neither acknowledged nor proven lost, apart from GetLeafOverdraft.
+	Window int64
+	// BytesPerSecond is the refill rate of the sender's token bucket.
+	BytesPerSecond int64
+}
+
+// Burst returns the capacity of the sender's token bucket. It is at most half
+// of Window, so a batch that a paused sender emits late, followed by a full
+// bucket, still fits the window.
+func (g Grant) Burst() int64 { return max(min(g.Window/2, 4096), g.Window/4) }

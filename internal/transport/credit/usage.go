@@ -1,0 +1,68 @@
+package credit
+
+import (
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+)
+
+const (
+	// A leaf's primary relay is busy once busyWindowCount steady windows, or smaller granted ones, have arrived within usageRoundTripCount round trips.
+	usageRoundTripCount = 9
+	busyWindowCount     = 4
+	// minUsagePeriod covers the time that a sender on a short path needs to react to an acknowledgement.
+	minUsagePeriod = 90 * time.Millisecond
+	// busyHold is how long it stays busy after the last such period. A relay's sender is busy if it is blocked twice within it.
+	busyHold = 500 * time.Millisecond
+)
+
+// usage detects that its grant, rather than its demand, limits a sender. Only such a busy sender gets
+// most of the buffer, because the share of a sender that fails is unavailable for ReclaimDelay.
+type usage struct {
+	lastReceivedAt  monotonic.Time
+	periodStartedAt monotonic.Time
+	periodBytes     int64
+	// busyUntil is 0 while the sender is not busy.
+	busyUntil monotonic.Time
+}
+
+// RecordData counts a packet with byteCount bytes of data that arrived for account, whose round-trip time is rtt. A relay ignores it.
+// Chunks belong to a transfer or a catch-up, which would soon be limited, so one window of them is enough.
+func (b *Budget) RecordData(now monotonic.Time, account *Account, byteCount int, isChunk bool, rtt time.Duration) {
+	if account.usage.lastReceivedAt = now; !account.isPreferred {
+		return
+	}
+	if isChunk {
+		byteCount *= busyWindowCount
+	}
+	u := &account.usage
+	if now.Sub(u.periodStartedAt) > max(usageRoundTripCount*rtt, minUsagePeriod) {
+		u.periodStartedAt, u.periodBytes = now, 0
+	}
+	if u.periodBytes += int64(byteCount); u.periodBytes >= busyWindowCount*min(b.getSteadyWindow(), account.grant.Window) {
+		u.periodStartedAt, u.periodBytes = now, 0
+		b.markBusy(account, now.Add(max(busyHold, usageRoundTripCount*rtt)))
+	}
+}
+
+// IsBusy reports whether the grant limits the sender.
+func (a *Account) IsBusy() bool { return a.usage.busyUntil != 0 }
+
+func (b *Budget) markBusy(account *Account, until monotonic.Time) {
+	b.isDirty = b.isDirty || !account.IsBusy()
+	account.usage.busyUntil, b.nextIdleAt = until, min(b.nextIdleAt, until)
+}
+
+func (b *Budget) expireBusyAccounts(now monotonic.Time) {
+	b.nextIdleAt = monotonic.Never
+	for _, account := range b.accounts {
+		if until := account.usage.busyUntil; until > now {
+			b.nextIdleAt = min(b.nextIdleAt, until)
+		} else if account.IsBusy() {
+			account.usage.busyUntil, b.isDirty = 0, true
+		}
+	}
+}
+
+// getSteadyWindow returns the window of a leaf's primary relay that is not busy. An equal window stays free for its successor.
+func (b *Budget) getSteadyWindow() int64 { return (b.poolBytes - b.spareBytes) * 15 / 32 }

@@ -1,0 +1,63 @@
+// Package dial shares outgoing links among the components of a node.
+package dial
+
+import (
+	"net/netip"
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/transport/link"
+)
+
+// Pool keeps a link to each peer that at least one Set contains.
+type Pool struct {
+	endpoint        *link.Endpoint
+	referenceCounts map[string]int
+}
+
+// NewPool returns a pool that dials through endpoint.
+func NewPool(endpoint *link.Endpoint) *Pool {
+	return &Pool{endpoint: endpoint, referenceCounts: map[string]int{}}
+}
+
+// Find returns the established link to name, or nil.
+func (p *Pool) Find(name string) *link.Link { return p.endpoint.Find(name) }
+
+// FindUsable returns the link to name if it is established and responsive, or nil.
+func (p *Pool) FindUsable(name string) *link.Link {
+	if found := p.endpoint.Find(name); found != nil && found.IsResponsive() {
+		return found
+	}
+	return nil
+}
+
+// HasLinkCredit reports whether a dial can succeed now. See link.Endpoint.HasLinkCredit.
+func (p *Pool) HasLinkCredit() bool { return p.endpoint.HasLinkCredit() }
+
+// Target is a peer to dial.
+type Target struct {
+	Name    string
+	Address netip.AddrPort
+}
+
+// Set is the peers that one component needs. The zero value is empty.
+type Set struct{ targets []Target }
+
+// Update makes targets the content of set. It dials the added peers and
+// disconnects those that no set contains any more. It does not retain targets.
+func (p *Pool) Update(now monotonic.Time, set *Set, targets []Target) {
+	if slices.Equal(set.targets, targets) {
+		return
+	}
+	for _, target := range targets {
+		p.referenceCounts[target.Name]++
+		p.endpoint.Connect(now, target.Name, target.Address)
+	}
+	for _, target := range set.targets {
+		if p.referenceCounts[target.Name]--; p.referenceCounts[target.Name] == 0 {
+			delete(p.referenceCounts, target.Name)
+			p.endpoint.Disconnect(now, target.Name)
+		}
+	}
+	set.targets = append(set.targets[:0], targets...)
+}

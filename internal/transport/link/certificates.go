@@ -1,0 +1,83 @@
+package link
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/identity"
+)
+
+const (
+	// certificateCheckInterval has no timer of its own: the keepalives of any established link cause a Flush.
+	certificateCheckInterval = time.Second
+	// After a renewal, each check reopens this many links to leaves and one link to a relay. A leaf
+	// so keeps one of its two relays, and a ledger's leader its quorum.
+	reopenedLeafLinkCount = 32
+	// expiryLogInterval bounds the warnings about expired peers, which dial again and again.
+	expiryLogInterval = 10 * time.Second
+)
+
+// RenewCertificate makes later handshakes present renewed, which must differ from the current certificate
+// only in its expiry. The established links are reopened gradually, so that their peers learn of it.
+func (e *Endpoint) RenewCertificate(renewed identity.Certificate) {
+	credentials := *e.local.Credentials
+	credentials.Certificate = renewed
+	e.local.Credentials = &credentials
+	for _, p := range e.peers {
+		p.discardAttempt()
+	}
+}
+
+// ListPeerCertificates returns the certificates of the established links, in no particular order. They are immutable.
+func (e *Endpoint) ListPeerCertificates() []*identity.Certificate {
+	var certificates []*identity.Certificate
+	for _, p := range e.peers {
+		if p.link != nil {
+			certificates = append(certificates, p.link.Peer())
+		}
+	}
+	return certificates
+}
+
+// checkCertificates closes the links whose peer's certificate has expired, and some that predate a renewal.
+func (e *Endpoint) checkCertificates(now monotonic.Time) {
+	if now < e.certificateCheckAt {
+		return
+	}
+	e.certificateCheckAt = now.Add(certificateCheckInterval)
+	wallTime, ownNotAfter := e.local.WallTime(), e.local.Credentials.Certificate.NotAfter
+	var outdated []*Link
+	for _, p := range e.peers {
+		if l := p.link; l != nil && (l.ownNotAfter != ownNotAfter || l.Peer().CheckExpiry(wallTime) != nil) {
+			outdated = append(outdated, l)
+		}
+	}
+	slices.SortFunc(outdated, func(a, b *Link) int { return cmp.Compare(a.peer.name, b.peer.name) })
+	leafQuota, relayQuota := reopenedLeafLinkCount, 1
+	for _, l := range outdated {
+		quota := &relayQuota
+		if l.Peer().Role == identity.Leaf {
+			quota = &leafQuota
+		}
+		if err := l.Peer().CheckExpiry(wallTime); err != nil {
+			l.closeWithError(now, fmt.Errorf("authentication failed: %w", err))
+		} else if *quota > 0 {
+			*quota--
+			l.Close(now, "the certificate was renewed")
+		}
+	}
+}
+
+// logRejection warns only of a certificate that the authority signed, since anyone can send the other requests.
+func (e *Endpoint) logRejection(now monotonic.Time, name string, cause error) {
+	if errors.Is(cause, identity.ErrExpired) && now >= e.expiryLogAt {
+		e.expiryLogAt = now.Add(expiryLogInterval)
+		e.logger.Warn("rejected a handshake", "peer", name, "error", cause)
+	} else {
+		e.logger.Debug("rejected a handshake", "peer", name, "error", cause)
+	}
+}

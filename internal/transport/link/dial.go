@@ -1,0 +1,190 @@
+package link
+
+import (
+	"errors"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/transport/credit"
+	"github.com/kernwick/kernwick/internal/transport/link/frame"
+	"github.com/kernwick/kernwick/internal/transport/link/handshake"
+	"github.com/kernwick/kernwick/internal/transport/link/recovery"
+)
+
+const (
+	minDialInterval = 100 * time.Millisecond
+	maxDialInterval = 800 * time.Millisecond
+	// CreditPollInterval is the period at which a dial that waits for HasLinkCredit checks it again.
+	CreditPollInterval = 50 * time.Millisecond
+	// The first lease is timed from the first transmission of a request. So a request
+	// is repeated only for requestRepeatPeriod, and its reply is used only within replyTimeout.
+	requestRepeatPeriod = 550 * time.Millisecond
+	replyTimeout        = credit.Lease - 400*time.Millisecond
+
+	// A leaf sends at most 11 requests in one packet lifetime. Their replies fit its handshake reserve.
+	leafRequestBurst      = 8
+	leafRequestsPerSecond = 3
+	// Each request costs both ends public-key operations. Dials that have gone unanswered
+	// for outageDuration share a lower rate, or a crowd of nodes could keep a slow relay
+	// from ever answering in time. The leaf's rate is just below leafRequestsPerSecond.
+	outageDuration             = 3 * time.Second
+	leafOutageRequestInterval  = 350 * time.Millisecond
+	relayOutageRequestInterval = 25 * time.Millisecond
+)
+
+// dialer repeats handshake requests to one peer.
+type dialer struct {
+	timer timer
+	// startedAt is 0 unless the dialer is running.
+	startedAt monotonic.Time
+	// backoff is the interval before the next request. It is reset by a link that lasts.
+	backoff time.Duration
+
+	attempt   *handshake.Attempt
+	id        handshake.ConnectionID
+	createdAt monotonic.Time
+	// lastError keeps a persistent failure from being logged on every attempt.
+	lastError string
+}
+
+func (p *peer) startDialing(now monotonic.Time) {
+	if p.dialer.startedAt == 0 {
+		p.dialer.startedAt = now
+		p.scheduleRequest(now)
+	}
+}
+
+func (p *peer) scheduleRequest(now monotonic.Time) {
+	d := &p.dialer
+	jitterFactor := 0.75 + p.endpoint.random.Float64()/2
+	p.endpoint.timers.setDeadline(&d.timer, now.Add(time.Duration(float64(d.backoff)*jitterFactor)))
+	d.backoff = min(max(2*d.backoff, minDialInterval), maxDialInterval)
+}
+
+func (p *peer) stopDialing() {
+	p.dialer.startedAt = 0
+	p.endpoint.timers.setDeadline(&p.dialer.timer, monotonic.Never)
+	p.discardAttempt()
+}
+
+func (p *peer) discardAttempt() {
+	if p.dialer.attempt != nil {
+		delete(p.endpoint.dials, p.dialer.id)
+		p.dialer.attempt = nil
+	}
+}
+
+// HasLinkCredit is false while a leaf's buffer cannot take another link. Its dials then wait, since it would have to drop each reply.
+func (e *Endpoint) HasLinkCredit() bool {
+	return e.self.Role != identity.Leaf || e.budget.CanOpen(credit.RelayWeight)
+}
+
+func (p *peer) sendRequest(now monotonic.Time) {
+	e, d := p.endpoint, &p.dialer
+	if !p.isNeeded(now) {
+		p.reconcileState(now)
+		return
+	}
+	if !e.HasLinkCredit() {
+		e.timers.setDeadline(&d.timer, now.Add(CreditPollInterval))
+		return
+	}
+	if !p.waitForOutageTurn(now) || !p.takeRequestToken(now) {
+		return
+	}
+	p.scheduleRequest(now)
+	if d.attempt == nil || now.Sub(d.createdAt) > requestRepeatPeriod {
+		p.discardAttempt()
+		id := e.allocateID()
+		attempt, err := e.local.Initiate(id)
+		if err != nil {
+			p.logDialError(err)
+			return
+		}
+		d.attempt, d.id, d.createdAt, e.dials[id] = attempt, id, now, p
+	}
+	e.emitDatagram(p.address, d.attempt.Datagram)
+	if p.isRequested {
+		p.sendRequestThroughTunnels(now)
+	}
+}
+
+// waitForOutageTurn spaces the requests of a leaf that has had no link for outageDuration,
+// and those of a relay's dials that have lasted as long. It reports whether this one may be sent.
+func (p *peer) waitForOutageTurn(now monotonic.Time) bool {
+	e := p.endpoint
+	since, interval := p.dialer.startedAt, relayOutageRequestInterval
+	if e.self.Role == identity.Leaf {
+		since, interval = e.heardAt, leafOutageRequestInterval
+	}
+	if now.Sub(since) < outageDuration || e.outageTimer.IsDue(now, interval) {
+		return true
+	}
+	jitter := time.Duration(e.random.Int64N(int64(maxDialInterval / 4)))
+	e.timers.setDeadline(&p.dialer.timer, e.outageTimer.Deadline().Add(jitter))
+	return false
+}
+
+// takeRequestToken applies a leaf's rate limit. Repeated requests leave half of
+// the burst to first ones, so that dead relays do not delay a dial to a live one.
+func (p *peer) takeRequestToken(now monotonic.Time) bool {
+	e := p.endpoint
+	if e.self.Role != identity.Leaf {
+		return true
+	}
+	requiredLevel := int64(1)
+	if p.dialer.backoff > minDialInterval {
+		requiredLevel += leafRequestBurst / 2
+	}
+	if e.handshakeTokens.Level(now) < requiredLevel {
+		jitter := time.Duration(e.random.Int64N(int64(minDialInterval)))
+		e.timers.setDeadline(&p.dialer.timer, e.handshakeTokens.FindRefillTime(requiredLevel).Add(jitter))
+		return false
+	}
+	e.handshakeTokens.Take(now, 1)
+	return true
+}
+
+func (p *peer) logDialError(err error) {
+	p.endpoint.dialError = err
+	if text := err.Error(); text != p.dialer.lastError {
+		p.dialer.lastError = text
+		p.endpoint.logger.Warn("cannot connect", "peer", p.name, "address", p.address, "error", err)
+	}
+}
+
+func (e *Endpoint) handleReply(now monotonic.Time, source path, data []byte) {
+	p := e.dials[handshake.GetConnectionID(data)]
+	if p == nil || now.Sub(p.dialer.createdAt) > replyTimeout {
+		e.countDrop(DropUnknownConnection)
+		return
+	}
+	accepted, err := p.dialer.attempt.Finish(data, p.name)
+	if errors.Is(err, handshake.ErrUnauthenticated) {
+		e.countDrop(DropUnauthenticated)
+		return
+	}
+	p.discardAttempt()
+	if err == nil {
+		err = e.handler.Authorize(&accepted.Peer.Certificate)
+	}
+	if err != nil {
+		e.countDrop(DropRejected)
+		p.logDialError(err)
+		return
+	}
+	link := p.newLink(now, p.dialer.id, &accepted.Peer, source)
+	if link == nil {
+		e.countDrop(DropOverloaded)
+		return
+	}
+	link.session, link.isDialer, link.keepalive = accepted.Session, true, defaultKeepalive
+	link.leaseExpiresAt = p.dialer.createdAt.Add(credit.Lease)
+	link.rtt = recovery.NewRTT(now.Sub(p.dialer.createdAt))
+	link.allowance.Update(now, accepted.Grant)
+	link.ownInterest = 1
+	link.pending |= frame.Grant
+	p.dialer.lastError, e.dialError = "", nil
+	link.markEstablished(now)
+}

@@ -1,0 +1,208 @@
+package link
+
+import (
+	"cmp"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/base/queue"
+	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/transport/credit"
+	"github.com/kernwick/kernwick/internal/transport/datagram"
+	"github.com/kernwick/kernwick/internal/transport/link/frame"
+	"github.com/kernwick/kernwick/internal/transport/link/handshake"
+	"github.com/kernwick/kernwick/internal/transport/link/recovery"
+)
+
+// egressBurst is the time that the node's own link needs for one burst of data that is not urgent.
+const egressBurst = 4 * time.Millisecond
+
+// Endpoint holds all links of one node. It is not safe for concurrent use.
+type Endpoint struct {
+	self     *identity.Certificate
+	local    handshake.Local
+	handler  Handler
+	logger   *slog.Logger
+	random   *rand.Rand
+	counters Counters
+	isClosed bool
+
+	peers     map[string]*peer
+	baselines baselines
+	// links holds half-open and closed links too, until their credit is released.
+	links map[handshake.ConnectionID]*Link
+	dials map[handshake.ConnectionID]*peer
+	// requests finds the link that a repeated handshake request has already created.
+	requests map[handshake.RequestKey]*Link
+	// gateways lists the established links that can carry tunnels.
+	gateways []*Link
+
+	budget *credit.Budget
+	// handshakeTokens limits the requests that a leaf sends and that a relay answers.
+	handshakeTokens credit.Bucket
+	// heardAt is when the node started, or last received a packet on a link.
+	heardAt     monotonic.Time
+	outageTimer monotonic.PeriodicTimer
+	answered    answeredInitiators
+	egress      credit.Bucket
+	// bulkLimitedUntil is safetyMemory after the last packet with safety data.
+	bulkLimitedUntil monotonic.Time
+	// dialError is the last failure of a handshake that this node started, until one succeeds.
+	dialError error
+	// certificateCheckAt and expiryLogAt are the earliest times of the next check and of the next warning.
+	certificateCheckAt, expiryLogAt monotonic.Time
+
+	timers timerHeap
+	// ready holds, for each lane, the links that may be able to send on it.
+	ready [laneCount]queue.Queue[*Link]
+	// touched holds the links whose signals and timer must be examined by Flush.
+	touched queue.Queue[*Link]
+	// unreported holds the closed links that have not had HandleDown.
+	unreported queue.Queue[*Link]
+	// deadline is the last result of Flush. resumedAt is when it was last missed by far.
+	deadline, resumedAt monotonic.Time
+
+	output output
+	// replies holds handshake replies until the next Flush.
+	replies []datagram.Datagram
+	// tunnelled holds datagrams that came out of a tunnel until their carrier is processed.
+	tunnelled queue.Queue[tunnelledDatagram]
+	// incoming and outgoingAck are scratch space.
+	incoming    frame.Packet
+	outgoingAck frame.Acknowledgement
+}
+
+// NewEndpoint returns an endpoint without links. config.Capabilities must have a
+// positive rate and a buffer of at least credit.MinBufferBytes.
+func NewEndpoint(now monotonic.Time, config Config) *Endpoint {
+	bufferBytes, rate := int64(config.Capabilities.BufferBytes), int64(config.Capabilities.BytesPerSecond)
+	e := &Endpoint{
+		self: &config.Credentials.Certificate,
+		local: handshake.Local{
+			Credentials: config.Credentials, Capabilities: &config.Capabilities, Random: config.Random, WallTime: config.WallTime,
+		},
+		handler:   config.Handler,
+		logger:    cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		random:    rand.New(config.Random),
+		peers:     map[string]*peer{},
+		links:     map[handshake.ConnectionID]*Link{},
+		dials:     map[handshake.ConnectionID]*peer{},
+		requests:  map[handshake.RequestKey]*Link{},
+		egress:    credit.NewBucket(now, rate, max(scaleRate(rate, egressBurst), 4*recovery.V1DatagramBytes)),
+		deadline:  monotonic.Never,
+		baselines: baselines{},
+	}
+	e.heardAt = now
+	if e.self.Role == identity.Leaf {
+		e.budget = credit.NewLeafBudget(now, bufferBytes, rate)
+		e.handshakeTokens = credit.NewBucket(now, leafRequestsPerSecond, leafRequestBurst)
+	} else {
+		e.budget = credit.NewRelayBudget(now, bufferBytes, rate)
+		e.handshakeTokens = credit.NewBucket(now, relayRepliesPerSecond, relayReplyBurst)
+	}
+	return e
+}
+
+// DialError returns why the last handshake that this node started was rejected, or nil if one has succeeded since.
+func (e *Endpoint) DialError() error { return e.dialError }
+
+// scaleRate returns the bytes that pass in duration.
+func scaleRate(bytesPerSecond int64, duration time.Duration) int64 {
+	return int64(float64(bytesPerSecond) * duration.Seconds())
+}
+
+// IsHandshake reports whether data is a handshake request or reply rather than a packet of a link.
+func IsHandshake(data []byte) bool {
+	return len(data) > 0 && (data[0] == handshake.TypeRequest || data[0] == handshake.TypeReply)
+}
+
+// HandleDatagram processes one received datagram. It may overwrite the data, and retains none of it.
+func (e *Endpoint) HandleDatagram(now monotonic.Time, received datagram.Datagram) {
+	e.counters.ReceivedDatagrams++
+	e.counters.ReceivedBytes += uint64(len(received.Data))
+	e.dispatchDatagram(now, path{address: received.Address}, received.Data)
+	for e.tunnelled.Len() > 0 {
+		inner := e.tunnelled.Pop()
+		e.dispatchDatagram(now, path{via: inner.via}, inner.data)
+	}
+}
+
+func (e *Endpoint) dispatchDatagram(now monotonic.Time, source path, data []byte) {
+	e.reportClosedLinks(now)
+	switch {
+	case len(data) < handshake.HeaderBytes+handshake.TagBytes:
+		e.countDrop(DropMalformed)
+	case data[0] == handshake.TypePacket:
+		if link := e.links[handshake.GetConnectionID(data)]; link != nil {
+			link.handlePacket(now, source, data)
+		} else {
+			e.countDrop(DropUnknownConnection)
+		}
+	case data[0] == handshake.TypeRequest && len(data) >= handshake.MinRequestBytes:
+		e.handleRequest(now, source, data)
+	case data[0] == handshake.TypeReply:
+		e.handleReply(now, source, data)
+	default:
+		e.countDrop(DropMalformed)
+	}
+}
+
+func (e *Endpoint) countDrop(reason DropReason) { e.counters.Drops[reason]++ }
+
+// Connect keeps a link to the node name: it dials address, and dials again with
+// backoff whenever there is no link, until Disconnect. It is idempotent.
+func (e *Endpoint) Connect(now monotonic.Time, name string, address netip.AddrPort) {
+	if e.isClosed || name == e.self.Name {
+		return
+	}
+	p := e.ensurePeer(name)
+	p.isRequested, p.address = true, address
+	p.reconcileState(now)
+}
+
+// Disconnect undoes Connect. The link closes once the peer does not need it either.
+func (e *Endpoint) Disconnect(now monotonic.Time, name string) {
+	if p := e.peers[name]; p != nil {
+		p.isRequested = false
+		p.reconcileState(now)
+	}
+}
+
+// Find returns the established link to the node name, whoever dialed it, or nil.
+func (e *Endpoint) Find(name string) *Link {
+	if p := e.peers[name]; p != nil {
+		return p.link
+	}
+	return nil
+}
+
+// Counters returns the current totals.
+func (e *Endpoint) Counters() Counters { return e.counters }
+
+// Close closes every link and accepts no new one. The next Flush notifies the peers.
+func (e *Endpoint) Close(now monotonic.Time) {
+	e.isClosed = true
+	for _, name := range slices.Sorted(maps.Keys(e.peers)) {
+		p := e.peers[name]
+		if p.accepting != nil {
+			p.accepting.discardState(now)
+		}
+		if p.link != nil {
+			p.link.Close(now, "node is stopping")
+		}
+		p.reconcileState(now)
+	}
+}
+
+func (e *Endpoint) allocateID() handshake.ConnectionID {
+	for {
+		if id := handshake.ConnectionID(e.random.Uint32()); e.links[id] == nil && e.dials[id] == nil {
+			return id
+		}
+	}
+}

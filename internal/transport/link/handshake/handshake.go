@@ -1,0 +1,203 @@
+// Package handshake authenticates two nodes in one round trip with
+// Noise_IX_25519_AESGCM_SHA256, and encrypts their packets afterwards.
+package handshake
+
+import (
+	"bytes"
+	"crypto/ecdh"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/flynn/noise"
+
+	"github.com/kernwick/kernwick/internal/model/codec"
+	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/transport/credit"
+	"github.com/kernwick/kernwick/internal/transport/link/frame"
+)
+
+const (
+	prologue    = "kernwick link v1"
+	prefixBytes = 5
+	keyBytes    = 32
+	// MinRequestBytes is the length of a request without its payload.
+	MinRequestBytes = prefixBytes + 2*keyBytes
+	// maxReasonBytes bounds the text of a rejection.
+	maxReasonBytes = 120
+)
+
+// ErrUnauthenticated is returned for a reply that fails decryption. The Attempt remains usable.
+var ErrUnauthenticated = errors.New("handshake reply failed authentication")
+
+// RejectionError is the answer of an authenticated peer that refuses the link.
+type RejectionError struct {
+	// Peer is the name of the responder.
+	Peer string
+	// Reason may be truncated.
+	Reason string
+}
+
+func (e *RejectionError) Error() string { return "rejected by " + e.Peer + ": " + e.Reason }
+
+// Local is this node's part in handshakes.
+type Local struct {
+	Credentials  *identity.Credentials
+	Capabilities *identity.Capabilities
+	Random       io.Reader
+	WallTime     func() time.Time
+	// staticKey is Credentials.PrivateKey, from the first handshake on.
+	staticKey *ecdh.PrivateKey
+}
+
+// Peer is what the other node presented.
+type Peer struct {
+	Certificate  identity.Certificate
+	Capabilities identity.Capabilities
+}
+
+func (l *Local) newState(isInitiator bool) (*noise.HandshakeState, error) {
+	if l.staticKey == nil {
+		var err error
+		if l.staticKey, err = ecdh.X25519().NewPrivateKey(l.Credentials.PrivateKey[:]); err != nil {
+			return nil, err
+		}
+	}
+	return noise.NewHandshakeState(noise.Config{
+		CipherSuite:   noise.NewCipherSuite(&x25519{keys: []*ecdh.PrivateKey{l.staticKey}}, noise.CipherAESGCM, noise.HashSHA256),
+		Pattern:       noise.HandshakeIX,
+		Initiator:     isInitiator,
+		Prologue:      []byte(prologue),
+		Random:        l.Random,
+		StaticKeypair: noise.DHKey{Private: l.Credentials.PrivateKey[:], Public: l.Credentials.Certificate.PublicKey[:]},
+	})
+}
+
+// appendHello appends the fields that start both payloads.
+func (l *Local) appendHello(buffer []byte, id ConnectionID) []byte {
+	return l.Capabilities.Append(l.Credentials.Certificate.Append(binary.BigEndian.AppendUint32(buffer, uint32(id))))
+}
+
+func readHello(reader *codec.Reader) (ConnectionID, Peer) {
+	var id [4]byte
+	copy(id[:], reader.Fixed(len(id)))
+	peer := Peer{Certificate: identity.ReadCertificate(reader), Capabilities: identity.ReadCapabilities(reader)}
+	return ConnectionID(binary.BigEndian.Uint32(id[:])), peer
+}
+
+func (l *Local) verifyPeer(peer *Peer, state *noise.HandshakeState) error {
+	if !bytes.Equal(state.PeerStatic(), peer.Certificate.PublicKey[:]) {
+		return fmt.Errorf("handshake key differs from the key in the certificate of %q", peer.Certificate.Name)
+	}
+	if peer.Capabilities.MaxFormat < message.FormatV1 || peer.Capabilities.BytesPerSecond == 0 {
+		return fmt.Errorf("capabilities with format %d and rate %d must have positive values",
+			peer.Capabilities.MaxFormat, peer.Capabilities.BytesPerSecond)
+	}
+	if err := peer.Certificate.Verify(l.Credentials.Authority, l.WallTime()); err != nil {
+		return fmt.Errorf("authentication failed: %w", err)
+	}
+	return nil
+}
+
+// Attempt is the initiator's side of one handshake.
+type Attempt struct {
+	// Datagram is the request. It may be sent several times.
+	Datagram []byte
+	local    *Local
+	state    *noise.HandshakeState
+}
+
+// Initiate starts a handshake whose reply and packets will carry id.
+func (l *Local) Initiate(id ConnectionID) (*Attempt, error) {
+	state, err := l.newState(true)
+	if err != nil {
+		return nil, err
+	}
+	request, _, _, err := state.WriteMessage(appendPrefix(nil, TypeRequest, 0), l.appendHello(nil, id))
+	return &Attempt{Datagram: request, local: l, state: state}, err
+}
+
+// Accepted is the result of a successful Attempt.
+type Accepted struct {
+	Peer    Peer
+	Session *Session
+	Grant   credit.Grant
+}
+
+// Finish processes a reply of at least HeaderBytes, which must come from the node expectedName.
+func (a *Attempt) Finish(reply []byte, expectedName string) (*Accepted, error) {
+	// The library does not restore its state after a reply that ends within the keys.
+	if len(reply) < prefixBytes+2*keyBytes+TagBytes {
+		return nil, ErrUnauthenticated
+	}
+	payload, sending, receiving, err := a.state.ReadMessage(nil, reply[prefixBytes:])
+	if err != nil {
+		return nil, ErrUnauthenticated
+	}
+	reader := codec.NewReader(payload)
+	remoteID, peer := readHello(&reader)
+	if err := errors.Join(reader.Err(), a.local.verifyPeer(&peer, a.state)); err != nil {
+		return nil, err
+	}
+	if peer.Certificate.Name != expectedName {
+		return nil, fmt.Errorf("the address belongs to %s, expected %s", peer.Certificate.Name, expectedName)
+	}
+	if !reader.Bool() {
+		return nil, &RejectionError{Peer: expectedName, Reason: reader.Text(maxReasonBytes)}
+	}
+	grant := frame.ReadGrantFields(&reader)
+	return &Accepted{Peer: peer, Session: newSession(remoteID, sending, receiving), Grant: grant}, reader.Err()
+}
+
+// RequestKey identifies the repetitions of one request: it is the initiator's ephemeral key.
+type RequestKey [keyBytes]byte
+
+// GetRequestKey returns the key of a request of at least MinRequestBytes.
+func GetRequestKey(request []byte) RequestKey { return RequestKey(request[prefixBytes:]) }
+
+// Request is the responder's side of one handshake. Anyone can replay a
+// request: only a packet that Session opens proves that the sender is Peer.
+type Request struct {
+	Peer     Peer
+	remoteID ConnectionID
+	local    *Local
+	state    *noise.HandshakeState
+}
+
+// ReadRequest parses a request of at least MinRequestBytes. It does no public-key operation.
+func (l *Local) ReadRequest(request []byte) (*Request, error) {
+	state, err := l.newState(false)
+	if err != nil {
+		return nil, err
+	}
+	payload, _, _, err := state.ReadMessage(nil, request[prefixBytes:])
+	if err != nil {
+		return nil, err
+	}
+	reader := codec.NewReader(payload)
+	remoteID, peer := readHello(&reader)
+	return &Request{Peer: peer, remoteID: remoteID, local: l, state: state}, reader.Err()
+}
+
+// Verify checks the peer's certificate and capabilities.
+func (r *Request) Verify() error { return r.local.verifyPeer(&r.Peer, r.state) }
+
+// Accept returns the reply that opens a link whose packets will carry id.
+func (r *Request) Accept(id ConnectionID, grant credit.Grant) ([]byte, *Session, error) {
+	payload := frame.AppendGrantFields(codec.AppendBool(r.local.appendHello(nil, id), true), grant)
+	reply, receiving, sending, err := r.state.WriteMessage(appendPrefix(nil, TypeReply, r.remoteID), payload)
+	if err != nil {
+		return nil, nil, err
+	}
+	return reply, newSession(r.remoteID, sending, receiving), nil
+}
+
+// Reject returns the reply that tells the initiator the reason.
+func (r *Request) Reject(reason string) ([]byte, error) {
+	payload := codec.AppendBytes(codec.AppendBool(r.local.appendHello(nil, 0), false), reason[:min(len(reason), maxReasonBytes)])
+	reply, _, _, err := r.state.WriteMessage(appendPrefix(nil, TypeReply, r.remoteID), payload)
+	return reply, err
+}

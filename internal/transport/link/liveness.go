@@ -1,0 +1,222 @@
+package link
+
+import (
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/transport/credit"
+	"github.com/kernwick/kernwick/internal/transport/link/frame"
+	"github.com/kernwick/kernwick/internal/transport/link/stream"
+)
+
+const (
+	// defaultKeepalive renews both leases: each PING also acknowledges the answer to the previous one.
+	defaultKeepalive = 600 * time.Millisecond
+	// leaseMargin is the remaining lease at which an idle link probes. It outlasts an outage of 400 ms.
+	leaseMargin = 750 * time.Millisecond
+	// The peer is silent after steadyProbeCount probe timeouts, within these bounds.
+	minSilence, maxSilence = 300 * time.Millisecond, time.Second
+	// steadyProbeCount is the number of probe timeouts before backoff starts. At 5%
+	// loss each way, four transmissions all go unanswered once in 10,000 times.
+	steadyProbeCount = 4
+	maxProbeInterval = 200 * time.Millisecond
+	// probeCost is the approximate cost of a packet with PING and ACK frames.
+	probeCost = 64
+)
+
+// liveness is the state behind leases, probes and IsResponsive.
+type liveness struct {
+	leaseExpiresAt  monotonic.Time
+	keepalive       time.Duration
+	lastElicitingAt monotonic.Time
+	// unansweredSince is the time of the first eliciting packet since the peer was last heard, or 0.
+	unansweredSince monotonic.Time
+	// probeCount counts probe timeouts since the last new acknowledgement.
+	probeCount int
+	// answeredAt is when the last acknowledgement that was due was sent.
+	answeredAt monotonic.Time
+	// isProbeDue lets the pending PING use the last reserve of the window.
+	isProbeDue bool
+	isSilent   bool
+}
+
+// checkLease closes the link if it may send no more.
+func (l *Link) checkLease(now monotonic.Time) {
+	if l.state < stateClosed && now >= l.leaseExpiresAt {
+		l.shutDown(now, "the lease lapsed without an acknowledgement")
+	}
+}
+
+func (l *Link) markHeard(now monotonic.Time) {
+	l.unansweredSince, l.endpoint.heardAt = 0, now
+	if l.isSilent {
+		l.setSilent(now, false)
+	}
+}
+
+func (l *Link) setSilent(now monotonic.Time, isSilent bool) {
+	l.isSilent = isSilent
+	if l.isFromLeaf() {
+		l.endpoint.budget.SetSilent(l.account, isSilent)
+	}
+	l.endpoint.handler.HandleResponsiveness(now, l)
+}
+
+// getSilenceDeadline excludes the time for which this node was stalled.
+func (l *Link) getSilenceDeadline() monotonic.Time {
+	if l.unansweredSince == 0 || l.isSilent {
+		return monotonic.Never
+	}
+	timeout := min(max(steadyProbeCount*l.rtt.ProbeTimeout(), minSilence), maxSilence)
+	return max(l.unansweredSince, l.endpoint.resumedAt).Add(timeout)
+}
+
+// getProbeDeadline returns the probe timeout or, if nothing awaits an acknowledgement, the next keepalive.
+func (l *Link) getProbeDeadline() monotonic.Time {
+	if l.isProbeDue {
+		return monotonic.Never
+	}
+	if l.flight.elicitingCount == 0 {
+		deadline := l.leaseExpiresAt.Add(-leaseMargin)
+		if l.keepalive > 0 {
+			deadline = min(deadline, l.lastElicitingAt.Add(l.keepalive))
+		}
+		return deadline
+	}
+	interval := l.rtt.ProbeTimeout()
+	if l.probeCount >= steadyProbeCount {
+		interval = max(interval, min(interval<<min(l.probeCount-steadyProbeCount+1, 8), maxProbeInterval))
+	}
+	// The probes that still fit the window must last for most of the lease.
+	remainingLease := l.leaseExpiresAt.Sub(l.lastElicitingAt)
+	if l.probeCount > 0 {
+		remainingCount := max((l.allowance.GetLimit(credit.Probe)-l.flight.bytes-l.getOvertakenCharge())/probeCost, 1)
+		interval = max(interval, remainingLease/time.Duration(2*remainingCount))
+	}
+	// A pause of the peer inflates the estimate, which must not postpone the probe beyond the lease.
+	return l.lastElicitingAt.Add(min(interval, max(remainingLease/2, maxProbeInterval)))
+}
+
+// getResumeDeadline aligns the pacing timers of a relay's links to leaves, so that they share wake-ups.
+func (l *Link) getResumeDeadline() monotonic.Time {
+	const granularity = monotonic.Time(time.Millisecond)
+	if l.resumeAt == monotonic.Never || l.Peer().Role != identity.Leaf {
+		return l.resumeAt
+	}
+	return (l.resumeAt + granularity - 1) / granularity * granularity
+}
+
+// updateTimer is called after every change of the link.
+func (l *Link) updateTimer(now monotonic.Time) {
+	deadline := monotonic.Never
+	switch l.state {
+	case stateHalfOpen:
+		deadline = l.leaseExpiresAt
+	case stateEstablished:
+		deadline = min(l.leaseExpiresAt, l.getResumeDeadline(), l.getProbeDeadline(), l.getSilenceDeadline())
+		// An overdue acknowledgement waits for credit, which comes with a packet or at resumeAt.
+		if l.ackDueAt > now {
+			deadline = min(deadline, l.ackDueAt)
+		}
+	case stateClosed:
+		deadline = l.lastReceivedAt.Add(credit.ReclaimDelay)
+	}
+	l.endpoint.timers.setDeadline(&l.timer, min(deadline, l.getReclaimDeadline()))
+}
+
+// getReclaimDeadline returns when the large window of a leaf's former primary is free for its successor.
+func (l *Link) getReclaimDeadline() monotonic.Time {
+	if l.state == stateDiscarded || !l.endpoint.budget.CanReclaimFullWindow(l.account) {
+		return monotonic.Never
+	}
+	return l.lastReceivedAt.Add(credit.FullWindowReclaimDelay)
+}
+
+// reclaimFullWindow closes a link whose stream data waits behind a hole, because that data takes space in the window too.
+func (l *Link) reclaimFullWindow(now monotonic.Time) {
+	for index := range l.receivers {
+		if l.receivers[index].HasHole() {
+			l.Close(now, "silent with incomplete stream data")
+			l.receivers[index] = stream.Receiver{}
+		}
+	}
+	l.endpoint.budget.ReclaimFullWindow(l.account)
+}
+
+func (l *Link) handleTimer(now monotonic.Time) {
+	l.scheduleFlush()
+	l.checkLease(now)
+	if now >= l.getReclaimDeadline() {
+		l.reclaimFullWindow(now)
+	}
+	if l.state == stateClosed && now >= l.lastReceivedAt.Add(credit.ReclaimDelay) {
+		l.discardState(now)
+	}
+	if l.state != stateEstablished {
+		return
+	}
+	if now >= l.resumeAt {
+		l.resumeAt = monotonic.Never
+	}
+	if now >= l.getProbeDeadline() {
+		l.startProbe(now)
+	}
+	l.scheduleLanes()
+	if now >= l.getSilenceDeadline() {
+		l.setSilent(now, true)
+	}
+}
+
+func (l *Link) startProbe(now monotonic.Time) {
+	l.pending |= frame.Ping
+	l.isProbeDue = true
+	if l.flight.elicitingCount == 0 {
+		return
+	}
+	l.endpoint.counters.ProbeTimeouts++
+	if l.probeCount++; l.probeCount == 1 {
+		l.resendOldestUrgentData(now)
+	}
+	if l.probeCount >= steadyProbeCount {
+		l.tryNextPath(now)
+	}
+}
+
+// resendOldestUrgentData repeats unacknowledged data that was sent through sentBy,
+// which saves the round trip that would prove its loss.
+func (l *Link) resendOldestUrgentData(sentBy monotonic.Time) {
+	var isResent [Safety + 1]bool
+	packets := l.flight.packets.Items()
+	for index := range packets {
+		packet := &packets[index]
+		if !packet.isResolved && packet.sentAt <= sentBy && packet.kinds.Has(frame.Stream) && packet.class <= Safety && !isResent[packet.class] {
+			messages := &l.lanes[packet.class].messages
+			messages.Resend(packet.chunk.offset, packet.streamBytes)
+			isResent[packet.class] = messages.ResendBytes() > 0
+		}
+	}
+}
+
+// finishFlush sends what data packets did not carry, and sets the timer.
+func (l *Link) finishFlush(now monotonic.Time) {
+	l.checkLease(now)
+	if l.failure != nil {
+		l.closeWithError(now, l.failure)
+	}
+	if uint64(l.flight.getNextNumber()) >= l.packetLimit {
+		l.Close(now, "the key has reached its packet limit")
+	}
+	if l.state == stateEstablished {
+		l.updateInterest(now)
+	}
+	switch l.state {
+	case stateEstablished:
+		for l.sendSignals(now) {
+		}
+		l.probeDirectPath(now)
+	case stateClosed:
+		l.sendClose(now)
+	}
+	l.updateTimer(now)
+}

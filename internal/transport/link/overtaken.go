@@ -1,0 +1,50 @@
+package link
+
+import (
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/transport/datagram"
+	"github.com/kernwick/kernwick/internal/transport/link/frame"
+)
+
+// overtakenPackets holds the credit of packets whose content was sent again because later packets overtook
+// them. Such a packet may only be late, so it can still take space in the peer's buffer.
+type overtakenPackets struct {
+	// packets ascend by number.
+	packets []overtakenPacket
+	bytes   int64
+}
+
+type overtakenPacket struct {
+	// expiresAt is when the network no longer holds the packet.
+	expiresAt monotonic.Time
+	number    uint32
+	cost      int32
+}
+
+func (o *overtakenPackets) addPacket(number uint32, packet *sentPacket) {
+	o.packets = append(o.packets, overtakenPacket{expiresAt: packet.sentAt.Add(datagram.MaxLifetime), number: number, cost: packet.cost})
+	o.bytes += int64(packet.cost)
+}
+
+// releasePackets frees the packets that ack covers, and those that had expired when an acknowledged packet was
+// sent at ackedSentAt. A timeout would not do: the packet may have reached the socket of a paused peer.
+func (o *overtakenPackets) releasePackets(ack *frame.Acknowledgement, ackedSentAt monotonic.Time) {
+	o.packets = slices.DeleteFunc(o.packets, func(packet overtakenPacket) bool {
+		isReleased := packet.expiresAt <= ackedSentAt ||
+			slices.ContainsFunc(ack.Ranges, func(numbers frame.Range) bool { return numbers.First <= packet.number && packet.number <= numbers.Last })
+		if isReleased {
+			o.bytes -= int64(packet.cost)
+		}
+		return isReleased
+	})
+}
+
+// getReleaseTime returns the time from which an acknowledged packet frees the oldest packet.
+func (o *overtakenPackets) getReleaseTime() monotonic.Time {
+	if len(o.packets) == 0 {
+		return monotonic.Never
+	}
+	return o.packets[0].expiresAt
+}

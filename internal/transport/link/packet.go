@@ -1,0 +1,180 @@
+package link
+
+import (
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/transport/link/frame"
+	"github.com/kernwick/kernwick/internal/transport/link/handshake"
+)
+
+const (
+	// noteOverheadBytes is the type and the longest length prefix of a NOTE frame.
+	noteOverheadBytes = 3
+	// A PING is added after a third of the window, or a sixth for bulk data, within these bounds. The lower
+	// bound exceeds a packet with only an ACK, which must not elicit another.
+	minAckRequestBytes, maxAckRequestBytes = 200, 64 << 10
+)
+
+// outgoingPacket is a packet under construction. Nothing changes until finishPacket,
+// except that appended notes and data leave their queues.
+type outgoingPacket struct {
+	sentPacket
+	// buffer is space for the header, followed by the frames.
+	buffer []byte
+}
+
+// getSize returns the size of the datagram if nothing is added.
+func (p *outgoingPacket) getSize() int { return len(p.buffer) + handshake.TagBytes }
+
+func (l *Link) newPacket() outgoingPacket {
+	return outgoingPacket{buffer: l.endpoint.output.reserveBuffer(l.size.Current())[:handshake.HeaderBytes]}
+}
+
+// getDueSignals returns the pending frames that justify a packet now.
+func (l *Link) getDueSignals() frame.Set {
+	signals := l.pending
+	if signals.Has(frame.Grant) && l.account.IsConfirmed() {
+		signals &^= frame.Grant
+	}
+	if signals.Has(frame.Confirm) && !l.allowance.CanConfirm(l.getOutstandingBytes()+l.flight.overtaken.bytes) {
+		signals &^= frame.Confirm
+	}
+	return signals
+}
+
+// startPacket writes the due signals and the reports into well under maxSize bytes.
+func (l *Link) startPacket(now monotonic.Time, maxSize int) outgoingPacket {
+	packet := l.newPacket()
+	packet.kinds = l.getDueSignals()
+	if packet.kinds.Has(frame.Ping) {
+		packet.buffer = frame.AppendPing(packet.buffer)
+	}
+	if packet.kinds.Has(frame.Confirm) {
+		packet.buffer = frame.AppendConfirm(packet.buffer, l.allowance.Grant.Generation)
+	}
+	if packet.kinds.Has(frame.Blocked) {
+		packet.buffer = frame.AppendBlocked(packet.buffer)
+	}
+	if packet.kinds.Has(frame.Interest) {
+		packet.buffer = frame.AppendInterest(packet.buffer, l.ownInterest)
+	}
+	l.appendReports(now, &packet, maxSize)
+	return packet
+}
+
+// appendReports writes what every packet repeats until the peer has it: the ACK, and
+// the grant. A sender that learns of an acknowledgement thus also learns of a lower rate.
+func (l *Link) appendReports(now monotonic.Time, packet *outgoingPacket, maxSize int) {
+	if !l.account.IsConfirmed() {
+		packet.kinds |= frame.Grant
+		packet.buffer = frame.AppendGrant(packet.buffer, l.account.Grant())
+	}
+	// A range takes at most 10 bytes, and usually 2.
+	spareBytes := maxSize - packet.getSize() - 2*maxChunkHeaderBytes
+	ack := &l.endpoint.outgoingAck
+	if l.received.BuildAck(now, ack, l.flight.ackedEnd, min(max(spareBytes/10, 1), frame.MaxAckRangeCount)) {
+		packet.kinds |= frame.Ack
+		packet.buffer = frame.AppendAck(packet.buffer, *ack)
+	}
+}
+
+// requestAck adds a PING to a packet of about size bytes if the delayed acknowledgement could stall a window.
+func (l *Link) requestAck(packet *outgoingPacket, size int, isDelayLimited bool) {
+	threshold := min(l.allowance.Grant.Window/3, maxAckRequestBytes)
+	if isDelayLimited {
+		threshold = min(threshold/2, l.delayWindow.Size()/4)
+		// The wait for an acknowledgement would exhaust the window. Under heavy jitter, each further one may report a false loss.
+		if charge := l.getOvertakenCharge(); l.flight.bytes+charge > l.allowance.Grant.Window*2/3 && l.rtt.ReorderWindow() < l.rtt.Base()*2/3 {
+			if threshold /= 2; charge > 0 {
+				threshold /= 3
+			}
+		}
+	}
+	if l.flight.unrequestedBytes+l.getCost(size) >= max(threshold, minAckRequestBytes) {
+		packet.addPing()
+	}
+}
+
+// protectLeafData adds a PING to a leaf's stream data, unless the relay is waiting for
+// this packet's acknowledgement and will therefore probe if the packet is lost.
+func (l *Link) protectLeafData(now monotonic.Time, packet *outgoingPacket) {
+	if l.isFromLeaf() && l.ackDueAt == monotonic.Never && l.answeredAt != now {
+		packet.addPing()
+	}
+}
+
+func (p *outgoingPacket) addPing() {
+	if !p.kinds.Has(frame.Ping) {
+		p.kinds |= frame.Ping
+		p.buffer = frame.AppendPing(p.buffer)
+	}
+}
+
+// getFirstNoteSize returns an upper bound on the frame of the first note that justifies a packet, or 0.
+func (l *Link) getFirstNoteSize() int {
+	if next := l.findDueNote(); next != nil {
+		return noteOverheadBytes + len(next.data)
+	}
+	return 0
+}
+
+func (l *Link) findDueNote() *note {
+	for index := range l.notes {
+		if next := &l.notes[index]; next.isUnsent && next.mode != NoteDeferred {
+			return next
+		}
+	}
+	return nil
+}
+
+func (l *Link) dropFirstNote() { l.findDueNote().isUnsent = false }
+
+// appendNotes adds the unsent notes with which the datagram stays within maxSize.
+func (l *Link) appendNotes(packet *outgoingPacket, maxSize int) {
+	for index := range l.notes {
+		next := &l.notes[index]
+		if !next.isUnsent || packet.getSize()+noteOverheadBytes+len(next.data) > maxSize {
+			continue
+		}
+		next.isUnsent = false
+		packet.buffer = frame.AppendNote(packet.buffer, next.data, next.mode == NoteEliciting)
+		if next.mode == NoteEliciting {
+			packet.kinds |= frame.ElicitingNote
+		}
+	}
+}
+
+// finishPacket encrypts the packet, charges it and sends it over destination.
+func (l *Link) finishPacket(now monotonic.Time, packet *outgoingPacket, destination path) {
+	e := l.endpoint
+	data := l.session.Seal(packet.buffer, l.flight.getNextNumber())
+	cost := l.getCost(len(data))
+	packet.sentAt, packet.size, packet.cost = now, int32(len(data)), int32(cost)
+	packet.isEliciting = packet.kinds.Has(getElicitingKinds(e.self.Role))
+	l.flight.addPacket(&packet.sentPacket)
+	l.allowance.Tokens.Take(now, cost)
+	l.pacer.Take(now, cost)
+	if packet.isDelayLimited() {
+		l.delayWindow.HandleSent(cost)
+	}
+	l.pending &^= packet.kinds
+	if l.ackDueAt != monotonic.Never {
+		l.answeredAt = now
+	}
+	l.ackDueAt, l.isAckPinned, l.isProbeDue = monotonic.Never, false, false
+	if packet.kinds.Has(frame.Confirm) {
+		l.allowance.Confirm()
+	}
+	if packet.isEliciting {
+		l.lastElicitingAt = now
+		if l.unansweredSince == 0 {
+			l.unansweredSince = now
+		}
+	}
+	if destination.isTunnel() {
+		e.sendThroughTunnel(l.peer.name, destination, data)
+		return
+	}
+	e.egress.Take(now, cost)
+	e.output.commitReservation(len(data))
+	e.emitDatagram(destination.address, data)
+}

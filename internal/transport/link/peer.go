@@ -1,0 +1,58 @@
+package link
+
+import (
+	"net/netip"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+)
+
+// peer is everything that an Endpoint keeps about one name.
+type peer struct {
+	endpoint *Endpoint
+	name     string
+	// address is where to dial. It is valid if the peer is or was needed.
+	address netip.AddrPort
+	// isRequested is true between Connect and Disconnect.
+	isRequested bool
+	// transitUntil is the end of the period in which another node's tunnel needs the link.
+	transitUntil monotonic.Time
+	// heldEnvelope is the latest envelope that waits for the link.
+	heldEnvelope []byte
+
+	// link is established and accepting is half-open. Either may be nil.
+	link, accepting *Link
+	// closed holds the links whose credit is not yet released.
+	closed []*Link
+	dialer dialer
+}
+
+func (e *Endpoint) ensurePeer(name string) *peer {
+	p := e.peers[name]
+	if p == nil {
+		p = &peer{endpoint: e, name: name}
+		p.dialer.timer.expire = p.sendRequest
+		e.peers[name] = p
+	}
+	return p
+}
+
+func (p *peer) isNeeded(now monotonic.Time) bool {
+	return (p.isRequested || now < p.transitUntil) && !p.endpoint.isClosed
+}
+
+// reconcileState dials, stops dialing, updates the link's interest or deletes p, as its state requires.
+func (p *peer) reconcileState(now monotonic.Time) {
+	switch {
+	case p.link != nil:
+		p.stopDialing()
+		p.link.updateInterest(now)
+	case p.isNeeded(now):
+		p.startDialing(now)
+	default:
+		p.stopDialing()
+		p.heldEnvelope = nil
+		if p.accepting == nil && len(p.closed) == 0 {
+			delete(p.endpoint.peers, p.name)
+		}
+	}
+}

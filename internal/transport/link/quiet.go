@@ -1,0 +1,31 @@
+package link
+
+import (
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/transport/datagram"
+)
+
+// markQuietDatagrams lets a leaf sleep until the last datagram of a burst of Normal data. sent is the
+// result of one turn of that lane. If the last datagram is lost, the probe wakes the leaf.
+func (l *Link) markQuietDatagrams(now monotonic.Time, sent []datagram.Datagram) {
+	if len(sent) == 0 || l.Peer().Role != identity.Leaf {
+		return
+	}
+	for index := range sent {
+		sent[index].IsQuiet = true
+	}
+	sent[len(sent)-1].IsQuiet = l.isBurstContinued(now)
+}
+
+// isBurstContinued reports whether more Normal data follows within pacingBurst, without an acknowledgement.
+func (l *Link) isBurstContinued(now monotonic.Time) bool {
+	if l.state != stateEstablished || l.resumeAt > now.Add(pacingBurst) || l.getOutstandingBytes() > l.allowance.Grant.Window/2 {
+		return false
+	}
+	lane := &l.lanes[Normal]
+	if lane.isAwake && lane.getQueuedBytes() == 0 {
+		l.produceData(now, Normal) // Only the handler knows whether it has more.
+	}
+	return lane.getQueuedBytes() > 0
+}

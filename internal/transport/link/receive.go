@@ -1,0 +1,182 @@
+package link
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/transport/link/frame"
+)
+
+const (
+	// ackDelay outlasts a device's fsync, so that its receipt carries the acknowledgement.
+	ackDelay = 20 * time.Millisecond
+	// ackGranularity aligns the acknowledgement timers of all links, so that they share wake-ups.
+	ackGranularity = monotonic.Time(4 * time.Millisecond)
+)
+
+var errLinkClosed = errors.New("link is closed")
+
+func (l *Link) handlePacket(now monotonic.Time, source path, data []byte) {
+	e := l.endpoint
+	plaintext, number, isAuthentic := l.session.Open(data)
+	if !isAuthentic {
+		e.countDrop(DropUnauthenticated)
+		return
+	}
+	// After a pause, the packets in the socket must not postpone the release of the peer's credit.
+	l.checkLease(now)
+	isFirst := l.received.IsEmpty()
+	isInOrder := isFirst || l.received.IsNewest(number-1)
+	if !l.received.Add(now, number, l.flight.getNextNumber()) {
+		e.countDrop(DropReplayed)
+		return
+	}
+	packet := &e.incoming
+	if err := packet.Parse(plaintext); err != nil {
+		e.countDrop(DropMalformed)
+		l.closeWithError(now, err)
+		return
+	}
+	l.scheduleFlush()
+	if l.state == stateClosed || packet.Kinds.Has(frame.Close) {
+		l.handleClosingPacket(now, packet)
+		return
+	}
+	l.lastReceivedAt, l.isAckPinned = now, l.isAckPinned || !isInOrder
+	if l.received.IsNewest(number) {
+		l.followPath(now, source)
+	}
+	if l.state == stateHalfOpen {
+		l.completeAccept(now)
+	}
+	if l.state != stateEstablished {
+		return
+	}
+	if isFirst {
+		l.peer.discardClosedLinks(now)
+	}
+	if err := l.handleFrames(now, packet); err != nil {
+		l.closeWithError(now, err)
+	}
+}
+
+// handleClosingPacket answers a CLOSE frame once, and repeats ours to a peer that has missed it.
+func (l *Link) handleClosingPacket(now monotonic.Time, packet *frame.Packet) {
+	switch {
+	case !packet.Kinds.Has(frame.Close):
+		l.pending = frame.Close
+	case l.state == stateEstablished:
+		l.Close(now, "closed by the peer: "+string(packet.Data))
+		l.closeReason = ""
+		l.releaseCredit(now)
+	default:
+		l.discardState(now)
+	}
+}
+
+func (l *Link) handleFrames(now monotonic.Time, packet *frame.Packet) error {
+	if packet.Kinds.Has(frame.Ping) {
+		l.ackDueAt = now
+		// With Normal stream data, a PING only keeps the window open. Any other is a probe or clocks the delay window.
+		l.isAckPinned = l.isAckPinned || !packet.Kinds.Has(frame.Stream) || Class(packet.StreamIndex) != Normal
+	} else if packet.Kinds.Has(getElicitingKinds(l.Peer().Role)) {
+		l.scheduleAck(now)
+	}
+	if packet.Kinds.Has(frame.Ack) {
+		if err := l.handleAck(now, &packet.Ack); err != nil {
+			return err
+		}
+	}
+	if packet.Kinds.Has(frame.Ping) && l.isFromLeaf() {
+		// The relay may be probing because the packet with our acknowledgement, and with a receipt, was lost.
+		l.resendOldestUrgentData(now.Add(-l.rtt.Smoothed() - l.rtt.ReorderWindow()))
+	}
+	l.handleCreditFrames(now, packet)
+	if packet.Kinds.Has(frame.Interest) {
+		l.peerInterest = max(l.peerInterest, packet.InterestSequence)
+	}
+	l.scheduleLanes()
+	l.markHeard(now)
+	for _, data := range packet.Notes {
+		if l.state != stateEstablished {
+			break
+		}
+		if err := l.endpoint.handler.HandleNote(now, l, data); err != nil {
+			return err
+		}
+	}
+	return l.handleData(now, packet)
+}
+
+// getElicitingKinds returns the frames that need a timely acknowledgement when a node of role sends them.
+// A leaf's stream data needs none: it is mostly receipts, and each answer would wake the device.
+func getElicitingKinds(role identity.Role) frame.Set {
+	if role == identity.Leaf {
+		return frame.Eliciting &^ frame.Stream
+	}
+	return frame.Eliciting
+}
+
+func (l *Link) isFromLeaf() bool { return l.endpoint.self.Role == identity.Leaf }
+
+func (l *Link) scheduleAck(now monotonic.Time) {
+	l.ackDueAt = min(l.ackDueAt, (now.Add(ackDelay)/ackGranularity+1)*ackGranularity)
+}
+
+// DeferAck tells the link that the peer's burst has ended and that an answer follows soon. The pending
+// acknowledgement then waits up to ackDelay for that answer, unless it answers a probe or reports a loss.
+func (l *Link) DeferAck(now monotonic.Time) {
+	if l.ackDueAt != monotonic.Never && !l.isAckPinned {
+		l.ackDueAt, l.isAckPinned = monotonic.Never, true
+		l.scheduleAck(now)
+	}
+}
+
+func (l *Link) handleCreditFrames(now monotonic.Time, packet *frame.Packet) {
+	if packet.Kinds.Has(frame.Grant) && l.allowance.Update(now, packet.Grant) {
+		l.pending |= frame.Confirm
+	}
+	if packet.Kinds.Has(frame.Confirm) {
+		l.endpoint.budget.Confirm(l.account, packet.ConfirmedGeneration)
+	}
+	if packet.Kinds.Has(frame.Blocked) {
+		l.endpoint.budget.ReportBlocked(now, l.account)
+	}
+}
+
+func (l *Link) handleData(now monotonic.Time, packet *frame.Packet) error {
+	l.endpoint.budget.RecordData(now, l.account, len(packet.Data), packet.Kinds.Has(frame.Chunk), l.RTT())
+	switch {
+	case l.state != stateEstablished:
+	case packet.Kinds.Has(frame.Chunk):
+		l.endpoint.handler.HandleChunk(now, l, packet.Transfer, packet.Offset, packet.Data)
+	case packet.Kinds.Has(frame.Stream):
+		class := Class(packet.StreamIndex)
+		duplicateBytes, err := l.receivers[class].Receive(packet.Offset, packet.Data, l.limits, func(data []byte) error {
+			return l.deliverMessage(now, class, data)
+		})
+		if l.receivers[class].HasHole() {
+			l.scheduleAck(now)
+		}
+		if class != Control && class != tunnelLane {
+			l.endpoint.counters.DuplicateStreamBytes += uint64(duplicateBytes)
+		}
+		if err != nil {
+			return fmt.Errorf("stream %d: %w", class, err)
+		}
+	}
+	return nil
+}
+
+func (l *Link) deliverMessage(now monotonic.Time, class Class, data []byte) error {
+	switch {
+	case l.state != stateEstablished:
+		return errLinkClosed
+	case class == tunnelLane:
+		return l.handleEnvelope(now, data)
+	}
+	return l.endpoint.handler.HandleMessage(now, l, class, data)
+}

@@ -1,0 +1,84 @@
+// Package recovery holds the parts of a link that react to loss and delay: the
+// record of received packets, the round-trip estimate, the delay-based window
+// and the detection of a path that drops large datagrams.
+package recovery
+
+import (
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+)
+
+const (
+	// MaxAckDelay is the longest time for which a receiver holds an acknowledgement.
+	MaxAckDelay = 25 * time.Millisecond
+
+	initialRTT = 100 * time.Millisecond
+	// timerGranularity is the least margin of a timeout.
+	timerGranularity = 2 * time.Millisecond
+	// basePeriod is how long the lowest sample is remembered, at least.
+	basePeriod = time.Minute
+	// inheritedBasePeriod is short, because the path may have become slower since the earlier link.
+	inheritedBasePeriod = 3 * time.Second
+)
+
+// RTT estimates the round-trip time, as in RFC 9002 section 5.
+type RTT struct {
+	latest, smoothed, variation time.Duration
+	// currentBase and previousBase are the lowest samples of two consecutive periods.
+	currentBase, previousBase time.Duration
+	periodEndsAt              monotonic.Time
+	// inheritedBase takes the place of previousBase in the first period, unless it is 0.
+	inheritedBase time.Duration
+}
+
+// NewRTT returns an estimate that the first sample replaces. A guess of 0 means unknown.
+func NewRTT(guess time.Duration) RTT {
+	if guess <= 0 {
+		guess = initialRTT
+	}
+	guess = min(guess, initialRTT)
+	return RTT{latest: guess, smoothed: guess, variation: guess / 4, currentBase: guess, previousBase: guess}
+}
+
+// AddSample adds a round-trip time that excludes the receiver's acknowledgement delay.
+func (r *RTT) AddSample(now monotonic.Time, sample time.Duration) {
+	if r.periodEndsAt == 0 {
+		inheritedBase := r.inheritedBase
+		*r = RTT{smoothed: sample, variation: sample / 4, currentBase: sample}
+		if inheritedBase > 0 {
+			r.previousBase, r.periodEndsAt = inheritedBase, now.Add(inheritedBasePeriod)
+		}
+	}
+	if now >= r.periodEndsAt {
+		r.previousBase, r.currentBase, r.periodEndsAt = r.currentBase, sample, now.Add(basePeriod)
+	}
+	r.latest, r.currentBase = sample, min(r.currentBase, sample)
+	r.variation += ((r.smoothed - sample).Abs() - r.variation) / 8
+	r.smoothed += (sample - r.smoothed) / 8
+}
+
+// InheritBase makes the base of an earlier link over the same path count for a short time after the first sample.
+func (r *RTT) InheritBase(base time.Duration) { r.inheritedBase = base }
+
+// Restart lets the next sample replace the estimate, because the path has changed.
+func (r *RTT) Restart() { r.periodEndsAt = 0 }
+
+// Latest returns the last sample.
+func (r *RTT) Latest() time.Duration { return r.latest }
+
+// Smoothed returns the moving average.
+func (r *RTT) Smoothed() time.Duration { return r.smoothed }
+
+// Base returns the round-trip time with empty queues.
+func (r *RTT) Base() time.Duration { return min(r.currentBase, r.previousBase) }
+
+// ProbeTimeout returns the time after which an acknowledgement is overdue.
+func (r *RTT) ProbeTimeout() time.Duration {
+	return r.smoothed + max(4*r.variation, timerGranularity) + MaxAckDelay
+}
+
+// ReorderWindow returns by how much one packet may plausibly be slower than another.
+func (r *RTT) ReorderWindow() time.Duration {
+	return max(r.Base()/4, min(4*r.variation, r.smoothed), timerGranularity)
+}

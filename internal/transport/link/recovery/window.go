@@ -1,0 +1,139 @@
+package recovery
+
+import (
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+)
+
+const (
+	targetQueueDelay = 5 * time.Millisecond
+	// promotedQueueDelay is added for data that a closure waits for, so that other links' windows yield to it.
+	promotedQueueDelay = 8 * time.Millisecond
+	maxJitterAllowance = 20 * time.Millisecond
+	// minRoundSampleCount is the least number of samples whose minimum can shrink the window.
+	minRoundSampleCount = 4
+	// idleTimeout is the time without data after which the window restarts: other links may now use the path.
+	idleTimeout = 500 * time.Millisecond
+	// overloadLossCount is the least number of packets lost in a round that counts as overload rather than noise.
+	overloadLossCount = 8
+)
+
+// DelayWindow limits bulk bytes in flight so that they build only a short queue
+// in the network. Like LEDBAT, it compares the round-trip time with its base.
+// One fast sample proves that the queue is short, so the window grows on single
+// samples and shrinks only on the minimum of a round, which filters out jitter.
+type DelayWindow struct {
+	datagramBytes, initialBytes int64
+	// transmissionTime is what a full datagram adds to the base, which small ones measure.
+	transmissionTime    time.Duration
+	size, inFlight      int64
+	isSlowStart         bool
+	activeAt, limitedAt monotonic.Time
+	round               delayRound
+}
+
+type delayRound struct {
+	startedAt                          monotonic.Time
+	minSample                          time.Duration
+	sampleCount, ackedCount, lostCount int
+}
+
+// NewDelayWindow returns a window that starts at initialCount datagrams and never falls below one.
+func NewDelayWindow(datagramBytes, initialCount, bytesPerSecond int64) DelayWindow {
+	initialBytes := datagramBytes * initialCount
+	return DelayWindow{
+		datagramBytes: datagramBytes, initialBytes: initialBytes, size: initialBytes, isSlowStart: true,
+		transmissionTime: time.Duration(datagramBytes * int64(time.Second) / bytesPerSecond),
+	}
+}
+
+// Size returns the window in bytes.
+func (w *DelayWindow) Size() int64 { return w.size }
+
+// Admit reports whether another packet may be sent, and notes the demand if not.
+func (w *DelayWindow) Admit(now monotonic.Time) bool {
+	if w.inFlight == 0 && now.Sub(w.activeAt) > idleTimeout {
+		w.size, w.isSlowStart, w.round = w.initialBytes, true, delayRound{startedAt: now}
+	}
+	w.activeAt = now
+	if w.inFlight+w.datagramBytes <= w.size {
+		return true
+	}
+	w.limitedAt = now
+	return false
+}
+
+// HandleSent adds a packet of size bytes.
+func (w *DelayWindow) HandleSent(size int64) { w.inFlight += size }
+
+// HandleAcked removes an acknowledged packet of size bytes.
+func (w *DelayWindow) HandleAcked(size int64) {
+	w.inFlight -= size
+	w.round.ackedCount++
+}
+
+// HandleLost removes a lost packet of size bytes.
+func (w *DelayWindow) HandleLost(size int64) {
+	w.inFlight -= size
+	w.round.lostCount++
+}
+
+// Urgency says how a window's data relates to closures.
+type Urgency uint8
+
+const (
+	// BesideClosures means that the node sends closures, which must find the queue short.
+	BesideClosures Urgency = iota
+	// WithoutClosures means that it has sent none lately. The window then opens faster.
+	WithoutClosures
+	// BeforeClosure means that a closure waits for the data.
+	BeforeClosure
+)
+
+// Adjust takes the round-trip sample of an acknowledgement that covered ackedBytes of this window.
+func (w *DelayWindow) Adjust(now monotonic.Time, sample time.Duration, rtt *RTT, ackedBytes int64, urgency Urgency) {
+	// Jitter looks like a queue. Its allowance is bounded, because a queue also causes jitter.
+	target := targetQueueDelay + w.transmissionTime + min(2*rtt.variation, maxJitterAllowance)
+	if urgency == BeforeClosure {
+		target += promotedQueueDelay
+	}
+	if queueDelay := sample - rtt.Base(); queueDelay < target && now.Sub(w.limitedAt) <= 2*sample+MaxAckDelay {
+		w.increaseWindow(ackedBytes, queueDelay < target/2 || w.isSlowStart && urgency == WithoutClosures)
+	}
+	if now.Add(-sample) < w.round.startedAt {
+		return // The packet was sent before the last change.
+	}
+	if w.round.sampleCount == 0 || sample < w.round.minSample {
+		w.round.minSample = sample
+	}
+	w.round.sampleCount++
+	isFarAboveTarget := w.round.sampleCount >= 2 && w.round.minSample > rtt.Base()+4*target
+	if w.round.sampleCount >= minRoundSampleCount || isFarAboveTarget {
+		w.finishRound(now, rtt.Base()+target)
+	}
+}
+
+func (w *DelayWindow) increaseWindow(ackedBytes int64, isQueueEmpty bool) {
+	switch additive := w.datagramBytes * ackedBytes / w.size; {
+	case w.isSlowStart && isQueueEmpty:
+		w.size += ackedBytes
+	case w.isSlowStart || isQueueEmpty:
+		w.size += max(ackedBytes/4, additive)
+	default:
+		w.size += additive
+	}
+}
+
+func (w *DelayWindow) finishRound(now monotonic.Time, targetRTT time.Duration) {
+	factor := 1.0
+	if w.round.lostCount >= overloadLossCount && w.round.lostCount*4 > w.round.ackedCount {
+		factor = 0.5 // The queue overflows before it reaches the target delay.
+	} else if w.round.minSample > targetRTT {
+		factor = max(0.5, 0.95*float64(targetRTT)/float64(w.round.minSample))
+	}
+	if factor < 1 {
+		w.size, w.isSlowStart = max(int64(float64(w.size)*factor), w.datagramBytes), false
+	}
+	w.round = delayRound{startedAt: now}
+}

@@ -1,0 +1,172 @@
+package link
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/transport/credit"
+	"github.com/kernwick/kernwick/internal/transport/datagram"
+	"github.com/kernwick/kernwick/internal/transport/link/frame"
+)
+
+const (
+	// tunnelLane is the stream that carries the datagrams of other links. The handler never sees it.
+	tunnelLane = ClassCount
+	laneCount  = frame.StreamCount
+
+	// burstDatagramCount is the most that one link sends before the next has its turn.
+	burstDatagramCount = 16
+	// maxPromotedRunLength is the number of Promoted packets after which waiting Normal data gets one. A
+	// promoted patch would otherwise block the normal messages of every other sender for as long as it takes.
+	maxPromotedRunLength = 2
+	// maxFlushDatagramCount and maxFlushTurnCount bound one Flush, so that input is not kept waiting.
+	maxFlushDatagramCount = 256
+	maxFlushTurnCount     = 4096
+	// stallThreshold is the lateness of Flush from which the node counts as having been paused.
+	stallThreshold = 100 * time.Millisecond
+)
+
+// laneOrder lists the lanes by priority. A tunnel may carry safety data, and its inner link paces the rest.
+var laneOrder = [laneCount]Class{Control, Safety, tunnelLane, Promoted, Normal, Bulk}
+
+func (c Class) getTier() credit.Tier {
+	if c <= Safety || c == tunnelLane {
+		return credit.Urgent
+	}
+	return credit.Ordinary
+}
+
+func (c Class) isDelayLimited() bool { return c == Promoted || c == Bulk }
+
+// output holds the result of one Flush.
+type output struct {
+	datagrams []datagram.Datagram
+	// arena holds the data of the packets in datagrams.
+	arena []byte
+}
+
+// reserveBuffer returns an empty slice with the capacity for a datagram of size bytes.
+func (o *output) reserveBuffer(size int) []byte {
+	if cap(o.arena)-len(o.arena) < size {
+		o.arena = make([]byte, 0, 2*cap(o.arena)+size) // Earlier datagrams keep the old array.
+	}
+	return o.arena[len(o.arena):]
+}
+
+// commitReservation protects the first size bytes of the last reservation until the next Flush.
+func (o *output) commitReservation(size int) { o.arena = o.arena[:len(o.arena)+size] }
+
+func (e *Endpoint) emitDatagram(address netip.AddrPort, data []byte) {
+	e.counters.SentDatagrams++
+	e.counters.SentBytes += uint64(len(data))
+	e.output.datagrams = append(e.output.datagrams, datagram.Datagram{Address: address, Data: data})
+}
+
+// Flush runs the expired timers and returns the datagrams to send at once, which
+// are valid until the next Flush. It must be called after every other call, and at deadline.
+func (e *Endpoint) Flush(now monotonic.Time) (datagrams []datagram.Datagram, deadline monotonic.Time) {
+	e.output = output{datagrams: e.output.datagrams[:0], arena: e.output.arena[:0]}
+	for _, reply := range e.replies {
+		e.emitDatagram(reply.Address, reply.Data)
+	}
+	e.replies = e.replies[:0]
+	if now.Sub(e.deadline) > stallThreshold {
+		e.resumedAt = now
+	}
+	e.timers.expireTimers(now)
+	e.checkCertificates(now)
+	for isFirst := true; isFirst || e.touched.Len() > 0; isFirst = false {
+		e.reportClosedLinks(now)
+		e.budget.Advance(now)
+		deadline = e.sendReadyLanes(now)
+		for range e.touched.Len() {
+			link := e.touched.Pop()
+			link.isTouched = false
+			link.finishFlush(now)
+		}
+		if deadline <= now {
+			break
+		}
+	}
+	e.deadline = max(min(deadline, e.timers.getDeadline(), e.budget.GetDeadline()), now)
+	return e.output.datagrams, e.deadline
+}
+
+// sendReadyLanes serves lanes by strict priority and links in rotation. It returns when it must be called again.
+func (e *Endpoint) sendReadyLanes(now monotonic.Time) monotonic.Time {
+	for range maxFlushTurnCount {
+		class, isFound := e.findReadyLane()
+		switch {
+		case !isFound:
+			return monotonic.Never
+		case len(e.output.datagrams) >= maxFlushDatagramCount:
+			return now
+		case class.getTier() == credit.Ordinary && e.egress.Level(now) <= 0:
+			return e.egress.FindRefillTime(e.egress.Capacity() / 2)
+		}
+		link, firstIndex := e.ready[class].Pop(), len(e.output.datagrams)
+		maySendMore := link.sendBurst(now, class)
+		if class == Normal {
+			link.markQuietDatagrams(now, e.output.datagrams[firstIndex:])
+		}
+		if maySendMore {
+			e.ready[class].Push(link)
+		} else {
+			lane := &link.lanes[class]
+			lane.isReady, lane.wasBlocked = false, lane.hasData()
+		}
+		link.scheduleFlush()
+	}
+	return now
+}
+
+func (e *Endpoint) findReadyLane() (Class, bool) {
+	for _, class := range laneOrder {
+		if e.ready[class].Len() > 0 {
+			return class, true
+		}
+	}
+	return 0, false
+}
+
+// sendBurst takes one turn, and reports whether the lane may be able to send more.
+func (l *Link) sendBurst(now monotonic.Time, class Class) bool {
+	for range burstDatagramCount {
+		if class == Promoted && l.promotedRunLength >= maxPromotedRunLength && l.lanes[Normal].hasData() && l.sendData(now, Normal) {
+			continue
+		}
+		if !l.sendData(now, class) {
+			return false
+		}
+		if class.getTier() == credit.Ordinary && l.endpoint.egress.Level(now) <= 0 {
+			break
+		}
+	}
+	return true
+}
+
+// scheduleFlush makes the next Flush call finishFlush.
+func (l *Link) scheduleFlush() {
+	if !l.isTouched {
+		l.isTouched = true
+		l.endpoint.touched.Push(l)
+	}
+}
+
+func (l *Link) scheduleLane(class Class) {
+	if lane := &l.lanes[class]; !lane.isReady {
+		lane.isReady = true
+		l.endpoint.ready[class].Push(l)
+	}
+	l.scheduleFlush()
+}
+
+// scheduleLanes retries the lanes that were blocked.
+func (l *Link) scheduleLanes() {
+	for class := range Class(laneCount) {
+		if l.lanes[class].hasData() {
+			l.scheduleLane(class)
+		}
+	}
+}

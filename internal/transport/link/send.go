@@ -1,0 +1,189 @@
+package link
+
+import (
+	"encoding/binary"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/transport/credit"
+	"github.com/kernwick/kernwick/internal/transport/link/frame"
+	"github.com/kernwick/kernwick/internal/transport/link/handshake"
+)
+
+const (
+	// maxChunkHeaderBytes is the longest header of a CHUNK frame, and so of any data frame.
+	maxChunkHeaderBytes = 1 + 2*binary.MaxVarintLen64
+	// maxProduceCount bounds the calls of Handler.Produce that fill one packet.
+	maxProduceCount = 32
+	// Safety data is sent twice while the link has lost one of its last lossMemory
+	// packets, unless more than maxRepeatedBacklog bytes wait behind it.
+	lossMemory         = 1000
+	maxRepeatedBacklog = 2400
+	// maxTripledBytes bounds a leaf's receipt that is sent three times after a loss. A lost one is slow to repair, and a copy takes little airtime.
+	maxTripledBytes     = 300
+	maxCloseReasonBytes = 100
+)
+
+// sendData sends one packet of class. It reports whether another call may make progress.
+func (l *Link) sendData(now monotonic.Time, class Class) bool {
+	lane := &l.lanes[class]
+	if l.state != stateEstablished {
+		return false
+	}
+	if lane.getQueuedBytes() == 0 {
+		if !lane.isAwake || l.admitData(now, class, l.getMaxSize()) == 0 {
+			return false
+		}
+		l.produceData(now, class)
+		if l.state != stateEstablished || lane.getQueuedBytes() == 0 {
+			return l.state == stateEstablished && lane.isAwake
+		}
+	}
+	maxSize := l.getMaxSize()
+	packet := l.startPacket(now, maxSize)
+	size := min(packet.getSize()+1+maxChunkHeaderBytes+lane.getQueuedBytes(), maxSize)
+	admittedSize := l.admitData(now, class, l.getLeastSize(class, packet.getSize(), size))
+	if admittedSize == 0 {
+		return false
+	}
+	packet.class = class
+	limit := min(admittedSize, maxSize)
+	l.requestAck(&packet, size, class.isDelayLimited())
+	l.protectLeafData(now, &packet)
+	l.appendNotes(&packet, packet.getSize()+limit-size) // Notes get only the space that the data leaves.
+	if messages := &lane.messages; messages.ResendBytes() > 0 || messages.UnsentBytes() > 0 {
+		l.appendStream(&packet, limit)
+	} else {
+		lane.appendChunk(&packet, limit)
+	}
+	l.finishPacket(now, &packet, l.path)
+	l.chargeBulkLimits(now, &packet.sentPacket)
+	switch class {
+	case Promoted:
+		l.promotedRunLength++
+	case Normal:
+		l.promotedRunLength = 0
+	}
+	return true
+}
+
+// produceData asks the handler for data until the lane can fill a packet.
+func (l *Link) produceData(now monotonic.Time, class Class) {
+	lane := &l.lanes[class]
+	for range maxProduceCount {
+		lane.isAwake = false
+		if !l.endpoint.handler.Produce(now, l, class) {
+			return
+		}
+		lane.isAwake = true
+		if l.state != stateEstablished || lane.getQueuedBytes() >= l.getMaxSize()*3/4 {
+			return
+		}
+	}
+}
+
+func (l *Link) appendStream(packet *outgoingPacket, maxSize int) {
+	messages := &l.lanes[packet.class].messages
+	isNew, offset := messages.ResendBytes() == 0, messages.GetNextOffset()
+	packet.buffer = frame.AppendStreamHeader(packet.buffer, uint8(packet.class), offset)
+	data := messages.Take(maxSize - packet.getSize())
+	packet.buffer = append(packet.buffer, data...)
+	packet.kinds |= frame.Stream
+	packet.chunk.offset, packet.streamBytes = offset, len(data)
+	lane := &l.lanes[packet.class]
+	if isNew {
+		lane.copyCount = l.chooseCopyCount(packet)
+	}
+	if lane.copyCount > 0 {
+		lane.copyCount--
+		messages.Resend(offset, len(data))
+	}
+}
+
+// chooseCopyCount returns how many more times the new stream data of packet is sent at once.
+func (l *Link) chooseCopyCount(packet *outgoingPacket) int {
+	switch {
+	case packet.class != Safety || !l.hasLeaf() || l.lanes[Safety].messages.UnsentBytes() > maxRepeatedBacklog:
+		return 0
+	case !l.isFromLeaf() && l.isSafetyWindowLimited():
+		return 0
+	case l.flight.getNextNumber()-l.flight.lastLostNumber >= lossMemory:
+		return 0
+	case l.isFromLeaf() && l.flight.lastLostNumber > 0 && packet.streamBytes <= maxTripledBytes:
+		return 2
+	}
+	return 1
+}
+
+// isSafetyWindowLimited reports whether a copy would take the place of waiting safety data, as after a failover.
+func (l *Link) isSafetyWindowLimited() bool {
+	lane := &l.lanes[Safety]
+	return lane.wasBlocked && 3*int64(lane.messages.BufferedBytes()) > l.allowance.GetLimit(credit.Urgent)
+}
+
+func (l *lane) appendChunk(packet *outgoingPacket, maxSize int) {
+	queue := &l.lostChunks
+	if queue.Len() == 0 {
+		queue = &l.chunks
+	}
+	next := &queue.Items()[0]
+	packet.buffer = frame.AppendChunkHeader(packet.buffer, next.transfer, next.offset)
+	length := min(len(next.data), maxSize-packet.getSize())
+	packet.buffer = append(packet.buffer, next.data[:length]...)
+	packet.kinds |= frame.Chunk
+	packet.chunk = chunk{transfer: next.transfer, offset: next.offset, data: next.data[:length]}
+	l.chunkBytes -= length
+	if next.offset, next.data = next.offset+uint64(length), next.data[length:]; len(next.data) == 0 {
+		queue.Drop(1)
+	}
+}
+
+// sendSignals sends a packet without data if one is due, and reports whether it did.
+func (l *Link) sendSignals(now monotonic.Time) bool {
+	noteSize := l.getFirstNoteSize()
+	isSignalDue := l.getDueSignals() != 0 || l.ackDueAt <= now
+	if !isSignalDue && noteSize == 0 {
+		return false
+	}
+	packet := l.startPacket(now, l.getMaxSize())
+	size, tier := packet.getSize()+1, credit.Signal
+	if l.isProbeDue {
+		tier = credit.Probe
+	} else if !isSignalDue {
+		size += noteSize
+	}
+	if size > l.getMaxNoteSize() && !isSignalDue {
+		l.dropFirstNote()
+		return true
+	}
+	admittedSize := l.admitPacket(now, tier, l.flight.bytes, size)
+	if admittedSize == 0 {
+		return tier != credit.Probe && l.isProbeDue
+	}
+	l.requestAck(&packet, size, false)
+	if tier == credit.Probe {
+		admittedSize -= int(l.allowance.GetLimit(credit.Probe) - l.allowance.GetLimit(credit.Signal))
+	}
+	l.appendNotes(&packet, min(admittedSize, l.size.Current()))
+	l.finishPacket(now, &packet, l.path)
+	return true
+}
+
+// getMaxNoteSize returns the largest datagram that a note can ever be sent in under the current grant.
+func (l *Link) getMaxNoteSize() int {
+	return int(min(int64(l.size.Current()), l.allowance.Grant.Burst()-l.getCost(0)))
+}
+
+// sendClose sends a CLOSE frame if one is pending and the grant allows it.
+func (l *Link) sendClose(now monotonic.Time) {
+	if !l.pending.Has(frame.Close) {
+		return
+	}
+	const minSize = handshake.HeaderBytes + 1 + handshake.TagBytes
+	if admittedSize := l.admitPacket(now, credit.Probe, l.flight.bytes, minSize); admittedSize > 0 {
+		packet := l.newPacket()
+		reasonLength := min(len(l.closeReason), maxCloseReasonBytes, admittedSize-minSize)
+		packet.buffer, packet.kinds = frame.AppendClose(packet.buffer, l.closeReason[:reasonLength]), frame.Close
+		l.finishPacket(now, &packet, l.path)
+	}
+	l.pending = 0
+}

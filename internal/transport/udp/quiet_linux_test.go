@@ -1,0 +1,78 @@
+package udp
+
+import (
+	"errors"
+	"net/netip"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kernwick/kernwick/internal/transport/datagram"
+)
+
+func TestQuietDatagramsWaitForTheNextPlainOne(t *testing.T) {
+	for _, address := range []netip.AddrPort{loopback, {}, netip.AddrPortFrom(netip.IPv6Loopback(), 0)} {
+		t.Run(address.String(), func(t *testing.T) {
+			receiver, err := Listen(Config{Address: address, BufferBytes: 64 << 10, IgnoresQuietArrivals: true})
+			if err != nil && address.Addr().Is6() {
+				t.Skip("the machine has no IPv6:", err)
+			} else if err != nil {
+				t.Fatal(err)
+			}
+			defer receiver.Close()
+			destination := receiver.Address()
+			if !address.IsValid() {
+				destination = netip.AddrPortFrom(loopback.Addr(), destination.Port())
+			}
+			sender := openSocket(t, address, 64<<10)
+			quiet := []datagram.Datagram{{Address: destination, Data: []byte("1"), IsQuiet: true}, {Address: destination, Data: []byte("2"), IsQuiet: true}}
+
+			sender.Send(quiet)
+			deadline := time.Now().Add(20 * time.Millisecond)
+			if batch, err := receiver.Receive(deadline); err != nil || len(batch) != 2 || time.Now().Before(deadline) {
+				t.Fatalf("Receive = %v, %v, %s before its deadline; expected both datagrams at the deadline", batch, err, time.Until(deadline))
+			}
+
+			sender.Send(append(quiet, datagram.Datagram{Address: destination, Data: []byte("3")}))
+			var actual []string
+			for _, received := range receiveAll(t, receiver, 3) {
+				actual = append(actual, string(received.Data))
+			}
+			if expected := []string{"1", "2", "3"}; !slices.Equal(actual, expected) {
+				t.Errorf("received %q, expected %q", actual, expected)
+			}
+		})
+	}
+}
+
+func TestQuietSocketDoesNotShareItsPortWithAnotherNode(t *testing.T) {
+	config := Config{Address: loopback, BufferBytes: 64 << 10, IgnoresQuietArrivals: true}
+	first, err := Listen(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer first.Close()
+	config.Address = first.Address()
+	if _, err := Listen(config); !errors.Is(err, syscall.EADDRINUSE) {
+		t.Errorf("the second Listen returned %v, expected EADDRINUSE", err)
+	}
+}
+
+func TestQuietDatagramsShareTheQueueOfPlainOnes(t *testing.T) {
+	// The default priomap of tc-prio(8), which pfifo_fast and fq use too.
+	bandByPriority := [...]int{1, 2, 2, 2, 1, 2, 0, 0}
+	socket := openSocket(t, loopback, 64<<10)
+	if err := unix.SetsockoptInt(socket.descriptor, unix.IPPROTO_IP, unix.IP_TOS, quietCodePoint<<2); err != nil {
+		t.Fatal(err)
+	}
+	priority, err := unix.GetsockoptInt(socket.descriptor, unix.SOL_SOCKET, unix.SO_PRIORITY)
+	if err != nil {
+		t.Skip("the kernel does not report priorities:", err)
+	}
+	if actual, expected := bandByPriority[priority], bandByPriority[0]; actual != expected {
+		t.Errorf("DSCP %d has priority %d in band %d, expected band %d", quietCodePoint, priority, actual, expected)
+	}
+}

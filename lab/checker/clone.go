@@ -1,0 +1,48 @@
+package checker
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kernwick/kernwick/lab/scenario"
+)
+
+const (
+	// cloneDetectionTime is how long a robot and its clone must both run before the ledger has to know of that.
+	cloneDetectionTime = 4 * time.Second
+	// cloneRecoveryTime is how long after the end of its clone a node still counts as unhealthy.
+	cloneRecoveryTime = 15 * time.Second
+)
+
+// extendClone adds the time for which the ledger goes on ignoring the real node. If that restarted
+// beside the clone, the ledger takes it for the copy until it restarts once more.
+func extendClone(clone Fault, faults []Fault) *Fault {
+	if clone.End == Never || slices.ContainsFunc(faults, func(other Fault) bool {
+		return other.Action.KillsNode() && other.Overlaps(clone.Interval) && slices.Contains(other.Nodes, clone.Nodes[0])
+	}) {
+		clone.End = Never
+	} else {
+		clone.End += cloneRecoveryTime
+	}
+	return &clone
+}
+
+// hasUndetectableClone reports whether a clone of node, started before at, could not be told from
+// a restart: the real node or the ledger was silent at first, or the real node restarted beside it.
+func (h *health) hasUndetectableClone(node int, at time.Duration) bool {
+	return slices.ContainsFunc(h.nodeFaults[node], func(clone *Fault) bool {
+		if clone.Action != scenario.ActionClone || clone.Start > at {
+			return false
+		}
+		window := Interval{clone.Start - HealthMargin, clone.Start + cloneDetectionTime}
+		return h.outages[h.scenario.Nodes[node].SiteIndex].overlaps(window) || h.hasFault(node, clone.Interval, scenario.Action.KillsNode) ||
+			slices.ContainsFunc(h.nodeFaults[node], func(other *Fault) bool { return other != clone && other.Overlaps(window) })
+	})
+}
+
+// hasClone reports whether a clone of node ran during window.
+func (h *health) hasClone(node int, window Interval) bool {
+	return slices.ContainsFunc(h.nodeFaults[node], func(fault *Fault) bool {
+		return fault.Action == scenario.ActionClone && window.Overlaps(Interval{fault.Start, fault.UndoneAt})
+	})
+}

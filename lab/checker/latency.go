@@ -1,0 +1,110 @@
+package checker
+
+import (
+	"time"
+
+	"github.com/kernwick/kernwick/lab/scenario"
+)
+
+// NoNode is the Delay.Node of a message without a healthy device.
+const NoNode = -1
+
+// Delay is the time from a scheduled publish until the client saw the last of some healthy devices confirmed.
+type Delay struct {
+	// Duration is Never for a miss.
+	Duration time.Duration
+	// Node is the last device, or NoNode if none was healthy.
+	Node int
+}
+
+func (d *Delay) recordLonger(duration time.Duration, node int) {
+	if d.Node == NoNode || duration > d.Duration {
+		*d = Delay{duration, node}
+	}
+}
+
+// Sample has the latencies of one scheduled publish.
+type Sample struct {
+	// Publish indexes Plan.Publishes.
+	Publish int
+	// ID is empty if the publish was rejected or timed out. Rejection is set in the first case.
+	ID        string
+	Rejection string
+	// Required is over the healthy required devices, and Targets over all healthy targets.
+	Required, Targets Delay
+	// Recovery is over the required devices that were paused when the message was accepted, and confirmed it
+	// without another fault. Its duration runs from the end of the pause.
+	Recovery Delay
+	// Acceptance is the time until the publish returned, and Completion until the outcome was complete. Both may be Never.
+	Acceptance, Completion time.Duration
+}
+
+// measureLatency finds the last healthy device of the message. A device that
+// lacks the message's format is refused by design, and has no latency.
+func (m *messageCheck) measureLatency() {
+	sample := Sample{
+		Publish: m.publish.Index, ID: m.id, Rejection: m.record.Rejection,
+		Required: Delay{Node: NoNode}, Targets: Delay{Node: NoNode}, Recovery: Delay{Node: NoNode},
+		Acceptance: Never, Completion: m.measureTo(m.completedAt),
+	}
+	if m.id != "" {
+		sample.Acceptance = m.measureTo(m.End)
+	}
+	for offset, site := range m.sites {
+		for member, node := range m.listNodes(m.firstSite+offset, site.targets.possible) {
+			seen := &m.peers[node]
+			window := Interval{m.publish.At - HealthMargin, min(seen.settledAt, m.timeline.End)}
+			if m.record.Rejection != "" {
+				window.End = m.End
+			}
+			if m.scenario.Nodes[node].Class.MaxFormat < m.traffic.MinFormat {
+				continue
+			}
+			if !m.health.isHealthy(node, m.senderSite, window) {
+				if delay, isRecovery := m.measureRecovery(node); isRecovery && site.required.possible.Contains(member) {
+					sample.Recovery.recordLonger(delay, node)
+				}
+				continue
+			}
+			delay := m.measureTo(seen.settledAt)
+			if seen.state != StateDelivered {
+				delay = Never
+				m.reportMiss(node, seen.state)
+			}
+			sample.Targets.recordLonger(delay, node)
+			if site.required.possible.Contains(member) {
+				sample.Required.recordLonger(delay, node)
+			}
+		}
+	}
+	m.samples = append(m.samples, sample)
+}
+
+// measureRecovery returns the time from the end of the pause that held the message back at node until its confirmation.
+func (m *messageCheck) measureRecovery(node int) (delay time.Duration, isRecovery bool) {
+	seen := &m.peers[node]
+	for _, fault := range m.health.nodeFaults[node] {
+		if fault.Action == scenario.ActionPause && fault.AppliedAt < m.Start && m.End < fault.UndoneAt && fault.End < seen.settledAt &&
+			seen.state == StateDelivered && m.health.isHealthy(node, m.senderSite, Interval{fault.End + 1, seen.settledAt}) {
+			return seen.settledAt - fault.UndoneAt, true
+		}
+	}
+	return 0, false
+}
+
+func (m *messageCheck) measureTo(at time.Duration) time.Duration {
+	if at == Never {
+		return Never
+	}
+	return at - m.publish.At
+}
+
+// reportMiss reports a healthy target that was never confirmed. A rejected
+// publish promised nothing, so it counts only as a miss in the latencies.
+func (m *messageCheck) reportMiss(node int, state State) {
+	if m.id != "" {
+		m.reportViolation(RuleNeverConfirmed, "the healthy target %s ended as %v", m.scenario.Nodes[node].Name, state)
+	} else if m.record.Rejection == "" && m.Start != Never {
+		m.reportViolation(RuleNeverConfirmed, "publish %d to the healthy target %s was never answered", m.publish.Index, m.scenario.Nodes[node].Name)
+	}
+}

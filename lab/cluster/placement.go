@@ -1,0 +1,72 @@
+package cluster
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"net/netip"
+	"slices"
+
+	"github.com/kernwick/kernwick/lab/emulator"
+	"github.com/kernwick/kernwick/lab/scenario"
+)
+
+// AssignSites returns the machine that runs the devices of each site: the
+// largest site first, each on the machine with the fewest nodes so far.
+func (m *Machines) AssignSites(spec *scenario.Scenario) []int {
+	order := make([]int, len(spec.Sites))
+	for index := range order {
+		order[index] = index
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(spec.Sites[b].NodeCount, spec.Sites[a].NodeCount) })
+	siteMachines, nodeCounts := make([]int, len(spec.Sites)), make([]int, m.GetCount())
+	for _, site := range order {
+		machine := slices.Index(nodeCounts, slices.Min(nodeCounts))
+		siteMachines[site] = machine
+		nodeCounts[machine] += spec.Sites[site].NodeCount
+	}
+	return siteMachines
+}
+
+// placeOnMachines gives each node a machine and a port. Every machine computes the same result.
+func (m *Machines) placeOnMachines(spec *scenario.Scenario) ([]emulator.Placement, error) {
+	addresses, err := m.parseAddresses()
+	if err != nil {
+		return nil, err
+	}
+	basePort := cmp.Or(m.BasePort, defaultBasePort)
+	siteMachines := m.AssignSites(spec)
+	placements := make([]emulator.Placement, len(spec.Nodes))
+	nodeCounts, gatewayCounts := make([]int, len(addresses)), make([]int, len(spec.Sites))
+	for index := range spec.Nodes {
+		node := &spec.Nodes[index]
+		machine := siteMachines[node.SiteIndex]
+		if m.SpreadGateways && node.IsGateway() {
+			machine = (machine + gatewayCounts[node.SiteIndex]) % len(addresses)
+			gatewayCounts[node.SiteIndex]++
+		}
+		port := basePort + nodeCounts[machine]
+		if port < 1 || port > math.MaxUint16 {
+			return nil, fmt.Errorf("--base-port %d gives %s the port %d, which must be from 1 to 65535", basePort, node.Name, port)
+		}
+		nodeCounts[machine]++
+		placements[index] = emulator.Placement{Address: netip.AddrPortFrom(addresses[machine], uint16(port)), Machine: machine}
+	}
+	return placements, nil
+}
+
+// restorePlacements returns the placements of an earlier start of the same fleet.
+func restorePlacements(spec *scenario.Scenario, manifest *Manifest) ([]emulator.Placement, error) {
+	if !slices.EqualFunc(spec.Nodes, manifest.Nodes, func(a scenario.Node, b Node) bool { return a.Name == b.Name }) {
+		return nil, fmt.Errorf("cannot resume: the scenario's %d nodes are not the cluster's %d nodes", len(spec.Nodes), len(manifest.Nodes))
+	}
+	placements := make([]emulator.Placement, len(manifest.Nodes))
+	for index, node := range manifest.Nodes {
+		address, err := netip.ParseAddrPort(node.UDP)
+		if err != nil {
+			return nil, fmt.Errorf("udp %q of %s: %w", node.UDP, node.Name, err)
+		}
+		placements[index] = emulator.Placement{Address: address, Machine: node.Machine}
+	}
+	return placements, nil
+}

@@ -1,0 +1,150 @@
+package emulator
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/transport/datagram"
+	"github.com/kernwick/kernwick/internal/transport/link"
+)
+
+// pausePollInterval is how often a paused node in a shared process checks whether it may resume.
+const pausePollInterval = 5 * time.Millisecond
+
+// Socket is what Transport wraps and implements, with the semantics of daemon.Transport.
+// An empty result of Receive must mean that the socket was empty, and Send must be safe for concurrent use.
+type Socket interface {
+	Receive(deadline time.Time) ([]datagram.Datagram, error)
+	Sleep(deadline time.Time)
+	Send(datagrams []datagram.Datagram)
+	Wake()
+	Close() error
+}
+
+// Transport applies the Network to one node's socket, on the node's own goroutines.
+//
+// A delay needs a timer, and a leaf should wake only when a real leaf would. So
+// each path has a handoff stage at which the datagram crosses the real socket:
+//
+//	to a leaf on this machine   the sender holds a train until its first datagram is due; the leaf holds the others
+//	to a relay on this machine  the sender sends it at once; the relay holds it
+//	to another machine          each side runs its own queues; the trailer's times are relative
+//
+// A trailer carries the times. Datagrams to and from addresses outside the scenario pass unchanged.
+type Transport struct {
+	inner    Socket
+	state    *SharedState
+	index    uint32
+	status   *Status
+	isWoken  atomic.Bool
+	isCoarse bool
+	onReport func(now monotonic.Time)
+
+	// inbound belongs to the goroutine that calls Receive.
+	inbound inboundState
+	// mutex protects outbound and isClosed.
+	mutex            sync.Mutex
+	outbound         outboundState
+	isClosed         bool
+	backgroundSender sync.WaitGroup
+}
+
+// NewTransport wraps the bound socket of the node with the given index. Receive
+// calls onReport about once per ReportInterval, but never wakes up for it.
+func NewTransport(inner Socket, state *SharedState, index int, onReport func(now monotonic.Time)) *Transport {
+	transport := &Transport{inner: inner, state: state, index: uint32(index), status: &state.Statuses[index], onReport: onReport}
+	// The clock gives each incarnation another stream.
+	seeds := rand.New(rand.NewPCG(state.Seed+uint64(index), uint64(ReadClock())))
+	transport.inbound.random = rand.New(rand.NewPCG(seeds.Uint64(), seeds.Uint64()))
+	transport.outbound.random, transport.outbound.trains = seeds, map[uint32]train{}
+	monitor := &state.Nodes[index].Monitor
+	monitor.ConsumeUpTo(monitor.GetEnqueuedBytes())
+	transport.status.socketPID.Store(int32(os.Getpid()))
+	return transport
+}
+
+// Wake makes Receive return.
+func (t *Transport) Wake() {
+	t.isWoken.Store(true)
+	t.inner.Wake()
+}
+
+// Close closes the socket. Datagrams that the node still holds are lost.
+func (t *Transport) Close() error {
+	t.status.socketPID.Store(0)
+	t.stopBackgroundSender()
+	return t.inner.Close()
+}
+
+func (t *Transport) waitWhilePaused() {
+	for t.status.IsPauseRequested.Load() && !t.status.IsKillRequested.Load() {
+		time.Sleep(pausePollInterval)
+	}
+}
+
+func (t *Transport) isRemote(node uint32) bool {
+	return t.state.Statuses[node].machine != t.status.machine
+}
+
+// findHandoff returns the first stage that the receiver runs.
+func (t *Transport) findHandoff(from, to uint32) Stage {
+	switch {
+	case t.isRemote(from) || t.isRemote(to):
+		return stageIngress
+	case t.state.Nodes[to].IsRelay:
+		return stageSenderRadio
+	}
+	return StageDelivery
+}
+
+// IsBuffered reports whether data counts toward the buffer of receiver. Handshakes toward a relay count for its rate only.
+func IsBuffered(receiver *Profile, data []byte) bool {
+	return !receiver.IsRelay || !link.IsHandshake(data)
+}
+
+// checkBuffer records a violation if the node to has too many outstanding bytes.
+// What was sent to a killed node is lost, and so not outstanding.
+func (t *Transport) checkBuffer(now monotonic.Time, from, to uint32) {
+	receiver := &t.state.Nodes[to]
+	if excess := receiver.Monitor.ComputeBufferExcess(now, &receiver.Profile); excess > 0 && t.state.Statuses[to].isListening() {
+		receiver.Monitor.BufferBreaches.Record(now, from, excess)
+	}
+}
+
+func (t *Transport) chargeTime(startedAt monotonic.Time) {
+	t.status.EmulatorNanoseconds.Add(int64(ReadClock() - startedAt))
+}
+
+// trailerBytes is the length of Transit.OfferedAt and Transit.At, each as a
+// little-endian offset from the trailer's origin.
+const trailerBytes = 16
+
+// findTrailerOrigin returns now if peer has another clock, so that times cross as delays.
+func (t *Transport) findTrailerOrigin(now monotonic.Time, peer uint32) monotonic.Time {
+	if t.isRemote(peer) {
+		return now
+	}
+	return 0
+}
+
+func appendTrailer(data []byte, transit *Transit, origin monotonic.Time) []byte {
+	data = binary.LittleEndian.AppendUint64(data, uint64(transit.OfferedAt-origin))
+	return binary.LittleEndian.AppendUint64(data, uint64(transit.At-origin))
+}
+
+// cutTrailer sets the times and the size of transit, and returns the datagram without its trailer.
+func cutTrailer(data []byte, transit *Transit, origin monotonic.Time) (payload []byte, isValid bool) {
+	size := len(data) - trailerBytes
+	if size < 0 {
+		return nil, false
+	}
+	transit.Size = uint32(size)
+	transit.OfferedAt = origin + monotonic.Time(binary.LittleEndian.Uint64(data[size:]))
+	transit.At = origin + monotonic.Time(binary.LittleEndian.Uint64(data[size+8:]))
+	return data[:size], true
+}

@@ -1,0 +1,191 @@
+package emulator
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/transport/datagram"
+)
+
+type inboundState struct {
+	line delayLine
+	// quiet holds the quiet datagrams that came with a train before their time. They never end a wait.
+	quiet  []*heldDatagram
+	random *rand.Rand
+	// ready is the result of Receive, and lent holds the buffers that it refers to.
+	ready []datagram.Datagram
+	lent  []*heldDatagram
+	// bufferedBytes counts the bytes that were read from the socket and that the Monitor still counts.
+	bufferedBytes int64
+	// consumedBytes counts those of them that the Monitor is about to be told of.
+	consumedBytes int64
+	nextReportAt  monotonic.Time
+}
+
+// Receive returns the datagrams whose delivery time has come. While it waits,
+// it also sends the datagrams that the node holds for others.
+func (t *Transport) Receive(deadline time.Time) ([]datagram.Datagram, error) {
+	in, monitor := &t.inbound, &t.state.Nodes[t.index].Monitor
+	for _, held := range in.lent {
+		in.line.recycleDatagram(held)
+	}
+	in.ready, in.lent = in.ready[:0], in.lent[:0]
+	returnAt := convertDeadline(deadline)
+	for {
+		enqueuedBytes := monitor.GetEnqueuedBytes()
+		wakeAt := t.beginSleep(min(returnAt, in.line.getDeadline()))
+		if t.isCoarse {
+			wakeAt = t.sleepUntilCoarseTick(wakeAt)
+		}
+		batch, err := t.inner.Receive(restoreDeadline(wakeAt))
+		if err != nil {
+			return nil, err
+		}
+		t.waitWhilePaused()
+		t.endSleep()
+		if len(batch) == 0 {
+			// The socket was empty, so the kernel dropped whatever was enqueued and not read.
+			monitor.ConsumeUpTo(enqueuedBytes - in.bufferedBytes)
+		}
+		now := ReadClock()
+		t.collectReady(now, batch)
+		if now >= in.nextReportAt {
+			in.nextReportAt = now - now%monotonic.Time(ReportInterval) + monotonic.Time(ReportInterval)
+			t.onReport(now)
+		}
+		if t.isWoken.Swap(false) || len(in.ready) > 0 || now >= returnAt {
+			return in.ready, nil
+		}
+		t.status.EmulatorWakeups.Add(1)
+	}
+}
+
+// coarseTickDuration is the resolution of a Transport after UseCoarseTicks.
+const coarseTickDuration = 2 * time.Millisecond
+
+// UseCoarseTicks makes a busy node wake only once per coarseTickDuration, which delays each datagram by up to that
+// much more. It is for a gateway that shares one processor with many devices, and must be called before Receive.
+func (t *Transport) UseCoarseTicks() { t.isCoarse = true }
+
+// sleepUntilCoarseTick leaves the socket alone until the next tick if wakeAt is near, and returns the deadline for reading it.
+func (t *Transport) sleepUntilCoarseTick(wakeAt monotonic.Time) monotonic.Time {
+	const tick = monotonic.Time(coarseTickDuration)
+	now := ReadClock()
+	if wakeAt <= now || wakeAt > now+2*tick {
+		return wakeAt
+	}
+	t.inner.Sleep(restoreDeadline((now/tick + 1) * tick))
+	return now
+}
+
+// Sleep returns early if the node holds a datagram for another node that is due before deadline.
+func (t *Transport) Sleep(deadline time.Time) {
+	t.inner.Sleep(restoreDeadline(t.beginSleep(convertDeadline(deadline))))
+	t.waitWhilePaused()
+	t.endSleep()
+}
+
+// beginSleep returns the earlier of deadline and the time of the next outbound datagram.
+func (t *Transport) beginSleep(deadline monotonic.Time) monotonic.Time {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if !t.outbound.isBackgroundRunning {
+		deadline = min(deadline, t.outbound.line.getDeadline())
+	}
+	t.outbound.sleepsUntil = deadline
+	return deadline
+}
+
+// endSleep sends what became due during the sleep.
+func (t *Transport) endSleep() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.outbound.sleepsUntil = 0
+	if len(t.outbound.line.waiting) > 0 && !t.outbound.isBackgroundRunning {
+		t.sendDue(ReadClock())
+	}
+}
+
+// collectReady admits batch, and moves each datagram that is due to inbound.ready.
+func (t *Transport) collectReady(now monotonic.Time, batch []datagram.Datagram) {
+	in := &t.inbound
+	in.quiet = slices.DeleteFunc(in.quiet, func(held *heldDatagram) bool {
+		if held.At <= now {
+			t.lendDatagram(held)
+		}
+		return held.At <= now
+	})
+	for _, received := range batch {
+		t.admitDatagram(now, received)
+	}
+	for held := in.line.popDue(now); held != nil; held = in.line.popDue(now) {
+		if held.Stage != StageDelivery {
+			t.runReceiverStages(now, held)
+			continue
+		}
+		t.lendDatagram(held)
+	}
+	if in.consumedBytes > 0 {
+		t.state.Nodes[t.index].Monitor.Consume(in.consumedBytes)
+		in.bufferedBytes, in.consumedBytes = in.bufferedBytes-in.consumedBytes, 0
+	}
+	t.chargeTime(now)
+}
+
+// lendDatagram adds held to the result of Receive.
+func (t *Transport) lendDatagram(held *heldDatagram) {
+	t.countConsumedBytes(held)
+	t.inbound.ready = append(t.inbound.ready, datagram.Datagram{Address: held.address, Data: held.data})
+	t.inbound.lent = append(t.inbound.lent, held)
+}
+
+// admitDatagram takes over a datagram at its handoff stage.
+func (t *Transport) admitDatagram(now monotonic.Time, received datagram.Datagram) {
+	in, self := &t.inbound, &t.state.Nodes[t.index]
+	from, isKnown := t.state.FindNode(received.Address)
+	if !isKnown {
+		in.ready = append(in.ready, received)
+		return
+	}
+	original := heldDatagram{address: received.Address, data: received.Data, isExact: t.state.Nodes[from].IsRelay && self.IsRelay}
+	original.Transit = Transit{From: from, To: t.index, Size: uint32(len(received.Data)), Stage: t.findHandoff(from, t.index)}
+	var isValid bool
+	if original.data, isValid = cutTrailer(received.Data, &original.Transit, t.findTrailerOrigin(now, from)); !isValid {
+		return
+	}
+	if original.isBuffered = IsBuffered(&self.Profile, original.data); original.isBuffered {
+		in.bufferedBytes += int64(original.Size)
+		if t.isRemote(from) {
+			self.Monitor.Enqueue(original.Size)
+			t.checkBuffer(now, from, t.index)
+		}
+	}
+	if original.Stage == StageDelivery && original.At <= now {
+		in.ready = append(in.ready, datagram.Datagram{Address: received.Address, Data: original.data})
+	} else if held := in.line.copyDatagram(original); held != nil && received.IsQuiet {
+		in.quiet = append(in.quiet, held)
+		return
+	} else if held != nil {
+		t.runReceiverStages(now, held)
+		return
+	}
+	t.countConsumedBytes(&original)
+}
+
+// runReceiverStages runs the receiver's stages as far as now allows.
+func (t *Transport) runReceiverStages(now monotonic.Time, held *heldDatagram) {
+	if t.state.Advance(now, &held.Transit, StageDelivery, t.inbound.random) {
+		t.inbound.line.push(held)
+		return
+	}
+	t.countConsumedBytes(held)
+	t.inbound.line.recycleDatagram(held)
+}
+
+func (t *Transport) countConsumedBytes(held *heldDatagram) {
+	if held.isBuffered {
+		t.inbound.consumedBytes += int64(held.Size)
+	}
+}

@@ -1,0 +1,144 @@
+package load
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/kernwick/kernwick/lab/checker"
+	"github.com/kernwick/kernwick/lab/scenario"
+)
+
+// positionFeed sends the moves of one site in order, one batch at a time.
+type positionFeed struct {
+	// batches are waiting. The first one is in flight.
+	batches        [][]checker.Move
+	sourceSequence uint64
+}
+
+func (d *Driver) startMove(event *scenario.FaultEvent, nodes []int) {
+	var moves, returns []checker.Move
+	for position, node := range nodes {
+		zone := (d.zones[node] + 1) % len(d.scenario.Sites[d.scenario.Nodes[node].SiteIndex].Zones)
+		if position < len(event.Zones) {
+			zone = event.Zones[position]
+		}
+		moves, returns = append(moves, checker.Move{Node: node, Zone: zone}), append(returns, checker.Move{Node: node, Zone: d.zones[node]})
+	}
+	d.queueMoves(moves)
+	if event.For == 0 {
+		d.unfinishedFaultCount--
+		return
+	}
+	d.scheduleInPhase(d.Clock.Now()+event.For, func() {
+		d.queueMoves(returns)
+		d.unfinishedFaultCount--
+	})
+}
+
+func (d *Driver) queueMoves(moves []checker.Move) {
+	batches := make([][]checker.Move, len(d.positionFeeds))
+	for _, move := range moves {
+		site := d.scenario.Nodes[move.Node].SiteIndex
+		batches[site] = append(batches[site], move)
+		d.zones[move.Node] = move.Zone
+	}
+	for site, batch := range batches {
+		if len(batch) > 0 && d.HasSite(site) {
+			d.unfinishedFaultCount += len(batch)
+			d.queueBatch(site, batch)
+		}
+	}
+}
+
+func (d *Driver) queueBatch(site int, batch []checker.Move) {
+	feed := &d.positionFeeds[site]
+	if feed.batches = append(feed.batches, batch); len(feed.batches) == 1 {
+		d.sendMoves(site)
+	}
+}
+
+// renewPositions runs the plan's position feed.
+func (d *Driver) renewPositions() {
+	const reportsPerTTL = 4
+	planned, now := d.plan.PositionFeed, d.Clock.Now()
+	if planned.TTL == 0 {
+		return
+	}
+	for site := range d.positionFeeds {
+		if len(d.positionFeeds[site].batches) == 0 && (now < planned.SilentFrom || now >= planned.SilentUntil) {
+			d.queueBatch(site, nil)
+		}
+	}
+	d.scheduleInPhase(now+planned.TTL/reportsPerTTL, d.renewPositions)
+}
+
+// buildBatch returns the request for the first waiting batch of a site. That of a position feed has all robots.
+func (d *Driver) buildBatch(site int) PositionBatch {
+	feed := &d.positionFeeds[site]
+	batch := PositionBatch{Positions: map[string][]string{}, SourceSequence: feed.sourceSequence}
+	if d.plan.PositionFeed.TTL > 0 {
+		batch.TTL = &d.plan.PositionFeed.TTL
+	}
+	for _, node := range d.scenario.ListSiteNodes(site) {
+		hasMoved := slices.ContainsFunc(feed.batches[0], func(move checker.Move) bool { return move.Node == node.Index })
+		if hasMoved || batch.TTL != nil && node.IsRobot() {
+			batch.Positions[node.Name] = []string{d.scenario.Sites[site].Zones[d.reportedZones[node.Index]]}
+		}
+	}
+	return batch
+}
+
+// sendMoves sends the first waiting batch of a site until it is acknowledged.
+func (d *Driver) sendMoves(site int) {
+	feed, firstMove, reportIndex := &d.positionFeeds[site], len(d.records.Moves), len(d.records.PositionReports)
+	unacknowledged, hasTTL := checker.Interval{Start: d.Clock.Now(), End: checker.Never}, d.plan.PositionFeed.TTL > 0
+	for _, move := range feed.batches[0] {
+		move.Interval, d.reportedZones[move.Node] = unacknowledged, move.Zone
+		d.records.Moves = append(d.records.Moves, move)
+	}
+	if hasTTL {
+		d.records.PositionReports = append(d.records.PositionReports, checker.PositionReport{Interval: unacknowledged, Site: site})
+	}
+	var send func()
+	send = func() {
+		feed.sourceSequence++
+		d.API.SetPositions(d.drawRoute(site), site, d.buildBatch(site), func(err error) {
+			if d.phase != phaseLoad || d.shouldRetry(err, send) {
+				return
+			}
+			if hasTTL && err != nil { // The ledger rejects a report that may have been delayed past its ttl.
+				d.scheduleInPhase(d.Clock.Now()+retryDelay, send)
+				return
+			}
+			if d.recordError("move", err); err == nil {
+				for offset := range feed.batches[0] {
+					d.records.Moves[firstMove+offset].End = d.Clock.Now()
+				}
+			}
+			if hasTTL {
+				d.records.PositionReports[reportIndex].End = d.Clock.Now()
+			}
+			d.unfinishedFaultCount -= len(feed.batches[0])
+			if feed.batches = feed.batches[1:]; len(feed.batches) > 0 {
+				d.sendMoves(site)
+			}
+		})
+	}
+	send()
+}
+
+// removeMember repeats the removal with the given index in the records until it has a definite answer.
+func (d *Driver) removeMember(node, index int) {
+	d.API.RemoveMember(d.drawRoute(d.scenario.Nodes[node].SiteIndex), node, func(err error) {
+		if d.phase != phaseLoad || d.shouldRetry(err, func() { d.removeMember(node, index) }) {
+			return
+		}
+		d.unfinishedFaultCount--
+		fault := &d.records.Faults[index]
+		if rejection, isRejection := errors.AsType[*Rejection](err); isRejection && !rejection.IsMissing {
+			// The ledger refuses a removal that would cost its quorum, and the fault then touches no node.
+			fault.Nodes = nil
+		}
+		fault.AppliedAt = d.Clock.Now()
+	})
+}

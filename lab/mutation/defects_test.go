@@ -1,0 +1,90 @@
+package mutation
+
+import "github.com/kernwick/kernwick/lab/checker"
+
+// replacement changes the only occurrence of anchor in a file.
+type replacement struct {
+	// path is relative to the module's root.
+	path, anchor, text string
+}
+
+type defect struct {
+	name         string
+	replacements []replacement
+	// scenario names a file in testdata. The checker must report expectedRule for at least one of its seeds.
+	scenario     string
+	expectedRule checker.Rule
+}
+
+// scenarioSeeds has the seeds with which each scenario runs.
+var scenarioSeeds = map[string][]int{"devices.yaml": {1}, "voters.yaml": {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20}}
+
+var defects = []defect{
+	{
+		name: "receipt before fsync", scenario: "devices.yaml", expectedRule: checker.RuleNotOnDisk,
+		replacements: []replacement{
+			{"internal/device/inbox/inbox.go", "in.log.Sync(in.onSync)", "in.log.Sync(in.onSync); in.onSync(now, nil)"},
+			{"internal/device/inbox/claims.go", " && in.log.IsDurable(s.backlog[s.confirmedCount].record)", ""},
+		},
+	},
+	{
+		name: "range across a gap", scenario: "devices.yaml", expectedRule: checker.RuleUndecodable,
+		replacements: []replacement{{"internal/device/inbox/claims.go", "gap := confirmed.gap; gap != nil", "gap := confirmed.gap; false"}},
+	},
+	{
+		name: "double handoff", scenario: "devices.yaml", expectedRule: checker.RuleRepeatedHandoff,
+		replacements: []replacement{{"internal/device/inbox/subscription.go", "{ s.position = serial }", "{ s.position = s.deleted }"}},
+	},
+	{
+		name: "reordered handoff", scenario: "devices.yaml", expectedRule: checker.RuleRepeatedHandoff,
+		replacements: []replacement{{"internal/device/inbox/subscription.go", "func (in *Inbox) Next() (Entry, bool) {", `
+			var stacks = map[*Inbox][]Entry{}
+			func (in *Inbox) Next() (Entry, bool) {
+				for entry, found := in.readInOrder(); found; entry, found = in.readInOrder() {
+					stacks[in] = append(stacks[in], entry)
+				}
+				stack := stacks[in]
+				if len(stack) == 0 {
+					return Entry{}, false
+				}
+				stacks[in] = stack[:len(stack)-1]
+				return stack[len(stack)-1], true
+			}
+			func (in *Inbox) readInOrder() (Entry, bool) {`}},
+	},
+	{
+		name: "over-granted credit", scenario: "devices.yaml", expectedRule: checker.RuleLimitExceeded,
+		replacements: []replacement{{"internal/transport/credit/budget.go", "poolBytes: bufferBytes - bufferBytes/16", "poolBytes: 2 * bufferBytes"}},
+	},
+	{
+		name: "early completion", scenario: "devices.yaml", expectedRule: checker.RuleWrongOutcome,
+		replacements: []replacement{{"internal/ledger/entry.go", "confirmedCount >= int(e.thresholdCount)", "confirmedCount+1 >= int(e.thresholdCount)"}},
+	},
+	{
+		name: "refusal counted as delivered", scenario: "devices.yaml", expectedRule: checker.RuleWrongCounts,
+		replacements: []replacement{{
+			"internal/ledger/receipts.go", "counts.Refused += bits.OnesCount64(refused)", "counts.Delivered += bits.OnesCount64(refused)",
+		}},
+	},
+	{
+		name: "restarted voter votes at once", scenario: "voters.yaml", expectedRule: checker.RuleLostMessage,
+		replacements: []replacement{{"internal/ledger/consensus/identity.go", "g.random.Uint64N(math.MaxInt64-maxPlaceholderID)",
+			"uint64(g.config.Self[len(g.config.Self)-1])%math.MaxInt8"}},
+	},
+	{
+		name: "stale clearance read", scenario: "devices.yaml", expectedRule: checker.RuleFalseClearance,
+		replacements: []replacement{{"internal/ledger/clearance.go", "func (s *state) readClearance(", `
+			var clearAnswers = map[ClearanceQuery]Clearance{}
+			func (s *state) readClearance(query *ClearanceQuery, now upperTime) (*Clearance, *Error) {
+				if cached, found := clearAnswers[*query]; found {
+					return &cached, nil
+				}
+				clearance, err := s.readCurrentClearance(query, now)
+				if err == nil && clearance.Clear {
+					clearAnswers[*query] = *clearance
+				}
+				return clearance, err
+			}
+			func (s *state) readCurrentClearance(`}},
+	},
+}

@@ -1,0 +1,170 @@
+package run
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/lab/checker"
+	"github.com/kernwick/kernwick/lab/cluster"
+	"github.com/kernwick/kernwick/lab/load"
+	"github.com/kernwick/kernwick/lab/scenario"
+)
+
+// attemptTimeout bounds a request that the client does not repeat through another gateway by itself.
+const attemptTimeout = 2 * time.Second
+
+// httpAPI implements load.API with the public client.
+type httpAPI struct {
+	*converter
+	loop *eventLoop
+	// config lacks the addresses.
+	config client.Config
+	nodes  []cluster.Node
+	// clients is by the first gateway of a route, which determines the rest.
+	clients map[int]*client.Client
+}
+
+func newHTTPAPI(loop *eventLoop, s *scenario.Scenario, manifest *cluster.Manifest) (*httpAPI, error) {
+	rootCAs, err := manifest.LoadRootCAs()
+	return &httpAPI{
+		converter: newConverter(s), loop: loop, nodes: manifest.Nodes, clients: map[int]*client.Client{},
+		config: client.Config{Token: manifest.Token, RootCAs: rootCAs},
+	}, err
+}
+
+func (a *httpAPI) getClient(route load.Route) *client.Client {
+	if a.clients[route[0]] == nil {
+		config := a.config
+		for _, gateway := range route {
+			config.Addresses = append(config.Addresses, a.nodes[gateway].API)
+		}
+		created, err := client.New(config)
+		if err != nil {
+			panic(fmt.Errorf("the cluster's own API addresses are invalid: %w", err))
+		}
+		a.clients[route[0]] = created
+	}
+	return a.clients[route[0]]
+}
+
+func (a *httpAPI) closeClients() {
+	for _, gateways := range a.clients {
+		gateways.Close()
+	}
+}
+
+// convertError turns a definite refusal into a load.Rejection.
+func convertError(err error) error {
+	code := client.GetStatusCode(err)
+	isClientError := code/100 == 4 && code != http.StatusRequestTimeout
+	if errors.Is(err, client.ErrOutcomeUnknown) || !isClientError && code != http.StatusInsufficientStorage {
+		return err
+	}
+	return &load.Rejection{IsMissing: code == http.StatusNotFound || code == http.StatusGone, Detail: err.Error()}
+}
+
+func (a *httpAPI) Publish(route load.Route, publication *load.Publication, done func(checker.Observation, error)) {
+	gateways, traffic := a.getClient(route), publication.Traffic
+	startCall(a.loop, func() (checker.Observation, error) {
+		return convertStatus(gateways.Publish(a.loop.ctx, client.Publication{
+			Sender: string(publication.Sender.Name), To: publication.To, Require: publication.Require,
+			AllowEmptyRequire: traffic.RequiresZone, Threshold: traffic.Threshold.String(), Priority: traffic.Priority.String(),
+			Retention: traffic.Retention, MinFormat: int(traffic.MinFormat), Subject: publication.Subject,
+			ContentType: traffic.Payload.GetContentType(), IdempotencyKey: publication.IdempotencyKey,
+			Payload: a.scenario.BuildPayload(publication.Publish),
+		}))
+	}, done)
+}
+
+func (a *httpAPI) GetStatus(route load.Route, id string, done func(checker.Observation, error)) {
+	gateways := a.getClient(route)
+	startCall(a.loop, func() (checker.Observation, error) {
+		return convertStatus(gateways.GetStatus(a.loop.ctx, id, client.LevelDelivered))
+	}, done)
+}
+
+func (a *httpAPI) ListPeers(route load.Route, id string, done func(checker.Observation, error)) {
+	gateways := a.getClient(route)
+	startCall(a.loop, func() (checker.Observation, error) {
+		observation := checker.Observation{IsSnapshot: true, HasRequired: true}
+		for peer, err := range gateways.AllPeers(a.loop.ctx, id, client.PeerFilter{}) {
+			if err == nil {
+				err = a.addPeer(&observation, peer)
+			}
+			if err != nil {
+				return observation, convertError(err)
+			}
+		}
+		return observation, nil
+	}, done)
+}
+
+func (a *httpAPI) Watch(route load.Route, id string, handle func(load.Step, error)) {
+	events := a.getClient(route).WatchPeers(a.loop.ctx, id, client.WatchOptions{Format: client.PeerRanges})
+	a.loop.workers.Go(func() {
+		step := load.Step{Observation: checker.Observation{IsSnapshot: true, HasRequired: true}}
+		for event, err := range events {
+			if err == nil && event.Peers != nil {
+				err = a.addGroup(&step.Observation, event.Peers)
+			}
+			if err != nil {
+				a.loop.runCallback(func() { handle(load.Step{}, convertError(err)) })
+				return
+			}
+			if event.Progress != nil {
+				step.Outcome, step.IsLast = checker.Outcome(event.Progress.Outcome), event.Progress.Pending == 0
+				if a.loop.runCallback(func() { handle(step, nil) }); step.IsLast {
+					return
+				}
+				step = load.Step{}
+			}
+		}
+		a.loop.runCallback(func() {
+			handle(load.Step{}, &load.Rejection{Detail: "the event stream ended while targets were pending"})
+		})
+	})
+}
+
+func (a *httpAPI) GetClearance(route load.Route, id, zone string, done func(bool, error)) {
+	gateways := a.getClient(route)
+	startCall(a.loop, func() (bool, error) {
+		clearance, err := gateways.GetClearance(a.loop.ctx, id, zone, client.LevelDelivered)
+		return err == nil && clearance.Clear, convertError(err)
+	}, done)
+}
+
+func (a *httpAPI) SetPositions(route load.Route, site int, moves load.PositionBatch, done func(error)) {
+	gateways, batch := a.getClient(route), client.Positions{Positions: moves.Positions, SourceSequence: &moves.SourceSequence}
+	a.loop.startAction(func() error {
+		return convertError(gateways.SetPositions(a.loop.ctx, a.scenario.Sites[site].Name, batch))
+	}, done)
+}
+
+func (a *httpAPI) RemoveMember(route load.Route, node int, done func(error)) {
+	gateways := a.getClient(route)
+	a.loop.startAction(func() error {
+		ctx, cancel := context.WithTimeout(a.loop.ctx, attemptTimeout)
+		defer cancel()
+		_, err := gateways.RemoveMember(ctx, a.nodes[node].Name)
+		return convertError(err)
+	}, done)
+}
+
+func (a *httpAPI) FindLeader(route load.Route, site int, done func(int, error)) {
+	gateways := a.getClient(route)
+	startCall(a.loop, func() (int, error) {
+		health, err := gateways.GetSite(a.loop.ctx, a.scenario.Sites[site].Name)
+		if err != nil {
+			return 0, convertError(err)
+		}
+		leader, isKnown := a.nodeIndexes[health.Leader]
+		if !isKnown {
+			return 0, fmt.Errorf("site %s has no leader", health.Name)
+		}
+		return leader, nil
+	}, done)
+}

@@ -1,0 +1,9 @@
+package run
+
+import (
+	"testing"
+
+	"github.com/kernwick/kernwick/internal/base/testlock"
+)
+
+func TestMain(m *testing.M) { testlock.RunExclusive(m) }

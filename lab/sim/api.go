@@ -1,0 +1,196 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/lab/checker"
+	"github.com/kernwick/kernwick/lab/load"
+)
+
+// caller names the simulated client in the ledgers.
+const caller = "lab"
+
+// engineAPI implements load.API with the requests that the HTTP server would pass to a gateway's engine.
+type engineAPI struct {
+	sim                      *simulation
+	nodeIndexes, siteIndexes map[string]int
+}
+
+func newEngineAPI(sim *simulation) *engineAPI {
+	return &engineAPI{sim: sim, nodeIndexes: sim.scenario.IndexNodesByName(), siteIndexes: sim.scenario.IndexSitesByName()}
+}
+
+// sendRequest starts a call that has one response.
+func (a *engineAPI) sendRequest(route load.Route, site string, request ledger.Request, done func(*ledger.Response, error)) {
+	a.openStream(route, site, request, func(response *ledger.Response, err error) bool {
+		done(response, err)
+		return false
+	})
+}
+
+func (a *engineAPI) openStream(route load.Route, site string, request ledger.Request, handle func(*ledger.Response, error) bool) *call {
+	request.Caller = caller
+	// The driver repeats a request only while its outcome is unknown, and the real client then keeps the call ID.
+	request.Nonce = ledger.ComputeNonce(caller, &request)
+	started := &call{sim: a.sim, route: route, site: site, handle: handle, buildRequest: func() *ledger.Request {
+		copied := request
+		if request.Publish != nil {
+			publish := *request.Publish
+			copied.Publish = &publish
+		}
+		return &copied
+	}}
+	if request.Publish != nil {
+		started.uploadTime = time.Duration(request.Publish.Size) * time.Second / uploadBytesPerSecond
+	}
+	started.startCall()
+	return started
+}
+
+// mustParseID parses an ID that a status has returned.
+func mustParseID(text string) message.ID {
+	id, err := message.ParseID(text)
+	if err != nil {
+		panic(err)
+	}
+	return id
+}
+
+func (a *engineAPI) Publish(route load.Route, publication *load.Publication, done func(checker.Observation, error)) {
+	traffic, payload := publication.Traffic, a.sim.scenario.BuildPayload(publication.Publish)
+	a.sendRequest(route, publication.Sender.Name.Site(), ledger.Request{Publish: &ledger.Publish{
+		Sender: publication.Sender.Name, To: publication.To, Require: publication.Require, AllowEmptyRequire: traffic.RequiresZone,
+		Threshold: ledger.Threshold{Count: uint32(traffic.Threshold.Count), PartsPerMillion: uint32(traffic.Threshold.PartsPerMillion)},
+		Priority:  traffic.Priority, Retention: traffic.Retention, MinFormat: traffic.MinFormat,
+		ContentType: traffic.Payload.GetContentType(), Subject: publication.Subject, IdempotencyKey: publication.IdempotencyKey,
+		Size: uint32(len(payload)), Digest: message.ComputeDigest(payload), Payload: payload,
+	}}, func(response *ledger.Response, err error) { done(convertStatus(response, err)) })
+}
+
+func (a *engineAPI) GetStatus(route load.Route, idText string, done func(checker.Observation, error)) {
+	id := mustParseID(idText)
+	a.sendRequest(route, id.Sender.Site(), ledger.Request{Status: &ledger.StatusQuery{ID: id}},
+		func(response *ledger.Response, err error) { done(convertStatus(response, err)) })
+}
+
+func convertStatus(response *ledger.Response, err error) (checker.Observation, error) {
+	if err != nil {
+		return checker.Observation{}, err
+	}
+	status := response.Status
+	convertCounts := func(counts ledger.Counts) checker.Counts {
+		return checker.Counts{Total: counts.Total, Delivered: counts.Delivered, Pending: counts.Pending, Refused: counts.Refused}
+	}
+	return checker.Observation{Outcome: checker.Outcome(status.Outcome.String()), Status: &checker.Status{
+		ID: status.ID.String(), Sequence: status.ID.Serial.Sequence, Size: status.Size, SHA256: status.Digest.String(),
+		ThresholdCount: status.ThresholdCount, Targets: convertCounts(status.Targets), Required: convertCounts(status.Required),
+		IsExpired: status.Expired,
+	}}, nil
+}
+
+func (a *engineAPI) ListPeers(route load.Route, idText string, done func(checker.Observation, error)) {
+	id, observation := mustParseID(idText), checker.Observation{IsSnapshot: true, HasRequired: true}
+	var readPage func(after string)
+	readPage = func(after string) {
+		a.sendRequest(route, id.Sender.Site(), ledger.Request{Peers: &ledger.PeersQuery{ID: id, After: after}}, func(response *ledger.Response, err error) {
+			if err != nil {
+				done(checker.Observation{}, err)
+				return
+			}
+			for _, peer := range response.Peers.Peers {
+				state := checker.ParseState(peer.State.String(), peer.Reason.String())
+				observation.AddGroup(checker.Group{Site: a.siteIndexes[peer.Site], State: state, Members: memberset.Of(peer.Index)}, peer.Required)
+			}
+			if response.Peers.Next == "" {
+				done(observation, nil)
+			} else {
+				readPage(response.Peers.Next)
+			}
+		})
+	}
+	readPage("")
+}
+
+func (a *engineAPI) Watch(route load.Route, idText string, handle func(load.Step, error)) {
+	id := mustParseID(idText)
+	a.openStream(route, id.Sender.Site(), ledger.Request{Events: &ledger.EventsQuery{ID: id}}, func(response *ledger.Response, err error) bool {
+		if err != nil {
+			handle(load.Step{}, err)
+			return false
+		}
+		step := a.convertEvents(response.Events)
+		handle(step, nil)
+		return !step.IsLast
+	})
+}
+
+func (a *engineAPI) convertEvents(events *ledger.Events) load.Step {
+	step := load.Step{IsLast: events.PendingCount == 0}
+	step.IsSnapshot, step.HasRequired, step.Outcome = events.IsInitial, events.IsInitial, checker.Outcome(events.Outcome.String())
+	for _, changes := range events.Sites {
+		site := a.siteIndexes[changes.Site]
+		addGroup := func(state checker.State, members memberset.Set) {
+			if !members.IsEmpty() {
+				step.Groups = append(step.Groups, checker.Group{Site: site, State: state, Members: members.Clone()})
+			}
+		}
+		pending := changes.Targets.Difference(changes.Delivered)
+		addGroup(checker.StateDelivered, changes.Delivered)
+		for _, refusal := range changes.Refusals {
+			pending.RemoveAll(refusal.Members)
+			addGroup(checker.ParseState(ledger.PeerRefused.String(), refusal.Reason.String()), refusal.Members)
+		}
+		if addGroup(checker.StatePending, pending); events.IsInitial {
+			step.Required = append(step.Required, checker.Group{Site: site, Members: changes.Required.Clone()})
+		}
+	}
+	return step
+}
+
+func (a *engineAPI) GetClearance(route load.Route, idText, zone string, done func(bool, error)) {
+	id := mustParseID(idText)
+	a.sendRequest(route, id.Sender.Site(), ledger.Request{Clearance: &ledger.ClearanceQuery{ID: id, Zone: zone}},
+		func(response *ledger.Response, err error) { done(err == nil && response.Clearance.Clear, err) })
+}
+
+func (a *engineAPI) SetPositions(route load.Route, site int, batch load.PositionBatch, done func(error)) {
+	request := ledger.Request{SetPositions: &ledger.SetPositions{Positions: batch.Positions, SourceSequence: &batch.SourceSequence, TTL: batch.TTL}}
+	a.sendRequest(route, a.sim.scenario.Sites[site].Name, request, func(_ *ledger.Response, err error) { done(err) })
+}
+
+func (a *engineAPI) RemoveMember(route load.Route, index int, done func(error)) {
+	removed := a.sim.nodes[index]
+	a.sim.logger.Info("fault starts", "action", "remove", "target", removed.Name)
+	a.sendRequest(route, removed.Site, ledger.Request{Remove: &ledger.Remove{Name: removed.Name}}, func(_ *ledger.Response, err error) { done(err) })
+}
+
+func (a *engineAPI) FindLeader(route load.Route, site int, done func(int, error)) {
+	a.sendRequest(route, a.sim.scenario.Sites[site].Name, ledger.Request{Health: &ledger.HealthQuery{}}, func(response *ledger.Response, err error) {
+		if err != nil {
+			done(0, err)
+			return
+		}
+		done(a.nodeIndexes[response.Health.Leader], nil)
+	})
+}
+
+func (a *engineAPI) SetVoters(route load.Route, site int, voters []int, done func(error)) {
+	names := a.sim.listNames(voters)
+	a.sim.logger.Info("voter change starts", "voters", names)
+	a.sendRequest(route, a.sim.scenario.Sites[site].Name, ledger.Request{SetVoters: &ledger.SetVoters{Names: names}}, func(_ *ledger.Response, err error) { done(err) })
+}
+
+func (a *engineAPI) ListVoters(route load.Route, site int, done func(map[int]bool, error)) {
+	a.sendRequest(route, a.sim.scenario.Sites[site].Name, ledger.Request{Health: &ledger.HealthQuery{}}, func(response *ledger.Response, err error) {
+		hasCaughtUp := map[int]bool{}
+		if err == nil {
+			for _, voter := range response.Health.Voters {
+				hasCaughtUp[a.nodeIndexes[voter.Name]] = !voter.Recovering
+			}
+		}
+		done(hasCaughtUp, err)
+	})
+}

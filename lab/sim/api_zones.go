@@ -1,0 +1,49 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/lab/load"
+)
+
+func (a *engineAPI) CloseZone(route load.Route, closure *load.ClosureRequest, done func(string, error)) {
+	a.sendRequest(route, closure.Site, ledger.Request{CloseZone: &ledger.CloseZone{
+		Zone: closure.Zone, Holder: closure.Holder, Reason: closure.Reason,
+		Payload: ledger.ZonePayload{ContentType: closure.ContentType, Data: closure.Payload},
+	}}, func(response *ledger.Response, err error) {
+		if a.sim.logger.Debug("zone closed", "holding", closure.Holding, "error", err); err != nil {
+			done("", err)
+			return
+		}
+		done(response.ClosureID, nil)
+	})
+}
+
+func (a *engineAPI) ReleaseZone(route load.Route, holding load.Holding, closureID string, done func(error)) {
+	release := &ledger.ReleaseZone{Zone: holding.Zone, Holder: holding.Holder, ClosureID: closureID}
+	a.sendRequest(route, holding.Site, ledger.Request{ReleaseZone: release}, func(_ *ledger.Response, err error) {
+		a.sim.logger.Debug("zone released", "holding", holding, "error", err)
+		done(err)
+	})
+}
+
+func (a *engineAPI) GetZoneClearance(route load.Route, site, zone string, wait time.Duration, done func(bool, error)) {
+	query := &ledger.ClearanceQuery{Zone: zone, Watch: wait > 0}
+	started := a.openStream(route, site, ledger.Request{Clearance: query}, func(response *ledger.Response, err error) bool {
+		isClear := err == nil && response.Clearance.Clear
+		if query.Watch && err == nil && !isClear {
+			return true
+		}
+		done(isClear, err)
+		return false
+	})
+	if query.Watch {
+		a.sim.scheduleAfter(wait, func() {
+			if !started.isDone {
+				started.finishCall()
+				done(false, nil)
+			}
+		})
+	}
+}

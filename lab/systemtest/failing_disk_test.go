@@ -1,0 +1,67 @@
+package systemtest
+
+import (
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/storage/store/storetest"
+)
+
+func TestReceiptAfterAFailedSyncAndARestartSurvivesPowerLoss(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{manualApplications: []string{robot1}})
+	earlier := f.requireConfirmedWithin(settleTimeout, ledger.Publish{})
+	f.GetDisk(robot1).SetSyncError(syscall.EIO)
+	id := f.publishMessage(ledger.Publish{})
+	f.Run(time.Second)
+	f.requirePeerState(id, robot1, ledger.PeerPending, ledger.ReasonNone)
+	requireNoError(t, f.RestartOnDisk(robot1, f.GetDisk(robot1).Clone()))
+	f.waitUntilDelivered(settleTimeout, id, robot1)
+	f.cutPower(robot1)
+	if durable := f.listDurableMessages(robot1); !slices.Equal(durable, formatIDs(earlier, id)) {
+		t.Fatalf("the disk holds %v, expected %s and %s", durable, earlier, id)
+	}
+}
+
+var nodeOfEachRole = []string{robot1, "s00-relay-0000", "s00-gateway-0002"}
+
+func TestEveryRoleStartsOnAReadOnlyDisk(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{sites: []string{siteWithEveryRole}})
+	for _, name := range nodeOfEachRole {
+		disk := f.GetDisk(name).Clone()
+		disk.SetReadOnly(true)
+		requireNoError(t, f.RestartOnDisk(name, disk))
+		id := f.publishMessage(ledger.Publish{To: "site=s00"})
+		f.Run(3 * time.Second)
+		f.requirePeerState(id, name, ledger.PeerPending, ledger.ReasonNone)
+		if problem := f.GetHealth(name).Problem; !strings.Contains(problem, "disk") {
+			t.Errorf("the problem of %s is %q, expected the disk", name, problem)
+		}
+		disk.SetReadOnly(false)
+		f.waitUntilComplete(settleTimeout, id)
+	}
+}
+
+func TestEveryRoleStartsWithAnUnreadableSectorInEachFile(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{sites: []string{siteWithEveryRole}, manualApplications: nodeOfEachRole})
+	ids := f.publishMany(10, ledger.Publish{To: "site=s00"})
+	f.Run(settleTimeout)
+	for _, name := range nodeOfEachRole {
+		disk := f.GetDisk(name).Clone()
+		if strings.Contains(name, "gateway") {
+			storetest.WriteFile(t, ledger.SelectFiles(disk, "s00"), "raft.snapshot", make([]byte, 1024))
+		}
+		for _, fileName := range f.listFiles(disk) {
+			disk.SetUnreadable(fileName, 0)
+		}
+		requireNoError(t, f.RestartOnDisk(name, disk))
+		f.waitUntilReady(name)
+		f.waitUntilDurable(name, ids...)
+	}
+}

@@ -1,0 +1,212 @@
+package systemtest
+
+import (
+	"archive/zip"
+	"errors"
+	"flag"
+	"io/fs"
+	"maps"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/google/go-cmp/cmp"
+
+	"github.com/kernwick/kernwick/internal/gateway/fleet"
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/node/config"
+	"github.com/kernwick/kernwick/internal/node/engine"
+	"github.com/kernwick/kernwick/internal/storage/store"
+	"github.com/kernwick/kernwick/internal/storage/store/storetest"
+	"github.com/kernwick/kernwick/lab/scenario"
+)
+
+// A golden archive testdata/NAME.zip has the credentials, the first rosters and the data directory of each node
+// of one fleet. testdata/NAME.txt describes that fleet just before its power was cut. Neither ever changes:
+// a release that changes a stored format adds another pair with -golden.create.
+var createdArchiveName = flag.String("golden.create", "", "write testdata/NAME.zip and NAME.txt with the current stored formats")
+
+// upgradeOutage is the wall-clock time between the creation of an archive and the start of the fleet that opens it.
+const upgradeOutage = 24 * time.Hour
+
+func getGoldenOptions() fleetOptions {
+	return fleetOptions{
+		sites: []string{"{gateway: 3, relay: 1, scanner: 1, robot: 4}", "{gateway: 3, robot: 1}"}, robotClass: fastRobotClass,
+		limits: ledger.Limits{History: time.Minute}, manualApplications: []string{robot1, goldenScanner},
+	}
+}
+
+func TestGoldenDataDirectoriesOpenWhole(t *testing.T) {
+	t.Parallel()
+	paths, err := filepath.Glob("testdata/*.zip")
+	if err != nil || len(paths) == 0 {
+		t.Fatalf("testdata has no golden archive: %v", err)
+	}
+	for _, archivePath := range paths {
+		t.Run(filepath.Base(archivePath), func(t *testing.T) {
+			t.Parallel()
+			expected, err := os.ReadFile(strings.TrimSuffix(archivePath, ".zip") + ".txt")
+			requireNoError(t, err)
+			f := loadGoldenFleet(t, archivePath)
+			f.log.Reset()
+			actual := f.describeInboxes()
+			// Without a network, a relay can have its rosters only from its own disk.
+			f.SetFilter(func(_, _ *scenario.Node, _ []byte) bool { return false })
+			f.startNodes(f.listGoldenRelays())
+			actual += f.describeRosters()
+			f.SetFilter(nil)
+			if difference := cmp.Diff(string(expected), actual+f.describeLedgers()); difference != "" {
+				t.Fatalf("the opened fleet differs (-expected +actual):\n%s", difference)
+			}
+			f.requireGoldenFleetContinues()
+			for line := range strings.Lines(f.log.String()) {
+				if strings.Contains(line, "level=ERROR") {
+					t.Errorf("a node logged: %s", line)
+				}
+			}
+		})
+	}
+}
+
+// The archive data-v1 precedes safety-ID.log. Every robot is a target of the retained safety messages of s01/orders.
+func TestGoldenSafetySummariesNameTheMessagesOfAnUnreachableSite(t *testing.T) {
+	t.Parallel()
+	f := loadGoldenFleet(t, "testdata/data-v2.zip")
+	f.SetDisk(robot1, store.NewMemFS())
+	f.SetDisk(goldenScanner, store.NewMemFS())
+	f.startNodes(slices.Concat(f.listNodes("s00-gateway"), f.listNodes("s00-relay"), []string{robot1, robot2, goldenScanner}))
+	f.waitUntilReady(robot2, goldenScanner)
+	if f.Run(settleTimeout); f.GetHealth(robot1).Ready {
+		t.Fatalf("the wiped robot is ready with %v, expected also the messages from s01", f.listDurableMessages(robot1))
+	}
+	f.startNodes(f.listNodes("s01-gateway"))
+	f.waitUntilReady(robot1)
+}
+
+// goldenFleet is a fleet whose nodes start on the disks of a golden archive.
+type goldenFleet struct {
+	*testFleet
+	startFunctions map[string]func()
+}
+
+func (f *goldenFleet) startNodes(names []string) {
+	for _, name := range names {
+		f.startFunctions[name]()
+	}
+}
+
+// loadGoldenFleet returns a fleet whose nodes are all stopped.
+func loadGoldenFleet(t *testing.T, archivePath string) *goldenFleet {
+	archive, err := zip.OpenReader(archivePath)
+	requireNoError(t, err)
+	t.Cleanup(func() { requireNoError(t, archive.Close()) })
+	readFile := func(elements ...string) []byte {
+		data, err := fs.ReadFile(archive, path.Join(elements...))
+		requireNoError(t, err)
+		return data
+	}
+	options, isLoaded := getGoldenOptions(), false
+	options.configure = func(node *engine.Config, _ *fleet.Authority) {
+		if !isLoaded {
+			return
+		}
+		name, getWallTime := node.Credentials.Certificate.Name, node.WallTime
+		node.WallTime = func() time.Time { return getWallTime().Add(upgradeOutage) }
+		*node.Credentials, err = config.DecodeCredentials(readFile(name, config.CredentialsFileName))
+		requireNoError(t, err)
+		node.Rosters, err = config.DecodeRosters(readFile(name, config.RostersFileName))
+		requireNoError(t, err)
+	}
+	f := &goldenFleet{testFleet: startFleet(t, options), startFunctions: map[string]func(){}}
+	for _, name := range f.listNodes("") {
+		f.startFunctions[name] = f.injectFault(scenario.ActionKill, name)
+		entries, err := fs.ReadDir(archive, path.Join(name, config.DataDirectoryName))
+		requireNoError(t, err)
+		disk := store.NewMemFS()
+		for _, entry := range entries {
+			storetest.WriteFile(t, disk, entry.Name(), readFile(name, config.DataDirectoryName, entry.Name()))
+		}
+		f.SetDisk(name, disk)
+	}
+	f.Run(settleTimeout)
+	isLoaded = true
+	return f
+}
+
+// requireGoldenFleetContinues checks the state that no query shows: payloads, idempotency keys, subjects, sequences and tombstones.
+func (f *goldenFleet) requireGoldenFleetContinues() {
+	var retained []message.ID
+	for _, status := range f.listGoldenMessages("s00") {
+		if f.digests[status.ID.String()] = status.Digest; !status.Expired && status.MinFormat == message.FormatV1 && status.ID.Sender == defaultSender {
+			retained = append([]message.ID{status.ID}, retained...)
+		}
+	}
+	for _, round := range goldenRounds {
+		if status := f.mustCall("s00", ledger.Request{Publish: f.buildPublish(buildGoldenClosure(round))}).Status; !status.Replayed {
+			f.t.Errorf("the idempotency key of round %s was forgotten: the closure is now %s", round, status.ID)
+		}
+	}
+	f.requirePublishError(ledger.Publish{Subject: "z00", IfLatest: retained[0].String()}, ledger.PreconditionFailed)
+	next := f.publishMessage(ledger.Publish{})
+	if !next.Serial.After(retained[len(retained)-1].Serial) {
+		f.t.Errorf("%s does not follow %s", next, retained[len(retained)-1])
+	}
+	// robot2 keeps its disk. robot3 was offline for the whole history, so all that it gets comes from the stored feeds and payloads.
+	f.startNodes([]string{robot2, robot3})
+	f.waitUntilDelivered(settleTimeout, next, robot2, robot3)
+	var gapCount int
+	var actual []string
+	for _, handoff := range f.ListHandoffs(robot3) {
+		if handoff.Sender != defaultSender {
+			continue
+		} else if handoff.IsGap {
+			gapCount += int(handoff.LastSequence - handoff.FirstSequence + 1)
+			continue
+		}
+		f.checkDigest(robot3, handoff.ID, handoff.SHA256)
+		actual = append(actual, handoff.ID)
+	}
+	if difference := cmp.Diff(formatIDs(append(retained, next)...), actual); difference != "" || gapCount != goldenGapCount {
+		f.t.Errorf("%s got gap notices for %d messages, expected %d, and these messages (-expected +actual):\n%s", robot3, gapCount, goldenGapCount, difference)
+	}
+}
+
+func TestCreateGoldenArchive(t *testing.T) {
+	if *createdArchiveName == "" {
+		t.Skip("-golden.create is not set")
+	}
+	files := map[string][]byte{}
+	options := getGoldenOptions()
+	options.configure = func(node *engine.Config, _ *fleet.Authority) {
+		name := node.Credentials.Certificate.Name
+		files[path.Join(name, config.CredentialsFileName)] = config.EncodeCredentials(node.Credentials)
+		files[path.Join(name, config.RostersFileName)] = config.EncodeRosters(node.Rosters)
+	}
+	f := startFleet(t, options)
+	f.runGoldenHistory()
+	description := f.describeRosters() + f.describeLedgers()
+	f.cutPower(f.listNodes("")...)
+	for _, name := range f.listNodes("") {
+		fileNames, err := f.GetDisk(name).List()
+		requireNoError(t, err)
+		for _, fileName := range fileNames {
+			files[path.Join(name, config.DataDirectoryName, fileName)] = storetest.ReadFile(t, f.GetDisk(name), fileName)
+		}
+	}
+	prefix := filepath.Join("testdata", *createdArchiveName)
+	output, err := os.OpenFile(prefix+".zip", os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	requireNoError(t, err)
+	archive := zip.NewWriter(output)
+	for _, name := range slices.Sorted(maps.Keys(files)) {
+		writer, err := archive.Create(name)
+		requireNoError(t, err)
+		_, err = writer.Write(files[name])
+		requireNoError(t, err)
+	}
+	requireNoError(t, errors.Join(archive.Close(), output.Close(), os.WriteFile(prefix+".txt", []byte(f.describeInboxes()+description), 0o644)))
+}
