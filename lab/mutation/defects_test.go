@@ -17,9 +17,35 @@ type defect struct {
 }
 
 // scenarioSeeds has the seeds with which each scenario runs.
-var scenarioSeeds = map[string][]int{"devices.yaml": {1}, "voters.yaml": {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20}}
+var scenarioSeeds = map[string][]int{
+	"devices.yaml": {1}, "zones.yaml": {1, 2, 3}, "voters.yaml": {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20},
+}
 
 var defects = []defect{
+	{
+		name: "reopened zone is clear", scenario: "zones.yaml", expectedRule: checker.RuleOpenZoneClear,
+		replacements: []replacement{{"internal/ledger/zone_clearance.go", "Cause: CauseOpen,", "Clear: z != nil,"}},
+	},
+	{
+		name: "restarted robot is ready without a standing closure", scenario: "zones.yaml", expectedRule: checker.RuleMissingClosure,
+		replacements: []replacement{{
+			"internal/ledger/zone_publication.go", "groups := map[int64]memberset.Set{}",
+			`for index := range targets.All() {
+				if s.zones.getRobot(index).Confirmed[LevelDelivered] == 0 {
+					content.Closed = nil
+				}
+			}
+			groups := map[int64]memberset.Set{}`,
+		}},
+	},
+	{
+		name: "stop guarantee applies early", scenario: "zones.yaml", expectedRule: checker.RuleEarlyStopGuarantee,
+		replacements: []replacement{{"internal/ledger/zone_guarantee.go", "duration + duration/clockRateDivisor", "duration - duration/clockRateDivisor"}},
+	},
+	{
+		name: "stop guarantee omits the braking time", scenario: "zones.yaml", expectedRule: checker.RuleMovingRobot,
+		replacements: []replacement{{"internal/ledger/zone_guarantee.go", "maxStaleness + brakingTime", "maxStaleness + 0*brakingTime"}},
+	},
 	{
 		name: "receipt before fsync", scenario: "devices.yaml", expectedRule: checker.RuleNotOnDisk,
 		replacements: []replacement{

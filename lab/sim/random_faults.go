@@ -31,7 +31,6 @@ func (g *generator) drawPlan(voters [][]int) *scenario.Plan {
 	plan.VoterChanges, plan.Faults = changes, slices.Concat(absences, g.drawFaults(voters, changes...), g.drawTrips())
 	plan.PositionFeed = g.drawPositionFeed()
 	slices.SortStableFunc(plan.Faults, func(a, b scenario.FaultEvent) int { return cmp.Compare(a.At, b.At) })
-	removeDisabledFaults(plan)
 	return plan
 }
 
