@@ -17,6 +17,7 @@ import (
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/base/testlock"
 	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/zonestate"
 	"github.com/kernwick/kernwick/lab/application"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
@@ -173,8 +174,11 @@ func expectUsage(t *testing.T, running *Cluster, healthyRobot int) {
 		usage.MaxPrivateBytes["robot"] == 0 || usage.MaxPrivateBytes["robot"] > usage.MaxRSSBytes["robot"] {
 		t.Errorf("usage is %+v, and was %+v before Stop", usage, before)
 	}
-	if actual, expected := usage.Counters[healthyRobot].DistinctPayloadBytes, len("first")+len("second"); actual != uint64(expected) {
-		t.Errorf("the healthy robot counted %d distinct payload bytes, expected %d", actual, expected)
+	// A robot gets a zone state after its registration, and perhaps one from before it.
+	messageBytes, stateBytes := len("first")+len("second"), len(zonestate.State{MaxStalenessMS: zonestate.DefaultMaxStaleness.Milliseconds()}.Encode())
+	expected := []int{messageBytes + stateBytes, messageBytes + 2*stateBytes}
+	if actual := int(usage.Counters[healthyRobot].DistinctPayloadBytes); !slices.Contains(expected, actual) {
+		t.Errorf("the healthy robot counted %d distinct payload bytes, expected one of %v", actual, expected)
 	}
 }
 
