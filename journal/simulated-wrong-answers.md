@@ -13,6 +13,7 @@ also draw whole sequences, each of which counts as one failure toward a ledger's
 | Fault, without its fix | Failed runs | Rule |
 |---|---|---|
 | Start on another node's disk | 51 of 600 | `not_a_target`, `wrong_gap` |
+| Failed sync, restart and power loss, with a log that trusts its unproven tail | 20 of 150 | `not_on_disk` |
 | Relay with a stopped clock | 4 of 600 | `false_fresh` (new) |
 | Voter change, then a wipe | 0 of 400 | |
 | The same with 512 KiB messages pending for absent devices | 1 of 600 | `lost_payload` (new) |
