@@ -174,6 +174,9 @@ func (s *state) setReceipts(e *entry, slot int, updated *receipts) {
 		edited.otherSites.required.addCounts(before.receipts.countStates(before.record.Required), -1)
 		edited.otherSites.required.addCounts(updated.countStates(before.record.Required), 1)
 	}
+	if e.isZoneMessage() && len(updated.refusals) > 0 && !edited.isExpired() {
+		s.clearanceVersion++
+	}
 	s.recordCompletion(e)
 	s.observer.handleMessageChange(e)
 }

@@ -175,14 +175,17 @@ func (r *Replica) isResumptionRecent(now monotonic.Time) bool {
 	return r.clock.getLower(now) < r.state.History.ResumedAt+lowerTime(witnessTimeout)
 }
 
-// isAwaitingWitnesses reports whether clearance would rely on an inherited position that evidence may soon
-// void. A robot that is connected and has never registered either is about to, or did so in a lost history.
+// isAwaitingWitnesses reports whether evidence may soon void the positions, closures or confirmations on which clearance
+// would rely. A robot that is connected and has never registered either is about to, or did so in a lost history.
 func (r *Replica) isAwaitingWitnesses(now monotonic.Time) bool {
-	hasInherited, isAwaited := false, r.leadership.lostEpoch != 0 || r.isResumptionRecent(now)
+	if r.leadership.lostEpoch != 0 || r.isResumptionRecent(now) {
+		return true
+	}
+	hasInherited, hasUnregistered := false, false
 	for index := range r.state.selectRobots().All() {
 		member := &r.state.members.states[index]
 		hasInherited = hasInherited || member.IsPositionInherited
-		isAwaited = isAwaited || member.Incarnation == 0 && isRecent(now, r.presence.getMember(index).seenAt)
+		hasUnregistered = hasUnregistered || member.Incarnation == 0 && isRecent(now, r.presence.getMember(index).seenAt)
 	}
-	return hasInherited && isAwaited
+	return hasInherited && hasUnregistered
 }

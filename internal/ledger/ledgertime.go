@@ -56,14 +56,17 @@ func (r *Replica) readTime(local monotonic.Time) Time {
 }
 
 // getIssueTime returns the earliest time at which the caller may have issued request, which the current command carries.
-func (s *state) getIssueTime(request *Request) upperTime {
-	switch issuedAt := request.IssuedAt; {
-	case issuedAt == Time{} || !s.isUpgraded():
+func (s *state) getIssueTime(request *Request) upperTime { return s.convertTime(request.IssuedAt) }
+
+// convertTime returns a time no later than reading. The zero reading means the time of the current command.
+func (s *state) convertTime(reading Time) upperTime {
+	switch {
+	case reading == Time{} || !s.isUpgraded():
 		return s.Stamp.Upper
-	case issuedAt.Timeline != s.Timeline || issuedAt.Upper > s.Stamp.Upper:
+	case reading.Timeline != s.Timeline || reading.Upper > s.Stamp.Upper:
 		return unknownPast
 	default:
-		return max(issuedAt.Upper, unknownPast)
+		return max(reading.Upper, unknownPast)
 	}
 }
 

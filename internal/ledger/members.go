@@ -23,6 +23,11 @@ func (s *state) enrollMember(request *Enroll, issuedAt upperTime) *Error {
 		}
 		return newNameConflict(request.Name, home.Site)
 	}
+	// The name is the only handle on a removed robot, which may still stand in a zone.
+	if previous, found := s.own.index.FindLatest(request.Name); found && s.isUpgraded() && s.selectRobots().Contains(previous) {
+		return errorf(Conflict, "name", "name %q belongs to a removed robot that still blocks clearance; once its node no longer runs in site %s, repeat its removal with off_site",
+			request.Name, s.siteName)
+	}
 	if err := s.checkZones("zones", request.Name, request.Zones); err != nil {
 		return err
 	}

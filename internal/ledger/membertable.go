@@ -44,6 +44,8 @@ type memberState struct {
 	HighestIncarnation receipt.Incarnation `cbor:"13,keyasint,omitempty"`
 	// UnprovenUntil, unless zero, is when a previous start that still runs will have been detected.
 	UnprovenUntil upperTime `cbor:"14,keyasint,omitempty"`
+	// IsPositionContradicted means that Zones is from a delayed report that differs from a newer one.
+	IsPositionContradicted bool `cbor:"15,keyasint,omitempty"`
 }
 
 func (t *memberTable) setZones(index memberset.Index, zones []string) {

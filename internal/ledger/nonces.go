@@ -35,7 +35,7 @@ func getNonceClass(request *Request) nonceClass {
 // whichever gateway they pass. The same callID with another request is another call.
 func ComputeNonce(callID string, request *Request) uint64 {
 	content := *request
-	content.Nonce, content.IssuedAt = 0, Time{}
+	content.Nonce, content.IssuedAt, content.ArrivedAt = 0, Time{}, Time{}
 	if content.Publish != nil {
 		publish := *content.Publish
 		publish.Payload, content.Publish = nil, &publish

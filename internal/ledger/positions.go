@@ -18,6 +18,12 @@ type positionReport struct {
 	Source   string    `cbor:"1,keyasint,omitempty"`
 	IssuedAt upperTime `cbor:"2,keyasint,omitempty"`
 	Deadline upperTime `cbor:"3,keyasint,omitempty"`
+	// ArrivalDelay runs from IssuedAt to the arrival at a gateway. It orders reports with the same IssuedAt, which a feed repeats until it gets a response.
+	ArrivalDelay upperTime `cbor:"4,keyasint,omitempty"`
+}
+
+func (r *positionReport) precedes(other *positionReport) bool {
+	return isOvertaken(r.IssuedAt, other.IssuedAt) || isOvertaken(r.IssuedAt+r.ArrivalDelay, other.IssuedAt+other.ArrivalDelay)
 }
 
 // isOvertaken reports whether a request was issued before an event that the ledger has applied first.
@@ -30,6 +36,8 @@ func (s *state) getPositionDeadline(index memberset.Index) upperTime {
 	switch {
 	case !s.isUpgraded():
 		return s.PositionFeed.getDeadline()
+	case s.members.states[index].IsPositionContradicted:
+		return unknownPast
 	case s.getSettings().PositionsNeverLapse:
 		return noDeadline
 	default:
@@ -60,6 +68,7 @@ func (s *state) setPositions(request *Request) *Error {
 	}
 	issuedAt := s.getIssueTime(request)
 	report := positionReport{Source: sourceName, IssuedAt: issuedAt, Deadline: issuedAt + upperTime(source.chooseTTL(batch))}
+	report.ArrivalDelay = s.convertTime(cmp.Or(request.ArrivedAt, request.IssuedAt)) - issuedAt
 	sources, err := s.copySourcesWith(sourceName, source.withBatch(batch, s.Stamp.Upper))
 	if err == nil && batch.TTL != nil {
 		err = s.switchLapsing(*batch.TTL, report.Deadline, request.Caller)
@@ -104,7 +113,7 @@ func (s *state) extendPositions(deadline upperTime) {
 func (s *state) renewPositions(renewal positionReport) {
 	for index := range s.members.positioned.All() {
 		report := &s.members.states[index].Report
-		if report.Source == renewal.Source && s.Stamp.Upper < report.Deadline && !isOvertaken(renewal.IssuedAt, report.IssuedAt) {
+		if report.Source == renewal.Source && s.Stamp.Upper < report.Deadline && !renewal.precedes(report) {
 			*report = renewal
 		}
 	}
@@ -115,10 +124,10 @@ func (s *state) reportPosition(index memberset.Index, zones []string, report pos
 	member := &s.members.states[index]
 	hasMoved := s.moveMember(index, zones, caller)
 	switch {
-	case !isOvertaken(report.IssuedAt, member.Report.IssuedAt):
-		member.Report = report
+	case !report.precedes(&member.Report):
+		member.Report, member.IsPositionContradicted = report, false
 	case hasMoved:
-		member.Report.Deadline = 0
+		member.IsPositionContradicted = true
 	}
 	if hasMoved {
 		member.MovedAt = s.Stamp.Upper

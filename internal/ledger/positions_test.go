@@ -162,3 +162,38 @@ func TestOnlyASafetyMessageAboutTheOwnSiteClearsAZone(t *testing.T) {
 		f.expectClearance(ClearanceQuery{ID: id, Zone: "empty"}, test.expected)
 	}
 }
+
+func TestDelayedReportCannotUndoANewerOneWithoutLapsing(t *testing.T) {
+	f, query := newUpgradedFixture(t)
+	f.mustSubmit(&Request{SetPositions: &SetPositions{TTL: new(time.Duration(0))}})
+	delayed := newReport("feed", getInitialPositions())
+	delayed.IssuedAt = f.readTime()
+	f.elapsed += time.Second
+	f.setPosition("s00-robot-1", "z0")
+	f.mustSubmit(delayed)
+	f.expectClearance(query, "positions_stale robot-1:positions_stale")
+	f.setPosition("s00-robot-1", "z1")
+	f.expectClearance(query, "clear")
+}
+
+func TestArrivalOrdersReportsThatEchoTheSameTime(t *testing.T) {
+	f, query := newUpgradedFixture(t)
+	delayed, newer := newReport("feed", getInitialPositions()), newReport("feed", map[string][]string{"s00-robot-1": {"z0"}})
+	delayed.IssuedAt, delayed.ArrivedAt, newer.IssuedAt = f.readTime(), f.readTime(), f.readTime()
+	f.elapsed += time.Second
+	newer.ArrivedAt = f.readTime()
+	f.mustSubmit(newer)
+	f.mustSubmit(delayed)
+	f.expectClearance(query, "positions_stale robot-1:positions_stale")
+}
+
+func TestNameOfARemovedRobotIsNotEnrolledUntilItIsOffSite(t *testing.T) {
+	f, query := newUpgradedFixture(t)
+	f.mustSubmit(&Request{Remove: &Remove{Name: "s00-robot-0"}})
+	replacement := &Request{Enroll: &Enroll{Name: "s00-robot-0", Class: "robot", PublicKey: [32]byte{1}, Zones: []string{"z1"}}}
+	expectError(t, f.submitRequest(replacement).err, Conflict, "name")
+	f.expectClearance(query, "robot-0:removed")
+	f.mustSubmit(&Request{Remove: &Remove{Name: "s00-robot-0", IsOffSite: true}})
+	f.mustSubmit(replacement)
+	f.expectClearance(query, "clear")
+}

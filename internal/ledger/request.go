@@ -27,6 +27,8 @@ type Request struct {
 	// IssuedAt is no later than the caller's statement in a SetPositions, an Immobilize or an Enroll.
 	// The statement's duration counts from then, or from the proposal if IssuedAt is zero.
 	IssuedAt Time `cbor:"51,keyasint,omitzero"`
+	// ArrivedAt is when that statement reached a gateway. Zero means IssuedAt.
+	ArrivedAt Time `cbor:"43,keyasint,omitzero"`
 
 	// Publish is answered with Status.
 	Publish *Publish `cbor:"3,keyasint,omitempty"`

@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"slices"
-
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 )
@@ -17,11 +15,7 @@ func (s *state) readZoneClearance(name string, level Level, now monotonic.Time, 
 		return &Clearance{Zone: name, Cause: CauseOpen, Total: inZone.Len(), Robots: inZone, ValidFor: MaxClearanceValidity}, nextStopTime
 	}
 	readers := s.selectStateReaders()
-	// Without a payload, nothing keeps a robot that does not read state out of the zone, wherever it is.
-	var uninformed memberset.Set
-	if !slices.ContainsFunc(z.Closures, func(closure zoneClosure) bool { return len(closure.Payload.Data) > 0 }) {
-		uninformed = robots.Intersection(s.own.index.Live()).Difference(readers)
-	}
+	uninformed := s.selectUninformed(z, robots.Intersection(s.own.index.Live()).Difference(readers))
 	var stopped []BlockingRobot
 	clearance = s.evaluateRobots(name, upper, uninformed, func(index memberset.Index) Cause {
 		if !readers.Contains(index) {
@@ -49,12 +43,20 @@ func (s *state) readZoneClearance(name string, level Level, now monotonic.Time, 
 	return clearance, nextStopTime
 }
 
+// selectUninformed returns those of robots that will get no payload of z. Nothing keeps them out of the zone, wherever they are.
+func (s *state) selectUninformed(z *zone, robots memberset.Set) memberset.Set {
+	for payload := range z.allPayloads {
+		robots = robots.Intersection(s.selectRefusers(&payload.Publication))
+	}
+	return robots
+}
+
 // findStateCause returns "" if the robot has confirmed, since its latest start, a state since which z has stayed closed.
 func (s *state) findStateCause(z *zone, index memberset.Index, level Level) Cause {
 	switch robot := s.zones.getRobot(index); {
 	case robot.Confirmed[level] >= z.FirstSequence:
 		return ""
-	case s.hasRefused(&s.zones.State, index):
+	case s.selectRefusers(&s.zones.State).Contains(index):
 		return CauseRefused
 	case robot.Confirmed[LevelDelivered] >= z.FirstSequence:
 		return CauseNotApplied
@@ -75,7 +77,7 @@ func (s *state) findPayloadCause(z *zone, index memberset.Index, level Level) Ca
 		case payload.Confirmed[LevelDelivered].Contains(index):
 			cause = CauseNotApplied
 		case cause != CauseUnsupported:
-		case s.hasRefused(&payload.Publication, index):
+		case s.selectRefusers(&payload.Publication).Contains(index):
 			cause = CauseRefused
 		default:
 			cause = CausePending
@@ -84,13 +86,14 @@ func (s *state) findPayloadCause(z *zone, index memberset.Index, level Level) Ca
 	return cause
 }
 
-// hasRefused reports whether the member has refused its latest message of p.
-func (s *state) hasRefused(p *publication, index memberset.Index) bool {
+// selectRefusers returns the members that have refused their latest message of p.
+func (s *state) selectRefusers(p *publication) (refusers memberset.Set) {
 	for _, latest := range p.Messages {
-		if latest.Members.Contains(index) {
-			e := s.findNumberedEntry(latest.Number)
-			return e != nil && e.progress.receipts.findRefusal(index) != nil
+		if e := s.findNumberedEntry(latest.Number); e != nil {
+			for _, refusal := range e.progress.receipts.refusals {
+				refusers.AddAll(refusal.Members.Intersection(latest.Members))
+			}
 		}
 	}
-	return false
+	return refusers
 }

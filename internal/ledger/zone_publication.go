@@ -60,7 +60,7 @@ func (s *state) noteZoneChange(name string) {
 }
 
 func (s *state) requestZoneBroadcast() {
-	if t := &s.zones; t.Unpublished == nil && (len(t.Zones) > 0 || !t.Subscribers.IsEmpty()) {
+	if t := &s.zones; t.Unpublished == nil && t.isInUse() {
 		t.Unpublished = new(s.Stamp)
 	}
 }
@@ -195,7 +195,7 @@ func (s *state) expireSuperseded() {
 // getZonesPublishedAt returns an instant, at most confirmedAt, such that every member has been sent each change that was committed before it.
 func (r *Replica) getZonesPublishedAt(confirmedAt monotonic.Time) monotonic.Time {
 	switch first := r.state.zones.Unpublished; {
-	case !r.state.zones.Subscribers.IsEmpty() && (r.leadership.lostEpoch != 0 || r.isResumptionRecent(confirmedAt)):
+	case r.state.zones.isInUse() && (r.leadership.lostEpoch != 0 || r.isResumptionRecent(confirmedAt)):
 		// The state may lack the closures of a lost history, and no robot must move on it.
 		return 0
 	case first == nil:

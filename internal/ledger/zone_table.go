@@ -75,6 +75,8 @@ func newPublishedPayload(payload ZonePayload) publishedPayload {
 	return publishedPayload{ZonePayload: payload, Digest: message.ComputeDigest(payload.Data)}
 }
 
+func (t *zoneTable) isInUse() bool { return len(t.Zones) > 0 || !t.Subscribers.IsEmpty() }
+
 func (z *zone) isClosed() bool { return z != nil && len(z.Closures) > 0 }
 
 func (z *zone) searchHolder(holder string) (position int, found bool) {

@@ -317,3 +317,26 @@ func TestZonesSurviveASnapshotAndAColdStart(t *testing.T) {
 	c.restartAll(72 * time.Hour)
 	c.expectClearance(zoneQuery, "clear")
 }
+
+func TestRobotThatRefusedThePayloadBlocksFromAnywhere(t *testing.T) {
+	c := newZoneCluster(t, roster.ClassSettings{})
+	c.closeZone("door", "closed")
+	c.confirmLatestMessage(payloadSender, 1, robot0, robot2)
+	watch := c.callLeader(&Request{Clearance: &ClearanceQuery{Zone: "z0", Watch: true}})
+	expectEqual(t, "before the refusal", "clear", describeClearance(watch.getLast().Clearance))
+	c.mergeFact(newFact(c.findLatestMessage(payloadSender, robot1).getID(), receipt.Refused, 1, robot1))
+	expectEqual(t, "after the refusal", "robot-1:refused", describeClearance(watch.getLast().Clearance))
+}
+
+func TestFreshPositionsDoNotEndTheWaitForWitnesses(t *testing.T) {
+	c := newZoneCluster(t, stateReader)
+	c.closeZone("door", "")
+	c.confirmLatestMessage(stateSender, 1, robot0, robot2)
+	messageQuery := c.publishConfirmedClosure()
+	c.restartFromDisks(func(node *testNode) *store.MemFS { return node.disk.Clone() })
+	c.mustCall(newReport("feed", getInitialPositions()))
+	for _, query := range []ClearanceQuery{*zoneQuery, *messageQuery} {
+		query.Watch = true
+		c.expectClearance(&query, "positions_stale")
+	}
+}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -51,14 +52,13 @@ func (m *stallMonitor) getEarliestArrival(now monotonic.Time) monotonic.Time {
 }
 
 // callLedgerAsOfArrival is callLedger for a statement whose validity must count from its arrival at the latest, however
-// long it waits in this gateway or on its way to the leader. Unless request has an IssuedAt, it first reads the ledger's time.
+// long it waits in this gateway or on its way to the leader. It first reads the ledger's time.
 func (x *exchange) callLedgerAsOfArrival(site string, request *ledger.Request) (*ledger.Response, error) {
-	if request.IssuedAt == (ledger.Time{}) {
-		response, err := x.callLedger(site, &ledger.Request{Ping: &ledger.Ping{}}, ledgerTimeout)
-		if err != nil {
-			return nil, err
-		}
-		request.IssuedAt = response.Time.Add(-boottime.Since(x.arrivedAt))
+	response, err := x.callLedger(site, &ledger.Request{Ping: &ledger.Ping{}}, ledgerTimeout)
+	if err != nil {
+		return nil, err
 	}
+	request.ArrivedAt = response.Time.Add(-boottime.Since(x.arrivedAt))
+	request.IssuedAt = cmp.Or(request.IssuedAt, request.ArrivedAt)
 	return x.callLedger(site, request, ledgerTimeout)
 }
