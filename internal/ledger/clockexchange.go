@@ -12,10 +12,7 @@ import (
 )
 
 // The first byte of a message between voters, after auditMessage.
-const (
-	clockProbeMessage = 4
-	clockEchoMessage  = 5
-)
+const ()
 
 const (
 	// clockProbeInterval is how long a voter whose clock has stopped cannot reveal that this one's has stopped too.

@@ -36,9 +36,11 @@ type testNode struct {
 	wallOffset         time.Duration
 	isIsolated         bool
 	dropsAnnouncements bool
-	events             []func()
-	deadline           monotonic.Time
-	payloads           map[message.Digest]int
+	// isEarlierRelease drops the received messages of the kinds that the earlier release ignores.
+	isEarlierRelease bool
+	events           []func()
+	deadline         monotonic.Time
+	payloads         map[message.Digest]int
 }
 
 // newTestCluster returns a cluster whose positions do not lapse.
@@ -96,7 +98,7 @@ func (n *testNode) SendToVoter(name string, _ bool, data []byte) {
 		return
 	}
 	for _, peer := range n.cluster.nodes {
-		if peer.name == name && peer.replica != nil && !peer.isIsolated && !n.isIsolated {
+		if peer.name == name && peer.replica != nil && !peer.isIsolated && !n.isIsolated && (!peer.isEarlierRelease || data[0] <= auditMessage) {
 			data = bytes.Clone(data)
 			peer.events = append(peer.events, func() {
 				if err := peer.replica.HandleMessage(peer.getTime(), n.name, data); err != nil {

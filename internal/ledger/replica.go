@@ -18,6 +18,11 @@ const (
 	clockQueryMessage
 	clockAnswerMessage
 	auditMessage
+	clockProbeMessage
+	clockEchoMessage
+	holdingsMessage
+	announcementMessage
+	upgradedConsensusMessage
 )
 
 // maxAdvanceRounds bounds the rounds of one Advance, each of which may cause further proposals.
@@ -76,7 +81,7 @@ func OpenReplica(now monotonic.Time, config ReplicaConfig) (*Replica, error) {
 		Self: config.Self, Voters: voters, StateMachine: machine{r}, GetHoldings: r.getHoldings, SendHoldings: r.sendHoldings,
 		FS: config.FS, Submit: config.Submit, Random: config.Random, Logger: config.Logger,
 		Send: func(name string, isBulk bool, data []byte) {
-			r.scratch = append(append(r.scratch[:0], consensusMessage), data...)
+			r.scratch = append(append(r.scratch[:0], r.getConsensusKind()), data...)
 			config.Host.SendToVoter(name, isBulk, r.scratch)
 		},
 	})
@@ -91,7 +96,7 @@ func (r *Replica) HandleMessage(now monotonic.Time, from string, data []byte) er
 	reader := codec.NewReader(data)
 	switch kind := reader.Byte(); {
 	case reader.Err() != nil:
-	case kind == consensusMessage:
+	case kind == consensusMessage || kind == upgradedConsensusMessage:
 		return r.handleConsensusMessage(now, from, reader.Rest())
 	case kind == holdingsMessage:
 		return r.group.HandleHoldings(now, from, reader.Rest())

@@ -58,7 +58,7 @@ func (r *Replica) Submit(now monotonic.Time, request *Request, respond func(*Res
 	case request.Members != nil && request.Members.PresenceOnly:
 		r.answerQuery(now, now, request, c)
 	case request.FeedWitness != nil && request.FeedWitness.Starts != nil:
-		c.sendResponse(&Response{Time: r.observeStarts(now, request.FeedWitness.Starts)})
+		c.sendResponse(&Response{Time: r.observeStarts(now, request.FeedWitness.Starts), Duplicates: r.state.members.duplicates.Clone()})
 	case request.FeedWitness != nil:
 		r.checkWitnessedFeed(now, request.FeedWitness, c)
 	case r.deferWatch(now, request, c):

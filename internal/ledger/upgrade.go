@@ -14,8 +14,6 @@ import (
 // skip a new command, so the ledger keeps the earlier rules. Meanwhile each upgraded voter announces its configuration.
 // Once all have done so, the leader commits the combination as the settings. See journal/site-settings.md.
 const (
-	// announcementMessage is the first byte of an announcement.
-	announcementMessage  = 17
 	announcementInterval = 250 * time.Millisecond
 	// announcementTimeout keeps a voter that has returned to the earlier release from counting as upgraded.
 	announcementTimeout = 2 * time.Second
@@ -55,6 +53,15 @@ func (f *positionFeed) getDeadline() upperTime {
 // isUpgraded reports whether the ledger has settings. Until then a command must
 // change the state, audit events included, exactly as it did in the earlier release.
 func (s *state) isUpgraded() bool { return s.own != nil && !s.own.getRoster().Settings.IsZero() }
+
+// getConsensusKind returns a kind that the earlier release ignores once the ledger has settings.
+// A voter on that release thus gets no entry that it would apply differently, and no vote.
+func (r *Replica) getConsensusKind() byte {
+	if r.Roster().Settings.IsZero() {
+		return consensusMessage
+	}
+	return upgradedConsensusMessage
+}
 
 // checkUpgraded refuses an operation that a voter on an earlier release would apply differently.
 func (s *state) checkUpgraded(operation string) *Error {

@@ -46,6 +46,19 @@ func TestUpgradeWaitsForEveryVoterAndCombinesTheirSettings(t *testing.T) {
 	}, c.exportAudit(c.nodes, audit.KindSettings))
 }
 
+func TestEarlierReleaseTakesNoPartInAnUpgradedLedger(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	downgraded := c.waitForLeader()
+	downgraded.cutPower()
+	c.waitForLeader()
+	downgraded.isEarlierRelease = true
+	downgraded.startReplica()
+	c.mustCall(&Request{Publish: newClosure("z0")})
+	c.runFor(5 * time.Second)
+	expectEqual(t, "messages on the downgraded voter", 0, downgraded.replica.state.LastNumber)
+	c.mustCall(&Request{Publish: newClosure("z1")})
+}
+
 func TestPositionsFromBeforeTheUpgradeLapse(t *testing.T) {
 	for ttl, statedTTL := range map[time.Duration]*time.Duration{DefaultPositionTTL: nil, time.Second: new(time.Second)} {
 		f, query := newClearFixture(t)

@@ -15,9 +15,6 @@ import (
 // the roster makes a leaving voter keep and serve its replica, also after a restart, and keeps the new voters from
 // taking their empty disks for a first boot.
 
-// holdingsMessage is the first byte of a message for consensus.Group.HandleHoldings.
-const holdingsMessage = 16
-
 // Voters returns the names of the nodes that take part in the ledger, including those that are joining or leaving.
 func (r *Replica) Voters() []string {
 	var names []string
