@@ -3,6 +3,7 @@ package consensus
 import (
 	"errors"
 	"io"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -19,8 +20,9 @@ const (
 	chunkBytes = 64 << 10
 	// batchBytes has one chunk for each bit of fetchBody.mask.
 	batchBytes = 32 * chunkBytes
-	// fetchTimeout is how long a follower waits for a chunk before it asks again.
-	fetchTimeout = time.Second
+	// fetchTimeout is how long a follower waits for a chunk before it probes. It doubles with each unanswered probe.
+	fetchTimeout      = time.Second
+	maxFetchDoublings = 4
 )
 
 // download is a snapshot that this node is fetching.
@@ -34,6 +36,9 @@ type download struct {
 	batch       []byte
 	missingMask uint32
 	progressAt  monotonic.Time
+	// probeMask has the chunk that was requested again after a timeout, and probeCount counts those requests.
+	probeMask  uint32
+	probeCount int
 }
 
 // handleSnapshotOffer handles a MsgSnap, which the library never sees.
@@ -59,8 +64,11 @@ func (g *Group) handleSnapshotOffer(now monotonic.Time, source *peer, message *p
 		current.index == offered.index && current.size != size:
 		g.download = &download{source: source, sourceID: message.GetFrom(), index: offered.index, size: size}
 		g.startBatch(now, 0)
-	case !isRecent(now, current.progressAt, fetchTimeout):
-		g.requestChunks(now)
+	case !isRecent(now, current.progressAt, fetchTimeout<<min(current.probeCount, maxFetchDoublings)):
+		// The chunks may only be queued on a slow link, so the probe is for the last one alone. Its arrival proves the others lost.
+		current.probeMask = 1 << bits.Len32(current.missingMask>>1)
+		current.probeCount++
+		g.requestChunks(now, current.probeMask)
 	}
 	return nil
 }
@@ -70,13 +78,14 @@ func (g *Group) startBatch(now monotonic.Time, offset uint64) {
 	length := int(min(current.size-offset, batchBytes))
 	current.offset, current.batch = offset, slices.Grow(current.batch[:0], length)[:length]
 	current.missingMask = 1<<((len(current.batch)+chunkBytes-1)/chunkBytes) - 1
-	g.requestChunks(now)
+	current.probeMask = 0
+	g.requestChunks(now, current.missingMask)
 }
 
-func (g *Group) requestChunks(now monotonic.Time) {
+func (g *Group) requestChunks(now monotonic.Time, mask uint32) {
 	current := g.download
 	current.progressAt = now
-	g.sendMessage(now, current.source, current.sourceID, fetchBody{index: current.index, offset: current.offset, mask: current.missingMask})
+	g.sendMessage(now, current.source, current.sourceID, fetchBody{index: current.index, offset: current.offset, mask: mask})
 }
 
 // handleFetch reads the requested chunks in a job and sends them.
@@ -86,7 +95,7 @@ func (g *Group) handleFetch(now monotonic.Time, target *peer, targetID uint64, r
 		target.isFetchRunning || g.snapshots.activity != snapshotIdle {
 		return
 	}
-	g.snapshots.fetchedAt, target.isFetchRunning = now, true
+	target.isFetchRunning = true
 	length := int(min(snapshot.size-request.offset, batchBytes))
 	batch := slices.Grow(g.snapshots.spareBatch, length)[:length]
 	g.snapshots.spareBatch = nil
@@ -137,9 +146,11 @@ func (g *Group) handleChunk(now monotonic.Time, sourceID uint64, chunk chunkBody
 	}
 	copy(current.batch[start:], chunk.data)
 	current.missingMask &^= bit
-	current.progressAt = now
+	current.progressAt, current.probeCount = now, 0
 	if current.missingMask == 0 {
 		g.storeBatch(current)
+	} else if bit == current.probeMask {
+		g.requestChunks(now, current.missingMask)
 	}
 }
 

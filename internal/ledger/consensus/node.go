@@ -49,6 +49,9 @@ func (g *Group) rebuildNode(now monotonic.Time) {
 	})
 	mustSucceed(err)
 	g.node, g.unsynced = node, nil
+	for _, other := range g.peers {
+		other.catchUp = catchUpWindow{}
+	}
 	g.role, g.leaderID = raft.StateFollower, raft.None
 	g.resetElectionTimer(now)
 }
@@ -75,6 +78,8 @@ func (g *Group) handleRaftMessage(now monotonic.Time, sender *peer, header envel
 		if message.GetTerm() == g.storage.term {
 			sender.respondedID, sender.respondedAt = header.fromID, now
 			g.leader.hasNews = g.leader.hasNews || g.getMembers().findByName(sender.name).learnerID == header.fromID
+			sender.catchUp.handleResponse(now, message)
+			g.sendHeldAppends(now, sender)
 		}
 	case pb.MsgPreVote:
 		if g.hasLiveLeader(now) {
@@ -174,7 +179,11 @@ func (g *Group) deliverMessages(now monotonic.Time, messages ...*pb.Message) {
 }
 
 func (g *Group) sendRaftMessage(now monotonic.Time, message *pb.Message) {
-	if target := g.findPeerByID(message.GetTo()); target != nil && !target.isRepeatedAppend(now, message) {
+	switch target := g.findPeerByID(message.GetTo()); {
+	case target == nil || target.isRepeatedAppend(now, message):
+	case message.GetType() == pb.MsgApp && target.catchUp.holdAppend(message):
+		g.sendHeldAppends(now, target)
+	default:
 		g.sendMessage(now, target, message.GetTo(), raftBody{message})
 	}
 }

@@ -40,6 +40,7 @@ type peer struct {
 	// lastAppend describes the last append with entries, which was sent at lastAppendAt.
 	lastAppend   appendKey
 	lastAppendAt monotonic.Time
+	catchUp      catchUpWindow
 	holdings     holdingsView
 }
 

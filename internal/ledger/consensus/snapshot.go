@@ -2,10 +2,14 @@ package consensus
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"time"
+
+	"go.etcd.io/raft/v3"
 
 	"github.com/kernwick/kernwick/internal/base/job"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
@@ -17,8 +21,10 @@ const (
 	// maxGrownThresholdBytes bounds the threshold that follows the size of the snapshot, because the log is in memory.
 	maxGrownThresholdBytes = 16 << 20
 	snapshotRetryInterval  = time.Second
-	// maxPostponementFactor limits the log growth, in thresholds, while a follower fetches the snapshot.
+	// maxPostponementFactor limits the log growth, in thresholds, while a follower catches up.
 	maxPostponementFactor = 3
+	// laggingFollowerTimeout is the silence after which a follower no longer postpones a snapshot.
+	laggingFollowerTimeout = 5 * time.Second
 )
 
 // snapshotActivity is the operation that owns the snapshot file. There is one at a time.
@@ -37,8 +43,6 @@ type snapshotState struct {
 	retryAt  monotonic.Time
 	// isFileCorrupt asks for a new snapshot whatever the size of the log.
 	isFileCorrupt bool
-	// fetchedAt is when a follower last requested chunks.
-	fetchedAt monotonic.Time
 	// spareBatch is the buffer for the next fetch of an unfinished download.
 	spareBatch []byte
 	// genesis is the encoded genesis state.
@@ -79,11 +83,24 @@ func (g *Group) isSnapshotDue(now monotonic.Time) bool {
 	if state.isFileCorrupt {
 		return true
 	}
-	threshold := max(g.config.SnapshotThresholdBytes, min(int(current.size), maxGrownThresholdBytes))
-	if isRecent(now, state.fetchedAt, 2*fetchTimeout) {
-		threshold *= maxPostponementFactor
+	threshold := g.getSnapshotThreshold()
+	if g.storage.entryBytes > threshold && g.hasLaggingFollower(now) {
+		// If the log grows by the size of the snapshot during its transfer, the link is too slow for the log alone.
+		threshold = max(maxPostponementFactor*threshold, threshold+int(current.size))
 	}
 	return g.applied.index > current.index && g.storage.entryBytes > threshold
+}
+
+func (g *Group) getSnapshotThreshold() int {
+	return max(g.config.SnapshotThresholdBytes, min(int(g.storage.snapshot.size), maxGrownThresholdBytes))
+}
+
+// hasLaggingFollower reports whether a compaction could make a follower fetch a second snapshot.
+func (g *Group) hasLaggingFollower(now monotonic.Time) bool {
+	return g.role == raft.StateLeader && slices.ContainsFunc(g.getMembers(), func(follower member) bool {
+		id := cmp.Or(follower.learnerID, follower.voterID)
+		return follower.Name != g.config.Self && g.getPeer(follower.Name).hasResponded(now, id, laggingFollowerTimeout) && !g.isCaughtUp(id)
+	})
 }
 
 // startSnapshot saves the applied state and then compacts the log.
@@ -118,7 +135,11 @@ func (g *Group) finishSnapshotActivity(now monotonic.Time, err error) bool {
 func (g *Group) adoptSnapshot(now monotonic.Time, snapshot restoredSnapshot) {
 	g.snapshots.isFileCorrupt = false
 	if g.storage.hasEntry(snapshot.position) {
-		g.storage.compactLog(snapshot.snapshotInfo, g.config.SnapshotThresholdBytes/2)
+		retainedBytes := g.config.SnapshotThresholdBytes / 2
+		if g.hasLaggingFollower(now) {
+			retainedBytes = g.getSnapshotThreshold()
+		}
+		g.storage.compactLog(snapshot.snapshotInfo, retainedBytes)
 	} else {
 		g.storage.resetLog(snapshot.snapshotInfo)
 	}

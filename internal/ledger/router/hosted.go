@@ -136,7 +136,7 @@ func (h *hostedLedger) syncVotersAndRosters(now monotonic.Time) {
 func (h *hostedLedger) SendToVoter(name string, isBulk bool, data []byte) {
 	class := link.Control
 	if isBulk {
-		class = link.Normal
+		class = link.Bulk
 	}
 	if voter := h.router.config.Pool.Find(name); voter != nil && voter.QueuedBytes(class) < maxQueuedBytes {
 		h.router.sendEnvelope(voter, class, wire.TypeRaft, wire.Envelope{Site: h.site, Body: data})

@@ -5,10 +5,8 @@ package transfer
 import (
 	"slices"
 	"time"
-	"unique"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
-	"github.com/kernwick/kernwick/internal/base/queue"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/storage/payload"
@@ -20,8 +18,6 @@ const (
 	stallTimeout = time.Second
 	// idleTimeout is how long a pull may make no progress before it follows a change of the best source.
 	idleTimeout = 100 * time.Millisecond
-	// maxBackgroundPulls bounds the concurrent pulls that nobody waits for.
-	maxBackgroundPulls = 32
 	// maxPullRanges bounds the ranges in one Pull. The rest is pulled after a stall.
 	maxPullRanges = 4096
 )
@@ -51,19 +47,13 @@ type Payloads struct {
 	pulls  map[*payload.Blob]*pull
 	// active has the pulls that have a source or are looking for one, and background the payloads that wait for a turn.
 	active       []*pull
-	background   queue.Queue[prefetch]
+	background   backgroundQueue
 	byTransfer   map[uint64]*pull
 	lastTransfer uint64
 	// blocked has the uploads that wait for bytes of a blob.
 	blocked  map[*payload.Blob][]*Upload
 	counters Counters
 	scratch  []byte
-}
-
-// prefetch is small, because a relay that starts on an empty disk queues one for each retained message.
-type prefetch struct {
-	blob *payload.Blob
-	key  unique.Handle[wire.FeedKey]
 }
 
 type pull struct {
@@ -130,14 +120,8 @@ func (p *Payloads) NotifyWrite(blob *payload.Blob) {
 		}
 	}
 	if completed := p.pulls[blob]; completed != nil && blob.IsComplete() {
+		p.background.recordCompletion(completed)
 		p.finishPull(completed)
-	}
-}
-
-// Prefetch pulls what blob lacks when a background slot is free.
-func (p *Payloads) Prefetch(blob *payload.Blob, key wire.FeedKey) {
-	if !blob.IsComplete() && p.pulls[blob] == nil {
-		p.background.Push(prefetch{blob: blob, key: unique.Make(key)})
 	}
 }
 
@@ -169,15 +153,6 @@ func (p *Payloads) HandleChunk(now monotonic.Time, source *link.Link, transfer, 
 	if current := p.byTransfer[transfer]; current != nil && offset+uint64(len(data)) <= uint64(current.blob.Size()) {
 		current.progressAt = now
 		p.Write(source, current.blob, uint32(offset), data)
-	}
-}
-
-// StartBackgroundPulls fills the free background slots.
-func (p *Payloads) StartBackgroundPulls(now monotonic.Time) {
-	for p.background.Len() > 0 && len(p.active) < maxBackgroundPulls && !p.config.Store.IsCongested() {
-		if next := p.background.Pop(); p.pulls[next.blob] == nil {
-			p.Fetch(now, next.blob, Need{Key: next.key.Value(), Class: link.Bulk})
-		}
 	}
 }
 
