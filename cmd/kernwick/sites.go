@@ -52,19 +52,13 @@ func listSiteAdvice(site *client.Site) (lines []string) {
 		lines = append(lines, fmt.Sprintf("%s: another site also has a member named %s, so other sites reject it. Remove one with `kernwick members remove SITE/%[2]s`.\n",
 			site.Name, name))
 	}
-	if site.PositionsStale {
-		lines = append(lines, site.Name+": positions are stale, so no zone is clear. Check the position feed.\n")
-	}
+	lines = append(lines, listRobotAdvice(site)...)
 	if site.Audit.Truncated {
 		lines = append(lines, fmt.Sprintf("%s: the audit log has reached max_audit_size, and keeps only events since %s. Raise that limit.\n",
 			site.Name, formatAuditTime(site.Audit.OldestAt)))
 	}
 	if site.Audit.Failing {
 		lines = append(lines, fmt.Sprintf("%s: %s cannot write the audit log. Check its disk.\n", site.Name, site.Leader))
-	}
-	if site.UnknownPositions > 0 {
-		lines = append(lines, fmt.Sprintf("%s: %d robots have no position, so no zone is clear. Find them with `kernwick members list -l 'site=%[1]s,!zone'`.\n",
-			site.Name, site.UnknownPositions))
 	}
 	return lines
 }

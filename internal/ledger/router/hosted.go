@@ -12,7 +12,6 @@ import (
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/model/wire"
-	"github.com/kernwick/kernwick/internal/storage/store"
 	"github.com/kernwick/kernwick/internal/transport/dial"
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
@@ -51,8 +50,7 @@ func (r *Router) openLedgers(now monotonic.Time) error {
 		}
 		hosted := &hostedLedger{router: r, site: site.Site, announced: wire.Leadership{Site: site.Site}}
 		hosted.holdings, hosted.currentAt = holdingsTracker{store: config.Payloads.Store()}, now
-		// No name contains '~', so the prefix of one site never starts that of another.
-		files := store.WithPrefix(config.FS, "ledger~"+site.Site+"~")
+		files := ledger.SelectFiles(config.FS, site.Site)
 		var err error
 		hosted.replica, err = ledger.OpenReplica(now, ledger.ReplicaConfig{
 			Site: site.Site, Self: config.Self.Name, Rosters: config.Directory.Rosters(), FS: files, Submit: config.Submit,
