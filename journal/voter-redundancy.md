@@ -39,3 +39,7 @@ have no delay window, so 2 MiB of chunks or appends overflowed the queue.
 
 Copying 20,000 small payloads at a round trip of 80 ms, 32 at a time, had not ended after 15 s. With a limit that follows the completion
 rate it takes 5.4 s. When the preferred sources lacked them too, it had not ended after 30 s; with the last working source first, 5.4 s.
+
+Pacing only committed entries left a throttled former leader flooded with new ones: its API gave no answer for 10 s with 12 of 16 seeds
+(6 of 16 in the previous release). Pacing every append to a run that is behind the quorum gave 0 of 16. With that, and with the audit log
+copied too, the slow voter is active after 43 s and 43 to 45 MB.

@@ -16,7 +16,7 @@ const (
 	catchUpProbeInterval = time.Second
 )
 
-// catchUpWindow paces the appends of committed entries to one run by their round-trip time. The library sends
+// catchUpWindow paces the appends to a run that is behind the quorum by their round-trip time. The library sends
 // maxInflightBytes at once, which on a slow link delays heartbeats by seconds and overflows the link's queue.
 type catchUpWindow struct {
 	toID, term uint64
@@ -50,16 +50,17 @@ func (w *catchUpWindow) holdAppend(message *pb.Message) bool {
 		return len(w.held) > 0
 	}
 	w.endIndex = getEndIndex(message)
-	if len(w.held) == 0 && message.GetIndex() >= message.GetCommit() {
-		return false
-	}
 	w.held = append(w.held, message)
 	return true
 }
 
 // releaseAppend returns the next append that may be sent, or nil.
 func (w *catchUpWindow) releaseAppend(now monotonic.Time) *pb.Message {
-	if len(w.held) == 0 || w.sentBytes >= maxAppendBytes+w.extraBytes && isRecent(now, w.sent[len(w.sent)-1].sentAt, catchUpProbeInterval) {
+	if len(w.held) == 0 {
+		return nil
+	}
+	isFull := w.sentBytes >= maxAppendBytes+w.extraBytes && w.sent[0].endIndex <= w.held[0].GetCommit()
+	if isFull && isRecent(now, w.sent[len(w.sent)-1].sentAt, catchUpProbeInterval) {
 		return nil
 	}
 	message := popFront(&w.held)
