@@ -11,9 +11,6 @@ import (
 	"github.com/kernwick/kernwick/internal/model/codec"
 )
 
-// The first byte of a message between voters, after auditMessage.
-const ()
-
 const (
 	// clockProbeInterval is how long a voter whose clock has stopped cannot reveal that this one's has stopped too.
 	clockProbeInterval = time.Second
