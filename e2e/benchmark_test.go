@@ -88,10 +88,20 @@ func startLabCluster(b *testing.B) *interfaces {
 }
 
 func (i *interfaces) measureOperation(b *testing.B, measured operation) {
+	method := http.MethodGet
+	if measured.body != nil {
+		method = http.MethodPost
+	}
+	i.measureRequests(b, method, func() operation { return measured })
+}
+
+// measureRequests calls prepare before each request, outside the measured time.
+func (i *interfaces) measureRequests(b *testing.B, method string, prepare func() operation) {
 	durations := map[string][]time.Duration{}
-	calls := []func() error{func() error { return i.sendRequest(measured) }, measured.call, func() error { return i.runCommand(measured) }}
 	for b.Loop() {
 		for index, name := range []string{"http", "client", "cli"} {
+			measured := prepare()
+			calls := []func() error{func() error { return i.sendRequest(method, measured) }, measured.call, func() error { return i.runCommand(measured) }}
 			if name == "client" && measured.call == nil || name == "cli" && measured.commandLine == "" {
 				continue
 			}
@@ -119,9 +129,9 @@ func reportMedian(b *testing.B, unit string, samples []time.Duration) {
 }
 
 // sendRequest follows the cursors of a list of peers.
-func (i *interfaces) sendRequest(measured operation) error {
+func (i *interfaces) sendRequest(method string, measured operation) error {
 	for target := measured.target; ; {
-		body, err := i.fetchPage(target, measured.body)
+		body, err := i.fetchPage(method, target, measured.body)
 		next := nextCursorPattern.FindSubmatch(body[max(len(body)-100, 0):])
 		if err != nil || next == nil || !strings.Contains(target, "/peers") {
 			return err
@@ -132,11 +142,7 @@ func (i *interfaces) sendRequest(measured operation) error {
 	}
 }
 
-func (i *interfaces) fetchPage(target string, requestBody []byte) ([]byte, error) {
-	method := http.MethodGet
-	if requestBody != nil {
-		method = http.MethodPost
-	}
+func (i *interfaces) fetchPage(method, target string, requestBody []byte) ([]byte, error) {
 	request, err := http.NewRequestWithContext(i.Context(), method, i.url+target, bytes.NewReader(requestBody))
 	if err != nil {
 		return nil, err

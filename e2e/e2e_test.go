@@ -89,7 +89,8 @@ func (o *operator) followQuickStart() {
 	}
 	replacer := strings.NewReplacer("go install ./cmd/kernwick", "",
 		"127.0.0.1:7401", o.reserveAddress(), "127.0.0.1:7402", o.reserveAddress(), "127.0.0.1:7403", o.reserveAddress())
-	o.runCommandLine(replacer.Replace(script)+"wait", "clear: none of the 2 robots", "pending: delivered to 1 of 2", "MISSING")
+	o.runCommandLine(replacer.Replace(script)+"wait", "clear: none of the 2 robots", `"closed":["storage"]`, "released: ",
+		"NOT clear: 1 blocking", "complete: delivered to 2 of 2", "zone_clear_end")
 }
 
 // describeOfflineSites binds the gateways' addresses, so that datagrams to them reach no other program.

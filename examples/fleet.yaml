@@ -6,6 +6,8 @@
 classes:
   robot:
     rate: 1Mbit
+    # The robots' application reads which zones are closed.
+    zone_state: true
   door-controller:
     formats: [1, 2]
     rate: 10Mbit

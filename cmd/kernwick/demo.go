@@ -27,11 +27,12 @@ sites:
 `
 
 const (
-	demoSite = "s00"
+	demoSite   = "s00"
+	demoHolder = "door"
 	// demoTimeout bounds a step that is expected to succeed.
 	demoTimeout = time.Minute
-	// demoPauseDuration is how long the demo shows the paused robot as pending. Its site needs about 3 s to call it unreachable.
-	demoPauseDuration = 4 * time.Second
+	// demoPauseDuration is how long the demo shows the paused robot as pending.
+	demoPauseDuration = 3 * time.Second
 )
 
 func newDemoCommand() *cobra.Command {
@@ -94,16 +95,14 @@ func runDemoSteps(ctx context.Context, output io.Writer, running *cluster.Cluste
 	defer api.Close()
 	steps := demo{output: output, api: api}
 
+	// The demo has no position feed, and its robots do not move.
+	if err := api.SetPositions(ctx, demoSite, client.Positions{TTL: new(client.NoTTL)}); err != nil {
+		return fmt.Errorf("switch the lapsing of positions off: %w", err)
+	}
+
 	fmt.Fprintln(output, "\n1. Close zone z00. Every robot gets the closure, and those in the zone must confirm it.")
-	id, err := steps.publishClosure(ctx, "z00")
+	firstID, err := steps.closeZone(ctx, "z00", true)
 	if err != nil {
-		return err
-	}
-	if err := steps.showOutcome(ctx, id, "z00", true); err != nil {
-		return err
-	}
-	// Robots outside the zone get the closure later, and the paused one would be reported as behind it.
-	if err := steps.waitUntilResolved(ctx, id); err != nil {
 		return err
 	}
 
@@ -113,10 +112,7 @@ func runDemoSteps(ctx context.Context, output io.Writer, running *cluster.Cluste
 	if err := running.Apply(pause, []int{index}); err != nil {
 		return err
 	}
-	if id, err = steps.publishClosure(ctx, "z01"); err != nil {
-		return err
-	}
-	if err := steps.showOutcome(ctx, id, "z01", false); err != nil {
+	if _, err := steps.closeZone(ctx, "z01", false); err != nil {
 		return err
 	}
 
@@ -124,42 +120,55 @@ func runDemoSteps(ctx context.Context, output io.Writer, running *cluster.Cluste
 	if err := running.Undo(pause, []int{index}); err != nil {
 		return err
 	}
-	return steps.showOutcome(ctx, id, "z01", true)
-}
-
-func (d demo) publishClosure(ctx context.Context, zone string) (id string, err error) {
-	status, err := d.api.Publish(ctx, client.Publication{
-		Sender: demoSite + "/closures", To: "site=" + demoSite + ",class=robot", Require: "zone=" + zone,
-		Priority: "safety", Subject: zone, ContentType: "application/json",
-		Payload: fmt.Appendf(nil, `{"zone": %q, "state": "closed"}`, zone),
-	})
-	if err != nil {
-		return "", fmt.Errorf("publish the closure of zone %s: %w", zone, err)
+	if err := steps.showOutcome(ctx, "z01", true); err != nil {
+		return err
 	}
-	return status.ID, nil
-}
 
-func (d demo) waitUntilResolved(ctx context.Context, id string) error {
-	ctx, cancel := context.WithTimeout(ctx, demoTimeout)
-	defer cancel()
-	for _, err := range d.api.WatchPeers(ctx, id, client.WatchOptions{}) {
-		if err != nil {
-			return fmt.Errorf("wait for every target of %s: %w", id, err)
-		}
+	fmt.Fprintln(output, "\n4. Release z00. A closure never expires, so z01 stays closed.")
+	if err := api.ReleaseZone(ctx, client.Release{Site: demoSite, Zone: "z00", Holder: demoHolder, ClosureID: firstID}); err != nil {
+		return fmt.Errorf("release zone z00: %w", err)
+	}
+	states, err := api.ListZones(ctx, demoSite, client.LevelDelivered)
+	if err != nil {
+		return err
+	}
+	for _, zone := range states.Zones {
+		fmt.Fprintf(output, "  %s: %s\n", zone.Zone, describeZoneState(&zone))
 	}
 	return nil
 }
 
+func (d demo) closeZone(ctx context.Context, zone string, isClearExpected bool) (closureID string, err error) {
+	result, err := d.api.CloseZone(ctx, client.Closure{Site: demoSite, Zone: zone, Holder: demoHolder, Reason: "demo"})
+	if err != nil {
+		return "", fmt.Errorf("close zone %s: %w", zone, err)
+	}
+	return result.ClosureID, d.showOutcome(ctx, zone, isClearExpected)
+}
+
+// showProgress prints each change of the confirmed robots until zone is clear, or for timeout.
+func (d demo) showProgress(ctx context.Context, zone string, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	startedAt := time.Now()
+	for clearance, err := range d.api.WatchZoneClearance(ctx, demoSite, zone, client.LevelDelivered) {
+		if err == nil && clearance.Cause == "" {
+			fmt.Fprintf(d.output, "  %4d ms: %d of %d robots have confirmed\n", time.Since(startedAt).Milliseconds(), clearance.Total-len(clearance.Blocking), clearance.Total)
+		}
+		if err != nil || clearance.Clear {
+			return
+		}
+	}
+}
+
 // showOutcome prints the progress of the closure and then the clearance of zone, which must equal isClearExpected.
-func (d demo) showOutcome(ctx context.Context, id, zone string, isClearExpected bool) error {
+func (d demo) showOutcome(ctx context.Context, zone string, isClearExpected bool) error {
 	timeout := demoTimeout
 	if !isClearExpected {
 		timeout = demoPauseDuration
 	}
-	if _, err := reportProgress(ctx, d.api, d.output, id, client.LevelDelivered, timeout); err != nil {
-		return err
-	}
-	clearance, err := d.api.GetClearance(ctx, id, zone, client.LevelDelivered)
+	d.showProgress(ctx, zone, timeout)
+	clearance, err := d.api.GetZoneClearance(ctx, demoSite, zone, client.LevelDelivered)
 	if err != nil {
 		return err
 	}

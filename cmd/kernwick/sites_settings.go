@@ -56,7 +56,7 @@ func newSitesSettingsCommand() *cobra.Command {
 		results := map[string]*client.Settings{}
 		for _, site := range sites {
 			if *shouldNeverLapse {
-				if err := api.SetPositions(command.Context(), site, client.Positions{Positions: map[string][]string{}, TTL: new(client.NoTTL)}); err != nil {
+				if err := api.SetPositions(command.Context(), site, client.Positions{TTL: new(client.NoTTL)}); err != nil {
 					return fmt.Errorf("switch lapsing off in site %s: %w", site, err)
 				}
 			}

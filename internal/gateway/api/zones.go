@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"errors"
 	"net/http"
 	"time"
 
@@ -36,7 +37,12 @@ func (x *exchange) commitZoneChange(request *ledger.Request, payload *ledger.Zon
 	if len(body) > 0 {
 		*payload = ledger.ZonePayload{ContentType: x.getPayloadContentType(), Data: body}
 	}
-	return x.callLedger(site, request, ledgerTimeout)
+	response, err := x.callLedger(site, request, ledgerTimeout)
+	// The ledger has no code for a closure that belongs to another token.
+	if problem, _ := errors.AsType[*client.Problem](err); problem != nil && problem.Status == http.StatusConflict && problem.Parameter == "holder" {
+		problem.Status, problem.Title = http.StatusForbidden, http.StatusText(http.StatusForbidden)
+	}
+	return response, err
 }
 
 func (x *exchange) closeZone() error {

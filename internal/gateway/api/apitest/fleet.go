@@ -70,6 +70,12 @@ func StartFleet(test testing.TB) *Fleet {
 	return StartFleetFrom(test, fleetFile)
 }
 
+// StartZoneFleet is StartFleet with robots that have zone_state.
+func StartZoneFleet(test testing.TB) *Fleet {
+	test.Helper()
+	return StartFleetFrom(test, "classes: {robot: {zone_state: true}}"+fleetFile)
+}
+
 // StartFleetFrom is StartFleet for the text of another fleet file.
 func StartFleetFrom(test testing.TB, text string) *Fleet {
 	test.Helper()
