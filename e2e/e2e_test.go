@@ -139,6 +139,7 @@ sites:
 	o.runExpecting(exitCodeError, "kernwick members list", "tls-ca.pem")
 	o.exportVariable("KERNWICK_CA", "fleet/tls-ca.pem")
 	o.waitUntilPrinted("kernwick sites | grep rotterdam", "yes", "3/3")
+	o.runCommandLine("kernwick sites settings rotterdam --positions-never-lapse")
 }
 
 func (o *operator) publishMessage(commandLine string, expectedCode int) (id string) {

@@ -19,17 +19,6 @@ const (
 	eraseLine               = "\r\x1b[K"
 )
 
-// reportProgress shows progress until the outcome at level is not pending or
-// timeout has passed. It then prints the status and each missing device.
-func reportProgress(ctx context.Context, api *client.Client, output io.Writer, id string, level client.Level, timeout time.Duration) (*client.Status, error) {
-	status, err := showProgress(ctx, api, output, id, level, timeout)
-	if err != nil {
-		return nil, err
-	}
-	buildStatusReport(ctx, api, status, level, false, maxPrintedPeerCount).printText(output)
-	return status, nil
-}
-
 // showProgress redraws one line on a terminal, and otherwise writes plain lines. It returns the last status.
 func showProgress(ctx context.Context, api *client.Client, output io.Writer, id string, level client.Level, timeout time.Duration) (*client.Status, error) {
 	watchCtx, cancel := context.WithTimeout(ctx, timeout)
