@@ -117,8 +117,8 @@ func writeZoneMetrics(output io.Writer, zones []ledger.Clearance) {
 		label := fmt.Sprintf("{zone=%q}", zone.Zone)
 		writeFlag(output, "kernwick_zone_closed"+label, len(zone.Holders) > 0)
 		writeFlag(output, "kernwick_zone_clear"+label, zone.Clear)
-		writeGauge(output, "kernwick_zone_blocking_robots"+label, len(zone.Blocking))
-		writeGauge(output, "kernwick_zone_stopped_robots"+label, len(zone.Stopped))
+		writeGauge(output, "kernwick_zone_blocking_members"+label, len(zone.Blocking))
+		writeGauge(output, "kernwick_zone_stopped_members"+label, len(zone.Stopped))
 	}
 }
 
@@ -145,7 +145,7 @@ func (s *server) writeLedgerMetrics(output io.Writer) {
 	writeGauge(output, "kernwick_connected_members", health.ConnectedCount)
 	writeGauge(output, "kernwick_unknown_positions", health.UnknownPositionCount)
 	writeGauge(output, "kernwick_lapsed_positions", health.LapsedPositionCount)
-	writeGauge(output, "kernwick_immobilized_robots", health.ImmobilizedCount)
+	writeGauge(output, "kernwick_immobilized_members", health.ImmobilizedCount)
 	writeGauge(output, "kernwick_duplicate_identities", len(health.Duplicates))
 	writeFlag(output, "kernwick_positions_stale", health.PositionsStale)
 	writeGauge(output, `kernwick_capacity_used_ratio{limit="max_retained"}`, float64(health.RetainedBytes)/float64(s.limits.MaxRetainedBytes))

@@ -149,7 +149,7 @@ func TestMetricsShowAClosedZoneThatIsNotClear(t *testing.T) {
 	fleet, gateway := startZoneFleet(t)
 	fleet.StopNode(robot1)
 	gateway.closeZone("door", http.StatusAccepted)
-	for _, line := range []string{`closed{zone="z01"} 1`, `clear{zone="z01"} 0`, `blocking_robots{zone="z01"} 1`, `closed{zone="z02"} 0`} {
+	for _, line := range []string{`closed{zone="z01"} 1`, `clear{zone="z01"} 0`, `blocking_members{zone="z01"} 1`, `closed{zone="z02"} 0`} {
 		apitest.WaitUntil(t, "the metrics have "+line, func() bool {
 			return strings.Contains(string(gateway.sendRequest("GET /metrics", "").body), "kernwick_zone_"+line+"\n")
 		})
