@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/local"
+	"github.com/kernwick/kernwick/internal/device/local"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kernwick/kernwick/internal/api/apitest"
+	"github.com/kernwick/kernwick/internal/gateway/api/apitest"
 )
 
 // closeZone returns the closure's ID.

@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/api/apitest"
-	"github.com/kernwick/kernwick/internal/token"
+	"github.com/kernwick/kernwick/internal/gateway/api/apitest"
+	"github.com/kernwick/kernwick/internal/gateway/token"
 )
 
 const (
