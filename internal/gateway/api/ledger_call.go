@@ -45,15 +45,17 @@ func (x *exchange) watchLedger(
 	if callID := x.request.Header.Get(client.CallIDHeader); callID != "" {
 		request.Nonce = ledger.ComputeNonce(callID, request)
 	}
-	var ledgerErr *ledger.Error
+	var rejection *client.Problem
 	err := x.gateway.Call(ctx, site, request, func(response *ledger.Response) bool {
 		timer.Stop()
-		ledgerErr = response.Err
-		return ledgerErr == nil && handle(response)
+		if response.Err != nil {
+			rejection = markFinal(x.convertLedgerError(response.Err), response)
+		}
+		return rejection == nil && handle(response)
 	})
 	switch {
-	case ledgerErr != nil:
-		return x.convertLedgerError(ledgerErr)
+	case rejection != nil:
+		return rejection
 	case errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded):
 		return newProblem(http.StatusServiceUnavailable, "site", site,
 			"did not answer within %s: its ledger has no quorum or is cut off from this gateway; GET /v1/sites shows which", timeout.Round(time.Millisecond))

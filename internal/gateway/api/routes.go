@@ -110,7 +110,7 @@ func (s *server) bindRoute(route route) http.HandlerFunc {
 		if err := x.serveRoute(&route); err != nil {
 			problem := s.convertError(err)
 			x.statusCode = cmp.Or(x.statusCode, problem.Status)
-			writeProblem(writer, problem)
+			writeProblem(writer, markMalformed(problem))
 		}
 		observe(x.statusCode, startedAt)
 	}

@@ -51,8 +51,8 @@ func TestUploadsOfOnePriorityCannotStarveAnother(t *testing.T) {
 func TestATruncatedUploadFailsAndReleasesItsMemory(t *testing.T) {
 	shared := &server{uploads: &uploadBudget{}}
 	_, _, err := newTestExchange(shared, strings.NewReader("short"), 100).readBody(controlPool, 100)
-	if usedBytes := shared.uploads.getUsedBytes(controlPool); client.GetStatusCode(err) != http.StatusBadRequest || usedBytes != 0 {
-		t.Errorf("error is %v with %d bytes reserved, expected status 400 and 0 bytes", err, usedBytes)
+	if usedBytes := shared.uploads.getUsedBytes(controlPool); client.GetStatusCode(err) != http.StatusRequestTimeout || usedBytes != 0 {
+		t.Errorf("error is %v with %d bytes reserved, expected status 408 and 0 bytes", err, usedBytes)
 	}
 }
 
