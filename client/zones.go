@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 )
@@ -33,7 +34,7 @@ func (c *Client) GetZoneClearance(ctx context.Context, site, zone string, level 
 
 // WaitForZoneClearance returns the clearance once it is clear or, as it then is, after timeout.
 func (c *Client) WaitForZoneClearance(ctx context.Context, site, zone string, level Level, timeout time.Duration) (*Clearance, error) {
-	return waitUntilClear(ctx, timeout,
+	return waitForClearance(ctx, timeout,
 		func(ctx context.Context) iter.Seq2[*Clearance, error] {
 			return c.WatchZoneClearance(ctx, site, zone, level)
 		},
@@ -42,8 +43,7 @@ func (c *Client) WaitForZoneClearance(ctx context.Context, site, zone string, le
 
 // WatchZoneClearance is WatchClearance for a zone. It also yields each change of the holders, and ends only with an error.
 func (c *Client) WatchZoneClearance(ctx context.Context, site, zone string, level Level) iter.Seq2[*Clearance, error] {
-	return pollChanges(ctx, func(ctx context.Context) (*Clearance, error) { return c.GetZoneClearance(ctx, site, zone, level) },
-		func(*Clearance) *Clearance { return &Clearance{Zone: zone, Cause: CauseSilence, Blocking: []Blocker{}} })
+	return c.watchClearance(ctx, newRequest(http.MethodGet, buildLevelQuery(level), "sites", site, "zones", zone, "clearance", "events"))
 }
 
 // ListZones returns every declared zone of site with its holders and its clearance.
@@ -54,7 +54,14 @@ func (c *Client) ListZones(ctx context.Context, site string, level Level) (*Zone
 // WatchZones yields the zones of site and each change. Whenever no gateway renews them in time,
 // it yields the last known holders with every zone not clear, and with CauseSilence.
 func (c *Client) WatchZones(ctx context.Context, site string, level Level) iter.Seq2[*ZoneStates, error] {
-	return pollChanges(ctx, func(ctx context.Context) (*ZoneStates, error) { return c.ListZones(ctx, site, level) }, lapseZones)
+	return watchValidity(ctx, c, newRequest(http.MethodGet, buildLevelQuery(level), "sites", site, "zones", "events"), validityRules[ZoneStates]{
+		eventNames: []string{EventZones, EventHeartbeat},
+		getPeriod:  func(states *ZoneStates) (int64, int64) { return states.ElapsedMillis, states.ValidForMillis },
+		lapse:      lapseZones,
+		isSame: func(a, b *ZoneStates) bool {
+			return slices.EqualFunc(a.Zones, b.Zones, func(a, b ZoneState) bool { return isSameClearance(&a.Clearance, &b.Clearance) })
+		},
+	})
 }
 
 func lapseZones(latest *ZoneStates) *ZoneStates {

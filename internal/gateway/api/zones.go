@@ -64,7 +64,7 @@ func (x *exchange) closeZone() error {
 // readHolderClearance never fails, because the closure is committed and the caller needs its ID. The zone is
 // not clear for a holder that has been released meanwhile, since the other holders may reopen it at any time.
 func (x *exchange) readHolderClearance(query ledger.ClearanceQuery, holder string, wait *time.Duration) *client.Clearance {
-	clearance, err := x.pollClearance(x.request.PathValue("site"), query, wait)
+	clearance, err := x.readClearance(query, wait)
 	if err != nil {
 		return &client.Clearance{Zone: query.Zone, Cause: client.CauseSilence, Blocking: []client.Blocker{}}
 	}
@@ -85,11 +85,10 @@ func (x *exchange) releaseZone() error {
 
 func (x *exchange) getZoneClearance() error {
 	wait, query := x.query.getWait(), x.parseZoneClearanceQuery()
-	site, err := x.getZoneSite()
-	if err != nil {
+	if _, err := x.getZoneSite(); err != nil {
 		return err
 	}
-	clearance, err := x.pollClearance(site, query, wait)
+	clearance, err := x.readClearance(query, wait)
 	if err != nil {
 		return err
 	}
@@ -98,14 +97,10 @@ func (x *exchange) getZoneClearance() error {
 
 func (x *exchange) streamZoneClearance() error {
 	query := x.parseZoneClearanceQuery()
-	site, err := x.getZoneSite()
-	if err != nil {
+	if _, err := x.getZoneSite(); err != nil {
 		return err
 	}
-	return streamReads(x, client.EventClearance, func() (*client.Clearance, error) { return x.pollClearance(site, query, nil) },
-		func(event *client.Clearance, elapsed, validFor int64) {
-			event.ElapsedMillis, event.ValidForMillis = elapsed, validFor
-		})
+	return x.serveClearanceStream(query)
 }
 
 func (x *exchange) listZones() error {
@@ -122,26 +117,27 @@ func (x *exchange) listZones() error {
 }
 
 func (x *exchange) streamZones() error {
-	query := &ledger.ZonesQuery{Level: x.query.getLevel()}
+	query := &ledger.ZonesQuery{Level: x.query.getLevel(), Watch: true}
 	site, err := x.getZoneSite()
 	if err != nil {
 		return err
 	}
-	return streamReads(x, client.EventZones, func() (*client.ZoneStates, error) {
-		response, err := x.callLedger(site, &ledger.Request{Zones: query}, ledgerTimeout)
-		if err != nil {
-			return nil, err
+	stream := newEventStream(x)
+	return stream.finishStream(x.watchValidResponses(stream.startWatch(), site, ledger.Request{Zones: query}, func(response *ledger.Response) bool {
+		event, name := convertZones(response.Zones), client.EventZones
+		event.ValidForMillis, event.ElapsedMillis = response.Zones.ValidFor.Milliseconds(), stream.getElapsedMillis()
+		if response.Zones.IsHeartbeat {
+			name = client.EventHeartbeat
 		}
-		return convertZones(response.Zones), nil
-	}, func(event *client.ZoneStates, elapsed, validFor int64) {
-		event.ElapsedMillis, event.ValidForMillis = elapsed, validFor
-	})
+		appendEvent(stream, name, event)
+		return stream.flushEvents()
+	}))
 }
 
 func convertZones(list *ledger.ZoneList) *client.ZoneStates {
 	result := &client.ZoneStates{Zones: make([]client.ZoneState, len(list.Zones))}
 	for i := range list.Zones {
-		result.Zones[i] = client.ZoneState{Clearance: *convertZoneClearance(&list.Zones[i]), Closed: len(list.Zones[i].Holders) > 0}
+		result.Zones[i] = client.ZoneState{Clearance: *convertClearance(&list.Zones[i]), Closed: len(list.Zones[i].Holders) > 0}
 	}
 	return result
 }
