@@ -1,0 +1,103 @@
+"""The promises P1, P2, P4 and P6. Each rule yields (is_kept, evidence) for each case that it can decide."""
+
+import math
+
+
+def split_id(message_id):
+    """Returns the sender with its epoch, and the sequence."""
+    stream, sequence = message_id.rsplit("~", 1)
+    return stream, int(sequence)
+
+
+def list_peer_states(history):
+    return [(answer, peer) for answer in history.events["peers"] for peer in answer["body"].get("peers", [])]
+
+
+def index_handoff_times(history):
+    """Returns when each application first got each accepted message with the published content."""
+    return {(event["robot"], event["entry"]["id"]): event["time"] for event in reversed(history.events["entry"])
+            if event["sha256"] == history.accepted.get(event["entry"]["id"], {}).get("sha256")}
+
+
+def check_p1_id_names_one_content(history):
+    """No ID is used for two payloads, also across a loss of history."""
+    digests = {}
+    for event in history.events["publish"] + history.events["entry"]:
+        message = event.get("entry") or event["body"]
+        if "id" in message and not message.get("gap"):
+            yield digests.setdefault(message["id"], event["sha256"]) == event["sha256"], event
+
+
+def check_p1_receipt_is_true(history):
+    """The application gets each delivered message, and got an applied one before that was reported."""
+    handoff_times = index_handoff_times(history)
+    for answer, peer in list_peer_states(history):
+        if peer["applied"] or peer["state"] == "delivered" and not history.find_loss(history.accepted[answer["id"]]):
+            deadline = answer["received"] if peer["applied"] else math.inf
+            yield handoff_times.get((peer["name"], answer["id"]), math.inf) < deadline, {"id": answer["id"], "peer": peer}
+
+
+def check_p1_no_receipt_while_unreachable(history):
+    """A robot that has been unreachable since before a publish is pending."""
+    for period in history.events["unreachable"]:
+        for answer in history.events["peers"]:
+            if period["start"] < history.accepted[answer["id"]]["sent"] and answer["received"] < period["time"]:
+                for peer in answer["body"].get("peers", []):
+                    if peer["name"] == period["node"]:
+                        yield peer["state"] == "pending", {"id": answer["id"], "peer": peer}
+
+
+def check_p2_states_are_final(history):
+    """The only transitions are out of pending. The reads of one message never overlap."""
+    states = {}
+    for answer, peer in list_peer_states(history):
+        key = answer["id"], peer["name"]
+        if key in states:
+            yield peer["state"] == states[key], {"id": answer["id"], "peer": peer, "time": answer["time"]}
+        elif peer["state"] != "pending" and not history.find_loss(answer):
+            states[key] = peer["state"]
+
+
+def check_p2_counts(history):
+    """The targets are frozen, each has a state, and `complete` means that all are delivered."""
+    for answer in history.events["status"]:
+        if answer["status"] == 200:
+            counts, total = answer["body"]["targets"], history.accepted[answer["id"]]["body"]["targets"]["total"]
+            yield (counts["delivered"] + counts["pending"] + counts["refused"] == counts["total"] == total
+                   and (answer["body"]["outcome"] == "complete") == (counts["delivered"] == total)), answer
+
+
+def check_p4_once_in_order(history):
+    """From its cursor on, an application gets intact messages once, and in the order of their publish calls."""
+    publishes = {event["sha256"]: event for event in history.events["publish"]}
+    sequences, issue_times = ({robot: {} for robot in history.robots} for _ in range(2))
+    for event in sorted(history.events["entry"] + history.events["resume"], key=lambda event: event["time"]):
+        robot = event["robot"]
+        if event["kind"] == "resume":
+            sequences[robot], issue_times[robot] = dict(map(split_id, event["ids"])), {}
+            continue
+        entry, publish = event["entry"], publishes.get(event["sha256"])
+        stream, sequence = split_id(entry["id"])
+        is_kept = entry.get("first_sequence", sequence) > sequences[robot].get(stream, 0)
+        sequences[robot][stream] = sequence
+        if not entry.get("gap"):
+            is_kept &= event["sha256"] == history.accepted.get(entry["id"], entry)["sha256"]
+        if publish and not history.overlaps_loss(publish):
+            is_kept &= publish["body"].get("id") == entry["id"] and publish["sent"] > issue_times[robot].get(entry["sender"], 0)
+            issue_times[robot][entry["sender"]] = publish["sent"]
+        yield is_kept, event
+
+
+def check_p6_accepted_is_saved(history):
+    """After the faults, each accepted message outside a loss of history is complete, and every robot has had it."""
+    handoff_times = index_handoff_times(history)
+    statuses = {answer["id"]: answer["body"] for answer in history.events["status"] if answer["sent"] > history.settled_at}
+    for message_id, publish in history.accepted.items():
+        if not history.find_loss(publish):
+            missing = [name for name, robot in history.robots.items() if robot["time"] < publish["sent"] and (name, message_id) not in handoff_times]
+            status = statuses.get(message_id, {})
+            yield status.get("outcome") == "complete" and not missing, {"id": message_id, "missing": missing, "status": status}
+
+
+RULES = [check_p1_id_names_one_content, check_p1_receipt_is_true, check_p1_no_receipt_while_unreachable,
+         check_p2_states_are_final, check_p2_counts, check_p4_once_in_order, check_p6_accepted_is_saved]
