@@ -22,6 +22,7 @@ const (
 	TypeFeedStatus
 	TypePull
 	TypeSafetySummary
+	TypeRoute
 )
 
 // maxBatchLength bounds the elements of a Records or a Facts. A few bytes of each can decode to a set of 8 KiB.

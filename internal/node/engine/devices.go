@@ -7,7 +7,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/relay"
 	"github.com/kernwick/kernwick/internal/relay/directory"
-	"github.com/kernwick/kernwick/internal/relay/gossip"
+	"github.com/kernwick/kernwick/internal/relay/gossip/replication"
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
 
@@ -16,7 +16,7 @@ const genesisRosterVersion = 1
 
 // deviceLinks connects the links of leaves to the server of their site.
 type deviceLinks struct {
-	gossip            *gossip.Gossip
+	replicator        *replication.Replicator
 	directory         *directory.Directory
 	devices           map[*link.Link]*device
 	receiptFrameCount uint64
@@ -31,8 +31,8 @@ type device struct {
 	polls            uplink.PollHistory
 }
 
-func newDeviceLinks(gossip *gossip.Gossip, directory *directory.Directory) *deviceLinks {
-	return &deviceLinks{gossip: gossip, directory: directory, devices: map[*link.Link]*device{}}
+func newDeviceLinks(replicator *replication.Replicator, directory *directory.Directory) *deviceLinks {
+	return &deviceLinks{replicator: replicator, directory: directory, devices: map[*link.Link]*device{}}
 }
 
 func (d *deviceLinks) handleUp(added *link.Link) {
@@ -49,7 +49,7 @@ func (d *deviceLinks) closeSession(now monotonic.Time, owner *link.Link) {
 	if connected := d.devices[owner]; connected.session != nil {
 		connected.session.Close()
 		connected.session = nil
-		d.gossip.ReleaseServer(now, owner.Peer().Site)
+		d.replicator.ReleaseServer(now, owner.Peer().Site)
 	}
 }
 
@@ -72,13 +72,13 @@ func (d *deviceLinks) handleMessage(now monotonic.Time, from *link.Link, data []
 	}
 	connected := d.devices[from]
 	if connected.session == nil {
-		connected.session = d.gossip.AcquireServer(now, from.Peer().Site).Open(from, from.Peer().Index)
+		connected.session = d.replicator.AcquireServer(now, from.Peer().Site).Open(from, from.Peer().Index)
 	}
 	return connected.session.HandleMessage(now, data)
 }
 
 func (d *deviceLinks) handlePoll(now monotonic.Time, from *link.Link, poll wire.Poll) {
-	status := wire.Status{Token: poll.Token, RelayAge: d.gossip.GetRelayAge(now, from.Peer().Site), PeerAge: wire.UnknownAge}
+	status := wire.Status{Token: poll.Token, RelayAge: d.replicator.GetRelayAge(now, from.Peer().Site), PeerAge: wire.UnknownAge}
 	connected := d.devices[from]
 	connected.polls.RecordPoll(now, poll.Token)
 	if session := connected.session; session != nil {

@@ -106,7 +106,7 @@ func (e *Engine) claimDirectory(now monotonic.Time) error {
 // isInboxCheckPending reports whether a relay still lacks the feed against which its own inbox must be checked before the adoption.
 func (e *Engine) isInboxCheckPending(now monotonic.Time) bool {
 	return e.adoptAt != monotonic.Never && e.relay.loopback.session == nil &&
-		e.relay.gossip.GetRelayAge(now, e.config.Credentials.Certificate.Site) == wire.UnknownAge
+		e.relay.replicator.GetRelayAge(now, e.config.Credentials.Certificate.Site) == wire.UnknownAge
 }
 
 // advanceAdoption writes the owner once the node is ready, because a relay has then checked its inbox against the retained messages.

@@ -3,15 +3,18 @@ package engine
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/router"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/relay/directory"
-	"github.com/kernwick/kernwick/internal/relay/gossip"
+	"github.com/kernwick/kernwick/internal/relay/gossip/overlay"
+	"github.com/kernwick/kernwick/internal/relay/gossip/replication"
 	"github.com/kernwick/kernwick/internal/relay/transfer"
 	"github.com/kernwick/kernwick/internal/storage/payload"
 	"github.com/kernwick/kernwick/internal/transport/dial"
@@ -33,7 +36,8 @@ type relayRole struct {
 	directory    *directory.Directory
 	payloads     *transfer.Payloads
 	router       *router.Router
-	gossip       *gossip.Gossip
+	overlay      *overlay.Overlay
+	replicator   *replication.Replicator
 	devices      *deviceLinks
 	loopback     *loopback
 	summaryFiles *directory.Files
@@ -63,7 +67,7 @@ func openRelayRole(now monotonic.Time, engine *Engine) (*relayRole, error) {
 	}
 	role.payloads = transfer.New(transfer.Config{
 		Site: self.Site, Store: payloadStore,
-		ListSources: func(now monotonic.Time, key wire.FeedKey) []*link.Link { return role.gossip.ListSources(now, key) },
+		ListSources: func(now monotonic.Time, key wire.FeedKey) []*link.Link { return role.replicator.ListSources(now, key) },
 	})
 	role.router, err = router.New(now, router.Config{
 		Self: self, Pool: pool, Directory: role.directory, Payloads: role.payloads, FS: config.FS, Submit: engine.submitJob,
@@ -72,15 +76,15 @@ func openRelayRole(now monotonic.Time, engine *Engine) (*relayRole, error) {
 	if err != nil {
 		return nil, errors.Join(err, payloadStore.Close(), role.directory.Close())
 	}
-	if err := role.openGossip(now, pool); err != nil {
+	if err := role.openReplicator(now, pool); err != nil {
 		return nil, errors.Join(err, role.router.Close(), payloadStore.Close(), role.directory.Close())
 	}
-	role.devices = newDeviceLinks(role.gossip, role.directory)
-	role.loopback = newLoopback(engine, role.gossip.OwnServer())
+	role.devices = newDeviceLinks(role.replicator, role.directory)
+	role.loopback = newLoopback(engine, role.replicator.OwnServer())
 	return role, nil
 }
 
-func (r *relayRole) openGossip(now monotonic.Time, pool *dial.Pool) error {
+func (r *relayRole) openReplicator(now monotonic.Time, pool *dial.Pool) error {
 	config, storeConfig := r.engine.config, r.engine.getStoreConfig()
 	storeConfig.Name = "safety"
 	files, stored, err := directory.OpenFiles(storeConfig)
@@ -88,12 +92,14 @@ func (r *relayRole) openGossip(now monotonic.Time, pool *dial.Pool) error {
 		return err
 	}
 	r.summaryFiles = files
-	r.gossip = gossip.New(now, gossip.Config{
-		Self: &config.Credentials.Certificate, Pool: pool, Directory: r.directory, Router: r.router, Payloads: r.payloads, Random: config.Random,
-		SummaryFiles: files, Fallbacks: config.Relays, MaxRemoteFeedBytes: config.Limits.WithDefaults().MaxMessageMemoryBytes,
+	self, ledgers, random := &config.Credentials.Certificate, ledgerAdapter{r.router}, rand.New(config.Random)
+	r.overlay = overlay.New(now, overlay.Config{Self: self, Pool: pool, Directory: r.directory, Leaders: ledgers, Random: random, Fallbacks: config.Relays})
+	r.replicator = replication.New(now, replication.Config{
+		Self: self, Overlay: r.overlay, Directory: r.directory, Ledgers: ledgers, Payloads: r.payloads, Random: random, SummaryFiles: files,
+		MaxPushedPayloadBytes: ledger.MaxInlinePayload, MaxRemoteFeedBytes: config.Limits.WithDefaults().MaxMessageMemoryBytes,
 	})
 	for _, data := range stored {
-		if err := r.gossip.AdoptStoredSummary(data); err != nil {
+		if err := r.replicator.AdoptStoredSummary(data); err != nil {
 			return errors.Join(fmt.Errorf("stored safety summary: %w", err), files.Close())
 		}
 	}
@@ -105,15 +111,15 @@ func (r *relayRole) openGossip(now monotonic.Time, pool *dial.Pool) error {
 func (r *relayRole) advance(now monotonic.Time) monotonic.Time {
 	if r.tickTimer.IsDue(now, r.tickInterval) {
 		r.router.Tick(now)
-		r.gossip.Tick(now)
+		r.replicator.Tick(now)
 		r.payloads.Tick(now)
 	}
-	r.gossip.ForwardReceipts(now)
+	r.replicator.ForwardReceipts(now)
 	deadline := min(r.tickTimer.Deadline(), r.router.Advance(now), r.directory.Advance(now))
 	if r.directoryGeneration != r.directory.Generation() {
 		r.applyRosters(now)
 	}
-	deadline = min(deadline, r.gossip.Advance(now), r.loopback.advance(now))
+	deadline = min(deadline, r.overlay.Advance(now), r.replicator.Advance(now), r.loopback.advance(now))
 	r.payloads.StartBackgroundPulls(now)
 	return min(deadline, r.payloads.Store().Advance(now))
 }
@@ -140,7 +146,7 @@ func (r *relayRole) getCounters(linkCounters link.Counters) Counters {
 	counters.PayloadBytes = received.Bytes + counters.Link.DuplicateStreamBytes
 	counters.DistinctPayloadBytes = received.DistinctBytes
 	counters.WANPayloadBytes, counters.DistinctWANPayloadBytes = received.WANBytes, received.DistinctWANBytes
-	counters.ReceiptFrames = r.gossip.ReceiptFrameCount() + r.devices.receiptFrameCount
+	counters.ReceiptFrames = r.replicator.ReceiptFrameCount() + r.devices.receiptFrameCount
 	return counters
 }
 
@@ -151,7 +157,7 @@ func (r *relayRole) close() error {
 func isDevice(established *link.Link) bool { return established.Peer().Role == identity.Leaf }
 
 func (r *relayRole) Authorize(certificate *identity.Certificate) error {
-	if r.gossip.IsFallback(certificate) {
+	if r.overlay.IsFallback(certificate) {
 		return nil
 	}
 	return r.directory.Authorize(certificate)
@@ -170,7 +176,8 @@ func (r *relayRole) HandleUp(now monotonic.Time, added *link.Link) {
 	}
 	r.directory.HandleUp(added)
 	r.router.HandleUp(added)
-	r.gossip.HandleUp(added)
+	r.overlay.HandleUp(added)
+	r.replicator.HandleUp(added)
 }
 
 func (r *relayRole) HandleDown(now monotonic.Time, closed *link.Link) {
@@ -182,14 +189,15 @@ func (r *relayRole) HandleDown(now monotonic.Time, closed *link.Link) {
 	}
 	r.directory.HandleDown(closed)
 	r.router.HandleDown(now, closed)
-	r.gossip.HandleDown(now, closed)
+	r.overlay.HandleDown(closed)
+	r.replicator.HandleDown(now, closed)
 }
 
 func (r *relayRole) HandleResponsiveness(now monotonic.Time, changed *link.Link) {
 	if !isDevice(changed) {
 		r.engine.hasLinkEvent = true
 		r.router.HandleResponsiveness(now, changed)
-		r.gossip.HandleResponsiveness()
+		r.overlay.HandleLinkChange()
 	}
 }
 
@@ -202,7 +210,7 @@ func (r *relayRole) HandleMessage(now monotonic.Time, from *link.Link, class lin
 	case messageType >= wire.TypeLeadership:
 		return r.router.HandleMessage(now, from, data)
 	}
-	return r.gossip.HandleMessage(now, from, data)
+	return r.replicator.HandleMessage(now, from, data)
 }
 
 func (r *relayRole) HandleNote(now monotonic.Time, from *link.Link, data []byte) error {
@@ -225,5 +233,5 @@ func (r *relayRole) Produce(now monotonic.Time, to *link.Link, class link.Class)
 	if isDevice(to) {
 		return r.devices.produceMessage(now, to, class)
 	}
-	return r.gossip.Produce(now, to, class)
+	return r.replicator.Produce(now, to, class)
 }

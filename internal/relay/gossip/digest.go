@@ -1,10 +1,11 @@
 package gossip
 
 import (
-	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
@@ -14,72 +15,50 @@ const (
 	digestFanout      = 6
 	digestSpacing     = 200 * time.Millisecond
 	minDigestInterval = 400 * time.Millisecond
-	// pullDelay gives a push that is already on its way time to arrive, so that a pull does not duplicate it.
+	// pullDelay gives a push that is in flight time to arrive, so that a pull does not duplicate it.
 	pullDelay = 300 * time.Millisecond
 )
 
-// missingRecords notes that a neighbor had records that this relay lacked.
-type missingRecords struct {
-	link      *link.Link
-	watermark wire.Watermark
-	// ownWatermark is what this relay had at noticedAt.
-	ownWatermark wire.Watermark
-	noticedAt    monotonic.Time
-}
-
-// sendDigests sends the watermarks of the own site's feeds to random neighbors in that site.
-func (g *Gossip) sendDigests() (sentCount int) {
-	var digest wire.Digest
-	for _, copied := range g.views[0].replicaList {
-		if copied.feed.Head() > 0 && !copied.isLoading() {
-			digest.Entries = append(digest.Entries, wire.DigestEntry{Origin: copied.key.Origin, Watermark: wire.GetWatermark(copied.feed)})
-		}
-	}
+// SendDigest sends digest, unless it is empty, to random responsive neighbors. It returns the duration of the round.
+func SendDigest[L Link](random *rand.Rand, digest wire.Digest, neighbors []L) time.Duration {
 	if len(digest.Entries) == 0 {
-		return 0
+		return minDigestInterval
 	}
-	encoded := digest.Append(nil)
-	for _, index := range g.random.Perm(len(g.peers)) {
-		if neighbor := g.peers[index].link; sentCount < digestFanout && neighbor.Peer().Site == g.config.Self.Site && neighbor.IsResponsive() {
-			neighbor.Send(link.Control, encoded)
+	data, sentCount := digest.Append(nil), 0
+	for _, index := range random.Perm(len(neighbors)) {
+		if sentCount < digestFanout && neighbors[index].IsResponsive() {
+			neighbors[index].Send(link.Control, data)
 			sentCount++
 		}
 	}
-	return sentCount
+	return max(minDigestInterval, digestSpacing*time.Duration(sentCount))
 }
 
-func (g *Gossip) handleDigest(now monotonic.Time, from *link.Link, digest wire.Digest) error {
-	if from.Peer().Site != g.config.Self.Site {
-		return fmt.Errorf("digest from %s, which is not in site %s", from.Peer().Name, g.config.Self.Site)
-	}
-	for _, entry := range digest.Entries {
-		copied := g.views[0].replicas[entry.Origin]
-		if copied == nil {
-			continue
-		}
-		if own := wire.GetWatermark(copied.feed); entry.Watermark.After(own) && !copied.missing.watermark.After(own) {
-			copied.missing = missingRecords{link: from, watermark: entry.Watermark, ownWatermark: own, noticedAt: now}
-		}
-	}
-	return nil
+// Repair decides from digests when the copy of one feed must pull from a neighbor. The zero value is ready to use.
+type Repair[L Link] struct {
+	source L
+	// sourceWatermark and ownWatermark are what source and this relay had at detectedAt.
+	sourceWatermark, ownWatermark wire.Watermark
+	detectedAt                    monotonic.Time
 }
 
-// repairReplica pulls from a neighbor that has stayed ahead, and serves the deferred requests of a replica.
-func (g *Gossip) repairReplica(now monotonic.Time, repaired *replica) {
-	if ahead := repaired.missing; ahead.link != nil && now.Sub(ahead.noticedAt) >= pullDelay {
-		repaired.missing = missingRecords{}
-		// A long catch-up that makes progress needs no second source.
-		own := wire.GetWatermark(repaired.feed)
-		isCatchingUp := own.After(ahead.ownWatermark) && (repaired.isLoading() || ahead.watermark.Head > own.Head+maxLiveBacklog)
-		if ahead.watermark.After(own) && !isCatchingUp && ahead.link != repaired.upstream.Link {
-			g.sendSubscribe(repaired, ahead.link)
-		}
+// HandleDigest records the first neighbor whose watermark is after own.
+func (r *Repair[L]) HandleDigest(now monotonic.Time, from L, watermark, own wire.Watermark) {
+	if watermark.After(own) && !r.sourceWatermark.After(own) {
+		*r = Repair[L]{source: from, sourceWatermark: watermark, ownWatermark: own, detectedAt: now}
 	}
-	if repaired.needsSubscribe {
-		repaired.needsSubscribe = false
-		g.sendSubscribe(repaired, repaired.upstream.Link)
+}
+
+// TakeSource returns the neighbor that has stayed ahead of own for pullDelay, if there is one.
+// A copy that makes progress needs no second source for a backlog of more than maxBacklog records.
+func (r *Repair[L]) TakeSource(now monotonic.Time, own wire.Watermark, maxBacklog feed.Position) (source L) {
+	if now.Sub(r.detectedAt) < pullDelay {
+		return source
 	}
-	if repaired.needsResend {
-		g.resendReceipts(now, repaired)
+	isCatchingUp := own.After(r.ownWatermark) && r.sourceWatermark.Head > own.Head+maxBacklog
+	if r.sourceWatermark.After(own) && !isCatchingUp {
+		source = r.source
 	}
+	*r = Repair[L]{}
+	return source
 }

@@ -1,11 +1,10 @@
-package gossip
+package replication
 
 import (
 	"fmt"
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
-	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/wire"
@@ -41,41 +40,41 @@ type subscription struct {
 	snapshotPurged feed.Position
 }
 
-func (g *Gossip) addSubscription(now monotonic.Time, subscriber *peer, request wire.Subscribe) error {
+func (r *Replicator) addSubscription(now monotonic.Time, subscriber *peer, request wire.Subscribe) error {
 	if !subscriber.mayReplicate(request.Key.Site) {
 		return fmt.Errorf("relay %s may not subscribe to a feed for site %s", subscriber.link.Peer().Name, request.Key.Site)
 	}
 	if request.Key.Origin == "" {
-		g.sendSummaries(subscriber, request.Key.Site)
+		r.sendSummaries(subscriber, request.Key.Site)
 		return nil
 	}
 	if len(subscriber.subscriptions) >= maxSubscriptions {
 		return fmt.Errorf("more than %d subscriptions", maxSubscriptions)
 	}
-	if hosted := g.config.Router.FindReplica(request.Key.Origin); hosted != nil && request.From.Epoch != hosted.Feed(request.Key.Site).Base.Epoch {
-		g.reportWatermark(now, request.Key, request.From)
+	if ledger := r.config.Ledgers.FindHosted(request.Key.Origin); ledger != nil && request.From.Epoch != ledger.Feed(request.Key.Site).Base.Epoch {
+		r.reportWatermark(now, request.Key, request.From)
 	}
-	g.removeSubscription(subscriber, request.Key)
-	added := &subscription{peer: subscriber, key: request.Key, sent: request.From, isOnce: request.Once}
-	subscriber.subscriptions[request.Key] = added
-	g.subscribers[request.Key] = append(g.subscribers[request.Key], added)
-	g.updateGuestView(now, subscriber)
-	added.markSendable()
+	r.removeSubscription(subscriber, request.Key)
+	cursor := &subscription{peer: subscriber, key: request.Key, sent: request.From, isOnce: request.Once}
+	subscriber.subscriptions[request.Key] = cursor
+	r.subscribers[request.Key] = append(r.subscribers[request.Key], cursor)
+	r.updateRemoteView(now, subscriber)
+	cursor.markSendable()
 	return nil
 }
 
-func (g *Gossip) removeSubscription(subscriber *peer, key wire.FeedKey) {
-	if removed := subscriber.subscriptions[key]; removed != nil {
+func (r *Replicator) removeSubscription(subscriber *peer, key wire.FeedKey) {
+	if cursor := subscriber.subscriptions[key]; cursor != nil {
 		delete(subscriber.subscriptions, key)
-		g.subscribers[key] = slices.DeleteFunc(g.subscribers[key], func(other *subscription) bool { return other == removed })
-		if len(g.subscribers[key]) == 0 {
-			delete(g.subscribers, key)
+		r.subscribers[key] = slices.DeleteFunc(r.subscribers[key], func(other *subscription) bool { return other == cursor })
+		if len(r.subscribers[key]) == 0 {
+			delete(r.subscribers, key)
 		}
 	}
 }
 
-func (g *Gossip) wakeSubscribers(key wire.FeedKey) {
-	for _, subscriber := range g.subscribers[key] {
+func (r *Replicator) wakeSubscribers(key wire.FeedKey) {
+	for _, subscriber := range r.subscribers[key] {
 		subscriber.markSendable()
 	}
 }
@@ -89,12 +88,12 @@ func (s *subscription) markSendable() {
 }
 
 // findSource returns the feed from which this node serves key, or nil.
-func (g *Gossip) findSource(key wire.FeedKey) *feed.Feed {
+func (r *Replicator) findSource(key wire.FeedKey) *feed.Feed {
 	var source *feed.Feed
-	if copied := g.findReplica(key); copied != nil {
-		source = copied.feed
-	} else if hosted := g.config.Router.FindReplica(key.Origin); hosted != nil && g.config.Directory.Get(key.Site) != nil {
-		source = hosted.Feed(key.Site)
+	if replica := r.findReplica(key); replica != nil {
+		source = replica.feed
+	} else if ledger := r.config.Ledgers.FindHosted(key.Origin); ledger != nil && r.config.Directory.Get(key.Site) != nil {
+		source = ledger.Feed(key.Site)
 	}
 	if source == nil || source.Head() < source.Base.PurgedThrough {
 		return nil
@@ -103,24 +102,24 @@ func (g *Gossip) findSource(key wire.FeedKey) *feed.Feed {
 }
 
 // produceRecords sends one message for the next subscription that has something to send.
-func (g *Gossip) produceRecords(receiver *peer) bool {
+func (r *Replicator) produceRecords(receiver *peer) bool {
 	for receiver.sendable.Len() > 0 {
 		next := receiver.sendable.Pop()
 		next.isQueued = false
 		if receiver.subscriptions[next.key] != next {
 			continue
 		}
-		source := g.findSource(next.key)
+		source := r.findSource(next.key)
 		if source == nil || !wire.GetWatermark(source).After(next.sent) {
 			if next.isOnce {
-				g.removeSubscription(receiver, next.key)
+				r.removeSubscription(receiver, next.key)
 			}
 			continue
 		}
 		if source.Base.Epoch > next.sent.Epoch || len(next.snapshot) == 0 && next.sent.Head < source.Base.PurgedThrough {
-			g.sendReset(next, source)
+			r.sendReset(next, source)
 		} else {
-			g.sendRecords(next, source)
+			r.sendRecords(next, source)
 		}
 		next.markSendable()
 		return true
@@ -128,17 +127,17 @@ func (g *Gossip) produceRecords(receiver *peer) bool {
 	return false
 }
 
-func (g *Gossip) sendReset(restarted *subscription, source *feed.Feed) {
-	reset := wire.Reset{Key: restarted.key, Head: source.Head(), Base: source.Base}
-	if copied := g.findReplica(restarted.key); copied != nil {
-		reset.Head = max(reset.Head, copied.loadAt)
+func (r *Replicator) sendReset(cursor *subscription, source *feed.Feed) {
+	reset := wire.Reset{Key: cursor.key, Head: source.Head(), Base: source.Base}
+	if replica := r.findReplica(cursor.key); replica != nil {
+		reset.Head = max(reset.Head, replica.loadAt)
 	}
-	restarted.peer.link.Send(feedClass, reset.Append(nil))
-	restarted.sent, restarted.loadAt = wire.Watermark{Epoch: source.Base.Epoch}, reset.Head
-	restarted.snapshot, restarted.snapshotPurged = slices.Clone(source.GetRecordsAfter(0)), source.Base.PurgedThrough
+	cursor.peer.link.Send(feedClass, reset.Append(nil))
+	cursor.sent, cursor.loadAt = wire.Watermark{Epoch: source.Base.Epoch}, reset.Head
+	cursor.snapshot, cursor.snapshotPurged = slices.Clone(source.GetRecordsAfter(0)), source.Base.PurgedThrough
 }
 
-func (g *Gossip) sendRecords(next *subscription, source *feed.Feed) {
+func (r *Replicator) sendRecords(next *subscription, source *feed.Feed) {
 	records := wire.Records{Key: next.key, From: next.sent, Head: source.Head()}
 	unsent, isSnapshot := next.snapshot, len(next.snapshot) > 0
 	if isSnapshot {
@@ -148,26 +147,26 @@ func (g *Gossip) sendRecords(next *subscription, source *feed.Feed) {
 	}
 	const typicalRecordBytes = 128
 	for size := 0; size < recordsBytes && len(unsent) > 0; unsent = unsent[1:] {
-		pushed := wire.PushedRecord{Record: unsent[0]}
-		if pushed.Record.Position > next.loadAt && source.Head() <= pushed.Record.Position+maxLiveBacklog {
-			pushed.Payload = g.findPushedPayload(pushed.Record.Header)
+		entry := wire.PushedRecord{Record: unsent[0]}
+		if entry.Record.Position > next.loadAt && source.Head() <= entry.Record.Position+maxLiveBacklog {
+			entry.Payload = r.findPushedPayload(entry.Record.Header)
 		}
-		records.Records = append(records.Records, pushed)
-		size += typicalRecordBytes + len(pushed.Payload)
-		next.sent.Head = pushed.Record.Position
+		records.Records = append(records.Records, entry)
+		size += typicalRecordBytes + len(entry.Payload)
+		next.sent.Head = entry.Record.Position
 	}
 	if next.snapshot = nil; isSnapshot && len(unsent) > 0 {
 		next.snapshot = unsent
 	}
-	g.scratch = records.Append(g.scratch[:0])
-	next.peer.link.Send(feedClass, g.scratch)
+	r.scratch = records.Append(r.scratch[:0])
+	next.peer.link.Send(feedClass, r.scratch)
 }
 
-func (g *Gossip) findPushedPayload(header *feed.Header) []byte {
-	if header == nil || header.Priority == message.Bulk || header.Size > ledger.MaxInlinePayload {
+func (r *Replicator) findPushedPayload(header *feed.Header) []byte {
+	if header == nil || header.Priority == message.Bulk || header.Size > r.config.MaxPushedPayloadBytes {
 		return nil
 	}
-	if blob := g.config.Payloads.Store().Find(header.Digest); blob != nil {
+	if blob := r.config.Payloads.Store().Find(header.Digest); blob != nil {
 		return blob.ReadAll()
 	}
 	return nil

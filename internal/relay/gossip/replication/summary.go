@@ -1,4 +1,4 @@
-package gossip
+package replication
 
 import (
 	"fmt"
@@ -13,21 +13,21 @@ import (
 // Each relay therefore stores a wire.SafetySummary of each such feed, and asks its neighbors for theirs.
 
 // AdoptStoredSummary passes one content of Config.SummaryFiles to the server of the relay's own site.
-func (g *Gossip) AdoptStoredSummary(data []byte) error {
-	return wire.Handle(data, wire.ReadSafetySummary, func(stored wire.SafetySummary) error {
-		g.OwnServer().AdoptSummary(stored)
-		g.OwnServer().TakeChangedSummaries() // It is on the disk already.
+func (r *Replicator) AdoptStoredSummary(data []byte) error {
+	return wire.Handle(data, wire.ReadSafetySummary, func(summary wire.SafetySummary) error {
+		r.OwnServer().AdoptSummary(summary)
+		r.OwnServer().TakeChangedSummaries() // It is on the disk already.
 		return nil
 	})
 }
 
 // storeSummaries starts a write of the changed summaries. Changes during one write share the next.
-func (g *Gossip) storeSummaries(now monotonic.Time) monotonic.Time {
-	files := g.config.SummaryFiles
+func (r *Replicator) storeSummaries(now monotonic.Time) monotonic.Time {
+	files := r.config.SummaryFiles
 	if !files.IsWriting() {
-		for _, changed := range g.OwnServer().TakeChangedSummaries() {
-			files.Put(changed.Key.Origin, changed.Append(nil))
-			g.announceSummary(changed)
+		for _, summary := range r.OwnServer().TakeChangedSummaries() {
+			files.Put(summary.Key.Origin, summary.Append(nil))
+			r.announceSummary(summary)
 		}
 	}
 	return files.Advance(now)
@@ -41,19 +41,19 @@ func requestSummaries(source *link.Link, site string) {
 }
 
 // sendSummaries answers requestSummaries. On feedClass they precede any status that makes the subscriber current.
-func (g *Gossip) sendSummaries(subscriber *peer, site string) {
-	if g.config.Directory.Get(site) == nil {
+func (r *Replicator) sendSummaries(subscriber *peer, site string) {
+	if r.config.Directory.Get(site) == nil {
 		return
 	}
 	subscriber.summarySites[site] = true
-	for _, summary := range g.listSummaries(site) {
+	for _, summary := range r.listSummaries(site) {
 		subscriber.sendSummary(summary)
 	}
 }
 
-func (g *Gossip) listSummaries(site string) []*wire.SafetySummary {
-	if served := g.findView(site); served != nil {
-		return served.server.ListSummaries()
+func (r *Replicator) listSummaries(site string) []*wire.SafetySummary {
+	if view := r.findView(site); view != nil {
+		return view.server.ListSummaries()
 	}
 	return nil
 }
@@ -64,7 +64,7 @@ func (p *peer) sendSummary(summary *wire.SafetySummary) {
 }
 
 // updateSummary sends a changed summary to a gateway that takes the feed from elsewhere. After a pause, or while
-// the border changes, that gateway would otherwise report devices as current that lack a message of this summary.
+// the WAN subscriber changes, that gateway would otherwise report devices as current that lack a message of this summary.
 func (p *peer) updateSummary(summary *wire.SafetySummary) {
 	isUpdatable := p.link.Peer().Role == identity.Gateway && p.summarySites[summary.Key.Site] && p.subscriptions[summary.Key] == nil
 	if isUpdatable && summary.Watermark.After(p.summaryWatermarks[summary.Key]) {
@@ -73,24 +73,24 @@ func (p *peer) updateSummary(summary *wire.SafetySummary) {
 }
 
 // announceSummary updates the other gateways if the feed of summary enters the site here.
-func (g *Gossip) announceSummary(summary *wire.SafetySummary) {
-	copied := g.findReplica(summary.Key)
-	if copied == nil || copied.upstream.Link != nil && copied.upstream.Link.Peer().Site == summary.Key.Site {
+func (r *Replicator) announceSummary(summary *wire.SafetySummary) {
+	replica := r.findReplica(summary.Key)
+	if replica == nil || replica.upstream.Link != nil && replica.upstream.Link.Peer().Site == summary.Key.Site {
 		return
 	}
-	for _, neighbor := range g.peers {
+	for _, neighbor := range r.peers {
 		neighbor.updateSummary(summary)
 	}
 }
 
-func (g *Gossip) handleSummary(sender *peer, summary wire.SafetySummary) error {
+func (r *Replicator) handleSummary(sender *peer, summary wire.SafetySummary) error {
 	if !sender.mayReplicate(summary.Key.Site) {
 		return fmt.Errorf("relay %s may not summarize a feed for site %s", sender.link.Peer().Name, summary.Key.Site)
 	}
-	if served := g.findView(summary.Key.Site); served == nil || !served.server.AdoptSummary(summary) {
+	if view := r.findView(summary.Key.Site); view == nil || !view.server.AdoptSummary(summary) {
 		return nil
 	}
-	for _, neighbor := range g.peers {
+	for _, neighbor := range r.peers {
 		if neighbor != sender && neighbor.summarySites[summary.Key.Site] {
 			neighbor.sendSummary(&summary)
 		}
@@ -100,11 +100,11 @@ func (g *Gossip) handleSummary(sender *peer, summary wire.SafetySummary) error {
 
 // reportSummaryEpochs tells a ledger of a summary from a later epoch than its feed's. A ledger that has
 // lost its history then moves past that epoch. Until then the summary would keep devices from being current.
-func (g *Gossip) reportSummaryEpochs(now monotonic.Time) {
-	for _, served := range g.views {
-		for _, summary := range served.server.ListSummaries() {
-			if copied := served.replicas[summary.Key.Origin]; copied != nil && copied.isComplete() && summary.Watermark.Epoch > copied.feed.Base.Epoch {
-				g.reportWatermark(now, summary.Key, summary.Watermark)
+func (r *Replicator) reportSummaryEpochs(now monotonic.Time) {
+	for _, view := range r.views {
+		for _, summary := range view.server.ListSummaries() {
+			if replica := view.replicas[summary.Key.Origin]; replica != nil && replica.isComplete() && summary.Watermark.Epoch > replica.feed.Base.Epoch {
+				r.reportWatermark(now, summary.Key, summary.Watermark)
 			}
 		}
 	}

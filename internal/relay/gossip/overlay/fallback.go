@@ -1,0 +1,35 @@
+package overlay
+
+import (
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/roster"
+	"github.com/kernwick/kernwick/internal/model/wire"
+	"github.com/kernwick/kernwick/internal/transport/link"
+)
+
+// A relay whose site has no working gateway takes its feeds from a gateway of another site, as a device does.
+
+// IsFallback reports whether certificate belongs to a gateway of another site to which this relay may fall back.
+func (o *Overlay) IsFallback(certificate *identity.Certificate) bool {
+	return certificate.Role == identity.Gateway && certificate.Site != o.config.Self.Site &&
+		slices.ContainsFunc(o.config.Fallbacks, func(relay wire.RelayAddress) bool { return relay.Name == certificate.Name })
+}
+
+// sendFallbacks keeps the list of a relay of this gateway's site current.
+func (o *Overlay) sendFallbacks(to *link.Link) {
+	self := o.config.Self
+	if self.Role == identity.Gateway && to.Peer().Role == identity.Relay && to.Peer().Site == self.Site {
+		to.Send(link.Normal, wire.RelayList{Relays: roster.ListFallbacks(self.Site, o.config.Directory.Rosters())}.Append(nil))
+	}
+}
+
+func (o *Overlay) handleFallbacks(now monotonic.Time, from *link.Link, list wire.RelayList) {
+	isFromOwnGateway := from.Peer().Role == identity.Gateway && from.Peer().Site == o.config.Self.Site
+	if o.config.Self.Role == identity.Relay && isFromOwnGateway && !slices.Equal(list.Relays, o.config.Fallbacks) {
+		o.config.Fallbacks = list.Relays
+		o.topology.handleRosterChange(now)
+	}
+}

@@ -1,0 +1,49 @@
+package replication
+
+import (
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/feed"
+	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/receipt"
+	"github.com/kernwick/kernwick/internal/model/wire"
+	"github.com/kernwick/kernwick/internal/relay"
+	"github.com/kernwick/kernwick/internal/transport/link"
+)
+
+// Ledgers is what replication needs from the ledgers, wherever they run.
+type Ledgers interface {
+	// FindHosted returns this node's copy of the ledger of site, or nil.
+	FindHosted(site string) HostedLedger
+	// TakeChangedFeeds returns the feeds of hosted ledgers that have changed since the last call.
+	TakeChangedFeeds() []wire.FeedKey
+	// ListVoterLinks returns the usable links to the voters of site.
+	ListVoterLinks(site string) []*link.Link
+	ReportPresence(now monotonic.Time, presence *wire.Presence)
+	// ReportWatermark tells the ledger of key.Origin how far its feed has come. done may run before it returns.
+	ReportWatermark(now monotonic.Time, key wire.FeedKey, watermark wire.Watermark, done func()) (cancel func())
+	OpenRegistrar(site string) Registrar
+}
+
+// HostedLedger is a ledger in which this node votes.
+type HostedLedger interface {
+	IsLeader() bool
+	CurrentAt() monotonic.Time
+	Feed(site string) *feed.Feed
+	MergeFacts(now monotonic.Time, site string, facts []receipt.Fact, isUrgent bool)
+	ObserveFeedLoad(now monotonic.Time, site string, percent int)
+}
+
+// Registrar tells the ledger of one site about the starts of the devices that this relay serves.
+type Registrar interface {
+	// Register is that of relay.Upstream.
+	Register(now monotonic.Time, member memberset.Index, request wire.Register, capabilities *identity.Capabilities,
+		resolved []message.ID, respond func(wire.Registered)) (cancel func())
+	// ReportStarts reports the running starts of server, if a report is due.
+	ReportStarts(now monotonic.Time, server *relay.Server)
+	// IsDuplicate reports whether, in the response to the last report, several machines use the identity of member.
+	IsDuplicate(member memberset.Index) bool
+	// Close cancels an unanswered report.
+	Close()
+}

@@ -1,0 +1,214 @@
+package replication
+
+import (
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/feed"
+	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/receipt"
+	"github.com/kernwick/kernwick/internal/model/wire"
+	"github.com/kernwick/kernwick/internal/relay"
+	"github.com/kernwick/kernwick/internal/relay/gossip"
+	"github.com/kernwick/kernwick/internal/relay/gossip/overlay"
+	"github.com/kernwick/kernwick/internal/transport/link"
+)
+
+// feedReplica is this relay's copy of one feed. It is kept in memory only: after a
+// restart it is copied again from a neighbor, and the payloads are still on disk.
+type feedReplica struct {
+	view *siteView
+	key  wire.FeedKey
+	feed *feed.Feed
+	// loadAt is the position from which the copy is complete enough to serve devices.
+	loadAt feed.Position
+	// dropped is the upstream's head when its records last did not continue the copy. It assumes that this relay has them.
+	dropped wire.Watermark
+	// Through sharedThrough, the records are those of sharedFeed, which belongs to a ledger on this node.
+	sharedFeed    *feed.Feed
+	sharedThrough feed.Position
+
+	// upstream pushes the records and receives the receipts.
+	upstream                    overlay.Upstream
+	needsSubscribe, needsResend bool
+	repair                      gossip.Repair[*link.Link]
+	// roundWatermark is the watermark in the last round of digests without an upstream.
+	roundWatermark wire.Watermark
+
+	receipts receipt.Batch
+	// reportAt is when receipts must be forwarded. It is 0 while the replica is not in Replicator.reporting.
+	reportAt, urgentReportedAt monotonic.Time
+	hasUrgentReceipts          bool
+}
+
+func newReplica(view *siteView, origin string) *feedReplica {
+	return &feedReplica{view: view, key: wire.FeedKey{Site: view.site, Origin: origin}, feed: &feed.Feed{}}
+}
+
+func (r *feedReplica) isLoading() bool { return r.feed.Head() < r.loadAt }
+
+// isComplete reports whether the copy is loaded, and has every record that the upstream has sent.
+func (r *feedReplica) isComplete() bool {
+	return r.view.server.IsLoaded(r.key.Origin) && !r.dropped.After(wire.GetWatermark(r.feed))
+}
+
+func (r *Replicator) setUpstream(now monotonic.Time, replica *feedReplica, upstream overlay.Upstream) {
+	previous := replica.upstream
+	if upstream == previous {
+		return
+	}
+	replica.upstream = upstream
+	if previous.Link != upstream.Link {
+		if previous.Link != nil {
+			previous.Link.Send(link.Control, replica.key.AppendAs(nil, wire.TypeUnsubscribe))
+		}
+		if replica.key.Origin == replica.key.Site {
+			requestSummaries(upstream.Link, replica.key.Site)
+		}
+		r.sendSubscribe(replica, upstream.Link)
+	}
+	r.resendReceipts(now, replica)
+}
+
+// sendSubscribe asks source, unless it is nil, for the missing records. Only the upstream keeps pushing.
+func (r *Replicator) sendSubscribe(replica *feedReplica, source *link.Link) {
+	if source != nil {
+		request := wire.Subscribe{Key: replica.key, From: wire.GetWatermark(replica.feed), Once: source != replica.upstream.Link}
+		source.Send(link.Control, request.Append(nil))
+	}
+}
+
+// resetReplica restarts a replica from base, unless it can continue without that.
+func (r *Replicator) resetReplica(now monotonic.Time, replica *feedReplica, base feed.Base, head feed.Position) {
+	current := replica.feed
+	isCovered := max(current.Head(), current.Base.PurgedThrough) >= base.PurgedThrough
+	if base.Epoch < current.Base.Epoch || base.Epoch == current.Base.Epoch && isCovered {
+		return
+	}
+	if base.Epoch != current.Base.Epoch {
+		r.reportWatermark(now, replica.key, wire.GetWatermark(current))
+	}
+	replica.view.server.Unload(now, replica.key.Origin)
+	replica.sharedFeed = nil
+	replica.feed, replica.loadAt = &feed.Feed{Base: base}, max(head, base.PurgedThrough)
+	r.loadIfComplete(now, replica)
+	r.wakeSubscribers(replica.key)
+}
+
+// reportWatermark tells the origin's ledger how far its feed had come in another epoch, which reveals a lost history.
+func (r *Replicator) reportWatermark(now monotonic.Time, key wire.FeedKey, watermark wire.Watermark) {
+	mayCall := r.config.Self.Role == identity.Gateway || key.Origin == r.config.Self.Site
+	if watermark.Epoch == 0 || !mayCall || r.config.Directory.Get(key.Site) == nil || !watermark.After(r.watermarkReports[key].watermark) {
+		return
+	}
+	if previous, found := r.watermarkReports[key]; found {
+		previous.cancel()
+	}
+	isOpen := true
+	cancel := r.config.Ledgers.ReportWatermark(now, key, watermark, func() {
+		isOpen = false
+		delete(r.watermarkReports, key)
+	})
+	if isOpen {
+		r.watermarkReports[key] = watermarkReport{watermark: watermark, cancel: cancel}
+	}
+}
+
+// watermarkReport is an unanswered report of a watermark.
+type watermarkReport struct {
+	watermark wire.Watermark
+	cancel    func()
+}
+
+func (r *Replicator) loadIfComplete(now monotonic.Time, replica *feedReplica) {
+	replica.view.progressAt = now
+	if !replica.isLoading() {
+		replica.view.server.Load(now, replica.key.Origin, replica.feed)
+	}
+}
+
+func (r *Replicator) handleRecords(now monotonic.Time, from *link.Link, records *wire.Records) error {
+	replica := r.findReplica(records.Key)
+	if replica == nil {
+		return nil
+	}
+	current := replica.feed
+	isContiguous := records.From.Epoch == current.Base.Epoch && records.From.Head <= current.Head() &&
+		records.PurgedThrough <= max(current.Head(), current.Base.PurgedThrough)
+	if !isContiguous || current.Base.Epoch == 0 {
+		if from == replica.upstream.Link && records.From.Epoch >= current.Base.Epoch {
+			replica.dropped, replica.needsSubscribe = wire.Watermark{Epoch: records.From.Epoch, Head: records.Head}, true
+		}
+		return nil
+	}
+	for _, entry := range records.Records {
+		current.ShareValues(entry.Record)
+		isBacklog := records.Head > entry.Record.Position+maxLiveBacklog
+		if !r.appendRecord(now, replica, entry.Record, relay.Arrival{Source: from, Payload: entry.Payload, IsBacklog: isBacklog}) {
+			r.storeUnindexedPayload(from, entry)
+		}
+	}
+	r.wakeSubscribers(records.Key)
+	return nil
+}
+
+// storeUnindexedPayload handles the payload of a record that another source delivered first.
+func (r *Replicator) storeUnindexedPayload(from *link.Link, entry wire.PushedRecord) {
+	if header := entry.Record.Header; header != nil && len(entry.Payload) > 0 {
+		if blob := r.config.Payloads.Store().Find(header.Digest); blob != nil {
+			r.config.Payloads.Write(from, blob, 0, entry.Payload)
+		}
+	}
+}
+
+// appendRecord appends a record unless it is a duplicate, and reports whether it passed it to the server.
+func (r *Replicator) appendRecord(now monotonic.Time, replica *feedReplica, record *feed.Record, arrival relay.Arrival) bool {
+	if record.Position <= replica.feed.Head() {
+		return false
+	}
+	wasLoading := replica.isLoading()
+	purged := replica.feed.Append(record)
+	if wasLoading {
+		r.loadIfComplete(now, replica)
+		return false
+	}
+	replica.view.server.Append(now, replica.key.Origin, record, arrival, purged)
+	return true
+}
+
+// shareRecords swaps records that a neighbor pushed for those of source, so that a voter holds each only once.
+// After a restart, it takes several calls.
+func (r *feedReplica) shareRecords(source *feed.Feed) {
+	const maxRecordCount = 4096
+	if source.Base.Epoch != r.feed.Base.Epoch {
+		return
+	}
+	if source != r.sharedFeed {
+		r.sharedFeed, r.sharedThrough = source, 0
+	}
+	records := source.GetRecordsAfter(r.sharedThrough)
+	for _, record := range records[:min(len(records), maxRecordCount)] {
+		if r.sharedThrough = record.Position; r.feed.ReplaceRecord(record) {
+			r.view.server.ReplaceRecord(record)
+		}
+	}
+}
+
+// copyFromLedger brings a replica up to date with a ledger on this node. A
+// follower's feed is as valid as the leader's, because it holds committed records only.
+func (r *Replicator) copyFromLedger(now monotonic.Time, key wire.FeedKey) {
+	defer r.wakeSubscribers(key)
+	replica, ledger := r.findReplica(key), r.config.Ledgers.FindHosted(key.Origin)
+	if replica == nil || ledger == nil {
+		return
+	}
+	source := ledger.Feed(key.Site)
+	defer replica.shareRecords(source)
+	if !wire.GetWatermark(source).After(wire.GetWatermark(replica.feed)) {
+		return
+	}
+	if source.Base.Epoch > replica.feed.Base.Epoch || source.Base.PurgedThrough > replica.feed.Head() {
+		r.resetReplica(now, replica, source.Base.Clone(), source.Head())
+	}
+	for _, record := range source.GetRecordsAfter(replica.feed.Head()) {
+		r.appendRecord(now, replica, record, relay.Arrival{IsBacklog: source.Head() > record.Position+maxLiveBacklog})
+	}
+}

@@ -1,0 +1,257 @@
+// Package replication copies feeds among relays and carries merged receipts back.
+//
+// A relay subscribes to each feed at the upstream that the overlay chooses, which pushes new
+// records, so a payload crosses each link once. It also pulls from a neighbor whose digest stays ahead.
+package replication
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/base/queue"
+	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/wire"
+	"github.com/kernwick/kernwick/internal/relay"
+	"github.com/kernwick/kernwick/internal/relay/directory"
+	"github.com/kernwick/kernwick/internal/relay/gossip/overlay"
+	"github.com/kernwick/kernwick/internal/relay/transfer"
+	"github.com/kernwick/kernwick/internal/transport/link"
+)
+
+// Config holds the dependencies of a Replicator.
+type Config struct {
+	Self      *identity.Certificate
+	Overlay   *overlay.Overlay
+	Directory *directory.Directory
+	Ledgers   Ledgers
+	Payloads  *transfer.Payloads
+	Random    *rand.Rand
+	// SummaryFiles stores the safety summaries of the relay's own site.
+	SummaryFiles *directory.Files
+	// MaxPushedPayloadBytes is the size of the largest payload that is sent with its record.
+	MaxPushedPayloadBytes uint32
+	// MaxRemoteFeedBytes bounds the memory of the messages that other sites address to this one. It must not be 0.
+	MaxRemoteFeedBytes uint64
+}
+
+// Replicator is one relay's part in dissemination.
+type Replicator struct {
+	config Config
+	// views[0] is the relay's own site. A gateway has further views while it serves devices of other sites.
+	views []*siteView
+
+	peers            []*peer
+	byLink           map[*link.Link]*peer
+	subscribers      map[wire.FeedKey][]*subscription
+	watermarkReports map[wire.FeedKey]watermarkReport
+
+	// reporting has the replicas with receipts to forward.
+	reporting []*feedReplica
+
+	needsUpstreams           bool
+	overlayGeneration        uint64
+	replayTimer, reportTimer monotonic.PeriodicTimer
+	nextDigestAt             monotonic.Time
+	receiptFrameCount        uint64
+	scratch                  []byte
+}
+
+// peer is a link to another relay.
+type peer struct {
+	link          *link.Link
+	uploads       *transfer.Uploads
+	subscriptions map[wire.FeedKey]*subscription
+	// sendable has the subscriptions that may have records to send.
+	sendable queue.Queue[*subscription]
+	// polls is by site. unansweredPolls are answered once sendable is empty, unless isLoading.
+	polls           map[string]*sitePolls
+	unansweredPolls []*sitePolls
+	// holdsView marks a relay of another site for which this gateway replicates that site's feeds.
+	holdsView bool
+	// summarySites has the sites whose safety summaries the relay has asked for.
+	summarySites map[string]bool
+	// summaryWatermarks has the watermark of the last summary of each feed that was sent to the relay.
+	summaryWatermarks map[wire.FeedKey]wire.Watermark
+}
+
+// mayReplicate reports whether the relay is permitted to hold the feeds for site.
+func (p *peer) mayReplicate(site string) bool {
+	return p.link.Peer().Role == identity.Gateway || p.link.Peer().Site == site
+}
+
+// New returns the replicator of a relay that has no neighbors yet.
+func New(now monotonic.Time, config Config) *Replicator {
+	replicator := &Replicator{
+		config: config, byLink: map[*link.Link]*peer{}, subscribers: map[wire.FeedKey][]*subscription{},
+		watermarkReports: map[wire.FeedKey]watermarkReport{},
+	}
+	replicator.AcquireServer(now, config.Self.Site)
+	return replicator
+}
+
+// ReceiptFrameCount returns the number of Facts messages received.
+func (r *Replicator) ReceiptFrameCount() uint64 { return r.receiptFrameCount }
+
+// HandleUp adds a link to another relay.
+func (r *Replicator) HandleUp(peerLink *link.Link) {
+	r.byLink[peerLink] = &peer{
+		link: peerLink, uploads: r.config.Payloads.NewUploads(peerLink), subscriptions: map[wire.FeedKey]*subscription{}, summarySites: map[string]bool{},
+		summaryWatermarks: map[wire.FeedKey]wire.Watermark{}, polls: map[string]*sitePolls{},
+	}
+	r.peers = append(r.peers, r.byLink[peerLink])
+	if site := r.config.Self.Site; peerLink.Peer().Site == site {
+		requestSummaries(peerLink, site)
+	}
+}
+
+// HandleDown removes a link to another relay.
+func (r *Replicator) HandleDown(now monotonic.Time, peerLink *link.Link) {
+	neighbor := r.byLink[peerLink]
+	delete(r.byLink, peerLink)
+	r.peers = slices.DeleteFunc(r.peers, func(other *peer) bool { return other == neighbor })
+	neighbor.uploads.CancelAll()
+	for key := range neighbor.subscriptions {
+		r.removeSubscription(neighbor, key)
+	}
+	r.updateRemoteView(now, neighbor)
+}
+
+// HandleMessage processes a message of another relay, or passes it to the overlay.
+func (r *Replicator) HandleMessage(now monotonic.Time, from *link.Link, data []byte) error {
+	sender := r.byLink[from]
+	switch wire.GetType(data) {
+	case wire.TypeRecords:
+		return wire.Handle(data, wire.ReadRecords, func(records wire.Records) error { return r.handleRecords(now, from, &records) })
+	case wire.TypeFacts:
+		return wire.Handle(data, wire.ReadFacts, func(facts wire.Facts) error { return r.handleFacts(now, from, facts) })
+	case wire.TypeFeedPoll:
+		return wire.Handle(data, wire.ReadFeedPoll, func(poll wire.FeedPoll) error { return sender.handlePoll(now, poll) })
+	case wire.TypeFeedStatus:
+		return wire.Handle(data, wire.ReadFeedStatus, func(status wire.FeedStatus) error {
+			r.handleStatus(now, from, status)
+			return nil
+		})
+	case wire.TypePull:
+		return wire.Handle(data, wire.ReadPull, sender.uploads.HandlePull)
+	case wire.TypeDigest:
+		return wire.Handle(data, wire.ReadDigest, func(digest wire.Digest) error { return r.handleDigest(now, from, digest) })
+	case wire.TypeSubscribe:
+		return wire.Handle(data, wire.ReadSubscribe, func(request wire.Subscribe) error { return r.addSubscription(now, sender, request) })
+	case wire.TypeUnsubscribe:
+		return wire.Handle(data, wire.ReadFeedKey, func(key wire.FeedKey) error {
+			r.removeSubscription(sender, key)
+			r.updateRemoteView(now, sender)
+			return nil
+		})
+	case wire.TypeReset:
+		return wire.Handle(data, wire.ReadReset, func(reset wire.Reset) error {
+			if replica := r.findReplica(reset.Key); replica != nil {
+				r.resetReplica(now, replica, reset.Base, reset.Head)
+			}
+			return nil
+		})
+	case wire.TypeSafetySummary:
+		return wire.Handle(data, wire.ReadSafetySummary, func(summary wire.SafetySummary) error { return r.handleSummary(sender, summary) })
+	case wire.TypeResend:
+		return wire.Handle(data, wire.ReadFeedKey, func(key wire.FeedKey) error {
+			if key.IsRouteRequest() {
+				r.config.Overlay.HandleRouteRequest(from)
+			} else if replica := r.findReplica(key); replica != nil && replica.upstream.Link == from {
+				replica.needsResend = true
+			}
+			return nil
+		})
+	default:
+		return r.config.Overlay.HandleMessage(now, from, data)
+	}
+}
+
+// Produce sends the next records, status or payload block of class to a relay, and reports whether there was one.
+func (r *Replicator) Produce(now monotonic.Time, to *link.Link, class link.Class) bool {
+	receiver := r.byLink[to]
+	if receiver == nil {
+		return false
+	}
+	// A relay that is loading a feed would otherwise take this one for slow, and change its parent again and again.
+	if class == feedClass && receiver.isLoading() && r.produceStatus(now, receiver) {
+		return true
+	}
+	return class == feedClass && (r.produceRecords(receiver) || r.produceStatus(now, receiver)) || receiver.uploads.Produce(now, class)
+}
+
+// Advance copies new records from this node's ledgers, follows changes of the
+// overlay, and starts due bursts to devices. It returns the next deadline.
+func (r *Replicator) Advance(now monotonic.Time) monotonic.Time {
+	for _, key := range r.config.Ledgers.TakeChangedFeeds() {
+		r.copyFromLedger(now, key)
+	}
+	deadline := monotonic.Never
+	if r.needsUpstreams || r.overlayGeneration != r.config.Overlay.Generation() {
+		r.updateUpstreams(now)
+	}
+	for _, view := range r.views {
+		r.updateCurrentAt(now, view)
+		deadline = min(deadline, view.server.Advance(now))
+	}
+	return min(deadline, r.getReportDeadline(), r.storeSummaries(now))
+}
+
+// Tick does the periodic work: polls, digests, repairs and reports.
+func (r *Replicator) Tick(now monotonic.Time) {
+	sites := make([]string, len(r.views))
+	for index, view := range r.views {
+		sites[index] = view.site
+		view.ReportStarts(now, view.server)
+		for _, replica := range view.replicaList {
+			r.repairReplica(now, replica)
+		}
+	}
+	r.config.Overlay.Tick(now, sites, r.computeRelayAge(now, r.views[0].currentAt))
+	if now >= r.nextDigestAt {
+		r.sendDigests(now)
+	}
+	if r.replayTimer.IsDue(now, replayInterval) {
+		for _, view := range r.views {
+			view.server.ReplayClaims(now, "")
+		}
+	}
+	if r.reportTimer.IsDue(now, time.Second) {
+		r.needsUpstreams = true
+		r.closeIdleViews(now)
+		r.reportFeedLoads(now)
+		r.reportSummaryEpochs(now)
+		for _, view := range r.views {
+			presence := view.server.GetPresence()
+			presence.Relay = r.config.Self.Name
+			r.config.Ledgers.ReportPresence(now, &presence)
+		}
+	}
+}
+
+// ListSources returns the usable links that may have payloads of a feed: its
+// upstream, then the voters of its ledger, then the neighbors in this site.
+func (r *Replicator) ListSources(_ monotonic.Time, key wire.FeedKey) []*link.Link {
+	var sources []*link.Link
+	add := func(source *link.Link) {
+		if source != nil && source.IsResponsive() && !slices.Contains(sources, source) {
+			sources = append(sources, source)
+		}
+	}
+	if replica := r.findReplica(key); replica != nil {
+		add(replica.upstream.Link)
+	}
+	for _, voter := range r.config.Ledgers.ListVoterLinks(key.Origin) {
+		add(voter)
+	}
+	for _, neighbor := range r.peers {
+		if certificate := neighbor.link.Peer(); certificate.Site == key.Site && certificate.Role >= r.config.Self.Role {
+			add(neighbor.link)
+		}
+	}
+	return sources
+}
+
+// OwnServer returns the server for the devices of the relay's own site.
+func (r *Replicator) OwnServer() *relay.Server { return r.views[0].server }

@@ -1,0 +1,128 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/wire"
+	"github.com/kernwick/kernwick/internal/relay"
+	"github.com/kernwick/kernwick/internal/relay/gossip/overlay"
+)
+
+// viewIdleTimeout is how long the view of another site outlives its last device.
+const viewIdleTimeout = 10 * time.Second
+
+// siteView is everything that this relay holds for the devices of one site.
+type siteView struct {
+	Registrar
+	replicator *Replicator
+	site       string
+	server     *relay.Server
+	// replicas has the feed from each origin site, and replicaList the same in order of creation.
+	replicas    map[string]*feedReplica
+	replicaList []*feedReplica
+
+	createdAt, releasedAt monotonic.Time
+	userCount             int
+	isWarm                bool
+	// progressAt is when a feed that was not yet loaded last grew.
+	progressAt monotonic.Time
+	// reportedAt is when the site's own ledger had committed nothing that the neighbors have not sent.
+	// currentAt is the last such time whose records this relay has.
+	reportedAt, currentAt monotonic.Time
+}
+
+// AcquireServer returns the server for the devices of site, which is kept until ReleaseServer.
+func (r *Replicator) AcquireServer(now monotonic.Time, site string) *relay.Server {
+	view := r.findView(site)
+	if view == nil {
+		view = &siteView{Registrar: r.config.Ledgers.OpenRegistrar(site), replicator: r, site: site, replicas: map[string]*feedReplica{}, createdAt: now}
+		// A gateway prefetches every payload, so that it can take over devices and
+		// serve them without the WAN. Other relays pull large ones on demand.
+		maxPrefetchBytes := r.config.MaxPushedPayloadBytes
+		if r.config.Self.Role == identity.Gateway && site == r.config.Self.Site {
+			maxPrefetchBytes = message.MaxPayloadSize
+		}
+		view.server = relay.NewServer(relay.Config{
+			Site: site, Payloads: r.config.Payloads, Upstream: view, MaxPrefetchBytes: maxPrefetchBytes,
+		})
+		r.views = append(r.views, view)
+		r.needsUpstreams = true
+	}
+	view.userCount++
+	return view.server
+}
+
+// ReleaseServer undoes one AcquireServer.
+func (r *Replicator) ReleaseServer(now monotonic.Time, site string) {
+	view := r.findView(site)
+	view.userCount--
+	view.releasedAt = now
+}
+
+func (r *Replicator) closeIdleViews(now monotonic.Time) {
+	var idle []*siteView
+	r.views = slices.DeleteFunc(r.views, func(view *siteView) bool {
+		isIdle := view.userCount == 0 && now.Sub(view.releasedAt) > viewIdleTimeout
+		if isIdle {
+			idle = append(idle, view)
+		}
+		return isIdle
+	})
+	for _, view := range idle {
+		view.Close()
+		for _, replica := range view.replicaList {
+			r.setUpstream(now, replica, overlay.Upstream{})
+			view.server.Unload(now, replica.key.Origin)
+			r.wakeSubscribers(replica.key)
+		}
+	}
+}
+
+func (r *Replicator) findView(site string) *siteView {
+	for _, view := range r.views {
+		if view.site == site {
+			return view
+		}
+	}
+	return nil
+}
+
+func (r *Replicator) findReplica(key wire.FeedKey) *feedReplica {
+	if view := r.findView(key.Site); view != nil {
+		return view.replicas[key.Origin]
+	}
+	return nil
+}
+
+// updateUpstreams gives each view a replica of every site's feed, and each replica its best upstream.
+func (r *Replicator) updateUpstreams(now monotonic.Time) {
+	r.needsUpstreams, r.overlayGeneration = false, r.config.Overlay.Generation()
+	for _, view := range r.views {
+		for _, origin := range r.config.Directory.Sites() {
+			replica := view.replicas[origin]
+			if replica == nil {
+				replica = newReplica(view, origin)
+				view.replicas[origin] = replica
+				view.replicaList = append(view.replicaList, replica)
+				r.copyFromLedger(now, replica.key)
+			}
+			r.setUpstream(now, replica, r.config.Overlay.ChooseUpstream(now, replica.key))
+		}
+	}
+}
+
+// updateRemoteView holds the view of another site while a relay of that site has subscriptions here.
+func (r *Replicator) updateRemoteView(now monotonic.Time, remoteRelay *peer) {
+	certificate := remoteRelay.link.Peer()
+	needsView := certificate.Role == identity.Relay && certificate.Site != r.config.Self.Site && len(remoteRelay.subscriptions) > 0
+	if needsView && !remoteRelay.holdsView {
+		r.AcquireServer(now, certificate.Site)
+	} else if !needsView && remoteRelay.holdsView {
+		r.ReleaseServer(now, certificate.Site)
+	}
+	remoteRelay.holdsView = needsView
+}

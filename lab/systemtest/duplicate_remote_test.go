@@ -1,0 +1,26 @@
+package systemtest
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/lab/scenario"
+)
+
+func TestCopyCannotConfirmTheMessageOfAnotherSite(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{sites: []string{defaultSite, "{gateway: 3}"}})
+	cloneName := f.StartClone(robot1)
+	f.waitUntilReady(cloneName)
+	f.Run(5 * time.Second)
+	resume := f.injectFault(scenario.ActionPause, robot1)
+	id := f.publishMessage(ledger.Publish{Sender: "s01/orders"})
+	f.waitUntilDelivered(settleTimeout, id, robot2, robot3)
+	f.Run(settleTimeout)
+	f.requireLog(formatIDs(id), cloneName)
+	f.requirePeerState(id, robot1, ledger.PeerPending, ledger.ReasonNone)
+	f.injectFault(scenario.ActionKill, cloneName)
+	resume()
+	f.waitUntilComplete(2*settleTimeout, id)
+}
