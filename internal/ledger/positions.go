@@ -45,10 +45,10 @@ func (s *state) getPositionDeadline(index memberset.Index) upperTime {
 	}
 }
 
-// listLapsedRobots returns the names of the robots whose known position has lapsed.
+// listLapsedRobots returns the names of the robots that a feed must report again: their position has lapsed or is unknown.
 func (s *state) listLapsedRobots(now upperTime) (names []string) {
-	for index := range s.selectRobots().Intersection(s.members.positioned).All() {
-		if now >= s.getPositionDeadline(index) {
+	for index := range s.selectRobots().All() {
+		if s.findPositionCause(index, now) != "" {
 			names = append(names, s.own.getRoster().Members[index].Name)
 		}
 	}

@@ -176,6 +176,15 @@ func TestDelayedReportCannotUndoANewerOneWithoutLapsing(t *testing.T) {
 	f.expectClearance(query, "clear")
 }
 
+func TestFeedIsAskedForUnknownPositions(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	c.mustCall(newReport("operator", map[string][]string{"s00-robot-1": nil}))
+	expectEqual(t, "robots to report", []string{"s00-robot-1"}, c.mustCall(newReport("feed", nil)).Lapsed)
+	health := c.getHealth()
+	expectEqual(t, "unknown and lapsed positions", []int{1, 0}, []int{health.UnknownPositionCount, health.LapsedPositionCount})
+	expectEqual(t, "stale", false, health.PositionsStale)
+}
+
 func TestArrivalOrdersReportsThatEchoTheSameTime(t *testing.T) {
 	f, query := newUpgradedFixture(t)
 	delayed, newer := newReport("feed", getInitialPositions()), newReport("feed", map[string][]string{"s00-robot-1": {"z0"}})

@@ -87,6 +87,7 @@ func (r *Replica) getHealth(now monotonic.Time, query *HealthQuery) *Health {
 		RetainedCount: len(current.entries) - len(current.expired), RetainedBytes: current.retainedBytes, MessageMemoryBytes: current.memoryBytes,
 		Settings: r.Roster().Settings, AuditHead: current.AuditHead, AuditUsage: r.auditLog.GetUsage(),
 	}
+	health.LapsedPositionCount -= health.UnknownPositionCount
 	health.PositionsStale = health.LapsedPositionCount > 0
 	for i := range current.members.states {
 		member := &current.members.states[i]
