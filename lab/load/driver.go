@@ -15,8 +15,8 @@ const (
 	retryDelay = 100 * time.Millisecond
 	// pollInterval is how often the driver looks for the end of a phase.
 	pollInterval = 50 * time.Millisecond
-	// MaxReviewTime bounds the final reads, for a ledger that never answers.
-	MaxReviewTime = 60 * time.Second
+	// ReviewTimeout ends the final reads if none of them is answered for that long.
+	ReviewTimeout = 60 * time.Second
 )
 
 // phase is a part of a run. Each follows the previous one.
@@ -163,9 +163,9 @@ func (d *Driver) startReview() {
 		d.hooks.HandleDrained()
 	}
 	drainedAt := d.Clock.Now()
-	isReviewed := d.readAllAgain()
+	isOver := d.readAllAgain()
 	d.Clock.Schedule(drainedAt+checker.CatchUpTime, func() {
-		d.waitUntil(isReviewed, drainedAt+MaxReviewTime, func() { d.waitForMachines(BarrierReviewed, d.finishRun) })
+		d.waitUntil(isOver, checker.Never, func() { d.waitForMachines(BarrierReviewed, d.finishRun) })
 	})
 }
 

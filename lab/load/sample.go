@@ -26,7 +26,7 @@ func (d *Driver) addAccepted(record *checker.Message) {
 	traffic := &d.scenario.Traffic[publish.Traffic]
 	// The ledger may purge the message before the review, so it is read again halfway through its history.
 	lifetime := d.scenario.GetMinLifetime(traffic)
-	if record.SentAt+lifetime < d.scenario.Duration+d.scenario.Drain+MaxReviewTime {
+	if record.SentAt+lifetime < d.scenario.Duration+d.scenario.Drain+ReviewTimeout {
 		d.scheduleInPhase(record.SentAt+(traffic.Retention+lifetime)/2, func() { d.readBeforePurge(record) })
 	}
 	if d.scenario.GetSubject(publish) != "" && publish.Site == d.getSenderSite(record) {
@@ -139,10 +139,10 @@ func (d *Driver) collectEvidence(record *checker.Message, site int) {
 }
 
 // readAllAgain starts to read the status of every accepted message that readBeforePurge
-// has not read, and returns a function that reports whether that is done.
-func (d *Driver) readAllAgain() (isDone func() bool) {
+// has not read, and returns a function that reports whether that is done or has timed out.
+func (d *Driver) readAllAgain() (isOver func() bool) {
 	queues := make([][]*checker.Message, len(d.routes))
-	remainingCount := 0
+	remainingCount, answeredAt := 0, d.Clock.Now()
 	for _, record := range d.accepted {
 		if !d.isReviewed[record.Publish] {
 			queues[d.getSenderSite(record)] = append(queues[d.getSenderSite(record)], record)
@@ -161,7 +161,7 @@ func (d *Driver) readAllAgain() (isDone func() bool) {
 			retry := func() { queues[site] = append(queues[site], record); readNext(site) }
 			if d.phase == phaseReview && !d.shouldRetry(err, retry) {
 				request.recordAnswer(observation, err)
-				remainingCount--
+				remainingCount, answeredAt = remainingCount-1, d.Clock.Now()
 				readNext(site)
 			}
 		})
@@ -171,5 +171,5 @@ func (d *Driver) readAllAgain() (isDone func() bool) {
 			readNext(site)
 		}
 	}
-	return func() bool { return remainingCount == 0 }
+	return func() bool { return remainingCount == 0 || d.Clock.Now() >= answeredAt+ReviewTimeout }
 }

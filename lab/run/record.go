@@ -21,7 +21,7 @@ func (e *execution) buildRecord() *record.Record {
 		Scenario: e.scenario.Source, Seed: e.scenario.Seed, StartedAt: e.agreedStart, Timeline: e.records.Timeline,
 		MachineCount: e.options.Machines.GetCount(), NodesPerProcess: max(1, e.options.NodesPerProcess),
 		CPU: drained.CPU - start.CPU, EmulatorCPU: drained.EmulatorCPU - start.EmulatorCPU,
-		MachineCPU: e.readings[len(e.readings)-1].ComputeBusyTime(e.readings[0].CPUTimes), Resources: e.resources,
+		Resources:   e.resources,
 		MaxRSSBytes: usage.MaxRSSBytes, MaxPrivateBytes: usage.MaxPrivateBytes, Counters: map[int]emulator.Counters{},
 	}}
 	var nodes []int
@@ -36,10 +36,11 @@ func (e *execution) buildRecord() *record.Record {
 	recorded.Zones = e.records.Zones
 
 	faultLag := measureFaultLag(e.records.Faults)
-	recorded.Machine = describeLoad(e.readings)
+	recorded.Machine = describeLoad(e.readings, recorded.CPU)
+	recorded.MachineCPU = time.Duration(recorded.Machine.BusyCPU * float64(time.Second))
 	machine := &recorded.Machine
 	machine.Index, machine.NodeCount, machine.ProcessCount = e.options.Machines.Index, len(nodes), e.cluster.ProcessCount()
-	machine.StartSeconds, machine.NodeCPU = roundSeconds(e.startTime), roundSeconds(recorded.CPU)
+	machine.StartSeconds = roundSeconds(e.startTime)
 	gatewayCPU := drained.GatewayCPU - start.GatewayCPU
 	machine.GatewayCPU, machine.DeviceCPU, machine.EmulatorCPU = roundSeconds(gatewayCPU), roundSeconds(recorded.CPU-gatewayCPU), roundSeconds(recorded.EmulatorCPU)
 	machine.MaxTimerLag, machine.MaxFaultLag = report.ToMilliseconds(e.maxTimerLag), report.ToMilliseconds(faultLag)

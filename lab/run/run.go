@@ -207,7 +207,8 @@ func (e *execution) inspectSite(ctx context.Context, names *converter, site *sce
 func (e *execution) waitForMachines(barrier load.Barrier, next func()) {
 	deadline := e.loop.startedAt.Add(e.scenario.Duration + e.scenario.Drain + barrierTimeout)
 	if barrier == load.BarrierReviewed {
-		deadline = time.Now().Add(load.MaxReviewTime + barrierTimeout)
+		const maxTimePerRead = time.Millisecond
+		deadline = time.Now().Add(time.Duration(len(e.plan.Publishes))*maxTimePerRead + load.ReviewTimeout + barrierTimeout)
 	}
 	if e.hasMissedBarrier {
 		next()
@@ -258,7 +259,7 @@ func (e *execution) scheduleProgress(driver *load.Driver) {
 		settledCount, totalCount := driver.CountSettled()
 		fmt.Fprintf(e.progress, "%4.0f s: %d of %d messages settled", e.loop.Now().Seconds(), settledCount, totalCount)
 		if !e.isDrained {
-			recent := describeLoad(e.readings[max(0, len(e.readings)-1-int(progressInterval/time.Second)):])
+			recent := describeLoad(e.readings[max(0, len(e.readings)-1-int(progressInterval/time.Second)):], 0)
 			fmt.Fprintf(e.progress, "; CPU load %.2f, steal %.2f", recent.Load, recent.Steal)
 		}
 		fmt.Fprintln(e.progress)
