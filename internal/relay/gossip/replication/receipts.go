@@ -106,7 +106,7 @@ func (r *Replicator) getReportDeadline() monotonic.Time {
 // dropped, because they are all sent again when there is one.
 func (r *Replicator) forwardBatch(now monotonic.Time, replica *feedReplica) {
 	facts, isUrgent, class := replica.receipts.Take(), replica.hasUrgentReceipts, link.Normal
-	replica.reportAt, replica.hasUrgentReceipts = 0, false
+	replica.reportAt, replica.hasUrgentReceipts, replica.hasReported = 0, false, true
 	if isUrgent {
 		replica.urgentReportedAt, class = now, link.Safety
 	}
@@ -125,7 +125,7 @@ func (r *Replicator) forwardBatch(now monotonic.Time, replica *feedReplica) {
 // subscribers to do the same, because the path to the ledger has changed.
 func (r *Replicator) resendReceipts(now monotonic.Time, replica *feedReplica) {
 	replica.needsResend = false
-	if replica.upstream == (overlay.Upstream{}) || replica.feed.Head() == 0 {
+	if replica.upstream == (overlay.Upstream{}) || replica.feed.Head() == 0 && !replica.hasReported {
 		return
 	}
 	replica.view.server.ReplayClaims(now, replica.key.Origin)

@@ -34,6 +34,8 @@ type feedReplica struct {
 	roundWatermark wire.Watermark
 
 	receipts receipt.Batch
+	// hasReported means that receipts was not always empty. A subscriber can be ahead of an empty copy.
+	hasReported bool
 	// reportAt is when receipts must be forwarded. It is 0 while the replica is not in Replicator.reporting.
 	reportAt, urgentReportedAt monotonic.Time
 	hasUrgentReceipts          bool
