@@ -43,7 +43,7 @@ func newTreeRepair(now monotonic.Time, config *Config) *treeRepair {
 	}
 	return &treeRepair{
 		config: config, startedAt: now, routes: gossip.NewRoutes[*link.Link](config.Self, config.Random),
-		sampler: gossip.NewSampler(config.Random, max(neighborCount, gossip.EpidemicFanout), func(name string) bool { return config.Pool.FindUsable(name) != nil }),
+		sampler: gossip.NewSampler(config.Random, neighborCount, func(name string) bool { return config.Pool.FindUsable(name) != nil }),
 	}
 }
 

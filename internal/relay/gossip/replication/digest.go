@@ -57,7 +57,6 @@ func (r *Replicator) handleDigest(now monotonic.Time, from *link.Link, digest wi
 
 // repairReplica pulls from a neighbor that has stayed ahead, and serves the deferred requests of a replica.
 func (r *Replicator) repairReplica(now monotonic.Time, replica *feedReplica) {
-	r.updateEpidemicSources(replica)
 	maxBacklog := feed.Position(maxLiveBacklog)
 	if replica.isLoading() {
 		maxBacklog = 0

@@ -10,7 +10,6 @@ import (
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/model/wire"
-	"github.com/kernwick/kernwick/internal/relay/gossip"
 	"github.com/kernwick/kernwick/internal/relay/gossip/overlay"
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
@@ -54,9 +53,7 @@ func (r *Replicator) handleFacts(now monotonic.Time, from *link.Link, facts wire
 		ledger.MergeFacts(now, facts.Key.Site, facts.Facts, facts.IsUrgent)
 	} else if replica := r.findReplica(facts.Key); replica != nil {
 		for i := range facts.Facts {
-			if !gossip.EpidemicReceipts || replica.markSeen(&facts.Facts[i]) {
-				replica.receipts.AddFact(&facts.Facts[i])
-			}
+			replica.receipts.AddFact(&facts.Facts[i])
 		}
 		r.scheduleReport(now, replica, facts.IsUrgent)
 	}
@@ -120,11 +117,6 @@ func (r *Replicator) forwardBatch(now monotonic.Time, replica *feedReplica) {
 		for chunk := range slices.Chunk(facts, maxFactsPerMessage) {
 			r.scratch = wire.Facts{Key: replica.key, IsUrgent: isUrgent, Facts: chunk}.Append(r.scratch[:0])
 			upstream.Link.Send(class, r.scratch)
-			for _, source := range replica.sources {
-				if gossip.EpidemicReceipts {
-					source.Send(class, r.scratch)
-				}
-			}
 		}
 	}
 }
@@ -132,7 +124,7 @@ func (r *Replicator) forwardBatch(now monotonic.Time, replica *feedReplica) {
 // resendReceipts repeats the claims of this relay's devices and asks its
 // subscribers to do the same, because the path to the ledger has changed.
 func (r *Replicator) resendReceipts(now monotonic.Time, replica *feedReplica) {
-	replica.needsResend, replica.seenFacts = false, nil
+	replica.needsResend = false
 	if replica.upstream == (overlay.Upstream{}) || replica.feed.Head() == 0 && !replica.hasReported {
 		return
 	}

@@ -1,12 +1,9 @@
 package replication
 
 import (
-	"slices"
-
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/identity"
-	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/relay"
@@ -35,9 +32,6 @@ type feedReplica struct {
 	repair                      gossip.Repair[*link.Link]
 	// roundWatermark is the watermark in the last round of digests without an upstream.
 	roundWatermark wire.Watermark
-
-	sources   []*link.Link
-	seenFacts map[receipt.Claim]memberset.Set
 
 	receipts receipt.Batch
 	// hasReported means that receipts was not always empty. A subscriber can be ahead of an empty copy.
@@ -79,7 +73,7 @@ func (r *Replicator) setUpstream(now monotonic.Time, replica *feedReplica, upstr
 // sendSubscribe asks source, unless it is nil, for the missing records. Only the upstream keeps pushing.
 func (r *Replicator) sendSubscribe(replica *feedReplica, source *link.Link) {
 	if source != nil {
-		request := wire.Subscribe{Key: replica.key, From: wire.GetWatermark(replica.feed), Once: source != replica.upstream.Link && !slices.Contains(replica.sources, source)}
+		request := wire.Subscribe{Key: replica.key, From: wire.GetWatermark(replica.feed), Once: source != replica.upstream.Link}
 		source.Send(link.Control, request.Append(nil))
 	}
 }
