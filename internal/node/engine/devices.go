@@ -35,28 +35,28 @@ func newDeviceLinks(replicator *replication.Replicator, directory *directory.Dir
 	return &deviceLinks{replicator: replicator, directory: directory, devices: map[*link.Link]*device{}}
 }
 
-func (d *deviceLinks) handleUp(added *link.Link) {
-	d.devices[added] = &device{relayListVersion: genesisRosterVersion}
-	d.sendRelayList(added)
+func (d *deviceLinks) handleUp(peer *link.Link) {
+	d.devices[peer] = &device{relayListVersion: genesisRosterVersion}
+	d.sendRelayList(peer)
 }
 
-func (d *deviceLinks) handleDown(now monotonic.Time, closed *link.Link) {
-	d.closeSession(now, closed)
-	delete(d.devices, closed)
+func (d *deviceLinks) handleDown(now monotonic.Time, peer *link.Link) {
+	d.closeSession(now, peer)
+	delete(d.devices, peer)
 }
 
 func (d *deviceLinks) closeSession(now monotonic.Time, owner *link.Link) {
-	if connected := d.devices[owner]; connected.session != nil {
-		connected.session.Close()
-		connected.session = nil
+	if state := d.devices[owner]; state.session != nil {
+		state.session.Close()
+		state.session = nil
 		d.replicator.ReleaseServer(now, owner.Peer().Site)
 	}
 }
 
 func (d *deviceLinks) sendRelayList(to *link.Link) {
-	site, connected := d.directory.Get(to.Peer().Site), d.devices[to]
-	if site.Version > connected.relayListVersion {
-		connected.relayListVersion = site.Version
+	site, state := d.directory.Get(to.Peer().Site), d.devices[to]
+	if site.Version > state.relayListVersion {
+		state.relayListVersion = site.Version
 		list := wire.RelayList{Version: site.Version, Relays: roster.ListRelays(site.Site, d.directory.Rosters())}
 		to.Send(link.Normal, list.Append(nil))
 	}
@@ -70,20 +70,20 @@ func (d *deviceLinks) handleMessage(now monotonic.Time, from *link.Link, data []
 	case wire.TypeReceipt:
 		d.receiptFrameCount++
 	}
-	connected := d.devices[from]
-	if connected.session == nil {
-		connected.session = d.replicator.AcquireServer(now, from.Peer().Site).Open(from, from.Peer().Index)
+	state := d.devices[from]
+	if state.session == nil {
+		state.session = d.replicator.AcquireServer(now, from.Peer().Site).Open(from, from.Peer().Index)
 	}
-	return connected.session.HandleMessage(now, data)
+	return state.session.HandleMessage(now, data)
 }
 
 func (d *deviceLinks) handlePoll(now monotonic.Time, from *link.Link, poll wire.Poll) {
 	status := wire.Status{Token: poll.Token, RelayAge: d.replicator.GetRelayAge(now, from.Peer().Site), PeerAge: wire.UnknownAge}
-	connected := d.devices[from]
-	connected.polls.RecordPoll(now, poll.Token)
-	if session := connected.session; session != nil {
+	state := d.devices[from]
+	state.polls.RecordPoll(now, poll.Token)
+	if session := state.session; session != nil {
 		session.SetStorageFailed(poll.StorageFailed)
-		status.PeerAge = connected.polls.ComputeDeviceAge(now, session.GetCurrentAt())
+		status.PeerAge = state.polls.ComputeDeviceAge(now, session.GetCurrentAt())
 	}
 	d.scratch = status.Append(d.scratch[:0])
 	// A poll that came with a receipt is answered with the next offer, which saves the device a wake-up.
@@ -95,6 +95,6 @@ func (d *deviceLinks) handlePoll(now monotonic.Time, from *link.Link, poll wire.
 }
 
 func (d *deviceLinks) produceMessage(now monotonic.Time, to *link.Link, class link.Class) bool {
-	connected := d.devices[to]
-	return connected != nil && connected.session != nil && connected.session.Produce(now, class)
+	state := d.devices[to]
+	return state != nil && state.session != nil && state.session.Produce(now, class)
 }

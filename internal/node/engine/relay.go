@@ -127,11 +127,11 @@ func (r *relayRole) advance(now monotonic.Time) monotonic.Time {
 // applyRosters ends the links of removed members and tells devices about changed relays.
 func (r *relayRole) applyRosters(now monotonic.Time) {
 	r.directoryGeneration = r.directory.Generation()
-	for _, established := range r.links {
-		if err := r.Authorize(established.Peer()); err != nil {
-			established.Close(now, err.Error())
-		} else if isDevice(established) {
-			r.devices.sendRelayList(established)
+	for _, peer := range r.links {
+		if err := r.Authorize(peer.Peer()); err != nil {
+			peer.Close(now, err.Error())
+		} else if isDevice(peer) {
+			r.devices.sendRelayList(peer)
 		}
 	}
 }
@@ -154,7 +154,7 @@ func (r *relayRole) close() error {
 	return errors.Join(r.router.Close(), r.payloads.Store().Close(), r.directory.Close(), r.summaryFiles.Close())
 }
 
-func isDevice(established *link.Link) bool { return established.Peer().Role == identity.Leaf }
+func isDevice(peer *link.Link) bool { return peer.Peer().Role == identity.Leaf }
 
 func (r *relayRole) Authorize(certificate *identity.Certificate) error {
 	if r.overlay.IsFallback(certificate) {
@@ -163,40 +163,40 @@ func (r *relayRole) Authorize(certificate *identity.Certificate) error {
 	return r.directory.Authorize(certificate)
 }
 
-func (r *relayRole) HandleUp(now monotonic.Time, added *link.Link) {
+func (r *relayRole) HandleUp(now monotonic.Time, peer *link.Link) {
 	r.engine.hasLinkEvent = true
-	r.links = append(r.links, added)
+	r.links = append(r.links, peer)
 	// The member may have been removed since its handshake began.
-	if err := r.Authorize(added.Peer()); err != nil {
-		added.Close(now, err.Error())
+	if err := r.Authorize(peer.Peer()); err != nil {
+		peer.Close(now, err.Error())
 	}
-	if isDevice(added) {
-		r.devices.handleUp(added)
+	if isDevice(peer) {
+		r.devices.handleUp(peer)
 		return
 	}
-	r.directory.HandleUp(added)
-	r.router.HandleUp(added)
-	r.overlay.HandleUp(added)
-	r.replicator.HandleUp(added)
+	r.directory.HandleUp(peer)
+	r.router.HandleUp(peer)
+	r.overlay.HandleUp(peer)
+	r.replicator.HandleUp(peer)
 }
 
-func (r *relayRole) HandleDown(now monotonic.Time, closed *link.Link) {
+func (r *relayRole) HandleDown(now monotonic.Time, peer *link.Link) {
 	r.engine.hasLinkEvent = true
-	r.links = slices.DeleteFunc(r.links, func(other *link.Link) bool { return other == closed })
-	if isDevice(closed) {
-		r.devices.handleDown(now, closed)
+	r.links = slices.DeleteFunc(r.links, func(other *link.Link) bool { return other == peer })
+	if isDevice(peer) {
+		r.devices.handleDown(now, peer)
 		return
 	}
-	r.directory.HandleDown(closed)
-	r.router.HandleDown(now, closed)
-	r.overlay.HandleDown(closed)
-	r.replicator.HandleDown(now, closed)
+	r.directory.HandleDown(peer)
+	r.router.HandleDown(now, peer)
+	r.overlay.HandleDown(peer)
+	r.replicator.HandleDown(now, peer)
 }
 
-func (r *relayRole) HandleResponsiveness(now monotonic.Time, changed *link.Link) {
-	if !isDevice(changed) {
+func (r *relayRole) HandleResponsiveness(now monotonic.Time, peer *link.Link) {
+	if !isDevice(peer) {
 		r.engine.hasLinkEvent = true
-		r.router.HandleResponsiveness(now, changed)
+		r.router.HandleResponsiveness(now, peer)
 		r.overlay.HandleLinkChange()
 	}
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/storage/store"
 	"github.com/kernwick/kernwick/internal/transport/dial"
-	"github.com/kernwick/kernwick/internal/transport/link"
 )
 
 // Directory holds the newest known roster of every site on a gateway, and of its own site on another relay.
@@ -31,7 +30,7 @@ type Directory struct {
 	gateways       map[string]dial.Target
 	duplicateNames []string
 
-	peers       []*link.Link
+	peers       []Neighbor
 	changed     wire.RosterVersions
 	requestedAt map[string]monotonic.Time
 	digestTimer monotonic.PeriodicTimer

@@ -18,15 +18,21 @@ const (
 	requestTimeout = 500 * time.Millisecond
 )
 
+// Neighbor is the part of a link to another relay that a Directory uses.
+type Neighbor interface {
+	Peer() *identity.Certificate
+	Send(class link.Class, parts ...[]byte)
+}
+
 // HandleUp announces the roster versions to a new relay neighbor.
-func (d *Directory) HandleUp(peer *link.Link) {
+func (d *Directory) HandleUp(peer Neighbor) {
 	d.peers = append(d.peers, peer)
 	d.sendDigest(peer)
 }
 
 // HandleDown forgets a relay neighbor.
-func (d *Directory) HandleDown(peer *link.Link) {
-	d.peers = slices.DeleteFunc(d.peers, func(other *link.Link) bool { return other == peer })
+func (d *Directory) HandleDown(peer Neighbor) {
+	d.peers = slices.DeleteFunc(d.peers, func(other Neighbor) bool { return other == peer })
 }
 
 // IsBehind reports whether a neighbor has announced a newer roster than this node has.
@@ -46,7 +52,7 @@ func (d *Directory) getVersion(site string) uint64 {
 	return 0
 }
 
-func (d *Directory) sendDigest(peer *link.Link) {
+func (d *Directory) sendDigest(peer Neighbor) {
 	versions := make(wire.RosterVersions, len(d.sites))
 	for i, site := range d.sites {
 		versions[i] = wire.RosterVersion{Site: site, Version: d.getVersion(site)}
@@ -55,7 +61,7 @@ func (d *Directory) sendDigest(peer *link.Link) {
 }
 
 // HandleMessage processes a roster message from a relay neighbor.
-func (d *Directory) HandleMessage(now monotonic.Time, peer *link.Link, data []byte) error {
+func (d *Directory) HandleMessage(now monotonic.Time, peer Neighbor, data []byte) error {
 	switch wire.GetType(data) {
 	case wire.TypeRosterVersions:
 		return wire.Handle(data, wire.ReadRosterVersions, func(versions wire.RosterVersions) error {
@@ -86,9 +92,9 @@ func (d *Directory) HandleMessage(now monotonic.Time, peer *link.Link, data []by
 }
 
 // acceptsRostersFrom is false for a relay that could otherwise grant itself a gateway's permissions.
-func (d *Directory) acceptsRostersFrom(peer *link.Link) bool { return peer.Peer().Role >= d.self.Role }
+func (d *Directory) acceptsRostersFrom(peer Neighbor) bool { return peer.Peer().Role >= d.self.Role }
 
-func (d *Directory) requestNewer(now monotonic.Time, peer *link.Link, versions wire.RosterVersions) {
+func (d *Directory) requestNewer(now monotonic.Time, peer Neighbor, versions wire.RosterVersions) {
 	if !d.acceptsRostersFrom(peer) {
 		return
 	}

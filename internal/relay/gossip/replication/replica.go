@@ -124,6 +124,8 @@ func (r *Replicator) loadIfComplete(now monotonic.Time, replica *feedReplica) {
 	replica.view.progressAt = now
 	if !replica.isLoading() {
 		replica.view.server.Load(now, replica.key.Origin, replica.feed)
+		// The server has repeated no claims while the feed was not loaded.
+		replica.needsResend = replica.needsResend || replica.hasReported
 	}
 }
 
