@@ -62,6 +62,11 @@ type Status struct {
 	Sequence uint64 `json:"sequence"`
 	// Outcome is evaluated at the Level that the request asked for.
 	Outcome Outcome `json:"outcome"`
+	// Cause says why a message that was accepted with UnresolvedSites has failed, unless refusals are the reason:
+	// "expired_unresolved", "history_lost", "no_targets", "no_required_targets" or "threshold_too_high".
+	Cause string `json:"cause,omitempty"`
+	// UnresolvedSites lists the sites whose ledger has not evaluated the zone selectors. Every count omits their targets.
+	UnresolvedSites []string `json:"unresolved_sites,omitempty"`
 	// ThresholdCount is the number of required targets that must confirm.
 	ThresholdCount int                   `json:"threshold_count"`
 	Targets        Counts                `json:"targets"`
@@ -83,7 +88,7 @@ type Status struct {
 	Expired bool `json:"expired,omitempty"`
 	// Superseded reports that the sender has a later message on Subject.
 	Superseded bool `json:"superseded,omitempty"`
-	// BlockedBy lists earlier, less urgent messages of the sender that pending targets must receive first.
+	// BlockedBy lists earlier messages of the sender, less urgent or with an unresolved site, for which pending targets wait.
 	BlockedBy []string `json:"blocked_by,omitempty"`
 	// Replayed reports that the idempotency key matched an earlier publish.
 	Replayed bool `json:"replayed,omitempty"`
@@ -139,6 +144,8 @@ type Peer struct {
 // PeerPage is one page of the targets of a message.
 type PeerPage struct {
 	Peers []Peer `json:"peers"`
+	// UnresolvedSites lists the sites whose targets are not frozen, and therefore not listed.
+	UnresolvedSites []string `json:"unresolved_sites,omitempty"`
 	// Next is the cursor of the following page, and empty on the last page.
 	Next string `json:"next,omitempty"`
 }
@@ -170,6 +177,8 @@ type Progress struct {
 	Outcome Outcome `json:"outcome"`
 	// Pending is the number of targets, required or not, that are pending.
 	Pending int `json:"pending"`
+	// UnresolvedSites lists the sites whose targets are not frozen. The stream stays open while they can be.
+	UnresolvedSites []string `json:"unresolved_sites,omitempty"`
 }
 
 // Event is one element of a message's event stream. Exactly one field is set.
@@ -230,7 +239,7 @@ type Clearance struct {
 	Total    int       `json:"total"`
 	Blocking []Blocker `json:"blocking"`
 	// Cause is a reason that concerns no single robot, such as "open" or "positions_stale"
-	// or, for a message, "subject_mismatch", "not_safety", "wrong_site", "superseded" or "expired".
+	// or, for a message, "subject_mismatch", "not_safety", "wrong_site", "unresolved_sites", "superseded" or "expired".
 	Cause string `json:"cause,omitempty"`
 	// Immobilized lists the robots that would block, but are declared immobilized.
 	Immobilized []Override `json:"immobilized,omitempty"`

@@ -63,6 +63,13 @@ func (r *statusReport) printText(output io.Writer) {
 		fmt.Fprintf(output, ", in %d ms", r.CompletedAt.Sub(r.AcceptedAt).Milliseconds())
 	}
 	fmt.Fprintln(output)
+	if r.Cause != "" {
+		fmt.Fprintln(output, "Cause:", r.Cause)
+	}
+	if len(r.UnresolvedSites) > 0 {
+		fmt.Fprintf(output, "Unresolved sites: %s. Their ledgers have not evaluated the zone selector, so their devices are neither counted nor listed.\n",
+			strings.Join(r.UnresolvedSites, ", "))
+	}
 	if len(r.Missing) > 0 {
 		var rows [][]string
 		for _, peer := range r.Missing {

@@ -56,6 +56,24 @@ func (s *state) recordPublish(e *entry, request *Request) {
 	s.recordEvent(audit.Event{
 		Kind: audit.KindPublish, Caller: request.Caller, Message: audit.ConvertID(e.getID()), Duration: e.retention, Publication: publication,
 	})
+	if r := e.progress.getResolution(); r != nil {
+		for _, u := range r.unresolved {
+			s.recordResolution(e, u.site, audit.StateUnresolved)
+		}
+	}
+}
+
+// recordResolution records the state of target for e and, once they are frozen, the targets there.
+func (s *state) recordResolution(e *entry, target *site, state string) {
+	required, thresholdCount := e.countRequired()
+	event := audit.Event{
+		Kind: audit.KindResolve, Message: audit.ConvertID(e.getID()), Site: target.name, State: state,
+		Detail: fmt.Sprintf("site %s; threshold %d of %d", target.name, thresholdCount, required.Total),
+	}
+	if d, isTargeted := e.findDelivery(target); isTargeted {
+		event.Members = d.record.Targets
+	}
+	s.recordEvent(event)
 }
 
 // recordExpiry precedes expireNow, which changes nothing for a repeated request.

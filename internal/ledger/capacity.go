@@ -16,14 +16,14 @@ const (
 func (v entryView) estimateMemory() uint64 {
 	const messageBytes, otherSiteBytes = 465, 150
 	return uint64(messageBytes + otherSiteBytes*(v.progress.countDeliveries()-1) +
-		int(v.entry.header.Size)/payloadDivisor + unsharedUnitBytes*int(v.progress.unsharedUnits))
+		int(v.entry.header.Size)/payloadDivisor + unsharedUnitBytes*int(v.progress.unsharedUnits) + v.progress.getResolution().estimateMemory())
 }
 
 // getWeight returns what a message counts toward capacity.Weight. Stored commands depend on the
 // constants: with others, a replay would accept a publish that was refused, or the reverse.
 func (v entryView) getWeight() uint64 {
 	const messageWeight, siteWeight, attributeWeight, sizeDivisor = 950, 170, 32, 512
-	total := messageWeight + siteWeight*v.progress.countDeliveries() + int(v.entry.header.Size)/sizeDivisor
+	total := messageWeight + siteWeight*v.progress.countDeliveries() + int(v.entry.header.Size)/sizeDivisor + v.progress.getResolution().estimateMemory()
 	for _, attribute := range v.entry.header.Attributes {
 		total += attributeWeight + len(attribute.Key) + len(attribute.Value)
 	}

@@ -41,6 +41,8 @@ func (s *state) findMessageCause(e *entry, zone string, now upperTime) Cause {
 		return CauseHistoryLost
 	case e.progress.isExpired() || now >= e.clearableUntil:
 		return CauseExpired
+	case e.progress.getResolution().canRequire():
+		return CauseUnresolvedSites // The cause may yet become CauseWrongSite.
 	default:
 		return ""
 	}

@@ -114,6 +114,11 @@ func (n *testNode) ReleasePayload(digest message.Digest)                    { n.
 func (n *testNode) SyncPayloads(done func(monotonic.Time, error))           { done(n.getTime(), nil) }
 func (*testNode) HandleFeedChange(string)                                   {}
 
+// CallLedger acts as if every other site were cut off.
+func (*testNode) CallLedger(monotonic.Time, string, *Request, func(monotonic.Time, *Response)) func() {
+	return func() {}
+}
+
 // runStep advances only the replicas that have an event or a deadline, as an engine does.
 func (c *testCluster) runStep() {
 	c.now = c.now.Add(stepDuration)

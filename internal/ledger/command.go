@@ -28,6 +28,7 @@ type command struct {
 	LostEpoch message.Epoch `cbor:"9,keyasint,omitempty"`
 	// FullSites accompanies a publish, and names the sites that it must not target.
 	FullSites []string `cbor:"10,keyasint,omitempty"`
+	Freeze    *freeze  `cbor:"11,keyasint,omitempty"`
 	// Decision is a result of a clearance, for the audit log.
 	Decision     *audit.Event  `cbor:"20,keyasint,omitempty"`
 	ZoneDecision *zoneDecision `cbor:"40,keyasint,omitempty"`
@@ -78,6 +79,7 @@ func (s *state) applyCommand(c *command) (outcome result) {
 		s.lapseDeadlines()
 	}
 	s.startRetention(c.Stamp.LastNumber)
+	voidNumber := s.History.VoidNumber
 	switch {
 	case c.Roster != nil:
 		s.importRoster(c.Roster)
@@ -93,6 +95,8 @@ func (s *state) applyCommand(c *command) (outcome result) {
 		outcome.err = s.applyDuplicateChange(c.Duplicate)
 	case c.ZoneDecision != nil:
 		s.applyZoneDecision(c.ZoneDecision)
+	case c.Freeze != nil:
+		s.applyFreeze(c.Freeze)
 	case c.LostEpoch != 0:
 		s.applyLostEpoch(c.LostEpoch)
 	case c.Request != nil:
@@ -100,6 +104,9 @@ func (s *state) applyCommand(c *command) (outcome result) {
 	}
 	for _, batch := range c.Facts {
 		s.applyFacts(batch)
+	}
+	if s.History.VoidNumber != voidNumber {
+		s.endVoidResolutions()
 	}
 	s.publishZones()
 	s.expireDueMessages()

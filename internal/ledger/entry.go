@@ -35,7 +35,7 @@ type terms struct {
 
 // progress is the changing part of an entry. Get it from editProgress before changing it.
 type progress struct {
-	// expiresAt is when expiry is due, once retention runs, and then when it happened.
+	// expiresAt is when expiry is due, once retention runs, and then when the history started.
 	expiresAt   lowerTime
 	completedAt wallTime
 	// receipts belongs to the first delivery.
@@ -61,10 +61,12 @@ type otherSites struct {
 	// deliveries follow the first in order of site name.
 	deliveries []delivery
 	// required counts the required targets of deliveries.
-	required Counts
+	required   Counts
+	resolution *resolution
 }
 
-// delivery is the state of one message in one target site.
+// delivery is the state of one message in one target site. One without targets only fills a slot: that of
+// an unresolved site, or the first slot of a message that waits in a backlog, since entry.record is immutable.
 type delivery struct {
 	site *site
 	// record is the Publish record in the site's feed, and holds the targets.
@@ -73,6 +75,9 @@ type delivery struct {
 	rosterVersion  uint64
 	expirePosition feed.Position
 }
+
+// isAnnounced is false while the message waits in a backlog.
+func (d *delivery) isAnnounced() bool { return d.record.Position != 0 }
 
 // entryView is an entry with its progress at one instant. A job may use it, but not entry.progress.
 type entryView struct {
@@ -110,10 +115,19 @@ func (v entryView) getDelivery(slot int) delivery {
 	return first
 }
 
-// allDeliveries yields each slot and its delivery, in order of site name.
-func (v entryView) allDeliveries(yield func(int, delivery) bool) {
+// allSlots yields each slot and its delivery, with or without targets.
+func (v entryView) allSlots(yield func(int, delivery) bool) {
 	for slot := range v.progress.countDeliveries() {
 		if !yield(slot, v.getDelivery(slot)) {
+			return
+		}
+	}
+}
+
+// allDeliveries yields the slots whose delivery has targets, in order of site name.
+func (v entryView) allDeliveries(yield func(int, delivery) bool) {
+	for slot, d := range v.allSlots {
+		if !d.record.Targets.IsEmpty() && !yield(slot, d) {
 			return
 		}
 	}
@@ -130,33 +144,13 @@ func (e *entry) findDelivery(target *site) (found delivery, isTargeted bool) {
 	return delivery{}, false
 }
 
-// getOutcome is the completion test.
-func (e *entry) getOutcome(level Level) Outcome {
-	required := e.progress.receipts.countStates(e.record.Required)
-	if others := e.progress.otherSites; others != nil {
-		required.addCounts(others.required, 1)
-	}
-	confirmedCount := required.Delivered
-	if level == LevelApplied {
-		confirmedCount = required.Applied
-	}
-	switch {
-	case confirmedCount >= int(e.thresholdCount):
-		return OutcomeComplete
-	case required.Total-required.Refused < int(e.thresholdCount):
-		return OutcomeFailed
-	default:
-		return OutcomePending
-	}
-}
-
 // editProgress returns the progress of e, after copying it if a snapshot shares it.
 func (s *state) editProgress(e *entry) *progress {
 	if e.progress.generation != s.generation {
 		copied := *e.progress
 		copied.generation = s.generation
 		if others := copied.otherSites; others != nil {
-			copied.otherSites = &otherSites{deliveries: slices.Clone(others.deliveries), required: others.required}
+			copied.otherSites = &otherSites{deliveries: slices.Clone(others.deliveries), required: others.required, resolution: others.resolution}
 		}
 		e.progress = &copied
 	}
@@ -200,10 +194,18 @@ func (s *state) indexEntry(origin *sender, added entryView) {
 	if !added.progress.isExpired() {
 		s.retainedBytes += uint64(e.header.Size)
 	}
-	for slot, d := range added.allDeliveries {
-		if origin.streams[d.site] == nil {
-			origin.streams[d.site] = &stream{}
+	for slot, d := range added.allSlots {
+		if item := (streamItem{entry: e, slot: slot}); d.isAnnounced() {
+			origin.appendToStream(item, &d)
+		} else if !d.record.Targets.IsEmpty() || added.progress.getResolution().searchSite(d.site) >= 0 {
+			s.setBacklog(origin.name, d.site, append(s.getBacklog(origin.name, d.site), item))
 		}
-		origin.streams[d.site].appendItem(streamItem{entry: e, slot: slot}, d.receipts)
 	}
+}
+
+func (s *sender) appendToStream(item streamItem, d *delivery) {
+	if s.streams[d.site] == nil {
+		s.streams[d.site] = &stream{}
+	}
+	s.streams[d.site].appendItem(item, d.receipts)
 }

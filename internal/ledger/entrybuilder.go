@@ -29,8 +29,7 @@ func (s *state) newEntryBuilder(header *message.Header, siteCount int) entryBuil
 
 // addDelivery adds the next site, and returns its Publish record, which has no position yet.
 func (b *entryBuilder) addDelivery(added delivery, audience feed.Audience, current receipts) *feed.Record {
-	audience = feed.Audience{Targets: b.interner.internSet(audience.Targets), Required: b.interner.internSet(audience.Required)}
-	shared, addedBytes := b.interner.InternAudience(audience)
+	shared, addedBytes := b.interner.internAudience(audience)
 	if addedBytes > 0 {
 		// With new targets, the terms and the final receipts are probably new as well.
 		b.unsharedBytes += 2*addedBytes + termsBytes

@@ -86,29 +86,48 @@ func (s *state) expireMessage(e *entry) {
 		// A due message is the first. Only an operator's request searches further.
 		heap.Remove(&s.expiries, slices.Index(s.expiries, e))
 	}
+	s.endResolution(e, FailureExpiredUnresolved)
 	edited := s.editProgress(e)
 	edited.expiry, edited.expiresAt = &expiry{at: s.Stamp.Wall}, s.Stamp.Lower
 	for slot, d := range e.allDeliveries {
 		if pending := d.receipts.getPending(); !pending.IsEmpty() {
 			s.setReceipts(e, slot, s.interner.internReceipts(d.receipts.withRefusal(pending, ReasonExpired, "")))
 		}
-		record := &edited.expiry.record
-		if slot > 0 {
-			record = &feed.Record{}
-			edited.otherSites.deliveries[slot-1].expirePosition = d.site.feed.Head() + 1
+		if d.isAnnounced() {
+			s.announceExpiry(e, slot)
 		}
-		record.Kind, record.Reference = feed.Expire, d.record.Position
-		s.appendRecord(d.site, record)
 	}
-	s.expired = append(s.expired, e)
+	s.startHistory(e)
 	s.retainedBytes -= uint64(e.header.Size)
 	s.untrackClosure(s.senders[e.header.Sender], e)
 	s.observer.releasePayload(&e.header)
 	s.observer.handleMessageChange(e)
 }
 
-// purgeMessages forgets the messages that expired before cutoff. They are a prefix of
-// the expiries of each feed, so one Purge record per feed covers exactly them.
+func (s *state) announceExpiry(e *entry, slot int) {
+	edited, d := s.editProgress(e), e.getView().getDelivery(slot)
+	record := &edited.expiry.record
+	if slot > 0 {
+		record = &feed.Record{}
+		edited.otherSites.deliveries[slot-1].expirePosition = d.site.feed.Head() + 1
+	}
+	record.Kind, record.Reference = feed.Expire, d.record.Position
+	s.appendRecord(d.site, record)
+}
+
+// startHistory queues the expired message e for its purge, unless it still waits in a backlog.
+func (s *state) startHistory(e *entry) {
+	for _, d := range e.allDeliveries {
+		if !d.isAnnounced() {
+			return
+		}
+	}
+	s.editProgress(e).expiresAt = s.Stamp.Lower
+	s.expired = append(s.expired, e)
+}
+
+// purgeMessages forgets the messages whose history started before cutoff. One Purge record per feed covers
+// them. It may also cover an expired message that the ledger keeps longer, because of a backlog for another site.
 func (s *state) purgeMessages(cutoff lowerTime) {
 	count := 0
 	for count < len(s.expired) && s.expired[count].progress.expiresAt < cutoff {
@@ -129,7 +148,7 @@ func (s *state) purgeMessages(cutoff lowerTime) {
 			serials[origin] = e.getSerial()
 		}
 		for _, d := range e.allDeliveries {
-			positions[d.site] = d.expirePosition
+			positions[d.site] = max(positions[d.site], d.expirePosition)
 		}
 	}
 	s.expired = slices.Delete(s.expired, 0, count)

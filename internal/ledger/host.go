@@ -28,6 +28,8 @@ type Host interface {
 	SyncPayloads(done func(now monotonic.Time, err error))
 	// HandleFeedChange reports that the feed for a target site grew or was replaced.
 	HandleFeedChange(site string)
+	// CallLedger sends request to the ledger of another site until it is answered or cancelled. It may call respond before it returns.
+	CallLedger(now monotonic.Time, site string, request *Request, respond func(monotonic.Time, *Response)) (cancel func())
 }
 
 // ReplicaConfig configures one voter's replica of one site's ledger.

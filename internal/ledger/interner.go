@@ -33,6 +33,10 @@ func (n *interner) internSet(set memberset.Set) memberset.Set {
 	return *slot
 }
 
+func (n *interner) internAudience(value feed.Audience) (shared *feed.Audience, addedBytes int) {
+	return n.InternAudience(feed.Audience{Targets: n.internSet(value.Targets), Required: n.internSet(value.Required)})
+}
+
 func (n *interner) internReceipts(value receipts) *receipts {
 	hash := value.awaited[LevelApplied].Hash(value.awaited[LevelDelivered].Hash(0))
 	for i := range value.refusals {

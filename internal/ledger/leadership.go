@@ -53,8 +53,9 @@ type leadership struct {
 	clearance                  clearanceWatches
 	clearPeriods               clearPeriods
 	deferredWatches            deferredWatches
-	// feedLoads is by target site.
+	// feedLoads and resolvers are by target site.
 	feedLoads map[string]feedLoad
+	resolvers map[string]*siteResolver
 	// sightings has the members that have been duplicates in this period.
 	sightings map[memberset.Index]sightingRun
 	// startHeardAt is when a StartReport last named each member.
@@ -75,7 +76,7 @@ func (r *Replica) takeOver(now monotonic.Time) {
 	r.clock.takeOver(now, r.config.Random.Uint64()|1, &r.state.Stamp)
 	r.leadership = &leadership{
 		startedAt: now, clearPeriods: clearPeriods{byZone: map[string]*clearPeriod{}},
-		feedLoads: map[string]feedLoad{},
+		feedLoads: map[string]feedLoad{}, resolvers: map[string]*siteResolver{},
 		sightings: map[memberset.Index]sightingRun{}, startHeardAt: map[memberset.Index]monotonic.Time{},
 	}
 }
@@ -86,6 +87,7 @@ func (r *Replica) stepDown() {
 		return
 	}
 	r.leadership = nil
+	ended.cancelResolvers()
 	err := r.newNotLeaderError()
 	for _, pending := range ended.proposals {
 		if pending.finish != nil {
@@ -158,7 +160,7 @@ func (r *Replica) advanceLeadership(now monotonic.Time) monotonic.Time {
 		r.proposeRosters(now)
 		if r.state.hasEpoch() {
 			r.finishVoterChange(now)
-			deadline = min(deadline, r.advanceClearPeriods(now), r.advanceFacts(now), r.proposeTick(now))
+			deadline = min(deadline, r.advanceClearPeriods(now), r.advanceFacts(now), r.advanceResolvers(now), r.proposeTick(now))
 		} else {
 			r.proposeEpoch(now)
 		}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"strconv"
 	"strings"
 
@@ -37,7 +38,7 @@ func (s *state) listPeers(query *PeersQuery) (*PeerList, *Error) {
 	if err != nil {
 		return nil, err
 	}
-	list, limit := &PeerList{}, clampLimit(query.Limit, DefaultPeerLimit, MaxPeerLimit)
+	list, limit := &PeerList{Unresolved: e.progress.getResolution().describeSites()}, clampLimit(query.Limit, DefaultPeerLimit, MaxPeerLimit)
 	for _, d := range e.allDeliveries {
 		if d.site.name < after.site {
 			continue
@@ -89,7 +90,11 @@ func (d *delivery) selectPeers(query *PeersQuery) memberset.Set {
 
 func (s *state) appendPeers(peers []Peer, e *entry, d *delivery, members memberset.Set) []Peer {
 	pending, late, applied := d.receipts.getPending(), d.receipts.getLate(), d.receipts.getApplied(members)
-	blockers := s.findBlockers(e, d.site, members.Intersection(pending))
+	var blockers map[memberset.Index]*message.ID
+	backlogBlocker := s.findBacklogBlocker(e, d)
+	if backlogBlocker == nil {
+		blockers = s.findBlockers(e, d.site, members.Intersection(pending))
+	}
 	for index := range members.All() {
 		peer := Peer{
 			Site: d.site.name, Index: index, State: PeerDelivered, Required: d.record.Required.Contains(index),
@@ -99,7 +104,7 @@ func (s *state) appendPeers(peers []Peer, e *entry, d *delivery, members members
 			peer.Name = member.Name
 		}
 		if pending.Contains(index) {
-			peer.State, peer.BlockedBy = PeerPending, blockers[index]
+			peer.State, peer.BlockedBy = PeerPending, cmp.Or(backlogBlocker, blockers[index])
 		} else if refusal := d.receipts.findRefusal(index); refusal != nil {
 			peer.State, peer.Reason, peer.Detail = PeerRefused, refusal.Reason, refusal.Detail
 		}
@@ -126,10 +131,10 @@ func (s *state) findBlockers(e *entry, target *site, members memberset.Set) map[
 // diffEvents returns what changed in e since reported, which has the receipts of each
 // delivery as a watch last reported them, or nil for none. It updates reported.
 func diffEvents(e *entry, reported []*receipts, skipsApplied bool) *Events {
-	events := &Events{IsInitial: reported[0] == nil, Outcome: e.getOutcome(LevelDelivered), AppliedOutcome: e.getOutcome(LevelApplied)}
+	events := &Events{Outcome: e.getOutcome(LevelDelivered), AppliedOutcome: e.getOutcome(LevelApplied)}
 	for slot, d := range e.allDeliveries {
 		events.PendingCount += d.receipts.getPending().Len()
-		if d.receipts != reported[slot] && (!skipsApplied || events.IsInitial || !d.receipts.hasSameDeliveries(reported[slot])) {
+		if d.receipts != reported[slot] && (!skipsApplied || reported[slot] == nil || !d.receipts.hasSameDeliveries(reported[slot])) {
 			events.Sites = append(events.Sites, d.diffReceipts(reported[slot]))
 			reported[slot] = d.receipts
 		}
@@ -141,7 +146,7 @@ func (d *delivery) diffReceipts(before *receipts) SiteEvents {
 	events := SiteEvents{Site: d.site.name}
 	if before == nil {
 		events.Targets, events.Required = d.record.Targets, d.record.Required
-		before = &receipts{awaited: levelSets{events.Targets, events.Targets}}
+		before = new(newReceipts(events.Targets))
 	}
 	events.Delivered = d.receipts.getDelivered(before.getPending())
 	events.Applied = d.receipts.getApplied(before.awaited[LevelApplied])

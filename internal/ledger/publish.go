@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
 	"github.com/kernwick/kernwick/internal/model/codec"
-	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
@@ -47,11 +47,7 @@ func (s *state) publishMessage(envelope *Request, limit capacity, fullSites []st
 	if err != nil {
 		return result{err: err}
 	}
-	requiredCount := 0
-	for _, inSite := range targets {
-		requiredCount += inSite.Required.Len()
-	}
-	if err := cmp.Or(checkTargets(request, len(targets), requiredCount), s.checkIfLatest(request),
+	if err := cmp.Or(checkTargets(request, targets), s.checkIfLatest(request),
 		s.checkCapacity(request, limit), s.checkFullSites(request, targets, fullSites)); err != nil {
 		return result{err: err}
 	}
@@ -60,9 +56,17 @@ func (s *state) publishMessage(envelope *Request, limit capacity, fullSites []st
 	return result{entry: e}
 }
 
-func checkTargets(request *Publish, siteCount, requiredCount int) *Error {
+// checkTargets leaves what depends on an unresolved site to entry.findSelectionFailure.
+func checkTargets(request *Publish, targets []SiteTargets) *Error {
+	requiredCount := 0
+	for _, inSite := range targets {
+		if inSite.canRequire {
+			return nil
+		}
+		requiredCount += inSite.Required.Len()
+	}
 	switch {
-	case siteCount == 0:
+	case len(targets) == 0:
 		return errorf(Invalid, "to", "to %q matches no member", request.To)
 	case requiredCount == 0 && !request.AllowEmptyRequire:
 		return errorf(Invalid, "require", "require %q matches none of the targets; set allow_empty_require to accept that", request.Require)
@@ -89,7 +93,7 @@ func (s *state) checkIfLatest(request *Publish) *Error {
 	return nil
 }
 
-// acceptMessage gives the message the sender's next sequence and announces it. It cannot fail.
+// acceptMessage gives the message the sender's next sequence and announces it to each site without a backlog. It cannot fail.
 func (s *state) acceptMessage(request *Publish, targets []SiteTargets, key idempotencyKey, fingerprint uint64) *entry {
 	origin := s.senders[request.Sender]
 	if origin == nil {
@@ -97,19 +101,36 @@ func (s *state) acceptMessage(request *Publish, targets []SiteTargets, key idemp
 	}
 	origin.lastSequence++
 	s.LastNumber++
+	mustWait := func(inSite SiteTargets) bool {
+		return inSite.isUnresolved || len(s.backlogs) > 0 && s.getBacklog(origin.name, s.findSite(inSite.Site)) != nil
+	}
+	if slices.ContainsFunc(targets, mustWait) {
+		targets = slices.Insert(targets, 0, SiteTargets{Site: s.siteName})
+	}
 	builder := s.newEntryBuilder(&message.Header{
 		ID:       message.ID{Sender: origin.name, Serial: message.Serial{Epoch: s.Epoch, Sequence: origin.lastSequence}},
 		Priority: request.Priority, MinFormat: request.MinFormat, Size: request.Size, Digest: request.Digest,
 		ContentType: request.ContentType, Subject: request.Subject, Attributes: request.Attributes,
 	}, len(targets))
 	s.observer.retainPayload(&builder.entry.header, getInlinePayload(request))
-	for _, inSite := range targets {
+	var unresolved []unresolvedSite
+	for slot, inSite := range targets {
 		target := s.findSite(inSite.Site)
 		if target == s.own {
 			builder.addInboxMemory(target.index, inSite.Targets)
 		}
-		s.appendRecord(target, builder.addDelivery(delivery{site: target, rosterVersion: inSite.RosterVersion},
-			feed.Audience{Targets: inSite.Targets, Required: inSite.Required}, receipts{awaited: levelSets{inSite.Targets, inSite.Targets}}))
+		record := builder.addDelivery(delivery{site: target, rosterVersion: inSite.RosterVersion}, inSite.getAudience(), newReceipts(inSite.Targets))
+		if inSite.isUnresolved {
+			unresolved = append(unresolved, unresolvedSite{site: target, slot: slot, canRequire: inSite.canRequire})
+		} else if !inSite.Targets.IsEmpty() && !mustWait(inSite) {
+			s.appendRecord(target, record)
+		}
+	}
+	if unresolved != nil {
+		builder.entry.progress.otherSites.resolution = &resolution{
+			selectors: Resolve{To: request.To, Require: request.Require}, threshold: request.Threshold,
+			allowEmptyRequire: request.AllowEmptyRequire, unresolved: unresolved,
+		}
 	}
 	builder.terms.retention = request.Retention
 	builder.terms.thresholdCount = int32(request.Threshold.computeCount(int(builder.terms.requiredCount)))

@@ -24,6 +24,11 @@ type receipts struct {
 	refusals []Refusal
 }
 
+// newReceipts returns the state in which all targets are pending.
+func newReceipts(targets memberset.Set) receipts {
+	return receipts{awaited: levelSets{targets, targets}}
+}
+
 func (r *receipts) getExpired() memberset.Set {
 	if last := len(r.refusals) - 1; last >= 0 && r.refusals[last].Reason == ReasonExpired {
 		return r.refusals[last].Members

@@ -186,8 +186,3 @@ func (r *Replica) Roster() *roster.Roster {
 
 // Rosters returns the committed roster of every site, including those that AddSite brought.
 func (r *Replica) Rosters() []*roster.Roster { return r.state.listRosters() }
-
-// ListSitesToResolve returns the other sites whose positions the selectors of request need.
-func (r *Replica) ListSitesToResolve(request *Publish) []string {
-	return r.state.listSitesToResolve(request)
-}

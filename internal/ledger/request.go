@@ -119,8 +119,8 @@ type Publish struct {
 	// stores it on a majority of voters and clears the field.
 	Payload []byte `cbor:"16,keyasint,omitempty"`
 
-	// Resolved has the answer of each site in Replica.ListSitesToResolve. If one
-	// did not answer, the engine sets ResolveError instead.
+	// Resolved has the answers of the sites in Replica.ListSitesToResolve. A site without one stays
+	// unresolved. Unless Replica.AcceptsUnresolvedSites, the router sets ResolveError instead.
 	Resolved     []SiteTargets `cbor:"17,keyasint,omitempty"`
 	ResolveError string        `cbor:"18,keyasint,omitempty"`
 }

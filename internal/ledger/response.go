@@ -43,13 +43,36 @@ type Response struct {
 	Time       Time          `cbor:"50,keyasint,omitzero"`
 	// Lapsed names the robots of the site whose position must be reported again.
 	Lapsed []string `cbor:"51,keyasint,omitempty"`
+	// Unresolved accompanies Events.
+	Unresolved UnresolvedSites `cbor:"60,keyasint,omitzero"`
 }
+
+// UnresolvedSites lists the sites in which the targets of a message are not frozen.
+type UnresolvedSites struct {
+	Names []string
+	// IsOpen is false if Names is empty or can no longer be resolved.
+	IsOpen bool
+}
+
+// FailureCause says why a message that was accepted with unresolved sites has failed. The values appear in the HTTP API.
+type FailureCause string
+
+// The causes of a failure.
+const (
+	FailureExpiredUnresolved FailureCause = "expired_unresolved"
+	FailureHistoryLost       FailureCause = "history_lost"
+	FailureNoTargets         FailureCause = "no_targets"
+	FailureNoRequiredTargets FailureCause = "no_required_targets"
+	FailureThresholdTooHigh  FailureCause = "threshold_too_high"
+)
 
 // SiteTargets is the result of the selectors of a publish in one site.
 type SiteTargets struct {
 	Site              string
 	RosterVersion     uint64
 	Targets, Required memberset.Set
+	// isUnresolved means that the sets are still unknown. canRequire is then as in unresolvedSite.
+	isUnresolved, canRequire bool
 }
 
 // Counts divides a set of targets by state. Applied is a subset of Delivered.
@@ -78,8 +101,8 @@ type Status struct {
 	Targets        Counts       `cbor:"13,keyasint"`
 	Required       Counts       `cbor:"14,keyasint"`
 	Sites          []SiteStatus `cbor:"15,keyasint"`
-	// BlockedBy lists earlier messages of the sender, with a less urgent priority,
-	// that pending targets must receive first.
+	// BlockedBy lists earlier messages of the sender, with a less urgent priority
+	// or an unresolved site, for which pending targets wait.
 	BlockedBy []message.ID `cbor:"16,keyasint,omitempty"`
 
 	AcceptedAt time.Time `cbor:"17,keyasint"`
@@ -91,6 +114,10 @@ type Status struct {
 	Superseded bool `cbor:"21,keyasint,omitempty"`
 	// Replayed is set in the answer to a publish whose idempotency key was known.
 	Replayed bool `cbor:"22,keyasint,omitempty"`
+	// Unresolved has the sites that ThresholdCount, Targets, Required and Sites omit.
+	Unresolved UnresolvedSites `cbor:"23,keyasint,omitzero"`
+	// Cause is empty if only refusals have made the message fail.
+	Cause FailureCause `cbor:"24,keyasint,omitempty"`
 }
 
 // GetOutcome returns the outcome at level.
@@ -140,7 +167,8 @@ type Peer struct {
 type PeerList struct {
 	Peers []Peer
 	// Next is PeersQuery.After for the next page, or empty on the last.
-	Next string
+	Next       string
+	Unresolved UnresolvedSites `cbor:",omitzero"`
 }
 
 // Events is one step of a peer-event watch.
@@ -159,8 +187,8 @@ type Events struct {
 type SiteEvents struct {
 	_    struct{} `cbor:",toarray"`
 	Site string
-	// Targets and Required are set if Events.IsInitial. A target that is in
-	// neither Delivered nor Refusals is pending.
+	// Targets and Required are set if Events.IsInitial, and when an unresolved site is frozen.
+	// A target that is in neither Delivered nor Refusals is pending.
 	Targets, Required memberset.Set
 	Delivered         memberset.Set
 	Refusals          []Refusal
@@ -184,6 +212,7 @@ const (
 	CauseSubjectMismatch Cause = "subject_mismatch"
 	CauseNotSafety       Cause = "not_safety"
 	CauseWrongSite       Cause = "wrong_site"
+	CauseUnresolvedSites Cause = "unresolved_sites"
 	CauseSuperseded      Cause = "superseded"
 	CauseExpired         Cause = "expired"
 	CauseHistoryLost     Cause = "history_lost"

@@ -194,7 +194,9 @@ func (r *restorer) readEntry(reader *codec.Reader) {
 		return
 	}
 	for _, d := range view.allDeliveries {
-		r.records[d.site] = append(r.records[d.site], d.record)
+		if d.isAnnounced() && (d.expirePosition == 0 || d.expirePosition > r.sites[r.siteNumbers[d.site]].feed.Base.PurgedThrough) {
+			r.records[d.site] = append(r.records[d.site], d.record)
+		}
 	}
 	r.entries = append(r.entries, view)
 	r.state.indexEntry(r.findOrAddSender(header.ID.Sender), view)
@@ -209,7 +211,7 @@ func (r *restorer) findUnchangedEntry(number uint64) (view entryView, found bool
 		return view, false
 	}
 	view = r.reusable.entries[0]
-	for _, d := range view.allDeliveries {
+	for _, d := range view.allSlots {
 		if _, exists := r.siteNumbers[d.site]; !exists {
 			return view, false
 		}
@@ -224,8 +226,8 @@ func (r *restorer) readNewEntry(reader *codec.Reader, header *message.Header, nu
 	fingerprint, acceptedAt, retention := reader.Uint(), wallTime(reader.Uint()), time.Duration(reader.Uint())
 	clearableUntil, thresholdCount := upperTime(reader.Uint()), int32(reader.Uint())
 	expiresAt, completedAt, expiredAt := lowerTime(reader.Uint()), wallTime(reader.Uint()), wallTime(reader.Uint())
-	isExpired, isSuperseded, siteCount := reader.Bool(), reader.Bool(), int(reader.Bounded(uint64(len(r.state.sites))))
-	if siteCount == 0 {
+	isExpired, isSuperseded, siteCount := reader.Bool(), reader.Bool(), int(reader.Bounded(uint64(len(r.state.sites)+1)))
+	if siteCount == 0 || len(r.state.sites) == 0 {
 		reader.Fail("message has no target site")
 		return entryView{}
 	}
@@ -241,7 +243,23 @@ func (r *restorer) readNewEntry(reader *codec.Reader, header *message.Header, nu
 	if isExpired {
 		e.progress.expiry = &expiry{record: feed.Record{Kind: feed.Expire, Position: firstExpirePosition, Reference: e.record.Position}, at: expiredAt}
 	}
+	if reader.Len() > 0 && siteCount > 1 {
+		e.progress.otherSites.resolution = readResolution(reader, e.getView())
+	}
 	return e.getView()
+}
+
+func readResolution(reader *codec.Reader, view entryView) *resolution {
+	parsed := &resolution{
+		selectors:         Resolve{To: reader.Text(roster.MaxSelectorLength), Require: reader.Text(roster.MaxSelectorLength)},
+		threshold:         Threshold{Count: uint32(reader.Uint()), PartsPerMillion: uint32(reader.Uint())},
+		allowEmptyRequire: reader.Bool(), endCause: FailureCause(reader.Text(maxErrorLength)),
+	}
+	for reader.Len() > 0 && reader.Err() == nil {
+		slot := int(reader.Bounded(uint64(view.progress.countDeliveries() - 1)))
+		parsed.unresolved = append(parsed.unresolved, unresolvedSite{site: view.getDelivery(slot).site, slot: slot, canRequire: reader.Bool()})
+	}
+	return parsed
 }
 
 func (r *restorer) readDelivery(reader *codec.Reader, builder *entryBuilder) (expirePosition feed.Position) {

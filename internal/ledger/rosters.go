@@ -70,6 +70,7 @@ func (s *state) installRoster(next *roster.Roster) {
 	}
 	if !removed.IsEmpty() {
 		s.refuseRemoved(target, removed)
+		s.refuseRemovedInBacklogs(target, removed)
 	}
 	s.observer.handleRosterChange()
 }

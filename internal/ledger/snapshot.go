@@ -129,10 +129,23 @@ func (v entryView) appendTo(buffer []byte, siteNumbers map[*site]int) []byte {
 	}
 	buffer = codec.AppendBool(codec.AppendBool(buffer, current.isExpired()), current.isSuperseded)
 	buffer = codec.AppendUint(buffer, current.countDeliveries())
-	for _, d := range v.allDeliveries {
+	for _, d := range v.allSlots {
 		buffer = codec.AppendUint(codec.AppendUint(buffer, siteNumbers[d.site]), d.rosterVersion)
 		buffer = codec.AppendUint(codec.AppendUint(buffer, d.record.Position), d.expirePosition)
 		buffer = d.receipts.appendTo(d.record.Required.Append(d.record.Targets.Append(buffer)))
+	}
+	if r := current.getResolution(); r != nil {
+		buffer = r.appendTo(buffer)
+	}
+	return buffer
+}
+
+func (r *resolution) appendTo(buffer []byte) []byte {
+	buffer = codec.AppendBytes(codec.AppendBytes(buffer, r.selectors.To), r.selectors.Require)
+	buffer = codec.AppendUint(codec.AppendUint(buffer, r.threshold.Count), r.threshold.PartsPerMillion)
+	buffer = codec.AppendBytes(codec.AppendBool(buffer, r.allowEmptyRequire), r.endCause)
+	for _, u := range r.unresolved {
+		buffer = codec.AppendBool(codec.AppendUint(buffer, u.slot), u.canRequire)
 	}
 	return buffer
 }

@@ -19,7 +19,7 @@ func drawStep(t *rapid.T, lastSequence uint64) func(*fixture) {
 	name, zone := fmt.Sprintf("s00-robot-%d", robot), rapid.SampledFrom([]string{"z0", "z1"}).Draw(t, "zone")
 	duration := time.Duration(rapid.IntRange(1, 12).Draw(t, "minutes")) * time.Minute
 	request := &Request{Nonce: rapid.Uint64Range(0, 200).Draw(t, "nonce")}
-	switch rapid.IntRange(0, 12).Draw(t, "kind") {
+	switch rapid.IntRange(0, 17).Draw(t, "kind") {
 	case 0, 1, 2:
 		fact := drawFact(t, lastSequence, receipt.Delivered, receipt.Applied, receipt.Refused)
 		siteName := rapid.SampledFrom([]string{"s00", "s01"}).Draw(t, "site")
@@ -38,6 +38,8 @@ func drawStep(t *rapid.T, lastSequence uint64) func(*fixture) {
 		request.Remove = &Remove{Name: name}
 	case 9:
 		request.Expire = &Expire{ID: message.ID{Sender: testSender, Serial: message.Serial{Epoch: 7, Sequence: lastSequence}}}
+	case 13, 14, 15, 16, 17:
+		return drawResolutionStep(t, lastSequence)
 	case 12:
 		return func(f *fixture) { f.stampAndApply(&command{Upgrade: f.payloads.combineAnnouncements()}) }
 	default:
@@ -58,7 +60,10 @@ func (f *fixture) describeAllMessages() (descriptions []Response) {
 func TestRestoredSnapshotBehavesLikeTheOriginal(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		// restored starts as a follower that lags behind original, or that has another history.
-		original, restored := newFixture(t), newFixture(t)
+		original, restored := newSizedFixture(t, 3, len(allRobots)), newSizedFixture(t, 3, len(allRobots))
+		if rapid.Bool().Draw(t, "is upgraded") {
+			original, restored = newMultiSiteFixture(t, 3), newMultiSiteFixture(t, 3)
+		}
 		for _, replicas := range [][]*fixture{{original, restored}, {original}, {restored}} {
 			for range rapid.IntRange(0, 30).Draw(t, "steps before") {
 				step := drawStep(t, original.LastNumber)

@@ -47,8 +47,10 @@ type state struct {
 	keys    *hashindex.Index[idempotencyKey, entry]
 	// expiries has the retained messages whose retention has started to run.
 	expiries expiryHeap
-	// expired has the expired messages in order of expiry.
+	// expired has the expired messages that are in no backlog, in the order in which their history started.
 	expired []*entry
+	// backlogs has no empty element.
+	backlogs map[*site]siteBacklogs
 	// retainedBytes sums the payloads of the retained messages. The others sum estimateMemory and getWeight of all.
 	retainedBytes, memoryBytes, weight uint64
 
@@ -114,6 +116,7 @@ func newState(siteName string, observer observer) *state {
 		siteName:  siteName,
 		observer:  observer,
 		senders:   map[message.Sender]*sender{},
+		backlogs:  map[*site]siteBacklogs{},
 		keys:      hashindex.New(func(e *entry) idempotencyKey { return e.key }),
 		selectors: map[string]*roster.Selector{},
 	}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+
+	"github.com/kernwick/kernwick/internal/model/message"
 )
 
 const (
@@ -26,10 +28,11 @@ func (c *Counts) addCounts(other Counts, sign int) {
 // summarizeStatus returns the status of e without Sites and BlockedBy. visitSite, if set, receives each site's part.
 func (e *entry) summarizeStatus(visitSite func(SiteStatus)) Status {
 	header, current := &e.header, e.progress
+	_, thresholdCount := e.countRequired()
 	status := Status{
 		ID: header.GetID(), Number: e.number, Priority: header.Priority, MinFormat: header.MinFormat, Size: header.Size,
 		Digest: header.Digest, ContentType: header.ContentType, Subject: header.Subject, Attributes: header.Attributes,
-		Outcome: e.getOutcome(LevelDelivered), AppliedOutcome: e.getOutcome(LevelApplied), ThresholdCount: int(e.thresholdCount),
+		Outcome: e.getOutcome(LevelDelivered), AppliedOutcome: e.getOutcome(LevelApplied), ThresholdCount: thresholdCount,
 		AcceptedAt: e.acceptedAt.toTime(), CompletedAt: current.completedAt.toTime(),
 		ExpiresAt: (e.acceptedAt + wallTime(e.retention)).toTime(),
 		Expired:   current.isExpired(), Superseded: current.isSuperseded,
@@ -48,6 +51,9 @@ func (e *entry) summarizeStatus(visitSite func(SiteStatus)) Status {
 			visitSite(inSite)
 		}
 	}
+	if r := current.getResolution(); r != nil {
+		status.Unresolved, status.Cause = r.describeSites(), e.findSelectionFailure(status.Required.Total)
+	}
 	return status
 }
 
@@ -65,7 +71,12 @@ func (s *state) getStatus(e *entry) *Status {
 			status.BlockedBy = append(status.BlockedBy, earlier.getID())
 		}
 	}
-	slices.Reverse(status.BlockedBy)
+	for _, d := range e.allDeliveries {
+		if blocker := s.findBacklogBlocker(e, &d); blocker != nil && len(status.BlockedBy) < maxBlockerCount && !slices.Contains(status.BlockedBy, *blocker) {
+			status.BlockedBy = append(status.BlockedBy, *blocker)
+		}
+	}
+	slices.SortFunc(status.BlockedBy, func(a, b message.ID) int { return a.Serial.Compare(b.Serial) })
 	return &status
 }
 

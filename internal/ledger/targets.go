@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 
+	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
@@ -63,11 +64,16 @@ func (l selection) checkNames(sites []*site) *Error {
 
 // dependsOnPositions reports whether the result in target can differ with the positions there.
 func (l selection) dependsOnPositions(target *site) bool {
-	if !l.to.UsesZone() && (l.require == nil || !l.require.UsesZone()) {
-		return false
+	if l.to.UsesZone() {
+		return !l.to.SelectIgnoringZone(target.index, target.index.Live()).IsEmpty()
 	}
+	return l.require != nil && l.require.UsesZone() && l.canRequire(target)
+}
+
+// canRequire reports whether a member of target would be required in a suitable position.
+func (l selection) canRequire(target *site) bool {
 	candidates := l.to.SelectIgnoringZone(target.index, target.index.Live())
-	if !l.to.UsesZone() {
+	if l.require != nil {
 		candidates = l.require.SelectIgnoringZone(target.index, candidates)
 	}
 	return !candidates.IsEmpty()
@@ -82,7 +88,18 @@ func (l selection) selectSiteTargets(target *site, zones map[string]memberset.Se
 	return SiteTargets{Site: target.name, RosterVersion: target.getRoster().Version, Targets: targets, Required: required}
 }
 
-// selectTargets returns the targets of request in each site that has any.
+func (t SiteTargets) getAudience() feed.Audience {
+	return feed.Audience{Targets: t.Targets, Required: t.Required}
+}
+
+// withoutRemoved omits the members whose removal is already imported, which would stay pending until expiry.
+func (t SiteTargets) withoutRemoved(target *site) SiteTargets {
+	t.Targets = t.Targets.Difference(target.index.Removed())
+	t.Required = t.Required.Intersection(t.Targets)
+	return t
+}
+
+// selectTargets returns the targets of request in each site that has any or is unresolved.
 func (s *state) selectTargets(request *Publish) ([]SiteTargets, *Error) {
 	selectors, err := s.parseSelection(request.To, request.Require)
 	if err != nil {
@@ -100,30 +117,29 @@ func (s *state) selectTargets(request *Publish) ([]SiteTargets, *Error) {
 		case !selectors.dependsOnPositions(target):
 			inSite = selectors.selectSiteTargets(target, nil)
 		default:
-			if inSite, err = findResolvedTargets(request, target); err != nil {
+			if inSite, err = s.findResolvedTargets(request, selectors, target); err != nil {
 				return nil, err
 			}
 		}
-		if !inSite.Targets.IsEmpty() {
+		if inSite.isUnresolved || !inSite.Targets.IsEmpty() {
 			selected = append(selected, inSite)
 		}
 	}
 	return selected, nil
 }
 
-func findResolvedTargets(request *Publish, target *site) (SiteTargets, *Error) {
-	if request.ResolveError != "" {
+func (s *state) findResolvedTargets(request *Publish, selectors selection, target *site) (SiteTargets, *Error) {
+	index := slices.IndexFunc(request.Resolved, func(resolved SiteTargets) bool { return resolved.Site == target.name })
+	switch {
+	case request.ResolveError != "":
 		return SiteTargets{}, errorf(Unavailable, "to", "a selector uses zone, and positions are unavailable: %s", request.ResolveError)
-	}
-	position := slices.IndexFunc(request.Resolved, func(resolved SiteTargets) bool { return resolved.Site == target.name })
-	if position < 0 {
+	case index >= 0:
+		return request.Resolved[index].withoutRemoved(target), nil
+	case s.isUpgraded():
+		return SiteTargets{Site: target.name, isUnresolved: true, canRequire: selectors.canRequire(target)}, nil
+	default:
 		return SiteTargets{}, errorf(Unavailable, "to", "a selector uses zone, and the positions of site %s were not read", target.name)
 	}
-	// A member whose removal is already imported would otherwise stay pending until expiry.
-	resolved := request.Resolved[position]
-	resolved.Targets = resolved.Targets.Difference(target.index.Removed())
-	resolved.Required = resolved.Required.Intersection(resolved.Targets)
-	return resolved, nil
 }
 
 func (s *state) listSitesToResolve(request *Publish) []string {

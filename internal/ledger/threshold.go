@@ -41,6 +41,8 @@ func ParseThreshold(text string) (Threshold, error) {
 		"threshold %q must be all, a percentage above 0%% and at most 100%% with up to %d decimals, or a positive count", text, percentDecimals)
 }
 
+func (t Threshold) requiresAll() bool { return t.Count == 0 && t.PartsPerMillion%partsPerMillion == 0 }
+
 // computeCount returns the number of receipts needed among requiredCount targets. Percentages round up.
 func (t Threshold) computeCount(requiredCount int) int64 {
 	switch {

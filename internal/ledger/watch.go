@@ -63,12 +63,15 @@ func (r *Replica) watchMessage(request *Request, c *call) {
 }
 
 func newEventReporter(e *entry, skipsApplied bool) func() *Response {
-	reported := make([]*receipts, e.progress.countDeliveries())
+	reported, isInitial := make([]*receipts, e.progress.countDeliveries()), true
+	var reportedResolution *resolution
 	return func() *Response {
-		if events := diffEvents(e, reported, skipsApplied); len(events.Sites) > 0 {
-			return &Response{Events: events, More: true}
+		events, current := diffEvents(e, reported, skipsApplied), e.progress.getResolution()
+		if len(events.Sites) == 0 && current == reportedResolution {
+			return nil
 		}
-		return nil
+		events.IsInitial, isInitial, reportedResolution = isInitial, false, current
+		return &Response{Events: events, Unresolved: current.describeSites(), More: true}
 	}
 }
 
@@ -153,12 +156,12 @@ func (w *watchedMessage) isUrgent(now monotonic.Time) bool {
 
 // outcomes is what a client may be waiting for.
 type outcomes struct {
-	delivered, applied Outcome
-	hasPending         bool
+	delivered, applied         Outcome
+	hasPending, canGainTargets bool
 }
 
 func summarizeOutcomes(e *entry) outcomes {
-	summary := outcomes{delivered: e.getOutcome(LevelDelivered), applied: e.getOutcome(LevelApplied)}
+	summary := outcomes{delivered: e.getOutcome(LevelDelivered), applied: e.getOutcome(LevelApplied), canGainTargets: e.progress.getResolution().isOpen()}
 	for slot := 0; slot < e.progress.countDeliveries() && !summary.hasPending; slot++ {
 		summary.hasPending = !e.progress.getReceipts(slot).getPending().IsEmpty()
 	}

@@ -74,6 +74,9 @@ func (c *Condenser) Condense(record *Message) *Message {
 	if first < 0 || !record.Observations[first].IsSnapshot || slices.ContainsFunc(record.Clearances, func(c Clearance) bool { return c.IsClear }) {
 		return record
 	}
+	if slices.ContainsFunc(record.Observations, func(o Observation) bool { return len(o.UnresolvedSites) > 0 }) {
+		return record // No single listing has its sets.
+	}
 	m := c.checker.newMessageCheck(record)
 	m.replayWithoutModel()
 	opening := record.Observations[first]

@@ -60,7 +60,7 @@ func (m *messageCheck) measureLatency() {
 			if m.scenario.Nodes[node].Class.MaxFormat < m.traffic.MinFormat {
 				continue
 			}
-			if !m.health.isHealthy(node, m.senderSite, window) {
+			if !m.health.isHealthy(node, m.senderSite, window) || site.wasUnresolved && m.health.outages[m.firstSite+offset].overlaps(window) {
 				if delay, isRecovery := m.measureRecovery(node); isRecovery && site.required.possible.Contains(member) {
 					sample.Recovery.recordLonger(delay, node)
 				}

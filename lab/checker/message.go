@@ -25,6 +25,8 @@ var unseenPeer = peer{settledAt: Never, pendingAt: -Never}
 type siteCheck struct {
 	// The bounds are the model's until an answer has listed the sets, and exact afterwards.
 	targets, required bounds
+	// wasUnresolved means that the message was accepted before the site had frozen its targets.
+	wasUnresolved bool
 }
 
 // messageCheck replays the observations of one message.
@@ -65,9 +67,11 @@ func (m *messageCheck) runChecks() {
 	if m.id != "" {
 		m.checkStatuses()
 		m.checkClearances()
+	}
+	if m.measureLatency(); m.id != "" {
+		m.dropExpiredSites()
 		m.summarizeStates()
 	}
-	m.measureLatency()
 }
 
 func (m *messageCheck) selectSites() {
@@ -75,10 +79,10 @@ func (m *messageCheck) selectSites() {
 	if m.publish.Site != scenario.AnySite {
 		m.firstSite, siteCount = m.publish.Site, 1
 	}
-	window := Interval{min(m.Start, m.timeline.End), min(m.End, m.timeline.End)}
 	for site := m.firstSite; site < m.firstSite+siteCount; site++ {
-		targets, required := m.selectTargets(m.publish, site, window)
-		m.sites = append(m.sites, siteCheck{targets: targets, required: required})
+		frozenBy, wasUnresolved := m.findFreezeTime(site)
+		targets, required := m.selectTargets(m.publish, site, Interval{min(m.Start, m.timeline.End), min(frozenBy, m.timeline.End)})
+		m.sites = append(m.sites, siteCheck{targets: targets, required: required, wasUnresolved: wasUnresolved})
 		first := m.scenario.Sites[site].FirstNode
 		for node := first; node < first+m.scenario.Sites[site].NodeCount; node++ {
 			m.peers[node] = unseenPeer
@@ -106,14 +110,19 @@ func (c *Checker) listNodes(site int, members memberset.Set) iter.Seq2[memberset
 
 // freezeSets checks each listing of the target and required sets against the model and against the earlier listings.
 func (m *messageCheck) freezeSets() {
+	unresolvedByRequest := map[int][]int{}
 	for index := range m.record.Observations {
 		observation := &m.record.Observations[index]
-		if observation.IsSnapshot {
+		awaited := unresolvedByRequest[observation.Request]
+		if len(awaited)+len(observation.UnresolvedSites) > 0 {
+			unresolvedByRequest[observation.Request] = observation.UnresolvedSites
+		}
+		if observation.IsSnapshot || len(awaited) > 0 && !observation.IsMissing {
 			m.hasSnapshot = true
-			m.narrowSets(observation, "target", observation.Groups, func(site *siteCheck) *bounds { return &site.targets })
+			m.narrowSets(observation, awaited, "target", observation.Groups, func(site *siteCheck) *bounds { return &site.targets })
 		}
 		if observation.HasRequired {
-			m.narrowSets(observation, "required target", observation.Required, func(site *siteCheck) *bounds { return &site.required })
+			m.narrowSets(observation, awaited, "required target", observation.Required, func(site *siteCheck) *bounds { return &site.required })
 		}
 	}
 	for index := range m.sites {
@@ -126,12 +135,15 @@ func (m *messageCheck) freezeSets() {
 	}
 }
 
-func (m *messageCheck) narrowSets(observation *Observation, kind string, groups []Group, getBounds func(*siteCheck) *bounds) {
+func (m *messageCheck) narrowSets(observation *Observation, awaited []int, kind string, groups []Group, getBounds func(*siteCheck) *bounds) {
 	listed := make([]memberset.Set, len(m.scenario.Sites))
 	for _, group := range groups {
 		listed[group.Site].AddAll(group.Members)
 	}
 	for site, members := range listed {
+		if !observation.listsSite(site, awaited) {
+			continue
+		}
 		expected := &bounds{}
 		if check := m.findSite(site); check != nil {
 			expected = getBounds(check)
@@ -150,6 +162,7 @@ func (m *messageCheck) replayObservation(observation *Observation) {
 	if observation.IsMissing && !m.isModelUnknown && observation.End < m.Start+m.scenario.GetMinLifetime(m.traffic) {
 		m.reportViolation(RuleLostMessage, "%s does not know the accepted message", m.describeObservation(observation))
 	}
+	m.checkUnresolvedSites(observation)
 	for _, group := range observation.Groups {
 		site := m.findSite(group.Site)
 		for member, node := range m.listNodes(group.Site, group.Members) {

@@ -164,12 +164,14 @@ type Observation struct {
 	Gateway int
 	// IsMissing means that the API did not know the message.
 	IsMissing bool
-	// IsSnapshot means that Groups lists every target.
+	// IsSnapshot means that Groups lists every target outside UnresolvedSites.
 	IsSnapshot bool
 	Groups     []Group
 	// Required lists the required targets if HasRequired is set. Its groups have no state.
 	HasRequired bool
 	Required    []Group
+	// UnresolvedSites lists the sites whose targets are not frozen. The step of a stream that drops one has its whole sets.
+	UnresolvedSites []int
 	// Outcome is empty, and Status nil, if the answer did not include it.
 	Outcome Outcome
 	Status  *Status

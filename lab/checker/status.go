@@ -76,6 +76,10 @@ func (m *messageCheck) checkStatuses() {
 			current.targets, current.required = status.Targets, status.Required
 			isReadAgain = isReadAgain || observation.Start > m.End
 			m.checkStatus(observation)
+			targets, required := targets, required
+			if len(observation.UnresolvedSites) > 0 {
+				targets, required = setSpans{}, setSpans{} // A selector with a zone covers one site.
+			}
 			m.checkCounts(observation, "targets", status.Targets, targets, earlier.targets)
 			m.checkCounts(observation, "required", status.Required, required, earlier.required)
 		}
@@ -104,9 +108,13 @@ func (m *messageCheck) checkStatus(observation *Observation) {
 		m.reportViolation(RuleWrongCounts, "%s has threshold_count %d, expected %d", m.describeObservation(observation), status.ThresholdCount, threshold)
 	}
 	expected := OutcomePending
-	if status.Required.Delivered >= threshold {
+	switch {
+	case len(observation.UnresolvedSites) > 0 && !status.IsExpired:
+	case status.Targets.Total == 0:
+		expected = OutcomeFailed
+	case status.Required.Delivered >= threshold:
 		expected = OutcomeComplete
-	} else if status.Required.Total-status.Required.Refused < threshold {
+	case status.Required.Total-status.Required.Refused < threshold:
 		expected = OutcomeFailed
 	}
 	if observation.Outcome != expected {

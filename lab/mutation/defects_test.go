@@ -84,7 +84,7 @@ var defects = []defect{
 	},
 	{
 		name: "early completion", scenario: "devices.yaml", expectedRule: checker.RuleWrongOutcome,
-		replacements: []replacement{{"internal/ledger/entry.go", "confirmedCount >= int(e.thresholdCount)", "confirmedCount+1 >= int(e.thresholdCount)"}},
+		replacements: []replacement{{"internal/ledger/outcome.go", "confirmedCount >= thresholdCount", "confirmedCount+1 >= thresholdCount"}},
 	},
 	{
 		name: "refusal counted as delivered", scenario: "devices.yaml", expectedRule: checker.RuleWrongCounts,

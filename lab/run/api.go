@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/lab/checker"
 	"github.com/kernwick/kernwick/lab/cluster"
 	"github.com/kernwick/kernwick/lab/load"
@@ -70,7 +71,7 @@ func convertError(err error) error {
 func (a *httpAPI) Publish(route load.Route, publication *load.Publication, done func(checker.Observation, error)) {
 	gateways, traffic := a.getClient(route), publication.Traffic
 	startCall(a.loop, func() (checker.Observation, error) {
-		return convertStatus(gateways.Publish(a.loop.ctx, client.Publication{
+		return a.convertStatus(gateways.Publish(a.loop.ctx, client.Publication{
 			Sender: string(publication.Sender.Name), To: publication.To, Require: publication.Require,
 			AllowEmptyRequire: traffic.RequiresZone, Threshold: traffic.Threshold.String(), Priority: traffic.Priority.String(),
 			Retention: traffic.Retention, MinFormat: int(traffic.MinFormat), Subject: publication.Subject,
@@ -83,7 +84,7 @@ func (a *httpAPI) Publish(route load.Route, publication *load.Publication, done 
 func (a *httpAPI) GetStatus(route load.Route, id string, done func(checker.Observation, error)) {
 	gateways := a.getClient(route)
 	startCall(a.loop, func() (checker.Observation, error) {
-		return convertStatus(gateways.GetStatus(a.loop.ctx, id, client.LevelDelivered))
+		return a.convertStatus(gateways.GetStatus(a.loop.ctx, id, client.LevelDelivered))
 	}, done)
 }
 
@@ -91,15 +92,19 @@ func (a *httpAPI) ListPeers(route load.Route, id string, done func(checker.Obser
 	gateways := a.getClient(route)
 	startCall(a.loop, func() (checker.Observation, error) {
 		observation := checker.Observation{IsSnapshot: true, HasRequired: true}
-		for peer, err := range gateways.AllPeers(a.loop.ctx, id, client.PeerFilter{}) {
-			if err == nil {
-				err = a.addPeer(&observation, peer)
+		for filter := (client.PeerFilter{Limit: ledger.MaxPeerLimit}); ; {
+			page, err := gateways.ListPeers(a.loop.ctx, id, filter)
+			for index := 0; err == nil && index < len(page.Peers); index++ {
+				err = a.addPeer(&observation, &page.Peers[index])
 			}
 			if err != nil {
 				return observation, convertError(err)
 			}
+			observation.UnresolvedSites = append(observation.UnresolvedSites, load.ConvertSites(page.UnresolvedSites, a.siteIndexes)...)
+			if filter.After = page.Next; page.Next == "" {
+				return observation, nil
+			}
 		}
-		return observation, nil
 	}, done)
 }
 
@@ -116,11 +121,13 @@ func (a *httpAPI) Watch(route load.Route, id string, handle func(load.Step, erro
 				return
 			}
 			if event.Progress != nil {
-				step.Outcome, step.IsLast = checker.Outcome(event.Progress.Outcome), event.Progress.Pending == 0
+				step.Outcome, step.UnresolvedSites = checker.Outcome(event.Progress.Outcome), load.ConvertSites(event.Progress.UnresolvedSites, a.siteIndexes)
+				// Without a pending target, only an unresolved site keeps the outcome pending.
+				step.IsLast = event.Progress.Pending == 0 && (len(step.UnresolvedSites) == 0 || step.Outcome != checker.OutcomePending)
 				if a.loop.runCallback(func() { handle(step, nil) }); step.IsLast {
 					return
 				}
-				step = load.Step{}
+				step = load.Step{Observation: checker.Observation{HasRequired: len(step.UnresolvedSites) > 0}}
 			}
 		}
 		a.loop.runCallback(func() {

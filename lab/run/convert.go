@@ -22,7 +22,7 @@ func newConverter(s *scenario.Scenario) *converter {
 	return &converter{scenario: s, nodeIndexes: s.IndexNodesByName(), siteIndexes: s.IndexSitesByName()}
 }
 
-func convertStatus(status *client.Status, err error) (checker.Observation, error) {
+func (c *converter) convertStatus(status *client.Status, err error) (checker.Observation, error) {
 	if err != nil {
 		return checker.Observation{}, convertError(err)
 	}
@@ -32,7 +32,7 @@ func convertStatus(status *client.Status, err error) (checker.Observation, error
 	return checker.Observation{Outcome: checker.Outcome(status.Outcome), Status: &checker.Status{
 		ID: status.ID, Sequence: status.Sequence, Size: uint32(status.Size), SHA256: status.SHA256, ThresholdCount: status.ThresholdCount,
 		Targets: convertCounts(status.Targets), Required: convertCounts(status.Required), IsExpired: status.Expired,
-	}}, nil
+	}, UnresolvedSites: load.ConvertSites(status.UnresolvedSites, c.siteIndexes)}, nil
 }
 
 func (c *converter) addPeer(observation *checker.Observation, peer *client.Peer) error {

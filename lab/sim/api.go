@@ -67,16 +67,16 @@ func (a *engineAPI) Publish(route load.Route, publication *load.Publication, don
 		Priority:  traffic.Priority, Retention: traffic.Retention, MinFormat: traffic.MinFormat,
 		ContentType: traffic.Payload.GetContentType(), Subject: publication.Subject, IdempotencyKey: publication.IdempotencyKey,
 		Size: uint32(len(payload)), Digest: message.ComputeDigest(payload), Payload: payload,
-	}}, func(response *ledger.Response, err error) { done(convertStatus(response, err)) })
+	}}, func(response *ledger.Response, err error) { done(a.convertStatus(response, err)) })
 }
 
 func (a *engineAPI) GetStatus(route load.Route, idText string, done func(checker.Observation, error)) {
 	id := mustParseID(idText)
 	a.sendRequest(route, id.Sender.Site(), ledger.Request{Status: &ledger.StatusQuery{ID: id}},
-		func(response *ledger.Response, err error) { done(convertStatus(response, err)) })
+		func(response *ledger.Response, err error) { done(a.convertStatus(response, err)) })
 }
 
-func convertStatus(response *ledger.Response, err error) (checker.Observation, error) {
+func (a *engineAPI) convertStatus(response *ledger.Response, err error) (checker.Observation, error) {
 	if err != nil {
 		return checker.Observation{}, err
 	}
@@ -88,7 +88,7 @@ func convertStatus(response *ledger.Response, err error) (checker.Observation, e
 		ID: status.ID.String(), Sequence: status.ID.Serial.Sequence, Size: status.Size, SHA256: status.Digest.String(),
 		ThresholdCount: status.ThresholdCount, Targets: convertCounts(status.Targets), Required: convertCounts(status.Required),
 		IsExpired: status.Expired,
-	}}, nil
+	}, UnresolvedSites: load.ConvertSites(status.Unresolved.Names, a.siteIndexes)}, nil
 }
 
 func (a *engineAPI) ListPeers(route load.Route, idText string, done func(checker.Observation, error)) {
@@ -104,6 +104,7 @@ func (a *engineAPI) ListPeers(route load.Route, idText string, done func(checker
 				state := checker.ParseState(peer.State.String(), peer.Reason.String())
 				observation.AddGroup(checker.Group{Site: a.siteIndexes[peer.Site], State: state, Members: memberset.Of(peer.Index)}, peer.Required)
 			}
+			observation.UnresolvedSites = append(observation.UnresolvedSites, load.ConvertSites(response.Peers.Unresolved.Names, a.siteIndexes)...)
 			if response.Peers.Next == "" {
 				done(observation, nil)
 			} else {
@@ -121,14 +122,15 @@ func (a *engineAPI) Watch(route load.Route, idText string, handle func(load.Step
 			handle(load.Step{}, err)
 			return false
 		}
-		step := a.convertEvents(response.Events)
+		step := a.convertEvents(response.Events, response.Unresolved)
 		handle(step, nil)
 		return !step.IsLast
 	})
 }
 
-func (a *engineAPI) convertEvents(events *ledger.Events) load.Step {
-	step := load.Step{IsLast: events.PendingCount == 0}
+func (a *engineAPI) convertEvents(events *ledger.Events, unresolved ledger.UnresolvedSites) load.Step {
+	step := load.Step{IsLast: events.PendingCount == 0 && !unresolved.IsOpen}
+	step.UnresolvedSites = load.ConvertSites(unresolved.Names, a.siteIndexes)
 	step.IsSnapshot, step.HasRequired, step.Outcome = events.IsInitial, events.IsInitial, checker.Outcome(events.Outcome.String())
 	for _, changes := range events.Sites {
 		site := a.siteIndexes[changes.Site]
@@ -143,7 +145,8 @@ func (a *engineAPI) convertEvents(events *ledger.Events) load.Step {
 			pending.RemoveAll(refusal.Members)
 			addGroup(checker.ParseState(ledger.PeerRefused.String(), refusal.Reason.String()), refusal.Members)
 		}
-		if addGroup(checker.StatePending, pending); events.IsInitial {
+		if addGroup(checker.StatePending, pending); !changes.Targets.IsEmpty() {
+			step.HasRequired = true
 			step.Required = append(step.Required, checker.Group{Site: site, Members: changes.Required.Clone()})
 		}
 	}

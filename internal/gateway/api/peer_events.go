@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/ledger"
@@ -15,6 +16,8 @@ type peerStream struct {
 	format client.PeerFormat
 	level  ledger.Level
 	sites  map[string]*siteState
+	// unresolved is as of the last progress event.
+	unresolved ledger.UnresolvedSites
 }
 
 // siteState is what a stream remembers of one target site, to give each change its whole state.
@@ -57,15 +60,18 @@ func (s *peerStream) handleResponse(response *ledger.Response) (keepGoing bool) 
 		}
 		s.appendChanges(s.sites[changes.Site], changes)
 	}
-	if s.batch.Len() == 0 && !events.IsInitial {
+	if s.batch.Len() == 0 && !events.IsInitial && response.Unresolved.IsOpen == s.unresolved.IsOpen && slices.Equal(response.Unresolved.Names, s.unresolved.Names) {
 		return true
 	}
+	s.unresolved = response.Unresolved
 	outcome := events.Outcome
 	if s.level == ledger.LevelApplied {
 		outcome = events.AppliedOutcome
 	}
-	appendEvent(s.eventStream, client.EventProgress, client.Progress{Outcome: client.Outcome(outcome.String()), Pending: events.PendingCount})
-	return (events.PendingCount > 0 || s.isAwaitingApplied()) && s.flushEvents()
+	appendEvent(s.eventStream, client.EventProgress, client.Progress{
+		Outcome: client.Outcome(outcome.String()), Pending: events.PendingCount, UnresolvedSites: s.unresolved.Names,
+	})
+	return (events.PendingCount > 0 || s.unresolved.IsOpen || s.isAwaitingApplied()) && s.flushEvents()
 }
 
 // findRoster returns a roster that names every target, unless gossip is late.

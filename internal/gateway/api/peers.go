@@ -35,7 +35,7 @@ func (x *exchange) listPeers() error {
 	}
 	peers := response.Peers.Peers
 	presence := x.fetchPresence(peers)
-	page := client.PeerPage{Peers: make([]client.Peer, len(peers)), Next: response.Peers.Next}
+	page := client.PeerPage{Peers: make([]client.Peer, len(peers)), Next: response.Peers.Next, UnresolvedSites: response.Peers.Unresolved.Names}
 	for i := range peers {
 		page.Peers[i] = convertPeer(&peers[i], presence[peers[i].Site])
 		if peers[i].Name == "" {

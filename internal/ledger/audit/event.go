@@ -77,11 +77,12 @@ const (
 	KindZoneRelease
 	KindZoneClear
 	KindZoneClearEnd
+	KindResolve
 )
 
 var kindNames = strings.Fields(`epoch recovery history_lost publish receipt clearance position position_ttl
 	register immobilize expire remove enroll labels zones voters add_site revoke_token
-	settings duplicate zone_close zone_release zone_clear zone_clear_end`)
+	settings duplicate zone_close zone_release zone_clear zone_clear_end resolve`)
 
 func (k Kind) String() string {
 	if k == 0 || int(k) > len(kindNames) {
@@ -111,6 +112,12 @@ const (
 	StateLate = "late"
 	// StateReconfirmed is a repeated receipt of a closure after the device restarted.
 	StateReconfirmed = "reconfirmed"
+)
+
+// The values of Event.State in a resolve, beside the cause for which the site stays unresolved.
+const (
+	StateUnresolved = "unresolved"
+	StateFrozen     = "frozen"
 )
 
 // Event is one entry of the audit log. It is immutable once appended, and so are its slices.

@@ -12,16 +12,20 @@ import (
 )
 
 const (
-	// resolveTimeout covers an election in the remote site.
-	resolveTimeout = 2500 * time.Millisecond
+	// A site that has not answered after resolveTimeout and resolveRoundTripCount round trips
+	// stays unresolved. That covers one retransmission, and keeps the sender's next closure below 500 ms.
+	resolveTimeout        = 150 * time.Millisecond
+	resolveRoundTripCount = 2
+	// resolveTimeoutBeforeUpgrade ends in a rejection, so it covers an election in the remote site.
+	resolveTimeoutBeforeUpgrade = 2500 * time.Millisecond
 	// confirmationLifetime is the age at which a voter must confirm a payload again, because its pin ends.
 	confirmationLifetime = 10 * time.Second
 	// stageInterval is the period at which voters that have not confirmed a payload are asked again.
 	stageInterval = 500 * time.Millisecond
 )
 
-// publication prepares a publish on the leader. Before the ledger may order it,
-// other sites must have evaluated zone selectors on their current positions, and
+// publication prepares a publish on the leader. Before the ledger orders it, the other
+// sites that answer in time evaluate zone selectors on their current positions, and
 // a large payload must be on the disks of a majority of voters (promise P6).
 type publication struct {
 	hosted  *hostedLedger
@@ -30,7 +34,7 @@ type publication struct {
 	caller  *link.Link
 
 	unresolvedSites []string
-	resolveDeadline monotonic.Time
+	startedAt       monotonic.Time
 	cancels         []func()
 
 	// confirmations is by voter.
@@ -52,7 +56,7 @@ func (r *Router) startPublication(now monotonic.Time, hosted *hostedLedger, requ
 	publish := *request.Publish
 	started := &publication{
 		hosted: hosted, request: *request, respond: respond, caller: caller, confirmations: map[string]confirmation{},
-		unresolvedSites: slices.Clone(remoteSites), resolveDeadline: now.Add(resolveTimeout),
+		unresolvedSites: slices.Clone(remoteSites), startedAt: now,
 	}
 	started.request.Publish = &publish
 	r.publications = append(r.publications, started)
@@ -71,7 +75,7 @@ func (p *publication) handleResolved(site string, response *ledger.Response) {
 	p.unresolvedSites = slices.DeleteFunc(p.unresolvedSites, func(other string) bool { return other == site })
 	if publish := p.request.Publish; response.Resolved != nil {
 		publish.Resolved = append(publish.Resolved, *response.Resolved)
-	} else {
+	} else if !p.hosted.replica.AcceptsUnresolvedSites() {
 		publish.ResolveError = fmt.Sprintf("site %s could not evaluate the zone selector: %v", site, response.Err)
 	}
 }
@@ -108,15 +112,50 @@ func (r *Router) advancePublication(now monotonic.Time, waiting *publication) {
 		rejectRequest(waiting.respond, ledger.NotLeader, "", "leadership changed before the publish was ordered")
 		return
 	}
-	if len(waiting.unresolvedSites) > 0 && now >= waiting.resolveDeadline && publish.ResolveError == "" {
-		publish.ResolveError = fmt.Sprintf("the selector uses zone, and site %s did not report its positions within %s",
-			waiting.unresolvedSites[0], resolveTimeout)
-	}
+	r.checkResolveTimeouts(now, waiting)
 	// With a ResolveError the ledger only answers a replay, which needs no payload.
 	if publish.ResolveError != "" || r.stageOnMajority(now, waiting) && len(waiting.unresolvedSites) == 0 {
 		waiting.cancel()
 		waiting.cancels = []func(){replica.Submit(now, &waiting.request, waiting.respond)}
 	}
+}
+
+func (r *Router) checkResolveTimeouts(now monotonic.Time, waiting *publication) {
+	publish, replica, elapsed := waiting.request.Publish, waiting.hosted.replica, now.Sub(waiting.startedAt)
+	switch {
+	case len(waiting.unresolvedSites) == 0 || elapsed < resolveTimeout:
+	case replica.AcceptsUnresolvedSites():
+		waiting.unresolvedSites = slices.DeleteFunc(waiting.unresolvedSites, func(site string) bool {
+			isSilent := elapsed >= resolveTimeout+resolveRoundTripCount*r.estimateRoundTrip(site)
+			if isSilent {
+				replica.MarkSiteSilent(site)
+			}
+			return isSilent
+		})
+	case elapsed >= resolveTimeoutBeforeUpgrade && publish.ResolveError == "":
+		publish.ResolveError = fmt.Sprintf("the selector uses zone, and site %s did not report its positions within %s",
+			waiting.unresolvedSites[0], resolveTimeoutBeforeUpgrade)
+	}
+}
+
+// estimateRoundTrip returns the round-trip time to site without queueing, or 0 if no link to it is responsive.
+func (r *Router) estimateRoundTrip(site string) (roundTrip time.Duration) {
+	for _, neighbor := range r.peers {
+		if neighbor.link.Peer().Site == site && neighbor.link.IsResponsive() {
+			roundTrip = max(roundTrip, neighbor.link.BaseRTT())
+		}
+	}
+	return roundTrip
+}
+
+// CallLedger carries the calls with which the ledger resolves a site after it has accepted a message.
+func (h *hostedLedger) CallLedger(now monotonic.Time, site string, request *ledger.Request, respond func(monotonic.Time, *ledger.Response)) (cancel func()) {
+	// This node may host the other ledger too, and have advanced it already.
+	h.router.needsAdvance = true
+	return h.router.Call(now, site, request, func(response *ledger.Response) {
+		h.router.needsAdvance = true
+		respond(h.router.now, response)
+	})
 }
 
 // stageOnMajority asks the voters for the payload's storage and reports whether a majority has confirmed it.

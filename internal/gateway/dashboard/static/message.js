@@ -59,7 +59,7 @@ export class MessageView {
       return;
     }
     this.#startDependentSources(status);
-    const sources = [this.#status, this.#members, this.#pendingPeers];
+    const sources = [this.#status, this.#members, this.#pendingPeers].filter(Boolean);
     const isFresh = this.#isStreamCurrent && sources.every((source) => source.isFresh());
     const staleReason = sources.find((source) => source.error)?.error ?? "Waiting for the gateway.";
     setText("message-error", isFresh ? "" : `What follows may be out of date. ${staleReason}`);
@@ -67,7 +67,7 @@ export class MessageView {
     renderFacts(status);
     renderTargetSites(status, this.#targetSite);
     renderDevices({
-      members: this.#members.value?.members ?? [],
+      members: this.#members?.value?.members ?? [],
       targets: this.#targets.get(this.#targetSite) ?? new Map(),
       pendingPeers: this.#pendingPeers.value?.peers ?? [],
       subject: this.#targetSite === getSenderSite(status) ? status.subject : undefined,
@@ -76,7 +76,7 @@ export class MessageView {
 
   #startDependentSources(status) {
     const senderSite = getSenderSite(status);
-    if (!this.#members) {
+    if (!this.#members && status.sites) {
       this.#targetSite = [this.#targetSite, senderSite, ...Object.keys(status.sites)].find((site) => Object.hasOwn(status.sites, site));
       const query = new URLSearchParams({ selector: `site=${this.#targetSite}`, include_removed: true });
       this.#members = new Poll(`members?${query}`, detailIntervalMillis, this.#signal, this.#scheduleRender);
@@ -93,7 +93,8 @@ const getSenderSite = (status) => status.sender.split("/")[0];
 
 function renderFacts(status) {
   const facts = [
-    ["Outcome", status.outcome, outcomeClasses[status.outcome]],
+    ["Outcome", status.cause ? `${status.outcome}: ${status.cause}` : status.outcome, outcomeClasses[status.outcome]],
+    ...(status.unresolved_sites ? [["Unresolved sites, not counted", status.unresolved_sites.join(", "), outcomeClasses.pending]] : []),
     ["Required", `${status.required.delivered} of ${status.required.total}`],
     ["Threshold", String(status.threshold_count)],
     ["All targets", `${status.targets.delivered} of ${status.targets.total}`],
@@ -109,7 +110,7 @@ function renderFacts(status) {
 function renderTargetSites(status, selected) {
   const select = getElement("target-site");
   if (select.matches(":focus") && select.value === selected) return;
-  setChildren("target-site", Object.entries(status.sites).map(([site, { targets }]) => {
+  setChildren("target-site", Object.entries(status.sites ?? {}).map(([site, { targets }]) => {
     const missingCount = targets.total - targets.delivered;
     return createElement("option", { value: site }, missingCount > 0 ? `${site} (${missingCount} missing)` : site);
   }));

@@ -1,0 +1,141 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/ledger/audit"
+	"github.com/kernwick/kernwick/internal/model/feed"
+)
+
+// resolution belongs to a message that was accepted before some sites had evaluated
+// its zone selectors. It is immutable. See journal/unresolved-sites.md.
+type resolution struct {
+	selectors         Resolve
+	threshold         Threshold
+	allowEmptyRequire bool
+	// unresolved has the sites whose targets are not frozen, in order of name.
+	unresolved []unresolvedSite
+	// endCause is set once those sites can no longer be resolved.
+	endCause FailureCause
+}
+
+type unresolvedSite struct {
+	site *site
+	// slot is reserved for the site's delivery.
+	slot int
+	// canRequire means that require matches a member of the gossiped roster in some position.
+	canRequire bool
+}
+
+// freeze is the answer of one site to a Resolve that was issued after the messages with Numbers were accepted.
+type freeze struct {
+	Numbers []uint64
+	Answer  SiteTargets
+}
+
+// getResolution returns nil if every site was resolved on acceptance. The methods of resolution accept nil.
+func (p *progress) getResolution() *resolution {
+	if p.otherSites == nil {
+		return nil
+	}
+	return p.otherSites.resolution
+}
+
+// isOpen reports whether the message can still gain targets.
+func (r *resolution) isOpen() bool { return r != nil && len(r.unresolved) > 0 && r.endCause == "" }
+
+// canRequire reports whether the set of required targets is incomplete.
+func (r *resolution) canRequire() bool {
+	return r != nil && slices.ContainsFunc(r.unresolved, func(u unresolvedSite) bool { return u.canRequire })
+}
+
+// searchSite returns the index of target in unresolved, or -1 unless it can still be resolved.
+func (r *resolution) searchSite(target *site) int {
+	if !r.isOpen() {
+		return -1
+	}
+	return slices.IndexFunc(r.unresolved, func(u unresolvedSite) bool { return u.site == target })
+}
+
+func (r *resolution) describeSites() (described UnresolvedSites) {
+	if r != nil {
+		for _, u := range r.unresolved {
+			described.Names = append(described.Names, u.site.name)
+		}
+		described.IsOpen = r.isOpen()
+	}
+	return described
+}
+
+// estimateMemory is part of entryView.getWeight, so neither its constant nor its result for one message may change.
+func (r *resolution) estimateMemory() int {
+	const resolutionBytes = 128
+	if r == nil {
+		return 0
+	}
+	return resolutionBytes + len(r.selectors.To) + len(r.selectors.Require)
+}
+
+// applyFreeze skips a message whose targets in the site are already frozen, as after a change of leader.
+func (s *state) applyFreeze(frozen *freeze) {
+	target := s.findSite(frozen.Answer.Site)
+	for _, number := range frozen.Numbers {
+		if index, found := searchNumber(s.entries, number); found {
+			s.freezeTargets(s.entries[index], target, frozen.Answer)
+		}
+	}
+}
+
+func (s *state) freezeTargets(e *entry, target *site, answer SiteTargets) {
+	index := e.progress.getResolution().searchSite(target)
+	if index < 0 {
+		return
+	}
+	others := s.editProgress(e).otherSites
+	updated, resolved := *others.resolution, others.resolution.unresolved[index]
+	updated.unresolved = slices.Delete(slices.Clone(updated.unresolved), index, index+1)
+	others.resolution = &updated
+	if answer = answer.withoutRemoved(target); !resolved.canRequire {
+		// The outcome may already be decided, so a member that only the site's newer roster has cannot be required.
+		answer.Required = nil
+	}
+	if answer.Targets.IsEmpty() {
+		s.removeFromBacklog(e, target)
+	} else {
+		d := &others.deliveries[resolved.slot-1]
+		audience, _ := s.interner.internAudience(answer.getAudience())
+		d.record, d.rosterVersion = &feed.Record{Kind: feed.Publish, Header: &e.header, Audience: audience}, answer.RosterVersion
+		d.receipts = s.interner.internReceipts(newReceipts(answer.Targets))
+		others.required.addCounts(d.receipts.countStates(answer.Required), 1)
+	}
+	s.recordResolution(e, target, audit.StateFrozen)
+	s.drainBacklog(e.header.Sender, target)
+	s.recordCompletion(e)
+	s.clearanceVersion++
+	s.observer.handleMessageChange(e)
+}
+
+// endResolution leaves the unresolved sites of e without targets for good, so that later messages no longer wait for it.
+func (s *state) endResolution(e *entry, cause FailureCause) {
+	if !e.progress.getResolution().isOpen() {
+		return
+	}
+	ended := *e.progress.getResolution()
+	ended.endCause = cause
+	s.editProgress(e).otherSites.resolution = &ended
+	for _, u := range ended.unresolved {
+		s.recordResolution(e, u.site, string(cause))
+		s.removeFromBacklog(e, u.site)
+		s.drainBacklog(e.header.Sender, u.site)
+	}
+	s.observer.handleMessageChange(e)
+}
+
+// endVoidResolutions follows a loss of history, which may have frozen other targets. A device that
+// was no target there has claimed a range that spans the message, and that would confirm it falsely.
+func (s *state) endVoidResolutions() {
+	end, _ := searchNumber(s.entries, s.History.VoidNumber+1)
+	for _, e := range s.entries[:end] {
+		s.endResolution(e, FailureHistoryLost)
+	}
+}

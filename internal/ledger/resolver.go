@@ -1,0 +1,118 @@
+package ledger
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+)
+
+const (
+	// One round for one site has at most maxResolveCallCount distinct selectors, from the first maxResolveScanCount messages of its backlogs.
+	maxResolveCallCount = 64
+	maxResolveScanCount = 4096
+	// resolveRetryDelay follows a round in which a call or a proposal failed.
+	resolveRetryDelay = 100 * time.Millisecond
+)
+
+// siteResolver is the leader's effort to freeze the targets of accepted messages in one other site.
+type siteResolver struct {
+	// isSilent is set from a timeout of a publish until the site's next answer.
+	isSilent bool
+	// openCount is the number of calls of the current round whose answer is not yet committed.
+	openCount int
+	cancels   []func()
+	retryAt   monotonic.Time
+}
+
+// resolveBatch is messages that have the same selectors.
+type resolveBatch struct {
+	selectors Resolve
+	numbers   []uint64
+}
+
+func (l *leadership) getResolver(site string) *siteResolver {
+	if l.resolvers[site] == nil {
+		l.resolvers[site] = &siteResolver{}
+	}
+	return l.resolvers[site]
+}
+
+func (l *leadership) cancelResolvers() {
+	for _, site := range slices.Sorted(maps.Keys(l.resolvers)) {
+		for _, cancel := range l.resolvers[site].cancels {
+			cancel()
+		}
+	}
+}
+
+// AcceptsUnresolvedSites reports whether a publish may lack answers in Publish.Resolved.
+func (r *Replica) AcceptsUnresolvedSites() bool { return r.state.isUpgraded() }
+
+// ListSitesToResolve returns the other sites whose positions the selectors of request need, except those that are silent. It requires IsLeader.
+func (r *Replica) ListSitesToResolve(request *Publish) []string {
+	return slices.DeleteFunc(r.state.listSitesToResolve(request), func(site string) bool { return r.leadership.getResolver(site).isSilent })
+}
+
+// MarkSiteSilent makes publishes skip site until it answers again. It requires IsLeader and AcceptsUnresolvedSites.
+func (r *Replica) MarkSiteSilent(site string) { r.leadership.getResolver(site).isSilent = true }
+
+// advanceResolvers starts a round for each unresolved site that has none in progress. A call has no timeout.
+func (r *Replica) advanceResolvers(now monotonic.Time) monotonic.Time {
+	deadline := monotonic.Never
+	if len(r.state.backlogs) == 0 {
+		return deadline
+	}
+	for _, target := range r.state.sites {
+		if r.state.backlogs[target] == nil {
+			continue
+		}
+		resolver := r.leadership.getResolver(target.name)
+		if resolver.openCount == 0 && now >= resolver.retryAt {
+			resolver.cancels = nil
+			for _, batch := range r.state.listResolveBatches(target) {
+				r.startResolveCall(now, resolver, target.name, batch)
+			}
+		}
+		if resolver.openCount == 0 {
+			deadline = min(deadline, resolver.retryAt)
+		}
+	}
+	return deadline
+}
+
+func (r *Replica) startResolveCall(now monotonic.Time, resolver *siteResolver, site string, batch resolveBatch) {
+	resolver.openCount++
+	finish := func(monotonic.Time, result) { resolver.openCount-- }
+	cancel := r.config.Host.CallLedger(now, site, &Request{Resolve: &batch.selectors}, func(now monotonic.Time, response *Response) {
+		if response.Resolved != nil {
+			resolver.isSilent = false
+			if r.proposeCommand(now, &command{Freeze: &freeze{Numbers: batch.numbers, Answer: *response.Resolved}}, finish) == nil {
+				return
+			}
+		}
+		resolver.openCount, resolver.retryAt = resolver.openCount-1, now.Add(resolveRetryDelay)
+	})
+	resolver.cancels = append(resolver.cancels, cancel)
+}
+
+// listResolveBatches returns the oldest messages of each sender for which target is unresolved.
+func (s *state) listResolveBatches(target *site) (batches []resolveBatch) {
+	backlogs := s.backlogs[target]
+	scanCount := max(maxResolveScanCount/len(backlogs), 1)
+	for _, name := range backlogs.listSenders() {
+		for _, item := range backlogs[name][:min(len(backlogs[name]), scanCount)] {
+			current := item.entry.progress.getResolution()
+			if current.searchSite(target) < 0 {
+				continue
+			}
+			if index := slices.IndexFunc(batches, func(batch resolveBatch) bool { return batch.selectors == current.selectors }); index >= 0 {
+				batches[index].numbers = append(batches[index].numbers, item.entry.number)
+			} else if len(batches) < maxResolveCallCount {
+				batches = append(batches, resolveBatch{selectors: current.selectors, numbers: []uint64{item.entry.number}})
+			}
+		}
+	}
+	return batches
+}

@@ -1,0 +1,41 @@
+package checker
+
+import (
+	"testing"
+
+	"github.com/kernwick/kernwick/lab/scenario"
+)
+
+// resolveLastLate moves the sender to site s01. Site s00 is cut off from the last message until 9 s, and robotB replaces robotC meanwhile.
+func (f *fixture) resolveLastLate() []Observation {
+	f.plan.Senders[0].Site = 1
+	f.Faults = append(f.Faults, Fault{Interval: Interval{4500 * millisecond, 9 * second}, Action: scenario.ActionPartitionSite, Sites: []int{0}})
+	f.Moves = []Move{{Interval{7 * second, 8 * second}, robotB, 0}, {Interval{7 * second, 8 * second}, robotC, 1}}
+	f.logs[robotB], f.logs[robotC] = f.logs[robotC][2:], f.logs[robotC][:2]
+	steps := f.Messages[2].Observations
+	steps[acceptanceStep].Status, steps[acceptanceStep].UnresolvedSites = f.newStatus(2, Counts{}), []int{0}
+	steps[acceptanceStep].Status.ThresholdCount = 0
+	steps[snapshotStep].Groups, steps[snapshotStep].UnresolvedSites = nil, []int{0}
+	steps[firstReceiptStep].Groups, steps[firstReceiptStep].End = []Group{newGroup(StatePending, robotA, robotB)}, 9100*millisecond
+	steps[lastStateStep].Groups, steps[lastStateStep].End = []Group{newGroup(StateDelivered, robotA, robotB)}, 9200*millisecond
+	return steps
+}
+
+func TestTargetsThatAreFrozenLateAreChecked(t *testing.T) {
+	for _, check := range []func(*fixture) *Checker{(*fixture).checkRun, (*fixture).checkCondensed} {
+		f := newFixture(t)
+		f.resolveLastLate()
+		if findings := check(f).Violations.ListFindings(); len(findings) > 0 {
+			t.Errorf("a correct run has the findings %+v", findings)
+		}
+	}
+	checkDefects(t, []defect{
+		{"complete while unresolved", RuleWrongOutcome, func(f *fixture) { f.resolveLastLate()[snapshotStep].Outcome = OutcomeComplete }},
+		{"failed before the expiry", RuleEarlyExpiry, func(f *fixture) { f.resolveLastLate()[snapshotStep].Outcome = OutcomeFailed }},
+		{"unresolved again", RuleIllegalTransition, func(f *fixture) { f.resolveLastLate()[reviewStep].UnresolvedSites = []int{0} }},
+		{"own site unresolved", RuleWrongTargets, func(f *fixture) { f.Messages[0].Observations[snapshotStep].UnresolvedSites = []int{0} }},
+		{"late target omitted", RuleWrongTargets, func(f *fixture) {
+			f.resolveLastLate()[firstReceiptStep].Groups = []Group{newGroup(StatePending, robotB)}
+		}},
+	})
+}

@@ -1,0 +1,81 @@
+package systemtest
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/device/inbox"
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/audit"
+	"github.com/kernwick/kernwick/lab/scenario"
+)
+
+const remoteZone, remoteRobots = "site=s01,class=robot,zone=z00", "site=s01,class=robot"
+
+func TestPublishDoesNotWaitForACutOffSite(t *testing.T) {
+	t.Parallel()
+	for name, disturb := range map[string]func(*testFleet){
+		"same leader": func(*testFleet) {},
+		"new leader":  func(f *testFleet) { f.injectFault(scenario.ActionKill, f.findLeader("s00")) },
+		"cold start":  func(f *testFleet) { f.cutPower(f.listNodes("s00-gateway")...)() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startFleet(t, fleetOptions{sites: []string{defaultSite, defaultSite, defaultSite}, zoneCount: 2, robotClass: fastRobotClass})
+			heal := f.Apply(scenario.Fault{Action: scenario.ActionPartitionSite}, "s01-robot-0000")
+			cutAt := f.Now()
+			closures := f.publishMany(10, ledger.Publish{To: remoteZone, Size: 20_000})
+			expiring := f.publishMessage(ledger.Publish{To: remoteRobots, Retention: time.Second})
+			later := f.publishMessage(ledger.Publish{To: "class=robot"})
+			if f.waitUntilDelivered(time.Second, later, "s02-robot-0000", robot1); f.Now()-cutAt > 600*time.Millisecond {
+				t.Errorf("the other sites confirmed %v after the cut, expected one timeout for all publishes", f.Now()-cutAt)
+			}
+			positions := map[string][]string{"s01-robot-0000": {"z01"}, "s01-robot-0001": {"z00"}}
+			f.mustCall("s01", ledger.Request{SetPositions: &ledger.SetPositions{Positions: positions}})
+			disturb(f)
+			f.Run(settleTimeout)
+			if status := f.getStatus(closures[0]); status.Outcome != ledger.OutcomePending || !slices.Equal(status.Unresolved.Names, []string{"s01"}) {
+				t.Fatalf("status is %+v, expected pending with s01 unresolved", status)
+			}
+			heal()
+			f.waitUntilComplete(settleTimeout, append(slices.Clone(closures), later)...)
+			tail := []string{formatGap(expiring.Serial.Sequence, expiring.Serial.Sequence, inbox.GapExpired), later.String()}
+			f.requireLog(tail, "s01-robot-0000")
+			f.requireLog(append(formatIDs(closures...), tail...), "s01-robot-0001")
+		})
+	}
+}
+
+func TestExpiryWithAnUnresolvedSiteReleasesLaterMessages(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{sites: []string{defaultSite, defaultSite}})
+	f.injectFault(scenario.ActionKill, f.listNodes("s01-gateway")[:2]...)
+	closure := f.publishMessage(ledger.Publish{To: remoteZone, Retention: 5 * time.Second})
+	later := f.publishMessage(ledger.Publish{To: remoteRobots})
+	f.Run(4 * time.Second)
+	f.requireLog(nil, f.listNodes("s01-robot")...)
+	f.waitUntilComplete(settleTimeout, later)
+	f.requireLog(formatIDs(later), f.listNodes("s01-robot")...)
+	if status := f.getStatus(closure); status.Outcome != ledger.OutcomeFailed || status.Cause != ledger.FailureExpiredUnresolved {
+		t.Errorf("status is %+v, expected failed as expired_unresolved", status)
+	}
+	var states []string
+	merge := audit.Merge{
+		Voters: []string{f.findLeader("s00")}, Filter: audit.Filter{Kinds: []audit.Kind{audit.KindResolve}},
+		Fetch: func(voter string, query audit.Query) (*audit.Page, error) {
+			return f.mustCall("s00", ledger.Request{Audit: &ledger.AuditQuery{Voter: voter, Query: query}}).Audit, nil
+		},
+		HandleEvents: func(events []audit.Event) error {
+			for _, event := range events {
+				states = append(states, event.Site+" "+event.State)
+			}
+			return nil
+		},
+		HandleGap: func(audit.Gap) error { return nil },
+	}
+	requireNoError(t, merge.Run())
+	if expected := []string{"s01 unresolved", "s01 expired_unresolved"}; !slices.Equal(states, expected) {
+		t.Errorf("the audit log has %q, expected %q", states, expected)
+	}
+}
