@@ -253,8 +253,6 @@ type Clearance struct {
 	// ElapsedMillis is set in event streams, to the time from the gateway's receipt of the request
 	// to this event. It lets a reader bound the age of an event that has waited in a buffer.
 	ElapsedMillis int64 `json:"elapsed_ms,omitempty" doc:"In streams, the time from the gateway's receipt of the request to the event."`
-	// ValidUntil is set by a watch of this package; see GetValidity.
-	ValidUntil time.Time `json:"-"`
 }
 
 // IsFinal reports that the message can never clear the zone, so that waiting is useless.

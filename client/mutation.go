@@ -24,6 +24,9 @@ func sendMutation[T any](ctx context.Context, client *Client, scopeName string, 
 	mutation.callID = cmp.Or(mutation.callID, rand.Text())
 	body, isOutcomeUnknown, err := client.fetchBody(ctx, mutation)
 	if isOutcomeUnknown {
+		if mutation.predecessorDone != nil {
+			<-mutation.predecessorDone // A successor that was repeated first would wait for its timeout.
+		}
 		client.addUnresolved(scope, mutation)
 		return nil, mutation.wrapUnknownOutcome(err)
 	}

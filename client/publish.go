@@ -37,6 +37,8 @@ type Publication struct {
 	Attributes map[string]string
 	// IdempotencyKey is random if empty. Supply one to retry across restarts of the calling program.
 	IdempotencyKey string
+	// After is the IdempotencyKey of a publish of the sender that must be accepted first. A Publisher sets it.
+	After string
 	// CallID is random if empty. Supply the one of an earlier call whose outcome is unknown, and
 	// a rejection holds for that call too. A retry after a rejection needs a new one.
 	CallID  string
@@ -50,17 +52,25 @@ type Publication struct {
 // definite answer, so it cannot be ordered after a later message. After any other
 // error the message is not accepted.
 func (c *Client) Publish(ctx context.Context, publication Publication) (*Status, error) {
-	if strings.ContainsFunc(publication.ContentType+publication.IdempotencyKey+publication.CallID, unicode.IsControl) {
-		return nil, fmt.Errorf("content type %q, idempotency key %q and call ID %q must not contain control characters",
-			publication.ContentType, publication.IdempotencyKey, publication.CallID)
+	if err := publication.checkHeaders(); err != nil {
+		return nil, err
 	}
-	return sendMutation[Status](ctx, c, "sender "+publication.Sender, publication.buildRequest())
+	return sendMutation[Status](ctx, c, publication.getScopeName(), publication.buildRequest())
+}
+
+func (p *Publication) getScopeName() string { return "sender " + p.Sender }
+
+func (p *Publication) checkHeaders() error {
+	if strings.ContainsFunc(p.ContentType+p.IdempotencyKey+p.CallID, unicode.IsControl) {
+		return fmt.Errorf("content type %q, idempotency key %q and call ID %q must not contain control characters", p.ContentType, p.IdempotencyKey, p.CallID)
+	}
+	return nil
 }
 
 func (p *Publication) buildRequest() *request {
 	parameters := query{}.setText("sender", p.Sender).setText("to", p.To).setText("require", p.Require).
 		setFlag("allow_empty_require", p.AllowEmptyRequire).setText("threshold", p.Threshold).setText("priority", p.Priority).
-		setInteger("min_format", p.MinFormat).setText("subject", p.Subject).setText("if_latest", p.IfLatest)
+		setInteger("min_format", p.MinFormat).setText("subject", p.Subject).setText("if_latest", p.IfLatest).setText("after", p.After)
 	if p.Retention != 0 {
 		parameters.setText("retention", p.Retention.String())
 	}

@@ -28,6 +28,10 @@ type request struct {
 	// duration is how long a healthy gateway may need, beyond an ordinary request.
 	duration time.Duration
 	isStream bool
+	// isMultiplexed sends the request over the connection of the streams.
+	isMultiplexed bool
+	// predecessorDone, if set, is closed when the change that must precede this one has ended.
+	predecessorDone <-chan struct{}
 	// unknownCopies has the indexes of the gateways that may have executed a copy of this change, or may yet.
 	unknownCopies []int
 }
@@ -117,7 +121,7 @@ func (c *Client) sendAttempt(ctx context.Context, gatewayIndex int, request *req
 		httpRequest.Header.Set(CallIDHeader, request.callID)
 	}
 	transport := c.requestTransport
-	if request.isStream {
+	if request.isStream || request.isMultiplexed {
 		transport = c.streamTransport
 	}
 	response, err := transport.RoundTrip(httpRequest)

@@ -24,7 +24,7 @@ const (
 	Gone
 	// Conflict means that the current state forbids the change.
 	Conflict
-	// PreconditionFailed means that if_latest does not hold.
+	// PreconditionFailed means that if_latest or after does not hold.
 	PreconditionFailed
 	// TooLarge means that the payload exceeds its limit.
 	TooLarge

@@ -53,6 +53,7 @@ type leadership struct {
 	clearance                  clearanceWatches
 	clearPeriods               clearPeriods
 	deferredWatches            deferredWatches
+	order                      publishOrder
 	// feedLoads and resolvers are by target site.
 	feedLoads map[string]feedLoad
 	resolvers map[string]*siteResolver
@@ -76,6 +77,7 @@ func (r *Replica) takeOver(now monotonic.Time) {
 	r.clock.takeOver(now, r.config.Random.Uint64()|1, &r.state.Stamp)
 	r.leadership = &leadership{
 		startedAt: now, clearPeriods: clearPeriods{byZone: map[string]*clearPeriod{}},
+		order:     publishOrder{proposedCounts: map[idempotencyKey]int{}, successors: map[idempotencyKey][]*heldPublish{}},
 		feedLoads: map[string]feedLoad{}, resolvers: map[string]*siteResolver{},
 		sightings: map[memberset.Index]sightingRun{}, startHeardAt: map[memberset.Index]monotonic.Time{},
 	}
@@ -96,6 +98,7 @@ func (r *Replica) stepDown() {
 		failWatches(pending.watches, err)
 	}
 	failWatches(ended.deferredWatches.takeAll(), err)
+	ended.order.endAll(err)
 	ended.watches.endAll(err)
 	ended.clearance.endAll(err)
 }
@@ -165,7 +168,7 @@ func (r *Replica) advanceLeadership(now monotonic.Time) monotonic.Time {
 			r.proposeEpoch(now)
 		}
 	}
-	deadline = min(deadline, r.advanceDeferredWatches(now))
+	deadline = min(deadline, r.advanceHeldPublishes(now), r.advanceDeferredWatches(now))
 	if now < lead.retryAt {
 		return min(deadline, lead.retryAt)
 	}

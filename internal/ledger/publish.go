@@ -28,7 +28,7 @@ func computeKey(request *Request) (key idempotencyKey) {
 // computeFingerprint hashes the parameters of a publish.
 func computeFingerprint(request *Publish) uint64 {
 	parameters := *request
-	parameters.Payload, parameters.Resolved, parameters.ResolveError = nil, nil, ""
+	parameters.Payload, parameters.Resolved, parameters.ResolveError, parameters.After = nil, nil, "", ""
 	digest := sha256.Sum256(encodeCBOR(&parameters))
 	return binary.LittleEndian.Uint64(digest[:])
 }
@@ -42,6 +42,9 @@ func (s *state) publishMessage(envelope *Request, limit capacity, fullSites []st
 				request.IdempotencyKey, known.getID())}
 		}
 		return result{entry: known, isReplay: request.IdempotencyKey != ""}
+	}
+	if err := s.checkPredecessor(request); err != nil {
+		return result{err: err}
 	}
 	targets, err := s.selectTargets(request)
 	if err != nil {

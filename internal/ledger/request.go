@@ -111,6 +111,8 @@ type Publish struct {
 	Subject     string              `cbor:"11,keyasint,omitempty"`
 	// IfLatest is empty, IfLatestNone, or the ID of the latest message on Subject.
 	IfLatest string `cbor:"12,keyasint,omitempty"`
+	// After, if set, is the IdempotencyKey of a message of Sender that must be accepted first.
+	After string `cbor:"19,keyasint,omitempty"`
 	// IdempotencyKey is scoped to Sender. Without one, Request.Nonce deduplicates.
 	IdempotencyKey string         `cbor:"13,keyasint,omitempty"`
 	Size           uint32         `cbor:"14,keyasint"`

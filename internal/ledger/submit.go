@@ -114,9 +114,9 @@ func (r *Replica) submitMutation(now monotonic.Time, request *Request, c *call) 
 	proposed := command{Request: prepared}
 	switch {
 	case prepared.Publish != nil:
-		proposed.Capacity = r.state.computeCapacity(&r.config.Limits, prepared.Publish.Priority)
-		proposed.FullSites = r.listFullSites(now, prepared.Publish.Priority)
-		_, err = r.state.parseSelection(prepared.Publish.To, prepared.Publish.Require)
+		if _, err = r.state.parseSelection(prepared.Publish.To, prepared.Publish.Require); err == nil {
+			return r.submitPublish(now, prepared, c)
+		}
 	case prepared.CloseZone != nil || prepared.ReleaseZone != nil:
 		prepared.Nonce = cmp.Or(prepared.Nonce, r.config.Random.Uint64())
 		proposed.Capacity, err = r.state.computeCapacity(&r.config.Limits, message.Safety), r.state.checkUpgraded("changing a zone")
@@ -141,14 +141,16 @@ func (r *Replica) submitMutation(now monotonic.Time, request *Request, c *call) 
 	if err != nil {
 		return err
 	}
-	return propose(now, &proposed, func(now monotonic.Time, outcome result) {
-		if outcome.err != nil {
-			c.sendResponse(&Response{Err: outcome.err, IsRecorded: outcome.err.Code != NotLeader && outcome.err.Code != Unavailable})
-			return
-		}
-		r.auditMutation(prepared)
-		c.sendResponse(r.describeResult(now, prepared, outcome))
-	})
+	return propose(now, &proposed, func(now monotonic.Time, outcome result) { r.answerMutation(now, prepared, c, outcome) })
+}
+
+func (r *Replica) answerMutation(now monotonic.Time, request *Request, c *call, outcome result) {
+	if outcome.err != nil {
+		c.sendResponse(&Response{Err: outcome.err, IsRecorded: outcome.err.Code != NotLeader && outcome.err.Code != Unavailable})
+		return
+	}
+	r.auditMutation(request)
+	c.sendResponse(r.describeResult(now, request, outcome))
 }
 
 // checkWorkingQuorumWithout complements state.checkQuorumsWithout with what only the leader knows.

@@ -94,8 +94,15 @@ func (p *Publish) validateFields(siteName string, limits *Limits) *Error {
 		p.checkSender(siteName), p.checkPayload(limits), p.checkOptions(limits), p.checkIfLatestSyntax(), p.checkAttributes(),
 		checkText("Content-Type", p.ContentType, message.MaxContentTypeLength),
 		checkText("subject", p.Subject, message.MaxSubjectLength),
-		checkText("Idempotency-Key", p.IdempotencyKey, MaxIdempotencyKeyLength),
+		checkText("Idempotency-Key", p.IdempotencyKey, MaxIdempotencyKeyLength), p.checkAfter(),
 	)
+}
+
+func (p *Publish) checkAfter() *Error {
+	if p.After != "" && p.After == p.IdempotencyKey {
+		return errorf(Invalid, "after", "after %q must differ from the publish's own Idempotency-Key", p.After)
+	}
+	return checkText("after", p.After, MaxIdempotencyKeyLength)
 }
 
 func (p *Publish) checkSender(siteName string) *Error {

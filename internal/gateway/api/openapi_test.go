@@ -101,7 +101,7 @@ var parameterSchemas = map[string]*huma.Schema{
 	"peer":                describeText("Name of a target."),
 	"outcome":             describeText("Only messages with this outcome.", "pending", "complete", "failed"),
 	"state":               describeText("Only targets in this state.", "pending", "delivered", "refused"),
-	"after":               describeText("The next of the previous page."),
+	"after":               describeText("In a list, the next of the previous page. In a publish, the Idempotency-Key of the sender's publish that must be accepted first."),
 	"format":              describeText("How peers are identified. Default: names.", "names", "ranges"),
 	"zone":                describeText("A declared zone of the site or, for a message, of its sender's site."),
 	"holder":              describeText("Name of who needs the zone closed, such as a door."),

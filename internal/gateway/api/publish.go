@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 	"strings"
@@ -60,6 +61,7 @@ func (x *exchange) parsePublish() (*ledger.Publish, error) {
 		MinFormat:         message.Format(query.getInteger("min_format", int(message.FormatV2))),
 		Subject:           query.getText("subject"),
 		IfLatest:          query.getText("if_latest"),
+		After:             query.getText("after"),
 		ContentType:       x.request.Header.Get("Content-Type"),
 		IdempotencyKey:    x.request.Header.Get(idempotencyKeyHeader),
 	}
@@ -82,7 +84,7 @@ func (x *exchange) parsePublish() (*ledger.Publish, error) {
 	if err := x.authorizeSender(publish.Sender, "sender", string(publish.Sender), http.StatusUnprocessableEntity); err != nil {
 		return nil, err
 	}
-	return publish, x.authorizeTargets(publish.To)
+	return publish, cmp.Or(x.authorizeTargets(publish.To), x.checkAfterSupported(publish))
 }
 
 // parseAttributes sorts by key, so that the order of parameters does not affect a replay.

@@ -76,10 +76,7 @@ func (p *publishSlots) acquireSlots(keys ...slotKey) (release func(), limit int)
 // admitPublish sets x.releaseSubmission or refuses the request. It must precede every call of the
 // gateway, because requests queue for a slow core too. parsePublish reports invalid parameters later.
 func (x *exchange) admitPublish() error {
-	priority, err := message.ParsePriority(x.query.values.Get("priority"))
-	if err != nil {
-		priority = message.Normal
-	}
+	priority := x.getAdmissionPriority()
 	site, keys := x.site, []slotKey{{kind: ownSubmission, priority: priority}}
 	if sender, err := message.ParseSender(x.query.values.Get("sender")); err == nil && sender.Site() != site {
 		site = sender.Site()

@@ -37,7 +37,7 @@ func listRoutes() []route {
 	admin := []token.Action{token.Admin}
 	return []route{
 		{http.MethodPost, "/v1/messages", publish, strings.Fields(
-			"sender to require allow_empty_require threshold priority retention min_format subject if_latest attribute wait level"), (*exchange).publishMessage},
+			"sender to require allow_empty_require threshold priority retention min_format subject if_latest after attribute wait level"), (*exchange).publishMessage},
 		{http.MethodGet, "/v1/messages", readMessages, strings.Fields("site sender peer outcome limit after"), (*exchange).listMessages},
 		{http.MethodGet, "/v1/messages/{id}", readMessages, strings.Fields("wait level"), (*exchange).getStatus},
 		{http.MethodGet, "/v1/messages/{id}/status/events", readMessages, strings.Fields("level outcome_only heartbeat"), (*exchange).streamStatus},

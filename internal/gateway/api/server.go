@@ -51,6 +51,7 @@ type server struct {
 	verifier       *token.Verifier
 	uploads        *uploadBudget
 	publishSlots   publishSlots
+	publishChains  publishChains
 	metrics        *serverMetrics
 	duplicateNames duplicateNameCache
 	stalls         stallMonitor

@@ -1,0 +1,167 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+)
+
+const (
+	// DefaultMaxInFlight is within every gateway's limit, also for a sender of another site.
+	DefaultMaxInFlight = 256
+	// maxMultiplexedBytes is the largest payload that shares a connection with other requests.
+	maxMultiplexedBytes = 16 << 10
+)
+
+// ErrPredecessorFailed marks a message that is not accepted because an earlier one of its Publisher has failed.
+var ErrPredecessorFailed = errors.New("an earlier publish has failed")
+
+// Publisher publishes the messages of one sender in order, without waiting for each answer. It stops at the first
+// failure, so the accepted messages are always a prefix of the submitted ones. To continue, also after a restart
+// of the program, submit the rest with the same idempotency keys to a new Publisher. It is safe for concurrent use.
+type Publisher struct {
+	client *Client
+	sender string
+	slots  semaphore
+
+	mutex sync.Mutex
+	// last is the latest message, and failed the earliest that has failed. Both may be nil.
+	last, failed *PendingPublish
+}
+
+// PendingPublish is a submitted message.
+type PendingPublish struct {
+	index          uint64
+	idempotencyKey string
+	// status and err are final once done is closed, which happens in the order of submission.
+	done   chan struct{}
+	status *Status
+	err    error
+}
+
+// NewPublisher returns a Publisher with at most maxInFlight unanswered messages, or DefaultMaxInFlight if that is not positive.
+// Its rate is at most maxInFlight per round trip. A gateway of the sender's site admits 1,024 for all senders of one priority.
+func (c *Client) NewPublisher(sender string, maxInFlight int) *Publisher {
+	// A message that waited for a slot of the scope could be the predecessor of all that hold one.
+	slotCount := min(cmp.Or(max(maxInFlight, 0), DefaultMaxInFlight), maxScopeMutationCount)
+	return &Publisher{client: c, sender: sender, slots: make(semaphore, slotCount)}
+}
+
+// Submit starts to publish a message after all those submitted before, and blocks only while maxInFlight are unanswered.
+// ctx covers the whole publish. publication.Sender may be empty, and After and CallID must be.
+// An IdempotencyKey that was used before must keep its position, since the next message is ordered after that key.
+func (p *Publisher) Submit(ctx context.Context, publication Publication) (*PendingPublish, error) {
+	if publication.Sender = cmp.Or(publication.Sender, p.sender); publication.Sender != p.sender || publication.After != "" || publication.CallID != "" {
+		return nil, fmt.Errorf("sender %q must be %q, and after %q and call ID %q must be empty", publication.Sender, p.sender, publication.After, publication.CallID)
+	}
+	if err := publication.checkHeaders(); err != nil {
+		return nil, err
+	}
+	publication.IdempotencyKey, publication.Payload = cmp.Or(publication.IdempotencyKey, rand.Text()), bytes.Clone(publication.Payload)
+	select {
+	case p.slots <- struct{}{}:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.failed != nil {
+		p.slots.release()
+		return nil, p.failed.explainToSuccessor()
+	}
+	pending, previous := &PendingPublish{idempotencyKey: publication.IdempotencyKey, done: make(chan struct{})}, p.last
+	if p.last = pending; previous != nil {
+		pending.index = previous.index + 1
+	}
+	go p.runPublish(ctx, pending, previous, &publication)
+	return pending, nil
+}
+
+// Flush waits until every submitted message is answered, and returns the error of the first that has failed.
+func (p *Publisher) Flush(ctx context.Context) error {
+	p.mutex.Lock()
+	last := p.last
+	p.mutex.Unlock()
+	if last == nil {
+		return nil
+	}
+	_, err := last.Wait(ctx)
+	if failed := p.getFailed(); failed != nil {
+		return failed.err
+	}
+	return err
+}
+
+// Wait returns what Client.Publish would, or an error that wraps ErrPredecessorFailed.
+func (p *PendingPublish) Wait(ctx context.Context) (*Status, error) {
+	select {
+	case <-p.done:
+		return p.status, p.err
+	case <-ctx.Done():
+		return nil, fmt.Errorf("%w for idempotency key %s: %w", ErrOutcomeUnknown, p.idempotencyKey, ctx.Err())
+	}
+}
+
+func (p *PendingPublish) isAccepted() bool {
+	select {
+	case <-p.done:
+		return p.err == nil
+	default:
+		return false
+	}
+}
+
+// explainToSuccessor does not wrap p.err, whose outcome and status code are not the successor's.
+func (p *PendingPublish) explainToSuccessor() error {
+	return fmt.Errorf("%w: idempotency key %s: %s", ErrPredecessorFailed, p.idempotencyKey, p.err.Error())
+}
+
+func (p *Publisher) getFailed() *PendingPublish {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.failed
+}
+
+func (p *Publisher) recordFailure(pending *PendingPublish) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.failed == nil || pending.index < p.failed.index {
+		p.failed = pending
+	}
+}
+
+func (p *Publisher) runPublish(ctx context.Context, pending, previous *PendingPublish, publication *Publication) {
+	if pending.status, pending.err = p.sendAfter(ctx, previous, publication); pending.err != nil {
+		p.recordFailure(pending)
+	}
+	if previous != nil {
+		<-previous.done
+	}
+	close(pending.done)
+	p.slots.release()
+}
+
+// sendAfter sends publication again for as long as the ledger lacks previous and no earlier message has failed.
+func (p *Publisher) sendAfter(ctx context.Context, previous *PendingPublish, publication *Publication) (*Status, error) {
+	for {
+		var predecessorDone chan struct{}
+		if publication.After = ""; previous != nil && !previous.isAccepted() {
+			if failed := p.getFailed(); failed != nil && failed.index <= previous.index {
+				return nil, failed.explainToSuccessor()
+			}
+			publication.After, predecessorDone = previous.idempotencyKey, previous.done
+		}
+		request := publication.buildRequest()
+		request.isMultiplexed, request.predecessorDone = len(publication.Payload) <= maxMultiplexedBytes, predecessorDone
+		status, err := sendMutation[Status](ctx, p.client, publication.getScopeName(), request)
+		problem, isProblem := errors.AsType[*Problem](err)
+		if !isProblem || problem.Status != http.StatusPreconditionFailed || problem.Parameter != "after" || errors.Is(err, ErrOutcomeUnknown) {
+			return status, err
+		}
+	}
+}

@@ -1,0 +1,142 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/message"
+)
+
+// The state machine rejects a publish whose predecessor it lacks, which alone guarantees the order. The leader
+// avoids that rejection by holding a publish until its predecessor is proposed. See journal/ordered-publishes.md.
+const (
+	// predecessorTimeout is how long a publish waits for the one that Publish.After names.
+	predecessorTimeout = time.Second
+	// maxHeldPublishCount bounds the waiting publishes of each priority.
+	maxHeldPublishCount = 2048
+)
+
+// publishOrder has the publishes in progress of one period of leadership.
+type publishOrder struct {
+	// proposedCounts counts, by key, the publishes that are proposed and not yet applied.
+	proposedCounts map[idempotencyKey]int
+	// successors has the held publishes by the key of their predecessor.
+	successors map[idempotencyKey][]*heldPublish
+	// byDeadline may also have publishes that are no longer held.
+	byDeadline []*heldPublish
+	heldCounts [message.Bulk + 1]int
+}
+
+type heldPublish struct {
+	// request is nil once the publish is no longer held.
+	request     *Request
+	call        *call
+	predecessor idempotencyKey
+	deadline    monotonic.Time
+}
+
+func computePredecessorKey(request *Publish) idempotencyKey {
+	return computeKey(&Request{Publish: &Publish{Sender: request.Sender, IdempotencyKey: request.After}})
+}
+
+func (s *state) checkPredecessor(request *Publish) *Error {
+	if request.After == "" || s.keys.Find(computePredecessorKey(request)) != nil {
+		return nil
+	}
+	return errorf(PreconditionFailed, "after", "after is %q, but sender %s has no accepted message with that Idempotency-Key", request.After, request.Sender)
+}
+
+// submitPublish proposes a prepared publish, or holds it while its predecessor is unknown.
+func (r *Replica) submitPublish(now monotonic.Time, request *Request, c *call) *Error {
+	order, publish := &r.leadership.order, request.Publish
+	if publish.After != "" {
+		if err := r.state.checkUpgraded("after"); err != nil {
+			return err
+		}
+		predecessor := computePredecessorKey(publish)
+		if order.proposedCounts[predecessor] == 0 && r.state.keys.Find(predecessor) == nil && r.state.keys.Find(computeKey(request)) == nil {
+			return order.holdPublish(&heldPublish{request: request, call: c, predecessor: predecessor, deadline: now.Add(predecessorTimeout)})
+		}
+	}
+	r.proposeChain(now, request, c)
+	return nil
+}
+
+// proposeChain proposes request, and then each held publish that waits for it directly or indirectly.
+func (r *Replica) proposeChain(now monotonic.Time, request *Request, c *call) {
+	order := &r.leadership.order
+	for ready := []heldPublish{{request: request, call: c}}; len(ready) > 0; ready = ready[1:] {
+		key := computeKey(ready[0].request)
+		if !r.proposePublish(now, key, ready[0].request, ready[0].call) {
+			continue
+		}
+		for len(order.successors[key]) > 0 {
+			ready = append(ready, order.takePublish(order.successors[key][0]))
+		}
+	}
+}
+
+// proposePublish answers c itself if it cannot propose request.
+func (r *Replica) proposePublish(now monotonic.Time, key idempotencyKey, request *Request, c *call) (isProposed bool) {
+	counts, priority := r.leadership.order.proposedCounts, request.Publish.Priority
+	proposed := &command{Request: request, Capacity: r.state.computeCapacity(&r.config.Limits, priority), FullSites: r.listFullSites(now, priority)}
+	err := r.proposeCommand(now, proposed, func(now monotonic.Time, outcome result) {
+		if counts[key]--; counts[key] == 0 {
+			delete(counts, key)
+		}
+		r.answerMutation(now, request, c, outcome)
+	})
+	if err != nil {
+		c.sendError(err)
+		return false
+	}
+	counts[key]++
+	return true
+}
+
+// advanceHeldPublishes proposes those that have timed out, so that every copy of them gets the same rejection.
+func (r *Replica) advanceHeldPublishes(now monotonic.Time) monotonic.Time {
+	for order := &r.leadership.order; len(order.byDeadline) > 0; order.byDeadline[0], order.byDeadline = nil, order.byDeadline[1:] {
+		switch oldest := order.byDeadline[0]; {
+		case oldest.request == nil:
+		case now < oldest.deadline:
+			return oldest.deadline
+		default:
+			taken := order.takePublish(oldest)
+			r.proposePublish(now, computeKey(taken.request), taken.request, taken.call)
+		}
+	}
+	return monotonic.Never
+}
+
+func (o *publishOrder) holdPublish(held *heldPublish) *Error {
+	priority := held.request.Publish.Priority
+	if o.heldCounts[priority] >= maxHeldPublishCount {
+		return errorf(Overloaded, "after", "the limit of %d %s publishes that wait for a predecessor is reached", maxHeldPublishCount, priority)
+	}
+	o.heldCounts[priority]++
+	o.successors[held.predecessor], o.byDeadline = append(o.successors[held.predecessor], held), append(o.byDeadline, held)
+	held.call.release = func() { o.takePublish(held) }
+	return nil
+}
+
+// takePublish ends the hold.
+func (o *publishOrder) takePublish(held *heldPublish) heldPublish {
+	taken := *held
+	o.heldCounts[held.request.Publish.Priority]--
+	o.successors[held.predecessor] = slices.DeleteFunc(o.successors[held.predecessor], func(other *heldPublish) bool { return other == held })
+	if len(o.successors[held.predecessor]) == 0 {
+		delete(o.successors, held.predecessor)
+	}
+	held.call.release, *held = nil, heldPublish{}
+	return taken
+}
+
+func (o *publishOrder) endAll(err *Error) {
+	for _, held := range o.byDeadline {
+		if held.request != nil {
+			held.call.sendError(err)
+		}
+	}
+}
