@@ -197,6 +197,7 @@ const (
 	EventPeers     = "peers"
 	EventProgress  = "progress"
 	EventStatus    = "status"
+	EventMessages  = "messages"
 	EventClearance = "clearance"
 	EventZones     = "zones"
 	EventHeartbeat = "heartbeat"

@@ -143,6 +143,7 @@ func (s *state) acceptMessage(request *Publish, targets []SiteTargets, key idemp
 	s.indexEntry(origin, e.getView())
 	s.recordCompletion(e)
 	s.setLatest(origin, e)
+	s.observer.handleMessageChange(e)
 	return e
 }
 

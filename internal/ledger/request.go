@@ -257,6 +257,15 @@ type StatusQuery struct {
 	Watch bool
 	// OutcomeOnly limits a watch to changes of Outcome and AppliedOutcome.
 	OutcomeOnly bool
+	// Sender replaces ID in a watch, which is then answered with a stream of Sender.
+	Sender *SenderQuery `cbor:",omitempty"`
+}
+
+// SenderQuery streams each message of Sender from FirstSequence on, and again when its outcome at Level leaves pending.
+type SenderQuery struct {
+	Sender        message.Sender
+	FirstSequence uint64
+	Level         Level
 }
 
 // ListQuery lists the messages of the site's senders, newest first. Zero fields do not filter.

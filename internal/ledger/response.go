@@ -45,6 +45,7 @@ type Response struct {
 	Lapsed []string `cbor:"51,keyasint,omitempty"`
 	// Unresolved accompanies Events.
 	Unresolved UnresolvedSites `cbor:"60,keyasint,omitzero"`
+	Sender     *SenderEvents   `cbor:"61,keyasint,omitempty"`
 }
 
 // UnresolvedSites lists the sites in which the targets of a message are not frozen.
@@ -143,6 +144,15 @@ type MessageList struct {
 	// Next is ListQuery.Before for the next page, or 0 on the last. The work per
 	// page is bounded, so a page before the last may be short or empty.
 	Next uint64
+}
+
+// SenderEvents is one step of the watch of a sender. Its statuses are like those of a MessageList.
+type SenderEvents struct {
+	// IsInitial is set in the first response, and again whenever the request was reissued.
+	IsInitial bool
+	Messages  []Status
+	// ResumeSequence is the first sequence whose outcome the watch has not reported.
+	ResumeSequence uint64
 }
 
 // Peer is the state of one target of a message.

@@ -21,6 +21,7 @@ type messageWatches struct {
 	// postponed has the messages whose progress is reported at postponedUntil.
 	postponed      []*watchedMessage
 	postponedUntil monotonic.Time
+	senders        senderWatches
 }
 
 type watchedMessage struct {
@@ -39,7 +40,7 @@ type messageWatch struct {
 }
 
 func (r *Replica) checkWatchCount() *Error {
-	if limit := r.config.Limits.MaxWatchCount; r.leadership.watches.count+r.leadership.clearance.count >= limit {
+	if limit := r.config.Limits.MaxWatchCount; r.leadership.watches.count+r.leadership.watches.senders.count+r.leadership.clearance.count >= limit {
 		return errorf(Overloaded, "", "the ledger of site %s has reached its limit of %d watches", r.config.Site, limit)
 	}
 	return nil
@@ -47,6 +48,10 @@ func (r *Replica) checkWatchCount() *Error {
 
 func (r *Replica) watchMessage(request *Request, c *call) {
 	query := request.getWatchQuery()
+	if query.Sender != nil {
+		r.watchSender(query.Sender, c)
+		return
+	}
 	e, err := r.state.findEntry(query.ID)
 	if err = cmp.Or(err, r.checkWatchCount()); err != nil {
 		c.sendError(err)
@@ -113,6 +118,7 @@ func (m *messageWatches) addWatch(e *entry, watch *messageWatch) {
 }
 
 func (m *messageWatches) markChanged(e *entry) {
+	m.senders.markChanged(e)
 	if watched := m.byEntry[e]; watched != nil && !watched.isChanged {
 		watched.isChanged = true
 		m.changed = append(m.changed, watched)
@@ -121,6 +127,7 @@ func (m *messageWatches) markChanged(e *entry) {
 
 // notifyChanged reports the changes that are due, and returns when the others will be.
 func (m *messageWatches) notifyChanged(now monotonic.Time) monotonic.Time {
+	deadline := m.senders.notifyChanged(now)
 	changed := m.changed
 	m.changed = nil
 	for _, watched := range changed {
@@ -136,7 +143,7 @@ func (m *messageWatches) notifyChanged(now monotonic.Time) monotonic.Time {
 		}
 	}
 	if len(m.postponed) > 0 && now < m.postponedUntil {
-		return m.postponedUntil
+		return min(deadline, m.postponedUntil)
 	}
 	postponed := m.postponed
 	m.postponed = nil
@@ -145,7 +152,7 @@ func (m *messageWatches) notifyChanged(now monotonic.Time) monotonic.Time {
 			watched.notifyWatches(now)
 		}
 	}
-	return monotonic.Never
+	return deadline
 }
 
 // isUrgent is false only for the progress of an ordinary message that was reported recently.
@@ -181,6 +188,7 @@ func (w *watchedMessage) notifyWatches(now monotonic.Time) {
 }
 
 func (m *messageWatches) endAll(err *Error) {
+	m.senders.endAll(err)
 	all := slices.SortedFunc(maps.Values(m.byEntry), func(a, b *watchedMessage) int { return cmp.Compare(a.entry.number, b.entry.number) })
 	for _, watched := range all {
 		for _, watch := range slices.Clone(watched.watches) {

@@ -40,6 +40,7 @@ const (
 var operations = map[string]operation{
 	"POST /v1/messages":                      {"publishMessage", "Publish the body. 202 once accepted or, with wait, 200 if complete and otherwise 409.", nil, statusType, ""},
 	"GET /v1/messages":                       {"listMessages", "List recent messages, newest first.", nil, reflect.TypeFor[client.MessagePage](), ""},
+	"GET /v1/events":                         {"streamSender", "Stream messages events (StatusBatch): each message of a sender, and then its outcome.", nil, nil, eventStreamType},
 	"GET /v1/messages/{id}":                  {"getStatus", "Read the status. With wait, 200 if complete and otherwise 409.", nil, statusType, ""},
 	"GET /v1/messages/{id}/status/events":    {"streamStatus", "Stream status events (Status) until the outcome is not pending.", nil, nil, eventStreamType},
 	"GET /v1/messages/{id}/peers":            {"listPeers", "List the state of each target.", nil, reflect.TypeFor[client.PeerPage](), ""},
@@ -122,6 +123,7 @@ var parameterSchemas = map[string]*huma.Schema{
 	"outcome_only":        {Type: huma.TypeBoolean, Description: "Send only changes of the outcome."},
 	"include_removed":     {Type: huma.TypeBoolean, Description: "Also list removed members."},
 	"required_only":       {Type: huma.TypeBoolean, Description: "Only targets whose receipts count."},
+	"first_sequence":      {Type: huma.TypeInteger, Description: "Sequence of the first message to report. Default: 1."},
 	"min_format":          {Type: huma.TypeInteger, Description: "Lowest wire format that may receive the message.", Enum: []any{1, 2}},
 	"limit":               {Type: huma.TypeInteger, Description: "Size of a page."},
 	"source_sequence":     {Type: huma.TypeInteger, Description: "Alternative to the field in the body."},

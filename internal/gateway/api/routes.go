@@ -39,6 +39,7 @@ func listRoutes() []route {
 		{http.MethodPost, "/v1/messages", publish, strings.Fields(
 			"sender to require allow_empty_require threshold priority retention min_format subject if_latest after attribute wait level"), (*exchange).publishMessage},
 		{http.MethodGet, "/v1/messages", readMessages, strings.Fields("site sender peer outcome limit after"), (*exchange).listMessages},
+		{http.MethodGet, "/v1/events", readMessages, strings.Fields("sender first_sequence level heartbeat"), (*exchange).streamSender},
 		{http.MethodGet, "/v1/messages/{id}", readMessages, strings.Fields("wait level"), (*exchange).getStatus},
 		{http.MethodGet, "/v1/messages/{id}/status/events", readMessages, strings.Fields("level outcome_only heartbeat"), (*exchange).streamStatus},
 		{http.MethodGet, "/v1/messages/{id}/peers", readMessages, strings.Fields("state required_only limit after"), (*exchange).listPeers},

@@ -1,0 +1,46 @@
+package api
+
+import (
+	"math"
+	"net/http"
+
+	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/model/message"
+)
+
+func (x *exchange) streamSender() error {
+	x.query.requireParameters("sender")
+	query := ledger.SenderQuery{
+		Sender:        parseParameter(&x.query, "sender", "", message.ParseSender),
+		FirstSequence: uint64(x.query.getInteger("first_sequence", math.MaxInt)),
+		Level:         x.query.getLevel(),
+	}
+	stream := newEventStream(x)
+	if x.query.err != nil {
+		return x.query.err
+	}
+	if err := x.authorizeSender(query.Sender, "sender", string(query.Sender), http.StatusUnprocessableEntity); err != nil {
+		return err
+	}
+	for ctx := stream.startWatch(); ; {
+		sent, isReissued := query, false
+		request := &ledger.Request{Status: &ledger.StatusQuery{Watch: true, Sender: &sent}}
+		err := x.watchLedger(ctx, query.Sender.Site(), request, ledgerTimeout, func(response *ledger.Response) bool {
+			// A new leader gets the original request, and would repeat every message since then.
+			if isReissued = response.Sender.IsInitial && query.FirstSequence > sent.FirstSequence; isReissued {
+				return false
+			}
+			query.FirstSequence = response.Sender.ResumeSequence
+			batch := client.StatusBatch{Messages: make([]client.Status, len(response.Sender.Messages)), ResumeSequence: query.FirstSequence}
+			for i := range batch.Messages {
+				batch.Messages[i] = *convertStatus(&response.Sender.Messages[i], query.Level)
+			}
+			appendEvent(stream, client.EventMessages, &batch)
+			return stream.flushEvents()
+		})
+		if !isReissued {
+			return stream.finishStream(err)
+		}
+	}
+}

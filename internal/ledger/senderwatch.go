@@ -1,0 +1,134 @@
+package ledger
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/message"
+)
+
+// A watch that is behind reports senderPageLength messages in each senderPageInterval, which is more than a sender can publish and decide.
+const (
+	senderPageLength   = 256
+	senderPageInterval = 5 * time.Millisecond
+)
+
+// senderWatches has the watches that follow all messages of a sender.
+type senderWatches struct {
+	bySender map[message.Sender][]*senderWatch
+	changed  []*senderWatch
+	count    int
+}
+
+type senderWatch struct {
+	call  *call
+	state *state
+	query SenderQuery
+	// nextSequence is the first that is not reported, and resumeSequence the first whose outcome is not.
+	nextSequence, resumeSequence uint64
+	// undecided has the sequences that were last reported as pending. The value is true once the message is in decided.
+	undecided map[uint64]bool
+	decided   []*entry
+
+	isChanged, hasReported bool
+	nextPageAt             monotonic.Time
+}
+
+func (r *Replica) watchSender(query *SenderQuery, c *call) {
+	if err := r.checkWatchCount(); err != nil {
+		c.sendError(err)
+		return
+	}
+	all, name := &r.leadership.watches.senders, query.Sender
+	if all.bySender == nil {
+		all.bySender = map[message.Sender][]*senderWatch{}
+	}
+	first := max(query.FirstSequence, 1)
+	watch := &senderWatch{call: c, state: r.state, query: *query, nextSequence: first, resumeSequence: first, undecided: map[uint64]bool{}, isChanged: true}
+	all.bySender[name], all.changed, all.count = append(all.bySender[name], watch), append(all.changed, watch), all.count+1
+	c.release = func() {
+		all.bySender[name] = slices.DeleteFunc(all.bySender[name], func(other *senderWatch) bool { return other == watch })
+		if all.count--; len(all.bySender[name]) == 0 {
+			delete(all.bySender, name)
+		}
+	}
+}
+
+func (s *senderWatches) markChanged(e *entry) {
+	for _, watch := range s.bySender[e.header.Sender] {
+		if isQueued, found := watch.undecided[e.header.Sequence]; found && !isQueued && watch.isDecided(e) {
+			watch.undecided[e.header.Sequence], watch.decided = true, append(watch.decided, e)
+		} else if e.header.Sequence < watch.nextSequence {
+			continue
+		}
+		if !watch.isChanged {
+			watch.isChanged, s.changed = true, append(s.changed, watch)
+		}
+	}
+}
+
+// notifyChanged sends one page to each watch that is due, and returns when the next will be.
+func (s *senderWatches) notifyChanged(now monotonic.Time) monotonic.Time {
+	deadline, changed := monotonic.Never, s.changed
+	s.changed = nil
+	for _, watch := range changed {
+		if watch.call.isActive() && now >= watch.nextPageAt {
+			watch.sendPage(now)
+		}
+		if watch.call.isActive() && watch.isChanged {
+			deadline, s.changed = min(deadline, watch.nextPageAt), append(s.changed, watch)
+		}
+	}
+	return deadline
+}
+
+func (s *senderWatches) endAll(err *Error) {
+	for _, name := range slices.Sorted(maps.Keys(s.bySender)) {
+		for _, watch := range slices.Clone(s.bySender[name]) {
+			watch.call.sendError(err)
+		}
+	}
+}
+
+// isDecided covers a purge, because a message can stay pending at LevelApplied after its expiry.
+func (w *senderWatch) isDecided(e *entry) bool {
+	return e.progress.isPurged || e.getOutcome(w.query.Level) != OutcomePending
+}
+
+func (w *senderWatch) sendPage(now monotonic.Time) {
+	page := &SenderEvents{IsInitial: !w.hasReported}
+	for ; len(w.decided) > 0 && len(page.Messages) < senderPageLength; w.decided = w.decided[1:] {
+		delete(w.undecided, w.decided[0].header.Sequence)
+		page.Messages = append(page.Messages, w.decided[0].summarizeStatus(nil))
+	}
+	for _, e := range w.listUnreported(senderPageLength - len(page.Messages)) {
+		if w.nextSequence = e.header.Sequence + 1; len(w.undecided) == 0 {
+			w.resumeSequence = e.header.Sequence
+		}
+		if page.Messages = append(page.Messages, e.summarizeStatus(nil)); !w.isDecided(e) {
+			w.undecided[e.header.Sequence] = false
+		}
+	}
+	for ; w.resumeSequence < w.nextSequence; w.resumeSequence++ {
+		if _, found := w.undecided[w.resumeSequence]; found {
+			break
+		}
+	}
+	if w.isChanged = len(page.Messages) == senderPageLength; w.isChanged {
+		w.nextPageAt = now.Add(senderPageInterval)
+	}
+	if page.ResumeSequence, w.hasReported = w.resumeSequence, true; page.IsInitial || len(page.Messages) > 0 {
+		w.call.sendResponse(&Response{Sender: page, More: true})
+	}
+}
+
+func (w *senderWatch) listUnreported(limit int) []*entry {
+	origin := w.state.senders[w.query.Sender]
+	if origin == nil {
+		return nil
+	}
+	start, _ := origin.searchSequence(w.nextSequence)
+	return origin.entries[start:min(start+limit, len(origin.entries))]
+}
