@@ -24,6 +24,7 @@ const (
 	// AuditZoneClear starts a clear period of a zone, or changes its exceptions, and AuditZoneClearEnd ends it.
 	AuditZoneClear    = "zone_clear"
 	AuditZoneClearEnd = "zone_clear_end"
+	AuditResolve      = "resolve"
 	// AuditGap stands for events that no voter could supply.
 	AuditGap = "gap"
 	// AuditEnd is the last line of an export that was not interrupted.

@@ -18,6 +18,7 @@ var clearanceCauses = map[string]string{
 	client.CauseOpen:          "no holder has closed the zone",
 	client.CauseReleased:      "this holder's closure has been released",
 	"not_safety":              "the message's priority is not safety",
+	"unresolved_sites":        "another site that the message may require has not answered",
 	"wrong_site":              "the message's sender is not of the zone's site",
 	"superseded":              "the sender has a later message on this subject",
 	"expired":                 "the message's retention has ended",

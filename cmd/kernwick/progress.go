@@ -108,6 +108,10 @@ func formatBar(status *client.Status, level client.Level) string {
 }
 
 func formatCounts(status *client.Status, level client.Level) string {
-	return fmt.Sprintf("%s required, %s targets",
+	text := fmt.Sprintf("%s required, %s targets",
 		formatRatio(countConfirmed(status.Required, level), status.Required.Total), formatRatio(countConfirmed(status.Targets, level), status.Targets.Total))
+	if len(status.UnresolvedSites) > 0 {
+		text += ", unresolved sites: " + strings.Join(status.UnresolvedSites, " ")
+	}
+	return text
 }
