@@ -6,6 +6,8 @@ from collections import Counter, defaultdict
 from model import group_events
 
 MAX_ADDED_DELAY = 2.0
+MESSAGE_HEADER_BYTES = 128
+PAYLOAD_SHARE = 0.8  # The part of an advertised rate that packet headers, control frames and retransmissions leave.
 RECOVERY_TIME = 5.0
 SITE_RECOVERY_TIME = 10.0
 
@@ -77,14 +79,32 @@ def get_receipt_times(record, message_id):
     return receipt_times
 
 
+def compute_refetch_deadline(record, fault):
+    """Returns when the device's link has carried the messages that were retained at its return, and those published meanwhile."""
+    rate = PAYLOAD_SHARE * record.members[fault["name"]]["capabilities"]["bytes_per_second"]
+    deadline = fault["end"] + RECOVERY_TIME
+    for message_id, message in sorted(record.messages.items(), key=lambda item: item[1]["start"]):
+        if message["start"] > deadline:
+            break
+        if record.get_earliest_expiry(message_id) > fault["end"] and fault["name"] in record.get_final_states(message_id):
+            deadline += (message["size"] + MESSAGE_HEADER_BYTES) / rate
+    return deadline
+
+
 def get_recovery_time(record, fault, message):
-    """A device that lost its disk refetches every retained message, and only `safety` messages pass that backlog."""
+    """A device that lost its disk refetches every retained message, and only `safety` messages pass that backlog.
+
+    It is exempt until it confirms a new message of the sender, but not for longer than its link needs for the backlog.
+    """
     recovery_time = fault["end"] + RECOVERY_TIME
     if message["query"]["priority"] == "safety" or fault["action"] not in ("wipe", "rollback"):
         return recovery_time
+    if "refetch_deadline" not in fault:
+        fault["refetch_deadline"] = compute_refetch_deadline(record, fault)
     receipt_times = [get_receipt_times(record, probe["body"]["id"]).get(fault["name"], math.inf)
-                     for probe in record.messages_by_sender[message["query"]["sender"]] if probe["start"] > fault["end"]]
-    return max(recovery_time, min(receipt_times, default=math.inf))
+                     for probe in record.messages_by_sender[message["query"]["sender"]]
+                     if fault["end"] < probe["start"] < fault["refetch_deadline"]]
+    return max(recovery_time, min([fault["refetch_deadline"], *receipt_times]))
 
 
 def measure_probe_delay(record, message_id, message):

@@ -3,6 +3,7 @@
 import multiprocessing
 import os
 
+import check_devices
 import check_recovery
 from checker import check_record
 from workloads import LONG_RETENTION
@@ -145,6 +146,31 @@ def create_delayed_probes(stream):
 
     delay_probes.__name__ = f"delay_{stream}"
     return delay_probes
+
+
+def find_last_wipe(record):
+    """Returns a wipe or rollback that is its device's last fault and is followed by 10 s of probes after the refetch, or None."""
+    probes = [message for message in record.messages.values() if message["stream"] == "probe-normal"]
+    for name, faults in record.faults.items():
+        last = max(faults, key=lambda fault: fault["end"], default=None)
+        if last and last["action"] in ("wipe", "rollback") and name in record.setup["local_names"]:
+            last_start = max((probe["start"] for probe in probes if name in record.get_final_states(probe["body"]["id"])), default=0)
+            site_recovery = max((kill["end"] + check_devices.SITE_RECOVERY_TIME for kill in record.events["site_kill"]), default=0)
+            if name not in record.removals and last_start > max(check_devices.compute_refetch_deadline(record, last), site_recovery) + 10:
+                return last
+    return None
+
+
+def create_stalled_refetch(wipe):
+    def stall_refetch(events, logs):
+        """After `wipe`, its device confirms each `normal` probe only in the final read."""
+        probe_ids = {event["body"].get("id") for event in events
+                     if event["kind"] == "publish" and event["stream"] == "probe-normal" and event["start"] > wipe["end"]}
+        for event in events:
+            if event["kind"] in ("peers", "peer_event") and event["id"] in probe_ids and not event.get("is_final"):
+                event["states"].pop(wipe["name"], None)
+
+    return stall_refetch
 
 
 def deliver_refused_publish(events, logs):
@@ -311,6 +337,8 @@ def list_corruptions(record):
     corruptions += [(create_omitted_blocker(cause), "clearance omitted_blocker") for cause in omitted_causes]
     if record.setup["local_faults"] != "overlapping":
         corruptions += [(create_delayed_probes(stream), "P5 healthy_delay") for stream in ("probe-normal", "probe-closure")]
+        if wipe := find_last_wipe(record):
+            corruptions.append((create_stalled_refetch(wipe), "P5 healthy_delay"))
     return corruptions
 
 
