@@ -12,7 +12,7 @@ import (
 
 // Checker checks one run in three phases: CheckMessage for each record, in any
 // order; FinishMessages; then CheckDevice for each application log. Between the
-// phases it keeps a few bitmaps per message and target site, and nothing per delivery.
+// phases it keeps a few bitmaps per message and target site, and only the slow deliveries.
 type Checker struct {
 	Violations Violations
 
@@ -36,6 +36,8 @@ type Checker struct {
 	samples        []Sample
 	closureSamples []ClosureSample
 	totals         Totals
+	// slowDeliveries has, by site, the delays of healthy devices that exceed MaxAddedDelay.
+	slowDeliveries map[int]map[delivery]time.Duration
 }
 
 // senderHistory is what the checker keeps about the messages of one sender.
@@ -90,8 +92,8 @@ func New(s *scenario.Scenario, plan *scenario.Plan, timeline *Timeline) *Checker
 	c := &Checker{
 		scenario: s, plan: plan, timeline: timeline, health: newHealth(s, timeline),
 		moves: make([][]Move, len(s.Nodes)), audits: make([][]*Audit, len(s.Nodes)), peers: make([]peer, len(s.Nodes)),
-		senderIndexes: map[message.Sender]int{},
-		totals:        Totals{Refusals: map[string]int{}, Audits: len(timeline.Audits)},
+		senderIndexes: map[message.Sender]int{}, slowDeliveries: map[int]map[delivery]time.Duration{},
+		totals: Totals{Refusals: map[string]int{}, Audits: len(timeline.Audits)},
 	}
 	for _, move := range timeline.Moves {
 		c.moves[move.Node] = append(c.moves[move.Node], move)
@@ -142,6 +144,7 @@ func (c *Checker) FinishMessages() {
 		c.checkSupersededClearances(history.attempted)
 	}
 	c.checkReliances()
+	c.checkDelays()
 	slices.SortFunc(c.samples, func(a, b Sample) int { return a.Publish - b.Publish })
 }
 

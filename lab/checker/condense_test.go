@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -78,9 +79,15 @@ func TestCondensedRecordsKeepTheDelayOfEachVoterDuringALeaderFault(t *testing.T)
 			if sample := condensed.ListSamples()[0]; sample.Targets != test.expected || sample.Required != test.expected {
 				t.Errorf("sample is %+v, expected the delay %+v", sample, test.expected)
 			}
-			details := slices.Concat(uncondensed.Violations.ListDetails(), condenser.GetViolations().ListDetails(), condensed.Violations.ListDetails())
-			if len(details) > 0 {
-				t.Errorf("violations are %q, expected none", details)
+			expectedCounts := map[Rule]int{}
+			if test.expected.Duration > MaxAddedDelay {
+				expectedCounts[RuleHealthyDelay] = 1
+			}
+			condensed.Violations.AddFindings(condenser.GetViolations().ListFindings())
+			for _, violations := range []*Violations{&uncondensed.Violations, &condensed.Violations} {
+				if !maps.Equal(violations.GetCounts(), expectedCounts) {
+					t.Errorf("violations are %q, expected %v", violations.ListDetails(), expectedCounts)
+				}
 			}
 		})
 	}

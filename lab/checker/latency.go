@@ -71,6 +71,7 @@ func (m *messageCheck) measureLatency() {
 				delay = Never
 				m.reportMiss(node, seen.state)
 			}
+			m.recordDelay(node, delay)
 			sample.Targets.recordLonger(delay, node)
 			if site.required.possible.Contains(member) {
 				sample.Required.recordLonger(delay, node)

@@ -17,6 +17,8 @@ type peer struct {
 	request   int
 	// pendingAt is the latest start of a request that showed the target pending.
 	pendingAt time.Duration
+	// isTimeInexact means that settledAt is only an upper bound, because the record is condensed.
+	isTimeInexact bool
 }
 
 var unseenPeer = peer{settledAt: Never, pendingAt: -Never}
@@ -195,7 +197,7 @@ func (m *messageCheck) replayState(observation *Observation, node int, state Sta
 		seen.state, seen.settledAt, seen.request = state, observation.End, observation.Request
 		m.settledAt = max(m.settledAt, observation.End)
 		if observation.LastNode > 0 && observation.LastNode != node+1 {
-			seen.settledAt--
+			seen.settledAt, seen.isTimeInexact = seen.settledAt-1, true
 		}
 		if isRequired {
 			m.seenRequired.addState(state)

@@ -58,6 +58,8 @@ type Fault struct {
 	Nodes  []int
 	// Sites is set for a partition, and Nodes is then empty.
 	Sites []int
+	// BytesPerSecond is the rate of a throttle.
+	BytesPerSecond uint64
 	// Planned is the interval that the plan gave it.
 	Planned Interval
 	// The fault was certainly in effect from AppliedAt until UndoneAt. Both may be Never.

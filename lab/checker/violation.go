@@ -31,6 +31,7 @@ const (
 	RuleSilentlySkipped    Rule = "P4 silently_skipped"
 	RuleWrongGap           Rule = "P4 wrong_gap"
 	RuleNeverConfirmed     Rule = "P5 never_confirmed"
+	RuleHealthyDelay       Rule = "P5 healthy_delay"
 	RuleLostMessage        Rule = "P6 lost_message"
 	RuleLostPayload        Rule = "P6 lost_payload"
 	RuleChangedMessage     Rule = "P6 changed_message"

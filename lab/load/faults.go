@@ -112,7 +112,7 @@ func (d *Driver) addFault(event *scenario.FaultEvent, nodes []int) int {
 		planned.End = end
 	}
 	d.records.Faults = append(d.records.Faults, checker.Fault{
-		Interval: checker.Interval{Start: d.Clock.Now(), End: checker.Never}, Planned: planned, Action: event.Action,
+		Interval: checker.Interval{Start: d.Clock.Now(), End: checker.Never}, Planned: planned, Action: event.Action, BytesPerSecond: event.BytesPerSecond,
 		Nodes: nodes, Sites: event.Sites, AppliedAt: checker.Never, UndoneAt: checker.Never,
 	})
 	return len(d.records.Faults) - 1

@@ -8,7 +8,7 @@ import (
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
-// decideVerdict sets Passed and Failures. A violation fails the run whatever expect.Violations allows.
+// decideVerdict sets Passed and Failures.
 func (r *Report) decideVerdict(expect *scenario.Expect, labErr error) {
 	r.Failures = []string{}
 	fail := func(format string, arguments ...any) {

@@ -256,7 +256,7 @@ func (s *Scenario) decodeExpect(node *yaml.Node) error {
 	expect := &s.Expect
 	parseCount, parseLimit := parseInteger(0, math.MaxInt32), parseDuration(time.Nanosecond)
 	_, err := decodeMapping(node, fields{
-		"violations":              decodeScalar(&expect.Violations, parseCount),
+		"violations":              decodeScalar(new(int), parseCount), // Any violation fails a run.
 		"closure_p50":             decodeOptional(&expect.ClosureP50, parseLimit),
 		"closure_p99":             decodeOptional(&expect.ClosureP99, parseLimit),
 		"clearance_p99":           decodeOptional(&expect.ClearanceP99, parseLimit),

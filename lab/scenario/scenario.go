@@ -32,6 +32,8 @@ type Scenario struct {
 	History, AuditRetention time.Duration
 	Trend                   Trend
 	WAN                     WAN
+	// NoiseLatency and NoiseSyncTime are what the noise of a random run adds to a hop and to a sync. Only the checker reads them.
+	NoiseLatency, NoiseSyncTime time.Duration
 	// Classes is in file order.
 	Classes []*Class
 	// Sites has one entry per site, with each `count` expanded.
@@ -280,7 +282,6 @@ type Selection struct {
 
 // Expect holds the limits that decide a run. A nil limit is not checked.
 type Expect struct {
-	Violations            int
 	ClosureP50            *time.Duration
 	ClosureP99            *time.Duration
 	ClearanceP99          *time.Duration

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/kernwick/kernwick/lab/report"
 	"github.com/kernwick/kernwick/lab/scenario"
@@ -24,7 +25,9 @@ func ExecuteRandom(ctx context.Context, seed uint64, options Options, descriptio
 		return nil, err
 	}
 	plan := generator.drawPlan(simulation.voters)
-	simulation.network.noise = generator.drawNoise()
+	drawn := generator.drawNoise()
+	simulation.network.noise = drawn
+	generator.scenario.NoiseLatency, generator.scenario.NoiseSyncTime = time.Duration(drawn.Reordering*float64(drawn.MaxDelay)), drawn.MaxJobDelay
 	if description != nil {
 		simulation.printPlan(description, plan)
 	}

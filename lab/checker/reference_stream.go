@@ -1,0 +1,76 @@
+package checker
+
+import "github.com/kernwick/kernwick/internal/model/message"
+
+// The ranks of streams, in the order of service. A promoted message blocks a later safety message of its sender.
+const (
+	rankSafety = iota
+	rankPromoted
+	rankNormal
+	rankBulk
+	rankCount
+)
+
+// referenceStream is what one node still lacks of one sender in the reference schedule.
+type referenceStream struct {
+	node    int
+	buckets []*tokenBucket
+	backlog []*arrival
+	// sentBytes is of the first message of backlog, and counts has the size of backlog by priority.
+	sentBytes int
+	counts    [message.Bulk + 1]int
+}
+
+func (s *referenceStream) pushMessage(sent *arrival) {
+	s.backlog = append(s.backlog, sent)
+	s.counts[sent.traffic.Priority]++
+}
+
+func (s *referenceStream) popMessage() *arrival {
+	first := s.backlog[0]
+	s.backlog, s.sentBytes = s.backlog[1:], 0
+	s.counts[first.traffic.Priority]--
+	return first
+}
+
+// sendDatagram charges the next part of the first message to the buckets.
+func (s *referenceStream) sendDatagram() (isLastPart bool) {
+	remainingBytes := int(s.backlog[0].publish.Size) + messageHeaderBytes - s.sentBytes
+	size := min(remainingBytes, datagramBytes)
+	s.sentBytes += size
+	for _, bucket := range s.buckets {
+		bucket.availableBytes -= float64(size)
+	}
+	return size == remainingBytes
+}
+
+func (s *referenceStream) getRank() int {
+	switch {
+	case s.backlog[0].traffic.Priority == message.Safety:
+		return rankSafety
+	case s.counts[message.Safety] > 0:
+		return rankPromoted
+	case s.counts[message.Normal] > 0:
+		return rankNormal
+	}
+	return rankBulk
+}
+
+// turnQueue has one FIFO of streams for each rank.
+type turnQueue [rankCount][]*referenceStream
+
+func (q *turnQueue) pushStream(stream *referenceStream) {
+	rank := stream.getRank()
+	q[rank] = append(q[rank], stream)
+}
+
+// popStream returns the first stream of the best rank, or nil.
+func (q *turnQueue) popStream() *referenceStream {
+	for rank, streams := range q {
+		if len(streams) > 0 {
+			q[rank] = streams[1:]
+			return streams[0]
+		}
+	}
+	return nil
+}
