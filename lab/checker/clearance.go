@@ -51,9 +51,11 @@ func (m *messageCheck) checkClearances() {
 
 func (m *messageCheck) hasExpiredBefore(at time.Duration) bool {
 	window := Interval{m.Start, at}
-	hasLedgerFault := slices.ContainsFunc(m.timeline.Voters[m.senderSite], func(voter int) bool {
-		return !m.health.isHealthy(voter, m.senderSite, window)
-	}) || slices.ContainsFunc(m.timeline.VoterChanges, func(change VoterChange) bool { return change.Site == m.senderSite && change.Start <= at })
+	isUnhealthy := func(voter int) bool { return !m.health.isHealthy(voter, m.senderSite, window) }
+	hasLedgerFault := slices.ContainsFunc(m.timeline.Voters[m.senderSite], isUnhealthy) ||
+		slices.ContainsFunc(m.timeline.VoterChanges, func(change VoterChange) bool {
+			return change.Site == m.senderSite && change.Start <= at && (change.Overlaps(window) || slices.ContainsFunc(change.Voters, isUnhealthy))
+		})
 	return m.expiredAt < at || !hasLedgerFault && m.End+m.traffic.Retention+maxExpiryLag < at
 }
 
@@ -68,7 +70,7 @@ func (m *messageCheck) checkRobot(clearance Clearance, member memberset.Index, n
 		m.reportFalseClearance(m.summary, clearance, "%s is in the zone and was still pending at %v", name, seen.pendingAt)
 	case m.health.findRemoval(node).End < clearance.Start:
 		m.reportFalseClearance(m.summary, clearance, "%s is in the zone and is removed", name)
-	case m.health.hasUndetectableClone(node, clearance.End):
+	case m.health.hasUndetectableClone(node, Interval{m.Start, clearance.End}):
 	case m.wasStoppedThroughout(node, Interval{m.Start, clearance.End}):
 		m.reportFalseClearance(m.summary, clearance, "%s is in the zone and has not run since the publish", name)
 	case len(m.starts[node]) > 0:

@@ -17,21 +17,30 @@ const (
 // extendClone adds the time for which the ledger goes on ignoring the real node. If that restarted
 // beside the clone, the ledger takes it for the copy until it restarts once more.
 func extendClone(clone Fault, faults []Fault) *Fault {
-	if clone.End == Never || slices.ContainsFunc(faults, func(other Fault) bool {
-		return other.Action.KillsNode() && other.Overlaps(clone.Interval) && slices.Contains(other.Nodes, clone.Nodes[0])
-	}) {
-		clone.End = Never
-	} else {
+	var restarts intervals
+	for _, other := range faults {
+		if other.Action.KillsNode() && slices.Contains(other.Nodes, clone.Nodes[0]) {
+			restarts = append(restarts, other.Interval)
+		}
+	}
+	if restarts.overlaps(clone.Interval) {
+		nextStart := Never
+		for _, restart := range restarts.selectOverlapping(Interval{clone.End, Never}) {
+			nextStart = min(nextStart, restart.End)
+		}
+		clone.End = nextStart
+	}
+	if clone.End != Never {
 		clone.End += cloneRecoveryTime
 	}
 	return &clone
 }
 
-// hasUndetectableClone reports whether a clone of node, started before at, could not be told from
+// hasUndetectableClone reports whether a clone of node that ran during period could not be told from
 // a restart: the real node or the ledger was silent at first, or the real node restarted beside it.
-func (h *health) hasUndetectableClone(node int, at time.Duration) bool {
+func (h *health) hasUndetectableClone(node int, period Interval) bool {
 	return slices.ContainsFunc(h.nodeFaults[node], func(clone *Fault) bool {
-		if clone.Action != scenario.ActionClone || clone.Start > at {
+		if clone.Action != scenario.ActionClone || !period.Overlaps(Interval{clone.Start, clone.UndoneAt}) {
 			return false
 		}
 		window := Interval{clone.Start - HealthMargin, clone.Start + cloneDetectionTime}

@@ -111,7 +111,7 @@ func (z *zoneCheck) checkRobot(robot *scenario.Node, closedAt time.Duration) {
 	switch guarantee := robot.Class.StopGuarantee; {
 	case z.health.findRemoval(robot.Index).End < z.Start:
 		z.reportViolation(RuleUnconfirmedRobot, "%s is in the zone and is removed", robot.Name)
-	case motion.hasClosure, z.health.hasUndetectableClone(robot.Index, z.End):
+	case motion.hasClosure, z.health.hasUndetectableClone(robot.Index, Interval{closedAt, z.End}):
 	case guarantee == nil:
 		z.reportViolation(RuleUnconfirmedRobot, "%s is in the zone and lacks the closure", robot.Name)
 	default:
