@@ -26,7 +26,7 @@ class LocalNode:
         self.udp_port = int(description["udp"].rpartition(":")[2])
         self.data_directory = Path(description["data_directory"])
         self.backup_directory = self.data_directory.with_name("data.backup")
-        self.process = None
+        self.process = self.signal_time = None
         self.lock = threading.Lock()
 
     def is_running(self):
@@ -39,6 +39,7 @@ class LocalNode:
         if not self.is_running():
             raise RuntimeError(f"node {self.name} with pid {self.pid} is not running")
         os.kill(self.pid, signal_number)
+        self.signal_time = time.monotonic()
 
     def start_process(self):
         if self.process:
@@ -49,11 +50,14 @@ class LocalNode:
         self.pid = self.process.pid
 
     def create_backup(self):
+        """Returns the times of the pause, as fields of a fault event."""
         shutil.rmtree(self.backup_directory, ignore_errors=True)
+        start = time.monotonic()
         self.send_signal(signal.SIGSTOP)
         time.sleep(0.02)
         try:
             shutil.copytree(self.data_directory, self.backup_directory)
+            return {"start": start, "signal_time": self.signal_time, "end": time.monotonic()}
         finally:
             self.send_signal(signal.SIGCONT)
 
@@ -88,13 +92,11 @@ class FaultInjector:
     def inject_fault(self, node, action, duration, is_leader=False):
         with node.lock:
             if action == "rollback":
-                backup_start = time.monotonic()
-                node.create_backup()
-                self.history.write_event("fault", action="backup", name=node.name, start=backup_start,
-                                         end=time.monotonic())
+                self.history.write_event("fault", action="backup", name=node.name, **node.create_backup())
                 time.sleep(2)
             start = time.monotonic()
             node.send_signal(signal.SIGSTOP if action == "pause" else signal.SIGKILL)
+            signal_time = node.signal_time
             time.sleep(duration)
             end = time.monotonic()
             socket_queue = None
@@ -106,7 +108,7 @@ class FaultInjector:
                     node.replace_disk(action)
                 node.start_process()
             self.history.write_event("fault", action=action, name=node.name, start=start, end=end,
-                                     is_leader=is_leader, socket_queue=socket_queue)
+                                     signal_time=signal_time, is_leader=is_leader, socket_queue=socket_queue)
             time.sleep(0.1)
 
     def kill_site(self, site):
@@ -126,7 +128,7 @@ class FaultInjector:
             for node in nodes:
                 node.start_process()
                 self.history.write_event("fault", action="wipe" if node is wiped_node else "kill", name=node.name,
-                                         start=start, end=end)
+                                         start=start, signal_time=node.signal_time, end=end)
             self.history.write_event("site_kill", site=site, start=start, killed_time=killed_time, restart_time=end,
                                      end=time.monotonic())
             time.sleep(0.1)

@@ -101,8 +101,8 @@ class Record:
         return name in self.removals and self.removals[name]["start"] < instant
 
     def is_down_throughout(self, name, start, end):
-        # A signal takes effect shortly after the recorded start.
-        return any(fault["start"] + 0.1 < start and end < fault["end"] for fault in self.faults[name])
+        # A signal takes effect shortly after it is sent. A busy recorder sends it well after `start`.
+        return any(fault.get("signal_time", fault["start"]) + 0.1 < start and end < fault["end"] for fault in self.faults[name])
 
     def has_lost_disk_after(self, name, instant):
         return name in self.lost_names or any(

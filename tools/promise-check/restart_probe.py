@@ -36,7 +36,7 @@ def probe_restart(workloads, node, message_id, zone, payload):
     time.sleep(0.5)
     incarnation = read_incarnation(workloads.local_client, node.name)
     node.replace_disk("wipe")
-    history.write_event("fault", action="wipe", name=node.name, start=start, end=time.monotonic())
+    history.write_event("fault", action="wipe", name=node.name, start=start, signal_time=node.signal_time, end=time.monotonic())
     node.start_process()
     deadline = time.monotonic() + REGISTRATION_TIMEOUT
     while incarnation and read_incarnation(workloads.local_client, node.name) <= incarnation:
@@ -53,7 +53,7 @@ def probe_restart(workloads, node, message_id, zone, payload):
         end = time.monotonic()
         if incarnation and lacks_payload(node.data_directory, payload):
             history.write_event("restart_without_payload", name=node.name, id=message_id, start=start, end=end)
-        history.write_event("fault", action="pause", name=node.name, start=start, end=end)
+        history.write_event("fault", action="pause", name=node.name, start=start, signal_time=node.signal_time, end=end)
     finally:
         node.send_signal(signal.SIGCONT)
 
