@@ -38,7 +38,7 @@ func newHealth(s *scenario.Scenario, timeline *Timeline) *health {
 		for _, site := range fault.Sites {
 			h.partitions[site] = append(h.partitions[site], fault.Interval)
 		}
-		if fault.Action == scenario.ActionMove || fault.Action == scenario.ActionClockSkew {
+		if fault.Action.LeavesNodeHealthy() {
 			continue
 		}
 		if fault.Action == scenario.ActionClone {

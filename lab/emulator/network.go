@@ -43,13 +43,15 @@ type Profile struct {
 	Fsync          time.Duration
 	Loss           float64
 	IsRelay        bool
+	IsGateway      bool
 	IsOnRadio      bool
 }
 
 // Faults holds the faults that are active on a node.
 type Faults struct {
-	IsIsolated atomic.Bool
-	IsDiskFull atomic.Bool
+	IsIsolated        atomic.Bool
+	IsCutFromGateways atomic.Bool
+	IsDiskFull        atomic.Bool
 	// ThrottleBytesPerSecond caps each direction of the link. Zero means no throttle.
 	ThrottleBytesPerSecond atomic.Uint64
 	// ClockOffset is added to the wall clock, in nanoseconds.
@@ -58,13 +60,15 @@ type Faults struct {
 
 // Set replaces the faults with the combined effect of active: the lowest throttle and the sum of the clock offsets.
 func (f *Faults) Set(active []*scenario.Fault) {
-	var isIsolated, isDiskFull bool
+	var isIsolated, isCutFromGateways, isDiskFull bool
 	var throttle uint64
 	var clockOffset time.Duration
 	for _, fault := range active {
 		switch fault.Action {
 		case scenario.ActionIsolate:
 			isIsolated = true
+		case scenario.ActionCutGateways:
+			isCutFromGateways = true
 		case scenario.ActionDiskFull:
 			isDiskFull = true
 		case scenario.ActionThrottle:
@@ -74,6 +78,7 @@ func (f *Faults) Set(active []*scenario.Fault) {
 		}
 	}
 	f.IsIsolated.Store(isIsolated)
+	f.IsCutFromGateways.Store(isCutFromGateways)
 	f.IsDiskFull.Store(isDiskFull)
 	f.ThrottleBytesPerSecond.Store(throttle)
 	f.ClockOffset.Store(int64(clockOffset))
@@ -107,7 +112,7 @@ func (n *Network) applyScenario(spec *scenario.Scenario) {
 			Site: uint32(node.SiteIndex), MTU: uint32(class.MTU),
 			BytesPerSecond: class.BytesPerSecond, BufferBytes: class.BufferBytes,
 			Latency: class.Latency, Jitter: class.Jitter, Fsync: class.Fsync, Loss: class.Loss,
-			IsRelay: class.IsRelay || node.IsGateway(), IsOnRadio: node.IsRobot(),
+			IsRelay: class.IsRelay || node.IsGateway(), IsGateway: node.IsGateway(), IsOnRadio: node.IsRobot(),
 		}
 	}
 }

@@ -102,6 +102,7 @@ func (n *Network) Advance(now monotonic.Time, transit *Transit, limit Stage, ran
 
 func (n *Network) isCut(sender, receiver *NodeState) bool {
 	return sender.Faults.IsIsolated.Load() || receiver.Faults.IsIsolated.Load() ||
+		sender.IsGateway && receiver.Faults.IsCutFromGateways.Load() || receiver.IsGateway && sender.Faults.IsCutFromGateways.Load() ||
 		sender.Site != receiver.Site && (n.Sites[sender.Site].IsPartitioned.Load() || n.Sites[receiver.Site].IsPartitioned.Load())
 }
 

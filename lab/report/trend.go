@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/lab/checker"
-	"github.com/kernwick/kernwick/lab/scenario"
 )
 
 // ResourceSample is the memory and disk use of the running nodes of one class at one time.
@@ -132,7 +131,7 @@ func (run *Run) measureClosures(samples []checker.Sample) map[string]float64 {
 // listRelayFaults returns the faults that make a relay unhealthy, and that end.
 func (run *Run) listRelayFaults() []checker.Fault {
 	return slices.DeleteFunc(slices.Clone(run.Timeline.Faults), func(fault checker.Fault) bool {
-		return fault.End == checker.Never || fault.Action == scenario.ActionMove || fault.Action == scenario.ActionClockSkew ||
+		return fault.End == checker.Never || fault.Action.LeavesNodeHealthy() ||
 			!slices.ContainsFunc(fault.Nodes, func(node int) bool { return run.Scenario.Nodes[node].Class.IsRelay })
 	})
 }

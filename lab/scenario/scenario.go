@@ -212,6 +212,7 @@ const (
 	ActionThrottle      Action = "throttle"
 	ActionIsolate       Action = "isolate"
 	ActionPartitionSite Action = "partition_site"
+	ActionCutGateways   Action = "cut_gateways"
 	ActionKill          Action = "kill"
 	ActionPowerLoss     Action = "power_loss"
 	ActionWipe          Action = "wipe"
@@ -234,12 +235,17 @@ const (
 
 // Actions lists the actions of a scenario file.
 var Actions = []Action{
-	ActionPause, ActionThrottle, ActionIsolate, ActionPartitionSite, ActionKill, ActionPowerLoss,
+	ActionPause, ActionThrottle, ActionIsolate, ActionPartitionSite, ActionCutGateways, ActionKill, ActionPowerLoss,
 	ActionWipe, ActionRollback, ActionDiskFull, ActionClockSkew, ActionRemove, ActionMove,
 }
 
 // PausesNode reports whether the action suspends the node's process.
 func (a Action) PausesNode() bool { return a == ActionPause || a == ActionStopClock }
+
+// LeavesNodeHealthy reports whether promise P5 still applies to the node.
+func (a Action) LeavesNodeHealthy() bool {
+	return a == ActionMove || a == ActionClockSkew || a == ActionCutGateways
+}
 
 // KillsNode reports whether the action ends the node's process.
 func (a Action) KillsNode() bool {

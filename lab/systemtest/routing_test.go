@@ -110,7 +110,7 @@ func TestSiteWithoutWANConfirmsLocalClosures(t *testing.T) {
 	f.requireLog(formatIDs(append(ids, remote)...), robot1, robot2, robot3)
 }
 
-func TestDigestAndPullRepairARelayWithoutAnUpstream(t *testing.T) {
+func TestRelayThatReachesNoParentConfirmsThroughANeighbor(t *testing.T) {
 	t.Parallel()
 	// A relay's parent ranks lower, so the second relay is never the upstream of the first.
 	const cutRelay = "s00-relay-0000"
@@ -125,7 +125,6 @@ func TestDigestAndPullRepairARelayWithoutAnUpstream(t *testing.T) {
 		f.waitUntil(isolationLimit, "the relay has pulled the message", func() bool { return len(f.ListHandoffs(cutRelay)) == len(ids) })
 	}
 	f.requireLog(formatIDs(ids...), cutRelay)
-	f.SetFilter(nil)
 	f.waitUntilComplete(settleTimeout, ids...)
 }
 
