@@ -57,7 +57,7 @@ type summary struct {
 	id       string
 	sequence uint64
 	digest   string
-	// mayBeAccepted means that the client never learned whether the message was accepted. It is then its sender's last.
+	// mayBeAccepted means that the client never learned whether the message was accepted. That then holds for its sender's later ones too.
 	mayBeAccepted bool
 	// settledAt is when the client saw the last change of state.
 	settledAt time.Duration

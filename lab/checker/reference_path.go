@@ -31,12 +31,12 @@ func (c *Checker) listArrivals(site int) (arrivals []arrival) {
 		commitTime, wanRoundTrip := c.computeCommitTime(origin), c.computeWANRoundTrip(origin, site)
 		var acceptedAt, readyAt time.Duration
 		for _, sent := range history.attempted {
-			// The client sends a publish when the sender's previous one is answered.
-			acceptedAt = c.skipIntervals(max(acceptedAt, sent.publish.At), c.health.outages[origin]) + commitTime
+			committedAt := c.skipIntervals(sent.publish.At, c.health.outages[origin]) + commitTime
 			needsTargetLedger := sent.publish.Zone != scenario.AnyZone && sent.publish.Site != origin
 			if needsTargetLedger {
-				acceptedAt += c.computeWANRoundTrip(origin, sent.publish.Site) + c.computeCommitTime(sent.publish.Site)
+				committedAt += c.computeWANRoundTrip(origin, sent.publish.Site) + c.computeCommitTime(sent.publish.Site)
 			}
+			acceptedAt = max(acceptedAt, committedAt)
 			if len(remaining) == 0 || remaining[0].summary != sent {
 				continue
 			}

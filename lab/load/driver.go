@@ -57,8 +57,8 @@ type Driver struct {
 	// sampleInterval separates this machine's rounds of extra reads.
 	sampleInterval time.Duration
 
-	// queues has, by sender, the publishes that are due. The first one is in flight.
-	queues [][]*checker.Message
+	// pipelines is by sender.
+	pipelines []pipeline
 	// isSettled is by publish, and unsettledCount counts its false entries.
 	isSettled      []bool
 	unsettledCount int
@@ -83,7 +83,7 @@ type Driver struct {
 func Start(environment Environment, s *scenario.Scenario, plan *scenario.Plan, hooks Hooks) *Driver {
 	d := &Driver{
 		Environment: environment, hooks: hooks, scenario: s, plan: plan, routes: listRoutes(s),
-		random: rand.New(rand.NewPCG(s.Seed, 0)), queues: make([][]*checker.Message, len(plan.Senders)),
+		random: rand.New(rand.NewPCG(s.Seed, 0)), pipelines: make([]pipeline, len(plan.Senders)),
 		isSettled: make([]bool, len(plan.Publishes)), isReviewed: make([]bool, len(plan.Publishes)),
 		positionFeeds: make([]positionFeed, len(s.Sites)),
 	}

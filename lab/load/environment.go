@@ -41,6 +41,11 @@ type Publication struct {
 	IdempotencyKey string
 }
 
+// Publisher publishes the messages of one sender in order, without waiting for each answer. No message is accepted after one that is not.
+type Publisher interface {
+	Submit(publication *Publication, done func(checker.Observation, error))
+}
+
 // PositionBatch is the parameters of one request that sets positions.
 type PositionBatch struct {
 	Positions map[string][]string
@@ -61,7 +66,7 @@ type Step struct {
 // The driver fills in the times, the request number and the gateway of an observation.
 type API interface {
 	ZoneAPI
-	Publish(route Route, publication *Publication, done func(checker.Observation, error))
+	OpenPublisher(route Route, sender scenario.Sender) Publisher
 	GetStatus(route Route, id string, done func(checker.Observation, error))
 	ListPeers(route Route, id string, done func(checker.Observation, error))
 	// Watch calls handle for each step, until the last one or an error.

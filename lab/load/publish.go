@@ -15,10 +15,7 @@ func (d *Driver) schedulePublish(index int) {
 	}
 	d.scheduleInPhase(d.plan.Publishes[records[index].Publish].At, func() {
 		for ; index < len(records) && d.plan.Publishes[records[index].Publish].At <= d.Clock.Now(); index++ {
-			sender := d.plan.Publishes[records[index].Publish].Sender
-			if d.queues[sender] = append(d.queues[sender], records[index]); len(d.queues[sender]) == 1 {
-				d.publishNext(sender)
-			}
+			d.enqueuePublish(records[index])
 		}
 		d.schedulePublish(index)
 	})
@@ -31,32 +28,6 @@ func (d *Driver) getSenderSite(record *checker.Message) int {
 func (d *Driver) getSenderRoute(sender int) Route {
 	routes := d.routes[d.plan.Senders[sender].Site]
 	return routes[sender/len(d.routes)%len(routes)]
-}
-
-// publishNext sends the first publish in a sender's queue, until it has a definite answer.
-func (d *Driver) publishNext(sender int) {
-	record := d.queues[sender][0]
-	record.SentAt = min(record.SentAt, d.Clock.Now())
-	route := d.getSenderRoute(sender)
-	request := d.newRequest(record, route)
-	d.API.Publish(route, d.buildPublication(record), func(answer checker.Observation, err error) {
-		if d.phase != phaseLoad || d.shouldRetry(err, func() { d.publishNext(sender) }) {
-			return
-		}
-		record.AnsweredAt = d.Clock.Now()
-		if d.queues[sender] = d.queues[sender][1:]; len(d.queues[sender]) > 0 {
-			d.publishNext(sender)
-		}
-		if err != nil {
-			record.Rejection = err.Error()
-			d.markSettled(record)
-			return
-		}
-		record.ID, record.Sequence = answer.Status.ID, answer.Status.Sequence
-		request.recordAnswer(answer, nil)
-		d.watchMessage(record)
-		d.addAccepted(record)
-	})
 }
 
 func (d *Driver) buildPublication(record *checker.Message) *Publication {

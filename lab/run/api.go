@@ -68,19 +68,6 @@ func convertError(err error) error {
 	return &load.Rejection{IsMissing: code == http.StatusNotFound || code == http.StatusGone, Detail: err.Error()}
 }
 
-func (a *httpAPI) Publish(route load.Route, publication *load.Publication, done func(checker.Observation, error)) {
-	gateways, traffic := a.getClient(route), publication.Traffic
-	startCall(a.loop, func() (checker.Observation, error) {
-		return a.convertStatus(gateways.Publish(a.loop.ctx, client.Publication{
-			Sender: string(publication.Sender.Name), To: publication.To, Require: publication.Require,
-			AllowEmptyRequire: traffic.RequiresZone, Threshold: traffic.Threshold.String(), Priority: traffic.Priority.String(),
-			Retention: traffic.Retention, MinFormat: int(traffic.MinFormat), Subject: publication.Subject,
-			ContentType: traffic.Payload.GetContentType(), IdempotencyKey: publication.IdempotencyKey,
-			Payload: a.scenario.BuildPayload(publication.Publish),
-		}))
-	}, done)
-}
-
 func (a *httpAPI) GetStatus(route load.Route, id string, done func(checker.Observation, error)) {
 	gateways := a.getClient(route)
 	startCall(a.loop, func() (checker.Observation, error) {

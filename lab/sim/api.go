@@ -17,6 +17,8 @@ const caller = "lab"
 type engineAPI struct {
 	sim                      *simulation
 	nodeIndexes, siteIndexes map[string]int
+	// publishCallCount provides the call ID of each publish.
+	publishCallCount int
 }
 
 func newEngineAPI(sim *simulation) *engineAPI {
@@ -34,7 +36,9 @@ func (a *engineAPI) sendRequest(route load.Route, site string, request ledger.Re
 func (a *engineAPI) openStream(route load.Route, site string, request ledger.Request, handle func(*ledger.Response, error) bool) *call {
 	request.Caller = caller
 	// The driver repeats a request only while its outcome is unknown, and the real client then keeps the call ID.
-	request.Nonce = ledger.ComputeNonce(caller, &request)
+	if request.Publish == nil {
+		request.Nonce = ledger.ComputeNonce(caller, &request)
+	}
 	started := &call{sim: a.sim, route: route, site: site, handle: handle, buildRequest: func() *ledger.Request {
 		copied := request
 		if request.Publish != nil {
@@ -57,17 +61,6 @@ func mustParseID(text string) message.ID {
 		panic(err)
 	}
 	return id
-}
-
-func (a *engineAPI) Publish(route load.Route, publication *load.Publication, done func(checker.Observation, error)) {
-	traffic, payload := publication.Traffic, a.sim.scenario.BuildPayload(publication.Publish)
-	a.sendRequest(route, publication.Sender.Name.Site(), ledger.Request{Publish: &ledger.Publish{
-		Sender: publication.Sender.Name, To: publication.To, Require: publication.Require, AllowEmptyRequire: traffic.RequiresZone,
-		Threshold: ledger.Threshold{Count: uint32(traffic.Threshold.Count), PartsPerMillion: uint32(traffic.Threshold.PartsPerMillion)},
-		Priority:  traffic.Priority, Retention: traffic.Retention, MinFormat: traffic.MinFormat,
-		ContentType: traffic.Payload.GetContentType(), Subject: publication.Subject, IdempotencyKey: publication.IdempotencyKey,
-		Size: uint32(len(payload)), Digest: message.ComputeDigest(payload), Payload: payload,
-	}}, func(response *ledger.Response, err error) { done(a.convertStatus(response, err)) })
 }
 
 func (a *engineAPI) GetStatus(route load.Route, idText string, done func(checker.Observation, error)) {

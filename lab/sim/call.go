@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -27,7 +28,10 @@ const (
 	streamTimeout = 750 * time.Millisecond
 )
 
-var errUnanswered = errors.New("no gateway answered")
+var (
+	errUnanswered         = errors.New("no gateway answered")
+	errPreconditionFailed = errors.New("a precondition has failed")
+)
 
 // call is one request of a client, which fails over along its route. A slow attempt continues beside later ones.
 type call struct {
@@ -155,7 +159,11 @@ func (a *attempt) handleResponse(response *ledger.Response) {
 		a.failAttempt()
 	default:
 		c.finishCall()
-		c.handle(nil, &load.Rejection{IsMissing: response.Err.Code == ledger.NotFound || response.Err.Code == ledger.Gone, Detail: response.Err.Detail})
+		var err error = &load.Rejection{IsMissing: response.Err.Code == ledger.NotFound || response.Err.Code == ledger.Gone, Detail: response.Err.Detail}
+		if response.Err.Code == ledger.PreconditionFailed {
+			err = fmt.Errorf("%w: %w", errPreconditionFailed, err)
+		}
+		c.handle(nil, err)
 	}
 }
 
