@@ -20,7 +20,6 @@ var layers = [][]string{
 	{".", "relay", "internal/gateway"},
 	{"client"},
 	{"internal/node"},
-	{"internal/relay/gossip"},
 	{"internal/ledger"},
 	{"internal/relay"},
 	{"internal/device"},
