@@ -16,6 +16,39 @@ const (
 	skippedVersionCount = 1 << 20
 )
 
+// Devices confirm a message by its ID alone, so no ID may name two contents. A forced recovery, or a cold start from
+// old disks, can commit the tail of a deposed leader after its successor has used the same sequences. Each leader
+// therefore numbers its messages in an epoch of its own, counted up from the ledger's. See journal/message-epochs.md.
+const (
+	// skippedEpochCount separates a new ledger epoch from the message epochs of leaders whose elections are lost.
+	skippedEpochCount = 1 << epochRandomBits
+	// maxUnseenElectionCount bounds the elections that a deposed leader misses while it still receives receipts.
+	maxUnseenElectionCount = 16
+)
+
+func (m machine) ApplyElection() {
+	if m.state.isUpgraded() && m.state.hasEpoch() {
+		m.state.History.ElectionCount++
+	}
+}
+
+// getMessageEpoch returns the epoch of the next message.
+func (s *state) getMessageEpoch() message.Epoch { return s.Epoch + s.History.ElectionCount }
+
+// isCurrentEpoch reports whether a leader since the last resumption may have used epoch for messages.
+func (s *state) isCurrentEpoch(epoch message.Epoch) bool {
+	return s.Epoch <= epoch && epoch <= s.getMessageEpoch()+maxUnseenElectionCount
+}
+
+// getEpochAfter returns an epoch above lost and the message epochs that follow it, with the low bits of random.
+func (s *state) getEpochAfter(lost, random message.Epoch) message.Epoch {
+	const randomMask = 1<<epochRandomBits - 1
+	if s.isUpgraded() {
+		lost += skippedEpochCount
+	}
+	return (lost | randomMask) + 1 + random&randomMask
+}
+
 // applyResumption records that committed entries may be missing, so that the history needs a new epoch.
 func (s *state) applyResumption(resumption consensus.Resumption) {
 	s.NeedsEpoch = true
@@ -35,6 +68,9 @@ func (s *state) beginEpoch(proposed message.Epoch, recoveryCaller string) {
 		return
 	}
 	s.recordInheritance()
+	if last := s.getMessageEpoch(); s.isUpgraded() && last != 0 && proposed < last+skippedEpochCount {
+		proposed = s.getEpochAfter(last, proposed)
+	}
 	s.setEpoch(max(s.Epoch+1, proposed))
 	s.History.FirstEpoch, s.NeedsEpoch = cmp.Or(s.History.FirstEpoch, s.Epoch), false
 	if s.RecoveredVoters != nil {
@@ -48,7 +84,7 @@ func (s *state) beginEpoch(proposed message.Epoch, recoveryCaller string) {
 }
 
 func (s *state) setEpoch(epoch message.Epoch) {
-	s.Epoch = epoch
+	s.Epoch, s.History.ElectionCount = epoch, 0
 	s.recordEpoch()
 	// A robot may hold a later state from a history that is lost.
 	s.zones.State.Sent = nil

@@ -24,7 +24,7 @@ const (
 
 // history describes what the state inherited at its last resumption.
 type history struct {
-	// FirstEpoch is the first epoch of the state, and PreviousEpoch the one before the resumption.
+	// FirstEpoch is the first epoch of the state, and PreviousEpoch the last message epoch before the resumption.
 	FirstEpoch, PreviousEpoch message.Epoch
 	// InheritedHeads has the head of each site's feed. It is replaced, never modified.
 	InheritedHeads map[string]feed.Position
@@ -36,12 +36,14 @@ type history struct {
 	// through VoidNumber cannot clear a zone, because a lost one may supersede them.
 	LossEpoch  message.Epoch
 	VoidNumber uint64
+	// ElectionCount is the number of elections since the epoch began.
+	ElectionCount message.Epoch `cbor:",omitempty"`
 }
 
 // recordInheritance precedes the first epoch after a resumption.
 func (s *state) recordInheritance() {
 	h := &s.History
-	h.PreviousEpoch, h.InheritedNumber, h.ResumedAt, h.EpochRaiseCount = s.Epoch, s.LastNumber, s.Stamp.Lower, 0
+	h.PreviousEpoch, h.InheritedNumber, h.ResumedAt, h.EpochRaiseCount = s.getMessageEpoch(), s.LastNumber, s.Stamp.Lower, 0
 	h.InheritedHeads = map[string]feed.Position{}
 	for _, target := range s.sites {
 		h.InheritedHeads[target.name] = target.feed.Head()
@@ -82,9 +84,8 @@ func (s *state) applyLostEpoch(epoch message.Epoch) {
 		return
 	}
 	if epoch > s.Epoch {
-		const randomMask = 1<<epochRandomBits - 1
 		s.History.EpochRaiseCount++
-		s.setEpoch((epoch | randomMask) + 1 + s.Epoch&randomMask)
+		s.setEpoch(s.getEpochAfter(epoch, s.Epoch))
 	}
 	s.voidInheritance()
 }
@@ -127,6 +128,9 @@ type epochClaim struct {
 // Raising the epoch needs two, because it restarts the site's feeds on every relay and cannot be undone.
 func (r *Replica) checkWitnessedMessage(now monotonic.Time, id message.ID, home *site, members memberset.Set) {
 	s, lostEpoch := r.state, id.Serial.Epoch
+	if s.isCurrentEpoch(lostEpoch) {
+		return
+	}
 	if lostEpoch > s.Epoch && id.Sender.Site() == s.siteName {
 		if lostEpoch = r.leadership.corroborateEpoch(lostEpoch, home.name, members); lostEpoch <= s.Epoch || !s.isUnaccounted(lostEpoch) {
 			lostEpoch = s.Epoch - 1 // An earlier epoch voids the inheritance without a raise.

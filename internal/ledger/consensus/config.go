@@ -66,6 +66,9 @@ type StateMachine interface {
 	// boot included) or a forced recovery. It precedes every later proposal, and
 	// the leader applies it before IsLeader becomes true.
 	ApplyResumption(now monotonic.Time, index uint64, resumption Resumption)
+	// ApplyElection applies the first entry of a term. The leader commits it
+	// before IsLeader becomes true, so every later leader has applied it too.
+	ApplyElection()
 	// Snapshot captures the applied state. A job calls write, concurrently with later calls of Apply.
 	Snapshot() (write func(io.Writer) error)
 	// PrepareRestore returns the function for one job that decodes a snapshot.

@@ -1,0 +1,3 @@
+package consensus
+
+func (m *testMachine) ApplyElection() {}

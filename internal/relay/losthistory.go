@@ -1,0 +1,82 @@
+package relay
+
+import (
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/wire"
+	"github.com/kernwick/kernwick/internal/model/zonestate"
+)
+
+// divergence describes a device whose position is a message that the ledger has lost. The resumed history can have
+// messages before that position which the lost one never committed. The device would ignore their offers, so it
+// gets a gap with their sequences in a later epoch, in which no message has those sequences.
+type divergence struct {
+	position message.Serial
+	// bypassed has the messages for the device of the last epoch before position. Earlier epochs are common to both histories.
+	bypassed []message.Serial
+	gapEpoch message.Epoch
+}
+
+// findDivergence returns nil unless position is in a lost epoch and follows a message that targets member.
+func (c *cursor) findDivergence(position message.Serial, member memberset.Index) *divergence {
+	if c.stream == nil || c.stream.origin == nil {
+		return nil
+	}
+	base := &c.stream.origin.feed.Base
+	if position.Epoch >= base.Epoch || !position.After(base.FindLastPurged(c.sender, member)) {
+		return nil
+	}
+	found := &divergence{position: position, gapEpoch: base.Epoch}
+	later := c.stream.getEntriesAfter(message.Serial{Epoch: position.Epoch})
+	if len(later) > 0 {
+		if found.gapEpoch = later[0].serial.Epoch; found.gapEpoch == position.Epoch {
+			return nil
+		}
+	}
+	earlier := c.stream.entries[:len(c.stream.entries)-len(later)]
+	for _, candidate := range earlier {
+		if candidate.serial.Epoch == earlier[len(earlier)-1].serial.Epoch && candidate.record.Targets.Contains(member) {
+			found.bypassed = append(found.bypassed, candidate.serial)
+		}
+	}
+	if found.bypassed == nil {
+		return nil
+	}
+	return found
+}
+
+// findGap returns the gap for the bypassed messages that the device has not claimed. d may be nil.
+func (d *divergence) findGap(c *cursor) (gap wire.Gap, found bool) {
+	if d == nil || d.position != c.sent {
+		return gap, false
+	}
+	bypassed := d.bypassed
+	last, claimedThrough := bypassed[len(bypassed)-1], uint64(0)
+	for i := range c.claims {
+		if claim := &c.claims[i]; claim.Epoch == last.Epoch {
+			claimedThrough = max(claimedThrough, claim.Last)
+		}
+	}
+	first := slices.IndexFunc(bypassed, func(serial message.Serial) bool { return serial.Sequence > claimedThrough })
+	if first < 0 {
+		return gap, false
+	}
+	return wire.Gap{
+		Previous: c.sent, Sender: c.sender, Epoch: d.gapEpoch, First: bypassed[first].Sequence, Last: last.Sequence, Reason: wire.GapExpired,
+	}, true
+}
+
+func (d *divergence) hasGap(c *cursor) bool {
+	_, found := d.findGap(c)
+	return found
+}
+
+// holdsOutdatedZoneState reports whether the device's zone state precedes the ledger's epoch. Each epoch begins
+// with a new state for every subscriber, so this lasts only if the ledger has lost the device's subscription.
+func (s *Session) holdsOutdatedZoneState() bool {
+	site := s.server.config.Site
+	progress, own := s.cursors[zonestate.GetStateSender(site)], s.server.origins[site]
+	return progress != nil && own != nil && progress.resolved.Epoch != 0 && progress.resolved.Epoch < own.feed.Base.Epoch
+}
