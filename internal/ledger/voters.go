@@ -132,12 +132,16 @@ func (r *Replica) listVoterHealth(now monotonic.Time) (voters []VoterHealth) {
 	return voters
 }
 
-// checkVoterRemoval refuses to remove a running voter while fewer than a majority of the staying voters have all that it may have.
 func (r *Replica) checkVoterRemoval(now monotonic.Time, name string) *Error {
+	return CheckVoterRemoval(r.config.Site, r.listVoterHealth(now), name)
+}
+
+// CheckVoterRemoval refuses to remove a running voter of site while fewer than a majority of the staying voters have all that it may have.
+func CheckVoterRemoval(site string, voters []VoterHealth, name string) *Error {
 	var isSource bool
 	var stayingCount, completeCount int
 	var incomplete *VoterHealth
-	for _, voter := range r.listVoterHealth(now) {
+	for _, voter := range voters {
 		if !voter.Leaving {
 			stayingCount++
 		}
@@ -153,7 +157,7 @@ func (r *Replica) checkVoterRemoval(now monotonic.Time, name string) *Error {
 	}
 	if isSource && incomplete != nil && completeCount <= stayingCount/2 {
 		return errorf(Conflict, "name", "removing %q could lose messages of site %s, because voter %s is catching up and lacks %d bytes of payloads; try again when it is active",
-			name, r.config.Site, incomplete.Name, incomplete.MissingBytes)
+			name, site, incomplete.Name, incomplete.MissingBytes)
 	}
 	return nil
 }

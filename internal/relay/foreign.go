@@ -1,16 +1,52 @@
 package relay
 
-import "github.com/kernwick/kernwick/internal/model/message"
+import (
+	"slices"
 
-// isForeignPosition reports whether resolved, from an Attach, is a retained message that does not target the
+	"github.com/kernwick/kernwick/internal/model/message"
+)
+
+// checkInbox reports whether the device's inbox was another node's, given the positions of its Attach. It keeps
+// those that are beyond this relay's feeds. Checking them again before the device is current prevents an adoption.
+func (s *Session) checkInbox(positions []message.ID) (isForeign bool) {
+	if slices.ContainsFunc(positions, s.isForeignPosition) {
+		s.hasForeignInbox = true
+		for _, progress := range s.cursorList {
+			progress.claims = nil
+		}
+	}
+	s.uncheckedPositions = nil
+	for _, position := range positions {
+		if !s.hasForeignInbox && s.isBeyondFeed(position) {
+			s.uncheckedPositions = append(s.uncheckedPositions, position)
+		}
+	}
+	return s.hasForeignInbox
+}
+
+func (s *Session) isBeyondFeed(position message.ID) bool {
+	known := s.server.streams[position.Sender]
+	if known == nil || known.origin == nil {
+		return position.Serial.Sequence > 0
+	}
+	return position.Serial.After(known.origin.feed.Base.FindLastPurged(position.Sender, s.member)) &&
+		(len(known.entries) == 0 || position.Serial.After(known.entries[len(known.entries)-1].serial))
+}
+
+// isForeignPosition reports whether resolved, from an Attach, is a message that does not target the
 // device. No relay offers it such a message, so its inbox was another node's, and none of its claims is true.
 func (s *Session) isForeignPosition(resolved message.ID) bool {
 	known := s.server.streams[resolved.Sender]
 	if known == nil {
 		return false
 	}
-	last := known.findEntry(resolved.Serial)
-	if last == nil || last.isExpired() || last.record.Targets.Contains(s.member) {
+	index, found := known.searchSerial(resolved.Serial)
+	if !found || known.entries[index].record.Targets.Contains(s.member) {
+		return false
+	}
+	// Once the message has expired, its claim is harmful only while it covers a retained one for the device.
+	isRetainedForDevice := func(earlier *entry) bool { return !earlier.isExpired() && earlier.record.Targets.Contains(s.member) }
+	if known.entries[index].isExpired() && !slices.ContainsFunc(known.entries[:index], isRetainedForDevice) {
 		return false
 	}
 	// A gap for purged messages may end with any earlier message.

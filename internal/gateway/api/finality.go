@@ -9,9 +9,9 @@ import (
 )
 
 // markFinal sets problem.Final if every copy of the request gets the error of failed.
-// The codes also cover a leader of a version that does not set IsRecorded.
+// The codes also cover a leader of a version that does not set IsRecorded, except for retention, whose limit is the leader's own.
 func markFinal(problem *client.Problem, failed *ledger.Response) *client.Problem {
-	problem.Final = failed.IsRecorded || failed.Err.Code == ledger.Invalid || failed.Err.Code == ledger.PreconditionFailed
+	problem.Final = failed.IsRecorded || failed.Err.Code == ledger.Invalid && failed.Err.Parameter != "retention" || failed.Err.Code == ledger.PreconditionFailed
 	return problem
 }
 

@@ -36,7 +36,34 @@ func (x *exchange) removeMember() error {
 	if x.query.err != nil {
 		return x.query.err
 	}
+	if err := x.checkBorrowingSites(removal.Name); err != nil {
+		return err
+	}
 	return x.changeMember(&ledger.Request{Remove: removal})
+}
+
+// checkBorrowingSites refuses the removal of a gateway on which another site's messages depend, which only that site's leader knows.
+// A site that does not answer prevents nothing, because a stolen gateway must be removable during an outage.
+func (x *exchange) checkBorrowingSites(name string) error {
+	home, index, err := x.resolveMember()
+	if err != nil {
+		return err
+	}
+	for _, site := range x.gateway.GetRosters() {
+		if site.Site == home || !slices.Contains(site.Voters, roster.Voter{Site: home, Index: index}) {
+			continue
+		}
+		response, err := x.callLedger(site.Site, &ledger.Request{Health: &ledger.HealthQuery{}}, ledgerTimeout)
+		if isUnavailable(err) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		if refusal := ledger.CheckVoterRemoval(site.Site, response.Health.Voters, name); refusal != nil {
+			return x.convertLedgerError(refusal)
+		}
+	}
+	return nil
 }
 
 func (x *exchange) immobilizeMember() error {

@@ -1,0 +1,64 @@
+package api
+
+import (
+	"context"
+	"crypto/ed25519"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/kernwick/kernwick/internal/gateway/token"
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/roster"
+	"github.com/kernwick/kernwick/internal/node/config"
+	"github.com/kernwick/kernwick/internal/node/engine"
+)
+
+// lendingGateway belongs to s00, whose member "lent" votes in s01.
+type lendingGateway struct {
+	Gateway
+	borrowerResponse ledger.Response
+	isRemoved        bool
+}
+
+func (*lendingGateway) GetHealth() engine.Health { return engine.Health{} }
+
+func (*lendingGateway) GetRosters() []*roster.Roster {
+	return []*roster.Roster{{Site: "s00", Members: []roster.Member{{Name: "lent"}}}, {Site: "s01", Voters: []roster.Voter{{Site: "s00"}}}}
+}
+
+func (g *lendingGateway) Call(_ context.Context, site string, request *ledger.Request, handle func(*ledger.Response) bool) error {
+	if g.isRemoved = g.isRemoved || request.Remove != nil; site == "s01" {
+		handle(&g.borrowerResponse)
+	} else {
+		handle(&ledger.Response{Member: &ledger.Member{}})
+	}
+	return nil
+}
+
+func TestBorrowedVoterStaysWhileAnotherSiteNeedsItsPayloads(t *testing.T) {
+	describeVoters := func(isRecovering bool) ledger.Response {
+		return ledger.Response{Health: &ledger.Health{Voters: []ledger.VoterHealth{
+			{Name: "lent", Reachable: true}, {Name: "own", Reachable: true}, {Name: "wiped", Reachable: true, Recovering: isRecovering},
+		}}}
+	}
+	for name, test := range map[string]struct {
+		response       ledger.Response
+		expectedStatus int
+	}{
+		"missing payloads": {describeVoters(true), http.StatusConflict},
+		"complete voters":  {describeVoters(false), http.StatusOK},
+		"no quorum":        {ledger.Response{Err: &ledger.Error{Code: ledger.Unavailable}}, http.StatusOK},
+	} {
+		authority, gateway := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), &lendingGateway{borrowerResponse: test.response}
+		credentials := identity.Credentials{Authority: authority.Public().(ed25519.PublicKey), Certificate: identity.Certificate{Site: "s00"}}
+		request, recorder := httptest.NewRequestWithContext(t.Context(), http.MethodDelete, "/v1/members/lent", nil), httptest.NewRecorder()
+		request.Header.Set("Authorization", "Bearer "+token.Issue(authority, token.Claims{ID: "1", Name: "test", Actions: []token.Action{token.Admin}}))
+		newServer(gateway, &config.Node{Credentials: credentials}, slog.Default()).buildHandler().ServeHTTP(recorder, request)
+		if recorder.Code != test.expectedStatus || gateway.isRemoved != (test.expectedStatus == http.StatusOK) {
+			t.Errorf("%s: status is %d and isRemoved %t, expected status %d: %s", name, recorder.Code, gateway.isRemoved, test.expectedStatus, recorder.Body)
+		}
+	}
+}

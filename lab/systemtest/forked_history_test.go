@@ -1,0 +1,96 @@
+package systemtest
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/device/inbox"
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/model/roster"
+	"github.com/kernwick/kernwick/lab/scenario"
+)
+
+func TestReceiptFromALostHistoryDoesNotConfirmTheRecoveredTail(t *testing.T) {
+	t.Parallel()
+	for _, isForced := range []bool{true, false} {
+		for _, lostCount := range []int{1, 3} {
+			t.Run(fmt.Sprintf("forced=%t lost=%d", isForced, lostCount), func(t *testing.T) {
+				t.Parallel()
+				f := startFleet(t, fleetOptions{})
+				first := f.requireConfirmedWithin(time.Second, ledger.Publish{})
+				deposed := f.findLeader("s00")
+				successors := excludeNames(f.listNodes("s00-gateway"), deposed)
+				startRobot := f.injectFault(scenario.ActionKill, robot3)
+				f.cutPaths([]string{deposed}, excludeNames(f.listNodes(""), deposed))
+				f.faultCounts[deposed]++
+				uncommitted := f.buildPublish(ledger.Publish{IdempotencyKey: "tail"})
+				if response := f.tryCall(deposed, "s00", ledger.Request{Publish: uncommitted}, time.Second); response != nil && response.Err == nil {
+					t.Fatalf("the isolated leader accepted %s", response.Status.ID)
+				}
+				lost := f.publishMany(lostCount, ledger.Publish{})
+				f.waitUntilDelivered(settleTimeout, lost[lostCount-1], robot1, robot2)
+				restartRobot := f.cutPower(robot2)
+				startEmpty := f.injectFault(scenario.ActionWipe, successors...)
+				f.SetFilter(nil)
+				f.faultCounts[deposed]--
+				if isForced {
+					f.Run(3 * time.Second)
+					f.mustCall("s00", ledger.Request{Recover: &ledger.Recover{}})
+				} else {
+					startEmpty()
+				}
+				tail, next := f.publishMessage(*uncommitted), f.publishMessage(ledger.Publish{})
+				if slices.Contains(lost, tail) || tail.Serial.Epoch != first.Serial.Epoch {
+					t.Errorf("the recovered message has ID %s, expected the epoch of %s and none of %v", tail, first, lost)
+				}
+				startRobot()
+				restartRobot()
+				f.waitUntilComplete(settleTimeout, next)
+				f.Run(settleTimeout)
+				f.requirePeerState(tail, robot1, ledger.PeerPending, ledger.ReasonNone)
+				f.requirePeerState(tail, robot2, ledger.PeerPending, ledger.ReasonNone)
+				f.requirePeerState(tail, robot3, ledger.PeerDelivered, ledger.ReasonNone)
+				f.requireLog(slices.Concat(formatIDs(first), formatIDs(lost...), []string{formatGap(2, 2, inbox.GapExpired), next.String()}), robot1, robot2)
+				f.requireLog(formatIDs(first, tail, next), robot3)
+			})
+		}
+	}
+}
+
+func TestLostMessagesOfALaterLeaderCauseNoGapForReceivedMessages(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{})
+	first := f.requireConfirmedWithin(time.Second, ledger.Publish{})
+	deposed := f.findLeader("s00")
+	restart := f.injectFault(scenario.ActionKill, deposed)
+	lost := f.requireConfirmedWithin(settleTimeout, ledger.Publish{})
+	f.injectFault(scenario.ActionWipe, excludeNames(f.listNodes("s00-gateway"), deposed)...)
+	restart()
+	f.Run(settleTimeout)
+	f.mustCall("s00", ledger.Request{Recover: &ledger.Recover{}})
+	next := f.requireConfirmedWithin(settleTimeout, ledger.Publish{})
+	f.Run(time.Second)
+	f.requireLog(formatIDs(first, lost, next), robot1, robot2, robot3)
+}
+
+func TestZoneStateFromALostHistoryIsNotCurrent(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{})
+	declareZoneState := func() {
+		settings := roster.Settings{RobotClasses: []string{"robot"}, Classes: map[string]roster.ClassSettings{"robot": {ZoneState: true}}}
+		f.mustCall("s00", ledger.Request{SetSettings: &ledger.SetSettings{Settings: settings}})
+		f.waitUntil(settleTimeout, "the robot is current", func() bool { return f.readDeviceZones(robot1).ValidFor > 0 })
+	}
+	declareZoneState()
+	f.injectFault(scenario.ActionWipe, f.listNodes("s00-gateway")...)()
+	f.Run(2 * settleTimeout)
+	if zones := f.readDeviceZones(robot1); zones.ValidFor > 0 && len(zones.State.Closed) == 0 {
+		t.Fatalf("the robot is current without the closures of the recovery: %+v", zones)
+	}
+	declareZoneState()
+	if zones := f.readDeviceZones(robot1); len(zones.State.Closed) == 0 {
+		t.Errorf("the robot lacks the closures of the recovery: %+v", zones)
+	}
+}
