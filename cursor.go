@@ -16,7 +16,7 @@ import (
 type ID struct {
 	// Sender names the stream, as SITE/NAME.
 	Sender string
-	// Epoch increases when the sender's site restarts its ledger. Order is by Epoch, then by Sequence.
+	// Epoch increases when the ledger of the sender's site restarts or changes its leader. Order is by Epoch, then by Sequence.
 	Epoch uint64
 	// Sequence counts all messages of the sender, including those that target other devices.
 	Sequence uint64

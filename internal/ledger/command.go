@@ -37,6 +37,8 @@ type command struct {
 	// Upgrade has the first settings of a ledger that an earlier release created.
 	Upgrade   *roster.Settings `cbor:"50,keyasint,omitempty"`
 	Duplicate *duplicateChange `cbor:"51,keyasint,omitempty"`
+	// Rejection accompanies a publish that exceeds the leader's limits.
+	Rejection *Error `cbor:"70,keyasint,omitempty"`
 }
 
 // stamp is the leader's view at the instant at which it proposed a command. clock.go explains the two times.
@@ -99,6 +101,8 @@ func (s *state) applyCommand(c *command) (outcome result) {
 		s.applyFreeze(c.Freeze)
 	case c.LostEpoch != 0:
 		s.applyLostEpoch(c.LostEpoch)
+	case c.Request != nil && c.Rejection != nil:
+		outcome = s.applyRejection(c.Request, c.Rejection)
 	case c.Request != nil:
 		outcome = s.applyRequestOnce(c.Request, c.Capacity, c.FullSites)
 	}

@@ -111,7 +111,7 @@ func (s *state) acceptMessage(request *Publish, targets []SiteTargets, key idemp
 		targets = slices.Insert(targets, 0, SiteTargets{Site: s.siteName})
 	}
 	builder := s.newEntryBuilder(&message.Header{
-		ID:       message.ID{Sender: origin.name, Serial: message.Serial{Epoch: s.Epoch, Sequence: origin.lastSequence}},
+		ID:       message.ID{Sender: origin.name, Serial: message.Serial{Epoch: s.getMessageEpoch(), Sequence: origin.lastSequence}},
 		Priority: request.Priority, MinFormat: request.MinFormat, Size: request.Size, Digest: request.Digest,
 		ContentType: request.ContentType, Subject: request.Subject, Attributes: request.Attributes,
 	}, len(targets))

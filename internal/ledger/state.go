@@ -164,7 +164,7 @@ func (s *state) findEntry(id message.ID) (*entry, *Error) {
 		if found && origin.entries[position].getSerial() == id.Serial {
 			return origin.entries[position], nil
 		}
-		if !found && id.Serial.Sequence > 0 && id.Serial.Sequence <= origin.lastSequence && id.Serial.Epoch <= s.Epoch {
+		if !found && id.Serial.Sequence > 0 && id.Serial.Sequence <= origin.lastSequence && id.Serial.Epoch <= s.getMessageEpoch() {
 			return nil, newGoneError(id)
 		}
 	}

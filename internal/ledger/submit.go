@@ -107,12 +107,14 @@ func (r *Replica) readLinearizably(now monotonic.Time, fail func(*Error), read f
 
 func (r *Replica) submitMutation(now monotonic.Time, request *Request, c *call) *Error {
 	prepared, err := prepareMutation(request, r.config.Site, &r.config.Limits)
-	if err != nil {
+	if err != nil && !r.isRejectedByOwnLimits(prepared) {
 		return err
 	}
 	propose := r.proposeCommand
 	proposed := command{Request: prepared}
 	switch {
+	case err != nil:
+		proposed.Rejection, err = err, nil
 	case prepared.Publish != nil:
 		if _, err = r.state.parseSelection(prepared.Publish.To, prepared.Publish.Require); err == nil {
 			return r.submitPublish(now, prepared, c)

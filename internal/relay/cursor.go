@@ -49,6 +49,8 @@ type cursor struct {
 	next *entry
 	// purged is the last purged message that targeted the device.
 	purged message.Serial
+	// divergence is nil unless the device has a message that the ledger has lost.
+	divergence *divergence
 	// unresolved has the serials of the offers and gaps after resolved.
 	unresolved  queue.Queue[message.Serial]
 	queuedClass link.Class
@@ -83,7 +85,7 @@ func (c *cursor) isSendable() bool {
 	if c.isFetchingBacklog() {
 		limit = maxDeferredOffers
 	}
-	return (c.next != nil || c.purged.After(c.sent)) && c.unresolved.Len() < limit
+	return (c.next != nil || c.purged.After(c.sent) || c.divergence.hasGap(c)) && c.unresolved.Len() < limit
 }
 
 // isFetchingBacklog reports whether an old message that was offered without its payload is unresolved.
@@ -97,6 +99,7 @@ func (e *entry) isBacklog(now monotonic.Time) bool {
 // restartAfter restarts delivery after from.
 func (c *cursor) restartAfter(from message.Serial, member memberset.Index) {
 	c.sent, c.unresolved = from, queue.Queue[message.Serial]{}
+	c.divergence = c.findDivergence(from, member)
 	c.latest, c.latestSafety, c.latestUrgent, c.latestNarrow = message.Serial{}, message.Serial{}, message.Serial{}, message.Serial{}
 	c.unsentSafetyCount, c.deferred, c.deferredBacklog = 0, nil, message.Serial{}
 	if c.stream != nil && c.stream.targeted.Contains(member) {

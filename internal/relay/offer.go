@@ -194,6 +194,9 @@ func (s *Session) withdrawMessage(progress *cursor, serial message.Serial) bool 
 
 // findGap returns the gap that comes next in place of an offer, if there is one.
 func (s *Session) findGap(progress *cursor) (wire.Gap, bool) {
+	if gap, found := progress.divergence.findGap(progress); found {
+		return gap, true
+	}
 	gap := wire.Gap{Previous: progress.sent, Sender: progress.sender, Reason: wire.GapExpired}
 	if last, found := progress.findPurgedRange(); found {
 		gap.Epoch, gap.First, gap.Last = last.Epoch, progress.sent.Sequence+1, last.Sequence

@@ -59,6 +59,8 @@ type Session struct {
 	cancelRegistration   func()
 	// hasForeignInbox makes the session ignore the device, which thus stays unreachable and unregistered.
 	hasForeignInbox bool
+	// uncheckedPositions are those of the Attach that the relay's feeds have not reached.
+	uncheckedPositions []message.ID
 	// isRegistering limits a device to one request in the ledger at a time.
 	isRegistering bool
 	// parts holds the arguments of Connection.Send, which would otherwise be allocated for each offer.
@@ -124,7 +126,7 @@ func (s *Session) SetStorageFailed(isFailed bool) {
 
 // GetCurrentAt returns the last time at which the device had every committed safety message that targets it, or 0.
 func (s *Session) GetCurrentAt() monotonic.Time {
-	if !s.isAttached() || s.lacksWithheldMessage() {
+	if !s.isAttached() || s.lacksWithheldMessage() || s.holdsOutdatedZoneState() || s.checkInbox(s.uncheckedPositions) {
 		return 0
 	}
 	currentAt := s.server.currentAt
@@ -138,7 +140,7 @@ func (s *Session) isAttached() bool { return s.server.findAttached(s.member) == 
 
 func (s *Session) handleAttach(now monotonic.Time, attach wire.Attach) {
 	isRepeated := s.isAttached()
-	if s.hasForeignInbox = !isRepeated && slices.ContainsFunc(attach.Resolved, s.isForeignPosition); s.hasForeignInbox {
+	if !isRepeated && s.checkInbox(attach.Resolved) {
 		return
 	}
 	s.uploads.CancelAll()

@@ -217,6 +217,8 @@ func (g *Group) applyEntry(now monotonic.Time, entry *pb.Entry) {
 	case len(entry.GetData()) > 0:
 		g.completeProposal(now, len(entry.GetData()))
 		g.config.StateMachine.Apply(now, entry.GetIndex(), entry.GetData())
+	default:
+		g.config.StateMachine.ApplyElection()
 	}
 }
 

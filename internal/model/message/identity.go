@@ -54,7 +54,8 @@ func (s Sender) Site() string {
 func ReadSender(reader *codec.Reader) Sender { return Sender(reader.Text(MaxSenderLength)) }
 
 // Epoch identifies one uninterrupted history of a site's ledger. Each cold
-// start and forced recovery begins a higher epoch with random low bits.
+// start and forced recovery begins a higher epoch with random low bits. The
+// epoch of a message is that epoch plus the number of elections since it began.
 type Epoch uint64
 
 // Serial orders the messages of one sender: by epoch, then by sequence. The
