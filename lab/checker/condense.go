@@ -39,7 +39,7 @@ func NewCondenser(s *scenario.Scenario, plan *scenario.Plan, voters [][]int) *Co
 		nodeEvents: make([][]int, len(s.Nodes)), siteEvents: make([][]int, len(s.Sites)), ledgerEvents: make([][]int, len(s.Sites)),
 	}
 	for index, event := range plan.Faults {
-		if event.Action == scenario.ActionMove || event.Action == scenario.ActionClockSkew {
+		if event.Action.LeavesNodeHealthy() {
 			continue
 		}
 		nodes := slices.Clone(event.Nodes)

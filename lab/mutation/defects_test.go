@@ -14,14 +14,29 @@ type defect struct {
 	// scenario names a file in testdata. The checker must report expectedRule for at least one of its seeds.
 	scenario     string
 	expectedRule checker.Rule
+	// isOnlyRule means that the run must break no other rule.
+	isOnlyRule bool
 }
 
 // scenarioSeeds has the seeds with which each scenario runs.
 var scenarioSeeds = map[string][]int{
-	"devices.yaml": {1}, "zones.yaml": {1, 2, 3}, "voters.yaml": {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20},
+	"delay.yaml": {1}, "devices.yaml": {1}, "gossip.yaml": {1}, "zones.yaml": {1, 2, 3},
+	"voters.yaml": {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20},
 }
 
 var defects = []defect{
+	{
+		name: "election starts late", scenario: "delay.yaml", expectedRule: checker.RuleHealthyDelay, isOnlyRule: true,
+		replacements: []replacement{{"internal/ledger/consensus/election.go", "state.deadline = state.leaderHeardAt.Add(", "state.deadline = state.leaderHeardAt.Add(3*time.Second + "}},
+	},
+	{
+		name: "leaf grants a quarter of its rate", scenario: "delay.yaml", expectedRule: checker.RuleHealthyDelay, isOnlyRule: true,
+		replacements: []replacement{{"internal/transport/credit/leaf.go", "getPoolRate(bytesPerSecond)", "getPoolRate(bytesPerSecond / 4)"}},
+	},
+	{
+		name: "routes of neighbors are ignored", scenario: "gossip.yaml", expectedRule: checker.RuleNeverConfirmed,
+		replacements: []replacement{{"internal/relay/gossip/routes.go", "other.isAnnounced &&", "false &&"}},
+	},
 	{
 		name: "reopened zone is clear", scenario: "zones.yaml", expectedRule: checker.RuleOpenZoneClear,
 		replacements: []replacement{{"internal/ledger/zone_clearance.go", "Cause: CauseOpen,", "Clear: z != nil,"}},

@@ -96,7 +96,7 @@ func TestCheckerReportsPlantedDefect(t *testing.T) {
 			for _, seed := range scenarioSeeds[planted.scenario] {
 				result := runSimulation(t, binaryPath, planted.scenario, seed)
 				t.Logf("seed %d: violations %v, failures %.200q", seed, result.ViolationsByRule, result.Failures)
-				if !result.Passed && result.ViolationsByRule[planted.expectedRule] > 0 {
+				if !result.Passed && result.ViolationsByRule[planted.expectedRule] > 0 && (!planted.isOnlyRule || len(result.ViolationsByRule) == 1) {
 					return
 				}
 			}
