@@ -21,7 +21,23 @@ const (
 	minBulkBytesPerSecond = 500_000
 	// unpacedPayloadBytes exempts the start of each payload to a leaf, and so all of a small one.
 	unpacedPayloadBytes = 16 << 10
+	// promotedQueueDelay and backlogQueueDelay make the windows of other relays yield too.
+	promotedQueueDelay = 12 * time.Millisecond
+	backlogQueueDelay  = promotedQueueDelay / 3
+	// maxPatchSample keeps a throttled link from dominating patchQueueDelay.
+	maxPatchSample = 100 * time.Millisecond
 )
+
+// bulkLimits is the state that the links of an endpoint share, because they share a radio.
+type bulkLimits struct {
+	// limitedUntil is safetyMemory after the last safety data to a leaf.
+	limitedUntil monotonic.Time
+	// exhaustedResumeAt is the last turn that was given to a patch with an exhausted window.
+	exhaustedResumeAt monotonic.Time
+	// patchQueueDelay is the moving average of the queue delay on links with a patch whose window can shrink.
+	// Each sample of a more urgent link reduces it, so it vanishes when no such patch is left.
+	patchQueueDelay time.Duration
+}
 
 func newBulkPacer(now monotonic.Time, bytesPerSecond, packetBytes int64) credit.Bucket {
 	return credit.NewBucket(now, max(bytesPerSecond/leafBulkDivisor, minBulkBytesPerSecond), max(scaleRate(bytesPerSecond, pacingBurst), 2*packetBytes))
@@ -30,14 +46,25 @@ func newBulkPacer(now monotonic.Time, bytesPerSecond, packetBytes int64) credit.
 // IsWindowLimited reports whether the path has room for so much catch-up data that a loss would exhaust the granted window.
 func (l *Link) IsWindowLimited() bool { return l.delayWindow.Size() >= l.allowance.Grant.Window/2 }
 
-func (l *Link) getUrgency(now monotonic.Time) recovery.Urgency {
-	switch {
-	case l.lanes[Promoted].isAwake:
-		return recovery.BeforeClosure
-	case l.hasLeaf() && now >= l.endpoint.bulkLimitedUntil:
-		return recovery.WithoutClosures
+// adjustDelayWindow ranks the links of a relay: data that a closure waits for, then backlogs, then patches.
+// The first two ignore the part of the queue that patches cause.
+func (l *Link) adjustDelayWindow(now monotonic.Time, sample time.Duration, ackedBytes int64) {
+	limits, isPromoted := &l.endpoint.bulk, l.lanes[Promoted].isAwake
+	urgency := recovery.Urgency{OpensFast: l.hasLeaf() && now >= limits.limitedUntil && !isPromoted}
+	if isPromoted {
+		urgency.ExtraQueueDelay = promotedQueueDelay
+	} else if l.delayWindow.CarriesBacklog {
+		urgency.ExtraQueueDelay = backlogQueueDelay
 	}
-	return recovery.BesideClosures
+	switch {
+	case !l.hasLeaf():
+	case urgency.ExtraQueueDelay > 0:
+		urgency.ExtraQueueDelay += limits.patchQueueDelay
+		limits.patchQueueDelay -= limits.patchQueueDelay / 128
+	case l.delayWindow.CanShrink():
+		limits.patchQueueDelay += (min(sample-l.rtt.Base(), maxPatchSample) - limits.patchQueueDelay) / 16
+	}
+	l.delayWindow.Adjust(now, sample, &l.rtt, ackedBytes, urgency)
 }
 
 // admitBulk reports whether a bulk packet of cost may be sent, and arranges for another attempt if not.
@@ -53,13 +80,30 @@ func (l *Link) admitBulk(now monotonic.Time, cost int64) bool {
 
 // chargeBulkLimits is called for each packet with data. It exempts messages and small payloads, with which a returning device catches up.
 func (l *Link) chargeBulkLimits(now monotonic.Time, packet *sentPacket) {
-	switch e, cost := l.endpoint, int64(packet.cost); {
+	e, cost, isChunk := l.endpoint, int64(packet.cost), packet.kinds.Has(frame.Chunk)
+	switch {
 	case packet.class == Safety && l.hasLeaf():
-		e.bulkLimitedUntil = now.Add(safetyMemory)
-	case packet.class != Bulk || !packet.kinds.Has(frame.Chunk) || now >= e.bulkLimitedUntil:
-	case !l.hasLeaf():
+		e.bulk.limitedUntil = now.Add(safetyMemory)
+	case packet.class != Bulk:
+	case l.hasLeaf():
+		if l.delayWindow.CarriesBacklog = !isChunk || packet.chunk.offset < unpacedPayloadBytes; !l.delayWindow.CarriesBacklog {
+			l.chargePatchPacket(now, cost)
+		}
+	case isChunk && now < e.bulk.limitedUntil:
 		e.egress.Take(now, (relayBulkDivisor-1)*cost)
-	case packet.chunk.offset >= unpacedPayloadBytes:
+	}
+}
+
+// chargePatchPacket paces a large payload to a leaf. One datagram per round trip on each of many links still overloads
+// a radio, and no window could then yield to a backlog. So the links with exhausted windows share minBulkBytesPerSecond.
+func (l *Link) chargePatchPacket(now monotonic.Time, cost int64) {
+	e := l.endpoint
+	if now < e.bulk.limitedUntil {
 		l.bulkPacer.Take(now, cost)
+	}
+	if l.delayWindow.IsExhausted() {
+		e.bulk.exhaustedResumeAt = max(e.bulk.exhaustedResumeAt, now).Add(time.Duration(cost) * time.Second / minBulkBytesPerSecond)
+		l.bulkResumeAt = e.bulk.exhaustedResumeAt
+		l.delayWindow.KeepActive(l.bulkResumeAt)
 	}
 }

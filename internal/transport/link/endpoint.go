@@ -50,8 +50,7 @@ type Endpoint struct {
 	outageTimer monotonic.PeriodicTimer
 	answered    answeredInitiators
 	egress      credit.Bucket
-	// bulkLimitedUntil is safetyMemory after the last packet with safety data.
-	bulkLimitedUntil monotonic.Time
+	bulk        bulkLimits
 	// dialError is the last failure of a handshake that this node started, until one succeeds.
 	dialError error
 	// certificateCheckAt and expiryLogAt are the earliest times of the next check and of the next warning.

@@ -103,7 +103,7 @@ func (l *Link) handleAck(now monotonic.Time, ack *frame.Acknowledgement) error {
 		sample := max(now.Sub(f.ackedSentAt)-ack.Delay, time.Microsecond)
 		l.rtt.AddSample(now, sample)
 		if delayLimitedBytes > 0 {
-			l.delayWindow.Adjust(now, sample, &l.rtt, delayLimitedBytes, l.getUrgency(now))
+			l.adjustDelayWindow(now, sample, delayLimitedBytes)
 		}
 	}
 	if largest+1 == f.ackedEnd {

@@ -7,9 +7,7 @@ import (
 )
 
 const (
-	targetQueueDelay = 5 * time.Millisecond
-	// promotedQueueDelay is added for data that a closure waits for, so that other links' windows yield to it.
-	promotedQueueDelay = 8 * time.Millisecond
+	targetQueueDelay   = 5 * time.Millisecond
 	maxJitterAllowance = 20 * time.Millisecond
 	// minRoundSampleCount is the least number of samples whose minimum can shrink the window.
 	minRoundSampleCount = 4
@@ -31,6 +29,10 @@ type DelayWindow struct {
 	isSlowStart         bool
 	activeAt, limitedAt monotonic.Time
 	round               delayRound
+	// isAboveTarget describes the latest sample.
+	isAboveTarget bool
+	// CarriesBacklog is set by the sender: its latest data was a message or a small payload, and not part of a patch.
+	CarriesBacklog bool
 }
 
 type delayRound struct {
@@ -64,6 +66,15 @@ func (w *DelayWindow) Admit(now monotonic.Time) bool {
 	return false
 }
 
+// IsExhausted reports whether the queue is too long although the window allows only one datagram.
+func (w *DelayWindow) IsExhausted() bool { return w.isAboveTarget && !w.CanShrink() }
+
+// CanShrink reports whether the window allows more than one datagram.
+func (w *DelayWindow) CanShrink() bool { return w.size >= 2*w.datagramBytes }
+
+// KeepActive prevents a restart of the window for a pause of the sender that lasts until resumeAt.
+func (w *DelayWindow) KeepActive(resumeAt monotonic.Time) { w.activeAt = resumeAt }
+
 // HandleSent adds a packet of size bytes.
 func (w *DelayWindow) HandleSent(size int64) { w.inFlight += size }
 
@@ -79,27 +90,21 @@ func (w *DelayWindow) HandleLost(size int64) {
 	w.round.lostCount++
 }
 
-// Urgency says how a window's data relates to closures.
-type Urgency uint8
-
-const (
-	// BesideClosures means that the node sends closures, which must find the queue short.
-	BesideClosures Urgency = iota
-	// WithoutClosures means that it has sent none lately. The window then opens faster.
-	WithoutClosures
-	// BeforeClosure means that a closure waits for the data.
-	BeforeClosure
-)
+// Urgency says how a window competes with those of other links.
+type Urgency struct {
+	// ExtraQueueDelay raises the target, so that other windows yield.
+	ExtraQueueDelay time.Duration
+	// OpensFast means that no closure needs the queue to be short during slow start.
+	OpensFast bool
+}
 
 // Adjust takes the round-trip sample of an acknowledgement that covered ackedBytes of this window.
 func (w *DelayWindow) Adjust(now monotonic.Time, sample time.Duration, rtt *RTT, ackedBytes int64, urgency Urgency) {
 	// Jitter looks like a queue. Its allowance is bounded, because a queue also causes jitter.
-	target := targetQueueDelay + w.transmissionTime + min(2*rtt.variation, maxJitterAllowance)
-	if urgency == BeforeClosure {
-		target += promotedQueueDelay
-	}
-	if queueDelay := sample - rtt.Base(); queueDelay < target && now.Sub(w.limitedAt) <= 2*sample+MaxAckDelay {
-		w.increaseWindow(ackedBytes, queueDelay < target/2 || w.isSlowStart && urgency == WithoutClosures)
+	target := targetQueueDelay + w.transmissionTime + min(2*rtt.variation, maxJitterAllowance) + urgency.ExtraQueueDelay
+	queueDelay := sample - rtt.Base()
+	if w.isAboveTarget = queueDelay >= target; !w.isAboveTarget && now.Sub(w.limitedAt) <= 2*sample+MaxAckDelay {
+		w.increaseWindow(ackedBytes, queueDelay < target/2 || w.isSlowStart && urgency.OpensFast)
 	}
 	if now.Add(-sample) < w.round.startedAt {
 		return // The packet was sent before the last change.
