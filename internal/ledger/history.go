@@ -193,3 +193,16 @@ func (r *Replica) isAwaitingWitnesses(now monotonic.Time) bool {
 	}
 	return hasInherited && hasUnregistered
 }
+
+// deferZonePublication reports whether the zones must not be published yet, and schedules their broadcast. They may
+// lack the closures of a lost history, and a robot that is still current from that history would move on them.
+func (s *state) deferZonePublication() bool {
+	witnessedAt := s.History.ResumedAt + lowerTime(witnessTimeout)
+	isDeferred := s.Stamp.Lower < witnessedAt && s.History.LossEpoch != s.Epoch
+	if isDeferred {
+		s.zones.NextBroadcastAt = witnessedAt
+	} else if s.zones.NextBroadcastAt == witnessedAt {
+		s.zones.NextBroadcastAt = s.Stamp.Lower
+	}
+	return isDeferred
+}
