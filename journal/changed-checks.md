@@ -21,7 +21,7 @@ promise check with commit `77f2f04`. Changes of paths, names and signatures are 
 
 ## A robot that restarts beside its clone
 
-One random run left such a robot unconfirmed for the 16 s until the run's end, although the clone had stopped. The excuse is right. The ledger sees an
+One random run left such a robot unconfirmed for 16 s after the clone had stopped. The excuse is right. The ledger sees an
 earlier start that is silent and a later one that runs, exactly as when the real robot is paused beside its copy. To confirm
 would be a false receipt in that case, so the robot must wait for another restart.
 

@@ -12,6 +12,8 @@ const (
 	cloneDetectionTime = 4 * time.Second
 	// cloneRecoveryTime is how long after the end of its clone a node still counts as unhealthy.
 	cloneRecoveryTime = 15 * time.Second
+	// cloneReplacementTime is added if the node restarts in that time: the ledger may not know which start was the original.
+	cloneReplacementTime = time.Minute
 )
 
 // extendClone adds the time for which the ledger goes on ignoring the real node. If that restarted
@@ -29,6 +31,8 @@ func extendClone(clone Fault, faults []Fault) *Fault {
 			nextStart = min(nextStart, restart.End)
 		}
 		clone.End = nextStart
+	} else if clone.End != Never && restarts.overlaps(Interval{clone.End, clone.End + cloneRecoveryTime}) {
+		clone.End += cloneReplacementTime
 	}
 	if clone.End != Never {
 		clone.End += cloneRecoveryTime

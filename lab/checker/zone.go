@@ -61,7 +61,7 @@ func (c *Checker) checkProgress(closure *Closure) {
 	if !slices.ContainsFunc(c.scenario.ListSiteNodes(planned.Site), func(node scenario.Node) bool {
 		_, mayBeInZone := c.locateNode(node.Index, planned.Zone, window)
 		return node.IsRobot() && mayBeInZone && !c.health.isHealthy(node.Index, planned.Site, window)
-	}) && !c.health.outages[planned.Site].overlaps(window) {
+	}) && !c.health.outages[planned.Site].overlaps(window) && c.health.hasRoute(c.plan.Senders[planned.Sender].Site, planned.Site, window) {
 		c.Violations.Add(RuleNeverClear, "%s was closed at %v and never clear, although its robots had no fault from %v to %v",
 			c.formatZone(planned.Destination), closure.Closing.Start, window.Start, end)
 	}

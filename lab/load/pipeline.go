@@ -24,6 +24,7 @@ type chain struct {
 	submissions []*submission
 	// windowSize bounds the length of submissions. It is 1 after a failure, and grows with each acceptance.
 	windowSize int
+	hasFailed  bool
 }
 
 type submission struct {
@@ -59,13 +60,14 @@ func (d *Driver) startChain(sender, windowSize int) {
 
 func (d *Driver) fillWindow(sender int) {
 	p := &d.pipelines[sender]
-	for current := p.chain; len(current.submissions) < min(len(p.queue), current.windowSize); {
+	for current := p.chain; !current.hasFailed && len(current.submissions) < min(len(p.queue), current.windowSize); {
 		record := p.queue[len(current.submissions)]
 		record.SentAt = min(record.SentAt, d.Clock.Now())
 		next := &submission{request: d.newRequest(record, d.getSenderRoute(sender))}
 		current.submissions = append(current.submissions, next)
 		current.publisher.Submit(d.buildPublication(record), func(answer checker.Observation, err error) {
 			next.isAnswered, next.answer, next.err = true, answer, err
+			current.hasFailed = current.hasFailed || err != nil
 			for d.phase == phaseLoad && p.chain == current && current.canFinishFirstPublish() {
 				d.finishFirstPublish(sender)
 			}
