@@ -12,8 +12,10 @@ import (
 const (
 	// sampleInterval is the period at which unreachable neighbors are replaced, and a surplus one is dropped.
 	sampleInterval = 3 * time.Second
-	// searchNeighborCount bounds the links of a search. So a site whose ledger is down makes few handshakes.
+	// searchNeighborCount is the number of links that a search keeps, so a site whose ledger is down makes few handshakes.
 	searchNeighborCount = 12
+	// Each unanswered dial adds one to the next round of a search, up to maxExtraDialCount.
+	maxExtraDialCount = 24
 	// A search replaces unanswered dials after minSearchInterval, or after its duration divided by searchBackoffDivisor.
 	minSearchInterval    = 200 * time.Millisecond
 	searchBackoffDivisor = 10
@@ -60,7 +62,11 @@ func (s *Sampler) ChooseNeighbors(now monotonic.Time, isSearching bool) []dial.T
 	if !s.sampleTimer.IsDue(now, interval) {
 		return s.neighbors
 	}
+	dialCount := len(s.neighbors)
 	s.neighbors = slices.DeleteFunc(s.neighbors, func(relay dial.Target) bool { return !s.isReachable(relay.Name) })
+	if isSearching {
+		count += min(dialCount-len(s.neighbors), maxExtraDialCount)
+	}
 	if s.rotationTimer.IsDue(now, sampleInterval) && len(s.neighbors) > s.neighborCount {
 		s.neighbors = slices.Delete(s.neighbors, 0, 1)
 	}
