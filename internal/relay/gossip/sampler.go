@@ -14,7 +14,7 @@ const (
 	sampleInterval = 3 * time.Second
 	// searchNeighborCount is the number of links that a search keeps, so a site whose ledger is down makes few handshakes.
 	searchNeighborCount = 12
-	// Each unanswered dial adds one to the next round of a search, up to maxExtraDialCount.
+	// Until a search has backed off, each unanswered dial adds one to its next round, up to maxExtraDialCount.
 	maxExtraDialCount = 24
 	// A search replaces unanswered dials after minSearchInterval, or after its duration divided by searchBackoffDivisor.
 	minSearchInterval    = 200 * time.Millisecond
@@ -64,7 +64,7 @@ func (s *Sampler) ChooseNeighbors(now monotonic.Time, isSearching bool) []dial.T
 	}
 	dialCount := len(s.neighbors)
 	s.neighbors = slices.DeleteFunc(s.neighbors, func(relay dial.Target) bool { return !s.isReachable(relay.Name) })
-	if isSearching {
+	if interval < sampleInterval {
 		count += min(dialCount-len(s.neighbors), maxExtraDialCount)
 	}
 	if s.rotationTimer.IsDue(now, sampleInterval) && len(s.neighbors) > s.neighborCount {
