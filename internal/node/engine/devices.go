@@ -7,7 +7,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/relay"
 	"github.com/kernwick/kernwick/internal/relay/directory"
-	"github.com/kernwick/kernwick/internal/relay/gossip/replication"
+	"github.com/kernwick/kernwick/internal/relay/replication"
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
 

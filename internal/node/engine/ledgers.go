@@ -9,8 +9,8 @@ import (
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/relay"
-	"github.com/kernwick/kernwick/internal/relay/gossip/overlay"
-	"github.com/kernwick/kernwick/internal/relay/gossip/replication"
+	"github.com/kernwick/kernwick/internal/relay/overlay"
+	"github.com/kernwick/kernwick/internal/relay/replication"
 )
 
 // ledgerAdapter implements overlay.Leaders and replication.Ledgers, whose packages do not import the ledger.

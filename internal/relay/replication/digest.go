@@ -8,7 +8,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/relay/gossip"
-	"github.com/kernwick/kernwick/internal/relay/gossip/overlay"
+	"github.com/kernwick/kernwick/internal/relay/overlay"
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
 

@@ -15,7 +15,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/relay"
 	"github.com/kernwick/kernwick/internal/relay/directory"
-	"github.com/kernwick/kernwick/internal/relay/gossip/overlay"
+	"github.com/kernwick/kernwick/internal/relay/overlay"
 	"github.com/kernwick/kernwick/internal/relay/transfer"
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
