@@ -77,7 +77,7 @@ func (s *state) publishZones() {
 		t.Subscribers, t.RosterVersion = subscribers, version
 		s.requestZoneBroadcast()
 	}
-	if t.Unpublished == nil {
+	if t.Unpublished == nil || s.deferZonePublication() {
 		return
 	}
 	recipients := t.urgent.Intersection(s.own.index.Live())

@@ -276,6 +276,18 @@ func TestLostHistoryClosesEveryZone(t *testing.T) {
 	c.expectClearance(zoneQuery, "open")
 }
 
+func TestNothingIsPublishedWhileWitnessesAreAwaited(t *testing.T) {
+	c := newZoneCluster(t, stateReader)
+	c.runFor(time.Second)
+	before := c.findLatestMessage(stateSender, robot0).getID()
+	c.restartAll(0)
+	c.closeZone("door", "")
+	c.runFor(witnessTimeout / 2)
+	expectEqual(t, "latest state", before, c.findLatestMessage(stateSender, robot0).getID())
+	c.runFor(witnessTimeout)
+	c.expectLatestMessage(stateSender, robot1, closedState)
+}
+
 func TestClearPeriodsAreAuditedWithoutAWatch(t *testing.T) {
 	c := newZoneCluster(t, stateReader)
 	id := c.closeZone("door", "")

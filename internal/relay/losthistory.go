@@ -80,3 +80,10 @@ func (s *Session) holdsOutdatedZoneState() bool {
 	progress, own := s.cursors[zonestate.GetStateSender(site)], s.server.origins[site]
 	return progress != nil && own != nil && progress.resolved.Epoch != 0 && progress.resolved.Epoch < own.feed.Base.Epoch
 }
+
+// isOtherHistory reports whether a claim of epoch may predate or postdate the ledger epoch of the feed.
+// After maxElectionCount elections it errs toward true, which only repeats claims.
+func (o *origin) isOtherHistory(epoch message.Epoch) bool {
+	const maxElectionCount = 1 << 10
+	return epoch < o.feed.Base.Epoch || epoch > o.feed.Base.Epoch+maxElectionCount
+}

@@ -318,7 +318,7 @@ func (s *Session) replayClaims(now monotonic.Time, originSite string) {
 		}
 		isObsolete := func(claim receipt.Claim) bool { return len(entries) > 0 && entries[0].serial.After(claim.End()) }
 		for i := range progress.claims {
-			if claim := &progress.claims[i]; (len(entries) > 0 || progress.stream == nil && originSite != "") && !isObsolete(*claim) || claim.Epoch != loaded.feed.Base.Epoch {
+			if claim := &progress.claims[i]; (len(entries) > 0 || progress.stream == nil && originSite != "") && !isObsolete(*claim) || loaded.isOtherHistory(claim.Epoch) {
 				s.server.config.Upstream.ReportClaim(now, claim, s.member, s.incarnation, false)
 			}
 		}
