@@ -76,9 +76,12 @@ type result struct {
 }
 
 func (s *state) applyCommand(c *command) (outcome result) {
-	followsGap := c.Stamp.FollowsGap && c.Stamp.ClockID != s.Stamp.ClockID
-	if s.Stamp = c.Stamp; followsGap {
-		s.lapseDeadlines()
+	previous := s.Stamp
+	if s.Stamp = c.Stamp; c.Stamp.ClockID != previous.ClockID {
+		s.restartDuplicateDetection(previous.Upper)
+		if c.Stamp.FollowsGap {
+			s.lapseDeadlines()
+		}
 	}
 	s.startRetention(c.Stamp.LastNumber)
 	voidNumber := s.History.VoidNumber

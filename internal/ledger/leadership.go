@@ -39,6 +39,8 @@ type leadership struct {
 	rostersInFlight                 []string
 	isEpochInFlight, isTickInFlight bool
 	startedAt                       monotonic.Time
+	// inheritsUnprovenStart means that the previous leader may not have finished a detection of duplicates.
+	inheritsUnprovenStart bool
 	// voterChangesInFlight counts the commands with SetVoters that are proposed and not yet applied.
 	voterChangesInFlight int
 	// finishedRosterVersion is the last roster for which finishVoterChange has made its proposal.
@@ -79,8 +81,14 @@ func (r *Replica) takeOver(now monotonic.Time) {
 		startedAt: now, clearPeriods: clearPeriods{byZone: map[string]*clearPeriod{}},
 		order:     publishOrder{proposedCounts: map[idempotencyKey]int{}, successors: map[idempotencyKey][]*heldPublish{}},
 		feedLoads: map[string]feedLoad{}, resolvers: map[string]*siteResolver{},
-		sightings: map[memberset.Index]sightingRun{}, startHeardAt: map[memberset.Index]monotonic.Time{},
+		inheritsUnprovenStart: r.state.hasUnprovenStart(),
+		sightings:             map[memberset.Index]sightingRun{}, startHeardAt: map[memberset.Index]monotonic.Time{},
 	}
+}
+
+// awaitsFirstCommand reports whether the state has deadlines that this leader's first command will change.
+func (r *Replica) awaitsFirstCommand() bool {
+	return r.clock.isGapOpen(&r.state.Stamp) || r.leadership.inheritsUnprovenStart && r.state.Stamp.ClockID != r.clock.id
 }
 
 func (r *Replica) stepDown() {
@@ -230,11 +238,11 @@ func (r *Replica) proposeEpoch(now monotonic.Time) {
 	lead.isEpochInFlight = r.proposeCommand(now, &command{Epoch: epoch, RecoveryCaller: r.recoveryCaller}, func(monotonic.Time, result) { lead.isEpochInFlight = false }) == nil
 }
 
-// proposeTick commits ledger time when retention has to start or end, history to be purged, or a gap to be recorded.
+// proposeTick commits ledger time when retention has to start or end, history to be purged, or inherited deadlines to change.
 func (r *Replica) proposeTick(now monotonic.Time) monotonic.Time {
 	lead := r.leadership
-	isGapOpen := r.clock.isGapOpen(&r.state.Stamp)
-	if lead.isTickInFlight || len(r.state.entries) == 0 && r.state.zones.Unpublished == nil && !isGapOpen {
+	isUrgent := r.awaitsFirstCommand()
+	if lead.isTickInFlight || len(r.state.entries) == 0 && r.state.zones.Unpublished == nil && !isUrgent {
 		return monotonic.Never
 	}
 	history := lowerTime(r.state.getSettings().GetHistory())
@@ -254,7 +262,7 @@ func (r *Replica) proposeTick(now monotonic.Time) monotonic.Time {
 			purgeBefore = r.clock.getLower(now) - history
 		}
 	}
-	if deadline := r.clock.toLocal(due); now < deadline && !isGapOpen {
+	if deadline := r.clock.toLocal(due); now < deadline && !isUrgent {
 		return deadline
 	}
 	lead.isTickInFlight = r.proposeCommand(now, &command{PurgeBefore: purgeBefore}, func(monotonic.Time, result) { lead.isTickInFlight = false }) == nil

@@ -156,7 +156,7 @@ func (r *Replica) Leader() (name string, term uint64) {
 
 // IsLeader reports whether this replica leads and is able to serve.
 func (r *Replica) IsLeader() bool {
-	return r.leadership != nil && r.state.hasEpoch() && !r.clock.isGapOpen(&r.state.Stamp)
+	return r.leadership != nil && r.state.hasEpoch() && !r.awaitsFirstCommand()
 }
 
 // CurrentAt returns an instant such that the feeds hold everything that was committed before it, or 0 unless IsLeader.
