@@ -1,6 +1,6 @@
 # Assumptions about dependencies
 
-A second reader compared the code with the source of each dependency. `review.md` has the first pass, whose fixes still hold.
+A model review compared the code with the source of each dependency. `review.md` has the first pass, whose fixes still hold.
 A row without a test or a measurement rests on reading alone.
 
 ## Mismatches

@@ -17,7 +17,7 @@ every shared resource full: the radio, the disk and the gateway's loop.
 | 70% of the rate, seeds 2 to 4 | Closure p99 82.0, 95.1 and 86.0 ms against 83.1, 77.6 and 82.4; patch 6.4 s against 8.2. Half stays. |
 | Feedback from closure delay | Not built: each probe for the limit would put its own samples into the p99 |
 
-`TestClosuresOvertakeBulkData` allowed 45% of a fast link to stay unused beside closures, and now allows 55%. A second reader accepted that.
+`TestClosuresOvertakeBulkData` allowed 45% of a fast link to stay unused beside closures, and now allows 55%. A model review accepted that.
 
 ## The idle radio
 

@@ -131,7 +131,7 @@ the time at which the wiped robots catch up, with little of it in acceptance.
 |---|---|
 | `TestClosuresOvertakeBulkData` pools 12 seeds | Weaker: seed 1 alone gave 70.5 ms against the limit of 70 ms. Its own assertion is restored. The delay window now allows 20 ms of jitter instead of 30 ms, which gives 59.1 ms instead of 64.7 ms at the later commit, and 63.9 ms instead of 66.9 ms pooled. |
 | Credit windows | As strict: exact values of the new policy and one more case. The invariant test is unchanged. |
-| Cold start | Stricter on clearance, with four clock skews. "Expired after the outage" became "expired after the retention", which follows design rule 5. |
+| Cold start | Stricter on clearance, with four clock skews. "Expired after the outage" became "expired after the retention", since retention does not count an outage. |
 | Forced recovery | Stricter: the old closure is never clear again. |
 | A gap notice may start directly after the cursor | Weaker than its reason needs: a sender's first line could start at sequence 1 whatever its targets. It now needs a previous line, and has a test. The rest is needed, because an inbox cuts a range at its cursor. |
 | Incomplete blocks | Stricter about the bytes that survive. The wait is 1 s longer, so complete blocks are no longer checked after 1 s in this test. |
@@ -141,7 +141,7 @@ The two window tests in `internal/transport/credit` changed again with the polic
 ## Review of the capacity test's allowance
 
 Commit 6e5dfb4 raised the heap allowance of `TestPublishesAreRefusedBeforeTheirMemoryExceedsTheLimit` from 8 to 10 MiB for the
-audit log. An engineer who did not write it measured the test, which accepts 29,960 messages at a limit of 32 MiB in each row.
+audit log. A model review measured the test, which accepts 29,960 messages at a limit of 32 MiB in each row.
 
 | Commit | Heap growth | Allowance | Slack | Undetected bytes per message |
 |---|---|---|---|---|
@@ -155,7 +155,7 @@ The allowance now grows only by the audit log's share. The test does not assert 
 
 ## Review of the voters' condensed receipts and of two window tests
 
-An engineer who wrote neither change reviewed both.
+A model review covered both changes.
 
 **a4b495c (condenser): correct, and as strict.** Without it, a synthetic record with `disk_full` on the leader charges the leader's
 4.7 s to a healthy voter that confirmed after 30 ms. The fix only splits classes, so each voter keeps its own time.

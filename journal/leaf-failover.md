@@ -37,7 +37,7 @@ cumulative. Without faults, a similar single site has 0.7 s and 1.3 s for the `p
 - With 8 senders of `small`, the worst delays were the client's own queue (10 publishes per second each, one at a time), which hid the product's.
 - Not built: a smaller overdraft computed from the holes that the leaf has seen. At 1% to 3% loss those holes are as large as the overdraft.
 
-A second reader found that the window of a silent primary was reclaimed while its stream data still waited behind a hole. Such a link is now closed.
+A model review found that the window of a silent primary was reclaimed while its stream data still waited behind a hole. Such a link is now closed.
 
 A later change of timing made the test of the return fail for 8 of 9 seeds: a busy leaf with a primary and a standby in the other site had no credit for a link to its own. It now keeps no such standby while it is busy.
 

@@ -96,7 +96,7 @@ After a cold start no monotonic clock spans the outage. The upper clock then adv
 less than the monotonic time known to have passed, every existing deadline counts as passed. **Limit:** a wall clock that was set back
 by less than the length of a whole-site outage is not detected, and clearance can then last too long by that amount.
 
-## Clearance rules that the design left open
+## Details of the clearance rules
 
 - Only the classes in `Limits.RobotClasses` block. Counting every positioned member would let a scanner, which has a zone for
   selectors, block each closure that was sent to robots.

@@ -1,6 +1,6 @@
 # The independent promise check
 
-Written by someone who did not write the product and did not read the lab's checker. The tool is `tools/promise-check`.
+Written by a model that did not write the product and did not read the lab's checker. The tool is `tools/promise-check`.
 
 ## Promises, and the evidence for each
 
@@ -137,7 +137,7 @@ W1 and W2 are fixed in this commit. Both runs had 252 nodes and new workloads, a
 
 # Third check: readiness, overload and wide bursts
 
-Written from the design's sections 1 to 3 and the docs, without reading the product's source. These promises had no check:
+Written from the requirements and the docs, without reading the product's source. These promises had no check:
 
 | Promise | Now |
 |---|---|
@@ -239,7 +239,7 @@ Each ran alone on an 8-core machine with a real disk, from a build that differs 
 - The `safety` miss was a pause of the leader 3.2 s after another voter's restart. The first guess, that this voter was not yet admitted, was wrong: the logs show that it was elected 0.4 s later.
   The publish returned only when the paused gateway resumed. All gateways of another site were down, and the recorder's client lengthens its timeout after refused connections too, so it probably
   waited at the paused one. Its retry policy is unchanged, but it now records the failed attempts of each call.
-- A second reader accepted the 7 s watch of late probes: the limit is unchanged, and a late probe now gets its real delay.
+- A model review accepted the 7 s watch of late probes: the limit is unchanged, and a late probe now gets its real delay.
 
 # Fourth check: rollbacks, tokens and capacity
 

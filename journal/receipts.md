@@ -10,7 +10,7 @@ and no loss, repetition or reordering of frames may produce a false state.
 | Option | Verdict |
 |---|---|
 | One bitmap per message, merged at relays | Exact, but relays need per-message state, and a device that returns after 20 s dirties 3,000 bitmaps. |
-| A watermark per member, with refusals as exceptions | Smallest, but a watermark that arrives before its exception reports a refused message as delivered. Rejected by the design. |
+| A watermark per member, with refusals as exceptions | Smallest, but a watermark that arrives before its exception reports a refused message as delivered. Rejected. |
 | Cumulative range claims, merged by equality of the claim | Chosen. Relays need no per-message state: the claim is a map key and the members are a bitmap. |
 
 Claims start at the beginning of the run (sequence 1 for a device without gaps), not at the last report. Healthy devices

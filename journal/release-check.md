@@ -98,7 +98,7 @@ Its gateway had been paused. It was current with the site's own ledger again at 
 
 | Option | Result |
 |---|---|
-| Say that staleness covers only the site's own ledger | The design says just that, but `ready` has the same gap, and a long pause makes the missing message arbitrarily old. |
+| Say that staleness covers only the site's own ledger | That is its definition, but `ready` has the same gap, and a long pause makes the missing message arbitrarily old. |
 | A gateway is current only as of its last poll of every other gateway | Exact, but each failed gateway would add up to a second to every device's staleness. Not built. |
 | **Send changed safety summaries before each status, and at once from the border** | Chosen. Only the devices that lack a message are affected, and gateways that subscribe to the feed get nothing more. |
 

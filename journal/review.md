@@ -1,6 +1,6 @@
 # Review of the message path
 
-A reader who had written none of the code followed a message from publish to clearance, and read the code against its
+A model that had written none of the code followed a message from publish to clearance, and read the code against its
 dependencies. Every finding below but the shared CBOR key came from reading. The system tests passed before and after.
 
 ## Wrong answers
@@ -74,7 +74,7 @@ Of the clone detector's 40 largest matches, the identical ones are import blocks
 
 # Second review: delivery scheduling and the lab's link model
 
-Another reader who had written none of the code read the changes since 1fc132d to `relay`, `link`, `uplink`, `engine`, `inbox`,
+Another model that had written none of the code read the changes since 1fc132d to `relay`, `link`, `uplink`, `engine`, `inbox`,
 the ledger's receipts and the lab's emulator and application. The findings come from reading; only the last was reproduced.
 
 | Question | Result |

@@ -5,6 +5,7 @@ import { followValidStates } from "./validity.js";
 const finalCauses = {
   subject_mismatch: "The subject of this message is another zone.",
   not_safety: "Only a message with the priority safety can clear a zone.",
+  unresolved_sites: "Another site that the message may require has not answered.",
   wrong_site: "Only a sender of the zone's own site can clear it.",
   superseded: "A later message on this zone supersedes this one.",
   expired: "This message has expired. Publish the closure again.",
