@@ -16,3 +16,21 @@ chain shares one commit. Holding it until the predecessor is committed would kee
 | Does the client skip a rejected message? | No, it stops. A program that restarts and submits its messages again would otherwise get the skipped one accepted behind its successors. |
 | Does a client with a 412 wait for the predecessor's answer? | No, it sends again at once. Otherwise the chain would drain at one message per round trip, while those behind it time out again. |
 | Is `after` part of the content that a repeated key must match? | No. The client omits it once the predecessor is accepted, and after a restart. |
+
+## Measurements
+
+One sender, 1 KiB to one device, three gateways as real processes with 1 ms syncs. Each row has eight runs, and every sequence was checked.
+The machine's 32 cores were shared, with a load average of 32 in the best run and up to 149 in the others.
+
+| Path | In flight | Publishes a second |
+|---|---|---|
+| Local | 1 | 184 to 267 |
+| Local | 256 | 4,549 to 9,237 |
+| Local | 1,000 | 4,406 to 9,915 |
+| 40 ms from client to gateway | 1 | 20 to 21 |
+| The same | 256 | 3,051 to 4,878 |
+| The same | 1,000 | 4,680 to 9,246 |
+| 40 ms from gateway to ledger | 256 | 2,791 to 4,209 |
+
+The target of 10,000 was not reached, and an idle machine was not measured. Over 40 ms, 256 in flight allow at most 6,400. That is still the
+default, because a gateway admits no more for a sender of another site. A profile of `BenchmarkPublisher` showed no dominant function.
