@@ -108,6 +108,7 @@ func TestOnlyALeaderWithAStandingQueueOfItsOwnIsReplaced(t *testing.T) {
 				throttled = leader
 			}
 			f.Apply(scenario.Fault{Action: scenario.ActionThrottle, BytesPerSecond: 500_000}, throttled)
+			f.faultCounts[throttled]++ // findLeader must ask a gateway that can answer.
 			f.Run(time.Second)
 			if actual := f.findLeader("s00"); (actual != leader) != isLeaderThrottled {
 				t.Errorf("%s leads 1 s after %s was throttled, and %s led before", actual, throttled, leader)
