@@ -5,67 +5,184 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
-// runTraffic publishes one message per period, confirms each burst at once, and returns the lengths of the bursts.
-func (f *fixture) runTraffic(priority message.Priority, period, duration time.Duration) (burstLengths []int) {
-	var sentCount uint64
-	for elapsed := time.Duration(0); elapsed < duration; elapsed += time.Millisecond {
-		if f.now = f.now.Add(time.Millisecond); elapsed%period == 0 {
-			f.publish(message.Header{Priority: priority, Size: 10}, testMember)
+// runTraffic publishes header once per period, confirms each burst after receiptDelay, and returns the lengths of the bursts.
+func (f *fixture) runTraffic(header message.Header, period, receiptDelay, duration time.Duration) (burstLengths []int) {
+	receipts := map[time.Duration]uint64{}
+	for elapsed := time.Duration(0); elapsed < duration || len(receipts) > 0; elapsed += time.Millisecond {
+		if f.now = f.now.Add(time.Millisecond); elapsed%period == 0 && elapsed < duration {
+			f.publish(header, testMember)
 		}
 		f.server.Advance(f.now)
 		if length := len(f.takeSent()); length > 0 {
-			burstLengths, sentCount = append(burstLengths, length), sentCount+uint64(length)
-			f.confirm(1, sentCount)
+			burstLengths, receipts[elapsed+receiptDelay] = append(burstLengths, length), uint64(len(f.moreFlags))
+		}
+		if last, isDue := receipts[elapsed]; isDue {
+			delete(receipts, elapsed)
+			f.confirm(1, last)
 		}
 	}
 	return burstLengths
 }
 
+// measureHold returns the time until the next offer is sent, when Advance is called only as it requests.
+func (f *fixture) measureHold() time.Duration {
+	f.t.Helper()
+	startedAt := f.now
+	for nextAt := f.server.Advance(f.now); len(f.takeSent()) == 0; nextAt = f.server.Advance(f.now) {
+		if f.now = nextAt; nextAt == monotonic.Never {
+			f.t.Fatal("no offer has a deadline")
+		}
+	}
+	return f.now.Sub(startedAt)
+}
+
+// attachOthers attaches count devices beside the fixture's own. Each has a fixture that is only its Connection.
+func (f *fixture) attachOthers(count int) (members []memberset.Index, devices []*fixture) {
+	for index := range memberset.Index(count) {
+		device := &fixture{t: f.t, now: f.now, capabilities: f.capabilities}
+		device.session = f.server.Open(device, otherMember+1+index)
+		device.attach(0)
+		members, devices = append(members, device.session.member), append(devices, device)
+	}
+	return members, devices
+}
+
+// measureHolds returns, for each of devices, the time until its next offer.
+func (f *fixture) measureHolds(devices []*fixture) []time.Duration {
+	holds, startedAt := slices.Repeat([]time.Duration{time.Hour}, len(devices)), f.now
+	for nextAt := f.now; nextAt != monotonic.Never; {
+		f.now = nextAt
+		nextAt = f.server.Advance(f.now)
+		for index, device := range devices {
+			if device.now = f.now; len(device.takeSent()) > 0 {
+				holds[index] = min(holds[index], f.now.Sub(startedAt))
+			}
+		}
+	}
+	return holds
+}
+
+var (
+	smallNormal  = message.Header{Priority: message.Normal, Size: 10}
+	smallClosure = message.Header{Priority: message.Safety, Size: 10}
+)
+
 func TestBurstLengthFollowsTheMessageRate(t *testing.T) {
 	for _, test := range []struct {
-		period            time.Duration
-		shortest, longest int
+		period   time.Duration
+		size     uint32
+		expected int
 	}{
-		{time.Millisecond, 33, 33},
-		{6 * time.Millisecond, 11, 11},
-		{20 * time.Millisecond, 13, 14},
-		{100 * time.Millisecond, 1, 1},
+		{time.Millisecond, 10, 44},
+		{6 * time.Millisecond, 10, 8},
+		// Each receipt precedes the next message, as with a sender that waits for it.
+		{11 * time.Millisecond, 10, 1},
+		// The fifth message exceeds maxBurstTransmission, and one more arrives before the burst.
+		{6 * time.Millisecond, 8000, 6},
 	} {
 		f := newFixture(t)
 		f.attach(0)
-		lengths := f.runTraffic(message.Normal, test.period, 4*time.Second)
-		if steady := lengths[len(lengths)/2:]; slices.Min(steady) != test.shortest || slices.Max(steady) != test.longest {
-			t.Errorf("one message per %v gives bursts of %v, expected %d to %d", test.period, steady, test.shortest, test.longest)
+		lengths := f.runTraffic(message.Header{Priority: message.Normal, Size: test.size}, test.period, 10*time.Millisecond, 2*time.Second)
+		if steady := lengths[len(lengths)/2 : len(lengths)-1]; slices.Min(steady) != test.expected || slices.Max(steady) != test.expected {
+			t.Errorf("%d bytes per %v give bursts of %v, expected %d", test.size, test.period, steady, test.expected)
 		}
 	}
 }
 
-func TestIdleDeviceWaitsForItsPhaseOnlyForAMessageWithManyTargets(t *testing.T) {
+func TestIdleDevicesTakeTurnsOnlyForABroadcast(t *testing.T) {
+	for targetCount, limit := range map[int]time.Duration{maxGroupSize: 0, 4 * maxGroupSize: minBroadcastHold} {
+		f := newFixture(t)
+		members, devices := f.attachOthers(targetCount)
+		f.publish(smallNormal, members[0], members...)
+		holds := f.measureHolds(devices)
+		if first, last := slices.Min(holds), slices.Max(holds); last > limit || last-first < limit/2 {
+			t.Errorf("%d targets wait from %v to %v, expected a spread over %v", targetCount, first, last, limit)
+		}
+	}
+}
+
+func TestBroadcastReachesOneGroupAfterTheOther(t *testing.T) {
+	const groupCount = 8
+	f := newFixture(t)
+	members, devices := f.attachOthers(128)
+	var groups [groupCount][]memberset.Index
+	for index, member := range members {
+		groups[index%groupCount] = append(groups[index%groupCount], member)
+	}
+	for _, group := range groups {
+		f.publish(smallNormal, group[0], group...)
+		f.publish(smallNormal, group[0])
+	}
+	f.measureHolds(devices)
+	f.publish(smallClosure, otherMember, members...)
+	holds := f.measureHolds(devices)
+	for index, hold := range holds {
+		if first := holds[index%groupCount]; (hold - first).Abs() > maxSafetyHold/groupCount {
+			t.Fatalf("device %d waits %v, and the first of its group %v", index, hold, first)
+		}
+	}
+}
+
+// newCongestedFixture returns a relay whose device has been confirming 100 ms late.
+func newCongestedFixture(t *testing.T) *fixture {
 	f := newFixture(t)
 	f.attach(0)
-	f.publish(message.Header{Priority: message.Normal, Size: 10}, testMember)
-	f.expectSent("normal offer 1 after 0")
+	f.runTraffic(smallNormal, 20*time.Millisecond, 30*time.Millisecond, time.Second)
+	f.runTraffic(smallNormal, 20*time.Millisecond, 130*time.Millisecond, 12*time.Second)
+	f.measureHolds([]*fixture{f})
+	return f
+}
 
-	var others []memberset.Index
-	for index := range memberset.Index(minPhasedTargetCount) {
-		others = append(others, index)
+func TestLateReceiptsLengthenTheHoldUntilTheyEnd(t *testing.T) {
+	f := newCongestedFixture(t)
+	f.publish(smallNormal, testMember)
+	if hold := f.measureHold(); hold < normalHold/2 {
+		t.Errorf("the hold under congestion is %v, expected at least %v", hold, normalHold/2)
 	}
-	f.now = findPhaseTime(f.now.Add(time.Second), testMember, minBurstInterval).Add(time.Millisecond)
-	f.publish(message.Header{Priority: message.Normal, Size: 10}, testMember, others...)
-	f.expectSent()
-	f.now = f.now.Add(minBurstInterval)
-	f.server.Advance(f.now)
-	f.expectSent("normal offer 2 after 1")
+	f.runTraffic(smallNormal, 20*time.Millisecond, 30*time.Millisecond, 10*backoffHalfLife)
+	f.measureHolds([]*fixture{f})
+	f.publish(smallNormal, testMember)
+	if hold := f.measureHold(); hold != normalHold/4 {
+		t.Errorf("the hold after the congestion is %v, expected %v", hold, normalHold/4)
+	}
+}
+
+func TestCongestionHoldsNoSafetyMessageBeyond130Milliseconds(t *testing.T) {
+	f := newCongestedFixture(t)
+	members, devices := f.attachOthers(200)
+	f.isOutsideZone = true
+	f.publish(message.Header{Priority: message.Normal, Size: 8000}, testMember, members...)
+	f.publish(smallClosure, testMember, members...)
+	if hold := slices.Max(f.measureHolds(append(devices, f))); hold > 130*time.Millisecond {
+		t.Errorf("the longest hold is %v, expected at most 130 ms", hold)
+	}
+}
+
+func TestWideClosuresShareASyncOnlyUnderCongestion(t *testing.T) {
+	for isCongested, f := range map[bool]*fixture{false: newFixture(t), true: newCongestedFixture(t)} {
+		record := &feed.Record{Header: feed.NewHeader(&smallClosure)}
+		for index, test := range []struct {
+			requiredCount int
+			mayWait       bool
+		}{{minWideCount, false}, {minWideCount, isCongested}, {minWideCount - 1, false}} {
+			f.now = f.now.Add(50 * time.Millisecond)
+			if holds, _ := f.server.scheduler.planMessage(f.now, record, test.requiredCount); holds.longest > 0 != test.mayWait || holds.longest > maxSafetyHold {
+				t.Errorf("closure %d with isCongested %t may wait %v", index, isCongested, holds.longest)
+			}
+		}
+	}
 }
 
 func TestClosureThatRequiresTheDeviceNeverWaitsForABurst(t *testing.T) {
 	f := newFixture(t)
 	f.attach(0)
-	if lengths := f.runTraffic(message.Safety, time.Millisecond, time.Second); len(lengths) != 1000 {
+	if lengths := f.runTraffic(smallClosure, time.Millisecond, 10*time.Millisecond, time.Second); len(lengths) != 1000 {
 		t.Errorf("1000 closures were sent at %d instants, expected 1000", len(lengths))
 	}
 }
@@ -76,7 +193,7 @@ func TestClosureOfAnotherZoneWaitsForABurstOrARequiredClosure(t *testing.T) {
 	f.isOutsideZone = true
 	f.publishClosures(testMember)
 	f.expectSent()
-	f.now = f.now.Add(sharedBurstInterval)
+	f.now = f.now.Add(maxSafetyHold)
 	f.server.Advance(f.now)
 	f.expectSent("safety offer 1 after 0")
 
@@ -85,12 +202,6 @@ func TestClosureOfAnotherZoneWaitsForABurstOrARequiredClosure(t *testing.T) {
 	f.isOutsideZone = false
 	f.publishClosures(testMember)
 	f.expectSent("safety offer 2 after 1", "safety offer 3 after 2")
-
-	f.isOutsideZone = true
-	f.publishClosures(testMember, testMember)
-	f.expectSent()
-	f.publishClosures(testMember)
-	f.expectSent("safety offer 4 after 3", "safety offer 5 after 4", "safety offer 6 after 5")
 }
 
 // The device delays its sync after an offer with More.

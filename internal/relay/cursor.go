@@ -19,7 +19,7 @@ const (
 	// maxDeferredOffers is that bound while the device fetches its backlog.
 	maxDeferredOffers = 64
 	// catchUpAge is the age beyond which a message counts as catch-up traffic, which yields to live traffic.
-	// It exceeds a failover plus the longest burst interval, or a failover would put live messages behind patches.
+	// It exceeds a failover plus the longest hold, or a failover would put live messages behind patches.
 	catchUpAge = 5 * time.Second
 	// maxStoredClaims bounds the claims kept for replay, per device and sender.
 	maxStoredClaims = 1024
@@ -38,13 +38,11 @@ type cursor struct {
 	resolved message.Serial
 	// latest and latestSafety are the last message, and the last safety message, that target the device.
 	latest, latestSafety message.Serial
-	// latestUrgent is the last safety message that requires the device, and latestNarrow the last of those that is not wide.
-	latestUrgent, latestNarrow message.Serial
+	// latestUrgent is the last safety message that requires the device.
+	latestUrgent message.Serial
 	// deferred has the unresolved offers that left out a small payload. deferredBacklog is the last old message among them.
 	deferred        []deferredOffer
 	deferredBacklog message.Serial
-	// unsentSafetyCount counts the safety messages since sent last reached latestSafety.
-	unsentSafetyCount int
 	// next is the first entry after sent that targets the device, or nil.
 	next *entry
 	// purged is the last purged message that targeted the device.
@@ -100,27 +98,24 @@ func (e *entry) isBacklog(now monotonic.Time) bool {
 func (c *cursor) restartAfter(from message.Serial, member memberset.Index) {
 	c.sent, c.unresolved = from, queue.Queue[message.Serial]{}
 	c.divergence = c.findDivergence(from, member)
-	c.latest, c.latestSafety, c.latestUrgent, c.latestNarrow = message.Serial{}, message.Serial{}, message.Serial{}, message.Serial{}
-	c.unsentSafetyCount, c.deferred, c.deferredBacklog = 0, nil, message.Serial{}
+	c.latest, c.latestSafety, c.latestUrgent = message.Serial{}, message.Serial{}, message.Serial{}
+	c.deferred, c.deferredBacklog = nil, message.Serial{}
 	if c.stream != nil && c.stream.targeted.Contains(member) {
 		for _, later := range c.stream.getEntriesAfter(from) {
 			if later.record.Targets.Contains(member) {
-				c.noteTargeted(later, member, false)
+				c.noteTargeted(later, member)
 			}
 		}
 	}
 	c.seekNextEntry(member)
 }
 
-func (c *cursor) noteTargeted(targeted *entry, member memberset.Index, isWide bool) {
+func (c *cursor) noteTargeted(targeted *entry, member memberset.Index) {
 	c.latest = targeted.serial
 	if targeted.record.Header.Priority == message.Safety {
 		c.latestSafety = targeted.serial
-		c.unsentSafetyCount++
 		if targeted.record.Required.Contains(member) {
-			if c.latestUrgent = targeted.serial; !isWide {
-				c.latestNarrow = targeted.serial
-			}
+			c.latestUrgent = targeted.serial
 		}
 	}
 }
@@ -152,9 +147,6 @@ func (c *cursor) findTargeted(after message.Serial, member memberset.Index) *ent
 // markSent records an offer or a gap that ends with serial.
 func (c *cursor) markSent(serial message.Serial, member memberset.Index) {
 	c.sent = serial
-	if !c.latestSafety.After(serial) {
-		c.unsentSafetyCount = 0
-	}
 	if serial.After(c.resolved) {
 		c.unresolved.Push(serial)
 	}

@@ -63,7 +63,7 @@ func newFixture(t *testing.T) *fixture {
 	storetest.Require(t, err)
 	f := &fixture{
 		t: t, now: driver.Now, feed: &feed.Feed{Base: feed.Base{Epoch: 1}},
-		capabilities: identity.Capabilities{MaxFormat: message.FormatV1, BufferBytes: 64 << 10},
+		capabilities: identity.Capabilities{MaxFormat: message.FormatV1, BufferBytes: 64 << 10, BytesPerSecond: 1_250_000},
 	}
 	payloads := transfer.New(transfer.Config{
 		Site: testSite, Store: payloadStore, ListSources: func(monotonic.Time, wire.FeedKey) []*link.Link { return nil },

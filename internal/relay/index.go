@@ -221,14 +221,17 @@ func (s *Server) handlePublish(now monotonic.Time, loaded *origin, record *feed.
 			s.config.Payloads.Fetch(now, added.blob, transfer.Need{Key: loaded.key, Class: transfer.GetClass(header.Priority, header.Size)})
 		}
 	}
-	isWide := record.Header.Priority == message.Safety && s.noteClosure(now, record.Required)
-	for _, isRequired := range [...]bool{true, false} {
-		for _, session := range s.sessions {
-			if record.Targets.Contains(session.member) && record.Required.Contains(session.member) == isRequired && session.isAttached() {
-				session.handlePublish(now, extended, added, isWide)
-			}
+	requiredHolds, otherHolds := s.scheduler.planMessage(now, record, s.countAttached(record.Required))
+	for _, session := range s.sessions {
+		switch {
+		case !record.Targets.Contains(session.member) || !session.isAttached():
+		case record.Required.Contains(session.member):
+			session.handlePublish(now, extended, added, requiredHolds)
+		default:
+			session.handlePublish(now, extended, added, otherHolds)
 		}
 	}
+	s.scheduler.startDueBursts(now)
 }
 
 func (s *Server) prefetchPayload(added *entry, loaded *origin) {

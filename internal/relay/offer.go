@@ -19,75 +19,40 @@ const maxInlineBytes = 16 << 10
 // minDeferredBytes is the smallest payload that is worth a request and a packet of its own.
 const minDeferredBytes = 512
 
-// maxHeldSafetyCount bounds the safety messages of one sender that wait for a burst,
-// because the next one that requires the device has to be sent behind them.
-const maxHeldSafetyCount = 2
-
-// scheduleCursor queues progress in the class of its next offer, if it has one.
-func (s *Session) scheduleCursor(now monotonic.Time, progress *cursor) {
+// queueCursor queues progress in the class of its next offer, if it has one, and reports whether that changed anything.
+func (s *Session) queueCursor(now monotonic.Time, progress *cursor) bool {
 	if !progress.isSendable() || !s.senders.admitSender(progress) {
-		return
+		return false
 	}
 	class := progress.getClass(now)
-	if class < progress.queuedClass {
-		progress.queuedClass = class
-		s.queues[class].Push(progress)
-	} else if class != link.Safety {
-		return
+	if class >= progress.queuedClass {
+		return false
 	}
-	// A device that is catching up must not wait for a burst: its next messages would pass catchUpAge meanwhile.
-	isLive := progress.next != nil && now.Sub(progress.next.arrivedAt) <= maxSafetyDelay
-	switch {
-	case isLive && class == link.Normal:
-		if s.server.pacer.getLeastInterval(now) > minBurstInterval || !s.isInBurst && progress.next.record.Targets.Len() >= minPhasedTargetCount {
-			s.waitForPhase(now)
-		}
-		s.requestBurst(now)
-	case isLive && class == link.Safety && progress.isUrgent() && !progress.latestNarrow.After(progress.sent):
-		s.requestClosureBurst(now)
-	case isLive && class == link.Safety && !progress.isUrgent() && progress.unsentSafetyCount <= maxHeldSafetyCount:
-		s.waitForPhase(now) // The other devices of the site must not queue ahead of the required ones.
-		if s.bursts.interval > maxSafetyDelay {
-			s.bursts.nextAt = min(s.bursts.nextAt, findPhaseTime(now, s.member, maxSafetyDelay))
-		}
-		s.requestBurst(now)
-	default:
-		s.connection.Wake(class)
+	progress.queuedClass = class
+	s.queues[class].Push(progress)
+	return true
+}
+
+// scheduleCursor sends the next offer of progress at once, unless it already waits for a deadline.
+func (s *Session) scheduleCursor(now monotonic.Time, progress *cursor) {
+	if s.queueCursor(now, progress) {
+		s.connection.Wake(progress.queuedClass)
 	}
 }
 
-// waitForPhase makes a device that has been idle wait for its phase too.
-func (s *Session) waitForPhase(now monotonic.Time) {
-	if !s.isInBurst && !s.isDelayed {
-		s.bursts.interval = max(s.bursts.interval, s.server.pacer.getLeastInterval(now))
-		s.bursts.nextAt = max(s.bursts.nextAt, findPhaseTime(now, s.member, s.bursts.interval))
-	}
-}
-
-// requestClosureBurst sends a wide closure at once, or in the device's phase of the closure interval.
-func (s *Session) requestClosureBurst(now monotonic.Time) {
-	dueAt := now
-	if interval := s.server.closurePacer.interval; interval > 0 {
-		dueAt = findPhaseTime(now, s.member, interval)
-	}
-	if !s.isDelayed || dueAt < s.bursts.nextAt {
-		s.bursts.nextAt = dueAt
-	}
-	s.requestBurst(now)
-}
-
-// requestBurst sends the waiting offers that are not urgent, now or at the time of the next burst.
-func (s *Session) requestBurst(now monotonic.Time) {
-	if now < s.bursts.nextAt && !s.isInBurst {
-		s.server.delayBurst(s)
-		return
-	}
-	for _, class := range [...]link.Class{link.Safety, link.Normal} {
+// startBurst sends all waiting offers.
+func (s *Session) startBurst() {
+	for class := range link.ClassCount {
 		if s.queues[class].Len() > 0 {
-			s.isInBurst = true
 			s.connection.Wake(class)
 		}
 	}
+	s.isInBurst = true
+	s.finishBurst()
+}
+
+func (s *Session) getTransmissionTime(byteCount int) time.Duration {
+	return time.Duration(byteCount) * time.Second / time.Duration(max(s.connection.Capabilities().BytesPerSecond, 1))
 }
 
 // Produce sends one offer, gap or block of class, and reports whether there was
@@ -104,7 +69,7 @@ func (s *Session) Produce(now monotonic.Time, class link.Class) bool {
 			return true
 		}
 	}
-	s.finishBurst(now)
+	s.finishBurst()
 	return s.uploads.Produce(now, class)
 }
 
@@ -114,10 +79,9 @@ func (s *Session) hasBurstOffer() bool {
 }
 
 // finishBurst ends a burst whose offers are all sent.
-func (s *Session) finishBurst(now monotonic.Time) {
+func (s *Session) finishBurst() {
 	if s.isInBurst && !s.hasBurstOffer() {
-		s.isInBurst = false
-		s.bursts.finishBurst(now, s.member, s.server.pacer.getLeastInterval(now))
+		s.isInBurst, s.timer.isOpen = false, false
 	}
 }
 
@@ -142,8 +106,8 @@ func (s *Session) sendNext(now monotonic.Time, progress *cursor, class link.Clas
 		offer.More = s.isInBurst && s.queues[link.Safety].Len() > 0
 	}
 	if s.isInBurst {
-		s.bursts.noteOffer(now, progress, time.Duration(len(offer.Payload))*time.Second/time.Duration(max(s.connection.Capabilities().BytesPerSecond, 1)))
-		s.finishBurst(now)
+		s.timer.noteOffer(now, progress, s.getTransmissionTime(len(offer.Payload)))
+		s.finishBurst()
 	}
 	if isGap {
 		s.server.scratch = gap.Append(s.server.scratch[:0])

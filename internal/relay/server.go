@@ -4,8 +4,6 @@
 package relay
 
 import (
-	"slices"
-
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/memberset"
@@ -43,14 +41,10 @@ type Server struct {
 	summaries  safetySummaries
 	// sessions is in order of creation, and attached is indexed by member.
 	sessions, attached []*Session
-	// delayed has the sessions whose offers wait for their next burst.
-	delayed      []*Session
-	nextBurstAt  monotonic.Time
-	pacer        burstPacer
-	currentAt    monotonic.Time
-	compressor   compressor
-	closurePacer closurePacer
-	starts       heardStarts
+	scheduler          scheduler
+	currentAt          monotonic.Time
+	compressor         compressor
+	starts             heardStarts
 	// offerHeader and scratch hold the offer that is being encoded.
 	offerHeader message.Header
 	scratch     []byte
@@ -59,12 +53,11 @@ type Server struct {
 // NewServer returns a server without feeds or sessions.
 func NewServer(config Config) *Server {
 	return &Server{
-		config:      config,
-		origins:     map[string]*origin{},
-		streams:     map[message.Sender]*stream{},
-		summaries:   safetySummaries{byOrigin: map[string]*safetySummary{}},
-		nextBurstAt: monotonic.Never,
-		pacer:       burstPacer{leastInterval: minBurstInterval},
+		config:    config,
+		origins:   map[string]*origin{},
+		streams:   map[message.Sender]*stream{},
+		summaries: safetySummaries{byOrigin: map[string]*safetySummary{}},
+		scheduler: scheduler{nextStartAt: monotonic.Never},
 	}
 }
 
@@ -101,44 +94,16 @@ func (s *Server) ReplayClaims(now monotonic.Time, originSite string) {
 
 // Advance starts the bursts that are due and returns the time of the next one.
 func (s *Server) Advance(now monotonic.Time) monotonic.Time {
-	if now < s.nextBurstAt {
-		return s.nextBurstAt
-	}
-	s.nextBurstAt = monotonic.Never
-	s.delayed = slices.DeleteFunc(s.delayed, func(session *Session) bool {
-		if now < session.bursts.nextAt {
-			s.nextBurstAt = min(s.nextBurstAt, session.bursts.nextAt)
-			return false
-		}
-		session.isDelayed = false
-		session.requestBurst(now)
-		return true
-	})
-	return s.nextBurstAt
+	return s.scheduler.startDueBursts(now)
 }
 
-// noteClosure tells the pacers of a safety message, and reports whether it is wide.
-func (s *Server) noteClosure(now monotonic.Time, required memberset.Set) (isWide bool) {
-	s.pacer.closureAt = now
-	requiredCount, lateCount := 0, 0
-	for member := range required.All() {
-		if session := s.findAttached(member); session != nil {
-			if requiredCount++; session.bursts.timer.isLate(now) {
-				lateCount++
-			}
+func (s *Server) countAttached(members memberset.Set) (count int) {
+	for _, session := range s.sessions {
+		if members.Contains(session.member) && session.isAttached() {
+			count++
 		}
 	}
-	if requiredCount >= minWideCount {
-		s.closurePacer.handleWideClosure(now, requiredCount, lateCount)
-	}
-	return requiredCount >= minWideCount
-}
-
-func (s *Server) delayBurst(session *Session) {
-	if !session.isDelayed {
-		session.isDelayed, s.delayed = true, append(s.delayed, session)
-	}
-	s.nextBurstAt = min(s.nextBurstAt, session.bursts.nextAt)
+	return count
 }
 
 func (s *Server) findAttached(member memberset.Index) *Session {

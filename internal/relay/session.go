@@ -51,12 +51,13 @@ type Session struct {
 	// claimCount is the number of claims that the cursors store.
 	claimCount int
 
-	bursts burstSchedule
-	// isDelayed means that the session waits in Server.delayed, and isInBurst that its burst has started.
-	isDelayed, isInBurst bool
-	isStorageFailed      bool
-	incarnation          receipt.Incarnation
-	cancelRegistration   func()
+	nextBurst burstPlan
+	timer     burstTimer
+	// isInBurst means that a burst has started and has unsent offers.
+	isInBurst          bool
+	isStorageFailed    bool
+	incarnation        receipt.Incarnation
+	cancelRegistration func()
 	// hasForeignInbox makes the session ignore the device, which thus stays unreachable and unregistered.
 	hasForeignInbox bool
 	// uncheckedPositions are those of the Attach that the relay's feeds have not reached.
@@ -75,9 +76,9 @@ func (s *Server) Open(connection Connection, member memberset.Index) *Session {
 		member:             member,
 		cursors:            map[message.Sender]*cursor{},
 		uploads:            s.config.Payloads.NewUploads(connection),
-		bursts:             burstSchedule{interval: minBurstInterval},
 		cancelRegistration: func() {},
 	}
+	session.nextBurst.joinGroup(memberset.Of(member))
 	s.sessions = append(s.sessions, session)
 	return session
 }
@@ -90,7 +91,8 @@ func (s *Session) Close() {
 	s.cancelRegistration()
 	s.uploads.CancelAll()
 	isClosed := func(other *Session) bool { return other == s }
-	s.server.sessions, s.server.delayed = slices.DeleteFunc(s.server.sessions, isClosed), slices.DeleteFunc(s.server.delayed, isClosed)
+	s.server.sessions = slices.DeleteFunc(s.server.sessions, isClosed)
+	s.server.scheduler.waiting = slices.DeleteFunc(s.server.scheduler.waiting, isClosed)
 }
 
 // HandleMessage processes a message of the device.
@@ -221,20 +223,28 @@ func (s *Session) closeCursors(now monotonic.Time, originSite string) {
 	}
 }
 
-func (s *Session) handlePublish(now monotonic.Time, extended *stream, added *entry, isWide bool) {
+func (s *Session) handlePublish(now monotonic.Time, extended *stream, added *entry, holds holdRange) {
 	progress := s.getCursor(extended.sender)
 	progress.stream = extended
 	if !added.serial.After(progress.sent) {
 		return
 	}
-	progress.noteTargeted(added, s.member, isWide)
+	progress.noteTargeted(added, s.member)
 	if progress.next == nil {
 		progress.next = added
 	}
 	if added.record.Header.Priority == message.Safety {
 		s.uploads.Promote(extended.sender)
 	}
-	s.scheduleCursor(now, progress)
+	s.nextBurst.joinGroup(added.record.Targets)
+	s.queueCursor(now, progress)
+	switch {
+	case progress.queuedClass == notQueued:
+	case holds.isImmediate:
+		s.connection.Wake(progress.queuedClass)
+	default:
+		s.server.scheduler.addOffer(now, s, holds, added.record.Header.Size)
+	}
 }
 
 func (s *Session) handleExpiry(now monotonic.Time, id message.ID) {
@@ -300,7 +310,9 @@ func (s *Session) handleReceipt(now monotonic.Time, report wire.Receipt) error {
 			s.server.config.Upstream.ReportClaim(now, claim, s.member, s.incarnation, isUrgent)
 		}
 	}
-	s.server.pacer.handleReceipt(now, &s.bursts.timer)
+	if lateness, isConfirmed := s.timer.stopIfConfirmed(now); isConfirmed {
+		s.server.scheduler.congestion.addSample(now, lateness)
+	}
 	return nil
 }
 

@@ -1,0 +1,200 @@
+package relay
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/feed"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/message"
+)
+
+const (
+	// normalHold is how long a normal message to a busy device waits for others to share its sync and receipt.
+	normalHold = 170 * time.Millisecond
+	// maxSafetyHold bounds the wait of any safety message.
+	maxSafetyHold = 130 * time.Millisecond
+	// minBroadcastHold spreads a broadcast. All devices would otherwise wake and sync at once.
+	minBroadcastHold = maxSafetyHold / 4
+	// activityTimeout is how long a device counts as busy, and a site as having closures.
+	activityTimeout = 2 * time.Second
+	// maxBurstTransmission bounds the time for which a burst occupies a device's link in front of a closure.
+	maxBurstTransmission = 30 * time.Millisecond
+	maxBurstLength       = maxUnresolvedOffers / 2
+
+	// Bursts start at the lowest rate that meets all deadlines, in steps of pacingInterval.
+	pacingInterval = 4 * time.Millisecond
+	// offerOverheadBytes approximates the headers of an offer.
+	offerOverheadBytes = 128
+
+	// A message to more than maxGroupSize devices is a broadcast.
+	maxGroupSize = 64
+	// A closure is wide if it requires at least minWideCount of one relay's devices.
+	minWideCount = 32
+)
+
+// scheduler gives each live offer a deadline. At a device's earliest deadline, all its offers leave in one burst.
+//
+// A closure is as slow as the slowest device of its zone, so those devices should sync at the same time. Deadlines
+// therefore count from a message's arrival, which is nearly the same instant at every relay. journal/deadlines.md has the measurements.
+type scheduler struct {
+	congestion congestionEstimator
+	// closureAt and wideClosureAt are the arrivals of the last safety message and of the last wide one, or 0.
+	closureAt, wideClosureAt monotonic.Time
+	// waiting has the sessions with a deadline. No burst starts before nextStartAt.
+	waiting     []*Session
+	nextStartAt monotonic.Time
+	// pacedUntil is when the started bursts have used up their share of the time.
+	pacedUntil monotonic.Time
+}
+
+// holdRange is how long one message may wait: shortest at an idle device, and longest at a busy one.
+type holdRange struct {
+	shortest, longest time.Duration
+	// isImmediate means that the message is sent outside any burst.
+	isImmediate bool
+}
+
+// planMessage returns the holds of a new message at the devices that it requires, of which this relay has requiredCount, and at the others.
+func (s *scheduler) planMessage(now monotonic.Time, record *feed.Record, requiredCount int) (required, others holdRange) {
+	backoff := s.congestion.getBackoff(now)
+	switch record.Header.Priority {
+	case message.Safety:
+		s.closureAt = now
+		if required.isImmediate = requiredCount < minWideCount; !required.isImmediate {
+			// Wide closures share a sync only if they come in quick succession to devices that confirm late.
+			if isRecent(now, s.wideClosureAt, maxSafetyHold) {
+				required = holdRange{longest: min(backoff, maxSafetyHold)}
+			}
+			s.wideClosureAt = now
+		}
+		return required, holdRange{shortest: maxSafetyHold, longest: maxSafetyHold}
+	case message.Normal:
+		others = holdRange{longest: normalHold + backoff}
+		if record.Targets.Len() > maxGroupSize {
+			if others.shortest = minBroadcastHold; isRecent(now, s.closureAt, activityTimeout) {
+				others.shortest = maxSafetyHold
+			}
+		}
+	case message.Bulk:
+		others.isImmediate = true
+	}
+	return others, others
+}
+
+func isRecent(now, eventAt monotonic.Time, maxAge time.Duration) bool {
+	return eventAt != 0 && now.Sub(eventAt) <= maxAge
+}
+
+// addOffer arranges the burst for a new message of size bytes.
+func (s *scheduler) addOffer(now monotonic.Time, session *Session, holds holdRange, size uint32) {
+	next := &session.nextBurst
+	if next.length > 0 || session.timer.isRunning() {
+		next.noteOverlap(now)
+	}
+	if next.length == 0 {
+		s.waiting, next.releaseAt, next.deadline = append(s.waiting, session), monotonic.Never, monotonic.Never
+	}
+	next.length++
+	next.byteCount += int(size) + offerOverheadBytes
+	longest := holds.longest
+	if next.length >= maxBurstLength || session.getTransmissionTime(next.byteCount) >= maxBurstTransmission+max(longest-normalHold, 0)/4 {
+		longest = min(longest, minBroadcastHold)
+	}
+	if hold := max(holds.shortest, min(longest, next.getBusyDuration(now))); now.Add(hold) < next.deadline {
+		next.releaseAt, next.deadline = min(next.releaseAt, now.Add(hold/4)), now.Add(hold)
+		s.pacedUntil = min(s.pacedUntil, now.Add(max(hold/4, pacingInterval))) // The earlier pace did not allow for this burst.
+		s.nextStartAt = min(s.nextStartAt, s.getStartTime(next))
+	}
+}
+
+func (s *scheduler) getStartTime(next *burstPlan) monotonic.Time {
+	return min(max(next.releaseAt, s.pacedUntil), next.deadline)
+}
+
+// startDueBursts returns when to call it again.
+func (s *scheduler) startDueBursts(now monotonic.Time) monotonic.Time {
+	if now < s.nextStartAt {
+		return s.nextStartAt
+	}
+	slices.SortFunc(s.waiting, func(a, b *Session) int {
+		return cmp.Or(cmp.Compare(a.nextBurst.deadline, b.nextBurst.deadline), cmp.Compare(a.nextBurst.groupHash, b.nextBurst.groupHash))
+	})
+	nanosecondsPerByte := s.computePace(now)
+	s.pacedUntil = max(s.pacedUntil, now)
+	s.waiting = slices.DeleteFunc(s.waiting, func(session *Session) bool {
+		next := &session.nextBurst
+		if now < next.deadline {
+			if now < next.releaseAt || s.pacedUntil.Sub(now) >= pacingInterval {
+				return false
+			}
+			s.pacedUntil = s.pacedUntil.Add(time.Duration(nanosecondsPerByte * float64(next.byteCount)))
+		}
+		next.length, next.byteCount = 0, 0
+		session.startBurst()
+		return true
+	})
+	s.nextStartAt = monotonic.Never
+	for _, session := range s.waiting {
+		s.nextStartAt = min(s.nextStartAt, s.getStartTime(&session.nextBurst))
+	}
+	return s.nextStartAt
+}
+
+// computePace returns the time per byte for the bursts whose deadline is after now. waiting must be sorted.
+func (s *scheduler) computePace(now monotonic.Time) (nanosecondsPerByte float64) {
+	nanosecondsPerByte, byteCount := math.Inf(1), 0
+	for _, session := range s.waiting {
+		if next := &session.nextBurst; now < next.deadline {
+			byteCount += next.byteCount
+			nanosecondsPerByte = min(nanosecondsPerByte, float64(next.deadline.Sub(now))/float64(byteCount))
+		}
+	}
+	return nanosecondsPerByte
+}
+
+// burstPlan is the scheduler's state for one device.
+type burstPlan struct {
+	// length offers of byteCount bytes wait for a burst, which starts between releaseAt and deadline.
+	length, byteCount   int
+	releaseAt, deadline monotonic.Time
+	// From busySince to overlapAt, messages kept arriving before the previous one was confirmed.
+	// That never happens with a sender that waits for each receipt, which a hold would only slow down.
+	busySince, overlapAt monotonic.Time
+	// group has the devices that get the same messages, such as a zone. A broadcast reaches one group after the other.
+	group     memberset.Set
+	groupHash uint64
+}
+
+func (b *burstPlan) noteOverlap(now monotonic.Time) {
+	if !isRecent(now, b.overlapAt, activityTimeout) {
+		b.busySince = now
+	}
+	b.overlapAt = now
+}
+
+func (b *burstPlan) getBusyDuration(now monotonic.Time) time.Duration {
+	if !isRecent(now, b.overlapAt, activityTimeout) {
+		return 0
+	}
+	return b.overlapAt.Sub(b.busySince)
+}
+
+// joinGroup makes targets the device's group, unless they are a broadcast's or part of its present group.
+func (b *burstPlan) joinGroup(targets memberset.Set) {
+	if !targets.Equal(b.group) && targets.Len() <= maxGroupSize && !isSubset(targets, b.group) {
+		b.group, b.groupHash = targets, targets.Hash(0)
+	}
+}
+
+func isSubset(part, whole memberset.Set) bool {
+	for member := range part.All() {
+		if !whole.Contains(member) {
+			return false
+		}
+	}
+	return true
+}
