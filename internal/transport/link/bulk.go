@@ -37,10 +37,15 @@ type bulkLimits struct {
 	// patchQueueDelay is the moving average of the queue delay on links with a patch whose window can shrink.
 	// Each sample of a more urgent link reduces it, so it vanishes when no such patch is left.
 	patchQueueDelay time.Duration
+	airtime         airtimeBudget
+}
+
+func getBulkRate(bytesPerSecond int64) int64 {
+	return max(bytesPerSecond/leafBulkDivisor, minBulkBytesPerSecond)
 }
 
 func newBulkPacer(now monotonic.Time, bytesPerSecond, packetBytes int64) credit.Bucket {
-	return credit.NewBucket(now, max(bytesPerSecond/leafBulkDivisor, minBulkBytesPerSecond), max(scaleRate(bytesPerSecond, pacingBurst), 2*packetBytes))
+	return credit.NewBucket(now, getBulkRate(bytesPerSecond), max(scaleRate(bytesPerSecond, pacingBurst), 2*packetBytes))
 }
 
 // IsWindowLimited reports whether the path has room for so much catch-up data that a loss would exhaust the granted window.
@@ -70,7 +75,12 @@ func (l *Link) adjustDelayWindow(now monotonic.Time, sample time.Duration, acked
 // admitBulk reports whether a bulk packet of cost may be sent, and arranges for another attempt if not.
 func (l *Link) admitBulk(now monotonic.Time, cost int64) bool {
 	if now >= l.bulkResumeAt && l.bulkPacer.Level(now) < cost {
-		l.bulkResumeAt = l.bulkPacer.FindRefillTime(l.bulkPacer.Capacity() * 3 / 4)
+		rate := getBulkRate(int64(l.Capabilities().BytesPerSecond))
+		if rate > minBulkBytesPerSecond {
+			rate = int64(float64(rate) * l.endpoint.bulk.airtime.computePatchFactor(now))
+		}
+		l.bulkPacer.Resize(now, rate, l.bulkPacer.Capacity())
+		l.bulkResumeAt = min(l.bulkPacer.FindRefillTime(l.bulkPacer.Capacity()*3/4), now.Add(2*pacingBurst))
 	}
 	if now < l.bulkResumeAt {
 		l.resumeAt = min(l.resumeAt, l.bulkResumeAt)
@@ -82,8 +92,10 @@ func (l *Link) admitBulk(now monotonic.Time, cost int64) bool {
 func (l *Link) chargeBulkLimits(now monotonic.Time, packet *sentPacket) {
 	e, cost, isChunk := l.endpoint, int64(packet.cost), packet.kinds.Has(frame.Chunk)
 	switch {
-	case packet.class == Safety && l.hasLeaf():
-		e.bulk.limitedUntil = now.Add(safetyMemory)
+	case (packet.class == Safety || packet.class == Normal) && l.hasLeaf():
+		if e.bulk.airtime.addBytes(now, cost, 0); packet.class == Safety {
+			e.bulk.limitedUntil = now.Add(safetyMemory)
+		}
 	case packet.class != Bulk:
 	case l.hasLeaf():
 		if l.delayWindow.CarriesBacklog = !isChunk || packet.chunk.offset < unpacedPayloadBytes; !l.delayWindow.CarriesBacklog {
@@ -100,6 +112,7 @@ func (l *Link) chargePatchPacket(now monotonic.Time, cost int64) {
 	e := l.endpoint
 	if now < e.bulk.limitedUntil {
 		l.bulkPacer.Take(now, cost)
+		e.bulk.airtime.addBytes(now, 0, cost)
 	}
 	if l.delayWindow.IsExhausted() {
 		e.bulk.exhaustedResumeAt = max(e.bulk.exhaustedResumeAt, now).Add(time.Duration(cost) * time.Second / minBulkBytesPerSecond)
