@@ -4,9 +4,9 @@ import math
 
 
 def split_id(message_id):
-    """Returns the sender with its epoch, and the sequence."""
-    stream, sequence = message_id.rsplit("~", 1)
-    return stream, int(sequence)
+    """Returns the sender, and the (epoch, sequence) that orders its messages."""
+    sender, epoch, sequence = message_id.rsplit("~", 2)
+    return sender, (int(epoch, 36), int(sequence))
 
 
 def list_peer_states(history):
@@ -70,16 +70,16 @@ def check_p2_counts(history):
 def check_p4_once_in_order(history):
     """From its cursor on, an application gets intact messages once, and in the order of their publish calls."""
     publishes = {event["sha256"]: event for event in history.events["publish"]}
-    sequences, issue_times = ({robot: {} for robot in history.robots} for _ in range(2))
+    serials, issue_times = ({robot: {} for robot in history.robots} for _ in range(2))
     for event in sorted(history.events["entry"] + history.events["resume"], key=lambda event: event["time"]):
         robot = event["robot"]
         if event["kind"] == "resume":
-            sequences[robot], issue_times[robot] = dict(map(split_id, event["ids"])), {}
+            serials[robot], issue_times[robot] = dict(map(split_id, event["ids"])), {}
             continue
         entry, publish = event["entry"], publishes.get(event["sha256"])
-        stream, sequence = split_id(entry["id"])
-        is_kept = entry.get("first_sequence", sequence) > sequences[robot].get(stream, 0)
-        sequences[robot][stream] = sequence
+        sender, (epoch, sequence) = split_id(entry["id"])
+        is_kept = (epoch, entry.get("first_sequence", sequence)) > serials[robot].get(sender, (0, 0))
+        serials[robot][sender] = epoch, sequence
         if not entry.get("gap"):
             is_kept &= event["sha256"] == history.accepted.get(entry["id"], entry)["sha256"]
         if publish and not history.overlaps_loss(publish):
