@@ -16,7 +16,7 @@ promise check with commit `77f2f04`. Changes of paths, names and signatures are 
 | Majority in random runs | Counts failed voters, not their faults | As strict: it counted one voter twice |
 | Promise check | More requests and objections | Stricter |
 | Checker: an undetectable clone | Excused every later clear answer about that robot | **Too wide.** Now only if the clone ran since the closure began. |
-| Checker: a robot that restarts beside its clone | Unhealthy until the end of the run | **Too wide.** Now until 15 s after its next restart. |
+| Checker: a robot that restarts beside its clone | Unhealthy until the end of the run | **Too wide.** Now until 75 s after its next restart, since the ledger may wait 1 min. |
 | Checker: expiry after a change of voters | Excused a clear answer after the expiry for good | **Too wide.** Now only during the change, or a fault of a new voter. |
 
 ## A robot that restarts beside its clone

@@ -25,17 +25,16 @@ func extendClone(clone Fault, faults []Fault) *Fault {
 			restarts = append(restarts, other.Interval)
 		}
 	}
-	if restarts.overlaps(clone.Interval) {
+	recoveryTime := cloneRecoveryTime
+	if clone.End != Never && restarts.overlaps(Interval{clone.Start, clone.End + cloneRecoveryTime}) {
 		nextStart := Never
 		for _, restart := range restarts.selectOverlapping(Interval{clone.End, Never}) {
 			nextStart = min(nextStart, restart.End)
 		}
-		clone.End = nextStart
-	} else if clone.End != Never && restarts.overlaps(Interval{clone.End, clone.End + cloneRecoveryTime}) {
-		clone.End += cloneReplacementTime
+		clone.End, recoveryTime = nextStart, cloneRecoveryTime+cloneReplacementTime
 	}
 	if clone.End != Never {
-		clone.End += cloneRecoveryTime
+		clone.End += recoveryTime
 	}
 	return &clone
 }
