@@ -151,7 +151,7 @@ func (r *Replica) observeStart(now monotonic.Time, start receipt.Start, since up
 	}
 	evidence := *cmp.Or(member.Duplicate, &duplicate{})
 	isProven := !isCurrent && since > member.RegisteredAt+upperTime(datagram.MaxLifetime)
-	if isProven && (evidence.Original == 0 || start.Incarnation <= evidence.Original) {
+	if isProven && (evidence.Original == 0 || start.Incarnation <= evidence.Original || start.Incarnation > evidence.LatestCopy) {
 		evidence = duplicate{Original: min(start.Incarnation, member.Incarnation), LatestCopy: max(start.Incarnation, member.getHighestIncarnation())}
 	}
 	change := &duplicateChange{Start: start, RegisteredAt: member.RegisteredAt}

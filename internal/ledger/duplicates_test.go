@@ -58,6 +58,13 @@ func TestCopyCountsOnlyAfterARestartWithoutTheOriginal(t *testing.T) {
 	c.expectClearance(query, "clear")
 }
 
+func TestCopyStaysKnownAfterBothMachinesRestart(t *testing.T) {
+	c, query := newDuplicateCluster(t)
+	c.runStarts(query, 2*duplicateTimeout, c.registerStart(2), c.registerStart(3))
+	c.runStarts(query, 2*duplicateTimeout, 4)
+	c.expectClearance(query, "robot-0:duplicate")
+}
+
 func TestPausedCopyIsDetectedAgainWhenItResumes(t *testing.T) {
 	c, query := newDuplicateCluster(t)
 	c.runStarts(query, 2*duplicateTimeout, 1)
