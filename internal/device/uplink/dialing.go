@@ -36,29 +36,30 @@ func (c dialCounts) allowsDial(next *candidate) bool {
 // updateDialed dials the primary, and relays in order of preference until two
 // are usable. It returns when the decision must be made again.
 func (s *Selector) updateDialed(now monotonic.Time) monotonic.Time {
+	s.cancelRotations()
 	deadline := monotonic.Never
 	var counts dialCounts
 	// A primary of low rank counts too: a third link would take a share of its window.
-	if s.primary != nil && s.primary.isUsable() {
+	if s.primary != nil && s.primary.isResponsive {
 		counts.usable++
 	}
 	hasCredit := s.config.Pool.HasLinkCredit()
 	s.dialed, s.targets = s.dialed[:0], s.targets[:0]
 	for _, next := range s.candidates {
 		isNeeded := counts.usable < connectedRelayCount && s.isDialable(now, next)
-		if isNeeded && next.missingSince == 0 && !next.isUsable() {
+		if isNeeded && next.missingSince == 0 && !next.isResponsive {
 			isNeeded = counts.allowsDial(next)
 		}
 		if !isNeeded && next != s.primary {
-			if counts.usable < connectedRelayCount && next.skipUntil > now {
-				deadline = min(deadline, next.skipUntil)
+			if dialableAt := next.getDialableTime(); counts.usable < connectedRelayCount && dialableAt > now {
+				deadline = min(deadline, dialableAt)
 			}
-			*next = candidate{relay: next.relay, skipUntil: next.skipUntil}
+			*next = candidate{relay: next.relay, suspendedUntil: next.suspendedUntil, rotatedUntil: next.rotatedUntil}
 			continue
 		}
 		s.dialed = append(s.dialed, next)
 		s.targets = append(s.targets, dial.Target{Name: next.relay.Name, Address: next.relay.Address})
-		if next.isUsable() {
+		if next.isResponsive {
 			if next.missingSince = 0; next != s.primary {
 				counts.usable++
 			}
@@ -87,15 +88,26 @@ func (s *Selector) updateDialed(now monotonic.Time) monotonic.Time {
 
 // isDialable excludes a second fallback beside a busy one. It would take the last credit for a link, and block the return to this site.
 func (s *Selector) isDialable(now monotonic.Time, next *candidate) bool {
-	if primary := s.primary; next.isFallback() && primary != nil && primary.isFallback() && primary.isUsable() && primary.link.IsBusy() {
+	if primary := s.primary; next.isFallback() && primary != nil && primary.isFallback() && primary.isResponsive && primary.isBusy {
 		return false
 	}
-	return now >= next.skipUntil
+	return now >= next.getDialableTime()
+}
+
+func (c *candidate) getDialableTime() monotonic.Time { return max(c.suspendedUntil, c.rotatedUntil) }
+
+// cancelRotations makes the stale relays dialable again if no relay is responsive. They still carry the messages of other sites.
+func (s *Selector) cancelRotations() {
+	if s.findDialed(func(other *candidate) bool { return other.isResponsive }) == nil {
+		for _, other := range s.candidates {
+			other.rotatedUntil = 0
+		}
+	}
 }
 
 func (s *Selector) hasUndialed(now monotonic.Time) bool {
 	return slices.ContainsFunc(s.candidates, func(c *candidate) bool {
-		return now >= c.skipUntil && c.link == nil && c.missingSince == 0
+		return now >= c.getDialableTime() && c.link == nil && c.missingSince == 0
 	})
 }
 
@@ -103,7 +115,7 @@ func (s *Selector) suspendOverdueDials(now monotonic.Time) {
 	for _, dialed := range s.dialed {
 		if dialed.missingSince != 0 && now.Sub(dialed.missingSince) >= dialTimeout {
 			// Jitter is not needed: nodes rank relays differently and start at different times.
-			dialed.skipUntil = now.Add(min(dialCoolDown, time.Duration(len(s.candidates))*dialTimeout/maxParallelDials))
+			dialed.suspendedUntil = now.Add(min(dialCoolDown, time.Duration(len(s.candidates))*dialTimeout/maxParallelDials))
 		}
 	}
 }

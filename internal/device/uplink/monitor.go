@@ -10,8 +10,6 @@ import (
 const (
 	// staleMargin is how far a relay's age may exceed its usual age.
 	staleMargin = 500 * time.Millisecond
-	// overtakeMargin spans four polls of a search, so that packet loss alone rarely causes a failover.
-	overtakeMargin = 450 * time.Millisecond
 	// maxUsualAge bounds the usual age, so that a relay that was always far behind is stale too.
 	maxUsualAge = 2 * time.Second
 )
@@ -95,16 +93,10 @@ func (m *Monitor) IsFresh(now monotonic.Time) bool {
 	return m.answeredPollAt != 0 && !isLate && m.age <= m.usualAge+staleMargin
 }
 
-// getOverdueTime returns when a poll has been unanswered for longer than a working relay needs, or Never.
-func (m *Monitor) getOverdueTime() monotonic.Time {
+// getUnansweredTime returns the age of the oldest poll since the last answer, or 0.
+func (m *Monitor) getUnansweredTime(now monotonic.Time) time.Duration {
 	if m.unansweredSince == 0 {
-		return monotonic.Never
+		return 0
 	}
-	return m.unansweredSince.Add(staleMargin / 2)
-}
-
-// isOvertakenBy reports whether other has answered a poll that is much later than one that is unanswered here.
-// A congested radio delays both relays, and an election delays neither, so this needs no further hold.
-func (m *Monitor) isOvertakenBy(other *Monitor) bool {
-	return m.unansweredSince != 0 && other.answeredPollAt.Sub(m.unansweredSince) >= overtakeMargin
+	return now.Sub(m.unansweredSince)
 }

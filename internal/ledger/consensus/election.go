@@ -7,15 +7,13 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/transport/health"
 )
 
 const (
-	// leaderLease is how long after a leader's message a node refuses to help elect another.
-	leaderLease = 300 * time.Millisecond
-	// baseElectionTimeout is the silence, in addition to the voter's stagger, after which it campaigns.
-	baseElectionTimeout = 400 * time.Millisecond
-	// staggerStep separates the campaigns of the voters, in order of preference, to avoid split votes.
-	staggerStep = 50 * time.Millisecond
+	leaderLease         = health.LeaderLease
+	baseElectionTimeout = health.ElectionTimeout
+	staggerStep         = health.ElectionStagger
 	// penaltyDelay postpones the campaigns of a penalized voter, so that it wins only if no other can.
 	// It exceeds every stagger, and adds to the failover if every voter is penalized.
 	penaltyDelay = 400 * time.Millisecond
@@ -23,7 +21,7 @@ const (
 	minRetryInterval  = 250 * time.Millisecond
 	maxRetryDoublings = 2
 	// stallGrace is the time to read queued messages after this process itself was stalled for longer.
-	stallGrace = 100 * time.Millisecond
+	stallGrace = health.StallLateness
 	// clockDriftDivisor lets the clock offset to the leader grow by this fraction of the elapsed time.
 	clockDriftDivisor = 64
 )
@@ -46,6 +44,9 @@ type electionState struct {
 	clockOffset time.Duration
 	offsetAt    monotonic.Time
 }
+
+// SetTimeoutExtension makes a node that lacks CPU time wait longer before it campaigns, resigns or gives up on its quorum.
+func (g *Group) SetTimeoutExtension(extension time.Duration) { g.health.timeoutExtension = extension }
 
 func (g *Group) hasLiveLeader(now monotonic.Time) bool {
 	return g.role == raft.StateLeader || isRecent(now, g.election.leaderHeardAt, leaderLease)
@@ -108,7 +109,7 @@ func (g *Group) observeLeader(now monotonic.Time, sender *peer, term uint64, sen
 	}
 	state.leaderHeardAt = max(state.leaderHeardAt, now.Add(-queueingDelay))
 	if queueingDelay < leaderLease {
-		state.deadline = state.leaderHeardAt.Add(baseElectionTimeout + state.stagger)
+		state.deadline = state.leaderHeardAt.Add(baseElectionTimeout + state.stagger + g.health.timeoutExtension)
 		state.campaignCount, state.hasUsedGrace, state.hasBetterLog = 0, false, false
 	}
 	return true

@@ -9,12 +9,13 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/transport/health"
 )
 
 const (
-	heartbeatInterval = 100 * time.Millisecond
+	heartbeatInterval = health.HeartbeatInterval
 	// quorumTimeout is how long a leader continues without responses from a majority.
-	quorumTimeout = time.Second
+	quorumTimeout = health.MaxSilenceTimeout
 	// transferTimeout is how long a leader holds proposals back for a transfer of leadership.
 	transferTimeout = 400 * time.Millisecond
 	// handoverRetryInterval follows a failed handover from a remote leader to a local voter.
@@ -70,6 +71,8 @@ type leaderHealth struct {
 	usualLatency  time.Duration
 	penalty       time.Duration
 	penaltyEndsAt monotonic.Time
+	// timeoutExtension is set by SetTimeoutExtension.
+	timeoutExtension time.Duration
 }
 
 func (g *Group) beginLeadership(now monotonic.Time) {
@@ -215,20 +218,20 @@ func (g *Group) requestEarlyCampaign(now monotonic.Time, id uint64) {
 
 // resignLeadership makes this node step down even if the transfer fails, and keeps it from leading for a while.
 func (g *Group) resignLeadership(now monotonic.Time, reason string) {
-	health := &g.health
-	if isRecent(now, health.penaltyEndsAt, maxPenalty) {
-		health.penalty = min(2*health.penalty, maxPenalty)
+	history := &g.health
+	if isRecent(now, history.penaltyEndsAt, maxPenalty) {
+		history.penalty = min(2*history.penalty, maxPenalty)
 	} else {
-		health.penalty = minPenalty
+		history.penalty = minPenalty
 	}
-	health.penaltyEndsAt, g.leader.mustResign = now.Add(health.penalty), true
-	g.config.Logger.Warn("Raft leader resigns", "reason", reason, "penalty", health.penalty)
+	history.penaltyEndsAt, g.leader.mustResign = now.Add(history.penalty), true
+	g.config.Logger.Warn("Raft leader resigns", "reason", reason, "penalty", history.penalty)
 }
 
 // measureSlowness ends a measurement interval, and reports whether the leader is slow.
 func (g *Group) measureSlowness(now monotonic.Time) bool {
-	state, health := &g.leader, &g.health
-	limit := max(minSlowLatency, slowLatencyFactor*health.usualLatency)
+	state, history := &g.leader, &g.health
+	limit := max(minSlowLatency, slowLatencyFactor*history.usualLatency) + history.timeoutExtension
 	latency := state.worstLatency
 	state.worstLatency = 0
 	var waitingTime time.Duration
@@ -243,11 +246,11 @@ func (g *Group) measureSlowness(now monotonic.Time) bool {
 	} else if latency > 0 {
 		state.slowTickCount = 0
 	}
-	hasStandingQueue := state.measureQueueGrowth(health.usualLatency)
+	hasStandingQueue := state.measureQueueGrowth(history.usualLatency)
 	if latency > 0 {
-		health.usualLatency += (latency - health.usualLatency) / usualLatencyWeight
+		history.usualLatency += (latency - history.usualLatency) / usualLatencyWeight
 	}
-	return state.slowTickCount >= slowTickLimit || hasStandingQueue
+	return state.slowTickCount >= slowTickLimit+int(history.timeoutExtension/heartbeatInterval) || hasStandingQueue && history.timeoutExtension == 0
 }
 
 func (s *leaderState) recordLatency(latency time.Duration) {
@@ -271,7 +274,7 @@ func (g *Group) hasQuorum(now monotonic.Time) bool {
 			continue
 		}
 		voterCount++
-		if candidate.Name == g.config.Self || g.getPeer(candidate.Name).hasResponded(now, candidate.voterID, quorumTimeout) {
+		if candidate.Name == g.config.Self || g.getPeer(candidate.Name).hasResponded(now, candidate.voterID, quorumTimeout+g.health.timeoutExtension) {
 			responsiveCount++
 		}
 	}

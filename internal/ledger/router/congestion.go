@@ -4,35 +4,39 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/transport/health"
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
 
 // A leader is congested if packets to and from every other voter have queued for minQueueingDelay throughout
-// congestionHold. The commit latency cannot show that so soon, because it includes the syncs of several disks.
-const (
-	minQueueingDelay = 20 * time.Millisecond
-	congestionHold   = 300 * time.Millisecond
-	// A node that runs minLag after its deadline counts as short of CPU time for lagMemory.
-	minLag    = 10 * time.Millisecond
-	lagMemory = time.Second
-)
+// health.CongestionHold. The commit latency cannot show that so soon, because it includes the syncs of several disks.
+const minQueueingDelay = 20 * time.Millisecond
 
 // ReportLateness records how long after its deadline the node runs. Its round-trip times include that delay.
 func (r *Router) ReportLateness(now monotonic.Time, lateness time.Duration) {
-	if lateness >= minLag {
-		r.laggingUntil = now.Add(lagMemory)
-	}
+	r.config.Pool.LocalLag().RecordLateness(now, lateness)
 }
 
 func getQueueingDelay(measured *link.Link) time.Duration {
 	return measured.LatestRTT() - measured.BaseRTT()
 }
 
+// handleRaftMessage keeps the messages of a leader that sends, but receives nothing, from postponing the election.
+func (h *hostedLedger) handleRaftMessage(now monotonic.Time, from *link.Link, body []byte) error {
+	err := h.replica.HandleMessage(now, from.Peer().Name, body)
+	if !from.IsResponsive() {
+		h.replica.HandleVoterUnreachable(now, from.Peer().Name)
+	}
+	return err
+}
+
 // checkCongestion moves the leadership away from this gateway if its own link is congested.
 func (h *hostedLedger) checkCongestion(now monotonic.Time) {
+	lag := h.router.config.Pool.LocalLag()
+	h.replica.SetTimeoutExtension(lag.GetTimeoutExtension(now))
 	// A lack of CPU time looks like a queue, and each election would then add to the load.
-	isCongested := h.replica.IsLeader() && now >= h.router.laggingUntil && h.isCongested()
-	if h.congestionTimer.Update(now, isCongested, congestionHold) {
+	isCongested := h.replica.IsLeader() && !lag.IsLagging(now) && h.isCongested()
+	if h.congestionTimer.Update(now, isCongested, health.CongestionHold) {
 		h.replica.HandleCongestion(now)
 	}
 }

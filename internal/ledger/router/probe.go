@@ -6,13 +6,14 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/transport/health"
 )
 
 const (
 	// probeInterval is the period at which a route with streams pings its leader.
 	probeInterval = 150 * time.Millisecond
-	// probeTimeout is how long a ping may be unanswered before the streams end. It outlasts most elections.
-	probeTimeout = 600 * time.Millisecond
+	// probeTimeout is how long a ping may be unanswered before the streams end.
+	probeTimeout = health.StreamTimeout
 	// maxDistantRTT bounds its extension for a distant ledger, whose link may have been made while the gateway was throttled.
 	maxDistantRTT = 700 * time.Millisecond
 )
@@ -42,7 +43,7 @@ func (r *Router) tickProbe(now monotonic.Time, probed *route) (isOverdue bool) {
 		r.Call(now, probed.site, &ledger.Request{Ping: &ledger.Ping{}}, func(*ledger.Response) { state.isPending, state.unconfirmedSince = false, 0 })
 	}
 	age := now.Sub(cmp.Or(state.unconfirmedSince, now))
-	return age > probeTimeout && age > probeTimeout+r.getDistantRTT(probed.site)
+	return age > probeTimeout && age > probeTimeout+r.getDistantRTT(probed.site)+r.config.Pool.LocalLag().GetTimeoutExtension(now)
 }
 
 // getDistantRTT returns the longest round-trip time, without queues, to a voter of site that is in another site than this gateway.

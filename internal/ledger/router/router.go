@@ -70,8 +70,6 @@ type Router struct {
 	rosterDeadline      monotonic.Time
 	directoryGeneration uint64
 	scratch             []byte
-	// laggingUntil is set by ReportLateness.
-	laggingUntil monotonic.Time
 }
 
 // peer is a link to another relay.
@@ -168,7 +166,7 @@ func (r *Router) handleGatewayMessage(now monotonic.Time, sender *peer, data []b
 	case wire.TypeRaft:
 		return wire.Handle(data, wire.ReadEnvelope, func(envelope wire.Envelope) error {
 			if hosted := r.findHosted(envelope.Site); hosted != nil {
-				return hosted.replica.HandleMessage(now, sender.link.Peer().Name, envelope.Body)
+				return hosted.handleRaftMessage(now, sender.link, envelope.Body)
 			}
 			return nil
 		})

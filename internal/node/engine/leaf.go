@@ -38,6 +38,7 @@ func openLeafRole(now monotonic.Time, engine *Engine) (*leafRole, error) {
 		Name:                engine.config.Credentials.Certificate.Name,
 		Pool:                dial.NewPool(engine.openEndpoint(now, leaf)),
 		PollInterval:        leafPollInterval,
+		AcceptsAlerts:       true,
 		SendPoll:            func(relay *link.Link, token uint64) { leaf.sendPoll(relay, token, link.NoteEliciting) },
 		HandlePrimaryChange: leaf.handlePrimaryChange,
 	})

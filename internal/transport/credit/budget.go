@@ -32,13 +32,15 @@ type Account struct {
 	// Invariant: heldWindow >= grant.Window.
 	heldWindow int64
 	// heldRate is the largest rate since then.
-	heldRate     int64
-	isConfirmed  bool
-	isPreferred  bool
-	isClosed     bool
-	isSilent     bool
-	weight       Weight
-	blockedAt    monotonic.Time
+	heldRate    int64
+	isConfirmed bool
+	isPreferred bool
+	isClosed    bool
+	isSilent    bool
+	weight      Weight
+	blockedAt   monotonic.Time
+	// revokedAt is when the last packet arrived that could be acknowledged under a grant above the renewal window.
+	revokedAt    monotonic.Time
 	handleChange func()
 	usage        usage
 	overdraft    overdraft
@@ -170,30 +172,20 @@ func (b *Budget) SetPreferred(account *Account, isPreferred bool) {
 // SetSilent records whether the sender of account has stopped answering. A leaf gives such
 // a sender the minimum, even if it has no other relay yet: the link to another one needs that credit.
 func (b *Budget) SetSilent(account *Account, isSilent bool) {
-	account.isSilent, b.isDirty = isSilent, true
+	account.isSilent, b.isDirty = isSilent, b.isDirty || account.isSilent != isSilent
 }
 
 // Close stops granting to account. Its window stays reserved until Release.
 func (b *Budget) Close(account *Account) {
 	b.accounts = slices.DeleteFunc(b.accounts, func(other *Account) bool { return other == account })
 	b.overdrafts.followWindow(account, 0)
+	b.recordRevocation(account)
 	account.isClosed = true
 	b.isDirty = true
 }
 
 // Release frees the window of a closed account whose sender can send no more.
 func (b *Budget) Release(account *Account) { b.reduceHeldShares(account, Grant{}) }
-
-// CanReclaimFullWindow reports whether account holds a large window that its current grant no longer gives.
-func (b *Budget) CanReclaimFullWindow(account *Account) bool {
-	return b.renewalWindow > 0 && account.heldWindow > b.renewalWindow && (account.isClosed || account.grant.Window <= b.renewalWindow)
-}
-
-// ReclaimFullWindow frees that window, if the sender has been silent for FullWindowReclaimDelay. The
-// acknowledgement that would let it use more than the renewal window also carries its current grant.
-func (b *Budget) ReclaimFullWindow(account *Account) {
-	b.reduceHeldShares(account, Grant{Window: b.renewalWindow, BytesPerSecond: account.heldRate})
-}
 
 // ReleaseAt calls Release at releaseAt, which must not precede that of an earlier call.
 func (b *Budget) ReleaseAt(account *Account, releaseAt monotonic.Time) {
@@ -296,6 +288,7 @@ func (b *Budget) adjustGrant(account *Account) {
 	if window != account.grant.Window {
 		b.overdrafts.followWindow(account, window)
 	}
+	b.recordRevocation(account)
 	account.grant = Grant{Generation: account.grant.Generation + 1, Window: window, BytesPerSecond: rate}
 	account.isConfirmed = false
 	account.handleChange()

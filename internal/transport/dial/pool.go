@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/transport/health"
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
 
@@ -33,6 +34,9 @@ func (p *Pool) FindUsable(name string) *link.Link {
 
 // HasLinkCredit reports whether a dial can succeed now. See link.Endpoint.HasLinkCredit.
 func (p *Pool) HasLinkCredit() bool { return p.endpoint.HasLinkCredit() }
+
+// LocalLag returns the score of this node's own lateness.
+func (p *Pool) LocalLag() *health.LocalLag { return p.endpoint.LocalLag() }
 
 // Target is a peer to dial.
 type Target struct {

@@ -14,6 +14,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/transport/credit"
 	"github.com/kernwick/kernwick/internal/transport/datagram"
+	"github.com/kernwick/kernwick/internal/transport/health"
 	"github.com/kernwick/kernwick/internal/transport/link/frame"
 	"github.com/kernwick/kernwick/internal/transport/link/handshake"
 	"github.com/kernwick/kernwick/internal/transport/link/recovery"
@@ -63,8 +64,10 @@ type Endpoint struct {
 	touched queue.Queue[*Link]
 	// unreported holds the closed links that have not had HandleDown.
 	unreported queue.Queue[*Link]
-	// deadline is the last result of Flush. resumedAt is when it was last missed by far.
-	deadline, resumedAt monotonic.Time
+	// deadline is the last result of Flush.
+	deadline    monotonic.Time
+	lag         health.LocalLag
+	nextAlertAt monotonic.Time
 
 	output output
 	// replies holds handshake replies until the next Flush.

@@ -153,7 +153,7 @@ func (l *Link) Format() message.Format {
 	return min(l.remote.Capabilities.MaxFormat, l.endpoint.local.Capabilities.MaxFormat)
 }
 
-// IsResponsive is false while the peer has been silent for several probe timeouts, and after the link closes.
+// IsResponsive is false while the peer has acknowledged nothing for several probe timeouts, and after the link closes.
 func (l *Link) IsResponsive() bool { return l.state == stateEstablished && !l.isSilent }
 
 // IsBusy reports whether the peer sends as much as its grant allows.

@@ -6,6 +6,7 @@ import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/transport/credit"
+	"github.com/kernwick/kernwick/internal/transport/health"
 	"github.com/kernwick/kernwick/internal/transport/link/frame"
 	"github.com/kernwick/kernwick/internal/transport/link/stream"
 )
@@ -15,8 +16,6 @@ const (
 	defaultKeepalive = 600 * time.Millisecond
 	// leaseMargin is the remaining lease at which an idle link probes. It outlasts an outage of 400 ms.
 	leaseMargin = 750 * time.Millisecond
-	// The peer is silent after steadyProbeCount probe timeouts, within these bounds.
-	minSilence, maxSilence = 300 * time.Millisecond, time.Second
 	// steadyProbeCount is the number of probe timeouts before backoff starts. At 5%
 	// loss each way, four transmissions all go unanswered once in 10,000 times.
 	steadyProbeCount = 4
@@ -30,7 +29,7 @@ type liveness struct {
 	leaseExpiresAt  monotonic.Time
 	keepalive       time.Duration
 	lastElicitingAt monotonic.Time
-	// unansweredSince is the time of the first eliciting packet since the peer was last heard, or 0.
+	// unansweredSince is the time of the first eliciting packet since the last new acknowledgement, or 0.
 	unansweredSince monotonic.Time
 	// probeCount counts probe timeouts since the last new acknowledgement.
 	probeCount int
@@ -39,6 +38,9 @@ type liveness struct {
 	// isProbeDue lets the pending PING use the last reserve of the window.
 	isProbeDue bool
 	isSilent   bool
+	// isSuspect is set while the peer answers late.
+	isSuspect bool
+	alertedAt monotonic.Time
 }
 
 // checkLease closes the link if it may send no more.
@@ -48,8 +50,13 @@ func (l *Link) checkLease(now monotonic.Time) {
 	}
 }
 
-func (l *Link) markHeard(now monotonic.Time) {
-	l.unansweredSince, l.endpoint.heardAt = 0, now
+// markHeard counts only a new acknowledgement as an answer, because a peer that receives nothing still sends.
+func (l *Link) markHeard(now monotonic.Time, hasNewAck bool) {
+	l.endpoint.heardAt = now
+	if !hasNewAck && l.flight.elicitingCount > 0 {
+		return
+	}
+	l.unansweredSince = 0
 	if l.isSilent {
 		l.setSilent(now, false)
 	}
@@ -57,19 +64,16 @@ func (l *Link) markHeard(now monotonic.Time) {
 
 func (l *Link) setSilent(now monotonic.Time, isSilent bool) {
 	l.isSilent = isSilent
-	if l.isFromLeaf() {
-		l.endpoint.budget.SetSilent(l.account, isSilent)
-	}
 	l.endpoint.handler.HandleResponsiveness(now, l)
 }
 
 // getSilenceDeadline excludes the time for which this node was stalled.
-func (l *Link) getSilenceDeadline() monotonic.Time {
+func (l *Link) getSilenceDeadline(now monotonic.Time) monotonic.Time {
 	if l.unansweredSince == 0 || l.isSilent {
 		return monotonic.Never
 	}
-	timeout := min(max(steadyProbeCount*l.rtt.ProbeTimeout(), minSilence), maxSilence)
-	return max(l.unansweredSince, l.endpoint.resumedAt).Add(timeout)
+	timeout := min(max(steadyProbeCount*l.rtt.ProbeTimeout(), health.MinSilenceTimeout), health.MaxSilenceTimeout)
+	return max(l.unansweredSince, l.endpoint.lag.ResumedAt()).Add(timeout + l.endpoint.lag.GetTimeoutExtension(now))
 }
 
 // getProbeDeadline returns the probe timeout or, if nothing awaits an acknowledgement, the next keepalive.
@@ -81,6 +85,9 @@ func (l *Link) getProbeDeadline() monotonic.Time {
 		deadline := l.leaseExpiresAt.Add(-leaseMargin)
 		if l.keepalive > 0 {
 			deadline = min(deadline, l.lastElicitingAt.Add(l.keepalive))
+		}
+		if l.joinsLocalGateways() {
+			deadline = min(deadline, l.lastElicitingAt.Add(health.HeartbeatInterval))
 		}
 		return deadline
 	}
@@ -114,7 +121,10 @@ func (l *Link) updateTimer(now monotonic.Time) {
 	case stateHalfOpen:
 		deadline = l.leaseExpiresAt
 	case stateEstablished:
-		deadline = min(l.leaseExpiresAt, l.getResumeDeadline(), l.getProbeDeadline(), l.getSilenceDeadline())
+		deadline = min(l.leaseExpiresAt, l.getResumeDeadline(), l.getProbeDeadline(), l.getSilenceDeadline(now))
+		if !l.isSuspect {
+			deadline = min(deadline, l.getSuspicionDeadline(now))
+		}
 		// An overdue acknowledgement waits for credit, which comes with a packet or at resumeAt.
 		if l.ackDueAt > now {
 			deadline = min(deadline, l.ackDueAt)
@@ -127,17 +137,17 @@ func (l *Link) updateTimer(now monotonic.Time) {
 
 // getReclaimDeadline returns when the large window of a leaf's former primary is free for its successor.
 func (l *Link) getReclaimDeadline() monotonic.Time {
-	if l.state == stateDiscarded || !l.endpoint.budget.CanReclaimFullWindow(l.account) {
+	if l.state == stateDiscarded {
 		return monotonic.Never
 	}
-	return l.lastReceivedAt.Add(credit.FullWindowReclaimDelay)
+	return l.endpoint.budget.GetHandoverDeadline(l.account)
 }
 
 // reclaimFullWindow closes a link whose stream data waits behind a hole, because that data takes space in the window too.
 func (l *Link) reclaimFullWindow(now monotonic.Time) {
 	for index := range l.receivers {
 		if l.receivers[index].HasHole() {
-			l.Close(now, "silent with incomplete stream data")
+			l.Close(now, "window revoked with incomplete stream data")
 			l.receivers[index] = stream.Receiver{}
 		}
 	}
@@ -163,7 +173,7 @@ func (l *Link) handleTimer(now monotonic.Time) {
 		l.startProbe(now)
 	}
 	l.scheduleLanes()
-	if now >= l.getSilenceDeadline() {
+	if now >= l.getSilenceDeadline(now) {
 		l.setSilent(now, true)
 	}
 }
@@ -208,6 +218,7 @@ func (l *Link) finishFlush(now monotonic.Time) {
 		l.Close(now, "the key has reached its packet limit")
 	}
 	if l.state == stateEstablished {
+		l.updateSuspicion(now)
 		l.updateInterest(now)
 	}
 	switch l.state {

@@ -85,12 +85,16 @@ func (l *Link) handleFrames(now monotonic.Time, packet *frame.Packet) error {
 	} else if packet.Kinds.Has(getElicitingKinds(l.Peer().Role)) {
 		l.scheduleAck(now)
 	}
+	previousAckedEnd := l.flight.ackedEnd
 	if packet.Kinds.Has(frame.Ack) {
 		if err := l.handleAck(now, &packet.Ack); err != nil {
 			return err
 		}
 	}
 	if packet.Kinds.Has(frame.Ping) && l.isFromLeaf() {
+		if len(packet.Notes) == 0 && len(packet.Data) == 0 {
+			l.alertedAt = now
+		}
 		// The relay may be probing because the packet with our acknowledgement, and with a receipt, was lost.
 		l.resendOldestUrgentData(now.Add(-l.rtt.Smoothed() - l.rtt.ReorderWindow()))
 	}
@@ -99,7 +103,7 @@ func (l *Link) handleFrames(now monotonic.Time, packet *frame.Packet) error {
 		l.peerInterest = max(l.peerInterest, packet.InterestSequence)
 	}
 	l.scheduleLanes()
-	l.markHeard(now)
+	l.markHeard(now, l.flight.ackedEnd > previousAckedEnd)
 	for _, data := range packet.Notes {
 		if l.state != stateEstablished {
 			break

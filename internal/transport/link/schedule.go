@@ -2,7 +2,6 @@ package link
 
 import (
 	"net/netip"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/transport/credit"
@@ -23,8 +22,6 @@ const (
 	// maxFlushDatagramCount and maxFlushTurnCount bound one Flush, so that input is not kept waiting.
 	maxFlushDatagramCount = 256
 	maxFlushTurnCount     = 4096
-	// stallThreshold is the lateness of Flush from which the node counts as having been paused.
-	stallThreshold = 100 * time.Millisecond
 )
 
 // laneOrder lists the lanes by priority. A tunnel may carry safety data, and its inner link paces the rest.
@@ -71,8 +68,8 @@ func (e *Endpoint) Flush(now monotonic.Time) (datagrams []datagram.Datagram, dea
 		e.emitDatagram(reply.Address, reply.Data)
 	}
 	e.replies = e.replies[:0]
-	if now.Sub(e.deadline) > stallThreshold {
-		e.resumedAt = now
+	if e.deadline != 0 {
+		e.lag.RecordLateness(now, now.Sub(e.deadline))
 	}
 	e.timers.expireTimers(now)
 	e.checkCertificates(now)

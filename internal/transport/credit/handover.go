@@ -1,0 +1,35 @@
+package credit
+
+import "github.com/kernwick/kernwick/internal/base/monotonic"
+
+// A leaf hands its large window from one relay to the next in three steps:
+//
+//  1. It revokes the window with a smaller grant, which every later acknowledgement carries.
+//  2. The relay confirms that grant, or FullWindowReclaimDelay passes. Only an acknowledgement renews
+//     FullWindowLease, so packets that the relay sends after the revocation do not postpone that timeout.
+//  3. It grants the window to the successor.
+
+// recordRevocation is called before the grant of account changes or ends.
+func (b *Budget) recordRevocation(account *Account) {
+	if account.grant.Window > b.renewalWindow {
+		account.revokedAt = account.usage.lastReceivedAt
+	}
+}
+
+// CanReclaimFullWindow reports whether account holds a large window that its current grant no longer gives.
+func (b *Budget) CanReclaimFullWindow(account *Account) bool {
+	return b.renewalWindow > 0 && account.heldWindow > b.renewalWindow && (account.isClosed || account.grant.Window <= b.renewalWindow)
+}
+
+// GetHandoverDeadline returns when the unconfirmed revocation of account's window times out, or Never.
+func (b *Budget) GetHandoverDeadline(account *Account) monotonic.Time {
+	if !b.CanReclaimFullWindow(account) {
+		return monotonic.Never
+	}
+	return account.revokedAt.Add(FullWindowReclaimDelay)
+}
+
+// ReclaimFullWindow frees the revoked window. The caller waits for GetHandoverDeadline.
+func (b *Budget) ReclaimFullWindow(account *Account) {
+	b.reduceHeldShares(account, Grant{Window: b.renewalWindow, BytesPerSecond: account.heldRate})
+}

@@ -1,0 +1,62 @@
+package health
+
+import (
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+)
+
+const (
+	// minLateness is more than a wake-up takes on a processor that has time to spare.
+	minLateness = 10 * time.Millisecond
+	// StallLateness is the lateness from which the node counts as having been paused. One wake-up adds at most that to the score.
+	StallLateness = 100 * time.Millisecond
+	// lagPeriod is the least time for which a late wake-up counts, and half of the longest.
+	lagPeriod = time.Second
+)
+
+// LocalLag scores how late this node runs. A node that lacks CPU time sees every peer as slow, and each election,
+// handshake or failover would add to its load, so its failure detectors wait longer. The zero value is ready to use.
+type LocalLag struct {
+	// currentSum and previousSum are the lateness in two consecutive periods.
+	currentSum, previousSum time.Duration
+	periodEndsAt            monotonic.Time
+	laggingUntil, resumedAt monotonic.Time
+}
+
+// RecordLateness notes that the node runs lateness after its deadline.
+func (l *LocalLag) RecordLateness(now monotonic.Time, lateness time.Duration) {
+	// Several components may report the same wake-up.
+	if lateness < minLateness || l.laggingUntil == now.Add(lagPeriod) {
+		return
+	}
+	if lateness > StallLateness {
+		l.resumedAt = now
+	}
+	if now >= l.periodEndsAt {
+		l.previousSum, l.currentSum, l.periodEndsAt = l.sumLateness(now), 0, now.Add(lagPeriod)
+	}
+	l.currentSum += min(lateness, StallLateness)
+	l.laggingUntil = now.Add(lagPeriod)
+}
+
+func (l *LocalLag) sumLateness(now monotonic.Time) time.Duration {
+	switch {
+	case !l.IsLagging(now):
+		return 0
+	case now >= l.periodEndsAt:
+		return l.currentSum
+	}
+	return l.previousSum + l.currentSum
+}
+
+// IsLagging reports a late wake-up within lagPeriod. The node's round-trip times then include its own delay.
+func (l *LocalLag) IsLagging(now monotonic.Time) bool { return now < l.laggingUntil }
+
+// GetTimeoutExtension returns the time to add to each timeout that replaces a peer: the recent lateness, summed.
+func (l *LocalLag) GetTimeoutExtension(now monotonic.Time) time.Duration {
+	return min(l.sumLateness(now), MaxTimeoutExtension)
+}
+
+// ResumedAt returns when the node last ran more than StallLateness late, or 0.
+func (l *LocalLag) ResumedAt() monotonic.Time { return l.resumedAt }

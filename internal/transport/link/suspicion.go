@@ -1,0 +1,77 @@
+package link
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/transport/health"
+	"github.com/kernwick/kernwick/internal/transport/link/frame"
+)
+
+// A leaf polls rarely, because each wake-up is costly. The gateways of a site therefore watch each other, and one that
+// suspects another alerts its leaves with a bare PING. A leaf that gets it from its standby polls its primary at once.
+
+// minAlertInterval bounds the packets that a gateway with an unsteady link causes.
+const minAlertInterval = health.IdlePollInterval
+
+// LocalLag returns the score of this node's own lateness. Flush records the endpoint's deadlines in it.
+func (e *Endpoint) LocalLag() *health.LocalLag { return &e.lag }
+
+// AlertedAt returns when a bare PING last arrived, or 0.
+func (l *Link) AlertedAt() monotonic.Time { return l.alertedAt }
+
+func (l *Link) joinsLocalGateways() bool {
+	return l.joinsGateways() && l.Peer().Site == l.endpoint.self.Site
+}
+
+// getSuspicionDeadline returns when an answer is overdue, or Never.
+func (l *Link) getSuspicionDeadline(now monotonic.Time) monotonic.Time {
+	if l.unansweredSince == 0 || !l.isFromLeaf() && !l.joinsLocalGateways() {
+		return monotonic.Never
+	}
+	return l.unansweredSince.Add(l.getSuspicionTimeout(now))
+}
+
+func (l *Link) getSuspicionTimeout(now monotonic.Time) time.Duration {
+	timeout := l.rtt.Base() + health.SuspicionDelay
+	if l.isFromLeaf() {
+		timeout = min(2*l.rtt.ProbeTimeout(), health.MaxSilenceTimeout) // A radio often loses one packet.
+	}
+	return timeout + l.endpoint.lag.GetTimeoutExtension(now)
+}
+
+// updateSuspicion takes the steps of a failover that are cheap to undo: a gateway alerts its
+// leaves, and a leaf revokes the peer's window, so that the handover's timeout starts early.
+func (l *Link) updateSuspicion(now monotonic.Time) {
+	isSuspect := now >= l.getSuspicionDeadline(now) || l.joinsLocalGateways() && l.rtt.Latest() > l.getSuspicionTimeout(now)
+	if isSuspect == l.isSuspect {
+		return
+	}
+	l.isSuspect = isSuspect
+	if l.isFromLeaf() {
+		l.endpoint.budget.SetSilent(l.account, isSuspect)
+	} else if isSuspect {
+		l.endpoint.alertLeaves(now)
+	}
+}
+
+func (e *Endpoint) alertLeaves(now monotonic.Time) {
+	if now < e.nextAlertAt {
+		return
+	}
+	e.nextAlertAt = now.Add(minAlertInterval)
+	var names []string
+	for _, l := range e.links {
+		if l.IsResponsive() && l.Peer().Role == identity.Leaf {
+			names = append(names, l.peer.name)
+		}
+	}
+	slices.Sort(names) // The order of a map would make a simulation irreproducible.
+	for _, name := range names {
+		l := e.Find(name)
+		l.pending |= frame.Ping
+		l.scheduleFlush()
+	}
+}
