@@ -61,7 +61,10 @@ func (c *clock) observeStamp(now monotonic.Time, previous, applied *stamp) {
 	c.lowerOffset = int64(applied.Lower) - int64(now)
 	if applied.ClockID != previous.ClockID {
 		c.nextQueryAt = 0
+		return
 	}
+	// The leader may have added more than its clock lost, and its deadlines count from there. The next query removes any excess.
+	c.upperOffset += max(int64(applied.Upper-previous.Upper)-int64(applied.Lower-previous.Lower), 0)
 }
 
 // observeReading advances the upper clock by the time for which this node's clock has stood still.
