@@ -3,6 +3,7 @@ package load
 import (
 	"fmt"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/kernwick/kernwick/lab/checker"
@@ -88,30 +89,36 @@ func (d *Driver) closeZone(h *holder) {
 		} else {
 			record.Closing.End, h.closureID, h.standing = d.Clock.Now(), closureID, append(h.standing, record)
 			h.activeCount++
-			d.waitForClearance(h, record)
+			d.holdClosure(h, record)
 		}
 		d.advanceHolder(h)
 	})
 }
 
-// waitForClearance ends a closure when its hold is over, and the zone has been clear or its retention has passed.
-func (d *Driver) waitForClearance(h *holder, record *checker.Closure) {
+// holdClosure ends a closure when its hold is over, and the zone has been clear or its retention has passed.
+func (d *Driver) holdClosure(h *holder, record *checker.Closure) {
 	planned := &d.plan.Closures[record.Index]
 	traffic := &d.scenario.Traffic[planned.Traffic]
-	remaining := record.Closing.End + traffic.Retention - d.Clock.Now()
-	if record.ClearAt != checker.Never || remaining <= 0 {
+	endClosure := sync.OnceFunc(func() {
 		d.scheduleInPhase(planned.At+traffic.Hold, func() {
 			h.activeCount--
 			d.advanceHolder(h)
 		})
-		return
-	}
-	d.readZoneClearance(h.route, h.zone, min(remaining, maxClearanceWait), func(isClear bool) {
-		if isClear {
+	})
+	d.scheduleInPhase(record.Closing.End+traffic.Retention, endClosure)
+	d.waitForClearance(h, record, endClosure)
+}
+
+// waitForClearance watches the zone until it is clear or the closure is released, which the holder's later closures may postpone.
+func (d *Driver) waitForClearance(h *holder, record *checker.Closure, handleClear func()) {
+	d.readZoneClearance(h.route, h.zone, maxClearanceWait, func(isClear bool) {
+		switch {
+		case record.Release.Start != checker.Never:
+		case isClear:
 			record.ClearAt = d.Clock.Now()
-			d.waitForClearance(h, record)
-		} else {
-			d.scheduleInPhase(d.Clock.Now()+pollInterval, func() { d.waitForClearance(h, record) })
+			handleClear()
+		default:
+			d.scheduleInPhase(d.Clock.Now()+pollInterval, func() { d.waitForClearance(h, record, handleClear) })
 		}
 	})
 }

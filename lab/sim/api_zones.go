@@ -30,9 +30,11 @@ func (a *engineAPI) ReleaseZone(route load.Route, holding load.Holding, closureI
 
 func (a *engineAPI) GetZoneClearance(route load.Route, site, zone string, wait time.Duration, done func(bool, error)) {
 	query := &ledger.ClearanceQuery{Zone: zone, Watch: wait > 0}
-	started := a.openStream(route, site, ledger.Request{Clearance: query}, func(response *ledger.Response, err error) bool {
+	var started *call
+	started = a.openStream(route, site, ledger.Request{Clearance: query}, func(response *ledger.Response, err error) bool {
 		isClear := err == nil && response.Clearance.Clear
 		if query.Watch && err == nil && !isClear {
+			started.expectHeartbeat()
 			return true
 		}
 		done(isClear, err)
@@ -46,4 +48,15 @@ func (a *engineAPI) GetZoneClearance(route load.Route, site, zone string, wait t
 			}
 		})
 	}
+}
+
+// expectHeartbeat moves the stream to the next gateway unless another response arrives within streamTimeout.
+func (c *call) expectHeartbeat() {
+	c.timerCount++
+	timer := c.timerCount
+	c.sim.scheduleAfter(streamTimeout, func() {
+		if timer == c.timerCount && c.isStreaming && !c.isDone {
+			c.attempts[0].failAttempt()
+		}
+	})
 }
