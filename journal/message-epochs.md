@@ -36,7 +36,10 @@ sends a gap for the unclaimed messages before that position. The gap has their s
 ## Results
 
 `TestReceiptFromALostHistoryDoesNotConfirmTheRecoveredTail` reported the false receipt in all 4 cases before the change.
-`TestRandomLossOfHistory` failed in 14 of 300 runs before it, and in none of 300 after it.
+`TestRandomLossOfHistory` failed in 14 of 300 runs before it, and in none of 3,000 after it.
+
+The zone check then found what those tests lacked. A robot that had the gap and was wiped later fetched B and confirmed it, because the gap in its cursor named
+another epoch. A gap of the cursor now covers its sequences in earlier epochs too. A gap that spans a failover needs the same.
 
 ## Zone state from a lost history
 

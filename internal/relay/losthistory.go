@@ -82,8 +82,4 @@ func (s *Session) holdsOutdatedZoneState() bool {
 }
 
 // isOtherHistory reports whether a claim of epoch may predate or postdate the ledger epoch of the feed.
-// After maxElectionCount elections it errs toward true, which only repeats claims.
-func (o *origin) isOtherHistory(epoch message.Epoch) bool {
-	const maxElectionCount = 1 << 10
-	return epoch < o.feed.Base.Epoch || epoch > o.feed.Base.Epoch+maxElectionCount
-}
+func (o *origin) isOtherHistory(epoch message.Epoch) bool { return !epoch.Continues(o.feed.Base.Epoch) }

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/model/codec"
-	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
@@ -38,8 +37,7 @@ func (in *Inbox) NoteGap(gap GapNotice) {
 	// A merged gap also spans messages that the application got. If it ends with a gap of this disk, they came from this disk.
 	last, isFound := searchEntries(s.backlog, refusal.End())
 	isFromThisDisk := isFound && s.backlog[last].gap != nil
-	first, _ := searchEntries(s.backlog[:s.confirmedCount], message.Serial{Epoch: gap.Epoch, Sequence: gap.First})
-	for _, confirmed := range s.backlog[first:countThrough(s.backlog[:s.confirmedCount], refusal.End())] {
+	for _, confirmed := range s.backlog[:countThrough(s.backlog[:s.confirmedCount], refusal.End())] {
 		if claim, isMissed := s.findRefusal(confirmed); isMissed && !confirmed.isRead && (!confirmed.isRecovered || !isFromThisDisk) {
 			s.replaceOutcome(claim)
 		}
@@ -61,9 +59,11 @@ func (s *stream) isSettled(refusal receipt.Claim) bool {
 	return s.refetch == nil && !refusal.End().After(s.applied)
 }
 
-// findRefusal returns the claim for candidate, if it is a message in a missed range.
+// findRefusal returns the claim for candidate, if it is a message in a missed range. Sequences continue
+// across epochs, and a gap notice names only the epoch of its end, so a range covers earlier epochs too.
 func (s *stream) findRefusal(candidate *entry) (_ receipt.Claim, isMissed bool) {
 	for _, refusal := range s.missed {
+		refusal.Epoch = min(refusal.Epoch, candidate.serial.Epoch)
 		if candidate.gap == nil && containsSerial(&refusal, candidate.serial) {
 			refusal.First, refusal.Last = candidate.serial.Sequence, candidate.serial.Sequence
 			return refusal, true

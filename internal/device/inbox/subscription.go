@@ -94,7 +94,7 @@ func (in *Inbox) Next() (Entry, bool) {
 
 func (in *Inbox) readNextEntry(s *stream) (_ Entry, isIntact bool) {
 	if s.deleted.After(s.position) {
-		return s.newGapNotice(1, s.deleted, GapDeleted, ""), true
+		return s.newGapNotice(s.getFirstDeletedSequence(), s.deleted, GapDeleted, ""), true
 	}
 	index := countThrough(s.backlog, s.position)
 	next := s.backlog[index]
@@ -113,6 +113,14 @@ func (in *Inbox) readNextEntry(s *stream) (_ Entry, isIntact bool) {
 	default:
 		return s.newGapNotice(next.gap.First, next.serial, GapVersion, next.gap.Detail), true
 	}
+}
+
+// getFirstDeletedSequence returns 1 unless sequences are known to continue from the subscriber's position.
+func (s *stream) getFirstDeletedSequence() uint64 {
+	if s.deleted.Epoch.Continues(s.position.Epoch) && s.position.Sequence < s.deleted.Sequence {
+		return s.position.Sequence + 1
+	}
+	return 1
 }
 
 // newGapNotice returns a notice for the part of a range that follows the subscriber's position.

@@ -1,0 +1,24 @@
+package inbox
+
+import (
+	"testing"
+
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/storage/store"
+)
+
+func TestGapOfTheCursorCoversItsSequencesInEarlierEpochs(t *testing.T) {
+	f := openInbox(t, store.NewMemFS())
+	f.inbox.NoteGap(GapNotice{Sender: closures, Epoch: 2, First: 2, Last: 2})
+	f.sendOffers(newChain(closures, 1, 2)...)
+	f.expectClaims("delivered 1-1, refused 2-2 " + missedDetail)
+}
+
+func TestDeletedRangeContinuesAcrossElectionsOnly(t *testing.T) {
+	for epoch, expected := range map[message.Epoch]uint64{1: 5, 3: 5, 1 << 17: 1} {
+		s := stream{position: message.Serial{Epoch: 1, Sequence: 4}, deleted: message.Serial{Epoch: epoch, Sequence: 9}}
+		if first := s.getFirstDeletedSequence(); first != expected {
+			t.Errorf("the range that ends in epoch %d starts at %d, expected %d", epoch, first, expected)
+		}
+	}
+}
