@@ -219,3 +219,13 @@ func TestRequiredClosureDoesNotDelayItsSyncForLaterOffers(t *testing.T) {
 		t.Errorf("More flags %v, expected %v", f.moreFlags, expected)
 	}
 }
+
+// A held offer would set More on the last offer of the burst, and the device would wait for it.
+func TestOfferJoinsABurstInProgress(t *testing.T) {
+	f := newFixture(t)
+	f.attach(0)
+	f.publish(smallNormal, testMember)
+	f.isOutsideZone = true
+	f.publishClosures(testMember)
+	f.expectSent("promoted offer 1 after 0", "safety offer 2 after 1")
+}

@@ -242,6 +242,8 @@ func (s *Session) handlePublish(now monotonic.Time, extended *stream, added *ent
 	case progress.queuedClass == notQueued:
 	case holds.isImmediate:
 		s.connection.Wake(progress.queuedClass)
+	case s.isInBurst:
+		s.startBurst()
 	default:
 		s.server.scheduler.addOffer(now, s, holds, added.record.Header.Size)
 	}
