@@ -112,7 +112,7 @@ func (u *upgradeTest) startReleasedFleet() {
 	u.api, err = client.New(config)
 	u.requireSuccess(err)
 	u.Cleanup(u.api.Close)
-	names := append(gateways, robot0, robot1, remoteRobot)
+	names := slices.Concat(gateways, []string{robot0, robot1, remoteRobot})
 	for _, name := range names {
 		u.startReleasedNode(name)
 	}
