@@ -24,6 +24,10 @@ const (
 func (r *Replica) handleConsensusMessage(now monotonic.Time, from string, data []byte) error {
 	if runID, sentAt, err := consensus.ReadSender(data); err == nil {
 		r.clock.observeReading(now, clockReading{name: from, runID: runID, readAt: sentAt})
+		if r.leadership == nil && r.clock.peers.isVerifying(now) && !r.clock.peers.hasEarlierRun() {
+			// Nobody is left who could verify the bound, so holding messages would only delay the cold start.
+			r.clock.peers.isVerificationAbandoned = true
+		}
 		if !r.mayHear(now, from) {
 			if len(r.clock.heldMessages) < maxHeldMessageCount {
 				r.clock.heldMessages = append(r.clock.heldMessages, heldMessage{from: from, data: bytes.Clone(data)})

@@ -22,6 +22,8 @@ type peerClocks struct {
 	// A new run cannot reveal a loss from before it was first heard. Such runs appeared from firstUnverifiedAt
 	// to lastUnverifiedAt, and no older run has answered a probe since. Both are 0 otherwise.
 	firstUnverifiedAt, lastUnverifiedAt monotonic.Time
+	// isVerificationAbandoned has the effect of verificationTimeout.
+	isVerificationAbandoned bool
 }
 
 // peerClock is the clock of one run of another voter.
@@ -87,14 +89,24 @@ func (p *peerClocks) recordRoundTrip(now, probedAt monotonic.Time, reading clock
 // markVerified records that the upper clock lacks no time that was lost before verifiedAt.
 func (p *peerClocks) markVerified(verifiedAt monotonic.Time) {
 	if verifiedAt >= p.lastUnverifiedAt {
-		p.firstUnverifiedAt, p.lastUnverifiedAt = 0, 0
+		p.firstUnverifiedAt, p.lastUnverifiedAt, p.isVerificationAbandoned = 0, 0, false
 	}
 }
 
 func (p *peerClocks) isVerified() bool { return p.firstUnverifiedAt == 0 }
 
 func (p *peerClocks) isVerifying(now monotonic.Time) bool {
-	return !p.isVerified() && now.Sub(p.firstUnverifiedAt) < verificationTimeout
+	return !p.isVerified() && !p.isVerificationAbandoned && now.Sub(p.firstUnverifiedAt) < verificationTimeout
+}
+
+// hasEarlierRun reports whether a voter still has a run from before the unverified ones.
+func (p *peerClocks) hasEarlierRun() bool {
+	for _, peer := range p.byName {
+		if peer.firstHeardAt < p.firstUnverifiedAt {
+			return true
+		}
+	}
+	return false
 }
 
 // mayJoinQuorum reports whether the consensus group may hear the voter name. A leader that
