@@ -13,8 +13,10 @@ import (
 const (
 	// directProbeInterval is how often a tunnelled link tests the direct path.
 	directProbeInterval = 500 * time.Millisecond
-	// tunnelMemory is how long a packet that arrived through a tunnel keeps that tunnel from counting as new.
-	tunnelMemory = 1500 * time.Millisecond
+	// silentDirectProbeInterval replaces it while the peer is silent.
+	silentDirectProbeInterval = 100 * time.Millisecond
+	// tunnelTimeout is how long a packet that arrived through a tunnel keeps that tunnel from counting as new.
+	tunnelTimeout = 1500 * time.Millisecond
 )
 
 // path is a way to reach a peer.
@@ -50,7 +52,7 @@ func (l *Link) followPath(now monotonic.Time, source path) {
 		return
 	}
 	// A peer that has just moved to a tunnel gets no acknowledgements, perhaps because our path is the broken one.
-	isNew := now.Sub(l.tunnel.lastArrivalAt) > tunnelMemory || !slices.Equal(source.via, l.tunnel.lastVia)
+	isNew := now.Sub(l.tunnel.lastArrivalAt) > tunnelTimeout || !slices.Equal(source.via, l.tunnel.lastVia)
 	if isNew && (!l.path.isTunnel() || l.probeCount > 0) {
 		l.setTunnel(now, source.via)
 	}
@@ -77,7 +79,12 @@ func (l *Link) tryNextPath(now monotonic.Time) {
 
 // probeDirectPath sends a PING outside the tunnel. Keepalives make it run often enough without a timer.
 func (l *Link) probeDirectPath(now monotonic.Time) {
-	if !l.path.isTunnel() || now < l.tunnel.nextDirectProbeAt || l.probeCount > 0 {
+	dueAt := l.tunnel.nextDirectProbeAt
+	if l.isSilent {
+		// Two gateways may be tunnelling through each other, and a busy link has no probe timeouts that would end that.
+		dueAt = dueAt.Add(silentDirectProbeInterval - directProbeInterval)
+	}
+	if !l.path.isTunnel() || now < dueAt {
 		return
 	}
 	l.tunnel.nextDirectProbeAt = now.Add(directProbeInterval)
