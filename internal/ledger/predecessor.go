@@ -26,6 +26,7 @@ type publishOrder struct {
 	// byDeadline may also have publishes that are no longer held.
 	byDeadline []*heldPublish
 	heldCounts [message.Bulk + 1]int
+	rejected   rejectedKeys
 }
 
 type heldPublish struct {
@@ -55,7 +56,8 @@ func (r *Replica) submitPublish(now monotonic.Time, request *Request, c *call) *
 			return err
 		}
 		predecessor := computePredecessorKey(publish)
-		if order.proposedCounts[predecessor] == 0 && r.state.keys.Find(predecessor) == nil && r.state.keys.Find(computeKey(request)) == nil {
+		isExpected := order.proposedCounts[predecessor] == 0 && !order.rejected.containsKey(now, predecessor)
+		if isExpected && r.state.keys.Find(predecessor) == nil && r.state.keys.Find(computeKey(request)) == nil {
 			return order.holdPublish(&heldPublish{request: request, call: c, predecessor: predecessor, deadline: now.Add(predecessorTimeout)})
 		}
 	}
@@ -79,12 +81,14 @@ func (r *Replica) proposeChain(now monotonic.Time, request *Request, c *call) {
 
 // proposePublish answers c itself if it cannot propose request.
 func (r *Replica) proposePublish(now monotonic.Time, key idempotencyKey, request *Request, c *call) (isProposed bool) {
-	counts, priority := r.leadership.order.proposedCounts, request.Publish.Priority
+	order, priority := &r.leadership.order, request.Publish.Priority
+	counts := order.proposedCounts
 	proposed := &command{Request: request, Capacity: r.state.computeCapacity(&r.config.Limits, priority), FullSites: r.listFullSites(now, priority)}
 	err := r.proposeCommand(now, proposed, func(now monotonic.Time, outcome result) {
 		if counts[key]--; counts[key] == 0 {
 			delete(counts, key)
 		}
+		order.rejected.recordOutcome(now, key, request.Publish, outcome.err)
 		r.answerMutation(now, request, c, outcome)
 	})
 	if err != nil {

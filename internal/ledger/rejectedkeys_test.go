@@ -1,0 +1,20 @@
+package ledger
+
+import "testing"
+
+func TestSuccessorsOfARejectedPublishAreNotHeld(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	withoutTargets := newChainedRequest(1, "a", "")
+	withoutTargets.Publish.To = "class=unknown"
+	expectEqual(t, "the first publish is rejected", true, c.callLeader(withoutTargets).getLast().Err != nil)
+	isAnsweredEarly := func(request *Request) bool {
+		submitted := c.waitForLeader().submitRequest(request)
+		c.runFor(predecessorTimeout / 4)
+		return len(submitted.responses) > 0
+	}
+	expectEqual(t, "its successor is answered", true, isAnsweredEarly(newChainedRequest(2, "b", "a")))
+	expectEqual(t, "the next one is answered", true, isAnsweredEarly(newChainedRequest(3, "c", "b")))
+
+	expectError(t, c.callLeader(newChainedRequest(4, "e", "d")).getLast().Err, PreconditionFailed, "after")
+	expectEqual(t, "the successor of a timeout is answered", false, isAnsweredEarly(newChainedRequest(5, "f", "e")))
+}
