@@ -71,3 +71,24 @@ It does not hold if the robot's own clock stops, or if a forced recovery leaves 
 The leader evaluates every closed zone after each change, with or without a watcher, and commits the start and the end of each clear
 period. Nobody is told "clear" before the start is committed. That costs one commit, about 3 ms. Deriving the event in the state machine
 would save it, but every voter would evaluate every zone, and the stop guarantee's count is deliberately not replicated.
+
+## What the first version got wrong
+
+A model review with its own black-box check (`zone-check.md`) and 10,000 random simulations found these. My unit tests had passed.
+
+| Fault | Wrong guess |
+|---|---|
+| A robot that refused the payload blocked only inside the zone | I had reasoned about a missing payload, not about one that cannot arrive. |
+| After a restore of all voters, a running feed ended the wait for witnesses | That wait protected positions only. Closures and confirmations are inherited too. |
+| A robot paired a state from restored voters with freshness from the lost history | Withholding new freshness is not enough. Nothing is published in that time now. |
+| A robot stayed current for ever after its class's declaration was lost | "A member never leaves the subscribers" does not survive a loss of history. |
+| Positions stayed valid 0.3 s too long (seed 203041 at `dd033df`) | A leader overcorrected a stop of its clock, and its successor did not. Followers now copy each correction from the stamps. |
+
+Clearance does not cover a robot outside the zone that is cut off and enters within `max_staleness` of the close; the zone stops being
+clear first. Waiting for every robot of the site would close that gap, at the price of the broadcast's delay, and of one paused robot
+anywhere holding every door for the guarantee's whole length.
+
+## Power loss
+
+At `dd033df`, three gateways and four robots ran on one virtual machine, which twice lost its unsynced writes just after a close. Both
+closures stood afterwards. Of 959 answers that the robots gave while starting, 689 were current, and each of those had every closure.

@@ -1,0 +1,82 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their numbers, and the wrong guesses. An entry describes the code
+of its time, and the [manual](../README.md#documentation) describes the present one. Every review here is a model review.
+
+## Zones and clearance
+
+- [Zones as ledger state](zones.md)
+- [Positions that lapse by source, and delayed requests](position-sources.md)
+- [Two machines with one identity](duplicate-identities.md)
+- [Site settings, and changing the state machine during a rolling upgrade](site-settings.md)
+- [Clocks that stop](stopped-clocks.md)
+- [Deadlines in the bridge and the examples](example-deadlines.md)
+
+## Ledger
+
+- [The site ledger](ledger.md)
+- [Raft when every start may be from an old disk](consensus.md)
+- [The cost of a commit round](ledger-rounds.md)
+- [When a voter counts as redundancy](voter-redundancy.md)
+- [One epoch for each leader's messages](message-epochs.md)
+- [A publish that does not wait for a cut-off site](unresolved-sites.md)
+- [Ordered publishes that overlap](ordered-publishes.md)
+- [A throttled gateway delayed healthy devices by more than 2 s](throttled-leader.md)
+- [The audit log and the dashboard's freshness](audit.md)
+- [Copying the audit log between voters](audit-copy.md)
+
+## Relays and links
+
+- [Dissemination](dissemination.md)
+- [Receipts by gossip, and epidemic push](gossip.md)
+- [Receipts](receipts.md)
+- [Transport: our own protocol over UDP](transport.md)
+- [Credit: windows on packets, leased from one budget](credit.md)
+- [Devices that were seconds late after a relay failure](leaf-failover.md)
+- [Handshake overload](handshake-overload.md)
+- [A restarted relay fetched its backlog six times](relay-restart.md)
+- [Bursts and polls](bursts.md)
+- [Bulk data beside closures](bulk-pacing.md)
+- [Closures that require every device](wide-closures.md)
+- [Catching up after an absence](catch-up.md)
+- [Many senders](many-senders.md)
+
+## Storage
+
+- [Storage: the log, payloads and the inbox](storage.md)
+- [Trusting a data directory](data-directory.md)
+- [Gaps in the cursor](cursor-gaps.md)
+
+## Interfaces
+
+- [The HTTP API and its client](http-api.md)
+- [What the client may believe](client-answers.md)
+- [Devices that do not run the Go API](integration.md)
+- [Class settings, member names and the zone API](operator-interfaces.md)
+- [Changing a running fleet](fleet-changes.md)
+- [The cost of each interface](interfaces.md)
+- [Timing every path that users call](user-paths.md)
+
+## Performance
+
+- [The baseline, and the final timing](baseline.md)
+- [Comparing with NATS JetStream and Mosquitto](peers.md)
+- [The runtime: what a wake-up costs](runtime.md)
+- [Wake-ups, syncs and the gateway's loop](wake-ups.md)
+- [CPU time per delivery](leaf-cpu.md)
+- [A site of 1,500 processes on 8 cores](crowded-machines.md)
+- [Runs on many machines, and the simulator at 100,000 nodes](scale.md)
+
+## Checks and reviews
+
+- [The checker, the load driver and the simulator](checker.md)
+- [The lab's link and disk emulator](emulator.md)
+- [Scripted system tests and planted defects](system-tests.md)
+- [Wrong answers that the simulator could not find](simulated-wrong-answers.md)
+- [Model review of the changed checks](changed-checks.md)
+- [The independent promise check](promise-check.md)
+- [The soak's three misses](soak.md)
+- [Wrong answers, memory and failover delays](hardening.md)
+- [Assumptions about dependencies](assumptions.md)
+- [Review of the message path](review.md)
+- [Known weaknesses: which are faults](release-check.md)
