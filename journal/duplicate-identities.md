@@ -38,3 +38,10 @@ protected nothing. It now applies only if the member was heard in the last 1.5 s
 In the simulator (`TestClonedRobotBlocksItsZoneUntilTheCopyStops`, seeds 1 to 30, 60 closures each) no answer was falsely clear.
 The duplicate blocked 0.1 to 0.8 s after the copy was ready. The zone was clear 5.3 to 7.7 s after the copy stopped, and 13.4 s in
 one run. 180 restarts behind a paused relay caused no report.
+
+Those 30 seeds were too few. About 8,000 random simulations found two false clears, each just after the 2 s and 0.5 s before the detection:
+
+| Cause | Change |
+|---|---|
+| The leader failed 0.7 s after the copy started, so no report was heard. | A new leader starts the wait again. |
+| The copy replaced both links of the real robot, which dialed again only after their leases of 2 s. | The wait is the lease and three report intervals: 3.5 s. A faster dial would not help robots on the earlier release. |

@@ -9,6 +9,7 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/audit"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/receipt"
+	"github.com/kernwick/kernwick/internal/transport/credit"
 	"github.com/kernwick/kernwick/internal/transport/datagram"
 )
 
@@ -18,7 +19,8 @@ const (
 	// StartReportInterval is the period of a relay's StartReport.
 	StartReportInterval = 500 * time.Millisecond
 	// duplicateDetectionTime is how long after a registration the previous start has to show that it still runs.
-	duplicateDetectionTime = 2 * time.Second
+	// A copy can replace both of its links. It then dials again only when their leases lapse, and the next report follows.
+	duplicateDetectionTime = credit.Lease + 3*StartReportInterval
 	// duplicateTimeout is how long only one start must be heard before the others count as ended.
 	duplicateTimeout = 5 * time.Second
 	// replacementTimeout replaces duplicateTimeout if that start is the later one, and the earlier one was heard only briefly.

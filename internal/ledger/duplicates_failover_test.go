@@ -1,6 +1,10 @@
 package ledger
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/kernwick/kernwick/internal/transport/credit"
+)
 
 func TestLeaderChangeRestartsTheDetectionOfADuplicate(t *testing.T) {
 	for name, interrupt := range map[string]func(*testCluster){
@@ -32,4 +36,15 @@ func TestLeaderChangeRestartsTheDetectionOfADuplicate(t *testing.T) {
 			c.expectClearance(query, "clear")
 		})
 	}
+}
+
+func TestCopyClearsNoZoneWhileTheOriginalWaitsForItsLeaseToLapse(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	query := c.publishConfirmedClosure()
+	query.Watch = true
+	c.runStarts(query, 2*StartReportInterval, 1)
+	c.runStarts(query, credit.Lease+2*StartReportInterval, c.registerStart(1))
+	c.expectClearance(query, "robot-0:restarted")
+	c.runStarts(query, 2*StartReportInterval, 1, 2)
+	c.expectClearance(query, "robot-0:duplicate")
 }
