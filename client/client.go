@@ -60,7 +60,8 @@ type Client struct {
 	// policy selects the gateways. Its times count from createdAt.
 	policy    *hedge.Policy
 	createdAt time.Time
-	retries   retryBudget
+	// Background requests have a budget of their own, so that their refusals leave the retries of a closure.
+	retries, backgroundRetries retryBudget
 	// readClock counts suspend.
 	readClock func() monotonic.Time
 

@@ -74,7 +74,7 @@ func (f *failover) waitForAnswer(ctx context.Context) (*reply, error) {
 			f.gateways[answer.gatewayIndex].cancel = nil
 			if answer.err == nil {
 				f.client.policy.RecordAnswer(f.plan, answer.gatewayIndex, f.client.readClock().Sub(answer.sentAt))
-				f.client.retries.recordAnswer()
+				f.getRetryBudget().recordAnswer()
 				return answer, nil
 			}
 			answer.closeStream()
@@ -89,6 +89,13 @@ func (f *failover) waitForAnswer(ctx context.Context) (*reply, error) {
 	}
 }
 
+func (f *failover) getRetryBudget() *retryBudget {
+	if f.request.isBackground {
+		return &f.client.backgroundRetries
+	}
+	return &f.client.retries
+}
+
 // startNextAttempt tries the next gateway that may be tried, and returns the delay until it should be called again.
 func (f *failover) startNextAttempt(ctx context.Context) time.Duration {
 	failoverDelay := f.client.failoverDelay + f.request.duration
@@ -100,8 +107,8 @@ func (f *failover) startNextAttempt(ctx context.Context) time.Duration {
 		case gateway.cancel != nil || gateway.hasRejected:
 		case time.Now().Before(gateway.retryAt):
 			delay = min(delay, time.Until(gateway.retryAt))
-		case gateway.failureCount > 0 && !f.client.retries.takeRetry(f.client.readClock()):
-			delay = min(delay, drawBackoff(gateway.failureCount, 0))
+		case (gateway.failureCount > 0 || f.request.isBackground && f.hasActiveAttempt()) && !f.getRetryBudget().takeRetry(f.client.readClock()):
+			delay = min(delay, drawBackoff(max(gateway.failureCount, 1), 0))
 		default:
 			f.startAttempt(ctx, index)
 			return failoverDelay
@@ -142,8 +149,12 @@ func (f *failover) abandonAttempts() {
 func (f *failover) recordFailure(answer *reply) {
 	f.request.recordCopy(answer)
 	gateway := &f.gateways[answer.gatewayIndex]
-	gateway.failureCount++
-	gateway.retryAt = time.Now().Add(drawBackoff(gateway.failureCount, getRetryAfter(answer.err)))
+	retryAt := time.Now().Add(drawBackoff(gateway.failureCount+1, getRetryAfter(answer.err)))
+	for index := range f.gateways {
+		if failed := &f.gateways[index]; failed == gateway || isSiteOverloaded(answer.err) {
+			failed.failureCount, failed.retryAt = failed.failureCount+1, retryAt
+		}
+	}
 	gateway.wasConnected = gateway.wasConnected || answer.connectionCount > 0
 	gateway.hasRejected = !isTransient(answer.err)
 	if deadline := time.Now().Add(rejectionWaitFactor*f.client.failoverDelay + f.request.duration); gateway.hasRejected && deadline.Before(f.deadline) {
@@ -165,9 +176,13 @@ func rankExplanation(err error) int {
 	return 0
 }
 
+func (f *failover) hasActiveAttempt() bool {
+	return slices.ContainsFunc(f.gateways, func(gateway gatewayState) bool { return gateway.cancel != nil })
+}
+
 // hasFailed reports that no further attempt or answer can change the result.
 func (f *failover) hasFailed() bool {
-	isActive := slices.ContainsFunc(f.gateways, func(gateway gatewayState) bool { return gateway.cancel != nil })
+	isActive := f.hasActiveAttempt()
 	if isGatewayRejection(f.lastErr) && (!f.request.isChange() || !isActive && len(f.request.unknownCopies) == 0) {
 		return true
 	}

@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"slices"
+	"sync"
 )
 
 // CallIDHeader is equal in all copies of one request. The ledger executes the first
@@ -53,27 +54,41 @@ func (r *request) wrapUnknownOutcome(cause error) error {
 	return fmt.Errorf("%w for %s: %w", ErrOutcomeUnknown, r.describeCall(), cause)
 }
 
-// resolveMutations repeats the unresolved mutations, oldest first. The caller holds scope.admission.
+// maxResolveBatchSize bounds the unresolved mutations of one scope that are repeated at once.
+const maxResolveBatchSize = 64
+
+// resolveMutations repeats the unresolved mutations, oldest first, in batches that double while they are answered. Their
+// calls overlapped, since each would otherwise have waited for the other, so they have no order. The caller holds scope.admission.
 func (c *Client) resolveMutations(ctx context.Context, scope *mutationScope) error {
-	for earlier := c.findOldestUnresolved(scope); earlier != nil; earlier = c.findOldestUnresolved(scope) {
-		if _, isOutcomeUnknown, err := c.fetchBody(ctx, earlier); isOutcomeUnknown {
+	for batchSize := 1; ; batchSize = min(2*batchSize, maxResolveBatchSize) {
+		batch := c.listOldestUnresolved(scope, batchSize)
+		errs := make([]error, len(batch))
+		var calls sync.WaitGroup
+		for index, earlier := range batch {
+			calls.Go(func() { errs[index] = c.resolveMutation(ctx, scope, earlier) })
+		}
+		calls.Wait()
+		if err := cmp.Or(errs...); err != nil || len(batch) == 0 {
 			return err
 		}
-		c.mutex.Lock()
-		scope.unresolved = slices.Delete(scope.unresolved, 0, 1)
-		c.mutex.Unlock()
-		scope.slots.release()
 	}
+}
+
+func (c *Client) resolveMutation(ctx context.Context, scope *mutationScope, earlier *request) error {
+	if _, isOutcomeUnknown, err := c.fetchBody(ctx, earlier); isOutcomeUnknown {
+		return err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	scope.unresolved = slices.DeleteFunc(scope.unresolved, func(other *request) bool { return other == earlier })
+	scope.slots.release()
 	return nil
 }
 
-func (c *Client) findOldestUnresolved(scope *mutationScope) *request {
+func (c *Client) listOldestUnresolved(scope *mutationScope, maxCount int) []*request {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if len(scope.unresolved) == 0 {
-		return nil
-	}
-	return scope.unresolved[0]
+	return slices.Clone(scope.unresolved[:min(maxCount, len(scope.unresolved))])
 }
 
 func (c *Client) addUnresolved(scope *mutationScope, unresolved *request) {

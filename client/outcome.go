@@ -30,6 +30,12 @@ func isTransient(err error) bool {
 	return false
 }
 
+// isSiteOverloaded reports a refusal that every other gateway would give too.
+func isSiteOverloaded(err error) bool {
+	problem, found := errors.AsType[*Problem](err)
+	return found && problem.Status == http.StatusTooManyRequests && problem.Parameter == "priority"
+}
+
 // isGatewayRejection excludes the answers of a proxy, and those of an HTTP server to a request that it could not read.
 func isGatewayRejection(err error) bool {
 	response, found := errors.AsType[*responseError](err)

@@ -28,6 +28,8 @@ type request struct {
 	// duration is how long a healthy gateway may need, beyond an ordinary request.
 	duration time.Duration
 	isStream bool
+	// isBackground is set for a publish below the priority safety.
+	isBackground bool
 	// isMultiplexed sends the request over the connection of the streams.
 	isMultiplexed bool
 	// predecessorDone, if set, is closed when the change that must precede this one has ended.

@@ -1,0 +1,115 @@
+package client
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+)
+
+// pipeListener accepts in-memory connections, on which the clock of a synctest bubble can advance.
+type pipeListener struct {
+	connections chan net.Conn
+	done        <-chan struct{}
+}
+
+func (l pipeListener) Accept() (net.Conn, error) {
+	select {
+	case connection := <-l.connections:
+		return connection, nil
+	case <-l.done:
+		return nil, net.ErrClosed
+	}
+}
+
+func (pipeListener) Close() error   { return nil }
+func (pipeListener) Addr() net.Addr { return &net.TCPAddr{} }
+
+// startVirtualGateways returns a client of three gateways that all run handler.
+func startVirtualGateways(t *testing.T, handler http.HandlerFunc) *Client {
+	client, err := New(Config{Addresses: []string{"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	listener, server := pipeListener{make(chan net.Conn), t.Context().Done()}, &http.Server{Handler: handler}
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(func() { client.Close(); _ = server.Close() })
+	client.readClock = func() monotonic.Time { return monotonic.Time(time.Since(client.createdAt)) }
+	client.requestTransport.DialContext = func(context.Context, string, string) (net.Conn, error) {
+		clientEnd, serverEnd := net.Pipe()
+		listener.connections <- serverEnd
+		return clientEnd, nil
+	}
+	return client
+}
+
+func TestRefusedPublishesShareARetryBudgetThatAClosureDoesNotNeed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const publishCount, closureFailureCount = 1000, 6
+		var normalCount, safetyCount atomic.Int64
+		client := startVirtualGateways(t, func(writer http.ResponseWriter, request *http.Request) {
+			switch {
+			case request.URL.Query().Get("priority") != "safety":
+				normalCount.Add(1)
+				respondWith(http.StatusTooManyRequests, `{"detail": "overloaded", "parameter": "priority"}`)(writer, request)
+			case safetyCount.Add(1) <= closureFailureCount:
+				writer.WriteHeader(http.StatusServiceUnavailable)
+			default:
+				respondWith(http.StatusAccepted, `{}`)(writer, request)
+			}
+		})
+		var calls sync.WaitGroup
+		for range publishCount {
+			calls.Go(func() { _, _ = client.Publish(t.Context(), Publication{Sender: "s00/flood"}) })
+		}
+		time.Sleep(5 * time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+		defer cancel()
+		if _, err := client.Publish(ctx, Publication{Sender: "s00/closures", Priority: "safety"}); err != nil {
+			t.Errorf("closure failed: %v", err)
+		}
+		calls.Wait()
+		if limit := publishCount + maxRetryCount + int64(DefaultRetryTimeout/retryInterval); normalCount.Load() > limit {
+			t.Errorf("the gateways got %d requests, expected at most %d", normalCount.Load(), limit)
+		}
+	})
+}
+
+func TestSenderRecoversWithinSecondsOfALongOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const outage, publishInterval, commitLatency = 5 * time.Minute, 20 * time.Millisecond, 20 * time.Millisecond
+		var mutex sync.Mutex
+		keysDuringOutage, endsAt := map[string]bool{}, time.Now().Add(outage)
+		client := startVirtualGateways(t, func(writer http.ResponseWriter, request *http.Request) {
+			if time.Sleep(commitLatency); time.Now().After(endsAt) {
+				respondWith(http.StatusAccepted, `{}`)(writer, request)
+				return
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			keysDuringOutage[request.Header.Get("Idempotency-Key")] = true
+			writer.Header().Set("Retry-After", "1")
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		})
+		publication := Publication{Sender: "s00/closures", Priority: "safety"}
+		var calls sync.WaitGroup
+		defer calls.Wait()
+		for ; time.Now().Before(endsAt); time.Sleep(publishInterval) {
+			calls.Go(func() { _, _ = client.Publish(t.Context(), publication) })
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		if _, err := client.Publish(ctx, publication); err != nil {
+			t.Errorf("publish after the outage failed: %v", err)
+		}
+		if len(keysDuringOutage) != maxScopeMutationCount {
+			t.Errorf("%d publishes were sent during the outage, expected %d", len(keysDuringOutage), maxScopeMutationCount)
+		}
+	})
+}
