@@ -58,7 +58,7 @@ func (d *Daemon) Call(ctx context.Context, site string, request *ledger.Request,
 	}
 	queue := &responseQueue{signal: make(chan struct{}, 1)}
 	var cancel func()
-	if err := d.runTurn(func(now monotonic.Time) { cancel = d.engine.Call(now, site, request, queue.push) }); err != nil {
+	if err := d.runRequestTurn(ctx, request, func(now monotonic.Time) { cancel = d.engine.Call(now, site, request, queue.push) }); err != nil {
 		return err
 	}
 	isFinished := false

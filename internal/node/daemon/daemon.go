@@ -77,8 +77,11 @@ type Daemon struct {
 	transport Transport
 	fs        store.FS
 
+	rosters atomic.Pointer[[]*roster.Roster]
 	// contenderCount is the number of goroutines that have an event and wait for mutex or hold it.
 	contenderCount atomic.Int32
+	// backgroundSlots has an element for each of those goroutines that has a background request.
+	backgroundSlots chan struct{}
 	// idleWorkers is unbuffered, so a send succeeds only if a worker waits.
 	idleWorkers  chan job.Job
 	runningJobs  sync.WaitGroup
@@ -110,6 +113,7 @@ func Start(node *config.Node, options Options) (*Daemon, error) {
 	d := &Daemon{
 		config: node, certificate: node.Credentials.Certificate, wallTime: options.WallTime, logger: cmp.Or(options.Logger, slog.Default()),
 		idleWorkers: make(chan job.Job), receiverDone: make(chan struct{}), done: make(chan struct{}),
+		backgroundSlots: make(chan struct{}, maxBackgroundContenderCount),
 	}
 	if d.wallTime == nil {
 		d.wallTime = time.Now
@@ -137,6 +141,7 @@ func Start(node *config.Node, options Options) (*Daemon, error) {
 		return nil, errors.Join(fmt.Errorf("start with data_directory %s: %w", node.DataDirectory, err), d.transport.Close(), d.fs.Close())
 	}
 	d.certificateCheckAt = readClock().Add(renewalCheckInterval)
+	d.exportRosters()
 	d.logConfigurationRisks(node)
 	if options.OnStart != nil {
 		options.OnStart(d)
@@ -217,11 +222,14 @@ func (d *Daemon) GetHealth() engine.Health {
 	return d.engine.GetHealth(readClock())
 }
 
-// GetRosters returns the latest known roster of each site.
-func (d *Daemon) GetRosters() []*roster.Roster {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	return slices.Clone(d.engine.GetRosters())
+// GetRosters returns the latest known roster of each site. It does not wait for the engine.
+func (d *Daemon) GetRosters() []*roster.Roster { return slices.Clone(*d.rosters.Load()) }
+
+// exportRosters follows everything that may have changed the engine's rosters.
+func (d *Daemon) exportRosters() {
+	if exported, current := d.rosters.Load(), d.engine.GetRosters(); exported == nil || !slices.Equal(*exported, current) {
+		d.rosters.Store(new(slices.Clone(current)))
+	}
 }
 
 // GetRoster returns the latest known roster of site, or nil.

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"sync/atomic"
+	"time"
 
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/storage/aio"
@@ -16,6 +17,11 @@ const (
 	gatewayGCPercent      = 200
 	// gatewayMemoryLimit is soft. It leaves room for stacks and the runtime within 512 MiB.
 	gatewayMemoryLimit = 464 << 20
+	// Each open stream or waiting request has a goroutine, and its memory is not garbage. Beyond usualGoroutineCount the
+	// limit rises with them, because the collector would otherwise run continuously and delay every request.
+	usualGoroutineCount = 1024
+	bytesPerGoroutine   = 32 << 10
+	memoryLimitInterval = 250 * time.Millisecond
 )
 
 var isDedicatedProcess atomic.Bool
@@ -45,10 +51,20 @@ func TuneRuntime(role identity.Role) {
 			debug.SetGCPercent(gatewayGCPercent)
 		}
 		if os.Getenv("GOMEMLIMIT") == "" {
-			debug.SetMemoryLimit(gatewayMemoryLimit)
+			go updateMemoryLimit()
 		}
 	}
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(processorCount)
+	}
+}
+
+// updateMemoryLimit runs until the process ends. Each change stops the world, so the limit moves in steps.
+func updateMemoryLimit() {
+	for stepCount := -1; ; time.Sleep(memoryLimitInterval) {
+		if current := runtime.NumGoroutine() / usualGoroutineCount; current != stepCount {
+			stepCount = current
+			debug.SetMemoryLimit(gatewayMemoryLimit + int64(stepCount)*usualGoroutineCount*bytesPerGoroutine)
+		}
 	}
 }

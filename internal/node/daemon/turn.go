@@ -133,6 +133,7 @@ func (d *Daemon) finishTurn() {
 func (d *Daemon) advanceEngine(now monotonic.Time) (deadline, readAt monotonic.Time) {
 	d.deferredCount = 0
 	output := d.engine.Advance(now)
+	d.exportRosters()
 	if len(output.Datagrams) > 0 {
 		d.transport.Send(output.Datagrams)
 	}
