@@ -62,6 +62,7 @@ func (r *Replica) MergeFacts(now monotonic.Time, site string, facts []receipt.Fa
 	if target == nil || !r.IsLeader() {
 		return
 	}
+	r.leadership.admission.responders.addFacts(target, facts)
 	queue := &r.leadership.ordinaryFacts
 	if isUrgent {
 		queue = &r.leadership.urgentFacts

@@ -56,6 +56,7 @@ type leadership struct {
 	clearPeriods               clearPeriods
 	deferredWatches            deferredWatches
 	order                      publishOrder
+	admission                  admission
 	// feedLoads and resolvers are by target site.
 	feedLoads map[string]feedLoad
 	resolvers map[string]*siteResolver
@@ -78,7 +79,7 @@ func (r *Replica) getWallTime() wallTime { return wallTime(r.config.WallTime().U
 func (r *Replica) takeOver(now monotonic.Time) {
 	r.clock.takeOver(now, r.config.Random.Uint64()|1, &r.state.Stamp)
 	r.leadership = &leadership{
-		startedAt: now, clearPeriods: clearPeriods{byZone: map[string]*clearPeriod{}},
+		startedAt: now, admission: newAdmission(now), clearPeriods: clearPeriods{byZone: map[string]*clearPeriod{}},
 		order:     publishOrder{proposedCounts: map[idempotencyKey]int{}, successors: map[idempotencyKey][]*heldPublish{}},
 		feedLoads: map[string]feedLoad{}, resolvers: map[string]*siteResolver{},
 		inheritsUnprovenStart: r.state.hasUnprovenStart(),
@@ -107,6 +108,7 @@ func (r *Replica) stepDown() {
 	}
 	failWatches(ended.deferredWatches.takeAll(), err)
 	ended.order.endAll(err)
+	ended.admission.endAll(err)
 	ended.watches.endAll(err)
 	ended.clearance.endAll(err)
 }
@@ -176,7 +178,7 @@ func (r *Replica) advanceLeadership(now monotonic.Time) monotonic.Time {
 			r.proposeEpoch(now)
 		}
 	}
-	deadline = min(deadline, r.advanceHeldPublishes(now), r.advanceDeferredWatches(now))
+	deadline = min(deadline, r.advanceAdmission(now), r.advanceHeldPublishes(now), r.advanceDeferredWatches(now))
 	if now < lead.retryAt {
 		return min(deadline, lead.retryAt)
 	}

@@ -117,7 +117,7 @@ func (r *Replica) submitMutation(now monotonic.Time, request *Request, c *call) 
 		proposed.Rejection, err = err, nil
 	case prepared.Publish != nil:
 		if _, err = r.state.parseSelection(prepared.Publish.To, prepared.Publish.Require); err == nil {
-			return r.submitPublish(now, prepared, c)
+			return r.admitPublish(now, prepared, c)
 		}
 	case prepared.CloseZone != nil || prepared.ReleaseZone != nil:
 		prepared.Nonce = cmp.Or(prepared.Nonce, r.config.Random.Uint64())

@@ -32,7 +32,7 @@ func (x *exchange) verifyToken() error {
 // authorizeActions sets x.rosters, and checks that the verified token is not revoked and has one of actions.
 // After a start it waits for the current rosters, because the disk may lack a revocation.
 func (x *exchange) authorizeActions(actions []token.Action) error {
-	health := x.gateway.GetHealth()
+	health := x.healthCache.getHealth(x.gateway, x.site)
 	for ; health.IsLoadingRosters; health = x.gateway.GetHealth() {
 		select {
 		case <-time.After(rosterPollInterval):

@@ -93,7 +93,7 @@ func (x *exchange) serveClearanceStream(query ledger.ClearanceQuery) error {
 			name = client.EventHeartbeat
 		}
 		appendEvent(stream, name, event)
-		return !event.IsFinal() && stream.flushEvents()
+		return !event.IsFinal() && stream.flushRenewal()
 	}))
 }
 

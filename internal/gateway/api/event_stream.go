@@ -29,9 +29,8 @@ type eventStream struct {
 	mutex             sync.Mutex
 	heartbeat         *time.Timer
 	heartbeatInterval time.Duration
-	// sinceTokenCheck is the sum of the heartbeat intervals since the token was checked.
-	sinceTokenCheck time.Duration
-	isFinished      bool
+	tokenCheckedAt    time.Time
+	isFinished        bool
 }
 
 // newEventStream reads the parameter heartbeat.
@@ -43,7 +42,7 @@ func newEventStream(x *exchange) *eventStream {
 		}
 		return interval, nil
 	})
-	return &eventStream{exchange: x, startedAt: time.Now(), heartbeatInterval: interval}
+	return &eventStream{exchange: x, startedAt: time.Now(), tokenCheckedAt: time.Now(), heartbeatInterval: interval}
 }
 
 // getElapsedMillis returns the elapsed_ms of an event that is made now.
@@ -76,6 +75,17 @@ func (s *eventStream) flushEvents() bool {
 	s.writeBatch()
 	s.flushWriter()
 	return s.ctx.Err() == nil && s.request.Method != http.MethodHead
+}
+
+// flushRenewal is flushEvents for a stream whose events recur at the heartbeat interval. It then needs a comment only if one is missing.
+func (s *eventStream) flushRenewal() bool {
+	if !s.flushEvents() {
+		return false
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.heartbeat.Reset(2 * s.heartbeatInterval)
+	return s.renewAuthorization()
 }
 
 // finishStream sends the rest of the batch and the last event: the end, or err. It returns err if no event has been sent.
@@ -131,18 +141,24 @@ func (s *eventStream) extendWriteDeadline() {
 func (s *eventStream) sendHeartbeat() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isFinished {
+	if s.isFinished || !s.renewAuthorization() {
 		return
-	}
-	if s.sinceTokenCheck += s.heartbeatInterval; s.sinceTokenCheck >= tokenCheckInterval {
-		s.sinceTokenCheck = 0
-		if err := s.checkTokenIsCurrent(s.gateway.GetRosters()); err != nil {
-			s.cancel(err)
-			return
-		}
-		s.extendWriteDeadline()
 	}
 	_, _ = s.writer.Write([]byte(":\n\n"))
 	s.flushWriter()
 	s.heartbeat.Reset(s.heartbeatInterval)
+}
+
+// renewAuthorization checks the token if that is due, and ends the stream unless it is current.
+func (s *eventStream) renewAuthorization() bool {
+	if time.Since(s.tokenCheckedAt) < tokenCheckInterval {
+		return true
+	}
+	s.tokenCheckedAt = time.Now()
+	s.extendWriteDeadline()
+	err := s.checkTokenIsCurrent(s.gateway.GetRosters())
+	if err != nil {
+		s.cancel(err)
+	}
+	return err == nil
 }

@@ -22,10 +22,11 @@ type exchange struct {
 	arrivedAt monotonic.Time
 	// claims is nil on a public route.
 	claims *token.Claims
-	// rosters is as of the authentication. Each call of Gateway.GetRosters waits for the core.
+	// rosters is as of the authentication.
 	rosters []*roster.Roster
 	query   queryReader
-	// releaseSubmission frees the slot of a publish.
+	// windowKey names the window that a publish is in, and releaseSubmission frees its slot.
+	windowKey         windowKey
 	releaseSubmission func()
 	// statusCode is set once the response has begun.
 	statusCode int

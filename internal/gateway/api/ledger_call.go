@@ -48,6 +48,9 @@ func (x *exchange) watchLedger(
 	var rejection *client.Problem
 	err := x.gateway.Call(ctx, site, request, func(response *ledger.Response) bool {
 		timer.Stop()
+		if request.Publish != nil {
+			x.publishWindows.recordAnswer(time.Now(), x.windowKey, response.Err.IsPriorityRefusal())
+		}
 		if response.Err != nil {
 			rejection = markFinal(x.convertLedgerError(response.Err), response)
 		}

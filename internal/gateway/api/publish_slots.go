@@ -3,6 +3,7 @@ package api
 import (
 	"net/http"
 	"sync"
+	"time"
 
 	"github.com/kernwick/kernwick/internal/model/message"
 )
@@ -82,11 +83,20 @@ func (x *exchange) admitPublish() error {
 		site = sender.Site()
 		keys = []slotKey{{kind: siteSubmission, priority: priority, site: site}, {kind: remoteSubmission, priority: priority}}
 	}
-	var limit int
-	if x.releaseSubmission, limit = x.publishSlots.acquireSlots(keys...); x.releaseSubmission == nil {
+	releaseSlots, limit := x.publishSlots.acquireSlots(keys...)
+	if releaseSlots == nil {
 		return newGeneralProblem(http.StatusTooManyRequests,
 			"this gateway has reached its limit of %d %s publishes that wait for a ledger, so it did not pass this one to site %s; retry, or use another gateway",
 			limit, priority, site)
 	}
+	x.windowKey = windowKey{site: site, priority: priority}
+	if err := x.publishWindows.enterWindow(time.Now(), x.windowKey); err != nil {
+		releaseSlots()
+		return err
+	}
+	x.releaseSubmission = sync.OnceFunc(func() {
+		x.publishWindows.leaveWindow(time.Now(), x.windowKey)
+		releaseSlots()
+	})
 	return nil
 }

@@ -51,6 +51,9 @@ type server struct {
 	verifier       *token.Verifier
 	uploads        *uploadBudget
 	publishSlots   publishSlots
+	publishWindows publishWindows
+	healthCache    healthCache
+	sharedWatches  sharedWatches
 	publishChains  publishChains
 	metrics        *serverMetrics
 	duplicateNames duplicateNameCache

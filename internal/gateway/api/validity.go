@@ -21,23 +21,33 @@ const (
 )
 
 // watchValidResponses watches a clearance or a zone list, and passes responses whose ValidFor counts from the call of handle.
+func (x *exchange) watchValidResponses(ctx context.Context, site string, request ledger.Request, handle func(*ledger.Response) (keepGoing bool)) error {
+	source := func(ctx context.Context, handle func(timedResponse) bool) error {
+		return x.watchTimedResponses(ctx, site, request, handle)
+	}
+	return x.sharedWatches.watchResponses(ctx, newWatchKey(site, x.claims.Name, &request), source, func(response timedResponse) bool {
+		return handle(deductAge(*response.Response, time.Since(response.madeAt)))
+	})
+}
+
+// watchTimedResponses is the watchSource of request.
 //
 // The leader made each response no earlier than its Elapsed after the request was sent, which bounds
 // its age whatever has delayed it. A response that is older than usual is discarded, and a new watch
 // starts. A long first delay counts only if it recurs, since an election causes one too.
-func (x *exchange) watchValidResponses(ctx context.Context, site string, request ledger.Request, handle func(*ledger.Response) (keepGoing bool)) error {
+func (x *exchange) watchTimedResponses(ctx context.Context, site string, request ledger.Request, handle func(timedResponse) (keepGoing bool)) error {
 	var firstAge time.Duration
 	for {
 		sentAt, isFirst, shouldRestart := time.Now(), true, false
 		err := x.watchLedger(ctx, site, new(request), ledgerTimeout, func(response *ledger.Response) bool {
-			age := max(time.Since(sentAt)-response.Elapsed, 0)
+			now := time.Now()
+			age := max(now.Sub(sentAt)-response.Elapsed, 0)
 			if isFirst {
 				shouldRestart = age > maxUsualAge && firstAge <= maxUsualAge
 				firstAge, isFirst = age, false
-			} else {
-				shouldRestart = age > max(maxUsualAge, firstAge+maxAgeGrowth)
 			}
-			if shouldRestart || !handle(deductAge(*response, age)) {
+			maxAge := max(maxUsualAge, firstAge+maxAgeGrowth)
+			if shouldRestart = shouldRestart || age > maxAge; shouldRestart || !handle(timedResponse{Response: response, madeAt: now.Add(-age), maxAge: maxAge}) {
 				return false
 			}
 			shouldRestart = age > maxClearanceDelay

@@ -130,7 +130,7 @@ func (x *exchange) streamZones() error {
 			name = client.EventHeartbeat
 		}
 		appendEvent(stream, name, event)
-		return stream.flushEvents()
+		return stream.flushRenewal()
 	}))
 }
 

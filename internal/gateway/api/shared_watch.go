@@ -1,0 +1,162 @@
+package api
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/ledger"
+)
+
+const (
+	// maxUnsharedWatchCount is the number of a gateway's watchers that have a ledger watch of their own. A shared
+	// one restarts for new watchers, which interrupts the others for a round trip to the leader.
+	maxUnsharedWatchCount = 256
+	// minRenewalInterval is the least time between two unchanged responses to the watchers of a shared watch.
+	minRenewalInterval = ledger.ClearanceHeartbeatInterval / 2
+)
+
+// watchKey is equal for watchers that get the same responses. The audit log records decisions by caller.
+type watchKey struct {
+	site, caller string
+	clearance    ledger.ClearanceQuery
+	zones        ledger.ZonesQuery
+}
+
+func newWatchKey(site, caller string, request *ledger.Request) watchKey {
+	if request.Zones != nil {
+		return watchKey{site: site, caller: caller, zones: *request.Zones}
+	}
+	return watchKey{site: site, caller: caller, clearance: *request.Clearance}
+}
+
+// timedResponse is a response and the earliest time at which the leader may have made it.
+type timedResponse struct {
+	*ledger.Response
+	madeAt time.Time
+	// maxAge is the age above which the response is discarded.
+	maxAge time.Duration
+}
+
+// watchSource runs one ledger watch. Each call begins with a linearizable read.
+type watchSource func(ctx context.Context, handle func(timedResponse) (keepGoing bool)) error
+
+// sharedWatches lets equal watchers share one ledger watch. The zero value is ready to use.
+type sharedWatches struct {
+	notifier watcherNotifier
+
+	mutex         sync.Mutex
+	unsharedCount int
+	watches       map[watchKey]*sharedWatch
+}
+
+// sharedWatch is guarded by sharedWatches.mutex.
+type sharedWatch struct {
+	// A watcher stays in joining until the source starts again, because it must not get a state from before its request.
+	watchers, joining map[*watcher]struct{}
+	// stopSource ends the current run of the source, and hasAnswered means that this run has had a response.
+	stopSource  context.CancelFunc
+	hasAnswered bool
+	latest      *ledger.Response
+	// version counts the changes of the result.
+	version   uint64
+	renewedAt time.Time
+}
+
+// watchResponses passes the responses of source, or of an equal one, to handle. A slow handler skips to the latest.
+func (s *sharedWatches) watchResponses(ctx context.Context, key watchKey, source watchSource, handle func(timedResponse) (keepGoing bool)) error {
+	self := newWatcher()
+	shared := s.addWatcher(ctx, key, source, self)
+	defer s.removeWatcher(shared, self)
+	if shared == nil {
+		return source(ctx, handle)
+	}
+	return self.receiveUpdates(ctx, handle)
+}
+
+// addWatcher returns nil if added may run source itself.
+func (s *sharedWatches) addWatcher(ctx context.Context, key watchKey, source watchSource, added *watcher) *sharedWatch {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.unsharedCount < maxUnsharedWatchCount {
+		s.unsharedCount++
+		return nil
+	}
+	if s.watches == nil {
+		s.watches = map[watchKey]*sharedWatch{}
+	}
+	shared := s.watches[key]
+	if shared == nil {
+		shared = &sharedWatch{watchers: map[*watcher]struct{}{}, joining: map[*watcher]struct{}{}, stopSource: func() {}}
+		s.watches[key] = shared
+		go func() {
+			for s.runSource(context.WithoutCancel(ctx), key, shared, source) {
+			}
+		}()
+	}
+	if shared.joining[added] = struct{}{}; shared.hasAnswered {
+		shared.stopSource()
+	}
+	return shared
+}
+
+func (s *sharedWatches) removeWatcher(shared *sharedWatch, removed *watcher) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if shared == nil {
+		s.unsharedCount--
+		return
+	}
+	delete(shared.joining, removed)
+	if delete(shared.watchers, removed); len(shared.watchers) == 0 {
+		shared.stopSource()
+	}
+}
+
+// runSource admits the joining watchers and runs source once. Without watchers it removes shared instead.
+func (s *sharedWatches) runSource(ctx context.Context, key watchKey, shared *sharedWatch, source watchSource) (hasRun bool) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	s.mutex.Lock()
+	joined := slices.Collect(maps.Keys(shared.joining))
+	maps.Copy(shared.watchers, shared.joining)
+	clear(shared.joining)
+	shared.stopSource, shared.hasAnswered, hasRun = cancel, false, len(shared.watchers) > 0
+	if !hasRun {
+		delete(s.watches, key)
+	}
+	s.mutex.Unlock()
+	if !hasRun {
+		return false
+	}
+	err := source(ctx, func(response timedResponse) bool {
+		s.distributeResponse(shared, response, joined)
+		joined = nil
+		return true
+	})
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if ctx.Err() == nil {
+		s.notifier.notifyWatchers(maps.Keys(shared.watchers), watchUpdate{isLast: true, err: err})
+		clear(shared.watchers)
+	}
+	return true
+}
+
+func (s *sharedWatches) distributeResponse(shared *sharedWatch, response timedResponse, joined []*watcher) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if shared.latest == nil || !shared.latest.HasSameClearances(response.Response) {
+		shared.version, shared.renewedAt = shared.version+1, time.Time{}
+	}
+	recipients := slices.Values(joined)
+	if time.Since(shared.renewedAt) >= minRenewalInterval {
+		recipients, shared.renewedAt = maps.Keys(shared.watchers), time.Now()
+	}
+	s.notifier.notifyWatchers(recipients, watchUpdate{response: response, version: shared.version})
+	if shared.latest, shared.hasAnswered = response.Response, true; len(shared.joining) > 0 {
+		shared.stopSource()
+	}
+}

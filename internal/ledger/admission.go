@@ -1,0 +1,240 @@
+package ledger
+
+import (
+	"cmp"
+	"maps"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/base/queue"
+	"github.com/kernwick/kernwick/internal/ledger/ratelimit"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/message"
+)
+
+// The leader proposes every request at once, except normal and bulk publishes. Those wait in front of the
+// log, where they delay nothing else, until two rate limiters admit them. See journal/admission.md.
+const (
+	// A congested site refuses a publish that has waited this long. Both are below a client's failover delay.
+	maxNormalQueueingDelay = 200 * time.Millisecond
+	maxBulkQueueingDelay   = 100 * time.Millisecond
+	// maxUncongestedQueueingDelay lets a burst wait while the rates grow.
+	maxUncongestedQueueingDelay = 2 * time.Second
+	// maxQueuedPublishCount bounds the queue of each priority.
+	maxQueuedPublishCount = 4096
+	// inheritanceDuration covers the retry of a refused predecessor.
+	inheritanceDuration = 3 * time.Second
+	// maxCommitQueueingDelay is the queueing delay of a round's fastest commit above which the log is congested.
+	maxCommitQueueingDelay = 30 * time.Millisecond
+)
+
+var (
+	// A commit shows within a round whether the log can take more publishes.
+	publishLimits = ratelimit.Config{MinRate: 500, IdleRate: 5000, Growth: 0.25}
+	// Relays send in bursts, so too many deliveries show only after up to a second.
+	// The usual traffic of a site of 630 devices needs 7,000 per second.
+	deliveryLimits = ratelimit.Config{MinRate: 12_000, IdleRate: 12_000, Growth: 0.07}
+)
+
+// admission has the queues and the measurements of one period of leadership.
+type admission struct {
+	publishLimiter, deliveryLimiter ratelimit.Limiter
+	queues                          [message.Bulk + 1]queue.Queue[queuedPublish]
+	// deliveryCounts has the count of each sender's last message, which estimates the next. Targets are selected only after the commit.
+	deliveryCounts map[message.Sender]int
+	// urgentUntil has the senders whose publishes do not wait, because a safety publish needs one of them.
+	urgentUntil map[message.Sender]monotonic.Time
+	// accepted has the publishes that were accepted since the last advanceAdmission.
+	accepted []acceptedPublish
+
+	commitBaseline ratelimit.Baseline
+	// fastestCommit is 0 before the first commit of a round.
+	fastestCommit time.Duration
+	roundTimer    monotonic.PeriodicTimer
+	deliveries    [message.Normal + 1]deliveryMeter
+	responders    responderTable
+}
+
+type queuedPublish struct {
+	// request is nil once the publish has left the queue out of order.
+	request  *Request
+	call     *call
+	queuedAt monotonic.Time
+}
+
+type acceptedPublish struct {
+	status *Status
+	// proposedAt is 0 if the publish has waited for its predecessor.
+	proposedAt monotonic.Time
+}
+
+// IsPriorityRefusal reports whether e, which may be nil, refuses a publish because its site is overloaded.
+func (e *Error) IsPriorityRefusal() bool {
+	return e != nil && e.Code == Overloaded && e.Parameter == "priority"
+}
+
+func (r *Replica) newPriorityRefusal(priority message.Priority, queueingDelay time.Duration) *Error {
+	return errorf(Overloaded, "priority", "priority %q is refused, because site %s is overloaded and such publishes have queued for %s; retry later",
+		priority, r.config.Site, queueingDelay.Round(time.Millisecond))
+}
+
+// admitPublish submits a prepared publish now or later, or refuses it.
+func (r *Replica) admitPublish(now monotonic.Time, request *Request, c *call) *Error {
+	a, publish := &r.leadership.admission, request.Publish
+	if publish.Priority == message.Safety && r.state.checkPredecessor(publish) != nil {
+		r.promoteSender(now, publish.Sender)
+	}
+	waiting := &a.queues[publish.Priority]
+	isExempt := publish.Priority == message.Safety || now < a.urgentUntil[publish.Sender]
+	isNext := a.queues[message.Normal].Len()+waiting.Len() == 0
+	switch {
+	// A replay adds no delivery, and its answer ends an unknown outcome.
+	case isExempt || isNext && a.requestStart(now) == now || r.state.keys.Find(computeKey(request)) != nil:
+		r.startPublish(now, request, c)
+	case waiting.Len() >= maxQueuedPublishCount:
+		return r.newPriorityRefusal(publish.Priority, now.Sub(waiting.Items()[0].queuedAt))
+	default:
+		waiting.Push(queuedPublish{request: request, call: c, queuedAt: now})
+	}
+	return nil
+}
+
+// promoteSender lends the priority of a safety publish to the other publishes of its sender.
+func (r *Replica) promoteSender(now monotonic.Time, sender message.Sender) {
+	a := &r.leadership.admission
+	a.urgentUntil[sender] = now.Add(inheritanceDuration)
+	for priority := range a.queues {
+		items := a.queues[priority].Items()
+		for index, queued := range items {
+			if queued.isWaiting() && queued.request.Publish.Sender == sender {
+				items[index].request = nil
+				r.startPublish(now, queued.request, queued.call)
+			}
+		}
+	}
+}
+
+func (q *queuedPublish) isWaiting() bool { return q.request != nil && q.call.isActive() }
+
+func (a *admission) requestStart(now monotonic.Time) monotonic.Time {
+	return max(a.publishLimiter.RequestStart(now), a.deliveryLimiter.RequestStart(now))
+}
+
+// startPublish charges the estimated cost, and corrects it when the publish is answered, even if its caller has left.
+func (r *Replica) startPublish(now monotonic.Time, request *Request, c *call) {
+	a, publish := &r.leadership.admission, request.Publish
+	isCharged, estimatedCount := publish.Priority != message.Safety, cmp.Or(a.deliveryCounts[publish.Sender], len(r.Roster().Members))
+	if isCharged {
+		a.publishLimiter.RecordStart(1)
+		a.deliveryLimiter.RecordStart(estimatedCount)
+	}
+	proposedAt := now
+	metered := &call{respond: func(response *Response) {
+		deliveryCount := 0
+		if status := response.Status; status != nil && !status.Replayed {
+			deliveryCount = countDeliveries(status)
+			a.accepted, a.deliveryCounts[publish.Sender] = append(a.accepted, acceptedPublish{status: status, proposedAt: proposedAt}), deliveryCount
+		}
+		if isCharged {
+			a.publishLimiter.RecordCompletion(1, 1)
+			a.deliveryLimiter.RecordCompletion(estimatedCount, deliveryCount)
+		}
+		c.sendResponse(response)
+	}}
+	// A publish that waits for its predecessor ends with its caller.
+	c.release = func() {
+		if metered.release != nil {
+			metered.sendResponse(&Response{})
+		}
+	}
+	if err := r.submitPublish(now, request, metered); err != nil {
+		metered.sendError(err)
+	} else if metered.release != nil {
+		proposedAt = 0
+	}
+}
+
+// countDeliveries counts the targets of one site only, because the sites deliver in parallel.
+func countDeliveries(status *Status) (targetCount int) {
+	for index := range status.Sites {
+		targetCount = max(targetCount, status.Sites[index].Targets.Total)
+	}
+	return targetCount
+}
+
+// advanceAdmission measures the delays, and submits or refuses the queued publishes in order of priority.
+func (r *Replica) advanceAdmission(now monotonic.Time) monotonic.Time {
+	r.measureDelays(now)
+	r.leadership.admission.publishLimiter.Advance(now)
+	r.leadership.admission.deliveryLimiter.Advance(now)
+	return min(r.advanceQueue(now, message.Normal, maxNormalQueueingDelay), r.advanceQueue(now, message.Bulk, maxBulkQueueingDelay))
+}
+
+func (r *Replica) advanceQueue(now monotonic.Time, priority message.Priority, maxDelay time.Duration) monotonic.Time {
+	a := &r.leadership.admission
+	if !a.deliveryLimiter.IsCongested(now) {
+		maxDelay = maxUncongestedQueueingDelay
+	}
+	for waiting := &a.queues[priority]; waiting.Len() > 0; {
+		oldest, startAt := waiting.Items()[0], a.requestStart(now)
+		if dueAt := min(startAt, oldest.queuedAt.Add(maxDelay)); oldest.isWaiting() && now < dueAt {
+			return dueAt
+		}
+		switch waiting.Drop(1); {
+		case !oldest.isWaiting():
+		case now >= oldest.queuedAt.Add(maxDelay):
+			oldest.call.sendError(r.newPriorityRefusal(priority, now.Sub(oldest.queuedAt)))
+		default:
+			r.startPublish(now, oldest.request, oldest.call)
+		}
+	}
+	return monotonic.Never
+}
+
+// measureDelays reports a standing queue in the log, or between the log and the devices.
+func (r *Replica) measureDelays(now monotonic.Time) {
+	a := &r.leadership.admission
+	a.responders.rotateGenerations(now)
+	for _, accepted := range a.accepted {
+		if delay := max(now.Sub(accepted.proposedAt), 1); accepted.proposedAt != 0 {
+			a.commitBaseline.AddDelay(now, delay)
+			a.fastestCommit = min(cmp.Or(a.fastestCommit, delay), delay)
+		}
+		r.sampleDelivery(now, accepted.status)
+	}
+	clear(a.accepted)
+	a.accepted = a.accepted[:0]
+	isCongested := false
+	for priority := range a.deliveries {
+		isCongested = a.deliveries[priority].checkSamples(now, maxDeliveryQueueingDelays[priority]) || isCongested
+	}
+	if a.roundTimer.IsDue(now, ratelimit.RoundDuration) {
+		isCongested = isCongested || a.commitBaseline.GetQueueingDelay(a.fastestCommit) > maxCommitQueueingDelay
+		a.fastestCommit = 0
+		maps.DeleteFunc(a.urgentUntil, func(_ message.Sender, until monotonic.Time) bool { return now >= until })
+	}
+	if isCongested {
+		a.publishLimiter.ReportCongestion()
+		a.deliveryLimiter.ReportCongestion()
+	} else if a.deliveries[message.Normal].getQueueingDelay(now) > maxBurstDelay {
+		a.publishLimiter.HoldRate()
+		a.deliveryLimiter.HoldRate()
+	}
+}
+
+func newAdmission(now monotonic.Time) admission {
+	return admission{
+		publishLimiter: ratelimit.NewLimiter(now, publishLimits), deliveryLimiter: ratelimit.NewLimiter(now, deliveryLimits),
+		deliveryCounts: map[message.Sender]int{}, urgentUntil: map[message.Sender]monotonic.Time{}, responders: responderTable{current: map[*site]memberset.Set{}},
+	}
+}
+
+func (a *admission) endAll(err *Error) {
+	for priority := range a.queues {
+		for _, queued := range a.queues[priority].Items() {
+			if queued.isWaiting() {
+				queued.call.sendError(err)
+			}
+		}
+	}
+}

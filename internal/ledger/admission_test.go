@@ -1,0 +1,174 @@
+package ledger
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/roster"
+)
+
+const (
+	loadedRobotCount = 100
+	// deliveryCapacity is the messages per second that the robots of a loadedSite confirm.
+	deliveryCapacity = 250
+)
+
+// loadedSite is a cluster whose robots confirm messages in order of acceptance, whatever their priority, as on a saturated processor.
+type loadedSite struct {
+	*testCluster
+	connected   memberset.Set
+	answering   []memberset.Index
+	unconfirmed []timedPublish
+	results     loadResults
+}
+
+type timedPublish struct {
+	status *Status
+	sentAt monotonic.Time
+}
+
+// loadResults and publishRates are by priority.
+type loadResults struct {
+	acceptedCounts, refusedCounts [message.Bulk + 1]int
+	maxLatencies                  [message.Bulk + 1]time.Duration
+}
+
+type publishRates [message.Bulk + 1]int
+
+func newLoadedSite(t *testing.T, pausedCount int) *loadedSite {
+	s := &loadedSite{testCluster: &testCluster{t: t, now: 1, random: rand.NewChaCha8([32]byte{}), rosters: []*roster.Roster{newTestRoster("s00", loadedRobotCount)}}}
+	s.rosters[0].Settings = roster.Settings{RobotClasses: []string{"robot"}}
+	for _, name := range s.rosters[0].ListVoterNames(nil) {
+		s.addNode(name)
+	}
+	for index := range memberset.Index(loadedRobotCount) {
+		s.connected.Add(robot0 + index)
+		s.answering = append(s.answering, robot0+index)
+	}
+	s.answering = s.answering[pausedCount:]
+	return s
+}
+
+func newPrioritizedRequest(priority message.Priority, key, after string) *Request {
+	return &Request{Publish: newPublish("class=robot", func(p *Publish) { p.Priority, p.IdempotencyKey, p.After = priority, key, after })}
+}
+
+func (s *loadedSite) startPublish(leader *testNode, priority message.Priority) {
+	request, sentAt := newPrioritizedRequest(priority, "", ""), s.now
+	request.Publish.Sender = message.Sender("s00/" + priority.String())
+	leader.deadline = 0
+	leader.replica.Submit(leader.getTime(), request, func(response *Response) {
+		if response.Err != nil {
+			expectError(s.t, response.Err, Overloaded, "priority")
+			s.results.refusedCounts[priority]++
+			return
+		}
+		s.results.acceptedCounts[priority]++
+		s.unconfirmed = append(s.unconfirmed, timedPublish{response.Status, sentAt})
+	})
+}
+
+func (s *loadedSite) runLoad(duration time.Duration, rates publishRates) loadResults {
+	const stepsPerSecond = int(time.Second / stepDuration)
+	leader := s.waitForLeader()
+	s.results = loadResults{}
+	for step := range int(duration / stepDuration) {
+		leader.replica.ObservePresence(leader.getTime(), Presence{Connected: s.connected})
+		for priority, rate := range rates {
+			for range (step+1)*rate/stepsPerSecond - step*rate/stepsPerSecond {
+				s.startPublish(leader, message.Priority(priority))
+			}
+		}
+		if step%(stepsPerSecond/deliveryCapacity) == 0 && len(s.unconfirmed) > 0 {
+			oldest := s.unconfirmed[0]
+			s.confirmDelivery(oldest.status.ID, s.answering...)
+			latency := &s.results.maxLatencies[oldest.status.Priority]
+			*latency, s.unconfirmed = max(*latency, s.now.Sub(oldest.sentAt)), s.unconfirmed[1:]
+		}
+		s.runStep()
+	}
+	s.t.Logf("%v per second for %v: %+v", rates, duration, s.results)
+	return s.results
+}
+
+func TestTenfoldOverloadRefusesBulkThenNormalAndKeepsClosuresTimely(t *testing.T) {
+	s, usualRates := newLoadedSite(t, 0), publishRates{10, 50, 1}
+	s.runLoad(2*time.Second, usualRates)
+	results := s.runLoad(10*time.Second, publishRates{10, 10 * deliveryCapacity, 50})
+	expectEqual(t, "refused closures", 0, results.refusedCounts[message.Safety])
+	expectLatencyAtMost(t, results.maxLatencies[message.Safety], 500*time.Millisecond)
+	if normalCount, bulkCount := results.acceptedCounts[message.Normal], results.acceptedCounts[message.Bulk]; normalCount < 6*deliveryCapacity || bulkCount > 10 {
+		t.Errorf("%d normal and %d bulk publishes are accepted, expected 60%% of the capacity and at most 10", normalCount, bulkCount)
+	}
+	s.runLoad(time.Second, usualRates)
+	results = s.runLoad(3*time.Second, usualRates)
+	expectEqual(t, "refusals after the overload", [3]int{}, results.refusedCounts)
+	expectLatencyAtMost(t, results.maxLatencies[message.Normal], 30*time.Millisecond)
+}
+
+func TestBacklogOfDevicesLimitsPublishesWithoutAnyClosure(t *testing.T) {
+	s := newLoadedSite(t, 0)
+	results := s.runLoad(30*time.Second, publishRates{message.Normal: 10 * deliveryCapacity})
+	expectLatencyAtMost(t, results.maxLatencies[message.Normal], maxUncongestedQueueingDelay+3*time.Second)
+}
+
+func TestPausedDevicesCauseNoRefusal(t *testing.T) {
+	// The load is above deliveryLimits.MinRate, which is admitted in any case.
+	results := newLoadedSite(t, loadedRobotCount/20).runLoad(20*time.Second, publishRates{10, 200, 1})
+	expectEqual(t, "refusals", [3]int{}, results.refusedCounts)
+}
+
+func TestSilentTargetsCauseNoRefusal(t *testing.T) {
+	results := newLoadedSite(t, loadedRobotCount).runLoad(10*time.Second, publishRates{10, 200, 1})
+	expectEqual(t, "refusals", [3]int{}, results.refusedCounts)
+}
+
+func TestUsualLoadIsAdmittedHoweverLateDevicesAre(t *testing.T) {
+	results := newLoadedSite(t, 0).runLoad(10*time.Second, publishRates{2 * deliveryCapacity, 80, 1})
+	expectEqual(t, "refusals", [3]int{}, results.refusedCounts)
+}
+
+// fillQueue leaves about a second of normal publishes waiting.
+func (s *loadedSite) fillQueue() *testNode {
+	leader := s.waitForLeader()
+	for range 300 {
+		request := newPrioritizedRequest(message.Normal, "", "")
+		request.Publish.Sender = "s00/flood"
+		leader.submitRequest(request)
+	}
+	return leader
+}
+
+func TestClosureLendsItsPriorityToItsPredecessors(t *testing.T) {
+	s := newLoadedSite(t, 0)
+	leader := s.fillQueue()
+	leader.submitRequest(newPrioritizedRequest(message.Normal, "b", "a"))
+	closure := leader.submitRequest(newPrioritizedRequest(message.Safety, "c", "b"))
+	leader.submitRequest(newPrioritizedRequest(message.Bulk, "a", ""))
+	s.runFor(50 * time.Millisecond)
+	if status := closure.getLast().Status; status == nil || status.ID.Serial.Sequence != 3 {
+		t.Errorf("response is %+v, expected sequence 3", closure.getLast())
+	}
+}
+
+func TestQueuedPublishEndsWithItsCallerOrItsLeader(t *testing.T) {
+	s := newLoadedSite(t, 0)
+	s.fillQueue().submitRequest(newPrioritizedRequest(message.Normal, "cancelled", "")).cancel()
+	s.runFor(5 * time.Second)
+	expectEqual(t, "sequence", 1, s.mustCall(newPrioritizedRequest(message.Normal, "", "")).Status.ID.Serial.Sequence)
+	leader := s.fillQueue()
+	queued := leader.submitRequest(newPrioritizedRequest(message.Normal, "", ""))
+	expectEqual(t, "error of Close", nil, leader.replica.Close())
+	expectError(t, queued.getLast().Err, NotLeader, "")
+}
+
+func expectLatencyAtMost(t *testing.T, actual, limit time.Duration) {
+	t.Helper()
+	if actual == 0 || actual > limit {
+		t.Errorf("highest latency is %v, expected above 0 and at most %v", actual, limit)
+	}
+}

@@ -1,0 +1,103 @@
+// Package ratelimit finds the rate of work that a site can do without a standing queue.
+// journal/admission.md has the measurements.
+package ratelimit
+
+import (
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+)
+
+const (
+	// RoundDuration is the interval between adjustments of the rate.
+	RoundDuration = 100 * time.Millisecond
+	// decrease multiplies the rate after a congested round. The limiter then counts as congested for congestionMemory.
+	decrease         = 0.8
+	congestionMemory = 3 * time.Second
+	// congestedGrowthShare is the part of Config.Growth that applies meanwhile.
+	congestedGrowthShare = 0.25
+	// idleDecay lowers a rate that is mostly unused, since nothing shows that the site can still sustain it.
+	idleDecay = 0.95
+)
+
+// Config describes one kind of work.
+type Config struct {
+	// MinRate, per second, is admitted whatever the delay. The bucket holds one second of it.
+	MinRate float64
+	// IdleRate is the rate at the start, and after a time without load or congestion.
+	IdleRate float64
+	// Growth is the fraction by which the rate rises after a round in which work waited.
+	Growth float64
+}
+
+// Limiter is a token bucket whose rate follows reports of congestion.
+type Limiter struct {
+	config                     Config
+	rate, tokens               float64
+	refilledAt, congestedUntil monotonic.Time
+	round                      round
+}
+
+type round struct {
+	startedAt              monotonic.Time
+	hasWaited, isCongested bool
+	hasCompletion, isHeld  bool
+	cost                   float64
+}
+
+// NewLimiter returns a full bucket.
+func NewLimiter(now monotonic.Time, config Config) Limiter {
+	return Limiter{config: config, rate: config.IdleRate, tokens: config.MinRate, refilledAt: now, round: round{startedAt: now}}
+}
+
+// Advance refills the bucket, and adjusts the rate at the end of a round.
+func (l *Limiter) Advance(now monotonic.Time) {
+	l.tokens = min(l.tokens+l.rate*now.Sub(l.refilledAt).Seconds(), max(l.config.MinRate, l.rate*RoundDuration.Seconds()))
+	l.refilledAt = now
+	elapsed := now.Sub(l.round.startedAt)
+	if elapsed < RoundDuration {
+		return
+	}
+	usedRate := l.round.cost / elapsed.Seconds()
+	switch isLimiting := l.round.hasWaited && l.round.hasCompletion && !l.round.isHeld; {
+	case l.round.isCongested:
+		l.rate, l.congestedUntil = min(l.rate, max(usedRate, l.rate/2))*decrease, now.Add(congestionMemory)
+	case isLimiting && l.IsCongested(now):
+		l.rate *= 1 + l.config.Growth*congestedGrowthShare
+	case isLimiting:
+		l.rate *= 1 + l.config.Growth
+	case usedRate < l.rate/2:
+		l.rate *= idleDecay
+	}
+	if !l.IsCongested(now) {
+		l.rate = max(l.rate, l.config.IdleRate)
+	}
+	l.rate, l.round = max(l.rate, l.config.MinRate), round{startedAt: now}
+}
+
+// RequestStart returns the earliest time at which further work may start.
+func (l *Limiter) RequestStart(now monotonic.Time) monotonic.Time {
+	if l.Advance(now); l.tokens > 0 {
+		return now
+	}
+	l.round.hasWaited = true
+	return now.Add(time.Duration(-l.tokens/l.rate*float64(time.Second)) + time.Millisecond)
+}
+
+// RecordStart charges the estimated cost of work.
+func (l *Limiter) RecordStart(estimatedCost int) { l.tokens -= float64(estimatedCost) }
+
+// RecordCompletion replaces the estimate with the cost. The rate grows only while work completes.
+func (l *Limiter) RecordCompletion(estimatedCost, cost int) {
+	l.tokens += float64(estimatedCost - cost)
+	l.round.cost, l.round.hasCompletion = l.round.cost+float64(cost), true
+}
+
+// ReportCongestion lowers the rate at the end of the round.
+func (l *Limiter) ReportCongestion() { l.round.isCongested = true }
+
+// HoldRate keeps the rate from growing at the end of the round.
+func (l *Limiter) HoldRate() { l.round.isHeld = true }
+
+// IsCongested reports whether the rate was lowered recently. Otherwise work waits only until the rate has grown.
+func (l *Limiter) IsCongested(now monotonic.Time) bool { return now < l.congestedUntil }
