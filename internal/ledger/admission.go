@@ -73,9 +73,8 @@ func (e *Error) IsPriorityRefusal() bool {
 	return e != nil && e.Code == Overloaded && e.Parameter == "priority"
 }
 
-func (r *Replica) newPriorityRefusal(priority message.Priority, queueingDelay time.Duration) *Error {
-	return errorf(Overloaded, "priority", "priority %q is refused, because site %s is overloaded and such publishes have queued for %s; retry later",
-		priority, r.config.Site, queueingDelay.Round(time.Millisecond))
+func (r *Replica) newPriorityRefusal(priority message.Priority) *Error {
+	return errorf(Overloaded, "priority", "priority %q is refused, because site %s is overloaded; retry later", priority, r.config.Site)
 }
 
 // admitPublish submits a prepared publish now or later, or refuses it.
@@ -91,8 +90,11 @@ func (r *Replica) admitPublish(now monotonic.Time, request *Request, c *call) *E
 	// A replay adds no delivery, and its answer ends an unknown outcome.
 	case isExempt || isNext && a.requestStart(now) == now || r.state.keys.Find(computeKey(request)) != nil:
 		r.startPublish(now, request, c)
-	case waiting.Len() >= maxQueuedPublishCount:
-		return r.newPriorityRefusal(publish.Priority, now.Sub(waiting.Items()[0].queuedAt))
+	// The voters' confirmations of a large payload must still hold at its proposal, so it never waits.
+	case publish.Size > MaxInlinePayload && !a.deliveryLimiter.IsCongested(now):
+		r.startPublish(now, request, c)
+	case publish.Size > MaxInlinePayload || waiting.Len() >= maxQueuedPublishCount:
+		return r.newPriorityRefusal(publish.Priority)
 	default:
 		waiting.Push(queuedPublish{request: request, call: c, queuedAt: now})
 	}
@@ -183,7 +185,7 @@ func (r *Replica) advanceQueue(now monotonic.Time, priority message.Priority, ma
 		switch waiting.Drop(1); {
 		case !oldest.isWaiting():
 		case now >= oldest.queuedAt.Add(maxDelay):
-			oldest.call.sendError(r.newPriorityRefusal(priority, now.Sub(oldest.queuedAt)))
+			oldest.call.sendError(r.newPriorityRefusal(priority))
 		default:
 			r.startPublish(now, oldest.request, oldest.call)
 		}

@@ -155,6 +155,16 @@ func TestClosureLendsItsPriorityToItsPredecessors(t *testing.T) {
 	}
 }
 
+func TestStagedPayloadDoesNotWaitInTheQueue(t *testing.T) {
+	s := newLoadedSite(t, 0)
+	request := newPrioritizedRequest(message.Bulk, "", "")
+	request.Publish.Payload, request.Publish.Size = nil, MaxInlinePayload+1
+	log := s.fillQueue().submitRequest(request)
+	if s.runFor(50 * time.Millisecond); log.getLast().Status == nil {
+		t.Errorf("response is %+v, expected a status", log.getLast())
+	}
+}
+
 func TestQueuedPublishEndsWithItsCallerOrItsLeader(t *testing.T) {
 	s := newLoadedSite(t, 0)
 	s.fillQueue().submitRequest(newPrioritizedRequest(message.Normal, "cancelled", "")).cancel()
