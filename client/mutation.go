@@ -14,11 +14,18 @@ import (
 // that arrives and gives its answer, a rejection included, to the others.
 const CallIDHeader = "Kernwick-Call-Id"
 
+// earlierCallIndex stands in request.unknownCopies for the copies of an earlier call.
+const earlierCallIndex = -1
+
 // sendMutation sends a change that must not take effect after a later change of the same scope.
 // It first repeats each earlier one whose outcome is unknown, until that has a final answer.
 func sendMutation[T any](ctx context.Context, client *Client, scopeName string, mutation *request) (*T, error) {
 	scope := client.acquireScope(scopeName)
 	defer client.releaseScope(scope)
+	if client.repeatsUnresolved(scope, mutation) {
+		// The earlier call may be accepted while it is resolved, and this one then be refused for overload.
+		mutation.unknownCopies = []int{earlierCallIndex}
+	}
 	if err := client.admitMutation(ctx, scope, mutation); err != nil {
 		return nil, err
 	}
@@ -33,6 +40,16 @@ func sendMutation[T any](ctx context.Context, client *Client, scopeName string, 
 	}
 	scope.slots.release()
 	return decodeBody[T](body, err)
+}
+
+func (c *Client) repeatsUnresolved(scope *mutationScope, next *request) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.ContainsFunc(scope.unresolved, next.isRepetitionOf)
+}
+
+func (r *request) isRepetitionOf(earlier *request) bool {
+	return r.callID == earlier.callID || r.idempotencyKey != "" && r.idempotencyKey == earlier.idempotencyKey
 }
 
 // mutateResource is sendMutation with the request's own resource as the scope.
@@ -109,9 +126,12 @@ func (c *Client) explainUnsent(scope *mutationScope, next *request, cause error)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, earlier := range scope.unresolved {
-		if next.callID == earlier.callID || next.idempotencyKey != "" && next.idempotencyKey == earlier.idempotencyKey {
+		if next.isRepetitionOf(earlier) {
 			return earlier.wrapUnknownOutcome(cause)
 		}
+	}
+	if len(next.unknownCopies) > 0 {
+		return next.wrapUnknownOutcome(cause)
 	}
 	if len(scope.unresolved) == 0 {
 		return fmt.Errorf("request for %s not sent: %w", scope.name, cause)

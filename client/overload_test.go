@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"sync"
@@ -110,6 +111,26 @@ func TestSenderRecoversWithinSecondsOfALongOutage(t *testing.T) {
 		}
 		if len(keysDuringOutage) != maxScopeMutationCount {
 			t.Errorf("%d publishes were sent during the outage, expected %d", len(keysDuringOutage), maxScopeMutationCount)
+		}
+	})
+}
+
+func TestRefusalOfARetryDoesNotReportAnAcceptedPublishAsRejected(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var statusOfFirstCall atomic.Int64
+		client := startVirtualGateways(t, func(writer http.ResponseWriter, request *http.Request) {
+			if request.Header.Get(CallIDHeader) == "first" {
+				respondWith(int(statusOfFirstCall.Load()), `{}`)(writer, request)
+			} else {
+				writer.WriteHeader(http.StatusTooManyRequests)
+			}
+		})
+		statusOfFirstCall.Store(http.StatusServiceUnavailable)
+		for _, callID := range []string{"first", "retry"} {
+			if _, err := client.Publish(t.Context(), Publication{Sender: "s00/a", IdempotencyKey: "key", CallID: callID}); !errors.Is(err, ErrOutcomeUnknown) {
+				t.Errorf("error of call %q is %v, expected ErrOutcomeUnknown", callID, err)
+			}
+			statusOfFirstCall.Store(http.StatusAccepted)
 		}
 	})
 }
