@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"net/http/httptrace"
 	"slices"
 	"time"
@@ -81,7 +82,7 @@ func (f *failover) waitForAnswer(ctx context.Context) (*reply, error) {
 			if isFinal(answer.err) {
 				return nil, answer.err
 			}
-			if f.recordFailure(answer); f.hasFailed() {
+			if f.recordFailure(answer); f.hasFailed() || f.shouldYield(answer.err) {
 				return nil, f.explainFailure()
 			}
 			timer.Reset(0)
@@ -174,6 +175,11 @@ func rankExplanation(err error) int {
 		return 1
 	}
 	return 0
+}
+
+func (f *failover) shouldYield(err error) bool {
+	return f.request.yieldToOverload != nil && GetStatusCode(err) == http.StatusTooManyRequests &&
+		!f.hasActiveAttempt() && len(f.request.unknownCopies) == 0 && f.request.yieldToOverload()
 }
 
 func (f *failover) hasActiveAttempt() bool {

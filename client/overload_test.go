@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"sync"
@@ -131,6 +132,35 @@ func TestRefusalOfARetryDoesNotReportAnAcceptedPublishAsRejected(t *testing.T) {
 				t.Errorf("error of call %q is %v, expected ErrOutcomeUnknown", callID, err)
 			}
 			statusOfFirstCall.Store(http.StatusAccepted)
+		}
+	})
+}
+
+func TestRefusedPublisherRepeatsOnlyItsOldestMessage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const messageCount, overloadSeconds = 100, 10
+		var refusedCount, acceptedCount atomic.Int64
+		endsAt := time.Now().Add(overloadSeconds * time.Second)
+		client := startVirtualGateways(t, func(writer http.ResponseWriter, request *http.Request) {
+			if _, _ = io.Copy(io.Discard, request.Body); time.Now().After(endsAt) {
+				acceptedCount.Add(1)
+				respondWith(http.StatusAccepted, `{}`)(writer, request)
+				return
+			}
+			refusedCount.Add(1)
+			writer.Header().Set("Retry-After", "1")
+			respondWith(http.StatusTooManyRequests, `{"detail": "overloaded", "parameter": "priority"}`)(writer, request)
+		})
+		publisher := client.NewPublisher("s00/a", 0)
+		for range messageCount {
+			// A smaller payload would use the other transport.
+			if _, err := publisher.Submit(t.Context(), Publication{Payload: make([]byte, maxMultiplexedBytes+1)}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if err := publisher.Flush(t.Context()); err != nil || acceptedCount.Load() != messageCount || refusedCount.Load() > messageCount+overloadSeconds {
+			t.Errorf("error is %v after %d acceptances and %d refusals, expected nil, %d and at most %d",
+				err, acceptedCount.Load(), refusedCount.Load(), messageCount, messageCount+overloadSeconds)
 		}
 	})
 }

@@ -80,7 +80,9 @@ func (p *Publication) buildRequest() *request {
 	request := newRequest(http.MethodPost, parameters, "messages")
 	request.body, request.contentType = p.Payload, p.ContentType
 	request.idempotencyKey, request.callID = cmp.Or(p.IdempotencyKey, rand.Text()), p.CallID
-	request.isBackground = !strings.EqualFold(p.Priority, "safety")
+	request.isBackground = !p.isSafety()
 	request.duration = time.Duration(len(p.Payload)) * time.Second / uploadBytesPerSecond
 	return request
 }
+
+func (p *Publication) isSafety() bool { return strings.EqualFold(p.Priority, "safety") }

@@ -28,6 +28,7 @@ type Publisher struct {
 	client *Client
 	sender string
 	slots  semaphore
+	window sendWindow
 
 	mutex sync.Mutex
 	// last is the latest message, and failed the earliest that has failed. Both may be nil.
@@ -49,7 +50,10 @@ type PendingPublish struct {
 func (c *Client) NewPublisher(sender string, maxInFlight int) *Publisher {
 	// A message that waited for a slot of the scope could be the predecessor of all that hold one.
 	slotCount := min(cmp.Or(max(maxInFlight, 0), DefaultMaxInFlight), maxScopeMutationCount)
-	return &Publisher{client: c, sender: sender, slots: make(semaphore, slotCount)}
+	return &Publisher{
+		client: c, sender: sender, slots: make(semaphore, slotCount),
+		window: sendWindow{size: uint64(slotCount), waiters: map[uint64]chan struct{}{}},
+	}
 }
 
 // Submit starts to publish a message after all those submitted before, and blocks only while maxInFlight are unanswered.
@@ -77,6 +81,9 @@ func (p *Publisher) Submit(ctx context.Context, publication Publication) (*Pendi
 	pending, previous := &PendingPublish{idempotencyKey: publication.IdempotencyKey, done: make(chan struct{})}, p.last
 	if p.last = pending; previous != nil {
 		pending.index = previous.index + 1
+	}
+	if publication.isSafety() {
+		p.window.markUrgent(pending.index)
 	}
 	go p.runPublish(ctx, pending, previous, &publication)
 	return pending, nil
@@ -136,19 +143,23 @@ func (p *Publisher) recordFailure(pending *PendingPublish) {
 }
 
 func (p *Publisher) runPublish(ctx context.Context, pending, previous *PendingPublish, publication *Publication) {
-	if pending.status, pending.err = p.sendAfter(ctx, previous, publication); pending.err != nil {
+	if pending.status, pending.err = p.sendAfter(ctx, pending.index, previous, publication); pending.err != nil {
 		p.recordFailure(pending)
 	}
 	if previous != nil {
 		<-previous.done
 	}
 	close(pending.done)
+	p.window.finishOldest()
 	p.slots.release()
 }
 
-// sendAfter sends publication again for as long as the ledger lacks previous and no earlier message has failed.
-func (p *Publisher) sendAfter(ctx context.Context, previous *PendingPublish, publication *Publication) (*Status, error) {
+// sendAfter sends publication again for as long as the ledger lacks previous or refuses it for overload, and no earlier message has failed.
+func (p *Publisher) sendAfter(ctx context.Context, index uint64, previous *PendingPublish, publication *Publication) (*Status, error) {
 	for {
+		if err := p.window.waitUntilIncluded(ctx, index); err != nil {
+			return nil, err
+		}
 		var predecessorDone chan struct{}
 		if publication.After = ""; previous != nil && !previous.isAccepted() {
 			if failed := p.getFailed(); failed != nil && failed.index <= previous.index {
@@ -158,9 +169,16 @@ func (p *Publisher) sendAfter(ctx context.Context, previous *PendingPublish, pub
 		}
 		request := publication.buildRequest()
 		request.isMultiplexed, request.predecessorDone = len(publication.Payload) <= maxMultiplexedBytes, predecessorDone
+		hasYielded := false
+		request.yieldToOverload = func() bool {
+			hasYielded = p.window.recordRefusal(index)
+			return hasYielded
+		}
 		status, err := sendMutation[Status](ctx, p.client, publication.getScopeName(), request)
 		problem, isProblem := errors.AsType[*Problem](err)
-		if !isProblem || problem.Status != http.StatusPreconditionFailed || problem.Parameter != "after" || errors.Is(err, ErrOutcomeUnknown) {
+		if isProblem && problem.Status == http.StatusPreconditionFailed && problem.Parameter == "after" && !errors.Is(err, ErrOutcomeUnknown) {
+			p.window.recordRefusal(index)
+		} else if !hasYielded {
 			return status, err
 		}
 	}

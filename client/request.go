@@ -30,6 +30,8 @@ type request struct {
 	isStream bool
 	// isBackground is set for a publish below the priority safety.
 	isBackground bool
+	// yieldToOverload, if set, is called after a 429 that leaves no copy open. If it returns true, the request ends with that error.
+	yieldToOverload func() bool
 	// isMultiplexed sends the request over the connection of the streams.
 	isMultiplexed bool
 	// predecessorDone, if set, is closed when the change that must precede this one has ended.

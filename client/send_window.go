@@ -1,0 +1,63 @@
+package client
+
+import (
+	"context"
+	"sync"
+)
+
+// sendWindow selects the messages of a Publisher that may be sent. After a refusal that is only the oldest, since its
+// successors would take its share of an overloaded site and then be rejected. Each answer lets one more be in flight.
+type sendWindow struct {
+	mutex sync.Mutex
+	// A message may be sent if its index is below finishedCount+size or below urgentCount.
+	finishedCount, size, urgentCount uint64
+	// waiters has, by index, a channel that is closed when the window has reached the message.
+	waiters map[uint64]chan struct{}
+}
+
+func (w *sendWindow) getEnd() uint64 { return max(w.finishedCount+w.size, w.urgentCount) }
+
+func (w *sendWindow) waitUntilIncluded(ctx context.Context, index uint64) error {
+	w.mutex.Lock()
+	if index < w.getEnd() {
+		w.mutex.Unlock()
+		return nil
+	}
+	included := make(chan struct{})
+	w.waiters[index] = included
+	w.mutex.Unlock()
+	select {
+	case <-included:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (w *sendWindow) extendWindow(change func()) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	index := w.getEnd()
+	for change(); index < w.getEnd(); index++ {
+		if included := w.waiters[index]; included != nil {
+			delete(w.waiters, index)
+			close(included)
+		}
+	}
+}
+
+// finishOldest is called for each message, in order.
+func (w *sendWindow) finishOldest() {
+	w.extendWindow(func() { w.finishedCount, w.size = w.finishedCount+1, w.size+1 })
+}
+
+// markUrgent includes a safety message and its predecessors, to which it lends its priority.
+func (w *sendWindow) markUrgent(index uint64) { w.extendWindow(func() { w.urgentCount = index + 1 }) }
+
+// recordRefusal shrinks the window, and reports whether the refused message is now outside it.
+func (w *sendWindow) recordRefusal(index uint64) (isExcluded bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.size = 1
+	return index >= w.getEnd()
+}
