@@ -157,10 +157,14 @@ func TestCongestionHoldsNoSafetyMessageBeyond130Milliseconds(t *testing.T) {
 	f := newCongestedFixture(t)
 	members, devices := f.attachOthers(200)
 	f.isOutsideZone = true
-	f.publish(message.Header{Priority: message.Normal, Size: 8000}, testMember, members...)
-	f.publish(smallClosure, testMember, members...)
-	if hold := slices.Max(f.measureHolds(append(devices, f))); hold > 130*time.Millisecond {
-		t.Errorf("the longest hold is %v, expected at most 130 ms", hold)
+	for _, followsNormal := range []bool{false, true} {
+		if followsNormal {
+			f.publish(message.Header{Priority: message.Normal, Size: 8000}, testMember, members...)
+		}
+		f.publish(smallClosure, testMember, members...)
+		if hold := slices.Max(f.measureHolds(append(devices, f))); hold > 130*time.Millisecond {
+			t.Errorf("with followsNormal %t the longest hold is %v, expected at most 130 ms", followsNormal, hold)
+		}
 	}
 }
 
