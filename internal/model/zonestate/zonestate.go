@@ -16,8 +16,9 @@ const (
 	ContentType = "application/vnd.kernwick.zones+json"
 	// DefaultMaxStaleness applies to a robot without a stop guarantee.
 	DefaultMaxStaleness = 2 * time.Second
-	// MaxPayloadBytes bounds the payload of one closure or reopening, and MaxSitePayloadBytes their sum in one site.
-	MaxPayloadBytes     = 16 << 10
+	// MaxPayloadBytes bounds the payload of one closure or reopening.
+	MaxPayloadBytes = 16 << 10
+	// MaxSitePayloadBytes bounds their sum in one site.
 	MaxSitePayloadBytes = 4 << 20
 )
 
