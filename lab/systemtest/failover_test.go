@@ -83,3 +83,22 @@ func TestSiteWithoutCPUTimeKeepsItsLeader(t *testing.T) {
 		t.Errorf("%s logged %d changes of the leader, expected 0", gateways[0], count)
 	}
 }
+
+// Some devices take any packet as proof that their relay works.
+func TestGatewayThatReceivesNothingStopsSendingToItsDevices(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{robotClass: fastRobotClass})
+	f.Run(5 * time.Second)
+	failing, cutAt := f.GetHealth(robot1).Primary, f.Now()+time.Second
+	var lastSentAt time.Duration
+	f.SetFilter(func(from, to *scenario.Node, _ []byte) bool {
+		if from.Name == failing && to.Name == robot1 {
+			lastSentAt = f.Now()
+		}
+		return to.Name != failing || f.Now() < cutAt
+	})
+	f.runTraffic(newTraffic(excludeNames(f.listNodes("s00-gateway"), failing)[0], robot1), 4*time.Second)
+	if actual := lastSentAt - cutAt; actual > failoverTarget/2 {
+		t.Errorf("%s sent to %s %v after the cut, expected at most %v", failing, robot1, actual, failoverTarget/2)
+	}
+}

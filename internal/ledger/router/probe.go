@@ -11,7 +11,7 @@ import (
 
 const (
 	// probeInterval is the period at which a route with streams pings its leader.
-	probeInterval = 150 * time.Millisecond
+	probeInterval = health.HeartbeatInterval
 	// probeTimeout is how long a ping may be unanswered before the streams end.
 	probeTimeout = health.StreamTimeout
 	// maxDistantRTT bounds its extension for a distant ledger, whose link may have been made while the gateway was throttled.

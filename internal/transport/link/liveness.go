@@ -41,6 +41,8 @@ type liveness struct {
 	// isSuspect is set while the peer answers late.
 	isSuspect bool
 	alertedAt monotonic.Time
+	// probeSkippedAt is when isReceptionLost last suppressed a probe.
+	probeSkippedAt monotonic.Time
 }
 
 // checkLease closes the link if it may send no more.
@@ -82,7 +84,7 @@ func (l *Link) getProbeDeadline() monotonic.Time {
 		return monotonic.Never
 	}
 	if l.flight.elicitingCount == 0 {
-		deadline := l.leaseExpiresAt.Add(-leaseMargin)
+		deadline := max(l.leaseExpiresAt.Add(-leaseMargin), l.probeSkippedAt.Add(health.HeartbeatInterval))
 		if l.keepalive > 0 {
 			deadline = min(deadline, l.lastElicitingAt.Add(l.keepalive))
 		}
@@ -178,7 +180,17 @@ func (l *Link) handleTimer(now monotonic.Time) {
 	}
 }
 
+// isReceptionLost reports that this gateway has links to others, and yet receives nothing from any peer.
+func (e *Endpoint) isReceptionLost(now monotonic.Time) bool {
+	return len(e.gateways) > 0 && now.Sub(e.heardAt) >= health.HeartbeatInterval+health.SuspicionDelay
+}
+
 func (l *Link) startProbe(now monotonic.Time) {
+	// A device may take any packet as proof that its relay works. Its own polls resume the link.
+	if l.hasLeaf() && l.endpoint.isReceptionLost(now) {
+		l.lastElicitingAt, l.probeSkippedAt = now, now
+		return
+	}
 	l.pending |= frame.Ping
 	l.isProbeDue = true
 	if l.flight.elicitingCount == 0 {
