@@ -24,10 +24,10 @@ import (
 const (
 	// electionWait leaves time for an ordinary election if some voters did not restart.
 	electionWait = 500 * time.Millisecond
-	// absenteeWait leaves time for missing voters to return: with all logs, any minority of disks may be old.
-	absenteeWait = 2 * time.Second
-	// deadlockWait applies if a majority claims to be voters, and yet elects nobody.
-	deadlockWait = 10 * time.Second
+	// missingVoterTimeout leaves time for missing voters to return: with all logs, any minority of disks may be old.
+	missingVoterTimeout = 2 * time.Second
+	// stalledElectionTimeout applies if a majority claims to be voters, and yet elects nobody.
+	stalledElectionTimeout = 10 * time.Second
 	// A node that joined a cold start begins no other for attemptTimeout, doubled for each attempt in a row.
 	attemptTimeout      = 1500 * time.Millisecond
 	maxAttemptDoublings = 3
@@ -38,8 +38,8 @@ const (
 
 type coldStartState struct {
 	tickAt monotonic.Time
-	// hasNews says that a status arrived since the last review.
-	hasNews bool
+	// needsReview says that a status arrived since the last review.
+	needsReview bool
 	// eligibleAt is since when this node could coordinate without interruption, or 0.
 	eligibleAt     monotonic.Time
 	retryAt        monotonic.Time
@@ -71,10 +71,10 @@ func (g *Group) advanceColdStart(now monotonic.Time) {
 		state.coordinator = nil
 	}
 	isTick := now >= state.tickAt
-	if !isTick && !state.hasNews && !state.isCoordinating {
+	if !isTick && !state.needsReview && !state.isCoordinating {
 		return
 	}
-	state.hasNews = false
+	state.needsReview = false
 	if g.hasLiveLeader(now) {
 		state.eligibleAt, state.attemptCount, state.isCoordinating = 0, 0, false
 		state.tickAt = g.election.leaderHeardAt.Add(leaderLease)
@@ -228,9 +228,9 @@ func (g *Group) chooseWait(electors electorate, participants []participant) time
 	case electors.kind == changeForced:
 		return 0
 	case admittedCount >= computeMajority(len(voters)):
-		return deadlockWait
+		return stalledElectionTimeout
 	case len(participants) < len(voters) || !containsVoter(voters, g.config.Self):
-		return absenteeWait
+		return missingVoterTimeout
 	case admittedCount > 0:
 		return electionWait
 	default:

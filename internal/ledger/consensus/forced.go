@@ -85,7 +85,7 @@ func (g *Group) contactSurvivors(now monotonic.Time, participants []participant)
 		for _, candidate := range participants {
 			state.generation = min(max(state.generation, getGeneration(candidate.term)+1), maxGeneration)
 		}
-		g.coldStart.retryAt, g.coldStart.hasNews = 0, true
+		g.coldStart.retryAt, g.coldStart.needsReview = 0, true
 	}
 	for _, survivor := range state.survivors {
 		if survivor.Name == g.config.Self {

@@ -42,8 +42,8 @@ const (
 type leaderState struct {
 	electedAt monotonic.Time
 	tickAt    monotonic.Time
-	// hasNews asks for a review of the membership before the next tick.
-	hasNews bool
+	// needsReview asks for a review of the membership before the next tick.
+	needsReview bool
 	// recentCommits holds the commit index at the latest ticks, oldest first.
 	recentCommits [3]uint64
 	notices       commitNotices
@@ -101,8 +101,8 @@ func (g *Group) advanceLeader(now monotonic.Time) {
 		g.tickCompletion(now)
 		g.sendHeartbeats(now)
 	}
-	if g.IsLeader() && (isTick || state.hasNews) {
-		state.hasNews = false
+	if g.IsLeader() && (isTick || state.needsReview) {
+		state.needsReview = false
 		g.reviewMembership(now)
 	}
 }

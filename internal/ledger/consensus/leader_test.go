@@ -202,7 +202,7 @@ func TestDeposedLeaderStartsNoColdStart(t *testing.T) {
 		c.runFor(statusLifetime)
 		// Before it wins this election, the successor is able to coordinate a cold start.
 		first.pauseFor(time.Second)
-		c.runFor(deadlockWait + 2*time.Second)
+		c.runFor(stalledElectionTimeout + 2*time.Second)
 		leader := c.findLeader()
 		id := leader.group.identity.id
 		c.isBlocked = func(from, _ *node, _ []byte) bool { return from == leader }

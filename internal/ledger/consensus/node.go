@@ -77,7 +77,7 @@ func (g *Group) handleRaftMessage(now monotonic.Time, sender *peer, header envel
 	case pb.MsgAppResp, pb.MsgHeartbeatResp:
 		if message.GetTerm() == g.storage.term {
 			sender.respondedID, sender.respondedAt = header.fromID, now
-			g.leader.hasNews = g.leader.hasNews || g.getMembers().findByName(sender.name).learnerID == header.fromID
+			g.leader.needsReview = g.leader.needsReview || g.getMembers().findByName(sender.name).learnerID == header.fromID
 			sender.catchUp.handleResponse(now, message)
 			g.sendHeldAppends(now, sender)
 		}
@@ -227,7 +227,7 @@ func (g *Group) applyMembership(now monotonic.Time, previous membership, change 
 	g.appliedMembers = change.members
 	g.reconfigureNode(previous.buildConfState(), g.getMembers().buildConfState())
 	g.leader.changeIndex, g.leader.isChangePending = max(g.leader.changeIndex, g.applied.index), false
-	g.leader.hasNews = true
+	g.leader.needsReview = true
 	g.leader.completion.barrierIndex = g.storage.getLast().index + uint64(len(g.requests.proposals))
 	if g.identity.lineage != 0 && g.storage.log.Err() == nil {
 		// A cold start needs the voters of every membership that is not known to be superseded.

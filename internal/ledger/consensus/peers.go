@@ -124,7 +124,7 @@ func (g *Group) correctPeer(now monotonic.Time, sender *peer) {
 func (g *Group) handleStatus(now monotonic.Time, sender *peer, header envelope, status statusBody) {
 	sender.status, sender.statusHeader, sender.statusAt = status, header, now
 	g.leaveSupersededHistory(now, header, status)
-	g.coldStart.hasNews, g.leader.hasNews = true, true
+	g.coldStart.needsReview, g.leader.needsReview = true, true
 	if status.needsReply {
 		// A sender that does not know this run yet replies once more, so that both know each other at once.
 		g.sendStatus(now, sender, header.toID == 0)

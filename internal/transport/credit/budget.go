@@ -40,10 +40,10 @@ type Account struct {
 	weight      Weight
 	blockedAt   monotonic.Time
 	// revokedAt is when the last packet arrived that could be acknowledged under a grant above the renewal window.
-	revokedAt    monotonic.Time
-	handleChange func()
-	usage        usage
-	overdraft    overdraft
+	revokedAt        monotonic.Time
+	handleChange     func()
+	usage            usage
+	reorderAllowance reorderAllowance
 	// preferenceGeneration is the last grant before isPreferred changed. isPreferenceConfirmed is set by a later one.
 	preferenceGeneration  uint64
 	isPreferenceConfirmed bool
@@ -83,7 +83,7 @@ type Budget struct {
 	heldRate, rateLimit int64
 	accounts            []*Account
 	releases            queue.Queue[release]
-	overdrafts          overdrafts
+	reorderAllowances   reorderAllowances
 	// nextIdleAt is at most the earliest busyUntil of any busy account.
 	nextIdleAt monotonic.Time
 
@@ -122,7 +122,7 @@ func getPoolRate(bytesPerSecond int64) int64 {
 // CanOpen reports whether the buffer has room for another account of weight.
 func (b *Budget) CanOpen(weight Weight) bool {
 	window := b.policy.getInitialWindow(b, weight)
-	return window > 0 && b.heldBytes+window <= b.poolBytes && window <= b.overdrafts.getMaxWindow(&Account{}, b.heldBytes)
+	return window > 0 && b.heldBytes+window <= b.poolBytes && window <= b.reorderAllowances.getMaxWindow(&Account{}, b.heldBytes)
 }
 
 // Open returns an account with an unconfirmed grant, or nil if the buffer is
@@ -135,7 +135,7 @@ func (b *Budget) Open(weight Weight, handleChange func()) *Account {
 	account := &Account{heldWindow: window, weight: weight, handleChange: handleChange}
 	account.grant = Grant{Generation: 1, Window: window, BytesPerSecond: b.reserveRate(account, window)}
 	b.heldBytes += window
-	b.overdrafts.followWindow(account, window)
+	b.reorderAllowances.followWindow(account, window)
 	b.accounts = append(b.accounts, account)
 	b.isDirty = true
 	return account
@@ -178,7 +178,7 @@ func (b *Budget) SetSilent(account *Account, isSilent bool) {
 // Close stops granting to account. Its window stays reserved until Release.
 func (b *Budget) Close(account *Account) {
 	b.accounts = slices.DeleteFunc(b.accounts, func(other *Account) bool { return other == account })
-	b.overdrafts.followWindow(account, 0)
+	b.reorderAllowances.followWindow(account, 0)
 	b.recordRevocation(account)
 	account.isClosed = true
 	b.isDirty = true
@@ -227,7 +227,7 @@ func (b *Budget) Advance(now monotonic.Time) monotonic.Time {
 	for ; len(b.phases) > 0 && now >= b.phases[0].startsAt; b.phases = b.phases[1:] {
 		b.poolBytes, b.spareBytes, b.isDirty = b.phases[0].poolBytes, b.phases[0].spareBytes, true
 	}
-	b.isDirty = b.overdrafts.shrinkDue(now) || b.isDirty
+	b.isDirty = b.reorderAllowances.shrinkDue(now) || b.isDirty
 	for now >= b.getReleaseDeadline() {
 		b.Release(b.releases.Pop().account)
 	}
@@ -247,7 +247,7 @@ func (b *Budget) Advance(now monotonic.Time) monotonic.Time {
 
 // GetDeadline returns when Advance has work to do.
 func (b *Budget) GetDeadline() monotonic.Time {
-	return min(b.getReleaseDeadline(), b.overdrafts.getDeadline(), b.getRebalanceDeadline())
+	return min(b.getReleaseDeadline(), b.reorderAllowances.getDeadline(), b.getRebalanceDeadline())
 }
 
 func (b *Budget) getRebalanceDeadline() monotonic.Time {
@@ -273,7 +273,7 @@ func (b *Budget) getGrowthLimit() int64 {
 func (b *Budget) adjustGrant(account *Account) {
 	target := b.policy.getTargetWindow(account)
 	window := min(target, max(account.heldWindow+max(b.getGrowthLimit()-b.heldBytes, 0), b.policy.getAdvanceWindow(b, account)))
-	window = min(window, b.overdrafts.getMaxWindow(account, b.heldBytes+b.getStandbyReserve()))
+	window = min(window, b.reorderAllowances.getMaxWindow(account, b.heldBytes+b.getStandbyReserve()))
 	if current := account.grant.Window; window < target && window < current+current/8 {
 		window = current // A small partial increase is not worth a packet.
 	}
@@ -286,7 +286,7 @@ func (b *Budget) adjustGrant(account *Account) {
 		account.heldWindow = window
 	}
 	if window != account.grant.Window {
-		b.overdrafts.followWindow(account, window)
+		b.reorderAllowances.followWindow(account, window)
 	}
 	b.recordRevocation(account)
 	account.grant = Grant{Generation: account.grant.Generation + 1, Window: window, BytesPerSecond: rate}

@@ -31,7 +31,7 @@ const (
 type Grant struct {
 	// Generation increases with each change, so that reordered grants are harmless.
 	Generation uint64
-	// Window bounds the bytes that are sent and neither acknowledged nor proven lost, apart from GetLeafOverdraft.
+	// Window bounds the bytes that are sent and neither acknowledged nor proven lost, apart from GetReorderAllowance.
 	Window int64
 	// BytesPerSecond is the refill rate of the sender's token bucket.
 	BytesPerSecond int64

@@ -35,7 +35,7 @@ type leafPolicy struct {
 func NewLeafBudget(now monotonic.Time, bufferBytes, bytesPerSecond int64) *Budget {
 	budget := newBudget(now, bufferBytes)
 	minWindow := getLeafMinWindow(bufferBytes)
-	budget.overdrafts = overdrafts{limit: budget.poolBytes, linkBytes: minWindow + GetLeafOverdraft(minWindow) + 1}
+	budget.reorderAllowances = reorderAllowances{limit: budget.poolBytes, linkBytes: minWindow + GetReorderAllowance(minWindow) + 1}
 	budget.spareBytes = (leafSpareCount + 1) * minWindow
 	// Without FullWindowLease, the successor of a silent primary has only the remainder until ReclaimDelay.
 	maxWindow := bufferBytes * 9 / 20

@@ -48,7 +48,7 @@ func (l *Link) getOvertakenCharge() int64 {
 	if bytes == 0 || l.Peer().Role != identity.Leaf {
 		return bytes
 	}
-	return max(bytes-credit.GetLeafOverdraft(l.allowance.Grant.Window), 0)
+	return max(bytes-credit.GetReorderAllowance(l.allowance.Grant.Window), 0)
 }
 
 // waitsForLargePacket allows one large packet at a time after half a window was lost, until one arrives.

@@ -9,11 +9,11 @@ import (
 	"github.com/kernwick/kernwick/internal/transport/datagram"
 )
 
-// acknowledgedPacket lets its sender overdraw by the grant of that time, with packets that were sent before it.
+// acknowledgedPacket lets its sender exceed it by the grant of that time, with packets that were sent before it.
 type acknowledgedPacket struct {
-	sender    *sender
-	at        monotonic.Time
-	overdraft int64
+	sender           *sender
+	at               monotonic.Time
+	reorderAllowance int64
 }
 
 func TestWindowsAndOverdraftsOfALeafFitItsBuffer(t *testing.T) {
@@ -32,7 +32,7 @@ func TestWindowsAndOverdraftsOfALeafFitItsBuffer(t *testing.T) {
 			for _, s := range senders {
 				if !s.isClosed && random.IntN(4) == 0 {
 					budget.RecordData(now, s.account, random.IntN(int(bufferBytes)), true, 30*time.Millisecond)
-					packets = append(packets, acknowledgedPacket{s, now, GetLeafOverdraft(s.account.Grant().Window)})
+					packets = append(packets, acknowledgedPacket{s, now, GetReorderAllowance(s.account.Grant().Window)})
 				}
 			}
 			now = now.Add(time.Duration(1+random.IntN(20)) * time.Millisecond)
@@ -41,12 +41,12 @@ func TestWindowsAndOverdraftsOfALeafFitItsBuffer(t *testing.T) {
 				packets = packets[1:]
 			}
 			usableBytes, _ := sumUsableGrants(senders, true)
-			overdrafts := map[*sender]int64{}
+			reorderAllowances := map[*sender]int64{}
 			for _, packet := range packets {
-				overdrafts[packet.sender] = max(overdrafts[packet.sender], packet.overdraft)
+				reorderAllowances[packet.sender] = max(reorderAllowances[packet.sender], packet.reorderAllowance)
 			}
-			for _, overdraft := range overdrafts {
-				usableBytes += overdraft
+			for _, reorderAllowance := range reorderAllowances {
+				usableBytes += reorderAllowance
 			}
 			if limit := bufferBytes - bufferBytes/16; usableBytes > limit {
 				t.Fatalf("seed %d, step %d: senders may use %d bytes, expected at most %d", seed, step, usableBytes, limit)
