@@ -30,7 +30,7 @@ const (
 
 var (
 	// A commit shows within a round whether the log can take more publishes.
-	publishLimits = ratelimit.Config{MinRate: 500, IdleRate: 5000, Growth: 0.25}
+	publishLimits = ratelimit.Config{MinRate: 1000, IdleRate: 5000, Growth: 0.25}
 	// Relays send in bursts, so too many deliveries show only after up to a second.
 	// The usual traffic of a site of 630 devices needs 7,000 per second.
 	deliveryLimits = ratelimit.Config{MinRate: 12_000, IdleRate: 12_000, Growth: 0.07}
@@ -172,13 +172,15 @@ func (r *Replica) advanceAdmission(now monotonic.Time) monotonic.Time {
 	return min(r.advanceQueue(now, message.Normal, maxNormalQueueingDelay), r.advanceQueue(now, message.Bulk, maxBulkQueueingDelay))
 }
 
-func (r *Replica) advanceQueue(now monotonic.Time, priority message.Priority, maxDelay time.Duration) monotonic.Time {
+func (r *Replica) advanceQueue(now monotonic.Time, priority message.Priority, maxCongestedDelay time.Duration) monotonic.Time {
 	a := &r.leadership.admission
-	if !a.deliveryLimiter.IsCongested(now) {
-		maxDelay = maxUncongestedQueueingDelay
-	}
 	for waiting := &a.queues[priority]; waiting.Len() > 0; {
 		oldest, startAt := waiting.Items()[0], a.requestStart(now)
+		// A sender that uses After slows down by itself while it waits, and a refusal would fail all that it has in flight.
+		maxDelay := maxUncongestedQueueingDelay
+		if oldest.isWaiting() && oldest.request.Publish.After == "" && a.deliveryLimiter.IsCongested(now) {
+			maxDelay = maxCongestedDelay
+		}
 		if dueAt := min(startAt, oldest.queuedAt.Add(maxDelay)); oldest.isWaiting() && now < dueAt {
 			return dueAt
 		}

@@ -18,6 +18,9 @@ var maxDeliveryQueueingDelays = [...]time.Duration{message.Safety: 130 * time.Mi
 // maxBurstDelay is the longest that a relay delays a normal message while its devices confirm in time. The rates do not grow above it.
 const maxBurstDelay = 300 * time.Millisecond
 
+// minSampleMemberCount keeps the slow link of one or two devices from limiting the whole site.
+const minSampleMemberCount = 4
+
 // deliveryMeter times the delivery of one message of one priority in each round.
 type deliveryMeter struct {
 	samples     []deliverySample
@@ -56,7 +59,7 @@ func (r *Replica) sampleDelivery(now monotonic.Time, status *Status) {
 			sample.item.slot, sample.members = slot, members
 		}
 	}
-	if !sample.members.IsEmpty() {
+	if sample.members.Len() >= minSampleMemberCount {
 		meter.samples = append(meter.samples, sample)
 	}
 }

@@ -182,3 +182,9 @@ func expectLatencyAtMost(t *testing.T, actual, limit time.Duration) {
 		t.Errorf("highest latency is %v, expected above 0 and at most %v", actual, limit)
 	}
 }
+
+func TestBacklogOfOneDeviceCausesNoRefusal(t *testing.T) {
+	s := newLoadedSite(t, loadedRobotCount-1)
+	s.runLoad(2*time.Second, publishRates{message.Normal: 200})
+	expectEqual(t, "refusals", [3]int{}, s.runLoad(15*time.Second, publishRates{message.Normal: deliveryCapacity + 50}).refusedCounts)
+}

@@ -61,7 +61,7 @@ func (l *Limiter) Advance(now monotonic.Time) {
 	usedRate := l.round.cost / elapsed.Seconds()
 	switch isLimiting := l.round.hasWaited && l.round.hasCompletion && !l.round.isHeld; {
 	case l.round.isCongested:
-		l.rate, l.congestedUntil = min(l.rate, max(usedRate, l.rate/2))*decrease, now.Add(congestionMemory)
+		l.rate, l.congestedUntil = l.rate*decrease, now.Add(congestionMemory)
 	case isLimiting && l.IsCongested(now):
 		l.rate *= 1 + l.config.Growth*congestedGrowthShare
 	case isLimiting:
