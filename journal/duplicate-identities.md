@@ -39,7 +39,7 @@ In the simulator (`TestClonedRobotBlocksItsZoneUntilTheCopyStops`, seeds 1 to 30
 The duplicate blocked 0.1 to 0.8 s after the copy was ready. The zone was clear 5.3 to 7.7 s after the copy stopped, and 13.4 s in
 one run. 180 restarts behind a paused relay caused no report.
 
-Those 30 seeds were too few. About 8,000 random simulations found two false clears, each just after the 2 s and 0.5 s before the detection:
+Those 30 seeds were too few. About 8,000 random simulations found three false clears with two causes, each just after the 2 s and about 0.5 s before the detection:
 
 | Cause | Change |
 |---|---|
