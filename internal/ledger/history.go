@@ -100,8 +100,27 @@ func (s *state) voidInheritance() {
 			s.recordPosition(memberset.Index(i), "")
 		}
 	}
+	s.expireLateTargets()
 	s.closeZonesForRecovery()
 	s.clearanceVersion++
+}
+
+// expireLateTargets expires the void messages whose pending targets may have been frozen after the acceptance. The lost
+// history may have frozen others, and a device that was no target there has claimed a range that spans the message.
+func (s *state) expireLateTargets() {
+	end, _ := searchNumber(s.entries, s.History.VoidNumber+1)
+	for _, e := range s.entries[:end] {
+		if e.progress.getResolution() == nil {
+			continue
+		}
+		for _, d := range e.allDeliveries {
+			if d.site != s.own && !d.receipts.getPending().IsEmpty() {
+				s.endResolution(e, FailureHistoryLost)
+				s.expireMessage(e)
+				break
+			}
+		}
+	}
 }
 
 // reportLostEpoch proposes the evidence, unless a proposal in progress covers it.
