@@ -32,7 +32,7 @@ The rest is probably the loss of both copies: 0.01% for each of 25 robots and ea
 - Deadlines count from a message's arrival, so a zone's robots sync together on all relays without a common clock. The earlier
   phases kept them apart on purpose, and the slowest robot of a median closure was in a sync in 70% of cases. That is now 30%.
 - Only a busy device waits, and for no longer than it has been busy. A sender that waits for each receipt never makes it busy.
-- One proportional controller adds 16 times the median lateness of receipts to the holds. It decays with a half-life of 3 s.
+- One proportional controller adds 4 times the median lateness of receipts to the holds (16 times for wide closures). It decays with a half-life of 3 s.
 - Patches yield to a peak of live traffic byte for byte, and run faster between peaks (`link/airtime.go`).
 
 ## Attempts
@@ -76,5 +76,19 @@ Every target is still missed. One run each of other fleets:
 | `catch-up.yaml`: longest healthy delay | 1,770 | 1,730 |
 | `mass-return.yaml`: closure p99; longest healthy delay | 98; 1,817 | 100; 1,734 |
 | `return-in-overload.yaml`: `normal` p50 | 996 | 290 |
+
+Those runs had a gain of 16 for all holds. `bulk-overload.yaml` then showed a regression: on a full radio a longer hold makes each
+zone's burst larger, which lengthens the queue and so the hold. Seed 2:
+
+| Controller | Closure p99 | `normal` p50 |
+|---|---|---|
+| The three earlier loops | 110 | 382 |
+| A gain of 16 | 202 | 555 |
+| That, with a different share of the backoff for each device | 171 | 483 |
+| That gain, only for broadcasts | 145 | 278 |
+| Lateness without the link's queue delay, which might also hide a busy processor | 133 | 258 |
+| **A gain of 4** | 136 | 305 |
+
+So closures on an overloaded radio remain slower than before, probably because a zone's bursts still coincide.
 
 Not built: a second sync for a closure beside the one in progress. The simulator would show a gain, but the lab's disks serve one sync at a time.

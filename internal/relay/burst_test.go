@@ -142,8 +142,9 @@ func newCongestedFixture(t *testing.T) *fixture {
 func TestLateReceiptsLengthenTheHoldUntilTheyEnd(t *testing.T) {
 	f := newCongestedFixture(t)
 	f.publish(smallNormal, testMember)
-	if hold := f.measureHold(); hold < normalHold/2 {
-		t.Errorf("the hold under congestion is %v, expected at least %v", hold, normalHold/2)
+	backoff := f.server.scheduler.congestion.getBackoff(f.now)
+	if hold := f.measureHold(); backoff < 100*time.Millisecond || hold != (normalHold+backoff)/4 {
+		t.Errorf("the backoff is %v and the hold %v, expected at least 100 ms and %v", backoff, hold, (normalHold+backoff)/4)
 	}
 	f.runTraffic(smallNormal, 20*time.Millisecond, 30*time.Millisecond, 10*backoffHalfLife)
 	f.measureHolds([]*fixture{f})

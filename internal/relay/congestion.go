@@ -14,7 +14,7 @@ const (
 	minTolerance = 15 * time.Millisecond
 	// The backoff is backoffGain times the median lateness of roundSampleCount receipts.
 	roundSampleCount = 64
-	backoffGain      = 16
+	backoffGain      = 4
 	maxBackoff       = 5 * normalHold
 	// A backoff that fell at once would hold the site at the edge of congestion.
 	backoffHalfLife = 3 * time.Second

@@ -34,6 +34,8 @@ const (
 	maxGroupSize = 64
 	// A closure is wide if it requires at least minWideCount of one relay's devices.
 	minWideCount = 32
+	// A hold below the spacing of wide closures saves no sync, so it rises faster than the backoff.
+	wideBackoffFactor = 4
 )
 
 // scheduler gives each live offer a deadline. At a device's earliest deadline, all its offers leave in one burst.
@@ -67,7 +69,7 @@ func (s *scheduler) planMessage(now monotonic.Time, record *feed.Record, require
 		if required.isImmediate = requiredCount < minWideCount; !required.isImmediate {
 			// Wide closures share a sync only if they come in quick succession to devices that confirm late.
 			if isRecent(now, s.wideClosureAt, maxSafetyHold) {
-				required = holdRange{longest: min(backoff, maxSafetyHold)}
+				required = holdRange{longest: min(wideBackoffFactor*backoff, maxSafetyHold)}
 			}
 			s.wideClosureAt = now
 		}
