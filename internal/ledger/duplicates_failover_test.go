@@ -30,7 +30,7 @@ func TestLeaderChangeRestartsTheDetectionOfADuplicate(t *testing.T) {
 			c.runStarts(query, StartReportInterval, c.registerStart(1))
 			interrupt(c)
 			c.waitForLeader()
-			c.runStarts(query, duplicateDetectionTime-StartReportInterval, 2)
+			c.runStarts(query, duplicateReportTime-StartReportInterval, 2)
 			c.expectClearance(query, "robot-0:restarted")
 			c.runStarts(query, 2*StartReportInterval, 2)
 			c.expectClearance(query, "clear")

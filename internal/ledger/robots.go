@@ -22,7 +22,7 @@ func (s *state) selectRobots() memberset.Set {
 }
 
 // evaluateRobots returns the clearance of zone as far as the robots decide it. For each robot in the zone or
-// among outsiders whose position and identity are in order, findCause says why its confirmation is lacking, or returns "".
+// among outsiders whose position and identity are in order, findCause says why its confirmation is lacking, or returns "" or causeStopped.
 // If the zone is clear, ValidFor ends no later than each position and each override in use.
 func (s *state) evaluateRobots(zone string, now upperTime, outsiders memberset.Set, findCause func(memberset.Index) Cause) *Clearance {
 	robots := s.selectRobots()
@@ -78,10 +78,14 @@ func (s *state) findCauseInZone(robot memberset.Index, now upperTime, findCause 
 	case member.Duplicate != nil:
 		return CauseDuplicate, false
 	}
-	if cause = findCause(robot); cause == "" && member.mayHaveUndetectedDuplicate(now) {
+	switch cause = findCause(robot); {
+	case cause == causeStopped:
+		return "", false
+	case cause == "" && member.mayHaveUndetectedDuplicate(now):
 		return CauseRestarted, true
+	default:
+		return cause, false
 	}
-	return cause, false
 }
 
 // deny makes the zone not clear for a cause that concerns the whole clearance. An empty cause changes nothing.

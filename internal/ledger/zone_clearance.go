@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"cmp"
+
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 )
@@ -22,15 +24,16 @@ func (s *state) readZoneClearance(name string, level Level, now monotonic.Time, 
 			return s.findPayloadCause(z, index, level)
 		}
 		cause := s.findStateCause(z, index, level)
-		if cause == "" || cause == CauseRefused {
+		// The guarantee also covers a confirmation that may be a clone's, since it holds for each machine.
+		if cause == CauseRefused || cause == "" && !s.members.states[index].mayHaveUndetectedDuplicate(upper) {
 			return cause
 		}
 		if stopTime := s.computeStopTime(z, index); now < stopTime {
 			nextStopTime = min(nextStopTime, stopTime)
 			return cause
 		}
-		stopped = append(stopped, BlockingRobot{Name: s.own.getRoster().Members[index].Name, Index: index, Cause: cause})
-		return ""
+		stopped = append(stopped, BlockingRobot{Name: s.own.getRoster().Members[index].Name, Index: index, Cause: cmp.Or(cause, CauseRestarted)})
+		return causeStopped
 	})
 	clearance.Zone, clearance.Stopped = name, stopped
 	for i := range z.Closures {

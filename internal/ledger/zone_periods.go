@@ -10,7 +10,7 @@ import (
 // The leader evaluates every closed zone, with or without a watch, and commits the start and the end of
 // each period in which it is clear at LevelDelivered. A caller is told "clear" only once that start is committed.
 
-// causeStopped marks, in the audit log, a robot that counted only by its stop guarantee.
+// causeStopped marks a robot that counts only by its stop guarantee.
 const causeStopped = "stopped"
 
 // zoneDecision is the start or the end of a clear period, or a change of its exceptions.

@@ -80,9 +80,12 @@ func (s *state) publishZones() {
 	if t.Unpublished == nil || s.deferZonePublication() {
 		return
 	}
-	recipients := t.urgent.Intersection(s.own.index.Live())
+	// A removed member is included, because a relay that lacks the new roster still reports it as current.
+	readers := s.selectRobots()
+	readers.AddAll(t.Subscribers)
+	recipients := t.urgent.Intersection(readers)
 	if s.Stamp.Lower >= t.NextBroadcastAt {
-		recipients, t.Unpublished, t.NextBroadcastAt = s.own.index.Live(), nil, s.Stamp.Lower+lowerTime(zoneBroadcastInterval)
+		recipients, t.Unpublished, t.NextBroadcastAt = readers, nil, s.Stamp.Lower+lowerTime(zoneBroadcastInterval)
 	}
 	if !recipients.IsEmpty() {
 		s.publishPayloads(recipients)
@@ -103,9 +106,6 @@ func (s *state) selectStateReaders() (readers memberset.Set) {
 }
 
 func (s *state) publishPayloads(recipients memberset.Set) {
-	readers := s.selectRobots()
-	readers.AddAll(s.zones.Subscribers)
-	recipients = recipients.Intersection(readers)
 	for name, payload := range s.zones.allPayloads {
 		content := Publish{Sender: zonestate.GetPayloadSender(s.siteName), Subject: name, ContentType: payload.ContentType, Payload: payload.Data, Digest: payload.Digest}
 		s.publishContent(&payload.Publication, content, recipients.Difference(payload.Publication.Sent))
@@ -156,7 +156,7 @@ func (s *state) publishContent(p *publication, content Publish, targets memberse
 	}
 	latest := []latestMessage{{Number: number, Members: targets}}
 	for _, earlier := range p.Messages {
-		if earlier.Members = earlier.Members.Intersection(s.own.index.Live()).Difference(targets); earlier.Members.IsEmpty() {
+		if earlier.Members = earlier.Members.Difference(targets); earlier.Members.IsEmpty() {
 			s.zones.Superseded = append(s.zones.Superseded, earlier.Number)
 		} else {
 			latest = append(latest, earlier)

@@ -257,6 +257,25 @@ func TestChangedStopGuaranteeNeverAppliesEarly(t *testing.T) {
 	c.expectClearance(zoneQuery, "robot-0:pending robot-2:pending")
 }
 
+func TestStopGuaranteeCoversARobotThatHasJustRestarted(t *testing.T) {
+	c := newZoneCluster(t, newGuaranteedClass(2*time.Second))
+	query := c.publishConfirmedClosure()
+	c.closeZone("door", "")
+	c.runStarts(query, 4*time.Second, 1)
+	c.restartRobot(robot0)
+	c.confirmLatestMessage(stateSender, 2, robot0)
+	c.expectClearance(&ClearanceQuery{Zone: "z0", Watch: true}, "clear")
+	expectEqual(t, "cause", CauseRestarted, c.mustCall(&Request{Clearance: zoneQuery}).Clearance.Stopped[0].Cause)
+}
+
+func TestRemovedRobotIsStillSentTheState(t *testing.T) {
+	c := newZoneCluster(t, stateReader)
+	c.mustCall(&Request{Remove: &Remove{Name: "s00-robot-1"}})
+	c.closeZone("door", "")
+	c.runFor(2 * zoneBroadcastInterval)
+	c.expectLatestMessage(stateSender, robot1, closedState)
+}
+
 func TestLostHistoryClosesEveryZone(t *testing.T) {
 	c := newZoneCluster(t, newGuaranteedClass(2*time.Second))
 	c.closeZone("door", "")
