@@ -27,8 +27,38 @@ would be a false receipt in that case, so the robot must wait for another restar
 
 ## Changed with the delay rule
 
-The author of the rule changed two checks, which no other model has reviewed.
+The author of the rule changed two checks. A second model review found the first stricter, and the second correct: a process runs until it is signalled.
 
 - `TestCondensedRecordsKeepTheDelayOfEachVoterDuringALeaderFault` has receipts after 3 and 6 s. It expected no violation, and now expects exactly one.
 - The promise check's `receipt_while_down` allowed 0.1 s from the time that it read before a signal. On a saturated machine it reported
   a receipt for a message published 0.19 s into a pause, while the next message, 6 ms later, waited for the whole pause. The 0.1 s now start when the signal has been sent.
+
+## Second model review: `e13a1da` to `588cdc5`
+
+Another model that wrote none of the changes read them. It ran no test.
+
+| Check | Change | Verdict |
+|---|---|---|
+| Checker: `never_clear` | Needs a route from the holder's site | Weaker, and correct: a cut-off holder gets no answer. Unchanged for a holder in the zone's site. |
+| Checker: a restart within 15 s after a clone | Unhealthy for 75 s | **Wider than needed:** the ledger waits 1 min only after an overlap under about 2 s. The excuse for a false clear is unchanged. |
+| Checker: an unresolved site (`71875cb`) | No delay or miss counts if that site's ledger had an outage before the receipt | Correct: such a publish was refused before. The exemption does not end with the outage, so a late resolution is not reported. |
+| The lab's door | Watches until the release; in the simulator, leaves a gateway after 750 ms of silence | As strict: more answers are checked, and the Go client has the same timeout |
+| Checker: reference acceptance time | Omits the wait for the sender's previous publish | Stricter |
+| Promise check: a wiped device | Its exemption has a deadline | Stricter |
+| A relay without a parent | Must confirm while the cut lasts | Stricter |
+| Braking defect | Its own scenario | As strict: same rule and number of seeds |
+| Defects of `devices.yaml` | Any of 4 seeds may reveal one, in place of 1 | Weaker for the defects, stricter for the unmodified build |
+| Throttled leader | An unthrottled gateway names the leader | As strict for the 1 s. It no longer tests what the throttled gateway answers. |
+| Burst lengths, turns of idle devices, class after a failover | Values of the deadline scheduler | As strict, with exact lengths, but periods of 20 and 100 ms are no longer tested |
+| Held closures of other zones | A limit of 130 ms replaces "at most two held" | Stricter in time, which was 528 ms. The count is no longer a rule. |
+| Hold under congestion | An exact value of at least 67 ms, in place of at least 85 ms | A lower limit, which follows the lower gain |
+| Backlog beside patches | The case of 20 patches is removed | Slightly weaker: it passed before the fix too, but could have found a regression |
+| Golden snapshot | Sets the stored 2 s deadline itself | As strict for the format |
+| `TestLeaderChangeRestartsTheDetectionOfADuplicate` | A new leader waits 1.5 s, in place of 3.5 s | **Weaker, and so is the product** |
+
+### The wait after a change of leader
+
+The leases do lapse without a leader. But a relay discards the starts that it heard while its report waited for the election, and an idle
+original polls every 580 ms, so it may first be reported 1 s after its relay reaches the new leader. A wait of 1.5 s leaves 0.5 s for finding
+that leader, the commit and any lost poll. Beyond that, a copy's receipt clears the zone. This was not reproduced. The checker excuses a
+clone that starts within 4 s before an outage of the ledger, so random runs say nothing about that case. The review recommends 3.5 s.
