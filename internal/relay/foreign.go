@@ -3,7 +3,9 @@ package relay
 import (
 	"slices"
 
+	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/receipt"
 )
 
 // checkInbox reports whether the device's inbox was another node's, given the positions of its Attach. It keeps
@@ -22,6 +24,17 @@ func (s *Session) checkInbox(positions []message.ID) (isForeign bool) {
 		}
 	}
 	return s.hasForeignInbox
+}
+
+// reportCheckedClaim leaves a starting device's claim for a later replay while its position is beyond the feed.
+// A claim of another history is reported at once, because the ledger needs it as evidence.
+func (s *Session) reportCheckedClaim(now monotonic.Time, claim *receipt.Claim, isUrgent bool) {
+	if s.hasUnregisteredClaims && slices.ContainsFunc(s.uncheckedPositions, func(position message.ID) bool { return position.Sender == claim.Sender }) {
+		if loaded := s.server.origins[claim.Sender.Site()]; loaded == nil || !loaded.isOtherHistory(claim.Epoch) {
+			return
+		}
+	}
+	s.server.config.Upstream.ReportClaim(now, claim, s.member, s.incarnation, isUrgent)
 }
 
 func (s *Session) isBeyondFeed(position message.ID) bool {

@@ -47,3 +47,19 @@ func TestLaggingRelayNeverReportsAForeignInboxAsCurrent(t *testing.T) {
 		}
 	}
 }
+
+func TestLaggingRelayHoldsTheClaimsOfAStartingDeviceUntilItCanCheckThem(t *testing.T) {
+	for _, target := range []memberset.Index{testMember, testMember + 1} {
+		f := newFixture(t)
+		f.publishClosures(testMember)
+		f.attach(2)
+		f.confirm(1, 2)
+		if f.server.ReplayClaims(f.now, ""); len(f.reportedClaims) > 0 {
+			t.Fatalf("the lagging relay reported the claims %v", f.reportedClaims)
+		}
+		f.publishClosures(target)
+		if f.server.ReplayClaims(f.now, ""); (len(f.reportedClaims) > 0) != (target == testMember) {
+			t.Errorf("the relay reported the claims %v of member %d, whose last message is for member %d", f.reportedClaims, testMember, target)
+		}
+	}
+}

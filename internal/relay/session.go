@@ -62,6 +62,8 @@ type Session struct {
 	hasForeignInbox bool
 	// uncheckedPositions are those of the Attach that the relay's feeds have not reached.
 	uncheckedPositions []message.ID
+	// hasUnregisteredClaims means that the device has just started, so that no other relay has checked its inbox.
+	hasUnregisteredClaims bool
 	// isRegistering limits a device to one request in the ledger at a time.
 	isRegistering bool
 	// parts holds the arguments of Connection.Send, which would otherwise be allocated for each offer.
@@ -294,6 +296,10 @@ func (s *Session) handleWant(now monotonic.Time, want wire.Want) error {
 func (s *Session) handleReceipt(now monotonic.Time, report wire.Receipt) error {
 	// One link belongs to one start of the device, so its incarnation holds for the earlier claims too.
 	s.noteStart(report.Incarnation)
+	s.hasUnregisteredClaims = s.hasUnregisteredClaims || report.Incarnation == 0
+	if s.hasUnregisteredClaims && s.checkInbox(s.uncheckedPositions) {
+		return nil
+	}
 	for i := range report.Claims {
 		claim := &report.Claims[i]
 		progress := s.findReportedCursor(claim.Sender)
@@ -309,7 +315,7 @@ func (s *Session) handleReceipt(now monotonic.Time, report wire.Receipt) error {
 		s.scheduleCursor(now, progress)
 		if claim.Outcome != receipt.Skipped {
 			s.claimCount += progress.storeClaim(claim, s.claimCount < maxSessionClaims)
-			s.server.config.Upstream.ReportClaim(now, claim, s.member, s.incarnation, isUrgent)
+			s.reportCheckedClaim(now, claim, isUrgent)
 		}
 	}
 	if lateness, isConfirmed := s.timer.stopIfConfirmed(now); isConfirmed {
@@ -321,6 +327,7 @@ func (s *Session) handleReceipt(now monotonic.Time, report wire.Receipt) error {
 // replayClaims repeats the claims that can still change a message, and drops the others. A claim of
 // another epoch is repeated at least once, because it can show the ledger that it has lost history.
 func (s *Session) replayClaims(now monotonic.Time, originSite string) {
+	s.checkInbox(s.uncheckedPositions)
 	for _, progress := range s.cursorList {
 		loaded := s.server.origins[progress.sender.Site()]
 		if loaded == nil || originSite != "" && loaded.key.Origin != originSite {
@@ -333,7 +340,7 @@ func (s *Session) replayClaims(now monotonic.Time, originSite string) {
 		isObsolete := func(claim receipt.Claim) bool { return len(entries) > 0 && entries[0].serial.After(claim.End()) }
 		for i := range progress.claims {
 			if claim := &progress.claims[i]; (len(entries) > 0 || progress.stream == nil && originSite != "") && !isObsolete(*claim) || loaded.isOtherHistory(claim.Epoch) {
-				s.server.config.Upstream.ReportClaim(now, claim, s.member, s.incarnation, false)
+				s.reportCheckedClaim(now, claim, false)
 			}
 		}
 		remaining := slices.DeleteFunc(progress.claims, isObsolete)
