@@ -20,8 +20,9 @@ const (
 	StartReportInterval = 500 * time.Millisecond
 	// duplicateDetectionTime is how long after a registration the previous start has to show that it still runs.
 	// A copy can replace both of its links. It then dials again only when their leases lapse, and the next report follows.
-	duplicateDetectionTime = credit.Lease + duplicateReportTime
-	duplicateReportTime    = 3 * StartReportInterval
+	duplicateDetectionTime = credit.Lease + 3*StartReportInterval
+	// duplicateReportTime gives a new leader the same three reports, after one that omits the starts heard during the election.
+	duplicateReportTime = 4 * StartReportInterval
 	// duplicateTimeout is how long only one start must be heard before the others count as ended.
 	duplicateTimeout = 5 * time.Second
 	// replacementTimeout replaces duplicateTimeout if that start is the later one, and the earlier one was heard only briefly.
