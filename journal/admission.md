@@ -56,5 +56,9 @@ background requests at the daemon's lock was not measured by itself.
 
 ## Costs
 
-A burst above 12,000 deliveries a second waits while the rate doubles each second, even on an idle site. The rates belong to a ledger, so one
+The delivery rate first started at its minimum. That broke the site's ordinary peak: `peer-saturation.yaml` waited 2 s for the rate to grow, with 17
+violations of P5. It now starts at 200 messages a second to the whole site, and grows by 5% a round; that run's p99 is then 296 ms. Starting at 300
+delayed closures by 617 ms in the tenfold test, and 7% from the higher start overshot to a backlog of 5.5 s. The table above predates this change.
+
+A burst above that rate waits while the rate doubles in 1.5 s. The rates belong to a ledger, so one
 sender's flood causes refusals for that site's other `normal` senders. A site that cannot carry the minimum rate is not protected.

@@ -10,6 +10,7 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/ratelimit"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
 // The leader proposes every request at once, except normal and bulk publishes. Those wait in front of the
@@ -26,6 +27,8 @@ const (
 	inheritanceDuration = 3 * time.Second
 	// maxCommitQueueingDelay is the queueing delay of a round's fastest commit above which the log is congested.
 	maxCommitQueueingDelay = 30 * time.Millisecond
+	// idleBroadcastRate is the number of messages to a whole site that may start each second before any congestion has shown.
+	idleBroadcastRate = 200
 )
 
 var (
@@ -33,7 +36,7 @@ var (
 	publishLimits = ratelimit.Config{MinRate: 1000, IdleRate: 5000, Growth: 0.25}
 	// Relays send in bursts, so too many deliveries show only after up to a second.
 	// The usual traffic of a site of 630 devices needs 7,000 per second.
-	deliveryLimits = ratelimit.Config{MinRate: 12_000, IdleRate: 12_000, Growth: 0.07}
+	deliveryLimits = ratelimit.Config{MinRate: 12_000, Growth: 0.05}
 )
 
 // admission has the queues and the measurements of one period of leadership.
@@ -226,9 +229,14 @@ func (r *Replica) measureDelays(now monotonic.Time) {
 	}
 }
 
-func newAdmission(now monotonic.Time) admission {
+func newAdmission(now monotonic.Time, sites []*roster.Roster) admission {
+	limits := deliveryLimits
+	limits.IdleRate = limits.MinRate
+	for _, target := range sites {
+		limits.IdleRate = max(limits.IdleRate, idleBroadcastRate*float64(len(target.Members)))
+	}
 	return admission{
-		publishLimiter: ratelimit.NewLimiter(now, publishLimits), deliveryLimiter: ratelimit.NewLimiter(now, deliveryLimits),
+		publishLimiter: ratelimit.NewLimiter(now, publishLimits), deliveryLimiter: ratelimit.NewLimiter(now, limits),
 		deliveryCounts: map[message.Sender]int{}, urgentUntil: map[message.Sender]monotonic.Time{}, responders: responderTable{current: map[*site]memberset.Set{}},
 	}
 }

@@ -95,6 +95,11 @@ func (s *loadedSite) runLoad(duration time.Duration, rates publishRates) loadRes
 	return s.results
 }
 
+func TestIdleSiteAdmitsItsFullBroadcastRateAtOnce(t *testing.T) {
+	results := newLoadedSite(t, 0).runLoad(5*time.Second, publishRates{0, 190, 0})
+	expectLatencyAtMost(t, results.maxLatencies[message.Normal], 30*time.Millisecond)
+}
+
 func TestTenfoldOverloadRefusesBulkThenNormalAndKeepsClosuresTimely(t *testing.T) {
 	s, usualRates := newLoadedSite(t, 0), publishRates{10, 50, 1}
 	s.runLoad(2*time.Second, usualRates)

@@ -79,7 +79,7 @@ func (r *Replica) getWallTime() wallTime { return wallTime(r.config.WallTime().U
 func (r *Replica) takeOver(now monotonic.Time) {
 	r.clock.takeOver(now, r.config.Random.Uint64()|1, &r.state.Stamp)
 	r.leadership = &leadership{
-		startedAt: now, admission: newAdmission(now), clearPeriods: clearPeriods{byZone: map[string]*clearPeriod{}},
+		startedAt: now, admission: newAdmission(now, r.listKnownRosters()), clearPeriods: clearPeriods{byZone: map[string]*clearPeriod{}},
 		order:     publishOrder{proposedCounts: map[idempotencyKey]int{}, successors: map[idempotencyKey][]*heldPublish{}},
 		feedLoads: map[string]feedLoad{}, resolvers: map[string]*siteResolver{},
 		inheritsUnprovenStart: r.state.hasUnprovenStart(),
