@@ -24,6 +24,7 @@ of its time, and the [manual](../README.md#documentation) describes the present 
 - [A throttled gateway delayed healthy devices by more than 2 s](throttled-leader.md)
 - [The audit log and the dashboard's freshness](audit.md)
 - [Copying the audit log between voters](audit-copy.md)
+- [Admission under overload](admission.md)
 
 ## Relays and links
 
@@ -40,6 +41,9 @@ of its time, and the [manual](../README.md#documentation) describes the present 
 - [Closures that require every device](wide-closures.md)
 - [Catching up after an absence](catch-up.md)
 - [Many senders](many-senders.md)
+- [One deadline scheduler for offers](deadlines.md)
+- [A backlog beside patches](backlog-priority.md)
+- [Failover within 600 ms](failover-health.md)
 
 ## Storage
 
@@ -80,3 +84,4 @@ of its time, and the [manual](../README.md#documentation) describes the present 
 - [Assumptions about dependencies](assumptions.md)
 - [Review of the message path](review.md)
 - [Known weaknesses: which are faults](release-check.md)
+- [The 2 s of P5 as a checker rule](delay-rule.md)

@@ -62,3 +62,5 @@ The leases do lapse without a leader. But a relay discards the starts that it he
 original polls every 580 ms, so it may first be reported 1 s after its relay reaches the new leader. A wait of 1.5 s leaves 0.5 s for finding
 that leader, the commit and any lost poll. Beyond that, a copy's receipt clears the zone. This was not reproduced. The checker excuses a
 clone that starts within 4 s before an outage of the ledger, so random runs say nothing about that case. The review recommends 3.5 s.
+
+After this review the wait under a new leader became 2 s, which leaves the same 1 s of margin as without an election. The review had asked for 3.5 s.

@@ -43,5 +43,5 @@ Those 30 seeds were too few. About 8,000 random simulations found three false cl
 
 | Cause | Change |
 |---|---|
-| The leader failed 0.7 s after the copy started, so no report was heard. | A new leader waits 1.5 s for reports. Starting all 3.5 s again kept zones blocked in 10 of 20,000 random runs, most with repeated elections. |
+| The leader failed 0.7 s after the copy started, so no report was heard. | A new leader waits 2 s: four reports, since the first omits what a relay heard during the election. Starting all 3.5 s again kept zones blocked in 10 of 20,000 random runs, most with repeated elections. |
 | The copy replaced both links of the real robot, which dialed again only after their leases of 2 s. | The wait is the lease and three report intervals: 3.5 s. A faster dial would not help robots on the earlier release. |
