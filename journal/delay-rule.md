@@ -48,3 +48,14 @@ Two of those runs break other rules:
 - `zone missing_closure`: the leader was isolated just after it removed a robot. A scanner relay still accepted that robot, which stayed fresh for
   1.4 s and got no zone state. A removed robot blocks its zones, so no answer was falsely clear.
 - `zone never_clear`: a cold start and then a change of leader, which starts the wait for duplicates again, kept a zone blocked for over 5 s.
+
+## 40,000 runs
+
+| Commit | Seeds | Runs that miss P5 | Zone never clear | False clear |
+|---|---|---|---|---|
+| `dd033df` | 201000 to 210999 | 93 | 11, of which 10 were faults of the lab's door | 1 (`zones.md`) |
+| `e0df979` | 201000 to 220999 | 121 | 10 | 0 |
+| `1458918` | 300000 to 309999 | 56 | 1 | 0 |
+
+The first two rows count each run by its first violation. The last lists every rule that any run broke. Its zone (seed 309864) has a quick
+restart of a robot and then a change of leader, whose two waits for a clone add up to more than the checker's 5 s.
