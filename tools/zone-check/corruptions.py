@@ -33,7 +33,7 @@ CORRUPTIONS = {
     "stop_guarantee": apply_guarantee_early,
     "positions_lapse": lambda events, answer: remove_events(events, lambda event: event["kind"] == "report" and event["sent"] > answer["sent"]),
     "unsupported_blocks": remove_payloads,
-    "clone_blocks": lambda _, answer: answer["body"].update(clear=True),
+    "clone_blocks": lambda _, answer: answer["body"].update(clear=True, stopped=[]),
     "foreign_disk": lambda _, event: event.update(exit_code=None),
     "site_recovers": lambda _, evidence: evidence["answers"][0]["body"].update(clear=False),
     "p1_id_names_one_content": lambda _, event: event.update(sha256=""),

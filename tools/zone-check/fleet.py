@@ -51,7 +51,7 @@ class Node:
         self.recorder.add_event("start", node=self.name)
         with open(self.directory / "log", "a") as log:
             self.process = subprocess.Popen([self.binary, "node", "--config", self.directory / "node.yaml"],
-                                            stdout=log, stderr=log, env={**os.environ, "GOMAXPROCS": "2"})
+                                            stdout=log, stderr=log, start_new_session=True, env={**os.environ, "GOMAXPROCS": "2"})
 
     def kill_process(self):
         if self.process:

@@ -8,6 +8,7 @@ from history import covers_request, merge_periods
 ROUNDING_ERROR = 0.002
 # docs/ledger.md: a gateway cannot see a short delay of a request without as_of.
 UNSEEN_REPORT_DELAY = 0.4
+DUPLICATE_DETECTION_TIME = 3.0
 
 
 def list_stopped_robots(answer):
@@ -114,11 +115,12 @@ def check_unsupported_blocks(history):
 
 
 def check_clone_blocks(history):
-    """The zone of a robot is not clear while a copy of it runs."""
+    """The zone of a robot is not clear while a copy of it runs, except by its stop guarantee before the copy is detected."""
     for clone in history.events["clone"]:
         for answer in history.events["clearance"]:
             if clone["start"] < answer["sent"] and answer["received"] < clone["time"] and clone["node"] in history.list_robots_in_zone(answer):
-                yield not answer["body"].get("clear"), answer
+                is_covered = clone["node"] in list_stopped_robots(answer) and answer["sent"] < clone["start"] + DUPLICATE_DETECTION_TIME
+                yield is_covered or not answer["body"].get("clear"), answer
 
 
 def check_foreign_disk(history):
