@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/lab/checker"
 	"github.com/kernwick/kernwick/lab/cluster"
 	"github.com/kernwick/kernwick/lab/record"
 	"github.com/kernwick/kernwick/lab/report"
@@ -38,17 +39,27 @@ func prepareRun(t *testing.T) (*scenario.Scenario, cluster.Options) {
 	return small, options
 }
 
+// expectCorrectRun accepts late confirmations and no other failure. These tests share the
+// machine with others, so they assert no speed. Those of lab/sim assert the delay in virtual time.
+func expectCorrectRun(t *testing.T, result *report.Report) {
+	t.Helper()
+	failures := slices.Clone(result.Failures)
+	if result.Violations == result.ViolationsByRule[checker.RuleHealthyDelay] {
+		failures = slices.DeleteFunc(failures, func(failure string) bool { return strings.HasPrefix(failure, "violations is ") })
+	}
+	if len(failures) > 0 {
+		t.Error(strings.Join(slices.Concat(result.ViolationDetails, failures), "\n"))
+	}
+}
+
 func TestSmallScenarioPassesOnRealProcesses(t *testing.T) {
 	small, options := prepareRun(t)
-	// The test shares the machine with others, so it asserts no speed. Every healthy target must still be confirmed.
 	small.Expect.MaxHealthyDelay = nil
 	result, err := Execute(t.Context(), small, options, t.Output())
 	if err != nil {
 		t.Fatal(err)
 	}
-	if !result.Passed {
-		t.Error(strings.Join(slices.Concat(result.ViolationDetails, result.Failures), "\n"))
-	}
+	expectCorrectRun(t, result)
 	if result.ProcessCount != 60 || result.Disk != report.DiskReal || result.CPUSeconds == 0 || result.MaxRSSBytes[scenario.RobotClass] == 0 {
 		t.Errorf("the run had %d processes, %s disks, %v s of CPU and memory %v", result.ProcessCount, result.Disk, result.CPUSeconds, result.MaxRSSBytes)
 	}
@@ -118,9 +129,7 @@ func TestMachinesRunOneScenarioTogether(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if !result.Passed {
-		t.Error(strings.Join(slices.Concat(result.ViolationDetails, result.Failures), "\n"))
-	}
+	expectCorrectRun(t, result)
 	kills := slices.DeleteFunc(result.Faults, func(fault report.Fault) bool { return fault.Action != string(scenario.ActionKill) })
 	if result.MachineCount != 3 || result.ProcessCount != 14 || result.Deliveries == 0 || len(kills) != 1 {
 		t.Errorf("the run had %d machines, %d processes, %d deliveries and kills %v", result.MachineCount, result.ProcessCount, result.Deliveries, kills)
