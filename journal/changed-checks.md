@@ -64,3 +64,23 @@ that leader, the commit and any lost poll. Beyond that, a copy's receipt clears 
 clone that starts within 4 s before an outage of the ledger, so random runs say nothing about that case. The review recommends 3.5 s.
 
 After this review the wait under a new leader became 2 s, which leaves the same 1 s of margin as without an election. The review had asked for 3.5 s.
+
+## Third model review: `6aa01d9` and `e913e46`
+
+Another model that wrote none of the changes read them. It ran no test, and knows seeds 22 and 23 only from [their account](zone-check.md#runs).
+
+| Check | Was the old one wrong? | Verdict on the new one |
+|---|---|---|
+| `expectCorrectRun` accepts `healthy_delay` | Yes: that new rule made two untimed tests depend on the machine's load | As strict as at `77f2f04`, where neither test limited delay. Any other violation, a missing confirmation and a pending target still fail. |
+| `clone_blocks` accepts `stopped` for 3 s | Yes: the stop guarantee holds for each machine | Weaker, and correct: `stop_guarantee` and `no_motion_when_clear` check those answers, and the 3 s end before the original is cut off. Slightly wider than needed: it could end at the first `duplicate` answer. |
+| The clone fault waits until the original is current, and 1 s more | **No: seed 23 found a real false clear** | **Weaker:** it removes the failing case from the workload. Seeds 25 to 27 say nothing about that case. |
+| Nodes run in their own sessions | The harness was: an orphaned process group with a stopped member gets SIGCONT | As strict: no rule changed. That cause is inferred. The tool does not handle SIGHUP, so a closed terminal now leaves its nodes running. |
+
+### The product could have avoided the false clear of seed 23
+
+A new start waits 3.5 s only if the member was reported, or the leader elected, in the last 1.5 s (`mayStillRun`). The original was reachable again but not yet
+reported, so the copy did not wait. The false clear ended after about 0.4 s, so a wait after every restart would very likely have covered it. The claim in
+[duplicate-identities.md](duplicate-identities.md) that such a wait "protected nothing" is wrong for this case. It would cost up to 3.5 s of blocking when a robot
+starts after a longer silence, and would not cover an original that stays silent throughout the wait.
+
+The case is within the assumption in the promises, but that assumption is wider than necessary. The review recommends the wait after every restart, and the earlier clone fault.
