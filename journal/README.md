@@ -6,6 +6,7 @@ of its time, and the [manual](../README.md#documentation) describes the present 
 ## Zones and clearance
 
 - [Zones as ledger state](zones.md)
+- [A model review of the promises about zones](zone-check.md)
 - [Positions that lapse by source, and delayed requests](position-sources.md)
 - [Two machines with one identity](duplicate-identities.md)
 - [Site settings, and changing the state machine during a rolling upgrade](site-settings.md)
@@ -70,6 +71,7 @@ of its time, and the [manual](../README.md#documentation) describes the present 
 - [CPU time per delivery](leaf-cpu.md)
 - [A site of 1,500 processes on 8 cores](crowded-machines.md)
 - [Runs on many machines, and the simulator at 100,000 nodes](scale.md)
+- [Timings of the first release and of its successor](release-timings.md)
 
 ## Checks and reviews
 

@@ -9,7 +9,7 @@ kernwick lab run scenarios/site.yaml --report report.json
 ```
 
 All six runs pass `expect`, with no violation, 574,747 deliveries and nothing pending.
-[docs/performance.md](../docs/performance.md) has each run of `d402e03`.
+[release-timings.md](release-timings.md) has each run of `d402e03`.
 
 | Metric | Baseline 1 | Baseline 2 | Baseline 3 | `d402e03`, range |
 |---|---|---|---|---|
@@ -48,7 +48,7 @@ the lab's. The effects are reasoned, except where a figure is given.
 
 ## The peers
 
-The first comparison on an idle machine, at `7cc6da1`, is in [docs/performance.md](../docs/performance.md). Kernwick loses both workloads.
+The first comparison on an idle machine, at `7cc6da1`, is in [release-timings.md](release-timings.md). Kernwick loses both workloads.
 
 - Brokers and the proxy were first given the gateways' niceness.
 - [peers.md](peers.md) asks whether the harness handicaps NATS, after 1,084 ms on a busy machine. It does not: the p99 is 231 to
@@ -72,7 +72,7 @@ Closure p99 on `site.yaml` was 104.3, 90.5 and 88.2 ms against the baseline's 26
 
 ## At dc7f47a
 
-The alternating runs against `baseline` and the peers are in [docs/performance.md](../docs/performance.md). Against 05cb7f6, the gain is CPU time:
+The alternating runs against `baseline` and the peers are in [release-timings.md](release-timings.md). Against 05cb7f6, the gain is CPU time:
 `peer-saturation.yaml` went from about 10,600 to 15,900 deliveries per CPU-second ([leaf-cpu.md](leaf-cpu.md)). Closure p99 did not improve.
 
 - The 7.3 s of `relay-loss.yaml` did not recur in eleven runs on 8 and 32 cores, which gave 1.4 to 2.3 s. Its cause is unknown. The lab now reports disk stalls, which it could not show then.

@@ -32,8 +32,8 @@ late packet could explain the evidence, so that case ends after a minute.
 
 ## The time before detection
 
-Confirmations of a new start wait 2 s. At first that applied to every restart, which delayed a robot that had been off for hours and
-protected nothing. It now applies only if the member was heard in the last 1.5 s.
+Confirmations of a new start wait 2 s. At first that applied to every restart, which delayed a robot that had been off for hours.
+It now applies only if the member was heard in the last 1.5 s. That misses an original that returns just as its copy starts (`zone-check.md`, seed 23).
 
 In the simulator (`TestClonedRobotBlocksItsZoneUntilTheCopyStops`, seeds 1 to 30, 60 closures each) no answer was falsely clear.
 The duplicate blocked 0.1 to 0.8 s after the copy was ready. The zone was clear 5.3 to 7.7 s after the copy stopped, and 13.4 s in

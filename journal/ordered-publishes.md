@@ -34,3 +34,12 @@ The machine's 32 cores were shared, with a load average of 32 in the best run an
 
 The target of 10,000 was not reached, and an idle machine was not measured. Over 40 ms, 256 in flight allow at most 6,400. That is still the
 default, because a gateway admits no more for a sender of another site. A profile of `BenchmarkPublisher` showed no dominant function.
+
+## On a quiet machine
+
+At `1458918`, with admission control, three runs each, in publishes a second. None was misordered.
+
+| Path | Serial | 256 in flight | 1,000 in flight |
+|---|---|---|---|
+| Local | 344, 310, 281 | 10,396; 9,744; 8,276 | 11,409; 10,110; 9,106 |
+| 40 ms round trip | 22, 22, 21 | 5,166; 5,124; 4,668 | 9,759; 9,652; 7,617 |

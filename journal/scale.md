@@ -95,13 +95,13 @@ carry the site's traffic, as in `flat.yaml`.
 
 - `kestrel.yaml` at d402e03 **failed**. The five sites of 1,500 nodes saturated their machines (load 0.88 to 0.95) and their ledgers were unavailable. 13,367 of 18,192 publishes had no answer. Violations: P5 2,402,060, P4 `silently_skipped` 19,997, P6 69. We attribute the last two to sites that were still down at the end; no passing run confirms that. Amplification 1.007, WAN 1.046, at most 3,827 receipt frames/s.
 - `kestrel-saturation.yaml` at 853b711 **failed** with P5 violations: 1.18 M deliveries/s, 5,880 of 9,025 publishes without an answer, 4,067 deliveries per CPU-second.
-- A later `kestrel.yaml` run failed with one saturated site; its figures are in [docs/performance.md](../docs/performance.md). That site alone had a closure p99 of 573 ms on a fast machine and collapsed on a slow one.
+- A later `kestrel.yaml` run failed with one saturated site; its figures are in [release-timings.md](release-timings.md). That site alone had a closure p99 of 573 ms on a fast machine and collapsed on a slow one.
 - Both scenarios were started at 3581489, but the machines were released before the records were collected: **no result**.
 - All of these runs kept their data on a loop device, whose syncs stalled for seconds ([crowded-machines.md](crowded-machines.md)).
 - On the machines' own disks, `kestrel.yaml` ran twice **without a violation**, at dc7f47a and 31ff6e9, with a closure p99 of 3.4 and 4.4 s. Before each run, the same
   8 s workload took 10 to 48 and 14 to 58 CPU seconds on the 60 machines, and the fastest got the largest sites. Site `s00` still filled its machine in every
   cluster of patches, and fell behind for up to 12 s. The report now has latencies by site, which shows that no other site did.
-- `kestrel-saturation.yaml` ran at 50, 150 and 25 messages/s, in that order, at dc7f47a. The results are in [docs/performance.md](../docs/performance.md).
+- `kestrel-saturation.yaml` ran at 50, 150 and 25 messages/s, in that order, at dc7f47a. The results are in [release-timings.md](release-timings.md).
   A site that falls behind recovers slowly. The guess is that its messages become catch-up traffic, which is sent without bursts and so costs more.
 - `long-pause.yaml` once reported 5 `wrong_gap` violations, because the checker rejected a gap notice that starts early after a purge (design 3.5). The rule now
   accepts only the form that a tombstone gives. The repeat on 8 cores had no violation, and gateway memory grew by 2% (largest) and 5% (mean). That machine

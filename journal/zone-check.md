@@ -45,12 +45,12 @@ Runs had 130 to 420 s of faults, on a shared machine with a load average of 6 to
 | `4620ba5`, with the changed check | 25, 26, 27 | 232 | 22,186 | None |
 | | 28 | 3 | 0 | Aborted: a parallel run had taken a gateway's port |
 
-The check changed after seeds 22 and 23. No second reviewer has checked these changes.
+The check changed after seeds 22 and 23. [A model review](changed-checks.md) judged these changes.
 
 - (a) The zone was clear just after a copy started, with the robot listed as `stopped`. The product had changed: a stop guarantee now covers the wait for a copy's
   detection. The rule now accepts that for 3 s. No robot was moving.
 - (b) The copy started 0.06 s after the original's links were restored, and its receipts cleared the zone for about 0.4 s. That is a false clear, within the stated assumption
-  that a copy of a silent robot cannot be told from a restart. The original stood still. The fault now waits until the original is current. This record still fails, with 14 violations.
+  that a copy of a silent robot cannot be told from a restart. The original stood still. For seeds 25 to 27 the fault waited until the original was current. That hid the case, so it was undone, and **the false clear is open**. This record still fails, with 14 violations.
 - (c) A paused robot ran again at the instant at which the shell that had started the run exited, as happens to an orphaned process group. Its application had each
   message, so the receipts were true. Nodes now have sessions of their own.
 

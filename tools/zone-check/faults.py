@@ -171,9 +171,6 @@ class FaultInjector:
                 time.sleep(0.03)
 
         with original.fault_lock:
-            # The ledger cannot tell a copy of a silent robot from a restart, so a relay must first report the original.
-            wait_until(lambda: send_request(original.socket, "GET", "/v1/zones").body.get("current"), f"{original.name} to be current")
-            time.sleep(1)
             back_up_data([original])
             clone.replace_data(original.directory / "backup")
             for file_name in ("node.yaml", "credentials.pem"):
