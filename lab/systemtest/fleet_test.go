@@ -129,6 +129,8 @@ func (f *testFleet) finishRun() {
 	if f.Close(); *printsLogs {
 		f.t.Log("\n" + f.log.String())
 	}
+	// Package testing keeps the cleanup of a parallel test, and thus its fleet, until all tests end.
+	*f = testFleet{t: f.t}
 }
 
 func requireNoError(t *testing.T, err error) {
