@@ -206,3 +206,12 @@ go run -C bench . plot comparison results/results.json > comparison.svg    # plo
 | Kernwick | 124, 125, 151 | 291, 384, 375 | 15,890; 15,883; 14,530 | 11,707; 11,664; 10,740 |
 | Mosquitto, batched | 100, 99, 99 | 142, 141, 141 | 21,099; 20,964; 20,803 | 13,518; 12,877; 13,272 |
 | NATS, batched | 99, 100, 109 | 143, 143, 157 | 18,648; 17,823; 16,197 | 11,853; 11,360; 8,980 |
+
+## Zones beside closures, without steal
+
+The product of `1458918`, on another machine with 32 cores, alternately. No run had a violation.
+
+| Seed | `zones-no-faults.yaml`: clearance p50 / p99 / first closures' p99, ms | `site.yaml`: closure p50 / p99 / p99.9, ms |
+|---|---|---|
+| 2 | 43.4 / 66.4 / 69.0 | 55.0 / 83.6 / 122.7 |
+| 51 | 43.1 / 67.9 / 71.9 | 54.2 / 90.6 / 127.9 |
