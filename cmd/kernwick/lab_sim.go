@@ -55,7 +55,7 @@ Several runs use consecutive seeds and all cores. A single run prints what it dr
 	command.Flags().BoolVar(&flags.isRandom, "random", false, "draw the fleet, traffic and faults from the seed")
 	command.Flags().IntVar(&flags.runCount, "runs", 1, "with --random, the number of runs")
 	command.Flags().DurationVar(&flags.options.Tick, "tick", sim.DefaultTick, "resolution of virtual time; 1ms simulates a large fleet faster, and adds to its latencies")
-	command.Flags().StringVar(&flags.logLevel, "log", "", "print the nodes' logs from this `level` (debug, info, warn, error), with virtual times")
+	command.Flags().StringVar(&flags.logLevel, "log", "", "print the nodes' logs from this `level` (packet, message, debug, info, warn, error), with virtual times")
 	command.Flags().StringVar(&flags.logNodes, "log-nodes", "", "with --log, a regular `expression` that selects nodes by name")
 	return command
 }
@@ -75,8 +75,8 @@ func (f *simFlags) validateArguments(command *cobra.Command, arguments []string)
 		return nil
 	}
 	f.options.Log = command.ErrOrStderr()
-	if f.options.LogLevel.UnmarshalText([]byte(f.logLevel)) != nil {
-		return fmt.Errorf("--log %q must be debug, info, warn or error", f.logLevel)
+	if f.options.LogLevel, err = sim.ParseLogLevel(f.logLevel); err != nil {
+		return fmt.Errorf("--log %q must be packet, message, debug, info, warn or error", f.logLevel)
 	}
 	if f.options.LogNodes, err = regexp.Compile(f.logNodes); err != nil {
 		return fmt.Errorf("--log-nodes %q: %w", f.logNodes, err)

@@ -177,6 +177,7 @@ func (n *network) applyNoise(p *packet) bool {
 	receiver := s.nodes[p.To]
 	if s.now >= receiver.burstEndsAt && s.random.Float64() < n.noise.BurstLoss {
 		receiver.burstEndsAt = s.now.Add(s.drawDuration(n.noise.MaxBurst))
+		receiver.logger.Debug("a burst of loss starts", "duration", receiver.burstEndsAt.Sub(s.now).Round(time.Millisecond))
 	}
 	if s.now < receiver.burstEndsAt {
 		return false

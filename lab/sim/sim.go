@@ -20,6 +20,7 @@ import (
 	"github.com/kernwick/kernwick/internal/base/hedge"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
+	"github.com/kernwick/kernwick/internal/transport/link"
 	"github.com/kernwick/kernwick/lab/checker"
 	"github.com/kernwick/kernwick/lab/cluster"
 	"github.com/kernwick/kernwick/lab/emulator"
@@ -151,13 +152,16 @@ func (s *simulation) newLogger(name string) *slog.Logger {
 	if s.options.Log == nil || s.options.LogNodes != nil && name != "lab" && !s.options.LogNodes.MatchString(name) {
 		return slog.New(slog.DiscardHandler)
 	}
-	replaceTime := func(groups []string, attribute slog.Attr) slog.Attr {
+	replaceAttribute := func(groups []string, attribute slog.Attr) slog.Attr {
 		if attribute.Key == slog.TimeKey && len(groups) == 0 {
 			return slog.String("t", s.formatTime())
 		}
+		if data, isMessage := attribute.Value.Any().(link.TracedMessage); isMessage {
+			return slog.String(attribute.Key, describeMessage(data))
+		}
 		return attribute
 	}
-	return slog.New(slog.NewTextHandler(s.options.Log, &slog.HandlerOptions{Level: s.options.LogLevel, ReplaceAttr: replaceTime})).With("node", name)
+	return slog.New(slog.NewTextHandler(s.options.Log, &slog.HandlerOptions{Level: s.options.LogLevel, ReplaceAttr: replaceAttribute})).With("node", name)
 }
 
 func (s *simulation) formatTime() string {

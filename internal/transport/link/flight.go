@@ -147,6 +147,7 @@ func (l *Link) detectLosses(now monotonic.Time, ackDelay time.Duration) {
 			f.overtaken.addPacket(f.firstNumber, packet)
 			f.isPathSuspect = f.isPathSuspect || f.overtaken.bytes > l.allowance.Grant.Window/2
 			l.handleLostPacket(now, packet)
+			l.traceSentPacket("overtaken packet", f.firstNumber, packet)
 		}
 		f.packets.Drop(1)
 		f.firstNumber++

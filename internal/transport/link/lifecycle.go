@@ -2,6 +2,7 @@ package link
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"time"
 
@@ -37,7 +38,7 @@ func (p *peer) newLink(now monotonic.Time, id handshake.ConnectionID, remote *ha
 	if l.account = e.budget.Open(e.getWeight(&remote.Certificate), l.handleGrantChange); l.account == nil {
 		return nil
 	}
-	l.timer.expire = l.handleTimer
+	l.timer.expire, l.isTraced = l.handleTimer, e.logger.Enabled(context.Background(), LevelMessage)
 	if source.isTunnel() {
 		l.path.address = p.address
 		l.tunnel = tunnelState{lastVia: source.via, lastArrivalAt: now, nextDirectProbeAt: now.Add(directProbeInterval)}

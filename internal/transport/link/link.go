@@ -45,6 +45,7 @@ type Link struct {
 	state       linkState
 	isDialer    bool
 	isTouched   bool
+	isTraced    bool
 	createdAt   monotonic.Time
 	timer       timer
 	// ownNotAfter is the expiry of the certificate that this node presented.
@@ -194,6 +195,9 @@ func (l *Link) Send(class Class, parts ...[]byte) {
 		l.recordFailure(fmt.Errorf("backlog of class %d exceeds the limit of %d bytes", class, maxBacklogFactor*limit))
 	default:
 		messages.Write(size, parts...)
+		if size > 0 {
+			l.traceMessage("queued message", class, parts[0], size)
+		}
 		l.scheduleLane(class)
 	}
 }

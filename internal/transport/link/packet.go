@@ -151,6 +151,7 @@ func (l *Link) finishPacket(now monotonic.Time, packet *outgoingPacket, destinat
 	packet.sentAt, packet.size, packet.cost = now, int32(len(data)), int32(cost)
 	packet.isEliciting = packet.kinds.Has(getElicitingKinds(e.self.Role))
 	l.flight.addPacket(&packet.sentPacket)
+	l.traceSentPacket("sent packet", l.flight.getNextNumber()-1, &packet.sentPacket)
 	l.allowance.Tokens.Take(now, cost)
 	l.pacer.Take(now, cost)
 	if packet.isDelayLimited() {

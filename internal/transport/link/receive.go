@@ -40,6 +40,7 @@ func (l *Link) handlePacket(now monotonic.Time, source path, data []byte) {
 		l.closeWithError(now, err)
 		return
 	}
+	l.traceReceivedPacket(number, packet)
 	l.scheduleFlush()
 	if l.state == stateClosed || packet.Kinds.Has(frame.Close) {
 		l.handleClosingPacket(now, packet)
@@ -182,5 +183,6 @@ func (l *Link) deliverMessage(now monotonic.Time, class Class, data []byte) erro
 	case class == tunnelLane:
 		return l.handleEnvelope(now, data)
 	}
+	l.traceMessage("received message", class, data, len(data))
 	return l.endpoint.handler.HandleMessage(now, l, class, data)
 }

@@ -3,6 +3,7 @@ package frame
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/model/codec"
@@ -64,6 +65,17 @@ const (
 
 // Has reports whether s contains any of kinds.
 func (s Set) Has(kinds Set) bool { return s&kinds != 0 }
+
+// String returns the names of the kinds, joined by "+".
+func (s Set) String() string {
+	var names []string
+	for bit, name := range [...]string{"ping", "ack", "grant", "confirm", "blocked", "interest", "close", "note", "eliciting_note", "chunk", "stream"} {
+		if s.Has(1 << bit) {
+			names = append(names, name)
+		}
+	}
+	return strings.Join(names, "+")
+}
 
 // Range is the packet numbers in [First, Last].
 type Range struct{ First, Last uint32 }
