@@ -25,6 +25,7 @@ package kernwick
 
 import (
 	"cmp"
+	"fmt"
 	"log/slog"
 	"math"
 	"sync/atomic"
@@ -34,6 +35,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/node/config"
 	"github.com/kernwick/kernwick/internal/node/daemon"
+	"github.com/kernwick/kernwick/internal/node/engine"
 )
 
 // ErrClosed is the result of a call that overlaps or follows [Node.Close].
@@ -81,6 +83,9 @@ func Open(configPath string, options ...Option) (*Node, error) {
 	configuration, err := config.Load(configPath)
 	if err != nil {
 		return nil, err
+	}
+	if err := engine.CheckRole(&configuration.Credentials.Certificate, daemonOptions.RelayProvider); err != nil {
+		return nil, fmt.Errorf("%w: pass relay.WithRole() of package github.com/kernwick/kernwick/relay to kernwick.Open", err)
 	}
 	if err := requireDecoders(configuration.SocketDecoders, daemonOptions.Decoders); err != nil {
 		return nil, err

@@ -19,6 +19,8 @@ import (
 	"github.com/kernwick/kernwick/internal/gateway/api"
 	"github.com/kernwick/kernwick/internal/node/config"
 	"github.com/kernwick/kernwick/internal/node/daemon"
+	"github.com/kernwick/kernwick/internal/node/relaydaemon"
+	"github.com/kernwick/kernwick/relay"
 )
 
 // unreadWarningInterval is how long entries may wait with no reader before the node says so, and says so again.
@@ -76,7 +78,7 @@ func newNodeLogger(output io.Writer, levelName, format string) (*slog.Logger, er
 func openNode(configPath string, configuration *config.Node, logger *slog.Logger, options ...kernwick.Option) (*kernwick.Node, *daemon.Daemon, error) {
 	daemon.TuneRuntime(configuration.Credentials.Certificate.Role)
 	var started *daemon.Daemon
-	node, err := kernwick.Open(configPath, append(options, kernwick.WithLogger(logger), func(options *daemon.Options) error {
+	node, err := kernwick.Open(configPath, append(options, kernwick.WithLogger(logger), relay.WithRole(), func(options *daemon.Options) error {
 		options.AddStartHook(func(d *daemon.Daemon) { started = d })
 		return nil
 	})...)
@@ -140,7 +142,9 @@ func runNode(ctx context.Context, flags *nodeFlags, logger *slog.Logger) (err er
 // fails or one of them returns. It returns the first failure.
 func runServices(parent context.Context, started *daemon.Daemon, logger *slog.Logger, services ...func(context.Context) error) error {
 	if started.Config().API.Listen.IsValid() {
-		services = append(services, func(ctx context.Context) error { return api.Serve(ctx, started, started.Config(), logger) })
+		services = append(services, func(ctx context.Context) error {
+			return api.Serve(ctx, relaydaemon.Wrap(started), started.Config(), logger)
+		})
 	}
 	ctx, cancel := context.WithCancelCause(parent)
 	defer cancel(nil)

@@ -1,10 +1,9 @@
 package ledger
 
 import (
-	"cmp"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/model/roster"
+	"github.com/kernwick/kernwick/internal/model/limits"
 )
 
 // Fixed limits and defaults of requests.
@@ -40,53 +39,5 @@ const (
 	MaxClearanceValidity = time.Second
 )
 
-// Limits bounds one site's ledger. A zero field takes its default. The leader's
-// values decide, so voters with different limits still agree on the state.
-type Limits struct {
-	// MaxPayloadBytes bounds one payload. Default 64 MiB.
-	MaxPayloadBytes uint64
-	// MaxRetainedBytes bounds the payloads of all unexpired messages of the site's senders. Default 16 GiB.
-	MaxRetainedBytes uint64
-	// MaxMessageCount bounds the messages that are not yet purged. Default 1,000,000.
-	MaxMessageCount int
-	// MaxMessageMemoryBytes bounds the estimated memory of those messages on each voter: 465 bytes and 1/512 of the
-	// payload for each, 150 bytes for each further target site, and what it does not share with earlier messages. Default 352 MiB.
-	MaxMessageMemoryBytes uint64
-	// SafetyReservePercent is the share of the three limits above, and of
-	// MaxSenderCount, that only safety messages may use. Default 10.
-	SafetyReservePercent int
-	// MaxSenderCount bounds the senders of the site, which are never forgotten. Default 4,096.
-	MaxSenderCount int
-	// MaxRetention bounds the retention of a message. Default 30 days.
-	MaxRetention time.Duration
-	// History is how long status and idempotency key outlive retention. Default 15 minutes.
-	// Like RobotClasses, it is only the first value of the site's roster.Settings.
-	History time.Duration
-	// MaxWatchCount bounds the open watches on the leader. Default 100,000.
-	MaxWatchCount int
-	// RobotClasses lists the classes whose members must confirm for clearance. Default "robot".
-	RobotClasses []string
-	// AuditRetention is how long a voter keeps audit events. Default 180 days. Each voter's own value applies.
-	AuditRetention time.Duration
-	// MaxAuditBytes bounds the audit files of one ledger on one voter. Default 32 GiB. Each voter's own value applies.
-	MaxAuditBytes uint64
-}
-
-// WithDefaults returns l with the default in each zero field.
-func (l Limits) WithDefaults() Limits {
-	l.MaxPayloadBytes = cmp.Or(l.MaxPayloadBytes, 64<<20)
-	l.MaxRetainedBytes = cmp.Or(l.MaxRetainedBytes, 16<<30)
-	l.MaxMessageCount = cmp.Or(l.MaxMessageCount, 1_000_000)
-	l.MaxMessageMemoryBytes = cmp.Or(l.MaxMessageMemoryBytes, 352<<20)
-	l.SafetyReservePercent = cmp.Or(l.SafetyReservePercent, 10)
-	l.MaxSenderCount = cmp.Or(l.MaxSenderCount, 4096)
-	l.MaxRetention = cmp.Or(l.MaxRetention, 30*24*time.Hour)
-	l.History = cmp.Or(l.History, roster.DefaultHistory)
-	l.MaxWatchCount = cmp.Or(l.MaxWatchCount, 100_000)
-	l.AuditRetention = cmp.Or(l.AuditRetention, 180*24*time.Hour)
-	l.MaxAuditBytes = cmp.Or(l.MaxAuditBytes, 32<<30)
-	if len(l.RobotClasses) == 0 {
-		l.RobotClasses = []string{"robot"}
-	}
-	return l
-}
+// Limits are the configurable bounds of one site's ledger.
+type Limits = limits.Ledger

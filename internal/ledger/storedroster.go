@@ -4,27 +4,17 @@ import (
 	"bufio"
 	"fmt"
 	"io"
-	"slices"
-	"strings"
 
 	"github.com/kernwick/kernwick/internal/ledger/consensus"
 	"github.com/kernwick/kernwick/internal/model/codec"
 	"github.com/kernwick/kernwick/internal/model/roster"
+	"github.com/kernwick/kernwick/internal/storage/ledgerfiles"
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
-// No name contains siteSeparator, so the prefix of one site's files never starts that of another.
-const (
-	siteSeparator = "~"
-	filePrefix    = "ledger" + siteSeparator
-)
-
-// IsLedgerFile reports whether name is that of a replica's file in a data directory.
-func IsLedgerFile(name string) bool { return strings.HasPrefix(name, filePrefix) }
-
 // SelectFiles returns the part of a data directory that holds the replica of site.
 func SelectFiles(files store.FS, site string) store.FS {
-	return store.WithPrefix(files, filePrefix+site+siteSeparator)
+	return store.WithPrefix(files, ledgerfiles.FormatPrefix(site))
 }
 
 // ReadStoredRosters returns the rosters in the snapshots and logs of a data directory, which it does not change.
@@ -33,13 +23,7 @@ func ReadStoredRosters(files store.FS) (rosters []*roster.Roster, err error) {
 	if err != nil {
 		return nil, err
 	}
-	var sites []string
-	for _, name := range names {
-		if IsLedgerFile(name) {
-			sites = append(sites, strings.Split(name, siteSeparator)[1])
-		}
-	}
-	for _, site := range slices.Compact(sites) {
+	for _, site := range ledgerfiles.ListSites(names) {
 		proposals, err := consensus.ReadStored(SelectFiles(files, site), func(snapshot io.Reader) error {
 			found, err := readSnapshotRosters(snapshot)
 			rosters = append(rosters, found...)

@@ -14,6 +14,9 @@ const (
 	maxCachedSelectorLength = 512
 )
 
+// selectorCache maps the text of a selector to its parsed form.
+type selectorCache = map[string]*roster.Selector
+
 func (s *state) parseSelector(parameter, text string) (*roster.Selector, *Error) {
 	if selector := s.selectors[text]; selector != nil {
 		return selector, nil

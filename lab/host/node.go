@@ -14,11 +14,13 @@ import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/gateway/api"
 	"github.com/kernwick/kernwick/internal/node/daemon"
+	"github.com/kernwick/kernwick/internal/node/relaydaemon"
 	"github.com/kernwick/kernwick/internal/storage/store"
 	"github.com/kernwick/kernwick/internal/transport/credit"
 	"github.com/kernwick/kernwick/lab/application"
 	"github.com/kernwick/kernwick/lab/cluster"
 	"github.com/kernwick/kernwick/lab/emulator"
+	"github.com/kernwick/kernwick/relay"
 )
 
 const (
@@ -78,7 +80,9 @@ func (n *node) runIncarnation(ctx context.Context) error {
 		}
 	}
 	if configuration := current.daemon.Config(); configuration.API.Listen.IsValid() {
-		tasks = append(tasks, func(ctx context.Context) error { return api.Serve(ctx, current.daemon, configuration, n.logger) })
+		tasks = append(tasks, func(ctx context.Context) error {
+			return api.Serve(ctx, relaydaemon.Wrap(current.daemon), configuration, n.logger)
+		})
 	}
 	err = runTasks(ctx, tasks...)
 	if n.status.IsKillRequested.Load() {
@@ -106,7 +110,7 @@ func (n *node) chooseCommitDelay() time.Duration {
 // port, because a program that is not its parent cannot tell when that has happened.
 func (i *incarnation) openNode() (*kernwick.Node, error) {
 	for deadline := time.Now().Add(releaseTimeout); ; time.Sleep(pollInterval) {
-		opened, err := kernwick.Open(i.directory.GetConfigPath(i.name), i.configureDaemon)
+		opened, err := kernwick.Open(i.directory.GetConfigPath(i.name), relay.WithRole(), i.configureDaemon)
 		if isInUse := errors.Is(err, syscall.EWOULDBLOCK) || errors.Is(err, syscall.EADDRINUSE); !isInUse || time.Now().After(deadline) {
 			return opened, err
 		}

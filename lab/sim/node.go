@@ -13,6 +13,7 @@ import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/node/engine"
+	"github.com/kernwick/kernwick/internal/node/relayrole"
 	"github.com/kernwick/kernwick/internal/storage/store"
 	"github.com/kernwick/kernwick/internal/transport/datagram"
 	"github.com/kernwick/kernwick/lab/emulator"
@@ -52,7 +53,7 @@ type node struct {
 // process is one incarnation of a node.
 type process struct {
 	node   *node
-	engine *engine.Engine
+	engine relayrole.Engine
 	// startedAt is in the simulation's time.
 	startedAt monotonic.Time
 	// clockOrigin makes the monotonic clock differ between nodes and between incarnations.
@@ -121,7 +122,7 @@ func (n *node) tryStart() error {
 		n.configure(&engineConfig)
 	}
 	var err error
-	if p.engine, err = engine.New(p.getTime(), engineConfig); err != nil {
+	if p.engine, err = relayrole.NewEngine(p.getTime(), engineConfig); err != nil {
 		n.process = nil
 		return err
 	}

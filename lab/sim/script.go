@@ -116,7 +116,7 @@ func (s *Script) SetAddress(name string, address netip.AddrPort) (previous netip
 // Enter runs input in the process of a node: now, when it resumes, or never if it is dead.
 func (s *Script) Enter(name string, input func(now monotonic.Time, target *engine.Engine)) {
 	if p := s.findNode(name).process; p != nil {
-		p.handleInput(func() { input(p.getTime(), p.engine) })
+		p.handleInput(func() { input(p.getTime(), p.engine.Engine) })
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/node/engine"
+	"github.com/kernwick/kernwick/internal/node/relayrole"
 	"github.com/kernwick/kernwick/lab/cluster"
 )
 
@@ -119,7 +120,7 @@ func (f *testFleet) runTraffic(stream *traffic, duration time.Duration) (maxLate
 func (f *testFleet) startPublish(gateway string, template ledger.Publish) {
 	publish := f.buildPublish(template)
 	f.Enter(gateway, func(now monotonic.Time, target *engine.Engine) {
-		target.Call(now, publish.Sender.Site(), &ledger.Request{Publish: publish}, func(response *ledger.Response) {
+		relayrole.Engine{Engine: target}.Call(now, publish.Sender.Site(), &ledger.Request{Publish: publish}, func(response *ledger.Response) {
 			if response.Err != nil {
 				f.t.Errorf("t=%v: publish through %s: %v", f.Now(), gateway, response.Err)
 			}

@@ -9,6 +9,7 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/node/engine"
+	"github.com/kernwick/kernwick/internal/node/relayrole"
 )
 
 const (
@@ -36,7 +37,7 @@ func (f *testFleet) selectGateway(site string) string {
 func (f *testFleet) tryCall(gateway, site string, request ledger.Request, timeout time.Duration) (response *ledger.Response) {
 	cancel := func() {}
 	f.Enter(gateway, func(now monotonic.Time, target *engine.Engine) {
-		cancel = target.Call(now, site, &request, func(received *ledger.Response) { response = received })
+		cancel = relayrole.Engine{Engine: target}.Call(now, site, &request, func(received *ledger.Response) { response = received })
 	})
 	for deadline := f.Now() + timeout; response == nil && f.Now() < deadline; {
 		f.Run(responsePollInterval)

@@ -10,6 +10,7 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/node/engine"
+	"github.com/kernwick/kernwick/internal/node/relayrole"
 	"github.com/kernwick/kernwick/internal/storage/store"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
@@ -29,7 +30,7 @@ func (f *testFleet) openStatusStream(gateway string, id message.ID) *statusStrea
 	stream := &statusStream{}
 	f.Enter(gateway, func(now monotonic.Time, target *engine.Engine) {
 		request := &ledger.Request{Status: &ledger.StatusQuery{ID: id, Watch: true}}
-		target.Call(now, id.Sender.Site(), request, func(response *ledger.Response) {
+		relayrole.Engine{Engine: target}.Call(now, id.Sender.Site(), request, func(response *ledger.Response) {
 			stream.eventCount, stream.err = stream.eventCount+1, response.Err
 		})
 	})
@@ -84,7 +85,7 @@ func TestStreamOfADistantLedgerStaysOpen(t *testing.T) {
 func (f *testFleet) startSerialPublisher(gateway string, sender message.Sender, size uint32) {
 	publish := f.buildPublish(ledger.Publish{Sender: sender, To: "name=" + robot1, Size: size})
 	f.Enter(gateway, func(now monotonic.Time, target *engine.Engine) {
-		target.Call(now, sender.Site(), &ledger.Request{Publish: publish}, func(*ledger.Response) {
+		relayrole.Engine{Engine: target}.Call(now, sender.Site(), &ledger.Request{Publish: publish}, func(*ledger.Response) {
 			f.Schedule(10*time.Millisecond, func() { f.startSerialPublisher(gateway, sender, size) })
 		})
 	})

@@ -5,8 +5,8 @@ package config
 import (
 	"net/netip"
 
-	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/limits"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/model/wire"
 )
@@ -36,7 +36,7 @@ type Node struct {
 	API          API
 	Credentials  identity.Credentials
 	Capabilities identity.Capabilities
-	Limits       ledger.Limits
+	Limits       limits.Ledger
 	// RenewalPath is where a renewed certificate may appear, next to the credentials.
 	RenewalPath string
 	// ExposedSecretPaths lists the files with a private key that every user can read.

@@ -5,11 +5,11 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/units"
 	"github.com/kernwick/kernwick/internal/base/yamlfile"
-	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/model/limits"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
-// Limits is ledger.Limits as a file states it. An absent key takes its default.
+// Limits is limits.Ledger as a file states it. An absent key takes its default.
 type Limits struct {
 	MaxPayload           units.Bytes   `yaml:"max_payload,omitempty"`
 	MaxRetained          units.Bytes   `yaml:"max_retained,omitempty"`
@@ -26,15 +26,14 @@ type Limits struct {
 }
 
 // Convert validates l, which is at position.
-func (l *Limits) Convert(position yamlfile.Position) (ledger.Limits, error) {
-	limits := ledger.Limits{
+func (l *Limits) Convert(position yamlfile.Position) (limits.Ledger, error) {
+	return limits.Ledger{
 		MaxPayloadBytes: uint64(l.MaxPayload), MaxRetainedBytes: uint64(l.MaxRetained), MaxMessageCount: l.MaxMessageCount,
 		MaxMessageMemoryBytes: uint64(l.MaxMessageMemory),
 		SafetyReservePercent:  l.SafetyReservePercent, MaxSenderCount: l.MaxSenderCount, MaxRetention: l.MaxRetention,
 		History: l.History, MaxWatchCount: l.MaxWatchCount, RobotClasses: l.RobotClasses,
 		AuditRetention: l.AuditRetention, MaxAuditBytes: uint64(l.MaxAuditSize),
-	}
-	return limits, l.validate(position)
+	}, l.validate(position)
 }
 
 func (l *Limits) validate(position yamlfile.Position) error {
@@ -67,7 +66,7 @@ func (l *Limits) validate(position yamlfile.Position) error {
 	return nil
 }
 
-func describeLimits(l *ledger.Limits) Limits {
+func describeLimits(l *limits.Ledger) Limits {
 	return Limits{
 		MaxPayload: units.Bytes(l.MaxPayloadBytes), MaxRetained: units.Bytes(l.MaxRetainedBytes), MaxMessageCount: l.MaxMessageCount,
 		MaxMessageMemory:     units.Bytes(l.MaxMessageMemoryBytes),

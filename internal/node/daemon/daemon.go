@@ -36,7 +36,7 @@ import (
 // ErrClosed is the result of a call that overlaps or follows Close.
 var ErrClosed = errors.New("the node is closed")
 
-// Options replaces parts of a node's environment. Every field is optional.
+// Options replaces parts of a node's environment. A leaf needs no field.
 type Options struct {
 	// WrapTransport decorates the UDP socket.
 	WrapTransport func(Transport) Transport
@@ -48,6 +48,10 @@ type Options struct {
 	Logger *slog.Logger
 	// Decoders is searched in order for the content type of each message.
 	Decoders []Decoder
+	// RelayProvider is required unless the node is a leaf.
+	RelayProvider engine.RelayProvider
+	// TunesRuntime makes Start call TuneRuntime.
+	TunesRuntime bool
 	// OnStart runs within Start, before the first Receive.
 	OnStart func(*Daemon)
 }
@@ -80,8 +84,6 @@ type Daemon struct {
 	rosters atomic.Pointer[[]*roster.Roster]
 	// contenderCount is the number of goroutines that have an event and wait for mutex or hold it.
 	contenderCount atomic.Int32
-	// backgroundSlots has an element for each of those goroutines that has a background request.
-	backgroundSlots chan struct{}
 	// idleWorkers is unbuffered, so a send succeeds only if a worker waits.
 	idleWorkers  chan job.Job
 	runningJobs  sync.WaitGroup
@@ -110,10 +112,12 @@ type Daemon struct {
 
 // Start opens the socket and the data directory, and runs the node until Close.
 func Start(node *config.Node, options Options) (*Daemon, error) {
+	if options.TunesRuntime {
+		TuneRuntime(node.Credentials.Certificate.Role)
+	}
 	d := &Daemon{
 		config: node, certificate: node.Credentials.Certificate, wallTime: options.WallTime, logger: cmp.Or(options.Logger, slog.Default()),
 		idleWorkers: make(chan job.Job), receiverDone: make(chan struct{}), done: make(chan struct{}),
-		backgroundSlots: make(chan struct{}, maxBackgroundContenderCount),
 	}
 	if d.wallTime == nil {
 		d.wallTime = time.Now
@@ -136,6 +140,7 @@ func Start(node *config.Node, options Options) (*Daemon, error) {
 	d.engine, err = engine.New(readClock(), engine.Config{
 		Credentials: &node.Credentials, Capabilities: capabilities, Rosters: node.Rosters, Relays: node.Relays, Limits: node.Limits,
 		FS: d.fs, Random: rand.NewChaCha8(seed), WallTime: d.wallTime, Logger: d.logger, FindDecoder: options.findDecoder,
+		RelayProvider: options.RelayProvider,
 	})
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("start with data_directory %s: %w", node.DataDirectory, err), d.transport.Close(), d.fs.Close())

@@ -36,7 +36,10 @@ func (d *Daemon) Subscribe(cursor inbox.Cursor) (*Subscription, error) {
 func (d *Daemon) wakeSubscription() {
 	if d.subscription != nil {
 		d.subscription.isWaiting = false
-		signalWithoutBlocking(d.subscription.signal)
+		select {
+		case d.subscription.signal <- struct{}{}:
+		default:
+		}
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/kernwick/kernwick/internal/base/job"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/node/engine"
 	"github.com/kernwick/kernwick/internal/transport/datagram"
 )
 
@@ -18,8 +19,8 @@ const (
 	drainThreshold = 16
 	maxDrainCount  = 512
 
-	// maxDeferredCount bounds the events that share one Advance while goroutines contend for the lock.
-	maxDeferredCount = 16
+	// MaxDeferredCount bounds the events that share one Advance while goroutines contend for the lock.
+	MaxDeferredCount = 16
 
 	// maxReceiverDelay is how far past its deadline the receiver may be before other goroutines stop advancing the engine.
 	maxReceiverDelay = 20 * time.Millisecond
@@ -93,6 +94,11 @@ func convertDeadline(deadline monotonic.Time) time.Time {
 	return time.Now().Add(remaining)
 }
 
+// RunEngineTurn is runTurn for other packages. handle must not block or retain the engine.
+func (d *Daemon) RunEngineTurn(handle func(now monotonic.Time, core *engine.Engine)) error {
+	return d.runTurn(func(now monotonic.Time) { handle(now, d.engine) })
+}
+
 // runTurn calls handle under the lock, then advances the engine. It returns an
 // error, and does not call handle, if the node has stopped.
 func (d *Daemon) runTurn(handle func(now monotonic.Time)) error {
@@ -110,7 +116,7 @@ func (d *Daemon) runTurn(handle func(now monotonic.Time)) error {
 // finishTurn advances the engine, unless another goroutine is about to.
 func (d *Daemon) finishTurn() {
 	d.deferredCount++
-	if d.contenderCount.Add(-1) > 0 && d.deferredCount < maxDeferredCount {
+	if d.contenderCount.Add(-1) > 0 && d.deferredCount < MaxDeferredCount {
 		return
 	}
 	now := readClock()

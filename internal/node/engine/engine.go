@@ -1,6 +1,8 @@
 // Package engine is a whole node without I/O. Datagrams, finished jobs, calls
 // and the time go in; datagrams, jobs and the next deadline come out. The daemon
 // and the simulator drive this same code. It is not safe for concurrent use.
+//
+// It contains only the leaf role, so that a device links no ledger. Package relayrole has the others.
 package engine
 
 import (
@@ -15,12 +17,11 @@ import (
 	"github.com/kernwick/kernwick/internal/base/job"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/device/inbox"
-	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/limits"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/model/wire"
-	"github.com/kernwick/kernwick/internal/relay/directory"
 	"github.com/kernwick/kernwick/internal/storage/store"
 	"github.com/kernwick/kernwick/internal/transport/credit"
 	"github.com/kernwick/kernwick/internal/transport/datagram"
@@ -48,7 +49,9 @@ type Config struct {
 	// WallTime is used for certificate expiry, new epochs and display. No receipt or expiry depends on it.
 	WallTime func() time.Time
 	Logger   *slog.Logger
-	Limits   ledger.Limits
+	Limits   limits.Ledger
+	// RelayProvider is required unless the node is a leaf.
+	RelayProvider RelayProvider
 	// FindDecoder returns the decoder of a content type, or nil. It may itself be nil.
 	FindDecoder func(contentType string) func(*message.Header, io.Reader) error
 }
@@ -90,25 +93,14 @@ type Counters struct {
 	Link                                     link.Counters
 }
 
-// role is what differs between a leaf and a relay.
-type role interface {
-	link.Handler
-	advance(now monotonic.Time) (deadline monotonic.Time)
-	// getCurrentAt returns when the inbox last held every safety message of the site's ledger, or 0.
-	getCurrentAt() monotonic.Time
-	getPrimary() string
-	getCounters(linkCounters link.Counters) Counters
-	close() error
-}
-
 // Engine is one node.
 type Engine struct {
 	config   Config
 	endpoint *link.Endpoint
 	inbox    *inbox.Inbox
-	role     role
+	role     Role
 	// relay is the role of a relay or gateway, and nil on a leaf.
-	relay     *relayRole
+	relay     RelayRole
 	coalescer readCoalescer
 	// jobs collects submitted jobs, and returnedJobs is the slice of the last Output.
 	jobs, returnedJobs []job.Job
@@ -124,6 +116,9 @@ type Engine struct {
 func New(now monotonic.Time, config Config) (*Engine, error) {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	if err := CheckRole(&config.Credentials.Certificate, config.RelayProvider); err != nil {
+		return nil, err
 	}
 	engine := &Engine{config: config}
 	engine.coalescer = readCoalescer{enabledAt: now.Add(credit.ReclaimDelay), bytesPerSecond: config.Capabilities.BytesPerSecond}
@@ -142,7 +137,7 @@ func New(now monotonic.Time, config Config) (*Engine, error) {
 	if config.Credentials.Certificate.Role == identity.Leaf {
 		engine.role, err = openLeafRole(now, engine)
 	} else {
-		engine.relay, err = openRelayRole(now, engine)
+		engine.relay, err = config.RelayProvider.Open(now, Host{engine})
 		engine.role = engine.relay
 	}
 	if err != nil {
@@ -175,11 +170,11 @@ func (e *Engine) HandleDatagram(now monotonic.Time, received datagram.Datagram) 
 // Advance does the work that the events since the last call, and the passing of time, have made due.
 func (e *Engine) Advance(now monotonic.Time) Output {
 	if e.relay != nil && e.deadline != 0 {
-		e.relay.router.ReportLateness(now, now.Sub(e.deadline))
+		e.relay.ReportLateness(now, now.Sub(e.deadline))
 	}
 	deadline := now
 	for pass := 0; pass < maxPassCount && deadline <= now; pass++ {
-		deadline = e.role.advance(now)
+		deadline = e.role.Advance(now)
 	}
 	e.advanceAdoption(now)
 	e.hasLinkEvent = false
@@ -197,32 +192,25 @@ func (e *Engine) Advance(now monotonic.Time) Output {
 	return output
 }
 
-// Call sends request to the leader of the ledger of site until it is answered or
-// cancelled. respond runs inside the engine, possibly before Call returns, and must not block.
-func (e *Engine) Call(now monotonic.Time, site string, request *ledger.Request, respond func(*ledger.Response)) (cancel func()) {
-	if certificate := &e.config.Credentials.Certificate; certificate.Role != identity.Gateway {
-		respond(&ledger.Response{Err: &ledger.Error{Code: ledger.Invalid, Detail: certificate.Name + " is not a gateway"}})
-		return func() {}
-	}
-	return e.relay.router.Call(now, site, request, respond)
-}
+// Certificate returns the node's configured certificate. The caller must not modify it.
+func (e *Engine) Certificate() *identity.Certificate { return &e.config.Credentials.Certificate }
 
 // Inbox returns the messages of this node's application.
 func (e *Engine) Inbox() *inbox.Inbox { return e.inbox }
 
 // GetHealth returns readiness and staleness.
 func (e *Engine) GetHealth(now monotonic.Time) Health {
-	currentAt, registeredAt := e.role.getCurrentAt(), e.inbox.RegisteredAt()
+	currentAt, registeredAt := e.role.GetCurrentAt(), e.inbox.RegisteredAt()
 	health := Health{
 		Ready:     registeredAt != 0 && currentAt >= registeredAt,
 		Staleness: wire.ComputeAge(now, currentAt),
-		Primary:   e.role.getPrimary(),
+		Primary:   e.role.GetPrimary(),
 	}
-	health.IsLoadingRosters = e.relay != nil && e.relay.router.IsLoadingRosters()
+	health.IsLoadingRosters = e.relay != nil && e.relay.IsLoadingRosters()
 	health.Removed = e.isRemoved(health.Staleness)
 	switch certificate := &e.config.Credentials.Certificate; {
 	case health.Removed:
-		health.Problem = directory.FormatRemovalPrefix(certificate.Name) + certificate.Site
+		health.Problem = roster.FormatRemovalPrefix(certificate.Name) + certificate.Site
 	case e.inbox.IsStorageFailed():
 		health.Problem = "the disk is full or failing, or the application is not committing its messages"
 	case health.Primary == "" && e.endpoint.DialError() != nil:
@@ -249,7 +237,7 @@ func (e *Engine) isRemoved(staleness time.Duration) bool {
 		}
 	}
 	rejection, isRejected := errors.AsType[*handshake.RejectionError](e.endpoint.DialError())
-	return isRejected && staleness > minRemovalStaleness && strings.HasPrefix(rejection.Reason, directory.FormatRemovalPrefix(certificate.Name))
+	return isRejected && staleness > minRemovalStaleness && strings.HasPrefix(rejection.Reason, roster.FormatRemovalPrefix(certificate.Name))
 }
 
 // GetRosters returns the rosters that a relay knows, in site order. They are immutable.
@@ -257,14 +245,14 @@ func (e *Engine) GetRosters() []*roster.Roster {
 	if e.relay == nil {
 		return nil
 	}
-	return e.relay.directory.Rosters()
+	return e.relay.GetRosters()
 }
 
 // GetRoster returns the roster of site, or nil.
 func (e *Engine) GetRoster(site string) *roster.Roster { return roster.FindSite(site, e.GetRosters()) }
 
 // GetCounters returns the totals since New.
-func (e *Engine) GetCounters() Counters { return e.role.getCounters(e.endpoint.Counters()) }
+func (e *Engine) GetCounters() Counters { return e.role.GetCounters(e.endpoint.Counters()) }
 
 // RenewCertificate replaces the node's certificate with one that differs only in its expiry.
 func (e *Engine) RenewCertificate(renewed identity.Certificate) { e.endpoint.RenewCertificate(renewed) }
@@ -279,7 +267,7 @@ func (e *Engine) ListPeerCertificates() []*identity.Certificate {
 func (e *Engine) Close(now monotonic.Time) Output {
 	e.endpoint.Close(now)
 	datagrams, _ := e.endpoint.Flush(now)
-	if err := errors.Join(e.role.close(), e.inbox.Close()); err != nil {
+	if err := errors.Join(e.role.Close(), e.inbox.Close()); err != nil {
 		e.config.Logger.Error("cannot close the storage cleanly", "error", err)
 	}
 	return Output{Datagrams: datagrams, Deadline: monotonic.Never}

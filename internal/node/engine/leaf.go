@@ -9,7 +9,7 @@ import (
 	"github.com/kernwick/kernwick/internal/device/uplink"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/wire"
-	"github.com/kernwick/kernwick/internal/relay/directory"
+	"github.com/kernwick/kernwick/internal/storage/namedlog"
 	"github.com/kernwick/kernwick/internal/transport/dial"
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
@@ -21,7 +21,7 @@ const leafPollInterval = 580 * time.Millisecond
 type leafRole struct {
 	engine   *Engine
 	selector *uplink.Selector
-	files    *directory.Files
+	files    *namedlog.Log
 	relays   wire.RelayList
 	// now is the time of the Advance in progress.
 	now     monotonic.Time
@@ -29,7 +29,7 @@ type leafRole struct {
 }
 
 func openLeafRole(now monotonic.Time, engine *Engine) (*leafRole, error) {
-	files, stored, err := directory.OpenFiles(engine.getStoreConfig())
+	files, stored, err := namedlog.Open(engine.getStoreConfig())
 	if err != nil {
 		return nil, err
 	}
@@ -104,25 +104,25 @@ func getReceiptClass(isUrgent bool) link.Class {
 	return link.Control
 }
 
-func (l *leafRole) advance(now monotonic.Time) monotonic.Time {
+func (l *leafRole) Advance(now monotonic.Time) monotonic.Time {
 	l.now = now
 	l.selector.Advance(now)
-	l.engine.inbox.PruneZonePayloads(now, l.getCurrentAt())
+	l.engine.inbox.PruneZonePayloads(now, l.GetCurrentAt())
 	inboxDeadline := l.engine.inbox.Advance(now)
 	// A receipt that the inbox has just sent may have brought a poll forward.
 	return min(inboxDeadline, l.selector.Advance(now), l.files.Advance(now))
 }
 
-func (l *leafRole) getCurrentAt() monotonic.Time { return l.selector.CurrentAt() }
+func (l *leafRole) GetCurrentAt() monotonic.Time { return l.selector.CurrentAt() }
 
-func (l *leafRole) getPrimary() string {
+func (l *leafRole) GetPrimary() string {
 	if primary := l.selector.Primary(); primary != nil && primary.IsResponsive() {
 		return primary.Peer().Name
 	}
 	return ""
 }
 
-func (l *leafRole) getCounters(linkCounters link.Counters) Counters {
+func (l *leafRole) GetCounters(linkCounters link.Counters) Counters {
 	counters := Counters{Link: linkCounters}
 	received := l.engine.inbox.Counters()
 	counters.PayloadBytes = received.PayloadBytes + counters.Link.DuplicateStreamBytes
@@ -130,7 +130,7 @@ func (l *leafRole) getCounters(linkCounters link.Counters) Counters {
 	return counters
 }
 
-func (l *leafRole) close() error { return l.files.Close() }
+func (l *leafRole) Close() error { return l.files.Close() }
 
 func (l *leafRole) Authorize(certificate *identity.Certificate) error {
 	isListed := slices.ContainsFunc(l.relays.Relays, func(relay wire.RelayAddress) bool { return relay.Name == certificate.Name })

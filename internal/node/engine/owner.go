@@ -15,7 +15,6 @@ import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/codec"
 	"github.com/kernwick/kernwick/internal/model/identity"
-	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
@@ -101,12 +100,6 @@ func (e *Engine) claimDirectory(now monotonic.Time) error {
 		e.config.FS = &unclaimedFS{FS: files, self: self}
 	}
 	return nil
-}
-
-// isInboxCheckPending reports whether a relay still lacks the feed against which its own inbox must be checked before the adoption.
-func (e *Engine) isInboxCheckPending(now monotonic.Time) bool {
-	return e.adoptAt != monotonic.Never && e.relay.loopback.session == nil &&
-		e.relay.replicator.GetRelayAge(now, e.config.Credentials.Certificate.Site) == wire.UnknownAge
 }
 
 // advanceAdoption writes the owner once the node is ready, because a relay has then checked its inbox against the retained messages.

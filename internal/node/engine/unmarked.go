@@ -5,17 +5,17 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/model/codec"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/model/wire"
-	"github.com/kernwick/kernwick/internal/relay/directory"
+	"github.com/kernwick/kernwick/internal/storage/ledgerfiles"
+	"github.com/kernwick/kernwick/internal/storage/namedlog"
 	"github.com/kernwick/kernwick/internal/storage/payload"
 )
 
 func isDataFile(name string) bool {
-	return strings.HasSuffix(name, ".log") || ledger.IsLedgerFile(name)
+	return strings.HasSuffix(name, ".log") || ledgerfiles.IsLedgerFile(name)
 }
 
 // checkUnmarkedDirectory searches a directory without an owner for proof that
@@ -34,18 +34,21 @@ func checkUnmarkedDirectory(config *Config, names []string) error {
 func findForeignEvidence(config *Config, names []string) (string, error) {
 	self := &config.Credentials.Certificate
 	switch {
-	case self.Role != identity.Gateway && slices.ContainsFunc(names, ledger.IsLedgerFile):
+	case self.Role != identity.Gateway && slices.ContainsFunc(names, ledgerfiles.IsLedgerFile):
 		return "it holds the ledger of a gateway", nil
 	case self.Role == identity.Leaf && slices.ContainsFunc(names, payload.IsStoreFile):
 		return "it holds the payloads of a relay", nil
 	}
-	rosters, err := ledger.ReadStoredRosters(config.FS)
+	contents, err := namedlog.ReadContents(config.FS)
 	if err != nil {
 		return "", err
 	}
-	contents, err := directory.ReadFiles(config.FS)
-	if err != nil {
-		return "", err
+	var rosters []*roster.Roster
+	if self.Role == identity.Gateway {
+		rosters, err = config.RelayProvider.ReadLedgerRosters(config.FS)
+		if err != nil {
+			return "", err
+		}
 	}
 	for _, content := range contents {
 		reader := codec.NewReader(content)

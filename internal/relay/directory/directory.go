@@ -13,6 +13,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/model/wire"
+	"github.com/kernwick/kernwick/internal/storage/namedlog"
 	"github.com/kernwick/kernwick/internal/storage/store"
 	"github.com/kernwick/kernwick/internal/transport/dial"
 )
@@ -20,7 +21,7 @@ import (
 // Directory holds the newest known roster of every site on a gateway, and of its own site on another relay.
 type Directory struct {
 	self  *identity.Certificate
-	files *Files
+	files *namedlog.Log
 	// rosters is in site order, and is replaced rather than modified.
 	rosters []*roster.Roster
 	// sites has, in order, the names of all sites, including those whose roster this node does not keep.
@@ -41,7 +42,7 @@ type Directory struct {
 
 // Open returns the newer of the stored and the genesis roster of each site.
 func Open(self *identity.Certificate, genesis []*roster.Roster, config store.Config) (*Directory, error) {
-	files, stored, err := OpenFiles(config)
+	files, stored, err := namedlog.Open(config)
 	if err != nil {
 		return nil, err
 	}
@@ -151,7 +152,7 @@ func (d *Directory) Authorize(certificate *identity.Certificate) error {
 	case member == nil:
 		return fmt.Errorf("%s is not in version %d of the roster of site %s", certificate.Name, site.Version, site.Site)
 	case member.Removed:
-		return errors.New(FormatRemovalPrefix(certificate.Name) + site.Site)
+		return errors.New(roster.FormatRemovalPrefix(certificate.Name) + site.Site)
 	case member.Name != certificate.Name || member.PublicKey != certificate.PublicKey || member.Role != certificate.Role:
 		return fmt.Errorf("the certificate of %s does not match member %d of site %s", certificate.Name, certificate.Index, site.Site)
 	case site.Site != d.self.Site && d.isDuplicateName(member.Name):
@@ -160,9 +161,6 @@ func (d *Directory) Authorize(certificate *identity.Certificate) error {
 	}
 	return nil
 }
-
-// FormatRemovalPrefix returns the start of the error of Authorize for a removed member, by which that member learns of its removal.
-func FormatRemovalPrefix(name string) string { return name + " was removed from site " }
 
 func (d *Directory) isDuplicateName(name string) bool {
 	d.ensureIndexes()

@@ -20,6 +20,7 @@ import (
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/node/config"
 	"github.com/kernwick/kernwick/internal/node/daemon"
+	"github.com/kernwick/kernwick/internal/node/relaydaemon"
 )
 
 // Timeout bounds every wait of a test. It is generous, because no test asserts speed.
@@ -60,7 +61,7 @@ type Fleet struct {
 }
 
 type runningNode struct {
-	daemon *daemon.Daemon
+	daemon *relaydaemon.Daemon
 	stop   func()
 }
 
@@ -150,7 +151,7 @@ func (f *Fleet) StartNode(name string) {
 		f.test.Fatal(err)
 	}
 	logger := slog.New(slog.NewTextHandler(f.test.Output(), &slog.HandlerOptions{Level: slog.LevelError})).With("node", name)
-	running, err := daemon.Start(node, daemon.Options{Logger: logger})
+	running, err := relaydaemon.Start(node, daemon.Options{Logger: logger})
 	if err != nil {
 		f.test.Fatal(err)
 	}
@@ -181,7 +182,7 @@ func (f *Fleet) StartNode(name string) {
 func (f *Fleet) StopNode(name string) { f.nodes[name].stop() }
 
 // GetDaemon returns the named node.
-func (f *Fleet) GetDaemon(name string) *daemon.Daemon { return f.nodes[name].daemon }
+func (f *Fleet) GetDaemon(name string) *relaydaemon.Daemon { return f.nodes[name].daemon }
 
 // WaitUntilReady waits for the named node.
 func (f *Fleet) WaitUntilReady(name string) {

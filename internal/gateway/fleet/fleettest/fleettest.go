@@ -17,6 +17,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/node/config"
 	"github.com/kernwick/kernwick/internal/node/daemon"
+	"github.com/kernwick/kernwick/internal/node/relaydaemon"
 )
 
 // Sender is the default sender of a message.
@@ -34,7 +35,7 @@ const (
 type Fleet struct {
 	t         *testing.T
 	directory string
-	Gateway   *daemon.Daemon
+	Gateway   *relaydaemon.Daemon
 	// DeviceConfig is the path of the device's node.yaml.
 	DeviceConfig string
 	// Context ends when the test has taken too long.
@@ -74,7 +75,7 @@ func startFleet(t *testing.T, className, deviceClass string) *Fleet {
 	RequireSuccess(t, err)
 	configuration, err := config.Load(fleet.GetConfigPath(directory, "gateway"))
 	RequireSuccess(t, err)
-	gateway, err := daemon.Start(configuration, daemon.Options{Logger: NewLogger(t)})
+	gateway, err := relaydaemon.Start(configuration, daemon.Options{Logger: NewLogger(t)})
 	RequireSuccess(t, err)
 	t.Cleanup(func() { RequireSuccess(t, gateway.Close()) })
 	ctx, cancel := context.WithTimeout(t.Context(), timeout)

@@ -1,28 +1,31 @@
-package daemon
+package relaydaemon
 
 import (
 	"context"
 	"errors"
 	"testing"
 
+	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/node/daemon"
+	"github.com/kernwick/kernwick/internal/node/engine"
 )
 
 func TestOnlyBackgroundRequestsWaitForASlot(t *testing.T) {
 	// No slot is free, and a request that reaches the lock gets ErrClosed.
-	d := &Daemon{backgroundSlots: make(chan struct{}), err: ErrClosed}
+	gate := &requestGate{backgroundSlots: make(chan struct{}), runTurn: func(func(monotonic.Time, *engine.Engine)) error { return daemon.ErrClosed }}
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	for expected, requests := range map[error][]ledger.Request{
 		context.Canceled: {{Publish: &ledger.Publish{Priority: message.Normal}}, {Publish: &ledger.Publish{Priority: message.Bulk}}, {Members: &ledger.MembersQuery{}}},
-		ErrClosed: {
+		daemon.ErrClosed: {
 			{Publish: &ledger.Publish{Priority: message.Safety}}, {CloseZone: &ledger.CloseZone{}},
 			{Clearance: &ledger.ClearanceQuery{}}, {SetPositions: &ledger.SetPositions{}},
 		},
 	} {
 		for _, request := range requests {
-			if err := d.runRequestTurn(ctx, &request, nil); !errors.Is(err, expected) {
+			if err := gate.runRequestTurn(ctx, &request, nil); !errors.Is(err, expected) {
 				t.Errorf("error of %+v is %v, expected %v", request, err, expected)
 			}
 		}

@@ -1,4 +1,4 @@
-package engine
+package relayrole
 
 import (
 	"slices"
@@ -7,7 +7,10 @@ import (
 	"github.com/kernwick/kernwick/internal/base/queue"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/wire"
+	"github.com/kernwick/kernwick/internal/node/engine"
 	"github.com/kernwick/kernwick/internal/relay"
+	"github.com/kernwick/kernwick/internal/relay/replication"
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
 
@@ -17,9 +20,10 @@ const loopbackBytesPerAdvance = 128 << 10
 // loopback attaches a relay's own inbox to its own server, with the same
 // messages as a link would carry. It implements relay.Connection.
 type loopback struct {
-	engine  *Engine
-	server  *relay.Server
-	session *relay.Session
+	host       engine.Host
+	replicator *replication.Replicator
+	server     *relay.Server
+	session    *relay.Session
 
 	toInbox, toServer queue.Queue[loopbackMessage]
 	isAwake           [link.ClassCount]bool
@@ -34,8 +38,8 @@ type loopbackMessage struct {
 	transfer, offset uint64
 }
 
-func newLoopback(engine *Engine, server *relay.Server) *loopback {
-	return &loopback{engine: engine, server: server}
+func newLoopback(host engine.Host, replicator *replication.Replicator) *loopback {
+	return &loopback{host: host, replicator: replicator, server: replicator.OwnServer()}
 }
 
 func (l *loopback) getCurrentAt() monotonic.Time {
@@ -45,22 +49,28 @@ func (l *loopback) getCurrentAt() monotonic.Time {
 	return l.currentAt
 }
 
+// isInboxCheckPending reports whether the relay still lacks the feed against which its own inbox must be checked before the adoption.
+func (l *loopback) isInboxCheckPending(now monotonic.Time) bool {
+	return l.host.IsAdoptionPending() && l.session == nil &&
+		l.replicator.GetRelayAge(now, l.host.Config().Credentials.Certificate.Site) == wire.UnknownAge
+}
+
 // advance exchanges the queued messages and runs the inbox. It returns the next deadline.
 func (l *loopback) advance(now monotonic.Time) monotonic.Time {
-	inbox := l.engine.inbox
-	if l.engine.isInboxCheckPending(now) {
+	inbox := l.host.Inbox()
+	if l.isInboxCheckPending(now) {
 		return inbox.Advance(now)
 	}
 	if l.session == nil {
 		l.toInbox, l.toServer = queue.Queue[loopbackMessage]{}, queue.Queue[loopbackMessage]{}
-		l.session = l.server.Open(l, l.engine.config.Credentials.Certificate.Index)
+		l.session = l.server.Open(l, l.host.Config().Credentials.Certificate.Index)
 		inbox.Attach(now, func(data []byte, _ bool) {
 			l.toServer.Push(loopbackMessage{data: slices.Clone(data)})
 		})
 	}
 	hasWork := l.toServer.Len() > 0
 	if err := l.exchangeMessages(now); err != nil {
-		l.engine.config.Logger.Warn("reattaching the own inbox", "error", err)
+		l.host.Config().Logger.Warn("reattaching the own inbox", "error", err)
 		l.isClosed = true
 	}
 	if l.isClosed {
@@ -84,7 +94,7 @@ func (l *loopback) exchangeMessages(now monotonic.Time) error {
 			return err
 		}
 	}
-	inbox := l.engine.inbox
+	inbox := l.host.Inbox()
 	for budget := loopbackBytesPerAdvance; l.toInbox.Len() > 0 || budget > 0 && !inbox.IsCongested() && l.produceMessage(now); {
 		next := l.toInbox.Pop()
 		budget -= len(next.data)
@@ -118,9 +128,9 @@ func (l *loopback) SendChunk(_ link.Class, transfer, offset uint64, data []byte)
 
 func (l *loopback) Wake(class link.Class) { l.isAwake[class] = true }
 
-func (l *loopback) Capabilities() *identity.Capabilities { return &l.engine.config.Capabilities }
+func (l *loopback) Capabilities() *identity.Capabilities { return &l.host.Config().Capabilities }
 
-func (l *loopback) Format() message.Format { return l.engine.config.Capabilities.MaxFormat }
+func (l *loopback) Format() message.Format { return l.host.Config().Capabilities.MaxFormat }
 
 func (l *loopback) IsResponsive() bool { return true }
 

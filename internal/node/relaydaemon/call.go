@@ -1,4 +1,4 @@
-package daemon
+package relaydaemon
 
 import (
 	"context"
@@ -7,6 +7,8 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/node/engine"
+	"github.com/kernwick/kernwick/internal/node/relayrole"
 )
 
 // maxQueuedResponseCount bounds the responses of one call that its handler has not yet taken.
@@ -30,13 +32,8 @@ func (q *responseQueue) push(response *ledger.Response) {
 		q.responses = append(q.responses, response)
 	}
 	q.mutex.Unlock()
-	signalWithoutBlocking(q.signal)
-}
-
-// signalWithoutBlocking fills a channel of capacity 1 without blocking.
-func signalWithoutBlocking(signal chan<- struct{}) {
 	select {
-	case signal <- struct{}{}:
+	case q.signal <- struct{}{}:
 	default:
 	}
 }
@@ -58,20 +55,23 @@ func (d *Daemon) Call(ctx context.Context, site string, request *ledger.Request,
 	}
 	queue := &responseQueue{signal: make(chan struct{}, 1)}
 	var cancel func()
-	if err := d.runRequestTurn(ctx, request, func(now monotonic.Time) { cancel = d.engine.Call(now, site, request, queue.push) }); err != nil {
+	start := func(now monotonic.Time, core *engine.Engine) {
+		cancel = relayrole.Engine{Engine: core}.Call(now, site, request, queue.push)
+	}
+	if err := d.requests.runRequestTurn(ctx, request, start); err != nil {
 		return err
 	}
 	isFinished := false
 	defer func() {
 		if !isFinished {
-			_ = d.runTurn(func(monotonic.Time) { cancel() }) // A stopped node has no calls left.
+			_ = d.RunEngineTurn(func(monotonic.Time, *engine.Engine) { cancel() }) // A stopped node has no calls left.
 		}
 	}()
 	for {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-d.done:
+		case <-d.Done():
 			return d.Err()
 		case <-queue.signal:
 		}

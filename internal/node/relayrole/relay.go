@@ -1,4 +1,4 @@
-package engine
+package relayrole
 
 import (
 	"errors"
@@ -11,11 +11,14 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/router"
 	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/model/wire"
+	"github.com/kernwick/kernwick/internal/node/engine"
 	"github.com/kernwick/kernwick/internal/relay/directory"
 	"github.com/kernwick/kernwick/internal/relay/overlay"
 	"github.com/kernwick/kernwick/internal/relay/replication"
 	"github.com/kernwick/kernwick/internal/relay/transfer"
+	"github.com/kernwick/kernwick/internal/storage/namedlog"
 	"github.com/kernwick/kernwick/internal/storage/payload"
 	"github.com/kernwick/kernwick/internal/transport/dial"
 	"github.com/kernwick/kernwick/internal/transport/link"
@@ -32,7 +35,7 @@ const (
 
 // relayRole composes the components of a relay or gateway, and dispatches link events to them.
 type relayRole struct {
-	engine       *Engine
+	host         engine.Host
 	directory    *directory.Directory
 	payloads     *transfer.Payloads
 	router       *router.Router
@@ -40,7 +43,7 @@ type relayRole struct {
 	replicator   *replication.Replicator
 	devices      *deviceLinks
 	loopback     *loopback
-	summaryFiles *directory.Files
+	summaryFiles *namedlog.Log
 	// links has every established link, for revocation.
 	links               []*link.Link
 	directoryGeneration uint64
@@ -48,16 +51,16 @@ type relayRole struct {
 	tickTimer           monotonic.PeriodicTimer
 }
 
-func openRelayRole(now monotonic.Time, engine *Engine) (*relayRole, error) {
-	config := engine.config
+func openRelayRole(now monotonic.Time, host engine.Host) (*relayRole, error) {
+	config := host.Config()
 	self := &config.Credentials.Certificate
-	role := &relayRole{engine: engine, tickInterval: relayTickInterval}
-	pool := dial.NewPool(engine.openEndpoint(now, role))
+	role := &relayRole{host: host, tickInterval: relayTickInterval}
+	pool := dial.NewPool(host.OpenEndpoint(now, role))
 	var err error
-	if role.directory, err = directory.Open(self, config.Rosters, engine.getStoreConfig()); err != nil {
+	if role.directory, err = directory.Open(self, config.Rosters, host.GetStoreConfig()); err != nil {
 		return nil, err
 	}
-	storeConfig := payload.StoreConfig{FS: config.FS, Submit: engine.submitJob, CacheBytes: relayCacheBytes, Logger: config.Logger}
+	storeConfig := payload.StoreConfig{FS: config.FS, Submit: host.SubmitJob, CacheBytes: relayCacheBytes, Logger: config.Logger}
 	if self.Role == identity.Gateway {
 		storeConfig.CacheBytes, role.tickInterval = gatewayCacheBytes, gatewayTickInterval
 	}
@@ -70,7 +73,7 @@ func openRelayRole(now monotonic.Time, engine *Engine) (*relayRole, error) {
 		ListSources: func(now monotonic.Time, key wire.FeedKey) []*link.Link { return role.replicator.ListSources(now, key) },
 	})
 	role.router, err = router.New(now, router.Config{
-		Self: self, Pool: pool, Directory: role.directory, Payloads: role.payloads, FS: config.FS, Submit: engine.submitJob,
+		Self: self, Pool: pool, Directory: role.directory, Payloads: role.payloads, FS: config.FS, Submit: host.SubmitJob,
 		Random: config.Random, WallTime: config.WallTime, Logger: config.Logger, Limits: config.Limits,
 	})
 	if err != nil {
@@ -80,14 +83,14 @@ func openRelayRole(now monotonic.Time, engine *Engine) (*relayRole, error) {
 		return nil, errors.Join(err, role.router.Close(), payloadStore.Close(), role.directory.Close())
 	}
 	role.devices = newDeviceLinks(role.replicator, role.directory)
-	role.loopback = newLoopback(engine, role.replicator.OwnServer())
+	role.loopback = newLoopback(host, role.replicator)
 	return role, nil
 }
 
 func (r *relayRole) openReplicator(now monotonic.Time, pool *dial.Pool) error {
-	config, storeConfig := r.engine.config, r.engine.getStoreConfig()
+	config, storeConfig := r.host.Config(), r.host.GetStoreConfig()
 	storeConfig.Name = "safety"
-	files, stored, err := directory.OpenFiles(storeConfig)
+	files, stored, err := namedlog.Open(storeConfig)
 	if err != nil {
 		return err
 	}
@@ -108,7 +111,7 @@ func (r *relayRole) openReplicator(now monotonic.Time, pool *dial.Pool) error {
 
 // advance runs the components in the order in which work flows: receipts into
 // the ledgers, records out of them, offers into the own inbox, writes to the disk.
-func (r *relayRole) advance(now monotonic.Time) monotonic.Time {
+func (r *relayRole) Advance(now monotonic.Time) monotonic.Time {
 	if r.tickTimer.IsDue(now, r.tickInterval) {
 		r.router.Tick(now)
 		r.replicator.Tick(now)
@@ -136,12 +139,20 @@ func (r *relayRole) applyRosters(now monotonic.Time) {
 	}
 }
 
-func (r *relayRole) getCurrentAt() monotonic.Time { return r.loopback.getCurrentAt() }
+func (r *relayRole) GetCurrentAt() monotonic.Time { return r.loopback.getCurrentAt() }
 
-func (r *relayRole) getPrimary() string { return r.engine.config.Credentials.Certificate.Name }
+func (r *relayRole) GetPrimary() string { return r.host.Config().Credentials.Certificate.Name }
 
-func (r *relayRole) getCounters(linkCounters link.Counters) Counters {
-	counters := Counters{Link: linkCounters}
+func (r *relayRole) ReportLateness(now monotonic.Time, lateness time.Duration) {
+	r.router.ReportLateness(now, lateness)
+}
+
+func (r *relayRole) IsLoadingRosters() bool { return r.router.IsLoadingRosters() }
+
+func (r *relayRole) GetRosters() []*roster.Roster { return r.directory.Rosters() }
+
+func (r *relayRole) GetCounters(linkCounters link.Counters) engine.Counters {
+	counters := engine.Counters{Link: linkCounters}
 	received := r.payloads.Counters()
 	counters.PayloadBytes = received.Bytes + counters.Link.DuplicateStreamBytes
 	counters.DistinctPayloadBytes = received.DistinctBytes
@@ -150,7 +161,7 @@ func (r *relayRole) getCounters(linkCounters link.Counters) Counters {
 	return counters
 }
 
-func (r *relayRole) close() error {
+func (r *relayRole) Close() error {
 	return errors.Join(r.router.Close(), r.payloads.Store().Close(), r.directory.Close(), r.summaryFiles.Close())
 }
 
@@ -164,7 +175,7 @@ func (r *relayRole) Authorize(certificate *identity.Certificate) error {
 }
 
 func (r *relayRole) HandleUp(now monotonic.Time, peer *link.Link) {
-	r.engine.hasLinkEvent = true
+	r.host.NoteLinkEvent()
 	r.links = append(r.links, peer)
 	// The member may have been removed since its handshake began.
 	if err := r.Authorize(peer.Peer()); err != nil {
@@ -181,7 +192,7 @@ func (r *relayRole) HandleUp(now monotonic.Time, peer *link.Link) {
 }
 
 func (r *relayRole) HandleDown(now monotonic.Time, peer *link.Link) {
-	r.engine.hasLinkEvent = true
+	r.host.NoteLinkEvent()
 	r.links = slices.DeleteFunc(r.links, func(other *link.Link) bool { return other == peer })
 	if isDevice(peer) {
 		r.devices.handleDown(now, peer)
@@ -195,7 +206,7 @@ func (r *relayRole) HandleDown(now monotonic.Time, peer *link.Link) {
 
 func (r *relayRole) HandleResponsiveness(now monotonic.Time, peer *link.Link) {
 	if !isDevice(peer) {
-		r.engine.hasLinkEvent = true
+		r.host.NoteLinkEvent()
 		r.router.HandleResponsiveness(now, peer)
 		r.overlay.HandleLinkChange()
 	}

@@ -1,4 +1,4 @@
-package engine_test
+package relayrole_test
 
 import (
 	"encoding/hex"
@@ -19,6 +19,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/node/engine"
+	"github.com/kernwick/kernwick/internal/node/relayrole"
 	"github.com/kernwick/kernwick/internal/storage/store"
 	"github.com/kernwick/kernwick/internal/storage/store/storetest"
 	"github.com/kernwick/kernwick/internal/transport/datagram"
@@ -42,7 +43,7 @@ func (faultyPeer) Produce(monotonic.Time, *link.Link, link.Class) bool          
 
 // faultySite is a gateway of site s01, with a faulty robot, relay and remote gateway, on an in-memory network.
 type faultySite struct {
-	gateway *engine.Engine
+	gateway relayrole.Engine
 	peers   []faultyPeer
 	now     monotonic.Time
 }
@@ -69,7 +70,7 @@ func startFaultySite(t *testing.T, random *rand.ChaCha8) *faultySite {
 		node := generated.Configure(&generated.Members[i])
 		index := int(node.Credentials.Certificate.Name[len("node")] - '0')
 		if index == 0 {
-			s.gateway, err = engine.New(s.now, engine.Config{
+			s.gateway, err = relayrole.NewEngine(s.now, engine.Config{
 				Credentials: &node.Credentials, Capabilities: capabilities, Rosters: node.Rosters, FS: store.NewMemFS(), Random: random, WallTime: time.Now,
 			})
 			storetest.Require(t, err)

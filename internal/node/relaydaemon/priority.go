@@ -1,4 +1,4 @@
-package daemon
+package relaydaemon
 
 import (
 	"context"
@@ -6,10 +6,12 @@ import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/node/daemon"
+	"github.com/kernwick/kernwick/internal/node/engine"
 )
 
 // maxBackgroundContenderCount bounds the background requests in front of any other event at the lock. That many share one Advance.
-const maxBackgroundContenderCount = maxDeferredCount
+const maxBackgroundContenderCount = daemon.MaxDeferredCount
 
 // isBackground reports whether request is a listing, or a publish below the priority safety.
 func isBackground(request *ledger.Request) bool {
@@ -17,15 +19,22 @@ func isBackground(request *ledger.Request) bool {
 		request.Members != nil || request.List != nil || request.Peers != nil || request.Audit != nil
 }
 
+// requestGate admits requests to the daemon's lock.
+type requestGate struct {
+	runTurn func(handle func(monotonic.Time, *engine.Engine)) error
+	// backgroundSlots has an element for each goroutine that has a background request and waits for the lock or holds it.
+	backgroundSlots chan struct{}
+}
+
 // runRequestTurn is runTurn for the start of request. Background requests queue for the lock separately.
-func (d *Daemon) runRequestTurn(ctx context.Context, request *ledger.Request, handle func(now monotonic.Time)) error {
+func (g *requestGate) runRequestTurn(ctx context.Context, request *ledger.Request, handle func(monotonic.Time, *engine.Engine)) error {
 	if isBackground(request) {
 		select {
-		case d.backgroundSlots <- struct{}{}:
-			defer func() { <-d.backgroundSlots }()
+		case g.backgroundSlots <- struct{}{}:
+			defer func() { <-g.backgroundSlots }()
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
-	return d.runTurn(handle)
+	return g.runTurn(handle)
 }

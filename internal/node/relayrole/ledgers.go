@@ -1,4 +1,4 @@
-package engine
+package relayrole
 
 import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"

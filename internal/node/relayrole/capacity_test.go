@@ -1,4 +1,4 @@
-package engine_test
+package relayrole_test
 
 import (
 	"encoding/binary"
@@ -16,6 +16,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/node/engine"
+	"github.com/kernwick/kernwick/internal/node/relayrole"
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
@@ -23,7 +24,7 @@ import (
 type soleGateway struct {
 	t        testing.TB
 	config   engine.Config
-	engine   *engine.Engine
+	engine   relayrole.Engine
 	now      monotonic.Time
 	deadline monotonic.Time
 	// longestStall is the longest real time of one Advance or one job's Finish.
@@ -61,7 +62,7 @@ func startSoleGateway(t testing.TB, limits ledger.Limits) *soleGateway {
 // start returns when the ledger serves.
 func (g *soleGateway) start() {
 	var err error
-	if g.engine, err = engine.New(g.now, g.config); err != nil {
+	if g.engine, err = relayrole.NewEngine(g.now, g.config); err != nil {
 		g.t.Fatal(err)
 	}
 	g.sendRequests(&ledger.Request{Health: &ledger.HealthQuery{}})
@@ -162,7 +163,7 @@ func BenchmarkFullGateway(b *testing.B) {
 		b.ReportMetric(measureLiveHeap()/(1<<20), "heap-MiB")
 		b.ReportMetric(g.longestStall.Seconds()*1000, "fill-stall-ms")
 		g.engine.Close(g.now)
-		g.engine, g.longestStall = nil, 0
+		g.engine, g.longestStall = relayrole.Engine{}, 0
 		startedAt := time.Now()
 		g.start()
 		b.ReportMetric(time.Since(startedAt).Seconds(), "restart-s")

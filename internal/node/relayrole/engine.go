@@ -1,0 +1,48 @@
+// Package relayrole adds the roles of a relay and a gateway to package engine. Like that, it performs no I/O.
+package relayrole
+
+import (
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/roster"
+	"github.com/kernwick/kernwick/internal/node/engine"
+	"github.com/kernwick/kernwick/internal/storage/store"
+)
+
+// Provider implements engine.RelayProvider.
+type Provider struct{}
+
+// Open implements engine.RelayProvider.
+func (Provider) Open(now monotonic.Time, host engine.Host) (engine.RelayRole, error) {
+	role, err := openRelayRole(now, host)
+	if err != nil {
+		return nil, err
+	}
+	return role, nil
+}
+
+// ReadLedgerRosters implements engine.RelayProvider.
+func (Provider) ReadLedgerRosters(files store.FS) ([]*roster.Roster, error) {
+	return ledger.ReadStoredRosters(files)
+}
+
+// Engine adds a gateway's calls to an engine that has Provider.
+type Engine struct{ *engine.Engine }
+
+// NewEngine is engine.New for a node of any role.
+func NewEngine(now monotonic.Time, config engine.Config) (Engine, error) {
+	config.RelayProvider = Provider{}
+	core, err := engine.New(now, config)
+	return Engine{core}, err
+}
+
+// Call sends request to the leader of the ledger of site until it is answered or
+// cancelled. respond runs inside the engine, possibly before Call returns, and must not block.
+func (e Engine) Call(now monotonic.Time, site string, request *ledger.Request, respond func(*ledger.Response)) (cancel func()) {
+	if certificate := e.Certificate(); certificate.Role != identity.Gateway {
+		respond(&ledger.Response{Err: &ledger.Error{Code: ledger.Invalid, Detail: certificate.Name + " is not a gateway"}})
+		return func() {}
+	}
+	return e.GetRelayRole().(*relayRole).router.Call(now, site, request, respond)
+}
