@@ -22,6 +22,8 @@ const (
 	HeartbeatInterval = TargetDelay / 6
 	// SuspicionDelay is by how much an answer may exceed the base round-trip time before the peer is examined more closely.
 	SuspicionDelay = TargetDelay / 10
+	// MinQueueingDelay is by how much a round trip must exceed the base to count as late. Bulk transfers keep their queues shorter.
+	MinQueueingDelay = TargetDelay / 30
 )
 
 // The change of a node's relay.
