@@ -17,6 +17,7 @@ import (
 	"github.com/kernwick/kernwick/internal/relay/directory"
 	"github.com/kernwick/kernwick/internal/relay/overlay"
 	"github.com/kernwick/kernwick/internal/relay/transfer"
+	"github.com/kernwick/kernwick/internal/storage/namedlog"
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
 
@@ -29,7 +30,7 @@ type Config struct {
 	Payloads  *transfer.Payloads
 	Random    *rand.Rand
 	// SummaryFiles stores the safety summaries of the relay's own site.
-	SummaryFiles *directory.Files
+	SummaryFiles *namedlog.Log
 	// MaxPushedPayloadBytes is the size of the largest payload that is sent with its record.
 	MaxPushedPayloadBytes uint32
 	// MaxRemoteFeedBytes bounds the memory of the messages that other sites address to this one. It must not be 0.
