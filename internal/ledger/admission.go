@@ -82,7 +82,7 @@ func (r *Replica) newPriorityRefusal(priority message.Priority) *Error {
 
 // admitPublish submits a prepared publish now or later, or refuses it.
 func (r *Replica) admitPublish(now monotonic.Time, request *Request, c *call) *Error {
-	a, publish := &r.leadership.admission, request.Publish
+	a, publish := &r.leadership.admission, request.AsPublish()
 	if publish.Priority == message.Safety && r.state.checkPredecessor(publish) != nil {
 		r.promoteSender(now, publish.Sender)
 	}
@@ -111,7 +111,7 @@ func (r *Replica) promoteSender(now monotonic.Time, sender message.Sender) {
 	for priority := range a.queues {
 		items := a.queues[priority].Items()
 		for index, queued := range items {
-			if queued.isWaiting() && queued.request.Publish.Sender == sender {
+			if queued.isWaiting() && queued.request.AsPublish().Sender == sender {
 				items[index].request = nil
 				r.startPublish(now, queued.request, queued.call)
 			}
@@ -127,7 +127,7 @@ func (a *admission) requestStart(now monotonic.Time) monotonic.Time {
 
 // startPublish charges the estimated cost, and corrects it when the publish is answered, even if its caller has left.
 func (r *Replica) startPublish(now monotonic.Time, request *Request, c *call) {
-	a, publish := &r.leadership.admission, request.Publish
+	a, publish := &r.leadership.admission, request.AsPublish()
 	isCharged, estimatedCount := publish.Priority != message.Safety, cmp.Or(a.deliveryCounts[publish.Sender], len(r.Roster().Members))
 	if isCharged {
 		a.publishLimiter.RecordStart(1)
@@ -181,7 +181,7 @@ func (r *Replica) advanceQueue(now monotonic.Time, priority message.Priority, ma
 		oldest, startAt := waiting.Items()[0], a.requestStart(now)
 		// A sender that uses After slows down by itself while it waits, and a refusal would fail all that it has in flight.
 		maxDelay := maxUncongestedQueueingDelay
-		if oldest.isWaiting() && oldest.request.Publish.After == "" && a.deliveryLimiter.IsCongested(now) {
+		if oldest.isWaiting() && oldest.request.AsPublish().After == "" && a.deliveryLimiter.IsCongested(now) {
 			maxDelay = maxCongestedDelay
 		}
 		if dueAt := min(startAt, oldest.queuedAt.Add(maxDelay)); oldest.isWaiting() && now < dueAt {

@@ -54,12 +54,12 @@ func newLoadedSite(t *testing.T, pausedCount int) *loadedSite {
 }
 
 func newPrioritizedRequest(priority message.Priority, key, after string) *Request {
-	return &Request{Publish: newPublish("class=robot", func(p *Publish) { p.Priority, p.IdempotencyKey, p.After = priority, key, after })}
+	return &Request{Operation: newPublish("class=robot", func(p *Publish) { p.Priority, p.IdempotencyKey, p.After = priority, key, after })}
 }
 
 func (s *loadedSite) startPublish(leader *testNode, priority message.Priority) {
 	request, sentAt := newPrioritizedRequest(priority, "", ""), s.now
-	request.Publish.Sender = message.Sender("s00/" + priority.String())
+	request.AsPublish().Sender = message.Sender("s00/" + priority.String())
 	leader.deadline = 0
 	leader.replica.Submit(leader.getTime(), request, func(response *Response) {
 		if response.Err != nil {
@@ -142,7 +142,7 @@ func (s *loadedSite) fillQueue() *testNode {
 	leader := s.waitForLeader()
 	for range 300 {
 		request := newPrioritizedRequest(message.Normal, "", "")
-		request.Publish.Sender = "s00/flood"
+		request.AsPublish().Sender = "s00/flood"
 		leader.submitRequest(request)
 	}
 	return leader
@@ -163,7 +163,7 @@ func TestClosureLendsItsPriorityToItsPredecessors(t *testing.T) {
 func TestStagedPayloadDoesNotWaitInTheQueue(t *testing.T) {
 	s := newLoadedSite(t, 0)
 	request := newPrioritizedRequest(message.Bulk, "", "")
-	request.Publish.Payload, request.Publish.Size = nil, MaxInlinePayload+1
+	request.AsPublish().Payload, request.AsPublish().Size = nil, MaxInlinePayload+1
 	log := s.fillQueue().submitRequest(request)
 	if s.runFor(50 * time.Millisecond); log.getLast().Status == nil {
 		t.Errorf("response is %+v, expected a status", log.getLast())

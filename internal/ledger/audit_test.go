@@ -18,9 +18,9 @@ import (
 func (c *testCluster) exportAudit(voters []*testNode, kinds ...audit.Kind) (lines []string) {
 	c.t.Helper()
 	merge := audit.Merge{
-		Head: &c.mustCall(&Request{Health: &HealthQuery{}}).Health.AuditHead, Filter: audit.Filter{Kinds: kinds},
+		Head: &c.mustCall(&Request{Operation: &HealthQuery{}}).Health.AuditHead, Filter: audit.Filter{Kinds: kinds},
 		Fetch: func(voter string, query audit.Query) (*audit.Page, error) {
-			return c.mustCall(&Request{Audit: &AuditQuery{Voter: voter, Query: query}}).Audit, nil
+			return c.mustCall(&Request{Operation: &AuditQuery{Voter: voter, Query: query}}).Audit, nil
 		},
 		HandleEvents: func(events []audit.Event) error {
 			for _, event := range events {
@@ -54,23 +54,23 @@ func (c *testCluster) listRunningNodes() []*testNode {
 func TestEveryVoterDerivesTheSameAuditEvents(t *testing.T) {
 	c := newTestCluster(t, Limits{})
 	initialCount := len(c.exportAudit(c.nodes))
-	c.confirmDelivery(c.mustCall(&Request{Caller: "maps", Publish: newPublish("site=s00", func(p *Publish) { p.Sender = "s00/maps" })}).Status.ID, robot0)
-	closure := &Request{Caller: "door", Nonce: 1, Publish: newClosure("z0")}
+	c.confirmDelivery(c.mustCall(&Request{Caller: "maps", Operation: newPublish("site=s00", func(p *Publish) { p.Sender = "s00/maps" })}).Status.ID, robot0)
+	closure := &Request{Caller: "door", Nonce: 1, Operation: newClosure("z0")}
 	id := c.mustCall(closure).Status.ID
 	c.mustCall(closure)
 	c.confirmDelivery(id, robot0, robot1)
 	c.runFor(time.Second)
-	c.mustCall(&Request{Register: &Register{Member: robot0, Nonce: 2, Expected: 1}})
+	c.mustCall(&Request{Operation: &Register{Member: robot0, Nonce: 2, Expected: 1}})
 	leader := c.waitForLeader()
 	leader.replica.MergeFacts(leader.getTime(), "s00", []receipt.Fact{newFact(id, receipt.Applied, 2, robot0)}, true)
 	c.runFor(time.Second)
-	c.mustCall(&Request{Caller: "feed", SetPositions: &SetPositions{Positions: map[string][]string{"s00-robot-0": {"z0"}, "s00-robot-1": {"z1", "z0"}}}})
-	c.mustCall(&Request{Caller: "admin", Immobilize: &Immobilize{Name: "s00-robot-2", Reason: "parked", Duration: time.Hour}})
-	c.mustCall(&Request{Caller: "door", Clearance: &ClearanceQuery{ID: id, Zone: "z0"}})
-	c.callLeader(&Request{Caller: "admin", Remove: &Remove{Name: "unknown"}})
-	c.mustCall(&Request{Caller: "admin", Remove: &Remove{Name: "s00-robot-3"}})
+	c.mustCall(&Request{Caller: "feed", Operation: &SetPositions{Positions: map[string][]string{"s00-robot-0": {"z0"}, "s00-robot-1": {"z1", "z0"}}}})
+	c.mustCall(&Request{Caller: "admin", Operation: &Immobilize{Name: "s00-robot-2", Reason: "parked", Duration: time.Hour}})
+	c.mustCall(&Request{Caller: "door", Operation: &ClearanceQuery{ID: id, Zone: "z0"}})
+	c.callLeader(&Request{Caller: "admin", Operation: &Remove{Name: "unknown"}})
+	c.mustCall(&Request{Caller: "admin", Operation: &Remove{Name: "s00-robot-3"}})
 	for range 2 {
-		c.mustCall(&Request{Caller: "admin", Expire: &Expire{ID: id}})
+		c.mustCall(&Request{Caller: "admin", Operation: &Expire{ID: id}})
 	}
 	c.confirmDelivery(id, robot2)
 	c.runFor(time.Second)
@@ -87,11 +87,11 @@ func TestEveryVoterDerivesTheSameAuditEvents(t *testing.T) {
 func TestClearAnswerIsRecordedEvenIfTheLeaderIsLostAtOnce(t *testing.T) {
 	for _, isWatch := range []bool{false, true} {
 		c := newTestCluster(t, Limits{})
-		id := c.mustCall(&Request{Publish: newClosure("z0")}).Status.ID
+		id := c.mustCall(&Request{Operation: newClosure("z0")}).Status.ID
 		c.confirmDelivery(id, robot0, robot2)
 		c.runFor(time.Second)
 		leader, isAnswered := c.waitForLeader(), false
-		leader.replica.Submit(leader.getTime(), &Request{Caller: "door", Clearance: &ClearanceQuery{ID: id, Zone: "z0", Watch: isWatch}}, func(response *Response) {
+		leader.replica.Submit(leader.getTime(), &Request{Caller: "door", Operation: &ClearanceQuery{ID: id, Zone: "z0", Watch: isWatch}}, func(response *Response) {
 			isAnswered, leader.isIsolated = response.Clearance.Clear, true
 		})
 		leader.deadline = 0
@@ -103,15 +103,15 @@ func TestClearAnswerIsRecordedEvenIfTheLeaderIsLostAtOnce(t *testing.T) {
 
 func TestWatchRecordsChangesAndNoHeartbeats(t *testing.T) {
 	c := newTestCluster(t, Limits{})
-	id := c.mustCall(&Request{Publish: newClosure("z0")}).Status.ID
-	c.callLeader(&Request{Clearance: &ClearanceQuery{ID: id, Zone: "z0", Watch: true}})
+	id := c.mustCall(&Request{Operation: newClosure("z0")}).Status.ID
+	c.callLeader(&Request{Operation: &ClearanceQuery{ID: id, Zone: "z0", Watch: true}})
 	for _, change := range []func(){
 		func() { c.confirmDelivery(id, robot0, robot1) },
 		func() { c.confirmDelivery(id, robot2) },
 		func() {
-			c.mustCall(&Request{SetPositions: &SetPositions{Positions: map[string][]string{"s00-robot-0": {"z1"}, "s00-robot-1": {"z0"}}}})
+			c.mustCall(&Request{Operation: &SetPositions{Positions: map[string][]string{"s00-robot-0": {"z1"}, "s00-robot-1": {"z0"}}}})
 		},
-		func() { c.mustCall(&Request{Publish: newClosure("z0")}) },
+		func() { c.mustCall(&Request{Operation: newClosure("z0")}) },
 	} {
 		change()
 		c.runFor(3 * time.Second)
@@ -133,7 +133,7 @@ func TestAuditLogSurvivesAWipedVoterAndAPowerCutAfterASnapshot(t *testing.T) {
 		p.Payload, p.Size, p.Digest = payload, MaxInlinePayload, message.ComputeDigest(payload)
 	})
 	for range publishCount {
-		c.mustCall(&Request{Publish: publish})
+		c.mustCall(&Request{Operation: publish})
 	}
 	c.restartAll(time.Second)
 	c.waitForLeader()
@@ -148,7 +148,7 @@ func TestForcedRecoveryIsRecordedWithItsCaller(t *testing.T) {
 	c.nodes[0].cutPower()
 	c.nodes[1].cutPower()
 	c.runFor(5 * time.Second)
-	c.nodes[2].submitRequest(&Request{Caller: "admin", Recover: &Recover{}})
+	c.nodes[2].submitRequest(&Request{Caller: "admin", Operation: &Recover{}})
 	expectEqual(t, "events", []string{"epoch", "epoch", "recovery admin s00-gateway-2", "history_lost"},
 		c.exportAudit(c.nodes[2:], audit.KindEpoch, audit.KindRecovery, audit.KindHistoryLost))
 }

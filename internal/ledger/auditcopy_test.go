@@ -24,7 +24,7 @@ func TestVoterIsRecoveringUntilItHasTheAuditHistory(t *testing.T) {
 	wiped.startReplica()
 	wiped.replica.config.Host = auditDroppingHost{wiped}
 	isRecovering := func() bool {
-		voters := c.mustCall(&Request{Health: &HealthQuery{}}).Health.Voters
+		voters := c.mustCall(&Request{Operation: &HealthQuery{}}).Health.Voters
 		return slices.ContainsFunc(voters, func(voter VoterHealth) bool { return voter.Name == wiped.name && voter.Recovering })
 	}
 	if c.runFor(30 * time.Second); !isRecovering() {

@@ -47,7 +47,7 @@ func (s *state) recordPositionTTL(ttl time.Duration, caller string) {
 
 func (s *state) recordPublish(e *entry, request *Request) {
 	publication := &audit.Publication{
-		Priority: e.header.Priority, Subject: e.header.Subject, To: request.Publish.To, Require: request.Publish.Require,
+		Priority: e.header.Priority, Subject: e.header.Subject, To: request.AsPublish().To, Require: request.AsPublish().Require,
 		RequiredCount: int(e.requiredCount), ThresholdCount: int(e.thresholdCount), Size: e.header.Size, Digest: e.header.Digest,
 	}
 	for _, d := range e.allDeliveries {
@@ -76,11 +76,15 @@ func (s *state) recordResolution(e *entry, target *site, state string) {
 	s.recordEvent(event)
 }
 
-// recordExpiry precedes expireNow, which changes nothing for a repeated request.
-func (s *state) recordExpiry(request *Request) {
-	if e, _ := s.findEntry(request.Expire.ID); e != nil && !e.progress.isExpired() && !e.isZoneMessage() {
-		s.recordEvent(audit.Event{Kind: audit.KindExpire, Caller: request.Caller, Message: audit.ConvertID(e.getID())})
+// recordExpiry precedes expireNow. It returns nil for a repeated request, which changes nothing.
+func (s *state) recordExpiry(id message.ID, caller string) *audit.Event {
+	e, _ := s.findEntry(id)
+	if e == nil || e.progress.isExpired() || e.isZoneMessage() {
+		return nil
 	}
+	event := audit.Event{Kind: audit.KindExpire, Caller: caller, Message: audit.ConvertID(e.getID())}
+	s.recordEvent(event)
+	return &event
 }
 
 // recordReceipts records how updated differs from the receipts of d, if e is a safety message or can clear a zone.
@@ -133,47 +137,21 @@ func (s *state) recordRegistration(index memberset.Index) {
 	s.recordEvent(audit.Event{Kind: audit.KindRegister, Members: memberset.Of(index)})
 }
 
-// applyAuditedChange applies a membership change and records it unless it fails.
-func (s *state) applyAuditedChange(request *Request) *Error {
-	if err := s.applyMembershipChange(request); err != nil {
-		return err
+// recordChange returns the result of the request in c, and records event unless the request failed with err.
+func (s *state) recordChange(c *command, err *Error, event audit.Event) result {
+	if err != nil {
+		return result{err: err}
 	}
-	if event := s.describeChange(request); event.Kind != 0 {
-		event.Caller = request.Caller
-		if index, found := s.own.index.FindLatest(request.getMemberName()); found && request.getMemberName() != "" {
-			event.Members = memberset.Of(index)
-		}
-		s.recordEvent(event)
-	}
-	return nil
+	event.Caller = c.Request.Caller
+	s.recordEvent(event)
+	return result{event: &event}
 }
 
-// describeChange returns the zero Event for positions.
-func (s *state) describeChange(request *Request) audit.Event {
-	switch {
-	case request.Immobilize != nil:
-		return audit.Event{Kind: audit.KindImmobilize, Duration: request.Immobilize.Duration, Detail: request.Immobilize.Reason}
-	case request.SetLabels != nil:
-		return audit.Event{Kind: audit.KindLabels, Detail: formatLabelChange(request.SetLabels)}
-	case request.Enroll != nil:
-		return audit.Event{Kind: audit.KindEnroll, Zones: request.Enroll.Zones, Detail: request.Enroll.Class}
-	case request.SetSettings != nil:
-		return audit.Event{Kind: audit.KindSettings, Detail: s.getSettings().String()}
-	case request.Remove != nil && request.Remove.IsOffSite:
-		return audit.Event{Kind: audit.KindRemove, Detail: "off site"}
-	case request.Remove != nil:
-		return audit.Event{Kind: audit.KindRemove}
-	case request.DeclareZones != nil:
-		return audit.Event{Kind: audit.KindZones, Zones: request.DeclareZones.Zones}
-	case request.SetVoters != nil:
-		return audit.Event{Kind: audit.KindVoters, Detail: strings.Join(request.SetVoters.Names, " ")}
-	case request.AddSite != nil:
-		return audit.Event{Kind: audit.KindAddSite, Detail: request.AddSite.Roster.Site}
-	case request.RevokeToken != nil:
-		return audit.Event{Kind: audit.KindRevokeToken, Detail: request.RevokeToken.ID}
-	default:
-		return audit.Event{}
+func (s *state) recordMemberChange(c *command, err *Error, name string, event audit.Event) result {
+	if index, found := s.own.index.FindLatest(name); found && name != "" {
+		event.Members = memberset.Of(index)
 	}
+	return s.recordChange(c, err, event)
 }
 
 // formatLabelChange uses the syntax of `kernwick members label`.

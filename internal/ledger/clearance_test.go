@@ -58,7 +58,7 @@ func TestClearanceFollowsPositions(t *testing.T) {
 func TestClearanceNeedsTheCurrentIncarnation(t *testing.T) {
 	f, query := newClearFixture(t)
 	register := func(nonce uint64, expected receipt.Incarnation) bool {
-		return f.mustSubmit(&Request{Register: &Register{Member: robot0, Nonce: nonce, Expected: expected}}).registered.Accepted
+		return f.mustSubmit(&Request{Operation: &Register{Member: robot0, Nonce: nonce, Expected: expected}}).registered.Accepted
 	}
 	expectEqual(t, "repeat and stale registration", []bool{true, false}, []bool{register(1, 0), register(2, 0)})
 	f.expectClearance(query, "clear")
@@ -82,8 +82,8 @@ func TestClearanceAtLevelApplied(t *testing.T) {
 
 func TestClearanceIsBlockedByRemovedRefusedAndUntargetedRobots(t *testing.T) {
 	f, query := newClearFixture(t)
-	f.mustSubmit(&Request{Remove: &Remove{Name: "s00-robot-0"}})
-	f.mustSubmit(&Request{Enroll: &Enroll{Name: "s00-new", Class: "robot", Zones: []string{"z0"}}})
+	f.mustSubmit(&Request{Operation: &Remove{Name: "s00-robot-0"}})
+	f.mustSubmit(&Request{Operation: &Enroll{Name: "s00-new", Class: "robot", Zones: []string{"z0"}}})
 	f.mergeFacts("s00", newFact(query.ID, receipt.Refused, 1, robot1), newFact(query.ID, receipt.Delivered, 1, robot1))
 	f.setPosition("s00-robot-1", "z0")
 	f.expectClearance(query, "robot-0:removed robot-1:refused new:not_targeted")
@@ -95,8 +95,8 @@ func TestClearanceIsBlockedByRemovedRefusedAndUntargetedRobots(t *testing.T) {
 
 func TestEnrollingANameAgainReplacesTheRemovedRobot(t *testing.T) {
 	f, query := newClearFixture(t)
-	f.mustSubmit(&Request{Remove: &Remove{Name: "s00-robot-0"}})
-	f.mustSubmit(&Request{Enroll: &Enroll{Name: "s00-robot-0", Class: "robot", PublicKey: identity.PublicKey{1}}})
+	f.mustSubmit(&Request{Operation: &Remove{Name: "s00-robot-0"}})
+	f.mustSubmit(&Request{Operation: &Enroll{Name: "s00-robot-0", Class: "robot", PublicKey: identity.PublicKey{1}}})
 	f.expectClearance(query, "robot-0:unknown_position")
 	f.setPosition("s00-robot-0", "z1")
 	f.expectClearance(query, "clear")
@@ -120,24 +120,24 @@ func TestClearanceNeedsTheLatestRetainedMessageOnTheZone(t *testing.T) {
 
 func TestPositionsShareATTLAndASequenceBeforeTheUpgrade(t *testing.T) {
 	f, query := newClearFixture(t)
-	f.mustSubmit(&Request{SetPositions: &SetPositions{TTL: new(time.Second), SourceSequence: new(uint64(5))}})
+	f.mustSubmit(&Request{Operation: &SetPositions{TTL: new(time.Second), SourceSequence: new(uint64(5))}})
 	f.elapsed += time.Second
 	f.expectClearance(query, allLapsed)
 	f.setPosition("s00-robot-1", "z1")
-	expectError(t, f.submitRequest(&Request{SetPositions: &SetPositions{SourceSequence: new(uint64(4))}}).err, Conflict, "source_sequence")
+	expectError(t, f.submitRequest(&Request{Operation: &SetPositions{SourceSequence: new(uint64(4))}}).err, Conflict, "source_sequence")
 	for _, invalid := range []map[string][]string{{"s00-robot-1": {"z0"}, "s00-robot-9": {"z0"}}, {"s00-robot-1": {"z0", "z9"}}} {
-		expectError(t, f.submitRequest(&Request{SetPositions: &SetPositions{Positions: invalid, TTL: new(time.Hour)}}).err, Invalid, "positions")
+		expectError(t, f.submitRequest(&Request{Operation: &SetPositions{Positions: invalid, TTL: new(time.Hour)}}).err, Invalid, "positions")
 	}
 	f.expectClearance(query, allLapsed)
-	f.mustSubmit(&Request{SetPositions: &SetPositions{}})
+	f.mustSubmit(&Request{Operation: &SetPositions{}})
 	f.expectClearance(query, "clear")
 }
 
 func TestImmobilizationIsAuditedAndLimited(t *testing.T) {
 	f, query := newClearFixture(t)
 	f.setPosition("s00-robot-1")
-	expectError(t, f.submitRequest(&Request{Immobilize: &Immobilize{Name: "s00-robot-1", Duration: time.Second}}).err, Invalid, "reason")
-	f.mustSubmit(&Request{Caller: "alice", Immobilize: &Immobilize{Name: "s00-robot-1", Reason: "wheels off", Duration: time.Second}})
+	expectError(t, f.submitRequest(&Request{Operation: &Immobilize{Name: "s00-robot-1", Duration: time.Second}}).err, Invalid, "reason")
+	f.mustSubmit(&Request{Caller: "alice", Operation: &Immobilize{Name: "s00-robot-1", Reason: "wheels off", Duration: time.Second}})
 	expectEqual(t, "overrides", []Override{{Name: "s00-robot-1", Reason: "wheels off", Caller: "alice", Until: time.Unix(3601, 0)}},
 		f.expectClearance(query, "clear").Overrides)
 	f.elapsed += time.Second
@@ -149,7 +149,7 @@ func TestZoneDeclaredAfterItsClosureCanBecomeClear(t *testing.T) {
 	closure := newClosure("dock")
 	closure.Require = "" // A selector cannot name the zone yet.
 	query := ClearanceQuery{ID: f.mustPublish(closure), Zone: "dock"}
-	f.mustSubmit(&Request{DeclareZones: &DeclareZones{Zones: []string{"dock"}}})
+	f.mustSubmit(&Request{Operation: &DeclareZones{Zones: []string{"dock"}}})
 	f.setPosition("s00-robot-0", "dock")
 	f.mergeFacts("s00", newFact(query.ID, receipt.Delivered, 0, robot0))
 	f.expectClearance(query, "robot-0:restarted")
@@ -165,7 +165,7 @@ func TestForcedRecoveryInvalidatesPositionsAndSkipsIndexes(t *testing.T) {
 	expectEqual(t, "feed epoch", 8, f.findSite("s01").feed.Base.Epoch)
 	expectEqual(t, "voters", []string{"s00-gateway-1"}, f.own.getRoster().ListVoterNames(nil))
 	expectEqual(t, "serial", message.Serial{Epoch: 8, Sequence: 2}, f.mustPublish(newPublish("class=robot")).Serial)
-	f.mustSubmit(&Request{Enroll: &Enroll{Name: "s00-new", Class: "scanner"}})
+	f.mustSubmit(&Request{Operation: &Enroll{Name: "s00-new", Class: "scanner"}})
 	if index, _ := f.own.getRoster().Find("s00-new"); index != robot3+1+skippedIndexCount || f.own.getRoster().Version <= skippedVersionCount {
 		t.Fatalf("index %d and roster version %d were not skipped ahead", index, f.own.getRoster().Version)
 	}

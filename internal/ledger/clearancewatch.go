@@ -42,13 +42,8 @@ type clearanceRound struct {
 	results        map[ClearanceQuery]*Clearance
 }
 
-func (r *Replica) watchClearance(now, currentAt monotonic.Time, request *Request, c *call) {
-	all, watch := &r.leadership.clearance, &clearanceWatch{call: c, caller: request.Caller, startedAt: now, isList: request.Clearance == nil}
-	if watch.isList {
-		watch.query = ClearanceQuery{Level: request.Zones.Level, Watch: request.Zones.Watch}
-	} else {
-		watch.query = *request.Clearance
-	}
+func (r *Replica) watchClearance(now, currentAt monotonic.Time, watch *clearanceWatch) {
+	all, c := &r.leadership.clearance, watch.call
 	if err := r.checkClearanceWatch(watch); err != nil {
 		c.sendError(err)
 		return

@@ -59,7 +59,7 @@ func startTestCluster(t *testing.T, limits Limits, settings roster.Settings) *te
 		c.addNode(name).dropsAnnouncements = settings.IsZero()
 	}
 	for _, robot := range allRobots {
-		c.mustCall(&Request{Register: &Register{Member: robot, Nonce: 1}})
+		c.mustCall(&Request{Operation: &Register{Member: robot, Nonce: 1}})
 	}
 	c.runFor(witnessTimeout)
 	return c

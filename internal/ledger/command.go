@@ -71,8 +71,8 @@ type result struct {
 	entry      *entry
 	isReplay   bool
 	registered *wire.Registered
-	// memberName names the member that the response describes.
-	memberName string
+	// event is the audit record of an operator's change, which the leader also logs.
+	event *audit.Event
 }
 
 func (s *state) applyCommand(c *command) (outcome result) {
@@ -107,7 +107,7 @@ func (s *state) applyCommand(c *command) (outcome result) {
 	case c.Request != nil && c.Rejection != nil:
 		outcome = s.applyRejection(c.Request, c.Rejection)
 	case c.Request != nil:
-		outcome = s.applyRequestOnce(c.Request, c.Capacity, c.FullSites)
+		outcome = s.applyRequestOnce(c)
 	}
 	for _, batch := range c.Facts {
 		s.applyFacts(batch)
@@ -123,27 +123,19 @@ func (s *state) applyCommand(c *command) (outcome result) {
 
 // applyRequestOnce repeats the first result for a request that is issued again.
 // An accepted publish and a registration deduplicate themselves.
-func (s *state) applyRequestOnce(request *Request, limit capacity, fullSites []string) result {
-	if request.Register != nil {
-		return s.registerIncarnation(request.Register)
+func (s *state) applyRequestOnce(c *command) result {
+	request := c.Request
+	if registration, isRegistration := request.Operation.(*Register); isRegistration {
+		return registration.apply(s, c)
 	}
-	outcome := result{memberName: request.getMemberName()}
-	var isKnown bool
-	if outcome.err, isKnown = s.nonces.findResult(request.Nonce); isKnown {
-		return outcome
+	if err, isKnown := s.nonces.findResult(request.Nonce); isKnown {
+		return result{err: err}
 	}
-	switch {
-	case request.Publish != nil:
-		outcome = s.publishMessage(request, limit, fullSites)
-	case request.CloseZone != nil:
-		outcome.err = s.closeZone(request, limit)
-	case request.ReleaseZone != nil:
-		outcome.err = s.releaseZone(request, limit)
-	case request.Expire != nil:
-		s.recordExpiry(request)
-		outcome = s.expireNow(request.Expire.ID)
-	default:
-		outcome.err = s.applyAuditedChange(request)
+	var outcome result
+	if change, isMutation := request.Operation.(mutation); isMutation {
+		outcome = change.apply(s, c)
+	} else {
+		outcome.err = newUnsupportedError()
 	}
 	if outcome.entry == nil && (outcome.err == nil || outcome.err.Code != Unavailable) {
 		s.nonces.addResult(nonceResult{Nonce: request.Nonce, Class: getNonceClass(request), Err: outcome.err})
@@ -151,44 +143,6 @@ func (s *state) applyRequestOnce(request *Request, limit capacity, fullSites []s
 	return outcome
 }
 
-func (s *state) applyMembershipChange(request *Request) *Error {
-	switch {
-	case request.SetPositions != nil:
-		return s.setPositions(request)
-	case request.Immobilize != nil:
-		return s.immobilizeMember(request.Immobilize, request.Caller, s.getIssueTime(request))
-	case request.SetLabels != nil:
-		return s.setLabels(request.SetLabels)
-	case request.Enroll != nil:
-		return s.enrollMember(request.Enroll, s.getIssueTime(request))
-	case request.Remove != nil:
-		return s.removeMember(request.Remove)
-	case request.DeclareZones != nil:
-		return s.declareZones(request.DeclareZones.Zones)
-	case request.SetSettings != nil:
-		return s.setSettings(request.SetSettings)
-	case request.SetVoters != nil:
-		return s.setVoters(request.SetVoters)
-	case request.AddSite != nil:
-		return s.addSite(request.AddSite.Roster)
-	case request.RevokeToken != nil:
-		return s.revokeToken(*request.RevokeToken)
-	default:
-		return errorf(Invalid, "", "request has no operation that this version supports")
-	}
-}
-
-func (r *Request) getMemberName() string {
-	switch {
-	case r.Immobilize != nil:
-		return r.Immobilize.Name
-	case r.SetLabels != nil:
-		return r.SetLabels.Name
-	case r.Enroll != nil:
-		return r.Enroll.Name
-	case r.Remove != nil:
-		return r.Remove.Name
-	default:
-		return ""
-	}
+func newUnsupportedError() *Error {
+	return errorf(Invalid, "", "request has no operation that this version supports")
 }

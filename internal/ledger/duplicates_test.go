@@ -15,7 +15,7 @@ func (c *testCluster) runStarts(query *ClearanceQuery, duration time.Duration, i
 		report.Starts = append(report.Starts, receipt.Start{Member: robot0, Incarnation: incarnation})
 	}
 	for range duration / StartReportInterval {
-		report.Since = c.mustCall(&Request{FeedWitness: &FeedWitness{Starts: &report}}).Time
+		report.Since = c.mustCall(&Request{Operation: &FeedWitness{Starts: &report}}).Time
 		leader := c.waitForLeader()
 		for _, incarnation := range incarnations {
 			leader.replica.MergeFacts(leader.getTime(), "s00", []receipt.Fact{newFact(query.ID, receipt.Delivered, incarnation, robot0)}, true)
@@ -25,7 +25,7 @@ func (c *testCluster) runStarts(query *ClearanceQuery, duration time.Duration, i
 }
 
 func (c *testCluster) registerStart(expected receipt.Incarnation) receipt.Incarnation {
-	return c.mustCall(&Request{Register: &Register{Member: robot0, Nonce: c.random.Uint64(), Expected: expected}}).Registered.Incarnation
+	return c.mustCall(&Request{Operation: &Register{Member: robot0, Nonce: c.random.Uint64(), Expected: expected}}).Registered.Incarnation
 }
 
 func newDuplicateCluster(t *testing.T) (*testCluster, *ClearanceQuery) {
@@ -103,5 +103,5 @@ func TestStartThatTheLedgerNeverRegisteredRevealsALostHistory(t *testing.T) {
 	query := c.publishConfirmedClosure()
 	c.restartAll(time.Second)
 	c.runStarts(&ClearanceQuery{}, witnessTimeout, 2)
-	expectEqual(t, "cause", CauseHistoryLost, c.mustCall(&Request{Clearance: query}).Clearance.Cause)
+	expectEqual(t, "cause", CauseHistoryLost, c.mustCall(&Request{Operation: query}).Clearance.Cause)
 }

@@ -40,8 +40,8 @@ func TestRefusalStaysInTheDenominatorAndIsFinal(t *testing.T) {
 		f.mustGetPeer(id, "s00-robot-0"))
 	expectEqual(t, "outcome", OutcomePending, f.mustGetStatus(id).Outcome)
 
-	f.mustSubmit(&Request{Remove: &Remove{Name: "s00-robot-2"}})
-	f.mustSubmit(&Request{Remove: &Remove{Name: "s00-robot-1"}})
+	f.mustSubmit(&Request{Operation: &Remove{Name: "s00-robot-2"}})
+	f.mustSubmit(&Request{Operation: &Remove{Name: "s00-robot-1"}})
 	f.mergeFacts("s00", newFact(id, receipt.Delivered, 1, allRobots...))
 	status := f.mustGetStatus(id)
 	expectEqual(t, "outcome", OutcomeFailed, status.Outcome)
@@ -123,7 +123,7 @@ func TestExpireNowIsIdempotent(t *testing.T) {
 	f := newFixture(t)
 	id := f.mustPublish(newPublish("class=robot"))
 	for range 2 {
-		f.mustSubmit(&Request{Expire: &Expire{ID: id}})
+		f.mustSubmit(&Request{Operation: &Expire{ID: id}})
 	}
 	f.advanceTime(2 * time.Minute)
 	expectEqual(t, "outcome", OutcomeFailed, f.mustGetStatus(id).Outcome)

@@ -127,7 +127,7 @@ func newSizedFixture(t testingT, siteCount, robotCount int) *fixture {
 	}
 	f.stampAndApply(&command{Epoch: 7})
 	for _, robot := range allRobots {
-		f.mustSubmit(&Request{Register: &Register{Member: robot, Nonce: 1}})
+		f.mustSubmit(&Request{Operation: &Register{Member: robot, Nonce: 1}})
 	}
 	return f
 }
@@ -145,13 +145,13 @@ func (f *fixture) stampAndApply(c *command) result {
 
 func (f *fixture) submitRequest(request *Request) result {
 	f.t.Helper()
-	prepared, err := prepareMutation(request, f.siteName, &f.limits)
+	prepared, err := prepareRequest(request, f.siteName, &f.limits)
 	if err != nil {
 		return result{err: err}
 	}
 	c := &command{Request: prepared}
-	if request.Publish != nil {
-		c.Capacity = f.computeCapacity(&f.limits, request.Publish.Priority)
+	if request.AsPublish() != nil {
+		c.Capacity = f.computeCapacity(&f.limits, request.AsPublish().Priority)
 	}
 	return f.stampAndApply(c)
 }
@@ -167,7 +167,7 @@ func (f *fixture) mustSubmit(request *Request) result {
 
 func (f *fixture) mustPublish(request *Publish) message.ID {
 	f.t.Helper()
-	return f.mustSubmit(&Request{Publish: request}).entry.getID()
+	return f.mustSubmit(&Request{Operation: request}).entry.getID()
 }
 
 // mergeFacts narrows and applies facts as a leader does.
@@ -214,7 +214,7 @@ func (f *fixture) mustGetPeer(id message.ID, name string) Peer {
 
 func (f *fixture) setPosition(name string, zones ...string) {
 	f.t.Helper()
-	f.mustSubmit(&Request{SetPositions: &SetPositions{Positions: map[string][]string{name: zones}}})
+	f.mustSubmit(&Request{Operation: &SetPositions{Positions: map[string][]string{name: zones}}})
 }
 
 func serializeView(t testingT, view *snapshotView) []byte {

@@ -20,12 +20,12 @@ func newBusyFixture(t testingT) *fixture {
 // FuzzRequest checks that a request which passes validation leaves a state that a snapshot can carry.
 func FuzzRequest(f *testing.F) {
 	for _, request := range []*Request{
-		{Publish: newClosure("z0")},
-		{Register: &Register{Member: robot0, Expected: 1}},
-		{SetPositions: &SetPositions{Positions: map[string][]string{"s00-robot-0": {"z1"}}, TTL: new(time.Second)}},
-		{Enroll: &Enroll{Name: "new", Class: "robot", Labels: map[string]string{"a": "b"}}},
-		{SetLabels: &SetLabels{Name: "s00-robot-0", Set: map[string]string{"a": "b"}}},
-		{AddSite: &AddSite{Roster: newTestRoster("s02", 1)}},
+		{Operation: newClosure("z0")},
+		{Operation: &Register{Member: robot0, Expected: 1}},
+		{Operation: &SetPositions{Positions: map[string][]string{"s00-robot-0": {"z1"}}, TTL: new(time.Second)}},
+		{Operation: &Enroll{Name: "new", Class: "robot", Labels: map[string]string{"a": "b"}}},
+		{Operation: &SetLabels{Name: "s00-robot-0", Set: map[string]string{"a": "b"}}},
+		{Operation: &AddSite{Roster: newTestRoster("s02", 1)}},
 	} {
 		f.Add(EncodeRequest(request))
 	}

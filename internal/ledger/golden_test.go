@@ -78,6 +78,9 @@ func TestCBORSchemaKeepsItsReleasedLines(t *testing.T) {
 	} {
 		schema.addType(encoded)
 	}
+	for key, operation := range operations {
+		schema[fmt.Sprint("ledger.Request operation ", key, " ", schema.addType(reflect.TypeOf(operation)))] = true
+	}
 	released, err := os.ReadFile("testdata/cbor-schema.txt")
 	if err != nil {
 		t.Fatal(err)

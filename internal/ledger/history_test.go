@@ -23,8 +23,8 @@ func (c *testCluster) restartFromDisks(prepareDisk func(*testNode) *store.MemFS)
 	for _, node := range c.nodes {
 		disks = append(disks, prepareDisk(node))
 	}
-	c.mustCall(&Request{SetPositions: &SetPositions{Positions: map[string][]string{"s00-robot-1": {"empty"}}}})
-	lastID := c.mustCall(&Request{Publish: newPublish("class=robot")}).Status.ID
+	c.mustCall(&Request{Operation: &SetPositions{Positions: map[string][]string{"s00-robot-1": {"empty"}}}})
+	lastID := c.mustCall(&Request{Operation: newPublish("class=robot")}).Status.ID
 	witness := FeedWitness{Site: "s01", Epoch: lastID.Serial.Epoch, Head: c.waitForLeader().replica.Feed("s01").Head()}
 	c.runFor(2 * time.Second)
 	for i, node := range c.nodes {
@@ -37,7 +37,7 @@ func (c *testCluster) restartFromDisks(prepareDisk func(*testNode) *store.MemFS)
 }
 
 func (c *testCluster) publishClosure(zone string) *ClearanceQuery {
-	return &ClearanceQuery{ID: c.mustCall(&Request{Publish: newClosure(zone)}).Status.ID, Zone: zone}
+	return &ClearanceQuery{ID: c.mustCall(&Request{Operation: newClosure(zone)}).Status.ID, Zone: zone}
 }
 
 func createEmptyDisk(*testNode) *store.MemFS { return store.NewMemFS() }
@@ -49,10 +49,10 @@ func TestEvidenceOfLostHistoryVoidsInheritedPositions(t *testing.T) {
 		"intact":      func(*testNode) *store.MemFS { return nil },
 	}
 	witnesses := map[string]func(*testCluster, lostHistory){
-		"feed":  func(c *testCluster, lost lostHistory) { c.mustCall(&Request{FeedWitness: &lost.feed}) },
+		"feed":  func(c *testCluster, lost lostHistory) { c.mustCall(&Request{Operation: &lost.feed}) },
 		"claim": func(c *testCluster, lost lostHistory) { c.confirmDelivery(lost.lastID, robot1) },
 		"registration": func(c *testCluster, lost lostHistory) {
-			c.mustCall(&Request{Register: &Register{Member: scanner, Nonce: 2, Resolved: []message.ID{lost.lastID}}})
+			c.mustCall(&Request{Operation: &Register{Member: scanner, Nonce: 2, Resolved: []message.ID{lost.lastID}}})
 		},
 	}
 	for diskName, prepareDisk := range disks {
@@ -67,12 +67,12 @@ func TestEvidenceOfLostHistoryVoidsInheritedPositions(t *testing.T) {
 					c.expectClearance(query, "robot-1:pending")
 					return
 				}
-				read := c.waitForLeader().submitRequest(&Request{Clearance: query})
+				read := c.waitForLeader().submitRequest(&Request{Operation: query})
 				c.runFor(witnessTimeout / 2)
 				report(c, lost)
 				c.runFor(witnessTimeout)
 				expectEqual(t, "read before the evidence", allPositionsUnknown, describeClearance(read.getLast().Clearance))
-				c.mustCall(&Request{SetPositions: &SetPositions{Positions: map[string][]string{
+				c.mustCall(&Request{Operation: &SetPositions{Positions: map[string][]string{
 					"s00-robot-0": {"z0"}, "s00-robot-1": {"z0"}, "s00-robot-2": {"z0"}, "s00-robot-3": {"z0"},
 				}}})
 				// The same evidence voids neither the new positions nor those that the next cold start inherits.
@@ -104,7 +104,7 @@ func TestEpochIsRaisedAboveALostOneAfterTheWallClockWentBack(t *testing.T) {
 		node.wallOffset = -time.Hour
 	}
 	lost := c.restartFromDisks(createEmptyDisk)
-	c.mustCall(&Request{FeedWitness: &lost.feed})
+	c.mustCall(&Request{Operation: &lost.feed})
 	if query := c.publishClosure("empty"); !query.ID.Serial.After(lost.lastID.Serial) {
 		t.Fatalf("serial %v does not follow the lost serial %v", query.ID.Serial, lost.lastID.Serial)
 	}
@@ -123,15 +123,15 @@ func TestDelayedCopyOfACallChangesNothing(t *testing.T) {
 		request.Nonce = ComputeNonce(callID, &request)
 		return &request
 	}
-	publish := Request{Publish: newPublish("site=s00,zone=empty", func(p *Publish) { p.IdempotencyKey = "key" })}
+	publish := Request{Operation: newPublish("site=s00,zone=empty", func(p *Publish) { p.IdempotencyKey = "key" })}
 	moveTo := func(zone string) Request {
-		return Request{SetPositions: &SetPositions{Positions: map[string][]string{"s00-robot-0": {zone}}}}
+		return Request{Operation: &SetPositions{Positions: map[string][]string{"s00-robot-0": {zone}}}}
 	}
 	expectError(t, f.submitRequest(newCall("first", publish)).err, Invalid, "to")
 	f.mustSubmit(newCall("first", moveTo("z1")))
 	f.mustSubmit(newCall("first", moveTo("empty")))
 	for sequence := range uint64(maxNonceCount) {
-		f.mustSubmit(newCall("feed", Request{SetPositions: &SetPositions{SourceSequence: &sequence}}))
+		f.mustSubmit(newCall("feed", Request{Operation: &SetPositions{SourceSequence: &sequence}}))
 	}
 	f.mustSubmit(newCall("first", moveTo("z1")))
 	expectError(t, f.submitRequest(newCall("first", publish)).err, Invalid, "to")
@@ -147,16 +147,16 @@ func TestOneDeviceCannotRaiseTheEpoch(t *testing.T) {
 	query := c.publishClosure("empty")
 	getEpoch := func() message.Epoch {
 		c.runFor(time.Second)
-		return c.mustCall(&Request{Health: &HealthQuery{}}).Health.Epoch
+		return c.mustCall(&Request{Operation: &HealthQuery{}}).Health.Epoch
 	}
 	// Above maxRaisedEpoch, a later ledger would ignore all evidence, and relays would ignore that ledger.
 	invented := message.ID{Sender: lost.lastID.Sender, Serial: message.Serial{Epoch: maxRaisedEpoch - 1, Sequence: 1}}
 	c.confirmDelivery(invented, scanner)
-	c.mustCall(&Request{Register: &Register{Member: scanner, Nonce: 2, Resolved: []message.ID{invented}}})
+	c.mustCall(&Request{Operation: &Register{Member: scanner, Nonce: 2, Resolved: []message.ID{invented}}})
 	expectEqual(t, "epoch after one device's claims", query.ID.Serial.Epoch, getEpoch())
 	// The claim may be true, so no zone is clear on inherited positions.
 	c.runFor(witnessTimeout)
-	expectEqual(t, "cause", CauseUnknownPosition, c.mustCall(&Request{Clearance: query}).Clearance.Blocking[0].Cause)
+	expectEqual(t, "cause", CauseUnknownPosition, c.mustCall(&Request{Operation: query}).Clearance.Blocking[0].Cause)
 
 	c.confirmDelivery(lost.lastID, robot1)
 	if epoch := getEpoch(); epoch <= lost.lastID.Serial.Epoch || epoch >= invented.Serial.Epoch {

@@ -21,10 +21,11 @@ const (
 )
 
 func getNonceClass(request *Request) nonceClass {
+	positions, isPositions := request.Operation.(*SetPositions)
 	switch {
-	case request.Publish != nil:
+	case request.AsPublish() != nil:
 		return rejectedPublishes
-	case request.SetPositions != nil && request.SetPositions.SourceSequence != nil:
+	case isPositions && positions.SourceSequence != nil:
 		return sequencedPositions
 	default:
 		return otherMutations
@@ -36,9 +37,9 @@ func getNonceClass(request *Request) nonceClass {
 func ComputeNonce(callID string, request *Request) uint64 {
 	content := *request
 	content.Nonce, content.IssuedAt, content.ArrivedAt = 0, Time{}, Time{}
-	if content.Publish != nil {
-		publish := *content.Publish
-		publish.Payload, content.Publish = nil, &publish
+	if content.AsPublish() != nil {
+		publish := *content.AsPublish()
+		publish.Payload, content.Operation = nil, &publish
 	}
 	digest := sha256.Sum256(append(codec.AppendBytes(nil, callID), encodeCBOR(&content)...))
 	return max(binary.LittleEndian.Uint64(digest[:]), 1)

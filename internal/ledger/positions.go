@@ -55,8 +55,7 @@ func (s *state) listLapsedRobots(now upperTime) (names []string) {
 	return names
 }
 
-func (s *state) setPositions(request *Request) *Error {
-	batch := request.SetPositions
+func (s *state) setPositions(request *Request, batch *SetPositions) *Error {
 	if !s.isUpgraded() {
 		return s.setPositionsBeforeUpgrade(batch, request.Caller)
 	}

@@ -20,18 +20,18 @@ func newUpgradedFixture(t *testing.T) (*fixture, ClearanceQuery) {
 }
 
 func newReport(caller string, positions map[string][]string) *Request {
-	return &Request{Caller: caller, SetPositions: &SetPositions{Positions: positions}}
+	return &Request{Caller: caller, Operation: &SetPositions{Positions: positions}}
 }
 
 func (f *fixture) readTime() Time { return Time{Timeline: f.Timeline, Upper: upperTime(f.elapsed)} }
 
 func TestInitialPositionsClearNoZone(t *testing.T) {
 	c := startTestCluster(t, Limits{}, roster.Settings{RobotClasses: []string{"robot"}})
-	query := &ClearanceQuery{ID: c.mustCall(&Request{Publish: newClosure("empty")}).Status.ID, Zone: "empty"}
+	query := &ClearanceQuery{ID: c.mustCall(&Request{Operation: newClosure("empty")}).Status.ID, Zone: "empty"}
 	c.expectClearance(query, allLapsed)
 	expectEqual(t, "lapsed robots", 4, len(c.mustCall(newReport("feed", nil)).Lapsed))
 	c.expectClearance(query, allLapsed)
-	c.mustCall(&Request{SetPositions: &SetPositions{TTL: new(time.Duration(0))}})
+	c.mustCall(&Request{Operation: &SetPositions{TTL: new(time.Duration(0))}})
 	c.runFor(2 * DefaultPositionTTL)
 	c.expectClearance(query, "clear")
 }
@@ -51,7 +51,7 @@ func TestOnlyItsSourceRenewsAPositionAndOnlyBeforeItLapses(t *testing.T) {
 
 func TestPositionOfAnEnrollmentLapses(t *testing.T) {
 	f, query := newUpgradedFixture(t)
-	f.mustSubmit(&Request{Caller: "feed", Enroll: &Enroll{Name: "s00-new", Class: "robot", Zones: []string{"z1"}}})
+	f.mustSubmit(&Request{Caller: "feed", Operation: &Enroll{Name: "s00-new", Class: "robot", Zones: []string{"z1"}}})
 	for _, expected := range []string{"clear", "positions_stale new:positions_stale"} {
 		f.elapsed += DefaultPositionTTL / 2
 		f.mustSubmit(newReport("feed", nil))
@@ -70,7 +70,7 @@ func TestBatchWithoutATTLGetsNoMoreThanItsSourceStated(t *testing.T) {
 func TestSourceSequenceCountsPerSource(t *testing.T) {
 	f, _ := newUpgradedFixture(t)
 	submit := func(source string, sequence uint64) *Error {
-		return f.submitRequest(&Request{Caller: "feed", SetPositions: &SetPositions{Source: source, SourceSequence: &sequence}}).err
+		return f.submitRequest(&Request{Caller: "feed", Operation: &SetPositions{Source: source, SourceSequence: &sequence}}).err
 	}
 	expectEqual(t, "errors", []*Error{nil, nil}, []*Error{submit("", 9), submit("other", 1)})
 	expectError(t, submit("feed", 8), Conflict, "source_sequence")
@@ -117,9 +117,9 @@ func TestDelayedReportCannotUndoANewerOne(t *testing.T) {
 
 func TestRemovedRobotBlocksUntilItIsOffSite(t *testing.T) {
 	f, query := newUpgradedFixture(t)
-	f.mustSubmit(&Request{Remove: &Remove{Name: "s00-robot-0"}})
+	f.mustSubmit(&Request{Operation: &Remove{Name: "s00-robot-0"}})
 	f.expectClearance(query, "robot-0:removed")
-	f.mustSubmit(&Request{Remove: &Remove{Name: "s00-robot-0", IsOffSite: true}})
+	f.mustSubmit(&Request{Operation: &Remove{Name: "s00-robot-0", IsOffSite: true}})
 	f.expectClearance(query, "clear")
 	f.setPosition("s00-robot-0", "z0")
 	f.expectClearance(query, "robot-0:removed")
@@ -127,13 +127,13 @@ func TestRemovedRobotBlocksUntilItIsOffSite(t *testing.T) {
 
 func TestImmobilizationEndsWhenTheRobotStartsOrChangesZone(t *testing.T) {
 	for name, activity := range map[string]*Request{
-		"start": {Register: &Register{Member: robot1, Nonce: 2, Expected: 1}},
+		"start": {Operation: &Register{Member: robot1, Nonce: 2, Expected: 1}},
 		"move":  newReport("feed", map[string][]string{"s00-robot-1": {"z0", "z1"}}),
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, query := newUpgradedFixture(t)
 			f.setPosition("s00-robot-1", "z0")
-			statement := &Request{IssuedAt: f.readTime(), Immobilize: &Immobilize{Name: "s00-robot-1", Reason: "battery removed", Duration: time.Hour}}
+			statement := &Request{IssuedAt: f.readTime(), Operation: &Immobilize{Name: "s00-robot-1", Reason: "battery removed", Duration: time.Hour}}
 			f.mustSubmit(statement)
 			f.setPosition("s00-robot-1", "z0")
 			f.expectClearance(query, "clear")
@@ -165,7 +165,7 @@ func TestOnlyASafetyMessageAboutTheOwnSiteClearsAZone(t *testing.T) {
 
 func TestDelayedReportCannotUndoANewerOneWithoutLapsing(t *testing.T) {
 	f, query := newUpgradedFixture(t)
-	f.mustSubmit(&Request{SetPositions: &SetPositions{TTL: new(time.Duration(0))}})
+	f.mustSubmit(&Request{Operation: &SetPositions{TTL: new(time.Duration(0))}})
 	delayed := newReport("feed", getInitialPositions())
 	delayed.IssuedAt = f.readTime()
 	f.elapsed += time.Second
@@ -198,11 +198,11 @@ func TestArrivalOrdersReportsThatEchoTheSameTime(t *testing.T) {
 
 func TestNameOfARemovedRobotIsNotEnrolledUntilItIsOffSite(t *testing.T) {
 	f, query := newUpgradedFixture(t)
-	f.mustSubmit(&Request{Remove: &Remove{Name: "s00-robot-0"}})
-	replacement := &Request{Enroll: &Enroll{Name: "s00-robot-0", Class: "robot", PublicKey: [32]byte{1}, Zones: []string{"z1"}}}
+	f.mustSubmit(&Request{Operation: &Remove{Name: "s00-robot-0"}})
+	replacement := &Request{Operation: &Enroll{Name: "s00-robot-0", Class: "robot", PublicKey: [32]byte{1}, Zones: []string{"z1"}}}
 	expectError(t, f.submitRequest(replacement).err, Conflict, "name")
 	f.expectClearance(query, "robot-0:removed")
-	f.mustSubmit(&Request{Remove: &Remove{Name: "s00-robot-0", IsOffSite: true}})
+	f.mustSubmit(&Request{Operation: &Remove{Name: "s00-robot-0", IsOffSite: true}})
 	f.mustSubmit(replacement)
 	f.expectClearance(query, "clear")
 }

@@ -38,7 +38,7 @@ type heldPublish struct {
 }
 
 func computePredecessorKey(request *Publish) idempotencyKey {
-	return computeKey(&Request{Publish: &Publish{Sender: request.Sender, IdempotencyKey: request.After}})
+	return computeKey(&Request{Operation: &Publish{Sender: request.Sender, IdempotencyKey: request.After}})
 }
 
 func (s *state) checkPredecessor(request *Publish) *Error {
@@ -50,7 +50,7 @@ func (s *state) checkPredecessor(request *Publish) *Error {
 
 // submitPublish proposes a prepared publish, or holds it while its predecessor is unknown.
 func (r *Replica) submitPublish(now monotonic.Time, request *Request, c *call) *Error {
-	order, publish := &r.leadership.order, request.Publish
+	order, publish := &r.leadership.order, request.AsPublish()
 	if publish.After != "" {
 		if err := r.state.checkUpgraded("after"); err != nil {
 			return err
@@ -81,15 +81,15 @@ func (r *Replica) proposeChain(now monotonic.Time, request *Request, c *call) {
 
 // proposePublish answers c itself if it cannot propose request.
 func (r *Replica) proposePublish(now monotonic.Time, key idempotencyKey, request *Request, c *call) (isProposed bool) {
-	order, priority := &r.leadership.order, request.Publish.Priority
+	order, priority := &r.leadership.order, request.AsPublish().Priority
 	counts := order.proposedCounts
 	proposed := &command{Request: request, Capacity: r.state.computeCapacity(&r.config.Limits, priority), FullSites: r.listFullSites(now, priority)}
 	err := r.proposeCommand(now, proposed, func(now monotonic.Time, outcome result) {
 		if counts[key]--; counts[key] == 0 {
 			delete(counts, key)
 		}
-		order.rejected.recordOutcome(now, key, request.Publish, outcome.err)
-		r.answerMutation(now, request, c, outcome)
+		order.rejected.recordOutcome(now, key, request.AsPublish(), outcome.err)
+		c.sendResponse(r.describeResult(outcome))
 	})
 	if err != nil {
 		c.sendError(err)
@@ -115,7 +115,7 @@ func (r *Replica) advanceHeldPublishes(now monotonic.Time) monotonic.Time {
 }
 
 func (o *publishOrder) holdPublish(held *heldPublish) *Error {
-	priority := held.request.Publish.Priority
+	priority := held.request.AsPublish().Priority
 	if o.heldCounts[priority] >= maxHeldPublishCount {
 		return errorf(Overloaded, "after", "the limit of %d %s publishes that wait for a predecessor is reached", maxHeldPublishCount, priority)
 	}
@@ -128,7 +128,7 @@ func (o *publishOrder) holdPublish(held *heldPublish) *Error {
 // takePublish ends the hold.
 func (o *publishOrder) takePublish(held *heldPublish) heldPublish {
 	taken := *held
-	o.heldCounts[held.request.Publish.Priority]--
+	o.heldCounts[held.request.AsPublish().Priority]--
 	o.successors[held.predecessor] = slices.DeleteFunc(o.successors[held.predecessor], func(other *heldPublish) bool { return other == held })
 	if len(o.successors[held.predecessor]) == 0 {
 		delete(o.successors, held.predecessor)

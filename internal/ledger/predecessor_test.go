@@ -7,7 +7,7 @@ import (
 )
 
 func newChainedRequest(nonce uint64, key, after string) *Request {
-	return &Request{Nonce: nonce, Publish: newPublish("class=robot", func(p *Publish) { p.IdempotencyKey, p.After = key, after })}
+	return &Request{Nonce: nonce, Operation: newPublish("class=robot", func(p *Publish) { p.IdempotencyKey, p.After = key, after })}
 }
 
 func TestPublishesThatArriveInReverseAreOrderedByAfter(t *testing.T) {
@@ -26,7 +26,7 @@ func TestPublishesThatArriveInReverseAreOrderedByAfter(t *testing.T) {
 func TestPublishWithoutItsPredecessorIsRejectedForEveryCopy(t *testing.T) {
 	c := newTestCluster(t, Limits{})
 	other := newChainedRequest(1, "a", "")
-	other.Publish.Sender = "s00/other"
+	other.AsPublish().Sender = "s00/other"
 	c.mustCall(other)
 	expectError(t, c.callLeader(newChainedRequest(2, "b", "a")).getLast().Err, PreconditionFailed, "after")
 

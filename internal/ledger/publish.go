@@ -14,8 +14,8 @@ import (
 type idempotencyKey [16]byte
 
 func computeKey(request *Request) (key idempotencyKey) {
-	input := codec.AppendBytes(codec.AppendBytes(nil, request.Publish.Sender), request.Publish.IdempotencyKey)
-	if request.Publish.IdempotencyKey == "" {
+	input := codec.AppendBytes(codec.AppendBytes(nil, request.AsPublish().Sender), request.AsPublish().IdempotencyKey)
+	if request.AsPublish().IdempotencyKey == "" {
 		if request.Nonce == 0 {
 			return key
 		}
@@ -34,7 +34,7 @@ func computeFingerprint(request *Publish) uint64 {
 }
 
 func (s *state) publishMessage(envelope *Request, limit capacity, fullSites []string) result {
-	request := envelope.Publish
+	request := envelope.AsPublish()
 	key, fingerprint := computeKey(envelope), computeFingerprint(request)
 	if known := s.keys.Find(key); known != nil {
 		if known.fingerprint != fingerprint || known.header.Digest != request.Digest {

@@ -49,7 +49,7 @@ func TestRejectedPublishConsumesNoSequence(t *testing.T) {
 		{"to", Unavailable, func(p *Publish) { p.To, p.ResolveError = "zone=z0", "timeout" }},
 	} {
 		f := newFixture(t)
-		expectError(t, f.submitRequest(&Request{Publish: newPublish("class=robot", test.change)}).err, test.code, test.parameter)
+		expectError(t, f.submitRequest(&Request{Operation: newPublish("class=robot", test.change)}).err, test.code, test.parameter)
 		expectEqual(t, "sequence", 1, f.mustPublish(newPublish("class=robot")).Serial.Sequence)
 		expectEqual(t, "retained payloads", 1, f.payloads.retainedCount)
 	}
@@ -60,21 +60,21 @@ func TestIdempotencyKeyReplaysOnlyTheSameRequest(t *testing.T) {
 	withKey := func(p *Publish) { p.IdempotencyKey, p.Subject, p.IfLatest = "key", "z0", IfLatestNone }
 	first := f.mustPublish(newPublish("class=robot", withKey))
 	f.limits.MaxMessageCount = 1
-	replay := f.mustSubmit(&Request{Publish: newPublish("class=robot", withKey, func(p *Publish) { p.ResolveError = "timeout" })})
+	replay := f.mustSubmit(&Request{Operation: newPublish("class=robot", withKey, func(p *Publish) { p.ResolveError = "timeout" })})
 	if !replay.isReplay || replay.entry.getID() != first {
 		t.Fatalf("replay returned %+v, expected %s", replay, first)
 	}
 	otherPayload := func(p *Publish) { p.Payload, p.Digest = []byte("PAYLOAD"), message.ComputeDigest([]byte("PAYLOAD")) }
 	for _, request := range []*Publish{newPublish("class=scanner", withKey), newPublish("class=robot", withKey, otherPayload)} {
-		expectError(t, f.submitRequest(&Request{Publish: request}).err, Invalid, "Idempotency-Key")
+		expectError(t, f.submitRequest(&Request{Operation: request}).err, Invalid, "Idempotency-Key")
 	}
 }
 
 func TestReissuedRequestTakesEffectOnce(t *testing.T) {
 	f := newFixture(t)
-	move := &Request{Nonce: 1, SetPositions: &SetPositions{Positions: map[string][]string{"s00-robot-0": {"z1"}}}}
-	publish := &Request{Nonce: 2, Publish: newPublish("class=robot")}
-	rejected := &Request{Nonce: 3, Publish: newPublish("site=s00,zone=empty")}
+	move := &Request{Nonce: 1, Operation: &SetPositions{Positions: map[string][]string{"s00-robot-0": {"z1"}}}}
+	publish := &Request{Nonce: 2, Operation: newPublish("class=robot")}
+	rejected := &Request{Nonce: 3, Operation: newPublish("site=s00,zone=empty")}
 	for range 2 {
 		f.mustSubmit(move)
 		expectEqual(t, "sequence", 1, f.mustSubmit(publish).entry.getSerial().Sequence)
@@ -98,7 +98,7 @@ func TestIfLatestRejectsADelayedReopen(t *testing.T) {
 	f.advanceTime(time.Minute)
 	f.advanceTime(time.Hour)
 	for _, stale := range []string{first.String(), IfLatestNone} {
-		expectError(t, f.submitRequest(&Request{Publish: after(stale)}).err, PreconditionFailed, "if_latest")
+		expectError(t, f.submitRequest(&Request{Operation: after(stale)}).err, PreconditionFailed, "if_latest")
 	}
 	f.mustPublish(after(second.String()))
 }
@@ -111,9 +111,9 @@ func TestCapacityKeepsAReserveForSafety(t *testing.T) {
 			for range 9 {
 				f.mustPublish(newPublish("class=robot"))
 			}
-			expectError(t, f.submitRequest(&Request{Publish: newPublish("class=robot")}).err, NoCapacity, "retention")
+			expectError(t, f.submitRequest(&Request{Operation: newPublish("class=robot")}).err, NoCapacity, "retention")
 			f.mustPublish(newClosure("z0"))
-			expectError(t, f.submitRequest(&Request{Publish: newClosure("z0")}).err, NoCapacity, "retention")
+			expectError(t, f.submitRequest(&Request{Operation: newClosure("z0")}).err, NoCapacity, "retention")
 			f.advanceTime(time.Minute)
 			f.advanceTime(time.Hour)
 			f.mustPublish(newPublish("class=robot"))
@@ -126,7 +126,7 @@ func TestStoredPublishIsRefusedAtTheSameWeight(t *testing.T) {
 	f := newFixture(t)
 	publish := func() *Error {
 		limit := capacity{RetainedBytes: 1 << 30, Weight: 3 * (950 + 2*170), MessageCount: 100, SenderCount: 100}
-		return f.stampAndApply(&command{Request: &Request{Publish: newPublish("class=robot")}, Capacity: limit}).err
+		return f.stampAndApply(&command{Request: &Request{Operation: newPublish("class=robot")}, Capacity: limit}).err
 	}
 	for range 3 {
 		expectEqual(t, "error below the limit", nil, publish())
@@ -150,7 +150,7 @@ func TestOnlySitesWhosePositionsMatterAreResolved(t *testing.T) {
 		expectEqual(t, test.to+" "+test.require, test.expected, f.listSitesToResolve(&Publish{To: test.to, Require: test.require}))
 	}
 	request := newPublish("class=robot,zone=z0")
-	expectError(t, f.submitRequest(&Request{Publish: request}).err, Unavailable, "to")
+	expectError(t, f.submitRequest(&Request{Operation: request}).err, Unavailable, "to")
 	request.Resolved = []SiteTargets{{Site: "s01", RosterVersion: 9, Targets: memberset.Of(robot3), Required: memberset.Of(robot3)}}
 	status := f.mustGetStatus(f.mustPublish(request))
 	expectEqual(t, "targets and version", []int{3, 9}, []int{status.Targets.Total, int(status.Sites[1].RosterVersion)})
@@ -158,10 +158,10 @@ func TestOnlySitesWhosePositionsMatterAreResolved(t *testing.T) {
 
 func TestResolveSeesAcknowledgedPositions(t *testing.T) {
 	c := newTestCluster(t, Limits{})
-	c.mustCall(&Request{SetPositions: &SetPositions{Positions: map[string][]string{"s00-robot-1": {"z0"}}}})
+	c.mustCall(&Request{Operation: &SetPositions{Positions: map[string][]string{"s00-robot-1": {"z0"}}}})
 	expectEqual(t, "targets",
 		&SiteTargets{Site: "s00", RosterVersion: 1, Targets: memberset.Of(scanner, robot0, robot1, robot2), Required: memberset.Of(scanner)},
-		c.mustCall(&Request{Resolve: &Resolve{To: "zone=z0", Require: "class=scanner"}}).Resolved)
+		c.mustCall(&Request{Operation: &Resolve{To: "zone=z0", Require: "class=scanner"}}).Resolved)
 }
 
 func TestEnumNamesMatchTheHTTPAPI(t *testing.T) {

@@ -5,38 +5,6 @@ import (
 	"github.com/kernwick/kernwick/internal/model/memberset"
 )
 
-// answerQuery answers from a state that was current at currentAt.
-func (r *Replica) answerQuery(now, currentAt monotonic.Time, request *Request, c *call) {
-	if !c.isActive() {
-		return
-	}
-	response := &Response{}
-	switch {
-	case request.getWatchQuery() != nil:
-		r.watchMessage(request, c)
-		return
-	case request.Clearance != nil || request.Zones != nil:
-		r.watchClearance(now, currentAt, request, c)
-		return
-	case request.Status != nil:
-		var e *entry
-		if e, response.Err = r.state.findEntry(request.Status.ID); e != nil {
-			response.Status = r.state.getStatus(e)
-		}
-	case request.Resolve != nil:
-		response.Resolved, response.Err = r.state.resolveTargets(request.Resolve)
-	case request.List != nil:
-		response.List, response.Err = r.state.listMessages(request.List)
-	case request.Peers != nil:
-		response.Peers, response.Err = r.state.listPeers(request.Peers)
-	case request.Members != nil:
-		response.Members, response.Err = r.listMembers(now, request.Members)
-	default:
-		response.Health = r.getHealth(now, request.Health)
-	}
-	c.sendResponse(response)
-}
-
 // evaluateClearance also returns when the result may change although the state does not. It fails only for a message.
 func (r *Replica) evaluateClearance(now monotonic.Time, query *ClearanceQuery) (clearance *Clearance, changeAt monotonic.Time, err *Error) {
 	changeAt = monotonic.Never

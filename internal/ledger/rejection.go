@@ -9,15 +9,15 @@ import (
 // isRejectedByOwnLimits reports whether an invalid request is valid for a leader with other limits, which could
 // accept a delayed copy or may have accepted an earlier one. Such a rejection must pass through the log.
 func (r *Replica) isRejectedByOwnLimits(prepared *Request) bool {
-	return prepared.Publish != nil && r.state.isUpgraded() &&
+	return prepared.AsPublish() != nil && r.state.isUpgraded() &&
 		checkText("token", prepared.Caller, maxCallerLength) == nil &&
-		prepared.Publish.validateFields(r.config.Site, &Limits{MaxPayloadBytes: message.MaxPayloadSize, MaxRetention: math.MaxInt64}) == nil
+		prepared.AsPublish().validate(r.config.Site, &Limits{MaxPayloadBytes: message.MaxPayloadSize, MaxRetention: math.MaxInt64}) == nil
 }
 
 // applyRejection gives a publish and its later copies the result rejection, unless an earlier copy has a result.
 func (s *state) applyRejection(request *Request, rejection *Error) result {
-	if _, isKnown := s.nonces.findResult(request.Nonce); isKnown || request.Publish != nil && s.keys.Find(computeKey(request)) != nil {
-		return s.applyRequestOnce(request, capacity{}, nil)
+	if _, isKnown := s.nonces.findResult(request.Nonce); isKnown || request.AsPublish() != nil && s.keys.Find(computeKey(request)) != nil {
+		return s.applyRequestOnce(&command{Request: request})
 	}
 	s.nonces.addResult(nonceResult{Nonce: request.Nonce, Class: rejectedPublishes, Err: rejection})
 	return result{err: rejection}

@@ -11,7 +11,7 @@ func TestCopiesOfAPublishHaveOneResultUnderDifferentLimits(t *testing.T) {
 		c.waitForLeader().replica.config.Limits.MaxRetention = maxRetention
 		publish := newClosure("z0")
 		publish.Retention = time.Hour
-		return c.callLeader(&Request{Publish: publish, Nonce: nonce}).getLast()
+		return c.callLeader(&Request{Operation: publish, Nonce: nonce}).getLast()
 	}
 	for _, maxRetention := range []time.Duration{time.Minute, time.Hour} {
 		rejected := publishCopy(1, maxRetention)

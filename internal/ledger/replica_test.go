@@ -21,7 +21,7 @@ func (c *testCluster) confirmDelivery(id message.ID, members ...memberset.Index)
 
 // publishConfirmedClosure returns the query for a clear z0 whose closure is retained for a minute.
 func (c *testCluster) publishConfirmedClosure() *ClearanceQuery {
-	query := &ClearanceQuery{ID: c.mustCall(&Request{Publish: newClosure("z0")}).Status.ID, Zone: "z0"}
+	query := &ClearanceQuery{ID: c.mustCall(&Request{Operation: newClosure("z0")}).Status.ID, Zone: "z0"}
 	c.confirmDelivery(query.ID, robot0, robot2)
 	c.runFor(100 * time.Millisecond)
 	c.expectClearance(query, "clear")
@@ -30,7 +30,7 @@ func (c *testCluster) publishConfirmedClosure() *ClearanceQuery {
 
 func (c *testCluster) expectClearance(query *ClearanceQuery, expected string) {
 	c.t.Helper()
-	expectEqual(c.t, "clearance", expected, describeClearance(c.mustCall(&Request{Clearance: query}).Clearance))
+	expectEqual(c.t, "clearance", expected, describeClearance(c.mustCall(&Request{Operation: query}).Clearance))
 }
 
 func (c *testCluster) restartAll(outage time.Duration) {
@@ -45,7 +45,7 @@ func (c *testCluster) restartAll(outage time.Duration) {
 
 func TestAcceptedPublishSurvivesTheLossOfTheLeader(t *testing.T) {
 	c := newTestCluster(t, Limits{})
-	request := &Request{Publish: newPublish("class=robot", func(p *Publish) { p.IdempotencyKey = "key" })}
+	request := &Request{Operation: newPublish("class=robot", func(p *Publish) { p.IdempotencyKey = "key" })}
 	accepted := c.mustCall(request).Status
 	c.waitForLeader().cutPower()
 	replayed := c.mustCall(request).Status
@@ -60,12 +60,12 @@ func TestAcceptedPublishSurvivesTheLossOfTheLeader(t *testing.T) {
 func TestIsolatedLeaderNeverAnswersClear(t *testing.T) {
 	c := newTestCluster(t, Limits{})
 	query := c.publishConfirmedClosure()
-	watch := c.callLeader(&Request{Clearance: &ClearanceQuery{ID: query.ID, Zone: "z0", Watch: true}})
-	events := c.callLeader(&Request{Events: &EventsQuery{ID: query.ID}})
+	watch := c.callLeader(&Request{Operation: &ClearanceQuery{ID: query.ID, Zone: "z0", Watch: true}})
+	events := c.callLeader(&Request{Operation: &EventsQuery{ID: query.ID}})
 	isolated := c.waitForLeader()
 	isolated.isIsolated = true
-	read, write := isolated.submitRequest(&Request{Clearance: query}), isolated.submitRequest(&Request{Publish: newClosure("z1")})
-	c.mustCall(&Request{SetPositions: &SetPositions{Positions: map[string][]string{"s00-robot-1": {"z0"}}}})
+	read, write := isolated.submitRequest(&Request{Operation: query}), isolated.submitRequest(&Request{Operation: newClosure("z1")})
+	c.mustCall(&Request{Operation: &SetPositions{Positions: map[string][]string{"s00-robot-1": {"z0"}}}})
 	c.runFor(5 * time.Second)
 	for _, log := range []*responseLog{read, write, watch, events} {
 		expectError(t, log.getLast().Err, NotLeader, "")
@@ -76,9 +76,9 @@ func TestIsolatedLeaderNeverAnswersClear(t *testing.T) {
 
 func TestWatchesFollowTheMessageUntilItIsPurged(t *testing.T) {
 	c := newTestCluster(t, Limits{History: time.Second})
-	id := c.mustCall(&Request{Publish: newClosure("z0")}).Status.ID
-	events, outcomes := c.callLeader(&Request{Events: &EventsQuery{ID: id}}), c.callLeader(&Request{Status: &StatusQuery{ID: id, Watch: true, OutcomeOnly: true}})
-	cancelled := c.callLeader(&Request{Status: &StatusQuery{ID: id, Watch: true}})
+	id := c.mustCall(&Request{Operation: newClosure("z0")}).Status.ID
+	events, outcomes := c.callLeader(&Request{Operation: &EventsQuery{ID: id}}), c.callLeader(&Request{Operation: &StatusQuery{ID: id, Watch: true, OutcomeOnly: true}})
+	cancelled := c.callLeader(&Request{Operation: &StatusQuery{ID: id, Watch: true}})
 	cancelled.cancel()
 	for _, robot := range []memberset.Index{robot0, robot2} {
 		c.confirmDelivery(id, robot)
@@ -94,7 +94,7 @@ func TestWatchesFollowTheMessageUntilItIsPurged(t *testing.T) {
 
 func TestWatchCountIsBounded(t *testing.T) {
 	c := newTestCluster(t, Limits{MaxWatchCount: 1})
-	request := &Request{Events: &EventsQuery{ID: c.mustCall(&Request{Publish: newClosure("z0")}).Status.ID}}
+	request := &Request{Operation: &EventsQuery{ID: c.mustCall(&Request{Operation: newClosure("z0")}).Status.ID}}
 	first := c.callLeader(request)
 	expectError(t, c.callLeader(request).getLast().Err, Overloaded, "")
 	first.cancel()
@@ -106,8 +106,8 @@ func TestClearanceWatchSendsHeartbeatsAndLapsesWithTheTTL(t *testing.T) {
 	query := c.publishConfirmedClosure()
 	query.Watch = true
 	staleAt := c.now.Add(1100 * time.Millisecond)
-	c.mustCall(&Request{SetPositions: &SetPositions{Positions: getInitialPositions(), TTL: new(1100 * time.Millisecond)}})
-	watch := c.callLeader(&Request{Clearance: query})
+	c.mustCall(&Request{Operation: &SetPositions{Positions: getInitialPositions(), TTL: new(1100 * time.Millisecond)}})
+	watch := c.callLeader(&Request{Operation: query})
 	c.runFor(staleAt.Sub(c.now) - 10*time.Millisecond)
 	last := watch.getLast().Clearance
 	if len(watch.responses) != 5 || !last.Clear || !last.IsHeartbeat || last.ValidFor > ClearanceHeartbeatInterval {
@@ -115,7 +115,7 @@ func TestClearanceWatchSendsHeartbeatsAndLapsesWithTheTTL(t *testing.T) {
 	}
 	c.runFor(20 * time.Millisecond)
 	expectEqual(t, "after the TTL", allLapsed, describeClearance(watch.getLast().Clearance))
-	c.mustCall(&Request{SetPositions: &SetPositions{Positions: getInitialPositions()}})
+	c.mustCall(&Request{Operation: &SetPositions{Positions: getInitialPositions()}})
 	c.runFor(10 * time.Millisecond)
 	expectEqual(t, "after a new report", "clear", describeClearance(watch.getLast().Clearance))
 }
@@ -136,7 +136,7 @@ func TestLedgerTimeIgnoresWallClocksAcrossALeaderChange(t *testing.T) {
 		expectEqual(t, "expired early", false, c.waitForLeader().replica.state.entries[0].progress.isExpired())
 		c.expectClearance(query, "expired")
 		c.runFor(100 * time.Millisecond)
-		expectEqual(t, "expired in time", true, c.mustCall(&Request{Status: &StatusQuery{ID: query.ID}}).Status.Expired)
+		expectEqual(t, "expired in time", true, c.mustCall(&Request{Operation: &StatusQuery{ID: query.ID}}).Status.Expired)
 	}
 }
 
@@ -145,13 +145,13 @@ func TestColdStartBeginsAnEpochAndRetentionIgnoresTheOutage(t *testing.T) {
 	query := c.publishConfirmedClosure()
 	c.restartAll(time.Minute)
 	c.expectClearance(query, "clear")
-	next := c.mustCall(&Request{Publish: newPublish("class=robot")}).Status.ID.Serial
+	next := c.mustCall(&Request{Operation: newPublish("class=robot")}).Status.ID.Serial
 	if next.Epoch <= query.ID.Serial.Epoch || next.Sequence != 2 || c.waitForLeader().replica.Feed("s00").Base.Epoch != next.Epoch {
 		t.Fatalf("serial %v does not continue %v in a new epoch", next, query.ID.Serial)
 	}
 	c.confirmDelivery(query.ID, robot1)
 	c.runFor(100 * time.Millisecond)
-	expectEqual(t, "targets", Counts{Total: 4, Delivered: 3, Pending: 1}, c.mustCall(&Request{Status: &StatusQuery{ID: query.ID}}).Status.Targets)
+	expectEqual(t, "targets", Counts{Total: 4, Delivered: 3, Pending: 1}, c.mustCall(&Request{Operation: &StatusQuery{ID: query.ID}}).Status.Targets)
 	c.runFor(time.Minute - witnessTimeout)
 	c.expectClearance(query, "expired")
 }
@@ -161,8 +161,8 @@ func TestColdStartEndsTheTTLAndImmobilizationsWhateverTheWallClock(t *testing.T)
 	for _, skew := range []time.Duration{-time.Hour, -outage, 0, time.Hour} {
 		c := newTestCluster(t, Limits{})
 		query := c.publishConfirmedClosure()
-		c.mustCall(&Request{SetPositions: &SetPositions{Positions: map[string][]string{"s00-robot-1": {"z0"}}, TTL: new(30 * time.Second)}})
-		c.mustCall(&Request{Immobilize: &Immobilize{Name: "s00-robot-1", Reason: "wheels off", Duration: 30 * time.Second}})
+		c.mustCall(&Request{Operation: &SetPositions{Positions: map[string][]string{"s00-robot-1": {"z0"}}, TTL: new(30 * time.Second)}})
+		c.mustCall(&Request{Operation: &Immobilize{Name: "s00-robot-1", Reason: "wheels off", Duration: 30 * time.Second}})
 		c.expectClearance(query, "clear")
 		for _, node := range c.nodes {
 			node.wallOffset = skew
@@ -173,16 +173,16 @@ func TestColdStartEndsTheTTLAndImmobilizationsWhateverTheWallClock(t *testing.T)
 		c.expectClearance(query, allLapsed)
 		positions := getInitialPositions()
 		positions["s00-robot-1"] = []string{"z0"}
-		c.mustCall(&Request{SetPositions: &SetPositions{Positions: positions}})
+		c.mustCall(&Request{Operation: &SetPositions{Positions: positions}})
 		c.expectClearance(query, "robot-1:pending")
-		c.mustCall(&Request{SetPositions: &SetPositions{Positions: map[string][]string{"s00-robot-1": {"z1"}}, SourceSequence: new(uint64(1))}})
+		c.mustCall(&Request{Operation: &SetPositions{Positions: map[string][]string{"s00-robot-1": {"z1"}}, SourceSequence: new(uint64(1))}})
 		c.expectClearance(query, "clear")
 	}
 }
 
 func TestIdleLedgerBarelyGrowsItsLog(t *testing.T) {
 	c := newTestCluster(t, Limits{})
-	c.mustCall(&Request{Publish: newPublish("class=robot", func(p *Publish) { p.Retention = time.Hour })})
+	c.mustCall(&Request{Operation: newPublish("class=robot", func(p *Publish) { p.Retention = time.Hour })})
 	lead := c.waitForLeader().replica.leadership
 	before := lead.lastProposal
 	c.runFor(100 * time.Second)
@@ -197,7 +197,7 @@ func TestEmptyReplicaCatchesUpFromASnapshot(t *testing.T) {
 	payload := bytes.Repeat([]byte{1}, MaxInlinePayload)
 	digest := message.ComputeDigest(payload)
 	for range 800 {
-		c.mustCall(&Request{Publish: newPublish("class=robot", func(p *Publish) { p.Payload, p.Size, p.Digest = payload, MaxInlinePayload, digest })})
+		c.mustCall(&Request{Operation: newPublish("class=robot", func(p *Publish) { p.Payload, p.Size, p.Digest = payload, MaxInlinePayload, digest })})
 	}
 	c.runFor(15 * time.Second)
 	wiped.startReplica()
@@ -210,13 +210,13 @@ func TestGatewayIsReplaced(t *testing.T) {
 	c := newTestCluster(t, Limits{})
 	c.nodes[0].cutPower()
 	c.runFor(3 * time.Second)
-	expectError(t, c.callLeader(&Request{Remove: &Remove{Name: "s00-gateway-1"}}).getLast().Err, Conflict, "name")
-	enrolled := c.mustCall(&Request{Enroll: &Enroll{Name: "spare", Class: "gateway", Role: identity.Gateway, Address: netip.MustParseAddrPort("127.0.0.1:1")}})
+	expectError(t, c.callLeader(&Request{Operation: &Remove{Name: "s00-gateway-1"}}).getLast().Err, Conflict, "name")
+	enrolled := c.mustCall(&Request{Operation: &Enroll{Name: "spare", Class: "gateway", Role: identity.Gateway, Address: netip.MustParseAddrPort("127.0.0.1:1")}})
 	expectEqual(t, "index", robot3+1, enrolled.Member.Index)
 	c.addNode("spare")
 	voters := []string{"s00-gateway-1", "s00-gateway-2", "spare"}
-	c.mustCall(&Request{SetVoters: &SetVoters{Names: voters}})
-	c.mustCall(&Request{Remove: &Remove{Name: "s00-gateway-0"}})
+	c.mustCall(&Request{Operation: &SetVoters{Names: voters}})
+	c.mustCall(&Request{Operation: &Remove{Name: "s00-gateway-0"}})
 	c.runFor(10 * time.Second)
 	expectEqual(t, "voters", voters, slices.Sorted(slices.Values(c.waitForLeader().replica.Voters())))
 	c.nodes[1].cutPower()
@@ -230,10 +230,10 @@ func TestForcedRecoveryContinuesOnTheSurvivor(t *testing.T) {
 	c.nodes[0].cutPower()
 	c.nodes[1].cutPower()
 	c.runFor(5 * time.Second)
-	recovery := c.nodes[2].submitRequest(&Request{Recover: &Recover{}})
+	recovery := c.nodes[2].submitRequest(&Request{Operation: &Recover{}})
 	c.waitUntil("recovery ends", func() bool { return len(recovery.responses) > 0 })
 	expectEqual(t, "error", nil, recovery.getLast().Err)
-	health := c.mustCall(&Request{Health: &HealthQuery{}}).Health
+	health := c.mustCall(&Request{Operation: &HealthQuery{}}).Health
 	if health.Epoch <= query.ID.Serial.Epoch || len(health.Voters) != 1 || health.UnknownPositionCount != 4 || health.MessageCount != 1 {
 		t.Fatalf("health after recovery is %+v", health)
 	}
@@ -249,7 +249,7 @@ func TestGossipedRosterIsCommittedByWhicheverReplicaLeads(t *testing.T) {
 	}
 	c.waitForLeader()
 	c.runFor(100 * time.Millisecond)
-	c.mustCall(&Request{Publish: newPublish("name=s01-robot-4")})
+	c.mustCall(&Request{Operation: newPublish("name=s01-robot-4")})
 }
 
 func TestPresenceAgesOut(t *testing.T) {
@@ -257,7 +257,7 @@ func TestPresenceAgesOut(t *testing.T) {
 	c.waitForLeader().cutPower()
 	leader := c.waitForLeader()
 	leader.replica.ObservePresence(leader.getTime(), Presence{Relay: leader.name, Connected: memberset.Of(robot0, 999), StorageFailed: memberset.Of(robot0)})
-	request := &Request{Members: &MembersQuery{Indexes: memberset.Of(robot0, robot1, robot2), PresenceOnly: true, Limit: 2}}
+	request := &Request{Operation: &MembersQuery{Indexes: memberset.Of(robot0, robot1, robot2), PresenceOnly: true, Limit: 2}}
 	page := c.mustCall(request).Members
 	expectEqual(t, "connections", []Connection{Connected, ConnectionUnknown}, []Connection{page.Members[0].Connection, page.Members[1].Connection})
 	expectEqual(t, "storage and next page", []bool{true, true}, []bool{page.Members[0].StorageFailed, page.Next == robot2})
@@ -269,15 +269,15 @@ func TestPresenceAgesOut(t *testing.T) {
 func TestWatchOfAPendingMessageStartsOnlyWithProofOfLeadership(t *testing.T) {
 	for _, hasProposal := range []bool{false, true} {
 		c := newTestCluster(t, Limits{})
-		id := c.mustCall(&Request{Publish: newClosure("z0")}).Status.ID
-		request := &Request{Events: &EventsQuery{ID: id}}
+		id := c.mustCall(&Request{Operation: newClosure("z0")}).Status.ID
+		request := &Request{Operation: &EventsQuery{ID: id}}
 		c.runFor(time.Second)
 		for _, isIsolated := range []bool{false, true} {
 			leader := c.waitForLeader()
 			leader.isIsolated = isIsolated
 			watch := leader.submitRequest(request)
 			if hasProposal {
-				leader.submitRequest(&Request{Publish: newClosure("z1")})
+				leader.submitRequest(&Request{Operation: newClosure("z1")})
 			}
 			c.waitUntil("the watch has a response", func() bool { return len(watch.responses) > 0 })
 			if first := watch.responses[0]; isIsolated {
@@ -291,7 +291,7 @@ func TestWatchOfAPendingMessageStartsOnlyWithProofOfLeadership(t *testing.T) {
 
 func TestFactsShareACommandWhileAnotherIsInFlight(t *testing.T) {
 	c := newTestCluster(t, Limits{})
-	id := c.mustCall(&Request{Publish: newPublish("site=s00,class=robot")}).Status.ID
+	id := c.mustCall(&Request{Operation: newPublish("site=s00,class=robot")}).Status.ID
 	c.runFor(time.Second)
 	leader := c.waitForLeader()
 	before := leader.replica.leadership.lastProposal
@@ -301,13 +301,13 @@ func TestFactsShareACommandWhileAnotherIsInFlight(t *testing.T) {
 	}
 	c.runFor(time.Second)
 	expectEqual(t, "commands", 2, leader.replica.leadership.lastProposal-before)
-	expectEqual(t, "outcome", OutcomeComplete, c.mustCall(&Request{Status: &StatusQuery{ID: id}}).Status.Outcome)
+	expectEqual(t, "outcome", OutcomeComplete, c.mustCall(&Request{Operation: &StatusQuery{ID: id}}).Status.Outcome)
 }
 
 func TestProgressOfAnOrdinaryMessageIsCoalescedButNotItsOutcome(t *testing.T) {
 	c := newTestCluster(t, Limits{})
-	id := c.mustCall(&Request{Publish: newPublish("site=s00,class=robot")}).Status.ID
-	watch, leader := c.callLeader(&Request{Events: &EventsQuery{ID: id}}), c.waitForLeader()
+	id := c.mustCall(&Request{Operation: newPublish("site=s00,class=robot")}).Status.ID
+	watch, leader := c.callLeader(&Request{Operation: &EventsQuery{ID: id}}), c.waitForLeader()
 	commitReceipt := func(robot memberset.Index) {
 		c.confirmDelivery(id, robot)
 		c.waitUntil("the receipt is applied", func() bool { return !leader.replica.state.entries[0].progress.receipts.getPending().Contains(robot) })

@@ -16,8 +16,8 @@ import (
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
-// Request is one operation on the ledger of one site. Exactly one pointer field
-// is set. Every request may be issued again with the same Nonce. A request about
+// Request is one operation on the ledger of one site.
+// Every request may be issued again with the same Nonce. A request about
 // a message goes to the site of its sender, and one about a member to the member's site.
 type Request struct {
 	// Nonce deduplicates a mutation that is issued again. Zero disables that.
@@ -29,70 +29,15 @@ type Request struct {
 	IssuedAt Time `cbor:"51,keyasint,omitzero"`
 	// ArrivedAt is when that statement reached a gateway. Zero means IssuedAt.
 	ArrivedAt Time `cbor:"43,keyasint,omitzero"`
-
-	// Publish is answered with Status.
-	Publish *Publish `cbor:"3,keyasint,omitempty"`
-	// Expire is answered with Status.
-	Expire *Expire `cbor:"4,keyasint,omitempty"`
-	// Register is answered with Registered.
-	Register *Register `cbor:"5,keyasint,omitempty"`
-	// SetPositions is answered with Time and Lapsed.
-	SetPositions *SetPositions `cbor:"6,keyasint,omitempty"`
-	// Immobilize is answered with Member.
-	Immobilize *Immobilize `cbor:"7,keyasint,omitempty"`
-	// SetLabels is answered with Member.
-	SetLabels *SetLabels `cbor:"8,keyasint,omitempty"`
-	// Enroll is answered with Member.
-	Enroll *Enroll `cbor:"9,keyasint,omitempty"`
-	// Remove is answered with Member.
-	Remove *Remove `cbor:"10,keyasint,omitempty"`
-	// DeclareZones is answered with an empty Response.
-	DeclareZones *DeclareZones `cbor:"11,keyasint,omitempty"`
-	// SetVoters is answered with an empty Response.
-	SetVoters *SetVoters `cbor:"12,keyasint,omitempty"`
-	// AddSite is answered with an empty Response.
-	AddSite *AddSite `cbor:"13,keyasint,omitempty"`
-	// RevokeToken is answered with an empty Response.
-	RevokeToken *roster.RevokedToken `cbor:"14,keyasint,omitempty"`
-	// Recover is answered, through the router, with the Health of the survey that found the survivors.
-	Recover *Recover `cbor:"15,keyasint,omitempty"`
-	// FeedWitness is answered with Time if it has Starts, and otherwise with an empty Response.
-	FeedWitness *FeedWitness `cbor:"24,keyasint,omitempty"`
-	// SetSettings is answered with an empty Response.
-	SetSettings *SetSettings `cbor:"50,keyasint,omitempty"`
-	// CloseZone is answered with ClosureID.
-	CloseZone *CloseZone `cbor:"40,keyasint,omitempty"`
-	// ReleaseZone is answered with an empty Response.
-	ReleaseZone *ReleaseZone `cbor:"41,keyasint,omitempty"`
-
-	// Zones is answered with Zones.
-	Zones *ZonesQuery `cbor:"42,keyasint,omitempty"`
-	// Ping is answered with Time.
-	Ping *Ping `cbor:"26,keyasint,omitempty"`
-	// Resolve is answered with Resolved.
-	Resolve *Resolve `cbor:"16,keyasint,omitempty"`
-	// Status is answered with Status.
-	Status *StatusQuery `cbor:"17,keyasint,omitempty"`
-	// List is answered with List.
-	List *ListQuery `cbor:"18,keyasint,omitempty"`
-	// Peers is answered with Peers.
-	Peers *PeersQuery `cbor:"19,keyasint,omitempty"`
-	// Events is answered with a stream of Events.
-	Events *EventsQuery `cbor:"20,keyasint,omitempty"`
-	// Clearance is answered with Clearance.
-	Clearance *ClearanceQuery `cbor:"21,keyasint,omitempty"`
-	// Members is answered with Members.
-	Members *MembersQuery `cbor:"22,keyasint,omitempty"`
-	// Health is answered with Health.
-	Health *HealthQuery `cbor:"23,keyasint,omitempty"`
-	// Audit is answered with Audit.
-	Audit *AuditQuery `cbor:"25,keyasint,omitempty"`
+	// Operation is encoded under its key in the table operations.
+	Operation Operation `cbor:"-"`
 }
 
 // IfLatestNone is the Publish.IfLatest that requires a subject without a message.
 const IfLatestNone = "none"
 
 // Publish orders one message and freezes its targets.
+// It is answered with Status.
 type Publish struct {
 	Sender message.Sender `cbor:"1,keyasint"`
 	// To selects the targets. Require selects among them; empty means all.
@@ -128,16 +73,19 @@ type Publish struct {
 }
 
 // Resolve evaluates the selectors of a publish on this site's current positions.
+// It is answered with Resolved.
 type Resolve struct {
 	To, Require string
 }
 
 // Expire ends the retention of a message now.
+// It is answered with Status.
 type Expire struct {
 	ID message.ID
 }
 
 // Register starts a new incarnation of a member if Expected is its current one.
+// It is answered with Registered.
 type Register struct {
 	Member       memberset.Index
 	Nonce        uint64
@@ -150,6 +98,7 @@ type Register struct {
 }
 
 // FeedWitness states that a relay had the ledger's feed for Site through Head, in an epoch that may be lost.
+// It is answered with Time if it has Starts, and otherwise with an empty Response.
 type FeedWitness struct {
 	Site  string
 	Epoch message.Epoch
@@ -159,6 +108,7 @@ type FeedWitness struct {
 }
 
 // SetPositions changes the zones of the named members, all or none, and renews the other positions of its source that have not lapsed.
+// It is answered with Time and Lapsed.
 type SetPositions struct {
 	// Positions maps a name to its zones. No zones means an unknown position.
 	Positions map[string][]string
@@ -171,6 +121,7 @@ type SetPositions struct {
 }
 
 // Immobilize states that a robot cannot move, so that it does not block clearance.
+// It is answered with Member.
 type Immobilize struct {
 	Name   string
 	Reason string
@@ -179,6 +130,7 @@ type Immobilize struct {
 }
 
 // SetLabels merges user labels.
+// It is answered with Member.
 type SetLabels struct {
 	Name   string
 	Set    map[string]string
@@ -186,6 +138,7 @@ type SetLabels struct {
 }
 
 // Enroll adds a member. Repeating it with the same name and key returns the same member.
+// It is answered with Member.
 type Enroll struct {
 	Name      string
 	Class     string
@@ -199,6 +152,7 @@ type Enroll struct {
 }
 
 // Remove removes a member for good and refuses its pending messages.
+// It is answered with Member.
 type Remove struct {
 	Name string
 	// IsWithdrawal undoes an enrollment. It also erases the name and the class, so that a robot that
@@ -233,8 +187,12 @@ type AddSite struct {
 	Roster *roster.Roster
 }
 
+// RevokeToken adds an API token to the revoked ones of the site's roster.
+type RevokeToken roster.RevokedToken
+
 // Recover continues a ledger that has lost its quorum for good, under a new epoch.
 // It may lose acknowledged changes. A replica that is not the leader handles it.
+// It is answered, through the router, with the Health of the survey that found the survivors.
 type Recover struct {
 	// Survivors are the gateways that become the voters, beside the one that handles the request.
 	Survivors []string
@@ -335,4 +293,5 @@ type HealthQuery struct {
 }
 
 // Ping asks the leader for an immediate answer, which measures the delay of its replies.
+// It is answered with Time.
 type Ping struct{}

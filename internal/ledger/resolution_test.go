@@ -84,7 +84,7 @@ func TestOutcomeWithAnUnresolvedSite(t *testing.T) {
 
 func TestEmptyRequireIsRejectedIfNoUnresolvedSiteCanMatch(t *testing.T) {
 	request := newPublish("zone=z0", func(p *Publish) { p.Require = "class=crane" })
-	expectError(t, newMultiSiteFixture(t, 2).submitRequest(&Request{Publish: request}).err, Invalid, "require")
+	expectError(t, newMultiSiteFixture(t, 2).submitRequest(&Request{Operation: request}).err, Invalid, "require")
 }
 
 func TestLaterMessagesWaitOnlyInTheUnresolvedSite(t *testing.T) {
@@ -149,14 +149,14 @@ func drawResolutionStep(t *rapid.T, lastSequence uint64) func(*fixture) {
 			f.stampAndApply(&command{Freeze: &freeze{Numbers: []uint64{number, number + 1}, Answer: answer}})
 		}
 	case 2:
-		request.Expire = &Expire{ID: message.ID{Sender: testSender, Serial: message.Serial{Epoch: 7, Sequence: number}}}
+		request.Operation = &Expire{ID: message.ID{Sender: testSender, Serial: message.Serial{Epoch: 7, Sequence: number}}}
 	default:
-		request.Publish = newPublish(rapid.SampledFrom([]string{remoteZone, "class=robot,zone=z0"}).Draw(t, "to"))
-		request.Publish.Retention = time.Duration(rapid.IntRange(1, 60).Draw(t, "minutes")) * time.Minute
-		request.Publish.Require = rapid.SampledFrom([]string{"", "site=s00"}).Draw(t, "require")
-		request.Publish.Threshold = rapid.SampledFrom([]Threshold{{}, {Count: 3}, {PartsPerMillion: 500_000}}).Draw(t, "threshold")
+		request.Operation = newPublish(rapid.SampledFrom([]string{remoteZone, "class=robot,zone=z0"}).Draw(t, "to"))
+		request.AsPublish().Retention = time.Duration(rapid.IntRange(1, 60).Draw(t, "minutes")) * time.Minute
+		request.AsPublish().Require = rapid.SampledFrom([]string{"", "site=s00"}).Draw(t, "require")
+		request.AsPublish().Threshold = rapid.SampledFrom([]Threshold{{}, {Count: 3}, {PartsPerMillion: 500_000}}).Draw(t, "threshold")
 		if rapid.Bool().Draw(t, "has an answer") {
-			request.Publish.Resolved = []SiteTargets{answer}
+			request.AsPublish().Resolved = []SiteTargets{answer}
 		}
 	}
 	return func(f *fixture) { f.submitRequest(request) }

@@ -27,23 +27,23 @@ func drawStep(t *rapid.T, lastSequence uint64) func(*fixture) {
 	case 3:
 		return func(f *fixture) { f.advanceTime(duration) }
 	case 4:
-		request.Publish = newClosure(zone)
+		request.Operation = newClosure(zone)
 	case 5:
-		request.Register = &Register{Member: allRobots[robot], Nonce: request.Nonce, Expected: 1}
+		request.Operation = &Register{Member: allRobots[robot], Nonce: request.Nonce, Expected: 1}
 	case 6:
-		request.SetPositions = &SetPositions{Positions: map[string][]string{name: {zone}}, TTL: &duration}
+		request.Operation = &SetPositions{Positions: map[string][]string{name: {zone}}, TTL: &duration}
 	case 7:
-		request.Immobilize = &Immobilize{Name: name, Reason: "test", Duration: duration}
+		request.Operation = &Immobilize{Name: name, Reason: "test", Duration: duration}
 	case 8:
-		request.Remove = &Remove{Name: name}
+		request.Operation = &Remove{Name: name}
 	case 9:
-		request.Expire = &Expire{ID: message.ID{Sender: testSender, Serial: message.Serial{Epoch: 7, Sequence: lastSequence}}}
+		request.Operation = &Expire{ID: message.ID{Sender: testSender, Serial: message.Serial{Epoch: 7, Sequence: lastSequence}}}
 	case 13, 14, 15, 16, 17:
 		return drawResolutionStep(t, lastSequence)
 	case 12:
 		return func(f *fixture) { f.stampAndApply(&command{Upgrade: f.payloads.combineAnnouncements()}) }
 	default:
-		request.Publish = newPublish("class=robot", func(p *Publish) { p.Retention = duration })
+		request.Operation = newPublish("class=robot", func(p *Publish) { p.Retention = duration })
 	}
 	return func(f *fixture) { f.submitRequest(request) }
 }
@@ -107,7 +107,7 @@ func TestRestoreSharesUnchangedMessagesWithTheReplacedState(t *testing.T) {
 	for range 2 {
 		changed, _ = leader.mustPublish(newPublish("class=robot")), follower.mustPublish(newPublish("class=robot"))
 	}
-	leader.mustSubmit(&Request{Expire: &Expire{ID: changed}})
+	leader.mustSubmit(&Request{Operation: &Expire{ID: changed}})
 	follower.stampAndApply(&command{})
 	decoded, err := restoreState(bytes.NewReader(serializeView(t, leader.captureSnapshot())), "s00", &follower.payloads, follower.captureEntries())
 	if err != nil {

@@ -12,14 +12,16 @@ import (
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
-func (c *testCluster) getHealth() *Health { return c.mustCall(&Request{Health: &HealthQuery{}}).Health }
+func (c *testCluster) getHealth() *Health {
+	return c.mustCall(&Request{Operation: &HealthQuery{}}).Health
+}
 
 func TestUpgradeWaitsForEveryVoterAndCombinesTheirSettings(t *testing.T) {
 	c := startTestCluster(t, Limits{}, roster.Settings{})
-	c.mustCall(&Request{Enroll: &Enroll{Name: "s00-agv", Class: "agv", Zones: []string{"empty"}}})
-	c.mustCall(&Request{SetPositions: &SetPositions{TTL: new(time.Duration(0))}})
-	query := &ClearanceQuery{ID: c.mustCall(&Request{Publish: newClosure("empty")}).Status.ID, Zone: "empty"}
-	change := &Request{Caller: "admin", SetSettings: &SetSettings{Settings: roster.Settings{RobotClasses: []string{"robot"}}}}
+	c.mustCall(&Request{Operation: &Enroll{Name: "s00-agv", Class: "agv", Zones: []string{"empty"}}})
+	c.mustCall(&Request{Operation: &SetPositions{TTL: new(time.Duration(0))}})
+	query := &ClearanceQuery{ID: c.mustCall(&Request{Operation: newClosure("empty")}).Status.ID, Zone: "empty"}
+	change := &Request{Caller: "admin", Operation: &SetSettings{Settings: roster.Settings{RobotClasses: []string{"robot"}}}}
 	for index, limits := range []Limits{{RobotClasses: []string{"agv"}}, {History: time.Hour}, {}} {
 		expectError(t, c.callLeader(change).getLast().Err, Conflict, "")
 		c.nodes[index].cutPower()
@@ -37,7 +39,7 @@ func TestUpgradeWaitsForEveryVoterAndCombinesTheirSettings(t *testing.T) {
 		c.runFor(time.Second)
 	}
 
-	change.SetSettings.IfRosterVersion = c.getHealth().RosterVersion
+	change.Operation.(*SetSettings).IfRosterVersion = c.getHealth().RosterVersion
 	c.mustCall(change)
 	expectError(t, c.callLeader(change).getLast().Err, Conflict, "roster_version")
 	c.expectClearance(query, "clear")
@@ -53,16 +55,16 @@ func TestEarlierReleaseTakesNoPartInAnUpgradedLedger(t *testing.T) {
 	c.waitForLeader()
 	downgraded.isEarlierRelease = true
 	downgraded.startReplica()
-	c.mustCall(&Request{Publish: newClosure("z0")})
+	c.mustCall(&Request{Operation: newClosure("z0")})
 	c.runFor(5 * time.Second)
 	expectEqual(t, "messages on the downgraded voter", 0, downgraded.replica.state.LastNumber)
-	c.mustCall(&Request{Publish: newClosure("z1")})
+	c.mustCall(&Request{Operation: newClosure("z1")})
 }
 
 func TestPositionsFromBeforeTheUpgradeLapse(t *testing.T) {
 	for ttl, statedTTL := range map[time.Duration]*time.Duration{DefaultPositionTTL: nil, time.Second: new(time.Second)} {
 		f, query := newClearFixture(t)
-		f.mustSubmit(&Request{SetPositions: &SetPositions{TTL: statedTTL}})
+		f.mustSubmit(&Request{Operation: &SetPositions{TTL: statedTTL}})
 		f.stampAndApply(&command{Upgrade: &roster.Settings{RobotClasses: []string{"robot"}}})
 		for range 2 {
 			f.elapsed += ttl - 1
@@ -77,12 +79,12 @@ func TestPositionsFromBeforeTheUpgradeLapse(t *testing.T) {
 // newGoldenFixture returns the state in testdata/settings.snapshot, which later versions must read.
 func newGoldenFixture(t *testing.T) *fixture {
 	f, _ := newUpgradedFixture(t)
-	f.mustSubmit(&Request{Caller: "other", SetPositions: &SetPositions{
+	f.mustSubmit(&Request{Caller: "other", Operation: &SetPositions{
 		Positions: map[string][]string{"s00-robot-1": {"z0"}}, SourceSequence: new(uint64(5)), TTL: new(time.Minute),
 	}})
-	f.mustSubmit(&Request{Remove: &Remove{Name: "s00-robot-3", IsOffSite: true}})
+	f.mustSubmit(&Request{Operation: &Remove{Name: "s00-robot-3", IsOffSite: true}})
 	for _, start := range []receipt.Start{{Member: robot0, Incarnation: 1}, {Member: robot2, Incarnation: 1}} {
-		f.mustSubmit(&Request{Register: &Register{Member: start.Member, Nonce: 2, Expected: 1, FollowsRecentStart: true}})
+		f.mustSubmit(&Request{Operation: &Register{Member: start.Member, Nonce: 2, Expected: 1, FollowsRecentStart: true}})
 		f.members.states[start.Member].UnprovenUntil = f.computeDeadline(2 * time.Second) // The file has this deadline.
 		f.stampAndApply(&command{Duplicate: &duplicateChange{Start: start, RegisteredAt: f.Stamp.Upper, Evidence: &duplicate{Original: 1, LatestCopy: 2}}})
 	}

@@ -7,69 +7,24 @@ import (
 	"unicode/utf8"
 
 	"github.com/kernwick/kernwick/internal/model/message"
-	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/model/zonestate"
 )
 
 // maxCallerLength bounds Request.Caller, in bytes.
 const maxCallerLength = 255
 
-// prepareMutation checks what does not depend on the state, and returns the request to propose.
-// The state machine relies on these checks.
-func prepareMutation(request *Request, siteName string, limits *Limits) (*Request, *Error) {
-	prepared, err := *request, checkText("token", request.Caller, maxCallerLength)
-	if request.Publish != nil {
-		prepared.Publish = request.Publish.withDefaults()
-		return &prepared, cmp.Or(err, prepared.Publish.validateFields(siteName, limits))
+// prepareRequest returns a query unchanged. It validates a mutation, and returns a copy with the defaults filled in.
+func prepareRequest(request *Request, siteName string, limits *Limits) (*Request, *Error) {
+	change, isMutation := request.Operation.(mutation)
+	if !isMutation {
+		return request, nil
 	}
-	return &prepared, cmp.Or(err, validateMembershipChange(request))
-}
-
-func validateMembershipChange(request *Request) *Error {
-	switch {
-	case request.SetPositions != nil:
-		if ttl := request.SetPositions.TTL; ttl != nil && (*ttl < 0 || *ttl > MaxPositionTTL) {
-			return errorf(Invalid, "ttl", "ttl %s must be between 0 and %s", *ttl, MaxPositionTTL)
-		}
-		return checkText("source", request.SetPositions.Source, maxCallerLength)
-	case request.CloseZone != nil:
-		return request.CloseZone.validateFields()
-	case request.ReleaseZone != nil:
-		return request.ReleaseZone.Payload.validateFields()
-	case request.Immobilize != nil:
-		return request.Immobilize.validateFields()
-	case request.Enroll != nil:
-		return newError(Invalid, "member", new(request.Enroll.toMember()).Validate())
-	case request.DeclareZones != nil:
-		return newError(Invalid, "zones", roster.ValidateZones(request.DeclareZones.Zones))
-	case request.SetSettings != nil:
-		return newError(Invalid, "settings", request.SetSettings.Settings.Validate())
-	case request.AddSite != nil:
-		return request.AddSite.validateFields()
-	case request.RevokeToken != nil:
-		if request.RevokeToken.ID == "" || request.RevokeToken.NotAfter < 0 {
-			return errorf(Invalid, "id", "token id %q must not be empty, nor its expiry %d negative", request.RevokeToken.ID, request.RevokeToken.NotAfter)
-		}
-		return checkText("id", request.RevokeToken.ID, roster.MaxTokenIDLength)
+	if publish := request.AsPublish(); publish != nil {
+		change = publish.withDefaults()
 	}
-	return nil
-}
-
-func (i *Immobilize) validateFields() *Error {
-	if i.Duration < 0 || i.Duration > MaxImmobilization {
-		return errorf(Invalid, "duration", "duration %s must be between 0 and %s", i.Duration, MaxImmobilization)
-	}
-	if i.Duration > 0 && strings.TrimSpace(i.Reason) == "" {
-		return errorf(Invalid, "reason", "reason is required to immobilize %q", i.Name)
-	}
-	return checkText("reason", i.Reason, MaxReasonLength)
-}
-
-func (a *AddSite) validateFields() *Error {
-	if a.Roster == nil {
-		return errorf(Invalid, "roster", "roster is required to add a site")
-	}
-	return cmp.Or(newError(Invalid, "roster", a.Roster.Validate()), checkRosterSize(a.Roster))
+	prepared := *request
+	prepared.Operation = change
+	return &prepared, cmp.Or(checkText("token", request.Caller, maxCallerLength), change.validate(siteName, limits))
 }
 
 // withDefaults returns a copy in which equal parameters have equal values.
@@ -89,7 +44,7 @@ func (p *Publish) withDefaults() *Publish {
 	return &complete
 }
 
-func (p *Publish) validateFields(siteName string, limits *Limits) *Error {
+func (p *Publish) validate(siteName string, limits *Limits) *Error {
 	return cmp.Or(
 		p.checkSender(siteName), p.checkPayload(limits), p.checkOptions(limits), p.checkIfLatestSyntax(), p.checkAttributes(),
 		checkText("Content-Type", p.ContentType, message.MaxContentTypeLength),

@@ -106,7 +106,7 @@ func (r *Replica) finishVoterChange(now monotonic.Time) {
 		return
 	}
 	names := listVoterNames(r.desiredVoters)
-	err := r.proposeVoterChange(now, &command{Request: &Request{SetVoters: &SetVoters{Names: names}}}, func(_ monotonic.Time, outcome result) {
+	err := r.proposeVoterChange(now, &command{Request: &Request{Operation: &SetVoters{Names: names}}}, func(_ monotonic.Time, outcome result) {
 		if outcome.err != nil && outcome.err.Code != NotLeader {
 			r.config.Logger.Error("cannot finish the change of voters", "voters", names, "error", outcome.err)
 		}

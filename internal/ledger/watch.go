@@ -53,8 +53,8 @@ func (r *Replica) watchMessage(request *Request, c *call) {
 		return
 	}
 	watch := &messageWatch{call: c}
-	if request.Events != nil {
-		watch.report = newEventReporter(e, request.Events.SkipApplied)
+	if events, isEvents := request.Operation.(*EventsQuery); isEvents {
+		watch.report = newEventReporter(e, events.SkipApplied)
 	} else {
 		watch.report = newStatusReporter(r.state, e, query.OutcomeOnly)
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/zonestate"
 )
 
-func (c *CloseZone) validateFields() *Error {
+func (c *CloseZone) validate(string, *Limits) *Error {
 	if strings.EqualFold(c.Holder, RecoveryHolder) {
 		return errorf(Invalid, "holder", "holder %q is reserved", c.Holder)
 	}
@@ -59,8 +59,7 @@ func (c *zoneClosure) checkOwner(caller string, isAdministrator bool) *Error {
 	return errorf(Conflict, "holder", "the closure of holder %q belongs to token %q; only that token or an administrator can change it", c.Holder, c.Caller)
 }
 
-func (s *state) closeZone(envelope *Request, limit capacity) *Error {
-	request := envelope.CloseZone
+func (s *state) closeZone(envelope *Request, request *CloseZone, limit capacity) *Error {
 	addedBytes := len(request.Payload.Data)
 	if replaced := s.zones.findClosure(request.Zone, request.Holder); replaced != nil {
 		if err := replaced.checkOwner(envelope.Caller, request.IsAdministrator); err != nil {
@@ -107,8 +106,7 @@ func (s *state) startClosedPeriod(z *zone) {
 	z.Period, z.FirstSequence, z.closedAt = s.zones.LastPeriod, s.getNextStateSequence(), s.appliedAt
 }
 
-func (s *state) releaseZone(envelope *Request, limit capacity) *Error {
-	request := envelope.ReleaseZone
+func (s *state) releaseZone(envelope *Request, request *ReleaseZone, limit capacity) *Error {
 	z, closure := s.zones.findZone(request.Zone), s.zones.findClosure(request.Zone, request.Holder)
 	if closure == nil {
 		return cmp.Or(s.checkZoneDeclared(request.Zone), errorf(PreconditionFailed, "closure_id", "holder %q has no closure of zone %s", request.Holder, request.Zone))

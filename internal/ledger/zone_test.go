@@ -38,11 +38,11 @@ func newZoneCluster(t *testing.T, robot roster.ClassSettings) *testCluster {
 
 func (c *testCluster) closeZone(holder, payload string) (closureID string) {
 	c.t.Helper()
-	return c.mustCall(&Request{Caller: "door", CloseZone: &CloseZone{Zone: "z0", Holder: holder, Payload: ZonePayload{Data: []byte(payload)}}}).ClosureID
+	return c.mustCall(&Request{Caller: "door", Operation: &CloseZone{Zone: "z0", Holder: holder, Payload: ZonePayload{Data: []byte(payload)}}}).ClosureID
 }
 
 func newRelease(holder, closureID, payload string) *Request {
-	return &Request{Caller: "door", ReleaseZone: &ReleaseZone{Zone: "z0", Holder: holder, ClosureID: closureID, Payload: ZonePayload{Data: []byte(payload)}}}
+	return &Request{Caller: "door", Operation: &ReleaseZone{Zone: "z0", Holder: holder, ClosureID: closureID, Payload: ZonePayload{Data: []byte(payload)}}}
 }
 
 // listRetained returns the unexpired messages of sender that target member, oldest first.
@@ -82,7 +82,7 @@ func (c *testCluster) confirmLatestMessage(sender message.Sender, incarnation re
 }
 
 func (c *testCluster) restartRobot(member memberset.Index) {
-	c.mustCall(&Request{Register: &Register{Member: member, Nonce: 2, Expected: 1}})
+	c.mustCall(&Request{Operation: &Register{Member: member, Nonce: 2, Expected: 1}})
 }
 
 const closedState, openState = `{"max_staleness_ms":2000,"closed":["z0"]}`, `{"max_staleness_ms":2000,"closed":[]}`
@@ -105,7 +105,7 @@ func TestZoneStaysClosedUntilItsLastHolderReleasesIt(t *testing.T) {
 	c.confirmLatestMessage(stateSender, 1, robot0)
 	c.closeZone("first", "")
 	c.expectClearance(zoneQuery, "robot-0:pending robot-2:pending")
-	expectError(t, c.callLeader(&Request{Clearance: &ClearanceQuery{Zone: "unknown"}}).getLast().Err, Invalid, "zone")
+	expectError(t, c.callLeader(&Request{Operation: &ClearanceQuery{Zone: "unknown"}}).getLast().Err, Invalid, "zone")
 }
 
 func TestOnlyItsTokenOrAnAdministratorChangesAClosure(t *testing.T) {
@@ -113,16 +113,16 @@ func TestOnlyItsTokenOrAnAdministratorChangesAClosure(t *testing.T) {
 	release := newRelease("door", c.closeZone("door", ""), "")
 	release.Caller = "other"
 	expectError(t, c.callLeader(release).getLast().Err, Conflict, "holder")
-	expectError(t, c.callLeader(&Request{Caller: "other", CloseZone: &CloseZone{Zone: "z0", Holder: "door"}}).getLast().Err, Conflict, "holder")
-	expectError(t, c.callLeader(&Request{Expire: &Expire{ID: c.findLatestMessage(stateSender, robot0).getID()}}).getLast().Err, Conflict, "id")
-	expectError(t, c.callLeader(&Request{Publish: newPublish("site=s00", func(p *Publish) { p.Sender = stateSender })}).getLast().Err, Invalid, "sender")
-	release.ReleaseZone.IsAdministrator = true
+	expectError(t, c.callLeader(&Request{Caller: "other", Operation: &CloseZone{Zone: "z0", Holder: "door"}}).getLast().Err, Conflict, "holder")
+	expectError(t, c.callLeader(&Request{Operation: &Expire{ID: c.findLatestMessage(stateSender, robot0).getID()}}).getLast().Err, Conflict, "id")
+	expectError(t, c.callLeader(&Request{Operation: newPublish("site=s00", func(p *Publish) { p.Sender = stateSender })}).getLast().Err, Invalid, "sender")
+	release.Operation.(*ReleaseZone).IsAdministrator = true
 	c.mustCall(release)
 }
 
 func TestDelayedCopyOfACloseChangesNothing(t *testing.T) {
 	c := newZoneCluster(t, stateReader)
-	request := &Request{Nonce: 7, Caller: "door", CloseZone: &CloseZone{Zone: "z0", Holder: "door"}}
+	request := &Request{Nonce: 7, Caller: "door", Operation: &CloseZone{Zone: "z0", Holder: "door"}}
 	id := c.mustCall(request).ClosureID
 	c.mustCall(newRelease("door", id, ""))
 	expectEqual(t, "ID of the copy", id, c.mustCall(request).ClosureID)
@@ -141,7 +141,7 @@ func TestRestartedAndEnrolledRobotsGetTheStateAgain(t *testing.T) {
 	c.expectClearance(zoneQuery, "robot-0:restarted")
 	c.confirmLatestMessage(stateSender, 2, robot0)
 	c.expectClearance(zoneQuery, "clear")
-	enrolled := c.mustCall(&Request{Enroll: &Enroll{Name: "new", Class: "robot", PublicKey: identity.PublicKey{1}, Zones: []string{"z1"}}}).Member
+	enrolled := c.mustCall(&Request{Operation: &Enroll{Name: "new", Class: "robot", PublicKey: identity.PublicKey{1}, Zones: []string{"z1"}}}).Member
 	c.runFor(2 * zoneBroadcastInterval)
 	c.expectLatestMessage(stateSender, enrolled.Index, closedState)
 }
@@ -206,7 +206,7 @@ func TestRobotWithoutZoneStateNeedsThePayload(t *testing.T) {
 // measureTimeUntilClear returns the time from now until a watch reports z0 as clear.
 func (c *testCluster) measureTimeUntilClear() (time.Duration, *Clearance) {
 	start := c.now
-	log := c.callLeader(&Request{Clearance: &ClearanceQuery{Zone: "z0", Watch: true}})
+	log := c.callLeader(&Request{Operation: &ClearanceQuery{Zone: "z0", Watch: true}})
 	c.waitUntil("the zone is clear", func() bool { return log.getLast().Clearance.Clear })
 	return c.now.Sub(start), log.getLast().Clearance
 }
@@ -234,7 +234,7 @@ func TestStopGuaranteeCountsFromTheCommit(t *testing.T) {
 func TestChangedStopGuaranteeNeverAppliesEarly(t *testing.T) {
 	c := newZoneCluster(t, newGuaranteedClass(10*time.Second))
 	declare := func(class roster.ClassSettings) {
-		c.mustCall(&Request{SetSettings: &SetSettings{Settings: newZoneSettings(class)}})
+		c.mustCall(&Request{Operation: &SetSettings{Settings: newZoneSettings(class)}})
 	}
 	expectClearAfter := func(minimum time.Duration) {
 		t.Helper()
@@ -265,12 +265,12 @@ func TestStopGuaranteeCoversARobotThatHasJustRestarted(t *testing.T) {
 	c.restartRobot(robot0)
 	c.confirmLatestMessage(stateSender, 2, robot0)
 	c.expectClearance(&ClearanceQuery{Zone: "z0", Watch: true}, "clear")
-	expectEqual(t, "cause", CauseRestarted, c.mustCall(&Request{Clearance: zoneQuery}).Clearance.Stopped[0].Cause)
+	expectEqual(t, "cause", CauseRestarted, c.mustCall(&Request{Operation: zoneQuery}).Clearance.Stopped[0].Cause)
 }
 
 func TestRemovedRobotIsStillSentTheState(t *testing.T) {
 	c := newZoneCluster(t, stateReader)
-	c.mustCall(&Request{Remove: &Remove{Name: "s00-robot-1"}})
+	c.mustCall(&Request{Operation: &Remove{Name: "s00-robot-1"}})
 	c.closeZone("door", "")
 	c.runFor(2 * zoneBroadcastInterval)
 	c.expectLatestMessage(stateSender, robot1, closedState)
@@ -286,11 +286,11 @@ func TestLostHistoryClosesEveryZone(t *testing.T) {
 	c.mergeFact(newFact(lost, receipt.Delivered, 1, robot0))
 	c.runFor(2 * zoneBroadcastInterval)
 	c.expectLatestMessage(stateSender, robot1, `{"max_staleness_ms":2000,"closed":["empty","z0","z1"]}`)
-	zones := c.mustCall(&Request{Zones: &ZonesQuery{}}).Zones.Zones
+	zones := c.mustCall(&Request{Operation: &ZonesQuery{}}).Zones.Zones
 	release := newRelease(RecoveryHolder, zones[0].Holders[0].ClosureID, "")
 	release.Caller = ""
 	expectError(t, c.callLeader(release).getLast().Err, Conflict, "holder")
-	release.ReleaseZone.IsAdministrator = true
+	release.Operation.(*ReleaseZone).IsAdministrator = true
 	c.mustCall(release)
 	c.expectClearance(zoneQuery, "open")
 }
@@ -311,7 +311,7 @@ func TestClearPeriodsAreAuditedWithoutAWatch(t *testing.T) {
 	c := newZoneCluster(t, stateReader)
 	id := c.closeZone("door", "")
 	c.confirmLatestMessage(stateSender, 1, robot0, robot2)
-	c.mustCall(&Request{SetPositions: &SetPositions{Positions: map[string][]string{"s00-robot-1": {"z0"}}}})
+	c.mustCall(&Request{Operation: &SetPositions{Positions: map[string][]string{"s00-robot-1": {"z0"}}}})
 	c.runFor(time.Second)
 	c.confirmLatestMessage(stateSender, 1, robot1)
 	c.mustCall(newRelease("door", id, ""))
@@ -353,7 +353,7 @@ func TestRobotThatRefusedThePayloadBlocksFromAnywhere(t *testing.T) {
 	c := newZoneCluster(t, roster.ClassSettings{})
 	c.closeZone("door", "closed")
 	c.confirmLatestMessage(payloadSender, 1, robot0, robot2)
-	watch := c.callLeader(&Request{Clearance: &ClearanceQuery{Zone: "z0", Watch: true}})
+	watch := c.callLeader(&Request{Operation: &ClearanceQuery{Zone: "z0", Watch: true}})
 	expectEqual(t, "before the refusal", "clear", describeClearance(watch.getLast().Clearance))
 	c.mergeFact(newFact(c.findLatestMessage(payloadSender, robot1).getID(), receipt.Refused, 1, robot1))
 	expectEqual(t, "after the refusal", "robot-1:refused", describeClearance(watch.getLast().Clearance))

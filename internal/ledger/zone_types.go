@@ -18,6 +18,7 @@ const (
 )
 
 // CloseZone closes a zone for a holder, in place of that holder's earlier closure.
+// It is answered with ClosureID.
 type CloseZone struct {
 	Zone, Holder string
 	Reason       string      `cbor:",omitempty"`

@@ -36,19 +36,19 @@ func (a *engineAPI) sendRequest(route load.Route, site string, request ledger.Re
 func (a *engineAPI) openStream(route load.Route, site string, request ledger.Request, handle func(*ledger.Response, error) bool) *call {
 	request.Caller = caller
 	// The driver repeats a request only while its outcome is unknown, and the real client then keeps the call ID.
-	if request.Publish == nil {
+	if request.AsPublish() == nil {
 		request.Nonce = ledger.ComputeNonce(caller, &request)
 	}
 	started := &call{sim: a.sim, route: route, site: site, handle: handle, buildRequest: func() *ledger.Request {
 		copied := request
-		if request.Publish != nil {
-			publish := *request.Publish
-			copied.Publish = &publish
+		if request.AsPublish() != nil {
+			publish := *request.AsPublish()
+			copied.Operation = &publish
 		}
 		return &copied
 	}}
-	if request.Publish != nil {
-		started.uploadTime = time.Duration(request.Publish.Size) * time.Second / uploadBytesPerSecond
+	if request.AsPublish() != nil {
+		started.uploadTime = time.Duration(request.AsPublish().Size) * time.Second / uploadBytesPerSecond
 	}
 	started.startCall()
 	return started
@@ -65,7 +65,7 @@ func mustParseID(text string) message.ID {
 
 func (a *engineAPI) GetStatus(route load.Route, idText string, done func(checker.Observation, error)) {
 	id := mustParseID(idText)
-	a.sendRequest(route, id.Sender.Site(), ledger.Request{Status: &ledger.StatusQuery{ID: id}},
+	a.sendRequest(route, id.Sender.Site(), ledger.Request{Operation: &ledger.StatusQuery{ID: id}},
 		func(response *ledger.Response, err error) { done(a.convertStatus(response, err)) })
 }
 
@@ -88,7 +88,7 @@ func (a *engineAPI) ListPeers(route load.Route, idText string, done func(checker
 	id, observation := mustParseID(idText), checker.Observation{IsSnapshot: true, HasRequired: true}
 	var readPage func(after string)
 	readPage = func(after string) {
-		a.sendRequest(route, id.Sender.Site(), ledger.Request{Peers: &ledger.PeersQuery{ID: id, After: after}}, func(response *ledger.Response, err error) {
+		a.sendRequest(route, id.Sender.Site(), ledger.Request{Operation: &ledger.PeersQuery{ID: id, After: after}}, func(response *ledger.Response, err error) {
 			if err != nil {
 				done(checker.Observation{}, err)
 				return
@@ -110,7 +110,7 @@ func (a *engineAPI) ListPeers(route load.Route, idText string, done func(checker
 
 func (a *engineAPI) Watch(route load.Route, idText string, handle func(load.Step, error)) {
 	id := mustParseID(idText)
-	a.openStream(route, id.Sender.Site(), ledger.Request{Events: &ledger.EventsQuery{ID: id}}, func(response *ledger.Response, err error) bool {
+	a.openStream(route, id.Sender.Site(), ledger.Request{Operation: &ledger.EventsQuery{ID: id}}, func(response *ledger.Response, err error) bool {
 		if err != nil {
 			handle(load.Step{}, err)
 			return false
@@ -148,23 +148,23 @@ func (a *engineAPI) convertEvents(events *ledger.Events, unresolved ledger.Unres
 
 func (a *engineAPI) GetClearance(route load.Route, idText, zone string, done func(bool, error)) {
 	id := mustParseID(idText)
-	a.sendRequest(route, id.Sender.Site(), ledger.Request{Clearance: &ledger.ClearanceQuery{ID: id, Zone: zone}},
+	a.sendRequest(route, id.Sender.Site(), ledger.Request{Operation: &ledger.ClearanceQuery{ID: id, Zone: zone}},
 		func(response *ledger.Response, err error) { done(err == nil && response.Clearance.Clear, err) })
 }
 
 func (a *engineAPI) SetPositions(route load.Route, site int, batch load.PositionBatch, done func(error)) {
-	request := ledger.Request{SetPositions: &ledger.SetPositions{Positions: batch.Positions, SourceSequence: &batch.SourceSequence, TTL: batch.TTL}}
+	request := ledger.Request{Operation: &ledger.SetPositions{Positions: batch.Positions, SourceSequence: &batch.SourceSequence, TTL: batch.TTL}}
 	a.sendRequest(route, a.sim.scenario.Sites[site].Name, request, func(_ *ledger.Response, err error) { done(err) })
 }
 
 func (a *engineAPI) RemoveMember(route load.Route, index int, done func(error)) {
 	removed := a.sim.nodes[index]
 	a.sim.logger.Info("fault starts", "action", "remove", "target", removed.Name)
-	a.sendRequest(route, removed.Site, ledger.Request{Remove: &ledger.Remove{Name: removed.Name}}, func(_ *ledger.Response, err error) { done(err) })
+	a.sendRequest(route, removed.Site, ledger.Request{Operation: &ledger.Remove{Name: removed.Name}}, func(_ *ledger.Response, err error) { done(err) })
 }
 
 func (a *engineAPI) FindLeader(route load.Route, site int, done func(int, error)) {
-	a.sendRequest(route, a.sim.scenario.Sites[site].Name, ledger.Request{Health: &ledger.HealthQuery{}}, func(response *ledger.Response, err error) {
+	a.sendRequest(route, a.sim.scenario.Sites[site].Name, ledger.Request{Operation: &ledger.HealthQuery{}}, func(response *ledger.Response, err error) {
 		if err != nil {
 			done(0, err)
 			return
@@ -176,11 +176,11 @@ func (a *engineAPI) FindLeader(route load.Route, site int, done func(int, error)
 func (a *engineAPI) SetVoters(route load.Route, site int, voters []int, done func(error)) {
 	names := a.sim.listNames(voters)
 	a.sim.logger.Info("voter change starts", "voters", names)
-	a.sendRequest(route, a.sim.scenario.Sites[site].Name, ledger.Request{SetVoters: &ledger.SetVoters{Names: names}}, func(_ *ledger.Response, err error) { done(err) })
+	a.sendRequest(route, a.sim.scenario.Sites[site].Name, ledger.Request{Operation: &ledger.SetVoters{Names: names}}, func(_ *ledger.Response, err error) { done(err) })
 }
 
 func (a *engineAPI) ListVoters(route load.Route, site int, done func(map[int]bool, error)) {
-	a.sendRequest(route, a.sim.scenario.Sites[site].Name, ledger.Request{Health: &ledger.HealthQuery{}}, func(response *ledger.Response, err error) {
+	a.sendRequest(route, a.sim.scenario.Sites[site].Name, ledger.Request{Operation: &ledger.HealthQuery{}}, func(response *ledger.Response, err error) {
 		hasCaughtUp := map[int]bool{}
 		if err == nil {
 			for _, voter := range response.Health.Voters {

@@ -8,7 +8,7 @@ import (
 )
 
 func (a *engineAPI) CloseZone(route load.Route, closure *load.ClosureRequest, done func(string, error)) {
-	a.sendRequest(route, closure.Site, ledger.Request{CloseZone: &ledger.CloseZone{
+	a.sendRequest(route, closure.Site, ledger.Request{Operation: &ledger.CloseZone{
 		Zone: closure.Zone, Holder: closure.Holder, Reason: closure.Reason,
 		Payload: ledger.ZonePayload{ContentType: closure.ContentType, Data: closure.Payload},
 	}}, func(response *ledger.Response, err error) {
@@ -22,7 +22,7 @@ func (a *engineAPI) CloseZone(route load.Route, closure *load.ClosureRequest, do
 
 func (a *engineAPI) ReleaseZone(route load.Route, holding load.Holding, closureID string, done func(error)) {
 	release := &ledger.ReleaseZone{Zone: holding.Zone, Holder: holding.Holder, ClosureID: closureID}
-	a.sendRequest(route, holding.Site, ledger.Request{ReleaseZone: release}, func(_ *ledger.Response, err error) {
+	a.sendRequest(route, holding.Site, ledger.Request{Operation: release}, func(_ *ledger.Response, err error) {
 		a.sim.logger.Debug("zone released", "holding", holding, "error", err)
 		done(err)
 	})
@@ -31,7 +31,7 @@ func (a *engineAPI) ReleaseZone(route load.Route, holding load.Holding, closureI
 func (a *engineAPI) GetZoneClearance(route load.Route, site, zone string, wait time.Duration, done func(bool, error)) {
 	query := &ledger.ClearanceQuery{Zone: zone, Watch: wait > 0}
 	var started *call
-	started = a.openStream(route, site, ledger.Request{Clearance: query}, func(response *ledger.Response, err error) bool {
+	started = a.openStream(route, site, ledger.Request{Operation: query}, func(response *ledger.Response, err error) bool {
 		isClear := err == nil && response.Clearance.Clear
 		if query.Watch && err == nil && !isClear {
 			started.expectHeartbeat()

@@ -49,7 +49,7 @@ func (p *enginePublisher) Submit(publication *load.Publication, done func(checke
 func (p *enginePublisher) sendAfter(previous *predecessor, publish ledger.Publish, done func(*ledger.Response, error)) {
 	publish.After = previous.key
 	p.publishCallCount++
-	request := ledger.Request{Caller: caller, Publish: &publish}
+	request := ledger.Request{Caller: caller, Operation: &publish}
 	request.Nonce = ledger.ComputeNonce(strconv.Itoa(p.publishCallCount), &request)
 	p.sendRequest(p.route, publish.Sender.Site(), request, func(response *ledger.Response, err error) {
 		if errors.Is(err, errPreconditionFailed) && !p.hasFailed {

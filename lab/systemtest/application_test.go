@@ -120,7 +120,7 @@ func (f *testFleet) runTraffic(stream *traffic, duration time.Duration) (maxLate
 func (f *testFleet) startPublish(gateway string, template ledger.Publish) {
 	publish := f.buildPublish(template)
 	f.Enter(gateway, func(now monotonic.Time, target *engine.Engine) {
-		relayrole.Engine{Engine: target}.Call(now, publish.Sender.Site(), &ledger.Request{Publish: publish}, func(response *ledger.Response) {
+		relayrole.Engine{Engine: target}.Call(now, publish.Sender.Site(), &ledger.Request{Operation: publish}, func(response *ledger.Response) {
 			if response.Err != nil {
 				f.t.Errorf("t=%v: publish through %s: %v", f.Now(), gateway, response.Err)
 			}

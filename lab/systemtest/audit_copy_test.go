@@ -16,9 +16,9 @@ func (f *testFleet) countAuditedPublishes(voter string) (count int) {
 	f.t.Helper()
 	merge := audit.Merge{
 		Voters: []string{voter}, Filter: audit.Filter{Kinds: []audit.Kind{audit.KindPublish}},
-		Head: &f.mustCall("s00", ledger.Request{Health: &ledger.HealthQuery{}}).Health.AuditHead,
+		Head: &f.mustCall("s00", ledger.Request{Operation: &ledger.HealthQuery{}}).Health.AuditHead,
 		Fetch: func(voter string, query audit.Query) (*audit.Page, error) {
-			return f.mustCall("s00", ledger.Request{Audit: &ledger.AuditQuery{Voter: voter, Query: query}}).Audit, nil
+			return f.mustCall("s00", ledger.Request{Operation: &ledger.AuditQuery{Voter: voter, Query: query}}).Audit, nil
 		},
 		HandleEvents: func(events []audit.Event) error {
 			count += len(slices.DeleteFunc(events, func(event audit.Event) bool { return event.Message.Sender != defaultSender }))

@@ -19,7 +19,7 @@ func TestRestartDuringTheRefetchAfterAWipeLosesNoReceipt(t *testing.T) {
 		f.Run(delay)
 		f.injectFault(scenario.ActionKill, f.listNodes("s00-robot")...)()
 		f.Run(2 * time.Minute)
-		query := ledger.Request{Clearance: &ledger.ClearanceQuery{ID: id, Zone: "z00"}}
+		query := ledger.Request{Operation: &ledger.ClearanceQuery{ID: id, Zone: "z00"}}
 		if clearance := f.mustCall("s00", query).Clearance; clearance.Total != 2 || len(clearance.Blocking) > 0 {
 			t.Errorf("with a restart %v after the wipe, clearance = %+v, expected 2 robots of which none blocks", delay, *clearance)
 		}

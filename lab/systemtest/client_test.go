@@ -85,7 +85,7 @@ func (f *testFleet) buildPublish(template ledger.Publish) *ledger.Publish {
 func (f *testFleet) publishMessage(template ledger.Publish) message.ID {
 	f.t.Helper()
 	publish := f.buildPublish(template)
-	id := f.mustCall(publish.Sender.Site(), ledger.Request{Publish: publish}).Status.ID
+	id := f.mustCall(publish.Sender.Site(), ledger.Request{Operation: publish}).Status.ID
 	f.digests[id.String()] = publish.Digest
 	return id
 }
@@ -101,7 +101,7 @@ func (f *testFleet) publishMany(count int, template ledger.Publish) (ids []messa
 func (f *testFleet) requirePublishError(template ledger.Publish, expected ledger.Code) (detail string) {
 	f.t.Helper()
 	publish := f.buildPublish(template)
-	err := f.callLedger(publish.Sender.Site(), ledger.Request{Publish: publish}).Err
+	err := f.callLedger(publish.Sender.Site(), ledger.Request{Operation: publish}).Err
 	if err == nil || err.Code != expected {
 		f.t.Fatalf("publish returned error %#v, expected code %v", err, expected)
 	}
@@ -110,12 +110,12 @@ func (f *testFleet) requirePublishError(template ledger.Publish, expected ledger
 
 func (f *testFleet) getStatus(id message.ID) *ledger.Status {
 	f.t.Helper()
-	return f.mustCall(id.Sender.Site(), ledger.Request{Status: &ledger.StatusQuery{ID: id}}).Status
+	return f.mustCall(id.Sender.Site(), ledger.Request{Operation: &ledger.StatusQuery{ID: id}}).Status
 }
 
 func (f *testFleet) getPeer(id message.ID, name string) ledger.Peer {
 	f.t.Helper()
-	peers := f.mustCall(id.Sender.Site(), ledger.Request{Peers: &ledger.PeersQuery{ID: id}}).Peers.Peers
+	peers := f.mustCall(id.Sender.Site(), ledger.Request{Operation: &ledger.PeersQuery{ID: id}}).Peers.Peers
 	index := slices.IndexFunc(peers, func(peer ledger.Peer) bool { return peer.Name == name })
 	if index < 0 {
 		f.t.Fatalf("%s is not a target of %s", name, id)
@@ -125,17 +125,17 @@ func (f *testFleet) getPeer(id message.ID, name string) ledger.Peer {
 
 func (f *testFleet) getMember(site, name string) ledger.Member {
 	f.t.Helper()
-	return f.mustCall(site, ledger.Request{Members: &ledger.MembersQuery{Selector: "name=" + name}}).Members.Members[0]
+	return f.mustCall(site, ledger.Request{Operation: &ledger.MembersQuery{Selector: "name=" + name}}).Members.Members[0]
 }
 
 func (f *testFleet) getClearance(id message.ID) *ledger.Clearance {
 	f.t.Helper()
-	return f.mustCall(id.Sender.Site(), ledger.Request{Clearance: &ledger.ClearanceQuery{ID: id, Zone: "z00"}}).Clearance
+	return f.mustCall(id.Sender.Site(), ledger.Request{Operation: &ledger.ClearanceQuery{ID: id, Zone: "z00"}}).Clearance
 }
 
 func (f *testFleet) findLeader(site string) string {
 	f.t.Helper()
-	return f.mustCall(site, ledger.Request{Health: &ledger.HealthQuery{}}).Health.Leader
+	return f.mustCall(site, ledger.Request{Operation: &ledger.HealthQuery{}}).Health.Leader
 }
 
 func (f *testFleet) requirePeerState(id message.ID, name string, state ledger.PeerState, reason ledger.Reason) {

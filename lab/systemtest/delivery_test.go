@@ -96,7 +96,7 @@ func TestRemovedTargetStaysInTheDenominator(t *testing.T) {
 	heal := f.injectFault(scenario.ActionIsolate, robot3)
 	id := f.publishMessage(ledger.Publish{Subject: "z00"})
 	f.waitUntilDelivered(settleTimeout, id, robot1, robot2)
-	f.mustCall("s00", ledger.Request{Remove: &ledger.Remove{Name: robot3}})
+	f.mustCall("s00", ledger.Request{Operation: &ledger.Remove{Name: robot3}})
 	heal()
 	f.Run(5 * time.Second)
 	status := f.getStatus(id)

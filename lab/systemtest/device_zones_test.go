@@ -20,9 +20,9 @@ func (f *testFleet) readDeviceZones(name string) (zones engine.Zones) {
 
 // toggleZone closes and releases z00 once. It calls observe after each change.
 func (f *testFleet) toggleZone(observe func()) {
-	closureID := f.mustCall("s00", ledger.Request{CloseZone: &ledger.CloseZone{Zone: "z00", Holder: "door"}}).ClosureID
+	closureID := f.mustCall("s00", ledger.Request{Operation: &ledger.CloseZone{Zone: "z00", Holder: "door"}}).ClosureID
 	observe()
-	f.mustCall("s00", ledger.Request{ReleaseZone: &ledger.ReleaseZone{Zone: "z00", Holder: "door", ClosureID: closureID}})
+	f.mustCall("s00", ledger.Request{Operation: &ledger.ReleaseZone{Zone: "z00", Holder: "door", ClosureID: closureID}})
 	observe()
 }
 
@@ -34,7 +34,7 @@ func TestReturningRobotHasTheStateWithoutTheMissedChanges(t *testing.T) {
 	for range changeCount / 2 {
 		f.toggleZone(func() {})
 	}
-	f.mustCall("s00", ledger.Request{CloseZone: &ledger.CloseZone{Zone: "z00", Holder: "door"}})
+	f.mustCall("s00", ledger.Request{Operation: &ledger.CloseZone{Zone: "z00", Holder: "door"}})
 	// A robot that was only paused may use a recent earlier state, but never beyond max_staleness after the closure.
 	stopAt := map[string]time.Duration{robot1: f.Now() + zonestate.DefaultMaxStaleness}
 	for index, name := range []string{robot1, robot2, robot3} {
@@ -49,7 +49,7 @@ func TestReturningRobotHasTheStateWithoutTheMissedChanges(t *testing.T) {
 		}
 		blockedFor := f.waitUntil(time.Second, name+" no longer blocks", func() bool {
 			isCurrent()
-			blocking := f.mustCall("s00", ledger.Request{Clearance: &ledger.ClearanceQuery{Zone: "z00"}}).Clearance.Blocking
+			blocking := f.mustCall("s00", ledger.Request{Operation: &ledger.ClearanceQuery{Zone: "z00"}}).Clearance.Blocking
 			return !slices.ContainsFunc(blocking, func(robot ledger.BlockingRobot) bool { return robot.Name == name })
 		})
 		f.waitUntil(isolationLimit, name+" is current", isCurrent)

@@ -119,7 +119,7 @@ func TestUnmarkedDirectoryOfAnotherRoleSiteOrFleetIsRefused(t *testing.T) {
 	const gateway, relay = "s00-gateway-0000", "s00-relay-0000"
 	onlyLedger := f.copyUnmarkedDisk(gateway)
 	for _, site := range []string{"s00", "s01"} { // Nodes store a roster or a relay list only after a change.
-		f.mustCall(site, ledger.Request{DeclareZones: &ledger.DeclareZones{Zones: []string{"added"}}})
+		f.mustCall(site, ledger.Request{Operation: &ledger.DeclareZones{Zones: []string{"added"}}})
 	}
 	f.Run(3 * time.Second)
 	relayDisk := f.copyUnmarkedDisk(relay)

@@ -26,7 +26,7 @@ func TestReceiptFromALostHistoryDoesNotConfirmTheRecoveredTail(t *testing.T) {
 				f.cutPaths([]string{deposed}, excludeNames(f.listNodes(""), deposed))
 				f.faultCounts[deposed]++
 				uncommitted := f.buildPublish(ledger.Publish{IdempotencyKey: "tail"})
-				if response := f.tryCall(deposed, "s00", ledger.Request{Publish: uncommitted}, time.Second); response != nil && response.Err == nil {
+				if response := f.tryCall(deposed, "s00", ledger.Request{Operation: uncommitted}, time.Second); response != nil && response.Err == nil {
 					t.Fatalf("the isolated leader accepted %s", response.Status.ID)
 				}
 				lost := f.publishMany(lostCount, ledger.Publish{})
@@ -37,7 +37,7 @@ func TestReceiptFromALostHistoryDoesNotConfirmTheRecoveredTail(t *testing.T) {
 				f.faultCounts[deposed]--
 				if isForced {
 					f.Run(3 * time.Second)
-					f.mustCall("s00", ledger.Request{Recover: &ledger.Recover{}})
+					f.mustCall("s00", ledger.Request{Operation: &ledger.Recover{}})
 				} else {
 					startEmpty()
 				}
@@ -69,7 +69,7 @@ func TestLostMessagesOfALaterLeaderCauseNoGapForReceivedMessages(t *testing.T) {
 	f.injectFault(scenario.ActionWipe, excludeNames(f.listNodes("s00-gateway"), deposed)...)
 	restart()
 	f.Run(settleTimeout)
-	f.mustCall("s00", ledger.Request{Recover: &ledger.Recover{}})
+	f.mustCall("s00", ledger.Request{Operation: &ledger.Recover{}})
 	next := f.requireConfirmedWithin(settleTimeout, ledger.Publish{})
 	f.Run(time.Second)
 	f.requireLog(formatIDs(first, lost, next), robot1, robot2, robot3)
@@ -80,7 +80,7 @@ func TestZoneStateFromALostHistoryIsNotCurrent(t *testing.T) {
 	f := startFleet(t, fleetOptions{})
 	declareZoneState := func() {
 		settings := roster.Settings{RobotClasses: []string{"robot"}, Classes: map[string]roster.ClassSettings{"robot": {ZoneState: true}}}
-		f.mustCall("s00", ledger.Request{SetSettings: &ledger.SetSettings{Settings: settings}})
+		f.mustCall("s00", ledger.Request{Operation: &ledger.SetSettings{Settings: settings}})
 		f.waitUntil(settleTimeout, "the robot is current", func() bool { return f.readDeviceZones(robot1).ValidFor > 0 })
 	}
 	declareZoneState()

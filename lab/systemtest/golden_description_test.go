@@ -48,15 +48,15 @@ func (f *testFleet) describeRosters() string {
 }
 
 func (f *testFleet) listGoldenMessages(site string) []ledger.Status {
-	return f.mustCall(site, ledger.Request{List: &ledger.ListQuery{Limit: ledger.MaxListLimit}}).List.Messages
+	return f.mustCall(site, ledger.Request{Operation: &ledger.ListQuery{Limit: ledger.MaxListLimit}}).List.Messages
 }
 
 func (f *testFleet) describeLedgers() string {
 	var text strings.Builder
 	for _, site := range []string{"s00", "s01"} {
-		health := f.mustCall(site, ledger.Request{Health: &ledger.HealthQuery{}}).Health
+		health := f.mustCall(site, ledger.Request{Operation: &ledger.HealthQuery{}}).Health
 		fmt.Fprintln(&text, "ledger", site, health.RosterVersion, health.Zones, health.SourceSequence, health.SenderCount, health.RetainedCount, health.RetainedBytes)
-		for _, member := range f.mustCall(site, ledger.Request{Members: &ledger.MembersQuery{IncludeRemoved: true}}).Members.Members {
+		for _, member := range f.mustCall(site, ledger.Request{Operation: &ledger.MembersQuery{IncludeRemoved: true}}).Members.Members {
 			fmt.Fprintln(&text, "  member", member.Index, member.Name, member.Class, member.Role, member.Labels, member.Zones, member.Removed, member.IsVoter)
 			if member.Class == "robot" {
 				fmt.Fprintln(&text, "    registered", member.Incarnation, member.Capabilities.BufferBytes, member.Capabilities.BytesPerSecond)
@@ -84,7 +84,7 @@ func (f *testFleet) describeMessage(id message.ID) string {
 	s := f.getStatus(id)
 	text := fmt.Sprintln("  message", id, s.Number, s.Priority, s.MinFormat, s.Size, s.Digest, s.ContentType, s.Subject, s.Attributes,
 		s.Outcome, s.AppliedOutcome, s.ThresholdCount, s.Required.Total, s.AcceptedAt.UnixNano(), s.CompletedAt.Unix(), s.Expired, s.Superseded)
-	for _, peer := range f.mustCall(id.Sender.Site(), ledger.Request{Peers: &ledger.PeersQuery{ID: id}}).Peers.Peers {
+	for _, peer := range f.mustCall(id.Sender.Site(), ledger.Request{Operation: &ledger.PeersQuery{ID: id}}).Peers.Peers {
 		text += fmt.Sprintln("    peer", peer.Name, peer.State, peer.Required, peer.Reason, peer.Detail, peer.LateReceipt, peer.Applied)
 	}
 	return text
@@ -94,10 +94,10 @@ func (f *testFleet) describeMessage(id message.ID) string {
 func (f *testFleet) describeAuditLog(site, voter string) string {
 	var text strings.Builder
 	merge := audit.Merge{
-		Voters: []string{voter}, Head: &f.mustCall(site, ledger.Request{Health: &ledger.HealthQuery{}}).Health.AuditHead,
+		Voters: []string{voter}, Head: &f.mustCall(site, ledger.Request{Operation: &ledger.HealthQuery{}}).Health.AuditHead,
 		Filter: audit.Filter{Until: audit.ConvertTime(f.GetWallTime().Add(upgradeOutage / 2))},
 		Fetch: func(voter string, query audit.Query) (*audit.Page, error) {
-			return f.mustCall(site, ledger.Request{Audit: &ledger.AuditQuery{Voter: voter, Query: query}}).Audit, nil
+			return f.mustCall(site, ledger.Request{Operation: &ledger.AuditQuery{Voter: voter, Query: query}}).Audit, nil
 		},
 		HandleEvents: func(events []audit.Event) error {
 			for _, e := range events {

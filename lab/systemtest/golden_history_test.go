@@ -39,7 +39,7 @@ func (f *testFleet) runGoldenHistory() {
 	f.publishMessage(ledger.Publish{Retention: time.Second, Size: 10})
 	f.Run(2 * time.Minute)
 	f.runGoldenRound(goldenRounds[0])
-	f.mustCall("s00", ledger.Request{Remove: &ledger.Remove{Name: "s00-robot-0003"}})
+	f.mustCall("s00", ledger.Request{Operation: &ledger.Remove{Name: "s00-robot-0003"}})
 	f.publishMany(800, ledger.Publish{Sender: fillerSender, To: "name=s00-gateway-0000", Priority: message.Normal, Payload: make([]byte, ledger.MaxInlinePayload)})
 	f.Run(time.Second)
 	f.runGoldenRound(goldenRounds[1])
@@ -65,23 +65,23 @@ func (f *testFleet) runGoldenRound(round string) {
 	expired := f.publishMessage(ledger.Publish{Size: 10})
 	f.Run(2 * time.Second)
 	for _, request := range []ledger.Request{
-		{Expire: &ledger.Expire{ID: expired}},
-		{DeclareZones: &ledger.DeclareZones{Zones: []string{round}}},
-		{SetPositions: &ledger.SetPositions{Positions: map[string][]string{robot2: {"z00", round}}, SourceSequence: new(uint64(10 - len(round))), TTL: new(time.Hour)}},
-		{Immobilize: &ledger.Immobilize{Name: robot3, Reason: round, Duration: time.Hour}},
-		{SetLabels: &ledger.SetLabels{Name: robot2, Set: map[string]string{round: "set"}}},
-		{Enroll: &ledger.Enroll{Name: round, Class: "door", PublicKey: identity.PublicKey{round[0]}, Labels: map[string]string{"round": round}, Zones: []string{round}}},
-		{Remove: &ledger.Remove{Name: round}},
-		{RevokeToken: &roster.RevokedToken{ID: round, NotAfter: 1 << 32}},
-		{SetVoters: &ledger.SetVoters{Names: f.listNodes("s00-gateway")}},
-		{AddSite: &ledger.AddSite{Roster: &roster.Roster{
+		{Operation: &ledger.Expire{ID: expired}},
+		{Operation: &ledger.DeclareZones{Zones: []string{round}}},
+		{Operation: &ledger.SetPositions{Positions: map[string][]string{robot2: {"z00", round}}, SourceSequence: new(uint64(10 - len(round))), TTL: new(time.Hour)}},
+		{Operation: &ledger.Immobilize{Name: robot3, Reason: round, Duration: time.Hour}},
+		{Operation: &ledger.SetLabels{Name: robot2, Set: map[string]string{round: "set"}}},
+		{Operation: &ledger.Enroll{Name: round, Class: "door", PublicKey: identity.PublicKey{round[0]}, Labels: map[string]string{"round": round}, Zones: []string{round}}},
+		{Operation: &ledger.Remove{Name: round}},
+		{Operation: &ledger.RevokeToken{ID: round, NotAfter: 1 << 32}},
+		{Operation: &ledger.SetVoters{Names: f.listNodes("s00-gateway")}},
+		{Operation: &ledger.AddSite{Roster: &roster.Roster{
 			Site: "site-" + round, Version: 1, Voters: []roster.Voter{{Site: "site-" + round}},
 			Members: []roster.Member{{
 				Name: "gateway-" + round, Class: "gateway", Role: identity.Gateway, PublicKey: identity.PublicKey{round[0], 1},
 				Address: netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, round[0]}), 7400), BytesPerSecond: 1 << 20,
 			}},
 		}}},
-		{Clearance: &ledger.ClearanceQuery{ID: closure, Zone: "z00"}},
+		{Operation: &ledger.ClearanceQuery{ID: closure, Zone: "z00"}},
 	} {
 		request.Caller, request.Nonce = "operator", f.random.Uint64()
 		f.mustCall("s00", request)

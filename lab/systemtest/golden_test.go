@@ -147,7 +147,7 @@ func (f *goldenFleet) requireGoldenFleetContinues() {
 		}
 	}
 	for _, round := range goldenRounds {
-		if status := f.mustCall("s00", ledger.Request{Publish: f.buildPublish(buildGoldenClosure(round))}).Status; !status.Replayed {
+		if status := f.mustCall("s00", ledger.Request{Operation: f.buildPublish(buildGoldenClosure(round))}).Status; !status.Replayed {
 			f.t.Errorf("the idempotency key of round %s was forgotten: the closure is now %s", round, status.ID)
 		}
 	}

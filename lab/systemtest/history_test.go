@@ -41,7 +41,7 @@ func TestWipedVotersDoNotReturnToTheInitialPositions(t *testing.T) {
 				}
 			}
 			inZone := []string{"z00"}
-			f.mustCall("s00", ledger.Request{SetPositions: &ledger.SetPositions{Positions: map[string][]string{robot1: inZone, robot2: inZone, robot3: inZone}}})
+			f.mustCall("s00", ledger.Request{Operation: &ledger.SetPositions{Positions: map[string][]string{robot1: inZone, robot2: inZone, robot3: inZone}}})
 			f.waitUntil(settleTimeout, "the zone is clear", func() bool { return f.getClearance(closure).Clear })
 		})
 	}

@@ -14,9 +14,9 @@ import (
 // changeVoters makes names the voters of site, and waits until the ledger reports all of them as caught up.
 func (f *testFleet) changeVoters(timeout time.Duration, site string, names ...string) {
 	f.t.Helper()
-	f.mustCall(site, ledger.Request{SetVoters: &ledger.SetVoters{Names: names}})
+	f.mustCall(site, ledger.Request{Operation: &ledger.SetVoters{Names: names}})
 	f.waitUntil(timeout, "the new voters of "+site+" are in force", func() bool {
-		voters := f.mustCall(site, ledger.Request{Health: &ledger.HealthQuery{}}).Health.Voters
+		voters := f.mustCall(site, ledger.Request{Operation: &ledger.HealthQuery{}}).Health.Voters
 		return len(voters) == len(names) && !slices.ContainsFunc(voters, func(voter ledger.VoterHealth) bool {
 			return voter.Recovering || !slices.Contains(names, voter.Name)
 		})

@@ -108,7 +108,7 @@ func TestStreamThroughAGatewayWithSlowRepliesEnds(t *testing.T) {
 	errs := map[string]*ledger.Error{}
 	for _, gateway := range followers {
 		f.Enter(gateway, func(now monotonic.Time, target *engine.Engine) {
-			request := &ledger.Request{Status: &ledger.StatusQuery{ID: id, Watch: true}}
+			request := &ledger.Request{Operation: &ledger.StatusQuery{ID: id, Watch: true}}
 			relayrole.Engine{Engine: target}.Call(now, "s00", request, func(response *ledger.Response) { errs[gateway] = response.Err })
 		})
 	}
@@ -118,7 +118,7 @@ func TestStreamThroughAGatewayWithSlowRepliesEnds(t *testing.T) {
 	f.SetFilter(func(_, to *scenario.Node, data []byte) bool { return to.Name != slow || len(data) < 200 })
 	f.publishMessage(ledger.Publish{Size: 1000})
 	f.Enter(slow, func(now monotonic.Time, target *engine.Engine) {
-		relayrole.Engine{Engine: target}.Call(now, "s00", &ledger.Request{Health: &ledger.HealthQuery{}}, func(*ledger.Response) {})
+		relayrole.Engine{Engine: target}.Call(now, "s00", &ledger.Request{Operation: &ledger.HealthQuery{}}, func(*ledger.Response) {})
 	})
 	f.waitUntil(1200*time.Millisecond, "the stream ends", func() bool { return errs[slow] != nil })
 	if f.Run(time.Second); errs[slow].Code != ledger.Unavailable || errs[healthy] != nil {

@@ -29,7 +29,7 @@ func (s *statusStream) isUnavailable() bool { return s.err != nil && s.err.Code 
 func (f *testFleet) openStatusStream(gateway string, id message.ID) *statusStream {
 	stream := &statusStream{}
 	f.Enter(gateway, func(now monotonic.Time, target *engine.Engine) {
-		request := &ledger.Request{Status: &ledger.StatusQuery{ID: id, Watch: true}}
+		request := &ledger.Request{Operation: &ledger.StatusQuery{ID: id, Watch: true}}
 		relayrole.Engine{Engine: target}.Call(now, id.Sender.Site(), request, func(response *ledger.Response) {
 			stream.eventCount, stream.err = stream.eventCount+1, response.Err
 		})
@@ -85,7 +85,7 @@ func TestStreamOfADistantLedgerStaysOpen(t *testing.T) {
 func (f *testFleet) startSerialPublisher(gateway string, sender message.Sender, size uint32) {
 	publish := f.buildPublish(ledger.Publish{Sender: sender, To: "name=" + robot1, Size: size})
 	f.Enter(gateway, func(now monotonic.Time, target *engine.Engine) {
-		relayrole.Engine{Engine: target}.Call(now, sender.Site(), &ledger.Request{Publish: publish}, func(*ledger.Response) {
+		relayrole.Engine{Engine: target}.Call(now, sender.Site(), &ledger.Request{Operation: publish}, func(*ledger.Response) {
 			f.Schedule(10*time.Millisecond, func() { f.startSerialPublisher(gateway, sender, size) })
 		})
 	})
@@ -168,7 +168,7 @@ func TestRestartedVoterCountsWithinASecond(t *testing.T) {
 			f.runTraffic(stream, 2*time.Second)
 			restart()
 			t.Log("admitted after", f.waitUntil(time.Second, "the voter is admitted", func() bool {
-				voters := f.mustCall("s00", ledger.Request{Health: &ledger.HealthQuery{}}).Health.Voters
+				voters := f.mustCall("s00", ledger.Request{Operation: &ledger.HealthQuery{}}).Health.Voters
 				return !slices.ContainsFunc(voters, func(voter ledger.VoterHealth) bool { return !voter.Reachable || voter.Recovering })
 			}))
 			f.injectFault(scenario.ActionPause, leader)

@@ -34,11 +34,11 @@ func TestRandomLossOfHistory(t *testing.T) {
 			if random.IntN(3) == 0 {
 				startEmpty()
 			} else {
-				f.mustCall("s00", ledger.Request{Recover: &ledger.Recover{}})
+				f.mustCall("s00", ledger.Request{Operation: &ledger.Recover{}})
 			}
 			var statuses []*ledger.Status
 			for _, request := range append(requests, f.buildPublish(ledger.Publish{})) {
-				statuses = append(statuses, f.mustCall("s00", ledger.Request{Publish: request}).Status)
+				statuses = append(statuses, f.mustCall("s00", ledger.Request{Operation: request}).Status)
 			}
 			f.waitUntilComplete(settleTimeout, statuses[len(requests)].ID)
 			f.Run(3 * time.Second)
@@ -62,7 +62,7 @@ func (f *testFleet) publishAcrossPartitions(random *rand.Rand) (requests []*ledg
 		for range 1 + random.IntN(10) {
 			request := f.buildPublish(ledger.Publish{IdempotencyKey: strconv.Itoa(len(requests))})
 			requests = append(requests, request)
-			f.tryCall(gateways[random.IntN(len(gateways))], "s00", ledger.Request{Publish: request}, time.Duration(1<<random.IntN(11))*time.Millisecond)
+			f.tryCall(gateways[random.IntN(len(gateways))], "s00", ledger.Request{Operation: request}, time.Duration(1<<random.IntN(11))*time.Millisecond)
 		}
 		f.Run(time.Duration(random.IntN(1500)) * time.Millisecond)
 	}

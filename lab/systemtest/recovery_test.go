@@ -36,7 +36,7 @@ func TestReturningDeviceGetsGapNoticesForPurgedMessages(t *testing.T) {
 				brief.To = "name=" + robot2
 				last := f.publishMessage(brief)
 				f.waitUntil(time.Minute, "the messages are purged", func() bool {
-					err := f.callLedger(sender.Site(), ledger.Request{Status: &ledger.StatusQuery{ID: last}}).Err
+					err := f.callLedger(sender.Site(), ledger.Request{Operation: &ledger.StatusQuery{ID: last}}).Err
 					return err != nil && err.Code == ledger.Gone
 				})
 				f.Run(time.Second)
@@ -69,10 +69,10 @@ func TestForcedRecoveryKeepsAcceptedMessages(t *testing.T) {
 			ids := []message.ID{f.publishMessage(ledger.Publish{To: "class=robot", Subject: "z00"}), f.publishMessage(ledger.Publish{To: "class=robot", Size: 100_000})}
 			f.waitUntilDelivered(settleTimeout, ids[1], robot2)
 			f.injectFault(scenario.ActionWipe, excludeNames(gateways, survivor)...)
-			if response := f.tryCall(survivor, "s00", ledger.Request{Status: &ledger.StatusQuery{ID: ids[0]}}, 3*time.Second); response != nil {
+			if response := f.tryCall(survivor, "s00", ledger.Request{Operation: &ledger.StatusQuery{ID: ids[0]}}, 3*time.Second); response != nil {
 				t.Fatalf("a ledger without a quorum answered %+v", response)
 			}
-			f.mustCall("s00", ledger.Request{Recover: &ledger.Recover{}})
+			f.mustCall("s00", ledger.Request{Operation: &ledger.Recover{}})
 			f.requirePeerState(ids[1], robot2, ledger.PeerDelivered, ledger.ReasonNone)
 			f.requirePeerState(ids[1], robot1, ledger.PeerPending, ledger.ReasonNone)
 			closure := f.publishMessage(ledger.Publish{To: "class=robot", Require: "site=s00", Subject: "z00"})
@@ -88,7 +88,7 @@ func TestForcedRecoveryKeepsAcceptedMessages(t *testing.T) {
 				t.Errorf("clearance is %+v before the positions were sent again", clearance)
 			}
 			inZone := []string{"z00"}
-			f.mustCall("s00", ledger.Request{SetPositions: &ledger.SetPositions{Positions: map[string][]string{robot1: inZone, robot2: inZone, robot3: inZone}}})
+			f.mustCall("s00", ledger.Request{Operation: &ledger.SetPositions{Positions: map[string][]string{robot1: inZone, robot2: inZone, robot3: inZone}}})
 			f.waitUntil(settleTimeout, "the zone is clear", func() bool { return f.getClearance(closure).Clear })
 		})
 	}
@@ -143,7 +143,7 @@ func TestIsolatedRelayCannotKeepItsDevicesFresh(t *testing.T) {
 			f.Run(pollInterval) // Datagrams that are already on their path arrive.
 			cutAt := f.Now()
 			reopening := f.publishMessage(ledger.Publish{Subject: "z00"})
-			if response := f.tryCall(relay, "s00", ledger.Request{Clearance: &ledger.ClearanceQuery{ID: closure, Zone: "z00"}}, time.Second); response != nil && response.Err == nil {
+			if response := f.tryCall(relay, "s00", ledger.Request{Operation: &ledger.ClearanceQuery{ID: closure, Zone: "z00"}}, time.Second); response != nil && response.Err == nil {
 				t.Errorf("the isolated relay answered %+v for a superseded closure", response.Clearance)
 			}
 			for f.Now() < cutAt+settleTimeout {
@@ -178,7 +178,7 @@ func TestDiskAndMemoryStayFlat(t *testing.T) {
 			f.DiscardHandoffs()
 			for name, value := range map[string]int64{
 				"heap bytes": measureHeap(), "gateway disk bytes": f.GetDisk(gateway).Size(), "robot disk bytes": f.GetDisk(robot1).Size(),
-				"ledger messages": int64(f.mustCall("s00", ledger.Request{Health: &ledger.HealthQuery{}}).Health.MessageCount),
+				"ledger messages": int64(f.mustCall("s00", ledger.Request{Operation: &ledger.HealthQuery{}}).Health.MessageCount),
 			} {
 				peaks[name] = max(peaks[name], value)
 			}

@@ -24,7 +24,7 @@ func (f *testFleet) throttleNodes(names ...string) (undo func()) {
 
 func (f *testFleet) listVoterHealth() []ledger.VoterHealth {
 	f.t.Helper()
-	return f.mustCall("s00", ledger.Request{Health: &ledger.HealthQuery{}}).Health.Voters
+	return f.mustCall("s00", ledger.Request{Operation: &ledger.HealthQuery{}}).Health.Voters
 }
 
 func (f *testFleet) waitUntilRedundant(timeout time.Duration) time.Duration {
@@ -65,7 +65,7 @@ func TestVoterChangeSurvivesTheLossOfAnyMachine(t *testing.T) {
 		},
 		"old voters restart during the change": func(f *testFleet, staying string, leaving, voters []string) {
 			startNewVoters := f.injectFault(scenario.ActionKill, excludeNames(voters, staying)...)
-			f.mustCall("s00", ledger.Request{SetVoters: &ledger.SetVoters{Names: voters}})
+			f.mustCall("s00", ledger.Request{Operation: &ledger.SetVoters{Names: voters}})
 			f.Run(2 * time.Second)
 			f.cutPower(leaving...)()
 			f.Run(longOutage)
@@ -74,7 +74,7 @@ func TestVoterChangeSurvivesTheLossOfAnyMachine(t *testing.T) {
 			f.changeVoters(transferTimeout, "s00", voters...)
 		},
 		"power is cut during the transfer": func(f *testFleet, staying string, leaving, voters []string) {
-			f.mustCall("s00", ledger.Request{SetVoters: &ledger.SetVoters{Names: voters}})
+			f.mustCall("s00", ledger.Request{Operation: &ledger.SetVoters{Names: voters}})
 			f.Run(2 * time.Second)
 			f.injectFault(scenario.ActionWipe, staying)()
 			f.cutPower(slices.Concat(leaving, excludeNames(voters, staying))...)()
@@ -139,7 +139,7 @@ func TestForcedRecoveryContinuesFromTheBestSurvivor(t *testing.T) {
 	f.cutPower(current)()
 	startLagging()
 	f.Run(longOutage)
-	if response := f.tryCall(lagging, "s00", ledger.Request{Recover: &ledger.Recover{}}, settleTimeout); response == nil || response.Err != nil {
+	if response := f.tryCall(lagging, "s00", ledger.Request{Operation: &ledger.Recover{}}, settleTimeout); response == nil || response.Err != nil {
 		t.Fatalf("the recovery returned %+v", response)
 	}
 	requireDelivery()

@@ -18,7 +18,7 @@ func TestRobotNeverUsesTheZoneStateOfRestoredVoters(t *testing.T) {
 	for _, name := range gateways {
 		backups = append(backups, f.GetDisk(name).Crash(nil))
 	}
-	f.mustCall("s00", ledger.Request{CloseZone: &ledger.CloseZone{Zone: "z00", Holder: "door"}})
+	f.mustCall("s00", ledger.Request{Operation: &ledger.CloseZone{Zone: "z00", Holder: "door"}})
 	f.Run(time.Second)
 	for index, name := range gateways {
 		requireNoError(t, f.RestartOnDisk(name, backups[index]))

@@ -75,7 +75,7 @@ func TestVotersCopyFromTheSourceThatHasThePayloads(t *testing.T) {
 	f.publishBacklog(local, 20_000)
 	f.Run(time.Second)
 	voters := append(excludeNames(f.listNodes("s01-gateway"), oldVoters...), local)
-	f.mustCall("s00", ledger.Request{SetVoters: &ledger.SetVoters{Names: voters}})
+	f.mustCall("s00", ledger.Request{Operation: &ledger.SetVoters{Names: voters}})
 	f.injectFault(scenario.ActionWipe, local)()
 	startedAt := f.Now()
 	f.changeVoters(30*time.Second, "s00", voters...)

@@ -15,7 +15,7 @@ func (f *testFleet) clearByImmobilization(duration time.Duration) (id message.ID
 	f.injectFault(scenario.ActionKill, robot1)
 	id = f.publishMessage(ledger.Publish{Subject: "z00"})
 	f.Run(settleTimeout)
-	f.mustCall("s00", ledger.Request{Immobilize: &ledger.Immobilize{Name: robot1, Reason: "test", Duration: duration}})
+	f.mustCall("s00", ledger.Request{Operation: &ledger.Immobilize{Name: robot1, Reason: "test", Duration: duration}})
 	endedAt = f.Now() + duration
 	if !f.getClearance(id).Clear {
 		f.t.Fatal("the zone is not clear during the immobilization")

@@ -267,7 +267,7 @@ func TestLedgerWithFailingDisksAcceptsNothingAndRecovers(t *testing.T) {
 			}
 			for _, template := range templates {
 				// The HTTP server turns a call without a response into an error.
-				response := f.tryCall(gateways[0], "s00", ledger.Request{Publish: f.buildPublish(template)}, 5*time.Second)
+				response := f.tryCall(gateways[0], "s00", ledger.Request{Operation: f.buildPublish(template)}, 5*time.Second)
 				if response != nil && response.Err == nil {
 					t.Fatalf("%s was accepted while no disk works", response.Status.ID)
 				}

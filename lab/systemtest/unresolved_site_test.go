@@ -32,7 +32,7 @@ func TestPublishDoesNotWaitForACutOffSite(t *testing.T) {
 				t.Errorf("the other sites confirmed %v after the cut, expected one timeout for all publishes", f.Now()-cutAt)
 			}
 			positions := map[string][]string{"s01-robot-0000": {"z01"}, "s01-robot-0001": {"z00"}}
-			f.mustCall("s01", ledger.Request{SetPositions: &ledger.SetPositions{Positions: positions}})
+			f.mustCall("s01", ledger.Request{Operation: &ledger.SetPositions{Positions: positions}})
 			disturb(f)
 			f.Run(settleTimeout)
 			if status := f.getStatus(closures[0]); status.Outcome != ledger.OutcomePending || !slices.Equal(status.Unresolved.Names, []string{"s01"}) {
@@ -64,7 +64,7 @@ func TestExpiryWithAnUnresolvedSiteReleasesLaterMessages(t *testing.T) {
 	merge := audit.Merge{
 		Voters: []string{f.findLeader("s00")}, Filter: audit.Filter{Kinds: []audit.Kind{audit.KindResolve}},
 		Fetch: func(voter string, query audit.Query) (*audit.Page, error) {
-			return f.mustCall("s00", ledger.Request{Audit: &ledger.AuditQuery{Voter: voter, Query: query}}).Audit, nil
+			return f.mustCall("s00", ledger.Request{Operation: &ledger.AuditQuery{Voter: voter, Query: query}}).Audit, nil
 		},
 		HandleEvents: func(events []audit.Event) error {
 			for _, event := range events {

@@ -54,7 +54,7 @@ func (m *stallMonitor) getEarliestArrival(now monotonic.Time) monotonic.Time {
 // callLedgerAsOfArrival is callLedger for a statement whose validity must count from its arrival at the latest, however
 // long it waits in this gateway or on its way to the leader. It first reads the ledger's time.
 func (x *exchange) callLedgerAsOfArrival(site string, request *ledger.Request) (*ledger.Response, error) {
-	response, err := x.callLedger(site, &ledger.Request{Ping: &ledger.Ping{}}, ledgerTimeout)
+	response, err := x.callLedger(site, &ledger.Request{Operation: &ledger.Ping{}}, ledgerTimeout)
 	if err != nil {
 		return nil, err
 	}

@@ -86,7 +86,7 @@ func (e *auditExport) writeSite(site *roster.Roster, filter audit.Filter) error 
 	merge := &audit.Merge{
 		Voters: site.ListVoterNames(e.gateway.GetRosters()), Filter: filter,
 		Fetch: func(voter string, query audit.Query) (*audit.Page, error) {
-			response, err := e.callLedger(site.Site, &ledger.Request{Audit: &ledger.AuditQuery{Voter: voter, Query: query}}, auditTimeout)
+			response, err := e.callLedger(site.Site, &ledger.Request{Operation: &ledger.AuditQuery{Voter: voter, Query: query}}, auditTimeout)
 			if err != nil {
 				return nil, err
 			}
@@ -95,7 +95,7 @@ func (e *auditExport) writeSite(site *roster.Roster, filter audit.Filter) error 
 		HandleEvents: func(events []audit.Event) error { return e.writeEvents(site.Site, events) },
 		HandleGap:    func(gap audit.Gap) error { return e.writeLine(convertGap(site.Site, &gap)) },
 	}
-	if response, err := e.callLedger(site.Site, &ledger.Request{Health: &ledger.HealthQuery{}}, auditTimeout); err == nil {
+	if response, err := e.callLedger(site.Site, &ledger.Request{Operation: &ledger.HealthQuery{}}, auditTimeout); err == nil {
 		merge.Head, merge.Voters = &response.Health.AuditHead, rankVoters(response.Health)
 	}
 	return merge.Run()

@@ -150,7 +150,7 @@ func (x *exchange) getSiteRoster() (*roster.Roster, error) {
 
 // revokeToken commits the revocation in the gateway's own site, whose roster then spreads it.
 func (x *exchange) revokeToken() error {
-	revocation := &roster.RevokedToken{ID: x.request.PathValue("token_id")}
+	revocation := &ledger.RevokeToken{ID: x.request.PathValue("token_id")}
 	revocation.NotAfter = parseParameter(&x.query, "expires_at", 0, func(text string) (int64, error) {
 		expiresAt, err := time.Parse(time.RFC3339, text)
 		if err != nil || expiresAt.Before(time.Now()) {
@@ -161,6 +161,6 @@ func (x *exchange) revokeToken() error {
 	if err := cmp.Or(x.authorizeFleet(), x.query.err); err != nil {
 		return err
 	}
-	return x.commitRosterChange(x.site, &ledger.Request{RevokeToken: revocation},
+	return x.commitRosterChange(x.site, &ledger.Request{Operation: revocation},
 		func(rosters []*roster.Roster) bool { return isTokenRevoked(revocation.ID, rosters) })
 }

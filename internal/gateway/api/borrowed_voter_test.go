@@ -30,7 +30,9 @@ func (*lendingGateway) GetRosters() []*roster.Roster {
 }
 
 func (g *lendingGateway) Call(_ context.Context, site string, request *ledger.Request, handle func(*ledger.Response) bool) error {
-	if g.isRemoved = g.isRemoved || request.Remove != nil; site == "s01" {
+	_, isRemoval := request.Operation.(*ledger.Remove)
+	g.isRemoved = g.isRemoved || isRemoval
+	if site == "s01" {
 		handle(&g.borrowerResponse)
 	} else {
 		handle(&ledger.Response{Member: &ledger.Member{}})

@@ -32,7 +32,7 @@ func (x *exchange) getClearance() error {
 // readClearance asks the ledger. Unless wait is nil, it waits that long for a clear or final answer.
 func (x *exchange) readClearance(query ledger.ClearanceQuery, wait *time.Duration) (*client.Clearance, error) {
 	startedAt := time.Now()
-	response, err := x.callLedger(x.getClearanceSite(query), &ledger.Request{Clearance: &query}, ledgerTimeout)
+	response, err := x.callLedger(x.getClearanceSite(query), &ledger.Request{Operation: &query}, ledgerTimeout)
 	if err != nil {
 		return nil, err
 	}
@@ -58,7 +58,7 @@ func (x *exchange) waitForClearance(ctx context.Context, query ledger.ClearanceQ
 		err := x.watchClearance(ctx, query, func(clearance *ledger.Clearance) bool {
 			if clearance.Cause == causeLedgerDistant {
 				// A single read claims no period of validity, so it works at any distance.
-				if response, err := x.callLedger(x.getClearanceSite(query), &ledger.Request{Clearance: &query}, ledgerTimeout); err == nil {
+				if response, err := x.callLedger(x.getClearanceSite(query), &ledger.Request{Operation: &query}, ledgerTimeout); err == nil {
 					clearance = response.Clearance
 				}
 			}
@@ -73,7 +73,7 @@ func (x *exchange) waitForClearance(ctx context.Context, query ledger.ClearanceQ
 
 func (x *exchange) watchClearance(ctx context.Context, query ledger.ClearanceQuery, handle func(*ledger.Clearance) (keepGoing bool)) error {
 	query.Watch = true
-	return x.watchValidResponses(ctx, x.getClearanceSite(query), ledger.Request{Clearance: &query}, func(response *ledger.Response) bool { return handle(response.Clearance) })
+	return x.watchValidResponses(ctx, x.getClearanceSite(query), ledger.Request{Operation: &query}, func(response *ledger.Response) bool { return handle(response.Clearance) })
 }
 
 func (x *exchange) streamClearance() error {

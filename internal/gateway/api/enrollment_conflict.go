@@ -24,7 +24,7 @@ func (x *exchange) confirmUniqueName(enrolled *ledger.Member) error {
 			// An earlier copy of this request may have withdrawn the member.
 			isWithdrawn = result.err == nil && !slices.ContainsFunc(result.value, func(member ledger.Member) bool { return member.Index == enrolled.Index })
 		} else if len(result.value) > 0 {
-			withdrawal := &ledger.Request{Remove: &ledger.Remove{Name: enrolled.Name, IsWithdrawal: true}}
+			withdrawal := &ledger.Request{Operation: &ledger.Remove{Name: enrolled.Name, IsWithdrawal: true}}
 			if _, err := x.callLedger(enrolled.Site, withdrawal, ledgerTimeout); isUnavailable(err) {
 				return err
 			}

@@ -14,7 +14,7 @@ func TestEveryAcceptedBodyCanBeDecodedByTheLedger(t *testing.T) {
 	}
 	longest, err := decodeZones(maxJSONElementCount)
 	if err == nil {
-		_, err = ledger.DecodeRequest(ledger.EncodeRequest(&ledger.Request{DeclareZones: longest}))
+		_, err = ledger.DecodeRequest(ledger.EncodeRequest(&ledger.Request{Operation: longest}))
 	}
 	if err != nil {
 		t.Errorf("a body with %d elements: %v", maxJSONElementCount, err)

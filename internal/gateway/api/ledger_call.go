@@ -48,7 +48,7 @@ func (x *exchange) watchLedger(
 	var rejection *client.Problem
 	err := x.gateway.Call(ctx, site, request, func(response *ledger.Response) bool {
 		timer.Stop()
-		if request.Publish != nil {
+		if request.AsPublish() != nil {
 			x.publishWindows.recordAnswer(time.Now(), x.windowKey, response.Err.IsPriorityRefusal())
 		}
 		if response.Err != nil {

@@ -28,7 +28,7 @@ func (x *exchange) patchMember() error {
 			change.Set[key] = *value
 		}
 	}
-	return x.changeMember(&ledger.Request{SetLabels: change})
+	return x.changeMember(&ledger.Request{Operation: change})
 }
 
 func (x *exchange) removeMember() error {
@@ -39,7 +39,7 @@ func (x *exchange) removeMember() error {
 	if err := x.checkBorrowingSites(removal.Name); err != nil {
 		return err
 	}
-	return x.changeMember(&ledger.Request{Remove: removal})
+	return x.changeMember(&ledger.Request{Operation: removal})
 }
 
 // checkBorrowingSites refuses the removal of a gateway on which another site's messages depend, which only that site's leader knows.
@@ -53,7 +53,7 @@ func (x *exchange) checkBorrowingSites(name string) error {
 		if site.Site == home || !slices.Contains(site.Voters, roster.Voter{Site: home, Index: index}) {
 			continue
 		}
-		response, err := x.callLedger(site.Site, &ledger.Request{Health: &ledger.HealthQuery{}}, ledgerTimeout)
+		response, err := x.callLedger(site.Site, &ledger.Request{Operation: &ledger.HealthQuery{}}, ledgerTimeout)
 		if isUnavailable(err) {
 			continue
 		} else if err != nil {
@@ -71,7 +71,7 @@ func (x *exchange) immobilizeMember() error {
 	if err != nil {
 		return err
 	}
-	return x.changeMember(&ledger.Request{Immobilize: &ledger.Immobilize{
+	return x.changeMember(&ledger.Request{Operation: &ledger.Immobilize{
 		Name: x.getMemberName(), Reason: statement.Reason, Duration: time.Duration(statement.Duration),
 	}})
 }
@@ -102,7 +102,7 @@ func (x *exchange) enrollMember() error {
 	if err != nil {
 		return err
 	}
-	response, err := x.callLedgerAsOfArrival(site.Site, &ledger.Request{Enroll: &ledger.Enroll{
+	response, err := x.callLedgerAsOfArrival(site.Site, &ledger.Request{Operation: &ledger.Enroll{
 		Name: member.Name, Class: member.Class, Role: member.Role, PublicKey: member.PublicKey, Labels: member.Labels,
 		Zones: member.InitialZones, Address: member.Address, BytesPerSecond: member.BytesPerSecond,
 	}})

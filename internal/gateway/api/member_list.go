@@ -58,7 +58,7 @@ func (x *exchange) listMembers() error {
 func (x *exchange) fetchMembers(site string, query ledger.MembersQuery, timeout time.Duration) ([]ledger.Member, error) {
 	var members []ledger.Member
 	for {
-		response, err := x.callLedger(site, &ledger.Request{Members: new(query)}, timeout)
+		response, err := x.callLedger(site, &ledger.Request{Operation: new(query)}, timeout)
 		if err != nil {
 			return nil, err
 		}

@@ -45,7 +45,7 @@ func (x *exchange) listMessages() error {
 	results := fanOut(cursors, func(cursor siteCursor) (*ledger.Response, error) {
 		siteFilter := filter
 		siteFilter.Before = cursor.before
-		return x.callLedger(cursor.site, &ledger.Request{List: &siteFilter}, timeout)
+		return x.callLedger(cursor.site, &ledger.Request{Operation: &siteFilter}, timeout)
 	})
 	page := client.MessagePage{Messages: []client.Status{}}
 	var listings []*siteListing

@@ -95,7 +95,7 @@ func (s *server) sampleLedger() (*ledger.Health, *ledger.ZoneList) {
 	sample.mutex.Lock()
 	defer sample.mutex.Unlock()
 	if time.Since(sample.takenAt) >= ledgerMetricsLifetime {
-		requests := []*ledger.Request{{Health: &ledger.HealthQuery{IncludeMessages: true}}, {Zones: &ledger.ZonesQuery{}}}
+		requests := []*ledger.Request{{Operation: &ledger.HealthQuery{IncludeMessages: true}}, {Operation: &ledger.ZonesQuery{}}}
 		results := fanOut(requests, s.queryOwnLedger)
 		sample.health, sample.zones, sample.takenAt = results[0].value.Health, results[1].value.Zones, time.Now()
 	}

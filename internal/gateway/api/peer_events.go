@@ -40,7 +40,7 @@ func (x *exchange) streamPeers() error {
 	if err != nil {
 		return err
 	}
-	request := &ledger.Request{Events: &ledger.EventsQuery{ID: id, SkipApplied: stream.level != ledger.LevelApplied}}
+	request := &ledger.Request{Operation: &ledger.EventsQuery{ID: id, SkipApplied: stream.level != ledger.LevelApplied}}
 	return stream.finishStream(x.watchLedger(stream.startWatch(), id.Sender.Site(), request, ledgerTimeout, stream.handleResponse))
 }
 

@@ -29,7 +29,7 @@ func (x *exchange) listPeers() error {
 	if query.ID, err = x.getMessageID(); err != nil {
 		return err
 	}
-	response, err := x.callLedger(query.ID.Sender.Site(), &ledger.Request{Peers: query}, ledgerTimeout)
+	response, err := x.callLedger(query.ID.Sender.Site(), &ledger.Request{Operation: query}, ledgerTimeout)
 	if err != nil {
 		return err
 	}

@@ -20,10 +20,11 @@ func (x *exchange) setPositions() error {
 	if err != nil {
 		return err
 	}
-	request := &ledger.Request{SetPositions: &ledger.SetPositions{Positions: body.Positions, Source: body.Source, SourceSequence: body.SourceSequence}}
-	if request.SetPositions.TTL, err = convertTTL(body.TTL); err != nil {
+	ttl, err := convertTTL(body.TTL)
+	if err != nil {
 		return err
 	}
+	request := &ledger.Request{Operation: &ledger.SetPositions{Positions: body.Positions, Source: body.Source, SourceSequence: body.SourceSequence, TTL: ttl}}
 	if body.TTL != nil && *body.TTL == client.NoTTL && !x.claims.AllowsAction(token.Admin) {
 		return newProblem(http.StatusForbidden, "ttl", "none", "switches lapsing off for the site and needs the action admin, which token %q lacks", x.claims.Name)
 	}

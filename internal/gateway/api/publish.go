@@ -118,7 +118,7 @@ func (x *exchange) submitPayload(template *ledger.Publish) (*ledger.Status, erro
 	publish := *template
 	publish.Payload, publish.Size, publish.Digest = payload, uint32(len(payload)), message.ComputeDigest(payload)
 	timeout := ledgerTimeout + time.Duration(len(payload))*time.Second/replicationBytesPerSecond
-	response, err := x.callLedger(publish.Sender.Site(), &ledger.Request{Publish: &publish}, timeout)
+	response, err := x.callLedger(publish.Sender.Site(), &ledger.Request{Operation: &publish}, timeout)
 	if isUnavailable(err) {
 		problem := x.convertError(err)
 		problem.Detail = "outcome unknown, retry with the same " + idempotencyKeyHeader + ": " + problem.Detail
@@ -134,7 +134,7 @@ func (x *exchange) expireMessage() error {
 	if err != nil {
 		return err
 	}
-	response, err := x.callLedger(id.Sender.Site(), &ledger.Request{Expire: &ledger.Expire{ID: id}}, ledgerTimeout)
+	response, err := x.callLedger(id.Sender.Site(), &ledger.Request{Operation: &ledger.Expire{ID: id}}, ledgerTimeout)
 	if err != nil {
 		return err
 	}

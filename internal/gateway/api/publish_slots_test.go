@@ -40,7 +40,7 @@ func (g *stalledGateway) GetRosters() (rosters []*roster.Roster) {
 }
 
 func (g *stalledGateway) Call(ctx context.Context, _ string, request *ledger.Request, handle func(*ledger.Response) bool) error {
-	if request.Publish != nil && g.acceptsPublishes {
+	if request.AsPublish() != nil && g.acceptsPublishes {
 		handle(&ledger.Response{Status: &ledger.Status{Outcome: ledger.OutcomePending}})
 		return nil
 	}

@@ -25,7 +25,7 @@ func (x *exchange) streamSender() error {
 	}
 	for ctx := stream.startWatch(); ; {
 		sent, isReissued := query, false
-		request := &ledger.Request{Status: &ledger.StatusQuery{Watch: true, Sender: &sent}}
+		request := &ledger.Request{Operation: &ledger.StatusQuery{Watch: true, Sender: &sent}}
 		err := x.watchLedger(ctx, query.Sender.Site(), request, ledgerTimeout, func(response *ledger.Response) bool {
 			// A new leader gets the original request, and would repeat every message since then.
 			if isReissued = response.Sender.IsInitial && query.FirstSequence > sent.FirstSequence; isReissued {

@@ -137,7 +137,7 @@ type distantGateway struct {
 }
 
 func (g distantGateway) Call(ctx context.Context, _ string, request *ledger.Request, handle func(*ledger.Response) bool) error {
-	response := &ledger.Response{Clearance: &ledger.Clearance{Clear: true, ValidFor: ledger.MaxClearanceValidity}, More: request.Clearance.Watch}
+	response := &ledger.Response{Clearance: &ledger.Clearance{Clear: true, ValidFor: ledger.MaxClearanceValidity}, More: request.Operation.(*ledger.ClearanceQuery).Watch}
 	for time.Sleep(g.roundTrip); ctx.Err() == nil && handle(response) && response.More; {
 		time.Sleep(ledger.ClearanceHeartbeatInterval)
 		response.Elapsed += ledger.ClearanceHeartbeatInterval

@@ -19,7 +19,7 @@ func (x *exchange) getSettings() error {
 	if err != nil {
 		return err
 	}
-	response, err := x.callLedger(site.Site, &ledger.Request{Health: &ledger.HealthQuery{}}, ledgerTimeout)
+	response, err := x.callLedger(site.Site, &ledger.Request{Operation: &ledger.HealthQuery{}}, ledgerTimeout)
 	if err != nil {
 		return err
 	} else if response.Health.Settings.IsZero() {
@@ -43,7 +43,7 @@ func (x *exchange) setSettings() error {
 	if change.Settings, err = parseSettings(body, site); err != nil {
 		return err
 	}
-	if _, err := x.callLedger(site.Site, &ledger.Request{SetSettings: change}, ledgerTimeout); err != nil {
+	if _, err := x.callLedger(site.Site, &ledger.Request{Operation: change}, ledgerTimeout); err != nil {
 		return err
 	}
 	x.waitForRosters(func(rosters []*roster.Roster) bool {

@@ -26,10 +26,10 @@ type watchKey struct {
 }
 
 func newWatchKey(site, caller string, request *ledger.Request) watchKey {
-	if request.Zones != nil {
-		return watchKey{site: site, caller: caller, zones: *request.Zones}
+	if zones, isList := request.Operation.(*ledger.ZonesQuery); isList {
+		return watchKey{site: site, caller: caller, zones: *zones}
 	}
-	return watchKey{site: site, caller: caller, clearance: *request.Clearance}
+	return watchKey{site: site, caller: caller, clearance: *request.Operation.(*ledger.ClearanceQuery)}
 }
 
 // timedResponse is a response and the earliest time at which the leader may have made it.

@@ -49,7 +49,7 @@ func (x *exchange) addDuplicateNames(sites []client.Site) {
 
 // describeSite falls back to the gossiped roster and a survey of the voters if the site's ledger does not answer.
 func (x *exchange) describeSite(siteRoster *roster.Roster) (client.Site, error) {
-	response, err := x.callLedger(siteRoster.Site, &ledger.Request{Health: &ledger.HealthQuery{}}, fanOutTimeout)
+	response, err := x.callLedger(siteRoster.Site, &ledger.Request{Operation: &ledger.HealthQuery{}}, fanOutTimeout)
 	if err == nil {
 		return convertHealth(response.Health), nil
 	} else if !isUnavailable(err) {
@@ -90,7 +90,7 @@ func (x *exchange) addSite() error {
 	if err != nil {
 		return err
 	}
-	return x.commitRosterChange(x.site, &ledger.Request{AddSite: &ledger.AddSite{Roster: genesis}},
+	return x.commitRosterChange(x.site, &ledger.Request{Operation: &ledger.AddSite{Roster: genesis}},
 		func(rosters []*roster.Roster) bool { return roster.FindSite(site.Name, rosters) != nil })
 }
 
@@ -123,7 +123,7 @@ func (x *exchange) declareZones() error {
 	if err != nil {
 		return err
 	}
-	return x.commitRosterChange(site.Site, &ledger.Request{DeclareZones: &ledger.DeclareZones{Zones: list.Zones}},
+	return x.commitRosterChange(site.Site, &ledger.Request{Operation: &ledger.DeclareZones{Zones: list.Zones}},
 		func(rosters []*roster.Roster) bool {
 			return roster.FindSite(site.Site, rosters).CheckZonesDeclared(list.Zones) == nil
 		})

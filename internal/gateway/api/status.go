@@ -31,7 +31,7 @@ func (x *exchange) getStatus() error {
 }
 
 func (x *exchange) readStatus(id message.ID, timeout time.Duration) (*ledger.Status, error) {
-	response, err := x.callLedger(id.Sender.Site(), &ledger.Request{Status: &ledger.StatusQuery{ID: id}}, timeout)
+	response, err := x.callLedger(id.Sender.Site(), &ledger.Request{Operation: &ledger.StatusQuery{ID: id}}, timeout)
 	if err != nil {
 		return nil, err
 	}
@@ -48,7 +48,7 @@ func (x *exchange) waitForOutcome(status *ledger.Status, level ledger.Level, wai
 	ctx, cancel := context.WithTimeout(x.request.Context(), wait)
 	defer cancel()
 	for {
-		request := &ledger.Request{Status: &ledger.StatusQuery{ID: status.ID, Watch: true, OutcomeOnly: true}}
+		request := &ledger.Request{Operation: &ledger.StatusQuery{ID: status.ID, Watch: true, OutcomeOnly: true}}
 		err := x.watchLedger(ctx, status.ID.Sender.Site(), request, wait, func(response *ledger.Response) bool {
 			status = response.Status
 			return isPending()
@@ -97,7 +97,7 @@ func (x *exchange) streamStatus() error {
 	if err != nil {
 		return err
 	}
-	request := &ledger.Request{Status: &ledger.StatusQuery{ID: id, Watch: true, OutcomeOnly: isOutcomeOnly}}
+	request := &ledger.Request{Operation: &ledger.StatusQuery{ID: id, Watch: true, OutcomeOnly: isOutcomeOnly}}
 	return stream.finishStream(x.watchLedger(stream.startWatch(), id.Sender.Site(), request, ledgerTimeout, func(response *ledger.Response) bool {
 		appendEvent(stream, client.EventStatus, convertStatus(response.Status, level))
 		return response.Status.GetOutcome(level) == ledger.OutcomePending && stream.flushEvents()

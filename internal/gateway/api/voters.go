@@ -34,7 +34,7 @@ func convertVoters(voters []ledger.VoterHealth) (converted []client.Voter) {
 
 // surveyVoters describes the voters of a site without a quorum. If this gateway cannot ask them, only their names are known.
 func (x *exchange) surveyVoters(site *roster.Roster) (voters []client.Voter) {
-	if response, err := x.callLedger(site.Site, &ledger.Request{Health: &ledger.HealthQuery{IsSurvey: true}}, fanOutTimeout); err == nil {
+	if response, err := x.callLedger(site.Site, &ledger.Request{Operation: &ledger.HealthQuery{IsSurvey: true}}, fanOutTimeout); err == nil {
 		return convertVoters(response.Health.Voters)
 	}
 	for _, name := range site.ListVoterNames(x.gateway.GetRosters()) {
@@ -53,12 +53,12 @@ func (x *exchange) setVoters() error {
 	if err != nil {
 		return err
 	}
-	if _, err := x.callLedger(site.Site, &ledger.Request{SetVoters: &ledger.SetVoters{Names: list.Voters}}, ledgerTimeout); err != nil {
+	if _, err := x.callLedger(site.Site, &ledger.Request{Operation: &ledger.SetVoters{Names: list.Voters}}, ledgerTimeout); err != nil {
 		return err
 	}
 	startedAt, progressAt, previousBytes := time.Now(), time.Now(), uint64(0)
 	for ; ; time.Sleep(reconfigurationPollInterval) {
-		response, err := x.callLedger(site.Site, &ledger.Request{Health: &ledger.HealthQuery{}}, ledgerTimeout)
+		response, err := x.callLedger(site.Site, &ledger.Request{Operation: &ledger.HealthQuery{}}, ledgerTimeout)
 		if err != nil {
 			return err
 		}
@@ -108,13 +108,13 @@ func (x *exchange) recoverSite() error {
 	if confirmation := x.query.values.Get("confirm"); confirmation != site.Site {
 		return newProblem(http.StatusBadRequest, "confirm", confirmation, "must be the site's name %q, because a recovery can lose accepted messages", site.Site)
 	}
-	response, err := x.callLedger(site.Site, &ledger.Request{Health: &ledger.HealthQuery{}}, ledgerTimeout)
+	response, err := x.callLedger(site.Site, &ledger.Request{Operation: &ledger.HealthQuery{}}, ledgerTimeout)
 	if err == nil {
 		return newProblem(http.StatusConflict, "site", site.Site, "has a quorum, led by %s, and needs no recovery", response.Health.Leader)
 	} else if !isUnavailable(err) {
 		return err
 	}
-	if response, err = x.callLedger(site.Site, &ledger.Request{Recover: &ledger.Recover{}}, recoveryTimeout); err != nil {
+	if response, err = x.callLedger(site.Site, &ledger.Request{Operation: &ledger.Recover{}}, recoveryTimeout); err != nil {
 		return err
 	}
 	recovery := client.Recovery{Excluded: []string{}}

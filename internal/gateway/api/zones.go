@@ -50,7 +50,7 @@ func (x *exchange) closeZone() error {
 	closure := &ledger.CloseZone{
 		Zone: query.Zone, Holder: x.request.PathValue("holder"), Reason: x.query.values.Get("reason"), IsAdministrator: x.claims.AllowsAction(token.Admin),
 	}
-	response, err := x.commitZoneChange(&ledger.Request{CloseZone: closure}, &closure.Payload)
+	response, err := x.commitZoneChange(&ledger.Request{Operation: closure}, &closure.Payload)
 	if err != nil {
 		return err
 	}
@@ -77,7 +77,7 @@ func (x *exchange) releaseZone() error {
 		IsAdministrator: x.claims.AllowsAction(token.Admin),
 	}
 	x.query.requireParameters("closure_id")
-	if _, err := x.commitZoneChange(&ledger.Request{ReleaseZone: release}, &release.Payload); err != nil {
+	if _, err := x.commitZoneChange(&ledger.Request{Operation: release}, &release.Payload); err != nil {
 		return err
 	}
 	return writeJSON(x, http.StatusOK, struct{}{})
@@ -109,7 +109,7 @@ func (x *exchange) listZones() error {
 	if err != nil {
 		return err
 	}
-	response, err := x.callLedger(site, &ledger.Request{Zones: query}, ledgerTimeout)
+	response, err := x.callLedger(site, &ledger.Request{Operation: query}, ledgerTimeout)
 	if err != nil {
 		return err
 	}
@@ -123,7 +123,7 @@ func (x *exchange) streamZones() error {
 		return err
 	}
 	stream := newEventStream(x)
-	return stream.finishStream(x.watchValidResponses(stream.startWatch(), site, ledger.Request{Zones: query}, func(response *ledger.Response) bool {
+	return stream.finishStream(x.watchValidResponses(stream.startWatch(), site, ledger.Request{Operation: query}, func(response *ledger.Response) bool {
 		event, name := convertZones(response.Zones), client.EventZones
 		event.ValidForMillis, event.ElapsedMillis = response.Zones.ValidFor.Milliseconds(), stream.getElapsedMillis()
 		if response.Zones.IsHeartbeat {

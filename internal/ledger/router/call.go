@@ -31,9 +31,7 @@ type call struct {
 }
 
 // isStream is false for a clearance watch, whose heartbeats already expose a silence.
-func (c *call) isStream() bool {
-	return c.request.Events != nil || c.request.Status != nil && c.request.Status.Watch
-}
+func (c *call) isStream() bool { return c.request.IsMessageWatch() }
 
 // Call sends request to the leader of site until it is answered or cancelled.
 // The responses never have the code NotLeader. A stream of states ends with
@@ -43,17 +41,18 @@ func (r *Router) Call(now monotonic.Time, site string, request *ledger.Request, 
 	if r.config.Directory.Get(site) == nil {
 		return rejectRequest(respond, ledger.NotFound, "site", fmt.Sprintf("site %q does not exist", site))
 	}
-	if request.Recover != nil {
+	if _, isRecovery := request.Operation.(*ledger.Recover); isRecovery {
 		return r.startRecovery(now, site, *request, respond)
 	}
-	if request.Health != nil && request.Health.IsSurvey {
+	if request.IsSurvey() {
 		return r.startSurvey(now, site, surveyTimeout, func(_ monotonic.Time, health *ledger.Health) { respond(&ledger.Response{Health: health}) })
 	}
 	// An audit query needs no leader, so a voter can export while the ledger has no quorum.
-	if replica := r.FindReplica(site); request.Audit != nil && replica != nil && slices.Contains(replica.Voters(), r.config.Self.Name) {
+	_, isAudit := request.Operation.(*ledger.AuditQuery)
+	if replica := r.FindReplica(site); isAudit && replica != nil && slices.Contains(replica.Voters(), r.config.Self.Name) {
 		return replica.Submit(now, request, respond)
 	}
-	if request.Publish != nil && len(request.Publish.Payload) > writeSliceBytes {
+	if request.AsPublish() != nil && len(request.AsPublish().Payload) > writeSliceBytes {
 		return r.startPayloadWrite(site, request, respond)
 	}
 	return r.startCall(now, site, request, respond)
@@ -74,7 +73,7 @@ func (r *Router) startCall(now monotonic.Time, site string, request *ledger.Requ
 	}
 	if started.route.leader != (Leader{}) {
 		r.dispatchCall(now, started, started.route.leader)
-	} else if request.Resolve != nil && site != r.config.Self.Site {
+	} else if _, isResolve := request.Operation.(*ledger.Resolve); isResolve && site != r.config.Self.Site {
 		r.dispatchThroughNeighbor(now, started)
 	}
 	return func() {
@@ -91,19 +90,19 @@ func rejectRequest(respond func(*ledger.Response), code ledger.Code, parameter, 
 
 // storeLargePayload moves a payload that does not fit a ledger entry from the request to the payload store.
 func (r *Router) storeLargePayload(started *call) error {
-	if started.request.Publish == nil || len(started.request.Publish.Payload) <= ledger.MaxInlinePayload {
+	if started.request.AsPublish() == nil || len(started.request.AsPublish().Payload) <= ledger.MaxInlinePayload {
 		return nil
 	}
 	payloads := r.config.Payloads
 	if err := payloads.Store().Err(); err != nil {
 		return err
 	}
-	publish := *started.request.Publish
+	publish := *started.request.AsPublish()
 	started.blob = payloads.Store().Retain(publish.Digest, publish.Size)
 	started.blob.WriteVerified(publish.Payload)
 	payloads.NotifyWrite(started.blob)
 	publish.Payload = nil
-	started.request.Publish = &publish
+	started.request.Operation = &publish
 	return nil
 }
 

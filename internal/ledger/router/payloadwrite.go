@@ -28,7 +28,7 @@ type payloadWrite struct {
 }
 
 func (r *Router) startPayloadWrite(site string, request *ledger.Request, respond func(*ledger.Response)) (cancel func()) {
-	blob := r.config.Payloads.Store().Retain(request.Publish.Digest, request.Publish.Size)
+	blob := r.config.Payloads.Store().Retain(request.AsPublish().Digest, request.AsPublish().Size)
 	started := &payloadWrite{site: site, request: *request, respond: respond, blob: blob}
 	r.payloadWrites, r.needsAdvance = append(r.payloadWrites, started), true
 	return func() {
@@ -55,7 +55,7 @@ func (r *Router) advancePayloadWrites(now monotonic.Time) {
 
 // writeNextSlice reports whether the write has ended. It waits for the disk, so that the payload is not in memory twice.
 func (r *Router) writeNextSlice(running *payloadWrite) (isFinished bool) {
-	payloads, publish := r.config.Payloads, running.request.Publish
+	payloads, publish := r.config.Payloads, running.request.AsPublish()
 	if running.blob.IsComplete() || running.offset == len(publish.Payload) || payloads.Store().Err() != nil {
 		return true
 	}

@@ -40,7 +40,7 @@ func (r *Router) tickProbe(now monotonic.Time, probed *route) (isOverdue bool) {
 	case now.Sub(state.sentAt) >= probeInterval:
 		// The ping also waits while there is no leader, because a throttled gateway keeps losing and finding it.
 		state.sentAt, state.isPending, state.unconfirmedSince = now, true, cmp.Or(state.unconfirmedSince, now)
-		r.Call(now, probed.site, &ledger.Request{Ping: &ledger.Ping{}}, func(*ledger.Response) { state.isPending, state.unconfirmedSince = false, 0 })
+		r.Call(now, probed.site, &ledger.Request{Operation: &ledger.Ping{}}, func(*ledger.Response) { state.isPending, state.unconfirmedSince = false, 0 })
 	}
 	age := now.Sub(cmp.Or(state.unconfirmedSince, now))
 	return age > probeTimeout && age > probeTimeout+r.getDistantRTT(probed.site)+r.config.Pool.LocalLag().GetTimeoutExtension(now)

@@ -53,15 +53,15 @@ type confirmation struct {
 func (r *Router) startPublication(now monotonic.Time, hosted *hostedLedger, request *ledger.Request, remoteSites []string,
 	caller *link.Link, respond func(*ledger.Response),
 ) (cancel func()) {
-	publish := *request.Publish
+	publish := *request.AsPublish()
 	started := &publication{
 		hosted: hosted, request: *request, respond: respond, caller: caller, confirmations: map[string]confirmation{},
 		unresolvedSites: slices.Clone(remoteSites), startedAt: now,
 	}
-	started.request.Publish = &publish
+	started.request.Operation = &publish
 	r.publications = append(r.publications, started)
 	for _, site := range remoteSites {
-		resolve := &ledger.Request{Resolve: &ledger.Resolve{To: publish.To, Require: publish.Require}}
+		resolve := &ledger.Request{Operation: &ledger.Resolve{To: publish.To, Require: publish.Require}}
 		started.cancels = append(started.cancels, r.Call(now, site, resolve, func(response *ledger.Response) {
 			started.handleResolved(site, response)
 			r.needsAdvance = true
@@ -73,7 +73,7 @@ func (r *Router) startPublication(now monotonic.Time, hosted *hostedLedger, requ
 
 func (p *publication) handleResolved(site string, response *ledger.Response) {
 	p.unresolvedSites = slices.DeleteFunc(p.unresolvedSites, func(other string) bool { return other == site })
-	if publish := p.request.Publish; response.Resolved != nil {
+	if publish := p.request.AsPublish(); response.Resolved != nil {
 		publish.Resolved = append(publish.Resolved, *response.Resolved)
 	} else if !p.hosted.replica.AcceptsUnresolvedSites() {
 		publish.ResolveError = fmt.Sprintf("site %s could not evaluate the zone selector: %v", site, response.Err)
@@ -90,7 +90,7 @@ func (p *publication) cancel() {
 
 func (r *Router) handleStaged(now monotonic.Time, voter string, from *link.Link, staged wire.Stage) {
 	for _, waiting := range r.publications {
-		if waiting.hosted.site == staged.Site && waiting.request.Publish.Digest == staged.Digest {
+		if waiting.hosted.site == staged.Site && waiting.request.AsPublish().Digest == staged.Digest {
 			waiting.confirmations[voter] = confirmation{link: from, receivedAt: now}
 		}
 	}
@@ -106,7 +106,7 @@ func (r *Router) advancePublications(now monotonic.Time) {
 }
 
 func (r *Router) advancePublication(now monotonic.Time, waiting *publication) {
-	publish, replica := waiting.request.Publish, waiting.hosted.replica
+	publish, replica := waiting.request.AsPublish(), waiting.hosted.replica
 	if !replica.IsLeader() {
 		waiting.cancel()
 		rejectRequest(waiting.respond, ledger.NotLeader, "", "leadership changed before the publish was ordered")
@@ -121,7 +121,7 @@ func (r *Router) advancePublication(now monotonic.Time, waiting *publication) {
 }
 
 func (r *Router) checkResolveTimeouts(now monotonic.Time, waiting *publication) {
-	publish, replica, elapsed := waiting.request.Publish, waiting.hosted.replica, now.Sub(waiting.startedAt)
+	publish, replica, elapsed := waiting.request.AsPublish(), waiting.hosted.replica, now.Sub(waiting.startedAt)
 	switch {
 	case len(waiting.unresolvedSites) == 0 || elapsed < resolveTimeout:
 	case replica.AcceptsUnresolvedSites():
@@ -160,7 +160,7 @@ func (h *hostedLedger) CallLedger(now monotonic.Time, site string, request *ledg
 
 // stageOnMajority asks the voters for the payload's storage and reports whether a majority has confirmed it.
 func (r *Router) stageOnMajority(now monotonic.Time, waiting *publication) bool {
-	publish := waiting.request.Publish
+	publish := waiting.request.AsPublish()
 	if publish.Size <= ledger.MaxInlinePayload {
 		return true
 	}

@@ -15,9 +15,7 @@ import (
 // maxServedCalls bounds the open calls of one peer.
 const maxServedCalls = 1 << 17
 
-// handleCall serves the request of another node. A relay that is not a gateway
-// may only register devices and report feeds of its site, and that request is passed on to the leader.
-// So is a Resolve for this site from a gateway of another site.
+// handleCall serves the request of another node.
 func (r *Router) handleCall(now monotonic.Time, caller *peer, envelope wire.Envelope) error {
 	request, err := ledger.DecodeRequest(envelope.Body)
 	if err != nil {
@@ -28,7 +26,7 @@ func (r *Router) handleCall(now monotonic.Time, caller *peer, envelope wire.Enve
 	}
 	// Long listings yield to the replies that closures wait for.
 	class := link.Safety
-	if request.Members != nil || request.List != nil || request.Peers != nil || request.Audit != nil {
+	if request.IsListing() {
 		class = link.Normal
 	}
 	id, isOpen := envelope.Call, true
@@ -45,14 +43,10 @@ func (r *Router) handleCall(now monotonic.Time, caller *peer, envelope wire.Enve
 	}
 	var cancel func()
 	switch certificate := caller.link.Peer(); {
-	case certificate.Role == identity.Gateway && request.Resolve != nil && envelope.Site == r.config.Self.Site && certificate.Site != envelope.Site:
-		cancel = r.Call(now, envelope.Site, &ledger.Request{Resolve: request.Resolve}, respond)
+	case r.isForwarded(certificate, envelope.Site, request.Operation):
+		cancel = r.Call(now, envelope.Site, &ledger.Request{Operation: request.Operation}, respond)
 	case certificate.Role == identity.Gateway:
 		cancel = r.serveRequest(now, envelope.Site, request, caller.link, respond)
-	case request.Register != nil && envelope.Site == certificate.Site:
-		cancel = r.Call(now, envelope.Site, &ledger.Request{Register: request.Register}, respond)
-	case request.FeedWitness != nil && envelope.Site == certificate.Site:
-		cancel = r.Call(now, envelope.Site, &ledger.Request{FeedWitness: request.FeedWitness}, respond)
 	default:
 		return fmt.Errorf("relay %s may only register devices and report feeds of site %s", certificate.Name, certificate.Site)
 	}
@@ -60,6 +54,19 @@ func (r *Router) handleCall(now monotonic.Time, caller *peer, envelope wire.Enve
 		caller.served[id] = cancel
 	}
 	return nil
+}
+
+// isForwarded reports whether this node passes the caller's operation on to the leader of site. A relay that is not
+// a gateway may only register devices and report feeds of its own site. A gateway of another site may resolve targets here.
+func (r *Router) isForwarded(caller *identity.Certificate, site string, operation ledger.Operation) bool {
+	switch operation.(type) {
+	case *ledger.Resolve:
+		return caller.Role == identity.Gateway && site == r.config.Self.Site && site != caller.Site
+	case *ledger.Register, *ledger.FeedWitness:
+		return caller.Role != identity.Gateway && site == caller.Site
+	default:
+		return false
+	}
 }
 
 func (p *peer) handleCancel(envelope wire.Envelope) error {
@@ -80,7 +87,7 @@ func (p *peer) cancelServed() {
 
 // serveRequest runs request on this node's replica. caller is nil for a call of this node.
 func (r *Router) serveRequest(now monotonic.Time, site string, request *ledger.Request, caller *link.Link, respond func(*ledger.Response)) (cancel func()) {
-	if request.Health != nil && request.Health.IsSurvey {
+	if request.IsSurvey() {
 		respond(&ledger.Response{Health: &ledger.Health{Site: site, Voters: []ledger.VoterHealth{r.describeOwnReplica(now, site)}}})
 		return func() {}
 	}
@@ -88,7 +95,7 @@ func (r *Router) serveRequest(now monotonic.Time, site string, request *ledger.R
 	if hosted == nil || !hosted.replica.IsLeader() {
 		return rejectRequest(respond, ledger.NotLeader, "", r.config.Self.Name+" does not lead the ledger of site "+site)
 	}
-	if publish := request.Publish; publish != nil {
+	if publish := request.AsPublish(); publish != nil {
 		remoteSites := hosted.replica.ListSitesToResolve(publish)
 		if len(remoteSites) > 0 || publish.Size > ledger.MaxInlinePayload {
 			return r.startPublication(now, hosted, request, remoteSites, caller, respond)

@@ -73,7 +73,7 @@ func (r *Router) askVoters(now monotonic.Time, current *survey) bool {
 			voters[i] = r.describeOwnReplica(now, site)
 		} else if target := r.config.Pool.Find(voter.Name); target != nil && target != current.askedLinks[i] {
 			current.askedLinks[i] = target
-			request := ledger.EncodeRequest(&ledger.Request{Health: &ledger.HealthQuery{IsSurvey: true}})
+			request := ledger.EncodeRequest(&ledger.Request{Operation: &ledger.HealthQuery{IsSurvey: true}})
 			r.sendEnvelope(target, link.Control, wire.TypeCall, wire.Envelope{Site: site, Call: current.callID, Body: request})
 		}
 	}
@@ -125,7 +125,7 @@ func (r *Router) startRecovery(now monotonic.Time, site string, request ledger.R
 			respond(&ledger.Response{Err: err})
 			return
 		}
-		request.Recover = &ledger.Recover{Survivors: slices.Concat(survivors, request.Recover.Survivors)}
+		request.Operation = &ledger.Recover{Survivors: slices.Concat(survivors, request.Operation.(*ledger.Recover).Survivors)}
 		cancelStep = replica.Submit(now, &request, func(response *ledger.Response) {
 			if response.Err == nil {
 				response.Health = health

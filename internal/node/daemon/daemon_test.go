@@ -39,7 +39,7 @@ func TestConcurrentCallsAreAllAnsweredAndDelivered(t *testing.T) {
 		group.Go(func() {
 			for range callCount {
 				publish := &ledger.Publish{Sender: fleettest.Sender, To: "name=device", Digest: message.ComputeDigest(nil)}
-				if err := fleet.Gateway.Call(fleet.Context, "s00", &ledger.Request{Publish: publish}, func(*ledger.Response) bool { return true }); err != nil {
+				if err := fleet.Gateway.Call(fleet.Context, "s00", &ledger.Request{Operation: publish}, func(*ledger.Response) bool { return true }); err != nil {
 					t.Error(err)
 				}
 			}
@@ -66,7 +66,7 @@ func TestWatchEndsOnCancellationAndOnClose(t *testing.T) {
 		{ctx, cancel, context.Canceled},
 		{fleet.Context, func() { _ = fleet.Gateway.Close() }, daemon.ErrClosed},
 	} {
-		err := fleet.Gateway.Call(test.ctx, "s00", &ledger.Request{Status: &ledger.StatusQuery{ID: id, Watch: true}}, func(*ledger.Response) bool {
+		err := fleet.Gateway.Call(test.ctx, "s00", &ledger.Request{Operation: &ledger.StatusQuery{ID: id, Watch: true}}, func(*ledger.Response) bool {
 			test.interrupt()
 			return true
 		})

@@ -15,8 +15,7 @@ const maxBackgroundContenderCount = daemon.MaxDeferredCount
 
 // isBackground reports whether request is a listing, or a publish below the priority safety.
 func isBackground(request *ledger.Request) bool {
-	return request.Publish != nil && request.Publish.Priority != message.Safety ||
-		request.Members != nil || request.List != nil || request.Peers != nil || request.Audit != nil
+	return request.AsPublish() != nil && request.AsPublish().Priority != message.Safety || request.IsListing()
 }
 
 // requestGate admits requests to the daemon's lock.

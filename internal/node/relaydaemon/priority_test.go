@@ -18,10 +18,10 @@ func TestOnlyBackgroundRequestsWaitForASlot(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	for expected, requests := range map[error][]ledger.Request{
-		context.Canceled: {{Publish: &ledger.Publish{Priority: message.Normal}}, {Publish: &ledger.Publish{Priority: message.Bulk}}, {Members: &ledger.MembersQuery{}}},
+		context.Canceled: {{Operation: &ledger.Publish{Priority: message.Normal}}, {Operation: &ledger.Publish{Priority: message.Bulk}}, {Operation: &ledger.MembersQuery{}}},
 		daemon.ErrClosed: {
-			{Publish: &ledger.Publish{Priority: message.Safety}}, {CloseZone: &ledger.CloseZone{}},
-			{Clearance: &ledger.ClearanceQuery{}}, {SetPositions: &ledger.SetPositions{}},
+			{Operation: &ledger.Publish{Priority: message.Safety}}, {Operation: &ledger.CloseZone{}},
+			{Operation: &ledger.ClearanceQuery{}}, {Operation: &ledger.SetPositions{}},
 		},
 	} {
 		for _, request := range requests {

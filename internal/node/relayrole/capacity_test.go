@@ -65,7 +65,7 @@ func (g *soleGateway) start() {
 	if g.engine, err = relayrole.NewEngine(g.now, g.config); err != nil {
 		g.t.Fatal(err)
 	}
-	g.sendRequests(&ledger.Request{Health: &ledger.HealthQuery{}})
+	g.sendRequests(&ledger.Request{Operation: &ledger.HealthQuery{}})
 }
 
 func (g *soleGateway) measureStall(run func()) {
@@ -118,7 +118,7 @@ func (g *soleGateway) publishUntilRefused(payloadSize int, timeout time.Duration
 		for i := range requests {
 			g.publishCount++
 			payload := binary.LittleEndian.AppendUint64(make([]byte, payloadSize-8, payloadSize), g.publishCount)
-			requests[i] = &ledger.Request{Publish: &ledger.Publish{
+			requests[i] = &ledger.Request{Operation: &ledger.Publish{
 				Sender: "s00/closures", To: g.to, ContentType: "application/json", Subject: "z00",
 				Payload: payload, Size: uint32(len(payload)), Digest: message.ComputeDigest(payload),
 			}}

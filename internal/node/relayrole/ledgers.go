@@ -29,7 +29,7 @@ func (a ledgerAdapter) FindHosted(site string) replication.HostedLedger {
 }
 
 func (a ledgerAdapter) ReportWatermark(now monotonic.Time, key wire.FeedKey, watermark wire.Watermark, done func()) (cancel func()) {
-	request := &ledger.Request{FeedWitness: &ledger.FeedWitness{Site: key.Site, Epoch: watermark.Epoch, Head: watermark.Head}}
+	request := &ledger.Request{Operation: &ledger.FeedWitness{Site: key.Site, Epoch: watermark.Epoch, Head: watermark.Head}}
 	return a.Call(now, key.Origin, request, func(*ledger.Response) { done() })
 }
 
@@ -53,7 +53,7 @@ func (r *registrar) Register(now monotonic.Time, member memberset.Index, request
 	resolved []message.ID, respond func(wire.Registered),
 ) (cancel func()) {
 	register := &ledger.Register{Member: member, Nonce: request.Nonce, Expected: request.Expected, Capabilities: *capabilities, Resolved: resolved}
-	return r.router.Call(now, r.site, &ledger.Request{Register: register}, func(response *ledger.Response) {
+	return r.router.Call(now, r.site, &ledger.Request{Operation: register}, func(response *ledger.Response) {
 		if response.Registered != nil {
 			respond(*response.Registered)
 		} else if err := response.Err; err != nil && (err.Code == ledger.Unavailable || err.Code == ledger.Overloaded) {
@@ -67,7 +67,7 @@ func (r *registrar) ReportStarts(now monotonic.Time, server *relay.Server) {
 	if r.cancelReport != nil || !r.timer.IsDue(now, ledger.StartReportInterval) {
 		return
 	}
-	request := &ledger.Request{FeedWitness: &ledger.FeedWitness{Starts: &ledger.StartReport{Since: r.since, Starts: server.ListStarts()}}}
+	request := &ledger.Request{Operation: &ledger.FeedWitness{Starts: &ledger.StartReport{Since: r.since, Starts: server.ListStarts()}}}
 	isAnswered := false
 	cancel := r.router.Call(now, r.site, request, func(response *ledger.Response) {
 		isAnswered, r.cancelReport, r.since = true, nil, response.Time

@@ -137,13 +137,13 @@ func (f *Fleet) Publish(publish ledger.Publish, payload []byte) message.ID {
 	f.t.Helper()
 	publish.Sender, publish.To = cmp.Or(publish.Sender, Sender), "name=device"
 	publish.Payload, publish.Size, publish.Digest = payload, uint32(len(payload)), message.ComputeDigest(payload)
-	return f.sendRequest(&ledger.Request{Publish: &publish}).Status.ID
+	return f.sendRequest(&ledger.Request{Operation: &publish}).Status.ID
 }
 
 // GetPeer returns the device's state for a message.
 func (f *Fleet) GetPeer(id message.ID) ledger.Peer {
 	f.t.Helper()
-	return f.sendRequest(&ledger.Request{Peers: &ledger.PeersQuery{ID: id}}).Peers.Peers[0]
+	return f.sendRequest(&ledger.Request{Operation: &ledger.PeersQuery{ID: id}}).Peers.Peers[0]
 }
 
 // WaitUntilResolved returns the device's state for a message once it is not pending.
@@ -162,17 +162,17 @@ func (f *Fleet) WaitUntilApplied(id message.ID) {
 // CloseZone closes Zone for holder, and returns the closure's ID.
 func (f *Fleet) CloseZone(holder string, payload ledger.ZonePayload) (closureID string) {
 	f.t.Helper()
-	return f.sendRequest(&ledger.Request{CloseZone: &ledger.CloseZone{Zone: Zone, Holder: holder, Payload: payload}}).ClosureID
+	return f.sendRequest(&ledger.Request{Operation: &ledger.CloseZone{Zone: Zone, Holder: holder, Payload: payload}}).ClosureID
 }
 
 // ReleaseZone ends a closure of Zone.
 func (f *Fleet) ReleaseZone(holder, closureID string, payload ledger.ZonePayload) {
 	f.t.Helper()
-	f.sendRequest(&ledger.Request{ReleaseZone: &ledger.ReleaseZone{Zone: Zone, Holder: holder, ClosureID: closureID, Payload: payload}})
+	f.sendRequest(&ledger.Request{Operation: &ledger.ReleaseZone{Zone: Zone, Holder: holder, ClosureID: closureID, Payload: payload}})
 }
 
 // GetZoneClearance returns the clearance of Zone.
 func (f *Fleet) GetZoneClearance(level ledger.Level) *ledger.Clearance {
 	f.t.Helper()
-	return f.sendRequest(&ledger.Request{Clearance: &ledger.ClearanceQuery{Zone: Zone, Level: level}}).Clearance
+	return f.sendRequest(&ledger.Request{Operation: &ledger.ClearanceQuery{Zone: Zone, Level: level}}).Clearance
 }

@@ -1,0 +1,144 @@
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"reflect"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+// Operation is what a Request asks for: a pointer to one of the types in the table operations.
+type Operation interface {
+	// submit starts the operation on the leader. The caller gets the error, if there is one.
+	submit(s submission) *Error
+}
+
+// mutation is an Operation that passes through the consensus log.
+type mutation interface {
+	Operation
+	// validate checks what does not depend on the state. apply relies on it.
+	validate(siteName string, limits *Limits) *Error
+	// apply runs on every voter, as part of c, and must be deterministic.
+	apply(s *state, c *command) result
+}
+
+// operations lists every Operation under its key in an encoded Request. Logs store the keys, so they never change.
+var operations = map[uint64]Operation{
+	3:  (*Publish)(nil),
+	4:  (*Expire)(nil),
+	5:  (*Register)(nil),
+	6:  (*SetPositions)(nil),
+	7:  (*Immobilize)(nil),
+	8:  (*SetLabels)(nil),
+	9:  (*Enroll)(nil),
+	10: (*Remove)(nil),
+	11: (*DeclareZones)(nil),
+	12: (*SetVoters)(nil),
+	13: (*AddSite)(nil),
+	14: (*RevokeToken)(nil),
+	15: (*Recover)(nil),
+	16: (*Resolve)(nil),
+	17: (*StatusQuery)(nil),
+	18: (*ListQuery)(nil),
+	19: (*PeersQuery)(nil),
+	20: (*EventsQuery)(nil),
+	21: (*ClearanceQuery)(nil),
+	22: (*MembersQuery)(nil),
+	23: (*HealthQuery)(nil),
+	24: (*FeedWitness)(nil),
+	25: (*AuditQuery)(nil),
+	26: (*Ping)(nil),
+	40: (*CloseZone)(nil),
+	41: (*ReleaseZone)(nil),
+	42: (*ZonesQuery)(nil),
+	50: (*SetSettings)(nil),
+}
+
+// encodedKeys is the inverse of operations.
+var encodedKeys = func() map[reflect.Type][]byte {
+	keys := map[reflect.Type][]byte{}
+	for key, operation := range operations {
+		keys[reflect.TypeOf(operation)] = encodeCBOR(&key)
+	}
+	return keys
+}()
+
+// requestFields is a Request without its methods, so that it has the default encoding.
+type requestFields Request
+
+// MarshalCBOR encodes r as a map of its fields and of its operation under that operation's key.
+func (r *Request) MarshalCBOR() ([]byte, error) {
+	data := encodeCBOR((*requestFields)(r))
+	if r.Operation == nil {
+		return data, nil
+	}
+	key, isListed := encodedKeys[reflect.TypeOf(r.Operation)]
+	if !isListed {
+		return nil, fmt.Errorf("operation %T is not in the table of operations", r.Operation)
+	}
+	// The first byte of a map with fewer than 24 pairs has their count.
+	data[0]++
+	return append(append(data, key...), encodeCBOR(&r.Operation)...), nil
+}
+
+// UnmarshalCBOR leaves Operation nil if the request is of a later release.
+func (r *Request) UnmarshalCBOR(data []byte) error {
+	var pairs map[uint64]cbor.RawMessage
+	if err := cmp.Or(decodingMode.Unmarshal(data, (*requestFields)(r)), decodingMode.Unmarshal(data, &pairs)); err != nil {
+		return err
+	}
+	for key, value := range pairs {
+		operation, isListed := operations[key]
+		if !isListed {
+			continue
+		}
+		if r.Operation != nil {
+			return errors.New("request has more than one operation")
+		}
+		r.Operation = reflect.New(reflect.TypeOf(operation).Elem()).Interface().(Operation)
+		if err := decodingMode.Unmarshal(value, r.Operation); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// AsPublish returns nil unless r is a publish.
+func (r *Request) AsPublish() *Publish {
+	publish, _ := r.Operation.(*Publish)
+	return publish
+}
+
+// IsListing reports whether the answer to r can be long, so that it should yield to what closures wait for.
+func (r *Request) IsListing() bool {
+	switch r.Operation.(type) {
+	case *MembersQuery, *ListQuery, *PeersQuery, *AuditQuery:
+		return true
+	default:
+		return false
+	}
+}
+
+// IsSurvey reports whether r is a HealthQuery that each voter answers for itself.
+func (r *Request) IsSurvey() bool {
+	query, isHealth := r.Operation.(*HealthQuery)
+	return isHealth && query.IsSurvey
+}
+
+// IsMessageWatch reports whether r streams a message's status or peers, or a sender's messages.
+func (r *Request) IsMessageWatch() bool { return r.getWatchQuery() != nil }
+
+// getWatchQuery returns nil unless IsMessageWatch.
+func (r *Request) getWatchQuery() *StatusQuery {
+	switch query := r.Operation.(type) {
+	case *EventsQuery:
+		return &StatusQuery{ID: query.ID}
+	case *StatusQuery:
+		if query.Watch {
+			return query
+		}
+	}
+	return nil
+}

@@ -1,0 +1,84 @@
+package ledger
+
+import (
+	"cmp"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger/audit"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+)
+
+// The operations on members.
+
+func (*Register) validate(string, *Limits) *Error { return nil }
+
+func (r *Register) submit(s submission) *Error {
+	registration := *r
+	for _, id := range r.Resolved {
+		s.checkWitnessedMessage(s.now, id, s.state.own, memberset.Of(r.Member))
+	}
+	registration.Resolved, registration.FollowsRecentStart = nil, s.mayStillRun(s.now, r.Member)
+	s.request.Operation = &registration
+	return s.proposeRequest(nil)
+}
+
+func (r *Register) apply(s *state, _ *command) result { return s.registerIncarnation(r) }
+
+func (e *Enroll) validate(string, *Limits) *Error {
+	return newError(Invalid, "member", new(e.toMember()).Validate())
+}
+
+func (e *Enroll) submit(s submission) *Error { return s.proposeMemberChange(e.Name) }
+
+func (e *Enroll) apply(s *state, c *command) result {
+	err := s.enrollMember(e, s.getIssueTime(c.Request))
+	return s.recordMemberChange(c, err, e.Name, audit.Event{Kind: audit.KindEnroll, Zones: e.Zones, Detail: e.Class})
+}
+
+func (*SetLabels) validate(string, *Limits) *Error { return nil }
+
+func (l *SetLabels) submit(s submission) *Error { return s.proposeMemberChange(l.Name) }
+
+func (l *SetLabels) apply(s *state, c *command) result {
+	return s.recordMemberChange(c, s.setLabels(l), l.Name, audit.Event{Kind: audit.KindLabels, Detail: formatLabelChange(l)})
+}
+
+func (*Remove) validate(string, *Limits) *Error { return nil }
+
+func (r *Remove) submit(s submission) *Error {
+	err := cmp.Or(s.checkWorkingQuorumWithout(s.now, r.Name), s.checkVoterRemoval(s.now, r.Name))
+	if err == nil && r.IsOffSite {
+		err = s.state.checkUpgraded("off_site")
+	}
+	if err != nil {
+		return err
+	}
+	return s.proposeMemberChange(r.Name)
+}
+
+func (r *Remove) apply(s *state, c *command) result {
+	event := audit.Event{Kind: audit.KindRemove}
+	if r.IsOffSite {
+		event.Detail = "off site"
+	}
+	return s.recordMemberChange(c, s.removeMember(r), r.Name, event)
+}
+
+// proposeMemberChange answers with the latest member of that name.
+func (s submission) proposeMemberChange(name string) *Error {
+	return s.proposeRequest(func(now monotonic.Time, response *Response) {
+		if index, found := s.state.own.index.FindLatest(name); found {
+			response.Member = new(s.state.describeMember(index, s.clock.getUpper(now)))
+			s.addPresence(now, response.Member)
+		}
+	})
+}
+
+func (q *MembersQuery) submit(s submission) *Error {
+	list := func(now monotonic.Time, response *Response) { response.Members, response.Err = s.listMembers(now, q) }
+	if !q.PresenceOnly {
+		return s.answerQuery(list)
+	}
+	s.sendAnswer(s.now, list)
+	return nil
+}

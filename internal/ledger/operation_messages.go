@@ -1,0 +1,63 @@
+package ledger
+
+import "github.com/kernwick/kernwick/internal/base/monotonic"
+
+// The operations on messages.
+
+func (p *Publish) submit(s submission) *Error {
+	if _, err := s.state.parseSelection(p.To, p.Require); err != nil {
+		return err
+	}
+	return s.admitPublish(s.now, s.request, s.call)
+}
+
+func (*Publish) apply(s *state, c *command) result {
+	return s.publishMessage(c.Request, c.Capacity, c.FullSites)
+}
+
+func (*Expire) validate(string, *Limits) *Error { return nil }
+
+func (*Expire) submit(s submission) *Error { return s.proposeRequest(nil) }
+
+func (e *Expire) apply(s *state, c *command) result {
+	event := s.recordExpiry(e.ID, c.Request.Caller)
+	outcome := s.expireNow(e.ID)
+	outcome.event = event
+	return outcome
+}
+
+func (q *Resolve) submit(s submission) *Error {
+	return s.answerQuery(func(_ monotonic.Time, response *Response) {
+		response.Resolved, response.Err = s.state.resolveTargets(q)
+	})
+}
+
+func (q *StatusQuery) submit(s submission) *Error {
+	if q.Watch {
+		return s.startMessageWatch()
+	}
+	return s.answerQuery(func(_ monotonic.Time, response *Response) {
+		e, err := s.state.findEntry(q.ID)
+		if err == nil {
+			response.Status = s.state.getStatus(e)
+		}
+		response.Err = err
+	})
+}
+
+func (*EventsQuery) submit(s submission) *Error { return s.startMessageWatch() }
+
+func (q *ListQuery) submit(s submission) *Error {
+	return s.answerQuery(func(_ monotonic.Time, response *Response) { response.List, response.Err = s.state.listMessages(q) })
+}
+
+func (q *PeersQuery) submit(s submission) *Error {
+	return s.answerQuery(func(_ monotonic.Time, response *Response) { response.Peers, response.Err = s.state.listPeers(q) })
+}
+
+func (s submission) startMessageWatch() *Error {
+	if s.deferWatch(s.now, s.request, s.call) {
+		return nil
+	}
+	return s.readState(func(monotonic.Time) { s.watchMessage(s.request, s.call) })
+}

@@ -1,0 +1,96 @@
+package ledger
+
+import (
+	"cmp"
+	"strings"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger/audit"
+	"github.com/kernwick/kernwick/internal/model/roster"
+)
+
+// The operations on the site and on its ledger.
+
+func (o *SetSettings) validate(string, *Limits) *Error {
+	return newError(Invalid, "settings", o.Settings.Validate())
+}
+
+func (*SetSettings) submit(s submission) *Error {
+	if err := s.state.checkUpgraded("changing the settings"); err != nil {
+		return err
+	}
+	return s.proposeRequest(nil)
+}
+
+func (o *SetSettings) apply(s *state, c *command) result {
+	err := s.setSettings(o)
+	return s.recordChange(c, err, audit.Event{Kind: audit.KindSettings, Detail: s.getSettings().String()})
+}
+
+func (*SetVoters) validate(string, *Limits) *Error { return nil }
+
+func (v *SetVoters) submit(s submission) *Error {
+	plan, err := s.planVoterChange(v.Names)
+	if err != nil {
+		return err
+	}
+	s.request.Operation = plan
+	return s.proposeVoterChange(s.now, &command{Request: s.request}, s.makeResultHandler(nil))
+}
+
+func (v *SetVoters) apply(s *state, c *command) result {
+	return s.recordChange(c, s.setVoters(v), audit.Event{Kind: audit.KindVoters, Detail: strings.Join(v.Names, " ")})
+}
+
+func (a *AddSite) validate(string, *Limits) *Error {
+	if a.Roster == nil {
+		return errorf(Invalid, "roster", "roster is required to add a site")
+	}
+	return cmp.Or(newError(Invalid, "roster", a.Roster.Validate()), checkRosterSize(a.Roster))
+}
+
+func (*AddSite) submit(s submission) *Error { return s.proposeRequest(nil) }
+
+func (a *AddSite) apply(s *state, c *command) result {
+	return s.recordChange(c, s.addSite(a.Roster), audit.Event{Kind: audit.KindAddSite, Detail: a.Roster.Site})
+}
+
+func (t *RevokeToken) validate(string, *Limits) *Error {
+	if t.ID == "" || t.NotAfter < 0 {
+		return errorf(Invalid, "id", "token id %q must not be empty, nor its expiry %d negative", t.ID, t.NotAfter)
+	}
+	return checkText("id", t.ID, roster.MaxTokenIDLength)
+}
+
+func (*RevokeToken) submit(s submission) *Error { return s.proposeRequest(nil) }
+
+func (t *RevokeToken) apply(s *state, c *command) result {
+	return s.recordChange(c, s.revokeToken(roster.RevokedToken(*t)), audit.Event{Kind: audit.KindRevokeToken, Detail: t.ID})
+}
+
+func (o *Recover) submit(s submission) *Error {
+	return s.forceRecovery(s.now, o.Survivors, s.request.Caller, s.call)
+}
+
+func (w *FeedWitness) submit(s submission) *Error {
+	if w.Starts != nil {
+		s.call.sendResponse(&Response{Time: s.observeStarts(s.now, w.Starts), Duplicates: s.state.members.duplicates.Clone()})
+	} else {
+		s.checkWitnessedFeed(s.now, w, s.call)
+	}
+	return nil
+}
+
+func (*Ping) submit(s submission) *Error {
+	s.call.sendResponse(&Response{Time: s.readTime(s.now)})
+	return nil
+}
+
+func (q *HealthQuery) submit(s submission) *Error {
+	return s.answerQuery(func(now monotonic.Time, response *Response) { response.Health = s.getHealth(now, q) })
+}
+
+func (q *AuditQuery) submit(s submission) *Error {
+	s.readAuditLog(q, s.call)
+	return nil
+}

@@ -1,0 +1,95 @@
+package ledger
+
+import (
+	"cmp"
+	"strings"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger/audit"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/roster"
+)
+
+// The operations on zones, positions and clearance.
+
+func (*CloseZone) submit(s submission) *Error {
+	return s.proposeZoneChange(func(_ monotonic.Time, response *Response) { response.ClosureID = formatClosureID(s.request.Nonce) })
+}
+
+func (z *CloseZone) apply(s *state, c *command) result {
+	return result{err: s.closeZone(c.Request, z, c.Capacity)}
+}
+
+func (z *ReleaseZone) validate(string, *Limits) *Error { return z.Payload.validateFields() }
+
+func (*ReleaseZone) submit(s submission) *Error { return s.proposeZoneChange(nil) }
+
+func (z *ReleaseZone) apply(s *state, c *command) result {
+	return result{err: s.releaseZone(c.Request, z, c.Capacity)}
+}
+
+func (s submission) proposeZoneChange(complete responseWriter) *Error {
+	if err := s.state.checkUpgraded("changing a zone"); err != nil {
+		return err
+	}
+	s.request.Nonce = cmp.Or(s.request.Nonce, s.config.Random.Uint64())
+	change := &command{Request: s.request, Capacity: s.state.computeCapacity(&s.config.Limits, message.Safety)}
+	return s.proposeCommand(s.now, change, s.makeResultHandler(complete))
+}
+
+func (q *ClearanceQuery) submit(s submission) *Error {
+	return s.readState(func(now monotonic.Time) { s.watchClearance(now, s.now, s.newClearanceWatch(now, *q, false)) })
+}
+
+func (q *ZonesQuery) submit(s submission) *Error {
+	query := ClearanceQuery{Level: q.Level, Watch: q.Watch}
+	return s.readState(func(now monotonic.Time) { s.watchClearance(now, s.now, s.newClearanceWatch(now, query, true)) })
+}
+
+func (s submission) newClearanceWatch(now monotonic.Time, query ClearanceQuery, isList bool) *clearanceWatch {
+	return &clearanceWatch{call: s.call, caller: s.request.Caller, startedAt: now, query: query, isList: isList}
+}
+
+func (z *DeclareZones) validate(string, *Limits) *Error {
+	return newError(Invalid, "zones", roster.ValidateZones(z.Zones))
+}
+
+func (*DeclareZones) submit(s submission) *Error { return s.proposeRequest(nil) }
+
+func (z *DeclareZones) apply(s *state, c *command) result {
+	return s.recordChange(c, s.declareZones(z.Zones), audit.Event{Kind: audit.KindZones, Zones: z.Zones})
+}
+
+func (p *SetPositions) validate(string, *Limits) *Error {
+	if p.TTL != nil && (*p.TTL < 0 || *p.TTL > MaxPositionTTL) {
+		return errorf(Invalid, "ttl", "ttl %s must be between 0 and %s", *p.TTL, MaxPositionTTL)
+	}
+	return checkText("source", p.Source, maxCallerLength)
+}
+
+func (*SetPositions) submit(s submission) *Error {
+	return s.proposeRequest(func(now monotonic.Time, response *Response) {
+		response.Time, response.Lapsed = s.readTime(now), s.state.listLapsedRobots(s.clock.getUpper(now))
+	})
+}
+
+func (p *SetPositions) apply(s *state, c *command) result {
+	return result{err: s.setPositions(c.Request, p)}
+}
+
+func (i *Immobilize) validate(string, *Limits) *Error {
+	if i.Duration < 0 || i.Duration > MaxImmobilization {
+		return errorf(Invalid, "duration", "duration %s must be between 0 and %s", i.Duration, MaxImmobilization)
+	}
+	if i.Duration > 0 && strings.TrimSpace(i.Reason) == "" {
+		return errorf(Invalid, "reason", "reason is required to immobilize %q", i.Name)
+	}
+	return checkText("reason", i.Reason, MaxReasonLength)
+}
+
+func (i *Immobilize) submit(s submission) *Error { return s.proposeMemberChange(i.Name) }
+
+func (i *Immobilize) apply(s *state, c *command) result {
+	err := s.immobilizeMember(i, c.Request.Caller, s.getIssueTime(c.Request))
+	return s.recordMemberChange(c, err, i.Name, audit.Event{Kind: audit.KindImmobilize, Duration: i.Duration, Detail: i.Reason})
+}
