@@ -60,7 +60,7 @@ type state struct {
 	generation uint32
 	// clearanceVersion changes whenever the result of a clearance may have.
 	clearanceVersion uint64
-	selectors        map[string]*roster.Selector
+	selectors        selectorCache
 	interner         interner
 }
 
@@ -118,7 +118,7 @@ func newState(siteName string, observer observer) *state {
 		senders:   map[message.Sender]*sender{},
 		backlogs:  map[*site]siteBacklogs{},
 		keys:      hashindex.New(func(e *entry) idempotencyKey { return e.key }),
-		selectors: map[string]*roster.Selector{},
+		selectors: selectorCache{},
 	}
 }
 
