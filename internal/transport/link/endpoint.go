@@ -67,6 +67,7 @@ type Endpoint struct {
 	// deadline is the last result of Flush.
 	deadline    monotonic.Time
 	lag         health.LocalLag
+	congestion  health.LocalCongestion
 	nextAlertAt monotonic.Time
 
 	output output
