@@ -88,6 +88,7 @@ type entryView struct {
 func (e *entry) getView() entryView        { return entryView{entry: e, progress: e.progress} }
 func (e *entry) getSerial() message.Serial { return e.header.GetSerial() }
 func (e *entry) getID() message.ID         { return e.header.GetID() }
+func (e *entry) isPurged() bool            { return e.progress.isPurged }
 func (p *progress) isExpired() bool        { return p.expiry != nil }
 
 func (p *progress) countDeliveries() int {

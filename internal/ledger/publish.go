@@ -25,6 +25,9 @@ func computeKey(request *Request) (key idempotencyKey) {
 	return idempotencyKey(digest[:len(key)])
 }
 
+// mayHaveKey is true if a message has key, and almost never otherwise. It reads no page.
+func (s *state) mayHaveKey(key idempotencyKey) bool { return s.keys.Find(key) != nil }
+
 // computeFingerprint hashes the parameters of a publish.
 func computeFingerprint(request *Publish) uint64 {
 	parameters := *request

@@ -20,8 +20,11 @@ type Ledger struct {
 	// MaxMessageMemoryBytes bounds the estimated memory of those messages on each voter: 465 bytes and 1/512 of the
 	// payload for each, 150 bytes for each further target site, and what it does not share with earlier messages. Default 352 MiB.
 	MaxMessageMemoryBytes uint64
-	// SafetyReservePercent is the share of the three limits above, and of
-	// MaxSenderCount, that only safety messages may use. Default 10.
+	// MessageCacheBytes is the memory of the recent messages, beyond which the leader moves the oldest to the disk.
+	// Each relay's own value also sizes its caches of such messages. Default 16 MiB.
+	MessageCacheBytes uint64
+	// SafetyReservePercent is the share of MaxRetainedBytes, MaxMessageCount, MaxMessageMemoryBytes and
+	// MaxSenderCount that only safety messages may use. Default 10.
 	SafetyReservePercent int
 	// MaxSenderCount bounds the senders of the site, which are never forgotten. Default 4,096.
 	MaxSenderCount int
@@ -46,6 +49,7 @@ func (l Ledger) WithDefaults() Ledger {
 	l.MaxRetainedBytes = cmp.Or(l.MaxRetainedBytes, 16<<30)
 	l.MaxMessageCount = cmp.Or(l.MaxMessageCount, 1_000_000)
 	l.MaxMessageMemoryBytes = cmp.Or(l.MaxMessageMemoryBytes, 352<<20)
+	l.MessageCacheBytes = cmp.Or(l.MessageCacheBytes, 16<<20)
 	l.SafetyReservePercent = cmp.Or(l.SafetyReservePercent, 10)
 	l.MaxSenderCount = cmp.Or(l.MaxSenderCount, 4096)
 	l.MaxRetention = cmp.Or(l.MaxRetention, 30*24*time.Hour)
@@ -57,4 +61,10 @@ func (l Ledger) WithDefaults() Ledger {
 		l.RobotClasses = []string{"robot"}
 	}
 	return l
+}
+
+// GetPageLength returns the number of messages that are written to the disk and read from it together.
+func (l *Ledger) GetPageLength() int {
+	const cacheBytesPerMessage, minLength, maxLength = 16 << 10, 4, 256
+	return int(min(max(l.MessageCacheBytes/cacheBytesPerMessage, minLength), maxLength))
 }
