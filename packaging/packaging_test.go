@@ -22,6 +22,17 @@ var architectures = map[string]architecture{
 	"arm":   {"armv7", "armhf", elf.EM_ARM},
 }
 
+// program has what differs between the packages.
+type program struct {
+	name, ownFile, partialCommand string
+	completions                   []string
+}
+
+var programs = []program{
+	{"kernwick", "alerts.yaml", "members re", []string{"remove", "renew"}},
+	{"kernwick-device", "usr/bin/kernwick -> kernwick-device", "bridge m", []string{"mqtt"}},
+}
+
 // runCommand fails the test unless the command succeeds and prints each of expectedTexts.
 func runCommand(t *testing.T, directory string, commandLine []string, expectedTexts ...string) {
 	t.Helper()
@@ -61,23 +72,56 @@ func TestUnpackedRelease(t *testing.T) {
 func checkRelease(t *testing.T, target architecture, isNative bool) {
 	directory := t.TempDir()
 	runCommand(t, ".", []string{"./build", "v1.2.3-rc.1", directory, target.name})
+	for _, expected := range programs {
+		t.Run(expected.name, func(t *testing.T) { checkProgram(t, directory, expected, target, isNative) })
+	}
+	if isNative {
+		checkReplacement(t, directory)
+	}
+}
+
+// checkReplacement installs each package over the other in an empty root. The packages are rebuilt without their scripts, which would change this machine.
+func checkReplacement(t *testing.T, directory string) {
+	if os.Geteuid() != 0 {
+		t.Log("the replacement of one package by the other is not checked, because dpkg needs root")
+		return
+	}
+	runCommand(t, directory, []string{"sh", "-ec", `
+		for program in kernwick kernwick-device; do
+			rm $program/DEBIAN/p*
+			dpkg-deb -Znone --build $program
+		done
+		mkdir -p system/var/lib/dpkg
+		for program in kernwick kernwick-device kernwick; do
+			dpkg --root="$PWD/system" --log="$PWD/dpkg.log" --force-depends --install $program.deb
+			test "$(system/usr/bin/kernwick version | cut -d' ' -f1)" = $program
+			echo "# edited under $program" >>system/etc/default/kernwick
+		done
+		cat system/etc/default/kernwick`}, "# edited under kernwick\n# edited under kernwick-device\n# edited under kernwick\n")
+}
+
+// checkProgram unpacks the package into the subdirectory with its name.
+func checkProgram(t *testing.T, directory string, expected program, target architecture, isNative bool) {
+	root := expected.name
+	binaryPath := root + "/usr/bin/" + expected.name
 	run := func(commandLine string, expectedTexts ...string) {
 		t.Helper()
 		runCommand(t, directory, strings.Fields(commandLine), expectedTexts...)
 	}
-	archiveName, packageName := "kernwick_1.2.3-rc.1_linux_"+target.name, "kernwick_1.2.3-rc.1_"+target.debianName+".deb"
+	archiveName, packageName := expected.name+"_1.2.3-rc.1_linux_"+target.name, expected.name+"_1.2.3-rc.1_"+target.debianName+".deb"
 	run("sha256sum --check SHA256SUMS", archiveName, packageName)
 	run("dpkg-deb --field "+packageName, "Version: 1.2.3~rc.1\n", "Architecture: "+target.debianName+"\n")
 	run("dpkg-deb --contents "+packageName, "-rwxr-xr-x root/root", "sysctl.d/60-kernwick.conf", "etc/default/kernwick",
-		"bash-completion/completions/kernwick", "_kernwick", "kernwick.fish", "docs/operations.md", "alerts.yaml")
-	run("dpkg-deb --raw-extract " + packageName + " root")
+		"bash-completion/completions/"+expected.name, "_"+expected.name, expected.name+".fish", "docs/operations.md", expected.ownFile)
+	run("dpkg-deb --raw-extract " + packageName + " " + root)
 	run("tar -xf " + archiveName + ".tar.gz")
-	run("cmp root/usr/bin/kernwick " + archiveName + "/kernwick")
-	run("bash -n root/usr/share/bash-completion/completions/kernwick")
+	run("cmp " + binaryPath + " " + archiveName + "/" + expected.name)
+	run("cat "+root+"/usr/lib/systemd/system/kernwick.service", "ExecStart=/usr/bin/"+expected.name+" node ")
+	run("bash -n " + root + "/usr/share/bash-completion/completions/" + expected.name)
 	for _, script := range []string{"postinst", "prerm", "postrm"} {
-		run("sh -n root/DEBIAN/" + script)
+		run("sh -n " + root + "/DEBIAN/" + script)
 	}
-	binary, err := elf.Open(filepath.Join(directory, "root/usr/bin/kernwick"))
+	binary, err := elf.Open(filepath.Join(directory, binaryPath))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -88,12 +132,12 @@ func checkRelease(t *testing.T, target architecture, isNative bool) {
 	if !isNative {
 		return
 	}
-	run("root/usr/bin/kernwick version", "kernwick v1.2.3-rc.1 ")
-	run("root/usr/bin/kernwick __complete members re", "remove", "renew")
+	run(binaryPath+" version", expected.name+" v1.2.3-rc.1 ")
+	run(binaryPath+" __complete "+expected.partialCommand, expected.completions...)
 	t.Run("systemd unit", func(t *testing.T) {
 		requireProgram(t, "systemd-analyze")
 		// The scale of the threshold is 0 for a full sandbox to 100 for none.
-		runCommand(t, directory, strings.Fields("systemd-analyze security --offline=true --threshold=20 root/usr/lib/systemd/system/kernwick.service"))
+		runCommand(t, directory, strings.Fields("systemd-analyze security --offline=true --threshold=20 "+root+"/usr/lib/systemd/system/kernwick.service"))
 	})
 }
 

@@ -12,13 +12,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/cmd/internal/cli"
 )
 
 // auditTimeLayout is RFC 3339 with the precision of the audit log.
 const auditTimeLayout = "2006-01-02T15:04:05.000Z07:00"
 
 // errAuditIncomplete has the exit code of a result that is not final.
-var errAuditIncomplete = exitError{code: exitCodePending, err: errors.New("the audit log is incomplete for this period")}
+var errAuditIncomplete = cli.ExitError{Code: exitCodePending, Err: errors.New("the audit log is incomplete for this period")}
 
 func newAuditCommand() *cobra.Command {
 	return newCommandGroup("audit", "Export the audit log, or explain a clearance", newAuditExportCommand(), newAuditExplainCommand())
@@ -71,7 +72,7 @@ func newAuditExportCommand() *cobra.Command {
 		case format == "csv" && !api.isJSON:
 			write = newAuditCSVWriter(output)
 		case format != "jsonl":
-			return exitError{code: exitCodeUsage, err: fmt.Errorf("--format %q must be jsonl or, without --json, csv", format)}
+			return cli.ExitError{Code: cli.ExitCodeUsage, Err: fmt.Errorf("--format %q must be jsonl or, without --json, csv", format)}
 		}
 		err := exportAudit(api, filter, write)
 		return cmp.Or(output.Flush(), err)

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/cmd/internal/cli"
 )
 
 // explanation answers "who had this closure when the door opened?".
@@ -49,7 +50,7 @@ func newAuditExplainCommand() *cobra.Command {
 			return api.explainZone(arguments[0], time.Time(since), time.Time(at))
 		}
 		if arguments[0] == "" {
-			return exitError{code: exitCodeUsage, err: fmt.Errorf("ID %q must be the ID of a message", arguments[0])}
+			return cli.ExitError{Code: cli.ExitCodeUsage, Err: fmt.Errorf("ID %q must be the ID of a message", arguments[0])}
 		}
 		events, err := api.fetchAuditEvents(client.AuditFilter{Message: arguments[0]})
 		if err != nil {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/cmd/internal/cli"
 	"github.com/kernwick/kernwick/internal/gateway/token"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
@@ -53,7 +54,7 @@ func TestAuditExplainsAClearanceAfterTheLeaderIsLost(t *testing.T) {
 	if earlier := o.explainDecision(id + " --at " + formatAuditTime(result.Decisions[0].Time)); earlier.Robots[1].Status != "blocked: pending" {
 		t.Errorf("robots at the first decision are %+v", earlier.Robots)
 	}
-	o.runCommand("audit explain "+id+"0", exitCodeError, "no message")
+	o.runCommand("audit explain "+id+"0", cli.ExitCodeError, "no message")
 
 	// A gateway of another site has no replica of this ledger.
 	rows, err := csv.NewReader(strings.NewReader(o.runCommand("audit export --format csv --since 1h --api "+o.URLs[3], 0))).ReadAll()
@@ -80,19 +81,19 @@ func TestAuditExportChecksScopesAndParameters(t *testing.T) {
 	id := o.publishMessage(publishClosureCommand, 0).ID
 	formatFlag := func(claims token.Claims) string { return " --token " + token.Issue(o.Authority.Key, claims) }
 	read := []token.Action{token.Read}
-	o.runCommand("audit export"+formatFlag(token.Claims{Actions: []token.Action{token.Publish}}), exitCodeError, "[read]")
+	o.runCommand("audit export"+formatFlag(token.Claims{Actions: []token.Action{token.Publish}}), cli.ExitCodeError, "[read]")
 	otherSite := formatFlag(token.Claims{Actions: read, Sites: []string{"s01"}})
 	if output := o.runCommand("audit export"+otherSite, 0, `"site":"s01"`); strings.Contains(output, "s00") {
 		t.Error("a token of s01 exported events of s00")
 	}
-	o.runCommand("audit explain "+id+otherSite, exitCodeError, "outside the sites")
+	o.runCommand("audit explain "+id+otherSite, cli.ExitCodeError, "outside the sites")
 	oneSender := formatFlag(token.Claims{Actions: read, Senders: []message.Sender{"s00/closures"}})
-	o.runCommand("audit export"+oneSender, exitCodeError, "limited to the senders")
+	o.runCommand("audit export"+oneSender, cli.ExitCodeError, "limited to the senders")
 	o.runCommand("audit explain "+id+oneSender, 0)
-	o.runCommand("audit export --kind door", exitCodeUsage, `kind "door"`)
-	o.runCommand("audit export --since yesterday", exitCodeUsage, "yesterday")
-	o.runCommand("audit export --since 1h --until 2h", exitCodeUsage, "before since")
-	o.runCommand("audit export --format xml", exitCodeUsage, `"xml"`)
+	o.runCommand("audit export --kind door", cli.ExitCodeUsage, `kind "door"`)
+	o.runCommand("audit export --since yesterday", cli.ExitCodeUsage, "yesterday")
+	o.runCommand("audit export --since 1h --until 2h", cli.ExitCodeUsage, "before since")
+	o.runCommand("audit export --format xml", cli.ExitCodeUsage, `"xml"`)
 }
 
 func TestEscapeCell(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kernwick/kernwick/cmd/internal/cli"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
 	"github.com/kernwick/kernwick/internal/ledger"
 )
@@ -46,7 +47,7 @@ func TestBridgeServesAnMQTT311Consumer(t *testing.T) {
 }
 
 func TestBridgeRejectsAnInvalidTemplateAsUsage(t *testing.T) {
-	if code, output := runInProcess(t.Context(), "bridge", "mqtt", "--topic", "a/+"); code != exitCodeUsage || !strings.Contains(output, `--topic "a/+"`) {
+	if code, output := runInProcess(t.Context(), "bridge", "mqtt", "--topic", "a/+"); code != cli.ExitCodeUsage || !strings.Contains(output, `--topic "a/+"`) {
 		t.Errorf("bridge exited with %d: %s", code, output)
 	}
 }

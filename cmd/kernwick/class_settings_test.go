@@ -8,6 +8,7 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
+	"github.com/kernwick/kernwick/cmd/internal/cli"
 	"github.com/kernwick/kernwick/internal/gateway/api/apitest"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
@@ -80,7 +81,7 @@ func TestFleetDirectoryWithoutClassesFileNeverYieldsDefaults(t *testing.T) {
 		o.runCommand("members enroll "+name+" --site s00 --class monitor --not-robot --formats 1 --rate 1Mbit --buffer 64KiB --dir "+o.Directory, 0, "only the flags")
 	}
 	enrollScanner := "members enroll handheld --site s00 --class scanner --dir " + o.Directory
-	o.runCommand(enrollScanner, exitCodeError, `class "scanner" are unknown`, classesPath)
+	o.runCommand(enrollScanner, cli.ExitCodeError, `class "scanner" are unknown`, classesPath)
 	fleettest.RequireSuccess(t, os.Rename(apitest.WriteFleetFile(t, fleetWithClassSettings), classesPath))
 	o.runCommand(enrollScanner, 0)
 	if actual := o.loadNode("handheld").Capabilities.ContentTypes; !slices.Equal(actual, []string{"text/plain"}) {
@@ -91,6 +92,6 @@ func TestFleetDirectoryWithoutClassesFileNeverYieldsDefaults(t *testing.T) {
 func TestInitNeedsAnExplicitChoiceForASingleVoter(t *testing.T) {
 	path, directory := apitest.WriteFleetFile(t, "sites: [{name: s00, gateways: [{address: ADDRESS}, {address: ADDRESS}]}]"), t.TempDir()
 	o := operator{T: t}
-	o.runCommand("init "+path+" --dir "+directory, exitCodeError, "2 of the 3 gateways", "--allow-single-voter")
+	o.runCommand("init "+path+" --dir "+directory, cli.ExitCodeError, "2 of the 3 gateways", "--allow-single-voter")
 	o.runCommand("init "+path+" --dir "+directory+" --allow-single-voter", 0, "Warning")
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/cmd/internal/cli"
 )
 
 // clearanceCauses explains the causes of the API to an operator.
@@ -89,7 +90,7 @@ func (c *connection) printClearanceChanges(zone string, changes iter.Seq2[*clien
 	}()
 	for clearance, err := range changes {
 		if ctx.Err() != nil {
-			return exitError{code: exitCodePending}
+			return cli.ExitError{Code: exitCodePending}
 		} else if err != nil {
 			return err
 		}
@@ -98,7 +99,7 @@ func (c *connection) printClearanceChanges(zone string, changes iter.Seq2[*clien
 			return err
 		}
 	}
-	return exitError{code: exitCodeFailed}
+	return cli.ExitError{Code: exitCodeFailed}
 }
 
 func (c *connection) printClearance(zone string, clearance *client.Clearance) error {

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/cmd/internal/cli"
 )
 
 const (
@@ -43,7 +44,7 @@ func addAPIAction(command *cobra.Command, run func(api *connection, arguments []
 	api.addFlag(command)
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		if err := api.openClient(); err != nil {
-			return exitError{code: exitCodeUsage, err: err}
+			return cli.ExitError{Code: cli.ExitCodeUsage, Err: err}
 		}
 		defer api.Close()
 		return explainAPIError(run(api, arguments))
@@ -86,11 +87,11 @@ func loadCertificatePool(path string) (*x509.CertPool, error) {
 
 // explainAPIError adds the probable cause and the next command.
 func explainAPIError(err error) error {
-	if _, isExit := errors.AsType[exitError](err); err == nil || isExit {
+	if _, isExit := errors.AsType[cli.ExitError](err); err == nil || isExit {
 		return err
 	}
 	if client.GetStatusCode(err) == http.StatusBadRequest {
-		return exitError{code: exitCodeUsage, err: err}
+		return cli.ExitError{Code: cli.ExitCodeUsage, Err: err}
 	}
 	if advice := selectAdvice(err); advice != "" {
 		return fmt.Errorf("%w\n%s", err, advice)

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/cmd/internal/cli"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/model/identity"
 )
@@ -117,7 +118,7 @@ func (c *connection) resolveReplacement(oldArgument, newArgument string) (oldNam
 		member, err := c.GetMember(c.command.Context(), argument)
 		switch {
 		case oldArgument == newArgument || err == nil && member.Name == names[0]:
-			return "", "", exitError{code: exitCodeUsage, err: fmt.Errorf("OLD and NEW are both %q", oldArgument)}
+			return "", "", cli.ExitError{Code: cli.ExitCodeUsage, Err: fmt.Errorf("OLD and NEW are both %q", oldArgument)}
 		case err != nil:
 			return "", "", err
 		case member.Role != identity.Gateway.String():

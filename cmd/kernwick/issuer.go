@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/cmd/internal/cli"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/gateway/token"
 	"github.com/kernwick/kernwick/internal/ledger"
@@ -45,7 +46,7 @@ func (o *issuerOptions) addSigningFlags(command *cobra.Command) {
 // loadIssuer returns an issuer without rosters.
 func (o *issuerOptions) loadIssuer() (*fleet.Issuer, error) {
 	if o.lifetime <= 0 {
-		return nil, exitError{code: exitCodeUsage, err: fmt.Errorf("--lifetime %s must be positive", o.lifetime)}
+		return nil, cli.ExitError{Code: cli.ExitCodeUsage, Err: fmt.Errorf("--lifetime %s must be positive", o.lifetime)}
 	}
 	authority, err := fleet.LoadAuthority(o.fleetDirectory)
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kernwick/kernwick/cmd/internal/cli"
 	"github.com/kernwick/kernwick/lab/cluster"
 	"github.com/kernwick/kernwick/lab/report"
 	"github.com/kernwick/kernwick/lab/run"
@@ -59,7 +60,7 @@ func (f *scenarioFlags) publishReport(command *cobra.Command, result *report.Rep
 	}
 	result.PrintSummary(command.OutOrStdout())
 	if err != nil || !result.Passed {
-		return exitError{code: exitCodeError, err: err}
+		return cli.ExitError{Code: cli.ExitCodeError, Err: err}
 	}
 	return nil
 }
@@ -92,7 +93,7 @@ On several machines, each runs this command with --machines, its own --machine-i
 			var result *report.Report
 			err = useDirectory(command, &options, func() (err error) {
 				if result, err = run.Execute(command.Context(), loaded, options, command.ErrOrStderr()); err == nil && !result.Passed {
-					return exitError{code: exitCodeError}
+					return cli.ExitError{Code: cli.ExitCodeError}
 				}
 				return err
 			})

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kernwick/kernwick/cmd/internal/cli"
 	"github.com/kernwick/kernwick/internal/base/procfs"
 	"github.com/kernwick/kernwick/lab/report"
 	"github.com/kernwick/kernwick/lab/sim"
@@ -118,7 +119,7 @@ func (f *simFlags) executeRandomRuns(command *cobra.Command) error {
 	fmt.Fprintf(output, "runs=%d failed=%d faults=%d deliveries=%d seconds=%.1f violations=%d\n",
 		finishedCount, failedCount, faultCount, deliveryCount, time.Since(startedAt).Seconds(), violationCount)
 	if err != nil || failedCount > 0 {
-		return exitError{code: exitCodeError, err: err}
+		return cli.ExitError{Code: cli.ExitCodeError, Err: err}
 	}
 	return nil
 }

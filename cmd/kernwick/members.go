@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/cmd/internal/cli"
 )
 
 func newMembersCommand() *cobra.Command {
@@ -112,7 +113,7 @@ func newMembersLabelCommand() *cobra.Command {
 			} else if key, isDeletion := strings.CutSuffix(argument, "-"); isDeletion {
 				patch.Labels[key] = nil
 			} else {
-				return exitError{code: exitCodeUsage, err: fmt.Errorf("label %q must have the form KEY=VALUE or KEY-", argument)}
+				return cli.ExitError{Code: cli.ExitCodeUsage, Err: fmt.Errorf("label %q must have the form KEY=VALUE or KEY-", argument)}
 			}
 		}
 		member, err := api.PatchMember(command.Context(), arguments[0], patch)

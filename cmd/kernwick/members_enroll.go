@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/cmd/internal/cli"
 	"github.com/kernwick/kernwick/internal/base/units"
 	"github.com/kernwick/kernwick/internal/base/yamlfile"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
@@ -83,7 +84,7 @@ func (o *enrollOptions) bindCommand(command *cobra.Command, requiredFlags ...str
 		o.member.Name = arguments[0]
 		publicKey, keyErr := o.selectKey()
 		if err := cmp.Or(keyErr, o.parseMemberFlags()); err != nil {
-			return exitError{code: exitCodeUsage, err: err}
+			return cli.ExitError{Code: cli.ExitCodeUsage, Err: err}
 		}
 		return o.enrollMember(api, publicKey)
 	})
@@ -157,7 +158,7 @@ func (o *enrollOptions) applyClass(command *cobra.Command, rosters []*roster.Ros
 	}
 	class := o.overrides.InheritFrom(&base, yamlfile.Position{})
 	if err := cmp.Or(err, class.ConfigureNode(node, yamlfile.Position{}), node.Validate()); err != nil {
-		return exitError{code: exitCodeUsage, err: err}
+		return cli.ExitError{Code: cli.ExitCodeUsage, Err: err}
 	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kernwick/kernwick/cmd/internal/cli"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/memberset"
@@ -60,7 +61,7 @@ func newMembersRenewCommand() *cobra.Command {
 	}).RunE
 	command.RunE = func(_ *cobra.Command, names []string) error {
 		if (len(names) > 0) == (options.isAll || options.site != "") {
-			return exitError{code: exitCodeUsage, err: errors.New("select the members with either names, --site or --all")}
+			return cli.ExitError{Code: cli.ExitCodeUsage, Err: errors.New("select the members with either names, --site or --all")}
 		} else if options.rostersPath == "" {
 			return runOnline(command, names)
 		}

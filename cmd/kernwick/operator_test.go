@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/cmd/internal/cli"
 	"github.com/kernwick/kernwick/internal/gateway/api/apitest"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/node/config"
@@ -38,7 +39,7 @@ func (o operator) runCommand(commandLine string, expectedCode int, expectedTexts
 	root.SetIn(strings.NewReader("payload"))
 	root.SetOut(&output)
 	root.SetErr(&errorOutput)
-	code := executeCommand(o.Context(), root)
+	code := cli.ExecuteCommand(o.Context(), root)
 	printed := output.String() + errorOutput.String()
 	if code != expectedCode {
 		o.Fatalf("kernwick %s: exit code is %d, expected %d:\n%s", commandLine, code, expectedCode, printed)
@@ -88,17 +89,17 @@ func TestPublishStatusAndClearanceExitCodes(t *testing.T) {
 
 func TestOperatorErrorsNameTheCause(t *testing.T) {
 	o := startOperator(t)
-	o.runCommand("publish - --sender s00/a", exitCodeUsage, `"to"`)
-	o.runCommand("publish - --sender s00/a --to site --priority high", exitCodeUsage, `priority "high"`)
-	o.runCommand("publish - --sender s00/a --to site --if-latest=", exitCodeUsage, "--if-latest is empty")
-	o.runCommand("publish - --sender s00/a --to class=drone", exitCodeError, "class=drone", "kernwick members list")
-	o.runCommand("publish absent.json --sender s00/a --to site", exitCodeError, "absent.json")
-	o.runCommand("status nonsense", exitCodeError, `"nonsense"`)
-	o.runCommand("sites --token nonsense", exitCodeError, "kernwick tokens")
-	o.runCommand("sites --api "+apitest.ReserveAddress(t), exitCodeError, "connection refused", apiVariable)
-	o.runCommand("sites recover s00", exitCodeUsage, "--accept-data-loss")
-	o.runCommand("members nonsense", exitCodeUsage)
-	o.runCommand("tokens create door --action read --site= --dir "+o.Directory, exitCodeUsage, "--site is empty")
+	o.runCommand("publish - --sender s00/a", cli.ExitCodeUsage, `"to"`)
+	o.runCommand("publish - --sender s00/a --to site --priority high", cli.ExitCodeUsage, `priority "high"`)
+	o.runCommand("publish - --sender s00/a --to site --if-latest=", cli.ExitCodeUsage, "--if-latest is empty")
+	o.runCommand("publish - --sender s00/a --to class=drone", cli.ExitCodeError, "class=drone", "kernwick members list")
+	o.runCommand("publish absent.json --sender s00/a --to site", cli.ExitCodeError, "absent.json")
+	o.runCommand("status nonsense", cli.ExitCodeError, `"nonsense"`)
+	o.runCommand("sites --token nonsense", cli.ExitCodeError, "kernwick tokens")
+	o.runCommand("sites --api "+apitest.ReserveAddress(t), cli.ExitCodeError, "connection refused", apiVariable)
+	o.runCommand("sites recover s00", cli.ExitCodeUsage, "--accept-data-loss")
+	o.runCommand("members nonsense", cli.ExitCodeUsage)
+	o.runCommand("tokens create door --action read --site= --dir "+o.Directory, cli.ExitCodeUsage, "--site is empty")
 }
 
 func TestTokenLifecycle(t *testing.T) {
@@ -106,19 +107,19 @@ func TestTokenLifecycle(t *testing.T) {
 	text := strings.TrimSpace(o.runCommand("tokens create door --action publish --site s00 --dir "+o.Directory, 0, "has the ID"))
 	o.runCommand("tokens inspect "+text, 0, "door", "publish")
 	o.runCommand(publishClosureCommand+" --token "+text, 0)
-	o.runCommand("members list --token "+text, exitCodeError, "403")
+	o.runCommand("members list --token "+text, cli.ExitCodeError, "403")
 	o.runCommand("tokens revoke "+text+" --api "+o.URLs[1], 0)
-	o.runCommand(publishClosureCommand+" --token "+text+" --api "+o.URLs[1], exitCodeError, "is revoked")
+	o.runCommand(publishClosureCommand+" --token "+text+" --api "+o.URLs[1], cli.ExitCodeError, "is revoked")
 }
 
 func TestADeviceWithItsOwnKeyJoinsAndLeaves(t *testing.T) {
 	o := startOperator(t)
 	keyPath := filepath.Join(t.TempDir(), "device.key")
 	publicKey := o.runCommand("members keygen "+keyPath, 0)
-	o.runCommand("members keygen "+keyPath, exitCodeError, "exists")
+	o.runCommand("members keygen "+keyPath, cli.ExitCodeError, "exists")
 	enroll := "members enroll forklift --class robot --zone z01 --label team=red --dir " + o.Directory + " --public-key " + publicKey
 	o.runCommand(enroll+" --site s01", 0, "append the device's key file")
-	o.runCommand(enroll+" --site s00 --output-directory "+t.TempDir(), exitCodeError, "already a member of site s01")
+	o.runCommand(enroll+" --site s00 --output-directory "+t.TempDir(), cli.ExitCodeError, "already a member of site s01")
 
 	credentialsPath := filepath.Join(fleet.GetNodeDirectory(o.Directory, "forklift"), config.CredentialsFileName)
 	credentials, _ := os.ReadFile(credentialsPath)
@@ -131,7 +132,7 @@ func TestADeviceWithItsOwnKeyJoinsAndLeaves(t *testing.T) {
 	o.runCommand("members label forklift team- shift=night", 0, "[shift=night]")
 	o.runCommand("members list -l shift=night", 0, "forklift")
 	o.runCommand("members remove forklift", 0)
-	o.runCommand("publish - --sender s01/a --to name=forklift", exitCodeError)
+	o.runCommand("publish - --sender s01/a --to name=forklift", cli.ExitCodeError)
 }
 
 func TestAddASite(t *testing.T) {
@@ -149,7 +150,7 @@ func TestAddASite(t *testing.T) {
 func (o operator) addGateway(name string) {
 	o.Helper()
 	o.runCommand("gateways add "+name+" --site s00 --address "+apitest.ReserveAddress(o.T)+" --dir "+o.Directory, 0)
-	o.runCommand("gateways replace s00-gateway-0002 "+name, exitCodeError, "is not connected")
+	o.runCommand("gateways replace s00-gateway-0002 "+name, cli.ExitCodeError, "is not connected")
 	o.StartNode(name)
 	apitest.WaitUntil(o.T, name+" is connected", func() bool {
 		member, err := o.Client.GetMember(o.Context(), name)

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/cmd/internal/cli"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
@@ -40,7 +41,7 @@ func newPublishCommand() *cobra.Command {
 			return err
 		}
 		if command.Flags().Changed("retention") && publication.Retention <= 0 {
-			return exitError{code: exitCodeUsage, err: fmt.Errorf("--retention %s must be positive", publication.Retention)}
+			return cli.ExitError{Code: cli.ExitCodeUsage, Err: fmt.Errorf("--retention %s must be positive", publication.Retention)}
 		}
 		if publication.Payload, err = readPayload(command.InOrStdin(), arguments[0]); err != nil {
 			return err
@@ -126,7 +127,7 @@ func parseAssignments(parameter string, texts []string) (map[string]string, erro
 	for _, text := range texts {
 		key, value, found := strings.Cut(text, "=")
 		if _, isRepeated := assignments[key]; !found || key == "" || isRepeated {
-			return nil, exitError{code: exitCodeUsage, err: fmt.Errorf("%s %q must have the form KEY=VALUE, with each key once", parameter, text)}
+			return nil, cli.ExitError{Code: cli.ExitCodeUsage, Err: fmt.Errorf("%s %q must have the form KEY=VALUE, with each key once", parameter, text)}
 		}
 		assignments[key] = value
 	}

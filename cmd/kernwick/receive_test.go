@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/cmd/internal/cli"
 	"github.com/kernwick/kernwick/internal/device/local"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
 	"github.com/kernwick/kernwick/internal/ledger"
@@ -22,7 +23,7 @@ func runInProcess(ctx context.Context, arguments ...string) (code int, output st
 	root.SetArgs(arguments)
 	root.SetOut(&standardOutput)
 	root.SetErr(&standardError)
-	code = executeCommand(ctx, root)
+	code = cli.ExecuteCommand(ctx, root)
 	return code, standardOutput.String() + standardError.String()
 }
 

@@ -3,6 +3,7 @@ package main
 import (
 	"testing"
 
+	"github.com/kernwick/kernwick/cmd/internal/cli"
 	"github.com/kernwick/kernwick/internal/gateway/api/apitest"
 )
 
@@ -36,9 +37,9 @@ sites: [{name: s00, gateways: [{address: ADDRESS}], devices: [{class: robot}]}]`
 	o.runCommand("sites settings s00", 0, "2s + 1s")
 	o.runCommand(change+"--max-staleness 3s --braking-time 500ms", 0, "3s + 500ms")
 	o.runCommand("sites settings s00 --history 1h", 0, "3s + 500ms", "1h0m0s")
-	o.runCommand(change+"--zone-state=false", exitCodeError, "stop_guarantee requires zone_state")
+	o.runCommand(change+"--zone-state=false", cli.ExitCodeError, "stop_guarantee requires zone_state")
 	o.runCommand(change+"--no-stop-guarantee --json", 0, `"robot":{"zone_state":true}`)
 	o.runCommand("sites settings s00 --class scanner --robot", 0)
-	o.runCommand(change+"--robot=false", exitCodeError, "would not wait for s00-robot-0000")
-	o.runCommand("sites settings s00 --robot", exitCodeUsage, "--class")
+	o.runCommand(change+"--robot=false", cli.ExitCodeError, "would not wait for s00-robot-0000")
+	o.runCommand("sites settings s00 --robot", cli.ExitCodeUsage, "--class")
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/cmd/internal/cli"
 )
 
 const (
@@ -81,7 +82,7 @@ func (c *connection) reportOutcome(initial *client.Status, options waitOptions, 
 		status, err = showProgress(ctx, c.Client, c.getOutput(), status.ID, options.level, options.wait)
 	}
 	if ctx.Err() != nil {
-		return exitError{code: exitCodePending, err: fmt.Errorf("interrupted; delivery continues, see `kernwick status %s`", initial.ID)}
+		return cli.ExitError{Code: exitCodePending, Err: fmt.Errorf("interrupted; delivery continues, see `kernwick status %s`", initial.ID)}
 	} else if err != nil {
 		return fmt.Errorf("message %s is accepted, but its status is unknown: %w", initial.ID, err)
 	}
@@ -108,7 +109,7 @@ func selectExitError(isSuccess, isFailure bool) error {
 	case isSuccess:
 		return nil
 	case isFailure:
-		return exitError{code: exitCodeFailed}
+		return cli.ExitError{Code: exitCodeFailed}
 	}
-	return exitError{code: exitCodePending}
+	return cli.ExitError{Code: exitCodePending}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kernwick/kernwick/cmd/internal/cli"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/gateway/token"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -54,7 +55,7 @@ func newTokensCreateCommand() *cobra.Command {
 func (o *tokenOptions) createToken(command *cobra.Command, arguments []string) error {
 	claims, err := o.buildClaims(command, arguments[0])
 	if err != nil {
-		return exitError{code: exitCodeUsage, err: err}
+		return cli.ExitError{Code: cli.ExitCodeUsage, Err: err}
 	}
 	authority, err := fleet.LoadAuthority(o.fleetDirectory)
 	if err != nil {

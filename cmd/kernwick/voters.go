@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/cmd/internal/cli"
 )
 
 const (
@@ -134,7 +135,7 @@ func newSitesRecoverCommand() *cobra.Command {
 	command.Flags().BoolVar(&isConfirmed, "accept-data-loss", false, "confirm that accepted messages may be lost")
 	return addAPIAction(command, func(api *connection, arguments []string) error {
 		if !isConfirmed {
-			return exitError{code: exitCodeUsage, err: fmt.Errorf("recovering site %s can lose accepted messages: confirm with --accept-data-loss", arguments[0])}
+			return cli.ExitError{Code: cli.ExitCodeUsage, Err: fmt.Errorf("recovering site %s can lose accepted messages: confirm with --accept-data-loss", arguments[0])}
 		}
 		recovery, err := api.RecoverSiteWithReport(command.Context(), arguments[0])
 		if err != nil {

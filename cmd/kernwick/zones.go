@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/cmd/internal/cli"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
@@ -21,7 +22,7 @@ func newZonesCommand() *cobra.Command {
 func parseZonePath(text string) (site, zone string, err error) {
 	site, zone, _ = strings.Cut(text, "/")
 	if cmp.Or(message.ValidateName("site", site), message.ValidateName("zone", zone)) != nil {
-		return "", "", exitError{code: exitCodeUsage, err: fmt.Errorf("zone %q must have the form SITE/ZONE; `kernwick zones list` shows them", text)}
+		return "", "", cli.ExitError{Code: cli.ExitCodeUsage, Err: fmt.Errorf("zone %q must have the form SITE/ZONE; `kernwick zones list` shows them", text)}
 	}
 	return site, zone, nil
 }

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kernwick/kernwick/cmd/internal/cli"
 	"github.com/kernwick/kernwick/internal/gateway/api/apitest"
 )
 
@@ -21,15 +22,15 @@ func TestZoneCommandsAndTheirExitCodes(t *testing.T) {
 	o.StopNode("s00-robot-0002")
 	o.closeZone("s00/z02 --holder door --wait 200ms", exitCodePending, "s00-robot-0002")
 	o.runCommand("zones list", 0, "closed, clear", "closed, NOT clear", "s00-robot-0002 (pending)", "s01/z01", id, "spill")
-	o.runCommand("zones list s00 s09", exitCodeError, "s00/z01", `"s09"`)
-	o.runCommand("zones release s00/z02 --holder door --closure-id "+id, exitCodeError, "412")
+	o.runCommand("zones list s00 s09", cli.ExitCodeError, "s00/z01", `"s09"`)
+	o.runCommand("zones release s00/z02 --holder door --closure-id "+id, cli.ExitCodeError, "412")
 	o.runCommand("zones release s00/z01 --holder door --closure-id "+id, 0)
 	o.runCommand("zones clearance s00/z01 --json", exitCodePending, `"cause":"open"`)
 	o.runCommand("audit explain s00/z01", 0, "zone_close", "spill", "zone_release", "zone_clear_end", "the zone was clear", "s00-robot-0001")
 	o.runCommand("audit explain s00/z01 --at 2999-01-01T00:00:00Z --since 1h", 0, "the zone was not clear: open")
-	o.runCommand("audit explain s00/z09", exitCodeError, `"z09"`)
-	o.runCommand("zones close z01 --holder door", exitCodeUsage, "SITE/ZONE")
-	o.runCommand("zones release s00/z01 --holder door --closure-id=", exitCodeUsage, "--closure-id is empty")
+	o.runCommand("audit explain s00/z09", cli.ExitCodeError, `"z09"`)
+	o.runCommand("zones close z01 --holder door", cli.ExitCodeUsage, "SITE/ZONE")
+	o.runCommand("zones release s00/z01 --holder door --closure-id=", cli.ExitCodeUsage, "--closure-id is empty")
 }
 
 func TestStoppedRobotIsNeverShownAsConfirmed(t *testing.T) {

@@ -1,7 +1,8 @@
-package main
+package cli
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"runtime"
 	"runtime/debug"
@@ -34,14 +35,18 @@ func readVersion() versionReport {
 }
 
 func newVersionCommand() *cobra.Command {
-	var output printer
+	var isJSON bool
 	command := &cobra.Command{
 		Use: "version", Short: "Show the version of this binary", Args: cobra.NoArgs,
-		RunE: func(*cobra.Command, []string) error {
+		RunE: func(command *cobra.Command, _ []string) error {
 			report := readVersion()
-			return printSentence(&output, report, fmt.Sprintf("kernwick %s (%s, %s)", report.Version, report.Go, report.Platform))
+			if isJSON {
+				return json.NewEncoder(command.OutOrStdout()).Encode(report)
+			}
+			_, err := fmt.Fprintf(command.OutOrStdout(), "%s %s (%s, %s)\n", command.Root().Name(), report.Version, report.Go, report.Platform)
+			return err
 		},
 	}
-	output.addFlag(command)
+	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
 	return command
 }

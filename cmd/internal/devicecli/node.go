@@ -1,4 +1,4 @@
-package main
+package devicecli
 
 import (
 	"context"
@@ -8,19 +8,16 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
-	"sync"
 	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/kernwick/kernwick"
+	"github.com/kernwick/kernwick/cmd/internal/cli"
 	"github.com/kernwick/kernwick/internal/device/local"
-	"github.com/kernwick/kernwick/internal/gateway/api"
 	"github.com/kernwick/kernwick/internal/node/config"
 	"github.com/kernwick/kernwick/internal/node/daemon"
-	"github.com/kernwick/kernwick/internal/node/relaydaemon"
-	"github.com/kernwick/kernwick/relay"
 )
 
 // unreadWarningInterval is how long entries may wait with no reader before the node says so, and says so again.
@@ -33,7 +30,7 @@ type nodeFlags struct {
 	discard    bool
 }
 
-func newNodeCommand() *cobra.Command {
+func newNodeCommand(support *RelaySupport) *cobra.Command {
 	var flags nodeFlags
 	command := &cobra.Command{
 		Use:   "node --config FILE",
@@ -47,9 +44,9 @@ program commits them; on a node that has no such program, use --discard.`,
 		RunE: func(command *cobra.Command, _ []string) error {
 			logger, err := newNodeLogger(command.ErrOrStderr(), flags.logLevel, flags.logFormat)
 			if err != nil {
-				return exitError{code: exitCodeUsage, err: err}
+				return cli.ExitError{Code: cli.ExitCodeUsage, Err: err}
 			}
-			return runNode(command.Context(), &flags, logger)
+			return runNode(command.Context(), support, &flags, logger)
 		},
 	}
 	command.Flags().StringVar(&flags.configPath, "config", "", "the node's node.yaml")
@@ -74,18 +71,7 @@ func newNodeLogger(output io.Writer, levelName, format string) (*slog.Logger, er
 	return nil, fmt.Errorf("--log-format %q must be text or json", format)
 }
 
-// openNode starts the node of a process that does little else, and also returns the daemon behind it.
-func openNode(configPath string, configuration *config.Node, logger *slog.Logger, options ...kernwick.Option) (*kernwick.Node, *daemon.Daemon, error) {
-	daemon.TuneRuntime(configuration.Credentials.Certificate.Role)
-	var started *daemon.Daemon
-	node, err := kernwick.Open(configPath, append(options, kernwick.WithLogger(logger), relay.WithRole(), func(options *daemon.Options) error {
-		options.AddStartHook(func(d *daemon.Daemon) { started = d })
-		return nil
-	})...)
-	return node, started, err
-}
-
-func runNode(ctx context.Context, flags *nodeFlags, logger *slog.Logger) (err error) {
+func runNode(ctx context.Context, support *RelaySupport, flags *nodeFlags, logger *slog.Logger) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	hangups := make(chan os.Signal, 1)
@@ -102,7 +88,7 @@ func runNode(ctx context.Context, flags *nodeFlags, logger *slog.Logger) (err er
 	for _, contentType := range configuration.SocketDecoders {
 		options = append(options, kernwick.WithDecoder(contentType, decoders.Decode))
 	}
-	node, started, err := openNode(flags.configPath, configuration, logger, options...)
+	node, core, err := support.openNode(flags.configPath, logger, options...)
 	if err != nil {
 		return err
 	}
@@ -111,12 +97,12 @@ func runNode(ctx context.Context, flags *nodeFlags, logger *slog.Logger) (err er
 		err = errors.Join(err, node.Close())
 		logger.Info("node stopped")
 	}()
-	configuration = started.Config()
+	configuration = core.Config()
 	listener, err := local.Listen(configuration.Socket)
 	if err != nil {
 		return err
 	}
-	logger.Info("node started", "site", certificate.Site, "role", certificate.Role.String(), "udp", started.Address(), "socket", configuration.Socket)
+	logger.Info("node started", "site", certificate.Site, "role", certificate.Role.String(), "udp", core.Address(), "socket", configuration.Socket)
 	// This subscription makes unread entries visible. A program's own replaces it.
 	cursor, _ := node.Committed()
 	subscription, err := node.Subscribe(cursor)
@@ -124,7 +110,7 @@ func runNode(ctx context.Context, flags *nodeFlags, logger *slog.Logger) (err er
 		return errors.Join(err, listener.Close())
 	}
 	server := local.NewServer(node, decoders)
-	return runServices(ctx, started, logger,
+	return support.runServices(ctx, core, logger,
 		func(ctx context.Context) error { return server.Serve(ctx, listener) },
 		func(ctx context.Context) error { return reloadOnSignal(ctx, node, hangups, logger) },
 		func(ctx context.Context) error {
@@ -134,34 +120,8 @@ func runNode(ctx context.Context, flags *nodeFlags, logger *slog.Logger) (err er
 				}
 				logger.Info("a program has subscribed, so messages are no longer discarded")
 			}
-			return warnOfUnreadEntries(ctx, started, server, logger)
+			return warnOfUnreadEntries(ctx, core, server, logger)
 		})
-}
-
-// runServices runs the services, and a gateway's API, until ctx ends, the node
-// fails or one of them returns. It returns the first failure.
-func runServices(parent context.Context, started *daemon.Daemon, logger *slog.Logger, services ...func(context.Context) error) error {
-	if started.Config().API.Listen.IsValid() {
-		services = append(services, func(ctx context.Context) error {
-			return api.Serve(ctx, relaydaemon.Wrap(started), started.Config(), logger)
-		})
-	}
-	ctx, cancel := context.WithCancelCause(parent)
-	defer cancel(nil)
-	var group sync.WaitGroup
-	for _, service := range services {
-		group.Go(func() { cancel(service(ctx)) })
-	}
-	select {
-	case <-ctx.Done():
-	case <-started.Done():
-		cancel(started.Err())
-	}
-	group.Wait()
-	if parent.Err() != nil {
-		return nil
-	}
-	return context.Cause(ctx)
 }
 
 func reloadOnSignal(ctx context.Context, node *kernwick.Node, signals <-chan os.Signal, logger *slog.Logger) error {
@@ -191,9 +151,9 @@ func discardEntries(ctx context.Context, node *kernwick.Node, subscription *kern
 }
 
 // warnOfUnreadEntries logs whenever a whole interval passes in which entries waited and none was read.
-func warnOfUnreadEntries(ctx context.Context, started *daemon.Daemon, server *local.Server, logger *slog.Logger) error {
+func warnOfUnreadEntries(ctx context.Context, core *daemon.Daemon, server *local.Server, logger *slog.Logger) error {
 	for {
-		hadEntries, handoffCount := started.HasEntries(), server.HandoffCount()
+		hadEntries, handoffCount := core.HasEntries(), server.HandoffCount()
 		select {
 		case <-ctx.Done():
 			return nil
@@ -201,7 +161,7 @@ func warnOfUnreadEntries(ctx context.Context, started *daemon.Daemon, server *lo
 		}
 		if hadEntries && server.HandoffCount() == handoffCount {
 			logger.Warn("no program reads this node's messages, so they accumulate on disk; run `kernwick receive`, or start the node with --discard",
-				"data_directory", started.Config().DataDirectory)
+				"data_directory", core.Config().DataDirectory)
 		}
 	}
 }

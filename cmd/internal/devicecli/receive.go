@@ -1,4 +1,4 @@
-package main
+package devicecli
 
 import (
 	"context"
@@ -18,6 +18,7 @@ import (
 
 // receiver is one run of the receive command.
 type receiver struct {
+	support         *RelaySupport
 	outputDirectory string
 	configPath      string
 	socketPath      string
@@ -36,8 +37,8 @@ type entrySource struct {
 // errCountReached ends the services of an embedded node when --count entries are written.
 var errCountReached = errors.New("count reached")
 
-func newReceiveCommand() *cobra.Command {
-	var r receiver
+func newReceiveCommand(support *RelaySupport) *cobra.Command {
+	r := receiver{support: support}
 	command := &cobra.Command{
 		Use:   "receive --output-directory DIR",
 		Short: "Write each message that targets this device as a file",
@@ -83,11 +84,11 @@ func (r *receiver) receiveEntries(ctx context.Context, logger *slog.Logger) erro
 	case len(configuration.SocketDecoders) > 0:
 		return fmt.Errorf("%s sets socket_decoders, which only `kernwick node` serves: start that first", r.configPath)
 	}
-	node, started, err := openNode(r.configPath, configuration, logger)
+	node, core, err := r.support.openNode(r.configPath, logger)
 	if err != nil {
 		return err
 	}
-	err = runServices(ctx, started, logger, func(ctx context.Context) error { return r.receiveFromNode(ctx, node) })
+	err = r.support.runServices(ctx, core, logger, func(ctx context.Context) error { return r.receiveFromNode(ctx, node) })
 	return errors.Join(err, node.Close())
 }
 

@@ -1,4 +1,4 @@
-package main
+package devicecli
 
 import (
 	"fmt"
@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kernwick/kernwick/cmd/internal/cli"
 	"github.com/kernwick/kernwick/internal/device/mqttbridge"
 	"github.com/kernwick/kernwick/internal/node/config"
 )
@@ -37,7 +38,7 @@ Gap notices go to PREFIX/gaps/SENDER, and ready and staleness to PREFIX/status.`
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if err := bridge.Validate(); err != nil {
-				return exitError{code: exitCodeUsage, err: err}
+				return cli.ExitError{Code: cli.ExitCodeUsage, Err: err}
 			}
 			if passwordPath != "" {
 				password, err := os.ReadFile(passwordPath)
