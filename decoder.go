@@ -33,7 +33,7 @@ func WithDecoder(contentType string, decode Decoder) Option {
 		exported.Payload = payload
 		return decode(&exported)
 	}
-	return func(options *daemon.Options) error {
+	return func(options *settings) error {
 		options.Decoders = append(options.Decoders, daemon.Decoder{ContentType: contentType, Decode: run})
 		return config.ValidateContentTypes([]string{contentType}, yamlfile.Position{})
 	}

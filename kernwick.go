@@ -24,15 +24,10 @@
 package kernwick
 
 import (
-	"cmp"
 	"fmt"
 	"log/slog"
-	"math"
 	"sync/atomic"
-	"time"
 
-	"github.com/kernwick/kernwick/internal/base/boottime"
-	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/node/config"
 	"github.com/kernwick/kernwick/internal/node/daemon"
 	"github.com/kernwick/kernwick/internal/node/engine"
@@ -41,8 +36,9 @@ import (
 // ErrClosed is the result of a call that overlaps or follows [Node.Close].
 var ErrClosed = daemon.ErrClosed
 
-// UnknownStaleness is the staleness of a node that has not been current since it started or was suspended. It exceeds every limit.
-const UnknownStaleness = time.Duration(math.MaxInt64)
+// ErrNoRelayRole is wrapped by the error of [Open] for a relay or a gateway, unless it gets
+// [github.com/kernwick/kernwick/relay.WithRole].
+var ErrNoRelayRole = engine.ErrNoRelayRole
 
 // Node is a running node. It is safe for concurrent use.
 type Node struct {
@@ -52,11 +48,13 @@ type Node struct {
 }
 
 // Option is an optional argument of [Open].
-type Option func(*daemon.Options) error
+type Option func(*settings) error
+
+type settings = daemon.Options
 
 // WithLogger sends the node's log to logger instead of slog.Default.
 func WithLogger(logger *slog.Logger) Option {
-	return func(options *daemon.Options) error {
+	return func(options *settings) error {
 		options.Logger = logger
 		return nil
 	}
@@ -65,8 +63,21 @@ func WithLogger(logger *slog.Logger) Option {
 // WithCursor presents a cursor that the program stores itself, before the node confirms anything. Without it, a node
 // on a replaced disk learns of the cursor's gaps only from the first [Node.Subscribe] or [Node.Commit].
 func WithCursor(cursor Cursor) Option {
-	return func(options *daemon.Options) error {
-		options.AddStartHook(func(started *daemon.Daemon) { (&Node{daemon: started}).presentCursor(cursor) })
+	return func(options *settings) error {
+		options.AddStartHook(func(core *daemon.Daemon) { (&Node{daemon: core}).presentCursor(cursor) })
+		return nil
+	}
+}
+
+// WithRuntimeTuning sets up the whole process as `kernwick node` does, which lowers the CPU time per message.
+// Go code then runs on one processor (four on a gateway) unless GOMAXPROCS is in the environment, and on a leaf
+// a disk write that the kernel delays can stall every goroutine. [Node.Close] does not undo this.
+//
+// It is off by default. Use it in a program that does little besides running the node, and
+// never in one whose goroutines must stop a motor in time. journal/device-build.md has the measurements.
+func WithRuntimeTuning() Option {
+	return func(options *settings) error {
+		options.TunesRuntime = true
 		return nil
 	}
 }
@@ -74,7 +85,7 @@ func WithCursor(cursor Cursor) Option {
 // Open starts the node that configPath describes: a node.yaml that `kernwick init`
 // wrote, or its directory. It does not wait for the network.
 func Open(configPath string, options ...Option) (*Node, error) {
-	var daemonOptions daemon.Options
+	var daemonOptions settings
 	for _, option := range options {
 		if err := option(&daemonOptions); err != nil {
 			return nil, err
@@ -91,11 +102,11 @@ func Open(configPath string, options ...Option) (*Node, error) {
 		return nil, err
 	}
 	suspends := newSuspendDetector(openSuspendCounter())
-	started, err := daemon.Start(configuration, daemonOptions)
+	core, err := daemon.Start(configuration, daemonOptions)
 	if err != nil {
 		return nil, err
 	}
-	return &Node{daemon: started, suspends: suspends}, nil
+	return &Node{daemon: core, suspends: suspends}, nil
 }
 
 // Close waits for running decoders, stores the last commit and stops the node.
@@ -110,35 +121,3 @@ func (n *Node) Name() string { return n.daemon.Certificate().Name }
 
 // Site returns the name of the node's site.
 func (n *Node) Site() string { return n.daemon.Certificate().Site }
-
-// Health is the state of a node at one instant.
-type Health struct {
-	// Ready means that the node has registered this start with its site, and holds
-	// every retained safety message that targets it. The program may not have read them yet.
-	Ready bool
-	// Staleness is the time since the node last knew that it held every safety message
-	// that its site had accepted for it, or UnknownStaleness. It counts suspend.
-	Staleness time.Duration
-	// Relay is the name of the primary relay, or empty.
-	Relay string
-	// Problem explains why the node is not ready, for a log.
-	Problem string
-}
-
-// Health returns the node's current state.
-func (n *Node) Health() Health {
-	askedAt := boottime.Now()
-	health := n.daemon.GetHealth()
-	if health.Staleness >= wire.UnknownAge {
-		health.Staleness = UnknownStaleness
-	} else if n.suspends.hasSuspendedSince(askedAt.Add(-health.Staleness)) {
-		health.Staleness, health.Problem = UnknownStaleness, cmp.Or(health.Problem, suspendProblem)
-	}
-	return Health{Ready: health.Ready, Staleness: health.Staleness, Relay: health.Primary, Problem: health.Problem}
-}
-
-// Ready returns [Health.Ready].
-func (n *Node) Ready() bool { return n.Health().Ready }
-
-// Staleness returns [Health.Staleness].
-func (n *Node) Staleness() time.Duration { return n.Health().Staleness }
