@@ -38,7 +38,7 @@ func TestRemovedNodeReportsItsRemoval(t *testing.T) {
 	fleet := fleettest.StartRobot(t)
 	node := openNode(t, fleet)
 	fleettest.RequireSuccess(t, node.WaitUntilReady(fleet.Context))
-	removal := &ledger.Request{Remove: &ledger.Remove{Name: node.Name()}}
+	removal := &ledger.Request{Operation: &ledger.Remove{Name: node.Name()}}
 	fleettest.RequireSuccess(t, fleet.Gateway.Call(fleet.Context, node.Site(), removal, func(*ledger.Response) bool { return false }))
 	fleet.WaitUntil("Health.Removed is set", func() bool { return node.Health().Removed })
 	if err := node.WaitUntilReady(fleet.Context); !errors.Is(err, kernwick.ErrRemoved) {

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"io"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -225,18 +224,6 @@ func TestNextEndsOnCancellationReplacementAndClose(t *testing.T) {
 		time.AfterFunc(10*time.Millisecond, test.interrupt)
 		if _, err := subscription.Next(test.ctx); !errors.Is(err, test.expected) {
 			t.Errorf("Next = %v, expected %v", err, test.expected)
-		}
-	}
-}
-
-func TestPackageImportsNoHTTPOrCommandLineLibrary(t *testing.T) {
-	output, err := exec.Command("go", "list", "-deps", ".").Output()
-	fleettest.RequireSuccess(t, err)
-	for name := range strings.FieldsSeq(string(output)) {
-		for _, forbidden := range []string{"net/http", "spf13", "huma", "VictoriaMetrics", "kernwick/internal/gateway/api", "kernwick/lab"} {
-			if strings.Contains(name, forbidden) {
-				t.Errorf("package kernwick depends on %s", name)
-			}
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/model/feed"
+	"github.com/kernwick/kernwick/internal/model/labelselector"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
@@ -15,13 +16,13 @@ const (
 )
 
 // selectorCache maps the text of a selector to its parsed form.
-type selectorCache = map[string]*roster.Selector
+type selectorCache = map[string]*labelselector.Selector
 
-func (s *state) parseSelector(parameter, text string) (*roster.Selector, *Error) {
+func (s *state) parseSelector(parameter, text string) (*labelselector.Selector, *Error) {
 	if selector := s.selectors[text]; selector != nil {
 		return selector, nil
 	}
-	selector, err := roster.ParseSelector(text)
+	selector, err := labelselector.Parse(text)
 	if err != nil {
 		return nil, errorf(Invalid, parameter, "%s: %v", parameter, err)
 	}
@@ -36,7 +37,7 @@ func (s *state) parseSelector(parameter, text string) (*roster.Selector, *Error)
 
 // selection is the pair of selectors of a publish. require is nil if every target is required.
 type selection struct {
-	to, require *roster.Selector
+	to, require *labelselector.Selector
 }
 
 func (s *state) parseSelection(to, require string) (parsed selection, err *Error) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/gateway/token"
 	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/model/labelselector"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
@@ -101,7 +102,7 @@ func (x *exchange) authorizeTargets(selectorText string) error {
 	if len(x.claims.Sites) == 0 {
 		return nil
 	}
-	selector, err := roster.ParseSelector(selectorText)
+	selector, err := labelselector.Parse(selectorText)
 	if err != nil {
 		return wrapProblem(http.StatusBadRequest, "to", selectorText, err)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/model/labelselector"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
@@ -24,7 +25,7 @@ func (x *exchange) listMembers() error {
 	if x.query.err != nil {
 		return x.query.err
 	}
-	selector, err := roster.ParseSelector(selectorText)
+	selector, err := labelselector.Parse(selectorText)
 	if err != nil {
 		return wrapProblem(http.StatusBadRequest, "selector", selectorText, err)
 	}
@@ -69,7 +70,7 @@ func (x *exchange) fetchMembers(site string, query ledger.MembersQuery, timeout 
 	}
 }
 
-func listGossipedMembers(site *roster.Roster, selector *roster.Selector) []ledger.Member {
+func listGossipedMembers(site *roster.Roster, selector *labelselector.Selector) []ledger.Member {
 	var members []ledger.Member
 	labelIndex := roster.NewLabelIndex(site)
 	for index := range selector.SelectIgnoringZone(labelIndex, labelIndex.Live()).All() {

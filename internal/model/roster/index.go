@@ -7,7 +7,7 @@ import (
 
 // LabelIndex holds a bitmap for each label value of one roster, so that the
 // cost of a selector does not depend on the number of members. Callers must not
-// modify the sets that it returns. It is not safe for concurrent use.
+// modify the sets and maps that it returns. It is not safe for concurrent use.
 type LabelIndex struct {
 	roster                  *Roster
 	live, removed, gateways memberset.Set
@@ -64,11 +64,15 @@ func (x *LabelIndex) GetClassMembers(class string) memberset.Set { return x.valu
 
 // FindLatest is Roster.FindLatest in constant time.
 func (x *LabelIndex) FindLatest(name string) (index memberset.Index, found bool) {
-	index, found = x.getNames()[name]
+	index, found = x.GetNames()[name]
 	return index, found
 }
 
-func (x *LabelIndex) getNames() map[string]memberset.Index {
+// GetValues maps each value of the label key to its members, removed ones included.
+func (x *LabelIndex) GetValues(key string) map[string]memberset.Set { return x.values[key] }
+
+// GetNames maps each name to the latest member that has it.
+func (x *LabelIndex) GetNames() map[string]memberset.Index {
 	if x.names == nil {
 		x.names = make(map[string]memberset.Index, len(x.roster.Members))
 		for i := range x.roster.Members {

@@ -12,7 +12,6 @@ import (
 	"github.com/google/go-cmp/cmp/cmpopts"
 
 	"github.com/kernwick/kernwick/internal/model/identity"
-	"github.com/kernwick/kernwick/internal/model/memberset"
 )
 
 func newTestRoster(site string) *Roster {
@@ -28,34 +27,6 @@ func newTestRoster(site string) *Roster {
 			{Name: "r1", Class: "robot", Labels: map[string]string{"ring": "2"}, PublicKey: identity.PublicKey{7}},
 			{Name: "old", Class: "gateway", Role: identity.Gateway, Address: address, Removed: true},
 		},
-	}
-}
-
-func selectIndexes(selector *Selector) []memberset.Index {
-	index := NewLabelIndex(newTestRoster("s0"))
-	zones := map[string]memberset.Set{"a": memberset.Of(2, 3, 4), "b": memberset.Of(1, 4)}
-	return slices.Collect(selector.Select(index, zones, index.Live()).All())
-}
-
-func TestSelect(t *testing.T) {
-	for text, expected := range map[string][]memberset.Index{
-		"site": {0, 1, 3, 4}, "site=s1": nil, "site notin (s1),class=robot": {3, 4}, "!site": nil,
-		"name=r0": {3}, "name!=r0": {0, 1, 4}, "name in (r1, old)": {4},
-		"zone=a": {3, 4}, "zone=a,zone=b": {4}, "zone!=a": {0, 1}, "zone": {1, 3, 4}, "!zone": {0},
-		"ring>1": {4}, "ring<2": {3}, "ring": {3, 4}, "!model,class==robot": {4}, "color=red": nil, "color!=red": {0, 1, 3, 4},
-	} {
-		selector, err := ParseSelector(text)
-		if err != nil {
-			t.Fatal(err)
-		}
-		if actual := selectIndexes(selector); !slices.Equal(actual, expected) {
-			t.Errorf("selector %q matches %v, expected %v", text, actual, expected)
-		}
-	}
-	for _, text := range []string{"", " ", "zone in (a", "a=b c", strings.Repeat("a,", MaxSelectorLength)} {
-		if _, err := ParseSelector(text); err == nil {
-			t.Errorf("selector %.20q was accepted", text)
-		}
 	}
 }
 
@@ -123,15 +94,6 @@ func FuzzRead(f *testing.F) {
 		}
 		if err := second.UnmarshalBinary(first.Append(nil)); err != nil || !bytes.Equal(first.Append(nil), second.Append(nil)) {
 			t.Fatalf("encoding is not stable: %v", err)
-		}
-	})
-}
-
-func FuzzParseSelector(f *testing.F) {
-	f.Add("site=s0,zone in (a,b),!ring")
-	f.Fuzz(func(_ *testing.T, text string) {
-		if selector, err := ParseSelector(text); err == nil {
-			selectIndexes(selector)
 		}
 	})
 }

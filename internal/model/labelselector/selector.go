@@ -1,4 +1,5 @@
-package roster
+// Package labelselector parses selectors and applies them to rosters. It is not part of package roster, so that a leaf links no parser.
+package labelselector
 
 import (
 	"errors"
@@ -9,18 +10,8 @@ import (
 	"k8s.io/apimachinery/pkg/selection"
 
 	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/roster"
 )
-
-// The built-in label keys.
-const (
-	NameKey  = "name"
-	SiteKey  = "site"
-	ClassKey = "class"
-	ZoneKey  = "zone"
-)
-
-// MaxSelectorLength bounds the text of a selector, in bytes.
-const MaxSelectorLength = 64 << 10
 
 // Selector is a conjunction of requirements in Kubernetes label syntax. A member
 // may be in several zones: "zone=a" matches if any of them is a, and "zone!=a" if none is.
@@ -28,10 +19,10 @@ type Selector struct {
 	requirements labels.Requirements
 }
 
-// ParseSelector parses text. An empty selector is an error, because it would match the whole fleet.
-func ParseSelector(text string) (*Selector, error) {
-	if len(text) > MaxSelectorLength {
-		return nil, fmt.Errorf("selector of %d bytes exceeds the limit of %d", len(text), MaxSelectorLength)
+// Parse parses text. An empty selector is an error, because it would match the whole fleet.
+func Parse(text string) (*Selector, error) {
+	if len(text) > roster.MaxSelectorLength {
+		return nil, fmt.Errorf("selector of %d bytes exceeds the limit of %d", len(text), roster.MaxSelectorLength)
 	}
 	requirements, err := labels.ParseToRequirements(text)
 	if err != nil {
@@ -45,13 +36,13 @@ func ParseSelector(text string) (*Selector, error) {
 
 // UsesZone reports whether the result depends on positions.
 func (s *Selector) UsesZone() bool {
-	return slices.ContainsFunc(s.requirements, func(r labels.Requirement) bool { return r.Key() == ZoneKey })
+	return slices.ContainsFunc(s.requirements, func(r labels.Requirement) bool { return r.Key() == roster.ZoneKey })
 }
 
 // AllowsSite reports whether site satisfies the requirements on the key "site".
 func (s *Selector) AllowsSite(site string) bool {
 	for i := range s.requirements {
-		if requirement := &s.requirements[i]; requirement.Key() == SiteKey && !requirement.Matches(singleLabel(site)) {
+		if requirement := &s.requirements[i]; requirement.Key() == roster.SiteKey && !requirement.Matches(singleLabel(site)) {
 			return false
 		}
 	}
@@ -60,10 +51,10 @@ func (s *Selector) AllowsSite(site string) bool {
 
 // CheckNames returns an error if the selector names a site that is not in fleet, asks for a site that is not in scope,
 // or names a zone that no site of scope which it allows declares. Such a name would silently change the selection.
-func (s *Selector) CheckNames(fleet, scope []*Roster) error {
+func (s *Selector) CheckNames(fleet, scope []*roster.Roster) error {
 	for i := range s.requirements {
 		requirement := &s.requirements[i]
-		if requirement.Key() != SiteKey && requirement.Key() != ZoneKey {
+		if requirement.Key() != roster.SiteKey && requirement.Key() != roster.ZoneKey {
 			continue
 		}
 		for _, name := range requirement.ValuesUnsorted() {
@@ -75,14 +66,14 @@ func (s *Selector) CheckNames(fleet, scope []*Roster) error {
 	return nil
 }
 
-func (s *Selector) checkName(requirement *labels.Requirement, name string, fleet, scope []*Roster) error {
-	if requirement.Key() == ZoneKey {
-		if !slices.ContainsFunc(scope, func(r *Roster) bool { return slices.Contains(r.Zones, name) && s.AllowsSite(r.Site) }) {
+func (s *Selector) checkName(requirement *labels.Requirement, name string, fleet, scope []*roster.Roster) error {
+	if requirement.Key() == roster.ZoneKey {
+		if !slices.ContainsFunc(scope, func(r *roster.Roster) bool { return slices.Contains(r.Zones, name) && s.AllowsSite(r.Site) }) {
 			return fmt.Errorf("zone %q is not declared in any site that can be selected", name)
 		}
 		return nil
 	}
-	hasName := func(r *Roster) bool { return r.Site == name }
+	hasName := func(r *roster.Roster) bool { return r.Site == name }
 	if !slices.ContainsFunc(fleet, hasName) {
 		return fmt.Errorf("site %q is not a site of this fleet", name)
 	}
@@ -94,10 +85,10 @@ func (s *Selector) checkName(requirement *labels.Requirement, name string, fleet
 
 // Select returns the members among candidates that match. zones maps each zone
 // to the members in it. The result may be candidates itself.
-func (s *Selector) Select(index *LabelIndex, zones map[string]memberset.Set, candidates memberset.Set) memberset.Set {
+func (s *Selector) Select(index *roster.LabelIndex, zones map[string]memberset.Set, candidates memberset.Set) memberset.Set {
 	candidates = s.SelectIgnoringZone(index, candidates)
 	for i := range s.requirements {
-		if requirement := &s.requirements[i]; requirement.Key() == ZoneKey {
+		if requirement := &s.requirements[i]; requirement.Key() == roster.ZoneKey {
 			candidates = filterMembers(requirement, candidates, collectMembers(requirement, zones, (*memberset.Set).AddAll))
 		}
 	}
@@ -105,17 +96,17 @@ func (s *Selector) Select(index *LabelIndex, zones map[string]memberset.Set, can
 }
 
 // SelectIgnoringZone returns the members among candidates that would match in a suitable position.
-func (s *Selector) SelectIgnoringZone(index *LabelIndex, candidates memberset.Set) memberset.Set {
-	if !s.AllowsSite(index.roster.Site) {
+func (s *Selector) SelectIgnoringZone(index *roster.LabelIndex, candidates memberset.Set) memberset.Set {
+	if !s.AllowsSite(index.Roster().Site) {
 		return nil
 	}
 	for i := range s.requirements {
 		switch requirement := &s.requirements[i]; requirement.Key() {
-		case SiteKey, ZoneKey:
-		case NameKey:
-			candidates = filterMembers(requirement, candidates, collectMembers(requirement, index.getNames(), (*memberset.Set).Add))
+		case roster.SiteKey, roster.ZoneKey:
+		case roster.NameKey:
+			candidates = filterMembers(requirement, candidates, collectMembers(requirement, index.GetNames(), (*memberset.Set).Add))
 		default:
-			values := index.values[requirement.Key()]
+			values := index.GetValues(requirement.Key())
 			candidates = filterMembers(requirement, candidates, collectMembers(requirement, values, (*memberset.Set).AddAll))
 		}
 	}
