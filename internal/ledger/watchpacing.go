@@ -43,5 +43,5 @@ func (m *messageWatches) notifyChanged(now monotonic.Time) monotonic.Time {
 // isUrgent is false only for the progress of an ordinary message that was reported recently.
 func (w *watchedMessage) isUrgent(now monotonic.Time) bool {
 	e := w.entry
-	return e.header.Priority == message.Safety || e.progress.isPurged || w.notifiedAt == 0 || now.Sub(w.notifiedAt) >= progressInterval || summarizeOutcomes(e) != w.outcomes
+	return e.header.Priority == message.Safety || e.isPurged() || w.notifiedAt == 0 || now.Sub(w.notifiedAt) >= progressInterval || summarizeOutcomes(e) != w.outcomes
 }
