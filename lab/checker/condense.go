@@ -46,7 +46,7 @@ func NewCondenser(s *scenario.Scenario, plan *scenario.Plan, voters [][]int) *Co
 		for _, site := range event.LeaderSites {
 			nodes = append(nodes, voters[site]...)
 		}
-		for _, node := range nodes {
+		for _, node := range plan.ListAffectedNodes(&event, nodes) {
 			c.nodeEvents[node] = append(c.nodeEvents[node], index)
 			c.isAudited[node] = c.isAudited[node] || event.Action.KillsNode() || event.Action == scenario.ActionPause && event.For == 0
 		}
@@ -140,7 +140,7 @@ type peerClass struct {
 	events uint64
 	site   int
 	// node is one more than the only peer of the class, or zero. A fault on a ledger's
-	// leader may touch each voter and does touch one, so voters share no class.
+	// leader may touch each voter or its machine, and does touch one, so those nodes share no class.
 	node int
 	// exactTime is zero if the peers may take the time of the last one.
 	exactTime time.Duration
@@ -206,7 +206,7 @@ func (c *Condenser) classifyPeer(m *messageCheck, site, node int) peerClass {
 			isOver := hasEnd && event.Action != scenario.ActionRemove && end+MaxFaultLag+HealthMargin < m.publish.At
 			if !isOver && event.At-faultStartMargin <= seen.settledAt {
 				class.events, class.site = class.events*1_000_003+uint64(index)+1, site
-				if slices.ContainsFunc(event.LeaderSites, func(led int) bool { return slices.Contains(c.checker.timeline.Voters[led], node) }) {
+				if len(event.LeaderSites) > 0 && slices.Contains(c.nodeEvents[node], index) {
 					class.node = node + 1
 				}
 				isExact = isExact || seen.settledAt <= event.At+faultStartMargin

@@ -110,7 +110,9 @@ func (c *Cluster) provisionFiles() error {
 	if err != nil {
 		return err
 	}
-	options := emulator.SharedOptions{Seed: c.spec.Seed, HasPowerLoss: c.hasFault(scenario.ActionPowerLoss), HasClosures: c.spec.ClosesZones()}
+	options := emulator.SharedOptions{
+		Seed: c.spec.Seed, Machine: c.options.Machines.Index, HasPowerLoss: c.hasFault(scenario.ActionPowerLoss), HasClosures: c.spec.ClosesZones(),
+	}
 	if c.state, err = emulator.CreateSharedState(c.Directory.GetStatePath(), c.spec, placements, options); err != nil || c.options.Resume {
 		return err
 	}

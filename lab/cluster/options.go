@@ -41,7 +41,11 @@ type Machines struct {
 	Index int
 	// Addresses lists the host name or IPv4 address of every machine, in the same order on each.
 	Addresses []string
-	// SpreadGateways puts the gateways of each site on consecutive machines. By default a site is on one machine.
+	// The first GatewayMachineCount machines run the gateways, and no devices. With zero, gateways run beside their devices.
+	GatewayMachineCount int
+	// The next ClientMachineCount machines run only the load driver. With zero, it runs beside each site's first gateway.
+	ClientMachineCount int
+	// SpreadGateways puts the gateways of each site on different machines, even if their load fits one.
 	SpreadGateways bool
 	// SecretFile has the same content on every machine. All credentials are derived from it.
 	SecretFile string
@@ -56,6 +60,8 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&o.StartTimeout, "start-timeout", DefaultStartTimeout, "longest wait for every node to become ready")
 	flags.StringSliceVar(&o.Machines.Addresses, "machines", nil, "host names or IPv4 `addresses` of all machines, in the same order on each")
 	flags.IntVar(&o.Machines.Index, "machine-index", 0, "index of this machine in --machines")
+	flags.IntVar(&o.Machines.GatewayMachineCount, "gateway-machines", 0, "`number` of machines, first in --machines, that run gateways and no devices")
+	flags.IntVar(&o.Machines.ClientMachineCount, "client-machines", 0, "`number` of machines, next in --machines, that only send the scenario's traffic")
 	flags.BoolVar(&o.Machines.SpreadGateways, "spread-gateways", false, "put the gateways of each site on different machines")
 	flags.StringVar(&o.Machines.SecretFile, "secret-file", "", "`file` with the same random content on every machine, from which credentials are derived")
 	flags.IntVar(&o.Machines.BasePort, "base-port", defaultBasePort, "with --machines, the port of each machine's first node")
@@ -70,6 +76,9 @@ func (o *Options) validate() error {
 		return fmt.Errorf("--nodes-per-process %d must be positive", o.NodesPerProcess)
 	case machines.Index < 0 || machines.Index >= machines.GetCount():
 		return fmt.Errorf("--machine-index %d must be from 0 to %d, an index into --machines", machines.Index, machines.GetCount()-1)
+	case min(machines.GatewayMachineCount, machines.ClientMachineCount) < 0 || machines.GatewayMachineCount >= machines.GetCount()-machines.ClientMachineCount:
+		return fmt.Errorf("--gateway-machines %d and --client-machines %d must not be negative, and must leave one of the %d machines for devices",
+			machines.GatewayMachineCount, machines.ClientMachineCount, machines.GetCount())
 	case len(machines.Addresses) > 0 && machines.SecretFile == "":
 		return errors.New("--machines needs --secret-file: create one with `head -c 32 /dev/urandom`, and copy it to every machine")
 	}

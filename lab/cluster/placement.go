@@ -11,23 +11,6 @@ import (
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
-// AssignSites returns the machine that runs the devices of each site: the
-// largest site first, each on the machine with the fewest nodes so far.
-func (m *Machines) AssignSites(spec *scenario.Scenario) []int {
-	order := make([]int, len(spec.Sites))
-	for index := range order {
-		order[index] = index
-	}
-	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(spec.Sites[b].NodeCount, spec.Sites[a].NodeCount) })
-	siteMachines, nodeCounts := make([]int, len(spec.Sites)), make([]int, m.GetCount())
-	for _, site := range order {
-		machine := slices.Index(nodeCounts, slices.Min(nodeCounts))
-		siteMachines[site] = machine
-		nodeCounts[machine] += spec.Sites[site].NodeCount
-	}
-	return siteMachines
-}
-
 // placeOnMachines gives each node a machine and a port. Every machine computes the same result.
 func (m *Machines) placeOnMachines(spec *scenario.Scenario) ([]emulator.Placement, error) {
 	addresses, err := m.parseAddresses()
@@ -35,19 +18,11 @@ func (m *Machines) placeOnMachines(spec *scenario.Scenario) ([]emulator.Placemen
 		return nil, err
 	}
 	basePort := cmp.Or(m.BasePort, defaultBasePort)
-	siteMachines := m.AssignSites(spec)
-	placements := make([]emulator.Placement, len(spec.Nodes))
-	nodeCounts, gatewayCounts := make([]int, len(addresses)), make([]int, len(spec.Sites))
-	for index := range spec.Nodes {
-		node := &spec.Nodes[index]
-		machine := siteMachines[node.SiteIndex]
-		if m.SpreadGateways && node.IsGateway() {
-			machine = (machine + gatewayCounts[node.SiteIndex]) % len(addresses)
-			gatewayCounts[node.SiteIndex]++
-		}
+	placements, nodeCounts := make([]emulator.Placement, len(spec.Nodes)), make([]int, len(addresses))
+	for index, machine := range m.AssignMachines(spec).NodeMachines {
 		port := basePort + nodeCounts[machine]
 		if port < 1 || port > math.MaxUint16 {
-			return nil, fmt.Errorf("--base-port %d gives %s the port %d, which must be from 1 to 65535", basePort, node.Name, port)
+			return nil, fmt.Errorf("--base-port %d gives %s the port %d, which must be from 1 to 65535", basePort, spec.Nodes[index].Name, port)
 		}
 		nodeCounts[machine]++
 		placements[index] = emulator.Placement{Address: netip.AddrPortFrom(addresses[machine], uint16(port)), Machine: machine}

@@ -33,7 +33,7 @@ func parseScenario(t *testing.T, text string) *scenario.Scenario {
 func TestSitesAreBalancedOverMachines(t *testing.T) {
 	spec := parseScenario(t, testScenario+"  - {count: 1, zones: 1, nodes: {gateway: 3, robot: 20}}\n  - {count: 1, zones: 1, nodes: {gateway: 1}}\n")
 	machines := Machines{Addresses: []string{"127.0.0.1", "127.0.0.2"}}
-	if actual, expected := machines.AssignSites(spec), []int{1, 0, 1}; !slices.Equal(actual, expected) {
+	if actual, expected := machines.AssignMachines(spec).ClientMachines, []int{1, 0, 1}; !slices.Equal(actual, expected) {
 		t.Errorf("the sites are on the machines %v, expected %v", actual, expected)
 	}
 	machines.SpreadGateways = true
@@ -75,6 +75,8 @@ func TestInvalidOptionsAreNamed(t *testing.T) {
 	for expected, options := range map[string]Options{
 		"--nodes-per-process -1": {NodesPerProcess: -1},
 		"--machine-index 1":      {Machines: Machines{Index: 1}},
+		"--gateway-machines 1":   {Machines: Machines{GatewayMachineCount: 1}},
+		"--client-machines -1":   {Machines: Machines{ClientMachineCount: -1}},
 		"needs --secret-file":    {Machines: Machines{Addresses: addresses}},
 		`entry "gateway-a"`:      {Machines: Machines{Addresses: []string{"gateway-a"}, SecretFile: shortSecret}},
 		"--base-port 65535":      {Machines: Machines{Addresses: addresses, SecretFile: shortSecret, BasePort: 65535}},

@@ -26,7 +26,7 @@ type heldDatagram struct {
 	data    []byte
 	// isExact exempts the datagram from the tick. Between relays, a tick would be several times the link's latency.
 	isExact bool
-	// isQuiet is Datagram.IsQuiet, on a path within this machine.
+	// isQuiet is Datagram.IsQuiet.
 	isQuiet bool
 	// dueAt is the earliest getWakeTime of the train, rounded up to a tick unless isExact.
 	dueAt     monotonic.Time

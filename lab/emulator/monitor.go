@@ -153,10 +153,12 @@ func (n *Network) ListViolations(startedAt monotonic.Time, getName func(index in
 	return violations
 }
 
-func storeMax(target *atomic.Int64, value int64) {
-	for {
-		if previous := target.Load(); previous >= value || target.CompareAndSwap(previous, value) {
-			return
+// storeMax reports whether it raised target.
+func storeMax(target *atomic.Int64, value int64) bool {
+	for previous := target.Load(); previous < value; previous = target.Load() {
+		if target.CompareAndSwap(previous, value) {
+			return true
 		}
 	}
+	return false
 }

@@ -27,6 +27,8 @@ type Placement struct {
 // SharedOptions holds the settings that all nodes of one machine share.
 type SharedOptions struct {
 	Seed uint64
+	// Machine is the index of this machine.
+	Machine int
 	// HasPowerLoss makes each Disk record what a power loss would discard.
 	HasPowerLoss bool
 	// HasClosures makes each robot log what it knows of the zones.
@@ -42,13 +44,18 @@ type SharedState struct {
 	CreatedAt monotonic.Time
 	Statuses  []Status
 
-	routes  []route
+	routes []route
+	// clocks is by machine.
+	clocks  []remoteClock
 	mapping []byte
 }
 
 // Status is the part of a node's shared state that is not about its link.
 type Status struct {
-	machine uint32
+	machine  uint32
+	routeKey uint64
+	// egressUsageSentAt and ingressUsageSentAt identify the last usage notices of a gateway on another machine that were applied.
+	egressUsageSentAt, ingressUsageSentAt atomic.Int64
 	// socketPID is the process whose Transport is open. It is stale after a kill.
 	socketPID atomic.Int32
 	// PID is the process that runs the node. It is 0 after an orderly stop, and stale after a kill.
@@ -73,16 +80,17 @@ type route struct {
 
 type sharedHeader struct {
 	// fileBytes detects a file that was truncated, or written by a binary with another layout.
-	fileBytes            uint64
-	siteCount, nodeCount uint64
-	createdAt            monotonic.Time
-	options              SharedOptions
-	wan                  scenario.WAN
+	fileBytes                          uint64
+	siteCount, nodeCount, machineCount uint64
+	createdAt                          monotonic.Time
+	options                            SharedOptions
+	wan                                scenario.WAN
 }
 
-func computeFileBytes(siteCount, nodeCount uint64) uint64 {
+func (h *sharedHeader) computeFileBytes() uint64 {
 	const nodeBytes = unsafe.Sizeof(NodeState{}) + unsafe.Sizeof(Status{}) + unsafe.Sizeof(route{})
-	return uint64(unsafe.Sizeof(sharedHeader{})) + siteCount*uint64(unsafe.Sizeof(SiteState{})) + nodeCount*uint64(nodeBytes)
+	return uint64(unsafe.Sizeof(sharedHeader{})) + h.siteCount*uint64(unsafe.Sizeof(SiteState{})) + h.nodeCount*uint64(nodeBytes) +
+		h.machineCount*uint64(unsafe.Sizeof(remoteClock{}))
 }
 
 // CreateSharedState creates the file at path, which must not exist. placements is indexed as spec.Nodes is.
@@ -91,7 +99,10 @@ func CreateSharedState(path string, spec *scenario.Scenario, placements []Placem
 		siteCount: uint64(len(spec.Sites)), nodeCount: uint64(len(spec.Nodes)),
 		createdAt: ReadClock(), options: options, wan: spec.WAN,
 	}
-	header.fileBytes = computeFileBytes(header.siteCount, header.nodeCount)
+	for _, placement := range placements {
+		header.machineCount = max(header.machineCount, uint64(placement.Machine)+1)
+	}
+	header.fileBytes = header.computeFileBytes()
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return nil, err
@@ -109,9 +120,11 @@ func CreateSharedState(path string, spec *scenario.Scenario, placements []Placem
 	state := newSharedState(mapping)
 	state.applyScenario(spec)
 	for index, placement := range placements {
-		state.Statuses[index].machine = uint32(placement.Machine)
-		state.routes[index] = route{key: computeRouteKey(placement.Address), node: uint64(index)}
+		key := computeRouteKey(placement.Address)
+		state.Statuses[index].machine, state.Statuses[index].routeKey = uint32(placement.Machine), key
+		state.routes[index] = route{key: key, node: uint64(index)}
 	}
+	state.divideRadios()
 	slices.SortFunc(state.routes, func(a, b route) int { return cmp.Compare(a.key, b.key) })
 	return state, nil
 }
@@ -128,7 +141,7 @@ func OpenSharedState(path string) (*SharedState, error) {
 		return nil, err
 	}
 	header, size := (*sharedHeader)(unsafe.Pointer(&mapping[0])), uint64(len(mapping))
-	if header.fileBytes != size || max(header.siteCount, header.nodeCount) > size || computeFileBytes(header.siteCount, header.nodeCount) != size {
+	if header.fileBytes != size || max(header.siteCount, header.nodeCount, header.machineCount) > size || header.computeFileBytes() != size {
 		return nil, errors.Join(fmt.Errorf("emulator state %q is damaged or was created by another version", path), unix.Munmap(mapping))
 	}
 	return newSharedState(mapping), nil
@@ -158,11 +171,12 @@ func newSharedState(mapping []byte) *SharedState {
 	state.Nodes = takeElements[NodeState](&rest, header.nodeCount)
 	state.Statuses = takeElements[Status](&rest, header.nodeCount)
 	state.routes = takeElements[route](&rest, header.nodeCount)
+	state.clocks = takeElements[remoteClock](&rest, header.machineCount)
 	return state
 }
 
 // takeElements views the start of memory as count elements, and removes them from it.
-func takeElements[T sharedHeader | SiteState | NodeState | Status | route](memory *[]byte, count uint64) []T {
+func takeElements[T sharedHeader | SiteState | NodeState | Status | route | remoteClock](memory *[]byte, count uint64) []T {
 	first := (*T)(unsafe.Pointer(unsafe.SliceData(*memory)))
 	*memory = (*memory)[count*uint64(unsafe.Sizeof(*first)):]
 	return unsafe.Slice(first, count)
@@ -190,6 +204,12 @@ func computeRouteKey(address netip.AddrPort) uint64 {
 	}
 	octets := host.As4()
 	return uint64(binary.BigEndian.Uint32(octets[:]))<<16 | uint64(address.Port())
+}
+
+func (s *Status) getAddress() netip.AddrPort {
+	var octets [4]byte
+	binary.BigEndian.PutUint32(octets[:], uint32(s.routeKey>>16))
+	return netip.AddrPortFrom(netip.AddrFrom4(octets), uint16(s.routeKey))
 }
 
 // isListening reports whether a process has the node's socket, paused or not.

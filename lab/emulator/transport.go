@@ -33,7 +33,7 @@ type Socket interface {
 //
 //	to a leaf on this machine   the sender holds a train until its first datagram is due; the leaf holds the others
 //	to a relay on this machine  the sender sends it at once; the relay holds it
-//	to another machine          each side runs its own queues; the trailer's times are relative
+//	to another machine          each side runs its own queues, and the receiver holds it
 //
 // A trailer carries the times. Datagrams to and from addresses outside the scenario pass unchanged.
 type Transport struct {
@@ -44,6 +44,9 @@ type Transport struct {
 	isWoken  atomic.Bool
 	isCoarse bool
 	onReport func(now monotonic.Time)
+	// offers is nil if the fleet is on one machine.
+	offers   *offerLog
+	wanUsage wanUsage
 
 	// inbound belongs to the goroutine that calls Receive.
 	inbound inboundState
@@ -62,6 +65,9 @@ func NewTransport(inner Socket, state *SharedState, index int, onReport func(now
 	seeds := rand.New(rand.NewPCG(state.Seed+uint64(index), uint64(ReadClock())))
 	transport.inbound.random = rand.New(rand.NewPCG(seeds.Uint64(), seeds.Uint64()))
 	transport.outbound.random, transport.outbound.trains = seeds, map[uint32]train{}
+	if len(state.clocks) > 1 {
+		transport.offers, transport.wanUsage.peers = &offerLog{node: &state.Nodes[index]}, transport.listWANPeers()
+	}
 	monitor := &state.Nodes[index].Monitor
 	monitor.ConsumeUpTo(monitor.GetEnqueuedBytes())
 	transport.status.socketPID.Store(int32(os.Getpid()))
@@ -78,6 +84,7 @@ func (t *Transport) Wake() {
 func (t *Transport) Close() error {
 	t.status.socketPID.Store(0)
 	t.stopBackgroundSender()
+	t.offers.replayAll()
 	return t.inner.Close()
 }
 
@@ -120,31 +127,29 @@ func (t *Transport) chargeTime(startedAt monotonic.Time) {
 	t.status.EmulatorNanoseconds.Add(int64(ReadClock() - startedAt))
 }
 
-// trailerBytes is the length of Transit.OfferedAt and Transit.At, each as a
-// little-endian offset from the trailer's origin.
+// trailerBytes is the length of Transit.OfferedAt and Transit.At, which end each datagram within a machine.
 const trailerBytes = 16
 
-// findTrailerOrigin returns now if peer has another clock, so that times cross as delays.
-func (t *Transport) findTrailerOrigin(now monotonic.Time, peer uint32) monotonic.Time {
-	if t.isRemote(peer) {
-		return now
+func (t *Transport) appendTrailer(now monotonic.Time, held *heldDatagram) {
+	if t.isRemote(held.To) {
+		held.data = t.appendRemoteTrailer(held.data, now, &held.Transit, kindData)
+		return
 	}
-	return 0
+	held.data = binary.LittleEndian.AppendUint64(held.data, uint64(held.OfferedAt))
+	held.data = binary.LittleEndian.AppendUint64(held.data, uint64(held.At))
 }
 
-func appendTrailer(data []byte, transit *Transit, origin monotonic.Time) []byte {
-	data = binary.LittleEndian.AppendUint64(data, uint64(transit.OfferedAt-origin))
-	return binary.LittleEndian.AppendUint64(data, uint64(transit.At-origin))
-}
-
-// cutTrailer sets the times and the size of transit, and returns the datagram without its trailer.
-func cutTrailer(data []byte, transit *Transit, origin monotonic.Time) (payload []byte, isValid bool) {
-	size := len(data) - trailerBytes
+// cutTrailer removes the trailer of received and sets its times and its size. It returns false unless the datagram is for the node.
+func (t *Transport) cutTrailer(now monotonic.Time, received *heldDatagram) bool {
+	if t.isRemote(received.From) {
+		return t.decodeRemote(now, received)
+	}
+	size := len(received.data) - trailerBytes
 	if size < 0 {
-		return nil, false
+		return false
 	}
-	transit.Size = uint32(size)
-	transit.OfferedAt = origin + monotonic.Time(binary.LittleEndian.Uint64(data[size:]))
-	transit.At = origin + monotonic.Time(binary.LittleEndian.Uint64(data[size+8:]))
-	return data[:size], true
+	received.OfferedAt = monotonic.Time(binary.LittleEndian.Uint64(received.data[size:]))
+	received.At = monotonic.Time(binary.LittleEndian.Uint64(received.data[size+8:]))
+	received.data, received.Size = received.data[:size], uint32(size)
+	return true
 }

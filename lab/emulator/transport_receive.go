@@ -11,7 +11,7 @@ import (
 
 type inboundState struct {
 	line delayLine
-	// quiet holds the quiet datagrams that came with a train before their time. They never end a wait.
+	// quiet holds the quiet datagrams that came before their time. They never end a wait.
 	quiet  []*heldDatagram
 	random *rand.Rand
 	// ready is the result of Receive, and lent holds the buffers that it refers to.
@@ -129,6 +129,7 @@ func (t *Transport) collectReady(now monotonic.Time, batch []datagram.Datagram) 
 	}
 	if in.consumedBytes > 0 {
 		t.state.Nodes[t.index].Monitor.Consume(in.consumedBytes)
+		t.offers.addRelease(now, in.consumedBytes)
 		in.bufferedBytes, in.consumedBytes = in.bufferedBytes-in.consumedBytes, 0
 	}
 	t.chargeTime(now)
@@ -150,12 +151,13 @@ func (t *Transport) admitDatagram(now monotonic.Time, received datagram.Datagram
 		return
 	}
 	original := heldDatagram{address: received.Address, data: received.Data, isExact: t.state.Nodes[from].IsRelay && self.IsRelay}
-	original.Transit = Transit{From: from, To: t.index, Size: uint32(len(received.Data)), Stage: t.findHandoff(from, t.index)}
-	var isValid bool
-	if original.data, isValid = cutTrailer(received.Data, &original.Transit, t.findTrailerOrigin(now, from)); !isValid {
+	original.Transit = Transit{From: from, To: t.index, Stage: t.findHandoff(from, t.index)}
+	if !t.cutTrailer(now, &original) {
 		return
 	}
-	if original.isBuffered = IsBuffered(&self.Profile, original.data); original.isBuffered {
+	original.isQuiet, original.isBuffered = received.IsQuiet, IsBuffered(&self.Profile, original.data)
+	t.offers.addOffer(&original.Transit, original.isBuffered)
+	if original.isBuffered {
 		in.bufferedBytes += int64(original.Size)
 		if t.isRemote(from) {
 			self.Monitor.Enqueue(original.Size)
@@ -164,10 +166,7 @@ func (t *Transport) admitDatagram(now monotonic.Time, received datagram.Datagram
 	}
 	if original.Stage == StageDelivery && original.At <= now {
 		in.ready = append(in.ready, datagram.Datagram{Address: received.Address, Data: original.data})
-	} else if held := in.line.copyDatagram(original); held != nil && received.IsQuiet {
-		in.quiet = append(in.quiet, held)
-		return
-	} else if held != nil {
+	} else if held := in.line.copyDatagram(original); held != nil {
 		t.runReceiverStages(now, held)
 		return
 	}
@@ -176,12 +175,33 @@ func (t *Transport) admitDatagram(now monotonic.Time, received datagram.Datagram
 
 // runReceiverStages runs the receiver's stages as far as now allows.
 func (t *Transport) runReceiverStages(now monotonic.Time, held *heldDatagram) {
-	if t.state.Advance(now, &held.Transit, StageDelivery, t.inbound.random) {
+	switch {
+	case !t.advanceInbound(now, &held.Transit):
+		t.countConsumedBytes(held)
+		t.inbound.line.recycleDatagram(held)
+	case held.isQuiet && held.Stage == StageDelivery && held.At <= now:
+		t.lendDatagram(held)
+	case held.isQuiet && held.Stage == StageDelivery:
+		t.inbound.quiet = append(t.inbound.quiet, held)
+	default:
 		t.inbound.line.push(held)
-		return
 	}
-	t.countConsumedBytes(held)
-	t.inbound.line.recycleDatagram(held)
+}
+
+// advanceInbound returns false if the datagram is dropped.
+func (t *Transport) advanceInbound(now monotonic.Time, transit *Transit) bool {
+	previousStage := transit.Stage
+	if !t.state.Advance(now, transit, stageDownlink, t.inbound.random) {
+		return false
+	}
+	if previousStage <= stageIngress && transit.Stage > stageIngress {
+		t.countWANUsage(transit, kindIngressUsage)
+	}
+	if !t.state.Nodes[t.index].IsRelay {
+		// A leaf reads a paced burst of quiet datagrams at once. They did not wait for each other in its downlink.
+		now = min(now, transit.At)
+	}
+	return t.state.Advance(now, transit, StageDelivery, t.inbound.random)
 }
 
 func (t *Transport) countConsumedBytes(held *heldDatagram) {

@@ -72,8 +72,7 @@ func (t *Transport) offerDatagram(now monotonic.Time, to uint32, offered datagra
 		t.checkBuffer(now, t.index, to)
 	}
 	transit, survives := t.state.Launch(now, t.index, to, size, t.outbound.random)
-	original := heldDatagram{Transit: transit, address: offered.Address, data: offered.Data, isBuffered: isBuffered}
-	original.isQuiet = offered.IsQuiet && !t.isRemote(to)
+	original := heldDatagram{Transit: transit, address: offered.Address, data: offered.Data, isBuffered: isBuffered, isQuiet: offered.IsQuiet}
 	if survives {
 		if held := t.outbound.line.copyDatagram(original); held != nil {
 			t.runSenderStages(now, held, &t.outbound.inline)
@@ -81,6 +80,12 @@ func (t *Transport) offerDatagram(now monotonic.Time, to uint32, offered datagra
 		}
 	}
 	t.removeInFlight(&original)
+	if transit.Stage >= stageIngress {
+		original.At = now // Launch has also run this machine's replicas of the receiver's queues.
+		t.queueDropNotice(&original, kindLost, &t.outbound.inline)
+	} else {
+		t.queueDropNotice(&original, kindDropped, &t.outbound.inline)
+	}
 }
 
 // runSenderStages runs the sender's stages as far as now allows.
@@ -90,6 +95,7 @@ func (t *Transport) runSenderStages(now monotonic.Time, held *heldDatagram, next
 	switch {
 	case now.Sub(held.OfferedAt) > datagram.MaxLifetime || !t.state.Advance(now, &held.Transit, handoff, t.outbound.random):
 		t.removeInFlight(held)
+		t.queueDropNotice(held, kindDropped, next)
 		t.outbound.line.recycleDatagram(held)
 	case held.Stage < handoff:
 		t.outbound.line.push(held)
@@ -157,7 +163,8 @@ func (t *Transport) prepareBatch(now monotonic.Time, next *outboundBatch) {
 		if held.isBuffered {
 			t.state.Nodes[held.To].Monitor.Enqueue(held.Size)
 		}
-		held.data = appendTrailer(held.data, &held.Transit, t.findTrailerOrigin(now, held.To))
+		t.countWANUsage(&held.Transit, kindEgressUsage)
+		t.appendTrailer(now, held)
 		next.batch = append(next.batch, datagram.Datagram{Address: held.address, Data: held.data, IsQuiet: held.isQuiet})
 	}
 	t.chargeTime(now)

@@ -14,6 +14,7 @@ import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/transport/datagram"
 	"github.com/kernwick/kernwick/internal/transport/udp"
+	"github.com/kernwick/kernwick/lab/scenario"
 )
 
 const testTimeout = 10 * time.Second
@@ -37,7 +38,12 @@ func listenOnLoopback(t *testing.T) *udp.Socket {
 // newTestFleet puts the nodes in machines on those machines, and the others on machine 0.
 func newTestFleet(t *testing.T, machines map[int]int) *testFleet {
 	t.Helper()
-	spec, fleet := parseTestScenario(t), &testFleet{}
+	return newScenarioFleet(t, parseTestScenario(t), machines)
+}
+
+func newScenarioFleet(t *testing.T, spec *scenario.Scenario, machines map[int]int) *testFleet {
+	t.Helper()
+	fleet := &testFleet{}
 	var placements []Placement
 	for index := range spec.Nodes {
 		fleet.sockets = append(fleet.sockets, listenOnLoopback(t))
@@ -48,7 +54,7 @@ func newTestFleet(t *testing.T, machines map[int]int) *testFleet {
 		path := filepath.Join(directory, fmt.Sprint(machines[index]))
 		state, err := OpenSharedState(path)
 		if os.IsNotExist(err) {
-			state, err = CreateSharedState(path, spec, placements, SharedOptions{})
+			state, err = CreateSharedState(path, spec, placements, SharedOptions{Machine: machines[index]})
 		}
 		if err != nil {
 			t.Fatal(err)

@@ -63,7 +63,7 @@ func (d *Driver) saveDisks(event *scenario.FaultEvent) {
 	for _, site := range event.LeaderSites {
 		candidates = append(candidates, d.Voters[site]...)
 	}
-	for _, node := range d.selectLocalNodes(candidates) {
+	for _, node := range d.selectLocalNodes(d.plan.ListAffectedNodes(event, candidates)) {
 		d.Fleet.SaveDisk(node, func(err error) { d.recordError("save a disk", err) })
 	}
 }
@@ -97,7 +97,8 @@ func (d *Driver) startFault(event *scenario.FaultEvent, nodes []int) {
 		}
 	default:
 		// Every machine applies a partition, since each has its own queues.
-		if nodes = d.selectLocalNodes(nodes); len(nodes)+len(event.Sites) > 0 {
+		nodes = d.selectLocalNodes(d.plan.ListAffectedNodes(event, nodes))
+		if len(nodes)+len(event.Sites) > 0 {
 			d.applyFault(event, nodes)
 		} else {
 			d.unfinishedFaultCount--

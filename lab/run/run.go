@@ -78,7 +78,11 @@ func Record(ctx context.Context, s *scenario.Scenario, options cluster.Options, 
 	e := &execution{scenario: s, plan: s.BuildPlan(), options: options, cluster: fleet, progress: progress, startTime: time.Since(startedAt)}
 	fleet.PrioritizeClient()
 	fmt.Fprintf(progress, "ready after %.1f s with %d processes\n", e.startTime.Seconds(), fleet.ProcessCount())
-	for _, machine := range options.Machines.AssignSites(s) {
+	assignment := options.Machines.AssignMachines(s)
+	if options.Machines.GetCount() > 1 {
+		e.plan.NodeMachines = assignment.NodeMachines
+	}
+	for _, machine := range assignment.ClientMachines {
 		e.share.IsRemoteSite = append(e.share.IsRemoteSite, machine != options.Machines.Index)
 	}
 	for node := range s.Nodes {

@@ -68,12 +68,12 @@ func TestSmallScenarioPassesOnRealProcesses(t *testing.T) {
 	}
 }
 
-// prepareMachines returns a short scenario, and the options of three machines on loopback addresses.
-func prepareMachines(t *testing.T) (*scenario.Scenario, []cluster.Options) {
+// prepareMachines returns the scenario, and the options of machines on loopback addresses.
+func prepareMachines(t *testing.T, scenarioText string, machineCount int) (*scenario.Scenario, []cluster.Options) {
 	t.Helper()
 	_, base := prepareRun(t)
 	secretPath, scenarioPath := filepath.Join(t.TempDir(), "secret"), filepath.Join(t.TempDir(), "scenario.yaml")
-	if err := errors.Join(os.WriteFile(secretPath, []byte(rand.Text()), 0o600), os.WriteFile(scenarioPath, []byte(machinesScenario), 0o600)); err != nil {
+	if err := errors.Join(os.WriteFile(secretPath, []byte(rand.Text()), 0o600), os.WriteFile(scenarioPath, []byte(scenarioText), 0o600)); err != nil {
 		t.Fatal(err)
 	}
 	loaded, err := scenario.Load(scenarioPath)
@@ -84,7 +84,7 @@ func prepareMachines(t *testing.T) (*scenario.Scenario, []cluster.Options) {
 	random := make([]byte, 2)
 	_, _ = rand.Read(random) // Read never fails.
 	base.Machines = cluster.Machines{SecretFile: secretPath, SpreadGateways: true}
-	for index := range 3 {
+	for index := range machineCount {
 		base.Machines.Addresses = append(base.Machines.Addresses, fmt.Sprintf("127.%d.%d.%d", 1+random[0]%254, random[1], 1+index))
 	}
 	var machines []cluster.Options
@@ -113,9 +113,9 @@ faults:
 expect: {pending_after_drain: 0}
 `
 
-func TestMachinesRunOneScenarioTogether(t *testing.T) {
-	t.Parallel()
-	loaded, machines := prepareMachines(t)
+// runMachines runs the scenario on all machines, checks the merged report, and returns it with its kill faults.
+func runMachines(t *testing.T, loaded *scenario.Scenario, machines []cluster.Options) (result *report.Report, kills []report.Fault) {
+	t.Helper()
 	sources, errs := make([]record.Source, len(machines)), make([]error, len(machines))
 	var runs sync.WaitGroup
 	for index, options := range machines {
@@ -130,7 +130,30 @@ func TestMachinesRunOneScenarioTogether(t *testing.T) {
 		t.Fatal(err)
 	}
 	expectCorrectRun(t, result)
-	kills := slices.DeleteFunc(result.Faults, func(fault report.Fault) bool { return fault.Action != string(scenario.ActionKill) })
+	return result, slices.DeleteFunc(result.Faults, func(fault report.Fault) bool { return fault.Action != string(scenario.ActionKill) })
+}
+
+func TestFaultKillsEveryGatewayOnTheMachineOfALeader(t *testing.T) {
+	t.Parallel()
+	loaded, machines := prepareMachines(t, strings.Replace(machinesScenario, "hosts_sender:", "whole_machine: true, hosts_sender:", 1), 7)
+	for index := range machines {
+		machines[index].Machines.GatewayMachineCount = 3
+	}
+	result, kills := runMachines(t, loaded, machines)
+	if len(kills) != 1 || strings.Count(kills[0].Targets, "gateway") != 2 || result.Deliveries == 0 {
+		t.Errorf("the run had %d deliveries and the kills %+v, expected one of a gateway of each site", result.Deliveries, kills)
+	}
+	for _, machine := range result.Machines {
+		if machine.NodeCount != 2 || (machine.DeviceCPU > 0) != (machine.Index >= 3) {
+			t.Errorf("machine %d ran %d nodes with %v s of device CPU, expected 2 gateways or 2 robots", machine.Index, machine.NodeCount, machine.DeviceCPU)
+		}
+	}
+}
+
+func TestMachinesRunOneScenarioTogether(t *testing.T) {
+	t.Parallel()
+	loaded, machines := prepareMachines(t, machinesScenario, 3)
+	result, kills := runMachines(t, loaded, machines)
 	if result.MachineCount != 3 || result.ProcessCount != 14 || result.Deliveries == 0 || len(kills) != 1 {
 		t.Errorf("the run had %d machines, %d processes, %d deliveries and kills %v", result.MachineCount, result.ProcessCount, result.Deliveries, kills)
 	}
@@ -141,7 +164,7 @@ func TestMachinesRunOneScenarioTogether(t *testing.T) {
 
 func TestAbsentMachineEndsTheRun(t *testing.T) {
 	t.Parallel()
-	loaded, machines := prepareMachines(t)
+	loaded, machines := prepareMachines(t, machinesScenario, 3)
 	// The third machine then has no node, so only the barrier can miss it.
 	errs := make([]error, 2)
 	var runs sync.WaitGroup

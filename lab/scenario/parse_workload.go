@@ -193,6 +193,8 @@ func (s *Scenario) decodeFault(node *yaml.Node) error {
 		return entry.rejectKey("rate", "is required with action throttle and not allowed otherwise; action is %s", fault.Action)
 	case (fault.Action == ActionClockSkew) != entry.hasKey("offset"):
 		return entry.rejectKey("offset", "is required with action clock_skew and not allowed otherwise; action is %s", fault.Action)
+	case fault.Select.IsWholeMachine && slices.Contains([]Action{ActionMove, ActionRemove, ActionPartitionSite}, fault.Action):
+		return entry.rejectKey("select", "whole_machine is not allowed with action %s", fault.Action)
 	case fault.Action == ActionRemove && entry.hasKey("for"):
 		return entry.rejectKey("for", "action remove cannot be undone")
 	}
@@ -202,11 +204,12 @@ func (s *Scenario) decodeFault(node *yaml.Node) error {
 
 func (s *Scenario) decodeSelection(node *yaml.Node, selection *Selection) error {
 	entry, err := decodeMapping(node, fields{
-		"class":        decodeScalar(&selection.Class, s.parseClassName),
-		"site":         decodeScalar(&selection.Site, parseInteger(0, len(s.Sites)-1)),
-		"fraction":     decodeScalar(&selection.Fraction, parseNumber(1e-9, 1)),
-		"count":        decodeScalar(&selection.Count, parseInteger(1, maxNodeCount)),
-		"hosts_sender": decodeScalar(&selection.HostsSender, parseName),
+		"class":         decodeScalar(&selection.Class, s.parseClassName),
+		"site":          decodeScalar(&selection.Site, parseInteger(0, len(s.Sites)-1)),
+		"fraction":      decodeScalar(&selection.Fraction, parseNumber(1e-9, 1)),
+		"count":         decodeScalar(&selection.Count, parseInteger(1, maxNodeCount)),
+		"hosts_sender":  decodeScalar(&selection.HostsSender, parseName),
+		"whole_machine": decodeScalar(&selection.IsWholeMachine, parseBoolean),
 	})
 	switch {
 	case err != nil:

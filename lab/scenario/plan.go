@@ -27,6 +27,8 @@ type Plan struct {
 	// VoterChanges has at most one entry per site. Only random runs have any.
 	VoterChanges []VoterChange
 	PositionFeed PositionFeed
+	// NodeMachines has the machine of each node in a run on several machines. If it is nil, each node counts as a machine.
+	NodeMachines []int
 }
 
 // PositionFeed reports the position of every robot several times per TTL, except

@@ -22,6 +22,23 @@ type FaultEvent struct {
 	LeaderSites []int
 }
 
+// ListAffectedNodes returns the nodes that get the fault, given those that event has selected.
+func (p *Plan) ListAffectedNodes(event *FaultEvent, selectedNodes []int) (nodes []int) {
+	if !event.Select.IsWholeMachine || p.NodeMachines == nil {
+		return selectedNodes
+	}
+	isAffected := map[int]bool{}
+	for _, node := range selectedNodes {
+		isAffected[p.NodeMachines[node]] = true
+	}
+	for node, machine := range p.NodeMachines {
+		if isAffected[machine] {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
 func (s *Scenario) planFaults() []FaultEvent {
 	var events []FaultEvent
 	for faultIndex, fault := range s.Faults {

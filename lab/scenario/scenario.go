@@ -284,6 +284,8 @@ type Selection struct {
 	Count    int
 	// HostsSender names a traffic entry, and selects the ledger leader of one of its senders.
 	HostsSender string
+	// IsWholeMachine extends the selection to every node on the machine of a selected one.
+	IsWholeMachine bool
 }
 
 // Expect holds the limits that decide a run. A nil limit is not checked.

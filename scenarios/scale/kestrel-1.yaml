@@ -1,5 +1,5 @@
-# kestrel.yaml cut to 1 site of 633 nodes, with the same mean load per node: messages to the fleet
-# keep their rate, and the other rates are divided by 60.
+# The busiest site of kestrel.yaml alone, with the load that it has there: 56% of the zone traffic, 21% of the
+# site traffic and every message to the fleet. Its own ledger also orders the messages of the remote senders.
 seed: 7
 duration: 120s
 drain: 70s
@@ -9,15 +9,15 @@ classes:
   scanner: {formats: [1, 2], rate: 50Mbit, buffer: 1MiB, latency: 3ms, jitter: 2ms, loss: 0.001, fsync: 5ms}
   robot:   {formats: [1], rate: 10Mbit, buffer: 64KiB, latency: 10ms, jitter: 5ms, loss: 0.01, fsync: 10ms}
 sites:
-  - {count: 1, zones: 15, radio_rate: 320Mbit, nodes: {gateway: 8, scanner: 250, robot: 375}}
+  - {count: 1, zones: 36, radio_rate: 900Mbit, nodes: {gateway: 12, scanner: 588, robot: 900}}
 traffic:
-  - {name: closures, senders: 1, origin: local, rate: 0.917, arrival: poisson, size: 1KiB, payload: json, priority: safety, scope: zone, classes: [robot], skew: 1.0, threshold: all, retention: 60s}
-  - {name: site_closures, senders: 1, origin: local, rate: 0.167, arrival: poisson, size: 1KiB, payload: json, priority: safety, scope: site, require: zone, classes: [robot], skew: 1.0, threshold: all, retention: 60s}
-  - {name: remote_closures, senders: 1, origin: remote, rate: 0.0833, arrival: poisson, size: 1KiB, payload: json, priority: safety, scope: zone, classes: [robot], skew: 1.0, threshold: all, retention: 60s}
-  - {name: updates, senders: 4, origin: local, rate: 1.03, arrival: poisson, size: [256B, 8KiB], payload: json, priority: normal, scope: zone, classes: [scanner, robot], skew: 1.0, threshold: "95%", retention: 60s}
-  - {name: site_notices, senders: 1, origin: local, rate: 0.183, arrival: poisson, size: [512B, 4KiB], payload: json, priority: normal, scope: site, classes: [gateway, scanner, robot], skew: 1.0, threshold: "95%", retention: 60s}
+  - {name: closures, senders: 1, origin: local, rate: 31, arrival: poisson, size: 1KiB, payload: json, priority: safety, scope: zone, classes: [robot], skew: 1.0, threshold: all, retention: 60s}
+  - {name: site_closures, senders: 1, origin: local, rate: 2.14, arrival: poisson, size: 1KiB, payload: json, priority: safety, scope: site, require: zone, classes: [robot], skew: 1.0, threshold: all, retention: 60s}
+  - {name: remote_closures, senders: 1, origin: remote, rate: 2.82, arrival: poisson, size: 1KiB, payload: json, priority: safety, scope: zone, classes: [robot], skew: 1.0, threshold: all, retention: 60s}
+  - {name: updates, senders: 4, origin: local, rate: 35, arrival: poisson, size: [256B, 8KiB], payload: json, priority: normal, scope: zone, classes: [scanner, robot], skew: 1.0, threshold: "95%", retention: 60s}
+  - {name: site_notices, senders: 1, origin: local, rate: 2.35, arrival: poisson, size: [512B, 4KiB], payload: json, priority: normal, scope: site, classes: [gateway, scanner, robot], skew: 1.0, threshold: "95%", retention: 60s}
   - {name: fleet_notices, senders: 4, origin: remote, rate: 6.5, arrival: poisson, size: 1KiB, payload: json, priority: normal, scope: fleet, classes: [gateway, scanner, robot], threshold: "95%", retention: 60s}
-  - {name: patches, senders: 1, origin: remote, rate: 0.00833, arrival: poisson, size: 4MiB, payload: random, priority: bulk, scope: zone, classes: [robot], skew: 1.0, threshold: all, retention: 60s}
+  - {name: patches, senders: 6, origin: remote, rate: 0.282, arrival: poisson, size: 4MiB, payload: random, priority: bulk, scope: zone, classes: [robot], skew: 1.0, threshold: all, retention: 60s}
 faults:
   - {at: 2s, for: 28s, every: 30s, action: pause, select: {class: robot, fraction: 0.025}}
   - {at: 3s, for: 28s, every: 30s, action: throttle, rate: 256Kbit, select: {class: robot, fraction: 0.025}}

@@ -1,5 +1,5 @@
-# kestrel.yaml cut to 6 sites of 3,800 nodes in all, with the same mean load per node: messages to the fleet
-# keep their rate, and the other rates are divided by 10.
+# kestrel.yaml cut to 6 sites of 3,800 nodes in all. The rates are reduced so that the first site keeps the
+# load that it has there: to 69% for zone traffic and 52% for site traffic. Messages to the fleet keep their rate.
 seed: 7
 duration: 120s
 drain: 70s
@@ -13,13 +13,13 @@ sites:
   - {count: 2, zones: 17, radio_rate: 350Mbit, nodes: {gateway: 8, scanner: 272, robot: 420}}
   - {count: 3, zones: 7, radio_rate: 160Mbit, nodes: {gateway: 3, scanner: 117, robot: 180}}
 traffic:
-  - {name: closures, senders: 6, origin: local, rate: 5.5, arrival: poisson, size: 1KiB, payload: json, priority: safety, scope: zone, classes: [robot], skew: 1.0, threshold: all, retention: 60s}
-  - {name: site_closures, senders: 6, origin: local, rate: 1, arrival: poisson, size: 1KiB, payload: json, priority: safety, scope: site, require: zone, classes: [robot], skew: 1.0, threshold: all, retention: 60s}
-  - {name: remote_closures, senders: 1, origin: remote, rate: 0.5, arrival: poisson, size: 1KiB, payload: json, priority: safety, scope: zone, classes: [robot], skew: 1.0, threshold: all, retention: 60s}
-  - {name: updates, senders: 24, origin: local, rate: 6.2, arrival: poisson, size: [256B, 8KiB], payload: json, priority: normal, scope: zone, classes: [scanner, robot], skew: 1.0, threshold: "95%", retention: 60s}
-  - {name: site_notices, senders: 6, origin: local, rate: 1.1, arrival: poisson, size: [512B, 4KiB], payload: json, priority: normal, scope: site, classes: [gateway, scanner, robot], skew: 1.0, threshold: "95%", retention: 60s}
+  - {name: closures, senders: 6, origin: local, rate: 37.9, arrival: poisson, size: 1KiB, payload: json, priority: safety, scope: zone, classes: [robot], skew: 1.0, threshold: all, retention: 60s}
+  - {name: site_closures, senders: 6, origin: local, rate: 5.24, arrival: poisson, size: 1KiB, payload: json, priority: safety, scope: site, require: zone, classes: [robot], skew: 1.0, threshold: all, retention: 60s}
+  - {name: remote_closures, senders: 2, origin: remote, rate: 3.44, arrival: poisson, size: 1KiB, payload: json, priority: safety, scope: zone, classes: [robot], skew: 1.0, threshold: all, retention: 60s}
+  - {name: updates, senders: 24, origin: local, rate: 42.7, arrival: poisson, size: [256B, 8KiB], payload: json, priority: normal, scope: zone, classes: [scanner, robot], skew: 1.0, threshold: "95%", retention: 60s}
+  - {name: site_notices, senders: 6, origin: local, rate: 5.76, arrival: poisson, size: [512B, 4KiB], payload: json, priority: normal, scope: site, classes: [gateway, scanner, robot], skew: 1.0, threshold: "95%", retention: 60s}
   - {name: fleet_notices, senders: 4, origin: remote, rate: 6.5, arrival: poisson, size: 1KiB, payload: json, priority: normal, scope: fleet, classes: [gateway, scanner, robot], threshold: "95%", retention: 60s}
-  - {name: patches, senders: 1, origin: remote, rate: 0.05, arrival: poisson, size: 4MiB, payload: random, priority: bulk, scope: zone, classes: [robot], skew: 1.0, threshold: all, retention: 60s}
+  - {name: patches, senders: 6, origin: remote, rate: 0.344, arrival: poisson, size: 4MiB, payload: random, priority: bulk, scope: zone, classes: [robot], skew: 1.0, threshold: all, retention: 60s}
 faults:
   - {at: 2s, for: 28s, every: 30s, action: pause, select: {class: robot, fraction: 0.025}}
   - {at: 3s, for: 28s, every: 30s, action: throttle, rate: 256Kbit, select: {class: robot, fraction: 0.025}}

@@ -1,0 +1,71 @@
+package cluster
+
+import (
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/kernwick/kernwick/lab/scenario"
+)
+
+// skewedScenario has four sites of equal size, and most traffic in the first.
+const skewedScenario = `
+duration: 10s
+classes:
+  gateway: {formats: [1], rate: 1Gbit, buffer: 1MiB}
+  robot: {formats: [1], rate: 10Mbit, buffer: 64KiB}
+sites:
+  - {count: 4, zones: 4, nodes: {gateway: 3, robot: 100}}
+traffic:
+  - {name: closures, senders: 4, rate: 100, size: 1KiB, scope: zone, classes: [robot], skew: 1.2}
+`
+
+// countByMachine counts the matching nodes on each machine.
+func countByMachine(spec *scenario.Scenario, assignment Assignment, matches func(node *scenario.Node) bool) map[int]int {
+	counts := map[int]int{}
+	for index, machine := range assignment.NodeMachines {
+		if matches(&spec.Nodes[index]) {
+			counts[machine]++
+		}
+	}
+	return counts
+}
+
+func TestBusySiteGetsMoreMachines(t *testing.T) {
+	spec := parseScenario(t, skewedScenario)
+	machines := Machines{Addresses: make([]string, 10), GatewayMachineCount: 3, ClientMachineCount: 1}
+	assignment := machines.AssignMachines(spec)
+	for index, machine := range assignment.NodeMachines {
+		if node := &spec.Nodes[index]; machine == 3 || node.IsGateway() != (machine < 3) {
+			t.Errorf("%s is on machine %d, expected gateways on 0 to 2 and devices on 4 to 9", node.Name, machine)
+		}
+	}
+	if expected := []int{3, 3, 3, 3}; !slices.Equal(assignment.ClientMachines, expected) {
+		t.Errorf("the clients are on the machines %v, expected %v", assignment.ClientMachines, expected)
+	}
+	for site, expected := range []int{2 + 4, 1 + 1, 1 + 1, 1 + 1} {
+		if counts := countByMachine(spec, assignment, func(node *scenario.Node) bool { return node.SiteIndex == site }); len(counts) != expected {
+			t.Errorf("site %d has the node counts %v, expected %d machines", site, counts, expected)
+		}
+	}
+	for zone := range spec.Sites[0].Zones {
+		counts := slices.Sorted(maps.Values(countByMachine(spec, assignment, func(node *scenario.Node) bool {
+			return node.SiteIndex == 0 && node.ZoneIndex == zone && node.IsRobot()
+		})))
+		if expected := []int{6, 6, 6, 7}; !slices.Equal(counts, expected) {
+			t.Errorf("the machines have %v robots of zone %d, expected %v", counts, zone, expected)
+		}
+	}
+}
+
+func TestSpreadGatewaysUseEveryGatewayMachine(t *testing.T) {
+	spec := parseScenario(t, skewedScenario)
+	machines := Machines{Addresses: make([]string, 4), GatewayMachineCount: 3, SpreadGateways: true}
+	assignment := machines.AssignMachines(spec)
+	for site := range spec.Sites {
+		counts := countByMachine(spec, assignment, func(node *scenario.Node) bool { return node.SiteIndex == site && node.IsGateway() })
+		if expected := map[int]int{0: 1, 1: 1, 2: 1}; !maps.Equal(counts, expected) {
+			t.Errorf("site %d has the gateway counts %v, expected %v", site, counts, expected)
+		}
+	}
+}
