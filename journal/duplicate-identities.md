@@ -33,7 +33,7 @@ late packet could explain the evidence, so that case ends after a minute.
 ## The time before detection
 
 Confirmations of a new start wait 2 s. At first that applied to every restart, which delayed a robot that had been off for hours.
-It now applies only if the member was heard in the last 1.5 s. That misses an original that returns just as its copy starts (`zone-check.md`, seed 23).
+It then applied only if the member was heard in the last 1.5 s. That missed an original that returns just as its copy starts (`zone-check.md`, seed 23).
 
 In the simulator (`TestClonedRobotBlocksItsZoneUntilTheCopyStops`, seeds 1 to 30, 60 closures each) no answer was falsely clear.
 The duplicate blocked 0.1 to 0.8 s after the copy was ready. The zone was clear 5.3 to 7.7 s after the copy stopped, and 13.4 s in
@@ -45,3 +45,24 @@ Those 30 seeds were too few. About 8,000 random simulations found three false cl
 |---|---|
 | The leader failed 0.7 s after the copy started, so no report was heard. | A new leader waits 2 s: four reports, since the first omits what a relay heard during the election. Starting all 3.5 s again kept zones blocked in 10 of 20,000 random runs, most with repeated elections. |
 | The copy replaced both links of the real robot, which dialed again only after their leases of 2 s. | The wait is the lease and three report intervals: 3.5 s. A faster dial would not help robots on the earlier release. |
+
+## An original that returns as its copy starts
+
+Waiting only after a recently heard start left a false clear: the original's link came back just before the copy registered, and it had not dialed yet.
+
+| Option | Verdict |
+|---|---|
+| Wait 3.5 s after every start | Safe, but each robot that returns from a long absence then blocks its zone for that time. |
+| A machine fingerprint in the registration's nonce | Not built. With a marker that tells it from a random nonce, about 24 random bits remain, and a repeated nonce is a false receipt. Old robots would not send it, and MAC addresses and machine IDs change or are copied with an image. |
+| **Wait unless the start comes from the previous start's address** | Chosen. Two reachable machines cannot share an address and port, and relays see it for every robot. A leaf now derives its default port from its key, so an ordinary restart qualifies. |
+
+The wait after a recently heard start stays, for a copied image with the same static address. A robot of the first release gets a random port, so it waits after each start.
+
+While tracing this I found that sightings could be lost: a relay dropped those that it made while a report was in flight, and a leader answered before its
+conclusion was committed. That is why a new leader had to collect fresh ones for 2 s, which stalled a zone in 1 of 10,000 random runs.
+A relay now keeps each period's sightings until a leader has settled them, and dates them by its own clock in the meantime. A new leader waits 1 s for those repeats.
+
+`TestCopyThatStartsAsItsOriginalReturnsClearsNoZone` combines three outages with four times for the leader's failure. It passed on seeds 1 to 40, and fails without the address rule.
+The checker no longer excuses a clone because its original had a fault shortly before, or because the ledger had an outage.
+
+The list of duplicates moved from the report's response to the roster. Relays store that, so one that restarts without a quorum still withholds a copy's claims from other sites.

@@ -50,7 +50,7 @@ The check changed after seeds 22 and 23. [A model review](changed-checks.md) jud
 - (a) The zone was clear just after a copy started, with the robot listed as `stopped`. The product had changed: a stop guarantee now covers the wait for a copy's
   detection. The rule now accepts that for 3 s. No robot was moving.
 - (b) The copy started 0.06 s after the original's links were restored, and its receipts cleared the zone for about 0.4 s. That is a false clear, within the stated assumption
-  that a copy of a silent robot cannot be told from a restart. The original stood still. For seeds 25 to 27 the fault waited until the original was current. That hid the case, so it was undone, and **the false clear is open**. This record still fails, with 14 violations.
+  that a copy of a silent robot cannot be told from a restart. The original stood still. For seeds 25 to 27 the fault waited until the original was current. That hid the case, so it was undone, and this record fails with 14 violations. [The product was changed](duplicate-identities.md#an-original-that-returns-as-its-copy-starts) instead.
 - (c) A paused robot ran again at the instant at which the shell that had started the run exited, as happens to an orphaned process group. Its application had each
   message, so the receipts were true. Nodes now have sessions of their own.
 

@@ -108,9 +108,14 @@ func (s *state) registerIncarnation(request *Register) result {
 	isAccepted := member.Incarnation != 0 && member.Nonce != 0 && member.Nonce == request.Nonce
 	if !isAccepted && request.Expected == member.Incarnation {
 		s.setIncarnation(request.Member, max(member.getHighestIncarnation()+1, 1), request.Nonce)
-		member.Capabilities, member.RegisteredEpoch = &request.Capabilities, s.Epoch
-		if request.FollowsRecentStart && member.Incarnation > 1 && s.isUpgraded() {
+		// A silent machine may become reachable at any moment, unless the new start has taken over its address.
+		mayBeCopy := request.FollowsRecentStart || request.Address != member.Address
+		if mayBeCopy && member.Incarnation > 1 && s.isUpgraded() {
 			member.UnprovenUntil = s.computeDeadline(duplicateDetectionTime)
+		}
+		member.Capabilities, member.RegisteredEpoch = &request.Capabilities, s.Epoch
+		if s.isUpgraded() {
+			member.Address = request.Address
 		}
 		s.registerGuarantee(request.Member)
 		isAccepted = true

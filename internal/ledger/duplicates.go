@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"fmt"
+	"net/netip"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
@@ -21,8 +22,10 @@ const (
 	// duplicateDetectionTime is how long after a registration the previous start has to show that it still runs.
 	// A copy can replace both of its links. It then dials again only when their leases lapse, and the next report follows.
 	duplicateDetectionTime = credit.Lease + 3*StartReportInterval
-	// duplicateReportTime gives a new leader the same three reports, after one that omits the starts heard during the election.
-	duplicateReportTime = 4 * StartReportInterval
+	// duplicateReportTime lets relays find a new leader and repeat the sightings that its predecessor did not settle.
+	duplicateReportTime = 2 * StartReportInterval
+	// MaxSightingPeriodCount bounds a StartReport. A running start is heard in at least one of that many periods.
+	MaxSightingPeriodCount = int(duplicateDetectionTime/StartReportInterval) + 1
 	// duplicateTimeout is how long only one start must be heard before the others count as ended.
 	duplicateTimeout = 5 * time.Second
 	// replacementTimeout replaces duplicateTimeout if that start is the later one, and the earlier one was heard only briefly.
@@ -31,8 +34,13 @@ const (
 	maxSightingGap = 3 * StartReportInterval
 )
 
-// StartReport lists the starts from which a relay has received data after the response that had the time Since.
+// StartReport has the sightings of a relay that no leader has settled, oldest first.
 type StartReport struct {
+	Periods []SightingPeriod
+}
+
+// SightingPeriod lists starts from which a relay has received data after the time Since.
+type SightingPeriod struct {
 	_      struct{} `cbor:",toarray"`
 	Since  Time
 	Starts []receipt.Start
@@ -87,7 +95,8 @@ func (s *state) applyDuplicateChange(change *duplicateChange) *Error {
 	}
 	member := &s.members.states[index]
 	wasDuplicate := member.Duplicate != nil
-	s.members.setDuplicate(index, change.Evidence)
+	member.Duplicate = change.Evidence
+	s.listAsDuplicate(index, change.Evidence != nil)
 	event := audit.Event{Kind: audit.KindDuplicate, Members: memberset.Of(index)}
 	switch {
 	case !wasDuplicate && change.Evidence != nil:
@@ -98,38 +107,64 @@ func (s *state) applyDuplicateChange(change *duplicateChange) *Error {
 		s.recordEvent(event)
 		if incarnation != member.Incarnation {
 			s.setIncarnation(index, incarnation, 0)
+			member.Address = netip.AddrPort{}
 		}
 	}
 	s.clearanceVersion++
 	return nil
 }
 
-// omitDuplicates removes the members of the own site from fact whose claim may be that of a copy. Relays repeat the claims later.
-func (s *state) omitDuplicates(fact *receipt.Fact) {
-	if s.members.duplicates.IsEmpty() {
+// listAsDuplicate updates the roster, which relays store, so that they withhold the member's claims from other sites too.
+func (s *state) listAsDuplicate(index memberset.Index, isDuplicate bool) {
+	if s.own.getRoster().Duplicates.Contains(index) == isDuplicate {
 		return
 	}
-	remaining := fact.Members.Difference(s.members.duplicates)
+	next := s.own.getRoster().CloneNextVersion()
+	if isDuplicate {
+		next.Duplicates.Add(index)
+	} else {
+		next.Duplicates.Remove(index)
+	}
+	// If the roster is full, memberState.Duplicate still blocks the zones.
+	_ = s.growRoster(next)
+}
+
+// omitDuplicates removes the members of the own site from fact whose claim may be that of a copy. Relays repeat the claims later.
+func (s *state) omitDuplicates(fact *receipt.Fact) {
+	duplicates := s.own.getRoster().Duplicates
+	if duplicates.IsEmpty() {
+		return
+	}
+	remaining := fact.Members.Difference(duplicates)
 	if fact.Incarnations != nil {
 		fact.Incarnations = selectIncarnations(fact, remaining)
 	}
 	fact.Members = remaining
 }
 
-// observeStarts handles a relay's report, and returns the time for its next one.
+// observeStarts handles a relay's report. It returns the time by which the relay dates later sightings,
+// or zero if the relay must repeat these, because they have led to a change that is not yet committed.
 func (r *Replica) observeStarts(now monotonic.Time, report *StartReport) Time {
 	// A leader that has just resumed from a pause may yet read old packets, so it states only a time that a quorum has confirmed.
 	confirmedAt := r.group.CurrentAt()
 	if confirmedAt == 0 || !r.state.isUpgraded() {
 		return Time{}
 	}
-	isDated := report.Since != (Time{}) && report.Since.Timeline == r.state.Timeline
-	for _, start := range report.Starts {
-		if start.Incarnation != 0 && r.state.own.index.Live().Contains(start.Member) {
-			if r.leadership.startHeardAt[start.Member] = now; isDated {
-				r.observeStart(now, start, report.Since.Upper)
+	isSettled := true
+	for _, period := range report.Periods {
+		isDated := period.Since != (Time{}) && period.Since.Timeline == r.state.Timeline
+		for _, start := range period.Starts {
+			if start.Incarnation == 0 || !r.state.own.index.Live().Contains(start.Member) {
+				continue
+			}
+			r.leadership.startHeardAt[start.Member] = now
+			if isDated && r.observeStart(now, start, period.Since.Upper) {
+				isSettled = false
 			}
 		}
+	}
+	if !isSettled {
+		return Time{}
 	}
 	return r.readTime(confirmedAt)
 }
@@ -140,18 +175,19 @@ func (r *Replica) mayStillRun(now monotonic.Time, member memberset.Index) bool {
 }
 
 // observeStart handles a start from which a relay has received data after since.
-func (r *Replica) observeStart(now monotonic.Time, start receipt.Start, since upperTime) {
+func (r *Replica) observeStart(now monotonic.Time, start receipt.Start, since upperTime) (isChanging bool) {
 	member := &r.state.members.states[start.Member]
-	isCurrent := start.Incarnation == member.Incarnation
-	if isCurrent && member.Duplicate == nil || since <= member.RegisteredAt {
-		return
+	// After a loss of history, a relay's roster may list a duplicate of which the ledger has no evidence.
+	isCurrent, isListed := start.Incarnation == member.Incarnation, r.state.own.getRoster().Duplicates.Contains(start.Member)
+	if isCurrent && member.Duplicate == nil && !isListed || since <= member.RegisteredAt {
+		return false
 	}
 	if r.state.isRegistrationLost(member, start.Incarnation) {
 		// An earlier epoch voids the inheritance without a raise.
 		if r.state.isUnaccounted(r.state.Epoch - 1) {
 			r.reportLostEpoch(now, r.state.Epoch-1)
 		}
-		return
+		return false
 	}
 	evidence := *cmp.Or(member.Duplicate, &duplicate{})
 	isProven := !isCurrent && since > member.RegisteredAt+upperTime(datagram.MaxLifetime)
@@ -169,7 +205,10 @@ func (r *Replica) observeStart(now monotonic.Time, start receipt.Start, since up
 		r.proposeDuplicateChange(now, change, "several machines use the identity of one member; switch off the copy")
 	case duration >= timeout && evidence.canBeRealDevice(start.Incarnation):
 		r.proposeDuplicateChange(now, change, "only one machine still uses the identity of a member")
+	default:
+		return false
 	}
+	return true
 }
 
 // extendSightingRun returns for how long start is the only one of its member that is reported.

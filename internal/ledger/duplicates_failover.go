@@ -8,11 +8,15 @@ func (s *state) hasUnprovenStart() bool {
 }
 
 // restartDuplicateDetection gives a new leader time for reports about each start that was unproven at interruptedAt.
-// The wait for the leases needs no leader, so it does not begin again.
+// The wait for the leases needs no leader, so it begins again only after a gap in ledger time, which voids the dates of sightings.
 func (s *state) restartDuplicateDetection(interruptedAt upperTime) {
+	duration := duplicateReportTime
+	if s.Stamp.FollowsGap {
+		duration = duplicateDetectionTime
+	}
 	for index := range s.members.states {
 		if member := &s.members.states[index]; member.mayHaveUndetectedDuplicate(interruptedAt) {
-			member.UnprovenUntil = max(member.UnprovenUntil, s.computeDeadline(duplicateReportTime))
+			member.UnprovenUntil = max(member.UnprovenUntil, s.computeDeadline(duration))
 			s.clearanceVersion++
 		}
 	}

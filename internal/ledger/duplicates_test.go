@@ -1,21 +1,23 @@
 package ledger
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/ledger/audit"
 	"github.com/kernwick/kernwick/internal/model/receipt"
+	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
 // runStarts reports for duration, as a relay does, that the given incarnations of robot0 run and confirm the closure of query.
 func (c *testCluster) runStarts(query *ClearanceQuery, duration time.Duration, incarnations ...receipt.Incarnation) {
-	var report StartReport
+	var report SightingPeriod
 	for _, incarnation := range incarnations {
 		report.Starts = append(report.Starts, receipt.Start{Member: robot0, Incarnation: incarnation})
 	}
 	for range duration / StartReportInterval {
-		report.Since = c.mustCall(&Request{Operation: &FeedWitness{Starts: &report}}).Time
+		report.Since = c.mustCall(&Request{Operation: &FeedWitness{Starts: &StartReport{Periods: []SightingPeriod{report}}}}).Time
 		leader := c.waitForLeader()
 		for _, incarnation := range incarnations {
 			leader.replica.MergeFacts(leader.getTime(), "s00", []receipt.Fact{newFact(query.ID, receipt.Delivered, incarnation, robot0)}, true)
@@ -104,4 +106,28 @@ func TestStartThatTheLedgerNeverRegisteredRevealsALostHistory(t *testing.T) {
 	c.restartAll(time.Second)
 	c.runStarts(&ClearanceQuery{}, witnessTimeout, 2)
 	expectEqual(t, "cause", CauseHistoryLost, c.mustCall(&Request{Operation: query}).Clearance.Cause)
+}
+
+func TestCopyClearsNoZoneWhileASilentOriginalReturns(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	query := c.publishConfirmedClosure()
+	query.Watch = true
+	c.runFor(2 * duplicateDetectionTime)
+	c.mustCall(&Request{Operation: &Register{Member: robot0, Nonce: 99, Expected: 1, Address: netip.MustParseAddrPort("192.0.2.2:61000")}})
+	c.runStarts(query, duplicateDetectionTime-2*StartReportInterval, 2)
+	c.expectClearance(query, "robot-0:restarted")
+	c.runStarts(query, 2*StartReportInterval, 1, 2)
+	c.expectClearance(query, "robot-0:duplicate")
+}
+
+func TestStoredRosterListsADuplicateUntilItEnds(t *testing.T) {
+	c, query := newDuplicateCluster(t)
+	for _, expected := range []bool{true, false} {
+		var stored roster.Roster
+		if err := stored.UnmarshalBinary(c.waitForLeader().replica.Roster().Append(nil)); err != nil {
+			t.Fatal(err)
+		}
+		expectEqual(t, "robot-0 is listed", expected, stored.Duplicates.Contains(robot0))
+		c.runStarts(query, 2*duplicateTimeout, 1)
+	}
 }

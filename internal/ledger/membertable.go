@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"net/netip"
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/model/identity"
@@ -16,8 +17,6 @@ type memberTable struct {
 	// byZone and positioned index memberState.Zones.
 	byZone     map[string]memberset.Set
 	positioned memberset.Set
-	// duplicates indexes memberState.Duplicate.
-	duplicates memberset.Set
 }
 
 // memberState's slices and pointers are replaced, never modified.
@@ -46,6 +45,8 @@ type memberState struct {
 	UnprovenUntil upperTime `cbor:"14,keyasint,omitempty"`
 	// IsPositionContradicted means that Zones is from a delayed report that differs from a newer one.
 	IsPositionContradicted bool `cbor:"15,keyasint,omitempty"`
+	// Address is the one from which the start Incarnation registered, if that is known.
+	Address netip.AddrPort `cbor:"16,keyasint,omitzero"`
 }
 
 func (t *memberTable) setZones(index memberset.Index, zones []string) {
@@ -65,14 +66,6 @@ func (t *memberTable) setZones(index memberset.Index, zones []string) {
 		members.Add(index)
 		t.byZone[zone] = members
 		t.positioned.Add(index)
-	}
-}
-
-func (t *memberTable) setDuplicate(index memberset.Index, evidence *duplicate) {
-	if t.states[index].Duplicate = evidence; evidence != nil {
-		t.duplicates.Add(index)
-	} else {
-		t.duplicates.Remove(index)
 	}
 }
 

@@ -74,7 +74,7 @@ func (o *Recover) submit(s submission) *Error {
 
 func (w *FeedWitness) submit(s submission) *Error {
 	if w.Starts != nil {
-		s.call.sendResponse(&Response{Time: s.observeStarts(s.now, w.Starts), Duplicates: s.state.members.duplicates.Clone()})
+		s.call.sendResponse(&Response{Time: s.observeStarts(s.now, w.Starts)})
 	} else {
 		s.checkWitnessedFeed(s.now, w, s.call)
 	}

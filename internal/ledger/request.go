@@ -93,7 +93,9 @@ type Register struct {
 	Capabilities identity.Capabilities
 	// Resolved has the member's last message from each sender of the site, which can reveal a lost history.
 	Resolved []message.ID `cbor:",omitempty"`
-	// FollowsRecentStart is set by the leader if the previous start may still be running.
+	// Address is the device's, as its relay sees it. It is zero for a relay's own inbox.
+	Address netip.AddrPort `cbor:",omitzero"`
+	// FollowsRecentStart is set by the leader if it has just heard of the previous start, or is too new to know.
 	FollowsRecentStart bool `cbor:",omitempty"`
 }
 

@@ -35,12 +35,10 @@ type Response struct {
 	Member     *Member          `cbor:"10,keyasint,omitempty"`
 	Members    *MemberList      `cbor:"11,keyasint,omitempty"`
 	Health     *Health          `cbor:"12,keyasint,omitempty"`
-	// Duplicates answers a StartReport. Relays withhold the claims of these members, which the ledgers of other sites would count.
-	Duplicates memberset.Set `cbor:"42,keyasint,omitzero"`
-	ClosureID  string        `cbor:"40,keyasint,omitempty"`
-	Zones      *ZoneList     `cbor:"41,keyasint,omitempty"`
-	Audit      *audit.Page   `cbor:"20,keyasint,omitempty"`
-	Time       Time          `cbor:"50,keyasint,omitzero"`
+	ClosureID  string           `cbor:"40,keyasint,omitempty"`
+	Zones      *ZoneList        `cbor:"41,keyasint,omitempty"`
+	Audit      *audit.Page      `cbor:"20,keyasint,omitempty"`
+	Time       Time             `cbor:"50,keyasint,omitzero"`
 	// Lapsed names the robots of the site whose position must be reported again.
 	Lapsed []string `cbor:"51,keyasint,omitempty"`
 	// Unresolved accompanies Events.

@@ -96,7 +96,6 @@ func restoreState(source io.Reader, siteName string, observer observer, replaced
 	r.state.members.states = header.Members
 	for i, member := range header.Members {
 		r.state.members.setZones(memberset.Index(i), member.Zones)
-		r.state.members.setDuplicate(memberset.Index(i), member.Duplicate)
 		r.state.members.states[i].IsPositionInherited = member.IsPositionInherited
 	}
 	for _, known := range header.Nonces {

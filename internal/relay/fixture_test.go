@@ -2,6 +2,7 @@ package relay
 
 import (
 	"fmt"
+	"net/netip"
 	"strings"
 	"testing"
 
@@ -182,6 +183,7 @@ func (f *fixture) SendChunk(class link.Class, _, offset uint64, _ []byte) {
 func (f *fixture) Wake(class link.Class)                { f.isAwake[class] = true }
 func (f *fixture) Capabilities() *identity.Capabilities { return &f.capabilities }
 func (f *fixture) Format() message.Format               { return f.capabilities.MaxFormat }
+func (f *fixture) Address() netip.AddrPort              { return netip.AddrPort{} }
 func (f *fixture) IsWindowLimited() bool                { return f.isWindowLimited }
 func (f *fixture) IsResponsive() bool                   { return true }
 func (f *fixture) Close(monotonic.Time, string)         { f.isClosed = true }
@@ -193,7 +195,7 @@ func (f *fixture) ReportClaim(_ monotonic.Time, claim *receipt.Claim, member mem
 	f.reportedClaims = append(f.reportedClaims, *claim)
 }
 
-func (f *fixture) Register(_ monotonic.Time, _ memberset.Index, _ wire.Register, _ *identity.Capabilities, _ []message.ID,
+func (f *fixture) Register(_ monotonic.Time, _ Registration,
 	respond func(wire.Registered),
 ) (cancel func()) {
 	f.registrations = append(f.registrations, respond)

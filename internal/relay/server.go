@@ -5,7 +5,6 @@ package relay
 
 import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
-	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/receipt"
@@ -17,9 +16,8 @@ import (
 type Upstream interface {
 	// ReportClaim forwards a claim of member. The caller repeats it through ReplayClaims.
 	ReportClaim(now monotonic.Time, claim *receipt.Claim, member memberset.Index, incarnation receipt.Incarnation, isUrgent bool)
-	// Register forwards a registration to the site's ledger, with the device's last message from each sender of the site.
-	Register(now monotonic.Time, member memberset.Index, request wire.Register, capabilities *identity.Capabilities,
-		resolved []message.ID, respond func(wire.Registered)) (cancel func())
+	// Register forwards a registration to the site's ledger.
+	Register(now monotonic.Time, registration Registration, respond func(wire.Registered)) (cancel func())
 }
 
 // Config holds the dependencies of a Server.

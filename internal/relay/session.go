@@ -2,6 +2,7 @@ package relay
 
 import (
 	"fmt"
+	"net/netip"
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
@@ -30,6 +31,7 @@ type Connection interface {
 	Format() message.Format
 	IsResponsive() bool
 	IsWindowLimited() bool
+	Address() netip.AddrPort
 	Close(now monotonic.Time, reason string)
 }
 
@@ -359,7 +361,8 @@ func (s *Session) handleRegister(now monotonic.Time, request wire.Register) {
 			resolved = append(resolved, message.ID{Sender: progress.sender, Serial: progress.resolved})
 		}
 	}
-	s.cancelRegistration = s.server.config.Upstream.Register(now, s.member, request, s.connection.Capabilities(), resolved,
+	registration := Registration{Register: request, Member: s.member, Capabilities: s.connection.Capabilities(), Address: s.connection.Address(), Resolved: resolved}
+	s.cancelRegistration = s.server.config.Upstream.Register(now, registration,
 		func(result wire.Registered) {
 			if s.isRegistering = false; result.Accepted {
 				s.noteStart(result.Incarnation)

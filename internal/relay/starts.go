@@ -1,11 +1,19 @@
 package relay
 
-import "github.com/kernwick/kernwick/internal/model/receipt"
+import (
+	"net/netip"
+
+	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/receipt"
+	"github.com/kernwick/kernwick/internal/model/wire"
+)
 
 // maxHeardStartCount bounds one report to the ledger.
 const maxHeardStartCount = 1 << 16
 
-// heardStarts lists the starts from which a server has received data since the last ForgetStarts.
+// heardStarts lists the starts from which a server has received data since the last TakeStarts.
 // It outlasts their sessions, since two machines with one identity keep replacing each other's link.
 type heardStarts struct {
 	list []receipt.Start
@@ -25,11 +33,19 @@ func (s *Session) noteStart(incarnation receipt.Incarnation) {
 	heard.set[start], heard.list = true, append(heard.list, start)
 }
 
-// ListStarts returns the starts that were heard since the last ForgetStarts. The caller may keep the result.
-func (s *Server) ListStarts() []receipt.Start { return s.starts.list }
-
-// ForgetStarts empties the result of ListStarts.
-func (s *Server) ForgetStarts() {
-	s.starts.list = nil
+// TakeStarts returns the starts that were heard since its last call.
+func (s *Server) TakeStarts() (starts []receipt.Start) {
+	starts, s.starts.list = s.starts.list, nil
 	clear(s.starts.set)
+	return starts
+}
+
+// Registration is a device's request to register its start, with what its session knows about it.
+type Registration struct {
+	wire.Register
+	Member       memberset.Index
+	Capabilities *identity.Capabilities
+	Address      netip.AddrPort
+	// Resolved has the device's last message from each sender of the site.
+	Resolved []message.ID
 }

@@ -40,14 +40,14 @@ func extendClone(clone Fault, faults []Fault) *Fault {
 }
 
 // hasUndetectableClone reports whether a clone of node that ran during period could not be told from
-// a restart: the real node or the ledger was silent at first, or the real node restarted beside it.
+// a restart: the real node was silent at first, or it restarted beside it.
 func (h *health) hasUndetectableClone(node int, period Interval) bool {
 	return slices.ContainsFunc(h.nodeFaults[node], func(clone *Fault) bool {
 		if clone.Action != scenario.ActionClone || !period.Overlaps(Interval{clone.Start, clone.UndoneAt}) {
 			return false
 		}
-		window := Interval{clone.Start - HealthMargin, clone.Start + cloneDetectionTime}
-		return h.outages[h.scenario.Nodes[node].SiteIndex].overlaps(window) || h.hasFault(node, clone.Interval, scenario.Action.KillsNode) ||
+		window := Interval{clone.Start, clone.Start + cloneDetectionTime}
+		return h.hasFault(node, clone.Interval, scenario.Action.KillsNode) ||
 			slices.ContainsFunc(h.nodeFaults[node], func(other *Fault) bool { return other != clone && other.Overlaps(window) })
 	})
 }

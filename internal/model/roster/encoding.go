@@ -23,7 +23,7 @@ func (r *Roster) Append(buffer []byte) []byte {
 	for _, voter := range r.Voters {
 		buffer = codec.AppendUint(codec.AppendBytes(buffer, voter.Site), voter.Index)
 	}
-	entries := slices.Concat(r.RevokedTokens, r.Settings.encodeEntries())
+	entries := slices.Concat(r.RevokedTokens, r.encodeSettingsEntries())
 	buffer = codec.AppendUint(buffer, len(entries))
 	for _, token := range entries {
 		buffer = codec.AppendUint(codec.AppendBytes(buffer, token.ID), token.NotAfter)

@@ -52,6 +52,8 @@ type Roster struct {
 	Voters        []Voter
 	RevokedTokens []RevokedToken
 	Settings      Settings
+	// Duplicates has the members whose identity several machines may be using. Nobody counts their receipts.
+	Duplicates memberset.Set
 }
 
 // Find returns the index of the member that has name and is not removed.
@@ -94,5 +96,6 @@ func (r *Roster) CloneNextVersion() *Roster {
 		Voters:        slices.Clone(r.Voters),
 		RevokedTokens: slices.Clone(r.RevokedTokens),
 		Settings:      r.Settings,
+		Duplicates:    r.Duplicates.Clone(),
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/model/codec"
+	"github.com/kernwick/kernwick/internal/model/memberset"
 )
 
 // The encoding of a roster has no optional fields, and a relay rejects trailing bytes. The settings are therefore
@@ -16,14 +17,19 @@ const settingsPrefix = "\x00"
 
 // CountTokenEntries returns the length of the encoded token table, which MaxRevokedTokenCount bounds.
 func (r *Roster) CountTokenEntries() int {
-	return len(r.RevokedTokens) + len(r.Settings.encodeEntries())
+	return len(r.RevokedTokens) + len(r.encodeSettingsEntries())
 }
 
-func (s *Settings) encodeEntries() (entries []RevokedToken) {
-	if s.IsZero() {
+// encodeSettingsEntries also encodes Duplicates, which only a ledger with settings detects.
+func (r *Roster) encodeSettingsEntries() (entries []RevokedToken) {
+	if r.Settings.IsZero() {
 		return nil
 	}
-	for part := range slices.Chunk(s.appendTo(nil), MaxTokenIDLength-len(settingsPrefix)) {
+	encoded := r.Settings.appendTo(nil)
+	if !r.Duplicates.IsEmpty() {
+		encoded = r.Duplicates.Append(encoded)
+	}
+	for part := range slices.Chunk(encoded, MaxTokenIDLength-len(settingsPrefix)) {
 		entries = append(entries, RevokedToken{ID: settingsPrefix + string(part)})
 	}
 	return entries
@@ -44,6 +50,9 @@ func (r *Roster) readTokenTable(reader *codec.Reader) {
 	}
 	settingsReader := codec.NewReader(encodedSettings)
 	r.Settings = readSettings(&settingsReader)
+	if settingsReader.Len() > 0 {
+		r.Duplicates = memberset.Read(&settingsReader)
+	}
 	if err := settingsReader.Finish(); err != nil {
 		reader.Fail("settings: " + err.Error())
 	}

@@ -159,7 +159,7 @@ func Start(node *config.Node, options Options) (*Daemon, error) {
 // openTransport returns the capabilities, with a buffer that the kernel can really hold.
 func (d *Daemon) openTransport(node *config.Node, wrap func(Transport) Transport) (identity.Capabilities, error) {
 	capabilities := node.Capabilities
-	socket, err := udp.Listen(udp.Config{
+	socket, err := listenOnStablePort(d.Certificate().PublicKey, udp.Config{
 		Address: node.Listen, BufferBytes: capabilities.BufferBytes, DatagramBytes: capabilities.DatagramBytes,
 		IgnoresQuietArrivals: d.Certificate().Role == identity.Leaf,
 	})

@@ -1,6 +1,7 @@
 package relayrole
 
 import (
+	"net/netip"
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
@@ -138,3 +139,6 @@ func (l *loopback) IsResponsive() bool { return true }
 func (*loopback) IsWindowLimited() bool { return false }
 
 func (l *loopback) Close(monotonic.Time, string) { l.isClosed = true }
+
+// Address implements relay.Connection.
+func (*loopback) Address() netip.AddrPort { return netip.AddrPort{} }

@@ -3,9 +3,6 @@ package replication
 import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/feed"
-	"github.com/kernwick/kernwick/internal/model/identity"
-	"github.com/kernwick/kernwick/internal/model/memberset"
-	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/relay"
@@ -38,12 +35,9 @@ type HostedLedger interface {
 // Registrar tells the ledger of one site about the starts of the devices that this relay serves.
 type Registrar interface {
 	// Register is that of relay.Upstream.
-	Register(now monotonic.Time, member memberset.Index, request wire.Register, capabilities *identity.Capabilities,
-		resolved []message.ID, respond func(wire.Registered)) (cancel func())
-	// ReportStarts reports the running starts of server, if a report is due.
-	ReportStarts(now monotonic.Time, server *relay.Server)
-	// IsDuplicate reports whether, in the response to the last report, several machines use the identity of member.
-	IsDuplicate(member memberset.Index) bool
+	Register(now monotonic.Time, registration relay.Registration, respond func(wire.Registered)) (cancel func())
+	// ReportStarts reports the running starts, if a report is due.
+	ReportStarts(now monotonic.Time, takeStarts func() []receipt.Start)
 	// Close cancels an unanswered report.
 	Close()
 }

@@ -34,7 +34,7 @@ const (
 func (v *siteView) ReportClaim(now monotonic.Time, claim *receipt.Claim, member memberset.Index, incarnation receipt.Incarnation, isUrgent bool) {
 	replica := v.replicas[claim.Sender.Site()]
 	// The ledger of another site would count the claim of a cloned device.
-	if replica == nil || v.IsDuplicate(member) {
+	if replica == nil || v.replicator.config.Directory.Get(v.site).Duplicates.Contains(member) {
 		return
 	}
 	if replica.key.Origin != v.site {

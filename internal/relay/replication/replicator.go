@@ -204,7 +204,7 @@ func (r *Replicator) Tick(now monotonic.Time) {
 	sites := make([]string, len(r.views))
 	for index, view := range r.views {
 		sites[index] = view.site
-		view.ReportStarts(now, view.server)
+		view.ReportStarts(now, view.server.TakeStarts)
 		for _, replica := range view.replicaList {
 			r.repairReplica(now, replica)
 		}

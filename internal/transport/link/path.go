@@ -108,3 +108,6 @@ func (l *Link) checkDirectProbe(numbers frame.Range) {
 		l.path.via, l.tunnel.directProbeEnd = nil, 0
 	}
 }
+
+// Address returns the peer's UDP address. It may be zero for a tunnel.
+func (l *Link) Address() netip.AddrPort { return l.path.address }

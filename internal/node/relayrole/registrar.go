@@ -1,0 +1,84 @@
+package relayrole
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/model/receipt"
+	"github.com/kernwick/kernwick/internal/model/wire"
+	"github.com/kernwick/kernwick/internal/relay"
+)
+
+// minLedgerTimePerPeriod is the least that ledger time advances in one period, if clock rates differ by 2%.
+const minLedgerTimePerPeriod time.Duration = ledger.StartReportInterval * 98 / 100
+
+// registrar implements replication.Registrar. From its reports the ledger detects a cloned identity.
+type registrar struct {
+	callLedger func(now monotonic.Time, site string, request *ledger.Request, respond func(*ledger.Response)) (cancel func())
+	site       string
+	timer      monotonic.PeriodicTimer
+	// since precedes, in ledger time, the packets of the current period of sightings, and nextSince those of the next.
+	since, nextSince ledger.Time
+	// periods has the ended periods that are neither settled by a leader nor in the unanswered report.
+	periods     []ledger.SightingPeriod
+	isReportDue bool
+	// cancelReport is set while a report waits for its response.
+	cancelReport func()
+}
+
+func (r *registrar) Register(now monotonic.Time, registration relay.Registration, respond func(wire.Registered)) (cancel func()) {
+	operation := &ledger.Register{
+		Member: registration.Member, Nonce: registration.Nonce, Expected: registration.Expected,
+		Capabilities: *registration.Capabilities, Address: registration.Address, Resolved: registration.Resolved,
+	}
+	return r.callLedger(now, r.site, &ledger.Request{Operation: operation}, func(response *ledger.Response) {
+		if response.Registered != nil {
+			respond(*response.Registered)
+		} else if err := response.Err; err != nil && (err.Code == ledger.Unavailable || err.Code == ledger.Overloaded) {
+			// A rejection makes the device repeat its request.
+			respond(wire.Registered{Incarnation: registration.Expected})
+		}
+	})
+}
+
+func (r *registrar) ReportStarts(now monotonic.Time, takeStarts func() []receipt.Start) {
+	if r.timer.IsDue(now, ledger.StartReportInterval) {
+		// After a pause the socket has old packets, so without a response the date stays one period behind.
+		r.beginPeriod(r.nextSince, takeStarts())
+		r.nextSince, r.isReportDue = r.nextSince.Add(minLedgerTimePerPeriod), true
+	}
+	if r.cancelReport != nil || !r.isReportDue {
+		return
+	}
+	report := &ledger.StartReport{Periods: r.periods}
+	r.periods, r.isReportDue = nil, false
+	isAnswered := false
+	cancel := r.callLedger(now, r.site, &ledger.Request{Operation: &ledger.FeedWitness{Starts: report}}, func(response *ledger.Response) {
+		isAnswered, r.cancelReport = true, nil
+		if response.Time == (ledger.Time{}) {
+			r.periods = slices.Concat(report.Periods, r.periods)
+			return
+		}
+		r.nextSince = response.Time
+		r.beginPeriod(response.Time, takeStarts())
+	})
+	if !isAnswered {
+		r.cancelReport = cancel
+	}
+}
+
+// beginPeriod ends the current period, in which starts were heard.
+func (r *registrar) beginPeriod(since ledger.Time, starts []receipt.Start) {
+	if len(starts) > 0 {
+		r.periods = append(r.periods, ledger.SightingPeriod{Since: r.since, Starts: starts})
+	}
+	r.since, r.periods = since, r.periods[max(0, len(r.periods)-ledger.MaxSightingPeriodCount):]
+}
+
+func (r *registrar) Close() {
+	if r.cancelReport != nil {
+		r.cancelReport()
+	}
+}

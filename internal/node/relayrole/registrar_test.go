@@ -1,0 +1,51 @@
+package relayrole
+
+import (
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/model/receipt"
+)
+
+func TestNoSightingIsLostBeforeALeaderSettlesIt(t *testing.T) {
+	var (
+		now     monotonic.Time
+		heard   []receipt.Start
+		dates   map[receipt.Incarnation]string
+		respond func(*ledger.Response)
+	)
+	r := &registrar{callLedger: func(_ monotonic.Time, _ string, request *ledger.Request, callback func(*ledger.Response)) func() {
+		respond, dates = callback, map[receipt.Incarnation]string{}
+		for _, period := range request.Operation.(*ledger.FeedWitness).Starts.Periods {
+			dates[period.Starts[0].Incarnation] = period.Since.String()
+		}
+		return func() {}
+	}}
+	runPeriod := func(incarnation receipt.Incarnation) {
+		now, heard = now.Add(ledger.StartReportInterval), []receipt.Start{{Incarnation: incarnation}}
+		r.ReportStarts(now, func() (starts []receipt.Start) {
+			starts, heard = heard, nil
+			return starts
+		})
+	}
+	first, second := ledger.Time{Timeline: 1, Upper: 1}, ledger.Time{Timeline: 1, Upper: 1 << 40}
+	runPeriod(1)
+	heard = []receipt.Start{{Incarnation: 2}}
+	respond(&ledger.Response{Time: first})
+	runPeriod(3)
+	runPeriod(4)
+	respond(&ledger.Response{})
+	runPeriod(5)
+	expected := map[receipt.Incarnation]string{2: "", 3: first.String(), 4: first.String(), 5: first.Add(minLedgerTimePerPeriod).String()}
+	if difference := cmp.Diff(expected, dates); difference != "" {
+		t.Errorf("report after an unsettled one (-expected +actual):\n%s", difference)
+	}
+	respond(&ledger.Response{Time: second})
+	runPeriod(6)
+	if difference := cmp.Diff(map[receipt.Incarnation]string{6: second.String()}, dates); difference != "" {
+		t.Errorf("report after a settled one (-expected +actual):\n%s", difference)
+	}
+}
