@@ -25,6 +25,7 @@ func DescribeFleet(spec *scenario.Scenario, placements []emulator.Placement) *fl
 		result.ClassSettings = map[string]roster.ClassSettings{robots.Name: robots.ClassSettings}
 	}
 	result.Limits.History, result.Limits.AuditRetention = spec.History, spec.AuditRetention
+	result.Limits.MessageCacheBytes = spec.MessageCacheBytes
 	for index, site := range spec.Sites {
 		result.Sites[index] = fleet.Site{Name: site.Name, Zones: site.Zones}
 	}

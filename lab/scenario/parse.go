@@ -62,6 +62,7 @@ func Parse(data []byte) (*Scenario, error) {
 		"seed":            decodeScalar(&s.Seed, parseInRange(parseUnsigned, "an integer", 0, math.MaxUint64)),
 		"duration":        decodeScalar(&s.Duration, parseDuration(0)),
 		"drain":           decodeScalar(&s.Drain, parseDuration(0)),
+		"message_cache":   decodeScalar(&s.MessageCacheBytes, parseSize(1, 1<<30)),
 		"history":         decodeScalar(&s.History, parseDuration(minHistory)),
 		"audit_retention": decodeScalar(&s.AuditRetention, parseDuration(time.Second)),
 		"trend":           s.decodeTrend,

@@ -30,10 +30,14 @@ type Scenario struct {
 	Drain time.Duration
 	// History and AuditRetention are the ledgers' limits of those names. Zero selects the default.
 	History, AuditRetention time.Duration
-	Trend                   Trend
-	WAN                     WAN
+	// MessageCacheBytes is the limit message_cache. Zero selects the default.
+	MessageCacheBytes uint64
+	Trend             Trend
+	WAN               WAN
 	// NoiseLatency and NoiseSyncTime are what the noise of a random run adds to a hop and to a sync. Only the checker reads them.
 	NoiseLatency, NoiseSyncTime time.Duration
+	// NoiseOutageTime is the mean time for which the bursts of loss of a random run close a link, per datagram that it delivers.
+	NoiseOutageTime time.Duration
 	// Classes is in file order.
 	Classes []*Class
 	// Sites has one entry per site, with each `count` expanded.

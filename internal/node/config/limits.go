@@ -15,6 +15,7 @@ type Limits struct {
 	MaxRetained          units.Bytes   `yaml:"max_retained,omitempty"`
 	MaxMessageCount      int           `yaml:"max_message_count,omitempty"`
 	MaxMessageMemory     units.Bytes   `yaml:"max_message_memory,omitempty"`
+	MessageCache         units.Bytes   `yaml:"message_cache,omitempty"`
 	SafetyReservePercent int           `yaml:"safety_reserve_percent,omitempty"`
 	MaxSenderCount       int           `yaml:"max_sender_count,omitempty"`
 	MaxRetention         time.Duration `yaml:"max_retention,omitempty"`
@@ -29,8 +30,8 @@ type Limits struct {
 func (l *Limits) Convert(position yamlfile.Position) (limits.Ledger, error) {
 	return limits.Ledger{
 		MaxPayloadBytes: uint64(l.MaxPayload), MaxRetainedBytes: uint64(l.MaxRetained), MaxMessageCount: l.MaxMessageCount,
-		MaxMessageMemoryBytes: uint64(l.MaxMessageMemory),
-		SafetyReservePercent:  l.SafetyReservePercent, MaxSenderCount: l.MaxSenderCount, MaxRetention: l.MaxRetention,
+		MaxMessageMemoryBytes: uint64(l.MaxMessageMemory), MessageCacheBytes: uint64(l.MessageCache),
+		SafetyReservePercent: l.SafetyReservePercent, MaxSenderCount: l.MaxSenderCount, MaxRetention: l.MaxRetention,
 		History: l.History, MaxWatchCount: l.MaxWatchCount, RobotClasses: l.RobotClasses,
 		AuditRetention: l.AuditRetention, MaxAuditBytes: uint64(l.MaxAuditSize),
 	}, l.validate(position)
@@ -44,7 +45,7 @@ func (l *Limits) validate(position yamlfile.Position) error {
 		{"max_payload", int64(l.MaxPayload)}, {"max_retained", int64(l.MaxRetained)},
 		{"max_message_count", int64(l.MaxMessageCount)}, {"safety_reserve_percent", int64(l.SafetyReservePercent)},
 		{"max_sender_count", int64(l.MaxSenderCount)}, {"max_retention", int64(l.MaxRetention)},
-		{"max_message_memory", int64(l.MaxMessageMemory)},
+		{"max_message_memory", int64(l.MaxMessageMemory)}, {"message_cache", int64(l.MessageCache)},
 		{"history", int64(l.History)}, {"max_watch_count", int64(l.MaxWatchCount)},
 		{"audit_retention", int64(l.AuditRetention)}, {"max_audit_size", int64(l.MaxAuditSize)},
 	} {
@@ -69,7 +70,7 @@ func (l *Limits) validate(position yamlfile.Position) error {
 func describeLimits(l *limits.Ledger) Limits {
 	return Limits{
 		MaxPayload: units.Bytes(l.MaxPayloadBytes), MaxRetained: units.Bytes(l.MaxRetainedBytes), MaxMessageCount: l.MaxMessageCount,
-		MaxMessageMemory:     units.Bytes(l.MaxMessageMemoryBytes),
+		MaxMessageMemory: units.Bytes(l.MaxMessageMemoryBytes), MessageCache: units.Bytes(l.MessageCacheBytes),
 		SafetyReservePercent: l.SafetyReservePercent, MaxSenderCount: l.MaxSenderCount, MaxRetention: l.MaxRetention,
 		History: l.History, MaxWatchCount: l.MaxWatchCount, RobotClasses: l.RobotClasses,
 		AuditRetention: l.AuditRetention, MaxAuditSize: units.Bytes(l.MaxAuditBytes),
