@@ -17,4 +17,6 @@ type Datagram struct {
 	Data    []byte
 	// IsQuiet means that the receiver need not wake for the datagram, because the rest of its burst follows.
 	IsQuiet bool
+	// IsUrgent asks the network to forward a sent datagram before the others.
+	IsUrgent bool
 }

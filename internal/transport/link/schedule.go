@@ -104,8 +104,12 @@ func (e *Endpoint) sendReadyLanes(now monotonic.Time) monotonic.Time {
 		}
 		link, firstIndex := e.ready[class].Pop(), len(e.output.datagrams)
 		maySendMore := link.sendBurst(now, class)
-		if class == Normal {
+		switch class {
+		case Safety:
+			link.markUrgentDatagrams(e.output.datagrams[firstIndex:])
+		case Normal:
 			link.markQuietDatagrams(now, e.output.datagrams[firstIndex:])
+		default:
 		}
 		if maySendMore {
 			e.ready[class].Push(link)

@@ -2,7 +2,6 @@ package udp
 
 import (
 	"net/netip"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -66,19 +65,4 @@ func (s *Socket) verifySteering(quietDescriptor int) bool {
 	}
 	hasQuiet, hasPlain := hasReceived(quietDescriptor, "quiet"), hasReceived(s.descriptor, "plain")
 	return hasQuiet && hasPlain
-}
-
-// classControl is the control message IP_TOS or IPV6_TCLASS. Go pads it as CMSG_SPACE does.
-type classControl struct {
-	header       unix.Cmsghdr
-	trafficClass int32
-}
-
-func newQuietControl(destination netip.AddrPort) classControl {
-	control := classControl{unix.Cmsghdr{Level: unix.IPPROTO_IPV6, Type: unix.IPV6_TCLASS}, quietCodePoint << 2}
-	if destination.Addr().Unmap().Is4() {
-		control.header = unix.Cmsghdr{Level: unix.IPPROTO_IP, Type: unix.IP_TOS}
-	}
-	control.header.SetLen(unix.CmsgLen(int(unsafe.Sizeof(control.trafficClass))))
-	return control
 }

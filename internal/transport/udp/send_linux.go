@@ -31,8 +31,8 @@ type controls struct {
 // attachTo adds the control messages that first and the number of its segments need to header.
 func (c *controls) attachTo(header *unix.Msghdr, first *datagram.Datagram, segmentCount int) {
 	start, end := unsafe.Offsetof(c.segment), unsafe.Offsetof(c.segment)
-	if first.IsQuiet {
-		c.class, start = newQuietControl(first.Address), 0
+	if codePoint := selectCodePoint(first); codePoint != 0 {
+		c.class, start = newClassControl(first.Address, codePoint), 0
 	}
 	if segmentCount > 1 {
 		c.segment, end = segmentControl{unix.Cmsghdr{Level: unix.IPPROTO_UDP, Type: unix.UDP_SEGMENT}, uint16(len(first.Data))}, unsafe.Sizeof(*c)
@@ -134,7 +134,7 @@ func countSegments(datagrams []datagram.Datagram) int {
 	count := 1
 	for ; count < limit && len(datagrams[count-1].Data) == size; count++ {
 		next := &datagrams[count]
-		if next.Address != datagrams[0].Address || next.IsQuiet != datagrams[0].IsQuiet || len(next.Data) > size || len(next.Data) == 0 {
+		if next.Address != datagrams[0].Address || selectCodePoint(next) != selectCodePoint(&datagrams[0]) || len(next.Data) > size || len(next.Data) == 0 {
 			break
 		}
 	}

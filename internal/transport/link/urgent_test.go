@@ -1,0 +1,19 @@
+package link
+
+import "testing"
+
+func TestOnlySafetyDataOnARadioIsUrgent(t *testing.T) {
+	n := newNetwork(t, 1)
+	relay := n.addNode("a-gateway", gatewayProfile)
+	fromRobot, toRobot := n.connect(n.addNode("a-robot", robotProfile), relay)
+	betweenGateways, _ := n.connect(n.addNode("a-gateway-2", gatewayProfile), relay)
+	for _, sender := range []*Link{fromRobot, toRobot, betweenGateways} {
+		for _, class := range []Class{Control, Safety, Normal, Bulk} {
+			sender.Send(class, []byte("data"))
+			sent, _ := sender.endpoint.Flush(n.now)
+			if expected := class == Safety && sender != betweenGateways; len(sent) == 0 || sent[0].IsUrgent != expected {
+				t.Errorf("class %d to %s sent %+v, expected IsUrgent %t", class, sender.Peer().Name, sent, expected)
+			}
+		}
+	}
+}
