@@ -70,7 +70,7 @@ func WithCursor(cursor Cursor) Option {
 }
 
 // WithRuntimeTuning sets up the whole process as `kernwick node` does, which lowers the CPU time per message.
-// Go code then runs on one processor (four on a gateway) unless GOMAXPROCS is in the environment, and on a leaf
+// Go code then runs on one processor (up to four on a gateway) unless GOMAXPROCS is in the environment, and on a leaf
 // a disk write that the kernel delays can stall every goroutine. [Node.Close] does not undo this.
 //
 // It is off by default. Use it in a program that does little besides running the node, and

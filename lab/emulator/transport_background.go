@@ -1,6 +1,7 @@
 package emulator
 
 import (
+	"runtime"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
@@ -11,7 +12,7 @@ import (
 // Below it, the goroutine of Receive does, in the wake-ups that it has anyway.
 const minBackgroundTrainCount = 40
 
-// StartBackgroundSender delivers a large number of held datagrams on a goroutine of their own until Close.
+// StartBackgroundSender delivers a large number of held datagrams on a goroutine of their own, while the process has several processors.
 //
 // On loopback, a send also runs the receiver's network stack and wakes its process.
 // That is the work of the network and of other machines, and on a gateway's own
@@ -41,7 +42,8 @@ func (t *Transport) deliverTick(next *outboundBatch) bool {
 	t.sendBatch(next)
 	t.mutex.Lock()
 	t.recycleBatch(next)
-	if t.outbound.isBackgroundRunning = len(t.outbound.line.waiting) >= minBackgroundTrainCount/2 && !t.isClosed; !t.outbound.isBackgroundRunning {
+	t.outbound.isBackgroundRunning = len(t.outbound.line.waiting) >= minBackgroundTrainCount/2 && !t.isClosed && runtime.GOMAXPROCS(0) > 1
+	if !t.outbound.isBackgroundRunning {
 		t.inner.Wake()
 	}
 	return t.outbound.isBackgroundRunning

@@ -3,6 +3,7 @@ package emulator
 import (
 	"cmp"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
@@ -52,7 +53,7 @@ func (t *Transport) Send(datagrams []datagram.Datagram) {
 	t.sendDue(now)
 	switch out := &t.outbound; {
 	case out.isBackgroundRunning:
-	case out.backgroundSignal != nil && len(out.line.waiting) >= minBackgroundTrainCount && !t.isClosed:
+	case out.backgroundSignal != nil && len(out.line.waiting) >= minBackgroundTrainCount && !t.isClosed && runtime.GOMAXPROCS(0) > 1:
 		out.isBackgroundRunning = true
 		out.backgroundSignal <- struct{}{}
 	case out.line.getDeadline() < out.sleepsUntil:

@@ -9,6 +9,8 @@ type Job struct {
 	Run func()
 	// Finish runs in the core, after Run has returned.
 	Finish func(now monotonic.Time)
+	// IsLong means that Run may compute for more than a few milliseconds.
+	IsLong bool
 }
 
 // Submit queues a job. It never calls Run or Finish before it returns.

@@ -18,6 +18,7 @@ import (
 	"github.com/kernwick/kernwick/internal/node/config"
 	"github.com/kernwick/kernwick/internal/node/daemon"
 	"github.com/kernwick/kernwick/internal/node/engine"
+	"github.com/kernwick/kernwick/internal/storage/aio"
 )
 
 const (
@@ -93,7 +94,7 @@ func ServeListener(ctx context.Context, listener net.Listener, gateway Gateway, 
 	httpServer.Protocols.SetUnencryptedHTTP2(true)
 
 	served := make(chan error, 1)
-	go func() { served <- serveConnections(httpServer, listener, apiServer.tls) }()
+	go func() { served <- serveConnections(httpServer, aio.WrapListener(listener), apiServer.tls) }()
 	select {
 	case err := <-served:
 		return err

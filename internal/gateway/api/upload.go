@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/parallelism"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
@@ -21,6 +22,8 @@ const (
 	// An upload may take uploadBaseTimeout plus its size at minUploadBytesPerSecond.
 	uploadBaseTimeout       = 10 * time.Second
 	minUploadBytesPerSecond = 128 << 10
+	// minParallelBodyBytes is the size of a body that takes about a millisecond of CPU time.
+	minParallelBodyBytes = 256 << 10
 )
 
 // pool selects an independent memory budget: a message.Priority, or controlPool.
@@ -72,6 +75,8 @@ type upload struct {
 	limit, reservedBytes int64
 	startedAt            time.Time
 	body                 []byte
+	// releaseProcessors is nil unless the body is large enough for its copying and hashing to delay other requests.
+	releaseProcessors func()
 }
 
 // readBody reads at most limit bytes. Unless it fails, the caller must call release when it has finished with the body.
@@ -129,6 +134,9 @@ func (u *upload) growBody(size int64) error {
 			"%s uploads in progress leave no memory for a body of %d bytes on this gateway; retry, or use another gateway", u.pool, size)
 	}
 	u.reservedBytes = size
+	if size >= minParallelBodyBytes && u.releaseProcessors == nil {
+		u.releaseProcessors = parallelism.Reserve()
+	}
 	u.body = append(make([]byte, 0, size), u.body...)
 	deadline := u.startedAt.Add(uploadBaseTimeout + time.Duration(size)*time.Second/minUploadBytesPerSecond)
 	_ = http.NewResponseController(u.writer).SetReadDeadline(deadline)
@@ -137,7 +145,10 @@ func (u *upload) growBody(size int64) error {
 
 func (u *upload) releaseBody() {
 	u.uploads.resizeReservation(u.pool, u.reservedBytes, 0, 0)
-	u.reservedBytes, u.body = 0, nil
+	if u.releaseProcessors != nil {
+		u.releaseProcessors()
+	}
+	u.reservedBytes, u.body, u.releaseProcessors = 0, nil, nil
 }
 
 func (u *upload) convertReadError(err error) error {

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/parallelism"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/storage/aio"
 )
@@ -38,15 +39,13 @@ func ensurePreemption() {
 // given role. GOMAXPROCS, GOGC and GOMEMLIMIT in the environment take precedence.
 //
 // With a second processor, each goroutine that becomes runnable wakes a thread
-// that searches for work, so everything but a gateway gets one.
+// that searches for work, so only a gateway gets more, and only while it needs them.
 func TuneRuntime(role identity.Role) {
 	isDedicatedProcess.Store(true)
-	processorCount := 1
 	if role == identity.Leaf {
 		aio.AllowInlineWrites()
 	}
 	if role == identity.Gateway {
-		processorCount = min(gatewayProcessorCount, runtime.GOMAXPROCS(0))
 		if os.Getenv("GOGC") == "" {
 			debug.SetGCPercent(gatewayGCPercent)
 		}
@@ -54,8 +53,12 @@ func TuneRuntime(role identity.Role) {
 			go updateMemoryLimit()
 		}
 	}
-	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(processorCount)
+	switch {
+	case os.Getenv("GOMAXPROCS") != "":
+	case role == identity.Gateway:
+		parallelism.Start(min(gatewayProcessorCount, runtime.GOMAXPROCS(0)))
+	default:
+		runtime.GOMAXPROCS(1)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/job"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/base/parallelism"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/node/engine"
 	"github.com/kernwick/kernwick/internal/transport/datagram"
@@ -172,6 +173,10 @@ func (d *Daemon) startJob(next job.Job) {
 
 func (d *Daemon) runJob(next job.Job) {
 	defer d.runningJobs.Done()
+	if next.IsLong {
+		releaseProcessors := parallelism.Reserve()
+		defer releaseProcessors()
+	}
 	ensurePreemption()
 	next.Run()
 	if d.runTurn(next.Finish) != nil {

@@ -3,6 +3,7 @@
 package aio
 
 import (
+	"net"
 	"os"
 	"time"
 )
@@ -25,3 +26,6 @@ func Sleep(duration time.Duration) { time.Sleep(duration) }
 
 // Stat is os.Stat.
 func Stat(path string) (FileStatus, error) { return convertFileInfo(os.Stat(path)) }
+
+// WrapListener returns inner.
+func WrapListener(inner net.Listener) net.Listener { return inner }
