@@ -24,6 +24,8 @@ const (
 	// promotedQueueDelay and backlogQueueDelay make the windows of other relays yield too.
 	promotedQueueDelay = 12 * time.Millisecond
 	backlogQueueDelay  = promotedQueueDelay / 3
+	// closureReserveBytes holds two more closures and their copies. A busy zone often gets three in one round trip.
+	closureReserveBytes = 5000
 	// maxPatchSample keeps a throttled link from dominating patchQueueDelay.
 	maxPatchSample = 100 * time.Millisecond
 )
@@ -38,6 +40,22 @@ type bulkLimits struct {
 	// Each sample of a more urgent link reduces it, so it vanishes when no such patch is left.
 	patchQueueDelay time.Duration
 	airtime         airtimeBudget
+}
+
+// patchPacing is one link's part of the limits.
+type patchPacing struct {
+	// bulkPacer is charged only while the node sends safety data. Once empty, it refills until bulkResumeAt.
+	bulkPacer    credit.Bucket
+	bulkResumeAt monotonic.Time
+}
+
+// getClosureReserve returns the part of the window that data of class leaves free, beyond the reserve of its tier for one closure.
+func (l *Link) getClosureReserve(now monotonic.Time, class Class) int64 {
+	window := l.allowance.Grant.Window
+	if class != Normal && class != Bulk || now >= l.endpoint.bulk.limitedUntil || window < 4*closureReserveBytes {
+		return 0
+	}
+	return closureReserveBytes
 }
 
 func getBulkRate(bytesPerSecond int64) int64 {
