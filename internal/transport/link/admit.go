@@ -132,6 +132,8 @@ func (l *Link) admitData(now monotonic.Time, class Class, minSize int) int {
 		limit := credit.GetRenewalLimit(int64(l.Capabilities().BufferBytes), tier)
 		outstandingBytes += max(l.allowance.GetLimit(tier)-limit, 0)
 		minSize = min(minSize, int(limit/2)) // A large datagram is cut, or it would never fit.
+	} else {
+		outstandingBytes += l.getClosureReserve(now, class)
 	}
 	return l.admitPacket(now, tier, outstandingBytes, minSize)
 }

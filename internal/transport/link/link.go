@@ -83,11 +83,9 @@ type Link struct {
 	allowance credit.Allowance
 	// pacer spreads data that is not urgent at the peer's advertised rate.
 	pacer credit.Bucket
-	// bulkPacer is charged only while the node sends safety data. Once empty, it refills until bulkResumeAt.
-	bulkPacer    credit.Bucket
-	bulkResumeAt monotonic.Time
-	delayWindow  recovery.DelayWindow
-	size         recovery.DatagramSize
+	patchPacing
+	delayWindow recovery.DelayWindow
+	size        recovery.DatagramSize
 	// resumeAt is when a bucket that blocked a packet has refilled, or Never.
 	resumeAt          monotonic.Time
 	blockedReportedAt monotonic.Time
