@@ -56,7 +56,8 @@ Waiting only after a recently heard start left a false clear: the original's lin
 | A machine fingerprint in the registration's nonce | Not built. With a marker that tells it from a random nonce, about 24 random bits remain, and a repeated nonce is a false receipt. Old robots would not send it, and MAC addresses and machine IDs change or are copied with an image. |
 | **Wait unless the start comes from the previous start's address** | Chosen. Two reachable machines cannot share an address and port, and relays see it for every robot. A leaf now derives its default port from its key, so an ordinary restart qualifies. |
 
-The wait after a recently heard start stays, for a copied image with the same static address. A robot of the first release gets a random port, so it waits after each start.
+I first kept the wait after a recently heard start, for a copied image with the same static address. But the relay's packets then reach only the copy, so the
+original counts as cut off and the wait detects nothing. It also stalled zones after a power cut that was followed by a leader's failure (random seed 214877), so it is gone. A robot of the first release gets a random port, so it waits after each start.
 
 While tracing this I found that sightings could be lost: a relay dropped those that it made while a report was in flight, and a leader answered before its
 conclusion was committed. That is why a new leader had to collect fresh ones for 2 s, which stalled a zone in 1 of 10,000 random runs.

@@ -108,8 +108,8 @@ func (s *state) registerIncarnation(request *Register) result {
 	isAccepted := member.Incarnation != 0 && member.Nonce != 0 && member.Nonce == request.Nonce
 	if !isAccepted && request.Expected == member.Incarnation {
 		s.setIncarnation(request.Member, max(member.getHighestIncarnation()+1, 1), request.Nonce)
-		// A silent machine may become reachable at any moment, unless the new start has taken over its address.
-		mayBeCopy := request.FollowsRecentStart || request.Address != member.Address
+		// The previous start may still be reachable, unless the new one has taken over its address.
+		mayBeCopy := !request.Address.IsValid() || request.Address != member.Address
 		if mayBeCopy && member.Incarnation > 1 && s.isUpgraded() {
 			member.UnprovenUntil = s.computeDeadline(duplicateDetectionTime)
 		}

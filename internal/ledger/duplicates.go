@@ -152,13 +152,11 @@ func (r *Replica) observeStarts(now monotonic.Time, report *StartReport) Time {
 	}
 	isSettled := true
 	for _, period := range report.Periods {
-		isDated := period.Since != (Time{}) && period.Since.Timeline == r.state.Timeline
+		if period.Since == (Time{}) || period.Since.Timeline != r.state.Timeline {
+			continue
+		}
 		for _, start := range period.Starts {
-			if start.Incarnation == 0 || !r.state.own.index.Live().Contains(start.Member) {
-				continue
-			}
-			r.leadership.startHeardAt[start.Member] = now
-			if isDated && r.observeStart(now, start, period.Since.Upper) {
+			if start.Incarnation != 0 && r.state.own.index.Live().Contains(start.Member) && r.observeStart(now, start, period.Since.Upper) {
 				isSettled = false
 			}
 		}
@@ -167,11 +165,6 @@ func (r *Replica) observeStarts(now monotonic.Time, report *StartReport) Time {
 		return Time{}
 	}
 	return r.readTime(confirmedAt)
-}
-
-// mayStillRun reports whether a start of member was heard recently, or the leader is too new to know.
-func (r *Replica) mayStillRun(now monotonic.Time, member memberset.Index) bool {
-	return now.Sub(max(r.leadership.startHeardAt[member], r.leadership.startedAt)) < maxSightingGap
 }
 
 // observeStart handles a start from which a relay has received data after since.

@@ -74,16 +74,17 @@ func TestPausedCopyIsDetectedAgainWhenItResumes(t *testing.T) {
 	c.expectClearance(query, "robot-0:duplicate")
 }
 
-func TestOnlyAStartThatFollowsARecentOneWaitsForDetection(t *testing.T) {
-	for downtime, expected := range map[time.Duration]string{0: "robot-0:restarted", maxSightingGap: "clear"} {
+func TestOnlyAStartFromThePreviousAddressSkipsTheDetection(t *testing.T) {
+	for address, expected := range map[string]string{"192.0.2.1:61000": "clear", "192.0.2.1:61001": "robot-0:restarted", "192.0.2.2:61000": "robot-0:restarted"} {
 		c := newTestCluster(t, Limits{})
 		query := c.publishConfirmedClosure()
-		c.runStarts(query, time.Second, 1)
-		c.runFor(downtime)
-		c.runStarts(query, StartReportInterval, c.registerStart(1))
+		c.mustCall(&Request{Operation: &Register{Member: robot0, Nonce: 98, Expected: 1, Address: netip.MustParseAddrPort("192.0.2.1:61000")}})
+		c.runStarts(query, duplicateDetectionTime, 2)
+		c.mustCall(&Request{Operation: &Register{Member: robot0, Nonce: 99, Expected: 2, Address: netip.MustParseAddrPort(address)}})
+		c.runStarts(query, StartReportInterval, 3)
 		query.Watch = true
 		c.expectClearance(query, expected)
-		c.runStarts(query, duplicateDetectionTime, 2)
+		c.runStarts(query, duplicateDetectionTime, 3)
 		c.expectClearance(query, "clear")
 	}
 }

@@ -56,8 +56,6 @@ type leadership struct {
 	resolvers map[string]*siteResolver
 	// sightings has the members that have been duplicates in this period.
 	sightings map[memberset.Index]sightingRun
-	// startHeardAt is when a StartReport last named each member.
-	startHeardAt map[memberset.Index]monotonic.Time
 }
 
 type proposal struct {
@@ -77,7 +75,7 @@ func (r *Replica) takeOver(now monotonic.Time) {
 		order:     publishOrder{proposedCounts: map[idempotencyKey]int{}, successors: map[idempotencyKey][]*heldPublish{}},
 		feedLoads: map[string]feedLoad{}, resolvers: map[string]*siteResolver{},
 		inheritsUnprovenStart: r.state.hasUnprovenStart(),
-		sightings:             map[memberset.Index]sightingRun{}, startHeardAt: map[memberset.Index]monotonic.Time{},
+		sightings:             map[memberset.Index]sightingRun{},
 	}
 }
 

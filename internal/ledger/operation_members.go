@@ -17,7 +17,7 @@ func (r *Register) submit(s submission) *Error {
 	for _, id := range r.Resolved {
 		s.checkWitnessedMessage(s.now, id, s.state.own, memberset.Of(r.Member))
 	}
-	registration.Resolved, registration.FollowsRecentStart = nil, s.mayStillRun(s.now, r.Member)
+	registration.Resolved = nil
 	s.request.Operation = &registration
 	return s.proposeRequest(nil)
 }

@@ -95,8 +95,6 @@ type Register struct {
 	Resolved []message.ID `cbor:",omitempty"`
 	// Address is the device's, as its relay sees it. It is zero for a relay's own inbox.
 	Address netip.AddrPort `cbor:",omitzero"`
-	// FollowsRecentStart is set by the leader if it has just heard of the previous start, or is too new to know.
-	FollowsRecentStart bool `cbor:",omitempty"`
 }
 
 // FeedWitness states that a relay had the ledger's feed for Site through Head, in an epoch that may be lost.
