@@ -52,10 +52,12 @@ func cutRemoteTrailer(data []byte) (payload []byte, trailer remoteTrailer, isVal
 	}
 	readField := func(index int) uint32 { return binary.LittleEndian.Uint32(data[length+8+4*index:]) }
 	sentAt := monotonic.Time(binary.LittleEndian.Uint64(data[length:]))
-	return data[:length], remoteTrailer{
+	trailer = remoteTrailer{
 		sentAt: sentAt, offeredAt: sentAt + monotonic.Time(int32(readField(0))), at: sentAt + monotonic.Time(int32(readField(1))),
 		clockID: readField(2), size: readField(3) >> 8, kind: remoteKind(readField(3)),
-	}, true
+	}
+	// A node of another cluster, such as that of an earlier run at the same address, sends no trailer.
+	return data[:length], trailer, trailer.kind == kindData && length == int(trailer.size) || trailer.kind != kindData && length == 0
 }
 
 // driftDivisor bounds the relative drift of two machines' monotonic clocks at 250 ppm.
@@ -113,7 +115,7 @@ func (t *Transport) decodeRemote(now monotonic.Time, received *heldDatagram) (is
 	received.OfferedAt, received.At = trailer.offeredAt.Add(offset), trailer.at.Add(offset)
 	switch trailer.kind {
 	case kindData:
-		return len(payload) == int(trailer.size)
+		return true
 	case kindLost:
 		t.advanceInbound(now, &received.Transit)
 		fallthrough

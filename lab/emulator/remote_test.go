@@ -92,6 +92,14 @@ func TestMonitorSumsWhatSeveralMachinesOfferAndDrop(t *testing.T) {
 	}
 }
 
+func TestDatagramWithoutTrailerIsNoNotice(t *testing.T) {
+	for kind := range kindIngressUsage + 1 {
+		if _, trailer, isValid := cutRemoteTrailer(slices.Repeat([]byte{byte(kind)}, 100)); isValid {
+			t.Errorf("100 equal bytes are decoded as the trailer %+v", trailer)
+		}
+	}
+}
+
 func TestOfferLogReplaysEventsInTheOrderOfTheirTimes(t *testing.T) {
 	for _, test := range []struct {
 		name                             string
