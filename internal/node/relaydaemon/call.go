@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/base/parallelism"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/node/engine"
 	"github.com/kernwick/kernwick/internal/node/relayrole"
@@ -52,6 +53,9 @@ func (q *responseQueue) takeAll() (responses []*ledger.Response, hasOverflowed b
 func (d *Daemon) Call(ctx context.Context, site string, request *ledger.Request, handle func(*ledger.Response) (keepGoing bool)) error {
 	if err := ctx.Err(); err != nil {
 		return err
+	}
+	if request.IsListing() {
+		defer parallelism.Reserve()()
 	}
 	queue := &responseQueue{signal: make(chan struct{}, 1)}
 	var cancel func()

@@ -142,3 +142,6 @@ func (l *loopback) Close(monotonic.Time, string) { l.isClosed = true }
 
 // Address implements relay.Connection.
 func (*loopback) Address() netip.AddrPort { return netip.AddrPort{} }
+
+// SetPatchLate implements relay.Connection.
+func (*loopback) SetPatchLate(bool) {}
