@@ -76,16 +76,22 @@ func (s *labSession) publish(sender, selector, parameters string, size, expected
 	}
 }
 
-func (s *labSession) expectPeer(id string, node *Node, expected string) {
+// getPeerState returns the state of node for a message, followed by the reason of a refusal.
+func (s *labSession) getPeerState(id string, node *Node) string {
 	s.Helper()
 	for _, peer := range s.sendRequest(http.MethodGet, "/v1/messages/"+id+"/peers", nil, http.StatusOK).Peers {
-		if actual := strings.TrimSpace(peer.State + " " + peer.Reason); peer.Name == node.Name && actual == expected {
-			return
-		} else if peer.Name == node.Name {
-			s.Fatalf("%s is %s for %s, expected %s", node.Name, actual, id, expected)
+		if peer.Name == node.Name {
+			return strings.TrimSpace(peer.State + " " + peer.Reason)
 		}
 	}
-	s.Fatalf("%s is not a target of %s", node.Name, id)
+	return "not a target"
+}
+
+func (s *labSession) expectPeer(id string, node *Node, expected string) {
+	s.Helper()
+	if actual := s.getPeerState(id, node); actual != expected {
+		s.Fatalf("%s is %s for %s, expected %s", node.Name, actual, id, expected)
+	}
 }
 
 // expectRecords compares the lines of one sender in the application log of node.
@@ -153,6 +159,8 @@ func checkClosureAndVersion(s *labSession) {
 	catalog := s.publish("s00/closures", selector, "min_format=2&wait=60s", 4<<10, http.StatusConflict)
 	reopening := s.publish("s00/closures", selector, "priority=safety&wait=60s", 2<<10, http.StatusOK)
 	for _, robot := range s.listRobots("s00", "z00") {
+		// The catalog's wait ended at the first refusal, and the receipt of a safety message can overtake the others.
+		waitUntil(s.T, robot.Name+" is not pending for the catalog", func() bool { return s.getPeerState(catalog.ID, robot) != "pending" })
 		s.expectPeer(catalog.ID, robot, "refused version")
 		s.expectRecords(robot, closure, describeGap(catalog, "version"), reopening)
 	}

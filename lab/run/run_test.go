@@ -15,7 +15,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/lab/checker"
 	"github.com/kernwick/kernwick/lab/cluster"
 	"github.com/kernwick/kernwick/lab/record"
 	"github.com/kernwick/kernwick/lab/report"
@@ -39,22 +38,8 @@ func prepareRun(t *testing.T) (*scenario.Scenario, cluster.Options) {
 	return small, options
 }
 
-// expectCorrectRun accepts late confirmations and no other failure. These tests share the
-// machine with others, so they assert no speed. Those of lab/sim assert the delay in virtual time.
-func expectCorrectRun(t *testing.T, result *report.Report) {
-	t.Helper()
-	failures := slices.Clone(result.Failures)
-	if result.Violations == result.ViolationsByRule[checker.RuleHealthyDelay] {
-		failures = slices.DeleteFunc(failures, func(failure string) bool { return strings.HasPrefix(failure, "violations is ") })
-	}
-	if len(failures) > 0 {
-		t.Error(strings.Join(slices.Concat(result.ViolationDetails, failures), "\n"))
-	}
-}
-
 func TestSmallScenarioPassesOnRealProcesses(t *testing.T) {
 	small, options := prepareRun(t)
-	small.Expect.MaxHealthyDelay = nil
 	result, err := Execute(t.Context(), small, options, t.Output())
 	if err != nil {
 		t.Fatal(err)
