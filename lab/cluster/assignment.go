@@ -19,32 +19,34 @@ type Assignment struct {
 // AssignMachines divides the scenario by expected load. Every machine computes the same result.
 func (m *Machines) AssignMachines(spec *scenario.Scenario) Assignment {
 	loads := estimateSiteLoads(spec)
-	firstDeviceMachine := m.GatewayMachineCount + m.ClientMachineCount
-	isSeparate := m.GatewayMachineCount > 0
-	devicePool := machinePool{first: firstDeviceMachine, count: m.GetCount() - firstDeviceMachine}
-	deviceMachines := devicePool.assignSites(loads.devices, func(site, partCount int) int {
-		if !isSeparate {
-			return 1
+	var gatewayWork, deviceWork, clientWork []workload
+	for rank, site := range loads.listSitesByLoad() {
+		clientWork = append(clientWork, workload{site: site, load: loads.clients[site], partCount: 1, maxPartCount: 1})
+		if m.GatewayMachineCount == 0 || m.SplitSiteCount > 0 && rank >= m.SplitSiteCount {
+			deviceWork = append(deviceWork, workload{site: site, load: loads.devices[site] + loads.gateways[site], partCount: 1, maxPartCount: 1})
+			continue
 		}
-		return min(partCount, spec.Sites[site].NodeCount-loads.gatewayCounts[site])
-	})
-	gatewayMachines := slices.Clone(deviceMachines)
-	if isSeparate {
-		gatewayMachines = machinePool{count: m.GatewayMachineCount}.assignSites(loads.gateways, func(site, partCount int) int {
-			if m.SpreadGateways {
-				return loads.gatewayCounts[site]
-			}
-			return min(partCount, loads.gatewayCounts[site])
-		})
-	} else if m.SpreadGateways {
-		for site, machines := range deviceMachines {
+		gateways := workload{site: site, load: loads.gateways[site], partCount: 1, maxPartCount: loads.gatewayCounts[site]}
+		if m.SpreadGateways {
+			gateways.partCount = min(gateways.maxPartCount, m.GatewayMachineCount)
+		}
+		devices := workload{site: site, load: remoteDeviceFactor * loads.devices[site], partCount: 1, maxPartCount: spec.Sites[site].NodeCount - loads.gatewayCounts[site]}
+		gatewayWork, deviceWork = append(gatewayWork, gateways), append(deviceWork, devices)
+	}
+	firstDeviceMachine := m.GatewayMachineCount + m.ClientMachineCount
+	devicePool := machinePool{first: firstDeviceMachine, count: m.GetCount() - firstDeviceMachine}
+	deviceMachines := devicePool.assignWorkloads(deviceWork)
+	gatewayMachines := machinePool{count: m.GatewayMachineCount}.assignWorkloads(gatewayWork)
+	for site, machines := range deviceMachines {
+		if gatewayMachines[site] == nil && m.SpreadGateways {
 			gatewayMachines[site] = devicePool.listMachinesFrom(machines[0])
+		} else if gatewayMachines[site] == nil {
+			gatewayMachines[site] = machines
 		}
 	}
 	clientMachines := gatewayMachines
 	if m.ClientMachineCount > 0 {
-		clientPool := machinePool{first: m.GatewayMachineCount, count: m.ClientMachineCount}
-		clientMachines = clientPool.assignSites(loads.clients, func(int, int) int { return 1 })
+		clientMachines = machinePool{first: m.GatewayMachineCount, count: m.ClientMachineCount}.assignWorkloads(clientWork)
 	}
 
 	var assignment Assignment
@@ -86,32 +88,49 @@ func (p machinePool) listMachinesFrom(start int) []int {
 	return machines
 }
 
-// maxPartLoad is the load, relative to the mean of the pool's machines, above which a site is split.
-const maxPartLoad = 1.1
+// workload is what one site needs of a pool. It is split into partCount equal parts, each for another machine.
+type workload struct {
+	site                    int
+	load                    int64
+	partCount, maxPartCount int
+}
 
-// assignSites returns the machines of each site. It splits sites into equal parts, and puts the largest parts first on the
-// least loaded machines. adjustPartCount receives the number of parts that a site's load needs, and returns the number to use.
-func (p machinePool) assignSites(siteLoads []int64, adjustPartCount func(site, partCount int) int) [][]int {
-	totalLoad := int64(1)
-	for _, load := range siteLoads {
-		totalLoad += load
-	}
-	order, partCounts := make([]int, len(siteLoads)), make([]int, len(siteLoads))
-	for site, load := range siteLoads {
-		neededCount := int(math.Ceil(float64(load) * float64(p.count) / (maxPartLoad * float64(totalLoad))))
-		order[site], partCounts[site] = site, min(max(1, adjustPartCount(site, neededCount)), p.count)
-	}
-	computePartLoad := func(site int) int64 { return siteLoads[site] / int64(partCounts[site]) }
-	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(computePartLoad(b), computePartLoad(a)) })
+func (w workload) computePartLoad() int64 { return w.load / int64(w.partCount) }
 
-	siteMachines, machineLoads := make([][]int, len(siteLoads)), make([]int64, p.first+p.count)
-	for _, site := range order {
+// assignWorkloads returns the machines of each site. It repeatedly splits the workload with the
+// largest parts further, and keeps the assignment whose busiest machine has the least load.
+func (p machinePool) assignWorkloads(workloads []workload) (best map[int][]int) {
+	bestLoad, totalLoad := int64(math.MaxInt64), int64(0)
+	for _, work := range workloads {
+		totalLoad += work.load
+	}
+	for {
+		slices.SortStableFunc(workloads, func(a, b workload) int { return cmp.Compare(b.computePartLoad(), a.computePartLoad()) })
+		if siteMachines, maxLoad := p.assignParts(workloads); maxLoad < bestLoad {
+			best, bestLoad = siteMachines, maxLoad
+		}
+		index := slices.IndexFunc(workloads, func(work workload) bool {
+			// Parts below 3/4 of a machine's mean load stay whole. Small parts would get uneven shares of each zone.
+			return work.partCount < min(work.maxPartCount, p.count) && 4*work.computePartLoad() > 3*totalLoad/int64(p.count)
+		})
+		if index < 0 {
+			return best
+		}
+		workloads[index].partCount++
+	}
+}
+
+// assignParts puts the parts of each workload, in order, on the least loaded machines.
+func (p machinePool) assignParts(workloads []workload) (siteMachines map[int][]int, maxLoad int64) {
+	siteMachines, machineLoads := map[int][]int{}, make([]int64, p.first+p.count)
+	for _, work := range workloads {
 		machines := p.listMachinesFrom(p.first)
 		slices.SortStableFunc(machines, func(a, b int) int { return cmp.Compare(machineLoads[a], machineLoads[b]) })
-		siteMachines[site] = machines[:partCounts[site]]
-		for _, machine := range siteMachines[site] {
-			machineLoads[machine] += computePartLoad(site)
+		siteMachines[work.site] = machines[:work.partCount]
+		for _, machine := range siteMachines[work.site] {
+			machineLoads[machine] += work.computePartLoad()
+			maxLoad = max(maxLoad, machineLoads[machine])
 		}
 	}
-	return siteMachines
+	return siteMachines, maxLoad
 }

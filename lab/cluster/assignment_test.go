@@ -43,7 +43,7 @@ func TestBusySiteGetsMoreMachines(t *testing.T) {
 	if expected := []int{3, 3, 3, 3}; !slices.Equal(assignment.ClientMachines, expected) {
 		t.Errorf("the clients are on the machines %v, expected %v", assignment.ClientMachines, expected)
 	}
-	for site, expected := range []int{2 + 4, 1 + 1, 1 + 1, 1 + 1} {
+	for site, expected := range []int{3 + 3, 1 + 1, 1 + 1, 1 + 1} {
 		if counts := countByMachine(spec, assignment, func(node *scenario.Node) bool { return node.SiteIndex == site }); len(counts) != expected {
 			t.Errorf("site %d has the node counts %v, expected %d machines", site, counts, expected)
 		}
@@ -52,8 +52,20 @@ func TestBusySiteGetsMoreMachines(t *testing.T) {
 		counts := slices.Sorted(maps.Values(countByMachine(spec, assignment, func(node *scenario.Node) bool {
 			return node.SiteIndex == 0 && node.ZoneIndex == zone && node.IsRobot()
 		})))
-		if expected := []int{6, 6, 6, 7}; !slices.Equal(counts, expected) {
+		if expected := []int{8, 8, 9}; !slices.Equal(counts, expected) {
 			t.Errorf("the machines have %v robots of zone %d, expected %v", counts, zone, expected)
+		}
+	}
+}
+
+func TestOnlyTheBusiestSitesAreSplit(t *testing.T) {
+	spec := parseScenario(t, skewedScenario)
+	machines := Machines{Addresses: make([]string, 7), GatewayMachineCount: 2, SplitSiteCount: 1}
+	assignment := machines.AssignMachines(spec)
+	for site, expected := range [][]int{{0, 1, 3, 4}, {2}, {5}, {6}} {
+		counts := countByMachine(spec, assignment, func(node *scenario.Node) bool { return node.SiteIndex == site })
+		if actual := slices.Sorted(maps.Keys(counts)); !slices.Equal(actual, expected) {
+			t.Errorf("site %d is on the machines %v, expected %v", site, actual, expected)
 		}
 	}
 }

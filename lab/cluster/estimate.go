@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,10 +11,12 @@ import (
 // The CPU time of each kind of work (journal/several-machines.md). Only the ratios matter.
 const (
 	idleDeviceCostPerSecond  = 500 * time.Microsecond
-	idleGatewayCostPerSecond = 50 * time.Millisecond
+	idleGatewayCostPerSecond = 80 * time.Millisecond
 	deviceCostPerDelivery    = 200 * time.Microsecond
-	gatewayCostPerDelivery   = 100 * time.Microsecond
+	gatewayCostPerDelivery   = 150 * time.Microsecond
 	gatewayCostPerPublish    = 10 * time.Millisecond
+	// remoteDeviceFactor is how much more a device costs its machine if its gateways are on another.
+	remoteDeviceFactor = 2
 	// bytesPerDelivery is the payload size that costs as much as a further delivery.
 	bytesPerDelivery = 4096
 )
@@ -24,6 +27,16 @@ type siteLoads struct {
 	// clients counts the requests of the site's senders.
 	clients       []int64
 	gatewayCounts []int
+}
+
+// listSitesByLoad returns the indexes of the sites, the busiest first.
+func (l *siteLoads) listSitesByLoad() []int {
+	sites := make([]int, len(l.devices))
+	for site := range sites {
+		sites[site] = site
+	}
+	slices.SortStableFunc(sites, func(a, b int) int { return cmp.Compare(l.devices[b]+l.gateways[b], l.devices[a]+l.gateways[a]) })
+	return sites
 }
 
 // estimateSiteLoads applies the costs to the scenario's plan.
