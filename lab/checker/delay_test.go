@@ -36,6 +36,11 @@ func TestDelayLimitFollowsTheScenario(t *testing.T) {
 			f.enlargeFirstMessage(message.Bulk, sameSender)
 			f.scenario.FindClass(scenario.RobotClass).Loss = 0.2
 		}},
+		{"patch under bursts of loss", 11250 * millisecond, func(f *fixture) {
+			f.enlargeFirstMessage(message.Bulk, sameSender)
+			f.scenario.Duration, f.scenario.FindClass(scenario.RobotClass).MTU = 12*second, 1200
+			f.scenario.NoiseOutageTime = 300 * time.Microsecond
+		}},
 		{"patch on a radio that two robots share", 13 * second, func(f *fixture) {
 			f.enlargeFirstMessage(message.Bulk, sameSender)
 			f.scenario.Sites[0].RadioBytesPerSecond = 1_562_500

@@ -140,7 +140,11 @@ func (c *Checker) computeLinkRate(node *scenario.Node, at time.Duration) float64
 			bytesPerSecond = min(bytesPerSecond, fault.BytesPerSecond)
 		}
 	}
-	return computePayloadRate(bytesPerSecond, node.Class.Loss)
+	rate := computePayloadRate(bytesPerSecond, node.Class.Loss)
+	if outageTime := c.scenario.NoiseOutageTime; outageTime > 0 && at < c.scenario.Duration {
+		return 1 / (1/rate + outageTime.Seconds()/float64(node.Class.MTU))
+	}
+	return rate
 }
 
 // computeRelayRate returns the payload bytes per second that the relays of site, and those of other sites, can send to its nodes.

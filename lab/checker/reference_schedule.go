@@ -21,7 +21,7 @@ const (
 // tokenBucket is a rate that several streams share.
 type tokenBucket struct {
 	computeRate func(at time.Duration) float64
-	// availableBytes is as of the step before nextRefillAt. It is negative after an overdraft.
+	// availableBytes is as of the step before nextRefillAt. The last datagram of a step may make it negative.
 	availableBytes float64
 	nextRefillAt   time.Duration
 }

@@ -28,6 +28,7 @@ func ExecuteRandom(ctx context.Context, seed uint64, options Options, descriptio
 	drawn := generator.drawNoise()
 	simulation.network.noise = drawn
 	generator.scenario.NoiseLatency, generator.scenario.NoiseSyncTime = time.Duration(drawn.Reordering*float64(drawn.MaxDelay)), drawn.MaxJobDelay
+	generator.scenario.NoiseOutageTime = time.Duration(drawn.BurstLoss * float64(drawn.MaxBurst) / 2)
 	if description != nil {
 		simulation.printPlan(description, plan)
 	}
