@@ -52,6 +52,7 @@ type Payloads struct {
 	lastTransfer uint64
 	// blocked has the uploads that wait for bytes of a blob.
 	blocked  map[*payload.Blob][]*Upload
+	rates    sourceRates
 	counters Counters
 	scratch  []byte
 }
@@ -62,10 +63,10 @@ type pull struct {
 	// source is nil while no source is available.
 	source *link.Link
 	// bestSource is the source that ranked first at the last request. stallCount counts the stalls since that changed.
-	bestSource *link.Link
-	stallCount int
-	transfer   uint64
-	progressAt monotonic.Time
+	bestSource              *link.Link
+	stallCount              int
+	transfer                uint64
+	requestedAt, progressAt monotonic.Time
 }
 
 // New returns Payloads over config.Store.
@@ -74,6 +75,7 @@ func New(config Config) *Payloads {
 		config:     config,
 		pulls:      map[*payload.Blob]*pull{},
 		byTransfer: map[uint64]*pull{},
+		rates:      sourceRates{byteCounts: map[*link.Link]int{}},
 		blocked:    map[*payload.Blob][]*Upload{},
 	}
 }
@@ -94,7 +96,7 @@ func (p *Payloads) Release(now monotonic.Time, digest message.Digest) {
 }
 
 // Write stores bytes of blob that came from source, or from this node if source
-// is nil. It drops them while the disk is failing or far behind, and a pull repeats them.
+// is nil. It drops them while the disk is far behind, and a pull repeats them.
 func (p *Payloads) Write(source *link.Link, blob *payload.Blob, offset uint32, data []byte) {
 	distinctBytes := 0
 	if p.config.Store.CanWrite(blob.Size()) {
@@ -150,14 +152,24 @@ func (p *Payloads) startPull(now monotonic.Time, blob *payload.Blob, need Need) 
 
 // HandleChunk stores a chunk that answers a pull.
 func (p *Payloads) HandleChunk(now monotonic.Time, source *link.Link, transfer, offset uint64, data []byte) {
-	if current := p.byTransfer[transfer]; current != nil && offset+uint64(len(data)) <= uint64(current.blob.Size()) {
+	switch current := p.byTransfer[transfer]; {
+	case current == nil:
+	case offset == rejectionOffset:
+		// Once every source has had its turn, only stallTimeout repeats the pull.
+		if current.stallCount < len(p.listSources(now, current)) {
+			current.stallCount++
+			p.requestMissingRanges(now, current)
+		}
+	case offset+uint64(len(data)) <= uint64(current.blob.Size()):
 		current.progressAt = now
+		p.rates.byteCounts[source] += len(data)
 		p.Write(source, current.blob, uint32(offset), data)
 	}
 }
 
-// Tick moves the pulls whose source is lost or has stalled.
+// Tick moves the pulls whose source is lost, throttled or stalled.
 func (p *Payloads) Tick(now monotonic.Time) {
+	p.leaveThrottledSources(now)
 	for _, current := range slices.Clone(p.active) {
 		switch {
 		case current.blob.IsComplete() || !current.blob.IsRetained():
@@ -199,7 +211,7 @@ func (p *Payloads) requestMissingRanges(now monotonic.Time, current *pull) {
 		current.source, current.transfer = source, p.lastTransfer
 		p.byTransfer[current.transfer] = current
 	}
-	current.progressAt = now
+	current.requestedAt, current.progressAt = now, now
 	missing := current.blob.GetMissingRanges()
 	p.sendPull(current, missing[:min(len(missing), maxPullRanges)])
 }

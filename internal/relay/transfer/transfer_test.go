@@ -24,6 +24,7 @@ type fixture struct {
 	// received has the bytes of each transfer, and order the transfer of each chunk.
 	received map[uint64][]byte
 	order    []uint64
+	rejected []uint64
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -36,7 +37,11 @@ func newFixture(t *testing.T) *fixture {
 	return f
 }
 
-func (f *fixture) SendChunk(_ link.Class, transfer, _ uint64, data []byte) {
+func (f *fixture) SendChunk(_ link.Class, transfer, offset uint64, data []byte) {
+	if offset == rejectionOffset {
+		f.rejected = append(f.rejected, transfer)
+		return
+	}
 	f.received[transfer], f.order = append(f.received[transfer], data...), append(f.order, transfer)
 }
 
@@ -77,7 +82,7 @@ func TestUploadForwardsBytesBeforeThePayloadIsComplete(t *testing.T) {
 	}
 }
 
-func TestUploadsTakeTurnsAndAPullReplacesTheEarlierOne(t *testing.T) {
+func TestEqualUploadsEndInOrderAndAPullReplacesTheEarlierOne(t *testing.T) {
 	f := newFixture(t)
 	blob, data := f.retainBlob(1, 2*blockBytes)
 	f.payloads.Write(nil, blob, 0, data)
@@ -85,8 +90,8 @@ func TestUploadsTakeTurnsAndAPullReplacesTheEarlierOne(t *testing.T) {
 		storetest.Require(t, f.pullRanges(transfer, blob, wire.ByteRange{End: blob.Size()}))
 	}
 	storetest.Require(t, f.pullRanges(3, blob))
-	if f.produceAll(); !slices.Equal(f.order, []uint64{1, 2, 1, 2}) {
-		t.Errorf("chunks of transfers %v, expected 1 and 2 in turn", f.order)
+	if f.produceAll(); !slices.Equal(f.order, []uint64{1, 1, 2, 2}) {
+		t.Errorf("chunks of transfers %v, expected all of 1 and then all of 2", f.order)
 	}
 }
 

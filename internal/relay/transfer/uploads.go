@@ -1,9 +1,11 @@
 package transfer
 
 import (
+	"cmp"
 	"fmt"
-	"math"
+	"maps"
 	"slices"
+	"sort"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -19,6 +21,10 @@ const (
 	maxUploadCount = 1 << 14
 	// maxRangeCount bounds the byte ranges of those uploads at 8 MiB.
 	maxRangeCount = 1 << 20
+	// A chunk at rejectionOffset rejects a pull. It is beyond any payload, so a relay of the first release ignores it.
+	rejectionOffset = 1 << 32
+	// maxPullWait is the time after which a pull gets a block out of turn, so that its relay does not take it for stalled.
+	maxPullWait = stallTimeout / 3
 )
 
 // Sink is the part of a link that uploads use.
@@ -39,6 +45,10 @@ type Upload struct {
 
 	sink      Sink
 	isBlocked bool
+	// finishTag is the value of Uploads.virtualBytes at which the upload would end if the senders took equal turns.
+	finishTag uint64
+	// waitingSince is when the upload first had to wait for another, or 0 if it has not since its last block.
+	waitingSince monotonic.Time
 }
 
 func (u *Upload) resume() {
@@ -46,22 +56,33 @@ func (u *Upload) resume() {
 	u.sink.Wake(u.Class)
 }
 
-// Uploads serves the requests of one peer, round robin within each class.
+// Uploads serves the requests of one peer. Within a class it serves one at a time, in the order in which they would end if
+// the senders took equal turns (fair queueing). A payload is of no use until it is whole, and so none waits for a later one.
 type Uploads struct {
 	payloads *Payloads
 	sink     Sink
-	list     []*Upload
+	// list ascends by finishTag.
+	list []*Upload
+	// virtualBytes is what each sender would have been sent in equal turns.
+	virtualBytes   uint64
+	lastFinishTags map[message.Sender]uint64
 }
 
 // NewUploads returns an empty set of uploads to sink.
-func (p *Payloads) NewUploads(sink Sink) *Uploads { return &Uploads{payloads: p, sink: sink} }
+func (p *Payloads) NewUploads(sink Sink) *Uploads {
+	return &Uploads{payloads: p, sink: sink, lastFinishTags: map[message.Sender]uint64{}}
+}
 
 // Len returns the number of unfinished uploads.
 func (u *Uploads) Len() int { return len(u.list) }
 
 // Start adds upload, in place of an earlier one with the same Transfer.
 func (u *Uploads) Start(upload *Upload) error {
-	u.Cancel(func(other *Upload) bool { return other.Transfer == upload.Transfer })
+	isReplaced := func(other *Upload) bool { return other.Transfer == upload.Transfer }
+	if index := slices.IndexFunc(u.list, isReplaced); index >= 0 {
+		upload.finishTag = u.list[index].finishTag
+		u.Cancel(isReplaced)
+	}
 	for _, byteRange := range upload.Ranges {
 		if byteRange.End > upload.Blob.Size() {
 			return fmt.Errorf("byte range ends at %d, beyond the payload size %d", byteRange.End, upload.Blob.Size())
@@ -79,22 +100,42 @@ func (u *Uploads) Start(upload *Upload) error {
 	}
 	if len(upload.Ranges) > 0 {
 		upload.sink = u.sink
-		u.list = append(u.list, upload)
+		u.insertUpload(upload)
 		upload.resume()
 	}
 	return nil
 }
 
-// HandlePull serves the Pull of another relay. A payload that this relay does
-// not know is not answered, and the requester moves on after its stall timeout.
+// assignFinishTag queues upload behind the earlier ones of its sender. Each pull of a relay counts as a sender of its own.
+func (u *Uploads) assignFinishTag(upload *Upload) {
+	maps.DeleteFunc(u.lastFinishTags, func(_ message.Sender, tag uint64) bool { return tag <= u.virtualBytes || len(u.list) == 0 })
+	upload.finishTag = max(u.virtualBytes, u.lastFinishTags[upload.ID.Sender])
+	for _, byteRange := range upload.Ranges {
+		upload.finishTag += uint64(byteRange.End - byteRange.Start)
+	}
+	if upload.ID.Sender != "" {
+		u.lastFinishTags[upload.ID.Sender] = upload.finishTag
+	}
+}
+
+func (u *Uploads) insertUpload(upload *Upload) {
+	if upload.finishTag == 0 {
+		u.assignFinishTag(upload)
+	}
+	index := sort.Search(len(u.list), func(index int) bool { return u.list[index].finishTag > upload.finishTag })
+	u.list = slices.Insert(u.list, index, upload)
+}
+
+// HandlePull serves the Pull of another relay. It rejects one for a payload that this relay does not know or cannot store.
 func (u *Uploads) HandlePull(request wire.Pull) error {
 	class := link.Class(request.Class)
 	if class < link.Safety || class >= link.ClassCount {
 		return fmt.Errorf("pull class %d is not a data class", request.Class)
 	}
 	blob := u.payloads.config.Store.Find(request.Digest)
-	if blob == nil {
+	if len(request.Ranges) > 0 && (blob == nil || !blob.IsComplete() && !u.payloads.config.Store.CanWrite(blob.Size())) {
 		request.Ranges = nil
+		u.sink.SendChunk(class, request.Transfer, rejectionOffset, []byte{0})
 	}
 	return u.Start(&Upload{Transfer: request.Transfer, Blob: blob, Key: request.Key, Class: class, Ranges: request.Ranges})
 }
@@ -142,31 +183,55 @@ func (u *Uploads) Promote(sender message.Sender) {
 // that reaches bytes that this relay lacks waits for them to be pulled.
 // Payloads of one block go first: a device that catches up must not share its link with a patch.
 func (u *Uploads) Produce(now monotonic.Time, class link.Class) bool {
-	return u.sendBlock(now, class, blockBytes) || u.sendBlock(now, class, math.MaxUint32)
+	for {
+		index := u.selectUpload(now, class)
+		if index < 0 || u.sendBlock(now, index) {
+			return index >= 0
+		}
+	}
 }
 
-func (u *Uploads) sendBlock(now monotonic.Time, class link.Class, maxPayloadBytes uint32) bool {
+// selectUpload returns the index of the next upload of class, or -1.
+func (u *Uploads) selectUpload(now monotonic.Time, class link.Class) (selected int) {
+	selected = -1
+	overdueSince := now.Add(-maxPullWait)
 	for index, upload := range u.list {
-		if upload.Class != class || upload.isBlocked || upload.Blob.Size() > maxPayloadBytes {
+		if upload.Class != class || upload.isBlocked {
 			continue
 		}
-		next := &upload.Ranges[0]
-		block := upload.Blob.ReadBlock(next.Start, min(int(next.End-next.Start), blockBytes))
-		if block == nil {
-			upload.isBlocked = true
-			u.payloads.blocked[upload.Blob] = append(u.payloads.blocked[upload.Blob], upload)
-			u.payloads.Fetch(now, upload.Blob, Need{Key: upload.Key, Class: class})
-			continue
+		if upload.Blob.Size() <= blockBytes {
+			return index
 		}
-		u.sink.SendChunk(class, upload.Transfer, uint64(next.Start), block)
-		if next.Start += uint32(len(block)); next.Start == next.End {
-			upload.Ranges = upload.Ranges[1:]
+		upload.waitingSince = cmp.Or(upload.waitingSince, now)
+		if upload.ID.Sender == "" && upload.waitingSince < overdueSince {
+			selected, overdueSince = index, upload.waitingSince
+		} else if selected < 0 {
+			selected = index
 		}
-		u.list = slices.Delete(u.list, index, index+1)
-		if len(upload.Ranges) > 0 {
-			u.list = append(u.list, upload)
-		}
-		return true
 	}
-	return false
+	return selected
+}
+
+// sendBlock sends the next block of the upload at index. If this relay lacks it, the upload waits for a pull.
+func (u *Uploads) sendBlock(now monotonic.Time, index int) (isSent bool) {
+	upload := u.list[index]
+	next := &upload.Ranges[0]
+	block := upload.Blob.ReadBlock(next.Start, min(int(next.End-next.Start), blockBytes))
+	if block == nil {
+		upload.isBlocked = true
+		u.payloads.blocked[upload.Blob] = append(u.payloads.blocked[upload.Blob], upload)
+		u.payloads.Fetch(now, upload.Blob, Need{Key: upload.Key, Class: upload.Class})
+		return false
+	}
+	u.sink.SendChunk(upload.Class, upload.Transfer, uint64(next.Start), block)
+	next.Start += uint32(len(block))
+	if next.Start == next.End {
+		upload.Ranges = upload.Ranges[1:]
+	}
+	upload.waitingSince = 0
+	u.virtualBytes += uint64(len(block)/len(u.list) + 1)
+	if len(upload.Ranges) == 0 {
+		u.list = slices.Delete(u.list, index, index+1)
+	}
+	return true
 }

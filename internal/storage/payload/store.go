@@ -65,13 +65,22 @@ func (s *Store) Advance(now monotonic.Time) monotonic.Time {
 // Err is not nil while the disk is failing. Written bytes then stay in memory.
 func (s *Store) Err() error { return s.log.Err() }
 
-// CanWrite reports whether the store takes more bytes of a payload of that size. It does not while the disk is failing or far behind.
+// CanWrite reports whether the store takes more bytes of a payload of that size. It does not while the disk is far behind.
+// A relay whose disk fails thus still forwards payloads, from memory, until its devices and subscribers have moved away.
 func (s *Store) CanWrite(size uint32) bool {
+	if s.Err() != nil {
+		return !s.IsCongested()
+	}
 	limitBytes := maxUnsyncedBytes
 	if size > storeBlockBytes {
 		limitBytes -= reserveBytes
 	}
-	return s.Err() == nil && s.log.BufferedBytes() < limitBytes
+	return s.log.BufferedBytes() < limitBytes
+}
+
+// IsFailing reports whether the store takes no payload, or has used half of the memory that stands in for a failed disk.
+func (s *Store) IsFailing() bool {
+	return !s.CanWrite(0) || s.Err() != nil && s.log.BufferedBytes() >= congestionBytes/2
 }
 
 // IsCongested reports whether callers should postpone writes that nobody waits for, because too much data waits for the disk.

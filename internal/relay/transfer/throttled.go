@@ -1,0 +1,46 @@
+package transfer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/transport/health"
+	"github.com/kernwick/kernwick/internal/transport/link"
+)
+
+// A throttled source never stalls. It sends less than minIntervalBytes in a rateInterval, although its link has a queue.
+// A source that only waits for a slow WAN has none, and leaving it would fetch the payload over that WAN again.
+const minIntervalBytes = 64 << 10
+
+// sourceRates counts the bytes of each source in the current rateInterval.
+type sourceRates struct {
+	timer      monotonic.PeriodicTimer
+	byteCounts map[*link.Link]int
+}
+
+// leaveThrottledSources moves each pull from a throttled source to the best one without a queue.
+func (p *Payloads) leaveThrottledSources(now monotonic.Time) {
+	if !p.rates.timer.IsDue(now, rateInterval) {
+		return
+	}
+	for _, current := range p.active {
+		if current.source == nil || now.Sub(current.requestedAt) < rateInterval || p.rates.byteCounts[current.source] >= minIntervalBytes {
+			continue
+		}
+		delayLimit := getQueueingDelay(current.source) - health.SuspicionDelay/2
+		if delayLimit <= 0 {
+			continue
+		}
+		sources := p.listSources(now, current)
+		if index := slices.IndexFunc(sources, func(other *link.Link) bool { return 2*getQueueingDelay(other) < delayLimit }); index >= 0 {
+			current.bestSource, current.stallCount = sources[0], index
+			p.requestMissingRanges(now, current)
+		}
+	}
+	clear(p.rates.byteCounts)
+}
+
+func getQueueingDelay(source *link.Link) time.Duration {
+	return min(source.RTT(), source.LatestRTT()) - source.BaseRTT()
+}
