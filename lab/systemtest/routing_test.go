@@ -69,6 +69,9 @@ func TestMessagesAndReceiptsUseAThirdSite(t *testing.T) {
 func TestRingOfOneWayLinksIsAPartition(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, fleetOptions{sites: []string{defaultSite, defaultSite, defaultSite}})
+	// Established links can survive in such a ring, but no handshake can succeed.
+	f.SetFilter(func(from, to *scenario.Node, _ []byte) bool { return to.SiteIndex == from.SiteIndex })
+	f.Run(settleTimeout)
 	f.SetFilter(func(from, to *scenario.Node, _ []byte) bool {
 		return to.SiteIndex == from.SiteIndex || to.SiteIndex == (from.SiteIndex+1)%3
 	})

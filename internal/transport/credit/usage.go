@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/transport/datagram"
 )
 
 const (
@@ -45,12 +46,19 @@ func (b *Budget) RecordData(now monotonic.Time, account *Account, byteCount int,
 	}
 }
 
+// RecordOutage notes that a run of packets for account was lost. They take up the sender's window for their lifetime. A relay ignores it.
+func (b *Budget) RecordOutage(now monotonic.Time, account *Account) {
+	if account.isPreferred {
+		b.markBusy(account, now.Add(datagram.MaxLifetime))
+	}
+}
+
 // IsBusy reports whether the grant limits the sender.
 func (a *Account) IsBusy() bool { return a.usage.busyUntil != 0 }
 
 func (b *Budget) markBusy(account *Account, until monotonic.Time) {
 	b.isDirty = b.isDirty || !account.IsBusy()
-	account.usage.busyUntil, b.nextIdleAt = until, min(b.nextIdleAt, until)
+	account.usage.busyUntil, b.nextIdleAt = max(account.usage.busyUntil, until), min(b.nextIdleAt, until)
 }
 
 func (b *Budget) expireBusyAccounts(now monotonic.Time) {

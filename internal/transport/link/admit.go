@@ -7,7 +7,6 @@ import (
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/transport/credit"
 	"github.com/kernwick/kernwick/internal/transport/link/frame"
-	"github.com/kernwick/kernwick/internal/transport/link/recovery"
 )
 
 const (
@@ -49,12 +48,6 @@ func (l *Link) getOvertakenCharge() int64 {
 		return bytes
 	}
 	return max(bytes-credit.GetReorderAllowance(l.allowance.Grant.Window), 0)
-}
-
-// waitsForLargePacket allows one large packet at a time after half a window was lost, until one arrives.
-// A path that drops them would otherwise cost a window, and so a packet lifetime, for each attempt.
-func (l *Link) waitsForLargePacket(size int) bool {
-	return l.flight.isPathSuspect && size > recovery.MinDatagramBytes && l.flight.bytes > recovery.MinDatagramBytes && l.flight.elicitingCount > 0
 }
 
 // admitPacket returns the size of the largest datagram of tier that the grant allows
@@ -104,10 +97,15 @@ func (l *Link) canReportBlocked(now monotonic.Time) bool {
 // getLeastSize returns the size that urgent data of size accepts, after headerSize bytes of other frames. In a small
 // window, waiting for room for all of it could take as long as the lifetime of an overtaken packet.
 func (l *Link) getLeastSize(class Class, headerSize, size int) int {
-	if class.getTier() == credit.Urgent && l.getOvertakenCharge() > 0 {
-		return min(size, headerSize+1+maxChunkHeaderBytes+minFragmentBytes)
+	if class.getTier() != credit.Urgent {
+		return size
 	}
-	return size
+	charge := l.getOvertakenCharge()
+	if charge == 0 {
+		return size
+	}
+	usableBytes := int(l.allowance.GetLimit(credit.Urgent) - charge - l.getCost(0))
+	return min(size, max(usableBytes/2, headerSize+1+maxChunkHeaderBytes+minFragmentBytes))
 }
 
 // admitData is admitPacket for class, with the limits that keep queues in the network short.
@@ -116,7 +114,7 @@ func (l *Link) admitData(now monotonic.Time, class Class, minSize int) int {
 		return 0
 	}
 	tier := class.getTier()
-	if tier == credit.Ordinary && l.waitsForLargePacket(minSize) {
+	if tier == credit.Ordinary && l.flight.elicitingCount > 0 && l.flight.bytes >= l.getFlightLimit() {
 		return 0
 	}
 	if cost := l.getCost(minSize); tier == credit.Ordinary && l.pacer.Level(now) < cost {

@@ -8,7 +8,6 @@ import (
 	"github.com/kernwick/kernwick/internal/base/queue"
 	"github.com/kernwick/kernwick/internal/transport/credit"
 	"github.com/kernwick/kernwick/internal/transport/link/frame"
-	"github.com/kernwick/kernwick/internal/transport/link/recovery"
 )
 
 // sentPacket is what is needed to account for a packet and to send its content again.
@@ -47,8 +46,11 @@ type flight struct {
 	// lastLostNumber is the number of the latest lost packet, or 0.
 	lastLostNumber uint32
 	overtaken      overtakenPackets
-	// isPathSuspect means that half a window was overtaken, and that no large packet has arrived since.
-	isPathSuspect bool
+	// lossRunLength counts the consecutive lost packets through lastLostNumber.
+	lossRunLength int
+	// bytesSinceOutage sums the cost of the packets that were acknowledged after the last outage, if hadOutage.
+	bytesSinceOutage int64
+	hadOutage        bool
 }
 
 func (f *flight) getNextNumber() uint32 { return f.firstNumber + uint32(f.packets.Len()) }
@@ -94,16 +96,13 @@ func (l *Link) handleAck(now monotonic.Time, ack *frame.Acknowledgement) error {
 		for index := range packets {
 			delayLimitedBytes += l.handleAckedPacket(now, &packets[index])
 		}
-		l.checkDirectProbe(numbers)
 	}
+	isOnPath := l.checkPathProbes(ack)
 	if largest >= f.ackedEnd {
 		f.ackedEnd, f.ackedSentAt = largest+1, f.packets.Items()[largest-f.firstNumber].sentAt
 		l.leaseExpiresAt, l.probeCount = f.ackedSentAt.Add(credit.Lease), 0
-		// Clock drift over a long delay could make the difference negative.
-		sample := max(now.Sub(f.ackedSentAt)-ack.Delay, time.Microsecond)
-		l.rtt.AddSample(now, sample)
-		if delayLimitedBytes > 0 {
-			l.adjustDelayWindow(now, sample, delayLimitedBytes)
+		if isOnPath {
+			l.addRoundTripSample(now, ack.Delay, delayLimitedBytes)
 		}
 	}
 	if largest+1 == f.ackedEnd {
@@ -113,13 +112,22 @@ func (l *Link) handleAck(now monotonic.Time, ack *frame.Acknowledgement) error {
 	return nil
 }
 
+func (l *Link) addRoundTripSample(now monotonic.Time, ackDelay time.Duration, delayLimitedBytes int64) {
+	// Clock drift over a long delay could make the difference negative.
+	sample := max(now.Sub(l.flight.ackedSentAt)-ackDelay, time.Microsecond)
+	l.rtt.AddSample(now, sample)
+	if delayLimitedBytes > 0 {
+		l.adjustDelayWindow(now, sample, delayLimitedBytes)
+	}
+}
+
 // handleAckedPacket returns the bytes that the packet frees in the delay window.
 func (l *Link) handleAckedPacket(now monotonic.Time, packet *sentPacket) int64 {
 	if packet.isResolved {
 		return 0
 	}
 	l.flight.resolvePacket(packet)
-	l.flight.isPathSuspect = l.flight.isPathSuspect && packet.size <= recovery.MinDatagramBytes
+	l.flight.bytesSinceOutage += int64(packet.cost)
 	l.size.HandleAcked(now, int(packet.size))
 	if packet.kinds.Has(frame.Stream) {
 		l.lanes[packet.class].messages.Acknowledge(packet.chunk.offset, packet.streamBytes)
@@ -143,9 +151,8 @@ func (l *Link) detectLosses(now monotonic.Time, ackDelay time.Duration) {
 			if packet.sentAt > lostBefore {
 				return
 			}
-			f.lastLostNumber = f.firstNumber
+			f.recordLoss(f.firstNumber)
 			f.overtaken.addPacket(f.firstNumber, packet)
-			f.isPathSuspect = f.isPathSuspect || f.overtaken.bytes > l.allowance.Grant.Window/2
 			l.handleLostPacket(now, packet)
 			l.traceSentPacket("overtaken packet", f.firstNumber, packet)
 		}

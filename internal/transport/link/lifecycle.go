@@ -40,8 +40,7 @@ func (p *peer) newLink(now monotonic.Time, id handshake.ConnectionID, remote *ha
 	}
 	l.timer.expire, l.isTraced = l.handleTimer, e.logger.Enabled(context.Background(), LevelMessage)
 	if source.isTunnel() {
-		l.path.address = p.address
-		l.tunnel = tunnelState{lastVia: source.via, lastArrivalAt: now, nextDirectProbeAt: now.Add(directProbeInterval)}
+		l.path.address, l.search.probedAt = p.address, now
 	}
 	l.limits = stream.Limits{MessageBytes: MaxRelayMessageBytes, ReorderBytes: l.account.Grant().Window}
 	initialDatagramCount := int64(relayInitialDatagramCount)

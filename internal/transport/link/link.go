@@ -60,7 +60,7 @@ type Link struct {
 	closeReason string
 
 	path   path
-	tunnel tunnelState
+	search pathSearch
 
 	// Receiving.
 	account        *credit.Account

@@ -123,7 +123,7 @@ func (l *Link) updateTimer(now monotonic.Time) {
 	case stateHalfOpen:
 		deadline = l.leaseExpiresAt
 	case stateEstablished:
-		deadline = min(l.leaseExpiresAt, l.getResumeDeadline(), l.getProbeDeadline(), l.getSilenceDeadline(now))
+		deadline = min(l.leaseExpiresAt, l.getResumeDeadline(), l.getProbeDeadline(), l.getPathProbeDeadline(now), l.getSilenceDeadline(now))
 		if !l.isSuspect {
 			deadline = min(deadline, l.getSuspicionDeadline(now))
 		}
@@ -200,9 +200,6 @@ func (l *Link) startProbe(now monotonic.Time) {
 	if l.probeCount++; l.probeCount == 1 {
 		l.resendOldestUrgentData(now)
 	}
-	if l.probeCount >= steadyProbeCount {
-		l.tryNextPath(now)
-	}
 }
 
 // resendOldestUrgentData repeats unacknowledged data that was sent through sentBy,
@@ -237,7 +234,7 @@ func (l *Link) finishFlush(now monotonic.Time) {
 	case stateEstablished:
 		for l.sendSignals(now) {
 		}
-		l.probeDirectPath(now)
+		l.sendPathProbes(now)
 	case stateClosed:
 		l.sendClose(now)
 	}

@@ -32,8 +32,7 @@ func (o *overtakenPackets) addPacket(number uint32, packet *sentPacket) {
 // sent at ackedSentAt. A timeout would not do: the packet may have reached the socket of a paused peer.
 func (o *overtakenPackets) releasePackets(ack *frame.Acknowledgement, ackedSentAt monotonic.Time) {
 	o.packets = slices.DeleteFunc(o.packets, func(packet overtakenPacket) bool {
-		isReleased := packet.expiresAt <= ackedSentAt ||
-			slices.ContainsFunc(ack.Ranges, func(numbers frame.Range) bool { return numbers.First <= packet.number && packet.number <= numbers.Last })
+		isReleased := packet.expiresAt <= ackedSentAt || ack.Covers(packet.number)
 		if isReleased {
 			o.bytes -= int64(packet.cost)
 		}

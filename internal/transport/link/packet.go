@@ -79,7 +79,7 @@ func (l *Link) appendReports(now monotonic.Time, packet *outgoingPacket, maxSize
 
 // requestAck adds a PING to a packet of about size bytes if the delayed acknowledgement could stall a window.
 func (l *Link) requestAck(packet *outgoingPacket, size int, isDelayLimited bool) {
-	threshold := min(l.allowance.Grant.Window/3, maxAckRequestBytes)
+	threshold := min(l.allowance.Grant.Window/3, l.getFlightLimit()/2, maxAckRequestBytes)
 	if isDelayLimited {
 		threshold = min(threshold/2, l.delayWindow.Size()/4)
 		// The wait for an acknowledgement would exhaust the window. Under heavy jitter, each further one may report a false loss.

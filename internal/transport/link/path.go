@@ -7,16 +7,19 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/transport/credit"
+	"github.com/kernwick/kernwick/internal/transport/health"
 	"github.com/kernwick/kernwick/internal/transport/link/frame"
 )
 
+// Each side of a link between gateways chooses its own sending path. It tests another path with a path probe, which
+// follows a packet on the current one, and moves its data only when an acknowledgement has proved the other path better.
 const (
-	// directProbeInterval is how often a tunnelled link tests the direct path.
-	directProbeInterval = 500 * time.Millisecond
-	// silentDirectProbeInterval replaces it while the peer is silent.
-	silentDirectProbeInterval = 100 * time.Millisecond
-	// tunnelTimeout is how long a packet that arrived through a tunnel keeps that tunnel from counting as new.
-	tunnelTimeout = 1500 * time.Millisecond
+	// searchInterval separates the path probes of a link that gets no answer.
+	searchInterval = health.HeartbeatInterval
+	// directProbeInterval separates those of a working tunnel.
+	directProbeInterval = 5 * searchInterval
+	// maxPathProbeCount covers the path probes of one lease.
+	maxPathProbeCount = int(credit.Lease / searchInterval)
 )
 
 // path is a way to reach a peer.
@@ -29,84 +32,117 @@ type path struct {
 
 func (p path) isTunnel() bool { return len(p.via) > 0 }
 
-// tunnelState lets each side of a link between gateways choose its own sending path.
-type tunnelState struct {
-	// lastVia is the tunnel through which a packet last arrived, at lastArrivalAt.
-	lastVia       []string
-	lastArrivalAt monotonic.Time
-	// directProbeEnd is the number of the last packet that tested the direct path, plus one.
-	directProbeEnd    uint32
-	nextDirectProbeAt monotonic.Time
+type pathProbe struct {
+	number uint32
+	via    []string
 }
 
-// followPath takes the source of the newest authenticated packet.
-func (l *Link) followPath(now monotonic.Time, source path) {
+// pathSearch is the state of a link's path probes.
+type pathSearch struct {
+	// probes ascend by number. No packet at or after the first is acknowledged.
+	probes     []pathProbe
+	roundCount int
+	probedAt   monotonic.Time
+	// replyVia is the tunnel of a PING that has not been answered through it.
+	replyVia  []string
+	repliedAt monotonic.Time
+}
+
+// followPath takes the source of an authenticated packet.
+func (l *Link) followPath(now monotonic.Time, source path, number uint32, kinds frame.Set) {
 	if l.state == stateHalfOpen {
 		l.path.via = source.via
 	}
-	if !source.isTunnel() {
-		if source.address != l.path.address {
+	switch {
+	case !source.isTunnel():
+		if source.address != l.path.address && l.received.IsNewest(number) {
 			l.path.address = source.address
 			l.rtt.Restart()
 		}
-		return
-	}
-	// A peer that has just moved to a tunnel gets no acknowledgements, perhaps because our path is the broken one.
-	isNew := now.Sub(l.tunnel.lastArrivalAt) > tunnelTimeout || !slices.Equal(source.via, l.tunnel.lastVia)
-	if isNew && (!l.path.isTunnel() || l.probeCount > 0) {
-		l.setTunnel(now, source.via)
-	}
-	l.tunnel.lastVia, l.tunnel.lastArrivalAt = source.via, now
-}
-
-func (l *Link) setTunnel(now monotonic.Time, via []string) {
-	l.path.via, l.tunnel.nextDirectProbeAt = via, now.Add(directProbeInterval)
-	l.rtt.Restart()
-}
-
-// tryNextPath is called for each probe of a link whose packets are not acknowledged. Every third probe goes directly.
-func (l *Link) tryNextPath(now monotonic.Time) {
-	if !l.joinsGateways() {
-		return
-	}
-	round := (l.probeCount - steadyProbeCount) % 3
-	if forwarder := l.endpoint.pickForwarder(l.peer.name, round == 0); forwarder != "" && round < 2 {
-		l.setTunnel(now, []string{forwarder})
-	} else if l.path.address.IsValid() {
-		l.path.via = nil
+	case kinds.Has(frame.Ping) && !slices.Equal(source.via, l.path.via) && now.Sub(l.search.repliedAt) >= searchInterval/2:
+		// The peer may get no acknowledgements because our path is the broken one.
+		l.search.replyVia = source.via
 	}
 }
 
-// probeDirectPath sends a PING outside the tunnel. Keepalives make it run often enough without a timer.
-func (l *Link) probeDirectPath(now monotonic.Time) {
-	dueAt := l.tunnel.nextDirectProbeAt
-	if l.isSilent {
-		// Two gateways may be tunnelling through each other, and a busy link has no probe timeouts that would end that.
-		dueAt = dueAt.Add(silentDirectProbeInterval - directProbeInterval)
+// getPathProbeDeadline does not use the probe timeout, which a throttled link inflates and a busy link never reaches.
+func (l *Link) getPathProbeDeadline(now monotonic.Time) monotonic.Time {
+	deadline := monotonic.Never
+	if l.path.isTunnel() {
+		deadline = l.search.probedAt.Add(directProbeInterval)
 	}
-	if !l.path.isTunnel() || now < dueAt {
+	if l.unansweredSince == 0 || !l.joinsGateways() {
+		return deadline
+	}
+	overdueAt := l.unansweredSince.Add(searchInterval + 2*l.rtt.Base() + l.endpoint.lag.GetTimeoutExtension(now))
+	// The probes that still fit the window must last for the lease.
+	remainingCount := max((l.allowance.GetLimit(credit.Probe)-l.flight.bytes-l.getOvertakenCharge())/(2*probeCost), 1)
+	interval := max(searchInterval, l.leaseExpiresAt.Sub(l.search.probedAt)/time.Duration(remainingCount+1))
+	return min(deadline, max(overdueAt, l.search.probedAt.Add(interval)))
+}
+
+// sendPathProbes is called after the link has sent its due packets.
+func (l *Link) sendPathProbes(now monotonic.Time) {
+	search := &l.search
+	if search.replyVia != nil {
+		l.sendPathProbe(now, search.replyVia, false)
+		search.replyVia, search.repliedAt = nil, now
+	}
+	if now < l.getPathProbeDeadline(now) {
 		return
 	}
-	l.tunnel.nextDirectProbeAt = now.Add(directProbeInterval)
+	search.probedAt = now
+	search.roundCount++
 	if !l.path.address.IsValid() {
 		l.path.address = l.peer.address
 	}
-	// The probe will probably be lost, so it carries nothing that is pending.
-	packet := l.newPacket()
-	packet.buffer, packet.kinds = frame.AppendPing(packet.buffer), frame.Ping
-	l.appendReports(now, &packet, l.getMaxSize())
-	if l.path.address.IsValid() && l.admitPacket(now, credit.Signal, l.flight.bytes, packet.getSize()) > 0 {
-		ackDueAt := l.ackDueAt
-		l.finishPacket(now, &packet, path{address: l.path.address})
-		l.ackDueAt, l.tunnel.directProbeEnd = ackDueAt, l.flight.getNextNumber()
+	if l.path.isTunnel() && l.path.address.IsValid() {
+		l.sendPathProbe(now, nil, true)
+	}
+	if l.unansweredSince == 0 || now.Sub(l.unansweredSince) < searchInterval+2*l.rtt.Base() {
+		return
+	}
+	// The first forwarder is in this site if the peer is.
+	preferRemote := l.joinsLocalGateways() == (search.roundCount%2 == 0)
+	if forwarder := l.endpoint.pickForwarder(l.peer.name, preferRemote); forwarder != "" {
+		l.pending |= frame.Ping
+		l.sendSignals(now)
+		l.sendPathProbe(now, []string{forwarder}, true)
 	}
 }
 
-// checkDirectProbe leaves the tunnel if the acknowledged numbers include the last direct probe.
-func (l *Link) checkDirectProbe(numbers frame.Range) {
-	if end := l.tunnel.directProbeEnd; numbers.First < end && end <= numbers.Last+1 {
-		l.path.via, l.tunnel.directProbeEnd = nil, 0
+// sendPathProbe sends nothing that is pending, because the probe will probably be lost.
+func (l *Link) sendPathProbe(now monotonic.Time, via []string, requestsAck bool) {
+	packet := l.newPacket()
+	if requestsAck {
+		packet.addPing()
 	}
+	l.appendReports(now, &packet, l.getMaxSize())
+	if packet.kinds == 0 || l.admitPacket(now, credit.Probe, l.flight.bytes, packet.getSize()) == 0 {
+		return
+	}
+	l.search.probes = append(l.search.probes, pathProbe{number: l.flight.getNextNumber(), via: via})
+	l.search.probes = l.search.probes[max(len(l.search.probes)-maxPathProbeCount, 0):]
+	ackDueAt, isProbeDue := l.ackDueAt, l.isProbeDue
+	l.finishPacket(now, &packet, path{address: l.path.address, via: via})
+	l.ackDueAt, l.isProbeDue = ackDueAt, isProbeDue && l.pending.Has(frame.Ping)
+}
+
+// checkPathProbes changes the path if ack covers a direct probe, or a tunnelled one but no packet around it.
+// It reports whether the largest acknowledged packet took the link's path, and so measures its round-trip time.
+func (l *Link) checkPathProbes(ack *frame.Acknowledgement) (isOnPath bool) {
+	newest, isOnPath := ack.Ranges[0], true
+	for len(l.search.probes) > 0 && l.search.probes[0].number <= newest.Last {
+		probe := l.search.probes[0]
+		l.search.probes, l.search.roundCount = l.search.probes[1:], 0
+		isBetter := newest == frame.Range{First: probe.number, Last: probe.number} || probe.via == nil && ack.Covers(probe.number)
+		if isBetter && !slices.Equal(probe.via, l.path.via) {
+			l.path.via = probe.via
+			l.rtt.Restart()
+		}
+		isOnPath = probe.number != newest.Last || isBetter
+	}
+	return isOnPath
 }
 
 // Address returns the peer's UDP address. It may be zero for a tunnel.

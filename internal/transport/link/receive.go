@@ -30,6 +30,7 @@ func (l *Link) handlePacket(now monotonic.Time, source path, data []byte) {
 	l.checkLease(now)
 	isFirst := l.received.IsEmpty()
 	isInOrder := isFirst || l.received.IsNewest(number-1)
+	followsOutage := l.received.CountSkipped(number) >= outageRunLength
 	if !l.received.Add(now, number, l.flight.getNextNumber()) {
 		e.countDrop(DropReplayed)
 		return
@@ -47,9 +48,7 @@ func (l *Link) handlePacket(now monotonic.Time, source path, data []byte) {
 		return
 	}
 	l.lastReceivedAt, l.isAckPinned = now, l.isAckPinned || !isInOrder
-	if l.received.IsNewest(number) {
-		l.followPath(now, source)
-	}
+	l.followPath(now, source, number, packet.Kinds)
 	if l.state == stateHalfOpen {
 		l.completeAccept(now)
 	}
@@ -58,6 +57,9 @@ func (l *Link) handlePacket(now monotonic.Time, source path, data []byte) {
 	}
 	if isFirst {
 		l.peer.discardClosedLinks(now)
+	}
+	if followsOutage {
+		e.budget.RecordOutage(now, l.account)
 	}
 	if err := l.handleFrames(now, packet); err != nil {
 		l.closeWithError(now, err)

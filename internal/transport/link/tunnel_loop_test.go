@@ -13,7 +13,7 @@ func TestBusyLinksLeaveTunnelsThatLeadThroughEachOther(t *testing.T) {
 	n.runFor(time.Second)
 	links := []*Link{a.findLink(c), b.findLink(c)}
 	for index, forwarder := range []*node{b, a} {
-		links[index].setTunnel(n.now, []string{forwarder.name})
+		links[index].path.via, links[index].search.probedAt = []string{forwarder.name}, n.now
 		links[index].probeCount = steadyProbeCount
 	}
 	for range 100 {

@@ -3,6 +3,7 @@ package frame
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -75,6 +76,11 @@ func (s Set) String() string {
 		}
 	}
 	return strings.Join(names, "+")
+}
+
+// Covers reports whether the packet with the given number is acknowledged.
+func (a *Acknowledgement) Covers(number uint32) bool {
+	return slices.ContainsFunc(a.Ranges, func(numbers Range) bool { return numbers.First <= number && number <= numbers.Last })
 }
 
 // Range is the packet numbers in [First, Last].

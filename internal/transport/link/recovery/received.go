@@ -33,6 +33,14 @@ func (r *Received) IsEmpty() bool { return len(r.ranges) == 0 }
 // IsNewest reports whether number is the largest added.
 func (r *Received) IsNewest(number uint32) bool { return r.ranges[len(r.ranges)-1].Last == number }
 
+// CountSkipped returns how many numbers lie between the largest added and number.
+func (r *Received) CountSkipped(number uint32) int {
+	if r.IsEmpty() {
+		return int(number)
+	}
+	return max(int(number)-int(r.ranges[len(r.ranges)-1].Last)-1, 0)
+}
+
 // Add records number and reports whether it is new. nextOwnNumber is the number of the next packet that we send.
 func (r *Received) Add(now monotonic.Time, number, nextOwnNumber uint32) bool {
 	start := len(r.ranges)

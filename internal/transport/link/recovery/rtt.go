@@ -4,6 +4,7 @@
 package recovery
 
 import (
+	"math"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
@@ -25,9 +26,10 @@ const (
 // RTT estimates the round-trip time, as in RFC 9002 section 5.
 type RTT struct {
 	latest, smoothed, variation time.Duration
-	// currentBase and previousBase are the lowest samples of two consecutive periods.
-	currentBase, previousBase time.Duration
-	periodEndsAt              monotonic.Time
+	// current and previousBase give the bases of two consecutive periods.
+	current      minimumFilter
+	previousBase time.Duration
+	periodEndsAt monotonic.Time
 	// inheritedBase takes the place of previousBase in the first period, unless it is 0.
 	inheritedBase time.Duration
 }
@@ -38,22 +40,23 @@ func NewRTT(guess time.Duration) RTT {
 		guess = initialRTT
 	}
 	guess = min(guess, initialRTT)
-	return RTT{latest: guess, smoothed: guess, variation: guess / 4, currentBase: guess, previousBase: guess}
+	return RTT{latest: guess, smoothed: guess, variation: guess / 4, current: minimumFilter{lowest: guess}, previousBase: guess}
 }
 
 // AddSample adds a round-trip time that excludes the receiver's acknowledgement delay.
 func (r *RTT) AddSample(now monotonic.Time, sample time.Duration) {
 	if r.periodEndsAt == 0 {
 		inheritedBase := r.inheritedBase
-		*r = RTT{smoothed: sample, variation: sample / 4, currentBase: sample}
+		*r = RTT{smoothed: sample, variation: sample / 4, current: minimumFilter{lowest: sample, lowestAt: now}, previousBase: math.MaxInt64, periodEndsAt: now.Add(basePeriod)}
 		if inheritedBase > 0 {
 			r.previousBase, r.periodEndsAt = inheritedBase, now.Add(inheritedBasePeriod)
 		}
 	}
 	if now >= r.periodEndsAt {
-		r.previousBase, r.currentBase, r.periodEndsAt = r.currentBase, sample, now.Add(basePeriod)
+		r.previousBase, r.current, r.periodEndsAt = r.current.getMinimum(), minimumFilter{lowest: sample, lowestAt: now}, now.Add(basePeriod)
 	}
-	r.latest, r.currentBase = sample, min(r.currentBase, sample)
+	r.latest = sample
+	r.current.addSample(now, sample)
 	r.variation += ((r.smoothed - sample).Abs() - r.variation) / 8
 	r.smoothed += (sample - r.smoothed) / 8
 }
@@ -71,7 +74,7 @@ func (r *RTT) Latest() time.Duration { return r.latest }
 func (r *RTT) Smoothed() time.Duration { return r.smoothed }
 
 // Base returns the round-trip time with empty queues.
-func (r *RTT) Base() time.Duration { return min(r.currentBase, r.previousBase) }
+func (r *RTT) Base() time.Duration { return min(r.current.getMinimum(), r.previousBase) }
 
 // ProbeTimeout returns the time after which an acknowledgement is overdue.
 func (r *RTT) ProbeTimeout() time.Duration {

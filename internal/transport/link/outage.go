@@ -1,0 +1,41 @@
+package link
+
+import (
+	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/transport/credit"
+)
+
+// An outage of the path, however short, loses every packet in flight, and each keeps its credit for a packet lifetime.
+// A sender that had filled its window would stall for that long. journal/outages.md has the measurements.
+const (
+	// outageRunLength is the number of consecutive lost packets that counts as an outage. At 5% random loss, one packet in 160,000 starts such a run.
+	outageRunLength = 4
+	// After an outage, the flight limit grows by one byte for each outageRecoveryDivisor acknowledged bytes.
+	outageRecoveryDivisor = 8
+)
+
+func (f *flight) recordLoss(number uint32) {
+	if number != f.lastLostNumber+1 {
+		f.lossRunLength = 0
+	}
+	f.lastLostNumber = number
+	f.lossRunLength++
+	if f.lossRunLength >= outageRunLength {
+		f.hadOutage, f.bytesSinceOutage = true, 0
+	}
+}
+
+// getFlightLimit returns the bytes in flight from which data that is not urgent waits. It leaves credit
+// for the time after an outage, unless the path needs that credit for its rate and has had no recent outage.
+func (l *Link) getFlightLimit() int64 {
+	grant := l.allowance.Grant
+	usableBytes := grant.Window - l.flight.overtaken.bytes
+	if l.Peer().Role == identity.Leaf {
+		usableBytes += credit.GetReorderAllowance(grant.Window)
+	}
+	limit := max(usableBytes/2, scaleRate(grant.BytesPerSecond, l.rtt.Smoothed()+l.rtt.ReorderWindow()))
+	if l.flight.hadOutage {
+		return min(limit, usableBytes/3+l.flight.bytesSinceOutage/outageRecoveryDivisor)
+	}
+	return limit
+}
