@@ -130,7 +130,7 @@ func (r *Replicator) GetRelayAge(now monotonic.Time, site string) time.Duration 
 
 // computeRelayAge reports a relay that cannot store payloads as stale, so that its devices and subscribers move away.
 func (r *Replicator) computeRelayAge(now, currentAt monotonic.Time) time.Duration {
-	if !r.config.Payloads.Store().CanWrite(0) {
+	if r.config.Payloads.Store().IsFailing() {
 		return wire.UnknownAge
 	}
 	return wire.ComputeAge(now, currentAt)
