@@ -9,11 +9,13 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"net/netip"
 	"net/url"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/boottime"
@@ -23,8 +25,8 @@ import (
 
 // Defaults of Config.
 const (
-	DefaultFailoverDelay = 500 * time.Millisecond
-	DefaultRetryTimeout  = 30 * time.Second
+	DefaultFailoverDelay = hedge.DefaultFailoverDelay // 500 ms
+	DefaultRetryTimeout  = hedge.DefaultRetryTimeout  // 30 s
 )
 
 const (
@@ -40,8 +42,8 @@ type Config struct {
 	Token     string
 	// RootCAs verifies the gateways' TLS certificates. Nil means the system's roots.
 	RootCAs *x509.CertPool
-	// FailoverDelay is how long a gateway may be silent before the next one is
-	// tried as well. A lower value fails over sooner and sends more duplicates.
+	// FailoverDelay is how long a gateway may be silent before the next one is tried as well. Streams, safety publishes
+	// and changes other than publishes get about half of it. A lower value fails over sooner and sends more duplicates.
 	FailoverDelay time.Duration
 	// RetryTimeout bounds the attempts of one request. It does not bound a stream.
 	RetryTimeout time.Duration
@@ -57,11 +59,11 @@ type Client struct {
 	requestTransport *http.Transport
 	// streamTransport uses HTTP/2, so that leaving a stream does not close a connection.
 	streamTransport *http.Transport
+	// streamConnections has the latest connection of streamTransport to each gateway.
+	streamConnections []atomic.Pointer[streamConnection]
 	// policy selects the gateways. Its times count from createdAt.
 	policy    *hedge.Policy
 	createdAt time.Time
-	// Background requests have a budget of their own, so that their refusals leave the retries of a closure.
-	retries, backgroundRetries retryBudget
 	// readClock counts suspend.
 	readClock func() monotonic.Time
 
@@ -75,21 +77,22 @@ func New(config Config) (*Client, error) {
 		return nil, errors.New("no gateway address is configured")
 	}
 	client := &Client{
-		authorization:    "Bearer " + strings.TrimSpace(config.Token),
-		failoverDelay:    cmp.Or(config.FailoverDelay, DefaultFailoverDelay),
-		retryTimeout:     cmp.Or(config.RetryTimeout, DefaultRetryTimeout),
-		requestTransport: newTransport(config.RootCAs),
-		streamTransport:  newTransport(config.RootCAs),
-		policy:           hedge.NewPolicy(len(config.Addresses)),
-		createdAt:        time.Now(),
-		readClock:        boottime.Now,
-		scopes:           map[string]*mutationScope{},
+		authorization:     "Bearer " + strings.TrimSpace(config.Token),
+		failoverDelay:     cmp.Or(config.FailoverDelay, DefaultFailoverDelay),
+		retryTimeout:      cmp.Or(config.RetryTimeout, DefaultRetryTimeout),
+		requestTransport:  newTransport(config.RootCAs),
+		streamTransport:   newTransport(config.RootCAs),
+		streamConnections: make([]atomic.Pointer[streamConnection], len(config.Addresses)),
+		policy:            hedge.NewPolicy(len(config.Addresses)),
+		createdAt:         time.Now(),
+		readClock:         boottime.Now,
+		scopes:            map[string]*mutationScope{},
 	}
 	client.requestTransport.Protocols.SetHTTP1(true)
 	client.streamTransport.Protocols.SetHTTP2(true)
 	client.streamTransport.Protocols.SetUnencryptedHTTP2(true)
-	// One ping per connection finds a silent gateway, so thousands of streams need no frequent heartbeats.
-	client.streamTransport.HTTP2 = &http.HTTP2Config{SendPingTimeout: HeartbeatInterval, PingTimeout: client.failoverDelay}
+	client.streamTransport.DialContext = client.dialStreamConnection
+	client.streamTransport.HTTP2 = &http.HTTP2Config{SendPingTimeout: hedge.PingInterval, PingTimeout: client.failoverDelay}
 	for _, address := range config.Addresses {
 		baseURL, err := parseAddress(address)
 		if err != nil {
@@ -109,6 +112,7 @@ func (c *Client) Close() {
 func newTransport(rootCAs *x509.CertPool) *http.Transport {
 	return &http.Transport{
 		Proxy:               http.ProxyFromEnvironment,
+		DialContext:         new(net.Dialer).DialContext,
 		Protocols:           new(http.Protocols),
 		TLSClientConfig:     &tls.Config{RootCAs: rootCAs},
 		MaxIdleConnsPerHost: maxIdleConnectionCount,

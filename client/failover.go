@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptrace"
-	"slices"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/hedge"
@@ -15,29 +15,27 @@ import (
 // rejectionWaitFactor times the failover delay is how long the other copies of a change may take to answer after one was rejected.
 const rejectionWaitFactor = 4
 
-// failover is the state of one request across gateways. Each gateway has at
-// most one attempt in progress, and a slow attempt continues beside later ones.
+// failover runs the attempts of one request, as its hedge.Call schedules them.
 type failover struct {
-	client   *Client
-	request  *request
-	replies  chan *reply
-	gateways []gatewayState
-	plan     hedge.Plan
-	// nextPosition indexes plan.Order.
-	nextPosition int
+	client  *Client
+	request *request
+	call    *hedge.Call
+	replies chan *reply
+	// cancels has, by gateway, the function that aborts the attempt in progress, or nil.
+	cancels      []context.CancelFunc
 	deadline     time.Time
+	wasConnected bool
 	lastErr      error
 }
 
-// gatewayState is what one request knows about one gateway.
-type gatewayState struct {
-	// cancel is not nil while an attempt is in progress.
-	cancel       context.CancelFunc
-	failureCount int
-	retryAt      time.Time
-	wasConnected bool
-	// hasRejected means that a further attempt would get the same rejection.
-	hasRejected bool
+func (c *Client) newFailover(request *request) *failover {
+	call := c.policy.StartCall(time.Since(c.createdAt), hedge.Request{
+		Class: request.getClass(), FailoverDelay: c.failoverDelay, WorkTime: request.duration, IsSilent: c.isGatewaySilent, DrawDuration: rand.N[time.Duration],
+	})
+	return &failover{
+		client: c, request: request, call: call, replies: make(chan *reply), cancels: make([]context.CancelFunc, len(c.baseURLs)),
+		deadline: time.Now().Add(c.retryTimeout + request.duration),
+	}
 }
 
 // sendWithFailover returns the first definite answer, which the caller must close. With an
@@ -46,21 +44,23 @@ func (c *Client) sendWithFailover(ctx context.Context, request *request) (answer
 	if err := ctx.Err(); err != nil {
 		return nil, len(request.unknownCopies) > 0, err
 	}
-	state := failover{
-		client: c, request: request, plan: c.policy.PlanRequest(time.Since(c.createdAt), c.failoverDelay, request.duration),
-		replies: make(chan *reply), gateways: make([]gatewayState, len(c.baseURLs)), deadline: time.Now().Add(c.retryTimeout + request.duration),
-	}
-	answer, err = state.waitForAnswer(ctx)
-	state.abandonAttempts()
+	answer, err = c.newFailover(request).waitForAnswer(ctx)
 	if response, found := errors.AsType[*responseError](err); found && ctx.Err() == nil {
 		err = response.Problem
 	}
 	return answer, !isFinal(err) && len(request.unknownCopies) > 0, err
 }
 
+// openReplacement opens a stream at any gateway but a silent one.
+func (c *Client) openReplacement(ctx context.Context, request *request, silentGatewayIndex int) (*reply, error) {
+	state := c.newFailover(request)
+	state.call.ExcludeSilentGateway(silentGatewayIndex)
+	return state.waitForAnswer(ctx)
+}
+
 func (f *failover) waitForAnswer(ctx context.Context) (*reply, error) {
-	f.startNextAttempt(ctx)
-	timer := time.NewTimer(f.plan.FirstDelay)
+	defer f.abandonAttempts()
+	timer := time.NewTimer(f.startNextAttempt(ctx))
 	defer timer.Stop()
 	for {
 		select {
@@ -72,10 +72,9 @@ func (f *failover) waitForAnswer(ctx context.Context) (*reply, error) {
 			}
 			timer.Reset(min(f.startNextAttempt(ctx), time.Until(f.deadline)))
 		case answer := <-f.replies:
-			f.gateways[answer.gatewayIndex].cancel = nil
+			f.cancels[answer.gatewayIndex] = nil
 			if answer.err == nil {
-				f.client.policy.RecordAnswer(f.plan, answer.gatewayIndex, f.client.readClock().Sub(answer.sentAt))
-				f.getRetryBudget().recordAnswer()
+				f.call.RecordAnswer(answer.gatewayIndex, f.client.readClock().Sub(answer.sentAt))
 				return answer, nil
 			}
 			answer.closeStream()
@@ -90,40 +89,25 @@ func (f *failover) waitForAnswer(ctx context.Context) (*reply, error) {
 	}
 }
 
-func (f *failover) getRetryBudget() *retryBudget {
-	if f.request.isBackground {
-		return &f.client.backgroundRetries
-	}
-	return &f.client.retries
-}
-
 // startNextAttempt tries the next gateway that may be tried, and returns the delay until it should be called again.
 func (f *failover) startNextAttempt(ctx context.Context) time.Duration {
-	failoverDelay := f.client.failoverDelay + f.request.duration
-	delay := failoverDelay
-	for range f.gateways {
-		index := f.plan.Order[f.nextPosition]
-		f.nextPosition = (f.nextPosition + 1) % len(f.gateways)
-		switch gateway := &f.gateways[index]; {
-		case gateway.cancel != nil || gateway.hasRejected:
-		case time.Now().Before(gateway.retryAt):
-			delay = min(delay, time.Until(gateway.retryAt))
-		case (gateway.failureCount > 0 || f.request.isBackground && f.hasActiveAttempt()) && !f.getRetryBudget().takeRetry(f.client.readClock()):
-			delay = min(delay, drawBackoff(max(gateway.failureCount, 1), 0))
-		default:
-			f.startAttempt(ctx, index)
-			return failoverDelay
-		}
+	gatewayIndex, isStarted, delay := f.call.StartNextAttempt(time.Since(f.client.createdAt))
+	if isStarted {
+		f.startAttempt(ctx, gatewayIndex)
 	}
 	return delay
 }
 
 func (f *failover) startAttempt(ctx context.Context, gatewayIndex int) {
 	ctx, cancel := context.WithCancel(ctx)
-	f.gateways[gatewayIndex].cancel = cancel
+	f.cancels[gatewayIndex] = cancel
 	go func() {
 		answer := &reply{gatewayIndex: gatewayIndex, cancel: cancel}
-		trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) {
+		trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
+			answer.connection = unwrapStreamConnection(info.Conn)
+			if answer.connection != nil {
+				f.client.streamConnections[gatewayIndex].Store(answer.connection)
+			}
 			answer.sentAt = f.client.readClock()
 			answer.connectionCount++
 		}}
@@ -134,9 +118,9 @@ func (f *failover) startAttempt(ctx context.Context, gatewayIndex int) {
 
 func (f *failover) abandonAttempts() {
 	activeCount := 0
-	for _, gateway := range f.gateways {
-		if gateway.cancel != nil {
-			gateway.cancel()
+	for _, cancel := range f.cancels {
+		if cancel != nil {
+			cancel()
 			activeCount++
 		}
 	}
@@ -149,16 +133,13 @@ func (f *failover) abandonAttempts() {
 
 func (f *failover) recordFailure(answer *reply) {
 	f.request.recordCopy(answer)
-	gateway := &f.gateways[answer.gatewayIndex]
-	retryAt := time.Now().Add(drawBackoff(gateway.failureCount+1, getRetryAfter(answer.err)))
-	for index := range f.gateways {
-		if failed := &f.gateways[index]; failed == gateway || isSiteOverloaded(answer.err) {
-			failed.failureCount, failed.retryAt = failed.failureCount+1, retryAt
-		}
+	failure := hedge.Failure{
+		RetryAfter: getRetryAfter(answer.err), IsOverload: GetStatusCode(answer.err) == http.StatusTooManyRequests,
+		IsSiteWide: isSiteOverloaded(answer.err), IsRejection: !isTransient(answer.err),
 	}
-	gateway.wasConnected = gateway.wasConnected || answer.connectionCount > 0
-	gateway.hasRejected = !isTransient(answer.err)
-	if deadline := time.Now().Add(rejectionWaitFactor*f.client.failoverDelay + f.request.duration); gateway.hasRejected && deadline.Before(f.deadline) {
+	f.call.RecordFailure(time.Since(f.client.createdAt), answer.gatewayIndex, failure)
+	f.wasConnected = f.wasConnected || answer.connectionCount > 0
+	if deadline := time.Now().Add(rejectionWaitFactor*f.client.failoverDelay + f.request.duration); failure.IsRejection && deadline.Before(f.deadline) {
 		f.deadline = deadline
 	}
 	if rankExplanation(answer.err) >= rankExplanation(f.lastErr) {
@@ -179,23 +160,18 @@ func rankExplanation(err error) int {
 
 func (f *failover) shouldYield(err error) bool {
 	return f.request.yieldToOverload != nil && GetStatusCode(err) == http.StatusTooManyRequests &&
-		!f.hasActiveAttempt() && len(f.request.unknownCopies) == 0 && f.request.yieldToOverload()
-}
-
-func (f *failover) hasActiveAttempt() bool {
-	return slices.ContainsFunc(f.gateways, func(gateway gatewayState) bool { return gateway.cancel != nil })
+		!f.call.HasActiveAttempt() && len(f.request.unknownCopies) == 0 && f.request.yieldToOverload()
 }
 
 // hasFailed reports that no further attempt or answer can change the result.
 func (f *failover) hasFailed() bool {
-	isActive := f.hasActiveAttempt()
+	isActive := f.call.HasActiveAttempt()
 	if isGatewayRejection(f.lastErr) && (!f.request.isChange() || !isActive && len(f.request.unknownCopies) == 0) {
 		return true
 	}
-	isRejectedByAll := !slices.ContainsFunc(f.gateways, func(gateway gatewayState) bool { return !gateway.hasRejected })
 	// That usually means a wrong address.
-	isRefusedByAll := !slices.ContainsFunc(f.gateways, func(gateway gatewayState) bool { return gateway.wasConnected || gateway.failureCount == 0 })
-	return isRejectedByAll || isRefusedByAll && !isActive
+	isRefusedByAll := !f.wasConnected && f.call.HasEveryGatewayFailed()
+	return f.call.IsRejectedByAll() || isRefusedByAll && !isActive
 }
 
 func (f *failover) explainFailure() error {

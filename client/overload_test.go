@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/hedge"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 )
 
@@ -77,7 +78,7 @@ func TestRefusedPublishesShareARetryBudgetThatAClosureDoesNotNeed(t *testing.T) 
 			t.Errorf("closure failed: %v", err)
 		}
 		calls.Wait()
-		if limit := publishCount + maxRetryCount + int64(DefaultRetryTimeout/retryInterval); normalCount.Load() > limit {
+		if limit := publishCount + hedge.MaxRetryCount + int64(DefaultRetryTimeout/hedge.RetryInterval); normalCount.Load() > limit {
 			t.Errorf("the gateways got %d requests, expected at most %d", normalCount.Load(), limit)
 		}
 	})

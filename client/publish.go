@@ -11,10 +11,9 @@ import (
 	"strings"
 	"time"
 	"unicode"
-)
 
-// uploadBytesPerSecond is the rate that a gateway must sustain to avoid a second upload to another one.
-const uploadBytesPerSecond = 4 << 20
+	"github.com/kernwick/kernwick/internal/base/hedge"
+)
 
 // Publication is a message to publish. Sender and To are required, and other zero fields take the API's defaults.
 type Publication struct {
@@ -81,7 +80,7 @@ func (p *Publication) buildRequest() *request {
 	request.body, request.contentType = p.Payload, p.ContentType
 	request.idempotencyKey, request.callID = cmp.Or(p.IdempotencyKey, rand.Text()), p.CallID
 	request.isBackground = !p.isSafety()
-	request.duration = time.Duration(len(p.Payload)) * time.Second / uploadBytesPerSecond
+	request.duration = hedge.ComputeUploadTime(len(p.Payload))
 	return request
 }
 

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/hedge"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 )
 
@@ -40,6 +41,16 @@ type request struct {
 	unknownCopies []int
 }
 
+func (r *request) getClass() hedge.Class {
+	switch {
+	case r.isBackground:
+		return hedge.Background
+	case r.isStream || r.isChange():
+		return hedge.Urgent
+	}
+	return hedge.Query
+}
+
 // reply is one gateway's answer.
 type reply struct {
 	// sentAt is when the attempt had a connection, just before it wrote the request.
@@ -47,6 +58,8 @@ type reply struct {
 	// connectionCount is above 1 if package http has repeated the request by itself, after a connection broke.
 	connectionCount int
 	gatewayIndex    int
+	// connection is nil unless the request used the stream transport.
+	connection *streamConnection
 	// body is the whole response, unless the request is a stream.
 	body   []byte
 	stream io.ReadCloser

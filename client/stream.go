@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/hedge"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 )
 
@@ -48,10 +49,11 @@ func watchConnections[T any](ctx context.Context, client *Client, request *reque
 		for wasOpen := false; ; {
 			startedAt := time.Now()
 			reply, _, err := client.sendWithFailover(ctx, request)
-			if err == nil {
-				wasOpen = true
-				var isDone bool
-				if isDone, err = readStream(client, reply, newDecoder(reply.sentAt), yield); isDone {
+			for reply != nil {
+				reader := &streamReader{ctx: ctx, client: client, request: request, reply: reply}
+				err = readStream(reader, newDecoder(reply.sentAt), yield)
+				reply, wasOpen = reader.replacement, true
+				if errors.Is(err, errStreamDone) {
 					return
 				}
 			}
@@ -59,17 +61,15 @@ func watchConnections[T any](ctx context.Context, client *Client, request *reque
 				yield(zero, err)
 				return
 			}
-			sleepUnlessDone(ctx, retryDelay-time.Since(startedAt))
+			sleepUnlessDone(ctx, hedge.RetryDelay-time.Since(startedAt))
 		}
 	}
 }
 
-// readStream reads one connection's events. Unless it is done, the error says why the stream broke.
-func readStream[T any](client *Client, reply *reply, decode eventDecoder[T], yield func(T, error) bool) (isDone bool, err error) {
-	defer reply.closeStream()
-	// Pings find a silent gateway sooner. This timeout covers a proxy that answers them in its place.
-	reader := &silenceReader{reply: reply, timeout: client.failoverDelay + MaxHeartbeatInterval}
-	err = parseEvents(reader, func(name string, data []byte) error {
+// readStream reads one connection's events. It returns errStreamDone, or why the stream broke.
+func readStream[T any](reader *streamReader, decode eventDecoder[T], yield func(T, error) bool) error {
+	defer reader.reply.closeStream()
+	err := parseEvents(reader, func(name string, data []byte) error {
 		switch name {
 		case EventEnd:
 			return errStreamDone
@@ -89,11 +89,10 @@ func readStream[T any](client *Client, reply *reply, decode eventDecoder[T], yie
 		}
 		return nil
 	})
-	if errors.Is(err, errStreamDone) {
-		return true, nil
+	if !errors.Is(err, errStreamDone) {
+		reader.client.policy.RecordBrokenStream(reader.reply.gatewayIndex)
 	}
-	client.policy.RecordBrokenStream(reply.gatewayIndex)
-	return false, err
+	return err
 }
 
 var errStreamDone = errors.New("stream is done")
@@ -125,24 +124,6 @@ func parseEvents(reader io.Reader, handle func(name string, data []byte) error) 
 		return err
 	}
 	return io.ErrUnexpectedEOF
-}
-
-// silenceReader aborts a read that takes longer than timeout. Time that the
-// consumer spends between reads does not count.
-type silenceReader struct {
-	reply   *reply
-	timeout time.Duration
-	timer   *time.Timer
-}
-
-func (r *silenceReader) Read(buffer []byte) (int, error) {
-	if r.timer == nil {
-		r.timer = time.AfterFunc(r.timeout, r.reply.cancel)
-	} else {
-		r.timer.Reset(r.timeout)
-	}
-	defer r.timer.Stop()
-	return r.reply.stream.Read(buffer)
 }
 
 func sleepUnlessDone(ctx context.Context, duration time.Duration) {

@@ -1,8 +1,7 @@
 package sim
 
 import (
-	"time"
-
+	"github.com/kernwick/kernwick/internal/base/hedge"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -39,7 +38,7 @@ func (a *engineAPI) openStream(route load.Route, site string, request ledger.Req
 	if request.AsPublish() == nil {
 		request.Nonce = ledger.ComputeNonce(caller, &request)
 	}
-	started := &call{sim: a.sim, route: route, site: site, handle: handle, buildRequest: func() *ledger.Request {
+	started := &call{sim: a.sim, route: route, site: site, class: classifyRequest(&request), handle: handle, buildRequest: func() *ledger.Request {
 		copied := request
 		if request.AsPublish() != nil {
 			publish := *request.AsPublish()
@@ -48,7 +47,7 @@ func (a *engineAPI) openStream(route load.Route, site string, request ledger.Req
 		return &copied
 	}}
 	if request.AsPublish() != nil {
-		started.uploadTime = time.Duration(request.AsPublish().Size) * time.Second / uploadBytesPerSecond
+		started.uploadTime = hedge.ComputeUploadTime(int(request.AsPublish().Size))
 	}
 	started.startCall()
 	return started

@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/hedge"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/lab/load"
 )
@@ -50,13 +51,15 @@ func (a *engineAPI) GetZoneClearance(route load.Route, site, zone string, wait t
 	}
 }
 
-// expectHeartbeat moves the stream to the next gateway unless another response arrives within streamTimeout.
+// clearanceSilenceTimeout is how long a clearance watch stays on a gateway that sends no response.
+const clearanceSilenceTimeout = 750 * time.Millisecond
+
+// expectHeartbeat ends the stream unless another response arrives within clearanceSilenceTimeout.
 func (c *call) expectHeartbeat() {
-	c.timerCount++
-	timer := c.timerCount
-	c.sim.scheduleAfter(streamTimeout, func() {
-		if timer == c.timerCount && c.isStreaming && !c.isDone {
-			c.attempts[0].failAttempt()
+	stream, responseCount := c.stream, c.stream.responseCount
+	c.sim.scheduleAfter(clearanceSilenceTimeout, func() {
+		if stream.responseCount == responseCount {
+			stream.failAttempt(hedge.Failure{})
 		}
 	})
 }

@@ -8,25 +8,22 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/hedge"
 	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/lab/load"
-	"github.com/kernwick/kernwick/lab/scenario"
 )
 
-// The timing of the real client and of the real HTTP server, which a call imitates.
+// The timing of the real HTTP server, which an attempt imitates.
 const (
-	// failoverDelay is how long a gateway may be silent before the next one is tried as well.
-	failoverDelay = 500 * time.Millisecond
-	// uploadBytesPerSecond extends failoverDelay for a large payload.
-	uploadBytesPerSecond = 4 << 20
-	// retryDelay separates attempts once each gateway has failed.
-	retryDelay = 100 * time.Millisecond
 	// attemptTimeout is when a gateway gives up on a ledger.
 	attemptTimeout = 5 * time.Second
-	// callTimeout is when the client gives up on a request.
-	callTimeout = 30 * time.Second
-	// streamTimeout is how long a stream may be silent before the client moves it to the next gateway.
-	streamTimeout = 750 * time.Millisecond
+	// retryAfter accompanies each 429 and 503.
+	retryAfter = time.Second
 )
+
+// connectionTimeout is when the real client's HTTP/2 transport closes a connection whose ping has no answer.
+const connectionTimeout = hedge.PingInterval + hedge.DefaultFailoverDelay
+
+var silenceTimeout = hedge.ComputeSilenceTimeout(hedge.DefaultFailoverDelay)
 
 var (
 	errUnanswered         = errors.New("no gateway answered")
@@ -44,16 +41,25 @@ type call struct {
 	handle func(*ledger.Response, error) (keepGoing bool)
 	// uploadTime is added to the time that an attempt may take.
 	uploadTime time.Duration
+	class      hedge.Class
 
 	policy   *hedge.Policy
-	plan     hedge.Plan
+	schedule *hedge.Call
 	attempts []*attempt
-	// startedCount counts the attempts so far.
-	startedCount int
 	// timerCount identifies the timer that starts the next attempt.
 	timerCount int
-	// isStreaming means that the one remaining attempt has answered.
-	isStreaming, isDone bool
+	// stream is the open attempt that has answered, or nil.
+	stream *attempt
+	isDone bool
+}
+
+// clientConnections is the clients' side of one gateway process.
+type clientConnections struct {
+	// attempts lists the API requests that the gateway is serving.
+	attempts []*attempt
+	isSilent bool
+	// silenceGeneration identifies the timers of the current pause.
+	silenceGeneration int
 }
 
 // attempt is a call at one gateway.
@@ -64,8 +70,9 @@ type attempt struct {
 	position  int
 	startedAt time.Duration
 	// cancel is nil until the gateway has passed the request to its engine.
-	cancel   func()
-	isClosed bool
+	cancel        func()
+	isClosed      bool
+	responseCount int
 }
 
 func (c *call) startCall() {
@@ -73,50 +80,57 @@ func (c *call) startCall() {
 		c.sim.policies[c.route[0]] = hedge.NewPolicy(len(c.route))
 	}
 	c.policy = c.sim.policies[c.route[0]]
-	c.plan = c.policy.PlanRequest(c.sim.Now(), failoverDelay, c.uploadTime)
-	c.scheduleAttempt(0)
-	c.sim.scheduleAfter(callTimeout+c.uploadTime, func() {
-		if !c.isDone && !c.isStreaming {
+	c.planAttempts()
+	c.sim.scheduleAfter(hedge.DefaultRetryTimeout+c.uploadTime, func() {
+		if !c.isDone && c.stream == nil {
 			c.finishCall()
 			c.handle(nil, errUnanswered)
 		}
 	})
 }
 
+func (c *call) planAttempts() {
+	c.schedule = c.policy.StartCall(c.sim.Now(), hedge.Request{
+		Class: c.class, FailoverDelay: hedge.DefaultFailoverDelay, WorkTime: c.uploadTime, DrawDuration: c.sim.drawDuration,
+		IsSilent: func(position int) bool {
+			gateway := c.sim.nodes[c.route[position]].process
+			return gateway != nil && gateway.isSilent
+		},
+	})
+	c.scheduleAttempt(0)
+}
+
 func (c *call) scheduleAttempt(delay time.Duration) {
 	c.timerCount++
 	timer := c.timerCount
 	c.sim.scheduleAfter(delay, func() {
-		if timer == c.timerCount && !c.isDone && !c.isStreaming {
-			c.startAttempt()
+		if timer != c.timerCount || c.isDone {
+			return
+		}
+		position, isStarted, delay := c.schedule.StartNextAttempt(c.sim.Now())
+		c.scheduleAttempt(delay)
+		if isStarted {
+			c.startAttempt(position)
 		}
 	})
 }
 
-func (c *call) scheduleRetry() {
-	if c.startedCount < len(c.route) {
-		c.scheduleAttempt(0)
-	} else {
-		c.scheduleAttempt(retryDelay)
-	}
+func (c *call) recordFailure(position int, failure hedge.Failure) {
+	c.schedule.RecordFailure(c.sim.Now(), position, failure)
+	c.scheduleAttempt(0)
 }
 
-func (c *call) startAttempt() {
-	position, delay := c.plan.Order[c.startedCount%len(c.route)], failoverDelay+c.uploadTime
+func (c *call) startAttempt(position int) {
 	gateway := c.sim.nodes[c.route[position]].process
-	if c.startedCount++; c.startedCount == 1 {
-		delay = c.plan.FirstDelay
-	}
-	if gateway == nil || slices.ContainsFunc(c.attempts, func(a *attempt) bool { return a.process == gateway }) {
-		c.scheduleRetry()
+	if gateway == nil {
+		c.recordFailure(position, hedge.Failure{})
 		return
 	}
 	started := &attempt{call: c, process: gateway, position: position, startedAt: c.sim.Now()}
 	c.attempts, gateway.attempts = append(c.attempts, started), append(gateway.attempts, started)
-	c.scheduleAttempt(delay)
 	c.sim.scheduleAfter(attemptTimeout+4*c.uploadTime, func() {
-		if !c.isStreaming {
-			started.failAttempt()
+		if c.stream != started {
+			started.failAttempt(hedge.Failure{RetryAfter: retryAfter})
 		}
 	})
 	// A paused gateway reads the request when it resumes, even if the client has left by then.
@@ -135,7 +149,9 @@ func (c *call) finishCall() {
 	c.closeAttempts(nil)
 }
 
+// closeAttempts also cancels the timer of the next attempt.
 func (c *call) closeAttempts(kept *attempt) {
+	c.timerCount++
 	for _, other := range slices.Clone(c.attempts) {
 		if other != kept {
 			other.close()
@@ -148,15 +164,17 @@ func (a *attempt) handleResponse(response *ledger.Response) {
 	switch {
 	case a.isClosed:
 	case response.Err == nil:
-		if !c.isStreaming {
-			c.isStreaming = true
-			c.policy.RecordAnswer(c.plan, a.position, c.sim.Now()-a.startedAt)
+		if c.stream != a {
+			c.stream = a
+			c.schedule.RecordAnswer(a.position, c.sim.Now()-a.startedAt)
 		}
-		if c.closeAttempts(a); !c.handle(response, nil) {
+		a.responseCount++
+		c.closeAttempts(a)
+		if !c.handle(response, nil) {
 			c.finishCall()
 		}
 	case isTransient(response.Err.Code):
-		a.failAttempt()
+		a.failAttempt(hedge.Failure{RetryAfter: retryAfter, IsOverload: response.Err.Code == ledger.Overloaded, IsSiteWide: response.Err.Parameter == "priority"})
 	default:
 		c.finishCall()
 		var err error = &load.Rejection{IsMissing: response.Err.Code == ledger.NotFound || response.Err.Code == ledger.Gone, Detail: response.Err.Detail}
@@ -167,19 +185,39 @@ func (a *attempt) handleResponse(response *ledger.Response) {
 	}
 }
 
+// classifyRequest returns the class that the real client gives to the HTTP request.
+func classifyRequest(request *ledger.Request) hedge.Class {
+	switch operation := request.Operation.(type) {
+	case *ledger.Publish:
+		if operation.Priority != message.Safety {
+			return hedge.Background
+		}
+	case *ledger.ClearanceQuery:
+		if !operation.Watch {
+			return hedge.Query
+		}
+	case *ledger.StatusQuery, *ledger.PeersQuery, *ledger.HealthQuery:
+		return hedge.Query
+	}
+	return hedge.Urgent
+}
+
 func isTransient(code ledger.Code) bool {
 	return code == ledger.Unavailable || code == ledger.NotLeader || code == ledger.Overloaded
 }
 
 // failAttempt ends the attempt without a definite answer, and lets the call try the next gateway.
-func (a *attempt) failAttempt() {
-	if !a.isClosed {
+func (a *attempt) failAttempt(failure hedge.Failure) {
+	switch c := a.call; {
+	case a.isClosed:
+	case c.stream == a:
+		c.stream = nil
+		c.closeAttempts(nil)
+		c.policy.RecordBrokenStream(a.position)
+		c.planAttempts()
+	default:
 		a.close()
-		if c := a.call; c.isStreaming {
-			c.policy.RecordBrokenStream(a.position)
-			c.isStreaming, c.startedCount, c.plan = false, 0, c.policy.PlanRequest(c.sim.Now(), failoverDelay, c.uploadTime)
-		}
-		a.call.scheduleRetry()
+		c.recordFailure(a.position, failure)
 	}
 }
 
@@ -199,14 +237,46 @@ func (a *attempt) scheduleCancel() {
 func (p *process) breakAttempts(matches func(*attempt) bool) {
 	for _, served := range slices.Clone(p.attempts) {
 		if matches(served) {
-			served.failAttempt()
+			served.failAttempt(hedge.Failure{})
 		}
 	}
 }
 
-// breakSilentStreams moves the streams away from a gateway that is still paused.
-func (p *process) breakSilentStreams() {
-	if p.node.hasMatchingFault(scenario.Action.PausesNode) {
-		p.breakAttempts(func(served *attempt) bool { return served.call.isStreaming })
+func (a *attempt) isStream() bool { return a.call.stream == a }
+
+// scheduleSilence imitates what the clients' connections to a gateway do while a pause that starts now lasts.
+func (p *process) scheduleSilence() {
+	p.silenceGeneration++
+	silenceGeneration := p.silenceGeneration
+	scheduleInPause := func(delay time.Duration, run func()) {
+		p.node.sim.scheduleAfter(delay, func() {
+			if p.silenceGeneration == silenceGeneration {
+				run()
+			}
+		})
+	}
+	scheduleInPause(silenceTimeout, func() {
+		p.isSilent = true
+		for _, served := range p.attempts {
+			if served.isStream() && len(served.call.attempts) == 1 {
+				served.call.planAttempts()
+				served.call.schedule.ExcludeSilentGateway(served.position)
+			}
+		}
+	})
+	scheduleInPause(connectionTimeout, func() {
+		p.isSilent = false
+		p.breakAttempts((*attempt).isStream)
+	})
+}
+
+// endSilence abandons the replacements of the gateway's streams.
+func (p *process) endSilence() {
+	p.silenceGeneration++
+	p.isSilent = false
+	for _, served := range slices.Clone(p.attempts) {
+		if served.isStream() {
+			served.call.closeAttempts(served)
+		}
 	}
 }

@@ -108,12 +108,13 @@ func (n *node) reconcileFaults() {
 	switch isStopped := p.isPaused || p.isStoppingBeforeSend; {
 	case p.clockStoppedAt != 0 && !p.isPaused:
 		p.isPaused = true
-		n.sim.scheduleAfter(streamTimeout, p.breakSilentStreams)
+		p.scheduleSilence()
 	case hasPause && !isStopped:
 		p.isStoppingBeforeSend = n.sim.network.noise.PausesBeforeSend && n.sim.random.IntN(2) == 0
 		p.isPaused = !p.isStoppingBeforeSend
-		n.sim.scheduleAfter(streamTimeout, p.breakSilentStreams)
+		p.scheduleSilence()
 	case !hasPause && isStopped:
+		p.endSilence()
 		p.resume()
 	}
 }

@@ -75,8 +75,7 @@ type process struct {
 	// jobs lists those that have started and not returned, and runningJob is the one whose code is running.
 	jobs       []*diskJob
 	runningJob *diskJob
-	// attempts lists the API requests that the gateway is serving.
-	attempts []*attempt
+	clientConnections
 
 	reporter     *emulator.CounterReporter
 	nextReportAt monotonic.Time

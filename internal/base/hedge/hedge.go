@@ -1,5 +1,5 @@
 // Package hedge decides in which order a client tries its gateways, and when it repeats a
-// request early to find a faster one. The Go client and the simulator's client share it.
+// request. It performs no I/O, so that the Go client and the simulator's client share it.
 package hedge
 
 import (
@@ -20,6 +20,7 @@ const (
 // Policy is the state of one client. It is safe for concurrent use. Its times count from any fixed instant.
 type Policy struct {
 	gatewayCount int
+	budgets      [classCount]retryBudget
 
 	mutex          sync.Mutex
 	preferredIndex int

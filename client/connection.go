@@ -1,0 +1,89 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/hedge"
+)
+
+// streamConnection is a connection of the stream transport that notices when the gateway falls silent.
+// The transport's pings keep a healthy one from being idle, so thousands of streams need no frequent heartbeats.
+type streamConnection struct {
+	net.Conn
+	silenceTimeout time.Duration
+
+	mutex    sync.Mutex
+	silence  silence
+	isClosed bool
+}
+
+// silence is the current or next silence of a connection.
+type silence struct {
+	// timer cancels start, and the next byte after that cancels end.
+	start, end context.Context
+	timer      *time.Timer
+	cancelEnd  context.CancelFunc
+}
+
+func newSilence(timeout time.Duration) silence {
+	start, cancelStart := context.WithCancel(context.Background())
+	end, cancelEnd := context.WithCancel(context.Background())
+	return silence{start: start, end: end, timer: time.AfterFunc(timeout, cancelStart), cancelEnd: cancelEnd}
+}
+
+func (c *Client) dialStreamConnection(ctx context.Context, network, address string) (net.Conn, error) {
+	startedAt := time.Now()
+	connection, err := c.requestTransport.DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	// The dial took a round trip, as each ping does.
+	timeout := hedge.ComputeSilenceTimeout(c.failoverDelay) + time.Since(startedAt)
+	return &streamConnection{Conn: connection, silenceTimeout: timeout, silence: newSilence(timeout)}, nil
+}
+
+// unwrapStreamConnection returns nil for a connection of the other transport.
+func unwrapStreamConnection(connection net.Conn) *streamConnection {
+	if outer, isTLS := connection.(*tls.Conn); isTLS {
+		return unwrapStreamConnection(outer.NetConn())
+	}
+	inner, _ := connection.(*streamConnection)
+	return inner
+}
+
+func (c *streamConnection) Read(buffer []byte) (int, error) {
+	byteCount, err := c.Conn.Read(buffer)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch wasSilent := !c.silence.timer.Stop(); {
+	case err != nil:
+		c.isClosed = true
+	case wasSilent:
+		c.silence.cancelEnd()
+		c.silence = newSilence(c.silenceTimeout)
+	default:
+		c.silence.timer.Reset(c.silenceTimeout)
+	}
+	return byteCount, err
+}
+
+func (c *streamConnection) getSilence() silence {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.silence
+}
+
+func (c *streamConnection) isSilent() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return !c.isClosed && c.silence.start.Err() != nil
+}
+
+func (c *Client) isGatewaySilent(gatewayIndex int) bool {
+	connection := c.streamConnections[gatewayIndex].Load()
+	return connection != nil && connection.isSilent()
+}
