@@ -14,8 +14,6 @@ const (
 	// staleHold replaces health.SwitchHold for a primary that answers promptly but is stale.
 	// After a ledger election all relays recover within it, and nobody moves.
 	staleHold = 2 * health.HeartbeatInterval
-	// returnHold is how long a better-ranked relay must be fresh before the node returns to it. From a fallback, it is staleHold.
-	returnHold = 3 * time.Second
 	// When no connected relay is fresh, the node tries the next one after a
 	// timeout that doubles each time, because the ledger itself may be down.
 	minRotationTimeout     = time.Second
@@ -101,7 +99,7 @@ func (c *choice) updateReturnTimer(now monotonic.Time, best *candidate) bool {
 	}
 	// The successor of a busy relay gets a small window until that relay's packets have left the network.
 	isIdle := c.idleTimer.Update(now, isOutranked && !c.primary.isBusy, datagram.MaxLifetime)
-	return c.returnTimer.Update(now, isOutranked, returnHold) && isIdle
+	return c.returnTimer.Update(now, isOutranked, health.ReturnHold) && isIdle
 }
 
 // isAwaitingBestRelay waits dialGrace for the first dial to the best-ranked relay, which saves a return to it.

@@ -120,7 +120,7 @@ func TestChoiceOfThePrimary(t *testing.T) {
 		"lagging node after its extension": {func(s *choiceScript) {
 			s.first.dropsPolls, s.timeoutExtension = true, health.MaxTimeoutExtension
 		}, health.MaxTimeoutExtension + switchTime, 1},
-		"return from an idle relay":   {func(s *choiceScript) { s.primary = s.dialed[1] }, returnHold + time.Second, 1},
+		"return from an idle relay":   {func(s *choiceScript) { s.primary = s.dialed[1] }, health.ReturnHold + time.Second, 1},
 		"no return from a busy relay": {func(s *choiceScript) { s.primary, s.second.isBusy = s.dialed[1], true }, time.Minute, 0},
 		"return from a busy fallback": {func(s *choiceScript) {
 			s.primary, s.second.isBusy, s.second.relay.Weight = s.dialed[1], true, 0

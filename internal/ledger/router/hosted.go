@@ -27,9 +27,8 @@ type hostedLedger struct {
 	voterSet  dial.Set
 	announced wire.Leadership
 	// roster is the last roster that the replica passed to the directory.
-	roster          *roster.Roster
-	importTimer     monotonic.PeriodicTimer
-	congestionTimer monotonic.HoldTimer
+	roster      *roster.Roster
+	importTimer monotonic.PeriodicTimer
 
 	holdings holdingsTracker
 	// pins is ordered by time.
@@ -96,6 +95,7 @@ func (r *Router) TakeChangedFeeds() []wire.FeedKey {
 }
 
 func (h *hostedLedger) advanceReplica(now monotonic.Time) monotonic.Time {
+	h.applyLocalHealth(now)
 	deadline := h.replica.Advance(now)
 	h.holdings.setAppliedIndex(h.replica.AppliedIndex())
 	if current := h.replica.Roster(); current != h.roster && current != nil {

@@ -42,6 +42,10 @@ func (r *Router) tickProbe(now monotonic.Time, probed *route) (isOverdue bool) {
 		state.sentAt, state.isPending, state.unconfirmedSince = now, true, cmp.Or(state.unconfirmedSince, now)
 		r.Call(now, probed.site, &ledger.Request{Operation: &ledger.Ping{}}, func(*ledger.Response) { state.isPending, state.unconfirmedSince = false, 0 })
 	}
+	// The clients of a congested gateway leave with its devices.
+	if r.config.Pool.LocalCongestion().IsShedding(now) {
+		return true
+	}
 	age := now.Sub(cmp.Or(state.unconfirmedSince, now))
 	return age > probeTimeout && age > probeTimeout+r.getDistantRTT(probed.site)+r.config.Pool.LocalLag().GetTimeoutExtension(now)
 }

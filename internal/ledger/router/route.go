@@ -15,9 +15,6 @@ import (
 const (
 	// routeIdleTimeout is how long the links of an unused route stay open.
 	routeIdleTimeout = 5 * time.Minute
-	// streamTimeout is how long a stream of states waits for a leader. Its silence
-	// would otherwise look like "no change" on a gateway that is cut off.
-	streamTimeout = 750 * time.Millisecond
 	// A route links to all voters until searchHold after its leader's packets have queued for maxLeaderDelay.
 	// A throttled leader stays responsive, and its notice that it was replaced can take seconds.
 	maxLeaderDelay = 100 * time.Millisecond
@@ -41,8 +38,6 @@ type route struct {
 	leader  Leader
 	dialSet dial.Set
 	usedAt  monotonic.Time
-	// changedAt is when leader last changed.
-	changedAt monotonic.Time
 	// searchEndsAt is when the route drops its links to the other voters, or 0.
 	searchEndsAt monotonic.Time
 	// calls has the unanswered calls by their first attempt ID.
@@ -65,7 +60,7 @@ func (r *Router) FindLeader(now monotonic.Time, site string) Leader {
 func (r *Router) getRoute(now monotonic.Time, site string) *route {
 	found := r.routes[site]
 	if found == nil {
-		found = &route{site: site, changedAt: now, calls: map[uint64]*call{}}
+		found = &route{site: site, calls: map[uint64]*call{}}
 		r.routes[site] = found
 		r.routeList = append(r.routeList, found)
 		r.updateRoute(now, found)
@@ -94,7 +89,7 @@ func (r *Router) updateRoute(now monotonic.Time, updated *route) {
 		r.config.Pool.Update(now, &updated.dialSet, r.config.Directory.ListGateways(names))
 	}
 	if leader != updated.leader {
-		updated.leader, updated.changedAt = leader, now
+		updated.leader = leader
 		r.generation++
 		r.dispatchCalls(now, updated)
 	}
@@ -129,7 +124,7 @@ func (r *Router) tickRoutes(now monotonic.Time) {
 		if existing.needsDispatch {
 			r.dispatchCalls(now, existing)
 		}
-		if r.tickProbe(now, existing) || existing.leader == (Leader{}) && now.Sub(existing.changedAt) > streamTimeout {
+		if r.tickProbe(now, existing) {
 			r.interruptStreams(existing)
 		}
 	}

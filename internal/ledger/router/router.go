@@ -245,7 +245,6 @@ func (r *Router) Tick(now monotonic.Time) {
 	}
 	for _, hosted := range r.hosted {
 		hosted.syncVotersAndRosters(now)
-		hosted.checkCongestion(now)
 		hosted.holdings.updateHoldings()
 		hosted.releasePins(now)
 	}

@@ -38,6 +38,9 @@ func (p *Pool) HasLinkCredit() bool { return p.endpoint.HasLinkCredit() }
 // LocalLag returns the score of this node's own lateness.
 func (p *Pool) LocalLag() *health.LocalLag { return p.endpoint.LocalLag() }
 
+// LocalCongestion returns the estimate of the queue on this node's own network link.
+func (p *Pool) LocalCongestion() *health.LocalCongestion { return p.endpoint.LocalCongestion() }
+
 // Target is a peer to dial.
 type Target struct {
 	Name    string

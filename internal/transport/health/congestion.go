@@ -6,51 +6,80 @@ import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 )
 
-// minLateSampleCount consecutive round trips are rarely all late through jitter or reordering.
-const minLateSampleCount = 6
+// minDelaySum is more than jitter or reordering adds to consecutive samples. A longer queue thus needs fewer of them.
+const minDelaySum = MinSilenceTimeout
 
 // RoundTrip is one sample of a link.
 type RoundTrip struct {
-	Peer string
+	Peer   string
+	SentAt monotonic.Time
 	// QueueingDelay is by how much the sample exceeds the link's base round-trip time.
 	QueueingDelay time.Duration
-	// IsLocalGateway means that the path has neither a radio nor the WAN, whose queues other nodes share.
-	IsLocalGateway bool
+	// IsLocalRelay means that the path includes neither the devices' radio nor the WAN, whose queues all relays share.
+	IsLocalRelay bool
 }
 
 // LocalCongestion detects a queue on this node's own network link: every peer then answers late, and one prompt
-// answer disproves it. Loss and silence yield no sample, and so count for nothing. The zero value is ready to use.
+// answer disproves it. Loss and silence alone are no evidence. The zero value is ready to use.
 type LocalCongestion struct {
-	// The fields describe the late samples since the last prompt one. startedAt is when the first was due.
-	startedAt, latestAt              monotonic.Time
-	latestDelay                      time.Duration
-	sampleCount                      int
-	firstPeer                        string
-	hasSeveralPeers, hasLocalGateway bool
+	late   lateSamples
+	shedAt monotonic.Time
+}
+
+// lateSamples describes the samples since the last prompt one.
+type lateSamples struct {
+	delaySum time.Duration
+	// startedAt is when the first would have arrived without a queue, or when the prompt one did if that is later.
+	startedAt, latestAt            monotonic.Time
+	latestDelay                    time.Duration
+	firstPeer                      string
+	hasSeveralPeers, hasLocalRelay bool
 }
 
 // RecordRoundTrip adds a sample of any link.
 func (c *LocalCongestion) RecordRoundTrip(now monotonic.Time, sample RoundTrip) {
 	if sample.QueueingDelay < MinQueueingDelay {
-		c.Reset()
+		// A peer may acknowledge much later a packet that left before the queue formed.
+		if sample.SentAt >= c.late.startedAt {
+			c.DiscardSamples(now)
+		}
 		return
 	}
-	if c.sampleCount == 0 {
-		c.startedAt, c.firstPeer = now.Add(-sample.QueueingDelay), sample.Peer
+	late := &c.late
+	if late.delaySum == 0 {
+		late.startedAt, late.firstPeer = max(late.startedAt, now.Add(-sample.QueueingDelay)), sample.Peer
 	}
-	c.sampleCount++
-	c.latestAt, c.latestDelay = now, sample.QueueingDelay
-	c.hasSeveralPeers = c.hasSeveralPeers || sample.Peer != c.firstPeer
-	c.hasLocalGateway = c.hasLocalGateway || sample.IsLocalGateway
+	late.delaySum += sample.QueueingDelay
+	late.latestAt, late.latestDelay = now, sample.QueueingDelay
+	late.hasSeveralPeers = late.hasSeveralPeers || sample.Peer != late.firstPeer
+	late.hasLocalRelay = late.hasLocalRelay || sample.IsLocalRelay
 }
 
-// Reset discards the samples.
-func (c *LocalCongestion) Reset() { *c = LocalCongestion{} }
+// RecordOverdueLocalRelay stands for the sample of a local relay, which may wait behind those of all devices.
+func (c *LocalCongestion) RecordOverdueLocalRelay() { c.late.hasLocalRelay = true }
+
+// DiscardSamples ends the congestion, as a prompt answer does.
+func (c *LocalCongestion) DiscardSamples(now monotonic.Time) { c.late = lateSamples{startedAt: now} }
 
 // GetQueueingDelay returns the delay of a queue that has lasted for CongestionHold, or 0.
 func (c *LocalCongestion) GetQueueingDelay() time.Duration {
-	if c.sampleCount < minLateSampleCount || !c.hasSeveralPeers || !c.hasLocalGateway || c.latestAt.Sub(c.startedAt) < CongestionHold {
+	late := &c.late
+	if late.delaySum < minDelaySum || !late.hasSeveralPeers || !late.hasLocalRelay || late.latestAt.Sub(late.startedAt) < CongestionHold {
 		return 0
 	}
-	return c.latestDelay
+	return late.latestDelay
+}
+
+// TryShed reports whether the node must now send its devices and clients to other relays, and records that it does.
+func (c *LocalCongestion) TryShed(now monotonic.Time) bool {
+	if c.GetQueueingDelay() < SwitchMargin || c.shedAt != 0 && now.Sub(c.shedAt) < ReturnHold {
+		return false
+	}
+	c.shedAt, c.late.hasLocalRelay = now, false
+	return true
+}
+
+// IsShedding reports that TryShed has succeeded within StreamTimeout.
+func (c *LocalCongestion) IsShedding(now monotonic.Time) bool {
+	return c.shedAt != 0 && now.Sub(c.shedAt) < StreamTimeout
 }

@@ -24,6 +24,8 @@ const (
 	SuspicionDelay = TargetDelay / 10
 	// MinQueueingDelay is by how much a round trip must exceed the base to count as late. Bulk transfers keep their queues shorter.
 	MinQueueingDelay = TargetDelay / 30
+	// CongestionHold is how long every answer must be late before a node's own link counts as congested. It spans a heartbeat.
+	CongestionHold = HeartbeatInterval + MinQueueingDelay
 )
 
 // The change of a node's relay.
@@ -36,6 +38,8 @@ const (
 	SwitchMargin = TargetDelay / 6
 	// SwitchHold is how long it must do so. It spans a further poll, so that one lost packet changes nothing.
 	SwitchHold = SearchPollInterval
+	// ReturnHold is how long a better-ranked relay must be healthy before a node returns to it.
+	ReturnHold = PromisedDelay * 3 / 2
 )
 
 // The change of a leader.
@@ -46,8 +50,6 @@ const (
 	ElectionTimeout = LeaderLease + HeartbeatInterval
 	// ElectionStagger separates the campaigns of the voters, in order of preference, to avoid split votes.
 	ElectionStagger = TargetDelay / 12
-	// CongestionHold is how long a leader's own link must have a queue before it resigns.
-	CongestionHold = TargetDelay / 3
 	// StreamTimeout is how far a leader's replies may lag before a gateway ends its streams. It outlasts an election.
 	StreamTimeout = ElectionTimeout + ElectionStagger
 )

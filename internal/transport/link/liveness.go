@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
@@ -43,6 +44,8 @@ type liveness struct {
 	alertedAt monotonic.Time
 	// probeSkippedAt is when isReceptionLost last suppressed a probe.
 	probeSkippedAt monotonic.Time
+	// drainedAt is when the last packet of a shed link has left the network, and then Never. It is 0 on other links.
+	drainedAt monotonic.Time
 }
 
 // checkLease closes the link if it may send no more.
@@ -55,6 +58,9 @@ func (l *Link) checkLease(now monotonic.Time) {
 // markHeard counts only a new acknowledgement as an answer, because a peer that receives nothing still sends.
 func (l *Link) markHeard(now monotonic.Time, hasNewAck bool) {
 	l.endpoint.heardAt = now
+	if hasNewAck {
+		l.recordRoundTrip(now)
+	}
 	if !hasNewAck && l.flight.elicitingCount > 0 {
 		return
 	}
@@ -94,7 +100,8 @@ func (l *Link) getProbeDeadline() monotonic.Time {
 		return deadline
 	}
 	interval := l.rtt.ProbeTimeout()
-	if l.probeCount >= steadyProbeCount {
+	// A gap between probes must not turn a shorter outage of a local gateway into an election.
+	if l.probeCount >= steadyProbeCount && (l.isSilent || !l.joinsLocalGateways()) {
 		interval = max(interval, min(interval<<min(l.probeCount-steadyProbeCount+1, 8), maxProbeInterval))
 	}
 	// The probes that still fit the window must last for most of the lease.
@@ -132,7 +139,7 @@ func (l *Link) updateTimer(now monotonic.Time) {
 			deadline = min(deadline, l.ackDueAt)
 		}
 	case stateClosed:
-		deadline = l.lastReceivedAt.Add(credit.ReclaimDelay)
+		deadline = min(l.lastReceivedAt.Add(credit.ReclaimDelay), cmp.Or(l.drainedAt, monotonic.Never))
 	}
 	l.endpoint.timers.setDeadline(&l.timer, min(deadline, l.getReclaimDeadline()))
 }
@@ -229,6 +236,7 @@ func (l *Link) finishFlush(now monotonic.Time) {
 	if l.state == stateEstablished {
 		l.updateSuspicion(now)
 		l.updateInterest(now)
+		l.endpoint.shedLeaves(now)
 	}
 	switch l.state {
 	case stateEstablished:
@@ -236,7 +244,11 @@ func (l *Link) finishFlush(now monotonic.Time) {
 		}
 		l.sendPathProbes(now)
 	case stateClosed:
-		l.sendClose(now)
+		if l.drainedAt != 0 {
+			l.confirmRevocation(now)
+		} else {
+			l.sendClose(now)
+		}
 	}
 	l.updateTimer(now)
 }

@@ -1,11 +1,9 @@
 package link
 
 import (
-	"slices"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
-	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/transport/health"
 	"github.com/kernwick/kernwick/internal/transport/link/frame"
 )
@@ -53,6 +51,7 @@ func (l *Link) updateSuspicion(now monotonic.Time) {
 	if l.isFromLeaf() {
 		l.endpoint.budget.SetSilent(l.account, isSuspect)
 	} else if isSuspect {
+		l.endpoint.congestion.RecordOverdueLocalRelay()
 		l.endpoint.alertLeaves(now)
 	}
 }
@@ -62,16 +61,10 @@ func (e *Endpoint) alertLeaves(now monotonic.Time) {
 		return
 	}
 	e.nextAlertAt = now.Add(minAlertInterval)
-	var names []string
-	for _, l := range e.links {
-		if l.IsResponsive() && l.Peer().Role == identity.Leaf {
-			names = append(names, l.peer.name)
+	for _, l := range e.listLeafLinks() {
+		if l.IsResponsive() {
+			l.pending |= frame.Ping
+			l.scheduleFlush()
 		}
-	}
-	slices.Sort(names) // The order of a map would make a simulation irreproducible.
-	for _, name := range names {
-		l := e.Find(name)
-		l.pending |= frame.Ping
-		l.scheduleFlush()
 	}
 }

@@ -1,0 +1,82 @@
+package link
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/transport/credit"
+	"github.com/kernwick/kernwick/internal/transport/datagram"
+	"github.com/kernwick/kernwick/internal/transport/health"
+	"github.com/kernwick/kernwick/internal/transport/link/frame"
+)
+
+// revocationGrantCount covers the last known grant, the end of a busy period, and the revocations of the window and the rate.
+const revocationGrantCount = 4
+
+// LocalCongestion returns the estimate of the queue on this relay's own network link.
+func (e *Endpoint) LocalCongestion() *health.LocalCongestion { return &e.congestion }
+
+// recordRoundTrip passes the link's latest sample to the estimator.
+func (l *Link) recordRoundTrip(now monotonic.Time) {
+	e := l.endpoint
+	// A lack of CPU time looks like a queue, and each election or handshake would then add to the load.
+	if l.isFromLeaf() || e.lag.IsLagging(now) {
+		e.congestion.DiscardSamples(now)
+		return
+	}
+	e.congestion.RecordRoundTrip(now, health.RoundTrip{
+		Peer: l.peer.name, SentAt: l.flight.ackedSentAt, QueueingDelay: l.rtt.Latest() - l.rtt.Base(),
+		IsLocalRelay: !l.hasLeaf() && l.Peer().Site == e.self.Site,
+	})
+}
+
+// shedLeaves makes a congested relay fall silent toward the leaves that it serves, which then move to their standbys.
+// A CLOSE frame would wait in the queue, and the leaf would hold its window for a packet lifetime after that.
+func (e *Endpoint) shedLeaves(now monotonic.Time) {
+	if !e.congestion.TryShed(now) {
+		return
+	}
+	e.logger.Warn("this relay's network link is congested; moving its devices to other relays")
+	for _, l := range e.listLeafLinks() {
+		if l.holdsLargeWindow() {
+			l.shutDown(now, "congested")
+			l.drainedAt = now.Add(datagram.MaxLifetime)
+		}
+	}
+}
+
+// confirmRevocation waits until the packets of a shed link have left the network. It then confirms the
+// leaf's next grants, which a sender without further data obeys whatever they are. That frees the window for the successor.
+// The revocation itself may never pass the queue, and a leaf of wire format v1 may hold the window for as long as any packet arrives.
+func (l *Link) confirmRevocation(now monotonic.Time) {
+	if now < l.drainedAt {
+		return
+	}
+	for offset := range uint64(revocationGrantCount) {
+		packet := l.newPacket()
+		packet.buffer = frame.AppendConfirm(packet.buffer, l.allowance.Grant.Generation+offset)
+		if l.admitPacket(now, credit.Probe, l.flight.bytes, packet.getSize()) > 0 {
+			l.finishPacket(now, &packet, l.path)
+		}
+	}
+	l.drainedAt = monotonic.Never
+}
+
+// holdsLargeWindow reports whether the leaf gives this relay most of its rate, or waits for the confirmation of a smaller grant.
+func (l *Link) holdsLargeWindow() bool {
+	return l.allowance.Grant.BytesPerSecond > int64(l.Capabilities().BytesPerSecond)/2 || l.pending.Has(frame.Confirm)
+}
+
+func (e *Endpoint) listLeafLinks() []*Link {
+	var links []*Link
+	for _, l := range e.links {
+		if l.state == stateEstablished && l.Peer().Role == identity.Leaf {
+			links = append(links, l)
+		}
+	}
+	// The order of a map would make a simulation irreproducible.
+	slices.SortFunc(links, func(a, b *Link) int { return cmp.Compare(a.peer.name, b.peer.name) })
+	return links
+}
