@@ -4,9 +4,8 @@ import (
 	"slices"
 	"time"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/transport/health"
 )
 
 // A cold start resumes a group in which too few admitted runs are left to elect a leader.
@@ -36,7 +35,8 @@ const (
 	termGapLimit = 1 << 24
 )
 
-type coldStartState struct {
+// coldStart decides when this node coordinates. resumption.go carries the decisions out.
+type coldStart struct {
 	tickAt monotonic.Time
 	// needsReview says that a status arrived since the last review.
 	needsReview bool
@@ -49,272 +49,105 @@ type coldStartState struct {
 	coordinator *peer
 }
 
-// electorate is who decides a cold start or a forced recovery.
-type electorate struct {
-	kind       changeKind
-	generation uint64
-	// voterSets are the sets that may be in force, the latest last. Each needs a quorum.
-	voterSets [][]Voter
+// coldStartView is all that those decisions know of the group.
+type coldStartView struct {
+	self          string
+	electors      electorate
+	participants  []participant
+	last          position
+	term, lineage uint64
+	canJoin       bool
 }
 
-// participant is a voter of an electorate that is able to take part.
-type participant struct {
-	Voter
-	statusBody
-	id, lineage uint64
+type coldStartStep int
+
+const (
+	stepWait coldStartStep = iota
+	stepPrepare
+	stepCollectPromises
+)
+
+// decideStep is called on a node without a leader.
+func (c *coldStart) decideStep(now monotonic.Time, view *coldStartView) coldStartStep {
+	if !view.canCoordinate() {
+		c.endEligibility()
+		return stepWait
+	}
+	if c.eligibleAt == 0 {
+		c.eligibleAt = now
+	}
+	switch {
+	case c.isCoordinating && getGeneration(view.lineage) == view.electors.generation:
+		return stepCollectPromises
+	case now >= c.retryAt && now.Sub(c.eligibleAt) >= view.chooseWait():
+		return stepPrepare
+	}
+	return stepWait
 }
 
-func (g *Group) advanceColdStart(now monotonic.Time) {
-	state := &g.coldStart
-	if state.coordinator != nil && g.storage.isSynced() {
-		g.sendStatus(now, state.coordinator, false)
-		state.coordinator = nil
-	}
-	isTick := now >= state.tickAt
-	if !isTick && !state.needsReview && !state.isCoordinating {
-		return
-	}
-	state.needsReview = false
-	if g.hasLiveLeader(now) {
-		state.eligibleAt, state.attemptCount, state.isCoordinating = 0, 0, false
-		state.tickAt = g.election.leaderHeardAt.Add(leaderLease)
-		return
-	}
-	if isTick {
-		state.tickAt = now.Add(g.chooseStatusInterval(now))
-		g.broadcastStatus(now)
-	}
-	g.reviewColdStart(now, isTick)
+func (c *coldStart) endEligibility() { c.eligibleAt, c.isCoordinating = 0, false }
+
+// recordLeader suspends the reviews until the leader's lease ends.
+func (c *coldStart) recordLeader(leaseEndsAt monotonic.Time) {
+	c.endEligibility()
+	c.attemptCount, c.tickAt = 0, leaseEndsAt
 }
 
-// chooseStatusInterval slows down a node that is not a member of a group which has a leader.
-func (g *Group) chooseStatusInterval(now monotonic.Time) time.Duration {
-	hasLeader := slices.ContainsFunc(g.peers, func(other *peer) bool { return other.hasStatus(now) && other.status.hasLeader })
-	if hasLeader {
-		return statusLifetime * 3 / 4
-	}
-	return statusInterval
+func (c *coldStart) recordAttempt(now monotonic.Time, isCoordinating bool) {
+	c.tickAt, c.retryAt = now.Add(health.HeartbeatInterval), now.Add(attemptTimeout<<min(c.attemptCount, maxAttemptDoublings))
+	c.attemptCount, c.isCoordinating = c.attemptCount+1, isCoordinating
 }
 
-func (g *Group) broadcastStatus(now monotonic.Time) {
-	for _, voter := range g.findElectorate(now).listVoters() {
-		if voter.Name != g.config.Self {
-			g.sendStatus(now, g.getPeer(voter.Name), true)
-		}
-	}
+func (c *coldStart) recordResumption(now monotonic.Time) {
+	c.endEligibility()
+	c.retryAt = max(c.retryAt, now.Add(attemptTimeout))
 }
 
-func (g *Group) findElectorate(now monotonic.Time) electorate {
-	generation := getGeneration(g.storage.getLast().term)
-	if g.forced.isActive(now) && g.forced.generation > generation {
-		return electorate{kind: changeForced, generation: g.forced.generation, voterSets: [][]Voter{g.forced.survivors}}
+// findHighestTerm returns the term that a new attempt must exceed.
+func (v *coldStartView) findHighestTerm() uint64 {
+	term := max(v.term, v.electors.generation<<generationShift)
+	for _, candidate := range v.participants {
+		term = max(term, candidate.term)
 	}
-	result := electorate{kind: changeColdStart, generation: generation, voterSets: [][]Voter{g.appliedMembers.listVoters()}}
-	for _, entry := range g.storage.changeEntries {
-		if entry.GetIndex() <= g.applied.index {
-			continue
-		}
-		change, err := decodeMembershipChange(entry)
-		mustSucceed(err)
-		if change.kind == changeForced || entry.GetIndex() <= g.storage.commit {
-			result.voterSets = nil
-		}
-		result.voterSets = append(result.voterSets, change.members.listVoters())
-	}
-	return result
-}
-
-func (e electorate) getLatestVoters() []Voter { return e.voterSets[len(e.voterSets)-1] }
-
-// listVoters returns the union of the sets.
-func (e electorate) listVoters() []Voter {
-	var union []Voter
-	for _, voters := range slices.Backward(e.voterSets) {
-		for _, voter := range voters {
-			if !containsVoter(union, voter.Name) {
-				union = append(union, voter)
-			}
-		}
-	}
-	return union
-}
-
-// hasQuorum reports whether the participants suffice in every set.
-func (e electorate) hasQuorum(participants []participant, isLogEmpty bool) bool {
-	for _, voters := range e.voterSets {
-		count, emptyCount := 0, 0
-		for _, candidate := range participants {
-			if containsVoter(voters, candidate.Name) {
-				count++
-				if candidate.last.index == 0 && !isLogEmpty {
-					emptyCount++
-				}
-			}
-		}
-		// Unless all voters take part, the quorum makes up for only one disk that is evidently empty.
-		if count < len(voters) && (e.kind == changeForced || count-max(emptyCount-1, 0) <= computeMajority(len(voters))) {
-			return false
-		}
-	}
-	return true
-}
-
-func (g *Group) listParticipants(now monotonic.Time, voters []Voter) []participant {
-	var result []participant
-	for _, voter := range voters {
-		if voter.Name == g.config.Self {
-			result = append(result, participant{voter, g.buildStatus(now), g.identity.id, g.identity.lineage})
-		} else if other := g.getPeer(voter.Name); other.hasStatus(now) && !other.status.isStorageFailed {
-			result = append(result, participant{voter, other.status, other.id, other.statusHeader.lineage})
-		}
-	}
-	return result
-}
-
-func (g *Group) reviewColdStart(now monotonic.Time, isTick bool) {
-	state, electors := &g.coldStart, g.findElectorate(now)
-	participants := g.listParticipants(now, electors.listVoters())
-	if !g.canCoordinate(now, electors, participants) {
-		state.eligibleAt, state.isCoordinating = 0, false
-		return
-	}
-	if state.eligibleAt == 0 {
-		state.eligibleAt = now
-	}
-	if state.isCoordinating && getGeneration(g.identity.lineage) == electors.generation {
-		g.collectPromises(now, electors, participants, isTick)
-	} else if now >= state.retryAt && now.Sub(state.eligibleAt) >= g.chooseWait(electors, participants) {
-		term := max(g.storage.term, electors.generation<<generationShift)
-		for _, candidate := range participants {
-			term = max(term, candidate.term)
-		}
-		g.joinColdStart(now, term+1+g.random.Uint64N(termGapLimit))
-		state.isCoordinating = true
-		g.collectPromises(now, electors, g.listParticipants(now, electors.listVoters()), true)
-	}
+	return term
 }
 
 // canCoordinate reports whether a quorum is present and has no leader, and this node has its best log.
-func (g *Group) canCoordinate(now monotonic.Time, electors electorate, participants []participant) bool {
-	if !g.canJoinColdStart(now) || getGeneration(g.storage.term) > electors.generation {
+func (v *coldStartView) canCoordinate() bool {
+	if !v.canJoin || getGeneration(v.term) > v.electors.generation {
 		return false
 	}
-	last, voters := g.storage.getLast(), electors.listVoters()
-	ownRank := slices.IndexFunc(voters, func(voter Voter) bool { return voter.Name == g.config.Self })
-	for _, candidate := range participants {
-		order := candidate.last.compare(last)
+	voters := v.electors.listVoters()
+	ownRank := slices.IndexFunc(voters, func(voter Voter) bool { return voter.Name == v.self })
+	for _, candidate := range v.participants {
+		order := candidate.last.compare(v.last)
 		isPreferred := ownRank < 0 || slices.Index(voters, candidate.Voter) < ownRank
-		if candidate.hasLeader || getGeneration(candidate.term) > electors.generation || order > 0 || order == 0 && isPreferred {
+		if candidate.hasLeader || getGeneration(candidate.term) > v.electors.generation || order > 0 || order == 0 && isPreferred {
 			return false
 		}
 	}
-	return electors.hasQuorum(participants, last.index == 0)
-}
-
-func (g *Group) canJoinColdStart(now monotonic.Time) bool {
-	return !g.hasLiveLeader(now) && g.isStorageUsable(now) && g.snapshots.activity != snapshotReplacing
+	return v.electors.hasQuorum(v.participants, v.last.index == 0)
 }
 
 // chooseWait returns how long this node must have been able to coordinate before it does.
-func (g *Group) chooseWait(electors electorate, participants []participant) time.Duration {
-	voters := electors.listVoters()
+func (v *coldStartView) chooseWait() time.Duration {
+	voters := v.electors.listVoters()
 	admittedCount := 0
-	for _, candidate := range participants {
+	for _, candidate := range v.participants {
 		if candidate.isVoter {
 			admittedCount++
 		}
 	}
 	switch {
-	case electors.kind == changeForced:
+	case v.electors.kind == changeForced:
 		return 0
 	case admittedCount >= computeMajority(len(voters)):
 		return stalledElectionTimeout
-	case len(participants) < len(voters) || !containsVoter(voters, g.config.Self):
+	case len(v.participants) < len(voters) || !containsVoter(voters, v.self):
 		return missingVoterTimeout
 	case admittedCount > 0:
 		return electionWait
 	default:
 		return 0
 	}
-}
-
-// joinColdStart promises to take no further part in any history below term.
-func (g *Group) joinColdStart(now monotonic.Time, term uint64) {
-	g.storage.raiseTerm(term)
-	g.renewIdentity(now)
-	g.identity.lineage = term
-	state := &g.coldStart
-	state.tickAt = now.Add(statusInterval)
-	state.retryAt = now.Add(attemptTimeout << min(state.attemptCount, maxAttemptDoublings))
-	state.attemptCount++
-}
-
-func (g *Group) handlePrepare(now monotonic.Time, coordinator *peer, term uint64, last position) {
-	if term > g.storage.term && g.storage.getLast().compare(last) <= 0 && g.canJoinColdStart(now) {
-		g.joinColdStart(now, term)
-	}
-	g.coldStart.coordinator = coordinator
-}
-
-// collectPromises asks for missing promises, and resumes the history once there are enough.
-func (g *Group) collectPromises(now monotonic.Time, electors electorate, participants []participant, shouldAsk bool) {
-	term, last := g.identity.lineage, g.storage.getLast()
-	var promised []participant
-	isWaiting := false
-	for _, candidate := range participants {
-		switch {
-		case candidate.lineage == term && candidate.isSynced:
-			promised = append(promised, candidate)
-		case candidate.lineage == term:
-			isWaiting = true
-		case candidate.term < term:
-			isWaiting = true
-			if shouldAsk {
-				g.sendMessage(now, g.getPeer(candidate.Name), candidate.id, prepareBody{last: last})
-			}
-		}
-	}
-	hasQuorum := electors.hasQuorum(promised, last.index == 0)
-	switch {
-	case g.storage.term != term || !isWaiting && !hasQuorum:
-		g.coldStart.isCoordinating = false
-	case hasQuorum && g.storage.isSynced() && (!isWaiting || !isRecent(now, g.identity.createdAt, electionWait)):
-		g.resumeHistory(now, electors, promised)
-	}
-}
-
-// resumeHistory appends the resumption entry and campaigns.
-func (g *Group) resumeHistory(now monotonic.Time, electors electorate, promised []participant) {
-	voters, self := electors.getLatestVoters(), g.config.Self
-	if !containsVoter(voters, self) {
-		// The best log belongs to a node that was being added or removed. The next leader corrects the set.
-		voters = append(slices.Clone(voters), Voter{Name: self, IsRemote: true})
-	}
-	members := newMembership(voters)
-	for i := range members {
-		if members[i].Name == self {
-			members[i].voterID = g.identity.id
-		}
-		for _, candidate := range promised {
-			if candidate.Name != members[i].Name || candidate.Name == self {
-				continue
-			}
-			if g.storage.canExtend(candidate.commit) {
-				members[i].voterID = candidate.id
-			} else {
-				g.sendMessage(now, g.getPeer(candidate.Name), candidate.id, discardBody{term: g.storage.term})
-			}
-		}
-	}
-	entry := membershipChange{kind: electors.kind, nonce: g.random.Uint64(), members: members}.buildEntry()
-	entry.Term, entry.Index = new(g.storage.term), new(g.storage.getLast().index+1)
-	g.config.Logger.Info("resuming the Raft history", "index", entry.GetIndex(), "term", entry.GetTerm(),
-		"is_forced", electors.kind == changeForced, "log_count", len(promised))
-	g.storage.appendEntries([]*pb.Entry{entry})
-	g.identity.resumedMembers, g.identity.resumptionIndex = members, entry.GetIndex()
-	state := &g.coldStart
-	state.isCoordinating, state.eligibleAt, state.retryAt = false, 0, max(state.retryAt, now.Add(attemptTimeout))
-	g.election.campaignCount = 0
-	g.rebuildNode(now)
-	g.startCampaign(now)
 }

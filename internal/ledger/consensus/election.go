@@ -3,38 +3,26 @@ package consensus
 import (
 	"time"
 
-	"go.etcd.io/raft/v3"
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/transport/health"
 )
 
 const (
-	leaderLease         = health.LeaderLease
-	baseElectionTimeout = health.ElectionTimeout
-	staggerStep         = health.ElectionStagger
-	// penaltyDelay postpones the campaigns of a penalized voter, so that it wins only if no other can.
-	// It exceeds every stagger, and adds to the failover if every voter is penalized.
-	penaltyDelay = 400 * time.Millisecond
-	// The interval between unsuccessful campaigns doubles from minRetryInterval, maxRetryDoublings times.
-	minRetryInterval  = 250 * time.Millisecond
-	maxRetryDoublings = 2
-	// stallGrace is the time to read queued messages after this process itself was stalled for longer.
-	stallGrace = health.StallLateness
+	// The election timeout doubles after every second term without a leader, maxTimeoutDoublings times.
+	maxTimeoutDoublings = 2
 	// clockDriftDivisor lets the clock offset to the leader grow by this fraction of the elapsed time.
 	clockDriftDivisor = 64
 )
 
-type electionState struct {
+// election decides when a voter campaigns. No decision of it affects safety: Raft tolerates a campaign at any time.
+type election struct {
 	deadline monotonic.Time
-	// stagger is this voter's share of the election timeout.
-	stagger       time.Duration
-	campaignCount int
-	campaignedAt  monotonic.Time
-	hasUsedGrace  bool
-	// hasBetterLog means that a candidate had a worse log, so that this voter campaigns after its stagger alone.
-	hasBetterLog bool
+	// stagger orders the campaigns of the voters.
+	stagger time.Duration
+	// timeoutExtension is set by Group.SetTimeoutExtension.
+	timeoutExtension time.Duration
+	penalty          penalty
+	vacancy
 
 	// leaderName led in leaderTerm. leaderHeardAt estimates when it sent its latest message.
 	leaderName    string
@@ -45,109 +33,106 @@ type electionState struct {
 	offsetAt    monotonic.Time
 }
 
-// SetTimeoutExtension makes a node that lacks CPU time wait longer before it campaigns, resigns or gives up on its quorum.
-func (g *Group) SetTimeoutExtension(extension time.Duration) { g.health.timeoutExtension = extension }
-
-func (g *Group) hasLiveLeader(now monotonic.Time) bool {
-	return g.role == raft.StateLeader || isRecent(now, g.election.leaderHeardAt, leaderLease)
+// vacancy is the part of an election that lasts until a leader is heard.
+type vacancy struct {
+	// campaignCount excludes the repetitions of a pre-vote. The latest campaign began at campaignedAt.
+	campaignCount int
+	campaignedAt  monotonic.Time
+	// yieldedAt is when this voter first supported another candidate, or 0.
+	yieldedAt           monotonic.Time
+	hasWaitedAfterStall bool
+	// hasBetterLog means that a candidate had a worse log, so that this voter campaigns after its stagger alone.
+	hasBetterLog bool
 }
 
-// resetElectionTimer draws a new stagger and starts the election timeout.
-func (g *Group) resetElectionTimer(now monotonic.Time) {
-	state := &g.election
-	state.stagger = g.drawDuration(staggerStep / 2)
-	self := g.getMembers().findByName(g.config.Self)
-	for _, other := range g.getMembers() {
-		if other.voterID != 0 && other.Name != state.leaderName && compareVoters(other.Voter, self.Voter) < 0 {
-			state.stagger += staggerStep
-			if self.IsRemote && !other.IsRemote {
-				state.stagger += staggerStep
-			}
-		}
-	}
-	if state.hasBetterLog {
-		state.deadline = now.Add(state.stagger)
-		return
-	}
-	if now < g.health.penaltyEndsAt {
-		state.stagger += penaltyDelay
-	}
-	state.deadline = now.Add(baseElectionTimeout<<min(state.campaignCount/2, maxRetryDoublings) + state.stagger)
+func (e *election) hasLiveLeader(now monotonic.Time) bool {
+	return isRecent(now, e.leaderHeardAt, health.LeaderLease)
 }
 
-// observeCandidate notes a request for a vote. The late appends of a throttled leader leave the followers with
-// different logs, and the election would wait for the timeout of the best one. That leader's own log does not count.
-func (g *Group) observeCandidate(now monotonic.Time, request *pb.Message) {
-	state := &g.election
-	isWorse := position{term: request.GetLogTerm(), index: request.GetIndex()}.compare(g.storage.getLast()) < 0
-	if isWorse && request.GetTerm() > g.storage.term && state.leaderName != g.config.Self && !state.hasBetterLog {
-		state.hasBetterLog = true
-		g.resetElectionTimer(now)
+// getStagger makes a penalized voter campaign last, so that it wins only if no other can.
+func (e *election) getStagger(now monotonic.Time) time.Duration {
+	if e.penalty.isActive(now) {
+		return e.stagger + health.ElectionTimeout
+	}
+	return e.stagger
+}
+
+func (e *election) restartTimer(now monotonic.Time, stagger time.Duration) {
+	e.stagger, e.deadline = stagger, now.Add(stagger)
+	if !e.hasBetterLog {
+		e.deadline = now.Add(health.ElectionTimeout<<min(e.campaignCount/2, maxTimeoutDoublings) + e.getStagger(now))
 	}
 }
 
-// observeLeader notes a message from a leader, and reports whether the library should handle it.
+// followLeader is called with the first message of a term's leader.
+func (e *election) followLeader(now monotonic.Time, name string, term uint64, sentAt monotonic.Time) {
+	e.leaderName, e.leaderTerm, e.clockOffset, e.vacancy = name, term, now.Sub(sentAt), vacancy{}
+}
+
+// observeLeader notes a message of the leader, and reports whether it is recent enough to postpone the election.
 //
 // The timeout runs from when the message was sent, not from when it arrived. A leader whose link is
 // throttled delivers a steady stream of ever older messages, and its own notice of a transfer waits behind them.
-func (g *Group) observeLeader(now monotonic.Time, sender *peer, term uint64, sentAt monotonic.Time) bool {
-	state := &g.election
-	if term < g.storage.term {
-		return true
-	}
+func (e *election) observeLeader(now, sentAt monotonic.Time) bool {
 	offset := now.Sub(sentAt)
-	if term != state.leaderTerm {
-		state.leaderName, state.leaderTerm, state.clockOffset, state.campaignCount = sender.name, term, offset, 0
-		state.hasBetterLog = false
-		g.resetElectionTimer(now)
-	}
-	state.clockOffset, state.offsetAt = min(offset, state.clockOffset+now.Sub(state.offsetAt)/clockDriftDivisor), now
-	queueingDelay := offset - state.clockOffset
-	if queueingDelay >= leaderLease && g.role == raft.StatePreCandidate && isRecent(now, state.campaignedAt, minRetryInterval) {
-		// The library would abandon the campaign.
+	e.clockOffset, e.offsetAt = min(offset, e.clockOffset+now.Sub(e.offsetAt)/clockDriftDivisor), now
+	queueingDelay := offset - e.clockOffset
+	e.leaderHeardAt = max(e.leaderHeardAt, now.Add(-queueingDelay))
+	if queueingDelay >= health.LeaderLease {
 		return false
 	}
-	state.leaderHeardAt = max(state.leaderHeardAt, now.Add(-queueingDelay))
-	if queueingDelay < leaderLease {
-		state.deadline = state.leaderHeardAt.Add(baseElectionTimeout + state.stagger + g.health.timeoutExtension)
-		state.campaignCount, state.hasUsedGrace, state.hasBetterLog = 0, false, false
+	e.deadline, e.vacancy = e.leaderHeardAt.Add(health.ElectionTimeout+e.getStagger(now)+e.timeoutExtension), vacancy{}
+	return true
+}
+
+func (e *election) handleUnreachable(now monotonic.Time, name string) {
+	if name == e.leaderName && e.hasLiveLeader(now) {
+		e.leaderHeardAt, e.deadline = now.Add(-health.LeaderLease), min(e.deadline, now.Add(e.getStagger(now)))
+	}
+}
+
+// observeWorseLog notes a candidate that cannot get this voter's vote. The late appends of a throttled
+// leader leave the followers with different logs, and the election would wait for the timeout of the best one.
+func (e *election) observeWorseLog(now monotonic.Time) {
+	if !e.hasBetterLog && !e.isCampaigning(now) {
+		e.hasBetterLog, e.deadline = true, min(e.deadline, now.Add(e.stagger))
+	}
+}
+
+// admitPreVote reports whether to answer a candidate that can get this voter's vote. Over a WAN the campaigns
+// of two voters overlap despite the stagger, and would split the vote. One of the two therefore yields.
+// It does so once, because a candidate that cannot win repeats its request forever.
+func (e *election) admitPreVote(now monotonic.Time, outranksCandidate bool) bool {
+	if outranksCandidate && e.isCampaigning(now) && !e.isYielding(now) {
+		return false
+	}
+	if e.yieldedAt == 0 {
+		e.yieldedAt, e.deadline = now, max(e.deadline, now.Add(health.ElectionTimeout))
 	}
 	return true
 }
 
-// HandleUnreachable reports that the link to name is down or unresponsive.
-func (g *Group) HandleUnreachable(now monotonic.Time, name string) {
-	state := &g.election
-	if g.role == raft.StateLeader {
-		g.node.ReportUnreachable(g.getMembers().findByName(name).voterID)
-	} else if name == state.leaderName && g.hasLiveLeader(now) {
-		state.leaderHeardAt = now.Add(-leaderLease)
-		state.deadline = min(state.deadline, now.Add(state.stagger))
-	}
+func (e *election) isCampaigning(now monotonic.Time) bool {
+	return isRecent(now, e.campaignedAt, health.ElectionTimeout)
 }
 
-func (g *Group) advanceElection(now monotonic.Time) {
-	state := &g.election
-	if now < state.deadline {
-		return
-	}
-	if now.Sub(state.deadline) > stallGrace && !state.hasUsedGrace {
-		state.deadline, state.hasUsedGrace = now.Add(stallGrace), true
-		return
-	}
-	if state.hasBetterLog = false; !g.isVoter() || !g.isStorageUsable(now) {
-		g.resetElectionTimer(now)
-		mustSucceed(g.node.ForgetLeader())
-		return
-	}
-	g.startCampaign(now)
+func (e *election) isYielding(now monotonic.Time) bool {
+	return isRecent(now, e.yieldedAt, health.ElectionTimeout)
 }
 
-func (g *Group) startCampaign(now monotonic.Time) {
-	state := &g.election
-	interval := minRetryInterval << min(state.campaignCount/2, maxRetryDoublings)
-	state.deadline = now.Add(interval + g.drawDuration(interval))
-	state.campaignCount++
-	state.campaignedAt = now
-	mustSucceed(g.node.Campaign())
+// checkDeadline reports whether a campaign is due. A process that was stalled first reads its queued messages.
+func (e *election) checkDeadline(now monotonic.Time) bool {
+	if now.Sub(e.deadline) > health.StallLateness && !e.hasWaitedAfterStall {
+		e.deadline, e.hasWaitedAfterStall = now.Add(health.StallLateness), true
+	}
+	e.hasBetterLog = e.hasBetterLog && now < e.deadline
+	return now >= e.deadline
+}
+
+// recordPreVote schedules the repetition of a pre-vote, which a voter ignores while its own lease of the leader lasts.
+func (e *election) recordPreVote(now monotonic.Time, isRepetition bool) {
+	e.deadline = now.Add(health.HeartbeatInterval)
+	if !isRepetition {
+		e.campaignCount, e.campaignedAt = e.campaignCount+1, now
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/transport/health"
 )
 
 // forcedRecoveryTimeout is how long ForceRecovery waits for the survivors.
@@ -58,7 +59,7 @@ func (g *Group) advanceForcedRecovery(now monotonic.Time) {
 	if len(state.callbacks) == 0 || now < state.tickAt {
 		return
 	}
-	state.tickAt = now.Add(statusInterval / 2)
+	state.tickAt = now.Add(health.HeartbeatInterval / 2)
 	participants := g.listParticipants(now, state.survivors)
 	hasLeader := g.reported.name != "" && g.hasLiveLeader(now)
 	switch {
@@ -75,7 +76,7 @@ func (g *Group) advanceForcedRecovery(now monotonic.Time) {
 
 // isLeadershipConfirmed reports whether the leader has lasted so long since the call that it must have a quorum.
 func (g *Group) isLeadershipConfirmed(now monotonic.Time) bool {
-	return now.Sub(g.forced.deadline.Add(-forcedRecoveryTimeout)) > 2*quorumTimeout
+	return now.Sub(g.forced.deadline.Add(-forcedRecoveryTimeout)) > 2*health.MaxSilenceTimeout
 }
 
 func (g *Group) contactSurvivors(now monotonic.Time, participants []participant) {

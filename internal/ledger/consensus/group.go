@@ -37,11 +37,10 @@ type Group struct {
 	peers []*peer
 
 	identity  identity
-	election  electionState
+	election  election
 	leader    leaderState
-	health    leaderHealth
 	requests  requestQueues
-	coldStart coldStartState
+	coldStart coldStart
 	forced    forcedRecovery
 	snapshots snapshotState
 	download  *download

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/codec"
+	"github.com/kernwick/kernwick/internal/transport/health"
 )
 
 // Entries refer to data outside the log, which each node copies by itself. A run votes without that data, so that
@@ -20,7 +21,7 @@ const (
 	// is taken for a release that sends none. Its log alone then decides.
 	reportTimeoutTickCount = 30
 	// reportLifetime bounds the time for which a run that has ended still counts as complete.
-	reportLifetime = 4 * heartbeatInterval
+	reportLifetime = 4 * health.HeartbeatInterval
 )
 
 // Holdings says how much of the data outside the log a node has.
@@ -72,7 +73,7 @@ func (g *Group) getOwnHoldings() Holdings {
 func (g *Group) reportHoldings(now monotonic.Time) {
 	leader := g.election.leaderName
 	if g.config.SendHoldings == nil || leader == "" || leader == g.config.Self ||
-		!isRecent(now, g.getPeer(leader).heardAt, statusLifetime) || !g.holdingsTimer.IsDue(now, heartbeatInterval*9/10) {
+		!isRecent(now, g.getPeer(leader).heardAt, statusLifetime) || !g.holdingsTimer.IsDue(now, health.HeartbeatInterval*9/10) {
 		return
 	}
 	holdings := g.getOwnHoldings()
@@ -106,7 +107,7 @@ func (g *Group) tickCompletion(now monotonic.Time) {
 	indexes := g.leader.completion.recentIndexes[:]
 	indexes[copy(indexes, indexes[1:])] = g.applied.index
 	for _, other := range g.peers {
-		if other.hasResponded(now, other.id, 2*heartbeatInterval) {
+		if other.hasResponded(now, other.id, 2*health.HeartbeatInterval) {
 			g.getHoldingsView(other).answeredTickCount++
 		}
 	}

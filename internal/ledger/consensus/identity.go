@@ -47,7 +47,7 @@ func (g *Group) chooseRaftID() uint64 {
 // renewIdentity ends this run, as far as Raft can tell, and begins another.
 func (g *Group) renewIdentity(now monotonic.Time) {
 	g.identity = identity{id: g.chooseRaftID(), createdAt: now}
-	g.election.leaderHeardAt = 0
+	g.election.leaderHeardAt, g.election.vacancy = 0, vacancy{}
 	g.download = nil
 	g.coldStart.isCoordinating, g.coldStart.tickAt = false, now
 	g.rebuildNode(now)

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"cmp"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -10,32 +9,6 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/transport/health"
-)
-
-const (
-	heartbeatInterval = health.HeartbeatInterval
-	// quorumTimeout is how long a leader continues without responses from a majority.
-	quorumTimeout = health.MaxSilenceTimeout
-	// transferTimeout is how long a leader holds proposals back for a transfer of leadership.
-	transferTimeout = 400 * time.Millisecond
-	// handoverRetryInterval follows a failed handover from a remote leader to a local voter.
-	handoverRetryInterval = 3 * time.Second
-
-	// A leader is slow if, in slowTickLimit heartbeat intervals in a row, an entry took longer
-	// to apply than both minSlowLatency and slowLatencyFactor times the usual latency.
-	minSlowLatency    = 200 * time.Millisecond
-	slowLatencyFactor = 4
-	slowTickLimit     = 4
-	// It is also slow if even the fastest entry took longer in each of growthTickLimit intervals in a row, and
-	// in the end longer than minQueueLatency. That is a standing queue, which a burst or jitter does not build.
-	minQueueLatency = 50 * time.Millisecond
-	growthTickLimit = 6
-	// usualLatencyWeight is the inverse weight of an interval in the moving average.
-	usualLatencyWeight = 64
-
-	// A penalty lasts minPenalty, or twice the previous one if that ended less than maxPenalty ago.
-	minPenalty = 10 * time.Second
-	maxPenalty = 160 * time.Second
 )
 
 // leaderState lasts for one term as the leader.
@@ -58,32 +31,18 @@ type leaderState struct {
 	mustResign       bool
 	handoverAt       monotonic.Time
 
-	// worstLatency is the longest time from proposal to application since the last tick.
-	worstLatency  time.Duration
-	slowTickCount int
-	// bestLatency is the shortest such time, or 0, and previousBestLatency that of the interval before.
-	bestLatency, previousBestLatency time.Duration
-	growthTickCount                  int
-}
-
-// leaderHealth outlasts terms.
-type leaderHealth struct {
-	usualLatency  time.Duration
-	penalty       time.Duration
-	penaltyEndsAt monotonic.Time
-	// timeoutExtension is set by SetTimeoutExtension.
-	timeoutExtension time.Duration
+	slownessDetector
 }
 
 func (g *Group) beginLeadership(now monotonic.Time) {
 	lastIndex := g.storage.getLast().index
 	g.leader = leaderState{
 		electedAt: now, tickAt: now, changeIndex: lastIndex, recentCommits: [3]uint64{lastIndex, lastIndex, lastIndex},
-		completion: newCompletionState(lastIndex),
+		completion: newCompletionState(lastIndex), slownessDetector: slownessDetector{usualLatency: g.leader.usualLatency},
 	}
-	g.election.leaderName, g.election.campaignCount, g.election.hasBetterLog = g.config.Self, 0, false
+	g.election.leaderName, g.election.vacancy = g.config.Self, vacancy{}
 	// A leader does not review the cold start, so the wait from before its election must not continue after its term.
-	g.coldStart.eligibleAt = 0
+	g.coldStart.endEligibility()
 }
 
 func (g *Group) advanceLeader(now monotonic.Time) {
@@ -91,7 +50,7 @@ func (g *Group) advanceLeader(now monotonic.Time) {
 	g.sendDueCommitNotices(now)
 	isTick := now >= state.tickAt
 	if isTick {
-		state.tickAt = now.Add(heartbeatInterval)
+		state.tickAt = now.Add(health.HeartbeatInterval)
 		if !g.reviewLeadership(now) {
 			g.rebuildNode(now)
 			return
@@ -125,7 +84,7 @@ func (g *Group) sendHeartbeats(now monotonic.Time) {
 		if candidate.Name == g.config.Self {
 			continue
 		}
-		if other := g.getPeer(candidate.Name); !other.hasResponded(now, candidate.voterID, leaderLease) {
+		if other := g.getPeer(candidate.Name); !other.hasResponded(now, candidate.voterID, health.LeaderLease) {
 			g.sendStatus(now, other, true)
 		}
 	}
@@ -143,7 +102,7 @@ func (g *Group) reviewLeadership(now monotonic.Time) bool {
 		if now >= state.transferDeadline {
 			// A transfer to the leader itself cancels the one in progress.
 			g.node.TransferLeader(g.identity.id)
-			state.transferDeadline, state.handoverAt = 0, now.Add(handoverRetryInterval)
+			state.transferDeadline, state.handoverAt = 0, now.Add(health.ReturnHold)
 			return !state.mustResign
 		}
 	case !g.isStorageUsable(now):
@@ -190,7 +149,7 @@ func (g *Group) transferLeadership(now monotonic.Time, isEligible func(member) b
 	var best member
 	for _, candidate := range g.getMembers() {
 		if candidate.voterID == 0 || candidate.Name == g.config.Self ||
-			!g.getPeer(candidate.Name).hasResponded(now, candidate.voterID, leaderLease) || !isEligible(candidate) {
+			!g.getPeer(candidate.Name).hasResponded(now, candidate.voterID, health.LeaderLease) || !isEligible(candidate) {
 			continue
 		}
 		if best.voterID == 0 || !g.isCaughtUp(best.voterID) && g.getMatchIndex(candidate.voterID) > g.getMatchIndex(best.voterID) {
@@ -202,7 +161,7 @@ func (g *Group) transferLeadership(now monotonic.Time, isEligible func(member) b
 	}
 	g.node.TransferLeader(best.voterID)
 	g.requestEarlyCampaign(now, best.voterID)
-	g.leader.transferDeadline = now.Add(transferTimeout)
+	g.leader.transferDeadline = now.Add(health.ElectionTimeout)
 	return true
 }
 
@@ -218,22 +177,14 @@ func (g *Group) requestEarlyCampaign(now monotonic.Time, id uint64) {
 
 // resignLeadership makes this node step down even if the transfer fails, and keeps it from leading for a while.
 func (g *Group) resignLeadership(now monotonic.Time, reason string) {
-	history := &g.health
-	if isRecent(now, history.penaltyEndsAt, maxPenalty) {
-		history.penalty = min(2*history.penalty, maxPenalty)
-	} else {
-		history.penalty = minPenalty
-	}
-	history.penaltyEndsAt, g.leader.mustResign = now.Add(history.penalty), true
-	g.config.Logger.Warn("Raft leader resigns", "reason", reason, "penalty", history.penalty)
+	g.election.penalty.startPeriod(now)
+	g.leader.mustResign = true
+	g.config.Logger.Warn("Raft leader resigns", "reason", reason, "penalty", g.election.penalty.duration)
 }
 
 // measureSlowness ends a measurement interval, and reports whether the leader is slow.
 func (g *Group) measureSlowness(now monotonic.Time) bool {
-	state, history := &g.leader, &g.health
-	limit := max(minSlowLatency, slowLatencyFactor*history.usualLatency) + history.timeoutExtension
-	latency := state.worstLatency
-	state.worstLatency = 0
+	state := &g.leader
 	var waitingTime time.Duration
 	if batches := g.requests.batches; len(batches) > 0 {
 		waitingTime = now.Sub(batches[0].submittedAt)
@@ -241,30 +192,7 @@ func (g *Group) measureSlowness(now monotonic.Time) bool {
 		// The first entry of the term is waiting too. A long replay of the log does not count.
 		waitingTime = now.Sub(state.electedAt)
 	}
-	if max(latency, waitingTime) > limit {
-		state.slowTickCount++
-	} else if latency > 0 {
-		state.slowTickCount = 0
-	}
-	hasStandingQueue := state.measureQueueGrowth(history.usualLatency)
-	if latency > 0 {
-		history.usualLatency += (latency - history.usualLatency) / usualLatencyWeight
-	}
-	return state.slowTickCount >= slowTickLimit+int(history.timeoutExtension/heartbeatInterval) || hasStandingQueue && history.timeoutExtension == 0
-}
-
-func (s *leaderState) recordLatency(latency time.Duration) {
-	latency = max(latency, 1)
-	s.worstLatency, s.bestLatency = max(s.worstLatency, latency), min(cmp.Or(s.bestLatency, latency), latency)
-}
-
-// measureQueueGrowth ends a measurement interval, and reports whether a standing queue has kept growing.
-func (s *leaderState) measureQueueGrowth(usualLatency time.Duration) bool {
-	if s.growthTickCount++; s.bestLatency <= s.previousBestLatency {
-		s.growthTickCount = 0
-	}
-	s.previousBestLatency, s.bestLatency = s.bestLatency, 0
-	return s.growthTickCount >= growthTickLimit && s.previousBestLatency > max(minQueueLatency, slowLatencyFactor*usualLatency)
+	return state.finishInterval(waitingTime, g.election.timeoutExtension)
 }
 
 func (g *Group) hasQuorum(now monotonic.Time) bool {
@@ -274,11 +202,11 @@ func (g *Group) hasQuorum(now monotonic.Time) bool {
 			continue
 		}
 		voterCount++
-		if candidate.Name == g.config.Self || g.getPeer(candidate.Name).hasResponded(now, candidate.voterID, quorumTimeout+g.health.timeoutExtension) {
+		if candidate.Name == g.config.Self || g.getPeer(candidate.Name).hasResponded(now, candidate.voterID, health.MaxSilenceTimeout+g.election.timeoutExtension) {
 			responsiveCount++
 		}
 	}
-	return responsiveCount >= computeMajority(voterCount) || isRecent(now, g.leader.electedAt, quorumTimeout)
+	return responsiveCount >= computeMajority(voterCount) || isRecent(now, g.leader.electedAt, health.MaxSilenceTimeout)
 }
 
 func (g *Group) getProgress(id uint64) (found tracker.Progress) {

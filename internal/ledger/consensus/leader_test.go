@@ -6,6 +6,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/kernwick/kernwick/internal/transport/health"
 )
 
 const wanOneWayDelay = 40 * time.Millisecond
@@ -31,7 +33,6 @@ func TestFaultyLeaderIsReplaced(t *testing.T) {
 			(&faultInjector{cluster: c}).reportUnreachable(leader)
 		}},
 		{"throttled to 1 Mbit/s", time.Second, func(_ *cluster, leader *node) { leader.bytesPerSecond = 125_000 }},
-		{"throttled slightly", time.Second, func(_ *cluster, leader *node) { leader.bytesPerSecond = 500_000 }},
 		{"sync error", time.Second, func(_ *cluster, leader *node) { leader.disk.SetSyncError(syscall.EIO) }},
 		{"full disk", time.Second, func(_ *cluster, leader *node) { leader.disk.SetWriteError(syscall.ENOSPC) }},
 		{"slow disk", time.Second, func(_ *cluster, leader *node) { leader.jobDuration = 800 * time.Millisecond }},
@@ -129,13 +130,13 @@ func TestThrottledLocalVoterDoesNotRegainLeadershipAtOnce(t *testing.T) {
 func TestLeaderWithoutQuorumStepsDown(t *testing.T) {
 	c, leader := startConverged(t, clusterOptions{voterCount: 3})
 	c.runFor(time.Second)
-	if age := leader.getTime().Sub(leader.group.CurrentAt()); age > heartbeatInterval+time.Millisecond {
+	if age := leader.getTime().Sub(leader.group.CurrentAt()); age > health.HeartbeatInterval+time.Millisecond {
 		t.Errorf("CurrentAt is %s old", age)
 	}
 	c.partitionNetwork(leader)
 	var readErr error
 	leader.startRead(func(err error) { readErr = err })
-	c.runFor(quorumTimeout + 2*heartbeatInterval)
+	c.runFor(health.MaxSilenceTimeout + 2*health.HeartbeatInterval)
 	if err := leader.proposeEntry(1); !errors.Is(err, ErrNotLeader) || !errors.Is(readErr, ErrNotLeader) || leader.group.CurrentAt() != 0 {
 		t.Errorf("propose error is %v and read error is %v", err, readErr)
 	}

@@ -13,6 +13,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/transport/health"
 )
 
 const (
@@ -81,13 +82,10 @@ func (g *Group) handleRaftMessage(now monotonic.Time, sender *peer, header envel
 			sender.catchUp.handleResponse(now, message)
 			g.sendHeldAppends(now, sender)
 		}
-	case pb.MsgPreVote:
-		if g.hasLiveLeader(now) {
+	case pb.MsgPreVote, pb.MsgPreVoteResp, pb.MsgVote:
+		if !g.admitElectionMessage(now, sender, message) {
 			return nil
 		}
-		g.observeCandidate(now, message)
-	case pb.MsgVote:
-		g.observeCandidate(now, message)
 	}
 	// A leader with a failing disk still needs responses to transfer leadership.
 	if g.role != raft.StateLeader && !g.isStorageUsable(now) {
@@ -199,7 +197,7 @@ func (p *peer) isRepeatedAppend(now monotonic.Time, message *pb.Message) bool {
 		return false
 	}
 	key := appendKey{toID: message.GetTo(), term: message.GetTerm(), index: message.GetIndex()}
-	if key == p.lastAppend && isRecent(now, p.lastAppendAt, heartbeatInterval) {
+	if key == p.lastAppend && isRecent(now, p.lastAppendAt, health.HeartbeatInterval) {
 		return true
 	}
 	p.lastAppend, p.lastAppendAt = key, now

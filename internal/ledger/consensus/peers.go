@@ -8,13 +8,12 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/transport/health"
 )
 
 const (
 	// maxPeers bounds the peer table. The peer that was silent for longest is evicted.
 	maxPeers = 64
-	// statusInterval separates repeated statuses to one peer.
-	statusInterval = 100 * time.Millisecond
 	// statusLifetime is how long a peer counts as reachable, and its status as current.
 	statusLifetime = time.Second
 )
@@ -89,7 +88,7 @@ func (g *Group) findPeerByID(id uint64) *peer {
 func (g *Group) sendMessage(now monotonic.Time, target *peer, toID uint64, content body) {
 	header := envelope{
 		fromID: g.identity.id, toID: toID, lineage: g.identity.lineage,
-		sentAt: now, isPenalized: now < g.health.penaltyEndsAt,
+		sentAt: now, isPenalized: g.election.penalty.isActive(now),
 	}
 	g.scratch = appendMessage(g.scratch[:0], header, content)
 	g.config.Send(target.name, content.getKind() == kindChunk, g.scratch)
@@ -116,7 +115,7 @@ func (g *Group) sendStatus(now monotonic.Time, target *peer, needsReply bool) {
 
 // correctPeer tells the sender of a message that was dropped what this node's state is.
 func (g *Group) correctPeer(now monotonic.Time, sender *peer) {
-	if !isRecent(now, sender.statusSentAt, statusInterval) {
+	if !isRecent(now, sender.statusSentAt, health.HeartbeatInterval) {
 		g.sendStatus(now, sender, false)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/transport/health"
 )
 
 // isDesired reports whether name should be a voter. Without a desired set, the current voters should.
@@ -66,7 +67,7 @@ func (g *Group) planMember(now monotonic.Time, current member) member {
 	switch {
 	case !g.isDesired(current.Name) && (current.voterID == 0 || g.canRemoveVoter(now, current)):
 		updated.voterID, updated.learnerID = 0, 0
-	case current.learnerID != 0 && other.hasResponded(now, current.voterID, leaderLease) && other.id == current.voterID:
+	case current.learnerID != 0 && other.hasResponded(now, current.voterID, health.LeaderLease) && other.id == current.voterID:
 		// A delayed status made a learner of a run that has ended.
 		updated.learnerID = 0
 	case g.isReadyToVote(now, current):
@@ -81,7 +82,7 @@ func (g *Group) planMember(now monotonic.Time, current member) member {
 
 func (g *Group) isReadyToVote(now monotonic.Time, candidate member) bool {
 	id := candidate.learnerID
-	return id != 0 && g.getPeer(candidate.Name).hasResponded(now, id, leaderLease) &&
+	return id != 0 && g.getPeer(candidate.Name).hasResponded(now, id, health.LeaderLease) &&
 		g.isCaughtUp(id) && g.getMatchIndex(id) >= g.leader.changeIndex
 }
 
@@ -89,7 +90,7 @@ func (g *Group) isReadyToVote(now monotonic.Time, candidate member) bool {
 // An unresponsive voter leaves before they are promoted, so that no quorum or cold start ever depends on it.
 func (g *Group) canRemoveVoter(now monotonic.Time, leaving member) bool {
 	isResponsive := func(candidate member) bool {
-		return candidate.Name == g.config.Self || g.getPeer(candidate.Name).hasResponded(now, candidate.voterID, leaderLease)
+		return candidate.Name == g.config.Self || g.getPeer(candidate.Name).hasResponded(now, candidate.voterID, health.LeaderLease)
 	}
 	if isResponsive(leaving) && !g.areDesiredVotersComplete(now) {
 		return false

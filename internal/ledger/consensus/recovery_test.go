@@ -12,6 +12,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/storage/store"
+	"github.com/kernwick/kernwick/internal/transport/health"
 )
 
 // startConverged returns a cluster whose voters hold a few entries, and its leader.
@@ -198,7 +199,7 @@ func TestRestartOfAMajorityResumesTheHistory(t *testing.T) {
 		for _, n := range c.listOthers(leader)[:(voterCount+1)/2] {
 			n.restartGroup()
 		}
-		c.runFor(quorumTimeout + 2*heartbeatInterval)
+		c.runFor(health.MaxSilenceTimeout + 2*health.HeartbeatInterval)
 		c.waitUntilConverged(time.Second)
 		c.requireResumptionCount(2)
 	}
