@@ -1,0 +1,81 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/transport/health"
+)
+
+func TestDistantVotersElectALeaderInOneTerm(t *testing.T) {
+	for seed := range uint64(20) {
+		c, leader := startConverged(t, clusterOptions{seed: seed, voterCount: 3, remoteCount: 2, oneWayDelay: 2 * wanOneWayDelay})
+		_, term := leader.group.Leader()
+		leader.cutPower()
+		c.waitUntil("a remote voter leads", 1200*time.Millisecond, func() bool { return c.findLeader() != nil })
+		if _, actual := c.findLeader().group.Leader(); actual != term+1 {
+			c.failf("term is %d, expected %d", actual, term+1)
+		}
+	}
+}
+
+func TestVoterYieldsOnceToACandidateThatCannotWin(t *testing.T) {
+	state, now := &election{}, monotonic.Time(time.Hour)
+	state.recordPreVote(now, false)
+	if state.admitPreVote(now, true) || !state.admitPreVote(now, false) {
+		t.Fatal("a campaigning voter must answer only a candidate that it does not outrank")
+	}
+	startedAt := now
+	for ; !state.checkDeadline(now) && now.Sub(startedAt) < time.Minute; now = now.Add(time.Millisecond) {
+		state.admitPreVote(now, false)
+	}
+	if actual := now.Sub(startedAt); actual != health.ElectionTimeout || state.isYielding(now) {
+		t.Errorf("the next campaign is due after %v, expected %v", actual, health.ElectionTimeout)
+	}
+}
+
+func TestOneFastCommitInEachIntervalKeepsALeader(t *testing.T) {
+	for _, fastestLatency := range []time.Duration{time.Millisecond, time.Second} {
+		detector, isSlow := slownessDetector{}, false
+		for range slowTickLimit {
+			detector.recordLatency(time.Second)
+			detector.recordLatency(fastestLatency)
+			isSlow = detector.finishInterval(0, 0)
+		}
+		if isSlow != (fastestLatency > minSlowLatency) {
+			t.Errorf("isSlow is %t with a fastest commit of %v", isSlow, fastestLatency)
+		}
+	}
+}
+
+func TestColdStartWaitsLongerTheLessCertainItsNeed(t *testing.T) {
+	const never = time.Minute
+	tests := map[string]struct {
+		change       func(view *coldStartView)
+		expectedWait time.Duration
+	}{
+		"all restarted":          {func(*coldStartView) {}, 0},
+		"one is still admitted":  {func(v *coldStartView) { v.participants[1].isVoter = true }, electionWait},
+		"one is missing":         {func(v *coldStartView) { v.participants = v.participants[:4] }, missingVoterTimeout},
+		"two are missing":        {func(v *coldStartView) { v.participants = v.participants[:3] }, never},
+		"one has a better log":   {func(v *coldStartView) { v.participants[4].last.index++ }, never},
+		"one has a leader":       {func(v *coldStartView) { v.participants[4].hasLeader = true }, never},
+		"one has been recovered": {func(v *coldStartView) { v.participants[4].term = 1 << generationShift }, never},
+	}
+	for name, test := range tests {
+		voters := []Voter{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d"}, {Name: "e"}}
+		view := coldStartView{self: "a", electors: electorate{kind: changeColdStart, voterSets: [][]Voter{voters}}, last: position{term: 1, index: 9}, canJoin: true}
+		for _, voter := range voters {
+			view.participants = append(view.participants, participant{Voter: voter, statusBody: statusBody{last: view.last}})
+		}
+		test.change(&view)
+		state, wait := coldStart{}, time.Duration(0)
+		for wait < never && state.decideStep(monotonic.Time(time.Hour+wait), &view) == stepWait {
+			wait += health.HeartbeatInterval
+		}
+		if wait != test.expectedWait {
+			t.Errorf("%s: the wait is %v, expected %v", name, wait, test.expectedWait)
+		}
+	}
+}
