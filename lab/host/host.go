@@ -12,8 +12,6 @@ import (
 	"os/signal"
 
 	"github.com/kernwick/kernwick/internal/node/config"
-	"github.com/kernwick/kernwick/internal/node/daemon"
-	"github.com/kernwick/kernwick/internal/storage/aio"
 	"github.com/kernwick/kernwick/lab/cluster"
 	"github.com/kernwick/kernwick/lab/emulator"
 )
@@ -36,15 +34,11 @@ func Run(ctx context.Context, directory cluster.Directory, names []string, logge
 		}
 		hosted := &node{
 			name: name, directory: directory, state: state, index: int(index), status: &state.Statuses[index],
-			logger: logger.With("node", name),
+			logger: logger.With("node", name), ownsProcess: len(names) == 1,
 		}
-		if len(names) > 1 {
+		if !hosted.ownsProcess {
 			tasks = append(tasks, hosted.runIncarnations)
 			continue
-		}
-		daemon.TuneRuntime(configuration.Credentials.Certificate.Role)
-		if profile := &state.Nodes[index].Profile; !profile.IsRelay {
-			aio.SetLeastSyncTime(profile.Fsync)
 		}
 		tasks = append(tasks, hosted.runIncarnation)
 	}

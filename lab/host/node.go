@@ -32,12 +32,13 @@ const (
 
 // node is one node of a cluster.
 type node struct {
-	name      string
-	directory cluster.Directory
-	state     *emulator.SharedState
-	index     int
-	status    *emulator.Status
-	logger    *slog.Logger
+	name        string
+	directory   cluster.Directory
+	state       *emulator.SharedState
+	index       int
+	status      *emulator.Status
+	logger      *slog.Logger
+	ownsProcess bool
 }
 
 // incarnation is one start of a node.
@@ -120,7 +121,7 @@ func (i *incarnation) openNode() (*kernwick.Node, error) {
 // configureDaemon is a kernwick.Option.
 func (i *incarnation) configureDaemon(options *daemon.Options) error {
 	link := &i.state.Nodes[i.index]
-	options.Logger, options.WallTime = i.logger, link.Faults.ReadWallClock
+	options.Logger, options.WallTime, options.TunesRuntime = i.logger, link.Faults.ReadWallClock, i.ownsProcess
 	options.OnStart = func(started *daemon.Daemon) { i.daemon = started }
 	options.WrapFS = func(files store.FS) store.FS {
 		i.disk = emulator.NewDisk(files, link, i.directory.GetDiskPaths(i.name), i.state.HasPowerLoss)

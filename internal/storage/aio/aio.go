@@ -10,7 +10,6 @@ package aio
 import (
 	"sync/atomic"
 	"syscall"
-	"time"
 )
 
 // maxInlineBytes bounds a read or a write during which the runtime cannot preempt the goroutine.
@@ -24,13 +23,6 @@ var allowsInlineWrites atomic.Bool
 // goroutine. Turn it on in a process that is only a leaf, which cannot confirm
 // anything during that delay anyway. See journal/runtime.md.
 func AllowInlineWrites() { allowsInlineWrites.Store(true) }
-
-var leastSyncTime atomic.Int64
-
-// SetLeastSyncTime makes SyncData on a single processor sleep for duration before it looks for the result. That
-// saves the wake-up at the end of the real sync. It is off by default because it only suits a process
-// that emulates a disk which is slower than the real one. See journal/bursts.md.
-func SetLeastSyncTime(duration time.Duration) { leastSyncTime.Store(int64(duration)) }
 
 // WakeMonitor makes an ordinary system call, which wakes the runtime's monitor
 // thread. While that sleeps, nothing preempts a goroutine that computes for long.

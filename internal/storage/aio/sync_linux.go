@@ -140,11 +140,7 @@ func SyncData(file *os.File) error {
 
 // syncData has a kernel worker run the sync. It returns s to the pool unless the result is unknown.
 func (s *syncer) syncData(file *os.File) (isSubmitted bool, err error) {
-	s.block = controlBlock{command: commandSyncData, descriptor: uint32(file.Fd())}
-	delay := time.Duration(leastSyncTime.Load())
-	if delay == 0 {
-		s.block.flags, s.block.eventFile = flagSignalEventFile, uint32(s.signal.descriptor)
-	}
+	s.block = controlBlock{command: commandSyncData, descriptor: uint32(file.Fd()), flags: flagSignalEventFile, eventFile: uint32(s.signal.descriptor)}
 	if count, _, _ := unix.RawSyscall(unix.SYS_IO_SUBMIT, s.context, 1, uintptr(unsafe.Pointer(&s.request))); count != 1 {
 		syncers.put(s)
 		return false, nil
@@ -159,13 +155,7 @@ func (s *syncer) syncData(file *os.File) (isSubmitted bool, err error) {
 		}
 		return count != 0
 	}
-	if delay == 0 {
-		err = s.signal.connection.Read(isFinished)
-	} else {
-		for Sleep(delay); !isFinished(0); {
-			Sleep(delay / 2)
-		}
-	}
+	err = s.signal.connection.Read(isFinished)
 	switch {
 	case err != nil:
 		return true, err
