@@ -23,6 +23,8 @@ const (
 	minSegmentBytes = 1 << 20
 	maxSegmentBytes = 16 << 20
 	blockBytes      = 32 << 10
+	// spareSegmentCount empty files share one directory sync, which would otherwise delay a closure at each new segment.
+	spareSegmentCount = 15
 	// partialPayloadLifetime is how long an interrupted transfer can be resumed without an offer.
 	partialPayloadLifetime = 10 * time.Minute
 	// reofferTimeout is how long after an Attach the relay may take to offer an interrupted transfer again, on an idle link.
@@ -114,7 +116,7 @@ func Open(now monotonic.Time, config Config) (*Inbox, error) {
 		config.SegmentBytes = int64(size + config.Random.Uint64()%(size/2))
 	}
 	log, records, err := store.Open(store.Config{
-		FS: config.FS, Name: logName, SegmentBytes: config.SegmentBytes, Submit: config.Submit, Logger: config.Logger,
+		FS: config.FS, Name: logName, SegmentBytes: config.SegmentBytes, SpareSegmentCount: spareSegmentCount, Submit: config.Submit, Logger: config.Logger,
 	})
 	if err != nil {
 		return nil, err
