@@ -12,7 +12,7 @@ import (
 const modulePath = "github.com/kernwick/kernwick"
 
 // layers lists directories from the top. A package belongs to the longest one that contains it,
-// and may import only its own layer and those below. docs/architecture.md describes them.
+// and may import only its own layer and those below. docs/internals/architecture.md describes them.
 var layers = [][]string{
 	{"cmd", "e2e", "examples", "packaging"},
 	{"lab"},

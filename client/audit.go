@@ -13,7 +13,7 @@ import (
 // auditSilenceTimeout exceeds the longest silence of a healthy export, in which every voter times out.
 const auditSilenceTimeout = time.Minute
 
-// Some values of AuditEvent.Kind. docs/audit.md lists all.
+// Some values of AuditEvent.Kind. docs/reference/audit.md lists all.
 const (
 	AuditPublish     = "publish"
 	AuditReceipt     = "receipt"

@@ -36,7 +36,7 @@ type operation struct {
 }
 
 // BenchmarkInterfaces reports the median time of each operation through HTTP, the Go client and the command.
-// The three alternate, so that they see the same cluster. docs/performance-interfaces.md has results.
+// The three alternate, so that they see the same cluster. docs/reference/performance-interfaces.md has results.
 func BenchmarkInterfaces(b *testing.B) {
 	i := startLabCluster(b)
 	const target = "name=s00-gateway-0000"

@@ -81,7 +81,7 @@ const synchronousKill = `kill() {
 
 // followQuickStart runs the page's commands as they are written, except for the installation and the ports.
 func (o *operator) followQuickStart() {
-	page, err := os.ReadFile("../docs/quick-start.md")
+	page, err := os.ReadFile("../docs/start/quick-start.md")
 	o.requireSuccess(err)
 	script := synchronousKill + "mkdir quick-start; cd quick-start; trap 'builtin kill -KILL $(jobs -p) 2>/dev/null || true' EXIT\n"
 	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(string(page), -1) {

@@ -1,6 +1,6 @@
 # A fleet of two warehouses. Create it with:
 #   kernwick init examples/fleet.yaml --dir fleet
-# docs/configuration.md lists every key.
+# docs/reference/configuration.md lists every key.
 
 # The classes gateway, scanner and robot exist with defaults. State only what differs.
 classes:

@@ -40,7 +40,7 @@ relays keep a message until its committed expiry. Wall clocks also ordered the e
 
 A link just below the load needs 1.6 to 2.3 s to build 200 ms of queue. A leader now also resigns when its *fastest* commit
 has become slower for six intervals and exceeds 50 ms: 535 and 713 ms in two seeds. The cold start with 4 of 5 voters is the
-design's "one more than a majority"; `docs/ledger.md` states what it tolerates.
+design's "one more than a majority"; `docs/internals/ledger.md` states what it tolerates.
 
 ## Memory
 
@@ -164,7 +164,7 @@ reported with that delay. The cluster run's records were not examined, so its 4.
 
 **a74cf86, b93286f, e545ca2 (`internal/transport/credit`): the leaf test is as strict; the relay test had one gap, now closed.** The leaf test
 still compares exact values, at more steps. Its large window fell from 47,104 to 43,520 bytes. A relay that is not busy now gets
-an eighth to a sixth of the buffer instead of at least half, as `docs/link-protocol.md` specifies. But the relay test sent each BLOCKED
+an eighth to a sixth of the buffer instead of at least half, as `docs/reference/link-protocol.md` specifies. But the relay test sent each BLOCKED
 twice, so a single report was no longer checked. Of 10 mutants, 2 survived the two tests: "the first report causes no rebalancing"
 and "one report marks the sender busy". With a new assertion for a single report, all 10 are detected.
 

@@ -50,11 +50,11 @@ One run on 3 machines had two real power losses, a partition and a destroyed mac
 
 | | Finding | Reproduction |
 |---|---|---|
-| V1 | docs/http-api.md counts `valid_for_ms` from an event's arrival and omits `elapsed_ms`, so a door that follows it trusts delayed events. | Stop reading a clearance stream, supersede the closure, and read 2 s later: `clear`, valid for 958 ms. |
+| V1 | docs/reference/http-api.md counts `valid_for_ms` from an event's arrival and omits `elapsed_ms`, so a door that follows it trusts delayed events. | Stop reading a clearance stream, supersede the closure, and read 2 s later: `clear`, valid for 958 ms. |
 | V2 | `ttl: "0s"` disables the position ttl, which is undocumented. | Let a ttl of 1 s pass, then PUT an empty batch with `0s`: `positions_stale` becomes `clear`. |
 | V3 | A selector accepts an undeclared zone. | `require=zone in (z00,z1)` completes without the robots of z01. |
 | V4 | A removed gateway answers `/readyz` with 200, while each publish through it takes 5 s and gives a 503 that blames another site. | Delete a gateway, then call it. |
-| V5 | Lab: in run f, `command` exited with "address already in use" 3.9 s after the kill of s02-robot-0001, although docs/lab-cluster.md says that a killed node finds its port again. All 364 violations name that dead robot. | Seen once. The port's holder is unknown, and may have been another user's program. |
+| V5 | Lab: in run f, `command` exited with "address already in use" 3.9 s after the kill of s02-robot-0001, although docs/internals/lab-cluster.md says that a killed node finds its port again. All 364 violations name that dead robot. | Seen once. The port's holder is unknown, and may have been another user's program. |
 | V6 | Lab: a node restarted with `command` does not hold the lock of its port block, so the block is free once every first process is gone. This does not explain V5, in which first processes still ran. | Kill and restart every node, then bind TCP on the first port of the block. |
 
 ## Fixes
@@ -66,7 +66,7 @@ One run on 3 machines had two real power losses, a partition and a destroyed mac
 | V3 | `to`, `require` and the member list reject undeclared sites and zones, also when negated. `name`, `class` and labels have no declaration and stay unchecked. | `TestSelectorsRejectUndeclaredSitesAndZones` |
 | V4 | `/readyz` fails after 5 s of staleness. A removed node learns of it from its roster or a rejected handshake; a gateway then says so on `/readyz` and `/v1`. | `TestGatewayIsNotReadyWhileItIsStale`, `TestRemovedGatewayReportsItsRemoval` |
 | V5 | Likely cause, not reproduced: the API and end-to-end tests, which others ran at the time, took free ports from 10000 to 29999 without the lab's locks. The port was 23627. They now stay below 16384. | |
-| V6 | Not fixed: docs/lab-cluster.md now states the limit. | |
+| V6 | Not fixed: docs/internals/lab-cluster.md now states the limit. | |
 
 # Second check: delivery scheduling
 
@@ -250,7 +250,7 @@ The earlier restart probe wiped a robot and raced its refetch with SIGSTOP. That
 | SIGSTOP after the registration | A race, which a robot with its disk always wins. |
 | Damage the closure of a lab robot | Undecidable: if its application has committed, a new receipt is right. |
 | **An own robot with a socket decoder** | Chosen for a rollback and for damage. The recorder withholds the verdict for as long as it reads. |
-| **A file size limit of 0** | Chosen for an intact disk. docs/storage.md says that a killed node syncs its last batch again before it confirms it. |
+| **A file size limit of 0** | Chosen for an intact disk. docs/internals/storage.md says that a killed node syncs its last batch again before it confirms it. |
 
 These robots are in a zone of their own, and every other selector excludes them by name, so the earlier probes keep their targets, rate and faults.
 The only capacity that a run can fill under default limits is the 4,096 senders. That happens after the load, since a ledger never forgets a sender.

@@ -119,7 +119,7 @@ every second and batches its writes. That lab also pins and prioritizes gateways
 
 ### The fleet
 
-These runs had 38,000 processes on 60 virtual machines with 8 cores each, one site per machine, and [`lab merge`](../docs/lab.md#runs-on-several-machines) checked every delivery.
+These runs had 38,000 processes on 60 virtual machines with 8 cores each, one site per machine, and [`lab merge`](../docs/internals/lab.md#runs-on-several-machines) checked every delivery.
 The same short workload took 10 to 28 CPU seconds on those machines, so the fastest got the largest sites. Their network adds about 3 ms to each round trip between sites.
 
 | `kestrel.yaml` | `048c96b`, one run | Limit |

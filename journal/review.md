@@ -87,7 +87,7 @@ the ledger's receipts and the lab's emulator and application. The findings come 
 | Finding | Consequence |
 |---|---|
 | The relay deferred the Status for every poll whose packet elicited no acknowledgement, not only for one that came with a receipt. | The C example got it with the answer to its next PING, up to 250 ms later, and overstated its staleness. Fixed: only a poll that comes with stream data is deferred. |
-| The lab's application commits every 3 to 6 s instead of every second, and batches its writes. | The workload has fewer syncs, so figures from before and after differ by more than the product. docs/lab-cluster.md was outdated. |
+| The lab's application commits every 3 to 6 s instead of every second, and batches its writes. | The workload has fewer syncs, so figures from before and after differ by more than the product. docs/internals/lab-cluster.md was outdated. |
 | A burst that `Produce` delays is scheduled after the engine has computed its deadline. | It can wait for the next event, at most one tick of 50 or 100 ms. Not changed. |
 | Withheld messages do not expire before their feed is loaded again, and a load forgets them even if it does not reach them yet. | A device can stay stale beyond retention, or count as current without another site's message while the relay catches up. Not changed. |
 | `bench/` did not build: `lab/scenario` had begun to import `ledger`, and `bench/go.sum` lacked its modules. | Fixed. |
@@ -104,7 +104,7 @@ the ledger's receipts and the lab's emulator and application. The findings come 
 
 ## Design
 
-- No product package imports `lab`, and the imports follow the layers of docs/architecture.md.
+- No product package imports `lab`, and the imports follow the layers of docs/internals/architecture.md.
 - `deadcode -test` reports nothing. Without tests it reports only test support and two methods of the public API.
 - The clone detector's identical matches are import blocks and one passage of test code. A search by function name found what it
   missed: `bench` had its own readers of a process's CPU clock and of the machine's CPU time. The second still summed user and system ticks,

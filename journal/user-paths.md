@@ -3,7 +3,7 @@
 ## Problem
 
 Only closures had been timed. The benchmarks in `e2e` now cover sizes, fan-outs, ten times the usual rate and a full ledger.
-[docs/performance-interfaces.md](../docs/performance-interfaces.md) has the method and the current figures. The machine ran other work throughout.
+[docs/reference/performance-interfaces.md](../docs/reference/performance-interfaces.md) has the method and the current figures. The machine ran other work throughout.
 
 ## Gaps, worst first
 

@@ -14,67 +14,67 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: No gateway of site {{ $labels.site }} answers scrapes.
-          runbook: docs/operations.md#lost-quorum
+          runbook: docs/operate/operations.md#lost-quorum
       - alert: KernwickZoneNotClear
         expr: max by (site, zone) ((kernwick_zone_closed > kernwick_zone_clear) * on (instance) group_left (site) instance:kernwick_site:info)
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: Zone {{ $labels.site }}/{{ $labels.zone }} is closed, but has not been clear for 30 s.
-          runbook: docs/operations.md#a-stuck-robot
+          runbook: docs/operate/operations.md#a-stuck-robot
       - alert: KernwickDuplicateIdentity
         expr: max by (site) ((kernwick_duplicate_identities > 0) * on (instance) group_left (site) instance:kernwick_site:info)
         labels: {severity: warning}
         annotations:
           summary: Several devices use the credentials of one member.
-          runbook: docs/operations.md#a-stuck-robot
+          runbook: docs/operate/operations.md#a-stuck-robot
       - alert: KernwickGatewayDown
         expr: (up{job="kernwick"} == 0) * on (instance) group_left (site) instance:kernwick_site:info
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: The gateway does not answer scrapes.
-          runbook: docs/operations.md#replace-a-gateway
+          runbook: docs/operate/operations.md#replace-a-gateway
       - alert: KernwickNoQuorum
         expr: (kernwick_ledger_quorum == 0) * on (instance) group_left (site) instance:kernwick_site:info
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: The ledger of this gateway's site does not answer, so the site can neither publish nor clear a zone.
-          runbook: docs/operations.md#lost-quorum
+          runbook: docs/operate/operations.md#lost-quorum
       - alert: KernwickVoterInactive
         expr: max by (site) ((kernwick_ledger_active_voters < kernwick_ledger_voters) * on (instance) group_left (site) instance:kernwick_site:info)
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: A voter is unreachable, catching up or without a disk. Another failure may stop the site.
-          runbook: docs/operations.md#replace-a-gateway
+          runbook: docs/operate/operations.md#replace-a-gateway
       - alert: KernwickFrequentElections
         expr: max by (site) ((changes(kernwick_ledger_term[15m]) > 3) * on (instance) group_left (site) instance:kernwick_site:info)
         labels: {severity: warning}
         annotations:
           summary: The ledger's leader keeps changing. Check the gateways' CPU, disks and network.
-          runbook: docs/operations.md#sizing
+          runbook: docs/operate/operations.md#sizing
       - alert: KernwickGatewayStale
         expr: (kernwick_staleness_seconds > 5) * on (instance) group_left (site) instance:kernwick_site:info
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: The gateway is not current with its site's ledger, and neither are its devices.
-          runbook: docs/operations.md#lost-quorum
+          runbook: docs/operate/operations.md#lost-quorum
       - alert: KernwickSafetyMessagePending
         expr: max by (site) ((kernwick_oldest_pending_message_age_seconds{priority="safety"} > 30) * on (instance) group_left (site) instance:kernwick_site:info)
         labels: {severity: warning}
         annotations:
           summary: A required device has not confirmed a safety message for 30 s.
-          runbook: docs/operations.md#a-stuck-robot
+          runbook: docs/operate/operations.md#a-stuck-robot
       - alert: KernwickSafetyMessagesSlow
         expr: max by (site) ((kernwick_completion_p99_seconds{priority="safety"} > 2) * on (instance) group_left (site) instance:kernwick_site:info)
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: The p99 latency of safety messages is above 2 s.
-          runbook: docs/operations.md#a-stuck-robot
+          runbook: docs/operate/operations.md#a-stuck-robot
       - alert: KernwickPositionsUnusable
         expr: >
           max by (site) ((kernwick_positions_stale == 1 or kernwick_unknown_positions > 0) * on (instance) group_left (site) instance:kernwick_site:info)
@@ -83,59 +83,59 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The position feed is stale or a robot has no position, so no zone is clear.
-          runbook: docs/operations.md#a-stuck-robot
+          runbook: docs/operate/operations.md#a-stuck-robot
       - alert: KernwickDevicesDisconnected
         expr: max by (site) ((kernwick_connected_members / kernwick_members < 0.8) * on (instance) group_left (site) instance:kernwick_site:info)
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: More than a fifth of the site's members are not connected.
-          runbook: docs/operations.md#a-stuck-robot
+          runbook: docs/operate/operations.md#a-stuck-robot
       - alert: KernwickCapacityLow
         expr: max by (site, limit) ((kernwick_capacity_used_ratio > 0.8) * on (instance) group_left (site) instance:kernwick_site:info)
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: The ledger is near {{ $labels.limit }}. From 90% it accepts only safety messages.
-          runbook: docs/operations.md#sizing
+          runbook: docs/operate/operations.md#sizing
       - alert: KernwickDiskLow
         expr: (kernwick_disk_available_bytes / kernwick_disk_size_bytes < 0.15) * on (instance) group_left (site) instance:kernwick_site:info
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: Less than 15% of the data directory's disk is free.
-          runbook: docs/operations.md#sizing
+          runbook: docs/operate/operations.md#sizing
       - alert: KernwickPacketLoss
         expr: (rate(kernwick_lost_datagrams_total[10m]) / rate(kernwick_sent_datagrams_total[10m]) > 0.1) * on (instance) group_left (site) instance:kernwick_site:info
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: More than 10% of the gateway's datagrams are lost.
-          runbook: docs/operations.md#sizing
+          runbook: docs/operate/operations.md#sizing
       - alert: KernwickHandshakesRejected
         expr: (rate(kernwick_dropped_datagrams_total{reason="rejected"}[10m]) > 0.1) * on (instance) group_left (site) instance:kernwick_site:info
         for: 15m
         labels: {severity: warning}
         annotations:
           summary: A removed, expired or foreign node keeps dialing.
-          runbook: docs/operations.md#renew-certificates
+          runbook: docs/operate/operations.md#renew-certificates
       - alert: KernwickCertificateExpiring
         expr: (kernwick_certificate_expiry_timestamp_seconds - time() < 30 * 86400) * on (instance) group_left (site) instance:kernwick_site:info
         labels: {severity: warning}
         annotations:
           summary: The {{ $labels.certificate }} certificate expires within 30 days.
-          runbook: docs/operations.md#renew-certificates
+          runbook: docs/operate/operations.md#renew-certificates
       - alert: KernwickDuplicateName
         expr: max by (site) ((kernwick_duplicate_names > 0) * on (instance) group_left (site) instance:kernwick_site:info)
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: Members of two sites have the same name.
-          runbook: docs/operations.md#enroll-a-device
+          runbook: docs/operate/operations.md#enroll-a-device
       - alert: KernwickAuditLogIncomplete
         expr: max by (site) ((kernwick_audit_failing == 1 or kernwick_audit_truncated == 1) * on (instance) group_left (site) instance:kernwick_site:info)
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: The audit log cannot be written, or max_audit_size deletes events before audit_retention ends.
-          runbook: docs/operations.md#sizing
+          runbook: docs/operate/operations.md#sizing

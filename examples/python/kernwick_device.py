@@ -1,6 +1,6 @@
 """Client of a Kernwick node's Unix socket, on the standard library only.
 
-docs/device.md specifies the protocol.
+docs/integrate/device.md specifies the protocol.
 """
 
 import base64

@@ -1,5 +1,5 @@
 // Package cluster runs the fleet of a scenario as real processes, applies faults
-// to them, and measures them. docs/lab-cluster.md describes it for users.
+// to them, and measures them. docs/internals/lab-cluster.md describes it for users.
 package cluster
 
 import (

@@ -28,7 +28,7 @@ func ToMilliseconds(duration time.Duration) Milliseconds {
 
 func (m Milliseconds) String() string { return strconv.FormatFloat(float64(m), 'f', -1, 64) }
 
-// Report is the result of one run. docs/lab.md defines the fields.
+// Report is the result of one run. docs/internals/lab.md defines the fields.
 type Report struct {
 	Passed bool `json:"passed"`
 	// Failures names each limit of the scenario that was missed, and each error of the lab.

@@ -1,4 +1,4 @@
-"""Checks of HTTP 507: the limits of docs/configuration.md hold, `safety` keeps its reserve, and a refusal has no effect."""
+"""Checks of HTTP 507: the limits of docs/reference/configuration.md hold, `safety` keeps its reserve, and a refusal has no effect."""
 
 from capacity_workload import MAX_SENDER_COUNT
 

@@ -1,4 +1,4 @@
-"""Checks of token scopes and revocation, against the table in docs/http-api.md."""
+"""Checks of token scopes and revocation, against the table in docs/reference/http-api.md."""
 
 OWN_SENDER_OPERATIONS = {"publish", "read_message", "expire_message"}
 SITE_READS = {"read_message", "read_other_sender", "read_member"}

@@ -116,7 +116,7 @@ class Fleet(contextlib.AbstractContextManager):
         return send_request(port, method, path, body, {**self.headers, **(headers or {})}, timeout)
 
     def call_until_definite(self, method, path, body=None, headers=None):
-        """Repeats one call through random gateways, as docs/http-api.md prescribes. sent is that of the first attempt."""
+        """Repeats one call through random gateways, as docs/reference/http-api.md prescribes. sent is that of the first attempt."""
         sent = time.monotonic()
         if method != "GET":
             headers = {"Kernwick-Call-Id": uuid.uuid4().hex, **(headers or {})}

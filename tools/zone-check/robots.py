@@ -1,4 +1,4 @@
-"""Robot programs that follow docs/device.md, and record every answer and motor command."""
+"""Robot programs that follow docs/integrate/device.md, and record every answer and motor command."""
 
 import base64
 import contextlib

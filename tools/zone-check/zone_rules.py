@@ -6,7 +6,7 @@ from fleet import BRAKING_TIME, MAX_STALENESS, POSITION_TTL, ZONES
 from history import covers_request, merge_periods
 
 ROUNDING_ERROR = 0.002
-# docs/ledger.md: a gateway cannot see a short delay of a request without as_of.
+# docs/internals/ledger.md: a gateway cannot see a short delay of a request without as_of.
 UNSEEN_REPORT_DELAY = 0.4
 DUPLICATE_DETECTION_TIME = 3.0
 

@@ -1,6 +1,6 @@
 // Package inbox is the receiving side of a node. It puts each sender's offers in
 // order, makes them durable, reports receipts, and hands messages to the
-// application exactly once. docs/storage.md describes its records and recovery.
+// application exactly once. docs/internals/storage.md describes its records and recovery.
 package inbox
 
 import (

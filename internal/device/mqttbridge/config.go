@@ -1,5 +1,5 @@
 // Package mqttbridge forwards a node's inbox to an MQTT 5 broker on the same
-// device. docs/mqtt.md specifies the topics and the guarantees.
+// device. docs/integrate/mqtt.md specifies the topics and the guarantees.
 package mqttbridge
 
 import (

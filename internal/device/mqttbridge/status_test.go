@@ -14,7 +14,7 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger"
 )
 
-// isValid applies the rule of docs/mqtt.md.
+// isValid applies the rule of docs/integrate/mqtt.md.
 func (d deadline) isValid(t *testing.T) bool {
 	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	fleettest.RequireSuccess(t, err)

@@ -1,6 +1,6 @@
 // Package api is the HTTP server of a gateway. It authenticates and validates
 // each request, passes it to the ledger of the site concerned, and converts the
-// answer to the JSON types of package client. docs/http-api.md describes it.
+// answer to the JSON types of package client. docs/reference/http-api.md describes it.
 package api
 
 import (

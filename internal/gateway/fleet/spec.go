@@ -1,5 +1,5 @@
 // Package fleet creates the authority of a fleet, and the credentials and the
-// configuration of each node. docs/configuration.md describes the fleet file.
+// configuration of each node. docs/reference/configuration.md describes the fleet file.
 package fleet
 
 import (

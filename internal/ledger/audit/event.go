@@ -1,5 +1,5 @@
 // Package audit stores the events of one site's ledger on one voter, and merges
-// the logs of all voters into one stream. docs/audit.md specifies the files.
+// the logs of all voters into one stream. docs/reference/audit.md specifies the files.
 //
 // The ledger numbers the events as part of its replicated state. Every voter
 // therefore derives the same events, and a missing range can be detected.
@@ -51,7 +51,7 @@ func (t Time) ToUTC() time.Time {
 // Kind is the type of an event. The values are stored, so new ones go at the end.
 type Kind uint8
 
-// The kinds. docs/audit.md lists the fields of each.
+// The kinds. docs/reference/audit.md lists the fields of each.
 const (
 	KindEpoch Kind = iota + 1
 	KindRecovery

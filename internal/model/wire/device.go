@@ -1,5 +1,5 @@
 // Package wire encodes the messages that nodes exchange over a link. This file
-// has all that a device needs; docs/wire-format.md specifies the bytes.
+// has all that a device needs; docs/reference/wire-format.md specifies the bytes.
 package wire
 
 import (

@@ -1,5 +1,5 @@
 // Package config reads and writes the configuration of one node.
-// docs/configuration.md describes the file.
+// docs/reference/configuration.md describes the file.
 package config
 
 import (

@@ -8,7 +8,7 @@ import (
 	"strings"
 )
 
-// Layout of a segment. docs/storage.md has the byte diagrams.
+// Layout of a segment. docs/internals/storage.md has the byte diagrams.
 const (
 	formatVersion      = 1
 	segmentMagic       = "KWLG"

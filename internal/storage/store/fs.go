@@ -1,5 +1,5 @@
 // Package store keeps records durable: a checksummed, segmented log on a small
-// file system interface. docs/storage.md specifies the format.
+// file system interface. docs/internals/storage.md specifies the format.
 package store
 
 import "io"

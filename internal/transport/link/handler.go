@@ -1,6 +1,6 @@
 // Package link connects nodes over UDP with authenticated, encrypted, reliable
 // and credit-limited links. It performs no I/O: datagrams and the time go in,
-// and datagrams and the next deadline come out. docs/link-protocol.md specifies
+// and datagrams and the next deadline come out. docs/reference/link-protocol.md specifies
 // the bytes.
 package link
 

@@ -53,7 +53,7 @@ func startHandshake(t testing.TB) (attempt *Attempt, reply []byte, responder *Se
 	return attempt, reply, responder
 }
 
-// TestGoldenHandshake freezes format v1. docs/link-protocol.md offers the file as a test vector.
+// TestGoldenHandshake freezes format v1. docs/reference/link-protocol.md offers the file as a test vector.
 func TestGoldenHandshake(t *testing.T) {
 	attempt, reply, responder := startHandshake(t)
 	accepted, err := attempt.Finish(reply, "gateway")
