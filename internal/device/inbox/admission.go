@@ -83,7 +83,7 @@ func (a *admission) admitEntry(s *stream, serial message.Serial, isSafety bool) 
 		a.resumeCost = max(a.resumeCost, limit-limit/8)
 		return false
 	}
-	// After corruption, a whole backlog can be pending. What precedes it must still get a.
+	// After corruption, a whole backlog can be pending. What precedes it must still be admitted.
 	laterCount := len(s.pending) - countThrough(s.pending, serial)
 	if len(s.pending)-laterCount+len(s.gaps) >= maxUnresolvedCount || len(s.pending) >= 2*a.config.MaxBacklog+maxUnresolvedCount {
 		a.isStalled = true

@@ -6,7 +6,23 @@ import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/wire"
+	"github.com/kernwick/kernwick/internal/storage/payload"
+	"github.com/kernwick/kernwick/internal/storage/store"
 )
+
+// resolver moves the entries of each stream from pending to the backlog, in order, and frees those that leave either.
+type resolver struct {
+	log        *store.Log
+	payloads   *payload.Table
+	admission  *admission
+	transfers  *transferTable
+	uplink     *uplink
+	subscriber *subscriber
+
+	// unsynced lists the streams with resolved entries that are not confirmed yet.
+	unsynced []*stream
+	scratch  []byte
+}
 
 func getGapStart(gap *wire.Gap) message.Serial {
 	return message.Serial{Epoch: gap.Epoch, Sequence: gap.First}
@@ -28,11 +44,11 @@ func (s *stream) isNeeded(serial, previous message.Serial) bool {
 }
 
 // addPending inserts a message for which isNeeded is true.
-func (in *Inbox) addPending(s *stream, added *entry) {
+func (v *resolver) addPending(s *stream, added *entry) {
 	s.hasSafety = s.hasSafety || added.isSafety
 	index, isKnown := searchEntries(s.pending, added.serial)
 	if isKnown {
-		in.releaseEntry(s.pending[index])
+		v.releaseEntry(s.pending[index])
 		s.pending[index] = added
 		return
 	}
@@ -40,26 +56,26 @@ func (in *Inbox) addPending(s *stream, added *entry) {
 }
 
 // releaseEntry frees what an entry holds. The caller removes it from its list.
-func (in *Inbox) releaseEntry(released *entry) {
-	in.subscriber.takeCachedMessage(released)
+func (v *resolver) releaseEntry(released *entry) {
+	v.subscriber.takeCachedMessage(released)
 	if released.arrival != nil {
-		in.transfers.cancelTransfer(released)
+		v.transfers.cancelTransfer(released)
 		released.arrival = nil
 	}
 	if released.record != nil {
-		in.log.Release(released.record)
+		v.log.Release(released.record)
 	}
 	if released.blob != nil {
-		in.payloads.Delete(released.blob.Digest())
+		v.payloads.Delete(released.blob.Digest())
 	}
 }
 
 // addGap queues a gap, which replaces the incomplete messages in its range.
-func (in *Inbox) addGap(s *stream, gap wire.Gap) {
+func (v *resolver) addGap(s *stream, gap wire.Gap) {
 	s.pending = slices.DeleteFunc(s.pending, func(candidate *entry) bool {
 		isReplaced := candidate.isFetching() && !getGapStart(&gap).After(candidate.serial) && !candidate.serial.After(getGapEnd(&gap))
 		if isReplaced {
-			in.releaseEntry(candidate)
+			v.releaseEntry(candidate)
 		}
 		return isReplaced
 	})
@@ -71,23 +87,23 @@ func (in *Inbox) addGap(s *stream, gap wire.Gap) {
 // advanceStream resolves all that is resolvable, and fills the free decoder and transfer slots.
 func (in *Inbox) advanceStream(now monotonic.Time, s *stream) {
 	if s.parent != nil {
-		in.advanceRefetch(now, s.parent.refetch)
+		in.refetches.advanceRefetch(now, s.parent.refetch)
 		return
 	}
-	in.completeMessages(now, s)
-	for in.resolveMessage(s) || in.resolveGap(s) || in.skipCommitted(now, s) {
-		in.requestSync(now.Add(moreOffersDelay))
+	in.writer.completeMessages(now, s)
+	for in.resolver.resolveMessage(s) || in.resolver.resolveGap(s) || in.refetches.skipCommitted(now, s) {
+		in.syncs.requestSync(now.Add(moreOffersDelay))
 	}
 	in.transfers.startTransfers(s)
 }
 
 // resolveMessage moves the next stored message to the backlog, if it is not blocked.
 // The first message of each epoch is a candidate: a ledger that lost state never completes the older chain.
-func (in *Inbox) resolveMessage(s *stream) bool {
+func (v *resolver) resolveMessage(s *stream) bool {
 	for index := 0; index < len(s.pending); {
 		candidate := s.pending[index]
 		if candidate.record != nil && !candidate.previous.After(s.getResolved()) {
-			in.appendToBacklog(s, candidate)
+			v.appendToBacklog(s, candidate)
 			return true
 		}
 		index = countThrough(s.pending, message.Serial{Epoch: candidate.serial.Epoch, Sequence: ^uint64(0)})
@@ -96,12 +112,12 @@ func (in *Inbox) resolveMessage(s *stream) bool {
 }
 
 // resolveGap stores the next part of a gap that is not blocked.
-func (in *Inbox) resolveGap(s *stream) bool {
+func (v *resolver) resolveGap(s *stream) bool {
 	resolved := s.getResolved()
 	s.gaps = slices.DeleteFunc(s.gaps, func(gap wire.Gap) bool { return !getGapEnd(&gap).After(resolved) })
 	for index := range s.gaps {
 		if part := s.trimGap(&s.gaps[index]); part != nil {
-			in.storeGap(s, part)
+			v.storeGap(s, part)
 			return true
 		}
 	}
@@ -109,9 +125,9 @@ func (in *Inbox) resolveGap(s *stream) bool {
 }
 
 // storeGap resolves a gap that follows the resolved serial.
-func (in *Inbox) storeGap(s *stream, gap *wire.Gap) {
-	in.scratch = gap.Append(in.scratch[:0])
-	in.appendToBacklog(s, &entry{serial: getGapEnd(gap), gap: gap, record: in.log.Append(kindGap, in.scratch[1:])})
+func (v *resolver) storeGap(s *stream, gap *wire.Gap) {
+	v.scratch = gap.Append(v.scratch[:0])
+	v.appendToBacklog(s, &entry{serial: getGapEnd(gap), gap: gap, record: v.log.Append(kindGap, v.scratch[1:])})
 }
 
 // trimGap returns the part of gap between the resolved serial and the first
@@ -140,32 +156,32 @@ func (s *stream) trimGap(gap *wire.Gap) *wire.Gap {
 }
 
 // appendToBacklog resolves an entry, and drops the pending messages that it passes.
-func (in *Inbox) appendToBacklog(s *stream, resolved *entry) {
+func (v *resolver) appendToBacklog(s *stream, resolved *entry) {
 	passedCount := countThrough(s.pending, resolved.serial)
 	for _, passed := range s.pending[:passedCount] {
 		if passed != resolved {
-			in.releaseEntry(passed)
+			v.releaseEntry(passed)
 		}
 	}
 	s.pending, s.backlog = removeFirst(s.pending, passedCount), append(s.backlog, resolved)
-	in.admission.backlogCost += resolved.getCost()
+	v.admission.backlogCost += resolved.getCost()
 	if !s.isUnsynced {
-		s.isUnsynced, in.unsynced = true, append(in.unsynced, s)
+		s.isUnsynced, v.unsynced = true, append(v.unsynced, s)
 	}
 }
 
 // rewindStream handles a confirmed entry that turned out to be corrupt. It is
 // missing again, and later messages wait until a relay has repeated it.
-func (in *Inbox) rewindStream(s *stream, index int) {
+func (v *resolver) rewindStream(s *stream, index int) {
 	var kept []*entry
 	for offset, later := range s.backlog[index:] {
-		in.admission.backlogCost -= later.getCost()
+		v.admission.backlogCost -= later.getCost()
 		switch {
 		case offset == 0 && later.blob != nil:
-			in.log.Release(later.record)
-			in.transfers.orphans = append(in.transfers.orphans, later.blob.Digest())
+			v.log.Release(later.record)
+			v.transfers.orphans = append(v.transfers.orphans, later.blob.Digest())
 		case offset == 0 || later.gap != nil:
-			in.releaseEntry(later)
+			v.releaseEntry(later)
 		default:
 			kept = append(kept, later)
 		}
@@ -173,5 +189,21 @@ func (in *Inbox) rewindStream(s *stream, index int) {
 	s.pending = append(kept, s.pending...)
 	s.backlog, s.confirmedCount = slices.Delete(s.backlog, index, len(s.backlog)), index
 	s.runs = trimRuns(s.runs[:0], s.runs, s.getResolved())
-	in.uplink.mustReattach = true
+	v.uplink.mustReattach = true
+}
+
+func (v *resolver) resolveMessages(s *stream) {
+	for isResolved := true; isResolved; {
+		isResolved = v.resolveMessage(s)
+	}
+}
+
+func (v *resolver) deleteCommitted(s *stream) {
+	count := s.countCommitted()
+	for _, committed := range s.backlog[:count] {
+		v.admission.backlogCost -= committed.getCost()
+		v.releaseEntry(committed)
+	}
+	s.deleted = s.getSerialBefore(count)
+	s.backlog, s.confirmedCount = removeFirst(s.backlog, count), s.confirmedCount-count
 }

@@ -16,7 +16,7 @@ const maxRunsPerSender = 64
 // confirmDurableEntries turns the resolved entries that are durable into claims,
 // and releases them to the application. It reports whether one is a safety message.
 func (in *Inbox) confirmDurableEntries(now monotonic.Time) (hasSafety bool) {
-	in.unsynced = slices.DeleteFunc(in.unsynced, func(s *stream) bool {
+	in.resolver.unsynced = slices.DeleteFunc(in.resolver.unsynced, func(s *stream) bool {
 		lastSafety := s.lastSafety
 		in.confirmStream(now, s)
 		hasSafety = hasSafety || s.lastSafety != lastSafety

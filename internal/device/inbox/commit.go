@@ -154,22 +154,12 @@ func (in *Inbox) appendCheckpoint() []checkpointPosition {
 	releaseRecords(in.log, in.commits.superseded...)
 	in.commits.superseded = nil
 	for _, s := range in.streams.list {
-		in.deleteCommitted(s)
+		in.resolver.deleteCommitted(s)
 	}
 	return positions
 }
 
 func (s *stream) countCommitted() int { return countThrough(s.backlog[:s.confirmedCount], s.committed) }
-
-func (in *Inbox) deleteCommitted(s *stream) {
-	count := s.countCommitted()
-	for _, committed := range s.backlog[:count] {
-		in.admission.backlogCost -= committed.getCost()
-		in.releaseEntry(committed)
-	}
-	s.deleted = s.getSerialBefore(count)
-	s.backlog, s.confirmedCount = removeFirst(s.backlog, count), s.confirmedCount-count
-}
 
 func (in *Inbox) finishCheckpoint(now monotonic.Time, positions []checkpointPosition) {
 	for index, position := range positions {

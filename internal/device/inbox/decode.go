@@ -16,6 +16,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/model/zonestate"
 	"github.com/kernwick/kernwick/internal/storage/payload"
+	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
 const (
@@ -28,31 +29,50 @@ const (
 // message stays pending, and the decoder runs again after a second.
 var ErrDecoderUnavailable = errors.New("decoder is unavailable")
 
+// entryWriter runs the decoders of complete messages, and appends the accepted ones to the log.
+type entryWriter struct {
+	config     *Config
+	log        *store.Log
+	payloads   *payload.Table
+	syncs      *syncSchedule
+	transfers  *transferTable
+	subscriber *subscriber
+	zones      *zoneTracker
+	resolver   *resolver
+	// onDecoded follows each result of a decoder.
+	onDecoded func(monotonic.Time, *stream)
+
+	// decoderRetryAt is Never unless a decoder was unavailable.
+	decoderRetryAt monotonic.Time
+	scratch        []byte
+	isClosed       bool
+}
+
 // completeMessage stores a pending message whose payload, inline or in its blob,
 // is verified. If its content type has a decoder, that runs first. It retains neither header nor inline.
-func (in *Inbox) completeMessage(s *stream, complete *entry, header *message.Header, inline []byte, syncAt monotonic.Time) {
+func (w *entryWriter) completeMessage(s *stream, complete *entry, header *message.Header, inline []byte, syncAt monotonic.Time) {
 	var decoder func(*message.Header, io.Reader) error
 	if s.isZoneState {
-		decoder = in.zones.parseState(complete.serial, complete.readPayload(inline))
-	} else if in.config.FindDecoder != nil {
-		decoder = in.config.FindDecoder(header.ContentType)
+		decoder = w.zones.parseState(complete.serial, complete.readPayload(inline))
+	} else if w.config.FindDecoder != nil {
+		decoder = w.config.FindDecoder(header.ContentType)
 	}
 	if decoder == nil {
-		in.storeMessage(complete, header, inline, syncAt)
+		w.storeMessage(complete, header, inline, syncAt)
 		return
 	}
 	header = new(*header)
 	complete.arrival = &arrival{stream: s, header: header, phase: phaseDecoding}
 	if !s.canStartDecoder() {
-		in.postponeDecoding(complete, inline)
+		w.postponeDecoding(complete, inline)
 		return
 	}
-	task := &decoding{inbox: in, stream: s, entry: complete, header: header, decoder: decoder, inline: slices.Clone(inline), syncAt: syncAt}
+	task := &decoding{writer: w, stream: s, entry: complete, header: header, decoder: decoder, inline: slices.Clone(inline), syncAt: syncAt}
 	if complete.blob != nil {
 		task.blobReader = complete.blob.NewReader()
 	}
 	s.decoderCount++
-	in.config.Submit(job.Job{Run: task.runDecoder, Finish: task.finishDecoding})
+	w.config.Submit(job.Job{Run: task.runDecoder, Finish: task.finishDecoding})
 }
 
 // readPayload returns the payload of a complete message, which is inline unless it has a blob. It returns nil if the blob is corrupt.
@@ -68,36 +88,36 @@ func (s *stream) canStartDecoder() bool {
 }
 
 // postponeDecoding moves an inline payload to the disk, so that a slow decoder costs other senders no memory.
-func (in *Inbox) postponeDecoding(waiting *entry, inline []byte) {
+func (w *entryWriter) postponeDecoding(waiting *entry, inline []byte) {
 	waiting.arrival.phase = phaseWaiting
 	if len(inline) > 0 {
-		waiting.blob = in.payloads.Retain(waiting.arrival.header.Digest, waiting.arrival.header.Size)
+		waiting.blob = w.payloads.Retain(waiting.arrival.header.Digest, waiting.arrival.header.Size)
 		waiting.blob.WriteVerified(inline)
 	}
 }
 
 // completeMessages continues with the pending messages whose payload is on the disk.
-func (in *Inbox) completeMessages(now monotonic.Time, s *stream) {
+func (w *entryWriter) completeMessages(now monotonic.Time, s *stream) {
 	for _, candidate := range s.pending {
 		state := candidate.arrival
 		switch {
 		case state == nil || state.phase == phaseDecoding:
 		case candidate.blob != nil && !candidate.blob.IsComplete():
 			if state.phase == phaseWaiting {
-				in.transfers.refetchPayload(candidate)
+				w.transfers.refetchPayload(candidate)
 			}
 		case state.phase == phaseFetching || s.canStartDecoder():
-			in.transfers.cancelTransfer(candidate)
-			in.completeMessage(s, candidate, state.header, nil, now)
+			w.transfers.cancelTransfer(candidate)
+			w.completeMessage(s, candidate, state.header, nil, now)
 		}
 	}
 }
 
 func (in *Inbox) retryDecoders(now monotonic.Time) {
-	in.decoderRetryAt = monotonic.Never
-	for _, r := range in.refetches {
+	in.writer.decoderRetryAt = monotonic.Never
+	for _, r := range in.refetches.list {
 		r.queue.isDecoderUnavailable = false
-		in.advanceRefetch(now, r)
+		in.refetches.advanceRefetch(now, r)
 	}
 	for _, s := range in.streams.list {
 		if s.isDecoderUnavailable {
@@ -107,23 +127,23 @@ func (in *Inbox) retryDecoders(now monotonic.Time) {
 	}
 }
 
-func (in *Inbox) storeMessage(complete *entry, header *message.Header, inline []byte, syncAt monotonic.Time) {
+func (w *entryWriter) storeMessage(complete *entry, header *message.Header, inline []byte, syncAt monotonic.Time) {
 	offer := wire.Offer{Previous: complete.previous, Header: header, Encoding: wire.Plain}
 	if complete.blob != nil {
 		offer.Encoding = wire.Absent
 	}
-	in.scratch = offer.AppendPrefix(in.scratch[:0])
-	complete.record, complete.arrival = in.log.Append(kindMessage, in.scratch[1:], inline), nil
-	in.subscriber.cacheMessage(complete, header, inline)
-	if header.ID.Sender == in.zones.payloadSender && header.Size <= zonestate.MaxPayloadBytes {
-		in.zones.addPayload(header, complete.readPayload(inline))
+	w.scratch = offer.AppendPrefix(w.scratch[:0])
+	complete.record, complete.arrival = w.log.Append(kindMessage, w.scratch[1:], inline), nil
+	w.subscriber.cacheMessage(complete, header, inline)
+	if header.ID.Sender == w.zones.payloadSender && header.Size <= zonestate.MaxPayloadBytes {
+		w.zones.addPayload(header, complete.readPayload(inline))
 	}
-	in.requestSync(syncAt)
+	w.syncs.requestSync(syncAt)
 }
 
 // decoding is one run of the application's decoder.
 type decoding struct {
-	inbox   *Inbox
+	writer  *entryWriter
 	stream  *stream
 	entry   *entry
 	header  *message.Header
@@ -151,27 +171,27 @@ func (d *decoding) runDecoder() {
 }
 
 func (d *decoding) finishDecoding(now monotonic.Time) {
-	in, s := d.inbox, d.stream
+	w, s := d.writer, d.stream
 	isIntact := d.blobReader == nil || d.blobReader.Close() == nil && d.entry.blob.IsComplete()
-	if in.isClosed {
+	if w.isClosed {
 		return
 	}
 	s.decoderCount--
 	switch {
 	case d.entry.arrival == nil: // The entry was released meanwhile.
 	case !isIntact:
-		in.transfers.refetchPayload(d.entry)
+		w.transfers.refetchPayload(d.entry)
 	case errors.Is(d.err, ErrDecoderUnavailable):
-		in.postponeDecoding(d.entry, d.inline)
-		s.isDecoderUnavailable, in.decoderRetryAt = true, min(in.decoderRetryAt, now.Add(decoderRetryDelay))
+		w.postponeDecoding(d.entry, d.inline)
+		s.isDecoderUnavailable, w.decoderRetryAt = true, min(w.decoderRetryAt, now.Add(decoderRetryDelay))
 	case d.err != nil:
 		d.entry.arrival.phase = phaseFetching // Lets the gap replace the entry.
-		in.addGap(s, newRefusal(d.header.ID, d.entry.previous, wire.GapFormat, "decoder: "+d.err.Error()))
-		in.requestSync(d.syncAt)
+		w.resolver.addGap(s, newRefusal(d.header.ID, d.entry.previous, wire.GapFormat, "decoder: "+d.err.Error()))
+		w.syncs.requestSync(d.syncAt)
 	default:
-		in.storeMessage(d.entry, d.header, d.inline, d.syncAt)
+		w.storeMessage(d.entry, d.header, d.inline, d.syncAt)
 	}
-	in.advanceStream(now, s)
+	w.onDecoded(now, s)
 }
 
 // newRefusal returns the gap that stands for one unusable message.

@@ -88,20 +88,16 @@ type Inbox struct {
 	commits    commits
 	missed     missedRanges
 	zones      zoneTracker
+	syncs      syncSchedule
+	resolver   resolver
+	writer     entryWriter
+	reader     entryReader
+	refetches  refetchTable
 
-	// unsynced lists the streams with resolved entries that are not confirmed yet.
-	unsynced []*stream
-	// refetches lists each stream.refetch that is not nil.
-	refetches []*refetch
-
-	syncAt, decoderRetryAt monotonic.Time
-	runningSyncCount       int
 	// onSync is finishSync, bound once to save an allocation per sync.
 	onSync func(monotonic.Time, error)
 
-	scratch  []byte
 	counters Counters
-	isClosed bool
 }
 
 // Open recovers the inbox that config.FS holds, or starts an empty one.
@@ -127,36 +123,46 @@ func Open(now monotonic.Time, config Config) (*Inbox, error) {
 		payloads: payload.LoadTable(now, payload.TableConfig{
 			Log: log, BlockBytes: blockBytes, GracePeriod: partialPayloadLifetime, Logger: config.Logger,
 		}, records),
-		commits:        commits{dueAt: monotonic.Never},
-		zones:          newZoneTracker(config.Site),
-		syncAt:         monotonic.Never,
-		decoderRetryAt: monotonic.Never,
+		commits: commits{dueAt: monotonic.Never},
+		zones:   newZoneTracker(config.Site),
+		syncs:   syncSchedule{dueAt: monotonic.Never},
 	}
 	in.streams = streamTable{stateSender: in.zones.stateSender, bySender: map[message.Sender]*stream{}}
 	in.offers = offerReader{config: &in.config, stateSender: in.zones.stateSender}
 	in.admission = admission{config: &in.config, log: log, commits: &in.commits}
 	in.uplink = uplink{config: &in.config, streams: &in.streams, nonce: config.Random.Uint64(), appliedAt: monotonic.Never}
 	in.transfers = transferTable{config: &in.config, streams: &in.streams, uplink: &in.uplink, payloads: in.payloads, byID: map[uint64]*entry{}}
+	in.resolver = resolver{
+		log: log, payloads: in.payloads, admission: &in.admission, transfers: &in.transfers, uplink: &in.uplink, subscriber: &in.subscriber,
+	}
+	in.writer = entryWriter{
+		config: &in.config, log: log, payloads: in.payloads, syncs: &in.syncs, transfers: &in.transfers, subscriber: &in.subscriber,
+		zones: &in.zones, resolver: &in.resolver, onDecoded: in.advanceStream, decoderRetryAt: monotonic.Never,
+	}
+	in.reader = entryReader{log: log, subscriber: &in.subscriber, resolver: &in.resolver}
+	in.refetches = refetchTable{
+		log: log, syncs: &in.syncs, commits: &in.commits, transfers: &in.transfers, uplink: &in.uplink, resolver: &in.resolver, writer: &in.writer,
+	}
 	in.onSync = in.finishSync
-	in.recoverRecords(now, records)
+	(&recovery{Inbox: in}).recoverRecords(now, records)
 	in.zones.zones = Zones{}
 	return in, nil
 }
 
 // Advance starts the syncs and sends the messages that are due, and returns when to call it again.
 func (in *Inbox) Advance(now monotonic.Time) monotonic.Time {
-	if in.isClosed {
+	if in.writer.isClosed {
 		return monotonic.Never
 	}
-	if now >= in.decoderRetryAt {
+	if now >= in.writer.decoderRetryAt {
 		in.retryDecoders(now)
 	}
 	in.resumeIfRecovered(now)
-	refetchRetryAt := in.retryRefetches(now)
-	if now >= min(in.syncAt, in.commits.dueAt) {
-		in.syncAt = monotonic.Never
+	refetchRetryAt := in.refetches.retryRefetches(now)
+	if now >= min(in.syncs.dueAt, in.commits.dueAt) {
+		in.syncs.dueAt = monotonic.Never
 		in.writeCheckpoint(now)
-		in.runningSyncCount++
+		in.syncs.runningCount++
 		in.log.Sync(in.onSync)
 	}
 	deadline := min(in.payloads.Advance(now), in.log.Advance(now))
@@ -164,33 +170,31 @@ func (in *Inbox) Advance(now monotonic.Time) monotonic.Time {
 	if now >= in.uplink.appliedAt {
 		in.uplink.sendClaims(false)
 	}
-	return min(deadline, in.syncAt, in.commits.dueAt, in.uplink.appliedAt, in.decoderRetryAt, refetchRetryAt, in.uplink.replay.getDeadline())
+	return min(deadline, in.syncs.dueAt, in.commits.dueAt, in.uplink.appliedAt, in.writer.decoderRetryAt, refetchRetryAt, in.uplink.replay.getDeadline())
 }
 
 // IsWaitingForSync reports whether a sync is running and no transfer is open.
 func (in *Inbox) IsWaitingForSync() bool {
-	return in.runningSyncCount > 0 && len(in.transfers.byID) == 0
+	return in.syncs.runningCount > 0 && len(in.transfers.byID) == 0
 }
 
 // IsSyncDue reports whether the next Advance starts a sync, because no further offer is announced.
-func (in *Inbox) IsSyncDue(now monotonic.Time) bool { return in.syncAt <= now }
-
-func (in *Inbox) requestSync(at monotonic.Time) { in.syncAt = min(in.syncAt, at) }
+func (in *Inbox) IsSyncDue(now monotonic.Time) bool { return in.syncs.dueAt <= now }
 
 // finishSync is the only path to a Delivered claim, besides recovery.
 func (in *Inbox) finishSync(now monotonic.Time, err error) {
-	in.runningSyncCount--
+	in.syncs.runningCount--
 	if err != nil {
-		in.requestSync(now) // The log paces the retries.
+		in.syncs.requestSync(now) // The log paces the retries.
 		return
 	}
 	isUrgent := in.confirmDurableEntries(now)
-	in.confirmRefetches(now)
+	in.refetches.confirmRefetches(now)
 	if len(in.uplink.claims) > 0 {
 		in.uplink.sendClaims(isUrgent)
 	}
-	for _, r := range in.refetches {
-		in.advanceRefetch(now, r)
+	for _, r := range in.refetches.list {
+		in.refetches.advanceRefetch(now, r)
 	}
 }
 
@@ -204,10 +208,10 @@ func (in *Inbox) Counters() Counters {
 // Close writes the last commit, unless a write is running or failing, and closes
 // the files. It does not call the callbacks of unfinished commits.
 func (in *Inbox) Close() error {
-	if in.isClosed {
+	if in.writer.isClosed {
 		return nil
 	}
-	in.isClosed, in.uplink.send = true, nil
+	in.writer.isClosed, in.uplink.send = true, nil
 	if in.commits.isDirty && in.log.Err() == nil {
 		in.appendCheckpoint()
 	}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/kernwick/kernwick/internal/model/codec"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
@@ -90,19 +89,4 @@ func (m *missedRanges) appendRecord(log *store.Log) (superseded *store.Record) {
 		m.record = log.Append(kindMissed, body)
 	}
 	return superseded
-}
-
-// recoverMissed adds the ranges of a record. A range never becomes false, so superseded records are harmless.
-func (in *Inbox) recoverMissed(record *store.Record, body []byte) (isUsed bool, err error) {
-	for reader := codec.NewReader(body); reader.Len() > 0; {
-		refusal := receipt.ReadClaim(&reader)
-		if err := reader.Err(); err != nil {
-			return false, err
-		}
-		if s := in.streams.findStream(refusal.Sender); s != nil {
-			in.missed.addRange(s, refusal)
-		}
-	}
-	in.commits.superseded = append(in.commits.superseded, record)
-	return true, nil
 }

@@ -59,8 +59,8 @@ func (in *Inbox) handleOffer(now monotonic.Time, offer *wire.Offer) error {
 		err = in.acceptOffer(now, s, offer, syncAt)
 		in.advanceStream(now, s)
 	}
-	if in.syncAt != monotonic.Never {
-		in.requestSync(syncAt)
+	if in.syncs.dueAt != monotonic.Never {
+		in.syncs.requestSync(syncAt)
 	}
 	if !offer.More {
 		in.transfers.deleteAbandonedPayloads(now)
@@ -71,14 +71,14 @@ func (in *Inbox) handleOffer(now monotonic.Time, offer *wire.Offer) error {
 func (in *Inbox) acceptOffer(now monotonic.Time, s *stream, offer *wire.Offer, syncAt monotonic.Time) error {
 	header := offer.Header
 	if reason, detail := in.offers.findRefusal(header); detail != "" {
-		in.addGap(s, newRefusal(header.ID, offer.Previous, reason, detail))
+		in.resolver.addGap(s, newRefusal(header.ID, offer.Previous, reason, detail))
 		return nil
 	}
 	added := &entry{serial: header.ID.Serial, previous: offer.Previous, isSafety: header.Priority == message.Safety}
 	if inline, isPresent := in.offers.extractPayload(offer); isPresent {
 		in.counters.DistinctPayloadBytes += uint64(len(inline))
-		in.addPending(s, added)
-		in.completeMessage(s, added, header, inline, syncAt)
+		in.resolver.addPending(s, added)
+		in.writer.completeMessage(s, added, header, inline, syncAt)
 		return nil
 	}
 	added.blob = in.payloads.Retain(header.Digest, header.Size)
@@ -87,7 +87,7 @@ func (in *Inbox) acceptOffer(now monotonic.Time, s *stream, offer *wire.Offer, s
 		return fmt.Errorf("offer %s has size %d, but the payload with its digest has %d bytes", header.ID, header.Size, added.blob.Size())
 	}
 	added.arrival = &arrival{stream: s, header: new(*header)}
-	in.addPending(s, added)
+	in.resolver.addPending(s, added)
 	return nil
 }
 
@@ -100,17 +100,17 @@ func (in *Inbox) handleGap(now monotonic.Time, gap wire.Gap) error {
 	if s != nil {
 		in.uplink.repeatClaim(s, getGapEnd(&gap))
 		if s.refetch != nil && gap.Reason == wire.GapExpired && !getGapStart(&gap).After(s.getResolved()) {
-			in.addGap(&s.refetch.queue, gap)
-			in.advanceRefetch(now, s.refetch)
+			in.resolver.addGap(&s.refetch.queue, gap)
+			in.refetches.advanceRefetch(now, s.refetch)
 		}
 	}
 	// A gap may be all that blocks a safety message, so it is admitted like one.
 	if (s == nil || getGapEnd(&gap).After(s.getResolved())) && in.admission.admitEntry(s, getGapEnd(&gap), true) {
-		in.addGap(s, gap)
+		in.resolver.addGap(s, gap)
 		in.advanceStream(now, s)
 	}
-	if in.syncAt != monotonic.Never {
-		in.requestSync(now)
+	if in.syncs.dueAt != monotonic.Never {
+		in.syncs.requestSync(now)
 	}
 	return nil
 }

@@ -4,49 +4,57 @@ import (
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/codec"
 	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
+// recovery rebuilds the parts of an Inbox from its log. It exists only during Open.
+type recovery struct {
+	*Inbox
+	scratch []byte
+}
+
 // recoverRecords loads the last checkpoint, then replays the entries in their
 // order of arrival. Nothing but an unbroken chain of readable entries advances a
 // stream, so a lost record is fetched again.
-func (in *Inbox) recoverRecords(now monotonic.Time, records []*store.Record) {
-	unused := in.recoverCommit(records)
+func (r *recovery) recoverRecords(now monotonic.Time, records []*store.Record) {
+	unused := r.recoverCommit(records)
 	var committedPayloads []message.Digest
 	recoverMessage := func(record *store.Record, body []byte) (isUsed bool, err error) {
 		offer, err := parseMessage(body)
 		if err != nil {
 			return false, err
 		}
-		if in.retainCommittedPayload(&offer) {
+		if r.retainCommittedPayload(&offer) {
 			committedPayloads = append(committedPayloads, offer.Header.Digest)
 		}
-		return in.recoverMessage(record, &offer), nil
+		return r.recoverMessage(record, &offer), nil
 	}
 	for _, record := range records {
-		if record.Kind() == kindMessage && !in.recoverRecord(record, recoverMessage) ||
-			record.Kind() == kindMissed && !in.recoverRecord(record, in.recoverMissed) ||
-			record.Kind() == kindGap && !in.recoverRecord(record, in.recoverGap) {
+		if record.Kind() == kindMessage && !r.recoverRecord(record, recoverMessage) ||
+			record.Kind() == kindMissed && !r.recoverRecord(record, r.recoverMissed) ||
+			record.Kind() == kindGap && !r.recoverRecord(record, r.recoverGap) {
 			unused = append(unused, record)
 		}
 	}
-	in.confirmDurableEntries(now)
-	recoverRefetch := func(record *store.Record, body []byte) (bool, error) { return in.recoverRefetch(now, record, body) }
+	r.confirmDurableEntries(now)
+	recoverRefetch := func(record *store.Record, body []byte) (bool, error) { return r.recoverRefetch(now, record, body) }
 	for _, record := range records {
-		if record.Kind() == kindRefetch && !in.recoverRecord(record, recoverRefetch) {
+		if record.Kind() == kindRefetch && !r.recoverRecord(record, recoverRefetch) {
 			unused = append(unused, record)
 		}
 	}
 	for _, record := range unused {
-		in.log.Release(record)
+		r.log.Release(record)
 	}
 	for _, digest := range committedPayloads {
-		in.payloads.Delete(digest)
+		r.payloads.Delete(digest)
 	}
-	if in.log.Err() != nil {
-		in.PrepareStorage(now)
+	if r.log.Err() != nil {
+		r.PrepareStorage(now)
 	}
 }
 
@@ -54,116 +62,145 @@ func (in *Inbox) recoverRecords(now monotonic.Time, records []*store.Record) {
 // segment, which the first message would otherwise have to wait for.
 func (in *Inbox) PrepareStorage(now monotonic.Time) {
 	in.commits.requestCheckpoint(now)
-	in.requestSync(now)
+	in.syncs.requestSync(now)
 }
 
-func (in *Inbox) recoverRecord(record *store.Record, load func(*store.Record, []byte) (bool, error)) (isUsed bool) {
-	body, err := in.log.Read(record, in.scratch)
+func (r *recovery) recoverRecord(record *store.Record, load func(*store.Record, []byte) (bool, error)) (isUsed bool) {
+	body, err := r.log.Read(record, r.scratch)
 	if err == nil {
-		in.scratch = body
+		r.scratch = body
 		isUsed, err = load(record, body)
 	}
 	if err != nil {
-		in.config.Logger.Error("inbox record is unreadable", "kind", record.Kind(), "error", err)
+		r.config.Logger.Error("inbox record is unreadable", "kind", record.Kind(), "error", err)
 	}
 	return isUsed
 }
 
 // recoverCommit loads the last readable checkpoint and its last readable update, and returns the other records of those kinds.
-func (in *Inbox) recoverCommit(records []*store.Record) (unused []*store.Record) {
-	stored := &in.commits.checkpoints
+func (r *recovery) recoverCommit(records []*store.Record) (unused []*store.Record) {
+	stored := &r.commits.checkpoints
 	var updates []*store.Record
 	for _, record := range slices.Backward(records) {
 		switch kind := record.Kind(); {
 		case kind == kindUpdate && stored.base == nil:
 			updates = append(updates, record)
-		case kind == kindUpdate, kind == kindCheckpoint && (stored.base != nil || !in.recoverRecord(record, in.recoverCheckpoint)):
+		case kind == kindUpdate, kind == kindCheckpoint && (stored.base != nil || !r.recoverRecord(record, r.recoverCheckpoint)):
 			unused = append(unused, record)
 		}
 	}
 	for _, record := range updates {
-		if stored.update != nil || !in.recoverRecord(record, in.recoverUpdate) {
+		if stored.update != nil || !r.recoverRecord(record, r.recoverUpdate) {
 			unused = append(unused, record)
 		}
 	}
 	return unused
 }
 
-func (in *Inbox) recoverCheckpoint(record *store.Record, body []byte) (isUsed bool, err error) {
+func (r *recovery) recoverCheckpoint(record *store.Record, body []byte) (isUsed bool, err error) {
 	parsed, err := parseCheckpoint(body)
 	if err == nil {
-		in.commits.checkpoints.base, in.commits.checkpoints.baseChecksum = record, computeChecksum(body)
-		in.loadCheckpoint(parsed, in.log.IsDurable(record))
+		r.commits.checkpoints.base, r.commits.checkpoints.baseChecksum = record, computeChecksum(body)
+		r.loadCheckpoint(parsed, r.log.IsDurable(record))
 	}
 	return err == nil, err
 }
 
-func (in *Inbox) recoverUpdate(record *store.Record, body []byte) (isUsed bool, err error) {
-	parsed, err := in.commits.checkpoints.parseUpdate(body)
+func (r *recovery) recoverUpdate(record *store.Record, body []byte) (isUsed bool, err error) {
+	parsed, err := r.commits.checkpoints.parseUpdate(body)
 	if err == nil {
-		in.commits.checkpoints.update = record
-		in.loadCheckpoint(parsed, in.log.IsDurable(record))
+		r.commits.checkpoints.update = record
+		r.loadCheckpoint(parsed, r.log.IsDurable(record))
 	}
 	return err == nil, err
 }
 
-func (in *Inbox) loadCheckpoint(parsed checkpoint, isDurable bool) {
+func (r *recovery) loadCheckpoint(parsed checkpoint, isDurable bool) {
 	for _, element := range parsed.senders {
-		s := in.streams.findStream(element.sender)
+		s := r.streams.findStream(element.sender)
 		s.committed, s.deleted, s.released, s.runs = element.committed, element.deleted, element.released, element.runs
 		if isDurable {
 			s.applied, s.durableCommitted = s.deleted, s.committed
 		}
 	}
-	in.commits.state = slices.Clone(parsed.state)
+	r.commits.state = slices.Clone(parsed.state)
 }
 
 // retainCommittedPayload reports whether offer is of a deleted message whose payload is still in a segment, and then retains
 // that payload for its deletion. It would otherwise count as an interrupted transfer, whose lifetime each start renews.
-func (in *Inbox) retainCommittedPayload(offer *wire.Offer) bool {
-	s, blob := in.streams.bySender[offer.Header.ID.Sender], in.payloads.Find(offer.Header.Digest)
+func (r *recovery) retainCommittedPayload(offer *wire.Offer) bool {
+	s, blob := r.streams.bySender[offer.Header.ID.Sender], r.payloads.Find(offer.Header.Digest)
 	if s == nil || blob == nil || offer.Encoding != wire.Absent || offer.Header.ID.Serial.After(s.deleted) {
 		return false
 	}
-	in.payloads.Retain(blob.Digest(), blob.Size())
+	r.payloads.Retain(blob.Digest(), blob.Size())
 	return true
 }
 
-func (in *Inbox) recoverMessage(record *store.Record, offer *wire.Offer) (isUsed bool) {
+func (r *recovery) recoverMessage(record *store.Record, offer *wire.Offer) (isUsed bool) {
 	header := offer.Header
-	s := in.streams.findStream(header.ID.Sender)
+	s := r.streams.findStream(header.ID.Sender)
 	if s == nil || !s.isNeeded(header.ID.Serial, offer.Previous) {
 		return false
 	}
 	stored := &entry{serial: header.ID.Serial, previous: offer.Previous, record: record, isRecovered: true, isSafety: header.Priority == message.Safety}
 	if offer.Encoding == wire.Absent {
-		if blob := in.payloads.Find(header.Digest); blob == nil || !blob.IsComplete() {
+		if blob := r.payloads.Find(header.Digest); blob == nil || !blob.IsComplete() {
 			return false
 		}
-		stored.blob = in.payloads.Retain(header.Digest, header.Size)
+		stored.blob = r.payloads.Retain(header.Digest, header.Size)
 	}
-	in.addPending(s, stored)
-	in.resolveMessages(s)
+	r.resolver.addPending(s, stored)
+	r.resolver.resolveMessages(s)
 	return true
 }
 
 // recoverGap drops a gap that follows a lost record. The relay repeats it.
-func (in *Inbox) recoverGap(record *store.Record, body []byte) (isUsed bool, err error) {
+func (r *recovery) recoverGap(record *store.Record, body []byte) (isUsed bool, err error) {
 	gap, err := parseGap(body)
 	if err != nil {
 		return false, err
 	}
-	s := in.streams.findStream(gap.Sender)
+	s := r.streams.findStream(gap.Sender)
 	if s == nil || gap.Previous != s.getResolved() {
 		return false, nil
 	}
-	in.appendToBacklog(s, &entry{serial: getGapEnd(&gap), gap: &gap, record: record})
-	in.resolveMessages(s)
+	r.resolver.appendToBacklog(s, &entry{serial: getGapEnd(&gap), gap: &gap, record: record})
+	r.resolver.resolveMessages(s)
 	return true, nil
 }
 
-func (in *Inbox) resolveMessages(s *stream) {
-	for isResolved := true; isResolved; {
-		isResolved = in.resolveMessage(s)
+// recoverRefetch resumes a refetch, unless its gap was lost or the checkpoint has its outcome.
+func (r *recovery) recoverRefetch(now monotonic.Time, record *store.Record, body []byte) (isUsed bool, err error) {
+	offer, err := parseMessage(body)
+	if err != nil {
+		return false, err
 	}
+	header, serial := offer.Header, offer.Header.ID.Serial
+	s := r.streams.bySender[header.ID.Sender]
+	if s == nil || serial.After(s.getResolved()) || s.refetch != nil && s.refetch.hasOffer(serial) {
+		return false, nil
+	}
+	if run := s.findRun(serial); run != nil && run.Outcome != receipt.Skipped {
+		return false, nil
+	}
+	r.refetches.addRefetch(now, s, &entry{
+		serial: serial, previous: offer.Previous, blob: r.payloads.Retain(header.Digest, header.Size), arrival: &arrival{header: header},
+	}, record)
+	return true, nil
+}
+
+// recoverMissed adds the ranges of a record. A range never becomes false, so superseded records are harmless.
+func (r *recovery) recoverMissed(record *store.Record, body []byte) (isUsed bool, err error) {
+	for reader := codec.NewReader(body); reader.Len() > 0; {
+		refusal := receipt.ReadClaim(&reader)
+		if err := reader.Err(); err != nil {
+			return false, err
+		}
+		if s := r.streams.findStream(refusal.Sender); s != nil {
+			r.missed.addRange(s, refusal)
+		}
+	}
+	r.commits.superseded = append(r.commits.superseded, record)
+	return true, nil
 }

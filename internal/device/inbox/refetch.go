@@ -32,6 +32,21 @@ type refetch struct {
 	retryDelay time.Duration
 }
 
+// refetchTable runs the refetches of all senders.
+type refetchTable struct {
+	log       *store.Log
+	syncs     *syncSchedule
+	commits   *commits
+	transfers *transferTable
+	uplink    *uplink
+	resolver  *resolver
+	writer    *entryWriter
+
+	// list has each stream.refetch that is not nil.
+	list    []*refetch
+	scratch []byte
+}
+
 type storedOffer struct {
 	serial message.Serial
 	record *store.Record
@@ -39,7 +54,7 @@ type storedOffer struct {
 
 // skipCommitted resolves the next message with a gap, if its payload is missing and a durable commit covers it.
 // A sender of safety messages is exempt: readiness needs them first, and a relay takes a resolved one as held.
-func (in *Inbox) skipCommitted(now monotonic.Time, s *stream) bool {
+func (t *refetchTable) skipCommitted(now monotonic.Time, s *stream) bool {
 	if len(s.pending) == 0 || s.hasSafety {
 		return false
 	}
@@ -49,12 +64,12 @@ func (in *Inbox) skipCommitted(now monotonic.Time, s *stream) bool {
 		s.refetch != nil && (len(s.refetch.offers) >= maxUnresolvedCount || s.refetch.hasOffer(serial)) {
 		return false
 	}
-	in.transfers.cancelTransfer(skipped)
+	t.transfers.cancelTransfer(skipped)
 	s.pending, skipped.previous = removeFirst(s.pending, 1), resolved
 	// The offer precedes the gap, so no torn write leaves the gap alone.
-	in.scratch = (&wire.Offer{Previous: resolved, Header: skipped.arrival.header}).AppendPrefix(in.scratch[:0])
-	in.addRefetch(now, s, skipped, in.log.Append(kindRefetch, in.scratch[1:]))
-	in.storeGap(s, &wire.Gap{
+	t.scratch = (&wire.Offer{Previous: resolved, Header: skipped.arrival.header}).AppendPrefix(t.scratch[:0])
+	t.addRefetch(now, s, skipped, t.log.Append(kindRefetch, t.scratch[1:]))
+	t.resolver.storeGap(s, &wire.Gap{
 		Previous: resolved, Sender: s.sender, Epoch: serial.Epoch, First: serial.Sequence, Last: serial.Sequence, Detail: committedDetail,
 	})
 	return true
@@ -64,35 +79,15 @@ func (r *refetch) hasOffer(serial message.Serial) bool {
 	return slices.ContainsFunc(r.offers, func(offer storedOffer) bool { return offer.serial == serial })
 }
 
-func (in *Inbox) addRefetch(now monotonic.Time, s *stream, added *entry, offer *store.Record) {
+func (t *refetchTable) addRefetch(now monotonic.Time, s *stream, added *entry, offer *store.Record) {
 	if s.refetch == nil {
 		s.refetch = &refetch{queue: stream{sender: s.sender, parent: s}}
 		s.refetch.noteProgress(now)
-		in.refetches = append(in.refetches, s.refetch)
+		t.list = append(t.list, s.refetch)
 	}
 	r := s.refetch
 	added.arrival.stream = &r.queue
 	r.queue.pending, r.offers = append(r.queue.pending, added), append(r.offers, storedOffer{added.serial, offer})
-}
-
-// recoverRefetch resumes a refetch, unless its gap was lost or the checkpoint has its outcome.
-func (in *Inbox) recoverRefetch(now monotonic.Time, record *store.Record, body []byte) (isUsed bool, err error) {
-	offer, err := parseMessage(body)
-	if err != nil {
-		return false, err
-	}
-	header, serial := offer.Header, offer.Header.ID.Serial
-	s := in.streams.bySender[header.ID.Sender]
-	if s == nil || serial.After(s.getResolved()) || s.refetch != nil && s.refetch.hasOffer(serial) {
-		return false, nil
-	}
-	if run := s.findRun(serial); run != nil && run.Outcome != receipt.Skipped {
-		return false, nil
-	}
-	in.addRefetch(now, s, &entry{
-		serial: serial, previous: offer.Previous, blob: in.payloads.Retain(header.Digest, header.Size), arrival: &arrival{header: header},
-	}, record)
-	return true, nil
 }
 
 func (r *refetch) noteProgress(now monotonic.Time) {
@@ -100,20 +95,20 @@ func (r *refetch) noteProgress(now monotonic.Time) {
 }
 
 // retryRefetches repeats the Wants of each stalled refetch, and returns when to call it again.
-func (in *Inbox) retryRefetches(now monotonic.Time) monotonic.Time {
+func (t *refetchTable) retryRefetches(now monotonic.Time) monotonic.Time {
 	deadline := monotonic.Never
-	for _, r := range in.refetches {
+	for _, r := range t.list {
 		if now >= r.retryAt {
-			if in.uplink.send != nil {
+			if t.uplink.send != nil {
 				r.retryDelay = min(2*r.retryDelay, maxRefetchRetryDelay)
 			}
 			r.retryAt = now.Add(r.retryDelay)
 			for _, candidate := range r.queue.pending {
 				if candidate.isFetching() && candidate.arrival.transferID != 0 && !candidate.blob.IsComplete() {
-					in.transfers.sendWant(candidate)
+					t.transfers.sendWant(candidate)
 				}
 			}
-			in.advanceRefetch(now, r)
+			t.advanceRefetch(now, r)
 		}
 		deadline = min(deadline, r.retryAt)
 	}
@@ -122,67 +117,67 @@ func (in *Inbox) retryRefetches(now monotonic.Time) monotonic.Time {
 
 // advanceRefetch fills the free decoder and transfer slots of r. It requests a payload
 // only after the claim of its gap, so that the relay sends it in the bulk class.
-func (in *Inbox) advanceRefetch(now monotonic.Time, r *refetch) {
+func (t *refetchTable) advanceRefetch(now monotonic.Time, r *refetch) {
 	queue := &r.queue
-	if in.completeMessages(now, queue); len(queue.gaps) > 0 {
-		in.requestSync(now.Add(moreOffersDelay))
+	if t.writer.completeMessages(now, queue); len(queue.gaps) > 0 {
+		t.syncs.requestSync(now.Add(moreOffersDelay))
 	}
-	if in.uplink.send == nil || in.uplink.mustReattach {
+	if t.uplink.send == nil || t.uplink.mustReattach {
 		return
 	}
 	for _, candidate := range queue.pending {
 		if candidate.isFetching() && candidate.arrival.transferID == 0 {
-			limit := min(in.transfers.getTransferLimit(candidate.blob.Size()), maxRefetchTransfers)
+			limit := min(t.transfers.getTransferLimit(candidate.blob.Size()), maxRefetchTransfers)
 			if candidate.serial.After(queue.parent.getConfirmed()) || queue.openTransferCount >= limit {
 				return
 			}
-			in.transfers.openTransfer(candidate)
+			t.transfers.openTransfer(candidate)
 		}
 	}
 }
 
 // confirmRefetches claims the refetched messages that are durable or refused, and deletes them.
-func (in *Inbox) confirmRefetches(now monotonic.Time) {
-	in.refetches = slices.DeleteFunc(in.refetches, func(r *refetch) bool {
+func (t *refetchTable) confirmRefetches(now monotonic.Time) {
+	t.list = slices.DeleteFunc(t.list, func(r *refetch) bool {
 		queue, s := &r.queue, r.queue.parent
 		queue.gaps = slices.DeleteFunc(queue.gaps, func(gap wire.Gap) bool {
 			if gap.Reason != wire.GapExpired {
 				if getGapEnd(&gap).After(s.getConfirmed()) {
 					return false
 				}
-				in.uplink.claimRefetched(s, receipt.Claim{Epoch: gap.Epoch, First: gap.First, Last: gap.Last, Outcome: receipt.Refused, Detail: gap.Detail})
+				t.uplink.claimRefetched(s, receipt.Claim{Epoch: gap.Epoch, First: gap.First, Last: gap.Last, Outcome: receipt.Refused, Detail: gap.Detail})
 			}
-			in.releaseOffers(now, r, getGapStart(&gap), getGapEnd(&gap))
+			t.releaseOffers(now, r, getGapStart(&gap), getGapEnd(&gap))
 			return true
 		})
 		for len(queue.pending) > 0 {
 			next := queue.pending[0]
-			if next.record == nil || !in.log.IsDurable(next.record) || next.serial.After(s.getConfirmed()) {
+			if next.record == nil || !t.log.IsDurable(next.record) || next.serial.After(s.getConfirmed()) {
 				break
 			}
 			claim, isMissed := s.findRefusal(next)
 			if epoch := next.serial.Epoch; !isMissed {
 				claim = receipt.Claim{Epoch: epoch, First: getFirstSequenceAfter(next.previous, epoch, 1), Last: next.serial.Sequence, Outcome: receipt.Delivered}
 			}
-			in.uplink.claimRefetched(s, claim)
-			in.releaseOffers(now, r, next.serial, next.serial)
-			in.releaseEntry(next)
+			t.uplink.claimRefetched(s, claim)
+			t.releaseOffers(now, r, next.serial, next.serial)
+			t.resolver.releaseEntry(next)
 			queue.pending = removeFirst(queue.pending, 1)
 		}
 		if len(queue.pending)+len(queue.gaps) == 0 {
-			s.refetch, s.reportedApplied, in.uplink.appliedAt = nil, message.Serial{}, now
-			in.commits.requestCheckpoint(now)
+			s.refetch, s.reportedApplied, t.uplink.appliedAt = nil, message.Serial{}, now
+			t.commits.requestCheckpoint(now)
 		}
 		return s.refetch == nil
 	})
 }
 
 // releaseOffers deletes the stored offers in [first, last] with the next checkpoint, which has their outcomes.
-func (in *Inbox) releaseOffers(now monotonic.Time, r *refetch, first, last message.Serial) {
+func (t *refetchTable) releaseOffers(now monotonic.Time, r *refetch, first, last message.Serial) {
 	r.offers = slices.DeleteFunc(r.offers, func(offer storedOffer) bool {
 		isReleased := !first.After(offer.serial) && !offer.serial.After(last)
 		if isReleased {
-			in.commits.superseded = append(in.commits.superseded, offer.record)
+			t.commits.superseded = append(t.commits.superseded, offer.record)
 			r.noteProgress(now)
 		}
 		return isReleased

@@ -24,7 +24,7 @@ type stream struct {
 	gaps              []wire.Gap
 	openTransferCount int
 	decoderCount      int
-	// isDecoderUnavailable pauses decoding until Inbox.decoderRetryAt.
+	// isDecoderUnavailable pauses decoding until entryWriter.decoderRetryAt.
 	isDecoderUnavailable bool
 
 	// backlog has the entries in (deleted, resolved], in order. The first confirmedCount are durable.

@@ -7,8 +7,6 @@ import (
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/model/message"
-	"github.com/kernwick/kernwick/internal/model/wire"
-	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
 // ErrNotStored is wrapped by the error for a message that is not delivered, or is already deleted.
@@ -83,36 +81,13 @@ func (in *Inbox) Next() (Entry, bool) {
 		if !s.hasEntry() {
 			continue
 		}
-		if next, isIntact := in.readNextEntry(s); isIntact {
+		if next, isIntact := in.reader.readNextEntry(s); isIntact {
 			s.position = next.ID().Serial
 			in.subscriber.markReady(s)
 			return next, true
 		}
 	}
 	return Entry{}, false
-}
-
-func (in *Inbox) readNextEntry(s *stream) (_ Entry, isIntact bool) {
-	if s.deleted.After(s.position) {
-		return s.newGapNotice(s.getFirstDeletedSequence(), s.deleted, GapDeleted, ""), true
-	}
-	index := countThrough(s.backlog, s.position)
-	next := s.backlog[index]
-	next.isRead = true
-	switch {
-	case next.cached != nil:
-		cached := in.subscriber.takeCachedMessage(next)
-		return Entry{Header: &cached.header, Payload: cached.payload, cached: cached}, true
-	case next.gap == nil:
-		offer, err := in.readMessage(s, index)
-		return Entry{Header: offer.Header, Payload: offer.Payload}, err == nil
-	case next.gap.Reason == wire.GapExpired && next.gap.Detail == committedDetail:
-		return s.newGapNotice(next.gap.First, next.serial, GapDeleted, ""), true
-	case next.gap.Reason == wire.GapExpired:
-		return s.newGapNotice(next.gap.First, next.serial, GapExpired, ""), true
-	default:
-		return s.newGapNotice(next.gap.First, next.serial, GapVersion, next.gap.Detail), true
-	}
 }
 
 // getFirstDeletedSequence returns 1 unless sequences are known to continue from the subscriber's position.
@@ -131,20 +106,6 @@ func (s *stream) newGapNotice(first uint64, end message.Serial, reason GapReason
 	}}
 }
 
-// readMessage reads the record of the message at index of the backlog.
-func (in *Inbox) readMessage(s *stream, index int) (offer wire.Offer, err error) {
-	body, err := in.log.Read(s.backlog[index].record, nil)
-	if err == nil {
-		offer, err = parseMessage(body)
-	}
-	if err != nil {
-		in.rewindStream(s, index)
-	} else if offer.Encoding == wire.Absent {
-		offer.Payload = nil
-	}
-	return offer, err
-}
-
 // ReadPayload reads the payload of an uncommitted message, like io.ReaderAt.
 //
 // If the error wraps store.ErrCorrupt, the inbox fetches the message again, and
@@ -161,7 +122,7 @@ func (in *Inbox) ReadPayload(id message.ID, offset int64, buffer []byte) (int, e
 	if offset < 0 {
 		return 0, fmt.Errorf("offset %d must not be negative", offset)
 	}
-	count, err := in.copyPayload(s, index, offset, buffer)
+	count, err := in.reader.copyPayload(s, index, offset, buffer)
 	if err != nil {
 		if resolved := s.getResolved(); s.position.After(resolved) {
 			s.position = resolved
@@ -170,20 +131,6 @@ func (in *Inbox) ReadPayload(id message.ID, offset int64, buffer []byte) (int, e
 	}
 	if count < len(buffer) {
 		return count, io.EOF
-	}
-	return count, nil
-}
-
-func (in *Inbox) copyPayload(s *stream, index int, offset int64, buffer []byte) (int, error) {
-	blob := s.backlog[index].blob
-	if blob == nil {
-		offer, err := in.readMessage(s, index)
-		return copy(buffer, offer.Payload[min(offset, int64(len(offer.Payload))):]), err
-	}
-	count := blob.CopyTo(buffer, uint32(min(offset, int64(blob.Size()))))
-	if !blob.IsComplete() {
-		in.rewindStream(s, index)
-		return 0, store.ErrCorrupt
 	}
 	return count, nil
 }
