@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/ledger/audit"
+	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/receipt"
@@ -87,32 +88,38 @@ func (s *state) recordExpiry(id message.ID, caller string) *audit.Event {
 	return &event
 }
 
-// recordReceipts records how updated differs from the receipts of d, if e is a safety message or can clear a zone.
-func (s *state) recordReceipts(e *entry, d *delivery, updated *receipts) {
-	if e.isZoneMessage() || e.header.Priority != message.Safety && (e.header.Subject == "" || !slices.Contains(s.own.getRoster().Zones, e.header.Subject)) {
-		return
-	}
-	previous, targets := d.receipts, d.record.Targets
+// mayBeAudited reports whether isAudited is true with any declared zones.
+func mayBeAudited(header *feed.Header, shared *terms) bool {
+	return !shared.isZoneMessage() && (header.Priority == message.Safety || header.Subject != "")
+}
+
+// isAudited reports whether the receipts of a message are recorded: it is a safety message or can clear a zone.
+func (s *state) isAudited(header *feed.Header, shared *terms) bool {
+	return mayBeAudited(header, shared) && (header.Priority == message.Safety || slices.Contains(s.own.getRoster().Zones, header.Subject))
+}
+
+// recordReceipts records how the receipts of targets in one site change.
+func (s *state) recordReceipts(id message.ID, target *site, targets memberset.Set, previous, updated *receipts) {
 	if len(updated.refusals) == 0 {
 		// The usual case, in which the members that are no longer awaited are exactly those that confirmed.
-		s.recordReceipt(e, d.site, audit.StateDelivered, "", previous.awaited[LevelDelivered].Difference(updated.awaited[LevelDelivered]))
-		s.recordReceipt(e, d.site, audit.StateApplied, "", previous.awaited[LevelApplied].Difference(updated.awaited[LevelApplied]))
+		s.recordReceipt(id, target, audit.StateDelivered, "", previous.awaited[LevelDelivered].Difference(updated.awaited[LevelDelivered]))
+		s.recordReceipt(id, target, audit.StateApplied, "", previous.awaited[LevelApplied].Difference(updated.awaited[LevelApplied]))
 		return
 	}
-	s.recordReceipt(e, d.site, audit.StateDelivered, "", updated.getDelivered(targets).Difference(previous.getDelivered(targets)))
-	s.recordReceipt(e, d.site, audit.StateLate, "", updated.getLate().Difference(previous.getLate()))
-	s.recordReceipt(e, d.site, audit.StateApplied, "", updated.getApplied(targets).Difference(previous.getApplied(targets)))
+	s.recordReceipt(id, target, audit.StateDelivered, "", updated.getDelivered(targets).Difference(previous.getDelivered(targets)))
+	s.recordReceipt(id, target, audit.StateLate, "", updated.getLate().Difference(previous.getLate()))
+	s.recordReceipt(id, target, audit.StateApplied, "", updated.getApplied(targets).Difference(previous.getApplied(targets)))
 	for _, refusal := range updated.refusals {
 		detail := strings.TrimSuffix(refusal.Reason.String()+": "+refusal.Detail, ": ")
-		s.recordReceipt(e, d.site, audit.StateRefused, detail, refusal.Members.Intersection(previous.getPending()))
+		s.recordReceipt(id, target, audit.StateRefused, detail, refusal.Members.Intersection(previous.getPending()))
 	}
 }
 
-func (s *state) recordReceipt(e *entry, target *site, state, detail string, members memberset.Set) {
+func (s *state) recordReceipt(id message.ID, target *site, state, detail string, members memberset.Set) {
 	if members.IsEmpty() {
 		return
 	}
-	event := audit.Event{Kind: audit.KindReceipt, Message: audit.ConvertID(e.getID()), Members: members, State: state, Detail: detail}
+	event := audit.Event{Kind: audit.KindReceipt, Message: audit.ConvertID(id), Members: members, State: state, Detail: detail}
 	if target != s.own {
 		event.Site = target.name
 	}
@@ -129,7 +136,7 @@ func (s *state) recordReconfirmations(origin *sender, target *site, fact *receip
 		local, _ := tracked.entry.findDelivery(s.own)
 		repeated := members.Intersection(local.receipts.getDelivered(local.record.Targets))
 		repeated.RemoveAll(tracked.confirmed[LevelDelivered])
-		s.recordReceipt(tracked.entry, s.own, audit.StateReconfirmed, "", repeated)
+		s.recordReceipt(tracked.entry.getID(), s.own, audit.StateReconfirmed, "", repeated)
 	}
 }
 

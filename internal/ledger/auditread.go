@@ -3,7 +3,6 @@ package ledger
 import (
 	"slices"
 
-	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/audit"
 )
 
@@ -91,10 +90,4 @@ func (r *Replica) handleAuditExchange(from string, data []byte) error {
 		r.auditLog.HandlePage(from, exchange.ID, exchange.Page)
 	}
 	return nil
-}
-
-// PrepareCompaction flushes the audit log first, because a restart derives events only from entries
-// after the snapshot. A failed flush does not hold the snapshot back: the other voters have the events.
-func (m machine) PrepareCompaction(done func(monotonic.Time, error)) {
-	m.auditLog.Flush(func(monotonic.Time) { m.config.Host.SyncPayloads(done) })
 }

@@ -30,11 +30,31 @@ func (v entryView) getWeight() uint64 {
 	return uint64(total)
 }
 
+// countMessages returns the number of messages that are not purged.
+func (s *state) countMessages() int { return len(s.entries) + int(s.archive.totals.messageCount) }
+
+func (s *state) countRetainedMessages() int {
+	return len(s.entries) - len(s.recent.expired) + int(s.archive.totals.retainedCount)
+}
+
+func (s *state) getRetainedBytes() uint64 {
+	return s.recent.payloadBytes + uint64(s.archive.totals.payloadBytes)
+}
+
+// estimateMemory extends entryView.estimateMemory to all messages. An archived one keeps the prefix of its key and
+// its entry in the relay's index, the location of its payload while it is retained, and possibly an entry in an unread inbox.
+func (s *state) estimateMemory() uint64 {
+	const indexBytes, payloadLocationBytes, runBytes, inboxEntryBytes, maxInboxCount = 88, 140, 320, 160, 1 << 19
+	totals := s.archive.totals
+	return s.recent.memoryBytes + uint64(indexBytes*totals.messageCount+inboxEntryBytes*min(totals.messageCount, maxInboxCount)+
+		payloadLocationBytes*totals.retainedCount+totals.payloadBytes/payloadDivisor+runBytes*int64(s.archive.runCount))
+}
+
 // capacity is the part of the leader's Limits that a message of one priority may use.
 type capacity struct {
 	_             struct{} `cbor:",toarray"`
 	RetainedBytes uint64
-	// Weight is the leader's state.weight plus its free memory, so it also bounds the publishes that are in flight.
+	// Weight is the leader's recentIndex.weight plus its free memory, so it also bounds the publishes that are in flight.
 	Weight                    uint64
 	MessageCount, SenderCount int
 }
@@ -48,23 +68,23 @@ func (s *state) computeCapacity(limits *Limits, priority message.Priority) capac
 		limit.MessageCount -= limit.MessageCount * limits.SafetyReservePercent / 100
 		limit.SenderCount -= limit.SenderCount * limits.SafetyReservePercent / 100
 	}
-	if s.memoryBytes < memoryBytes {
-		limit.Weight = s.weight + memoryBytes - s.memoryBytes
+	if usedBytes := s.estimateMemory(); usedBytes < memoryBytes {
+		limit.Weight = s.recent.weight + memoryBytes - usedBytes
 	}
 	return limit
 }
 
 func (s *state) checkCapacity(request *Publish, limit capacity) *Error {
 	switch {
-	case s.retainedBytes+uint64(request.Size) > limit.RetainedBytes:
+	case s.getRetainedBytes()+uint64(request.Size) > limit.RetainedBytes:
 		return errorf(NoCapacity, "retention", "site %s retains %d bytes, and %d more exceed the limit of %d for priority %s",
-			s.siteName, s.retainedBytes, request.Size, limit.RetainedBytes, request.Priority)
-	case len(s.entries) >= limit.MessageCount:
+			s.siteName, s.getRetainedBytes(), request.Size, limit.RetainedBytes, request.Priority)
+	case s.countMessages() >= limit.MessageCount:
 		return errorf(NoCapacity, "retention", "site %s holds %d messages, and the limit for priority %s is %d",
-			s.siteName, len(s.entries), request.Priority, limit.MessageCount)
-	case s.weight >= limit.Weight:
+			s.siteName, s.countMessages(), request.Priority, limit.MessageCount)
+	case s.recent.weight >= limit.Weight:
 		return errorf(NoCapacity, "retention", "the %d messages of site %s take all the memory that max_message_memory allows for priority %s",
-			len(s.entries), s.siteName, request.Priority)
+			s.countMessages(), s.siteName, request.Priority)
 	case s.senders[request.Sender] == nil && len(s.senders) >= limit.SenderCount:
 		return errorf(NoCapacity, "sender", "sender %q exceeds the limit of %d senders of site %s for priority %s",
 			request.Sender, limit.SenderCount, s.siteName, request.Priority)

@@ -38,7 +38,8 @@ type command struct {
 	Upgrade   *roster.Settings `cbor:"50,keyasint,omitempty"`
 	Duplicate *duplicateChange `cbor:"51,keyasint,omitempty"`
 	// Rejection accompanies a publish that exceeds the leader's limits.
-	Rejection *Error `cbor:"70,keyasint,omitempty"`
+	Rejection *Error    `cbor:"70,keyasint,omitempty"`
+	Archival  *archival `cbor:"80,keyasint,omitempty"`
 }
 
 // stamp is the leader's view at the instant at which it proposed a command. clock.go explains the two times.
@@ -102,6 +103,8 @@ func (s *state) applyCommand(c *command) (outcome result) {
 		s.applyZoneDecision(c.ZoneDecision)
 	case c.Freeze != nil:
 		s.applyFreeze(c.Freeze)
+	case c.Archival != nil:
+		s.applyArchival(c.Archival)
 	case c.LostEpoch != 0:
 		s.applyLostEpoch(c.LostEpoch)
 	case c.Request != nil && c.Rejection != nil:
@@ -116,6 +119,7 @@ func (s *state) applyCommand(c *command) (outcome result) {
 		s.endVoidResolutions()
 	}
 	s.publishZones()
+	s.expireDueArchived()
 	s.expireDueMessages()
 	s.purgeMessages(c.PurgeBefore)
 	return outcome

@@ -8,21 +8,34 @@ import (
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
-// entry is one message. A gateway holds 675,000 of them at the usual rate, so entry and progress
-// exactly fill the allocator's size classes of 160 and 48 bytes. Only the progress pointer changes.
+// entry is one recent message, or a copy of an archived one. Only the progress pointer changes.
 type entry struct {
 	header feed.Header
 	// record is the Publish record for the first target site.
-	record         feed.Record
+	record feed.Record
+	acceptance
+	*terms
+
+	progress *progress
+}
+
+// acceptance is what the ledger assigns to a message when it accepts it.
+type acceptance struct {
 	number         uint64
 	key            idempotencyKey
 	fingerprint    uint64
 	acceptedAt     wallTime
 	clearableUntil upperTime
-	*terms
-
-	progress *progress
 }
+
+// location says where the state holds a message.
+type location uint8
+
+const (
+	inMemory location = iota
+	inArchive
+	purged
+)
 
 // terms is the part of an entry that many messages have in common.
 type terms struct {
@@ -46,8 +59,9 @@ type progress struct {
 	otherSites *otherSites
 	generation uint32
 	// unsharedUnits is the memory of the values that this message was the first to use and of its inbox entry, in units of unsharedUnitBytes.
-	unsharedUnits          uint16
-	isSuperseded, isPurged bool
+	unsharedUnits uint16
+	isSuperseded  bool
+	location      location
 }
 
 // expiry is immutable.
@@ -88,7 +102,7 @@ type entryView struct {
 func (e *entry) getView() entryView        { return entryView{entry: e, progress: e.progress} }
 func (e *entry) getSerial() message.Serial { return e.header.GetSerial() }
 func (e *entry) getID() message.ID         { return e.header.GetID() }
-func (e *entry) isPurged() bool            { return e.progress.isPurged }
+func (e *entry) isPurged() bool            { return e.progress.location == purged }
 func (p *progress) isExpired() bool        { return p.expiry != nil }
 
 func (p *progress) countDeliveries() int {
@@ -136,6 +150,16 @@ func (v entryView) allDeliveries(yield func(int, delivery) bool) {
 
 func (e *entry) allDeliveries(yield func(int, delivery) bool) { e.getView().allDeliveries(yield) }
 
+// isAnnounced is false while e waits in the backlog for any site.
+func (e *entry) isAnnounced() bool {
+	for _, d := range e.allDeliveries {
+		if !d.isAnnounced() {
+			return false
+		}
+	}
+	return true
+}
+
 func (e *entry) findDelivery(target *site) (found delivery, isTargeted bool) {
 	for _, d := range e.allDeliveries {
 		if d.site == target {
@@ -161,7 +185,9 @@ func (s *state) editProgress(e *entry) *progress {
 // setReceipts replaces the receipts of the delivery at slot and updates what follows from them.
 func (s *state) setReceipts(e *entry, slot int, updated *receipts) {
 	edited, before := s.editProgress(e), e.getView().getDelivery(slot)
-	s.recordReceipts(e, &before, updated)
+	if s.isAudited(&e.header, e.terms) {
+		s.recordReceipts(e.getID(), before.site, before.record.Targets, before.receipts, updated)
+	}
 	if slot == 0 {
 		edited.receipts = updated
 	} else {
@@ -178,8 +204,12 @@ func (s *state) setReceipts(e *entry, slot int, updated *receipts) {
 
 func (s *state) recordCompletion(e *entry) {
 	if e.progress.completedAt == 0 && e.getOutcome(LevelDelivered) == OutcomeComplete {
-		s.editProgress(e).completedAt = max(s.Stamp.Wall, e.acceptedAt)
+		s.editProgress(e).completedAt = s.getCompletionTime(&e.acceptance)
 	}
+}
+
+func (s *state) getCompletionTime(accepted *acceptance) wallTime {
+	return max(s.Stamp.Wall, accepted.acceptedAt)
 }
 
 // indexEntry adds a message, which is the newest of origin, to every table that finds messages.
@@ -187,14 +217,7 @@ func (s *state) indexEntry(origin *sender, added entryView) {
 	e := added.entry
 	s.entries = append(s.entries, e)
 	origin.entries = append(origin.entries, e)
-	if e.key != (idempotencyKey{}) {
-		s.keys.Put(e)
-	}
-	s.memoryBytes += added.estimateMemory()
-	s.weight += added.getWeight()
-	if !added.progress.isExpired() {
-		s.retainedBytes += uint64(e.header.Size)
-	}
+	s.recent.addEntry(added)
 	for slot, d := range added.allSlots {
 		if item := (streamItem{entry: e, slot: slot}); d.isAnnounced() {
 			origin.appendToStream(item, &d)
@@ -205,8 +228,14 @@ func (s *state) indexEntry(origin *sender, added entryView) {
 }
 
 func (s *sender) appendToStream(item streamItem, d *delivery) {
-	if s.streams[d.site] == nil {
-		s.streams[d.site] = &stream{}
+	s.findOrAddStream(d.site).appendItem(item, d.receipts)
+}
+
+func (s *sender) findOrAddStream(target *site) *stream {
+	messages := s.streams[target]
+	if messages == nil {
+		messages = &stream{}
+		s.streams[target] = messages
 	}
-	s.streams[d.site].appendItem(item, d.receipts)
+	return messages
 }

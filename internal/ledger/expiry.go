@@ -5,7 +5,6 @@ import (
 	"container/heap"
 	"slices"
 
-	"github.com/kernwick/kernwick/internal/base/queue"
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
@@ -55,7 +54,7 @@ func (s *state) startRetention(number uint64) {
 	for _, e := range s.entries[position:] {
 		if e.number <= number && !e.progress.isExpired() && !e.isZoneMessage() {
 			s.editProgress(e).expiresAt = s.Stamp.Lower + lowerTime(e.retention)
-			heap.Push(&s.expiries, e)
+			heap.Push(&s.recent.expiries, e)
 		}
 	}
 	s.StartedThrough = min(number, s.LastNumber)
@@ -63,10 +62,10 @@ func (s *state) startRetention(number uint64) {
 
 func (s *state) expireDueMessages() {
 	for range maxExpiriesPerCommand {
-		if len(s.expiries) == 0 || s.expiries[0].progress.expiresAt > s.Stamp.Lower {
+		if len(s.recent.expiries) == 0 || s.recent.expiries[0].progress.expiresAt > s.Stamp.Lower {
 			return
 		}
-		s.expireMessage(s.expiries[0])
+		s.expireMessage(s.recent.expiries[0])
 	}
 }
 
@@ -75,7 +74,12 @@ func (s *state) expireNow(id message.ID) result {
 	if err == nil && e.isZoneMessage() {
 		return result{err: errorf(Conflict, "id", "message %s carries the state of zones, and expires when it is superseded", id)}
 	}
-	if err == nil && !e.progress.isExpired() {
+	switch {
+	case err != nil || e.progress.isExpired():
+	case e.progress.location == inArchive:
+		s.expireArchivedNumber(e.number)
+		e, err = s.findEntry(id)
+	default:
 		s.expireMessage(e)
 	}
 	return result{entry: e, err: err}
@@ -83,22 +87,21 @@ func (s *state) expireNow(id message.ID) result {
 
 func (s *state) expireMessage(e *entry) {
 	if e.number <= s.StartedThrough && !e.isZoneMessage() {
-		// A due message is the first. Only an operator's request searches further.
-		heap.Remove(&s.expiries, slices.Index(s.expiries, e))
+		s.recent.stopRetention(e)
 	}
 	s.endResolution(e, FailureExpiredUnresolved)
 	edited := s.editProgress(e)
 	edited.expiry, edited.expiresAt = &expiry{at: s.Stamp.Wall}, s.Stamp.Lower
 	for slot, d := range e.allDeliveries {
-		if pending := d.receipts.getPending(); !pending.IsEmpty() {
-			s.setReceipts(e, slot, s.interner.internReceipts(d.receipts.withRefusal(pending, ReasonExpired, "")))
+		if !d.receipts.getPending().IsEmpty() {
+			s.setReceipts(e, slot, s.interner.internExpiry(d.receipts))
 		}
 		if d.isAnnounced() {
 			s.announceExpiry(e, slot)
 		}
 	}
 	s.startHistory(e)
-	s.retainedBytes -= uint64(e.header.Size)
+	s.recent.payloadBytes -= uint64(e.header.Size)
 	s.untrackClosure(s.senders[e.header.Sender], e)
 	s.observer.releasePayload(&e.header)
 	s.observer.handleMessageChange(e)
@@ -117,63 +120,62 @@ func (s *state) announceExpiry(e *entry, slot int) {
 
 // startHistory queues the expired message e for its purge, unless it still waits in a backlog.
 func (s *state) startHistory(e *entry) {
-	for _, d := range e.allDeliveries {
-		if !d.isAnnounced() {
-			return
-		}
+	if e.isAnnounced() {
+		s.editProgress(e).expiresAt = s.Stamp.Lower
+		s.recent.expired = append(s.recent.expired, e)
 	}
-	s.editProgress(e).expiresAt = s.Stamp.Lower
-	s.expired = append(s.expired, e)
+}
+
+// getNextExpiry returns the earliest end of a retention that runs, or neverDue.
+func (s *state) getNextExpiry() lowerTime {
+	if len(s.recent.expiries) == 0 {
+		return s.archive.nextExpiry
+	}
+	return min(s.archive.nextExpiry, s.recent.expiries[0].progress.expiresAt)
+}
+
+// getOldestHistoryStart returns the earliest start of a history, or neverDue.
+func (s *state) getOldestHistoryStart() lowerTime {
+	if len(s.recent.expired) == 0 {
+		return s.archive.nextPurge
+	}
+	return min(s.archive.nextPurge, s.recent.expired[0].progress.expiresAt)
 }
 
 // purgeMessages forgets the messages whose history started before cutoff. One Purge record per feed covers
 // them. It may also cover an expired message that the ledger keeps longer, because of a backlog for another site.
 func (s *state) purgeMessages(cutoff lowerTime) {
-	count := 0
-	for count < len(s.expired) && s.expired[count].progress.expiresAt < cutoff {
-		count++
-	}
-	if count == 0 {
+	if s.getOldestHistoryStart() >= cutoff {
 		return
 	}
-	positions, serials := map[*site]feed.Position{}, map[*sender]message.Serial{}
-	indexes, senderIndexes := make([]int, count), map[*sender][]int{}
-	for i, e := range s.expired[:count] {
-		origin := s.senders[e.header.Sender]
-		indexes[i], _ = searchNumber(s.entries, e.number)
-		senderIndex, _ := searchNumber(origin.entries, e.number)
-		senderIndexes[origin] = append(senderIndexes[origin], senderIndex)
-		s.forgetMessage(origin, e)
-		if e.getSerial().After(serials[origin]) {
-			serials[origin] = e.getSerial()
-		}
-		for _, d := range e.allDeliveries {
+	positions, count := map[*site]feed.Position{}, 0
+	for ; count < len(s.recent.expired) && s.recent.expired[count].progress.expiresAt < cutoff; count++ {
+		for _, d := range s.recent.expired[count].allDeliveries {
 			positions[d.site] = max(positions[d.site], d.expirePosition)
 		}
 	}
-	s.expired = slices.Delete(s.expired, 0, count)
-	s.entries = queue.RemoveIndexes(s.entries, indexes)
-	for origin, through := range serials {
-		origin.entries = queue.RemoveIndexes(origin.entries, senderIndexes[origin])
-		for _, messages := range origin.streams {
-			messages.dropPurged(through)
-		}
+	pages := s.archive.listPurgeablePages(cutoff)
+	for _, page := range pages {
+		s.archive.collectExpirePositions(page, cutoff, positions)
 	}
 	for _, target := range s.sites {
 		if position, found := positions[target]; found {
 			s.appendRecord(target, &feed.Record{Kind: feed.Purge, Reference: position})
 		}
 	}
+	s.purgePages(pages, cutoff)
+	s.removeEntries(s.recent.expired[:count], purged)
+	for _, e := range s.recent.expired[:count] {
+		s.forgetSubject(s.senders[e.header.Sender], &e.header)
+		s.observer.handleMessageChange(e)
+	}
+	s.recent.expired = slices.Delete(s.recent.expired, 0, count)
 }
 
-func (s *state) forgetMessage(origin *sender, e *entry) {
-	s.editProgress(e).isPurged = true
-	s.memoryBytes -= e.getView().estimateMemory()
-	s.weight -= e.getView().getWeight()
-	s.keys.Delete(e.key)
-	if subject := e.header.Subject; len(origin.subjects) > maxSubjectCount && origin.subjects[subject] == e.getSerial() &&
-		!slices.Contains(s.own.getRoster().Zones, subject) {
-		delete(origin.subjects, subject)
+// forgetSubject follows the purge of a message.
+func (s *state) forgetSubject(origin *sender, header *feed.Header) {
+	if len(origin.subjects) > maxSubjectCount && origin.subjects[header.Subject] == header.GetSerial() &&
+		!slices.Contains(s.own.getRoster().Zones, header.Subject) {
+		delete(origin.subjects, header.Subject)
 	}
-	s.observer.handleMessageChange(e)
 }

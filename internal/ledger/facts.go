@@ -30,10 +30,14 @@ func getFirstSerial(fact *receipt.Fact) message.Serial {
 	return message.Serial{Epoch: fact.Epoch, Sequence: fact.First}
 }
 
+func getSerialRange(fact *receipt.Fact) serialRange {
+	return serialRange{epoch: fact.Epoch, first: fact.First, last: fact.Last}
+}
+
 // findStream returns the messages that fact can concern, or a nil stream.
 func (s *state) findStream(target *site, fact *receipt.Fact) (*sender, *stream) {
 	origin := s.senders[fact.Sender]
-	if origin == nil || int(fact.Outcome) >= len(factKinds) {
+	if origin == nil || int(fact.Outcome) >= len(factKinds) || fact.First > fact.Last {
 		return nil, nil
 	}
 	return origin, origin.streams[target]
@@ -55,15 +59,15 @@ func (s *state) applyFact(target *site, fact *receipt.Fact) {
 		return
 	}
 	s.recordReconfirmations(origin, target, fact)
+	change := receiptChange{kind: factKinds[fact.Outcome], members: fact.Members, reason: ReasonVersion, detail: fact.Detail}
+	if origin.hasArchivedFrom(fact.First) {
+		s.changeArchivedReceipts(origin, target, getSerialRange(fact), &change)
+	}
 	// Consecutive messages usually share their receipts, and then the result too.
 	var before, after *receipts
 	for item := range messages.findOpen(factKinds[fact.Outcome], getFirstSerial(fact), fact.End(), &fact.Members) {
-		switch current := item.getReceipts(); {
-		case current == before:
-		case fact.Outcome == receipt.Refused:
-			before, after = current, s.interner.internReceipts(current.withRefusal(fact.Members, ReasonVersion, fact.Detail))
-		default:
-			before, after = current, s.interner.internReceipts(current.withConfirmation(fact.Members, getFactLevel(fact)))
+		if current := item.getReceipts(); current != before {
+			before, after = current, s.interner.internReceipts(change.applyTo(current))
 		}
 		s.setReceipts(item.entry, item.slot, after)
 	}
@@ -100,6 +104,16 @@ func (s *state) narrowFact(target *site, fact *receipt.Fact) receipt.Fact {
 	kind := factKinds[fact.Outcome]
 	for item := range messages.findOpen(kind, getFirstSerial(fact), fact.End(), &fact.Members) {
 		include(item.entry, item.getReceipts().getOpen(kind))
+	}
+	for _, runs := range messages.runs {
+		start, end := searchRanges(runs, getSerialRange(fact))
+		for _, run := range runs[start:end] {
+			if open := run.receipts.getOpen(kind); open.Intersects(fact.Members) {
+				changed := run.intersect(getSerialRange(fact))
+				narrowed.First, narrowed.Last = min(narrowed.First, changed.first), max(narrowed.Last, changed.last)
+				narrowed.Members.AddAll(open)
+			}
+		}
 	}
 	narrowed.Members = narrowed.Members.Intersection(fact.Members)
 	if target == s.own && hasIncarnations(fact) {
@@ -139,6 +153,7 @@ func selectIncarnations(fact *receipt.Fact, subset memberset.Set) []receipt.Inca
 func (s *state) refuseRemoved(target *site, members memberset.Set) {
 	for _, origin := range s.listSenders() {
 		if messages := origin.streams[target]; messages != nil {
+			s.refuseArchived(origin, target, &receiptChange{kind: stillPending, members: members, reason: ReasonRemoved})
 			for item := range messages.findOpen(stillPending, message.Serial{}, lastSerial, &members) {
 				s.setReceipts(item.entry, item.slot, s.interner.internReceipts(item.getReceipts().withRefusal(members, ReasonRemoved, "")))
 			}

@@ -11,6 +11,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 	"github.com/google/go-cmp/cmp/cmpopts"
 
+	"github.com/kernwick/kernwick/internal/base/paging"
 	"github.com/kernwick/kernwick/internal/ledger/audit"
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/identity"
@@ -18,6 +19,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/model/roster"
+	"github.com/kernwick/kernwick/internal/storage/pagestore"
 )
 
 // Indexes in a test roster. Robots with an even number start in z0 and the others in z1.
@@ -87,13 +89,18 @@ func newFact(id message.ID, outcome receipt.Outcome, incarnation receipt.Incarna
 }
 
 // payloadCounter is an observer that counts references to payloads.
-type payloadCounter struct{ retainedCount int }
+type payloadCounter struct {
+	retainedCount int
+	// receiptEvents counts each distinct audit event of a receipt, unless it is nil.
+	receiptEvents map[string]int
+}
 
 func (c *payloadCounter) retainPayload(*feed.Header, []byte) { c.retainedCount++ }
 func (c *payloadCounter) releasePayload(*feed.Header)        { c.retainedCount-- }
 func (*payloadCounter) handleFeedChange(string)              {}
 func (*payloadCounter) handleMessageChange(*entry)           {}
-func (*payloadCounter) handleAuditEvent(*audit.Event)        {}
+func (*payloadCounter) hasWatches(message.Sender) bool       { return false }
+func (*payloadCounter) isWatched(message.ID, bool) bool      { return false }
 func (*payloadCounter) handleRosterChange()                  {}
 
 func (*payloadCounter) combineAnnouncements() *roster.Settings {
@@ -101,6 +108,15 @@ func (*payloadCounter) combineAnnouncements() *roster.Settings {
 }
 
 func (*payloadCounter) shareRoster(decoded *roster.Roster) *roster.Roster { return decoded }
+
+func (c *payloadCounter) handleAuditEvent(event *audit.Event) {
+	if c.receiptEvents == nil || event.Kind != audit.KindReceipt {
+		return
+	}
+	for member := range event.Members.All() {
+		c.receiptEvents[fmt.Sprintln(event.Message, event.Site, member, event.State, event.Detail, event.Time)]++
+	}
+}
 
 // testingT is the part of testing.TB that rapid.T has too.
 type testingT interface {
@@ -113,6 +129,7 @@ type fixture struct {
 	*state
 	t        testingT
 	payloads payloadCounter
+	pages    memoryPages
 	limits   Limits
 	elapsed  time.Duration
 }
@@ -120,8 +137,8 @@ type fixture struct {
 func newFixture(t testingT) *fixture { return newSizedFixture(t, 2, len(allRobots)) }
 
 func newSizedFixture(t testingT, siteCount, robotCount int) *fixture {
-	f := &fixture{t: t, limits: Limits{}.WithDefaults()}
-	f.state = newState("s00", &f.payloads)
+	f := &fixture{t: t, pages: memoryPages{}, limits: Limits{}.WithDefaults()}
+	f.state = newState(f.getStateConfig())
 	for i := range siteCount {
 		f.stampAndApply(&command{Roster: newTestRoster(fmt.Sprintf("s%02d", i), robotCount)})
 	}
@@ -131,6 +148,35 @@ func newSizedFixture(t testingT, siteCount, robotCount int) *fixture {
 	}
 	return f
 }
+
+func (f *fixture) getStateConfig() stateConfig {
+	return stateConfig{siteName: "s00", observer: &f.payloads, pages: f.pages, cacheBytes: int(f.limits.MessageCacheBytes)}
+}
+
+// decodeSnapshot decodes a snapshot that refers only to pages of f.
+func (f *fixture) decodeSnapshot(data []byte, replaced *snapshotView) (*restoredState, error) {
+	return restoreState(bytes.NewReader(data), f.getStateConfig(), f.pages, replaced)
+}
+
+// memoryPages implements paging.Store and pageReader.
+type memoryPages map[paging.ID][]byte
+
+func (p memoryPages) PutPage(data []byte) paging.ID {
+	id := pagestore.ComputeID(data)
+	p[id] = bytes.Clone(data)
+	return id
+}
+
+func (p memoryPages) ReadPage(id paging.ID, buffer []byte) ([]byte, error) {
+	if !p.HasPage(id) {
+		return nil, pagestore.ErrUnknownPage
+	}
+	return append(buffer[:0], p[id]...), nil
+}
+
+func (p memoryPages) GetPage(id paging.ID) ([]byte, error) { return p.ReadPage(id, nil) }
+func (p memoryPages) HasPage(id paging.ID) bool            { return p[id] != nil }
+func (memoryPages) PrefetchPage(paging.ID)                 {}
 
 // stampAndApply stamps c and applies it after a round trip through its encoding.
 func (f *fixture) stampAndApply(c *command) result {

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"testing"
 	"time"
 
@@ -36,7 +35,7 @@ func FuzzRequest(f *testing.F) {
 		}
 		current := newBusyFixture(t)
 		current.submitRequest(request)
-		if _, err := restoreState(bytes.NewReader(serializeView(t, current.captureSnapshot())), "s00", &payloadCounter{}, &snapshotView{}); err != nil {
+		if _, err := current.decodeSnapshot(serializeView(t, current.captureSnapshot()), &snapshotView{}); err != nil {
 			t.Fatal(err)
 		}
 	})
@@ -54,10 +53,24 @@ func FuzzResponse(f *testing.F) {
 }
 
 func FuzzSnapshot(f *testing.F) {
+	archived := newBusyFixture(f)
+	archived.archiveAll(1)
 	f.Add(serializeView(f, newBusyFixture(f).captureSnapshot()))
+	f.Add(serializeView(f, archived.captureSnapshot()))
 	replaced := newBusyFixture(f).captureEntries()
+	f.Fuzz(func(_ *testing.T, data []byte) { _, _ = archived.decodeSnapshot(data, replaced) })
+}
+
+func FuzzArchivePage(f *testing.F) {
+	archived := newBusyFixture(f)
+	archived.archiveAll(2)
+	f.Add(archived.pages[archived.archive.flushPages()[0]])
 	f.Fuzz(func(_ *testing.T, data []byte) {
-		_, _ = restoreState(bytes.NewReader(data), "s00", &payloadCounter{}, replaced)
+		format := archiveFormat{archived.findSite}
+		if messages, err := format.DecodePage(data); err == nil {
+			messages[0].unpackPositions(messages[0].publishPositions)
+			format.EncodePage(messages)
+		}
 	})
 }
 
@@ -81,7 +94,7 @@ func FuzzThreshold(f *testing.F) {
 
 func TestResponsesSurviveTheirEncoding(t *testing.T) {
 	f := newBusyFixture(t)
-	responses := append(f.describeAllMessages(), *newEventReporter(f.entries[0], false)(), Response{Err: newGoneError(f.entries[0].getID())},
+	responses := append(f.describeAllMessages(), *newEventReporter(f.entries[0], false)(f.entries[0]), Response{Err: newGoneError(f.entries[0].getID())},
 		Response{Members: &MemberList{Members: []Member{f.describeMember(0, 0), f.describeMember(robot0, 0)}}})
 	for _, response := range responses {
 		decoded, err := DecodeResponse(EncodeResponse(&response))

@@ -73,8 +73,18 @@ func (s *state) lacksMessage(id message.ID) bool {
 	if !s.isUnaccounted(id.Serial.Epoch) || id.Sender.Site() != s.siteName {
 		return false
 	}
+	return s.lacksRecord(&FeedWitness{Epoch: id.Serial.Epoch}) || !s.hasAccepted(id)
+}
+
+// hasAccepted is also true for any ID with the sequence of a purged message. It reads no page.
+func (s *state) hasAccepted(id message.ID) bool {
+	if origin := s.senders[id.Sender]; origin != nil {
+		if span := origin.findSpan(id.Serial.Sequence); span != nil {
+			return span.epoch == id.Serial.Epoch
+		}
+	}
 	_, err := s.findEntry(id)
-	return s.lacksRecord(&FeedWitness{Epoch: id.Serial.Epoch}) || err != nil && err.Code == NotFound
+	return err == nil || err.Code != NotFound
 }
 
 // applyLostEpoch accounts for entries of epoch that are lost. An epoch that a wall clock

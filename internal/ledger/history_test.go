@@ -111,7 +111,7 @@ func TestEpochIsRaisedAboveALostOneAfterTheWallClockWentBack(t *testing.T) {
 }
 
 func TestLedgerThatStartsFromAChangedRosterHasNoPositions(t *testing.T) {
-	s := newState("s00", &payloadCounter{})
+	s := newState(stateConfig{siteName: "s00", observer: &payloadCounter{}})
 	s.applyCommand(&command{Roster: newTestRoster("s00", 4).CloneNextVersion()})
 	s.applyCommand(&command{Epoch: 1})
 	expectEqual(t, "positioned members", 0, s.members.positioned.Len())

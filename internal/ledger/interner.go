@@ -52,6 +52,11 @@ func (n *interner) internReceipts(value receipts) *receipts {
 	return *slot
 }
 
+// internExpiry returns current after the end of the retention.
+func (n *interner) internExpiry(current *receipts) *receipts {
+	return n.internReceipts(current.withRefusal(current.getPending(), ReasonExpired, ""))
+}
+
 func (n *interner) internTerms(value terms) *terms {
 	hash := memberset.Set{uint64(value.retention), uint64(value.thresholdCount), uint64(value.requiredCount), value.firstRosterVersion}.
 		Hash(maphash.Comparable(siteSeed, value.firstSite))

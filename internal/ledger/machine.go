@@ -2,12 +2,14 @@ package ledger
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/consensus"
 	"github.com/kernwick/kernwick/internal/model/feed"
+	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
@@ -32,13 +34,38 @@ func (m machine) ApplyResumption(_ monotonic.Time, _ uint64, resumption consensu
 	m.state.applyResumption(resumption)
 }
 
-func (m machine) Snapshot() func(io.Writer) error { return m.state.captureSnapshot().writeTo }
+func (m machine) Snapshot() func(io.Writer) error {
+	view := m.state.captureSnapshot()
+	m.pages.StartGeneration(view.listPages())
+	return view.writeTo
+}
+
+// PrepareCompaction makes the audit events, the pages and the payloads durable.
+func (m machine) PrepareCompaction(done func(monotonic.Time, error)) {
+	pages := m.pages
+	m.auditLog.Flush(func(monotonic.Time) {
+		m.config.Host.SyncPayloads(func(now monotonic.Time, err error) {
+			if err != nil || pages.CountPages() == 0 {
+				done(now, err)
+			} else {
+				pages.Sync(done)
+			}
+		})
+	})
+}
+
+// FinishSnapshot keeps the pages of the previous snapshot, which a follower may be fetching.
+func (m machine) FinishSnapshot() { m.pages.DropOldGenerations() }
 
 func (m machine) PrepareRestore() consensus.Restorer {
-	replaced := m.state.captureEntries()
+	// The pages of the snapshot on this disk were synced before it, although the log may have no proof of that.
+	restore := &pageRestore{view: m.pages.NewView(!m.isOpening)}
+	m.restore = restore
+	replaced, config := m.state.captureEntries(), m.getStateConfig()
 	return func(snapshot io.Reader) (func(monotonic.Time), error) {
-		restored, err := restoreState(snapshot, m.config.Site, m, replaced)
+		restored, err := restoreState(snapshot, config, restore.view, replaced)
 		if err != nil {
+			restore.missing, _ = errors.AsType[*missingPagesError](err)
 			return nil, err
 		}
 		return func(now monotonic.Time) { m.installState(now, restored) }, nil
@@ -47,7 +74,8 @@ func (m machine) PrepareRestore() consensus.Restorer {
 
 func (m machine) installState(now monotonic.Time, decoded *restoredState) {
 	m.stepDown()
-	m.state.transferPayloads(decoded.entries)
+	m.state.transferPayloads(decoded)
+	m.pages.StartGeneration(decoded.pageIDs)
 	replaced, restored := m.state, decoded.finishRestore()
 	m.state, m.clock.id = restored, 0
 	restored.zones.setAppliedAt(now)
@@ -78,6 +106,14 @@ func (m machine) handleMessageChange(e *entry) {
 	if m.leadership != nil {
 		m.leadership.watches.markChanged(e)
 	}
+}
+
+func (m machine) hasWatches(name message.Sender) bool {
+	return m.leadership != nil && m.leadership.watches.hasWatches(name)
+}
+
+func (m machine) isWatched(id message.ID, isDecided bool) bool {
+	return m.leadership != nil && m.leadership.watches.isWatched(id, isDecided)
 }
 
 // shareRoster spares a gateway one copy of the fleet's members, about 200 bytes for each.

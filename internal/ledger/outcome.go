@@ -25,6 +25,10 @@ func (e *entry) getOutcome(level Level) Outcome {
 			return OutcomePending
 		}
 	}
+	return computeOutcome(required, thresholdCount, level)
+}
+
+func computeOutcome(required Counts, thresholdCount int, level Level) Outcome {
 	confirmedCount := required.Delivered
 	if level == LevelApplied {
 		confirmedCount = required.Applied

@@ -90,7 +90,7 @@ func (d *delivery) selectPeers(query *PeersQuery) memberset.Set {
 
 func (s *state) appendPeers(peers []Peer, e *entry, d *delivery, members memberset.Set) []Peer {
 	pending, late, applied := d.receipts.getPending(), d.receipts.getLate(), d.receipts.getApplied(members)
-	var blockers map[memberset.Index]*message.ID
+	var blockers blockerTable
 	backlogBlocker := s.findBacklogBlocker(e, d)
 	if backlogBlocker == nil {
 		blockers = s.findBlockers(e, d.site, members.Intersection(pending))
@@ -113,17 +113,27 @@ func (s *state) appendPeers(peers []Peer, e *entry, d *delivery, members members
 	return peers
 }
 
+// blockerTable has, for some members, their first pending message.
+type blockerTable map[memberset.Index]*message.ID
+
+// addBlocker records id for those of *members that are pending, unless they have an earlier one, and removes them from *members.
+func (t blockerTable) addBlocker(id message.ID, pending memberset.Set, members *memberset.Set) {
+	blocked := members.Intersection(pending)
+	for index := range blocked.All() {
+		if t[index] == nil || t[index].Serial.After(id.Serial) {
+			t[index] = &id
+		}
+	}
+	members.RemoveAll(blocked)
+}
+
 // findBlockers returns, for each of members that has one, its first pending message before e. It consumes members.
-func (s *state) findBlockers(e *entry, target *site, members memberset.Set) map[memberset.Index]*message.ID {
-	blockers := map[memberset.Index]*message.ID{}
+func (s *state) findBlockers(e *entry, target *site, members memberset.Set) blockerTable {
+	blockers := blockerTable{}
+	s.findArchivedBlockers(e, target, members.Clone(), blockers)
 	previous := message.Serial{Epoch: e.getSerial().Epoch, Sequence: e.getSerial().Sequence - 1}
 	for item := range s.senders[e.header.Sender].streams[target].findOpen(stillPending, message.Serial{}, previous, &members) {
-		blocked := members.Intersection(item.getReceipts().getPending())
-		id := item.entry.getID()
-		for index := range blocked.All() {
-			blockers[index] = &id
-		}
-		members.RemoveAll(blocked)
+		blockers.addBlocker(item.entry.getID(), item.getReceipts().getPending(), &members)
 	}
 	return blockers
 }
@@ -132,9 +142,13 @@ func (s *state) findBlockers(e *entry, target *site, members memberset.Set) map[
 // delivery as a watch last reported them, or nil for none. It updates reported.
 func diffEvents(e *entry, reported []*receipts, skipsApplied bool) *Events {
 	events := &Events{Outcome: e.getOutcome(LevelDelivered), AppliedOutcome: e.getOutcome(LevelApplied)}
+	areEqual := (*receipts).isEqual
+	if skipsApplied {
+		areEqual = (*receipts).hasSameDeliveries
+	}
 	for slot, d := range e.allDeliveries {
 		events.PendingCount += d.receipts.getPending().Len()
-		if d.receipts != reported[slot] && (!skipsApplied || reported[slot] == nil || !d.receipts.hasSameDeliveries(reported[slot])) {
+		if previous := reported[slot]; previous == nil || previous != d.receipts && !areEqual(previous, d.receipts) {
 			events.Sites = append(events.Sites, d.diffReceipts(reported[slot]))
 			reported[slot] = d.receipts
 		}

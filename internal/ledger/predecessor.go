@@ -42,7 +42,7 @@ func computePredecessorKey(request *Publish) idempotencyKey {
 }
 
 func (s *state) checkPredecessor(request *Publish) *Error {
-	if request.After == "" || s.keys.Find(computePredecessorKey(request)) != nil {
+	if request.After == "" || s.findKey(computePredecessorKey(request)) != nil {
 		return nil
 	}
 	return errorf(PreconditionFailed, "after", "after is %q, but sender %s has no accepted message with that Idempotency-Key", request.After, request.Sender)
@@ -57,7 +57,7 @@ func (r *Replica) submitPublish(now monotonic.Time, request *Request, c *call) *
 		}
 		predecessor := computePredecessorKey(publish)
 		isExpected := order.proposedCounts[predecessor] == 0 && !order.rejected.containsKey(now, predecessor)
-		if isExpected && r.state.keys.Find(predecessor) == nil && r.state.keys.Find(computeKey(request)) == nil {
+		if isExpected && !r.state.mayHaveKey(predecessor) && !r.state.mayHaveKey(computeKey(request)) {
 			return order.holdPublish(&heldPublish{request: request, call: c, predecessor: predecessor, deadline: now.Add(predecessorTimeout)})
 		}
 	}

@@ -26,7 +26,17 @@ func computeKey(request *Request) (key idempotencyKey) {
 }
 
 // mayHaveKey is true if a message has key, and almost never otherwise. It reads no page.
-func (s *state) mayHaveKey(key idempotencyKey) bool { return s.keys.Find(key) != nil }
+func (s *state) mayHaveKey(key idempotencyKey) bool {
+	return s.recent.keys.Find(key) != nil || s.archive.hasKeyPrefix(key)
+}
+
+// findKey returns the message with key, or nil. For an archived message it returns a copy.
+func (s *state) findKey(key idempotencyKey) *entry {
+	if m := s.archive.findKey(key); m != nil {
+		return s.senders[m.header.Sender].unpackMessage(m)
+	}
+	return s.recent.keys.Find(key)
+}
 
 // computeFingerprint hashes the parameters of a publish.
 func computeFingerprint(request *Publish) uint64 {
@@ -39,7 +49,7 @@ func computeFingerprint(request *Publish) uint64 {
 func (s *state) publishMessage(envelope *Request, limit capacity, fullSites []string) result {
 	request := envelope.AsPublish()
 	key, fingerprint := computeKey(envelope), computeFingerprint(request)
-	if known := s.keys.Find(key); known != nil {
+	if known := s.findKey(key); known != nil {
 		if known.fingerprint != fingerprint || known.header.Digest != request.Digest {
 			return result{err: errorf(Invalid, "Idempotency-Key", "Idempotency-Key %q belongs to message %s, which has other content or parameters",
 				request.IdempotencyKey, known.getID())}
@@ -158,7 +168,7 @@ func getInlinePayload(request *Publish) []byte {
 	return request.Payload
 }
 
-// findLatest returns the latest message on subject, unless there is none or it is purged.
+// findLatest returns the latest message on subject, if it is recent.
 func (s *sender) findLatest(subject string) *entry {
 	if position, found := s.searchSequence(s.subjects[subject].Sequence); found {
 		return s.entries[position]
@@ -175,6 +185,12 @@ func (s *state) setLatest(origin *sender, e *entry) {
 		s.untrackClosure(origin, previous)
 		s.observer.handleMessageChange(previous)
 	}
+	previousID := message.ID{Sender: origin.name, Serial: origin.subjects[e.header.Subject]}
 	origin.subjects[e.header.Subject] = e.getSerial()
+	if s.observer.isWatched(previousID, false) {
+		if m := s.archive.findSequence(origin, previousID.Serial.Sequence); m != nil {
+			s.notifyArchived(origin, m, inArchive)
+		}
+	}
 	s.trackClosure(origin, e)
 }

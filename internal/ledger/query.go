@@ -51,8 +51,8 @@ func (r *Replica) getHealth(now monotonic.Time, query *HealthQuery) *Health {
 		UnknownPositionCount: current.selectRobots().Difference(current.members.positioned).Len(),
 		LapsedPositionCount:  len(current.listLapsedRobots(r.clock.getUpper(now))),
 		SourceSequence:       current.PositionFeed.SourceSequence,
-		SenderCount:          len(current.senders), MessageCount: len(current.entries),
-		RetainedCount: len(current.entries) - len(current.expired), RetainedBytes: current.retainedBytes, MessageMemoryBytes: current.memoryBytes,
+		SenderCount:          len(current.senders), MessageCount: current.countMessages(),
+		RetainedCount: current.countRetainedMessages(), RetainedBytes: current.getRetainedBytes(), MessageMemoryBytes: current.estimateMemory(),
 		Settings: r.Roster().Settings, AuditHead: current.AuditHead, AuditUsage: r.auditLog.GetUsage(),
 	}
 	health.LapsedPositionCount -= health.UnknownPositionCount

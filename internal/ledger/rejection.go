@@ -16,7 +16,7 @@ func (r *Replica) isRejectedByOwnLimits(prepared *Request) bool {
 
 // applyRejection gives a publish and its later copies the result rejection, unless an earlier copy has a result.
 func (s *state) applyRejection(request *Request, rejection *Error) result {
-	if _, isKnown := s.nonces.findResult(request.Nonce); isKnown || request.AsPublish() != nil && s.keys.Find(computeKey(request)) != nil {
+	if _, isKnown := s.nonces.findResult(request.Nonce); isKnown || request.AsPublish() != nil && s.findKey(computeKey(request)) != nil {
 		return s.applyRequestOnce(&command{Request: request})
 	}
 	s.nonces.addResult(nonceResult{Nonce: request.Nonce, Class: rejectedPublishes, Err: rejection})

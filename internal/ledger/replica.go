@@ -1,15 +1,19 @@
 package ledger
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/base/paging"
 	"github.com/kernwick/kernwick/internal/ledger/audit"
 	"github.com/kernwick/kernwick/internal/ledger/consensus"
 	"github.com/kernwick/kernwick/internal/model/codec"
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/roster"
+	"github.com/kernwick/kernwick/internal/storage/pagestore"
+	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
 // The first byte of a message between voters.
@@ -23,7 +27,15 @@ const (
 	holdingsMessage
 	announcementMessage
 	upgradedConsensusMessage
+	pageRequestMessage
+	pageResponseMessage
 )
+
+// pageLogName is the name of the log of a replica's pages.
+const pageLogName = "history"
+
+// minSnapshotThresholdBytes is the least growth of the log between snapshots. The log is in memory, so the threshold follows the cache.
+const minSnapshotThresholdBytes = 64 << 10
 
 // maxAdvanceRounds bounds the rounds of one Advance, each of which may cause further proposals.
 const maxAdvanceRounds = 4
@@ -46,6 +58,17 @@ type Replica struct {
 	// scratch holds the last message of the group.
 	scratch []byte
 
+	// pages has the archived messages and the old records of the feeds.
+	pages    *pagestore.Store
+	archiver archiver
+	// restore belongs to the last snapshot that was decoded, and fetch is nil unless its pages are being fetched.
+	restore *pageRestore
+	fetch   *pageFetch
+	// servedVoters has the voters for which a job is reading pages.
+	servedVoters map[string]bool
+	isOpening    bool
+	reopening    reopening
+
 	auditLog *audit.Log
 	// forwardedReads has the audit queries that wait for another voter, by a random ID.
 	forwardedReads map[uint64]*call
@@ -59,8 +82,7 @@ func OpenReplica(now monotonic.Time, config ReplicaConfig) (*Replica, error) {
 	if own == nil {
 		return nil, fmt.Errorf("rosters do not include site %q", config.Site)
 	}
-	voters := listDesiredVoters(own, config.Rosters)
-	if len(voters) == 0 {
+	if len(listDesiredVoters(own, config.Rosters)) == 0 {
 		return nil, fmt.Errorf("rosters do not describe the %d voters of site %q", len(own.Voters), config.Site)
 	}
 	config.Limits = config.Limits.WithDefaults()
@@ -71,24 +93,47 @@ func OpenReplica(now monotonic.Time, config ReplicaConfig) (*Replica, error) {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	config.Logger = config.Logger.With("ledger", config.Site)
-	r := &Replica{config: config, clock: clock{lowerOffset: -int64(now)}}
+	r := &Replica{config: config, servedVoters: map[string]bool{}}
+	r.config.Submit = r.reopening.countJobs(config.Submit)
 	r.upgrade.announcements = map[string]announcement{}
-	r.state = newState(config.Site, machine{r})
 	r.openAuditLog()
+	if err := r.openState(now); err != nil {
+		return nil, fmt.Errorf("open the ledger of site %s: %w", config.Site, err)
+	}
+	return r, nil
+}
+
+func (r *Replica) getStateConfig() stateConfig {
+	return stateConfig{siteName: r.config.Site, observer: machine{r}, pages: r.pages, cacheBytes: int(r.config.Limits.MessageCacheBytes)}
+}
+
+// openState replaces the pages, the state and the group by those on the disk.
+func (r *Replica) openState(now monotonic.Time) error {
+	config := &r.config
+	pages, err := pagestore.Open(store.Config{
+		FS: config.FS, Name: pageLogName, SegmentBytes: config.Limits.GetPageSegmentBytes(), Submit: config.Submit, Logger: config.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	r.pages, r.clock, r.isOpening = pages, clock{lowerOffset: -int64(now)}, true
+	r.state = newState(r.getStateConfig())
 	r.offerGenesisRosters()
-	var err error
-	r.group, err = consensus.Open(now, consensus.Config{
+	voters := listDesiredVoters(roster.FindSite(config.Site, config.Rosters), config.Rosters)
+	group, err := consensus.Open(now, consensus.Config{
 		Self: config.Self, Voters: voters, StateMachine: machine{r}, GetHoldings: r.getHoldings, SendHoldings: r.sendHoldings,
 		FS: config.FS, Submit: config.Submit, Random: config.Random, Logger: config.Logger,
+		SnapshotThresholdBytes: max(int(config.Limits.MessageCacheBytes/4), minSnapshotThresholdBytes),
 		Send: func(name string, isBulk bool, data []byte) {
 			r.scratch = append(append(r.scratch[:0], r.getConsensusKind()), data...)
 			config.Host.SendToVoter(name, isBulk, r.scratch)
 		},
 	})
 	if err != nil {
-		return nil, fmt.Errorf("open the ledger of site %s: %w", config.Site, err)
+		return errors.Join(err, pages.Close())
 	}
-	return r, nil
+	r.group, r.isOpening = group, false
+	return nil
 }
 
 // HandleMessage processes what another voter passed to Host.SendToVoter. It does not retain data.
@@ -96,6 +141,12 @@ func (r *Replica) HandleMessage(now monotonic.Time, from string, data []byte) er
 	reader := codec.NewReader(data)
 	switch kind := reader.Byte(); {
 	case reader.Err() != nil:
+	case r.reopening.isPending:
+		return nil
+	case kind == pageRequestMessage:
+		return r.handlePageRequest(from, &reader)
+	case kind == pageResponseMessage:
+		return r.handlePageResponse(now, from, &reader)
 	case kind == consensusMessage || kind == upgradedConsensusMessage:
 		return r.handleConsensusMessage(now, from, reader.Rest())
 	case kind == holdingsMessage:
@@ -119,7 +170,9 @@ func (r *Replica) HandleMessage(now monotonic.Time, from string, data []byte) er
 
 // HandleVoterUnreachable reports that the link to name is down or unresponsive.
 func (r *Replica) HandleVoterUnreachable(now monotonic.Time, name string) {
-	r.group.HandleUnreachable(now, name)
+	if !r.reopening.isPending {
+		r.group.HandleUnreachable(now, name)
+	}
 }
 
 // HandleCongestion reports a standing queue on this node's own link.
@@ -127,11 +180,24 @@ func (r *Replica) HandleCongestion(now monotonic.Time) { r.group.HandleCongestio
 
 // Advance proposes, applies and notifies what is due, and returns the next deadline.
 func (r *Replica) Advance(now monotonic.Time) monotonic.Time {
+	if r.hasFailed() {
+		return r.advanceReopening(now)
+	}
+	if deadline := r.advanceRounds(now); !r.hasFailed() {
+		return deadline
+	}
+	return r.advanceReopening(now)
+}
+
+func (r *Replica) advanceRounds(now monotonic.Time) monotonic.Time {
+	defer paging.Recover()
+	r.releaseHeldPayloads(now)
 	r.advanceLeadership(now)
 	for range maxAdvanceRounds {
 		r.hasNewWork = false
 		deadline := r.group.Advance(now)
 		deadline = min(deadline, r.advanceLeadership(now), r.advanceUpgrade(now), r.advanceClock(now), r.auditLog.Advance(now))
+		deadline = min(deadline, r.proposeArchival(now), r.advanceFetch(now), r.pages.Advance(now))
 		if !r.hasNewWork {
 			return deadline
 		}
@@ -142,7 +208,7 @@ func (r *Replica) Advance(now monotonic.Time) monotonic.Time {
 // Close ends every request in progress with NotLeader and releases the files.
 func (r *Replica) Close() error {
 	r.stepDown()
-	return r.group.Close()
+	return errors.Join(r.group.Close(), r.pages.Close())
 }
 
 // Leader returns the name of the known leader, or "", and the term. The name is this node's only while IsLeader.
@@ -156,7 +222,7 @@ func (r *Replica) Leader() (name string, term uint64) {
 
 // IsLeader reports whether this replica leads and is able to serve.
 func (r *Replica) IsLeader() bool {
-	return r.leadership != nil && r.state.hasEpoch() && !r.awaitsFirstCommand()
+	return r.leadership != nil && !r.hasFailed() && r.state.hasEpoch() && !r.awaitsFirstCommand()
 }
 
 // CurrentAt returns an instant such that the feeds hold everything that was committed before it, or 0 unless IsLeader.
@@ -170,6 +236,9 @@ func (r *Replica) CurrentAt() monotonic.Time {
 // Feed returns the feed for a target site, which the caller must not modify. After
 // Host.HandleFeedChange the result may be another Feed, or have another epoch.
 func (r *Replica) Feed(site string) *feed.Feed {
+	if r.hasFailed() {
+		return &feed.Feed{}
+	}
 	if target := r.state.findSite(site); target != nil {
 		return target.feed
 	}

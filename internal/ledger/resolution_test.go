@@ -165,7 +165,7 @@ func drawResolutionStep(t *rapid.T, lastSequence uint64) func(*fixture) {
 func TestLateFreezingKeepsOrderAndLeavesOnlyPending(t *testing.T) {
 	type observed struct {
 		entry   *entry
-		report  func() *Response
+		report  func(*entry) *Response
 		peers   map[peerKey]*Peer
 		outcome Outcome
 	}
@@ -178,7 +178,7 @@ func TestLateFreezingKeepsOrderAndLeavesOnlyPending(t *testing.T) {
 				messages = append(messages, &observed{entry: e, report: newEventReporter(e, false), peers: map[peerKey]*Peer{}})
 			}
 			for _, m := range messages {
-				if response := m.report(); response != nil {
+				if response := m.report(m.entry); response != nil {
 					if replayEvents(t, m.peers, response.Events); m.outcome == OutcomePending {
 						m.outcome = response.Events.Outcome
 					}
@@ -213,6 +213,6 @@ func TestLateFreezingKeepsOrderAndLeavesOnlyPending(t *testing.T) {
 				t.Fatalf("feed for %s had %v and keeps %q, expected %v and nothing", target.name, announced[target.name], f.describeFeed(target.name), expected)
 			}
 		}
-		expectEqual(t, "messages, backlogs, weight and payloads", []int{0, 0, 0, 0}, []int{len(f.entries), len(f.backlogs), int(f.weight), f.payloads.retainedCount})
+		expectEqual(t, "messages, backlogs, weight and payloads", []int{0, 0, 0, 0}, []int{len(f.entries), len(f.backlogs), int(f.recent.weight), f.payloads.retainedCount})
 	})
 }

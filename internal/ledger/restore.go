@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/paging"
 	"github.com/kernwick/kernwick/internal/model/codec"
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/memberset"
@@ -29,8 +30,10 @@ type restorer struct {
 	siteNumbers map[*site]int
 	encoded     []byte
 	// records collects the records of each feed.
-	records map[*site][]*feed.Record
-	err     error
+	records        map[*site][]*feed.Record
+	isPaged        bool
+	archivePageIDs []paging.ID
+	err            error
 }
 
 // restoredState shares its unchanged messages and its sites with the state that it replaces, so that a
@@ -40,6 +43,8 @@ type restoredState struct {
 	// sites and entries have the values for state.sites and state.entries.
 	sites   []site
 	entries []entryView
+	// pageIDs has the pages of the archive and the feeds.
+	pageIDs []paging.ID
 }
 
 // finishRestore makes the replaced state invalid.
@@ -54,10 +59,11 @@ func (r *restoredState) finishRestore() *state {
 }
 
 // transferPayloads moves the references to payloads from this state to the messages of another.
-func (s *state) transferPayloads(restored []entryView) {
+func (s *state) transferPayloads(restored *restoredState) {
+	restored.state.archive.visitRetainedHeaders(s.archive.flushPages(), func(header *feed.Header) { s.observer.retainPayload(header, nil) })
 	var released []*entry
 	remaining := s.entries
-	for _, view := range restored {
+	for _, view := range restored.entries {
 		for ; len(remaining) > 0 && remaining[0].number < view.entry.number; remaining = remaining[1:] {
 			released = append(released, remaining[0])
 		}
@@ -68,6 +74,7 @@ func (s *state) transferPayloads(restored []entryView) {
 		}
 	}
 	// Releasing last keeps the payloads that both states have.
+	s.archive.visitRetainedHeaders(restored.state.archive.flushPages(), s.observer.releasePayload)
 	for _, e := range append(released, remaining...) {
 		if !e.progress.isExpired() {
 			s.observer.releasePayload(&e.header)
@@ -75,23 +82,29 @@ func (s *state) transferPayloads(restored []entryView) {
 	}
 }
 
-// restoreState reads what snapshotView.writeTo wrote. It does not call observer.
-func restoreState(source io.Reader, siteName string, observer observer, replaced *snapshotView) (*restoredState, error) {
+// restoreState reads what snapshotView.writeTo wrote. It uses neither the observer nor the pages of config.
+func restoreState(source io.Reader, config stateConfig, pages pageReader, replaced *snapshotView) (*restoredState, error) {
 	r := restorer{
 		source: bufio.NewReaderSize(source, 64<<10), reusable: *replaced, siteNumbers: map[*site]int{}, records: map[*site][]*feed.Record{},
 	}
-	r.state = newState(siteName, observer)
+	r.state = newState(config)
 	r.state.generation = replaced.generation + 1
 	var header snapshotHeader
 	r.readFrames(1, func(reader *codec.Reader) { header = readSnapshotHeader(reader) })
-	r.state.scalars, r.state.zones = header.Scalars, header.Zones
+	r.state.scalars, r.state.zones, r.isPaged = header.Scalars, header.Zones, header.Version == pagedSnapshotVersion
 	r.readFrames(header.SiteCount, r.readSite)
 	r.reserveEntries(header.EntryCount)
 	r.readFrames(header.EntryCount, r.readEntry)
 	r.readFrames(header.SenderCount, r.readSender)
 	r.readFrames(1, r.readExpiryOrder)
-	if err := cmp.Or(r.err, r.rebuildFeeds()); err != nil {
-		return nil, fmt.Errorf("ledger snapshot of site %s: %w", siteName, err)
+	if r.isPaged {
+		r.readFrames(1, r.readArchive)
+	}
+	if r.err == nil {
+		r.err = cmp.Or(r.rebuildFeeds(), r.indexPages(pages))
+	}
+	if r.err != nil {
+		return nil, fmt.Errorf("ledger snapshot of site %s: %w", config.siteName, r.err)
 	}
 	r.state.members.states = header.Members
 	for i, member := range header.Members {
@@ -151,8 +164,8 @@ func readSnapshotHeader(reader *codec.Reader) snapshotHeader {
 		reader.Fail(err.Error())
 		return snapshotHeader{}
 	}
-	if header.Version != snapshotVersion {
-		reader.Fail(fmt.Sprintf("format version %d is not the supported version %d", header.Version, snapshotVersion))
+	if header.Version != unpagedSnapshotVersion && header.Version != pagedSnapshotVersion {
+		reader.Fail(fmt.Sprintf("format version %d is not supported; this release reads versions up to %d", header.Version, pagedSnapshotVersion))
 	}
 	return *header
 }
@@ -164,7 +177,7 @@ func (r *restorer) readSite(reader *codec.Reader) {
 		target = r.reusable.sites[known].site
 	}
 	r.siteNumbers[target] = len(r.sites)
-	r.sites = append(r.sites, site{index: index, feed: &feed.Feed{Base: feed.ReadBase(reader)}})
+	r.sites = append(r.sites, site{index: index, feed: r.readFeed(reader)})
 	for reader.Len() > 0 {
 		r.records[target] = append(r.records[target], feed.ReadRecord(reader))
 	}
@@ -172,6 +185,16 @@ func (r *restorer) readSite(reader *codec.Reader) {
 	if target.name == r.state.siteName {
 		r.state.own = target
 	}
+}
+
+// readFeed reads only the base of an unpaged feed, which rebuildFeeds completes.
+func (r *restorer) readFeed(reader *codec.Reader) *feed.Feed {
+	if !r.isPaged {
+		return &feed.Feed{Base: feed.ReadBase(reader)}
+	}
+	parsed, pageIDs := r.state.feedPager.ReadFeed(reader)
+	r.pageIDs = append(r.pageIDs, pageIDs...)
+	return parsed
 }
 
 func (r *restorer) findOrAddSender(name message.Sender) *sender {
@@ -193,7 +216,7 @@ func (r *restorer) readEntry(reader *codec.Reader) {
 		return
 	}
 	for _, d := range view.allDeliveries {
-		if d.isAnnounced() && (d.expirePosition == 0 || d.expirePosition > r.sites[r.siteNumbers[d.site]].feed.Base.PurgedThrough) {
+		if !r.isPaged && d.isAnnounced() && (d.expirePosition == 0 || d.expirePosition > r.sites[r.siteNumbers[d.site]].feed.Base.PurgedThrough) {
 			r.records[d.site] = append(r.records[d.site], d.record)
 		}
 	}
@@ -269,14 +292,18 @@ func (r *restorer) readDelivery(reader *codec.Reader, builder *entryBuilder) (ex
 	if d.site == r.state.own {
 		builder.addInboxMemory(r.sites[r.siteNumbers[d.site]].index, audience.Targets)
 	}
+	builder.addDelivery(d, audience, readReceipts(reader)).Position = position
+	return d.expirePosition
+}
+
+func readReceipts(reader *codec.Reader) receipts {
 	value := receipts{awaited: readLevelSets(reader)}
 	for count := reader.Count(); count > 0 && reader.Err() == nil; count-- {
 		value.refusals = append(value.refusals, Refusal{
 			Reason: Reason(reader.Bounded(uint64(ReasonRemoved))), Detail: reader.Text(receipt.MaxDetailLength), Members: memberset.Read(reader),
 		})
 	}
-	builder.addDelivery(d, audience, value).Position = position
-	return d.expirePosition
+	return value
 }
 
 func readLevelSets(reader *codec.Reader) levelSets {
@@ -297,7 +324,7 @@ func (r *restorer) readSender(reader *codec.Reader) {
 
 func (r *restorer) readExpiryOrder(reader *codec.Reader) {
 	for reader.Len() > 0 {
-		r.state.expired = append(r.state.expired, r.readEntryNumber(reader))
+		r.state.recent.expired = append(r.state.recent.expired, r.readEntryNumber(reader))
 	}
 }
 
@@ -311,6 +338,9 @@ func (r *restorer) readEntryNumber(reader *codec.Reader) *entry {
 }
 
 func (r *restorer) rebuildFeeds() error {
+	if r.isPaged {
+		return nil
+	}
 	for i, target := range r.state.sites {
 		records := r.records[target]
 		slices.SortFunc(records, func(a, b *feed.Record) int { return cmp.Compare(a.Position, b.Position) })
@@ -324,19 +354,17 @@ func (r *restorer) rebuildFeeds() error {
 	return nil
 }
 
-// rebuildExpiries sorts the running retentions, since a sorted slice is a heap, and shares each first Expire record with its feed.
+// rebuildExpiries sorts the running retentions, since a sorted slice is a heap.
 func (r *restorer) rebuildExpiries() {
 	running := make([]int32, 0, len(r.entries))
 	for i, view := range r.entries {
-		if view.progress.isExpired() {
-			r.sites[r.siteNumbers[view.entry.firstSite]].feed.ReplaceRecord(&view.progress.expiry.record)
-		} else if view.entry.number <= r.state.StartedThrough && !view.entry.isZoneMessage() {
+		if !view.progress.isExpired() && view.entry.number <= r.state.StartedThrough && !view.entry.isZoneMessage() {
 			running = append(running, int32(i))
 		}
 	}
 	slices.SortFunc(running, func(a, b int32) int { return compareExpiries(r.entries[a], r.entries[b]) })
-	r.state.expiries = make(expiryHeap, len(running), cap(r.entries))
+	r.state.recent.expiries = make(expiryHeap, len(running), cap(r.entries))
 	for position, i := range running {
-		r.state.expiries[position] = r.entries[i].entry
+		r.state.recent.expiries[position] = r.entries[i].entry
 	}
 }

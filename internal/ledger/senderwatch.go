@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -56,6 +57,14 @@ func (r *Replica) watchSender(query *SenderQuery, c *call) {
 	}
 }
 
+// isUndecided reports whether a watch waits for the outcome of id.
+func (s *senderWatches) isUndecided(id message.ID) bool {
+	return slices.ContainsFunc(s.bySender[id.Sender], func(watch *senderWatch) bool {
+		isQueued, found := watch.undecided[id.Serial.Sequence]
+		return found && !isQueued
+	})
+}
+
 func (s *senderWatches) markChanged(e *entry) {
 	for _, watch := range s.bySender[e.header.Sender] {
 		if isQueued, found := watch.undecided[e.header.Sequence]; found && !isQueued && watch.isDecided(e) {
@@ -94,7 +103,7 @@ func (s *senderWatches) endAll(err *Error) {
 
 // isDecided covers a purge, because a message can stay pending at LevelApplied after its expiry.
 func (w *senderWatch) isDecided(e *entry) bool {
-	return e.progress.isPurged || e.getOutcome(w.query.Level) != OutcomePending
+	return e.isPurged() || e.getOutcome(w.query.Level) != OutcomePending
 }
 
 func (w *senderWatch) sendPage(now monotonic.Time) {
@@ -130,5 +139,10 @@ func (w *senderWatch) listUnreported(limit int) []*entry {
 		return nil
 	}
 	start, _ := origin.searchSequence(w.nextSequence)
-	return origin.entries[start:min(start+limit, len(origin.entries))]
+	entries := origin.entries[start:min(start+limit, len(origin.entries))]
+	if origin.hasArchivedFrom(w.nextSequence) {
+		entries = append(w.state.listArchivedFrom(origin, w.nextSequence, limit), entries...)
+		slices.SortFunc(entries, func(a, b *entry) int { return cmp.Compare(a.number, b.number) })
+	}
+	return entries[:min(limit, len(entries))]
 }

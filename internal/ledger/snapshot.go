@@ -6,14 +6,19 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/kernwick/kernwick/internal/base/paging"
 	"github.com/kernwick/kernwick/internal/model/codec"
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
 // A snapshot is a sequence of length-prefixed frames: snapshotHeader in CBOR, then
-// one frame for each site, one for each message, one for each sender, and the order of expiry.
-const snapshotVersion = 1
+// one frame for each site, one for each recent message, one for each sender, and the order of expiry.
+// Once the state has pages, each site's frame has a feed.Image, and an archiveView is the last frame.
+const (
+	unpagedSnapshotVersion = 1
+	pagedSnapshotVersion   = 2
+)
 
 type snapshotHeader struct {
 	Version                            int
@@ -26,20 +31,21 @@ type snapshotHeader struct {
 
 // snapshotView refers only to values that later commands do not modify.
 type snapshotView struct {
-	header  snapshotHeader
-	sites   []siteView
-	entries []entryView
-	senders []sender
-	expired []*entry
+	header    snapshotHeader
+	sites     []siteView
+	entries   []entryView
+	senders   []sender
+	expired   []*entry
+	archive   archiveView
+	feedPager *feed.Pager
 	// generation is at least that of each progress in entries.
 	generation uint32
 }
 
 type siteView struct {
-	site    *site
-	roster  *roster.Roster
-	base    feed.Base
-	records []*feed.Record
+	site   *site
+	roster *roster.Roster
+	feed   feed.Image
 }
 
 // captureEntries returns a view of only the messages and the identities of the sites.
@@ -59,12 +65,15 @@ func (s *state) captureEntries() *snapshotView {
 func (s *state) captureSnapshot() *snapshotView {
 	view := s.captureEntries()
 	view.header = snapshotHeader{
-		Version: snapshotVersion, Scalars: s.scalars, Members: slices.Clone(s.members.states), Nonces: slices.Concat(s.nonces.queues[:]...),
+		Version: unpagedSnapshotVersion, Scalars: s.scalars, Members: slices.Clone(s.members.states), Nonces: slices.Concat(s.nonces.queues[:]...),
 		SiteCount: len(s.sites), EntryCount: len(s.entries), SenderCount: len(s.senders), Zones: s.zones.cloneTable(),
 	}
-	view.expired = slices.Clone(s.expired)
+	view.expired = slices.Clone(s.recent.expired)
+	if s.PageLength > 0 {
+		view.header.Version, view.archive, view.feedPager = pagedSnapshotVersion, s.captureArchive(), s.feedPager
+	}
 	for i, target := range s.sites {
-		view.sites[i] = siteView{site: target, roster: target.getRoster(), base: target.feed.Base.Clone(), records: slices.Clone(target.feed.GetRecordsAfter(0))}
+		view.sites[i] = siteView{site: target, roster: target.getRoster(), feed: target.feed.CaptureImage()}
 	}
 	for _, origin := range s.listSenders() {
 		view.senders = append(view.senders, sender{
@@ -72,6 +81,15 @@ func (s *state) captureSnapshot() *snapshotView {
 		})
 	}
 	return view
+}
+
+// listPages returns the pages to which the snapshot refers.
+func (v *snapshotView) listPages() []paging.ID {
+	lists := [][]paging.ID{v.archive.pageIDs}
+	for i := range v.sites {
+		lists = append(lists, v.sites[i].feed.PageIDs)
+	}
+	return slices.Concat(lists...)
 }
 
 func (v *snapshotView) writeTo(destination io.Writer) error {
@@ -87,7 +105,7 @@ func (v *snapshotView) writeTo(destination io.Writer) error {
 	siteNumbers := make(map[*site]int, len(v.sites))
 	for i := range v.sites {
 		siteNumbers[v.sites[i].site] = i
-		writeFrame(v.sites[i].appendTo(frame))
+		writeFrame(v.sites[i].appendTo(frame, v.feedPager))
 	}
 	for _, view := range v.entries {
 		writeFrame(view.appendTo(frame, siteNumbers))
@@ -99,13 +117,20 @@ func (v *snapshotView) writeTo(destination io.Writer) error {
 		frame = codec.AppendUint(frame, e.number)
 	}
 	writeFrame(frame)
+	if v.header.Version == pagedSnapshotVersion {
+		writeFrame(v.archive.appendTo(frame))
+	}
 	return writer.Flush()
 }
 
-// appendTo omits Publish records, which the messages hold.
-func (v *siteView) appendTo(buffer []byte) []byte {
-	buffer = v.base.Append(v.roster.Append(buffer))
-	for _, record := range v.records {
+// appendTo omits the Publish records, which the messages hold, if pager is nil.
+func (v *siteView) appendTo(buffer []byte, pager *feed.Pager) []byte {
+	buffer = v.roster.Append(buffer)
+	if pager != nil {
+		return pager.AppendImage(buffer, &v.feed)
+	}
+	buffer = v.feed.Base.Append(buffer)
+	for _, record := range v.feed.Tail {
 		if record.Kind != feed.Publish {
 			buffer = record.Append(buffer)
 		}

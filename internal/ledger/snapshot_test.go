@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"fmt"
 	"testing"
 	"time"
@@ -78,11 +77,11 @@ func TestRestoredSnapshotBehavesLikeTheOriginal(t *testing.T) {
 		for range rapid.IntRange(0, 5).Draw(t, "steps during the job") {
 			drawStep(t, restored.LastNumber)(restored)
 		}
-		decoded, err := restoreState(bytes.NewReader(data), "s00", &restored.payloads, replaced)
+		decoded, err := restored.decodeSnapshot(data, replaced)
 		if err != nil {
 			t.Fatal(err)
 		}
-		restored.transferPayloads(decoded.entries)
+		restored.transferPayloads(decoded)
 		restored.state, restored.elapsed = decoded.finishRestore(), original.elapsed
 		for range rapid.IntRange(0, 60).Draw(t, "steps after") {
 			step := drawStep(t, original.LastNumber)
@@ -92,8 +91,8 @@ func TestRestoredSnapshotBehavesLikeTheOriginal(t *testing.T) {
 		expectEqual(t, "earlier view after later commands", data, serializeView(t, view))
 		expectEqual(t, "snapshots", serializeView(t, original.captureSnapshot()), serializeView(t, restored.captureSnapshot()))
 		expectEqual(t, "reads", original.describeAllMessages(), restored.describeAllMessages())
-		expectEqual(t, "retained bytes", original.retainedBytes, restored.retainedBytes)
-		expectEqual(t, "weight", original.weight, restored.weight)
+		expectEqual(t, "retained bytes", original.getRetainedBytes(), restored.getRetainedBytes())
+		expectEqual(t, "weight", original.recent.weight, restored.recent.weight)
 		expectEqual(t, "retained payloads", original.payloads.retainedCount, restored.payloads.retainedCount)
 		for i, target := range original.sites {
 			expectEqual(t, "feed", target.feed.GetRecordsAfter(0), restored.sites[i].feed.GetRecordsAfter(0))
@@ -109,7 +108,7 @@ func TestRestoreSharesUnchangedMessagesWithTheReplacedState(t *testing.T) {
 	}
 	leader.mustSubmit(&Request{Operation: &Expire{ID: changed}})
 	follower.stampAndApply(&command{})
-	decoded, err := restoreState(bytes.NewReader(serializeView(t, leader.captureSnapshot())), "s00", &follower.payloads, follower.captureEntries())
+	decoded, err := follower.decodeSnapshot(serializeView(t, leader.captureSnapshot()), follower.captureEntries())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -156,13 +155,13 @@ func TestEventsAddUpToThePeerList(t *testing.T) {
 		skipsApplied := rapid.Bool().Draw(t, "skips applied")
 		report, peers := newEventReporter(e, skipsApplied), map[peerKey]*Peer{}
 		for range 40 {
-			if drawStep(t, 2)(f); e.progress.isPurged {
+			if drawStep(t, 2)(f); e.isPurged() {
 				return
 			}
 			if rapid.Bool().Draw(t, "is coalesced") {
 				continue
 			}
-			if response := report(); response != nil {
+			if response := report(e); response != nil {
 				replayEvents(t, peers, response.Events)
 			}
 			list, _ := f.listPeers(&PeersQuery{ID: e.getID()})

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/hashindex"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/base/paging"
 	"github.com/kernwick/kernwick/internal/ledger/audit"
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -19,6 +20,9 @@ type observer interface {
 	releasePayload(header *feed.Header)
 	handleFeedChange(site string)
 	handleMessageChange(*entry)
+	// An archived message reaches handleMessageChange only if both of these are true. isDecided is for LevelDelivered.
+	hasWatches(message.Sender) bool
+	isWatched(id message.ID, isDecided bool) bool
 	handleRosterChange()
 	// shareRoster returns an equal roster, which may be one that is in memory anyway.
 	shareRoster(*roster.Roster) *roster.Roster
@@ -42,17 +46,14 @@ type state struct {
 	nonces  nonceTable
 	zones   zoneTable
 
-	// entries has every message that is not purged, by ascending number.
+	// A message that is not purged is either recent or in archive. entries has the recent ones, by ascending number.
 	entries []*entry
-	keys    *hashindex.Index[idempotencyKey, entry]
-	// expiries has the retained messages whose retention has started to run.
-	expiries expiryHeap
-	// expired has the expired messages that are in no backlog, in the order in which their history started.
-	expired []*entry
+	recent  recentIndex
+	archive archive
 	// backlogs has no empty element.
 	backlogs map[*site]siteBacklogs
-	// retainedBytes sums the payloads of the retained messages. The others sum estimateMemory and getWeight of all.
-	retainedBytes, memoryBytes, weight uint64
+	// feedPager stores the old records of the feeds.
+	feedPager *feed.Pager
 
 	// appliedAt is the time of the command in progress on this replica's clock. Nothing replicated depends on it.
 	appliedAt monotonic.Time
@@ -87,6 +88,8 @@ type scalars struct {
 	Timeline uint64 `cbor:",omitempty"`
 	// AuditHead is the last audit event.
 	AuditHead audit.Position
+	// PageLength is that of the last archival. While it is 0, the state has no pages.
+	PageLength int `cbor:",omitempty"`
 }
 
 // site is a target site: its roster as this ledger knows it, and its feed.
@@ -102,8 +105,9 @@ func (s *site) getRoster() *roster.Roster { return s.index.Roster() }
 type sender struct {
 	name         message.Sender
 	lastSequence uint64
-	// entries has the messages that are not purged, by ascending sequence.
+	// entries has the recent messages, and spans locates the archived ones. Both ascend.
 	entries []*entry
+	spans   []archivedSpan
 	// subjects maps a subject to its latest message, which may be purged.
 	subjects map[string]message.Serial
 	// closures has the latest message on each subject that is a zone, until it expires.
@@ -111,16 +115,32 @@ type sender struct {
 	streams  map[*site]*stream
 }
 
-func newState(siteName string, observer observer) *state {
-	return &state{
-		siteName:  siteName,
-		observer:  observer,
+// stateConfig is what a state needs from its replica. Nothing replicated depends on cacheBytes.
+type stateConfig struct {
+	siteName   string
+	observer   observer
+	pages      paging.Store
+	cacheBytes int
+}
+
+func newState(config stateConfig) *state {
+	s := &state{
+		siteName:  config.siteName,
+		observer:  config.observer,
 		senders:   map[message.Sender]*sender{},
 		backlogs:  map[*site]siteBacklogs{},
-		keys:      hashindex.New(func(e *entry) idempotencyKey { return e.key }),
+		recent:    recentIndex{keys: hashindex.New(func(e *entry) idempotencyKey { return e.key })},
+		archive:   archive{numbers: map[uint64]uint64{}, nextExpiry: neverDue, nextPurge: neverDue},
 		selectors: selectorCache{},
 	}
+	s.archive.cache = paging.NewCache[[]*archivedMessage](config.pages, archiveFormat{s.findSite}, config.cacheBytes/2)
+	// A purge works on two pages of each feed.
+	s.feedPager = feed.NewPager(config.pages, 2*config.cacheBytes, s.findHeader)
+	return s
 }
+
+// getReadError is not nil once a page could not be read. The state is then unusable.
+func (s *state) getReadError() error { return cmp.Or(s.archive.cache.Err(), s.feedPager.Err()) }
 
 func (s *state) searchSite(name string) (position int, found bool) {
 	return slices.BinarySearchFunc(s.sites, name, func(candidate *site, target string) int { return cmp.Compare(candidate.name, target) })
@@ -149,6 +169,9 @@ func (s *state) addSender(name message.Sender) *sender {
 
 // searchSequence returns the position of the first message with at least sequence.
 func (s *sender) searchSequence(sequence uint64) (position int, found bool) {
+	if len(s.entries) == 0 || sequence < s.entries[0].header.Sequence {
+		return 0, false
+	}
 	return slices.BinarySearchFunc(s.entries, sequence, func(e *entry, target uint64) int { return cmp.Compare(e.getSerial().Sequence, target) })
 }
 
@@ -157,18 +180,37 @@ func searchNumber(entries []*entry, number uint64) (position int, found bool) {
 	return slices.BinarySearchFunc(entries, number, func(e *entry, target uint64) int { return cmp.Compare(e.number, target) })
 }
 
-// findEntry returns the message with id, or a Gone or NotFound error.
+// findEntry returns the message with id, or a Gone or NotFound error. For an archived message it returns a copy.
 func (s *state) findEntry(id message.ID) (*entry, *Error) {
 	if origin := s.senders[id.Sender]; origin != nil {
-		position, found := origin.searchSequence(id.Serial.Sequence)
-		if found && origin.entries[position].getSerial() == id.Serial {
-			return origin.entries[position], nil
+		e := s.findSequence(origin, id.Serial.Sequence)
+		if e != nil && e.getSerial() == id.Serial {
+			return e, nil
 		}
-		if !found && id.Serial.Sequence > 0 && id.Serial.Sequence <= origin.lastSequence && id.Serial.Epoch <= s.getMessageEpoch() {
+		if e == nil && id.Serial.Sequence > 0 && id.Serial.Sequence <= origin.lastSequence && id.Serial.Epoch <= s.getMessageEpoch() {
 			return nil, newGoneError(id)
 		}
 	}
 	return nil, errorf(NotFound, "id", "message %s does not exist", id)
+}
+
+func (s *state) findSequence(origin *sender, sequence uint64) *entry {
+	if position, found := origin.searchSequence(sequence); found {
+		return origin.entries[position]
+	}
+	if m := s.archive.findSequence(origin, sequence); m != nil {
+		return origin.unpackMessage(m)
+	}
+	return nil
+}
+
+// findHeader requires a message that is not purged.
+func (s *state) findHeader(id message.ID) *feed.Header {
+	origin := s.senders[id.Sender]
+	if position, found := origin.searchSequence(id.Serial.Sequence); found {
+		return &origin.entries[position].header
+	}
+	return &s.archive.findSequence(origin, id.Serial.Sequence).header
 }
 
 func newGoneError(id message.ID) *Error {
@@ -179,6 +221,9 @@ func newGoneError(id message.ID) *Error {
 func (s *state) appendRecord(target *site, record *feed.Record) {
 	record.Position = target.feed.Head() + 1
 	target.feed.Append(record)
+	if s.PageLength > 0 {
+		target.feed.SealPage(s.feedPager, s.PageLength)
+	}
 	s.observer.handleFeedChange(target.name)
 }
 

@@ -20,25 +20,64 @@ type MessageStatistics struct {
 	MedianLatency, P99Latency time.Duration
 }
 
-// computeMessageStatistics visits every message, so only a HealthQuery that asks for it pays that.
+// maxLatencyPageCount bounds the pages that the latencies are read from. It covers a minute at 270 messages a second.
+const maxLatencyPageCount = 64
+
+// pendingMessages counts the pending messages by priority.
+type pendingMessages [message.Bulk + 1]pendingCount
+
+type pendingCount struct {
+	count            int
+	oldestAcceptedAt wallTime
+}
+
+func (c *pendingCount) addMessages(other pendingCount) {
+	if c.count == 0 || other.count > 0 && other.oldestAcceptedAt < c.oldestAcceptedAt {
+		c.oldestAcceptedAt = other.oldestAcceptedAt
+	}
+	c.count += other.count
+}
+
+// computeMessageStatistics visits every recent message, so only a HealthQuery that asks for it pays that.
 func (s *state) computeMessageStatistics(now wallTime) []MessageStatistics {
-	const priorityCount = message.Bulk + 1
-	statistics := make([]MessageStatistics, priorityCount)
-	var latencies [priorityCount][]time.Duration
+	var pending pendingMessages
+	var latencies [len(pending)][]time.Duration
+	isInWindow := func(completedAt wallTime) bool {
+		return completedAt != 0 && time.Duration(now-completedAt) < completionWindow
+	}
 	for _, e := range s.entries {
 		switch priority, completedAt := e.header.Priority, e.progress.completedAt; {
-		case e.progress.isPurged || e.isZoneMessage():
+		case e.isZoneMessage():
 		case completedAt == 0 && e.getOutcome(LevelDelivered) == OutcomePending:
-			statistics[priority].PendingCount++
-			statistics[priority].OldestPendingAge = max(statistics[priority].OldestPendingAge, time.Duration(now-e.acceptedAt))
-		case completedAt != 0 && time.Duration(now-completedAt) < completionWindow:
+			pending[priority].addMessages(pendingCount{count: 1, oldestAcceptedAt: e.acceptedAt})
+		case isInWindow(completedAt):
 			latencies[priority] = append(latencies[priority], time.Duration(completedAt-e.acceptedAt))
 		}
 	}
+	pageCount := 0
+	for _, page := range slices.Backward(s.archive.pages) {
+		for priority := range pending {
+			pending[priority].addMessages(page.pending[priority])
+		}
+		if pageCount == maxLatencyPageCount || !isInWindow(page.lastCompletedAt) {
+			continue
+		}
+		pageCount++
+		for _, m := range s.archive.cache.Load(&page.content) {
+			if !m.isZoneMessage() && isInWindow(m.completedAt) {
+				latencies[m.header.Priority] = append(latencies[m.header.Priority], time.Duration(m.completedAt-m.acceptedAt))
+			}
+		}
+	}
+	statistics := make([]MessageStatistics, len(pending))
 	for priority, sorted := range latencies {
 		current := &statistics[priority]
-		current.Priority, current.CompletedCount = message.Priority(priority), len(sorted)
-		if slices.Sort(sorted); len(sorted) > 0 {
+		current.Priority, current.PendingCount, current.CompletedCount = message.Priority(priority), pending[priority].count, len(sorted)
+		if current.PendingCount > 0 {
+			current.OldestPendingAge = max(time.Duration(now-pending[priority].oldestAcceptedAt), 0)
+		}
+		slices.Sort(sorted)
+		if len(sorted) > 0 {
 			current.MedianLatency, current.P99Latency = sorted[len(sorted)/2], sorted[len(sorted)*99/100]
 		}
 	}

@@ -3,7 +3,6 @@ package ledger
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"github.com/kernwick/kernwick/internal/model/message"
 )
@@ -12,8 +11,6 @@ const (
 	// blockerSearchDepth and maxBlockerCount bound the work for Status.BlockedBy.
 	blockerSearchDepth = 256
 	maxBlockerCount    = 8
-	// maxListScanCount bounds the messages that one page of a list examines.
-	maxListScanCount = 20_000
 )
 
 // addCounts adds other, or with sign -1 subtracts it.
@@ -66,11 +63,13 @@ func (s *state) getStatus(e *entry) *Status {
 	}
 	origin := s.senders[e.header.Sender]
 	position, _ := origin.searchSequence(e.getSerial().Sequence)
-	for _, earlier := range slices.Backward(origin.entries[max(position-blockerSearchDepth, 0):position]) {
+	start, _ := origin.searchSequence(e.header.Sequence - min(e.header.Sequence, blockerSearchDepth))
+	for _, earlier := range slices.Backward(origin.entries[start:position]) {
 		if len(status.BlockedBy) < maxBlockerCount && earlier.header.Priority > e.header.Priority && sharePendingTarget(earlier, e) {
 			status.BlockedBy = append(status.BlockedBy, earlier.getID())
 		}
 	}
+	status.BlockedBy = append(status.BlockedBy, s.listArchivedBlockers(origin, e, maxBlockerCount-len(status.BlockedBy))...)
 	for _, d := range e.allDeliveries {
 		if blocker := s.findBacklogBlocker(e, &d); blocker != nil && len(status.BlockedBy) < maxBlockerCount && !slices.Contains(status.BlockedBy, *blocker) {
 			status.BlockedBy = append(status.BlockedBy, *blocker)
@@ -89,66 +88,6 @@ func sharePendingTarget(earlier, later *entry) bool {
 		}
 	}
 	return false
-}
-
-func (s *state) listMessages(query *ListQuery) (*MessageList, *Error) {
-	isTargeted, err := s.newPeerFilter(query.Peer)
-	if err != nil {
-		return nil, err
-	}
-	candidates := s.listCandidates(query)
-	list, limit := &MessageList{}, clampLimit(query.Limit, DefaultListLimit, MaxListLimit)
-	for position, e := range slices.Backward(candidates) {
-		if len(list.Messages) == limit || len(candidates)-position > maxListScanCount {
-			list.Next = e.number + 1
-			break
-		}
-		if (query.Sender != "" || !e.isZoneMessage()) && (query.Outcome == nil || e.getOutcome(LevelDelivered) == *query.Outcome) && isTargeted(e) {
-			list.Messages = append(list.Messages, e.summarizeStatus(nil))
-		}
-	}
-	return list, nil
-}
-
-func (s *state) listCandidates(query *ListQuery) []*entry {
-	candidates := s.entries
-	if query.Sender != "" {
-		candidates = nil
-		if origin := s.senders[query.Sender]; origin != nil {
-			candidates = origin.entries
-		}
-	}
-	if query.Before != 0 {
-		end, _ := searchNumber(candidates, query.Before)
-		candidates = candidates[:end]
-	}
-	return candidates
-}
-
-// newPeerFilter returns a test for messages that target the member NAME or SITE/NAME, or all messages if name is empty.
-func (s *state) newPeerFilter(name string) (func(*entry) bool, *Error) {
-	if name == "" {
-		return func(*entry) bool { return true }, nil
-	}
-	siteName, memberName, isQualified := strings.Cut(name, "/")
-	if !isQualified {
-		memberName = name
-	}
-	homes := slices.DeleteFunc(slices.Clone(s.sites), func(home *site) bool {
-		_, found := home.getRoster().FindLatest(memberName)
-		return !found || isQualified && home.name != siteName
-	})
-	switch {
-	case len(homes) == 0:
-		return nil, errorf(Invalid, "peer", "peer %q is not a member of any site", name)
-	case len(homes) > 1:
-		return nil, errorf(Conflict, "peer", "peer %q belongs to current or removed members of the sites %s and %s; write it as SITE/NAME", name, homes[0].name, homes[1].name)
-	}
-	index, _ := homes[0].getRoster().FindLatest(memberName)
-	return func(e *entry) bool {
-		d, isTargeted := e.findDelivery(homes[0])
-		return isTargeted && d.record.Targets.Contains(index)
-	}, nil
 }
 
 func clampLimit(requested, defaultLimit, maxLimit int) int {

@@ -47,6 +47,8 @@ type stream struct {
 	// oldOpen summarizes the first oldCount blocks, as block.open does its items.
 	oldOpen  [openKindCount]memberset.Set
 	oldCount int
+	// runs has the receipts of the archived messages, and blocks the recent messages.
+	runs [2]receiptRuns
 }
 
 type block struct {
@@ -144,10 +146,10 @@ func compareItem(item streamItem, serial message.Serial) int {
 	return item.entry.getSerial().Compare(serial)
 }
 
-// dropPurged removes the purged messages, of which none follows through.
-func (s *stream) dropPurged(through message.Serial) {
+// dropRemoved removes the archived and purged messages, of which none follows through.
+func (s *stream) dropRemoved(through message.Serial) {
 	for i := range min(s.searchBlock(0, through)+1, len(s.blocks)) {
-		s.blocks[i].items = slices.DeleteFunc(s.blocks[i].items, func(item streamItem) bool { return item.entry.progress.isPurged })
+		s.blocks[i].items = slices.DeleteFunc(s.blocks[i].items, func(item streamItem) bool { return item.entry.progress.location != inMemory })
 	}
 	for _, old := range s.blocks[:s.oldCount] {
 		if len(old.items) == 0 {

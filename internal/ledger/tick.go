@@ -11,15 +11,15 @@ const (
 	tickDelay = 25 * time.Millisecond
 	// idleTickInterval bounds the ledger time that a cold start loses while messages exist.
 	idleTickInterval = 30 * time.Second
-	// maxPurgeDelay bounds the batching of purges, each of which passes over the tables once.
-	maxPurgeDelay = 10 * time.Second
+	// maxPurgeDelay bounds the batching of purges. A second of messages to 60 sites occupies the core for a few milliseconds.
+	maxPurgeDelay = time.Second
 )
 
 // proposeTick commits ledger time when retention has to start or end, history to be purged, or inherited deadlines to change.
 func (r *Replica) proposeTick(now monotonic.Time) monotonic.Time {
 	lead := r.leadership
 	isUrgent := r.awaitsFirstCommand()
-	if lead.isTickInFlight || len(r.state.entries) == 0 && r.state.zones.Unpublished == nil && !isUrgent {
+	if lead.isTickInFlight || r.state.countMessages() == 0 && r.state.zones.Unpublished == nil && !isUrgent {
 		return monotonic.Never
 	}
 	history := lowerTime(r.state.getSettings().GetHistory())
@@ -30,13 +30,15 @@ func (r *Replica) proposeTick(now monotonic.Time) monotonic.Time {
 	if r.state.zones.Unpublished != nil {
 		due = min(due, r.state.zones.NextBroadcastAt)
 	}
-	if len(r.state.expiries) > 0 {
-		due = min(due, r.state.expiries[0].progress.expiresAt+lowerTime(tickDelay))
+	if expiresAt := r.state.getNextExpiry(); expiresAt != neverDue {
+		due = min(due, expiresAt+lowerTime(tickDelay))
 	}
-	if len(r.state.expired) > 0 {
-		purgeAt := r.state.expired[0].progress.expiresAt + history + min(history/8+1, lowerTime(maxPurgeDelay))
-		if due = min(due, purgeAt); r.clock.getLower(now) >= purgeAt {
-			purgeBefore = r.clock.getLower(now) - history
+	if startedAt := r.state.getOldestHistoryStart(); startedAt != neverDue {
+		purgeAt := startedAt + history + min(history/8+1, lowerTime(maxPurgeDelay))
+		due = min(due, purgeAt)
+		if r.clock.getLower(now) >= purgeAt {
+			// After the history was shortened, several commands share the work.
+			purgeBefore = min(r.clock.getLower(now)-history, startedAt+2*lowerTime(maxPurgeDelay))
 		}
 	}
 	if deadline := r.clock.toLocal(due); now < deadline && !isUrgent {

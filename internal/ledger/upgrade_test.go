@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"fmt"
 	"os"
 	"testing"
@@ -98,7 +97,7 @@ func TestStoredSnapshotKeepsSettingsSourcesAndDuplicates(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	decoded, err := restoreState(bytes.NewReader(data), "s00", &payloadCounter{}, &snapshotView{})
+	decoded, err := newFixture(t).decodeSnapshot(data, &snapshotView{})
 	if err != nil {
 		t.Fatal(err)
 	}

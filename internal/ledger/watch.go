@@ -6,13 +6,16 @@ import (
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/message"
 )
 
 // messageWatches has the status and peer-event watches of one period of leadership.
 type messageWatches struct {
-	byEntry map[*entry]*watchedMessage
-	changed []*watchedMessage
-	count   int
+	// bySender has the watched messages of each sender by sequence.
+	bySender map[message.Sender]map[uint64]*watchedMessage
+	byNumber map[uint64]*watchedMessage
+	changed  []*watchedMessage
+	count    int
 	// postponed has the messages whose progress is reported at postponedUntil.
 	postponed      []*watchedMessage
 	postponedUntil monotonic.Time
@@ -20,6 +23,7 @@ type messageWatches struct {
 }
 
 type watchedMessage struct {
+	// entry is replaced with each change of an archived message.
 	entry                  *entry
 	watches                []*messageWatch
 	isChanged, isPostponed bool
@@ -31,7 +35,7 @@ type watchedMessage struct {
 type messageWatch struct {
 	call *call
 	// report returns what is new since its last result, or nil.
-	report func() *Response
+	report func(*entry) *Response
 }
 
 func (r *Replica) checkWatchCount() *Error {
@@ -56,16 +60,16 @@ func (r *Replica) watchMessage(request *Request, c *call) {
 	if events, isEvents := request.Operation.(*EventsQuery); isEvents {
 		watch.report = newEventReporter(e, events.SkipApplied)
 	} else {
-		watch.report = newStatusReporter(r.state, e, query.OutcomeOnly)
+		watch.report = newStatusReporter(r.state, query.OutcomeOnly)
 	}
 	r.leadership.watches.addWatch(e, watch)
-	watch.sendChanges()
+	watch.sendChanges(e)
 }
 
-func newEventReporter(e *entry, skipsApplied bool) func() *Response {
+func newEventReporter(e *entry, skipsApplied bool) func(*entry) *Response {
 	reported, isInitial := make([]*receipts, e.progress.countDeliveries()), true
 	var reportedResolution *resolution
-	return func() *Response {
+	return func(e *entry) *Response {
 		events, current := diffEvents(e, reported, skipsApplied), e.progress.getResolution()
 		if len(events.Sites) == 0 && current == reportedResolution {
 			return nil
@@ -75,9 +79,9 @@ func newEventReporter(e *entry, skipsApplied bool) func() *Response {
 	}
 }
 
-func newStatusReporter(current *state, e *entry, isOutcomeOnly bool) func() *Response {
+func newStatusReporter(current *state, isOutcomeOnly bool) func(*entry) *Response {
 	var reported *Status
-	return func() *Response {
+	return func(e *entry) *Response {
 		if isOutcomeOnly && reported != nil &&
 			reported.Outcome == e.getOutcome(LevelDelivered) && reported.AppliedOutcome == e.getOutcome(LevelApplied) {
 			return nil
@@ -87,34 +91,52 @@ func newStatusReporter(current *state, e *entry, isOutcomeOnly bool) func() *Res
 	}
 }
 
-func (w *messageWatch) sendChanges() {
-	if response := w.report(); response != nil {
+func (w *messageWatch) sendChanges(e *entry) {
+	if response := w.report(e); response != nil {
 		w.call.sendResponse(response)
 	}
 }
 
 func (m *messageWatches) addWatch(e *entry, watch *messageWatch) {
-	if m.byEntry == nil {
-		m.byEntry = map[*entry]*watchedMessage{}
+	if m.byNumber == nil {
+		m.byNumber, m.bySender = map[uint64]*watchedMessage{}, map[message.Sender]map[uint64]*watchedMessage{}
 	}
-	watched := m.byEntry[e]
+	watched, number, id := m.byNumber[e.number], e.number, e.getID()
 	if watched == nil {
+		if m.bySender[id.Sender] == nil {
+			m.bySender[id.Sender] = map[uint64]*watchedMessage{}
+		}
 		watched = &watchedMessage{entry: e}
-		m.byEntry[e] = watched
+		m.byNumber[number], m.bySender[id.Sender][id.Serial.Sequence] = watched, watched
 	}
 	watched.watches = append(watched.watches, watch)
 	m.count++
 	watch.call.release = func() {
 		watched.watches = slices.DeleteFunc(watched.watches, func(other *messageWatch) bool { return other == watch })
-		if m.count--; len(watched.watches) == 0 {
-			delete(m.byEntry, e)
+		m.count--
+		if len(watched.watches) == 0 {
+			delete(m.byNumber, number)
+			delete(m.bySender[id.Sender], id.Serial.Sequence)
 		}
 	}
 }
 
+func (m *messageWatches) hasWatches(name message.Sender) bool {
+	return len(m.bySender[name])+len(m.senders.bySender[name]) > 0
+}
+
+func (m *messageWatches) isWatched(id message.ID, isDecided bool) bool {
+	return m.bySender[id.Sender][id.Serial.Sequence] != nil || isDecided && m.senders.isUndecided(id)
+}
+
 func (m *messageWatches) markChanged(e *entry) {
 	m.senders.markChanged(e)
-	if watched := m.byEntry[e]; watched != nil && !watched.isChanged {
+	watched := m.byNumber[e.number]
+	if watched == nil {
+		return
+	}
+	watched.entry = e
+	if !watched.isChanged {
 		watched.isChanged = true
 		m.changed = append(m.changed, watched)
 	}
@@ -138,17 +160,17 @@ func (w *watchedMessage) notifyWatches(now monotonic.Time) {
 	w.isPostponed, w.notifiedAt, w.outcomes = false, now, summarizeOutcomes(w.entry)
 	// A callback may cancel any watch.
 	for _, watch := range slices.Clone(w.watches) {
-		if w.entry.progress.isPurged {
+		if w.entry.isPurged() {
 			watch.call.sendError(newGoneError(w.entry.getID()))
 		} else {
-			watch.sendChanges()
+			watch.sendChanges(w.entry)
 		}
 	}
 }
 
 func (m *messageWatches) endAll(err *Error) {
 	m.senders.endAll(err)
-	all := slices.SortedFunc(maps.Values(m.byEntry), func(a, b *watchedMessage) int { return cmp.Compare(a.entry.number, b.entry.number) })
+	all := slices.SortedFunc(maps.Values(m.byNumber), func(a, b *watchedMessage) int { return cmp.Compare(a.entry.number, b.entry.number) })
 	for _, watched := range all {
 		for _, watch := range slices.Clone(watched.watches) {
 			watch.call.sendError(err)

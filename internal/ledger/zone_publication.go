@@ -34,10 +34,10 @@ type latestMessage struct {
 	Members memberset.Set
 }
 
-// isZoneMessage reports whether the ledger itself published e. Such a message has no retention, and expires once it is superseded.
-func (e *entry) isZoneMessage() bool { return e.retention == 0 }
+// isZoneMessage reports whether the ledger itself published the message. Such a message has no retention, and expires once it is superseded.
+func (t *terms) isZoneMessage() bool { return t.retention == 0 }
 
-// findNumberedEntry returns nil only if a snapshot was corrupt, since a publication's messages are not purged.
+// findNumberedEntry returns a recent message, or nil. The messages of a publication stay recent.
 func (s *state) findNumberedEntry(number uint64) *entry {
 	if position, found := searchNumber(s.entries, number); found {
 		return s.entries[position]

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -176,7 +175,7 @@ func TestAbsentRobotHasABoundedBacklog(t *testing.T) {
 	c.closeZone("door", "")
 	c.runFor(time.Minute)
 	current := c.waitForLeader().replica.state
-	expectEqual(t, "retained states", maxSupersededCount+len(current.zones.State.Messages), len(current.entries)-len(current.expired))
+	expectEqual(t, "retained states", maxSupersededCount+len(current.zones.State.Messages), current.countRetainedMessages())
 	c.expectLatestMessage(stateSender, robot0, closedState)
 }
 
@@ -333,13 +332,13 @@ func TestZonesSurviveASnapshotAndAColdStart(t *testing.T) {
 	original := c.waitForLeader().replica.state
 	view := original.captureSnapshot()
 	data := serializeView(t, view)
-	decoded, err := restoreState(bytes.NewReader(data), "s00", &payloadCounter{}, &snapshotView{})
+	decoded, err := newFixture(t).decodeSnapshot(data, &snapshotView{})
 	if err != nil {
 		t.Fatal(err)
 	}
 	restored := decoded.finishRestore()
 	expectEqual(t, "snapshot of the restored state", data, serializeView(t, restored.captureSnapshot()))
-	expectEqual(t, "messages that expire by time", 0, len(restored.expiries))
+	expectEqual(t, "messages that expire by time", 0, len(restored.recent.expiries))
 	clearance, _ := restored.readZoneClearance("z0", LevelDelivered, 0, 0)
 	expectEqual(t, "restored clearance", "clear", describeClearance(clearance))
 	c.closeZone("door", "changed")

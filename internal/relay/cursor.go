@@ -43,8 +43,8 @@ type cursor struct {
 	// deferred has the unresolved offers that left out a small payload. deferredBacklog is the last old message among them.
 	deferred        []deferredOffer
 	deferredBacklog message.Serial
-	// next is the first entry after sent that targets the device, or nil.
-	next *entry
+	// next is a copy of the first entry after sent that targets the device, if there is one.
+	next entry
 	// purged is the last purged message that targeted the device.
 	purged message.Serial
 	// divergence is nil unless the device has a message that the ledger has lost.
@@ -83,14 +83,14 @@ func (c *cursor) isSendable() bool {
 	if c.isFetchingBacklog() {
 		limit = maxDeferredOffers
 	}
-	return (c.next != nil || c.purged.After(c.sent) || c.divergence.hasGap(c)) && c.unresolved.Len() < limit
+	return (c.next.exists() || c.purged.After(c.sent) || c.divergence.hasGap(c)) && c.unresolved.Len() < limit
 }
 
 // isFetchingBacklog reports whether an old message that was offered without its payload is unresolved.
 func (c *cursor) isFetchingBacklog() bool { return c.deferredBacklog.After(c.resolved) }
 
 // isBacklog reports whether the message is catch-up traffic.
-func (e *entry) isBacklog(now monotonic.Time) bool {
+func (e entry) isBacklog(now monotonic.Time) bool {
 	return e.arrivedAt == 0 || now.Sub(e.arrivedAt) >= catchUpAge
 }
 
@@ -102,7 +102,7 @@ func (c *cursor) restartAfter(from message.Serial, member memberset.Index) {
 	c.deferred, c.deferredBacklog = nil, message.Serial{}
 	if c.stream != nil && c.stream.targeted.Contains(member) {
 		for _, later := range c.stream.getEntriesAfter(from) {
-			if later.record.Targets.Contains(member) {
+			if later.Targets.Contains(member) {
 				c.noteTargeted(later, member)
 			}
 		}
@@ -110,11 +110,11 @@ func (c *cursor) restartAfter(from message.Serial, member memberset.Index) {
 	c.seekNextEntry(member)
 }
 
-func (c *cursor) noteTargeted(targeted *entry, member memberset.Index) {
+func (c *cursor) noteTargeted(targeted entry, member memberset.Index) {
 	c.latest = targeted.serial
-	if targeted.record.Header.Priority == message.Safety {
+	if targeted.priority == message.Safety {
 		c.latestSafety = targeted.serial
-		if targeted.record.Required.Contains(member) {
+		if targeted.Required.Contains(member) {
 			c.latestUrgent = targeted.serial
 		}
 	}
@@ -125,7 +125,7 @@ func (c *cursor) isUrgent() bool { return c.latestUrgent.After(c.sent) }
 
 // seekNextEntry sets next and purged.
 func (c *cursor) seekNextEntry(member memberset.Index) {
-	c.next, c.purged = nil, message.Serial{}
+	c.next, c.purged = entry{}, message.Serial{}
 	if c.stream == nil || c.stream.origin == nil {
 		return
 	}
@@ -135,13 +135,13 @@ func (c *cursor) seekNextEntry(member memberset.Index) {
 	}
 }
 
-func (c *cursor) findTargeted(after message.Serial, member memberset.Index) *entry {
+func (c *cursor) findTargeted(after message.Serial, member memberset.Index) entry {
 	for _, later := range c.stream.getEntriesAfter(after) {
-		if later.record.Targets.Contains(member) {
+		if later.Targets.Contains(member) {
 			return later
 		}
 	}
-	return nil
+	return entry{}
 }
 
 // markSent records an offer or a gap that ends with serial.
@@ -153,7 +153,7 @@ func (c *cursor) markSent(serial message.Serial, member memberset.Index) {
 	if c.latest.After(serial) {
 		c.seekNextEntry(member)
 	} else {
-		c.next = nil
+		c.next = entry{}
 	}
 }
 
@@ -173,8 +173,8 @@ func (c *cursor) markResolved(serial message.Serial) {
 // a safety message of the same sender is promoted, because that message waits for it.
 func (c *cursor) getClass(now monotonic.Time) link.Class {
 	priority := message.Bulk
-	if c.next != nil && !c.next.isBacklog(now) {
-		priority = c.next.record.Header.Priority
+	if c.next.exists() && !c.next.isBacklog(now) {
+		priority = c.next.priority
 	}
 	switch {
 	case priority == message.Safety:
@@ -189,11 +189,11 @@ func (c *cursor) getClass(now monotonic.Time) link.Class {
 
 // getChunkClass returns the link class for the payload of requested. A deferred payload is catch-up traffic.
 // Nothing waits for the payload of a resolved message.
-func (c *cursor) getChunkClass(requested *entry) link.Class {
+func (c *cursor) getChunkClass(requested entry) link.Class {
 	if !requested.serial.After(c.resolved) {
 		return link.Bulk
 	}
-	header := requested.record.Header
+	header := requested.header
 	class := transfer.GetClass(header.Priority, header.Size)
 	if _, isDeferred := c.findDeferredOffer(requested.serial); isDeferred {
 		class = link.Bulk
@@ -208,7 +208,7 @@ func (c *cursor) getChunkClass(requested *entry) link.Class {
 func (c *cursor) getCurrentAt(member memberset.Index) monotonic.Time {
 	if c.latestSafety.After(c.resolved) {
 		for _, later := range c.stream.getEntriesAfter(c.resolved) {
-			if later.record.Header.Priority == message.Safety && later.record.Targets.Contains(member) {
+			if later.priority == message.Safety && later.Targets.Contains(member) {
 				return later.currentAt
 			}
 		}

@@ -54,12 +54,12 @@ func (s *Session) isForeignPosition(resolved message.ID) bool {
 		return false
 	}
 	index, found := known.searchSerial(resolved.Serial)
-	if !found || known.entries[index].record.Targets.Contains(s.member) {
+	if !found || known.entries[index].Targets.Contains(s.member) {
 		return false
 	}
 	// Once the message has expired, its claim is harmful only while it covers a retained one for the device.
-	isRetainedForDevice := func(earlier *entry) bool { return !earlier.isExpired() && earlier.record.Targets.Contains(s.member) }
-	if known.entries[index].isExpired() && !slices.ContainsFunc(known.entries[:index], isRetainedForDevice) {
+	isRetainedForDevice := func(earlier entry) bool { return !earlier.isExpired && earlier.Targets.Contains(s.member) }
+	if known.entries[index].isExpired && !slices.ContainsFunc(known.entries[:index], isRetainedForDevice) {
 		return false
 	}
 	// A gap for purged messages may end with any earlier message.

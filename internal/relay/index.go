@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/base/queue"
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -18,18 +19,20 @@ import (
 type origin struct {
 	key  wire.FeedKey
 	feed *feed.Feed
-	// memoryBytes sums estimateMemory over the messages of the feed.
+	// memoryBytes has entryBytes for each message, and estimatePayloadMemory for each retained one.
 	memoryBytes uint64
+	// recent has the entries with a header, by position.
+	recent queue.Queue[entry]
+	shared map[sharedKey]*details
 }
 
-// estimateMemory approximates the bytes that a message takes in the feed, the index and the payload store.
-func estimateMemory(header *feed.Header) uint64 {
-	const messageBytes, attributeBytes, payloadDivisor = 700, 32, 512
-	total := messageBytes + int(header.Size)/payloadDivisor
-	for _, attribute := range header.Attributes {
-		total += attributeBytes + len(attribute.Key) + len(attribute.Value)
-	}
-	return uint64(total)
+// entryBytes approximates the memory of an old entry, with its share of the details.
+const entryBytes = 48
+
+// estimatePayloadMemory approximates the bytes that the payload store needs to locate a payload.
+func estimatePayloadMemory(header *feed.Header) uint64 {
+	const blobBytes, payloadDivisor = 140, 512
+	return blobBytes + uint64(header.Size)/payloadDivisor
 }
 
 // GetMemoryBytes estimates the memory that the messages from originSite take.
@@ -46,23 +49,10 @@ type stream struct {
 	// origin is nil while the sender's feed is not loaded. The stream is then empty.
 	origin *origin
 	// entries ascend by serial.
-	entries []*entry
+	entries []entry
 	// targeted is a superset of the targets of entries.
 	targeted memberset.Set
 }
-
-type entry struct {
-	serial message.Serial
-	record *feed.Record
-	// blob is nil once the message has expired.
-	blob *payload.Blob
-	// arrivedAt is 0 for a message that was old when it reached this relay.
-	arrivedAt monotonic.Time
-	// currentAt is the last time at which the server was current without this message, or 0 if that is unknown.
-	currentAt monotonic.Time
-}
-
-func (e *entry) isExpired() bool { return e.blob == nil }
 
 // hasTargeted reports whether a retained or purged message may have targeted member.
 func (s *stream) hasTargeted(member memberset.Index) bool {
@@ -70,7 +60,7 @@ func (s *stream) hasTargeted(member memberset.Index) bool {
 }
 
 // getEntriesAfter returns the entries that follow serial.
-func (s *stream) getEntriesAfter(serial message.Serial) []*entry {
+func (s *stream) getEntriesAfter(serial message.Serial) []entry {
 	index, found := s.searchSerial(serial)
 	if found {
 		index++
@@ -78,15 +68,23 @@ func (s *stream) getEntriesAfter(serial message.Serial) []*entry {
 	return s.entries[index:]
 }
 
+// findEntry returns nil or a pointer that is valid until the stream changes.
 func (s *stream) findEntry(serial message.Serial) *entry {
 	if index, found := s.searchSerial(serial); found {
-		return s.entries[index]
+		return &s.entries[index]
 	}
 	return nil
 }
 
 func (s *stream) searchSerial(serial message.Serial) (index int, found bool) {
-	return slices.BinarySearchFunc(s.entries, serial, func(e *entry, target message.Serial) int { return e.serial.Compare(target) })
+	// Most searches are for a recent message, and should not touch the memory of the old ones.
+	const recentCount = 64
+	start := max(len(s.entries)-recentCount, 0)
+	if start > 0 && s.entries[start].serial.After(serial) {
+		start = 0
+	}
+	index, found = slices.BinarySearchFunc(s.entries[start:], serial, func(e entry, target message.Serial) int { return e.serial.Compare(target) })
+	return start + index, found
 }
 
 func (s *Server) getStream(sender message.Sender) *stream {
@@ -107,24 +105,44 @@ func (s *Server) IsLoaded(originSite string) bool { return s.origins[originSite]
 // record through its Base.PurgedThrough: a device is told that nothing else
 // targeted it, and that must never be a guess.
 func (s *Server) Load(now monotonic.Time, originSite string, source *feed.Feed) {
-	loaded := &origin{key: wire.FeedKey{Site: s.config.Site, Origin: originSite}, feed: source}
+	loaded := &origin{key: wire.FeedKey{Site: s.config.Site, Origin: originSite}, feed: source, shared: map[sharedKey]*details{}}
 	s.origins[originSite] = loaded
 	for _, sender := range slices.Sorted(maps.Keys(source.Base.Tombstones)) {
 		s.getStream(sender)
 	}
-	for _, record := range source.GetRecordsAfter(0) {
-		switch record.Kind {
-		case feed.Publish:
-			_, added := s.addEntry(record, 0)
-			s.prefetchPayload(added, loaded)
-		case feed.Expire:
-			s.expireEntry(now, loaded, record.Reference)
-		case feed.Purge:
-		}
+	s.indexFeed(loaded)
+	if source.Err() != nil {
+		s.Unload(now, originSite)
+		return
 	}
 	s.rebuildSummary(loaded)
 	for _, session := range s.sessions {
 		session.openCursors(now, loaded)
+	}
+}
+
+func (s *Server) indexFeed(loaded *origin) {
+	var expired []feed.Position
+	for record := range loaded.feed.AllReadableAfter(loaded.feed.Base.PurgedThrough) {
+		if record.Kind == feed.Expire {
+			expired = append(expired, record.Reference)
+		}
+	}
+	slices.Sort(expired)
+	for record := range loaded.feed.AllReadableAfter(0) {
+		if record.Kind != feed.Publish {
+			continue
+		}
+		for len(expired) > 0 && expired[0] < record.Position {
+			expired = expired[1:]
+		}
+		shared := loaded.shareDetails(sharedKey{record.Audience, record.Header.Priority}, 0)
+		if len(expired) > 0 && expired[0] == record.Position {
+			shared = shared.getExpired()
+		} else {
+			s.prefetchPayload(s.retainPayload(loaded, record.Header), loaded)
+		}
+		s.addEntry(record, shared)
 	}
 }
 
@@ -140,12 +158,12 @@ func (s *Server) Unload(now monotonic.Time, originSite string) {
 		s.currentAt = 0
 	}
 	s.withholdSummary(unloaded)
+	for record := range unloaded.feed.AllReadableAfter(0) {
+		s.releasePayload(now, unloaded, record)
+	}
 	for _, emptied := range s.streamList {
 		if emptied.origin != unloaded {
 			continue
-		}
-		for _, removed := range emptied.entries {
-			s.releasePayload(now, removed)
 		}
 		*emptied = stream{sender: emptied.sender}
 	}
@@ -179,28 +197,20 @@ func (s *Server) Append(now monotonic.Time, originSite string, record *feed.Reco
 	s.updateSummary(loaded, record)
 }
 
-// ReplaceRecord follows feed.Feed.ReplaceRecord on a loaded feed.
-func (s *Server) ReplaceRecord(equal *feed.Record) {
-	if equal.Kind != feed.Publish || s.streams[equal.Header.Sender] == nil {
-		return
-	}
-	if found := s.streams[equal.Header.Sender].findEntry(equal.Header.GetSerial()); found != nil {
-		found.record = equal
-	}
+func (s *Server) retainPayload(loaded *origin, header *feed.Header) *payload.Blob {
+	loaded.memoryBytes += estimatePayloadMemory(header)
+	return s.config.Payloads.Store().Retain(header.Digest, header.Size)
 }
 
-func (s *Server) addEntry(record *feed.Record, currentAt monotonic.Time) (*stream, *entry) {
-	header := record.Header
-	added := &entry{
-		serial:    header.GetSerial(),
-		record:    record,
-		blob:      s.config.Payloads.Store().Retain(header.Digest, header.Size),
-		currentAt: currentAt,
+func (s *Server) addEntry(record *feed.Record, described *details) (*stream, entry) {
+	added := entry{serial: record.Header.GetSerial(), position: record.Position, details: described}
+	extended := s.streams[record.Header.Sender]
+	if extended == nil || extended.origin == nil {
+		extended = s.getStream(record.Header.Sender)
 	}
-	extended := s.getStream(header.Sender)
 	extended.entries = append(extended.entries, added)
 	extended.targeted.AddAll(record.Targets)
-	extended.origin.memoryBytes += estimateMemory(header)
+	extended.origin.memoryBytes += entryBytes
 	return extended, added
 }
 
@@ -209,18 +219,22 @@ func (s *Server) handlePublish(now monotonic.Time, loaded *origin, record *feed.
 	if s.summaries.isWithheld(loaded.key.Origin) {
 		currentAt = 0 // The message may have reached the site before that time.
 	}
-	extended, added := s.addEntry(record, currentAt)
+	extended, added := s.addEntry(record, &details{
+		Audience: record.Audience, priority: record.Header.Priority, currentAt: currentAt, header: record.Header, blob: s.retainPayload(loaded, record.Header),
+	})
 	if len(arrival.Payload) > 0 {
 		s.config.Payloads.Write(arrival.Source, added.blob, 0, arrival.Payload)
 	}
 	if arrival.IsBacklog {
-		s.prefetchPayload(added, loaded)
+		s.prefetchPayload(added.blob, loaded)
 	} else {
 		added.arrivedAt = now
 		if header := record.Header; header.Size <= s.config.MaxPrefetchBytes {
 			s.config.Payloads.Fetch(now, added.blob, transfer.Need{Key: loaded.key, Class: transfer.GetClass(header.Priority, header.Size)})
 		}
 	}
+	s.compactEntries(now, loaded)
+	loaded.recent.Push(added)
 	requiredHolds, otherHolds := s.scheduler.planMessage(now, record, s.countAttached(record.Required))
 	for _, session := range s.sessions {
 		switch {
@@ -234,9 +248,9 @@ func (s *Server) handlePublish(now monotonic.Time, loaded *origin, record *feed.
 	s.scheduler.startDueBursts(now)
 }
 
-func (s *Server) prefetchPayload(added *entry, loaded *origin) {
-	if added.record.Header.Size <= s.config.MaxPrefetchBytes {
-		s.config.Payloads.Prefetch(added.blob, loaded.key)
+func (s *Server) prefetchPayload(blob *payload.Blob, loaded *origin) {
+	if blob.Size() <= s.config.MaxPrefetchBytes {
+		s.config.Payloads.Prefetch(blob, loaded.key)
 	}
 }
 
@@ -246,7 +260,7 @@ func (s *Server) expireEntry(now monotonic.Time, loaded *origin, position feed.P
 		return
 	}
 	id := record.Header.GetID()
-	s.releasePayload(now, s.streams[id.Sender].findEntry(id.Serial))
+	s.releasePayload(now, loaded, record)
 	for _, session := range s.sessions {
 		if session.uploads.Len() > 0 {
 			session.handleExpiry(now, id)
@@ -254,11 +268,21 @@ func (s *Server) expireEntry(now monotonic.Time, loaded *origin, position feed.P
 	}
 }
 
-func (s *Server) releasePayload(now monotonic.Time, expired *entry) {
-	if expired != nil && !expired.isExpired() {
-		s.config.Payloads.Release(now, expired.record.Header.Digest)
-		expired.blob = nil
+// releasePayload marks the entry of record as expired, if it has a retained one.
+func (s *Server) releasePayload(now monotonic.Time, loaded *origin, record *feed.Record) {
+	if record.Kind != feed.Publish || s.streams[record.Header.Sender] == nil {
+		return
 	}
+	switch expired := s.streams[record.Header.Sender].findEntry(record.Header.GetSerial()); {
+	case expired == nil || expired.isExpired:
+		return
+	case expired.header == nil:
+		expired.details = expired.getExpired()
+	default:
+		expired.isExpired, expired.blob = true, nil
+	}
+	loaded.memoryBytes -= estimatePayloadMemory(record.Header)
+	s.config.Payloads.Release(now, record.Header.Digest)
 }
 
 func (s *Server) purgeEntries(purged []*feed.Record) {
@@ -266,7 +290,7 @@ func (s *Server) purgeEntries(purged []*feed.Record) {
 	for _, record := range purged {
 		if record.Kind == feed.Publish {
 			shortened := s.streams[record.Header.Sender]
-			shortened.origin.memoryBytes -= estimateMemory(record.Header)
+			shortened.origin.memoryBytes -= entryBytes
 			if serials[shortened] == nil {
 				serials[shortened] = map[message.Serial]bool{}
 			}
@@ -280,7 +304,7 @@ func (s *Server) purgeEntries(purged []*feed.Record) {
 
 // removeEntries visits only the prefix that ends with the last removed entry.
 func (s *stream) removeEntries(serials map[message.Serial]bool) {
-	var kept []*entry
+	var kept []entry
 	end := 0
 	for ; end-len(kept) < len(serials) && end < len(s.entries); end++ {
 		if !serials[s.entries[end].serial] {

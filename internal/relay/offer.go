@@ -64,8 +64,11 @@ func (s *Session) Produce(now monotonic.Time, class link.Class) bool {
 			continue
 		}
 		progress.queuedClass = notQueued
-		if progress.isSendable() {
-			s.sendNext(now, progress, class)
+		if !progress.isSendable() {
+			continue
+		}
+		if next, isReadable := s.server.loadEntry(progress.stream, progress.stream.refreshEntry(progress.next)); isReadable {
+			s.sendNext(now, progress, next, class)
 			return true
 		}
 	}
@@ -85,17 +88,18 @@ func (s *Session) finishBurst() {
 	}
 }
 
-func (s *Session) sendNext(now monotonic.Time, progress *cursor, class link.Class) {
+// sendNext sends one offer or gap. next is the loaded form of progress.next.
+func (s *Session) sendNext(now monotonic.Time, progress *cursor, next entry, class link.Class) {
 	offer := wire.Offer{Previous: progress.sent}
 	wasUrgent := progress.isUrgent()
-	gap, isGap := s.findGap(progress)
+	gap, isGap := s.findGap(progress, next)
 	if isGap {
 		progress.markSent(message.Serial{Epoch: gap.Epoch, Sequence: gap.Last}, s.member)
 	} else {
-		s.server.offerHeader = progress.next.record.Header.Expand()
+		s.server.offerHeader = next.header.Expand()
 		offer.Header = &s.server.offerHeader
-		offer.Encoding, offer.Payload = s.encodePayload(progress.next)
-		if offer.Encoding == wire.Plain && s.deferPayload(now, progress) {
+		offer.Encoding, offer.Payload = s.encodePayload(next)
+		if offer.Encoding == wire.Plain && s.deferPayload(now, progress, next) {
 			offer.Encoding, offer.Payload = wire.Absent, nil
 		}
 		progress.markSent(progress.next.serial, s.member)
@@ -123,9 +127,8 @@ func (s *Session) sendNext(now monotonic.Time, progress *cursor, class link.Clas
 //
 // After a loss, the stream data behind the hole occupies the device's window until the hole is repaired.
 // Chunks do not, so they keep such a link full, but cost more airtime. journal/catch-up.md has the measurements.
-func (s *Session) deferPayload(now monotonic.Time, progress *cursor) bool {
-	next := progress.next
-	if next.record.Header.Size < minDeferredBytes || !s.connection.IsWindowLimited() {
+func (s *Session) deferPayload(now monotonic.Time, progress *cursor, next entry) bool {
+	if next.header.Size < minDeferredBytes || !s.connection.IsWindowLimited() {
 		return false
 	}
 	// A live message waits for the backlog of its sender, so its payload must not overtake that.
@@ -157,7 +160,7 @@ func (s *Session) withdrawMessage(progress *cursor, serial message.Serial) bool 
 }
 
 // findGap returns the gap that comes next in place of an offer, if there is one.
-func (s *Session) findGap(progress *cursor) (wire.Gap, bool) {
+func (s *Session) findGap(progress *cursor, next entry) (wire.Gap, bool) {
 	if gap, found := progress.divergence.findGap(progress); found {
 		return gap, true
 	}
@@ -169,14 +172,13 @@ func (s *Session) findGap(progress *cursor) (wire.Gap, bool) {
 		}
 		return gap, true
 	}
-	next := progress.next
 	gap.Epoch, gap.First, gap.Last = next.serial.Epoch, next.serial.Sequence, next.serial.Sequence
-	switch header := next.record.Header; {
-	case next.isExpired():
+	switch header := next.header; {
+	case next.isExpired:
 		// A purged message may lie between two entries, so only a fully known history is merged.
 		for !progress.purged.After(progress.sent) {
 			next = progress.findTargeted(next.serial, s.member)
-			if next == nil || !next.isExpired() || next.serial.Epoch != gap.Epoch {
+			if !next.exists() || !next.isExpired || next.serial.Epoch != gap.Epoch {
 				break
 			}
 			gap.Last = next.serial.Sequence
@@ -198,15 +200,15 @@ func (s *Session) findGap(progress *cursor) (wire.Gap, bool) {
 // which purged messages may have targeted the device.
 func (c *cursor) findPurgedRange() (last message.Serial, found bool) {
 	last = c.purged
-	if c.next != nil && !c.next.serial.After(last) {
+	if c.next.exists() && !c.next.serial.After(last) {
 		last = message.Serial{Epoch: c.next.serial.Epoch, Sequence: c.next.serial.Sequence - 1}
 	}
 	return last, last.After(c.sent) && last.Sequence > 0
 }
 
 // encodePayload chooses the representation of a payload for the device.
-func (s *Session) encodePayload(offered *entry) (wire.Encoding, []byte) {
-	size := uint64(offered.record.Header.Size)
+func (s *Session) encodePayload(offered entry) (wire.Encoding, []byte) {
+	size := uint64(offered.header.Size)
 	if size == 0 {
 		return wire.Plain, nil
 	}
@@ -218,7 +220,7 @@ func (s *Session) encodePayload(offered *entry) (wire.Encoding, []byte) {
 		return wire.Absent, nil
 	}
 	if s.connection.Format() >= message.FormatV2 {
-		if compressed := s.server.compressor.compress(offered.record.Header.Digest, plain); compressed != nil {
+		if compressed := s.server.compressor.compress(offered.header.Digest, plain); compressed != nil {
 			return wire.Zstd, compressed
 		}
 	}

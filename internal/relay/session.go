@@ -227,20 +227,20 @@ func (s *Session) closeCursors(now monotonic.Time, originSite string) {
 	}
 }
 
-func (s *Session) handlePublish(now monotonic.Time, extended *stream, added *entry, holds holdRange) {
+func (s *Session) handlePublish(now monotonic.Time, extended *stream, added entry, holds holdRange) {
 	progress := s.getCursor(extended.sender)
 	progress.stream = extended
 	if !added.serial.After(progress.sent) {
 		return
 	}
 	progress.noteTargeted(added, s.member)
-	if progress.next == nil {
+	if !progress.next.exists() {
 		progress.next = added
 	}
-	if added.record.Header.Priority == message.Safety {
+	if added.priority == message.Safety {
 		s.uploads.Promote(extended.sender)
 	}
-	s.nextBurst.joinGroup(added.record.Targets)
+	s.nextBurst.joinGroup(added.Targets)
 	s.queueCursor(now, progress)
 	switch {
 	case progress.queuedClass == notQueued:
@@ -249,7 +249,7 @@ func (s *Session) handlePublish(now monotonic.Time, extended *stream, added *ent
 	case s.isInBurst:
 		s.startBurst()
 	default:
-		s.server.scheduler.addOffer(now, s, holds, added.record.Header.Size)
+		s.server.scheduler.addOffer(now, s, holds, added.header.Size)
 	}
 }
 
@@ -275,23 +275,27 @@ func (s *Session) handleWant(now monotonic.Time, want wire.Want) error {
 	var requested *entry
 	if progress != nil && progress.stream != nil {
 		requested = progress.stream.findEntry(want.ID.Serial)
-		if (requested == nil || requested.isExpired()) && s.withdrawMessage(progress, want.ID.Serial) {
+		if (requested == nil || requested.isExpired) && s.withdrawMessage(progress, want.ID.Serial) {
 			return nil
 		}
 	}
 	if requested == nil && progress != nil && !want.ID.Serial.After(progress.resolved) {
 		return nil // The device knows the message from another relay, and repeats the Want.
 	}
-	if requested == nil || !requested.record.Targets.Contains(s.member) {
+	if requested == nil || !requested.Targets.Contains(s.member) {
 		return fmt.Errorf("message %s is not known to target this device", want.ID)
 	}
-	if requested.isExpired() {
+	if requested.isExpired {
 		s.offerAgain(now, progress)
 		return nil
 	}
-	class := progress.getChunkClass(requested)
+	loaded, isReadable := s.server.loadEntry(progress.stream, *requested)
+	if !isReadable {
+		return fmt.Errorf("the header of message %s is unreadable", want.ID)
+	}
+	class := progress.getChunkClass(loaded)
 	return s.uploads.Start(&transfer.Upload{
-		Transfer: want.Transfer, Blob: requested.blob, Key: progress.stream.origin.key, Class: class, Ranges: want.Ranges, ID: want.ID,
+		Transfer: want.Transfer, Blob: loaded.blob, Key: progress.stream.origin.key, Class: class, Ranges: want.Ranges, ID: want.ID,
 	})
 }
 
@@ -335,7 +339,7 @@ func (s *Session) replayClaims(now monotonic.Time, originSite string) {
 		if loaded == nil || originSite != "" && loaded.key.Origin != originSite {
 			continue
 		}
-		var entries []*entry
+		var entries []entry
 		if progress.stream != nil {
 			entries = progress.stream.entries
 		}

@@ -62,12 +62,12 @@ func (s *safetySummary) summarizeStream(source *stream) {
 	delete(s.LastSerials, source.sender)
 	var covered memberset.Set
 	for _, candidate := range slices.Backward(source.entries) {
-		if candidate.isExpired() || candidate.record.Header.Priority != message.Safety {
+		if candidate.isExpired || candidate.priority != message.Safety {
 			continue
 		}
 		previousCount := covered.Len()
-		if covered.AddAll(candidate.record.Targets); covered.Len() > previousCount {
-			s.LastSerials.Add(candidate.record.Header.GetID(), candidate.record.Targets)
+		if covered.AddAll(candidate.Targets); covered.Len() > previousCount {
+			s.LastSerials.Add(message.ID{Sender: source.sender, Serial: candidate.serial}, candidate.Targets)
 		}
 	}
 }

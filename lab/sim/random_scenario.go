@@ -55,6 +55,8 @@ func newGenerator(seed uint64) *generator {
 	}
 	g.drawTraffic()
 	g.drawZones()
+	// Two of three runs move their messages to the disk after a few seconds, and write frequent snapshots.
+	g.scenario.MessageCacheBytes = []uint64{0, 1 << 10, 16 << 10}[seed%3]
 	return g
 }
 

@@ -189,10 +189,10 @@ func TestRestartedRelaysWaitForTheFeedOfASlowSite(t *testing.T) {
 
 func TestFullSiteRefusesTheBusyOriginOnly(t *testing.T) {
 	t.Parallel()
-	// Half of the memory holds 100 messages of 702 bytes.
+	// Half of the memory holds 100 messages of 190 bytes.
 	configure := func(config *engine.Config, _ *fleet.Authority) {
 		if config.Credentials.Certificate.Site == "s00" {
-			config.Limits.MaxMessageMemoryBytes = 2 * 100 * 702
+			config.Limits.MaxMessageMemoryBytes = 2 * 100 * 190
 		}
 	}
 	f := startFleet(t, fleetOptions{

@@ -162,31 +162,52 @@ func (g *Group) storeBatch(current *download) {
 	}
 	g.snapshots.activity = snapshotReplacing
 	files, endOffset := g.config.FS, current.offset+uint64(len(current.batch))
-	var restore Restorer
-	if endOffset == current.size {
-		restore = g.config.StateMachine.PrepareRestore()
+	var err error
+	g.runJob(func() { err = writeBatch(files, current.batch, current.offset) }, func(now monotonic.Time) {
+		switch {
+		case err == nil && endOffset == current.size:
+			g.restoreDownload(now, current, maxAttachmentFetchCount)
+		case !g.finishSnapshotActivity(now, err):
+			g.download = nil
+		case g.download == current:
+			g.startBatch(now, endOffset)
+		}
+	})
+}
+
+// restoreDownload makes the downloaded file the current snapshot. It fetches missing attachments up to fetchCount times.
+func (g *Group) restoreDownload(now monotonic.Time, current *download, fetchCount int) {
+	finishDownload := func(now monotonic.Time, err error) bool {
+		g.download = nil
+		return g.finishSnapshotActivity(now, err)
 	}
+	if g.download != current || current.index <= g.storage.commit {
+		finishDownload(now, nil)
+		return
+	}
+	files, restore := g.config.FS, g.config.StateMachine.PrepareRestore()
 	var restored restoredSnapshot
 	var err error
 	g.runJob(func() {
-		if err = writeBatch(files, current.batch, current.offset); err != nil || endOffset < current.size {
-			return
-		}
-		if restored, err = restoreSnapshotFile(files, downloadFileName, restore); err == nil {
+		restored, err = restoreSnapshotFile(files, downloadFileName, restore)
+		if err == nil {
 			err = publishSnapshotFile(files, downloadFileName)
 		}
 	}, func(now monotonic.Time) {
+		g.getAttachments().FinishRestore()
 		if errors.Is(err, errSnapshotCorrupt) {
 			g.sendMessage(now, current.source, current.sourceID, snapshotCorruptBody{index: current.index})
 		}
-		switch {
-		case !g.finishSnapshotActivity(now, err):
-			g.download = nil
-		case endOffset == current.size:
-			g.download = nil
+		if errors.Is(err, ErrAttachmentsMissing) && fetchCount > 0 {
+			g.getAttachments().FetchAttachments(now, current.source.name, func() bool { return g.download == current }, func(now monotonic.Time, err error) {
+				if err == nil {
+					g.restoreDownload(now, current, fetchCount-1)
+				} else {
+					finishDownload(now, err)
+				}
+			})
+		} else if finishDownload(now, err) {
 			g.adoptSnapshot(now, restored)
-		case g.download == current:
-			g.startBatch(now, endOffset)
 		}
 	})
 }

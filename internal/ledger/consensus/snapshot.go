@@ -63,11 +63,12 @@ func (g *Group) loadSnapshot() (snapshotInfo, error) {
 		g.config.Logger.Warn("cannot remove unfinished Raft snapshots", "error", err)
 	}
 	restored, err := restoreSnapshotFile(files, snapshotFileName, g.config.StateMachine.PrepareRestore())
+	g.getAttachments().FinishRestore()
 	switch {
 	case err == nil:
 		g.snapshots.installLoaded = restored.install
 		return restored.snapshotInfo, nil
-	case errors.Is(err, errSnapshotCorrupt) || store.IsMediaError(err):
+	case errors.Is(err, errSnapshotCorrupt) || errors.Is(err, ErrAttachmentsMissing) || store.IsMediaError(err):
 		g.config.Logger.Error("ignoring the Raft snapshot", "error", err)
 	case !errors.Is(err, fs.ErrNotExist):
 		return snapshotInfo{}, fmt.Errorf("load %s: %w", snapshotFileName, err)
@@ -109,12 +110,13 @@ func (g *Group) startSnapshot() {
 	info := snapshotInfo{position: g.applied, members: g.appliedMembers}
 	writeState, files := g.config.StateMachine.Snapshot(), g.config.FS
 	g.config.StateMachine.PrepareCompaction(func(now monotonic.Time, err error) {
-		if err != nil {
+		if err != nil || g.isClosed {
 			g.finishSnapshotActivity(now, err)
 			return
 		}
 		g.runJob(func() { info.size, err = writeSnapshotFile(files, info, writeState) }, func(now monotonic.Time) {
 			if g.finishSnapshotActivity(now, err) {
+				g.getAttachments().FinishSnapshot()
 				g.adoptSnapshot(now, restoredSnapshot{snapshotInfo: info})
 			}
 		})
@@ -171,6 +173,7 @@ func (g *Group) discardHistory(now monotonic.Time) {
 		genesis.install, err = restore(bytes.NewReader(state))
 		err = errors.Join(err, removeFile(files, snapshotFileName), files.SyncDirectory())
 	}, func(now monotonic.Time) {
+		g.getAttachments().FinishRestore()
 		if g.finishSnapshotActivity(now, err) {
 			g.snapshots.isFileCorrupt = false
 			g.storage.resetLog(genesis.snapshotInfo)
@@ -181,7 +184,7 @@ func (g *Group) discardHistory(now monotonic.Time) {
 
 // runJob submits a job whose finish is skipped after Close.
 func (g *Group) runJob(run func(), finish func(now monotonic.Time)) {
-	g.config.Submit(job.Job{Run: run, Finish: func(now monotonic.Time) {
+	g.config.Submit(job.Job{Run: run, IsLong: true, Finish: func(now monotonic.Time) {
 		if !g.isClosed {
 			finish(now)
 		}

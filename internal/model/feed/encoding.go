@@ -13,7 +13,7 @@ func (r *Record) Append(buffer []byte) []byte {
 		return codec.AppendUint(buffer, r.Reference)
 	}
 	header := r.Header.Expand()
-	return r.Required.Append(r.Targets.Append(header.Append(buffer)))
+	return r.Audience.Append(header.Append(buffer))
 }
 
 // ReadRecord parses what Record.Append wrote.
@@ -24,7 +24,7 @@ func ReadRecord(reader *codec.Reader) *Record {
 		return record
 	}
 	header := message.ReadHeader(reader)
-	record.Header, record.Audience = NewHeader(&header), &Audience{Targets: memberset.Read(reader), Required: memberset.Read(reader)}
+	record.Header, record.Audience = NewHeader(&header), new(ReadAudience(reader))
 	return record
 }
 
@@ -36,4 +36,36 @@ func (b *Base) Append(buffer []byte) []byte {
 // ReadBase parses what Base.Append wrote.
 func ReadBase(reader *codec.Reader) Base {
 	return Base{Epoch: message.Epoch(reader.Uint()), PurgedThrough: Position(reader.Uint()), Tombstones: ReadLastSerials(reader)}
+}
+
+// Append appends the audience.
+func (a *Audience) Append(buffer []byte) []byte { return a.Required.Append(a.Targets.Append(buffer)) }
+
+// ReadAudience parses what Audience.Append wrote.
+func ReadAudience(reader *codec.Reader) Audience {
+	return Audience{Targets: memberset.Read(reader), Required: memberset.Read(reader)}
+}
+
+// Append appends the description.
+func (d *Description) Append(buffer []byte) []byte {
+	buffer = append(codec.AppendUint(codec.AppendBytes(buffer, d.Sender), d.Epoch), byte(d.Priority), byte(d.MinFormat))
+	buffer = codec.AppendUint(codec.AppendBytes(codec.AppendBytes(buffer, d.ContentType), d.Subject), len(d.Attributes))
+	for _, attribute := range d.Attributes {
+		buffer = codec.AppendBytes(codec.AppendBytes(buffer, attribute.Key), attribute.Value)
+	}
+	return buffer
+}
+
+// ReadDescription parses what Description.Append wrote.
+func ReadDescription(reader *codec.Reader) Description {
+	description := Description{descriptionKey: descriptionKey{
+		Sender: message.ReadSender(reader), Epoch: message.Epoch(reader.Uint()),
+		Priority: message.Priority(reader.Bounded(uint64(message.Bulk))), MinFormat: message.Format(reader.Byte()),
+		ContentType: reader.Text(message.MaxContentTypeLength), Subject: reader.Text(message.MaxSubjectLength),
+	}}
+	for range reader.Bounded(message.MaxAttributeCount) {
+		description.Attributes = append(description.Attributes,
+			message.Attribute{Key: reader.Text(message.MaxAttributeLength), Value: reader.Text(message.MaxAttributeLength)})
+	}
+	return description
 }

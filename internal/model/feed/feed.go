@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/kernwick/kernwick/internal/base/paging"
 	"github.com/kernwick/kernwick/internal/base/queue"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -62,16 +63,27 @@ func (b *Base) FindLastPurged(sender message.Sender, member memberset.Index) mes
 
 // Feed is a Base and the records that it does not summarize. The zero value is
 // an empty feed. Positions ascend, with holes at or below Base.PurgedThrough.
+//
+// SealPage moves old records to pages. Append and FindRecord panic with a paging.ReadError if they cannot read one.
 type Feed struct {
-	Base     Base
-	records  []*Record
-	head     Position
-	interner Interner
+	Base Base
+	// The records are those of pages, and then those of tail. No page is empty.
+	pages []*page
+	tail  []*Record
+	head  Position
+	pager *Pager
+	// lastAbbreviated is the head of the Image from which the feed was read. Later records of tail have their whole header.
+	lastAbbreviated Position
+
+	// Cursors may need the purged records through cursorEnd. lastRemoval is the end of their list.
+	cursorEnd   Position
+	lastRemoval *removal
+	interner    Interner
 }
 
 // Restore returns the feed that has base and records, whose positions must ascend. It retains records.
 func Restore(base Base, records []*Record) *Feed {
-	restored := &Feed{Base: base, records: records}
+	restored := &Feed{Base: base, tail: records}
 	if len(records) > 0 {
 		restored.head = records[len(records)-1].Position
 	}
@@ -81,41 +93,60 @@ func Restore(base Base, records []*Record) *Feed {
 // Head returns the position of the last appended record, or 0.
 func (f *Feed) Head() Position { return f.head }
 
-// GetRecordsAfter returns the records above position. The slice is valid until the next Append.
+// GetRecordsAfter returns the first records above position: all of them unless they start in a page. The result
+// is empty only if there are none, or after a failure that Pager.Err reports. It is valid until the feed changes.
 func (f *Feed) GetRecordsAfter(position Position) []*Record {
-	index, _ := f.searchPosition(position + 1)
-	return f.records[index:]
+	index := f.searchPage(position + 1)
+	if index == len(f.pages) {
+		start, _ := searchPosition(f.tail, position+1)
+		if start == len(f.tail) || f.tail[start].Position > f.lastAbbreviated {
+			return f.tail[start:]
+		}
+	}
+	defer paging.Recover()
+	records := f.loadRecords(index)
+	start, _ := searchPosition(records, position+1)
+	return f.pager.completeRecords(records[start:min(start+maxBatchLength, len(records))])
 }
 
 // FindRecord returns the record at position, or nil.
 func (f *Feed) FindRecord(position Position) *Record {
-	if index, found := f.searchPosition(position); found {
-		return f.records[index]
+	if record := f.findStoredRecord(position); record != nil {
+		return f.pager.completeRecord(record)
 	}
 	return nil
 }
 
-func (f *Feed) searchPosition(position Position) (index int, found bool) {
-	// Above PurgedThrough there are no holes, so the index follows from the distance to the head.
-	if position > f.head {
-		return len(f.records), false
+func (f *Feed) findStoredRecord(position Position) *Record {
+	records := f.loadRecords(f.searchPage(position))
+	if index, found := searchPosition(records, position); found {
+		return records[index]
 	}
-	if distance := f.head - position; distance < Position(len(f.records)) {
-		if index := len(f.records) - 1 - int(distance); f.records[index].Position == position {
+	return nil
+}
+
+func searchPosition(records []*Record, position Position) (index int, found bool) {
+	if len(records) == 0 || position > records[len(records)-1].Position {
+		return len(records), false
+	}
+	// Above PurgedThrough there are no holes, so the index follows from the distance to the last record.
+	if distance := records[len(records)-1].Position - position; distance < Position(len(records)) {
+		if index := len(records) - 1 - int(distance); records[index].Position == position {
 			return index, true
 		}
 	}
-	return slices.BinarySearchFunc(f.records, position, func(record *Record, target Position) int {
+	return slices.BinarySearchFunc(records, position, func(record *Record, target Position) int {
 		return cmp.Compare(record.Position, target)
 	})
 }
 
-// Append adds record, whose position must exceed Head. It returns the records that a Purge removed.
+// Append adds record, whose position must exceed Head. It returns the records that a Purge removed,
+// by descending position. If the Pager omits headers, theirs may have only the ID.
 func (f *Feed) Append(record *Record) (removed []*Record) {
 	if record.Position <= f.head {
 		panic("feed: record position does not exceed the head")
 	}
-	f.records = append(f.records, record)
+	f.tail = append(f.tail, record)
 	f.head = record.Position
 	if record.Kind == Purge && record.Reference > f.Base.PurgedThrough {
 		return f.purgeRecords(min(record.Reference, record.Position-1))
@@ -123,31 +154,56 @@ func (f *Feed) Append(record *Record) (removed []*Record) {
 	return nil
 }
 
-// purgeRecords visits only the records above PurgedThrough, because those below it are all retained Publish records.
-func (f *Feed) purgeRecords(through Position) (removed []*Record) {
-	start, _ := f.searchPosition(f.Base.PurgedThrough + 1)
-	end, _ := f.searchPosition(through + 1)
-	var indexes []int
-	for index := start; index < end; index++ {
-		record := f.records[index]
-		if record.Kind != Publish {
-			indexes = append(indexes, index)
-		}
-		if record.Kind == Expire && record.Reference < record.Position {
-			if published, found := f.searchPosition(record.Reference); found && f.records[published].Kind == Publish {
-				indexes = append(indexes, published)
-			}
-		}
-	}
-	slices.Sort(indexes)
-	indexes = slices.Compact(indexes)
-	for _, index := range slices.Backward(indexes) {
-		record := f.records[index]
-		if removed = append(removed, record); record.Kind == Publish {
+func (f *Feed) purgeRecords(through Position) []*Record {
+	removed := f.removeRecords(f.listPurgedPositions(through))
+	f.Base.PurgedThrough = through
+	f.recordRemoval(removed)
+	slices.Reverse(removed)
+	for _, record := range removed {
+		if record.Kind == Publish {
 			f.Base.Tombstones.Add(record.Header.GetID(), record.Targets)
 		}
 	}
-	f.records, f.Base.PurgedThrough = queue.RemoveIndexes(f.records, indexes), through
+	return removed
+}
+
+// listPurgedPositions visits only the records above PurgedThrough, because those below it are all retained Publish records.
+func (f *Feed) listPurgedPositions(through Position) []Position {
+	var published, others []Position
+	for index, isFinished := f.searchPage(f.Base.PurgedThrough+1), false; !isFinished; index++ {
+		records := f.loadRecords(index)
+		start, _ := searchPosition(records, f.Base.PurgedThrough+1)
+		end, _ := searchPosition(records, through+1)
+		isFinished = end < len(records) || index == len(f.pages)
+		for _, record := range records[start:max(start, end)] {
+			if record.Kind != Publish {
+				others = append(others, record.Position)
+			}
+			if record.Kind == Expire && record.Reference < record.Position {
+				if expired := f.findStoredRecord(record.Reference); expired != nil && expired.Kind == Publish {
+					published = append(published, expired.Position)
+				}
+			}
+		}
+	}
+	positions := slices.Concat(published, others)
+	slices.Sort(positions)
+	return slices.Compact(positions)
+}
+
+// removeRecords removes the records at positions, which exist and ascend.
+func (f *Feed) removeRecords(positions []Position) []*Record {
+	removed := make([]*Record, 0, len(positions))
+	for len(positions) > 0 {
+		pageIndex := f.searchPage(positions[0])
+		records := f.loadRecords(pageIndex)
+		var indexes []int
+		for ; len(positions) > 0 && positions[0] <= records[len(records)-1].Position; positions = positions[1:] {
+			index, _ := searchPosition(records, positions[0])
+			indexes, removed = append(indexes, index), append(removed, records[index])
+		}
+		f.storeRecords(pageIndex, queue.RemoveIndexes(records, indexes))
+	}
 	return removed
 }
 
@@ -159,13 +215,12 @@ func (f *Feed) ShareValues(record *Record) {
 	}
 }
 
-// ReplaceRecord swaps the record at the position of equal for that copy of it, so that two feeds
-// share the memory. It reports false if the feed lacks the position or already has that copy.
-func (f *Feed) ReplaceRecord(equal *Record) bool {
-	index, found := f.searchPosition(equal.Position)
-	if !found || f.records[index] == equal {
-		return false
+// CopyRecord returns a record of another feed in a form that does not keep the rest of its page or message in memory.
+func (f *Feed) CopyRecord(record *Record) *Record {
+	copied := *record
+	if record.Kind == Publish {
+		copied.Header = new(*record.Header)
+		f.ShareValues(&copied)
 	}
-	f.records[index] = equal
-	return true
+	return &copied
 }

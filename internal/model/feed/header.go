@@ -34,6 +34,11 @@ type Audience struct {
 	Required memberset.Set
 }
 
+// Equal reports whether both have the same members.
+func (a *Audience) Equal(other *Audience) bool {
+	return a == other || a.Targets.Equal(other.Targets) && a.Required.Equal(other.Required)
+}
+
 // NewHeader converts header. The result shares its Description with no other.
 func NewHeader(header *message.Header) *Header {
 	description := newDescription(header)

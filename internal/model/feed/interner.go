@@ -40,7 +40,7 @@ func (n *Interner) internDescription(value Description) (shared *Description, ad
 // InternAudience returns an audience that equals value. addedBytes is its memory, or 0 if it is shared.
 func (n *Interner) InternAudience(value Audience) (shared *Audience, addedBytes int) {
 	hash := value.Required.Hash(value.Targets.Hash(0))
-	if known := n.audiences[hash]; known != nil && known.Targets.Equal(value.Targets) && known.Required.Equal(value.Required) {
+	if known := n.audiences[hash]; known != nil && known.Equal(&value) {
 		return known, 0
 	}
 	addedBytes = audienceBytes + 8*cap(value.Targets)

@@ -31,6 +31,10 @@ func (l LastSerials) Find(sender message.Sender, member memberset.Index) message
 
 // Add adds the message id, which targeted targets.
 func (l *LastSerials) Add(id message.ID, targets memberset.Set) {
+	isCovered := func(last LastSerial) bool { return last.Serial.After(id.Serial) && targets.IsSubsetOf(last.Members) }
+	if slices.ContainsFunc((*l)[id.Sender], isCovered) {
+		return
+	}
 	var updated []LastSerial
 	for _, last := range (*l)[id.Sender] {
 		if last.Members.Intersects(targets) {

@@ -15,13 +15,12 @@ type Ledger struct {
 	MaxPayloadBytes uint64
 	// MaxRetainedBytes bounds the payloads of all unexpired messages of the site's senders. Default 16 GiB.
 	MaxRetainedBytes uint64
-	// MaxMessageCount bounds the messages that are not yet purged. Default 1,000,000.
+	// MaxMessageCount bounds the messages that are not yet purged. Default 2,000,000.
 	MaxMessageCount int
-	// MaxMessageMemoryBytes bounds the estimated memory of those messages on each voter: 465 bytes and 1/512 of the
-	// payload for each, 150 bytes for each further target site, and what it does not share with earlier messages. Default 352 MiB.
+	// MaxMessageMemoryBytes bounds the estimated memory of those messages on each voter. Default 352 MiB.
 	MaxMessageMemoryBytes uint64
 	// MessageCacheBytes is the memory of the recent messages, beyond which the leader moves the oldest to the disk.
-	// Each relay's own value also sizes its caches of such messages. Default 16 MiB.
+	// Each relay's own value also sizes its caches of such messages. Default 16 MiB, or 1/22 of a lower MaxMessageMemoryBytes.
 	MessageCacheBytes uint64
 	// SafetyReservePercent is the share of MaxRetainedBytes, MaxMessageCount, MaxMessageMemoryBytes and
 	// MaxSenderCount that only safety messages may use. Default 10.
@@ -47,9 +46,9 @@ type Ledger struct {
 func (l Ledger) WithDefaults() Ledger {
 	l.MaxPayloadBytes = cmp.Or(l.MaxPayloadBytes, 64<<20)
 	l.MaxRetainedBytes = cmp.Or(l.MaxRetainedBytes, 16<<30)
-	l.MaxMessageCount = cmp.Or(l.MaxMessageCount, 1_000_000)
+	l.MaxMessageCount = cmp.Or(l.MaxMessageCount, 2_000_000)
 	l.MaxMessageMemoryBytes = cmp.Or(l.MaxMessageMemoryBytes, 352<<20)
-	l.MessageCacheBytes = cmp.Or(l.MessageCacheBytes, 16<<20)
+	l.MessageCacheBytes = cmp.Or(l.MessageCacheBytes, min(l.MaxMessageMemoryBytes/22, 16<<20))
 	l.SafetyReservePercent = cmp.Or(l.SafetyReservePercent, 10)
 	l.MaxSenderCount = cmp.Or(l.MaxSenderCount, 4096)
 	l.MaxRetention = cmp.Or(l.MaxRetention, 30*24*time.Hour)
@@ -67,4 +66,10 @@ func (l Ledger) WithDefaults() Ledger {
 func (l *Ledger) GetPageLength() int {
 	const cacheBytesPerMessage, minLength, maxLength = 16 << 10, 4, 256
 	return int(min(max(l.MessageCacheBytes/cacheBytesPerMessage, minLength), maxLength))
+}
+
+// GetPageSegmentBytes returns the size of the files that hold pages.
+func (l *Ledger) GetPageSegmentBytes() int64 {
+	const segmentBytesPerMessage = 16 << 10
+	return int64(l.GetPageLength()) * segmentBytesPerMessage
 }

@@ -147,7 +147,7 @@ func TestPublishesAreRefusedBeforeTheirMemoryExceedsTheLimit(t *testing.T) {
 	const limit, allowance = 32 << 20, 8<<20 + auditBytes
 	g := startSoleGateway(t, ledger.Limits{MaxMessageMemoryBytes: limit})
 	before := measureLiveHeap()
-	count := g.publishUntilRefused(8, 10*time.Minute)
+	count := g.publishUntilRefused(8, time.Hour)
 	if growth := measureLiveHeap() - before; growth > limit+allowance || growth < limit/2 {
 		t.Errorf("%d messages take %.0f bytes, expected about the limit of %d", count, growth, limit)
 	}

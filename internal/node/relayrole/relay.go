@@ -44,6 +44,7 @@ type relayRole struct {
 	devices      *deviceLinks
 	loopback     *loopback
 	summaryFiles *namedlog.Log
+	feedPages    *replication.Pages
 	// links has every established link, for revocation.
 	links               []*link.Link
 	directoryGeneration uint64
@@ -95,15 +96,19 @@ func (r *relayRole) openReplicator(now monotonic.Time, pool *dial.Pool) error {
 		return err
 	}
 	r.summaryFiles = files
+	r.feedPages, err = replication.OpenPages(storeConfig, config.Limits)
+	if err != nil {
+		return errors.Join(err, files.Close())
+	}
 	self, ledgers, random := &config.Credentials.Certificate, ledgerAdapter{r.router}, rand.New(config.Random)
 	r.overlay = overlay.New(now, overlay.Config{Self: self, Pool: pool, Directory: r.directory, Leaders: ledgers, Random: random, Fallbacks: config.Relays})
 	r.replicator = replication.New(now, replication.Config{
-		Self: self, Overlay: r.overlay, Directory: r.directory, Ledgers: ledgers, Payloads: r.payloads, Random: random, SummaryFiles: files,
+		Self: self, Overlay: r.overlay, Directory: r.directory, Ledgers: ledgers, Payloads: r.payloads, Random: random, SummaryFiles: files, Pages: r.feedPages,
 		MaxPushedPayloadBytes: ledger.MaxInlinePayload, MaxRemoteFeedBytes: config.Limits.WithDefaults().MaxMessageMemoryBytes,
 	})
 	for _, data := range stored {
 		if err := r.replicator.AdoptStoredSummary(data); err != nil {
-			return errors.Join(fmt.Errorf("stored safety summary: %w", err), files.Close())
+			return errors.Join(fmt.Errorf("stored safety summary: %w", err), files.Close(), r.feedPages.Close())
 		}
 	}
 	return nil
@@ -162,7 +167,7 @@ func (r *relayRole) GetCounters(linkCounters link.Counters) engine.Counters {
 }
 
 func (r *relayRole) Close() error {
-	return errors.Join(r.router.Close(), r.payloads.Store().Close(), r.directory.Close(), r.summaryFiles.Close())
+	return errors.Join(r.router.Close(), r.payloads.Store().Close(), r.directory.Close(), r.summaryFiles.Close(), r.feedPages.Close())
 }
 
 func isDevice(peer *link.Link) bool { return peer.Peer().Role == identity.Leaf }

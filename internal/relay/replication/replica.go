@@ -1,7 +1,10 @@
 package replication
 
 import (
+	"slices"
+
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/base/paging"
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/receipt"
@@ -12,19 +15,19 @@ import (
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
 
-// feedReplica is this relay's copy of one feed. It is kept in memory only: after a
-// restart it is copied again from a neighbor, and the payloads are still on disk.
+// maxCopiedRecordCount bounds the time for which the copy of a ledger's feed occupies the core, to a few milliseconds.
+const maxCopiedRecordCount = 16384
+
+// feedReplica is this relay's copy of one feed. After a restart
+// it is copied again from a neighbor, and the payloads are still on disk.
 type feedReplica struct {
 	view *siteView
 	key  wire.FeedKey
 	feed *feed.Feed
 	// loadAt is the position from which the copy is complete enough to serve devices.
 	loadAt feed.Position
-	// dropped is the upstream's head when its records last did not continue the copy. It assumes that this relay has them.
-	dropped wire.Watermark
-	// Through sharedThrough, the records are those of sharedFeed, which belongs to a ledger on this node.
-	sharedFeed    *feed.Feed
-	sharedThrough feed.Position
+	// expected is a watermark that the upstream or the ledger assumes this relay to have reached.
+	expected wire.Watermark
 
 	// upstream pushes the records and receives the receipts.
 	upstream                    overlay.Upstream
@@ -49,7 +52,14 @@ func (r *feedReplica) isLoading() bool { return r.feed.Head() < r.loadAt }
 
 // isComplete reports whether the copy is loaded, and has every record that the upstream has sent.
 func (r *feedReplica) isComplete() bool {
-	return r.view.server.IsLoaded(r.key.Origin) && !r.dropped.After(wire.GetWatermark(r.feed))
+	return r.view.server.IsLoaded(r.key.Origin) && !r.expected.After(wire.GetWatermark(r.feed))
+}
+
+// expectRecords keeps the copy incomplete until it has reached watermark.
+func (r *feedReplica) expectRecords(watermark wire.Watermark) {
+	if watermark.After(r.expected) {
+		r.expected = watermark
+	}
 }
 
 func (r *Replicator) setUpstream(now monotonic.Time, replica *feedReplica, upstream overlay.Upstream) {
@@ -89,7 +99,6 @@ func (r *Replicator) resetReplica(now monotonic.Time, replica *feedReplica, base
 		r.reportWatermark(now, replica.key, wire.GetWatermark(current))
 	}
 	replica.view.server.Unload(now, replica.key.Origin)
-	replica.sharedFeed = nil
 	replica.feed, replica.loadAt = &feed.Feed{Base: base}, max(head, base.PurgedThrough)
 	r.loadIfComplete(now, replica)
 	r.wakeSubscribers(replica.key)
@@ -139,7 +148,8 @@ func (r *Replicator) handleRecords(now monotonic.Time, from *link.Link, records 
 		records.PurgedThrough <= max(current.Head(), current.Base.PurgedThrough)
 	if !isContiguous || current.Base.Epoch == 0 {
 		if from == replica.upstream.Link && records.From.Epoch >= current.Base.Epoch {
-			replica.dropped, replica.needsSubscribe = wire.Watermark{Epoch: records.From.Epoch, Head: records.Head}, true
+			replica.expectRecords(wire.Watermark{Epoch: records.From.Epoch, Head: records.Head})
+			replica.needsSubscribe = true
 		}
 		return nil
 	}
@@ -168,32 +178,16 @@ func (r *Replicator) appendRecord(now monotonic.Time, replica *feedReplica, reco
 	if record.Position <= replica.feed.Head() {
 		return false
 	}
+	defer paging.Recover() // advancePages handles the failure.
 	wasLoading := replica.isLoading()
 	purged := replica.feed.Append(record)
+	r.config.Pages.sealPage(replica.feed)
 	if wasLoading {
 		r.loadIfComplete(now, replica)
 		return false
 	}
 	replica.view.server.Append(now, replica.key.Origin, record, arrival, purged)
 	return true
-}
-
-// shareRecords swaps records that a neighbor pushed for those of source, so that a voter holds each only once.
-// After a restart, it takes several calls.
-func (r *feedReplica) shareRecords(source *feed.Feed) {
-	const maxRecordCount = 4096
-	if source.Base.Epoch != r.feed.Base.Epoch {
-		return
-	}
-	if source != r.sharedFeed {
-		r.sharedFeed, r.sharedThrough = source, 0
-	}
-	records := source.GetRecordsAfter(r.sharedThrough)
-	for _, record := range records[:min(len(records), maxRecordCount)] {
-		if r.sharedThrough = record.Position; r.feed.ReplaceRecord(record) {
-			r.view.server.ReplaceRecord(record)
-		}
-	}
 }
 
 // copyFromLedger brings a replica up to date with a ledger on this node. A
@@ -205,14 +199,41 @@ func (r *Replicator) copyFromLedger(now monotonic.Time, key wire.FeedKey) {
 		return
 	}
 	source := ledger.Feed(key.Site)
-	defer replica.shareRecords(source)
 	if !wire.GetWatermark(source).After(wire.GetWatermark(replica.feed)) {
 		return
 	}
 	if source.Base.Epoch > replica.feed.Base.Epoch || source.Base.PurgedThrough > replica.feed.Head() {
 		r.resetReplica(now, replica, source.Base.Clone(), source.Head())
 	}
-	for _, record := range source.GetRecordsAfter(replica.feed.Head()) {
-		r.appendRecord(now, replica, record, relay.Arrival{IsBacklog: source.Head() > record.Position+maxLiveBacklog})
+	count := 0
+	for records := source.GetRecordsAfter(replica.feed.Head()); len(records) > 0; records = source.GetRecordsAfter(replica.feed.Head()) {
+		if count >= maxCopiedRecordCount {
+			replica.expectRecords(wire.GetWatermark(source))
+			if !slices.Contains(r.uncopiedFeeds, key) {
+				r.uncopiedFeeds = append(r.uncopiedFeeds, key)
+			}
+			return
+		}
+		for _, record := range records[:min(len(records), maxCopiedRecordCount)] {
+			r.appendRecord(now, replica, replica.feed.CopyRecord(record), relay.Arrival{IsBacklog: source.Head() > record.Position+maxLiveBacklog})
+			count++
+		}
 	}
+}
+
+// copyChangedFeeds returns now if a copy is unfinished.
+func (r *Replicator) copyChangedFeeds(now monotonic.Time) monotonic.Time {
+	unfinished := r.uncopiedFeeds
+	r.uncopiedFeeds = nil
+	for _, keys := range [...][]wire.FeedKey{unfinished, r.config.Ledgers.TakeChangedFeeds()} {
+		for _, key := range keys {
+			if !slices.Contains(r.uncopiedFeeds, key) {
+				r.copyFromLedger(now, key)
+			}
+		}
+	}
+	if len(r.uncopiedFeeds) > 0 {
+		return now
+	}
+	return monotonic.Never
 }

@@ -28,6 +28,7 @@ type Config struct {
 	Directory *directory.Directory
 	Ledgers   Ledgers
 	Payloads  *transfer.Payloads
+	Pages     *Pages
 	Random    *rand.Rand
 	// SummaryFiles stores the safety summaries of the relay's own site.
 	SummaryFiles *namedlog.Log
@@ -50,6 +51,8 @@ type Replicator struct {
 
 	// reporting has the replicas with receipts to forward.
 	reporting []*feedReplica
+	// uncopiedFeeds has the feeds of hosted ledgers whose copy continues in the next Advance.
+	uncopiedFeeds []wire.FeedKey
 
 	needsUpstreams           bool
 	overlayGeneration        uint64
@@ -185,10 +188,7 @@ func (r *Replicator) Produce(now monotonic.Time, to *link.Link, class link.Class
 // Advance copies new records from this node's ledgers, follows changes of the
 // overlay, and starts due bursts to devices. It returns the next deadline.
 func (r *Replicator) Advance(now monotonic.Time) monotonic.Time {
-	for _, key := range r.config.Ledgers.TakeChangedFeeds() {
-		r.copyFromLedger(now, key)
-	}
-	deadline := monotonic.Never
+	deadline := r.copyChangedFeeds(now)
 	if r.needsUpstreams || r.overlayGeneration != r.config.Overlay.Generation() {
 		r.updateUpstreams(now)
 	}
@@ -196,7 +196,7 @@ func (r *Replicator) Advance(now monotonic.Time) monotonic.Time {
 		r.updateCurrentAt(now, view)
 		deadline = min(deadline, view.server.Advance(now))
 	}
-	return min(deadline, r.getReportDeadline(), r.storeSummaries(now))
+	return min(deadline, r.getReportDeadline(), r.storeSummaries(now), r.advancePages(now))
 }
 
 // Tick does the periodic work: polls, digests, repairs and reports.
@@ -221,6 +221,7 @@ func (r *Replicator) Tick(now monotonic.Time) {
 	if r.reportTimer.IsDue(now, time.Second) {
 		r.needsUpstreams = true
 		r.closeIdleViews(now)
+		r.collectPages(now)
 		r.reportFeedLoads(now)
 		r.reportSummaryEpochs(now)
 		for _, view := range r.views {

@@ -34,10 +34,8 @@ type subscription struct {
 	// isOnce ends the subscription at the head.
 	isOnce   bool
 	isQueued bool
-	// snapshot has the unsent records of the feed as it was at a reset, with
-	// holes through snapshotPurged. Later purges cannot invalidate it.
-	snapshot       []*feed.Record
-	snapshotPurged feed.Position
+	// snapshot reads the feed as it was at a reset, or is nil. Later purges cannot invalidate it.
+	snapshot *feed.Cursor
 }
 
 func (r *Replicator) addSubscription(now monotonic.Time, subscriber *peer, request wire.Subscribe) error {
@@ -95,7 +93,7 @@ func (r *Replicator) findSource(key wire.FeedKey) *feed.Feed {
 	} else if ledger := r.config.Ledgers.FindHosted(key.Origin); ledger != nil && r.config.Directory.Get(key.Site) != nil {
 		source = ledger.Feed(key.Site)
 	}
-	if source == nil || source.Head() < source.Base.PurgedThrough {
+	if source == nil || source.Err() != nil || source.Head() < source.Base.PurgedThrough {
 		return nil
 	}
 	return source
@@ -116,7 +114,7 @@ func (r *Replicator) produceRecords(receiver *peer) bool {
 			}
 			continue
 		}
-		if source.Base.Epoch > next.sent.Epoch || len(next.snapshot) == 0 && next.sent.Head < source.Base.PurgedThrough {
+		if source.Base.Epoch > next.sent.Epoch || !next.snapshot.HasRecordsAfter(source, next.sent.Head) && next.sent.Head < source.Base.PurgedThrough {
 			r.sendReset(next, source)
 		} else {
 			r.sendRecords(next, source)
@@ -134,16 +132,16 @@ func (r *Replicator) sendReset(cursor *subscription, source *feed.Feed) {
 	}
 	cursor.peer.link.Send(feedClass, reset.Append(nil))
 	cursor.sent, cursor.loadAt = wire.Watermark{Epoch: source.Base.Epoch}, reset.Head
-	cursor.snapshot, cursor.snapshotPurged = slices.Clone(source.GetRecordsAfter(0)), source.Base.PurgedThrough
+	cursor.snapshot = source.NewCursor()
 }
 
 func (r *Replicator) sendRecords(next *subscription, source *feed.Feed) {
 	records := wire.Records{Key: next.key, From: next.sent, Head: source.Head()}
-	unsent, isSnapshot := next.snapshot, len(next.snapshot) > 0
-	if isSnapshot {
-		records.PurgedThrough = next.snapshotPurged
+	var unsent []*feed.Record
+	if next.snapshot.HasRecordsAfter(source, next.sent.Head) {
+		unsent, records.PurgedThrough = next.snapshot.GetRecordsAfter(next.sent.Head), next.snapshot.GetPurgedThrough()
 	} else {
-		unsent = source.GetRecordsAfter(next.sent.Head)
+		unsent, next.snapshot = source.GetRecordsAfter(next.sent.Head), nil
 	}
 	const typicalRecordBytes = 128
 	for size := 0; size < recordsBytes && len(unsent) > 0; unsent = unsent[1:] {
@@ -154,9 +152,6 @@ func (r *Replicator) sendRecords(next *subscription, source *feed.Feed) {
 		records.Records = append(records.Records, entry)
 		size += typicalRecordBytes + len(entry.Payload)
 		next.sent.Head = entry.Record.Position
-	}
-	if next.snapshot = nil; isSnapshot && len(unsent) > 0 {
-		next.snapshot = unsent
 	}
 	r.scratch = records.Append(r.scratch[:0])
 	next.peer.link.Send(feedClass, r.scratch)

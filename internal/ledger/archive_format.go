@@ -1,0 +1,115 @@
+package ledger
+
+import (
+	"encoding/binary"
+
+	"github.com/kernwick/kernwick/internal/model/codec"
+	"github.com/kernwick/kernwick/internal/model/feed"
+	"github.com/kernwick/kernwick/internal/model/message"
+)
+
+// archiveFormat implements paging.Format for pages of messages. docs/storage.md specifies it.
+// Equal messages give equal bytes on all voters, so a voter that catches up fetches only the pages that changed.
+type archiveFormat struct{ findSite func(name string) *site }
+
+func (archiveFormat) EncodePage(messages []*archivedMessage) []byte {
+	var descriptions codec.Dictionary[*feed.Description]
+	var audiences codec.Dictionary[*feed.Audience]
+	var routes codec.Dictionary[*route]
+	appendRoute := func(r *route, buffer []byte) []byte {
+		buffer = codec.AppendUint(codec.AppendUint(buffer, int(r.commonTerms.thresholdCount)), len(r.destinations))
+		for _, d := range r.destinations {
+			buffer = codec.AppendUint(codec.AppendBytes(buffer, d.site.name), audiences.Add(d.Audience, (*feed.Audience).Append))
+			buffer = codec.AppendUint(codec.AppendUint(buffer, d.rosterVersion), d.basePosition)
+		}
+		return buffer
+	}
+	const typicalMessageBytes = 112
+	body, previous := make([]byte, 0, typicalMessageBytes*len(messages)), &archivedMessage{}
+	for _, m := range messages {
+		body = codec.AppendUint(body, descriptions.Add(m.header.Description, (*feed.Description).Append))
+		body = m.appendFields(codec.AppendUint(body, routes.Add(m.route, appendRoute)), previous)
+		previous = m
+	}
+	return append(codec.AppendUint(routes.Append(audiences.Append(descriptions.Append(nil))), len(messages)), body...)
+}
+
+func (m *archivedMessage) appendFields(buffer []byte, previous *archivedMessage) []byte {
+	buffer = codec.AppendUint(codec.AppendUint(codec.AppendDelta(buffer, m.number, previous.number), m.header.Sequence), m.header.Size)
+	buffer = binary.LittleEndian.AppendUint64(append(append(buffer, m.header.Digest[:]...), m.key[:]...), m.fingerprint)
+	buffer = codec.AppendDelta(codec.AppendDelta(buffer, m.acceptedAt, previous.acceptedAt), m.clearableUntil, previous.clearableUntil)
+	buffer = codec.AppendDelta(codec.AppendDelta(buffer, m.expiresAt, previous.expiresAt), m.completedAt, previous.completedAt)
+	buffer = codec.AppendUint(codec.AppendBool(codec.AppendDelta(buffer, m.expiredAt, previous.expiredAt), m.isExpired), m.outcome)
+	buffer = codec.AppendDelta(buffer, m.retention, previous.retention)
+	return codec.AppendBytes(codec.AppendBytes(buffer, m.publishPositions), m.expirePositions)
+}
+
+func (m *archivedMessage) readFields(reader *codec.Reader, previous *archivedMessage) {
+	m.number, m.header.Sequence, m.header.Size = codec.ReadDelta(reader, previous.number), reader.Uint(), reader.Uint32()
+	m.header.Digest = message.ReadDigest(reader)
+	var fingerprint [8]byte
+	copy(m.key[:], reader.Fixed(len(m.key)))
+	copy(fingerprint[:], reader.Fixed(len(fingerprint)))
+	m.fingerprint = binary.LittleEndian.Uint64(fingerprint[:])
+	m.acceptedAt, m.clearableUntil = codec.ReadDelta(reader, previous.acceptedAt), codec.ReadDelta(reader, previous.clearableUntil)
+	m.expiresAt, m.completedAt = codec.ReadDelta(reader, previous.expiresAt), codec.ReadDelta(reader, previous.completedAt)
+	m.expiredAt, m.isExpired, m.outcome = codec.ReadDelta(reader, previous.expiredAt), reader.Bool(), Outcome(reader.Byte())
+	m.terms = m.commonTerms.withRetention(codec.ReadDelta(reader, previous.retention))
+	m.publishPositions, m.expirePositions = reader.Bytes(), reader.Bytes()
+}
+
+func (f archiveFormat) DecodePage(data []byte) ([]*archivedMessage, error) {
+	reader := codec.NewReader(data)
+	descriptions := codec.ReadList(&reader, feed.ReadDescription)
+	audiences := codec.ReadList(&reader, feed.ReadAudience)
+	routes := codec.ReadList(&reader, func(reader *codec.Reader) route { return f.readRoute(reader, audiences) })
+	values := make([]archivedMessage, reader.Count())
+	messages, previous := make([]*archivedMessage, len(values)), &archivedMessage{}
+	for i := range values {
+		m := &values[i]
+		m.header.Description, m.route = codec.ReadElement(&reader, descriptions), codec.ReadElement(&reader, routes)
+		m.readFields(&reader, previous)
+		messages[i], previous = m, m
+	}
+	if len(messages) == 0 {
+		reader.Fail("page has no message")
+	}
+	return messages, reader.Finish()
+}
+
+func (f archiveFormat) readRoute(reader *codec.Reader, audiences []feed.Audience) route {
+	parsed := route{commonTerms: terms{thresholdCount: int32(reader.Uint())}}
+	parsed.destinations = codec.ReadList(reader, func(reader *codec.Reader) destination {
+		d := destination{
+			site: f.findSite(string(reader.Bytes())), Audience: codec.ReadElement(reader, audiences),
+			rosterVersion: reader.Uint(), basePosition: feed.Position(reader.Uint()),
+		}
+		if d.site == nil {
+			reader.Fail("route has an unknown site")
+		}
+		parsed.commonTerms.requiredCount += int32(d.Required.Len())
+		return d
+	})
+	if len(parsed.destinations) == 0 {
+		reader.Fail("route has no destination")
+		return parsed
+	}
+	parsed.commonTerms.firstSite, parsed.commonTerms.firstRosterVersion = parsed.destinations[0].site, parsed.destinations[0].rosterVersion
+	return parsed
+}
+
+func (archiveFormat) EstimateMemory(messages []*archivedMessage) int {
+	// messageBytes includes the encoded page, to which the packed positions refer.
+	const messageBytes, destinationBytes = 320, 80
+	total, counted := messageBytes*len(messages), map[*route]bool{}
+	for i, m := range messages {
+		if i > 0 && m.route == messages[i-1].route || counted[m.route] {
+			continue
+		}
+		counted[m.route] = true
+		for _, d := range m.destinations {
+			total += destinationBytes + 8*(len(d.Targets)+len(d.Required))
+		}
+	}
+	return total
+}

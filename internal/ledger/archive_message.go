@@ -1,0 +1,187 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/model/codec"
+	"github.com/kernwick/kernwick/internal/model/feed"
+)
+
+// archivedMessage is a message in a page of the archive. Its size does not depend on
+// the number of its sites: it shares its route, and its receipts are in the streams' runs.
+type archivedMessage struct {
+	header feed.Header
+	acceptance
+	terms
+	*route
+
+	// expiresAt and completedAt are those of progress, and outcome is that at LevelDelivered.
+	expiresAt              lowerTime
+	completedAt, expiredAt wallTime
+	isExpired              bool
+	outcome                Outcome
+	// publishPositions and expirePositions are those of the records in the feeds of the destinations.
+	publishPositions, expirePositions packedPositions
+}
+
+// route is what the messages of a page with the same targets have in common. It is immutable.
+type route struct {
+	// commonTerms has no retention, since a sender may compute one for each message.
+	commonTerms terms
+	// destinations is by slot.
+	destinations []destination
+}
+
+type destination struct {
+	site *site
+	*feed.Audience
+	rosterVersion uint64
+	// basePosition is that of the route's first message.
+	basePosition feed.Position
+}
+
+// packedPositions has a position for each destination, as runs of an equal distance from its basePosition. It is immutable.
+type packedPositions []byte
+
+func (r *route) packPositions(positions []feed.Position) (packed packedPositions) {
+	getDistance := func(slot int) feed.Position { return positions[slot] - r.destinations[slot].basePosition }
+	for start, end := 0, 1; end <= len(positions); end++ {
+		if end == len(positions) || getDistance(end) != getDistance(start) {
+			packed, start = codec.AppendUint(codec.AppendDelta(packed, getDistance(start), 0), end-start), end
+		}
+	}
+	return packed
+}
+
+// unpackPositions returns zeros if packed is empty.
+func (r *route) unpackPositions(packed packedPositions) []feed.Position {
+	positions := make([]feed.Position, len(r.destinations))
+	for reader, slot := codec.NewReader(packed), 0; reader.Len() > 0; {
+		distance := codec.ReadDelta(&reader, feed.Position(0))
+		for range reader.Bounded(uint64(len(positions) - slot)) {
+			positions[slot] = r.destinations[slot].basePosition + distance
+			slot++
+		}
+	}
+	return positions
+}
+
+func (r *route) findDestination(target *site) *destination {
+	for i := range r.destinations {
+		if d := &r.destinations[i]; d.site == target && !d.Targets.IsEmpty() {
+			return d
+		}
+	}
+	return nil
+}
+
+func (t *terms) withRetention(retention time.Duration) terms {
+	changed := *t
+	changed.retention = retention
+	return changed
+}
+
+func (r *route) matchesEntry(e *entry) bool {
+	if r.commonTerms != e.withRetention(0) || len(r.destinations) != e.progress.countDeliveries() {
+		return false
+	}
+	for slot, d := range e.getView().allSlots {
+		if known := &r.destinations[slot]; known.site != d.site || known.rosterVersion != d.rosterVersion || !known.Equal(d.record.Audience) {
+			return false
+		}
+	}
+	return true
+}
+
+// findOrCreateRoute returns the route of e, which it shares with one of neighbors if it can.
+func findOrCreateRoute(e *entry, neighbors []*archivedMessage) *route {
+	var rejected *route
+	for _, neighbor := range slices.Backward(neighbors) {
+		if neighbor.route != rejected && neighbor.matchesEntry(e) {
+			return neighbor.route
+		}
+		rejected = neighbor.route
+	}
+	created := &route{commonTerms: e.withRetention(0), destinations: make([]destination, e.progress.countDeliveries())}
+	for slot, d := range e.getView().allSlots {
+		created.destinations[slot] = destination{site: d.site, Audience: d.record.Audience, rosterVersion: d.rosterVersion, basePosition: d.record.Position}
+	}
+	return created
+}
+
+// packMessage converts everything of e but its receipts.
+func packMessage(e *entry, neighbors []*archivedMessage) *archivedMessage {
+	m := &archivedMessage{
+		header: e.header, acceptance: e.acceptance, terms: *e.terms, route: findOrCreateRoute(e, neighbors),
+		expiresAt: e.progress.expiresAt, completedAt: e.progress.completedAt, outcome: e.getOutcome(LevelDelivered),
+	}
+	positions := make([]feed.Position, len(m.destinations))
+	for slot, d := range e.getView().allSlots {
+		positions[slot] = d.record.Position
+	}
+	m.publishPositions = m.packPositions(positions)
+	if e.progress.isExpired() {
+		for slot, d := range e.getView().allSlots {
+			positions[slot] = d.expirePosition
+		}
+		m.isExpired, m.expiredAt, m.expirePositions = true, e.progress.expiry.at, m.packPositions(positions)
+	}
+	return m
+}
+
+// unpackMessage returns a copy of m for readers. Changing it has no effect, and it does not follow later changes.
+func (s *sender) unpackMessage(m *archivedMessage) *entry {
+	current := &progress{
+		expiresAt: m.expiresAt, completedAt: m.completedAt, location: inArchive,
+		isSuperseded: m.header.Subject != "" && s.subjects[m.header.Subject] != m.header.GetSerial(),
+	}
+	e := &entry{header: m.header, acceptance: m.acceptance, terms: &m.terms, progress: current}
+	published, expired := m.unpackPositions(m.publishPositions), m.unpackPositions(m.expirePositions)
+	records, deliveries := make([]feed.Record, len(m.destinations)), make([]delivery, len(m.destinations))
+	for slot, d := range m.destinations {
+		records[slot] = feed.Record{Position: published[slot], Kind: feed.Publish, Header: &e.header, Audience: d.Audience}
+		deliveries[slot] = delivery{
+			site: d.site, record: &records[slot], receipts: s.findArchivedReceipts(m, &d).restrictTo(d.Targets),
+			rosterVersion: d.rosterVersion, expirePosition: expired[slot],
+		}
+	}
+	e.record, current.receipts = records[0], deliveries[0].receipts
+	if m.isExpired {
+		current.expiry = &expiry{record: feed.Record{Kind: feed.Expire, Position: expired[0], Reference: published[0]}, at: m.expiredAt}
+	}
+	if len(deliveries) > 1 {
+		current.otherSites = &otherSites{deliveries: deliveries[1:]}
+		for _, d := range deliveries[1:] {
+			current.otherSites.required.addCounts(d.receipts.countStates(d.record.Required), 1)
+		}
+	}
+	return e
+}
+
+// findArchivedReceipts returns the receipts of m in d. They may also list members that m does not target.
+func (s *sender) findArchivedReceipts(m *archivedMessage, d *destination) *receipts {
+	if d.Targets.IsEmpty() {
+		return &receipts{}
+	}
+	return s.streams[d.site].getRuns(m.isExpired).findReceipts(m.header.GetSerial())
+}
+
+// computeArchivedOutcome returns the outcome of m, which was pending before some of its targets confirmed or were refused.
+// It stops at the first site that rules out the only outcome to which that change can lead.
+func (s *sender) computeArchivedOutcome(m *archivedMessage, isRefusal bool) Outcome {
+	var required Counts
+	for i := range m.destinations {
+		d := &m.destinations[i]
+		required.addCounts(s.findArchivedReceipts(m, d).countStates(d.Required), 1)
+		if !isRefusal && !m.toleratesUnconfirmed(required) {
+			return OutcomePending
+		}
+	}
+	return computeOutcome(required, int(m.thresholdCount), LevelDelivered)
+}
+
+// toleratesUnconfirmed reports whether a message can be complete if a part of its required targets has the states in part.
+func (t *terms) toleratesUnconfirmed(part Counts) bool {
+	return part.Total-part.Delivered <= int(t.requiredCount-t.thresholdCount)
+}

@@ -1,0 +1,97 @@
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/job"
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/feed"
+	"github.com/kernwick/kernwick/internal/model/message"
+)
+
+// reopenInterval is the least time between two attempts to reopen a replica.
+const reopenInterval = time.Second
+
+// reopening restarts a replica that could not read a page, and so may have applied only a part of a command.
+// As after a crash, the new run verifies its files, and votes once it has copied what they lack.
+type reopening struct {
+	// readErr is that of a page that a job could not read.
+	readErr error
+	// isPending is true from the end of the failed run until the start of the next.
+	isPending bool
+	retryAt   monotonic.Time
+	// jobCount is the number of unfinished jobs. Those of the failed run must not write beside the next.
+	jobCount int
+	// heldPayloads has the references of failed runs. They last until the replica is current again.
+	heldPayloads []message.Digest
+}
+
+func (o *reopening) countJobs(submit job.Submit) job.Submit {
+	return func(submitted job.Job) {
+		finish := submitted.Finish
+		submitted.Finish = func(now monotonic.Time) {
+			o.jobCount--
+			finish(now)
+		}
+		o.jobCount++
+		submit(submitted)
+	}
+}
+
+func (r *Replica) hasFailed() bool {
+	return r.reopening.isPending || r.reopening.readErr != nil || r.state.getReadError() != nil
+}
+
+func (r *Replica) advanceReopening(now monotonic.Time) monotonic.Time {
+	if !r.reopening.isPending {
+		r.endFailedRun()
+	}
+	if r.reopening.jobCount > 0 {
+		return monotonic.Never
+	}
+	if now < r.reopening.retryAt {
+		return r.reopening.retryAt
+	}
+	r.reopening.retryAt = now.Add(reopenInterval)
+	if err := r.openState(now); err != nil {
+		r.config.Logger.Error("cannot reopen the ledger", "error", err)
+		return r.reopening.retryAt
+	}
+	r.reopening.isPending, r.reopening.readErr = false, nil
+	return now
+}
+
+func (r *Replica) endFailedRun() {
+	err := cmp.Or(r.reopening.readErr, r.state.getReadError())
+	r.reopening.isPending, r.fetch = true, nil
+	r.reopening.heldPayloads = append(r.reopening.heldPayloads, r.state.listRetainedPayloads()...)
+	r.config.Logger.Error("reopening the ledger, because stored messages are unreadable", "error", errors.Join(err, r.Close()))
+}
+
+// listRetainedPayloads omits those of unreadable pages, which therefore stay on the disk until the node restarts.
+func (s *state) listRetainedPayloads() (digests []message.Digest) {
+	s.archive.visitRetainedHeaders(nil, func(header *feed.Header) {
+		// An interrupted archival leaves a message in both places.
+		if _, isRecent := s.senders[header.Sender].searchSequence(header.Sequence); !isRecent {
+			digests = append(digests, header.Digest)
+		}
+	})
+	for _, e := range s.entries {
+		if !e.progress.isExpired() {
+			digests = append(digests, e.header.Digest)
+		}
+	}
+	return digests
+}
+
+func (r *Replica) releaseHeldPayloads(now monotonic.Time) {
+	if len(r.reopening.heldPayloads) == 0 || !r.group.GetProgress(now).IsCurrent {
+		return
+	}
+	for _, digest := range r.reopening.heldPayloads {
+		r.config.Host.ReleasePayload(digest)
+	}
+	r.reopening.heldPayloads = nil
+}

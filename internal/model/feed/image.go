@@ -1,0 +1,60 @@
+package feed
+
+import (
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/base/paging"
+	"github.com/kernwick/kernwick/internal/model/codec"
+)
+
+// Image is a feed at one instant. A job may use it while the feed changes.
+type Image struct {
+	Base Base
+	// Tail has the records that follow those of the pages.
+	Tail          []*Record
+	PageIDs       []paging.ID
+	lastPositions []Position
+}
+
+// CaptureImage puts each changed page in the store.
+func (f *Feed) CaptureImage() Image {
+	image := Image{
+		Base: f.Base.Clone(), Tail: slices.Clone(f.tail), PageIDs: f.FlushPages(), lastPositions: make([]Position, len(f.pages)),
+	}
+	for i, sealed := range f.pages {
+		image.lastPositions[i] = sealed.lastPosition
+	}
+	return image
+}
+
+// AppendImage appends image, with its tail in the format of a page. Any goroutine may call it.
+func (p *Pager) AppendImage(buffer []byte, image *Image) []byte {
+	buffer = codec.AppendUint(codec.AppendBytes(image.Base.Append(buffer), p.format.EncodePage(image.Tail)), len(image.PageIDs))
+	for i, id := range image.PageIDs {
+		buffer = append(codec.AppendUint(buffer, image.lastPositions[i]), id[:]...)
+	}
+	return buffer
+}
+
+// ReadFeed parses what AppendImage wrote. It reads no page, so any goroutine may call it.
+func (p *Pager) ReadFeed(reader *codec.Reader) (parsed *Feed, pageIDs []paging.ID) {
+	base := ReadBase(reader)
+	tail, err := p.format.DecodePage(reader.Bytes())
+	if err != nil {
+		reader.Fail(err.Error())
+	}
+	parsed = Restore(base, tail)
+	parsed.pager, parsed.lastAbbreviated = p, parsed.head
+	parsed.pages = codec.ReadList(reader, func(reader *codec.Reader) *page {
+		lastPosition, id := Position(reader.Uint()), ReadPageID(reader)
+		pageIDs = append(pageIDs, id)
+		return &page{lastPosition: lastPosition, content: paging.NewPage[[]*Record](id)}
+	})
+	return parsed, pageIDs
+}
+
+// ReadPageID reads the bytes of an ID.
+func ReadPageID(reader *codec.Reader) (id paging.ID) {
+	copy(id[:], reader.Fixed(len(id)))
+	return id
+}

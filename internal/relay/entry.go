@@ -1,0 +1,115 @@
+package relay
+
+import (
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/base/paging"
+	"github.com/kernwick/kernwick/internal/model/feed"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/storage/payload"
+)
+
+const (
+	// maxSharedCount bounds the details that the old entries of one origin can share at a time.
+	maxSharedCount = 1024
+	// maxCurrentAtError is by how much sharing may lower the currentAt of an entry.
+	maxCurrentAtError = 10 * time.Second
+)
+
+// entry is one message in the index. The zero value is none. An old entry shares its details, and so takes 32 bytes.
+type entry struct {
+	serial message.Serial
+	// position is that of the Publish record.
+	position feed.Position
+	*details
+}
+
+type details struct {
+	*feed.Audience
+	priority  message.Priority
+	isExpired bool
+	// currentAt is a time at which the server was current without this message, or 0 if that is unknown.
+	currentAt monotonic.Time
+
+	// The next three fields are set only while the message is recent. Its details then belong to it alone, and change in place.
+	header *feed.Header
+	blob   *payload.Blob
+	// arrivedAt is also 0 for a message that was old when it reached this relay.
+	arrivedAt monotonic.Time
+	// expired is the result of getExpired, or nil.
+	expired *details
+}
+
+func (e entry) exists() bool { return e.details != nil }
+
+// getExpired returns the details that an old entry has after its expiry.
+func (d *details) getExpired() *details {
+	if d.expired == nil {
+		d.expired = &details{Audience: d.Audience, priority: d.priority, currentAt: d.currentAt, isExpired: true}
+	}
+	return d.expired
+}
+
+type sharedKey struct {
+	audience *feed.Audience
+	priority message.Priority
+}
+
+// shareDetails returns the details of an old, retained message.
+func (o *origin) shareDetails(key sharedKey, currentAt monotonic.Time) *details {
+	shared := o.shared[key]
+	if shared == nil || shared.currentAt > currentAt || currentAt.Sub(shared.currentAt) > maxCurrentAtError {
+		if len(o.shared) == maxSharedCount {
+			clear(o.shared)
+		}
+		shared = &details{Audience: key.audience, priority: key.priority, currentAt: currentAt}
+		o.shared[key] = shared
+	}
+	return shared
+}
+
+// compactEntries drops the headers that the feed has moved to a page, unless their messages are still live.
+func (s *Server) compactEntries(now monotonic.Time, loaded *origin) {
+	for loaded.recent.Len() > 0 {
+		oldest := loaded.recent.Items()[0]
+		if !loaded.feed.IsOld(oldest.position) || !oldest.isBacklog(now) {
+			return
+		}
+		loaded.recent.Drop(1)
+		if indexed := s.streams[oldest.header.Sender].findEntry(oldest.serial); indexed != nil {
+			indexed.details = loaded.shareDetails(sharedKey{oldest.Audience, oldest.priority}, oldest.currentAt)
+			if oldest.isExpired {
+				indexed.details = indexed.getExpired()
+			}
+		}
+		oldest.header, oldest.blob = nil, nil
+	}
+}
+
+// refreshEntry returns the present form of a copy of an entry. A purged message has expired.
+func (s *stream) refreshEntry(copied entry) entry {
+	if !copied.exists() || copied.header != nil {
+		return copied
+	}
+	if indexed := s.findEntry(copied.serial); indexed != nil {
+		return *indexed
+	}
+	copied.details = copied.getExpired()
+	return copied
+}
+
+// loadEntry returns a copy of e that has the header and the blob if the message is retained.
+// It fails if the feed cannot read the header, and then has to be unloaded.
+func (s *Server) loadEntry(source *stream, e entry) (loaded entry, isReadable bool) {
+	if !e.exists() || e.isExpired || e.header != nil {
+		return e, true
+	}
+	defer paging.Recover()
+	if source.origin.feed.Err() != nil {
+		return entry{}, false
+	}
+	header := source.origin.feed.FindRecord(e.position).Header
+	e.details = &details{Audience: e.Audience, priority: e.priority, header: header, blob: s.config.Payloads.Store().Find(header.Digest)}
+	return e, true
+}

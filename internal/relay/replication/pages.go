@@ -1,0 +1,102 @@
+package replication
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/base/paging"
+	"github.com/kernwick/kernwick/internal/model/feed"
+	"github.com/kernwick/kernwick/internal/model/limits"
+	"github.com/kernwick/kernwick/internal/model/wire"
+	"github.com/kernwick/kernwick/internal/storage/pagestore"
+	"github.com/kernwick/kernwick/internal/storage/store"
+)
+
+// pageLogName is the name of the log of a relay's pages.
+const pageLogName = "feed"
+
+// collectionInterval is the length of a generation of pages.
+const collectionInterval = 10 * time.Second
+
+// Pages stores the old records of a relay's copies of feeds. No later run uses them, since a relay cannot tell a restored disk from a current one.
+type Pages struct {
+	store           *pagestore.Store
+	pager           *feed.Pager
+	limits          limits.Ledger
+	logger          *slog.Logger
+	collectionTimer monotonic.PeriodicTimer
+}
+
+// OpenPages opens an empty store. The pages of an earlier run are deleted with the second generation, unless it can do so at once.
+func OpenPages(config store.Config, configured limits.Ledger) (*Pages, error) {
+	pages := &Pages{limits: configured.WithDefaults(), logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler))}
+	names, err := config.FS.List()
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		if store.IsSegmentName(pageLogName, name) {
+			_ = config.FS.Remove(name) // A relay also starts on a read-only disk.
+		}
+	}
+	config.Name, config.SegmentBytes = pageLogName, pages.limits.GetPageSegmentBytes()
+	pages.store, err = pagestore.Open(config)
+	pages.replacePager()
+	return pages, err
+}
+
+// Close closes the store.
+func (p *Pages) Close() error { return p.store.Close() }
+
+func (p *Pages) replacePager() {
+	p.pager = feed.NewPager(p.store, int(p.limits.MessageCacheBytes), nil)
+}
+
+func (p *Pages) sealPage(sealed *feed.Feed) { sealed.SealPage(p.pager, p.limits.GetPageLength()) }
+
+func (r *Replicator) allReplicas(yield func(*feedReplica) bool) {
+	for _, view := range r.views {
+		for _, replica := range view.replicaList {
+			if !yield(replica) {
+				return
+			}
+		}
+	}
+}
+
+// advancePages copies each paged feed again if a page could not be read.
+func (r *Replicator) advancePages(now monotonic.Time) monotonic.Time {
+	pages := r.config.Pages
+	if err := pages.pager.Err(); err != nil {
+		pages.logger.Error("copying the feeds again, because stored records are unreadable", "error", err)
+		pages.replacePager()
+		for replica := range r.allReplicas {
+			if replica.feed.Err() != nil {
+				r.discardReplica(now, replica)
+			}
+		}
+	}
+	return pages.store.Advance(now)
+}
+
+func (r *Replicator) discardReplica(now monotonic.Time, replica *feedReplica) {
+	replica.view.server.Unload(now, replica.key.Origin)
+	replica.expectRecords(wire.GetWatermark(replica.feed))
+	replica.feed, replica.loadAt, replica.needsSubscribe = &feed.Feed{}, replica.feed.Head(), true
+	r.copyFromLedger(now, replica.key)
+}
+
+func (r *Replicator) collectPages(now monotonic.Time) {
+	pages := r.config.Pages
+	if pages.store.CountPages() == 0 || !pages.collectionTimer.IsDue(now, collectionInterval) {
+		return
+	}
+	var ids []paging.ID
+	for replica := range r.allReplicas {
+		ids = append(ids, replica.feed.FlushPages()...)
+	}
+	pages.store.StartGeneration(ids)
+	pages.store.DropOldGenerations()
+}
