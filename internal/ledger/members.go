@@ -8,42 +8,6 @@ import (
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
-func (e *Enroll) toMember() roster.Member {
-	return roster.Member{
-		Name: e.Name, Class: e.Class, Role: e.Role, PublicKey: e.PublicKey, Labels: e.Labels,
-		Address: e.Address, BytesPerSecond: e.BytesPerSecond,
-	}
-}
-
-func (s *state) enrollMember(request *Enroll, issuedAt upperTime) *Error {
-	if home, index := roster.FindMember(request.Name, s.listRosters()); home != nil {
-		if known := &home.Members[index]; home.Site == s.siteName && known.PublicKey == request.PublicKey &&
-			known.Role == request.Role && known.Class == request.Class {
-			return nil
-		}
-		return newNameConflict(request.Name, home.Site)
-	}
-	// The name is the only handle on a removed robot, which may still stand in a zone.
-	if previous, found := s.own.index.FindLatest(request.Name); found && s.isUpgraded() && s.selectRobots().Contains(previous) {
-		return errorf(Conflict, "name", "name %q belongs to a removed robot that still blocks clearance; once its node no longer runs in site %s, repeat its removal with off_site",
-			request.Name, s.siteName)
-	}
-	if err := s.checkZones("zones", request.Name, request.Zones); err != nil {
-		return err
-	}
-	next := s.own.getRoster().CloneNextVersion()
-	next.Members = append(next.Members, request.toMember())
-	if err := s.growRoster(next); err != nil {
-		return err
-	}
-	index := memberset.Index(len(next.Members) - 1)
-	s.members.setZones(index, request.Zones)
-	if s.isUpgraded() {
-		s.members.states[index].Report = positionReport{IssuedAt: issuedAt, Deadline: issuedAt + upperTime(DefaultPositionTTL)}
-	}
-	return nil
-}
-
 func (s *state) setLabels(request *SetLabels) *Error {
 	index, err := s.findMember("name", request.Name)
 	if err != nil {

@@ -117,6 +117,8 @@ type Status struct {
 	Unresolved UnresolvedSites `cbor:"23,keyasint,omitzero"`
 	// Cause is empty if only refusals have made the message fail.
 	Cause FailureCause `cbor:"24,keyasint,omitempty"`
+	// Peer is, in a MessageList, the state of the target that ListQuery.Peer names.
+	Peer *Peer `cbor:"30,keyasint,omitempty"`
 }
 
 // GetOutcome returns the outcome at level.
@@ -344,6 +346,8 @@ type Health struct {
 	ImmobilizedCount int
 	// Duplicates names the members whose identity several machines use.
 	Duplicates []string
+	// SoftwareVersions counts the registered members by Capabilities.SoftwareVersion, if the query has IncludeMessages.
+	SoftwareVersions map[string]int `cbor:",omitempty"`
 
 	SenderCount int
 	// MessageCount includes expired messages that are not yet purged.

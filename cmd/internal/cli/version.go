@@ -1,17 +1,15 @@
 package cli
 
 import (
-	"cmp"
 	"encoding/json"
 	"fmt"
 	"runtime"
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
-)
 
-// releaseVersion is set by packaging/build through the linker.
-var releaseVersion string
+	"github.com/kernwick/kernwick/internal/base/buildinfo"
+)
 
 // versionReport identifies a binary.
 type versionReport struct {
@@ -22,9 +20,8 @@ type versionReport struct {
 }
 
 func readVersion() versionReport {
-	report := versionReport{Version: releaseVersion, Go: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH}
+	report := versionReport{Version: buildinfo.GetVersion(), Go: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH}
 	if info, isKnown := debug.ReadBuildInfo(); isKnown {
-		report.Version = cmp.Or(report.Version, info.Main.Version)
 		for _, setting := range info.Settings {
 			if setting.Key == "vcs.revision" {
 				report.Commit = setting.Value

@@ -11,6 +11,9 @@ import (
 // MaxContentTypeCount bounds Capabilities.ContentTypes.
 const MaxContentTypeCount = 16
 
+// maxSoftwareVersionLength bounds Capabilities.SoftwareVersion on the wire.
+const maxSoftwareVersionLength = 63
+
 // Capabilities is what a node advertises in each handshake.
 type Capabilities struct {
 	// MaxFormat is the highest wire format of the node. Every node speaks v1.
@@ -24,6 +27,8 @@ type Capabilities struct {
 	// ContentTypes lists the media types that the application accepts, each
 	// "type/subtype" or "type/*". An empty list accepts every type.
 	ContentTypes []string
+	// SoftwareVersion is for display only. It is empty for a node of the first release, and is not part of Append.
+	SoftwareVersion string `cbor:",omitempty"`
 }
 
 // AcceptsContentType reports whether the application accepts contentType.
@@ -70,4 +75,25 @@ func ReadCapabilities(reader *codec.Reader) Capabilities {
 		capabilities.ContentTypes = append(capabilities.ContentTypes, reader.Text(message.MaxContentTypeLength))
 	}
 	return capabilities
+}
+
+// AppendSoftwareVersion appends the optional last field of a handshake request, which the first release ignores.
+func (c *Capabilities) AppendSoftwareVersion(buffer []byte) []byte {
+	if c.SoftwareVersion == "" {
+		return buffer
+	}
+	return codec.AppendBytes(buffer, c.SoftwareVersion[:min(len(c.SoftwareVersion), maxSoftwareVersionLength)])
+}
+
+// ReadSoftwareVersion parses what AppendSoftwareVersion wrote. It replaces each character that a metric's label would have to escape.
+func (c *Capabilities) ReadSoftwareVersion(reader *codec.Reader) {
+	if reader.Len() == 0 {
+		return
+	}
+	c.SoftwareVersion = strings.Map(func(character rune) rune {
+		if character < ' ' || character > '~' || character == '"' || character == '\\' {
+			return '?'
+		}
+		return character
+	}, reader.Text(maxSoftwareVersionLength))
 }

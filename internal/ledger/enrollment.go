@@ -1,0 +1,132 @@
+package ledger
+
+import (
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger/audit"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/roster"
+)
+
+// EnrollBatch adds all of Members in one roster version, or none. As in Enroll, a member with
+// the same name, key, role and class may exist already. It is answered with Members, in the same order.
+type EnrollBatch struct {
+	Members []Enroll
+	// RemovedFrom, if set, is a site that has committed the removal of these names, which gossip may not have brought yet.
+	RemovedFrom string `cbor:",omitempty"`
+}
+
+func (b *EnrollBatch) validate(siteName string, limits *Limits) *Error {
+	isListed := make(map[string]bool, len(b.Members))
+	for i := range b.Members {
+		member := &b.Members[i]
+		if err := member.validate(siteName, limits); err != nil {
+			return err
+		} else if isListed[member.Name] {
+			return errorf(Invalid, "name", "name %q occurs twice", member.Name)
+		}
+		isListed[member.Name] = true
+	}
+	if size := len(encodeCBOR(b)); size > maxRosterBytes {
+		return errorf(TooLarge, "members", "%d members take %d bytes, and the limit of one batch is %d", len(b.Members), size, maxRosterBytes)
+	}
+	return nil
+}
+
+func (b *EnrollBatch) submit(s submission) *Error {
+	if err := s.state.checkUpgraded("a batch of members or a transfer"); err != nil {
+		return err
+	}
+	return s.proposeRequest(func(now monotonic.Time, response *Response) {
+		response.Members = &MemberList{RosterVersion: s.Roster().Version, Members: make([]Member, 0, len(b.Members))}
+		for i := range b.Members {
+			if index, found := s.state.own.index.FindLatest(b.Members[i].Name); found {
+				member := s.state.describeMember(index, s.clock.getUpper(now))
+				s.addPresence(now, &member)
+				response.Members.Members = append(response.Members.Members, member)
+			}
+		}
+	})
+}
+
+func (b *EnrollBatch) apply(s *state, c *command) result {
+	added, err := s.enrollMembers(b, s.getIssueTime(c.Request))
+	outcome := result{err: err}
+	for _, member := range added {
+		outcome = s.recordMemberChange(c, nil, member.Name, audit.Event{Kind: audit.KindEnroll, Zones: member.Zones, Detail: member.Class})
+	}
+	return outcome
+}
+
+func (e *Enroll) toMember() roster.Member {
+	return roster.Member{
+		Name: e.Name, Class: e.Class, Role: e.Role, PublicKey: e.PublicKey, Labels: e.Labels,
+		Address: e.Address, BytesPerSecond: e.BytesPerSecond,
+	}
+}
+
+// IsRepetitionOf reports whether e would have created known, which has the same name.
+func (e *Enroll) IsRepetitionOf(known *roster.Member) bool {
+	return known.PublicKey == e.PublicKey && known.Role == e.Role && known.Class == e.Class
+}
+
+func (s *state) enrollMember(request *Enroll, issuedAt upperTime) *Error {
+	_, err := s.enrollMembers(&EnrollBatch{Members: []Enroll{*request}}, issuedAt)
+	return err
+}
+
+func (s *state) enrollMembers(batch *EnrollBatch, issuedAt upperTime) (added []*Enroll, err *Error) {
+	added, err = s.selectNewMembers(batch)
+	if len(added) == 0 {
+		return nil, err
+	}
+	next := s.own.getRoster().CloneNextVersion()
+	firstIndex := len(next.Members)
+	for _, request := range added {
+		next.Members = append(next.Members, request.toMember())
+	}
+	if err := s.growRoster(next); err != nil {
+		return nil, err
+	}
+	for offset, request := range added {
+		index := memberset.Index(firstIndex + offset)
+		s.members.setZones(index, request.Zones)
+		if s.isUpgraded() {
+			s.members.states[index].Report = positionReport{IssuedAt: issuedAt, Deadline: issuedAt + upperTime(DefaultPositionTTL)}
+		}
+	}
+	return added, nil
+}
+
+// selectNewMembers returns the members of batch that are not enrolled yet, or the first conflict.
+func (s *state) selectNewMembers(batch *EnrollBatch) (selected []*Enroll, err *Error) {
+	names := make([]string, len(batch.Members))
+	for i := range batch.Members {
+		names[i] = batch.Members[i].Name
+	}
+	existing := roster.LocateMembers(names, s.listRosters())
+	for i := range batch.Members {
+		request := &batch.Members[i]
+		if known, found := existing[request.Name]; found && known.Site == s.siteName && request.IsRepetitionOf(known.Member) {
+			continue
+		} else if found && known.Site != batch.RemovedFrom {
+			return nil, newNameConflict(request.Name, known.Site)
+		}
+		previous, hasPrevious := s.own.index.FindLatest(request.Name)
+		switch {
+		case !hasPrevious:
+		case s.own.index.Live().Contains(previous) && request.IsRepetitionOf(s.own.getRoster().GetMember(previous)):
+			continue
+		case s.own.index.Live().Contains(previous):
+			return nil, newNameConflict(request.Name, s.siteName)
+		case s.isUpgraded() && s.selectRobots().Contains(previous):
+			// The name is the only handle on a removed robot, which may still stand in a zone.
+			return nil, errorf(Conflict, "name", "name %q belongs to a removed robot that still blocks clearance; once its node no longer runs in site %s, repeat its removal with off_site",
+				request.Name, s.siteName)
+		}
+		if err := s.checkZones("zones", request.Name, request.Zones); err != nil {
+			return nil, err
+		}
+		selected = append(selected, request)
+	}
+	return selected, nil
+}
