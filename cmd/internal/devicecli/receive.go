@@ -1,12 +1,14 @@
 package devicecli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -22,16 +24,9 @@ type receiver struct {
 	outputDirectory string
 	configPath      string
 	socketPath      string
-	count           uint
+	options         spool.CopyOptions
 	isJSON          bool
 	output          io.Writer
-}
-
-// entrySource is an inbox, in this process or behind a socket.
-type entrySource struct {
-	committed kernwick.Cursor
-	subscribe func(kernwick.Cursor) (next func() (kernwick.Entry, error), err error)
-	commit    func(kernwick.Cursor) error
 }
 
 // errCountReached ends the services of an embedded node when --count entries are written.
@@ -64,7 +59,9 @@ If the node of --config is running, receive uses its socket. Otherwise it runs t
 	flags.StringVar(&r.outputDirectory, "output-directory", "", "directory to write the files to")
 	flags.StringVar(&r.configPath, "config", config.FileName, "the node's node.yaml")
 	flags.StringVar(&r.socketPath, "socket", "", "Unix socket of a running node, instead of --config")
-	flags.UintVar(&r.count, "count", 0, "exit after this many files (default: never)")
+	flags.UintVar(&r.options.MaxCount, "count", 0, "exit after this many files (default: never)")
+	flags.DurationVar(&r.options.Interval, "batch-interval", time.Second, "least time between two batches of files; each batch wears the flash")
+	flags.DurationVar(&r.options.SafetyInterval, "safety-batch-interval", 0, "the same for a batch with a safety message or a gap; above 0, it delays closures")
 	flags.BoolVar(&r.isJSON, "json", false, "print one JSON line per file")
 	cobra.CheckErr(command.MarkFlagRequired("output-directory"))
 	command.MarkFlagsMutuallyExclusive("config", "socket")
@@ -94,65 +91,38 @@ func (r *receiver) receiveEntries(ctx context.Context, logger *slog.Logger) erro
 
 func (r *receiver) receiveFromNode(ctx context.Context, node *kernwick.Node) error {
 	committed, _ := node.Committed()
-	return r.writeEntries(entrySource{
-		committed: committed,
-		subscribe: func(cursor kernwick.Cursor) (func() (kernwick.Entry, error), error) {
+	return r.writeEntries(ctx, committed, spool.Source{
+		Subscribe: func(ctx context.Context, cursor kernwick.Cursor) (func() (kernwick.Entry, error), error) {
 			subscription, err := node.Subscribe(cursor)
 			return func() (kernwick.Entry, error) { return subscription.Next(ctx) }, err
 		},
-		commit: node.Commit,
+		Commit: node.Commit,
 	})
 }
 
 func (r *receiver) receiveFromSocket(ctx context.Context, path string) error {
-	ctx, cancel := context.WithCancel(ctx) // Cancelling closes the stream.
-	defer cancel()
 	client := local.NewClient(path)
 	defer client.Close()
 	committed, _, err := client.GetCommitted(ctx)
 	if err != nil {
 		return err
 	}
-	return r.writeEntries(entrySource{
-		committed: committed,
-		subscribe: func(cursor kernwick.Cursor) (func() (kernwick.Entry, error), error) {
+	return r.writeEntries(ctx, committed, spool.Source{
+		Subscribe: func(ctx context.Context, cursor kernwick.Cursor) (func() (kernwick.Entry, error), error) {
 			stream, err := client.Subscribe(ctx, cursor)
 			return stream.Next, err
 		},
-		commit: func(cursor kernwick.Cursor) error { return client.Commit(ctx, cursor) },
+		Commit: func(cursor kernwick.Cursor) error { return client.Commit(ctx, cursor) },
 	})
 }
 
-func (r *receiver) writeEntries(source entrySource) error {
-	directory, err := spool.Open(r.outputDirectory, source.committed)
+func (r *receiver) writeEntries(ctx context.Context, committed kernwick.Cursor, source spool.Source) error {
+	directory, err := spool.Open(r.outputDirectory, committed)
 	if err != nil {
 		return fmt.Errorf("--output-directory: %w", err)
 	}
-	defer directory.Close()
-	next, err := source.subscribe(directory.Cursor())
-	if err != nil {
-		return err
-	}
-	for writtenCount := uint(0); ; writtenCount++ {
-		// The first commit covers a file that an earlier run wrote just before it was killed.
-		if err := source.commit(directory.Cursor()); err != nil {
-			return err
-		}
-		if r.count > 0 && writtenCount == r.count {
-			return errCountReached
-		}
-		entry, err := next()
-		if err != nil {
-			return err
-		}
-		path, err := directory.Write(entry)
-		if err != nil {
-			return err
-		}
-		if err := r.printEntry(entry, path); err != nil {
-			return err
-		}
-	}
+	r.options.ReportFile = r.printEntry
+	return cmp.Or(directory.CopyEntries(ctx, source, r.options), directory.Close(), errCountReached)
 }
 
 func (r *receiver) printEntry(entry kernwick.Entry, path string) (err error) {

@@ -17,18 +17,19 @@ import (
 const outputVariable = "KERNWICK_TEST_SPOOL_OUTPUT"
 
 // tracedCall matches the file of an fsync, or the new name of a rename.
-var tracedCall = regexp.MustCompile(`(fsync)\(\d+<([^>]*)>|(rename)\w*\(.*"([^"\n]*)"`)
+var tracedCall = regexp.MustCompile(`(fsync|fdatasync)\(\d+<([^>]*)>|(rename)\w*\(.*"([^"\n]*)"`)
 
 func TestEachStepOfAWriteIsSyncedBeforeTheNext(t *testing.T) {
 	if outputDirectory := os.Getenv(outputVariable); outputDirectory != "" {
-		writeEntry(t, openSpool(t, filepath.Join(outputDirectory, "spool")), buildMessage("s00/a", 1, "", "payload"))
+		_, err := writeEntries(openSpool(t, filepath.Join(outputDirectory, "spool")), buildMessage("s00/a", 1, "", "first"), buildMessage("s00/a", 2, "", "second"))
+		fleettest.RequireSuccess(t, err)
 		return
 	}
 	outputDirectory, err := filepath.EvalSymlinks(t.TempDir())
 	fleettest.RequireSuccess(t, err)
 	command := exec.CommandContext(t.Context(), fleettest.RequireProgram(t, "strace"),
-		"--follow-forks", "--decode-fds=path", "--trace=fsync,/^rename", os.Args[0], "-test.run=^"+t.Name()+"$")
-	command.Env = append(os.Environ(), outputVariable+"="+outputDirectory)
+		"--follow-forks", "--decode-fds=path", "--trace=fsync,fdatasync,/^rename", os.Args[0], "-test.run=^"+t.Name()+"$")
+	command.Env = append(os.Environ(), outputVariable+"="+outputDirectory, "GOMAXPROCS=2") // One processor would sync through io_submit.
 	trace, err := command.CombinedOutput()
 	if err != nil {
 		t.Fatalf("%v: %s", err, trace)
@@ -40,12 +41,18 @@ func TestEachStepOfAWriteIsSyncedBeforeTheNext(t *testing.T) {
 	expected := []string{
 		"fsync .",
 		"fsync ./spool",
+		"fdatasync ./spool/.kernwick/state-0",
+		"fdatasync ./spool/.kernwick/state-1",
+		"fsync ./spool/.kernwick",
+
 		"fsync ./spool/.kernwick/staged-000000000001-s00~a~1~1.bin",
-		"fsync ./spool/.kernwick/state.json.new",
+		"fsync ./spool/.kernwick/staged-000000000002-s00~a~1~2.bin",
+		"fsync ./spool",
 		"fsync ./spool/.kernwick",
-		"rename ./spool/.kernwick/state.json",
-		"fsync ./spool/.kernwick",
+		"fdatasync ./spool/.kernwick/state-0",
 		"rename ./spool/000000000001-s00~a~1~1.bin",
+		"rename ./spool/000000000002-s00~a~1~2.bin",
+
 		"fsync ./spool",
 		"fsync ./spool/.kernwick",
 	}

@@ -1,9 +1,9 @@
 // Package spool writes each entry of an inbox to a directory, once and in order,
 // even across crashes and when another program removes the files.
 //
-// An entry is synced under a hidden directory, the cursor that covers it is
-// stored, and then the entry is renamed into view. Recovery finishes the rename
-// if the cursor was stored, and otherwise deletes the entry.
+// A batch of entries is synced under a hidden directory, the cursor that covers it is
+// stored, and then the entries are renamed into view. Recovery repeats each rename
+// that the stored cursor covers, and deletes the other entries. See journal/file-batches.md.
 package spool
 
 import (
@@ -13,11 +13,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"mime"
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/kernwick/kernwick"
@@ -27,26 +27,15 @@ import (
 
 const (
 	stateDirectoryName = ".kernwick"
-	stateFileName      = "state.json"
-	newStateFileName   = "state.json.new"
 	stagedFilePrefix   = "staged-"
 	gapExtension       = ".gap"
 )
-
-// state is the content of the state file.
-type state struct {
-	Cursor kernwick.Cursor `json:"cursor"`
-	// Count is the number of entries written. It numbers the files.
-	Count uint64 `json:"count"`
-	// LastName is the name of the last file.
-	LastName string `json:"last_name,omitempty"`
-}
 
 // Spool is an output directory. It is not safe for concurrent use, and excludes other processes until Close.
 type Spool struct {
 	directory string
 	hidden    store.FS
-	state     state
+	stored    stateStore
 }
 
 // Open creates or recovers directory. A new one starts at initial.
@@ -58,9 +47,9 @@ func Open(directory string, initial kernwick.Cursor) (*Spool, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Spool{directory: directory, hidden: hidden, state: state{Cursor: initial.Clone()}}
+	s := &Spool{directory: directory, hidden: hidden, stored: stateStore{state: state{Cursor: initial}}}
 	if err := s.recoverState(); err != nil {
-		return nil, errors.Join(err, hidden.Close())
+		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
 }
@@ -69,50 +58,94 @@ func (s *Spool) getHiddenPath(name string) string {
 	return filepath.Join(s.directory, stateDirectoryName, name)
 }
 
+func (s *Spool) getVisiblePath(name string) string { return filepath.Join(s.directory, name) }
+
+// formatNumber returns the start of the name of a file. Names sort by number.
+func formatNumber(number uint64) string { return fmt.Sprintf("%012d-", number) }
+
 func (s *Spool) recoverState() error {
-	if data, err := os.ReadFile(s.getHiddenPath(stateFileName)); err == nil {
-		if err := json.Unmarshal(data, &s.state); err != nil {
-			return fmt.Errorf("%s: %w", s.getHiddenPath(stateFileName), err)
-		}
-	} else if !errors.Is(err, fs.ErrNotExist) {
+	damagedPath, err := s.stored.loadState(s.getHiddenPath(""))
+	if err != nil {
 		return err
 	}
 	names, err := s.hidden.List()
-	for _, name := range names {
-		if name == stagedFilePrefix+s.state.LastName {
-			// The previous process may have ended between the rename of the state and its sync.
-			if err = cmp.Or(err, s.hidden.SyncDirectory()); err == nil {
-				err = s.revealLastFile()
-			}
-		} else if strings.HasPrefix(name, stagedFilePrefix) {
-			err = cmp.Or(err, s.hidden.Remove(name))
+	if err != nil {
+		return err
+	}
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, stagedFilePrefix) })
+	nextPrefix := stagedFilePrefix + formatNumber(s.stored.Count+1)
+	coveredCount, _ := slices.BinarySearch(names, nextPrefix)
+	// A torn write of the state leaves its whole batch staged. After other damage, the older state would repeat files.
+	isNextStaged := coveredCount < len(names) && strings.HasPrefix(names[coveredCount], nextPrefix)
+	if damagedPath != "" && !isNextStaged {
+		return fmt.Errorf("%s fails its checksum, so the last file written is unknown", damagedPath)
+	}
+	err = s.stored.openFiles(s.hidden)
+	for index, name := range names {
+		switch {
+		case err != nil:
+			return err
+		case index < coveredCount:
+			err = s.revealFile(strings.TrimPrefix(name, stagedFilePrefix))
+		default:
+			err = s.hidden.Remove(name)
 		}
 	}
 	return err
 }
 
 // Cursor returns the position after the last file.
-func (s *Spool) Cursor() kernwick.Cursor { return s.state.Cursor.Clone() }
+func (s *Spool) Cursor() kernwick.Cursor { return s.stored.Cursor }
 
 // Close releases the directory.
-func (s *Spool) Close() error { return s.hidden.Close() }
+func (s *Spool) Close() error {
+	return errors.Join(s.syncDirectories(), s.stored.closeFiles(), s.hidden.Close())
+}
 
-// Write stores entry durably and returns the path of its file. After an error, the Spool must be opened again.
-func (s *Spool) Write(entry kernwick.Entry) (path string, err error) {
+// stagedEntry is an entry whose file is in the hidden directory, open and not yet synced.
+type stagedEntry struct {
+	kernwick.Entry
+	name string
+	file *os.File
+}
+
+// stageEntry may run concurrently with commitBatch.
+func (s *Spool) stageEntry(entry kernwick.Entry, number uint64) (stagedEntry, error) {
 	extension, content, size, err := selectContent(entry)
 	if err != nil {
-		return "", err
+		return stagedEntry{}, err
 	}
-	next := state{Cursor: s.Cursor(), Count: s.state.Count + 1}
-	next.Cursor.Advance(entry.ID)
-	next.LastName = fmt.Sprintf("%012d-%s%s", next.Count, url.PathEscape(entry.ID.String()), extension)
-	if err := s.writeHiddenFile(stagedFilePrefix+next.LastName, content, size); err != nil {
-		return "", fmt.Errorf("write %s to %s: %w", entry.ID, s.directory, err)
+	name := formatNumber(number) + url.PathEscape(entry.ID.String()) + extension
+	file, err := os.Create(s.getHiddenPath(stagedFilePrefix + name))
+	if err != nil {
+		return stagedEntry{}, err
 	}
-	if err := s.storeState(next); err != nil {
-		return "", fmt.Errorf("store the cursor in %s: %w", s.directory, err)
+	_, err = io.CopyN(file, content, size)
+	if err := cmp.Or(err, allocateBlocks(file)); err != nil {
+		return stagedEntry{}, errors.Join(fmt.Errorf("write %s to %s: %w", entry.ID, s.directory, err), file.Close())
 	}
-	return filepath.Join(s.directory, next.LastName), s.revealLastFile()
+	return stagedEntry{entry, name, file}, nil
+}
+
+// commitBatch makes the next entries durable and visible, and closes their files.
+func (s *Spool) commitBatch(batch []stagedEntry) (err error) {
+	next := state{Cursor: s.Cursor(), Count: s.stored.Count + uint64(len(batch))}
+	for _, staged := range batch {
+		next.Cursor.Advance(staged.ID)
+		err = cmp.Or(err, staged.file.Sync(), staged.file.Close())
+	}
+	if err := cmp.Or(err, s.syncDirectories()); err != nil {
+		return fmt.Errorf("sync the files in %s: %w", s.directory, err)
+	}
+	if err := s.stored.storeState(next); err != nil {
+		return fmt.Errorf("store the cursor in %s: %w", s.directory, err)
+	}
+	for _, staged := range batch {
+		if err := s.revealFile(staged.name); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // selectContent returns the payload of a message, or a gap notice as JSON.
@@ -136,39 +169,16 @@ func selectExtension(contentType string) string {
 	return ".bin"
 }
 
-func (s *Spool) writeHiddenFile(name string, content io.Reader, size int64) error {
-	file, err := os.Create(s.getHiddenPath(name))
-	if err != nil {
-		return err
-	}
-	_, err = io.CopyN(file, content, size)
-	return cmp.Or(err, file.Sync(), file.Close())
+// revealFile shares the sync of the next batch. If a power loss undoes the rename, it also undoes what other programs did to the file.
+func (s *Spool) revealFile(name string) error {
+	return os.Rename(s.getHiddenPath(stagedFilePrefix+name), s.getVisiblePath(name))
 }
 
-func (s *Spool) storeState(next state) error {
-	data, err := json.Marshal(next)
-	if err != nil {
-		return err
-	}
-	// The first directory sync makes the staged file durable before the state that refers to it.
-	if err := cmp.Or(s.writeHiddenFile(newStateFileName, bytes.NewReader(data), int64(len(data))), s.hidden.SyncDirectory()); err != nil {
-		return err
-	}
-	if err := cmp.Or(s.hidden.Rename(newStateFileName, stateFileName), s.hidden.SyncDirectory()); err != nil {
-		return err
-	}
-	s.state = next
-	return nil
-}
-
-func (s *Spool) revealLastFile() error {
-	if err := os.Rename(s.getHiddenPath(stagedFilePrefix+s.state.LastName), filepath.Join(s.directory, s.state.LastName)); err != nil {
-		return err
-	}
+// syncDirectories syncs the destination of the renames before their source.
+func (s *Spool) syncDirectories() error {
 	directory, err := os.Open(s.directory)
 	if err != nil {
 		return err
 	}
-	// A rename changes two directories. A staged entry that came back would be revealed twice.
 	return cmp.Or(directory.Sync(), directory.Close(), s.hidden.SyncDirectory())
 }

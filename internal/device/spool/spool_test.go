@@ -27,9 +27,21 @@ func openSpool(t *testing.T, directory string) *Spool {
 	return opened
 }
 
+// writeEntries returns the path of the last file.
+func writeEntries(spool *Spool, entries ...kernwick.Entry) (path string, err error) {
+	batch := make([]stagedEntry, len(entries))
+	for index, entry := range entries {
+		batch[index], err = spool.stageEntry(entry, spool.stored.Count+uint64(index)+1)
+		if err != nil {
+			return "", err
+		}
+	}
+	return spool.getVisiblePath(batch[len(batch)-1].name), spool.commitBatch(batch)
+}
+
 func writeEntry(t *testing.T, spool *Spool, entry kernwick.Entry) string {
 	t.Helper()
-	path, err := spool.Write(entry)
+	path, err := writeEntries(spool, entry)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -81,7 +93,7 @@ func TestRecoveryNeitherRepeatsNorLosesAFile(t *testing.T) {
 	spool = openSpool(t, directory)
 	truncated := buildMessage("s00/a", 3, "", "thi")
 	truncated.Message.Size = 5
-	if _, err := spool.Write(truncated); err == nil || spool.Close() != nil {
+	if _, err := writeEntries(spool, truncated); err == nil || spool.Close() != nil {
 		t.Fatal("a truncated payload was written")
 	}
 

@@ -1,0 +1,120 @@
+package spool
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/kernwick/kernwick"
+)
+
+// maxBatchLength bounds the entries of one batch, and those that wait for the next. Each has an open file.
+const maxBatchLength = 128
+
+// Source is an inbox, in this process or behind a socket.
+type Source struct {
+	// Subscribe starts delivery after cursor. next must return once ctx has ended.
+	Subscribe func(ctx context.Context, cursor kernwick.Cursor) (next func() (kernwick.Entry, error), err error)
+	Commit    func(kernwick.Cursor) error
+}
+
+// CopyOptions configures Spool.CopyEntries.
+type CopyOptions struct {
+	// MaxCount is the number of entries to write, or 0 for no limit.
+	MaxCount uint
+	// An entry waits until Interval has passed since the last batch. A safety message or a gap notice waits only for SafetyInterval.
+	// That is 0 by default, because it delays closures. One second halves the flash writes of a robot that can afford it (journal/file-batches.md).
+	Interval, SafetyInterval time.Duration
+	// ReportFile is called for each visible file. The payload of entry has been read.
+	ReportFile func(entry kernwick.Entry, path string) error
+}
+
+func (o *CopyOptions) getInterval(entry kernwick.Entry) time.Duration {
+	if entry.Message == nil || entry.Message.Priority == kernwick.Safety {
+		return o.SafetyInterval
+	}
+	return o.Interval
+}
+
+// CopyEntries writes the entries of source, and commits them there. It returns nil after
+// options.MaxCount entries. After an error, the Spool must be opened again.
+func (s *Spool) CopyEntries(ctx context.Context, source Source, options CopyOptions) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	next, err := source.Subscribe(ctx, s.Cursor())
+	if err != nil {
+		return err
+	}
+	staged := make(chan stagedEntry, maxBatchLength)
+	var stagingErr error
+	go func(initialCount uint64) {
+		defer close(staged)
+		stagingErr = s.stageEntries(next, initialCount, uint64(options.MaxCount), staged)
+	}(s.stored.Count)
+	if err := s.commitBatches(staged, source, &options); err != nil {
+		cancel()
+		for abandoned := range staged {
+			err = errors.Join(err, abandoned.file.Close())
+		}
+		return err
+	}
+	return stagingErr
+}
+
+func (s *Spool) stageEntries(next func() (kernwick.Entry, error), initialCount, maxCount uint64, output chan<- stagedEntry) error {
+	for count := uint64(1); maxCount == 0 || count <= maxCount; count++ {
+		entry, err := next()
+		if err != nil {
+			return err
+		}
+		staged, err := s.stageEntry(entry, initialCount+count)
+		if err != nil {
+			return err
+		}
+		output <- staged
+	}
+	return nil
+}
+
+// commitBatches returns nil once staged is closed and empty.
+func (s *Spool) commitBatches(staged <-chan stagedEntry, source Source, options *CopyOptions) error {
+	var lastBatchAt time.Time
+	for {
+		// The first commit covers the files that an earlier run wrote just before it was killed.
+		if err := source.Commit(s.Cursor()); err != nil {
+			return err
+		}
+		batch := collectBatch(staged, lastBatchAt, options)
+		if len(batch) == 0 {
+			return nil
+		}
+		lastBatchAt = time.Now()
+		if err := s.commitBatch(batch); err != nil {
+			return err
+		}
+		for _, written := range batch {
+			if err := options.ReportFile(written.Entry, s.getVisiblePath(written.name)); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// collectBatch takes entries until one of them is due and no other is staged, or staged is closed.
+func collectBatch(staged <-chan stagedEntry, lastBatchAt time.Time, options *CopyOptions) (batch []stagedEntry) {
+	var due <-chan time.Time
+	interval := max(options.Interval, options.SafetyInterval)
+	for isDue := false; len(batch) < maxBatchLength && (!isDue || len(staged) > 0); {
+		select {
+		case <-due:
+			isDue = true
+		case next, isOpen := <-staged:
+			if !isOpen {
+				return batch
+			}
+			batch, interval = append(batch, next), min(interval, options.getInterval(next.Entry))
+			due = time.After(time.Until(lastBatchAt.Add(interval)))
+		}
+	}
+	return batch
+}
