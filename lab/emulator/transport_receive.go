@@ -11,7 +11,7 @@ import (
 
 type inboundState struct {
 	line delayLine
-	// quiet holds the quiet datagrams that came before their time. They never end a wait.
+	// quiet holds the quiet datagrams that came before their time. They never end a leaf's wait.
 	quiet  []*heldDatagram
 	random *rand.Rand
 	// ready is the result of Receive, and lent holds the buffers that it refers to.
@@ -36,6 +36,9 @@ func (t *Transport) Receive(deadline time.Time) ([]datagram.Datagram, error) {
 	for {
 		enqueuedBytes := monitor.GetEnqueuedBytes()
 		wakeAt := t.beginSleep(min(returnAt, in.line.getDeadline()))
+		if quietAt := t.findOverdueQuietArrival(wakeAt); quietAt < wakeAt {
+			wakeAt = t.beginSleep(quietAt)
+		}
 		if t.isCoarse {
 			wakeAt = t.sleepUntilCoarseTick(wakeAt)
 		}
@@ -60,6 +63,17 @@ func (t *Transport) Receive(deadline time.Time) ([]datagram.Datagram, error) {
 		}
 		t.status.EmulatorWakeups.Add(1)
 	}
+}
+
+// findOverdueQuietArrival returns when a relay wakes for a quiet datagram that cannot wait until wakeAt, or Never.
+func (t *Transport) findOverdueQuietArrival(wakeAt monotonic.Time) monotonic.Time {
+	arrivalAt := monotonic.Never
+	for _, held := range t.inbound.quiet {
+		if held.At.Add(datagram.MaxRelayReadDelay) < wakeAt && t.state.Nodes[t.index].IsRelay {
+			arrivalAt = min(arrivalAt, roundUpToTick(held.At))
+		}
+	}
+	return arrivalAt
 }
 
 // coarseTickDuration is the resolution of a Transport after UseCoarseTicks.

@@ -25,9 +25,11 @@ type testFleet struct {
 	transports []*Transport
 }
 
-func listenOnLoopback(t *testing.T) *udp.Socket {
+func listenOnLoopback(t *testing.T) *udp.Socket { return listenWithQuietDelay(t, udp.UnlimitedDelay) }
+
+func listenWithQuietDelay(t *testing.T, maxQuietDelay time.Duration) *udp.Socket {
 	t.Helper()
-	socket, err := udp.Listen(udp.Config{Address: netip.MustParseAddrPort("127.0.0.1:0"), BufferBytes: 100_000, IgnoresQuietArrivals: true})
+	socket, err := udp.Listen(udp.Config{Address: netip.MustParseAddrPort("127.0.0.1:0"), BufferBytes: 100_000, MaxQuietDelay: maxQuietDelay})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -46,7 +48,11 @@ func newScenarioFleet(t *testing.T, spec *scenario.Scenario, machines map[int]in
 	fleet := &testFleet{}
 	var placements []Placement
 	for index := range spec.Nodes {
-		fleet.sockets = append(fleet.sockets, listenOnLoopback(t))
+		maxQuietDelay := udp.UnlimitedDelay
+		if spec.Nodes[index].IsGateway() {
+			maxQuietDelay = datagram.MaxRelayReadDelay
+		}
+		fleet.sockets = append(fleet.sockets, listenWithQuietDelay(t, maxQuietDelay))
 		placements = append(placements, Placement{Address: fleet.sockets[index].Address(), Machine: machines[index]})
 	}
 	directory := t.TempDir()
@@ -143,6 +149,15 @@ func TestQuietDatagramBehindATrainWakesNobody(t *testing.T) {
 			t.Errorf("%d quiet datagrams ended the wait", len(batch))
 		}
 		receivedCount += len(batch)
+	}
+}
+
+func TestQuietDatagramWakesAnIdleRelay(t *testing.T) {
+	for _, machines := range []map[int]int{nil, {gateway: 1}} {
+		fleet := newTestFleet(t, machines)
+		fleet.startReceiver(robot)
+		fleet.transports[robot].Send([]datagram.Datagram{{Address: fleet.sockets[gateway].Address(), Data: testPayload, IsQuiet: true}})
+		expectDatagram(t, fleet.startReceiver(gateway), fleet.sockets[robot].Address())
 	}
 }
 

@@ -20,6 +20,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/buildinfo"
 	"github.com/kernwick/kernwick/internal/base/job"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/base/units"
@@ -30,6 +31,7 @@ import (
 	"github.com/kernwick/kernwick/internal/node/config"
 	"github.com/kernwick/kernwick/internal/node/engine"
 	"github.com/kernwick/kernwick/internal/storage/store"
+	"github.com/kernwick/kernwick/internal/transport/datagram"
 	"github.com/kernwick/kernwick/internal/transport/udp"
 )
 
@@ -159,9 +161,10 @@ func Start(node *config.Node, options Options) (*Daemon, error) {
 // openTransport returns the capabilities, with a buffer that the kernel can really hold.
 func (d *Daemon) openTransport(node *config.Node, wrap func(Transport) Transport) (identity.Capabilities, error) {
 	capabilities := node.Capabilities
+	capabilities.SoftwareVersion = buildinfo.GetVersion()
 	socket, err := listenOnStablePort(d.Certificate().PublicKey, udp.Config{
 		Address: node.Listen, BufferBytes: capabilities.BufferBytes, DatagramBytes: capabilities.DatagramBytes,
-		IgnoresQuietArrivals: d.Certificate().Role == identity.Leaf,
+		MaxQuietDelay: getMaxQuietDelay(d.Certificate().Role),
 	})
 	if err != nil {
 		return capabilities, err
@@ -177,6 +180,13 @@ func (d *Daemon) openTransport(node *config.Node, wrap func(Transport) Transport
 		d.transport = wrap(socket)
 	}
 	return capabilities, nil
+}
+
+func getMaxQuietDelay(role identity.Role) time.Duration {
+	if role == identity.Leaf {
+		return udp.UnlimitedDelay
+	}
+	return datagram.MaxRelayReadDelay
 }
 
 const minDurableGatewayCount = 3

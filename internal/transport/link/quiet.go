@@ -29,3 +29,10 @@ func (l *Link) isBurstContinued(now monotonic.Time) bool {
 	}
 	return lane.getQueuedBytes() > 0
 }
+
+// markQuietControlDatagrams lets a busy relay read a leaf's receipts for normal messages when it next wakes.
+func (l *Link) markQuietControlDatagrams(sent []datagram.Datagram) {
+	for index := range sent {
+		sent[index].IsQuiet = l.isFromLeaf()
+	}
+}

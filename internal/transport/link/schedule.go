@@ -105,6 +105,8 @@ func (e *Endpoint) sendReadyLanes(now monotonic.Time) monotonic.Time {
 		link, firstIndex := e.ready[class].Pop(), len(e.output.datagrams)
 		maySendMore := link.sendBurst(now, class)
 		switch class {
+		case Control:
+			link.markQuietControlDatagrams(e.output.datagrams[firstIndex:])
 		case Safety:
 			link.markUrgentDatagrams(e.output.datagrams[firstIndex:])
 		case Normal:

@@ -2,7 +2,7 @@ package link
 
 import "testing"
 
-func TestOnlySafetyDataOnARadioIsUrgent(t *testing.T) {
+func TestSafetyDataOnARadioIsUrgentAndControlDataOfALeafIsQuiet(t *testing.T) {
 	n := newNetwork(t, 1)
 	relay := n.addNode("a-gateway", gatewayProfile)
 	fromRobot, toRobot := n.connect(n.addNode("a-robot", robotProfile), relay)
@@ -13,6 +13,8 @@ func TestOnlySafetyDataOnARadioIsUrgent(t *testing.T) {
 			sent, _ := sender.endpoint.Flush(n.now)
 			if expected := class == Safety && sender != betweenGateways; len(sent) == 0 || sent[0].IsUrgent != expected {
 				t.Errorf("class %d to %s sent %+v, expected IsUrgent %t", class, sender.Peer().Name, sent, expected)
+			} else if expected := class == Control && sender == fromRobot; sent[0].IsQuiet != expected {
+				t.Errorf("class %d to %s sent %+v, expected IsQuiet %t", class, sender.Peer().Name, sent, expected)
 			}
 		}
 	}

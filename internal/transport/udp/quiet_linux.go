@@ -9,7 +9,7 @@ import (
 )
 
 // A quiet datagram has quietCodePoint in its IP header. The kernel steers it to a second socket on the
-// same port, which nobody waits for, so a burst wakes the receiver only with its last datagram. On a
+// same port, which a leaf never waits for, so a burst wakes it only with its last datagram. On a
 // network that clears the code point, every datagram reaches the main socket. See journal/leaf-cpu.md.
 const (
 	// quietCodePoint is a DSCP value for local use (RFC 2474, pool 2). Linux queues it in the band of unmarked
@@ -41,7 +41,8 @@ func (s *Socket) openQuietSocket() int {
 		return noDescriptor
 	}
 	program := unix.SockFprog{Len: uint16(len(steeringProgram)), Filter: &steeringProgram[0]}
-	if unix.SetsockoptSockFprog(s.descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF, &program) != nil || !s.verifySteering(quiet.descriptor) {
+	if unix.SetsockoptSockFprog(s.descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF, &program) != nil ||
+		!s.verifySteering(quiet.descriptor) || s.waiter.addQuietSocket(quiet.descriptor) != nil {
 		_ = unix.Close(quiet.descriptor)
 		return noDescriptor
 	}

@@ -16,7 +16,7 @@ import (
 func TestQuietDatagramsWaitForTheNextPlainOne(t *testing.T) {
 	for _, address := range []netip.AddrPort{loopback, {}, netip.AddrPortFrom(netip.IPv6Loopback(), 0)} {
 		t.Run(address.String(), func(t *testing.T) {
-			receiver, err := Listen(Config{Address: address, BufferBytes: 64 << 10, IgnoresQuietArrivals: true})
+			receiver, err := Listen(Config{Address: address, BufferBytes: 64 << 10, MaxQuietDelay: UnlimitedDelay})
 			if err != nil && address.Addr().Is6() {
 				t.Skip("the machine has no IPv6:", err)
 			} else if err != nil {
@@ -49,7 +49,7 @@ func TestQuietDatagramsWaitForTheNextPlainOne(t *testing.T) {
 }
 
 func TestQuietSocketDoesNotShareItsPortWithAnotherNode(t *testing.T) {
-	config := Config{Address: loopback, BufferBytes: 64 << 10, IgnoresQuietArrivals: true}
+	config := Config{Address: loopback, BufferBytes: 64 << 10, MaxQuietDelay: UnlimitedDelay}
 	first, err := Listen(config)
 	if err != nil {
 		t.Fatal(err)
@@ -74,5 +74,46 @@ func TestQuietDatagramsShareTheQueueOfPlainOnes(t *testing.T) {
 	}
 	if actual, expected := bandByPriority[priority], bandByPriority[0]; actual != expected {
 		t.Errorf("DSCP %d has priority %d in band %d, expected band %d", quietCodePoint, priority, actual, expected)
+	}
+}
+
+func TestLimitedQuietDelayAppliesOnlyBeforeANearDeadline(t *testing.T) {
+	receiver, err := Listen(Config{Address: loopback, BufferBytes: 64 << 10, MaxQuietDelay: time.Second})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer receiver.Close()
+	sender := openSocket(t, loopback, 64<<10)
+	sendQuiet := func() {
+		sender.Send([]datagram.Datagram{{Address: receiver.Address(), Data: []byte("1"), IsQuiet: true}})
+	}
+	for range 2 {
+		sendQuiet()
+		deadline := time.Now().Add(20 * time.Millisecond)
+		if batch, err := receiver.Receive(deadline); err != nil || len(batch) != 1 || time.Now().Before(deadline) {
+			t.Fatalf("Receive = %v, %v, %s before its deadline; expected the datagram at the deadline", batch, err, time.Until(deadline))
+		}
+		// The datagram arrives before the wait, and then during it.
+		for _, send := range []func(){sendQuiet, func() { time.AfterFunc(10*time.Millisecond, sendQuiet) }} {
+			send()
+			deadline = time.Now().Add(time.Minute)
+			if batch, err := receiver.Receive(deadline); err != nil || len(batch) != 1 || time.Now().After(deadline) {
+				t.Fatalf("Receive = %v, %v; expected the datagram before a distant deadline", batch, err)
+			}
+		}
+	}
+}
+
+func TestBusyMainSocketDoesNotStarveTheQuietOne(t *testing.T) {
+	receiver, err := Listen(Config{Address: loopback, BufferBytes: 64 << 10, MaxQuietDelay: time.Second})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer receiver.Close()
+	sent := slices.Repeat([]datagram.Datagram{{Address: receiver.Address(), Data: []byte("1")}}, 3*minSlotCount)
+	sent[0].IsQuiet = true
+	openSocket(t, loopback, 64<<10).Send(sent)
+	if batch, err := receiver.Receive(time.Time{}); err != nil || !batch[0].IsQuiet {
+		t.Errorf("Receive = %v, %v; expected the quiet datagram first", batch, err)
 	}
 }

@@ -39,6 +39,7 @@ type receiver struct {
 	// free is its unused end.
 	arena, free                        []byte
 	maxDatagramBytes, maxDatagramCount int
+	maxQuietDelay                      time.Duration
 	// poll and pollTimer are Socket.pollDatagrams and Socket.pollTimer, bound once so that a wait does not allocate.
 	poll, pollTimer func(uintptr) bool
 
@@ -50,7 +51,8 @@ type receiver struct {
 
 func (r *receiver) initialize(socket *Socket, config *Config) {
 	r.maxDatagramBytes, r.maxDatagramCount = config.computeSlotBytes(), config.computeSlotCount()
-	r.arena = make([]byte, r.maxDatagramCount*r.maxDatagramBytes+maxCoalescedBytes)
+	r.maxQuietDelay = config.MaxQuietDelay
+	r.arena = make([]byte, 2*(r.maxDatagramCount*r.maxDatagramBytes+maxCoalescedBytes)) // A busy main socket must not starve the quiet one.
 	r.poll, r.pollTimer = socket.pollDatagrams, socket.pollTimer
 	r.vector.SetLen(maxCoalescedBytes)
 	r.header = unix.Msghdr{
@@ -100,9 +102,16 @@ func (s *Socket) prepareWait(epoll uintptr, isListening bool) (hasDeadlinePassed
 	if !s.waiter.armTimer(s.receiver.deadline) {
 		return true
 	}
-	s.waiter.setListening(epoll, isListening)
+	s.waiter.socket.setListening(epoll, isListening)
+	if s.quietDescriptor != noDescriptor {
+		s.waiter.quietSocket.setListening(epoll, isListening && s.receiver.mustWakeForQuietDatagrams())
+	}
 	s.receiver.busyCount = 0
 	return false
+}
+
+func (r *receiver) mustWakeForQuietDatagrams() bool {
+	return r.maxQuietDelay != UnlimitedDelay && (r.deadline.IsZero() || time.Until(r.deadline) > r.maxQuietDelay)
 }
 
 // Wake makes the current Receive or Sleep return, or else the next one.
@@ -111,24 +120,25 @@ func (s *Socket) Wake() { s.waiter.wake() }
 // pollDatagrams reads the socket, and reports whether Receive should return.
 func (s *Socket) pollDatagrams(epoll uintptr) bool {
 	r := &s.receiver
-	s.readDatagrams(s.descriptor)
-	if len(r.datagrams) == 0 && r.err == nil && !s.prepareWait(epoll, true) {
+	s.readDatagrams(s.descriptor, r.maxDatagramCount)
+	mayWait := len(r.datagrams) == 0 && r.err == nil && !s.prepareWait(epoll, true)
+	if mayWait && !s.waiter.quietSocket.isListening {
 		return false
 	}
 	if s.quietDescriptor != noDescriptor {
 		// Reading them last finds all that precede the datagram which ended the wait. They are then moved to the front.
 		mainCount := len(r.datagrams)
-		s.readDatagrams(s.quietDescriptor)
+		s.readDatagrams(s.quietDescriptor, mainCount+r.maxDatagramCount)
 		r.datagrams = append(r.datagrams, r.datagrams[:mainCount]...)
 		r.datagrams = slices.Delete(r.datagrams, 0, mainCount)
 	}
-	return true
+	return !mayWait || len(r.datagrams) > 0 || r.err != nil
 }
 
 // readDatagrams appends to the result of Receive until the socket descriptor is empty or the result is full.
-func (s *Socket) readDatagrams(descriptor int) {
+func (s *Socket) readDatagrams(descriptor, maxCount int) {
 	r := &s.receiver
-	for len(r.datagrams) < r.maxDatagramCount {
+	for len(r.datagrams) < maxCount {
 		r.vector.Base, r.header.Namelen, r.control.segmentBytes = &r.free[0], unix.SizeofSockaddrInet6, 0
 		r.header.SetControllen(int(unsafe.Sizeof(r.control)))
 		length, _, errno := unix.RawSyscall(unix.SYS_RECVMSG, uintptr(descriptor), uintptr(unsafe.Pointer(&r.header)), 0)

@@ -64,7 +64,7 @@ func Listen(config Config) (*Socket, error) {
 		_ = unix.Close(socket.descriptor)
 		return nil, fmt.Errorf("poll UDP address %s: %w", socket.address, err)
 	}
-	if config.IgnoresQuietArrivals {
+	if config.MaxQuietDelay > 0 {
 		socket.quietDescriptor = socket.openQuietSocket()
 	}
 	return socket, nil

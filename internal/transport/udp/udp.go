@@ -3,6 +3,7 @@
 package udp
 
 import (
+	"math"
 	"net/netip"
 	"time"
 )
@@ -22,6 +23,9 @@ const (
 	bytesPerSlot               = 64 << 10
 )
 
+// UnlimitedDelay as Config.MaxQuietDelay also applies to a Receive without a deadline.
+const UnlimitedDelay = time.Duration(math.MaxInt64)
+
 // Config configures a Socket.
 type Config struct {
 	// Address is the local address. An unspecified IPv6 address also accepts
@@ -31,9 +35,9 @@ type Config struct {
 	BufferBytes uint64
 	// DatagramBytes is the size of the largest datagram to receive. One that exceeds it by far is dropped.
 	DatagramBytes uint32
-	// IgnoresQuietArrivals keeps a datagram with IsQuiet from ending the wait of Receive. It is part
-	// of the next result that has another cause. Only Linux supports this.
-	IgnoresQuietArrivals bool
+	// MaxQuietDelay keeps a datagram with IsQuiet from ending a Receive whose deadline is at most that far
+	// away. It is then part of the next result that has another cause. Only Linux supports this.
+	MaxQuietDelay time.Duration
 }
 
 func (c *Config) computeSlotBytes() int { return max(minSlotBytes, int(c.DatagramBytes)+64) }

@@ -21,14 +21,20 @@ import (
 // each datagram sent (EPOLLOUT). Its own timers have a resolution of 1 ms, and
 // cost two wake-ups and one of the monitor thread. See journal/runtime.md.
 type waiter struct {
-	epoll         *os.File
-	connection    syscall.RawConn
-	socket, timer int
-	// isListening is false while the socket is taken out of the wait.
-	isListening bool
+	epoll               *os.File
+	connection          syscall.RawConn
+	timer               int
+	socket, quietSocket registration
 	// armedDeadline is when the timer expires, or zero if it is disarmed.
 	armedDeadline time.Time
 	isWoken       atomic.Bool
+}
+
+// registration is a socket in the epoll descriptor.
+type registration struct {
+	descriptor int
+	// isListening is false while the socket is taken out of the wait.
+	isListening bool
 }
 
 func newWaiter(socket int) (*waiter, error) {
@@ -47,7 +53,7 @@ func newWaiter(socket int) (*waiter, error) {
 		unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, timer, &event),
 		unix.SetNonblock(epoll, true), // os.NewFile polls only a non-blocking descriptor.
 	)
-	w := &waiter{epoll: os.NewFile(uintptr(epoll), "epoll"), socket: socket, timer: timer, isListening: true}
+	w := &waiter{epoll: os.NewFile(uintptr(epoll), "epoll"), socket: registration{socket, true}, timer: timer}
 	if err == nil {
 		w.connection, err = w.epoll.SyscallConn()
 	}
@@ -56,6 +62,14 @@ func newWaiter(socket int) (*waiter, error) {
 		return nil, err
 	}
 	return w, nil
+}
+
+func (w *waiter) addQuietSocket(descriptor int) (err error) {
+	w.quietSocket = registration{descriptor: descriptor}
+	controlErr := w.connection.Control(func(epoll uintptr) {
+		err = unix.EpollCtl(int(epoll), unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{})
+	})
+	return cmp.Or(controlErr, err)
 }
 
 // waitUntil calls poll at once and after each event, until it returns true or
@@ -103,17 +117,17 @@ func (w *waiter) armTimer(deadline time.Time) bool {
 }
 
 // setListening selects whether a readable socket ends the wait. Only poll may call it.
-func (w *waiter) setListening(epoll uintptr, isListening bool) {
-	if isListening == w.isListening {
+func (r *registration) setListening(epoll uintptr, isListening bool) {
+	if isListening == r.isListening {
 		return
 	}
-	w.isListening = isListening
+	r.isListening = isListening
 	var event unix.EpollEvent
 	if isListening {
 		event.Events = unix.EPOLLIN
 	}
 	// Both descriptors are open and the socket is registered, so the call cannot fail.
-	_, _, _ = unix.RawSyscall6(unix.SYS_EPOLL_CTL, epoll, unix.EPOLL_CTL_MOD, uintptr(w.socket), uintptr(unsafe.Pointer(&event)), 0, 0)
+	_, _, _ = unix.RawSyscall6(unix.SYS_EPOLL_CTL, epoll, unix.EPOLL_CTL_MOD, uintptr(r.descriptor), uintptr(unsafe.Pointer(&event)), 0, 0)
 }
 
 func (w *waiter) close() error { return cmp.Or(w.epoll.Close(), unix.Close(w.timer)) }
