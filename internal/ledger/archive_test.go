@@ -210,7 +210,7 @@ func (m *archiveModel) Check(t *rapid.T) {
 		text = append(text, fmt.Sprint(f.computeMessageStatistics(now), f.countMessages(), f.countRetainedMessages(), f.getRetainedBytes(), f.payloads))
 		for _, query := range []ListQuery{{Limit: 3}, {Sender: testSender, Before: 9}, {Outcome: new(OutcomePending), Peer: "s00-robot-1"}} {
 			list, _ := f.listMessages(&query)
-			text = append(text, fmt.Sprint(list.Messages))
+			text = append(text, fmt.Sprintf("%x", encodeCBOR(&list.Messages)))
 		}
 		for _, target := range f.sites {
 			text = append(text, describeFeedContent(target.feed))

@@ -46,7 +46,7 @@ func (r *route) getTargets(target *site) memberset.Set {
 }
 
 func (s *state) listMessages(query *ListQuery) (*MessageList, *Error) {
-	isTargeted, err := s.newPeerFilter(query.Peer)
+	peer, err := s.newPeerFilter(query.Peer)
 	if err != nil {
 		return nil, err
 	}
@@ -59,11 +59,20 @@ func (s *state) listMessages(query *ListQuery) (*MessageList, *Error) {
 		scanCount++
 		id := candidate.getID()
 		isOfSender := id.Sender == query.Sender || query.Sender == "" && !candidate.isZoneMessage()
-		if isOfSender && (query.Outcome == nil || candidate.getDeliveredOutcome() == *query.Outcome) && isTargeted(candidate) {
-			list.Messages = append(list.Messages, s.findSequence(s.senders[id.Sender], id.Serial.Sequence).summarizeStatus(nil))
+		if isOfSender && (query.Outcome == nil || candidate.getDeliveredOutcome() == *query.Outcome) && peer.isTargetOf(candidate) {
+			list.Messages = append(list.Messages, s.describeListed(s.findSequence(s.senders[id.Sender], id.Serial.Sequence), peer))
 		}
 	}
 	return list, nil
+}
+
+func (s *state) describeListed(e *entry, peer *peerFilter) Status {
+	status := e.summarizeStatus(nil)
+	if peer != nil {
+		d, _ := e.findDelivery(peer.home)
+		status.Peer = &s.appendPeers(nil, e, &d, memberset.Of(peer.index))[0]
+	}
+	return status
 }
 
 // allMessagesBefore yields the messages below number, newest first. Unless name is empty, it omits most of those of other senders.
@@ -93,10 +102,20 @@ func (s *state) allMessagesBefore(name message.Sender, number uint64) iter.Seq[l
 	}
 }
 
-// newPeerFilter returns a test for messages that target the member NAME or SITE/NAME, or all messages if name is empty.
-func (s *state) newPeerFilter(name string) (func(listedMessage) bool, *Error) {
+// peerFilter selects the messages that target one member. nil selects all.
+type peerFilter struct {
+	home  *site
+	index memberset.Index
+}
+
+func (f *peerFilter) isTargetOf(candidate listedMessage) bool {
+	return f == nil || candidate.getTargets(f.home).Contains(f.index)
+}
+
+// newPeerFilter returns the filter for the member NAME or SITE/NAME, or nil if name is empty.
+func (s *state) newPeerFilter(name string) (*peerFilter, *Error) {
 	if name == "" {
-		return func(listedMessage) bool { return true }, nil
+		return nil, nil
 	}
 	siteName, memberName, isQualified := strings.Cut(name, "/")
 	if !isQualified {
@@ -113,5 +132,5 @@ func (s *state) newPeerFilter(name string) (func(listedMessage) bool, *Error) {
 		return nil, errorf(Conflict, "peer", "peer %q belongs to current or removed members of the sites %s and %s; write it as SITE/NAME", name, homes[0].name, homes[1].name)
 	}
 	index, _ := homes[0].getRoster().FindLatest(memberName)
-	return func(candidate listedMessage) bool { return candidate.getTargets(homes[0]).Contains(index) }, nil
+	return &peerFilter{home: homes[0], index: index}, nil
 }

@@ -67,6 +67,7 @@ func (r *Replica) getHealth(now monotonic.Time, query *HealthQuery) *Health {
 		}
 	}
 	if query.IncludeMessages {
+		health.SoftwareVersions = current.countSoftwareVersions()
 		health.Messages = current.computeMessageStatistics(r.getWallTime())
 	}
 	health.Leader, health.Term = r.Leader()
