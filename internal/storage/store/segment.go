@@ -24,6 +24,8 @@ type segment struct {
 	file File
 	// fileBytes is the length of the file, with zero fill. The write job owns it.
 	fileBytes int64
+	// spareCount is the number of following IDs whose empty file has a durable directory entry.
+	spareCount uint64
 
 	// syncedBytes is the end of the last durable frame.
 	syncedBytes int64
@@ -51,17 +53,29 @@ func (r *Record) detachFromSegment() {
 	r.segment, r.batch = nil, nil
 }
 
-// createFile makes the file, with its header and a durable directory entry.
-func (s *segment) createFile(fs FS) error {
-	file, err := fs.Create(s.name)
+// createFile makes the file, with its header and a durable directory entry, and the spares for its successors.
+func (s *segment) createFile(config *Config) error {
+	if err := s.startFile(config.FS.Create); err != nil {
+		return err
+	}
+	for ; s.spareCount < config.SpareSegmentCount; s.spareCount++ {
+		spare, err := config.FS.Create(formatSegmentName(config.Name, s.id+s.spareCount+1))
+		if err != nil || spare.Close() != nil {
+			break // This segment does not need them.
+		}
+	}
+	return config.FS.SyncDirectory()
+}
+
+// startFile writes the header to the empty file that open returns.
+func (s *segment) startFile(open func(name string) (File, error)) error {
+	file, err := open(s.name)
 	if err != nil {
 		return err
 	}
 	s.file = file
-	if _, err := file.WriteAt(encodeSegmentHeader(formatVersion), 0); err != nil {
-		return err
-	}
-	return fs.SyncDirectory()
+	_, err = file.WriteAt(encodeSegmentHeader(formatVersion), 0)
+	return err
 }
 
 // writeFrames stores frames at offset and syncs them. Zero fill stops at limit.

@@ -54,6 +54,14 @@ type write struct {
 	err      error
 }
 
+func (w *write) openTarget() error {
+	if w.previous == nil || w.previous.spareCount == 0 {
+		return w.target.createFile(w.config)
+	}
+	w.target.spareCount = w.previous.spareCount - 1
+	return w.target.startFile(w.config.FS.Open)
+}
+
 func (w *write) getOffset() int64 { return max(w.syncedBytes, segmentHeaderBytes) }
 
 func (w *write) run() {
@@ -61,7 +69,7 @@ func (w *write) run() {
 		w.previous.writeSeal(w.previous.syncedBytes)
 	}
 	if w.syncedBytes == 0 {
-		if w.err = w.target.createFile(w.config.FS); w.err != nil {
+		if w.err = w.openTarget(); w.err != nil {
 			return
 		}
 	}
