@@ -79,8 +79,8 @@ func TestBurstLengthFollowsTheMessageRate(t *testing.T) {
 		size     uint32
 		expected int
 	}{
-		{time.Millisecond, 10, 44},
-		{6 * time.Millisecond, 10, 8},
+		{time.Millisecond, 10, 76},
+		{6 * time.Millisecond, 10, 13},
 		// Each receipt precedes the next message, as with a sender that waits for it.
 		{11 * time.Millisecond, 10, 1},
 		// The fifth message exceeds maxBurstTransmission, and one more arrives before the burst.
@@ -96,7 +96,7 @@ func TestBurstLengthFollowsTheMessageRate(t *testing.T) {
 }
 
 func TestIdleDevicesTakeTurnsOnlyForABroadcast(t *testing.T) {
-	for targetCount, limit := range map[int]time.Duration{maxGroupSize: 0, 4 * maxGroupSize: minBroadcastHold} {
+	for targetCount, limit := range map[int]time.Duration{maxGroupSize: 0, 4 * maxGroupSize: narrowSpread} {
 		f := newFixture(t)
 		members, devices := f.attachOthers(targetCount)
 		f.publish(smallNormal, members[0], members...)
@@ -123,7 +123,7 @@ func TestBroadcastReachesOneGroupAfterTheOther(t *testing.T) {
 	f.publish(smallClosure, otherMember, members...)
 	holds := f.measureHolds(devices)
 	for index, hold := range holds {
-		if first := holds[index%groupCount]; (hold - first).Abs() > maxSafetyHold/groupCount {
+		if first := holds[index%groupCount]; (hold - first).Abs() > wideSpread/groupCount {
 			t.Fatalf("device %d waits %v, and the first of its group %v", index, hold, first)
 		}
 	}
@@ -143,14 +143,14 @@ func TestLateReceiptsLengthenTheHoldUntilTheyEnd(t *testing.T) {
 	f := newCongestedFixture(t)
 	f.publish(smallNormal, testMember)
 	backoff := f.server.scheduler.congestion.getBackoff(f.now)
-	if hold := f.measureHold(); backoff < 100*time.Millisecond || hold != (normalHold+backoff)/4 {
-		t.Errorf("the backoff is %v and the hold %v, expected at least 100 ms and %v", backoff, hold, (normalHold+backoff)/4)
+	if hold := f.measureHold(); backoff < 100*time.Millisecond || hold != batchInterval+backoff {
+		t.Errorf("the backoff is %v and the hold %v, expected at least 100 ms and %v", backoff, hold, batchInterval+backoff)
 	}
 	f.runTraffic(smallNormal, 20*time.Millisecond, 30*time.Millisecond, 10*backoffHalfLife)
 	f.measureHolds([]*fixture{f})
 	f.publish(smallNormal, testMember)
-	if hold := f.measureHold(); hold != normalHold/4 {
-		t.Errorf("the hold after the congestion is %v, expected %v", hold, normalHold/4)
+	if hold := f.measureHold(); hold != batchInterval {
+		t.Errorf("the hold after the congestion is %v, expected %v", hold, batchInterval)
 	}
 }
 
@@ -177,8 +177,8 @@ func TestWideClosuresShareASyncOnlyUnderCongestion(t *testing.T) {
 			mayWait       bool
 		}{{minWideCount, false}, {minWideCount, isCongested}, {minWideCount - 1, false}} {
 			f.now = f.now.Add(50 * time.Millisecond)
-			if holds, _ := f.server.scheduler.planMessage(f.now, record, test.requiredCount); holds.longest > 0 != test.mayWait || holds.longest > maxSafetyHold {
-				t.Errorf("closure %d with isCongested %t may wait %v", index, isCongested, holds.longest)
+			if holds, _ := f.server.scheduler.planMessage(f.now, record, test.requiredCount); holds.hold > 0 != test.mayWait || holds.hold > wideSpread {
+				t.Errorf("closure %d with isCongested %t may wait %v", index, isCongested, holds.hold)
 			}
 		}
 	}
@@ -198,7 +198,7 @@ func TestClosureOfAnotherZoneWaitsForABurstOrARequiredClosure(t *testing.T) {
 	f.isOutsideZone = true
 	f.publishClosures(testMember)
 	f.expectSent()
-	f.now = f.now.Add(maxSafetyHold)
+	f.now = f.now.Add(wideSpread)
 	f.server.Advance(f.now)
 	f.expectSent("safety offer 1 after 0")
 

@@ -2,31 +2,32 @@ package relay
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/base/rate"
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
 const (
-	// normalHold is how long a normal message to a busy device waits for others to share its sync and receipt.
-	normalHold = 170 * time.Millisecond
-	// maxSafetyHold bounds the wait of any safety message.
-	maxSafetyHold = 130 * time.Millisecond
-	// minBroadcastHold spreads a broadcast. All devices would otherwise wake and sync at once.
-	minBroadcastHold = maxSafetyHold / 4
+	// batchInterval is how long a message to a busy device waits for others to share its sync and receipt.
+	batchInterval = 75 * time.Millisecond
+	// A broadcast is spread over time, or all devices would wake and sync at once. wideSpread applies
+	// beside closures, and also bounds the wait of any safety message.
+	wideSpread   = 130 * time.Millisecond
+	narrowSpread = wideSpread / 4
 	// activityTimeout is how long a device counts as busy, and a site as having closures.
 	activityTimeout = 2 * time.Second
 	// maxBurstTransmission bounds the time for which a burst occupies a device's link in front of a closure.
 	maxBurstTransmission = 30 * time.Millisecond
 	maxBurstLength       = maxUnresolvedOffers / 2
 
-	// Bursts start at the lowest rate that meets all deadlines, in steps of pacingInterval.
-	pacingInterval = 4 * time.Millisecond
+	// Bursts start at peakRateFactor times their mean rate, or faster for a deadline, in steps of pacingInterval.
+	peakRateFactor = 2
+	pacingInterval = 2 * time.Millisecond
 	// offerOverheadBytes approximates the headers of an offer.
 	offerOverheadBytes = 128
 
@@ -38,10 +39,10 @@ const (
 	wideBackoffFactor = 4
 )
 
-// scheduler gives each live offer a deadline. At a device's earliest deadline, all its offers leave in one burst.
+// scheduler gives each live offer a release time and a deadline. Between a device's earliest of each, all its offers leave in one burst.
 //
-// A closure is as slow as the slowest device of its zone, so those devices should sync at the same time. Deadlines
-// therefore count from a message's arrival, which is nearly the same instant at every relay. journal/deadlines.md has the measurements.
+// A closure is as slow as the slowest device of its zone, so those devices should sync at the same time. Both times
+// therefore count from a message's arrival, which is nearly the same instant at every relay. journal/closure-tail.md has the measurements.
 type scheduler struct {
 	congestion congestionEstimator
 	// closureAt and wideClosureAt are the arrivals of the last safety message and of the last wide one, or 0.
@@ -50,14 +51,20 @@ type scheduler struct {
 	waiting     []*Session
 	nextStartAt monotonic.Time
 	// pacedUntil is when the started bursts have used up their share of the time.
-	pacedUntil monotonic.Time
+	pacedUntil   monotonic.Time
+	offeredBytes rate.Meter
 }
 
-// holdRange is how long one message may wait: shortest at an idle device, and longest at a busy one.
+// holdRange is how long one message may wait.
 type holdRange struct {
-	shortest, longest time.Duration
+	// hold applies at a busy device. The burst then starts within spread.
+	hold, spread time.Duration
+	// isSpreadWhenIdle means that spread applies at an idle device too.
+	isSpreadWhenIdle bool
 	// isImmediate means that the message is sent outside any burst.
 	isImmediate bool
+	// isDuplicated means that a lossy link sends the message twice.
+	isDuplicated bool
 }
 
 // planMessage returns the holds of a new message at the devices that it requires, of which this relay has requiredCount, and at the others.
@@ -65,21 +72,19 @@ func (s *scheduler) planMessage(now monotonic.Time, record *feed.Record, require
 	backoff := s.congestion.getBackoff(now)
 	switch record.Header.Priority {
 	case message.Safety:
-		s.closureAt = now
-		if required.isImmediate = requiredCount < minWideCount; !required.isImmediate {
+		s.closureAt, required.isImmediate = now, requiredCount < minWideCount
+		if !required.isImmediate {
 			// Wide closures share a sync only if they come in quick succession to devices that confirm late.
-			if isRecent(now, s.wideClosureAt, maxSafetyHold) {
-				required = holdRange{longest: min(wideBackoffFactor*backoff, maxSafetyHold)}
+			if isRecent(now, s.wideClosureAt, wideSpread) {
+				required.hold = min(wideBackoffFactor*backoff, wideSpread)
 			}
 			s.wideClosureAt = now
 		}
-		return required, holdRange{shortest: maxSafetyHold, longest: maxSafetyHold}
+		return required, holdRange{spread: wideSpread, isSpreadWhenIdle: true, isDuplicated: true}
 	case message.Normal:
-		others = holdRange{longest: normalHold + backoff}
-		if record.Targets.Len() > maxGroupSize {
-			if others.shortest = minBroadcastHold; isRecent(now, s.closureAt, activityTimeout) {
-				others.shortest = maxSafetyHold
-			}
+		others = holdRange{hold: batchInterval + backoff, spread: narrowSpread, isSpreadWhenIdle: record.Targets.Len() > maxGroupSize}
+		if isRecent(now, s.closureAt, activityTimeout) {
+			others.spread = wideSpread
 		}
 	case message.Bulk:
 		others.isImmediate = true
@@ -100,17 +105,23 @@ func (s *scheduler) addOffer(now monotonic.Time, session *Session, holds holdRan
 	if next.length == 0 {
 		s.waiting, next.releaseAt, next.deadline = append(s.waiting, session), monotonic.Never, monotonic.Never
 	}
+	byteCount := int(size) + offerOverheadBytes
+	if holds.isDuplicated {
+		byteCount *= 2
+	}
+	s.offeredBytes.Add(now, float64(byteCount))
 	next.length++
-	next.byteCount += int(size) + offerOverheadBytes
-	longest := holds.longest
-	if next.length >= maxBurstLength || session.getTransmissionTime(next.byteCount) >= maxBurstTransmission+max(longest-normalHold, 0)/4 {
-		longest = min(longest, minBroadcastHold)
+	next.byteCount += byteCount
+	busyDuration := next.getBusyDuration(now)
+	hold, spread := min(holds.hold, busyDuration), holds.spread
+	if next.length >= maxBurstLength || session.getTransmissionTime(next.byteCount) >= max(maxBurstTransmission, hold/4) {
+		hold = 0
 	}
-	if hold := max(holds.shortest, min(longest, next.getBusyDuration(now))); now.Add(hold) < next.deadline {
-		next.releaseAt, next.deadline = min(next.releaseAt, now.Add(hold/4)), now.Add(hold)
-		s.pacedUntil = min(s.pacedUntil, now.Add(max(hold/4, pacingInterval))) // The earlier pace did not allow for this burst.
-		s.nextStartAt = min(s.nextStartAt, s.getStartTime(next))
+	if !holds.isSpreadWhenIdle {
+		spread = min(spread, busyDuration)
 	}
+	next.releaseAt, next.deadline = min(next.releaseAt, now.Add(max(hold, spread/4))), min(next.deadline, now.Add(hold+spread))
+	s.nextStartAt = min(s.nextStartAt, s.getStartTime(next))
 }
 
 func (s *scheduler) getStartTime(next *burstPlan) monotonic.Time {
@@ -148,7 +159,7 @@ func (s *scheduler) startDueBursts(now monotonic.Time) monotonic.Time {
 
 // computePace returns the time per byte for the bursts whose deadline is after now. waiting must be sorted.
 func (s *scheduler) computePace(now monotonic.Time) (nanosecondsPerByte float64) {
-	nanosecondsPerByte, byteCount := math.Inf(1), 0
+	nanosecondsPerByte, byteCount := float64(time.Second)/(peakRateFactor*s.offeredBytes.Get(now)), 0
 	for _, session := range s.waiting {
 		if next := &session.nextBurst; now < next.deadline {
 			byteCount += next.byteCount
