@@ -4,43 +4,46 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/base/rate"
 )
 
 const (
-	// peakPeriod is the time constant of the present rate. That of the mean rates is safetyMemory.
-	peakPeriod = 20 * time.Millisecond
-	// A patch runs at these multiples of its nominal rate. The middle one applies at the mean
-	// of live traffic. It exceeds 1 because the delay window often prevents the highest rates.
-	minPatchFactor, middlePatchFactor, maxPatchFactor = 0.1, 1.1, 1.9
+	// liveShare is the share of the time that live data takes at its mean rate.
+	liveShare = 0.45
+	// maxLiveBacklog bounds the time for which patches still yield after a peak of live data.
+	maxLiveBacklog = 40 * time.Millisecond
 )
 
-// rateMeter is a moving average in bytes per second.
-type rateMeter float64
-
-// addBytes advances the average by elapsed and then counts byteCount. period is its time constant.
-func (m *rateMeter) addBytes(byteCount int64, elapsed, period time.Duration) {
-	*m = rateMeter((float64(*m)*period.Seconds() + float64(byteCount)) / (period + elapsed).Seconds())
+// patchClock paces the patches of a relay. Each packet of live data to a leaf stops it for a time, so patches fill
+// the gaps of live traffic and the sum stays near its mean. The peaks of all relays of a site coincide, so this needs
+// neither the radio's rate nor a queue that has already formed. journal/closure-tail.md has the measurements.
+type patchClock struct {
+	liveBytes, patchBytes, stoppedSeconds rate.Meter
+	// lag is the total of all stops, through stoppedUntil.
+	lag          time.Duration
+	stoppedUntil monotonic.Time
 }
 
-// airtimeBudget keeps the sum of a relay's traffic to leaves near its mean: patches yield to a peak of live
-// data byte for byte, and run faster while it is below its mean. The peaks of all relays of a site coincide, so this needs
-// neither the radio's rate nor a queue that has already formed. journal/deadlines.md has the measurements.
-type airtimeBudget struct {
-	presentLive, meanLive, meanPatch rateMeter
-	updatedAt                        monotonic.Time
+func (c *patchClock) addLiveBytes(now monotonic.Time, byteCount int64) {
+	// Live traffic that is small beside the patches needs no such share.
+	seconds := liveShare * float64(byteCount) / max(c.liveBytes.Add(now, float64(byteCount)), c.patchBytes.Get(now)/2, minBulkBytesPerSecond)
+	start := max(now, c.stoppedUntil)
+	c.stoppedUntil = min(start.Add(time.Duration(seconds*float64(time.Second))), now.Add(maxLiveBacklog))
+	c.lag += c.stoppedUntil.Sub(start)
+	c.stoppedSeconds.Add(now, c.stoppedUntil.Sub(start).Seconds())
 }
 
-func (a *airtimeBudget) addBytes(now monotonic.Time, liveBytes, patchBytes int64) {
-	elapsed := now.Sub(a.updatedAt)
-	a.presentLive.addBytes(liveBytes, elapsed, peakPeriod)
-	a.meanLive.addBytes(liveBytes, elapsed, safetyMemory)
-	a.meanPatch.addBytes(patchBytes, elapsed, safetyMemory)
-	a.updatedAt = now
+// getPatchTime returns the clock's reading at now.
+func (c *patchClock) getPatchTime(now monotonic.Time) monotonic.Time {
+	return max(now, c.stoppedUntil).Add(-c.lag)
 }
 
-// computePatchFactor returns the multiple of their nominal rate at which patches may run now.
-func (a *airtimeBudget) computePatchFactor(now monotonic.Time) float64 {
-	a.addBytes(now, 0, 0)
-	excess := (a.presentLive - a.meanLive) / max(a.meanLive, a.meanPatch, 1)
-	return min(max(middlePatchFactor-float64(excess), minPatchFactor), maxPatchFactor)
+// findNodeTime returns when the clock reaches a future patchTime, unless it stops again.
+func (c *patchClock) findNodeTime(patchTime monotonic.Time) monotonic.Time {
+	return patchTime.Add(c.lag)
+}
+
+// getSpeed returns the recent share of the time in which the clock ran.
+func (c *patchClock) getSpeed(now monotonic.Time) float64 {
+	return 1 - min(c.stoppedSeconds.Get(now), liveShare)
 }

@@ -14,9 +14,11 @@ import (
 // journal/bulk-pacing.md has the measurements.
 const (
 	safetyMemory = time.Second
-	// Bulk data then gets 1/leafBulkDivisor of a leaf's rate, and toward all relays 1/relayBulkDivisor of this node's.
-	leafBulkDivisor  = 2
+	// Bulk data then gets leafBulkShare of a leaf's rate, and toward all relays 1/relayBulkDivisor of this node's.
+	leafBulkShare    = 0.56
 	relayBulkDivisor = 4
+	// minGatewayBulkBytesPerSecond exempts a slow gateway, which can fill neither its loop nor a receiver's disk.
+	minGatewayBulkBytesPerSecond = 12_500_000
 	// minBulkBytesPerSecond exempts slow leaves, which take little of anything shared and whose transfers are long anyway.
 	minBulkBytesPerSecond = 500_000
 	// unpacedPayloadBytes exempts the start of each payload to a leaf, and so all of a small one.
@@ -39,15 +41,24 @@ type bulkLimits struct {
 	// patchQueueDelay is the moving average of the queue delay on links with a patch whose window can shrink.
 	// Each sample of a more urgent link reduces it, so it vanishes when no such patch is left.
 	patchQueueDelay time.Duration
-	airtime         airtimeBudget
+	// jitter is the moving average of the difference between two consecutive samples, the last of which is lastPatchSample.
+	// They are mostly of different links at nearly the same time, so a shared queue cancels out.
+	jitter, lastPatchSample time.Duration
+	clock                   patchClock
 }
 
 // patchPacing is one link's part of the limits.
 type patchPacing struct {
-	// bulkPacer is charged only while the node sends safety data. Once empty, it refills until bulkResumeAt.
-	bulkPacer    credit.Bucket
+	// bulkPacer runs on the patchClock, and is charged only while the node sends safety data. Once empty, it refills until refilledAt on that clock.
+	bulkPacer  credit.Bucket
+	refilledAt monotonic.Time
+	// bulkResumeAt is the link's next turn while its window is exhausted.
 	bulkResumeAt monotonic.Time
+	isPatchLate  bool
 }
+
+// SetPatchLate gives the patches of a leaf its full rate. A device that has fallen behind would otherwise stay behind.
+func (l *Link) SetPatchLate(isLate bool) { l.isPatchLate = isLate }
 
 // getClosureReserve returns the part of the window that data of class leaves free, beyond the reserve of its tier for one closure.
 func (l *Link) getClosureReserve(now monotonic.Time, class Class) int64 {
@@ -59,11 +70,12 @@ func (l *Link) getClosureReserve(now monotonic.Time, class Class) int64 {
 }
 
 func getBulkRate(bytesPerSecond int64) int64 {
-	return max(bytesPerSecond/leafBulkDivisor, minBulkBytesPerSecond)
+	return max(int64(float64(bytesPerSecond)*leafBulkShare), minBulkBytesPerSecond)
 }
 
-func newBulkPacer(now monotonic.Time, bytesPerSecond, packetBytes int64) credit.Bucket {
-	return credit.NewBucket(now, getBulkRate(bytesPerSecond), max(scaleRate(bytesPerSecond, pacingBurst), 2*packetBytes))
+// newBulkPacer allows half of a pacingBurst, and a reserve for a late timer.
+func newBulkPacer(_ monotonic.Time, bytesPerSecond, packetBytes int64) credit.Bucket {
+	return credit.NewBucket(0, getBulkRate(bytesPerSecond), max(scaleRate(bytesPerSecond, pacingBurst*3/4), 2*packetBytes))
 }
 
 // IsWindowLimited reports whether the path has room for so much catch-up data that a loss would exhaust the granted window.
@@ -73,7 +85,7 @@ func (l *Link) IsWindowLimited() bool { return l.delayWindow.Size() >= l.allowan
 // The first two ignore the part of the queue that patches cause.
 func (l *Link) adjustDelayWindow(now monotonic.Time, sample time.Duration, ackedBytes int64) {
 	limits, isPromoted := &l.endpoint.bulk, l.lanes[Promoted].isAwake
-	urgency := recovery.Urgency{OpensFast: l.hasLeaf() && now >= limits.limitedUntil && !isPromoted}
+	urgency := recovery.Urgency{JitterAllowance: recovery.MaxJitterAllowance, OpensFast: l.hasLeaf() && now >= limits.limitedUntil && !isPromoted}
 	if isPromoted {
 		urgency.ExtraQueueDelay = promotedQueueDelay
 	} else if l.delayWindow.CarriesBacklog {
@@ -84,26 +96,36 @@ func (l *Link) adjustDelayWindow(now monotonic.Time, sample time.Duration, acked
 	case urgency.ExtraQueueDelay > 0:
 		urgency.ExtraQueueDelay += limits.patchQueueDelay
 		limits.patchQueueDelay -= limits.patchQueueDelay / 128
-	case l.delayWindow.CanShrink():
-		limits.patchQueueDelay += (min(sample-l.rtt.Base(), maxPatchSample) - limits.patchQueueDelay) / 16
+	default:
+		queueDelay := min(sample-l.rtt.Base(), maxPatchSample)
+		limits.jitter += ((queueDelay - limits.lastPatchSample).Abs() - limits.jitter) / 16
+		limits.lastPatchSample = queueDelay
+		if now < limits.limitedUntil {
+			urgency.JitterAllowance = min(2*limits.jitter, recovery.MaxJitterAllowance)
+		}
+		if l.delayWindow.CanShrink() {
+			limits.patchQueueDelay += (queueDelay - limits.patchQueueDelay) / 16
+		}
 	}
 	l.delayWindow.Adjust(now, sample, &l.rtt, ackedBytes, urgency)
 }
 
 // admitBulk reports whether a bulk packet of cost may be sent, and arranges for another attempt if not.
 func (l *Link) admitBulk(now monotonic.Time, cost int64) bool {
-	if now >= l.bulkResumeAt && l.bulkPacer.Level(now) < cost {
-		rate := getBulkRate(int64(l.Capabilities().BytesPerSecond))
-		if rate > minBulkBytesPerSecond {
-			rate = int64(float64(rate) * l.endpoint.bulk.airtime.computePatchFactor(now))
-		}
-		l.bulkPacer.Resize(now, rate, l.bulkPacer.Capacity())
-		l.bulkResumeAt = min(l.bulkPacer.FindRefillTime(l.bulkPacer.Capacity()*3/4), now.Add(2*pacingBurst))
+	clock := &l.endpoint.bulk.clock
+	patchTime, resumeAt := clock.getPatchTime(now), l.bulkResumeAt
+	if patchTime >= l.refilledAt && l.bulkPacer.Level(patchTime) < cost {
+		bytesPerSecond := float64(getBulkRate(int64(l.Capabilities().BytesPerSecond))) / clock.getSpeed(now)
+		l.bulkPacer.Resize(patchTime, int64(bytesPerSecond), l.bulkPacer.Capacity())
+		l.refilledAt = l.bulkPacer.FindRefillTime(max(cost, l.bulkPacer.Capacity()*2/3))
 	}
-	if now < l.bulkResumeAt {
-		l.resumeAt = min(l.resumeAt, l.bulkResumeAt)
+	if patchTime < l.refilledAt {
+		resumeAt = max(resumeAt, clock.findNodeTime(l.refilledAt))
 	}
-	return now >= l.bulkResumeAt
+	if now < resumeAt {
+		l.resumeAt = min(l.resumeAt, resumeAt)
+	}
+	return now >= resumeAt
 }
 
 // chargeBulkLimits is called for each packet with data. It exempts messages and small payloads, with which a returning device catches up.
@@ -111,16 +133,23 @@ func (l *Link) chargeBulkLimits(now monotonic.Time, packet *sentPacket) {
 	e, cost, isChunk := l.endpoint, int64(packet.cost), packet.kinds.Has(frame.Chunk)
 	switch {
 	case (packet.class == Safety || packet.class == Normal) && l.hasLeaf():
-		if e.bulk.airtime.addBytes(now, cost, 0); packet.class == Safety {
+		e.bulk.clock.addLiveBytes(now, cost)
+		if packet.class == Safety {
 			e.bulk.limitedUntil = now.Add(safetyMemory)
 		}
 	case packet.class != Bulk:
 	case l.hasLeaf():
-		if l.delayWindow.CarriesBacklog = !isChunk || packet.chunk.offset < unpacedPayloadBytes; !l.delayWindow.CarriesBacklog {
+		l.delayWindow.CarriesBacklog = !isChunk || packet.chunk.offset < unpacedPayloadBytes
+		if !l.delayWindow.CarriesBacklog {
 			l.chargePatchPacket(now, cost)
 		}
 	case isChunk && now < e.bulk.limitedUntil:
-		e.egress.Take(now, (relayBulkDivisor-1)*cost)
+		fullRate := int64(e.local.Capabilities.BytesPerSecond)
+		bulkRate := max(fullRate/relayBulkDivisor, 1)
+		if l.joinsGateways() {
+			bulkRate = min(fullRate, max(bulkRate, minGatewayBulkBytesPerSecond))
+		}
+		e.egress.Take(now, cost*(fullRate-bulkRate)/bulkRate)
 	}
 }
 
@@ -128,9 +157,9 @@ func (l *Link) chargeBulkLimits(now monotonic.Time, packet *sentPacket) {
 // a radio, and no window could then yield to a backlog. So the links with exhausted windows share minBulkBytesPerSecond.
 func (l *Link) chargePatchPacket(now monotonic.Time, cost int64) {
 	e := l.endpoint
-	if now < e.bulk.limitedUntil {
-		l.bulkPacer.Take(now, cost)
-		e.bulk.airtime.addBytes(now, 0, cost)
+	if now < e.bulk.limitedUntil && !l.isPatchLate {
+		l.bulkPacer.Take(e.bulk.clock.getPatchTime(now), cost)
+		e.bulk.clock.patchBytes.Add(now, float64(cost))
 	}
 	if l.delayWindow.IsExhausted() {
 		e.bulk.exhaustedResumeAt = max(e.bulk.exhaustedResumeAt, now).Add(time.Duration(cost) * time.Second / minBulkBytesPerSecond)

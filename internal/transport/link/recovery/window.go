@@ -7,8 +7,9 @@ import (
 )
 
 const (
-	targetQueueDelay   = 5 * time.Millisecond
-	maxJitterAllowance = 20 * time.Millisecond
+	targetQueueDelay = 5 * time.Millisecond
+	// MaxJitterAllowance bounds the part of a delay that counts as jitter, because a queue also causes jitter.
+	MaxJitterAllowance = 20 * time.Millisecond
 	// minRoundSampleCount is the least number of samples whose minimum can shrink the window.
 	minRoundSampleCount = 4
 	// idleTimeout is the time without data after which the window restarts: other links may now use the path.
@@ -94,16 +95,18 @@ func (w *DelayWindow) HandleLost(size int64) {
 type Urgency struct {
 	// ExtraQueueDelay raises the target, so that other windows yield.
 	ExtraQueueDelay time.Duration
+	// JitterAllowance bounds by how much the variation of the round-trip time raises the target.
+	JitterAllowance time.Duration
 	// OpensFast means that no closure needs the queue to be short during slow start.
 	OpensFast bool
 }
 
 // Adjust takes the round-trip sample of an acknowledgement that covered ackedBytes of this window.
 func (w *DelayWindow) Adjust(now monotonic.Time, sample time.Duration, rtt *RTT, ackedBytes int64, urgency Urgency) {
-	// Jitter looks like a queue. Its allowance is bounded, because a queue also causes jitter.
-	target := targetQueueDelay + w.transmissionTime + min(2*rtt.variation, maxJitterAllowance) + urgency.ExtraQueueDelay
+	target := targetQueueDelay + w.transmissionTime + min(2*rtt.variation, urgency.JitterAllowance) + urgency.ExtraQueueDelay
 	queueDelay := sample - rtt.Base()
-	if w.isAboveTarget = queueDelay >= target; !w.isAboveTarget && now.Sub(w.limitedAt) <= 2*sample+MaxAckDelay {
+	w.isAboveTarget = queueDelay >= target
+	if !w.isAboveTarget && now.Sub(w.limitedAt) <= 2*sample+MaxAckDelay {
 		w.increaseWindow(ackedBytes, queueDelay < target/2 || w.isSlowStart && urgency.OpensFast)
 	}
 	if now.Add(-sample) < w.round.startedAt {
