@@ -100,3 +100,16 @@ func TestUnknownResolvedMessageIsNotDeclaredExpired(t *testing.T) {
 	f.receive(encodeSmallWant(3))
 	f.expectSent()
 }
+
+func TestPatchIsLateIfItIsRequestedAsABacklog(t *testing.T) {
+	for age, expected := range map[time.Duration]bool{catchUpAge / 2: false, catchUpAge: true} {
+		f := newFixture(t)
+		f.attach(0)
+		f.publish(message.Header{Priority: message.Bulk, Size: 2 * maxInlineBytes}, testMember)
+		f.now, f.isPatchLate = f.now.Add(age), !expected
+		f.receive(encodeSmallWant(1))
+		if f.isPatchLate != expected {
+			t.Errorf("isPatchLate is %t at an age of %v, expected %t", f.isPatchLate, age, expected)
+		}
+	}
+}

@@ -45,10 +45,10 @@ type fixture struct {
 	// isOutsideZone makes messages target the device without requiring it.
 	isOutsideZone bool
 
-	capabilities              identity.Capabilities
-	isAwake                   [link.ClassCount]bool
-	isClosed, isWindowLimited bool
-	sent                      []string
+	capabilities                           identity.Capabilities
+	isAwake                                [link.ClassCount]bool
+	isClosed, isWindowLimited, isPatchLate bool
+	sent                                   []string
 	// moreFlags has Offer.More of every offer so far.
 	moreFlags []bool
 	// inlineBytes sums the payloads in offers.
@@ -185,6 +185,7 @@ func (f *fixture) Capabilities() *identity.Capabilities { return &f.capabilities
 func (f *fixture) Format() message.Format               { return f.capabilities.MaxFormat }
 func (f *fixture) Address() netip.AddrPort              { return netip.AddrPort{} }
 func (f *fixture) IsWindowLimited() bool                { return f.isWindowLimited }
+func (f *fixture) SetPatchLate(isLate bool)             { f.isPatchLate = isLate }
 func (f *fixture) IsResponsive() bool                   { return true }
 func (f *fixture) Close(monotonic.Time, string)         { f.isClosed = true }
 

@@ -31,6 +31,7 @@ type Connection interface {
 	Format() message.Format
 	IsResponsive() bool
 	IsWindowLimited() bool
+	SetPatchLate(isLate bool)
 	Address() netip.AddrPort
 	Close(now monotonic.Time, reason string)
 }
@@ -292,6 +293,9 @@ func (s *Session) handleWant(now monotonic.Time, want wire.Want) error {
 	loaded, isReadable := s.server.loadEntry(progress.stream, *requested)
 	if !isReadable {
 		return fmt.Errorf("the header of message %s is unreadable", want.ID)
+	}
+	if loaded.header.Size > maxInlineBytes {
+		s.connection.SetPatchLate(loaded.isBacklog(now))
 	}
 	class := progress.getChunkClass(loaded)
 	return s.uploads.Start(&transfer.Upload{
