@@ -232,6 +232,11 @@ func (r *Replicator) copyChangedFeeds(now monotonic.Time) monotonic.Time {
 			}
 		}
 	}
+	for _, key := range unfinished {
+		if replica := r.findReplica(key); replica != nil && !slices.Contains(r.uncopiedFeeds, key) {
+			replica.needsSubscribe = true // The upstream is still sending the same records.
+		}
+	}
 	if len(r.uncopiedFeeds) > 0 {
 		return now
 	}
