@@ -190,7 +190,6 @@ func (c *Cluster) planProcesses() (err error) {
 		c.controls[index] = &nodeControl{process: current}
 	}
 	allowThreads(len(c.processes))
-	c.assignProcessors()
 	return nil
 }
 

@@ -35,8 +35,6 @@ type process struct {
 	isDetached     bool
 	isGateway      bool
 	inheritedFiles []*os.File
-	// processors is nil if the process may run on any.
-	processors []int
 
 	mutex sync.Mutex
 	// running is nil between incarnations.

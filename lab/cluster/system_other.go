@@ -14,8 +14,6 @@ func (*process) newAttributes() *syscall.SysProcAttr { return nil }
 
 func syncFileSystem(string) error { return errors.ErrUnsupported }
 
-func listProcessors() []int { return nil }
-
 func raiseOwnPriority() {}
 
 func (p *process) startScheduled(command *exec.Cmd) error { return command.Start() }
