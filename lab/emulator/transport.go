@@ -42,7 +42,6 @@ type Transport struct {
 	index    uint32
 	status   *Status
 	isWoken  atomic.Bool
-	isCoarse bool
 	onReport func(now monotonic.Time)
 	// offers is nil if the fleet is on one machine.
 	offers   *offerLog

@@ -39,9 +39,6 @@ func (t *Transport) Receive(deadline time.Time) ([]datagram.Datagram, error) {
 		if quietAt := t.findOverdueQuietArrival(wakeAt); quietAt < wakeAt {
 			wakeAt = t.beginSleep(quietAt)
 		}
-		if t.isCoarse {
-			wakeAt = t.sleepUntilCoarseTick(wakeAt)
-		}
 		batch, err := t.inner.Receive(restoreDeadline(wakeAt))
 		if err != nil {
 			return nil, err
@@ -74,24 +71,6 @@ func (t *Transport) findOverdueQuietArrival(wakeAt monotonic.Time) monotonic.Tim
 		}
 	}
 	return arrivalAt
-}
-
-// coarseTickDuration is the resolution of a Transport after UseCoarseTicks.
-const coarseTickDuration = 2 * time.Millisecond
-
-// UseCoarseTicks makes a busy node wake only once per coarseTickDuration, which delays each datagram by up to that
-// much more. It is for a gateway that shares one processor with many devices, and must be called before Receive.
-func (t *Transport) UseCoarseTicks() { t.isCoarse = true }
-
-// sleepUntilCoarseTick leaves the socket alone until the next tick if wakeAt is near, and returns the deadline for reading it.
-func (t *Transport) sleepUntilCoarseTick(wakeAt monotonic.Time) monotonic.Time {
-	const tick = monotonic.Time(coarseTickDuration)
-	now := ReadClock()
-	if wakeAt <= now || wakeAt > now+2*tick {
-		return wakeAt
-	}
-	t.inner.Sleep(restoreDeadline((now/tick + 1) * tick))
-	return now
 }
 
 // Sleep returns early if the node holds a datagram for another node that is due before deadline.

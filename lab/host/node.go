@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
-	"runtime"
 	"syscall"
 	"time"
 
@@ -129,10 +128,8 @@ func (i *incarnation) configureDaemon(options *daemon.Options) error {
 	}
 	options.WrapTransport = func(socket daemon.Transport) daemon.Transport {
 		transport := emulator.NewTransport(socket, i.state, i.index, i.reportCounters)
-		if link.IsRelay && runtime.GOMAXPROCS(0) > 1 {
+		if link.IsRelay {
 			transport.StartBackgroundSender()
-		} else if link.IsRelay && runtime.NumCPU() == 1 {
-			transport.UseCoarseTicks()
 		}
 		return transport
 	}
