@@ -29,6 +29,7 @@ var messageTypeNames = map[wire.Type]string{
 	wire.TypeFeedStatus: "FeedStatus", wire.TypePull: "Pull", wire.TypeSafetySummary: "SafetySummary", wire.TypeRoute: "Route",
 	wire.TypeLeadership: "Leadership", wire.TypeRaft: "Raft", wire.TypeCall: "Call", wire.TypeReply: "Reply", wire.TypeCancel: "Cancel",
 	wire.TypeStage: "Stage", wire.TypeStaged: "Staged", wire.TypePresence: "Presence", wire.TypeFeedLoad: "FeedLoad",
+	wire.TypePoll: "Poll", wire.TypeStatus: "Status",
 }
 
 // describeMessage returns the type of a link's message, and the fields that connect it to a published message.
@@ -71,6 +72,10 @@ func describeFields(messageType wire.Type, reader *codec.Reader) (text string) {
 		return fmt.Sprintf(" %.8s %s", request.Digest, describeRanges(request.Ranges))
 	case wire.TypeStage, wire.TypeStaged:
 		return fmt.Sprintf(" %.8s", wire.ReadStage(reader).Digest)
+	case wire.TypeStatus:
+		return fmt.Sprint(" relay age ", wire.ReadStatus(reader).RelayAge)
+	case wire.TypeFeedStatus:
+		return fmt.Sprint(" relay age ", wire.ReadFeedStatus(reader).Status.RelayAge)
 	case wire.TypeLeadership:
 		return fmt.Sprintf(" %+v", wire.ReadLeadership(reader))
 	default:

@@ -155,8 +155,5 @@ func (l *Link) completeAccept(now monotonic.Time) {
 		l.shutDown(now, "both nodes dialed")
 		return
 	}
-	if existing != nil {
-		existing.shutDown(now, "replaced by a new link")
-	}
 	l.markEstablished(now)
 }

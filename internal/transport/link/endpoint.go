@@ -50,6 +50,7 @@ type Endpoint struct {
 	heardAt     monotonic.Time
 	outageTimer monotonic.PeriodicTimer
 	answered    answeredInitiators
+	resets      resets
 	egress      credit.Bucket
 	bulk        bulkLimits
 	// dialError is the last failure of a handshake that this node started, until one succeeds.
@@ -99,6 +100,7 @@ func NewEndpoint(now monotonic.Time, config Config) *Endpoint {
 		egress:    credit.NewBucket(now, rate, max(scaleRate(rate, egressBurst), 4*recovery.V1DatagramBytes)),
 		deadline:  monotonic.Never,
 		baselines: baselines{},
+		resets:    newResets(now),
 	}
 	e.heardAt = now
 	if e.self.Role == identity.Leaf {
@@ -144,7 +146,7 @@ func (e *Endpoint) dispatchDatagram(now monotonic.Time, source path, data []byte
 		if link := e.links[handshake.GetConnectionID(data)]; link != nil {
 			link.handlePacket(now, source, data)
 		} else {
-			e.countDrop(DropUnknownConnection)
+			e.handleUnknownPacket(now, source, data)
 		}
 	case data[0] == handshake.TypeRequest && len(data) >= handshake.MinRequestBytes:
 		e.handleRequest(now, source, data)

@@ -101,6 +101,7 @@ func (l *Link) handleAck(now monotonic.Time, ack *frame.Acknowledgement) error {
 	if largest >= f.ackedEnd {
 		f.ackedEnd, f.ackedSentAt = largest+1, f.packets.Items()[largest-f.firstNumber].sentAt
 		l.leaseExpiresAt, l.probeCount = f.ackedSentAt.Add(credit.Lease), 0
+		l.setReset(now, false)
 		if isOnPath {
 			l.addRoundTripSample(now, ack.Delay, delayLimitedBytes)
 		}

@@ -90,11 +90,15 @@ func (l *Link) handleGrantChange() {
 	l.scheduleFlush()
 }
 
-// markEstablished makes l the peer's link, which must have none.
+// markEstablished makes l the peer's link, in place of any other.
 func (l *Link) markEstablished(now monotonic.Time) {
 	e, p := l.endpoint, l.peer
+	if p.link != nil {
+		p.link.shutDown(now, "replaced by a new link")
+	}
 	e.reportClosedLinks(now)
 	l.state, p.link = stateEstablished, l
+	e.resets.links[l.session.RemoteID()] = l
 	l.restoreBaseline()
 	if l.joinsGateways() {
 		e.gateways = append(e.gateways, l)
@@ -126,6 +130,7 @@ func (l *Link) shutDown(now monotonic.Time, reason string) {
 	e, p := l.endpoint, l.peer
 	if l.state == stateEstablished {
 		p.link = nil
+		delete(e.resets.links, l.session.RemoteID())
 		l.saveBaseline()
 		e.gateways = slices.DeleteFunc(e.gateways, func(other *Link) bool { return other == l })
 		e.unreported.Push(l)

@@ -46,8 +46,10 @@ type Link struct {
 	isDialer    bool
 	isTouched   bool
 	isTraced    bool
-	createdAt   monotonic.Time
-	timer       timer
+	// isReset is set from a stateless reset until the next new acknowledgement.
+	isReset   bool
+	createdAt monotonic.Time
+	timer     timer
 	// ownNotAfter is the expiry of the certificate that this node presented.
 	ownNotAfter int64
 	// requestKey and reply belong to a responder.

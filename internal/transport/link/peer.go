@@ -43,7 +43,7 @@ func (p *peer) isNeeded(now monotonic.Time) bool {
 // reconcileState dials, stops dialing, updates the link's interest or deletes p, as its state requires.
 func (p *peer) reconcileState(now monotonic.Time) {
 	switch {
-	case p.link != nil:
+	case p.link != nil && (!p.link.isReset || !p.isNeeded(now)):
 		p.stopDialing()
 		p.link.updateInterest(now)
 	case p.isNeeded(now):

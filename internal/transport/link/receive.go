@@ -111,6 +111,7 @@ func (l *Link) handleFrames(now monotonic.Time, packet *frame.Packet) error {
 		if l.state != stateEstablished {
 			break
 		}
+		l.traceMessage("received message", Control, data, len(data))
 		if err := l.endpoint.handler.HandleNote(now, l, data); err != nil {
 			return err
 		}

@@ -62,6 +62,9 @@ func newAEAD(key [32]byte) cipher.AEAD {
 	return aead
 }
 
+// RemoteID returns the connection ID in the packets that the session seals.
+func (s *Session) RemoteID() ConnectionID { return s.remoteID }
+
 // Seal turns packet, which is HeaderBytes of space followed by the plaintext,
 // into a datagram. Each number may be used once.
 func (s *Session) Seal(packet []byte, number uint32) []byte {

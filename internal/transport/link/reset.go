@@ -1,0 +1,69 @@
+package link
+
+import (
+	"bytes"
+	"net/netip"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/transport/credit"
+	"github.com/kernwick/kernwick/internal/transport/health"
+	"github.com/kernwick/kernwick/internal/transport/link/handshake"
+)
+
+// A relay that restarts quickly would be unreachable until its peers' leases lapse. So it answers packets of its previous
+// run with a stateless reset, as in QUIC: their first resetBytes. No packet is that short, and a peer that does not
+// know resets drops it as one for an unknown connection. A reset is not authenticated, so it only starts a dial.
+const (
+	resetBytes = handshake.HeaderBytes + handshake.TagBytes
+	// resetInterval is the period in which one address gets one reset, and at most maxResetCount addresses do.
+	resetInterval = health.HeartbeatInterval
+	maxResetCount = maxQueuedReplyCount / 2
+)
+
+// resets is an endpoint's state for stateless resets.
+type resets struct {
+	// sendUntil is when the links of the previous run have lapsed.
+	sendUntil monotonic.Time
+	timer     monotonic.PeriodicTimer
+	answered  map[netip.AddrPort]bool
+	// links has the established links by the peer's connection ID.
+	links map[handshake.ConnectionID]*Link
+}
+
+func newResets(now monotonic.Time) resets {
+	return resets{sendUntil: now.Add(credit.Lease), links: map[handshake.ConnectionID]*Link{}}
+}
+
+func (e *Endpoint) handleUnknownPacket(now monotonic.Time, source path, data []byte) {
+	e.countDrop(DropUnknownConnection)
+	if len(data) > resetBytes {
+		e.sendReset(now, source, data)
+		return
+	}
+	if l := e.resets.links[handshake.GetConnectionID(data)]; l != nil && source.address == l.path.address {
+		l.setReset(now, true)
+	}
+}
+
+func (e *Endpoint) sendReset(now monotonic.Time, source path, data []byte) {
+	r := &e.resets
+	if now >= r.sendUntil || e.self.Role == identity.Leaf || source.isTunnel() {
+		return
+	}
+	if r.timer.IsDue(now, resetInterval) {
+		r.answered = map[netip.AddrPort]bool{}
+	}
+	if !r.answered[source.address] && len(r.answered) < maxResetCount {
+		r.answered[source.address] = true
+		e.sendReply("", source, bytes.Clone(data[:resetBytes]))
+	}
+}
+
+// setReset starts or stops the dial for a link that replaces l.
+func (l *Link) setReset(now monotonic.Time, isReset bool) {
+	if l.isReset != isReset {
+		l.isReset, l.peer.dialer.backoff = isReset, 0
+		l.peer.reconcileState(now)
+	}
+}
