@@ -30,6 +30,13 @@ func TestDelayLimitFollowsTheScenario(t *testing.T) {
 		{"failed gateway", 7 * second, func(f *fixture) { f.addFault(scenario.ActionPause, 4*second, 20*second, gatewayA) }},
 		{"link latency", 8 * second, func(f *fixture) { f.scenario.FindClass(scenario.RobotClass).Latency = 500 * millisecond }},
 		{"patch of the same sender", 10 * second, func(f *fixture) { f.enlargeFirstMessage(message.Bulk, sameSender) }},
+		{"patch of the same sender beside a normal message of another", 11500 * millisecond, func(f *fixture) {
+			f.enlargeFirstMessage(message.Normal, otherSender)
+			bulk := f.scenario.Traffic[1]
+			bulk.Priority = message.Bulk
+			f.scenario.Traffic = append(f.scenario.Traffic, bulk)
+			f.plan.Publishes[1].Size, f.plan.Publishes[1].Traffic = 3_000_000, 2
+		}},
 		{"patch of another sender", 7 * second, func(f *fixture) { f.enlargeFirstMessage(message.Bulk, otherSender) }},
 		{"large safety message of another sender", 7 * second, func(f *fixture) { f.enlargeFirstMessage(message.Safety, otherSender) }},
 		{"patch on a lossy link", 11250 * millisecond, func(f *fixture) {

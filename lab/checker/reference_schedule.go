@@ -34,7 +34,8 @@ func (b *tokenBucket) isEmptyAt(now time.Duration) bool {
 }
 
 // referenceSchedule is how a site would get its messages if failovers and reconnections took no time. It follows only the scenario's
-// rates and the scheduling contract: strict priority, equal turns within a priority, and each sender's order at each device.
+// rates and the scheduling contract: strict priority apart from maxPromotedRunLength, equal turns within a priority,
+// and each sender's order at each device.
 type referenceSchedule struct {
 	*Checker
 	site        int
@@ -45,6 +46,8 @@ type referenceSchedule struct {
 	// links is by node, and streams by node and sender.
 	links   map[int]*tokenBucket
 	streams map[[2]int]*referenceStream
+	// promotedRunLengths has, by node, the promoted datagrams since the last normal one.
+	promotedRunLengths map[int]int
 	// waiting lists the streams that have a backlog, in the order of their next turns.
 	waiting []*referenceStream
 }
@@ -53,6 +56,7 @@ type referenceSchedule struct {
 // It does so again after the node has lost its disk.
 func (c *Checker) runReferenceSchedule(site int, handleFinal func(finished delivery, confirmedAt time.Duration)) {
 	r := &referenceSchedule{Checker: c, site: site, handleFinal: handleFinal, links: map[int]*tokenBucket{}, streams: map[[2]int]*referenceStream{}}
+	r.promotedRunLengths = map[int]int{}
 	r.wan.computeRate = func(time.Duration) float64 { return c.computeWANRate() }
 	r.relays.computeRate = func(at time.Duration) float64 { return c.computeRelayRate(site, at) }
 	r.radio.computeRate = func(time.Duration) float64 {
@@ -146,20 +150,30 @@ func (r *referenceSchedule) sendDatagrams() {
 		turns.pushStream(stream)
 	}
 	r.waiting = r.waiting[:0]
-	for stream := turns.popStream(); stream != nil; stream = turns.popStream() {
+	for stream := turns.popStream(r.promotedRunLengths); stream != nil; stream = turns.popStream(r.promotedRunLengths) {
 		switch {
 		case r.hasExpired(stream.backlog[0]):
 			r.finishMessage(stream)
 		case slices.ContainsFunc(stream.buckets, func(bucket *tokenBucket) bool { return bucket.isEmptyAt(r.now) }):
 			r.waiting = append(r.waiting, stream)
 			continue
-		case stream.sendDatagram():
+		case r.sendDatagram(stream):
 			r.finishMessage(stream)
 		}
 		if len(stream.backlog) > 0 {
 			turns.pushStream(stream)
 		}
 	}
+}
+
+func (r *referenceSchedule) sendDatagram(stream *referenceStream) (isLastPart bool) {
+	switch stream.getRank() {
+	case rankPromoted:
+		r.promotedRunLengths[stream.node]++
+	case rankNormal:
+		delete(r.promotedRunLengths, stream.node)
+	}
+	return stream.sendDatagram()
 }
 
 func (r *referenceSchedule) finishMessage(stream *referenceStream) {

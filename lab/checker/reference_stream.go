@@ -1,6 +1,10 @@
 package checker
 
-import "github.com/kernwick/kernwick/internal/model/message"
+import (
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/model/message"
+)
 
 // The ranks of streams, in the order of service. A promoted message blocks a later safety message of its sender.
 const (
@@ -10,6 +14,9 @@ const (
 	rankBulk
 	rankCount
 )
+
+// maxPromotedRunLength gives normal messages a third of a link beside promoted ones, because one sender must not block another.
+const maxPromotedRunLength = 2
 
 // referenceStream is what one node still lacks of one sender in the reference schedule.
 type referenceStream struct {
@@ -64,8 +71,15 @@ func (q *turnQueue) pushStream(stream *referenceStream) {
 	q[rank] = append(q[rank], stream)
 }
 
-// popStream returns the first stream of the best rank, or nil.
-func (q *turnQueue) popStream() *referenceStream {
+// popStream returns the first stream of the best rank, or nil. A normal stream whose turn has come precedes a promoted one of its node.
+func (q *turnQueue) popStream(promotedRunLengths map[int]int) *referenceStream {
+	if promoted := q[rankPromoted]; len(q[rankSafety]) == 0 && len(promoted) > 0 && promotedRunLengths[promoted[0].node] >= maxPromotedRunLength {
+		if index := slices.IndexFunc(q[rankNormal], func(other *referenceStream) bool { return other.node == promoted[0].node }); index >= 0 {
+			stream := q[rankNormal][index]
+			q[rankNormal] = slices.Delete(q[rankNormal], index, index+1)
+			return stream
+		}
+	}
 	for rank, streams := range q {
 		if len(streams) > 0 {
 			q[rank] = streams[1:]

@@ -9,6 +9,7 @@ import (
 	"github.com/kernwick/kernwick/internal/device/uplink"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/wire"
+	"github.com/kernwick/kernwick/internal/transport/credit"
 	"github.com/kernwick/kernwick/internal/transport/dial"
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
@@ -102,7 +103,12 @@ func (m *gatewayMesh) chooseGateway(now monotonic.Time, key wire.FeedKey) Upstre
 		if subscriber.Name == config.Self.Name {
 			break
 		}
-		if usable := config.Pool.FindUsable(subscriber.Name); usable != nil || now.Sub(m.startedAt) < meshStartUp {
+		usable := config.Pool.FindUsable(subscriber.Name)
+		// A gateway that has just restarted grants only a small part of its buffer.
+		if usable != nil && usable.CreatedAt().Sub(m.startedAt) > meshStartUp && now.Sub(usable.CreatedAt()) < credit.ReclaimDelay {
+			continue
+		}
+		if usable != nil || now.Sub(m.startedAt) < meshStartUp {
 			return Upstream{Link: usable}
 		}
 	}

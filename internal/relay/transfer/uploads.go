@@ -126,18 +126,27 @@ func (u *Uploads) insertUpload(upload *Upload) {
 	u.list = slices.Insert(u.list, index, upload)
 }
 
-// HandlePull serves the Pull of another relay. It rejects one for a payload that this relay does not know or cannot store.
+// HandlePull serves the Pull of another relay. It rejects one that would stall.
 func (u *Uploads) HandlePull(request wire.Pull) error {
 	class := link.Class(request.Class)
 	if class < link.Safety || class >= link.ClassCount {
 		return fmt.Errorf("pull class %d is not a data class", request.Class)
 	}
 	blob := u.payloads.config.Store.Find(request.Digest)
-	if len(request.Ranges) > 0 && (blob == nil || !blob.IsComplete() && !u.payloads.config.Store.CanWrite(blob.Size())) {
+	if len(request.Ranges) > 0 && !u.canServe(blob) {
 		request.Ranges = nil
 		u.sink.SendChunk(class, request.Transfer, rejectionOffset, []byte{0})
 	}
 	return u.Start(&Upload{Transfer: request.Transfer, Blob: blob, Key: request.Key, Class: class, Ranges: request.Ranges})
+}
+
+// canServe is false for a payload that this relay does not know, cannot store, or is itself pulling from the peer.
+func (u *Uploads) canServe(blob *payload.Blob) bool {
+	if blob == nil || blob.IsComplete() {
+		return blob != nil
+	}
+	own := u.payloads.pulls[blob]
+	return u.payloads.config.Store.CanWrite(blob.Size()) && (own == nil || Sink(own.source) != u.sink)
 }
 
 // Cancel removes the uploads that match, and reports whether there was one.

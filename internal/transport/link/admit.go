@@ -15,6 +15,8 @@ const (
 	ipv6HeaderBytes = 48
 	// minFragmentBytes is the least data that justifies a packet.
 	minFragmentBytes = 16
+	// maxFragmentCount bounds the cut datagrams in one window.
+	maxFragmentCount = 6
 	// blockedInterval is the least time between two BLOCKED frames.
 	blockedInterval = 250 * time.Millisecond
 )
@@ -41,13 +43,20 @@ func (l *Link) getOutstandingBytes() int64 {
 	return bytes
 }
 
+// getReorderAllowance returns the bytes of overtaken packets that do not count against the window.
+func (l *Link) getReorderAllowance() int64 {
+	if l.Peer().Role != identity.Leaf {
+		return 0
+	}
+	return max(credit.GetReorderAllowance(l.allowance.Grant.Window), l.flight.overtaken.exemptBytes)
+}
+
 // getOvertakenCharge returns the part of the overtaken packets that counts against the window.
 func (l *Link) getOvertakenCharge() int64 {
-	bytes := l.flight.overtaken.bytes
-	if bytes == 0 || l.Peer().Role != identity.Leaf {
-		return bytes
+	if l.flight.overtaken.bytes == 0 {
+		return 0
 	}
-	return max(bytes-credit.GetReorderAllowance(l.allowance.Grant.Window), 0)
+	return max(l.flight.overtaken.bytes-l.getReorderAllowance(), 0)
 }
 
 // admitPacket returns the size of the largest datagram of tier that the grant allows
@@ -83,55 +92,52 @@ func (l *Link) admitPacket(now monotonic.Time, tier credit.Tier, outstandingByte
 	default:
 		return int(min(freeWindow, freeTokens) - l.getCost(0))
 	}
+	l.reportBlocked(now)
+	return 0
+}
+
+func (l *Link) reportBlocked(now monotonic.Time) {
 	if l.canReportBlocked(now) {
 		l.blockedReportedAt = now
 		l.pending |= frame.Blocked
 	}
-	return 0
 }
 
 func (l *Link) canReportBlocked(now monotonic.Time) bool {
 	return l.Peer().Role != identity.Leaf && l.state == stateEstablished && now.Sub(l.blockedReportedAt) >= blockedInterval
 }
 
-// getLeastSize returns the size that urgent data of size accepts, after headerSize bytes of other frames. In a small
-// window, waiting for room for all of it could take as long as the lifetime of an overtaken packet.
-func (l *Link) getLeastSize(class Class, headerSize, size int) int {
-	if class.getTier() != credit.Urgent {
-		return size
-	}
-	charge := l.getOvertakenCharge()
-	if charge == 0 {
-		return size
-	}
-	usableBytes := int(l.allowance.GetLimit(credit.Urgent) - charge - l.getCost(0))
-	return min(size, max(usableBytes/2, headerSize+1+maxChunkHeaderBytes+minFragmentBytes))
-}
-
-// admitData is admitPacket for class, with the limits that keep queues in the network short.
-func (l *Link) admitData(now monotonic.Time, class Class, minSize int) int {
-	if class == Bulk && !l.admitBulk(now, l.getCost(minSize)) || class.isDelayLimited() && !l.delayWindow.Admit(now) {
+// admitData is admitPacket for a datagram of class that would have size bytes, with the limits that keep queues in the network short.
+// A small window cuts the datagram, down to minSize. It would otherwise stay up to half empty, or wait for an overtaken packet to expire.
+func (l *Link) admitData(now monotonic.Time, class Class, minSize, size int) int {
+	tier, cost := class.getTier(), l.getCost(size)
+	if class == Bulk && !l.admitBulk(now, cost) || class.isDelayLimited() && !l.delayWindow.Admit(now) {
 		return 0
 	}
-	tier := class.getTier()
-	if tier == credit.Ordinary && l.flight.elicitingCount > 0 && l.flight.bytes >= l.getFlightLimit() {
+	if l.flight.elicitingCount > 0 && l.flight.bytes >= l.getFlightLimit(tier) {
+		l.reportBlocked(now)
 		return 0
 	}
-	if cost := l.getCost(minSize); tier == credit.Ordinary && l.pacer.Level(now) < cost {
+	if tier == credit.Ordinary && l.pacer.Level(now) < cost {
 		l.resumeAt = min(l.resumeAt, l.pacer.FindRefillTime(max(cost, l.pacer.Capacity()/2)))
 		return 0
 	}
-	outstandingBytes := l.getOutstandingBytes()
 	// A retransmission fills a hole, for which the peer has space. Charging it again could deadlock the stream.
-	if l.lanes[class].messages.ResendBytes() > 0 {
-		outstandingBytes = l.flight.bytes
+	outstandingBytes := l.flight.bytes
+	if l.lanes[class].messages.ResendBytes() == 0 {
+		outstandingBytes = l.getOutstandingBytes()
 	}
-	if l.Peer().Role == identity.Leaf && now >= l.leaseExpiresAt.Add(credit.FullWindowLease-credit.Lease) {
-		limit := credit.GetRenewalLimit(int64(l.Capabilities().BufferBytes), tier)
-		outstandingBytes += max(l.allowance.GetLimit(tier)-limit, 0)
-		minSize = min(minSize, int(limit/2)) // A large datagram is cut, or it would never fit.
-	} else {
-		outstandingBytes += l.getClosureReserve(now, class)
+	reservedBytes := l.getReservedBytes(now, class)
+	usableBytes := l.allowance.GetLimit(tier) - reservedBytes - l.getOvertakenCharge() - l.getCost(0)
+	size = min(size, max(minSize, int(usableBytes/maxFragmentCount), int(usableBytes-outstandingBytes)))
+	return l.admitPacket(now, tier, outstandingBytes+reservedBytes, size)
+}
+
+// getReservedBytes returns the part of its tier's window that data of class may not use now.
+func (l *Link) getReservedBytes(now monotonic.Time, class Class) int64 {
+	if l.Peer().Role != identity.Leaf || now < l.leaseExpiresAt.Add(credit.FullWindowLease-credit.Lease) {
+		return l.getClosureReserve(now, class)
 	}
-	return l.admitPacket(now, tier, outstandingBytes, minSize)
+	tier := class.getTier()
+	return max(l.allowance.GetLimit(tier)-credit.GetRenewalLimit(int64(l.Capabilities().BufferBytes), tier), 0)
 }

@@ -157,6 +157,9 @@ func (l *Link) Format() message.Format {
 // IsResponsive is false while the peer has acknowledged nothing for several probe timeouts, and after the link closes.
 func (l *Link) IsResponsive() bool { return l.state == stateEstablished && !l.isSilent }
 
+// CreatedAt returns the time of the handshake.
+func (l *Link) CreatedAt() monotonic.Time { return l.createdAt }
+
 // IsBusy reports whether the peer sends as much as its grant allows.
 func (l *Link) IsBusy() bool { return l.account.IsBusy() }
 

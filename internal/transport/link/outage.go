@@ -1,7 +1,6 @@
 package link
 
 import (
-	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/transport/credit"
 )
 
@@ -25,15 +24,22 @@ func (f *flight) recordLoss(number uint32) {
 	}
 }
 
-// getFlightLimit returns the bytes in flight from which data that is not urgent waits. It leaves credit
-// for the time after an outage, unless the path needs that credit for its rate and has had no recent outage.
-func (l *Link) getFlightLimit() int64 {
+// getFlightLimit returns the bytes in flight from which data of tier waits. It leaves credit for the time after an outage.
+// Only a leaf, which has no more to grant, may lose all of it: to urgent data, or if its rate needs that and it has had no recent outage.
+func (l *Link) getFlightLimit(tier credit.Tier) int64 {
 	grant := l.allowance.Grant
-	usableBytes := grant.Window - l.flight.overtaken.bytes
-	if l.Peer().Role == identity.Leaf {
-		usableBytes += credit.GetReorderAllowance(grant.Window)
+	usableBytes := grant.Window + l.getReorderAllowance() - l.flight.overtaken.bytes
+	limit := usableBytes
+	if !l.hasLeaf() {
+		limit = usableBytes*3/4 + l.getCost(l.size.Current()) // The last ordinary datagram may have passed its own limit.
 	}
-	limit := max(usableBytes/2, scaleRate(grant.BytesPerSecond, l.rtt.Smoothed()+l.rtt.ReorderWindow()))
+	if tier != credit.Ordinary {
+		return limit
+	}
+	if !l.hasLeaf() {
+		limit = usableBytes * 5 / 8
+	}
+	limit = min(limit, max(usableBytes/2, scaleRate(grant.BytesPerSecond, l.rtt.Smoothed()+l.rtt.ReorderWindow())))
 	if l.flight.hadOutage {
 		return min(limit, usableBytes/3+l.flight.bytesSinceOutage/outageRecoveryDivisor)
 	}

@@ -79,3 +79,16 @@ func TestPauseOfAGatewayMovesNoDataToATunnel(t *testing.T) {
 	checkEqual(t, "a side uses a tunnel", link.path.isTunnel() || c.findLink(a).path.isTunnel(), false)
 	checkAtMost(t, "forwarded datagrams", gateways[1].endpoint.Counters().ForwardedDatagrams-forwardedCount, 10)
 }
+
+func TestRevocationAfterOutagesLeavesRoomForAProbe(t *testing.T) {
+	for seed := range uint64(10) {
+		n, gateway, robot := newAttachedPair(t, seed, robotProfile)
+		gateway.startTransfer(robot, Safety, 1<<30)
+		n.runFor(2 * time.Second)
+		n.runOutage(robot, 100*time.Millisecond)
+		robot.findLink(gateway).SetPreferred(false)
+		robot.receiveAndFlush()
+		n.runFor(3 * time.Second)
+		checkEqual(t, "closed links", robot.downCount, 0)
+	}
+}

@@ -14,6 +14,9 @@ type overtakenPackets struct {
 	// packets ascend by number.
 	packets []overtakenPacket
 	bytes   int64
+	// exemptBytes is the part of bytes that the reorder allowance covered when a packet was last sent. A lower
+	// grant does not charge it: the leaf reserves it for a packet lifetime, and the window must keep room for a probe.
+	exemptBytes int64
 }
 
 type overtakenPacket struct {
@@ -35,6 +38,7 @@ func (o *overtakenPackets) releasePackets(ack *frame.Acknowledgement, ackedSentA
 		isReleased := packet.expiresAt <= ackedSentAt || ack.Covers(packet.number)
 		if isReleased {
 			o.bytes -= int64(packet.cost)
+			o.exemptBytes = max(o.exemptBytes-int64(packet.cost), 0)
 		}
 		return isReleased
 	})

@@ -2,6 +2,7 @@ package link
 
 import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/transport/credit"
 	"github.com/kernwick/kernwick/internal/transport/link/frame"
 	"github.com/kernwick/kernwick/internal/transport/link/handshake"
 )
@@ -79,7 +80,7 @@ func (l *Link) appendReports(now monotonic.Time, packet *outgoingPacket, maxSize
 
 // requestAck adds a PING to a packet of about size bytes if the delayed acknowledgement could stall a window.
 func (l *Link) requestAck(packet *outgoingPacket, size int, isDelayLimited bool) {
-	threshold := min(l.allowance.Grant.Window/3, l.getFlightLimit()/2, maxAckRequestBytes)
+	threshold := min(l.allowance.Grant.Window/3, l.getFlightLimit(credit.Ordinary)/2, maxAckRequestBytes)
 	if isDelayLimited {
 		threshold = min(threshold/2, l.delayWindow.Size()/4)
 		// The wait for an acknowledgement would exhaust the window. Under heavy jitter, each further one may report a false loss.
@@ -151,6 +152,7 @@ func (l *Link) finishPacket(now monotonic.Time, packet *outgoingPacket, destinat
 	packet.sentAt, packet.size, packet.cost = now, int32(len(data)), int32(cost)
 	packet.isEliciting = packet.kinds.Has(getElicitingKinds(e.self.Role))
 	l.flight.addPacket(&packet.sentPacket)
+	l.flight.overtaken.exemptBytes = l.flight.overtaken.bytes - l.getOvertakenCharge()
 	l.traceSentPacket("sent packet", l.flight.getNextNumber()-1, &packet.sentPacket)
 	l.allowance.Tokens.Take(now, cost)
 	l.pacer.Take(now, cost)

@@ -7,6 +7,7 @@ import (
 	"github.com/kernwick/kernwick/internal/transport/credit"
 	"github.com/kernwick/kernwick/internal/transport/link/frame"
 	"github.com/kernwick/kernwick/internal/transport/link/handshake"
+	"github.com/kernwick/kernwick/internal/transport/link/recovery"
 )
 
 const (
@@ -30,7 +31,7 @@ func (l *Link) sendData(now monotonic.Time, class Class) bool {
 		return false
 	}
 	if lane.getQueuedBytes() == 0 {
-		if !lane.isAwake || l.admitData(now, class, l.getMaxSize()) == 0 {
+		if !lane.isAwake || l.admitData(now, class, recovery.MinDatagramBytes, l.getMaxSize()) == 0 {
 			return false
 		}
 		l.produceData(now, class)
@@ -41,7 +42,7 @@ func (l *Link) sendData(now monotonic.Time, class Class) bool {
 	maxSize := l.getMaxSize()
 	packet := l.startPacket(now, maxSize)
 	size := min(packet.getSize()+1+maxChunkHeaderBytes+lane.getQueuedBytes(), maxSize)
-	admittedSize := l.admitData(now, class, l.getLeastSize(class, packet.getSize(), size))
+	admittedSize := l.admitData(now, class, packet.getSize()+1+maxChunkHeaderBytes+minFragmentBytes, size)
 	if admittedSize == 0 {
 		return false
 	}
@@ -104,7 +105,7 @@ func (l *Link) chooseCopyCount(packet *outgoingPacket) int {
 	switch {
 	case packet.class != Safety || !l.hasLeaf() || l.lanes[Safety].messages.UnsentBytes() > maxRepeatedBacklog:
 		return 0
-	case !l.isFromLeaf() && l.isSafetyWindowLimited():
+	case !l.isFromLeaf() && (l.isSafetyWindowLimited() || l.isPromotedRateLimited()):
 		return 0
 	case l.flight.getNextNumber()-l.flight.lastLostNumber >= lossMemory:
 		return 0
@@ -118,6 +119,11 @@ func (l *Link) chooseCopyCount(packet *outgoingPacket) int {
 func (l *Link) isSafetyWindowLimited() bool {
 	lane := &l.lanes[Safety]
 	return lane.wasBlocked && 3*int64(lane.messages.BufferedBytes()) > l.allowance.GetLimit(credit.Urgent)
+}
+
+// isPromotedRateLimited reports whether a copy would noticeably delay a transfer that closures wait for.
+func (l *Link) isPromotedRateLimited() bool {
+	return l.lanes[Promoted].chunkBytes > 0 && l.allowance.Grant.BytesPerSecond < minBulkBytesPerSecond/2
 }
 
 func (l *lane) appendChunk(packet *outgoingPacket, maxSize int) {
