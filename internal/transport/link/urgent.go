@@ -2,11 +2,26 @@ package link
 
 import (
 	"github.com/kernwick/kernwick/internal/transport/datagram"
+	"github.com/kernwick/kernwick/internal/transport/link/frame"
 )
 
-// markUrgentDatagrams gives one turn of the Safety lane priority on Wi-Fi. Links between gateways cross no radio.
+// markUrgentDatagrams lets one turn of the Safety lane overtake other links' data on Wi-Fi. Links between gateways cross no radio.
+// Data of the same link would count as lost once it is overtaken, and then hold the window. See journal/priority-mark.md.
 func (l *Link) markUrgentDatagrams(sent []datagram.Datagram) {
-	for index := range sent {
-		sent[index].IsUrgent = !l.joinsGateways()
+	if l.joinsGateways() || l.hasOrdinaryDataInFlight() {
+		return
 	}
+	for index := range sent {
+		sent[index].IsUrgent = true
+	}
+}
+
+func (l *Link) hasOrdinaryDataInFlight() bool {
+	packets := l.flight.packets.Items()
+	for index := range packets {
+		if packet := &packets[index]; !packet.isResolved && packet.class > Safety && packet.kinds.Has(frame.Stream|frame.Chunk) {
+			return true
+		}
+	}
+	return false
 }

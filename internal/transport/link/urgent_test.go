@@ -19,3 +19,14 @@ func TestSafetyDataOnARadioIsUrgentAndControlDataOfALeafIsQuiet(t *testing.T) {
 		}
 	}
 }
+
+func TestSafetyDataNeverOvertakesDataOfItsOwnLink(t *testing.T) {
+	n := newNetwork(t, 1)
+	_, sender := n.connect(n.addNode("a-robot", robotProfile), n.addNode("a-gateway", gatewayProfile))
+	for _, class := range []Class{Normal, Safety} {
+		sender.Send(class, []byte("data"))
+		if sent, _ := sender.endpoint.Flush(n.now); len(sent) == 0 || sent[0].IsUrgent {
+			t.Errorf("class %d sent %+v, expected a datagram without IsUrgent", class, sent)
+		}
+	}
+}
