@@ -44,6 +44,9 @@ func (p *Payloads) Prefetch(blob *payload.Blob, key wire.FeedKey) {
 
 // StartBackgroundPulls fills the free background slots.
 func (p *Payloads) StartBackgroundPulls(now monotonic.Time) {
+	for _, blob := range p.config.Store.TakeDamaged() {
+		p.Prefetch(blob, wire.FeedKey{Site: p.config.Site, Origin: p.config.Site})
+	}
 	waiting := &p.background
 	if waiting.Len() == 0 {
 		*waiting = backgroundQueue{Queue: waiting.Queue}

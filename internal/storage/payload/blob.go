@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/storage/store"
@@ -39,8 +38,8 @@ type assembly struct {
 	open    []*extent
 	// hash covers the bytes before hashedBytes. It is nil before the first byte and after the last.
 	hash hash.Hash
-	// expiresAt is when the table deletes the blob if it is still unreferenced. It is 0 for one that was loaded compact.
-	expiresAt monotonic.Time
+	// proof is nil unless the blob is complete, and in a Store.
+	proof *store.Record
 
 	storedBytes, hashedBytes uint32
 	lossCount                uint32
@@ -68,6 +67,11 @@ func (b *Blob) compactIfIdle() {
 	if !b.isCompact() && b.isComplete && b.IsRetained() && b.lossCount == 0 && len(b.extents) == 1 && b.extents[0].data == nil {
 		b.record, b.assembly = b.extents[0].record, nil
 	}
+}
+
+// needsVerification reports whether a loaded blob has all bytes, but is not known to match its digest.
+func (b *Blob) needsVerification() bool {
+	return !b.isCompact() && !b.isComplete && b.storedBytes == b.size
 }
 
 // Digest returns the SHA-256 that the complete payload has.
@@ -132,7 +136,16 @@ func (b *Blob) WriteVerified(data []byte) {
 	}
 	b.dropExtents(b.table.log.Discard) // Nothing has verified these bytes.
 	b.storeMissing(0, data)
-	b.isComplete = b.storedBytes == b.size
+	if b.storedBytes == b.size {
+		b.markComplete()
+	}
+}
+
+func (b *Blob) markComplete() {
+	b.isComplete = true
+	if b.table.handleCompletion != nil {
+		b.table.handleCompletion(b)
+	}
 }
 
 // findExtent returns the index of the first extent that ends after offset, and whether it contains offset.
@@ -203,8 +216,11 @@ func (b *Blob) verifyDigest(offset uint32, data []byte, isStored bool) {
 	if b.hashedBytes < b.size {
 		return
 	}
-	b.isComplete, b.hash = message.Digest(b.hash.Sum(nil)) == b.digest, nil
-	if !b.isComplete {
+	digest := message.Digest(b.hash.Sum(nil))
+	b.hash = nil
+	if digest == b.digest {
+		b.markComplete()
+	} else {
 		b.table.logger.Warn("payload does not match its digest and is discarded", "digest", b.digest, "size", b.size)
 		b.dropExtents(b.table.log.Discard)
 		b.lossCount++

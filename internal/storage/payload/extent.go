@@ -30,10 +30,19 @@ func (p *extentPrefix) appendTo(buffer []byte) []byte {
 	return codec.AppendUint(codec.AppendUint(append(buffer, p.digest[:]...), p.size), p.start)
 }
 
+func readExtentPrefix(reader *codec.Reader) extentPrefix {
+	return extentPrefix{message.ReadDigest(reader), uint32(reader.Bounded(message.MaxPayloadSize)), reader.Uint32()}
+}
+
+// mayMatch is false if data is the whole payload and has another digest.
+func (p *extentPrefix) mayMatch(data []byte) bool {
+	return len(data) < int(p.size) || message.ComputeDigest(data) == p.digest
+}
+
 // parseExtent splits the body of a record.
 func parseExtent(body []byte) (extentPrefix, []byte, error) {
 	reader := codec.NewReader(body)
-	prefix := extentPrefix{message.ReadDigest(&reader), uint32(reader.Bounded(message.MaxPayloadSize)), reader.Uint32()}
+	prefix := readExtentPrefix(&reader)
 	if reader.Len() == 0 || uint64(prefix.start)+uint64(reader.Len()) > uint64(prefix.size) {
 		reader.Fail("extent is empty or ends after its payload")
 	}
@@ -87,4 +96,9 @@ func (b *Blob) dropCorruptExtent(corrupt *extent) {
 	b.resetVerification()
 }
 
-func (b *Blob) resetVerification() { b.hash, b.hashedBytes, b.isComplete = nil, 0, false }
+func (b *Blob) resetVerification() {
+	if b.proof != nil {
+		b.table.log.Discard(b.proof)
+	}
+	b.hash, b.hashedBytes, b.isComplete, b.proof = nil, 0, false, nil
+}

@@ -36,6 +36,7 @@ type StoreConfig struct {
 // blob, which every blob is after a restart, survives for 60 s.
 type Store struct {
 	*Table
+	damaged []*Blob
 }
 
 // IsStoreFile reports whether name is that of a Store's file in a data directory.
@@ -43,15 +44,18 @@ func IsStoreFile(name string) bool { return store.IsSegmentName(storeLogName, na
 
 // OpenStore loads the payloads that FS holds.
 func OpenStore(now monotonic.Time, config StoreConfig) (*Store, error) {
-	log, records, err := store.Open(store.Config{
+	opened := &Store{Table: newTable(TableConfig{BlockBytes: storeBlockBytes, GracePeriod: storeGracePeriod, Logger: config.Logger})}
+	loader := &storeLoader{store: opened, openedAt: now, proofs: map[string]*store.Record{}}
+	log, err := store.OpenIndexed(store.Config{
 		FS: config.FS, Name: storeLogName, SegmentBytes: storeSegmentBytes, Submit: config.Submit, Logger: config.Logger,
-	})
+	}, loader)
 	if err != nil {
 		return nil, err
 	}
-	return &Store{LoadTable(now, TableConfig{
-		Log: log, BlockBytes: storeBlockBytes, CacheBytes: config.CacheBytes, GracePeriod: storeGracePeriod, Logger: config.Logger,
-	}, records)}, nil
+	opened.log, opened.handleCompletion = log, (*Blob).appendProof
+	loader.finishLoading()
+	opened.verifyLoadedBlobs(config.CacheBytes)
+	return opened, nil
 }
 
 // Sync calls done, never before it returns, when every blob that is complete now is durable, or with an error.

@@ -41,6 +41,10 @@ type Table struct {
 	blobs *hashindex.Index[message.Digest, Blob]
 	// expiries is ordered by time.
 	expiries []expiry
+	// graceEnds has the time of the last element of each blob in expiries, unless that is from the start.
+	graceEnds map[*Blob]monotonic.Time
+	// handleCompletion may be nil.
+	handleCompletion func(*Blob)
 	// unflushed has the blobs that may have open extents. flushAt is 0 until Advance has seen one.
 	unflushed []*Blob
 	flushAt   monotonic.Time
@@ -56,34 +60,43 @@ type expiry struct {
 
 // isStale reports whether the blob was retained or deleted since e was scheduled.
 func (e expiry) isStale() bool {
-	return e.blob.IsRetained() || !e.blob.isCompact() && (e.blob.isDeleted || e.blob.expiresAt > e.at)
+	return e.blob.IsRetained() || !e.blob.isCompact() && e.blob.isDeleted || e.blob.table.graceEnds[e.blob] > e.at
 }
 
 // LoadTable rebuilds the blobs, all unreferenced, from the records of ExtentKind that store.Open returned.
 func LoadTable(now monotonic.Time, config TableConfig, records []*store.Record) *Table {
-	if config.Logger == nil {
-		config.Logger = slog.New(slog.DiscardHandler)
-	}
-	table := &Table{
-		log: config.Log, logger: config.Logger, blockBytes: config.BlockBytes, gracePeriod: config.GracePeriod,
-		blobs: hashindex.New((*Blob).Digest),
-	}
+	table := newTable(config)
 	// Newest first: a record that overlaps a newer one had been discarded.
 	for _, record := range slices.Backward(records) {
 		if record.Kind() == ExtentKind && !table.loadRecord(now, record) {
 			table.log.Discard(record)
 		}
 	}
-	for _, loaded := range table.expiries {
-		if !loaded.blob.isCompact() && loaded.blob.storedBytes == loaded.blob.size {
+	table.verifyLoadedBlobs(config.CacheBytes)
+	return table
+}
+
+func newTable(config TableConfig) *Table {
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	return &Table{
+		log: config.Log, logger: config.Logger, blockBytes: config.BlockBytes, gracePeriod: config.GracePeriod,
+		blobs: hashindex.New((*Blob).Digest), graceEnds: map[*Blob]monotonic.Time{},
+	}
+}
+
+// verifyLoadedBlobs enables the cache only afterwards.
+func (t *Table) verifyLoadedBlobs(cacheBytes int) {
+	for _, loaded := range t.expiries {
+		if loaded.blob.needsVerification() {
 			loaded.blob.verifyDigest(0, nil, false)
 		}
 	}
-	table.cache.limitBytes = config.CacheBytes
-	if config.CacheBytes > 0 {
-		table.buffers = buffers{} // Cached slices are retained by readers, so none is reused.
+	t.cache.limitBytes = cacheBytes
+	if cacheBytes > 0 {
+		t.buffers = buffers{} // Cached slices are retained by readers, so none is reused.
 	}
-	return table
 }
 
 func (t *Table) loadRecord(now monotonic.Time, record *store.Record) (isUsed bool) {
@@ -97,25 +110,29 @@ func (t *Table) loadRecord(now monotonic.Time, record *store.Record) (isUsed boo
 		t.logger.Error("stored extent is invalid", "error", err)
 		return false
 	}
+	return prefix.mayMatch(data) && t.loadExtentRecord(now, &prefix, extent{start: prefix.start, end: prefix.start + uint32(len(data)), record: record})
+}
+
+// loadExtentRecord requires that prefix.mayMatch the bytes of loaded.
+func (t *Table) loadExtentRecord(now monotonic.Time, prefix *extentPrefix, loaded extent) (isUsed bool) {
 	blob := t.blobs.Find(prefix.digest)
-	switch {
-	case blob == nil && len(data) == int(prefix.size) && message.ComputeDigest(data) == prefix.digest:
-		blob = &Blob{table: t, digest: prefix.digest, size: prefix.size, record: record}
-		t.blobs.Put(blob)
-		t.expiries = append(t.expiries, expiry{blob, now.Add(t.gracePeriod)})
-		return true
-	case blob != nil && blob.isCompact():
-		return false
-	case blob == nil:
+	if blob == nil {
 		blob = t.createBlob(prefix.digest, prefix.size)
-		t.scheduleExpiry(now, blob)
+		t.expiries = append(t.expiries, expiry{blob, now.Add(t.gracePeriod)})
+		if loaded.end-loaded.start == prefix.size {
+			blob.record = loaded.record
+			return true
+		}
+		blob.expandIfCompact()
 	}
-	loaded := &extent{start: prefix.start, end: prefix.start + uint32(len(data)), record: record}
+	if blob.isCompact() {
+		return false
+	}
 	index, _ := blob.findExtent(loaded.start)
 	if blob.size != prefix.size || index < len(blob.extents) && blob.extents[index].start < loaded.end {
 		return false
 	}
-	blob.extents, blob.storedBytes = slices.Insert(blob.extents, index, loaded), blob.storedBytes+uint32(len(data))
+	blob.extents, blob.storedBytes = slices.Insert(blob.extents, index, new(loaded)), blob.storedBytes+loaded.end-loaded.start
 	return true
 }
 
@@ -184,9 +201,8 @@ func (t *Table) deleteBlob(blob *Blob, release func(*store.Record)) {
 }
 
 func (t *Table) scheduleExpiry(now monotonic.Time, blob *Blob) {
-	blob.expandIfCompact()
-	blob.expiresAt = now.Add(t.gracePeriod)
-	t.expiries = append(t.expiries, expiry{blob, blob.expiresAt})
+	t.graceEnds[blob] = now.Add(t.gracePeriod)
+	t.expiries = append(t.expiries, expiry{blob, now.Add(t.gracePeriod)})
 }
 
 // Advance moves old open extents to the log, deletes the blobs whose grace period has ended, and returns when to call it again.
@@ -219,11 +235,15 @@ func (t *Table) flushExtents(now monotonic.Time) monotonic.Time {
 
 func (t *Table) deleteExpiredBlobs(now monotonic.Time) monotonic.Time {
 	for len(t.expiries) > 0 {
-		if oldest := t.expiries[0]; !oldest.isStale() {
+		oldest := t.expiries[0]
+		if !oldest.isStale() {
 			if now < oldest.at {
 				return oldest.at.Add(expiryResolution)
 			}
 			t.deleteBlob(oldest.blob, t.log.Discard)
+		}
+		if t.graceEnds[oldest.blob] == oldest.at {
+			delete(t.graceEnds, oldest.blob)
 		}
 		t.expiries[0] = expiry{}
 		t.expiries = t.expiries[1:]

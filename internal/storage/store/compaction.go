@@ -46,16 +46,23 @@ func (l *Log) deleteSegments(dead []*segment) {
 			if segment.file == nil {
 				continue // It could not be created or opened.
 			}
-			failure = errors.Join(failure, segment.closeFile())
-			if err := l.config.FS.Remove(segment.name); !errors.Is(err, fs.ErrNotExist) {
-				failure = errors.Join(failure, err)
+			if l.indexes != nil {
+				failure = errors.Join(failure, l.indexes.removeIndex(segment))
 			}
+			failure = errors.Join(failure, segment.closeFile(), removeIfExists(l.config.FS, segment.name))
 		}
 	}, func() {
 		if failure != nil {
 			l.config.Logger.Warn("cannot delete a segment before the next start", "log", l.config.Name, "error", failure)
 		}
 	})
+}
+
+func removeIfExists(files FS, name string) error {
+	if err := files.Remove(name); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 // findCompactionSource returns the segment with the lowest share of live bytes, if there is too much garbage.

@@ -41,6 +41,8 @@ type Config struct {
 // concurrent use. Only Open, Read and Close block; other I/O runs in jobs.
 type Log struct {
 	config Config
+	// indexes is nil unless the log was opened with OpenIndexed.
+	indexes segmentIndexes
 
 	// segments is ordered by ID and includes active.
 	segments []*segment
@@ -151,6 +153,9 @@ func (l *Log) Advance(now monotonic.Time) monotonic.Time {
 	}
 	if l.mayHaveGarbage && !l.isCompactionRunning {
 		l.collectGarbage()
+	}
+	if l.indexes != nil {
+		return min(l.advanceWrites(now), l.indexes.advanceIndexes(now))
 	}
 	return l.advanceWrites(now)
 }

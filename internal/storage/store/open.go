@@ -16,25 +16,37 @@ import (
 // The records are durable, unless Err is not nil: then Open could not copy those
 // without proof of a sync, and they are durable after the first successful Sync.
 func Open(config Config) (*Log, []*Record, error) {
+	state, err := recoverLog(config, nil)
+	if err != nil {
+		return nil, nil, err
+	}
+	return state.log, slices.SortedFunc(maps.Values(state.records), compareSequences), nil
+}
+
+func compareSequences(a, b *Record) int { return cmp.Compare(a.sequence, b.sequence) }
+
+func recoverLog(config Config, indexes segmentIndexes) (*recovery, error) {
 	config.SegmentBytes = cmp.Or(config.SegmentBytes, defaultSegmentBytes)
 	if config.SegmentBytes < 0 || config.SegmentBytes > maxSegmentBytes {
-		return nil, nil, fmt.Errorf("SegmentBytes %d of log %q must be between 1 and %d", config.SegmentBytes, config.Name, maxSegmentBytes)
+		return nil, fmt.Errorf("SegmentBytes %d of log %q must be between 1 and %d", config.SegmentBytes, config.Name, maxSegmentBytes)
 	}
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	log := &Log{config: config, pending: &batch{}, nextSegmentID: 1, nextSequence: 1, mayHaveGarbage: true}
+	log := &Log{config: config, indexes: indexes, pending: &batch{}, nextSegmentID: 1, nextSequence: 1, mayHaveGarbage: true}
 	state := recovery{log: log, records: map[uint64]*Record{}, unprovenBodies: map[*Record][]byte{}}
 	if err := state.loadSegments(); err != nil {
 		log.pending = &batch{}
-		return nil, nil, errors.Join(fmt.Errorf("open log %q: %w", config.Name, err), log.Close())
+		return nil, errors.Join(fmt.Errorf("open log %q: %w", config.Name, err), log.Close())
 	}
-	return log, state.finishRecovery(), nil
+	state.copyUnprovenRecords()
+	return &state, nil
 }
 
 // recovery is the state of Open. It reads the segments from the newest to the oldest, and writes to none of them.
 type recovery struct {
-	log     *Log
+	log *Log
+	// records has those of the segments that were scanned.
 	records map[uint64]*Record
 	// unprovenBodies has the records for which no later frame of their segment proves a successful sync.
 	unprovenBodies map[*Record][]byte
@@ -67,6 +79,9 @@ func (r *recovery) loadSegment(loaded *segment) error {
 		return err
 	}
 	loaded.file = file
+	if r.log.indexes != nil && r.log.indexes.loadIndex(r, loaded) {
+		return nil
+	}
 	if r.content, err = ReadContent(file, r.content); err != nil {
 		return err
 	}
@@ -77,40 +92,45 @@ func (r *recovery) loadSegment(loaded *segment) error {
 	for _, damage := range found.corrupt {
 		r.log.reportCorruption(fmt.Errorf("%w: bytes %d to %d of %s are unreadable or have a checksum mismatch", ErrCorrupt, damage.start, damage.end, loaded.name))
 	}
-	for _, frame := range found.frames {
-		loaded.syncedBytes = frame.getEnd()
-		r.addRecord(loaded, frame, frame.offset < found.syncedBytes)
+	for _, frame := range slices.Backward(found.frames) {
+		loaded.syncedBytes = max(loaded.syncedBytes, frame.getEnd())
+		record := r.addRecord(loaded, frame, frame.offset < found.syncedBytes)
+		if record == nil {
+			continue
+		}
+		r.records[record.sequence] = record
+		if r.log.indexes != nil {
+			r.log.indexes.loadScannedRecord(record, r.content[record.offset:frame.getEnd()])
+		}
 	}
 	return nil
 }
 
-// addRecord keeps the newest durable copy of each record, or else the newest copy.
-func (r *recovery) addRecord(loaded *segment, found scannedFrame, isDurable bool) {
+// addRecord keeps the newest durable copy of each record, or else the newest copy. It returns nil unless the record is new.
+func (r *recovery) addRecord(loaded *segment, found scannedFrame, isDurable bool) *Record {
 	if known := r.records[found.sequence]; known != nil {
 		// The checksums differ if an earlier Open could not read this frame, and so used its sequence again.
-		if known.isDurable || !isDurable || known.checksum != found.bodyChecksum {
-			return
+		if !known.isDurable && isDurable && known.checksum == found.bodyChecksum && known.size == found.size {
+			loaded.attachRecord(known, found.offset+frameHeaderBytes)
+			known.isDurable = true
+			delete(r.unprovenBodies, known)
 		}
-		known.detachFromSegment()
+		return nil
 	}
 	record := &Record{sequence: found.sequence, size: found.size, checksum: found.bodyChecksum, kind: found.kind, isDurable: isDurable}
 	loaded.attachRecord(record, found.offset+frameHeaderBytes)
-	r.records[record.sequence] = record
 	r.log.nextSequence = max(r.log.nextSequence, record.sequence+1)
 	if !isDurable {
 		r.unprovenBodies[record] = slices.Clone(r.content[record.offset:found.getEnd()])
 	}
+	return record
 }
 
-// finishRecovery orders the records, and copies the unproven ones to a new segment. A failed sync of an earlier
+// copyUnprovenRecords copies those records to a new segment. A failed sync of an earlier
 // process leaves them readable in the page cache, in a range that ext4 does not make durable even if it is written again.
-func (r *recovery) finishRecovery() []*Record {
-	records := slices.SortedFunc(maps.Values(r.records), func(a, b *Record) int { return cmp.Compare(a.sequence, b.sequence) })
-	for _, record := range records {
-		if !record.isDurable {
-			r.log.pending.addCopy(record, r.unprovenBodies[record])
-		}
+func (r *recovery) copyUnprovenRecords() {
+	for _, record := range slices.SortedFunc(maps.Keys(r.unprovenBodies), compareSequences) {
+		r.log.pending.addCopy(record, r.unprovenBodies[record])
 	}
 	_ = r.log.writePending() // Err reports a failure, and Advance repeats the write.
-	return records
 }

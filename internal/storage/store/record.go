@@ -31,6 +31,9 @@ func (r *Record) Kind() byte { return r.kind }
 // Size returns the length of the body in bytes.
 func (r *Record) Size() int { return int(r.size) }
 
+// Checksum returns the CRC-32C of the body.
+func (r *Record) Checksum() uint32 { return r.checksum }
+
 func (r *Record) getFrameBytes() int64 { return frameHeaderBytes + int64(r.size) }
 
 // location is where a record's body is at one instant.

@@ -1,0 +1,205 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/job"
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+)
+
+const (
+	// Verification of the indexed segments starts after verificationDelay, and takes one in each verificationInterval.
+	verificationDelay    = 30 * time.Second
+	verificationInterval = time.Second
+)
+
+// Indexer is the owner of a log that is too large to read at each start. Each full segment gets an index file with a summary of its records.
+type Indexer interface {
+	// Summarize returns the prefix of body that LoadRecord needs. Any goroutine may call it.
+	Summarize(kind byte, body []byte) []byte
+	// LoadRecord receives each stored record, the newest first, and reports whether it is needed. It must not retain summary.
+	// It may also receive the original of a record that compaction has copied.
+	LoadRecord(record *Record, summary []byte) bool
+	// HandleDamage reports that the body of a loaded record has turned out to be corrupt.
+	HandleDamage(record *Record, summary []byte)
+}
+
+// segmentIndexes is an interface, so that a program without OpenIndexed does not link indexFiles.
+type segmentIndexes interface {
+	loadIndex(r *recovery, loaded *segment) (isLoaded bool)
+	loadScannedRecord(record *Record, body []byte)
+	removeIndex(removed *segment) error
+	advanceIndexes(now monotonic.Time) monotonic.Time
+}
+
+type indexFiles struct {
+	log     *Log
+	indexer Indexer
+	// unneeded has the records that LoadRecord rejected, until the log is open.
+	unneeded []*Record
+	// unindexed and unverified have loaded segments. Those from nextID on belong to this run and have no index yet.
+	unindexed, unverified []*segment
+	nextID                uint64
+	verifyAt              monotonic.Time
+	isJobRunning          bool
+}
+
+// OpenIndexed is Open, but passes the records to indexer. It reads only the segments without a valid index, and verifies the others later.
+func OpenIndexed(config Config, indexer Indexer) (*Log, error) {
+	indexes := &indexFiles{indexer: indexer}
+	state, err := recoverLog(config, indexes)
+	if err != nil {
+		return nil, err
+	}
+	indexes.log, indexes.nextID = state.log, indexes.nextID+1
+	for _, record := range indexes.unneeded {
+		state.log.Discard(record)
+	}
+	indexes.unneeded = nil
+	indexes.removeOrphans()
+	return state.log, nil
+}
+
+// removeOrphans deletes the indexes whose removal did not survive a power loss. A failure only leaves them.
+func (x *indexFiles) removeOrphans() {
+	names, _ := x.log.config.FS.List()
+	for _, name := range names {
+		segmentName, isIndex := strings.CutSuffix(name, indexSuffix)
+		if isIndex && IsSegmentName(x.log.config.Name, segmentName) && !slices.Contains(names, segmentName) {
+			_ = x.log.config.FS.Remove(name)
+		}
+	}
+}
+
+func (x *indexFiles) loadIndex(r *recovery, loaded *segment) bool {
+	x.nextID = max(x.nextID, loaded.id)
+	frames := readIndex(r.log.config.FS, loaded)
+	if frames == nil {
+		x.unindexed = append(x.unindexed, loaded)
+		return false
+	}
+	x.unverified, loaded.records = append(x.unverified, loaded), make([]*Record, 0, len(frames))
+	loaded.syncedBytes, _ = loaded.file.Size() // It only guides compaction.
+	for _, indexed := range slices.Backward(frames) {
+		if record := r.addRecord(loaded, indexed.scannedFrame, true); record != nil {
+			x.loadRecord(record, indexed.summary)
+		}
+	}
+	return true
+}
+
+func (x *indexFiles) loadScannedRecord(record *Record, body []byte) {
+	x.loadRecord(record, x.indexer.Summarize(record.kind, body))
+}
+
+func (x *indexFiles) loadRecord(record *Record, summary []byte) {
+	if !x.indexer.LoadRecord(record, summary) {
+		x.unneeded = append(x.unneeded, record)
+	}
+}
+
+func (x *indexFiles) removeIndex(removed *segment) error {
+	return removeIfExists(x.log.config.FS, removed.name+indexSuffix)
+}
+
+// advanceIndexes waits while a write is failing, since a loaded segment may then have records that are not durable.
+func (x *indexFiles) advanceIndexes(now monotonic.Time) monotonic.Time {
+	if x.isJobRunning || x.log.err != nil {
+		return monotonic.Never
+	}
+	for i := len(x.log.segments) - 1; i >= 0 && x.log.segments[i].id >= x.nextID; i-- {
+		if full := x.log.segments[i]; full != x.log.active {
+			x.unindexed = append(x.unindexed, full)
+		}
+	}
+	for _, queued := range x.unindexed {
+		x.nextID = max(x.nextID, queued.id+1)
+	}
+	x.verifyAt = cmp.Or(x.verifyAt, now.Add(verificationDelay))
+	switch {
+	case len(x.unindexed) > 0:
+		x.writeIndex(x.unindexed[0])
+		x.unindexed = slices.Delete(x.unindexed, 0, 1)
+	case len(x.unverified) == 0:
+	case now < x.verifyAt:
+		return x.verifyAt
+	default:
+		x.verifySegment(x.unverified[0])
+		x.unverified, x.verifyAt = slices.Delete(x.unverified, 0, 1), now.Add(verificationInterval)
+	}
+	return monotonic.Never
+}
+
+// runOnRecords starts a job that can read the live records of source, by ascending offset.
+func (x *indexFiles) runOnRecords(source *segment, run func([]*Record, *Snapshot), finish func()) {
+	records := slices.DeleteFunc(slices.Clone(source.records), func(record *Record) bool { return record.segment != source })
+	slices.SortFunc(records, func(a, b *Record) int { return cmp.Compare(a.offset, b.offset) })
+	snapshot := x.log.NewSnapshot(records)
+	x.isJobRunning = true
+	x.log.config.Submit(job.Job{
+		Run: func() {
+			if len(records) > 0 {
+				run(records, snapshot)
+			}
+		},
+		Finish: func(monotonic.Time) {
+			snapshot.Close()
+			x.isJobRunning = false
+			finish()
+		},
+		IsLong: true,
+	})
+}
+
+// writeIndex does not sync the file. If it is lost or torn, the next start reads the segment.
+func (x *indexFiles) writeIndex(source *segment) {
+	var err error
+	x.runOnRecords(source, func(records []*Record, snapshot *Snapshot) {
+		content, body := []byte(indexMagic), []byte(nil)
+		for i, record := range records {
+			body, err = snapshot.Read(i, body)
+			if err != nil {
+				return
+			}
+			content = appendIndexEntry(content, record, snapshot.locations[i].offset-frameHeaderBytes, x.indexer.Summarize(record.kind, body))
+		}
+		err = writeIndexFile(x.log.config.FS, source, content)
+	}, func() {
+		if err != nil {
+			x.log.config.Logger.Warn("cannot index a segment", "segment", source.name, "error", err)
+		}
+	})
+}
+
+func (x *indexFiles) verifySegment(source *segment) {
+	var damaged []*Record
+	var failure error
+	summaries := map[uint64][]byte{}
+	x.runOnRecords(source, func(records []*Record, snapshot *Snapshot) {
+		var buffer []byte
+		for i, record := range records {
+			if body, err := snapshot.Read(i, buffer); err == nil {
+				buffer = body
+			} else {
+				damaged, failure = append(damaged, record), err
+			}
+		}
+		if failure != nil {
+			for _, indexed := range readIndexFile(x.log.config.FS, source) {
+				summaries[indexed.sequence] = indexed.summary
+			}
+			failure = errors.Join(failure, x.removeIndex(source))
+		}
+	}, func() {
+		if failure != nil {
+			x.log.reportCorruption(failure)
+		}
+		for _, record := range damaged {
+			x.indexer.HandleDamage(record, summaries[record.sequence])
+		}
+	})
+}
