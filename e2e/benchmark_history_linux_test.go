@@ -96,9 +96,9 @@ func makeHistoryPayload() []byte {
 	return payload
 }
 
-func (r *historyRun) publishNotice(index int, retention time.Duration) error {
+func (r *historyRun) publishNotice(index int, to string, retention time.Duration) error {
 	return getError(r.api.Publish(r.Context(), client.Publication{
-		Sender: fmt.Sprint("s00/notices", index%6), To: "site", Retention: retention, Payload: makeHistoryPayload(),
+		Sender: fmt.Sprint("s00/notices", index%6), To: to, Retention: retention, Payload: makeHistoryPayload(),
 	}))
 }
 
@@ -131,7 +131,7 @@ func (r *historyRun) runUnderLoad(run func()) {
 		for index, startedAt := 0, time.Now(); ctx.Err() == nil; index++ {
 			dueAt := startedAt.Add(time.Duration(index) * time.Second / usualRate)
 			time.Sleep(time.Until(dueAt))
-			calls.Go(func() { r.recordFailure(r.publishNotice(index, 0)) })
+			calls.Go(func() { r.recordFailure(r.publishNotice(index, "site", 0)) })
 			if index%(usualRate/historyClosureRate) != 0 {
 				continue
 			}
@@ -143,6 +143,7 @@ func (r *historyRun) runUnderLoad(run func()) {
 			})
 		}
 	})
+	run()
 }
 
 func (r *historyRun) takeLatencies() (latencies []time.Duration) {
@@ -176,6 +177,7 @@ func (r *historyRun) measureSteadyState() {
 }
 
 // prefillHistory publishes the messages of 75 minutes, with retentions that end at the usual rate once it has finished.
+// They go to all sites, but not to robots, whose links are too slow for that rate.
 func (r *historyRun) prefillHistory() {
 	const count = retainedMessageCount + expiredMessageCount
 	interval, startedAt := time.Second/time.Duration(*historyPrefillRate), time.Now()
@@ -189,7 +191,7 @@ func (r *historyRun) prefillHistory() {
 				if index > expiredMessageCount {
 					retention = max(retention, time.Until(startedAt.Add(count*interval+time.Duration(index-expiredMessageCount)*time.Second/usualRate)))
 				}
-				r.recordFailure(r.publishNotice(int(index), retention))
+				r.recordFailure(r.publishNotice(int(index), "class!=robot", retention))
 			}
 		})
 	}

@@ -11,7 +11,9 @@ import (
 const (
 	// minArchiveAge keeps a message recent while the receipts of healthy devices arrive, whatever the rate.
 	minArchiveAge = 2 * time.Second
-	// archiveInterval is the pause after a search that found less than a page.
+	// maxArchivalLength bounds the messages of one command, and so the time for which it occupies the core.
+	maxArchivalLength = 64
+	// archiveInterval is the pause after a search that found fewer.
 	archiveInterval = 100 * time.Millisecond
 	// maxArchiveScanCount bounds the messages that one search examines.
 	maxArchiveScanCount = 4096
@@ -43,23 +45,23 @@ func (r *Replica) proposeArchival(now monotonic.Time) monotonic.Time {
 		return search.searchAt
 	}
 	proposed := &archival{PageLength: limits.GetPageLength()}
-	proposed.Numbers, search.nextNumber = r.state.selectArchivable(search.nextNumber, proposed.PageLength, r.clock.getUpper(now))
+	proposed.Numbers, search.nextNumber = r.state.selectArchivable(search.nextNumber, r.clock.getUpper(now))
 	if len(proposed.Numbers) > 0 {
 		search.isInFlight = r.proposeCommand(now, &command{Archival: proposed}, func(monotonic.Time, result) { search.isInFlight = false }) == nil
 	}
-	if len(proposed.Numbers) < proposed.PageLength || !search.isInFlight {
+	if len(proposed.Numbers) < maxArchivalLength || !search.isInFlight {
 		search.searchAt = now.Add(archiveInterval)
 		return search.searchAt
 	}
 	return monotonic.Never
 }
 
-// selectArchivable returns up to limit numbers from start on, and where to continue.
-func (s *state) selectArchivable(start uint64, limit int, now upperTime) (numbers []uint64, next uint64) {
+// selectArchivable returns the numbers for one command from start on, and where to continue.
+func (s *state) selectArchivable(start uint64, now upperTime) (numbers []uint64, next uint64) {
 	index, _ := searchNumber(s.entries, start)
 	for scanCount, e := range s.entries[index:] {
 		switch acceptedAt := e.clearableUntil - upperTime(e.retention); {
-		case len(numbers) == limit || scanCount == maxArchiveScanCount:
+		case len(numbers) == maxArchivalLength || scanCount == maxArchiveScanCount:
 			return numbers, e.number
 		case acceptedAt <= now && now < acceptedAt+upperTime(minArchiveAge):
 			return numbers, 0

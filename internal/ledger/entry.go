@@ -192,8 +192,7 @@ func (s *state) setReceipts(e *entry, slot int, updated *receipts) {
 		edited.receipts = updated
 	} else {
 		edited.otherSites.deliveries[slot-1].receipts = updated
-		edited.otherSites.required.addCounts(before.receipts.countStates(before.record.Required), -1)
-		edited.otherSites.required.addCounts(updated.countStates(before.record.Required), 1)
+		edited.otherSites.required.addCounts(before.receipts.countChanges(updated, before.record.Required), 1)
 	}
 	if e.isZoneMessage() && len(updated.refusals) > 0 && !edited.isExpired() {
 		s.clearanceVersion++

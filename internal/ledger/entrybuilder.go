@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/kernwick/kernwick/internal/model/feed"
@@ -15,6 +16,8 @@ type entryBuilder struct {
 	entry         *entry
 	terms         terms
 	unsharedBytes int
+	// records has the Publish records for the sites after the first.
+	records []feed.Record
 }
 
 // newEntryBuilder starts a message to siteCount sites. The caller sets the scalar fields.
@@ -23,28 +26,33 @@ func (s *state) newEntryBuilder(header *message.Header, siteCount int) entryBuil
 	builder.entry.header, builder.unsharedBytes = s.interner.InternHeader(header)
 	if siteCount > 1 {
 		builder.entry.progress.otherSites = &otherSites{deliveries: make([]delivery, 0, siteCount-1)}
+		builder.records = make([]feed.Record, siteCount-1)
 	}
 	return builder
 }
 
-// addDelivery adds the next site, and returns its Publish record, which has no position yet.
-func (b *entryBuilder) addDelivery(added delivery, audience feed.Audience, current receipts) *feed.Record {
-	shared, addedBytes := b.interner.internAudience(audience)
+// addDelivery adds the next site, and returns its Publish record, which has no position yet. If added has no receipts, all targets are pending.
+func (b *entryBuilder) addDelivery(added delivery, audience feed.Audience) *feed.Record {
+	latest, addedBytes := b.interner.internSiteAudience(added.site, audience)
+	shared := latest.audience
 	if addedBytes > 0 {
 		// With new targets, the terms and the final receipts are probably new as well.
 		b.unsharedBytes += 2*addedBytes + termsBytes
 	}
-	b.terms.requiredCount += int32(shared.Required.Len())
+	b.terms.requiredCount += int32(latest.requiredCount)
 	e := b.entry
-	added.receipts = b.interner.internReceipts(current)
+	added.receipts = cmp.Or(added.receipts, latest.pending)
 	if b.terms.firstSite == nil {
 		added.record, e.progress.receipts = &e.record, added.receipts
 		b.terms.firstSite, b.terms.firstRosterVersion = added.site, added.rosterVersion
 	} else {
 		others := e.progress.otherSites
-		added.record = &feed.Record{}
+		added.record = &b.records[len(others.deliveries)]
 		others.deliveries = append(others.deliveries, added)
-		others.required.addCounts(added.receipts.countStates(shared.Required), 1)
+		others.required.addCounts(Counts{Total: latest.requiredCount, Pending: latest.requiredCount}, 1)
+		if added.receipts != latest.pending {
+			others.required.addCounts(latest.pending.countChanges(added.receipts, shared.Required), 1)
+		}
 	}
 	*added.record = feed.Record{Kind: feed.Publish, Header: &e.header, Audience: shared}
 	return added.record

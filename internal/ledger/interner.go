@@ -20,6 +20,28 @@ type interner struct {
 	terms    [1 << internerBits]*terms
 	sets     [1 << internerBits]memberset.Set
 	receipts [1 << internerBits]*receipts
+	latest   map[*site]siteAudience
+}
+
+// siteAudience is the audience of the last message to a site, and what follows from it.
+type siteAudience struct {
+	audience      *feed.Audience
+	pending       *receipts
+	requiredCount int
+}
+
+func (n *interner) internSiteAudience(target *site, value feed.Audience) (latest siteAudience, addedBytes int) {
+	latest = n.latest[target]
+	if latest.audience != nil && latest.audience.Equal(&value) {
+		return latest, 0
+	}
+	latest.audience, addedBytes = n.internAudience(value)
+	latest.pending, latest.requiredCount = n.internReceipts(newReceipts(value.Targets)), value.Required.Len()
+	if n.latest == nil {
+		n.latest = map[*site]siteAudience{}
+	}
+	n.latest[target] = latest
+	return latest, addedBytes
 }
 
 func (n *interner) internSet(set memberset.Set) memberset.Set {

@@ -135,7 +135,7 @@ func (s *state) acceptMessage(request *Publish, targets []SiteTargets, key idemp
 		if target == s.own {
 			builder.addInboxMemory(target.index, inSite.Targets)
 		}
-		record := builder.addDelivery(delivery{site: target, rosterVersion: inSite.RosterVersion}, inSite.getAudience(), newReceipts(inSite.Targets))
+		record := builder.addDelivery(delivery{site: target, rosterVersion: inSite.RosterVersion}, inSite.getAudience())
 		if inSite.isUnresolved {
 			unresolved = append(unresolved, unresolvedSite{site: target, slot: slot, canRequire: inSite.canRequire})
 		} else if !inSite.Targets.IsEmpty() && !mustWait(inSite) {

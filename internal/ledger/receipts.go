@@ -92,6 +92,22 @@ func (r *receipts) countStates(subset memberset.Set) Counts {
 	return counts
 }
 
+// countChanges returns the countStates of updated, which is a later state, minus that of r.
+func (r *receipts) countChanges(updated *receipts, subset memberset.Set) Counts {
+	if len(updated.refusals) > 0 {
+		changes := updated.countStates(subset)
+		changes.addCounts(r.countStates(subset), -1)
+		return changes
+	}
+	var confirmed [len(r.awaited)]int
+	for level, before := range r.awaited {
+		for i, word := range before[:min(len(before), len(subset))] {
+			confirmed[level] += bits.OnesCount64(word & subset[i] &^ getWord(updated.awaited[level], i))
+		}
+	}
+	return Counts{Delivered: confirmed[LevelDelivered], Pending: -confirmed[LevelDelivered], Applied: confirmed[LevelApplied]}
+}
+
 func getWord(set memberset.Set, index int) uint64 {
 	if index < len(set) {
 		return set[index]

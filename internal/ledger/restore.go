@@ -292,7 +292,8 @@ func (r *restorer) readDelivery(reader *codec.Reader, builder *entryBuilder) (ex
 	if d.site == r.state.own {
 		builder.addInboxMemory(r.sites[r.siteNumbers[d.site]].index, audience.Targets)
 	}
-	builder.addDelivery(d, audience, readReceipts(reader)).Position = position
+	d.receipts = r.state.interner.internReceipts(readReceipts(reader))
+	builder.addDelivery(d, audience).Position = position
 	return d.expirePosition
 }
 

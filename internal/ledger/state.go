@@ -222,7 +222,12 @@ func (s *state) appendRecord(target *site, record *feed.Record) {
 	record.Position = target.feed.Head() + 1
 	target.feed.Append(record)
 	if s.PageLength > 0 {
-		target.feed.SealPage(s.feedPager, s.PageLength)
+		// With different lengths, the feeds do not all write and read their pages in the same command.
+		offset := 0
+		for _, character := range []byte(target.name) {
+			offset = (31*offset + int(character)) & 63
+		}
+		target.feed.SealPage(s.feedPager, s.PageLength-s.PageLength*offset/256)
 	}
 	s.observer.handleFeedChange(target.name)
 }

@@ -88,17 +88,31 @@ func (s *stream) appendItem(item streamItem, current *receipts) {
 	}
 }
 
+// memberProbe tests many sets against one that can only shrink. Most facts have one member, and so one word that is not zero.
+type memberProbe struct {
+	members   *memberset.Set
+	firstWord int
+}
+
+func newMemberProbe(members *memberset.Set) memberProbe {
+	return memberProbe{members: members, firstWord: max(slices.IndexFunc(*members, func(word uint64) bool { return word != 0 }), 0)}
+}
+
+func (p memberProbe) intersects(other memberset.Set) bool {
+	return min(len(other), len(*p.members)) > p.firstWord && other[p.firstWord:].Intersects((*p.members)[p.firstWord:])
+}
+
 // findOpen yields the messages in [first, last] in which one of *members is open.
 // The loop body may replace their receipts, and may shrink *members.
 func (s *stream) findOpen(kind openKind, first, last message.Serial, members *memberset.Set) iter.Seq[streamItem] {
 	return func(yield func(streamItem) bool) {
-		start := s.oldCount
-		if s.oldOpen[kind].Intersects(*members) {
+		start, probe := s.oldCount, newMemberProbe(members)
+		if probe.intersects(s.oldOpen[kind]) {
 			start = 0
 			defer s.tightenOldSummary(kind, members)
 		}
 		for i := s.searchBlock(start, first); i < len(s.blocks) && !s.blocks[i].first.After(last) && !members.IsEmpty(); i++ {
-			if current := &s.blocks[i]; current.open[kind].Intersects(*members) && !current.scanItems(kind, first, last, members, yield) {
+			if current := &s.blocks[i]; probe.intersects(current.open[kind]) && !current.scanItems(kind, first, last, probe, yield) {
 				return
 			}
 		}
@@ -119,7 +133,7 @@ func (s *stream) searchBlock(start int, serial message.Serial) int {
 	return start + sort.Search(len(s.blocks)-start, func(i int) bool { return !serial.After(s.blocks[start+i].last) })
 }
 
-func (b *block) scanItems(kind openKind, first, last message.Serial, members *memberset.Set, yield func(streamItem) bool) (keepGoing bool) {
+func (b *block) scanItems(kind openKind, first, last message.Serial, probe memberProbe, yield func(streamItem) bool) (keepGoing bool) {
 	start, end := 0, len(b.items)
 	if first.After(b.first) {
 		start, _ = slices.BinarySearchFunc(b.items, first, compareItem)
@@ -127,17 +141,23 @@ func (b *block) scanItems(kind openKind, first, last message.Serial, members *me
 	if b.last.After(last) {
 		end = sort.Search(end, func(i int) bool { return b.items[i].entry.getSerial().After(last) })
 	}
+	// Consecutive messages often share their receipts.
+	var closed *receipts
 	hasMatch := false
 	for _, item := range b.items[start:max(start, end)] {
-		if item.getReceipts().getOpen(kind).Intersects(*members) {
-			if hasMatch = true; !yield(item) {
-				return false
-			}
+		current := item.getReceipts()
+		if current == closed || !probe.intersects(current.getOpen(kind)) {
+			closed = current
+			continue
+		}
+		hasMatch = true
+		if !yield(item) {
+			return false
 		}
 	}
 	if !hasMatch && end-start == len(b.items) {
 		// No member is open in any item, so the summary can drop them all.
-		b.open[kind].RemoveAll(*members)
+		b.open[kind].RemoveAll(*probe.members)
 	}
 	return true
 }

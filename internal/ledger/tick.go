@@ -11,8 +11,10 @@ const (
 	tickDelay = 25 * time.Millisecond
 	// idleTickInterval bounds the ledger time that a cold start loses while messages exist.
 	idleTickInterval = 30 * time.Second
-	// maxPurgeDelay bounds the batching of purges. A second of messages to 60 sites occupies the core for a few milliseconds.
-	maxPurgeDelay = time.Second
+	// maxPurgeDelay bounds the batching of purges. At 150 messages a second to 60 sites, each occupies the core for about a millisecond.
+	maxPurgeDelay = 250 * time.Millisecond
+	// maxPurgedPeriod bounds the period of expiries that one command purges.
+	maxPurgedPeriod = 2 * time.Second
 )
 
 // proposeTick commits ledger time when retention has to start or end, history to be purged, or inherited deadlines to change.
@@ -38,7 +40,7 @@ func (r *Replica) proposeTick(now monotonic.Time) monotonic.Time {
 		due = min(due, purgeAt)
 		if r.clock.getLower(now) >= purgeAt {
 			// After the history was shortened, several commands share the work.
-			purgeBefore = min(r.clock.getLower(now)-history, startedAt+2*lowerTime(maxPurgeDelay))
+			purgeBefore = min(r.clock.getLower(now)-history, startedAt+lowerTime(maxPurgedPeriod))
 		}
 	}
 	if deadline := r.clock.toLocal(due); now < deadline && !isUrgent {

@@ -55,8 +55,9 @@ func newGenerator(seed uint64) *generator {
 	}
 	g.drawTraffic()
 	g.drawZones()
-	// Two of three runs move their messages to the disk after a few seconds, and write frequent snapshots.
+	// Two of three runs move their messages to the disk after a few seconds, and write frequent snapshots. One also purges them.
 	g.scenario.MessageCacheBytes = []uint64{0, 1 << 10, 16 << 10}[seed%3]
+	g.scenario.History = []time.Duration{0, 10 * time.Second, 0}[seed%3]
 	return g
 }
 

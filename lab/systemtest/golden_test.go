@@ -92,6 +92,8 @@ func TestGoldenSafetySummariesNameTheMessagesOfAnUnreachableSite(t *testing.T) {
 type goldenFleet struct {
 	*testFleet
 	startFunctions map[string]func()
+	// messageCacheBytes is the limit of that name for each node that starts.
+	messageCacheBytes uint64
 }
 
 func (f *goldenFleet) startNodes(names []string) {
@@ -110,11 +112,12 @@ func loadGoldenFleet(t *testing.T, archivePath string) *goldenFleet {
 		requireNoError(t, err)
 		return data
 	}
-	options, isLoaded := getGoldenOptions(), false
+	f, options, isLoaded := &goldenFleet{startFunctions: map[string]func(){}}, getGoldenOptions(), false
 	options.configure = func(node *engine.Config, _ *fleet.Authority) {
 		if !isLoaded {
 			return
 		}
+		node.Limits.MessageCacheBytes = f.messageCacheBytes
 		name, getWallTime := node.Credentials.Certificate.Name, node.WallTime
 		node.WallTime = func() time.Time { return getWallTime().Add(upgradeOutage) }
 		*node.Credentials, err = config.DecodeCredentials(readFile(name, config.CredentialsFileName))
@@ -122,7 +125,7 @@ func loadGoldenFleet(t *testing.T, archivePath string) *goldenFleet {
 		node.Rosters, err = config.DecodeRosters(readFile(name, config.RostersFileName))
 		requireNoError(t, err)
 	}
-	f := &goldenFleet{testFleet: startFleet(t, options), startFunctions: map[string]func(){}}
+	f.testFleet = startFleet(t, options)
 	for _, name := range f.listNodes("") {
 		f.startFunctions[name] = f.injectFault(scenario.ActionKill, name)
 		entries, err := fs.ReadDir(archive, path.Join(name, config.DataDirectoryName))

@@ -1,0 +1,117 @@
+package ledger
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/receipt"
+	"github.com/kernwick/kernwick/internal/storage/pagestore"
+	"github.com/kernwick/kernwick/internal/storage/store"
+	"github.com/kernwick/kernwick/internal/storage/store/storetest"
+)
+
+// steadyLedger has six senders that each send 25 fleet-wide messages a second. 5% of the members are absent.
+type steadyLedger struct {
+	*fixture
+	store   *pagestore.Store
+	driver  *storetest.Driver
+	present []memberset.Set
+	// total and longest are the real times of each kind of step.
+	total, longest map[string]time.Duration
+}
+
+func startSteadyLedger(b *testing.B) *steadyLedger {
+	l := &steadyLedger{fixture: newSizedFixture(b, 60, 629), driver: storetest.NewDriver(), total: map[string]time.Duration{}, longest: map[string]time.Duration{}}
+	files, err := store.NewOSFS(b.TempDir())
+	storetest.Require(b, err)
+	l.store, err = pagestore.Open(store.Config{FS: files, Name: pageLogName, SegmentBytes: l.limits.GetPageSegmentBytes(), Submit: l.driver.Submit})
+	storetest.Require(b, err)
+	l.driver.Advance = l.store.Advance
+	l.restoreSnapshot(serializeView(b, l.captureSnapshot()))
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, target := range l.sites {
+		l.present = append(l.present, memberset.Of(slices.DeleteFunc(slices.Collect(target.index.Live().All()), func(memberset.Index) bool { return random.IntN(20) == 0 })...))
+	}
+	return l
+}
+
+func (l *steadyLedger) restoreSnapshot(data []byte) {
+	config, view := l.getStateConfig(), l.store.NewView(false)
+	defer view.Close()
+	config.pages = l.store
+	decoded, err := restoreState(bytes.NewReader(data), config, view, &snapshotView{})
+	if err != nil {
+		l.t.Fatalf("restore: %v", err)
+	}
+	l.state = decoded.finishRestore()
+}
+
+func (l *steadyLedger) measureStep(kind string, step func()) {
+	startedAt := time.Now()
+	step()
+	l.total[kind], l.longest[kind] = l.total[kind]+time.Since(startedAt), max(l.longest[kind], time.Since(startedAt))
+}
+
+func (l *steadyLedger) runSecond() {
+	for sender := range 6 {
+		var last message.ID
+		for range 25 {
+			request := newPublish("site", func(p *Publish) {
+				p.Sender, p.Retention, p.IdempotencyKey = message.Sender(fmt.Sprint("s00/notices", sender)), time.Hour, fmt.Sprint(l.LastNumber)
+			})
+			l.measureStep("publish", func() { last = l.mustPublish(request) })
+			l.elapsed += time.Second / 150
+		}
+		for i, target := range l.sites {
+			fact := receipt.Fact{Claim: newFact(last, receipt.Applied, 0).Claim, Members: l.present[i]}
+			l.measureStep("facts", func() { l.mergeFacts(target.name, fact) })
+		}
+	}
+	l.measureStep("purge", func() { l.advanceTime(0) })
+	for l.recent.memoryBytes > l.limits.MessageCacheBytes {
+		order := &archival{PageLength: l.limits.GetPageLength()}
+		order.Numbers, _ = l.selectArchivable(0, upperTime(l.elapsed))
+		l.measureStep("archival", func() { l.stampAndApply(&command{Archival: order}) })
+	}
+	l.driver.RunFor(time.Second)
+}
+
+// BenchmarkFullHistory reports the last 5 of 85 minutes: the milliseconds of each kind of step per second, and of the longest.
+// Expiry is part of publish.
+func BenchmarkFullHistory(b *testing.B) {
+	const secondCount, measuredCount, snapshotInterval = 85 * 60, 5 * 60, 30
+	l := startSteadyLedger(b)
+	var view *snapshotView
+	for second := range secondCount {
+		if second == secondCount-measuredCount {
+			clear(l.total)
+			clear(l.longest)
+		}
+		l.runSecond()
+		if second%snapshotInterval == snapshotInterval-1 {
+			l.measureStep("snapshot", func() {
+				view = l.captureSnapshot()
+				l.store.StartGeneration(view.listPages())
+			})
+			l.measureStep("snapshot", l.store.DropOldGenerations)
+		}
+	}
+	for kind, total := range l.total {
+		b.ReportMetric(total.Seconds()*1000/measuredCount, kind+"-ms/s")
+		b.ReportMetric(l.longest[kind].Seconds()*1000, kind+"-longest-ms")
+	}
+	b.ReportMetric(float64(l.countMessages()), "messages")
+	b.ReportMetric(float64(l.archive.runCount), "runs")
+	b.ReportMetric(measureHeap()/(1<<20), "heap-MiB")
+	data := serializeView(b, view)
+	b.ReportMetric(float64(len(data))/(1<<20), "snapshot-MiB")
+	l.measureStep("restore", func() { l.restoreSnapshot(data) })
+	b.ReportMetric(l.total["restore"].Seconds(), "restore-s")
+	b.ReportMetric(0, "ns/op")
+}

@@ -1,0 +1,98 @@
+package systemtest
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/google/go-cmp/cmp"
+
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/storage/store"
+	"github.com/kernwick/kernwick/lab/scenario"
+)
+
+// smallCacheLimits move every message to the disk after 2 s.
+var smallCacheLimits = ledger.Limits{MessageCacheBytes: 1}
+
+func (f *testFleet) listFilesContaining(name, part string) []string {
+	return slices.DeleteFunc(f.listFiles(f.GetDisk(name)), func(fileName string) bool { return !strings.Contains(fileName, part) })
+}
+
+// In memory, each of these messages takes over 1 KiB, so the limit would refuse the 900th.
+func TestMemoryLimitAdmitsMoreMessagesThanFitInMemory(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{sites: slices.Repeat([]string{"{gateway: 3, robot: 1}"}, 6), limits: ledger.Limits{MaxMessageMemoryBytes: 1 << 20}})
+	start := f.injectFault(scenario.ActionKill, "s05-robot-0000")
+	var ids []message.ID
+	for range 15 {
+		ids = append(ids, f.publishMany(100, ledger.Publish{To: "class=robot", Priority: message.Normal, Size: 16})...)
+		f.Run(time.Second)
+	}
+	f.requirePeerState(ids[0], "s05-robot-0000", ledger.PeerPending, ledger.ReasonNone)
+	start()
+	f.waitUntilComplete(time.Minute, ids[0], ids[len(ids)-1])
+	f.requireLog(formatIDs(ids...), "s05-robot-0000")
+}
+
+func TestReturningRobotGetsEveryMessageDespiteUnreadablePages(t *testing.T) {
+	t.Parallel()
+	const relay = "s00-relay-0000"
+	for name, test := range map[string]struct{ filePart, expectedLog string }{
+		"relay":  {"feed-", "copying the feeds again"},
+		"leader": {"history-", "reopening the ledger"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, relay: 1, robot: 3}"}, limits: smallCacheLimits})
+			f.pinRelay(robot1, relay)
+			start := f.injectFault(scenario.ActionKill, robot1)
+			var ids []message.ID
+			for range 3 {
+				ids = append(ids, f.publishMany(60, ledger.Publish{})...)
+				f.Run(6 * time.Second)
+			}
+			damaged := relay
+			if name == "leader" {
+				damaged = f.findLeader("s00")
+			}
+			for _, fileName := range f.listFilesContaining(damaged, test.filePart) {
+				f.GetDisk(damaged).SetUnreadable(fileName, 1024)
+			}
+			start()
+			f.waitUntilComplete(time.Minute, ids[len(ids)-1])
+			f.waitUntilComplete(time.Minute, ids...)
+			f.requireLog(formatIDs(ids...), robot1)
+			if f.countLogLines(damaged, test.expectedLog) == 0 {
+				t.Errorf("%s did not log %q", damaged, test.expectedLog)
+			}
+			f.waitUntilRedundant(time.Minute)
+		})
+	}
+}
+
+func TestReleasedDataMovesToPagesAndOpensAgain(t *testing.T) {
+	t.Parallel()
+	f := loadGoldenFleet(t, "testdata/data-v1.zip")
+	f.messageCacheBytes = smallCacheLimits.MessageCacheBytes
+	f.startNodes(f.listGoldenRelays())
+	expected := f.listGoldenMessages("s00")
+	f.Run(settleTimeout)
+	// These cause a snapshot that refers to the pages.
+	f.publishMany(100, ledger.Publish{Sender: "s00/later", To: "name=s00-gateway-0000", Size: 2000})
+	f.Run(time.Second)
+	restart := f.cutPower(f.listGoldenRelays()...)
+	f.SetDisk("s00-gateway-0001", store.NewMemFS())
+	restart()
+	actual := slices.DeleteFunc(f.listGoldenMessages("s00"), func(status ledger.Status) bool { return status.ID.Sender == "s00/later" })
+	if difference := cmp.Diff(fmt.Sprint(expected), fmt.Sprint(actual)); difference != "" {
+		t.Errorf("the messages differ (-expected +actual):\n%s", difference)
+	}
+	f.requireGoldenFleetContinues()
+	if len(f.listFilesContaining("s00-gateway-0001", "history-")) == 0 {
+		t.Error("the wiped voter has fetched no page")
+	}
+}
