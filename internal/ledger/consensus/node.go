@@ -79,6 +79,7 @@ func (g *Group) handleRaftMessage(now monotonic.Time, sender *peer, header envel
 		if message.GetTerm() == g.storage.term {
 			sender.respondedID, sender.respondedAt = header.fromID, now
 			g.leader.needsReview = g.leader.needsReview || g.getMembers().findByName(sender.name).learnerID == header.fromID
+			g.leader.notices.recordResponse(message)
 			sender.catchUp.handleResponse(now, message)
 			g.sendHeldAppends(now, sender)
 		}
@@ -132,9 +133,11 @@ func (g *Group) handleReady(now monotonic.Time, ready raft.Ready) {
 	}
 	if isLeader && (!wasLeader || isNewTerm) {
 		g.beginLeadership(now)
+		g.resetBatches(now)
 	} else if !isLeader && (wasLeader || isNewTerm) {
 		g.resetElectionTimer(now)
 	}
+	g.updateQuorum()
 	g.reportLeadership(now)
 	g.confirmReads(ready.ReadStates)
 	for _, message := range ready.Messages {
@@ -170,15 +173,16 @@ func (g *Group) deliverMessages(now monotonic.Time, messages ...*pb.Message) {
 		if message.GetTo() == g.identity.id {
 			// The only possible error is that this run was removed from the group meanwhile.
 			_ = g.node.Step(message)
-		} else if !g.leader.notices.holdIfEmpty(now, message) {
+			g.leader.notices.recordResponse(message)
+		} else {
 			g.sendRaftMessage(now, message)
 		}
 	}
 }
 
-func (g *Group) sendRaftMessage(now monotonic.Time, message *pb.Message) {
+func (g *Group) transmitRaftMessage(now monotonic.Time, message *pb.Message) {
 	switch target := g.findPeerByID(message.GetTo()); {
-	case target == nil || target.isRepeatedAppend(now, message):
+	case target == nil:
 	case message.GetType() == pb.MsgApp && target.catchUp.holdAppend(message):
 		g.sendHeldAppends(now, target)
 	default:
@@ -226,6 +230,9 @@ func (g *Group) applyMembership(now monotonic.Time, previous membership, change 
 	g.reconfigureNode(previous.buildConfState(), g.getMembers().buildConfState())
 	g.leader.changeIndex, g.leader.isChangePending = max(g.leader.changeIndex, g.applied.index), false
 	g.leader.needsReview = true
+	if g.role == raft.StateLeader {
+		g.resetBatches(now)
+	}
 	g.leader.completion.barrierIndex = g.storage.getLast().index + uint64(len(g.requests.proposals))
 	if g.identity.lineage != 0 && g.storage.log.Err() == nil {
 		// A cold start needs the voters of every membership that is not known to be superseded.
