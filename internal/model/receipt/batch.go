@@ -60,6 +60,9 @@ func (b *Batch) getEntry(claim *Claim) *batchEntry {
 	return &b.entries[index]
 }
 
+// IsEmpty reports whether Take would return no fact.
+func (b *Batch) IsEmpty() bool { return len(b.entries) == 0 }
+
 // Take returns the merged facts and empties the batch.
 func (b *Batch) Take() []Fact {
 	facts := make([]Fact, len(b.entries))

@@ -6,10 +6,13 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/model/wire"
+	"github.com/kernwick/kernwick/internal/model/zonestate"
 	"github.com/kernwick/kernwick/internal/relay/overlay"
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
@@ -17,8 +20,10 @@ import (
 const (
 	// urgentReportSpacing is the least time between two urgent reports on one feed. The first is not delayed.
 	urgentReportSpacing = time.Millisecond
-	// A gateway reports other receipts of its own site's feed every localReportInterval. All the rest wait for mergeInterval.
+	// A gateway reports other receipts of its own site's feed within localReportInterval, but no sooner than localReportSpacing
+	// after the last ones, unless they join an urgent report. All the rest wait for mergeInterval.
 	localReportInterval = 10 * time.Millisecond
+	localReportSpacing  = 30 * time.Millisecond
 	mergeInterval       = 40 * time.Millisecond
 	// wanReportSpacing times the number of sites is the least interval over the WAN, so a ledger gets at most 1,000 such reports/s.
 	wanReportSpacing = time.Millisecond
@@ -30,6 +35,35 @@ const (
 	maxQueuedFactBytes = 4 << 20
 )
 
+// receiptQueue merges the receipts of one urgency.
+type receiptQueue struct {
+	batch receipt.Batch
+	// dueAt is when batch must be forwarded, unless it is empty.
+	dueAt, reportedAt monotonic.Time
+}
+
+func (q *receiptQueue) getDeadline() monotonic.Time {
+	if q.batch.IsEmpty() {
+		return monotonic.Never
+	}
+	return q.dueAt
+}
+
+// getReportDeadline returns Never unless the replica is in Replicator.reporting.
+func (r *feedReplica) getReportDeadline() monotonic.Time {
+	return min(r.urgentReceipts.getDeadline(), r.ordinaryReceipts.getDeadline())
+}
+
+func (r *feedReplica) trackReceipts(now monotonic.Time, record *feed.Record) {
+	if record.Kind != feed.Publish || record.Header.Priority != message.Safety {
+		return
+	}
+	r.deliveredBarrier.addMessage(now, record)
+	if record.Header.Sender == zonestate.GetStateSender(r.key.Origin) {
+		r.appliedBarrier.addMessage(now, record)
+	}
+}
+
 // ReportClaim implements relay.Upstream.
 func (v *siteView) ReportClaim(now monotonic.Time, claim *receipt.Claim, member memberset.Index, incarnation receipt.Incarnation, isUrgent bool) {
 	replica := v.replicas[claim.Sender.Site()]
@@ -40,8 +74,10 @@ func (v *siteView) ReportClaim(now monotonic.Time, claim *receipt.Claim, member 
 	if replica.key.Origin != v.site {
 		incarnation = 0
 	}
-	replica.receipts.AddClaim(claim, member, incarnation)
-	v.replicator.scheduleReport(now, replica, isUrgent)
+	r := v.replicator
+	r.claimant = r.claimant[:0]
+	r.claimant.Add(member)
+	r.scheduleReport(now, replica, claim, r.claimant, isUrgent).AddClaim(claim, member, incarnation)
 }
 
 func (r *Replicator) handleFacts(now monotonic.Time, from *link.Link, facts wire.Facts) error {
@@ -49,28 +85,40 @@ func (r *Replicator) handleFacts(now monotonic.Time, from *link.Link, facts wire
 	if certificate := from.Peer(); certificate.Role != identity.Gateway && certificate.Site != facts.Key.Site {
 		return fmt.Errorf("relay %s may not report receipts of site %s", certificate.Name, facts.Key.Site)
 	}
-	if ledger := r.config.Ledgers.FindHosted(facts.Key.Origin); ledger != nil && ledger.IsLeader() {
+	replica, ledger := r.findReplica(facts.Key), r.config.Ledgers.FindHosted(facts.Key.Origin)
+	// The leader's own barrier merges the urgent reports of the relays.
+	needsBarrier := facts.IsUrgent && replica != nil && replica.upstream.IsLocal
+	if ledger != nil && ledger.IsLeader() && !needsBarrier {
 		ledger.MergeFacts(now, facts.Key.Site, facts.Facts, facts.IsUrgent)
-	} else if replica := r.findReplica(facts.Key); replica != nil {
+	} else if replica != nil {
 		for i := range facts.Facts {
-			replica.receipts.AddFact(&facts.Facts[i])
+			fact := &facts.Facts[i]
+			r.scheduleReport(now, replica, &fact.Claim, fact.Members, facts.IsUrgent).AddFact(fact)
 		}
-		r.scheduleReport(now, replica, facts.IsUrgent)
 	}
 	return nil
 }
 
-func (r *Replicator) scheduleReport(now monotonic.Time, replica *feedReplica, isUrgent bool) {
-	if replica.reportAt == 0 {
-		// Aligned reports of several feeds share one wake-up, and one datagram for each upstream.
-		interval := monotonic.Time(r.getReportInterval(replica))
-		replica.reportAt = now - now%interval + interval
+// scheduleReport returns the batch to which the caller must add the claim of members.
+func (r *Replicator) scheduleReport(now monotonic.Time, replica *feedReplica, claim *receipt.Claim, members memberset.Set, isUrgent bool) *receipt.Batch {
+	if replica.getReportDeadline() == monotonic.Never {
 		r.reporting = append(r.reporting, replica)
 	}
-	if isUrgent {
-		replica.hasUrgentReceipts = true
-		replica.reportAt = min(replica.reportAt, max(now, replica.urgentReportedAt.Add(urgentReportSpacing)))
+	barrier, urgent, ordinary := &replica.deliveredBarrier, &replica.urgentReceipts, &replica.ordinaryReceipts
+	if claim.Outcome == receipt.Applied {
+		barrier = &replica.appliedBarrier
 	}
+	dueAt := barrier.addClaim(now, claim, members, isUrgent)
+	if dueAt != monotonic.Never {
+		urgent.dueAt = min(urgent.getDeadline(), max(dueAt, urgent.reportedAt.Add(urgentReportSpacing)))
+		return &urgent.batch
+	}
+	if ordinary.batch.IsEmpty() {
+		// Aligned reports of several feeds share one wake-up, and one datagram for each upstream.
+		interval := monotonic.Time(r.getReportInterval(replica))
+		ordinary.dueAt = max(now-now%interval+interval, ordinary.reportedAt.Add(localReportSpacing))
+	}
+	return &ordinary.batch
 }
 
 func (r *Replicator) getReportInterval(replica *feedReplica) time.Duration {
@@ -86,30 +134,32 @@ func (r *Replicator) getReportInterval(replica *feedReplica) time.Duration {
 // ForwardReceipts sends the merged receipts that are due to their upstreams.
 func (r *Replicator) ForwardReceipts(now monotonic.Time) {
 	r.reporting = slices.DeleteFunc(r.reporting, func(replica *feedReplica) bool {
-		if now < replica.reportAt {
-			return false
+		if now >= replica.urgentReceipts.getDeadline() {
+			r.forwardQueue(now, replica, &replica.urgentReceipts, link.Safety)
+			r.forwardQueue(now, replica, &replica.ordinaryReceipts, link.Safety)
+		} else if now >= replica.ordinaryReceipts.getDeadline() {
+			r.forwardQueue(now, replica, &replica.ordinaryReceipts, link.Normal)
 		}
-		r.forwardBatch(now, replica)
-		return true
+		return replica.getReportDeadline() == monotonic.Never
 	})
 }
 
 func (r *Replicator) getReportDeadline() monotonic.Time {
 	deadline := monotonic.Never
 	for _, replica := range r.reporting {
-		deadline = min(deadline, replica.reportAt)
+		deadline = min(deadline, replica.getReportDeadline())
 	}
 	return deadline
 }
 
-// forwardBatch empties the batch of a replica. Without an upstream the facts are
+// forwardQueue empties a queue of replica. Without an upstream the facts are
 // dropped, because they are all sent again when there is one.
-func (r *Replicator) forwardBatch(now monotonic.Time, replica *feedReplica) {
-	facts, isUrgent, class := replica.receipts.Take(), replica.hasUrgentReceipts, link.Normal
-	replica.reportAt, replica.hasUrgentReceipts, replica.hasReported = 0, false, true
-	if isUrgent {
-		replica.urgentReportedAt, class = now, link.Safety
+func (r *Replicator) forwardQueue(now monotonic.Time, replica *feedReplica, queue *receiptQueue, class link.Class) {
+	if queue.batch.IsEmpty() {
+		return
 	}
+	facts, isUrgent := queue.batch.Take(), queue == &replica.urgentReceipts
+	queue.reportedAt, replica.hasReported = now, true
 	switch upstream, ledger := replica.upstream, r.config.Ledgers.FindHosted(replica.key.Origin); {
 	case upstream.IsLocal && ledger != nil:
 		ledger.MergeFacts(now, replica.key.Site, facts, isUrgent)

@@ -7,7 +7,6 @@ import (
 	"github.com/kernwick/kernwick/internal/base/paging"
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/identity"
-	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/relay"
 	"github.com/kernwick/kernwick/internal/relay/gossip"
@@ -36,12 +35,11 @@ type feedReplica struct {
 	// roundWatermark is the watermark in the last round of digests without an upstream.
 	roundWatermark wire.Watermark
 
-	receipts receipt.Batch
-	// hasReported means that receipts was not always empty. A subscriber can be ahead of an empty copy.
+	urgentReceipts, ordinaryReceipts receiptQueue
+	// appliedBarrier tracks only the states of zones. Devices report other commits of their applications late.
+	deliveredBarrier, appliedBarrier receiptBarrier
+	// hasReported means that the queues were not always empty. A subscriber can be ahead of an empty copy.
 	hasReported bool
-	// reportAt is when receipts must be forwarded. It is 0 while the replica is not in Replicator.reporting.
-	reportAt, urgentReportedAt monotonic.Time
-	hasUrgentReceipts          bool
 }
 
 func newReplica(view *siteView, origin string) *feedReplica {
@@ -185,6 +183,9 @@ func (r *Replicator) appendRecord(now monotonic.Time, replica *feedReplica, reco
 	if wasLoading {
 		r.loadIfComplete(now, replica)
 		return false
+	}
+	if !arrival.IsBacklog {
+		replica.trackReceipts(now, record)
 	}
 	replica.view.server.Append(now, replica.key.Origin, record, arrival, purged)
 	return true

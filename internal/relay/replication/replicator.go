@@ -12,6 +12,7 @@ import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/base/queue"
 	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/relay"
 	"github.com/kernwick/kernwick/internal/relay/directory"
@@ -60,6 +61,8 @@ type Replicator struct {
 	nextDigestAt             monotonic.Time
 	receiptFrameCount        uint64
 	scratch                  []byte
+	// claimant is the set of one member in ReportClaim.
+	claimant memberset.Set
 }
 
 // peer is a link to another relay.
