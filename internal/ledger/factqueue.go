@@ -7,6 +7,7 @@ import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/receipt"
+	"github.com/kernwick/kernwick/internal/model/zonestate"
 )
 
 // Each round of consensus costs every voter a sync and several wake-ups, so the rounds of a busy site follow these
@@ -63,12 +64,11 @@ func (r *Replica) MergeFacts(now monotonic.Time, site string, facts []receipt.Fa
 		return
 	}
 	r.leadership.admission.responders.addFacts(target, facts)
-	queue := &r.leadership.ordinaryFacts
-	if isUrgent {
-		queue = &r.leadership.urgentFacts
-	}
-	for i := 0; i < len(facts) && queue.byteCount < maxQueuedFactBytes; i++ {
-		fact := facts[i]
+	for _, fact := range facts {
+		queue := r.leadership.selectFactQueue(&fact, isUrgent)
+		if queue.byteCount >= maxQueuedFactBytes {
+			continue
+		}
 		r.checkWitnessedMessage(now, message.ID{Sender: fact.Sender, Serial: fact.End()}, target, fact.Members)
 		if !hasIncarnations(&fact) {
 			fact.Incarnations = nil
@@ -82,9 +82,19 @@ func (r *Replica) MergeFacts(now monotonic.Time, site string, facts []receipt.Fa
 	}
 }
 
+func (l *leadership) selectFactQueue(fact *receipt.Fact, isUrgent bool) *factQueue {
+	switch {
+	case isUrgent:
+		return &l.urgentFacts
+	case fact.Outcome == receipt.Applied && !zonestate.IsReserved(fact.Sender):
+		return &l.appliedFacts.factQueue
+	}
+	return &l.ordinaryFacts
+}
+
 // advanceFacts proposes the facts that are due, and returns when the others will be.
 func (r *Replica) advanceFacts(now monotonic.Time) monotonic.Time {
-	urgent, ordinary := &r.leadership.urgentFacts, &r.leadership.ordinaryFacts
+	urgent, applied := &r.leadership.urgentFacts, &r.leadership.appliedFacts
 	if r.group.IsBusy() {
 		return now.Add(busyRetryDelay)
 	}
@@ -96,14 +106,24 @@ func (r *Replica) advanceFacts(now monotonic.Time) monotonic.Time {
 			r.proposeFacts(now, urgent)
 		}
 	}
-	if !ordinary.isEmpty() {
-		dueAt := max(ordinary.queuedAt.Add(factDelay), ordinary.proposedAt.Add(maxFactSpacing))
-		if now < dueAt && (now < ordinary.proposedAt.Add(minFactSpacing) || !r.group.HasQueuedProposals()) {
-			return min(deadline, dueAt)
-		}
-		r.proposeFacts(now, ordinary)
+	deadline = min(deadline, r.advanceFactQueue(now, &r.leadership.ordinaryFacts, 0))
+	if applied.isEmpty() {
+		return deadline
 	}
-	return deadline
+	return min(deadline, r.advanceFactQueue(now, &applied.factQueue, applied.getExtraSpacing(now)))
+}
+
+// advanceFactQueue proposes a queue of facts that are not urgent if it is due, or returns when it will be.
+func (r *Replica) advanceFactQueue(now monotonic.Time, queue *factQueue, extraSpacing time.Duration) monotonic.Time {
+	if queue.isEmpty() {
+		return monotonic.Never
+	}
+	dueAt := max(queue.queuedAt.Add(factDelay), queue.proposedAt.Add(maxFactSpacing+extraSpacing))
+	if now < dueAt && (now < queue.proposedAt.Add(minFactSpacing+extraSpacing) || !r.group.HasQueuedProposals()) {
+		return dueAt
+	}
+	r.proposeFacts(now, queue)
+	return monotonic.Never
 }
 
 // proposeFacts empties queue, and proposes the part that changes the state. If the group
@@ -118,8 +138,12 @@ func (r *Replica) proposeFacts(now monotonic.Time, queue *factQueue) {
 		batches, byteCount = nil, 0
 	}
 	for i := range queue.sites {
-		target := queue.sites[i].target
-		for _, narrowed := range r.state.reduceFacts(target, queue.sites[i].batch.Take()) {
+		target, facts := queue.sites[i].target, queue.sites[i].batch.Take()
+		if queue == &r.leadership.appliedFacts.factQueue {
+			// Each of these reaches back over seconds of messages, which the reduction then visits only once.
+			facts = splitOverlaps(facts)
+		}
+		for _, narrowed := range r.state.reduceFacts(target, facts) {
 			if len(batches) == 0 || batches[len(batches)-1].Site != target.name {
 				batches = append(batches, siteFacts{Site: target.name})
 			}

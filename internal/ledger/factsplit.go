@@ -2,9 +2,11 @@ package ledger
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/model/receipt"
+	"github.com/kernwick/kernwick/internal/model/zonestate"
 )
 
 // maxSplitCount bounds the facts that are split against each other, which takes quadratic time.
@@ -25,8 +27,8 @@ func splitOverlaps(facts []receipt.Fact) (split []receipt.Fact) {
 		for count < min(len(facts), maxSplitCount) && isSplittable(&facts[0]) && compareFactKinds(facts[0], facts[count]) == 0 {
 			count++
 		}
-		if count == 1 {
-			split = append(split, facts[0])
+		if areDisjoint(facts[:count]) {
+			split = append(split, facts[:count]...)
 		} else {
 			split = appendDisjointFacts(split, facts[:count])
 		}
@@ -35,9 +37,23 @@ func splitOverlaps(facts []receipt.Fact) (split []receipt.Fact) {
 	return split
 }
 
-// isSplittable excludes a fact whose detail or incarnations each part would have to repeat.
+// isSplittable excludes a refusal, whose detail each part would have to repeat. Repeating incarnations is worthwhile
+// only for the long ranges of Applied facts. The last message of a fact about the zones' state has a meaning of its own.
 func isSplittable(fact *receipt.Fact) bool {
-	return fact.Outcome != receipt.Refused && len(fact.Incarnations) == 0
+	if len(fact.Incarnations) > 0 {
+		return fact.Outcome == receipt.Applied && !zonestate.IsReserved(fact.Sender)
+	}
+	return fact.Outcome != receipt.Refused
+}
+
+// areDisjoint reports whether each range follows the one before it.
+func areDisjoint(facts []receipt.Fact) bool {
+	for i := range len(facts) - 1 {
+		if facts[i+1].First <= facts[i].Last {
+			return false
+		}
+	}
+	return true
 }
 
 func compareFactKinds(a, b receipt.Fact) int {
@@ -49,21 +65,18 @@ func compareFactKinds(a, b receipt.Fact) int {
 func appendDisjointFacts(split, facts []receipt.Fact) []receipt.Fact {
 	starts := make([]uint64, 0, 2*len(facts))
 	for i := range facts {
-		starts = append(starts, facts[i].First, facts[i].Last+1)
+		starts = append(starts, facts[i].First, min(facts[i].Last, math.MaxUint64-1)+1)
 	}
 	slices.Sort(starts)
 	starts = slices.Compact(starts)
+	var parts receipt.Batch
 	for i, start := range starts[:len(starts)-1] {
-		part := receipt.Fact{Claim: facts[0].Claim}
-		part.First, part.Last = start, starts[i+1]-1
-		for j := range facts {
-			if facts[j].First <= start && start <= facts[j].Last {
-				part.Members.AddAll(facts[j].Members)
+		for _, part := range facts {
+			if part.First <= start && start <= part.Last {
+				part.First, part.Last = start, starts[i+1]-1
+				parts.AddFact(&part)
 			}
 		}
-		if !part.Members.IsEmpty() {
-			split = append(split, part)
-		}
 	}
-	return split
+	return append(split, parts.Take()...)
 }

@@ -45,6 +45,7 @@ type leadership struct {
 	latestClaim epochClaim
 
 	urgentFacts, ordinaryFacts factQueue
+	appliedFacts               appliedFactQueue
 	watches                    messageWatches
 	clearance                  clearanceWatches
 	clearPeriods               clearPeriods

@@ -58,6 +58,7 @@ func (r *Replica) submitRequest(now monotonic.Time, request *Request, c *call) *
 		if !r.IsLeader() {
 			return r.newNotLeaderError()
 		}
+		r.leadership.appliedFacts.noteRequest(now, request, c)
 	}
 	prepared, err := prepareRequest(request, r.config.Site, &r.config.Limits)
 	s := submission{Replica: r, now: now, request: prepared, call: c}

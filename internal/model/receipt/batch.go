@@ -29,25 +29,33 @@ type registration struct {
 func (b *Batch) AddClaim(claim *Claim, member memberset.Index, incarnation Incarnation) {
 	entry := b.getEntry(claim)
 	entry.fact.Members.Add(member)
+	entry.addRegistration(member, incarnation)
+}
+
+func (e *batchEntry) addRegistration(member memberset.Index, incarnation Incarnation) {
 	if incarnation != 0 {
-		entry.registered = append(entry.registered, registration{member, incarnation})
+		e.registered = append(e.registered, registration{member, incarnation})
 	}
 }
 
 // AddFact merges the claims of several members.
 func (b *Batch) AddFact(fact *Fact) {
+	entry := b.getEntry(&fact.Claim)
+	entry.fact.Members.AddAll(fact.Members)
 	if fact.Incarnations == nil {
-		b.getEntry(&fact.Claim).fact.Members.AddAll(fact.Members)
 		return
 	}
 	rank := 0
 	for member := range fact.Members.All() {
-		b.AddClaim(&fact.Claim, member, fact.Incarnations[rank])
+		entry.addRegistration(member, fact.Incarnations[rank])
 		rank++
 	}
 }
 
 func (b *Batch) getEntry(claim *Claim) *batchEntry {
+	if last := len(b.entries) - 1; last >= 0 && b.entries[last].fact.Claim == *claim {
+		return &b.entries[last]
+	}
 	index, found := b.indexes[*claim]
 	if !found {
 		if b.indexes == nil {
