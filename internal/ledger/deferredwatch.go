@@ -7,7 +7,7 @@ import (
 )
 
 // maxWatchDelay is how long a watch waits for a proposal before it starts with a read of its own.
-const maxWatchDelay = 10 * time.Millisecond
+const maxWatchDelay = 20 * time.Millisecond
 
 // deferredWatches has the watches of pending messages that have not started. The commit of any later proposal
 // proves what a linearizable read would, and nothing about a message changes without one, so they save that round.

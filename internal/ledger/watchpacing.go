@@ -7,8 +7,15 @@ import (
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
-// progressInterval is the longest that watches wait for a change that decides nothing, unless the message has the priority safety.
-const progressInterval = 50 * time.Millisecond
+// These limit the reports of a change that decides nothing, unless the message has the priority safety.
+const (
+	// firstProgressDelay outlasts the bursts in which relays offer a normal message, so most messages need no such report.
+	firstProgressDelay = 200 * time.Millisecond
+	// progressInterval separates the later ones.
+	progressInterval = 50 * time.Millisecond
+	// Each receipt is reported once at most one in lastTargetsDivisor targets is pending, since the rest may be offline.
+	lastTargetsDivisor = 8
+)
 
 // notifyChanged reports the changes that are due, and returns when the others will be.
 func (m *messageWatches) notifyChanged(now monotonic.Time) monotonic.Time {
@@ -17,6 +24,10 @@ func (m *messageWatches) notifyChanged(now monotonic.Time) monotonic.Time {
 	m.changed = nil
 	for _, watched := range changed {
 		watched.isChanged = false
+		if watched.notifiedAt == 0 {
+			watched.notifiedAt = now.Add(firstProgressDelay - progressInterval)
+			watched.outcomes = outcomes{delivered: OutcomePending, applied: OutcomePending, hasPending: true}
+		}
 		switch {
 		case watched.isUrgent(now):
 			watched.notifyWatches(now)
@@ -31,9 +42,11 @@ func (m *messageWatches) notifyChanged(now monotonic.Time) monotonic.Time {
 		return min(deadline, m.postponedUntil)
 	}
 	postponed := m.postponed
-	m.postponed = nil
+	m.postponed, m.postponedUntil = nil, now.Add(progressInterval)
 	for _, watched := range postponed {
-		if watched.isPostponed {
+		if watched.isPostponed && now < watched.notifiedAt {
+			m.postponed, deadline = append(m.postponed, watched), min(deadline, m.postponedUntil)
+		} else if watched.isPostponed {
 			watched.notifyWatches(now)
 		}
 	}
@@ -43,5 +56,14 @@ func (m *messageWatches) notifyChanged(now monotonic.Time) monotonic.Time {
 // isUrgent is false only for the progress of an ordinary message that was reported recently.
 func (w *watchedMessage) isUrgent(now monotonic.Time) bool {
 	e := w.entry
-	return e.header.Priority == message.Safety || e.isPurged() || w.notifiedAt == 0 || now.Sub(w.notifiedAt) >= progressInterval || summarizeOutcomes(e) != w.outcomes
+	return e.header.Priority == message.Safety || e.isPurged() || now.Sub(w.notifiedAt) >= progressInterval ||
+		summarizeOutcomes(e) != w.outcomes || hasFewPendingTargets(e)
+}
+
+func hasFewPendingTargets(e *entry) bool {
+	pendingCount, targetCount := 0, 0
+	for _, d := range e.allDeliveries {
+		pendingCount, targetCount = pendingCount+d.receipts.getPending().Len(), targetCount+d.record.Targets.Len()
+	}
+	return pendingCount > 0 && pendingCount <= (targetCount+lastTargetsDivisor-1)/lastTargetsDivisor
 }
