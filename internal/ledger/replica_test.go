@@ -308,11 +308,14 @@ func TestProgressOfAnOrdinaryMessageIsCoalescedButNotItsOutcome(t *testing.T) {
 	c := newTestCluster(t, Limits{})
 	id := c.mustCall(&Request{Operation: newPublish("site=s00,class=robot")}).Status.ID
 	watch, leader := c.callLeader(&Request{Operation: &EventsQuery{ID: id}}), c.waitForLeader()
+	c.waitUntil("the watch starts", func() bool { return watch.getLast() != nil })
 	commitReceipt := func(robot memberset.Index) {
 		c.confirmDelivery(id, robot)
 		c.waitUntil("the receipt is applied", func() bool { return !leader.replica.state.entries[0].progress.receipts.getPending().Contains(robot) })
 	}
 	commitReceipt(robot0)
+	expectEqual(t, "pending right after the first receipt", 4, watch.getLast().Events.PendingCount)
+	c.runFor(firstProgressDelay - progressInterval/2)
 	commitReceipt(robot1)
 	expectEqual(t, "pending right after the second receipt", 3, watch.getLast().Events.PendingCount)
 	c.runFor(progressInterval)
