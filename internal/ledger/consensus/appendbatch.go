@@ -89,7 +89,7 @@ func (b *appendBatches) recordResponse(response *pb.Message) {
 
 // updateQuorum selects the fewest followers that suffice for the latest commit, and prefers those that were selected before.
 func (g *Group) updateQuorum() {
-	batches, commitIndex := &g.leader.notices, g.storage.commit
+	batches, commitIndex := &g.leader.batches, g.storage.commit
 	if g.role != raft.StateLeader || batches.commitIndex == commitIndex {
 		return
 	}
@@ -115,7 +115,7 @@ func (g *Group) updateQuorum() {
 
 // resetBatches starts again with the current voters, all of which get the next append at once.
 func (g *Group) resetBatches(now monotonic.Time) {
-	batches := &g.leader.notices
+	batches := &g.leader.batches
 	for _, follower := range batches.followers {
 		g.sendBatch(now, follower)
 	}
@@ -129,7 +129,7 @@ func (g *Group) resetBatches(now monotonic.Time) {
 
 // sendRaftMessage sends message to another run, or holds it if it is an append that can wait.
 func (g *Group) sendRaftMessage(now monotonic.Time, message *pb.Message) {
-	switch target, follower := g.findPeerByID(message.GetTo()), g.leader.notices.findFollower(message.GetTo()); {
+	switch target, follower := g.findPeerByID(message.GetTo()), g.leader.batches.findFollower(message.GetTo()); {
 	case target == nil || target.isRepeatedAppend(now, message):
 	case follower == nil || g.role != raft.StateLeader || message.GetType() == pb.MsgHeartbeat:
 		g.transmitRaftMessage(now, message)
@@ -192,12 +192,10 @@ func (g *Group) sendBatch(now monotonic.Time, follower *followerBatch) {
 	g.transmitRaftMessage(now, held)
 }
 
-func (g *Group) sendDueCommitNotices(now monotonic.Time) {
-	for _, follower := range g.leader.notices.followers {
+func (g *Group) sendDueBatches(now monotonic.Time) {
+	for _, follower := range g.leader.batches.followers {
 		if now >= follower.getDeadline() || g.leader.transferDeadline != 0 {
 			g.sendBatch(now, follower)
 		}
 	}
 }
-
-type commitNotices = appendBatches

@@ -156,7 +156,7 @@ func (g *Group) runTimers(now monotonic.Time) {
 
 func (g *Group) getTimerDeadline() monotonic.Time {
 	if g.role == raft.StateLeader {
-		return min(g.leader.tickAt, g.leader.notices.getDeadline())
+		return min(g.leader.tickAt, g.leader.batches.getDeadline())
 	}
 	return min(g.election.deadline, g.coldStart.tickAt)
 }

@@ -19,7 +19,7 @@ type leaderState struct {
 	needsReview bool
 	// recentCommits holds the commit index at the latest ticks, oldest first.
 	recentCommits [3]uint64
-	notices       commitNotices
+	batches       appendBatches
 	completion    completionState
 
 	// changeIndex is at least the index of the latest applied membership change.
@@ -47,7 +47,7 @@ func (g *Group) beginLeadership(now monotonic.Time) {
 
 func (g *Group) advanceLeader(now monotonic.Time) {
 	state := &g.leader
-	g.sendDueCommitNotices(now)
+	g.sendDueBatches(now)
 	isTick := now >= state.tickAt
 	if isTick {
 		state.tickAt = now.Add(health.HeartbeatInterval)

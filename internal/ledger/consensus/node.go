@@ -79,7 +79,7 @@ func (g *Group) handleRaftMessage(now monotonic.Time, sender *peer, header envel
 		if message.GetTerm() == g.storage.term {
 			sender.respondedID, sender.respondedAt = header.fromID, now
 			g.leader.needsReview = g.leader.needsReview || g.getMembers().findByName(sender.name).learnerID == header.fromID
-			g.leader.notices.recordResponse(message)
+			g.leader.batches.recordResponse(message)
 			sender.catchUp.handleResponse(now, message)
 			g.sendHeldAppends(now, sender)
 		}
@@ -173,7 +173,7 @@ func (g *Group) deliverMessages(now monotonic.Time, messages ...*pb.Message) {
 		if message.GetTo() == g.identity.id {
 			// The only possible error is that this run was removed from the group meanwhile.
 			_ = g.node.Step(message)
-			g.leader.notices.recordResponse(message)
+			g.leader.batches.recordResponse(message)
 		} else {
 			g.sendRaftMessage(now, message)
 		}
