@@ -113,6 +113,10 @@ func (s *state) applyArchival(order *archival) {
 	}
 	s.removeEntries(moved, inArchive)
 	s.recent.expired = slices.DeleteFunc(s.recent.expired, func(e *entry) bool { return e.progress.location == inArchive })
+	// A long feed from before the first archival refers to its messages, and may get no further record.
+	for _, target := range s.sites {
+		s.sealFeedPage(target)
+	}
 }
 
 // editRuns keeps runCount current.

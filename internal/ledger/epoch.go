@@ -90,7 +90,7 @@ func (s *state) setEpoch(epoch message.Epoch) {
 	s.zones.State.Sent = nil
 	s.requestZoneBroadcast()
 	for _, target := range s.sites {
-		target.feed.Base.Epoch = s.Epoch
+		target.feed.SetEpoch(s.Epoch)
 		s.observer.handleFeedChange(target.name)
 	}
 }

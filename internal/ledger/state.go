@@ -222,14 +222,18 @@ func (s *state) appendRecord(target *site, record *feed.Record) {
 	record.Position = target.feed.Head() + 1
 	target.feed.Append(record)
 	if s.PageLength > 0 {
-		// With different lengths, the feeds do not all write and read their pages in the same command.
-		offset := 0
-		for _, character := range []byte(target.name) {
-			offset = (31*offset + int(character)) & 63
-		}
-		target.feed.SealPage(s.feedPager, s.PageLength-s.PageLength*offset/256)
+		s.sealFeedPage(target)
 	}
 	s.observer.handleFeedChange(target.name)
+}
+
+// sealFeedPage gives the feeds different page lengths, so that they do not all write and read a page in the same command.
+func (s *state) sealFeedPage(target *site) {
+	offset := 0
+	for _, character := range []byte(target.name) {
+		offset = (31*offset + int(character)) & 63
+	}
+	target.feed.SealPage(s.feedPager, s.PageLength-s.PageLength*offset/256)
 }
 
 // listSenders returns the senders in name order.

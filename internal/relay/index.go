@@ -105,12 +105,15 @@ func (s *Server) IsLoaded(originSite string) bool { return s.origins[originSite]
 // record through its Base.PurgedThrough: a device is told that nothing else
 // targeted it, and that must never be a guess.
 func (s *Server) Load(now monotonic.Time, originSite string, source *feed.Feed) {
-	loaded := &origin{key: wire.FeedKey{Site: s.config.Site, Origin: originSite}, feed: source, shared: map[sharedKey]*details{}}
-	s.origins[originSite] = loaded
+	loaded := s.resumeIndex(now, originSite)
+	if loaded == nil {
+		loaded = &origin{key: wire.FeedKey{Site: s.config.Site, Origin: originSite}, feed: source, shared: map[sharedKey]*details{}}
+		s.origins[originSite] = loaded
+		s.indexFeed(loaded)
+	}
 	for _, sender := range slices.Sorted(maps.Keys(source.Base.Tombstones)) {
 		s.getStream(sender)
 	}
-	s.indexFeed(loaded)
 	if source.Err() != nil {
 		s.Unload(now, originSite)
 		return
@@ -136,39 +139,26 @@ func (s *Server) indexFeed(loaded *origin) {
 		for len(expired) > 0 && expired[0] < record.Position {
 			expired = expired[1:]
 		}
-		shared := loaded.shareDetails(sharedKey{record.Audience, record.Header.Priority}, 0)
-		if len(expired) > 0 && expired[0] == record.Position {
-			shared = shared.getExpired()
-		} else {
-			s.prefetchPayload(s.retainPayload(loaded, record.Header), loaded)
-		}
-		s.addEntry(record, shared)
+		s.addOldEntry(loaded, record, len(expired) > 0 && expired[0] == record.Position)
 	}
 }
 
-// Unload stops serving the feed from originSite.
+func (s *Server) addOldEntry(loaded *origin, record *feed.Record, isExpired bool) {
+	shared := loaded.shareDetails(sharedKey{record.Audience, record.Header.Priority}, 0)
+	if isExpired {
+		shared = shared.getExpired()
+	} else {
+		s.prefetchPayload(s.retainPayload(loaded, record.Header), loaded)
+	}
+	s.addEntry(record, shared)
+}
+
+// Unload stops serving the feed from originSite, and drops its index.
 func (s *Server) Unload(now monotonic.Time, originSite string) {
-	unloaded := s.origins[originSite]
-	if unloaded == nil {
-		return
-	}
-	delete(s.origins, originSite)
-	// Without the feed, the server cannot tell which of its messages a device lacks.
-	if originSite == s.config.Site {
-		s.currentAt = 0
-	}
-	s.withholdSummary(unloaded)
-	for record := range unloaded.feed.AllReadableAfter(0) {
-		s.releasePayload(now, unloaded, record)
-	}
-	for _, emptied := range s.streamList {
-		if emptied.origin != unloaded {
-			continue
-		}
-		*emptied = stream{sender: emptied.sender}
-	}
-	for _, session := range s.sessions {
-		session.closeCursors(now, originSite)
+	s.Suspend(now, originSite)
+	if suspended := s.suspended[originSite]; suspended != nil {
+		delete(s.suspended, originSite)
+		suspended.releasePayloads(now, s.config.Payloads)
 	}
 }
 
@@ -192,7 +182,7 @@ func (s *Server) Append(now monotonic.Time, originSite string, record *feed.Reco
 	case feed.Expire:
 		s.expireEntry(now, loaded, record.Reference)
 	case feed.Purge:
-		s.purgeEntries(purged)
+		s.purgeEntries(now, purged)
 	}
 	s.updateSummary(loaded, record)
 }
@@ -285,11 +275,12 @@ func (s *Server) releasePayload(now monotonic.Time, loaded *origin, record *feed
 	s.config.Payloads.Release(now, record.Header.Digest)
 }
 
-func (s *Server) purgeEntries(purged []*feed.Record) {
+func (s *Server) purgeEntries(now monotonic.Time, purged []*feed.Record) {
 	serials := map[*stream]map[message.Serial]bool{}
 	for _, record := range purged {
 		if record.Kind == feed.Publish {
 			shortened := s.streams[record.Header.Sender]
+			s.releasePayload(now, shortened.origin, record) // resumeIndex cannot find the record of an expiry that is purged.
 			shortened.origin.memoryBytes -= entryBytes
 			if serials[shortened] == nil {
 				serials[shortened] = map[message.Serial]bool{}

@@ -31,9 +31,10 @@ type Config struct {
 
 // Server delivers the messages that target one site to the devices that are attached to it.
 type Server struct {
-	config  Config
-	origins map[string]*origin
-	streams map[message.Sender]*stream
+	config    Config
+	origins   map[string]*origin
+	suspended map[string]*suspendedIndex
+	streams   map[message.Sender]*stream
 	// streamList has the values of streams in order of creation.
 	streamList []*stream
 	summaries  safetySummaries
@@ -53,6 +54,7 @@ func NewServer(config Config) *Server {
 	return &Server{
 		config:    config,
 		origins:   map[string]*origin{},
+		suspended: map[string]*suspendedIndex{},
 		streams:   map[message.Sender]*stream{},
 		summaries: safetySummaries{byOrigin: map[string]*safetySummary{}},
 		scheduler: scheduler{nextStartAt: monotonic.Never},

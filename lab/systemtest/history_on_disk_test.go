@@ -96,3 +96,53 @@ func TestReleasedDataMovesToPagesAndOpensAgain(t *testing.T) {
 		t.Error("the wiped voter has fetched no page")
 	}
 }
+
+func TestColdStartDoesNotSendAnUnchangedFeedAgain(t *testing.T) {
+	t.Parallel()
+	const messageCount, remoteRobot = 200, "s01-robot-0000"
+	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3}", "{gateway: 3, relay: 1, robot: 1}"}, limits: smallCacheLimits})
+	start := f.injectFault(scenario.ActionKill, remoteRobot)
+	template := ledger.Publish{To: "class=robot", Priority: message.Normal, Size: 16}
+	ids := f.publishMany(messageCount, template)
+	f.Run(settleTimeout)
+	f.cutPower(f.listNodes("s00")...)()
+	f.waitUntilComplete(time.Minute, f.publishMessage(ledger.Publish{Sender: "s00/probes", To: "site=s01,class!=robot"}))
+	for _, name := range f.listNodes("s01") {
+		if f.countLogLines(name, "copying a feed from its start") > 0 {
+			t.Errorf("%s has copied the whole feed again", name)
+		}
+	}
+	start()
+	ids = append(ids, f.publishMessage(template))
+	f.waitUntilComplete(2*time.Minute, ids[messageCount])
+	f.requireLog(formatIDs(ids...), remoteRobot)
+}
+
+func TestRelayDropsAFeedThatTheRestoredLedgerDoesNotContinue(t *testing.T) {
+	t.Parallel()
+	const remoteRobot = "s01-robot-0000"
+	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3}", "{gateway: 3, robot: 1}"}, limits: smallCacheLimits})
+	start := f.injectFault(scenario.ActionKill, remoteRobot)
+	template := ledger.Publish{To: "class=robot"}
+	var ids []message.ID
+	for range 2 {
+		ids = append(ids, f.publishMany(50, template)...)
+		f.Run(settleTimeout)
+	}
+	backups := map[string]*store.MemFS{}
+	for _, name := range f.listNodes("s00") {
+		backups[name] = f.GetDisk(name).Clone()
+	}
+	f.publishMany(3, template)
+	f.Run(time.Second)
+	restart := f.cutPower(f.listNodes("s00")...)
+	for name, backup := range backups {
+		f.SetDisk(name, backup)
+	}
+	restart()
+	ids = append(ids, f.publishMany(5, template)...)
+	f.Run(settleTimeout)
+	start()
+	f.waitUntilComplete(time.Minute, ids...)
+	f.requireLog(formatIDs(ids...), remoteRobot)
+}

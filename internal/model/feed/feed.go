@@ -78,14 +78,16 @@ type Feed struct {
 	// Cursors may need the purged records through cursorEnd. lastRemoval is the end of their list.
 	cursorEnd   Position
 	lastRemoval *removal
+	hashes      hashHistory
 	interner    Interner
 }
 
 // Restore returns the feed that has base and records, whose positions must ascend. It retains records.
 func Restore(base Base, records []*Record) *Feed {
 	restored := &Feed{Base: base, tail: records}
-	if len(records) > 0 {
-		restored.head = records[len(records)-1].Position
+	for _, record := range records {
+		restored.head = record.Position
+		restored.hashes.current += record.computeHash()
 	}
 	return restored
 }
@@ -146,6 +148,8 @@ func (f *Feed) Append(record *Record) (removed []*Record) {
 	if record.Position <= f.head {
 		panic("feed: record position does not exceed the head")
 	}
+	f.recordHash()
+	f.hashes.current += record.computeHash()
 	f.tail = append(f.tail, record)
 	f.head = record.Position
 	if record.Kind == Purge && record.Reference > f.Base.PurgedThrough {
@@ -160,6 +164,7 @@ func (f *Feed) purgeRecords(through Position) []*Record {
 	f.recordRemoval(removed)
 	slices.Reverse(removed)
 	for _, record := range removed {
+		f.hashes.current -= record.computeHash()
 		if record.Kind == Publish {
 			f.Base.Tombstones.Add(record.Header.GetID(), record.Targets)
 		}

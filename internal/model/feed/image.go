@@ -14,12 +14,13 @@ type Image struct {
 	Tail          []*Record
 	PageIDs       []paging.ID
 	lastPositions []Position
+	hash          Hash
 }
 
 // CaptureImage puts each changed page in the store.
 func (f *Feed) CaptureImage() Image {
 	image := Image{
-		Base: f.Base.Clone(), Tail: slices.Clone(f.tail), PageIDs: f.FlushPages(), lastPositions: make([]Position, len(f.pages)),
+		hash: f.GetHash(), Base: f.Base.Clone(), Tail: slices.Clone(f.tail), PageIDs: f.FlushPages(), lastPositions: make([]Position, len(f.pages)),
 	}
 	for i, sealed := range f.pages {
 		image.lastPositions[i] = sealed.lastPosition
@@ -29,7 +30,7 @@ func (f *Feed) CaptureImage() Image {
 
 // AppendImage appends image, with its tail in the format of a page. Any goroutine may call it.
 func (p *Pager) AppendImage(buffer []byte, image *Image) []byte {
-	buffer = codec.AppendUint(codec.AppendBytes(image.Base.Append(buffer), p.format.EncodePage(image.Tail)), len(image.PageIDs))
+	buffer = codec.AppendUint(codec.AppendBytes(codec.AppendUint(image.Base.Append(buffer), image.hash), p.format.EncodePage(image.Tail)), len(image.PageIDs))
 	for i, id := range image.PageIDs {
 		buffer = append(codec.AppendUint(buffer, image.lastPositions[i]), id[:]...)
 	}
@@ -38,12 +39,13 @@ func (p *Pager) AppendImage(buffer []byte, image *Image) []byte {
 
 // ReadFeed parses what AppendImage wrote. It reads no page, so any goroutine may call it.
 func (p *Pager) ReadFeed(reader *codec.Reader) (parsed *Feed, pageIDs []paging.ID) {
-	base := ReadBase(reader)
+	base, hash := ReadBase(reader), Hash(reader.Uint())
 	tail, err := p.format.DecodePage(reader.Bytes())
 	if err != nil {
 		reader.Fail(err.Error())
 	}
 	parsed = Restore(base, tail)
+	parsed.hashes.current = hash
 	parsed.pager, parsed.lastAbbreviated = p, parsed.head
 	parsed.pages = codec.ReadList(reader, func(reader *codec.Reader) *page {
 		lastPosition, id := Position(reader.Uint()), ReadPageID(reader)

@@ -112,7 +112,7 @@ func TestPagedFeedAndItsCursorsEqualAFeedInMemory(t *testing.T) {
 			},
 			"": func(t *rapid.T) {
 				encodeFeed := func(f *Feed) []byte { return f.Base.Append(encodeRecords(slices.Collect(f.AllReadableAfter(0)))) }
-				if !bytes.Equal(encodeFeed(plain), encodeFeed(paged)) {
+				if !bytes.Equal(encodeFeed(plain), encodeFeed(paged)) || paged.GetHash() != Restore(Base{}, plain.GetRecordsAfter(0)).GetHash() {
 					t.Fatalf("the feeds differ at head %d", plain.Head())
 				}
 			},
@@ -150,4 +150,21 @@ func FuzzPage(f *testing.F) {
 			t.Errorf("a second round trip changed the records, with the error %v", err)
 		}
 	})
+}
+
+func TestHashDistinguishesHistoriesWithTheSameHead(t *testing.T) {
+	original := newPublishRecord("s00/a", 1, memberset.Of(1))
+	otherEpoch := newPublishRecord("s00/a", 1, memberset.Of(1))
+	otherEpoch.Header.Epoch++
+	hashes := map[Hash]bool{}
+	for i, record := range []Record{
+		original, otherEpoch, newPublishRecord("s00/b", 1, memberset.Of(1)), newPublishRecord("s00/a", 2, memberset.Of(1)),
+		newPublishRecord("s00/a", 1, memberset.Of(2)), {Kind: Expire, Reference: 1}, {Kind: Expire, Reference: 2},
+	} {
+		record.Position = 3
+		hashes[Restore(Base{}, []*Record{&record}).GetHash()] = true
+		if len(hashes) != i+1 {
+			t.Fatalf("record %d has the hash of an earlier one", i)
+		}
+	}
 }

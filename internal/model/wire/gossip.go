@@ -99,6 +99,17 @@ func (r *Reset) Append(buffer []byte) []byte {
 	return r.Base.Append(codec.AppendUint(r.Key.AppendAs(buffer, TypeReset), r.Head))
 }
 
+// AnnounceHash returns a message that precedes a Reset, with the hash that the feed had at the subscriber's watermark.
+// A subscriber with that hash keeps its records. The message has epoch 0, so a relay of the first release ignores it.
+func AnnounceHash(key FeedKey, hash feed.Hash) *Reset {
+	return &Reset{Key: key, Head: feed.Position(hash)}
+}
+
+// GetAnnouncedHash is the inverse of AnnounceHash.
+func (r *Reset) GetAnnouncedHash() (hash feed.Hash, isAnnouncement bool) {
+	return feed.Hash(r.Head), r.Base.Epoch == 0
+}
+
 // ReadReset parses a Reset.
 func ReadReset(reader *codec.Reader) Reset {
 	reset := Reset{Key: ReadFeedKey(reader), Head: feed.Position(reader.Uint()), Base: feed.ReadBase(reader)}

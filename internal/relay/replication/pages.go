@@ -56,6 +56,13 @@ func (p *Pages) replacePager() {
 
 func (p *Pages) sealPage(sealed *feed.Feed) { sealed.SealPage(p.pager, p.limits.GetPageLength()) }
 
+// logDiscard reports that a long copy is lost, since devices get nothing from its origin until it is complete again.
+func (p *Pages) logDiscard(replica *feedReplica) {
+	if replica.feed.HasPages() {
+		p.logger.Info("copying a feed from its start", "origin", replica.key.Origin, "site", replica.key.Site)
+	}
+}
+
 func (r *Replicator) allReplicas(yield func(*feedReplica) bool) {
 	for _, view := range r.views {
 		for _, replica := range view.replicaList {

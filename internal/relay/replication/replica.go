@@ -86,8 +86,21 @@ func (r *Replicator) sendSubscribe(replica *feedReplica, source *link.Link) {
 	}
 }
 
+func (r *Replicator) handleReset(now monotonic.Time, sender *peer, reset *wire.Reset) error {
+	if hash, isAnnouncement := reset.GetAnnouncedHash(); isAnnouncement {
+		sender.announcedHash = hash
+		return nil
+	}
+	if replica := r.findReplica(reset.Key); replica != nil {
+		r.resetReplica(now, replica, reset.Base, reset.Head, sender.announcedHash)
+	}
+	sender.announcedHash = 0
+	return nil
+}
+
 // resetReplica restarts a replica from base, unless it can continue without that.
-func (r *Replicator) resetReplica(now monotonic.Time, replica *feedReplica, base feed.Base, head feed.Position) {
+// prefixHash is 0, or the hash that the source had at some earlier watermark.
+func (r *Replicator) resetReplica(now monotonic.Time, replica *feedReplica, base feed.Base, head feed.Position, prefixHash feed.Hash) {
 	current := replica.feed
 	isCovered := max(current.Head(), current.Base.PurgedThrough) >= base.PurgedThrough
 	if base.Epoch < current.Base.Epoch || base.Epoch == current.Base.Epoch && isCovered {
@@ -96,8 +109,16 @@ func (r *Replicator) resetReplica(now monotonic.Time, replica *feedReplica, base
 	if base.Epoch != current.Base.Epoch {
 		r.reportWatermark(now, replica.key, wire.GetWatermark(current))
 	}
-	replica.view.server.Unload(now, replica.key.Origin)
-	replica.feed, replica.loadAt = &feed.Feed{Base: base}, max(head, base.PurgedThrough)
+	if prefixHash != 0 && prefixHash == current.GetHash() && current.Head() >= base.PurgedThrough && current.Err() == nil {
+		replica.view.server.Suspend(now, replica.key.Origin)
+		current.SetEpoch(base.Epoch)
+		r.sendSubscribe(replica, replica.upstream.Link) // It has started to send the whole feed.
+	} else {
+		r.config.Pages.logDiscard(replica)
+		replica.view.server.Unload(now, replica.key.Origin)
+		replica.feed = &feed.Feed{Base: base}
+	}
+	replica.loadAt = max(head, base.PurgedThrough)
 	r.loadIfComplete(now, replica)
 	r.wakeSubscribers(replica.key)
 }
@@ -181,6 +202,7 @@ func (r *Replicator) appendRecord(now monotonic.Time, replica *feedReplica, reco
 	purged := replica.feed.Append(record)
 	r.config.Pages.sealPage(replica.feed)
 	if wasLoading {
+		replica.view.server.AppendSuspended(replica.key.Origin, record, purged)
 		r.loadIfComplete(now, replica)
 		return false
 	}
@@ -204,7 +226,7 @@ func (r *Replicator) copyFromLedger(now monotonic.Time, key wire.FeedKey) {
 		return
 	}
 	if source.Base.Epoch > replica.feed.Base.Epoch || source.Base.PurgedThrough > replica.feed.Head() {
-		r.resetReplica(now, replica, source.Base.Clone(), source.Head())
+		r.resetReplica(now, replica, source.Base.Clone(), source.Head(), source.FindHash(replica.feed.Base.Epoch, replica.feed.Head()))
 	}
 	count := 0
 	for records := source.GetRecordsAfter(replica.feed.Head()); len(records) > 0; records = source.GetRecordsAfter(replica.feed.Head()) {

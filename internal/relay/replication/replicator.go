@@ -11,6 +11,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/base/queue"
+	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/wire"
@@ -75,6 +76,8 @@ type peer struct {
 	// polls is by site. unansweredPolls are answered once sendable is empty, unless isLoading.
 	polls           map[string]*sitePolls
 	unansweredPolls []*sitePolls
+	// announcedHash belongs to the relay's next Reset, or is 0.
+	announcedHash feed.Hash
 	// holdsView marks a relay of another site for which this gateway replicates that site's feeds.
 	holdsView bool
 	// summarySites has the sites whose safety summaries the relay has asked for.
@@ -153,12 +156,7 @@ func (r *Replicator) HandleMessage(now monotonic.Time, from *link.Link, data []b
 			return nil
 		})
 	case wire.TypeReset:
-		return wire.Handle(data, wire.ReadReset, func(reset wire.Reset) error {
-			if replica := r.findReplica(reset.Key); replica != nil {
-				r.resetReplica(now, replica, reset.Base, reset.Head)
-			}
-			return nil
-		})
+		return wire.Handle(data, wire.ReadReset, func(reset wire.Reset) error { return r.handleReset(now, sender, &reset) })
 	case wire.TypeSafetySummary:
 		return wire.Handle(data, wire.ReadSafetySummary, func(summary wire.SafetySummary) error { return r.handleSummary(sender, summary) })
 	case wire.TypeResend:

@@ -126,6 +126,9 @@ func (r *Replicator) produceRecords(receiver *peer) bool {
 }
 
 func (r *Replicator) sendReset(cursor *subscription, source *feed.Feed) {
+	if hash := source.FindHash(cursor.sent.Epoch, cursor.sent.Head); hash != 0 {
+		cursor.peer.link.Send(feedClass, wire.AnnounceHash(cursor.key, hash).Append(nil))
+	}
 	reset := wire.Reset{Key: cursor.key, Head: source.Head(), Base: source.Base}
 	if replica := r.findReplica(cursor.key); replica != nil {
 		reset.Head = max(reset.Head, replica.loadAt)
