@@ -70,3 +70,18 @@ func TestSlightlyThrottledLeaderIsReplacedWithinASecond(t *testing.T) {
 		}
 	}
 }
+
+func TestBrieflyPausedLeaderKeepsItsDevices(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, robot: 12}"}, robotClass: fastRobotClass})
+	leader := f.findLeader("s00")
+	stream := newTraffic(leader, f.listNodes("s00-robot")...)
+	stream.interval, stream.receivers = 5*time.Millisecond, nil
+	for index := range 4 {
+		f.Schedule(time.Duration(index+1)*1501*time.Millisecond, func() { f.Schedule(200*time.Millisecond, f.injectFault(scenario.ActionPause, leader)) })
+	}
+	f.runTraffic(stream, 7*time.Second)
+	if count := f.countLogLines(leader, "is congested"); count > 0 {
+		t.Errorf("%s logged congestion %d times, expected 0", leader, count)
+	}
+}

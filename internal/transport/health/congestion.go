@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
@@ -47,16 +48,26 @@ func (c *LocalCongestion) RecordRoundTrip(now monotonic.Time, sample RoundTrip) 
 	}
 	late := &c.late
 	if late.delaySum == 0 {
-		late.startedAt, late.firstPeer = max(late.startedAt, now.Add(-sample.QueueingDelay)), sample.Peer
+		late.startedAt = max(late.startedAt, now.Add(-sample.QueueingDelay))
 	}
 	late.delaySum += sample.QueueingDelay
 	late.latestAt, late.latestDelay = now, sample.QueueingDelay
-	late.hasSeveralPeers = late.hasSeveralPeers || sample.Peer != late.firstPeer
-	late.hasLocalRelay = late.hasLocalRelay || sample.IsLocalRelay
+	late.addPeer(sample.Peer, sample.IsLocalRelay)
 }
 
 // RecordOverdueLocalRelay stands for the sample of a local relay, which may wait behind those of all devices.
-func (c *LocalCongestion) RecordOverdueLocalRelay() { c.late.hasLocalRelay = true }
+// That relay may also have failed, so the other peers get SuspicionDelay more for a prompt answer.
+func (c *LocalCongestion) RecordOverdueLocalRelay(now monotonic.Time, peer string) {
+	if !c.late.hasLocalRelay {
+		c.late.startedAt = max(c.late.startedAt, now.Add(SuspicionDelay-CongestionHold))
+	}
+	c.late.addPeer(peer, true)
+}
+
+func (s *lateSamples) addPeer(name string, isLocalRelay bool) {
+	s.firstPeer = cmp.Or(s.firstPeer, name)
+	s.hasSeveralPeers, s.hasLocalRelay = s.hasSeveralPeers || name != s.firstPeer, s.hasLocalRelay || isLocalRelay
+}
 
 // DiscardSamples ends the congestion, as a prompt answer does.
 func (c *LocalCongestion) DiscardSamples(now monotonic.Time) { c.late = lateSamples{startedAt: now} }

@@ -45,7 +45,7 @@ func TestOnlyALastingQueueTowardEveryPeerIsLocal(t *testing.T) {
 
 func TestOnlyAPromptAnswerToALaterPacketEndsCongestion(t *testing.T) {
 	congestion, now := &LocalCongestion{}, monotonic.Time(time.Hour)
-	congestion.RecordOverdueLocalRelay()
+	congestion.RecordOverdueLocalRelay(now, "gateway-1")
 	addSamples(congestion, &now, time.Second, SwitchMargin, "robot-1", "robot-2")
 	congestion.RecordRoundTrip(now, RoundTrip{Peer: "robot-3", SentAt: now.Add(-2 * time.Second)})
 	before := congestion.GetQueueingDelay()

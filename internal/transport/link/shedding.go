@@ -22,7 +22,8 @@ func (e *Endpoint) LocalCongestion() *health.LocalCongestion { return &e.congest
 func (l *Link) recordRoundTrip(now monotonic.Time) {
 	e := l.endpoint
 	// A lack of CPU time looks like a queue, and each election or handshake would then add to the load.
-	if l.isFromLeaf() || e.lag.IsLagging(now) {
+	// After a pause, the socket is read before Flush records the lateness.
+	if l.isFromLeaf() || e.lag.IsLagging(now) || now.Sub(e.deadline) >= health.MinQueueingDelay {
 		e.congestion.DiscardSamples(now)
 		return
 	}

@@ -51,7 +51,7 @@ func (l *Link) updateSuspicion(now monotonic.Time) {
 	if l.isFromLeaf() {
 		l.endpoint.budget.SetSilent(l.account, isSuspect)
 	} else if isSuspect {
-		l.endpoint.congestion.RecordOverdueLocalRelay()
+		l.endpoint.congestion.RecordOverdueLocalRelay(now, l.peer.name)
 		l.endpoint.alertLeaves(now)
 	}
 }
