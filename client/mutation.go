@@ -30,6 +30,7 @@ func sendMutation[T any](ctx context.Context, client *Client, scopeName string, 
 		return nil, err
 	}
 	mutation.callID = cmp.Or(mutation.callID, rand.Text())
+	defer client.watchForStall(scope, mutation)()
 	body, isOutcomeUnknown, err := client.fetchBody(ctx, mutation)
 	if isOutcomeUnknown {
 		if mutation.predecessorDone != nil {

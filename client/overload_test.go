@@ -167,3 +167,24 @@ func TestRefusedPublisherRepeatsOnlyItsOldestMessage(t *testing.T) {
 		}
 	})
 }
+
+func TestOutageLeavesFewBackgroundPublishesUnresolved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const publishInterval = 100 * time.Millisecond
+		client := startVirtualGateways(t, respondWith(http.StatusServiceUnavailable, "no quorum"))
+		var unknownCount atomic.Int64
+		var calls sync.WaitGroup
+		for range 2 * time.Minute / publishInterval {
+			calls.Go(func() {
+				if _, err := client.Publish(t.Context(), Publication{Sender: "s00/updates"}); errors.Is(err, ErrOutcomeUnknown) {
+					unknownCount.Add(1)
+				}
+			})
+			time.Sleep(publishInterval)
+		}
+		calls.Wait()
+		if limit := int64(stallFactor*DefaultFailoverDelay/publishInterval) + 1; unknownCount.Load() > limit {
+			t.Errorf("%d publishes have an unknown outcome, expected at most %d", unknownCount.Load(), limit)
+		}
+	})
+}

@@ -1,9 +1,15 @@
 package client
 
-import "context"
+import (
+	"context"
+	"time"
+)
 
 // maxScopeMutationCount bounds the mutations of one scope that are in progress or unresolved. Further ones wait.
 const maxScopeMutationCount = 1024
+
+// stallFactor times the failover delay is the age at which a mutation suggests an outage of its ledger.
+const stallFactor = 6
 
 // mutationScope orders the mutations of one sender or resource after those whose outcome is unknown.
 type mutationScope struct {
@@ -14,6 +20,8 @@ type mutationScope struct {
 	// Client.mutex guards the remaining fields.
 	unresolved []*request
 	userCount  int
+	// stallEnd is closed when the mutation that stalled last has ended. It is nil until one stalls.
+	stallEnd <-chan struct{}
 	// hasUnresolved tells the holder of admission that a slot will not become free without it.
 	hasUnresolved chan struct{}
 }
@@ -43,10 +51,44 @@ func (c *Client) releaseScope(scope *mutationScope) {
 	}
 }
 
+// watchForStall makes later background publishes of scope wait once mutation has stalled, until finish. During an outage they
+// then fail unsent. Each one that was sent would be unresolved, and all of those precede the first publish after the outage.
+func (c *Client) watchForStall(scope *mutationScope, mutation *request) (finish func()) {
+	end := make(chan struct{})
+	timer := time.AfterFunc(stallFactor*c.failoverDelay+mutation.duration, func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		// A mutation that waits for its predecessor must not delay that one.
+		if mutation.predecessorDone == nil {
+			scope.stallEnd = end
+		}
+	})
+	return func() {
+		timer.Stop()
+		close(end)
+	}
+}
+
+func (c *Client) waitForStallEnd(ctx context.Context, scope *mutationScope, next *request) error {
+	c.mutex.Lock()
+	end := scope.stallEnd
+	c.mutex.Unlock()
+	if end != nil && next.isBackground {
+		select {
+		case <-end:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
+
 // admitMutation takes a slot for next, once no earlier mutation is unresolved.
 func (c *Client) admitMutation(ctx context.Context, scope *mutationScope, next *request) error {
 	waitCtx, cancel := context.WithTimeout(ctx, c.retryTimeout)
 	defer cancel()
+	if err := c.waitForStallEnd(waitCtx, scope, next); err != nil {
+		return c.explainUnsent(scope, next, err)
+	}
 	select {
 	case scope.admission <- struct{}{}:
 		defer scope.admission.release()
