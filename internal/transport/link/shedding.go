@@ -12,6 +12,8 @@ import (
 	"github.com/kernwick/kernwick/internal/transport/link/frame"
 )
 
+const sheddingReason = "congested"
+
 // revocationGrantCount covers the last known grant, the end of a busy period, and the revocations of the window and the rate.
 const revocationGrantCount = 4
 
@@ -33,17 +35,20 @@ func (l *Link) recordRoundTrip(now monotonic.Time) {
 	})
 }
 
-// shedLeaves makes a congested relay fall silent toward the leaves that it serves, which then move to their standbys.
-// A CLOSE frame would wait in the queue, and the leaf would hold its window for a packet lifetime after that.
+// shedLeaves moves the leaves that a congested relay serves to their standbys. It falls silent toward a busy leaf, which
+// polls often: a CLOSE frame would wait in the queue, and the leaf would hold its large window for a packet lifetime after that.
 func (e *Endpoint) shedLeaves(now monotonic.Time) {
 	if !e.congestion.TryShed(now) {
 		return
 	}
 	e.logger.Warn("this relay's network link is congested; moving its devices to other relays")
 	for _, l := range e.listLeafLinks() {
-		if l.holdsLargeWindow() {
-			l.shutDown(now, "congested")
+		switch grant, limits := l.allowance.Grant, l.Capabilities(); {
+		case grant.Window > int64(limits.BufferBytes)/2 || l.pending.Has(frame.Confirm):
+			l.shutDown(now, sheddingReason)
 			l.drainedAt = now.Add(datagram.MaxLifetime)
+		case grant.BytesPerSecond > int64(limits.BytesPerSecond)/2:
+			l.Close(now, sheddingReason)
 		}
 	}
 }
@@ -63,11 +68,6 @@ func (l *Link) confirmRevocation(now monotonic.Time) {
 		}
 	}
 	l.drainedAt = monotonic.Never
-}
-
-// holdsLargeWindow reports whether the leaf gives this relay most of its rate, or waits for the confirmation of a smaller grant.
-func (l *Link) holdsLargeWindow() bool {
-	return l.allowance.Grant.BytesPerSecond > int64(l.Capabilities().BytesPerSecond)/2 || l.pending.Has(frame.Confirm)
 }
 
 func (e *Endpoint) listLeafLinks() []*Link {
