@@ -32,7 +32,9 @@ func (g *Group) hasLiveLeader(now monotonic.Time) bool {
 func (g *Group) resetElectionTimer(now monotonic.Time) {
 	stagger, self := g.drawDuration(health.ElectionStagger/2), g.getMembers().findByName(g.config.Self)
 	for _, other := range g.getMembers() {
-		if other.voterID != 0 && other.Name != g.election.leaderName && compareVoters(other.Voter, self.Voter) < 0 {
+		// The former leader campaigns last.
+		precedes := compareVoters(other.Voter, self.Voter) < 0 || self.Name == g.election.leaderName
+		if other.voterID != 0 && other.Name != g.election.leaderName && precedes {
 			stagger += health.ElectionStagger
 			if self.IsRemote && !other.IsRemote {
 				stagger += health.ElectionStagger

@@ -10,6 +10,8 @@ import (
 const (
 	// The election timeout doubles after every second term without a leader, maxTimeoutDoublings times.
 	maxTimeoutDoublings = 2
+	// betterLogStaggerDivisor shortens the stagger of the voters whose log is better than a candidate's, and keeps their order.
+	betterLogStaggerDivisor = 8
 	// clockDriftDivisor lets the clock offset to the leader grow by this fraction of the elapsed time.
 	clockDriftDivisor = 64
 )
@@ -38,7 +40,7 @@ type vacancy struct {
 	// campaignCount excludes the repetitions of a pre-vote. The latest campaign began at campaignedAt.
 	campaignCount int
 	campaignedAt  monotonic.Time
-	// yieldedAt is when this voter first supported another candidate, or 0.
+	// yieldedAt is when this voter first supported another candidate in this term, or 0.
 	yieldedAt           monotonic.Time
 	hasWaitedAfterStall bool
 	// hasBetterLog means that a candidate had a worse log, so that this voter campaigns after its stagger alone.
@@ -58,7 +60,7 @@ func (e *election) getStagger(now monotonic.Time) time.Duration {
 }
 
 func (e *election) restartTimer(now monotonic.Time, stagger time.Duration) {
-	e.stagger, e.deadline = stagger, now.Add(stagger)
+	e.stagger, e.deadline, e.yieldedAt = stagger, now.Add(stagger), 0
 	if !e.hasBetterLog {
 		e.deadline = now.Add(health.ElectionTimeout<<min(e.campaignCount/2, maxTimeoutDoublings) + e.getStagger(now))
 	}
@@ -95,13 +97,13 @@ func (e *election) handleUnreachable(now monotonic.Time, name string) {
 // leader leave the followers with different logs, and the election would wait for the timeout of the best one.
 func (e *election) observeWorseLog(now monotonic.Time) {
 	if !e.hasBetterLog && !e.isCampaigning(now) {
-		e.hasBetterLog, e.deadline = true, min(e.deadline, now.Add(e.stagger))
+		e.hasBetterLog, e.deadline = true, min(e.deadline, now.Add(e.stagger/betterLogStaggerDivisor))
 	}
 }
 
 // admitPreVote reports whether to answer a candidate that can get this voter's vote. Over a WAN the campaigns
 // of two voters overlap despite the stagger, and would split the vote. One of the two therefore yields.
-// It does so once, because a candidate that cannot win repeats its request forever.
+// It does so once in a term, because a candidate that cannot win repeats its request forever.
 func (e *election) admitPreVote(now monotonic.Time, outranksCandidate bool) bool {
 	if outranksCandidate && e.isCampaigning(now) && !e.isYielding(now) {
 		return false
@@ -131,7 +133,7 @@ func (e *election) checkDeadline(now monotonic.Time) bool {
 
 // recordPreVote schedules the repetition of a pre-vote, which a voter ignores while its own lease of the leader lasts.
 func (e *election) recordPreVote(now monotonic.Time, isRepetition bool) {
-	e.deadline = now.Add(health.HeartbeatInterval)
+	e.deadline = now.Add(health.ElectionStagger)
 	if !isRepetition {
 		e.campaignCount, e.campaignedAt = e.campaignCount+1, now
 	}
