@@ -113,8 +113,8 @@ func TestSenderRecoversWithinSecondsOfALongOutage(t *testing.T) {
 		if _, err := client.Publish(ctx, publication); err != nil {
 			t.Errorf("publish after the outage failed: %v", err)
 		}
-		if len(keysDuringOutage) != maxScopeMutationCount {
-			t.Errorf("%d publishes were sent during the outage, expected %d", len(keysDuringOutage), maxScopeMutationCount)
+		if limit := int(stallFactor*DefaultFailoverDelay/publishInterval) + 1; len(keysDuringOutage) > limit {
+			t.Errorf("%d publishes were sent during the outage, expected at most %d", len(keysDuringOutage), limit)
 		}
 	})
 }
@@ -168,23 +168,23 @@ func TestRefusedPublisherRepeatsOnlyItsOldestMessage(t *testing.T) {
 	})
 }
 
-func TestOutageLeavesFewBackgroundPublishesUnresolved(t *testing.T) {
+func TestMutationsOfOneScopeInProgressAreBounded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const publishInterval = 100 * time.Millisecond
-		client := startVirtualGateways(t, respondWith(http.StatusServiceUnavailable, "no quorum"))
-		var unknownCount atomic.Int64
+		var requestCount atomic.Int64
+		client := startVirtualGateways(t, func(writer http.ResponseWriter, request *http.Request) {
+			requestCount.Add(1)
+			staySilent(writer, request)
+		})
 		var calls sync.WaitGroup
-		for range 2 * time.Minute / publishInterval {
-			calls.Go(func() {
-				if _, err := client.Publish(t.Context(), Publication{Sender: "s00/updates"}); errors.Is(err, ErrOutcomeUnknown) {
-					unknownCount.Add(1)
-				}
-			})
-			time.Sleep(publishInterval)
+		defer calls.Wait()
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		for range maxScopeMutationCount + 10 {
+			calls.Go(func() { _, _ = client.Publish(ctx, Publication{Sender: "s00/updates"}) })
 		}
-		calls.Wait()
-		if limit := int64(stallFactor*DefaultFailoverDelay/publishInterval) + 1; unknownCount.Load() > limit {
-			t.Errorf("%d publishes have an unknown outcome, expected at most %d", unknownCount.Load(), limit)
+		synctest.Wait()
+		if requestCount.Load() != maxScopeMutationCount {
+			t.Errorf("%d publishes were sent, expected %d", requestCount.Load(), maxScopeMutationCount)
 		}
 	})
 }

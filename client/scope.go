@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"time"
+
+	"github.com/kernwick/kernwick/internal/base/hedge"
 )
 
 // maxScopeMutationCount bounds the mutations of one scope that are in progress or unresolved. Further ones wait.
@@ -20,8 +22,8 @@ type mutationScope struct {
 	// Client.mutex guards the remaining fields.
 	unresolved []*request
 	userCount  int
-	// stallEnd is closed when the mutation that stalled last has ended. It is nil until one stalls.
-	stallEnd <-chan struct{}
+	// stallEnds has, for each class, a channel that is closed when the mutation that stalled last has ended.
+	stallEnds map[hedge.Class]chan struct{}
 	// hasUnresolved tells the holder of admission that a slot will not become free without it.
 	hasUnresolved chan struct{}
 }
@@ -37,6 +39,7 @@ func (c *Client) acquireScope(name string) *mutationScope {
 	if c.scopes[name] == nil {
 		c.scopes[name] = &mutationScope{
 			name: name, admission: make(semaphore, 1), slots: make(semaphore, maxScopeMutationCount), hasUnresolved: make(chan struct{}, 1),
+			stallEnds: map[hedge.Class]chan struct{}{},
 		}
 	}
 	c.scopes[name].userCount++
@@ -51,7 +54,7 @@ func (c *Client) releaseScope(scope *mutationScope) {
 	}
 }
 
-// watchForStall makes later background publishes of scope wait once mutation has stalled, until finish. During an outage they
+// watchForStall makes later mutations of its scope and class wait once mutation has stalled, until finish. During an outage they
 // then fail unsent. Each one that was sent would be unresolved, and all of those precede the first publish after the outage.
 func (c *Client) watchForStall(scope *mutationScope, mutation *request) (finish func()) {
 	end := make(chan struct{})
@@ -60,7 +63,7 @@ func (c *Client) watchForStall(scope *mutationScope, mutation *request) (finish 
 		defer c.mutex.Unlock()
 		// A mutation that waits for its predecessor must not delay that one.
 		if mutation.predecessorDone == nil {
-			scope.stallEnd = end
+			scope.stallEnds[mutation.getClass()] = end
 		}
 	})
 	return func() {
@@ -71,9 +74,9 @@ func (c *Client) watchForStall(scope *mutationScope, mutation *request) (finish 
 
 func (c *Client) waitForStallEnd(ctx context.Context, scope *mutationScope, next *request) error {
 	c.mutex.Lock()
-	end := scope.stallEnd
+	end := scope.stallEnds[next.getClass()]
 	c.mutex.Unlock()
-	if end != nil && next.isBackground {
+	if end != nil {
 		select {
 		case <-end:
 		case <-ctx.Done():
