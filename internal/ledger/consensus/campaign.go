@@ -53,8 +53,9 @@ func (g *Group) observeLeader(now monotonic.Time, sender *peer, term uint64, sen
 		g.election.followLeader(now, sender.name, term, sentAt)
 		g.resetElectionTimer(now)
 	}
-	// For an old message too, the library would abandon the campaign.
-	return g.election.observeLeader(now, sentAt) || g.role != raft.StatePreCandidate || !g.election.isCampaigning(now)
+	// An old message would make the library abandon this voter's campaign, or make its log better than that of the candidate that it supports.
+	isElecting := g.role == raft.StatePreCandidate && g.election.isCampaigning(now) || g.election.isYielding(now)
+	return g.election.observeLeader(now, sentAt) || !isElecting
 }
 
 // admitElectionMessage notes a pre-vote, its response or a vote request, and reports whether the library should handle it.

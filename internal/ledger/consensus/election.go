@@ -97,7 +97,7 @@ func (e *election) handleUnreachable(now monotonic.Time, name string) {
 // leader leave the followers with different logs, and the election would wait for the timeout of the best one.
 func (e *election) observeWorseLog(now monotonic.Time) {
 	if !e.hasBetterLog && !e.isCampaigning(now) {
-		e.hasBetterLog, e.deadline = true, min(e.deadline, now.Add(e.stagger/betterLogStaggerDivisor))
+		e.hasBetterLog, e.yieldedAt, e.deadline = true, 0, min(e.deadline, now.Add(e.stagger/betterLogStaggerDivisor))
 	}
 }
 
