@@ -105,8 +105,8 @@ func (e *election) observeWorseLog(now monotonic.Time) {
 // of two voters overlap despite the stagger, and would split the vote. One of the two therefore yields.
 // It does so once in a term, because a candidate that cannot win repeats its request forever.
 func (e *election) admitPreVote(now monotonic.Time, outranksCandidate bool) bool {
-	if outranksCandidate && e.isCampaigning(now) && !e.isYielding(now) {
-		return false
+	if outranksCandidate && e.campaignCount > 0 && !e.isYielding(now) {
+		return !e.isCampaigning(now)
 	}
 	if e.yieldedAt == 0 {
 		e.yieldedAt, e.deadline = now, max(e.deadline, now.Add(health.ElectionTimeout))
