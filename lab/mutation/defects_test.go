@@ -20,7 +20,7 @@ type defect struct {
 
 // scenarioSeeds has the seeds with which each scenario runs.
 var scenarioSeeds = map[string][]int{
-	"braking.yaml": {1, 2, 3}, "delay.yaml": {1}, "devices.yaml": {1, 2, 3, 4}, "gossip.yaml": {1}, "zones.yaml": {1, 2, 3},
+	"braking.yaml": {1, 2, 3}, "delay.yaml": {1}, "credit.yaml": {1}, "devices.yaml": {1, 2, 3, 4}, "gossip.yaml": {1}, "zones.yaml": {1, 2, 3},
 	"voters.yaml": {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20},
 }
 
@@ -94,7 +94,7 @@ var defects = []defect{
 			func (in *Inbox) readInOrder() (Entry, bool) {`}},
 	},
 	{
-		name: "over-granted credit", scenario: "devices.yaml", expectedRule: checker.RuleLimitExceeded,
+		name: "over-granted credit", scenario: "credit.yaml", expectedRule: checker.RuleLimitExceeded,
 		replacements: []replacement{{"internal/transport/credit/budget.go", "poolBytes: bufferBytes - bufferBytes/16", "poolBytes: 2 * bufferBytes"}},
 	},
 	{
