@@ -85,3 +85,16 @@ func TestBrieflyPausedLeaderKeepsItsDevices(t *testing.T) {
 		t.Errorf("%s logged congestion %d times, expected 0", leader, count)
 	}
 }
+
+func TestThrottledOnlyGatewayOfASiteHandsOverToAnotherSite(t *testing.T) {
+	t.Parallel()
+	const throttled = "s00-gateway-0000"
+	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 1, robot: 4}", defaultSite}, robotClass: fastRobotClass})
+	f.Run(5 * time.Second)
+	stream := newTraffic("s01-gateway-0000", f.listNodes("s00-robot")...)
+	stream.template.Size, stream.interval = 2000, 50*time.Millisecond
+	f.requireIsolation(stream, 6*time.Second, func() { f.throttleGateways(200_000, throttled) })
+	if f.countLogLines(throttled, "its link is congested") == 0 {
+		t.Errorf("%s did not resign because of its link", throttled)
+	}
+}

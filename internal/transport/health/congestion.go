@@ -12,12 +12,13 @@ const minDelaySum = MinSilenceTimeout
 
 // RoundTrip is one sample of a link.
 type RoundTrip struct {
-	Peer   string
+	// Relay names the peer, unless that is a leaf. A slow leaf has a queue of its own, so congestion needs two relays.
+	Relay  string
 	SentAt monotonic.Time
 	// QueueingDelay is by how much the sample exceeds the link's base round-trip time.
 	QueueingDelay time.Duration
-	// IsLocalRelay means that the path includes neither the devices' radio nor the WAN, whose queues all relays share.
-	IsLocalRelay bool
+	// IsLocal means that the path does not include the WAN, whose queue all gateways of a site share.
+	IsLocal bool
 }
 
 // LocalCongestion detects a queue on this node's own network link: every peer then answers late, and one prompt
@@ -33,8 +34,8 @@ type lateSamples struct {
 	// startedAt is when the first would have arrived without a queue, or when the prompt one did if that is later.
 	startedAt, latestAt            monotonic.Time
 	latestDelay                    time.Duration
-	firstPeer                      string
-	hasSeveralPeers, hasLocalRelay bool
+	firstRelay                     string
+	hasSeveralRelays, hasLocalPeer bool
 }
 
 // RecordRoundTrip adds a sample of any link.
@@ -52,21 +53,21 @@ func (c *LocalCongestion) RecordRoundTrip(now monotonic.Time, sample RoundTrip) 
 	}
 	late.delaySum += sample.QueueingDelay
 	late.latestAt, late.latestDelay = now, sample.QueueingDelay
-	late.addPeer(sample.Peer, sample.IsLocalRelay)
+	late.addPeer(sample.Relay, sample.IsLocal)
 }
 
 // RecordOverdueLocalRelay stands for the sample of a local relay, which may wait behind those of all devices.
 // That relay may also have failed, so the other peers get SuspicionDelay more for a prompt answer.
 func (c *LocalCongestion) RecordOverdueLocalRelay(now monotonic.Time, peer string) {
-	if !c.late.hasLocalRelay {
+	if !c.late.hasLocalPeer {
 		c.late.startedAt = max(c.late.startedAt, now.Add(SuspicionDelay-CongestionHold))
 	}
 	c.late.addPeer(peer, true)
 }
 
-func (s *lateSamples) addPeer(name string, isLocalRelay bool) {
-	s.firstPeer = cmp.Or(s.firstPeer, name)
-	s.hasSeveralPeers, s.hasLocalRelay = s.hasSeveralPeers || name != s.firstPeer, s.hasLocalRelay || isLocalRelay
+func (s *lateSamples) addPeer(relayName string, isLocal bool) {
+	s.firstRelay = cmp.Or(s.firstRelay, relayName)
+	s.hasSeveralRelays, s.hasLocalPeer = s.hasSeveralRelays || relayName != "" && relayName != s.firstRelay, s.hasLocalPeer || isLocal
 }
 
 // DiscardSamples ends the congestion, as a prompt answer does.
@@ -75,7 +76,7 @@ func (c *LocalCongestion) DiscardSamples(now monotonic.Time) { c.late = lateSamp
 // GetQueueingDelay returns the delay of a queue that has lasted for CongestionHold, or 0.
 func (c *LocalCongestion) GetQueueingDelay() time.Duration {
 	late := &c.late
-	if late.delaySum < minDelaySum || !late.hasSeveralPeers || !late.hasLocalRelay || late.latestAt.Sub(late.startedAt) < CongestionHold {
+	if late.delaySum < minDelaySum || !late.hasSeveralRelays || !late.hasLocalPeer || late.latestAt.Sub(late.startedAt) < CongestionHold {
 		return 0
 	}
 	return late.latestDelay
@@ -86,7 +87,7 @@ func (c *LocalCongestion) TryShed(now monotonic.Time) bool {
 	if c.GetQueueingDelay() < SwitchMargin || c.shedAt != 0 && now.Sub(c.shedAt) < ReturnHold {
 		return false
 	}
-	c.shedAt, c.late.hasLocalRelay = now, false
+	c.shedAt, c.late.hasLocalPeer = now, false
 	return true
 }
 

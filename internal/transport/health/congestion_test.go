@@ -8,12 +8,12 @@ import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 )
 
-// addSamples adds one sample of each peer in turn, 10 ms apart. The name of a local relay starts with "gateway".
+// addSamples adds one sample of each peer in turn, 10 ms apart. The name of a local relay starts with "gateway", and a leaf has none.
 func addSamples(congestion *LocalCongestion, now *monotonic.Time, duration, delay time.Duration, peers ...string) {
 	for index := range int(duration / (10 * time.Millisecond)) {
 		*now = now.Add(10 * time.Millisecond)
 		peer := peers[index%len(peers)]
-		congestion.RecordRoundTrip(*now, RoundTrip{Peer: peer, SentAt: now.Add(-delay), QueueingDelay: delay, IsLocalRelay: strings.HasPrefix(peer, "gateway")})
+		congestion.RecordRoundTrip(*now, RoundTrip{Relay: peer, SentAt: now.Add(-delay), QueueingDelay: delay, IsLocal: strings.HasPrefix(peer, "gateway")})
 	}
 }
 
@@ -23,11 +23,11 @@ func TestOnlyALastingQueueTowardEveryPeerIsLocal(t *testing.T) {
 		peers                   []string
 		isCongested, shouldShed bool
 	}{
-		"long queue":      {time.Second, SwitchMargin, []string{"gateway-1", "robot"}, true, true},
-		"short queue":     {time.Second, MinQueueingDelay, []string{"gateway-1", "gateway-2"}, true, false},
-		"burst":           {CongestionHold / 2, time.Second, []string{"gateway-1", "robot"}, false, false},
-		"one slow peer":   {time.Second, time.Second, []string{"gateway-1"}, false, false},
-		"congested radio": {time.Second, time.Second, []string{"robot-1", "robot-2"}, false, false},
+		"long queue":     {time.Second, SwitchMargin, []string{"gateway-1", "remote"}, true, true},
+		"short queue":    {time.Second, MinQueueingDelay, []string{"gateway-1", "gateway-2"}, true, false},
+		"burst":          {CongestionHold / 2, time.Second, []string{"gateway-1", "remote"}, false, false},
+		"one slow relay": {time.Second, time.Second, []string{"gateway-1", ""}, false, false},
+		"congested WAN":  {time.Second, time.Second, []string{"remote-1", "remote-2"}, false, false},
 	}
 	for name, test := range tests {
 		congestion, now := &LocalCongestion{}, monotonic.Time(time.Hour)
@@ -46,10 +46,10 @@ func TestOnlyALastingQueueTowardEveryPeerIsLocal(t *testing.T) {
 func TestOnlyAPromptAnswerToALaterPacketEndsCongestion(t *testing.T) {
 	congestion, now := &LocalCongestion{}, monotonic.Time(time.Hour)
 	congestion.RecordOverdueLocalRelay(now, "gateway-1")
-	addSamples(congestion, &now, time.Second, SwitchMargin, "robot-1", "robot-2")
-	congestion.RecordRoundTrip(now, RoundTrip{Peer: "robot-3", SentAt: now.Add(-2 * time.Second)})
+	addSamples(congestion, &now, time.Second, SwitchMargin, "remote-1", "remote-2")
+	congestion.RecordRoundTrip(now, RoundTrip{Relay: "remote-3", SentAt: now.Add(-2 * time.Second)})
 	before := congestion.GetQueueingDelay()
-	addSamples(congestion, &now, 10*time.Millisecond, 0, "robot-3")
+	addSamples(congestion, &now, 10*time.Millisecond, 0, "remote-3")
 	if after := congestion.GetQueueingDelay(); before != SwitchMargin || after != 0 {
 		t.Errorf("queueing delays are %v and %v, expected %v and 0", before, after, SwitchMargin)
 	}

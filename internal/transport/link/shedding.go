@@ -29,10 +29,11 @@ func (l *Link) recordRoundTrip(now monotonic.Time) {
 		e.congestion.DiscardSamples(now)
 		return
 	}
-	e.congestion.RecordRoundTrip(now, health.RoundTrip{
-		Peer: l.peer.name, SentAt: l.flight.ackedSentAt, QueueingDelay: l.rtt.Latest() - l.rtt.Base(),
-		IsLocalRelay: !l.hasLeaf() && l.Peer().Site == e.self.Site,
-	})
+	sample := health.RoundTrip{SentAt: l.flight.ackedSentAt, QueueingDelay: l.rtt.Latest() - l.rtt.Base(), IsLocal: l.Peer().Site == e.self.Site}
+	if !l.hasLeaf() {
+		sample.Relay = l.peer.name
+	}
+	e.congestion.RecordRoundTrip(now, sample)
 }
 
 // shedLeaves moves the leaves that a congested relay serves to their standbys. It falls silent toward a busy leaf, which

@@ -22,7 +22,7 @@ func TestShedLinkFreesItsWindowWithoutLearningOfTheRevocation(t *testing.T) {
 	n.isLate, n.isDropped = nil, func(_, to *node, _ []byte) bool { return to == primary }
 	n.runFor(health.CongestionHold)
 	for _, peer := range []string{"first", "second"} {
-		primary.endpoint.LocalCongestion().RecordRoundTrip(n.now, health.RoundTrip{Peer: peer, QueueingDelay: time.Second, IsLocalRelay: true})
+		primary.endpoint.LocalCongestion().RecordRoundTrip(n.now, health.RoundTrip{Relay: peer, QueueingDelay: time.Second, IsLocal: true})
 	}
 	primary.sendMessage(robot, Control, []byte{1})
 	former := robot.findLink(primary)
