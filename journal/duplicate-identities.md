@@ -67,3 +67,12 @@ A relay now keeps each period's sightings until a leader has settled them, and d
 The checker no longer excuses a clone because its original had a fault shortly before, or because the ledger had an outage.
 
 The list of duplicates moved from the report's response to the roster. Relays store that, so one that restarts without a quorum still withholds a copy's claims from other sites.
+
+## Which machine is real
+
+With those excuses gone, a random run found a false clear: after a power cut the copy registered first, counted as the original, and ended the duplicate
+while the real robot was paused. A copy that rebooted during such a pause would have done the same, since a restart served as the operator's statement.
+
+The original is now the machine that last ran alone, followed through restarts by its address. No other machine ends a proven duplicate. A replacement that overlapped
+with its predecessor needs a new key, which it should get anyway. Requiring an operator in every case would remove the guess entirely, but then a robot would not recover by itself once its copy is off.
+The checker's excuse for a robot that restarts beside its copy is gone too, unless the copy has run alone.

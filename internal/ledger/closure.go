@@ -107,16 +107,12 @@ func (s *state) registerIncarnation(request *Register) result {
 	member := &s.members.states[request.Member]
 	isAccepted := member.Incarnation != 0 && member.Nonce != 0 && member.Nonce == request.Nonce
 	if !isAccepted && request.Expected == member.Incarnation {
-		s.setIncarnation(request.Member, max(member.getHighestIncarnation()+1, 1), request.Nonce)
-		// The previous start may still be reachable, unless the new one has taken over its address.
-		mayBeCopy := !request.Address.IsValid() || request.Address != member.Address
-		if mayBeCopy && member.Incarnation > 1 && s.isUpgraded() {
-			member.UnprovenUntil = s.computeDeadline(duplicateDetectionTime)
-		}
-		member.Capabilities, member.RegisteredEpoch = &request.Capabilities, s.Epoch
+		incarnation := max(member.getHighestIncarnation()+1, 1)
 		if s.isUpgraded() {
-			member.Address = request.Address
+			s.trackOriginal(member, incarnation, request.Address)
 		}
+		s.setIncarnation(request.Member, incarnation, request.Nonce)
+		member.Capabilities, member.RegisteredEpoch = &request.Capabilities, s.Epoch
 		s.registerGuarantee(request.Member)
 		isAccepted = true
 	}

@@ -26,9 +26,10 @@ const (
 	duplicateReportTime = 2 * StartReportInterval
 	// MaxSightingPeriodCount bounds a StartReport. A running start is heard in at least one of that many periods.
 	MaxSightingPeriodCount = int(duplicateDetectionTime/StartReportInterval) + 1
-	// duplicateTimeout is how long only one start must be heard before the others count as ended.
+	// duplicateTimeout is how long only the original must be heard before the copies count as ended.
+	// A copy that is left alone never counts, because the original may be paused or cut off rather than off.
 	duplicateTimeout = 5 * time.Second
-	// replacementTimeout replaces duplicateTimeout if that start is the later one, and the earlier one was heard only briefly.
+	// replacementTimeout replaces duplicateTimeout for a start from a new address whose predecessor was heard only briefly.
 	replacementTimeout = time.Minute
 	// maxSightingGap is the longest silence of a start that counts as heard without interruption.
 	maxSightingGap = 3 * StartReportInterval
@@ -46,18 +47,34 @@ type SightingPeriod struct {
 	Starts []receipt.Start
 }
 
-// duplicate is the evidence that several machines use one identity. Its
-// fields are zero while a delayed packet of an ended start could explain it.
+// duplicate is the evidence that several machines use one identity.
 type duplicate struct {
-	// Original is the earliest start that is known to have run beside another. It is taken for the real device.
-	Original receipt.Incarnation `cbor:"1,keyasint,omitempty"`
-	// LatestCopy is the latest start that is known to have run beside Original.
-	LatestCopy receipt.Incarnation `cbor:"2,keyasint,omitempty"`
+	// IsProven is false while a delayed packet of an ended start could explain it.
+	IsProven bool `cbor:"3,keyasint,omitempty"`
 }
 
-// canBeRealDevice is false for a start that has run beside the original, which may be paused or cut off rather than off.
-func (d *duplicate) canBeRealDevice(incarnation receipt.Incarnation) bool {
-	return incarnation == d.Original || incarnation > d.LatestCopy
+// original is the machine that last ran alone under a member's identity. It is taken for the real device.
+// The order of registrations would not identify it, because that is random after a power cut.
+type original struct {
+	_       struct{} `cbor:",toarray"`
+	Address netip.AddrPort
+	// Incarnation is the latest start from Address, and Predecessor the one before.
+	Incarnation, Predecessor receipt.Incarnation
+}
+
+// trackOriginal precedes the registration of incarnation from address.
+func (s *state) trackOriginal(member *memberState, incarnation receipt.Incarnation, address netip.AddrPort) {
+	if member.Duplicate == nil && !member.mayHaveUndetectedDuplicate(s.Stamp.Upper) {
+		member.Original = original{Address: member.Address, Incarnation: member.Incarnation}
+	}
+	if address.IsValid() && address == member.Original.Address {
+		member.Original.Predecessor, member.Original.Incarnation = member.Original.Incarnation, incarnation
+	}
+	// The previous start may still be reachable, unless the new one has taken over its address.
+	if incarnation > 1 && (!address.IsValid() || address != member.Address) {
+		member.UnprovenUntil = s.computeDeadline(duplicateDetectionTime)
+	}
+	member.Address = address
 }
 
 // duplicateChange is the leader's conclusion from its sightings of Start.
@@ -96,6 +113,9 @@ func (s *state) applyDuplicateChange(change *duplicateChange) *Error {
 	member := &s.members.states[index]
 	wasDuplicate := member.Duplicate != nil
 	member.Duplicate = change.Evidence
+	if change.Evidence != nil && change.Evidence.IsProven && (incarnation == member.Original.Predecessor || member.Original.Incarnation == 0) {
+		member.Original.Incarnation = incarnation // The copy has the same static address, or registered before the ledger's upgrade.
+	}
 	s.listAsDuplicate(index, change.Evidence != nil)
 	event := audit.Event{Kind: audit.KindDuplicate, Members: memberset.Of(index)}
 	switch {
@@ -107,7 +127,7 @@ func (s *state) applyDuplicateChange(change *duplicateChange) *Error {
 		s.recordEvent(event)
 		if incarnation != member.Incarnation {
 			s.setIncarnation(index, incarnation, 0)
-			member.Address = netip.AddrPort{}
+			member.Address = member.Original.Address
 		}
 	}
 	s.clearanceVersion++
@@ -183,20 +203,14 @@ func (r *Replica) observeStart(now monotonic.Time, start receipt.Start, since up
 		return false
 	}
 	evidence := *cmp.Or(member.Duplicate, &duplicate{})
-	isProven := !isCurrent && since > member.RegisteredAt+upperTime(datagram.MaxLifetime)
-	if isProven && (evidence.Original == 0 || start.Incarnation <= evidence.Original || start.Incarnation > evidence.LatestCopy) {
-		evidence = duplicate{Original: min(start.Incarnation, member.Incarnation), LatestCopy: max(start.Incarnation, member.getHighestIncarnation())}
-	}
+	evidence.IsProven = evidence.IsProven || !isCurrent && since > member.RegisteredAt+upperTime(datagram.MaxLifetime)
 	change := &duplicateChange{Start: start, RegisteredAt: member.RegisteredAt}
-	timeout := duplicateTimeout
-	if isCurrent && evidence.Original == 0 {
-		timeout = replacementTimeout
-	}
 	switch duration := min(r.leadership.extendSightingRun(start, since), time.Duration(since-member.RegisteredAt)); {
 	case member.Duplicate == nil || *member.Duplicate != evidence:
 		change.Evidence = &evidence
 		r.proposeDuplicateChange(now, change, "several machines use the identity of one member; switch off the copy")
-	case duration >= timeout && evidence.canBeRealDevice(start.Incarnation):
+	case duration >= duplicateTimeout && start.Incarnation == member.Original.Incarnation,
+		duration >= replacementTimeout && isCurrent && !evidence.IsProven:
 		r.proposeDuplicateChange(now, change, "only one machine still uses the identity of a member")
 	default:
 		return false

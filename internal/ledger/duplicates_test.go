@@ -27,7 +27,11 @@ func (c *testCluster) runStarts(query *ClearanceQuery, duration time.Duration, i
 }
 
 func (c *testCluster) registerStart(expected receipt.Incarnation) receipt.Incarnation {
-	return c.mustCall(&Request{Operation: &Register{Member: robot0, Nonce: c.random.Uint64(), Expected: expected}}).Registered.Incarnation
+	return c.registerStartFrom(netip.AddrPort{}, expected)
+}
+
+func (c *testCluster) registerStartFrom(address netip.AddrPort, expected receipt.Incarnation) receipt.Incarnation {
+	return c.mustCall(&Request{Operation: &Register{Member: robot0, Nonce: c.random.Uint64(), Expected: expected, Address: address}}).Registered.Incarnation
 }
 
 func newDuplicateCluster(t *testing.T) (*testCluster, *ClearanceQuery) {
@@ -51,13 +55,38 @@ func TestOriginalCountsAgainOnceItsCopyHasStopped(t *testing.T) {
 		c.exportAudit(c.nodes, audit.KindDuplicate))
 }
 
-func TestCopyCountsOnlyAfterARestartWithoutTheOriginal(t *testing.T) {
+func TestCopyThatRestartsWithoutTheOriginalDoesNotCount(t *testing.T) {
 	c, query := newDuplicateCluster(t)
 	c.runStarts(query, duplicateTimeout, 1, c.registerStart(2))
-	c.runStarts(query, 2*duplicateTimeout, 3)
-	c.expectClearance(query, "robot-0:duplicate")
 	c.runStarts(query, 2*duplicateTimeout, c.registerStart(3))
-	c.expectClearance(query, "clear")
+	c.expectClearance(query, "robot-0:duplicate")
+}
+
+func TestOriginalIsKnownByItsAddress(t *testing.T) {
+	const home, other = "192.0.2.1:61000", "192.0.2.2:61000"
+	for name, test := range map[string]struct {
+		addresses       []string
+		original, clone receipt.Incarnation
+	}{
+		"the copy registers first after a power cut": {[]string{other, home}, 4, 3},
+		"the original registers first":               {[]string{home, other}, 3, 4},
+		"the copy has the same static address":       {[]string{home}, 2, 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, Limits{})
+			query := c.publishConfirmedClosure()
+			latest := c.registerStartFrom(netip.MustParseAddrPort(home), 1)
+			c.runStarts(query, duplicateTimeout, latest)
+			for _, address := range test.addresses {
+				latest = c.registerStartFrom(netip.MustParseAddrPort(address), latest)
+			}
+			c.runStarts(query, duplicateTimeout, test.original, test.clone)
+			c.runStarts(query, 2*duplicateTimeout, test.clone)
+			c.expectClearance(query, "robot-0:duplicate")
+			c.runStarts(query, 2*duplicateTimeout, test.original)
+			c.expectClearance(query, "clear")
+		})
+	}
 }
 
 func TestCopyStaysKnownAfterBothMachinesRestart(t *testing.T) {
@@ -78,9 +107,9 @@ func TestOnlyAStartFromThePreviousAddressSkipsTheDetection(t *testing.T) {
 	for address, expected := range map[string]string{"192.0.2.1:61000": "clear", "192.0.2.1:61001": "robot-0:restarted", "192.0.2.2:61000": "robot-0:restarted"} {
 		c := newTestCluster(t, Limits{})
 		query := c.publishConfirmedClosure()
-		c.mustCall(&Request{Operation: &Register{Member: robot0, Nonce: 98, Expected: 1, Address: netip.MustParseAddrPort("192.0.2.1:61000")}})
+		c.registerStartFrom(netip.MustParseAddrPort("192.0.2.1:61000"), 1)
 		c.runStarts(query, duplicateDetectionTime, 2)
-		c.mustCall(&Request{Operation: &Register{Member: robot0, Nonce: 99, Expected: 2, Address: netip.MustParseAddrPort(address)}})
+		c.registerStartFrom(netip.MustParseAddrPort(address), 2)
 		c.runStarts(query, StartReportInterval, 3)
 		query.Watch = true
 		c.expectClearance(query, expected)
@@ -114,7 +143,7 @@ func TestCopyClearsNoZoneWhileASilentOriginalReturns(t *testing.T) {
 	query := c.publishConfirmedClosure()
 	query.Watch = true
 	c.runFor(2 * duplicateDetectionTime)
-	c.mustCall(&Request{Operation: &Register{Member: robot0, Nonce: 99, Expected: 1, Address: netip.MustParseAddrPort("192.0.2.2:61000")}})
+	c.registerStartFrom(netip.MustParseAddrPort("192.0.2.2:61000"), 1)
 	c.runStarts(query, duplicateDetectionTime-2*StartReportInterval, 2)
 	c.expectClearance(query, "robot-0:restarted")
 	c.runStarts(query, 2*StartReportInterval, 1, 2)

@@ -46,7 +46,8 @@ type memberState struct {
 	// IsPositionContradicted means that Zones is from a delayed report that differs from a newer one.
 	IsPositionContradicted bool `cbor:"15,keyasint,omitempty"`
 	// Address is the one from which the start Incarnation registered, if that is known.
-	Address netip.AddrPort `cbor:"16,keyasint,omitzero"`
+	Address  netip.AddrPort `cbor:"16,keyasint,omitzero"`
+	Original original       `cbor:"17,keyasint,omitzero"`
 }
 
 func (t *memberTable) setZones(index memberset.Index, zones []string) {

@@ -12,43 +12,38 @@ const (
 	cloneDetectionTime = 4 * time.Second
 	// cloneRecoveryTime is how long after the end of its clone a node still counts as unhealthy.
 	cloneRecoveryTime = 15 * time.Second
-	// cloneReplacementTime is added if the node restarts in that time: the ledger may not know which start was the original.
-	cloneReplacementTime = time.Minute
 )
 
-// extendClone adds the time for which the ledger goes on ignoring the real node. If that restarted
-// beside the clone, the ledger takes it for the copy until it restarts once more.
+// extendClone adds the time for which the ledger goes on ignoring the real node. If the clone has run
+// alone and the real node then restarts, the ledger takes the real node for the copy.
 func extendClone(clone Fault, faults []Fault) *Fault {
-	var restarts intervals
+	if clone.End == Never {
+		return &clone
+	}
+	clone.End += cloneRecoveryTime
+	ranAlone, hasRestart := false, false
 	for _, other := range faults {
-		if other.Action.KillsNode() && slices.Contains(other.Nodes, clone.Nodes[0]) {
-			restarts = append(restarts, other.Interval)
+		if other.Action != scenario.ActionClone && slices.Contains(other.Nodes, clone.Nodes[0]) {
+			ranAlone = ranAlone || other.Overlaps(getDetectionWindow(&clone))
+			hasRestart = hasRestart || other.Action.KillsNode() && other.Overlaps(clone.Interval)
 		}
 	}
-	recoveryTime := cloneRecoveryTime
-	if clone.End != Never && restarts.overlaps(Interval{clone.Start, clone.End + cloneRecoveryTime}) {
-		nextStart := Never
-		for _, restart := range restarts.selectOverlapping(Interval{clone.End, Never}) {
-			nextStart = min(nextStart, restart.End)
-		}
-		clone.End, recoveryTime = nextStart, cloneRecoveryTime+cloneReplacementTime
-	}
-	if clone.End != Never {
-		clone.End += recoveryTime
+	if ranAlone && hasRestart {
+		clone.End = Never
 	}
 	return &clone
 }
 
+func getDetectionWindow(clone *Fault) Interval {
+	return Interval{clone.Start, clone.Start + cloneDetectionTime}
+}
+
 // hasUndetectableClone reports whether a clone of node that ran during period could not be told from
-// a restart: the real node was silent at first, or it restarted beside it.
+// a restart, because the real node was silent at first.
 func (h *health) hasUndetectableClone(node int, period Interval) bool {
 	return slices.ContainsFunc(h.nodeFaults[node], func(clone *Fault) bool {
-		if clone.Action != scenario.ActionClone || !period.Overlaps(Interval{clone.Start, clone.UndoneAt}) {
-			return false
-		}
-		window := Interval{clone.Start, clone.Start + cloneDetectionTime}
-		return h.hasFault(node, clone.Interval, scenario.Action.KillsNode) ||
-			slices.ContainsFunc(h.nodeFaults[node], func(other *Fault) bool { return other != clone && other.Overlaps(window) })
+		return clone.Action == scenario.ActionClone && period.Overlaps(Interval{clone.Start, clone.UndoneAt}) &&
+			slices.ContainsFunc(h.nodeFaults[node], func(other *Fault) bool { return other != clone && other.Overlaps(getDetectionWindow(clone)) })
 	})
 }
 
