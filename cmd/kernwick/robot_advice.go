@@ -18,7 +18,7 @@ func listRobotAdvice(site *client.Site) (lines []string) {
 	addLine(site.UnknownPositions > 0, fmt.Sprintf("%d robots have no position, which blocks every zone", site.UnknownPositions))
 	addLine(site.Immobilized > 0, fmt.Sprintf("%d robots are declared immobilized, so clearance does not wait for them", site.Immobilized))
 	for _, name := range site.DuplicateIdentities {
-		addLine(true, fmt.Sprintf("several devices use the credentials of %s. Stop all but one", name))
+		addLine(true, fmt.Sprintf("several devices use the credentials of %s. Stop the copy; if the original is gone, remove the member and enroll it again", name))
 	}
 	return lines
 }

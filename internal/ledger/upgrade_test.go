@@ -84,7 +84,6 @@ func newGoldenFixture(t *testing.T) *fixture {
 	f.mustSubmit(&Request{Operation: &Remove{Name: "s00-robot-3", IsOffSite: true}})
 	for _, start := range []receipt.Start{{Member: robot0, Incarnation: 1}, {Member: robot2, Incarnation: 1}} {
 		f.mustSubmit(&Request{Operation: &Register{Member: start.Member, Nonce: 2, Expected: 1}})
-		f.members.states[start.Member].UnprovenUntil = f.computeDeadline(2 * time.Second) // The file has this deadline.
 		f.stampAndApply(&command{Duplicate: &duplicateChange{Start: start, RegisteredAt: f.Stamp.Upper, Evidence: &duplicate{IsProven: true}}})
 	}
 	f.stampAndApply(&command{Duplicate: &duplicateChange{Start: receipt.Start{Member: robot2, Incarnation: 1}, RegisteredAt: f.Stamp.Upper}})
