@@ -22,6 +22,8 @@ type inboundState struct {
 	// consumedBytes counts those of them that the Monitor is about to be told of.
 	consumedBytes int64
 	nextReportAt  monotonic.Time
+	// downlinkEnteredAt is the latest time at which a datagram has entered the downlink of a leaf.
+	downlinkEnteredAt monotonic.Time
 }
 
 // Receive returns the datagrams whose delivery time has come. While it waits,
@@ -192,7 +194,8 @@ func (t *Transport) advanceInbound(now monotonic.Time, transit *Transit) bool {
 	}
 	if !t.state.Nodes[t.index].IsRelay {
 		// A leaf reads a paced burst of quiet datagrams at once. They did not wait for each other in its downlink.
-		now = min(now, transit.At)
+		now = min(now, max(transit.At, t.inbound.downlinkEnteredAt))
+		t.inbound.downlinkEnteredAt = now
 	}
 	return t.state.Advance(now, transit, StageDelivery, t.inbound.random)
 }
