@@ -141,9 +141,15 @@ func (s *Socket) readDatagrams(descriptor, maxCount int) {
 	for len(r.datagrams) < maxCount {
 		r.vector.Base, r.header.Namelen, r.control.segmentBytes = &r.free[0], unix.SizeofSockaddrInet6, 0
 		r.header.SetControllen(int(unsafe.Sizeof(r.control)))
+		if s.sources != nil {
+			s.sources.prepareReceive(&r.header)
+		}
 		length, _, errno := unix.RawSyscall(unix.SYS_RECVMSG, uintptr(descriptor), uintptr(unsafe.Pointer(&r.header)), 0)
 		switch errno {
 		case 0:
+			if s.sources != nil {
+				r.control.segmentBytes = s.sources.parseControls(&r.header, decodeAddress(&r.name))
+			}
 			r.free = r.free[r.collectDatagrams(r.free[:length], descriptor == s.quietDescriptor):]
 		case unix.EINTR, unix.ENOMEM:
 		case unix.EAGAIN:

@@ -1,6 +1,7 @@
 package udp
 
 import (
+	"net/netip"
 	"sync"
 	"unsafe"
 
@@ -51,12 +52,17 @@ type sender struct {
 	controls  []controls
 	vectors   []unix.Iovec
 	canUseGSO bool
+	// sourceControls replaces controls in the messages that have a source address.
+	sourceControls []controlBuffer
 }
 
 func (s *sender) initialize(socket *Socket, config *Config) {
 	s.socket = socket
 	count := config.computeSlotCount()
 	s.headers, s.names, s.controls = make([]multiHeader, count), make([]unix.RawSockaddrInet6, count), make([]controls, count)
+	if config.Address.Addr().IsUnspecified() {
+		s.sourceControls = make([]controlBuffer, count)
+	}
 	s.vectors = make([]unix.Iovec, 4*count)
 	_, err := unix.GetsockoptInt(socket.descriptor, unix.IPPROTO_UDP, unix.UDP_SEGMENT)
 	s.canUseGSO = err == nil
@@ -97,6 +103,8 @@ func (s *sender) sendAll(datagrams []datagram.Datagram, useGSO bool) {
 				// EIO means that the interface lacks checksum offload; the others are about one route.
 				s.canUseGSO = s.canUseGSO && errno != unix.EIO
 				s.sendAll(failed, false)
+			} else if s.socket.sources != nil && (errno == unix.EINVAL || errno == unix.ENETUNREACH) {
+				s.socket.sources.setSource(failed[0].Address, netip.Addr{}) // The machine may have lost that address.
 			}
 		}
 	}
@@ -121,6 +129,9 @@ func (s *sender) prepareMessages(datagrams []datagram.Datagram, useGSO bool) []m
 		}
 		header.SetIovlen(segmentCount)
 		s.controls[count].attachTo(header, &datagrams[first], segmentCount)
+		if sources := s.socket.sources; sources != nil {
+			sources.attachSource(header, &s.sourceControls[count], datagrams[first].Address)
+		}
 		first += segmentCount
 	}
 	return s.headers[:count]

@@ -26,6 +26,8 @@ type Socket struct {
 	bufferBytes     uint64
 	waiter          *waiter
 	receiver        receiver
+	// sources is nil unless Config.Address is a wildcard.
+	sources *sourceTable
 
 	// closeMutex keeps Close from releasing descriptor during a Send.
 	closeMutex sync.RWMutex
@@ -66,6 +68,9 @@ func Listen(config Config) (*Socket, error) {
 	}
 	if config.MaxQuietDelay > 0 {
 		socket.quietDescriptor = socket.openQuietSocket()
+	}
+	if config.Address.Addr().IsUnspecified() {
+		socket.sources = newSourceTable(socket.isIPv6, socket.descriptor, socket.quietDescriptor)
 	}
 	return socket, nil
 }
