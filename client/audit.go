@@ -84,12 +84,15 @@ type AuditFilter struct {
 	Since, Until time.Time
 	Kinds        []string
 	Message      string
+	// Member is NAME, which covers every member that has or had that name, or SITE/NAME.
+	Member string
 }
 
 // ExportAudit yields the audit events of each site in order, with an AuditGap wherever
 // events are missing. An export that is interrupted ends with an error, and is not resumed.
 func (c *Client) ExportAudit(ctx context.Context, filter AuditFilter) iter.Seq2[*AuditEvent, error] {
-	parameters := query{}.setText("site", filter.Site).setText("message", filter.Message).setText("kind", strings.Join(filter.Kinds, ","))
+	parameters := query{}.setText("site", filter.Site).setText("message", filter.Message).setText("member", filter.Member).
+		setText("kind", strings.Join(filter.Kinds, ","))
 	for name, instant := range map[string]time.Time{"since": filter.Since, "until": filter.Until} {
 		if !instant.IsZero() {
 			parameters.setText(name, instant.UTC().Format(time.RFC3339Nano))

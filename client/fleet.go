@@ -61,6 +61,21 @@ func (c *Client) EnrollMember(ctx context.Context, site string, enrollment Enrol
 	return mutateResource[Member](ctx, c, request)
 }
 
+// EnrollMembers adds all of enrollments to site, or none, and returns the members in the same order. It can be repeated like EnrollMember.
+func (c *Client) EnrollMembers(ctx context.Context, site string, enrollments []Enrollment) (*MemberList, error) {
+	request := newJSONRequest(http.MethodPost, EnrollmentList{Members: enrollments}, "sites", site, "members", "batch")
+	request.duration = fanOutDuration
+	return mutateResource[MemberList](ctx, c, request)
+}
+
+// TransferMember declares that a leaf has left its site, and enrolls it in another with the same key, class and labels.
+// The device then needs a new certificate. If name has the form SITE/NAME, a repetition completes an interrupted transfer.
+func (c *Client) TransferMember(ctx context.Context, name string, transfer Transfer) (*Member, error) {
+	request := newJSONRequest(http.MethodPost, transfer, "members", name, "transfer")
+	request.duration = fanOutDuration
+	return mutateResource[Member](ctx, c, request)
+}
+
 // ImmobilizeMember states, or withdraws the statement, that a robot cannot move.
 func (c *Client) ImmobilizeMember(ctx context.Context, name string, immobilization Immobilization) (*Member, error) {
 	return mutateResource[Member](ctx, c, newJSONRequest(http.MethodPut, immobilization, "members", name, "immobilization"))

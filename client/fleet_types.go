@@ -26,6 +26,9 @@ const (
 	ConnectionUnknown Connection = "unknown"
 )
 
+// FirstReleaseVersion is the Member.Version of a node that reports none, as in the first release.
+const FirstReleaseVersion = "first-release"
+
 // Member is one enrolled node.
 type Member struct {
 	Name string `json:"name"`
@@ -47,6 +50,8 @@ type Member struct {
 	Capabilities  *Capabilities `json:"capabilities,omitempty"`
 	Connection    Connection    `json:"connection"`
 	StorageFailed bool          `json:"storage_failed,omitempty"`
+	// Version is the software with which the member last started. It is empty until its first start.
+	Version string `json:"version,omitempty" doc:"The software with which the member last started: first-release if it reported none, and absent before its first start."`
 	// Relay is the relay that last reported the member.
 	Relay      string    `json:"relay,omitempty"`
 	LastSeenAt time.Time `json:"last_seen_at,omitzero"`
@@ -87,6 +92,28 @@ type Enrollment struct {
 	// Address (IP:PORT) and BytesPerSecond are required for relays and gateways.
 	Address        string `json:"address,omitempty"`
 	BytesPerSecond uint64 `json:"bytes_per_second,omitempty"`
+}
+
+// EnrollmentList adds several members to a site.
+type EnrollmentList struct {
+	Members []Enrollment `json:"members"`
+}
+
+// Transfer moves a leaf to another site.
+type Transfer struct {
+	Site string `json:"site"`
+	// Zones is the member's position in Site.
+	Zones []string `json:"zones,omitempty"`
+	// OffSite confirms that the member has left its site, although it is still connected.
+	OffSite bool `json:"off_site,omitempty"`
+}
+
+// AddressMismatch is a relay or gateway that sends from ObservedAddress, although other nodes dial Address.
+// Unless NAT or a second interface explains it, Address is stale.
+type AddressMismatch struct {
+	Name            string `json:"name"`
+	Address         string `json:"address"`
+	ObservedAddress string `json:"observed_address"`
 }
 
 // Immobilization states that a robot cannot move, so that it does not block clearance.
@@ -192,6 +219,8 @@ type Site struct {
 	DuplicateIdentities []string `json:"duplicate_identities,omitempty"`
 	// DuplicateNames lists the members whose name another site has too. Other sites reject them until one is removed.
 	DuplicateNames []string `json:"duplicate_names,omitempty"`
+	// AddressMismatches lists the relays and gateways whose address may be stale.
+	AddressMismatches []AddressMismatch `json:"address_mismatches,omitempty"`
 	// Audit describes the audit log on the leader.
 	Audit AuditUsage `json:"audit,omitzero"`
 }

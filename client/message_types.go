@@ -77,6 +77,7 @@ type Status struct {
 	Subject     string            `json:"subject,omitempty"`
 	ContentType string            `json:"content_type,omitempty"`
 	Attributes  map[string]string `json:"attributes,omitempty"`
+	MinFormat   int               `json:"min_format,omitempty"`
 	Size        int               `json:"size"`
 	SHA256      string            `json:"sha256"`
 
@@ -90,6 +91,8 @@ type Status struct {
 	Superseded bool `json:"superseded,omitempty"`
 	// BlockedBy lists earlier messages of the sender, less urgent or with an unresolved site, for which pending targets wait.
 	BlockedBy []string `json:"blocked_by,omitempty"`
+	// Peer is, in a list for MessageFilter.Peer, the state of the message on that target.
+	Peer *Peer `json:"peer,omitempty"`
 	// Replayed reports that the idempotency key matched an earlier publish.
 	Replayed bool `json:"replayed,omitempty"`
 }

@@ -71,6 +71,7 @@ func TestRollingUpgrade(t *testing.T) {
 		u.waitForConfirmations()
 	}
 	u.checkZones()
+	u.checkVersions()
 	u.replaceLeader()
 	stopLoad()
 	u.startReleasedNode(absentRobot)
@@ -248,4 +249,10 @@ func (u *upgradeTest) recoverSite() {
 	u.runCommandLine("kernwick status "+u.accepted[0].ID, "complete")
 	u.runCommandLine("kernwick publish closure.json --sender rotterdam/orders --to class=robot --wait 30s", "4 of 4 targets")
 	u.runCommandLine("kernwick zones list rotterdam", "recovery")
+}
+
+// checkVersions includes the gateways whose registration a leader of the released version committed.
+func (u *upgradeTest) checkVersions() {
+	u.waitUntilPrinted(`echo "upgraded $(kernwick members list | grep -cF "$(kernwick version | cut -d' ' -f2)")."`, "upgraded 5.")
+	u.runCommandLine("kernwick members list -l name=rotterdam-robot-0001", client.FirstReleaseVersion)
 }

@@ -64,6 +64,7 @@ func newAuditExportCommand() *cobra.Command {
 	flags.Var((*timeFlag)(&filter.Until), "until", "latest time, as RFC 3339 or an age")
 	flags.StringSliceVar(&filter.Kinds, "kind", nil, "only these kinds, such as publish,clearance")
 	flags.StringVar(&filter.Message, "message", "", "only the events of the message with this `ID`")
+	flags.StringVar(&filter.Member, "member", "", "only the events that name this member, as `NAME` or SITE/NAME")
 	flags.StringVar(&format, "format", "jsonl", "jsonl or csv")
 	return addAPIAction(command, func(api *connection, _ []string) error {
 		output := bufio.NewWriter(command.OutOrStdout())

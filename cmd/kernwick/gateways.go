@@ -44,11 +44,11 @@ func listGateways(api *connection, _ []string) error {
 		gateway := describeGateway(member, sites.Sites)
 		result.Gateways = append(result.Gateways, gateway)
 		rows = append(rows, []string{
-			member.Name, member.Site, member.Address, describeMemberState(&member), strings.Join(gateway.VotesIn, ","), strings.Join(gateway.Leads, ","),
+			member.Name, member.Site, member.Address, describeMemberState(&member), strings.Join(gateway.VotesIn, ","), strings.Join(gateway.Leads, ","), member.Version,
 		})
 	}
 	return printResult(&api.printer, result, func(output io.Writer) {
-		printTable(output, "NAME SITE ADDRESS STATE VOTES-IN LEADS", rows)
+		printTable(output, "NAME SITE ADDRESS STATE VOTES-IN LEADS VERSION", rows)
 		printUnreachableSites(output, members.UnreachableSites)
 	})
 }

@@ -37,7 +37,7 @@ never overwritten.`,
 					"and a restored disk can report a zone as clear that is not. Add gateways or, for a test fleet, pass --allow-single-voter",
 					arguments[0], count, fleet.MinVoterCount)
 			}
-			printNotes(command, spec)
+			printNotes(command, spec.Notes)
 			created, err := fleet.Create(spec, directory, fleet.CreateOptions{})
 			if err != nil {
 				return err
@@ -52,8 +52,8 @@ never overwritten.`,
 	return command
 }
 
-func printNotes(command *cobra.Command, spec *fleet.Spec) {
-	for _, note := range spec.Notes {
+func printNotes(command *cobra.Command, notes []string) {
+	for _, note := range notes {
 		fmt.Fprintf(command.ErrOrStderr(), "Note: %s.\n", note)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -104,18 +105,23 @@ func (c *connection) fetchRosters() ([]*roster.Roster, error) {
 	return config.DecodeRosters(data)
 }
 
-// fetchRostersWith waits until gossip has brought the enrollment of member to the gateway.
-func (c *connection) fetchRostersWith(member *fleet.Member) ([]*roster.Roster, error) {
+// fetchRostersWith waits until gossip has brought the enrollment of members to the gateway.
+func (c *connection) fetchRostersWith(members ...fleet.Member) ([]*roster.Roster, error) {
+	missingIndex := 0
 	for deadline := time.Now().Add(c.timeout); time.Now().Before(deadline); time.Sleep(rosterPollInterval) {
 		rosters, err := c.fetchRosters()
 		if err != nil {
 			return nil, err
 		}
-		if site := roster.FindSite(member.Site, rosters); site != nil && site.GetMember(member.Index) != nil {
+		missingIndex = slices.IndexFunc(members, func(member fleet.Member) bool {
+			site := roster.FindSite(member.Site, rosters)
+			return site == nil || site.GetMember(member.Index) == nil
+		})
+		if missingIndex < 0 {
 			return rosters, nil
 		}
 	}
-	return nil, fmt.Errorf("the new roster of site %s did not reach the gateway within %s", member.Site, c.timeout)
+	return nil, fmt.Errorf("the new roster of site %s did not reach the gateway within %s", members[missingIndex].Site, c.timeout)
 }
 
 // prepareNodeDirectory creates directory, unless it already holds a node.

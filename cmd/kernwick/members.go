@@ -16,8 +16,8 @@ import (
 
 func newMembersCommand() *cobra.Command {
 	return newCommandGroup("members", "List and change the members of the fleet",
-		newMembersListCommand(), newMembersEnrollCommand(), newMembersKeygenCommand(), newMembersRenewCommand(), newMembersMoveCommand(),
-		newMembersLabelCommand(), newMembersRemoveCommand(), newMembersImmobilizeCommand())
+		newMembersListCommand(), newMembersEnrollCommand(), newMembersImportCommand(), newMembersKeygenCommand(), newMembersRenewCommand(), newMembersMoveCommand(),
+		newMembersLabelCommand(), newMembersTransferCommand(), newMembersRemoveCommand(), newMembersImmobilizeCommand())
 }
 
 func newMembersListCommand() *cobra.Command {
@@ -40,10 +40,10 @@ func newMembersListCommand() *cobra.Command {
 			for _, member := range list.Members {
 				rows = append(rows, []string{
 					member.Name, member.Site, member.Class, strings.Join(member.Zones, ","),
-					describeMemberState(&member), formatAge(member.LastSeenAt), formatLabels(member.Labels),
+					describeMemberState(&member), formatAge(member.LastSeenAt), formatLabels(member.Labels), member.Version,
 				})
 			}
-			printTable(output, "NAME SITE CLASS ZONES STATE LAST-SEEN LABELS", rows)
+			printTable(output, "NAME SITE CLASS ZONES STATE LAST-SEEN LABELS VERSION", rows)
 			printUnreachableSites(output, list.UnreachableSites)
 		})
 	})
@@ -127,7 +127,7 @@ func newMembersLabelCommand() *cobra.Command {
 func newMembersRemoveCommand() *cobra.Command {
 	var isOffSite bool
 	command := &cobra.Command{
-		Use: "remove NAME", Short: "Remove a member permanently", Args: cobra.ExactArgs(1),
+		Use: "remove NAME", Short: "Remove a member permanently or, with --off-site, retire a robot", Args: cobra.ExactArgs(1),
 		Long: "Remove a member permanently. It loses access, and its pending messages become refused (removed).\n" +
 			"A removed robot blocks clearance until it is declared --off-site, with its removal or later.\n" +
 			"If several sites have or had the name, write it as SITE/NAME.",

@@ -187,7 +187,7 @@ func (o *enrollOptions) enrollMember(api *connection, publicKey identity.PublicK
 		return err
 	}
 	o.member.Index = memberset.Index(member.Index)
-	if issuer.Rosters, err = api.fetchRostersWith(&o.member); err == nil {
+	if issuer.Rosters, err = api.fetchRostersWith(o.member); err == nil {
 		err = issuer.WriteNode(nodeDirectory, &o.member)
 	}
 	if err != nil {

@@ -122,6 +122,11 @@ func (o *renewOptions) renewMembers(output *printer, issuer *fleet.Issuer, names
 			report.RenewedTLS = append(report.RenewedTLS, name)
 		}
 	}
+	if len(report.RenewedTLS) > 0 {
+		if err := issuer.RenewTLSAuthority(o.fleetDirectory); err != nil {
+			return err
+		}
+	}
 	text := fmt.Sprintf("renewed until %s (members: %d, TLS certificates: %d). Copy %s, and a gateway's %s, from %s to each node.",
 		issuer.NotAfter.UTC().Format(time.DateOnly), len(report.Renewed), len(report.RenewedTLS),
 		config.RenewalFileName, fleet.TLSCertificateFileName, fleet.GetNodeDirectory(o.fleetDirectory, "NAME"))

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"strings"
@@ -11,7 +12,7 @@ import (
 )
 
 func newMessagesCommand() *cobra.Command {
-	return newCommandGroup("messages", "List recent messages, or end the delivery of one", newMessagesListCommand(), newMessagesExpireCommand())
+	return newCommandGroup("messages", "List recent messages, resend one, or end its delivery", newMessagesListCommand(), newMessagesResendCommand(), newMessagesExpireCommand())
 }
 
 func newMessagesListCommand() *cobra.Command {
@@ -20,7 +21,7 @@ func newMessagesListCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&filter.Site, "site", "", "only the senders of this site")
 	flags.StringVar(&filter.Sender, "sender", "", "only this sender, as `SITE/NAME`")
-	flags.StringVar(&filter.Peer, "peer", "", "only messages that target the member with this `name`")
+	flags.StringVar(&filter.Peer, "peer", "", "only messages that target the member with this `name`, each with its state there")
 	flags.StringVar((*string)(&filter.Outcome), "outcome", "", "only pending, complete or failed messages")
 	flags.IntVar(&filter.Limit, "limit", 20, "size of the page")
 	flags.StringVar(&filter.After, "after", "", "`cursor` that the previous page printed")
@@ -29,11 +30,11 @@ func newMessagesListCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printResult(&api.printer, page, func(output io.Writer) { printMessagePage(output, page) })
+		return printResult(&api.printer, page, func(output io.Writer) { printMessagePage(output, page, filter.Peer != "") })
 	})
 }
 
-func printMessagePage(output io.Writer, page *client.MessagePage) {
+func printMessagePage(output io.Writer, page *client.MessagePage, hasPeer bool) {
 	var rows [][]string
 	for _, status := range page.Messages {
 		rows = append(rows, []string{
@@ -41,17 +42,64 @@ func printMessagePage(output io.Writer, page *client.MessagePage) {
 			formatRatio(status.Targets.Delivered, status.Targets.Total), status.Priority, status.Subject, formatAge(status.AcceptedAt),
 		})
 	}
-	printTable(output, "ID OUTCOME REQUIRED TARGETS PRIORITY SUBJECT ACCEPTED", rows)
+	header := "ID OUTCOME REQUIRED TARGETS PRIORITY SUBJECT ACCEPTED"
+	if hasPeer {
+		header += " PEER-STATE"
+		for i := range rows {
+			rows[i] = append(rows[i], formatPeerState(page.Messages[i].Peer))
+		}
+	}
+	printTable(output, header, rows)
 	printUnreachableSites(output, page.UnreachableSites)
 	if page.Next != "" {
 		fmt.Fprintln(output, "Next page: --after", page.Next)
 	}
 }
 
+// formatPeerState accepts nil, which a leader of the first release returns.
+func formatPeerState(peer *client.Peer) string {
+	switch {
+	case peer == nil:
+		return ""
+	case peer.LateReceipt:
+		return string(peer.State) + " (confirmed late)"
+	case peer.Applied:
+		return string(client.LevelApplied)
+	case peer.Reason != "" || peer.Cause != "":
+		return fmt.Sprintf("%s (%s)", peer.State, cmp.Or(peer.Reason, peer.Cause))
+	}
+	return string(peer.State)
+}
+
 func printUnreachableSites(output io.Writer, sites []string) {
 	if len(sites) > 0 {
 		fmt.Fprintf(output, "No answer from %s; `kernwick sites` shows why.\n", strings.Join(sites, ", "))
 	}
+}
+
+func newMessagesResendCommand() *cobra.Command {
+	var resend client.Resend
+	var options waitOptions
+	command := &cobra.Command{
+		Use: "resend ID FILE", Short: "Publish a message again, to the targets that missed it", Args: cobra.ExactArgs(2), PreRunE: rejectEmptyFlags,
+		Long: "Publish a copy of a message, under a new ID, to its targets that were refused and did not confirm later.\n" +
+			"FILE, or standard input if it is -, must have the same payload. Repeating the command returns the same copy;\n" +
+			"if devices miss that too, resend the copy. A message that a later one on its subject supersedes is rejected.\n\n" + outcomeExitCodesHelp,
+	}
+	command.Flags().DurationVar(&resend.Retention, "retention", 0, "how long delivery is attempted (default 1h)")
+	options.addFlags(command, defaultPublishWait)
+	return addAPIAction(command, func(api *connection, arguments []string) (err error) {
+		resend.ID = arguments[0]
+		resend.Payload, err = readPayload(command.InOrStdin(), arguments[1])
+		if err != nil {
+			return err
+		}
+		status, err := api.ResendMessage(command.Context(), resend)
+		if err != nil {
+			return err
+		}
+		return api.reportAcceptance(status, options)
+	})
 }
 
 func newMessagesExpireCommand() *cobra.Command {

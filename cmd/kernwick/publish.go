@@ -46,7 +46,11 @@ func newPublishCommand() *cobra.Command {
 		if publication.Payload, err = readPayload(command.InOrStdin(), arguments[0]); err != nil {
 			return err
 		}
-		return api.publishAndReport(publication, options)
+		status, err := api.Publish(command.Context(), publication)
+		if err != nil {
+			return err
+		}
+		return api.reportAcceptance(status, options)
 	})
 }
 
@@ -61,6 +65,7 @@ func addPublicationFlags(flags *pflag.FlagSet, publication *client.Publication) 
 	flags.IntVar(&publication.MinFormat, "min-format", 0, "lowest wire format that may receive the message")
 	flags.StringVar(&publication.Subject, "subject", "", "subject; for a closure, its zone")
 	flags.StringVar(&publication.After, "after", "", "publish only after the sender's message with this idempotency `key`, which is awaited for 1 s")
+	flags.StringVar(&publication.ResendOf, "resend-of", "", "limit the targets to those that missed the message with this `ID`")
 	flags.StringVar(&publication.IfLatest, "if-latest", "", "publish only if the subject's latest message has this `ID`, or none")
 	flags.StringVar(&publication.ContentType, "content-type", "application/octet-stream", "media type of the payload")
 	flags.StringVar(&publication.IdempotencyKey, "idempotency-key", "", "`key` that makes a repeated command return the same message (default random)")
@@ -77,11 +82,7 @@ func rejectEmptyFlags(command *cobra.Command, _ []string) (err error) {
 	return err
 }
 
-func (c *connection) publishAndReport(publication client.Publication, options waitOptions) error {
-	status, err := c.Publish(c.command.Context(), publication)
-	if err != nil {
-		return err
-	}
+func (c *connection) reportAcceptance(status *client.Status, options waitOptions) error {
 	if !c.isJSON {
 		verb := "accepted"
 		if status.Replayed {

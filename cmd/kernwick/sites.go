@@ -52,6 +52,11 @@ func listSiteAdvice(site *client.Site) (lines []string) {
 		lines = append(lines, fmt.Sprintf("%s: another site also has a member named %s, so other sites reject it. Remove one with `kernwick members remove SITE/%[2]s`.\n",
 			site.Name, name))
 	}
+	for _, mismatch := range site.AddressMismatches {
+		lines = append(lines, fmt.Sprintf("%s: %s sends from %s, but other nodes dial %s. Unless NAT or a second interface explains that, the address is stale: "+
+			"restore its listen address, or see `kernwick gateways replace --help`, before you move another gateway.\n",
+			site.Name, mismatch.Name, mismatch.ObservedAddress, mismatch.Address))
+	}
 	lines = append(lines, listRobotAdvice(site)...)
 	if site.Audit.Truncated {
 		lines = append(lines, fmt.Sprintf("%s: the audit log has reached max_audit_size, and keeps only events since %s. Raise that limit.\n",

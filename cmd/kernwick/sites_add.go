@@ -44,7 +44,7 @@ func (o *issuerOptions) addSite(api *connection, name, specPath string) error {
 	if err != nil {
 		return err
 	}
-	printNotes(api.command, spec)
+	printNotes(api.command, spec.Notes)
 	index := slices.IndexFunc(spec.Sites, func(site fleet.Site) bool { return site.Name == name })
 	if index < 0 {
 		return fmt.Errorf("%s has no site named %q", specPath, name)

@@ -56,6 +56,7 @@ func (s *state) recordPublish(e *entry, request *Request) {
 	}
 	s.recordEvent(audit.Event{
 		Kind: audit.KindPublish, Caller: request.Caller, Message: audit.ConvertID(e.getID()), Duration: e.retention, Publication: publication,
+		Detail: request.AsPublish().ResendOf,
 	})
 	if r := e.progress.getResolution(); r != nil {
 		for _, u := range r.unresolved {
@@ -93,9 +94,10 @@ func mayBeAudited(header *feed.Header, shared *terms) bool {
 	return !shared.isZoneMessage() && (header.Priority == message.Safety || header.Subject != "")
 }
 
-// isAudited reports whether the receipts of a message are recorded: it is a safety message or can clear a zone.
+// isAudited reports whether the receipts of a message are recorded: it is a safety message, can clear a zone, or is a bulk message with a subject.
 func (s *state) isAudited(header *feed.Header, shared *terms) bool {
-	return mayBeAudited(header, shared) && (header.Priority == message.Safety || slices.Contains(s.own.getRoster().Zones, header.Subject))
+	return mayBeAudited(header, shared) && (header.Priority == message.Safety || slices.Contains(s.own.getRoster().Zones, header.Subject) ||
+		header.Priority == message.Bulk && s.isUpgraded())
 }
 
 // recordReceipts records how the receipts of targets in one site change.

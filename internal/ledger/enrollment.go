@@ -130,3 +130,16 @@ func (s *state) selectNewMembers(batch *EnrollBatch) (selected []*Enroll, err *E
 	}
 	return selected, nil
 }
+
+// CheckRosterCapacity returns an error if the roster of site would exceed a limit with the further members added.
+func CheckRosterCapacity(site *roster.Roster, added []roster.Member) error {
+	next := site.CloneNextVersion()
+	for _, member := range added {
+		member.InitialZones = nil
+		next.Members = append(next.Members, member)
+	}
+	if err := checkRosterSize(next); err != nil {
+		return err
+	}
+	return nil
+}

@@ -48,6 +48,8 @@ type memberState struct {
 	// Address is the one from which the start Incarnation registered, if that is known.
 	Address  netip.AddrPort `cbor:"16,keyasint,omitzero"`
 	Original original       `cbor:"17,keyasint,omitzero"`
+	// IsUnreachable is the state in the last connection event of the audit log.
+	IsUnreachable bool `cbor:"30,keyasint,omitempty"`
 }
 
 func (t *memberTable) setZones(index memberset.Index, zones []string) {

@@ -39,7 +39,7 @@ func ComputeNonce(callID string, request *Request) uint64 {
 	content.Nonce, content.IssuedAt, content.ArrivedAt = 0, Time{}, Time{}
 	if content.AsPublish() != nil {
 		publish := *content.AsPublish()
-		publish.Payload, content.Operation = nil, &publish
+		publish.Payload, publish.Resolved, content.Operation = nil, nil, &publish
 	}
 	digest := sha256.Sum256(append(codec.AppendBytes(nil, callID), encodeCBOR(&content)...))
 	return max(binary.LittleEndian.Uint64(digest[:]), 1)

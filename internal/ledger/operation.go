@@ -54,6 +54,9 @@ var operations = map[uint64]Operation{
 	41: (*ReleaseZone)(nil),
 	42: (*ZonesQuery)(nil),
 	50: (*SetSettings)(nil),
+	70: (*EnrollBatch)(nil),
+	71: (*SetSoftwareVersion)(nil),
+	72: (*RecordConnections)(nil),
 }
 
 // encodedKeys is the inverse of operations.
@@ -114,7 +117,7 @@ func (r *Request) AsPublish() *Publish {
 // IsListing reports whether the answer to r can be long, so that it should yield to what closures wait for.
 func (r *Request) IsListing() bool {
 	switch r.Operation.(type) {
-	case *MembersQuery, *ListQuery, *PeersQuery, *AuditQuery:
+	case *MembersQuery, *ListQuery, *PeersQuery, *AuditQuery, *EnrollBatch:
 		return true
 	default:
 		return false

@@ -10,8 +10,14 @@ import (
 // presenceTimeout is how long a relay's report holds. It tolerates one lost report.
 const presenceTimeout = 2500 * time.Millisecond
 
-// presenceTable is soft state, by member index. It explains pending targets and decides nothing.
-type presenceTable []memberPresence
+// presenceTable is soft state. It explains pending targets and decides nothing.
+type presenceTable struct {
+	// members is by member index.
+	members []memberPresence
+	// Reports have arrived without an interruption, such as a pause of this process, from observedSince to observedAt.
+	observedSince, observedAt monotonic.Time
+	connectionTimer           monotonic.PeriodicTimer
+}
 
 // memberPresence has the last time at which any relay reported each condition.
 type memberPresence struct {
@@ -19,9 +25,9 @@ type memberPresence struct {
 	seenAt, storageFailedAt, transferringAt monotonic.Time
 }
 
-func (t presenceTable) getMember(index memberset.Index) memberPresence {
-	if int(index) < len(t) {
-		return t[index]
+func (t *presenceTable) getMember(index memberset.Index) memberPresence {
+	if int(index) < len(t.members) {
+		return t.members[index]
 	}
 	return memberPresence{}
 }
@@ -33,18 +39,18 @@ func isRecent(now, reportedAt monotonic.Time) bool {
 // ObservePresence records a relay's report about the members of the ledger's site.
 func (r *Replica) ObservePresence(now monotonic.Time, report Presence) {
 	own := r.Roster()
-	if missing := len(own.Members) - len(r.presence); missing > 0 {
-		r.presence = append(r.presence, make(presenceTable, missing)...)
+	if missing := len(own.Members) - len(r.presence.members); missing > 0 {
+		r.presence.members = append(r.presence.members, make([]memberPresence, missing)...)
 	}
 	seen := report.Connected.Clone()
 	if index, found := own.Find(report.Relay); found {
 		seen.Add(index)
 	}
 	for index := range seen.All() {
-		if int(index) >= len(r.presence) {
-			return
+		if int(index) >= len(r.presence.members) {
+			break
 		}
-		member := &r.presence[index]
+		member := &r.presence.members[index]
 		member.relay, member.seenAt = report.Relay, now
 		if report.StorageFailed.Contains(index) {
 			member.storageFailedAt = now
@@ -53,6 +59,11 @@ func (r *Replica) ObservePresence(now monotonic.Time, report Presence) {
 			member.transferringAt = now
 		}
 	}
+	if !isRecent(now, r.presence.observedAt) {
+		r.presence.observedSince = now
+	}
+	r.presence.observedAt = now
+	r.proposeConnections(now)
 }
 
 func (r *Replica) addPresence(now monotonic.Time, member *Member) {

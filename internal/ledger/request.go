@@ -58,6 +58,8 @@ type Publish struct {
 	IfLatest string `cbor:"12,keyasint,omitempty"`
 	// After, if set, is the IdempotencyKey of a message of Sender that must be accepted first.
 	After string `cbor:"19,keyasint,omitempty"`
+	// ResendOf, if set, is the ID of an earlier message. Resolved then has the members that missed it, among which To selects.
+	ResendOf string `cbor:"30,keyasint,omitempty"`
 	// IdempotencyKey is scoped to Sender. Without one, Request.Nonce deduplicates.
 	IdempotencyKey string         `cbor:"13,keyasint,omitempty"`
 	Size           uint32         `cbor:"14,keyasint"`

@@ -346,6 +346,8 @@ type Health struct {
 	ImmobilizedCount int
 	// Duplicates names the members whose identity several machines use.
 	Duplicates []string
+	// ObservedAddresses has, by name, the source address of each relay or gateway that does not send from its address in the roster.
+	ObservedAddresses map[string]netip.AddrPort `cbor:",omitempty"`
 	// SoftwareVersions counts the registered members by Capabilities.SoftwareVersion, if the query has IncludeMessages.
 	SoftwareVersions map[string]int `cbor:",omitempty"`
 

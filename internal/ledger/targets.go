@@ -84,7 +84,11 @@ func (l selection) canRequire(target *site) bool {
 }
 
 func (l selection) selectSiteTargets(target *site, zones map[string]memberset.Set) SiteTargets {
-	targets := l.to.Select(target.index, zones, target.index.Live())
+	return l.selectAmong(target, zones, target.index.Live())
+}
+
+func (l selection) selectAmong(target *site, zones map[string]memberset.Set, candidates memberset.Set) SiteTargets {
+	targets := l.to.Select(target.index, zones, candidates)
 	required := targets
 	if l.require != nil && !targets.IsEmpty() {
 		required = l.require.Select(target.index, zones, targets)
@@ -111,6 +115,9 @@ func (s *state) selectTargets(request *Publish) ([]SiteTargets, *Error) {
 	}
 	if err := selectors.checkNames(s.sites); err != nil {
 		return nil, err
+	}
+	if request.ResendOf != "" {
+		return s.selectMissedTargets(request, selectors)
 	}
 	var selected []SiteTargets
 	for _, target := range s.sites {
@@ -148,7 +155,7 @@ func (s *state) findResolvedTargets(request *Publish, selectors selection, targe
 
 func (s *state) listSitesToResolve(request *Publish) []string {
 	selectors, err := s.parseSelection(request.To, request.Require)
-	if err != nil {
+	if err != nil || request.ResendOf != "" {
 		return nil
 	}
 	var names []string

@@ -48,7 +48,7 @@ Gap notices go to PREFIX/gaps/SENDER, and ready and staleness to PREFIX/status.`
 				bridge.Password = strings.TrimRight(strings.TrimPrefix(string(password), "\ufeff"), "\r\n")
 			}
 			if bridge.SocketPath == "" {
-				configuration, err := config.Load(configPath)
+				configuration, err := config.LoadSettings(configPath)
 				if err != nil {
 					return fmt.Errorf("--config: %w", err)
 				}

@@ -72,7 +72,7 @@ func (r *receiver) receiveEntries(ctx context.Context, logger *slog.Logger) erro
 	if r.socketPath != "" {
 		return r.receiveFromSocket(ctx, r.socketPath)
 	}
-	configuration, err := config.Load(r.configPath)
+	configuration, err := config.LoadSettings(r.configPath)
 	switch {
 	case err != nil:
 		return fmt.Errorf("--config: %w", err)

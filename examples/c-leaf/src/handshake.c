@@ -50,6 +50,7 @@ static void write_public_key(NoiseState *noise, Writer *request, const uint8_t *
 
 void start_handshake(Handshake *handshake, const Credentials *credentials, const char *relay_name, Writer *request) {
     static const char protocol[DIGEST_BYTES] = "Noise_IX_25519_AESGCM_SHA256", prologue[] = "kernwick link v1";
+    static const char software_version[] = "c-leaf";
     *handshake = (Handshake){.credentials = credentials, .relay_name = relay_name};
     fill_random(handshake->ephemeral_key, KEY_BYTES);
     fill_random(&handshake->local_id, sizeof handshake->local_id);
@@ -70,6 +71,7 @@ void start_handshake(Handshake *handshake, const Credentials *credentials, const
     write_uint(request, BYTES_PER_SECOND);
     write_uint(request, DATAGRAM_BYTES);
     write_uint(request, 0); // An empty list of content types accepts every type.
+    write_text(request, software_version);
     mix_hash(noise, request->data + payload_offset, request->length - payload_offset);
 }
 

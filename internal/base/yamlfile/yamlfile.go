@@ -124,7 +124,26 @@ func (p Position) Wrap(err error) error {
 	if err == nil || p.node == nil {
 		return err
 	}
-	return fmt.Errorf("%s: line %d: %w", p.path, p.node.Line, err)
+	return &lineError{position: p, cause: err}
+}
+
+type lineError struct {
+	position Position
+	cause    error
+}
+
+func (e *lineError) Error() string {
+	return fmt.Sprintf("%s: line %d: %v", e.position.path, e.position.node.Line, e.cause)
+}
+
+func (e *lineError) Unwrap() error { return e.cause }
+
+// GetLine returns the line that Wrap gave err, or 0.
+func GetLine(err error) int {
+	if wrapped, found := errors.AsType[*lineError](err); found {
+		return wrapped.position.node.Line
+	}
+	return 0
 }
 
 // Errorf formats an error that names the file and the line.

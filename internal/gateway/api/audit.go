@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/audit"
+	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
@@ -41,7 +43,7 @@ func (x *exchange) exportAudit() error {
 		return nil
 	}
 	for _, site := range sites {
-		if err := export.writeSite(site, filter); err != nil {
+		if err := export.writeSite(site, filter.ForSite(site.Site)); err != nil {
 			x.logger.Warn("an audit export is interrupted", "caller", x.claims.Name, "site", site.Site, "error", err)
 			return nil
 		}
@@ -68,8 +70,34 @@ func (x *exchange) parseAuditQuery() (filter audit.Filter, sites []*roster.Roste
 	case site != "":
 		_, err = x.authorizeSite(site, "site", site, http.StatusUnprocessableEntity)
 	}
+	if err == nil {
+		filter.Members, err = x.parseMemberFilter()
+	}
 	sites = slices.DeleteFunc(x.listPermittedRosters(), func(candidate *roster.Roster) bool { return site != "" && candidate.Site != site })
 	return filter, sites, err
+}
+
+// parseMemberFilter selects every member that has or had the name, so that an export follows a robot across transfers.
+func (x *exchange) parseMemberFilter() (map[string]memberset.Set, error) {
+	text := x.query.getText("member")
+	if text == "" {
+		return nil, x.query.err
+	}
+	selected := map[string]memberset.Set{}
+	for _, site := range x.listPermittedRosters() {
+		name := strings.TrimPrefix(text, site.Site+"/")
+		var indexes memberset.Set
+		for i := range site.Members {
+			if name != "" && site.Members[i].Name == name {
+				indexes.Add(memberset.Index(i))
+				selected[site.Site] = indexes
+			}
+		}
+	}
+	if len(selected) == 0 {
+		return nil, newProblem(http.StatusUnprocessableEntity, "member", text, "is not a current or removed member of a site that this token may read")
+	}
+	return selected, nil
 }
 
 func (q *queryReader) getAuditTime(name string) audit.Time {
@@ -92,7 +120,7 @@ func (e *auditExport) writeSite(site *roster.Roster, filter audit.Filter) error 
 			}
 			return response.Audit, nil
 		},
-		HandleEvents: func(events []audit.Event) error { return e.writeEvents(site.Site, events) },
+		HandleEvents: func(events []audit.Event) error { return e.writeEvents(site.Site, filter.SelectEvents(events)) },
 		HandleGap:    func(gap audit.Gap) error { return e.writeLine(convertGap(site.Site, &gap)) },
 	}
 	if response, err := e.callLedger(site.Site, &ledger.Request{Operation: &ledger.HealthQuery{}}, auditTimeout); err == nil {

@@ -6,35 +6,50 @@ import (
 	"sync"
 
 	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
-// confirmUniqueName follows the commit of an enrollment. Each ledger checks a name only against gossiped rosters,
+// confirmUniqueNames follows the commit of an enrollment. Each ledger checks a name only against gossiped rosters,
 // so two sites can commit one name at once. Each enrollment therefore reads the other ledgers after its own commit:
 // at least one of the two sees the other, and withdraws. A site that does not answer is skipped, so that it delays
 // nobody; directory.Authorize and GET /v1/sites handle a duplicate that results from that.
-func (x *exchange) confirmUniqueName(enrolled *ledger.Member) error {
+// getQuery returns, for each site, a query that finds every member that may have the name of one of members.
+func (x *exchange) confirmUniqueNames(home string, members []ledger.Member, getQuery func(site string) ledger.MembersQuery) (conflict error) {
 	sites := x.gateway.GetRosters()
-	results := fanOut(sites, func(site *roster.Roster) ([]ledger.Member, error) {
-		return x.fetchMembers(site.Site, ledger.MembersQuery{Selector: "name=" + enrolled.Name}, fanOutTimeout)
-	})
-	isWithdrawn := false
-	for i, result := range results {
-		if sites[i].Site == enrolled.Site {
-			// An earlier copy of this request may have withdrawn the member.
-			isWithdrawn = result.err == nil && !slices.ContainsFunc(result.value, func(member ledger.Member) bool { return member.Index == enrolled.Index })
-		} else if len(result.value) > 0 {
-			withdrawal := &ledger.Request{Operation: &ledger.Remove{Name: enrolled.Name, IsWithdrawal: true}}
-			if _, err := x.callLedger(enrolled.Site, withdrawal, ledgerTimeout); isUnavailable(err) {
-				return err
+	otherSites := map[string]string{}
+	var withdrawn memberset.Set
+	for i, result := range fanOut(sites, func(site *roster.Roster) ([]ledger.Member, error) {
+		return x.fetchMembers(site.Site, getQuery(site.Site), fanOutTimeout)
+	}) {
+		if sites[i].Site != home {
+			for j := range result.value {
+				otherSites[result.value[j].Name] = sites[i].Site
 			}
-			return newProblem(http.StatusConflict, "name", enrolled.Name, "was enrolled in site %s at the same time", sites[i].Site)
+		} else if result.err == nil {
+			// An earlier copy of this request may have withdrawn a member.
+			withdrawn = collectIndexes(members).Difference(collectIndexes(result.value))
 		}
 	}
-	if isWithdrawn {
-		return newProblem(http.StatusConflict, "name", enrolled.Name, "was enrolled in another site at the same time")
+	for i := range members {
+		if name := members[i].Name; otherSites[name] != "" {
+			withdrawal := &ledger.Request{Operation: &ledger.Remove{Name: name, IsWithdrawal: true}}
+			if _, err := x.callLedger(home, withdrawal, ledgerTimeout); isUnavailable(err) {
+				return err
+			}
+			conflict = newProblem(http.StatusConflict, "name", name, "was enrolled in site %s at the same time", otherSites[name])
+		} else if withdrawn.Contains(members[i].Index) {
+			conflict = newProblem(http.StatusConflict, "name", name, "was enrolled in another site at the same time")
+		}
 	}
-	return nil
+	return conflict
+}
+
+func collectIndexes(members []ledger.Member) (indexes memberset.Set) {
+	for i := range members {
+		indexes.Add(members[i].Index)
+	}
+	return indexes
 }
 
 // duplicateNameCache saves a pass over every member of the fleet while no roster changes.

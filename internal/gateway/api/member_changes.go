@@ -5,7 +5,6 @@ import (
 	"encoding/base64"
 	"maps"
 	"net/http"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -13,6 +12,7 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/roster"
+	"github.com/kernwick/kernwick/internal/node/config"
 )
 
 func (x *exchange) patchMember() error {
@@ -102,14 +102,12 @@ func (x *exchange) enrollMember() error {
 	if err != nil {
 		return err
 	}
-	response, err := x.callLedgerAsOfArrival(site.Site, &ledger.Request{Operation: &ledger.Enroll{
-		Name: member.Name, Class: member.Class, Role: member.Role, PublicKey: member.PublicKey, Labels: member.Labels,
-		Zones: member.InitialZones, Address: member.Address, BytesPerSecond: member.BytesPerSecond,
-	}})
+	response, err := x.callLedgerAsOfArrival(site.Site, &ledger.Request{Operation: buildEnrollOperation(&member)})
 	if err != nil {
 		return err
 	}
-	if err := x.confirmUniqueName(response.Member); err != nil {
+	queryName := func(string) ledger.MembersQuery { return ledger.MembersQuery{Selector: "name=" + member.Name} }
+	if err := x.confirmUniqueNames(site.Site, []ledger.Member{*response.Member}, queryName); err != nil {
 		return err
 	}
 	x.waitForRosters(func(rosters []*roster.Roster) bool {
@@ -118,8 +116,14 @@ func (x *exchange) enrollMember() error {
 	return writeJSON(x, http.StatusOK, convertMember(response.Member))
 }
 
-// parseEnrollment also checks that no other site has the name, since links and paths identify a member by name alone.
-func (x *exchange) parseEnrollment(site string, enrollment *client.Enrollment) (member roster.Member, err error) {
+func buildEnrollOperation(member *roster.Member) *ledger.Enroll {
+	return &ledger.Enroll{
+		Name: member.Name, Class: member.Class, Role: member.Role, PublicKey: member.PublicKey, Labels: member.Labels,
+		Zones: member.InitialZones, Address: member.Address, BytesPerSecond: member.BytesPerSecond,
+	}
+}
+
+func convertEnrollment(enrollment *client.Enrollment) (member roster.Member, err error) {
 	member = roster.Member{
 		Name: enrollment.Name, Class: enrollment.Class, Labels: enrollment.Labels,
 		InitialZones: enrollment.Zones, BytesPerSecond: enrollment.BytesPerSecond,
@@ -136,9 +140,19 @@ func (x *exchange) parseEnrollment(site string, enrollment *client.Enrollment) (
 	}
 	member.PublicKey = identity.PublicKey(enrollment.PublicKey)
 	if enrollment.Address != "" {
-		if member.Address, err = netip.ParseAddrPort(enrollment.Address); err != nil {
-			return member, newProblem(http.StatusUnprocessableEntity, "address", enrollment.Address, "must have the form IP:PORT")
+		member.Address, err = config.ParseAddress("address", enrollment.Address)
+		if err != nil {
+			return member, wrapProblem(http.StatusUnprocessableEntity, "address", enrollment.Address, err)
 		}
+	}
+	return member, nil
+}
+
+// parseEnrollment also checks that no other site has the name, since links and paths identify a member by name alone.
+func (x *exchange) parseEnrollment(site string, enrollment *client.Enrollment) (member roster.Member, err error) {
+	member, err = convertEnrollment(enrollment)
+	if err != nil {
+		return member, err
 	}
 	// Gossip may not yet have brought a removal in the other site.
 	var other *roster.Roster

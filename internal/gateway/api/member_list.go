@@ -84,17 +84,26 @@ func listGossipedMembers(site *roster.Roster, selector *labelselector.Selector) 
 }
 
 func (x *exchange) getMember() error {
-	site, index, err := x.resolveMember()
+	member, err := x.fetchNamedMember()
 	if err != nil {
 		return err
+	}
+	return writeJSON(x, http.StatusOK, convertMember(member))
+}
+
+// fetchNamedMember reads the member that the path names, even if it is removed.
+func (x *exchange) fetchNamedMember() (*ledger.Member, error) {
+	site, index, err := x.resolveMember()
+	if err != nil {
+		return nil, err
 	}
 	members, err := x.fetchMembers(site, ledger.MembersQuery{Indexes: memberset.Of(index), IncludeRemoved: true}, ledgerTimeout)
 	if err != nil {
-		return err
+		return nil, err
 	} else if len(members) == 0 {
-		return newUnknownMemberProblem(x.request.PathValue("name"))
+		return nil, newUnknownMemberProblem(x.request.PathValue("name"))
 	}
-	return writeJSON(x, http.StatusOK, convertMember(&members[0]))
+	return &members[0], nil
 }
 
 // getMemberName returns the name in the path, which may have the form SITE/NAME.
@@ -125,6 +134,7 @@ func convertMember(member *ledger.Member) client.Member {
 		result.Immobilized = new(convertOverride(*member.Immobilized))
 	}
 	if capabilities := member.Capabilities; capabilities != nil {
+		result.Version = cmp.Or(capabilities.SoftwareVersion, client.FirstReleaseVersion)
 		result.Capabilities = &client.Capabilities{
 			MaxFormat: int(capabilities.MaxFormat), BufferBytes: capabilities.BufferBytes, BytesPerSecond: capabilities.BytesPerSecond,
 			DatagramBytes: int(capabilities.DatagramBytes), ContentTypes: capabilities.ContentTypes,

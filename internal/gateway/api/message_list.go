@@ -59,10 +59,21 @@ func (x *exchange) listMessages() error {
 			return result.err
 		}
 	}
+	var peers []ledger.Peer
+	var peerResults []*client.Peer
 	for range filter.Limit {
 		if status := takeNewest(listings); status != nil && x.claims.AllowsSender(status.ID.Sender) {
-			page.Messages = append(page.Messages, *convertStatus(status, ledger.LevelDelivered))
+			result := convertStatus(status, ledger.LevelDelivered)
+			if status.Peer != nil {
+				result.Peer = &client.Peer{}
+				peers, peerResults = append(peers, *status.Peer), append(peerResults, result.Peer)
+			}
+			page.Messages = append(page.Messages, *result)
 		}
+	}
+	presence := x.fetchPresence(peers)
+	for i, result := range peerResults {
+		*result = convertPeer(&peers[i], presence[peers[i].Site])
 	}
 	page.Next = formatCursors(listings)
 	return writeJSON(x, http.StatusOK, page)

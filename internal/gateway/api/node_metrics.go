@@ -1,15 +1,20 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/VictoriaMetrics/metrics"
 	"golang.org/x/sys/unix"
 
+	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/base/buildinfo"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
@@ -41,6 +46,7 @@ func writeFlag(output io.Writer, name string, isSet bool) {
 func (s *server) writeNodeMetrics(output io.Writer) {
 	health, rosters := s.gateway.GetHealth(), s.gateway.GetRosters()
 	writeGauge(output, fmt.Sprintf("kernwick_info{site=%q}", s.site), 1)
+	writeGauge(output, fmt.Sprintf("kernwick_build_info{version=%q}", buildinfo.GetVersion()), 1)
 	writeFlag(output, "kernwick_ready", health.Ready)
 	writeGauge(output, "kernwick_staleness_seconds", health.Staleness.Seconds())
 	writeGauge(output, "kernwick_sites", len(rosters))
@@ -122,6 +128,23 @@ func writeZoneMetrics(output io.Writer, zones []ledger.Clearance) {
 	}
 }
 
+// writeVersionMetrics counts the rarest versions as "other", because devices choose the values of the label.
+func writeVersionMetrics(output io.Writer, counts map[string]int) {
+	const maxVersionCount = 32
+	versions := slices.SortedFunc(maps.Keys(counts), func(a, b string) int { return cmp.Or(counts[b]-counts[a], cmp.Compare(a, b)) })
+	countsByLabel := map[string]int{}
+	for rank, version := range versions {
+		label := cmp.Or(version, client.FirstReleaseVersion)
+		if rank >= maxVersionCount {
+			label = "other"
+		}
+		countsByLabel[label] += counts[version]
+	}
+	for _, label := range slices.Sorted(maps.Keys(countsByLabel)) {
+		writeGauge(output, fmt.Sprintf("kernwick_members_by_version{version=%q}", label), countsByLabel[label])
+	}
+}
+
 func (s *server) writeLedgerMetrics(output io.Writer) {
 	health, zones := s.sampleLedger()
 	if zones != nil {
@@ -143,6 +166,8 @@ func (s *server) writeLedgerMetrics(output io.Writer) {
 	writeGauge(output, "kernwick_ledger_max_lag_entries", maxLag)
 	writeGauge(output, "kernwick_members", health.MemberCount)
 	writeGauge(output, "kernwick_connected_members", health.ConnectedCount)
+	writeVersionMetrics(output, health.SoftwareVersions)
+	writeGauge(output, "kernwick_address_mismatches", len(health.ObservedAddresses))
 	writeGauge(output, "kernwick_unknown_positions", health.UnknownPositionCount)
 	writeGauge(output, "kernwick_lapsed_positions", health.LapsedPositionCount)
 	writeGauge(output, "kernwick_immobilized_members", health.ImmobilizedCount)

@@ -28,6 +28,9 @@ func (x *exchange) publishMessage() error {
 	if err != nil {
 		return err
 	}
+	if err := x.limitToMissedTargets(publish); err != nil {
+		return err
+	}
 	status, err := x.submitPayload(publish)
 	if err != nil {
 		return err

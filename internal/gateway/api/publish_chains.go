@@ -2,7 +2,6 @@ package api
 
 import (
 	"hash/maphash"
-	"net/http"
 	"sync"
 
 	"github.com/kernwick/kernwick/internal/ledger"
@@ -89,8 +88,5 @@ func (x *exchange) checkAfterSupported(publish *ledger.Publish) error {
 	if publish.After == "" {
 		return nil
 	}
-	if site := roster.FindSite(publish.Sender.Site(), x.gateway.GetRosters()); site == nil || !site.Settings.IsZero() {
-		return nil
-	}
-	return newProblem(http.StatusConflict, "after", publish.After, "requires that every voter of site %s is upgraded and running", publish.Sender.Site())
+	return checkSiteUpgraded(roster.FindSite(publish.Sender.Site(), x.gateway.GetRosters()), "after", publish.After)
 }

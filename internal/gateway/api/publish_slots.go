@@ -83,8 +83,13 @@ func (x *exchange) admitPublish() error {
 		site = sender.Site()
 		keys = []slotKey{{kind: siteSubmission, priority: priority, site: site}, {kind: remoteSubmission, priority: priority}}
 	}
-	releaseSlots, limit := x.publishSlots.acquireSlots(keys...)
-	if releaseSlots == nil {
+	var releaseSlots func()
+	var limit int
+	acquireSlots := func() bool {
+		releaseSlots, limit = x.publishSlots.acquireSlots(keys...)
+		return releaseSlots != nil
+	}
+	if !x.activeUploads.acquireOrEvict(pool(priority), acquireSlots) {
 		return newGeneralProblem(http.StatusTooManyRequests,
 			"this gateway has reached its limit of %d %s publishes that wait for a ledger, so it did not pass this one to site %s; retry, or use another gateway",
 			limit, priority, site)

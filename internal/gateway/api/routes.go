@@ -37,7 +37,7 @@ func listRoutes() []route {
 	admin := []token.Action{token.Admin}
 	return []route{
 		{http.MethodPost, "/v1/messages", publish, strings.Fields(
-			"sender to require allow_empty_require threshold priority retention min_format subject if_latest after attribute wait level"), (*exchange).publishMessage},
+			"sender to require allow_empty_require threshold priority retention min_format subject if_latest after resend_of attribute wait level"), (*exchange).publishMessage},
 		{http.MethodGet, "/v1/messages", readMessages, strings.Fields("site sender peer outcome limit after"), (*exchange).listMessages},
 		{http.MethodGet, "/v1/events", readMessages, strings.Fields("sender first_sequence level heartbeat"), (*exchange).streamSender},
 		{http.MethodGet, "/v1/messages/{id}", readMessages, strings.Fields("wait level"), (*exchange).getStatus},
@@ -59,6 +59,7 @@ func listRoutes() []route {
 		{http.MethodGet, "/v1/members/{name}", read, nil, (*exchange).getMember},
 		{http.MethodPatch, "/v1/members/{name}", admin, nil, (*exchange).patchMember},
 		{http.MethodDelete, "/v1/members/{name}", admin, strings.Fields("off_site"), (*exchange).removeMember},
+		{http.MethodPost, "/v1/members/{name}/transfer", admin, nil, (*exchange).transferMember},
 		{http.MethodPut, "/v1/members/{name}/immobilization", immobilize, nil, (*exchange).immobilizeMember},
 
 		{http.MethodGet, "/v1/sites", read, nil, (*exchange).listSites},
@@ -66,12 +67,13 @@ func listRoutes() []route {
 		{http.MethodGet, "/v1/sites/{site}", read, nil, (*exchange).getSite},
 		{http.MethodPut, "/v1/sites/{site}/positions", position, strings.Fields("source source_sequence as_of ttl"), (*exchange).setPositions},
 		{http.MethodPost, "/v1/sites/{site}/members", admin, nil, (*exchange).enrollMember},
+		{http.MethodPost, "/v1/sites/{site}/members/batch", admin, nil, (*exchange).enrollMembers},
 		{http.MethodPost, "/v1/sites/{site}/zones", admin, nil, (*exchange).declareZones},
 		{http.MethodGet, "/v1/sites/{site}/settings", read, nil, (*exchange).getSettings},
 		{http.MethodPut, "/v1/sites/{site}/settings", admin, nil, (*exchange).setSettings},
 		{http.MethodPut, "/v1/sites/{site}/voters", admin, nil, (*exchange).setVoters},
 		{http.MethodPost, "/v1/sites/{site}/recover", admin, strings.Fields("confirm"), (*exchange).recoverSite},
-		{http.MethodGet, "/v1/audit", read, strings.Fields("site since until kind message"), (*exchange).exportAudit},
+		{http.MethodGet, "/v1/audit", read, strings.Fields("site since until kind message member"), (*exchange).exportAudit},
 		{http.MethodGet, "/v1/rosters", admin, nil, (*exchange).getRosters},
 		{http.MethodDelete, "/v1/tokens/{token_id}", admin, strings.Fields("expires_at"), (*exchange).revokeToken},
 

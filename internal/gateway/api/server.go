@@ -51,6 +51,7 @@ type server struct {
 	logger         *slog.Logger
 	verifier       *token.Verifier
 	uploads        *uploadBudget
+	activeUploads  activeUploads
 	publishSlots   publishSlots
 	publishWindows publishWindows
 	healthCache    healthCache
@@ -79,6 +80,7 @@ func ServeListener(ctx context.Context, listener net.Listener, gateway Gateway, 
 	ctx, stopTicks := context.WithCancel(ctx)
 	defer stopTicks()
 	go apiServer.stalls.recordTicks(ctx)
+	go apiServer.checkOwnMember(ctx, node)
 	httpServer := &http.Server{
 		Handler:           apiServer.buildHandler(),
 		BaseContext:       func(net.Listener) context.Context { return ctx },

@@ -1,7 +1,9 @@
 package api
 
 import (
+	"maps"
 	"net/http"
+	"slices"
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/ledger"
@@ -51,7 +53,9 @@ func (x *exchange) addDuplicateNames(sites []client.Site) {
 func (x *exchange) describeSite(siteRoster *roster.Roster) (client.Site, error) {
 	response, err := x.callLedger(siteRoster.Site, &ledger.Request{Operation: &ledger.HealthQuery{}}, fanOutTimeout)
 	if err == nil {
-		return convertHealth(response.Health), nil
+		site := convertHealth(response.Health)
+		site.AddressMismatches = listAddressMismatches(response.Health, siteRoster)
+		return site, nil
 	} else if !isUnavailable(err) {
 		return client.Site{}, err
 	}
@@ -61,6 +65,17 @@ func (x *exchange) describeSite(siteRoster *roster.Roster) (client.Site, error) 
 	}
 	site.Voters = x.surveyVoters(siteRoster)
 	return site, nil
+}
+
+func listAddressMismatches(health *ledger.Health, site *roster.Roster) (mismatches []client.AddressMismatch) {
+	for _, name := range slices.Sorted(maps.Keys(health.ObservedAddresses)) {
+		if index, found := site.Find(name); found {
+			mismatches = append(mismatches, client.AddressMismatch{
+				Name: name, Address: site.Members[index].Address.String(), ObservedAddress: health.ObservedAddresses[name].String(),
+			})
+		}
+	}
+	return mismatches
 }
 
 func convertHealth(health *ledger.Health) client.Site {

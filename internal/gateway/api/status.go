@@ -117,6 +117,7 @@ func convertStatus(status *ledger.Status, level ledger.Level) *client.Status {
 		Required:        convertCounts(status.Required),
 		Sites:           make(map[string]client.SiteCounts, len(status.Sites)),
 		Priority:        status.Priority.String(),
+		MinFormat:       int(status.MinFormat),
 		Subject:         status.Subject,
 		ContentType:     status.ContentType,
 		Attributes:      make(map[string]string, len(status.Attributes)),

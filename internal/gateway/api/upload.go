@@ -7,6 +7,7 @@ import (
 	"os"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/parallelism"
@@ -19,7 +20,10 @@ const (
 	minPoolBytes = 16 << 20
 	// smallBodyReserveBytes is the part of each pool that only bodies up to ledger.MaxInlinePayload may use.
 	smallBodyReserveBytes = 8 << 20
-	// An upload may take uploadBaseTimeout plus its size at minUploadBytesPerSecond.
+	// mediumBodyReserveBytes keeps one slow upload of the maximum size from excluding bodies up to maxMediumBodyBytes.
+	mediumBodyReserveBytes = 4 << 20
+	maxMediumBodyBytes     = 512 << 10
+	// An upload may be silent, or behind minUploadBytesPerSecond, for uploadBaseTimeout.
 	uploadBaseTimeout       = 10 * time.Second
 	minUploadBytesPerSecond = 128 << 10
 	// minParallelBodyBytes is the size of a body that takes about a millisecond of CPU time.
@@ -50,6 +54,9 @@ type uploadBudget struct {
 
 // resizeReservation changes one body's reservation, unless the pool would exceed its capacity.
 func (b *uploadBudget) resizeReservation(pool pool, oldSize, newSize, capacity int64) bool {
+	if newSize <= maxMediumBodyBytes {
+		capacity += mediumBodyReserveBytes
+	}
 	if newSize <= ledger.MaxInlinePayload {
 		capacity += smallBodyReserveBytes
 	}
@@ -75,6 +82,10 @@ type upload struct {
 	limit, reservedBytes int64
 	startedAt            time.Time
 	body                 []byte
+	// progress is the time.Duration from startedAt to the last read or, if that is shorter, the duration of body at minUploadBytesPerSecond.
+	progress  atomic.Int64
+	deadline  time.Time
+	isEvicted atomic.Bool
 	// releaseProcessors is nil unless the body is large enough for its copying and hashing to delay other requests.
 	releaseProcessors func()
 }
@@ -85,10 +96,15 @@ func (x *exchange) readBody(pool pool, limit int64) (body []byte, release func()
 		return nil, nil, newProblem(http.StatusRequestEntityTooLarge, "Content-Length", strconv.FormatInt(size, 10), "exceeds the limit of %d bytes", limit)
 	}
 	upload := &upload{exchange: x, pool: pool, limit: limit, startedAt: time.Now()}
+	x.activeUploads.addUpload(upload)
 	if x.request.ContentLength >= 0 {
 		err = upload.readKnownSize()
 	} else {
 		err = upload.readUnknownSize()
+	}
+	x.activeUploads.removeUpload(upload)
+	if upload.isEvicted.Load() {
+		err = newGeneralProblem(http.StatusTooManyRequests, "body stalled after %d bytes while other %s requests needed its resources; retry", len(upload.body), pool)
 	}
 	if err != nil {
 		upload.releaseBody()
@@ -103,9 +119,29 @@ func (u *upload) readKnownSize() error {
 	if err := u.growBody(u.request.ContentLength); err != nil {
 		return err
 	}
-	u.body = u.body[:cap(u.body)]
-	_, err := io.ReadFull(u.request.Body, u.body)
-	return u.convertReadError(err)
+	for len(u.body) < cap(u.body) {
+		if err := u.readChunk(); err != nil && len(u.body) < cap(u.body) {
+			return u.convertReadError(err)
+		}
+	}
+	return nil
+}
+
+// readChunk reads once into the free capacity of body.
+func (u *upload) readChunk() error {
+	deadline := u.startedAt.Add(time.Duration(u.progress.Load()) + uploadBaseTimeout)
+	if deadline.Sub(u.deadline) > stallTimeout {
+		u.deadline = deadline
+		_ = http.NewResponseController(u.writer).SetReadDeadline(deadline)
+	}
+	// That may have replaced the deadline of an eviction.
+	if u.isEvicted.Load() {
+		return os.ErrDeadlineExceeded
+	}
+	count, err := u.request.Body.Read(u.body[len(u.body):cap(u.body)])
+	u.body = u.body[:len(u.body)+count]
+	u.progress.Store(int64(min(time.Since(u.startedAt), time.Duration(len(u.body))*time.Second/minUploadBytesPerSecond)))
+	return err
 }
 
 func (u *upload) readUnknownSize() error {
@@ -116,8 +152,7 @@ func (u *upload) readUnknownSize() error {
 				return err
 			}
 		}
-		count, err := u.request.Body.Read(u.body[len(u.body):cap(u.body)])
-		u.body = u.body[:len(u.body)+count]
+		err := u.readChunk()
 		if errors.Is(err, io.EOF) && int64(len(u.body)) <= u.limit {
 			return nil
 		} else if err != nil && !errors.Is(err, io.EOF) {
@@ -127,9 +162,12 @@ func (u *upload) readUnknownSize() error {
 	return newProblem(http.StatusRequestEntityTooLarge, "body", "", "of at least %d bytes exceeds the limit of %d bytes", len(u.body), u.limit)
 }
 
-// growBody reserves and allocates size bytes, and extends the deadline to match.
+// growBody reserves and allocates size bytes.
 func (u *upload) growBody(size int64) error {
-	if !u.uploads.resizeReservation(u.pool, u.reservedBytes, size, max(u.limit+1, minPoolBytes)) {
+	reserveMemory := func() bool {
+		return u.uploads.resizeReservation(u.pool, u.reservedBytes, size, max(u.limit+1, minPoolBytes))
+	}
+	if !u.activeUploads.acquireOrEvict(u.pool, reserveMemory) {
 		return newGeneralProblem(http.StatusTooManyRequests,
 			"%s uploads in progress leave no memory for a body of %d bytes on this gateway; retry, or use another gateway", u.pool, size)
 	}
@@ -138,8 +176,6 @@ func (u *upload) growBody(size int64) error {
 		u.releaseProcessors = parallelism.Reserve()
 	}
 	u.body = append(make([]byte, 0, size), u.body...)
-	deadline := u.startedAt.Add(uploadBaseTimeout + time.Duration(size)*time.Second/minUploadBytesPerSecond)
-	_ = http.NewResponseController(u.writer).SetReadDeadline(deadline)
 	return nil
 }
 

@@ -30,7 +30,7 @@ func requireSuccess(t *testing.T, err error) {
 	}
 }
 
-func startBrowser(t *testing.T) *browser {
+func startBrowser(t *testing.T, extraOptions ...chromedp.ExecAllocatorOption) *browser {
 	if testing.Short() {
 		t.Skip("browser tests do not run with -short")
 	}
@@ -46,7 +46,7 @@ func startBrowser(t *testing.T) *browser {
 	if os.Geteuid() == 0 {
 		options = append(options, chromedp.NoSandbox)
 	}
-	allocator, stopAllocator := chromedp.NewExecAllocator(context.Background(), options...)
+	allocator, stopAllocator := chromedp.NewExecAllocator(context.Background(), append(options, extraOptions...)...)
 	t.Cleanup(stopAllocator)
 	ctx, closeTab := chromedp.NewContext(allocator)
 	t.Cleanup(closeTab)

@@ -42,23 +42,27 @@ func (b *specBuilder) addDeviceFile(path string, data []byte) error {
 	line, _ := reader.FieldPos(0)
 	titleRows, headerRow := topRows[:len(topRows)-1], topRows[len(topRows)-1]
 	header := normalizeHeader(headerRow)
+	for index, column := range header {
+		header[index] = matchName(column, b.labelColumns)
+	}
 	if err := cmp.Or(b.checkTitleRows(header, titleRows), b.checkQuotes(header, headerRow, reader.Comma), b.checkHeader(path, header)); err != nil {
 		return yamlfile.AtLine(path, line).Wrap(err)
 	}
+	var errs ErrorList
 	for initialCount := b.nodeCount; ; {
 		row, err := reader.Read()
 		switch {
-		case errors.Is(err, io.EOF) && b.nodeCount == initialCount:
-			return fmt.Errorf("%s has no device below its header: export it again, or remove it from device_files", path)
+		case errors.Is(err, io.EOF) && b.nodeCount == initialCount && len(errs) == 0:
+			return fmt.Errorf("%s has no device below its header: export it again, or do not use it", path)
 		case errors.Is(err, io.EOF):
-			return nil
+			return errs.ToError()
 		case err != nil:
-			return fmt.Errorf("%s: %w", path, err)
+			return append(errs, fmt.Errorf("%s: %w", path, err))
 		}
 		line, _ = reader.FieldPos(0)
 		position := yamlfile.AtLine(path, line)
 		if err := cmp.Or(position.Wrap(b.checkQuotes(header, row, reader.Comma)), b.addRow(header, row, position)); err != nil {
-			return err
+			errs = append(errs, err)
 		}
 	}
 }
@@ -168,11 +172,22 @@ func (b *specBuilder) addRow(header, row []string, position yamlfile.Position) e
 	if err != nil {
 		return position.Wrap(err)
 	}
-	site, err := b.findSite(cells["site"])
+	site, err := b.findSite(cmp.Or(cells["site"], b.defaultSite))
+	if err == nil && b.selectClasses != nil {
+		err = b.selectClasses(site.Name)
+	}
 	if err != nil {
 		return position.Wrap(err)
 	}
-	return b.addDevices(site, &device, position)
+	if err := b.addDevices(site, &device, position); err != nil {
+		return err
+	}
+	last := len(site.Nodes) - 1
+	err = site.validateNode(&site.Nodes[last])
+	if err != nil {
+		site.Nodes = site.Nodes[:last]
+	}
+	return err
 }
 
 func parseDevice(cells map[string]string) (deviceFile, error) {
@@ -208,8 +223,11 @@ func (b *specBuilder) findSite(name string) (*Site, error) {
 	for index := range sites {
 		names[index] = sites[index].Name
 	}
+	if name == "" {
+		return nil, errors.New("site is empty, and the fleet has several")
+	}
 	if index := slices.Index(names, matchName(name, names)); index >= 0 {
 		return &sites[index], nil
 	}
-	return nil, fmt.Errorf("site %q is not one of the sites of the fleet file", name)
+	return nil, fmt.Errorf("site %q is not one of the sites of the fleet: %.200s", name, strings.Join(names, ", "))
 }

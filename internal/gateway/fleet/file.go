@@ -72,6 +72,12 @@ type specBuilder struct {
 	// nameCounts holds how many names were generated with each prefix.
 	nameCounts map[string]int
 	nodeCount  int
+	// defaultSite is the site of a row without one.
+	defaultSite string
+	// labelColumns has the column of each label key that a running fleet uses. A header may differ from it in letter case.
+	labelColumns []string
+	// selectClasses, if set, makes the classes of a site the current ones. The sites of a running fleet can differ in them.
+	selectClasses func(site string) error
 }
 
 // LoadSpec reads and validates a fleet file, and the device files that it names.

@@ -90,11 +90,16 @@ func GenerateSite(site *Site, random io.Reader) (*roster.Roster, []Member, error
 			return nil, nil, fmt.Errorf("generate the key of %s: %w", node.Name, err)
 		}
 	}
-	result := &roster.Roster{Site: site.Name, Version: 1, Zones: site.Zones, Members: make([]roster.Member, len(members))}
+	return &roster.Roster{Site: site.Name, Version: 1, Zones: site.Zones, Members: DescribeMembers(members)}, members, nil
+}
+
+// DescribeMembers returns the entries in a roster of members that have private keys.
+func DescribeMembers(members []Member) []roster.Member {
+	entries := make([]roster.Member, len(members))
 	runInParallel(len(members), func(index int) {
-		result.Members[index] = members[index].Describe(config.ComputePublicKey(members[index].PrivateKey))
+		entries[index] = members[index].Describe(config.ComputePublicKey(members[index].PrivateKey))
 	})
-	return result, members, nil
+	return entries
 }
 
 // Describe returns the node's entry in a roster.
@@ -113,7 +118,7 @@ func (i *Issuer) Configure(member *Member) *config.Node {
 	node := &config.Node{
 		Listen:         cmp.Or(member.Listen, member.Address),
 		DataDirectory:  cmp.Or(member.DataDirectory, config.DataDirectoryName),
-		Socket:         config.SocketName,
+		Socket:         cmp.Or(member.Socket, config.SocketName),
 		SocketDecoders: member.SocketDecoders,
 		Capabilities:   member.Capabilities,
 		Credentials: identity.Credentials{

@@ -51,10 +51,19 @@ func (i *Issuer) renewTLSCertificate(path string) (isRenewed bool, err error) {
 	if current.CheckSignatureFrom(parent) != nil {
 		return false, nil // The operator's own CA issued it.
 	}
-	current.SerialNumber, current.NotAfter = nil, i.NotAfter
+	current.SerialNumber, current.NotBefore, current.NotAfter = nil, tlsNotBefore, i.NotAfter
 	encoded, err := x509.CreateCertificate(rand.Reader, current, parent, current.PublicKey, parentKey)
 	if err != nil {
 		return false, fmt.Errorf("renew %s: %w", path, err)
 	}
 	return true, replaceFile(path, encodeTLSCertificate(encoded))
+}
+
+// RenewTLSAuthority rewrites the CA certificate in a fleet directory. Its key and name stay, so clients may keep an older copy.
+func (i *Issuer) RenewTLSAuthority(directory string) error {
+	certificate, err := i.Authority.EncodeTLSAuthority()
+	if err != nil {
+		return err
+	}
+	return replaceFile(filepath.Join(directory, TLSAuthorityFileName), certificate)
 }

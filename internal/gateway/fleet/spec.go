@@ -67,6 +67,8 @@ type Node struct {
 	SocketDecoders []string
 	// DataDirectory is "data" by default. A relative path starts at the node's directory.
 	DataDirectory string
+	// Socket is config.SocketName by default.
+	Socket string
 
 	position yamlfile.Position
 }
@@ -120,17 +122,21 @@ func (s *Site) validate() error {
 		return s.position.Errorf("site %s needs at least one gateway", s.Name)
 	}
 	for i := range s.Nodes {
-		node := &s.Nodes[i]
-		if err := node.Validate(); err != nil {
+		if err := s.validateNode(&s.Nodes[i]); err != nil {
 			return err
-		}
-		for _, zone := range node.Zones {
-			if !slices.Contains(s.Zones, zone) {
-				return node.position.Key("zone").Errorf("zone %q of %s is not among the zones of site %s", zone, node.Name, s.Name)
-			}
 		}
 	}
 	return nil
+}
+
+func (s *Site) validateNode(node *Node) error {
+	errs := []error{node.Validate()}
+	for _, zone := range node.Zones {
+		if !slices.Contains(s.Zones, zone) {
+			errs = append(errs, node.position.Key("zone").Errorf("zone %q of %s is not among the zones of site %s", zone, node.Name, s.Name))
+		}
+	}
+	return errors.Join(errs...)
 }
 
 const maxSiteNodeCount = int(roster.MaxMemberCount)
@@ -168,17 +174,23 @@ func (c *uniquenessChecker) addSite(site *Site) error {
 	}
 	c.sites[site.Name] = true
 	for i := range site.Nodes {
-		node := &site.Nodes[i]
-		if c.names[node.Name] {
-			return node.position.Errorf("name %q appears twice: names are unique in the fleet", node.Name)
+		if err := c.addNode(&site.Nodes[i]); err != nil {
+			return err
 		}
-		c.names[node.Name] = true
-		if other, isUsed := c.addresses[node.Address]; isUsed {
-			return node.position.Key("address").Errorf("address %s of %s is also the address of %s", node.Address, node.Name, other)
-		}
-		if node.Address.IsValid() {
-			c.addresses[node.Address] = node.Name
-		}
+	}
+	return nil
+}
+
+func (c *uniquenessChecker) addNode(node *Node) error {
+	if c.names[node.Name] {
+		return node.position.Errorf("name %q appears twice: names are unique in the fleet", node.Name)
+	}
+	c.names[node.Name] = true
+	if other, isUsed := c.addresses[node.Address]; isUsed && other != node.Name {
+		return node.position.Key("address").Errorf("address %s of %s is also the address of %s", node.Address, node.Name, other)
+	}
+	if node.Address.IsValid() {
+		c.addresses[node.Address] = node.Name
 	}
 	return nil
 }

@@ -15,9 +15,9 @@ import (
 	"time"
 )
 
-// TLS certificates are valid from a fixed past date, so that a client with a slow clock accepts them.
+// TLS certificates are valid from 1970, so that a client without a real-time clock accepts them.
 var (
-	tlsNotBefore = time.Date(2020, time.January, 1, 0, 0, 0, 0, time.UTC)
+	tlsNotBefore = time.Unix(0, 0).UTC()
 	// tlsNoExpiry is the value of RFC 5280, section 4.1.2.5.
 	tlsNoExpiry = time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC)
 )
@@ -35,13 +35,14 @@ func (a Authority) deriveTLSAuthority() (*x509.Certificate, *ecdsa.PrivateKey, e
 		return nil, nil, fmt.Errorf("derive the TLS authority: %w", err)
 	}
 	template := &x509.Certificate{
-		SerialNumber: big.NewInt(1),
+		SerialNumber: big.NewInt(2), // Number 1, of the first release, is valid from 2020.
 		Subject:      pkix.Name{CommonName: fmt.Sprintf("Kernwick fleet %x", a.PublicKey()[:8])},
 		NotBefore:    tlsNotBefore, NotAfter: tlsNoExpiry,
 		KeyUsage: x509.KeyUsageCertSign,
 		IsCA:     true, BasicConstraintsValid: true, MaxPathLenZero: true,
 	}
-	encoded, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	// Without a random source the signature is deterministic, so every copy of the certificate is equal.
+	encoded, err := x509.CreateCertificate(nil, template, template, key.Public(), key)
 	if err != nil {
 		return nil, nil, err
 	}

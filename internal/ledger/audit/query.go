@@ -1,6 +1,11 @@
 package audit
 
-import "slices"
+import (
+	"maps"
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/model/memberset"
+)
 
 // A page ends after the block that reaches one of these, which bounds its size and the duration of its job.
 const (
@@ -15,6 +20,36 @@ type Filter struct {
 	Since, Until Time
 	Kinds        []Kind
 	Message      MessageID
+	// Members selects the events that name any of these members. Its keys are values of Event.Site.
+	Members map[string]memberset.Set `cbor:",omitempty"`
+}
+
+// ForSite returns the filter for the log of site, whose events omit that site's name.
+func (f *Filter) ForSite(site string) Filter {
+	adapted := *f
+	if f.Members != nil {
+		adapted.Members = maps.Clone(f.Members)
+		adapted.Members[""] = f.Members[site]
+	}
+	return adapted
+}
+
+// SelectEvents deletes the events that f does not select, since a voter of the first release ignores Members.
+// It also deletes the other members from each event but a decision, whose robots belong together.
+func (f *Filter) SelectEvents(events []Event) []Event {
+	events = slices.DeleteFunc(events, func(event Event) bool { return !f.matchesMembers(&event) })
+	for i := range events {
+		if event := &events[i]; f.Members != nil && event.Decision == nil {
+			event.Members = event.Members.Intersection(f.Members[event.Site])
+		}
+	}
+	return events
+}
+
+func (f *Filter) matchesMembers(event *Event) bool {
+	members := f.Members[event.Site]
+	return f.Members == nil || members.Intersects(event.Members) ||
+		event.Decision != nil && slices.ContainsFunc(event.Decision.Blockers, func(robot Blocker) bool { return members.Contains(robot.Member) })
 }
 
 func (f *Filter) overlapsInterval(earliest, latest Time) bool {
@@ -23,7 +58,7 @@ func (f *Filter) overlapsInterval(earliest, latest Time) bool {
 
 func (f *Filter) matchesEvent(event *Event) bool {
 	return f.overlapsInterval(event.Time, event.Time) && (len(f.Kinds) == 0 || slices.Contains(f.Kinds, event.Kind)) &&
-		(f.Message.Sender == "" || f.Message == event.Message)
+		(f.Message.Sender == "" || f.Message == event.Message) && f.matchesMembers(event)
 }
 
 // Query asks one voter for the first consecutive events that it has after a position.

@@ -47,6 +47,7 @@ func (r *Router) Call(now monotonic.Time, site string, request *ledger.Request, 
 	if request.IsSurvey() {
 		return r.startSurvey(now, site, surveyTimeout, func(_ monotonic.Time, health *ledger.Health) { respond(&ledger.Response{Health: health}) })
 	}
+	respond = r.addObservedAddresses(site, request, respond)
 	// An audit query needs no leader, so a voter can export while the ledger has no quorum.
 	_, isAudit := request.Operation.(*ledger.AuditQuery)
 	if replica := r.FindReplica(site); isAudit && replica != nil && slices.Contains(replica.Voters(), r.config.Self.Name) {

@@ -101,5 +101,5 @@ func (r *Router) serveRequest(now monotonic.Time, site string, request *ledger.R
 			return r.startPublication(now, hosted, request, remoteSites, caller, respond)
 		}
 	}
-	return hosted.replica.Submit(now, request, respond)
+	return hosted.replica.Submit(now, request, r.addObservedAddresses(site, request, respond))
 }

@@ -26,6 +26,9 @@ func ParseAddress(parameter, text string) (netip.AddrPort, error) {
 	if err != nil {
 		return address, fmt.Errorf("%s %q must be an IP address and a port, such as 192.0.2.10:7400 or \"[2001:db8::10]:7400\"", parameter, text)
 	}
+	if ip := address.Addr().Unmap(); ip.Zone() != "" || ip.Is6() && ip.IsLinkLocalUnicast() {
+		return address, fmt.Errorf("%s %q is link-local or names an interface, which has no meaning on other machines: use a global or unique local address", parameter, text)
+	}
 	return netip.AddrPortFrom(address.Addr().Unmap(), address.Port()), nil
 }
 
@@ -82,6 +85,13 @@ type loader struct {
 // Load reads the configuration at path, which is the file or the directory that
 // holds node.yaml. Relative paths in it start at the file's directory.
 func Load(path string) (*Node, error) {
+	return runLoader(path, (*loader).loadSettings, (*loader).loadCredentials, (*loader).loadAPI, (*loader).loadPeers)
+}
+
+// LoadSettings is Load without the credentials, the API and the peers. It reads no secret file.
+func LoadSettings(path string) (*Node, error) { return runLoader(path, (*loader).loadSettings) }
+
+func runLoader(path string, steps ...func(*loader) error) (*Node, error) {
 	if info, err := os.Stat(path); err == nil && info.IsDir() {
 		path = filepath.Join(path, FileName)
 	}
@@ -93,8 +103,8 @@ func Load(path string) (*Node, error) {
 	if l.root, err = yamlfile.Load(path, &l.file); err != nil {
 		return nil, err
 	}
-	for _, step := range []func() error{l.loadSettings, l.loadCredentials, l.loadAPI, l.loadPeers} {
-		if err := step(); err != nil {
+	for _, step := range steps {
+		if err := step(&l); err != nil {
 			return nil, err
 		}
 	}

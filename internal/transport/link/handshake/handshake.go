@@ -116,7 +116,7 @@ func (l *Local) Initiate(id ConnectionID) (*Attempt, error) {
 	if err != nil {
 		return nil, err
 	}
-	request, _, _, err := state.WriteMessage(appendPrefix(nil, TypeRequest, 0), l.appendHello(nil, id))
+	request, _, _, err := state.WriteMessage(appendPrefix(nil, TypeRequest, 0), l.Capabilities.AppendSoftwareVersion(l.appendHello(nil, id)))
 	return &Attempt{Datagram: request, local: l, state: state}, err
 }
 
@@ -179,6 +179,7 @@ func (l *Local) ReadRequest(request []byte) (*Request, error) {
 	}
 	reader := codec.NewReader(payload)
 	remoteID, peer := readHello(&reader)
+	peer.Capabilities.ReadSoftwareVersion(&reader)
 	return &Request{Peer: peer, remoteID: remoteID, local: l, state: state}, reader.Err()
 }
 

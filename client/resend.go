@@ -1,0 +1,52 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+)
+
+// Resend repeats a message for the targets that missed it.
+type Resend struct {
+	// ID is that of the earlier message.
+	ID string
+	// Payload must equal that message's, which gateways delete at its expiry.
+	Payload   []byte
+	Retention time.Duration
+	// IdempotencyKey by default depends only on ID, so a repeated call returns the same message.
+	IdempotencyKey string
+}
+
+// ResendMessage publishes a copy of a message, under a new ID, to the targets that were refused and did not confirm later.
+// No target may be pending. It fails with status 412 if the sender has a later message on the subject.
+// For other content or fewer targets, use Publication.ResendOf.
+func (c *Client) ResendMessage(ctx context.Context, resend Resend) (*Status, error) {
+	original, err := c.GetStatus(ctx, resend.ID, LevelDelivered)
+	if err != nil {
+		return nil, err
+	}
+	if digest := fmt.Sprintf("%x", sha256.Sum256(resend.Payload)); digest != original.SHA256 {
+		return nil, fmt.Errorf("the payload has %d bytes with sha256 %s, but message %s had %d bytes with sha256 %s",
+			len(resend.Payload), digest, original.ID, original.Size, original.SHA256)
+	}
+	switch {
+	case original.Priority == "safety" && original.Subject != "": // The gateway explains why it rejects a closure.
+	case len(original.UnresolvedSites) > 0:
+		return nil, fmt.Errorf("message %s has the unresolved sites %v, in which its targets are unknown: publish it again", original.ID, original.UnresolvedSites)
+	case original.Targets.Pending > 0:
+		return nil, fmt.Errorf("message %s has %d pending targets, which can still get it: wait, or expire it first", original.ID, original.Targets.Pending)
+	}
+	// A token that is limited to some sites needs a selector that names them.
+	targetSites := fmt.Sprintf("site in (%s)", strings.Join(slices.Sorted(maps.Keys(original.Sites)), ","))
+	return c.Publish(ctx, Publication{
+		ResendOf: original.ID, To: targetSites, Retention: resend.Retention, Payload: resend.Payload,
+		Sender: original.Sender, Priority: original.Priority, Subject: original.Subject,
+		ContentType: original.ContentType, Attributes: original.Attributes, MinFormat: original.MinFormat,
+		IdempotencyKey: cmp.Or(resend.IdempotencyKey, "resend-"+original.ID),
+	})
+}

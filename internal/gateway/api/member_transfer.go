@@ -1,0 +1,89 @@
+package api
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/roster"
+)
+
+// transferMember removes a leaf from its site as off site, and then enrolls it in another with the same key.
+// The two ledgers share no transaction, so all checks come first, and a repetition completes an interrupted transfer.
+func (x *exchange) transferMember() error {
+	transfer, err := readJSON[client.Transfer](x)
+	if err != nil {
+		return err
+	}
+	destination, err := x.authorizeSite(transfer.Site, "site", transfer.Site, http.StatusUnprocessableEntity)
+	if err != nil {
+		return err
+	}
+	member, err := x.fetchNamedMember()
+	if err != nil {
+		return err
+	}
+	enrollment := ledger.Enroll{Name: member.Name, Class: member.Class, PublicKey: member.PublicKey, Labels: member.Labels, Zones: transfer.Zones}
+	if err := cmp.Or(x.checkDestination(member, &enrollment, destination), checkDeparture(member, transfer)); err != nil {
+		return err
+	}
+	if !member.OffSite {
+		if _, err := x.callLedger(member.Site, &ledger.Request{Operation: &ledger.Remove{Name: member.Name, IsOffSite: true}}, ledgerTimeout); err != nil {
+			return err
+		}
+	}
+	enrolled, err := x.commitBatch(destination, &ledger.EnrollBatch{Members: []ledger.Enroll{enrollment}, RemovedFrom: member.Site})
+	if err != nil {
+		problem := x.convertError(err)
+		problem.Detail = fmt.Sprintf("%s/%s is removed, so repeat its transfer: %s", member.Site, member.Name, problem.Detail)
+		return problem
+	}
+	x.waitForRosters(func(rosters []*roster.Roster) bool {
+		return roster.FindSite(member.Site, rosters).GetMember(member.Index).Removed
+	})
+	return writeJSON(x, http.StatusOK, convertMember(&enrolled[0]))
+}
+
+// checkDeparture protects against a mistyped name: a transfer ends the member's part in its site's clearances.
+func checkDeparture(member *ledger.Member, transfer *client.Transfer) error {
+	if member.Removed || member.Incarnation == 0 || member.Connection == ledger.Unreachable || transfer.OffSite {
+		return nil
+	}
+	return newProblem(http.StatusConflict, "name", member.Name,
+		"may still be connected to site %s, where it would no longer block any zone; stop its node and wait 5 s, or confirm with off_site that it has left", member.Site)
+}
+
+// checkDestination finds, before the removal, each reason for which destination must not or would not enroll member.
+func (x *exchange) checkDestination(member *ledger.Member, enrollment *ledger.Enroll, destination *roster.Roster) error {
+	origin := roster.FindSite(member.Site, x.rosters)
+	if err := cmp.Or(checkSiteUpgraded(origin, "name", member.Name), checkSiteUpgraded(destination, "site", destination.Site)); err != nil {
+		return err
+	}
+	home, index := roster.FindMember(member.Name, x.rosters)
+	switch zoneErr := destination.CheckZonesDeclared(enrollment.Zones); {
+	case member.Role != identity.Leaf:
+		return newProblem(http.StatusUnprocessableEntity, "name", member.Name, "is a %s, whose address belongs to its site; remove it and enroll it with the new address", member.Role)
+	case origin == nil || origin == destination:
+		return newProblem(http.StatusUnprocessableEntity, "site", destination.Site, "must differ from the site that %s leaves", member.Name)
+	case zoneErr != nil:
+		return wrapProblem(http.StatusUnprocessableEntity, "zones", strings.Join(enrollment.Zones, ","), zoneErr)
+	case slices.Contains(origin.Settings.RobotClasses, member.Class) && !slices.Contains(destination.Settings.RobotClasses, member.Class):
+		return newProblem(http.StatusUnprocessableEntity, "site", destination.Site, "lacks class %s in robot_classes, so its clearances would not wait for %s", member.Class, member.Name)
+	case home != nil && home != destination && (home != origin || index != member.Index):
+		return newProblem(http.StatusConflict, "name", member.Name, "already belongs to a member of site %s", home.Site)
+	}
+	namesakes, err := x.fetchMembers(destination.Site, ledger.MembersQuery{Selector: "name=" + member.Name, IncludeRemoved: true}, ledgerTimeout)
+	for _, other := range namesakes {
+		isBlocking := !other.OffSite && slices.Contains(destination.Settings.RobotClasses, other.Class)
+		isRepetition := enrollment.IsRepetitionOf(&roster.Member{Class: other.Class, Role: other.Role, PublicKey: other.PublicKey})
+		if other.Removed && isBlocking || !other.Removed && !isRepetition {
+			return newProblem(http.StatusConflict, "name", member.Name, "belongs to another member of site %s; remove that one with off_site first", destination.Site)
+		}
+	}
+	return err
+}

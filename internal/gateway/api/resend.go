@@ -1,0 +1,38 @@
+package api
+
+import (
+	"cmp"
+	"net/http"
+
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/roster"
+)
+
+const resendParameter = "resend_of"
+
+// limitToMissedTargets applies the parameter resend_of, if it is set.
+func (x *exchange) limitToMissedTargets(publish *ledger.Publish) error {
+	id := parseOptional(&x.query, resendParameter, message.ParseID)
+	if id == nil || x.query.err != nil {
+		return x.query.err
+	}
+	publish.ResendOf = id.String()
+	if err := cmp.Or(x.authorizeSender(id.Sender, resendParameter, publish.ResendOf, http.StatusNotFound),
+		checkSiteUpgraded(roster.FindSite(publish.Sender.Site(), x.rosters), resendParameter, publish.ResendOf)); err != nil {
+		return err
+	}
+	if publish.Subject != "" && publish.Priority == message.Safety {
+		return newProblem(http.StatusUnprocessableEntity, resendParameter, publish.ResendOf,
+			"cannot be combined with priority safety and a subject, because a closure clears its zone only if it targets every robot; publish it to all again")
+	}
+	if publish.Subject != "" && publish.Sender == id.Sender {
+		// An old version of the subject must not follow a newer one.
+		publish.IfLatest = cmp.Or(publish.IfLatest, publish.ResendOf)
+	}
+	response, err := x.callLedger(id.Sender.Site(), &ledger.Request{Operation: &ledger.EventsQuery{ID: *id}}, ledgerTimeout)
+	if err == nil {
+		publish.Resolved = response.Events.ListMissedTargets()
+	}
+	return err
+}

@@ -1,0 +1,70 @@
+package api
+
+import (
+	"net/http"
+	"sync"
+	"time"
+)
+
+const (
+	// stallTimeout is how long an upload may be silent, or behind minUploadBytesPerSecond, while another request needs its resources.
+	stallTimeout = 500 * time.Millisecond
+	// evictionTimeout bounds the wait until evicted uploads have released their resources.
+	evictionTimeout      = 250 * time.Millisecond
+	evictionPollInterval = 2 * time.Millisecond
+)
+
+// activeUploads has the request bodies that are being read. The zero value is ready to use.
+type activeUploads struct {
+	mutex   sync.Mutex
+	uploads map[*upload]struct{}
+}
+
+func (a *activeUploads) addUpload(added *upload) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.uploads == nil {
+		a.uploads = map[*upload]struct{}{}
+	}
+	a.uploads[added] = struct{}{}
+}
+
+func (a *activeUploads) removeUpload(removed *upload) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	delete(a.uploads, removed)
+}
+
+// acquireOrEvict calls acquire. If that fails, it evicts the stalled uploads of pool and, if there are any, tries again.
+func (a *activeUploads) acquireOrEvict(pool pool, acquire func() bool) bool {
+	if acquire() {
+		return true
+	}
+	if !a.evictStalled(pool) {
+		return false
+	}
+	for range evictionTimeout / evictionPollInterval {
+		time.Sleep(evictionPollInterval)
+		if acquire() {
+			return true
+		}
+	}
+	return false
+}
+
+func (a *activeUploads) evictStalled(pool pool) (hasEvicted bool) {
+	now := time.Now()
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for active := range a.uploads {
+		if active.pool != pool || now.Sub(active.startedAt) < time.Duration(active.progress.Load())+stallTimeout {
+			continue
+		}
+		hasEvicted = true
+		if !active.isEvicted.Swap(true) {
+			// A deadline in the past ends the blocked read.
+			_ = http.NewResponseController(active.writer).SetReadDeadline(active.startedAt)
+		}
+	}
+	return hasEvicted
+}

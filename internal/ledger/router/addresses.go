@@ -1,0 +1,31 @@
+package router
+
+import (
+	"net/netip"
+
+	"github.com/kernwick/kernwick/internal/ledger"
+)
+
+// addObservedAddresses wraps respond, if request is a HealthQuery, so that it fills Health.ObservedAddresses from this
+// node's links. Both the leader and the calling gateway do that, because no node observes its own address.
+func (r *Router) addObservedAddresses(site string, request *ledger.Request, respond func(*ledger.Response)) func(*ledger.Response) {
+	if _, isHealth := request.Operation.(*ledger.HealthQuery); !isHealth {
+		return respond
+	}
+	return func(response *ledger.Response) {
+		health, siteRoster := response.Health, r.config.Directory.Get(site)
+		for _, neighbor := range r.peers {
+			certificate, observed := neighbor.link.Peer(), neighbor.link.Address()
+			if health == nil || siteRoster == nil || certificate.Site != site || !observed.IsValid() {
+				continue
+			}
+			if member := siteRoster.GetMember(certificate.Index); member != nil && member.Address != observed {
+				if health.ObservedAddresses == nil {
+					health.ObservedAddresses = map[string]netip.AddrPort{}
+				}
+				health.ObservedAddresses[member.Name] = observed
+			}
+		}
+		respond(response)
+	}
+}
