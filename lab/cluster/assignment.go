@@ -27,6 +27,7 @@ func (m *Machines) AssignMachines(spec *scenario.Scenario) Assignment {
 			continue
 		}
 		gateways := workload{site: site, load: loads.gateways[site], partCount: 1, maxPartCount: loads.gatewayCounts[site]}
+		gateways.leaderLoad = loads.clients[site] * int64(leaderCostPerPublish)
 		if m.SpreadGateways {
 			gateways.partCount = min(gateways.maxPartCount, m.GatewayMachineCount)
 		}
@@ -93,6 +94,8 @@ type workload struct {
 	site                    int
 	load                    int64
 	partCount, maxPartCount int
+	// leaderLoad is added to the first part, which has the first leader of the ledger and by default the client.
+	leaderLoad int64
 }
 
 func (w workload) computePartLoad() int64 { return w.load / int64(w.partCount) }
@@ -127,6 +130,7 @@ func (p machinePool) assignParts(workloads []workload) (siteMachines map[int][]i
 		machines := p.listMachinesFrom(p.first)
 		slices.SortStableFunc(machines, func(a, b int) int { return cmp.Compare(machineLoads[a], machineLoads[b]) })
 		siteMachines[work.site] = machines[:work.partCount]
+		machineLoads[machines[0]] += work.leaderLoad
 		for _, machine := range siteMachines[work.site] {
 			machineLoads[machine] += work.computePartLoad()
 			maxLoad = max(maxLoad, machineLoads[machine])

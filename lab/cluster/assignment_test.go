@@ -43,7 +43,7 @@ func TestBusySiteGetsMoreMachines(t *testing.T) {
 	if expected := []int{3, 3, 3, 3}; !slices.Equal(assignment.ClientMachines, expected) {
 		t.Errorf("the clients are on the machines %v, expected %v", assignment.ClientMachines, expected)
 	}
-	for site, expected := range []int{3 + 3, 1 + 1, 1 + 1, 1 + 1} {
+	for site, expected := range []int{2 + 3, 1 + 1, 1 + 1, 1 + 1} {
 		if counts := countByMachine(spec, assignment, func(node *scenario.Node) bool { return node.SiteIndex == site }); len(counts) != expected {
 			t.Errorf("site %d has the node counts %v, expected %d machines", site, counts, expected)
 		}
@@ -74,6 +74,9 @@ func TestSpreadGatewaysUseEveryGatewayMachine(t *testing.T) {
 	spec := parseScenario(t, skewedScenario)
 	machines := Machines{Addresses: make([]string, 4), GatewayMachineCount: 3, SpreadGateways: true}
 	assignment := machines.AssignMachines(spec)
+	if expected := []int{0, 1, 2, 2}; !slices.Equal(assignment.ClientMachines, expected) {
+		t.Errorf("the first gateways and the clients are on the machines %v, expected %v", assignment.ClientMachines, expected)
+	}
 	for site := range spec.Sites {
 		counts := countByMachine(spec, assignment, func(node *scenario.Node) bool { return node.SiteIndex == site && node.IsGateway() })
 		if expected := map[int]int{0: 1, 1: 1, 2: 1}; !maps.Equal(counts, expected) {

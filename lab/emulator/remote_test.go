@@ -92,6 +92,18 @@ func TestMonitorSumsWhatSeveralMachinesOfferAndDrop(t *testing.T) {
 	}
 }
 
+func TestStalledLeafGetsADatagramThatItReadsOutOfOrder(t *testing.T) {
+	transport := newTestFleet(t, map[int]int{gateway: 1}).transports[robot]
+	now := ReadClock()
+	// The robot's downlink holds 64 ms.
+	for _, age := range []time.Duration{time.Millisecond, 200 * time.Millisecond} {
+		transit := Transit{From: gateway, To: robot, Size: 1000, Stage: stageIngress, At: now.Add(-age), OfferedAt: now.Add(-age)}
+		if !transport.advanceInbound(now, &transit) {
+			t.Errorf("the idle downlink dropped a datagram that was read %s late", age)
+		}
+	}
+}
+
 func TestDatagramWithoutTrailerIsNoNotice(t *testing.T) {
 	for kind := range kindIngressUsage + 1 {
 		if _, trailer, isValid := cutRemoteTrailer(slices.Repeat([]byte{byte(kind)}, 100)); isValid {
