@@ -4,6 +4,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -23,8 +24,8 @@ func (s *state) listArchivedFrom(origin *sender, sequence uint64, limit int) (en
 	return entries
 }
 
-// allArchivedBefore yields the archived messages below number, newest first. Unless origin is nil, it skips pages without messages of origin.
-func (a *archive) allArchivedBefore(origin *sender, number uint64) iter.Seq[*archivedMessage] {
+// listPagesBefore returns the pages with a message below number. Unless origin is nil, it omits those without messages of origin.
+func (a *archive) listPagesBefore(origin *sender, number uint64) []*archivePage {
 	pages := a.pages
 	if origin != nil {
 		pages = make([]*archivePage, len(origin.spans))
@@ -33,11 +34,13 @@ func (a *archive) allArchivedBefore(origin *sender, number uint64) iter.Seq[*arc
 		}
 		pages = slices.Compact(pages)
 	}
+	return pages[:sort.Search(len(pages), func(i int) bool { return pages[i].firstNumber >= number })]
+}
+
+// allArchivedBefore yields the messages of listPagesBefore that are below number, newest first.
+func (a *archive) allArchivedBefore(origin *sender, number uint64) iter.Seq[*archivedMessage] {
 	return func(yield func(*archivedMessage) bool) {
-		for _, page := range slices.Backward(pages) {
-			if page.firstNumber >= number {
-				continue
-			}
+		for _, page := range slices.Backward(a.listPagesBefore(origin, number)) {
 			for _, m := range slices.Backward(a.cache.Load(&page.content)) {
 				if m.number < number && !yield(m) {
 					return

@@ -112,6 +112,7 @@ func (s *state) narrowFact(target *site, fact *receipt.Fact) receipt.Fact {
 				changed := run.intersect(getSerialRange(fact))
 				narrowed.First, narrowed.Last = min(narrowed.First, changed.first), max(narrowed.Last, changed.last)
 				narrowed.Members.AddAll(open)
+				s.archive.prefetchEffects(origin, changed)
 			}
 		}
 	}

@@ -36,7 +36,7 @@ func (q *StatusQuery) submit(s submission) *Error {
 	if q.Watch {
 		return s.startMessageWatch()
 	}
-	return s.answerQuery(func(_ monotonic.Time, response *Response) {
+	return s.answerFromPages(s.state.findPagesOf(q.ID), func(_ monotonic.Time, response *Response) {
 		e, err := s.state.findEntry(q.ID)
 		if err == nil {
 			response.Status = s.state.getStatus(e)
@@ -48,16 +48,19 @@ func (q *StatusQuery) submit(s submission) *Error {
 func (*EventsQuery) submit(s submission) *Error { return s.startMessageWatch() }
 
 func (q *ListQuery) submit(s submission) *Error {
-	return s.answerQuery(func(_ monotonic.Time, response *Response) { response.List, response.Err = s.state.listMessages(q) })
+	return s.answerFromPages(s.state.findListedPages(q), func(_ monotonic.Time, response *Response) { response.List, response.Err = s.state.listMessages(q) })
 }
 
 func (q *PeersQuery) submit(s submission) *Error {
-	return s.answerQuery(func(_ monotonic.Time, response *Response) { response.Peers, response.Err = s.state.listPeers(q) })
+	return s.answerFromPages(s.state.findPagesOf(q.ID), func(_ monotonic.Time, response *Response) { response.Peers, response.Err = s.state.listPeers(q) })
 }
 
 func (s submission) startMessageWatch() *Error {
-	if s.deferWatch(s.now, s.request, s.call) {
+	pages := s.state.findPagesOf(s.request.getWatchQuery().ID)
+	if pages == nil && s.deferWatch(s.now, s.request, s.call) {
 		return nil
 	}
-	return s.readState(func(monotonic.Time) { s.watchMessage(s.request, s.call) })
+	return s.afterPrefetch(pages, func() *Error {
+		return s.readState(func(monotonic.Time) { s.watchMessage(s.request, s.call) })
+	})
 }

@@ -38,7 +38,7 @@ type Ledger struct {
 	RobotClasses []string
 	// AuditRetention is how long a voter keeps audit events. Default 180 days. Each voter's own value applies.
 	AuditRetention time.Duration
-	// MaxAuditBytes bounds the audit files of one ledger on one voter. Default 32 GiB. Each voter's own value applies.
+	// MaxAuditBytes bounds the audit files of one ledger on one voter. Default 128 GiB. Each voter's own value applies.
 	MaxAuditBytes uint64
 }
 
@@ -55,7 +55,7 @@ func (l Ledger) WithDefaults() Ledger {
 	l.History = cmp.Or(l.History, roster.DefaultHistory)
 	l.MaxWatchCount = cmp.Or(l.MaxWatchCount, 100_000)
 	l.AuditRetention = cmp.Or(l.AuditRetention, 180*24*time.Hour)
-	l.MaxAuditBytes = cmp.Or(l.MaxAuditBytes, 32<<30)
+	l.MaxAuditBytes = cmp.Or(l.MaxAuditBytes, 128<<30)
 	if len(l.RobotClasses) == 0 {
 		l.RobotClasses = []string{"robot"}
 	}
