@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/kernwick/kernwick/internal/device/uplink"
+	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
@@ -22,12 +24,18 @@ func (m *Machines) AssignMachines(spec *scenario.Scenario) Assignment {
 	var gatewayWork, deviceWork, clientWork []workload
 	for rank, site := range loads.listSitesByLoad() {
 		clientWork = append(clientWork, workload{site: site, load: loads.clients[site], partCount: 1, maxPartCount: 1})
-		if m.GatewayMachineCount == 0 || m.SplitSiteCount > 0 && rank >= m.SplitSiteCount {
-			deviceWork = append(deviceWork, workload{site: site, load: loads.devices[site] + loads.gateways[site], partCount: 1, maxPartCount: 1})
-			continue
-		}
+		isSplit := rank < m.SplitSiteCount || m.SplitSiteCount == 0 && m.GatewayMachineCount > 0
 		gateways := workload{site: site, load: loads.gateways[site], partCount: 1, maxPartCount: loads.gatewayCounts[site]}
 		gateways.leaderLoad = loads.clients[site] * int64(leaderCostPerPublish)
+		if !isSplit || m.GatewayMachineCount == 0 {
+			combined := gateways
+			combined.load += loads.devices[site]
+			if !isSplit {
+				combined.maxPartCount = 1
+			}
+			deviceWork = append(deviceWork, combined)
+			continue
+		}
 		if m.SpreadGateways {
 			gateways.partCount = min(gateways.maxPartCount, m.GatewayMachineCount)
 		}
@@ -58,8 +66,8 @@ func (m *Machines) AssignMachines(spec *scenario.Scenario) Assignment {
 	return assignment
 }
 
-// assignNodes distributes the nodes of one site round-robin. Each machine gets an equal
-// share of the robots of every zone, and so of the load on the radio.
+// assignNodes distributes the nodes of one site round-robin, so that each machine gets an equal share of every
+// zone. If the gateways have the same machines as the devices, each device follows its primary relay instead.
 func assignNodes(nodes []scenario.Node, gatewayMachines, deviceMachines []int) (nodeMachines []int) {
 	type group struct {
 		class *scenario.Class
@@ -74,7 +82,26 @@ func assignNodes(nodes []scenario.Node, gatewayMachines, deviceMachines []int) (
 		nodeMachines = append(nodeMachines, machines[(max(0, key.zone)+assignedCounts[key])%len(machines)])
 		assignedCounts[key]++
 	}
+	if len(deviceMachines) > 1 && slices.Equal(gatewayMachines, deviceMachines) {
+		moveToPrimaryRelays(nodes, nodeMachines)
+	}
 	return nodeMachines
+}
+
+// moveToPrimaryRelays puts each device on the machine of the gateway that it prefers, which keeps most datagrams off the real network.
+func moveToPrimaryRelays(nodes []scenario.Node, nodeMachines []int) {
+	var relays []wire.RelayAddress
+	relayMachines := map[string]int{}
+	for index, node := range nodes {
+		if node.IsGateway() {
+			relays, relayMachines[node.Name] = append(relays, wire.RelayAddress{Name: node.Name, Weight: 1}), nodeMachines[index]
+		}
+	}
+	for index, node := range nodes {
+		if !node.IsGateway() {
+			nodeMachines[index] = relayMachines[uplink.Rank(node.Name, relays)[0].Name]
+		}
+	}
 }
 
 // machinePool is a range of machines of equal size.
@@ -89,7 +116,7 @@ func (p machinePool) listMachinesFrom(start int) []int {
 	return machines
 }
 
-// workload is what one site needs of a pool. It is split into partCount equal parts, each for another machine.
+// workload is what one site needs of a pool. Its maxPartCount equal units form partCount parts, each for another machine.
 type workload struct {
 	site                    int
 	load                    int64
@@ -98,7 +125,15 @@ type workload struct {
 	leaderLoad int64
 }
 
-func (w workload) computePartLoad() int64 { return w.load / int64(w.partCount) }
+// computePartLoad returns the load of the part with the given index. The first is the largest.
+func (w workload) computePartLoad(index int) int64 {
+	unitCount := max(1, w.maxPartCount)
+	load := w.load / int64(unitCount) * int64((unitCount-index+w.partCount-1)/w.partCount)
+	if index == 0 {
+		load += w.leaderLoad
+	}
+	return load
+}
 
 // assignWorkloads returns the machines of each site. It repeatedly splits the workload with the
 // largest parts further, and keeps the assignment whose busiest machine has the least load.
@@ -108,13 +143,13 @@ func (p machinePool) assignWorkloads(workloads []workload) (best map[int][]int) 
 		totalLoad += work.load
 	}
 	for {
-		slices.SortStableFunc(workloads, func(a, b workload) int { return cmp.Compare(b.computePartLoad(), a.computePartLoad()) })
+		slices.SortStableFunc(workloads, func(a, b workload) int { return cmp.Compare(b.computePartLoad(0), a.computePartLoad(0)) })
 		if siteMachines, maxLoad := p.assignParts(workloads); maxLoad < bestLoad {
 			best, bestLoad = siteMachines, maxLoad
 		}
 		index := slices.IndexFunc(workloads, func(work workload) bool {
 			// Parts below 3/4 of a machine's mean load stay whole. Small parts would get uneven shares of each zone.
-			return work.partCount < min(work.maxPartCount, p.count) && 4*work.computePartLoad() > 3*totalLoad/int64(p.count)
+			return work.partCount < min(work.maxPartCount, p.count) && 4*work.computePartLoad(0) > 3*totalLoad/int64(p.count)
 		})
 		if index < 0 {
 			return best
@@ -130,9 +165,8 @@ func (p machinePool) assignParts(workloads []workload) (siteMachines map[int][]i
 		machines := p.listMachinesFrom(p.first)
 		slices.SortStableFunc(machines, func(a, b int) int { return cmp.Compare(machineLoads[a], machineLoads[b]) })
 		siteMachines[work.site] = machines[:work.partCount]
-		machineLoads[machines[0]] += work.leaderLoad
-		for _, machine := range siteMachines[work.site] {
-			machineLoads[machine] += work.computePartLoad()
+		for index, machine := range siteMachines[work.site] {
+			machineLoads[machine] += work.computePartLoad(index)
 			maxLoad = max(maxLoad, machineLoads[machine])
 		}
 	}

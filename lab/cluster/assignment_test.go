@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/kernwick/kernwick/internal/device/uplink"
+	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
@@ -43,7 +45,7 @@ func TestBusySiteGetsMoreMachines(t *testing.T) {
 	if expected := []int{3, 3, 3, 3}; !slices.Equal(assignment.ClientMachines, expected) {
 		t.Errorf("the clients are on the machines %v, expected %v", assignment.ClientMachines, expected)
 	}
-	for site, expected := range []int{2 + 3, 1 + 1, 1 + 1, 1 + 1} {
+	for site, expected := range []int{3 + 3, 1 + 1, 1 + 1, 1 + 1} {
 		if counts := countByMachine(spec, assignment, func(node *scenario.Node) bool { return node.SiteIndex == site }); len(counts) != expected {
 			t.Errorf("site %d has the node counts %v, expected %d machines", site, counts, expected)
 		}
@@ -62,10 +64,30 @@ func TestOnlyTheBusiestSitesAreSplit(t *testing.T) {
 	spec := parseScenario(t, skewedScenario)
 	machines := Machines{Addresses: make([]string, 7), GatewayMachineCount: 2, SplitSiteCount: 1}
 	assignment := machines.AssignMachines(spec)
-	for site, expected := range [][]int{{0, 1, 3, 4}, {2}, {5}, {6}} {
+	for site, expected := range [][]int{{0, 1, 4, 5}, {2}, {3}, {6}} {
 		counts := countByMachine(spec, assignment, func(node *scenario.Node) bool { return node.SiteIndex == site })
 		if actual := slices.Sorted(maps.Keys(counts)); !slices.Equal(actual, expected) {
 			t.Errorf("site %d is on the machines %v, expected %v", site, actual, expected)
+		}
+	}
+}
+
+func TestDevicesOfASplitSiteRunBesideTheirPrimaryRelay(t *testing.T) {
+	spec := parseScenario(t, skewedScenario)
+	machines := Machines{Addresses: make([]string, 6), SplitSiteCount: 1}
+	assignment := machines.AssignMachines(spec)
+	if counts := countByMachine(spec, assignment, func(node *scenario.Node) bool { return node.SiteIndex == 0 && node.IsGateway() }); len(counts) != 3 {
+		t.Errorf("site 0 has the gateway counts %v, expected 3 machines", counts)
+	}
+	var relays []wire.RelayAddress
+	for _, gateway := range spec.Nodes[:3] {
+		relays = append(relays, wire.RelayAddress{Name: gateway.Name, Weight: 100})
+	}
+	indexes := spec.IndexNodesByName()
+	for _, robot := range spec.ListSiteNodes(0)[3:] {
+		primary := uplink.Rank(robot.Name, relays)[0].Name
+		if actual, expected := assignment.NodeMachines[robot.Index], assignment.NodeMachines[indexes[primary]]; actual != expected {
+			t.Errorf("%s is on machine %d, expected machine %d with %s", robot.Name, actual, expected, primary)
 		}
 	}
 }

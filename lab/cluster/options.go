@@ -43,7 +43,7 @@ type Machines struct {
 	Addresses []string
 	// The first GatewayMachineCount machines run the gateways, and no devices. With zero, gateways run beside their devices.
 	GatewayMachineCount int
-	// SplitSiteCount, if positive, reserves the gateway machines for that many of the busiest sites. Each other site is on one machine.
+	// SplitSiteCount is how many of the busiest sites may be split over several machines. Zero means all with gateway machines, and otherwise none.
 	SplitSiteCount int
 	// The next ClientMachineCount machines run only the load driver. With zero, it runs beside each site's first gateway.
 	ClientMachineCount int
@@ -63,7 +63,7 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&o.Machines.Addresses, "machines", nil, "host names or IPv4 `addresses` of all machines, in the same order on each")
 	flags.IntVar(&o.Machines.Index, "machine-index", 0, "index of this machine in --machines")
 	flags.IntVar(&o.Machines.GatewayMachineCount, "gateway-machines", 0, "`number` of machines, first in --machines, that run gateways and no devices")
-	flags.IntVar(&o.Machines.SplitSiteCount, "split-sites", 0, "`number` of sites, the busiest, that use --gateway-machines (default: all)")
+	flags.IntVar(&o.Machines.SplitSiteCount, "split-sites", 0, "`number` of sites, the busiest, that may span machines (default: all with --gateway-machines, else none)")
 	flags.IntVar(&o.Machines.ClientMachineCount, "client-machines", 0, "`number` of machines, next in --machines, that only send the scenario's traffic")
 	flags.BoolVar(&o.Machines.SpreadGateways, "spread-gateways", false, "put the gateways of each site on different machines")
 	flags.StringVar(&o.Machines.SecretFile, "secret-file", "", "`file` with the same random content on every machine, from which credentials are derived")
@@ -82,8 +82,8 @@ func (o *Options) validate() error {
 	case min(machines.GatewayMachineCount, machines.ClientMachineCount) < 0 || machines.GatewayMachineCount >= machines.GetCount()-machines.ClientMachineCount:
 		return fmt.Errorf("--gateway-machines %d and --client-machines %d must not be negative, and must leave one of the %d machines for devices",
 			machines.GatewayMachineCount, machines.ClientMachineCount, machines.GetCount())
-	case machines.SplitSiteCount < 0 || machines.SplitSiteCount > 0 && machines.GatewayMachineCount == 0:
-		return fmt.Errorf("--split-sites %d must be positive, and needs --gateway-machines", machines.SplitSiteCount)
+	case machines.SplitSiteCount < 0:
+		return fmt.Errorf("--split-sites %d must be positive", machines.SplitSiteCount)
 	case len(machines.Addresses) > 0 && machines.SecretFile == "":
 		return errors.New("--machines needs --secret-file: create one with `head -c 32 /dev/urandom`, and copy it to every machine")
 	}

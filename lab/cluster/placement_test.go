@@ -77,7 +77,7 @@ func TestInvalidOptionsAreNamed(t *testing.T) {
 		"--machine-index 1":      {Machines: Machines{Index: 1}},
 		"--gateway-machines 1":   {Machines: Machines{GatewayMachineCount: 1}},
 		"--client-machines -1":   {Machines: Machines{ClientMachineCount: -1}},
-		"--split-sites 2":        {Machines: Machines{SplitSiteCount: 2}},
+		"--split-sites -2":       {Machines: Machines{SplitSiteCount: -2}},
 		"needs --secret-file":    {Machines: Machines{Addresses: addresses}},
 		`entry "gateway-a"`:      {Machines: Machines{Addresses: []string{"gateway-a"}, SecretFile: shortSecret}},
 		"--base-port 65535":      {Machines: Machines{Addresses: addresses, SecretFile: shortSecret, BasePort: 65535}},
