@@ -188,5 +188,5 @@ func (o *Overlay) updateRoute(now monotonic.Time) {
 }
 
 func sendPoll(to *link.Link, site string, token uint64) {
-	to.Send(link.Control, wire.FeedPoll{Site: site, Token: token}.Append(nil))
+	to.SendQuietly(link.Control, wire.FeedPoll{Site: site, Token: token}.Append(nil))
 }

@@ -79,7 +79,7 @@ func (r *Replicator) produceStatus(now monotonic.Time, poller *peer) bool {
 		poller.updateSummary(summary)
 	}
 	r.scratch = wire.FeedStatus{Site: polls.site, Status: status}.Append(r.scratch[:0])
-	poller.link.Send(feedClass, r.scratch)
+	poller.link.SendQuietly(feedClass, r.scratch)
 	return true
 }
 

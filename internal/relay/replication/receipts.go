@@ -166,7 +166,7 @@ func (r *Replicator) forwardQueue(now monotonic.Time, replica *feedReplica, queu
 	case upstream.Link != nil && upstream.Link.QueuedBytes(class) < maxQueuedFactBytes:
 		for chunk := range slices.Chunk(facts, maxFactsPerMessage) {
 			r.scratch = wire.Facts{Key: replica.key, IsUrgent: isUrgent, Facts: chunk}.Append(r.scratch[:0])
-			upstream.Link.Send(class, r.scratch)
+			sendMessage(upstream.Link, class, r.scratch, isUrgent)
 		}
 	}
 }

@@ -157,7 +157,19 @@ func (r *Replicator) sendRecords(next *subscription, source *feed.Feed) {
 		next.sent.Head = entry.Record.Position
 	}
 	r.scratch = records.Append(r.scratch[:0])
-	next.peer.link.Send(feedClass, r.scratch)
+	hasSafetyRecord := slices.ContainsFunc(records.Records, func(entry wire.PushedRecord) bool {
+		return entry.Record.Kind == feed.Publish && entry.Record.Header.Priority == message.Safety
+	})
+	sendMessage(next.peer.link, feedClass, r.scratch, hasSafetyRecord)
+}
+
+// sendMessage wakes a busy relay only if isUrgent.
+func sendMessage(to *link.Link, class link.Class, data []byte, isUrgent bool) {
+	if isUrgent {
+		to.Send(class, data)
+	} else {
+		to.SendQuietly(class, data)
+	}
 }
 
 func (r *Replicator) findPushedPayload(header *feed.Header) []byte {

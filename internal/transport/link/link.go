@@ -74,6 +74,8 @@ type Link struct {
 	ackDueAt monotonic.Time
 	// isAckPinned makes DeferAck do nothing until the next acknowledgement is sent.
 	isAckPinned bool
+	// isAckAwaited means that the peer's window may depend on the next acknowledgement.
+	isAckAwaited bool
 
 	// Sending.
 	lanes [laneCount]lane
@@ -105,6 +107,9 @@ type lane struct {
 	chunkBytes         int
 	// copyCount is how many more times the stream data that was last sent is repeated.
 	copyCount int
+	// hasWakingData means that some unsent message is not from SendQuietly. sentEnd is the first offset that was never sent.
+	hasWakingData bool
+	sentEnd       uint64
 	// isAwake is true from Wake until Produce returns false.
 	isAwake bool
 	// wasBlocked is true if the lane's last turn ended before its data did.
@@ -198,6 +203,7 @@ func (l *Link) Send(class Class, parts ...[]byte) {
 		l.recordFailure(fmt.Errorf("backlog of class %d exceeds the limit of %d bytes", class, maxBacklogFactor*limit))
 	default:
 		messages.Write(size, parts...)
+		l.lanes[class].hasWakingData = true
 		if size > 0 {
 			l.traceMessage("queued message", class, parts[0], size)
 		}

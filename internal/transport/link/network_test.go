@@ -146,7 +146,8 @@ func (n *network) propagate(from, to *node, departure monotonic.Time, sent datag
 		arrivalAt = max(arrivalAt, n.now.Add(datagram.MaxLifetime-time.Duration(n.random.Int64N(1<<n.random.IntN(30)))))
 	}
 	n.scheduleEvent(arrivalAt, func() {
-		if to.socket = append(to.socket, arrival); !sent.IsQuiet {
+		to.socket = append(to.socket, arrival)
+		if !sent.IsQuiet || to.role != identity.Leaf && to.endpoint.deadline > n.now.Add(datagram.MaxRelayReadDelay) {
 			to.arrivalWakeCount++
 			to.receiveAndFlush()
 		}

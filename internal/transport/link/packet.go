@@ -173,6 +173,7 @@ func (l *Link) finishPacket(now monotonic.Time, packet *outgoingPacket, destinat
 			l.unansweredSince = now
 		}
 	}
+	isQuiet := l.checkDeferredRead(packet)
 	if destination.isTunnel() {
 		e.sendThroughTunnel(l.peer.name, destination, data)
 		return
@@ -180,4 +181,5 @@ func (l *Link) finishPacket(now monotonic.Time, packet *outgoingPacket, destinat
 	e.egress.Take(now, cost)
 	e.output.commitReservation(len(data))
 	e.emitDatagram(destination.address, data)
+	e.output.datagrams[len(e.output.datagrams)-1].IsQuiet = isQuiet
 }

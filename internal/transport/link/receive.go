@@ -88,6 +88,7 @@ func (l *Link) handleFrames(now monotonic.Time, packet *frame.Packet) error {
 	} else if packet.Kinds.Has(getElicitingKinds(l.Peer().Role)) {
 		l.scheduleAck(now)
 	}
+	l.isAckAwaited = l.isAckAwaited || packet.Kinds.Has(frame.Chunk) || packet.Kinds.Has(frame.Ping) && (len(packet.Data) > 0 || l.isFromLeaf())
 	previousAckedEnd := l.flight.ackedEnd
 	if packet.Kinds.Has(frame.Ack) {
 		if err := l.handleAck(now, &packet.Ack); err != nil {
