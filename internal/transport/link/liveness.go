@@ -27,6 +27,8 @@ const (
 
 // liveness is the state behind leases, probes and IsResponsive.
 type liveness struct {
+	// hedgedOffset is the end of the safety data that hedgeSafetyData has repeated.
+	hedgedOffset    uint64
 	leaseExpiresAt  monotonic.Time
 	keepalive       time.Duration
 	lastElicitingAt monotonic.Time
@@ -130,7 +132,7 @@ func (l *Link) updateTimer(now monotonic.Time) {
 	case stateHalfOpen:
 		deadline = l.leaseExpiresAt
 	case stateEstablished:
-		deadline = min(l.leaseExpiresAt, l.getResumeDeadline(), l.getProbeDeadline(), l.getPathProbeDeadline(now), l.getSilenceDeadline(now))
+		deadline = min(l.leaseExpiresAt, l.getResumeDeadline(), l.getHedgeDeadline(), l.getProbeDeadline(), l.getPathProbeDeadline(now), l.getSilenceDeadline(now))
 		if !l.isSuspect {
 			deadline = min(deadline, l.getSuspicionDeadline(now))
 		}
@@ -178,6 +180,7 @@ func (l *Link) handleTimer(now monotonic.Time) {
 	if now >= l.resumeAt {
 		l.resumeAt = monotonic.Never
 	}
+	l.hedgeSafetyData(now)
 	if now >= l.getProbeDeadline() {
 		l.startProbe(now)
 	}
