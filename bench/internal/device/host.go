@@ -34,6 +34,8 @@ type Config struct {
 	Directory   string
 	NodeIndexes []int
 	Streams     []Stream
+	// MinSyncTime is the fsync time of the devices' class.
+	MinSyncTime time.Duration
 }
 
 // Serve is the whole of a device process. It reads a Config as JSON from input, writes a line
@@ -93,12 +95,13 @@ func (c *Config) startDevice(ctx context.Context, driver broker.Driver, nodeInde
 	if err != nil {
 		return fmt.Errorf("connect node %d to %s: %w", nodeIndex, c.Address, err)
 	}
+	ownDisk := &disk{minSyncTime: c.MinSyncTime}
 	for _, stream := range c.Streams {
 		file, err := createDurableFile(filepath.Join(c.Directory, name), stream.Topic())
 		if err != nil {
 			return err
 		}
-		inbox := newInbox(nodeIndex, stream, &fileStorage{file: file}, connection)
+		inbox := newInbox(nodeIndex, stream, &fileStorage{disk: ownDisk, file: file}, connection)
 		go func() { handleFailure(inbox.runCommits()) }()
 		subscription := broker.Subscription{Topic: stream.Topic(), MaxInflightMessages: stream.MaxInflightMessages, Handle: inbox.enqueueDelivery}
 		if err := connection.Subscribe(ctx, subscription); err != nil {

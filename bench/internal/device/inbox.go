@@ -17,8 +17,15 @@ type storage interface {
 	syncData() error
 }
 
+// disk serves one sync at a time, in at least minSyncTime, as the lab's emulator does.
+type disk struct {
+	mutex       sync.Mutex
+	minSyncTime time.Duration
+}
+
 // fileStorage makes the same system calls as a Kernwick leaf, so that durability and CPU accounting are the same.
 type fileStorage struct {
+	disk *disk
 	file *os.File
 	size int64
 }
@@ -29,7 +36,14 @@ func (f *fileStorage) appendBytes(data []byte) error {
 	return err
 }
 
-func (f *fileStorage) syncData() error { return aio.SyncData(f.file) }
+func (f *fileStorage) syncData() error {
+	f.disk.mutex.Lock()
+	defer f.disk.mutex.Unlock()
+	startedAt := time.Now()
+	err := aio.SyncData(f.file)
+	aio.Sleep(f.disk.minSyncTime - time.Since(startedAt))
+	return err
+}
 
 // inbox stores one stream of one device, with group commit.
 type inbox struct {

@@ -95,7 +95,7 @@ func (r *run) startDevices(ctx context.Context) error {
 	for index, group := range groups {
 		starts.Go(func() (err error) {
 			r.devicePIDs[index], err = r.startDeviceProcess(ctx, device.Config{
-				Broker: r.System.Broker, Address: r.proxies[group.Class].Address(), Directory: r.Directory,
+				Broker: r.System.Broker, Address: r.proxies[group.Class].Address(), Directory: r.Directory, MinSyncTime: group.Class.Fsync,
 				NodeIndexes: group.NodeIndexes, Streams: listSubscriptions(r.streams, group.Class, r.System.BatchSize),
 			})
 			return err

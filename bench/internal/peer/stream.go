@@ -66,10 +66,10 @@ func planStreams(w *workload.Workload, system System) ([]*stream, error) {
 	return []*stream{broadcasts, patches}, nil
 }
 
-// chooseCommitInterval limits each device's syncs, unless the publisher's batching already does.
+// chooseCommitInterval limits each device's syncs on a shared disk, unless the publisher's batching already does.
 func (s System) chooseCommitInterval(w *workload.Workload) time.Duration {
 	switch {
-	case s.BatchSize > 1:
+	case s.BatchSize > 1 || w.EmulatesDisks():
 		return 0
 	case s.Broker == broker.NATS && w.Patches == nil:
 		return natsCommitInterval

@@ -41,8 +41,8 @@ func (w *Workload) validateFleet() error {
 		return fmt.Errorf("found %d sites and %d faults, expected one site without radio_rate and no faults", len(s.Sites), len(s.Faults))
 	}
 	for _, class := range s.Classes {
-		if class.Loss != 0 || class.Jitter != 0 || class.Fsync != 0 {
-			return fmt.Errorf("class %s has loss %v, jitter %v and fsync %v, expected 0 for each", class.Name, class.Loss, class.Jitter, class.Fsync)
+		if class.Loss != 0 || class.Jitter != 0 {
+			return fmt.Errorf("class %s has loss %v and jitter %v, expected 0 for each", class.Name, class.Loss, class.Jitter)
 		}
 	}
 	return nil
@@ -72,6 +72,11 @@ func (w *Workload) assignTraffic() error {
 		return errors.New("traffic has no entry of priority safety or normal")
 	}
 	return nil
+}
+
+// EmulatesDisks reports whether every class has an fsync time. In memory-backed storage, each node then has a disk of its own.
+func (w *Workload) EmulatesDisks() bool {
+	return !slices.ContainsFunc(w.Scenario.Classes, func(class *scenario.Class) bool { return class.Fsync == 0 })
 }
 
 // Group is the devices of one process. They have the same class.
