@@ -184,6 +184,17 @@ func TestWideClosuresShareASyncOnlyUnderCongestion(t *testing.T) {
 	}
 }
 
+func TestHoldEndsWithTheLastOfferThatItCanExpect(t *testing.T) {
+	f := newCongestedFixture(t)
+	for index := range 4 {
+		f.now = f.now.Add(batchInterval * 2 / 3)
+		f.server.scheduler.addOffer(f.now, f.session, holdRange{hold: batchInterval}, 10)
+		if isWaiting := f.server.Advance(f.now) != monotonic.Never; isWaiting != (index%2 == 0) {
+			t.Errorf("isWaiting is %t after offer %d, expected a burst for every second offer", isWaiting, index)
+		}
+	}
+}
+
 func TestClosureThatRequiresTheDeviceNeverWaitsForABurst(t *testing.T) {
 	f := newFixture(t)
 	f.attach(0)

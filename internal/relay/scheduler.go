@@ -35,8 +35,6 @@ const (
 	maxGroupSize = 64
 	// A closure is wide if it requires at least minWideCount of one relay's devices.
 	minWideCount = 32
-	// A hold below the spacing of wide closures saves no sync, so it rises faster than the backoff.
-	wideBackoffFactor = 4
 )
 
 // scheduler gives each live offer a release time and a deadline. Between a device's earliest of each, all its offers leave in one burst.
@@ -75,8 +73,8 @@ func (s *scheduler) planMessage(now monotonic.Time, record *feed.Record, require
 		s.closureAt, required.isImmediate = now, requiredCount < minWideCount
 		if !required.isImmediate {
 			// Wide closures share a sync only if they come in quick succession to devices that confirm late.
-			if isRecent(now, s.wideClosureAt, wideSpread) {
-				required.hold = min(wideBackoffFactor*backoff, wideSpread)
+			if backoff > 0 && isRecent(now, s.wideClosureAt, wideSpread) {
+				required.hold = min(max(batchInterval, backoff), wideSpread)
 			}
 			s.wideClosureAt = now
 		}
@@ -99,6 +97,7 @@ func isRecent(now, eventAt monotonic.Time, maxAge time.Duration) bool {
 // addOffer arranges the burst for a new message of size bytes.
 func (s *scheduler) addOffer(now monotonic.Time, session *Session, holds holdRange, size uint32) {
 	next := &session.nextBurst
+	nextOfferAt := now.Add(now.Sub(next.overlapAt))
 	if next.length > 0 || session.timer.isRunning() {
 		next.noteOverlap(now)
 	}
@@ -114,7 +113,9 @@ func (s *scheduler) addOffer(now monotonic.Time, session *Session, holds holdRan
 	next.byteCount += byteCount
 	busyDuration := next.getBusyDuration(now)
 	hold, spread := min(holds.hold, busyDuration), holds.spread
-	if next.length >= maxBurstLength || session.getTransmissionTime(next.byteCount) >= max(maxBurstTransmission, hold/4) {
+	isFull := next.length >= maxBurstLength || session.getTransmissionTime(next.byteCount) >= max(maxBurstTransmission, hold/4)
+	// At the present spacing of offers, the rest of the hold would add none.
+	if isFull || nextOfferAt > next.releaseAt {
 		hold = 0
 	}
 	if !holds.isSpreadWhenIdle {
