@@ -113,3 +113,14 @@ func TestPatchIsLateIfItIsRequestedAsABacklog(t *testing.T) {
 		}
 	}
 }
+
+func TestPatchOfASenderOfClosuresIsPromotedFromItsStart(t *testing.T) {
+	f := newFixture(t)
+	f.attach(0)
+	f.publishClosures(testMember)
+	f.publish(message.Header{Priority: message.Bulk, Size: 2 * maxInlineBytes}, testMember)
+	f.takeSent()
+	f.confirm(1, 1)
+	f.receive(encodeSmallWant(2))
+	f.expectSent("promoted chunk at 0")
+}

@@ -198,7 +198,8 @@ func (c *cursor) getChunkClass(requested entry) link.Class {
 	if _, isDeferred := c.findDeferredOffer(requested.serial); isDeferred {
 		class = link.Bulk
 	}
-	if !requested.serial.After(c.latestSafety) {
+	// The next safety message of the sender would soon wait for a large payload too.
+	if !requested.serial.After(c.latestSafety) || header.Size > maxInlineBytes && c.latestSafety != (message.Serial{}) {
 		class = min(class, link.Promoted)
 	}
 	return class

@@ -7,6 +7,8 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/model/feed"
+	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
@@ -22,6 +24,8 @@ const (
 	confirmationLifetime = 10 * time.Second
 	// stageInterval is the period at which voters that have not confirmed a payload are asked again.
 	stageInterval = 500 * time.Millisecond
+	// recentRecordCount bounds the search for a sender's safety messages.
+	recentRecordCount = 256
 )
 
 // publication prepares a publish on the leader. Before the ledger orders it, the other
@@ -39,6 +43,7 @@ type publication struct {
 
 	// confirmations is by voter.
 	confirmations map[string]confirmation
+	stagePriority message.Priority
 	nextStageAt   monotonic.Time
 	isFinished    bool
 }
@@ -56,7 +61,7 @@ func (r *Router) startPublication(now monotonic.Time, hosted *hostedLedger, requ
 	publish := *request.AsPublish()
 	started := &publication{
 		hosted: hosted, request: *request, respond: respond, caller: caller, confirmations: map[string]confirmation{},
-		unresolvedSites: slices.Clone(remoteSites), startedAt: now,
+		unresolvedSites: slices.Clone(remoteSites), startedAt: now, stagePriority: hosted.chooseStagePriority(&publish),
 	}
 	started.request.Operation = &publish
 	r.publications = append(r.publications, started)
@@ -69,6 +74,20 @@ func (r *Router) startPublication(now monotonic.Time, hosted *hostedLedger, requ
 	}
 	r.needsAdvance = true
 	return started.cancel
+}
+
+// chooseStagePriority raises a bulk payload whose sender also sends safety messages, because the next of those will wait for it.
+func (h *hostedLedger) chooseStagePriority(publish *ledger.Publish) message.Priority {
+	local := h.replica.Feed(h.site)
+	if publish.Priority != message.Bulk || local == nil {
+		return publish.Priority
+	}
+	for record := range local.AllReadableAfter(local.Head() - min(local.Head(), recentRecordCount)) {
+		if record.Kind == feed.Publish && record.Header.Sender == publish.Sender && record.Header.Priority == message.Safety {
+			return message.Safety
+		}
+	}
+	return publish.Priority
 }
 
 func (p *publication) handleResolved(site string, response *ledger.Response) {
@@ -174,7 +193,7 @@ func (r *Router) stageOnMajority(now monotonic.Time, waiting *publication) bool 
 	}
 	if now >= waiting.nextStageAt {
 		waiting.nextStageAt = now.Add(stageInterval)
-		request := wire.Stage{Site: waiting.hosted.site, Digest: publish.Digest, Size: publish.Size, Priority: publish.Priority}
+		request := wire.Stage{Site: waiting.hosted.site, Digest: publish.Digest, Size: publish.Size, Priority: waiting.stagePriority}
 		// The leader pulls first even if it has confirmed, because the others pull from it.
 		r.startStage(now, request, waiting.caller, nil)
 		for _, name := range missing {

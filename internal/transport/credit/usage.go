@@ -27,10 +27,14 @@ type usage struct {
 	busyUntil monotonic.Time
 }
 
-// RecordData counts a packet with byteCount bytes of data that arrived for account, whose round-trip time is rtt. A relay ignores it.
-// Chunks belong to a transfer or a catch-up, which would soon be limited, so one window of them is enough.
+// RecordData counts a packet with byteCount bytes of data that arrived for account, whose round-trip time is rtt.
+// Chunks belong to a transfer or a catch-up, which would soon be limited. So one window of them is enough, or one BLOCKED frame of a local gateway.
 func (b *Budget) RecordData(now monotonic.Time, account *Account, byteCount int, isChunk bool, rtt time.Duration) {
-	if account.usage.lastReceivedAt = now; !account.isPreferred {
+	account.usage.lastReceivedAt = now
+	if isChunk && account.weight == LocalGatewayWeight && account.blockedAt > 0 && now.Sub(account.blockedAt) <= busyHold {
+		b.markBusy(account, account.blockedAt.Add(blockedPeriod))
+	}
+	if !account.isPreferred {
 		return
 	}
 	if isChunk {

@@ -60,13 +60,17 @@ type patchPacing struct {
 // SetPatchLate gives the patches of a leaf its full rate. A device that has fallen behind would otherwise stay behind.
 func (l *Link) SetPatchLate(isLate bool) { l.isPatchLate = isLate }
 
-// getClosureReserve returns the part of the window that data of class leaves free, beyond the reserve of its tier for one closure.
+// getClosureReserve returns the part of a leaf's window that data of class leaves free, beyond the reserve of its tier for one closure.
+// Promoted data takes that reserve while half a window is in flight: an acknowledgement then makes room for a closure at once.
 func (l *Link) getClosureReserve(now monotonic.Time, class Class) int64 {
-	window := l.allowance.Grant.Window
-	if class != Normal && class != Bulk || now >= l.endpoint.bulk.limitedUntil || window < 4*closureReserveBytes {
-		return 0
+	switch window := l.allowance.Grant.Window; {
+	case window < 4*closureReserveBytes || !l.hasLeaf():
+	case class == Promoted && l.flight.bytes >= max(window/2, 4*closureReserveBytes):
+		return l.allowance.GetLimit(credit.Ordinary) - l.allowance.GetLimit(credit.Urgent)
+	case (class == Normal || class == Bulk) && now < l.endpoint.bulk.limitedUntil:
+		return closureReserveBytes
 	}
-	return closureReserveBytes
+	return 0
 }
 
 func getBulkRate(bytesPerSecond int64) int64 {
