@@ -83,8 +83,8 @@ func TestBurstLengthFollowsTheMessageRate(t *testing.T) {
 		{6 * time.Millisecond, 10, 13},
 		// Each receipt precedes the next message, as with a sender that waits for it.
 		{11 * time.Millisecond, 10, 1},
-		// The fifth message exceeds maxBurstTransmission, and one more arrives before the burst.
-		{6 * time.Millisecond, 8000, 6},
+		// The fifth message exceeds maxBurstTransmission.
+		{6 * time.Millisecond, 8000, 5},
 	} {
 		f := newFixture(t)
 		f.attach(0)
@@ -171,7 +171,7 @@ func TestCongestionHoldsNoSafetyMessageBeyond130Milliseconds(t *testing.T) {
 
 func TestWideClosuresShareASyncOnlyUnderCongestion(t *testing.T) {
 	for isCongested, f := range map[bool]*fixture{false: newFixture(t), true: newCongestedFixture(t)} {
-		record := &feed.Record{Header: feed.NewHeader(&smallClosure)}
+		record := &feed.Record{Header: feed.NewHeader(&smallClosure), Audience: &feed.Audience{Required: memberset.Of(testMember)}}
 		for index, test := range []struct {
 			requiredCount int
 			mayWait       bool

@@ -18,7 +18,7 @@ const (
 	// A broadcast is spread over time, or all devices would wake and sync at once. wideSpread applies
 	// beside closures, and also bounds the wait of any safety message.
 	wideSpread   = 130 * time.Millisecond
-	narrowSpread = wideSpread / 4
+	narrowSpread = wideSpread / 8
 	// activityTimeout is how long a device counts as busy, and a site as having closures.
 	activityTimeout = 2 * time.Second
 	// maxBurstTransmission bounds the time for which a burst occupies a device's link in front of a closure.
@@ -26,6 +26,7 @@ const (
 	maxBurstLength       = maxUnresolvedOffers / 2
 
 	// Bursts start at peakRateFactor times their mean rate, or faster for a deadline, in steps of pacingInterval.
+	// Without closures a short queue is harmless, so the steps are half of narrowSpread, which saves wake-ups.
 	peakRateFactor = 2
 	pacingInterval = 2 * time.Millisecond
 	// offerOverheadBytes approximates the headers of an offer.
@@ -43,7 +44,7 @@ const (
 // therefore count from a message's arrival, which is nearly the same instant at every relay. journal/closure-tail.md has the measurements.
 type scheduler struct {
 	congestion congestionEstimator
-	// closureAt and wideClosureAt are the arrivals of the last safety message and of the last wide one, or 0.
+	// closureAt and wideClosureAt are the arrivals of the last safety message that required a device and of the last wide one, or 0.
 	closureAt, wideClosureAt monotonic.Time
 	// waiting has the sessions with a deadline. No burst starts before nextStartAt.
 	waiting     []*Session
@@ -70,7 +71,10 @@ func (s *scheduler) planMessage(now monotonic.Time, record *feed.Record, require
 	backoff := s.congestion.getBackoff(now)
 	switch record.Header.Priority {
 	case message.Safety:
-		s.closureAt, required.isImmediate = now, requiredCount < minWideCount
+		if !record.Required.IsEmpty() {
+			s.closureAt = now
+		}
+		required.isImmediate = requiredCount < minWideCount
 		if !required.isImmediate {
 			// Wide closures share a sync only if they come in quick succession to devices that confirm late.
 			if backoff > 0 && isRecent(now, s.wideClosureAt, wideSpread) {
@@ -81,13 +85,17 @@ func (s *scheduler) planMessage(now monotonic.Time, record *feed.Record, require
 		return required, holdRange{spread: wideSpread, isSpreadWhenIdle: true, isDuplicated: true}
 	case message.Normal:
 		others = holdRange{hold: batchInterval + backoff, spread: narrowSpread, isSpreadWhenIdle: record.Targets.Len() > maxGroupSize}
-		if isRecent(now, s.closureAt, activityTimeout) {
+		if s.hasClosures(now) {
 			others.spread = wideSpread
 		}
 	case message.Bulk:
 		others.isImmediate = true
 	}
 	return others, others
+}
+
+func (s *scheduler) hasClosures(now monotonic.Time) bool {
+	return isRecent(now, s.closureAt, activityTimeout)
 }
 
 func isRecent(now, eventAt monotonic.Time, maxAge time.Duration) bool {
@@ -139,10 +147,14 @@ func (s *scheduler) startDueBursts(now monotonic.Time) monotonic.Time {
 	})
 	nanosecondsPerByte := s.computePace(now)
 	s.pacedUntil = max(s.pacedUntil, now)
+	step := narrowSpread / 2
+	if s.hasClosures(now) {
+		step = pacingInterval
+	}
 	s.waiting = slices.DeleteFunc(s.waiting, func(session *Session) bool {
 		next := &session.nextBurst
 		if now < next.deadline {
-			if now < next.releaseAt || s.pacedUntil.Sub(now) >= pacingInterval {
+			if now < next.releaseAt || s.pacedUntil.Sub(now) >= step {
 				return false
 			}
 			s.pacedUntil = s.pacedUntil.Add(time.Duration(nanosecondsPerByte * float64(next.byteCount)))
