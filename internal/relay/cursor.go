@@ -40,6 +40,8 @@ type cursor struct {
 	latest, latestSafety message.Serial
 	// latestUrgent is the last safety message that requires the device.
 	latestUrgent message.Serial
+	// latestTransfer is the last offered message that is too large for any offer.
+	latestTransfer message.Serial
 	// deferred has the unresolved offers that left out a small payload. deferredBacklog is the last old message among them.
 	deferred        []deferredOffer
 	deferredBacklog message.Serial

@@ -99,8 +99,11 @@ func (s *Session) sendNext(now monotonic.Time, progress *cursor, next entry, cla
 		s.server.offerHeader = next.header.Expand()
 		offer.Header = &s.server.offerHeader
 		offer.Encoding, offer.Payload = s.encodePayload(next)
-		if offer.Encoding == wire.Plain && s.deferPayload(now, progress, next) {
+		if offer.Encoding == wire.Plain && (s.mayHoldPayload(progress, next) || s.deferPayload(now, progress, next)) {
 			offer.Encoding, offer.Payload = wire.Absent, nil
+		}
+		if offer.Encoding == wire.Absent && offer.Header.Size > maxInlineBytes {
+			progress.latestTransfer = next.serial
 		}
 		progress.markSent(progress.next.serial, s.member)
 	}
@@ -121,6 +124,12 @@ func (s *Session) sendNext(now monotonic.Time, progress *cursor, next entry, cla
 	s.parts = [2][]byte{s.server.scratch, offer.Payload}
 	s.connection.Send(class, s.parts[:]...)
 	s.parts = [2][]byte{}
+}
+
+// mayHoldPayload reports whether the next offer waits behind a transfer, and is so old that the device's previous relay has probably sent it.
+func (s *Session) mayHoldPayload(progress *cursor, next entry) bool {
+	return progress.latestTransfer.After(progress.resolved) && next.header.Size >= minDeferredBytes &&
+		next.arrivedAt < s.attachedAt && !next.isBacklog(s.attachedAt)
 }
 
 // deferPayload reports whether the device must fetch the payload of the next offer, and records that.

@@ -54,6 +54,8 @@ type Session struct {
 	// claimCount is the number of claims that the cursors store.
 	claimCount int
 
+	attachedAt monotonic.Time
+
 	nextBurst burstPlan
 	timer     burstTimer
 	// isInBurst means that a burst has started and has unsent offers.
@@ -152,6 +154,7 @@ func (s *Session) handleAttach(now monotonic.Time, attach wire.Attach) {
 	}
 	s.uploads.CancelAll()
 	s.server.setAttached(s.member, s)
+	s.attachedAt = now
 	s.senders.isUnlimited, s.skipsClaimed = attach.IsPartial(), attach.IsPartial() && !isRepeated
 	resolved := make(map[*cursor]message.Serial, len(attach.Resolved))
 	for _, id := range attach.Resolved {

@@ -11,6 +11,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/transport/credit"
 	"github.com/kernwick/kernwick/internal/transport/dial"
+	"github.com/kernwick/kernwick/internal/transport/health"
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
 
@@ -19,7 +20,7 @@ const (
 	meshStartUp = time.Second
 	// meshPollInterval is the period at which a gateway polls those of its site that do not lead the ledger.
 	meshPollInterval = 2 * pollInterval
-	// lagHold is how long a gateway must be stale, while another is fresh, to lose its WAN feeds.
+	// lagHold is how long a gateway must be stale or congested, while another is fresh, to lose its WAN feeds.
 	lagHold = 400 * time.Millisecond
 	// maxOwnAge is the age beyond which this gateway counts itself as stale.
 	maxOwnAge = 750 * time.Millisecond
@@ -39,6 +40,7 @@ type gatewayMesh struct {
 	// rankings caches the order of gateways for each origin site.
 	rankings  map[string][]wire.RelayAddress
 	lagTimers map[string]*monotonic.HoldTimer
+	// isLagging ends when a gateway has been fresh for health.ReturnHold: a throttled one is fresh as soon as it has lost its feeds.
 	isLagging map[string]bool
 	monitors  map[monitorKey]*uplink.Monitor
 }
@@ -150,14 +152,18 @@ func (m *gatewayMesh) updateLaggingGateways(now monotonic.Time, ownAge time.Dura
 		if gateway.Name == config.Self.Name {
 			isFresh[i] = ownAge < maxOwnAge
 		} else if monitor := m.pollNeighbor(now, monitorKey{config.Pool.Find(gateway.Name), config.Self.Site}, meshPollInterval); monitor != nil {
-			isFresh[i] = monitor.IsFresh(now)
+			isCongested := config.Pool.Find(gateway.Name).QueueingDelay() > health.SuspicionDelay && !config.Pool.LocalLag().IsLagging(now)
+			isFresh[i] = monitor.IsFresh(now) && !isCongested
 		}
 		hasFresh = hasFresh || isFresh[i]
 	}
 	for i, gateway := range m.gateways {
-		isLagging := m.lagTimers[gateway.Name].Update(now, hasFresh && !isFresh[i], lagHold)
-		if isLagging != m.isLagging[gateway.Name] {
-			m.isLagging[gateway.Name] = isLagging
+		wasLagging, hold := m.isLagging[gateway.Name], lagHold
+		if wasLagging && hasFresh {
+			hold = health.ReturnHold
+		}
+		if timer := m.lagTimers[gateway.Name]; timer.Update(now, wasLagging != (hasFresh && !isFresh[i]), hold) {
+			m.isLagging[gateway.Name], *timer = !wasLagging, monotonic.HoldTimer{}
 			m.overlay.generation++
 		}
 	}

@@ -69,3 +69,16 @@ func TestPullOfAnUnknownPayloadIsRejected(t *testing.T) {
 		t.Errorf("rejected transfers %v, expected the pull and not its cancellation", f.rejected)
 	}
 }
+
+func TestPullStartsAtTheOffsetThatADeviceWaitsFor(t *testing.T) {
+	const offset, size = 90_000, 100_000
+	f := newFixture(t)
+	blob, _ := f.retainBlob(1, size)
+	f.payloads.Fetch(f.Now, blob, Need{Class: link.Bulk})
+	storetest.Require(t, f.pullRanges(1, blob, wire.ByteRange{Start: offset, End: size}))
+	f.produceAll()
+	actual := rotateRanges(blob.GetMissingRanges(), f.payloads.pulls[blob].need.Offset)
+	if expected := []wire.ByteRange{{Start: offset, End: size}, {End: offset}}; !slices.Equal(actual, expected) {
+		t.Errorf("the pull has the ranges %v, expected %v", actual, expected)
+	}
+}

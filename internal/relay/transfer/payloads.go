@@ -28,6 +28,8 @@ type Need struct {
 	Class link.Class
 	// Source, if set, is tried before the sources of the feed.
 	Source *link.Link
+	// Offset is the first byte that someone waits for.
+	Offset uint32
 }
 
 // Counters are totals of payload bytes that arrived from other relays.
@@ -141,6 +143,10 @@ func (p *Payloads) Fetch(now monotonic.Time, blob *payload.Blob, need Need) {
 	case need.Class < current.need.Class:
 		current.need.Class = need.Class
 		p.requestMissingRanges(now, current)
+	case current.need.Offset == 0 && need.Offset > blockBytes && blob.ReadBlock(need.Offset-1, 1) == nil:
+		// A device resumes its transfer far ahead of the pull.
+		current.need.Offset = need.Offset
+		p.requestMissingRanges(now, current)
 	}
 }
 
@@ -212,8 +218,22 @@ func (p *Payloads) requestMissingRanges(now monotonic.Time, current *pull) {
 		p.byTransfer[current.transfer] = current
 	}
 	current.requestedAt, current.progressAt = now, now
-	missing := current.blob.GetMissingRanges()
+	missing := rotateRanges(current.blob.GetMissingRanges(), current.need.Offset)
 	p.sendPull(current, missing[:min(len(missing), maxPullRanges)])
+}
+
+// rotateRanges returns the bytes of the ascending ranges from offset on, followed by the others.
+func rotateRanges(ranges []wire.ByteRange, offset uint32) []wire.ByteRange {
+	index := slices.IndexFunc(ranges, func(byteRange wire.ByteRange) bool { return byteRange.End > offset })
+	if index < 0 || offset == 0 {
+		return ranges
+	}
+	rotated := slices.Concat(ranges[index:], ranges[:index])
+	if start := rotated[0].Start; start < offset {
+		rotated[0].Start = offset
+		rotated = append(rotated, wire.ByteRange{Start: start, End: offset})
+	}
+	return rotated
 }
 
 func (p *Payloads) sendPull(current *pull, ranges []wire.ByteRange) {

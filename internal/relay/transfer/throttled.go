@@ -2,7 +2,6 @@ package transfer
 
 import (
 	"slices"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/transport/health"
@@ -28,19 +27,15 @@ func (p *Payloads) leaveThrottledSources(now monotonic.Time) {
 		if current.source == nil || now.Sub(current.requestedAt) < rateInterval || p.rates.byteCounts[current.source] >= minIntervalBytes {
 			continue
 		}
-		delayLimit := getQueueingDelay(current.source) - health.SuspicionDelay/2
+		delayLimit := current.source.QueueingDelay() - health.SuspicionDelay/2
 		if delayLimit <= 0 {
 			continue
 		}
 		sources := p.listSources(now, current)
-		if index := slices.IndexFunc(sources, func(other *link.Link) bool { return 2*getQueueingDelay(other) < delayLimit }); index >= 0 {
+		if index := slices.IndexFunc(sources, func(other *link.Link) bool { return 2*other.QueueingDelay() < delayLimit }); index >= 0 {
 			current.bestSource, current.stallCount = sources[0], index
 			p.requestMissingRanges(now, current)
 		}
 	}
 	clear(p.rates.byteCounts)
-}
-
-func getQueueingDelay(source *link.Link) time.Duration {
-	return min(source.RTT(), source.LatestRTT()) - source.BaseRTT()
 }

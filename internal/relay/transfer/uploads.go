@@ -229,7 +229,7 @@ func (u *Uploads) sendBlock(now monotonic.Time, index int) (isSent bool) {
 	if block == nil {
 		upload.isBlocked = true
 		u.payloads.blocked[upload.Blob] = append(u.payloads.blocked[upload.Blob], upload)
-		u.payloads.Fetch(now, upload.Blob, Need{Key: upload.Key, Class: upload.Class})
+		u.payloads.Fetch(now, upload.Blob, Need{Key: upload.Key, Class: upload.Class, Offset: next.Start})
 		return false
 	}
 	u.sink.SendChunk(upload.Class, upload.Transfer, uint64(next.Start), block)

@@ -100,7 +100,7 @@ func NewEndpoint(now monotonic.Time, config Config) *Endpoint {
 		egress:    credit.NewBucket(now, rate, max(scaleRate(rate, egressBurst), 4*recovery.V1DatagramBytes)),
 		deadline:  monotonic.Never,
 		baselines: baselines{},
-		resets:    newResets(now),
+		resets:    resets{links: map[handshake.ConnectionID]*Link{}},
 	}
 	e.heardAt = now
 	if e.self.Role == identity.Leaf {

@@ -177,6 +177,11 @@ func (l *Link) LatestRTT() time.Duration { return l.rtt.Latest() }
 // BaseRTT returns the round-trip time with empty queues.
 func (l *Link) BaseRTT() time.Duration { return l.rtt.Base() }
 
+// QueueingDelay returns by how much both the last and the smoothed round-trip time exceed the base.
+func (l *Link) QueueingDelay() time.Duration {
+	return min(l.rtt.Smoothed(), l.rtt.Latest()) - l.rtt.Base()
+}
+
 // CanDeferAnswer reports, during HandleNote, whether the note came with stream data and its sender waits for no packet.
 func (l *Link) CanDeferAnswer() bool {
 	return l.endpoint.incoming.Kinds.Has(frame.Stream) && l.ackDueAt == monotonic.Never

@@ -28,6 +28,9 @@ func (l *Link) handlePacket(now monotonic.Time, source path, data []byte) {
 	}
 	// After a pause, the packets in the socket must not postpone the release of the peer's credit.
 	l.checkLease(now)
+	if now >= l.leaseExpiresAt {
+		e.sendReset(now, source, data)
+	}
 	isFirst := l.received.IsEmpty()
 	isInOrder := isFirst || l.received.IsNewest(number-1)
 	followsOutage := l.received.CountSkipped(number) >= outageRunLength

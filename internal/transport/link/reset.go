@@ -1,19 +1,17 @@
 package link
 
 import (
-	"bytes"
 	"net/netip"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/identity"
-	"github.com/kernwick/kernwick/internal/transport/credit"
 	"github.com/kernwick/kernwick/internal/transport/health"
 	"github.com/kernwick/kernwick/internal/transport/link/handshake"
 )
 
-// A relay that restarts quickly would be unreachable until its peers' leases lapse. So it answers packets of its previous
-// run with a stateless reset, as in QUIC: their first resetBytes. No packet is that short, and a peer that does not
-// know resets drops it as one for an unknown connection. A reset is not authenticated, so it only starts a dial.
+// A relay that has restarted, or closed a link during an outage, would be unreachable until the peer's lease lapses. So it answers
+// that link's packets with a stateless reset, as in QUIC: their header and a tag of zeros. No packet is that short, and a peer that
+// does not know resets drops it as one for an unknown connection. A reset is not authenticated, so it only starts a dial.
 const (
 	resetBytes = handshake.HeaderBytes + handshake.TagBytes
 	// resetInterval is the period in which one address gets one reset, and at most maxResetCount addresses do.
@@ -23,16 +21,10 @@ const (
 
 // resets is an endpoint's state for stateless resets.
 type resets struct {
-	// sendUntil is when the links of the previous run have lapsed.
-	sendUntil monotonic.Time
-	timer     monotonic.PeriodicTimer
-	answered  map[netip.AddrPort]bool
+	timer    monotonic.PeriodicTimer
+	answered map[netip.AddrPort]bool
 	// links has the established links by the peer's connection ID.
 	links map[handshake.ConnectionID]*Link
-}
-
-func newResets(now monotonic.Time) resets {
-	return resets{sendUntil: now.Add(credit.Lease), links: map[handshake.ConnectionID]*Link{}}
 }
 
 func (e *Endpoint) handleUnknownPacket(now monotonic.Time, source path, data []byte) {
@@ -48,7 +40,7 @@ func (e *Endpoint) handleUnknownPacket(now monotonic.Time, source path, data []b
 
 func (e *Endpoint) sendReset(now monotonic.Time, source path, data []byte) {
 	r := &e.resets
-	if now >= r.sendUntil || e.self.Role == identity.Leaf || source.isTunnel() {
+	if e.self.Role == identity.Leaf || source.isTunnel() {
 		return
 	}
 	if r.timer.IsDue(now, resetInterval) {
@@ -56,7 +48,9 @@ func (e *Endpoint) sendReset(now monotonic.Time, source path, data []byte) {
 	}
 	if !r.answered[source.address] && len(r.answered) < maxResetCount {
 		r.answered[source.address] = true
-		e.sendReply("", source, bytes.Clone(data[:resetBytes]))
+		reset := make([]byte, resetBytes)
+		copy(reset, data[:handshake.HeaderBytes])
+		e.sendReply("", source, reset)
 	}
 }
 

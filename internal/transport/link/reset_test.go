@@ -38,7 +38,7 @@ func TestFalseResetDoesNotCloseALink(t *testing.T) {
 }
 
 func TestResetsAreBoundedAndNeverAnswerAReset(t *testing.T) {
-	for size, expectedCount := range map[int]int{resetBytes: 0, 100: int(credit.Lease / resetInterval)} {
+	for size, expectedCount := range map[int]int{resetBytes: 0, 100: int(5 * time.Second / resetInterval)} {
 		n := newNetwork(t, 1)
 		gateway, sender := n.addNode("a", gatewayProfile), n.addNode("b", gatewayProfile)
 		sender.isPaused = true

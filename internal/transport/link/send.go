@@ -123,7 +123,7 @@ func (l *Link) isSafetyWindowLimited() bool {
 
 // isPromotedRateLimited reports whether a copy would noticeably delay a transfer that closures wait for.
 func (l *Link) isPromotedRateLimited() bool {
-	return l.lanes[Promoted].chunkBytes > 0 && l.allowance.Grant.BytesPerSecond < minBulkBytesPerSecond/2
+	return l.lanes[Promoted].hasData() && l.allowance.Grant.BytesPerSecond < minBulkBytesPerSecond/2
 }
 
 func (l *lane) appendChunk(packet *outgoingPacket, maxSize int) {
