@@ -287,6 +287,8 @@ func (b *Budget) adjustGrant(account *Account) {
 	}
 	if window != account.grant.Window {
 		b.reorderAllowances.followWindow(account, window)
+		// An account that was visited earlier may use what this has freed.
+		b.isDirty = b.isDirty || window < account.grant.Window && b.reorderAllowances.limit > 0
 	}
 	b.recordRevocation(account)
 	account.grant = Grant{Generation: account.grant.Generation + 1, Window: window, BytesPerSecond: rate}

@@ -155,6 +155,7 @@ func TestLeafMovesTheRateAtOnceAndTheWindowOnConfirmation(t *testing.T) {
 	checkGrant(t, "the idle primary", first, steadyWindow, largeRate)
 	markBusy := func(at monotonic.Time, s *sender) {
 		budget.RecordData(at, s.account, busyWindowCount*steadyWindow, false, time.Second)
+		budget.RecordGap(at, s.account, steadyWindow)
 	}
 	markBusy(now.Add(time.Second/4), first)
 	confirmGrantsUntilStable(budget, now.Add(time.Second/4), first, second)

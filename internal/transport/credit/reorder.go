@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/base/queue"
 	"github.com/kernwick/kernwick/internal/transport/datagram"
 )
 
@@ -30,8 +31,36 @@ type reorderAllowances struct {
 // reorderAllowance is one account's part of reorderAllowances.
 type reorderAllowance struct {
 	bytes, targetBytes int64
-	// shrinksAt is when the packets that were overtaken under an earlier grant have left the network.
-	shrinksAt monotonic.Time
+	// gaps has the packets that may be overtaken and still in the network, oldest first. gapBytes is their sum.
+	gaps     queue.Queue[gap]
+	gapBytes int64
+}
+
+// gap is a run of missing packets, of at most byteCount bytes.
+type gap struct {
+	byteCount int64
+	expiresAt monotonic.Time
+}
+
+// dropGaps forgets the expired gaps, and the oldest of those beyond maxBytes.
+func (a *reorderAllowance) dropGaps(now monotonic.Time, maxBytes int64) {
+	for a.gaps.Len() > 0 {
+		if oldest := a.gaps.Items()[0]; now < oldest.expiresAt && a.gapBytes-oldest.byteCount < maxBytes {
+			return
+		}
+		a.gapBytes -= a.gaps.Pop().byteCount
+	}
+}
+
+// RecordGap notes that a packet for account has overtaken up to byteCount bytes. A relay ignores it.
+func (b *Budget) RecordGap(now monotonic.Time, account *Account, byteCount int64) {
+	if b.reorderAllowances.limit == 0 {
+		return
+	}
+	own := &account.reorderAllowance
+	own.gaps.Push(gap{byteCount: byteCount, expiresAt: now.Add(datagram.MaxLifetime)})
+	own.gapBytes += byteCount
+	own.dropGaps(now, b.reorderAllowances.limit)
 }
 
 // getMaxWindow returns the largest window that fits the limit for account.
@@ -58,35 +87,32 @@ func (b *Budget) getStandbyReserve() int64 {
 	return b.reorderAllowances.linkBytes
 }
 
-// followWindow is called with each new window of account, and with 0 when it is closed. A sender learns
-// of a lower grant with its next acknowledgement, so it can exceed it only with packets that it has already sent.
+// followWindow is called with each new window of account, and with 0 when it is closed. A sender learns of a lower
+// grant with its next acknowledgement, so it can exceed it only with packets that the leaf has already reported missing.
 func (o *reorderAllowances) followWindow(account *Account, window int64) {
 	if o.limit == 0 {
 		return
 	}
 	own := &account.reorderAllowance
-	o.shrinking = slices.DeleteFunc(o.shrinking, func(other *Account) bool { return other == account })
-	if own.targetBytes = GetReorderAllowance(window); own.targetBytes >= own.bytes {
-		o.applyTarget(account)
-		return
+	own.targetBytes = GetReorderAllowance(window)
+	if !o.resizeAllowance(own) && !slices.Contains(o.shrinking, account) {
+		o.shrinking = append(o.shrinking, account)
 	}
-	own.shrinksAt = account.usage.lastReceivedAt.Add(datagram.MaxLifetime)
-	o.shrinking = append(o.shrinking, account)
 }
 
-func (o *reorderAllowances) applyTarget(account *Account) {
-	o.bytes += account.reorderAllowance.targetBytes - account.reorderAllowance.bytes
-	account.reorderAllowance.bytes = account.reorderAllowance.targetBytes
+// resizeAllowance moves own as far toward its target as its gaps permit.
+func (o *reorderAllowances) resizeAllowance(own *reorderAllowance) (isAtTarget bool) {
+	bytes := max(own.targetBytes, min(own.bytes, own.gapBytes))
+	o.bytes, own.bytes = o.bytes+bytes-own.bytes, bytes
+	return bytes == own.targetBytes
 }
 
 // shrinkDue reports whether it has freed any bytes.
 func (o *reorderAllowances) shrinkDue(now monotonic.Time) bool {
 	previousBytes := o.bytes
 	o.shrinking = slices.DeleteFunc(o.shrinking, func(account *Account) bool {
-		if now >= account.reorderAllowance.shrinksAt {
-			o.applyTarget(account)
-		}
-		return now >= account.reorderAllowance.shrinksAt
+		account.reorderAllowance.dropGaps(now, o.limit)
+		return o.resizeAllowance(&account.reorderAllowance)
 	})
 	return o.bytes < previousBytes
 }
@@ -94,7 +120,9 @@ func (o *reorderAllowances) shrinkDue(now monotonic.Time) bool {
 func (o *reorderAllowances) getDeadline() monotonic.Time {
 	deadline := monotonic.Never
 	for _, account := range o.shrinking {
-		deadline = min(deadline, account.reorderAllowance.shrinksAt)
+		if gaps := account.reorderAllowance.gaps.Items(); len(gaps) > 0 {
+			deadline = min(deadline, gaps[0].expiresAt)
+		}
 	}
 	return deadline
 }

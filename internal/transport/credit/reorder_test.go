@@ -9,14 +9,14 @@ import (
 	"github.com/kernwick/kernwick/internal/transport/datagram"
 )
 
-// acknowledgedPacket lets its sender exceed it by the grant of that time, with packets that were sent before it.
+// acknowledgedPacket lets its sender exceed its window by the bytes that the packet overtook, up to the allowance of that time.
 type acknowledgedPacket struct {
-	sender           *sender
-	at               monotonic.Time
-	reorderAllowance int64
+	sender                     *sender
+	at                         monotonic.Time
+	gapBytes, reorderAllowance int64
 }
 
-func TestWindowsAndOverdraftsOfALeafFitItsBuffer(t *testing.T) {
+func TestWindowsAndReorderAllowancesOfALeafFitItsBuffer(t *testing.T) {
 	for seed := range uint64(60) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		bufferBytes, now := int64(MinBufferBytes)<<random.IntN(5), testStart
@@ -32,7 +32,9 @@ func TestWindowsAndOverdraftsOfALeafFitItsBuffer(t *testing.T) {
 			for _, s := range senders {
 				if !s.isClosed && random.IntN(4) == 0 {
 					budget.RecordData(now, s.account, random.IntN(int(bufferBytes)), true, 30*time.Millisecond)
-					packets = append(packets, acknowledgedPacket{s, now, GetReorderAllowance(s.account.Grant().Window)})
+					gapBytes := 1 + random.Int64N(bufferBytes>>(seed%10))
+					budget.RecordGap(now, s.account, gapBytes)
+					packets = append(packets, acknowledgedPacket{s, now, gapBytes, GetReorderAllowance(s.account.Grant().Window)})
 				}
 			}
 			now = now.Add(time.Duration(1+random.IntN(20)) * time.Millisecond)
@@ -41,9 +43,11 @@ func TestWindowsAndOverdraftsOfALeafFitItsBuffer(t *testing.T) {
 				packets = packets[1:]
 			}
 			usableBytes, _ := sumUsableGrants(senders, true)
-			reorderAllowances := map[*sender]int64{}
+			reorderAllowances, gapSums := map[*sender]int64{}, map[*sender]int64{}
 			for _, packet := range packets {
-				reorderAllowances[packet.sender] = max(reorderAllowances[packet.sender], packet.reorderAllowance)
+				usedBytes := reorderAllowances[packet.sender]
+				reorderAllowances[packet.sender] = max(usedBytes, min(gapSums[packet.sender]+packet.gapBytes, packet.reorderAllowance))
+				gapSums[packet.sender] += packet.gapBytes
 			}
 			for _, reorderAllowance := range reorderAllowances {
 				usableBytes += reorderAllowance

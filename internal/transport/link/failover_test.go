@@ -67,6 +67,8 @@ func TestSafetyBacklogIsNotCopiedInTheSmallWindowAfterAFailover(t *testing.T) {
 	class := robotProfile
 	class.loss, class.jitter = 0, 0
 	n, primary, robot := newAttachedPair(t, 1, class)
+	// The losses of the primary keep its reorder allowance in use.
+	n.isDropped = func(from, _ *node, _ []byte) bool { return from == primary && n.random.IntN(25) == 0 }
 	standby := failOverFromBusyPrimary(n, primary, robot)
 	// Each closure is written only when the link asks for it, as a relay does.
 	const closureCount = 10
@@ -88,6 +90,26 @@ func TestSuccessorOfABusyPrimaryGetsAFifthOfASmallBufferAtOnce(t *testing.T) {
 	if window := robot.findLink(successor).account.Grant().Window; window < 32<<10/5 {
 		t.Errorf("the successor's window is %d, expected at least %d", window, 32<<10/5)
 	}
+}
+
+func TestSuccessorGetsTheUnusedReorderAllowanceOfASilentPrimaryAtOnce(t *testing.T) {
+	n, primary, robot := newLosslessPair(t)
+	successor := failOverFromBusyPrimary(n, primary, robot)
+	if window := robot.findLink(successor).account.Grant().Window; window < 8<<10 {
+		t.Errorf("the successor's window is %d, expected at least %d", window, 8<<10)
+	}
+}
+
+func TestLossesDoNotDelayTheHandoverFromAWorkingPrimary(t *testing.T) {
+	n, primary, robot := newAttachedPair(t, 1, robotProfile)
+	successor, _ := n.connect(robot, n.addNode("b-gateway", gatewayProfile))
+	primary.startTransfer(robot, Normal, 600<<10)
+	waitForTransfer(robot, 600<<10, 2*time.Second)
+	robot.findLink(primary).SetPreferred(false)
+	successor.SetPreferred(true)
+	robot.receiveAndFlush()
+	delay := n.waitUntil(credit.ReclaimDelay, "a steady window", func() bool { return successor.account.Grant().Window > 20<<10 })
+	checkAtMost(t, "time of the handover", delay, 150*time.Millisecond)
 }
 
 // failOverFromBusyPrimary pauses primary during a transfer, and returns the standby 100 ms after robot has preferred it.

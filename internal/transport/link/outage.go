@@ -1,6 +1,7 @@
 package link
 
 import (
+	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/transport/credit"
 )
 
@@ -21,6 +22,16 @@ func (f *flight) recordLoss(number uint32) {
 	f.lossRunLength++
 	if f.lossRunLength >= outageRunLength {
 		f.hadOutage, f.bytesSinceOutage = true, 0
+	}
+}
+
+// recordSkippedPackets tells the budget about a gap in the received packet numbers.
+func (l *Link) recordSkippedPackets(now monotonic.Time, count int) {
+	if count > 0 {
+		l.endpoint.budget.RecordGap(now, l.account, int64(count)*l.getCost(l.negotiateDatagramBytes()))
+	}
+	if count >= outageRunLength {
+		l.endpoint.budget.RecordOutage(now, l.account)
 	}
 }
 

@@ -36,7 +36,7 @@ func (l *Link) getDueSignals() frame.Set {
 	if signals.Has(frame.Grant) && l.account.IsConfirmed() {
 		signals &^= frame.Grant
 	}
-	if signals.Has(frame.Confirm) && !l.allowance.CanConfirm(l.getOutstandingBytes()+l.flight.overtaken.bytes) {
+	if signals.Has(frame.Confirm) && !l.allowance.CanConfirm(l.getOutstandingBytes()+l.getOvertakenCharge()) {
 		signals &^= frame.Confirm
 	}
 	return signals

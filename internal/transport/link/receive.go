@@ -33,7 +33,7 @@ func (l *Link) handlePacket(now monotonic.Time, source path, data []byte) {
 	}
 	isFirst := l.received.IsEmpty()
 	isInOrder := isFirst || l.received.IsNewest(number-1)
-	followsOutage := l.received.CountSkipped(number) >= outageRunLength
+	skippedCount := l.received.CountSkipped(number)
 	if !l.received.Add(now, number, l.flight.getNextNumber()) {
 		e.countDrop(DropReplayed)
 		return
@@ -61,9 +61,7 @@ func (l *Link) handlePacket(now monotonic.Time, source path, data []byte) {
 	if isFirst {
 		l.peer.discardClosedLinks(now)
 	}
-	if followsOutage {
-		e.budget.RecordOutage(now, l.account)
-	}
+	l.recordSkippedPackets(now, skippedCount)
 	if err := l.handleFrames(now, packet); err != nil {
 		l.closeWithError(now, err)
 	}
