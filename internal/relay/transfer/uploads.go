@@ -122,6 +122,10 @@ func (u *Uploads) insertUpload(upload *Upload) {
 	if upload.finishTag == 0 {
 		u.assignFinishTag(upload)
 	}
+	// A pull whose ranges do not ascend starts with the bytes that a device waits for.
+	if first, last := upload.Ranges[0], upload.Ranges[len(upload.Ranges)-1]; first.Start > last.Start {
+		upload.finishTag = min(upload.finishTag, u.virtualBytes+uint64(first.End-first.Start))
+	}
 	index := sort.Search(len(u.list), func(index int) bool { return u.list[index].finishTag > upload.finishTag })
 	u.list = slices.Insert(u.list, index, upload)
 }
