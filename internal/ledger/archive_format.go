@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/kernwick/kernwick/internal/model/codec"
 	"github.com/kernwick/kernwick/internal/model/feed"
@@ -59,11 +60,18 @@ func (m *archivedMessage) readFields(reader *codec.Reader, previous *archivedMes
 }
 
 func (f archiveFormat) DecodePage(data []byte) ([]*archivedMessage, error) {
+	return f.decodeInto(data, new([]archivedMessage))
+}
+
+// decodeInto overwrites *storage, which grows if needed, and returns pointers into it.
+func (f archiveFormat) decodeInto(data []byte, storage *[]archivedMessage) ([]*archivedMessage, error) {
 	reader := codec.NewReader(data)
 	descriptions := codec.ReadList(&reader, feed.ReadDescription)
 	audiences := codec.ReadList(&reader, feed.ReadAudience)
 	routes := codec.ReadList(&reader, func(reader *codec.Reader) route { return f.readRoute(reader, audiences) })
-	values := make([]archivedMessage, reader.Count())
+	count := reader.Count()
+	*storage = slices.Grow((*storage)[:0], count)[:count]
+	values := *storage
 	messages, previous := make([]*archivedMessage, len(values)), &archivedMessage{}
 	for i := range values {
 		m := &values[i]

@@ -109,6 +109,9 @@ func (r *restorer) indexPages(pages pageReader) error {
 	if len(missing.absent) > 0 {
 		return missing
 	}
+	const maxReservedCount = 1 << 20
+	r.state.archive.numbers = make(map[uint64]uint64, min(max(len(r.archivePageIDs)*r.state.PageLength, 0), maxReservedCount))
+	var values []archivedMessage
 	for _, id := range r.archivePageIDs {
 		data, err := pages.ReadPage(id, r.frame)
 		if err != nil {
@@ -116,7 +119,7 @@ func (r *restorer) indexPages(pages pageReader) error {
 			continue
 		}
 		r.frame = data
-		messages, err := archiveFormat{r.state.findSite}.DecodePage(data)
+		messages, err := archiveFormat{r.state.findSite}.decodeInto(data, &values)
 		if err == nil {
 			err = r.state.appendPage(id, messages)
 		}

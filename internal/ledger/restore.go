@@ -33,7 +33,9 @@ type restorer struct {
 	records        map[*site][]*feed.Record
 	isPaged        bool
 	archivePageIDs []paging.ID
-	err            error
+	// previous has the last delivery to each site.
+	previous map[*site]delivery
+	err      error
 }
 
 // restoredState shares its unchanged messages and its sites with the state that it replaces, so that a
@@ -86,6 +88,7 @@ func (s *state) transferPayloads(restored *restoredState) {
 func restoreState(source io.Reader, config stateConfig, pages pageReader, replaced *snapshotView) (*restoredState, error) {
 	r := restorer{
 		source: bufio.NewReaderSize(source, 64<<10), reusable: *replaced, siteNumbers: map[*site]int{}, records: map[*site][]*feed.Record{},
+		previous: map[*site]delivery{},
 	}
 	r.state = newState(config)
 	r.state.generation = replaced.generation + 1
@@ -224,12 +227,12 @@ func (r *restorer) readEntry(reader *codec.Reader) {
 	r.state.indexEntry(r.findOrAddSender(header.ID.Sender), view)
 }
 
-// findUnchangedEntry returns the message of the replaced state whose encoding equals the current frame.
+// findUnchangedEntry returns the message of the replaced state whose encoding equals the current frame of an unpaged snapshot.
 func (r *restorer) findUnchangedEntry(number uint64) (view entryView, found bool) {
 	for len(r.reusable.entries) > 0 && r.reusable.entries[0].entry.number < number {
 		r.reusable.entries = r.reusable.entries[1:]
 	}
-	if len(r.reusable.entries) == 0 {
+	if len(r.reusable.entries) == 0 || r.isPaged {
 		return view, false
 	}
 	view = r.reusable.entries[0]
@@ -238,7 +241,7 @@ func (r *restorer) findUnchangedEntry(number uint64) (view entryView, found bool
 			return view, false
 		}
 	}
-	r.encoded = view.appendTo(r.encoded[:0], r.siteNumbers)
+	r.encoded = view.appendTo(r.encoded[:0], r.siteNumbers, nil)
 	return view, bytes.Equal(r.encoded, r.frame)
 }
 
@@ -288,12 +291,17 @@ func (r *restorer) readDelivery(reader *codec.Reader, builder *entryBuilder) (ex
 	d := delivery{site: r.state.sites[reader.Bounded(uint64(len(r.state.sites)-1))], rosterVersion: reader.Uint()}
 	position := feed.Position(reader.Uint())
 	d.expirePosition = feed.Position(reader.Uint())
-	audience := feed.Audience{Targets: memberset.Read(reader), Required: memberset.Read(reader)}
+	var audience feed.Audience
+	if last := r.previous[d.site]; r.isPaged && reader.Bool() && last.record != nil {
+		audience, d.receipts = *last.record.Audience, last.receipts
+	} else {
+		audience, d.receipts = feed.ReadAudience(reader), r.state.interner.internReceipts(readReceipts(reader))
+	}
 	if d.site == r.state.own {
 		builder.addInboxMemory(r.sites[r.siteNumbers[d.site]].index, audience.Targets)
 	}
-	d.receipts = r.state.interner.internReceipts(readReceipts(reader))
-	builder.addDelivery(d, audience).Position = position
+	d.record = builder.addDelivery(d, audience)
+	d.record.Position, r.previous[d.site] = position, d
 	return d.expirePosition
 }
 

@@ -14,7 +14,8 @@ import (
 
 // A snapshot is a sequence of length-prefixed frames: snapshotHeader in CBOR, then
 // one frame for each site, one for each recent message, one for each sender, and the order of expiry.
-// Once the state has pages, each site's frame has a feed.Image, and an archiveView is the last frame.
+// Once the state has pages, each site's frame has a feed.Image, an archiveView is the last frame,
+// and a delivery omits its sets if they are those of the previous message to that site.
 const (
 	unpagedSnapshotVersion = 1
 	pagedSnapshotVersion   = 2
@@ -107,8 +108,12 @@ func (v *snapshotView) writeTo(destination io.Writer) error {
 		siteNumbers[v.sites[i].site] = i
 		writeFrame(v.sites[i].appendTo(frame, v.feedPager))
 	}
+	var previous []delivery
+	if v.header.Version == pagedSnapshotVersion {
+		previous = make([]delivery, len(v.sites))
+	}
 	for _, view := range v.entries {
-		writeFrame(view.appendTo(frame, siteNumbers))
+		writeFrame(view.appendTo(frame, siteNumbers, previous))
 	}
 	for i := range v.senders {
 		writeFrame(v.senders[i].appendTo(frame))
@@ -138,7 +143,8 @@ func (v *siteView) appendTo(buffer []byte, pager *feed.Pager) []byte {
 	return buffer
 }
 
-func (v entryView) appendTo(buffer []byte, siteNumbers map[*site]int) []byte {
+// appendTo updates previous, which has the last delivery by site number, or is nil if no sets may be omitted.
+func (v entryView) appendTo(buffer []byte, siteNumbers map[*site]int, previous []delivery) []byte {
 	e, current := v.entry, v.progress
 	var expiredAt wallTime
 	if current.isExpired() {
@@ -157,7 +163,15 @@ func (v entryView) appendTo(buffer []byte, siteNumbers map[*site]int) []byte {
 	for _, d := range v.allSlots {
 		buffer = codec.AppendUint(codec.AppendUint(buffer, siteNumbers[d.site]), d.rosterVersion)
 		buffer = codec.AppendUint(codec.AppendUint(buffer, d.record.Position), d.expirePosition)
-		buffer = d.receipts.appendTo(d.record.Required.Append(d.record.Targets.Append(buffer)))
+		isRepeated := false
+		if previous != nil {
+			last := &previous[siteNumbers[d.site]]
+			isRepeated = last.record != nil && last.record.Equal(d.record.Audience) && last.receipts.isEqual(d.receipts)
+			buffer, *last = codec.AppendBool(buffer, isRepeated), d
+		}
+		if !isRepeated {
+			buffer = d.receipts.appendTo(d.record.Audience.Append(buffer))
+		}
 	}
 	if r := current.getResolution(); r != nil {
 		buffer = r.appendTo(buffer)

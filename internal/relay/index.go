@@ -103,14 +103,17 @@ func (s *Server) IsLoaded(originSite string) bool { return s.origins[originSite]
 
 // Load starts to serve the feed from originSite. The feed must have every
 // record through its Base.PurgedThrough: a device is told that nothing else
-// targeted it, and that must never be a guess.
+// targeted it, and that must never be a guess. A long feed needs further calls until IsLoaded.
 func (s *Server) Load(now monotonic.Time, originSite string, source *feed.Feed) {
-	loaded := s.resumeIndex(now, originSite)
-	if loaded == nil {
-		loaded = &origin{key: wire.FeedKey{Site: s.config.Site, Origin: originSite}, feed: source, shared: map[sharedKey]*details{}}
-		s.origins[originSite] = loaded
-		s.indexFeed(loaded)
+	suspended := s.suspended[originSite]
+	if suspended == nil {
+		suspended = startIndex(wire.FeedKey{Site: s.config.Site, Origin: originSite}, source)
+		s.suspended[originSite] = suspended
 	}
+	if !s.extendIndex(suspended) {
+		return
+	}
+	loaded := s.resumeIndex(now, suspended)
 	for _, sender := range slices.Sorted(maps.Keys(source.Base.Tombstones)) {
 		s.getStream(sender)
 	}
@@ -124,33 +127,15 @@ func (s *Server) Load(now monotonic.Time, originSite string, source *feed.Feed) 
 	}
 }
 
-func (s *Server) indexFeed(loaded *origin) {
-	var expired []feed.Position
-	for record := range loaded.feed.AllReadableAfter(loaded.feed.Base.PurgedThrough) {
-		if record.Kind == feed.Expire {
-			expired = append(expired, record.Reference)
-		}
-	}
-	slices.Sort(expired)
-	for record := range loaded.feed.AllReadableAfter(0) {
-		if record.Kind != feed.Publish {
-			continue
-		}
-		for len(expired) > 0 && expired[0] < record.Position {
-			expired = expired[1:]
-		}
-		s.addOldEntry(loaded, record, len(expired) > 0 && expired[0] == record.Position)
-	}
-}
-
-func (s *Server) addOldEntry(loaded *origin, record *feed.Record, isExpired bool) {
+func (s *Server) addOldEntry(extended *stream, record *feed.Record, isExpired bool) {
+	loaded := extended.origin
 	shared := loaded.shareDetails(sharedKey{record.Audience, record.Header.Priority}, 0)
 	if isExpired {
 		shared = shared.getExpired()
 	} else {
 		s.prefetchPayload(s.retainPayload(loaded, record.Header), loaded)
 	}
-	s.addEntry(record, shared)
+	extended.addEntry(record, shared)
 }
 
 // Unload stops serving the feed from originSite, and drops its index.
@@ -192,16 +177,12 @@ func (s *Server) retainPayload(loaded *origin, header *feed.Header) *payload.Blo
 	return s.config.Payloads.Store().Retain(header.Digest, header.Size)
 }
 
-func (s *Server) addEntry(record *feed.Record, described *details) (*stream, entry) {
+func (s *stream) addEntry(record *feed.Record, described *details) entry {
 	added := entry{serial: record.Header.GetSerial(), position: record.Position, details: described}
-	extended := s.streams[record.Header.Sender]
-	if extended == nil || extended.origin == nil {
-		extended = s.getStream(record.Header.Sender)
-	}
-	extended.entries = append(extended.entries, added)
-	extended.targeted.AddAll(record.Targets)
-	extended.origin.memoryBytes += entryBytes
-	return extended, added
+	s.entries = append(s.entries, added)
+	s.targeted.AddAll(record.Targets)
+	s.origin.memoryBytes += entryBytes
+	return added
 }
 
 func (s *Server) handlePublish(now monotonic.Time, loaded *origin, record *feed.Record, arrival Arrival) {
@@ -209,7 +190,8 @@ func (s *Server) handlePublish(now monotonic.Time, loaded *origin, record *feed.
 	if s.summaries.isWithheld(loaded.key.Origin) {
 		currentAt = 0 // The message may have reached the site before that time.
 	}
-	extended, added := s.addEntry(record, &details{
+	extended := s.getStream(record.Header.Sender)
+	added := extended.addEntry(record, &details{
 		Audience: record.Audience, priority: record.Header.Priority, currentAt: currentAt, header: record.Header, blob: s.retainPayload(loaded, record.Header),
 	})
 	if len(arrival.Payload) > 0 {

@@ -1,17 +1,27 @@
 package relay
 
 import (
+	"slices"
+
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/base/paging"
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/relay/transfer"
 )
 
-// suspendedIndex is the index of a feed that is not served while it catches up with a new epoch.
+// maxIndexedRecordCount bounds the time for which one Load occupies the core, to a few milliseconds.
+const maxIndexedRecordCount = 4096
+
+// suspendedIndex is the index of a feed that is not served, while the index is built or the feed catches up with a new epoch.
 type suspendedIndex struct {
 	origin  *origin
 	streams map[message.Sender]*stream
+	// cursor has the records above indexedThrough that the index lacks, or is nil. expired has those of them that had expired.
+	cursor         *feed.Cursor
+	indexedThrough feed.Position
+	expired        []feed.Position
 	// appended has the arguments of AppendSuspended.
 	appended []appendedRecord
 }
@@ -19,6 +29,47 @@ type suspendedIndex struct {
 type appendedRecord struct {
 	record *feed.Record
 	purged []*feed.Record
+}
+
+func startIndex(key wire.FeedKey, source *feed.Feed) *suspendedIndex {
+	started := &suspendedIndex{
+		origin: &origin{key: key, feed: source, shared: map[sharedKey]*details{}}, streams: map[message.Sender]*stream{}, cursor: source.NewCursor(),
+	}
+	for record := range source.AllReadableAfter(source.Base.PurgedThrough) {
+		if record.Kind == feed.Expire {
+			started.expired = append(started.expired, record.Reference)
+		}
+	}
+	slices.Sort(started.expired)
+	return started
+}
+
+// extendIndex adds some records, and reports whether they were the last.
+func (s *Server) extendIndex(x *suspendedIndex) (isComplete bool) {
+	for count := 0; x.cursor.HasRecordsAfter(x.origin.feed, x.indexedThrough); {
+		if count >= maxIndexedRecordCount || x.origin.feed.Err() != nil {
+			return false
+		}
+		for _, record := range x.cursor.GetRecordsAfter(x.indexedThrough) {
+			x.indexedThrough, count = record.Position, count+1
+			if record.Kind == feed.Publish {
+				s.indexRecord(x, record)
+			}
+		}
+	}
+	return true
+}
+
+func (s *Server) indexRecord(x *suspendedIndex, record *feed.Record) {
+	extended := x.streams[record.Header.Sender]
+	if extended == nil {
+		extended = &stream{sender: s.getStream(record.Header.Sender).sender, origin: x.origin}
+		x.streams[extended.sender] = extended
+	}
+	for len(x.expired) > 0 && x.expired[0] < record.Position {
+		x.expired = x.expired[1:]
+	}
+	s.addOldEntry(extended, record, len(x.expired) > 0 && x.expired[0] == record.Position)
 }
 
 // Suspend stops serving the feed from originSite, but keeps its index for a Load of the same feed.
@@ -53,22 +104,18 @@ func (s *Server) AppendSuspended(originSite string, record *feed.Record, purged 
 	}
 }
 
-// resumeIndex installs and updates the suspended index of originSite. It returns nil if there is none.
-func (s *Server) resumeIndex(now monotonic.Time, originSite string) *origin {
-	suspended := s.suspended[originSite]
-	if suspended == nil {
-		return nil
-	}
-	delete(s.suspended, originSite)
+// resumeIndex installs a complete index, and adds the appended records.
+func (s *Server) resumeIndex(now monotonic.Time, suspended *suspendedIndex) *origin {
 	loaded := suspended.origin
-	s.origins[originSite] = loaded
+	delete(s.suspended, loaded.key.Origin)
+	s.origins[loaded.key.Origin] = loaded
 	for sender, kept := range suspended.streams {
 		*s.streams[sender] = *kept
 	}
 	for _, appended := range suspended.appended {
 		switch appended.record.Kind {
 		case feed.Publish:
-			s.addOldEntry(loaded, appended.record, false)
+			s.addOldEntry(s.getStream(appended.record.Header.Sender), appended.record, false)
 		case feed.Expire:
 			s.resumeExpiry(now, loaded, appended.record.Reference)
 		case feed.Purge:

@@ -146,3 +146,19 @@ func TestRelayDropsAFeedThatTheRestoredLedgerDoesNotContinue(t *testing.T) {
 	f.waitUntilComplete(time.Minute, ids...)
 	f.requireLog(formatIDs(ids...), remoteRobot)
 }
+
+func TestRestartedRelaysIndexALongFeedWhileItChanges(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{
+		sites: []string{"{gateway: 3, relay: 1, robot: 3}"}, robotClass: fastRobotClass, limits: ledger.Limits{MessageCacheBytes: 256 << 10, History: time.Second},
+	})
+	start := f.injectFault(scenario.ActionKill, robot1)
+	template := ledger.Publish{To: "name=" + robot1, Size: 16}
+	ids := f.publishMany(9000, template)
+	f.publishMany(500, ledger.Publish{Sender: "s00/brief", To: "name=" + robot2, Size: 16, Retention: time.Second})
+	f.cutPower(excludeNames(f.listNodes(""), f.listNodes("s00-robot")...)...)()
+	start()
+	ids = append(ids, f.publishMany(500, template)...)
+	f.waitUntilComplete(2*time.Minute, ids[len(ids)-1])
+	f.requireLog(formatIDs(ids...), robot1)
+}

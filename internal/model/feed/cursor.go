@@ -61,6 +61,9 @@ func (c *Cursor) GetRecordsAfter(position Position) []*Record {
 	last := min(records[min(maxBatchLength, len(records))-1].Position, c.end)
 	keptCount, _ := searchPosition(records, last+1)
 	purgedCount, _ := searchPosition(c.purged, last+1)
+	if purgedCount == 0 {
+		return records[:keptCount]
+	}
 	records = slices.Concat(records[:keptCount], c.purged[:min(purgedCount, maxBatchLength)])
 	slices.SortFunc(records, compareRecords)
 	return records[:min(len(records), maxBatchLength)]

@@ -27,6 +27,8 @@ type Pages struct {
 	limits          limits.Ledger
 	logger          *slog.Logger
 	collectionTimer monotonic.PeriodicTimer
+	// hasIndexingFeed is false if no replica has isIndexing.
+	hasIndexingFeed bool
 }
 
 // OpenPages opens an empty store. The pages of an earlier run are deleted with the second generation, unless it can do so at once.
@@ -54,7 +56,12 @@ func (p *Pages) replacePager() {
 	p.pager = feed.NewPager(p.store, int(p.limits.MessageCacheBytes), nil)
 }
 
-func (p *Pages) sealPage(sealed *feed.Feed) { sealed.SealPage(p.pager, p.limits.GetPageLength()) }
+// sealPage leaves the records in memory while the disk is failing, since a purge cannot free an unwritten page.
+func (p *Pages) sealPage(sealed *feed.Feed) {
+	if p.store.Err() == nil {
+		sealed.SealPage(p.pager, p.limits.GetPageLength())
+	}
+}
 
 // logDiscard reports that a long copy is lost, since devices get nothing from its origin until it is complete again.
 func (p *Pages) logDiscard(replica *feedReplica) {
@@ -85,13 +92,27 @@ func (r *Replicator) advancePages(now monotonic.Time) monotonic.Time {
 			}
 		}
 	}
-	return pages.store.Advance(now)
+	return min(r.continueIndexing(now), pages.store.Advance(now))
+}
+
+// continueIndexing returns now while a feed is being indexed, and once more afterwards.
+func (r *Replicator) continueIndexing(now monotonic.Time) monotonic.Time {
+	if !r.config.Pages.hasIndexingFeed {
+		return monotonic.Never
+	}
+	r.config.Pages.hasIndexingFeed = false
+	for replica := range r.allReplicas {
+		if replica.isIndexing {
+			r.loadIfComplete(now, replica)
+		}
+	}
+	return now
 }
 
 func (r *Replicator) discardReplica(now monotonic.Time, replica *feedReplica) {
 	replica.view.server.Unload(now, replica.key.Origin)
 	replica.expectRecords(wire.GetWatermark(replica.feed))
-	replica.feed, replica.loadAt, replica.needsSubscribe = &feed.Feed{}, replica.feed.Head(), true
+	replica.feed, replica.loadAt, replica.needsSubscribe, replica.isIndexing = &feed.Feed{}, replica.feed.Head(), true, false
 	r.copyFromLedger(now, replica.key)
 }
 

@@ -15,7 +15,7 @@ import (
 )
 
 // maxCopiedRecordCount bounds the time for which the copy of a ledger's feed occupies the core, to a few milliseconds.
-const maxCopiedRecordCount = 16384
+const maxCopiedRecordCount = 4096
 
 // feedReplica is this relay's copy of one feed. After a restart
 // it is copied again from a neighbor, and the payloads are still on disk.
@@ -25,6 +25,8 @@ type feedReplica struct {
 	feed *feed.Feed
 	// loadAt is the position from which the copy is complete enough to serve devices.
 	loadAt feed.Position
+	// isIndexing means that the copy has reached loadAt, and the server needs further calls of Load.
+	isIndexing bool
 	// expected is a watermark that the upstream or the ledger assumes this relay to have reached.
 	expected wire.Watermark
 
@@ -118,7 +120,7 @@ func (r *Replicator) resetReplica(now monotonic.Time, replica *feedReplica, base
 		replica.view.server.Unload(now, replica.key.Origin)
 		replica.feed = &feed.Feed{Base: base}
 	}
-	replica.loadAt = max(head, base.PurgedThrough)
+	replica.loadAt, replica.isIndexing = max(head, base.PurgedThrough), false
 	r.loadIfComplete(now, replica)
 	r.wakeSubscribers(replica.key)
 }
@@ -150,11 +152,14 @@ type watermarkReport struct {
 
 func (r *Replicator) loadIfComplete(now monotonic.Time, replica *feedReplica) {
 	replica.view.progressAt = now
-	if !replica.isLoading() {
-		replica.view.server.Load(now, replica.key.Origin, replica.feed)
-		// The server has repeated no claims while the feed was not loaded.
-		replica.needsResend = replica.needsResend || replica.hasReported
+	if replica.isLoading() {
+		return
 	}
+	replica.view.server.Load(now, replica.key.Origin, replica.feed)
+	replica.isIndexing = !replica.view.server.IsLoaded(replica.key.Origin)
+	r.config.Pages.hasIndexingFeed = r.config.Pages.hasIndexingFeed || replica.isIndexing
+	// The server has repeated no claims while the feed was not loaded.
+	replica.needsResend = replica.needsResend || replica.hasReported && !replica.isIndexing
 }
 
 func (r *Replicator) handleRecords(now monotonic.Time, from *link.Link, records *wire.Records) error {
@@ -201,9 +206,11 @@ func (r *Replicator) appendRecord(now monotonic.Time, replica *feedReplica, reco
 	wasLoading := replica.isLoading()
 	purged := replica.feed.Append(record)
 	r.config.Pages.sealPage(replica.feed)
-	if wasLoading {
+	if wasLoading || replica.isIndexing {
 		replica.view.server.AppendSuspended(replica.key.Origin, record, purged)
-		r.loadIfComplete(now, replica)
+		if wasLoading {
+			r.loadIfComplete(now, replica)
+		}
 		return false
 	}
 	if !arrival.IsBacklog {
