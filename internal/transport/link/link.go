@@ -87,6 +87,8 @@ type Link struct {
 	allowance credit.Allowance
 	// pacer spreads data that is not urgent at the peer's advertised rate.
 	pacer credit.Bucket
+	// burstBytes counts the Normal datagrams since that lane last had no more data.
+	burstBytes int
 	patchPacing
 	delayWindow recovery.DelayWindow
 	size        recovery.DatagramSize

@@ -7,8 +7,8 @@ import (
 	"github.com/kernwick/kernwick/internal/transport/datagram"
 )
 
-// maxUnacknowledgedBurstBytes is the largest burst that may fill more than half of a window before the leaf wakes.
-const maxUnacknowledgedBurstBytes = 16 << 10
+// maxShortBurstBytes is the largest burst that may fill more than half of a window before the leaf wakes.
+const maxShortBurstBytes = 16 << 10
 
 // markQuietDatagrams lets a leaf sleep until the last datagram of a burst of Normal data. sent is the
 // result of one turn of that lane. If the last datagram is lost, the probe wakes the leaf.
@@ -18,27 +18,29 @@ func (l *Link) markQuietDatagrams(now monotonic.Time, sent []datagram.Datagram) 
 	}
 	for index := range sent {
 		sent[index].IsQuiet = true
+		l.burstBytes = min(l.burstBytes+len(sent[index].Data), maxShortBurstBytes)
 	}
-	sent[len(sent)-1].IsQuiet = l.isBurstContinued(now)
+	isContinued := l.prepareNormalData(now)
+	if !isContinued {
+		l.burstBytes = 0
+	}
+	sent[len(sent)-1].IsQuiet = isContinued && l.resumeAt <= now.Add(pacingBurst) && !l.needsAckWithinBurst()
 }
 
-// isBurstContinued reports whether more Normal data follows within pacingBurst, without an acknowledgement.
-func (l *Link) isBurstContinued(now monotonic.Time) bool {
-	if l.state != stateEstablished || l.resumeAt > now.Add(pacingBurst) || l.needsAckWithinBurst() {
-		return false
-	}
+// prepareNormalData reports whether more Normal data waits. Only the handler knows that of an empty lane.
+func (l *Link) prepareNormalData(now monotonic.Time) bool {
 	lane := &l.lanes[Normal]
-	if lane.isAwake && lane.getQueuedBytes() == 0 {
-		l.produceData(now, Normal) // Only the handler knows whether it has more.
+	if l.state == stateEstablished && lane.isAwake && lane.getQueuedBytes() == 0 {
+		l.produceData(now, Normal)
 	}
-	return lane.getQueuedBytes() > 0
+	return l.state == stateEstablished && lane.getQueuedBytes() > 0
 }
 
 // needsAckWithinBurst keeps a long transfer from stopping at the end of each window.
 // It allows for one packet of another lane in front of the next Normal one.
 func (l *Link) needsAckWithinBurst() bool {
 	outstandingBytes, packetBytes := l.getOutstandingBytes(), l.getCost(l.getMaxSize())
-	return outstandingBytes > max(l.allowance.Grant.Window/2, maxUnacknowledgedBurstBytes) ||
+	return l.burstBytes >= maxShortBurstBytes && outstandingBytes > l.allowance.Grant.Window/2 ||
 		l.flight.bytes+packetBytes >= l.getFlightLimit(credit.Ordinary) ||
 		outstandingBytes+l.getOvertakenCharge()+2*packetBytes > l.allowance.GetLimit(credit.Ordinary)
 }
