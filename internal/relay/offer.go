@@ -179,6 +179,10 @@ func (s *Session) findGap(progress *cursor, next entry) (wire.Gap, bool) {
 		if gap.First > gap.Last {
 			gap.First = 1
 		}
+		// The range may contain no message for the device, so it gets no notice of its own if an expired one follows.
+		if next.exists() && next.isExpired && last != progress.purged {
+			gap.Last = next.serial.Sequence
+		}
 		return gap, true
 	}
 	gap.Epoch, gap.First, gap.Last = next.serial.Epoch, next.serial.Sequence, next.serial.Sequence

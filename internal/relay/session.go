@@ -376,7 +376,7 @@ func (s *Session) handleRegister(now monotonic.Time, request wire.Register) {
 	s.cancelRegistration = s.server.config.Upstream.Register(now, registration,
 		func(result wire.Registered) {
 			if s.isRegistering = false; result.Accepted {
-				s.noteStart(result.Incarnation)
+				s.incarnation = max(s.incarnation, result.Incarnation) // A late answer is no evidence that the start still runs.
 			}
 			s.connection.Send(link.Control, result.Append(nil))
 		})

@@ -56,6 +56,16 @@ func TestTombstoneGapsNeverCoverARetainedMessage(t *testing.T) {
 	f.expectSent()
 }
 
+func TestUncertainPurgedRangeJoinsTheNextGap(t *testing.T) {
+	f := newFixture(t)
+	f.publishClosures(otherMember, testMember, testMember)
+	f.expire(1, 3)
+	f.purge()
+	f.expire(2)
+	f.attach(0)
+	f.expectSent("safety expired 1-2 after 0", "bulk expired 3-3 after 2")
+}
+
 func TestPurgeDuringASessionLosesNoGap(t *testing.T) {
 	f := newFixture(t)
 	f.attach(0)
