@@ -14,7 +14,7 @@ import (
 const (
 	// clockProbeInterval is how long a voter whose clock has stopped cannot reveal that this one's has stopped too.
 	clockProbeInterval = time.Second
-	// verificationProbeInterval applies while a new run waits to join the quorum.
+	// verificationProbeInterval applies while a new run waits to join the quorum, and until each voter has been heard.
 	verificationProbeInterval = 100 * time.Millisecond
 	// maxHeldMessageCount bounds the messages that wait meanwhile. The group repeats those that are dropped.
 	maxHeldMessageCount = 64
@@ -24,8 +24,8 @@ const (
 func (r *Replica) handleConsensusMessage(now monotonic.Time, from string, data []byte) error {
 	if runID, sentAt, err := consensus.ReadSender(data); err == nil {
 		r.clock.observeReading(now, clockReading{name: from, runID: runID, readAt: sentAt})
-		if r.leadership == nil && r.clock.peers.isVerifying(now) && !r.clock.peers.hasEarlierRun() {
-			// Nobody is left who could verify the bound, so holding messages would only delay the cold start.
+		if r.leadership == nil && r.clock.peers.isVerifying(now) && !r.clock.peers.hasEarlierRun(now) {
+			// Nobody is left who could verify the bound, so holding messages would only delay the election or the cold start.
 			r.clock.peers.isVerificationAbandoned = true
 		}
 		if !r.mayHear(now, from) {
@@ -92,16 +92,20 @@ func (r *Replica) advanceClock(now monotonic.Time) monotonic.Time {
 
 func (r *Replica) probeVoterClocks(now monotonic.Time) monotonic.Time {
 	interval := clockProbeInterval
+	if r.clock.peers.hasUnheardVoter {
+		interval = verificationProbeInterval
+	}
 	if r.clock.peers.isVerifying(now) {
 		interval = verificationProbeInterval
 	} else if r.leadership != nil {
 		r.clock.peers.markVerified(now) // It has kept a quorum without the new runs.
 	}
 	if now.Sub(r.clock.probedAt) >= interval || r.clock.probedAt == 0 {
-		r.clock.probedAt = now
+		r.clock.probedAt, r.clock.peers.hasUnheardVoter = now, false
 		for _, name := range r.Voters() {
 			if name != r.config.Self {
 				r.sendClockProbe(now, name)
+				r.clock.peers.hasUnheardVoter = r.clock.peers.hasUnheardVoter || r.clock.peers.byName[name] == nil
 			}
 		}
 	}

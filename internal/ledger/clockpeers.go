@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/transport/health"
 )
 
 // verificationTimeout outlasts the time for which a leader continues without a quorum.
@@ -24,12 +25,14 @@ type peerClocks struct {
 	firstUnverifiedAt, lastUnverifiedAt monotonic.Time
 	// isVerificationAbandoned has the effect of verificationTimeout.
 	isVerificationAbandoned bool
+	// hasUnheardVoter describes the last round of probes.
+	hasUnheardVoter bool
 }
 
 // peerClock is the clock of one run of another voter.
 type peerClock struct {
-	runID        uint64
-	firstHeardAt monotonic.Time
+	runID                     uint64
+	firstHeardAt, lastHeardAt monotonic.Time
 	// maxLead is the most by which that clock can be ahead of this one plus lostTime.
 	maxLead time.Duration
 	// roundTrip is that of the last probe. It bounds the error of maxLead.
@@ -48,6 +51,7 @@ func (p *peerClocks) getCorrectedTime(now monotonic.Time) monotonic.Time { retur
 // measureLoss returns the time to add to the upper clock: the loss that reading proves, and the uncertainty of that proof.
 func (p *peerClocks) measureLoss(now monotonic.Time, reading clockReading) time.Duration {
 	peer := p.byName[reading.name]
+	peer.lastHeardAt = now
 	lead := reading.readAt.Sub(p.getCorrectedTime(now))
 	if lead <= peer.maxLead {
 		return 0
@@ -74,7 +78,7 @@ func (p *peerClocks) addRun(now monotonic.Time, reading clockReading) {
 	if p.byName == nil {
 		p.byName = map[string]*peerClock{}
 	}
-	p.byName[reading.name] = &peerClock{runID: reading.runID, firstHeardAt: now, maxLead: unknownLead}
+	p.byName[reading.name] = &peerClock{runID: reading.runID, firstHeardAt: now, lastHeardAt: now, maxLead: unknownLead}
 }
 
 // recordRoundTrip follows measureLoss for the answer to the probe that was sent at the corrected time probedAt.
@@ -99,10 +103,10 @@ func (p *peerClocks) isVerifying(now monotonic.Time) bool {
 	return !p.isVerified() && !p.isVerificationAbandoned && now.Sub(p.firstUnverifiedAt) < verificationTimeout
 }
 
-// hasEarlierRun reports whether a voter still has a run from before the unverified ones.
-func (p *peerClocks) hasEarlierRun() bool {
+// hasEarlierRun reports whether a voter still has a run from before the unverified ones that answers the probes.
+func (p *peerClocks) hasEarlierRun(now monotonic.Time) bool {
 	for _, peer := range p.byName {
-		if peer.firstHeardAt < p.firstUnverifiedAt {
+		if peer.firstHeardAt < p.firstUnverifiedAt && now.Sub(max(peer.lastHeardAt, p.firstUnverifiedAt)) < health.MinSilenceTimeout {
 			return true
 		}
 	}

@@ -79,3 +79,22 @@ func TestColdStartWaitsLongerTheLessCertainItsNeed(t *testing.T) {
 		}
 	}
 }
+
+func TestLeaderThatEveryQuorumNeedsDoesNotResign(t *testing.T) {
+	c, leader := startConverged(t, clusterOptions{voterCount: 3})
+	c.listOthers(leader)[0].cutPower()
+	c.runFor(2 * time.Second)
+	leader.group.HandleCongestion(leader.getTime())
+	if c.runUntil(time.Second, func() bool { return c.findLeader() != leader }) {
+		c.failf("%s resigned", leader.name)
+	}
+}
+
+func TestLeadershipReturnsToARestartedVoterOnlyAfterThePromisedDelay(t *testing.T) {
+	c, local := startConverged(t, clusterOptions{voterCount: 3, remoteCount: 2, oneWayDelay: wanOneWayDelay})
+	local.cutPower()
+	local.startGroup()
+	if actual := c.waitUntil("the local voter leads again", 3*time.Second, local.group.IsLeader); actual < health.PromisedDelay {
+		t.Errorf("%s leads after %v, expected at least %v", local.name, actual, health.PromisedDelay)
+	}
+}

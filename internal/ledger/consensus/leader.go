@@ -124,13 +124,15 @@ func (g *Group) HandleCongestion(now monotonic.Time) {
 }
 
 // handOverToHealthyVoter resigns unless every responsive voter is penalized. Then everything is slow, and another election would only add to it.
+// Nor does it resign if the successor would need this voter for each commit.
 func (g *Group) handOverToHealthyVoter(now monotonic.Time, reason string) {
-	if g.transferLeadership(now, g.isUnpenalized) {
+	if g.countSpareVoters(now) > 0 && g.transferLeadership(now, g.isUnpenalized) {
 		g.resignLeadership(now, reason)
 	}
 }
 
 // handOverToPreferredVoter moves leadership from a voter that is to be removed, and from a remote voter to a local one.
+// A local voter that has just restarted has small windows, and the transfer would add to the delay of the election.
 func (g *Group) handOverToPreferredVoter(now monotonic.Time) {
 	isLeaving := !g.isDesired(g.config.Self) && g.areDesiredVotersComplete(now)
 	if !isLeaving && !g.getMembers().findByName(g.config.Self).IsRemote {
@@ -138,7 +140,7 @@ func (g *Group) handOverToPreferredVoter(now monotonic.Time) {
 	}
 	g.transferLeadership(now, func(candidate member) bool {
 		return g.isDesired(candidate.Name) && g.isCaughtUp(candidate.voterID) &&
-			(isLeaving || !candidate.IsRemote && g.isUnpenalized(candidate))
+			(isLeaving || !candidate.IsRemote && g.isUnpenalized(candidate) && !isRecent(now, g.getPeer(candidate.Name).restartedAt, health.PromisedDelay))
 	})
 }
 
@@ -196,6 +198,11 @@ func (g *Group) measureSlowness(now monotonic.Time) bool {
 }
 
 func (g *Group) hasQuorum(now monotonic.Time) bool {
+	return g.countSpareVoters(now) >= 0 || isRecent(now, g.leader.electedAt, health.MaxSilenceTimeout)
+}
+
+// countSpareVoters returns by how many the responsive voters exceed a majority.
+func (g *Group) countSpareVoters(now monotonic.Time) int {
 	voterCount, responsiveCount := 0, 0
 	for _, candidate := range g.getMembers() {
 		if candidate.voterID == 0 {
@@ -206,7 +213,7 @@ func (g *Group) hasQuorum(now monotonic.Time) bool {
 			responsiveCount++
 		}
 	}
-	return responsiveCount >= computeMajority(voterCount) || isRecent(now, g.leader.electedAt, health.MaxSilenceTimeout)
+	return responsiveCount - computeMajority(voterCount)
 }
 
 func (g *Group) getProgress(id uint64) (found tracker.Progress) {

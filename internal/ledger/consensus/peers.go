@@ -25,6 +25,8 @@ type peer struct {
 	id          uint64
 	isPenalized bool
 	heardAt     monotonic.Time
+	// restartedAt is when the first status of its current run arrived.
+	restartedAt monotonic.Time
 
 	// status and statusHeader come from the latest status, which arrived at statusAt.
 	status       statusBody
@@ -121,6 +123,9 @@ func (g *Group) correctPeer(now monotonic.Time, sender *peer) {
 }
 
 func (g *Group) handleStatus(now monotonic.Time, sender *peer, header envelope, status statusBody) {
+	if sender.statusHeader.fromID != header.fromID {
+		sender.restartedAt = now
+	}
 	sender.status, sender.statusHeader, sender.statusAt = status, header, now
 	g.leaveSupersededHistory(now, header, status)
 	g.coldStart.needsReview, g.leader.needsReview = true, true
