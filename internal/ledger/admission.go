@@ -27,6 +27,8 @@ const (
 	inheritanceDuration = 3 * time.Second
 	// maxCommitQueueingDelay is the queueing delay of a round's fastest commit above which the log is congested.
 	maxCommitQueueingDelay = 30 * time.Millisecond
+	// The delivery rate stops growing at 1/holdDivisor of that delay, when the processors are nearly saturated.
+	holdDivisor = 5
 	// idleBroadcastRate is the number of messages to a whole site that may start each second before any congestion has shown.
 	idleBroadcastRate = 200
 )
@@ -190,12 +192,30 @@ func (r *Replica) advanceQueue(now monotonic.Time, priority message.Priority, ma
 		switch waiting.Drop(1); {
 		case !oldest.isWaiting():
 		case now >= oldest.queuedAt.Add(maxDelay):
-			oldest.call.sendError(r.newPriorityRefusal(priority))
+			r.refuseWithSuccessors(oldest)
 		default:
 			r.startPublish(now, oldest.request, oldest.call)
 		}
 	}
 	return monotonic.Never
+}
+
+// refuseWithSuccessors also refuses the queued publishes that could only wait for refused. They would all start at once after its retry.
+func (r *Replica) refuseWithSuccessors(refused queuedPublish) {
+	last := refused.request.AsPublish()
+	err, items := r.newPriorityRefusal(last.Priority), r.leadership.admission.queues[last.Priority].Items()
+	calls := []*call{refused.call}
+	for index, queued := range items {
+		if !queued.isWaiting() {
+			continue
+		}
+		if next := queued.request.AsPublish(); next.After != "" && next.After == last.IdempotencyKey && next.Sender == last.Sender {
+			items[index].request, last, calls = nil, next, append(calls, queued.call)
+		}
+	}
+	for _, ended := range calls {
+		ended.sendError(err)
+	}
 }
 
 // measureDelays reports a standing queue in the log, or between the log and the devices.
@@ -216,7 +236,11 @@ func (r *Replica) measureDelays(now monotonic.Time) {
 		isCongested = a.deliveries[priority].checkSamples(now, maxDeliveryQueueingDelays[priority]) || isCongested
 	}
 	if a.roundTimer.IsDue(now, ratelimit.RoundDuration) {
-		isCongested = isCongested || a.commitBaseline.GetQueueingDelay(a.fastestCommit) > maxCommitQueueingDelay
+		commitDelay := a.commitBaseline.GetQueueingDelay(a.fastestCommit)
+		isCongested = isCongested || commitDelay > maxCommitQueueingDelay
+		if commitDelay > maxCommitQueueingDelay/holdDivisor {
+			a.deliveryLimiter.HoldRate()
+		}
 		a.fastestCommit = 0
 		maps.DeleteFunc(a.urgentUntil, func(_ message.Sender, until monotonic.Time) bool { return now >= until })
 	}

@@ -193,3 +193,19 @@ func TestBacklogOfOneDeviceCausesNoRefusal(t *testing.T) {
 	s.runLoad(2*time.Second, publishRates{message.Normal: 200})
 	expectEqual(t, "refusals", [3]int{}, s.runLoad(15*time.Second, publishRates{message.Normal: deliveryCapacity + 50}).refusedCounts)
 }
+
+func TestRefusalIncludesTheQueuedSuccessors(t *testing.T) {
+	s := newLoadedSite(t, 0)
+	for range 5 {
+		s.fillQueue()
+	}
+	leader := s.waitForLeader()
+	first := leader.submitRequest(newPrioritizedRequest(message.Normal, "a", ""))
+	s.runFor(time.Second)
+	second := leader.submitRequest(newPrioritizedRequest(message.Normal, "b", "a"))
+	unrelated := leader.submitRequest(newPrioritizedRequest(message.Normal, "d", "c"))
+	s.runFor(maxUncongestedQueueingDelay - time.Second + 10*time.Millisecond)
+	expectError(t, first.getLast().Err, Overloaded, "priority")
+	expectError(t, second.getLast().Err, Overloaded, "priority")
+	expectEqual(t, "error of another chain", nil, unrelated.getLast().Err)
+}

@@ -22,7 +22,7 @@ const (
 
 // Config describes one kind of work.
 type Config struct {
-	// MinRate, per second, is admitted whatever the delay. The bucket holds one second of it.
+	// MinRate, per second, is admitted whatever the delay. The bucket holds half a second of it.
 	MinRate float64
 	// IdleRate is the rate at the start, and after a time without load or congestion.
 	IdleRate float64
@@ -36,30 +36,32 @@ type Limiter struct {
 	rate, tokens               float64
 	refilledAt, congestedUntil monotonic.Time
 	round                      round
+	// overloadedUntil is congestedUntil, extended for as long as work keeps waiting.
+	overloadedUntil monotonic.Time
 }
 
 type round struct {
 	startedAt              monotonic.Time
 	hasWaited, isCongested bool
-	hasCompletion, isHeld  bool
+	isHeld                 bool
 	cost                   float64
 }
 
 // NewLimiter returns a full bucket.
 func NewLimiter(now monotonic.Time, config Config) Limiter {
-	return Limiter{config: config, rate: config.IdleRate, tokens: config.MinRate, refilledAt: now, round: round{startedAt: now}}
+	return Limiter{config: config, rate: config.IdleRate, tokens: config.MinRate / 2, refilledAt: now, round: round{startedAt: now}}
 }
 
 // Advance refills the bucket, and adjusts the rate at the end of a round.
 func (l *Limiter) Advance(now monotonic.Time) {
-	l.tokens = min(l.tokens+l.rate*now.Sub(l.refilledAt).Seconds(), max(l.config.MinRate, l.rate*RoundDuration.Seconds()))
+	l.tokens = min(l.tokens+l.rate*now.Sub(l.refilledAt).Seconds(), max(l.config.MinRate/2, l.rate*RoundDuration.Seconds()))
 	l.refilledAt = now
 	elapsed := now.Sub(l.round.startedAt)
 	if elapsed < RoundDuration {
 		return
 	}
 	usedRate := l.round.cost / elapsed.Seconds()
-	switch isLimiting := l.round.hasWaited && l.round.hasCompletion && !l.round.isHeld; {
+	switch isLimiting := l.round.hasWaited && usedRate >= l.rate*decrease && !l.round.isHeld; {
 	case l.round.isCongested:
 		l.rate, l.congestedUntil = l.rate*decrease, now.Add(congestionMemory)
 	case isLimiting && l.IsCongested(now):
@@ -69,7 +71,10 @@ func (l *Limiter) Advance(now monotonic.Time) {
 	case usedRate < l.rate/2:
 		l.rate *= idleDecay
 	}
-	if !l.IsCongested(now) {
+	if l.round.isCongested || l.round.hasWaited && l.IsCongested(now) {
+		l.overloadedUntil = now.Add(congestionMemory)
+	}
+	if now >= l.congestedUntil {
 		l.rate = max(l.rate, l.config.IdleRate)
 	}
 	l.rate, l.round = max(l.rate, l.config.MinRate), round{startedAt: now}
@@ -87,10 +92,10 @@ func (l *Limiter) RequestStart(now monotonic.Time) monotonic.Time {
 // RecordStart charges the estimated cost of work.
 func (l *Limiter) RecordStart(estimatedCost int) { l.tokens -= float64(estimatedCost) }
 
-// RecordCompletion replaces the estimate with the cost. The rate grows only while work completes.
+// RecordCompletion replaces the estimate with the cost. The rate grows only while work completes at nearly that rate.
 func (l *Limiter) RecordCompletion(estimatedCost, cost int) {
 	l.tokens += float64(estimatedCost - cost)
-	l.round.cost, l.round.hasCompletion = l.round.cost+float64(cost), true
+	l.round.cost += float64(cost)
 }
 
 // ReportCongestion lowers the rate at the end of the round.
@@ -99,5 +104,5 @@ func (l *Limiter) ReportCongestion() { l.round.isCongested = true }
 // HoldRate keeps the rate from growing at the end of the round.
 func (l *Limiter) HoldRate() { l.round.isHeld = true }
 
-// IsCongested reports whether the rate was lowered recently. Otherwise work waits only until the rate has grown.
-func (l *Limiter) IsCongested(now monotonic.Time) bool { return now < l.congestedUntil }
+// IsCongested reports whether the rate was lowered, and work has waited since or until recently. Otherwise work waits only until the rate has grown.
+func (l *Limiter) IsCongested(now monotonic.Time) bool { return now < l.overloadedUntil }
