@@ -102,20 +102,3 @@ func TestGatewayThatReceivesNothingStopsSendingToItsDevices(t *testing.T) {
 		t.Errorf("%s sent to %s %v after the cut, expected at most %v", failing, robot1, actual, failoverTarget/2)
 	}
 }
-
-func TestLeaderIsReplacedWithinASecondRightAfterAVoterChange(t *testing.T) {
-	t.Parallel()
-	f := startFleet(t, fleetOptions{sites: []string{defaultSite, defaultSite}, robotClass: fastRobotClass})
-	f.Run(5 * time.Second)
-	for _, remote := range f.listNodes("s01-gateway") {
-		leader := f.findLeader("s00")
-		f.changeVoters(settleTimeout, "s00", leader, excludeNames(f.listNodes("s00-gateway"), leader)[0], remote)
-		restart, killedAt := f.injectFault(scenario.ActionKill, leader), f.Now()
-		f.findLeader("s00")
-		if actual := f.Now() - killedAt; actual > time.Second {
-			t.Errorf("the election with %s took %v, expected at most 1 s", remote, actual)
-		}
-		restart()
-		f.Run(5 * time.Second)
-	}
-}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/transport/datagram"
 )
 
 // minDelaySum is more than jitter or reordering adds to consecutive samples. A longer queue thus needs fewer of them.
@@ -22,7 +23,7 @@ type RoundTrip struct {
 }
 
 // LocalCongestion detects a queue on this node's own network link: every peer then answers late, and one prompt
-// answer disproves it. Loss and silence alone are no evidence. The zero value is ready to use.
+// answer disproves it. Silence alone is no evidence. The zero value is ready to use.
 type LocalCongestion struct {
 	late   lateSamples
 	shedAt monotonic.Time
@@ -94,4 +95,11 @@ func (c *LocalCongestion) TryShed(now monotonic.Time) bool {
 // IsShedding reports that TryShed has succeeded within StreamTimeout.
 func (c *LocalCongestion) IsShedding(now monotonic.Time) bool {
 	return c.shedAt != 0 && now.Sub(c.shedAt) < StreamTimeout
+}
+
+// IsDraining reports that the node must send no data, so that its last packets to the devices that it has shed pass the queue.
+// A leader's transfer leaves first, and one prompt answer ends the pause.
+func (c *LocalCongestion) IsDraining(now monotonic.Time) bool {
+	elapsed := now.Sub(c.shedAt)
+	return c.shedAt > c.late.startedAt && elapsed >= CongestionHold && elapsed <= datagram.MaxLifetime
 }

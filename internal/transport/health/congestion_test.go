@@ -54,3 +54,12 @@ func TestOnlyAPromptAnswerToALaterPacketEndsCongestion(t *testing.T) {
 		t.Errorf("queueing delays are %v and %v, expected %v and 0", before, after, SwitchMargin)
 	}
 }
+
+func TestLongQueueDrainsForAPacketLifetime(t *testing.T) {
+	congestion, now := &LocalCongestion{}, monotonic.Time(time.Hour)
+	addSamples(congestion, &now, time.Second, MinSilenceTimeout, "gateway-1", "gateway-2")
+	actual := [3]bool{congestion.TryShed(now), congestion.IsDraining(now.Add(time.Second)), congestion.IsDraining(now.Add(time.Second + 1))}
+	if expected := [3]bool{true, true, false}; actual != expected {
+		t.Errorf("TryShed and IsDraining returned %v, expected %v", actual, expected)
+	}
+}

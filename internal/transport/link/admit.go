@@ -110,6 +110,10 @@ func (l *Link) canReportBlocked(now monotonic.Time) bool {
 // admitData is admitPacket for a datagram of class that would have size bytes, with the limits that keep queues in the network short.
 // A small window cuts the datagram, down to minSize. It would otherwise stay up to half empty, or wait for an overtaken packet to expire.
 func (l *Link) admitData(now monotonic.Time, class Class, minSize, size int) int {
+	if l.endpoint.congestion.IsDraining(now) {
+		l.resumeAt = min(l.resumeAt, now.Add(recovery.MaxAckDelay))
+		return 0
+	}
 	tier, cost := class.getTier(), l.getCost(size)
 	if class == Bulk && !l.admitBulk(now, cost) || class.isDelayLimited() && !l.delayWindow.Admit(now) {
 		return 0

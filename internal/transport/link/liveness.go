@@ -61,7 +61,10 @@ func (l *Link) checkLease(now monotonic.Time) {
 func (l *Link) markHeard(now monotonic.Time, hasNewAck bool) {
 	l.endpoint.heardAt = now
 	if hasNewAck {
-		l.recordRoundTrip(now)
+		l.recordRoundTrip(now, l.flight.ackedSentAt, l.rtt.Latest())
+	} else if l.isSuspect && l.joinsLocalGateways() && now.Sub(l.getSuspicionDeadline(now)) >= health.CongestionHold {
+		// The peer runs, and has not seen our packets. On a very slow link the real sample would take seconds.
+		l.recordRoundTrip(now, l.unansweredSince, l.rtt.Base()+health.SwitchMargin)
 	}
 	if !hasNewAck && l.flight.elicitingCount > 0 {
 		return

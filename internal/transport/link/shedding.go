@@ -3,6 +3,7 @@ package link
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/identity"
@@ -20,8 +21,7 @@ const revocationGrantCount = 4
 // LocalCongestion returns the estimate of the queue on this relay's own network link.
 func (e *Endpoint) LocalCongestion() *health.LocalCongestion { return &e.congestion }
 
-// recordRoundTrip passes the link's latest sample to the estimator.
-func (l *Link) recordRoundTrip(now monotonic.Time) {
+func (l *Link) recordRoundTrip(now, sentAt monotonic.Time, rtt time.Duration) {
 	e := l.endpoint
 	// A lack of CPU time looks like a queue, and each election or handshake would then add to the load.
 	// After a pause, the socket is read before Flush records the lateness.
@@ -29,7 +29,7 @@ func (l *Link) recordRoundTrip(now monotonic.Time) {
 		e.congestion.DiscardSamples(now)
 		return
 	}
-	sample := health.RoundTrip{SentAt: l.flight.ackedSentAt, QueueingDelay: l.rtt.Latest() - l.rtt.Base(), IsLocal: l.Peer().Site == e.self.Site}
+	sample := health.RoundTrip{SentAt: sentAt, QueueingDelay: rtt - l.rtt.Base(), IsLocal: l.Peer().Site == e.self.Site}
 	if !l.hasLeaf() {
 		sample.Relay = l.peer.name
 	}
