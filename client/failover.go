@@ -81,7 +81,8 @@ func (f *failover) waitForAnswer(ctx context.Context) (*reply, error) {
 			if isFinal(answer.err) {
 				return nil, answer.err
 			}
-			if f.recordFailure(answer); f.hasFailed() || f.shouldYield(answer.err) {
+			f.recordFailure(answer)
+			if f.hasFailed() || f.shouldYield(answer.err) {
 				return nil, f.explainFailure()
 			}
 			timer.Reset(0)

@@ -71,7 +71,8 @@ func (p *Policy) RecordAnswer(plan Plan, gatewayIndex int, latency time.Duration
 		p.preferredIndex = gatewayIndex
 	}
 	if plan.isMeasured && gatewayIndex == p.preferredIndex {
-		if p.isSlow = latency > slowLatency; !p.isSlow {
+		p.isSlow = latency > slowLatency
+		if !p.isSlow {
 			p.hedgeCount = 0
 		}
 	}

@@ -60,7 +60,8 @@ func (s *Selector) updateDialed(now monotonic.Time) monotonic.Time {
 		s.dialed = append(s.dialed, next)
 		s.targets = append(s.targets, dial.Target{Name: next.relay.Name, Address: next.relay.Address})
 		if next.isResponsive {
-			if next.missingSince = 0; next != s.primary {
+			next.missingSince = 0
+			if next != s.primary {
 				counts.usable++
 			}
 			continue
@@ -71,7 +72,8 @@ func (s *Selector) updateDialed(now monotonic.Time) monotonic.Time {
 		}
 		if graceEnd := next.missingSince.Add(dialGrace); now < graceEnd {
 			counts.pending++
-			if deadline = min(deadline, graceEnd); !hasCredit {
+			deadline = min(deadline, graceEnd)
+			if !hasCredit {
 				deadline = min(deadline, now.Add(link.CreditPollInterval))
 			}
 		} else {

@@ -13,12 +13,8 @@ import (
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
 
-const (
-	// minDeferredPollInterval bounds the work that a busy device causes its relay.
-	minDeferredPollInterval = 100 * time.Millisecond
-	// busyPollInterval applies to a primary whose grant limits it. Its backlog would grow fastest if it failed.
-	busyPollInterval = 150 * time.Millisecond
-)
+// busyPollInterval applies to a primary whose grant limits it. Its backlog would grow fastest if it failed.
+const busyPollInterval = 150 * time.Millisecond
 
 // Config holds the dependencies of a Selector.
 type Config struct {
@@ -91,7 +87,7 @@ func (s *Selector) HandleStatus(now monotonic.Time, relay *link.Link, status wir
 // StartDeferredPoll is called when a datagram goes to the primary anyway. If isDue, that datagram should
 // carry a poll with token. The next Advance also brings forward the other polls that are due soon.
 func (s *Selector) StartDeferredPoll(now monotonic.Time) (token uint64, isDue bool) {
-	if s.primary == nil || now.Sub(s.primary.monitor.tokenAt) < minDeferredPollInterval {
+	if s.primary == nil || now.Sub(s.primary.monitor.tokenAt) < health.HeartbeatInterval {
 		return 0, false
 	}
 	s.deadline = 0
@@ -149,7 +145,8 @@ func (s *Selector) sendPolls(now monotonic.Time) {
 			// Polls must not fill a slow link, or a processor that is overloaded.
 			interval = min(max(health.SearchPollInterval, dialed.latestRTT/2, s.config.Pool.LocalLag().GetTimeoutExtension(now)), 2*health.SearchPollInterval)
 		} else if dialed == s.primary {
-			if interval = s.config.PollInterval; dialed.isBusy {
+			interval = s.config.PollInterval
+			if dialed.isBusy {
 				interval = min(interval, busyPollInterval)
 			}
 		}

@@ -35,7 +35,7 @@ func (c *call) isStream() bool { return c.request.IsMessageWatch() }
 
 // Call sends request to the leader of site until it is answered or cancelled.
 // The responses never have the code NotLeader. A stream of states ends with
-// Unavailable when no leader is reachable, or when its replies lag by probeTimeout.
+// Unavailable when no leader is reachable, or when its replies lag by health.StreamTimeout.
 func (r *Router) Call(now monotonic.Time, site string, request *ledger.Request, respond func(*ledger.Response)) (cancel func()) {
 	r.now = now
 	if r.config.Directory.Get(site) == nil {

@@ -9,14 +9,8 @@ import (
 	"github.com/kernwick/kernwick/internal/transport/health"
 )
 
-const (
-	// probeInterval is the period at which a route with streams pings its leader.
-	probeInterval = health.HeartbeatInterval
-	// probeTimeout is how long a ping may be unanswered before the streams end.
-	probeTimeout = health.StreamTimeout
-	// maxDistantRTT bounds its extension for a distant ledger, whose link may have been made while the gateway was throttled.
-	maxDistantRTT = 700 * time.Millisecond
-)
+// maxDistantRTT bounds the extension of health.StreamTimeout for a distant ledger, whose link may have been made while the gateway was throttled.
+const maxDistantRTT = 700 * time.Millisecond
 
 // probe measures how far the replies of a leader lag. A throttled gateway still has a
 // leader most of the time, but the states of its streams wait for seconds in the link.
@@ -37,7 +31,7 @@ func (r *Router) tickProbe(now monotonic.Time, probed *route) (isOverdue bool) {
 	case state.isPending:
 	case probed.streamCount == 0:
 		state.unconfirmedSince = 0
-	case now.Sub(state.sentAt) >= probeInterval:
+	case now.Sub(state.sentAt) >= health.HeartbeatInterval:
 		// The ping also waits while there is no leader, because a throttled gateway keeps losing and finding it.
 		state.sentAt, state.isPending, state.unconfirmedSince = now, true, cmp.Or(state.unconfirmedSince, now)
 		r.Call(now, probed.site, &ledger.Request{Operation: &ledger.Ping{}}, func(*ledger.Response) { state.isPending, state.unconfirmedSince = false, 0 })
@@ -47,7 +41,7 @@ func (r *Router) tickProbe(now monotonic.Time, probed *route) (isOverdue bool) {
 		return true
 	}
 	age := now.Sub(cmp.Or(state.unconfirmedSince, now))
-	return age > probeTimeout && age > probeTimeout+r.getDistantRTT(probed.site)+r.config.Pool.LocalLag().GetTimeoutExtension(now)
+	return age > health.StreamTimeout && age > health.StreamTimeout+r.getDistantRTT(probed.site)+r.config.Pool.LocalLag().GetTimeoutExtension(now)
 }
 
 // getDistantRTT returns the longest round-trip time, without queues, to a voter of site that is in another site than this gateway.

@@ -9,15 +9,15 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/transport/dial"
+	"github.com/kernwick/kernwick/internal/transport/health"
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
 
 const (
 	// routeIdleTimeout is how long the links of an unused route stay open.
 	routeIdleTimeout = 5 * time.Minute
-	// A route links to all voters until searchHold after its leader's packets have queued for maxLeaderDelay.
+	// A route links to all voters until searchHold after its leader's packets have queued for health.SwitchMargin.
 	// A throttled leader stays responsive, and its notice that it was replaced can take seconds.
-	maxLeaderDelay = 100 * time.Millisecond
 	// searchHold is long, because the handshakes of every site would add to the load of a busy one each time.
 	searchHold = 15 * time.Second
 )
@@ -140,7 +140,7 @@ func (r *Router) tickRoutes(now monotonic.Time) {
 
 func (r *Router) updateSearch(now monotonic.Time, updated *route) {
 	wasSearching := updated.searchEndsAt != 0
-	if leader := updated.leader.Link; leader != nil && getQueueingDelay(leader) > maxLeaderDelay {
+	if leader := updated.leader.Link; leader != nil && getQueueingDelay(leader) > health.SwitchMargin {
 		updated.searchEndsAt = now.Add(searchHold)
 	} else if now >= updated.searchEndsAt {
 		updated.searchEndsAt = 0
