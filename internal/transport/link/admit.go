@@ -111,7 +111,7 @@ func (l *Link) canReportBlocked(now monotonic.Time) bool {
 // A small window cuts the datagram, down to minSize. It would otherwise stay up to half empty, or wait for an overtaken packet to expire.
 func (l *Link) admitData(now monotonic.Time, class Class, minSize, size int) int {
 	if l.endpoint.congestion.IsDraining(now) {
-		l.resumeAt = min(l.resumeAt, now.Add(recovery.MaxAckDelay))
+		l.resumeAt = min(l.resumeAt, now.Add(ackDelay))
 		return 0
 	}
 	tier, cost := class.getTier(), l.getCost(size)
