@@ -126,7 +126,7 @@ func (g *Group) HandleCongestion(now monotonic.Time) {
 // handOverToHealthyVoter resigns unless every responsive voter is penalized. Then everything is slow, and another election would only add to it.
 // Nor does it resign if the successor would need this voter for each commit.
 func (g *Group) handOverToHealthyVoter(now monotonic.Time, reason string) {
-	if g.countSpareVoters(now) > 0 && g.transferLeadership(now, g.isUnpenalized) {
+	if g.countSpareVoters(now, health.LeaderLease) > 0 && g.transferLeadership(now, g.isUnpenalized) {
 		g.resignLeadership(now, reason)
 	}
 }
@@ -198,18 +198,18 @@ func (g *Group) measureSlowness(now monotonic.Time) bool {
 }
 
 func (g *Group) hasQuorum(now monotonic.Time) bool {
-	return g.countSpareVoters(now) >= 0 || isRecent(now, g.leader.electedAt, health.MaxSilenceTimeout)
+	return g.countSpareVoters(now, health.MaxSilenceTimeout+g.election.timeoutExtension) >= 0 || isRecent(now, g.leader.electedAt, health.MaxSilenceTimeout)
 }
 
 // countSpareVoters returns by how many the responsive voters exceed a majority.
-func (g *Group) countSpareVoters(now monotonic.Time) int {
+func (g *Group) countSpareVoters(now monotonic.Time, responseTimeout time.Duration) int {
 	voterCount, responsiveCount := 0, 0
 	for _, candidate := range g.getMembers() {
 		if candidate.voterID == 0 {
 			continue
 		}
 		voterCount++
-		if candidate.Name == g.config.Self || g.getPeer(candidate.Name).hasResponded(now, candidate.voterID, health.MaxSilenceTimeout+g.election.timeoutExtension) {
+		if candidate.Name == g.config.Self || g.getPeer(candidate.Name).hasResponded(now, candidate.voterID, responseTimeout) {
 			responsiveCount++
 		}
 	}
