@@ -49,7 +49,10 @@ func (e *Endpoint) shedLeaves(now monotonic.Time) {
 			l.shutDown(now, sheddingReason)
 			l.drainedAt = now.Add(datagram.MaxLifetime)
 		case grant.BytesPerSecond > int64(limits.BytesPerSecond)/2:
+			// The frame is sent twice, because a leaf that missed it would wait for its next poll.
 			l.Close(now, sheddingReason)
+			l.sendClose(now)
+			l.pending = frame.Close
 		}
 	}
 }
