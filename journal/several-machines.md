@@ -1,0 +1,82 @@
+# One site on several machines
+
+## Problem
+
+The lab put each site on one machine. Site `s00` of `kestrel.yaml` needs about 15 cores, so its closure p99 of 2 s measured an 8-core machine
+([crowded-machines.md](crowded-machines.md)). The radio, the WAN queues and the P3 monitor were atomics in shared memory. Between machines, the
+monitor checked each sending machine alone, and every machine had a whole radio and a whole WAN of its own.
+
+All figures are single runs on virtual machines (AMD EPYC, 8 cores unless stated), whose speed differs by up to 2x. The product changed between the sections.
+
+## The test network
+
+| Measured with a UDP probe | |
+|---|---|
+| Round trip: least, median, p99 | 1.0 to 1.8, 1.7 to 4.3, 3.5 to 12 ms. The scenarios have 0.8 ms between gateways. |
+| Stalls | 180 to 270 ms, a few per run on some pairs. The network is a tunnel over TCP, and its timeout counter rose. |
+| Capacity | 40,000 datagrams/s without loss; about 600 Mbit/s with large ones. The tunnel takes 20 to 45 µs of the machine's CPU per datagram, on one thread. |
+| Clocks | 3 to 24 ms apart, drifting by 10 to 40 ppm |
+
+## Time
+
+| Option | Outcome |
+|---|---|
+| Relative times in the trailer, as before | Every real delay adds to the emulated one, and a paused receiver cannot tell when a datagram was offered. |
+| Wall clocks | 24 ms at a robot's rate is half of its buffer. |
+| Two-way synchronization, as in NTP | It would remove a further 0.6 ms per hop, but an asymmetric path could deliver early. Not built. |
+| **The least difference between arrival and sending time, with an allowance for drift** | Chosen. It needs no messages, and is never early. |
+
+## The monitor
+
+The receiver is the only process that hears from every sender. Senders therefore report what they drop, and the receiver replays all offers and its own
+releases in order of time, 1 s late. A check at the time of the read, as before, misses an over-grant toward a paused robot: it consumes 16 datagrams before it
+reads the next 16. `TestMonitorSumsMachinesTowardAPausedReceiver` accepts 64 datagrams and reports the 65th.
+
+What remains weaker: the buffer of a receiver that never reads again, and the last second before a kill. The senders' own rate checks still cover both.
+
+## Shared queues
+
+| Option | Outcome |
+|---|---|
+| One process that owns the queue | A further real hop for each datagram, through one machine. Not built. |
+| A fixed share per machine | **Chosen for the radio.** Its load follows the robots, and the sum cannot exceed the rate. It errs toward strictness. |
+| A replica per machine, with usage notices | **Chosen for the WAN.** One border carries a whole feed, and a twelfth of the rate would starve it. Robots would need a notice to every machine. |
+
+## Placement
+
+30 s of `kestrel-6.yaml` unless stated. The figures are for the closures of `s00`, with the 8% that come from remote senders.
+
+| Machines | Placement | p50 / p99, ms | Highest load, steal |
+|---|---|---|---|
+| 6 | One site on each | 27,359 / 42,154 | 0.94, 2% |
+| 9 | 3 for all gateways | 131 / 523 | 0.69, 23% |
+| 9 | The same, with `--spread-gateways` | 126 / 278 | 0.67, 15% |
+| 13 | 4 for the gateways of `s00`, 5 for its devices; 120 s with the loss of its leader's machine | 66 / 228 | 0.32, 4% on those nine |
+| 13 | Devices beside their primary relay; 3 late patches | 85 / 259 | 0.73, 44% on one machine |
+| 71 | The same, 6 for `s00`; all of `kestrel.yaml` | 67 / 165 | 0.44, 7% on those six |
+
+- Wrong guess: that gateways on machines of their own would be fastest. Every device datagram then crosses the tunnel, which took 0.6 of its one core
+  on a gateway machine. A small site had a median of 52 ms on one machine, 58 to 78 ms with separate gateways, and 91 ms with spread ones.
+- A leaf ranks its relays by a hash of the names, so the lab can compute its primary and put it there. That gives the same latency with 6 machines as separate gateways do with 9.
+- Splitting for the best balance gave `s00` 14 machines and 1 or 2 robots of a zone on each. Parts below three quarters of a machine's mean load now stay whole.
+- The costs in `lab/cluster/estimate.go` are rounded from these runs.
+- One machine with high steal decides the p99 of every site on it. A 4 s run beforehand finds some such machines, but steal moves within minutes.
+
+## Faults of the first version
+
+- Nodes of a run that had not ended yet sent datagrams without a trailer to the next run. Their last bytes read as drop notices of 14 MB: 776 false P3 alarms.
+- A leaf ran its downlink at each datagram's own time. After a stall of 60 ms, a newer notice was read first, and the queue dropped the older datagrams as overflow.
+- A tolerance of 10% in the number of parts left one of 12 gateway machines empty, and put the leader and a second gateway on 2 cores: closure p99 2.6 s.
+
+## Pinning and priorities
+
+Each variant ran once on each of three machines, in rotated order, with a whole site of 633 nodes on the machine.
+
+| Gateways | 10 closures/s and 6.5 notices/s: closure p50; p99, ms | 150 messages/s to all nodes: longest delay, s |
+|---|---|---|
+| Pinned, with 2 ms ticks, sessions and niceness | 62, 60, 60; 105, 109, 73 | 9.6, 11.9, 24.2 |
+| Sessions and niceness only (**kept**) | 54, 54, 53; 74, 77, 66 | 29.5, 8.9, 11.1 |
+| Neither | 54, 52, 53; 91, 65, 69 | never confirmed twice, 44.0 |
+
+Pinning, the coarse ticks and the real-time disk priority are removed. On separate machines, sessions and niceness made no difference (p99 209 and 212 ms).
+They stay because they keep a full machine from collapsing.
