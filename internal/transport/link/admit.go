@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
-	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/transport/credit"
 	"github.com/kernwick/kernwick/internal/transport/link/frame"
 )
@@ -32,31 +31,6 @@ func (l *Link) getCost(size int) int64 {
 // getMaxSize returns the largest datagram that the path and the grant allow.
 func (l *Link) getMaxSize() int {
 	return int(min(int64(l.size.Current()), l.allowance.GetMaxPacketBytes()-l.getCost(0)))
-}
-
-// getOutstandingBytes returns the bytes that the peer may have to buffer.
-func (l *Link) getOutstandingBytes() int64 {
-	bytes := l.flight.bytes
-	for index := range l.lanes {
-		bytes += int64(l.lanes[index].messages.HeldBytes())
-	}
-	return bytes
-}
-
-// getReorderAllowance returns the bytes of overtaken packets that do not count against the window.
-func (l *Link) getReorderAllowance() int64 {
-	if l.Peer().Role != identity.Leaf {
-		return 0
-	}
-	return max(credit.GetReorderAllowance(l.allowance.Grant.Window), l.flight.overtaken.exemptBytes)
-}
-
-// getOvertakenCharge returns the part of the overtaken packets that counts against the window.
-func (l *Link) getOvertakenCharge() int64 {
-	if l.flight.overtaken.bytes == 0 {
-		return 0
-	}
-	return max(l.flight.overtaken.bytes-l.getReorderAllowance(), 0)
 }
 
 // admitPacket returns the size of the largest datagram of tier that the grant allows
@@ -104,7 +78,7 @@ func (l *Link) reportBlocked(now monotonic.Time) {
 }
 
 func (l *Link) canReportBlocked(now monotonic.Time) bool {
-	return l.Peer().Role != identity.Leaf && l.state == stateEstablished && now.Sub(l.blockedReportedAt) >= blockedInterval
+	return !l.isToLeaf && l.state == stateEstablished && now.Sub(l.blockedReportedAt) >= blockedInterval
 }
 
 // admitData is admitPacket for a datagram of class that would have size bytes, with the limits that keep queues in the network short.
@@ -139,7 +113,7 @@ func (l *Link) admitData(now monotonic.Time, class Class, minSize, size int) int
 
 // getReservedBytes returns the part of its tier's window that data of class may not use now.
 func (l *Link) getReservedBytes(now monotonic.Time, class Class) int64 {
-	if l.Peer().Role != identity.Leaf || now < l.leaseExpiresAt.Add(credit.FullWindowLease-credit.Lease) {
+	if !l.isToLeaf || now < l.leaseExpiresAt.Add(credit.FullWindowLease-credit.Lease) {
 		return l.getClosureReserve(now, class)
 	}
 	tier := class.getTier()

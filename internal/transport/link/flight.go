@@ -122,24 +122,6 @@ func (l *Link) addRoundTripSample(now monotonic.Time, ackDelay time.Duration, de
 	}
 }
 
-// handleAckedPacket returns the bytes that the packet frees in the delay window.
-func (l *Link) handleAckedPacket(now monotonic.Time, packet *sentPacket) int64 {
-	if packet.isResolved {
-		return 0
-	}
-	l.flight.resolvePacket(packet)
-	l.flight.bytesSinceOutage += int64(packet.cost)
-	l.size.HandleAcked(now, int(packet.size))
-	if packet.kinds.Has(frame.Stream) {
-		l.lanes[packet.class].messages.Acknowledge(packet.chunk.offset, packet.streamBytes)
-	}
-	if !packet.isDelayLimited() {
-		return 0
-	}
-	l.delayWindow.HandleAcked(int64(packet.cost))
-	return int64(packet.cost)
-}
-
 // detectLosses resolves each packet that was still missing a reorder window after
 // it should have arrived. The peer wrote its report ackDelay after the arrival of
 // the largest acknowledged packet. So the test needs no timer, and neither a slow

@@ -31,9 +31,11 @@ const (
 func (p *peer) newLink(now monotonic.Time, id handshake.ConnectionID, remote *handshake.Peer, source path) *Link {
 	e := p.endpoint
 	l := &Link{
-		endpoint: e, peer: p, remote: remote, id: id, path: source, createdAt: now, lastReceivedAt: now,
-		ackDueAt: monotonic.Never, resumeAt: monotonic.Never, ownNotAfter: e.local.Credentials.Certificate.NotAfter,
-		liveness: liveness{leaseExpiresAt: now.Add(credit.Lease), lastElicitingAt: now},
+		endpoint: e, peer: p, remote: remote, id: id, path: source, createdAt: now,
+		receiver:    receiver{ackDueAt: monotonic.Never, lastReceivedAt: now},
+		sender:      sender{resumeAt: monotonic.Never, isToLeaf: remote.Certificate.Role == identity.Leaf},
+		ownNotAfter: e.local.Credentials.Certificate.NotAfter,
+		liveness:    liveness{leaseExpiresAt: now.Add(credit.Lease), lastElicitingAt: now},
 	}
 	if l.account = e.budget.Open(e.getWeight(&remote.Certificate), l.handleGrantChange); l.account == nil {
 		return nil

@@ -5,21 +5,15 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
-	"github.com/kernwick/kernwick/internal/base/queue"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/message"
-	"github.com/kernwick/kernwick/internal/transport/credit"
 	"github.com/kernwick/kernwick/internal/transport/link/frame"
 	"github.com/kernwick/kernwick/internal/transport/link/handshake"
-	"github.com/kernwick/kernwick/internal/transport/link/recovery"
-	"github.com/kernwick/kernwick/internal/transport/link/stream"
 )
 
 const (
 	// maxBacklogFactor bounds a class's unacknowledged messages, as a multiple of the largest message.
 	maxBacklogFactor = 8
-	// maxNoteKindCount bounds the distinct first bytes of the notes on one link.
-	maxNoteKindCount = 16
 )
 
 type linkState uint8
@@ -64,91 +58,10 @@ type Link struct {
 	path   path
 	search pathSearch
 
-	// Receiving.
-	account        *credit.Account
-	received       recovery.Received
-	receivers      [laneCount]stream.Receiver
-	limits         stream.Limits
-	lastReceivedAt monotonic.Time
-	// ackDueAt is when an acknowledgement must be sent, or Never.
-	ackDueAt monotonic.Time
-	// isAckPinned makes DeferAck do nothing until the next acknowledgement is sent.
-	isAckPinned bool
-	// isAckAwaited means that the peer's window may depend on the next acknowledgement.
-	isAckAwaited bool
-
-	// Sending.
-	lanes [laneCount]lane
-	// promotedRunLength counts the Promoted packets since the last Normal one.
-	promotedRunLength int
-	notes             []note
-	// pending holds the kinds of frames, other than data and notes, that wait for a packet.
-	pending   frame.Set
-	allowance credit.Allowance
-	// pacer spreads data that is not urgent at the peer's advertised rate.
-	pacer credit.Bucket
-	// burstBytes counts the Normal datagrams since that lane last had no more data.
-	burstBytes int
-	patchPacing
-	delayWindow recovery.DelayWindow
-	size        recovery.DatagramSize
-	// resumeAt is when a bucket that blocked a packet has refilled, or Never.
-	resumeAt          monotonic.Time
-	blockedReportedAt monotonic.Time
-
-	flight flight
-	rtt    recovery.RTT
+	receiver
+	sender
 	liveness
 }
-
-// lane is the sending side of one class, or of the tunnel stream.
-type lane struct {
-	messages stream.Sender
-	// lostChunks are sent before chunks. chunkBytes sums the data of both.
-	chunks, lostChunks queue.Queue[chunk]
-	chunkBytes         int
-	// copyCount is how many more times the stream data that was last sent is repeated.
-	copyCount int
-	// hasWakingData means that some unsent message is not from SendQuietly. sentEnd is the first offset that was never sent.
-	hasWakingData bool
-	sentEnd       uint64
-	// isAwake is true from Wake until Produce returns false.
-	isAwake bool
-	// wasBlocked is true if the lane's last turn ended before its data did.
-	wasBlocked bool
-	// isReady is true while the link is in the endpoint's queue for this lane.
-	isReady bool
-}
-
-func (l *lane) getQueuedBytes() int {
-	return l.messages.UnsentBytes() + l.messages.ResendBytes() + l.chunkBytes
-}
-
-func (l *lane) hasData() bool { return l.isAwake || l.getQueuedBytes() > 0 }
-
-type chunk struct {
-	transfer, offset uint64
-	data             []byte
-}
-
-// note is the latest note with one first byte. Its buffer is reused.
-type note struct {
-	data     []byte
-	mode     NoteMode
-	isUnsent bool
-}
-
-// NoteMode says when a note is sent, and whether it is acknowledged at once.
-type NoteMode uint8
-
-const (
-	// NotePlain is sent at once.
-	NotePlain NoteMode = iota
-	// NoteEliciting is sent at once, and also probes the peer.
-	NoteEliciting
-	// NoteDeferred waits for a packet that is sent for another reason.
-	NoteDeferred
-)
 
 // Peer returns the peer's verified certificate.
 func (l *Link) Peer() *identity.Certificate { return &l.remote.Certificate }
@@ -167,30 +80,10 @@ func (l *Link) IsResponsive() bool { return l.state == stateEstablished && !l.is
 // CreatedAt returns the time of the handshake.
 func (l *Link) CreatedAt() monotonic.Time { return l.createdAt }
 
-// IsBusy reports whether the peer sends as much as its grant allows.
-func (l *Link) IsBusy() bool { return l.account.IsBusy() }
-
-// RTT returns the smoothed round-trip time.
-func (l *Link) RTT() time.Duration { return l.rtt.Smoothed() }
-
-// LatestRTT returns the last sample of the round-trip time.
-func (l *Link) LatestRTT() time.Duration { return l.rtt.Latest() }
-
-// BaseRTT returns the round-trip time with empty queues.
-func (l *Link) BaseRTT() time.Duration { return l.rtt.Base() }
-
-// QueueingDelay returns by how much both the last and the smoothed round-trip time exceed the base.
-func (l *Link) QueueingDelay() time.Duration {
-	return min(l.rtt.Smoothed(), l.rtt.Latest()) - l.rtt.Base()
-}
-
 // CanDeferAnswer reports, during HandleNote, whether the note came with stream data and its sender waits for no packet.
 func (l *Link) CanDeferAnswer() bool {
 	return l.endpoint.incoming.Kinds.Has(frame.Stream) && l.ackDueAt == monotonic.Never
 }
-
-// QueuedBytes returns the message and chunk bytes of class that wait for transmission or retransmission.
-func (l *Link) QueuedBytes(class Class) int { return l.lanes[class].getQueuedBytes() }
 
 // Send copies one message, the concatenation of parts. The link closes if the message
 // exceeds the size limit, or if the class's unacknowledged messages exceed 8 times that limit.
@@ -227,31 +120,6 @@ func (l *Link) SendChunk(class Class, transfer, offset uint64, data []byte) {
 		l.lanes[class].chunkBytes += len(data)
 		l.scheduleLane(class)
 	}
-}
-
-// SendNote copies an unreliable note of 1 to MaxNoteBytes bytes. It replaces an
-// unsent note with the same first byte.
-func (l *Link) SendNote(data []byte, mode NoteMode) {
-	if l.state != stateEstablished {
-		return
-	}
-	if len(data) == 0 || len(data) > MaxNoteBytes {
-		l.recordFailure(fmt.Errorf("note of %d bytes must have 1 to %d", len(data), MaxNoteBytes))
-		return
-	}
-	index := 0
-	for index < len(l.notes) && l.notes[index].data[0] != data[0] {
-		index++
-	}
-	if index == maxNoteKindCount {
-		l.recordFailure(fmt.Errorf("note with first byte %d exceeds the limit of %d kinds", data[0], maxNoteKindCount))
-		return
-	}
-	if index == len(l.notes) {
-		l.notes = append(l.notes, note{})
-	}
-	l.notes[index] = note{data: append(l.notes[index].data[:0], data...), mode: mode, isUnsent: true}
-	l.scheduleFlush()
 }
 
 // Wake asks for calls of Handler.Produce whenever class can send, until one returns false.

@@ -8,8 +8,6 @@ import (
 )
 
 const (
-	// noteOverheadBytes is the type and the longest length prefix of a NOTE frame.
-	noteOverheadBytes = 3
 	// A PING is added after a third of the window, or a sixth for bulk data, within these bounds. The lower
 	// bound exceeds a packet with only an ACK, which must not elicit another.
 	minAckRequestBytes, maxAckRequestBytes = 200, 64 << 10
@@ -107,40 +105,6 @@ func (p *outgoingPacket) addPing() {
 	if !p.kinds.Has(frame.Ping) {
 		p.kinds |= frame.Ping
 		p.buffer = frame.AppendPing(p.buffer)
-	}
-}
-
-// getFirstNoteSize returns an upper bound on the frame of the first note that justifies a packet, or 0.
-func (l *Link) getFirstNoteSize() int {
-	if next := l.findDueNote(); next != nil {
-		return noteOverheadBytes + len(next.data)
-	}
-	return 0
-}
-
-func (l *Link) findDueNote() *note {
-	for index := range l.notes {
-		if next := &l.notes[index]; next.isUnsent && next.mode != NoteDeferred {
-			return next
-		}
-	}
-	return nil
-}
-
-func (l *Link) dropFirstNote() { l.findDueNote().isUnsent = false }
-
-// appendNotes adds the unsent notes with which the datagram stays within maxSize.
-func (l *Link) appendNotes(packet *outgoingPacket, maxSize int) {
-	for index := range l.notes {
-		next := &l.notes[index]
-		if !next.isUnsent || packet.getSize()+noteOverheadBytes+len(next.data) > maxSize {
-			continue
-		}
-		next.isUnsent = false
-		packet.buffer = frame.AppendNote(packet.buffer, next.data, next.mode == NoteEliciting)
-		if next.mode == NoteEliciting {
-			packet.kinds |= frame.ElicitingNote
-		}
 	}
 }
 

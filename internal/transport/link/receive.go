@@ -3,18 +3,10 @@ package link
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/transport/link/frame"
-)
-
-const (
-	// ackDelay outlasts a device's fsync, so that its receipt carries the acknowledgement.
-	ackDelay = 20 * time.Millisecond
-	// ackGranularity aligns the acknowledgement timers of all links, so that they share wake-ups.
-	ackGranularity = monotonic.Time(4 * time.Millisecond)
 )
 
 var errLinkClosed = errors.New("link is closed")
@@ -131,19 +123,6 @@ func getElicitingKinds(role identity.Role) frame.Set {
 }
 
 func (l *Link) isFromLeaf() bool { return l.endpoint.self.Role == identity.Leaf }
-
-func (l *Link) scheduleAck(now monotonic.Time) {
-	l.ackDueAt = min(l.ackDueAt, (now.Add(ackDelay)/ackGranularity+1)*ackGranularity)
-}
-
-// DeferAck tells the link that the peer's burst has ended and that an answer follows soon. The pending
-// acknowledgement then waits up to ackDelay for that answer, unless it answers a probe or reports a loss.
-func (l *Link) DeferAck(now monotonic.Time) {
-	if l.ackDueAt != monotonic.Never && !l.isAckPinned {
-		l.ackDueAt, l.isAckPinned = monotonic.Never, true
-		l.scheduleAck(now)
-	}
-}
 
 func (l *Link) handleCreditFrames(now monotonic.Time, packet *frame.Packet) {
 	if packet.Kinds.Has(frame.Grant) && l.allowance.Update(now, packet.Grant) {

@@ -16,9 +16,8 @@ const (
 
 	// burstDatagramCount is the most that one link sends before the next has its turn.
 	burstDatagramCount = 16
-	// maxPromotedRunLength is the number of Promoted packets after which waiting Normal data gets one. A
-	// promoted patch would otherwise block the normal messages of every other sender for as long as it takes.
-	maxPromotedRunLength = 2
+	// maxRunLength is the number of packets after which a class that yields gives one to the next class.
+	maxRunLength = 2
 	// maxFlushDatagramCount and maxFlushTurnCount bound one Flush, so that input is not kept waiting.
 	maxFlushDatagramCount = 256
 	maxFlushTurnCount     = 4096
@@ -133,10 +132,16 @@ func (e *Endpoint) findReadyLane() (Class, bool) {
 	return 0, false
 }
 
+// mustYield reports whether the next class has its turn. A promoted patch would otherwise block the
+// normal messages of every other sender, and the Raft log for a returning voter the feeds of its devices.
+func (l *Link) mustYield(class Class) bool {
+	return (class == Promoted || class == Control && !l.hasLeaf()) && l.lanes[class].runLength >= maxRunLength && l.lanes[class+1].hasData()
+}
+
 // sendBurst takes one turn, and reports whether the lane may be able to send more.
 func (l *Link) sendBurst(now monotonic.Time, class Class) bool {
 	for range burstDatagramCount {
-		if class == Promoted && l.promotedRunLength >= maxPromotedRunLength && l.lanes[Normal].hasData() && l.sendData(now, Normal) {
+		if l.mustYield(class) && l.sendData(now, class+1) {
 			continue
 		}
 		if !l.sendData(now, class) {

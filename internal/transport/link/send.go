@@ -50,7 +50,7 @@ func (l *Link) sendData(now monotonic.Time, class Class) bool {
 	limit := min(admittedSize, maxSize)
 	l.requestAck(&packet, size, class.isDelayLimited())
 	l.protectLeafData(now, &packet)
-	l.appendNotes(&packet, packet.getSize()+limit-size) // Notes get only the space that the data leaves.
+	l.notes.appendNotes(&packet, packet.getSize()+limit-size) // Notes get only the space that the data leaves.
 	if messages := &lane.messages; messages.ResendBytes() > 0 || messages.UnsentBytes() > 0 {
 		l.appendStream(&packet, limit)
 	} else {
@@ -58,11 +58,9 @@ func (l *Link) sendData(now monotonic.Time, class Class) bool {
 	}
 	l.finishPacket(now, &packet, l.path)
 	l.chargeBulkLimits(now, &packet.sentPacket)
-	switch class {
-	case Promoted:
-		l.promotedRunLength++
-	case Normal:
-		l.promotedRunLength = 0
+	lane.runLength = min(lane.runLength+1, maxRunLength)
+	if class > Control {
+		l.lanes[class-1].runLength = 0
 	}
 	return true
 }
@@ -115,37 +113,9 @@ func (l *Link) chooseCopyCount(packet *outgoingPacket) int {
 	return 1
 }
 
-// isSafetyWindowLimited reports whether a copy would take the place of waiting safety data, as after a failover.
-func (l *Link) isSafetyWindowLimited() bool {
-	lane := &l.lanes[Safety]
-	return lane.wasBlocked && 3*int64(lane.messages.BufferedBytes()) > l.allowance.GetLimit(credit.Urgent)
-}
-
-// isPromotedRateLimited reports whether a copy would noticeably delay a transfer that closures wait for.
-func (l *Link) isPromotedRateLimited() bool {
-	return l.lanes[Promoted].hasData() && l.allowance.Grant.BytesPerSecond < minBulkBytesPerSecond/2
-}
-
-func (l *lane) appendChunk(packet *outgoingPacket, maxSize int) {
-	queue := &l.lostChunks
-	if queue.Len() == 0 {
-		queue = &l.chunks
-	}
-	next := &queue.Items()[0]
-	packet.buffer = frame.AppendChunkHeader(packet.buffer, next.transfer, next.offset)
-	length := min(len(next.data), maxSize-packet.getSize())
-	packet.buffer = append(packet.buffer, next.data[:length]...)
-	packet.kinds |= frame.Chunk
-	packet.chunk = chunk{transfer: next.transfer, offset: next.offset, data: next.data[:length]}
-	l.chunkBytes -= length
-	if next.offset, next.data = next.offset+uint64(length), next.data[length:]; len(next.data) == 0 {
-		queue.Drop(1)
-	}
-}
-
 // sendSignals sends a packet without data if one is due, and reports whether it did.
 func (l *Link) sendSignals(now monotonic.Time) bool {
-	noteSize := l.getFirstNoteSize()
+	noteSize := l.notes.getFirstNoteSize()
 	isSignalDue := l.getDueSignals() != 0 || l.ackDueAt <= now
 	if !isSignalDue && noteSize == 0 {
 		return false
@@ -158,7 +128,7 @@ func (l *Link) sendSignals(now monotonic.Time) bool {
 		size += noteSize
 	}
 	if size > l.getMaxNoteSize() && !isSignalDue {
-		l.dropFirstNote()
+		l.notes.dropFirstNote()
 		return true
 	}
 	admittedSize := l.admitPacket(now, tier, l.flight.bytes, size)
@@ -169,7 +139,7 @@ func (l *Link) sendSignals(now monotonic.Time) bool {
 	if tier == credit.Probe {
 		admittedSize -= int(l.allowance.GetLimit(credit.Probe) - l.allowance.GetLimit(credit.Signal))
 	}
-	l.appendNotes(&packet, min(admittedSize, l.size.Current()))
+	l.notes.appendNotes(&packet, min(admittedSize, l.size.Current()))
 	l.finishPacket(now, &packet, l.path)
 	return true
 }
@@ -192,4 +162,15 @@ func (l *Link) sendClose(now monotonic.Time) {
 		l.finishPacket(now, &packet, l.path)
 	}
 	l.pending = 0
+}
+
+// isSafetyWindowLimited reports whether a copy would take the place of waiting safety data, as after a failover.
+func (s *sender) isSafetyWindowLimited() bool {
+	lane := &s.lanes[Safety]
+	return lane.wasBlocked && 3*int64(lane.messages.BufferedBytes()) > s.allowance.GetLimit(credit.Urgent)
+}
+
+// isPromotedRateLimited reports whether a copy would noticeably delay a transfer that closures wait for.
+func (s *sender) isPromotedRateLimited() bool {
+	return s.lanes[Promoted].hasData() && s.allowance.Grant.BytesPerSecond < minBulkBytesPerSecond/2
 }

@@ -250,3 +250,11 @@ func TestNewerNoteReplacesUnsentOne(t *testing.T) {
 		t.Errorf("notes are %q, expected %q", actual, "a2 b1")
 	}
 }
+
+func TestSafetyMessagesPassAControlBacklogBetweenRelays(t *testing.T) {
+	n, gateway, relay := newAttachedPair(t, 1, scannerProfile)
+	gateway.sendMessage(relay, Control, testPayload)
+	gateway.sendMessage(relay, Safety, testPayload[:closureBytes])
+	n.waitUntil(time.Second, "the safety message", func() bool { return len(relay.messages[Safety]) == 1 })
+	checkAtMost(t, "received bytes", relay.endpoint.Counters().ReceivedBytes, uint64(len(testPayload)/4))
+}
