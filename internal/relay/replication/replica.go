@@ -158,8 +158,8 @@ func (r *Replicator) loadIfComplete(now monotonic.Time, replica *feedReplica) {
 	replica.view.server.Load(now, replica.key.Origin, replica.feed)
 	replica.isIndexing = !replica.view.server.IsLoaded(replica.key.Origin)
 	r.config.Pages.hasIndexingFeed = r.config.Pages.hasIndexingFeed || replica.isIndexing
-	// The server has repeated no claims while the feed was not loaded.
-	replica.needsResend = replica.needsResend || replica.hasReported && !replica.isIndexing
+	// While the feed was not loaded, the server has repeated no claims, and may have reported some before there was a replica.
+	replica.needsResend = replica.needsResend || !replica.isIndexing
 }
 
 func (r *Replicator) handleRecords(now monotonic.Time, from *link.Link, records *wire.Records) error {
