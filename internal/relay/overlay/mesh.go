@@ -99,11 +99,12 @@ func (m *gatewayMesh) chooseGateway(now monotonic.Time, key wire.FeedKey) Upstre
 		m.rankings[key.Origin] = uplink.Rank(key.Origin, m.gateways)
 	}
 	for _, subscriber := range m.rankings[key.Origin] {
-		if m.isLagging[subscriber.Name] {
-			continue
-		}
+		// An upstream always ranks before this gateway, so that differing views of who lags form no cycle.
 		if subscriber.Name == config.Self.Name {
 			break
+		}
+		if m.isLagging[subscriber.Name] {
+			continue
 		}
 		usable := config.Pool.FindUsable(subscriber.Name)
 		// A gateway that has just restarted grants only a small part of its buffer.

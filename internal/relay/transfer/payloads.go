@@ -16,8 +16,6 @@ import (
 const (
 	// stallTimeout is how long a pull may make no progress before it moves to the next source.
 	stallTimeout = time.Second
-	// idleTimeout is how long a pull may make no progress before it follows a change of the best source.
-	idleTimeout = 100 * time.Millisecond
 	// maxPullRanges bounds the ranges in one Pull. The rest is pulled after a stall.
 	maxPullRanges = 4096
 )
@@ -186,10 +184,6 @@ func (p *Payloads) Tick(now monotonic.Time) {
 		case now.Sub(current.progressAt) > stallTimeout:
 			current.stallCount++
 			p.requestMissingRanges(now, current)
-		case now.Sub(current.progressAt) > idleTimeout:
-			if sources := p.listSources(now, current); len(sources) > 0 && sources[0] != current.bestSource {
-				p.requestMissingRanges(now, current)
-			}
 		}
 	}
 }
