@@ -51,6 +51,8 @@ type SightingPeriod struct {
 type duplicate struct {
 	// IsProven is false while a delayed packet of an ended start could explain it.
 	IsProven bool `cbor:"3,keyasint,omitempty"`
+	// IsAmbiguous means that the former original is among the machines. Two have then run alone, and either may be the real device.
+	IsAmbiguous bool `cbor:"4,keyasint,omitempty"`
 }
 
 // original is the machine that last ran alone under a member's identity. It is taken for the real device.
@@ -62,16 +64,27 @@ type original struct {
 	Incarnation, Predecessor receipt.Incarnation
 }
 
+// followRestart records incarnation if it has registered from the address of o.
+func (o *original) followRestart(incarnation receipt.Incarnation, address netip.AddrPort) {
+	if address.IsValid() && address == o.Address {
+		o.Predecessor, o.Incarnation = o.Incarnation, incarnation
+	}
+}
+
 // trackOriginal precedes the registration of incarnation from address.
 func (s *state) trackOriginal(member *memberState, incarnation receipt.Incarnation, address netip.AddrPort) {
-	if member.Duplicate == nil && !member.mayHaveUndetectedDuplicate(s.Stamp.Upper) {
+	isUnproven := member.mayHaveUndetectedDuplicate(s.Stamp.Upper)
+	if member.Duplicate == nil && !isUnproven {
+		if member.Incarnation != member.Original.Incarnation {
+			member.FormerOriginal = member.Original
+		}
 		member.Original = original{Address: member.Address, Incarnation: member.Incarnation}
 	}
-	if address.IsValid() && address == member.Original.Address {
-		member.Original.Predecessor, member.Original.Incarnation = member.Original.Incarnation, incarnation
-	}
+	member.Original.followRestart(incarnation, address)
+	member.FormerOriginal.followRestart(incarnation, address)
 	// The previous start may still be reachable, unless the new one has taken over its address.
-	if incarnation > 1 && (!address.IsValid() || address != member.Address) {
+	// A restart during the detection voids the sightings so far, and can replace the original's links again.
+	if incarnation > 1 && (isUnproven || !address.IsValid() || address != member.Address) {
 		member.UnprovenUntil = s.computeDeadline(duplicateDetectionTime)
 	}
 	member.Address = address
@@ -204,12 +217,14 @@ func (r *Replica) observeStart(now monotonic.Time, start receipt.Start, since up
 	}
 	evidence := *cmp.Or(member.Duplicate, &duplicate{})
 	evidence.IsProven = evidence.IsProven || !isCurrent && since > member.RegisteredAt+upperTime(datagram.MaxLifetime)
+	former := member.FormerOriginal.Incarnation
+	evidence.IsAmbiguous = evidence.IsAmbiguous || evidence.IsProven && (former == start.Incarnation || former == member.Incarnation)
 	change := &duplicateChange{Start: start, RegisteredAt: member.RegisteredAt}
 	switch duration := min(r.leadership.extendSightingRun(start, since), time.Duration(since-member.RegisteredAt)); {
 	case member.Duplicate == nil || *member.Duplicate != evidence:
 		change.Evidence = &evidence
 		r.proposeDuplicateChange(now, change, "several machines use the identity of one member; switch off the copy")
-	case duration >= duplicateTimeout && start.Incarnation == member.Original.Incarnation,
+	case duration >= duplicateTimeout && start.Incarnation == member.Original.Incarnation && !evidence.IsAmbiguous,
 		duration >= replacementTimeout && isCurrent && !evidence.IsProven:
 		r.proposeDuplicateChange(now, change, "only one machine still uses the identity of a member")
 	default:

@@ -161,3 +161,52 @@ func TestStoredRosterListsADuplicateUntilItEnds(t *testing.T) {
 		c.runStarts(query, 2*duplicateTimeout, 1)
 	}
 }
+
+func TestRestartOfAnUnprovenStartRestartsTheDetection(t *testing.T) {
+	c, copyAddress := newTestCluster(t, Limits{}), netip.MustParseAddrPort("192.0.2.2:61000")
+	query := c.publishConfirmedClosure()
+	query.Watch = true
+	c.runStarts(query, duplicateDetectionTime-2*StartReportInterval, c.registerStartFrom(copyAddress, 1))
+	c.runStarts(query, duplicateDetectionTime-2*StartReportInterval, c.registerStartFrom(copyAddress, 2))
+	c.expectClearance(query, "robot-0:restarted")
+	c.runStarts(query, 3*StartReportInterval, 3)
+	c.expectClearance(query, "clear")
+}
+
+func TestNeitherOfTwoMachinesThatRanAloneEndsTheDuplicate(t *testing.T) {
+	const robotAddress, copyAddress = "192.0.2.1:61000", "192.0.2.2:61000"
+	for name, test := range map[string]struct {
+		addresses    []string
+		robot, clone receipt.Incarnation
+	}{
+		"the robot boots after the copy":                    {[]string{robotAddress, copyAddress, robotAddress}, 4, 3},
+		"the copy restarts twice while the robot is silent": {[]string{robotAddress, copyAddress, copyAddress, copyAddress}, 2, 5},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, latest := newTestCluster(t, Limits{}), receipt.Incarnation(1)
+			query := c.publishConfirmedClosure()
+			for _, address := range test.addresses {
+				latest = c.registerStartFrom(netip.MustParseAddrPort(address), latest)
+				c.runStarts(query, duplicateTimeout, latest)
+			}
+			c.runStarts(query, duplicateTimeout, test.robot, test.clone)
+			for _, remaining := range []receipt.Incarnation{test.clone, test.robot} {
+				c.runStarts(query, 2*duplicateTimeout, remaining)
+				c.expectClearance(query, "robot-0:duplicate")
+			}
+		})
+	}
+}
+
+func TestRobotThatChangedItsAddressAndBackIsStillTheOriginal(t *testing.T) {
+	c, latest := newTestCluster(t, Limits{}), receipt.Incarnation(1)
+	query := c.publishConfirmedClosure()
+	for _, address := range []string{"192.0.2.1:61000", "192.0.2.2:61000", "192.0.2.1:61000"} {
+		latest = c.registerStartFrom(netip.MustParseAddrPort(address), latest)
+		c.runStarts(query, duplicateTimeout, latest)
+	}
+	c.runStarts(query, duplicateTimeout, latest, c.registerStartFrom(netip.MustParseAddrPort("192.0.2.3:61000"), latest))
+	c.expectClearance(query, "robot-0:duplicate")
+	c.runStarts(query, 2*duplicateTimeout, latest)
+	c.expectClearance(query, "clear")
+}

@@ -48,6 +48,10 @@ type memberState struct {
 	// Address is the one from which the start Incarnation registered, if that is known.
 	Address  netip.AddrPort `cbor:"16,keyasint,omitzero"`
 	Original original       `cbor:"17,keyasint,omitzero"`
+	// FormerOriginal is the machine that ran alone before Original did.
+	FormerOriginal original `cbor:"18,keyasint,omitzero"`
+	// Withdrawals has the entry numbers of the closures that the start Incarnation has refused. It is immutable.
+	Withdrawals []uint64 `cbor:"19,keyasint,omitempty"`
 	// IsUnreachable is the state in the last connection event of the audit log.
 	IsUnreachable bool `cbor:"30,keyasint,omitempty"`
 }
