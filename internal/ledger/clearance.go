@@ -18,7 +18,12 @@ func (s *state) readClearance(query *ClearanceQuery, now upperTime) (*Clearance,
 		return nil, newError(Invalid, "zone", undeclared)
 	}
 	evidence := s.collectEvidence(e, query.Level)
-	clearance := s.evaluateRobots(query.Zone, now, nil, evidence.findRobotCause)
+	clearance := s.evaluateRobots(query.Zone, now, nil, func(robot memberset.Index) Cause {
+		if s.members.states[robot].hasWithdrawn(e) {
+			return CauseRefused
+		}
+		return evidence.findRobotCause(robot)
+	})
 	clearance.deny(s.findMessageCause(e, query.Zone, now))
 	if clearance.Clear {
 		clearance.ValidFor = min(clearance.ValidFor, time.Duration(e.clearableUntil-now))

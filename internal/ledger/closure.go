@@ -17,6 +17,11 @@ type closure struct {
 	confirmed levelSets
 }
 
+func (c *closure) isCoveredBy(fact *receipt.Fact) bool {
+	serial := c.entry.getSerial()
+	return !getFirstSerial(fact).After(serial) && !serial.After(fact.End())
+}
+
 func (s *sender) searchClosure(e *entry) int {
 	return slices.IndexFunc(s.closures, func(tracked closure) bool { return tracked.entry == e })
 }
@@ -42,7 +47,7 @@ func (s *state) findNewConfirmations(origin *sender, fact *receipt.Fact) iter.Se
 		isSelected := false
 		for i := range origin.closures {
 			tracked := &origin.closures[i]
-			if serial := tracked.entry.getSerial(); getFirstSerial(fact).After(serial) || serial.After(fact.End()) {
+			if !tracked.isCoveredBy(fact) {
 				continue
 			}
 			local, isTargeted := tracked.entry.findDelivery(s.own)
@@ -129,7 +134,7 @@ func (s *state) setIncarnation(index memberset.Index, incarnation receipt.Incarn
 			s.endImmobilization(index, "the robot started again")
 		}
 	}
-	member.Incarnation, member.Nonce = incarnation, nonce
+	member.Incarnation, member.Nonce, member.Withdrawals = incarnation, nonce, nil
 	restarted := memberset.Of(index)
 	s.resetZoneRobots(restarted)
 	for _, origin := range s.senders {

@@ -70,7 +70,7 @@ func (r *Replica) MergeFacts(now monotonic.Time, site string, facts []receipt.Fa
 			continue
 		}
 		r.checkWitnessedMessage(now, message.ID{Sender: fact.Sender, Serial: fact.End()}, target, fact.Members)
-		if !hasIncarnations(&fact) {
+		if !namesEveryStart(&fact) {
 			fact.Incarnations = nil
 		}
 		if target == r.state.own {

@@ -75,6 +75,7 @@ func (s *state) applyFact(target *site, fact *receipt.Fact) {
 		s.confirmClosures(origin, fact)
 		s.confirmZones(fact)
 	}
+	s.applyWithdrawals(origin, target, fact)
 }
 
 // reduceFacts returns facts that change the current state as the given ones do, and are cheaper to apply. It overwrites facts.
@@ -117,25 +118,33 @@ func (s *state) narrowFact(target *site, fact *receipt.Fact) receipt.Fact {
 		}
 	}
 	narrowed.Members = narrowed.Members.Intersection(fact.Members)
+	changesClearance := false
+	for e, members := range s.findNewWithdrawals(origin, target, fact) {
+		include(e, members)
+		changesClearance = true
+	}
 	if target == s.own && hasIncarnations(fact) {
-		confirmsClosure := false
 		for tracked, members := range s.findNewConfirmations(origin, fact) {
 			include(tracked.entry, members)
-			confirmsClosure = true
+			changesClearance = true
 		}
 		for confirmation := range s.findZoneConfirmations(fact) {
 			include(confirmation.entry, confirmation.members)
-			confirmsClosure = true
+			changesClearance = true
 		}
-		if confirmsClosure {
-			narrowed.Incarnations = selectIncarnations(fact, narrowed.Members)
-		}
+	}
+	if changesClearance {
+		narrowed.Incarnations = selectIncarnations(fact, narrowed.Members)
 	}
 	return narrowed
 }
 
 func hasIncarnations(fact *receipt.Fact) bool {
-	return fact.Outcome != receipt.Refused && len(fact.Incarnations) > 0 && len(fact.Incarnations) == fact.Members.Len()
+	return fact.Outcome != receipt.Refused && namesEveryStart(fact)
+}
+
+func namesEveryStart(fact *receipt.Fact) bool {
+	return len(fact.Incarnations) > 0 && len(fact.Incarnations) == fact.Members.Len()
 }
 
 func selectIncarnations(fact *receipt.Fact, subset memberset.Set) []receipt.Incarnation {

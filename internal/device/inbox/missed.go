@@ -38,8 +38,16 @@ func (in *Inbox) NoteGap(gap GapNotice) {
 	isFromThisDisk := isFound && s.backlog[last].gap != nil
 	for _, confirmed := range s.backlog[:countThrough(s.backlog[:s.confirmedCount], refusal.End())] {
 		if claim, isMissed := s.findRefusal(confirmed); isMissed && !confirmed.isRead && (!confirmed.isRecovered || !isFromThisDisk) {
-			s.replaceOutcome(claim)
+			in.uplink.withdrawConfirmation(s, claim)
 		}
+	}
+}
+
+// withdrawConfirmation replaces a confirmation with refusal, and sends that in the next Advance, because a clearance may rest on it.
+func (u *uplink) withdrawConfirmation(s *stream, refusal receipt.Claim) {
+	s.replaceOutcome(refusal)
+	if u.send != nil {
+		u.claims, u.appliedAt = append(u.claims, refusal), 0
 	}
 }
 

@@ -49,7 +49,7 @@ func TestLateCursorWithdrawsTheConfirmationOfItsGap(t *testing.T) {
 	f.expectClaims("delivered 1-3")
 	f.presentGap(3)
 	f.RunFor(appliedDelay)
-	f.expectClaims("applied 1-1, applied 3-3")
+	f.expectClaims("refused 2-2 " + missedDetail + ", applied 1-1, applied 3-3")
 	openInbox(t, f.fs.Crash(nil)).expectClaims(claimsAroundGap + ", applied 1-1, applied 3-3")
 }
 
