@@ -9,6 +9,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/storage/store/storetest"
+	"github.com/kernwick/kernwick/lab/scenario"
 )
 
 func TestReceiptAfterAFailedSyncAndARestartSurvivesPowerLoss(t *testing.T) {
@@ -63,5 +64,28 @@ func TestEveryRoleStartsWithAnUnreadableSectorInEachFile(t *testing.T) {
 		requireNoError(t, f.RestartOnDisk(name, disk))
 		f.waitUntilReady(name)
 		f.waitUntilDurable(name, ids...)
+	}
+}
+
+func TestMessageAcceptedAfterFailedSyncsOfTheRaftLogSurvivesPowerLoss(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{})
+	gateways, leader := f.listNodes("s00-gateway"), f.findLeader("s00")
+	f.injectFault(scenario.ActionIsolate, f.listNodes("s00-robot")...)
+	for _, name := range gateways {
+		f.GetDisk(name).SetSyncError(syscall.EIO)
+	}
+	f.tryCall(leader, "s00", ledger.Request{Operation: f.buildPublish(ledger.Publish{})}, 20*time.Millisecond)
+	// The restarted voters read the frames of the failed syncs from the page cache.
+	for _, name := range gateways {
+		requireNoError(t, f.RestartOnDisk(name, f.GetDisk(name).Clone()))
+	}
+	id := f.publishMessage(ledger.Publish{})
+	if id.Serial.Sequence != 2 {
+		t.Fatalf("the next message is %s, expected it to follow the one whose sync failed", id)
+	}
+	f.cutPower(gateways...)()
+	if status := f.getStatus(id); status.Digest != f.digests[id.String()] {
+		t.Fatalf("status is %+v, expected that of the accepted message", status)
 	}
 }
