@@ -89,3 +89,18 @@ func TestRestartsAreNotDuplicates(t *testing.T) {
 		t.Errorf("%d log lines report a duplicate, expected none", count)
 	}
 }
+
+func TestWithheldClaimsCountAsSoonAsTheDuplicateEnds(t *testing.T) {
+	t.Parallel()
+	// The overlaps cover every phase of the relays' periodic replay.
+	for overlap := 4 * time.Second; overlap < 6*time.Second; overlap += 500 * time.Millisecond {
+		t.Run(overlap.String(), func(t *testing.T) {
+			f, cloneName := startClonedFleet(t)
+			f.Run(overlap)
+			f.injectFault(scenario.ActionKill, cloneName)
+			closure := f.publishMessage(ledger.Publish{Subject: "z00"})
+			f.waitUntil(2*settleTimeout, "the duplicate has ended", func() bool { return !f.isBlockedByDuplicate(closure) })
+			f.waitUntilClear(400*time.Millisecond, closure)
+		})
+	}
+}

@@ -206,6 +206,7 @@ func (r *Replicator) Tick(now monotonic.Time) {
 	for index, view := range r.views {
 		sites[index] = view.site
 		view.ReportStarts(now, view.server.TakeStarts)
+		view.replayWithheldClaims(now)
 		for _, replica := range view.replicaList {
 			r.repairReplica(now, replica)
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/relay"
@@ -33,6 +34,17 @@ type siteView struct {
 	// reportedAt is when the site's own ledger had committed nothing that the neighbors have not sent.
 	// currentAt is the last such time whose records this relay has.
 	reportedAt, currentAt monotonic.Time
+	// duplicates has the members that the site's roster listed as duplicates at the last tick.
+	duplicates memberset.Set
+}
+
+// replayWithheldClaims repeats the claims of the view's devices once a duplicate has ended, since ReportClaim has dropped some.
+func (v *siteView) replayWithheldClaims(now monotonic.Time) {
+	previous := v.duplicates
+	v.duplicates = v.replicator.config.Directory.Get(v.site).Duplicates
+	if !previous.Difference(v.duplicates).IsEmpty() {
+		v.server.ReplayClaims(now, "")
+	}
 }
 
 // AcquireServer returns the server for the devices of site, which is kept until ReleaseServer.
