@@ -84,10 +84,10 @@ func (s *state) trackOriginal(member *memberState, incarnation receipt.Incarnati
 	member.FormerOriginal.followRestart(incarnation, address)
 	// The previous start may still be reachable, unless the new one has taken over its address.
 	// A restart during the detection voids the sightings so far, and can replace the original's links again.
-	if incarnation > 1 && (isUnproven || !address.IsValid() || address != member.Address) {
+	if incarnation > 1 && (isUnproven || member.HasRoamed || !address.IsValid() || address != member.Address) {
 		member.UnprovenUntil = s.computeDeadline(duplicateDetectionTime)
 	}
-	member.Address = address
+	member.Address, member.HasRoamed = address, false
 }
 
 // duplicateChange is the leader's conclusion from its sightings of Start.
@@ -97,6 +97,8 @@ type duplicateChange struct {
 	RegisteredAt upperTime `cbor:"2,keyasint"`
 	// Evidence is nil if Start is the only one that is left.
 	Evidence *duplicate `cbor:"3,keyasint,omitempty"`
+	// HasRoamed makes the change set only memberState.HasRoamed.
+	HasRoamed bool `cbor:"4,keyasint,omitempty"`
 }
 
 // sightingRun is the period in which the leader has had reports of one start of a duplicate, and of no other.
@@ -118,12 +120,20 @@ func (m *memberState) mayHaveUndetectedDuplicate(now upperTime) bool {
 	return m.UnprovenUntil != 0 && now < m.UnprovenUntil
 }
 
+func (m *memberState) isFirstSightingAfterRoaming(start receipt.Start) bool {
+	return !m.HasRoamed && start.Incarnation == m.Incarnation && m.Address.IsValid() && start.Address.IsValid() && start.Address != m.Address
+}
+
 func (s *state) applyDuplicateChange(change *duplicateChange) *Error {
 	index, incarnation := change.Start.Member, change.Start.Incarnation
 	if int(index) >= len(s.members.states) || s.members.states[index].RegisteredAt != change.RegisteredAt {
 		return errorf(Conflict, "member", "member %d has registered again", index)
 	}
 	member := &s.members.states[index]
+	if change.HasRoamed {
+		member.HasRoamed = true
+		return nil
+	}
 	wasDuplicate := member.Duplicate != nil
 	member.Duplicate = change.Evidence
 	if change.Evidence != nil && change.Evidence.IsProven && (incarnation == member.Original.Predecessor || member.Original.Incarnation == 0) {
@@ -203,6 +213,10 @@ func (r *Replica) observeStarts(now monotonic.Time, report *StartReport) Time {
 // observeStart handles a start from which a relay has received data after since.
 func (r *Replica) observeStart(now monotonic.Time, start receipt.Start, since upperTime) (isChanging bool) {
 	member := &r.state.members.states[start.Member]
+	if member.isFirstSightingAfterRoaming(start) {
+		change := &duplicateChange{Start: start, RegisteredAt: member.RegisteredAt, HasRoamed: true}
+		_ = r.proposeCommand(now, &command{Duplicate: change}, func(monotonic.Time, result) {}) // The next report repeats it.
+	}
 	// After a loss of history, a relay's roster may list a duplicate of which the ledger has no evidence.
 	isCurrent, isListed := start.Incarnation == member.Incarnation, r.state.own.getRoster().Duplicates.Contains(start.Member)
 	if isCurrent && member.Duplicate == nil && !isListed || since <= member.RegisteredAt {

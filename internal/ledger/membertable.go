@@ -52,6 +52,8 @@ type memberState struct {
 	FormerOriginal original `cbor:"18,keyasint,omitzero"`
 	// Withdrawals has the entry numbers of the closures that the start Incarnation has refused. It is immutable.
 	Withdrawals []uint64 `cbor:"19,keyasint,omitempty"`
+	// HasRoamed means that the start Incarnation was heard from another address than Address, which a copy may then have.
+	HasRoamed bool `cbor:"20,keyasint,omitempty"`
 	// IsUnreachable is the state in the last connection event of the audit log.
 	IsUnreachable bool `cbor:"30,keyasint,omitempty"`
 }

@@ -30,7 +30,9 @@ func (s *Session) noteStart(incarnation receipt.Incarnation) {
 	if heard.set == nil {
 		heard.set = map[receipt.Start]bool{}
 	}
-	heard.set[start], heard.list = true, append(heard.list, start)
+	heard.set[start] = true
+	start.Address = s.connection.Address()
+	heard.list = append(heard.list, start)
 }
 
 // TakeStarts returns the starts that were heard since its last call.

@@ -2,6 +2,8 @@
 package receipt
 
 import (
+	"net/netip"
+
 	"github.com/kernwick/kernwick/internal/model/codec"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -75,6 +77,8 @@ type Start struct {
 	_           struct{} `cbor:",toarray"`
 	Member      memberset.Index
 	Incarnation Incarnation
+	// Address is the one from which a relay has heard the start, if that is known.
+	Address netip.AddrPort
 }
 
 // Fact is a claim that a set of members of one site have each made.
