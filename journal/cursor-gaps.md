@@ -24,6 +24,11 @@ Two cases remain. A cursor that a program rebuilds from IDs is indistinguishable
 waiting for an application, so it can claim `delivered` before it has seen the cursor; it then never claims `applied`.
 `WithCursor`, or a commit before the first verdict on the socket, avoids the second.
 
+**A late cursor.** The node replaced its claim but did not send the refusal, and the ledger ignored a refusal after a confirmation, so the
+message kept clearing its zone. The node now sends it at once. The peer stays `delivered`, since states are final, but the ledger records the
+refusal for that start, which then blocks as `refused`. Only removing the confirmation would not do, because a relay repeats the earlier claim
+every 2 s. Zones need none of this: their state and payloads are published again after each start, beyond any cursor.
+
 **Copies.** A `Cursor` was a map, so advancing a copy advanced the original, which could commit an unhandled entry. Copying on
 write takes time in proportion to the senders for each entry. An immutable treap takes 1.0 µs and 700 B per `Advance` with 200
 senders, against 35 ns for the map (one run on a shared AMD EPYC).

@@ -62,4 +62,5 @@ own inbox waits for the feed for the same reason.
 
 What remains: a copy whose last message of every sender also targeted the new host, has expired, or is unknown to the relay. Once
 committed records are deleted, such a copy can hold the same records as the host's own directory would.
+Older uncommitted records could prove more, but an application commits within about half a second, so a copy rarely has any. That check is not built.
 A voter's copy of another voter's log is safe, because no vote is stored and each start is treated as a restored disk.

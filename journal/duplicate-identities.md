@@ -76,3 +76,20 @@ while the real robot was paused. A copy that rebooted during such a pause would 
 The original is now the machine that last ran alone, followed through restarts by its address. No other machine ends a proven duplicate. A replacement that overlapped
 with its predecessor needs a new key, which it should get anyway. Requiring an operator in every case would remove the guess entirely, but then a robot would not recover by itself once its copy is off.
 The checker's excuse for a robot that restarts beside its copy is gone too, unless the copy has run alone.
+
+## Three more false clears
+
+A model review of these rules found three, and a test showed each before its fix.
+
+| Case | Change |
+|---|---|
+| A copy restarts from its own address during its 3.5 s. That voids the sightings so far, but the wait did not begin again. | It begins again. |
+| A copy runs alone for 3.5 s, and then either machine registers. The copy became the original, and ended the duplicate while the robot was paused. | The ledger also follows the former original. If that is one of the machines, neither ends the duplicate. |
+| The robot roams, and the copy gets the address from which the robot registered. The zone was clear 3 ms after the copy was ready. | A sighting has its address. Once a start is heard from another one, the next start waits. |
+
+Preferring the former original would be wrong: a replaced controller that boots on a workbench leaves the same history as a robot that boots after its copy.
+Following a roaming robot's address would take a commit for each report if relays see it at different addresses, so the ledger stores one flag for each start.
+A copy can still get the old address before the robot's new one is reported, but until then the robot is silent to the ledger.
+
+Relays drop a duplicate's claims, and used to repeat them only at their next replay, up to 2 s after it ended (random seed 1247689). They now do so at the next tick.
+That seed then passes, so the checker keeps its limit. With all four changes, 748 random runs with a clone had no violation.
