@@ -19,7 +19,7 @@ func (g *Group) SetTimeoutExtension(extension time.Duration) { g.election.timeou
 func (g *Group) HandleUnreachable(now monotonic.Time, name string) {
 	if g.role == raft.StateLeader {
 		g.node.ReportUnreachable(g.getMembers().findByName(name).voterID)
-	} else {
+	} else if g.election.leaderTerm == g.storage.term {
 		g.election.handleUnreachable(now, name)
 	}
 }

@@ -88,8 +88,8 @@ func (e *election) observeLeader(now, sentAt monotonic.Time) bool {
 }
 
 func (e *election) handleUnreachable(now monotonic.Time, name string) {
-	if name == e.leaderName && e.hasLiveLeader(now) {
-		e.leaderHeardAt, e.deadline = now.Add(-health.LeaderLease), min(e.deadline, now.Add(e.getStagger(now)))
+	if name == e.leaderName && e.vacancy == (vacancy{}) {
+		e.leaderHeardAt, e.deadline = min(e.leaderHeardAt, now.Add(-health.LeaderLease)), min(e.deadline, now.Add(e.getStagger(now)))
 	}
 }
 

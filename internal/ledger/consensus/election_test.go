@@ -98,3 +98,15 @@ func TestLeadershipReturnsToARestartedVoterOnlyAfterThePromisedDelay(t *testing.
 		t.Errorf("%s leads after %v, expected at least %v", local.name, actual, health.PromisedDelay)
 	}
 }
+
+// A link reports silence no sooner than the lease ends.
+func TestUnreachableLeaderIsReplacedBeforeTheElectionTimeout(t *testing.T) {
+	state, heardAt := &election{}, monotonic.Time(time.Hour)
+	state.followLeader(heardAt, "leader", 1, heardAt)
+	state.observeLeader(heardAt, heardAt)
+	now := heardAt.Add(health.MinSilenceTimeout + time.Millisecond)
+	state.handleUnreachable(now, "leader")
+	if !state.checkDeadline(now) {
+		t.Errorf("the campaign is due after %v more, expected 0", state.deadline.Sub(now))
+	}
+}
