@@ -240,6 +240,9 @@ func (r *Replica) measureDelays(now monotonic.Time) {
 		isCongested = isCongested || commitDelay > maxCommitQueueingDelay
 		if commitDelay > maxCommitQueueingDelay/holdDivisor {
 			a.deliveryLimiter.HoldRate()
+			if a.publishLimiter.IsCongested(now) {
+				a.publishLimiter.HoldRate()
+			}
 		}
 		a.fastestCommit = 0
 		maps.DeleteFunc(a.urgentUntil, func(_ message.Sender, until monotonic.Time) bool { return now >= until })
