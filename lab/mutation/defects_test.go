@@ -27,7 +27,7 @@ var scenarioSeeds = map[string][]int{
 var defects = []defect{
 	{
 		name: "election starts late", scenario: "delay.yaml", expectedRule: checker.RuleHealthyDelay, isOnlyRule: true,
-		replacements: []replacement{{"internal/ledger/consensus/election.go", "e.deadline, e.vacancy = e.leaderHeardAt.Add(", "e.deadline, e.vacancy = e.leaderHeardAt.Add(3*time.Second + "}},
+		replacements: []replacement{{"internal/ledger/consensus/election.go", "return e.stagger\n", "return e.stagger + 3*time.Second\n"}},
 	},
 	{
 		name: "leaf grants a quarter of its rate", scenario: "delay.yaml", expectedRule: checker.RuleHealthyDelay, isOnlyRule: true,
