@@ -31,13 +31,14 @@ const (
 	holdDivisor = 5
 	// idleBroadcastRate is the number of messages to a whole site that may start each second before any congestion has shown.
 	idleBroadcastRate = 200
+	// minBroadcastRate is admitted whatever the delay. The usual traffic of a site equals 11 such messages per second.
+	minBroadcastRate = 19
 )
 
 var (
 	// A commit shows within a round whether the log can take more publishes.
 	publishLimits = ratelimit.Config{MinRate: 1000, IdleRate: 5000, Growth: 0.25}
 	// Relays send in bursts, so too many deliveries show only after up to a second.
-	// The usual traffic of a site of 630 devices needs 7,000 per second.
 	deliveryLimits = ratelimit.Config{MinRate: 12_000, Growth: 0.05}
 )
 
@@ -260,6 +261,7 @@ func newAdmission(now monotonic.Time, sites []*roster.Roster) admission {
 	limits := deliveryLimits
 	limits.IdleRate = limits.MinRate
 	for _, target := range sites {
+		limits.MinRate = max(limits.MinRate, minBroadcastRate*float64(len(target.Members)))
 		limits.IdleRate = max(limits.IdleRate, idleBroadcastRate*float64(len(target.Members)))
 	}
 	return admission{

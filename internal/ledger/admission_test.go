@@ -209,3 +209,17 @@ func TestRefusalIncludesTheQueuedSuccessors(t *testing.T) {
 	expectError(t, second.getLast().Err, Overloaded, "priority")
 	expectEqual(t, "error of another chain", nil, unrelated.getLast().Err)
 }
+
+func TestMinimumRateCoversTheUsualLoadOfALargeSite(t *testing.T) {
+	const robotCount, interval = 2500, time.Second / 11
+	now := monotonic.Time(time.Hour)
+	limiter := newAdmission(now, []*roster.Roster{newTestRoster("s00", robotCount)}).deliveryLimiter
+	for index := range 200 {
+		now = now.Add(interval)
+		limiter.ReportCongestion()
+		if wait := limiter.RequestStart(now).Sub(now); wait > 0 {
+			t.Fatalf("broadcast %d waits for %v, expected 0", index, wait)
+		}
+		limiter.RecordStart(robotCount)
+	}
+}
