@@ -26,7 +26,7 @@ type choice struct {
 	// dialed is in order of preference.
 	dialed  []*candidate
 	primary *candidate
-	// inferiorSince is since when a fresh relay has been better than the primary, or 0.
+	// inferiorSince is since when a relay has been better than the primary, or 0.
 	inferiorSince monotonic.Time
 
 	returnTimer, idleTimer, rotationTimer monotonic.HoldTimer
@@ -69,11 +69,14 @@ func (c *choice) choosePrimary(now monotonic.Time, timeoutExtension time.Duratio
 	return c.primary
 }
 
-// selectSuccessor is the switch rule. It returns a fresh relay that has been better than the primary throughout a hold,
+// selectSuccessor is the switch rule. It returns a relay that has been better than the primary throughout a hold,
 // and has answered a poll from after it. A fault of this node's own link delays that poll too, and so causes no switch.
 func (c *choice) selectSuccessor(now monotonic.Time, timeoutExtension time.Duration) *candidate {
 	better := c.findDialed(func(other *candidate) bool {
-		return other != c.primary && other.isFresh(now) && (!c.primary.isFresh(now) || c.primary.isSlowerThan(now, other))
+		if other.isFresh(now) != c.primary.isFresh(now) {
+			return other.isFresh(now)
+		}
+		return other.isResponsive && c.primary.isSlowerThan(now, other)
 	})
 	if better == nil {
 		c.inferiorSince = 0

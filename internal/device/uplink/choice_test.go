@@ -150,3 +150,12 @@ func TestRotatedRelayIsDialedAgainWhenNoOtherResponds(t *testing.T) {
 		}
 	}
 }
+
+func TestThrottledPrimaryIsLeftAlthoughNoRelayIsFresh(t *testing.T) {
+	s := startChoiceScript()
+	s.first.age, s.second.age, s.first.latestRTT = time.Minute, time.Minute, 200*time.Millisecond
+	s.advanceTime(health.TargetDelay)
+	if s.primary != &s.second.candidate {
+		t.Error("the throttled relay is still the primary")
+	}
+}

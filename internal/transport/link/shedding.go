@@ -45,7 +45,7 @@ func (e *Endpoint) shedLeaves(now monotonic.Time) {
 	e.logger.Warn("this relay's network link is congested; moving its devices to other relays")
 	for _, l := range e.listLeafLinks() {
 		switch grant, limits := l.allowance.Grant, l.Capabilities(); {
-		case grant.Window > int64(limits.BufferBytes)/2 || l.pending.Has(frame.Confirm):
+		case grant.Window > int64(limits.BufferBytes)/2 || l.pending.Has(frame.Confirm) || l.flight.bytes > grant.Window/4:
 			l.shutDown(now, sheddingReason)
 			l.drainedAt = now.Add(datagram.MaxLifetime)
 		case grant.BytesPerSecond > int64(limits.BytesPerSecond)/2:
