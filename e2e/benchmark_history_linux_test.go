@@ -38,7 +38,9 @@ var historyVoters = []string{"s00-gateway-0000", "s00-gateway-0001", "s00-gatewa
 type historyRun struct {
 	*benchmarkFleet
 	benchmark *testing.B
-	mutex     sync.Mutex
+	// control is another fleet, without history, that gets the same closures. It shows what the machine adds to their latency.
+	control *historyRun
+	mutex   sync.Mutex
 	// latencies has those of the closures since takeLatencies.
 	latencies []time.Duration
 	failures  []error
@@ -59,9 +61,13 @@ func BenchmarkHistory(b *testing.B) {
 	r.api, err = client.New(client.Config{Addresses: []string{r.urls[historyVoters[0]], r.urls[historyVoters[1]], r.urls[historyVoters[2]]}, Token: r.token})
 	r.requireSuccess(err)
 
+	r.control = &historyRun{benchmarkFleet: startBenchmarkFleet(b, 1, benchmarkZoneCount)}
+
 	r.runUnderLoad(func() {
 		time.Sleep(10 * time.Second)
-		r.reportMetric(getPercentileMillis(r.measureMinute(), 99), "first-p99-ms")
+		latencies, controlLatencies := r.measureMinute()
+		r.reportMetric(getPercentileMillis(latencies, 99), "first-p99-ms")
+		r.reportMetric(getPercentileMillis(controlLatencies, 99), "first-control-p99-ms")
 	})
 	if *historyPrefillRate > 0 {
 		r.prefillHistory()
@@ -102,10 +108,11 @@ func (r *historyRun) publishNotice(index int, to string, retention time.Duration
 	}))
 }
 
-func (r *historyRun) confirmClosure(index int) error {
+func (r *historyRun) confirmClosure(index int, retention time.Duration) error {
 	zone := formatZone(index % benchmarkZoneCount)
 	status, err := r.api.Publish(r.Context(), client.Publication{
-		Sender: "s00/closures", Priority: "safety", To: "site=s00,class=robot,zone=" + zone, Threshold: "1", Subject: zone, Payload: makeHistoryPayload(),
+		Sender: "s00/closures", Priority: "safety", To: "site=s00,class=robot,zone=" + zone, Threshold: "1", Subject: zone,
+		Retention: retention, Payload: makeHistoryPayload(),
 	})
 	if err != nil {
 		return err
@@ -135,15 +142,18 @@ func (r *historyRun) runUnderLoad(run func()) {
 			if index%(usualRate/historyClosureRate) != 0 {
 				continue
 			}
-			calls.Go(func() {
-				r.recordFailure(r.confirmClosure(index * historyClosureRate / usualRate))
-				r.mutex.Lock()
-				defer r.mutex.Unlock()
-				r.latencies = append(r.latencies, time.Since(dueAt))
-			})
+			calls.Go(func() { r.timeClosure(index*historyClosureRate/usualRate, dueAt, 0) })
+			calls.Go(func() { r.control.timeClosure(index*historyClosureRate/usualRate, dueAt, time.Minute) })
 		}
 	})
 	run()
+}
+
+func (r *historyRun) timeClosure(index int, dueAt time.Time, retention time.Duration) {
+	r.recordFailure(r.confirmClosure(index, retention))
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.latencies = append(r.latencies, time.Since(dueAt))
 }
 
 func (r *historyRun) takeLatencies() (latencies []time.Duration) {
@@ -153,25 +163,29 @@ func (r *historyRun) takeLatencies() (latencies []time.Duration) {
 	return latencies
 }
 
-func (r *historyRun) measureMinute() []time.Duration {
+func (r *historyRun) measureMinute() (latencies, controlLatencies []time.Duration) {
 	r.takeLatencies()
+	r.control.takeLatencies()
 	time.Sleep(time.Minute)
-	latencies := r.takeLatencies()
+	latencies, controlLatencies = r.takeLatencies(), r.control.takeLatencies()
 	site, err := r.api.GetSite(r.Context(), "s00")
 	r.requireSuccess(err)
-	fmt.Printf("%s closure p50 %.1f ms, p99 %.1f ms; %d retained messages; term %d; the leader has %d MiB\n", time.Now().Format(time.TimeOnly),
-		getPercentileMillis(latencies, 50), getPercentileMillis(latencies, 99), site.RetainedMessages, site.Term, r.readProcessNumber(site.Leader, "status", `VmRSS:\s*(\d+)`)/1024)
-	return latencies
+	fmt.Printf("%s closure p50 %.1f ms, p99 %.1f ms (control: %.1f, %.1f); %d retained messages; term %d; the leader has %d MiB\n", time.Now().Format(time.TimeOnly),
+		getPercentileMillis(latencies, 50), getPercentileMillis(latencies, 99), getPercentileMillis(controlLatencies, 50), getPercentileMillis(controlLatencies, 99),
+		site.RetainedMessages, site.Term, r.readProcessNumber(site.Leader, "status", `VmRSS:\s*(\d+)`)/1024)
+	return latencies, controlLatencies
 }
 
 func (r *historyRun) measureSteadyState() {
-	var all []time.Duration
+	var all, allControl []time.Duration
 	var percentiles []float64
 	for range max(*historyDuration/time.Minute, 1) {
-		latencies := r.measureMinute()
-		all, percentiles = append(all, latencies...), append(percentiles, getPercentileMillis(latencies, 99))
+		latencies, controlLatencies := r.measureMinute()
+		all, allControl = append(all, latencies...), append(allControl, controlLatencies...)
+		percentiles = append(percentiles, getPercentileMillis(latencies, 99))
 	}
 	r.reportMetric(getPercentileMillis(all, 99), "later-p99-ms")
+	r.reportMetric(getPercentileMillis(allControl, 99), "later-control-p99-ms")
 	r.reportMetric(slices.Max(percentiles), "worst-minute-p99-ms")
 	r.reportPeakMemory("steady")
 }
@@ -246,7 +260,7 @@ func (r *historyRun) measurePowerCut() {
 	for zone := range benchmarkZoneCount {
 		closures.Go(func() {
 			// The client does not retry while no gateway listens.
-			for r.confirmClosure(zone) != nil && time.Since(startedAt) < time.Minute {
+			for r.confirmClosure(zone, 0) != nil && time.Since(startedAt) < time.Minute {
 				time.Sleep(50 * time.Millisecond)
 			}
 		})

@@ -79,8 +79,9 @@ func TestReturningVoterFetchesOnlyThePagesThatItLacks(t *testing.T) {
 	c.publishAndArchive(300)
 	follower.startReplica()
 	c.waitUntil("the follower fetches pages", func() bool { return follower.replica.fetch != nil })
-	if count := len(follower.replica.fetch.remaining); count == 0 || count > storedCount/2 {
-		t.Errorf("the follower fetches %d pages, expected at most half of the %d of its 1200 messages", count, storedCount)
+	// The 600 new messages also complete the last page of the archive and of both feeds.
+	if count := len(follower.replica.fetch.remaining); count == 0 || count > storedCount/2+3 {
+		t.Errorf("the follower fetches %d pages, expected about half of the %d of its 1200 messages", count, storedCount)
 	}
 	c.waitUntilEqual()
 	expectEqual(t, "references to payloads", c.waitForLeader().payloads, follower.payloads)
@@ -238,4 +239,16 @@ func TestFetchOfPagesSurvivesLossAndAChangeOfLeader(t *testing.T) {
 		c.waitUntilEqual()
 		c.expectDeliveredCounts(ids, 0)
 	}
+}
+
+func TestSnapshotFollowsTheArchivalOfItsMessages(t *testing.T) {
+	c := newArchivingCluster(t)
+	c.publishAndArchive(100)
+	follower := c.findFollower()
+	follower.cutPower()
+	follower.isIsolated = true
+	follower.startReplica()
+	c.runStep()
+	expectEqual(t, "memory of the recent messages in the snapshot", 0, follower.replica.snapshotMemoryBytes)
+	expectEqual(t, "messages", 100, follower.replica.state.countMessages())
 }

@@ -37,6 +37,7 @@ func (m machine) ApplyResumption(_ monotonic.Time, _ uint64, resumption consensu
 func (m machine) Snapshot() func(io.Writer) error {
 	view := m.state.captureSnapshot()
 	m.pages.StartGeneration(view.listPages())
+	m.snapshotMemoryBytes = m.state.recent.memoryBytes
 	return view.writeTo
 }
 
@@ -52,6 +53,12 @@ func (m machine) PrepareCompaction(done func(monotonic.Time, error)) {
 			}
 		})
 	})
+}
+
+// HasShrunk is true once a ledger of an earlier release, or a long backlog, has been archived.
+func (m machine) HasShrunk() bool {
+	cacheBytes := m.config.Limits.MessageCacheBytes
+	return m.state.recent.memoryBytes <= cacheBytes && m.snapshotMemoryBytes > 4*cacheBytes
 }
 
 // FinishSnapshot keeps the pages of the previous snapshot, which a follower may be fetching.
@@ -76,6 +83,7 @@ func (m machine) installState(now monotonic.Time, decoded *restoredState) {
 	m.stepDown()
 	m.state.transferPayloads(decoded)
 	m.pages.StartGeneration(decoded.pageIDs)
+	m.snapshotMemoryBytes = decoded.state.recent.memoryBytes
 	replaced, restored := m.state, decoded.finishRestore()
 	m.state, m.clock.id = restored, 0
 	restored.zones.setAppliedAt(now)

@@ -61,6 +61,8 @@ type Replica struct {
 	// pages has the archived messages and the old records of the feeds.
 	pages    *pagestore.Store
 	archiver archiver
+	// snapshotMemoryBytes is that of the recent messages in the last snapshot.
+	snapshotMemoryBytes uint64
 	// restore belongs to the last snapshot that was decoded, and fetch is nil unless its pages are being fetched.
 	restore *pageRestore
 	fetch   *pageFetch

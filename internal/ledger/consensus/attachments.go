@@ -15,6 +15,8 @@ var ErrAttachmentsMissing = errors.New("attachments of the snapshot are missing"
 // Attachments is implemented by a StateMachine whose snapshots refer to immutable data in other files,
 // so that a snapshot neither writes nor transfers what is unchanged. PrepareCompaction makes that data durable.
 type Attachments interface {
+	// HasShrunk reports whether most of the last snapshot has moved to attachments. A start would repeat that work, so a new one is due.
+	HasShrunk() bool
 	// FinishSnapshot reports that the last Snapshot is durable.
 	FinishSnapshot()
 	// FinishRestore follows each PrepareRestore, once its Restorer has returned or will not run.
@@ -27,6 +29,7 @@ type Attachments interface {
 // noAttachments belongs to a StateMachine that never returns ErrAttachmentsMissing.
 type noAttachments struct{ Attachments }
 
+func (noAttachments) HasShrunk() bool { return false }
 func (noAttachments) FinishSnapshot() {}
 func (noAttachments) FinishRestore()  {}
 

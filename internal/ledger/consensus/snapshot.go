@@ -85,6 +85,9 @@ func (g *Group) isSnapshotDue(now monotonic.Time) bool {
 		return true
 	}
 	threshold := g.getSnapshotThreshold()
+	if g.getAttachments().HasShrunk() && !g.hasLaggingFollower(now) {
+		threshold = 0
+	}
 	if g.storage.entryBytes > threshold && g.hasLaggingFollower(now) {
 		// If the log grows by the size of the snapshot during its transfer, the link is too slow for the log alone.
 		threshold = max(maxPostponementFactor*threshold, threshold+int(current.size))
