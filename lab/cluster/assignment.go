@@ -69,18 +69,20 @@ func (m *Machines) AssignMachines(spec *scenario.Scenario) Assignment {
 // assignNodes distributes the nodes of one site round-robin, so that each machine gets an equal share of every
 // zone. If the gateways have the same machines as the devices, each device follows its primary relay instead.
 func assignNodes(nodes []scenario.Node, gatewayMachines, deviceMachines []int) (nodeMachines []int) {
-	type group struct {
-		class *scenario.Class
-		zone  int
-	}
-	assignedCounts := map[group]int{}
-	for _, node := range nodes {
-		key, machines := group{node.Class, node.ZoneIndex}, deviceMachines
+	nodeMachines = make([]int, len(nodes))
+	var devices []int
+	for index, node := range nodes {
 		if node.IsGateway() {
-			key.zone, machines = 0, gatewayMachines
+			nodeMachines[index] = gatewayMachines[(index-len(devices))%len(gatewayMachines)]
+		} else {
+			devices = append(devices, index)
 		}
-		nodeMachines = append(nodeMachines, machines[(max(0, key.zone)+assignedCounts[key])%len(machines)])
-		assignedCounts[key]++
+	}
+	slices.SortStableFunc(devices, func(a, b int) int {
+		return cmp.Or(cmp.Compare(nodes[a].Class.Name, nodes[b].Class.Name), cmp.Compare(nodes[a].ZoneIndex, nodes[b].ZoneIndex))
+	})
+	for rank, index := range devices {
+		nodeMachines[index] = deviceMachines[rank%len(deviceMachines)]
 	}
 	if len(deviceMachines) > 1 && slices.Equal(gatewayMachines, deviceMachines) {
 		moveToPrimaryRelays(nodes, nodeMachines)
