@@ -24,7 +24,7 @@ func (l *Link) markQuietDatagrams(now monotonic.Time, sent []datagram.Datagram) 
 	if !isContinued {
 		l.burstBytes = 0
 	}
-	sent[len(sent)-1].IsQuiet = isContinued && l.resumeAt <= now.Add(pacingBurst) && !l.needsAckWithinBurst()
+	sent[len(sent)-1].IsQuiet = isContinued && l.resumeAt <= now.Add(pacingBurst) && !l.needsAckWithinBurst(now)
 }
 
 // prepareNormalData reports whether more Normal data waits. Only the handler knows that of an empty lane.
@@ -38,11 +38,11 @@ func (l *Link) prepareNormalData(now monotonic.Time) bool {
 
 // needsAckWithinBurst keeps a long transfer from stopping at the end of each window.
 // It allows for one packet of another lane in front of the next Normal one.
-func (l *Link) needsAckWithinBurst() bool {
+func (l *Link) needsAckWithinBurst(now monotonic.Time) bool {
 	outstandingBytes, packetBytes := l.getOutstandingBytes(), l.getCost(l.getMaxSize())
 	return l.burstBytes >= maxShortBurstBytes && outstandingBytes > l.allowance.Grant.Window/2 ||
 		l.flight.bytes+packetBytes >= l.getFlightLimit(credit.Ordinary) ||
-		outstandingBytes+l.getOvertakenCharge()+2*packetBytes > l.allowance.GetLimit(credit.Ordinary)
+		outstandingBytes+l.getOvertakenCharge()+l.getReservedBytes(now, Normal)+2*packetBytes > l.allowance.GetLimit(credit.Ordinary)
 }
 
 // markQuietControlDatagrams lets a busy relay read a leaf's receipts for normal messages when it next wakes.
