@@ -20,6 +20,8 @@ const (
 	FullWindowLease = 400 * time.Millisecond
 	// FullWindowReclaimDelay is the time after the last packet from a sender at which the network holds no more of its packets than that limit.
 	FullWindowReclaimDelay = FullWindowLease + datagram.MaxLifetime
+	// BlockedInterval is the least time between two reports of a sender that its grant is too small.
+	BlockedInterval = 250 * time.Millisecond
 	// MinWindow is the smallest window of a grant.
 	MinWindow = 512
 	// MinBufferBytes is the smallest buffer that a Budget can divide.

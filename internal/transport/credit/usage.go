@@ -14,7 +14,7 @@ const (
 	// minUsagePeriod covers the time that a sender on a short path needs to react to an acknowledgement.
 	minUsagePeriod = 90 * time.Millisecond
 	// busyHold is how long it stays busy after the last such period. A relay's sender is busy if it is blocked twice within it.
-	busyHold = 500 * time.Millisecond
+	busyHold = 2 * BlockedInterval
 )
 
 // usage detects that its grant, rather than its demand, limits a sender. Only such a busy sender gets

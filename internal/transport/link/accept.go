@@ -3,7 +3,6 @@ package link
 import (
 	"errors"
 	"net/netip"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/identity"
@@ -23,8 +22,6 @@ const (
 	maxQueuedReplyCount = 1024
 	// replySpacing is the period in which one initiator gets one new reply. It is below any interval between its requests.
 	replySpacing = minDialInterval / 2
-	// simultaneousDialPeriod is how much older than a peer's dial our own may be for both to count as simultaneous.
-	simultaneousDialPeriod = time.Second
 )
 
 var errBufferExhausted = errors.New("the receive buffer has no room for another link")
@@ -145,13 +142,13 @@ func (e *Endpoint) sendReply(name string, destination path, reply []byte) {
 }
 
 // completeAccept establishes a half-open link whose first packet has arrived.
-// Of two simultaneous dials, both nodes keep the one from the lower name.
+// Of two dials whose requests may have crossed in the network, both nodes keep the one from the lower name.
 func (l *Link) completeAccept(now monotonic.Time) {
 	l.peer.accepting, l.reply = nil, nil
 	l.rtt = recovery.NewRTT(now.Sub(l.createdAt))
 	existing := l.peer.link
 	if existing != nil && existing.isDialer && l.endpoint.self.Name < l.peer.name &&
-		l.createdAt.Sub(existing.createdAt) < simultaneousDialPeriod {
+		l.createdAt.Sub(existing.createdAt) < datagram.MaxLifetime {
 		l.shutDown(now, "both nodes dialed")
 		return
 	}

@@ -1,8 +1,6 @@
 package link
 
 import (
-	"time"
-
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/transport/credit"
 	"github.com/kernwick/kernwick/internal/transport/link/frame"
@@ -16,8 +14,6 @@ const (
 	minFragmentBytes = 16
 	// maxFragmentCount bounds the cut datagrams in one window.
 	maxFragmentCount = 6
-	// blockedInterval is the least time between two BLOCKED frames.
-	blockedInterval = 250 * time.Millisecond
 )
 
 // getCost returns the credit that a datagram of size bytes takes.
@@ -78,7 +74,7 @@ func (l *Link) reportBlocked(now monotonic.Time) {
 }
 
 func (l *Link) canReportBlocked(now monotonic.Time) bool {
-	return !l.isToLeaf && l.state == stateEstablished && now.Sub(l.blockedReportedAt) >= blockedInterval
+	return !l.isToLeaf && l.state == stateEstablished && now.Sub(l.blockedReportedAt) >= credit.BlockedInterval
 }
 
 // admitData is admitPacket for a datagram of class that would have size bytes, with the limits that keep queues in the network short.

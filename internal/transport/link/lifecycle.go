@@ -23,8 +23,6 @@ const (
 	// Hundreds of leaves on one radio may start a transfer together, so their delay window starts small.
 	leafInitialDatagramCount  = 3
 	relayInitialDatagramCount = 16
-	// stableLinkAge is the age from which the loss of a link resets the dialer's backoff.
-	stableLinkAge = time.Second
 )
 
 // newLink returns a half-open link without a session, or nil if the receive buffer is exhausted.
@@ -111,7 +109,7 @@ func (l *Link) markEstablished(now monotonic.Time) {
 	e.handler.HandleUp(now, l)
 	if p.heldEnvelope != nil {
 		e.sendEnvelope(l, p.heldEnvelope)
-		p.heldEnvelope, p.transitUntil = nil, now.Add(transitPeriod)
+		p.heldEnvelope, p.transitUntil = nil, now.Add(credit.Lease)
 	}
 }
 
@@ -137,7 +135,8 @@ func (l *Link) shutDown(now monotonic.Time, reason string) {
 		e.gateways = slices.DeleteFunc(e.gateways, func(other *Link) bool { return other == l })
 		e.unreported.Push(l)
 		e.logger.Debug("link is down", "peer", p.name, "reason", reason)
-		if now.Sub(l.createdAt) >= stableLinkAge {
+		// Dialing at once after a link that has outlasted the longest backoff exceeds no rate.
+		if now.Sub(l.createdAt) >= maxDialInterval {
 			p.dialer.backoff = 0
 		}
 	}

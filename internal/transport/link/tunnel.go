@@ -4,21 +4,17 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/transport/credit"
 	"github.com/kernwick/kernwick/internal/transport/link/frame"
 )
 
 const (
 	// tunnelDialDelay is how long a dial goes unanswered before it also tries tunnels.
-	tunnelDialDelay = 200 * time.Millisecond
-	// tunnelSearchPeriod is how long it tries three forwarders at a time. After that
-	// the target is probably dead, and it tries one forwarder with every second request.
-	tunnelSearchPeriod = 3 * time.Second
-	// After an envelope, a forwarder dials the target for transitDialPeriod, or keeps the link for transitPeriod.
-	transitDialPeriod = 400 * time.Millisecond
-	transitPeriod     = 2 * time.Second
+	tunnelDialDelay = 2 * minDialInterval
+	// After an envelope, a forwarder dials the target for transitDialPeriod, or keeps its link for the lease of the tunnelled one.
+	transitDialPeriod = 4 * minDialInterval
 	// maxTunnelBacklogBytes bounds the unsent envelopes of a link. Further ones are dropped.
 	maxTunnelBacklogBytes = 256 << 10
 	// maxPeerCount bounds the peer table when envelopes name unknown targets.
@@ -60,7 +56,8 @@ func (p *peer) sendRequestThroughTunnels(now monotonic.Time) {
 		return
 	}
 	preferences := []bool{true, true, false}
-	if elapsed > tunnelSearchPeriod {
+	if elapsed > outageDuration {
+		// The target is probably dead, so every second request tries one forwarder.
 		preferences = preferences[e.random.IntN(len(preferences)):][:e.random.IntN(2)]
 	}
 	var used []string
@@ -134,7 +131,7 @@ func (e *Endpoint) requestTransit(now monotonic.Time, envelope *frame.Envelope) 
 	if !target.isRequested && envelope.Address.IsValid() {
 		target.address = envelope.Address
 	}
-	target.transitUntil = now.Add(transitPeriod)
+	target.transitUntil = now.Add(credit.Lease)
 	if target.link == nil {
 		target.transitUntil = now.Add(transitDialPeriod)
 	}

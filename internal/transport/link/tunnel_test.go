@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/kernwick/kernwick/internal/transport/credit"
 )
 
 // newGatewayChain returns gateways of different sites, each linked to the next.
@@ -99,7 +101,7 @@ func TestDeadTargetCostsFewDatagrams(t *testing.T) {
 	n.runFor(time.Minute)
 	checkAtMost(t, "datagrams per second", float64(len(dead.socket))/60, 4)
 	gateways[1].endpoint.Disconnect(n.now, dead.name)
-	n.runFor(2 * transitPeriod)
+	n.runFor(2 * credit.Lease)
 	for _, gateway := range gateways {
 		checkEqual(t, "state for the target remains", gateway.endpoint.peers[dead.name] != nil, false)
 	}
