@@ -159,7 +159,8 @@ func (p *Payloads) HandleChunk(now monotonic.Time, source *link.Link, transfer, 
 	switch current := p.byTransfer[transfer]; {
 	case current == nil:
 	case offset == rejectionOffset:
-		// Once every source has had its turn, only stallTimeout repeats the pull.
+		// Once every source has had its turn, the next request waits for rateInterval.
+		current.progressAt = now.Add(rateInterval - stallTimeout)
 		if current.stallCount < len(p.listSources(now, current)) {
 			current.stallCount++
 			p.requestMissingRanges(now, current)

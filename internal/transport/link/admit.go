@@ -88,7 +88,8 @@ func (l *Link) admitData(now monotonic.Time, class Class, minSize, size int) int
 	if class == Bulk && !l.admitBulk(now, cost) || class.isDelayLimited() && !l.delayWindow.Admit(now) {
 		return 0
 	}
-	if l.flight.elicitingCount > 0 && l.flight.bytes >= l.getFlightLimit(tier) {
+	freeFlightBytes := int(l.getFlightLimit(tier) - l.flight.bytes)
+	if freeFlightBytes <= 0 && l.flight.elicitingCount > 0 {
 		l.reportBlocked(now)
 		return 0
 	}
@@ -104,7 +105,7 @@ func (l *Link) admitData(now monotonic.Time, class Class, minSize, size int) int
 	reservedBytes := l.getReservedBytes(now, class)
 	usableBytes := l.allowance.GetLimit(tier) - reservedBytes - l.getOvertakenCharge() - l.getCost(0)
 	size = min(size, max(minSize, int(usableBytes/maxFragmentCount), int(usableBytes-outstandingBytes)))
-	return l.admitPacket(now, tier, outstandingBytes+reservedBytes, size)
+	return min(l.admitPacket(now, tier, outstandingBytes+reservedBytes, size), max(freeFlightBytes, maxFlightExcessBytes))
 }
 
 // getReservedBytes returns the part of its tier's window that data of class may not use now.

@@ -12,6 +12,8 @@ const (
 	outageRunLength = 4
 	// After an outage, the flight limit grows by one byte for each outageRecoveryDivisor acknowledged bytes.
 	outageRecoveryDivisor = 8
+	// maxFlightExcessBytes is the largest datagram that may pass the flight limit. Only jumbo frames are cut to it.
+	maxFlightExcessBytes = 1472
 )
 
 func (f *flight) recordLoss(number uint32) {
@@ -42,7 +44,7 @@ func (l *Link) getFlightLimit(tier credit.Tier) int64 {
 	usableBytes := grant.Window + l.getReorderAllowance() - l.flight.overtaken.bytes
 	limit := usableBytes
 	if !l.hasLeaf() {
-		limit = usableBytes*3/4 + l.getCost(l.size.Current()) // The last ordinary datagram may have passed its own limit.
+		limit = usableBytes*3/4 + l.getCost(maxFlightExcessBytes)
 	}
 	if tier != credit.Ordinary {
 		return limit
