@@ -60,7 +60,10 @@ Only a relay can check the positions, since only it knows the targets. That also
 ignores such a device instead of closing its link, which would send it to a fallback gateway that has not loaded the feed. A relay's
 own inbox waits for the feed for the same reason.
 
-What remains: a copy whose last message of every sender also targeted the new host, has expired, or is unknown to the relay. Once
+Until the adoption, an Attach also lists the uncommitted messages that the inbox held at its start, within its 16 KiB. They precede their sender's
+position, and a relay of either release resumes at the last ID of a sender. Without them, a copy whose last message targeted both robots confirmed an earlier one that it lacked.
+The ends of older claims would outlast a commit, but they prove nothing: a refetch can split a run at a sequence that targeted another device.
+
+What remains: a copy without such a record, as after its application has committed them and the node has restarted, whose last message of every sender also targeted the new host, has expired, or is unknown to the relay. Once
 committed records are deleted, such a copy can hold the same records as the host's own directory would.
-Older uncommitted records could prove more, but an application commits within about half a second, so a copy rarely has any. That check is not built.
 A voter's copy of another voter's log is safe, because no vote is stored and each start is treated as a restored disk.

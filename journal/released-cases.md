@@ -66,3 +66,4 @@ No kernel, suspend or virtual machine was involved, so the rows about them are o
 - The Raft log's loss after a failed sync was only inferred from shared code. It is real: the release loses an accepted message.
 
 Rereading the caveats found four more false clearances: [three by a copy](duplicate-identities.md#three-more-false-clears) and [one by a late cursor](cursor-gaps.md).
+It also found a false receipt from [a foreign directory](data-directory.md#another-nodes-directory) whose uncommitted messages could have exposed it.

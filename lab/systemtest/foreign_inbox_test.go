@@ -33,3 +33,20 @@ func TestUnmarkedInboxOfAnotherNodeConfirmsNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestUncommittedMessageProvesAnUnmarkedInboxForeign(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{manualApplications: []string{robot1}})
+	f.injectFault(scenario.ActionKill, robot2)
+	f.requireConfirmedWithin(settleTimeout, ledger.Publish{To: "name=" + robot1})
+	missed := f.publishMessage(ledger.Publish{To: "name=" + robot2})
+	f.waitUntilDelivered(settleTimeout, f.publishMessage(ledger.Publish{}), robot1)
+	// The last message targets both robots, and the application of robot2 commits the copied ones at once.
+	requireNoError(t, f.RestartOnDisk(robot2, f.copyUnmarkedDisk(robot1)))
+	f.Run(settleTimeout)
+	f.requirePeerState(missed, robot2, ledger.PeerPending, ledger.ReasonNone)
+
+	requireNoError(t, f.RestartOnDisk(robot1, f.copyUnmarkedDisk(robot1)))
+	f.waitUntilReady(robot1)
+	f.requireConfirmedWithin(settleTimeout, ledger.Publish{To: "name=" + robot1})
+}

@@ -19,6 +19,8 @@ type streamTable struct {
 	bySender map[message.Sender]*stream
 	// senderBytes sums estimateClaimBytes over list.
 	senderBytes int
+	// adoptionIDs precede the positions in an Attach. See Inbox.BeginAdoption.
+	adoptionIDs []message.ID
 }
 
 // findStream returns the stream of sender, which it creates if needed, or nil if there are too many.
@@ -94,6 +96,7 @@ func (t *streamTable) hasManySenders() bool { return t.senderBytes > maxAttachBy
 func estimateClaimBytes(sender message.Sender) int { return len(sender) + claimOverheadBytes }
 
 func (t *streamTable) buildAttach() (attach wire.Attach) {
+	attach.Resolved = t.listAdoptionIDs()
 	budget := maxAttachBytes
 	for _, s := range t.rankStreams() {
 		if budget -= estimateClaimBytes(s.sender); budget < 0 {

@@ -36,6 +36,7 @@ const (
 type Attach struct {
 	// Resolved has, for each sender that the device knows, the last message
 	// through which everything that targeted it is delivered, refused or skipped.
+	// Earlier messages that the device holds may precede it. The last ID of a sender is its position.
 	Resolved []message.ID
 }
 

@@ -133,6 +133,9 @@ func New(now monotonic.Time, config Config) (*Engine, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the inbox: %w", err)
 	}
+	if engine.adoptAt != monotonic.Never {
+		engine.inbox.BeginAdoption()
+	}
 	engine.inbox.PrepareStorage(now)
 	if config.Credentials.Certificate.Role == identity.Leaf {
 		engine.role, err = openLeafRole(now, engine)

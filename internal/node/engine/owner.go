@@ -108,6 +108,7 @@ func (e *Engine) advanceAdoption(now monotonic.Time) {
 		return
 	}
 	e.adoptAt = monotonic.Never
+	e.inbox.EndAdoption()
 	self, files := e.config.getOwner(), e.config.FS
 	var err error
 	e.submitJob(job.Job{Run: func() { err = self.writeFile(files) }, Finish: func(now monotonic.Time) {
