@@ -169,6 +169,24 @@ func TestCongestionHoldsNoSafetyMessageBeyond130Milliseconds(t *testing.T) {
 	}
 }
 
+func TestSafetyPeakLeavesNormalOffersToTheirOwnDeadline(t *testing.T) {
+	f := newFixture(t)
+	members, devices := f.attachOthers(100)
+	for _, device := range devices {
+		f.server.scheduler.addOffer(f.now, device.session, holdRange{spread: 8 * wideSpread, isSpreadWhenIdle: true}, 10)
+	}
+	f.isOutsideZone = true
+	f.publish(smallClosure, members[0], members...)
+	for end := f.now.Add(wideSpread); f.now <= end; {
+		f.now = f.server.Advance(f.now)
+	}
+	for index, device := range devices {
+		if plan := &device.session.nextBurst; plan.safety.length != 0 || plan.main.length != 1 {
+			t.Fatalf("device %d waits for %d safety and %d normal offers, expected 0 and 1", index, plan.safety.length, plan.main.length)
+		}
+	}
+}
+
 func TestWideClosuresShareASyncOnlyUnderCongestion(t *testing.T) {
 	for isCongested, f := range map[bool]*fixture{false: newFixture(t), true: newCongestedFixture(t)} {
 		record := &feed.Record{Header: feed.NewHeader(&smallClosure), Audience: &feed.Audience{Required: memberset.Of(testMember)}}

@@ -40,13 +40,18 @@ func (s *Session) scheduleCursor(now monotonic.Time, progress *cursor) {
 	}
 }
 
-// startBurst sends all waiting offers.
-func (s *Session) startBurst() {
-	for class := range link.ClassCount {
+// wakeClasses sends the waiting offers of the classes through last.
+func (s *Session) wakeClasses(last link.Class) {
+	for class := range last + 1 {
 		if s.queues[class].Len() > 0 {
 			s.connection.Wake(class)
 		}
 	}
+}
+
+// startBurst sends all waiting offers.
+func (s *Session) startBurst() {
+	s.wakeClasses(link.Bulk)
 	s.isInBurst = true
 	s.finishBurst()
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/transport/link"
 )
 
 const (
@@ -46,8 +47,8 @@ type scheduler struct {
 	congestion congestionEstimator
 	// closureAt and wideClosureAt are the arrivals of the last safety message that required a device and of the last wide one, or 0.
 	closureAt, wideClosureAt monotonic.Time
-	// waiting has the sessions with a deadline. No burst starts before nextStartAt.
-	waiting     []*Session
+	// waiting has the bursts with a deadline. None starts before nextStartAt.
+	waiting     []*burst
 	nextStartAt monotonic.Time
 	// pacedUntil is when the started bursts have used up their share of the time.
 	pacedUntil   monotonic.Time
@@ -62,8 +63,8 @@ type holdRange struct {
 	isSpreadWhenIdle bool
 	// isImmediate means that the message is sent outside any burst.
 	isImmediate bool
-	// isDuplicated means that a lossy link sends the message twice.
-	isDuplicated bool
+	// isUnrequiredSafety marks a safety message that does not require the device.
+	isUnrequiredSafety bool
 }
 
 // planMessage returns the holds of a new message at the devices that it requires, of which this relay has requiredCount, and at the others.
@@ -82,7 +83,7 @@ func (s *scheduler) planMessage(now monotonic.Time, record *feed.Record, require
 			}
 			s.wideClosureAt = now
 		}
-		return required, holdRange{spread: wideSpread, isSpreadWhenIdle: true, isDuplicated: true}
+		return required, holdRange{spread: wideSpread, isSpreadWhenIdle: true, isUnrequiredSafety: true}
 	case message.Normal:
 		others = holdRange{hold: batchInterval + backoff, spread: narrowSpread, isSpreadWhenIdle: record.Targets.Len() > maxGroupSize}
 		if s.hasClosures(now) {
@@ -104,22 +105,22 @@ func isRecent(now, eventAt monotonic.Time, maxAge time.Duration) bool {
 
 // addOffer arranges the burst for a new message of size bytes.
 func (s *scheduler) addOffer(now monotonic.Time, session *Session, holds holdRange, size uint32) {
-	next := &session.nextBurst
-	nextOfferAt := now.Add(now.Sub(next.overlapAt))
-	if next.length > 0 || session.timer.isRunning() {
-		next.noteOverlap(now)
+	plan := &session.nextBurst
+	nextOfferAt := now.Add(now.Sub(plan.overlapAt))
+	if plan.main.length+plan.safety.length > 0 || session.timer.isRunning() {
+		plan.noteOverlap(now)
+	}
+	next, byteCount := &plan.main, int(size)+offerOverheadBytes
+	if holds.isUnrequiredSafety {
+		next, byteCount = &plan.safety, 2*byteCount // A lossy link sends it twice.
 	}
 	if next.length == 0 {
-		s.waiting, next.releaseAt, next.deadline = append(s.waiting, session), monotonic.Never, monotonic.Never
-	}
-	byteCount := int(size) + offerOverheadBytes
-	if holds.isDuplicated {
-		byteCount *= 2
+		s.waiting, *next = append(s.waiting, next), burst{session: session, releaseAt: monotonic.Never, deadline: monotonic.Never}
 	}
 	s.offeredBytes.Add(now, float64(byteCount))
 	next.length++
 	next.byteCount += byteCount
-	busyDuration := next.getBusyDuration(now)
+	busyDuration := plan.getBusyDuration(now)
 	hold, spread := min(holds.hold, busyDuration), holds.spread
 	isFull := next.length >= maxBurstLength || session.getTransmissionTime(next.byteCount) >= max(maxBurstTransmission, hold/4)
 	// At the present spacing of offers, the rest of the hold would add none.
@@ -133,7 +134,7 @@ func (s *scheduler) addOffer(now monotonic.Time, session *Session, holds holdRan
 	s.nextStartAt = min(s.nextStartAt, s.getStartTime(next))
 }
 
-func (s *scheduler) getStartTime(next *burstPlan) monotonic.Time {
+func (s *scheduler) getStartTime(next *burst) monotonic.Time {
 	return min(max(next.releaseAt, s.pacedUntil), next.deadline)
 }
 
@@ -142,51 +143,74 @@ func (s *scheduler) startDueBursts(now monotonic.Time) monotonic.Time {
 	if now < s.nextStartAt {
 		return s.nextStartAt
 	}
-	slices.SortFunc(s.waiting, func(a, b *Session) int {
-		return cmp.Or(cmp.Compare(a.nextBurst.deadline, b.nextBurst.deadline), cmp.Compare(a.nextBurst.groupHash, b.nextBurst.groupHash))
+	slices.SortFunc(s.waiting, func(a, b *burst) int {
+		return cmp.Or(cmp.Compare(a.deadline, b.deadline), cmp.Compare(a.session.nextBurst.groupHash, b.session.nextBurst.groupHash))
 	})
-	nanosecondsPerByte := s.computePace(now)
+	peakRate, neededRate := peakRateFactor*s.offeredBytes.Get(now), s.computeNeededRate(now)
 	s.pacedUntil = max(s.pacedUntil, now)
 	step := narrowSpread / 2
 	if s.hasClosures(now) {
 		step = pacingInterval
 	}
-	s.waiting = slices.DeleteFunc(s.waiting, func(session *Session) bool {
-		next := &session.nextBurst
-		if now < next.deadline {
-			if now < next.releaseAt || s.pacedUntil.Sub(now) >= step {
-				return false
-			}
-			s.pacedUntil = s.pacedUntil.Add(time.Duration(nanosecondsPerByte * float64(next.byteCount)))
+	for _, next := range s.waiting {
+		switch {
+		case next.length == 0:
+		case now >= next.deadline:
+			next.start(neededRate > peakRate)
+		case now >= next.releaseAt && s.pacedUntil.Sub(now) < step:
+			seconds := float64(next.start(neededRate > peakRate)) / max(peakRate, neededRate)
+			s.pacedUntil = s.pacedUntil.Add(time.Duration(seconds * float64(time.Second)))
 		}
-		next.length, next.byteCount = 0, 0
-		session.startBurst()
-		return true
-	})
+	}
+	s.waiting = slices.DeleteFunc(s.waiting, func(next *burst) bool { return next.length == 0 })
 	s.nextStartAt = monotonic.Never
-	for _, session := range s.waiting {
-		s.nextStartAt = min(s.nextStartAt, s.getStartTime(&session.nextBurst))
+	for _, next := range s.waiting {
+		s.nextStartAt = min(s.nextStartAt, s.getStartTime(next))
 	}
 	return s.nextStartAt
 }
 
-// computePace returns the time per byte for the bursts whose deadline is after now. waiting must be sorted.
-func (s *scheduler) computePace(now monotonic.Time) (nanosecondsPerByte float64) {
-	nanosecondsPerByte, byteCount := float64(time.Second)/(peakRateFactor*s.offeredBytes.Get(now)), 0
-	for _, session := range s.waiting {
-		if next := &session.nextBurst; now < next.deadline {
+// computeNeededRate returns the bytes per second that meet every deadline after now. waiting must be sorted.
+func (s *scheduler) computeNeededRate(now monotonic.Time) (bytesPerSecond float64) {
+	byteCount := 0
+	for _, next := range s.waiting {
+		if now < next.deadline {
 			byteCount += next.byteCount
-			nanosecondsPerByte = min(nanosecondsPerByte, float64(next.deadline.Sub(now))/float64(byteCount))
+			bytesPerSecond = max(bytesPerSecond, float64(byteCount)/next.deadline.Sub(now).Seconds())
 		}
 	}
-	return nanosecondsPerByte
+	return bytesPerSecond
+}
+
+func (s *scheduler) removeSession(closed *Session) {
+	s.waiting = slices.DeleteFunc(s.waiting, func(next *burst) bool { return next.session == closed })
+}
+
+// burst is length offers of byteCount bytes, which start between releaseAt and deadline.
+type burst struct {
+	session             *Session
+	length, byteCount   int
+	releaseAt, deadline monotonic.Time
+}
+
+// start sends the offers, with the device's others so that they share a sync, and returns their bytes.
+// While the relay is behind, a safety burst leaves alone: its early deadline would make the peak higher.
+func (b *burst) start(isBehind bool) (byteCount int) {
+	session, plan := b.session, &b.session.nextBurst
+	byteCount, plan.safety = plan.safety.byteCount, burst{}
+	if b == &plan.safety && isBehind && plan.main.length > 0 {
+		session.wakeClasses(link.Promoted)
+		return byteCount
+	}
+	byteCount, plan.main = byteCount+plan.main.byteCount, burst{}
+	session.startBurst()
+	return byteCount
 }
 
 // burstPlan is the scheduler's state for one device.
 type burstPlan struct {
-	// length offers of byteCount bytes wait for a burst, which starts between releaseAt and deadline.
-	length, byteCount   int
-	releaseAt, deadline monotonic.Time
+	// safety has the safety messages that do not require the device, and main the rest.
+	main, safety burst
 	// From busySince to overlapAt, messages kept arriving before the previous one was confirmed.
 	// That never happens with a sender that waits for each receipt, which a hold would only slow down.
 	busySince, overlapAt monotonic.Time

@@ -97,9 +97,8 @@ func (s *Session) Close() {
 	}
 	s.cancelRegistration()
 	s.uploads.CancelAll()
-	isClosed := func(other *Session) bool { return other == s }
-	s.server.sessions = slices.DeleteFunc(s.server.sessions, isClosed)
-	s.server.scheduler.waiting = slices.DeleteFunc(s.server.scheduler.waiting, isClosed)
+	s.server.sessions = slices.DeleteFunc(s.server.sessions, func(other *Session) bool { return other == s })
+	s.server.scheduler.removeSession(s)
 }
 
 // HandleMessage processes a message of the device.

@@ -15,7 +15,7 @@ import (
 const (
 	safetyMemory = time.Second
 	// Bulk data then gets leafBulkShare of a leaf's rate, and toward all relays 1/relayBulkDivisor of this node's.
-	leafBulkShare    = 0.56
+	leafBulkShare    = 0.58
 	relayBulkDivisor = 4
 	// minGatewayBulkBytesPerSecond exempts a slow gateway, which can fill neither its loop nor a receiver's disk.
 	minGatewayBulkBytesPerSecond = 12_500_000
