@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/base/rate"
 	"github.com/kernwick/kernwick/internal/transport/credit"
 	"github.com/kernwick/kernwick/internal/transport/link/frame"
 	"github.com/kernwick/kernwick/internal/transport/link/recovery"
@@ -14,9 +15,9 @@ import (
 // journal/bulk-pacing.md has the measurements.
 const (
 	safetyMemory = time.Second
-	// Bulk data then gets leafBulkShare of a leaf's rate, and toward all relays 1/relayBulkDivisor of this node's.
-	leafBulkShare    = 0.58
-	relayBulkDivisor = 4
+	// Bulk data then gets bulkShare of a leaf's rate, and toward all relays from initialRelayShare to bulkShare of this node's.
+	bulkShare         = 0.58
+	initialRelayShare = 0.25
 	// minGatewayBulkBytesPerSecond exempts a slow gateway, which can fill neither its loop nor a receiver's disk.
 	minGatewayBulkBytesPerSecond = 12_500_000
 	// minBulkBytesPerSecond exempts slow leaves, which take little of anything shared and whose transfers are long anyway.
@@ -45,6 +46,7 @@ type bulkLimits struct {
 	// They are mostly of different links at nearly the same time, so a shared queue cancels out.
 	jitter, lastPatchSample time.Duration
 	clock                   patchClock
+	relayBytes              rate.Meter
 }
 
 // patchPacing is one link's part of the limits.
@@ -74,7 +76,7 @@ func (l *Link) getClosureReserve(now monotonic.Time, class Class) int64 {
 }
 
 func getBulkRate(bytesPerSecond int64) int64 {
-	return max(int64(float64(bytesPerSecond)*leafBulkShare), minBulkBytesPerSecond)
+	return max(int64(float64(bytesPerSecond)*bulkShare), minBulkBytesPerSecond)
 }
 
 // newBulkPacer allows half of a pacingBurst, and a reserve for a late timer.
@@ -148,13 +150,20 @@ func (l *Link) chargeBulkLimits(now monotonic.Time, packet *sentPacket) {
 			l.chargePatchPacket(now, cost)
 		}
 	case isChunk && now < e.bulk.limitedUntil:
-		fullRate := int64(e.local.Capabilities.BytesPerSecond)
-		bulkRate := max(fullRate/relayBulkDivisor, 1)
-		if l.joinsGateways() {
-			bulkRate = min(fullRate, max(bulkRate, minGatewayBulkBytesPerSecond))
-		}
-		e.egress.Take(now, cost*(fullRate-bulkRate)/bulkRate)
+		l.chargeRelayPacket(now, float64(cost))
 	}
+}
+
+// chargeRelayPacket paces bulk data to all relays. Its rate grows by its own recent mean, so a short
+// transfer barely disturbs closures, and a long one takes at most twice the link's time, as P5 allows.
+func (l *Link) chargeRelayPacket(now monotonic.Time, cost float64) {
+	e := l.endpoint
+	fullRate := float64(e.local.Capabilities.BytesPerSecond)
+	bulkRate := min(fullRate*initialRelayShare+e.bulk.relayBytes.Add(now, cost), fullRate*bulkShare)
+	if l.joinsGateways() {
+		bulkRate = min(fullRate, max(bulkRate, minGatewayBulkBytesPerSecond))
+	}
+	e.egress.Take(now, int64(cost*(fullRate-bulkRate)/bulkRate))
 }
 
 // chargePatchPacket paces a large payload to a leaf. One datagram per round trip on each of many links still overloads

@@ -27,3 +27,16 @@ func TestPatchLeavesCreditForThreeClosures(t *testing.T) {
 	n.runFor(10 * time.Millisecond)
 	checkEqual(t, "unsent bytes of closures", gateway.findLink(robot).QueuedBytes(Safety), 0)
 }
+
+func TestLongTransferBetweenGatewaysGetsHalfOfTheRateBesideClosures(t *testing.T) {
+	n, gateway, robot := newAttachedPair(t, 1, robotProfile)
+	receiver := n.addNode("b-gateway", gatewayProfile)
+	n.connect(gateway, receiver)
+	n.runFor(4 * time.Second)
+	gateway.startTransfer(receiver, Bulk, 1<<30)
+	measureClosures(gateway, robot, 30, 50*time.Millisecond)
+	startBytes := receiver.distinctChunkBytes
+	measureClosures(gateway, robot, 10, 50*time.Millisecond)
+	bytesPerSecond := 2 * float64(receiver.distinctChunkBytes-startBytes)
+	checkAtMost(t, "unused share of the rate", 1-bytesPerSecond/float64(1000*megabit), 0.5)
+}
