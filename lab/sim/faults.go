@@ -148,7 +148,10 @@ func (n *node) alterDisk(action scenario.Action) {
 
 // drawOtherNode returns a node with another identity, and of the same class if there is one.
 func (n *node) drawOtherNode() *node {
-	others := slices.DeleteFunc(slices.Clone(n.sim.nodes), func(other *node) bool { return other.member == n.member })
+	others := slices.DeleteFunc(slices.Clone(n.sim.nodes), func(other *node) bool {
+		// A node that has yet to refuse a foreign disk may hold that of n or of its clone.
+		return other.member == n.member || other.hadForeignDisk && other.process == nil
+	})
 	if peers := slices.DeleteFunc(slices.Clone(others), func(other *node) bool { return other.Class != n.Class }); len(peers) > 0 {
 		others = peers
 	}

@@ -14,7 +14,7 @@ type entryReader struct {
 
 func (r *entryReader) readNextEntry(s *stream) (_ Entry, isIntact bool) {
 	if s.deleted.After(s.position) {
-		return s.newGapNotice(s.getFirstDeletedSequence(), s.deleted, GapDeleted, ""), true
+		return s.newGapNotice(1, s.deleted, GapDeleted, ""), true
 	}
 	index := countThrough(s.backlog, s.position)
 	next := s.backlog[index]

@@ -17,8 +17,17 @@ func TestGapOfTheCursorCoversItsSequencesInEarlierEpochs(t *testing.T) {
 func TestDeletedRangeContinuesAcrossElectionsOnly(t *testing.T) {
 	for epoch, expected := range map[message.Epoch]uint64{1: 5, 3: 5, 1 << 17: 1} {
 		s := stream{position: message.Serial{Epoch: 1, Sequence: 4}, deleted: message.Serial{Epoch: epoch, Sequence: 9}}
-		if first := s.getFirstDeletedSequence(); first != expected {
+		if first := s.trimToPosition(1, s.deleted); first != expected {
 			t.Errorf("the range that ends in epoch %d starts at %d, expected %d", epoch, first, expected)
 		}
 	}
+}
+
+func TestGapOfTheNextEpochStartsAfterTheLastMessage(t *testing.T) {
+	f := openInbox(t, store.NewMemFS())
+	f.sendOffers(newChain(closures, 1, 2)...)
+	gap := newGap(0, 1, 3)
+	gap.Epoch++
+	f.sendGap(gap)
+	f.expectEntries("1 2 expired:3-3")
 }

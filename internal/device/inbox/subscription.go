@@ -90,18 +90,18 @@ func (in *Inbox) Next() (Entry, bool) {
 	return Entry{}, false
 }
 
-// getFirstDeletedSequence returns 1 unless sequences are known to continue from the subscriber's position.
-func (s *stream) getFirstDeletedSequence() uint64 {
-	if s.deleted.Epoch.Continues(s.position.Epoch) && s.position.Sequence < s.deleted.Sequence {
-		return s.position.Sequence + 1
+// trimToPosition returns where a range from first to end continues after the subscriber's position.
+func (s *stream) trimToPosition(first uint64, end message.Serial) uint64 {
+	if end.Epoch.Continues(s.position.Epoch) && s.position.Sequence < end.Sequence {
+		return max(first, s.position.Sequence+1)
 	}
-	return 1
+	return first
 }
 
 // newGapNotice returns a notice for the part of a range that follows the subscriber's position.
 func (s *stream) newGapNotice(first uint64, end message.Serial, reason GapReason, detail string) Entry {
 	return Entry{Gap: &GapNotice{
-		Sender: s.sender, Epoch: end.Epoch, First: getFirstSequenceAfter(s.position, end.Epoch, first), Last: end.Sequence,
+		Sender: s.sender, Epoch: end.Epoch, First: s.trimToPosition(first, end), Last: end.Sequence,
 		Reason: reason, Detail: detail,
 	}}
 }
