@@ -9,6 +9,9 @@ import (
 // NoNode is the Delay.Node of a message without a healthy device.
 const NoNode = -1
 
+// SteadyMargin replaces HealthMargin in Sample.Steady, which so omits the devices that may still have a backlog from a fault.
+const SteadyMargin = 10 * time.Second
+
 // Delay is the time from a scheduled publish until the client saw the last of some healthy devices confirmed.
 type Delay struct {
 	// Duration is Never for a miss.
@@ -32,6 +35,8 @@ type Sample struct {
 	Rejection string
 	// Required is over the healthy required devices, and Targets over all healthy targets.
 	Required, Targets Delay
+	// Steady is Required without the devices that had a fault within SteadyMargin before the publish.
+	Steady Delay
 	// Recovery is over the required devices that were paused when the message was accepted, and confirmed it
 	// without another fault. Its duration runs from the end of the pause.
 	Recovery Delay
@@ -44,7 +49,7 @@ type Sample struct {
 func (m *messageCheck) measureLatency() {
 	sample := Sample{
 		Publish: m.publish.Index, ID: m.id, Rejection: m.record.Rejection,
-		Required: Delay{Node: NoNode}, Targets: Delay{Node: NoNode}, Recovery: Delay{Node: NoNode},
+		Required: Delay{Node: NoNode}, Targets: Delay{Node: NoNode}, Steady: Delay{Node: NoNode}, Recovery: Delay{Node: NoNode},
 		Acceptance: Never, Completion: m.measureTo(m.completedAt),
 	}
 	if m.id != "" {
@@ -75,6 +80,9 @@ func (m *messageCheck) measureLatency() {
 			sample.Targets.recordLonger(delay, node)
 			if site.required.possible.Contains(member) {
 				sample.Required.recordLonger(delay, node)
+				if m.health.isHealthy(node, m.senderSite, Interval{m.publish.At - SteadyMargin, window.Start}) {
+					sample.Steady.recordLonger(delay, node)
+				}
 			}
 		}
 	}

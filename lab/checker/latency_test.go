@@ -52,6 +52,16 @@ func TestOnlyHealthyDevicesCount(t *testing.T) {
 	})
 }
 
+// In each case the last closure is scheduled at 5 s, robotA confirms it after 30 ms, and robotC after 3 s.
+func TestSteadyDelayOmitsRecentlyRecoveredDevices(t *testing.T) {
+	slow, fast := Delay{3 * second, robotC}, Delay{30 * millisecond, robotA}
+	runDelayCases(t, func(sample Sample) Delay { return sample.Steady }, []delayCase{
+		{"fault ends just before the margin", slow, func(f *fixture) { f.addFault(scenario.ActionThrottle, -6*second, -5001*millisecond, robotC) }},
+		{"fault ends within the margin", fast, func(f *fixture) { f.addFault(scenario.ActionThrottle, -6*second, -4999*millisecond, robotC) }},
+		{"fault starts before the receipt", fast, func(f *fixture) { f.addFault(scenario.ActionThrottle, 7*second, Never, robotC) }},
+	})
+}
+
 func TestLatencyStartsAtTheScheduledTime(t *testing.T) {
 	f := newFixture(t)
 	f.Messages[2].SentAt, f.Messages[2].AnsweredAt = 6*second, 6005*millisecond
