@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -31,6 +32,8 @@ const (
 	// With the default retention and history, usualRate keeps this many messages.
 	retainedMessageCount, expiredMessageCount = usualRate * 3600, usualRate * 900
 )
+
+var quorumPattern = regexp.MustCompile(`counts toward the quorum.* ledger=s00\b`)
 
 var historyVoters = []string{"s00-gateway-0000", "s00-gateway-0001", "s00-gateway-0002"}
 
@@ -225,7 +228,7 @@ func (r *historyRun) evictFiles(name string) {
 	}
 }
 
-// measureReturn kills a follower, and reports the time from its next start until it votes.
+// measureReturn kills a follower, and reports the time from its next start until it votes, and until it has every payload and audit event.
 func (r *historyRun) measureReturn(label string, duringOutage func(name string)) {
 	_, follower := r.findRoles()
 	r.recordPeakMemory()
@@ -235,11 +238,16 @@ func (r *historyRun) measureReturn(label string, duringOutage func(name string))
 	duringOutage(follower)
 	startedAt := time.Now()
 	r.takeLatencies()
+	logOffset := len(r.readLog(follower))
 	r.startDiscardingNode(follower)
-	for time.Since(startedAt) < 2*time.Minute && !r.isVoting(follower) {
-		time.Sleep(50 * time.Millisecond)
+	reportTimeUntil := func(unit string, isMet func() bool) {
+		for time.Since(startedAt) < 5*time.Minute && !isMet() {
+			time.Sleep(50 * time.Millisecond)
+		}
+		r.reportMetric(time.Since(startedAt).Seconds(), label+unit)
 	}
-	r.reportMetric(time.Since(startedAt).Seconds(), label+"-votes-s")
+	reportTimeUntil("-votes-s", func() bool { return quorumPattern.MatchString(r.readLog(follower)[logOffset:]) })
+	reportTimeUntil("-complete-s", func() bool { return r.isVoting(follower) })
 	time.Sleep(20 * time.Second)
 	r.reportMetric(slices.Max(r.takeLatencies()).Seconds()*1000, label+"-longest-closure-ms")
 }

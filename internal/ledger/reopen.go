@@ -21,7 +21,9 @@ type reopening struct {
 	readErr error
 	// isPending is true from the end of the failed run until the start of the next.
 	isPending bool
-	retryAt   monotonic.Time
+	// hasStarted means that this run has been current.
+	hasStarted bool
+	retryAt    monotonic.Time
 	// jobCount is the number of unfinished jobs. Those of the failed run must not write beside the next.
 	jobCount int
 	// heldPayloads has the references of failed runs. They last until the replica is current again.
@@ -65,7 +67,7 @@ func (r *Replica) advanceReopening(now monotonic.Time) monotonic.Time {
 
 func (r *Replica) endFailedRun() {
 	err := cmp.Or(r.reopening.readErr, r.state.getReadError())
-	r.reopening.isPending, r.fetch = true, nil
+	r.reopening.isPending, r.reopening.hasStarted, r.fetch = true, false, nil
 	r.reopening.heldPayloads = append(r.reopening.heldPayloads, r.state.listRetainedPayloads()...)
 	r.config.Logger.Error("reopening the ledger, because stored messages are unreadable", "error", errors.Join(err, r.Close()))
 }
@@ -86,10 +88,13 @@ func (s *state) listRetainedPayloads() (digests []message.Digest) {
 	return digests
 }
 
-func (r *Replica) releaseHeldPayloads(now monotonic.Time) {
-	if len(r.reopening.heldPayloads) == 0 || !r.group.GetProgress(now).IsCurrent {
+// finishStart runs once, when a run has first become current.
+func (r *Replica) finishStart(now monotonic.Time) {
+	if r.reopening.hasStarted || !r.group.GetProgress(now).IsCurrent {
 		return
 	}
+	r.reopening.hasStarted = true
+	r.config.Logger.Info("the voter has caught up and counts toward the quorum")
 	for _, digest := range r.reopening.heldPayloads {
 		r.config.Host.ReleasePayload(digest)
 	}

@@ -193,7 +193,7 @@ func (r *Replica) Advance(now monotonic.Time) monotonic.Time {
 
 func (r *Replica) advanceRounds(now monotonic.Time) monotonic.Time {
 	defer paging.Recover()
-	r.releaseHeldPayloads(now)
+	r.finishStart(now)
 	r.advanceLeadership(now)
 	for range maxAdvanceRounds {
 		r.hasNewWork = false

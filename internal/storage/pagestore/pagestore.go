@@ -48,19 +48,21 @@ func ComputeID(data []byte) paging.ID {
 
 // Open loads and verifies every page of a log.
 func Open(config store.Config) (*Store, error) {
-	log, records, err := store.Open(config)
+	s := &Store{submit: config.Submit, pages: map[paging.ID]storedPage{}}
+	var duplicates []*store.Record
+	var err error
+	s.Log, err = store.OpenAndRead(config, func(record *store.Record, data []byte) {
+		if id := ComputeID(data); s.HasPage(id) {
+			duplicates = append(duplicates, record)
+		} else {
+			s.pages[id] = storedPage{record: record}
+		}
+	})
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{Log: log, submit: config.Submit, pages: make(map[paging.ID]storedPage, len(records))}
-	var data []byte
-	for _, record := range records {
-		data, err = log.Read(record, data)
-		if id := ComputeID(data); err == nil && !s.HasPage(id) {
-			s.pages[id] = storedPage{record: record}
-		} else {
-			log.Release(record)
-		}
+	for _, record := range duplicates {
+		s.Release(record)
 	}
 	return s, nil
 }

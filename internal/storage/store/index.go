@@ -31,7 +31,6 @@ type Indexer interface {
 // segmentIndexes is an interface, so that a program without OpenIndexed does not link indexFiles.
 type segmentIndexes interface {
 	loadIndex(r *recovery, loaded *segment) (isLoaded bool)
-	loadScannedRecord(record *Record, body []byte)
 	removeIndex(removed *segment) error
 	advanceIndexes(now monotonic.Time) monotonic.Time
 }
@@ -51,7 +50,7 @@ type indexFiles struct {
 // OpenIndexed is Open, but passes the records to indexer. It reads only the segments without a valid index, and verifies the others later.
 func OpenIndexed(config Config, indexer Indexer) (*Log, error) {
 	indexes := &indexFiles{indexer: indexer}
-	state, err := recoverLog(config, indexes)
+	state, err := recoverLog(config, indexes, indexes.loadScannedRecord)
 	if err != nil {
 		return nil, err
 	}

@@ -16,16 +16,25 @@ import (
 // The records are durable, unless Err is not nil: then Open could not copy those
 // without proof of a sync, and they are durable after the first successful Sync.
 func Open(config Config) (*Log, []*Record, error) {
-	state, err := recoverLog(config, nil)
+	state, err := recoverLog(config, nil, func(*Record, []byte) {})
 	if err != nil {
 		return nil, nil, err
 	}
 	return state.log, slices.SortedFunc(maps.Values(state.records), compareSequences), nil
 }
 
+// OpenAndRead is Open, but passes each record with its body to visit, in any order. visit must not retain body.
+func OpenAndRead(config Config, visit func(record *Record, body []byte)) (*Log, error) {
+	state, err := recoverLog(config, nil, visit)
+	if err != nil {
+		return nil, err
+	}
+	return state.log, nil
+}
+
 func compareSequences(a, b *Record) int { return cmp.Compare(a.sequence, b.sequence) }
 
-func recoverLog(config Config, indexes segmentIndexes) (*recovery, error) {
+func recoverLog(config Config, indexes segmentIndexes, visitScanned func(*Record, []byte)) (*recovery, error) {
 	config.SegmentBytes = cmp.Or(config.SegmentBytes, defaultSegmentBytes)
 	if config.SegmentBytes < 0 || config.SegmentBytes > maxSegmentBytes {
 		return nil, fmt.Errorf("SegmentBytes %d of log %q must be between 1 and %d", config.SegmentBytes, config.Name, maxSegmentBytes)
@@ -34,7 +43,7 @@ func recoverLog(config Config, indexes segmentIndexes) (*recovery, error) {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	log := &Log{config: config, indexes: indexes, pending: &batch{}, nextSegmentID: 1, nextSequence: 1, mayHaveGarbage: true}
-	state := recovery{log: log, records: map[uint64]*Record{}, unprovenBodies: map[*Record][]byte{}}
+	state := recovery{log: log, visitScanned: visitScanned, records: map[uint64]*Record{}, unprovenBodies: map[*Record][]byte{}}
 	if err := state.loadSegments(); err != nil {
 		log.pending = &batch{}
 		return nil, errors.Join(fmt.Errorf("open log %q: %w", config.Name, err), log.Close())
@@ -51,6 +60,7 @@ type recovery struct {
 	// unprovenBodies has the records for which no later frame of their segment proves a successful sync.
 	unprovenBodies map[*Record][]byte
 	content        []byte
+	visitScanned   func(record *Record, body []byte)
 }
 
 func (r *recovery) loadSegments() error {
@@ -99,9 +109,7 @@ func (r *recovery) loadSegment(loaded *segment) error {
 			continue
 		}
 		r.records[record.sequence] = record
-		if r.log.indexes != nil {
-			r.log.indexes.loadScannedRecord(record, r.content[record.offset:frame.getEnd()])
-		}
+		r.visitScanned(record, r.content[record.offset:frame.getEnd()])
 	}
 	return nil
 }
