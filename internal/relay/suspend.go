@@ -1,8 +1,6 @@
 package relay
 
 import (
-	"slices"
-
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/base/paging"
 	"github.com/kernwick/kernwick/internal/model/feed"
@@ -32,16 +30,10 @@ type appendedRecord struct {
 }
 
 func startIndex(key wire.FeedKey, source *feed.Feed) *suspendedIndex {
-	started := &suspendedIndex{
+	return &suspendedIndex{
 		origin: &origin{key: key, feed: source, shared: map[sharedKey]*details{}}, streams: map[message.Sender]*stream{}, cursor: source.NewCursor(),
+		expired: source.ListExpired(),
 	}
-	for record := range source.AllReadableAfter(source.Base.PurgedThrough) {
-		if record.Kind == feed.Expire {
-			started.expired = append(started.expired, record.Reference)
-		}
-	}
-	slices.Sort(started.expired)
-	return started
 }
 
 // extendIndex adds some records, and reports whether they were the last.

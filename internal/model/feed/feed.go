@@ -74,6 +74,8 @@ type Feed struct {
 	pager *Pager
 	// lastAbbreviated is the head of the Image from which the feed was read. Later records of tail have their whole header.
 	lastAbbreviated Position
+	// hasEarlyExpiry means that a copy got records from a source that had purged less than its Base says.
+	hasEarlyExpiry bool
 
 	// Cursors may need the purged records through cursorEnd. lastRemoval is the end of their list.
 	cursorEnd   Position
@@ -109,6 +111,21 @@ func (f *Feed) GetRecordsAfter(position Position) []*Record {
 	records := f.loadRecords(index)
 	start, _ := searchPosition(records, position+1)
 	return f.pager.completeRecords(records[start:min(start+maxBatchLength, len(records))])
+}
+
+// ListExpired returns the positions of the expired messages, in order.
+func (f *Feed) ListExpired() (positions []Position) {
+	start := f.Base.PurgedThrough
+	if f.hasEarlyExpiry {
+		start = 0
+	}
+	for record := range f.AllReadableAfter(start) {
+		if record.Kind == Expire {
+			positions = append(positions, record.Reference)
+		}
+	}
+	slices.Sort(positions)
+	return positions
 }
 
 // FindRecord returns the record at position, or nil.
@@ -152,6 +169,7 @@ func (f *Feed) Append(record *Record) (removed []*Record) {
 	f.hashes.current += record.computeHash()
 	f.tail = append(f.tail, record)
 	f.head = record.Position
+	f.hasEarlyExpiry = f.hasEarlyExpiry || record.Kind == Expire && record.Position <= f.Base.PurgedThrough
 	if record.Kind == Purge && record.Reference > f.Base.PurgedThrough {
 		return f.purgeRecords(min(record.Reference, record.Position-1))
 	}

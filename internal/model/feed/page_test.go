@@ -168,3 +168,13 @@ func TestHashDistinguishesHistoriesWithTheSameHead(t *testing.T) {
 		}
 	}
 }
+
+func TestExpiryBelowTheBaseIsListed(t *testing.T) {
+	copied, published := &Feed{Base: Base{PurgedThrough: 5}}, newPublishRecord("s00/a", 1, memberset.Of(1))
+	published.Position = 1
+	copied.Append(&published)
+	copied.Append(&Record{Position: 2, Kind: Expire, Reference: 1})
+	if expired := copied.ListExpired(); !slices.Equal(expired, []Position{1}) {
+		t.Errorf("the expired positions are %v, expected 1", expired)
+	}
+}

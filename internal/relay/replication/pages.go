@@ -113,6 +113,7 @@ func (r *Replicator) discardReplica(now monotonic.Time, replica *feedReplica) {
 	replica.view.server.Unload(now, replica.key.Origin)
 	replica.expectRecords(wire.GetWatermark(replica.feed))
 	replica.feed, replica.loadAt, replica.needsSubscribe, replica.isIndexing = &feed.Feed{}, replica.feed.Head(), true, false
+	replica.local = localCopy{}
 	r.copyFromLedger(now, replica.key)
 }
 

@@ -1,8 +1,6 @@
 package replication
 
 import (
-	"slices"
-
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/base/paging"
 	"github.com/kernwick/kernwick/internal/model/feed"
@@ -13,9 +11,6 @@ import (
 	"github.com/kernwick/kernwick/internal/relay/overlay"
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
-
-// maxCopiedRecordCount bounds the time for which the copy of a ledger's feed occupies the core, to a few milliseconds.
-const maxCopiedRecordCount = 4096
 
 // feedReplica is this relay's copy of one feed. After a restart
 // it is copied again from a neighbor, and the payloads are still on disk.
@@ -29,6 +24,7 @@ type feedReplica struct {
 	isIndexing bool
 	// expected is a watermark that the upstream or the ledger assumes this relay to have reached.
 	expected wire.Watermark
+	local    localCopy
 
 	// upstream pushes the records and receives the receipts.
 	upstream                    overlay.Upstream
@@ -82,7 +78,7 @@ func (r *Replicator) setUpstream(now monotonic.Time, replica *feedReplica, upstr
 
 // sendSubscribe asks source, unless it is nil, for the missing records. Only the upstream keeps pushing.
 func (r *Replicator) sendSubscribe(replica *feedReplica, source *link.Link) {
-	if source != nil {
+	if source != nil && !replica.isCopyingLocally() {
 		request := wire.Subscribe{Key: replica.key, From: wire.GetWatermark(replica.feed), Once: source != replica.upstream.Link}
 		source.Send(link.Control, request.Append(nil))
 	}
@@ -93,21 +89,28 @@ func (r *Replicator) handleReset(now monotonic.Time, sender *peer, reset *wire.R
 		sender.announcedHash = hash
 		return nil
 	}
-	if replica := r.findReplica(reset.Key); replica != nil {
+	switch replica := r.findReplica(reset.Key); {
+	case replica == nil:
+	case replica.isCopyingLocally():
+		replica.needsSubscribe = true
+	case !replica.continuesFrom(&reset.Base):
 		r.resetReplica(now, replica, reset.Base, reset.Head, sender.announcedHash)
 	}
 	sender.announcedHash = 0
 	return nil
 }
 
-// resetReplica restarts a replica from base, unless it can continue without that.
-// prefixHash is 0, or the hash that the source had at some earlier watermark.
+// continuesFrom reports whether the copy needs no reset to take the records of a feed with base.
+func (r *feedReplica) continuesFrom(base *feed.Base) bool {
+	own := &r.feed.Base
+	return base.Epoch < own.Epoch || base.Epoch == own.Epoch && max(r.feed.Head(), own.PurgedThrough) >= base.PurgedThrough
+}
+
+// resetReplica restarts a replica from base. It keeps the records if they
+// have prefixHash, which is 0 or the hash that the source had in an earlier epoch.
 func (r *Replicator) resetReplica(now monotonic.Time, replica *feedReplica, base feed.Base, head feed.Position, prefixHash feed.Hash) {
 	current := replica.feed
-	isCovered := max(current.Head(), current.Base.PurgedThrough) >= base.PurgedThrough
-	if base.Epoch < current.Base.Epoch || base.Epoch == current.Base.Epoch && isCovered {
-		return
-	}
+	replica.local = localCopy{}
 	if base.Epoch != current.Base.Epoch {
 		r.reportWatermark(now, replica.key, wire.GetWatermark(current))
 	}
@@ -170,13 +173,14 @@ func (r *Replicator) handleRecords(now monotonic.Time, from *link.Link, records 
 	current := replica.feed
 	isContiguous := records.From.Epoch == current.Base.Epoch && records.From.Head <= current.Head() &&
 		records.PurgedThrough <= max(current.Head(), current.Base.PurgedThrough)
-	if !isContiguous || current.Base.Epoch == 0 {
+	if !isContiguous || current.Base.Epoch == 0 || replica.isCopyingLocally() {
 		if from == replica.upstream.Link && records.From.Epoch >= current.Base.Epoch {
 			replica.expectRecords(wire.Watermark{Epoch: records.From.Epoch, Head: records.Head})
 			replica.needsSubscribe = true
 		}
 		return nil
 	}
+	replica.local = localCopy{}
 	for _, entry := range records.Records {
 		current.ShareValues(entry.Record)
 		isBacklog := records.Head > entry.Record.Position+maxLiveBacklog
@@ -218,57 +222,4 @@ func (r *Replicator) appendRecord(now monotonic.Time, replica *feedReplica, reco
 	}
 	replica.view.server.Append(now, replica.key.Origin, record, arrival, purged)
 	return true
-}
-
-// copyFromLedger brings a replica up to date with a ledger on this node. A
-// follower's feed is as valid as the leader's, because it holds committed records only.
-func (r *Replicator) copyFromLedger(now monotonic.Time, key wire.FeedKey) {
-	defer r.wakeSubscribers(key)
-	replica, ledger := r.findReplica(key), r.config.Ledgers.FindHosted(key.Origin)
-	if replica == nil || ledger == nil {
-		return
-	}
-	source := ledger.Feed(key.Site)
-	if !wire.GetWatermark(source).After(wire.GetWatermark(replica.feed)) {
-		return
-	}
-	if source.Base.Epoch > replica.feed.Base.Epoch || source.Base.PurgedThrough > replica.feed.Head() {
-		r.resetReplica(now, replica, source.Base.Clone(), source.Head(), source.FindHash(replica.feed.Base.Epoch, replica.feed.Head()))
-	}
-	count := 0
-	for records := source.GetRecordsAfter(replica.feed.Head()); len(records) > 0; records = source.GetRecordsAfter(replica.feed.Head()) {
-		if count >= maxCopiedRecordCount {
-			replica.expectRecords(wire.GetWatermark(source))
-			if !slices.Contains(r.uncopiedFeeds, key) {
-				r.uncopiedFeeds = append(r.uncopiedFeeds, key)
-			}
-			return
-		}
-		for _, record := range records[:min(len(records), maxCopiedRecordCount)] {
-			r.appendRecord(now, replica, replica.feed.CopyRecord(record), relay.Arrival{IsBacklog: source.Head() > record.Position+maxLiveBacklog})
-			count++
-		}
-	}
-}
-
-// copyChangedFeeds returns now if a copy is unfinished.
-func (r *Replicator) copyChangedFeeds(now monotonic.Time) monotonic.Time {
-	unfinished := r.uncopiedFeeds
-	r.uncopiedFeeds = nil
-	for _, keys := range [...][]wire.FeedKey{unfinished, r.config.Ledgers.TakeChangedFeeds()} {
-		for _, key := range keys {
-			if !slices.Contains(r.uncopiedFeeds, key) {
-				r.copyFromLedger(now, key)
-			}
-		}
-	}
-	for _, key := range unfinished {
-		if replica := r.findReplica(key); replica != nil && !slices.Contains(r.uncopiedFeeds, key) {
-			replica.needsSubscribe = true // The upstream is still sending the same records.
-		}
-	}
-	if len(r.uncopiedFeeds) > 0 {
-		return now
-	}
-	return monotonic.Never
 }
