@@ -66,10 +66,21 @@ Kernel workers spend another 12 us on the syncs, which no process is charged for
 | That, and it waits in `epoll_wait` without Go's scheduler | 0% | | no |
 
 Package `parallelism` restores four processors above a load of 0.7, for a large upload or listing, and before a collection of a large heap. Beside patches and 64 MiB uploads,
-closure p99 was no worse than with four throughout. On a full machine, gateways that sync through `io_submit` accepted in 23 to 31 ms (p50), and with a blocking call in 31 to 44 ms.
+closure p99 was 0.66 to 1.09 of that with four throughout. On a full machine, gateways that sync through `io_submit` accepted in 23 to 31 ms (p50), and with a blocking call in 31 to 44 ms.
 
 Lab leaves used to skip the wake-up at the end of their real sync, through a switch in package `aio`. They now take the path of real leaves. That costs robots 9% and scanners 4% on
 `site.yaml`, which is more than a real device pays: the emulated disk adds a wake-up of its own.
+
+## Result
+
+Both targets are missed. Commits `77f2f04` and `58fb6c7` ran alternately on an idle 32-core machine, without violations. The second also has the same day's changes to the ledger and to bursts.
+
+| | `77f2f04` | `58fb6c7` |
+|---|---|---|
+| `peer-saturation.yaml`, deliveries per CPU-second | 13,750; 15,804; 15,465 | 19,376; 19,721; 18,916 |
+| Its p50 / p99, ms | 160 / 358, 131 / 306, 120 / 327 | 191 / 260, 192 / 276, 199 / 287 |
+| 20 s of `site.yaml`, gateways' CPU seconds | 76, 68, 68 | 52, 52, 54 |
+| Devices' CPU seconds | 47, 39, 39 | 51, 51, 53 |
 
 ## Wrong guesses
 
