@@ -207,7 +207,7 @@ func (m *archiveModel) Check(t *rapid.T) {
 	}
 	describe := func(f *fixture) (text []string) {
 		now := wallTime(f.elapsed + time.Hour)
-		text = append(text, fmt.Sprint(f.computeMessageStatistics(now), f.countMessages(), f.countRetainedMessages(), f.getRetainedBytes(), f.payloads))
+		text = append(text, fmt.Sprint(f.computeMessageStatistics(now), f.countMessages(), f.countRetainedMessages(), f.getRetainedBytes(), f.subjectCount, f.payloads))
 		for _, query := range []ListQuery{{Limit: 3}, {Sender: testSender, Before: 9}, {Outcome: new(OutcomePending), Peer: "s00-robot-1"}} {
 			list, _ := f.listMessages(&query)
 			text = append(text, fmt.Sprintf("%x", encodeCBOR(&list.Messages)))
@@ -344,4 +344,17 @@ func TestArchivingChangesNoStatusBesideBacklogs(t *testing.T) {
 			expectEqual(t, "status", fmt.Sprint(expected), fmt.Sprint(actual))
 		}
 	})
+}
+
+func TestDistinctSubjectsOfArchivedMessagesCountTowardTheMemoryLimit(t *testing.T) {
+	var estimates [2]uint64
+	for subjectStep := range estimates {
+		f := newMultiSiteFixture(t, 1)
+		for i := range 100 {
+			f.mustPublish(newPublish("class=robot", func(p *Publish) { p.Subject = fmt.Sprint(i * subjectStep) }))
+		}
+		f.archiveAll(4)
+		estimates[subjectStep] = f.estimateMemory()
+	}
+	expectEqual(t, "distinct subjects take more memory", true, estimates[1] > estimates[0])
 }

@@ -45,9 +45,10 @@ func (s *state) getRetainedBytes() uint64 {
 // its entry in the relay's index, the location of its payload while it is retained, and possibly an entry in an unread inbox.
 func (s *state) estimateMemory() uint64 {
 	const indexBytes, payloadLocationBytes, runBytes, inboxEntryBytes, maxInboxCount = 88, 140, 320, 160, 1 << 19
+	const subjectBytes = 192 // With its copy in a snapshot.
 	totals := s.archive.totals
 	return s.recent.memoryBytes + uint64(indexBytes*totals.messageCount+inboxEntryBytes*min(totals.messageCount, maxInboxCount)+
-		payloadLocationBytes*totals.retainedCount+totals.payloadBytes/payloadDivisor+runBytes*int64(s.archive.runCount))
+		payloadLocationBytes*totals.retainedCount+totals.payloadBytes/payloadDivisor+runBytes*int64(s.archive.runCount)+subjectBytes*int64(s.subjectCount))
 }
 
 // capacity is the part of the leader's Limits that a message of one priority may use.

@@ -177,5 +177,6 @@ func (s *state) forgetSubject(origin *sender, header *feed.Header) {
 	if len(origin.subjects) > maxSubjectCount && origin.subjects[header.Subject] == header.GetSerial() &&
 		!slices.Contains(s.own.getRoster().Zones, header.Subject) {
 		delete(origin.subjects, header.Subject)
+		s.subjectCount--
 	}
 }

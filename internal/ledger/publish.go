@@ -187,6 +187,9 @@ func (s *state) setLatest(origin *sender, e *entry) {
 	}
 	previousID := message.ID{Sender: origin.name, Serial: origin.subjects[e.header.Subject]}
 	origin.subjects[e.header.Subject] = e.getSerial()
+	if previousID.Serial.Sequence == 0 {
+		s.subjectCount++
+	}
 	if s.observer.isWatched(previousID, false) {
 		if m := s.archive.findSequence(origin, previousID.Serial.Sequence); m != nil {
 			s.notifyArchived(origin, m, inArchive)

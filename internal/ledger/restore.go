@@ -326,6 +326,7 @@ func (r *restorer) readSender(reader *codec.Reader) {
 		subject := reader.Text(message.MaxSubjectLength)
 		origin.subjects[subject] = message.ReadSerial(reader)
 	}
+	r.state.subjectCount += len(origin.subjects)
 	for reader.Len() > 0 {
 		origin.closures = append(origin.closures, closure{entry: r.readEntryNumber(reader), confirmed: readLevelSets(reader)})
 	}

@@ -43,8 +43,10 @@ type state struct {
 
 	members memberTable
 	senders map[message.Sender]*sender
-	nonces  nonceTable
-	zones   zoneTable
+	// subjectCount sums the subjects of senders.
+	subjectCount int
+	nonces       nonceTable
+	zones        zoneTable
 
 	// A message that is not purged is either recent or in archive. entries has the recent ones, by ascending number.
 	entries []*entry
