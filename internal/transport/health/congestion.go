@@ -101,5 +101,5 @@ func (c *LocalCongestion) IsShedding(now monotonic.Time) bool {
 // A leader's transfer leaves first, and one prompt answer ends the pause.
 func (c *LocalCongestion) IsDraining(now monotonic.Time) bool {
 	elapsed := now.Sub(c.shedAt)
-	return c.shedAt > c.late.startedAt && elapsed >= CongestionHold && elapsed <= datagram.MaxLifetime
+	return c.shedAt > c.late.startedAt && elapsed >= CongestionHold && elapsed < datagram.MaxLifetime
 }

@@ -58,7 +58,7 @@ func TestOnlyAPromptAnswerToALaterPacketEndsCongestion(t *testing.T) {
 func TestLongQueueDrainsForAPacketLifetime(t *testing.T) {
 	congestion, now := &LocalCongestion{}, monotonic.Time(time.Hour)
 	addSamples(congestion, &now, time.Second, MinSilenceTimeout, "gateway-1", "gateway-2")
-	actual := [3]bool{congestion.TryShed(now), congestion.IsDraining(now.Add(time.Second)), congestion.IsDraining(now.Add(time.Second + 1))}
+	actual := [3]bool{congestion.TryShed(now), congestion.IsDraining(now.Add(time.Second - 1)), congestion.IsDraining(now.Add(time.Second))}
 	if expected := [3]bool{true, true, false}; actual != expected {
 		t.Errorf("TryShed and IsDraining returned %v, expected %v", actual, expected)
 	}

@@ -32,6 +32,9 @@ func (l *Link) getMaxSize() int {
 // admitPacket returns the size of the largest datagram of tier that the grant allows
 // now. If that is below minSize, it returns 0 and arranges for another attempt.
 func (l *Link) admitPacket(now monotonic.Time, tier credit.Tier, outstandingBytes int64, minSize int) int {
+	if l.hasLeaf() && l.waitForDrain(now) {
+		return 0
+	}
 	if now >= l.leaseExpiresAt || l.allowance.Grant.Generation == 0 {
 		return 0
 	}
@@ -80,8 +83,7 @@ func (l *Link) canReportBlocked(now monotonic.Time) bool {
 // admitData is admitPacket for a datagram of class that would have size bytes, with the limits that keep queues in the network short.
 // A small window cuts the datagram, down to minSize. It would otherwise stay up to half empty, or wait for an overtaken packet to expire.
 func (l *Link) admitData(now monotonic.Time, class Class, minSize, size int) int {
-	if l.endpoint.congestion.IsDraining(now) {
-		l.resumeAt = min(l.resumeAt, now.Add(ackDelay))
+	if l.waitForDrain(now) {
 		return 0
 	}
 	tier, cost := class.getTier(), l.getCost(size)
