@@ -1,11 +1,11 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 )
@@ -112,7 +112,7 @@ func (c *Client) listOldestUnresolved(scope *mutationScope, maxCount int) []*req
 func (c *Client) addUnresolved(scope *mutationScope, unresolved *request) {
 	// The caller may reuse its payload once the call has returned.
 	retained := *unresolved
-	retained.body = bytes.Clone(unresolved.body)
+	retained.body = clonePayload(unresolved.body)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	scope.unresolved = append(scope.unresolved, &retained)
@@ -120,6 +120,19 @@ func (c *Client) addUnresolved(scope *mutationScope, unresolved *request) {
 	case scope.hasUnresolved <- struct{}{}:
 	default:
 	}
+}
+
+// clonePayload copies in parts. Go cannot preempt one large copy, so a garbage collection would stall every goroutine until its end.
+func clonePayload(payload []byte) []byte {
+	const partBytes = 64 << 10
+	copied := make([]byte, 0, len(payload))
+	for part := range slices.Chunk(payload, partBytes) {
+		if len(copied) > 0 {
+			runtime.Gosched()
+		}
+		copied = append(copied, part...)
+	}
+	return copied
 }
 
 // explainUnsent returns the error of next, which was not sent. Its outcome is still unknown if it repeats an unresolved call.

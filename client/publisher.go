@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -66,7 +65,7 @@ func (p *Publisher) Submit(ctx context.Context, publication Publication) (*Pendi
 	if err := publication.checkHeaders(); err != nil {
 		return nil, err
 	}
-	publication.IdempotencyKey, publication.Payload = cmp.Or(publication.IdempotencyKey, rand.Text()), bytes.Clone(publication.Payload)
+	publication.IdempotencyKey, publication.Payload = cmp.Or(publication.IdempotencyKey, rand.Text()), clonePayload(publication.Payload)
 	select {
 	case p.slots <- struct{}{}:
 	case <-ctx.Done():
