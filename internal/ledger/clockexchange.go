@@ -24,7 +24,7 @@ const (
 func (r *Replica) handleConsensusMessage(now monotonic.Time, from string, data []byte) error {
 	if runID, sentAt, err := consensus.ReadSender(data); err == nil {
 		r.clock.observeReading(now, clockReading{name: from, runID: runID, readAt: sentAt})
-		if r.leadership == nil && r.clock.peers.isVerifying(now) && !r.clock.peers.hasEarlierRun(now) {
+		if r.leadership == nil && r.clock.peers.isVerifying(now) && !r.clock.peers.hasEarlierRun(now, r.Voters()) {
 			// Nobody is left who could verify the bound, so holding messages would only delay the election or the cold start.
 			r.clock.peers.isVerificationAbandoned = true
 		}

@@ -103,10 +103,10 @@ func (p *peerClocks) isVerifying(now monotonic.Time) bool {
 	return !p.isVerified() && !p.isVerificationAbandoned && now.Sub(p.firstUnverifiedAt) < verificationTimeout
 }
 
-// hasEarlierRun reports whether a voter still has a run from before the unverified ones that answers the probes.
-func (p *peerClocks) hasEarlierRun(now monotonic.Time) bool {
-	for _, peer := range p.byName {
-		if peer.firstHeardAt < p.firstUnverifiedAt && now.Sub(max(peer.lastHeardAt, p.firstUnverifiedAt)) < health.MinSilenceTimeout {
+// hasEarlierRun reports whether a voter still has a run from before the unverified ones that answers the probes. A former voter gets none.
+func (p *peerClocks) hasEarlierRun(now monotonic.Time, voterNames []string) bool {
+	for _, name := range voterNames {
+		if peer := p.byName[name]; peer != nil && peer.firstHeardAt < p.firstUnverifiedAt && now.Sub(max(peer.lastHeardAt, p.firstUnverifiedAt)) < health.MinSilenceTimeout {
 			return true
 		}
 	}
