@@ -19,6 +19,9 @@ const maxInlineBytes = 16 << 10
 // minDeferredBytes is the smallest payload that is worth a request and a packet of its own.
 const minDeferredBytes = 512
 
+// caughtUpAge is the age of the first message that a device which fetches a backlog gets as live traffic again. It exceeds the usual hold.
+const caughtUpAge = 500 * time.Millisecond
+
 // queueCursor queues progress in the class of its next offer, if it has one, and reports whether that changed anything.
 func (s *Session) queueCursor(now monotonic.Time, progress *cursor) bool {
 	if !progress.isSendable() || !s.senders.admitSender(progress) {
@@ -146,7 +149,7 @@ func (s *Session) deferPayload(now monotonic.Time, progress *cursor, next entry)
 		return false
 	}
 	// A live message waits for the backlog of its sender, so its payload must not overtake that.
-	if next.isBacklog(now) {
+	if next.isBacklog(now) || progress.isFetchingBacklog() && now.Sub(next.arrivedAt) >= caughtUpAge {
 		progress.deferredBacklog = next.serial
 	} else if !progress.isFetchingBacklog() {
 		return false

@@ -48,6 +48,10 @@ type dialer struct {
 	lastError string
 }
 
+func (d *dialer) canRepeatRequest(now monotonic.Time) bool {
+	return d.attempt != nil && now.Sub(d.createdAt) <= requestRepeatPeriod
+}
+
 func (p *peer) startDialing(now monotonic.Time) {
 	if p.dialer.startedAt == 0 {
 		p.dialer.startedAt = now
@@ -94,7 +98,7 @@ func (p *peer) sendRequest(now monotonic.Time) {
 		return
 	}
 	p.scheduleRequest(now)
-	if d.attempt == nil || now.Sub(d.createdAt) > requestRepeatPeriod {
+	if !d.canRepeatRequest(now) {
 		p.discardAttempt()
 		id := e.allocateID()
 		attempt, err := e.local.Initiate(id)
@@ -117,6 +121,10 @@ func (p *peer) waitForOutageTurn(now monotonic.Time) bool {
 	since, interval := p.dialer.startedAt, relayOutageRequestInterval
 	if e.self.Role == identity.Leaf {
 		since, interval = e.heardAt, leafOutageRequestInterval
+		// The leaf's own pause is no sign of an outage, and repeating a request costs no public-key operation.
+		if p.dialer.canRepeatRequest(now) {
+			since = max(since, e.lag.ResumedAt())
+		}
 	}
 	if now.Sub(since) < outageDuration || e.outageTimer.IsDue(now, interval) {
 		return true
