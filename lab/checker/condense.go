@@ -203,7 +203,7 @@ func (c *Condenser) classifyPeer(m *messageCheck, site, node int) peerClass {
 		for _, index := range events {
 			event := &m.plan.Faults[index]
 			end, hasEnd := event.GetEnd()
-			isOver := hasEnd && event.Action != scenario.ActionRemove && end+MaxFaultLag+HealthMargin < m.publish.At
+			isOver := hasEnd && event.Action != scenario.ActionRemove && end+MaxFaultLag+SteadyMargin < m.publish.At
 			if !isOver && event.At-faultStartMargin <= seen.settledAt {
 				class.events, class.site = class.events*1_000_003+uint64(index)+1, site
 				if len(event.LeaderSites) > 0 && slices.Contains(c.nodeEvents[node], index) {

@@ -133,7 +133,7 @@ func (run *Run) getTraffic(sample *checker.Sample) *scenario.Traffic {
 
 func (run *Run) summarizeLatencies(samples []checker.Sample) Latencies {
 	latencies := Latencies{Publishes: len(samples)}
-	var acceptances, completions []time.Duration
+	var acceptances, completions, steadyClosures []time.Duration
 	var delays [message.Bulk + 1][]time.Duration
 	for index := range samples {
 		sample := &samples[index]
@@ -145,6 +145,11 @@ func (run *Run) summarizeLatencies(samples []checker.Sample) Latencies {
 		}
 		if priority == message.Safety {
 			delay, completions = sample.Required, append(completions, sample.Completion)
+			if sample.ID == "" {
+				steadyClosures = append(steadyClosures, checker.Never)
+			} else if sample.Steady.Node != checker.NoNode {
+				steadyClosures = append(steadyClosures, sample.Steady.Duration)
+			}
 			if sample.Recovery.Node != checker.NoNode {
 				latencies.MaxRecoveryDelay = max(latencies.MaxRecoveryDelay, ToMilliseconds(sample.Recovery.Duration))
 				latencies.RecoverySamples++
@@ -165,6 +170,7 @@ func (run *Run) summarizeLatencies(samples []checker.Sample) Latencies {
 	latencies.ClosureSamples, latencies.ClosureMax = len(closures), computeQuantile(closures, 1000)
 	latencies.ClosureP50, latencies.ClosureP99 = computeQuantile(closures, 500), computeQuantile(closures, 990)
 	latencies.ClosureP999, latencies.CompletionP99 = computeQuantile(closures, 999), computeQuantile(completions, 990)
+	latencies.SteadyClosureP99 = computeQuantile(steadyClosures, 990)
 	latencies.BroadcastP50, latencies.BroadcastP99 = computeQuantile(broadcasts, 500), computeQuantile(broadcasts, 990)
 	latencies.AcceptanceP50, latencies.AcceptanceP99 = computeQuantile(acceptances, 500), computeQuantile(acceptances, 990)
 	return latencies

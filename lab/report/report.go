@@ -138,6 +138,9 @@ type Latencies struct {
 	AcceptanceP50  Milliseconds `json:"acceptance_p50_ms"`
 	AcceptanceP99  Milliseconds `json:"acceptance_p99_ms"`
 
+	// SteadyClosureP99 is ClosureP99 without each device's first checker.SteadyMargin after a fault.
+	SteadyClosureP99 Milliseconds `json:"steady_closure_p99_ms"`
+
 	MaxHealthyDelay Milliseconds `json:"max_healthy_delay_ms"`
 	MaxBulkDelay    Milliseconds `json:"max_bulk_delay_ms"`
 
