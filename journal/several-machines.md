@@ -57,7 +57,9 @@ What remains weaker: the buffer of a receiver that never reads again, and the la
 
 - Wrong guess: that gateways on machines of their own would be fastest. Every device datagram then crosses the tunnel, which took 0.6 of its one core
   on a gateway machine. A small site had a median of 52 ms on one machine, 58 to 78 ms with separate gateways, and 91 ms with spread ones.
-- A leaf ranks its relays by a hash of the names, so the lab can compute its primary and put it there. That gives the same latency with 6 machines as separate gateways do with 9.
+- A leaf ranks its relays by a hash of the names, so the lab can compute its primary and put it there. Only that placement can carry `kestrel-saturation.yaml`.
+  For closures it is worse. 30 s of `kestrel-1.yaml` had a p99 of 165 ms on 6 such machines and 176 ms on 12, against 108 and 117 ms with 4 gateway and 5 device machines.
+  The uneven shares of each zone, and so of the radio, are a possible cause that was not examined.
 - Splitting for the best balance gave `s00` 14 machines and 1 or 2 robots of a zone on each. Parts below three quarters of a machine's mean load now stay whole.
 - The costs in `lab/cluster/estimate.go` are rounded from these runs.
 - One machine with high steal decides the p99 of every site on it. A 4 s run beforehand finds some such machines, but steal moves within minutes.
@@ -80,3 +82,17 @@ Each variant ran once on each of three machines, in rotated order, with a whole 
 
 Pinning, the coarse ticks and the real-time disk priority are removed. On separate machines, sessions and niceness made no difference (p99 209 and 212 ms).
 They stay because they keep a full machine from collapsing.
+
+## Product rules for full machines
+
+A leaf delays its reads when it wakes late (`latenessFactor`), and a relay lengthens its bursts when receipts are late (`backoffGain`). Both were set to 0.
+
+| Workload | With the rules | Without |
+|---|---|---|
+| `kestrel-1.yaml` on two sets of 9 separate machines: closure p99, ms | 117, 108 | 108, 98 |
+| `site.yaml` on each of six single machines: closure p99, ms | 260, 296, 439, 235, 133, 168 | 300, 458, 277, 352, 115, 213 |
+| Six sites at 150 messages/s on 12 machines: longest delay; device CPU | 2.5 s; 705 s | 8.4 s; 772 s |
+
+They gain nothing on separate machines, and may cost 10 ms there. They stay, because `kestrel-saturation.yaml` can only run on nearly full machines.
+
+Wrong guess: that the relay's rule caused the misses at saturation, because three runs without it passed and three with it failed. With the machines exchanged, the results followed the machines.
