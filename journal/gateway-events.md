@@ -44,6 +44,8 @@ Saturation understates gains: all five together saved 8 to 14% there, and 20% on
   no longer waits for the commit of earlier ones. It added 2 ms to `normal` p50, and left p99 as it was. A timeout of 10 ms was 0.1 ms worse.
 - **Batches slowed elections at first.** Half of the followers of a dead leader have a shorter log, and the first candidate was often one of them. The longest closure of 18 seeds rose from
   505 to 574 ms. It is 511 ms when a voter with a better log campaigns after an eighth of its stagger.
+- **A follower could deliver a message before the leader had applied it.** The leader applies only what it has synced. It dropped such receipts until their repetition 2 s later,
+  in about one random simulation of 3,000. It now merges them again once it has applied what was committed when they arrived.
 
 ## Design 2: fewer active relays
 

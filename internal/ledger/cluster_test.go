@@ -35,6 +35,7 @@ type testNode struct {
 	origin             time.Duration
 	wallOffset         time.Duration
 	isIsolated         bool
+	isDiskStalled      bool
 	dropsAnnouncements bool
 	// isEarlierRelease drops the received messages of the kinds that the earlier release ignores.
 	isEarlierRelease bool
@@ -81,13 +82,22 @@ func (n *testNode) startReplica() {
 	n.replica, err = OpenReplica(n.getTime(), ReplicaConfig{
 		Site: "s00", Self: n.name, Rosters: c.rosters, FS: n.disk, Random: c.random, Limits: c.limits, Host: n,
 		WallTime: func() time.Time { return time.Unix(1_800_000_000, int64(c.now)).Add(n.wallOffset) },
-		Submit: func(submitted job.Job) {
-			n.events = append(n.events, func() { submitted.Run(); submitted.Finish(n.getTime()) })
-		},
+		Submit:   n.submitJob,
 	})
 	if err != nil {
 		c.t.Fatal(err)
 	}
+}
+
+func (n *testNode) submitJob(submitted job.Job) {
+	n.events = append(n.events, func() {
+		if n.isDiskStalled {
+			n.submitJob(submitted)
+			return
+		}
+		submitted.Run()
+		submitted.Finish(n.getTime())
+	})
 }
 
 // cutPower cuts the node's power.

@@ -58,28 +58,33 @@ func (q *factQueue) getBatch(now monotonic.Time, target *site) *receipt.Batch {
 
 // MergeFacts queues facts about members of site. It drops them unless IsLeader.
 func (r *Replica) MergeFacts(now monotonic.Time, site string, facts []receipt.Fact, isUrgent bool) {
-	const factBytes, incarnationBytes = 160, 16
 	target := r.state.findSite(site)
 	if target == nil || !r.IsLeader() {
 		return
 	}
 	r.leadership.admission.responders.addFacts(target, facts)
 	for _, fact := range facts {
-		queue := r.leadership.selectFactQueue(&fact, isUrgent)
-		if queue.byteCount >= maxQueuedFactBytes {
-			continue
-		}
-		r.checkWitnessedMessage(now, message.ID{Sender: fact.Sender, Serial: fact.End()}, target, fact.Members)
-		if !namesEveryStart(&fact) {
-			fact.Incarnations = nil
-		}
-		if target == r.state.own {
-			r.state.omitDuplicates(&fact)
-		}
-		fact.Detail = fact.Detail[:min(len(fact.Detail), receipt.MaxDetailLength)]
-		queue.getBatch(now, target).AddFact(&fact)
-		queue.byteCount += factBytes + len(fact.Detail) + 8*len(fact.Members) + incarnationBytes*len(fact.Incarnations)
+		r.retainIfEarly(site, &fact, isUrgent)
+		r.queueFact(now, target, fact, isUrgent)
 	}
+}
+
+func (r *Replica) queueFact(now monotonic.Time, target *site, fact receipt.Fact, isUrgent bool) {
+	const factBytes, incarnationBytes = 160, 16
+	queue := r.leadership.selectFactQueue(&fact, isUrgent)
+	if queue.byteCount >= maxQueuedFactBytes {
+		return
+	}
+	r.checkWitnessedMessage(now, message.ID{Sender: fact.Sender, Serial: fact.End()}, target, fact.Members)
+	if !namesEveryStart(&fact) {
+		fact.Incarnations = nil
+	}
+	if target == r.state.own {
+		r.state.omitDuplicates(&fact)
+	}
+	fact.Detail = fact.Detail[:min(len(fact.Detail), receipt.MaxDetailLength)]
+	queue.getBatch(now, target).AddFact(&fact)
+	queue.byteCount += factBytes + len(fact.Detail) + 8*len(fact.Members) + incarnationBytes*len(fact.Incarnations)
 }
 
 func (l *leadership) selectFactQueue(fact *receipt.Fact, isUrgent bool) *factQueue {
@@ -98,6 +103,7 @@ func (r *Replica) advanceFacts(now monotonic.Time) monotonic.Time {
 	if r.group.IsBusy() {
 		return now.Add(busyRetryDelay)
 	}
+	r.mergeEarlyFacts(now)
 	deadline := monotonic.Never
 	if !urgent.isEmpty() {
 		if dueAt := urgent.proposedAt.Add(factDelay); urgent.inFlightCount > 0 && now < dueAt && !r.group.HasQueuedProposals() {

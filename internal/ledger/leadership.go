@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/base/queue"
 	"github.com/kernwick/kernwick/internal/ledger/consensus"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -45,6 +46,7 @@ type leadership struct {
 	latestClaim epochClaim
 
 	urgentFacts, ordinaryFacts factQueue
+	earlyFacts                 queue.Queue[earlyFact]
 	appliedFacts               appliedFactQueue
 	watches                    messageWatches
 	clearance                  clearanceWatches

@@ -22,3 +22,6 @@ func (g *Group) GetProgress(now monotonic.Time) Progress {
 
 // AppliedIndex returns the index of the last applied entry. It decreases when the node discards a history that diverged.
 func (g *Group) AppliedIndex() uint64 { return g.applied.index }
+
+// CommitIndex returns the index of the last entry that is known to be committed.
+func (g *Group) CommitIndex() uint64 { return g.storage.commit }
