@@ -17,6 +17,24 @@ import (
 // The events that every voter derives from the commands that it applies. Their numbers are
 // replicated state, so which events exist, and their order, must be the same on all voters.
 
+// auditScratch saves the allocations of an event. Consecutive messages usually have the same change of receipts.
+type auditScratch struct {
+	event             audit.Event
+	previous, updated *receipts
+	// confirmed has the members that previous awaits and updated does not.
+	confirmed levelSets
+}
+
+func (a *auditScratch) getConfirmed(previous, updated *receipts) *levelSets {
+	if a.previous != previous || a.updated != updated {
+		a.previous, a.updated = previous, updated
+		for level, awaited := range previous.awaited {
+			a.confirmed[level] = awaited.Difference(updated.awaited[level])
+		}
+	}
+	return &a.confirmed
+}
+
 // recordEvent numbers event, and gives it the time of the current command.
 func (s *state) recordEvent(event audit.Event) {
 	if s.Epoch == 0 {
@@ -27,7 +45,8 @@ func (s *state) recordEvent(event audit.Event) {
 	}
 	s.AuditHead.Number++
 	event.Position, event.Time = s.AuditHead, audit.ConvertTime(s.Stamp.Wall.toTime())
-	s.observer.handleAuditEvent(&event)
+	s.audit.event = event
+	s.observer.handleAuditEvent(&s.audit.event)
 }
 
 // recordEpoch also records the positions with which the epoch begins.
@@ -104,8 +123,9 @@ func (s *state) isAudited(header *feed.Header, shared *terms) bool {
 func (s *state) recordReceipts(id message.ID, target *site, targets memberset.Set, previous, updated *receipts) {
 	if len(updated.refusals) == 0 {
 		// The usual case, in which the members that are no longer awaited are exactly those that confirmed.
-		s.recordReceipt(id, target, audit.StateDelivered, "", previous.awaited[LevelDelivered].Difference(updated.awaited[LevelDelivered]))
-		s.recordReceipt(id, target, audit.StateApplied, "", previous.awaited[LevelApplied].Difference(updated.awaited[LevelApplied]))
+		confirmed := s.audit.getConfirmed(previous, updated)
+		s.recordReceipt(id, target, audit.StateDelivered, "", confirmed[LevelDelivered])
+		s.recordReceipt(id, target, audit.StateApplied, "", confirmed[LevelApplied])
 		return
 	}
 	s.recordReceipt(id, target, audit.StateDelivered, "", updated.getDelivered(targets).Difference(previous.getDelivered(targets)))

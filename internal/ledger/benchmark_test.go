@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -139,5 +140,30 @@ func BenchmarkBurstReceipts(b *testing.B) {
 		}
 		b.StartTimer()
 		f.mergeFacts("s01", facts[:]...)
+	}
+}
+
+// BenchmarkSingleReceipts applies one fact of each of 64 devices about the last 200 closures, which go to 15 groups of devices in turn.
+func BenchmarkSingleReceipts(b *testing.B) {
+	const groupCount, closureCount, deviceCount = 15, 200, 64
+	f := newSizedFixture(b, 1, 629)
+	var groups [groupCount]memberset.Set
+	for member := range f.own.index.Live().All() {
+		groups[member%groupCount].Add(member)
+	}
+	for b.Loop() {
+		b.StopTimer()
+		f.advanceTime(time.Hour)
+		var last message.ID
+		for i := range closureCount {
+			targets := SiteTargets{Site: "s00", Targets: groups[i%groupCount], Required: groups[i%groupCount]}
+			last = f.acceptMessage(newPublish("", func(p *Publish) { p.Priority = message.Safety }), []SiteTargets{targets}, idempotencyKey{}, 0).getID()
+		}
+		b.StartTimer()
+		for device := range memberset.Index(deviceCount) {
+			fact := receipt.Fact{Claim: receipt.Claim{Sender: last.Sender, Epoch: last.Serial.Epoch, First: 1, Last: last.Serial.Sequence, Outcome: receipt.Applied}}
+			fact.Members = memberset.Of(device * 97 % 633)
+			f.applyFact(f.own, new(f.narrowFact(f.own, &fact)))
+		}
 	}
 }

@@ -197,7 +197,9 @@ func (s *state) setReceipts(e *entry, slot int, updated *receipts) {
 	if e.isZoneMessage() && len(updated.refusals) > 0 && !edited.isExpired() {
 		s.clearanceVersion++
 	}
-	s.recordCompletion(e)
+	if !updated.awaited[LevelDelivered].Equal(before.receipts.awaited[LevelDelivered]) {
+		s.recordCompletion(e)
+	}
 	s.observer.handleMessageChange(e)
 }
 

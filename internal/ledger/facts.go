@@ -103,8 +103,13 @@ func (s *state) narrowFact(target *site, fact *receipt.Fact) receipt.Fact {
 		narrowed.Members.AddAll(members)
 	}
 	kind := factKinds[fact.Outcome]
+	var included *receipts
 	for item := range messages.findOpen(kind, getFirstSerial(fact), fact.End(), &fact.Members) {
-		include(item.entry, item.getReceipts().getOpen(kind))
+		var open memberset.Set
+		if current := item.getReceipts(); current != included {
+			included, open = current, current.getOpen(kind)
+		}
+		include(item.entry, open)
 	}
 	for _, runs := range messages.runs {
 		start, end := searchRanges(runs, getSerialRange(fact))

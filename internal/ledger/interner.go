@@ -66,10 +66,7 @@ func (n *interner) internReceipts(value receipts) *receipts {
 	}
 	slot := &n.receipts[hash>>(64-internerBits)]
 	if *slot == nil || !(*slot).isEqual(&value) {
-		*slot = &receipts{
-			awaited:  levelSets{n.internSet(value.awaited[LevelDelivered]), n.internSet(value.awaited[LevelApplied])},
-			refusals: value.refusals,
-		}
+		*slot = new(value)
 	}
 	return *slot
 }

@@ -118,6 +118,11 @@ func getWord(set memberset.Set, index int) uint64 {
 // withConfirmation returns the receipts after members have confirmed at level and the levels below it.
 func (r *receipts) withConfirmation(members memberset.Set, level Level) receipts {
 	updated := *r
+	if level == LevelApplied && r.awaited[LevelDelivered].Equal(r.awaited[LevelApplied]) {
+		remaining := r.awaited[LevelApplied].Difference(members)
+		updated.awaited = levelSets{remaining, remaining}
+		return updated
+	}
 	for lower := range level + 1 {
 		if updated.awaited[lower].Intersects(members) {
 			updated.awaited[lower] = updated.awaited[lower].Difference(members)

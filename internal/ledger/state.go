@@ -26,6 +26,7 @@ type observer interface {
 	handleRosterChange()
 	// shareRoster returns an equal roster, which may be one that is in memory anyway.
 	shareRoster(*roster.Roster) *roster.Roster
+	// handleAuditEvent must not retain the pointer.
 	handleAuditEvent(*audit.Event)
 	// combineAnnouncements returns the settings that apply while the ledger has none.
 	combineAnnouncements() *roster.Settings
@@ -64,7 +65,9 @@ type state struct {
 	// clearanceVersion changes whenever the result of a clearance may have.
 	clearanceVersion uint64
 	selectors        selectorCache
+	allowedSites     map[allowedSitesKey][]*site
 	interner         interner
+	audit            auditScratch
 }
 
 // scalars is the part of the state that a snapshot copies by value.
@@ -127,13 +130,14 @@ type stateConfig struct {
 
 func newState(config stateConfig) *state {
 	s := &state{
-		siteName:  config.siteName,
-		observer:  config.observer,
-		senders:   map[message.Sender]*sender{},
-		backlogs:  map[*site]siteBacklogs{},
-		recent:    recentIndex{keys: hashindex.New(func(e *entry) idempotencyKey { return e.key })},
-		archive:   archive{numbers: map[uint64]uint64{}, nextExpiry: neverDue, nextPurge: neverDue},
-		selectors: selectorCache{},
+		siteName:     config.siteName,
+		observer:     config.observer,
+		senders:      map[message.Sender]*sender{},
+		backlogs:     map[*site]siteBacklogs{},
+		recent:       recentIndex{keys: hashindex.New(func(e *entry) idempotencyKey { return e.key })},
+		archive:      archive{numbers: map[uint64]uint64{}, nextExpiry: neverDue, nextPurge: neverDue},
+		selectors:    selectorCache{},
+		allowedSites: map[allowedSitesKey][]*site{},
 	}
 	s.archive.cache = paging.NewCache[[]*archivedMessage](config.pages, archiveFormat{s.findSite}, config.cacheBytes/2)
 	// A purge works on two pages of each feed.

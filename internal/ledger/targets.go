@@ -107,6 +107,29 @@ func (t SiteTargets) withoutRemoved(target *site) SiteTargets {
 	return t
 }
 
+// listAllowedSites returns the sites in which parsed.to, whose text is to, can match a member.
+func (s *state) listAllowedSites(to string, parsed selection) []*site {
+	key := allowedSitesKey{to: to, siteCount: len(s.sites)}
+	allowed, isCached := s.allowedSites[key]
+	if isCached {
+		return allowed
+	}
+	allowed = slices.DeleteFunc(slices.Clone(s.sites), func(target *site) bool { return !parsed.to.AllowsSite(target.name) })
+	if len(s.allowedSites) >= maxCachedSelectorCount {
+		clear(s.allowedSites)
+	}
+	if len(to) <= maxCachedSelectorLength {
+		s.allowedSites[key] = allowed
+	}
+	return allowed
+}
+
+// allowedSitesKey has a count because sites are added, and never removed.
+type allowedSitesKey struct {
+	to        string
+	siteCount int
+}
+
 // selectTargets returns the targets of request in each site that has any or is unresolved.
 func (s *state) selectTargets(request *Publish) ([]SiteTargets, *Error) {
 	selectors, err := s.parseSelection(request.To, request.Require)
@@ -120,7 +143,7 @@ func (s *state) selectTargets(request *Publish) ([]SiteTargets, *Error) {
 		return s.selectMissedTargets(request, selectors)
 	}
 	var selected []SiteTargets
-	for _, target := range s.sites {
+	for _, target := range s.listAllowedSites(request.To, selectors) {
 		var inSite SiteTargets
 		switch {
 		case target == s.own:
@@ -159,7 +182,7 @@ func (s *state) listSitesToResolve(request *Publish) []string {
 		return nil
 	}
 	var names []string
-	for _, target := range s.sites {
+	for _, target := range s.listAllowedSites(request.To, selectors) {
 		if target != s.own && selectors.dependsOnPositions(target) {
 			names = append(names, target.name)
 		}
