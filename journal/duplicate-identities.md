@@ -93,3 +93,6 @@ A copy can still get the old address before the robot's new one is reported, but
 
 Relays drop a duplicate's claims, and used to repeat them only at their next replay, up to 2 s after it ended (random seed 1247689). They now do so at the next tick.
 That seed then passes, so the checker keeps its limit. With all four changes, 748 random runs with a clone had no violation.
+
+Two more random runs each needed a change. A registration's late answer counted as a sighting, so a robot that restarted twice within a second became its own duplicate.
+And a copy that started during an outage of the ledger could not register before the original was paused. A relay now reports by itself a start that it hears a packet lifetime after another one asked to register.

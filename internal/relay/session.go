@@ -127,9 +127,9 @@ func (s *Session) HandleMessage(now monotonic.Time, data []byte) error {
 }
 
 // SetStorageFailed records, for each poll, whether the device reports a full or failing disk.
-func (s *Session) SetStorageFailed(isFailed bool) {
+func (s *Session) SetStorageFailed(now monotonic.Time, isFailed bool) {
 	s.isStorageFailed = isFailed
-	s.noteStart(0)
+	s.noteStart(now, 0)
 }
 
 // GetCurrentAt returns the last time at which the device had every committed safety message that targets it, or 0.
@@ -307,7 +307,7 @@ func (s *Session) handleWant(now monotonic.Time, want wire.Want) error {
 
 func (s *Session) handleReceipt(now monotonic.Time, report wire.Receipt) error {
 	// One link belongs to one start of the device, so its incarnation holds for the earlier claims too.
-	s.noteStart(report.Incarnation)
+	s.noteStart(now, report.Incarnation)
 	s.hasUnregisteredClaims = s.hasUnregisteredClaims || report.Incarnation == 0
 	if s.hasUnregisteredClaims && s.checkInbox(s.uncheckedPositions) {
 		return nil
@@ -365,6 +365,9 @@ func (s *Session) handleRegister(now monotonic.Time, request wire.Register) {
 		return
 	}
 	s.isRegistering = true
+	if s.incarnation == 0 {
+		s.server.starts.noteRegistrationRequest(now, s.member, request.Nonce)
+	}
 	var resolved []message.ID
 	for _, progress := range s.cursorList {
 		if progress.sender.Site() == s.server.config.Site {
@@ -376,6 +379,7 @@ func (s *Session) handleRegister(now monotonic.Time, request wire.Register) {
 		func(result wire.Registered) {
 			if s.isRegistering = false; result.Accepted {
 				s.incarnation = max(s.incarnation, result.Incarnation) // A late answer is no evidence that the start still runs.
+				s.server.starts.noteIncarnation(s.member, result.Incarnation, request.Nonce)
 			}
 			s.connection.Send(link.Control, result.Append(nil))
 		})

@@ -13,7 +13,7 @@ func TestOnlyDataFromADeviceShowsThatItsStartRuns(t *testing.T) {
 	if starts := f.server.TakeStarts(); len(starts) > 0 {
 		t.Errorf("the ledger's answer counted as the sightings %v", starts)
 	}
-	f.session.SetStorageFailed(false)
+	f.session.SetStorageFailed(f.now, false)
 	if starts := f.server.TakeStarts(); len(starts) != 1 || starts[0].Incarnation != 4 {
 		t.Errorf("a poll counted as the sightings %v, expected incarnation 4", starts)
 	}

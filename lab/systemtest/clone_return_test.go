@@ -36,3 +36,24 @@ func TestCopyThatStartsAsItsOriginalReturnsClearsNoZone(t *testing.T) {
 		}
 	}
 }
+
+func TestCopyThatRanBesideItsOriginalOnlyDuringAnOutageClearsNoZone(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{manualApplications: []string{robot1}})
+	f.waitUntilClear(settleTimeout, f.publishMessage(ledger.Publish{Subject: "z00"}))
+	f.SetFilter(func(from, to *scenario.Node, _ []byte) bool { return !from.Class.IsRelay || !to.Class.IsRelay })
+	cloneName := f.StartClone(robot1)
+	f.Run(5 * time.Second)
+	resume := f.injectFault(scenario.ActionPause, robot1)
+	f.Run(10 * time.Second)
+	f.SetFilter(nil)
+	f.waitUntilReady(cloneName)
+	closure := f.publishMessage(ledger.Publish{Subject: "z00"})
+	f.Run(10 * time.Second)
+	if !f.isBlockedByDuplicate(closure) {
+		t.Fatalf("clearance is %+v while only the copy runs, expected the cause duplicate", f.getClearance(closure))
+	}
+	f.injectFault(scenario.ActionKill, cloneName)
+	resume()
+	f.waitUntilClear(2*settleTimeout, closure)
+}

@@ -79,6 +79,8 @@ type Start struct {
 	Incarnation Incarnation
 	// Address is the one from which a relay has heard the start, if that is known.
 	Address netip.AddrPort
+	// HasSuccessor means that the relay has heard it well after another start of Member asked to register.
+	HasSuccessor bool
 }
 
 // Fact is a claim that a set of members of one site have each made.

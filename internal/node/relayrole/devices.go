@@ -82,7 +82,7 @@ func (d *deviceLinks) handlePoll(now monotonic.Time, from *link.Link, poll wire.
 	state := d.devices[from]
 	state.polls.RecordPoll(now, poll.Token)
 	if session := state.session; session != nil {
-		session.SetStorageFailed(poll.StorageFailed)
+		session.SetStorageFailed(now, poll.StorageFailed)
 		status.PeerAge = state.polls.ComputeDeviceAge(now, session.GetCurrentAt())
 	}
 	d.scratch = status.Append(d.scratch[:0])

@@ -80,7 +80,7 @@ func (l *loopback) advance(now monotonic.Time) monotonic.Time {
 		l.session, l.isClosed = nil, false
 		return now
 	}
-	l.session.SetStorageFailed(inbox.IsStorageFailed())
+	l.session.SetStorageFailed(now, inbox.IsStorageFailed())
 	deadline := inbox.Advance(now)
 	if hasWork || l.toServer.Len() > 0 || !inbox.IsCongested() && slices.Contains(l.isAwake[:], true) {
 		return now

@@ -74,7 +74,15 @@ func (r *registrar) beginPeriod(since ledger.Time, starts []receipt.Start) {
 	if len(starts) > 0 {
 		r.periods = append(r.periods, ledger.SightingPeriod{Since: r.since, Starts: starts})
 	}
-	r.since, r.periods = since, r.periods[max(0, len(r.periods)-ledger.MaxSightingPeriodCount):]
+	r.since = since
+	for len(r.periods) > ledger.MaxSightingPeriodCount {
+		// The proof of an overlap needs no date, and may never be repeated.
+		proofs := slices.DeleteFunc(r.periods[0].Starts, func(start receipt.Start) bool {
+			return !start.HasSuccessor || slices.Contains(r.periods[1].Starts, start)
+		})
+		r.periods = r.periods[1:]
+		r.periods[0].Starts = append(r.periods[0].Starts, proofs...)
+	}
 }
 
 func (r *registrar) Close() {
