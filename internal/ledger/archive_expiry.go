@@ -115,19 +115,19 @@ func (s *state) purgePages(pages []*archivePage, cutoff lowerTime) {
 		}
 	}
 	for origin := range shortened {
-		s.dropUnusedRuns(origin)
+		s.archive.dropUnusedRuns(origin)
 	}
 	s.archive.updateDeadlines()
 }
 
-func (s *state) dropUnusedRuns(origin *sender) {
+func (a *archive) dropUnusedRuns(origin *sender) {
 	isUnused := func(run receiptRun) bool {
 		start, end := searchRanges(origin.spans, run.serialRange)
 		return start == end
 	}
 	for _, messages := range origin.streams {
 		for i := range messages.runs {
-			s.archive.editRuns(&messages.runs[i], func(runs *receiptRuns) { *runs = slices.DeleteFunc(*runs, isUnused) })
+			a.editRuns(&messages.runs[i], func(runs *receiptRuns) { *runs = slices.DeleteFunc(*runs, isUnused) })
 		}
 	}
 }

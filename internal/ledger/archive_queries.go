@@ -14,9 +14,9 @@ import (
 const maxBlockerPageCount = 8
 
 // listArchivedFrom returns copies of up to limit archived messages of origin, from sequence on.
-func (s *state) listArchivedFrom(origin *sender, sequence uint64, limit int) (entries []*entry) {
+func (a *archive) listArchivedFrom(origin *sender, sequence uint64, limit int) (entries []*entry) {
 	for i := origin.searchSpan(sequence); i < len(origin.spans) && len(entries) < limit; i++ {
-		messages := s.archive.listSpanMessages(origin, &origin.spans[i], serialRange{first: sequence, last: math.MaxUint64})
+		messages := a.listSpanMessages(origin, &origin.spans[i], serialRange{first: sequence, last: math.MaxUint64})
 		for _, m := range messages[:min(len(messages), limit-len(entries))] {
 			entries = append(entries, origin.unpackMessage(m))
 		}
@@ -50,9 +50,9 @@ func (a *archive) allArchivedBefore(origin *sender, number uint64) iter.Seq[*arc
 	}
 }
 
-// listArchivedBlockers is the search of getStatus among the archived messages. It reads
+// listBlockers is the search of getStatus among the archived messages. It reads
 // a page only if a pending target of e is also pending in a range with a lower priority.
-func (s *state) listArchivedBlockers(origin *sender, e *entry, limit int) (blockers []message.ID) {
+func (a *archive) listBlockers(origin *sender, e *entry, limit int) (blockers []message.ID) {
 	earlier := serialRange{first: e.header.Sequence - min(e.header.Sequence, blockerSearchDepth), last: e.header.Sequence - 1}
 	pageCount := 0
 	for i := min(origin.searchSpan(earlier.last), len(origin.spans)-1); i >= 0 && origin.spans[i].last >= earlier.first; i-- {
@@ -64,7 +64,7 @@ func (s *state) listArchivedBlockers(origin *sender, e *entry, limit int) (block
 			continue
 		}
 		pageCount++
-		for _, m := range slices.Backward(s.archive.listSpanMessages(origin, span, earlier)) {
+		for _, m := range slices.Backward(a.listSpanMessages(origin, span, earlier)) {
 			if len(blockers) < limit && !m.isExpired && m.header.Priority > e.header.Priority && sharePendingTarget(origin.unpackMessage(m), e) {
 				blockers = append(blockers, m.header.GetID())
 			}
@@ -87,16 +87,16 @@ func (l receiptRuns) hasPending(serials serialRange, members memberset.Set) bool
 	return slices.ContainsFunc(l[start:end], func(run receiptRun) bool { return run.receipts.getPending().Intersects(members) })
 }
 
-// findArchivedBlockers is findBlockers among the archived messages. It consumes members.
-func (s *state) findArchivedBlockers(e *entry, target *site, members memberset.Set, blockers blockerTable) {
-	origin, pageCount := s.senders[e.header.Sender], 0
+// findBlockers is state.findBlockers among the archived messages. It consumes members.
+func (a *archive) findBlockers(origin *sender, e *entry, target *site, members memberset.Set, blockers blockerTable) {
+	pageCount := 0
 	for i := 0; i < len(origin.spans) && origin.spans[i].first < e.header.Sequence && pageCount < maxBlockerPageCount && !members.IsEmpty(); i++ {
 		span := &origin.spans[i]
 		if span.page.totals.retainedCount == 0 || !origin.streams[target].getRuns(false).hasPending(span.serialRange, members) {
 			continue
 		}
 		pageCount++
-		for _, m := range s.archive.listSpanMessages(origin, span, serialRange{last: e.header.Sequence - 1}) {
+		for _, m := range a.listSpanMessages(origin, span, serialRange{last: e.header.Sequence - 1}) {
 			if d := m.findDestination(target); d != nil && !m.isExpired {
 				blockers.addBlocker(m.header.GetID(), origin.findArchivedReceipts(m, d).getPending().Intersection(d.Targets), &members)
 			}

@@ -18,39 +18,42 @@ type siteBacklogs map[message.Sender][]streamItem
 
 func (b siteBacklogs) listSenders() []message.Sender { return slices.Sorted(maps.Keys(b)) }
 
-func (s *state) getBacklog(name message.Sender, target *site) []streamItem {
-	return s.backlogs[target][name]
+// backlogTable has no empty element.
+type backlogTable map[*site]siteBacklogs
+
+func (t backlogTable) getItems(name message.Sender, target *site) []streamItem {
+	return t[target][name]
 }
 
-func (s *state) setBacklog(name message.Sender, target *site, items []streamItem) {
-	switch backlogs := s.backlogs[target]; {
+func (t backlogTable) setItems(name message.Sender, target *site, items []streamItem) {
+	switch backlogs := t[target]; {
 	case len(items) == 0:
 		if delete(backlogs, name); len(backlogs) == 0 {
-			delete(s.backlogs, target)
+			delete(t, target)
 		}
 	case backlogs == nil:
-		s.backlogs[target] = siteBacklogs{name: items}
+		t[target] = siteBacklogs{name: items}
 	default:
 		backlogs[name] = items
 	}
 }
 
-// removeFromBacklog removes e, which has no targets in target and never will.
-func (s *state) removeFromBacklog(e *entry, target *site) {
-	items := s.getBacklog(e.header.Sender, target)
+// removeEntry removes e, which has no targets in target and never will.
+func (t backlogTable) removeEntry(e *entry, target *site) {
+	items := t.getItems(e.header.Sender, target)
 	if index, found := slices.BinarySearchFunc(items, e.getSerial(), compareItem); found {
-		s.setBacklog(e.header.Sender, target, queue.RemoveIndexes(items, []int{index}))
+		t.setItems(e.header.Sender, target, queue.RemoveIndexes(items, []int{index}))
 	}
 }
 
 // drainBacklog announces the messages that precede the first one for which target is unresolved.
 func (s *state) drainBacklog(name message.Sender, target *site) {
-	items := s.getBacklog(name, target)
+	items := s.backlogs.getItems(name, target)
 	for len(items) > 0 && items[0].entry.progress.getResolution().searchSite(target) < 0 {
 		s.announceDelivery(items[0])
 		items[0], items = streamItem{}, items[1:]
 	}
-	s.setBacklog(name, target, items)
+	s.backlogs.setItems(name, target, items)
 }
 
 // announceDelivery also announces a message that has expired in the backlog, because its targets need a gap notice.
@@ -71,7 +74,7 @@ func (s *state) announceDelivery(item streamItem) {
 // refuseRemovedInBacklogs complements refuseRemoved, which finds only announced messages.
 func (s *state) refuseRemovedInBacklogs(target *site, members memberset.Set) {
 	for _, name := range s.backlogs[target].listSenders() {
-		for _, item := range s.getBacklog(name, target) {
+		for _, item := range s.backlogs.getItems(name, target) {
 			if current := item.getReceipts(); current.getPending().Intersects(members) {
 				s.setReceipts(item.entry, item.slot, s.interner.internReceipts(current.withRefusal(members, ReasonRemoved, "")))
 			}
@@ -79,10 +82,10 @@ func (s *state) refuseRemovedInBacklogs(target *site, members memberset.Set) {
 	}
 }
 
-// findBacklogBlocker returns the message that keeps d, a delivery of e, out of its feed, or nil.
-func (s *state) findBacklogBlocker(e *entry, d *delivery) *message.ID {
+// findBlocker returns the message that keeps d, a delivery of e, out of its feed, or nil.
+func (t backlogTable) findBlocker(e *entry, d *delivery) *message.ID {
 	if d.isAnnounced() {
 		return nil
 	}
-	return new(s.getBacklog(e.header.Sender, d.site)[0].entry.getID())
+	return new(t.getItems(e.header.Sender, d.site)[0].entry.getID())
 }

@@ -223,7 +223,7 @@ func (s *state) indexEntry(origin *sender, added entryView) {
 		if item := (streamItem{entry: e, slot: slot}); d.isAnnounced() {
 			origin.appendToStream(item, &d)
 		} else if !d.record.Targets.IsEmpty() || added.progress.getResolution().searchSite(d.site) >= 0 {
-			s.setBacklog(origin.name, d.site, append(s.getBacklog(origin.name, d.site), item))
+			s.backlogs.setItems(origin.name, d.site, append(s.backlogs.getItems(origin.name, d.site), item))
 		}
 	}
 }

@@ -91,7 +91,7 @@ func (d *delivery) selectPeers(query *PeersQuery) memberset.Set {
 func (s *state) appendPeers(peers []Peer, e *entry, d *delivery, members memberset.Set) []Peer {
 	pending, late, applied := d.receipts.getPending(), d.receipts.getLate(), d.receipts.getApplied(members)
 	var blockers blockerTable
-	backlogBlocker := s.findBacklogBlocker(e, d)
+	backlogBlocker := s.backlogs.findBlocker(e, d)
 	if backlogBlocker == nil {
 		blockers = s.findBlockers(e, d.site, members.Intersection(pending))
 	}
@@ -130,7 +130,7 @@ func (t blockerTable) addBlocker(id message.ID, pending memberset.Set, members *
 // findBlockers returns, for each of members that has one, its first pending message before e. It consumes members.
 func (s *state) findBlockers(e *entry, target *site, members memberset.Set) blockerTable {
 	blockers := blockerTable{}
-	s.findArchivedBlockers(e, target, members.Clone(), blockers)
+	s.archive.findBlockers(s.senders[e.header.Sender], e, target, members.Clone(), blockers)
 	previous := message.Serial{Epoch: e.getSerial().Epoch, Sequence: e.getSerial().Sequence - 1}
 	for item := range s.senders[e.header.Sender].streams[target].findOpen(stillPending, message.Serial{}, previous, &members) {
 		blockers.addBlocker(item.entry.getID(), item.getReceipts().getPending(), &members)

@@ -118,7 +118,7 @@ func (s *state) acceptMessage(request *Publish, targets []SiteTargets, key idemp
 	origin.lastSequence++
 	s.LastNumber++
 	mustWait := func(inSite SiteTargets) bool {
-		return inSite.isUnresolved || len(s.backlogs) > 0 && s.getBacklog(origin.name, s.findSite(inSite.Site)) != nil
+		return inSite.isUnresolved || len(s.backlogs) > 0 && s.backlogs.getItems(origin.name, s.findSite(inSite.Site)) != nil
 	}
 	if slices.ContainsFunc(targets, mustWait) {
 		targets = slices.Insert(targets, 0, SiteTargets{Site: s.siteName})

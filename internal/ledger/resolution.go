@@ -100,7 +100,7 @@ func (s *state) freezeTargets(e *entry, target *site, answer SiteTargets) {
 		answer.Required = nil
 	}
 	if answer.Targets.IsEmpty() {
-		s.removeFromBacklog(e, target)
+		s.backlogs.removeEntry(e, target)
 	} else {
 		d := &others.deliveries[resolved.slot-1]
 		audience, _ := s.interner.internAudience(answer.getAudience())
@@ -125,7 +125,7 @@ func (s *state) endResolution(e *entry, cause FailureCause) {
 	s.editProgress(e).otherSites.resolution = &ended
 	for _, u := range ended.unresolved {
 		s.recordResolution(e, u.site, string(cause))
-		s.removeFromBacklog(e, u.site)
+		s.backlogs.removeEntry(e, u.site)
 		s.drainBacklog(e.header.Sender, u.site)
 	}
 	s.observer.handleMessageChange(e)

@@ -141,7 +141,7 @@ func (w *senderWatch) listUnreported(limit int) []*entry {
 	start, _ := origin.searchSequence(w.nextSequence)
 	entries := origin.entries[start:min(start+limit, len(origin.entries))]
 	if origin.hasArchivedFrom(w.nextSequence) {
-		entries = append(w.state.listArchivedFrom(origin, w.nextSequence, limit), entries...)
+		entries = append(w.state.archive.listArchivedFrom(origin, w.nextSequence, limit), entries...)
 		slices.SortFunc(entries, func(a, b *entry) int { return cmp.Compare(a.number, b.number) })
 	}
 	return entries[:min(limit, len(entries))]

@@ -50,11 +50,10 @@ type state struct {
 	zones        zoneTable
 
 	// A message that is not purged is either recent or in archive. entries has the recent ones, by ascending number.
-	entries []*entry
-	recent  recentIndex
-	archive archive
-	// backlogs has no empty element.
-	backlogs map[*site]siteBacklogs
+	entries  []*entry
+	recent   recentIndex
+	archive  archive
+	backlogs backlogTable
 	// feedPager stores the old records of the feeds.
 	feedPager *feed.Pager
 
@@ -133,7 +132,7 @@ func newState(config stateConfig) *state {
 		siteName:     config.siteName,
 		observer:     config.observer,
 		senders:      map[message.Sender]*sender{},
-		backlogs:     map[*site]siteBacklogs{},
+		backlogs:     backlogTable{},
 		recent:       recentIndex{keys: hashindex.New(func(e *entry) idempotencyKey { return e.key })},
 		archive:      archive{numbers: map[uint64]uint64{}, nextExpiry: neverDue, nextPurge: neverDue},
 		selectors:    selectorCache{},

@@ -69,9 +69,9 @@ func (s *state) getStatus(e *entry) *Status {
 			status.BlockedBy = append(status.BlockedBy, earlier.getID())
 		}
 	}
-	status.BlockedBy = append(status.BlockedBy, s.listArchivedBlockers(origin, e, maxBlockerCount-len(status.BlockedBy))...)
+	status.BlockedBy = append(status.BlockedBy, s.archive.listBlockers(origin, e, maxBlockerCount-len(status.BlockedBy))...)
 	for _, d := range e.allDeliveries {
-		if blocker := s.findBacklogBlocker(e, &d); blocker != nil && len(status.BlockedBy) < maxBlockerCount && !slices.Contains(status.BlockedBy, *blocker) {
+		if blocker := s.backlogs.findBlocker(e, &d); blocker != nil && len(status.BlockedBy) < maxBlockerCount && !slices.Contains(status.BlockedBy, *blocker) {
 			status.BlockedBy = append(status.BlockedBy, *blocker)
 		}
 	}
