@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -23,26 +24,34 @@ const resultsFileName = "results.json"
 type compareOptions struct {
 	workloads, systemNames, layouts []string
 	repeatCount                     int
-	outputDirectory                 string
-	kernwickExecutable              string
+	// firstSeed is nil to use the scenario's seed in every repeat.
+	firstSeed          *uint64
+	outputDirectory    string
+	kernwickExecutable string
 }
 
 func newCompareCommand() *cobra.Command {
 	var options compareOptions
+	var seed uint64
 	command := &cobra.Command{
-		Use:     "bench",
-		Short:   "Compare Kernwick with NATS JetStream and Mosquitto",
-		Example: "  go run -C bench .\n  go run -C bench . --workloads peer-saturation --systems kernwick,mosquitto-batched --nodes-per-process 1,all",
-		Args:    cobra.NoArgs,
+		Use:   "bench",
+		Short: "Compare Kernwick with NATS JetStream and Mosquitto",
+		Example: "  go run -C bench .\n  go run -C bench . --workloads site --seed 100\n" +
+			"  go run -C bench . --workloads peer-saturation --systems kernwick,mosquitto-batched --nodes-per-process 1,all",
+		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if command.Flags().Changed("seed") {
+				options.firstSeed = &seed
+			}
 			return compareSystems(command.Context(), options, command.OutOrStdout(), command.ErrOrStderr())
 		},
 	}
 	flags := command.Flags()
 	flags.StringSliceVar(&options.workloads, "workloads", []string{"peer-patch", "peer-saturation"}, "names in scenarios/, or paths of scenario files")
-	flags.StringSliceVar(&options.systemNames, "systems", listSystemNames(), "systems to run; a workload with patches omits the batched ones")
+	flags.StringSliceVar(&options.systemNames, "systems", listSystemNames(), "systems to run; a workload with patches or loss omits the batched ones")
 	flags.StringSliceVar(&options.layouts, "nodes-per-process", []string{"1"}, `layouts: the number of devices in each process, or "all"`)
 	flags.IntVar(&options.repeatCount, "repeats", 3, "number of runs of each system in each workload and layout")
+	flags.Uint64Var(&seed, "seed", 0, "seed of the first repeat; each further repeat uses the next one (default: the scenario's, in every repeat)")
 	flags.StringVar(&options.outputDirectory, "output", "results", "`directory` for "+resultsFileName+" and the lab's reports")
 	flags.StringVar(&options.kernwickExecutable, "kernwick", "", "`path` of the kernwick executable (default: build it from this repository)")
 	return command
@@ -61,6 +70,9 @@ type comparison struct {
 func compareSystems(ctx context.Context, options compareOptions, output, progress io.Writer) error {
 	trials, err := options.planTrials()
 	if err != nil {
+		return err
+	}
+	if err := checkNetworkSupport(trials); err != nil {
 		return err
 	}
 	if err := os.MkdirAll(options.outputDirectory, 0o755); err != nil {
@@ -87,6 +99,19 @@ func compareSystems(ctx context.Context, options compareOptions, output, progres
 	return err
 }
 
+// checkNetworkSupport fails before the first run if a later one could not create its packet-level links.
+func checkNetworkSupport(trials []trial) error {
+	index := slices.IndexFunc(trials, func(t trial) bool { return t.system.name != result.Kernwick && t.workload.IsLossy() })
+	if index < 0 {
+		return nil
+	}
+	network, err := peer.OpenNetwork(trials[index].workload)
+	if err != nil {
+		return fmt.Errorf("workload %s on %s: %w", trials[index].workload.Name, trials[index].system.name, err)
+	}
+	return network.Close()
+}
+
 func (c *comparison) getResultsPath() string {
 	return filepath.Join(c.outputDirectory, resultsFileName)
 }
@@ -100,7 +125,8 @@ func (c *comparison) runTrials(ctx context.Context, trials []trial, progress io.
 			return fmt.Errorf("interrupted after %d of %d runs: %w", index, len(trials), context.Cause(ctx))
 		}
 		run := result.Run{
-			Case: result.Case{Workload: t.workload.Name, Layout: t.layout}, System: t.system.name, Repeat: t.repeat, Measurement: measurement,
+			Case: result.Case{Workload: t.workload.Name, Layout: t.layout}, System: t.system.name, Repeat: t.repeat,
+			Seed: t.workload.Scenario.Seed, Measurement: measurement,
 		}
 		if err != nil {
 			run.Error = err.Error()

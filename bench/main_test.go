@@ -2,12 +2,15 @@ package main
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/kernwick/kernwick/bench/internal/link"
 	"github.com/kernwick/kernwick/bench/internal/result"
 )
 
@@ -34,7 +37,7 @@ func TestSmokeRun(t *testing.T) {
 	if testing.Short() {
 		t.Skip("builds and runs Kernwick and the brokers")
 	}
-	// Each workload has 5 devices: 40 closures to all and a patch to 3, or 100 notices to all.
+	// The lossless workloads have 5 devices: 40 closures to all and a patch to 3, or 100 notices to all.
 	for _, test := range []struct {
 		system, workload, layout                 string
 		sampleCount, deliveryCount, processCount int
@@ -45,6 +48,10 @@ func TestSmokeRun(t *testing.T) {
 		{"nats-batched", "smoke-saturation", "all", 100, 500, 3},
 		{"mosquitto", "smoke-patch", "all", 40, 203, 3},
 		{"mosquitto-batched", "smoke-saturation", "2", 100, 500, 4},
+		// 40 closures to 2 robots and 4 to 4, 10 notices to 7 nodes, and a patch to 2.
+		{"kernwick", "smoke-site", "1", 44, 168, 7},
+		{"nats", "smoke-site", "1", 44, 168, 8},
+		{"mosquitto", "smoke-site", "1", 44, 168, 9},
 	} {
 		t.Run(test.system+"/"+test.workload, func(t *testing.T) {
 			t.Parallel()
@@ -53,7 +60,10 @@ func TestSmokeRun(t *testing.T) {
 			}
 			directory := t.TempDir()
 			output, err := executeCommand(t, "--workloads", "testdata/"+test.workload+".yaml", "--systems", test.system,
-				"--nodes-per-process", test.layout, "--repeats", "1", "--output", directory)
+				"--nodes-per-process", test.layout, "--repeats", "1", "--seed", "9", "--output", directory)
+			if errors.Is(err, link.ErrUnsupported) {
+				t.Skip(err)
+			}
 			if err != nil || !strings.HasSuffix(output, "\nviolations=0 errors=0\n") {
 				t.Fatalf("error %v, output:\n%s", err, output)
 			}
@@ -69,6 +79,9 @@ func TestSmokeRun(t *testing.T) {
 			const robotRoundTripMilliseconds = 20
 			if run.P50 < robotRoundTripMilliseconds || result.IsInfinite(float64(run.P99)) || run.CPUSeconds <= 0 {
 				t.Errorf("run = %+v, expected finite latencies of at least a robot's round trip, and CPU time", run)
+			}
+			if test.workload == "smoke-site" && min(run.P999, run.SteadyP99, run.NormalP50, run.PatchTime) < robotRoundTripMilliseconds {
+				t.Errorf("run = %+v, expected every latency of a mixed workload", run)
 			}
 			if svg, err := executeCommand(t, "plot", "comparison", path); err != nil || !strings.Contains(svg, test.system) {
 				t.Errorf("plot: error %v, output:\n%s", err, svg)
@@ -99,15 +112,31 @@ func TestTrialsAlternate(t *testing.T) {
 	}
 }
 
+func TestEachRepeatRunsAllSystemsOnTheNextSeed(t *testing.T) {
+	options := compareOptions{workloads: []string{"site"}, systemNames: listSystemNames(), layouts: []string{"1"}, repeatCount: 2, firstSeed: new(uint64(7))}
+	trials, err := options.planTrials()
+	if err != nil {
+		t.Fatal(err)
+	}
+	var actual []string
+	for _, trial := range trials {
+		actual = append(actual, fmt.Sprint(trial.system.name, trial.workload.Scenario.Seed))
+	}
+	if expected := []string{"kernwick7", "nats7", "mosquitto7", "nats8", "mosquitto8", "kernwick8"}; !slices.Equal(actual, expected) {
+		t.Errorf("trials = %v, expected %v", actual, expected)
+	}
+}
+
 func TestInvalidFlagsFailBeforeAnyRun(t *testing.T) {
 	for flag, expected := range map[string]string{
-		"--systems=kafka":       `--systems "kafka"`,
-		"--nodes-per-process=0": `--nodes-per-process "0"`,
-		"--repeats=0":           "select no run",
-		"--workloads=absent":    "absent.yaml",
-		"--workloads=faults":    "no faults",
+		"--systems=kafka":                          `--systems "kafka"`,
+		"--nodes-per-process=0":                    `--nodes-per-process "0"`,
+		"--repeats=0":                              "select no run",
+		"--workloads=absent":                       "absent.yaml",
+		"--workloads=faults":                       "expected pause or throttle",
+		"--workloads=site --nodes-per-process=all": "has faults",
 	} {
-		if _, err := executeCommand(t, flag, "--output", t.TempDir()); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := executeCommand(t, append(strings.Fields(flag), "--output", t.TempDir())...); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%s: error %v, expected one with %q", flag, err, expected)
 		}
 	}

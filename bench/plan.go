@@ -60,6 +60,9 @@ func (o *compareOptions) planTrials() ([]trial, error) {
 			if err != nil {
 				return nil, err
 			}
+			if o.firstSeed != nil {
+				next.workload = next.workload.WithSeed(*o.firstSeed + uint64(repeatIndex))
+			}
 			for offset := range selected {
 				next.system, next.repeat = selected[(repeatIndex+offset)%len(selected)], repeatIndex+1
 				trials = append(trials, next)
@@ -90,13 +93,16 @@ func (o *compareOptions) listCases() ([]trial, error) {
 			} else if err != nil || nodesPerProcess < 1 {
 				return nil, fmt.Errorf("--nodes-per-process %q: expected a positive number or %q", layout, layoutAll)
 			}
+			if nodesPerProcess > 1 && len(loaded.Scenario.Faults) > 0 {
+				return nil, fmt.Errorf("--nodes-per-process %q: expected 1, because workload %s has faults and a pause stops a whole process", layout, loaded.Name)
+			}
 			cases = append(cases, trial{workload: loaded, layout: layout, nodesPerProcess: nodesPerProcess})
 		}
 	}
 	return cases, nil
 }
 
-// selectSystems omits the batched systems from a workload with patches, whose closures are too rare to fill a batch in time.
+// selectSystems omits the batched systems from a workload with patches or loss, whose closures are too rare to fill a batch in time.
 func selectSystems(names []string, w *workload.Workload) ([]system, error) {
 	var selected []system
 	for _, name := range names {
@@ -104,7 +110,7 @@ func selectSystems(names []string, w *workload.Workload) ([]system, error) {
 		if index < 0 {
 			return nil, fmt.Errorf("--systems %q: expected one of %v", name, listSystemNames())
 		}
-		if w.Patches == nil || systems[index].peer.BatchSize <= 1 {
+		if w.IsThroughputTest() || systems[index].peer.BatchSize <= 1 {
 			selected = append(selected, systems[index])
 		}
 	}

@@ -4,6 +4,9 @@ package broker
 import (
 	"context"
 	"fmt"
+	"net"
+	"net/netip"
+	"time"
 )
 
 // Kind names a broker.
@@ -15,13 +18,33 @@ const (
 	Mosquitto Kind = "mosquitto"
 )
 
-// receiptTopic carries the devices' receipts to the publisher, without persistence.
-const receiptTopic = "r"
+const connectTimeout = 30 * time.Second
+
+// Dial opens a connection with TCP_NODELAY and without keepalive probes.
+func Dial(address string) (net.Conn, error) {
+	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1}
+	return dialer.Dial("tcp4", address)
+}
+
+// Client describes one client of a broker.
+type Client struct {
+	// Name is unique at the broker.
+	Name string
+	Dial func() (net.Conn, error)
+	// HandleLoss is called if the connection breaks.
+	HandleLoss func(error)
+}
+
+// Topics is what a publisher sends to and receives from.
+type Topics struct {
+	Messages []string
+	// Receipts has no persistence.
+	Receipts string
+}
 
 // Server is what a broker's configuration file depends on.
 type Server struct {
-	// Port is a loopback TCP port.
-	Port      int
+	Address   netip.AddrPort
 	Directory string
 	// MaxInflightMessages limits a client's unacknowledged messages, for a broker without a limit by subscription.
 	MaxInflightMessages int
@@ -29,13 +52,20 @@ type Server struct {
 
 // Delivery is one message from the broker.
 type Delivery struct {
-	Payload     []byte
-	Acknowledge func() error
+	Payload []byte
+	// IsDurable is that of the subscription. Only a durable delivery is acknowledged.
+	IsDurable bool
+
+	// replySubject identifies the delivery to NATS, and packetID to Mosquitto.
+	replySubject string
+	packetID     uint16
 }
 
-// Subscription is a device's durable, at-least-once subscription to one topic.
+// Subscription is a device's subscription to one topic.
 type Subscription struct {
 	Topic string
+	// IsDurable selects at-least-once delivery, and otherwise it is at most once.
+	IsDurable bool
 	// MaxInflightMessages limits the unacknowledged messages, for a broker with a limit by subscription.
 	MaxInflightMessages int
 	// Handle is called in order, and must not block.
@@ -47,7 +77,7 @@ type Device interface {
 	Subscribe(ctx context.Context, subscription Subscription) error
 	// AcknowledgeDeliveries takes consecutive deliveries of one subscription, at least one.
 	AcknowledgeDeliveries(deliveries []Delivery) error
-	SendReceipt(receipt []byte) error
+	SendReceipts(topic string, receipts []byte) error
 }
 
 // Publisher is the sender's connection.
@@ -61,9 +91,8 @@ type Publisher interface {
 type Driver interface {
 	// BuildConfiguration returns the content of the file that the broker's executable takes with -c.
 	BuildConfiguration(Server) (string, error)
-	ConnectPublisher(ctx context.Context, address string, topics []string, handleReceipt func([]byte)) (Publisher, error)
-	// ConnectDevice calls handleLoss if the connection later breaks.
-	ConnectDevice(ctx context.Context, address, name string, handleLoss func(error)) (Device, error)
+	ConnectPublisher(ctx context.Context, client Client, topics Topics, handleReceipts func([]byte)) (Publisher, error)
+	ConnectDevice(ctx context.Context, client Client) (Device, error)
 }
 
 // FindDriver returns the driver of kind.

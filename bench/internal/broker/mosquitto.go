@@ -1,13 +1,17 @@
 package broker
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
+	"net"
+	"net/url"
 	"os/user"
 	"time"
 
 	mqtt "github.com/eclipse/paho.mqtt.golang"
+	"github.com/eclipse/paho.mqtt.golang/packets"
 )
 
 // MQTT's quality-of-service levels.
@@ -17,7 +21,7 @@ const (
 )
 
 // mqttKeepalive is longer than a run.
-const mqttKeepalive = 2 * time.Minute
+const mqttKeepalive = time.Hour
 
 // mosquittoDriver uses QoS 1 and persistent sessions.
 type mosquittoDriver struct{}
@@ -28,7 +32,7 @@ func (mosquittoDriver) BuildConfiguration(server Server) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return fmt.Sprintf(`listener %d 127.0.0.1
+	return fmt.Sprintf(`listener %d %s
 user %s
 allow_anonymous true
 persistence true
@@ -39,7 +43,7 @@ set_tcp_nodelay true
 sys_interval 0
 log_type error
 log_type warning
-`, server.Port, account.Username, server.Directory, server.MaxInflightMessages), nil
+`, server.Address.Port(), server.Address.Addr(), account.Username, server.Directory, server.MaxInflightMessages), nil
 }
 
 func waitForToken(ctx context.Context, token mqtt.Token) error {
@@ -51,31 +55,51 @@ func waitForToken(ctx context.Context, token mqtt.Token) error {
 	}
 }
 
-func connectMQTT(ctx context.Context, address, name string, handleLoss func(error)) (mqtt.Client, error) {
-	options := mqtt.NewClientOptions().AddBroker("tcp://" + address).SetClientID(name).SetLogger(slog.New(slog.DiscardHandler))
-	options.SetCleanSession(false).SetAutoAckDisabled(true).SetAutoReconnect(false).SetKeepAlive(mqttKeepalive)
-	if handleLoss != nil {
-		options.SetConnectionLostHandler(func(_ mqtt.Client, err error) { handleLoss(err) })
-	}
-	client := mqtt.NewClient(options)
-	return client, waitForToken(ctx, client.Connect())
+// discardingStore replaces the library's store, which only a reconnection needs, and which keeps each delivery until Message.Ack.
+type discardingStore struct{ mqtt.Store }
+
+func (discardingStore) Put(string, packets.ControlPacket) {}
+func (discardingStore) Del(string)                        {}
+
+// mqttClient is a Device, or half of a Publisher.
+type mqttClient struct {
+	session    mqtt.Client
+	connection net.Conn
 }
 
-// mqttPublisher has a second connection for receipts, so that they do not delay the broker's acknowledgements.
-type mqttPublisher struct{ messages, receipts mqtt.Client }
-
-func (mosquittoDriver) ConnectPublisher(ctx context.Context, address string, _ []string, handleReceipt func([]byte)) (Publisher, error) {
-	messages, err := connectMQTT(ctx, address, "publisher", nil)
+func connectMQTT(ctx context.Context, client Client) (*mqttClient, error) {
+	connection, err := client.Dial()
 	if err != nil {
 		return nil, err
 	}
-	receipts, err := connectMQTT(ctx, address, "receipts", nil)
-	publisher := mqttPublisher{messages, receipts}
-	if err == nil {
-		err = waitForToken(ctx, receipts.Subscribe(receiptTopic, atMostOnce, func(_ mqtt.Client, message mqtt.Message) {
-			handleReceipt(message.Payload())
-		}))
+	options := mqtt.NewClientOptions().AddBroker("tcp://" + connection.RemoteAddr().String()).SetClientID(client.Name)
+	options.SetCustomOpenConnectionFn(func(*url.URL, mqtt.ClientOptions) (net.Conn, error) { return connection, nil })
+	options.SetCleanSession(false).SetAutoAckDisabled(true).SetAutoReconnect(false).SetKeepAlive(mqttKeepalive)
+	options.SetLogger(slog.New(slog.DiscardHandler)).SetConnectionLostHandler(func(_ mqtt.Client, err error) { client.HandleLoss(err) })
+	session := mqtt.NewClient(options.SetStore(discardingStore{mqtt.NewMemoryStore()}))
+	if err := waitForToken(ctx, session.Connect()); err != nil {
+		_ = connection.Close() // The library may have closed it.
+		return nil, err
 	}
+	return &mqttClient{session, connection}, nil
+}
+
+// mqttPublisher has a second connection for receipts, so that they do not delay the broker's acknowledgements.
+type mqttPublisher struct{ messages, receipts *mqttClient }
+
+func (mosquittoDriver) ConnectPublisher(ctx context.Context, client Client, topics Topics, handleReceipts func([]byte)) (Publisher, error) {
+	messages, err := connectMQTT(ctx, client)
+	if err != nil {
+		return nil, err
+	}
+	client.Name += "-receipts"
+	receipts, err := connectMQTT(ctx, client)
+	if err != nil {
+		messages.session.Disconnect(0)
+		return nil, err
+	}
+	publisher := mqttPublisher{messages, receipts}
+	err = receipts.Subscribe(ctx, Subscription{Topic: topics.Receipts, Handle: func(delivery Delivery) { handleReceipts(delivery.Payload) }})
 	if err != nil {
 		publisher.Close()
 		return nil, err
@@ -84,37 +108,42 @@ func (mosquittoDriver) ConnectPublisher(ctx context.Context, address string, _ [
 }
 
 func (p mqttPublisher) Publish(topic string, payload []byte) error {
-	return p.messages.Publish(topic, atLeastOnce, false, payload).Error()
+	return p.messages.session.Publish(topic, atLeastOnce, false, payload).Error()
 }
 
 func (p mqttPublisher) Close() {
-	p.messages.Disconnect(0)
-	p.receipts.Disconnect(0)
+	p.messages.session.Disconnect(0)
+	p.receipts.session.Disconnect(0)
 }
 
-type mqttDevice struct{ client mqtt.Client }
-
-func (mosquittoDriver) ConnectDevice(ctx context.Context, address, name string, handleLoss func(error)) (Device, error) {
-	client, err := connectMQTT(ctx, address, name, handleLoss)
-	return mqttDevice{client}, err
+func (mosquittoDriver) ConnectDevice(ctx context.Context, client Client) (Device, error) {
+	return connectMQTT(ctx, client)
 }
 
-func (d mqttDevice) Subscribe(ctx context.Context, subscription Subscription) error {
-	return waitForToken(ctx, d.client.Subscribe(subscription.Topic, atLeastOnce, func(_ mqtt.Client, message mqtt.Message) {
-		subscription.Handle(Delivery{message.Payload(), func() error { message.Ack(); return nil }})
+func (c *mqttClient) Subscribe(ctx context.Context, subscription Subscription) error {
+	var level byte = atMostOnce
+	if subscription.IsDurable {
+		level = atLeastOnce
+	}
+	return waitForToken(ctx, c.session.Subscribe(subscription.Topic, level, func(_ mqtt.Client, message mqtt.Message) {
+		subscription.Handle(Delivery{Payload: message.Payload(), IsDurable: subscription.IsDurable, packetID: message.MessageID()})
 	}))
 }
 
-// AcknowledgeDeliveries acknowledges each delivery, because MQTT has no cumulative acknowledgement.
-func (mqttDevice) AcknowledgeDeliveries(deliveries []Delivery) error {
+// AcknowledgeDeliveries acknowledges each delivery, because MQTT has no cumulative acknowledgement. It makes one write, where
+// Message.Ack would send a TCP segment for each. The library writes only whole packets, so the two writers cannot interleave.
+func (c *mqttClient) AcknowledgeDeliveries(deliveries []Delivery) error {
+	var buffer bytes.Buffer
 	for _, delivery := range deliveries {
-		if err := delivery.Acknowledge(); err != nil {
+		packet := packets.PubackPacket{FixedHeader: packets.FixedHeader{MessageType: packets.Puback}, MessageID: delivery.packetID}
+		if err := packet.Write(&buffer); err != nil {
 			return err
 		}
 	}
-	return nil
+	_, err := buffer.WriteTo(c.connection)
+	return err
 }
 
-func (d mqttDevice) SendReceipt(receipt []byte) error {
-	return d.client.Publish(receiptTopic, atMostOnce, false, receipt).Error()
+func (c *mqttClient) SendReceipts(topic string, receipts []byte) error {
+	return c.session.Publish(topic, atMostOnce, false, receipts).Error()
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"time"
 
 	"github.com/nats-io/nats.go"
@@ -11,18 +12,17 @@ import (
 )
 
 const (
-	natsConnectTimeout = 30 * time.Second
 	// natsAckWait is long enough that no run sees a redelivery.
-	natsAckWait = time.Minute
+	natsAckWait = time.Hour
 	// natsMaxConsumers replaces the server's default limit for a stream.
 	natsMaxConsumers = 1 << 16
 )
 
-// natsDriver uses a file stream for each topic, synced for every message, and a durable push consumer for each subscription.
+// natsDriver uses a file stream for each topic, synced for every message, and a durable push consumer for each durable subscription.
 type natsDriver struct{}
 
 func (natsDriver) BuildConfiguration(server Server) (string, error) {
-	return fmt.Sprintf(`listen: "127.0.0.1:%d"
+	return fmt.Sprintf(`listen: "%s"
 write_deadline: "60s"
 jetstream {
   store_dir: %q
@@ -30,7 +30,7 @@ jetstream {
   max_file_store: 4GB
   max_memory_store: 1GB
 }
-`, server.Port, server.Directory), nil
+`, server.Address, server.Directory), nil
 }
 
 // natsClient is both a Publisher and a Device.
@@ -40,8 +40,16 @@ type natsClient struct {
 	jetStream  jetstream.JetStream
 }
 
-func connectNATS(address, name string, options ...nats.Option) (*natsClient, error) {
-	connection, err := nats.Connect("nats://"+address, append(options, nats.NoReconnect(), nats.Timeout(natsConnectTimeout))...)
+// natsDialer supplies the connection, in place of a URL.
+type natsDialer func() (net.Conn, error)
+
+func (dial natsDialer) InProcessConn() (net.Conn, error) { return dial() }
+
+func connectNATS(client Client) (*natsClient, error) {
+	connection, err := nats.Connect("", nats.InProcessServer(natsDialer(client.Dial)), nats.NoReconnect(), nats.Timeout(connectTimeout),
+		nats.NoCallbacksAfterClientClose(), nats.ClosedHandler(func(connection *nats.Conn) {
+			client.HandleLoss(errors.Join(nats.ErrConnectionClosed, connection.LastError()))
+		}))
 	if err != nil {
 		return nil, err
 	}
@@ -50,17 +58,17 @@ func connectNATS(address, name string, options ...nats.Option) (*natsClient, err
 		connection.Close()
 		return nil, err
 	}
-	return &natsClient{name, connection, jetStream}, nil
+	return &natsClient{client.Name, connection, jetStream}, nil
 }
 
-func (natsDriver) ConnectPublisher(ctx context.Context, address string, topics []string, handleReceipt func([]byte)) (Publisher, error) {
-	client, err := connectNATS(address, "publisher")
+func (natsDriver) ConnectPublisher(ctx context.Context, options Client, topics Topics, handleReceipts func([]byte)) (Publisher, error) {
+	client, err := connectNATS(options)
 	if err != nil {
 		return nil, err
 	}
 	// The replies that create the streams also prove that the server has this subscription.
-	_, err = client.connection.Subscribe(receiptTopic, func(message *nats.Msg) { handleReceipt(message.Data) })
-	for _, topic := range topics {
+	_, err = client.connection.Subscribe(topics.Receipts, func(message *nats.Msg) { handleReceipts(message.Data) })
+	for _, topic := range topics.Messages {
 		_, streamErr := client.jetStream.CreateStream(ctx, jetstream.StreamConfig{
 			Name: topic, Subjects: []string{topic}, Storage: jetstream.FileStorage, MaxConsumers: natsMaxConsumers,
 		})
@@ -73,10 +81,8 @@ func (natsDriver) ConnectPublisher(ctx context.Context, address string, topics [
 	return client, nil
 }
 
-func (natsDriver) ConnectDevice(_ context.Context, address, name string, handleLoss func(error)) (Device, error) {
-	return connectNATS(address, name, nats.ClosedHandler(func(connection *nats.Conn) {
-		handleLoss(errors.Join(nats.ErrConnectionClosed, connection.LastError()))
-	}))
+func (natsDriver) ConnectDevice(_ context.Context, client Client) (Device, error) {
+	return connectNATS(client)
 }
 
 func (c *natsClient) Publish(topic string, payload []byte) error {
@@ -87,10 +93,15 @@ func (c *natsClient) Publish(topic string, payload []byte) error {
 func (c *natsClient) Close() { c.connection.Close() }
 
 func (c *natsClient) Subscribe(ctx context.Context, subscription Subscription) error {
+	handleMessage := func(message *nats.Msg) {
+		subscription.Handle(Delivery{Payload: message.Data, IsDurable: subscription.IsDurable, replySubject: message.Reply})
+	}
+	if !subscription.IsDurable {
+		_, err := c.connection.Subscribe(subscription.Topic, handleMessage)
+		return errors.Join(err, c.connection.FlushWithContext(ctx))
+	}
 	subject := "d." + subscription.Topic + "." + c.name
-	if _, err := c.connection.Subscribe(subject, func(message *nats.Msg) {
-		subscription.Handle(Delivery{message.Data, func() error { return message.Respond(nil) }})
-	}); err != nil {
+	if _, err := c.connection.Subscribe(subject, handleMessage); err != nil {
 		return err
 	}
 	// With consumer state on disk, the server's syncs compete with the devices' and the latency is in seconds.
@@ -103,9 +114,9 @@ func (c *natsClient) Subscribe(ctx context.Context, subscription Subscription) e
 
 // AcknowledgeDeliveries relies on AckAllPolicy.
 func (c *natsClient) AcknowledgeDeliveries(deliveries []Delivery) error {
-	return deliveries[len(deliveries)-1].Acknowledge()
+	return c.connection.Publish(deliveries[len(deliveries)-1].replySubject, nil)
 }
 
-func (c *natsClient) SendReceipt(receipt []byte) error {
-	return c.connection.Publish(receiptTopic, receipt)
+func (c *natsClient) SendReceipts(topic string, receipts []byte) error {
+	return c.connection.Publish(topic, receipts)
 }

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
+	"net"
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kernwick/kernwick/bench/internal/broker"
+	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/storage/aio"
 )
 
@@ -27,13 +28,24 @@ const (
 	gcPercent = 400
 )
 
+// Connection is one TCP connection of a device. Of those with the same priority, the first has the durable subscriptions.
+type Connection struct {
+	Address    string
+	Priorities []message.Priority
+}
+
+// Subscriber is a node and what it receives.
+type Subscriber struct {
+	NodeIndex   int
+	Connections []Connection
+	Inboxes     []InboxConfig
+}
+
 // Config describes the devices of one process.
 type Config struct {
 	Broker      broker.Kind
-	Address     string
 	Directory   string
-	NodeIndexes []int
-	Streams     []Stream
+	Subscribers []Subscriber
 	// MinSyncTime is the fsync time of the devices' class.
 	MinSyncTime time.Duration
 }
@@ -45,7 +57,7 @@ func Serve(input io.Reader, output io.Writer) error {
 	if err := json.NewDecoder(input).Decode(&config); err != nil {
 		return fmt.Errorf("read the device configuration: %w", err)
 	}
-	tuneRuntime(len(config.NodeIndexes))
+	tuneRuntime(len(config.Subscribers))
 	ctx, stop := context.WithCancelCause(context.Background())
 	defer stop(nil)
 	go func() {
@@ -81,52 +93,58 @@ func (c *Config) startDevices(ctx context.Context, handleFailure func(error)) er
 	defer cancel()
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentStarts)
-	for _, nodeIndex := range c.NodeIndexes {
+	for _, subscriber := range c.Subscribers {
 		group.Go(func() error {
-			return c.startDevice(ctx, driver, nodeIndex, func(err error) { handleFailure(fmt.Errorf("node %d: %w", nodeIndex, err)) })
+			return c.startDevice(ctx, driver, subscriber, func(err error) { handleFailure(fmt.Errorf("node %d: %w", subscriber.NodeIndex, err)) })
 		})
 	}
 	return group.Wait()
 }
 
-func (c *Config) startDevice(ctx context.Context, driver broker.Driver, nodeIndex int, handleFailure func(error)) error {
-	name := fmt.Sprint("n", nodeIndex)
-	connection, err := driver.ConnectDevice(ctx, c.Address, name, handleFailure)
-	if err != nil {
-		return fmt.Errorf("connect node %d to %s: %w", nodeIndex, c.Address, err)
+func (c *Config) startDevice(ctx context.Context, driver broker.Driver, subscriber Subscriber, handleFailure func(error)) error {
+	name := fmt.Sprint("n", subscriber.NodeIndex)
+	connections := connectionTable{}
+	for index, planned := range subscriber.Connections {
+		connection, err := driver.ConnectDevice(ctx, broker.Client{
+			Name: fmt.Sprint(name, "-", index), Dial: func() (net.Conn, error) { return broker.Dial(planned.Address) }, HandleLoss: handleFailure,
+		})
+		if err != nil {
+			return fmt.Errorf("connect node %d to %s: %w", subscriber.NodeIndex, planned.Address, err)
+		}
+		for _, priority := range planned.Priorities {
+			connections[priority] = append(connections[priority], connection)
+		}
 	}
 	ownDisk := &disk{minSyncTime: c.MinSyncTime}
-	for _, stream := range c.Streams {
-		file, err := createDurableFile(filepath.Join(c.Directory, name), stream.Topic())
+	for index, config := range subscriber.Inboxes {
+		file, err := createDurableFile(filepath.Join(c.Directory, name), fmt.Sprint("inbox", index), config.PreallocatedBytes)
 		if err != nil {
 			return err
 		}
-		inbox := newInbox(nodeIndex, stream, &fileStorage{disk: ownDisk, file: file}, connection)
+		inbox := newInbox(subscriber.NodeIndex, config, &fileStorage{disk: ownDisk, file: file}, connections)
 		go func() { handleFailure(inbox.runCommits()) }()
-		subscription := broker.Subscription{Topic: stream.Topic(), MaxInflightMessages: stream.MaxInflightMessages, Handle: inbox.enqueueDelivery}
-		if err := connection.Subscribe(ctx, subscription); err != nil {
-			return fmt.Errorf("subscribe node %d to %s: %w", nodeIndex, stream.Topic(), err)
+		if err := subscribeInbox(ctx, inbox, handleFailure); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// createDurableFile also creates directory: each device has its own, as in the lab.
-func createDurableFile(directory, name string) (*os.File, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return nil, err
+func subscribeInbox(ctx context.Context, inbox *inbox, handleFailure func(error)) error {
+	for position, stream := range inbox.Streams {
+		handleDelivery := func(delivery broker.Delivery) {
+			if err := inbox.acceptDelivery(position, delivery); err != nil {
+				handleFailure(err)
+			}
+		}
+		for index, connection := range inbox.connections[stream.Priority] {
+			err := connection.Subscribe(ctx, broker.Subscription{
+				Topic: stream.Topic(), IsDurable: index == 0, MaxInflightMessages: stream.MaxInflightMessages, Handle: handleDelivery,
+			})
+			if err != nil {
+				return fmt.Errorf("subscribe node %d to %s: %w", inbox.nodeIndex, stream.Topic(), err)
+			}
+		}
 	}
-	parent, err := os.Open(directory)
-	if err != nil {
-		return nil, err
-	}
-	defer parent.Close()
-	file, err := os.Create(filepath.Join(directory, name))
-	if err != nil {
-		return nil, err
-	}
-	if err := errors.Join(file.Sync(), parent.Sync()); err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return file, nil
+	return nil
 }

@@ -2,79 +2,105 @@ package device
 
 import (
 	"fmt"
-	"os"
+	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/kernwick/kernwick/bench/internal/broker"
+	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/storage/aio"
 )
 
-// storage is an append-only file.
-type storage interface {
-	appendBytes(data []byte) error
-	syncData() error
+// InboxConfig describes one file of a device, and the streams that it stores.
+type InboxConfig struct {
+	Streams []Stream
+	// CommitInterval is the least time between the starts of two commits. It trades latency for fewer syncs.
+	CommitInterval time.Duration
+	// MaxUnsyncedBytes is how much of an incomplete message is written before a sync.
+	MaxUnsyncedBytes int
+	// MinAcknowledgementCount is the least number of a stream's deliveries that are acknowledged together.
+	MinAcknowledgementCount int
+	PreallocatedBytes       int
 }
 
-// disk serves one sync at a time, in at least minSyncTime, as the lab's emulator does.
-type disk struct {
-	mutex       sync.Mutex
-	minSyncTime time.Duration
-}
+// connectionTable has the connections of each priority. The first has the durable subscriptions, and the others get copies.
+type connectionTable map[message.Priority][]broker.Device
 
-// fileStorage makes the same system calls as a Kernwick leaf, so that durability and CPU accounting are the same.
-type fileStorage struct {
-	disk *disk
-	file *os.File
-	size int64
-}
-
-func (f *fileStorage) appendBytes(data []byte) error {
-	count, err := aio.WriteAt(f.file, data, f.size)
-	f.size += int64(count)
-	return err
-}
-
-func (f *fileStorage) syncData() error {
-	f.disk.mutex.Lock()
-	defer f.disk.mutex.Unlock()
-	startedAt := time.Now()
-	err := aio.SyncData(f.file)
-	aio.Sleep(f.disk.minSyncTime - time.Since(startedAt))
-	return err
-}
-
-// inbox stores one stream of one device, with group commit.
+// inbox stores streams of one device, with group commit.
 type inbox struct {
-	stream     Stream
-	storage    storage
-	connection broker.Device
-	// wakeup holds a value while pending may be non-empty.
+	InboxConfig
+	nodeIndex   uint32
+	storage     storage
+	connections connectionTable
+	// wakeup holds a value while a commit is due.
 	wakeup chan struct{}
 
-	mutex sync.Mutex
-	// pending is bounded by the broker's limit on unacknowledged messages.
-	pending []broker.Delivery
+	mutex   sync.Mutex
+	pending batch
+	// commitTimer is nil unless a delayed commit is scheduled.
+	commitTimer *time.Timer
 
-	// receipt is the last one sent.
-	receipt       Receipt
-	recordCount   uint32
-	unsyncedBytes int
-	buffer        []byte
+	// confirmedCounts has the MessageCount of each stream's last receipt.
+	confirmedCounts []uint32
+	unsyncedBytes   int
+	// spareRecords is the buffer of the last commit.
+	spareRecords []byte
 }
 
-func newInbox(nodeIndex int, stream Stream, storage storage, connection broker.Device) *inbox {
+// batch is the input of one commit.
+type batch struct {
+	records []byte
+	// recordCounts, which are cumulative, and unacknowledged are indexed as InboxConfig.Streams is.
+	recordCounts   []uint32
+	unacknowledged [][]broker.Delivery
+}
+
+func newInbox(nodeIndex int, config InboxConfig, storage storage, connections connectionTable) *inbox {
+	streamCount := len(config.Streams)
 	return &inbox{
-		stream: stream, storage: storage, connection: connection, wakeup: make(chan struct{}, 1),
-		receipt: Receipt{StreamIndex: stream.Index, NodeIndex: uint32(nodeIndex)},
+		InboxConfig: config, nodeIndex: uint32(nodeIndex), storage: storage, connections: connections, wakeup: make(chan struct{}, 1),
+		pending:         batch{recordCounts: make([]uint32, streamCount), unacknowledged: make([][]broker.Delivery, streamCount)},
+		confirmedCounts: make([]uint32, streamCount),
 	}
 }
 
-func (i *inbox) enqueueDelivery(delivery broker.Delivery) {
+// acceptDelivery takes a delivery of Streams[position]. It skips duplicates, and the records after a gap in an at-most-once copy.
+func (i *inbox) acceptDelivery(position int, delivery broker.Delivery) error {
 	i.mutex.Lock()
-	i.pending = append(i.pending, delivery)
-	i.mutex.Unlock()
+	defer i.mutex.Unlock()
+	stream, recordCount := &i.Streams[position], &i.pending.recordCounts[position]
+	for record := range stream.SplitRecords(delivery.Payload) {
+		sequence, err := verifyRecord(record)
+		switch {
+		case err != nil:
+			return err
+		case sequence > *recordCount+1 && delivery.IsDurable:
+			return fmt.Errorf("record has sequence %d, expected %d", sequence, *recordCount+1)
+		case sequence == *recordCount+1:
+			*recordCount++
+			i.pending.records = append(i.pending.records, record...)
+			i.scheduleCommit(stream.MaxCommitDelay)
+		}
+	}
+	if delivery.IsDurable {
+		delivery.Payload = nil
+		i.pending.unacknowledged[position] = append(i.pending.unacknowledged[position], delivery)
+	}
+	return nil
+}
+
+// scheduleCommit draws a delay from the upper half of maxDelay, so that the devices of a broadcast do not sync together.
+func (i *inbox) scheduleCommit(maxDelay time.Duration) {
+	if maxDelay == 0 {
+		i.requestCommit()
+	} else if i.commitTimer == nil {
+		i.commitTimer = time.AfterFunc(maxDelay-rand.N(maxDelay/2), i.requestCommit)
+	}
+}
+
+func (i *inbox) requestCommit() {
 	select {
 	case i.wakeup <- struct{}{}:
 	default:
@@ -83,62 +109,77 @@ func (i *inbox) enqueueDelivery(delivery broker.Delivery) {
 
 // runCommits returns only after a failure.
 func (i *inbox) runCommits() error {
-	var batch []broker.Delivery
 	for {
 		<-i.wakeup
-		i.mutex.Lock()
-		batch, i.pending = i.pending, batch[:0]
-		i.mutex.Unlock()
-		if len(batch) == 0 {
-			continue
-		}
 		startedAt := time.Now()
-		if err := i.commitBatch(batch); err != nil {
+		if err := i.commitBatch(i.takeBatch()); err != nil {
 			return err
 		}
-		aio.Sleep(i.stream.CommitInterval - time.Since(startedAt))
+		aio.Sleep(i.CommitInterval - time.Since(startedAt))
 	}
 }
 
+// takeBatch cancels the requests for a commit, which the batch satisfies. The batch is valid until the next call.
+func (i *inbox) takeBatch() batch {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if i.commitTimer != nil {
+		i.commitTimer.Stop()
+		i.commitTimer = nil
+	}
+	select {
+	case <-i.wakeup:
+	default:
+	}
+	taken := batch{i.pending.records, slices.Clone(i.pending.recordCounts), make([][]broker.Delivery, len(i.Streams))}
+	i.pending.records, i.spareRecords = i.spareRecords[:0], taken.records
+	for position, deliveries := range i.pending.unacknowledged {
+		if len(deliveries) >= i.MinAcknowledgementCount {
+			taken.unacknowledged[position], i.pending.unacknowledged[position] = deliveries, nil
+		}
+	}
+	return taken
+}
+
 // commitBatch syncs before each receipt. It may acknowledge part of a message to the broker before a sync.
-func (i *inbox) commitBatch(batch []broker.Delivery) error {
-	if err := i.appendRecords(batch); err != nil {
+func (i *inbox) commitBatch(taken batch) error {
+	if err := i.storage.appendBytes(taken.records); err != nil {
 		return err
 	}
-	messageCount := i.recordCount / i.stream.RecordsPerMessage
-	isReceiptDue := messageCount > i.receipt.MessageCount
-	if isReceiptDue || i.unsyncedBytes >= i.stream.MaxUnsyncedBytes {
+	i.unsyncedBytes += len(taken.records)
+	receipts := i.issueReceipts(taken.recordCounts)
+	if len(receipts) > 0 || i.unsyncedBytes >= max(1, i.MaxUnsyncedBytes) {
 		if err := i.storage.syncData(); err != nil {
 			return err
 		}
 		i.unsyncedBytes = 0
 	}
-	if isReceiptDue {
-		i.receipt.MessageCount = messageCount
-		if err := i.connection.SendReceipt(i.receipt.Encode()); err != nil {
-			return err
-		}
-	}
-	return i.connection.AcknowledgeDeliveries(batch)
-}
-
-// appendRecords skips duplicates, which at-least-once delivery permits.
-func (i *inbox) appendRecords(batch []broker.Delivery) error {
-	i.buffer = i.buffer[:0]
-	for _, delivery := range batch {
-		for record := range slices.Chunk(delivery.Payload, i.stream.RecordBytes) {
-			sequence, err := verifyRecord(record, i.stream.RecordBytes)
-			switch {
-			case err != nil:
+	for _, priority := range slices.Sorted(maps.Keys(receipts)) {
+		for _, connection := range i.connections[priority] {
+			if err := connection.SendReceipts(GetReceiptTopic(priority), receipts[priority]); err != nil {
 				return err
-			case sequence > i.recordCount+1:
-				return fmt.Errorf("record has sequence %d, expected %d", sequence, i.recordCount+1)
-			case sequence == i.recordCount+1:
-				i.recordCount++
-				i.buffer = append(i.buffer, record...)
 			}
 		}
 	}
-	i.unsyncedBytes += len(i.buffer)
-	return i.storage.appendBytes(i.buffer)
+	for position, deliveries := range taken.unacknowledged {
+		if len(deliveries) == 0 {
+			continue
+		}
+		if err := i.connections[i.Streams[position].Priority][0].AcknowledgeDeliveries(deliveries); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// issueReceipts returns the encoded receipts of the streams with newly complete messages.
+func (i *inbox) issueReceipts(recordCounts []uint32) map[message.Priority][]byte {
+	receipts := map[message.Priority][]byte{}
+	for position, stream := range i.Streams {
+		if count := recordCounts[position] / stream.RecordsPerMessage; count > i.confirmedCounts[position] {
+			i.confirmedCounts[position] = count
+			receipts[stream.Priority] = Receipt{stream.Index, i.nodeIndex, count}.AppendEncoded(receipts[stream.Priority])
+		}
+	}
+	return receipts
 }

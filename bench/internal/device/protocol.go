@@ -3,35 +3,48 @@
 package device
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"iter"
+	"slices"
 	"strconv"
 	"time"
+
+	"github.com/kernwick/kernwick/internal/model/message"
 )
 
 // RecordHeaderBytes is the length of a record's checksum and sequence number.
 const RecordHeaderBytes = 8
 
-const receiptBytes = 9
+const receiptBytes = 10
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
 // Stream describes one topic. A message is one record or several, and a broker's message holds whole records.
 type Stream struct {
-	Index             uint8
+	Index    uint16
+	Priority message.Priority
+	// RecordBytes is zero if each broker message is one record, of any length.
 	RecordBytes       int
 	RecordsPerMessage uint32
 	// MaxInflightMessages limits the broker's unacknowledged messages.
 	MaxInflightMessages int
-	// CommitInterval is the least time between the starts of two commits. It trades latency for fewer syncs.
-	CommitInterval time.Duration
-	// MaxUnsyncedBytes is how much of an incomplete message is written before a sync.
-	MaxUnsyncedBytes int
+	// MaxCommitDelay is how long a record may wait for a commit that another one starts.
+	MaxCommitDelay time.Duration
 }
 
 // Topic returns the stream's name at the broker.
 func (s *Stream) Topic() string { return "s" + strconv.Itoa(int(s.Index)) }
+
+// GetReceiptTopic returns the topic for the receipts of all streams with priority.
+func GetReceiptTopic(priority message.Priority) string { return "r" + strconv.Itoa(int(priority)) }
+
+// SplitRecords yields the records of payload.
+func (s *Stream) SplitRecords(payload []byte) iter.Seq[[]byte] {
+	return slices.Chunk(payload, cmp.Or(s.RecordBytes, len(payload), 1))
+}
 
 // SealRecord overwrites the header of record. Sequence numbers start at 1.
 func SealRecord(record []byte, sequence uint32) {
@@ -40,9 +53,9 @@ func SealRecord(record []byte, sequence uint32) {
 }
 
 // verifyRecord returns the sequence number of record.
-func verifyRecord(record []byte, expectedBytes int) (uint32, error) {
-	if len(record) != expectedBytes {
-		return 0, fmt.Errorf("record has %d bytes, expected %d", len(record), expectedBytes)
+func verifyRecord(record []byte) (uint32, error) {
+	if len(record) < RecordHeaderBytes {
+		return 0, fmt.Errorf("record has %d bytes, expected at least %d", len(record), RecordHeaderBytes)
 	}
 	if actual, expected := crc32.Checksum(record[4:], checksumTable), binary.BigEndian.Uint32(record); actual != expected {
 		return 0, fmt.Errorf("record has checksum %#x, expected %#x", actual, expected)
@@ -52,21 +65,25 @@ func verifyRecord(record []byte, expectedBytes int) (uint32, error) {
 
 // Receipt says that the first MessageCount messages of a stream are durable on a node.
 type Receipt struct {
-	StreamIndex  uint8
+	StreamIndex  uint16
 	NodeIndex    uint32
 	MessageCount uint32
 }
 
-// Encode returns the receipt's wire form.
-func (r Receipt) Encode() []byte {
-	data := append(make([]byte, 0, receiptBytes), r.StreamIndex)
+// AppendEncoded appends the receipt's wire form to data.
+func (r Receipt) AppendEncoded(data []byte) []byte {
+	data = binary.BigEndian.AppendUint16(data, r.StreamIndex)
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(data, r.NodeIndex), r.MessageCount)
 }
 
-// DecodeReceipt is the inverse of Receipt.Encode.
-func DecodeReceipt(data []byte) (Receipt, error) {
-	if len(data) != receiptBytes {
-		return Receipt{}, fmt.Errorf("receipt has %d bytes, expected %d", len(data), receiptBytes)
+// DecodeReceipts decodes concatenated receipts.
+func DecodeReceipts(data []byte) ([]Receipt, error) {
+	if len(data)%receiptBytes != 0 {
+		return nil, fmt.Errorf("receipts have %d bytes, expected a multiple of %d", len(data), receiptBytes)
 	}
-	return Receipt{data[0], binary.BigEndian.Uint32(data[1:]), binary.BigEndian.Uint32(data[5:])}, nil
+	var receipts []Receipt
+	for fields := range slices.Chunk(data, receiptBytes) {
+		receipts = append(receipts, Receipt{binary.BigEndian.Uint16(fields), binary.BigEndian.Uint32(fields[2:]), binary.BigEndian.Uint32(fields[6:])})
+	}
+	return receipts, nil
 }

@@ -13,7 +13,6 @@ import (
 
 	"github.com/kernwick/kernwick/bench/internal/result"
 	"github.com/kernwick/kernwick/bench/internal/workload"
-	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/lab/report"
 )
 
@@ -32,7 +31,7 @@ func Measure(ctx context.Context, options Options) (result.Measurement, error) {
 	if err := os.WriteFile(options.ReportPath, nil, 0o644); err != nil {
 		return result.Measurement{}, err
 	}
-	command := exec.CommandContext(ctx, options.Executable, "lab", "run", options.Workload.Path,
+	command := exec.CommandContext(ctx, options.Executable, "lab", "run", options.Workload.Path, "--seed", fmt.Sprint(options.Workload.Scenario.Seed),
 		"--dir", options.Directory, "--report", options.ReportPath, "--nodes-per-process", strconv.Itoa(options.NodesPerProcess))
 	// An interrupt lets the lab stop its nodes.
 	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
@@ -59,15 +58,12 @@ func LoadReport(path string) (*report.Report, error) {
 }
 
 func convertReport(labReport *report.Report, w *workload.Workload) result.Measurement {
-	latencies := labReport.Traffic[w.Broadcasts.Name]
-	measurement := result.Measurement{
-		SampleCount: latencies.Publishes, P50: latencies.BroadcastP50, P99: latencies.BroadcastP99, PatchTime: labReport.MaxBulkDelay,
-		DeliveryCount: labReport.Deliveries, PendingCount: labReport.PendingAfterDrain, ProcessCount: labReport.ProcessCount,
-		CPUSeconds: labReport.CPUSeconds, MachineCPUSeconds: labReport.MachineCPUSeconds, EmulatorCPUSeconds: labReport.EmulatorCPUSeconds,
-		ViolationCount: labReport.Violations, Failures: labReport.Failures,
-	}
-	if w.Broadcasts.Priority == message.Safety {
-		measurement.P50, measurement.P99 = latencies.ClosureP50, latencies.ClosureP99
+	measurement := result.ExtractLatencies(labReport, w)
+	measurement.ProcessCount, measurement.ViolationCount, measurement.Failures = labReport.ProcessCount, labReport.Violations, labReport.Failures
+	measurement.CPUSeconds, measurement.MachineCPUSeconds = labReport.CPUSeconds, labReport.MachineCPUSeconds
+	measurement.EmulatorCPUSeconds = labReport.EmulatorCPUSeconds
+	for _, machine := range labReport.Machines {
+		measurement.BrokerCPUSeconds += machine.GatewayCPU
 	}
 	return measurement
 }

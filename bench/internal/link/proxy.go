@@ -1,4 +1,3 @@
-// Package link emulates a device's access link for TCP, as a proxy between the device and the broker.
 package link
 
 import (

@@ -11,14 +11,16 @@ import (
 // brokerNiceness equals the niceness of the lab's gateways.
 const brokerNiceness = -20
 
-// raisePriorities applies brokerNiceness to the broker, and to this process, which emulates the links as a gateway does.
+// raisePriorities applies brokerNiceness to the brokers, and to this process, which emulates the links as a gateway does.
 // Processes that start before restorePriority is called inherit it. As in the lab, it has no effect without CAP_SYS_NICE.
-func raisePriorities(brokerPID int) (restorePriority func()) {
+func raisePriorities(brokers []*os.Process) (restorePriority func()) {
 	originalNiceness, err := getNiceness(os.Getpid())
 	if err != nil {
 		return func() {}
 	}
-	setProcessNiceness(brokerPID, brokerNiceness)
+	for _, broker := range brokers {
+		setProcessNiceness(broker.Pid, brokerNiceness)
+	}
 	setProcessNiceness(os.Getpid(), brokerNiceness)
 	return func() { setProcessNiceness(os.Getpid(), originalNiceness) }
 }

@@ -9,11 +9,13 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/kernwick/kernwick/bench/internal/link"
 	"github.com/kernwick/kernwick/internal/base/procfs"
 )
 
 // processGroup is the child processes of one run. They are killed when its context ends.
 type processGroup struct {
+	network link.Network
 	// log receives the standard error of every process.
 	log *os.File
 	// handleExit is called for each process that ends.
@@ -29,7 +31,7 @@ func (g *processGroup) buildCommand(ctx context.Context, arguments ...string) *e
 }
 
 func (g *processGroup) startCommand(command *exec.Cmd) error {
-	if err := command.Start(); err != nil {
+	if err := g.network.Enter(command.Start); err != nil {
 		return err
 	}
 	g.waiters.Go(func() {
@@ -40,10 +42,10 @@ func (g *processGroup) startCommand(command *exec.Cmd) error {
 }
 
 // sumProcessCPU returns the user plus system time of the processes so far.
-func sumProcessCPU(pids ...int) (time.Duration, error) {
+func sumProcessCPU(processes []*os.Process) (time.Duration, error) {
 	var total time.Duration
-	for _, pid := range pids {
-		processCPU, err := procfs.ReadProcessCPU(pid)
+	for _, process := range processes {
+		processCPU, err := procfs.ReadProcessCPU(process.Pid)
 		if err != nil {
 			return 0, err
 		}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"sync"
@@ -18,15 +19,21 @@ import (
 	"github.com/kernwick/kernwick/bench/internal/result"
 	"github.com/kernwick/kernwick/bench/internal/workload"
 	"github.com/kernwick/kernwick/internal/base/procfs"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/lab/report"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
 const (
 	// maxBacklogDrain bounds the wait for broadcasts after the last publish. A broker that needs longer is saturated.
 	maxBacklogDrain = 5 * time.Second
+	// usageReadTime is reserved before time zero for reading the CPU time of every process.
+	usageReadTime = 50 * time.Millisecond
 	// maxLogTailBytes is how much of the processes' output an error quotes.
 	maxLogTailBytes = 2 << 10
 )
+
+var priorities = []message.Priority{message.Safety, message.Normal, message.Bulk}
 
 // System is a broker and the way that the publisher uses it.
 type System struct {
@@ -49,23 +56,38 @@ type Options struct {
 
 type run struct {
 	Options
+	tuning  settings
+	plan    *scenario.Plan
 	streams []*stream
 	tracker *tracker
 	// startedAt is time zero of the plan. It is nil until the first publish.
 	startedAt atomic.Pointer[time.Time]
-	// stop ends the run, and so its processes. The first cause is the run's error.
+	// stop ends the run, and so its processes and tasks. The first cause is the run's error.
 	stop context.CancelCauseFunc
+	// tasks are the senders and the faults.
+	tasks sync.WaitGroup
 
-	processes     processGroup
-	brokerAddress string
-	brokerPID     int
-	devicePIDs    []int
-	proxies       map[*scenario.Class]*link.Proxy
+	network                          link.Network
+	processes                        processGroup
+	brokerAddresses                  []netip.AddrPort
+	brokerProcesses, deviceProcesses []*os.Process
+	// processIndexes maps a node's index to an index into deviceProcesses.
+	processIndexes map[int]int
 }
 
-// Measure performs one run. No process outlives it.
-func Measure(ctx context.Context, options Options) (result.Measurement, error) {
-	streams, err := planStreams(options.Workload, options.System)
+// OpenNetwork returns the kind of network that w needs.
+func OpenNetwork(w *workload.Workload) (link.Network, error) {
+	if w.IsLossy() {
+		return link.OpenPacketNetwork(w.Scenario)
+	}
+	return link.NewProxyNetwork(w.Scenario), nil
+}
+
+// Measure performs one run. No process or network outlives it.
+func Measure(ctx context.Context, options Options) (_ result.Measurement, err error) {
+	spec := options.Workload.Scenario
+	r := &run{Options: options, tuning: options.System.chooseSettings(options.Workload), plan: spec.BuildPlan(), processIndexes: map[int]int{}}
+	r.streams, err = planStreams(spec, r.plan, r.tuning)
 	if err != nil {
 		return result.Measurement{}, err
 	}
@@ -74,17 +96,17 @@ func Measure(ctx context.Context, options Options) (result.Measurement, error) {
 		return result.Measurement{}, err
 	}
 	defer log.Close()
-	ctx, stop := context.WithCancelCause(ctx)
-	r := &run{Options: options, streams: streams, tracker: newTracker(), stop: stop, processes: processGroup{log: log, handleExit: stop}}
-	for _, s := range streams {
-		r.tracker.addStream(s.scheduledTimes, options.Workload.CountTargets(s.traffic), len(options.Workload.Scenario.Nodes))
+	r.network, err = OpenNetwork(options.Workload)
+	if err != nil {
+		return result.Measurement{}, err
 	}
+	defer func() { err = errors.Join(err, r.network.Close()) }()
+	ctx, r.stop = context.WithCancelCause(ctx)
+	r.tracker, r.processes = newTracker(r.streams, spec.Nodes), processGroup{network: r.network, log: log, handleExit: r.stop}
 	measurement, err := r.startAndMeasure(ctx)
-	stop(err)
+	r.stop(err)
+	r.tasks.Wait()
 	r.processes.waiters.Wait()
-	for _, proxy := range r.proxies {
-		_ = proxy.Close() // The run is over.
-	}
 	if err != nil {
 		output, _ := os.ReadFile(log.Name()) // It only adds detail to the error.
 		return result.Measurement{}, fmt.Errorf("%w\n%s", context.Cause(ctx), output[max(0, len(output)-maxLogTailBytes):])
@@ -92,90 +114,107 @@ func Measure(ctx context.Context, options Options) (result.Measurement, error) {
 	return measurement, nil
 }
 
+// sender publishes the messages of one priority.
+type sender struct {
+	publisher broker.Publisher
+	schedule  []publication
+}
+
 func (r *run) startAndMeasure(ctx context.Context) (result.Measurement, error) {
 	driver, err := broker.FindDriver(r.System.Broker)
 	if err != nil {
 		return result.Measurement{}, err
 	}
-	if err := r.startBroker(ctx, driver); err != nil {
+	if err := r.startBrokers(ctx, driver); err != nil {
 		return result.Measurement{}, err
 	}
-	var topics []string
-	for _, s := range r.streams {
-		topics = append(topics, s.Topic())
-	}
-	publisher, err := driver.ConnectPublisher(ctx, r.brokerAddress, topics, r.handleReceipt)
-	if err != nil {
-		return result.Measurement{}, fmt.Errorf("connect the publisher: %w", err)
-	}
-	defer publisher.Close()
-	if err := r.startProxies(); err != nil {
-		return result.Measurement{}, err
+	var senders []sender
+	for _, priority := range priorities {
+		publisher, err := r.connectPublisher(ctx, driver, priority)
+		if err != nil {
+			return result.Measurement{}, fmt.Errorf("connect the publisher of priority %v: %w", priority, err)
+		}
+		defer publisher.Close()
+		senders = append(senders, sender{publisher, schedulePublications(r.streams, priority, r.tuning)})
 	}
 	if err := r.startDevices(ctx); err != nil {
 		return result.Measurement{}, err
 	}
-	restorePriority := raisePriorities(r.brokerPID)
+	restorePriority := raisePriorities(r.brokerProcesses)
 	defer restorePriority()
-	return r.measureLoad(ctx, publisher)
+	return r.measureLoad(ctx, senders)
 }
 
-func (r *run) handleReceipt(data []byte) {
-	receipt, err := device.DecodeReceipt(data)
-	if startedAt := r.startedAt.Load(); err == nil && startedAt != nil {
-		err = r.tracker.recordReceipt(time.Since(*startedAt), receipt)
+func (r *run) handleReceipts(data []byte) {
+	receipts, err := device.DecodeReceipts(data)
+	if startedAt := r.startedAt.Load(); startedAt != nil {
+		for _, receipt := range receipts {
+			err = errors.Join(err, r.tracker.recordReceipt(time.Since(*startedAt), receipt))
+		}
 	}
 	if err != nil {
 		r.stop(err)
 	}
 }
 
-// measureLoad counts CPU time from the first publish to the end of the drain, as the lab does.
-func (r *run) measureLoad(ctx context.Context, publisher broker.Publisher) (result.Measurement, error) {
-	before, beforeErr := r.readUsage()
-	startedAt := time.Now()
+// startTask ends the run if task fails.
+func (r *run) startTask(task func() error) {
+	r.tasks.Go(func() {
+		if err := task(); err != nil {
+			r.stop(err)
+		}
+	})
+}
+
+// measureLoad counts CPU time from time zero of the plan to the end of the drain, as the lab does.
+func (r *run) measureLoad(ctx context.Context, senders []sender) (result.Measurement, error) {
+	startedAt := time.Now().Add(r.tuning.warmup + usageReadTime)
 	r.startedAt.Store(&startedAt)
-	var senders sync.WaitGroup
-	for _, s := range r.streams {
-		senders.Go(func() {
-			if err := publishStream(ctx, publisher, s, startedAt); err != nil {
-				r.stop(err)
-			}
-		})
+	for _, s := range senders {
+		r.startTask(func() error { return s.publishSchedule(ctx, startedAt) })
 	}
-	senders.Wait()
+	injector := faultInjector{setFaults: r.setNodeFaults, active: map[int][]*scenario.Fault{}}
+	for index := range r.plan.Faults {
+		r.startTask(func() error { return injector.injectFault(ctx, &r.plan.Faults[index], startedAt) })
+	}
+	if err := sleepUntil(ctx, startedAt.Add(-usageReadTime)); err != nil {
+		return result.Measurement{}, err
+	}
+	before, beforeErr := r.readUsage()
 	select {
 	case <-r.tracker.completed:
 	case <-time.After(time.Until(startedAt.Add(r.computeDeadline()))):
 	case <-ctx.Done():
 	}
-	measurement := r.tracker.buildMeasurement()
+	end := time.Since(startedAt)
 	after, afterErr := r.readUsage()
-	measurement.ProcessCount = 1 + len(r.devicePIDs)
+	lag, linkErr := r.network.MeasureLag()
+	measurement := result.ExtractLatencies(r.tracker.buildReport(r.Workload.Scenario, r.plan, injector.listRecords(), end), r.Workload)
+	measurement.ProcessCount, measurement.LinkLag = len(r.brokerProcesses)+len(r.deviceProcesses), report.ToMilliseconds(lag)
 	measurement.BrokerCPUSeconds = (after.broker - before.broker).Seconds()
 	measurement.CPUSeconds = measurement.BrokerCPUSeconds + (after.devices - before.devices).Seconds()
 	measurement.HarnessCPUSeconds = (after.harness - before.harness).Seconds()
 	measurement.MachineCPUSeconds = after.machine.ComputeBusyTime(before.machine).Seconds() - measurement.HarnessCPUSeconds
-	return measurement, errors.Join(context.Cause(ctx), beforeErr, afterErr)
+	return measurement, errors.Join(context.Cause(ctx), beforeErr, afterErr, linkErr)
 }
 
-// computeDeadline returns the end of the drain. Patches get all of the scenario's, because their pacing outlasts the publish phase.
+// computeDeadline returns the end of the drain. Patches and faults get all of the scenario's, because they outlast the publish phase.
 func (r *run) computeDeadline() time.Duration {
 	spec := r.Workload.Scenario
-	if r.Workload.Patches != nil {
-		return spec.Duration + spec.Drain
+	if r.Workload.IsThroughputTest() {
+		return spec.Duration + min(spec.Drain, maxBacklogDrain)
 	}
-	return spec.Duration + min(spec.Drain, maxBacklogDrain)
+	return spec.Duration + spec.Drain
 }
 
-// publishStream is open-loop: a late publication does not move the later ones.
-func publishStream(ctx context.Context, publisher broker.Publisher, s *stream, startedAt time.Time) error {
-	for _, next := range s.publications {
+// publishSchedule is open-loop: a late publication does not move the later ones.
+func (s sender) publishSchedule(ctx context.Context, startedAt time.Time) error {
+	for _, next := range s.schedule {
 		if err := sleepUntil(ctx, startedAt.Add(next.at)); err != nil {
 			return err
 		}
-		if err := publisher.Publish(s.Topic(), next.payload); err != nil {
-			return fmt.Errorf("publish %s at %v: %w", s.traffic.Name, next.at, err)
+		if err := s.publisher.Publish(next.topic, next.payload); err != nil {
+			return fmt.Errorf("publish to %s at %v: %w", next.topic, next.at, err)
 		}
 	}
 	return nil
@@ -199,9 +238,9 @@ type usage struct {
 func (r *run) readUsage() (usage, error) {
 	var current usage
 	var errs [3]error
-	current.broker, errs[0] = sumProcessCPU(r.brokerPID)
-	current.devices, errs[1] = sumProcessCPU(r.devicePIDs...)
-	current.harness, errs[2] = sumProcessCPU(os.Getpid())
+	current.broker, errs[0] = sumProcessCPU(r.brokerProcesses)
+	current.devices, errs[1] = sumProcessCPU(r.deviceProcesses)
+	current.harness, errs[2] = procfs.ReadProcessCPU(os.Getpid())
 	current.machine = procfs.ReadCPUTimes()
 	return current, errors.Join(errs[:]...)
 }

@@ -1,46 +1,45 @@
 package peer
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
+	"strconv"
 	"sync"
 	"time"
 
 	"github.com/kernwick/kernwick/bench/internal/device"
-	"github.com/kernwick/kernwick/bench/internal/result"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/lab/checker"
 	"github.com/kernwick/kernwick/lab/report"
+	"github.com/kernwick/kernwick/lab/scenario"
 )
 
-// tracker turns the devices' cumulative receipts into the time at which each message was confirmed by all.
+// tracker turns the devices' cumulative receipts into the time at which each device confirmed each message.
 type tracker struct {
+	streams []*stream
 	// completed is closed when no delivery is pending.
 	completed chan struct{}
 
-	mutex                       sync.Mutex
-	streams                     []streamProgress
-	deliveryCount, pendingCount int
+	mutex sync.Mutex
+	// confirmationTimes is by stream, by the node index of each target, and by message.
+	confirmationTimes []map[uint32][]time.Duration
+	pendingCount      int
 }
 
-type streamProgress struct {
-	messages []messageProgress
-	// confirmedCounts is by node index.
-	confirmedCounts []uint32
-}
-
-type messageProgress struct {
-	scheduledAt, confirmedAt time.Duration
-	pendingCount             int
-}
-
-func newTracker() *tracker { return &tracker{completed: make(chan struct{})} }
-
-// addStream must be called in the order of the streams' indexes, before any receipt.
-func (t *tracker) addStream(scheduledTimes []time.Duration, targetCount, nodeCount int) {
-	progress := streamProgress{confirmedCounts: make([]uint32, nodeCount)}
-	for _, at := range scheduledTimes {
-		progress.messages = append(progress.messages, messageProgress{scheduledAt: at, pendingCount: targetCount})
+func newTracker(streams []*stream, nodes []scenario.Node) *tracker {
+	t := &tracker{streams: streams, completed: make(chan struct{})}
+	for _, s := range streams {
+		byNode := map[uint32][]time.Duration{}
+		for index := range nodes {
+			if s.hasTarget(&nodes[index]) {
+				byNode[uint32(index)] = make([]time.Duration, 0, len(s.publishes))
+			}
+		}
+		t.confirmationTimes = append(t.confirmationTimes, byNode)
+		t.pendingCount += len(byNode) * len(s.publishes)
 	}
-	t.streams = append(t.streams, progress)
-	t.pendingCount += len(scheduledTimes) * targetCount
+	return t
 }
 
 // recordReceipt takes now as the time since the start of the plan.
@@ -50,44 +49,61 @@ func (t *tracker) recordReceipt(now time.Duration, receipt device.Receipt) error
 	if int(receipt.StreamIndex) >= len(t.streams) {
 		return fmt.Errorf("receipt %+v names an unknown stream", receipt)
 	}
-	stream := &t.streams[receipt.StreamIndex]
-	if int(receipt.NodeIndex) >= len(stream.confirmedCounts) || int(receipt.MessageCount) > len(stream.messages) {
-		return fmt.Errorf("receipt %+v names an unknown node or message", receipt)
+	byNode := t.confirmationTimes[receipt.StreamIndex]
+	times, isTarget := byNode[receipt.NodeIndex]
+	if !isTarget || int(receipt.MessageCount) > len(t.streams[receipt.StreamIndex].publishes) {
+		return fmt.Errorf("receipt %+v names an unknown target or message", receipt)
 	}
-	for count := &stream.confirmedCounts[receipt.NodeIndex]; *count < receipt.MessageCount; *count++ {
-		message := &stream.messages[*count]
-		message.pendingCount--
-		message.confirmedAt = now
-		t.deliveryCount++
-		if t.pendingCount--; t.pendingCount == 0 {
+	for len(times) < int(receipt.MessageCount) {
+		times = append(times, now)
+		t.pendingCount--
+		if t.pendingCount == 0 {
 			close(t.completed)
 		}
 	}
+	byNode[receipt.NodeIndex] = times
 	return nil
 }
 
-// buildMeasurement samples every message. The first stream is the broadcasts, and the second the patches.
-func (t *tracker) buildMeasurement() result.Measurement {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	latencies := t.streams[0].listLatencies()
-	measurement := result.Measurement{
-		SampleCount: len(latencies), P50: result.ComputeQuantile(latencies, 500), P99: result.ComputeQuantile(latencies, 990),
-		DeliveryCount: t.deliveryCount, PendingCount: t.pendingCount,
+// buildReport passes the receipts to the lab's checker, so that required sets, health and quantiles are those of a Kernwick run.
+// Only the latencies and counts of the report apply to a broker.
+func (t *tracker) buildReport(spec *scenario.Scenario, plan *scenario.Plan, faults []checker.Fault, end time.Duration) *report.Report {
+	timeline := &checker.Timeline{Voters: make([][]int, len(spec.Sites)), Faults: faults, End: end}
+	runChecker := checker.New(spec, plan, timeline)
+	for index, confirmations := range t.listConfirmations(len(plan.Publishes), end) {
+		at := plan.Publishes[index].At
+		record := checker.Message{Publish: index, ID: strconv.Itoa(index), SentAt: at, AnsweredAt: at}
+		slices.SortFunc(confirmations, func(a, b confirmation) int { return cmp.Compare(a.at, b.at) })
+		for _, next := range confirmations {
+			group := checker.Group{State: checker.StateDelivered}
+			group.Members.Add(memberset.Index(next.nodeIndex))
+			record.Observations = append(record.Observations, checker.Observation{
+				Interval: checker.Interval{Start: at, End: next.at}, Request: 1, Groups: []checker.Group{group},
+			})
+		}
+		runChecker.CheckMessage(&record)
 	}
-	if len(t.streams) > 1 {
-		measurement.PatchTime = result.ComputeQuantile(t.streams[1].listLatencies(), 1000)
-	}
-	return measurement
+	return report.Build(&report.Run{Scenario: spec, Plan: plan, Timeline: timeline, Checker: runChecker})
 }
 
-func (s *streamProgress) listLatencies() []report.Milliseconds {
-	latencies := make([]report.Milliseconds, len(s.messages))
-	for index, message := range s.messages {
-		latencies[index] = report.Infinite
-		if message.pendingCount == 0 {
-			latencies[index] = report.Milliseconds((message.confirmedAt - message.scheduledAt).Microseconds()) / 1000
+type confirmation struct {
+	nodeIndex uint32
+	at        time.Duration
+}
+
+// listConfirmations returns those until end, by index into Plan.Publishes. It omits the warm-up.
+func (t *tracker) listConfirmations(publishCount int, end time.Duration) [][]confirmation {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	byPublish := make([][]confirmation, publishCount)
+	for streamIndex, s := range t.streams {
+		for nodeIndex, times := range t.confirmationTimes[streamIndex] {
+			for position, at := range times {
+				if publish := &s.publishes[position]; publish.At >= 0 && at <= end {
+					byPublish[publish.Index] = append(byPublish[publish.Index], confirmation{nodeIndex, at})
+				}
+			}
 		}
 	}
-	return latencies
+	return byPublish
 }

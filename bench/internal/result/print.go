@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"text/tabwriter"
 
 	"github.com/dustin/go-humanize"
 )
@@ -29,27 +30,38 @@ func (s Statistic) String() string {
 
 // String describes the run in one line, unless it has an error.
 func (r *Run) String() string {
-	text := fmt.Sprintf("%s, nodes per process %s, %s, repeat %d: ", r.Workload, r.Layout, r.System, r.Repeat)
+	text := fmt.Sprintf("%s, nodes per process %s, %s, repeat %d, seed %d: ", r.Workload, r.Layout, r.System, r.Repeat, r.Seed)
 	if r.Error != "" {
 		return text + "error: " + r.Error
 	}
-	text += fmt.Sprintf("p99 %s ms, %s deliveries/CPU-s", FormatValue(float64(r.P99)), FormatValue(r.divideDeliveries(r.CPUSeconds)))
-	if r.PatchTime != 0 {
-		text += fmt.Sprintf(", patch %s ms", FormatValue(float64(r.PatchTime)))
+	var values []string
+	for _, metric := range new(Row).listMetrics() {
+		if value := metric.getValue(&r.Measurement); value != 0 {
+			values = append(values, metric.title+" "+FormatValue(value))
+		}
 	}
-	return strings.Join(append([]string{text}, r.Failures...), "; ")
+	return text + strings.Join(append(values, r.Failures...), "; ")
 }
 
 // PrintTable writes the rows as a Markdown table.
 func (r *Results) PrintTable(output io.Writer) {
-	const format = "| %-16v | %-13v | %-17v | %-4v | %-15v | %-15v | %-17v | %-24v |\n"
 	fmt.Fprint(output, "Median (worst run)\n\n")
-	fmt.Fprintf(output, format, "Workload", "Nodes/process", "System", "Runs", "p99 ms", "Patch ms", "Deliveries/CPU-s", "Deliveries/machine CPU-s")
-	fmt.Fprintln(output, "|---|---|---|---|---|---|---|---|")
-	for _, row := range slices.Concat(r.GroupRows()...) {
-		fmt.Fprintf(output, format, row.Workload, row.Layout, row.System, row.RunCount,
-			row.P99, row.PatchTime, row.DeliveriesPerCPUSecond, row.DeliveriesPerMachineCPUSecond)
+	table := tabwriter.NewWriter(output, 0, 0, 1, ' ', 0)
+	printCells := func(cells []string) { fmt.Fprintf(table, "| %s\t|\n", strings.Join(cells, "\t| ")) }
+	titles := []string{"Workload", "Nodes/process", "System", "Runs"}
+	for _, metric := range new(Row).listMetrics() {
+		titles = append(titles, metric.title)
 	}
+	printCells(titles)
+	printCells(slices.Repeat([]string{"---"}, len(titles)))
+	for _, row := range slices.Concat(r.GroupRows()...) {
+		cells := []string{row.Workload, row.Layout, row.System, fmt.Sprint(row.RunCount)}
+		for _, metric := range row.listMetrics() {
+			cells = append(cells, metric.statistic.String())
+		}
+		printCells(cells)
+	}
+	_ = table.Flush() // Like the other writes to output, it is not checked.
 }
 
 // FormatSummary returns one line with Kernwick's medians divided by the best peer's, for each case that has both.

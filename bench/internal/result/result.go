@@ -20,7 +20,11 @@ type Measurement struct {
 	SampleCount int                 `json:"samples"`
 	P50         report.Milliseconds `json:"p50_ms"`
 	P99         report.Milliseconds `json:"p99_ms"`
+	P999        report.Milliseconds `json:"p999_ms,omitempty"`
+	SteadyP99   report.Milliseconds `json:"steady_p99_ms,omitempty"`
+	NormalP50   report.Milliseconds `json:"normal_p50_ms,omitempty"`
 	PatchTime   report.Milliseconds `json:"patch_ms,omitempty"`
+	LinkLag     report.Milliseconds `json:"link_lag_ms,omitempty"`
 
 	DeliveryCount int `json:"deliveries"`
 	PendingCount  int `json:"pending_after_drain"`
@@ -48,6 +52,7 @@ type Run struct {
 	Case
 	System string `json:"system"`
 	Repeat int    `json:"repeat"`
+	Seed   uint64 `json:"seed"`
 	// Error says why the run has no measurement.
 	Error string `json:"error,omitempty"`
 	Measurement
@@ -64,10 +69,39 @@ type Row struct {
 	Case
 	System                        string    `json:"system"`
 	RunCount                      int       `json:"runs"`
+	P50                           Statistic `json:"p50_ms"`
 	P99                           Statistic `json:"p99_ms"`
+	P999                          Statistic `json:"p999_ms,omitzero"`
+	SteadyP99                     Statistic `json:"steady_p99_ms,omitzero"`
+	NormalP50                     Statistic `json:"normal_p50_ms,omitzero"`
 	PatchTime                     Statistic `json:"patch_ms,omitzero"`
+	BrokerCPUSeconds              Statistic `json:"broker_cpu_s"`
 	DeliveriesPerCPUSecond        Statistic `json:"deliveries_per_cpu_s"`
 	DeliveriesPerMachineCPUSecond Statistic `json:"deliveries_per_machine_cpu_s"`
+}
+
+// metric is one statistic of a row.
+type metric struct {
+	title     string
+	statistic *Statistic
+	getValue  func(*Measurement) float64
+	// compare puts the best value first.
+	compare func(a, b float64) int
+}
+
+func (r *Row) listMetrics() []metric {
+	return []metric{
+		{"p50 ms", &r.P50, func(m *Measurement) float64 { return float64(m.P50) }, cmp.Compare[float64]},
+		{"p99 ms", &r.P99, func(m *Measurement) float64 { return float64(m.P99) }, cmp.Compare[float64]},
+		{"p99.9 ms", &r.P999, func(m *Measurement) float64 { return float64(m.P999) }, cmp.Compare[float64]},
+		{"Steady p99 ms", &r.SteadyP99, func(m *Measurement) float64 { return float64(m.SteadyP99) }, cmp.Compare[float64]},
+		{"Normal p50 ms", &r.NormalP50, func(m *Measurement) float64 { return float64(m.NormalP50) }, cmp.Compare[float64]},
+		{"Patch ms", &r.PatchTime, func(m *Measurement) float64 { return float64(m.PatchTime) }, cmp.Compare[float64]},
+		{"Broker or gateway CPU-s", &r.BrokerCPUSeconds, func(m *Measurement) float64 { return m.BrokerCPUSeconds }, cmp.Compare[float64]},
+		{"Deliveries/CPU-s", &r.DeliveriesPerCPUSecond, func(m *Measurement) float64 { return m.divideDeliveries(m.CPUSeconds) }, compareDescending},
+		{"Deliveries/machine CPU-s", &r.DeliveriesPerMachineCPUSecond,
+			func(m *Measurement) float64 { return m.divideDeliveries(m.MachineCPUSeconds) }, compareDescending},
+	}
 }
 
 // Results is the JSON output of a comparison.
@@ -81,33 +115,22 @@ type Results struct {
 // IsInfinite reports whether a latency is that of an unconfirmed message.
 func IsInfinite(milliseconds float64) bool { return milliseconds >= float64(report.Infinite) }
 
-// ComputeQuantile returns the least latency that is at least as long as perMille of them, as the lab does. It is 0 without samples.
-func ComputeQuantile(latencies []report.Milliseconds, perMille int) report.Milliseconds {
-	if len(latencies) == 0 {
-		return 0
-	}
-	return slices.Sorted(slices.Values(latencies))[(len(latencies)*perMille+999)/1000-1]
-}
-
 // AddRun records run and updates its row. Rows are in the order of their first measurements.
 func (r *Results) AddRun(run Run) {
 	r.Runs = append(r.Runs, run)
 	if run.Error != "" {
 		return
 	}
-	var p99s, patchTimes, rates, machineRates []float64
-	for _, other := range r.Runs {
-		if other.Case == run.Case && other.System == run.System && other.Error == "" {
-			p99s, patchTimes = append(p99s, float64(other.P99)), append(patchTimes, float64(other.PatchTime))
-			rates = append(rates, other.divideDeliveries(other.CPUSeconds))
-			machineRates = append(machineRates, other.divideDeliveries(other.MachineCPUSeconds))
+	runs := slices.DeleteFunc(slices.Clone(r.Runs), func(other Run) bool {
+		return other.Case != run.Case || other.System != run.System || other.Error != ""
+	})
+	row := Row{Case: run.Case, System: run.System, RunCount: len(runs)}
+	for _, metric := range row.listMetrics() {
+		var values []float64
+		for _, other := range runs {
+			values = append(values, metric.getValue(&other.Measurement))
 		}
-	}
-	row := Row{
-		Case: run.Case, System: run.System, RunCount: len(p99s),
-		P99: summarizeValues(p99s, cmp.Compare), PatchTime: summarizeValues(patchTimes, cmp.Compare),
-		DeliveriesPerCPUSecond:        summarizeValues(rates, compareDescending),
-		DeliveriesPerMachineCPUSecond: summarizeValues(machineRates, compareDescending),
+		*metric.statistic = summarizeValues(values, metric.compare)
 	}
 	if index := slices.IndexFunc(r.Rows, func(other Row) bool { return other.Case == row.Case && other.System == row.System }); index >= 0 {
 		r.Rows[index] = row

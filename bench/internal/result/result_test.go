@@ -40,15 +40,3 @@ func TestSummaryComparesWithTheBestPeerThatConfirmedEverything(t *testing.T) {
 		t.Errorf("summary = %q, expected %q", actual, expected)
 	}
 }
-
-func TestQuantileIsTheNearestRank(t *testing.T) {
-	latencies := make([]report.Milliseconds, 300)
-	for index := range latencies {
-		latencies[index] = report.Milliseconds(300 - index)
-	}
-	for perMille, expected := range map[int]report.Milliseconds{500: 150, 990: 297, 1000: 300} {
-		if actual := ComputeQuantile(latencies, perMille); actual != expected {
-			t.Errorf("quantile %d/1000 = %v, expected %v", perMille, actual, expected)
-		}
-	}
-}

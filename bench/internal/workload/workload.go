@@ -12,14 +12,12 @@ import (
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
-// Workload is one site with a stream of small broadcasts and, optionally, a stream of patches.
+// Workload is one site with small broadcasts and, optionally, patches.
 type Workload struct {
 	// Name is the file name without its extension.
 	Name     string
 	Path     string
 	Scenario *scenario.Scenario
-	// Broadcasts is the traffic entry whose latency is compared. Patches is the bulk entry, or nil.
-	Broadcasts, Patches *scenario.Traffic
 }
 
 // Load reads the scenario at path. It rejects one with a feature that only Kernwick's lab would apply.
@@ -29,50 +27,32 @@ func Load(path string) (*Workload, error) {
 		return nil, err
 	}
 	w := &Workload{Name: strings.TrimSuffix(filepath.Base(path), filepath.Ext(path)), Path: path, Scenario: loaded}
-	if err := errors.Join(w.validateFleet(), w.assignTraffic()); err != nil {
+	if err := errors.Join(w.validateFleet(), w.validateFaults(), w.validateTraffic()); err != nil {
 		return nil, fmt.Errorf("workload %s: %w", path, err)
 	}
 	return w, nil
 }
 
-func (w *Workload) validateFleet() error {
-	s := w.Scenario
-	if len(s.Sites) != 1 || len(s.Faults) != 0 || s.Sites[0].RadioBytesPerSecond != 0 {
-		return fmt.Errorf("found %d sites and %d faults, expected one site without radio_rate and no faults", len(s.Sites), len(s.Faults))
-	}
-	for _, class := range s.Classes {
-		if class.Loss != 0 || class.Jitter != 0 {
-			return fmt.Errorf("class %s has loss %v and jitter %v, expected 0 for each", class.Name, class.Loss, class.Jitter)
-		}
-	}
-	return nil
+// WithSeed returns a copy whose scenario has seed.
+func (w *Workload) WithSeed(seed uint64) *Workload {
+	spec := *w.Scenario
+	spec.Seed = seed
+	return &Workload{Name: w.Name, Path: w.Path, Scenario: &spec}
 }
 
-func (w *Workload) assignTraffic() error {
-	for index := range w.Scenario.Traffic {
-		traffic := &w.Scenario.Traffic[index]
-		if traffic.Scope == scenario.ScopeZone || traffic.RequiresZone || traffic.MinSize != traffic.MaxSize {
-			return fmt.Errorf("traffic %s must have one size and require the whole site", traffic.Name)
-		}
-		for _, name := range traffic.Classes {
-			if class := w.Scenario.FindClass(name); class.IsRelay || class.MaxFormat < traffic.MinFormat {
-				return fmt.Errorf("traffic %s targets class %s, which is a relay or lacks min_format %d", traffic.Name, name, traffic.MinFormat)
-			}
-		}
-		entry := &w.Broadcasts
-		if traffic.Priority == message.Bulk {
-			entry = &w.Patches
-		}
-		if *entry != nil {
-			return fmt.Errorf("traffic has both %s and %s, expected at most one bulk entry and one other", (*entry).Name, traffic.Name)
-		}
-		*entry = traffic
-	}
-	if w.Broadcasts == nil {
-		return errors.New("traffic has no entry of priority safety or normal")
-	}
-	return nil
+// HasPriority reports whether a traffic entry has priority.
+func (w *Workload) HasPriority(priority message.Priority) bool {
+	return slices.ContainsFunc(w.Scenario.Traffic, func(traffic scenario.Traffic) bool { return traffic.Priority == priority })
 }
+
+// IsLossy reports whether the workload has loss, jitter, a shared radio or faults. The peers then need packet-level links.
+func (w *Workload) IsLossy() bool {
+	return len(w.Scenario.Faults) > 0 || w.Scenario.Sites[0].RadioBytesPerSecond != 0 ||
+		slices.ContainsFunc(w.Scenario.Classes, func(class *scenario.Class) bool { return class.Loss != 0 || class.Jitter != 0 })
+}
+
+// IsThroughputTest reports whether the workload has only broadcasts, on lossless links.
+func (w *Workload) IsThroughputTest() bool { return !w.IsLossy() && !w.HasPriority(message.Bulk) }
 
 // EmulatesDisks reports whether every class has an fsync time. In memory-backed storage, each node then has a disk of its own.
 func (w *Workload) EmulatesDisks() bool {
@@ -86,13 +66,14 @@ type Group struct {
 	NodeIndexes []int
 }
 
-// GroupDevices packs up to nodesPerProcess leaves of one class into each group, as the lab does.
+// GroupDevices packs up to nodesPerProcess nodes of one class into each group, as the lab does. A relay is a device only if traffic targets it.
 func (w *Workload) GroupDevices(nodesPerProcess int) []Group {
 	var groups []Group
 	for _, class := range w.Scenario.Classes {
+		isTarget := slices.ContainsFunc(w.Scenario.Traffic, func(traffic scenario.Traffic) bool { return slices.Contains(traffic.Classes, class.Name) })
 		var indexes []int
 		for _, node := range w.Scenario.Nodes {
-			if node.Class == class && !class.IsRelay {
+			if node.Class == class && (isTarget || !class.IsRelay) {
 				indexes = append(indexes, node.Index)
 			}
 		}
@@ -101,15 +82,4 @@ func (w *Workload) GroupDevices(nodesPerProcess int) []Group {
 		}
 	}
 	return groups
-}
-
-// CountTargets returns the number of devices that each message of traffic must reach.
-func (w *Workload) CountTargets(traffic *scenario.Traffic) int {
-	count := 0
-	for _, node := range w.Scenario.Nodes {
-		if slices.Contains(traffic.Classes, node.Class.Name) {
-			count++
-		}
-	}
-	return count
 }
