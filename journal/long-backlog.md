@@ -21,4 +21,5 @@ Two sites with 32 paused robots in all, at that message rate; simulated, seeds 8
 - A message stopped being a backlog at an age of 5 s. The last quarter of the backlog then went as stream data, which stalls behind each loss
   ([catch-up.md](catch-up.md)), at 40 to 90% of the link's rate.
 
-`catch-up.yaml` (1,816 and 1,838 ms) and `faults.yaml` (1,165 and 1,152 ms) did not change.
+In one simulated run each, the longest healthy delay of other scenarios stayed: `catch-up.yaml` 1,816 and 1,838 ms, `faults.yaml` 1,165 and 1,152 ms,
+`return-in-overload.yaml` 711 ms, `mass-return.yaml` 1,848 and 1,868 ms. The last one's longest closure rose from 183 to 310 ms, and its p99 from 107 to 109 ms.

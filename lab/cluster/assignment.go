@@ -137,6 +137,9 @@ func (w workload) computePartLoad(index int) int64 {
 	return load
 }
 
+// A further split must lower the highest load by 1/minGainDivisor. Each one adds real hops, and a machine whose stalls delay the site.
+const minGainDivisor = 10
+
 // assignWorkloads returns the machines of each site. It repeatedly splits the workload with the
 // largest parts further, and keeps the assignment whose busiest machine has the least load.
 func (p machinePool) assignWorkloads(workloads []workload) (best map[int][]int) {
@@ -146,7 +149,7 @@ func (p machinePool) assignWorkloads(workloads []workload) (best map[int][]int) 
 	}
 	for {
 		slices.SortStableFunc(workloads, func(a, b workload) int { return cmp.Compare(b.computePartLoad(0), a.computePartLoad(0)) })
-		if siteMachines, maxLoad := p.assignParts(workloads); maxLoad < bestLoad {
+		if siteMachines, maxLoad := p.assignParts(workloads); maxLoad < bestLoad-bestLoad/minGainDivisor {
 			best, bestLoad = siteMachines, maxLoad
 		}
 		index := slices.IndexFunc(workloads, func(work workload) bool {

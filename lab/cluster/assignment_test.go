@@ -45,7 +45,7 @@ func TestBusySiteGetsMoreMachines(t *testing.T) {
 	if expected := []int{3, 3, 3, 3}; !slices.Equal(assignment.ClientMachines, expected) {
 		t.Errorf("the clients are on the machines %v, expected %v", assignment.ClientMachines, expected)
 	}
-	for site, expected := range []int{3 + 3, 1 + 1, 1 + 1, 1 + 1} {
+	for site, expected := range []int{2 + 3, 1 + 1, 1 + 1, 1 + 1} {
 		if counts := countByMachine(spec, assignment, func(node *scenario.Node) bool { return node.SiteIndex == site }); len(counts) != expected {
 			t.Errorf("site %d has the node counts %v, expected %d machines", site, counts, expected)
 		}
