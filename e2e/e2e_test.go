@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -41,8 +42,12 @@ func TestOperateAFleetWithTheInstalledBinary(t *testing.T) {
 	if testing.Short() {
 		t.Skip("runs a fleet of processes for about a minute")
 	}
-	if _, err := exec.LookPath("curl"); err != nil {
-		t.Skip(err)
+	for _, program := range []string{"curl", "jq"} {
+		if _, err := exec.LookPath(program); err != nil && os.Getenv("CI") == "true" {
+			t.Fatal(err)
+		} else if err != nil {
+			t.Skip(err)
+		}
 	}
 	o := &operator{shell: installBinary(t)}
 	for _, step := range []struct {
@@ -79,18 +84,28 @@ const synchronousKill = `kill() {
 }
 `
 
-// followQuickStart runs the page's commands as they are written, except for the installation and the ports.
-func (o *operator) followQuickStart() {
-	page, err := os.ReadFile("../docs/start/quick-start.md")
+// readCommands returns the shell blocks of a page of the manual.
+func (o *operator) readCommands(path string) (blocks []string) {
+	page, err := os.ReadFile("../docs/" + path)
 	o.requireSuccess(err)
-	script := synchronousKill + "mkdir quick-start; cd quick-start; trap 'builtin kill -KILL $(jobs -p) 2>/dev/null || true' EXIT\n"
-	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(string(page), -1) {
-		script += block[1]
+	for _, match := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(string(page), -1) {
+		blocks = append(blocks, match[1])
 	}
+	return blocks
+}
+
+// followQuickStart runs the page's commands as they are written, except for the installation and the ports.
+// Those of the page for senders run before the last block, which stops the fleet.
+func (o *operator) followQuickStart() {
+	blocks := o.readCommands("start/quick-start.md")
+	blocks = slices.Insert(blocks, len(blocks)-1, o.readCommands("integrate/senders.md")...)
+	script := synchronousKill + "mkdir quick-start; cd quick-start; trap 'builtin kill -KILL $(jobs -p) 2>/dev/null || true' EXIT\n"
+	script += strings.Join(blocks, "")
 	replacer := strings.NewReplacer("go install ./cmd/kernwick", "",
 		"127.0.0.1:7401", o.reserveAddress(), "127.0.0.1:7402", o.reserveAddress(), "127.0.0.1:7403", o.reserveAddress())
 	o.runCommandLine(replacer.Replace(script)+"wait", "clear: none of the 2 robots", `"closed":["storage"]`, "released: ",
-		"NOT clear: 1 blocking", "complete: delivered to 2 of 2", "zone_clear_end")
+		"NOT clear: 1 blocking", "complete: delivered to 2 of 2", "zone_clear_end",
+		`data: {"zone":"storage","clear":true`, "\n{}\n", `"sender":"rotterdam/orders","sequence":2,"outcome":"complete"`, `"updated":2`)
 }
 
 // describeOfflineSites binds the gateways' addresses, so that datagrams to them reach no other program.

@@ -1,6 +1,6 @@
 """Client of a Kernwick node's Unix socket, on the standard library only.
 
-docs/integrate/device.md specifies the protocol.
+docs/reference/device-api.md specifies the protocol.
 """
 
 import base64

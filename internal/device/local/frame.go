@@ -1,5 +1,5 @@
 // Package local serves a node's inbox to programs in other languages, as HTTP on
-// a Unix socket, and has a Go client of it. docs/integrate/device.md specifies the protocol.
+// a Unix socket, and has a Go client of it. docs/reference/device-api.md specifies the protocol.
 package local
 
 import (
