@@ -4,9 +4,30 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
+
+// Every clearance comes from evaluateClearance. That of a message follows it here. zone_clearance.go
+// has that of a zone, and clearance_robots.go the rules on positions and identities that both share.
+
+// evaluateClearance also returns when the result may change although the state does not. It fails only for a message.
+func (r *Replica) evaluateClearance(now monotonic.Time, query *ClearanceQuery) (clearance *Clearance, changeAt monotonic.Time, err *Error) {
+	changeAt = monotonic.Never
+	if query.isOfZone() {
+		clearance, changeAt = r.state.readZoneClearance(query.Zone, query.Level, now, r.clock.getUpper(now))
+	} else if clearance, err = r.state.readClearance(query, r.clock.getUpper(now)); err != nil {
+		return nil, changeAt, err
+	}
+	if clearance.Clear && r.isAwaitingWitnesses(now) {
+		clearance.deny(CausePositionsStale)
+	}
+	if clearance.Clear {
+		changeAt = now.Add(clearance.ValidFor)
+	}
+	return clearance, changeAt, nil
+}
 
 // readClearance evaluates a clearance of a message at now. If the zone is clear, ValidFor ends no later than the retention.
 func (s *state) readClearance(query *ClearanceQuery, now upperTime) (*Clearance, *Error) {

@@ -162,7 +162,7 @@ func (r *Replica) admitResult(round *clearanceRound, watch *clearanceWatch, clea
 	if !watch.query.isOfZone() {
 		return r.recordDecision(round, watch, clearances[0])
 	}
-	watch.isWithheld = slices.ContainsFunc(clearances, func(clearance *Clearance) bool { return !r.isAudited(round.now, clearance) })
+	watch.isWithheld = slices.ContainsFunc(clearances, func(clearance *Clearance) bool { return !r.ensureClearPeriod(round.now, clearance) })
 	return !watch.isWithheld
 }
 

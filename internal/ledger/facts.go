@@ -72,6 +72,7 @@ func (s *state) applyFact(target *site, fact *receipt.Fact) {
 		s.setReceipts(item.entry, item.slot, after)
 	}
 	if target == s.own && hasIncarnations(fact) {
+		s.adoptLostIncarnations(fact)
 		s.confirmClosures(origin, fact)
 		s.confirmZones(fact)
 	}

@@ -5,23 +5,6 @@ import (
 	"github.com/kernwick/kernwick/internal/model/memberset"
 )
 
-// evaluateClearance also returns when the result may change although the state does not. It fails only for a message.
-func (r *Replica) evaluateClearance(now monotonic.Time, query *ClearanceQuery) (clearance *Clearance, changeAt monotonic.Time, err *Error) {
-	changeAt = monotonic.Never
-	if query.isOfZone() {
-		clearance, changeAt = r.state.readZoneClearance(query.Zone, query.Level, now, r.clock.getUpper(now))
-	} else if clearance, err = r.state.readClearance(query, r.clock.getUpper(now)); err != nil {
-		return nil, changeAt, err
-	}
-	if clearance.Clear && r.isAwaitingWitnesses(now) {
-		clearance.deny(CausePositionsStale)
-	}
-	if clearance.Clear {
-		changeAt = now.Add(clearance.ValidFor)
-	}
-	return clearance, changeAt, nil
-}
-
 func (r *Replica) listMembers(now monotonic.Time, query *MembersQuery) (*MemberList, *Error) {
 	selected, err := r.state.selectMembers(query)
 	if err != nil {

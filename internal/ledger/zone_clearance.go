@@ -17,9 +17,9 @@ func (s *state) readZoneClearance(name string, level Level, now monotonic.Time, 
 		return &Clearance{Zone: name, Cause: CauseOpen, Total: inZone.Len(), Robots: inZone, ValidFor: MaxClearanceValidity}, nextStopTime
 	}
 	readers := s.selectStateReaders()
-	uninformed := s.selectUninformed(z, robots.Intersection(s.own.index.Live()).Difference(readers))
+	siteWideRobots := s.selectRobotsWithoutPayload(z, robots.Intersection(s.own.index.Live()).Difference(readers))
 	var stopped []BlockingRobot
-	clearance = s.evaluateRobots(name, upper, uninformed, func(index memberset.Index) Cause {
+	clearance = s.evaluateRobots(name, upper, siteWideRobots, func(index memberset.Index) Cause {
 		if !readers.Contains(index) {
 			return s.findPayloadCause(z, index, level)
 		}
@@ -46,8 +46,8 @@ func (s *state) readZoneClearance(name string, level Level, now monotonic.Time, 
 	return clearance, nextStopTime
 }
 
-// selectUninformed returns those of robots that will get no payload of z. Nothing keeps them out of the zone, wherever they are.
-func (s *state) selectUninformed(z *zone, robots memberset.Set) memberset.Set {
+// selectRobotsWithoutPayload returns those of robots that will get no payload of z. Nothing keeps them out of the zone, wherever they are.
+func (s *state) selectRobotsWithoutPayload(z *zone, robots memberset.Set) memberset.Set {
 	for payload := range z.allPayloads {
 		robots = robots.Intersection(s.selectRefusers(&payload.Publication))
 	}

@@ -125,8 +125,9 @@ func (c *Clearance) addsException(earlier *Clearance) bool {
 		slices.ContainsFunc(c.Stopped, func(robot BlockingRobot) bool { return !slices.Contains(earlier.Stopped, robot) })
 }
 
-// isAudited reports whether a zone's clearance may be sent.
-func (r *Replica) isAudited(now monotonic.Time, clearance *Clearance) bool {
+// ensureClearPeriod reports whether a zone's clearance may be sent: it is not clear, or the start of its clear period
+// is committed. If that start is not proposed yet, it schedules advanceClearPeriods.
+func (r *Replica) ensureClearPeriod(now monotonic.Time, clearance *Clearance) bool {
 	if !clearance.Clear {
 		return true
 	}

@@ -75,7 +75,7 @@ type zoneConfirmation struct {
 }
 
 // findZoneConfirmations yields what fact, which has incarnations of the own site's members, adds to the zones' confirmations.
-// Until confirmClosures has adopted them, that includes members whose registration is lost, so that the leader proposes their evidence.
+// Until adoptLostIncarnations has run, that includes members whose registration is lost, so that the leader proposes their evidence.
 func (s *state) findZoneConfirmations(fact *receipt.Fact) iter.Seq[zoneConfirmation] {
 	return func(yield func(zoneConfirmation) bool) {
 		switch fact.Sender {

@@ -22,9 +22,9 @@ func (s *state) selectRobots() memberset.Set {
 }
 
 // evaluateRobots returns the clearance of zone as far as the robots decide it. For each robot in the zone or
-// among outsiders whose position and identity are in order, findCause says why its confirmation is lacking, or returns "" or causeStopped.
+// among siteWideRobots whose position and identity are in order, findCause says why its confirmation is lacking, or returns "" or causeStopped.
 // If the zone is clear, ValidFor ends no later than each position and each override in use.
-func (s *state) evaluateRobots(zone string, now upperTime, outsiders memberset.Set, findCause func(memberset.Index) Cause) *Clearance {
+func (s *state) evaluateRobots(zone string, now upperTime, siteWideRobots memberset.Set, findCause func(memberset.Index) Cause) *Clearance {
 	robots := s.selectRobots()
 	inZone := robots.Intersection(s.members.byZone[zone])
 	clearance := &Clearance{Total: inZone.Len(), Robots: inZone, ValidFor: MaxClearanceValidity}
@@ -32,7 +32,7 @@ func (s *state) evaluateRobots(zone string, now upperTime, outsiders memberset.S
 	for index := range robots.All() {
 		member, name := &s.members.states[index], s.own.getRoster().Members[index].Name
 		cause, isProvisional := s.findPositionCause(index, now), false
-		if cause == "" && (inZone.Contains(index) || outsiders.Contains(index)) {
+		if cause == "" && (inZone.Contains(index) || siteWideRobots.Contains(index)) {
 			cause, isProvisional = s.findCauseInZone(index, now, findCause)
 		}
 		switch {
@@ -50,7 +50,8 @@ func (s *state) evaluateRobots(zone string, now upperTime, outsiders memberset.S
 			}
 		}
 	}
-	if clearance.Clear = len(clearance.Blocking) == 0; clearance.Clear {
+	clearance.Clear = len(clearance.Blocking) == 0
+	if clearance.Clear {
 		clearance.ValidFor = time.Duration(validUntil - now)
 	}
 	clearance.isProvisional = !clearance.Clear && provisionalCount == len(clearance.Blocking)

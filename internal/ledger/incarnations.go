@@ -1,0 +1,87 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/receipt"
+	"github.com/kernwick/kernwick/internal/model/wire"
+)
+
+// Each start of a member registers an incarnation. Clearance counts only the claims of the registered one.
+
+func (s *state) registerIncarnation(request *Register) result {
+	if enrolled := s.own.getRoster().GetMember(request.Member); enrolled == nil || enrolled.Removed {
+		return result{err: errorf(NotFound, "member", "site %s has no member with index %d", s.siteName, request.Member)}
+	}
+	member := &s.members.states[request.Member]
+	isAccepted := member.Incarnation != 0 && member.Nonce != 0 && member.Nonce == request.Nonce
+	if !isAccepted && request.Expected == member.Incarnation {
+		incarnation := max(member.getHighestIncarnation()+1, 1)
+		if s.isUpgraded() {
+			s.trackOriginal(member, incarnation, request.Address)
+		}
+		s.setIncarnation(request.Member, incarnation, request.Nonce)
+		member.Capabilities, member.RegisteredEpoch = &request.Capabilities, s.Epoch
+		s.registerGuarantee(request.Member)
+		isAccepted = true
+	}
+	return result{registered: &wire.Registered{Accepted: isAccepted, Incarnation: member.Incarnation}}
+}
+
+// setIncarnation withdraws everything that the member confirmed before, since its disk may be old or empty.
+func (s *state) setIncarnation(index memberset.Index, incarnation receipt.Incarnation, nonce uint64) {
+	member := &s.members.states[index]
+	s.recordRegistration(index)
+	if s.isUpgraded() {
+		if member.HighestIncarnation = member.getHighestIncarnation(); incarnation > member.HighestIncarnation {
+			member.HighestIncarnation, member.RegisteredAt = 0, s.Stamp.Upper
+			s.endImmobilization(index, "the robot started again")
+		}
+	}
+	member.Incarnation, member.Nonce, member.Withdrawals = incarnation, nonce, nil
+	restarted := memberset.Of(index)
+	s.resetZoneRobots(restarted)
+	for _, origin := range s.senders {
+		for i := range origin.closures {
+			for level, confirmed := range origin.closures[i].confirmed {
+				if confirmed.Contains(index) {
+					origin.closures[i].confirmed[level] = confirmed.Difference(restarted)
+				}
+			}
+		}
+	}
+	s.clearanceVersion++
+}
+
+// selectCurrentMembers returns the members that made fact with their registered
+// incarnation, and those that made it with one whose registration the ledger has lost.
+func (s *state) selectCurrentMembers(fact *receipt.Fact) (current, adopted memberset.Set) {
+	position := 0
+	for index := range fact.Members.All() {
+		if int(index) >= len(s.members.states) {
+			break
+		}
+		switch member, claimed := &s.members.states[index], fact.Incarnations[position]; {
+		case claimed != 0 && claimed == member.Incarnation:
+			current.Add(index)
+		case s.isRegistrationLost(member, claimed):
+			adopted.Add(index)
+		}
+		position++
+	}
+	return current, adopted
+}
+
+// adoptLostIncarnations registers those of fact that the ledger has lost, because a device that kept running does not register again.
+func (s *state) adoptLostIncarnations(fact *receipt.Fact) {
+	_, adopted := s.selectCurrentMembers(fact)
+	if adopted.IsEmpty() {
+		return
+	}
+	s.voidInheritance()
+	incarnations := selectIncarnations(fact, adopted)
+	for i, member := range slices.Collect(adopted.All()) {
+		s.setIncarnation(member, incarnations[i], 0)
+	}
+}

@@ -1,0 +1,79 @@
+package ledger
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/receipt"
+)
+
+// closure is a retained message that is its sender's latest on a subject that names a zone.
+// A holder's closure of a zone is a zoneClosure.
+type closure struct {
+	entry *entry
+	// confirmed has, for each level, the targets in the own site that have
+	// confirmed the message with their current incarnation. The sets are immutable.
+	confirmed levelSets
+}
+
+func (c *closure) isCoveredBy(fact *receipt.Fact) bool {
+	serial := c.entry.getSerial()
+	return !getFirstSerial(fact).After(serial) && !serial.After(fact.End())
+}
+
+func (s *sender) searchClosure(e *entry) int {
+	return slices.IndexFunc(s.closures, func(tracked closure) bool { return tracked.entry == e })
+}
+
+// trackClosure starts to record confirmations of e if its subject is a zone.
+func (s *state) trackClosure(origin *sender, e *entry) {
+	if !e.progress.isExpired() && !e.isZoneMessage() && slices.Contains(s.own.getRoster().Zones, e.header.Subject) && origin.searchClosure(e) < 0 {
+		origin.closures = append(origin.closures, closure{entry: e})
+	}
+}
+
+func (s *state) untrackClosure(origin *sender, e *entry) {
+	if position := origin.searchClosure(e); position >= 0 {
+		origin.closures = slices.Delete(origin.closures, position, position+1)
+		s.clearanceVersion++
+	}
+}
+
+// findNewConfirmations yields each closure in the range of fact, with the members that newly confirm it.
+func (s *state) findNewConfirmations(origin *sender, fact *receipt.Fact) iter.Seq2[*closure, memberset.Set] {
+	return func(yield func(*closure, memberset.Set) bool) {
+		var current, adopted memberset.Set
+		isSelected := false
+		for i := range origin.closures {
+			tracked := &origin.closures[i]
+			if !tracked.isCoveredBy(fact) {
+				continue
+			}
+			local, isTargeted := tracked.entry.findDelivery(s.own)
+			if !isTargeted {
+				continue
+			}
+			if !isSelected {
+				current, adopted = s.selectCurrentMembers(fact)
+				isSelected = true
+			}
+			members := current.Difference(tracked.confirmed[getFactLevel(fact)])
+			members.AddAll(adopted)
+			if members = members.Intersection(local.record.Targets); !members.IsEmpty() && !yield(tracked, members) {
+				return
+			}
+		}
+	}
+}
+
+func (s *state) confirmClosures(origin *sender, fact *receipt.Fact) {
+	for tracked, members := range s.findNewConfirmations(origin, fact) {
+		for level := range getFactLevel(fact) + 1 {
+			union := tracked.confirmed[level].Clone()
+			union.AddAll(members)
+			tracked.confirmed[level] = union
+		}
+		s.clearanceVersion++
+	}
+}
