@@ -14,7 +14,7 @@ const modulePath = "github.com/kernwick/kernwick"
 // layers lists directories from the top. A package belongs to the longest one that contains it,
 // and may import only its own layer and those below. docs/internals/architecture.md describes them.
 var layers = [][]string{
-	{"cmd", "e2e", "examples", "packaging"},
+	{"cmd", "e2e", "examples", "packaging", "tools"},
 	{"lab"},
 	{"internal/device/local", "internal/device/mqttbridge", "internal/device/spool"},
 	{".", "relay", "internal/gateway"},
