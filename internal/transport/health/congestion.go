@@ -92,6 +92,11 @@ func (c *LocalCongestion) TryShed(now monotonic.Time) bool {
 	return true
 }
 
+// ProvesShortQueue reports whether an acknowledgement of the packet from sentAt shows that the queue grows only slowly.
+func (c *LocalCongestion) ProvesShortQueue(sentAt monotonic.Time) bool {
+	return sentAt.Sub(c.late.startedAt) >= SuspicionDelay
+}
+
 // IsShedding reports that TryShed has succeeded within StreamTimeout.
 func (c *LocalCongestion) IsShedding(now monotonic.Time) bool {
 	return c.shedAt != 0 && now.Sub(c.shedAt) < StreamTimeout

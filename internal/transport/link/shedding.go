@@ -36,16 +36,18 @@ func (l *Link) recordRoundTrip(now, sentAt monotonic.Time, rtt time.Duration) {
 	e.congestion.RecordRoundTrip(now, sample)
 }
 
-// shedLeaves moves the leaves that a congested relay serves to their standbys. It falls silent toward a busy leaf, which
-// polls often: a CLOSE frame would wait in the queue, and the leaf would hold its large window for a packet lifetime after that.
+// shedLeaves moves the leaves that a congested relay serves to their standbys. Behind a long queue it falls silent toward a busy leaf,
+// which polls often: a CLOSE frame would wait in the queue, and the leaf would hold its large window for a packet lifetime after that.
 func (e *Endpoint) shedLeaves(now monotonic.Time) {
 	if !e.congestion.TryShed(now) {
 		return
 	}
 	e.logger.Warn("this relay's network link is congested; moving its devices to other relays")
 	for _, l := range e.listLeafLinks() {
-		switch grant, limits := l.allowance.Grant, l.Capabilities(); {
-		case grant.Window > int64(limits.BufferBytes)/2 || l.pending.Has(frame.Confirm) || l.flight.bytes > grant.Window/4:
+		grant, limits := l.allowance.Grant, l.Capabilities()
+		isBusy := grant.Window > int64(limits.BufferBytes)/2 || l.pending.Has(frame.Confirm) || l.lanes[Bulk].hasData()
+		switch {
+		case isBusy && !e.congestion.ProvesShortQueue(l.flight.ackedSentAt):
 			l.shutDown(now, sheddingReason)
 			l.drainedAt = now.Add(datagram.MaxLifetime)
 		case grant.BytesPerSecond > int64(limits.BytesPerSecond)/2:
