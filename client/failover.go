@@ -136,7 +136,7 @@ func (f *failover) recordFailure(answer *reply) {
 	f.request.recordCopy(answer)
 	failure := hedge.Failure{
 		RetryAfter: getRetryAfter(answer.err), IsOverload: GetStatusCode(answer.err) == http.StatusTooManyRequests,
-		IsSiteWide: isSiteOverloaded(answer.err), IsRejection: !isTransient(answer.err),
+		IsSiteWide: isSiteOverloaded(answer.err), IsRejection: !isTransient(answer.err), IsUnreachable: answer.connectionCount == 0,
 	}
 	f.call.RecordFailure(time.Since(f.client.createdAt), answer.gatewayIndex, failure)
 	f.wasConnected = f.wasConnected || answer.connectionCount > 0

@@ -123,7 +123,7 @@ func (c *call) recordFailure(position int, failure hedge.Failure) {
 func (c *call) startAttempt(position int) {
 	gateway := c.sim.nodes[c.route[position]].process
 	if gateway == nil {
-		c.recordFailure(position, hedge.Failure{})
+		c.recordFailure(position, hedge.Failure{IsUnreachable: true})
 		return
 	}
 	started := &attempt{call: c, process: gateway, position: position, startedAt: c.sim.Now()}

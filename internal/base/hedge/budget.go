@@ -20,10 +20,11 @@ type retryBudget struct {
 	fullAt time.Duration
 }
 
-func (b *retryBudget) takeRetry(now time.Duration) bool {
+// takeRetry fails unless reservedCount retries remain afterwards.
+func (b *retryBudget) takeRetry(now time.Duration, reservedCount int) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.fullAt-now >= MaxRetryCount*RetryInterval {
+	if b.fullAt-now >= time.Duration(MaxRetryCount-reservedCount)*RetryInterval {
 		return false
 	}
 	b.fullAt = max(b.fullAt, now) + RetryInterval

@@ -67,6 +67,8 @@ type Failure struct {
 	IsSiteWide bool
 	// IsRejection means that a further attempt at this gateway would get the same answer.
 	IsRejection bool
+	// IsUnreachable means that there was no connection. Such attempts load no gateway, so their repetition takes nothing from the budget.
+	IsUnreachable bool
 }
 
 // Call schedules the attempts of one request. Each gateway has at most one attempt in
@@ -82,9 +84,9 @@ type Call struct {
 }
 
 type gatewayState struct {
-	isActive, hasRejected bool
-	failureCount          int
-	retryAt               time.Duration
+	isActive, hasRejected, wasUnreachable bool
+	failureCount                          int
+	retryAt                               time.Duration
 }
 
 // StartCall plans a request.
@@ -112,7 +114,6 @@ func (c *Call) StartNextAttempt(now time.Duration) (gatewayIndex int, isStarted 
 		failoverDelay, c.hasStarted = c.plan.FirstDelay, true
 	}
 	delay = failoverDelay
-	isParallel := c.request.Class >= Background && c.HasActiveAttempt()
 	for range c.gateways {
 		index := c.plan.Order[c.nextPosition]
 		c.nextPosition = (c.nextPosition + 1) % len(c.gateways)
@@ -120,7 +121,7 @@ func (c *Call) StartNextAttempt(now time.Duration) (gatewayIndex int, isStarted 
 		case gateway.isActive || gateway.hasRejected:
 		case now < gateway.retryAt:
 			delay = min(delay, gateway.retryAt-now)
-		case (gateway.failureCount > 0 || isParallel) && !c.policy.budgets[c.request.Class].takeRetry(now):
+		case !c.chargeBudget(now, gateway):
 			delay = min(delay, c.drawBackoff(max(gateway.failureCount, 1), 0))
 		default:
 			gateway.isActive = true
@@ -128,6 +129,19 @@ func (c *Call) StartNextAttempt(now time.Duration) (gatewayIndex int, isStarted 
 		}
 	}
 	return 0, false, delay
+}
+
+// chargeBudget reports whether the budget allows an attempt at gateway.
+func (c *Call) chargeBudget(now time.Duration, gateway *gatewayState) bool {
+	budget := &c.policy.budgets[c.request.Class]
+	switch {
+	case c.request.Class == Background && c.HasActiveAttempt():
+		// Publishes that wait at a gateway must leave retries for their predecessor.
+		return budget.takeRetry(now, MaxRetryCount/2)
+	case c.request.Class == replacement || gateway.failureCount > 0 && !gateway.wasUnreachable:
+		return budget.takeRetry(now, 0)
+	}
+	return true
 }
 
 // RecordAnswer notes the definite answer, and the latency of its own attempt.
@@ -140,7 +154,7 @@ func (c *Call) RecordAnswer(gatewayIndex int, latency time.Duration) {
 // RecordFailure ends the attempt at gatewayIndex.
 func (c *Call) RecordFailure(now time.Duration, gatewayIndex int, failure Failure) {
 	gateway := &c.gateways[gatewayIndex]
-	gateway.isActive, gateway.hasRejected = false, failure.IsRejection
+	gateway.isActive, gateway.hasRejected, gateway.wasUnreachable = false, failure.IsRejection, failure.IsUnreachable
 	if class := c.request.Class; !failure.IsOverload && (class == Urgent || class == replacement) {
 		failure.RetryAfter = 0
 	}
