@@ -37,6 +37,7 @@ type lateSamples struct {
 	latestDelay                    time.Duration
 	firstRelay                     string
 	hasSeveralRelays, hasLocalPeer bool
+	hasLeaf, needsLeafProbe        bool
 }
 
 // RecordRoundTrip adds a sample of any link.
@@ -54,7 +55,7 @@ func (c *LocalCongestion) RecordRoundTrip(now monotonic.Time, sample RoundTrip) 
 	}
 	late.delaySum += sample.QueueingDelay
 	late.latestAt, late.latestDelay = now, sample.QueueingDelay
-	late.addPeer(sample.Relay, sample.IsLocal)
+	late.addPeer(now, sample.Relay, sample.IsLocal)
 }
 
 // RecordOverdueLocalRelay stands for the sample of a local relay, which may wait behind those of all devices.
@@ -63,12 +64,26 @@ func (c *LocalCongestion) RecordOverdueLocalRelay(now monotonic.Time, peer strin
 	if !c.late.hasLocalPeer {
 		c.late.startedAt = max(c.late.startedAt, now.Add(SuspicionDelay-CongestionHold))
 	}
-	c.late.addPeer(peer, true)
+	c.late.addPeer(now, peer, true)
 }
 
-func (s *lateSamples) addPeer(relayName string, isLocal bool) {
-	s.firstRelay = cmp.Or(s.firstRelay, relayName)
-	s.hasSeveralRelays, s.hasLocalPeer = s.hasSeveralRelays || relayName != "" && relayName != s.firstRelay, s.hasLocalPeer || isLocal
+func (s *lateSamples) addPeer(now monotonic.Time, relayName string, isLocal bool) {
+	s.firstRelay, s.hasLocalPeer, s.hasLeaf = cmp.Or(s.firstRelay, relayName), s.hasLocalPeer || isLocal, s.hasLeaf || relayName == ""
+	if s.hasSeveralRelays || relayName == "" || relayName == s.firstRelay {
+		return
+	}
+	// Both relays may be slow themselves, and idle leaves give no sample that would show it.
+	s.hasSeveralRelays, s.needsLeafProbe = true, !s.hasLeaf
+	if s.needsLeafProbe {
+		s.startedAt = max(s.startedAt, now.Add(SuspicionDelay-CongestionHold))
+	}
+}
+
+// TakeLeafProbe reports, once for each series of late samples, that the node should ping some leaves.
+func (c *LocalCongestion) TakeLeafProbe() bool {
+	isDue := c.late.needsLeafProbe
+	c.late.needsLeafProbe = false
+	return isDue
 }
 
 // DiscardSamples ends the congestion, as a prompt answer does.

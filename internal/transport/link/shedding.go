@@ -13,6 +13,9 @@ import (
 	"github.com/kernwick/kernwick/internal/transport/link/frame"
 )
 
+// probedLeafCount leaves are unlikely to be all slow, or to lose their answers.
+const probedLeafCount = 4
+
 const sheddingReason = "congested"
 
 // revocationGrantCount covers the last known grant, the end of a busy period, and the revocations of the window and the rate.
@@ -39,6 +42,9 @@ func (l *Link) recordRoundTrip(now, sentAt monotonic.Time, rtt time.Duration) {
 // shedLeaves moves the leaves that a congested relay serves to their standbys. Behind a long queue it falls silent toward a busy leaf,
 // which polls often: a CLOSE frame would wait in the queue, and the leaf would hold its large window for a packet lifetime after that.
 func (e *Endpoint) shedLeaves(now monotonic.Time) {
+	if e.congestion.TakeLeafProbe() {
+		e.pingLeaves(probedLeafCount)
+	}
 	if !e.congestion.TryShed(now) {
 		return
 	}

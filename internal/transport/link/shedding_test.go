@@ -21,7 +21,7 @@ func TestShedLinkFreesItsWindowWithoutLearningOfTheRevocation(t *testing.T) {
 	n.runFor(100 * time.Millisecond)
 	n.isLate, n.isDropped = nil, func(_, to *node, _ []byte) bool { return to == primary }
 	n.runFor(health.CongestionHold)
-	for _, peer := range []string{"first", "second"} {
+	for _, peer := range []string{"", "first", "second"} {
 		primary.endpoint.LocalCongestion().RecordRoundTrip(n.now, health.RoundTrip{Relay: peer, QueueingDelay: time.Second, IsLocal: true})
 	}
 	primary.sendMessage(robot, Control, []byte{1})

@@ -61,8 +61,13 @@ func (e *Endpoint) alertLeaves(now monotonic.Time) {
 		return
 	}
 	e.nextAlertAt = now.Add(minAlertInterval)
+	e.pingLeaves(len(e.links))
+}
+
+func (e *Endpoint) pingLeaves(maxCount int) {
 	for _, l := range e.listLeafLinks() {
-		if l.IsResponsive() {
+		if l.IsResponsive() && maxCount > 0 {
+			maxCount--
 			l.pending |= frame.Ping
 			l.scheduleFlush()
 		}
