@@ -26,6 +26,7 @@ the sender's windows. About 150 late deliveries were traced with it. Elections a
 | The Raft log for a restarted voter blocked its feeds | 1.3 s | Safety data gets every third packet |
 | A relay pulled a payload from its start while a device waited for the end | 1.5 s | The pull starts at that offset |
 | A new relay sent again 50 closures that waited on the device behind a patch | 1 s | It offers them without payloads |
+| A backlog of closures on a link of 1 Mbit/s was sent twice | 0.8 s | No copies while the rate, or the window, limits safety data |
 | A gateway dropped the first claims from another site | Up to 2 s | Claims are repeated when a feed is loaded |
 
 ## Wrong guesses
@@ -54,10 +55,11 @@ has about 13 KB of lost packets in its buffer's account, and a dead primary's 43
 
 ## The reference schedule
 
-Two things that the scenario forces were missing from it.
+Three things that the scenario forces were missing from it.
 
 - Bursts of loss start with a fixed probability per datagram, so each datagram closes its link for a mean of 0.2 ms. That halves a link of 50 Mbit/s.
   The rate now includes that mean, as it includes steady loss. A run with more bursts than the mean gets nothing.
 - It gave promoted data strict priority, although one sender must not block another. `normal` messages now get a third of the link. That is stricter for them, and later for a closure behind a patch.
+- A message to an empty zone of another site waits for that site's ledger like any other, and so do the sender's later ones. The reference had skipped it.
 
 The time to copy a payload to a second voter was tried and removed: delivery could overlap it.

@@ -60,6 +60,12 @@ func TestDelayLimitFollowsTheScenario(t *testing.T) {
 			f.enlargeFirstMessage(message.Bulk, sameSender)
 			f.plan.Senders[0].Site, f.scenario.WAN.BytesPerSecond = 1, 3_125_000
 		}},
+		{"earlier message to an empty zone of a site without a quorum", 10 * second, func(f *fixture) {
+			f.plan.Senders[0].Site, f.plan.Publishes[1].Zone, f.plan.Publishes[2].Zone = 1, 1, scenario.AnyZone
+			f.Moves = []Move{{Interval{0, second}, robotB, 0}, {Interval{0, second}, robotD, 0}}
+			f.Messages[1].Observations = f.Messages[1].Observations[:snapshotStep]
+			f.addFault(scenario.ActionPause, 3500*millisecond, 8*second, gatewayA, gatewayB)
+		}},
 		{"pause with a backlog", 9 * second, func(f *fixture) {
 			f.enlargeFirstMessage(message.Normal, sameSender)
 			f.plan.Publishes[0].At = 0

@@ -38,6 +38,10 @@ func (c *Checker) listArrivals(site int) (arrivals []arrival) {
 			}
 			acceptedAt = max(acceptedAt, committedAt)
 			if len(remaining) == 0 || remaining[0].summary != sent {
+				// Only the site's ledger can tell that a message to one of its zones has no target.
+				if needsTargetLedger && sent.publish.Site == site && sent.id != "" {
+					readyAt = c.skipIntervals(max(readyAt, acceptedAt), c.health.outages[site])
+				}
 				continue
 			}
 			readyAt = max(readyAt, acceptedAt)

@@ -92,3 +92,19 @@ func TestRevocationAfterOutagesLeavesRoomForAProbe(t *testing.T) {
 		checkEqual(t, "closed links", robot.downCount, 0)
 	}
 }
+
+func TestSafetyBacklogIsNotCopiedOnASlowLink(t *testing.T) {
+	const closureCount = 60
+	class := slowRobotProfile
+	class.latency, class.loss, class.jitter = 10*time.Millisecond, 0, 0
+	n, gateway, robot := newAttachedPair(t, 1, class)
+	// Each closure is written only when the link asks for it, as a relay does.
+	link := gateway.findLink(robot)
+	for sentCount := 0; len(robot.messages[Safety]) < closureCount; n.runFor(time.Millisecond) {
+		if sentCount < closureCount && link.QueuedBytes(Safety) <= closureBytes {
+			gateway.sendMessage(robot, Safety, testPayload[:closureBytes])
+			sentCount++
+		}
+	}
+	checkAtMost(t, "duplicate bytes", robot.endpoint.Counters().DuplicateStreamBytes, closureCount/4*closureBytes)
+}

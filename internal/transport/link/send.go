@@ -103,7 +103,7 @@ func (l *Link) chooseCopyCount(packet *outgoingPacket) int {
 	switch {
 	case packet.class != Safety || !l.hasLeaf() || l.lanes[Safety].messages.UnsentBytes() > maxRepeatedBacklog:
 		return 0
-	case !l.isFromLeaf() && (l.isSafetyWindowLimited() || l.isPromotedRateLimited()):
+	case !l.isFromLeaf() && (l.hasSafetyBacklog() || l.isPromotedRateLimited()):
 		return 0
 	case l.flight.getNextNumber()-l.flight.lastLostNumber >= lossMemory:
 		return 0
@@ -164,10 +164,10 @@ func (l *Link) sendClose(now monotonic.Time) {
 	l.pending = 0
 }
 
-// isSafetyWindowLimited reports whether a copy would take the place of waiting safety data, as after a failover.
-func (s *sender) isSafetyWindowLimited() bool {
+// hasSafetyBacklog reports whether a copy would take the place of waiting safety data, as after a failover or on a slow link.
+func (s *sender) hasSafetyBacklog() bool {
 	lane := &s.lanes[Safety]
-	return lane.wasBlocked && 3*int64(lane.messages.BufferedBytes()) > s.allowance.GetLimit(credit.Urgent)
+	return lane.wasBlocked && 3*int64(lane.messages.BufferedBytes()) > min(s.allowance.GetLimit(credit.Urgent), scaleRate(s.allowance.Grant.BytesPerSecond, s.rtt.ProbeTimeout()))
 }
 
 // isPromotedRateLimited reports whether a copy would noticeably delay a transfer that closures wait for.
