@@ -45,6 +45,7 @@ func (r *Router) startStage(now monotonic.Time, request wire.Stage, source, lead
 		Key:    wire.FeedKey{Site: request.Site, Origin: request.Site},
 		Class:  transfer.GetClass(request.Priority, request.Size),
 		Source: source,
+		IsRoot: leader == nil,
 	})
 }
 

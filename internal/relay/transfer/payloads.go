@@ -26,6 +26,8 @@ type Need struct {
 	Class link.Class
 	// Source, if set, is tried before the sources of the feed.
 	Source *link.Link
+	// IsRoot means that the other gateways of the site pull the payload from this one.
+	IsRoot bool
 	// Offset is the first byte that someone waits for.
 	Offset uint32
 }
@@ -136,7 +138,7 @@ func (p *Payloads) Fetch(now monotonic.Time, blob *payload.Blob, need Need) {
 	case current == nil:
 		p.startPull(now, blob, need)
 	case need.Source != nil && need.Source != current.need.Source && !isUsable(current.need.Source):
-		current.need.Source, current.stallCount = need.Source, 0
+		current.need.Source, current.need.IsRoot, current.stallCount = need.Source, need.IsRoot, 0
 		p.requestMissingRanges(now, current)
 	case need.Class < current.need.Class:
 		current.need.Class = need.Class
@@ -193,7 +195,11 @@ func (p *Payloads) listSources(now monotonic.Time, current *pull) (sources []*li
 	if isUsable(current.need.Source) {
 		sources = append(sources, current.need.Source)
 	}
-	return append(sources, p.config.ListSources(now, current.need.Key)...)
+	sources = append(sources, p.config.ListSources(now, current.need.Key)...)
+	if len(sources) == 0 || current.need.IsRoot {
+		return sources
+	}
+	return chainSources(sources, current.blob.Size())
 }
 
 // requestMissingRanges asks the current choice of source for the missing ranges.

@@ -198,3 +198,9 @@ func (e *Endpoint) reportClosedLinks(now monotonic.Time) {
 		e.handler.HandleDown(now, e.unreported.Pop())
 	}
 }
+
+// JoinsLocalGateways reports whether both ends are gateways of one site.
+func (l *Link) JoinsLocalGateways() bool { return l.joinsLocalGateways() }
+
+// OwnName returns the name of this end.
+func (l *Link) OwnName() string { return l.endpoint.self.Name }

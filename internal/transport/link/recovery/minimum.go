@@ -24,7 +24,8 @@ func (f *minimumFilter) addSample(now monotonic.Time, sample time.Duration) {
 		reached := max(sample, f.lowest)
 		f.confirmed = min(cmp.Or(f.confirmed, reached), reached)
 	}
-	if sample < f.lowest {
+	// An old sample confirms nothing, because the clock may stop again.
+	if sample < f.lowest || now.Sub(f.lowestAt) >= idleTimeout {
 		f.lowest, f.lowestAt = sample, now
 	}
 }

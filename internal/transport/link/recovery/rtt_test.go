@@ -10,8 +10,8 @@ import (
 func TestBaseIgnoresOneRoundTripOfLowSamplesAndFollowsTwo(t *testing.T) {
 	const usual, low = 30 * time.Millisecond, time.Millisecond
 	rtt, now := NewRTT(0), monotonic.Time(time.Hour)
-	for _, round := range []struct{ sample, expectedBase time.Duration }{{usual, usual}, {usual, usual}, {low, usual}, {usual, usual}, {low, low}} {
-		now = now.Add(2 * usual)
+	for _, round := range []struct{ sample, expectedBase time.Duration }{{usual, usual}, {usual, usual}, {low, usual}, {usual, usual}, {low, usual}, {low, low}} {
+		now = now.Add(idleTimeout)
 		for range 3 {
 			rtt.AddSample(now, round.sample)
 		}
