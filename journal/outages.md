@@ -27,6 +27,9 @@ the sender's windows. About 150 late deliveries were traced with it. Elections a
 | A relay pulled a payload from its start while a device waited for the end | 1.5 s | The pull starts at that offset |
 | A new relay sent again 50 closures that waited on the device behind a patch | 1 s | It offers them without payloads |
 | A backlog of closures on a link of 1 Mbit/s was sent twice | 0.8 s | No copies while the rate, or the window, limits safety data |
+| A dead upstream and its successor held all of a small relay's buffer, and a leaf had 840 bytes | 1.4 s | Relays leave 1/32 to leaves |
+| Dials drew lots for a leaf's request rate, and one lost 27 times | 10 s | The longest wait goes first |
+| The leader of 8 gateways sent 7 copies of 64 MiB | 3.8 s, or 6.6 s beside closures | A chain of gateways for payloads of at least 0.1 s of the link: 3.1 and 3.2 s |
 | A gateway dropped the first claims from another site | Up to 2 s | Claims are repeated when a feed is loaded |
 
 ## Wrong guesses

@@ -33,3 +33,15 @@ func TestPullsLeaveAThrottledSource(t *testing.T) {
 		f.Run(settleTimeout)
 	}
 }
+
+func TestNoGatewaySendsMoreThanTwoCopiesOfALargePayload(t *testing.T) {
+	t.Parallel()
+	const size = 16 << 20
+	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 8, robot: 3}"}})
+	f.requireConfirmedWithin(isolationLimit, ledger.Publish{To: "class=gateway", Priority: message.Bulk, Size: size})
+	for _, gateway := range f.listNodes("s00-gateway") {
+		if sentBytes := f.GetCounters(gateway).Link.SentBytes; sentBytes > size*5/2 {
+			t.Errorf("%s sent %d bytes for a payload of %d", gateway, sentBytes, size)
+		}
+	}
+}

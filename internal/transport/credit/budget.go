@@ -62,6 +62,8 @@ type policy interface {
 	// prepareShares is called once before getTargetWindow and getRate are called for each account.
 	prepareShares(budget *Budget)
 	getTargetWindow(account *Account) int64
+	// getHeldLimit returns the bound on heldBytes for an increase of the account's grant.
+	getHeldLimit(budget *Budget, account *Account) int64
 	// getAdvanceWindow returns the window up to which an account may grow into the spare bytes.
 	getAdvanceWindow(budget *Budget, account *Account) int64
 	getRate(account *Account, window int64) int64
@@ -272,7 +274,7 @@ func (b *Budget) getGrowthLimit() int64 {
 
 func (b *Budget) adjustGrant(account *Account) {
 	target := b.policy.getTargetWindow(account)
-	window := min(target, max(account.heldWindow+max(b.getGrowthLimit()-b.heldBytes, 0), b.policy.getAdvanceWindow(b, account)))
+	window := min(target, max(account.heldWindow+max(b.policy.getHeldLimit(b, account)-b.heldBytes, 0), b.policy.getAdvanceWindow(b, account)))
 	window = min(window, b.reorderAllowances.getMaxWindow(account, b.heldBytes+b.getStandbyReserve()))
 	if current := account.grant.Window; window < target && window < current+current/8 {
 		window = current // A small partial increase is not worth a packet.

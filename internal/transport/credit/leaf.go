@@ -108,6 +108,8 @@ func (p *leafPolicy) getTargetWindow(account *Account) int64 {
 	return min(p.minWindow+p.extraWindow, p.idleWindow)
 }
 
+func (*leafPolicy) getHeldLimit(budget *Budget, _ *Account) int64 { return budget.getGrowthLimit() }
+
 func (p *leafPolicy) getAdvanceWindow(budget *Budget, account *Account) int64 {
 	limit := budget.poolBytes - p.minWindow
 	if budget.isStarting {

@@ -13,6 +13,8 @@ const (
 	maxLeafSurplusFactor = 7
 	// steadySurplusDivisor leaves room for several successors of a silent upstream.
 	steadySurplusDivisor = 6
+	// leafReserveDivisor keeps those successors from taking the last bytes, which blocked leaves need.
+	leafReserveDivisor = 32
 )
 
 // relayPolicy divides half of the budget by weight, and the rest among senders
@@ -128,6 +130,14 @@ func (p *relayPolicy) getTargetWindow(account *Account) int64 {
 	default:
 		return window + min(group.window, p.steadySurplus)
 	}
+}
+
+func (*relayPolicy) getHeldLimit(budget *Budget, account *Account) int64 {
+	limit := budget.getGrowthLimit()
+	if account.weight != LeafWeight {
+		limit -= limit / leafReserveDivisor
+	}
+	return limit
 }
 
 func (*relayPolicy) getAdvanceWindow(*Budget, *Account) int64 { return 0 }

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -40,6 +41,8 @@ type dialer struct {
 	startedAt monotonic.Time
 	// backoff is the interval before the next request. It is reset by a link that lasts.
 	backoff time.Duration
+	// waitingSince is when a shared limit first postponed the next request, or 0.
+	waitingSince monotonic.Time
 
 	attempt   *handshake.Attempt
 	id        handshake.ConnectionID
@@ -61,6 +64,7 @@ func (p *peer) startDialing(now monotonic.Time) {
 
 func (p *peer) scheduleRequest(now monotonic.Time) {
 	d := &p.dialer
+	d.waitingSince = 0
 	jitterFactor := 0.75 + p.endpoint.random.Float64()/2
 	p.endpoint.timers.setDeadline(&d.timer, now.Add(time.Duration(float64(d.backoff)*jitterFactor)))
 	d.backoff = min(max(2*d.backoff, minDialInterval), maxDialInterval)
@@ -129,8 +133,7 @@ func (p *peer) waitForOutageTurn(now monotonic.Time) bool {
 	if now.Sub(since) < outageDuration || e.outageTimer.IsDue(now, interval) {
 		return true
 	}
-	jitter := time.Duration(e.random.Int64N(int64(maxDialInterval / 4)))
-	e.timers.setDeadline(&p.dialer.timer, e.outageTimer.Deadline().Add(jitter))
+	p.waitForTurn(now, e.outageTimer.Deadline())
 	return false
 }
 
@@ -146,12 +149,19 @@ func (p *peer) takeRequestToken(now monotonic.Time) bool {
 		requiredLevel += leafRequestBurst / 2
 	}
 	if e.handshakeTokens.Level(now) < requiredLevel {
-		jitter := time.Duration(e.random.Int64N(int64(minDialInterval)))
-		e.timers.setDeadline(&p.dialer.timer, e.handshakeTokens.FindRefillTime(requiredLevel).Add(jitter))
+		p.waitForTurn(now, e.handshakeTokens.FindRefillTime(requiredLevel))
 		return false
 	}
 	e.handshakeTokens.Take(now, 1)
 	return true
+}
+
+// waitForTurn postpones a request that a shared limit allows at turnAt. The dial that has waited longest tries first.
+func (p *peer) waitForTurn(now, turnAt monotonic.Time) {
+	d := &p.dialer
+	d.waitingSince = cmp.Or(d.waitingSince, now)
+	delay := float64(minDialInterval) / (1 + turnAt.Sub(d.waitingSince).Seconds())
+	p.endpoint.timers.setDeadline(&d.timer, turnAt.Add(time.Duration(delay)))
 }
 
 func (p *peer) logDialError(err error) {
