@@ -10,7 +10,7 @@ the sender's windows. About 150 late deliveries were traced with it. Elections a
 | Cause | Cost | Mechanism |
 |---|---|---|
 | A burst of loss took a whole window, and P3 holds that credit for 1 s | 1 s per burst | A flight limit: half of the credit that is left, and a third after an outage |
-| A stopped clock gave one round-trip sample near 0. Every later one looked like a queue. | Bulk data at one datagram per round trip, for up to 2 min | The base needs two independent samples |
+| A stopped clock gave one round-trip sample near 0. Every later one looked like a queue. | Bulk data at one datagram per round trip, for up to 2 min | The base needs two independent samples, and drops those beside an impossible acknowledgement delay |
 | Uploads took turns, so a sender's first payload ended with its last | 2 to 4 times the transfer | Fair queueing by whole payloads |
 | Bulk data toward all relays had a quarter of a 50 Mbit/s gateway | Up to 4 s | No such limit below 100 Mbit/s |
 | Tunnels were tried on probe timeouts. A busy link has none, and a burst of loss moved a LAN link's data onto the WAN. | 2 s; 0.8 s | Path probes on a timer. Data moves only to a path that has proved better. |

@@ -7,7 +7,7 @@ import "github.com/kernwick/kernwick/internal/base/monotonic"
 //  1. It revokes the window with a smaller grant, which every later acknowledgement carries.
 //  2. The relay confirms that grant, or FullWindowReclaimDelay passes. Only an acknowledgement renews
 //     FullWindowLease, so packets that the relay sends after the revocation do not postpone that timeout.
-//  3. It grants the window to the successor.
+//  3. It grants the window to the successor. After the timeout, that relay has a backlog, and so counts as busy if its predecessor did.
 
 // recordRevocation is called before the grant of account changes or ends.
 func (b *Budget) recordRevocation(account *Account) {
@@ -31,5 +31,10 @@ func (b *Budget) GetHandoverDeadline(account *Account) monotonic.Time {
 
 // ReclaimFullWindow frees the revoked window. The caller waits for GetHandoverDeadline.
 func (b *Budget) ReclaimFullWindow(account *Account) {
+	for _, successor := range b.accounts {
+		if successor.isPreferred && account.heldWindow > b.getSteadyWindow() {
+			b.markBusy(successor, successor.usage.lastReceivedAt.Add(busyHold))
+		}
+	}
 	b.reduceHeldShares(account, Grant{Window: b.renewalWindow, BytesPerSecond: account.heldRate})
 }

@@ -107,6 +107,9 @@ func (l *Link) handleAck(now monotonic.Time, ack *frame.Acknowledgement) error {
 		}
 	}
 	if largest+1 == f.ackedEnd {
+		if ack.Delay > now.Sub(f.ackedSentAt) {
+			l.rtt.DiscardRecentSamples(now) // The peer has held the packet for longer than this clock has run.
+		}
 		l.detectLosses(now, ack.Delay)
 	}
 	f.overtaken.releasePackets(ack, f.ackedSentAt)

@@ -24,8 +24,7 @@ func (f *minimumFilter) addSample(now monotonic.Time, sample time.Duration) {
 		reached := max(sample, f.lowest)
 		f.confirmed = min(cmp.Or(f.confirmed, reached), reached)
 	}
-	// An old sample confirms nothing, because the clock may stop again.
-	if sample < f.lowest || now.Sub(f.lowestAt) >= idleTimeout {
+	if sample < f.lowest {
 		f.lowest, f.lowestAt = sample, now
 	}
 }

@@ -30,6 +30,9 @@ type RTT struct {
 	current      minimumFilter
 	previousBase time.Duration
 	periodEndsAt monotonic.Time
+	// saved is current without the samples from savedAt on.
+	saved   minimumFilter
+	savedAt monotonic.Time
 	// inheritedBase takes the place of previousBase in the first period, unless it is 0.
 	inheritedBase time.Duration
 }
@@ -55,10 +58,20 @@ func (r *RTT) AddSample(now monotonic.Time, sample time.Duration) {
 	if now >= r.periodEndsAt {
 		r.previousBase, r.current, r.periodEndsAt = r.current.getMinimum(), minimumFilter{lowest: sample, lowestAt: now}, now.Add(basePeriod)
 	}
+	if now.Sub(r.savedAt) >= minimumSpacing {
+		r.saved, r.savedAt = r.current, now
+	}
 	r.latest = sample
 	r.current.addSample(now, sample)
 	r.variation += ((r.smoothed - sample).Abs() - r.variation) / 8
 	r.smoothed += (sample - r.smoothed) / 8
+}
+
+// DiscardRecentSamples keeps the samples that were just added out of the base, because the clock has stopped during their round trip.
+func (r *RTT) DiscardRecentSamples(now monotonic.Time) {
+	if now.Sub(r.savedAt) < minimumSpacing {
+		r.current = r.saved
+	}
 }
 
 // InheritBase makes the base of an earlier link over the same path count for a short time after the first sample.
