@@ -53,8 +53,8 @@ Each row counts the runs that add more than the given delay. The seeds were filt
 | No idle timeout for pulls (adopted, as it deletes a rule) | 36,000 | 1 s | 64 | 61 |
 | An outage does not make a primary busy | 18,000 | 1.2 s | 59 | 63 |
 
-`lossy-failover.yaml` misses the 2 s in 3 of 24 seeds. A successor that inherits the busy window had 3, and one that also sends no copies had 4. A robot with 3% loss
-has about 13 KB of lost packets in its buffer's account, and a dead primary's 43 KB for 1.4 s. Format v1 fixes both times.
+`lossy-failover.yaml` is close to its limit. A robot with 3% loss has about 13 KB of lost packets in its buffer's account, and a dead primary's 43 KB for
+1.4 s. Format v1 fixes both times. A successor that inherits the busy window lowered the seeds with more than 1.7 s from 29 of 42 to 17 of 39. Sending no copies meanwhile gave 20 of 39.
 
 ## The reference schedule
 

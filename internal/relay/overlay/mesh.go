@@ -153,8 +153,7 @@ func (m *gatewayMesh) updateLaggingGateways(now monotonic.Time, ownAge time.Dura
 		if gateway.Name == config.Self.Name {
 			isFresh[i] = ownAge < maxOwnAge
 		} else if monitor := m.pollNeighbor(now, monitorKey{config.Pool.Find(gateway.Name), config.Self.Site}, meshPollInterval); monitor != nil {
-			isCongested := config.Pool.Find(gateway.Name).QueueingDelay() > health.SuspicionDelay && !config.Pool.LocalLag().IsLagging(now)
-			isFresh[i] = monitor.IsFresh(now) && !isCongested
+			isFresh[i] = monitor.IsFresh(now) && (!isCongested(config.Pool.Find(gateway.Name)) || config.Pool.LocalLag().IsLagging(now))
 		}
 		hasFresh = hasFresh || isFresh[i]
 	}
@@ -168,6 +167,11 @@ func (m *gatewayMesh) updateLaggingGateways(now monotonic.Time, ownAge time.Dura
 			m.overlay.generation++
 		}
 	}
+}
+
+// isCongested reports a standing queue, or a long one that is empty at times.
+func isCongested(neighbor *link.Link) bool {
+	return neighbor.QueueingDelay() > health.SuspicionDelay || neighbor.RTT()-neighbor.BaseRTT() > health.SwitchMargin
 }
 
 // pollNeighbor sends a poll if one is due, and returns the monitor, or nil if there is no link.
