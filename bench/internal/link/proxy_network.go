@@ -49,6 +49,7 @@ func (n *proxyNetwork) FindRoute(node *scenario.Node, broker netip.AddrPort, _ b
 	return n.proxies[key].Address(), nil
 }
 
+// SetFaults has no effect. A workload with faults uses a packet network.
 func (*proxyNetwork) SetFaults(int, []*scenario.Fault) {}
 
 func (*proxyNetwork) MeasureLag() (time.Duration, error) { return 0, nil }

@@ -46,7 +46,8 @@ func TestBatchIsDueWithItsLastBroadcast(t *testing.T) {
 	if first.at != s.publishes[11].At || len(first.payload) != 12<<10 || last.at != s.publishes[2249].At || len(last.payload) != 6<<10 {
 		t.Errorf("the first batch has %d bytes at %v, and the last %d at %v", len(first.payload), first.at, len(last.payload), last.at)
 	}
-	if actual := planInboxes(streams, findNode(w, "robot"), system.chooseSettings(w))[0]; actual.Streams[0].MaxInflightMessages != 5 || actual.CommitInterval != 0 {
+	actual := planInboxes(streams, findNode(w, "robot"), system.chooseSettings(w))[0]
+	if actual.Streams[0].MaxInflightMessages != 5 || actual.CommitInterval != 0 {
 		t.Errorf("subscription = %+v, expected 5 messages in flight and no commit interval", actual)
 	}
 }
@@ -71,7 +72,8 @@ func TestSiteScheduleKeepsTopicOrderAndDelaysNoRequiredZone(t *testing.T) {
 	tuning := system.chooseSettings(w)
 	for _, s := range streams {
 		for position, publish := range s.publishes {
-			if at := s.publications[position*int(s.RecordsPerMessage)].at; at < publish.At || s.Priority == message.Safety && publish.Zone == s.zone && at != publish.At {
+			at := s.publications[position*int(s.RecordsPerMessage)].at
+			if at < publish.At || s.Priority == message.Safety && publish.Zone == s.zone && at != publish.At {
 				t.Fatalf("%+v is sent to zone %d at %v", publish, s.zone, at)
 			}
 		}
