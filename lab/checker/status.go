@@ -72,6 +72,8 @@ func (m *messageCheck) checkStatuses() {
 		earlier := byRequest[observation.Request]
 		earlier.mergeProgress(prefixes[sort.Search(index, func(i int) bool { return observations[i].End >= observation.Start })])
 		current := progress{outcome: observation.Outcome}
+		// An outage may outlast the message's history. Another rule reports a purge that is too early.
+		isReadAgain = isReadAgain || observation.IsMissing && m.health.outages[m.senderSite].overlaps(Interval{m.Start + m.traffic.Retention, observation.End})
 		if status := observation.Status; status != nil {
 			current.targets, current.required = status.Targets, status.Required
 			isReadAgain = isReadAgain || observation.Start > m.End
