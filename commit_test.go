@@ -42,12 +42,12 @@ func readGapAndWipe(t *testing.T, fleet *fleettest.Fleet) (id message.ID, restor
 }
 
 // requireNeverApplied commits a later message after cursor, and requires that only that one is applied.
-func requireNeverApplied(t *testing.T, fleet *fleettest.Fleet, node *kernwick.Node, cursor kernwick.Cursor, missed message.ID) {
+func requireNeverApplied(t *testing.T, fleet *fleettest.Fleet, node *kernwick.Node, cursor kernwick.Cursor, missedID message.ID) {
 	t.Helper()
 	later := fleet.Publish(ledger.Publish{}, nil)
 	cursor.Advance(readEntry(t, fleet, subscribe(t, node, cursor), later).ID)
 	fleettest.RequireSuccess(t, node.Commit(cursor))
-	if fleet.WaitUntilApplied(later); fleet.GetPeer(missed).Applied {
+	if fleet.WaitUntilApplied(later); fleet.GetPeer(missedID).Applied {
 		t.Error("a message that the program got only as a gap is applied")
 	}
 }

@@ -89,9 +89,9 @@ func (c *Cursor) Advance(id ID) {
 
 func (id ID) isGap() bool { return id.GapStart > 0 && id.GapStart <= id.Sequence }
 
-// addGap returns a new array with gaps and added.
-func addGap(gaps []ID, added ID) []ID {
-	sorted := append(slices.Clone(gaps), added)
+// addGap returns a new array with gaps and id.
+func addGap(gaps []ID, id ID) []ID {
+	sorted := append(slices.Clone(gaps), id)
 	slices.SortFunc(sorted, func(a, b ID) int { return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.GapStart, b.GapStart)) })
 	merged := sorted[:1]
 	for _, gap := range sorted[1:] {

@@ -37,23 +37,23 @@ func (t *positionTree) findPosition(sender string) position {
 	return t.right.findPosition(sender)
 }
 
-// withPosition returns a tree that contains updated. Its root is always a new node.
-func (t *positionTree) withPosition(updated position) *positionTree {
+// withPosition returns a tree that contains newPosition. Its root is always a new node.
+func (t *positionTree) withPosition(newPosition position) *positionTree {
 	if t == nil {
-		return &positionTree{position: updated, priority: maphash.String(prioritySeed, updated.sender)}
+		return &positionTree{position: newPosition, priority: maphash.String(prioritySeed, newPosition.sender)}
 	}
 	root := new(*t)
 	switch {
-	case updated.sender == t.sender:
-		root.position = updated
-	case updated.sender < t.sender:
-		child := t.left.withPosition(updated)
+	case newPosition.sender == t.sender:
+		root.position = newPosition
+	case newPosition.sender < t.sender:
+		child := t.left.withPosition(newPosition)
 		if root.left = child; child.priority > root.priority {
 			root.left, child.right = child.right, root
 			return child
 		}
 	default:
-		child := t.right.withPosition(updated)
+		child := t.right.withPosition(newPosition)
 		if root.right = child; child.priority > root.priority {
 			root.right, child.left = child.left, root
 			return child

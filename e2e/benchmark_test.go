@@ -87,12 +87,12 @@ func startLabCluster(b *testing.B) *interfaces {
 	return i
 }
 
-func (i *interfaces) measureOperation(b *testing.B, measured operation) {
+func (i *interfaces) measureOperation(b *testing.B, timedOperation operation) {
 	method := http.MethodGet
-	if measured.body != nil {
+	if timedOperation.body != nil {
 		method = http.MethodPost
 	}
-	i.measureRequests(b, method, func() operation { return measured })
+	i.measureRequests(b, method, func() operation { return timedOperation })
 }
 
 // measureRequests calls prepare before each request, outside the measured time.
@@ -129,14 +129,14 @@ func reportMedian(b *testing.B, unit string, samples []time.Duration) {
 }
 
 // sendRequest follows the cursors of a list of peers.
-func (i *interfaces) sendRequest(method string, measured operation) error {
-	for target := measured.target; ; {
-		body, err := i.fetchPage(method, target, measured.body)
+func (i *interfaces) sendRequest(method string, timedOperation operation) error {
+	for target := timedOperation.target; ; {
+		body, err := i.fetchPage(method, target, timedOperation.body)
 		next := nextCursorPattern.FindSubmatch(body[max(len(body)-100, 0):])
 		if err != nil || next == nil || !strings.Contains(target, "/peers") {
 			return err
 		}
-		if target = measured.target + "&after=" + string(next[1]); !strings.Contains(target, "?") {
+		if target = timedOperation.target + "&after=" + string(next[1]); !strings.Contains(target, "?") {
 			target = strings.Replace(target, "&", "?", 1)
 		}
 	}
@@ -160,8 +160,8 @@ func (i *interfaces) fetchPage(method, target string, requestBody []byte) ([]byt
 	return body, err
 }
 
-func (i *interfaces) runCommand(measured operation) error {
-	command := exec.CommandContext(i.Context(), i.binaryPath, strings.Fields(measured.commandLine)...)
+func (i *interfaces) runCommand(timedOperation operation) error {
+	command := exec.CommandContext(i.Context(), i.binaryPath, strings.Fields(timedOperation.commandLine)...)
 	command.Dir, command.Env = i.directory, i.environment
 	if output, err := command.CombinedOutput(); err != nil && command.ProcessState.ExitCode() != exitCodePending {
 		return fmt.Errorf("%w: %s", err, output)

@@ -110,13 +110,13 @@ func selectDecision(decisions []*client.AuditEvent, at time.Time) (selected *cli
 }
 
 // collectEvidence relies on the order of events and not on their times, which may come from different clocks.
-func collectEvidence(events []*client.AuditEvent, selected *client.AuditEvent) []robotEvidence {
+func collectEvidence(events []*client.AuditEvent, decisionEvent *client.AuditEvent) []robotEvidence {
 	states := []string{"delivered", "reconfirmed", "late"}
-	if selected.Decision.Level == client.LevelApplied {
+	if decisionEvent.Decision.Level == client.LevelApplied {
 		states = []string{"applied", "reconfirmed"}
 	}
 	before, after := map[string]time.Time{}, map[string]time.Time{}
-	selectedIndex := slices.Index(events, selected)
+	selectedIndex := slices.Index(events, decisionEvent)
 	for i, event := range events {
 		if event.Kind != client.AuditReceipt || !slices.Contains(states, event.State) {
 			continue
@@ -130,8 +130,8 @@ func collectEvidence(events []*client.AuditEvent, selected *client.AuditEvent) [
 		}
 	}
 	robots := []robotEvidence{}
-	for _, name := range listConcernedRobots(selected) {
-		robots = append(robots, robotEvidence{Name: name, Status: describeRobot(selected.Decision, name), ConfirmedAt: before[name], ConfirmedLaterAt: after[name]})
+	for _, name := range listConcernedRobots(decisionEvent) {
+		robots = append(robots, robotEvidence{Name: name, Status: describeRobot(decisionEvent.Decision, name), ConfirmedAt: before[name], ConfirmedLaterAt: after[name]})
 	}
 	return robots
 }

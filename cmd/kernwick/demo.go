@@ -87,8 +87,8 @@ type demo struct {
 	api    *client.Client
 }
 
-func runDemoSteps(ctx context.Context, output io.Writer, running *cluster.Cluster) error {
-	api, err := running.NewClient(demoSite)
+func runDemoSteps(ctx context.Context, output io.Writer, labCluster *cluster.Cluster) error {
+	api, err := labCluster.NewClient(demoSite)
 	if err != nil {
 		return err
 	}
@@ -106,10 +106,10 @@ func runDemoSteps(ctx context.Context, output io.Writer, running *cluster.Cluste
 		return err
 	}
 
-	index := slices.IndexFunc(running.Nodes, func(node cluster.Node) bool { return node.Class == scenario.RobotClass && node.Zone == "z01" })
-	name, pause := running.Nodes[index].Name, &scenario.Fault{Action: scenario.ActionPause}
+	index := slices.IndexFunc(labCluster.Nodes, func(node cluster.Node) bool { return node.Class == scenario.RobotClass && node.Zone == "z01" })
+	name, pause := labCluster.Nodes[index].Name, &scenario.Fault{Action: scenario.ActionPause}
 	fmt.Fprintf(output, "\n2. Pause %s with SIGSTOP, and close its zone, z01.\n", name)
-	if err := running.Apply(pause, []int{index}); err != nil {
+	if err := labCluster.Apply(pause, []int{index}); err != nil {
 		return err
 	}
 	if _, err := steps.closeZone(ctx, "z01", false); err != nil {
@@ -117,7 +117,7 @@ func runDemoSteps(ctx context.Context, output io.Writer, running *cluster.Cluste
 	}
 
 	fmt.Fprintf(output, "\n3. Resume %s. It catches up, stores the closure and confirms it.\n", name)
-	if err := running.Undo(pause, []int{index}); err != nil {
+	if err := labCluster.Undo(pause, []int{index}); err != nil {
 		return err
 	}
 	if err := steps.showOutcome(ctx, "z01", true); err != nil {

@@ -58,24 +58,24 @@ func printNotes(command *cobra.Command, notes []string) {
 	}
 }
 
-func printFleetSummary(output io.Writer, created *fleet.Fleet, directory string) {
+func printFleetSummary(output io.Writer, newFleet *fleet.Fleet, directory string) {
 	var gateways []*fleet.Member
 	gatewayCounts := make(map[string]int)
-	for i := range created.Members {
-		if member := &created.Members[i]; member.Role == identity.Gateway {
+	for i := range newFleet.Members {
+		if member := &newFleet.Members[i]; member.Role == identity.Gateway {
 			gateways = append(gateways, member)
 			gatewayCounts[member.Site]++
 		}
 	}
 	fmt.Fprintf(output, "Created a fleet in %s (sites: %d, gateways: %d, devices: %d).\n",
-		directory, len(created.Rosters), len(gateways), len(created.Members)-len(gateways))
-	for _, site := range created.Rosters {
+		directory, len(newFleet.Rosters), len(gateways), len(newFleet.Members)-len(gateways))
+	for _, site := range newFleet.Rosters {
 		if borrowedCount := len(site.Voters) - gatewayCounts[site.Site]; borrowedCount > 0 {
 			fmt.Fprintf(output, "Note: site %s borrows %d of its %d voters from other sites, so it depends on the WAN.\n",
 				site.Site, borrowedCount, len(site.Voters))
 		}
 	}
-	fmt.Fprintf(output, "Clearance waits only for these classes (limits.robot_classes): %s.\n", strings.Join(created.Limits.WithDefaults().RobotClasses, ", "))
+	fmt.Fprintf(output, "Clearance waits only for these classes (limits.robot_classes): %s.\n", strings.Join(newFleet.Limits.WithDefaults().RobotClasses, ", "))
 	fmt.Fprintln(output, "No zone is clear until a feed reports the positions of its site, or `kernwick sites settings SITE --positions-never-lapse`.")
 	if len(gateways) < fleet.MinVoterCount {
 		fmt.Fprintln(output, "Warning: with fewer than 3 gateways, the loss of one machine can lose accepted messages.")

@@ -111,12 +111,12 @@ On several machines, each runs this command with --machines, its own --machine-i
 }
 
 // recordScenario creates the record file first, so that a bad path fails before the run and no old record outlives it.
-func recordScenario(command *cobra.Command, loaded *scenario.Scenario, options cluster.Options, path string) error {
+func recordScenario(command *cobra.Command, labScenario *scenario.Scenario, options cluster.Options, path string) error {
 	file, err := os.Create(path)
 	if err != nil {
 		return fmt.Errorf("--record: %w", err)
 	}
-	recorded, err := run.Record(command.Context(), loaded, options, command.ErrOrStderr())
+	recorded, err := run.Record(command.Context(), labScenario, options, command.ErrOrStderr())
 	if err != nil {
 		return errors.Join(err, file.Close())
 	}

@@ -47,13 +47,13 @@ replaced, unless --resume is given.`,
 }
 
 // printClusterAccess prints the shell commands that use and stop a running cluster.
-func printClusterAccess(output io.Writer, running *cluster.Cluster) {
-	fmt.Fprintf(output, "\n  export KERNWICK_API=%s\n", strings.Join(running.ListAPIAddresses(running.Nodes[0].Site), ","))
-	fmt.Fprintf(output, "  export KERNWICK_TOKEN=$(cat %s)\n", quoteForShell(running.Directory.GetTokenPath()))
-	if running.TLSAuthority != "" {
-		fmt.Fprintf(output, "  export KERNWICK_CA=%s\n", quoteForShell(running.TLSAuthority))
+func printClusterAccess(output io.Writer, labCluster *cluster.Cluster) {
+	fmt.Fprintf(output, "\n  export KERNWICK_API=%s\n", strings.Join(labCluster.ListAPIAddresses(labCluster.Nodes[0].Site), ","))
+	fmt.Fprintf(output, "  export KERNWICK_TOKEN=$(cat %s)\n", quoteForShell(labCluster.Directory.GetTokenPath()))
+	if labCluster.TLSAuthority != "" {
+		fmt.Fprintf(output, "  export KERNWICK_CA=%s\n", quoteForShell(labCluster.TLSAuthority))
 	}
-	fmt.Fprintf(output, "\nTo stop it: %s lab down --dir %s\n", quoteForShell(running.Executable()), quoteForShell(string(running.Directory)))
+	fmt.Fprintf(output, "\nTo stop it: %s lab down --dir %s\n", quoteForShell(labCluster.Executable()), quoteForShell(string(labCluster.Directory)))
 }
 
 // quoteForShell quotes word if a POSIX shell would otherwise split or expand it.

@@ -74,11 +74,11 @@ s00-robot-0002,robot,s00,z01,acme
 func TestRepeatedImportRecoversTheKeysOfAnInterruptedOne(t *testing.T) {
 	o := startOperator(t)
 	// This directory makes the import fail after the enrollment, and after the directory of n1 is written.
-	obstacle := fleet.GetNodeDirectory(o.Directory, "n2")
-	o.requireNoError(os.MkdirAll(filepath.Join(obstacle, "other"), 0o700))
+	conflictingPath := fleet.GetNodeDirectory(o.Directory, "n2")
+	o.requireNoError(os.MkdirAll(filepath.Join(conflictingPath, "other"), 0o700))
 	commandLine := o.formatImportCommand("name,class\nn1,scanner\nn2,scanner\nn3,scanner\n") + " --site s00"
 	o.runCommand(commandLine, cli.ExitCodeError, "repeating the command continues it")
-	o.requireNoError(os.RemoveAll(obstacle))
+	o.requireNoError(os.RemoveAll(conflictingPath))
 	o.runCommand(o.formatImportCommand("name,class\nn4,scanner\n")+" --site s00", 0, "enrolled 1 members")
 	o.runCommand("members renew --all --dir "+o.Directory, 0)
 	o.runCommand(commandLine, 0, "enrolled 2 members; 1 existed")

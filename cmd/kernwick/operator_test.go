@@ -24,10 +24,10 @@ type operator struct {
 
 func startOperator(t *testing.T) operator { return connectOperator(t, apitest.StartFleet(t)) }
 
-func connectOperator(t *testing.T, running *apitest.Fleet) operator {
-	t.Setenv(apiVariable, strings.Join(running.URLs, ", "))
-	t.Setenv(tokenVariable, running.AdminToken+"\r\n")
-	return operator{t, running}
+func connectOperator(t *testing.T, testFleet *apitest.Fleet) operator {
+	t.Setenv(apiVariable, strings.Join(testFleet.URLs, ", "))
+	t.Setenv(tokenVariable, testFleet.AdminToken+"\r\n")
+	return operator{t, testFleet}
 }
 
 // runCommand returns the standard output, after checking the exit code and that the output or the errors have each of expectedTexts.

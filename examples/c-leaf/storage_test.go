@@ -18,10 +18,10 @@ func (f *fixture) getFaultPath(name string) string {
 	return filepath.Join(f.outputDirectory, "..", name)
 }
 
-func (f *fixture) expectPending(sent published) {
+func (f *fixture) expectPending(publication published) {
 	f.t.Helper()
-	if peer := f.GetPeer(sent.id); peer.State != ledger.PeerPending {
-		f.t.Fatalf("message %s is %s, expected pending", sent.ID, peer.State)
+	if peer := f.GetPeer(publication.id); peer.State != ledger.PeerPending {
+		f.t.Fatalf("message %s is %s, expected pending", publication.ID, peer.State)
 	}
 }
 

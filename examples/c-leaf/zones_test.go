@@ -10,12 +10,12 @@ import (
 )
 
 // waitForZones returns the name of a valid state that has the closed zones.
-func (l *leaf) waitForZones(closed ...string) (name string) {
+func (l *leaf) waitForZones(closedZones ...string) (name string) {
 	l.t.Helper()
-	l.WaitUntil(fmt.Sprintf("%d zones are closed", len(closed)), func() bool {
+	l.WaitUntil(fmt.Sprintf("%d zones are closed", len(closedZones)), func() bool {
 		fields, deadline := l.getStatus("zones")
 		name = fields["state"]
-		return boottime.Now() < deadline && fields["closed"] == strings.Join(closed, ",")
+		return boottime.Now() < deadline && fields["closed"] == strings.Join(closedZones, ",")
 	})
 	return name
 }

@@ -103,8 +103,8 @@ func (s *state) collectEvidence(e *entry, level Level) clearanceEvidence {
 	}
 	evidence.targets, evidence.receipts = local.record.Targets, local.receipts
 	origin := s.senders[e.header.Sender]
-	if position := origin.searchClosure(e); position >= 0 {
-		evidence.confirmed = origin.closures[position].confirmed
+	if index := origin.searchClosure(e); index >= 0 {
+		evidence.confirmed = origin.closures[index].confirmed
 	} else {
 		// The message has a cause of its own, so the receipts only keep the list of robots informative.
 		evidence.confirmed = levelSets{local.receipts.getDelivered(evidence.targets), local.receipts.getApplied(evidence.targets)}

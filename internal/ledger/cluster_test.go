@@ -89,14 +89,14 @@ func (n *testNode) startReplica() {
 	}
 }
 
-func (n *testNode) submitJob(submitted job.Job) {
+func (n *testNode) submitJob(submittedJob job.Job) {
 	n.events = append(n.events, func() {
 		if n.isDiskStalled {
-			n.submitJob(submitted)
+			n.submitJob(submittedJob)
 			return
 		}
-		submitted.Run()
-		submitted.Finish(n.getTime())
+		submittedJob.Run()
+		submittedJob.Finish(n.getTime())
 	})
 }
 
@@ -149,11 +149,11 @@ func (c *testCluster) runFor(duration time.Duration) {
 	}
 }
 
-func (c *testCluster) waitUntil(what string, condition func() bool) {
+func (c *testCluster) waitUntil(description string, condition func() bool) {
 	c.t.Helper()
 	for deadline := c.now.Add(2 * time.Minute); !condition(); c.runStep() {
 		if c.now > deadline {
-			c.t.Fatalf("timeout waiting until %s", what)
+			c.t.Fatalf("timeout waiting until %s", description)
 		}
 	}
 }

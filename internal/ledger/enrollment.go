@@ -64,9 +64,9 @@ func (e *Enroll) toMember() roster.Member {
 	}
 }
 
-// IsRepetitionOf reports whether e would have created known, which has the same name.
-func (e *Enroll) IsRepetitionOf(known *roster.Member) bool {
-	return known.PublicKey == e.PublicKey && known.Role == e.Role && known.Class == e.Class
+// IsRepetitionOf reports whether e would have created existingMember, which has the same name.
+func (e *Enroll) IsRepetitionOf(existingMember *roster.Member) bool {
+	return existingMember.PublicKey == e.PublicKey && existingMember.Role == e.Role && existingMember.Class == e.Class
 }
 
 func (s *state) enrollMember(request *Enroll, issuedAt upperTime) *Error {
@@ -131,10 +131,10 @@ func (s *state) selectNewMembers(batch *EnrollBatch) (selected []*Enroll, err *E
 	return selected, nil
 }
 
-// CheckRosterCapacity returns an error if the roster of site would exceed a limit with the further members added.
-func CheckRosterCapacity(site *roster.Roster, added []roster.Member) error {
+// CheckRosterCapacity returns an error if the roster of site would exceed a limit with newMembers.
+func CheckRosterCapacity(site *roster.Roster, newMembers []roster.Member) error {
 	next := site.CloneNextVersion()
-	for _, member := range added {
+	for _, member := range newMembers {
 		member.InitialZones = nil
 		next.Members = append(next.Members, member)
 	}

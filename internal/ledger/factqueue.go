@@ -47,7 +47,7 @@ func (q *factQueue) getBatch(now monotonic.Time, target *site) *receipt.Batch {
 	if q.isEmpty() {
 		q.queuedAt = now
 	}
-	index := slices.IndexFunc(q.sites, func(queued queuedFacts) bool { return queued.target == target })
+	index := slices.IndexFunc(q.sites, func(batch queuedFacts) bool { return batch.target == target })
 	if index < 0 {
 		index = len(q.sites)
 		q.sites = slices.Grow(q.sites, 1)[:index+1]

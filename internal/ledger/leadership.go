@@ -181,7 +181,7 @@ func (r *Replica) advanceLeadership(now monotonic.Time) monotonic.Time {
 }
 
 // ImportRoster offers a gossiped roster of any site, on any replica. The leader commits it if it is newer.
-func (r *Replica) ImportRoster(_ monotonic.Time, offered *roster.Roster) { r.offerRoster(offered) }
+func (r *Replica) ImportRoster(_ monotonic.Time, newRoster *roster.Roster) { r.offerRoster(newRoster) }
 
 func (r *Replica) offerGenesisRosters() {
 	for _, genesis := range r.config.Rosters {
@@ -189,18 +189,18 @@ func (r *Replica) offerGenesisRosters() {
 	}
 }
 
-func (r *Replica) offerRoster(offered *roster.Roster) {
-	if !r.state.isNewerRoster(offered) {
+func (r *Replica) offerRoster(newRoster *roster.Roster) {
+	if !r.state.isNewerRoster(newRoster) {
 		return
 	}
-	position, found := slices.BinarySearchFunc(r.offeredRosters, offered.Site, func(known *roster.Roster, name string) int {
-		return cmp.Compare(known.Site, name)
+	position, found := slices.BinarySearchFunc(r.offeredRosters, newRoster.Site, func(currentRoster *roster.Roster, name string) int {
+		return cmp.Compare(currentRoster.Site, name)
 	})
 	switch {
-	case found && offered.Version > r.offeredRosters[position].Version:
-		r.offeredRosters[position] = offered
+	case found && newRoster.Version > r.offeredRosters[position].Version:
+		r.offeredRosters[position] = newRoster
 	case !found && len(r.offeredRosters) < MaxSiteCount:
-		r.offeredRosters = slices.Insert(r.offeredRosters, position, offered)
+		r.offeredRosters = slices.Insert(r.offeredRosters, position, newRoster)
 	}
 }
 

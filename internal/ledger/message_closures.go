@@ -23,7 +23,7 @@ func (c *closure) isCoveredBy(fact *receipt.Fact) bool {
 }
 
 func (s *sender) searchClosure(e *entry) int {
-	return slices.IndexFunc(s.closures, func(tracked closure) bool { return tracked.entry == e })
+	return slices.IndexFunc(s.closures, func(candidate closure) bool { return candidate.entry == e })
 }
 
 // trackClosure starts to record confirmations of e if its subject is a zone.
@@ -34,8 +34,8 @@ func (s *state) trackClosure(origin *sender, e *entry) {
 }
 
 func (s *state) untrackClosure(origin *sender, e *entry) {
-	if position := origin.searchClosure(e); position >= 0 {
-		origin.closures = slices.Delete(origin.closures, position, position+1)
+	if index := origin.searchClosure(e); index >= 0 {
+		origin.closures = slices.Delete(origin.closures, index, index+1)
 		s.clearanceVersion++
 	}
 }

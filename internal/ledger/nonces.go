@@ -63,17 +63,17 @@ func (t *nonceTable) findResult(nonce uint64) (result *Error, found bool) {
 	return result, found
 }
 
-func (t *nonceTable) addResult(added nonceResult) {
-	if added.Nonce == 0 || added.Class >= nonceClassCount {
+func (t *nonceTable) addResult(newResult nonceResult) {
+	if newResult.Nonce == 0 || newResult.Class >= nonceClassCount {
 		return
 	}
 	if t.results == nil {
 		t.results = map[uint64]*Error{}
 	}
-	queue := t.queues[added.Class]
+	queue := t.queues[newResult.Class]
 	if len(queue) == maxNonceCount {
 		delete(t.results, queue[0].Nonce)
 		queue = queue[1:]
 	}
-	t.queues[added.Class], t.results[added.Nonce] = append(queue, added), added.Err
+	t.queues[newResult.Class], t.results[newResult.Nonce] = append(queue, newResult), newResult.Err
 }

@@ -30,7 +30,7 @@ func (r *Replica) forceRecovery(now monotonic.Time, survivors []string, caller s
 	names := slices.Compact(slices.Sorted(slices.Values(append([]string{r.config.Self}, survivors...))))
 	rosters := r.listKnownRosters()
 	for _, name := range names {
-		if home, index := roster.FindMember(name, rosters); home == nil || home.Members[index].Role != identity.Gateway {
+		if memberRoster, index := roster.FindMember(name, rosters); memberRoster == nil || memberRoster.Members[index].Role != identity.Gateway {
 			return errorf(Invalid, "survivors", "survivor %q is not an enrolled gateway", name)
 		}
 	}
@@ -45,7 +45,7 @@ func (r *Replica) forceRecovery(now monotonic.Time, survivors []string, caller s
 // listKnownRosters returns the newest roster of each site, committed or not.
 func (r *Replica) listKnownRosters() []*roster.Roster {
 	rosters := r.state.listRosters()
-	rosters = slices.DeleteFunc(rosters, func(known *roster.Roster) bool { return roster.FindSite(known.Site, r.offeredRosters) != nil })
+	rosters = slices.DeleteFunc(rosters, func(siteRoster *roster.Roster) bool { return roster.FindSite(siteRoster.Site, r.offeredRosters) != nil })
 	return append(rosters, r.offeredRosters...)
 }
 

@@ -88,15 +88,15 @@ func (s *state) addClosure(name string, closure zoneClosure) {
 		s.withdrawPayload(&z.Reopening)
 	}
 	closure.ClosedAt = s.Stamp.Wall
-	if position, found := z.searchHolder(closure.Holder); !found {
-		z.Closures = slices.Insert(z.Closures, position, closure)
+	if index, found := z.searchHolder(closure.Holder); !found {
+		z.Closures = slices.Insert(z.Closures, index, closure)
 	} else {
-		if replaced := &z.Closures[position].Payload; replaced.Digest == closure.Payload.Digest && replaced.ContentType == closure.Payload.ContentType {
+		if replaced := &z.Closures[index].Payload; replaced.Digest == closure.Payload.Digest && replaced.ContentType == closure.Payload.ContentType {
 			closure.Payload = *replaced
 		} else {
 			s.withdrawPayload(replaced)
 		}
-		z.Closures[position] = closure
+		z.Closures[index] = closure
 	}
 	s.noteZoneChange(name)
 }

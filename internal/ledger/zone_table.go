@@ -79,7 +79,7 @@ func (t *zoneTable) isInUse() bool { return len(t.Zones) > 0 || !t.Subscribers.I
 
 func (z *zone) isClosed() bool { return z != nil && len(z.Closures) > 0 }
 
-func (z *zone) searchHolder(holder string) (position int, found bool) {
+func (z *zone) searchHolder(holder string) (index int, found bool) {
 	return slices.BinarySearchFunc(z.Closures, holder, func(c zoneClosure, target string) int { return cmp.Compare(c.Holder, target) })
 }
 
@@ -116,30 +116,30 @@ func (t *zoneTable) sumPayloadBytes() (total int) {
 	return total
 }
 
-func (t *zoneTable) searchZone(name string) (position int, found bool) {
+func (t *zoneTable) searchZone(name string) (index int, found bool) {
 	return slices.BinarySearchFunc(t.Zones, name, func(z zone, target string) int { return cmp.Compare(z.Name, target) })
 }
 
 // findZone returns nil for a zone that was never closed. The result is valid until a zone is added.
 func (t *zoneTable) findZone(name string) *zone {
-	if position, found := t.searchZone(name); found {
-		return &t.Zones[position]
+	if index, found := t.searchZone(name); found {
+		return &t.Zones[index]
 	}
 	return nil
 }
 
 func (t *zoneTable) findOrAddZone(name string) *zone {
-	position, found := t.searchZone(name)
+	index, found := t.searchZone(name)
 	if !found {
-		t.Zones = slices.Insert(t.Zones, position, zone{Name: name})
+		t.Zones = slices.Insert(t.Zones, index, zone{Name: name})
 	}
-	return &t.Zones[position]
+	return &t.Zones[index]
 }
 
 func (t *zoneTable) findClosure(name, holder string) *zoneClosure {
 	if z := t.findZone(name); z != nil {
-		if position, found := z.searchHolder(holder); found {
-			return &z.Closures[position]
+		if index, found := z.searchHolder(holder); found {
+			return &z.Closures[index]
 		}
 	}
 	return nil

@@ -149,9 +149,9 @@ func (c *Checker) FinishMessages() {
 }
 
 // checkSequences checks that a sender's accepted messages are numbered in the order of issue, without a hole.
-func (c *Checker) checkSequences(attempted []*summary) {
+func (c *Checker) checkSequences(attempts []*summary) {
 	var previous uint64
-	for _, current := range attempted {
+	for _, current := range attempts {
 		if current.id == "" {
 			continue
 		}

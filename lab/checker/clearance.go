@@ -87,9 +87,9 @@ func (c *Checker) wasStoppedThroughout(node int, window Interval) bool {
 }
 
 // checkSupersededClearances checks that no message was clear after a later one on its subject was accepted.
-func (c *Checker) checkSupersededClearances(attempted []*summary) {
+func (c *Checker) checkSupersededClearances(attempts []*summary) {
 	supersededAt := map[string]time.Duration{}
-	for _, current := range slices.Backward(attempted) {
+	for _, current := range slices.Backward(attempts) {
 		subject := c.scenario.GetSubject(current.publish)
 		if current.id == "" || subject == "" {
 			continue

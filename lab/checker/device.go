@@ -95,14 +95,14 @@ func (d *DeviceCheck) CheckHandoff(handoff Handoff) {
 	}
 }
 
-func (d *DeviceCheck) checkDelivery(handoff Handoff, covered []siteSummary, attempted []*summary) {
-	if len(covered) == 0 || !covered[0].targets.possible.Contains(d.member) {
-		if !slices.ContainsFunc(attempted, func(m *summary) bool { return m.mayBeAccepted && m.digest == handoff.SHA256 }) {
+func (d *DeviceCheck) checkDelivery(handoff Handoff, coveredMessages []siteSummary, attempts []*summary) {
+	if len(coveredMessages) == 0 || !coveredMessages[0].targets.possible.Contains(d.member) {
+		if !slices.ContainsFunc(attempts, func(m *summary) bool { return m.mayBeAccepted && m.digest == handoff.SHA256 }) {
 			d.reportViolation(RuleNotATarget, "the application got %s, which is not an accepted message that targets it", handoff.ID)
 		}
 		return
 	}
-	m := covered[0]
+	m := coveredMessages[0]
 	if handoff.ID != m.id || handoff.Size != uint64(m.publish.Size) || handoff.SHA256 != m.digest {
 		d.reportViolation(RuleWrongBytes, "the application got %s with size %d and sha256 %s, expected %s with size %d and sha256 %s",
 			handoff.ID, handoff.Size, handoff.SHA256, m.id, m.publish.Size, m.digest)
@@ -116,13 +116,13 @@ func (d *DeviceCheck) checkDelivery(handoff Handoff, covered []siteSummary, atte
 // node. It must also start with one, unless it is adjacent to the previous line
 // of its sender: it is then the remainder of a range, whose next target only a relay knows.
 // A notice from a tombstone is either adjacent too, or starts at sequence 1.
-func (d *DeviceCheck) checkGapRange(handoff Handoff, isAdjacent bool, covered []siteSummary, attempted []*summary) {
+func (d *DeviceCheck) checkGapRange(handoff Handoff, isAdjacent bool, coveredMessages []siteSummary, attempts []*summary) {
 	wasTarget := func(sequence uint64) bool {
-		return slices.ContainsFunc(covered, func(m siteSummary) bool { return m.sequence == sequence && m.targets.possible.Contains(d.member) })
+		return slices.ContainsFunc(coveredMessages, func(m siteSummary) bool { return m.sequence == sequence && m.targets.possible.Contains(d.member) })
 	}
-	hasUnknownMessage := len(attempted) > 0 && attempted[len(attempted)-1].mayBeAccepted
+	hasUnknownMessage := len(attempts) > 0 && attempts[len(attempts)-1].mayBeAccepted
 	if !hasUnknownMessage && (!wasTarget(handoff.LastSequence) ||
-		!isAdjacent && !wasTarget(handoff.FirstSequence) && !d.mayBeFromTombstone(handoff, covered[len(covered)-1].summary)) {
+		!isAdjacent && !wasTarget(handoff.FirstSequence) && !d.mayBeFromTombstone(handoff, coveredMessages[len(coveredMessages)-1].summary)) {
 		d.reportViolation(RuleWrongGap, "the gap notice %+v starts or ends with a message that did not target the node", handoff)
 	}
 }
@@ -149,8 +149,8 @@ func (d *DeviceCheck) findLatestHandoffTime(sender message.Sender) time.Duration
 }
 
 // checkGapContent checks that the node will never get the messages in a gap notice, for the reason that it gives.
-func (d *DeviceCheck) checkGapContent(handoff Handoff, covered []siteSummary) {
-	for _, m := range covered {
+func (d *DeviceCheck) checkGapContent(handoff Handoff, coveredMessages []siteSummary) {
+	for _, m := range coveredMessages {
 		hasExpired := m.getEarliestExpiry() <= d.checker.timeline.End+CatchUpTime
 		lacksFormat := d.node.Class.MaxFormat < m.traffic.MinFormat
 		switch {

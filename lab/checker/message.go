@@ -137,13 +137,13 @@ func (m *messageCheck) freezeSets() {
 	}
 }
 
-func (m *messageCheck) narrowSets(observation *Observation, awaited []int, kind string, groups []Group, getBounds func(*siteCheck) *bounds) {
+func (m *messageCheck) narrowSets(observation *Observation, awaitedSites []int, kind string, groups []Group, getBounds func(*siteCheck) *bounds) {
 	listed := make([]memberset.Set, len(m.scenario.Sites))
 	for _, group := range groups {
 		listed[group.Site].AddAll(group.Members)
 	}
 	for site, members := range listed {
-		if !observation.listsSite(site, awaited) {
+		if !observation.listsSite(site, awaitedSites) {
 			continue
 		}
 		expected := &bounds{}

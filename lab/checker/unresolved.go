@@ -9,10 +9,10 @@ import (
 
 func (o *Observation) isUnresolved(site int) bool { return slices.Contains(o.UnresolvedSites, site) }
 
-// listsSite reports whether the observation has the whole sets of site. awaited has
+// listsSite reports whether the observation has the whole sets of site. awaitedSites has
 // the unresolved sites of the stream's previous step, which a later step lists once.
-func (o *Observation) listsSite(site int, awaited []int) bool {
-	return !o.isUnresolved(site) && (o.IsSnapshot || len(awaited) == 0 || slices.Contains(awaited, site))
+func (o *Observation) listsSite(site int, awaitedSites []int) bool {
+	return !o.isUnresolved(site) && (o.IsSnapshot || len(awaitedSites) == 0 || slices.Contains(awaitedSites, site))
 }
 
 // findFreezeTime returns a time by which the targets in site were frozen, or Never.

@@ -24,8 +24,8 @@ func newZoneFixture(t *testing.T) *fixture {
 	return f
 }
 
-func (f *fixture) addView(node int, at time.Duration, closed ...string) *ZoneView {
-	f.Zones.Views[node] = append(f.Zones.Views[node], ZoneView{Interval: Interval{at, at}, ValidFor: 2 * second, Closed: closed})
+func (f *fixture) addView(node int, at time.Duration, closedZones ...string) *ZoneView {
+	f.Zones.Views[node] = append(f.Zones.Views[node], ZoneView{Interval: Interval{at, at}, ValidFor: 2 * second, Closed: closedZones})
 	return &f.Zones.Views[node][len(f.Zones.Views[node])-1]
 }
 

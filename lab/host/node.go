@@ -121,7 +121,7 @@ func (i *incarnation) openNode() (*kernwick.Node, error) {
 func (i *incarnation) configureDaemon(options *daemon.Options) error {
 	link := &i.state.Nodes[i.index]
 	options.Logger, options.WallTime, options.TunesRuntime = i.logger, link.Faults.ReadWallClock, i.ownsProcess
-	options.OnStart = func(started *daemon.Daemon) { i.daemon = started }
+	options.OnStart = func(nodeDaemon *daemon.Daemon) { i.daemon = nodeDaemon }
 	options.WrapFS = func(files store.FS) store.FS {
 		i.disk = emulator.NewDisk(files, link, i.directory.GetDiskPaths(i.name), i.state.HasPowerLoss)
 		return i.disk

@@ -46,11 +46,11 @@ func (d *Driver) scheduleClosures() {
 	}
 }
 
-func (d *Driver) getHolder(planned *scenario.Publish) *holder {
-	site := &d.scenario.Sites[planned.Site]
-	key := Holding{Site: site.Name, Zone: site.Zones[planned.Zone], Holder: strings.ReplaceAll(string(d.plan.Senders[planned.Sender].Name), "/", "-")}
+func (d *Driver) getHolder(publish *scenario.Publish) *holder {
+	site := &d.scenario.Sites[publish.Site]
+	key := Holding{Site: site.Name, Zone: site.Zones[publish.Zone], Holder: strings.ReplaceAll(string(d.plan.Senders[publish.Sender].Name), "/", "-")}
 	if d.holders[key] == nil {
-		d.holders[key] = &holder{Holding: key, zone: planned.Destination, route: d.getSenderRoute(planned.Sender)}
+		d.holders[key] = &holder{Holding: key, zone: publish.Destination, route: d.getSenderRoute(publish.Sender)}
 	}
 	return d.holders[key]
 }

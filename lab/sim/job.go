@@ -21,9 +21,9 @@ type diskJob struct {
 	suspend func(struct{}) bool
 }
 
-func (p *process) startJob(submitted job.Job) {
+func (p *process) startJob(submittedJob job.Job) {
 	s := p.node.sim
-	s.scheduleEvent(s.now.Add(s.drawJobDelay()), &diskJob{Job: submitted, process: p})
+	s.scheduleEvent(s.now.Add(s.drawJobDelay()), &diskJob{Job: submittedJob, process: p})
 }
 
 func (j *diskJob) handleEvent() {

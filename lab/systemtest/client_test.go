@@ -37,7 +37,7 @@ func (f *testFleet) selectGateway(site string) string {
 func (f *testFleet) tryCall(gateway, site string, request ledger.Request, timeout time.Duration) (response *ledger.Response) {
 	cancel := func() {}
 	f.Enter(gateway, func(now monotonic.Time, target *engine.Engine) {
-		cancel = relayrole.Engine{Engine: target}.Call(now, site, &request, func(received *ledger.Response) { response = received })
+		cancel = relayrole.Engine{Engine: target}.Call(now, site, &request, func(latestResponse *ledger.Response) { response = latestResponse })
 	})
 	for deadline := f.Now() + timeout; response == nil && f.Now() < deadline; {
 		f.Run(responsePollInterval)

@@ -151,8 +151,8 @@ func (f *testFleet) listNodes(prefix string) []string {
 	return names
 }
 
-func excludeNames(names []string, excluded ...string) []string {
-	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(excluded, name) })
+func excludeNames(names []string, excludedNames ...string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(excludedNames, name) })
 }
 
 // injectFault starts a fault that has no parameters. The client avoids the nodes until undo is called.

@@ -20,13 +20,13 @@ func TestReceiptFromALostHistoryDoesNotConfirmTheRecoveredTail(t *testing.T) {
 				t.Parallel()
 				f := startFleet(t, fleetOptions{})
 				first := f.requireConfirmedWithin(time.Second, ledger.Publish{})
-				deposed := f.findLeader("s00")
-				successors := excludeNames(f.listNodes("s00-gateway"), deposed)
+				formerLeader := f.findLeader("s00")
+				successors := excludeNames(f.listNodes("s00-gateway"), formerLeader)
 				startRobot := f.injectFault(scenario.ActionKill, robot3)
-				f.cutPaths([]string{deposed}, excludeNames(f.listNodes(""), deposed))
-				f.faultCounts[deposed]++
+				f.cutPaths([]string{formerLeader}, excludeNames(f.listNodes(""), formerLeader))
+				f.faultCounts[formerLeader]++
 				uncommitted := f.buildPublish(ledger.Publish{IdempotencyKey: "tail"})
-				if response := f.tryCall(deposed, "s00", ledger.Request{Operation: uncommitted}, time.Second); response != nil && response.Err == nil {
+				if response := f.tryCall(formerLeader, "s00", ledger.Request{Operation: uncommitted}, time.Second); response != nil && response.Err == nil {
 					t.Fatalf("the isolated leader accepted %s", response.Status.ID)
 				}
 				lost := f.publishMany(lostCount, ledger.Publish{})
@@ -34,7 +34,7 @@ func TestReceiptFromALostHistoryDoesNotConfirmTheRecoveredTail(t *testing.T) {
 				restartRobot := f.cutPower(robot2)
 				startEmpty := f.injectFault(scenario.ActionWipe, successors...)
 				f.SetFilter(nil)
-				f.faultCounts[deposed]--
+				f.faultCounts[formerLeader]--
 				if isForced {
 					f.Run(3 * time.Second)
 					f.mustCall("s00", ledger.Request{Operation: &ledger.Recover{}})
@@ -63,10 +63,10 @@ func TestLostMessagesOfALaterLeaderCauseNoGapForReceivedMessages(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, fleetOptions{})
 	first := f.requireConfirmedWithin(time.Second, ledger.Publish{})
-	deposed := f.findLeader("s00")
-	restart := f.injectFault(scenario.ActionKill, deposed)
+	formerLeader := f.findLeader("s00")
+	restart := f.injectFault(scenario.ActionKill, formerLeader)
 	lost := f.requireConfirmedWithin(settleTimeout, ledger.Publish{})
-	f.injectFault(scenario.ActionWipe, excludeNames(f.listNodes("s00-gateway"), deposed)...)
+	f.injectFault(scenario.ActionWipe, excludeNames(f.listNodes("s00-gateway"), formerLeader)...)
 	restart()
 	f.Run(settleTimeout)
 	f.mustCall("s00", ledger.Request{Operation: &ledger.Recover{}})

@@ -137,8 +137,8 @@ func TestIsolatedRelayCannotKeepItsDevicesFresh(t *testing.T) {
 			relay := map[string]string{"leader": leader, "follower": followers[0], "relay": "s00-relay-0000"}[role]
 			f.pinRelay(robot1, relay)
 			closure := f.requireConfirmedWithin(time.Second, ledger.Publish{Subject: "z00"})
-			island := []string{robot1, relay}
-			f.cutPaths(island, excludeNames(f.listNodes(""), island...))
+			isolatedNodes := []string{robot1, relay}
+			f.cutPaths(isolatedNodes, excludeNames(f.listNodes(""), isolatedNodes...))
 			f.faultCounts[relay]++
 			f.Run(pollInterval) // Datagrams that are already on their path arrive.
 			cutAt := f.Now()
@@ -148,7 +148,7 @@ func TestIsolatedRelayCannotKeepItsDevicesFresh(t *testing.T) {
 			}
 			for f.Now() < cutAt+settleTimeout {
 				f.Run(pollInterval)
-				for _, name := range island {
+				for _, name := range isolatedNodes {
 					if health := f.GetHealth(name); health.Staleness < f.Now()-cutAt {
 						t.Fatalf("%s reports %+v, %v after it lost the ledger", name, health, f.Now()-cutAt)
 					}

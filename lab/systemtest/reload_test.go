@@ -63,15 +63,15 @@ func TestStalledFeedReloadDelaysNoCurrentRobot(t *testing.T) {
 }
 
 // restartWithoutWAN confirms a safety message from s01, cuts the WAN, wipes robot1 and the
-// nodes of wiped, and cuts the power of all of s00.
-func restartWithoutWAN(t *testing.T, publish ledger.Publish, delay time.Duration, wiped ...string) *testFleet {
+// nodes of wipedNames, and cuts the power of all of s00.
+func restartWithoutWAN(t *testing.T, publish ledger.Publish, delay time.Duration, wipedNames ...string) *testFleet {
 	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, relay: 1, robot: 3}", "{gateway: 3}"}, manualApplications: []string{robot1}})
 	publish.Sender = "s01/orders"
 	f.waitUntilComplete(settleTimeout, f.publishMessage(publish))
 	f.Run(delay)
 	f.cutPaths(f.listNodes("s00"), f.listNodes("s01"))
 	f.cutPower(f.listNodes("s00")...)()
-	f.injectFault(scenario.ActionWipe, append(wiped, robot1)...)()
+	f.injectFault(scenario.ActionWipe, append(wipedNames, robot1)...)()
 	return f
 }
 

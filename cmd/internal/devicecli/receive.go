@@ -116,8 +116,8 @@ func (r *receiver) receiveFromSocket(ctx context.Context, path string) error {
 	})
 }
 
-func (r *receiver) writeEntries(ctx context.Context, committed kernwick.Cursor, source spool.Source) error {
-	directory, err := spool.Open(r.outputDirectory, committed)
+func (r *receiver) writeEntries(ctx context.Context, committedCursor kernwick.Cursor, source spool.Source) error {
+	directory, err := spool.Open(r.outputDirectory, committedCursor)
 	if err != nil {
 		return fmt.Errorf("--output-directory: %w", err)
 	}

@@ -25,22 +25,22 @@ type cachedMessage struct {
 var idleMessages = sync.Pool{New: func() any { return new(cachedMessage) }}
 
 // cacheMessage spares a subscriber that keeps up the read and the parsing of the stored record.
-func (sub *subscriber) cacheMessage(stored *entry, header *message.Header, inline []byte) {
+func (sub *subscriber) cacheMessage(e *entry, header *message.Header, inline []byte) {
 	size := cachedHeaderBytes + len(inline)
-	if sub.isSubscribed && stored.blob == nil && len(header.Attributes) == 0 && sub.cachedBytes+size <= maxCachedBytes {
+	if sub.isSubscribed && e.blob == nil && len(header.Attributes) == 0 && sub.cachedBytes+size <= maxCachedBytes {
 		cached := idleMessages.Get().(*cachedMessage)
 		if cap(cached.payload) > maxSlackBytes+2*len(inline) {
 			cached.payload = nil
 		}
 		cached.header, cached.payload = *header, append(cached.payload[:0], inline...)
-		stored.cached, sub.cachedBytes = cached, sub.cachedBytes+cap(cached.payload)+cachedHeaderBytes
+		e.cached, sub.cachedBytes = cached, sub.cachedBytes+cap(cached.payload)+cachedHeaderBytes
 	}
 }
 
-// takeCachedMessage removes the cached copy of stored and returns it, or nil.
-func (sub *subscriber) takeCachedMessage(stored *entry) *cachedMessage {
-	cached := stored.cached
-	if stored.cached = nil; cached != nil {
+// takeCachedMessage removes the cached copy of e and returns it, or nil.
+func (sub *subscriber) takeCachedMessage(e *entry) *cachedMessage {
+	cached := e.cached
+	if e.cached = nil; cached != nil {
 		sub.cachedBytes -= cachedHeaderBytes + cap(cached.payload)
 	}
 	return cached

@@ -44,29 +44,29 @@ func (s *stream) isNeeded(serial, previous message.Serial) bool {
 }
 
 // addPending inserts a message for which isNeeded is true.
-func (v *resolver) addPending(s *stream, added *entry) {
-	s.hasSafety = s.hasSafety || added.isSafety
-	index, isKnown := searchEntries(s.pending, added.serial)
+func (v *resolver) addPending(s *stream, e *entry) {
+	s.hasSafety = s.hasSafety || e.isSafety
+	index, isKnown := searchEntries(s.pending, e.serial)
 	if isKnown {
 		v.releaseEntry(s.pending[index])
-		s.pending[index] = added
+		s.pending[index] = e
 		return
 	}
-	s.pending = slices.Insert(s.pending, index, added)
+	s.pending = slices.Insert(s.pending, index, e)
 }
 
 // releaseEntry frees what an entry holds. The caller removes it from its list.
-func (v *resolver) releaseEntry(released *entry) {
-	v.subscriber.takeCachedMessage(released)
-	if released.arrival != nil {
-		v.transfers.cancelTransfer(released)
-		released.arrival = nil
+func (v *resolver) releaseEntry(e *entry) {
+	v.subscriber.takeCachedMessage(e)
+	if e.arrival != nil {
+		v.transfers.cancelTransfer(e)
+		e.arrival = nil
 	}
-	if released.record != nil {
-		v.log.Release(released.record)
+	if e.record != nil {
+		v.log.Release(e.record)
 	}
-	if released.blob != nil {
-		v.payloads.Delete(released.blob.Digest())
+	if e.blob != nil {
+		v.payloads.Delete(e.blob.Digest())
 	}
 }
 
@@ -156,15 +156,15 @@ func (s *stream) trimGap(gap *wire.Gap) *wire.Gap {
 }
 
 // appendToBacklog resolves an entry, and drops the pending messages that it passes.
-func (v *resolver) appendToBacklog(s *stream, resolved *entry) {
-	passedCount := countThrough(s.pending, resolved.serial)
+func (v *resolver) appendToBacklog(s *stream, e *entry) {
+	passedCount := countThrough(s.pending, e.serial)
 	for _, passed := range s.pending[:passedCount] {
-		if passed != resolved {
+		if passed != e {
 			v.releaseEntry(passed)
 		}
 	}
-	s.pending, s.backlog = removeFirst(s.pending, passedCount), append(s.backlog, resolved)
-	v.admission.backlogCost += resolved.getCost()
+	s.pending, s.backlog = removeFirst(s.pending, passedCount), append(s.backlog, e)
+	v.admission.backlogCost += e.getCost()
 	if !s.isUnsynced {
 		s.isUnsynced, v.unsynced = true, append(v.unsynced, s)
 	}

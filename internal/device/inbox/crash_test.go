@@ -172,7 +172,7 @@ func (m *crashModel) answerRequests() {
 		}
 	}
 	for _, want := range m.wants {
-		data := m.history[slices.IndexFunc(m.history, func(known published) bool { return known.id == want.ID })].payload
+		data := m.history[slices.IndexFunc(m.history, func(publication published) bool { return publication.id == want.ID })].payload
 		for _, requested := range want.Ranges {
 			for offset := requested.Start; offset < requested.End; offset += 4000 {
 				chunk := data[offset:min(offset+4000, requested.End)]

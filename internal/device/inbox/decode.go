@@ -88,11 +88,11 @@ func (s *stream) canStartDecoder() bool {
 }
 
 // postponeDecoding moves an inline payload to the disk, so that a slow decoder costs other senders no memory.
-func (w *entryWriter) postponeDecoding(waiting *entry, inline []byte) {
-	waiting.arrival.phase = phaseWaiting
+func (w *entryWriter) postponeDecoding(e *entry, inline []byte) {
+	e.arrival.phase = phaseWaiting
 	if len(inline) > 0 {
-		waiting.blob = w.payloads.Retain(waiting.arrival.header.Digest, waiting.arrival.header.Size)
-		waiting.blob.WriteVerified(inline)
+		e.blob = w.payloads.Retain(e.arrival.header.Digest, e.arrival.header.Size)
+		e.blob.WriteVerified(inline)
 	}
 }
 

@@ -166,11 +166,11 @@ func (f *fixture) expectClaims(expected string) {
 	}
 }
 
-func (f *fixture) expectLastAttach(attachCount int, resolved uint64) {
+func (f *fixture) expectLastAttach(attachCount int, resolvedSequence uint64) {
 	f.t.Helper()
 	var expected []message.ID
-	if resolved > 0 {
-		expected = []message.ID{{Sender: closures, Serial: newSerial(resolved)}}
+	if resolvedSequence > 0 {
+		expected = []message.ID{{Sender: closures, Serial: newSerial(resolvedSequence)}}
 	}
 	if len(f.attaches) != attachCount || !slices.Equal(f.attaches[attachCount-1].Resolved, expected) {
 		f.t.Fatalf("attaches = %v, expected %d that end with %v", f.attaches, attachCount, expected)

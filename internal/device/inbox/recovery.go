@@ -115,15 +115,15 @@ func (r *recovery) recoverUpdate(record *store.Record, body []byte) (isUsed bool
 	return err == nil, err
 }
 
-func (r *recovery) loadCheckpoint(parsed checkpoint, isDurable bool) {
-	for _, element := range parsed.senders {
+func (r *recovery) loadCheckpoint(storedCheckpoint checkpoint, isDurable bool) {
+	for _, element := range storedCheckpoint.senders {
 		s := r.streams.findStream(element.sender)
 		s.committed, s.deleted, s.released, s.runs = element.committed, element.deleted, element.released, element.runs
 		if isDurable {
 			s.applied, s.durableCommitted = s.deleted, s.committed
 		}
 	}
-	r.commits.state = slices.Clone(parsed.state)
+	r.commits.state = slices.Clone(storedCheckpoint.state)
 }
 
 // retainCommittedPayload reports whether offer is of a deleted message whose payload is still in a segment, and then retains

@@ -79,15 +79,15 @@ func (r *refetch) hasOffer(serial message.Serial) bool {
 	return slices.ContainsFunc(r.offers, func(offer storedOffer) bool { return offer.serial == serial })
 }
 
-func (t *refetchTable) addRefetch(now monotonic.Time, s *stream, added *entry, offer *store.Record) {
+func (t *refetchTable) addRefetch(now monotonic.Time, s *stream, e *entry, offer *store.Record) {
 	if s.refetch == nil {
 		s.refetch = &refetch{queue: stream{sender: s.sender, parent: s}}
 		s.refetch.noteProgress(now)
 		t.list = append(t.list, s.refetch)
 	}
 	r := s.refetch
-	added.arrival.stream = &r.queue
-	r.queue.pending, r.offers = append(r.queue.pending, added), append(r.offers, storedOffer{added.serial, offer})
+	e.arrival.stream = &r.queue
+	r.queue.pending, r.offers = append(r.queue.pending, e), append(r.offers, storedOffer{e.serial, offer})
 }
 
 func (r *refetch) noteProgress(now monotonic.Time) {

@@ -48,11 +48,11 @@ func (t *transferTable) startTransfers(s *stream) {
 	}
 }
 
-func (t *transferTable) openTransfer(fetched *entry) {
+func (t *transferTable) openTransfer(e *entry) {
 	t.lastID++
-	t.byID[t.lastID], fetched.arrival.transferID = fetched, t.lastID
-	fetched.arrival.stream.openTransferCount++
-	t.sendWant(fetched)
+	t.byID[t.lastID], e.arrival.transferID = e, t.lastID
+	e.arrival.stream.openTransferCount++
+	t.sendWant(e)
 }
 
 // getTransferLimit allows about one second of the link. Concurrent large transfers would all finish late, and fill the disk meanwhile.
@@ -63,15 +63,15 @@ func (t *transferTable) getTransferLimit(payloadBytes uint32) int {
 	return min(max(t.config.scaleWithRate(1, minOpenTransferBytes, math.MaxInt32)/int(payloadBytes), 1), maxTransfersPerSender)
 }
 
-func (t *transferTable) sendWant(fetched *entry) {
-	ranges := fetched.blob.GetMissingRanges()
+func (t *transferTable) sendWant(e *entry) {
+	ranges := e.blob.GetMissingRanges()
 	if len(ranges) > maxRangesPerWant {
 		ranges[maxRangesPerWant-1].End = ranges[len(ranges)-1].End
 		ranges = ranges[:maxRangesPerWant]
 	}
-	fetched.arrival.lossCount = fetched.blob.LossCount()
-	want := wire.Want{Transfer: fetched.arrival.transferID, ID: fetched.arrival.header.ID, Ranges: ranges}
-	t.uplink.sendMessage(want.Append(t.uplink.scratch[:0]), fetched.isSafety)
+	e.arrival.lossCount = e.blob.LossCount()
+	want := wire.Want{Transfer: e.arrival.transferID, ID: e.arrival.header.ID, Ranges: ranges}
+	t.uplink.sendMessage(want.Append(t.uplink.scratch[:0]), e.isSafety)
 }
 
 // repeatWant answers a repeated offer. The first one may have crossed an
@@ -85,8 +85,8 @@ func (t *transferTable) repeatWant(s *stream, serial message.Serial) {
 }
 
 // closeTransfer ignores further chunks for the entry, and frees its slot.
-func (t *transferTable) closeTransfer(fetched *entry) {
-	if state := fetched.arrival; state.transferID != 0 {
+func (t *transferTable) closeTransfer(e *entry) {
+	if state := e.arrival; state.transferID != 0 {
 		delete(t.byID, state.transferID)
 		state.transferID = 0
 		state.stream.openTransferCount--
@@ -94,11 +94,11 @@ func (t *transferTable) closeTransfer(fetched *entry) {
 }
 
 // cancelTransfer is closeTransfer for a transfer that the relay may still be sending.
-func (t *transferTable) cancelTransfer(fetched *entry) {
-	if state := fetched.arrival; state.transferID != 0 {
+func (t *transferTable) cancelTransfer(e *entry) {
+	if state := e.arrival; state.transferID != 0 {
 		want := wire.Want{Transfer: state.transferID, ID: state.header.ID}
-		t.uplink.sendMessage(want.Append(t.uplink.scratch[:0]), fetched.isSafety)
-		t.closeTransfer(fetched)
+		t.uplink.sendMessage(want.Append(t.uplink.scratch[:0]), e.isSafety)
+		t.closeTransfer(e)
 	}
 }
 
@@ -156,6 +156,6 @@ func (t *transferTable) deleteAbandonedPayloads(now monotonic.Time) {
 
 // refetchPayload handles a payload that became corrupt before it was decoded.
 // The relay may have changed since the offer, so it has to offer the message again.
-func (t *transferTable) refetchPayload(damaged *entry) {
-	damaged.arrival.phase, t.uplink.mustReattach = phaseFetching, true
+func (t *transferTable) refetchPayload(e *entry) {
+	e.arrival.phase, t.uplink.mustReattach = phaseFetching, true
 }

@@ -115,10 +115,10 @@ func (u *uplink) claimRefetched(s *stream, claim receipt.Claim) {
 	claim.Sender = s.sender
 	run := s.replaceOutcome(claim)
 	if u.send != nil {
-		u.claims = append(slices.DeleteFunc(u.claims, func(waiting receipt.Claim) bool {
-			isShorter := waiting.Last <= run.Last
-			waiting.Last = run.Last
-			return isShorter && waiting == run
+		u.claims = append(slices.DeleteFunc(u.claims, func(queuedClaim receipt.Claim) bool {
+			isShorter := queuedClaim.Last <= run.Last
+			queuedClaim.Last = run.Last
+			return isShorter && queuedClaim == run
 		}), run)
 	}
 }

@@ -87,7 +87,7 @@ func (p *zonePayloads) listPayloads(state *zonestate.State) (listed []ZonePayloa
 	p.listed = state.Payloads
 	for _, reference := range state.Payloads {
 		element := ZonePayload{Payload: reference}
-		if index := slices.IndexFunc(p.stored, func(stored storedPayload) bool { return stored.sha256 == reference.SHA256 }); index >= 0 {
+		if index := slices.IndexFunc(p.stored, func(candidate storedPayload) bool { return candidate.sha256 == reference.SHA256 }); index >= 0 {
 			element.ContentType, element.Data = p.stored[index].contentType, p.stored[index].data
 		}
 		listed = append(listed, element)

@@ -26,9 +26,9 @@ func newSafetyOffer(sender message.Sender, sequence uint64, data []byte) *wire.O
 }
 
 // newStateOffer returns a state in which the payload of each closed zone is its name.
-func newStateOffer(sequence uint64, closed ...string) *wire.Offer {
-	state := zonestate.State{MaxStalenessMS: 2000, Closed: closed}
-	for _, zone := range closed {
+func newStateOffer(sequence uint64, closedZones ...string) *wire.Offer {
+	state := zonestate.State{MaxStalenessMS: 2000, Closed: closedZones}
+	for _, zone := range closedZones {
 		state.Payloads = append(state.Payloads, zonestate.Payload{Zone: zone, Holder: "door", SHA256: message.ComputeDigest([]byte(zone)).String()})
 	}
 	offer := newSafetyOffer(stateSender, sequence, state.Encode())

@@ -97,20 +97,20 @@ func (f *fixture) connectConsumer(filter string) *consumer {
 	f.t.Cleanup(func() { _ = connection.Close() })
 	c := &consumer{fixture: f, entries: make(chan *paho.Publish, 4096)}
 	c.client = paho.NewClient(paho.ClientConfig{Conn: packets.NewThreadSafeConn(connection)})
-	c.client.AddOnPublishReceived(func(received paho.PublishReceived) (bool, error) {
-		if received.Packet.Topic == "kernwick/device/zones" {
+	c.client.AddOnPublishReceived(func(delivery paho.PublishReceived) (bool, error) {
+		if delivery.Packet.Topic == "kernwick/device/zones" {
 			var latest zonesNotice
-			err := json.Unmarshal(received.Packet.Payload, &latest)
+			err := json.Unmarshal(delivery.Packet.Payload, &latest)
 			c.latestZones.Store(&latest)
 			return true, err
 		}
-		if received.Packet.Topic != "kernwick/device/status" {
-			c.entries <- received.Packet
+		if delivery.Packet.Topic != "kernwick/device/status" {
+			c.entries <- delivery.Packet
 			return true, nil
 		}
 		var latest status
-		err := json.Unmarshal(received.Packet.Payload, &latest)
-		if received.Packet.Retain {
+		err := json.Unmarshal(delivery.Packet.Payload, &latest)
+		if delivery.Packet.Retain {
 			c.retainedStatus.Store(&latest)
 		}
 		c.latestStatus.Store(&latest)

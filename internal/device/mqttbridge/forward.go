@@ -82,10 +82,10 @@ func (s *session) waitForAck(ctx context.Context, expected kernwick.ID) (isAckno
 	}
 }
 
-func (s *session) handleAck(received paho.PublishReceived) (isHandled bool, err error) {
-	id, err := kernwick.ParseID(strings.TrimSpace(string(received.Packet.Payload)))
+func (s *session) handleAck(delivery paho.PublishReceived) (isHandled bool, err error) {
+	id, err := kernwick.ParseID(strings.TrimSpace(string(delivery.Packet.Payload)))
 	if err != nil {
-		s.config.Logger.Warn("the payload of an acknowledgement must be an entry's id", "topic", s.topics.ack, "payload_bytes", len(received.Packet.Payload))
+		s.config.Logger.Warn("the payload of an acknowledgement must be an entry's id", "topic", s.topics.ack, "payload_bytes", len(delivery.Packet.Payload))
 		return true, nil
 	}
 	acks := s.entryAcks

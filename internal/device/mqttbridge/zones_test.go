@@ -10,11 +10,11 @@ import (
 )
 
 // waitForZones returns a valid notice that has the closed zones.
-func (c *consumer) waitForZones(closed ...string) (notice *zonesNotice) {
+func (c *consumer) waitForZones(closedZones ...string) (notice *zonesNotice) {
 	c.t.Helper()
 	c.WaitUntil("the zone state is current", func() bool {
 		notice = c.latestZones.Load()
-		return notice != nil && notice.Current && notice.isValid(c.t) && slices.Equal(notice.Closed, closed)
+		return notice != nil && notice.Current && notice.isValid(c.t) && slices.Equal(notice.Closed, closedZones)
 	})
 	return notice
 }

@@ -76,15 +76,15 @@ func (s *Spool) stageEntries(next func() (kernwick.Entry, error), initialCount, 
 	return nil
 }
 
-// commitBatches returns nil once staged is closed and empty.
-func (s *Spool) commitBatches(staged <-chan stagedEntry, source Source, options *CopyOptions) error {
+// commitBatches returns nil once stagedEntries is closed and empty.
+func (s *Spool) commitBatches(stagedEntries <-chan stagedEntry, source Source, options *CopyOptions) error {
 	var lastBatchAt time.Time
 	for {
 		// The first commit covers the files that an earlier run wrote just before it was killed.
 		if err := source.Commit(s.Cursor()); err != nil {
 			return err
 		}
-		batch := collectBatch(staged, lastBatchAt, options)
+		batch := collectBatch(stagedEntries, lastBatchAt, options)
 		if len(batch) == 0 {
 			return nil
 		}
@@ -100,15 +100,15 @@ func (s *Spool) commitBatches(staged <-chan stagedEntry, source Source, options 
 	}
 }
 
-// collectBatch takes entries until one of them is due and no other is staged, or staged is closed.
-func collectBatch(staged <-chan stagedEntry, lastBatchAt time.Time, options *CopyOptions) (batch []stagedEntry) {
+// collectBatch takes entries until one of them is due and no other is staged, or stagedEntries is closed.
+func collectBatch(stagedEntries <-chan stagedEntry, lastBatchAt time.Time, options *CopyOptions) (batch []stagedEntry) {
 	var due <-chan time.Time
 	interval := max(options.Interval, options.SafetyInterval)
-	for isDue := false; len(batch) < maxBatchLength && (!isDue || len(staged) > 0); {
+	for isDue := false; len(batch) < maxBatchLength && (!isDue || len(stagedEntries) > 0); {
 		select {
 		case <-due:
 			isDue = true
-		case next, isOpen := <-staged:
+		case next, isOpen := <-stagedEntries:
 			if !isOpen {
 				return batch
 			}

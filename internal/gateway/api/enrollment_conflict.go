@@ -15,14 +15,14 @@ import (
 // at least one of the two sees the other, and withdraws. A site that does not answer is skipped, so that it delays
 // nobody; directory.Authorize and GET /v1/sites handle a duplicate that results from that.
 // getQuery returns, for each site, a query that finds every member that may have the name of one of members.
-func (x *exchange) confirmUniqueNames(home string, members []ledger.Member, getQuery func(site string) ledger.MembersQuery) (conflict error) {
+func (x *exchange) confirmUniqueNames(memberSite string, members []ledger.Member, getQuery func(site string) ledger.MembersQuery) (conflict error) {
 	sites := x.gateway.GetRosters()
 	otherSites := map[string]string{}
 	var withdrawn memberset.Set
 	for i, result := range fanOut(sites, func(site *roster.Roster) ([]ledger.Member, error) {
 		return x.fetchMembers(site.Site, getQuery(site.Site), fanOutTimeout)
 	}) {
-		if sites[i].Site != home {
+		if sites[i].Site != memberSite {
 			for j := range result.value {
 				otherSites[result.value[j].Name] = sites[i].Site
 			}
@@ -34,7 +34,7 @@ func (x *exchange) confirmUniqueNames(home string, members []ledger.Member, getQ
 	for i := range members {
 		if name := members[i].Name; otherSites[name] != "" {
 			withdrawal := &ledger.Request{Operation: &ledger.Remove{Name: name, IsWithdrawal: true}}
-			if _, err := x.callLedger(home, withdrawal, ledgerTimeout); isUnavailable(err) {
+			if _, err := x.callLedger(memberSite, withdrawal, ledgerTimeout); isUnavailable(err) {
 				return err
 			}
 			conflict = newProblem(http.StatusConflict, "name", name, "was enrolled in site %s at the same time", otherSites[name])

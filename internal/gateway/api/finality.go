@@ -8,10 +8,10 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger"
 )
 
-// markFinal sets problem.Final if every copy of the request gets the error of failed.
+// markFinal sets problem.Final if every copy of the request gets the error of response.
 // The codes also cover a leader of a version that does not set IsRecorded, except for retention, whose limit is the leader's own.
-func markFinal(problem *client.Problem, failed *ledger.Response) *client.Problem {
-	problem.Final = failed.IsRecorded || failed.Err.Code == ledger.Invalid && failed.Err.Parameter != "retention" || failed.Err.Code == ledger.PreconditionFailed
+func markFinal(problem *client.Problem, response *ledger.Response) *client.Problem {
+	problem.Final = response.IsRecorded || response.Err.Code == ledger.Invalid && response.Err.Parameter != "retention" || response.Err.Code == ledger.PreconditionFailed
 	return problem
 }
 

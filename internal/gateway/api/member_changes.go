@@ -45,12 +45,12 @@ func (x *exchange) removeMember() error {
 // checkBorrowingSites refuses the removal of a gateway on which another site's messages depend, which only that site's leader knows.
 // A site that does not answer prevents nothing, because a stolen gateway must be removable during an outage.
 func (x *exchange) checkBorrowingSites(name string) error {
-	home, index, err := x.resolveMember()
+	siteRoster, index, err := x.resolveMember()
 	if err != nil {
 		return err
 	}
 	for _, site := range x.gateway.GetRosters() {
-		if site.Site == home || !slices.Contains(site.Voters, roster.Voter{Site: home, Index: index}) {
+		if site.Site == siteRoster || !slices.Contains(site.Voters, roster.Voter{Site: siteRoster, Index: index}) {
 			continue
 		}
 		response, err := x.callLedger(site.Site, &ledger.Request{Operation: &ledger.HealthQuery{}}, ledgerTimeout)

@@ -64,7 +64,7 @@ func (x *exchange) checkDestination(member *ledger.Member, enrollment *ledger.En
 	if err := cmp.Or(checkSiteUpgraded(origin, "name", member.Name), checkSiteUpgraded(destination, "site", destination.Site)); err != nil {
 		return err
 	}
-	home, index := roster.FindMember(member.Name, x.rosters)
+	siteRoster, index := roster.FindMember(member.Name, x.rosters)
 	switch zoneErr := destination.CheckZonesDeclared(enrollment.Zones); {
 	case member.Role != identity.Leaf:
 		return newProblem(http.StatusUnprocessableEntity, "name", member.Name, "is a %s, whose address belongs to its site; remove it and enroll it with the new address", member.Role)
@@ -74,8 +74,8 @@ func (x *exchange) checkDestination(member *ledger.Member, enrollment *ledger.En
 		return wrapProblem(http.StatusUnprocessableEntity, "zones", strings.Join(enrollment.Zones, ","), zoneErr)
 	case slices.Contains(origin.Settings.RobotClasses, member.Class) && !slices.Contains(destination.Settings.RobotClasses, member.Class):
 		return newProblem(http.StatusUnprocessableEntity, "site", destination.Site, "lacks class %s in robot_classes, so its clearances would not wait for %s", member.Class, member.Name)
-	case home != nil && home != destination && (home != origin || index != member.Index):
-		return newProblem(http.StatusConflict, "name", member.Name, "already belongs to a member of site %s", home.Site)
+	case siteRoster != nil && siteRoster != destination && (siteRoster != origin || index != member.Index):
+		return newProblem(http.StatusConflict, "name", member.Name, "already belongs to a member of site %s", siteRoster.Site)
 	}
 	namesakes, err := x.fetchMembers(destination.Site, ledger.MembersQuery{Selector: "name=" + member.Name, IncludeRemoved: true}, ledgerTimeout)
 	for _, other := range namesakes {

@@ -71,14 +71,14 @@ func submitNumbered(ctx context.Context, publisher *client.Publisher, first, las
 	return submitted
 }
 
-func requireSequences(t *testing.T, submitted []*client.PendingPublish, first, last int) {
+func requireSequences(t *testing.T, publishes []*client.PendingPublish, first, last int) {
 	t.Helper()
-	for index, pending := range submitted {
+	for index, pending := range publishes {
 		if status, err := pending.Wait(t.Context()); err != nil || status.Sequence != uint64(first+index) {
 			t.Fatalf("message %d has status %+v and error %v", first+index, status, err)
 		}
 	}
-	checkEqual(t, "submitted messages", len(submitted), last-first+1)
+	checkEqual(t, "submitted messages", len(publishes), last-first+1)
 }
 
 func TestPublisherKeepsItsOrderThroughLossFailoverAndRestart(t *testing.T) {

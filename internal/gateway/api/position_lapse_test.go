@@ -29,9 +29,9 @@ func TestDelayedPositionRequestClearsNoZone(t *testing.T) {
 	getClearance := "GET /v1/messages/" + gateway.publishMessage(closureQuery, http.StatusAccepted).ID + "/clearance?zone=z01"
 	gateway.sendRequest(getClearance+"&wait=30s", "").requireStatus(http.StatusOK)
 	earlier := decodeResponse[client.PositionsResult](gateway.sendRequest(putPositions, allPositions).requireStatus(http.StatusOK))
-	checkLapsed := func(delayed response) {
+	checkLapsed := func(delayedResponse response) {
 		t.Helper()
-		checkEqual(t, "lapsed", decodeResponse[client.PositionsResult](delayed.requireStatus(http.StatusOK)).Lapsed, []string{robot0, robot1, robot2})
+		checkEqual(t, "lapsed", decodeResponse[client.PositionsResult](delayedResponse.requireStatus(http.StatusOK)).Lapsed, []string{robot0, robot1, robot2})
 		checkEqual(t, "cause", decodeResponse[client.Clearance](gateway.sendRequest(getClearance, "")).Cause, "positions_stale")
 	}
 	checkLapsed(gateway.sendReader(putPositions+"?ttl=1s", io.MultiReader(strings.NewReader(allPositions), delayReader(3*time.Second))))

@@ -25,16 +25,16 @@ type queryReader struct {
 	err    error
 }
 
-func parseQuery(rawQuery string, accepted []string) (queryReader, error) {
+func parseQuery(rawQuery string, allowedNames []string) (queryReader, error) {
 	values, err := url.ParseQuery(rawQuery)
 	if err != nil {
 		return queryReader{}, newProblem(http.StatusBadRequest, "query", rawQuery, "is not URL-encoded: %v", err)
 	}
 	for _, name := range slices.Sorted(maps.Keys(values)) {
 		switch value := values.Get(name); {
-		case !slices.Contains(accepted, name):
+		case !slices.Contains(allowedNames, name):
 			return queryReader{}, newProblem(http.StatusBadRequest, truncateValue(name), value,
-				"is an unknown parameter; this request accepts [%s]", strings.Join(accepted, ", "))
+				"is an unknown parameter; this request accepts [%s]", strings.Join(allowedNames, ", "))
 		case len(values[name]) > 1 && name != attributeParameter:
 			return queryReader{}, newProblem(http.StatusBadRequest, name, value, "is given %d times and may be given once", len(values[name]))
 		}

@@ -20,10 +20,10 @@ import (
 	"github.com/kernwick/kernwick/internal/node/engine"
 )
 
-func newTestExchange(shared *server, body io.Reader, contentLength int64) *exchange {
+func newTestExchange(apiServer *server, body io.Reader, contentLength int64) *exchange {
 	request := httptest.NewRequest(http.MethodPost, "/", body)
 	request.ContentLength = contentLength
-	return &exchange{server: shared, writer: httptest.NewRecorder(), request: request, claims: &token.Claims{}}
+	return &exchange{server: apiServer, writer: httptest.NewRecorder(), request: request, claims: &token.Claims{}}
 }
 
 func TestUploadsOfOnePriorityCannotStarveAnother(t *testing.T) {

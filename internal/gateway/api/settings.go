@@ -53,10 +53,10 @@ func (x *exchange) setSettings() error {
 }
 
 // addGenesisSettings gives the roster of a new site, which has its members, the requested settings.
-// If requested is nil, the site waits for every class that is a robot in any other site.
-func (x *exchange) addGenesisSettings(genesis *roster.Roster, requested *client.Settings) (err error) {
-	if requested != nil {
-		genesis.Settings, err = parseSettings(requested, genesis)
+// If newSettings is nil, the site waits for every class that is a robot in any other site.
+func (x *exchange) addGenesisSettings(genesis *roster.Roster, newSettings *client.Settings) (err error) {
+	if newSettings != nil {
+		genesis.Settings, err = parseSettings(newSettings, genesis)
 		return err
 	}
 	genesis.Settings = InheritSettings(roster.Settings{RobotClasses: []string{builtinRobotClass}}, x.rosters, x.limits)

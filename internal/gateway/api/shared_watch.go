@@ -76,8 +76,8 @@ func (s *sharedWatches) watchResponses(ctx context.Context, key watchKey, source
 	return self.receiveUpdates(ctx, handle)
 }
 
-// addWatcher returns nil if added may run source itself.
-func (s *sharedWatches) addWatcher(ctx context.Context, key watchKey, source watchSource, added *watcher) *sharedWatch {
+// addWatcher returns nil if newWatcher may run source itself.
+func (s *sharedWatches) addWatcher(ctx context.Context, key watchKey, source watchSource, newWatcher *watcher) *sharedWatch {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.unsharedCount < maxUnsharedWatchCount {
@@ -96,34 +96,34 @@ func (s *sharedWatches) addWatcher(ctx context.Context, key watchKey, source wat
 			}
 		}()
 	}
-	if shared.joining[added] = struct{}{}; shared.hasAnswered {
+	if shared.joining[newWatcher] = struct{}{}; shared.hasAnswered {
 		shared.stopSource()
 	}
 	return shared
 }
 
-func (s *sharedWatches) removeWatcher(shared *sharedWatch, removed *watcher) {
+func (s *sharedWatches) removeWatcher(watch *sharedWatch, oldWatcher *watcher) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if shared == nil {
+	if watch == nil {
 		s.unsharedCount--
 		return
 	}
-	delete(shared.joining, removed)
-	if delete(shared.watchers, removed); len(shared.watchers) == 0 {
-		shared.stopSource()
+	delete(watch.joining, oldWatcher)
+	if delete(watch.watchers, oldWatcher); len(watch.watchers) == 0 {
+		watch.stopSource()
 	}
 }
 
-// runSource admits the joining watchers and runs source once. Without watchers it removes shared instead.
-func (s *sharedWatches) runSource(ctx context.Context, key watchKey, shared *sharedWatch, source watchSource) (hasRun bool) {
+// runSource admits the joining watchers and runs source once. Without watchers it removes watch instead.
+func (s *sharedWatches) runSource(ctx context.Context, key watchKey, watch *sharedWatch, source watchSource) (hasRun bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	s.mutex.Lock()
-	joined := slices.Collect(maps.Keys(shared.joining))
-	maps.Copy(shared.watchers, shared.joining)
-	clear(shared.joining)
-	shared.stopSource, shared.hasAnswered, hasRun = cancel, false, len(shared.watchers) > 0
+	joined := slices.Collect(maps.Keys(watch.joining))
+	maps.Copy(watch.watchers, watch.joining)
+	clear(watch.joining)
+	watch.stopSource, watch.hasAnswered, hasRun = cancel, false, len(watch.watchers) > 0
 	if !hasRun {
 		delete(s.watches, key)
 	}
@@ -132,31 +132,31 @@ func (s *sharedWatches) runSource(ctx context.Context, key watchKey, shared *sha
 		return false
 	}
 	err := source(ctx, func(response timedResponse) bool {
-		s.distributeResponse(shared, response, joined)
+		s.distributeResponse(watch, response, joined)
 		joined = nil
 		return true
 	})
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if ctx.Err() == nil {
-		s.notifier.notifyWatchers(maps.Keys(shared.watchers), watchUpdate{isLast: true, err: err})
-		clear(shared.watchers)
+		s.notifier.notifyWatchers(maps.Keys(watch.watchers), watchUpdate{isLast: true, err: err})
+		clear(watch.watchers)
 	}
 	return true
 }
 
-func (s *sharedWatches) distributeResponse(shared *sharedWatch, response timedResponse, joined []*watcher) {
+func (s *sharedWatches) distributeResponse(watch *sharedWatch, response timedResponse, newWatchers []*watcher) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if shared.latest == nil || !shared.latest.HasSameClearances(response.Response) {
-		shared.version, shared.renewedAt = shared.version+1, time.Time{}
+	if watch.latest == nil || !watch.latest.HasSameClearances(response.Response) {
+		watch.version, watch.renewedAt = watch.version+1, time.Time{}
 	}
-	recipients := slices.Values(joined)
-	if time.Since(shared.renewedAt) >= minRenewalInterval {
-		recipients, shared.renewedAt = maps.Keys(shared.watchers), time.Now()
+	recipients := slices.Values(newWatchers)
+	if time.Since(watch.renewedAt) >= minRenewalInterval {
+		recipients, watch.renewedAt = maps.Keys(watch.watchers), time.Now()
 	}
-	s.notifier.notifyWatchers(recipients, watchUpdate{response: response, version: shared.version})
-	if shared.latest, shared.hasAnswered = response.Response, true; len(shared.joining) > 0 {
-		shared.stopSource()
+	s.notifier.notifyWatchers(recipients, watchUpdate{response: response, version: watch.version})
+	if watch.latest, watch.hasAnswered = response.Response, true; len(watch.joining) > 0 {
+		watch.stopSource()
 	}
 }

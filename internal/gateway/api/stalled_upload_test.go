@@ -13,13 +13,13 @@ import (
 )
 
 // startStalledUpload returns the reader of the response, once the gateway waits for the body.
-func startStalledUpload(t *testing.T, running *apitest.Fleet, priority string, size int) *bufio.Reader {
-	connection, err := net.Dial("tcp", strings.TrimPrefix(running.URLs[0], "http://"))
+func startStalledUpload(t *testing.T, testFleet *apitest.Fleet, priority string, size int) *bufio.Reader {
+	connection, err := net.Dial("tcp", strings.TrimPrefix(testFleet.URLs[0], "http://"))
 	requireNoError(t, err)
 	t.Cleanup(func() { _ = connection.Close() })
 	requireNoError(t, connection.SetDeadline(time.Now().Add(apitest.Timeout)))
 	_, err = fmt.Fprintf(connection, "POST /v1/messages?sender=s00/stalled&to=site&priority=%s HTTP/1.1\r\nHost: gateway\r\n"+
-		"Authorization: Bearer %s\r\nExpect: 100-continue\r\nContent-Length: %d\r\n\r\n", priority, running.AdminToken, size)
+		"Authorization: Bearer %s\r\nExpect: 100-continue\r\nContent-Length: %d\r\n\r\n", priority, testFleet.AdminToken, size)
 	requireNoError(t, err)
 	reader := bufio.NewReader(connection)
 	checkEqual(t, "first status", readStatusCode(t, reader), http.StatusContinue)

@@ -20,19 +20,19 @@ type activeUploads struct {
 	uploads map[*upload]struct{}
 }
 
-func (a *activeUploads) addUpload(added *upload) {
+func (a *activeUploads) addUpload(newUpload *upload) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.uploads == nil {
 		a.uploads = map[*upload]struct{}{}
 	}
-	a.uploads[added] = struct{}{}
+	a.uploads[newUpload] = struct{}{}
 }
 
-func (a *activeUploads) removeUpload(removed *upload) {
+func (a *activeUploads) removeUpload(oldUpload *upload) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	delete(a.uploads, removed)
+	delete(a.uploads, oldUpload)
 }
 
 // acquireOrEvict calls acquire. If that fails, it evicts the stalled uploads of pool and, if there are any, tries again.

@@ -19,11 +19,11 @@ import (
 )
 
 // serveHTTPS serves the API of the first gateway on loopback, with a certificate from the fleet's CA.
-func serveHTTPS(t *testing.T, running *apitest.Fleet) (url, publicKeyDigest string) {
+func serveHTTPS(t *testing.T, testFleet *apitest.Fleet) (url, publicKeyDigest string) {
 	// Only a gateway whose API address is not on loopback gets a certificate.
-	member, nodeDirectory := running.Members[0], t.TempDir()
+	member, nodeDirectory := testFleet.Members[0], t.TempDir()
 	member.API = netip.MustParseAddrPort("0.0.0.0:7400")
-	requireSuccess(t, running.WriteNode(nodeDirectory, &member))
+	requireSuccess(t, testFleet.WriteNode(nodeDirectory, &member))
 	node, err := config.Load(nodeDirectory)
 	requireSuccess(t, err)
 	certificate, err := tls.LoadX509KeyPair(node.API.TLSCertificate, node.API.TLSKey)
@@ -31,7 +31,7 @@ func serveHTTPS(t *testing.T, running *apitest.Fleet) (url, publicKeyDigest stri
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	requireSuccess(t, err)
 	ctx, cancel := context.WithCancel(context.Background())
-	gateway, served := running.GetDaemon(member.Name), make(chan error)
+	gateway, served := testFleet.GetDaemon(member.Name), make(chan error)
 	go func() {
 		served <- api.ServeListener(ctx, listener, gateway, node, slog.New(slog.DiscardHandler))
 	}()

@@ -66,9 +66,9 @@ func (c Classes) ListNames() []string { return slices.Sorted(maps.Keys(c)) }
 func (c Classes) MatchName(name string) string { return matchName(name, c.ListNames()) }
 
 // mergeDeclared returns a copy of c with the keys that a file states at position.
-func (c Classes) mergeDeclared(declared map[string]classFile, position yamlfile.Position) (Classes, error) {
+func (c Classes) mergeDeclared(classFiles map[string]classFile, position yamlfile.Position) (Classes, error) {
 	merged := maps.Clone(c)
-	for _, name := range slices.Sorted(maps.Keys(declared)) {
+	for _, name := range slices.Sorted(maps.Keys(classFiles)) {
 		position := position.Key(name)
 		if err := message.ValidateName("class", name); err != nil {
 			return nil, position.Wrap(err)
@@ -80,7 +80,7 @@ func (c Classes) mergeDeclared(declared map[string]classFile, position yamlfile.
 		if !isInherited {
 			base = builtinClasses[name]
 		}
-		class := declared[name].InheritFrom(&base, position)
+		class := classFiles[name].InheritFrom(&base, position)
 		if err := class.ConfigureNode(&Node{}, position); err != nil {
 			return nil, err
 		}

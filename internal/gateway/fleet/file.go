@@ -250,9 +250,9 @@ func (b *specBuilder) buildNode(site *Site, node Node, file *memberFile, positio
 }
 
 // matchName returns the only declared name that equals name without regard to letter case, or else name.
-func matchName(name string, declared []string) string {
+func matchName(name string, declaredNames []string) string {
 	match, matchCount := name, 0
-	for _, candidate := range declared {
+	for _, candidate := range declaredNames {
 		if strings.EqualFold(candidate, name) {
 			match, matchCount = candidate, matchCount+1
 		}

@@ -90,6 +90,6 @@ func (a Authority) issueTLSCertificate(node *Node, notAfter time.Time) (certific
 	return encodeTLSCertificate(encoded), keyPEM, err
 }
 
-func encodeTLSCertificate(encoded []byte) []byte {
-	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded})
+func encodeTLSCertificate(data []byte) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: data})
 }

@@ -112,11 +112,11 @@ func appendCBOR[T any](buffer []byte, value *T) []byte {
 	return append(buffer, data...)
 }
 
-func compressEvents(encoded []byte) []byte { return getCodecs().compressor.EncodeAll(encoded, nil) }
+func compressEvents(data []byte) []byte { return getCodecs().compressor.EncodeAll(data, nil) }
 
 // decodeEvents parses the result of compressEvents.
-func decodeEvents(compressed []byte) (events []Event, err error) {
-	data, err := getCodecs().decompressor.DecodeAll(compressed, nil)
+func decodeEvents(compressedData []byte) (events []Event, err error) {
+	data, err := getCodecs().decompressor.DecodeAll(compressedData, nil)
 	for err == nil && len(data) > 0 {
 		events = append(events, Event{})
 		data, err = getCodecs().decoding.UnmarshalFirst(data, &events[len(events)-1])

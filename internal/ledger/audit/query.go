@@ -109,21 +109,21 @@ func (a *archive) readPage(query Query) *Page {
 	return &Page{Range: page.examined, Events: compressEvents(page.encoded), IsTruncated: a.isTruncated}
 }
 
-func (a *archive) scanFile(scanned *logFile, page *pageBuilder) {
-	file, err := a.config.FS.Open(scanned.name)
+func (a *archive) scanFile(auditFile *logFile, page *pageBuilder) {
+	file, err := a.config.FS.Open(auditFile.name)
 	if err != nil {
-		a.config.Logger.Error("cannot open an audit file", "file", scanned.name, "error", err)
+		a.config.Logger.Error("cannot open an audit file", "file", auditFile.name, "error", err)
 		return
 	}
 	defer file.Close()
 	if id := page.Filter.Message; id.Sender != "" {
 		page.scannedCount += indexCostPerLookup
-		if index := scanned.readIndex(file); index != nil && !index.mayName(id) {
-			page.markExamined(scanned.Range)
+		if index := auditFile.readIndex(file); index != nil && !index.mayName(id) {
+			page.markExamined(auditFile.Range)
 			return
 		}
 	}
-	for next := range scanned.readBlocks(file) {
+	for next := range auditFile.readBlocks(file) {
 		if !next.Range.Last.After(page.After) {
 			continue
 		}
@@ -134,8 +134,8 @@ func (a *archive) scanFile(scanned *logFile, page *pageBuilder) {
 			break
 		}
 	}
-	if scanned.Last.After(page.After) {
-		a.config.Logger.Error("an audit file is damaged", "file", scanned.name)
+	if auditFile.Last.After(page.After) {
+		a.config.Logger.Error("an audit file is damaged", "file", auditFile.name)
 	}
 }
 

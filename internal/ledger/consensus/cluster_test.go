@@ -176,8 +176,8 @@ func (c *cluster) findNode(name string) *node {
 	return c.nodes[slices.IndexFunc(c.nodes, func(n *node) bool { return n.name == name })]
 }
 
-func (c *cluster) listOthers(excluded ...*node) []*node {
-	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return slices.Contains(excluded, n) })
+func (c *cluster) listOthers(excludedNodes ...*node) []*node {
+	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return slices.Contains(excludedNodes, n) })
 }
 
 // waitUntilConverged waits until the desired voters are admitted and hold the whole history, and returns the leader.

@@ -54,16 +54,16 @@ func (r *Router) advancePayloadWrites(now monotonic.Time) {
 }
 
 // writeNextSlice reports whether the write has ended. It waits for the disk, so that the payload is not in memory twice.
-func (r *Router) writeNextSlice(running *payloadWrite) (isFinished bool) {
-	payloads, publish := r.config.Payloads, running.request.AsPublish()
-	if running.blob.IsComplete() || running.offset == len(publish.Payload) || payloads.Store().Err() != nil {
+func (r *Router) writeNextSlice(write *payloadWrite) (isFinished bool) {
+	payloads, publish := r.config.Payloads, write.request.AsPublish()
+	if write.blob.IsComplete() || write.offset == len(publish.Payload) || payloads.Store().Err() != nil {
 		return true
 	}
 	if publish.Priority == message.Safety || payloads.Store().UnsyncedBytes() < maxUnsyncedBytes {
-		end := min(running.offset+writeSliceBytes, len(publish.Payload))
-		running.blob.Write(uint32(running.offset), publish.Payload[running.offset:end])
-		payloads.NotifyWrite(running.blob)
-		running.offset, r.needsAdvance = end, true
+		end := min(write.offset+writeSliceBytes, len(publish.Payload))
+		write.blob.Write(uint32(write.offset), publish.Payload[write.offset:end])
+		payloads.NotifyWrite(write.blob)
+		write.offset, r.needsAdvance = end, true
 	}
 	return false
 }

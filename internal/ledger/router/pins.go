@@ -28,8 +28,8 @@ func (h *hostedLedger) pinPayload(now monotonic.Time, blob *payload.Blob) {
 }
 
 // pinStoredPayloads pins what an earlier run may have confirmed.
-func (h *hostedLedger) pinStoredPayloads(now monotonic.Time, stored []*payload.Blob) {
-	for _, blob := range stored {
+func (h *hostedLedger) pinStoredPayloads(now monotonic.Time, blobs []*payload.Blob) {
+	for _, blob := range blobs {
 		if blob.Size() > ledger.MaxInlinePayload && blob.IsComplete() {
 			h.pinPayload(now, blob)
 		}

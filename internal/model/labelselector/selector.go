@@ -134,11 +134,11 @@ func collectMembers[T memberset.Set | memberset.Index](
 	return collected
 }
 
-func filterMembers(requirement *labels.Requirement, candidates, collected memberset.Set) memberset.Set {
+func filterMembers(requirement *labels.Requirement, candidates, members memberset.Set) memberset.Set {
 	if operator := requirement.Operator(); operator == selection.NotIn || operator == selection.NotEquals || operator == selection.DoesNotExist {
-		return candidates.Difference(collected)
+		return candidates.Difference(members)
 	}
-	return candidates.Intersection(collected)
+	return candidates.Intersection(members)
 }
 
 // singleLabel implements labels.Labels with one value for every key.

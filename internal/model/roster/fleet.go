@@ -59,12 +59,12 @@ func ListDuplicateNames(rosters []*Roster) []string {
 func (r *Roster) ListVoterNames(rosters []*Roster) []string {
 	var names []string
 	for _, voter := range r.Voters {
-		home := r
+		siteRoster := r
 		if voter.Site != r.Site {
-			home = FindSite(voter.Site, rosters)
+			siteRoster = FindSite(voter.Site, rosters)
 		}
-		if home != nil && home.GetMember(voter.Index) != nil {
-			names = append(names, home.Members[voter.Index].Name)
+		if siteRoster != nil && siteRoster.GetMember(voter.Index) != nil {
+			names = append(names, siteRoster.Members[voter.Index].Name)
 		}
 	}
 	return names

@@ -29,7 +29,7 @@ func TestDeviceMessagesKeepTheirReleasedBytes(t *testing.T) {
 func TestSafetySummaryKeepsItsReleasedBytes(t *testing.T) {
 	const expected = "2a0373303103733030ac0205010c7330302f636c6f737572657301ac0211040303c20101"
 	examples := listExamples()
-	index := slices.IndexFunc(examples, func(encoded example) bool { return encoded.name == "SafetySummary" })
+	index := slices.IndexFunc(examples, func(sample example) bool { return sample.name == "SafetySummary" })
 	if actual := fmt.Sprintf("%x", examples[index].data); actual != expected {
 		t.Errorf("the encoding is %s, expected %s", actual, expected)
 	}

@@ -79,8 +79,8 @@ func listExamples() []example {
 
 func newRecoder[T any](read func(*codec.Reader) T, write func(*T, []byte) []byte) func([]byte) ([]byte, error) {
 	return func(data []byte) (recoded []byte, err error) {
-		err = Handle(data, read, func(parsed T) error {
-			recoded = write(&parsed, nil)
+		err = Handle(data, read, func(value T) error {
+			recoded = write(&value, nil)
 			return nil
 		})
 		return recoded, err

@@ -101,11 +101,11 @@ func (d *Daemon) ReadPayload(id message.ID, offset int64, buffer []byte) (int, e
 // AddStartHook makes OnStart also call hook.
 func (o *Options) AddStartHook(hook func(*Daemon)) {
 	previous := o.OnStart
-	o.OnStart = func(started *Daemon) {
+	o.OnStart = func(d *Daemon) {
 		if previous != nil {
-			previous(started)
+			previous(d)
 		}
-		hook(started)
+		hook(d)
 	}
 }
 

@@ -165,9 +165,9 @@ func (e *Engine) openEndpoint(now monotonic.Time, handler link.Handler) *link.En
 }
 
 // HandleDatagram processes a received datagram. It may modify the data and does not retain it.
-func (e *Engine) HandleDatagram(now monotonic.Time, received datagram.Datagram) {
-	e.coalescer.noteDatagram(len(received.Data))
-	e.endpoint.HandleDatagram(now, received)
+func (e *Engine) HandleDatagram(now monotonic.Time, packet datagram.Datagram) {
+	e.coalescer.noteDatagram(len(packet.Data))
+	e.endpoint.HandleDatagram(now, packet)
 }
 
 // Advance does the work that the events since the last call, and the passing of time, have made due.
@@ -258,7 +258,9 @@ func (e *Engine) GetRoster(site string) *roster.Roster { return roster.FindSite(
 func (e *Engine) GetCounters() Counters { return e.role.GetCounters(e.endpoint.Counters()) }
 
 // RenewCertificate replaces the node's certificate with one that differs only in its expiry.
-func (e *Engine) RenewCertificate(renewed identity.Certificate) { e.endpoint.RenewCertificate(renewed) }
+func (e *Engine) RenewCertificate(certificate identity.Certificate) {
+	e.endpoint.RenewCertificate(certificate)
+}
 
 // ListPeerCertificates returns the certificates of the linked peers, in no particular order. They are immutable.
 func (e *Engine) ListPeerCertificates() []*identity.Certificate {

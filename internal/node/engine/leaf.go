@@ -140,13 +140,13 @@ func (l *leafRole) Authorize(certificate *identity.Certificate) error {
 	return nil
 }
 
-func (l *leafRole) HandleUp(now monotonic.Time, changed *link.Link) {
-	changed.SetKeepalive(0) // Polls and receipts renew the leases.
-	l.HandleResponsiveness(now, changed)
+func (l *leafRole) HandleUp(now monotonic.Time, relayLink *link.Link) {
+	relayLink.SetKeepalive(0) // Polls and receipts renew the leases.
+	l.HandleResponsiveness(now, relayLink)
 }
 
-func (l *leafRole) HandleDown(now monotonic.Time, changed *link.Link) {
-	l.HandleResponsiveness(now, changed)
+func (l *leafRole) HandleDown(now monotonic.Time, relayLink *link.Link) {
+	l.HandleResponsiveness(now, relayLink)
 }
 
 func (l *leafRole) HandleResponsiveness(monotonic.Time, *link.Link) {

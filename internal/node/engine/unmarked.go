@@ -83,11 +83,11 @@ func shareMember(first, second *roster.Roster) bool {
 	return false
 }
 
-// findForeignRelay returns a relay of the stored list's own site that configured has as a
+// findForeignRelay returns a relay of the stored list's own site that configuredRelays has as a
 // fallback, and thus in another site. It returns "" if the two lists' own sites share a relay.
-func findForeignRelay(stored, configured []wire.RelayAddress) (name string) {
-	for _, relay := range configured {
-		if slices.ContainsFunc(stored, func(other wire.RelayAddress) bool { return other.Name == relay.Name && other.Weight > 0 }) {
+func findForeignRelay(storedRelays, configuredRelays []wire.RelayAddress) (name string) {
+	for _, relay := range configuredRelays {
+		if slices.ContainsFunc(storedRelays, func(other wire.RelayAddress) bool { return other.Name == relay.Name && other.Weight > 0 }) {
 			if relay.Weight > 0 {
 				return ""
 			}

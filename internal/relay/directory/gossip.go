@@ -78,12 +78,12 @@ func (d *Directory) HandleMessage(now monotonic.Time, peer Neighbor, data []byte
 			return nil
 		})
 	case wire.TypeRoster:
-		return wire.Handle(data, roster.Read, func(received *roster.Roster) error {
+		return wire.Handle(data, roster.Read, func(newRoster *roster.Roster) error {
 			if !d.acceptsRostersFrom(peer) {
 				return wire.RejectType(data)
 			}
-			delete(d.requestedAt, received.Site)
-			d.Update(received)
+			delete(d.requestedAt, newRoster.Site)
+			d.Update(newRoster)
 			return nil
 		})
 	default:

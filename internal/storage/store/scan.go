@@ -60,10 +60,10 @@ func scanSegment(content []byte, segmentID uint64) (scan, error) {
 	return result, nil
 }
 
-func (s *scan) classifyDamage(content []byte, damaged []region) {
-	for _, damage := range damaged {
+func (s *scan) classifyDamage(content []byte, damagedRegions []region) {
+	for _, damage := range damagedRegions {
 		if damage.start >= s.syncedBytes && isIncompleteWrite(content, damage) {
-			s.frames = slices.DeleteFunc(s.frames, func(found scannedFrame) bool { return found.offset > damage.start })
+			s.frames = slices.DeleteFunc(s.frames, func(frame scannedFrame) bool { return frame.offset > damage.start })
 			return
 		}
 		s.corrupt = append(s.corrupt, damage)

@@ -25,7 +25,7 @@ type Driver struct {
 func NewDriver() *Driver { return &Driver{Now: monotonic.Time(time.Second)} }
 
 // Submit implements job.Submit.
-func (d *Driver) Submit(submitted job.Job) { d.Jobs = append(d.Jobs, submitted) }
+func (d *Driver) Submit(submittedJob job.Job) { d.Jobs = append(d.Jobs, submittedJob) }
 
 // RunJob runs and finishes the job with that index.
 func (d *Driver) RunJob(index int) {
