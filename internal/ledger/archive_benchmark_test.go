@@ -82,7 +82,7 @@ func (l *steadyLedger) runSecond() {
 	l.driver.RunFor(time.Second)
 }
 
-// BenchmarkFullHistory reports the last 5 of 85 minutes: the milliseconds of each kind of step per second, and of the longest.
+// BenchmarkFullHistory reports the longest step of each kind in 85 minutes, and its milliseconds per second in the last 5.
 // Expiry is part of publish.
 func BenchmarkFullHistory(b *testing.B) {
 	const secondCount, measuredCount, snapshotInterval = 85 * 60, 5 * 60, 30
@@ -91,7 +91,6 @@ func BenchmarkFullHistory(b *testing.B) {
 	for second := range secondCount {
 		if second == secondCount-measuredCount {
 			clear(l.total)
-			clear(l.longest)
 		}
 		l.runSecond()
 		if second%snapshotInterval == snapshotInterval-1 {

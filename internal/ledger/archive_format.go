@@ -9,7 +9,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
-// archiveFormat implements paging.Format for pages of messages. docs/storage.md specifies it.
+// archiveFormat implements paging.Format for pages of messages. docs/internals/storage.md specifies it.
 // Equal messages give equal bytes on all voters, so a voter that catches up fetches only the pages that changed.
 type archiveFormat struct{ findSite func(name string) *site }
 

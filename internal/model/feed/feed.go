@@ -113,13 +113,14 @@ func (f *Feed) GetRecordsAfter(position Position) []*Record {
 	return f.pager.completeRecords(records[start:min(start+maxBatchLength, len(records))])
 }
 
-// ListExpired returns the positions of the expired messages, in order.
+// ListExpired returns the positions of the expired messages, in order. The result is invalid after a failure that Err reports.
 func (f *Feed) ListExpired() (positions []Position) {
 	start := f.Base.PurgedThrough
 	if f.hasEarlyExpiry {
 		start = 0
 	}
-	for record := range f.AllReadableAfter(start) {
+	defer paging.Recover()
+	for record := range f.allExpiriesAndPurges(start, f.head) {
 		if record.Kind == Expire {
 			positions = append(positions, record.Reference)
 		}
@@ -193,19 +194,11 @@ func (f *Feed) purgeRecords(through Position) []*Record {
 // listPurgedPositions visits only the records above PurgedThrough, because those below it are all retained Publish records.
 func (f *Feed) listPurgedPositions(through Position) []Position {
 	var published, others []Position
-	for index, isFinished := f.searchPage(f.Base.PurgedThrough+1), false; !isFinished; index++ {
-		records := f.loadRecords(index)
-		start, _ := searchPosition(records, f.Base.PurgedThrough+1)
-		end, _ := searchPosition(records, through+1)
-		isFinished = end < len(records) || index == len(f.pages)
-		for _, record := range records[start:max(start, end)] {
-			if record.Kind != Publish {
-				others = append(others, record.Position)
-			}
-			if record.Kind == Expire && record.Reference < record.Position {
-				if expired := f.findStoredRecord(record.Reference); expired != nil && expired.Kind == Publish {
-					published = append(published, expired.Position)
-				}
+	for record := range f.allExpiriesAndPurges(f.Base.PurgedThrough, through) {
+		others = append(others, record.Position)
+		if record.Kind == Expire && record.Reference < record.Position {
+			if expired := f.findStoredRecord(record.Reference); expired != nil && expired.Kind == Publish {
+				published = append(published, expired.Position)
 			}
 		}
 	}

@@ -11,19 +11,19 @@ import (
 type Image struct {
 	Base Base
 	// Tail has the records that follow those of the pages.
-	Tail          []*Record
-	PageIDs       []paging.ID
-	lastPositions []Position
-	hash          Hash
+	Tail      []*Record
+	PageIDs   []paging.ID
+	summaries []pageSummary
+	hash      Hash
 }
 
 // CaptureImage puts each changed page in the store.
 func (f *Feed) CaptureImage() Image {
 	image := Image{
-		hash: f.GetHash(), Base: f.Base.Clone(), Tail: slices.Clone(f.tail), PageIDs: f.FlushPages(), lastPositions: make([]Position, len(f.pages)),
+		hash: f.GetHash(), Base: f.Base.Clone(), Tail: slices.Clone(f.tail), PageIDs: f.FlushPages(), summaries: make([]pageSummary, len(f.pages)),
 	}
 	for i, sealed := range f.pages {
-		image.lastPositions[i] = sealed.lastPosition
+		image.summaries[i] = sealed.pageSummary
 	}
 	return image
 }
@@ -32,7 +32,8 @@ func (f *Feed) CaptureImage() Image {
 func (p *Pager) AppendImage(buffer []byte, image *Image) []byte {
 	buffer = codec.AppendUint(codec.AppendBytes(codec.AppendUint(image.Base.Append(buffer), image.hash), p.format.EncodePage(image.Tail)), len(image.PageIDs))
 	for i, id := range image.PageIDs {
-		buffer = append(codec.AppendUint(buffer, image.lastPositions[i]), id[:]...)
+		summary := &image.summaries[i]
+		buffer = append(codec.AppendBool(codec.AppendUint(buffer, summary.lastPosition), summary.hasOnlyPublishes), id[:]...)
 	}
 	return buffer
 }
@@ -48,9 +49,9 @@ func (p *Pager) ReadFeed(reader *codec.Reader) (parsed *Feed, pageIDs []paging.I
 	parsed.hashes.current = hash
 	parsed.pager, parsed.lastAbbreviated = p, parsed.head
 	parsed.pages = codec.ReadList(reader, func(reader *codec.Reader) *page {
-		lastPosition, id := Position(reader.Uint()), ReadPageID(reader)
+		summary, id := pageSummary{lastPosition: Position(reader.Uint()), hasOnlyPublishes: reader.Bool()}, ReadPageID(reader)
 		pageIDs = append(pageIDs, id)
-		return &page{lastPosition: lastPosition, content: paging.NewPage[[]*Record](id)}
+		return &page{pageSummary: summary, content: paging.NewPage[[]*Record](id)}
 	})
 	return parsed, pageIDs
 }

@@ -14,8 +14,15 @@ const maxBatchLength = 128
 
 // page holds consecutive records of a feed.
 type page struct {
+	pageSummary
+	content paging.Page[[]*Record]
+}
+
+// pageSummary stays in memory.
+type pageSummary struct {
 	lastPosition Position
-	content      paging.Page[[]*Record]
+	// hasOnlyPublishes lets a search for Expire and Purge records skip the page. Removals do not update it.
+	hasOnlyPublishes bool
 }
 
 // Pager stores the old records of any number of feeds.
@@ -61,8 +68,13 @@ func (f *Feed) SealPage(pager *Pager, messageCount int) {
 		return
 	}
 	f.pager = pager
-	f.pages = append(f.pages, &page{lastPosition: f.tail[pageLength-1].Position, content: pager.cache.Write(f.tail[:pageLength])})
-	clear(f.tail[:pageLength])
+	records := f.tail[:pageLength]
+	summary := pageSummary{
+		lastPosition:     records[pageLength-1].Position,
+		hasOnlyPublishes: !slices.ContainsFunc(records, func(record *Record) bool { return record.Kind != Publish }),
+	}
+	f.pages = append(f.pages, &page{pageSummary: summary, content: pager.cache.Write(records)})
+	clear(records)
 	f.tail = f.tail[pageLength:]
 }
 
@@ -105,6 +117,25 @@ func (f *Feed) AllReadableAfter(position Position) iter.Seq[*Record] {
 				position = f.pages[index].lastPosition
 			} else {
 				return
+			}
+		}
+	}
+}
+
+// allExpiriesAndPurges yields the Expire and Purge records above after and up to through.
+func (f *Feed) allExpiriesAndPurges(after, through Position) iter.Seq[*Record] {
+	return func(yield func(*Record) bool) {
+		for index, lastIndex := f.searchPage(after+1), f.searchPage(through); index <= lastIndex; index++ {
+			if index < len(f.pages) && f.pages[index].hasOnlyPublishes {
+				continue
+			}
+			records := f.loadRecords(index)
+			start, _ := searchPosition(records, after+1)
+			end, _ := searchPosition(records, through+1)
+			for _, record := range records[start:max(start, end)] {
+				if record.Kind != Publish && !yield(record) {
+					return
+				}
 			}
 		}
 	}

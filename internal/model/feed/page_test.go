@@ -178,3 +178,32 @@ func TestExpiryBelowTheBaseIsListed(t *testing.T) {
 		t.Errorf("the expired positions are %v, expected 1", expired)
 	}
 }
+
+// The first purge of a feed follows a whole retention of Publish records.
+func TestPurgeReadsNoPageThatHasOnlyRetainedMessages(t *testing.T) {
+	pages, original := memoryPages{}, &Feed{}
+	pager := NewPager(pages, 0, nil)
+	for position := Position(1); position <= 100; position++ {
+		record := newPublishRecord("s00/a", uint64(position), memberset.Of(1))
+		if position == 81 {
+			record = Record{Kind: Expire, Reference: 1}
+		}
+		record.Position = position
+		original.Append(&record)
+		original.SealPage(pager, 1)
+	}
+	reader := codec.NewReader(pager.AppendImage(nil, new(original.CaptureImage())))
+	restored, pageIDs := pager.ReadFeed(&reader)
+	// A page has 4 records, so the pages 0 and 20 have the positions 1 and 81.
+	for _, id := range slices.Concat(pageIDs[1:20], pageIDs[21:]) {
+		delete(pages, id)
+	}
+	for _, purged := range []*Feed{original, restored} {
+		if expired := purged.ListExpired(); !slices.Equal(expired, []Position{1}) || purged.Err() != nil {
+			t.Fatalf("ListExpired returned %v with the error %v, expected [1]", expired, purged.Err())
+		}
+		if removed := purged.Append(&Record{Position: 101, Kind: Purge, Reference: 100}); len(removed) != 2 {
+			t.Fatalf("the purge removed %d records, expected 2", len(removed))
+		}
+	}
+}

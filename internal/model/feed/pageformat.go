@@ -5,7 +5,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
-// pageFormat implements paging.Format. docs/storage.md specifies it. A record
+// pageFormat implements paging.Format. docs/internals/storage.md specifies it. A record
 // that continues the previous ones takes one byte, beside its size and digest.
 type pageFormat struct {
 	// hasHeaders is false if a header is abbreviated to its ID.
