@@ -223,6 +223,10 @@ func (c *cursor) findPurgedRange() (last message.Serial, found bool) {
 	last = c.purged
 	if c.next.exists() && !c.next.serial.After(last) {
 		last = message.Serial{Epoch: c.next.serial.Epoch, Sequence: c.next.serial.Sequence - 1}
+		// Sequences continue across epochs, unless sent belongs to a lost history.
+		if last.Sequence == c.sent.Sequence && (last.Epoch.Continues(c.sent.Epoch) || c.stream.findEntry(c.sent) != nil) {
+			return last, false
+		}
 	}
 	return last, last.After(c.sent) && last.Sequence > 0
 }

@@ -31,3 +31,13 @@ func TestGapOfTheNextEpochStartsAfterTheLastMessage(t *testing.T) {
 	f.sendGap(gap)
 	f.expectEntries("1 2 expired:3-3")
 }
+
+func TestGapThatEndsAtTheCursorInTheNextEpochIsNoEntry(t *testing.T) {
+	f := openInbox(t, store.NewMemFS())
+	f.inbox.Subscribe(Cursor{closures: newSerial(2)})
+	gap, offer := newGap(0, 1, 2), newOffer(closures, 2, 3, 100)
+	gap.Epoch, offer.Previous.Epoch, offer.Header.ID.Serial.Epoch = 2, 2, 2
+	f.sendGap(gap)
+	f.sendOffers(offer)
+	f.expectEntries("3")
+}

@@ -66,7 +66,7 @@ func (in *Inbox) Subscribe(cursor Cursor) {
 	}
 }
 
-// HasEntries reports whether Next has an entry, unless that turns out to be corrupt.
+// HasEntries reports whether Next has an entry, unless that turns out to be corrupt or an empty gap.
 func (in *Inbox) HasEntries() bool {
 	return in.subscriber.isSubscribed && slices.ContainsFunc(in.subscriber.ready, (*stream).hasEntry)
 }
@@ -82,9 +82,14 @@ func (in *Inbox) Next() (Entry, bool) {
 			continue
 		}
 		if next, isIntact := in.reader.readNextEntry(s); isIntact {
-			s.position = next.ID().Serial
+			end := next.ID().Serial
+			// A gap before the first message of a new leader ends in that leader's epoch, perhaps at the subscriber's own sequence.
+			isEmptyGap := next.Gap != nil && end.Sequence == s.position.Sequence && end.Epoch.Continues(s.position.Epoch)
+			s.position = end
 			in.subscriber.markReady(s)
-			return next, true
+			if !isEmptyGap {
+				return next, true
+			}
 		}
 	}
 	return Entry{}, false
