@@ -22,7 +22,7 @@ type chain struct {
 	publisher Publisher
 	// submissions has an entry for each of the first publishes of the queue.
 	submissions []*submission
-	// windowSize bounds the length of submissions. It is 1 after a failure, and grows with each acceptance.
+	// windowSize bounds the length of submissions. It is 1 after a retry, and grows with each acceptance.
 	windowSize int
 	hasFailed  bool
 }
@@ -87,7 +87,7 @@ func (d *Driver) finishFirstPublish(sender int) {
 	if first.err != nil {
 		record.Rejection = first.err.Error()
 		d.markSettled(record)
-		d.startChain(sender, 1)
+		d.startChain(sender, p.chain.windowSize)
 		return
 	}
 	p.chain.submissions, p.chain.windowSize = p.chain.submissions[1:], min(p.chain.windowSize+1, MaxPublishesInFlight)

@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -70,7 +72,7 @@ func (g *Group) planMember(now monotonic.Time, current member) member {
 	case current.learnerID != 0 && other.hasResponded(now, current.voterID, health.LeaderLease) && other.id == current.voterID:
 		// A delayed status made a learner of a run that has ended.
 		updated.learnerID = 0
-	case g.isReadyToVote(now, current):
+	case g.isReadyToVote(now, current) && (current.voterID != 0 || !g.shouldDelayAddition(now)):
 		// The learner acknowledged an entry that followed the admission of voterID, so that run has ended.
 		// It cannot have acknowledged this change, so every quorum that commits it holds all that it promised.
 		updated.voterID, updated.learnerID = current.learnerID, 0
@@ -84,6 +86,16 @@ func (g *Group) isReadyToVote(now monotonic.Time, candidate member) bool {
 	id := candidate.learnerID
 	return id != 0 && g.getPeer(candidate.Name).hasResponded(now, id, health.LeaderLease) &&
 		g.isCaughtUp(id) && g.getMatchIndex(id) >= g.leader.changeIndex
+}
+
+// shouldDelayAddition reports whether one more voter would leave an even number for as long as another one needs to catch up.
+// Four voters tolerate no more failures than three, and two of them may share a site.
+func (g *Group) shouldDelayAddition(now monotonic.Time) bool {
+	return len(g.getMembers().listVoters())%2 == 1 && slices.ContainsFunc(g.listMembersAndDesired(), func(added member) bool {
+		other := g.getPeer(added.Name)
+		isRunning := other.hasStatus(now) && !other.status.isStorageFailed || other.hasResponded(now, added.learnerID, health.LeaderLease)
+		return added.voterID == 0 && g.isDesired(added.Name) && isRunning && !g.isReadyToVote(now, added)
+	})
 }
 
 // canRemoveVoter reports whether the group keeps a quorum without a voter, and its replacements are ready.
