@@ -79,8 +79,8 @@ func TestBurstLengthFollowsTheMessageRate(t *testing.T) {
 		size     uint32
 		expected int
 	}{
-		{time.Millisecond, 10, 76},
-		{6 * time.Millisecond, 10, 13},
+		{time.Millisecond, 10, 61},
+		{6 * time.Millisecond, 10, 11},
 		// Each receipt precedes the next message, as with a sender that waits for it.
 		{11 * time.Millisecond, 10, 1},
 		// The fifth message exceeds maxBurstTransmission.
@@ -173,7 +173,7 @@ func TestSafetyPeakLeavesNormalOffersToTheirOwnDeadline(t *testing.T) {
 	f := newFixture(t)
 	members, devices := f.attachOthers(100)
 	for _, device := range devices {
-		f.server.scheduler.addOffer(f.now, device.session, holdRange{spread: 8 * wideSpread, isSpreadWhenIdle: true}, 10)
+		f.server.scheduler.addOffer(f.now, device.session, holdRange{spread: 16 * wideSpread, isSpreadWhenIdle: true}, 10)
 	}
 	f.isOutsideZone = true
 	f.publish(smallClosure, members[0], members...)

@@ -82,7 +82,7 @@ func TestMessagesThatAFailoverDelayedKeepTheirClass(t *testing.T) {
 	const longestFailover = 2 * time.Second
 	f := newFixture(t)
 	f.publish(message.Header{Priority: message.Normal, Size: smallSize}, testMember)
-	f.now = f.now.Add(longestFailover + batchInterval + wideSpread + maxBackoff)
+	f.now = f.now.Add(longestFailover + batchInterval + 2*wideSpread + maxBackoff)
 	f.attach(0)
 	f.expectSent("normal offer 1 after 0")
 }

@@ -15,7 +15,7 @@ const (
 	// The backoff is backoffGain times the median lateness of roundSampleCount receipts.
 	roundSampleCount = 64
 	backoffGain      = 4
-	maxBackoff       = 11 * batchInterval
+	maxBackoff       = 12 * batchInterval
 	// A backoff that fell at once would hold the site at the edge of congestion.
 	backoffHalfLife = 3 * time.Second
 )

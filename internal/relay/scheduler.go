@@ -15,9 +15,9 @@ import (
 
 const (
 	// batchInterval is how long a message to a busy device waits for others to share its sync and receipt.
-	batchInterval = 75 * time.Millisecond
-	// A broadcast is spread over time, or all devices would wake and sync at once. wideSpread applies
-	// beside closures, and also bounds the wait of any safety message.
+	batchInterval = 60 * time.Millisecond
+	// A broadcast is spread over time, or all devices would wake and sync at once. wideSpread bounds the
+	// wait of any safety message. A normal message gets twice that beside closures, and otherwise narrowSpread.
 	wideSpread   = 130 * time.Millisecond
 	narrowSpread = wideSpread / 8
 	// activityTimeout is how long a device counts as busy, and a site as having closures.
@@ -28,7 +28,7 @@ const (
 
 	// Bursts start at peakRateFactor times their mean rate, or faster for a deadline, in steps of pacingInterval.
 	// Without closures a short queue is harmless, so the steps are half of narrowSpread, which saves wake-ups.
-	peakRateFactor = 2
+	peakRateFactor = 1.7
 	pacingInterval = 2 * time.Millisecond
 	// offerOverheadBytes approximates the headers of an offer.
 	offerOverheadBytes = 128
@@ -52,7 +52,7 @@ type scheduler struct {
 	nextStartAt monotonic.Time
 	// pacedUntil is when the started bursts have used up their share of the time.
 	pacedUntil   monotonic.Time
-	offeredBytes rate.Meter
+	startedBytes rate.Meter
 }
 
 // holdRange is how long one message may wait.
@@ -87,7 +87,7 @@ func (s *scheduler) planMessage(now monotonic.Time, record *feed.Record, require
 	case message.Normal:
 		others = holdRange{hold: batchInterval + backoff, spread: narrowSpread, isSpreadWhenIdle: record.Targets.Len() > maxGroupSize}
 		if s.hasClosures(now) {
-			others.spread = wideSpread
+			others.spread = 2 * wideSpread
 		}
 	case message.Bulk:
 		others.isImmediate = true
@@ -117,7 +117,6 @@ func (s *scheduler) addOffer(now monotonic.Time, session *Session, holds holdRan
 	if next.length == 0 {
 		s.waiting, *next = append(s.waiting, next), burst{session: session, releaseAt: monotonic.Never, deadline: monotonic.Never}
 	}
-	s.offeredBytes.Add(now, float64(byteCount))
 	next.length++
 	next.byteCount += byteCount
 	busyDuration := plan.getBusyDuration(now)
@@ -130,7 +129,7 @@ func (s *scheduler) addOffer(now monotonic.Time, session *Session, holds holdRan
 	if !holds.isSpreadWhenIdle {
 		spread = min(spread, busyDuration)
 	}
-	next.releaseAt, next.deadline = min(next.releaseAt, now.Add(max(hold, spread/4))), min(next.deadline, now.Add(hold+spread))
+	next.releaseAt, next.deadline = min(next.releaseAt, now.Add(max(hold, spread/8))), min(next.deadline, now.Add(hold+spread))
 	s.nextStartAt = min(s.nextStartAt, s.getStartTime(next))
 }
 
@@ -146,20 +145,21 @@ func (s *scheduler) startDueBursts(now monotonic.Time) monotonic.Time {
 	slices.SortFunc(s.waiting, func(a, b *burst) int {
 		return cmp.Or(cmp.Compare(a.deadline, b.deadline), cmp.Compare(a.session.nextBurst.groupHash, b.session.nextBurst.groupHash))
 	})
-	peakRate, neededRate := peakRateFactor*s.offeredBytes.Get(now), s.computeNeededRate(now)
+	peakRate, neededRate := peakRateFactor*s.startedBytes.Get(now), s.computeNeededRate(now)
 	s.pacedUntil = max(s.pacedUntil, now)
 	step := narrowSpread / 2
 	if s.hasClosures(now) {
 		step = pacingInterval
 	}
 	for _, next := range s.waiting {
-		switch {
-		case next.length == 0:
-		case now >= next.deadline:
-			next.start(neededRate > peakRate)
-		case now >= next.releaseAt && s.pacedUntil.Sub(now) < step:
-			seconds := float64(next.start(neededRate > peakRate)) / max(peakRate, neededRate)
-			s.pacedUntil = s.pacedUntil.Add(time.Duration(seconds * float64(time.Second)))
+		if next.length == 0 || now < next.deadline && (now < next.releaseAt || s.pacedUntil.Sub(now) >= step) {
+			continue
+		}
+		isOverdue := now >= next.deadline
+		byteCount := float64(next.start(neededRate > peakRate))
+		s.startedBytes.Add(now, byteCount)
+		if !isOverdue {
+			s.pacedUntil = s.pacedUntil.Add(time.Duration(byteCount / max(peakRate, neededRate) * float64(time.Second)))
 		}
 	}
 	s.waiting = slices.DeleteFunc(s.waiting, func(next *burst) bool { return next.length == 0 })
