@@ -1,7 +1,7 @@
 package emulator
 
 import (
-	"slices"
+	"container/heap"
 	"sync"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
@@ -16,9 +16,10 @@ import (
 type offerLog struct {
 	node *NodeState
 
-	mutex sync.Mutex
-	// offers and releases are ordered by time.
-	offers, releases []offerEvent
+	mutex  sync.Mutex
+	offers offerHeap
+	// releases is ordered by time.
+	releases         []offerEvent
 	replayedUntil    monotonic.Time
 	outstandingBytes int64
 	rate             Monitor
@@ -37,11 +38,8 @@ func (l *offerLog) addOffer(transit *Transit, isBuffered bool) {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	index := len(l.offers)
-	for index > 0 && l.offers[index-1].at > transit.OfferedAt {
-		index--
-	}
-	l.offers = slices.Insert(l.offers, index, offerEvent{transit.OfferedAt, transit.From, transit.Size, isBuffered})
+	l.offers = append(l.offers, offerEvent{transit.OfferedAt, transit.From, transit.Size, isBuffered})
+	heap.Fix(&l.offers, len(l.offers)-1) // Unlike heap.Push, it allocates nothing.
 	l.replayUntil(transit.OfferedAt.Add(-datagram.MaxLifetime))
 }
 
@@ -67,8 +65,9 @@ func (l *offerLog) replayAll() {
 
 func (l *offerLog) replayUntil(end monotonic.Time) {
 	monitor := &l.node.Monitor
-	for ; len(l.offers) > 0 && l.offers[0].at <= end; l.offers = l.offers[1:] {
-		offer := &l.offers[0]
+	for len(l.offers) > 0 && l.offers[0].at <= end {
+		offer := l.offers[0]
+		heap.Pop(&l.offers)
 		// An offer that was read after later ones were replayed would look like part of a burst.
 		if offer.at >= l.replayedUntil {
 			l.replayedUntil = offer.at
@@ -82,4 +81,18 @@ func (l *offerLog) replayUntil(end monotonic.Time) {
 			monitor.BufferBreaches.Record(offer.at, offer.sender, l.outstandingBytes-int64(l.node.BufferBytes))
 		}
 	}
+}
+
+// offerHeap implements heap.Interface.
+type offerHeap []offerEvent
+
+func (h offerHeap) Len() int           { return len(h) }
+func (h offerHeap) Less(i, j int) bool { return h[i].at < h[j].at }
+func (h offerHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *offerHeap) Push(element any)  { *h = append(*h, element.(offerEvent)) }
+
+// Pop returns nil, because returning the element would allocate.
+func (h *offerHeap) Pop() any {
+	*h = (*h)[:len(*h)-1]
+	return nil
 }
