@@ -94,6 +94,9 @@ func BenchmarkFleet(b *testing.B) {
 	status, err := f.api.Publish(ctx, client.Publication{Sender: "s00/reads", To: "site", Subject: "z03"})
 	f.requireSuccess(err)
 	id, path := status.ID, "/v1/messages/"+status.ID
+	// Only a safety message that requires no other site can clear a zone.
+	closure, err := f.api.Publish(ctx, client.Publication{Sender: "s00/closures", To: "site", Require: "site=s00", Priority: "safety", Subject: "z03"})
+	f.requireSuccess(err)
 	listAllPeers := func() error {
 		for _, err := range f.api.AllPeers(ctx, id, client.PeerFilter{}) {
 			if err != nil {
@@ -106,7 +109,10 @@ func BenchmarkFleet(b *testing.B) {
 		{"status", path, "", nil, func() error { return getError(f.api.GetStatus(ctx, id, "")) }},
 		{"all-peers", path + "/peers", "status --json " + id, nil, listAllPeers},
 		{"all-peers-limit-10000", path + "/peers?limit=10000", "status " + id, nil, nil},
-		{"clearance", path + "/clearance?zone=z03", "clearance --zone z03 " + id, nil, func() error { return getError(f.api.GetClearance(ctx, id, "z03", "")) }},
+		{
+			"clearance", "/v1/messages/" + closure.ID + "/clearance?zone=z03", "clearance --zone z03 " + closure.ID, nil,
+			func() error { return getError(f.api.GetClearance(ctx, closure.ID, "z03", "")) },
+		},
 		{"members", "/v1/members", "members list --json", nil, func() error { return getError(f.api.ListMembers(ctx, "")) }},
 		{"sites", "/v1/sites", "sites", nil, func() error { return getError(f.api.ListSites(ctx)) }},
 	}
