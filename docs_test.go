@@ -16,23 +16,27 @@ var (
 	linkPattern        = regexp.MustCompile(`\]\(([^):#]*)(?:#([^)]*))?\)`)
 	headingPattern     = regexp.MustCompile(`(?m)^#+ (.*)$`)
 	punctuationPattern = regexp.MustCompile(`[^\w -]`)
+
+	testDeclarationPattern = regexp.MustCompile(`(?m)^func ((?:Test|Fuzz|Benchmark)\w+)`)
+	testCitationPattern    = regexp.MustCompile("`((?:Test|Fuzz|Benchmark)[A-Z]\\w+)`")
+	pathCitationPattern    = regexp.MustCompile("`((?:cmd|examples|internal|lab|scenarios|tools)/[\\w/.-]+)`")
 )
 
-// readPages returns the text of each Markdown file by its path.
-func readPages(t *testing.T) map[string]string {
-	pages := map[string]string{}
+// readFiles returns the text of each file whose path ends with suffix, by that path.
+func readFiles(t *testing.T, suffix string) map[string]string {
+	texts := map[string]string{}
 	err := filepath.WalkDir(".", func(path string, _ fs.DirEntry, err error) error {
-		if err != nil || filepath.Ext(path) != ".md" {
+		if err != nil || !strings.HasSuffix(path, suffix) {
 			return err
 		}
 		text, err := os.ReadFile(path)
-		pages[path] = string(text)
+		texts[path] = string(text)
 		return err
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
-	return pages
+	return texts
 }
 
 func hasAnchor(page, anchor string) bool {
@@ -42,7 +46,7 @@ func hasAnchor(page, anchor string) bool {
 }
 
 func TestLinksOfTheManualHaveTargets(t *testing.T) {
-	pages := readPages(t)
+	pages := readFiles(t, ".md")
 	for path, text := range pages {
 		for _, link := range linkPattern.FindAllStringSubmatch(text, -1) {
 			target, anchor := path, link[2]
@@ -56,9 +60,34 @@ func TestLinksOfTheManualHaveTargets(t *testing.T) {
 	}
 }
 
+// The journal and the changelog describe earlier code too, so they are exempt.
+func TestManualCitesOnlyExistingTestsAndPaths(t *testing.T) {
+	var testNames []string
+	for _, source := range readFiles(t, "_test.go") {
+		for _, declaration := range testDeclarationPattern.FindAllStringSubmatch(source, -1) {
+			testNames = append(testNames, declaration[1])
+		}
+	}
+	for path, text := range readFiles(t, ".md") {
+		if strings.HasPrefix(path, "journal/") || path == "CHANGELOG.md" {
+			continue
+		}
+		for _, citation := range testCitationPattern.FindAllStringSubmatch(text, -1) {
+			if !slices.Contains(testNames, citation[1]) {
+				t.Errorf("%s: the test %s does not exist", path, citation[1])
+			}
+		}
+		for _, citation := range pathCitationPattern.FindAllStringSubmatch(text, -1) {
+			if _, err := os.Stat(citation[1]); err != nil {
+				t.Errorf("%s: %v", path, err)
+			}
+		}
+	}
+}
+
 func TestGuidesStayShort(t *testing.T) {
 	wordCount := 0
-	for path, text := range readPages(t) {
+	for path, text := range readFiles(t, ".md") {
 		if slices.Contains([]string{"docs/start", "docs/operate", "docs/integrate"}, filepath.Dir(path)) {
 			wordCount += len(strings.Fields(text))
 		}
