@@ -26,6 +26,8 @@ of its time, and the [manual](../README.md#documentation) describes the present 
 - [The audit log and the dashboard's freshness](audit.md)
 - [Copying the audit log between voters](audit-copy.md)
 - [Admission under overload](admission.md)
+- [Overshoot of admission, and the backlog of an outage](overload-recovery.md)
+- [Why a remote closure takes two WAN round trips](remote-closures.md)
 
 ## Relays and links
 
@@ -45,12 +47,17 @@ of its time, and the [manual](../README.md#documentation) describes the present 
 - [One deadline scheduler for offers](deadlines.md)
 - [A backlog beside patches](backlog-priority.md)
 - [Failover within 600 ms](failover-health.md)
+- [A relay that detects its own congestion](local-congestion.md)
+- [A backlog of 3,000 messages](long-backlog.md)
+- [The causes of late deliveries in random runs](outages.md)
+- [A priority mark for safety datagrams](priority-mark.md)
 
 ## Storage
 
 - [Storage: the log, payloads and the inbox](storage.md)
 - [Trusting a data directory](data-directory.md)
 - [Gaps in the cursor](cursor-gaps.md)
+- [Flash writes of `kernwick receive`](file-batches.md)
 
 ## Interfaces
 
@@ -61,6 +68,8 @@ of its time, and the [manual](../README.md#documentation) describes the present 
 - [Changing a running fleet](fleet-changes.md)
 - [The cost of each interface](interfaces.md)
 - [Timing every path that users call](user-paths.md)
+- [A device build with only the device](device-build.md)
+- [Imports, transfers, resends and versions](fleet-operations.md)
 
 ## Performance
 
@@ -72,6 +81,11 @@ of its time, and the [manual](../README.md#documentation) describes the present 
 - [A site of 1,500 processes on 8 cores](crowded-machines.md)
 - [Runs on many machines, and the simulator at 100,000 nodes](scale.md)
 - [Timings of the first release and of its successor](release-timings.md)
+- [The closure tail, cause by cause](closure-tail.md)
+- [The cost of each event](event-cost.md)
+- [Fewer events between gateways](gateway-events.md)
+- [Brokers on lossy links](peers-lossy.md)
+- [One site on several machines](several-machines.md)
 
 ## Checks and reviews
 
@@ -87,3 +101,4 @@ of its time, and the [manual](../README.md#documentation) describes the present 
 - [Review of the message path](review.md)
 - [Known weaknesses: which are faults](release-check.md)
 - [The 2 s of P5 as a checker rule](delay-rule.md)
+- [Do the tests of the first release's wrong answers fail there?](released-cases.md)
