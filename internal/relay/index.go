@@ -258,34 +258,19 @@ func (s *Server) releasePayload(now monotonic.Time, loaded *origin, record *feed
 }
 
 func (s *Server) purgeEntries(now monotonic.Time, purged []*feed.Record) {
-	serials := map[*stream]map[message.Serial]bool{}
+	indexes := map[*stream][]int{}
 	for _, record := range purged {
 		if record.Kind == feed.Publish {
 			shortened := s.streams[record.Header.Sender]
 			s.releasePayload(now, shortened.origin, record) // resumeIndex cannot find the record of an expiry that is purged.
 			shortened.origin.memoryBytes -= entryBytes
-			if serials[shortened] == nil {
-				serials[shortened] = map[message.Serial]bool{}
+			if index, found := shortened.searchSerial(record.Header.GetSerial()); found {
+				indexes[shortened] = append(indexes[shortened], index)
 			}
-			serials[shortened][record.Header.GetSerial()] = true
 		}
 	}
-	for shortened, removed := range serials {
-		shortened.removeEntries(removed)
+	for shortened, removed := range indexes {
+		slices.Sort(removed)
+		shortened.entries = queue.RemoveIndexes(shortened.entries, slices.Compact(removed))
 	}
-}
-
-// removeEntries visits only the prefix that ends with the last removed entry.
-func (s *stream) removeEntries(serials map[message.Serial]bool) {
-	var kept []entry
-	end := 0
-	for ; end-len(kept) < len(serials) && end < len(s.entries); end++ {
-		if !serials[s.entries[end].serial] {
-			kept = append(kept, s.entries[end])
-		}
-	}
-	start := end - len(kept)
-	clear(s.entries[:start])
-	copy(s.entries[start:], kept)
-	s.entries = s.entries[start:]
 }
