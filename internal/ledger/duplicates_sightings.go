@@ -62,6 +62,9 @@ func (r *Replica) observeStart(now monotonic.Time, start receipt.Start, since up
 	}
 	evidence := *cmp.Or(member.Duplicate, &duplicate{})
 	evidence.IsProven = evidence.IsProven || start.HasSuccessor || !isCurrent && since > member.RegisteredAt+upperTime(datagram.MaxLifetime)
+	if !evidence.IsProven && !isCurrent && start.Address.IsValid() && start.Address == member.Address {
+		return false // This is a delayed packet from before a restart. A copy with that address would be heard later too.
+	}
 	former := member.FormerOriginal.Incarnation
 	evidence.IsAmbiguous = evidence.IsAmbiguous || evidence.IsProven && (former == start.Incarnation || former == member.Incarnation)
 	change := &duplicateChange{Start: start, RegisteredAt: member.RegisteredAt}

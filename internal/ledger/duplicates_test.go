@@ -8,6 +8,7 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/audit"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/model/roster"
+	"github.com/kernwick/kernwick/internal/transport/datagram"
 )
 
 // runStarts reports for duration, as a relay does, that the given incarnations of robot0 run and confirm the closure of query.
@@ -209,4 +210,17 @@ func TestRobotThatChangedItsAddressAndBackIsStillTheOriginal(t *testing.T) {
 	c.expectClearance(query, "robot-0:duplicate")
 	c.runStarts(query, 2*duplicateTimeout, latest)
 	c.expectClearance(query, "clear")
+}
+
+func TestDelayedPacketFromBeforeARestartIsNoDuplicate(t *testing.T) {
+	c, address := newTestCluster(t, Limits{}), netip.MustParseAddrPort("192.0.2.1:61000")
+	c.publishConfirmedClosure()
+	c.registerStartFrom(address, 1)
+	report := SightingPeriod{Starts: []receipt.Start{{Member: robot0, Incarnation: 1, Address: address}}}
+	for _, expected := range [][]string{nil, nil, {"s00-robot-0"}} {
+		c.runFor(datagram.MaxLifetime * 3 / 4)
+		report.Since = c.mustCall(&Request{Operation: &FeedWitness{Starts: &StartReport{Periods: []SightingPeriod{report}}}}).Time
+		c.runFor(StartReportInterval)
+		expectEqual(t, "duplicates", expected, c.getHealth().Duplicates)
+	}
 }
