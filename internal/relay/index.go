@@ -138,15 +138,6 @@ func (s *Server) addOldEntry(extended *stream, record *feed.Record, isExpired bo
 	extended.addEntry(record, shared)
 }
 
-// Unload stops serving the feed from originSite, and drops its index.
-func (s *Server) Unload(now monotonic.Time, originSite string) {
-	s.Suspend(now, originSite)
-	if suspended := s.suspended[originSite]; suspended != nil {
-		delete(s.suspended, originSite)
-		suspended.releasePayloads(now, s.config.Payloads)
-	}
-}
-
 // Arrival describes how a Publish record reached the relay.
 type Arrival struct {
 	// Source is the link that carried Payload.

@@ -6,7 +6,6 @@ import (
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/wire"
-	"github.com/kernwick/kernwick/internal/relay/transfer"
 )
 
 // maxIndexedRecordCount bounds the time for which one Load occupies the core, to a few milliseconds.
@@ -121,23 +120,4 @@ func (s *Server) resumeIndex(now monotonic.Time, suspended *suspendedIndex) *ori
 func (s *Server) resumeExpiry(now monotonic.Time, loaded *origin, position feed.Position) {
 	defer paging.Recover()
 	s.expireEntry(now, loaded, position)
-}
-
-func (x *suspendedIndex) releasePayloads(now monotonic.Time, payloads *transfer.Payloads) {
-	release := func(record *feed.Record) {
-		if record.Kind != feed.Publish || x.streams[record.Header.Sender] == nil {
-			return
-		}
-		if indexed := x.streams[record.Header.Sender].findEntry(record.Header.GetSerial()); indexed != nil && !indexed.isExpired {
-			payloads.Release(now, record.Header.Digest)
-		}
-	}
-	for record := range x.origin.feed.AllReadableAfter(0) {
-		release(record)
-	}
-	for _, appended := range x.appended {
-		for _, record := range appended.purged {
-			release(record)
-		}
-	}
 }

@@ -87,3 +87,29 @@ func TestResetKeepsTheRecordsOnlyWithTheirHash(t *testing.T) {
 		}
 	}
 }
+
+func TestDiscardedFeedReleasesItsPayloadsInParts(t *testing.T) {
+	const partCount = 3
+	f := newCopyFixture(t, partCount*maxCopiedRecordCount)
+	for range 2 * partCount {
+		f.replicator.copyChangedFeeds(1)
+		f.replicator.continueIndexing(1)
+	}
+	blob := f.replicator.config.Payloads.Store().Find(message.Digest{})
+	f.source = &feed.Feed{}
+	f.replicator.discardReplica(1, f.replica)
+	now := monotonic.Time(1)
+	for part := 1; part < partCount; part++ {
+		if !blob.IsRetained() {
+			t.Fatalf("the payload is released after %d of %d parts", part, partCount)
+		}
+		for range 3 {
+			now = now.Add(collectionInterval)
+			f.replicator.collectPages(now)
+		}
+		f.replicator.advancePages(now)
+	}
+	if blob.IsRetained() {
+		t.Error("the payload is still retained after the last part")
+	}
+}

@@ -3,6 +3,7 @@ package replication
 import (
 	"cmp"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
@@ -10,6 +11,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/limits"
 	"github.com/kernwick/kernwick/internal/model/wire"
+	"github.com/kernwick/kernwick/internal/relay"
 	"github.com/kernwick/kernwick/internal/storage/pagestore"
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
@@ -29,6 +31,7 @@ type Pages struct {
 	collectionTimer monotonic.PeriodicTimer
 	// hasIndexingFeed is false if no replica has isIndexing.
 	hasIndexingFeed bool
+	unloadedFeeds   []*relay.UnloadedFeed
 }
 
 // OpenPages opens an empty store. The pages of an earlier run are deleted with the second generation, unless it can do so at once.
@@ -70,6 +73,25 @@ func (p *Pages) logDiscard(replica *feedReplica) {
 	}
 }
 
+// unloadFeed precedes the replacement of the feed of replica. advancePages finishes the work for a long one.
+func (p *Pages) unloadFeed(now monotonic.Time, replica *feedReplica) {
+	unloaded := replica.view.server.StartUnload(now, replica.key.Origin)
+	if unloaded != nil && !unloaded.ReleasePayloads(now) {
+		p.unloadedFeeds = append(p.unloadedFeeds, unloaded)
+	}
+}
+
+// continueUnloading returns now while a feed is being unloaded, and once more afterwards.
+func (p *Pages) continueUnloading(now monotonic.Time) monotonic.Time {
+	if len(p.unloadedFeeds) == 0 {
+		return monotonic.Never
+	}
+	if p.unloadedFeeds[0].ReleasePayloads(now) {
+		p.unloadedFeeds = slices.Delete(p.unloadedFeeds, 0, 1)
+	}
+	return now
+}
+
 func (r *Replicator) allReplicas(yield func(*feedReplica) bool) {
 	for _, view := range r.views {
 		for _, replica := range view.replicaList {
@@ -92,7 +114,7 @@ func (r *Replicator) advancePages(now monotonic.Time) monotonic.Time {
 			}
 		}
 	}
-	return min(r.continueIndexing(now), pages.store.Advance(now))
+	return min(r.continueIndexing(now), pages.continueUnloading(now), pages.store.Advance(now))
 }
 
 // continueIndexing returns now while a feed is being indexed, and once more afterwards.
@@ -110,7 +132,7 @@ func (r *Replicator) continueIndexing(now monotonic.Time) monotonic.Time {
 }
 
 func (r *Replicator) discardReplica(now monotonic.Time, replica *feedReplica) {
-	replica.view.server.Unload(now, replica.key.Origin)
+	r.config.Pages.unloadFeed(now, replica)
 	replica.expectRecords(wire.GetWatermark(replica.feed))
 	replica.feed, replica.loadAt, replica.needsSubscribe, replica.isIndexing = &feed.Feed{}, replica.feed.Head(), true, false
 	replica.local = localCopy{}
@@ -125,6 +147,9 @@ func (r *Replicator) collectPages(now monotonic.Time) {
 	var ids []paging.ID
 	for replica := range r.allReplicas {
 		ids = append(ids, replica.feed.FlushPages()...)
+	}
+	for _, unloaded := range pages.unloadedFeeds {
+		ids = append(ids, unloaded.FlushPages()...)
 	}
 	pages.store.StartGeneration(ids)
 	pages.store.DropOldGenerations()

@@ -88,7 +88,7 @@ func (r *Replicator) closeIdleViews(now monotonic.Time) {
 		view.Close()
 		for _, replica := range view.replicaList {
 			r.setUpstream(now, replica, overlay.Upstream{})
-			view.server.Unload(now, replica.key.Origin)
+			r.config.Pages.unloadFeed(now, replica)
 			r.wakeSubscribers(replica.key)
 		}
 	}
