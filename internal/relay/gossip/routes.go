@@ -25,6 +25,7 @@ type Routes[L Link] struct {
 	neighbors []*neighbor[L]
 	// nextHop is the parent or the detour, or nil.
 	nextHop     *neighbor[L]
+	isOnDetour  bool
 	quality     wire.RouteQuality
 	detourTimer monotonic.HoldTimer
 }
@@ -83,7 +84,9 @@ func (r *Routes[L]) Quality() wire.RouteQuality { return r.quality }
 // A gateway passes no parent and the quality of its own links. Another relay passes wire.RouteNone.
 func (r *Routes[L]) Update(now monotonic.Time, parentLink L, ownQuality wire.RouteQuality) (detour L) {
 	parent := r.findNeighbor(parentLink)
-	if r.getQuality(r.nextHop) <= max(ownQuality, r.getQuality(parent)) {
+	// A gateway of another site shows its route only once it has had a subscriber.
+	needsSubscription := !r.isOnDetour && parent != nil && parent.link.Peer().Site != r.self.Site
+	if needsSubscription || r.getQuality(r.nextHop) <= max(ownQuality, r.getQuality(parent)) {
 		r.nextHop = parent
 	}
 	r.quality = max(ownQuality, r.getQuality(r.nextHop))
@@ -95,7 +98,7 @@ func (r *Routes[L]) Update(now monotonic.Time, parentLink L, ownQuality wire.Rou
 		r.quality, r.detourTimer = r.getQuality(r.nextHop), monotonic.HoldTimer{}
 	}
 	r.announceRoute()
-	if r.nextHop != parent {
+	if r.isOnDetour = r.nextHop != parent; r.isOnDetour {
 		detour = r.nextHop.link
 	}
 	return detour

@@ -235,3 +235,17 @@ func TestExactlyTheConnectedRelaysHaveAnAcyclicRoute(t *testing.T) {
 		}
 	}
 }
+
+func TestRelayLeavesItsFormerParentForAGatewayOfAnotherSite(t *testing.T) {
+	s := newTestSite(t, 1, 0)
+	relay := s.relays[1]
+	relay.parent = &testLink{peer: &identity.Certificate{Site: "s01", Role: identity.Gateway}}
+	relay.AddNeighbor(relay.parent)
+	relay.AssumeRoute(relay.parent, wire.RouteToGateways)
+	if s.runFor(detourDelay / 2); relay.detour != nil {
+		t.Error("relay 1 took a detour before it had subscribed at its new parent")
+	}
+	if s.runFor(detourDelay); relay.detour != relay.links[0] {
+		t.Error("relay 1 took no detour, although its new parent has no route to the leader")
+	}
+}

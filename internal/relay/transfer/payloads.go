@@ -174,7 +174,7 @@ func (p *Payloads) HandleChunk(now monotonic.Time, source *link.Link, transfer, 
 	}
 }
 
-// Tick moves the pulls whose source is lost, throttled or stalled.
+// Tick moves the pulls whose source is lost, throttled or stalled, or is idle and has a successor.
 func (p *Payloads) Tick(now monotonic.Time) {
 	p.leaveThrottledSources(now)
 	for _, current := range slices.Clone(p.active) {
@@ -182,13 +182,18 @@ func (p *Payloads) Tick(now monotonic.Time) {
 		case current.blob.IsComplete() || !current.blob.IsRetained():
 			p.NotifyWrite(current.blob)
 			p.finishPull(current)
-		case !isUsable(current.source):
+		case !isUsable(current.source) || now.Sub(current.progressAt) > rateInterval && p.hasNewBestSource(now, current):
 			p.requestMissingRanges(now, current)
 		case now.Sub(current.progressAt) > stallTimeout:
 			current.stallCount++
 			p.requestMissingRanges(now, current)
 		}
 	}
+}
+
+func (p *Payloads) hasNewBestSource(now monotonic.Time, current *pull) bool {
+	sources := p.listSources(now, current)
+	return len(sources) > 0 && sources[0] != current.bestSource
 }
 
 func (p *Payloads) listSources(now monotonic.Time, current *pull) (sources []*link.Link) {
