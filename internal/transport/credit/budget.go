@@ -198,7 +198,11 @@ func (b *Budget) getReleaseDeadline() monotonic.Time {
 	if b.releases.Len() == 0 {
 		return monotonic.Never
 	}
-	return b.releases.Items()[0].at
+	deadline := b.releases.Items()[0].at
+	if account := b.findUnreleasedFullWindow(); account != nil {
+		deadline = min(deadline, b.GetHandoverDeadline(account))
+	}
+	return deadline
 }
 
 func (b *Budget) reduceHeldShares(account *Account, kept Grant) {
@@ -231,7 +235,11 @@ func (b *Budget) Advance(now monotonic.Time) monotonic.Time {
 	}
 	b.isDirty = b.reorderAllowances.shrinkDue(now) || b.isDirty
 	for now >= b.getReleaseDeadline() {
-		b.Release(b.releases.Pop().account)
+		if now >= b.releases.Items()[0].at {
+			b.Release(b.releases.Pop().account)
+		} else {
+			b.ReclaimFullWindow(b.findUnreleasedFullWindow())
+		}
 	}
 	if now >= b.nextIdleAt {
 		b.expireBusyAccounts(now)

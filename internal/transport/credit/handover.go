@@ -38,3 +38,16 @@ func (b *Budget) ReclaimFullWindow(account *Account) {
 	}
 	b.reduceHeldShares(account, Grant{Window: b.renewalWindow, BytesPerSecond: account.heldRate})
 }
+
+// findUnreleasedFullWindow returns an account of ReleaseAt whose handover may time out before its release, or nil.
+func (b *Budget) findUnreleasedFullWindow() *Account {
+	if b.renewalWindow == 0 {
+		return nil
+	}
+	for _, pending := range b.releases.Items() {
+		if b.CanReclaimFullWindow(pending.account) {
+			return pending.account
+		}
+	}
+	return nil
+}
