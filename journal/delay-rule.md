@@ -34,16 +34,11 @@ The direct path was tried only on a probe timeout, which a link that sends a hea
 
 The same runs found two causes of a false clear, which [duplicate identities](duplicate-identities.md) describes.
 
-## Open
+## The first random runs
 
-Of the 2,000 random runs from seed 4000 on, 10 still break the rule, by at most 1.1 s. Other seeds broke it by up to 2.3 s. These causes are not traced:
+Of the 2,000 random runs from seed 4000 on, 10 still broke the rule. [The causes of late deliveries](outages.md) has what was found in them and in later runs.
 
-- A `bulk` message of 512 KiB takes 2.5 to 4 s to a scanner while gateways lose bursts of up to 200 ms. This is the most frequent.
-- A patch under 100 KiB takes up to 4.7 s to a robot with jitter, without a fault nearby.
-- A robot at 1 Mbit/s changes its relay within 0.3 s, but finishes its transfer 2.2 s late.
-- A ledger with a borrowed voter needs 2.3 s for an election under bursts of loss.
-
-Two of those runs break other rules:
+Two of those runs broke other rules:
 
 - `zone missing_closure`: the leader was isolated just after it removed a robot. A scanner relay still accepted that robot, which stayed fresh for
   1.4 s and got no zone state. A removed robot blocks its zones, so no answer was falsely clear.

@@ -30,6 +30,9 @@ the sender's windows. About 150 late deliveries were traced with it. Elections a
 | A dead upstream and its successor held all of a small relay's buffer, and a leaf had 840 bytes | 1.4 s | Relays leave 1/32 to leaves |
 | Dials drew lots for a leaf's request rate, and one lost 27 times | 10 s | The longest wait goes first |
 | The leader of 8 gateways sent 7 copies of 64 MiB | 3.8 s, or 6.6 s beside closures | A chain of gateways for payloads of at least 0.1 s of the link: 3.1 and 3.2 s |
+| A relay left its site's throttled only gateway for a fallback, but kept it as a detour. Without a subscriber, the fallback never showed a route. | As long as the fault | The relay subscribes before it takes a detour |
+| A pull waited at a neighbor although the feed had a new upstream | 1 s | An idle pull follows the upstream |
+| The new link to a restarted primary cancelled the timeout of its old window | 0.7 s | The budget keeps that timeout |
 | A gateway dropped the first claims from another site | Up to 2 s | Claims are repeated when a feed is loaded |
 
 ## Wrong guesses
