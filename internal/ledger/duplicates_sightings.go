@@ -60,13 +60,10 @@ func (r *Replica) observeStart(now monotonic.Time, start receipt.Start, since up
 		}
 		return false
 	}
-	evidence := *cmp.Or(member.Duplicate, &duplicate{})
-	evidence.IsProven = evidence.IsProven || start.HasSuccessor || !isCurrent && since > member.RegisteredAt+upperTime(datagram.MaxLifetime)
+	evidence := member.addEvidence(start, since)
 	if !evidence.IsProven && !isCurrent && start.Address.IsValid() && start.Address == member.Address {
 		return false // This is a delayed packet from before a restart. A copy with that address would be heard later too.
 	}
-	former := member.FormerOriginal.Incarnation
-	evidence.IsAmbiguous = evidence.IsAmbiguous || evidence.IsProven && (former == start.Incarnation || former == member.Incarnation)
 	change := &duplicateChange{Start: start, RegisteredAt: member.RegisteredAt}
 	switch duration := min(r.leadership.extendSightingRun(start, since), time.Duration(since-member.RegisteredAt)); {
 	case member.Duplicate == nil || *member.Duplicate != evidence:
@@ -79,6 +76,15 @@ func (r *Replica) observeStart(now monotonic.Time, start receipt.Start, since up
 		return false
 	}
 	return true
+}
+
+// addEvidence returns the member's evidence of a duplicate, extended by a sighting of start after since.
+func (m *memberState) addEvidence(start receipt.Start, since upperTime) duplicate {
+	evidence, former := *cmp.Or(m.Duplicate, &duplicate{}), m.FormerOriginal.Incarnation
+	outlivesItsPackets := start.Incarnation != m.Incarnation && since > m.RegisteredAt+upperTime(datagram.MaxLifetime)
+	evidence.IsProven = evidence.IsProven || start.HasSuccessor || outlivesItsPackets
+	evidence.IsAmbiguous = evidence.IsAmbiguous || evidence.IsProven && (former == start.Incarnation || former == m.Incarnation)
+	return evidence
 }
 
 // extendSightingRun returns for how long start is the only one of its member that is reported.
