@@ -120,7 +120,7 @@ func (r *Replicator) resetReplica(now monotonic.Time, replica *feedReplica, base
 		r.sendSubscribe(replica, replica.upstream.Link) // It has started to send the whole feed.
 	} else {
 		r.config.Pages.logDiscard(replica)
-		replica.view.server.Unload(now, replica.key.Origin)
+		r.config.Pages.unloadFeed(now, replica)
 		replica.feed = &feed.Feed{Base: base}
 	}
 	replica.loadAt, replica.isIndexing = max(head, base.PurgedThrough), false
