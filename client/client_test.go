@@ -165,6 +165,7 @@ func TestCopiesOfAMutationShareACallIDThatARetryDoesNot(t *testing.T) {
 	client := startGateways(t, record(staySilent), record(respondWith(http.StatusUnprocessableEntity, `{"detail": "no targets", "final": true}`)))
 	var seen []string
 	for range 2 {
+		client.policy.RecordBrokenStream(1) // Each call starts at the silent gateway.
 		_, err := client.Publish(t.Context(), Publication{Sender: "s00/a", IdempotencyKey: "key"})
 		if GetStatusCode(err) != http.StatusUnprocessableEntity || errors.Is(err, ErrOutcomeUnknown) {
 			t.Fatalf("error is %v, expected a final rejection", err)

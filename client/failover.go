@@ -73,8 +73,10 @@ func (f *failover) waitForAnswer(ctx context.Context) (*reply, error) {
 			timer.Reset(min(f.startNextAttempt(ctx), time.Until(f.deadline)))
 		case answer := <-f.replies:
 			f.cancels[answer.gatewayIndex] = nil
-			if answer.err == nil {
+			if isFinal(answer.err) || isGatewayRejection(answer.err) && !f.request.isChange() {
 				f.call.RecordAnswer(answer.gatewayIndex, f.client.readClock().Sub(answer.sentAt))
+			}
+			if answer.err == nil {
 				return answer, nil
 			}
 			answer.closeStream()
