@@ -39,6 +39,8 @@ Two of the three fleets in the first row, and seeds from 101, were not used for 
 | `leader-loss.yaml`, simulated for 23 s, 4 seeds: added | | 416 to 532 ms |
 | `leader-loss.yaml` on real processes and a shared machine: added | 763 ms, on a quiet one | **605, 673 and 653 ms** |
 
+Two later builds, each on new seeds, added over 600 ms in 1 of 300 and 2 of 200 runs, at most 771 ms. With released robots at 256 Kbit/s and more, they broke P5 in 0 of 300 and 1 of 100.
+
 Nine runs on real processes with released robots and a leader at 256 Kbit/s to 5 Mbit/s had no violation. Their binary was `77f2f04` with padding in the emulator's shared structures.
 
 ## What did not win
@@ -53,6 +55,8 @@ Nine runs on real processes with released robots and a leader at 256 Kbit/s to 5
 | 300 ms without any prompt answer counts as congestion | Healthy relays shed their devices in 2 of 400 random runs |
 | Every packet without a new acknowledgement counts with its whole delay | 15 false sheddings in 400 runs. Limited to local gateways and 100 ms: none. |
 | No pause while the queue drains | 5 instead of 2 violations in 160 runs at up to 512 Kbit/s. Answering leaves meanwhile: 11 instead of 5 in 400. |
+| Silence toward every leaf with a quarter of its window in flight | 4 of 200 runs added over 600 ms. Silence now needs a transfer and a long queue. |
+| No ping to leaves before two late relays count | A healthy leader with two throttled followers shed its idle devices in 1 of 16 seeds, and now in none of 64 |
 | The uplink compares round trips with another site's gateway too | 37 violations against 35 |
 
 A paused node first looked congested, because it reads its socket before it records its lateness.
