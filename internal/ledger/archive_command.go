@@ -57,7 +57,7 @@ func (r *Replica) proposeArchival(now monotonic.Time) monotonic.Time {
 }
 
 // selectArchivable returns the numbers for one command from start on, and where to continue.
-func (s *state) selectArchivable(start uint64, now upperTime) (numbers []uint64, next uint64) {
+func (s *messageStore) selectArchivable(start uint64, now upperTime) (numbers []uint64, next uint64) {
 	index, _ := searchNumber(s.entries, start)
 	for scanCount, e := range s.entries[index:] {
 		switch acceptedAt := e.clearableUntil - upperTime(e.retention); {
@@ -73,7 +73,7 @@ func (s *state) selectArchivable(start uint64, now upperTime) (numbers []uint64,
 }
 
 // isArchivable excludes each message that can clear a zone, and each to which another part of the state refers.
-func (s *state) isArchivable(e *entry) bool {
+func (s *messageStore) isArchivable(e *entry) bool {
 	current := e.progress
 	// Its subject may be declared as a zone later.
 	mayClearZone := e.header.Priority == message.Safety && e.header.Subject != "" && !current.isSuperseded
@@ -84,7 +84,7 @@ func (s *state) isArchivable(e *entry) bool {
 }
 
 // applyArchival skips the messages that are no longer archivable.
-func (s *state) applyArchival(order *archival) {
+func (s *messageStore) applyArchival(order *archival) {
 	s.PageLength = max(order.PageLength, 1)
 	var moved []*entry
 	prefixes := map[uint64]bool{}

@@ -7,7 +7,7 @@ import (
 )
 
 // expireDueArchived expires whole pages until it has exceeded maxExpiriesPerCommand.
-func (s *state) expireDueArchived() {
+func (s *messageStore) expireDueArchived() {
 	if s.archive.nextExpiry > s.Stamp.Lower {
 		return
 	}
@@ -20,12 +20,12 @@ func (s *state) expireDueArchived() {
 	s.archive.updateDeadlines()
 }
 
-func (s *state) expireArchivedNumber(number uint64) {
+func (s *messageStore) expireArchivedNumber(number uint64) {
 	s.expireInPage(s.archive.pages[s.archive.searchPage(number)], func(m *archivedMessage) bool { return m.number == number })
 	s.archive.updateDeadlines()
 }
 
-func (s *state) expireInPage(page *archivePage, isSelected func(*archivedMessage) bool) (count int) {
+func (s *messageStore) expireInPage(page *archivePage, isSelected func(*archivedMessage) bool) (count int) {
 	messages := s.archive.loadPage(page)
 	for _, m := range messages {
 		if !m.isExpired && isSelected(m) {
@@ -38,7 +38,7 @@ func (s *state) expireInPage(page *archivePage, isSelected func(*archivedMessage
 }
 
 // expireArchived is expireMessage for an archived message. The runs of retained messages keep their range, which no longer describes it.
-func (s *state) expireArchived(origin *sender, m *archivedMessage) {
+func (s *messageStore) expireArchived(origin *sender, m *archivedMessage) {
 	positions, isAudited := m.unpackPositions(m.publishPositions), s.isAudited(&m.header, &m.terms)
 	for slot, d := range m.destinations {
 		if d.Targets.IsEmpty() {
@@ -93,7 +93,7 @@ func (a *archive) collectExpirePositions(page *archivePage, cutoff lowerTime, po
 }
 
 // purgePages follows the purge of the feeds, which need the headers until then.
-func (s *state) purgePages(pages []*archivePage, cutoff lowerTime) {
+func (s *messageStore) purgePages(pages []*archivePage, cutoff lowerTime) {
 	shortened := map[*sender]bool{}
 	for _, page := range pages {
 		sequences := map[*sender]uint64{}

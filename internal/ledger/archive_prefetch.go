@@ -37,7 +37,7 @@ func (s submission) answerFromPages(pages []*archivePage, answer responseWriter)
 }
 
 // findPagesOf returns the page that may have the message id, unless the message is recent.
-func (s *state) findPagesOf(id message.ID) []*archivePage {
+func (s *recentMessages) findPagesOf(id message.ID) []*archivePage {
 	origin := s.senders[id.Sender]
 	if origin == nil {
 		return nil
@@ -50,7 +50,7 @@ func (s *state) findPagesOf(id message.ID) []*archivePage {
 }
 
 // findListedPages returns the pages that listMessages may read.
-func (s *state) findListedPages(query *ListQuery) []*archivePage {
+func (s *messageStore) findListedPages(query *ListQuery) []*archivePage {
 	pages := s.archive.listPagesBefore(s.senders[query.Sender], cmp.Or(query.Before, math.MaxUint64))
 	return pages[max(len(pages)-maxListScanCount/max(s.PageLength, 1)-1, 0):]
 }

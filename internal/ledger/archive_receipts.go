@@ -36,7 +36,7 @@ func (s *stream) getRuns(isExpired bool) *receiptRuns {
 }
 
 // changeArchivedReceipts applies change to the archived messages of origin for target within serials.
-func (s *state) changeArchivedReceipts(origin *sender, target *site, serials serialRange, change *receiptChange) {
+func (s *messageStore) changeArchivedReceipts(origin *sender, target *site, serials serialRange, change *receiptChange) {
 	for _, isExpired := range [...]bool{true, false} {
 		runs := origin.streams[target].getRuns(isExpired)
 		start, _ := searchRanges(*runs, serials)
@@ -58,7 +58,7 @@ func (s *state) changeArchivedReceipts(origin *sender, target *site, serials ser
 }
 
 // refuseArchived applies a refusal to every archived message of origin for target.
-func (s *state) refuseArchived(origin *sender, target *site, refusal *receiptChange) {
+func (s *messageStore) refuseArchived(origin *sender, target *site, refusal *receiptChange) {
 	var epochs []message.Epoch
 	for _, run := range *origin.streams[target].getRuns(false) {
 		epochs = append(epochs, run.epoch)
@@ -79,7 +79,7 @@ type runChange struct {
 
 // applyRunEffects records the audit events and outcomes that follow from change, and notifies watches.
 // It reads only the pages in which there can be any.
-func (s *state) applyRunEffects(origin *sender, change *runChange) {
+func (s *messageStore) applyRunEffects(origin *sender, change *runChange) {
 	hasWatches := s.observer.hasWatches(origin.name)
 	start, end := searchRanges(origin.spans, change.run.serialRange)
 	for i := start; i < end; i++ {
@@ -92,7 +92,7 @@ func (s *state) applyRunEffects(origin *sender, change *runChange) {
 	}
 }
 
-func (s *state) applySpanEffects(origin *sender, span *archivedSpan, change *runChange, hasWatches bool) {
+func (s *messageStore) applySpanEffects(origin *sender, span *archivedSpan, change *runChange, hasWatches bool) {
 	members := change.before.getOpen(change.kind).Intersection(change.members)
 	var lastRoute *route
 	var local *destination
@@ -122,7 +122,7 @@ func (s *state) applySpanEffects(origin *sender, span *archivedSpan, change *run
 	}
 }
 
-func (s *state) updateArchivedOutcome(origin *sender, m *archivedMessage, isRefusal bool) {
+func (s *messageStore) updateArchivedOutcome(origin *sender, m *archivedMessage, isRefusal bool) {
 	m.outcome = origin.computeArchivedOutcome(m, isRefusal)
 	if m.outcome == OutcomeComplete {
 		m.completedAt = s.getCompletionTime(&m.acceptance)
@@ -130,7 +130,7 @@ func (s *state) updateArchivedOutcome(origin *sender, m *archivedMessage, isRefu
 }
 
 // notifyArchived passes a copy of m to the observer, if that has a watch for it.
-func (s *state) notifyArchived(origin *sender, m *archivedMessage, current location) {
+func (s *messageStore) notifyArchived(origin *sender, m *archivedMessage, current location) {
 	if s.observer.isWatched(m.header.GetID(), m.outcome != OutcomePending) {
 		e := origin.unpackMessage(m)
 		e.progress.location = current

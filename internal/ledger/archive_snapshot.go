@@ -50,7 +50,7 @@ func (a *archive) flushPages() []paging.ID {
 	return ids
 }
 
-func (s *state) captureArchive() archiveView {
+func (s *messageStore) captureArchive() archiveView {
 	view := archiveView{pageIDs: s.archive.flushPages()}
 	for _, origin := range s.senders {
 		for target, messages := range origin.streams {
@@ -133,7 +133,7 @@ func (r *restorer) indexPages(pages pageReader) error {
 	return nil
 }
 
-func (s *state) appendPage(id paging.ID, messages []*archivedMessage) error {
+func (s *messageStore) appendPage(id paging.ID, messages []*archivedMessage) error {
 	page := &archivePage{content: paging.NewPage[[]*archivedMessage](id)}
 	s.archive.pages = append(s.archive.pages, page)
 	s.archive.summarizePage(page, messages)

@@ -36,7 +36,7 @@ func (a *auditScratch) getConfirmed(previous, updated *receipts) *levelSets {
 }
 
 // recordEvent numbers event, and gives it the time of the current command.
-func (s *state) recordEvent(event audit.Event) {
+func (s *stateCore) recordEvent(event audit.Event) {
 	if s.Epoch == 0 {
 		return
 	}
@@ -50,22 +50,22 @@ func (s *state) recordEvent(event audit.Event) {
 }
 
 // recordEpoch also records the positions with which the epoch begins.
-func (s *state) recordEpoch() {
+func (s *memberRegistry) recordEpoch() {
 	s.recordEvent(audit.Event{Kind: audit.KindEpoch})
 	for index := range s.members.positioned.All() {
 		s.recordPosition(index, "")
 	}
 }
 
-func (s *state) recordPosition(index memberset.Index, caller string) {
+func (s *memberRegistry) recordPosition(index memberset.Index, caller string) {
 	s.recordEvent(audit.Event{Kind: audit.KindPosition, Caller: caller, Members: memberset.Of(index), Zones: s.members.states[index].Zones})
 }
 
-func (s *state) recordPositionTTL(ttl time.Duration, caller string) {
+func (s *stateCore) recordPositionTTL(ttl time.Duration, caller string) {
 	s.recordEvent(audit.Event{Kind: audit.KindPositionTTL, Caller: caller, Duration: ttl})
 }
 
-func (s *state) recordPublish(e *entry, request *Request) {
+func (s *stateCore) recordPublish(e *entry, request *Request) {
 	publication := &audit.Publication{
 		Priority: e.header.Priority, Subject: e.header.Subject, To: request.AsPublish().To, Require: request.AsPublish().Require,
 		RequiredCount: int(e.requiredCount), ThresholdCount: int(e.thresholdCount), Size: e.header.Size, Digest: e.header.Digest,
@@ -85,7 +85,7 @@ func (s *state) recordPublish(e *entry, request *Request) {
 }
 
 // recordResolution records the state of target for e and, once they are frozen, the targets there.
-func (s *state) recordResolution(e *entry, target *site, state string) {
+func (s *stateCore) recordResolution(e *entry, target *site, state string) {
 	required, thresholdCount := e.countRequired()
 	event := audit.Event{
 		Kind: audit.KindResolve, Message: audit.ConvertID(e.getID()), Site: target.name, State: state,
@@ -98,7 +98,7 @@ func (s *state) recordResolution(e *entry, target *site, state string) {
 }
 
 // recordExpiry precedes expireNow. It returns nil for a repeated request, which changes nothing.
-func (s *state) recordExpiry(id message.ID, caller string) *audit.Event {
+func (s *messageStore) recordExpiry(id message.ID, caller string) *audit.Event {
 	e, _ := s.findEntry(id)
 	if e == nil || e.progress.isExpired() || e.isZoneMessage() {
 		return nil
@@ -114,13 +114,13 @@ func mayBeAudited(header *feed.Header, shared *terms) bool {
 }
 
 // isAudited reports whether the receipts of a message are recorded: it is a safety message, can clear a zone, or is a bulk message with a subject.
-func (s *state) isAudited(header *feed.Header, shared *terms) bool {
+func (s *siteTable) isAudited(header *feed.Header, shared *terms) bool {
 	return mayBeAudited(header, shared) && (header.Priority == message.Safety || slices.Contains(s.own.getRoster().Zones, header.Subject) ||
 		header.Priority == message.Bulk && s.isUpgraded())
 }
 
 // recordReceipts records how the receipts of targets in one site change.
-func (s *state) recordReceipts(id message.ID, target *site, targets memberset.Set, previous, updated *receipts) {
+func (s *siteTable) recordReceipts(id message.ID, target *site, targets memberset.Set, previous, updated *receipts) {
 	if len(updated.refusals) == 0 {
 		// The usual case, in which the members that are no longer awaited are exactly those that confirmed.
 		confirmed := s.audit.getConfirmed(previous, updated)
@@ -137,7 +137,7 @@ func (s *state) recordReceipts(id message.ID, target *site, targets memberset.Se
 	}
 }
 
-func (s *state) recordReceipt(id message.ID, target *site, state, detail string, members memberset.Set) {
+func (s *siteTable) recordReceipt(id message.ID, target *site, state, detail string, members memberset.Set) {
 	if members.IsEmpty() {
 		return
 	}
@@ -150,7 +150,7 @@ func (s *state) recordReceipt(id message.ID, target *site, state, detail string,
 
 // recordReconfirmations precedes the receipts of fact. It records the members that had
 // already confirmed a closure, and whose new incarnation now confirms it too.
-func (s *state) recordReconfirmations(origin *sender, target *site, fact *receipt.Fact) {
+func (s *memberRegistry) recordReconfirmations(origin *sender, target *site, fact *receipt.Fact) {
 	if target != s.own || !hasIncarnations(fact) {
 		return
 	}
@@ -162,12 +162,12 @@ func (s *state) recordReconfirmations(origin *sender, target *site, fact *receip
 	}
 }
 
-func (s *state) recordRegistration(index memberset.Index) {
+func (s *stateCore) recordRegistration(index memberset.Index) {
 	s.recordEvent(audit.Event{Kind: audit.KindRegister, Members: memberset.Of(index)})
 }
 
 // recordChange returns the result of the request in c, and records event unless the request failed with err.
-func (s *state) recordChange(c *command, err *Error, event audit.Event) result {
+func (s *stateCore) recordChange(c *command, err *Error, event audit.Event) result {
 	if err != nil {
 		return result{err: err}
 	}
@@ -176,7 +176,7 @@ func (s *state) recordChange(c *command, err *Error, event audit.Event) result {
 	return result{event: &event}
 }
 
-func (s *state) recordMemberChange(c *command, err *Error, name string, event audit.Event) result {
+func (s *siteTable) recordMemberChange(c *command, err *Error, name string, event audit.Event) result {
 	if index, found := s.own.index.FindLatest(name); found && name != "" {
 		event.Members = memberset.Of(index)
 	}

@@ -47,7 +47,7 @@ func (t backlogTable) removeEntry(e *entry, target *site) {
 }
 
 // drainBacklog announces the messages that precede the first one for which target is unresolved.
-func (s *state) drainBacklog(name message.Sender, target *site) {
+func (s *messageStore) drainBacklog(name message.Sender, target *site) {
 	items := s.backlogs.getItems(name, target)
 	for len(items) > 0 && items[0].entry.progress.getResolution().searchSite(target) < 0 {
 		s.announceDelivery(items[0])
@@ -57,7 +57,7 @@ func (s *state) drainBacklog(name message.Sender, target *site) {
 }
 
 // announceDelivery also announces a message that has expired in the backlog, because its targets need a gap notice.
-func (s *state) announceDelivery(item streamItem) {
+func (s *messageStore) announceDelivery(item streamItem) {
 	e := item.entry
 	d := &s.editProgress(e).otherSites.deliveries[item.slot-1]
 	// A snapshot may share the record that has no position.
@@ -72,7 +72,7 @@ func (s *state) announceDelivery(item streamItem) {
 }
 
 // refuseRemovedInBacklogs complements refuseRemoved, which finds only announced messages.
-func (s *state) refuseRemovedInBacklogs(target *site, members memberset.Set) {
+func (s *recentMessages) refuseRemovedInBacklogs(target *site, members memberset.Set) {
 	for _, name := range s.backlogs[target].listSenders() {
 		for _, item := range s.backlogs.getItems(name, target) {
 			if current := item.getReceipts(); current.getPending().Intersects(members) {

@@ -31,19 +31,21 @@ func (v entryView) getWeight() uint64 {
 }
 
 // countMessages returns the number of messages that are not purged.
-func (s *state) countMessages() int { return len(s.entries) + int(s.archive.totals.messageCount) }
+func (s *messageStore) countMessages() int {
+	return len(s.entries) + int(s.archive.totals.messageCount)
+}
 
-func (s *state) countRetainedMessages() int {
+func (s *messageStore) countRetainedMessages() int {
 	return len(s.entries) - len(s.recent.expired) + int(s.archive.totals.retainedCount)
 }
 
-func (s *state) getRetainedBytes() uint64 {
+func (s *messageStore) getRetainedBytes() uint64 {
 	return s.recent.payloadBytes + uint64(s.archive.totals.payloadBytes)
 }
 
 // estimateMemory extends entryView.estimateMemory to all messages. An archived one keeps the prefix of its key and
 // its entry in the relay's index, the location of its payload while it is retained, and possibly an entry in an unread inbox.
-func (s *state) estimateMemory() uint64 {
+func (s *messageStore) estimateMemory() uint64 {
 	const indexBytes, payloadLocationBytes, runBytes, inboxEntryBytes, maxInboxCount = 88, 140, 320, 160, 1 << 19
 	const subjectBytes = 192 // With its copy in a snapshot.
 	totals := s.archive.totals
@@ -60,7 +62,7 @@ type capacity struct {
 	MessageCount, SenderCount int
 }
 
-func (s *state) computeCapacity(limits *Limits, priority message.Priority) capacity {
+func (s *messageStore) computeCapacity(limits *Limits, priority message.Priority) capacity {
 	limit := capacity{RetainedBytes: limits.MaxRetainedBytes, MessageCount: limits.MaxMessageCount, SenderCount: limits.MaxSenderCount}
 	memoryBytes := limits.MaxMessageMemoryBytes
 	if priority != message.Safety {
@@ -75,7 +77,7 @@ func (s *state) computeCapacity(limits *Limits, priority message.Priority) capac
 	return limit
 }
 
-func (s *state) checkCapacity(request *Publish, limit capacity) *Error {
+func (s *messageStore) checkCapacity(request *Publish, limit capacity) *Error {
 	switch {
 	case s.getRetainedBytes()+uint64(request.Size) > limit.RetainedBytes:
 		return errorf(NoCapacity, "retention", "site %s retains %d bytes, and %d more exceed the limit of %d for priority %s",

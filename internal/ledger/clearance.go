@@ -53,7 +53,7 @@ func (s *state) readClearance(query *ClearanceQuery, now upperTime) (*Clearance,
 }
 
 // findMessageCause returns why e cannot clear zone whatever the robots have confirmed, or "".
-func (s *state) findMessageCause(e *entry, zone string, now upperTime) Cause {
+func (s *siteTable) findMessageCause(e *entry, zone string, now upperTime) Cause {
 	switch {
 	case e.header.Subject != zone:
 		return CauseSubjectMismatch
@@ -76,7 +76,7 @@ func (s *state) findMessageCause(e *entry, zone string, now upperTime) Cause {
 
 // isAboutOwnSite reports whether e targets the sender's site and requires no device of another one.
 // Otherwise its subject may mean another site's zone of the same name.
-func (s *state) isAboutOwnSite(e *entry) (hasLocalTarget bool) {
+func (s *siteTable) isAboutOwnSite(e *entry) (hasLocalTarget bool) {
 	for _, d := range e.allDeliveries {
 		if d.site == s.own {
 			hasLocalTarget = !d.record.Targets.IsEmpty()
@@ -95,7 +95,7 @@ type clearanceEvidence struct {
 	level     Level
 }
 
-func (s *state) collectEvidence(e *entry, level Level) clearanceEvidence {
+func (s *recentMessages) collectEvidence(e *entry, level Level) clearanceEvidence {
 	evidence := clearanceEvidence{level: level}
 	local, isTargeted := e.findDelivery(s.own)
 	if !isTargeted {

@@ -8,7 +8,7 @@ import (
 
 // selectRobots returns the members that can block a zone. A removed robot may
 // still drive, so it is among them until it is off site or its name is enrolled again.
-func (s *state) selectRobots() memberset.Set {
+func (s *memberRegistry) selectRobots() memberset.Set {
 	var robots memberset.Set
 	for _, class := range s.getSettings().RobotClasses {
 		robots.AddAll(s.own.index.GetClassMembers(class))
@@ -24,7 +24,7 @@ func (s *state) selectRobots() memberset.Set {
 // evaluateRobots returns the clearance of zone as far as the robots decide it. For each robot in the zone or
 // among siteWideRobots whose position and identity are in order, findCause says why its confirmation is lacking, or returns "" or causeStopped.
 // If the zone is clear, ValidFor ends no later than each position and each override in use.
-func (s *state) evaluateRobots(zone string, now upperTime, siteWideRobots memberset.Set, findCause func(memberset.Index) Cause) *Clearance {
+func (s *memberRegistry) evaluateRobots(zone string, now upperTime, siteWideRobots memberset.Set, findCause func(memberset.Index) Cause) *Clearance {
 	robots := s.selectRobots()
 	inZone := robots.Intersection(s.members.byZone[zone])
 	clearance := &Clearance{Total: inZone.Len(), Robots: inZone, ValidFor: MaxClearanceValidity}
@@ -59,7 +59,7 @@ func (s *state) evaluateRobots(zone string, now upperTime, siteWideRobots member
 }
 
 // findPositionCause returns why a robot may be in any zone, or "".
-func (s *state) findPositionCause(robot memberset.Index, now upperTime) Cause {
+func (s *memberRegistry) findPositionCause(robot memberset.Index, now upperTime) Cause {
 	switch {
 	case !s.members.positioned.Contains(robot):
 		return CauseUnknownPosition
@@ -71,7 +71,7 @@ func (s *state) findPositionCause(robot memberset.Index, now upperTime) Cause {
 }
 
 // findCauseInZone returns why a robot blocks its zone, or "". A provisional cause ends within duplicateDetectionTime.
-func (s *state) findCauseInZone(robot memberset.Index, now upperTime, findCause func(memberset.Index) Cause) (cause Cause, isProvisional bool) {
+func (s *memberRegistry) findCauseInZone(robot memberset.Index, now upperTime, findCause func(memberset.Index) Cause) (cause Cause, isProvisional bool) {
 	member := &s.members.states[robot]
 	switch {
 	case s.own.index.Removed().Contains(robot):

@@ -34,7 +34,7 @@ func (r *RecordConnections) apply(s *state, _ *command) result {
 }
 
 // recordConnection skips the members for which an earlier command has recorded connection.
-func (s *state) recordConnection(members memberset.Set, connection Connection) {
+func (s *memberRegistry) recordConnection(members memberset.Set, connection Connection) {
 	var changed memberset.Set
 	for index := range members.Intersection(s.own.index.Live()).All() {
 		if member := &s.members.states[index]; member.IsUnreachable != (connection == Unreachable) {

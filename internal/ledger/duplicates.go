@@ -80,7 +80,7 @@ func (m *memberState) promoteToOriginal(now upperTime) {
 }
 
 // trackOriginal precedes the registration of incarnation from address.
-func (s *state) trackOriginal(member *memberState, incarnation receipt.Incarnation, address netip.AddrPort) {
+func (s *stateCore) trackOriginal(member *memberState, incarnation receipt.Incarnation, address netip.AddrPort) {
 	isUnproven := member.mayHaveUndetectedDuplicate(s.Stamp.Upper)
 	member.promoteToOriginal(s.Stamp.Upper)
 	member.Original.followRestart(incarnation, address)
@@ -109,7 +109,7 @@ func (m *memberState) getHighestIncarnation() receipt.Incarnation {
 }
 
 // isRegistrationLost reports whether a device can have got incarnation only from a history that the ledger has lost.
-func (s *state) isRegistrationLost(member *memberState, incarnation receipt.Incarnation) bool {
+func (s *stateCore) isRegistrationLost(member *memberState, incarnation receipt.Incarnation) bool {
 	return incarnation > member.getHighestIncarnation() && member.RegisteredEpoch != s.Epoch
 }
 
@@ -173,7 +173,7 @@ func (s *state) listAsDuplicate(index memberset.Index, isDuplicate bool) {
 }
 
 // omitDuplicates removes the members of the own site from fact whose claim may be that of a copy. Relays repeat the claims later.
-func (s *state) omitDuplicates(fact *receipt.Fact) {
+func (s *siteTable) omitDuplicates(fact *receipt.Fact) {
 	duplicates := s.own.getRoster().Duplicates
 	if duplicates.IsEmpty() {
 		return

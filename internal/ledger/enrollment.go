@@ -98,7 +98,7 @@ func (s *state) enrollMembers(batch *EnrollBatch, issuedAt upperTime) (added []*
 }
 
 // selectNewMembers returns the members of batch that are not enrolled yet, or the first conflict.
-func (s *state) selectNewMembers(batch *EnrollBatch) (selected []*Enroll, err *Error) {
+func (s *memberRegistry) selectNewMembers(batch *EnrollBatch) (selected []*Enroll, err *Error) {
 	names := make([]string, len(batch.Members))
 	for i := range batch.Members {
 		names[i] = batch.Members[i].Name

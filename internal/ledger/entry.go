@@ -170,7 +170,7 @@ func (e *entry) findDelivery(target *site) (found delivery, isTargeted bool) {
 }
 
 // editProgress returns the progress of e, after copying it if a snapshot shares it.
-func (s *state) editProgress(e *entry) *progress {
+func (s *recentMessages) editProgress(e *entry) *progress {
 	if e.progress.generation != s.generation {
 		copied := *e.progress
 		copied.generation = s.generation
@@ -183,7 +183,7 @@ func (s *state) editProgress(e *entry) *progress {
 }
 
 // setReceipts replaces the receipts of the delivery at slot and updates what follows from them.
-func (s *state) setReceipts(e *entry, slot int, updated *receipts) {
+func (s *recentMessages) setReceipts(e *entry, slot int, updated *receipts) {
 	edited, before := s.editProgress(e), e.getView().getDelivery(slot)
 	if s.isAudited(&e.header, e.terms) {
 		s.recordReceipts(e.getID(), before.site, before.record.Targets, before.receipts, updated)
@@ -203,18 +203,18 @@ func (s *state) setReceipts(e *entry, slot int, updated *receipts) {
 	s.observer.handleMessageChange(e)
 }
 
-func (s *state) recordCompletion(e *entry) {
+func (s *recentMessages) recordCompletion(e *entry) {
 	if e.progress.completedAt == 0 && e.getOutcome(LevelDelivered) == OutcomeComplete {
 		s.editProgress(e).completedAt = s.getCompletionTime(&e.acceptance)
 	}
 }
 
-func (s *state) getCompletionTime(accepted *acceptance) wallTime {
+func (s *recentMessages) getCompletionTime(accepted *acceptance) wallTime {
 	return max(s.Stamp.Wall, accepted.acceptedAt)
 }
 
 // indexEntry adds a message, which is the newest of origin, to every table that finds messages.
-func (s *state) indexEntry(origin *sender, added entryView) {
+func (s *recentMessages) indexEntry(origin *sender, added entryView) {
 	e := added.entry
 	s.entries = append(s.entries, e)
 	origin.entries = append(origin.entries, e)

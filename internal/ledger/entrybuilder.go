@@ -21,7 +21,7 @@ type entryBuilder struct {
 }
 
 // newEntryBuilder starts a message to siteCount sites. The caller sets the scalar fields.
-func (s *state) newEntryBuilder(header *message.Header, siteCount int) entryBuilder {
+func (s *recentMessages) newEntryBuilder(header *message.Header, siteCount int) entryBuilder {
 	builder := entryBuilder{interner: &s.interner, entry: &entry{progress: &progress{generation: s.generation}}}
 	builder.entry.header, builder.unsharedBytes = s.interner.InternHeader(header)
 	if siteCount > 1 {

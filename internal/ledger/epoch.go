@@ -33,15 +33,15 @@ func (m machine) ApplyElection() {
 }
 
 // getMessageEpoch returns the epoch of the next message.
-func (s *state) getMessageEpoch() message.Epoch { return s.Epoch + s.History.ElectionCount }
+func (s *stateCore) getMessageEpoch() message.Epoch { return s.Epoch + s.History.ElectionCount }
 
 // isCurrentEpoch reports whether a leader since the last resumption may have used epoch for messages.
-func (s *state) isCurrentEpoch(epoch message.Epoch) bool {
+func (s *stateCore) isCurrentEpoch(epoch message.Epoch) bool {
 	return s.Epoch <= epoch && epoch <= s.getMessageEpoch()+maxUnseenElectionCount
 }
 
 // getEpochAfter returns an epoch above lost and the message epochs that follow it, with the low bits of random.
-func (s *state) getEpochAfter(lost, random message.Epoch) message.Epoch {
+func (s *siteTable) getEpochAfter(lost, random message.Epoch) message.Epoch {
 	const randomMask = 1<<epochRandomBits - 1
 	if s.isUpgraded() {
 		lost += skippedEpochCount
@@ -50,7 +50,7 @@ func (s *state) getEpochAfter(lost, random message.Epoch) message.Epoch {
 }
 
 // applyResumption records that committed entries may be missing, so that the history needs a new epoch.
-func (s *state) applyResumption(resumption consensus.Resumption) {
+func (s *stateCore) applyResumption(resumption consensus.Resumption) {
 	s.NeedsEpoch = true
 	if resumption.IsForced {
 		s.RecoveredVoters, s.LeavingVoters = nil, nil
@@ -61,7 +61,7 @@ func (s *state) applyResumption(resumption consensus.Resumption) {
 	}
 }
 
-func (s *state) hasEpoch() bool { return s.Epoch != 0 && !s.NeedsEpoch }
+func (s *stateCore) hasEpoch() bool { return s.Epoch != 0 && !s.NeedsEpoch }
 
 func (s *state) beginEpoch(proposed message.Epoch, recoveryCaller string) {
 	if s.hasEpoch() {

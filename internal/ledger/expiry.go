@@ -46,7 +46,7 @@ func (h *expiryHeap) Pop() any {
 // startRetention starts the retention of the messages through number. The stamp of a
 // publish precedes its acceptance by an unknown delay, so retention runs from the
 // first stamp that a leader made after it had applied the message.
-func (s *state) startRetention(number uint64) {
+func (s *recentMessages) startRetention(number uint64) {
 	if number <= s.StartedThrough {
 		return
 	}
@@ -60,7 +60,7 @@ func (s *state) startRetention(number uint64) {
 	s.StartedThrough = min(number, s.LastNumber)
 }
 
-func (s *state) expireDueMessages() {
+func (s *messageStore) expireDueMessages() {
 	for range maxExpiriesPerCommand {
 		if len(s.recent.expiries) == 0 || s.recent.expiries[0].progress.expiresAt > s.Stamp.Lower {
 			return
@@ -69,7 +69,7 @@ func (s *state) expireDueMessages() {
 	}
 }
 
-func (s *state) expireNow(id message.ID) result {
+func (s *messageStore) expireNow(id message.ID) result {
 	e, err := s.findEntry(id)
 	if err == nil && e.isZoneMessage() {
 		return result{err: errorf(Conflict, "id", "message %s carries the state of zones, and expires when it is superseded", id)}
@@ -85,7 +85,7 @@ func (s *state) expireNow(id message.ID) result {
 	return result{entry: e, err: err}
 }
 
-func (s *state) expireMessage(e *entry) {
+func (s *messageStore) expireMessage(e *entry) {
 	if e.number <= s.StartedThrough && !e.isZoneMessage() {
 		s.recent.stopRetention(e)
 	}
@@ -107,7 +107,7 @@ func (s *state) expireMessage(e *entry) {
 	s.observer.handleMessageChange(e)
 }
 
-func (s *state) announceExpiry(e *entry, slot int) {
+func (s *messageStore) announceExpiry(e *entry, slot int) {
 	edited, d := s.editProgress(e), e.getView().getDelivery(slot)
 	record := &edited.expiry.record
 	if slot > 0 {
@@ -119,7 +119,7 @@ func (s *state) announceExpiry(e *entry, slot int) {
 }
 
 // startHistory queues the expired message e for its purge, unless it still waits in a backlog.
-func (s *state) startHistory(e *entry) {
+func (s *recentMessages) startHistory(e *entry) {
 	if e.isAnnounced() {
 		s.editProgress(e).expiresAt = s.Stamp.Lower
 		s.recent.expired = append(s.recent.expired, e)
@@ -127,7 +127,7 @@ func (s *state) startHistory(e *entry) {
 }
 
 // getNextExpiry returns the earliest end of a retention that runs, or neverDue.
-func (s *state) getNextExpiry() lowerTime {
+func (s *messageStore) getNextExpiry() lowerTime {
 	if len(s.recent.expiries) == 0 {
 		return s.archive.nextExpiry
 	}
@@ -135,7 +135,7 @@ func (s *state) getNextExpiry() lowerTime {
 }
 
 // getOldestHistoryStart returns the earliest start of a history, or neverDue.
-func (s *state) getOldestHistoryStart() lowerTime {
+func (s *messageStore) getOldestHistoryStart() lowerTime {
 	if len(s.recent.expired) == 0 {
 		return s.archive.nextPurge
 	}
@@ -144,7 +144,7 @@ func (s *state) getOldestHistoryStart() lowerTime {
 
 // purgeMessages forgets the messages whose history started before cutoff. One Purge record per feed covers
 // them. It may also cover an expired message that the ledger keeps longer, because of a backlog for another site.
-func (s *state) purgeMessages(cutoff lowerTime) {
+func (s *messageStore) purgeMessages(cutoff lowerTime) {
 	if s.getOldestHistoryStart() >= cutoff {
 		return
 	}
@@ -173,7 +173,7 @@ func (s *state) purgeMessages(cutoff lowerTime) {
 }
 
 // forgetSubject follows the purge of a message.
-func (s *state) forgetSubject(origin *sender, header *feed.Header) {
+func (s *recentMessages) forgetSubject(origin *sender, header *feed.Header) {
 	if len(origin.subjects) > maxSubjectCount && origin.subjects[header.Subject] == header.GetSerial() &&
 		!slices.Contains(s.own.getRoster().Zones, header.Subject) {
 		delete(origin.subjects, header.Subject)

@@ -35,7 +35,7 @@ func getSerialRange(fact *receipt.Fact) serialRange {
 }
 
 // findStream returns the messages that fact can concern, or a nil stream.
-func (s *state) findStream(target *site, fact *receipt.Fact) (*sender, *stream) {
+func (s *recentMessages) findStream(target *site, fact *receipt.Fact) (*sender, *stream) {
 	origin := s.senders[fact.Sender]
 	if origin == nil || int(fact.Outcome) >= len(factKinds) || fact.First > fact.Last {
 		return nil, nil
@@ -166,7 +166,7 @@ func selectIncarnations(fact *receipt.Fact, subset memberset.Set) []receipt.Inca
 }
 
 // refuseRemoved refuses every pending message of members of target.
-func (s *state) refuseRemoved(target *site, members memberset.Set) {
+func (s *messageStore) refuseRemoved(target *site, members memberset.Set) {
 	for _, origin := range s.listSenders() {
 		if messages := origin.streams[target]; messages != nil {
 			s.refuseArchived(origin, target, &receiptChange{kind: stillPending, members: members, reason: ReasonRemoved})

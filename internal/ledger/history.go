@@ -41,7 +41,7 @@ type history struct {
 }
 
 // recordInheritance precedes the first epoch after a resumption.
-func (s *state) recordInheritance() {
+func (s *memberRegistry) recordInheritance() {
 	h := &s.History
 	h.PreviousEpoch, h.InheritedNumber, h.ResumedAt, h.EpochRaiseCount = s.getMessageEpoch(), s.LastNumber, s.Stamp.Lower, 0
 	h.InheritedHeads = map[string]feed.Position{}
@@ -54,7 +54,7 @@ func (s *state) recordInheritance() {
 }
 
 // isUnaccounted reports whether evidence from epoch could change the state.
-func (s *state) isUnaccounted(epoch message.Epoch) bool {
+func (s *messageStore) isUnaccounted(epoch message.Epoch) bool {
 	if epoch > s.Epoch {
 		return s.History.EpochRaiseCount < maxEpochRaiseCount && epoch < maxRaisedEpoch
 	}
@@ -62,14 +62,14 @@ func (s *state) isUnaccounted(epoch message.Epoch) bool {
 }
 
 // lacksRecord reports whether a relay had a feed record that this history never wrote.
-func (s *state) lacksRecord(witness *FeedWitness) bool {
+func (s *messageStore) lacksRecord(witness *FeedWitness) bool {
 	h := &s.History
 	return s.isUnaccounted(witness.Epoch) &&
 		(witness.Epoch < h.FirstEpoch || witness.Epoch > h.PreviousEpoch || witness.Head > h.InheritedHeads[witness.Site])
 }
 
 // lacksMessage reports whether a device had a message that this history never accepted.
-func (s *state) lacksMessage(id message.ID) bool {
+func (s *messageStore) lacksMessage(id message.ID) bool {
 	if !s.isUnaccounted(id.Serial.Epoch) || id.Sender.Site() != s.siteName {
 		return false
 	}
@@ -77,7 +77,7 @@ func (s *state) lacksMessage(id message.ID) bool {
 }
 
 // hasAccepted is also true for any ID with the sequence of a purged message. It reads no page.
-func (s *state) hasAccepted(id message.ID) bool {
+func (s *messageStore) hasAccepted(id message.ID) bool {
 	if origin := s.senders[id.Sender]; origin != nil {
 		if span := origin.findSpan(id.Serial.Sequence); span != nil {
 			return span.epoch == id.Serial.Epoch
@@ -117,7 +117,7 @@ func (s *state) voidInheritance() {
 
 // expireLateTargets expires the void messages whose pending targets may have been frozen after the acceptance. The lost
 // history may have frozen others, and a device that was no target there has claimed a range that spans the message.
-func (s *state) expireLateTargets() {
+func (s *messageStore) expireLateTargets() {
 	end, _ := searchNumber(s.entries, s.History.VoidNumber+1)
 	for _, e := range s.entries[:end] {
 		if e.progress.getResolution() == nil {
@@ -225,7 +225,7 @@ func (r *Replica) isAwaitingWitnesses(now monotonic.Time) bool {
 
 // deferZonePublication reports whether the zones must not be published yet, and schedules their broadcast. They may
 // lack the closures of a lost history, and a robot that is still current from that history would move on them.
-func (s *state) deferZonePublication() bool {
+func (s *zoneRegistry) deferZonePublication() bool {
 	witnessedAt := s.History.ResumedAt + lowerTime(witnessTimeout)
 	isDeferred := s.Stamp.Lower < witnessedAt && s.History.LossEpoch != s.Epoch
 	if isDeferred {

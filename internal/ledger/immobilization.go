@@ -18,7 +18,7 @@ func (i *immobilization) describeOverride(name string) Override {
 	return Override{Name: name, Reason: i.Reason, Caller: i.Caller, Until: i.Until.toTime()}
 }
 
-func (s *state) immobilizeMember(request *Immobilize, caller string, issuedAt upperTime) *Error {
+func (s *memberRegistry) immobilizeMember(request *Immobilize, caller string, issuedAt upperTime) *Error {
 	index, err := s.findMember("name", request.Name)
 	if err != nil {
 		return err
@@ -40,7 +40,7 @@ func (s *state) immobilizeMember(request *Immobilize, caller string, issuedAt up
 }
 
 // endImmobilization withdraws a statement that the robot has contradicted.
-func (s *state) endImmobilization(index memberset.Index, reason string) {
+func (s *memberRegistry) endImmobilization(index memberset.Index, reason string) {
 	member := &s.members.states[index]
 	if member.Immobilization.isActive(s.Stamp.Upper) {
 		s.recordEvent(audit.Event{Kind: audit.KindImmobilize, Members: memberset.Of(index), Detail: reason})

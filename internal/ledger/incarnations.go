@@ -56,7 +56,7 @@ func (s *state) setIncarnation(index memberset.Index, incarnation receipt.Incarn
 
 // selectCurrentMembers returns the members that made fact with their registered
 // incarnation, and those that made it with one whose registration the ledger has lost.
-func (s *state) selectCurrentMembers(fact *receipt.Fact) (current, adopted memberset.Set) {
+func (s *memberRegistry) selectCurrentMembers(fact *receipt.Fact) (current, adopted memberset.Set) {
 	position := 0
 	for index := range fact.Members.All() {
 		if int(index) >= len(s.members.states) {

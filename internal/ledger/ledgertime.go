@@ -56,10 +56,10 @@ func (r *Replica) readTime(local monotonic.Time) Time {
 }
 
 // getIssueTime returns the earliest time at which the caller may have issued request, which the current command carries.
-func (s *state) getIssueTime(request *Request) upperTime { return s.convertTime(request.IssuedAt) }
+func (s *siteTable) getIssueTime(request *Request) upperTime { return s.convertTime(request.IssuedAt) }
 
 // convertTime returns a time no later than reading. The zero reading means the time of the current command.
-func (s *state) convertTime(reading Time) upperTime {
+func (s *siteTable) convertTime(reading Time) upperTime {
 	switch {
 	case reading == Time{} || !s.isUpgraded():
 		return s.Stamp.Upper
@@ -71,12 +71,12 @@ func (s *state) convertTime(reading Time) upperTime {
 }
 
 // computeDeadline returns the upper time at which duration, counted from the current command, ends.
-func (s *state) computeDeadline(duration time.Duration) upperTime {
+func (s *stateCore) computeDeadline(duration time.Duration) upperTime {
 	return s.Stamp.Upper + upperTime(duration)
 }
 
 // lapseDeadlines ends every statement about real time, because an unknown time has passed before the current command.
-func (s *state) lapseDeadlines() {
+func (s *memberRegistry) lapseDeadlines() {
 	s.Timeline, s.PositionFeed.Deadline = s.Stamp.ClockID, math.MinInt64
 	for i := range s.members.states {
 		s.members.states[i].Immobilization, s.members.states[i].Report = nil, positionReport{}

@@ -45,7 +45,7 @@ func (r *route) getTargets(target *site) memberset.Set {
 	return nil
 }
 
-func (s *state) listMessages(query *ListQuery) (*MessageList, *Error) {
+func (s *messageStore) listMessages(query *ListQuery) (*MessageList, *Error) {
 	peer, err := s.newPeerFilter(query.Peer)
 	if err != nil {
 		return nil, err
@@ -66,7 +66,7 @@ func (s *state) listMessages(query *ListQuery) (*MessageList, *Error) {
 	return list, nil
 }
 
-func (s *state) describeListed(e *entry, peer *peerFilter) Status {
+func (s *messageStore) describeListed(e *entry, peer *peerFilter) Status {
 	status := e.summarizeStatus(nil)
 	if peer != nil {
 		d, _ := e.findDelivery(peer.home)
@@ -76,7 +76,7 @@ func (s *state) describeListed(e *entry, peer *peerFilter) Status {
 }
 
 // allMessagesBefore yields the messages below number, newest first. Unless name is empty, it omits most of those of other senders.
-func (s *state) allMessagesBefore(name message.Sender, number uint64) iter.Seq[listedMessage] {
+func (s *messageStore) allMessagesBefore(name message.Sender, number uint64) iter.Seq[listedMessage] {
 	return func(yield func(listedMessage) bool) {
 		origin, recent := s.senders[name], s.entries
 		if origin != nil {
@@ -113,7 +113,7 @@ func (f *peerFilter) isTargetOf(candidate listedMessage) bool {
 }
 
 // newPeerFilter returns the filter for the member NAME or SITE/NAME, or nil if name is empty.
-func (s *state) newPeerFilter(name string) (*peerFilter, *Error) {
+func (s *messageStore) newPeerFilter(name string) (*peerFilter, *Error) {
 	if name == "" {
 		return nil, nil
 	}

@@ -68,7 +68,7 @@ func (s *state) removeFromRoster(index memberset.Index, request *Remove) *Error 
 
 // checkQuorumsWithout requires that each ledger in which leaving votes keeps a majority of
 // its present voters: a removed node loses access before the voter set can change.
-func (s *state) checkQuorumsWithout(leaving roster.Voter, name string) *Error {
+func (s *memberRegistry) checkQuorumsWithout(leaving roster.Voter, name string) *Error {
 	rosters := s.listRosters()
 	for _, checked := range rosters {
 		if !slices.Contains(checked.Voters, leaving) {
@@ -96,7 +96,7 @@ func checkQuorum(name, site string, remainingCount, voterCount int) *Error {
 }
 
 // describeMember fills everything but presence.
-func (s *state) describeMember(index memberset.Index, now upperTime) Member {
+func (s *memberRegistry) describeMember(index memberset.Index, now upperTime) Member {
 	own := s.own.getRoster()
 	enrolled, current := &own.Members[index], &s.members.states[index]
 	member := Member{
@@ -115,7 +115,7 @@ func (s *state) describeMember(index memberset.Index, now upperTime) Member {
 }
 
 // selectMembers applies the filters of query.
-func (s *state) selectMembers(query *MembersQuery) (memberset.Set, *Error) {
+func (s *memberRegistry) selectMembers(query *MembersQuery) (memberset.Set, *Error) {
 	selected := s.own.index.Live().Clone()
 	for index := range s.own.index.Removed().All() {
 		if query.IncludeRemoved && s.own.getRoster().Members[index].Name != "" {

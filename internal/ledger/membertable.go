@@ -79,7 +79,7 @@ func (t *memberTable) setZones(index memberset.Index, zones []string) {
 }
 
 // findMember returns the last member of the own site that was enrolled as name, even if it is removed.
-func (s *state) findMember(parameter, name string) (memberset.Index, *Error) {
+func (s *siteTable) findMember(parameter, name string) (memberset.Index, *Error) {
 	index, found := s.own.index.FindLatest(name)
 	if !found {
 		return 0, errorf(NotFound, parameter, "site %s has no member %q", s.siteName, name)

@@ -27,13 +27,13 @@ func (s *sender) searchClosure(e *entry) int {
 }
 
 // trackClosure starts to record confirmations of e if its subject is a zone.
-func (s *state) trackClosure(origin *sender, e *entry) {
+func (s *siteTable) trackClosure(origin *sender, e *entry) {
 	if !e.progress.isExpired() && !e.isZoneMessage() && slices.Contains(s.own.getRoster().Zones, e.header.Subject) && origin.searchClosure(e) < 0 {
 		origin.closures = append(origin.closures, closure{entry: e})
 	}
 }
 
-func (s *state) untrackClosure(origin *sender, e *entry) {
+func (s *stateCore) untrackClosure(origin *sender, e *entry) {
 	if index := origin.searchClosure(e); index >= 0 {
 		origin.closures = slices.Delete(origin.closures, index, index+1)
 		s.clearanceVersion++
@@ -41,7 +41,7 @@ func (s *state) untrackClosure(origin *sender, e *entry) {
 }
 
 // findNewConfirmations yields each closure in the range of fact, with the members that newly confirm it.
-func (s *state) findNewConfirmations(origin *sender, fact *receipt.Fact) iter.Seq2[*closure, memberset.Set] {
+func (s *memberRegistry) findNewConfirmations(origin *sender, fact *receipt.Fact) iter.Seq2[*closure, memberset.Set] {
 	return func(yield func(*closure, memberset.Set) bool) {
 		var current, adopted memberset.Set
 		isSelected := false
@@ -67,7 +67,7 @@ func (s *state) findNewConfirmations(origin *sender, fact *receipt.Fact) iter.Se
 	}
 }
 
-func (s *state) confirmClosures(origin *sender, fact *receipt.Fact) {
+func (s *memberRegistry) confirmClosures(origin *sender, fact *receipt.Fact) {
 	for tracked, members := range s.findNewConfirmations(origin, fact) {
 		for level := range getFactLevel(fact) + 1 {
 			union := tracked.confirmed[level].Clone()

@@ -29,7 +29,7 @@ func parsePeerCursor(text string) (peerCursor, *Error) {
 	return peerCursor{site: siteName, index: memberset.Index(index)}, nil
 }
 
-func (s *state) listPeers(query *PeersQuery) (*PeerList, *Error) {
+func (s *messageStore) listPeers(query *PeersQuery) (*PeerList, *Error) {
 	e, err := s.findEntry(query.ID)
 	if err != nil {
 		return nil, err
@@ -88,7 +88,7 @@ func (d *delivery) selectPeers(query *PeersQuery) memberset.Set {
 	}
 }
 
-func (s *state) appendPeers(peers []Peer, e *entry, d *delivery, members memberset.Set) []Peer {
+func (s *messageStore) appendPeers(peers []Peer, e *entry, d *delivery, members memberset.Set) []Peer {
 	pending, late, applied := d.receipts.getPending(), d.receipts.getLate(), d.receipts.getApplied(members)
 	var blockers blockerTable
 	backlogBlocker := s.backlogs.findBlocker(e, d)
@@ -128,7 +128,7 @@ func (t blockerTable) addBlocker(id message.ID, pending memberset.Set, members *
 }
 
 // findBlockers returns, for each of members that has one, its first pending message before e. It consumes members.
-func (s *state) findBlockers(e *entry, target *site, members memberset.Set) blockerTable {
+func (s *messageStore) findBlockers(e *entry, target *site, members memberset.Set) blockerTable {
 	blockers := blockerTable{}
 	s.archive.findBlockers(s.senders[e.header.Sender], e, target, members.Clone(), blockers)
 	previous := message.Serial{Epoch: e.getSerial().Epoch, Sequence: e.getSerial().Sequence - 1}

@@ -32,7 +32,7 @@ func isOvertaken(issuedAt, eventAt upperTime) bool {
 }
 
 // getPositionDeadline returns when the position of a member lapses.
-func (s *state) getPositionDeadline(index memberset.Index) upperTime {
+func (s *memberRegistry) getPositionDeadline(index memberset.Index) upperTime {
 	switch {
 	case !s.isUpgraded():
 		return s.PositionFeed.getDeadline()
@@ -46,7 +46,7 @@ func (s *state) getPositionDeadline(index memberset.Index) upperTime {
 }
 
 // listLapsedRobots returns the names of the robots that a feed must report again: their position has lapsed or is unknown.
-func (s *state) listLapsedRobots(now upperTime) (names []string) {
+func (s *memberRegistry) listLapsedRobots(now upperTime) (names []string) {
 	for index := range s.selectRobots().All() {
 		if s.findPositionCause(index, now) != "" {
 			names = append(names, s.own.getRoster().Members[index].Name)
@@ -101,7 +101,7 @@ func (s *state) switchLapsing(ttl time.Duration, deadline upperTime, caller stri
 	return nil
 }
 
-func (s *state) extendPositions(deadline upperTime) {
+func (s *memberRegistry) extendPositions(deadline upperTime) {
 	for index := range s.members.positioned.All() {
 		report := &s.members.states[index].Report
 		report.Deadline = max(report.Deadline, deadline)
@@ -109,7 +109,7 @@ func (s *state) extendPositions(deadline upperTime) {
 }
 
 // renewPositions applies renewal to the positions of its source that have not lapsed and are not newer.
-func (s *state) renewPositions(renewal positionReport) {
+func (s *memberRegistry) renewPositions(renewal positionReport) {
 	for index := range s.members.positioned.All() {
 		report := &s.members.states[index].Report
 		if report.Source == renewal.Source && s.Stamp.Upper < report.Deadline && !renewal.precedes(report) {
@@ -119,7 +119,7 @@ func (s *state) renewPositions(renewal positionReport) {
 }
 
 // reportPosition sets one position. If a delayed report contradicts a newer one, neither is reliable, so the position lapses.
-func (s *state) reportPosition(index memberset.Index, zones []string, report positionReport, caller string) {
+func (s *memberRegistry) reportPosition(index memberset.Index, zones []string, report positionReport, caller string) {
 	member := &s.members.states[index]
 	hasMoved := s.moveMember(index, zones, caller)
 	switch {
@@ -136,7 +136,7 @@ func (s *state) reportPosition(index memberset.Index, zones []string, report pos
 }
 
 // moveMember sets the zones of a member. If they differ from its earlier ones, it records that and returns true.
-func (s *state) moveMember(index memberset.Index, zones []string, caller string) (hasMoved bool) {
+func (s *memberRegistry) moveMember(index memberset.Index, zones []string, caller string) (hasMoved bool) {
 	previous := s.members.states[index].Zones
 	s.members.setZones(index, zones)
 	if hasMoved = !slices.Equal(previous, s.members.states[index].Zones); hasMoved {
@@ -146,7 +146,7 @@ func (s *state) moveMember(index memberset.Index, zones []string, caller string)
 }
 
 // selectNamedMembers requires that batch has passed checkPositions.
-func (s *state) selectNamedMembers(batch *SetPositions) (named memberset.Set) {
+func (s *memberRegistry) selectNamedMembers(batch *SetPositions) (named memberset.Set) {
 	for name := range batch.Positions {
 		index, _ := s.own.index.FindLatest(name)
 		named.Add(index)
@@ -154,7 +154,7 @@ func (s *state) selectNamedMembers(batch *SetPositions) (named memberset.Set) {
 	return named
 }
 
-func (s *state) checkPositions(batch *SetPositions) *Error {
+func (s *memberRegistry) checkPositions(batch *SetPositions) *Error {
 	for _, name := range slices.Sorted(maps.Keys(batch.Positions)) {
 		if _, err := s.findMember("positions", name); err != nil {
 			err.Code = Invalid
@@ -167,7 +167,7 @@ func (s *state) checkPositions(batch *SetPositions) *Error {
 	return nil
 }
 
-func (s *state) checkZones(parameter, name string, zones []string) *Error {
+func (s *memberRegistry) checkZones(parameter, name string, zones []string) *Error {
 	if len(zones) > MaxZonesPerMember {
 		return errorf(Invalid, parameter, "position of %s has %d zones, more than the limit of %d", name, len(zones), MaxZonesPerMember)
 	}

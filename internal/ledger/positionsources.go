@@ -50,7 +50,7 @@ func checkSourceSequence(batch *SetPositions, last uint64) *Error {
 
 // copySourcesWith returns the table of sources with name set to source.
 // A full table drops the least recently used source that has no valid position.
-func (s *state) copySourcesWith(name string, source positionSource) (map[string]positionSource, *Error) {
+func (s *memberRegistry) copySourcesWith(name string, source positionSource) (map[string]positionSource, *Error) {
 	sources := make(map[string]positionSource, len(s.PositionSources)+1)
 	maps.Copy(sources, s.PositionSources)
 	if sources[name] = source; len(sources) <= MaxPositionSourceCount {

@@ -41,7 +41,7 @@ func computePredecessorKey(request *Publish) idempotencyKey {
 	return computeKey(&Request{Operation: &Publish{Sender: request.Sender, IdempotencyKey: request.After}})
 }
 
-func (s *state) checkPredecessor(request *Publish) *Error {
+func (s *messageStore) checkPredecessor(request *Publish) *Error {
 	if request.After == "" || s.findKey(computePredecessorKey(request)) != nil {
 		return nil
 	}

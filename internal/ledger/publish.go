@@ -26,12 +26,12 @@ func computeKey(request *Request) (key idempotencyKey) {
 }
 
 // mayHaveKey is true if a message has key, and almost never otherwise. It reads no page.
-func (s *state) mayHaveKey(key idempotencyKey) bool {
+func (s *messageStore) mayHaveKey(key idempotencyKey) bool {
 	return s.recent.keys.Find(key) != nil || s.archive.hasKeyPrefix(key)
 }
 
 // findKey returns the message with key, or nil. For an archived message it returns a copy.
-func (s *state) findKey(key idempotencyKey) *entry {
+func (s *messageStore) findKey(key idempotencyKey) *entry {
 	if m := s.archive.findKey(key); m != nil {
 		return s.senders[m.header.Sender].unpackMessage(m)
 	}
@@ -93,7 +93,7 @@ func checkTargets(request *Publish, targets []SiteTargets) *Error {
 	}
 }
 
-func (s *state) checkIfLatest(request *Publish) *Error {
+func (s *recentMessages) checkIfLatest(request *Publish) *Error {
 	if request.IfLatest == "" {
 		return nil
 	}
@@ -110,7 +110,7 @@ func (s *state) checkIfLatest(request *Publish) *Error {
 }
 
 // acceptMessage gives the message the sender's next sequence and announces it to each site without a backlog. It cannot fail.
-func (s *state) acceptMessage(request *Publish, targets []SiteTargets, key idempotencyKey, fingerprint uint64) *entry {
+func (s *messageStore) acceptMessage(request *Publish, targets []SiteTargets, key idempotencyKey, fingerprint uint64) *entry {
 	origin := s.senders[request.Sender]
 	if origin == nil {
 		origin = s.addSender(request.Sender)
@@ -176,7 +176,7 @@ func (s *sender) findLatest(subject string) *entry {
 	return nil
 }
 
-func (s *state) setLatest(origin *sender, e *entry) {
+func (s *messageStore) setLatest(origin *sender, e *entry) {
 	if e.header.Subject == "" {
 		return
 	}

@@ -45,7 +45,7 @@ func (x *recentIndex) removeEntry(e *entry) {
 func (x *recentIndex) stopRetention(e *entry) { heap.Remove(&x.expiries, slices.Index(x.expiries, e)) }
 
 // removeEntries undoes indexEntry for messages that are in no backlog.
-func (s *state) removeEntries(entries []*entry, destination location) {
+func (s *recentMessages) removeEntries(entries []*entry, destination location) {
 	serials, senderIndexes := map[*sender]message.Serial{}, map[*sender][]int{}
 	indexes := make([]int, len(entries))
 	for i, e := range entries {

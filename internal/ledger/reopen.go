@@ -73,7 +73,7 @@ func (r *Replica) endFailedRun() {
 }
 
 // listRetainedPayloads omits those of unreadable pages, which therefore stay on the disk until the node restarts.
-func (s *state) listRetainedPayloads() (digests []message.Digest) {
+func (s *messageStore) listRetainedPayloads() (digests []message.Digest) {
 	s.archive.visitRetainedHeaders(nil, func(header *feed.Header) {
 		// An interrupted archival leaves a message in both places.
 		if _, isRecent := s.senders[header.Sender].searchSequence(header.Sequence); !isRecent {

@@ -16,7 +16,7 @@ func (e *Events) ListMissedTargets() (missed []SiteTargets) {
 }
 
 // selectMissedTargets is selectTargets for a request with ResendOf.
-func (s *state) selectMissedTargets(request *Publish, selectors selection) (selected []SiteTargets, err *Error) {
+func (s *siteTable) selectMissedTargets(request *Publish, selectors selection) (selected []SiteTargets, err *Error) {
 	if err := s.checkUpgraded("resend_of"); err != nil {
 		return nil, err
 	}

@@ -77,7 +77,7 @@ func (r *resolution) estimateMemory() int {
 }
 
 // applyFreeze skips a message whose targets in the site are already frozen, as after a change of leader.
-func (s *state) applyFreeze(frozen *freeze) {
+func (s *messageStore) applyFreeze(frozen *freeze) {
 	target := s.findSite(frozen.Answer.Site)
 	for _, number := range frozen.Numbers {
 		if index, found := searchNumber(s.entries, number); found {
@@ -86,7 +86,7 @@ func (s *state) applyFreeze(frozen *freeze) {
 	}
 }
 
-func (s *state) freezeTargets(e *entry, target *site, answer SiteTargets) {
+func (s *messageStore) freezeTargets(e *entry, target *site, answer SiteTargets) {
 	index := e.progress.getResolution().searchSite(target)
 	if index < 0 {
 		return
@@ -116,7 +116,7 @@ func (s *state) freezeTargets(e *entry, target *site, answer SiteTargets) {
 }
 
 // endResolution leaves the unresolved sites of e without targets for good, so that later messages no longer wait for it.
-func (s *state) endResolution(e *entry, cause FailureCause) {
+func (s *messageStore) endResolution(e *entry, cause FailureCause) {
 	if !e.progress.getResolution().isOpen() {
 		return
 	}
@@ -133,7 +133,7 @@ func (s *state) endResolution(e *entry, cause FailureCause) {
 
 // endVoidResolutions follows a loss of history, which may have frozen other targets. A device that
 // was no target there has claimed a range that spans the message, and that would confirm it falsely.
-func (s *state) endVoidResolutions() {
+func (s *messageStore) endVoidResolutions() {
 	end, _ := searchNumber(s.entries, s.History.VoidNumber+1)
 	for _, e := range s.entries[:end] {
 		s.endResolution(e, FailureHistoryLost)

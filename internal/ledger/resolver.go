@@ -98,7 +98,7 @@ func (r *Replica) startResolveCall(now monotonic.Time, resolver *siteResolver, s
 }
 
 // listResolveBatches returns the oldest messages of each sender for which target is unresolved.
-func (s *state) listResolveBatches(target *site) (batches []resolveBatch) {
+func (s *recentMessages) listResolveBatches(target *site) (batches []resolveBatch) {
 	backlogs := s.backlogs[target]
 	scanCount := max(maxResolveScanCount/len(backlogs), 1)
 	for _, name := range backlogs.listSenders() {

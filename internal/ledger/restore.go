@@ -61,7 +61,7 @@ func (r *restoredState) finishRestore() *state {
 }
 
 // transferPayloads moves the references to payloads from this state to the messages of another.
-func (s *state) transferPayloads(restored *restoredState) {
+func (s *messageStore) transferPayloads(restored *restoredState) {
 	restored.state.archive.visitRetainedHeaders(s.archive.flushPages(), func(header *feed.Header) { s.observer.retainPayload(header, nil) })
 	var released []*entry
 	remaining := s.entries

@@ -21,7 +21,7 @@ const (
 )
 
 // isNewerRoster reports whether importRoster would accept offered.
-func (s *state) isNewerRoster(offered *roster.Roster) bool {
+func (s *siteTable) isNewerRoster(offered *roster.Roster) bool {
 	known := s.findSite(offered.Site)
 	if known == nil {
 		return len(s.sites) < MaxSiteCount

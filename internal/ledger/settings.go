@@ -4,7 +4,7 @@ import "github.com/kernwick/kernwick/internal/model/roster"
 
 // getSettings returns the site's settings, which the caller must not modify.
 // Unless isUpgraded, they are not replicated, and only reads may depend on them.
-func (s *state) getSettings() *roster.Settings {
+func (s *siteTable) getSettings() *roster.Settings {
 	if s.isUpgraded() {
 		return &s.own.getRoster().Settings
 	}

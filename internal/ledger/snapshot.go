@@ -50,7 +50,7 @@ type siteView struct {
 }
 
 // captureEntries returns a view of only the messages and the identities of the sites.
-func (s *state) captureEntries() *snapshotView {
+func (s *recentMessages) captureEntries() *snapshotView {
 	view := &snapshotView{sites: make([]siteView, len(s.sites)), entries: make([]entryView, len(s.entries)), generation: s.generation}
 	s.generation++
 	for i, target := range s.sites {

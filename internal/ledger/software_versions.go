@@ -36,7 +36,7 @@ func (v *SetSoftwareVersion) apply(s *state, _ *command) result {
 	return result{}
 }
 
-func (s *state) countSoftwareVersions() map[string]int {
+func (s *memberRegistry) countSoftwareVersions() map[string]int {
 	counts := map[string]int{}
 	for index := range s.own.index.Live().All() {
 		if capabilities := s.members.states[index].Capabilities; capabilities != nil {

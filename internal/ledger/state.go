@@ -33,39 +33,73 @@ type observer interface {
 }
 
 // state is the deterministic state machine. Only applyCommand and applyResumption change what a snapshot holds.
+//
+// Each part has its own fields, and embeds the parts that it may use:
+//
+//	state -> zoneRegistry -> messageStore -> recentMessages -> siteTable -> stateCore
+//	                      -> memberRegistry -----------------> siteTable
+//
+// The methods of state itself change several parts.
 type state struct {
-	scalars
-	siteName string
-	observer observer
+	*zoneRegistry
+	nonces nonceTable
+}
 
-	// sites is sorted by name. own is nil until the site's roster is committed.
-	sites []*site
-	own   *site
+// zoneRegistry has the closures of zones, publishes them as messages, and decides their clearance.
+type zoneRegistry struct {
+	*memberRegistry
+	*messageStore
+	zones zoneTable
+}
 
+// memberRegistry has the starts and positions of the own site's members. It knows no messages.
+type memberRegistry struct {
+	*siteTable
 	members memberTable
+}
+
+// messageStore has every message that is not purged, which is either recent or in archive. It knows no positions and no zones.
+type messageStore struct {
+	*recentMessages
+	archive archive
+	// feedPager stores the old records of the feeds.
+	feedPager *feed.Pager
+}
+
+// recentMessages has the senders, and the messages that are in memory.
+type recentMessages struct {
+	*siteTable
 	senders map[message.Sender]*sender
 	// subjectCount sums the subjects of senders.
 	subjectCount int
-	nonces       nonceTable
-	zones        zoneTable
-
-	// A message that is not purged is either recent or in archive. entries has the recent ones, by ascending number.
+	// entries is sorted by number.
 	entries  []*entry
 	recent   recentIndex
-	archive  archive
 	backlogs backlogTable
-	// feedPager stores the old records of the feeds.
-	feedPager *feed.Pager
-
-	// appliedAt is the time of the command in progress on this replica's clock. Nothing replicated depends on it.
-	appliedAt monotonic.Time
 	// generation counts snapshots. A progress of an earlier generation is shared with one and is copied on write.
 	generation uint32
+	interner   interner
+}
+
+// siteTable has the rosters of all sites, and the selectors over them.
+type siteTable struct {
+	*stateCore
+	// sites is sorted by name. own is nil until the site's roster is committed.
+	sites        []*site
+	own          *site
+	selectors    selectorCache
+	allowedSites map[allowedSitesKey][]*site
+}
+
+// stateCore has what every part needs: ledger time, the epoch, and the receiver of effects.
+type stateCore struct {
+	scalars
+	siteName string
+	observer observer
+	// appliedAt is the time of the command in progress on this replica's clock. Nothing replicated depends on it.
+	appliedAt monotonic.Time
 	// clearanceVersion changes whenever the result of a clearance may have.
 	clearanceVersion uint64
-	selectors        selectorCache
-	allowedSites     map[allowedSitesKey][]*site
-	interner         interner
 	audit            auditScratch
 }
 
@@ -128,16 +162,16 @@ type stateConfig struct {
 }
 
 func newState(config stateConfig) *state {
-	s := &state{
-		siteName:     config.siteName,
-		observer:     config.observer,
-		senders:      map[message.Sender]*sender{},
-		backlogs:     backlogTable{},
-		recent:       recentIndex{keys: hashindex.New(func(e *entry) idempotencyKey { return e.key })},
-		archive:      archive{numbers: map[uint64]uint64{}, nextExpiry: neverDue, nextPurge: neverDue},
-		selectors:    selectorCache{},
-		allowedSites: map[allowedSitesKey][]*site{},
+	sites := &siteTable{
+		stateCore: &stateCore{siteName: config.siteName, observer: config.observer},
+		selectors: selectorCache{}, allowedSites: map[allowedSitesKey][]*site{},
 	}
+	recent := &recentMessages{
+		siteTable: sites, senders: map[message.Sender]*sender{}, backlogs: backlogTable{},
+		recent: recentIndex{keys: hashindex.New(func(e *entry) idempotencyKey { return e.key })},
+	}
+	messages := &messageStore{recentMessages: recent, archive: archive{numbers: map[uint64]uint64{}, nextExpiry: neverDue, nextPurge: neverDue}}
+	s := &state{zoneRegistry: &zoneRegistry{memberRegistry: &memberRegistry{siteTable: sites}, messageStore: messages}}
 	s.archive.cache = paging.NewCache[[]*archivedMessage](config.pages, archiveFormat{s.findSite}, config.cacheBytes/2)
 	// A purge works on two pages of each feed.
 	s.feedPager = feed.NewPager(config.pages, 2*config.cacheBytes, s.findHeader)
@@ -145,20 +179,20 @@ func newState(config stateConfig) *state {
 }
 
 // getReadError is not nil once a page could not be read. The state is then unusable.
-func (s *state) getReadError() error { return cmp.Or(s.archive.cache.Err(), s.feedPager.Err()) }
+func (s *messageStore) getReadError() error { return cmp.Or(s.archive.cache.Err(), s.feedPager.Err()) }
 
-func (s *state) searchSite(name string) (position int, found bool) {
+func (s *siteTable) searchSite(name string) (position int, found bool) {
 	return slices.BinarySearchFunc(s.sites, name, func(candidate *site, target string) int { return cmp.Compare(candidate.name, target) })
 }
 
-func (s *state) findSite(name string) *site {
+func (s *siteTable) findSite(name string) *site {
 	if position, found := s.searchSite(name); found {
 		return s.sites[position]
 	}
 	return nil
 }
 
-func (s *state) listRosters() []*roster.Roster {
+func (s *siteTable) listRosters() []*roster.Roster {
 	rosters := make([]*roster.Roster, len(s.sites))
 	for i, target := range s.sites {
 		rosters[i] = target.getRoster()
@@ -166,7 +200,7 @@ func (s *state) listRosters() []*roster.Roster {
 	return rosters
 }
 
-func (s *state) addSender(name message.Sender) *sender {
+func (s *recentMessages) addSender(name message.Sender) *sender {
 	created := &sender{name: name, subjects: map[string]message.Serial{}, streams: map[*site]*stream{}}
 	s.senders[name] = created
 	return created
@@ -186,7 +220,7 @@ func searchNumber(entries []*entry, number uint64) (position int, found bool) {
 }
 
 // findEntry returns the message with id, or a Gone or NotFound error. For an archived message it returns a copy.
-func (s *state) findEntry(id message.ID) (*entry, *Error) {
+func (s *messageStore) findEntry(id message.ID) (*entry, *Error) {
 	if origin := s.senders[id.Sender]; origin != nil {
 		e := s.findSequence(origin, id.Serial.Sequence)
 		if e != nil && e.getSerial() == id.Serial {
@@ -199,7 +233,7 @@ func (s *state) findEntry(id message.ID) (*entry, *Error) {
 	return nil, errorf(NotFound, "id", "message %s does not exist", id)
 }
 
-func (s *state) findSequence(origin *sender, sequence uint64) *entry {
+func (s *messageStore) findSequence(origin *sender, sequence uint64) *entry {
 	if position, found := origin.searchSequence(sequence); found {
 		return origin.entries[position]
 	}
@@ -210,7 +244,7 @@ func (s *state) findSequence(origin *sender, sequence uint64) *entry {
 }
 
 // findHeader requires a message that is not purged.
-func (s *state) findHeader(id message.ID) *feed.Header {
+func (s *messageStore) findHeader(id message.ID) *feed.Header {
 	origin := s.senders[id.Sender]
 	if position, found := origin.searchSequence(id.Serial.Sequence); found {
 		return &origin.entries[position].header
@@ -223,7 +257,7 @@ func newGoneError(id message.ID) *Error {
 }
 
 // appendRecord gives record the next position of the feed for target.
-func (s *state) appendRecord(target *site, record *feed.Record) {
+func (s *messageStore) appendRecord(target *site, record *feed.Record) {
 	record.Position = target.feed.Head() + 1
 	target.feed.Append(record)
 	if s.PageLength > 0 {
@@ -233,7 +267,7 @@ func (s *state) appendRecord(target *site, record *feed.Record) {
 }
 
 // sealFeedPage gives the feeds different page lengths, so that they do not all write and read a page in the same command.
-func (s *state) sealFeedPage(target *site) {
+func (s *messageStore) sealFeedPage(target *site) {
 	offset := 0
 	for _, character := range []byte(target.name) {
 		offset = (31*offset + int(character)) & 63
@@ -242,6 +276,6 @@ func (s *state) sealFeedPage(target *site) {
 }
 
 // listSenders returns the senders in name order.
-func (s *state) listSenders() []*sender {
+func (s *recentMessages) listSenders() []*sender {
 	return slices.SortedFunc(maps.Values(s.senders), func(a, b *sender) int { return cmp.Compare(a.name, b.name) })
 }

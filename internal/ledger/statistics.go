@@ -39,7 +39,7 @@ func (c *pendingCount) addMessages(other pendingCount) {
 }
 
 // computeMessageStatistics visits every recent message, so only a HealthQuery that asks for it pays that.
-func (s *state) computeMessageStatistics(now wallTime) []MessageStatistics {
+func (s *messageStore) computeMessageStatistics(now wallTime) []MessageStatistics {
 	var pending pendingMessages
 	var latencies [len(pending)][]time.Duration
 	isInWindow := func(completedAt wallTime) bool {

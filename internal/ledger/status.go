@@ -54,7 +54,7 @@ func (e *entry) summarizeStatus(visitSite func(SiteStatus)) Status {
 	return status
 }
 
-func (s *state) getStatus(e *entry) *Status {
+func (s *messageStore) getStatus(e *entry) *Status {
 	sites := make([]SiteStatus, 0, e.progress.countDeliveries())
 	status := e.summarizeStatus(func(inSite SiteStatus) { sites = append(sites, inSite) })
 	status.Sites = sites

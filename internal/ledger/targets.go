@@ -18,7 +18,7 @@ const (
 // selectorCache maps the text of a selector to its parsed form.
 type selectorCache = map[string]*labelselector.Selector
 
-func (s *state) parseSelector(parameter, text string) (*labelselector.Selector, *Error) {
+func (s *siteTable) parseSelector(parameter, text string) (*labelselector.Selector, *Error) {
 	if selector := s.selectors[text]; selector != nil {
 		return selector, nil
 	}
@@ -40,7 +40,7 @@ type selection struct {
 	to, require *labelselector.Selector
 }
 
-func (s *state) parseSelection(to, require string) (parsed selection, err *Error) {
+func (s *siteTable) parseSelection(to, require string) (parsed selection, err *Error) {
 	if parsed.to, err = s.parseSelector("to", to); err == nil && require != "" {
 		parsed.require, err = s.parseSelector("require", require)
 	}
@@ -108,7 +108,7 @@ func (t SiteTargets) withoutRemoved(target *site) SiteTargets {
 }
 
 // listAllowedSites returns the sites in which parsed.to, whose text is to, can match a member.
-func (s *state) listAllowedSites(to string, parsed selection) []*site {
+func (s *siteTable) listAllowedSites(to string, parsed selection) []*site {
 	key := allowedSitesKey{to: to, siteCount: len(s.sites)}
 	allowed, isCached := s.allowedSites[key]
 	if isCached {
@@ -131,7 +131,7 @@ type allowedSitesKey struct {
 }
 
 // selectTargets returns the targets of request in each site that has any or is unresolved.
-func (s *state) selectTargets(request *Publish) ([]SiteTargets, *Error) {
+func (s *memberRegistry) selectTargets(request *Publish) ([]SiteTargets, *Error) {
 	selectors, err := s.parseSelection(request.To, request.Require)
 	if err != nil {
 		return nil, err
@@ -162,7 +162,7 @@ func (s *state) selectTargets(request *Publish) ([]SiteTargets, *Error) {
 	return selected, nil
 }
 
-func (s *state) findResolvedTargets(request *Publish, selectors selection, target *site) (SiteTargets, *Error) {
+func (s *siteTable) findResolvedTargets(request *Publish, selectors selection, target *site) (SiteTargets, *Error) {
 	index := slices.IndexFunc(request.Resolved, func(resolved SiteTargets) bool { return resolved.Site == target.name })
 	switch {
 	case request.ResolveError != "":
@@ -176,7 +176,7 @@ func (s *state) findResolvedTargets(request *Publish, selectors selection, targe
 	}
 }
 
-func (s *state) listSitesToResolve(request *Publish) []string {
+func (s *siteTable) listSitesToResolve(request *Publish) []string {
 	selectors, err := s.parseSelection(request.To, request.Require)
 	if err != nil || request.ResendOf != "" {
 		return nil
@@ -190,7 +190,7 @@ func (s *state) listSitesToResolve(request *Publish) []string {
 	return names
 }
 
-func (s *state) resolveTargets(request *Resolve) (*SiteTargets, *Error) {
+func (s *memberRegistry) resolveTargets(request *Resolve) (*SiteTargets, *Error) {
 	selectors, err := s.parseSelection(request.To, request.Require)
 	if err != nil {
 		return nil, err

@@ -52,7 +52,7 @@ func (f *positionFeed) getDeadline() upperTime {
 
 // isUpgraded reports whether the ledger has settings. Until then a command must
 // change the state, audit events included, exactly as it did in the earlier release.
-func (s *state) isUpgraded() bool { return s.own != nil && !s.own.getRoster().Settings.IsZero() }
+func (s *siteTable) isUpgraded() bool { return s.own != nil && !s.own.getRoster().Settings.IsZero() }
 
 // getConsensusKind returns a kind that the earlier release ignores once the ledger has settings.
 // A voter on that release thus gets no entry that it would apply differently, and no vote.
@@ -64,14 +64,14 @@ func (r *Replica) getConsensusKind() byte {
 }
 
 // checkUpgraded refuses an operation that a voter on an earlier release would apply differently.
-func (s *state) checkUpgraded(operation string) *Error {
+func (s *siteTable) checkUpgraded(operation string) *Error {
 	if s.isUpgraded() {
 		return nil
 	}
 	return errorf(Conflict, "", "%s requires that every voter of site %s is upgraded and running", operation, s.siteName)
 }
 
-func (s *state) setPositionsBeforeUpgrade(batch *SetPositions, caller string) *Error {
+func (s *memberRegistry) setPositionsBeforeUpgrade(batch *SetPositions, caller string) *Error {
 	shared := &s.PositionFeed
 	if err := cmp.Or(checkSourceSequence(batch, shared.SourceSequence), s.checkPositions(batch)); err != nil {
 		return err

@@ -60,13 +60,13 @@ func (r *Replica) sendHoldings(name string, data []byte) {
 }
 
 // listStayingVoters returns the voters of the roster that are not leaving.
-func (s *state) listStayingVoters() []consensus.Voter {
+func (s *siteTable) listStayingVoters() []consensus.Voter {
 	voters := listDesiredVoters(s.own.getRoster(), s.listRosters())
 	return slices.DeleteFunc(voters, func(voter consensus.Voter) bool { return slices.Contains(s.LeavingVoters, voter.Name) })
 }
 
 // forgetRemovedVoter cancels the departure of the leaving voters if one that was to stay is removed.
-func (s *state) forgetRemovedVoter(name string) {
+func (s *stateCore) forgetRemovedVoter(name string) {
 	if index := slices.Index(s.LeavingVoters, name); index >= 0 {
 		s.LeavingVoters = slices.Concat(s.LeavingVoters[:index], s.LeavingVoters[index+1:])
 	} else {

@@ -16,7 +16,7 @@ func isWithdrawal(fact *receipt.Fact) bool {
 }
 
 // findNewWithdrawals yields each closure in the range of fact, with the members that newly withdraw their confirmation of it.
-func (s *state) findNewWithdrawals(origin *sender, target *site, fact *receipt.Fact) iter.Seq2[*entry, memberset.Set] {
+func (s *memberRegistry) findNewWithdrawals(origin *sender, target *site, fact *receipt.Fact) iter.Seq2[*entry, memberset.Set] {
 	return func(yield func(*entry, memberset.Set) bool) {
 		if target != s.own || !isWithdrawal(fact) || !s.isUpgraded() {
 			return
@@ -51,7 +51,7 @@ func (s *state) applyWithdrawals(origin *sender, target *site, fact *receipt.Fac
 	}
 }
 
-func (s *state) isClosureUntracked(number uint64) bool {
+func (s *recentMessages) isClosureUntracked(number uint64) bool {
 	e := s.findNumberedEntry(number)
 	return e == nil || s.senders[e.header.Sender].searchClosure(e) < 0
 }

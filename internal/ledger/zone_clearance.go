@@ -9,7 +9,7 @@ import (
 
 // readZoneClearance evaluates a declared zone at one instant, which is now on this replica's clock and upper in
 // ledger time. nextStopTime is when the stop guarantee next applies to a blocking robot, or Never.
-func (s *state) readZoneClearance(name string, level Level, now monotonic.Time, upper upperTime) (clearance *Clearance, nextStopTime monotonic.Time) {
+func (s *zoneRegistry) readZoneClearance(name string, level Level, now monotonic.Time, upper upperTime) (clearance *Clearance, nextStopTime monotonic.Time) {
 	z, robots := s.zones.findZone(name), s.selectRobots()
 	nextStopTime = monotonic.Never
 	if !z.isClosed() {
@@ -47,7 +47,7 @@ func (s *state) readZoneClearance(name string, level Level, now monotonic.Time, 
 }
 
 // selectRobotsWithoutPayload returns those of robots that will get no payload of z. Nothing keeps them out of the zone, wherever they are.
-func (s *state) selectRobotsWithoutPayload(z *zone, robots memberset.Set) memberset.Set {
+func (s *zoneRegistry) selectRobotsWithoutPayload(z *zone, robots memberset.Set) memberset.Set {
 	for payload := range z.allPayloads {
 		robots = robots.Intersection(s.selectRefusers(&payload.Publication))
 	}
@@ -55,7 +55,7 @@ func (s *state) selectRobotsWithoutPayload(z *zone, robots memberset.Set) member
 }
 
 // findStateCause returns "" if the robot has confirmed, since its latest start, a state since which z has stayed closed.
-func (s *state) findStateCause(z *zone, index memberset.Index, level Level) Cause {
+func (s *zoneRegistry) findStateCause(z *zone, index memberset.Index, level Level) Cause {
 	switch robot := s.zones.getRobot(index); {
 	case robot.Confirmed[level] >= z.FirstSequence:
 		return ""
@@ -71,7 +71,7 @@ func (s *state) findStateCause(z *zone, index memberset.Index, level Level) Caus
 }
 
 // findPayloadCause returns "" if the robot has confirmed the payload of any closure of z since its latest start.
-func (s *state) findPayloadCause(z *zone, index memberset.Index, level Level) Cause {
+func (s *zoneRegistry) findPayloadCause(z *zone, index memberset.Index, level Level) Cause {
 	cause := CauseUnsupported
 	for payload := range z.allPayloads {
 		switch {
@@ -90,7 +90,7 @@ func (s *state) findPayloadCause(z *zone, index memberset.Index, level Level) Ca
 }
 
 // selectRefusers returns the members that have refused their latest message of p.
-func (s *state) selectRefusers(p *publication) (refusers memberset.Set) {
+func (s *zoneRegistry) selectRefusers(p *publication) (refusers memberset.Set) {
 	for _, latest := range p.Messages {
 		if e := s.findNumberedEntry(latest.Number); e != nil {
 			for _, refusal := range e.progress.receipts.refusals {

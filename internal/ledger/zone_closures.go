@@ -29,12 +29,12 @@ func (p *ZonePayload) validateFields() *Error {
 // formatClosureID derives the ID from the request's nonce, so that every copy of a call returns the same one.
 func formatClosureID(nonce uint64) string { return fmt.Sprintf("%016x", nonce) }
 
-func (s *state) checkZoneDeclared(name string) *Error {
+func (s *zoneRegistry) checkZoneDeclared(name string) *Error {
 	return newError(Invalid, "zone", s.own.getRoster().CheckZonesDeclared([]string{name}))
 }
 
 // checkZoneChange requires a declared zone, and room for the change's messages and for addedBytes more of payloads.
-func (s *state) checkZoneChange(name string, addedBytes int, limit capacity) *Error {
+func (s *zoneRegistry) checkZoneChange(name string, addedBytes int, limit capacity) *Error {
 	if err := s.checkZoneDeclared(name); err != nil {
 		return err
 	}
@@ -59,7 +59,7 @@ func (c *zoneClosure) checkOwner(caller string, isAdministrator bool) *Error {
 	return errorf(Conflict, "holder", "the closure of holder %q belongs to token %q; only that token or an administrator can change it", c.Holder, c.Caller)
 }
 
-func (s *state) closeZone(envelope *Request, request *CloseZone, limit capacity) *Error {
+func (s *zoneRegistry) closeZone(envelope *Request, request *CloseZone, limit capacity) *Error {
 	addedBytes := len(request.Payload.Data)
 	if replaced := s.zones.findClosure(request.Zone, request.Holder); replaced != nil {
 		if err := replaced.checkOwner(envelope.Caller, request.IsAdministrator); err != nil {
@@ -81,7 +81,7 @@ func (s *state) closeZone(envelope *Request, request *CloseZone, limit capacity)
 }
 
 // addClosure replaces any closure of the same holder. A zone that was already closed keeps its confirmations.
-func (s *state) addClosure(name string, closure zoneClosure) {
+func (s *zoneRegistry) addClosure(name string, closure zoneClosure) {
 	z := s.zones.findOrAddZone(name)
 	if !z.isClosed() {
 		s.startClosedPeriod(z)
@@ -101,12 +101,12 @@ func (s *state) addClosure(name string, closure zoneClosure) {
 	s.noteZoneChange(name)
 }
 
-func (s *state) startClosedPeriod(z *zone) {
+func (s *zoneRegistry) startClosedPeriod(z *zone) {
 	s.zones.LastPeriod++
 	z.Period, z.FirstSequence, z.closedAt = s.zones.LastPeriod, s.getNextStateSequence(), s.appliedAt
 }
 
-func (s *state) releaseZone(envelope *Request, request *ReleaseZone, limit capacity) *Error {
+func (s *zoneRegistry) releaseZone(envelope *Request, request *ReleaseZone, limit capacity) *Error {
 	z, closure := s.zones.findZone(request.Zone), s.zones.findClosure(request.Zone, request.Holder)
 	if closure == nil {
 		return cmp.Or(s.checkZoneDeclared(request.Zone), errorf(PreconditionFailed, "closure_id", "holder %q has no closure of zone %s", request.Holder, request.Zone))
@@ -132,7 +132,7 @@ func (s *state) releaseZone(envelope *Request, request *ReleaseZone, limit capac
 }
 
 // closeZonesForRecovery follows a loss of history, which may have held closures, releases and registrations.
-func (s *state) closeZonesForRecovery() {
+func (s *zoneRegistry) closeZonesForRecovery() {
 	if !s.isUpgraded() {
 		return
 	}

@@ -19,12 +19,12 @@ func (r zoneRobot) getMaxStaleness() time.Duration {
 	return r.Guarantee.MaxStaleness
 }
 
-func (s *state) getDeclaredGuarantee(index memberset.Index) *roster.StopGuarantee {
+func (s *zoneRegistry) getDeclaredGuarantee(index memberset.Index) *roster.StopGuarantee {
 	return s.getSettings().Classes[s.own.getRoster().Members[index].Class].StopGuarantee
 }
 
 // registerGuarantee fixes the limits of the start that a member has just registered.
-func (s *state) registerGuarantee(index memberset.Index) {
+func (s *zoneRegistry) registerGuarantee(index memberset.Index) {
 	declared := s.getDeclaredGuarantee(index)
 	if declared == nil && s.zones.getRobot(index).Guarantee == nil {
 		return
@@ -39,7 +39,7 @@ func (s *state) registerGuarantee(index memberset.Index) {
 
 // computeStopTime returns the time, on this replica's clock, from which a robot has the closure of z or
 // stands still, or Never if the robot has no guarantee. journal/zones.md has the argument.
-func (s *state) computeStopTime(z *zone, index memberset.Index) monotonic.Time {
+func (s *zoneRegistry) computeStopTime(z *zone, index memberset.Index) monotonic.Time {
 	robot, declared := s.zones.getRobot(index), s.getDeclaredGuarantee(index)
 	if robot.Guarantee == nil || declared == nil || robot.IsGuaranteeSuspended {
 		return monotonic.Never

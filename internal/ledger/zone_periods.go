@@ -36,7 +36,7 @@ type clearPeriod struct {
 	isCommitted  bool
 }
 
-func (s *state) applyZoneDecision(decision *zoneDecision) {
+func (s *zoneRegistry) applyZoneDecision(decision *zoneDecision) {
 	if len(decision.Event.Zones) != 1 {
 		return
 	}
@@ -47,7 +47,7 @@ func (s *state) applyZoneDecision(decision *zoneDecision) {
 	}
 }
 
-func (s *state) endClearPeriod(z *zone, cause Cause) {
+func (s *zoneRegistry) endClearPeriod(z *zone, cause Cause) {
 	if z.IsInClearPeriod {
 		z.IsInClearPeriod = false
 		s.recordEvent(describeZoneDecision(&Clearance{Zone: z.Name, Cause: cause}))

@@ -38,35 +38,35 @@ type latestMessage struct {
 func (t *terms) isZoneMessage() bool { return t.retention == 0 }
 
 // findNumberedEntry returns a recent message, or nil. The messages of a publication stay recent.
-func (s *state) findNumberedEntry(number uint64) *entry {
+func (s *recentMessages) findNumberedEntry(number uint64) *entry {
 	if position, found := searchNumber(s.entries, number); found {
 		return s.entries[position]
 	}
 	return nil
 }
 
-func (s *state) getNextStateSequence() uint64 {
+func (s *zoneRegistry) getNextStateSequence() uint64 {
 	if origin := s.senders[zonestate.GetStateSender(s.siteName)]; origin != nil {
 		return origin.lastSequence + 1
 	}
 	return 1
 }
 
-func (s *state) noteZoneChange(name string) {
+func (s *zoneRegistry) noteZoneChange(name string) {
 	s.zones.State.Sent = nil
 	s.zones.urgent.AddAll(s.members.byZone[name])
 	s.clearanceVersion++
 	s.requestZoneBroadcast()
 }
 
-func (s *state) requestZoneBroadcast() {
+func (s *zoneRegistry) requestZoneBroadcast() {
 	if t := &s.zones; t.Unpublished == nil && t.isInUse() {
 		t.Unpublished = new(s.Stamp)
 	}
 }
 
 // publishZones ends each command. The members in a changed zone are sent the change at once, and the others with the next broadcast.
-func (s *state) publishZones() {
+func (s *zoneRegistry) publishZones() {
 	t := &s.zones
 	if !s.isUpgraded() || !s.hasEpoch() {
 		return
@@ -96,7 +96,7 @@ func (s *state) publishZones() {
 }
 
 // selectStateReaders returns the members whose class declares zone_state.
-func (s *state) selectStateReaders() (readers memberset.Set) {
+func (s *zoneRegistry) selectStateReaders() (readers memberset.Set) {
 	for class, declared := range s.getSettings().Classes {
 		if declared.ZoneState {
 			readers.AddAll(s.own.index.GetClassMembers(class))
@@ -105,7 +105,7 @@ func (s *state) selectStateReaders() (readers memberset.Set) {
 	return readers
 }
 
-func (s *state) publishPayloads(recipients memberset.Set) {
+func (s *zoneRegistry) publishPayloads(recipients memberset.Set) {
 	for name, payload := range s.zones.allPayloads {
 		content := Publish{Sender: zonestate.GetPayloadSender(s.siteName), Subject: name, ContentType: payload.ContentType, Payload: payload.Data, Digest: payload.Digest}
 		s.publishContent(&payload.Publication, content, recipients.Difference(payload.Publication.Sent))
@@ -113,7 +113,7 @@ func (s *state) publishPayloads(recipients memberset.Set) {
 }
 
 // publishState sends one message for each max_staleness among targets.
-func (s *state) publishState(targets memberset.Set) {
+func (s *zoneRegistry) publishState(targets memberset.Set) {
 	if targets.IsEmpty() {
 		return
 	}
@@ -144,7 +144,7 @@ func (s *state) publishState(targets memberset.Set) {
 }
 
 // publishContent makes content the latest message of targets in p.
-func (s *state) publishContent(p *publication, content Publish, targets memberset.Set) {
+func (s *zoneRegistry) publishContent(p *publication, content Publish, targets memberset.Set) {
 	if targets.IsEmpty() {
 		return
 	}
@@ -168,14 +168,14 @@ func (s *state) publishContent(p *publication, content Publish, targets memberse
 }
 
 // withdrawPayload supersedes the messages of payload, and erases it.
-func (s *state) withdrawPayload(payload *publishedPayload) {
+func (s *zoneRegistry) withdrawPayload(payload *publishedPayload) {
 	for _, latest := range payload.Publication.Messages {
 		s.zones.Superseded = append(s.zones.Superseded, latest.Number)
 	}
 	*payload = publishedPayload{}
 }
 
-func (s *state) expireSuperseded() {
+func (s *zoneRegistry) expireSuperseded() {
 	numbers := s.zones.Superseded
 	keptCount, keptBytes := 0, 0
 	for ; keptCount < min(len(numbers), maxSupersededCount) && keptBytes < maxSupersededBytes; keptCount++ {

@@ -44,7 +44,7 @@ func (t *zoneTable) editRobot(index memberset.Index) *zoneRobot {
 }
 
 // resetZoneRobots withdraws what members have confirmed, and has the state and the payloads published to them again.
-func (s *state) resetZoneRobots(members memberset.Set) {
+func (s *zoneRegistry) resetZoneRobots(members memberset.Set) {
 	t, wasSent := &s.zones, false
 	for index := range members.Intersection(t.Subscribers).All() {
 		robot := t.editRobot(index)
@@ -76,7 +76,7 @@ type zoneConfirmation struct {
 
 // findZoneConfirmations yields what fact, which has incarnations of the own site's members, adds to the zones' confirmations.
 // Until adoptLostIncarnations has run, that includes members whose registration is lost, so that the leader proposes their evidence.
-func (s *state) findZoneConfirmations(fact *receipt.Fact) iter.Seq[zoneConfirmation] {
+func (s *zoneRegistry) findZoneConfirmations(fact *receipt.Fact) iter.Seq[zoneConfirmation] {
 	return func(yield func(zoneConfirmation) bool) {
 		switch fact.Sender {
 		case zonestate.GetStateSender(s.siteName):
@@ -90,7 +90,7 @@ func (s *state) findZoneConfirmations(fact *receipt.Fact) iter.Seq[zoneConfirmat
 }
 
 // findStateConfirmation considers only the last state of fact, which replaces the others.
-func (s *state) findStateConfirmation(fact *receipt.Fact) (confirmation zoneConfirmation) {
+func (s *zoneRegistry) findStateConfirmation(fact *receipt.Fact) (confirmation zoneConfirmation) {
 	if confirmation.entry, _ = s.findEntry(message.ID{Sender: fact.Sender, Serial: fact.End()}); confirmation.entry == nil || !confirmation.entry.isZoneMessage() {
 		return confirmation
 	}
@@ -104,7 +104,7 @@ func (s *state) findStateConfirmation(fact *receipt.Fact) (confirmation zoneConf
 	return confirmation
 }
 
-func (s *state) findPayloadConfirmations(fact *receipt.Fact, yield func(zoneConfirmation) bool) {
+func (s *zoneRegistry) findPayloadConfirmations(fact *receipt.Fact, yield func(zoneConfirmation) bool) {
 	current, adopted := s.selectCurrentMembers(fact)
 	for _, payload := range s.zones.allPayloads {
 		unconfirmed := current.Intersection(payload.Publication.Sent).Difference(payload.Confirmed[getFactLevel(fact)])
@@ -122,7 +122,7 @@ func (s *state) findPayloadConfirmations(fact *receipt.Fact, yield func(zoneConf
 	}
 }
 
-func (s *state) confirmZones(fact *receipt.Fact) {
+func (s *zoneRegistry) confirmZones(fact *receipt.Fact) {
 	for confirmation := range s.findZoneConfirmations(fact) {
 		for level := range getFactLevel(fact) + 1 {
 			if confirmation.payload == nil {
@@ -138,7 +138,7 @@ func (s *state) confirmZones(fact *receipt.Fact) {
 }
 
 // confirmState changes clearanceVersion only if a closed zone was waiting for one of members, which most confirmations leave alone.
-func (s *state) confirmState(members memberset.Set, level Level, sequence uint64) {
+func (s *zoneRegistry) confirmState(members memberset.Set, level Level, sequence uint64) {
 	for index := range members.All() {
 		robot := s.zones.editRobot(index)
 		for _, name := range s.members.states[index].Zones {
