@@ -28,6 +28,8 @@ type choice struct {
 	primary *candidate
 	// inferiorSince is since when a relay has been better than the primary, or 0.
 	inferiorSince monotonic.Time
+	// isProvisional means that the primary became unresponsive, and the node has since used only fallbacks and found no fresh relay.
+	isProvisional bool
 
 	returnTimer, idleTimer, rotationTimer monotonic.HoldTimer
 	rotationTimeout                       time.Duration
@@ -54,13 +56,18 @@ func (c *choice) choosePrimary(now monotonic.Time, timeoutExtension time.Duratio
 		return nil
 	}
 	if c.primary == nil || !c.primary.isResponsive {
+		c.isProvisional = fresh == nil
 		return cmp.Or(fresh, standby, c.primary)
 	}
+	c.isProvisional = c.isProvisional && fresh == nil && c.primary.isFallback()
 	switch successor := c.selectSuccessor(now, timeoutExtension); {
 	case successor != nil:
 		return successor
 	case shouldReturn:
 		return fresh
+	case c.isProvisional && standby != nil && !standby.isFallback() && !standby.isSlowerThan(now, c.primary):
+		// After a power cut of the site, a fallback has yet to copy the whole feed from these relays.
+		return standby
 	case shouldRotate:
 		c.rotationTimeout = min(2*c.rotationTimeout, maxRotationTimeout)
 		c.primary.rotatedUntil = now.Add(2 * c.rotationTimeout)
