@@ -110,7 +110,7 @@ var defects = []defect{
 	{
 		name: "restarted voter votes at once", scenario: "voters.yaml", expectedRule: checker.RuleLostMessage,
 		replacements: []replacement{{"internal/ledger/consensus/identity.go", "g.random.Uint64N(math.MaxInt64-maxPlaceholderID)",
-			"uint64(g.config.Self[len(g.config.Self)-1])%math.MaxInt8"}},
+			"uint64(g.replica.self[len(g.replica.self)-1])%math.MaxInt8"}},
 	},
 	{
 		name: "stale clearance read", scenario: "devices.yaml", expectedRule: checker.RuleFalseClearance,

@@ -15,7 +15,8 @@ func TestTwoAddedVotersStartVotingTogether(t *testing.T) {
 	}
 	mustSucceed(leader.proposeVoters(desired))
 	c.waitUntil("a voter is added", 10*time.Second, func() bool { return len(leader.group.Voters()) > 3 })
-	if slow := leader.group.getMembers().findByName(c.nodes[4].name); leader.group.getMatchIndex(max(slow.learnerID, slow.voterID)) < 50 {
+	slow := leader.group.replica.getMembers().findByName(c.nodes[4].name)
+	if leader.group.replica.getMatchIndex(max(slow.learnerID, slow.voterID)) < 50 {
 		t.Error("there are 4 voters while the fifth still lacks the log")
 	}
 	c.waitUntil("both are added", 10*time.Second, func() bool { return len(leader.group.Voters()) == 5 })

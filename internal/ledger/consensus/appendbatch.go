@@ -21,8 +21,12 @@ const (
 	commitNoticeDelay = 10 * time.Millisecond
 )
 
-// appendBatches merges the appends that no commit waits for. It lasts for one term as the leader.
-type appendBatches struct {
+// appendBatcher merges the appends that no commit waits for.
+type appendBatcher struct {
+	storage *storage
+	replica *replica
+	peers   *peerTable
+
 	followers []*followerBatch
 	// commitIndex is the one for which isInQuorum was set, and ownIndex the last that the leader has synced.
 	commitIndex, ownIndex uint64
@@ -48,7 +52,7 @@ type appendHedge struct {
 	dueAt    monotonic.Time
 }
 
-func (b *appendBatches) findFollower(id uint64) *followerBatch {
+func (b *appendBatcher) findFollower(id uint64) *followerBatch {
 	for _, follower := range b.followers {
 		if follower.id == id {
 			return follower
@@ -57,7 +61,7 @@ func (b *appendBatches) findFollower(id uint64) *followerBatch {
 	return nil
 }
 
-func (b *appendBatches) getDeadline() monotonic.Time {
+func (b *appendBatcher) getDeadline() monotonic.Time {
 	deadline := monotonic.Never
 	for _, follower := range b.followers {
 		deadline = min(deadline, follower.getDeadline())
@@ -76,7 +80,7 @@ func (f *followerBatch) getDeadline() monotonic.Time {
 }
 
 // recordResponse takes each response of the current term, the leader's own included.
-func (b *appendBatches) recordResponse(response *pb.Message) {
+func (b *appendBatcher) recordResponse(response *pb.Message) {
 	if response.GetType() != pb.MsgAppResp || response.GetReject() {
 		return
 	}
@@ -88,24 +92,24 @@ func (b *appendBatches) recordResponse(response *pb.Message) {
 }
 
 // updateQuorum selects the fewest followers that suffice for the latest commit, and prefers those that were selected before.
-func (g *Group) updateQuorum() {
-	batches, commitIndex := &g.leader.batches, g.storage.commit
-	if g.role != raft.StateLeader || batches.commitIndex == commitIndex {
+func (b *appendBatcher) updateQuorum() {
+	commitIndex := b.storage.commit
+	if b.replica.role != raft.StateLeader || b.commitIndex == commitIndex {
 		return
 	}
-	batches.commitIndex = commitIndex
-	missingCount := computeMajority(len(batches.followers) + 1)
-	if batches.ownIndex >= commitIndex {
+	b.commitIndex = commitIndex
+	missingCount := computeMajority(len(b.followers) + 1)
+	if b.ownIndex >= commitIndex {
 		missingCount--
 	}
-	for _, follower := range batches.followers {
+	for _, follower := range b.followers {
 		follower.hedges = slices.DeleteFunc(follower.hedges, func(hedge appendHedge) bool { return hedge.endIndex <= commitIndex })
 		follower.isInQuorum = follower.isInQuorum && follower.matchIndex >= commitIndex && missingCount > 0
 		if follower.isInQuorum {
 			missingCount--
 		}
 	}
-	for _, follower := range batches.followers {
+	for _, follower := range b.followers {
 		if !follower.isInQuorum && follower.matchIndex >= commitIndex && missingCount > 0 {
 			follower.isInQuorum, follower.dueAt = true, 0
 			missingCount--
@@ -113,38 +117,44 @@ func (g *Group) updateQuorum() {
 	}
 }
 
+// beginTerm drops the appends of an earlier term.
+func (b *appendBatcher) beginTerm(now monotonic.Time) {
+	b.followers, b.ownIndex = nil, 0
+	b.resetBatches(now)
+}
+
 // resetBatches starts again with the current voters, all of which get the next append at once.
-func (g *Group) resetBatches(now monotonic.Time) {
-	batches := &g.leader.batches
-	for _, follower := range batches.followers {
-		g.sendBatch(now, follower)
+func (b *appendBatcher) resetBatches(now monotonic.Time) {
+	for _, follower := range b.followers {
+		b.sendBatch(now, follower)
 	}
-	batches.followers, batches.commitIndex = nil, g.storage.commit
-	for _, voter := range g.getMembers() {
-		if voter.voterID != 0 && voter.voterID != g.identity.id {
-			batches.followers = append(batches.followers, &followerBatch{id: voter.voterID, isInQuorum: true})
+	b.followers, b.commitIndex = nil, b.storage.commit
+	for _, voter := range b.replica.getMembers() {
+		if voter.voterID != 0 && voter.voterID != b.replica.identity.id {
+			b.followers = append(b.followers, &followerBatch{id: voter.voterID, isInQuorum: true})
 		}
 	}
 }
 
 // sendRaftMessage sends message to another run, or holds it if it is an append that can wait.
-func (g *Group) sendRaftMessage(now monotonic.Time, message *pb.Message) {
-	switch target, follower := g.findPeerByID(message.GetTo()), g.leader.batches.findFollower(message.GetTo()); {
+// isTransferring reports a transfer of leadership, during which batchInterval does not apply.
+func (b *appendBatcher) sendRaftMessage(now monotonic.Time, message *pb.Message, isTransferring bool) {
+	switch target, follower := b.peers.findPeerByID(message.GetTo()), b.findFollower(message.GetTo()); {
 	case target == nil || target.isRepeatedAppend(now, message):
-	case follower == nil || g.role != raft.StateLeader || message.GetType() == pb.MsgHeartbeat:
-		g.transmitRaftMessage(now, message)
+	case follower == nil || b.replica.role != raft.StateLeader || message.GetType() == pb.MsgHeartbeat:
+		b.peers.transmitRaftMessage(now, message)
 	case message.GetType() == pb.MsgApp:
-		g.addToBatch(now, follower, message)
+		b.addToBatch(now, follower, message, isTransferring)
 	default:
-		g.sendBatch(now, follower)
-		g.transmitRaftMessage(now, message)
+		b.sendBatch(now, follower)
+		b.peers.transmitRaftMessage(now, message)
 	}
 }
 
-func (g *Group) addToBatch(now monotonic.Time, follower *followerBatch, message *pb.Message) {
+func (b *appendBatcher) addToBatch(now monotonic.Time, follower *followerBatch, message *pb.Message, isTransferring bool) {
 	if held := follower.held; len(held.GetEntries()) > 0 &&
 		(getEndIndex(held) != message.GetIndex() || countEntryBytes(held)+countEntryBytes(message) > maxAppendBytes) {
-		g.sendBatch(now, follower)
+		b.sendBatch(now, follower)
 	}
 	dueAt := now
 	if len(message.GetEntries()) == 0 {
@@ -154,7 +164,7 @@ func (g *Group) addToBatch(now monotonic.Time, follower *followerBatch, message 
 	}
 	isCatchingUp := message.GetIndex() != follower.endIndex || message.GetIndex() < message.GetCommit()
 	follower.endIndex = getEndIndex(message)
-	if !follower.isInQuorum && !isCatchingUp && g.leader.transferDeadline == 0 {
+	if !follower.isInQuorum && !isCatchingUp && !isTransferring {
 		dueAt = max(dueAt, follower.sentAt.Add(batchInterval))
 	}
 	if follower.held != nil {
@@ -169,7 +179,7 @@ func (g *Group) addToBatch(now monotonic.Time, follower *followerBatch, message 
 	}
 	follower.dueAt = dueAt
 	if dueAt <= now {
-		g.sendBatch(now, follower)
+		b.sendBatch(now, follower)
 	}
 }
 
@@ -180,7 +190,7 @@ func countEntryBytes(message *pb.Message) (byteCount int) {
 	return byteCount
 }
 
-func (g *Group) sendBatch(now monotonic.Time, follower *followerBatch) {
+func (b *appendBatcher) sendBatch(now monotonic.Time, follower *followerBatch) {
 	held := follower.held
 	if held == nil {
 		return
@@ -189,13 +199,13 @@ func (g *Group) sendBatch(now monotonic.Time, follower *followerBatch) {
 	if len(held.GetEntries()) > 0 {
 		follower.sentAt = now
 	}
-	g.transmitRaftMessage(now, held)
+	b.peers.transmitRaftMessage(now, held)
 }
 
-func (g *Group) sendDueBatches(now monotonic.Time) {
-	for _, follower := range g.leader.batches.followers {
-		if now >= follower.getDeadline() || g.leader.transferDeadline != 0 {
-			g.sendBatch(now, follower)
+func (b *appendBatcher) sendDueBatches(now monotonic.Time, isTransferring bool) {
+	for _, follower := range b.followers {
+		if now >= follower.getDeadline() || isTransferring {
+			b.sendBatch(now, follower)
 		}
 	}
 }

@@ -33,8 +33,8 @@ func (noAttachments) HasShrunk() bool { return false }
 func (noAttachments) FinishSnapshot() {}
 func (noAttachments) FinishRestore()  {}
 
-func (g *Group) getAttachments() Attachments {
-	if attachments, hasAttachments := g.config.StateMachine.(Attachments); hasAttachments {
+func getAttachments(machine StateMachine) Attachments {
+	if attachments, hasAttachments := machine.(Attachments); hasAttachments {
 		return attachments
 	}
 	return noAttachments{}

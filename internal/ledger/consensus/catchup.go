@@ -87,9 +87,3 @@ func (w *catchUpWindow) handleResponse(now monotonic.Time, response *pb.Message)
 		}
 	}
 }
-
-func (g *Group) sendHeldAppends(now monotonic.Time, target *peer) {
-	for message := target.catchUp.releaseAppend(now); message != nil; message = target.catchUp.releaseAppend(now) {
-		g.sendMessage(now, target, message.GetTo(), raftBody{message})
-	}
-}

@@ -120,7 +120,8 @@ func (c *cluster) failf(format string, arguments ...any) {
 	c.t.Helper()
 	for _, n := range c.nodes {
 		if g := n.group; g != nil {
-			c.t.Logf("%s: id %d lineage %d %s %+v members %+v", n.name, g.identity.id, g.identity.lineage, g.role, g.buildStatus(n.getTime()), g.getMembers())
+			c.t.Logf("%s: id %d lineage %d %s %+v members %+v", n.name, g.replica.identity.id, g.replica.identity.lineage,
+				g.replica.role, g.statuses.buildStatus(n.getTime()), g.replica.getMembers())
 		}
 	}
 	c.t.Fatalf("seed %d at %s: %s", c.options.seed, time.Duration(c.now), fmt.Sprintf(format, arguments...))
@@ -190,7 +191,7 @@ func (c *cluster) waitUntilConverged(timeout time.Duration) *node {
 		}
 		return !slices.ContainsFunc(leader.machine.state.voters, func(voter Voter) bool {
 			n := c.findNode(voter.Name)
-			return !n.isRunning() || !n.group.isVoter() || n.machine.state.count != len(c.history.records) ||
+			return !n.isRunning() || !n.group.replica.isVoter() || n.machine.state.count != len(c.history.records) ||
 				n.machine.state.hash != leader.machine.state.hash
 		})
 	})

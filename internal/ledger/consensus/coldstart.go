@@ -45,14 +45,12 @@ type coldStart struct {
 	retryAt        monotonic.Time
 	attemptCount   int
 	isCoordinating bool
-	// coordinator waits for this node's promise, which is sent when the term is durable.
-	coordinator *peer
 }
 
 // coldStartView is all that those decisions know of the group.
 type coldStartView struct {
 	self          string
-	electors      electorate
+	quorum        recoveryQuorum
 	participants  []participant
 	last          position
 	term, lineage uint64
@@ -77,7 +75,7 @@ func (c *coldStart) decideStep(now monotonic.Time, view *coldStartView) coldStar
 		c.eligibleAt = now
 	}
 	switch {
-	case c.isCoordinating && getGeneration(view.lineage) == view.electors.generation:
+	case c.isCoordinating && getGeneration(view.lineage) == view.quorum.generation:
 		return stepCollectPromises
 	case now >= c.retryAt && now.Sub(c.eligibleAt) >= view.chooseWait():
 		return stepPrepare
@@ -86,6 +84,8 @@ func (c *coldStart) decideStep(now monotonic.Time, view *coldStartView) coldStar
 }
 
 func (c *coldStart) endEligibility() { c.eligibleAt, c.isCoordinating = 0, false }
+
+func (c *coldStart) recordNewRun(now monotonic.Time) { c.isCoordinating, c.tickAt = false, now }
 
 // recordLeader suspends the reviews until the leader's lease ends.
 func (c *coldStart) recordLeader(leaseEndsAt monotonic.Time) {
@@ -105,7 +105,7 @@ func (c *coldStart) recordResumption(now monotonic.Time) {
 
 // findHighestTerm returns the term that a new attempt must exceed.
 func (v *coldStartView) findHighestTerm() uint64 {
-	term := max(v.term, v.electors.generation<<generationShift)
+	term := max(v.term, v.quorum.generation<<generationShift)
 	for _, candidate := range v.participants {
 		term = max(term, candidate.term)
 	}
@@ -114,24 +114,24 @@ func (v *coldStartView) findHighestTerm() uint64 {
 
 // canCoordinate reports whether a quorum is present and has no leader, and this node has its best log.
 func (v *coldStartView) canCoordinate() bool {
-	if !v.canJoin || getGeneration(v.term) > v.electors.generation {
+	if !v.canJoin || getGeneration(v.term) > v.quorum.generation {
 		return false
 	}
-	voters := v.electors.listVoters()
+	voters := v.quorum.listVoters()
 	ownRank := slices.IndexFunc(voters, func(voter Voter) bool { return voter.Name == v.self })
 	for _, candidate := range v.participants {
 		order := candidate.last.compare(v.last)
 		isPreferred := ownRank < 0 || slices.Index(voters, candidate.Voter) < ownRank
-		if candidate.hasLeader || getGeneration(candidate.term) > v.electors.generation || order > 0 || order == 0 && isPreferred {
+		if candidate.hasLeader || getGeneration(candidate.term) > v.quorum.generation || order > 0 || order == 0 && isPreferred {
 			return false
 		}
 	}
-	return v.electors.hasQuorum(v.participants, v.last.index == 0)
+	return v.quorum.hasQuorum(v.participants, v.last.index == 0)
 }
 
 // chooseWait returns how long this node must have been able to coordinate before it does.
 func (v *coldStartView) chooseWait() time.Duration {
-	voters := v.electors.listVoters()
+	voters := v.quorum.listVoters()
 	admittedCount := 0
 	for _, candidate := range v.participants {
 		if candidate.isVoter {
@@ -139,7 +139,7 @@ func (v *coldStartView) chooseWait() time.Duration {
 		}
 	}
 	switch {
-	case v.electors.kind == changeForced:
+	case v.quorum.kind == changeForced:
 		return 0
 	case admittedCount >= computeMajority(len(voters)):
 		return stalledElectionTimeout

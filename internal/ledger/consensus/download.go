@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"errors"
-	"io"
 	"math/bits"
 	"slices"
 	"time"
@@ -41,101 +40,77 @@ type download struct {
 	probeCount int
 }
 
+// downloader fetches the snapshot that a leader offers.
+type downloader struct {
+	machine   StateMachine
+	files     store.FS
+	storage   *storage
+	replica   *replica
+	jobs      *jobRunner
+	peers     *peerTable
+	snapshots *snapshotter
+
+	// download is nil unless one is in progress.
+	download *download
+}
+
+func (d *downloader) cancelDownload() { d.download = nil }
+
 // handleSnapshotOffer handles a MsgSnap, which the library never sees.
-func (g *Group) handleSnapshotOffer(now monotonic.Time, source *peer, message *pb.Message) error {
+func (d *downloader) handleSnapshotOffer(now monotonic.Time, source *peer, message *pb.Message) error {
 	metadata := message.GetSnapshot().GetMetadata()
 	offered := position{term: metadata.GetTerm(), index: metadata.GetIndex()}
 	reader := codec.NewReader(message.GetSnapshot().GetData())
 	size := reader.Bounded(maxSnapshotBytes)
-	if err := reader.Finish(); err != nil || message.GetTerm() != g.storage.term {
+	if err := reader.Finish(); err != nil || message.GetTerm() != d.storage.term {
 		return err
 	}
-	current := g.download
+	current := d.download
 	switch {
-	case offered.index <= g.storage.commit || g.storage.hasEntry(offered):
+	case offered.index <= d.storage.commit || d.storage.hasEntry(offered):
 		// An empty append at that position makes the library acknowledge it.
-		g.download = nil
-		return g.node.Step(&pb.Message{
+		d.download = nil
+		return d.replica.node.Step(&pb.Message{
 			Type: pb.MsgApp.Enum(), From: message.From, To: message.To, Term: message.Term,
 			LogTerm: &offered.term, Index: &offered.index, Commit: &offered.index,
 		})
-	case g.snapshots.activity != snapshotIdle || now < g.snapshots.retryAt:
+	case !d.snapshots.canStartActivity(now):
 	case current == nil || current.sourceID != message.GetFrom() || current.index < offered.index ||
 		current.index == offered.index && current.size != size:
-		g.download = &download{source: source, sourceID: message.GetFrom(), index: offered.index, size: size}
-		g.startBatch(now, 0)
+		d.download = &download{source: source, sourceID: message.GetFrom(), index: offered.index, size: size}
+		d.startBatch(now, 0)
 	case !isRecent(now, current.progressAt, fetchTimeout<<min(current.probeCount, maxFetchDoublings)):
 		// The chunks may only be queued on a slow link, so the probe is for the last one alone. Its arrival proves the others lost.
 		current.probeMask = 1 << bits.Len32(current.missingMask>>1)
 		current.probeCount++
-		g.requestChunks(now, current.probeMask)
+		d.requestChunks(now, current.probeMask)
 	}
 	return nil
 }
 
-func (g *Group) startBatch(now monotonic.Time, offset uint64) {
-	current := g.download
+func (d *downloader) startBatch(now monotonic.Time, offset uint64) {
+	current := d.download
 	length := int(min(current.size-offset, batchBytes))
 	current.offset, current.batch = offset, slices.Grow(current.batch[:0], length)[:length]
 	current.missingMask = 1<<((len(current.batch)+chunkBytes-1)/chunkBytes) - 1
 	current.probeMask = 0
-	g.requestChunks(now, current.missingMask)
+	d.requestChunks(now, current.missingMask)
 }
 
-func (g *Group) requestChunks(now monotonic.Time, mask uint32) {
-	current := g.download
+func (d *downloader) requestChunks(now monotonic.Time, mask uint32) {
+	current := d.download
 	current.progressAt = now
-	g.sendMessage(now, current.source, current.sourceID, fetchBody{index: current.index, offset: current.offset, mask: mask})
+	d.peers.sendMessage(now, current.source, current.sourceID, fetchBody{index: current.index, offset: current.offset, mask: mask})
 }
 
-// handleFetch reads the requested chunks in a job and sends them.
-func (g *Group) handleFetch(now monotonic.Time, target *peer, targetID uint64, request fetchBody) {
-	snapshot, files := g.storage.snapshot, g.config.FS
-	if request.index != snapshot.index || request.offset >= snapshot.size ||
-		target.isFetchRunning || g.snapshots.activity != snapshotIdle {
-		return
-	}
-	target.isFetchRunning = true
-	length := int(min(snapshot.size-request.offset, batchBytes))
-	batch := slices.Grow(g.snapshots.spareBatch, length)[:length]
-	g.snapshots.spareBatch = nil
-	var err error
-	g.runJob(func() { err = readFileRange(files, batch, request.offset) }, func(now monotonic.Time) {
-		target.isFetchRunning = false
-		if err != nil {
-			g.config.Logger.Warn("cannot read the Raft snapshot", "error", err)
-			g.handleSnapshotCorrupt(request.index)
-			return
-		}
-		for start, mask := 0, request.mask; start < len(batch); start, mask = start+chunkBytes, mask>>1 {
-			if mask&1 != 0 {
-				data := batch[start:min(start+chunkBytes, len(batch))]
-				g.sendMessage(now, target, targetID, chunkBody{index: request.index, offset: request.offset + uint64(start), data: data})
-			}
-		}
-		if request.offset+batchBytes < snapshot.size {
-			g.snapshots.spareBatch = batch[:0]
-		}
-	})
-}
-
-func readFileRange(files store.FS, batch []byte, offset uint64) error {
-	file, err := files.Open(snapshotFileName)
-	if err != nil {
-		return err
-	}
-	_, err = io.ReadFull(io.NewSectionReader(file, int64(offset), int64(len(batch))), batch)
-	return errors.Join(err, file.Close())
-}
-
-func (g *Group) handleSnapshotCorrupt(index uint64) {
-	if index != 0 && index == g.storage.snapshot.index {
-		g.snapshots.isFileCorrupt = true
+func (s *snapshotter) handleSnapshotCorrupt(index uint64) {
+	if index != 0 && index == s.storage.snapshot.index {
+		s.isFileCorrupt = true
 	}
 }
 
-func (g *Group) handleChunk(now monotonic.Time, sourceID uint64, chunk chunkBody) {
-	current := g.download
+func (d *downloader) handleChunk(now monotonic.Time, sourceID uint64, chunk chunkBody) {
+	current := d.download
 	if current == nil || current.sourceID != sourceID || current.index != chunk.index {
 		return
 	}
@@ -148,66 +123,67 @@ func (g *Group) handleChunk(now monotonic.Time, sourceID uint64, chunk chunkBody
 	current.missingMask &^= bit
 	current.progressAt, current.probeCount = now, 0
 	if current.missingMask == 0 {
-		g.storeBatch(current)
+		d.storeBatch(current)
 	} else if bit == current.probeMask {
-		g.requestChunks(now, current.missingMask)
+		d.requestChunks(now, current.missingMask)
 	}
 }
 
 // storeBatch writes a complete batch, and after the last one makes the file the current snapshot.
-func (g *Group) storeBatch(current *download) {
-	if g.snapshots.activity != snapshotIdle || current.index <= g.storage.commit {
-		g.download = nil
+func (d *downloader) storeBatch(current *download) {
+	if d.snapshots.activity != snapshotIdle || current.index <= d.storage.commit {
+		d.download = nil
 		return
 	}
-	g.snapshots.activity = snapshotReplacing
-	files, endOffset := g.config.FS, current.offset+uint64(len(current.batch))
+	d.snapshots.activity = snapshotReplacing
+	files, endOffset := d.files, current.offset+uint64(len(current.batch))
 	var err error
-	g.runJob(func() { err = writeBatch(files, current.batch, current.offset) }, func(now monotonic.Time) {
+	d.jobs.runJob(func() { err = writeBatch(files, current.batch, current.offset) }, func(now monotonic.Time) {
 		switch {
 		case err == nil && endOffset == current.size:
-			g.restoreDownload(now, current, maxAttachmentFetchCount)
-		case !g.finishSnapshotActivity(now, err):
-			g.download = nil
-		case g.download == current:
-			g.startBatch(now, endOffset)
+			d.restoreDownload(now, current, maxAttachmentFetchCount)
+		case !d.snapshots.finishSnapshotActivity(now, err):
+			d.download = nil
+		case d.download == current:
+			d.startBatch(now, endOffset)
 		}
 	})
 }
 
 // restoreDownload makes the downloaded file the current snapshot. It fetches missing attachments up to fetchCount times.
-func (g *Group) restoreDownload(now monotonic.Time, current *download, fetchCount int) {
+func (d *downloader) restoreDownload(now monotonic.Time, current *download, fetchCount int) {
 	finishDownload := func(now monotonic.Time, err error) bool {
-		g.download = nil
-		return g.finishSnapshotActivity(now, err)
+		d.download = nil
+		return d.snapshots.finishSnapshotActivity(now, err)
 	}
-	if g.download != current || current.index <= g.storage.commit {
+	if d.download != current || current.index <= d.storage.commit {
 		finishDownload(now, nil)
 		return
 	}
-	files, restore := g.config.FS, g.config.StateMachine.PrepareRestore()
+	files, restore := d.files, d.machine.PrepareRestore()
 	var restored restoredSnapshot
 	var err error
-	g.runJob(func() {
+	d.jobs.runJob(func() {
 		restored, err = restoreSnapshotFile(files, downloadFileName, restore)
 		if err == nil {
 			err = publishSnapshotFile(files, downloadFileName)
 		}
 	}, func(now monotonic.Time) {
-		g.getAttachments().FinishRestore()
+		getAttachments(d.machine).FinishRestore()
 		if errors.Is(err, errSnapshotCorrupt) {
-			g.sendMessage(now, current.source, current.sourceID, snapshotCorruptBody{index: current.index})
+			d.peers.sendMessage(now, current.source, current.sourceID, snapshotCorruptBody{index: current.index})
 		}
 		if errors.Is(err, ErrAttachmentsMissing) && fetchCount > 0 {
-			g.getAttachments().FetchAttachments(now, current.source.name, func() bool { return g.download == current }, func(now monotonic.Time, err error) {
+			isNeeded := func() bool { return d.download == current }
+			getAttachments(d.machine).FetchAttachments(now, current.source.name, isNeeded, func(now monotonic.Time, err error) {
 				if err == nil {
-					g.restoreDownload(now, current, fetchCount-1)
+					d.restoreDownload(now, current, fetchCount-1)
 				} else {
 					finishDownload(now, err)
 				}
 			})
 		} else if finishDownload(now, err) {
-			g.adoptSnapshot(now, restored)
+			d.snapshots.adoptSnapshot(now, restored)
 		}
 	})
 }

@@ -24,7 +24,7 @@ type election struct {
 	// timeoutExtension is set by Group.SetTimeoutExtension.
 	timeoutExtension time.Duration
 	penalty          penalty
-	vacancy
+	campaignState
 
 	// leaderName led in leaderTerm. leaderHeardAt estimates when it sent its latest message.
 	leaderName    string
@@ -35,8 +35,8 @@ type election struct {
 	offsetAt    monotonic.Time
 }
 
-// vacancy is the part of an election that lasts until a leader is heard.
-type vacancy struct {
+// campaignState is the part of an election that lasts until a leader is heard.
+type campaignState struct {
 	// campaignCount excludes the repetitions of a pre-vote. The latest campaign began at campaignedAt.
 	campaignCount int
 	campaignedAt  monotonic.Time
@@ -66,9 +66,15 @@ func (e *election) restartTimer(now monotonic.Time, stagger time.Duration) {
 	}
 }
 
+func (e *election) recordOwnLeadership(self string) {
+	e.leaderName, e.campaignState = self, campaignState{}
+}
+
+func (e *election) forgetLeader() { e.leaderHeardAt, e.campaignState = 0, campaignState{} }
+
 // followLeader is called with the first message of a term's leader.
 func (e *election) followLeader(now monotonic.Time, name string, term uint64, sentAt monotonic.Time) {
-	e.leaderName, e.leaderTerm, e.clockOffset, e.vacancy = name, term, now.Sub(sentAt), vacancy{}
+	e.leaderName, e.leaderTerm, e.clockOffset, e.campaignState = name, term, now.Sub(sentAt), campaignState{}
 }
 
 // observeLeader notes a message of the leader, and reports whether it is recent enough to postpone the election.
@@ -83,12 +89,12 @@ func (e *election) observeLeader(now, sentAt monotonic.Time) bool {
 	if queueingDelay >= health.LeaderLease {
 		return false
 	}
-	e.deadline, e.vacancy = e.leaderHeardAt.Add(health.ElectionTimeout+e.getStagger(now)+e.timeoutExtension), vacancy{}
+	e.deadline, e.campaignState = e.leaderHeardAt.Add(health.ElectionTimeout+e.getStagger(now)+e.timeoutExtension), campaignState{}
 	return true
 }
 
 func (e *election) handleUnreachable(now monotonic.Time, name string) {
-	if name == e.leaderName && e.vacancy == (vacancy{}) {
+	if name == e.leaderName && e.campaignState == (campaignState{}) {
 		e.leaderHeardAt, e.deadline = min(e.leaderHeardAt, now.Add(-health.LeaderLease)), min(e.deadline, now.Add(e.getStagger(now)))
 	}
 }

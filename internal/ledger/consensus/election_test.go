@@ -65,7 +65,7 @@ func TestColdStartWaitsLongerTheLessCertainItsNeed(t *testing.T) {
 	}
 	for name, test := range tests {
 		voters := []Voter{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d"}, {Name: "e"}}
-		view := coldStartView{self: "a", electors: electorate{kind: changeColdStart, voterSets: [][]Voter{voters}}, last: position{term: 1, index: 9}, canJoin: true}
+		view := coldStartView{self: "a", quorum: recoveryQuorum{kind: changeColdStart, voterSets: [][]Voter{voters}}, last: position{term: 1, index: 9}, canJoin: true}
 		for _, voter := range voters {
 			view.participants = append(view.participants, participant{Voter: voter, statusBody: statusBody{last: view.last}})
 		}

@@ -18,6 +18,17 @@ var ErrHasLeader = errors.New("the group has a leader and needs no forced recove
 
 // forcedRecovery is a cold start among the survivors that an operator named, in a new generation.
 type forcedRecovery struct {
+	replica    *replica
+	peers      *peerTable
+	campaigner *campaigner
+	statuses   *statusExchange
+	coldStart  *coldStart
+
+	forcedAttempt
+}
+
+// forcedAttempt is the state of one forced recovery.
+type forcedAttempt struct {
 	survivors []Voter
 	// generation is 0 until all survivors have answered the node that was called.
 	generation uint64
@@ -30,72 +41,64 @@ type forcedRecovery struct {
 
 func (f *forcedRecovery) isActive(now monotonic.Time) bool { return now < f.deadline }
 
-// ForceRecovery continues the group with only the survivors, which include Self, from the best of
-// their logs. done runs once that history has a leader, or with an error: a survivor did not answer
-// within 10 s, or ErrHasLeader. It may run before the call returns. Afterwards the state machine's
-// desired voter set must follow Resumption.Voters, or the leader adds the old voters again.
-// The call succeeds without effect if the survivors already are the voters of a group with a leader.
-func (g *Group) ForceRecovery(now monotonic.Time, survivors []Voter, done func(now monotonic.Time, err error)) {
+func (f *forcedRecovery) startRecovery(now monotonic.Time, survivors []Voter, done func(now monotonic.Time, err error)) {
 	survivors = slices.SortedFunc(slices.Values(survivors), compareVoters)
-	state := &g.forced
 	switch err := validateVoters(survivors); {
 	case err != nil:
 		done(now, err)
-	case !containsVoter(survivors, g.config.Self):
-		done(now, fmt.Errorf("survivors %v do not include this node, %s", survivors, g.config.Self))
-	case len(state.callbacks) == 0:
-		*state = forcedRecovery{survivors: survivors, deadline: now.Add(forcedRecoveryTimeout), tickAt: now}
-		state.callbacks = append(state.callbacks, done)
-	case slices.Equal(survivors, state.survivors) && len(state.callbacks) < maxPeers:
-		state.callbacks = append(state.callbacks, done)
+	case !containsVoter(survivors, f.replica.self):
+		done(now, fmt.Errorf("survivors %v do not include this node, %s", survivors, f.replica.self))
+	case len(f.callbacks) == 0:
+		f.forcedAttempt = forcedAttempt{survivors: survivors, deadline: now.Add(forcedRecoveryTimeout), tickAt: now}
+		f.callbacks = append(f.callbacks, done)
+	case slices.Equal(survivors, f.survivors) && len(f.callbacks) < maxPeers:
+		f.callbacks = append(f.callbacks, done)
 	default:
-		done(now, fmt.Errorf("%w: a forced recovery with survivors %v is in progress", ErrBusy, state.survivors))
+		done(now, fmt.Errorf("%w: a forced recovery with survivors %v is in progress", ErrBusy, f.survivors))
 	}
 }
 
 // advanceForcedRecovery drives a recovery on the node that was called. Other timers wake it often enough.
-func (g *Group) advanceForcedRecovery(now monotonic.Time) {
-	state := &g.forced
-	if len(state.callbacks) == 0 || now < state.tickAt {
+func (f *forcedRecovery) advanceForcedRecovery(now monotonic.Time) {
+	if len(f.callbacks) == 0 || now < f.tickAt {
 		return
 	}
-	state.tickAt = now.Add(health.HeartbeatInterval / 2)
-	participants := g.listParticipants(now, state.survivors)
-	hasLeader := g.reported.name != "" && g.hasLiveLeader(now)
+	f.tickAt = now.Add(health.HeartbeatInterval / 2)
+	participants := f.statuses.listParticipants(now, f.survivors)
+	hasLeader := f.replica.reported.name != "" && f.campaigner.hasLiveLeader(now)
 	switch {
-	case hasLeader && g.isVoter() && slices.Equal(g.Voters(), state.survivors):
-		g.finishForcedRecovery(now, nil)
-	case !state.isActive(now):
-		g.finishForcedRecovery(now, explainTimeout(state.survivors, participants))
-	case hasLeader && state.generation == 0 && g.isLeadershipConfirmed(now):
-		g.finishForcedRecovery(now, ErrHasLeader)
+	case hasLeader && f.replica.isVoter() && slices.Equal(f.replica.getMembers().listVoters(), f.survivors):
+		f.finishForcedRecovery(now, nil)
+	case !f.isActive(now):
+		f.finishForcedRecovery(now, explainTimeout(f.survivors, participants))
+	case hasLeader && f.generation == 0 && f.isLeadershipConfirmed(now):
+		f.finishForcedRecovery(now, ErrHasLeader)
 	default:
-		g.contactSurvivors(now, participants)
+		f.contactSurvivors(now, participants)
 	}
 }
 
 // isLeadershipConfirmed reports whether the leader has lasted so long since the call that it must have a quorum.
-func (g *Group) isLeadershipConfirmed(now monotonic.Time) bool {
-	return now.Sub(g.forced.deadline.Add(-forcedRecoveryTimeout)) > 2*health.MaxSilenceTimeout
+func (f *forcedRecovery) isLeadershipConfirmed(now monotonic.Time) bool {
+	return now.Sub(f.deadline.Add(-forcedRecoveryTimeout)) > 2*health.MaxSilenceTimeout
 }
 
-func (g *Group) contactSurvivors(now monotonic.Time, participants []participant) {
-	state := &g.forced
+func (f *forcedRecovery) contactSurvivors(now monotonic.Time, participants []participant) {
 	hasLeader := slices.ContainsFunc(participants, func(candidate participant) bool { return candidate.hasLeader })
-	if state.generation == 0 && len(participants) == len(state.survivors) && !hasLeader {
+	if f.generation == 0 && len(participants) == len(f.survivors) && !hasLeader {
 		for _, candidate := range participants {
-			state.generation = min(max(state.generation, getGeneration(candidate.term)+1), maxGeneration)
+			f.generation = min(max(f.generation, getGeneration(candidate.term)+1), maxGeneration)
 		}
-		g.coldStart.retryAt, g.coldStart.needsReview = 0, true
+		f.coldStart.retryAt, f.coldStart.needsReview = 0, true
 	}
-	for _, survivor := range state.survivors {
-		if survivor.Name == g.config.Self {
+	for _, survivor := range f.survivors {
+		if survivor.Name == f.replica.self {
 			continue
 		}
-		other := g.getPeer(survivor.Name)
-		g.sendStatus(now, other, true)
-		if state.generation != 0 {
-			g.sendMessage(now, other, other.id, forceBody{generation: state.generation, survivors: newMembership(state.survivors)})
+		other := f.peers.getPeer(survivor.Name)
+		f.statuses.sendStatus(now, other, true)
+		if f.generation != 0 {
+			f.peers.sendMessage(now, other, other.id, forceBody{generation: f.generation, survivors: newMembership(f.survivors)})
 		}
 	}
 }
@@ -110,28 +113,28 @@ func explainTimeout(survivors []Voter, participants []participant) error {
 	return fmt.Errorf("survivors %v did not finish the recovery within %s", survivors, forcedRecoveryTimeout)
 }
 
-func (g *Group) finishForcedRecovery(now monotonic.Time, err error) {
-	callbacks := g.forced.callbacks
-	g.forced = forcedRecovery{}
+func (f *forcedRecovery) finishForcedRecovery(now monotonic.Time, err error) {
+	callbacks := f.callbacks
+	f.forcedAttempt = forcedAttempt{}
 	for _, done := range callbacks {
 		done(now, err)
 	}
 }
 
 // handleForce lets this survivor coordinate the recovery if it has the best log.
-func (g *Group) handleForce(now monotonic.Time, request forceBody) {
+func (f *forcedRecovery) handleForce(now monotonic.Time, request forceBody) {
 	survivors := request.survivors.listVoters()
-	if !containsVoter(survivors, g.config.Self) {
+	if !containsVoter(survivors, f.replica.self) {
 		return
 	}
-	if len(g.forced.callbacks) > 0 {
-		if slices.Equal(survivors, g.forced.survivors) {
-			g.forced.generation = max(g.forced.generation, request.generation)
+	if len(f.callbacks) > 0 {
+		if slices.Equal(survivors, f.survivors) {
+			f.generation = max(f.generation, request.generation)
 		}
 		return
 	}
-	if request.generation != g.forced.generation {
-		g.coldStart.retryAt, g.coldStart.tickAt = 0, now
+	if request.generation != f.generation {
+		f.coldStart.retryAt, f.coldStart.tickAt = 0, now
 	}
-	g.forced = forcedRecovery{survivors: survivors, generation: request.generation, deadline: now.Add(statusLifetime)}
+	f.forcedAttempt = forcedAttempt{survivors: survivors, generation: request.generation, deadline: now.Add(statusLifetime)}
 }

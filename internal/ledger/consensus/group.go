@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"log/slog"
@@ -13,50 +14,40 @@ import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 )
 
-// Group is one node's replica of a Raft group.
+// Group is one node's replica of a Raft group. It passes messages, timers and the library's
+// output to its parts. Each part owns its state, and uses only the parts that newGroup gives it.
 type Group struct {
-	config   Config
+	machine  StateMachine
+	logger   *slog.Logger
 	random   *rand.Rand
 	openedAt monotonic.Time
-	isClosed bool
+	// heartbeatAt is the leader's next tick.
+	heartbeatAt monotonic.Time
 
-	storage *storage
-	node    *raft.RawNode
-	// role and leaderID are the library's state as of the last raft.Ready.
-	role     raft.StateType
-	leaderID uint64
-	// leaderCommit is the leader's commit index according to its latest append or snapshot offer.
-	leaderCommit uint64
-	// unsynced holds the responses that wait for a sync, oldest first.
-	unsynced []unsyncedResponses
+	jobs       *jobRunner
+	storage    *storage
+	replica    *replica
+	peers      *peerTable
+	statuses   *statusExchange
+	campaigner *campaigner
 
-	applied        position
-	appliedMembers membership
-	desiredVoters  []Voter
-	// peers is in the order of first use, and bounded by maxPeers.
-	peers []*peer
+	// The parts of a leader.
+	requests     *requestQueues
+	batcher      *appendBatcher
+	followers    *followerTracker
+	holdings     *holdingsTracker
+	reconfigurer *reconfigurer
+	handover     *handover
 
-	identity  identity
-	election  election
-	leader    leaderState
-	requests  requestQueues
-	coldStart coldStart
-	forced    forcedRecovery
-	snapshots snapshotState
-	download  *download
+	// Snapshots.
+	snapshots      *snapshotter
+	snapshotServer *snapshotServer
+	downloader     *downloader
 
-	holdingsTimer monotonic.PeriodicTimer
-	// reported is what the state machine was last told.
-	reported leadership
-	// scratch holds the last message that was sent.
-	scratch []byte
-}
-
-// leadership is the result of Leader and IsLeader.
-type leadership struct {
-	name      string
-	term      uint64
-	isServing bool
+	// Recovery without a quorum of admitted runs.
+	coldStart *coldStart
+	forced    *forcedRecovery
+	resumer   *resumer
 }
 
 // Open loads the log and the snapshot. It applies nothing: that happens in Advance and in jobs.
@@ -66,15 +57,19 @@ func Open(now monotonic.Time, config Config) (*Group, error) {
 	}
 	config.SnapshotThresholdBytes = cmp.Or(config.SnapshotThresholdBytes, defaultSnapshotThresholdBytes)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	g := &Group{config: config, random: rand.New(config.Random), openedAt: now}
-	snapshot, err := g.loadSnapshot()
+	var genesis bytes.Buffer
+	if err := config.StateMachine.Snapshot()(&genesis); err != nil {
+		return nil, fmt.Errorf("encode the genesis state: %w", err)
+	}
+	snapshot, err := loadSnapshot(&config)
 	if err != nil {
 		return nil, err
 	}
-	if g.storage, err = openStorage(&config, snapshot); err != nil {
+	stored, err := openStorage(&config, snapshot.snapshotInfo)
+	if err != nil {
 		return nil, err
 	}
-	g.applied, g.appliedMembers = snapshot.position, snapshot.members
+	g := newGroup(now, &config, stored, snapshot, genesis.Bytes())
 	g.renewIdentity(now)
 	return g, nil
 }
@@ -85,97 +80,109 @@ func (g *Group) HandleMessage(now monotonic.Time, from string, data []byte) erro
 	if err != nil {
 		return fmt.Errorf("consensus message from %s: %w", from, err)
 	}
-	if g.isClosed || from == g.config.Self {
+	if g.jobs.isClosed || from == g.replica.self {
 		return nil
 	}
-	sender := g.getPeer(from)
+	sender := g.peers.getPeer(from)
 	sender.id, sender.heardAt, sender.isPenalized = header.fromID, now, header.isPenalized
 	if status, isStatus := content.(statusBody); isStatus {
 		g.handleStatus(now, sender, header, status)
 		return nil
 	}
-	if header.toID != g.identity.id {
-		g.correctPeer(now, sender)
+	if header.toID != g.replica.identity.id {
+		g.statuses.correctPeer(now, sender)
 		return nil
 	}
 	switch content := content.(type) {
 	case raftBody:
 		return g.handleRaftMessage(now, sender, header, content.Message)
 	case prepareBody:
-		g.handlePrepare(now, sender, header.lineage, content.last)
+		g.resumer.handlePrepare(now, sender, header.lineage, content.last)
 	case discardBody:
 		if content.term >= g.storage.term {
 			g.discardHistory(now)
 		}
 	case forceBody:
-		g.handleForce(now, content)
+		g.forced.handleForce(now, content)
 	case fetchBody:
-		g.handleFetch(now, sender, header.fromID, content)
+		g.snapshotServer.handleFetch(now, sender, header.fromID, content)
 	case chunkBody:
-		g.handleChunk(now, header.fromID, content)
+		g.downloader.handleChunk(now, header.fromID, content)
 	case snapshotCorruptBody:
-		g.handleSnapshotCorrupt(content.index)
+		g.snapshots.handleSnapshotCorrupt(content.index)
 	}
 	return nil
+}
+
+func (g *Group) handleStatus(now monotonic.Time, sender *peer, header envelope, status statusBody) {
+	if sender.statusHeader.fromID != header.fromID {
+		sender.restartedAt = now
+	}
+	sender.status, sender.statusHeader, sender.statusAt = status, header, now
+	g.leaveSupersededHistory(now, header, status)
+	g.coldStart.needsReview, g.reconfigurer.needsReview = true, true
+	if status.needsReply {
+		// A sender that does not know this run yet replies once more, so that both know each other at once.
+		g.statuses.sendStatus(now, sender, header.toID == 0)
+	}
 }
 
 // Advance sends, writes and applies what is due, and returns the next deadline.
 // Call it after Propose and Read. It also advances the group's own store.Log.
 func (g *Group) Advance(now monotonic.Time) monotonic.Time {
-	if g.isClosed {
+	if g.jobs.isClosed {
 		return monotonic.Never
 	}
-	if install := g.snapshots.installLoaded; install != nil {
-		g.snapshots.installLoaded = nil
-		install(now)
-	}
+	g.snapshots.installLoadedSnapshot(now)
 	// The timers act on the state that the received messages leave, and may create more work.
 	g.drainNode(now)
 	g.runTimers(now)
 	isDrained := g.drainNode(now)
-	if g.isSnapshotDue(now) {
-		g.startSnapshot()
+	if g.snapshots.isSnapshotDue(now) {
+		g.snapshots.startSnapshot()
 	}
 	deadline := g.storage.advanceLog(now)
-	if !isDrained || g.hasSyncedResponses() {
+	if !isDrained || g.replica.hasSyncedResponses() {
 		return now
 	}
 	return max(now, min(deadline, g.getTimerDeadline()))
 }
 
 func (g *Group) runTimers(now monotonic.Time) {
-	g.advanceForcedRecovery(now)
-	if g.role == raft.StateLeader {
+	g.forced.advanceForcedRecovery(now)
+	if g.replica.role == raft.StateLeader {
 		g.advanceLeader(now)
 		return
 	}
-	g.advanceElection(now)
-	g.advanceColdStart(now)
-	g.reportHoldings(now)
+	g.campaigner.advanceElection(now)
+	g.resumer.advanceColdStart(now)
+	g.holdings.reportHoldings(now, g.campaigner.election.leaderName)
 }
 
 func (g *Group) getTimerDeadline() monotonic.Time {
-	if g.role == raft.StateLeader {
-		return min(g.leader.tickAt, g.leader.batches.getDeadline())
+	if g.replica.role == raft.StateLeader {
+		return min(g.heartbeatAt, g.batcher.getDeadline())
 	}
-	return min(g.election.deadline, g.coldStart.tickAt)
+	return min(g.campaigner.election.deadline, g.coldStart.tickAt)
 }
 
 // Close releases the files. Pending reads get no answer.
 func (g *Group) Close() error {
-	g.isClosed = true
+	g.jobs.isClosed = true
 	return g.storage.log.Close()
 }
 
 // Leader returns the name of the known leader, or "", and the current term.
 // The name is Self only while IsLeader is true. Terms of one history only grow.
-func (g *Group) Leader() (name string, term uint64) { return g.reported.name, g.reported.term }
+func (g *Group) Leader() (name string, term uint64) {
+	return g.replica.reported.name, g.replica.reported.term
+}
 
 // IsLeader reports whether this node leads and has applied all entries of earlier terms.
-func (g *Group) IsLeader() bool { return g.reported.isServing }
+func (g *Group) IsLeader() bool { return g.replica.isServing() }
 
 // Voters returns the current voter set, local voters first. A leader also sends to the desired voters.
-func (g *Group) Voters() []Voter { return g.getMembers().listVoters() }
+func (g *Group) Voters() []Voter { return g.replica.getMembers().listVoters() }
 
 // SetDesiredVoters sets the voter set toward which this node converges while it leads, one change
 // at a time. A new voter catches up first. Call it on every replica whenever the state changes it.
@@ -183,34 +190,74 @@ func (g *Group) SetDesiredVoters(voters []Voter) error {
 	if err := validateVoters(voters); err != nil {
 		return err
 	}
-	g.desiredVoters = slices.SortedFunc(slices.Values(voters), compareVoters)
+	g.reconfigurer.desiredVoters = slices.SortedFunc(slices.Values(voters), compareVoters)
 	return nil
 }
 
 // reportLeadership tells the state machine about a change, after failing the requests that it ends.
 func (g *Group) reportLeadership(now monotonic.Time) {
 	current := leadership{term: g.storage.term}
-	if g.role == raft.StateLeader {
-		if g.applied.term == current.term {
-			current.name, current.isServing = g.config.Self, true
+	if g.replica.role == raft.StateLeader {
+		if g.replica.applied.term == current.term {
+			current.name, current.isServing = g.replica.self, true
 		}
-	} else if leader := g.findPeerByID(g.leaderID); leader != nil {
+	} else if leader := g.peers.findPeerByID(g.replica.leaderID); leader != nil {
 		current.name = leader.name
 	}
-	if current == g.reported {
+	if current == g.replica.reported {
 		return
 	}
 	if current.name != "" {
-		g.config.Logger.Info("Raft leader changed", "leader", current.name, "term", current.term)
+		g.logger.Info("Raft leader changed", "leader", current.name, "term", current.term)
 	}
-	g.reported = current
-	g.failRequests(now)
-	g.config.StateMachine.HandleLeadershipChange(now)
+	g.replica.reported = current
+	g.requests.failRequests(now)
+	g.machine.HandleLeadershipChange(now)
 }
 
-// drawDuration returns a random duration below limit.
-func (g *Group) drawDuration(limit time.Duration) time.Duration {
-	return time.Duration(g.random.Int64N(int64(limit)))
+// SetTimeoutExtension makes a node that lacks CPU time wait longer before it campaigns, resigns or gives up on its quorum.
+func (g *Group) SetTimeoutExtension(extension time.Duration) {
+	g.campaigner.election.timeoutExtension = extension
+}
+
+// HandleUnreachable reports that the link to name is down or unresponsive.
+func (g *Group) HandleUnreachable(now monotonic.Time, name string) {
+	g.campaigner.handleUnreachable(now, name)
+}
+
+// Propose appends data, which it retains, to the log. It fails with ErrNotLeader,
+// ErrBusy or a size error. Accepted proposals are applied in call order, all of them
+// unless HandleLeadershipChange comes first; the rest then may or may not be applied later.
+func (g *Group) Propose(data []byte) error { return g.requests.addProposal(data) }
+
+// IsBusy reports whether Propose would fail with ErrBusy.
+func (g *Group) IsBusy() bool { return g.requests.isFull() }
+
+// HasQueuedProposals reports whether the next Advance starts a round of replication, which a further proposal would share.
+func (g *Group) HasQueuedProposals() bool { return len(g.requests.proposals) > 0 }
+
+// Read calls done once the state machine holds everything that was committed before
+// the call, or with ErrNotLeader or ErrBusy (those possibly before it returns).
+func (g *Group) Read(now monotonic.Time, done func(now monotonic.Time, err error)) {
+	g.requests.addRead(now, done)
+}
+
+// CurrentAt returns the start of the latest completed read, or 0 unless IsLeader.
+// The leader reads about every 100 ms.
+func (g *Group) CurrentAt() monotonic.Time { return g.requests.currentAt }
+
+// HandleHoldings processes a message from another node's SendHoldings.
+func (g *Group) HandleHoldings(now monotonic.Time, from string, data []byte) error {
+	return g.holdings.handleReport(now, from, data)
+}
+
+// ForceRecovery continues the group with only the survivors, which include Self, from the best of
+// their logs. done runs once that history has a leader, or with an error: a survivor did not answer
+// within 10 s, or ErrHasLeader. It may run before the call returns. Afterwards the state machine's
+// desired voter set must follow Resumption.Voters, or the leader adds the old voters again.
+// The call succeeds without effect if the survivors already are the voters of a group with a leader.
+func (g *Group) ForceRecovery(now monotonic.Time, survivors []Voter, done func(now monotonic.Time, err error)) {
+	g.forced.startRecovery(now, survivors, done)
 }
 
 // isRecent reports whether at, which is 0 for never, is less than limit before now.

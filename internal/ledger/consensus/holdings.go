@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"fmt"
-	"slices"
 
 	"go.etcd.io/raft/v3"
 
@@ -44,109 +43,96 @@ type holdingsView struct {
 	answeredTickCount int
 }
 
-// completionState lasts for one term as the leader.
-type completionState struct {
-	// recentIndexes holds the applied index at the latest ticks, oldest first.
+// holdingsTracker reports a follower's Holdings, and tells a leader which runs are complete.
+type holdingsTracker struct {
+	storage *storage
+	replica *replica
+	peers   *peerTable
+	// readHoldings and sendReport are Config.GetHoldings and Config.SendHoldings.
+	readHoldings func() Holdings
+	sendReport   func(name string, data []byte)
+
+	reportTimer monotonic.PeriodicTimer
+	// scratch holds the last report that was sent.
+	scratch []byte
+	// recentIndexes holds the leader's applied index at the latest ticks, oldest first.
 	recentIndexes [completionTickCount]uint64
 	// barrierIndex is at least the index of each proposal that was accepted under an earlier membership.
 	barrierIndex uint64
 }
 
-func newCompletionState(lastIndex uint64) completionState {
-	state := completionState{barrierIndex: lastIndex}
-	for i := range state.recentIndexes {
-		state.recentIndexes[i] = lastIndex
+func (h *holdingsTracker) beginTerm(lastIndex uint64) {
+	h.barrierIndex = lastIndex
+	for i := range h.recentIndexes {
+		h.recentIndexes[i] = lastIndex
 	}
-	return state
 }
 
-func (g *Group) getOwnHoldings() Holdings {
-	if g.config.GetHoldings == nil {
-		return Holdings{CompleteIndex: g.applied.index}
+func (h *holdingsTracker) getOwnHoldings() Holdings {
+	if h.readHoldings == nil {
+		return Holdings{CompleteIndex: h.replica.applied.index}
 	}
-	holdings := g.config.GetHoldings()
-	holdings.CompleteIndex = min(holdings.CompleteIndex, g.applied.index)
+	holdings := h.readHoldings()
+	holdings.CompleteIndex = min(holdings.CompleteIndex, h.replica.applied.index)
 	return holdings
 }
 
 // reportHoldings needs no timer of its own, because each heartbeat advances a follower.
-func (g *Group) reportHoldings(now monotonic.Time) {
-	leader := g.election.leaderName
-	if g.config.SendHoldings == nil || leader == "" || leader == g.config.Self ||
-		!isRecent(now, g.getPeer(leader).heardAt, statusLifetime) || !g.holdingsTimer.IsDue(now, health.HeartbeatInterval*9/10) {
+func (h *holdingsTracker) reportHoldings(now monotonic.Time, leader string) {
+	if h.sendReport == nil || leader == "" || leader == h.replica.self ||
+		!isRecent(now, h.peers.getPeer(leader).heardAt, statusLifetime) || !h.reportTimer.IsDue(now, health.HeartbeatInterval*9/10) {
 		return
 	}
-	holdings := g.getOwnHoldings()
-	g.scratch = codec.AppendUint(codec.AppendUint(codec.AppendUint(g.scratch[:0], g.identity.id), holdings.CompleteIndex), holdings.MissingBytes)
-	g.config.SendHoldings(leader, g.scratch)
+	holdings := h.getOwnHoldings()
+	h.scratch = codec.AppendUint(h.scratch[:0], h.replica.identity.id)
+	h.scratch = codec.AppendUint(codec.AppendUint(h.scratch, holdings.CompleteIndex), holdings.MissingBytes)
+	h.sendReport(leader, h.scratch)
 }
 
-// HandleHoldings processes a message from another node's SendHoldings.
-func (g *Group) HandleHoldings(now monotonic.Time, from string, data []byte) error {
+func (h *holdingsTracker) handleReport(now monotonic.Time, from string, data []byte) error {
 	reader := codec.NewReader(data)
 	id, holdings := reader.Uint(), Holdings{CompleteIndex: reader.Uint(), MissingBytes: reader.Uint()}
 	if err := reader.Finish(); err != nil {
 		return fmt.Errorf("holdings from %s: %w", from, err)
 	}
-	if sender := g.getPeer(from); sender.id == id && g.role == raft.StateLeader {
-		view := g.getHoldingsView(sender)
+	if sender := h.peers.getPeer(from); sender.id == id && h.replica.role == raft.StateLeader {
+		view := h.getHoldingsView(sender)
 		view.Holdings, view.reportedAt = holdings, now
 	}
 	return nil
 }
 
 // getHoldingsView returns the view of the run that was heard last.
-func (g *Group) getHoldingsView(other *peer) *holdingsView {
-	if other.holdings.id != other.id || other.holdings.term != g.storage.term {
-		other.holdings = holdingsView{id: other.id, term: g.storage.term, joinIndex: g.applied.index}
+func (h *holdingsTracker) getHoldingsView(other *peer) *holdingsView {
+	if other.holdings.id != other.id || other.holdings.term != h.storage.term {
+		other.holdings = holdingsView{id: other.id, term: h.storage.term, joinIndex: h.replica.applied.index}
 	}
 	return &other.holdings
 }
 
-func (g *Group) tickCompletion(now monotonic.Time) {
-	indexes := g.leader.completion.recentIndexes[:]
-	indexes[copy(indexes, indexes[1:])] = g.applied.index
-	for _, other := range g.peers {
+func (h *holdingsTracker) tickCompletion(now monotonic.Time) {
+	indexes := h.recentIndexes[:]
+	indexes[copy(indexes, indexes[1:])] = h.replica.applied.index
+	for _, other := range h.peers.entries {
 		if other.hasResponded(now, other.id, 2*health.HeartbeatInterval) {
-			g.getHoldingsView(other).answeredTickCount++
+			h.getHoldingsView(other).answeredTickCount++
 		}
 	}
 }
 
 // getHoldings returns what the leader knows of a node, and whether that covers minIndex and every entry that is not new.
-func (g *Group) getHoldings(now monotonic.Time, name string, minIndex uint64) (holdings Holdings, isComplete bool) {
-	minIndex = max(minIndex, g.leader.completion.recentIndexes[0])
-	if name == g.config.Self {
-		holdings = g.getOwnHoldings()
+func (h *holdingsTracker) getHoldings(now monotonic.Time, name string, minIndex uint64) (holdings Holdings, isComplete bool) {
+	minIndex = max(minIndex, h.recentIndexes[0])
+	if name == h.replica.self {
+		holdings = h.getOwnHoldings()
 		return holdings, holdings.CompleteIndex >= minIndex
 	}
-	view := g.getHoldingsView(g.getPeer(name))
+	view := h.getHoldingsView(h.peers.getPeer(name))
 	holdings = view.Holdings
-	if g.config.GetHoldings == nil || view.reportedAt == 0 && view.answeredTickCount >= reportTimeoutTickCount {
-		holdings.CompleteIndex = g.getMatchIndex(view.id)
+	if h.readHoldings == nil || view.reportedAt == 0 && view.answeredTickCount >= reportTimeoutTickCount {
+		holdings.CompleteIndex = h.replica.getMatchIndex(view.id)
 	} else if !isRecent(now, view.reportedAt, reportLifetime) {
 		return holdings, false
 	}
 	return holdings, holdings.CompleteIndex >= max(minIndex, view.joinIndex)
-}
-
-// areDesiredVotersComplete reports whether a majority of the desired voters, and each
-// one that is reachable, has all the data that was accepted under an earlier membership.
-func (g *Group) areDesiredVotersComplete(now monotonic.Time) bool {
-	completeCount := 0
-	for _, voter := range g.desiredVoters {
-		if !g.IsReachable(now, voter.Name) {
-			continue
-		}
-		if _, isComplete := g.getHoldings(now, voter.Name, g.leader.completion.barrierIndex); !isComplete {
-			return false
-		}
-		completeCount++
-	}
-	return completeCount >= computeMajority(len(g.desiredVoters))
-}
-
-// IsVoterChangeComplete reports whether this node leads exactly the desired voters, and no former voter has data that they need.
-func (g *Group) IsVoterChangeComplete(now monotonic.Time) bool {
-	return g.IsLeader() && !g.leader.isChangePending && g.areDesiredVotersComplete(now) && slices.Equal(g.Voters(), g.desiredVoters)
 }

@@ -46,38 +46,26 @@ func (g *Group) chooseRaftID() uint64 {
 
 // renewIdentity ends this run, as far as Raft can tell, and begins another.
 func (g *Group) renewIdentity(now monotonic.Time) {
-	g.identity = identity{id: g.chooseRaftID(), createdAt: now}
-	g.election.leaderHeardAt, g.election.vacancy = 0, vacancy{}
-	g.download = nil
-	g.coldStart.isCoordinating, g.coldStart.tickAt = false, now
-	g.rebuildNode(now)
-}
-
-// getMembers returns the membership that the library uses.
-func (g *Group) getMembers() membership {
-	if g.applied.index < g.identity.resumptionIndex {
-		return g.identity.resumedMembers
-	}
-	return g.appliedMembers
-}
-
-func (g *Group) isVoter() bool {
-	return g.getMembers().findByName(g.config.Self).voterID == g.identity.id
+	g.replica.identity = identity{id: g.chooseRaftID(), createdAt: now}
+	g.campaigner.election.forgetLeader()
+	g.downloader.cancelDownload()
+	g.coldStart.recordNewRun(now)
+	g.campaigner.restartAsFollower(now)
 }
 
 // bindLineage reports whether this run may handle a Raft message of lineage. The first message decides.
-func (g *Group) bindLineage(lineage uint64) bool {
-	if g.identity.lineage == 0 && getGeneration(lineage) >= getGeneration(g.storage.term) {
-		g.identity.lineage = lineage
+func (r *replica) bindLineage(lineage uint64) bool {
+	if r.identity.lineage == 0 && getGeneration(lineage) >= getGeneration(r.storage.term) {
+		r.identity.lineage = lineage
 	}
-	return g.identity.lineage == lineage
+	return r.identity.lineage == lineage
 }
 
 // leaveSupersededHistory renews the identity if a peer's status shows that this run's lineage has ended.
 func (g *Group) leaveSupersededHistory(now monotonic.Time, header envelope, status statusBody) {
 	if generation := getGeneration(status.term); generation > getGeneration(g.storage.term) {
 		// The term is durable and spreads, and no cold start resumes a log of an older generation.
-		g.config.Logger.Warn("a forced recovery superseded this node's Raft history", "generation", generation)
+		g.logger.Warn("a forced recovery superseded this node's Raft history", "generation", generation)
 		g.storage.raiseTerm(generation << generationShift)
 		g.renewIdentity(now)
 		return
@@ -86,11 +74,11 @@ func (g *Group) leaveSupersededHistory(now monotonic.Time, header envelope, stat
 		return
 	}
 	g.deferToGrownGroup(now, status.commit)
-	own := g.identity.lineage
-	if !status.isLeader || header.toID != g.identity.id || own == 0 || own == header.lineage || g.hasLiveLeader(now) {
+	own := g.replica.identity.lineage
+	if !status.isLeader || header.toID != g.replica.identity.id || own == 0 || own == header.lineage || g.campaigner.hasLiveLeader(now) {
 		return
 	}
-	if header.lineage > own || !isRecent(now, max(g.identity.createdAt, g.election.leaderHeardAt), lineageTimeout) {
+	if header.lineage > own || !isRecent(now, max(g.replica.identity.createdAt, g.campaigner.election.leaderHeardAt), lineageTimeout) {
 		g.renewIdentity(now)
 	}
 }
@@ -103,7 +91,18 @@ func (g *Group) deferToGrownGroup(now monotonic.Time, peerCommit position) {
 		return
 	}
 	g.coldStart.retryAt = now.Add(lineageTimeout)
-	if g.isVoter() {
+	if g.replica.isVoter() {
 		g.discardHistory(now)
 	}
+}
+
+// discardHistory returns to the genesis state and an empty log, because the committed
+// entries are not a prefix of the history that continues. The term stays.
+func (g *Group) discardHistory(now monotonic.Time) {
+	if !g.snapshots.canStartActivity(now) || !g.replica.isStorageUsable(now) {
+		return
+	}
+	g.logger.Warn("discarding a Raft history that diverged", "commit_index", g.storage.commit)
+	g.renewIdentity(now)
+	g.snapshots.restoreGenesis()
 }

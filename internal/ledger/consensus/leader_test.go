@@ -205,19 +205,19 @@ func TestDeposedLeaderStartsNoColdStart(t *testing.T) {
 		first.pauseFor(time.Second)
 		c.runFor(stalledElectionTimeout + 2*time.Second)
 		leader := c.findLeader()
-		id := leader.group.identity.id
+		id := leader.group.replica.identity.id
 		c.isBlocked = func(from, _ *node, _ []byte) bool { return from == leader }
 		mustSucceed(leader.proposeEntry(1)) // The best log coordinates.
 		c.runFor(2 * time.Second)
-		if leader.group.identity.id != id {
+		if leader.group.replica.identity.id != id {
 			c.failf("%s gave up its vote in a cold start, although a majority was running", leader.name)
 		}
 	}
 }
 
 func (n *node) addPenalty() {
-	n.group.resignLeadership(n.getTime(), "test")
-	n.group.resetElectionTimer(n.getTime())
+	n.group.handover.resignLeadership(n.getTime(), "test")
+	n.group.campaigner.resetElectionTimer(n.getTime())
 }
 
 func TestVoterWithTheBestLogCampaignsRightAfterAWorseCandidate(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/transport/health"
@@ -54,117 +54,101 @@ func (p *peer) hasResponded(now monotonic.Time, id uint64, limit time.Duration) 
 	return p.respondedID == id && isRecent(now, p.respondedAt, limit)
 }
 
-func (g *Group) getPeer(name string) *peer {
-	for _, candidate := range g.peers {
+// peerTable holds the other nodes, and sends messages to them.
+type peerTable struct {
+	replica *replica
+	send    func(name string, isBulk bool, data []byte)
+	// penalty is this node's own, which each envelope reports.
+	penalty *penalty
+
+	// entries is in the order of first use, and bounded by maxPeers.
+	entries []*peer
+	// scratch holds the last message that was sent.
+	scratch []byte
+}
+
+func (t *peerTable) getPeer(name string) *peer {
+	for _, candidate := range t.entries {
 		if candidate.name == name {
 			return candidate
 		}
 	}
-	if len(g.peers) == maxPeers {
-		oldest := slices.MinFunc(g.peers, func(a, b *peer) int { return cmp.Compare(a.heardAt, b.heardAt) })
-		g.peers = slices.DeleteFunc(g.peers, func(candidate *peer) bool { return candidate == oldest })
+	if len(t.entries) == maxPeers {
+		oldest := slices.MinFunc(t.entries, func(a, b *peer) int { return cmp.Compare(a.heardAt, b.heardAt) })
+		t.entries = slices.DeleteFunc(t.entries, func(candidate *peer) bool { return candidate == oldest })
 	}
 	created := &peer{name: name}
-	g.peers = append(g.peers, created)
+	t.entries = append(t.entries, created)
 	return created
 }
 
 // findPeerByID returns the node of another run, or nil. A run may be newer than the applied membership.
-func (g *Group) findPeerByID(id uint64) *peer {
+func (t *peerTable) findPeerByID(id uint64) *peer {
 	if id <= maxPlaceholderID {
 		return nil
 	}
-	for _, candidate := range g.peers {
+	for _, candidate := range t.entries {
 		if candidate.id == id {
 			return candidate
 		}
 	}
-	for _, candidate := range g.getMembers() {
-		if (candidate.voterID == id || candidate.learnerID == id) && candidate.Name != g.config.Self {
-			return g.getPeer(candidate.Name)
+	for _, candidate := range t.replica.getMembers() {
+		if (candidate.voterID == id || candidate.learnerID == id) && candidate.Name != t.replica.self {
+			return t.getPeer(candidate.Name)
 		}
 	}
 	return nil
 }
 
-func (g *Group) sendMessage(now monotonic.Time, target *peer, toID uint64, content body) {
+func (t *peerTable) sendMessage(now monotonic.Time, target *peer, toID uint64, content body) {
 	header := envelope{
-		fromID: g.identity.id, toID: toID, lineage: g.identity.lineage,
-		sentAt: now, isPenalized: g.election.penalty.isActive(now),
+		fromID: t.replica.identity.id, toID: toID, lineage: t.replica.identity.lineage,
+		sentAt: now, isPenalized: t.penalty.isActive(now),
 	}
-	g.scratch = appendMessage(g.scratch[:0], header, content)
-	g.config.Send(target.name, content.getKind() == kindChunk, g.scratch)
+	t.scratch = appendMessage(t.scratch[:0], header, content)
+	t.send(target.name, content.getKind() == kindChunk, t.scratch)
 }
 
-func (g *Group) buildStatus(now monotonic.Time) statusBody {
-	return statusBody{
-		term: g.storage.term, last: g.storage.getLast(), commit: g.storage.getPosition(g.storage.commit),
-		isVoter: g.isVoter(), isLeader: g.IsLeader(), hasLeader: g.hasLiveLeader(now),
-		isSynced: g.storage.isSynced(), isStorageFailed: !g.isStorageUsable(now),
-	}
-}
-
-func (g *Group) sendStatus(now monotonic.Time, target *peer, needsReply bool) {
-	// A leader admits a run on the commit position in its status, which is about to be replaced.
-	if g.snapshots.activity == snapshotReplacing && g.identity.lineage == 0 {
-		return
-	}
-	status := g.buildStatus(now)
-	status.needsReply = needsReply
-	target.statusSentAt = now
-	g.sendMessage(now, target, target.id, status)
-}
-
-// correctPeer tells the sender of a message that was dropped what this node's state is.
-func (g *Group) correctPeer(now monotonic.Time, sender *peer) {
-	if !isRecent(now, sender.statusSentAt, health.HeartbeatInterval) {
-		g.sendStatus(now, sender, false)
+func (t *peerTable) transmitRaftMessage(now monotonic.Time, message *pb.Message) {
+	switch target := t.findPeerByID(message.GetTo()); {
+	case target == nil:
+	case message.GetType() == pb.MsgApp && target.catchUp.holdAppend(message):
+		t.sendHeldAppends(now, target)
+	default:
+		t.sendMessage(now, target, message.GetTo(), raftBody{message})
 	}
 }
 
-func (g *Group) handleStatus(now monotonic.Time, sender *peer, header envelope, status statusBody) {
-	if sender.statusHeader.fromID != header.fromID {
-		sender.restartedAt = now
-	}
-	sender.status, sender.statusHeader, sender.statusAt = status, header, now
-	g.leaveSupersededHistory(now, header, status)
-	g.coldStart.needsReview, g.leader.needsReview = true, true
-	if status.needsReply {
-		// A sender that does not know this run yet replies once more, so that both know each other at once.
-		g.sendStatus(now, sender, header.toID == 0)
+func (t *peerTable) sendHeldAppends(now monotonic.Time, target *peer) {
+	for message := target.catchUp.releaseAppend(now); message != nil; message = target.catchUp.releaseAppend(now) {
+		t.sendMessage(now, target, message.GetTo(), raftBody{message})
 	}
 }
 
-// IsReachable reports whether name is this node, or has sent it a message within the last second.
-func (g *Group) IsReachable(now monotonic.Time, name string) bool {
-	return name == g.config.Self || isRecent(now, g.getPeer(name).heardAt, statusLifetime)
+func (t *peerTable) isReachable(now monotonic.Time, name string) bool {
+	return name == t.replica.self || isRecent(now, t.getPeer(name).heardAt, statusLifetime)
 }
 
-// GetHealth returns the state of each voter, learner and desired voter.
-func (g *Group) GetHealth(now monotonic.Time) []VoterHealth {
-	var result []VoterHealth
-	for _, candidate := range g.listMembersAndDesired() {
-		health := VoterHealth{
-			Voter: candidate.Voter, IsLeader: candidate.Name == g.reported.name, IsLearner: candidate.voterID == 0,
-			IsReachable: g.IsReachable(now, candidate.Name),
-		}
-		if candidate.Name == g.config.Self {
-			health.IsRecovering, health.IsStorageFailed = !g.isVoter(), !g.isStorageUsable(now)
-		} else {
-			other := g.getPeer(candidate.Name)
-			health.SinceContact = now.Sub(max(other.heardAt, g.openedAt))
-			health.IsRecovering = health.IsReachable && other.id != candidate.voterID
-			health.IsStorageFailed = other.hasStatus(now) && other.status.isStorageFailed
-			if g.role == raft.StateLeader {
-				matchIndex := g.getMatchIndex(cmp.Or(candidate.learnerID, candidate.voterID))
-				health.LagEntries = g.storage.commit - min(matchIndex, g.storage.commit)
-			}
-		}
-		if g.role == raft.StateLeader && health.IsReachable {
-			holdings, isComplete := g.getHoldings(now, candidate.Name, 0)
-			health.IsIncomplete, health.MissingBytes = !isComplete, holdings.MissingBytes
-		}
-		result = append(result, health)
+func (t *peerTable) resetCatchUpWindows() {
+	for _, other := range t.entries {
+		other.catchUp = catchUpWindow{}
 	}
-	return result
+}
+
+// appendKey identifies the index in a follower's log at which an append starts.
+type appendKey struct{ toID, term, index uint64 }
+
+// isRepeatedAppend records message, and reports whether it repeats entries that were just sent. While the library
+// probes a follower, it repeats the append for each answer to a heartbeat. Heartbeats queue behind a large
+// append, so their answers arrive together, and the copies would block the link for seconds.
+func (p *peer) isRepeatedAppend(now monotonic.Time, message *pb.Message) bool {
+	if message.GetType() != pb.MsgApp || len(message.GetEntries()) == 0 {
+		return false
+	}
+	key := appendKey{toID: message.GetTo(), term: message.GetTerm(), index: message.GetIndex()}
+	if key == p.lastAppend && isRecent(now, p.lastAppendAt, health.HeartbeatInterval) {
+		return true
+	}
+	p.lastAppend, p.lastAppendAt = key, now
+	return false
 }

@@ -1,6 +1,12 @@
 package consensus
 
-import "github.com/kernwick/kernwick/internal/base/monotonic"
+import (
+	"cmp"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+)
 
 // Progress describes this node's own log. It needs no leader.
 type Progress struct {
@@ -14,14 +20,54 @@ type Progress struct {
 // GetProgress returns the state of this node's log.
 func (g *Group) GetProgress(now monotonic.Time) Progress {
 	last := g.storage.getLast()
-	isCurrentFollower := g.isVoter() && g.hasLiveLeader(now) && g.applied.term == g.storage.term && g.applied.index >= g.leaderCommit
+	isCurrentFollower := g.replica.isVoter() && g.campaigner.hasLiveLeader(now) &&
+		g.replica.applied.term == g.storage.term && g.replica.applied.index >= g.replica.leaderCommit
 	return Progress{
-		LastTerm: last.term, LastIndex: last.index, IsCurrent: g.IsLeader() || isCurrentFollower, IsStorageFailed: !g.isStorageUsable(now),
+		LastTerm: last.term, LastIndex: last.index, IsCurrent: g.IsLeader() || isCurrentFollower, IsStorageFailed: !g.replica.isStorageUsable(now),
 	}
 }
 
 // AppliedIndex returns the index of the last applied entry. It decreases when the node discards a history that diverged.
-func (g *Group) AppliedIndex() uint64 { return g.applied.index }
+func (g *Group) AppliedIndex() uint64 { return g.replica.applied.index }
 
 // CommitIndex returns the index of the last entry that is known to be committed.
 func (g *Group) CommitIndex() uint64 { return g.storage.commit }
+
+// IsReachable reports whether name is this node, or has sent it a message within the last second.
+func (g *Group) IsReachable(now monotonic.Time, name string) bool {
+	return g.peers.isReachable(now, name)
+}
+
+// GetHealth returns the state of each voter, learner and desired voter.
+func (g *Group) GetHealth(now monotonic.Time) []VoterHealth {
+	var result []VoterHealth
+	for _, candidate := range g.reconfigurer.listMembersAndDesired() {
+		voterHealth := VoterHealth{
+			Voter: candidate.Voter, IsLeader: candidate.Name == g.replica.reported.name, IsLearner: candidate.voterID == 0,
+			IsReachable: g.IsReachable(now, candidate.Name),
+		}
+		if candidate.Name == g.replica.self {
+			voterHealth.IsRecovering, voterHealth.IsStorageFailed = !g.replica.isVoter(), !g.replica.isStorageUsable(now)
+		} else {
+			other := g.peers.getPeer(candidate.Name)
+			voterHealth.SinceContact = now.Sub(max(other.heardAt, g.openedAt))
+			voterHealth.IsRecovering = voterHealth.IsReachable && other.id != candidate.voterID
+			voterHealth.IsStorageFailed = other.hasStatus(now) && other.status.isStorageFailed
+			if g.replica.role == raft.StateLeader {
+				matchIndex := g.replica.getMatchIndex(cmp.Or(candidate.learnerID, candidate.voterID))
+				voterHealth.LagEntries = g.storage.commit - min(matchIndex, g.storage.commit)
+			}
+		}
+		if g.replica.role == raft.StateLeader && voterHealth.IsReachable {
+			holdings, isComplete := g.holdings.getHoldings(now, candidate.Name, 0)
+			voterHealth.IsIncomplete, voterHealth.MissingBytes = !isComplete, holdings.MissingBytes
+		}
+		result = append(result, voterHealth)
+	}
+	return result
+}
+
+// IsVoterChangeComplete reports whether this node leads exactly the desired voters, and no former voter has data that they need.
+func (g *Group) IsVoterChangeComplete(now monotonic.Time) bool {
+	return g.reconfigurer.isChangeComplete(now)
+}

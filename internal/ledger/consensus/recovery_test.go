@@ -105,7 +105,7 @@ func TestRestartedFollowerDoesNotDisturbTheLeader(t *testing.T) {
 		c.commitEntries(5)
 		c.waitUntilConverged(time.Second)
 		follower.restartWithDisk(disk)
-		t.Logf("readmitted after %s", c.waitUntil("the follower votes", time.Second, follower.group.isVoter))
+		t.Logf("readmitted after %s", c.waitUntil("the follower votes", time.Second, follower.group.replica.isVoter))
 		c.waitUntilConverged(time.Second)
 	}
 	c.requireResumptionCount(1)
@@ -133,7 +133,7 @@ func TestRestartedVoterDoesNotFormAMajorityWithADeposedLeader(t *testing.T) {
 	var readErr error
 	deposed.startRead(func(err error) { readErr = err })
 	c.runFor(20 * time.Second)
-	if wiped.group.isVoter() || deposed.machine.state.count != appliedCount || !errors.Is(readErr, ErrNotLeader) {
+	if wiped.group.replica.isVoter() || deposed.machine.state.count != appliedCount || !errors.Is(readErr, ErrNotLeader) {
 		c.failf("the deposed leader made progress; read error: %v", readErr)
 	}
 	c.isBlocked = nil
@@ -169,19 +169,19 @@ func TestVoteOfAPreviousRunElectsNoSecondLeader(t *testing.T) {
 		return (from == candidate || to == candidate) && from != restarted && to != restarted
 	}
 	transfer := &pb.Message{
-		Type: pb.MsgTimeoutNow.Enum(), From: new(leader.group.identity.id), To: new(candidate.group.identity.id),
+		Type: pb.MsgTimeoutNow.Enum(), From: new(leader.group.replica.identity.id), To: new(candidate.group.replica.identity.id),
 		Term: new(leader.group.storage.term),
 	}
-	mustSucceed(candidate.group.node.Step(transfer))
+	mustSucceed(candidate.group.replica.node.Step(transfer))
 	candidate.advanceGroup()
 	c.runFor(5 * time.Millisecond)
-	if restarted.group.storage.vote != candidate.group.identity.id || delayedRequest == nil {
+	if restarted.group.storage.vote != candidate.group.replica.identity.id || delayedRequest == nil {
 		c.failf("%s did not vote for %s", restarted.name, candidate.name)
 	}
 
 	c.partitionNetwork(candidate)
 	restarted.restartWithDisk(store.NewMemFS())
-	c.waitUntil("the voter is readmitted", 200*time.Millisecond, restarted.group.isVoter)
+	c.waitUntil("the voter is readmitted", 200*time.Millisecond, restarted.group.replica.isVoter)
 	c.partitionNetwork(candidate, late)
 	c.commitEntries(3)
 	late.receiveMessage(candidate, delayedRequest)
@@ -292,7 +292,7 @@ func TestOldMajorityCannotMergeIntoAForcedHistory(t *testing.T) {
 		mustSucceed(survivor.proposeVoters(c.genesis))
 		c.waitUntil("the old voters rejoin", 20*time.Second, func() bool {
 			return !slices.ContainsFunc(c.nodes, func(n *node) bool {
-				return !n.group.isVoter() || n.machine.state.hash != survivor.machine.state.hash
+				return !n.group.replica.isVoter() || n.machine.state.hash != survivor.machine.state.hash
 			})
 		})
 		if actual := survivor.machine.state.count; actual != expected.count+1 {

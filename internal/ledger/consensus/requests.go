@@ -3,6 +3,7 @@ package consensus
 import (
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -23,6 +24,8 @@ type readCallback = func(now monotonic.Time, err error)
 
 // requestQueues holds the leader's unfinished proposals and reads, oldest first.
 type requestQueues struct {
+	replica *replica
+
 	proposals      []*pb.Entry
 	batches        []proposalBatch
 	unappliedBytes int
@@ -48,97 +51,78 @@ type readBatch struct {
 	index uint64
 }
 
-// Propose appends data, which it retains, to the log. It fails with ErrNotLeader,
-// ErrBusy or a size error. Accepted proposals are applied in call order, all of them
-// unless HandleLeadershipChange comes first; the rest then may or may not be applied later.
-func (g *Group) Propose(data []byte) error {
-	queues := &g.requests
+func (q *requestQueues) addProposal(data []byte) error {
 	switch {
 	case len(data) == 0 || len(data) > MaxProposalBytes:
 		return fmt.Errorf("proposal size %d is outside the range 1 to %d bytes", len(data), MaxProposalBytes)
-	case !g.IsLeader():
+	case !q.replica.isServing():
 		return ErrNotLeader
-	case g.IsBusy():
+	case q.isFull():
 		return ErrBusy
 	}
-	queues.unappliedBytes += len(data) + entryOverheadBytes
-	queues.proposals = append(queues.proposals, &pb.Entry{Data: data})
+	q.unappliedBytes += len(data) + entryOverheadBytes
+	q.proposals = append(q.proposals, &pb.Entry{Data: data})
 	return nil
 }
 
-// IsBusy reports whether Propose would fail with ErrBusy.
-func (g *Group) IsBusy() bool { return g.requests.unappliedBytes >= maxUnappliedBytes }
+func (q *requestQueues) isFull() bool { return q.unappliedBytes >= maxUnappliedBytes }
 
-// HasQueuedProposals reports whether the next Advance starts a round of replication, which a further proposal would share.
-func (g *Group) HasQueuedProposals() bool { return len(g.requests.proposals) > 0 }
-
-// Read calls done once the state machine holds everything that was committed before
-// the call, or with ErrNotLeader or ErrBusy (those possibly before it returns).
-func (g *Group) Read(now monotonic.Time, done func(now monotonic.Time, err error)) {
+func (q *requestQueues) addRead(now monotonic.Time, done func(now monotonic.Time, err error)) {
 	switch {
-	case !g.IsLeader():
+	case !q.replica.isServing():
 		done(now, ErrNotLeader)
-	case len(g.requests.reads) >= maxWaitingReads:
+	case len(q.reads) >= maxWaitingReads:
 		done(now, ErrBusy)
 	default:
-		g.requests.reads = append(g.requests.reads, done)
+		q.reads = append(q.reads, done)
 	}
 }
 
-// CurrentAt returns the start of the latest completed read, or 0 unless IsLeader.
-// The leader reads about every 100 ms.
-func (g *Group) CurrentAt() monotonic.Time { return g.requests.currentAt }
-
 // submitRequests passes the queued requests to the library, and reports whether there were any.
 // Proposals wait while leadership is being transferred or the disk is failing.
-func (g *Group) submitRequests(now monotonic.Time) bool {
-	queues := &g.requests
-	hasProposals := len(queues.proposals) > 0 && g.leader.transferDeadline == 0 && g.storage.log.Err() == nil
+func (q *requestQueues) submitRequests(now monotonic.Time, isTransferring bool) bool {
+	hasProposals := len(q.proposals) > 0 && !isTransferring && q.replica.storage.log.Err() == nil
 	if hasProposals {
-		mustSucceed(g.proposeEntries(queues.proposals))
-		queues.batches = append(queues.batches, proposalBatch{submittedAt: now, unappliedCount: len(queues.proposals)})
-		clear(queues.proposals)
-		queues.proposals = queues.proposals[:0]
+		mustSucceed(q.replica.proposeEntries(q.proposals))
+		q.batches = append(q.batches, proposalBatch{submittedAt: now, unappliedCount: len(q.proposals)})
+		clear(q.proposals)
+		q.proposals = q.proposals[:0]
 	}
-	hasReads := len(queues.reads) > 0 && len(queues.readBatches) < maxReadBatches
+	hasReads := len(q.reads) > 0 && len(q.readBatches) < maxReadBatches
 	if hasReads {
-		g.startRead(now)
+		q.startRead(now)
 	}
 	return hasProposals || hasReads
 }
 
-func (g *Group) proposeEntries(entries []*pb.Entry) error {
-	return g.node.Step(&pb.Message{Type: pb.MsgProp.Enum(), From: new(g.identity.id), Entries: entries})
-}
-
 // completeProposal accounts for an applied entry. While this node serves, each one is its own.
-func (g *Group) completeProposal(now monotonic.Time, size int) {
-	queues := &g.requests
-	if len(queues.batches) == 0 {
-		return
+// It returns the latency of the batch that the entry completes, if there is one.
+func (q *requestQueues) completeProposal(now monotonic.Time, size int) (latency time.Duration, isBatchComplete bool) {
+	if len(q.batches) == 0 {
+		return 0, false
 	}
-	queues.unappliedBytes -= size + entryOverheadBytes
-	if queues.batches[0].unappliedCount--; queues.batches[0].unappliedCount == 0 {
-		g.leader.recordLatency(now.Sub(popFront(&queues.batches).submittedAt))
+	q.unappliedBytes -= size + entryOverheadBytes
+	q.batches[0].unappliedCount--
+	if q.batches[0].unappliedCount != 0 {
+		return 0, false
 	}
+	return now.Sub(popFront(&q.batches).submittedAt), true
 }
 
 // startRead makes the waiting reads a batch.
-func (g *Group) startRead(now monotonic.Time) {
-	queues := &g.requests
-	queues.readBatches = append(queues.readBatches, readBatch{number: queues.readCount, startedAt: now, callbacks: queues.reads})
-	g.node.ReadIndex(binary.LittleEndian.AppendUint64(nil, queues.readCount))
-	queues.reads = nil
-	queues.readCount++
+func (q *requestQueues) startRead(now monotonic.Time) {
+	q.readBatches = append(q.readBatches, readBatch{number: q.readCount, startedAt: now, callbacks: q.reads})
+	q.replica.node.ReadIndex(binary.LittleEndian.AppendUint64(nil, q.readCount))
+	q.reads = nil
+	q.readCount++
 }
 
 // confirmReads confirms each state's batch and those before it.
-func (g *Group) confirmReads(states []raft.ReadState) {
-	queues := &g.requests
+func (q *requestQueues) confirmReads(states []raft.ReadState) {
 	for _, state := range states {
 		number := binary.LittleEndian.Uint64(state.RequestCtx)
-		for ; queues.confirmedCount < len(queues.readBatches); queues.confirmedCount++ {
-			batch := &queues.readBatches[queues.confirmedCount]
+		for ; q.confirmedCount < len(q.readBatches); q.confirmedCount++ {
+			batch := &q.readBatches[q.confirmedCount]
 			if batch.number > number {
 				break
 			}
@@ -147,21 +131,20 @@ func (g *Group) confirmReads(states []raft.ReadState) {
 	}
 }
 
-func (g *Group) completeReads(now monotonic.Time) {
-	queues := &g.requests
-	for queues.confirmedCount > 0 && queues.readBatches[0].index <= g.applied.index {
-		batch := popFront(&queues.readBatches)
-		queues.confirmedCount--
-		queues.currentAt = batch.startedAt
+func (q *requestQueues) completeReads(now monotonic.Time) {
+	for q.confirmedCount > 0 && q.readBatches[0].index <= q.replica.applied.index {
+		batch := popFront(&q.readBatches)
+		q.confirmedCount--
+		q.currentAt = batch.startedAt
 		for _, done := range batch.callbacks {
 			done(now, nil)
 		}
 	}
 }
 
-func (g *Group) failRequests(now monotonic.Time) {
-	failed := g.requests
-	g.requests = requestQueues{}
+func (q *requestQueues) failRequests(now monotonic.Time) {
+	failed := *q
+	*q = requestQueues{replica: q.replica}
 	for _, batch := range append(failed.readBatches, readBatch{callbacks: failed.reads}) {
 		for _, done := range batch.callbacks {
 			done(now, ErrNotLeader)

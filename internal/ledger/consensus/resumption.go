@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -10,82 +12,101 @@ import (
 	"github.com/kernwick/kernwick/internal/transport/health"
 )
 
-func (g *Group) advanceColdStart(now monotonic.Time) {
-	state := &g.coldStart
-	if state.coordinator != nil && g.storage.isSynced() {
-		g.sendStatus(now, state.coordinator, false)
-		state.coordinator = nil
+// resumer carries out the decisions of coldStart.
+type resumer struct {
+	logger     *slog.Logger
+	random     *rand.Rand
+	storage    *storage
+	replica    *replica
+	peers      *peerTable
+	campaigner *campaigner
+	snapshots  *snapshotter
+	statuses   *statusExchange
+	forced     *forcedRecovery
+	coldStart  *coldStart
+	// renewIdentity ends this run and begins another.
+	renewIdentity func(now monotonic.Time)
+
+	// coordinator waits for this node's promise, which is sent when the term is durable.
+	coordinator *peer
+}
+
+func (r *resumer) advanceColdStart(now monotonic.Time) {
+	state := r.coldStart
+	if r.coordinator != nil && r.storage.isSynced() {
+		r.statuses.sendStatus(now, r.coordinator, false)
+		r.coordinator = nil
 	}
 	isTick := now >= state.tickAt
 	if !isTick && !state.needsReview && !state.isCoordinating {
 		return
 	}
 	state.needsReview = false
-	if g.hasLiveLeader(now) {
-		state.recordLeader(g.election.leaderHeardAt.Add(health.LeaderLease))
+	if r.campaigner.hasLiveLeader(now) {
+		state.recordLeader(r.campaigner.election.leaderHeardAt.Add(health.LeaderLease))
 		return
 	}
 	if isTick {
-		state.tickAt = now.Add(g.chooseStatusInterval(now))
-		g.broadcastStatus(now)
+		state.tickAt = now.Add(r.chooseStatusInterval(now))
+		r.broadcastStatus(now)
 	}
-	g.reviewColdStart(now, isTick)
+	r.reviewColdStart(now, isTick)
 }
 
 // chooseStatusInterval slows down a node that is not a member of a group which has a leader.
-func (g *Group) chooseStatusInterval(now monotonic.Time) time.Duration {
-	hasLeader := slices.ContainsFunc(g.peers, func(other *peer) bool { return other.hasStatus(now) && other.status.hasLeader })
+func (r *resumer) chooseStatusInterval(now monotonic.Time) time.Duration {
+	hasLeader := slices.ContainsFunc(r.peers.entries, func(other *peer) bool { return other.hasStatus(now) && other.status.hasLeader })
 	if hasLeader {
 		return statusLifetime * 3 / 4
 	}
 	return health.HeartbeatInterval
 }
 
-func (g *Group) broadcastStatus(now monotonic.Time) {
-	for _, voter := range g.findElectorate(now).listVoters() {
-		if voter.Name != g.config.Self {
-			g.sendStatus(now, g.getPeer(voter.Name), true)
+func (r *resumer) broadcastStatus(now monotonic.Time) {
+	for _, voter := range r.findRecoveryQuorum(now).listVoters() {
+		if voter.Name != r.replica.self {
+			r.statuses.sendStatus(now, r.peers.getPeer(voter.Name), true)
 		}
 	}
 }
 
-func (g *Group) reviewColdStart(now monotonic.Time, isTick bool) {
-	electors := g.findElectorate(now)
+func (r *resumer) reviewColdStart(now monotonic.Time, isTick bool) {
+	quorum := r.findRecoveryQuorum(now)
 	view := coldStartView{
-		self: g.config.Self, electors: electors, participants: g.listParticipants(now, electors.listVoters()),
-		last: g.storage.getLast(), term: g.storage.term, lineage: g.identity.lineage, canJoin: g.canJoinColdStart(now),
+		self: r.replica.self, quorum: quorum, participants: r.statuses.listParticipants(now, quorum.listVoters()),
+		last: r.storage.getLast(), term: r.storage.term, lineage: r.replica.identity.lineage, canJoin: r.canJoinColdStart(now),
 	}
-	switch g.coldStart.decideStep(now, &view) {
+	switch r.coldStart.decideStep(now, &view) {
 	case stepPrepare:
-		g.joinColdStart(now, view.findHighestTerm()+1+g.random.Uint64N(termGapLimit), true)
-		g.collectPromises(now, electors, g.listParticipants(now, electors.listVoters()), true)
+		r.joinColdStart(now, view.findHighestTerm()+1+r.random.Uint64N(termGapLimit), true)
+		r.collectPromises(now, quorum, r.statuses.listParticipants(now, quorum.listVoters()), true)
 	case stepCollectPromises:
-		g.collectPromises(now, electors, view.participants, isTick)
+		r.collectPromises(now, quorum, view.participants, isTick)
 	}
 }
 
-func (g *Group) canJoinColdStart(now monotonic.Time) bool {
-	return !g.hasLiveLeader(now) && g.isStorageUsable(now) && g.snapshots.activity != snapshotReplacing
+func (r *resumer) canJoinColdStart(now monotonic.Time) bool {
+	return !r.campaigner.hasLiveLeader(now) && r.replica.isStorageUsable(now) && r.snapshots.activity != snapshotReplacing
 }
 
 // joinColdStart promises to take no further part in any history below term.
-func (g *Group) joinColdStart(now monotonic.Time, term uint64, isCoordinating bool) {
-	g.storage.raiseTerm(term)
-	g.renewIdentity(now)
-	g.identity.lineage = term
-	g.coldStart.recordAttempt(now, isCoordinating)
+func (r *resumer) joinColdStart(now monotonic.Time, term uint64, isCoordinating bool) {
+	r.storage.raiseTerm(term)
+	r.renewIdentity(now)
+	r.replica.identity.lineage = term
+	r.coldStart.recordAttempt(now, isCoordinating)
 }
 
-func (g *Group) handlePrepare(now monotonic.Time, coordinator *peer, term uint64, last position) {
-	if term > g.storage.term && g.storage.getLast().compare(last) <= 0 && g.canJoinColdStart(now) {
-		g.joinColdStart(now, term, false)
+func (r *resumer) handlePrepare(now monotonic.Time, coordinator *peer, term uint64, last position) {
+	if term > r.storage.term && r.storage.getLast().compare(last) <= 0 && r.canJoinColdStart(now) {
+		r.joinColdStart(now, term, false)
 	}
-	g.coldStart.coordinator = coordinator
+	r.coordinator = coordinator
 }
 
 // collectPromises asks for missing promises, and resumes the history once there are enough.
-func (g *Group) collectPromises(now monotonic.Time, electors electorate, participants []participant, shouldAsk bool) {
-	term, last := g.identity.lineage, g.storage.getLast()
+func (r *resumer) collectPromises(now monotonic.Time, quorum recoveryQuorum, participants []participant, shouldAsk bool) {
+	term, last := r.replica.identity.lineage, r.storage.getLast()
 	var promised []participant
 	isWaiting := false
 	for _, candidate := range participants {
@@ -97,22 +118,22 @@ func (g *Group) collectPromises(now monotonic.Time, electors electorate, partici
 		case candidate.term < term:
 			isWaiting = true
 			if shouldAsk {
-				g.sendMessage(now, g.getPeer(candidate.Name), candidate.id, prepareBody{last: last})
+				r.peers.sendMessage(now, r.peers.getPeer(candidate.Name), candidate.id, prepareBody{last: last})
 			}
 		}
 	}
-	hasQuorum := electors.hasQuorum(promised, last.index == 0)
+	hasQuorum := quorum.hasQuorum(promised, last.index == 0)
 	switch {
-	case g.storage.term != term || !isWaiting && !hasQuorum:
-		g.coldStart.isCoordinating = false
-	case hasQuorum && g.storage.isSynced() && (!isWaiting || !isRecent(now, g.identity.createdAt, electionWait)):
-		g.resumeHistory(now, electors, promised)
+	case r.storage.term != term || !isWaiting && !hasQuorum:
+		r.coldStart.isCoordinating = false
+	case hasQuorum && r.storage.isSynced() && (!isWaiting || !isRecent(now, r.replica.identity.createdAt, electionWait)):
+		r.resumeHistory(now, quorum, promised)
 	}
 }
 
 // resumeHistory appends the resumption entry and campaigns.
-func (g *Group) resumeHistory(now monotonic.Time, electors electorate, promised []participant) {
-	voters, self := electors.getLatestVoters(), g.config.Self
+func (r *resumer) resumeHistory(now monotonic.Time, quorum recoveryQuorum, promised []participant) {
+	voters, self := quorum.getLatestVoters(), r.replica.self
 	if !containsVoter(voters, self) {
 		// The best log belongs to a node that was being added or removed. The next leader corrects the set.
 		voters = append(slices.Clone(voters), Voter{Name: self, IsRemote: true})
@@ -120,26 +141,46 @@ func (g *Group) resumeHistory(now monotonic.Time, electors electorate, promised 
 	members := newMembership(voters)
 	for i := range members {
 		if members[i].Name == self {
-			members[i].voterID = g.identity.id
+			members[i].voterID = r.replica.identity.id
 		}
 		for _, candidate := range promised {
 			if candidate.Name != members[i].Name || candidate.Name == self {
 				continue
 			}
-			if g.storage.canExtend(candidate.commit) {
+			if r.storage.canExtend(candidate.commit) {
 				members[i].voterID = candidate.id
 			} else {
-				g.sendMessage(now, g.getPeer(candidate.Name), candidate.id, discardBody{term: g.storage.term})
+				r.peers.sendMessage(now, r.peers.getPeer(candidate.Name), candidate.id, discardBody{term: r.storage.term})
 			}
 		}
 	}
-	entry := membershipChange{kind: electors.kind, nonce: g.random.Uint64(), members: members}.buildEntry()
-	entry.Term, entry.Index = new(g.storage.term), new(g.storage.getLast().index+1)
-	g.config.Logger.Info("resuming the Raft history", "index", entry.GetIndex(), "term", entry.GetTerm(),
-		"is_forced", electors.kind == changeForced, "log_count", len(promised))
-	g.storage.appendEntries([]*pb.Entry{entry})
-	g.identity.resumedMembers, g.identity.resumptionIndex = members, entry.GetIndex()
-	g.coldStart.recordResumption(now)
-	g.rebuildNode(now)
-	g.startCampaign(now)
+	entry := membershipChange{kind: quorum.kind, nonce: r.random.Uint64(), members: members}.buildEntry()
+	entry.Term, entry.Index = new(r.storage.term), new(r.storage.getLast().index+1)
+	r.logger.Info("resuming the Raft history", "index", entry.GetIndex(), "term", entry.GetTerm(),
+		"is_forced", quorum.kind == changeForced, "log_count", len(promised))
+	r.storage.appendEntries([]*pb.Entry{entry})
+	r.replica.identity.resumedMembers, r.replica.identity.resumptionIndex = members, entry.GetIndex()
+	r.coldStart.recordResumption(now)
+	r.campaigner.restartAsFollower(now)
+	r.campaigner.startCampaign(now)
+}
+
+func (r *resumer) findRecoveryQuorum(now monotonic.Time) recoveryQuorum {
+	generation := getGeneration(r.storage.getLast().term)
+	if r.forced.isActive(now) && r.forced.generation > generation {
+		return recoveryQuorum{kind: changeForced, generation: r.forced.generation, voterSets: [][]Voter{r.forced.survivors}}
+	}
+	result := recoveryQuorum{kind: changeColdStart, generation: generation, voterSets: [][]Voter{r.replica.appliedMembers.listVoters()}}
+	for _, entry := range r.storage.changeEntries {
+		if entry.GetIndex() <= r.replica.applied.index {
+			continue
+		}
+		change, err := decodeMembershipChange(entry)
+		mustSucceed(err)
+		if change.kind == changeForced || entry.GetIndex() <= r.storage.commit {
+			result.voterSets = nil
+		}
+		result.voterSets = append(result.voterSets, change.members.listVoters())
+	}
+	return result
 }

@@ -6,7 +6,7 @@ import (
 )
 
 // RunID identifies this run of the node. It changes at least with each start.
-func (g *Group) RunID() uint64 { return g.identity.id }
+func (g *Group) RunID() uint64 { return g.replica.identity.id }
 
 // ReadSender returns the RunID of the node that sent the message data, and the time on its clock.
 func ReadSender(data []byte) (runID uint64, sentAt monotonic.Time, err error) {

@@ -105,7 +105,7 @@ func drawClusterOptions(seed uint64) clusterOptions {
 
 func (f *faultInjector) injectFault() {
 	f.damaged = slices.DeleteFunc(f.damaged, func(n *node) bool {
-		return n.group != nil && n.group.isVoter() && n.group.applied.index >= n.group.identity.resumptionIndex
+		return n.group != nil && n.group.replica.isVoter() && n.group.replica.applied.index >= n.group.replica.identity.resumptionIndex
 	})
 	target := pickOne(f.random, f.nodes...)
 	if leader := f.findLeader(); leader != nil && f.random.IntN(3) == 0 {

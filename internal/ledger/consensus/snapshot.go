@@ -2,16 +2,12 @@ package consensus
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
+	"log/slog"
 	"time"
 
-	"go.etcd.io/raft/v3"
-
-	"github.com/kernwick/kernwick/internal/base/job"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
@@ -38,158 +34,151 @@ const (
 	snapshotReplacing
 )
 
-type snapshotState struct {
+// snapshotter owns the snapshot file. It saves the applied state, compacts the log, and replaces both.
+type snapshotter struct {
+	machine    StateMachine
+	files      store.FS
+	logger     *slog.Logger
+	storage    *storage
+	replica    *replica
+	jobs       *jobRunner
+	campaigner *campaigner
+	followers  *followerTracker
+	// thresholdBytes and genesisVoters are Config.SnapshotThresholdBytes and Config.Voters.
+	thresholdBytes int
+	genesisVoters  []Voter
+
 	activity snapshotActivity
 	retryAt  monotonic.Time
 	// isFileCorrupt asks for a new snapshot whatever the size of the log.
 	isFileCorrupt bool
-	// spareBatch is the buffer for the next fetch of an unfinished download.
-	spareBatch []byte
 	// genesis is the encoded genesis state.
 	genesis []byte
 	// installLoaded installs the snapshot that Open found. It runs in the first Advance.
 	installLoaded func(now monotonic.Time)
 }
 
-// loadSnapshot captures the genesis state and decodes the snapshot file. A corrupt file counts as an empty disk.
-func (g *Group) loadSnapshot() (snapshotInfo, error) {
-	var genesis bytes.Buffer
-	if err := g.config.StateMachine.Snapshot()(&genesis); err != nil {
-		return snapshotInfo{}, fmt.Errorf("encode the genesis state: %w", err)
-	}
-	g.snapshots.genesis = genesis.Bytes()
-	files := g.config.FS
+// loadSnapshot decodes the snapshot file. A corrupt file counts as an empty disk.
+func loadSnapshot(config *Config) (restoredSnapshot, error) {
+	files := config.FS
 	if err := errors.Join(removeFile(files, writtenFileName), removeFile(files, downloadFileName)); err != nil {
-		g.config.Logger.Warn("cannot remove unfinished Raft snapshots", "error", err)
+		config.Logger.Warn("cannot remove unfinished Raft snapshots", "error", err)
 	}
-	restored, err := restoreSnapshotFile(files, snapshotFileName, g.config.StateMachine.PrepareRestore())
-	g.getAttachments().FinishRestore()
+	restored, err := restoreSnapshotFile(files, snapshotFileName, config.StateMachine.PrepareRestore())
+	getAttachments(config.StateMachine).FinishRestore()
 	switch {
 	case err == nil:
-		g.snapshots.installLoaded = restored.install
-		return restored.snapshotInfo, nil
+		return restored, nil
 	case errors.Is(err, errSnapshotCorrupt) || errors.Is(err, ErrAttachmentsMissing) || store.IsMediaError(err):
-		g.config.Logger.Error("ignoring the Raft snapshot", "error", err)
+		config.Logger.Error("ignoring the Raft snapshot", "error", err)
 	case !errors.Is(err, fs.ErrNotExist):
-		return snapshotInfo{}, fmt.Errorf("load %s: %w", snapshotFileName, err)
+		return restoredSnapshot{}, fmt.Errorf("load %s: %w", snapshotFileName, err)
 	}
-	return snapshotInfo{members: newMembership(g.config.Voters)}, nil
+	return restoredSnapshot{snapshotInfo: snapshotInfo{members: newMembership(config.Voters)}}, nil
 }
 
-func (g *Group) isSnapshotDue(now monotonic.Time) bool {
-	state, current := &g.snapshots, g.storage.snapshot
-	if state.activity != snapshotIdle || now < state.retryAt {
+func (s *snapshotter) installLoadedSnapshot(now monotonic.Time) {
+	if install := s.installLoaded; install != nil {
+		s.installLoaded = nil
+		install(now)
+	}
+}
+
+func (s *snapshotter) canStartActivity(now monotonic.Time) bool {
+	return s.activity == snapshotIdle && now >= s.retryAt
+}
+
+func (s *snapshotter) isSnapshotDue(now monotonic.Time) bool {
+	current := s.storage.snapshot
+	if !s.canStartActivity(now) {
 		return false
 	}
-	if state.isFileCorrupt {
+	if s.isFileCorrupt {
 		return true
 	}
-	threshold := g.getSnapshotThreshold()
-	if g.getAttachments().HasShrunk() && !g.hasLaggingFollower(now) {
+	threshold := s.getSnapshotThreshold()
+	if getAttachments(s.machine).HasShrunk() && !s.followers.hasLaggingFollower(now) {
 		threshold = 0
 	}
-	if g.storage.entryBytes > threshold && g.hasLaggingFollower(now) {
+	if s.storage.entryBytes > threshold && s.followers.hasLaggingFollower(now) {
 		// If the log grows by the size of the snapshot during its transfer, the link is too slow for the log alone.
 		threshold = max(maxPostponementFactor*threshold, threshold+int(current.size))
 	}
-	return g.applied.index > current.index && g.storage.entryBytes > threshold
+	return s.replica.applied.index > current.index && s.storage.entryBytes > threshold
 }
 
-func (g *Group) getSnapshotThreshold() int {
-	return max(g.config.SnapshotThresholdBytes, min(int(g.storage.snapshot.size), maxGrownThresholdBytes))
-}
-
-// hasLaggingFollower reports whether a compaction could make a follower fetch a second snapshot.
-func (g *Group) hasLaggingFollower(now monotonic.Time) bool {
-	return g.role == raft.StateLeader && slices.ContainsFunc(g.getMembers(), func(follower member) bool {
-		id := cmp.Or(follower.learnerID, follower.voterID)
-		return follower.Name != g.config.Self && g.getPeer(follower.Name).hasResponded(now, id, laggingFollowerTimeout) && !g.isCaughtUp(id)
-	})
+func (s *snapshotter) getSnapshotThreshold() int {
+	return max(s.thresholdBytes, min(int(s.storage.snapshot.size), maxGrownThresholdBytes))
 }
 
 // startSnapshot saves the applied state and then compacts the log.
-func (g *Group) startSnapshot() {
-	g.snapshots.activity = snapshotWriting
-	info := snapshotInfo{position: g.applied, members: g.appliedMembers}
-	writeState, files := g.config.StateMachine.Snapshot(), g.config.FS
-	g.config.StateMachine.PrepareCompaction(func(now monotonic.Time, err error) {
-		if err != nil || g.isClosed {
-			g.finishSnapshotActivity(now, err)
+func (s *snapshotter) startSnapshot() {
+	s.activity = snapshotWriting
+	info := snapshotInfo{position: s.replica.applied, members: s.replica.appliedMembers}
+	writeState, files := s.machine.Snapshot(), s.files
+	s.machine.PrepareCompaction(func(now monotonic.Time, err error) {
+		if err != nil || s.jobs.isClosed {
+			s.finishSnapshotActivity(now, err)
 			return
 		}
-		g.runJob(func() { info.size, err = writeSnapshotFile(files, info, writeState) }, func(now monotonic.Time) {
-			if g.finishSnapshotActivity(now, err) {
-				g.getAttachments().FinishSnapshot()
-				g.adoptSnapshot(now, restoredSnapshot{snapshotInfo: info})
+		s.jobs.runJob(func() { info.size, err = writeSnapshotFile(files, info, writeState) }, func(now monotonic.Time) {
+			if s.finishSnapshotActivity(now, err) {
+				getAttachments(s.machine).FinishSnapshot()
+				s.adoptSnapshot(now, restoredSnapshot{snapshotInfo: info})
 			}
 		})
 	})
 }
 
 // finishSnapshotActivity reports whether the activity succeeded.
-func (g *Group) finishSnapshotActivity(now monotonic.Time, err error) bool {
-	g.snapshots.activity = snapshotIdle
+func (s *snapshotter) finishSnapshotActivity(now monotonic.Time, err error) bool {
+	s.activity = snapshotIdle
 	if err != nil {
-		g.snapshots.retryAt = now.Add(snapshotRetryInterval)
-		g.config.Logger.Warn("Raft snapshot failed", "error", err)
+		s.retryAt = now.Add(snapshotRetryInterval)
+		s.logger.Warn("Raft snapshot failed", "error", err)
 	}
 	return err == nil
 }
 
 // adoptSnapshot continues from the snapshot that is now in the snapshot file.
-func (g *Group) adoptSnapshot(now monotonic.Time, snapshot restoredSnapshot) {
-	g.snapshots.isFileCorrupt = false
-	if g.storage.hasEntry(snapshot.position) {
-		retainedBytes := g.config.SnapshotThresholdBytes / 2
-		if g.hasLaggingFollower(now) {
-			retainedBytes = g.getSnapshotThreshold()
+func (s *snapshotter) adoptSnapshot(now monotonic.Time, snapshot restoredSnapshot) {
+	s.isFileCorrupt = false
+	if s.storage.hasEntry(snapshot.position) {
+		retainedBytes := s.thresholdBytes / 2
+		if s.followers.hasLaggingFollower(now) {
+			retainedBytes = s.getSnapshotThreshold()
 		}
-		g.storage.compactLog(snapshot.snapshotInfo, retainedBytes)
+		s.storage.compactLog(snapshot.snapshotInfo, retainedBytes)
 	} else {
-		g.storage.resetLog(snapshot.snapshotInfo)
+		s.storage.resetLog(snapshot.snapshotInfo)
 	}
-	if snapshot.index > g.applied.index {
-		g.installState(now, snapshot)
+	if snapshot.index > s.replica.applied.index {
+		s.installState(now, snapshot)
 	}
 }
 
-func (g *Group) installState(now monotonic.Time, snapshot restoredSnapshot) {
-	g.applied, g.appliedMembers = snapshot.position, snapshot.members
-	g.storage.raiseTerm(snapshot.term)
-	g.rebuildNode(now)
+func (s *snapshotter) installState(now monotonic.Time, snapshot restoredSnapshot) {
+	s.replica.applied, s.replica.appliedMembers = snapshot.position, snapshot.members
+	s.storage.raiseTerm(snapshot.term)
+	s.campaigner.restartAsFollower(now)
 	snapshot.install(now)
 }
 
-// discardHistory returns to the genesis state and an empty log, because the committed
-// entries are not a prefix of the history that continues. The term stays.
-func (g *Group) discardHistory(now monotonic.Time) {
-	if g.snapshots.activity != snapshotIdle || now < g.snapshots.retryAt || !g.isStorageUsable(now) {
-		return
-	}
-	g.config.Logger.Warn("discarding a Raft history that diverged", "commit_index", g.storage.commit)
-	g.renewIdentity(now)
-	g.snapshots.activity = snapshotReplacing
-	genesis := restoredSnapshot{snapshotInfo: snapshotInfo{members: newMembership(g.config.Voters)}}
-	files, restore, state := g.config.FS, g.config.StateMachine.PrepareRestore(), g.snapshots.genesis
+// restoreGenesis replaces the state by the genesis state, and the log by an empty one.
+func (s *snapshotter) restoreGenesis() {
+	s.activity = snapshotReplacing
+	genesis := restoredSnapshot{snapshotInfo: snapshotInfo{members: newMembership(s.genesisVoters)}}
+	files, restore, state := s.files, s.machine.PrepareRestore(), s.genesis
 	var err error
-	g.runJob(func() {
+	s.jobs.runJob(func() {
 		genesis.install, err = restore(bytes.NewReader(state))
 		err = errors.Join(err, removeFile(files, snapshotFileName), files.SyncDirectory())
 	}, func(now monotonic.Time) {
-		g.getAttachments().FinishRestore()
-		if g.finishSnapshotActivity(now, err) {
-			g.snapshots.isFileCorrupt = false
-			g.storage.resetLog(genesis.snapshotInfo)
-			g.installState(now, genesis)
+		getAttachments(s.machine).FinishRestore()
+		if s.finishSnapshotActivity(now, err) {
+			s.isFileCorrupt = false
+			s.storage.resetLog(genesis.snapshotInfo)
+			s.installState(now, genesis)
 		}
 	})
-}
-
-// runJob submits a job whose finish is skipped after Close.
-func (g *Group) runJob(run func(), finish func(now monotonic.Time)) {
-	g.config.Submit(job.Job{Run: run, IsLong: true, Finish: func(now monotonic.Time) {
-		if !g.isClosed {
-			finish(now)
-		}
-	}})
 }

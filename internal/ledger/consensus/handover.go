@@ -1,0 +1,143 @@
+package consensus
+
+import (
+	"log/slog"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/transport/health"
+)
+
+// handover decides when a leader steps down, and transfers leadership to another voter.
+type handover struct {
+	logger       *slog.Logger
+	storage      *storage
+	replica      *replica
+	peers        *peerTable
+	batcher      *appendBatcher
+	campaigner   *campaigner
+	followers    *followerTracker
+	reconfigurer *reconfigurer
+
+	electedAt monotonic.Time
+	// transferDeadline is 0 unless a transfer is in progress.
+	transferDeadline monotonic.Time
+	mustResign       bool
+	// handoverAt is the earliest time of the next transfer to a preferred voter.
+	handoverAt monotonic.Time
+	slownessDetector
+}
+
+func (h *handover) beginTerm(now monotonic.Time) {
+	h.electedAt, h.transferDeadline, h.mustResign, h.handoverAt = now, 0, false, 0
+	h.slownessDetector = slownessDetector{usualLatency: h.usualLatency}
+}
+
+func (h *handover) isTransferring() bool { return h.transferDeadline != 0 }
+
+// handleDeposition penalizes a leader that lost its role while it was slow.
+func (h *handover) handleDeposition(now monotonic.Time) {
+	if h.slowTickCount > 0 && !h.mustResign {
+		h.resignLeadership(now, "deposed while commits were slow")
+	}
+}
+
+// reviewLeadership starts or ends a transfer of leadership, and returns false if this node must step down.
+// waitingTime is the age of the oldest unapplied entry.
+func (h *handover) reviewLeadership(now monotonic.Time, waitingTime time.Duration) bool {
+	isSlow := h.finishInterval(waitingTime, h.campaigner.election.timeoutExtension)
+	switch {
+	case !h.hasQuorum(now):
+		h.logger.Warn("Raft leader lost its quorum", "term", h.storage.term)
+		return false
+	case h.isTransferring():
+		if now >= h.transferDeadline {
+			// A transfer to the leader itself cancels the one in progress.
+			h.replica.node.TransferLeader(h.replica.identity.id)
+			h.transferDeadline, h.handoverAt = 0, now.Add(health.ReturnHold)
+			return !h.mustResign
+		}
+	case !h.replica.isStorageUsable(now):
+		h.resignLeadership(now, "storage failed")
+		return h.transferLeadership(now, func(member) bool { return true })
+	case isSlow:
+		h.handOverToHealthyVoter(now, "commits are slow")
+	case now >= h.handoverAt:
+		h.handOverToPreferredVoter(now)
+	}
+	return true
+}
+
+// handOverToHealthyVoter resigns unless every responsive voter is penalized. Then everything is slow, and another election would only add to it.
+// Nor does it resign if the successor would need this voter for each commit.
+func (h *handover) handOverToHealthyVoter(now monotonic.Time, reason string) {
+	if h.followers.countSpareVoters(now, health.LeaderLease) > 0 && h.transferLeadership(now, h.isUnpenalized) {
+		h.resignLeadership(now, reason)
+	}
+}
+
+// handOverToPreferredVoter moves leadership from a voter that is to be removed, and from a remote voter to a local one.
+// A local voter that has just restarted has small windows, and the transfer would add to the delay of the election.
+func (h *handover) handOverToPreferredVoter(now monotonic.Time) {
+	isLeaving := !h.reconfigurer.isDesired(h.replica.self) && h.reconfigurer.areDesiredVotersComplete(now)
+	if !isLeaving && !h.replica.getMembers().findByName(h.replica.self).IsRemote {
+		return
+	}
+	h.transferLeadership(now, func(candidate member) bool {
+		return h.reconfigurer.isDesired(candidate.Name) && h.followers.isCaughtUp(candidate.voterID) &&
+			(isLeaving || !candidate.IsRemote && h.isUnpenalized(candidate) &&
+				!isRecent(now, h.peers.getPeer(candidate.Name).restartedAt, health.PromisedDelay))
+	})
+}
+
+func (h *handover) isUnpenalized(candidate member) bool {
+	return !h.peers.getPeer(candidate.Name).isPenalized
+}
+
+// transferLeadership starts a transfer to the best responsive voter that is eligible, if there is one.
+func (h *handover) transferLeadership(now monotonic.Time, isEligible func(member) bool) bool {
+	var best member
+	for _, candidate := range h.replica.getMembers() {
+		if candidate.voterID == 0 || candidate.Name == h.replica.self ||
+			!h.peers.getPeer(candidate.Name).hasResponded(now, candidate.voterID, health.LeaderLease) || !isEligible(candidate) {
+			continue
+		}
+		if best.voterID == 0 ||
+			!h.followers.isCaughtUp(best.voterID) && h.replica.getMatchIndex(candidate.voterID) > h.replica.getMatchIndex(best.voterID) {
+			best = candidate
+		}
+	}
+	if best.voterID == 0 {
+		return false
+	}
+	h.replica.node.TransferLeader(best.voterID)
+	h.requestEarlyCampaign(now, best.voterID)
+	h.transferDeadline = now.Add(health.ElectionTimeout)
+	return true
+}
+
+// requestEarlyCampaign queues the request for a campaign behind the last append to id. The library sends it only
+// when that append is acknowledged, which costs a throttled leader a second pass through its queue.
+// Like any vote request, it is safe at any time.
+func (h *handover) requestEarlyCampaign(now monotonic.Time, id uint64) {
+	lastIndex := h.storage.getLast().index
+	if progress := h.replica.getProgress(id); progress.State == tracker.StateReplicate && progress.Match < lastIndex && progress.Next > lastIndex {
+		request := &pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(h.replica.identity.id), To: &id, Term: new(h.storage.term)}
+		h.batcher.sendRaftMessage(now, request, h.isTransferring())
+	}
+}
+
+// resignLeadership makes this node step down even if the transfer fails, and keeps it from leading for a while.
+func (h *handover) resignLeadership(now monotonic.Time, reason string) {
+	h.campaigner.election.penalty.startPeriod(now)
+	h.mustResign = true
+	h.logger.Warn("Raft leader resigns", "reason", reason, "penalty", h.campaigner.election.penalty.duration)
+}
+
+func (h *handover) hasQuorum(now monotonic.Time) bool {
+	return h.followers.countSpareVoters(now, health.MaxSilenceTimeout+h.campaigner.election.timeoutExtension) >= 0 ||
+		isRecent(now, h.electedAt, health.MaxSilenceTimeout)
+}
