@@ -28,6 +28,7 @@ of its time, and the [manual](../README.md#documentation) describes the present 
 - [Admission under overload](admission.md)
 - [Overshoot of admission, and the backlog of an outage](overload-recovery.md)
 - [Why a remote closure takes two WAN round trips](remote-closures.md)
+- [A table of operations, and the parts of the ledger's state](ledger-parts.md)
 
 ## Relays and links
 
