@@ -3,118 +3,124 @@ package link
 import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/transport/credit"
+	"github.com/kernwick/kernwick/internal/transport/health"
 	"github.com/kernwick/kernwick/internal/transport/link/frame"
 )
 
 const (
-	// The IP and UDP headers, which grants count.
-	ipv4HeaderBytes = 28
-	ipv6HeaderBytes = 48
 	// minFragmentBytes is the least data that justifies a packet.
 	minFragmentBytes = 16
 	// maxFragmentCount bounds the cut datagrams in one window.
 	maxFragmentCount = 6
 )
 
-// getCost returns the credit that a datagram of size bytes takes.
-func (l *Link) getCost(size int) int64 {
-	if l.path.address.Addr().Unmap().Is4() {
-		return int64(size) + ipv4HeaderBytes
-	}
-	return int64(size) + ipv6HeaderBytes
-}
+// admission decides whether a packet may be sent now, and how large it may be.
+type admission struct {
+	connection *connection
+	sender     *sender
+	liveness   *liveness
+	bulkPacing *bulkPacing
+	congestion *health.LocalCongestion
 
-// getMaxSize returns the largest datagram that the path and the grant allow.
-func (l *Link) getMaxSize() int {
-	return int(min(int64(l.size.Current()), l.allowance.GetMaxPacketBytes()-l.getCost(0)))
+	blockedReportedAt monotonic.Time
 }
 
 // admitPacket returns the size of the largest datagram of tier that the grant allows
 // now. If that is below minSize, it returns 0 and arranges for another attempt.
-func (l *Link) admitPacket(now monotonic.Time, tier credit.Tier, outstandingBytes int64, minSize int) int {
-	if l.hasLeaf() && l.waitForDrain(now) {
+func (a *admission) admitPacket(now monotonic.Time, tier credit.Tier, outstandingBytes int64, minSize int) int {
+	if a.connection.hasLeaf() && a.waitForDrain(now) {
 		return 0
 	}
-	if now >= l.leaseExpiresAt || l.allowance.Grant.Generation == 0 {
+	if now >= a.liveness.leaseExpiresAt || a.sender.allowance.Grant.Generation == 0 {
 		return 0
 	}
-	tokens, tokenReserve := &l.allowance.Tokens, l.allowance.GetTokenReserve(tier)
-	freeWindow, freeTokens := l.allowance.GetLimit(tier)-outstandingBytes-l.getOvertakenCharge(), tokens.Level(now)-tokenReserve
-	cost := l.getCost(minSize)
+	tokens, tokenReserve := &a.sender.allowance.Tokens, a.sender.allowance.GetTokenReserve(tier)
+	freeWindow, freeTokens := a.sender.allowance.GetLimit(tier)-outstandingBytes-a.sender.getOvertakenCharge(), tokens.Level(now)-tokenReserve
+	cost := a.connection.getCost(minSize)
 	switch {
 	case freeWindow < cost:
-		if releaseAt := l.flight.overtaken.getReleaseTime(); freeWindow+l.flight.bytes < cost && now < releaseAt && releaseAt != monotonic.Never {
+		releaseAt := a.sender.flight.overtaken.getReleaseTime()
+		if freeWindow+a.sender.flight.bytes < cost && now < releaseAt && releaseAt != monotonic.Never {
 			// No acknowledgement can make room before then.
-			l.resumeAt = min(l.resumeAt, releaseAt)
-			if l.canReportBlocked(now) {
-				l.isProbeDue = true
-				l.pending |= frame.Ping
+			a.sender.resumeAt = min(a.sender.resumeAt, releaseAt)
+			if a.canReportBlocked(now) {
+				a.liveness.isProbeDue = true
+				a.sender.pending |= frame.Ping
 			}
-		} else if l.flight.elicitingCount == 0 && l.state == stateEstablished {
+		} else if a.sender.flight.elicitingCount == 0 && a.connection.state == stateEstablished {
 			// Nothing else would make the peer acknowledge what fills the window.
-			l.pending |= frame.Ping
-			l.isProbeDue = true
+			a.sender.pending |= frame.Ping
+			a.liveness.isProbeDue = true
 		}
 	case freeTokens < cost:
 		level := cost + tokenReserve
 		if tier == credit.Ordinary {
 			// Wait for several datagrams, to save wake-ups.
-			level += min(scaleRate(l.allowance.Grant.BytesPerSecond, pacingBurst/2), (tokens.Capacity()-level)/2)
+			level += min(scaleRate(a.sender.allowance.Grant.BytesPerSecond, pacingBurst/2), (tokens.Capacity()-level)/2)
 		}
-		l.resumeAt = min(l.resumeAt, tokens.FindRefillTime(level))
+		a.sender.resumeAt = min(a.sender.resumeAt, tokens.FindRefillTime(level))
 	default:
-		return int(min(freeWindow, freeTokens) - l.getCost(0))
+		return int(min(freeWindow, freeTokens) - a.connection.getCost(0))
 	}
-	l.reportBlocked(now)
+	a.reportBlocked(now)
 	return 0
 }
 
-func (l *Link) reportBlocked(now monotonic.Time) {
-	if l.canReportBlocked(now) {
-		l.blockedReportedAt = now
-		l.pending |= frame.Blocked
+func (a *admission) reportBlocked(now monotonic.Time) {
+	if a.canReportBlocked(now) {
+		a.blockedReportedAt = now
+		a.sender.pending |= frame.Blocked
 	}
 }
 
-func (l *Link) canReportBlocked(now monotonic.Time) bool {
-	return !l.isToLeaf && l.state == stateEstablished && now.Sub(l.blockedReportedAt) >= credit.BlockedInterval
+func (a *admission) canReportBlocked(now monotonic.Time) bool {
+	return !a.sender.isToLeaf && a.connection.state == stateEstablished && now.Sub(a.blockedReportedAt) >= credit.BlockedInterval
 }
 
 // admitData is admitPacket for a datagram of class that would have size bytes, with the limits that keep queues in the network short.
 // A small window cuts the datagram, down to minSize. It would otherwise stay up to half empty, or wait for an overtaken packet to expire.
-func (l *Link) admitData(now monotonic.Time, class Class, minSize, size int) int {
-	if l.waitForDrain(now) {
+func (a *admission) admitData(now monotonic.Time, class Class, minSize, size int) int {
+	if a.waitForDrain(now) {
 		return 0
 	}
-	tier, cost := class.getTier(), l.getCost(size)
-	if class == Bulk && !l.admitBulk(now, cost) || class.isDelayLimited() && !l.delayWindow.Admit(now) {
+	tier, cost := class.getTier(), a.connection.getCost(size)
+	if class == Bulk && !a.bulkPacing.admitBulk(now, cost) || class.isDelayLimited() && !a.sender.delayWindow.Admit(now) {
 		return 0
 	}
-	freeFlightBytes := int(l.getFlightLimit(tier) - l.flight.bytes)
-	if freeFlightBytes <= 0 && l.flight.elicitingCount > 0 {
-		l.reportBlocked(now)
+	freeFlightBytes := int(a.sender.getFlightLimit(tier) - a.sender.flight.bytes)
+	if freeFlightBytes <= 0 && a.sender.flight.elicitingCount > 0 {
+		a.reportBlocked(now)
 		return 0
 	}
-	if tier == credit.Ordinary && l.pacer.Level(now) < cost {
-		l.resumeAt = min(l.resumeAt, l.pacer.FindRefillTime(max(cost, l.pacer.Capacity()/2)))
+	if tier == credit.Ordinary && a.sender.pacer.Level(now) < cost {
+		a.sender.resumeAt = min(a.sender.resumeAt, a.sender.pacer.FindRefillTime(max(cost, a.sender.pacer.Capacity()/2)))
 		return 0
 	}
 	// A retransmission fills a hole, for which the peer has space. Charging it again could deadlock the stream.
-	outstandingBytes := l.flight.bytes
-	if l.lanes[class].messages.ResendBytes() == 0 {
-		outstandingBytes = l.getOutstandingBytes()
+	outstandingBytes := a.sender.flight.bytes
+	if a.sender.lanes[class].messages.ResendBytes() == 0 {
+		outstandingBytes = a.sender.getOutstandingBytes()
 	}
-	reservedBytes := l.getReservedBytes(now, class)
-	usableBytes := l.allowance.GetLimit(tier) - reservedBytes - l.getOvertakenCharge() - l.getCost(0)
+	reservedBytes := a.getReservedBytes(now, class)
+	usableBytes := a.sender.allowance.GetLimit(tier) - reservedBytes - a.sender.getOvertakenCharge() - a.connection.getCost(0)
 	size = min(size, max(minSize, int(usableBytes/maxFragmentCount), int(usableBytes-outstandingBytes)))
-	return min(l.admitPacket(now, tier, outstandingBytes+reservedBytes, size), max(freeFlightBytes, maxFlightExcessBytes))
+	return min(a.admitPacket(now, tier, outstandingBytes+reservedBytes, size), max(freeFlightBytes, maxFlightExcessBytes))
 }
 
 // getReservedBytes returns the part of its tier's window that data of class may not use now.
-func (l *Link) getReservedBytes(now monotonic.Time, class Class) int64 {
-	if !l.isToLeaf || now < l.leaseExpiresAt.Add(credit.FullWindowLease-credit.Lease) {
-		return l.getClosureReserve(now, class)
+func (a *admission) getReservedBytes(now monotonic.Time, class Class) int64 {
+	if !a.sender.isToLeaf || now < a.liveness.leaseExpiresAt.Add(credit.FullWindowLease-credit.Lease) {
+		return a.bulkPacing.getClosureReserve(now, class)
 	}
 	tier := class.getTier()
-	return max(l.allowance.GetLimit(tier)-credit.GetRenewalLimit(int64(l.Capabilities().BufferBytes), tier), 0)
+	return max(a.sender.allowance.GetLimit(tier)-credit.GetRenewalLimit(int64(a.connection.Capabilities().BufferBytes), tier), 0)
+}
+
+// waitForDrain reports whether the node's queue is draining, and arranges for another attempt if so. Relays then get no data, and leaves nothing.
+func (a *admission) waitForDrain(now monotonic.Time) bool {
+	isDraining := a.congestion.IsDraining(now)
+	if isDraining {
+		a.sender.resumeAt = min(a.sender.resumeAt, now.Add(ackDelay))
+	}
+	return isDraining
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/transport/link/recovery"
 )
 
 // maxBaselineCount bounds the leaves whose last link a relay remembers.
@@ -21,22 +22,21 @@ type baseline struct {
 type baselines map[string]baseline
 
 // saveBaseline is called when an established link closes.
-func (l *Link) saveBaseline() {
-	if l.Peer().Role != identity.Leaf {
+func (b baselines) saveBaseline(c *connection, rtt *recovery.RTT) {
+	if c.Peer().Role != identity.Leaf {
 		return
 	}
-	saved := l.endpoint.baselines
-	if len(saved) >= maxBaselineCount {
-		clear(saved)
+	if len(b) >= maxBaselineCount {
+		clear(b)
 	}
-	saved[l.peer.name] = baseline{address: l.path.address.Addr(), rtt: l.rtt.Base()}
+	b[c.Peer().Name] = baseline{address: c.path.address.Addr(), rtt: rtt.Base()}
 }
 
 // restoreBaseline is called when a link is established.
-func (l *Link) restoreBaseline() {
-	saved, found := l.endpoint.baselines[l.peer.name]
-	if found && saved.address == l.path.address.Addr() {
-		l.rtt.InheritBase(saved.rtt)
+func (b baselines) restoreBaseline(c *connection, rtt *recovery.RTT) {
+	saved, found := b[c.Peer().Name]
+	if found && saved.address == c.path.address.Addr() {
+		rtt.InheritBase(saved.rtt)
 	}
-	delete(l.endpoint.baselines, l.peer.name)
+	delete(b, c.Peer().Name)
 }

@@ -49,8 +49,14 @@ type bulkLimits struct {
 	relayBytes              rate.Meter
 }
 
-// patchPacing is one link's part of the limits.
-type patchPacing struct {
+// bulkPacing is one link's part of the limits.
+type bulkPacing struct {
+	connection *connection
+	sender     *sender
+	// shared and egress belong to the endpoint.
+	shared *bulkLimits
+	egress *credit.Bucket
+
 	// bulkPacer runs on the patchClock, and is charged only while the node sends safety data. Once empty, it refills until refilledAt on that clock.
 	bulkPacer  credit.Bucket
 	refilledAt monotonic.Time
@@ -60,16 +66,16 @@ type patchPacing struct {
 }
 
 // SetPatchLate gives the patches of a leaf its full rate. A device that has fallen behind would otherwise stay behind.
-func (l *Link) SetPatchLate(isLate bool) { l.isPatchLate = isLate }
+func (b *bulkPacing) SetPatchLate(isLate bool) { b.isPatchLate = isLate }
 
 // getClosureReserve returns the part of a leaf's window that data of class leaves free, beyond the reserve of its tier for one closure.
 // Promoted data takes that reserve while half a window is in flight: an acknowledgement then makes room for a closure at once.
-func (l *Link) getClosureReserve(now monotonic.Time, class Class) int64 {
-	switch window := l.allowance.Grant.Window; {
-	case window < 4*closureReserveBytes || !l.hasLeaf():
-	case class == Promoted && l.flight.bytes >= max(window/2, 4*closureReserveBytes):
-		return l.allowance.GetLimit(credit.Ordinary) - l.allowance.GetLimit(credit.Urgent)
-	case (class == Normal || class == Bulk) && now < l.endpoint.bulk.limitedUntil:
+func (b *bulkPacing) getClosureReserve(now monotonic.Time, class Class) int64 {
+	switch window := b.sender.allowance.Grant.Window; {
+	case window < 4*closureReserveBytes || !b.connection.hasLeaf():
+	case class == Promoted && b.sender.flight.bytes >= max(window/2, 4*closureReserveBytes):
+		return b.sender.allowance.GetLimit(credit.Ordinary) - b.sender.allowance.GetLimit(credit.Urgent)
+	case (class == Normal || class == Bulk) && now < b.shared.limitedUntil:
 		return closureReserveBytes
 	}
 	return 0
@@ -85,98 +91,98 @@ func newBulkPacer(_ monotonic.Time, bytesPerSecond, packetBytes int64) credit.Bu
 }
 
 // IsWindowLimited reports whether the path has room for so much catch-up data that a loss would exhaust the granted window.
-func (l *Link) IsWindowLimited() bool { return l.delayWindow.Size() >= l.allowance.Grant.Window/2 }
+func (s *sender) IsWindowLimited() bool { return s.delayWindow.Size() >= s.allowance.Grant.Window/2 }
 
 // adjustDelayWindow ranks the links of a relay: data that a closure waits for, then backlogs, then patches.
 // The first two ignore the part of the queue that patches cause.
-func (l *Link) adjustDelayWindow(now monotonic.Time, sample time.Duration, ackedBytes int64) {
-	limits, isPromoted := &l.endpoint.bulk, l.lanes[Promoted].isAwake
-	urgency := recovery.Urgency{JitterAllowance: recovery.MaxJitterAllowance, OpensFast: l.hasLeaf() && now >= limits.limitedUntil && !isPromoted}
+func (b *bulkPacing) adjustDelayWindow(now monotonic.Time, sample time.Duration, ackedBytes int64) {
+	limits, isPromoted := b.shared, b.sender.lanes[Promoted].isAwake
+	urgency := recovery.Urgency{
+		JitterAllowance: recovery.MaxJitterAllowance, OpensFast: b.connection.hasLeaf() && now >= limits.limitedUntil && !isPromoted,
+	}
 	if isPromoted {
 		urgency.ExtraQueueDelay = promotedQueueDelay
-	} else if l.delayWindow.CarriesBacklog {
+	} else if b.sender.delayWindow.CarriesBacklog {
 		urgency.ExtraQueueDelay = backlogQueueDelay
 	}
 	switch {
-	case !l.hasLeaf():
+	case !b.connection.hasLeaf():
 	case urgency.ExtraQueueDelay > 0:
 		urgency.ExtraQueueDelay += limits.patchQueueDelay
 		limits.patchQueueDelay -= limits.patchQueueDelay / 128
 	default:
-		queueDelay := min(sample-l.rtt.Base(), maxPatchSample)
+		queueDelay := min(sample-b.sender.rtt.Base(), maxPatchSample)
 		limits.jitter += ((queueDelay - limits.lastPatchSample).Abs() - limits.jitter) / 16
 		limits.lastPatchSample = queueDelay
 		if now < limits.limitedUntil {
 			urgency.JitterAllowance = min(2*limits.jitter, recovery.MaxJitterAllowance)
 		}
-		if l.delayWindow.CanShrink() {
+		if b.sender.delayWindow.CanShrink() {
 			limits.patchQueueDelay += (queueDelay - limits.patchQueueDelay) / 16
 		}
 	}
-	l.delayWindow.Adjust(now, sample, &l.rtt, ackedBytes, urgency)
+	b.sender.delayWindow.Adjust(now, sample, &b.sender.rtt, ackedBytes, urgency)
 }
 
 // admitBulk reports whether a bulk packet of cost may be sent, and arranges for another attempt if not.
-func (l *Link) admitBulk(now monotonic.Time, cost int64) bool {
-	clock := &l.endpoint.bulk.clock
-	patchTime, resumeAt := clock.getPatchTime(now), l.bulkResumeAt
-	if patchTime >= l.refilledAt && l.bulkPacer.Level(patchTime) < cost {
-		bytesPerSecond := float64(getBulkRate(int64(l.Capabilities().BytesPerSecond))) / clock.getSpeed(now)
-		l.bulkPacer.Resize(patchTime, int64(bytesPerSecond), l.bulkPacer.Capacity())
-		l.refilledAt = l.bulkPacer.FindRefillTime(max(cost, l.bulkPacer.Capacity()*2/3))
+func (b *bulkPacing) admitBulk(now monotonic.Time, cost int64) bool {
+	clock := &b.shared.clock
+	patchTime, resumeAt := clock.getPatchTime(now), b.bulkResumeAt
+	if patchTime >= b.refilledAt && b.bulkPacer.Level(patchTime) < cost {
+		bytesPerSecond := float64(getBulkRate(int64(b.connection.Capabilities().BytesPerSecond))) / clock.getSpeed(now)
+		b.bulkPacer.Resize(patchTime, int64(bytesPerSecond), b.bulkPacer.Capacity())
+		b.refilledAt = b.bulkPacer.FindRefillTime(max(cost, b.bulkPacer.Capacity()*2/3))
 	}
-	if patchTime < l.refilledAt {
-		resumeAt = max(resumeAt, clock.findNodeTime(l.refilledAt))
+	if patchTime < b.refilledAt {
+		resumeAt = max(resumeAt, clock.findNodeTime(b.refilledAt))
 	}
 	if now < resumeAt {
-		l.resumeAt = min(l.resumeAt, resumeAt)
+		b.sender.resumeAt = min(b.sender.resumeAt, resumeAt)
 	}
 	return now >= resumeAt
 }
 
 // chargeBulkLimits is called for each packet with data. It exempts messages and small payloads, with which a returning device catches up.
-func (l *Link) chargeBulkLimits(now monotonic.Time, packet *sentPacket) {
-	e, cost, isChunk := l.endpoint, int64(packet.cost), packet.kinds.Has(frame.Chunk)
+func (b *bulkPacing) chargeBulkLimits(now monotonic.Time, packet *sentPacket) {
+	cost, isChunk := int64(packet.cost), packet.kinds.Has(frame.Chunk)
 	switch {
-	case (packet.class == Safety || packet.class == Normal) && l.hasLeaf():
-		e.bulk.clock.addLiveBytes(now, cost)
+	case (packet.class == Safety || packet.class == Normal) && b.connection.hasLeaf():
+		b.shared.clock.addLiveBytes(now, cost)
 		if packet.class == Safety {
-			e.bulk.limitedUntil = now.Add(safetyMemory)
+			b.shared.limitedUntil = now.Add(safetyMemory)
 		}
 	case packet.class != Bulk:
-	case l.hasLeaf():
-		l.delayWindow.CarriesBacklog = !isChunk || packet.chunk.offset < unpacedPayloadBytes
-		if !l.delayWindow.CarriesBacklog {
-			l.chargePatchPacket(now, cost)
+	case b.connection.hasLeaf():
+		b.sender.delayWindow.CarriesBacklog = !isChunk || packet.chunk.offset < unpacedPayloadBytes
+		if !b.sender.delayWindow.CarriesBacklog {
+			b.chargePatchPacket(now, cost)
 		}
-	case isChunk && now < e.bulk.limitedUntil:
-		l.chargeRelayPacket(now, float64(cost))
+	case isChunk && now < b.shared.limitedUntil:
+		b.chargeRelayPacket(now, float64(cost))
 	}
 }
 
 // chargeRelayPacket paces bulk data to all relays. Its rate grows by its own recent mean, so a short
 // transfer barely disturbs closures, and a long one takes at most twice the link's time, as P5 allows.
-func (l *Link) chargeRelayPacket(now monotonic.Time, cost float64) {
-	e := l.endpoint
-	fullRate := float64(e.local.Capabilities.BytesPerSecond)
-	bulkRate := min(fullRate*initialRelayShare+e.bulk.relayBytes.Add(now, cost), fullRate*bulkShare)
-	if l.joinsGateways() {
+func (b *bulkPacing) chargeRelayPacket(now monotonic.Time, cost float64) {
+	fullRate := float64(b.connection.ownCapabilities.BytesPerSecond)
+	bulkRate := min(fullRate*initialRelayShare+b.shared.relayBytes.Add(now, cost), fullRate*bulkShare)
+	if b.connection.joinsGateways() {
 		bulkRate = min(fullRate, max(bulkRate, minGatewayBulkBytesPerSecond))
 	}
-	e.egress.Take(now, int64(cost*(fullRate-bulkRate)/bulkRate))
+	b.egress.Take(now, int64(cost*(fullRate-bulkRate)/bulkRate))
 }
 
 // chargePatchPacket paces a large payload to a leaf. One datagram per round trip on each of many links still overloads
 // a radio, and no window could then yield to a backlog. So the links with exhausted windows share minBulkBytesPerSecond.
-func (l *Link) chargePatchPacket(now monotonic.Time, cost int64) {
-	e := l.endpoint
-	if now < e.bulk.limitedUntil && !l.isPatchLate {
-		l.bulkPacer.Take(e.bulk.clock.getPatchTime(now), cost)
-		e.bulk.clock.patchBytes.Add(now, float64(cost))
+func (b *bulkPacing) chargePatchPacket(now monotonic.Time, cost int64) {
+	if now < b.shared.limitedUntil && !b.isPatchLate {
+		b.bulkPacer.Take(b.shared.clock.getPatchTime(now), cost)
+		b.shared.clock.patchBytes.Add(now, float64(cost))
 	}
-	if l.delayWindow.IsExhausted() {
-		e.bulk.exhaustedResumeAt = max(e.bulk.exhaustedResumeAt, now).Add(time.Duration(cost) * time.Second / minBulkBytesPerSecond)
-		l.bulkResumeAt = e.bulk.exhaustedResumeAt
-		l.delayWindow.KeepActive(l.bulkResumeAt)
+	if b.sender.delayWindow.IsExhausted() {
+		b.shared.exhaustedResumeAt = max(b.shared.exhaustedResumeAt, now).Add(time.Duration(cost) * time.Second / minBulkBytesPerSecond)
+		b.bulkResumeAt = b.shared.exhaustedResumeAt
+		b.sender.delayWindow.KeepActive(b.bulkResumeAt)
 	}
 }

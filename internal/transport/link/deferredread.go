@@ -17,14 +17,15 @@ func (l *Link) SendQuietly(class Class, parts ...[]byte) {
 
 // checkDeferredRead is called for each sent packet, and reports whether a relay need not wake for it.
 // Those are polls, keepalives, the data of SendQuietly, and acknowledgements that no window waits for.
-func (l *Link) checkDeferredRead(packet *outgoingPacket) bool {
+func (b *packetBuilder) checkDeferredRead(packet *outgoingPacket) bool {
 	// Every packet repeats the acknowledgements, and a peer that uses its whole grant may be waiting for a lost one.
-	isDeferrable := l.Peer().Role != identity.Leaf && packet.kinds&^deferrableKinds == 0 && !l.isAckAwaited && !l.IsBusy()
-	l.isAckAwaited = false
+	isDeferrable := b.connection.Peer().Role != identity.Leaf && packet.kinds&^deferrableKinds == 0 && !b.receiver.isAckAwaited &&
+		!b.receiver.IsBusy()
+	b.receiver.isAckAwaited = false
 	if !packet.kinds.Has(frame.Stream) {
 		return isDeferrable
 	}
-	lane := &l.lanes[packet.class]
+	lane := &b.sender.lanes[packet.class]
 	isRetransmission := packet.chunk.offset+uint64(packet.streamBytes) <= lane.sentEnd
 	isDeferrable = isDeferrable && !lane.hasWakingData && !isRetransmission && !packet.kinds.Has(frame.Ping)
 	lane.hasWakingData = lane.hasWakingData && lane.messages.UnsentBytes() > 0

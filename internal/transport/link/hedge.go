@@ -12,33 +12,48 @@ const hedgeAdvance = recovery.MaxAckDelay / 2
 
 // findUnhedgedPacket returns the oldest unacknowledged packet with safety data for a leaf that
 // hedgeSafetyData has not repeated, and when to do so. Without such a packet it returns Never.
-func (l *Link) findUnhedgedPacket() (*sentPacket, monotonic.Time) {
-	if l.lanes[Safety].messages.BufferedBytes() == 0 || l.Peer().Role != identity.Leaf {
+func (s *sender) findUnhedgedPacket() (*sentPacket, monotonic.Time) {
+	if s.lanes[Safety].messages.BufferedBytes() == 0 || s.connection.Peer().Role != identity.Leaf {
 		return nil, monotonic.Never
 	}
-	timeout := l.rtt.ProbeTimeout()
-	if l.flight.getNextNumber()-l.flight.lastLostNumber < lossMemory {
+	timeout := s.rtt.ProbeTimeout()
+	if s.flight.getNextNumber()-s.flight.lastLostNumber < lossMemory {
 		timeout -= hedgeAdvance
 	}
-	packets := l.flight.packets.Items()
+	packets := s.flight.packets.Items()
 	for index := range packets {
 		packet := &packets[index]
-		if !packet.isResolved && packet.class == Safety && packet.kinds.Has(frame.Stream) && packet.chunk.offset >= l.hedgedOffset {
+		if !packet.isResolved && packet.class == Safety && packet.kinds.Has(frame.Stream) && packet.chunk.offset >= s.hedgedOffset {
 			return packet, packet.sentAt.Add(timeout)
 		}
 	}
 	return nil, monotonic.Never
 }
 
-func (l *Link) getHedgeDeadline() monotonic.Time {
-	_, deadline := l.findUnhedgedPacket()
+func (s *sender) getHedgeDeadline() monotonic.Time {
+	_, deadline := s.findUnhedgedPacket()
 	return deadline
 }
 
 // hedgeSafetyData repeats overdue safety data once. The probe comes too late for that, because every later packet postpones it.
-func (l *Link) hedgeSafetyData(now monotonic.Time) {
-	for packet, deadline := l.findUnhedgedPacket(); deadline <= now; packet, deadline = l.findUnhedgedPacket() {
-		l.lanes[Safety].messages.Resend(packet.chunk.offset, packet.streamBytes)
-		l.hedgedOffset = packet.chunk.offset + uint64(max(packet.streamBytes, 1))
+func (s *sender) hedgeSafetyData(now monotonic.Time) {
+	for packet, deadline := s.findUnhedgedPacket(); deadline <= now; packet, deadline = s.findUnhedgedPacket() {
+		s.lanes[Safety].messages.Resend(packet.chunk.offset, packet.streamBytes)
+		s.hedgedOffset = packet.chunk.offset + uint64(max(packet.streamBytes, 1))
+	}
+}
+
+// resendOldestUrgentData repeats unacknowledged data that was sent through sentBy,
+// which saves the round trip that would prove its loss.
+func (s *sender) resendOldestUrgentData(sentBy monotonic.Time) {
+	var isResent [Safety + 1]bool
+	packets := s.flight.packets.Items()
+	for index := range packets {
+		packet := &packets[index]
+		if !packet.isResolved && packet.sentAt <= sentBy && packet.kinds.Has(frame.Stream) && packet.class <= Safety && !isResent[packet.class] {
+			messages := &s.lanes[packet.class].messages
+			messages.Resend(packet.chunk.offset, packet.streamBytes)
+			isResent[packet.class] = messages.ResendBytes() > 0
+		}
 	}
 }

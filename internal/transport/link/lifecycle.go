@@ -1,14 +1,12 @@
 package link
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/identity"
-	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/transport/credit"
 	"github.com/kernwick/kernwick/internal/transport/datagram"
 	"github.com/kernwick/kernwick/internal/transport/link/frame"
@@ -28,13 +26,21 @@ const (
 // newLink returns a half-open link without a session, or nil if the receive buffer is exhausted.
 func (p *peer) newLink(now monotonic.Time, id handshake.ConnectionID, remote *handshake.Peer, source path) *Link {
 	e := p.endpoint
-	l := &Link{
-		endpoint: e, peer: p, remote: remote, id: id, path: source, createdAt: now,
-		receiver:    receiver{ackDueAt: monotonic.Never, lastReceivedAt: now},
-		sender:      sender{resumeAt: monotonic.Never, isToLeaf: remote.Certificate.Role == identity.Leaf},
-		ownNotAfter: e.local.Credentials.Certificate.NotAfter,
-		liveness:    liveness{leaseExpiresAt: now.Add(credit.Lease), lastElicitingAt: now},
+	l := &Link{endpoint: e, peer: p, id: id, createdAt: now, ownNotAfter: e.local.Credentials.Certificate.NotAfter}
+	l.connection = connection{self: e.self, ownCapabilities: e.local.Capabilities, remote: remote, path: source}
+	l.receiver = receiver{ackDueAt: monotonic.Never, lastReceivedAt: now}
+	l.sender = sender{connection: &l.connection, resumeAt: monotonic.Never, isToLeaf: remote.Certificate.Role == identity.Leaf}
+	l.liveness = liveness{connection: &l.connection, sender: &l.sender, lag: &e.lag, leaseExpiresAt: now.Add(credit.Lease), lastElicitingAt: now}
+	l.bulkPacing = bulkPacing{connection: &l.connection, sender: &l.sender, shared: &e.bulk, egress: &e.egress}
+	l.admission = admission{
+		connection: &l.connection, sender: &l.sender, liveness: &l.liveness, bulkPacing: &l.bulkPacing, congestion: &e.congestion,
 	}
+	l.packetBuilder = packetBuilder{
+		connection: &l.connection, sender: &l.sender, liveness: &l.liveness, receiver: &l.receiver,
+		output: &e.output, outgoingAck: &e.outgoingAck,
+	}
+	l.search = pathSearch{connection: &l.connection, sender: &l.sender, liveness: &l.liveness, receiver: &l.receiver}
+	l.tracer = tracer{connection: &l.connection, sender: &l.sender, logger: e.logger, peerName: p.name}
 	if l.account = e.budget.Open(e.getWeight(&remote.Certificate), l.handleGrantChange); l.account == nil {
 		return nil
 	}
@@ -70,20 +76,6 @@ func (e *Endpoint) getWeight(sender *identity.Certificate) credit.Weight {
 	return credit.RemoteGatewayWeight
 }
 
-func (l *Link) hasLeaf() bool { return min(l.endpoint.self.Role, l.Peer().Role) == identity.Leaf }
-
-func (l *Link) joinsGateways() bool {
-	return min(l.endpoint.self.Role, l.Peer().Role) == identity.Gateway
-}
-
-func (l *Link) negotiateDatagramBytes() int {
-	size := int(cmp.Or(min(l.endpoint.local.Capabilities.DatagramBytes, l.Capabilities().DatagramBytes), recovery.V1DatagramBytes))
-	if l.Format() == message.FormatV1 {
-		size = min(size, recovery.V1DatagramBytes)
-	}
-	return max(size, recovery.MinDatagramBytes)
-}
-
 func (l *Link) handleGrantChange() {
 	l.limits.ReorderBytes = max(l.limits.ReorderBytes, l.account.Grant().Window)
 	l.pending |= frame.Grant
@@ -99,7 +91,7 @@ func (l *Link) markEstablished(now monotonic.Time) {
 	e.reportClosedLinks(now)
 	l.state, p.link = stateEstablished, l
 	e.resets.links[l.session.RemoteID()] = l
-	l.restoreBaseline()
+	e.baselines.restoreBaseline(&l.connection, &l.rtt)
 	if l.joinsGateways() {
 		e.gateways = append(e.gateways, l)
 	}
@@ -131,7 +123,7 @@ func (l *Link) shutDown(now monotonic.Time, reason string) {
 	if l.state == stateEstablished {
 		p.link = nil
 		delete(e.resets.links, l.session.RemoteID())
-		l.saveBaseline()
+		e.baselines.saveBaseline(&l.connection, &l.rtt)
 		e.gateways = slices.DeleteFunc(e.gateways, func(other *Link) bool { return other == l })
 		e.unreported.Push(l)
 		e.logger.Debug("link is down", "peer", p.name, "reason", reason)
@@ -198,9 +190,3 @@ func (e *Endpoint) reportClosedLinks(now monotonic.Time) {
 		e.handler.HandleDown(now, e.unreported.Pop())
 	}
 }
-
-// JoinsLocalGateways reports whether both ends are gateways of one site.
-func (l *Link) JoinsLocalGateways() bool { return l.joinsLocalGateways() }
-
-// OwnName returns the name of this end.
-func (l *Link) OwnName() string { return l.endpoint.self.Name }

@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
-	"github.com/kernwick/kernwick/internal/model/identity"
-	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/transport/link/frame"
 	"github.com/kernwick/kernwick/internal/transport/link/handshake"
 )
@@ -16,30 +14,16 @@ const (
 	maxBacklogFactor = 8
 )
 
-type linkState uint8
-
-const (
-	// stateHalfOpen is the responder's state until the first packet arrives.
-	stateHalfOpen linkState = iota
-	stateEstablished
-	// stateClosed lasts until the peer's credit is released.
-	stateClosed
-	stateDiscarded
-)
-
 // Link is an authenticated connection to one peer. After it closes, its methods do nothing.
 type Link struct {
 	endpoint *Endpoint
 	peer     *peer
-	remote   *handshake.Peer
 	session  *handshake.Session
 	// packetLimit is the packet number at which the session's key is exhausted.
 	packetLimit uint64
 	id          handshake.ConnectionID
-	state       linkState
 	isDialer    bool
 	isTouched   bool
-	isTraced    bool
 	// isReset is set from a stateless reset until the next new acknowledgement.
 	isReset   bool
 	createdAt monotonic.Time
@@ -49,29 +33,22 @@ type Link struct {
 	// requestKey and reply belong to a responder.
 	requestKey handshake.RequestKey
 	reply      []byte
-	// ownInterest and peerInterest are odd while that side needs the link.
-	ownInterest, peerInterest uint64
+	// peerInterest is odd while the peer needs the link.
+	peerInterest uint64
 	// failure is an error of Send. It closes the link at the next Flush.
 	failure     error
 	closeReason string
 
-	path   path
-	search pathSearch
-
+	// Each part uses only parts that precede it. None refers to the Link or the Endpoint, or calls the Handler.
+	connection
 	receiver
 	sender
 	liveness
-}
-
-// Peer returns the peer's verified certificate.
-func (l *Link) Peer() *identity.Certificate { return &l.remote.Certificate }
-
-// Capabilities returns what the peer advertised.
-func (l *Link) Capabilities() *identity.Capabilities { return &l.remote.Capabilities }
-
-// Format returns the highest wire format of both nodes.
-func (l *Link) Format() message.Format {
-	return min(l.remote.Capabilities.MaxFormat, l.endpoint.local.Capabilities.MaxFormat)
+	bulkPacing
+	admission
+	packetBuilder
+	search pathSearch
+	tracer
 }
 
 // IsResponsive is false while the peer has acknowledged nothing for several probe timeouts, and after the link closes.

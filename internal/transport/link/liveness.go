@@ -27,8 +27,10 @@ const (
 
 // liveness is the state behind leases, probes and IsResponsive.
 type liveness struct {
-	// hedgedOffset is the end of the safety data that hedgeSafetyData has repeated.
-	hedgedOffset    uint64
+	connection *connection
+	sender     *sender
+	lag        *health.LocalLag
+
 	leaseExpiresAt  monotonic.Time
 	keepalive       time.Duration
 	lastElicitingAt monotonic.Time
@@ -62,7 +64,7 @@ func (l *Link) markHeard(now monotonic.Time, hasNewAck bool) {
 	l.endpoint.heardAt = now
 	if hasNewAck {
 		l.recordRoundTrip(now, l.flight.ackedSentAt, l.rtt.Latest())
-	} else if l.isSuspect && l.joinsLocalGateways() && now.Sub(l.getSuspicionDeadline(now)) >= health.CongestionHold {
+	} else if l.isSuspect && l.JoinsLocalGateways() && now.Sub(l.getSuspicionDeadline(now)) >= health.CongestionHold {
 		// The peer runs, and has not seen our packets. On a very slow link the real sample would take seconds.
 		l.recordRoundTrip(now, l.unansweredSince, l.rtt.Base()+health.SwitchMargin)
 	}
@@ -81,38 +83,38 @@ func (l *Link) setSilent(now monotonic.Time, isSilent bool) {
 }
 
 // getSilenceDeadline excludes the time for which this node was stalled.
-func (l *Link) getSilenceDeadline(now monotonic.Time) monotonic.Time {
+func (l *liveness) getSilenceDeadline(now monotonic.Time) monotonic.Time {
 	if l.unansweredSince == 0 || l.isSilent {
 		return monotonic.Never
 	}
-	timeout := min(max(steadyProbeCount*l.rtt.ProbeTimeout(), health.MinSilenceTimeout), health.MaxSilenceTimeout)
-	return max(l.unansweredSince, l.endpoint.lag.ResumedAt()).Add(timeout + l.endpoint.lag.GetTimeoutExtension(now))
+	timeout := min(max(steadyProbeCount*l.sender.rtt.ProbeTimeout(), health.MinSilenceTimeout), health.MaxSilenceTimeout)
+	return max(l.unansweredSince, l.lag.ResumedAt()).Add(timeout + l.lag.GetTimeoutExtension(now))
 }
 
 // getProbeDeadline returns the probe timeout or, if nothing awaits an acknowledgement, the next keepalive.
-func (l *Link) getProbeDeadline() monotonic.Time {
+func (l *liveness) getProbeDeadline() monotonic.Time {
 	if l.isProbeDue {
 		return monotonic.Never
 	}
-	if l.flight.elicitingCount == 0 {
+	if l.sender.flight.elicitingCount == 0 {
 		deadline := max(l.leaseExpiresAt.Add(-leaseMargin), l.probeSkippedAt.Add(health.HeartbeatInterval))
 		if l.keepalive > 0 {
 			deadline = min(deadline, l.lastElicitingAt.Add(l.keepalive))
 		}
-		if l.joinsLocalGateways() {
+		if l.connection.JoinsLocalGateways() {
 			deadline = min(deadline, l.lastElicitingAt.Add(health.HeartbeatInterval))
 		}
 		return deadline
 	}
-	interval := l.rtt.ProbeTimeout()
+	interval := l.sender.rtt.ProbeTimeout()
 	// A gap between probes must not turn a shorter outage of a local gateway into an election.
-	if l.probeCount >= steadyProbeCount && (l.isSilent || !l.joinsLocalGateways()) {
+	if l.probeCount >= steadyProbeCount && (l.isSilent || !l.connection.JoinsLocalGateways()) {
 		interval = max(interval, min(interval<<min(l.probeCount-steadyProbeCount+1, 8), maxProbeInterval))
 	}
 	// The probes that still fit the window must last for most of the lease.
 	remainingLease := l.leaseExpiresAt.Sub(l.lastElicitingAt)
 	if l.probeCount > 0 {
-		remainingCount := max((l.allowance.GetLimit(credit.Probe)-l.flight.bytes-l.getOvertakenCharge())/probeCost, 1)
+		remainingCount := max((l.sender.allowance.GetLimit(credit.Probe)-l.sender.flight.bytes-l.sender.getOvertakenCharge())/probeCost, 1)
 		interval = max(interval, remainingLease/time.Duration(2*remainingCount))
 	}
 	// A pause of the peer inflates the estimate, which must not postpone the probe beyond the lease.
@@ -120,12 +122,12 @@ func (l *Link) getProbeDeadline() monotonic.Time {
 }
 
 // getResumeDeadline aligns the pacing timers of a relay's links to leaves, so that they share wake-ups.
-func (l *Link) getResumeDeadline() monotonic.Time {
+func (s *sender) getResumeDeadline() monotonic.Time {
 	const granularity = monotonic.Time(time.Millisecond)
-	if l.resumeAt == monotonic.Never || l.Peer().Role != identity.Leaf {
-		return l.resumeAt
+	if s.resumeAt == monotonic.Never || s.connection.Peer().Role != identity.Leaf {
+		return s.resumeAt
 	}
-	return (l.resumeAt + granularity - 1) / granularity * granularity
+	return (s.resumeAt + granularity - 1) / granularity * granularity
 }
 
 // updateTimer is called after every change of the link.
@@ -135,7 +137,7 @@ func (l *Link) updateTimer(now monotonic.Time) {
 	case stateHalfOpen:
 		deadline = l.leaseExpiresAt
 	case stateEstablished:
-		deadline = min(l.leaseExpiresAt, l.getResumeDeadline(), l.getHedgeDeadline(), l.getProbeDeadline(), l.getPathProbeDeadline(now), l.getSilenceDeadline(now))
+		deadline = min(l.leaseExpiresAt, l.getResumeDeadline(), l.getHedgeDeadline(), l.getProbeDeadline(), l.search.getPathProbeDeadline(now), l.getSilenceDeadline(now))
 		if !l.isSuspect {
 			deadline = min(deadline, l.getSuspicionDeadline(now))
 		}
@@ -212,21 +214,6 @@ func (l *Link) startProbe(now monotonic.Time) {
 	l.endpoint.counters.ProbeTimeouts++
 	if l.probeCount++; l.probeCount == 1 {
 		l.resendOldestUrgentData(now)
-	}
-}
-
-// resendOldestUrgentData repeats unacknowledged data that was sent through sentBy,
-// which saves the round trip that would prove its loss.
-func (l *Link) resendOldestUrgentData(sentBy monotonic.Time) {
-	var isResent [Safety + 1]bool
-	packets := l.flight.packets.Items()
-	for index := range packets {
-		packet := &packets[index]
-		if !packet.isResolved && packet.sentAt <= sentBy && packet.kinds.Has(frame.Stream) && packet.class <= Safety && !isResent[packet.class] {
-			messages := &l.lanes[packet.class].messages
-			messages.Resend(packet.chunk.offset, packet.streamBytes)
-			isResent[packet.class] = messages.ResendBytes() > 0
-		}
 	}
 }
 

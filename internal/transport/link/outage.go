@@ -39,22 +39,22 @@ func (l *Link) recordSkippedPackets(now monotonic.Time, count int) {
 
 // getFlightLimit returns the bytes in flight from which data of tier waits. It leaves credit for the time after an outage.
 // Only a leaf, which has no more to grant, may lose all of it: to urgent data, or if its rate needs that and it has had no recent outage.
-func (l *Link) getFlightLimit(tier credit.Tier) int64 {
-	grant := l.allowance.Grant
-	usableBytes := grant.Window + l.getReorderAllowance() - l.flight.overtaken.bytes
+func (s *sender) getFlightLimit(tier credit.Tier) int64 {
+	grant := s.allowance.Grant
+	usableBytes := grant.Window + s.getReorderAllowance() - s.flight.overtaken.bytes
 	limit := usableBytes
-	if !l.hasLeaf() {
-		limit = usableBytes*3/4 + l.getCost(maxFlightExcessBytes)
+	if !s.connection.hasLeaf() {
+		limit = usableBytes*3/4 + s.connection.getCost(maxFlightExcessBytes)
 	}
 	if tier != credit.Ordinary {
 		return limit
 	}
-	if !l.hasLeaf() {
+	if !s.connection.hasLeaf() {
 		limit = usableBytes * 5 / 8
 	}
-	limit = min(limit, max(usableBytes/2, scaleRate(grant.BytesPerSecond, l.rtt.Smoothed()+l.rtt.ReorderWindow())))
-	if l.flight.hadOutage {
-		return min(limit, usableBytes/3+l.flight.bytesSinceOutage/outageRecoveryDivisor)
+	limit = min(limit, max(usableBytes/2, scaleRate(grant.BytesPerSecond, s.rtt.Smoothed()+s.rtt.ReorderWindow())))
+	if s.flight.hadOutage {
+		return min(limit, usableBytes/3+s.flight.bytesSinceOutage/outageRecoveryDivisor)
 	}
 	return limit
 }

@@ -24,79 +24,93 @@ type outgoingPacket struct {
 // getSize returns the size of the datagram if nothing is added.
 func (p *outgoingPacket) getSize() int { return len(p.buffer) + handshake.TagBytes }
 
-func (l *Link) newPacket() outgoingPacket {
-	return outgoingPacket{buffer: l.endpoint.output.reserveBuffer(l.size.Current())[:handshake.HeaderBytes]}
+// packetBuilder writes the frames of a packet other than notes and data.
+type packetBuilder struct {
+	connection *connection
+	sender     *sender
+	liveness   *liveness
+	receiver   *receiver
+	// output and outgoingAck belong to the endpoint.
+	output      *output
+	outgoingAck *frame.Acknowledgement
+
+	// ownInterest is odd while this node needs the link.
+	ownInterest uint64
+}
+
+func (b *packetBuilder) newPacket() outgoingPacket {
+	return outgoingPacket{buffer: b.output.reserveBuffer(b.sender.size.Current())[:handshake.HeaderBytes]}
 }
 
 // getDueSignals returns the pending frames that justify a packet now.
-func (l *Link) getDueSignals() frame.Set {
-	signals := l.pending
-	if signals.Has(frame.Grant) && l.account.IsConfirmed() {
+func (b *packetBuilder) getDueSignals() frame.Set {
+	signals := b.sender.pending
+	if signals.Has(frame.Grant) && b.receiver.account.IsConfirmed() {
 		signals &^= frame.Grant
 	}
-	if signals.Has(frame.Confirm) && !l.allowance.CanConfirm(l.getOutstandingBytes()+l.getOvertakenCharge()) {
+	if signals.Has(frame.Confirm) && !b.sender.allowance.CanConfirm(b.sender.getOutstandingBytes()+b.sender.getOvertakenCharge()) {
 		signals &^= frame.Confirm
 	}
 	return signals
 }
 
 // startPacket writes the due signals and the reports into well under maxSize bytes.
-func (l *Link) startPacket(now monotonic.Time, maxSize int) outgoingPacket {
-	packet := l.newPacket()
-	packet.kinds = l.getDueSignals()
+func (b *packetBuilder) startPacket(now monotonic.Time, maxSize int) outgoingPacket {
+	packet := b.newPacket()
+	packet.kinds = b.getDueSignals()
 	if packet.kinds.Has(frame.Ping) {
 		packet.buffer = frame.AppendPing(packet.buffer)
 	}
 	if packet.kinds.Has(frame.Confirm) {
-		packet.buffer = frame.AppendConfirm(packet.buffer, l.allowance.Grant.Generation)
+		packet.buffer = frame.AppendConfirm(packet.buffer, b.sender.allowance.Grant.Generation)
 	}
 	if packet.kinds.Has(frame.Blocked) {
 		packet.buffer = frame.AppendBlocked(packet.buffer)
 	}
 	if packet.kinds.Has(frame.Interest) {
-		packet.buffer = frame.AppendInterest(packet.buffer, l.ownInterest)
+		packet.buffer = frame.AppendInterest(packet.buffer, b.ownInterest)
 	}
-	l.appendReports(now, &packet, maxSize)
+	b.appendReports(now, &packet, maxSize)
 	return packet
 }
 
 // appendReports writes what every packet repeats until the peer has it: the ACK, and
 // the grant. A sender that learns of an acknowledgement thus also learns of a lower rate.
-func (l *Link) appendReports(now monotonic.Time, packet *outgoingPacket, maxSize int) {
-	if !l.account.IsConfirmed() {
+func (b *packetBuilder) appendReports(now monotonic.Time, packet *outgoingPacket, maxSize int) {
+	if !b.receiver.account.IsConfirmed() {
 		packet.kinds |= frame.Grant
-		packet.buffer = frame.AppendGrant(packet.buffer, l.account.Grant())
+		packet.buffer = frame.AppendGrant(packet.buffer, b.receiver.account.Grant())
 	}
 	// A range takes at most 10 bytes, and usually 2.
 	spareBytes := maxSize - packet.getSize() - 2*maxChunkHeaderBytes
-	ack := &l.endpoint.outgoingAck
-	if l.received.BuildAck(now, ack, l.flight.ackedEnd, min(max(spareBytes/10, 1), frame.MaxAckRangeCount)) {
+	ack := b.outgoingAck
+	if b.receiver.received.BuildAck(now, ack, b.sender.flight.ackedEnd, min(max(spareBytes/10, 1), frame.MaxAckRangeCount)) {
 		packet.kinds |= frame.Ack
 		packet.buffer = frame.AppendAck(packet.buffer, *ack)
 	}
 }
 
 // requestAck adds a PING to a packet of about size bytes if the delayed acknowledgement could stall a window.
-func (l *Link) requestAck(packet *outgoingPacket, size int, isDelayLimited bool) {
-	threshold := min(l.allowance.Grant.Window/3, l.getFlightLimit(credit.Ordinary)/2, maxAckRequestBytes)
+func (s *sender) requestAck(packet *outgoingPacket, size int, isDelayLimited bool) {
+	threshold := min(s.allowance.Grant.Window/3, s.getFlightLimit(credit.Ordinary)/2, maxAckRequestBytes)
 	if isDelayLimited {
-		threshold = min(threshold/2, l.delayWindow.Size()/4)
+		threshold = min(threshold/2, s.delayWindow.Size()/4)
 		// The wait for an acknowledgement would exhaust the window. Under heavy jitter, each further one may report a false loss.
-		if charge := l.getOvertakenCharge(); l.flight.bytes+charge > l.allowance.Grant.Window*2/3 && l.rtt.ReorderWindow() < l.rtt.Base()*2/3 {
+		if charge := s.getOvertakenCharge(); s.flight.bytes+charge > s.allowance.Grant.Window*2/3 && s.rtt.ReorderWindow() < s.rtt.Base()*2/3 {
 			if threshold /= 2; charge > 0 {
 				threshold /= 3
 			}
 		}
 	}
-	if l.flight.unrequestedBytes+l.getCost(size) >= max(threshold, minAckRequestBytes) {
+	if s.flight.unrequestedBytes+s.connection.getCost(size) >= max(threshold, minAckRequestBytes) {
 		packet.addPing()
 	}
 }
 
 // protectLeafData adds a PING to a leaf's stream data, unless the relay is waiting for
 // this packet's acknowledgement and will therefore probe if the packet is lost.
-func (l *Link) protectLeafData(now monotonic.Time, packet *outgoingPacket) {
-	if l.isFromLeaf() && l.ackDueAt == monotonic.Never && l.answeredAt != now {
+func (b *packetBuilder) protectLeafData(now monotonic.Time, packet *outgoingPacket) {
+	if b.connection.isFromLeaf() && b.receiver.ackDueAt == monotonic.Never && b.liveness.answeredAt != now {
 		packet.addPing()
 	}
 }

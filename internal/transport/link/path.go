@@ -39,6 +39,11 @@ type pathProbe struct {
 
 // pathSearch is the state of a link's path probes.
 type pathSearch struct {
+	connection *connection
+	sender     *sender
+	liveness   *liveness
+	receiver   *receiver
+
 	// probes ascend by number. No packet at or after the first is acknowledged.
 	probes     []pathProbe
 	roundCount int
@@ -49,36 +54,36 @@ type pathSearch struct {
 }
 
 // followPath takes the source of an authenticated packet.
-func (l *Link) followPath(now monotonic.Time, source path, number uint32, kinds frame.Set) {
-	if l.state == stateHalfOpen {
-		l.path.via = source.via
+func (p *pathSearch) followPath(now monotonic.Time, source path, number uint32, kinds frame.Set) {
+	if p.connection.state == stateHalfOpen {
+		p.connection.path.via = source.via
 	}
 	switch {
 	case !source.isTunnel():
-		if source.address != l.path.address && l.received.IsNewest(number) {
-			l.path.address = source.address
-			l.rtt.Restart()
+		if source.address != p.connection.path.address && p.receiver.received.IsNewest(number) {
+			p.connection.path.address = source.address
+			p.sender.rtt.Restart()
 		}
-	case kinds.Has(frame.Ping) && !slices.Equal(source.via, l.path.via) && now.Sub(l.search.repliedAt) >= searchInterval/2:
+	case kinds.Has(frame.Ping) && !slices.Equal(source.via, p.connection.path.via) && now.Sub(p.repliedAt) >= searchInterval/2:
 		// The peer may get no acknowledgements because our path is the broken one.
-		l.search.replyVia = source.via
+		p.replyVia = source.via
 	}
 }
 
 // getPathProbeDeadline does not use the probe timeout, which a throttled link inflates and a busy link never reaches.
-func (l *Link) getPathProbeDeadline(now monotonic.Time) monotonic.Time {
+func (p *pathSearch) getPathProbeDeadline(now monotonic.Time) monotonic.Time {
 	deadline := monotonic.Never
-	if l.path.isTunnel() {
-		deadline = l.search.probedAt.Add(directProbeInterval)
+	if p.connection.path.isTunnel() {
+		deadline = p.probedAt.Add(directProbeInterval)
 	}
-	if l.unansweredSince == 0 || !l.joinsGateways() {
+	if p.liveness.unansweredSince == 0 || !p.connection.joinsGateways() {
 		return deadline
 	}
-	overdueAt := l.unansweredSince.Add(searchInterval + 2*l.rtt.Base() + l.endpoint.lag.GetTimeoutExtension(now))
+	overdueAt := p.liveness.unansweredSince.Add(searchInterval + 2*p.sender.rtt.Base() + p.liveness.lag.GetTimeoutExtension(now))
 	// The probes that still fit the window must last for the lease.
-	remainingCount := max((l.allowance.GetLimit(credit.Probe)-l.flight.bytes-l.getOvertakenCharge())/(2*probeCost), 1)
-	interval := max(searchInterval, l.leaseExpiresAt.Sub(l.search.probedAt)/time.Duration(remainingCount+1))
-	return min(deadline, max(overdueAt, l.search.probedAt.Add(interval)))
+	remainingCount := max((p.sender.allowance.GetLimit(credit.Probe)-p.sender.flight.bytes-p.sender.getOvertakenCharge())/(2*probeCost), 1)
+	interval := max(searchInterval, p.liveness.leaseExpiresAt.Sub(p.probedAt)/time.Duration(remainingCount+1))
+	return min(deadline, max(overdueAt, p.probedAt.Add(interval)))
 }
 
 // sendPathProbes is called after the link has sent its due packets.
@@ -88,7 +93,7 @@ func (l *Link) sendPathProbes(now monotonic.Time) {
 		l.sendPathProbe(now, search.replyVia, false)
 		search.replyVia, search.repliedAt = nil, now
 	}
-	if now < l.getPathProbeDeadline(now) {
+	if now < l.search.getPathProbeDeadline(now) {
 		return
 	}
 	search.probedAt = now
@@ -103,7 +108,7 @@ func (l *Link) sendPathProbes(now monotonic.Time) {
 		return
 	}
 	// The first forwarder is in this site if the peer is.
-	preferRemote := l.joinsLocalGateways() == (search.roundCount%2 == 0)
+	preferRemote := l.JoinsLocalGateways() == (search.roundCount%2 == 0)
 	if forwarder := l.endpoint.pickForwarder(l.peer.name, preferRemote); forwarder != "" {
 		l.pending |= frame.Ping
 		l.sendSignals(now)
@@ -130,20 +135,17 @@ func (l *Link) sendPathProbe(now monotonic.Time, via []string, requestsAck bool)
 
 // checkPathProbes changes the path if ack covers a direct probe, or a tunnelled one but no packet around it.
 // It reports whether the largest acknowledged packet took the link's path, and so measures its round-trip time.
-func (l *Link) checkPathProbes(ack *frame.Acknowledgement) (isOnPath bool) {
+func (p *pathSearch) checkPathProbes(ack *frame.Acknowledgement) (isOnPath bool) {
 	newest, isOnPath := ack.Ranges[0], true
-	for len(l.search.probes) > 0 && l.search.probes[0].number <= newest.Last {
-		probe := l.search.probes[0]
-		l.search.probes, l.search.roundCount = l.search.probes[1:], 0
+	for len(p.probes) > 0 && p.probes[0].number <= newest.Last {
+		probe := p.probes[0]
+		p.probes, p.roundCount = p.probes[1:], 0
 		isBetter := newest == frame.Range{First: probe.number, Last: probe.number} || probe.via == nil && ack.Covers(probe.number)
-		if isBetter && !slices.Equal(probe.via, l.path.via) {
-			l.path.via = probe.via
-			l.rtt.Restart()
+		if isBetter && !slices.Equal(probe.via, p.connection.path.via) {
+			p.connection.path.via = probe.via
+			p.sender.rtt.Restart()
 		}
 		isOnPath = probe.number != newest.Last || isBetter
 	}
 	return isOnPath
 }
-
-// Address returns the peer's UDP address. It may be zero for a tunnel.
-func (l *Link) Address() netip.AddrPort { return l.path.address }

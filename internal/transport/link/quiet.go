@@ -38,16 +38,16 @@ func (l *Link) prepareNormalData(now monotonic.Time) bool {
 
 // needsAckWithinBurst keeps a long transfer from stopping at the end of each window.
 // It allows for one packet of another lane in front of the next Normal one.
-func (l *Link) needsAckWithinBurst(now monotonic.Time) bool {
-	outstandingBytes, packetBytes := l.getOutstandingBytes(), l.getCost(l.getMaxSize())
-	return l.burstBytes >= maxShortBurstBytes && outstandingBytes > l.allowance.Grant.Window/2 ||
-		l.flight.bytes+packetBytes >= l.getFlightLimit(credit.Ordinary) ||
-		outstandingBytes+l.getOvertakenCharge()+l.getReservedBytes(now, Normal)+2*packetBytes > l.allowance.GetLimit(credit.Ordinary)
+func (a *admission) needsAckWithinBurst(now monotonic.Time) bool {
+	outstandingBytes, packetBytes := a.sender.getOutstandingBytes(), a.connection.getCost(a.sender.getMaxSize())
+	return a.sender.burstBytes >= maxShortBurstBytes && outstandingBytes > a.sender.allowance.Grant.Window/2 ||
+		a.sender.flight.bytes+packetBytes >= a.sender.getFlightLimit(credit.Ordinary) ||
+		outstandingBytes+a.sender.getOvertakenCharge()+a.getReservedBytes(now, Normal)+2*packetBytes > a.sender.allowance.GetLimit(credit.Ordinary)
 }
 
 // markQuietControlDatagrams lets a busy relay read a leaf's receipts for normal messages when it next wakes.
-func (l *Link) markQuietControlDatagrams(sent []datagram.Datagram) {
+func (s *sender) markQuietControlDatagrams(sent []datagram.Datagram) {
 	for index := range sent {
-		sent[index].IsQuiet = sent[index].IsQuiet || l.isFromLeaf()
+		sent[index].IsQuiet = sent[index].IsQuiet || s.connection.isFromLeaf()
 	}
 }

@@ -43,7 +43,7 @@ func (l *Link) handlePacket(now monotonic.Time, source path, data []byte) {
 		return
 	}
 	l.lastReceivedAt, l.isAckPinned = now, l.isAckPinned || !isInOrder
-	l.followPath(now, source, number, packet.Kinds)
+	l.search.followPath(now, source, number, packet.Kinds)
 	if l.state == stateHalfOpen {
 		l.completeAccept(now)
 	}
@@ -121,8 +121,6 @@ func getElicitingKinds(role identity.Role) frame.Set {
 	}
 	return frame.Eliciting
 }
-
-func (l *Link) isFromLeaf() bool { return l.endpoint.self.Role == identity.Leaf }
 
 func (l *Link) handleCreditFrames(now monotonic.Time, packet *frame.Packet) {
 	if packet.Kinds.Has(frame.Grant) && l.allowance.Update(now, packet.Grant) {

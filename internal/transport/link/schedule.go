@@ -134,8 +134,9 @@ func (e *Endpoint) findReadyLane() (Class, bool) {
 
 // mustYield reports whether the next class has its turn. A promoted patch would otherwise block the
 // normal messages of every other sender, and the Raft log for a returning voter the feeds of its devices.
-func (l *Link) mustYield(class Class) bool {
-	return (class == Promoted || class == Control && !l.hasLeaf()) && l.lanes[class].runLength >= maxRunLength && l.lanes[class+1].hasData()
+func (s *sender) mustYield(class Class) bool {
+	return (class == Promoted || class == Control && !s.connection.hasLeaf()) && s.lanes[class].runLength >= maxRunLength &&
+		s.lanes[class+1].hasData()
 }
 
 // sendBurst takes one turn, and reports whether the lane may be able to send more.

@@ -80,17 +80,17 @@ func (l *Link) produceData(now monotonic.Time, class Class) {
 	}
 }
 
-func (l *Link) appendStream(packet *outgoingPacket, maxSize int) {
-	messages := &l.lanes[packet.class].messages
+func (s *sender) appendStream(packet *outgoingPacket, maxSize int) {
+	messages := &s.lanes[packet.class].messages
 	isNew, offset := messages.ResendBytes() == 0, messages.GetNextOffset()
 	packet.buffer = frame.AppendStreamHeader(packet.buffer, uint8(packet.class), offset)
 	data := messages.Take(maxSize - packet.getSize())
 	packet.buffer = append(packet.buffer, data...)
 	packet.kinds |= frame.Stream
 	packet.chunk.offset, packet.streamBytes = offset, len(data)
-	lane := &l.lanes[packet.class]
+	lane := &s.lanes[packet.class]
 	if isNew {
-		lane.copyCount = l.chooseCopyCount(packet)
+		lane.copyCount = s.chooseCopyCount(packet)
 	}
 	if lane.copyCount > 0 {
 		lane.copyCount--
@@ -99,15 +99,15 @@ func (l *Link) appendStream(packet *outgoingPacket, maxSize int) {
 }
 
 // chooseCopyCount returns how many more times the new stream data of packet is sent at once.
-func (l *Link) chooseCopyCount(packet *outgoingPacket) int {
+func (s *sender) chooseCopyCount(packet *outgoingPacket) int {
 	switch {
-	case packet.class != Safety || !l.hasLeaf() || l.lanes[Safety].messages.UnsentBytes() > maxRepeatedBacklog:
+	case packet.class != Safety || !s.connection.hasLeaf() || s.lanes[Safety].messages.UnsentBytes() > maxRepeatedBacklog:
 		return 0
-	case !l.isFromLeaf() && (l.hasSafetyBacklog() || l.isPromotedRateLimited()):
+	case !s.connection.isFromLeaf() && (s.hasSafetyBacklog() || s.isPromotedRateLimited()):
 		return 0
-	case l.flight.getNextNumber()-l.flight.lastLostNumber >= lossMemory:
+	case s.flight.getNextNumber()-s.flight.lastLostNumber >= lossMemory:
 		return 0
-	case l.isFromLeaf() && l.flight.lastLostNumber > 0 && packet.streamBytes <= maxTripledBytes:
+	case s.connection.isFromLeaf() && s.flight.lastLostNumber > 0 && packet.streamBytes <= maxTripledBytes:
 		return 2
 	}
 	return 1
@@ -145,8 +145,8 @@ func (l *Link) sendSignals(now monotonic.Time) bool {
 }
 
 // getMaxNoteSize returns the largest datagram that a note can ever be sent in under the current grant.
-func (l *Link) getMaxNoteSize() int {
-	return int(min(int64(l.size.Current()), l.allowance.Grant.Burst()-l.getCost(0)))
+func (s *sender) getMaxNoteSize() int {
+	return int(min(int64(s.size.Current()), s.allowance.Grant.Burst()-s.connection.getCost(0)))
 }
 
 // sendClose sends a CLOSE frame if one is pending and the grant allows it.

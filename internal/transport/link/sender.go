@@ -11,6 +11,8 @@ import (
 
 // sender is the sending side of a link: what waits, what is in flight, and the credit and windows that limit both.
 type sender struct {
+	connection *connection
+
 	isToLeaf bool
 	lanes    [laneCount]lane
 	// burstBytes counts the Normal datagrams since that lane last had no more data.
@@ -20,13 +22,13 @@ type sender struct {
 	pending   frame.Set
 	allowance credit.Allowance
 	// pacer spreads data that is not urgent at the peer's advertised rate.
-	pacer credit.Bucket
-	patchPacing
+	pacer       credit.Bucket
 	delayWindow recovery.DelayWindow
 	size        recovery.DatagramSize
 	// resumeAt is when a bucket that blocked a packet has refilled, or Never.
-	resumeAt          monotonic.Time
-	blockedReportedAt monotonic.Time
+	resumeAt monotonic.Time
+	// hedgedOffset is the end of the safety data that hedgeSafetyData has repeated.
+	hedgedOffset uint64
 
 	flight flight
 	rtt    recovery.RTT
@@ -90,4 +92,9 @@ func (s *sender) handleAckedPacket(now monotonic.Time, packet *sentPacket) int64
 	}
 	s.delayWindow.HandleAcked(int64(packet.cost))
 	return int64(packet.cost)
+}
+
+// getMaxSize returns the largest datagram that the path and the grant allow.
+func (s *sender) getMaxSize() int {
+	return int(min(int64(s.size.Current()), s.allowance.GetMaxPacketBytes()-s.connection.getCost(0)))
 }

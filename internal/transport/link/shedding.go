@@ -65,15 +65,6 @@ func (e *Endpoint) shedLeaves(now monotonic.Time) {
 	}
 }
 
-// waitForDrain reports whether the node's queue is draining, and arranges for another attempt if so. Relays then get no data, and leaves nothing.
-func (l *Link) waitForDrain(now monotonic.Time) bool {
-	isDraining := l.endpoint.congestion.IsDraining(now)
-	if isDraining {
-		l.resumeAt = min(l.resumeAt, now.Add(ackDelay))
-	}
-	return isDraining
-}
-
 // confirmRevocation waits until the packets of a shed link have left the network. It then confirms the
 // leaf's next grants, which a sender without further data obeys whatever they are. That frees the window for the successor.
 // The revocation itself may never pass the queue, and a leaf of wire format v1 may hold the window for as long as any packet arrives.

@@ -18,32 +18,28 @@ const minAlertInterval = health.IdlePollInterval
 func (e *Endpoint) LocalLag() *health.LocalLag { return &e.lag }
 
 // AlertedAt returns when a bare PING last arrived, or 0.
-func (l *Link) AlertedAt() monotonic.Time { return l.alertedAt }
-
-func (l *Link) joinsLocalGateways() bool {
-	return l.joinsGateways() && l.Peer().Site == l.endpoint.self.Site
-}
+func (l *liveness) AlertedAt() monotonic.Time { return l.alertedAt }
 
 // getSuspicionDeadline returns when an answer is overdue, or Never.
-func (l *Link) getSuspicionDeadline(now monotonic.Time) monotonic.Time {
-	if l.unansweredSince == 0 || !l.isFromLeaf() && !l.joinsLocalGateways() {
+func (l *liveness) getSuspicionDeadline(now monotonic.Time) monotonic.Time {
+	if l.unansweredSince == 0 || !l.connection.isFromLeaf() && !l.connection.JoinsLocalGateways() {
 		return monotonic.Never
 	}
 	return l.unansweredSince.Add(l.getSuspicionTimeout(now))
 }
 
-func (l *Link) getSuspicionTimeout(now monotonic.Time) time.Duration {
-	timeout := l.rtt.Base() + health.SuspicionDelay
-	if l.isFromLeaf() {
-		timeout = min(2*l.rtt.ProbeTimeout(), health.MaxSilenceTimeout) // A radio often loses one packet.
+func (l *liveness) getSuspicionTimeout(now monotonic.Time) time.Duration {
+	timeout := l.sender.rtt.Base() + health.SuspicionDelay
+	if l.connection.isFromLeaf() {
+		timeout = min(2*l.sender.rtt.ProbeTimeout(), health.MaxSilenceTimeout) // A radio often loses one packet.
 	}
-	return timeout + l.endpoint.lag.GetTimeoutExtension(now)
+	return timeout + l.lag.GetTimeoutExtension(now)
 }
 
 // updateSuspicion takes the steps of a failover that are cheap to undo: a gateway alerts its
 // leaves, and a leaf revokes the peer's window, so that the handover's timeout starts early.
 func (l *Link) updateSuspicion(now monotonic.Time) {
-	isSuspect := now >= l.getSuspicionDeadline(now) || l.joinsLocalGateways() && l.rtt.Latest() > l.getSuspicionTimeout(now)
+	isSuspect := now >= l.getSuspicionDeadline(now) || l.JoinsLocalGateways() && l.rtt.Latest() > l.getSuspicionTimeout(now)
 	if isSuspect == l.isSuspect {
 		return
 	}

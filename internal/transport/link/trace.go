@@ -18,28 +18,39 @@ const (
 // TracedMessage is the value of the log attribute "message".
 type TracedMessage []byte
 
-func (l *Link) writeTrace(level slog.Level, event string, attributes ...slog.Attr) {
-	l.endpoint.logger.LogAttrs(context.Background(), level, event, append([]slog.Attr{slog.String("peer", l.peer.name)}, attributes...)...)
+// tracer logs the messages and packets of one link.
+type tracer struct {
+	connection *connection
+	sender     *sender
+	logger     *slog.Logger
+	peerName   string
+	isTraced   bool
 }
 
-func (l *Link) traceMessage(event string, class Class, firstPart []byte, size int) {
-	if l.isTraced && class != tunnelLane {
-		l.writeTrace(LevelMessage, event, slog.Int("class", int(class)), slog.Int("bytes", size), slog.Any("message", append(TracedMessage{}, firstPart...)))
+func (t *tracer) writeTrace(level slog.Level, event string, attributes ...slog.Attr) {
+	t.logger.LogAttrs(context.Background(), level, event, append([]slog.Attr{slog.String("peer", t.peerName)}, attributes...)...)
+}
+
+func (t *tracer) traceMessage(event string, class Class, firstPart []byte, size int) {
+	if t.isTraced && class != tunnelLane {
+		t.writeTrace(LevelMessage, event, slog.Int("class", int(class)), slog.Int("bytes", size),
+			slog.Any("message", append(TracedMessage{}, firstPart...)))
 	}
 }
 
-func (l *Link) traceSentPacket(event string, number uint32, packet *sentPacket) {
-	if l.isTraced {
-		l.writeTrace(LevelPacket, event, slog.Int64("number", int64(number)), slog.String("frames", packet.kinds.String()), slog.Int("class", int(packet.class)),
-			slog.Int("bytes", int(packet.size)), slog.Int64("in_flight", l.flight.bytes), slog.Int64("overtaken", l.flight.overtaken.bytes),
-			slog.Int64("window", l.allowance.Grant.Window), slog.Int64("rate", l.allowance.Grant.BytesPerSecond),
-			slog.Int64("delay_window", l.delayWindow.Size()), slog.Int64("rtt_ms", l.rtt.Smoothed().Milliseconds()),
-			slog.Int64("probe_timeout_ms", l.rtt.ProbeTimeout().Milliseconds()), slog.Any("via", l.path.via))
+func (t *tracer) traceSentPacket(event string, number uint32, packet *sentPacket) {
+	if t.isTraced {
+		t.writeTrace(LevelPacket, event, slog.Int64("number", int64(number)), slog.String("frames", packet.kinds.String()),
+			slog.Int("class", int(packet.class)), slog.Int("bytes", int(packet.size)),
+			slog.Int64("in_flight", t.sender.flight.bytes), slog.Int64("overtaken", t.sender.flight.overtaken.bytes),
+			slog.Int64("window", t.sender.allowance.Grant.Window), slog.Int64("rate", t.sender.allowance.Grant.BytesPerSecond),
+			slog.Int64("delay_window", t.sender.delayWindow.Size()), slog.Int64("rtt_ms", t.sender.rtt.Smoothed().Milliseconds()),
+			slog.Int64("probe_timeout_ms", t.sender.rtt.ProbeTimeout().Milliseconds()), slog.Any("via", t.connection.path.via))
 	}
 }
 
-func (l *Link) traceReceivedPacket(number uint32, packet *frame.Packet) {
-	if l.isTraced {
-		l.writeTrace(LevelPacket, "received packet", slog.Int64("number", int64(number)), slog.String("frames", packet.Kinds.String()))
+func (t *tracer) traceReceivedPacket(number uint32, packet *frame.Packet) {
+	if t.isTraced {
+		t.writeTrace(LevelPacket, "received packet", slog.Int64("number", int64(number)), slog.String("frames", packet.Kinds.String()))
 	}
 }

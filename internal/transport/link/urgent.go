@@ -7,8 +7,8 @@ import (
 
 // markUrgentDatagrams lets one turn of the Safety lane overtake other links' data on Wi-Fi. Links between gateways cross no radio.
 // Data of the same link would count as lost once it is overtaken, and then hold the window. See journal/priority-mark.md.
-func (l *Link) markUrgentDatagrams(sent []datagram.Datagram) {
-	if l.joinsGateways() || l.hasOrdinaryDataInFlight() {
+func (s *sender) markUrgentDatagrams(sent []datagram.Datagram) {
+	if s.connection.joinsGateways() || s.hasOrdinaryDataInFlight() {
 		return
 	}
 	for index := range sent {
@@ -16,8 +16,8 @@ func (l *Link) markUrgentDatagrams(sent []datagram.Datagram) {
 	}
 }
 
-func (l *Link) hasOrdinaryDataInFlight() bool {
-	packets := l.flight.packets.Items()
+func (s *sender) hasOrdinaryDataInFlight() bool {
+	packets := s.flight.packets.Items()
 	for index := range packets {
 		if packet := &packets[index]; !packet.isResolved && packet.class > Safety && packet.kinds.Has(frame.Stream|frame.Chunk) {
 			return true
