@@ -173,6 +173,7 @@ const (
 	// actionReset is a wipe in which the application loses its cursor too.
 	actionReset     faultAction = "reset"
 	actionSetVoters faultAction = "set_voters"
+	actionPowerLoss faultAction = "power"
 )
 
 func (a faultAction) losesDisk() bool {

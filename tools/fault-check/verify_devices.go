@@ -30,10 +30,10 @@ func (v *verifier) checkHandoffs() {
 		}
 	}
 	for _, handoffs := range v.handoffsByStream {
-		var previous uint64
+		previous := &handoff{}
 		for _, h := range handoffs {
-			v.expectRule("once_in_order", cmp.Or(h.GapStart, h.Sequence) > previous, "%+v after sequence %d", h, previous)
-			previous = h.Sequence
+			v.expectRule("once_in_order", cmp.Or(h.GapStart, h.Sequence) > previous.Sequence || v.mayWidenGap(h, previous), "after sequence %d: %+v", previous.Sequence, h)
+			previous = h
 			if h.GapStart != 0 {
 				v.coverage["gap notice"]++
 				continue
@@ -58,6 +58,14 @@ func (v *verifier) checkHandoffs() {
 			latestBySender[p.Sender] = sequence
 		}
 	}
+}
+
+// mayWidenGap reports whether gap may start before the previous entry, as P4 permits once history has ended. Only
+// a node that has lost its disk needs that, and only across a cold start, which it cannot tell from a loss of history.
+func (v *verifier) mayWidenGap(gap, previous *handoff) bool {
+	absence := interval{previous.Time, gap.Time}
+	return gap.Sequence > previous.Sequence && absence.End-absence.Start > historyBySite[getSite(gap.Sender)] && v.hasLostDisk(gap.Device, absence) &&
+		slices.ContainsFunc(v.faults, func(f *fault) bool { return f.Action == actionPowerLoss && len(f.Machines) > 1 && f.overlaps(absence) })
 }
 
 func (v *verifier) mayBeTarget(p *publish, device string) bool {

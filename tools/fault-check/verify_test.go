@@ -126,6 +126,7 @@ func TestEachRuleFailsOnACorruptedRecord(t *testing.T) {
 		{"settled", "pending target", func(r *testRecord) { r.alarm.final.Peers[firstRobot] = client.PeerState{State: client.StatePending} }},
 		{"transfer", "member in both sites", func(r *testRecord) { r.transfer.ActiveSites = sites }},
 		{"once_in_order", "repetition", func(r *testRecord) { r.events = append(r.events, event{Handoff: r.nextAlarm.handoff}) }},
+		{"once_in_order", "gap over a handled message", func(r *testRecord) { r.nextAlarm.handoff.GapStart = 1 }},
 		{"issued_order", "swap", func(r *testRecord) { r.alarm.publish.IssueIndex = 3 }},
 		{"no_omission", "middle message", func(r *testRecord) { r.alarm.handoff.Device = secondRobot }},
 		{"no_omission", "last message", func(r *testRecord) { r.nextAlarm.handoff.Device = secondRobot }},
