@@ -47,7 +47,8 @@ func requireNeverApplied(t *testing.T, fleet *fleettest.Fleet, node *kernwick.No
 	later := fleet.Publish(ledger.Publish{}, nil)
 	cursor.Advance(readEntry(t, fleet, subscribe(t, node, cursor), later).ID)
 	fleettest.RequireSuccess(t, node.Commit(cursor))
-	if fleet.WaitUntilApplied(later); fleet.GetPeer(missedID).Applied {
+	fleet.WaitUntilApplied(later)
+	if fleet.GetPeer(missedID).Applied {
 		t.Error("a message that the program got only as a gap is applied")
 	}
 }

@@ -189,7 +189,8 @@ func (c Cursor) MarshalText() ([]byte, error) { return []byte(c.String()), nil }
 func (c *Cursor) UnmarshalText(text []byte) error {
 	var parsed Cursor
 	for field := range strings.SplitSeq(string(text), ",") {
-		if field = strings.TrimSpace(field); field == "" {
+		field = strings.TrimSpace(field)
+		if field == "" {
 			continue
 		}
 		id, err := parseCursorElement(field)

@@ -48,13 +48,15 @@ func (t *positionTree) withPosition(newPosition position) *positionTree {
 		root.position = newPosition
 	case newPosition.sender < t.sender:
 		child := t.left.withPosition(newPosition)
-		if root.left = child; child.priority > root.priority {
+		root.left = child
+		if child.priority > root.priority {
 			root.left, child.right = child.right, root
 			return child
 		}
 	default:
 		child := t.right.withPosition(newPosition)
-		if root.right = child; child.priority > root.priority {
+		root.right = child
+		if child.priority > root.priority {
 			root.right, child.left = child.left, root
 			return child
 		}

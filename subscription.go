@@ -158,14 +158,16 @@ func (p *inlinePayload) WriteTo(writer io.Writer) (int64, error) {
 		return 0, nil
 	}
 	length, err := writer.Write(p.entry.Payload)
-	if p.consumeBytes(length); err == nil && len(p.entry.Payload) > 0 {
+	p.consumeBytes(length)
+	if err == nil && len(p.entry.Payload) > 0 {
 		err = io.ErrShortWrite
 	}
 	return int64(length), err
 }
 
 func (p *inlinePayload) consumeBytes(length int) {
-	if p.entry.Payload = p.entry.Payload[length:]; len(p.entry.Payload) == 0 {
+	p.entry.Payload = p.entry.Payload[length:]
+	if len(p.entry.Payload) == 0 {
 		p.entry.Recycle()
 		p.entry = inbox.Entry{}
 	}

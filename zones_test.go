@@ -50,7 +50,8 @@ func TestZonesFollowAClosureWhileEntriesWait(t *testing.T) {
 	closureID := fleet.CloseZone("door", ledger.ZonePayload{})
 	waitUntilChanged(t, fleet, zones)
 	fleet.WaitUntil("the zone is clear", func() bool { return fleet.GetZoneClearance(ledger.LevelDelivered).Clear })
-	if zones = node.Zones(); zones.AllowsMotion("z02", fleettest.Zone) || fleet.GetZoneClearance(ledger.LevelApplied).Clear {
+	zones = node.Zones()
+	if zones.AllowsMotion("z02", fleettest.Zone) || fleet.GetZoneClearance(ledger.LevelApplied).Clear {
 		t.Fatalf("the robot may move in a clear zone, or the unacknowledged state %+v is applied", zones)
 	}
 	waitForZones(fleet, node, "the robot may move elsewhere", func(zones kernwick.Zones) bool { return zones.AllowsMotion("z02") })
@@ -90,7 +91,8 @@ func TestZonesAllowNoMotionAfterTheirValidityOrClose(t *testing.T) {
 		t.Errorf("max_staleness after the gateway stopped, %+v or %+v allows motion", earlier, zones)
 	}
 	fleettest.RequireSuccess(t, node.Close())
-	if waitUntilChanged(t, fleet, zones); node.Zones().AllowsMotion() || (kernwick.Zones{}).AllowsMotion() {
+	waitUntilChanged(t, fleet, zones)
+	if node.Zones().AllowsMotion() || (kernwick.Zones{}).AllowsMotion() {
 		t.Error("a closed node or the zero value allows motion")
 	}
 }

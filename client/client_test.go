@@ -189,7 +189,8 @@ func TestAnUnknownPositionUpdateIsResolvedBeforeTheNext(t *testing.T) {
 	callIDs := make(chan string, 100)
 	ctx, cancel := context.WithCancel(t.Context())
 	client := startGateways(t, func(writer http.ResponseWriter, request *http.Request) {
-		if callIDs <- request.Header.Get(CallIDHeader); ctx.Err() == nil {
+		callIDs <- request.Header.Get(CallIDHeader)
+		if ctx.Err() == nil {
 			cancel()
 			staySilent(writer, request)
 			return
@@ -220,7 +221,8 @@ func TestAStreamResumesThroughTheNextGateway(t *testing.T) {
 		})
 	var pendingCounts []int
 	for event, err := range client.WatchPeers(t.Context(), "m1", WatchOptions{}) {
-		if hasStreamed.Store(true); err != nil {
+		hasStreamed.Store(true)
+		if err != nil {
 			t.Fatal(err)
 		}
 		pendingCounts = append(pendingCounts, event.Progress.Pending)

@@ -94,7 +94,8 @@ func (c *Client) AllPeers(ctx context.Context, id string, filter PeerFilter) ite
 					return
 				}
 			}
-			if pageFilter.After = page.Next; page.Next == "" {
+			pageFilter.After = page.Next
+			if page.Next == "" {
 				return
 			}
 		}

@@ -92,7 +92,8 @@ func TestSenderRecoversWithinSecondsOfALongOutage(t *testing.T) {
 		var mutex sync.Mutex
 		keysDuringOutage, endsAt := map[string]bool{}, time.Now().Add(outage)
 		client := startVirtualGateways(t, func(writer http.ResponseWriter, request *http.Request) {
-			if time.Sleep(commitLatency); time.Now().After(endsAt) {
+			time.Sleep(commitLatency)
+			if time.Now().After(endsAt) {
 				respondWith(http.StatusAccepted, `{}`)(writer, request)
 				return
 			}
@@ -145,7 +146,8 @@ func TestRefusedPublisherRepeatsOnlyItsOldestMessage(t *testing.T) {
 		var refusedCount, acceptedCount atomic.Int64
 		endsAt := time.Now().Add(overloadSeconds * time.Second)
 		client := startVirtualGateways(t, func(writer http.ResponseWriter, request *http.Request) {
-			if _, _ = io.Copy(io.Discard, request.Body); time.Now().After(endsAt) {
+			_, _ = io.Copy(io.Discard, request.Body)
+			if time.Now().After(endsAt) {
 				acceptedCount.Add(1)
 				respondWith(http.StatusAccepted, `{}`)(writer, request)
 				return

@@ -59,7 +59,8 @@ func (c *Client) NewPublisher(sender string, maxInFlight int) *Publisher {
 // ctx covers the whole publish. publication.Sender may be empty, and After and CallID must be.
 // An IdempotencyKey that was used before must keep its position, since the next message is ordered after that key.
 func (p *Publisher) Submit(ctx context.Context, publication Publication) (*PendingPublish, error) {
-	if publication.Sender = cmp.Or(publication.Sender, p.sender); publication.Sender != p.sender || publication.After != "" || publication.CallID != "" {
+	publication.Sender = cmp.Or(publication.Sender, p.sender)
+	if publication.Sender != p.sender || publication.After != "" || publication.CallID != "" {
 		return nil, fmt.Errorf("sender %q must be %q, and after %q and call ID %q must be empty", publication.Sender, p.sender, publication.After, publication.CallID)
 	}
 	if err := publication.checkHeaders(); err != nil {
@@ -78,7 +79,8 @@ func (p *Publisher) Submit(ctx context.Context, publication Publication) (*Pendi
 		return nil, p.failed.explainToSuccessor()
 	}
 	pending, previous := &PendingPublish{idempotencyKey: publication.IdempotencyKey, done: make(chan struct{})}, p.last
-	if p.last = pending; previous != nil {
+	p.last = pending
+	if previous != nil {
 		pending.index = previous.index + 1
 	}
 	if publication.isSafety() {
@@ -160,7 +162,8 @@ func (p *Publisher) sendAfter(ctx context.Context, index uint64, previous *Pendi
 			return nil, err
 		}
 		var predecessorDone chan struct{}
-		if publication.After = ""; previous != nil && !previous.isAccepted() {
+		publication.After = ""
+		if previous != nil && !previous.isAccepted() {
 			if failed := p.getFailed(); failed != nil && failed.index <= previous.index {
 				return nil, failed.explainToSuccessor()
 			}

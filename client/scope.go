@@ -49,7 +49,8 @@ func (c *Client) acquireScope(name string) *mutationScope {
 func (c *Client) releaseScope(scope *mutationScope) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if scope.userCount--; scope.userCount == 0 && len(scope.unresolved) == 0 {
+	scope.userCount--
+	if scope.userCount == 0 && len(scope.unresolved) == 0 {
 		delete(c.scopes, scope.name)
 	}
 }

@@ -75,7 +75,8 @@ func watchValidity[T any](ctx context.Context, client *Client, request *request,
 				if event.err != nil {
 					yield(nil, event.err)
 				}
-				if latest = event; !isOpen || event.err != nil {
+				latest = event
+				if !isOpen || event.err != nil {
 					return
 				}
 			}

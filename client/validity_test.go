@@ -20,7 +20,8 @@ func TestClearanceLapsesByTheClockThatCountsSuspendAndIsSilentOnlyLater(t *testi
 		if err != nil {
 			t.Fatal(err)
 		}
-		if causes = append(causes, clearance.Cause); clearance.Cause == CauseSilence {
+		causes = append(causes, clearance.Cause)
+		if clearance.Cause == CauseSilence {
 			break
 		}
 		now.Add(int64(300 * time.Millisecond))

@@ -128,7 +128,8 @@ func newZonePublication(sender, priority string, index int) client.Publication {
 }
 
 func (p *overloadPhase) addLatency(latencies *[]time.Duration, latency time.Duration, err error) {
-	if *latencies = append(*latencies, latency); err != nil {
+	*latencies = append(*latencies, latency)
+	if err != nil {
 		p.failureCount++
 	}
 }

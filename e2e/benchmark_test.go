@@ -136,7 +136,8 @@ func (i *interfaces) sendRequest(method string, timedOperation operation) error 
 		if err != nil || next == nil || !strings.Contains(target, "/peers") {
 			return err
 		}
-		if target = timedOperation.target + "&after=" + string(next[1]); !strings.Contains(target, "?") {
+		target = timedOperation.target + "&after=" + string(next[1])
+		if !strings.Contains(target, "?") {
 			target = strings.Replace(target, "&", "?", 1)
 		}
 	}

@@ -175,7 +175,8 @@ func (u *upgradeTest) waitForConfirmations() {
 	u.Helper()
 	count := len(u.listAccepted()) + messagesPerStep
 	for len(u.listAccepted()) < count {
-		if time.Sleep(publishInterval); u.Failed() {
+		time.Sleep(publishInterval)
+		if u.Failed() {
 			u.FailNow()
 		}
 	}

@@ -90,7 +90,8 @@ func explainClosure(events []*client.AuditEvent, at time.Time) *explanation {
 			result.Decisions = append(result.Decisions, event)
 		}
 	}
-	if result.Selected = selectDecision(result.Decisions, at); result.Selected != nil {
+	result.Selected = selectDecision(result.Decisions, at)
+	if result.Selected != nil {
 		result.Robots = collectEvidence(events, result.Selected)
 	}
 	return result

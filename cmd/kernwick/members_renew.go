@@ -118,7 +118,8 @@ func (o *renewOptions) renewMembers(output *printer, issuer *fleet.Issuer, names
 		if err != nil {
 			return fmt.Errorf("renew %s: %w", name, err)
 		}
-		if report.Renewed = append(report.Renewed, name); hasTLS {
+		report.Renewed = append(report.Renewed, name)
+		if hasTLS {
 			report.RenewedTLS = append(report.RenewedTLS, name)
 		}
 	}

@@ -69,7 +69,8 @@ func (d *progressDisplay) drawUpdates(output io.Writer, level client.Level) {
 	for {
 		select {
 		case status, isOpen := <-d.updates:
-			if latest = status; !isOpen {
+			latest = status
+			if !isOpen {
 				return
 			}
 		case <-ticker.C:

@@ -93,7 +93,8 @@ func (c *connection) reportOutcome(initial *client.Status, options waitOptions, 
 	}
 	report := buildStatusReport(ctx, c.Client, status, options.level, includeOptional, limit)
 	err = printResult(&c.printer, report, func(output io.Writer) {
-		if report.printText(output); status.Outcome == client.OutcomePending && !status.Expired {
+		report.printText(output)
+		if status.Outcome == client.OutcomePending && !status.Expired {
 			fmt.Fprintf(output, "Delivery continues until %s. Follow it with: kernwick status %s --wait 1m%s\n",
 				status.ExpiresAt.Local().Format(time.DateTime), status.ID, options.formatLevelFlag())
 		}

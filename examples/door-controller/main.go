@@ -66,7 +66,8 @@ func createClient() (*client.Client, error) {
 		if err != nil {
 			return nil, fmt.Errorf("KERNWICK_CA: %w", err)
 		}
-		if config.RootCAs = x509.NewCertPool(); !config.RootCAs.AppendCertsFromPEM(certificates) {
+		config.RootCAs = x509.NewCertPool()
+		if !config.RootCAs.AppendCertsFromPEM(certificates) {
 			return nil, fmt.Errorf("KERNWICK_CA %q holds no PEM certificate", path)
 		}
 	}

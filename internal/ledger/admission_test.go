@@ -165,7 +165,8 @@ func TestStagedPayloadDoesNotWaitInTheQueue(t *testing.T) {
 	request := newPrioritizedRequest(message.Bulk, "", "")
 	request.AsPublish().Payload, request.AsPublish().Size = nil, MaxInlinePayload+1
 	log := s.fillQueue().submitRequest(request)
-	if s.runFor(50 * time.Millisecond); log.getLast().Status == nil {
+	s.runFor(50 * time.Millisecond)
+	if log.getLast().Status == nil {
 		t.Errorf("response is %+v, expected a status", log.getLast())
 	}
 }

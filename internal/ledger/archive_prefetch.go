@@ -9,8 +9,8 @@ import (
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
-// afterPrefetch calls submit once a job has read the pages that are not cached, so that the core need not wait for the disk.
-func (s submission) afterPrefetch(pages []*archivePage, submit func() *Error) *Error {
+// submitAfterPrefetch calls submit once a job has read the pages that are not cached, so that the core need not wait for the disk.
+func (s submission) submitAfterPrefetch(pages []*archivePage, submit func() *Error) *Error {
 	var ids []paging.ID
 	for _, page := range pages {
 		if !page.content.IsCached() {
@@ -33,7 +33,7 @@ func (s submission) afterPrefetch(pages []*archivePage, submit func() *Error) *E
 }
 
 func (s submission) answerFromPages(pages []*archivePage, answer responseWriter) *Error {
-	return s.afterPrefetch(pages, func() *Error { return s.answerQuery(answer) })
+	return s.submitAfterPrefetch(pages, func() *Error { return s.answerQuery(answer) })
 }
 
 // findPagesOf returns the page that may have the message id, unless the message is recent.

@@ -27,7 +27,8 @@ func TestVoterIsRecoveringUntilItHasTheAuditHistory(t *testing.T) {
 		voters := c.mustCall(&Request{Operation: &HealthQuery{}}).Health.Voters
 		return slices.ContainsFunc(voters, func(voter VoterHealth) bool { return voter.Name == wiped.name && voter.Recovering })
 	}
-	if c.runFor(30 * time.Second); !isRecovering() {
+	c.runFor(30 * time.Second)
+	if !isRecovering() {
 		t.Fatal("the voter is caught up although no other voter has answered an audit query")
 	}
 	wiped.replica.config.Host = wiped

@@ -41,9 +41,11 @@ func (r *Replica) recordDecision(round *clearanceRound, watch *clearanceWatch, c
 		return true
 	}
 	var finish func(monotonic.Time, result)
-	if record.isClearInFlight = clearance.Clear && !record.isClearCommitted; record.isClearInFlight {
+	record.isClearInFlight = clearance.Clear && !record.isClearCommitted
+	if record.isClearInFlight {
 		finish = func(committedAt monotonic.Time, outcome result) {
-			if record.isClearInFlight, record.isClearCommitted = false, true; outcome.err != nil {
+			record.isClearInFlight, record.isClearCommitted = false, true
+			if outcome.err != nil {
 				watch.call.sendError(outcome.err)
 			} else {
 				// The commit proves that this replica still led when it made the proposal.

@@ -25,11 +25,11 @@ type auditScratch struct {
 	confirmed levelSets
 }
 
-func (a *auditScratch) getConfirmed(previous, updated *receipts) *levelSets {
-	if a.previous != previous || a.updated != updated {
-		a.previous, a.updated = previous, updated
+func (a *auditScratch) getConfirmed(previous, newReceipts *receipts) *levelSets {
+	if a.previous != previous || a.updated != newReceipts {
+		a.previous, a.updated = previous, newReceipts
 		for level, awaited := range previous.awaited {
-			a.confirmed[level] = awaited.Difference(updated.awaited[level])
+			a.confirmed[level] = awaited.Difference(newReceipts.awaited[level])
 		}
 	}
 	return &a.confirmed
@@ -109,29 +109,29 @@ func (s *messageStore) recordExpiry(id message.ID, caller string) *audit.Event {
 }
 
 // mayBeAudited reports whether isAudited is true with any declared zones.
-func mayBeAudited(header *feed.Header, shared *terms) bool {
-	return !shared.isZoneMessage() && (header.Priority == message.Safety || header.Subject != "")
+func mayBeAudited(header *feed.Header, messageTerms *terms) bool {
+	return !messageTerms.isZoneMessage() && (header.Priority == message.Safety || header.Subject != "")
 }
 
 // isAudited reports whether the receipts of a message are recorded: it is a safety message, can clear a zone, or is a bulk message with a subject.
-func (s *siteTable) isAudited(header *feed.Header, shared *terms) bool {
-	return mayBeAudited(header, shared) && (header.Priority == message.Safety || slices.Contains(s.own.getRoster().Zones, header.Subject) ||
+func (s *siteTable) isAudited(header *feed.Header, messageTerms *terms) bool {
+	return mayBeAudited(header, messageTerms) && (header.Priority == message.Safety || slices.Contains(s.own.getRoster().Zones, header.Subject) ||
 		header.Priority == message.Bulk && s.isUpgraded())
 }
 
 // recordReceipts records how the receipts of targets in one site change.
-func (s *siteTable) recordReceipts(id message.ID, target *site, targets memberset.Set, previous, updated *receipts) {
-	if len(updated.refusals) == 0 {
+func (s *siteTable) recordReceipts(id message.ID, target *site, targets memberset.Set, previous, newReceipts *receipts) {
+	if len(newReceipts.refusals) == 0 {
 		// The usual case, in which the members that are no longer awaited are exactly those that confirmed.
-		confirmed := s.audit.getConfirmed(previous, updated)
+		confirmed := s.audit.getConfirmed(previous, newReceipts)
 		s.recordReceipt(id, target, audit.StateDelivered, "", confirmed[LevelDelivered])
 		s.recordReceipt(id, target, audit.StateApplied, "", confirmed[LevelApplied])
 		return
 	}
-	s.recordReceipt(id, target, audit.StateDelivered, "", updated.getDelivered(targets).Difference(previous.getDelivered(targets)))
-	s.recordReceipt(id, target, audit.StateLate, "", updated.getLate().Difference(previous.getLate()))
-	s.recordReceipt(id, target, audit.StateApplied, "", updated.getApplied(targets).Difference(previous.getApplied(targets)))
-	for _, refusal := range updated.refusals {
+	s.recordReceipt(id, target, audit.StateDelivered, "", newReceipts.getDelivered(targets).Difference(previous.getDelivered(targets)))
+	s.recordReceipt(id, target, audit.StateLate, "", newReceipts.getLate().Difference(previous.getLate()))
+	s.recordReceipt(id, target, audit.StateApplied, "", newReceipts.getApplied(targets).Difference(previous.getApplied(targets)))
+	for _, refusal := range newReceipts.refusals {
 		detail := strings.TrimSuffix(refusal.Reason.String()+": "+refusal.Detail, ": ")
 		s.recordReceipt(id, target, audit.StateRefused, detail, refusal.Members.Intersection(previous.getPending()))
 	}

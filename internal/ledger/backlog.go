@@ -28,7 +28,8 @@ func (t backlogTable) getItems(name message.Sender, target *site) []streamItem {
 func (t backlogTable) setItems(name message.Sender, target *site, items []streamItem) {
 	switch backlogs := t[target]; {
 	case len(items) == 0:
-		if delete(backlogs, name); len(backlogs) == 0 {
+		delete(backlogs, name)
+		if len(backlogs) == 0 {
 			delete(t, target)
 		}
 	case backlogs == nil:

@@ -78,7 +78,8 @@ type result struct {
 
 func (s *state) applyCommand(c *command) (outcome result) {
 	previous := s.Stamp
-	if s.Stamp = c.Stamp; c.Stamp.ClockID != previous.ClockID {
+	s.Stamp = c.Stamp
+	if c.Stamp.ClockID != previous.ClockID {
 		s.restartDuplicateDetection(previous.Upper)
 		if c.Stamp.FollowsGap {
 			s.lapseDeadlines()
@@ -116,7 +117,7 @@ func (s *state) applyCommand(c *command) (outcome result) {
 		s.applyFacts(batch)
 	}
 	if s.History.VoidNumber != voidNumber {
-		s.endVoidResolutions()
+		s.endLostResolutions()
 	}
 	s.publishZones()
 	s.expireDueArchived()

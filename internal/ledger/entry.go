@@ -183,21 +183,21 @@ func (s *recentMessages) editProgress(e *entry) *progress {
 }
 
 // setReceipts replaces the receipts of the delivery at slot and updates what follows from them.
-func (s *recentMessages) setReceipts(e *entry, slot int, updated *receipts) {
+func (s *recentMessages) setReceipts(e *entry, slot int, newReceipts *receipts) {
 	edited, before := s.editProgress(e), e.getView().getDelivery(slot)
 	if s.isAudited(&e.header, e.terms) {
-		s.recordReceipts(e.getID(), before.site, before.record.Targets, before.receipts, updated)
+		s.recordReceipts(e.getID(), before.site, before.record.Targets, before.receipts, newReceipts)
 	}
 	if slot == 0 {
-		edited.receipts = updated
+		edited.receipts = newReceipts
 	} else {
-		edited.otherSites.deliveries[slot-1].receipts = updated
-		edited.otherSites.required.addCounts(before.receipts.countChanges(updated, before.record.Required), 1)
+		edited.otherSites.deliveries[slot-1].receipts = newReceipts
+		edited.otherSites.required.addCounts(before.receipts.countChanges(newReceipts, before.record.Required), 1)
 	}
-	if e.isZoneMessage() && len(updated.refusals) > 0 && !edited.isExpired() {
+	if e.isZoneMessage() && len(newReceipts.refusals) > 0 && !edited.isExpired() {
 		s.clearanceVersion++
 	}
-	if !updated.awaited[LevelDelivered].Equal(before.receipts.awaited[LevelDelivered]) {
+	if !newReceipts.awaited[LevelDelivered].Equal(before.receipts.awaited[LevelDelivered]) {
 		s.recordCompletion(e)
 	}
 	s.observer.handleMessageChange(e)

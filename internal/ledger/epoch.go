@@ -40,13 +40,13 @@ func (s *stateCore) isCurrentEpoch(epoch message.Epoch) bool {
 	return s.Epoch <= epoch && epoch <= s.getMessageEpoch()+maxUnseenElectionCount
 }
 
-// getEpochAfter returns an epoch above lost and the message epochs that follow it, with the low bits of random.
-func (s *siteTable) getEpochAfter(lost, random message.Epoch) message.Epoch {
+// getEpochAfter returns an epoch above lostEpoch and the message epochs that follow it, with the low bits of random.
+func (s *siteTable) getEpochAfter(lostEpoch, random message.Epoch) message.Epoch {
 	const randomMask = 1<<epochRandomBits - 1
 	if s.isUpgraded() {
-		lost += skippedEpochCount
+		lostEpoch += skippedEpochCount
 	}
-	return (lost | randomMask) + 1 + random&randomMask
+	return (lostEpoch | randomMask) + 1 + random&randomMask
 }
 
 // applyResumption records that committed entries may be missing, so that the history needs a new epoch.
@@ -79,7 +79,7 @@ func (s *state) beginEpoch(proposed message.Epoch, recoveryCaller string) {
 	}
 	if s.IsRosterAhead {
 		s.IsRosterAhead = false
-		s.voidInheritance()
+		s.invalidateInheritedState()
 	}
 }
 
@@ -110,5 +110,5 @@ func (s *state) finishForcedRecovery() {
 	}
 	s.RecoveredVoters = nil
 	s.installRoster(next)
-	s.voidInheritance()
+	s.invalidateInheritedState()
 }

@@ -156,7 +156,8 @@ func (r *Replica) proposeFacts(now monotonic.Time, queue *factQueue) {
 			data := &batches[len(batches)-1].Data
 			byteCount -= len(*data)
 			*data = narrowed.Append(*data)
-			if byteCount += len(*data); byteCount >= factCommandBytes {
+			byteCount += len(*data)
+			if byteCount >= factCommandBytes {
 				proposeBatches()
 			}
 		}

@@ -73,7 +73,7 @@ func (s *state) applyFact(target *site, fact *receipt.Fact) {
 	}
 	if target == s.own && hasIncarnations(fact) {
 		s.adoptLostIncarnations(fact)
-		s.confirmClosures(origin, fact)
+		s.confirmMessageClosures(origin, fact)
 		s.confirmZones(fact)
 	}
 	s.applyWithdrawals(origin, target, fact)

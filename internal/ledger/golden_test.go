@@ -47,7 +47,8 @@ func (s cborSchema) addFields(encoded reflect.Type) {
 	isArray := false
 	for field := range encoded.Fields() {
 		tag := field.Tag.Get("cbor")
-		if isArray = isArray || tag == ",toarray"; (field.IsExported() || field.Anonymous) && tag != "-" {
+		isArray = isArray || tag == ",toarray"
+		if (field.IsExported() || field.Anonymous) && tag != "-" {
 			fields = append(fields, strings.TrimSpace(fmt.Sprint(field.Name, " ", s.addType(field.Type), " ", tag)))
 		}
 	}

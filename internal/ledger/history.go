@@ -97,11 +97,11 @@ func (s *state) applyLostEpoch(epoch message.Epoch) {
 		s.History.EpochRaiseCount++
 		s.setEpoch(s.getEpochAfter(epoch, s.Epoch))
 	}
-	s.voidInheritance()
+	s.invalidateInheritedState()
 }
 
-// voidInheritance forgets what clearance relies on and a lost history may have changed.
-func (s *state) voidInheritance() {
+// invalidateInheritedState forgets what clearance relies on and a lost history may have changed.
+func (s *state) invalidateInheritedState() {
 	s.recordEvent(audit.Event{Kind: audit.KindHistoryLost})
 	s.History.LossEpoch, s.History.VoidNumber = s.Epoch, s.History.InheritedNumber
 	for i := range s.members.states {
@@ -161,7 +161,8 @@ func (r *Replica) checkWitnessedMessage(now monotonic.Time, id message.ID, home 
 		return
 	}
 	if lostEpoch > s.Epoch && id.Sender.Site() == s.siteName {
-		if lostEpoch = r.leadership.corroborateEpoch(lostEpoch, home.name, members); lostEpoch <= s.Epoch || !s.isUnaccounted(lostEpoch) {
+		lostEpoch = r.leadership.corroborateEpoch(lostEpoch, home.name, members)
+		if lostEpoch <= s.Epoch || !s.isUnaccounted(lostEpoch) {
 			lostEpoch = s.Epoch - 1 // An earlier epoch voids the inheritance without a raise.
 		}
 	} else if !s.lacksMessage(id) {

@@ -28,7 +28,8 @@ func (c *testCluster) restartFromDisks(prepareDisk func(*testNode) *store.MemFS)
 	witness := FeedWitness{Site: "s01", Epoch: lastID.Serial.Epoch, Head: c.waitForLeader().replica.Feed("s01").Head()}
 	c.runFor(2 * time.Second)
 	for i, node := range c.nodes {
-		if node.cutPower(); disks[i] != nil {
+		node.cutPower()
+		if disks[i] != nil {
 			node.disk = disks[i]
 		}
 		node.startReplica()

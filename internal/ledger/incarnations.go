@@ -34,7 +34,8 @@ func (s *state) setIncarnation(index memberset.Index, incarnation receipt.Incarn
 	member := &s.members.states[index]
 	s.recordRegistration(index)
 	if s.isUpgraded() {
-		if member.HighestIncarnation = member.getHighestIncarnation(); incarnation > member.HighestIncarnation {
+		member.HighestIncarnation = member.getHighestIncarnation()
+		if incarnation > member.HighestIncarnation {
 			member.HighestIncarnation, member.RegisteredAt = 0, s.Stamp.Upper
 			s.endImmobilization(index, "the robot started again")
 		}
@@ -79,7 +80,7 @@ func (s *state) adoptLostIncarnations(fact *receipt.Fact) {
 	if adopted.IsEmpty() {
 		return
 	}
-	s.voidInheritance()
+	s.invalidateInheritedState()
 	incarnations := selectIncarnations(fact, adopted)
 	for i, member := range slices.Collect(adopted.All()) {
 		s.setIncarnation(member, incarnations[i], 0)

@@ -134,7 +134,7 @@ func (m machine) shareRoster(decoded *roster.Roster) *roster.Roster {
 }
 
 func (m machine) handleRosterChange() {
-	m.offeredRosters = slices.DeleteFunc(m.offeredRosters, func(offered *roster.Roster) bool { return !m.state.isNewerRoster(offered) })
+	m.offeredRosters = slices.DeleteFunc(m.offeredRosters, func(newRoster *roster.Roster) bool { return !m.state.isNewerRoster(newRoster) })
 	var voters []consensus.Voter
 	if m.state.RecoveredVoters != nil {
 		voters = m.describeVoters(m.state.RecoveredVoters)

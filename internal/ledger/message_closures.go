@@ -60,14 +60,15 @@ func (s *memberRegistry) findNewConfirmations(origin *sender, fact *receipt.Fact
 			}
 			members := current.Difference(tracked.confirmed[getFactLevel(fact)])
 			members.AddAll(adopted)
-			if members = members.Intersection(local.record.Targets); !members.IsEmpty() && !yield(tracked, members) {
+			members = members.Intersection(local.record.Targets)
+			if !members.IsEmpty() && !yield(tracked, members) {
 				return
 			}
 		}
 	}
 }
 
-func (s *memberRegistry) confirmClosures(origin *sender, fact *receipt.Fact) {
+func (s *memberRegistry) confirmMessageClosures(origin *sender, fact *receipt.Fact) {
 	for tracked, members := range s.findNewConfirmations(origin, fact) {
 		for level := range getFactLevel(fact) + 1 {
 			union := tracked.confirmed[level].Clone()

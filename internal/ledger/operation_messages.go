@@ -60,7 +60,7 @@ func (s submission) startMessageWatch() *Error {
 	if pages == nil && s.deferWatch(s.now, s.request, s.call) {
 		return nil
 	}
-	return s.afterPrefetch(pages, func() *Error {
+	return s.submitAfterPrefetch(pages, func() *Error {
 		return s.readState(func(monotonic.Time) { s.watchMessage(s.request, s.call) })
 	})
 }

@@ -6,7 +6,8 @@ import "cmp"
 func (e *entry) countRequired() (required Counts, thresholdCount int) {
 	required = e.progress.receipts.countStates(e.record.Required)
 	if others := e.progress.otherSites; others != nil {
-		if required.addCounts(others.required, 1); others.resolution != nil {
+		required.addCounts(others.required, 1)
+		if others.resolution != nil {
 			return required, int(others.resolution.threshold.computeCount(required.Total))
 		}
 	}

@@ -166,7 +166,8 @@ func (d *delivery) diffReceipts(before *receipts) SiteEvents {
 	events.Applied = d.receipts.getApplied(before.awaited[LevelApplied])
 	events.LateReceipt = d.receipts.getLate().Intersection(before.awaited[LevelDelivered])
 	for _, refusal := range d.receipts.refusals {
-		if refusal.Members = refusal.Members.Intersection(before.getPending()); !refusal.Members.IsEmpty() {
+		refusal.Members = refusal.Members.Intersection(before.getPending())
+		if !refusal.Members.IsEmpty() {
 			events.Refusals = append(events.Refusals, refusal)
 		}
 	}

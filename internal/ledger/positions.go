@@ -139,7 +139,8 @@ func (s *memberRegistry) reportPosition(index memberset.Index, zones []string, r
 func (s *memberRegistry) moveMember(index memberset.Index, zones []string, caller string) (hasMoved bool) {
 	previous := s.members.states[index].Zones
 	s.members.setZones(index, zones)
-	if hasMoved = !slices.Equal(previous, s.members.states[index].Zones); hasMoved {
+	hasMoved = !slices.Equal(previous, s.members.states[index].Zones)
+	if hasMoved {
 		s.recordPosition(index, caller)
 	}
 	return hasMoved

@@ -53,7 +53,8 @@ func checkSourceSequence(batch *SetPositions, last uint64) *Error {
 func (s *memberRegistry) copySourcesWith(name string, source positionSource) (map[string]positionSource, *Error) {
 	sources := make(map[string]positionSource, len(s.PositionSources)+1)
 	maps.Copy(sources, s.PositionSources)
-	if sources[name] = source; len(sources) <= MaxPositionSourceCount {
+	sources[name] = source
+	if len(sources) <= MaxPositionSourceCount {
 		return sources, nil
 	}
 	idle := maps.Clone(s.PositionSources)

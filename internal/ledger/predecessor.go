@@ -85,7 +85,8 @@ func (r *Replica) proposePublish(now monotonic.Time, key idempotencyKey, request
 	counts := order.proposedCounts
 	proposed := &command{Request: request, Capacity: r.state.computeCapacity(&r.config.Limits, priority), FullSites: r.listFullSites(now, priority)}
 	err := r.proposeCommand(now, proposed, func(now monotonic.Time, outcome result) {
-		if counts[key]--; counts[key] == 0 {
+		counts[key]--
+		if counts[key] == 0 {
 			delete(counts, key)
 		}
 		order.rejected.recordOutcome(now, key, request.AsPublish(), outcome.err)
@@ -114,26 +115,26 @@ func (r *Replica) advanceHeldPublishes(now monotonic.Time) monotonic.Time {
 	return monotonic.Never
 }
 
-func (o *publishOrder) holdPublish(held *heldPublish) *Error {
-	priority := held.request.AsPublish().Priority
+func (o *publishOrder) holdPublish(successor *heldPublish) *Error {
+	priority := successor.request.AsPublish().Priority
 	if o.heldCounts[priority] >= maxHeldPublishCount {
 		return errorf(Overloaded, "after", "the limit of %d %s publishes that wait for a predecessor is reached", maxHeldPublishCount, priority)
 	}
 	o.heldCounts[priority]++
-	o.successors[held.predecessor], o.byDeadline = append(o.successors[held.predecessor], held), append(o.byDeadline, held)
-	held.call.release = func() { o.takePublish(held) }
+	o.successors[successor.predecessor], o.byDeadline = append(o.successors[successor.predecessor], successor), append(o.byDeadline, successor)
+	successor.call.release = func() { o.takePublish(successor) }
 	return nil
 }
 
 // takePublish ends the hold.
-func (o *publishOrder) takePublish(held *heldPublish) heldPublish {
-	taken := *held
-	o.heldCounts[held.request.AsPublish().Priority]--
-	o.successors[held.predecessor] = slices.DeleteFunc(o.successors[held.predecessor], func(other *heldPublish) bool { return other == held })
-	if len(o.successors[held.predecessor]) == 0 {
-		delete(o.successors, held.predecessor)
+func (o *publishOrder) takePublish(successor *heldPublish) heldPublish {
+	taken := *successor
+	o.heldCounts[successor.request.AsPublish().Priority]--
+	o.successors[successor.predecessor] = slices.DeleteFunc(o.successors[successor.predecessor], func(other *heldPublish) bool { return other == successor })
+	if len(o.successors[successor.predecessor]) == 0 {
+		delete(o.successors, successor.predecessor)
 	}
-	held.call.release, *held = nil, heldPublish{}
+	successor.call.release, *successor = nil, heldPublish{}
 	return taken
 }
 

@@ -213,7 +213,8 @@ func TestListsArePagedAndFiltered(t *testing.T) {
 			for _, status := range page.Messages {
 				numbers = append(numbers, status.Number)
 			}
-			if query.Before = page.Next; page.Next == 0 {
+			query.Before = page.Next
+			if page.Next == 0 {
 				return numbers
 			}
 		}
@@ -230,7 +231,8 @@ func TestListsArePagedAndFiltered(t *testing.T) {
 			for _, peer := range page.Peers {
 				names = append(names, strings.Replace(peer.Name, "-robot", "", 1))
 			}
-			if query.After = page.Next; page.Next == "" {
+			query.After = page.Next
+			if page.Next == "" {
 				break
 			}
 		}

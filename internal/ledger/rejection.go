@@ -8,10 +8,10 @@ import (
 
 // isRejectedByOwnLimits reports whether an invalid request is valid for a leader with other limits, which could
 // accept a delayed copy or may have accepted an earlier one. Such a rejection must pass through the log.
-func (r *Replica) isRejectedByOwnLimits(prepared *Request) bool {
-	return prepared.AsPublish() != nil && r.state.isUpgraded() &&
-		checkText("token", prepared.Caller, maxCallerLength) == nil &&
-		prepared.AsPublish().validate(r.config.Site, &Limits{MaxPayloadBytes: message.MaxPayloadSize, MaxRetention: math.MaxInt64}) == nil
+func (r *Replica) isRejectedByOwnLimits(request *Request) bool {
+	return request.AsPublish() != nil && r.state.isUpgraded() &&
+		checkText("token", request.Caller, maxCallerLength) == nil &&
+		request.AsPublish().validate(r.config.Site, &Limits{MaxPayloadBytes: message.MaxPayloadSize, MaxRetention: math.MaxInt64}) == nil
 }
 
 // applyRejection gives a publish and its later copies the result rejection, unless an earlier copy has a result.

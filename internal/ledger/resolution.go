@@ -95,7 +95,8 @@ func (s *messageStore) freezeTargets(e *entry, target *site, answer SiteTargets)
 	updated, resolved := *others.resolution, others.resolution.unresolved[index]
 	updated.unresolved = slices.Delete(slices.Clone(updated.unresolved), index, index+1)
 	others.resolution = &updated
-	if answer = answer.withoutRemoved(target); !resolved.canRequire {
+	answer = answer.withoutRemoved(target)
+	if !resolved.canRequire {
 		// The outcome may already be decided, so a member that only the site's newer roster has cannot be required.
 		answer.Required = nil
 	}
@@ -131,9 +132,9 @@ func (s *messageStore) endResolution(e *entry, cause FailureCause) {
 	s.observer.handleMessageChange(e)
 }
 
-// endVoidResolutions follows a loss of history, which may have frozen other targets. A device that
+// endLostResolutions follows a loss of history, which may have frozen other targets. A device that
 // was no target there has claimed a range that spans the message, and that would confirm it falsely.
-func (s *messageStore) endVoidResolutions() {
+func (s *messageStore) endLostResolutions() {
 	end, _ := searchNumber(s.entries, s.History.VoidNumber+1)
 	for _, e := range s.entries[:end] {
 		s.endResolution(e, FailureHistoryLost)

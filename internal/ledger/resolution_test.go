@@ -173,13 +173,15 @@ func TestLateFreezingKeepsOrderAndLeavesOnlyPending(t *testing.T) {
 		f, messages := newMultiSiteFixture(t, 3), []*observed{}
 		announced, heads := map[string][]uint64{}, map[string]feed.Position{}
 		applyAndCheck := func(step func(*fixture)) {
-			if step(f); int(f.LastNumber) > len(messages) {
+			step(f)
+			if int(f.LastNumber) > len(messages) {
 				e := f.entries[len(f.entries)-1]
 				messages = append(messages, &observed{entry: e, report: newEventReporter(e, false), peers: map[peerKey]*Peer{}})
 			}
 			for _, m := range messages {
 				if response := m.report(m.entry); response != nil {
-					if replayEvents(t, m.peers, response.Events); m.outcome == OutcomePending {
+					replayEvents(t, m.peers, response.Events)
+					if m.outcome == OutcomePending {
 						m.outcome = response.Events.Outcome
 					}
 				}

@@ -20,31 +20,31 @@ const (
 	genesisRosterVersion = 1
 )
 
-// isNewerRoster reports whether importRoster would accept offered.
-func (s *siteTable) isNewerRoster(offered *roster.Roster) bool {
-	known := s.findSite(offered.Site)
+// isNewerRoster reports whether importRoster would accept newRoster.
+func (s *siteTable) isNewerRoster(newRoster *roster.Roster) bool {
+	known := s.findSite(newRoster.Site)
 	if known == nil {
 		return len(s.sites) < MaxSiteCount
 	}
-	return offered.Version > known.getRoster().Version
+	return newRoster.Version > known.getRoster().Version
 }
 
 // importRoster adopts a genesis or gossiped roster if it is newer.
-func (s *state) importRoster(offered *roster.Roster) {
-	if !s.isNewerRoster(offered) {
+func (s *state) importRoster(newRoster *roster.Roster) {
+	if !s.isNewerRoster(newRoster) {
 		return
 	}
 	isGenesis := s.own == nil
-	s.installRoster(s.observer.shareRoster(offered))
+	s.installRoster(s.observer.shareRoster(newRoster))
 	switch {
-	case offered.Site != s.siteName:
-	case isGenesis && offered.Version == genesisRosterVersion:
-		for i := range offered.Members {
-			s.members.setZones(memberset.Index(i), offered.Members[i].InitialZones)
+	case newRoster.Site != s.siteName:
+	case isGenesis && newRoster.Version == genesisRosterVersion:
+		for i := range newRoster.Members {
+			s.members.setZones(memberset.Index(i), newRoster.Members[i].InitialZones)
 		}
 	case s.hasEpoch():
 		// Only this ledger writes its roster, so a newer one proves that it has lost state.
-		s.voidInheritance()
+		s.invalidateInheritedState()
 	default:
 		s.IsRosterAhead = true
 	}
@@ -84,13 +84,13 @@ func (s *state) growRoster(next *roster.Roster) *Error {
 	return nil
 }
 
-func checkRosterSize(checked *roster.Roster) *Error {
-	if size := len(checked.Append(nil)); size > maxRosterBytes || uint64(len(checked.Members)) > roster.MaxMemberCount {
+func checkRosterSize(candidate *roster.Roster) *Error {
+	if size := len(candidate.Append(nil)); size > maxRosterBytes || uint64(len(candidate.Members)) > roster.MaxMemberCount {
 		return errorf(NoCapacity, "", "the roster of site %s would have %d members in %d bytes; the limits are %d and %d",
-			checked.Site, len(checked.Members), size, roster.MaxMemberCount, maxRosterBytes)
+			candidate.Site, len(candidate.Members), size, roster.MaxMemberCount, maxRosterBytes)
 	}
-	if count := checked.CountTokenEntries(); count > roster.MaxRevokedTokenCount {
-		return errorf(NoCapacity, "", "the settings and revoked tokens of site %s would take %d entries; the limit is %d", checked.Site, count, roster.MaxRevokedTokenCount)
+	if count := candidate.CountTokenEntries(); count > roster.MaxRevokedTokenCount {
+		return errorf(NoCapacity, "", "the settings and revoked tokens of site %s would take %d entries; the limit is %d", candidate.Site, count, roster.MaxRevokedTokenCount)
 	}
 	return nil
 }

@@ -51,7 +51,8 @@ func (r *Replica) watchSender(query *SenderQuery, c *call) {
 	all.bySender[name], all.changed, all.count = append(all.bySender[name], watch), append(all.changed, watch), all.count+1
 	c.release = func() {
 		all.bySender[name] = slices.DeleteFunc(all.bySender[name], func(other *senderWatch) bool { return other == watch })
-		if all.count--; len(all.bySender[name]) == 0 {
+		all.count--
+		if len(all.bySender[name]) == 0 {
 			delete(all.bySender, name)
 		}
 	}
@@ -113,10 +114,12 @@ func (w *senderWatch) sendPage(now monotonic.Time) {
 		page.Messages = append(page.Messages, w.decided[0].summarizeStatus(nil))
 	}
 	for _, e := range w.listUnreported(senderPageLength - len(page.Messages)) {
-		if w.nextSequence = e.header.Sequence + 1; len(w.undecided) == 0 {
+		w.nextSequence = e.header.Sequence + 1
+		if len(w.undecided) == 0 {
 			w.resumeSequence = e.header.Sequence
 		}
-		if page.Messages = append(page.Messages, e.summarizeStatus(nil)); !w.isDecided(e) {
+		page.Messages = append(page.Messages, e.summarizeStatus(nil))
+		if !w.isDecided(e) {
 			w.undecided[e.header.Sequence] = false
 		}
 	}
@@ -125,10 +128,12 @@ func (w *senderWatch) sendPage(now monotonic.Time) {
 			break
 		}
 	}
-	if w.isChanged = len(page.Messages) == senderPageLength; w.isChanged {
+	w.isChanged = len(page.Messages) == senderPageLength
+	if w.isChanged {
 		w.nextPageAt = now.Add(senderPageInterval)
 	}
-	if page.ResumeSequence, w.hasReported = w.resumeSequence, true; page.IsInitial || len(page.Messages) > 0 {
+	page.ResumeSequence, w.hasReported = w.resumeSequence, true
+	if page.IsInitial || len(page.Messages) > 0 {
 		w.call.sendResponse(&Response{Sender: page, More: true})
 	}
 }

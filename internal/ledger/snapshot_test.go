@@ -155,7 +155,8 @@ func TestEventsAddUpToThePeerList(t *testing.T) {
 		skipsApplied := rapid.Bool().Draw(t, "skips applied")
 		report, peers := newEventReporter(e, skipsApplied), map[peerKey]*Peer{}
 		for range 40 {
-			if drawStep(t, 2)(f); e.isPurged() {
+			drawStep(t, 2)(f)
+			if e.isPurged() {
 				return
 			}
 			if rapid.Bool().Draw(t, "is coalesced") {
@@ -166,7 +167,8 @@ func TestEventsAddUpToThePeerList(t *testing.T) {
 			}
 			list, _ := f.listPeers(&PeersQuery{ID: e.getID()})
 			for _, peer := range list.Peers {
-				if peer.Name = ""; skipsApplied {
+				peer.Name = ""
+				if skipsApplied {
 					peer.Applied = peers[peerKey{peer.Site, peer.Index}].Applied
 				}
 				expectEqual(t, "peer", peer, *peers[peerKey{peer.Site, peer.Index}])

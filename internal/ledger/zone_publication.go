@@ -156,7 +156,8 @@ func (s *zoneRegistry) publishContent(p *publication, content Publish, targets m
 	}
 	latest := []latestMessage{{Number: number, Members: targets}}
 	for _, earlier := range p.Messages {
-		if earlier.Members = earlier.Members.Difference(targets); earlier.Members.IsEmpty() {
+		earlier.Members = earlier.Members.Difference(targets)
+		if earlier.Members.IsEmpty() {
 			s.zones.Superseded = append(s.zones.Superseded, earlier.Number)
 		} else {
 			latest = append(latest, earlier)

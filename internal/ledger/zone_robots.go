@@ -91,7 +91,8 @@ func (s *zoneRegistry) findZoneConfirmations(fact *receipt.Fact) iter.Seq[zoneCo
 
 // findStateConfirmation considers only the last state of fact, which replaces the others.
 func (s *zoneRegistry) findStateConfirmation(fact *receipt.Fact) (confirmation zoneConfirmation) {
-	if confirmation.entry, _ = s.findEntry(message.ID{Sender: fact.Sender, Serial: fact.End()}); confirmation.entry == nil || !confirmation.entry.isZoneMessage() {
+	confirmation.entry, _ = s.findEntry(message.ID{Sender: fact.Sender, Serial: fact.End()})
+	if confirmation.entry == nil || !confirmation.entry.isZoneMessage() {
 		return confirmation
 	}
 	current, adopted := s.selectCurrentMembers(fact)

@@ -155,7 +155,8 @@ func TestLedgerIsNotCurrentPastAChangeThatARobotWasNotSent(t *testing.T) {
 		c.mustCall(newRelease("door", id, ""))
 		releasedAt := leader.getTime()
 		for c.findLatestMessage(stateSender, robot1).header.Digest != message.ComputeDigest([]byte(openState)) {
-			if heldStepCount++; leader.replica.CurrentAt() >= releasedAt || leader.getTime().Sub(releasedAt) > 2*zoneBroadcastInterval {
+			heldStepCount++
+			if leader.replica.CurrentAt() >= releasedAt || leader.getTime().Sub(releasedAt) > 2*zoneBroadcastInterval {
 				t.Fatalf("the ledger is current at %d, and a change from before %d is not published at %d", leader.replica.CurrentAt(), releasedAt, leader.getTime())
 			}
 			c.runStep()

@@ -15,7 +15,8 @@ import (
 func (f *fixture) runTraffic(header message.Header, period, receiptDelay, duration time.Duration) (burstLengths []int) {
 	receipts := map[time.Duration]uint64{}
 	for elapsed := time.Duration(0); elapsed < duration || len(receipts) > 0; elapsed += time.Millisecond {
-		if f.now = f.now.Add(time.Millisecond); elapsed%period == 0 && elapsed < duration {
+		f.now = f.now.Add(time.Millisecond)
+		if elapsed%period == 0 && elapsed < duration {
 			f.publish(header, testMember)
 		}
 		f.server.Advance(f.now)
@@ -35,7 +36,8 @@ func (f *fixture) measureHold() time.Duration {
 	f.t.Helper()
 	startedAt := f.now
 	for nextAt := f.server.Advance(f.now); len(f.takeSent()) == 0; nextAt = f.server.Advance(f.now) {
-		if f.now = nextAt; nextAt == monotonic.Never {
+		f.now = nextAt
+		if nextAt == monotonic.Never {
 			f.t.Fatal("no offer has a deadline")
 		}
 	}
@@ -60,7 +62,8 @@ func (f *fixture) measureHolds(devices []*fixture) []time.Duration {
 		f.now = nextAt
 		nextAt = f.server.Advance(f.now)
 		for index, device := range devices {
-			if device.now = f.now; len(device.takeSent()) > 0 {
+			device.now = f.now
+			if len(device.takeSent()) > 0 {
 				holds[index] = min(holds[index], f.now.Sub(startedAt))
 			}
 		}
@@ -193,7 +196,7 @@ func TestWideClosuresShareASyncOnlyUnderCongestion(t *testing.T) {
 		for index, test := range []struct {
 			requiredCount int
 			mayWait       bool
-		}{{minWideCount, false}, {minWideCount, isCongested}, {minWideCount - 1, false}} {
+		}{{minHighFanoutCount, false}, {minHighFanoutCount, isCongested}, {minHighFanoutCount - 1, false}} {
 			f.now = f.now.Add(50 * time.Millisecond)
 			if holds, _ := f.server.scheduler.planMessage(f.now, record, test.requiredCount); holds.hold > 0 != test.mayWait || holds.hold > wideSpread {
 				t.Errorf("closure %d with isCongested %t may wait %v", index, isCongested, holds.hold)

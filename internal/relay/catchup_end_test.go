@@ -17,7 +17,8 @@ func TestDeviceFetchesPayloadsUntilItHasCaughtUp(t *testing.T) {
 		f.confirm(1, uint64(index+1))
 		header.Priority = message.Safety
 		f.publish(header, testMember)
-		if f.takeSent(); f.inlineBytes != expectedBytes {
+		f.takeSent()
+		if f.inlineBytes != expectedBytes {
 			t.Errorf("%d inline bytes after the receipt of message %d, expected %d", f.inlineBytes, index+1, expectedBytes)
 		}
 	}

@@ -30,7 +30,8 @@ func TestBacklogIsFetchedOnlyWhileTheWindowLimitsIt(t *testing.T) {
 	for isWindowLimited, expectedBytes := range map[bool]int{true: 0, false: smallSize} {
 		f := newBacklogFixture(t, message.Normal, 1)
 		f.isWindowLimited = isWindowLimited
-		if f.expectSent("bulk offer 1 after 0"); f.inlineBytes != expectedBytes {
+		f.expectSent("bulk offer 1 after 0")
+		if f.inlineBytes != expectedBytes {
 			t.Errorf("isWindowLimited %t gives %d inline bytes, expected %d", isWindowLimited, f.inlineBytes, expectedBytes)
 		}
 	}
@@ -45,7 +46,8 @@ func TestLivePayloadFollowsTheBacklogOfItsSender(t *testing.T) {
 	f.expectSent("promoted chunk at 0", "promoted chunk at 0")
 	f.confirm(1, 1)
 	f.publish(message.Header{Priority: message.Safety, Size: smallSize}, testMember)
-	if f.expectSent("safety offer 3 after 2"); f.inlineBytes != smallSize {
+	f.expectSent("safety offer 3 after 2")
+	if f.inlineBytes != smallSize {
 		t.Errorf("%d inline bytes, expected only the %d of message 3", f.inlineBytes, smallSize)
 	}
 }

@@ -39,7 +39,8 @@ func (t *burstTimer) isRunning() bool { return t.progress != nil }
 
 // noteOffer times the offer that progress has just sent in a burst, unless an earlier burst is unconfirmed.
 func (t *burstTimer) noteOffer(now monotonic.Time, progress *cursor, transmission time.Duration) {
-	if t.isOpen = t.isOpen || !t.isRunning(); t.isOpen {
+	t.isOpen = t.isOpen || !t.isRunning()
+	if t.isOpen {
 		t.sentAt, t.progress, t.serial = now, progress, progress.sent
 		t.transmission += transmission
 	}
@@ -75,7 +76,8 @@ func (c *congestionEstimator) getBackoff(now monotonic.Time) time.Duration {
 }
 
 func (c *congestionEstimator) addSample(now monotonic.Time, lateness time.Duration) {
-	if c.samples = append(c.samples, lateness); len(c.samples) < roundSampleCount {
+	c.samples = append(c.samples, lateness)
+	if len(c.samples) < roundSampleCount {
 		return
 	}
 	slices.Sort(c.samples)

@@ -166,7 +166,8 @@ func (c *cursor) markResolved(serial message.Serial) {
 	for c.unresolved.Len() > 0 && !c.unresolved.Items()[0].After(c.resolved) {
 		c.unresolved.Pop()
 	}
-	if c.deferred = slices.DeleteFunc(c.deferred, func(o deferredOffer) bool { return !o.serial.After(c.resolved) }); len(c.deferred) == 0 {
+	c.deferred = slices.DeleteFunc(c.deferred, func(o deferredOffer) bool { return !o.serial.After(c.resolved) })
+	if len(c.deferred) == 0 {
 		c.deferred = nil
 	}
 }

@@ -70,15 +70,15 @@ func (o *origin) shareDetails(key sharedKey, currentAt monotonic.Time) *details 
 }
 
 // compactEntries drops the headers that the feed has moved to a page, unless their messages are still live.
-func (s *Server) compactEntries(now monotonic.Time, loaded *origin) {
-	for loaded.recent.Len() > 0 {
-		oldest := loaded.recent.Items()[0]
-		if !loaded.feed.IsOld(oldest.position) || !oldest.isBacklog(now) {
+func (s *Server) compactEntries(now monotonic.Time, feedOrigin *origin) {
+	for feedOrigin.recent.Len() > 0 {
+		oldest := feedOrigin.recent.Items()[0]
+		if !feedOrigin.feed.IsOld(oldest.position) || !oldest.isBacklog(now) {
 			return
 		}
-		loaded.recent.Drop(1)
+		feedOrigin.recent.Drop(1)
 		if indexed := s.streams[oldest.header.Sender].findEntry(oldest.serial); indexed != nil {
-			indexed.details = loaded.shareDetails(sharedKey{oldest.Audience, oldest.priority}, oldest.currentAt)
+			indexed.details = feedOrigin.shareDetails(sharedKey{oldest.Audience, oldest.priority}, oldest.currentAt)
 			if oldest.isExpired {
 				indexed.details = indexed.getExpired()
 			}

@@ -142,7 +142,8 @@ func encodeWant(sequence uint64) []byte {
 func (f *fixture) takeSent() (sent []string) {
 	for class := link.Control; class < link.ClassCount; class++ {
 		for f.isAwake[class] {
-			if f.isAwake[class] = f.session.Produce(f.now, class); f.isAwake[class] {
+			f.isAwake[class] = f.session.Produce(f.now, class)
+			if f.isAwake[class] {
 				class = link.Control
 			}
 		}

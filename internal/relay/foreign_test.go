@@ -11,7 +11,8 @@ func TestDeviceWithAnotherDevicesMessageIsIgnored(t *testing.T) {
 	f.publishClosures(testMember, testMember+1, testMember)
 	f.attach(2)
 	f.confirm(1, 2)
-	if f.expectSent(); len(f.reportedClaims) > 0 {
+	f.expectSent()
+	if len(f.reportedClaims) > 0 {
 		t.Errorf("the relay reported the claims %v", f.reportedClaims)
 	}
 }
@@ -54,11 +55,13 @@ func TestLaggingRelayHoldsTheClaimsOfAStartingDeviceUntilItCanCheckThem(t *testi
 		f.publishClosures(testMember)
 		f.attach(2)
 		f.confirm(1, 2)
-		if f.server.ReplayClaims(f.now, ""); len(f.reportedClaims) > 0 {
+		f.server.ReplayClaims(f.now, "")
+		if len(f.reportedClaims) > 0 {
 			t.Fatalf("the lagging relay reported the claims %v", f.reportedClaims)
 		}
 		f.publishClosures(target)
-		if f.server.ReplayClaims(f.now, ""); (len(f.reportedClaims) > 0) != (target == testMember) {
+		f.server.ReplayClaims(f.now, "")
+		if (len(f.reportedClaims) > 0) != (target == testMember) {
 			t.Errorf("the relay reported the claims %v of member %d, whose last message is for member %d", f.reportedClaims, testMember, target)
 		}
 	}

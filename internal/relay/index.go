@@ -127,15 +127,15 @@ func (s *Server) Load(now monotonic.Time, originSite string, source *feed.Feed) 
 	}
 }
 
-func (s *Server) addOldEntry(extended *stream, record *feed.Record, isExpired bool) {
-	loaded := extended.origin
+func (s *Server) addOldEntry(senderStream *stream, record *feed.Record, isExpired bool) {
+	loaded := senderStream.origin
 	shared := loaded.shareDetails(sharedKey{record.Audience, record.Header.Priority}, 0)
 	if isExpired {
 		shared = shared.getExpired()
 	} else {
 		s.prefetchPayload(s.retainPayload(loaded, record.Header), loaded)
 	}
-	extended.addEntry(record, shared)
+	senderStream.addEntry(record, shared)
 }
 
 // Arrival describes how a Publish record reached the relay.
@@ -149,8 +149,8 @@ type Arrival struct {
 }
 
 // Append indexes a record that was just appended to the loaded feed from
-// originSite. For a Purge, purged is what the feed removed.
-func (s *Server) Append(now monotonic.Time, originSite string, record *feed.Record, arrival Arrival, purged []*feed.Record) {
+// originSite. For a Purge, purgedRecords is what the feed removed.
+func (s *Server) Append(now monotonic.Time, originSite string, record *feed.Record, arrival Arrival, purgedRecords []*feed.Record) {
 	loaded := s.origins[originSite]
 	switch record.Kind {
 	case feed.Publish:
@@ -158,13 +158,13 @@ func (s *Server) Append(now monotonic.Time, originSite string, record *feed.Reco
 	case feed.Expire:
 		s.expireEntry(now, loaded, record.Reference)
 	case feed.Purge:
-		s.purgeEntries(now, purged)
+		s.purgeEntries(now, purgedRecords)
 	}
 	s.updateSummary(loaded, record)
 }
 
-func (s *Server) retainPayload(loaded *origin, header *feed.Header) *payload.Blob {
-	loaded.memoryBytes += estimatePayloadMemory(header)
+func (s *Server) retainPayload(feedOrigin *origin, header *feed.Header) *payload.Blob {
+	feedOrigin.memoryBytes += estimatePayloadMemory(header)
 	return s.config.Payloads.Store().Retain(header.Digest, header.Size)
 }
 
@@ -176,28 +176,28 @@ func (s *stream) addEntry(record *feed.Record, described *details) entry {
 	return added
 }
 
-func (s *Server) handlePublish(now monotonic.Time, loaded *origin, record *feed.Record, arrival Arrival) {
+func (s *Server) handlePublish(now monotonic.Time, feedOrigin *origin, record *feed.Record, arrival Arrival) {
 	currentAt := s.currentAt
-	if s.summaries.isWithheld(loaded.key.Origin) {
+	if s.summaries.isWithheld(feedOrigin.key.Origin) {
 		currentAt = 0 // The message may have reached the site before that time.
 	}
 	extended := s.getStream(record.Header.Sender)
 	added := extended.addEntry(record, &details{
-		Audience: record.Audience, priority: record.Header.Priority, currentAt: currentAt, header: record.Header, blob: s.retainPayload(loaded, record.Header),
+		Audience: record.Audience, priority: record.Header.Priority, currentAt: currentAt, header: record.Header, blob: s.retainPayload(feedOrigin, record.Header),
 	})
 	if len(arrival.Payload) > 0 {
 		s.config.Payloads.Write(arrival.Source, added.blob, 0, arrival.Payload)
 	}
 	if arrival.IsBacklog {
-		s.prefetchPayload(added.blob, loaded)
+		s.prefetchPayload(added.blob, feedOrigin)
 	} else {
 		added.arrivedAt = now
 		if header := record.Header; header.Size <= s.config.MaxPrefetchBytes {
-			s.config.Payloads.Fetch(now, added.blob, transfer.Need{Key: loaded.key, Class: transfer.GetClass(header.Priority, header.Size)})
+			s.config.Payloads.Fetch(now, added.blob, transfer.Need{Key: feedOrigin.key, Class: transfer.GetClass(header.Priority, header.Size)})
 		}
 	}
-	s.compactEntries(now, loaded)
-	loaded.recent.Push(added)
+	s.compactEntries(now, feedOrigin)
+	feedOrigin.recent.Push(added)
 	requiredHolds, otherHolds := s.scheduler.planMessage(now, record, s.countAttached(record.Required))
 	for _, session := range s.sessions {
 		switch {
@@ -211,19 +211,19 @@ func (s *Server) handlePublish(now monotonic.Time, loaded *origin, record *feed.
 	s.scheduler.startDueBursts(now)
 }
 
-func (s *Server) prefetchPayload(blob *payload.Blob, loaded *origin) {
+func (s *Server) prefetchPayload(blob *payload.Blob, feedOrigin *origin) {
 	if blob.Size() <= s.config.MaxPrefetchBytes {
-		s.config.Payloads.Prefetch(blob, loaded.key)
+		s.config.Payloads.Prefetch(blob, feedOrigin.key)
 	}
 }
 
-func (s *Server) expireEntry(now monotonic.Time, loaded *origin, position feed.Position) {
-	record := loaded.feed.FindRecord(position)
+func (s *Server) expireEntry(now monotonic.Time, feedOrigin *origin, position feed.Position) {
+	record := feedOrigin.feed.FindRecord(position)
 	if record == nil || record.Kind != feed.Publish {
 		return
 	}
 	id := record.Header.GetID()
-	s.releasePayload(now, loaded, record)
+	s.releasePayload(now, feedOrigin, record)
 	for _, session := range s.sessions {
 		if session.uploads.Len() > 0 {
 			session.handleExpiry(now, id)
@@ -232,7 +232,7 @@ func (s *Server) expireEntry(now monotonic.Time, loaded *origin, position feed.P
 }
 
 // releasePayload marks the entry of record as expired, if it has a retained one.
-func (s *Server) releasePayload(now monotonic.Time, loaded *origin, record *feed.Record) {
+func (s *Server) releasePayload(now monotonic.Time, feedOrigin *origin, record *feed.Record) {
 	if record.Kind != feed.Publish || s.streams[record.Header.Sender] == nil {
 		return
 	}
@@ -244,13 +244,13 @@ func (s *Server) releasePayload(now monotonic.Time, loaded *origin, record *feed
 	default:
 		expired.isExpired, expired.blob = true, nil
 	}
-	loaded.memoryBytes -= estimatePayloadMemory(record.Header)
+	feedOrigin.memoryBytes -= estimatePayloadMemory(record.Header)
 	s.config.Payloads.Release(now, record.Header.Digest)
 }
 
-func (s *Server) purgeEntries(now monotonic.Time, purged []*feed.Record) {
+func (s *Server) purgeEntries(now monotonic.Time, purgedRecords []*feed.Record) {
 	indexes := map[*stream][]int{}
-	for _, record := range purged {
+	for _, record := range purgedRecords {
 		if record.Kind == feed.Publish {
 			shortened := s.streams[record.Header.Sender]
 			s.releasePayload(now, shortened.origin, record) // resumeIndex cannot find the record of an expiry that is purged.

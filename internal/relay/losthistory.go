@@ -31,7 +31,8 @@ func (c *cursor) findDivergence(position message.Serial, member memberset.Index)
 	found := &divergence{position: position, gapEpoch: base.Epoch}
 	later := c.stream.getEntriesAfter(message.Serial{Epoch: position.Epoch})
 	if len(later) > 0 {
-		if found.gapEpoch = later[0].serial.Epoch; found.gapEpoch == position.Epoch {
+		found.gapEpoch = later[0].serial.Epoch
+		if found.gapEpoch == position.Epoch {
 			return nil
 		}
 	}

@@ -35,8 +35,8 @@ const (
 
 	// A message to more than maxGroupSize devices is a broadcast.
 	maxGroupSize = 64
-	// A closure is wide if it requires at least minWideCount of one relay's devices.
-	minWideCount = 32
+	// A closure is wide if it requires at least minHighFanoutCount of one relay's devices.
+	minHighFanoutCount = 32
 )
 
 // scheduler gives each live offer a release time and a deadline. Between a device's earliest of each, all its offers leave in one burst.
@@ -45,8 +45,8 @@ const (
 // therefore count from a message's arrival, which is nearly the same instant at every relay. journal/closure-tail.md has the measurements.
 type scheduler struct {
 	congestion congestionEstimator
-	// closureAt and wideClosureAt are the arrivals of the last safety message that required a device and of the last wide one, or 0.
-	closureAt, wideClosureAt monotonic.Time
+	// closureAt and highFanoutClosureAt are the arrivals of the last safety message that required a device and of the last wide one, or 0.
+	closureAt, highFanoutClosureAt monotonic.Time
 	// waiting has the bursts with a deadline. None starts before nextStartAt.
 	waiting     []*burst
 	nextStartAt monotonic.Time
@@ -75,13 +75,13 @@ func (s *scheduler) planMessage(now monotonic.Time, record *feed.Record, require
 		if !record.Required.IsEmpty() {
 			s.closureAt = now
 		}
-		required.isImmediate = requiredCount < minWideCount
+		required.isImmediate = requiredCount < minHighFanoutCount
 		if !required.isImmediate {
 			// Wide closures share a sync only if they come in quick succession to devices that confirm late.
-			if backoff > 0 && isRecent(now, s.wideClosureAt, wideSpread) {
+			if backoff > 0 && isRecent(now, s.highFanoutClosureAt, wideSpread) {
 				required.hold = min(max(batchInterval, backoff), wideSpread)
 			}
-			s.wideClosureAt = now
+			s.highFanoutClosureAt = now
 		}
 		return required, holdRange{spread: wideSpread, isSpreadWhenIdle: true, isUnrequiredSafety: true}
 	case message.Normal:

@@ -55,7 +55,8 @@ func TestDeviceThatListsEverySenderCanAlwaysAttach(t *testing.T) {
 	}
 	f.publishClosures(testMember)
 	f.expectSent("safety offer 1 after 0")
-	if f.attachPartially(); len(f.takeSent()) != senderCount+1 {
+	f.attachPartially()
+	if len(f.takeSent()) != senderCount+1 {
 		t.Error("a device with a partial Attach is not offered every sender")
 	}
 }
@@ -76,7 +77,8 @@ func TestManyUnknownSendersDoNotCloseTheLink(t *testing.T) {
 	}
 	f.receive(attach.Append(nil))
 	f.publishClosures(testMember)
-	if f.expectSent("safety offer 1 after 0"); len(f.session.cursors) > maxReportedSenders+1 {
+	f.expectSent("safety offer 1 after 0")
+	if len(f.session.cursors) > maxReportedSenders+1 {
 		t.Errorf("the session has %d cursors", len(f.session.cursors))
 	}
 }

@@ -194,20 +194,20 @@ func (s *Session) findReportedCursor(sender message.Sender) *cursor {
 	return s.getCursor(sender)
 }
 
-// bindCursor returns the cursor in known, or nil if the device has not named the sender and was never its target.
-func (s *Session) bindCursor(known *stream) *cursor {
-	if s.cursors[known.sender] == nil && !known.hasTargeted(s.member) {
+// bindCursor returns the cursor in senderStream, or nil if the device has not named the sender and was never its target.
+func (s *Session) bindCursor(senderStream *stream) *cursor {
+	if s.cursors[senderStream.sender] == nil && !senderStream.hasTargeted(s.member) {
 		return nil
 	}
-	progress := s.getCursor(known.sender)
-	progress.stream = known
+	progress := s.getCursor(senderStream.sender)
+	progress.stream = senderStream
 	return progress
 }
 
 // openCursors resumes delivery from a feed that was just loaded.
-func (s *Session) openCursors(now monotonic.Time, loaded *origin) {
+func (s *Session) openCursors(now monotonic.Time, feedOrigin *origin) {
 	for _, known := range s.server.streamList {
-		if known.origin != loaded || !s.isAttached() {
+		if known.origin != feedOrigin || !s.isAttached() {
 			continue
 		}
 		if progress := s.bindCursor(known); progress != nil {
@@ -230,20 +230,20 @@ func (s *Session) closeCursors(now monotonic.Time, originSite string) {
 	}
 }
 
-func (s *Session) handlePublish(now monotonic.Time, extended *stream, added entry, holds holdRange) {
-	progress := s.getCursor(extended.sender)
-	progress.stream = extended
-	if !added.serial.After(progress.sent) {
+func (s *Session) handlePublish(now monotonic.Time, senderStream *stream, newEntry entry, holds holdRange) {
+	progress := s.getCursor(senderStream.sender)
+	progress.stream = senderStream
+	if !newEntry.serial.After(progress.sent) {
 		return
 	}
-	progress.noteTargeted(added, s.member)
+	progress.noteTargeted(newEntry, s.member)
 	if !progress.next.exists() {
-		progress.next = added
+		progress.next = newEntry
 	}
-	if added.priority == message.Safety {
-		s.uploads.Promote(extended.sender)
+	if newEntry.priority == message.Safety {
+		s.uploads.Promote(senderStream.sender)
 	}
-	s.nextBurst.joinGroup(added.Targets)
+	s.nextBurst.joinGroup(newEntry.Targets)
 	s.queueCursor(now, progress)
 	switch {
 	case progress.queuedClass == notQueued:
@@ -252,7 +252,7 @@ func (s *Session) handlePublish(now monotonic.Time, extended *stream, added entr
 	case s.isInBurst:
 		s.startBurst()
 	default:
-		s.server.scheduler.addOffer(now, s, holds, added.header.Size)
+		s.server.scheduler.addOffer(now, s, holds, newEntry.header.Size)
 	}
 }
 
@@ -377,7 +377,8 @@ func (s *Session) handleRegister(now monotonic.Time, request wire.Register) {
 	registration := Registration{Register: request, Member: s.member, Capabilities: s.connection.Capabilities(), Address: s.connection.Address(), Resolved: resolved}
 	s.cancelRegistration = s.server.config.Upstream.Register(now, registration,
 		func(result wire.Registered) {
-			if s.isRegistering = false; result.Accepted {
+			s.isRegistering = false
+			if result.Accepted {
 				s.incarnation = max(s.incarnation, result.Incarnation) // A late answer is no evidence that the start still runs.
 				s.server.starts.noteIncarnation(s.member, result.Incarnation, request.Nonce)
 			}

@@ -138,7 +138,8 @@ func TestUnloadDisconnectsADeviceWithUnresolvedOffers(t *testing.T) {
 	f.attach(0)
 	f.publishClosures(testMember)
 	f.expectSent("safety offer 1 after 0")
-	if f.server.Unload(f.now, testSite); !f.isClosed {
+	f.server.Unload(f.now, testSite)
+	if !f.isClosed {
 		t.Error("the connection is still open")
 	}
 }
@@ -186,7 +187,8 @@ func TestDeviceHasOneRegistrationInProgress(t *testing.T) {
 	}
 	f.registrations[0](wire.Registered{Incarnation: 4})
 	f.expectSent("control registered")
-	if f.receive(wire.Register{Nonce: 1, Expected: 4}.Append(nil)); len(f.registrations) != 2 {
+	f.receive(wire.Register{Nonce: 1, Expected: 4}.Append(nil))
+	if len(f.registrations) != 2 {
 		t.Errorf("%d requests reached the ledger, expected 2", len(f.registrations))
 	}
 }

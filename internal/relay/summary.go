@@ -66,53 +66,54 @@ func (s *safetySummary) summarizeStream(source *stream) {
 			continue
 		}
 		previousCount := covered.Len()
-		if covered.AddAll(candidate.Targets); covered.Len() > previousCount {
+		covered.AddAll(candidate.Targets)
+		if covered.Len() > previousCount {
 			s.LastSerials.Add(message.ID{Sender: source.sender, Serial: candidate.serial}, candidate.Targets)
 		}
 	}
 }
 
 // rebuildSummary derives the summary from the index, unless the known one is ahead of the feed.
-func (s *Server) rebuildSummary(loaded *origin) {
-	known, watermark := s.summaries.byOrigin[loaded.key.Origin], wire.GetWatermark(loaded.feed)
-	if loaded.key.Origin == s.config.Site || known != nil && known.Watermark.After(watermark) {
+func (s *Server) rebuildSummary(feedOrigin *origin) {
+	known, watermark := s.summaries.byOrigin[feedOrigin.key.Origin], wire.GetWatermark(feedOrigin.feed)
+	if feedOrigin.key.Origin == s.config.Site || known != nil && known.Watermark.After(watermark) {
 		return
 	}
-	rebuilt := safetySummary{SafetySummary: wire.SafetySummary{Key: loaded.key, Watermark: watermark}}
+	rebuilt := safetySummary{SafetySummary: wire.SafetySummary{Key: feedOrigin.key, Watermark: watermark}}
 	for _, source := range s.streamList {
-		if source.origin == loaded {
+		if source.origin == feedOrigin {
 			rebuilt.summarizeStream(source)
 		}
 	}
 	if known == nil && len(rebuilt.LastSerials) == 0 {
 		return
 	}
-	known = s.summaries.ensureSummary(loaded.key)
+	known = s.summaries.ensureSummary(feedOrigin.key)
 	*known = rebuilt
 	s.summaries.withheld = slices.DeleteFunc(s.summaries.withheld, func(other *safetySummary) bool { return other == known })
 	s.summaries.changed = appendDistinct(s.summaries.changed, known)
 }
 
 // updateSummary accounts for a record that was just indexed.
-func (s *Server) updateSummary(loaded *origin, record *feed.Record) {
-	if loaded.key.Origin == s.config.Site {
+func (s *Server) updateSummary(feedOrigin *origin, record *feed.Record) {
+	if feedOrigin.key.Origin == s.config.Site {
 		return
 	}
-	summary := s.summaries.byOrigin[loaded.key.Origin]
+	summary := s.summaries.byOrigin[feedOrigin.key.Origin]
 	switch {
-	case s.summaries.isWithheld(loaded.key.Origin):
-		s.rebuildSummary(loaded)
+	case s.summaries.isWithheld(feedOrigin.key.Origin):
+		s.rebuildSummary(feedOrigin)
 		return
 	case record.Kind == feed.Publish && record.Header.Priority == message.Safety:
-		summary = s.summaries.ensureSummary(loaded.key)
+		summary = s.summaries.ensureSummary(feedOrigin.key)
 		summary.LastSerials.Add(record.Header.GetID(), record.Targets)
-	case record.Kind == feed.Expire && summary != nil && summary.namesMessage(loaded.feed.FindRecord(record.Reference)):
-		expired := loaded.feed.FindRecord(record.Reference)
+	case record.Kind == feed.Expire && summary != nil && summary.namesMessage(feedOrigin.feed.FindRecord(record.Reference)):
+		expired := feedOrigin.feed.FindRecord(record.Reference)
 		summary.staleStreams = appendDistinct(summary.staleStreams, s.streams[expired.Header.Sender])
 	default:
 		return
 	}
-	summary.Watermark = wire.GetWatermark(loaded.feed)
+	summary.Watermark = wire.GetWatermark(feedOrigin.feed)
 	s.summaries.changed = appendDistinct(s.summaries.changed, summary)
 }
 
@@ -123,8 +124,8 @@ func (s *safetySummary) namesMessage(record *feed.Record) bool {
 }
 
 // withholdSummary keeps the summary of a feed whose index is about to be emptied.
-func (s *Server) withholdSummary(unloaded *origin) {
-	if summary := s.summaries.byOrigin[unloaded.key.Origin]; summary != nil {
+func (s *Server) withholdSummary(feedOrigin *origin) {
+	if summary := s.summaries.byOrigin[feedOrigin.key.Origin]; summary != nil {
 		summary.refreshSummary()
 		s.summaries.withheld = appendDistinct(s.summaries.withheld, summary)
 	}

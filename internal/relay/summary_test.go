@@ -33,11 +33,13 @@ func TestLoadKeepsWithheldMessagesUntilTheFeedReachesThem(t *testing.T) {
 	f.server.Load(f.now, remoteSite, first)
 	f.appendRemote(first, newRemoteClosure(1, testMember))
 	f.server.Unload(f.now, remoteSite)
-	if f.server.Load(f.now, remoteSite, second); f.session.GetCurrentAt() != 0 {
+	f.server.Load(f.now, remoteSite, second)
+	if f.session.GetCurrentAt() != 0 {
 		t.Error("the device is current after the load of a feed that does not reach its message")
 	}
 	f.appendRemote(second, newRemoteClosure(1, testMember))
-	if f.appendRemote(second, feed.Record{Kind: feed.Expire, Reference: 1}); len(f.server.summaries.withheld) > 0 {
+	f.appendRemote(second, feed.Record{Kind: feed.Expire, Reference: 1})
+	if len(f.server.summaries.withheld) > 0 {
 		t.Error("the summary is withheld although the feed has passed it")
 	}
 }
@@ -51,7 +53,8 @@ func TestDeviceIsNotCurrentWhileItFetchesASummarizedMessage(t *testing.T) {
 	summary.LastSerials.Add(closure.Header.GetID(), closure.Targets)
 	f.server.AdoptSummary(summary)
 	f.server.SetCurrentAt(f.now)
-	if f.appendRemote(source, closure); f.session.GetCurrentAt() != 0 {
+	f.appendRemote(source, closure)
+	if f.session.GetCurrentAt() != 0 {
 		t.Error("the device is current as of a time at which the server knew of the message")
 	}
 }

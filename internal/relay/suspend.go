@@ -117,7 +117,7 @@ func (s *Server) resumeIndex(now monotonic.Time, suspended *suspendedIndex) *ori
 }
 
 // resumeExpiry leaves an unreadable page to Load.
-func (s *Server) resumeExpiry(now monotonic.Time, loaded *origin, position feed.Position) {
+func (s *Server) resumeExpiry(now monotonic.Time, feedOrigin *origin, position feed.Position) {
 	defer paging.Recover()
-	s.expireEntry(now, loaded, position)
+	s.expireEntry(now, feedOrigin, position)
 }

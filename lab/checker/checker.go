@@ -143,7 +143,7 @@ func (c *Checker) FinishMessages() {
 		c.checkSequences(history.attempted)
 		c.checkSupersededClearances(history.attempted)
 	}
-	c.checkReliances()
+	c.checkRestartDependencies()
 	c.checkDelays()
 	slices.SortFunc(c.samples, func(a, b Sample) int { return a.Publish - b.Publish })
 }

@@ -103,8 +103,8 @@ func (c *Checker) checkSupersededClearances(attempts []*summary) {
 	}
 }
 
-// checkReliances checks that a robot whose restart was registered before a clear answer held the message in that incarnation.
-func (c *Checker) checkReliances() {
+// checkRestartDependencies checks that a robot whose restart was registered before a clear answer held the message in that incarnation.
+func (c *Checker) checkRestartDependencies() {
 	for _, relied := range c.reliances {
 		for _, start := range c.starts[relied.node] {
 			if start.registeredBy >= relied.clearance.Start || start.End <= relied.clearance.End {

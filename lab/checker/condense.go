@@ -168,7 +168,8 @@ func (c *Condenser) groupFinalStates(m *messageCheck, opening Observation) (step
 			class := c.classifyPeer(m, site, node)
 			class.isRequired = m.sites[site].required.possible.Contains(member)
 			if batch == nil || class != batchClass {
-				if batch, batchClass = batches[class], class; batch == nil {
+				batch, batchClass = batches[class], class
+				if batch == nil {
 					batch = &peerBatch{settledAt: -Never}
 					batches[class] = batch
 				}

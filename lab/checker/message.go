@@ -70,7 +70,8 @@ func (m *messageCheck) runChecks() {
 		m.checkStatuses()
 		m.checkClearances()
 	}
-	if m.measureLatency(); m.id != "" {
+	m.measureLatency()
+	if m.id != "" {
 		m.dropExpiredSites()
 		m.summarizeStates()
 	}

@@ -12,7 +12,8 @@ func (c *Checker) listPositionValidity(site int) (certain, possible periods) {
 			continue
 		}
 		certain[0].End, possible[0].End = min(certain[0].End, addTTL(report.Start)), min(possible[0].End, report.End)
-		if possible = append(possible, Interval{report.Start, addTTL(report.End)}); report.End < addTTL(report.Start) {
+		possible = append(possible, Interval{report.Start, addTTL(report.End)})
+		if report.End < addTTL(report.Start) {
 			certain = append(certain, Interval{report.End, addTTL(report.Start)})
 		}
 	}

@@ -123,7 +123,8 @@ func (r *referenceSchedule) enqueueMessage(sent *arrival, node int) {
 		r.streams[key] = &referenceStream{node: node, buckets: r.listBuckets(node)}
 	}
 	stream := r.streams[key]
-	if stream.pushMessage(sent); len(stream.backlog) == 1 {
+	stream.pushMessage(sent)
+	if len(stream.backlog) == 1 {
 		r.waiting = append(r.waiting, stream)
 	}
 }

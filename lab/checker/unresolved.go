@@ -21,7 +21,8 @@ func (m *messageCheck) findFreezeTime(site int) (frozenBy time.Duration, wasUnre
 	for index := range m.record.Observations {
 		switch observation := &m.record.Observations[index]; {
 		case observation.isUnresolved(site):
-			if wasUnresolved = true; frozenBy < observation.Start {
+			wasUnresolved = true
+			if frozenBy < observation.Start {
 				m.reportViolation(RuleIllegalTransition, "site %s was resolved at %v, but is unresolved in %s",
 					m.scenario.Sites[site].Name, frozenBy, m.describeObservation(observation))
 			}
@@ -52,7 +53,8 @@ func (m *messageCheck) dropExpiredSites() {
 	for index := range m.record.Observations {
 		if observation := &m.record.Observations[index]; observation.Outcome == OutcomeFailed {
 			for _, site := range observation.UnresolvedSites {
-				if m.observeExpiry(observation); m.findSite(site) != nil {
+				m.observeExpiry(observation)
+				if m.findSite(site) != nil {
 					*m.findSite(site) = siteCheck{}
 				}
 			}

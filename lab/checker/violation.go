@@ -60,7 +60,8 @@ func (v *Violations) Add(rule Rule, format string, arguments ...any) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	v.allocateMaps()
-	if v.counts[rule]++; v.counts[rule] <= maxDetailsPerRule {
+	v.counts[rule]++
+	if v.counts[rule] <= maxDetailsPerRule {
 		v.details[rule] = append(v.details[rule], string(rule)+": "+fmt.Sprintf(format, arguments...))
 	}
 }

@@ -78,7 +78,8 @@ func stopCluster(t *testing.T, running *Cluster) {
 
 func startCluster(t *testing.T, text string, options Options) (*Cluster, *client.Client) {
 	t.Helper()
-	if options.Executable = testExecutable; options.Directory == "" {
+	options.Executable = testExecutable
+	if options.Directory == "" {
 		options.Directory = t.TempDir()
 	}
 	running, err := Start(t.Context(), parseScenario(t, text), options)

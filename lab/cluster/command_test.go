@@ -238,7 +238,8 @@ func TestDemoNamesThePausedRobotAndCleansUp(t *testing.T) {
 	rest := string(output)
 	for _, expected := range []string{"Zone z00 is clear", "Zone z01 is NOT clear", "blocked by s00-robot-", "Zone z01 is clear"} {
 		var isFound bool
-		if _, rest, isFound = strings.Cut(rest, expected); !isFound {
+		_, rest, isFound = strings.Cut(rest, expected)
+		if !isFound {
 			t.Fatalf("the output lacks %q:\n%s", expected, output)
 		}
 	}

@@ -25,7 +25,8 @@ func (c *Cluster) GetUsage() Usage {
 	usage := Usage{MaxRSSBytes: map[string]uint64{}, MaxPrivateBytes: map[string]uint64{}, Counters: make([]emulator.Counters, len(c.Nodes))}
 	for _, measured := range c.processes {
 		sample, class, nodeCount := measured.sampleUsage(), c.Nodes[measured.nodes[0]].Class, uint64(len(measured.nodes))
-		if usage.CPU += sample.cpu; measured.isGateway {
+		usage.CPU += sample.cpu
+		if measured.isGateway {
 			usage.GatewayCPU += sample.cpu
 		}
 		usage.MaxRSSBytes[class] = max(usage.MaxRSSBytes[class], sample.maxRSSBytes/nodeCount)

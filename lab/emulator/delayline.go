@@ -71,7 +71,8 @@ func (l *delayLine) copyDatagram(original heldDatagram) *heldDatagram {
 }
 
 func (l *delayLine) push(held *heldDatagram) {
-	if held.dueAt = held.getWakeTime(); !held.isExact {
+	held.dueAt = held.getWakeTime()
+	if !held.isExact {
 		held.dueAt = roundUpToTick(held.dueAt)
 	}
 	heap.Push(&l.waiting, held)

@@ -74,7 +74,8 @@ func TestCountersSurviveRestartsAndFindTheBusiestSecond(t *testing.T) {
 	reporter := NewCounterReporter(&status)
 	frameTotal := uint64(0)
 	for interval := range 30 {
-		if frameTotal++; interval >= 15 && interval < 20 {
+		frameTotal++
+		if interval >= 15 && interval < 20 {
 			frameTotal += 100
 		}
 		reporter.Report(testStart+monotonic.Time(interval)*monotonic.Time(ReportInterval), Counters{PayloadBytes: 7, ReceiptFrames: frameTotal})

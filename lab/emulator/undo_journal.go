@@ -76,7 +76,8 @@ func openUndoJournal(path string) (*undoJournal, error) {
 	content, err := io.ReadAll(file)
 	journal := &undoJournal{file: file}
 	records, end := parseUndoJournal(content)
-	if journal.end = end; len(records) == 0 {
+	journal.end = end
+	if len(records) == 0 {
 		err = errors.Join(err, journal.discardRecords())
 	} else {
 		err = errors.Join(err, file.Truncate(end))
@@ -153,7 +154,8 @@ func (j *undoJournal) close() error {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	file := j.file
-	if j.file = nil; file == nil {
+	j.file = nil
+	if file == nil {
 		return nil
 	}
 	return file.Close()

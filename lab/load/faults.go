@@ -78,7 +78,8 @@ func (d *Driver) findLeaders(sites, nodes []int, next func(nodes []int)) {
 		if d.phase != phaseLoad || d.shouldRetry(err, func() { d.findLeaders(sites, nodes, next) }) {
 			return
 		}
-		if d.recordError("find a leader", err); err == nil && !slices.Contains(nodes, leader) {
+		d.recordError("find a leader", err)
+		if err == nil && !slices.Contains(nodes, leader) {
 			nodes = append(slices.Clone(nodes), leader)
 		}
 		d.findLeaders(sites[1:], nodes, next)
@@ -160,12 +161,14 @@ func (d *Driver) auditNodes(nodes []int, end time.Duration, next func(audits []i
 	remainingCount := len(nodes)
 	for _, node := range nodes {
 		d.Fleet.AuditDisk(node, func(audit checker.Audit, err error) {
-			if d.recordError("audit the disk of "+d.scenario.Nodes[node].Name, err); err == nil {
+			d.recordError("audit the disk of "+d.scenario.Nodes[node].Name, err)
+			if err == nil {
 				audit.Node, audit.Interval = node, checker.Interval{Start: d.Clock.Now(), End: end}
 				audits = append(audits, len(d.records.Audits))
 				d.records.Audits = append(d.records.Audits, audit)
 			}
-			if remainingCount--; remainingCount == 0 {
+			remainingCount--
+			if remainingCount == 0 {
 				next(audits)
 			}
 		})

@@ -43,7 +43,8 @@ func (c *chain) canFinishFirstPublish() bool {
 func (d *Driver) enqueuePublish(record *checker.Message) {
 	sender := d.plan.Publishes[record.Publish].Sender
 	p := &d.pipelines[sender]
-	if p.queue = append(p.queue, record); p.chain != nil {
+	p.queue = append(p.queue, record)
+	if p.chain != nil {
 		d.fillWindow(sender)
 	} else if !p.isRetryPending {
 		d.startChain(sender, MaxPublishesInFlight)

@@ -53,7 +53,8 @@ func (d *Driver) watchMessage(record *checker.Message) {
 		if d.phase != phaseLoad || d.shouldRetry(err, func() { d.watchMessage(record) }) {
 			return
 		}
-		if request.recordAnswer(step.Observation, err); err != nil || step.IsLast {
+		request.recordAnswer(step.Observation, err)
+		if err != nil || step.IsLast {
 			d.markSettled(record)
 		}
 	})

@@ -52,7 +52,8 @@ func (d *Driver) queueMoves(moves []checker.Move) {
 
 func (d *Driver) queueBatch(site int, batch []checker.Move) {
 	feed := &d.positionFeeds[site]
-	if feed.batches = append(feed.batches, batch); len(feed.batches) == 1 {
+	feed.batches = append(feed.batches, batch)
+	if len(feed.batches) == 1 {
 		d.sendMoves(site)
 	}
 }
@@ -110,7 +111,8 @@ func (d *Driver) sendMoves(site int) {
 				d.scheduleInPhase(d.Clock.Now()+retryDelay, send)
 				return
 			}
-			if d.recordError("move", err); err == nil {
+			d.recordError("move", err)
+			if err == nil {
 				for offset := range feed.batches[0] {
 					d.records.Moves[firstMove+offset].End = d.Clock.Now()
 				}
@@ -119,7 +121,8 @@ func (d *Driver) sendMoves(site int) {
 				d.records.PositionReports[reportIndex].End = d.Clock.Now()
 			}
 			d.unfinishedFaultCount -= len(feed.batches[0])
-			if feed.batches = feed.batches[1:]; len(feed.batches) > 0 {
+			feed.batches = feed.batches[1:]
+			if len(feed.batches) > 0 {
 				d.sendMoves(site)
 			}
 		})

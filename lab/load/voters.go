@@ -36,7 +36,8 @@ func (d *Driver) waitForVoters(change *scenario.VoterChange, index int) {
 			d.scheduleInPhase(d.Clock.Now()+pollInterval, func() { d.waitForVoters(change, index) })
 			return
 		}
-		if d.records.VoterChanges[index].End = d.Clock.Now(); change.NextFault == nil {
+		d.records.VoterChanges[index].End = d.Clock.Now()
+		if change.NextFault == nil {
 			d.unfinishedFaultCount--
 		} else {
 			d.startFault(change.NextFault, change.NextFault.Nodes)

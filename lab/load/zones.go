@@ -41,7 +41,8 @@ func (d *Driver) scheduleClosures() {
 			})
 		}
 	}
-	if d.unfinishedClosureCount = len(d.records.Zones.Closures); d.unfinishedClosureCount > 0 {
+	d.unfinishedClosureCount = len(d.records.Zones.Closures)
+	if d.unfinishedClosureCount > 0 {
 		d.sampleZones()
 	}
 }
@@ -82,7 +83,8 @@ func (d *Driver) closeZone(h *holder) {
 		if d.phase != phaseLoad || d.shouldRetry(err, func() { d.closeZone(h) }) {
 			return
 		}
-		if h.due, h.hasRequest = h.due[1:], false; err != nil {
+		h.due, h.hasRequest = h.due[1:], false
+		if err != nil {
 			record.Rejection = err.Error()
 			d.recordError("close a zone", err)
 			d.unfinishedClosureCount--

@@ -125,7 +125,8 @@ func computeDigests(s *scenario.Scenario, plan *scenario.Plan) []string {
 func (l *Logs) checkDevices(check *checker.Checker, digests []string) {
 	handoffs := make([]checker.Handoff, len(l.Lines))
 	for index, line := range l.Lines {
-		if handoffs[index] = line.Handoff; line.Payload > 0 {
+		handoffs[index] = line.Handoff
+		if line.Payload > 0 {
 			handoffs[index].SHA256 = digests[line.Payload-1]
 		}
 	}

@@ -179,7 +179,8 @@ func (run *Run) summarizeLatencies(samples []checker.Sample) Latencies {
 func summarizeClosures(samples []checker.ClosureSample) ZoneLatencies {
 	var all, first []time.Duration
 	for _, sample := range samples {
-		if all = append(all, sample.Clearance); sample.WasOpen {
+		all = append(all, sample.Clearance)
+		if sample.WasOpen {
 			first = append(first, sample.Clearance)
 		}
 	}

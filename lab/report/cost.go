@@ -15,7 +15,8 @@ type Work struct {
 // AddDatagram counts one datagram.
 func (w *Work) AddDatagram(size uint32, crossesWAN bool) {
 	w.Datagrams++
-	if w.Bytes += uint64(size); crossesWAN {
+	w.Bytes += uint64(size)
+	if crossesWAN {
 		w.WANBytes += uint64(size)
 	}
 }

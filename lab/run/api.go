@@ -88,7 +88,8 @@ func (a *httpAPI) ListPeers(route load.Route, id string, done func(checker.Obser
 				return observation, convertError(err)
 			}
 			observation.UnresolvedSites = append(observation.UnresolvedSites, load.ConvertSites(page.UnresolvedSites, a.siteIndexes)...)
-			if filter.After = page.Next; page.Next == "" {
+			filter.After = page.Next
+			if page.Next == "" {
 				return observation, nil
 			}
 		}
@@ -111,7 +112,8 @@ func (a *httpAPI) Watch(route load.Route, id string, handle func(load.Step, erro
 				step.Outcome, step.UnresolvedSites = checker.Outcome(event.Progress.Outcome), load.ConvertSites(event.Progress.UnresolvedSites, a.siteIndexes)
 				// Without a pending target, only an unresolved site keeps the outcome pending.
 				step.IsLast = event.Progress.Pending == 0 && (len(step.UnresolvedSites) == 0 || step.Outcome != checker.OutcomePending)
-				if a.loop.runCallback(func() { handle(step, nil) }); step.IsLast {
+				a.loop.runCallback(func() { handle(step, nil) })
+				if step.IsLast {
 					return
 				}
 				step = load.Step{Observation: checker.Observation{HasRequired: len(step.UnresolvedSites) > 0}}

@@ -85,14 +85,16 @@ func (b *barriers) findLastArrival(ctx context.Context, sender string) (time.Tim
 			}
 			arrivals[index] = at
 		}
-		if filter.After = page.Next; page.Next == "" {
+		filter.After = page.Next
+		if page.Next == "" {
 			break
 		}
 	}
 	var missing []string
 	var last int64
 	for index, at := range arrivals {
-		if last = max(last, at); at == 0 {
+		last = max(last, at)
+		if at == 0 {
 			missing = append(missing, fmt.Sprintf("%d (%s)", index, b.machines.Addresses[index]))
 		}
 	}

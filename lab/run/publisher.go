@@ -34,7 +34,8 @@ func (p *httpPublisher) Submit(publication *load.Publication, done func(checker.
 			Retention: traffic.Retention, MinFormat: int(traffic.MinFormat), Subject: publication.Subject,
 			ContentType: traffic.Payload.GetContentType(), IdempotencyKey: publication.IdempotencyKey, Payload: payload,
 		})
-		if close(isSubmitted); err != nil {
+		close(isSubmitted)
+		if err != nil {
 			return checker.Observation{}, err
 		}
 		return p.convertStatus(pending.Wait(p.loop.ctx))

@@ -103,7 +103,8 @@ func (e *execution) readZoneViews(nodes []int) error {
 // measureFaultLag returns the longest time by which a fault started or ended later than planned.
 func measureFaultLag(faults []checker.Fault) (lag time.Duration) {
 	for _, fault := range faults {
-		if lag = max(lag, fault.Start-fault.Planned.Start); fault.End != checker.Never {
+		lag = max(lag, fault.Start-fault.Planned.Start)
+		if fault.End != checker.Never {
 			lag = max(lag, fault.End-fault.Planned.End)
 		}
 	}

@@ -143,7 +143,8 @@ func (s *Scenario) listDestinations(traffic *Traffic) []Destination {
 		} else if traffic.Scope == ScopeZone || traffic.RequiresZone {
 			destination.Zone = node.ZoneIndex
 		}
-		if nodeCounts[destination]++; nodeCounts[destination] == max(1, traffic.Threshold.Count) {
+		nodeCounts[destination]++
+		if nodeCounts[destination] == max(1, traffic.Threshold.Count) {
 			destinations = append(destinations, destination)
 		}
 	}

@@ -137,7 +137,8 @@ func (a *engineAPI) convertEvents(events *ledger.Events, unresolved ledger.Unres
 			pending.RemoveAll(refusal.Members)
 			addGroup(checker.ParseState(ledger.PeerRefused.String(), refusal.Reason.String()), refusal.Members)
 		}
-		if addGroup(checker.StatePending, pending); !changes.Targets.IsEmpty() {
+		addGroup(checker.StatePending, pending)
+		if !changes.Targets.IsEmpty() {
 			step.HasRequired = true
 			step.Required = append(step.Required, checker.Group{Site: site, Members: changes.Required.Clone()})
 		}

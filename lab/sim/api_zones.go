@@ -13,7 +13,8 @@ func (a *engineAPI) CloseZone(route load.Route, closure *load.ClosureRequest, do
 		Zone: closure.Zone, Holder: closure.Holder, Reason: closure.Reason,
 		Payload: ledger.ZonePayload{ContentType: closure.ContentType, Data: closure.Payload},
 	}}, func(response *ledger.Response, err error) {
-		if a.sim.logger.Debug("zone closed", "holding", closure.Holding, "error", err); err != nil {
+		a.sim.logger.Debug("zone closed", "holding", closure.Holding, "error", err)
+		if err != nil {
 			done("", err)
 			return
 		}

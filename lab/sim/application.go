@@ -39,7 +39,8 @@ func (a *application) start(p *process) {
 	if a.isDisabled {
 		return
 	}
-	if a.isCommitScheduled = false; a.cursor == nil {
+	a.isCommitScheduled = false
+	if a.cursor == nil {
 		a.cursor = inbox.Cursor{}
 	} else {
 		a.scheduleCommit(p)

@@ -47,7 +47,8 @@ type packet struct {
 }
 
 func (n *network) findNode(address netip.AddrPort) (index int, isKnown bool) {
-	if index, isKnown = n.reassigned[address]; isKnown {
+	index, isKnown = n.reassigned[address]
+	if isKnown {
 		return index, n.sim.nodes[index].address == address
 	}
 	if !address.Addr().Is4() || address.Port() != nodePort {
@@ -69,7 +70,8 @@ func (n *network) offerDatagram(from int, offered datagram.Datagram) {
 	monitor := &receiver.Monitor
 	monitor.RateBreaches.Record(now, uint32(from), monitor.ChargeRate(now, size, &receiver.Profile))
 	sent := n.allocatePacket(offered.Data)
-	if sent.isBuffered = emulator.IsBuffered(&receiver.Profile, offered.Data); sent.isBuffered {
+	sent.isBuffered = emulator.IsBuffered(&receiver.Profile, offered.Data)
+	if sent.isBuffered {
 		monitor.AddInFlight(now, size)
 		if n.sim.nodes[to].process != nil {
 			monitor.BufferBreaches.Record(now, uint32(from), monitor.ComputeBufferExcess(now, &receiver.Profile))
@@ -77,7 +79,8 @@ func (n *network) offerDatagram(from int, offered datagram.Datagram) {
 	}
 	var survives bool
 	passesFilter := n.filter == nil || n.filter(n.sim.nodes[from], n.sim.nodes[to], offered.Data)
-	if sent.Transit, survives = n.Launch(now, uint32(from), uint32(to), size, n.sim.random); survives && passesFilter {
+	sent.Transit, survives = n.Launch(now, uint32(from), uint32(to), size, n.sim.random)
+	if survives && passesFilter {
 		sent.advanceTransit()
 	} else {
 		sent.drop()

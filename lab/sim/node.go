@@ -181,7 +181,8 @@ func (p *process) isAlive() bool { return p.node.process == p }
 // scheduleAdvance makes the engine advance at the end of this tick.
 func (p *process) scheduleAdvance() {
 	s := p.node.sim
-	if s.active = p.node; !p.isWoken {
+	s.active = p.node
+	if !p.isWoken {
 		p.isWoken, s.woken = true, append(s.woken, p)
 	}
 }
@@ -239,7 +240,8 @@ func (p *process) sendDatagrams(datagrams []datagram.Datagram) {
 
 func (p *process) setTimer(deadline monotonic.Time) {
 	s := p.node.sim
-	if p.overdueCount++; deadline > p.getTime() {
+	p.overdueCount++
+	if deadline > p.getTime() {
 		p.overdueCount = 0
 	} else if p.overdueCount > maxOverdueCount {
 		panic(fmt.Sprintf("Advance returned a deadline that is not in the future %d times in a row", maxOverdueCount))

@@ -38,7 +38,8 @@ func (p *enginePublisher) Submit(publication *load.Publication, done func(checke
 		ContentType: traffic.Payload.GetContentType(), Subject: publication.Subject, IdempotencyKey: publication.IdempotencyKey,
 		Size: uint32(len(payload)), Digest: message.ComputeDigest(payload), Payload: payload,
 	}, func(response *ledger.Response, err error) {
-		if p.hasFailed = p.hasFailed || err != nil; err == nil {
+		p.hasFailed = p.hasFailed || err != nil
+		if err == nil {
 			current.key = ""
 		}
 		done(p.convertStatus(response, err))

@@ -68,7 +68,7 @@ func (g *generator) drawFault(voters [][]int) scenario.FaultEvent {
 	switch kind := g.IntN(20); {
 	case kind < 6:
 		g.drawNodeAction(&event, g.drawNode(func(node *scenario.Node) bool { return !node.IsGateway() }))
-		if g.drawChance(0.1) {
+		if g.drawBernoulli(0.1) {
 			event.For = 0
 		}
 	case kind < 9:

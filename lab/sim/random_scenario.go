@@ -30,7 +30,7 @@ func (g *generator) drawMilliseconds(choices ...int) time.Duration {
 	return time.Duration(drawOne(g, choices...)) * time.Millisecond
 }
 
-func (g *generator) drawChance(probability float64) bool { return g.Float64() < probability }
+func (g *generator) drawBernoulli(probability float64) bool { return g.Float64() < probability }
 
 func (g *generator) drawDuration(low, high time.Duration) time.Duration {
 	return (low + time.Duration(g.Int64N(int64(high-low)))).Truncate(time.Millisecond)
@@ -68,7 +68,7 @@ func (g *generator) drawClasses() {
 		BytesPerSecond: drawOne[uint64](g, 50, 1000) * megabit, BufferBytes: drawOne[uint64](g, 1, 16) << 20,
 		Latency: 200 * time.Microsecond, Fsync: drawOne(g, 0, millisecond, 5*millisecond),
 	}, {
-		Name: scannerClass, MaxFormat: drawOne(g, message.FormatV1, message.FormatV2, message.FormatV2), IsRelay: g.drawChance(0.4),
+		Name: scannerClass, MaxFormat: drawOne(g, message.FormatV1, message.FormatV2, message.FormatV2), IsRelay: g.drawBernoulli(0.4),
 		MTU: drawOne(g, 1280, 1500), BytesPerSecond: drawOne[uint64](g, 10, 50) * megabit, BufferBytes: drawOne[uint64](g, 256, 1024) << 10,
 		Latency: 3 * millisecond, Jitter: 2 * millisecond, Loss: drawOne(g, 0.001, 0.01), Fsync: 5 * millisecond,
 	}, {
@@ -92,13 +92,13 @@ func (g *generator) drawTraffic() {
 		Priority: message.Normal, Scope: drawOne(g, scenario.ScopeZone, scenario.ScopeSite, scenario.ScopeFleet), Classes: everyone,
 		Threshold: drawOne(g, scenario.Threshold{}, scenario.Threshold{Count: 1}, scenario.Threshold{PartsPerMillion: 600_000}),
 	})
-	if g.drawChance(0.4) {
+	if g.drawBernoulli(0.4) {
 		g.addTraffic(scenario.Traffic{
 			Name: "catalogs", ShareSendersWith: "notices", Origin: scenario.OriginRemote, Rate: 1, MinSize: 256, MaxSize: 20 << 10,
 			Priority: message.Normal, Scope: scenario.ScopeFleet, Classes: everyone, MinFormat: message.FormatV2, Threshold: scenario.Threshold{Count: 1},
 		})
 	}
-	if g.drawChance(0.5) {
+	if g.drawBernoulli(0.5) {
 		g.addTraffic(scenario.Traffic{
 			Name: "patches", ShareSendersWith: drawOne(g, "closures", "notices"), Origin: scenario.OriginRemote, Rate: 0.3,
 			MinSize: 16 << 10, MaxSize: 100 << 10, Priority: message.Bulk, Scope: scenario.ScopeZone, Classes: robots,
@@ -109,7 +109,7 @@ func (g *generator) drawTraffic() {
 // addTraffic draws the fields that do not depend on the kind of traffic.
 func (g *generator) addTraffic(traffic scenario.Traffic) {
 	traffic.Arrival = drawOne(g, scenario.ArrivalPoisson, scenario.ArrivalPoisson, scenario.ArrivalUniform)
-	if traffic.Priority != message.Bulk && g.drawChance(0.2) {
+	if traffic.Priority != message.Bulk && g.drawBernoulli(0.2) {
 		traffic.Arrival, traffic.BurstSize = scenario.ArrivalBurst, 2+g.IntN(4)
 	}
 	traffic.Payload, traffic.Skew = drawOne(g, scenario.PayloadJSON, scenario.PayloadRandom), drawOne(g, 0.0, 1)

@@ -38,7 +38,7 @@ func (g *generator) drawLostSync(at time.Duration) []scenario.FaultEvent {
 func (g *generator) drawClone(at time.Duration) []scenario.FaultEvent {
 	robot := g.drawNode((*scenario.Node).IsRobot)
 	clone := g.drawEvent(scenario.ActionClone, at, randomDuration, robot)
-	if g.drawChance(0.3) {
+	if g.drawBernoulli(0.3) {
 		return []scenario.FaultEvent{clone}
 	}
 	overlap := g.drawDuration(0, 6*time.Second)
@@ -51,11 +51,12 @@ func (g *generator) drawStoppedClock(at time.Duration) []scenario.FaultEvent {
 	relay := g.drawNode(func(node *scenario.Node) bool { return node.Class.IsRelay })
 	stop := g.drawEvent(scenario.ActionStopClock, at, g.drawMilliseconds(300, 2000, 6000), relay)
 	sequence := []scenario.FaultEvent{stop}
-	if g.drawChance(0.5) {
+	if g.drawBernoulli(0.5) {
 		cut := g.drawEvent(actionCutPair, at, 4*time.Second)
 		cut.For += stop.For
 		for _, other := range g.scenario.Nodes {
-			if cut.Nodes = []int{relay, other.Index}; other.Class.IsRelay && other.Index != relay {
+			cut.Nodes = []int{relay, other.Index}
+			if other.Class.IsRelay && other.Index != relay {
 				sequence = append(sequence, cut)
 			}
 		}

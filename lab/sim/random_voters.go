@@ -26,7 +26,7 @@ func (g *generator) drawVoterChanges(voters [][]int) []scenario.VoterChange {
 	others := slices.DeleteFunc(gateways, func(gateway int) bool { return gateway == local })
 	g.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	change.Voters = append([]int{local}, others[:2*min(len(others)/2, drawOne(g, 1, 1, 1, 2))]...)
-	if g.drawChance(0.5) {
+	if g.drawBernoulli(0.5) {
 		change.NextFault = new(g.drawEvent(scenario.ActionWipe, change.At, 2*time.Second, local))
 	}
 	return []scenario.VoterChange{change}

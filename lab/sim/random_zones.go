@@ -11,10 +11,11 @@ import (
 // drawZones gives the robots of two fleets in three zone state and closures, and half of those a stop guarantee.
 func (g *generator) drawZones() {
 	robots := g.scenario.FindClass(scenario.RobotClass)
-	if robots.ZoneState = g.IntN(3) != 0; !robots.ZoneState {
+	robots.ZoneState = g.IntN(3) != 0
+	if !robots.ZoneState {
 		return
 	}
-	if g.drawChance(0.5) {
+	if g.drawBernoulli(0.5) {
 		robots.StopGuarantee = &roster.StopGuarantee{MaxStaleness: g.drawMilliseconds(1000, 2000), BrakingTime: g.drawMilliseconds(10, 200, 1000)}
 	}
 	size := drawOne[uint64](g, 0, 0, 300)

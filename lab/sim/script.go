@@ -100,7 +100,8 @@ func (s *Script) Apply(fault scenario.Fault, names ...string) (undo func()) {
 
 // SetFilter drops each datagram for which passes returns false. Nil removes the filter.
 func (s *Script) SetFilter(passes func(from, to *scenario.Node, data []byte) bool) {
-	if s.sim.network.filter = nil; passes != nil {
+	s.sim.network.filter = nil
+	if passes != nil {
 		s.sim.network.filter = func(from, to *node, data []byte) bool { return passes(from.Node, to.Node, data) }
 	}
 }

@@ -252,7 +252,8 @@ func (s *simulation) executePlan(ctx context.Context, plan *scenario.Plan) (resu
 
 func (s *simulation) getCost() report.Work {
 	cost := s.cost
-	if cost.Elapsed = s.Now(); s.options.ReadCPU != nil {
+	cost.Elapsed = s.Now()
+	if s.options.ReadCPU != nil {
 		cost.CPU = s.options.ReadCPU()
 	}
 	return cost

@@ -134,7 +134,8 @@ func (f *testFleet) requireIsolation(stream *traffic, duration time.Duration, st
 	baseline := f.runTraffic(stream, time.Second)
 	f.Schedule(500*time.Millisecond, startFault)
 	latency := f.runTraffic(stream, duration)
-	if f.t.Logf("highest latency: %v without the fault, %v with it", baseline, latency); latency > baseline+isolationLimit {
+	f.t.Logf("highest latency: %v without the fault, %v with it", baseline, latency)
+	if latency > baseline+isolationLimit {
 		f.t.Errorf("the fault added %v, expected at most %v", latency-baseline, isolationLimit)
 	}
 }

@@ -174,7 +174,8 @@ func (f *testFleet) requireConfirmedWithin(limit time.Duration, template ledger.
 	f.t.Helper()
 	deadline := f.Now() + limit
 	id := f.publishMessage(template)
-	if f.waitUntilComplete(settleTimeout, id); f.Now() > deadline {
+	f.waitUntilComplete(settleTimeout, id)
+	if f.Now() > deadline {
 		f.t.Errorf("%s was complete after %v, expected at most %v", id, f.Now()-deadline+limit, limit)
 	}
 	return id

@@ -29,7 +29,8 @@ func TestPayloadsUpToTheLimitArriveIntact(t *testing.T) {
 	if !strings.Contains(detail, strconv.Itoa(maxPayloadBytes+1)) || !strings.Contains(detail, strconv.Itoa(maxPayloadBytes)) {
 		t.Errorf("error %q does not name the size and the limit", detail)
 	}
-	if ids = append(ids, f.publishMessage(ledger.Publish{})); ids[4].Serial.Sequence != 5 {
+	ids = append(ids, f.publishMessage(ledger.Publish{}))
+	if ids[4].Serial.Sequence != 5 {
 		t.Errorf("the publish after the rejected one is %s, expected sequence 5", ids[4])
 	}
 	f.waitUntilComplete(time.Minute, ids...)

@@ -69,7 +69,8 @@ func TestRobotStaysCurrentWithUnreadEntriesTransfersAndZoneChanges(t *testing.T)
 			for range 10 {
 				f.Run(pollInterval)
 				zones := f.readDeviceZones(robot1)
-				if leastValidity = min(leastValidity, zones.ValidFor); zones.ValidFor == 0 || zones.SafetyWaiting {
+				leastValidity = min(leastValidity, zones.ValidFor)
+				if zones.ValidFor == 0 || zones.SafetyWaiting {
 					t.Fatalf("t=%v: the robot must stop: %+v", f.Now(), zones)
 				}
 			}

@@ -61,7 +61,8 @@ func TestCopyCannotClearTheZoneOfAPausedRobot(t *testing.T) {
 	closure := f.publishMessage(ledger.Publish{Subject: "z00"})
 	f.waitUntilDelivered(settleTimeout, closure, robot2, robot3)
 	f.injectFault(scenario.ActionKill, f.findLeader("s00"))
-	if f.Run(30 * time.Second); !f.isBlockedByDuplicate(closure) {
+	f.Run(30 * time.Second)
+	if !f.isBlockedByDuplicate(closure) {
 		t.Fatalf("clearance is %+v while only the copy runs, expected the cause duplicate", f.getClearance(closure))
 	}
 	f.requirePeerState(closure, robot1, ledger.PeerPending, ledger.ReasonNone)

@@ -112,7 +112,8 @@ func startFleet(t *testing.T, options fleetOptions) *testFleet {
 		scriptOptions.Options = sim.Options{Log: &f.log, LogLevel: slog.LevelDebug}
 	}
 	scriptOptions.Configure = func(config *engine.Config, authority *fleet.Authority) {
-		if config.Limits = options.limits; options.configure != nil {
+		config.Limits = options.limits
+		if options.configure != nil {
 			options.configure(config, authority)
 		}
 	}
@@ -126,7 +127,8 @@ func (f *testFleet) finishRun() {
 	for _, violation := range f.ListLimitViolations() {
 		f.t.Errorf("P3: %s", violation)
 	}
-	if f.Close(); *printsLogs {
+	f.Close()
+	if *printsLogs {
 		f.t.Log("\n" + f.log.String())
 	}
 	// Package testing keeps the cleanup of a parallel test, and thus its fleet, until all tests end.

@@ -81,7 +81,8 @@ func TestGoldenSafetySummariesNameTheMessagesOfAnUnreachableSite(t *testing.T) {
 	f.SetDisk(goldenScanner, store.NewMemFS())
 	f.startNodes(slices.Concat(f.listNodes("s00-gateway"), f.listNodes("s00-relay"), []string{robot1, robot2, goldenScanner}))
 	f.waitUntilReady(robot2, goldenScanner)
-	if f.Run(settleTimeout); f.GetHealth(robot1).Ready {
+	f.Run(settleTimeout)
+	if f.GetHealth(robot1).Ready {
 		t.Fatalf("the wiped robot is ready with %v, expected also the messages from s01", f.listDurableMessages(robot1))
 	}
 	f.startNodes(f.listNodes("s01-gateway"))
@@ -145,7 +146,8 @@ func loadGoldenFleet(t *testing.T, archivePath string) *goldenFleet {
 func (f *goldenFleet) requireGoldenFleetContinues() {
 	var retained []message.ID
 	for _, status := range f.listGoldenMessages("s00") {
-		if f.digests[status.ID.String()] = status.Digest; !status.Expired && status.MinFormat == message.FormatV1 && status.ID.Sender == defaultSender {
+		f.digests[status.ID.String()] = status.Digest
+		if !status.Expired && status.MinFormat == message.FormatV1 && status.ID.Sender == defaultSender {
 			retained = append([]message.ID{status.ID}, retained...)
 		}
 	}

@@ -42,7 +42,8 @@ func TestStopClockFaultStopsTheMonotonicClock(t *testing.T) {
 	f.Run(5 * time.Second)
 	resume()
 	f.Run(time.Second)
-	if f.Enter(robot1, recordTime); times[1].Sub(times[0]) != time.Second {
+	f.Enter(robot1, recordTime)
+	if times[1].Sub(times[0]) != time.Second {
 		t.Errorf("the clock advanced by %v, expected 1s", times[1].Sub(times[0]))
 	}
 }

@@ -25,7 +25,8 @@ func TestPausedRobotCostsNoMemoryAndLosesNothing(t *testing.T) {
 		before := measureHeap()
 		f = startFleet(t, fleetOptions{robotClass: fastRobotClass, discardsLog: true})
 		template := ledger.Publish{To: "name=" + robot2, Size: messageBytes, Priority: message.Normal}
-		if resume = f.injectFault(scenario.ActionPause, robot1); isPaused {
+		resume = f.injectFault(scenario.ActionPause, robot1)
+		if isPaused {
 			template.To = "name in (" + robot1 + "," + robot2 + ")"
 		}
 		ids = f.publishMany(messageCount, template)
@@ -121,7 +122,8 @@ func TestStreamThroughAGatewayWithSlowRepliesEnds(t *testing.T) {
 		relayrole.Engine{Engine: target}.Call(now, "s00", &ledger.Request{Operation: &ledger.HealthQuery{}}, func(*ledger.Response) {})
 	})
 	f.waitUntil(1200*time.Millisecond, "the stream ends", func() bool { return errs[slow] != nil })
-	if f.Run(time.Second); errs[slow].Code != ledger.Unavailable || errs[healthy] != nil {
+	f.Run(time.Second)
+	if errs[slow].Code != ledger.Unavailable || errs[healthy] != nil {
 		t.Errorf("the streams ended with %v and %v, expected Unavailable and no error", errs[slow], errs[healthy])
 	}
 }
@@ -141,7 +143,8 @@ func TestLeafThatLosesBothRelaysFindsAThird(t *testing.T) {
 				return true
 			})
 			f.Run(2 * time.Second)
-			if f.SetFilter(nil); len(relays) != 2 {
+			f.SetFilter(nil)
+			if len(relays) != 2 {
 				t.Fatalf("%s has links to %v, expected a primary and a standby", robot1, relays)
 			}
 			gateway := excludeNames(f.listNodes("s00-gateway"), relays...)[0]

@@ -23,7 +23,8 @@ func TestWipedGatewayLoadsRevocationsBeforeItAuthorizes(t *testing.T) {
 
 	reconnect := f.injectFault(scenario.ActionIsolate, gateway)
 	f.injectFault(scenario.ActionWipe, gateway)()
-	if f.Run(2 * time.Second); isLoaded() {
+	f.Run(2 * time.Second)
+	if isLoaded() {
 		t.Fatal("the rosters count as loaded while the gateway is isolated")
 	}
 	reconnect()

@@ -48,12 +48,14 @@ func TestStreamThroughAnIsolatedLeaderEndsAndOthersOutlastTheElection(t *testing
 	f := startFleet(t, fleetOptions{})
 	id, leader := f.publishPendingMessage(), f.findLeader("s00")
 	isolated, healthy := f.openStatusStream(leader, id), f.openStatusStream(excludeNames(f.listNodes("s00-gateway"), leader)[1], id)
-	if f.Run(2 * time.Second); isolated.err != nil {
+	f.Run(2 * time.Second)
+	if isolated.err != nil {
 		t.Fatalf("the stream of a healthy leader ended with %v", isolated.err)
 	}
 	f.injectFault(scenario.ActionIsolate, leader)
 	f.waitUntil(streamEndLimit, "the stream of the isolated leader ends", isolated.isUnavailable)
-	if f.Run(2 * time.Second); healthy.err != nil {
+	f.Run(2 * time.Second)
+	if healthy.err != nil {
 		t.Errorf("the stream of a follower ended with %v", healthy.err)
 	}
 }
@@ -76,7 +78,8 @@ func TestStreamOfADistantLedgerStaysOpen(t *testing.T) {
 	id := f.publishPendingMessage()
 	f.Run(5 * time.Second)
 	stream := f.openStatusStream("s01-gateway-0000", id)
-	if f.Run(5 * time.Second); stream.eventCount == 0 || stream.err != nil {
+	f.Run(5 * time.Second)
+	if stream.eventCount == 0 || stream.err != nil {
 		t.Errorf("the stream has %d events and error %v, expected events and no error", stream.eventCount, stream.err)
 	}
 }

@@ -31,7 +31,8 @@ func TestSlowTransferKeepsItsLinkAndResumesAfterResets(t *testing.T) {
 					}
 					f.Run(reconnectTime)
 					timeoutCount := f.countLogLines(robot1, "lease lapsed")
-					if f.Run(resetInterval - reconnectTime); f.countLogLines(robot1, "lease lapsed") > timeoutCount {
+					f.Run(resetInterval - reconnectTime)
+					if f.countLogLines(robot1, "lease lapsed") > timeoutCount {
 						t.Errorf("t=%v: a link timed out while data was flowing", f.Now())
 					}
 					f.injectFault(scenario.ActionKill, map[string]string{"relay": f.GetHealth(robot1).Primary, "robot": robot1}[restarted])()
@@ -85,7 +86,8 @@ func TestPathThatDropsLargePacketsStillDelivers(t *testing.T) {
 			})
 			id := f.publishMessage(ledger.Publish{To: "site=s00", Size: 100_000, Priority: message.Normal})
 			f.waitUntilComplete(settleTimeout, id)
-			if f.requireLog(formatIDs(id), f.listNodes("")...); droppedCount == 0 {
+			f.requireLog(formatIDs(id), f.listNodes("")...)
+			if droppedCount == 0 {
 				t.Error("no packet exceeded the path's MTU")
 			}
 		})

@@ -86,7 +86,8 @@ func TestWipedRobotIsNotReadyWithoutTheSafetyMessageOfAnUnreachableSite(t *testi
 			})
 			f.waitUntilReady(robot2, robot3)
 			closure := f.requireConfirmedWithin(isolationLimit, ledger.Publish{})
-			if f.Run(settleTimeout); f.GetHealth(robot1).Ready {
+			f.Run(settleTimeout)
+			if f.GetHealth(robot1).Ready {
 				t.Fatalf("the robot is ready with %v, expected also the message from s01 beside %s", f.listDurableMessages(robot1), closure)
 			}
 			f.SetFilter(nil)
@@ -139,7 +140,8 @@ func TestGatewayOfAnotherSiteKnowsWhichSafetyMessageARobotLacks(t *testing.T) {
 	f.injectFault(scenario.ActionWipe, robot1, robot2)()
 	f.Run(settleTimeout)
 	f.waitUntilReady(robot2)
-	if f.Run(settleTimeout); f.GetHealth(robot1).Ready {
+	f.Run(settleTimeout)
+	if f.GetHealth(robot1).Ready {
 		t.Fatalf("the robot reports %+v without the message from s02", f.GetHealth(robot1))
 	}
 	restart()

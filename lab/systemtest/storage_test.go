@@ -106,7 +106,8 @@ func TestApplicationCommitsEachMessageOnceAcrossCrashes(t *testing.T) {
 	readNext := func() (isFound bool) {
 		f.Enter(robot1, func(_ monotonic.Time, node *engine.Engine) {
 			var entry inbox.Entry
-			if entry, isFound = node.Inbox().Next(); isFound {
+			entry, isFound = node.Inbox().Next()
+			if isFound {
 				cursor[defaultSender], state = entry.ID().Serial, append(state, entry.ID().String()+" "...)
 			}
 		})
@@ -131,7 +132,8 @@ func TestApplicationCommitsEachMessageOnceAcrossCrashes(t *testing.T) {
 		readNext()
 		isDurable := commit()
 		f.waitUntil(settleTimeout, "the commit is durable", func() bool { return *isDurable })
-		if restart(); !slices.Equal(strings.Fields(string(state)), formatIDs(ids[:index+1]...)) {
+		restart()
+		if !slices.Equal(strings.Fields(string(state)), formatIDs(ids[:index+1]...)) {
 			t.Fatalf("the committed log is %s, expected the first %d messages", state, index+1)
 		}
 	}
@@ -141,7 +143,8 @@ func TestApplicationCommitsEachMessageOnceAcrossCrashes(t *testing.T) {
 		f.SetDisk(robot1, disk)
 		start()
 		f.Enter(robot1, func(_ monotonic.Time, node *engine.Engine) { node.Inbox().Subscribe(cursor) })
-		if f.waitUntilReady(robot1); readNext() {
+		f.waitUntilReady(robot1)
+		if readNext() {
 			t.Fatalf("a committed message was handed over again: %s", state)
 		}
 	}
@@ -181,7 +184,8 @@ func TestTornTailLosesNoAcknowledgedMessage(t *testing.T) {
 			f.waitUntilDurable(robot1, ids...)
 		}
 	}
-	if f.waitUntilComplete(settleTimeout, ids...); f.countLogLines(robot1, "corrupt") > 0 {
+	f.waitUntilComplete(settleTimeout, ids...)
+	if f.countLogLines(robot1, "corrupt") > 0 {
 		t.Error("a torn tail was reported as corruption")
 	}
 }

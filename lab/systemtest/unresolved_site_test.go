@@ -28,7 +28,8 @@ func TestPublishDoesNotWaitForACutOffSite(t *testing.T) {
 			closures := f.publishMany(10, ledger.Publish{To: remoteZone, Size: 20_000})
 			expiring := f.publishMessage(ledger.Publish{To: remoteRobots, Retention: time.Second})
 			later := f.publishMessage(ledger.Publish{To: "class=robot"})
-			if f.waitUntilDelivered(time.Second, later, "s02-robot-0000", robot1); f.Now()-cutAt > 600*time.Millisecond {
+			f.waitUntilDelivered(time.Second, later, "s02-robot-0000", robot1)
+			if f.Now()-cutAt > 600*time.Millisecond {
 				t.Errorf("the other sites confirmed %v after the cut, expected one timeout for all publishes", f.Now()-cutAt)
 			}
 			positions := map[string][]string{"s01-robot-0000": {"z01"}, "s01-robot-0001": {"z00"}}

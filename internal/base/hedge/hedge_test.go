@@ -17,8 +17,10 @@ func sendRequests(t *testing.T, policy *Policy, duration, workTime time.Duration
 		if distinct := slices.Compact(slices.Sorted(slices.Values(plan.Order))); len(distinct) != len(latencies) {
 			t.Fatalf("order is %v, expected each gateway once", plan.Order)
 		}
-		if lastIndex = plan.Order[0]; latencies[lastIndex] > plan.FirstDelay {
-			if hedgedCount++; plan.FirstDelay+latencies[plan.Order[1]] < latencies[lastIndex] {
+		lastIndex = plan.Order[0]
+		if latencies[lastIndex] > plan.FirstDelay {
+			hedgedCount++
+			if plan.FirstDelay+latencies[plan.Order[1]] < latencies[lastIndex] {
 				lastIndex = plan.Order[1]
 			}
 		}

@@ -10,7 +10,8 @@ func TestRemoveIndexesKeepsTheOthersInOrder(t *testing.T) {
 	for mask := range 1 << length {
 		var elements, indexes, expected []int
 		for index := range length {
-			if elements = append(elements, index); mask>>index&1 == 1 {
+			elements = append(elements, index)
+			if mask>>index&1 == 1 {
 				indexes = slices.Insert(indexes, 0, index)
 			} else {
 				expected = append(expected, index)

@@ -40,7 +40,8 @@ func (sub *subscriber) cacheMessage(e *entry, header *message.Header, inline []b
 // takeCachedMessage removes the cached copy of e and returns it, or nil.
 func (sub *subscriber) takeCachedMessage(e *entry) *cachedMessage {
 	cached := e.cached
-	if e.cached = nil; cached != nil {
+	e.cached = nil
+	if cached != nil {
 		sub.cachedBytes -= cachedHeaderBytes + cap(cached.payload)
 	}
 	return cached

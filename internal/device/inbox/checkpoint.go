@@ -55,7 +55,8 @@ func (c *checkpointStore) encodeChangedStreams(streams []*stream) (elements []by
 	for index, s := range streams {
 		start, deleted := len(elements), s.getSerialBefore(s.countCommitted())
 		element = senderCheckpoint{s.sender, s.committed, deleted, s.released, trimRuns(element.runs[:0], s.runs, deleted)}
-		if elements = element.appendTo(elements); index < len(c.baseElements) && c.baseElements[index] == string(elements[start:]) {
+		elements = element.appendTo(elements)
+		if index < len(c.baseElements) && c.baseElements[index] == string(elements[start:]) {
 			elements = elements[:start]
 		} else {
 			ends = append(ends, len(elements))

@@ -167,7 +167,8 @@ func (in *Inbox) finishCheckpoint(now monotonic.Time, positions []checkpointPosi
 		if s.applied != position.deleted {
 			s.applied, in.uplink.appliedAt = position.deleted, min(in.uplink.appliedAt, now.Add(appliedDelay))
 		}
-		if s.durableCommitted = position.committed; len(s.pending) > 0 && s.committed.After(s.getResolved()) {
+		s.durableCommitted = position.committed
+		if len(s.pending) > 0 && s.committed.After(s.getResolved()) {
 			in.advanceStream(now, s)
 		}
 	}

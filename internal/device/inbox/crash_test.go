@@ -203,7 +203,8 @@ func (m *crashModel) runStep() {
 	switch choice := m.random.IntN(20); {
 	case choice < 12 && len(m.inFlight) > 0:
 		index := m.random.IntN(min(len(m.inFlight), 1+m.random.IntN(50)))
-		if m.inFlight[index](); m.random.IntN(10) > 0 {
+		m.inFlight[index]()
+		if m.random.IntN(10) > 0 {
 			m.inFlight = slices.Delete(m.inFlight, index, index+1)
 		}
 	case choice == 12:
@@ -249,13 +250,15 @@ func TestClaimsHoldAfterCrashAtEveryOperation(t *testing.T) {
 			m.restart(store.NewMemFS())
 			for range 400 {
 				m.injectFault()
-				if m.runStep(); len(m.claims) > 0 {
+				m.runStep()
+				if len(m.claims) > 0 {
 					m.checkDisk(m.fs.Crash(nil))
 				}
 			}
 			m.repairDisk()
 			for stepCount := 0; m.committedCount < len(m.history) || len(m.claimed) < len(m.history); stepCount++ {
-				if m.runStep(); stepCount == 10_000 {
+				m.runStep()
+				if stepCount == 10_000 {
 					t.Fatalf("%d entries are committed and %d claimed, of %d", m.committedCount, len(m.claimed), len(m.history))
 				}
 				m.collectClaims()

@@ -26,7 +26,8 @@ func TestFlippedBitIsRefetched(t *testing.T) {
 			f.sendGap(newGap(100, 101, 101))
 			storetest.FlipBit(t, f.fs, offers[49].Payload)
 			attachCount := 2
-			if f.claims = nil; isRestarted {
+			f.claims = nil
+			if isRestarted {
 				f, attachCount = openInbox(t, f.fs), 1
 			}
 			if count := len(f.readEntries()); count != 49 || f.inbox.Counters().CorruptionCount != 1 {
@@ -178,7 +179,8 @@ func TestDiskUseStaysFlatBesideAnUncommittedSender(t *testing.T) {
 		for sequence := round * 50; sequence < round*50+50; sequence++ {
 			f.sendOffers(newOffer(closures, sequence, sequence+1, 2000))
 		}
-		if f.commitThrough(round*50 + 50); f.fs.Size() > 5*minSegmentBytes {
+		f.commitThrough(round*50 + 50)
+		if f.fs.Size() > 5*minSegmentBytes {
 			t.Fatalf("files take %d bytes in round %d", f.fs.Size(), round)
 		}
 	}

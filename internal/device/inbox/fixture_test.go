@@ -161,7 +161,8 @@ func (f *fixture) expectClaims(expected string) {
 		outcome := []string{"delivered", "applied", "refused", "skipped"}[claim.Outcome]
 		actual = append(actual, strings.TrimSpace(fmt.Sprintf("%s %d-%d %s", outcome, claim.First, claim.Last, claim.Detail)))
 	}
-	if f.claims = nil; strings.Join(actual, ", ") != expected {
+	f.claims = nil
+	if strings.Join(actual, ", ") != expected {
 		f.t.Fatalf("claims = %q, expected %q", actual, expected)
 	}
 }

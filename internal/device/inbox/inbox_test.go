@@ -47,7 +47,8 @@ func TestMoreFlagDelaysSync(t *testing.T) {
 	f.RunFor(moreOffersDelay - 1)
 	f.expectClaims("delivered 1-2")
 	f.RunFor(1)
-	if f.expectClaims("delivered 1-3"); f.isUrgent {
+	f.expectClaims("delivered 1-3")
+	if f.isUrgent {
 		t.Fatal("the receipt of normal messages is urgent")
 	}
 }
@@ -211,10 +212,12 @@ func TestTransfersAreLimitedAndResumeAfterAttach(t *testing.T) {
 
 func TestPayloadsOfSeveralSecondsAreFetchedInOrder(t *testing.T) {
 	f, first := openInbox(t, store.NewMemFS()), newOffer(patches, 0, 1, minOpenTransferBytes)
-	if f.sendOffers(first, newOffer(patches, 1, 2, minOpenTransferBytes)); len(f.wants) != 1 {
+	f.sendOffers(first, newOffer(patches, 1, 2, minOpenTransferBytes))
+	if len(f.wants) != 1 {
 		t.Fatalf("%d Wants, expected 1", len(f.wants))
 	}
-	if f.serveWant(generatePayload(first.Header), minOpenTransferBytes); len(f.wants) != 2 {
+	f.serveWant(generatePayload(first.Header), minOpenTransferBytes)
+	if len(f.wants) != 2 {
 		t.Fatalf("%d Wants after the first payload, expected 2", len(f.wants))
 	}
 }
@@ -270,7 +273,8 @@ func TestZstdNeedsFormatV2AndIsBounded(t *testing.T) {
 	}
 	f := openInbox(t, store.NewMemFS(), func(config *Config) { config.Capabilities.MaxFormat = message.FormatV2 })
 	f.sendOffers(offers...)
-	if f.expectEntries("1"); len(f.wants) != 1 {
+	f.expectEntries("1")
+	if len(f.wants) != 1 {
 		t.Fatalf("wants = %v, expected one for the oversized frame", f.wants)
 	}
 }
@@ -402,7 +406,8 @@ func BenchmarkDeliverAndCommit(b *testing.B) {
 		data = append(offer.AppendPrefix(data[:0]), offer.Payload...)
 		f.sendMessage(data)
 		f.RunFor(0)
-		if f.inbox.Next(); sequence%100 == 0 {
+		f.inbox.Next()
+		if sequence%100 == 0 {
 			f.commitThrough(sequence)
 		}
 	}

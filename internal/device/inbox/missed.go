@@ -55,7 +55,8 @@ func (m *missedRanges) addRange(s *stream, refusal receipt.Claim) (isAdded bool)
 	if s.isSettled(refusal) || slices.Contains(s.missed, refusal) {
 		return false
 	}
-	if s.missed = append(s.missed, refusal); len(s.missed) == 1 {
+	s.missed = append(s.missed, refusal)
+	if len(s.missed) == 1 {
 		m.streams = append(m.streams, s)
 	}
 	return true
@@ -93,7 +94,8 @@ func (m *missedRanges) appendRecord(log *store.Log) (superseded *store.Record) {
 		return nil
 	}
 	superseded = m.record
-	if m.record, m.stored = nil, body; len(body) > 0 {
+	m.record, m.stored = nil, body
+	if len(body) > 0 {
 		m.record = log.Append(kindMissed, body)
 	}
 	return superseded

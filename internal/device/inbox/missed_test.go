@@ -24,7 +24,8 @@ func TestMessageInAGapOfTheCursorIsRefusedAlsoAfterRestarts(t *testing.T) {
 	f.sendOffers(newChain(closures, 1, 3)...)
 	f.RunFor(commitDelay + appliedDelay)
 	f.expectClaims(claimsAroundGap + ", applied 1-1, applied 3-3")
-	if f.presentGap(3); len(f.inbox.missed.streams) > 0 || f.inbox.missed.record != nil {
+	f.presentGap(3)
+	if len(f.inbox.missed.streams) > 0 || f.inbox.missed.record != nil {
 		t.Errorf("the settled ranges %v are still stored", f.inbox.streams.list[0].missed)
 	}
 }
@@ -59,7 +60,8 @@ func TestMergedGapDoesNotWithdrawAMessageThatThisDiskHandedOver(t *testing.T) {
 		f.sendGap(newGap(0, 1, 1))
 		f.sendOffers(newOffer(closures, 1, 2, 1))
 		f.sendGap(newGap(2, 3, 3))
-		if f.expectEntries("expired:1-1 2 expired:3-3"); restarts {
+		f.expectEntries("expired:1-1 2 expired:3-3")
+		if restarts {
 			f = openInbox(t, f.fs.Crash(nil))
 		}
 		f.claims = nil

@@ -64,7 +64,8 @@ func (o *offerReader) extractPayload(offer *wire.Offer) (inline []byte, isPresen
 		return nil, header.Size == 0
 	}
 	var err error
-	if inline = offer.Payload; offer.Encoding == wire.Zstd {
+	inline = offer.Payload
+	if offer.Encoding == wire.Zstd {
 		inline, err = o.decompressPayload(inline, header.Size)
 	}
 	if err != nil || len(inline) != int(header.Size) || message.ComputeDigest(inline) != header.Digest {

@@ -59,7 +59,8 @@ func parseCheckpoint(body []byte) (parsed checkpoint, err error) {
 		}
 		for runCount := reader.Count(); runCount > 0 && reader.Err() == nil; runCount-- {
 			run := receipt.ReadClaim(&reader)
-			if run.Sender = element.sender; run.End().After(element.deleted) {
+			run.Sender = element.sender
+			if run.End().After(element.deleted) {
 				reader.Fail("run ends after the last deleted entry")
 			}
 			element.runs = append(element.runs, run)

@@ -119,7 +119,8 @@ func (t *refetchTable) retryRefetches(now monotonic.Time) monotonic.Time {
 // only after the claim of its gap, so that the relay sends it in the bulk class.
 func (t *refetchTable) advanceRefetch(now monotonic.Time, r *refetch) {
 	queue := &r.queue
-	if t.writer.completeMessages(now, queue); len(queue.gaps) > 0 {
+	t.writer.completeMessages(now, queue)
+	if len(queue.gaps) > 0 {
 		t.syncs.requestSync(now.Add(moreOffersDelay))
 	}
 	if t.uplink.send == nil || t.uplink.mustReattach {

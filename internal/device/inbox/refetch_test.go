@@ -145,11 +145,13 @@ func TestRefetchClaimsAreTrueAndComplete(t *testing.T) {
 			m.processEntries()
 			m.RunFor(commitDelay)
 			for stepCount := 0; len(m.claimed) < len(m.history) || len(m.processed[closures]) < len(m.history)-committedCount; stepCount++ {
-				if m.runStep(); stepCount == 10_000 {
+				m.runStep()
+				if stepCount == 10_000 {
 					t.Fatalf("%d of %d messages are claimed, and the application has %v", len(m.claimed), len(m.history), m.processed)
 				}
 				m.claims = slices.DeleteFunc(m.claims, func(claim receipt.Claim) bool { return claim.Outcome == receipt.Skipped })
-				if m.collectClaims(); stepCount < 300 && m.random.IntN(40) == 0 {
+				m.collectClaims()
+				if stepCount < 300 && m.random.IntN(40) == 0 {
 					m.fixture, m.inFlight = openInbox(t, m.fs.Crash(source), rejectInvalidSubject), nil
 					m.inbox.Subscribe(maps.Clone(m.cursor))
 					clear(m.claimed) // Each start has to claim every message.

@@ -40,7 +40,8 @@ func (u *uplink) startReplay(now monotonic.Time) {
 	if u.send == nil {
 		return
 	}
-	if u.replay.waiting = u.streams.rankStreams(); len(u.replay.waiting) == 0 && u.registeredAt != 0 {
+	u.replay.waiting = u.streams.rankStreams()
+	if len(u.replay.waiting) == 0 && u.registeredAt != 0 {
 		// The relay learns from receipts which start a link belongs to.
 		u.sendMessage(wire.Receipt{Incarnation: u.incarnation}.Append(u.scratch[:0]), false)
 	}

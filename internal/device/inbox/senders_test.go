@@ -42,7 +42,8 @@ func TestAttachAndItsClaimsAreBoundedWithManySenders(t *testing.T) {
 	f.sendOffers(newOffer(getLongSender(0), 0, 1, 1))
 	f.expectClaims("delivered 1-1, applied 1-1")
 	f.expectEntries("1")
-	if f.RunFor(10 * time.Minute); claimCount+len(f.claims) != 2*(senderCount-1) {
+	f.RunFor(10 * time.Minute)
+	if claimCount+len(f.claims) != 2*(senderCount-1) {
 		t.Errorf("%d claims were repeated, expected 2 for each of the other %d senders", claimCount+len(f.claims), senderCount-1)
 	}
 }
@@ -63,7 +64,8 @@ func TestCommitsStoreOnlyTheChangedSenders(t *testing.T) {
 		if cursor, actualState := restarted.inbox.GetCommitted(); !maps.Equal(cursor, expected) || string(actualState) != state {
 			t.Fatalf("commit %d was recovered with %q and the position %v", index, actualState, cursor[sender])
 		}
-		if restarted.expectEntries(""); index == commitCount/2 {
+		restarted.expectEntries("")
+		if index == commitCount/2 {
 			f = restarted
 		}
 	}

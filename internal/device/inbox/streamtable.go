@@ -99,7 +99,8 @@ func (t *streamTable) buildAttach() (attach wire.Attach) {
 	attach.Resolved = t.listAdoptionIDs()
 	budget := maxAttachBytes
 	for _, s := range t.rankStreams() {
-		if budget -= estimateClaimBytes(s.sender); budget < 0 {
+		budget -= estimateClaimBytes(s.sender)
+		if budget < 0 {
 			break
 		}
 		attach.Resolved = append(attach.Resolved, message.ID{Sender: s.sender, Serial: s.getConfirmed()})

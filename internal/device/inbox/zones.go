@@ -81,7 +81,8 @@ func (z *zoneTracker) addPayload(header *message.Header, data []byte) {
 func (in *Inbox) consumeStates(now monotonic.Time, s *stream) {
 	last := s.backlog[s.confirmedCount-1]
 	s.committed, s.released = last.serial, last.serial
-	if in.zones.confirmEntry(last); s.confirmedCount >= maxStoredStates {
+	in.zones.confirmEntry(last)
+	if s.confirmedCount >= maxStoredStates {
 		in.commits.requestCheckpoint(now)
 	}
 }

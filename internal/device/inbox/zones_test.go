@@ -85,7 +85,8 @@ func TestStateOfAnEarlierStartDoesNotCount(t *testing.T) {
 	f = openInbox(t, f.fs.Crash(nil), withSite)
 	f.expectZones("none")
 	f.expectEntries("")
-	if f.expectClaims("delivered 1-1"); f.acknowledgeState(1) == nil {
+	f.expectClaims("delivered 1-1")
+	if f.acknowledgeState(1) == nil {
 		t.Error("the state of an earlier start was acknowledged")
 	}
 }
@@ -124,7 +125,8 @@ func TestStatesPassAFullBacklogAndDoNotAccumulate(t *testing.T) {
 		f.sendOffers(newStateOffer(sequence+1, fmt.Sprint(sequence)))
 		f.RunFor(commitDelay / 10)
 	}
-	if f.expectZones("999="); len(f.inbox.streams.bySender[stateSender].backlog) > 2*maxStoredStates || len(f.attaches) != 1 {
+	f.expectZones("999=")
+	if len(f.inbox.streams.bySender[stateSender].backlog) > 2*maxStoredStates || len(f.attaches) != 1 {
 		t.Errorf("%d states are stored after %d Attaches", len(f.inbox.streams.bySender[stateSender].backlog), len(f.attaches))
 	}
 }
@@ -147,7 +149,8 @@ func TestPayloadLastsAsLongAsItsClosure(t *testing.T) {
 	prune(0)
 	f.sendOffers(newStateOffer(3, "b"))
 	prune(0)
-	if f.expectZones("b=b"); len(f.inbox.zones.payloads.stored) != 1 {
+	f.expectZones("b=b")
+	if len(f.inbox.zones.payloads.stored) != 1 {
 		t.Errorf("%d payloads are stored, expected 1", len(f.inbox.zones.payloads.stored))
 	}
 }
@@ -167,7 +170,8 @@ func TestOnlySafetyMessagesAndGapsOfOtherSendersCountAsWaiting(t *testing.T) {
 		{func() { f = openInbox(t, f.fs.Crash(nil), withSite) }, true},
 		{func() { f.commitThrough(4) }, false},
 	} {
-		if step.run(); f.inbox.GetZones().SafetyWaiting != step.expected {
+		step.run()
+		if f.inbox.GetZones().SafetyWaiting != step.expected {
 			t.Errorf("SafetyWaiting after step %d is not %t", index, step.expected)
 		}
 	}

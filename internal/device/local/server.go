@@ -103,7 +103,8 @@ func (s *Server) handleSubscribe(writer http.ResponseWriter, request *http.Reque
 		if errors.Is(err, kernwick.ErrReplaced) {
 			return
 		}
-		if body.Cursor.Advance(entry.ID); err != nil || writeFrame(writer, entry, *body.Cursor) != nil {
+		body.Cursor.Advance(entry.ID)
+		if err != nil || writeFrame(writer, entry, *body.Cursor) != nil {
 			// A body that ends properly means "replaced". This one must not.
 			panic(http.ErrAbortHandler)
 		}

@@ -27,7 +27,8 @@ func TestSocketServesZonesPayloadsAndAcknowledgements(t *testing.T) {
 			zones = next
 		}
 	}
-	if waitUntil(func() bool { return zones.Current }); zones.Closed == nil || len(zones.Closed) > 0 || zones.ValidForMilliseconds > 2000 {
+	waitUntil(func() bool { return zones.Current })
+	if zones.Closed == nil || len(zones.Closed) > 0 || zones.ValidForMilliseconds > 2000 {
 		t.Errorf("zones = %+v", zones)
 	}
 	_, err := client.GetZones(fleet.Context, zones.Version, time.Millisecond)

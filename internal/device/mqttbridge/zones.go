@@ -32,7 +32,8 @@ func (s *session) publishZones(ctx context.Context) (err error) {
 		if zones, err = s.node.GetZones(ctx, zones.Version, zonesInterval); err != nil {
 			return err
 		}
-		if hasHadState = hasHadState || zones.ID != (kernwick.ID{}); !hasHadState {
+		hasHadState = hasHadState || zones.ID != (kernwick.ID{})
+		if !hasHadState {
 			continue
 		}
 		validFor := time.Duration(zones.ValidForMilliseconds) * time.Millisecond

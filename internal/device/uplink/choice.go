@@ -26,8 +26,8 @@ type choice struct {
 	// dialed is in order of preference.
 	dialed  []*candidate
 	primary *candidate
-	// inferiorSince is since when a relay has been better than the primary, or 0.
-	inferiorSince monotonic.Time
+	// outrankedSince is since when a relay has been better than the primary, or 0.
+	outrankedSince monotonic.Time
 	// isProvisional means that the primary became unresponsive, and the node has since used only fallbacks and found no fresh relay.
 	isProvisional bool
 
@@ -86,15 +86,15 @@ func (c *choice) selectSuccessor(now monotonic.Time, timeoutExtension time.Durat
 		return other.isResponsive && c.primary.isSlowerThan(now, other)
 	})
 	if better == nil {
-		c.inferiorSince = 0
+		c.outrankedSince = 0
 		return nil
 	}
-	c.inferiorSince = cmp.Or(c.inferiorSince, now)
+	c.outrankedSince = cmp.Or(c.outrankedSince, now)
 	hold := staleHold
 	if c.primary.isSlowerThan(now, better) {
 		hold = health.SwitchHold
 	}
-	if better.monitor.answeredPollAt.Sub(c.inferiorSince) < hold+timeoutExtension {
+	if better.monitor.answeredPollAt.Sub(c.outrankedSince) < hold+timeoutExtension {
 		return nil
 	}
 	return better
@@ -120,10 +120,10 @@ func (c *choice) isAwaitingBestRelay(now monotonic.Time) bool {
 // isSearching reports whether the primary is suspect. A search ends when it has lasted long enough to suggest that the ledger is down.
 func (c *choice) isSearching(now monotonic.Time) bool {
 	return c.primary != nil && c.rotationTimeout == minRotationTimeout &&
-		(!c.primary.isFresh(now) || c.inferiorSince != 0 || now >= c.primary.getSuspicionTime())
+		(!c.primary.isFresh(now) || c.outrankedSince != 0 || now >= c.primary.getSuspicionTime())
 }
 
 // resetTimers is called when the primary or its link has changed.
 func (c *choice) resetTimers() {
-	c.inferiorSince, c.returnTimer, c.rotationTimer = 0, monotonic.HoldTimer{}, monotonic.HoldTimer{}
+	c.outrankedSince, c.returnTimer, c.rotationTimer = 0, monotonic.HoldTimer{}, monotonic.HoldTimer{}
 }

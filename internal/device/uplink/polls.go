@@ -11,9 +11,9 @@ import (
 const (
 	// maxPollCount bounds a PollHistory. A full one drops every second poll, so it still reaches back to the first.
 	maxPollCount = 17
-	// Tokens are not microseconds if maxImplausibleCount intervals of at least minJudgedInterval contradict that, and none agrees.
+	// Tokens are not microseconds if maxImplausibleCount intervals of at least minCheckedInterval contradict that, and none agrees.
 	maxImplausibleCount = 5
-	minJudgedInterval   = 50 * time.Millisecond
+	minCheckedInterval  = 50 * time.Millisecond
 	// maxTokenSpan is the largest difference of two tokens that an age can express.
 	maxTokenSpan = uint64(wire.UnknownAge / time.Microsecond)
 )
@@ -43,7 +43,7 @@ func (p receivedPoll) getTimeSince(earlier receivedPoll) time.Duration {
 func (h *PollHistory) RecordPoll(now monotonic.Time, token uint64) {
 	added := receivedPoll{token: token, receivedAt: now}
 	if len(h.polls) > 0 {
-		h.judgeTokenUnit(h.getLatest(), added)
+		h.checkTokenUnit(h.getLatest(), added)
 	}
 	if len(h.polls) == maxPollCount {
 		for index := range maxPollCount/2 + 1 {
@@ -54,12 +54,12 @@ func (h *PollHistory) RecordPoll(now monotonic.Time, token uint64) {
 	h.polls = append(h.polls, added)
 }
 
-// judgeTokenUnit exists because wire format v1 lets a device choose any token.
-func (h *PollHistory) judgeTokenUnit(previous, next receivedPoll) {
+// checkTokenUnit exists because wire format v1 lets a device choose any token.
+func (h *PollHistory) checkTokenUnit(previous, next receivedPoll) {
 	switch interval := next.receivedAt.Sub(previous.receivedAt); {
 	case next.token > previous.token && next.getTimeSince(previous) <= interval+interval/8:
 		h.countsMicroseconds = true
-	case interval >= minJudgedInterval:
+	case interval >= minCheckedInterval:
 		h.implausibleCount = min(h.implausibleCount+1, maxImplausibleCount)
 	}
 }

@@ -54,7 +54,8 @@ func (s *Selector) SetRelays(relays []wire.RelayAddress) {
 	}
 	s.candidates = make([]*candidate, len(relays))
 	for i, relay := range Rank(s.config.Name, relays) {
-		if s.candidates[i] = previous[relay.Name]; s.candidates[i] == nil {
+		s.candidates[i] = previous[relay.Name]
+		if s.candidates[i] == nil {
 			s.candidates[i] = &candidate{}
 		}
 		s.candidates[i].relay = relay

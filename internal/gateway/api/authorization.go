@@ -20,7 +20,8 @@ const authorizationHeader = "Authorization"
 // verifyToken sets x.claims if the request's token is signed and has not expired.
 func (x *exchange) verifyToken() error {
 	scheme, text, _ := strings.Cut(x.request.Header.Get(authorizationHeader), " ")
-	if text = strings.TrimSpace(text); !strings.EqualFold(scheme, "Bearer") || text == "" {
+	text = strings.TrimSpace(text)
+	if !strings.EqualFold(scheme, "Bearer") || text == "" {
 		return newTokenProblem(http.StatusUnauthorized, `header must have the form "Bearer TOKEN"`)
 	}
 	var err error

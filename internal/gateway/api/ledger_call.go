@@ -70,7 +70,8 @@ func (x *exchange) watchLedger(
 
 func (x *exchange) convertLedgerError(err *ledger.Error) *client.Problem {
 	problem := newGeneralProblem(convertErrorCode(err.Code), "%.1000s", err.Detail)
-	if problem.Parameter = err.Parameter; err.Parameter != "" {
+	problem.Parameter = err.Parameter
+	if err.Parameter != "" {
 		problem.Value = truncateValue(cmp.Or(x.query.values.Get(err.Parameter), x.request.PathValue(err.Parameter), x.request.Header.Get(err.Parameter)))
 	}
 	return problem

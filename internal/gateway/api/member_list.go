@@ -64,7 +64,8 @@ func (x *exchange) fetchMembers(site string, query ledger.MembersQuery, timeout 
 			return nil, err
 		}
 		members = append(members, response.Members.Members...)
-		if query.Start = response.Members.Next; query.Start == 0 {
+		query.Start = response.Members.Next
+		if query.Start == 0 {
 			return members, nil
 		}
 	}

@@ -136,7 +136,8 @@ func TestWaitOnAFailedMessageReturnsAtOnce(t *testing.T) {
 
 	reasons := map[string]string{}
 	for event, err := range fleet.Client.WatchPeers(t.Context(), status.ID, client.WatchOptions{}) {
-		if requireNoError(t, err); event.Peers != nil {
+		requireNoError(t, err)
+		if event.Peers != nil {
 			for _, name := range event.Peers.Names {
 				reasons[name] = event.Peers.Reason
 			}
@@ -152,7 +153,8 @@ func TestPeerEventsReportTheStatesAndThenEachChange(t *testing.T) {
 	states := map[string]client.PeerState{}
 	var last client.Progress
 	for event, err := range fleet.Client.WatchPeers(t.Context(), id, client.WatchOptions{Format: client.PeerRanges}) {
-		if requireNoError(t, err); event.Peers != nil {
+		requireNoError(t, err)
+		if event.Peers != nil {
 			for _, indexes := range event.Peers.Ranges {
 				for index := indexes[0]; index <= indexes[1]; index++ {
 					states[fmt.Sprint(event.Peers.Site, "#", index)] = event.Peers.PeerState
@@ -184,7 +186,8 @@ func TestPagesCoverEveryMessageAndPeerOnce(t *testing.T) {
 		for _, status := range page.Messages {
 			actual = append(actual, status.ID)
 		}
-		if filter.After = page.Next; page.Next == "" {
+		filter.After = page.Next
+		if page.Next == "" {
 			break
 		}
 	}

@@ -150,7 +150,8 @@ func (s *server) writeLedgerMetrics(output io.Writer) {
 	if zones != nil {
 		writeZoneMetrics(output, zones.Zones)
 	}
-	if writeFlag(output, "kernwick_ledger_quorum", health != nil); health == nil {
+	writeFlag(output, "kernwick_ledger_quorum", health != nil)
+	if health == nil {
 		return
 	}
 	activeCount, maxLag := 0, uint64(0)

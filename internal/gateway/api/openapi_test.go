@@ -154,7 +154,8 @@ func TestSpecificationMatchesRoutesAndTypes(t *testing.T) {
 	}
 	schemas.Map()["MemberPatch"].Properties["labels"].AdditionalProperties = &huma.Schema{Type: huma.TypeString, Nullable: true}
 	expected, err := json.MarshalIndent(document, "", "  ")
-	if expected = append(expected, '\n'); err == nil && *shouldUpdate {
+	expected = append(expected, '\n')
+	if err == nil && *shouldUpdate {
 		err = os.WriteFile("openapi.json", expected, 0o644)
 	} else if !bytes.Equal(specification, expected) {
 		t.Error("openapi.json is out of date: run go test ./internal/gateway/api -run Specification -update")
@@ -217,7 +218,8 @@ func describeParameters(t *testing.T, route *route, operationID string) (paramet
 		parameters = append(parameters, &huma.Param{Name: name, In: "query", Required: isRequired})
 	}
 	for _, parameter := range parameters {
-		if parameter.Schema = parameterSchemas[parameter.Name]; parameter.Schema == nil {
+		parameter.Schema = parameterSchemas[parameter.Name]
+		if parameter.Schema == nil {
 			t.Fatalf("parameter %s of %s is not documented", parameter.Name, route.path)
 		}
 	}

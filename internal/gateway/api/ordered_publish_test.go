@@ -108,7 +108,8 @@ func TestPublisherResendsTheChainBehindALatePublish(t *testing.T) {
 		if key == "key-1" {
 			<-hasTimedOut.Done()
 		}
-		if gateway.ServeHTTP(writer, request); key == "key-20" {
+		gateway.ServeHTTP(writer, request)
+		if key == "key-20" {
 			reportTimeout()
 		}
 	})

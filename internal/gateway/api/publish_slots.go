@@ -66,7 +66,8 @@ func (p *publishSlots) acquireSlots(keys ...slotKey) (release func(), limit int)
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		for _, key := range keys {
-			if p.counts[key]--; p.counts[key] == 0 {
+			p.counts[key]--
+			if p.counts[key] == 0 {
 				delete(p.counts, key)
 			}
 		}

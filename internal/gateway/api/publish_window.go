@@ -56,7 +56,8 @@ func (p *publishWindows) leaveWindow(now time.Time, key windowKey) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	window := p.windows[key]
-	if window.count--; window.count == 0 && !now.Before(window.limitedUntil) {
+	window.count--
+	if window.count == 0 && !now.Before(window.limitedUntil) {
 		delete(p.windows, key)
 	} else {
 		p.windows[key] = window

@@ -28,7 +28,8 @@ func (x *exchange) streamSender() error {
 		request := &ledger.Request{Operation: &ledger.StatusQuery{Watch: true, Sender: &sent}}
 		err := x.watchLedger(ctx, query.Sender.Site(), request, ledgerTimeout, func(response *ledger.Response) bool {
 			// A new leader gets the original request, and would repeat every message since then.
-			if isReissued = response.Sender.IsInitial && query.FirstSequence > sent.FirstSequence; isReissued {
+			isReissued = response.Sender.IsInitial && query.FirstSequence > sent.FirstSequence
+			if isReissued {
 				return false
 			}
 			query.FirstSequence = response.Sender.ResumeSequence

@@ -26,7 +26,8 @@ func TestSenderStreamReportsEveryOutcomeThroughAFailover(t *testing.T) {
 			t.Fatal(err)
 		}
 		for _, status := range batch.Messages {
-			if outcomes[status.Sequence] = status.Outcome; status.Sequence < resumeSequence {
+			outcomes[status.Sequence] = status.Outcome
+			if status.Sequence < resumeSequence {
 				t.Fatalf("sequence %d is reported after the resume sequence %d", status.Sequence, resumeSequence)
 			}
 		}

@@ -72,7 +72,8 @@ func InheritSettings(settings roster.Settings, fleet []*roster.Roster, limits le
 		if other.IsZero() {
 			other.RobotClasses, other.History = limits.WithDefaults().RobotClasses, limits.History
 		}
-		if robotClasses = append(robotClasses, other.RobotClasses...); !isHistoryStated {
+		robotClasses = append(robotClasses, other.RobotClasses...)
+		if !isHistoryStated {
 			settings.History = max(settings.History, other.GetHistory())
 		}
 	}

@@ -96,7 +96,8 @@ func (s *sharedWatches) addWatcher(ctx context.Context, key watchKey, source wat
 			}
 		}()
 	}
-	if shared.joining[newWatcher] = struct{}{}; shared.hasAnswered {
+	shared.joining[newWatcher] = struct{}{}
+	if shared.hasAnswered {
 		shared.stopSource()
 	}
 	return shared
@@ -110,7 +111,8 @@ func (s *sharedWatches) removeWatcher(watch *sharedWatch, oldWatcher *watcher) {
 		return
 	}
 	delete(watch.joining, oldWatcher)
-	if delete(watch.watchers, oldWatcher); len(watch.watchers) == 0 {
+	delete(watch.watchers, oldWatcher)
+	if len(watch.watchers) == 0 {
 		watch.stopSource()
 	}
 }
@@ -156,7 +158,8 @@ func (s *sharedWatches) distributeResponse(watch *sharedWatch, response timedRes
 		recipients, watch.renewedAt = maps.Keys(watch.watchers), time.Now()
 	}
 	s.notifier.notifyWatchers(recipients, watchUpdate{response: response, version: watch.version})
-	if watch.latest, watch.hasAnswered = response.Response, true; len(watch.joining) > 0 {
+	watch.latest, watch.hasAnswered = response.Response, true
+	if len(watch.joining) > 0 {
 		watch.stopSource()
 	}
 }

@@ -24,10 +24,12 @@ func (g *watchedGateway) Call(ctx context.Context, _ string, _ *ledger.Request, 
 	defer g.watchCount.Add(-1)
 	for startedAt := time.Now(); ; {
 		response := *g.state.Load()
-		if response.Elapsed = time.Since(startedAt); response.Err == nil {
+		response.Elapsed = time.Since(startedAt)
+		if response.Err == nil {
 			response.Clearance = &ledger.Clearance{Clear: response.Clearance.Clear, ValidFor: ledger.MaxClearanceValidity, Zone: time.Now().Format(time.RFC3339Nano)}
 		}
-		if time.Sleep(latency); !handle(&response) {
+		time.Sleep(latency)
+		if !handle(&response) {
 			return nil
 		}
 		select {
@@ -56,7 +58,8 @@ func startWatcherGroup(t *testing.T, count int) *watcherGroup {
 	c.x = newTestExchange(&server{gateway: c}, nil, 0)
 	t.Cleanup(func() {
 		c.watchers.Wait()
-		if time.Sleep(time.Second); c.watchCount.Load() != 0 {
+		time.Sleep(time.Second)
+		if c.watchCount.Load() != 0 {
 			t.Errorf("%d ledger watches outlive their watchers", c.watchCount.Load())
 		}
 	})
@@ -102,7 +105,8 @@ func TestEqualWatchersShareOneLedgerWatchThatASlowOneCannotDelay(t *testing.T) {
 		time.Sleep(2 * ledger.ClearanceHeartbeatInterval)
 		c.setClear(false)
 		for _, expectedCount := range []int64{1, 0} {
-			if time.Sleep(2 * ledger.ClearanceHeartbeatInterval); c.clearCount.Load() != expectedCount {
+			time.Sleep(2 * ledger.ClearanceHeartbeatInterval)
+			if c.clearCount.Load() != expectedCount {
 				t.Errorf("%d watchers are clear, expected %d", c.clearCount.Load(), expectedCount)
 			}
 		}
@@ -133,7 +137,8 @@ func TestErrorOfASharedWatchEndsAllItsWatchers(t *testing.T) {
 		const watcherCount = maxUnsharedWatchCount + 100
 		c := startWatcherGroup(t, watcherCount)
 		c.state.Store(&ledger.Response{Err: &ledger.Error{Code: ledger.Unavailable}})
-		if time.Sleep(time.Second); c.failedCount.Load() != watcherCount {
+		time.Sleep(time.Second)
+		if c.failedCount.Load() != watcherCount {
 			t.Errorf("%d watchers have failed, expected %d", c.failedCount.Load(), watcherCount)
 		}
 	})

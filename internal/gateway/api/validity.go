@@ -47,7 +47,8 @@ func (x *exchange) watchTimedResponses(ctx context.Context, site string, request
 				firstAge, isFirst = age, false
 			}
 			maxAge := max(maxUsualAge, firstAge+maxAgeGrowth)
-			if shouldRestart = shouldRestart || age > maxAge; shouldRestart || !handle(timedResponse{Response: response, madeAt: now.Add(-age), maxAge: maxAge}) {
+			shouldRestart = shouldRestart || age > maxAge
+			if shouldRestart || !handle(timedResponse{Response: response, madeAt: now.Add(-age), maxAge: maxAge}) {
 				return false
 			}
 			shouldRestart = age > maxClearanceDelay

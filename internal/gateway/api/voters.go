@@ -62,7 +62,7 @@ func (x *exchange) setVoters() error {
 		if err != nil {
 			return err
 		}
-		obstacles, missingBytes := listObstacles(response.Health.Voters, list.Voters)
+		obstacles, missingBytes := listPendingReasons(response.Health.Voters, list.Voters)
 		if len(obstacles) == 0 {
 			return writeJSON(x, http.StatusOK, struct{}{})
 		}
@@ -78,8 +78,8 @@ func (x *exchange) setVoters() error {
 	}
 }
 
-// listObstacles says why names are not the complete and only voters yet, and how many bytes they lack.
-func listObstacles(voters []ledger.VoterHealth, names []string) (obstacles []string, missingBytes uint64) {
+// listPendingReasons says why names are not the complete and only voters yet, and how many bytes they lack.
+func listPendingReasons(voters []ledger.VoterHealth, names []string) (obstacles []string, missingBytes uint64) {
 	for _, voter := range voters {
 		switch {
 		case !slices.Contains(names, voter.Name):

@@ -49,7 +49,8 @@ func (w *watcher) receiveUpdates(ctx context.Context, handle func(timedResponse)
 		case update := <-w.updates:
 			response := update.response
 			if response.Response != previous.response.Response && (update.isLast && update.err == nil || time.Since(response.madeAt) <= response.maxAge) {
-				if response.Response = response.WithHeartbeat(update.version == previous.version); !handle(response) {
+				response.Response = response.WithHeartbeat(update.version == previous.version)
+				if !handle(response) {
 					return nil
 				}
 				previous = update

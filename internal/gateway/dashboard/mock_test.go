@@ -75,7 +75,8 @@ func startMockGateway(t *testing.T) *mockGateway {
 	serveJSON(mux, "/v1/sites", buildSites())
 	mux.HandleFunc("GET /v1/members", func(writer http.ResponseWriter, request *http.Request) {
 		list := buildMembers()
-		if list.Members[303].Removed = true; !request.URL.Query().Has("include_removed") {
+		list.Members[303].Removed = true
+		if !request.URL.Query().Has("include_removed") {
 			list.Members = slices.Delete(list.Members, 303, 304)
 		}
 		_ = json.NewEncoder(writer).Encode(list)

@@ -157,7 +157,8 @@ func (b *specBuilder) checkHeader(path string, header []string) error {
 func (b *specBuilder) addRow(header, row []string, position yamlfile.Position) error {
 	cells := make(map[string]string)
 	for index, cell := range row {
-		if cell = strings.TrimSpace(cell); cell == "" {
+		cell = strings.TrimSpace(cell)
+		if cell == "" {
 			continue
 		}
 		if index >= len(header) || header[index] == "" {

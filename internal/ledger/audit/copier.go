@@ -137,7 +137,8 @@ func (c *copier) settleHoles(holes []hole) {
 func (c *copier) sendNextQuery(now monotonic.Time, holes []hole) {
 	for _, s := range c.sources {
 		if part, found := s.findUnexamined(holes); found && now >= s.retryAt {
-			if s.queried, s.unansweredCount = part, s.unansweredCount+1; s.isSilent() {
+			s.queried, s.unansweredCount = part, s.unansweredCount+1
+			if s.isSilent() {
 				s.retryAt = now.Add(silentRetryDelay)
 			}
 			c.config.SendQuery(s.name, part.getQueryID(), Query{After: part.after})
@@ -165,7 +166,8 @@ func (l *Log) HandlePage(voter string, id uint64, page *Page) {
 		}
 		c.nextQueryAt = monotonic.Never
 		l.copy = &pendingCopy{page: page, done: func(now monotonic.Time, isStored bool) {
-			if c.nextQueryAt = now.Add(flushDelay); isStored {
+			c.nextQueryAt = now.Add(flushDelay)
+			if isStored {
 				s.examinedThrough, c.nextQueryAt = end, now
 			}
 		}}

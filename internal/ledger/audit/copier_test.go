@@ -30,7 +30,8 @@ func (v *testVoter) startCopier(head uint64, sources ...*testVoter) *testCopier 
 		GetHead:     func() Position { return c.head },
 		ListSources: func() []string { return slices.Sorted(maps.Keys(c.sources)) },
 		SendQuery: func(name string, id uint64, query Query) {
-			if c.queryCount++; c.sources[name] != nil {
+			c.queryCount++
+			if c.sources[name] != nil {
 				storetest.Require(v.t, c.sources[name].Read(query, func(page *Page) { c.HandlePage(name, id, page) }))
 				c.sources[name].driver.RunFor(0)
 			}
@@ -115,7 +116,8 @@ func TestPrunedEventsAreNotCopiedAgain(t *testing.T) {
 	c.expectMissingAfter(time.Minute, 0)
 	v.wallTime, c.queryCount = startTime+300*hour, 0
 	expectMerge(t, "gap 49-300", 300, Filter{}, v)
-	if c.expectMissingAfter(time.Minute, 0); c.queryCount > 0 {
+	c.expectMissingAfter(time.Minute, 0)
+	if c.queryCount > 0 {
 		t.Fatalf("the copier sent %d queries for pruned events", c.queryCount)
 	}
 }

@@ -79,7 +79,8 @@ func NewLog(config Config) *Log {
 
 // Append queues an event. It ignores one that is not after the last one on disk.
 func (l *Log) Append(event *Event) {
-	if l.setHead(event.getPrevious()); l.head == (Position{}) {
+	l.setHead(event.getPrevious())
+	if l.head == (Position{}) {
 		l.skipCount++ // Other voters may have the events of a history that the ledger has lost.
 	}
 	l.head = event.Position
@@ -162,7 +163,8 @@ func (l *Log) startJob() {
 		usage, holes = l.archive.getUsage(), l.archive.listHoles(head)
 	}
 	config.Submit(job.Job{Run: run, Finish: func(now monotonic.Time) {
-		if usage.IsFailing = err != nil; usage.IsFailing {
+		usage.IsFailing = err != nil
+		if usage.IsFailing {
 			if !l.usage.IsFailing {
 				config.Logger.Error("cannot write the audit log", "error", err)
 			}

@@ -190,7 +190,8 @@ func TestCrashDuringAWriteKeepsEarlierEventsAndReplayAddsNoDuplicates(t *testing
 		var crashed *store.MemFS
 		remainingCount, live := int(seed%10), v.disk
 		v.disk.SetHook(func(store.Operation, string) {
-			if remainingCount--; remainingCount == -1 {
+			remainingCount--
+			if remainingCount == -1 {
 				crashed = live.Crash(storetest.NewRandom(seed))
 			}
 		})
@@ -311,7 +312,8 @@ func TestGoldenFile(t *testing.T) {
 
 	content[magicBytes] = 2
 	v := startVoterWithFile(t, content)
-	if expectMerge(t, "gap", 2, Filter{}, v); v.disk.Size() != int64(len(content)) {
+	expectMerge(t, "gap", 2, Filter{}, v)
+	if v.disk.Size() != int64(len(content)) {
 		t.Error("a file of a later version was changed")
 	}
 }

@@ -39,7 +39,8 @@ func (a *archive) setTruncated(isTruncated bool) error {
 	if isTruncated == a.isTruncated {
 		return nil
 	}
-	if a.isTruncated = isTruncated; !isTruncated {
+	a.isTruncated = isTruncated
+	if !isTruncated {
 		return a.config.FS.Remove(truncationMarker)
 	}
 	marker, err := a.config.FS.Create(truncationMarker)
@@ -62,7 +63,8 @@ func (a *archive) countExpiredFiles(now Time) (count int) {
 		if file.Latest < lowest || file.Latest > max(now, leaderTime) {
 			continue
 		}
-		if lowest = file.Latest; lowest >= expiredBefore {
+		lowest = file.Latest
+		if lowest >= expiredBefore {
 			break
 		}
 		// The file before a backward step of the clock stays, because only it shows that the next times are wrong.

@@ -192,7 +192,8 @@ func (s *storage) compactLog(snapshot snapshotInfo, retainedBytes int) {
 	coveredCount := int(snapshot.index - s.snapshot.index)
 	compactIndex := snapshot.index
 	for _, record := range slices.Backward(s.entryRecords[:coveredCount]) {
-		if retainedBytes -= record.Size() + entryOverheadBytes; retainedBytes < 0 {
+		retainedBytes -= record.Size() + entryOverheadBytes
+		if retainedBytes < 0 {
 			break
 		}
 		compactIndex--

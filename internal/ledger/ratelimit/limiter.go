@@ -82,7 +82,8 @@ func (l *Limiter) Advance(now monotonic.Time) {
 
 // RequestStart returns the earliest time at which further work may start.
 func (l *Limiter) RequestStart(now monotonic.Time) monotonic.Time {
-	if l.Advance(now); l.tokens > 0 {
+	l.Advance(now)
+	if l.tokens > 0 {
 		return now
 	}
 	l.round.hasWaited = true

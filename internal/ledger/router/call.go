@@ -61,25 +61,25 @@ func (r *Router) Call(now monotonic.Time, site string, request *ledger.Request, 
 
 func (r *Router) startCall(now monotonic.Time, site string, request *ledger.Request, respond func(*ledger.Response)) (cancel func()) {
 	r.lastID++
-	started := &call{id: r.lastID, route: r.getRoute(now, site), request: *request, respond: respond, abort: func() {}}
-	if started.request.Nonce == 0 {
-		started.request.Nonce = r.config.Random.Uint64()
+	newCall := &call{id: r.lastID, route: r.getRoute(now, site), request: *request, respond: respond, abort: func() {}}
+	if newCall.request.Nonce == 0 {
+		newCall.request.Nonce = r.config.Random.Uint64()
 	}
-	if err := r.storeLargePayload(started); err != nil {
+	if err := r.storeLargePayload(newCall); err != nil {
 		return rejectRequest(respond, ledger.Unavailable, "", fmt.Sprintf("gateway %s cannot store the payload: %v", r.config.Self.Name, err))
 	}
-	started.route.calls[started.id] = started
-	if started.isStream() {
-		started.route.streamCount++
+	newCall.route.calls[newCall.id] = newCall
+	if newCall.isStream() {
+		newCall.route.streamCount++
 	}
-	if started.route.leader != (Leader{}) {
-		r.dispatchCall(now, started, started.route.leader)
+	if newCall.route.leader != (Leader{}) {
+		r.dispatchCall(now, newCall, newCall.route.leader)
 	} else if _, isResolve := request.Operation.(*ledger.Resolve); isResolve && site != r.config.Self.Site {
-		r.dispatchThroughNeighbor(now, started)
+		r.dispatchThroughNeighbor(now, newCall)
 	}
 	return func() {
-		if r.finishCall(started) {
-			started.abort()
+		if r.finishCall(newCall) {
+			newCall.abort()
 		}
 	}
 }
@@ -90,97 +90,97 @@ func rejectRequest(respond func(*ledger.Response), code ledger.Code, parameter, 
 }
 
 // storeLargePayload moves a payload that does not fit a ledger entry from the request to the payload store.
-func (r *Router) storeLargePayload(started *call) error {
-	if started.request.AsPublish() == nil || len(started.request.AsPublish().Payload) <= ledger.MaxInlinePayload {
+func (r *Router) storeLargePayload(newCall *call) error {
+	if newCall.request.AsPublish() == nil || len(newCall.request.AsPublish().Payload) <= ledger.MaxInlinePayload {
 		return nil
 	}
 	payloads := r.config.Payloads
 	if err := payloads.Store().Err(); err != nil {
 		return err
 	}
-	publish := *started.request.AsPublish()
-	started.blob = payloads.Store().Retain(publish.Digest, publish.Size)
-	started.blob.WriteVerified(publish.Payload)
-	payloads.NotifyWrite(started.blob)
+	publish := *newCall.request.AsPublish()
+	newCall.blob = payloads.Store().Retain(publish.Digest, publish.Size)
+	newCall.blob.WriteVerified(publish.Payload)
+	payloads.NotifyWrite(newCall.blob)
 	publish.Payload = nil
-	started.request.Operation = &publish
+	newCall.request.Operation = &publish
 	return nil
 }
 
 // finishCall ends a call and reports whether it was still open.
-func (r *Router) finishCall(ended *call) bool {
-	if ended.route.calls[ended.id] == nil {
+func (r *Router) finishCall(endedCall *call) bool {
+	if endedCall.route.calls[endedCall.id] == nil {
 		return false
 	}
-	delete(ended.route.calls, ended.id)
-	if ended.isStream() {
-		ended.route.streamCount--
+	delete(endedCall.route.calls, endedCall.id)
+	if endedCall.isStream() {
+		endedCall.route.streamCount--
 	}
-	delete(r.outgoing, ended.attempt)
-	ended.attempt = 0
-	if ended.blob != nil {
-		r.config.Payloads.Release(r.now, ended.blob.Digest())
+	delete(r.outgoing, endedCall.attempt)
+	endedCall.attempt = 0
+	if endedCall.blob != nil {
+		r.config.Payloads.Release(r.now, endedCall.blob.Digest())
 	}
 	return true
 }
 
 // dispatchThroughNeighbor saves a remote closure the two round trips in which its route finds the
 // leader. A leader has a link to a gateway of each other site, which subscribes to its feed.
-func (r *Router) dispatchThroughNeighbor(now monotonic.Time, pending *call) {
+func (r *Router) dispatchThroughNeighbor(now monotonic.Time, pendingCall *call) {
 	for _, neighbor := range r.peers {
-		if certificate := neighbor.link.Peer(); certificate.Site == pending.route.site && certificate.Role == identity.Gateway && neighbor.link.IsResponsive() {
-			r.dispatchCall(now, pending, Leader{Link: neighbor.link})
+		if certificate := neighbor.link.Peer(); certificate.Site == pendingCall.route.site && certificate.Role == identity.Gateway && neighbor.link.IsResponsive() {
+			r.dispatchCall(now, pendingCall, Leader{Link: neighbor.link})
 			return
 		}
 	}
 }
 
-func (r *Router) dispatchCall(now monotonic.Time, pending *call, leader Leader) {
-	pending.abort()
-	delete(r.outgoing, pending.attempt)
+func (r *Router) dispatchCall(now monotonic.Time, pendingCall *call, leader Leader) {
+	pendingCall.abort()
+	delete(r.outgoing, pendingCall.attempt)
 	r.lastID++
-	attempt, site := r.lastID, pending.route.site
-	pending.attempt, pending.leader, pending.isRepeated = attempt, leader, pending.attempt != 0
+	attempt, site := r.lastID, pendingCall.route.site
+	pendingCall.attempt, pendingCall.leader, pendingCall.isRepeated = attempt, leader, pendingCall.attempt != 0
 	if leader.Replica != nil {
-		pending.abort = r.serveRequest(now, site, &pending.request, nil, func(response *ledger.Response) {
-			r.handleResponse(pending, attempt, response)
+		pendingCall.abort = r.serveRequest(now, site, &pendingCall.request, nil, func(response *ledger.Response) {
+			r.handleResponse(pendingCall, attempt, response)
 		})
 		return
 	}
-	r.outgoing[attempt] = pending
-	r.sendEnvelope(leader.Link, link.Control, wire.TypeCall, wire.Envelope{Site: site, Call: attempt, Body: ledger.EncodeRequest(&pending.request)})
-	pending.abort = func() { r.sendEnvelope(leader.Link, link.Control, wire.TypeCancel, wire.Envelope{Call: attempt}) }
+	r.outgoing[attempt] = pendingCall
+	r.sendEnvelope(leader.Link, link.Control, wire.TypeCall, wire.Envelope{Site: site, Call: attempt, Body: ledger.EncodeRequest(&pendingCall.request)})
+	pendingCall.abort = func() { r.sendEnvelope(leader.Link, link.Control, wire.TypeCancel, wire.Envelope{Call: attempt}) }
 }
 
 func (r *Router) handleReply(from *link.Link, reply wire.Envelope) error {
-	pending := r.outgoing[reply.Call]
-	if pending == nil {
+	pendingCall := r.outgoing[reply.Call]
+	if pendingCall == nil {
 		return r.handleSurveyReply(from, reply)
 	}
-	if pending.leader.Link != from {
+	if pendingCall.leader.Link != from {
 		return nil
 	}
 	response, err := ledger.DecodeResponse(reply.Body)
 	if err == nil {
-		r.handleResponse(pending, reply.Call, response)
+		r.handleResponse(pendingCall, reply.Call, response)
 	}
 	return err
 }
 
-func (r *Router) handleResponse(pending *call, attempt uint64, response *ledger.Response) {
-	if pending.attempt != attempt {
+func (r *Router) handleResponse(pendingCall *call, attempt uint64, response *ledger.Response) {
+	if pendingCall.attempt != attempt {
 		return
 	}
 	if response.Err != nil && response.Err.Code == ledger.NotLeader {
-		pending.leader, pending.route.needsDispatch = Leader{}, true
+		pendingCall.leader, pendingCall.route.needsDispatch = Leader{}, true
 		return
 	}
-	if response.Err != nil && response.Err.Code == ledger.Overloaded && pending.isRepeated {
+	if response.Err != nil && response.Err.Code == ledger.Overloaded && pendingCall.isRepeated {
 		// Overloaded would tell the caller that nothing has changed.
 		response = &ledger.Response{Err: &ledger.Error{Code: ledger.Unavailable, Detail: response.Err.Detail}}
 	}
 	if !response.More {
-		r.finishCall(pending)
+		r.finishCall(pendingCall)
 	}
-	pending.respond(response)
+	pendingCall.respond(response)
 }

@@ -12,8 +12,8 @@ func (r *Router) ReportLateness(now monotonic.Time, lateness time.Duration) {
 	r.config.Pool.LocalLag().RecordLateness(now, lateness)
 }
 
-func getQueueingDelay(measured *link.Link) time.Duration {
-	return measured.LatestRTT() - measured.BaseRTT()
+func getQueueingDelay(peerLink *link.Link) time.Duration {
+	return peerLink.LatestRTT() - peerLink.BaseRTT()
 }
 
 // handleRaftMessage keeps the messages of a leader that sends, but receives nothing, from postponing the election.

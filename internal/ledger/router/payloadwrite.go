@@ -32,7 +32,8 @@ func (r *Router) startPayloadWrite(site string, request *ledger.Request, respond
 	started := &payloadWrite{site: site, request: *request, respond: respond, blob: blob}
 	r.payloadWrites, r.needsAdvance = append(r.payloadWrites, started), true
 	return func() {
-		if started.isCancelled = true; started.cancelCall != nil {
+		started.isCancelled = true
+		if started.cancelCall != nil {
 			started.cancelCall()
 		}
 	}

@@ -21,27 +21,27 @@ type probe struct {
 	unconfirmedSince monotonic.Time
 }
 
-// tickProbe pings the leader of probed if it has streams, and reports whether the ping is overdue.
-func (r *Router) tickProbe(now monotonic.Time, probed *route) (isOverdue bool) {
-	state, leader := &probed.probe, probed.leader
+// tickProbe pings the leader of siteRoute if it has streams, and reports whether the ping is overdue.
+func (r *Router) tickProbe(now monotonic.Time, siteRoute *route) (isOverdue bool) {
+	state, leader := &siteRoute.probe, siteRoute.leader
 	switch {
 	case leader.Replica != nil:
 		// A leader that is cut off would answer its own ping, and learns of its successor late.
 		state.unconfirmedSince = cmp.Or(leader.Replica.CurrentAt(), state.unconfirmedSince)
 	case state.isPending:
-	case probed.streamCount == 0:
+	case siteRoute.streamCount == 0:
 		state.unconfirmedSince = 0
 	case now.Sub(state.sentAt) >= health.HeartbeatInterval:
 		// The ping also waits while there is no leader, because a throttled gateway keeps losing and finding it.
 		state.sentAt, state.isPending, state.unconfirmedSince = now, true, cmp.Or(state.unconfirmedSince, now)
-		r.Call(now, probed.site, &ledger.Request{Operation: &ledger.Ping{}}, func(*ledger.Response) { state.isPending, state.unconfirmedSince = false, 0 })
+		r.Call(now, siteRoute.site, &ledger.Request{Operation: &ledger.Ping{}}, func(*ledger.Response) { state.isPending, state.unconfirmedSince = false, 0 })
 	}
 	// The clients of a congested gateway leave with its devices.
 	if r.config.Pool.LocalCongestion().IsShedding(now) {
 		return true
 	}
 	age := now.Sub(cmp.Or(state.unconfirmedSince, now))
-	return age > health.StreamTimeout && age > health.StreamTimeout+r.getDistantRTT(probed.site)+r.config.Pool.LocalLag().GetTimeoutExtension(now)
+	return age > health.StreamTimeout && age > health.StreamTimeout+r.getDistantRTT(siteRoute.site)+r.config.Pool.LocalLag().GetTimeoutExtension(now)
 }
 
 // getDistantRTT returns the longest round-trip time, without queues, to a voter of site that is in another site than this gateway.

@@ -121,30 +121,30 @@ func (r *Router) advancePublications(now monotonic.Time) {
 			r.advancePublication(now, waiting)
 		}
 	}
-	r.publications = slices.DeleteFunc(r.publications, func(waiting *publication) bool { return waiting.isFinished })
+	r.publications = slices.DeleteFunc(r.publications, func(pendingPublish *publication) bool { return pendingPublish.isFinished })
 }
 
-func (r *Router) advancePublication(now monotonic.Time, waiting *publication) {
-	publish, replica := waiting.request.AsPublish(), waiting.hosted.replica
+func (r *Router) advancePublication(now monotonic.Time, pendingPublish *publication) {
+	publish, replica := pendingPublish.request.AsPublish(), pendingPublish.hosted.replica
 	if !replica.IsLeader() {
-		waiting.cancel()
-		rejectRequest(waiting.respond, ledger.NotLeader, "", "leadership changed before the publish was ordered")
+		pendingPublish.cancel()
+		rejectRequest(pendingPublish.respond, ledger.NotLeader, "", "leadership changed before the publish was ordered")
 		return
 	}
-	r.checkResolveTimeouts(now, waiting)
+	r.checkResolveTimeouts(now, pendingPublish)
 	// With a ResolveError the ledger only answers a replay, which needs no payload.
-	if publish.ResolveError != "" || r.stageOnMajority(now, waiting) && len(waiting.unresolvedSites) == 0 {
-		waiting.cancel()
-		waiting.cancels = []func(){replica.Submit(now, &waiting.request, waiting.respond)}
+	if publish.ResolveError != "" || r.stageOnMajority(now, pendingPublish) && len(pendingPublish.unresolvedSites) == 0 {
+		pendingPublish.cancel()
+		pendingPublish.cancels = []func(){replica.Submit(now, &pendingPublish.request, pendingPublish.respond)}
 	}
 }
 
-func (r *Router) checkResolveTimeouts(now monotonic.Time, waiting *publication) {
-	publish, replica, elapsed := waiting.request.AsPublish(), waiting.hosted.replica, now.Sub(waiting.startedAt)
+func (r *Router) checkResolveTimeouts(now monotonic.Time, pendingPublish *publication) {
+	publish, replica, elapsed := pendingPublish.request.AsPublish(), pendingPublish.hosted.replica, now.Sub(pendingPublish.startedAt)
 	switch {
-	case len(waiting.unresolvedSites) == 0 || elapsed < resolveTimeout:
+	case len(pendingPublish.unresolvedSites) == 0 || elapsed < resolveTimeout:
 	case replica.AcceptsUnresolvedSites():
-		waiting.unresolvedSites = slices.DeleteFunc(waiting.unresolvedSites, func(site string) bool {
+		pendingPublish.unresolvedSites = slices.DeleteFunc(pendingPublish.unresolvedSites, func(site string) bool {
 			isSilent := elapsed >= resolveTimeout+resolveRoundTripCount*r.estimateRoundTrip(site)
 			if isSilent {
 				replica.MarkSiteSilent(site)
@@ -153,7 +153,7 @@ func (r *Router) checkResolveTimeouts(now monotonic.Time, waiting *publication) 
 		})
 	case elapsed >= resolveTimeoutBeforeUpgrade && publish.ResolveError == "":
 		publish.ResolveError = fmt.Sprintf("the selector uses zone, and site %s did not report its positions within %s",
-			waiting.unresolvedSites[0], resolveTimeoutBeforeUpgrade)
+			pendingPublish.unresolvedSites[0], resolveTimeoutBeforeUpgrade)
 	}
 }
 
@@ -178,24 +178,24 @@ func (h *hostedLedger) CallLedger(now monotonic.Time, site string, request *ledg
 }
 
 // stageOnMajority asks the voters for the payload's storage and reports whether a majority has confirmed it.
-func (r *Router) stageOnMajority(now monotonic.Time, waiting *publication) bool {
-	publish := waiting.request.AsPublish()
+func (r *Router) stageOnMajority(now monotonic.Time, pendingPublish *publication) bool {
+	publish := pendingPublish.request.AsPublish()
 	if publish.Size <= ledger.MaxInlinePayload {
 		return true
 	}
-	voters := waiting.hosted.replica.QuorumVoters()
+	voters := pendingPublish.hosted.replica.QuorumVoters()
 	missing := slices.DeleteFunc(slices.Clone(voters), func(voter string) bool {
-		latest, isConfirmed := waiting.confirmations[voter]
+		latest, isConfirmed := pendingPublish.confirmations[voter]
 		return isConfirmed && now.Sub(latest.receivedAt) < confirmationLifetime && (latest.link == nil || r.byLink[latest.link] != nil)
 	})
 	if 2*len(missing) < len(voters) {
 		return true
 	}
-	if now >= waiting.nextStageAt {
-		waiting.nextStageAt = now.Add(stageInterval)
-		request := wire.Stage{Site: waiting.hosted.site, Digest: publish.Digest, Size: publish.Size, Priority: waiting.stagePriority}
+	if now >= pendingPublish.nextStageAt {
+		pendingPublish.nextStageAt = now.Add(stageInterval)
+		request := wire.Stage{Site: pendingPublish.hosted.site, Digest: publish.Digest, Size: publish.Size, Priority: pendingPublish.stagePriority}
 		// The leader pulls first even if it has confirmed, because the others pull from it.
-		r.startStage(now, request, waiting.caller, nil)
+		r.startStage(now, request, pendingPublish.caller, nil)
 		for _, name := range missing {
 			if voter := r.config.Pool.Find(name); voter != nil {
 				voter.Send(link.Control, request.AppendAs(nil, wire.TypeStage))

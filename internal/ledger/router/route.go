@@ -76,22 +76,22 @@ func (r *Router) updateRoutes(now monotonic.Time) {
 	}
 }
 
-func (r *Router) updateRoute(now monotonic.Time, updated *route) {
+func (r *Router) updateRoute(now monotonic.Time, siteRoute *route) {
 	leader := Leader{Link: r.parent}
 	if r.config.Self.Role == identity.Gateway {
-		leader = r.chooseLeader(updated.site)
+		leader = r.chooseLeader(siteRoute.site)
 		var names []string
-		if leader.Link != nil && updated.searchEndsAt == 0 {
+		if leader.Link != nil && siteRoute.searchEndsAt == 0 {
 			names = []string{leader.Link.Peer().Name}
-		} else if site := r.config.Directory.Get(updated.site); site != nil && leader.Replica == nil {
+		} else if site := r.config.Directory.Get(siteRoute.site); site != nil && leader.Replica == nil {
 			names = site.ListVoterNames(r.config.Directory.Rosters())
 		}
-		r.config.Pool.Update(now, &updated.dialSet, r.config.Directory.ListGateways(names))
+		r.config.Pool.Update(now, &siteRoute.dialSet, r.config.Directory.ListGateways(names))
 	}
-	if leader != updated.leader {
-		updated.leader = leader
+	if leader != siteRoute.leader {
+		siteRoute.leader = leader
 		r.generation++
-		r.dispatchCalls(now, updated)
+		r.dispatchCalls(now, siteRoute)
 	}
 }
 
@@ -109,11 +109,11 @@ func (r *Router) chooseLeader(site string) Leader {
 	return leader
 }
 
-func (r *Router) dispatchCalls(now monotonic.Time, pending *route) {
-	pending.needsDispatch = false
-	for _, id := range slices.Sorted(maps.Keys(pending.calls)) {
-		if waiting := pending.calls[id]; waiting != nil && waiting.leader != pending.leader && pending.leader != (Leader{}) {
-			r.dispatchCall(now, waiting, pending.leader)
+func (r *Router) dispatchCalls(now monotonic.Time, siteRoute *route) {
+	siteRoute.needsDispatch = false
+	for _, id := range slices.Sorted(maps.Keys(siteRoute.calls)) {
+		if waiting := siteRoute.calls[id]; waiting != nil && waiting.leader != siteRoute.leader && siteRoute.leader != (Leader{}) {
+			r.dispatchCall(now, waiting, siteRoute.leader)
 		}
 	}
 }
@@ -138,14 +138,14 @@ func (r *Router) tickRoutes(now monotonic.Time) {
 	})
 }
 
-func (r *Router) updateSearch(now monotonic.Time, updated *route) {
-	wasSearching := updated.searchEndsAt != 0
-	if leader := updated.leader.Link; leader != nil && getQueueingDelay(leader) > health.SwitchMargin {
-		updated.searchEndsAt = now.Add(searchHold)
-	} else if now >= updated.searchEndsAt {
-		updated.searchEndsAt = 0
+func (r *Router) updateSearch(now monotonic.Time, siteRoute *route) {
+	wasSearching := siteRoute.searchEndsAt != 0
+	if leader := siteRoute.leader.Link; leader != nil && getQueueingDelay(leader) > health.SwitchMargin {
+		siteRoute.searchEndsAt = now.Add(searchHold)
+	} else if now >= siteRoute.searchEndsAt {
+		siteRoute.searchEndsAt = 0
 	}
-	r.needsRoutes = r.needsRoutes || wasSearching != (updated.searchEndsAt != 0)
+	r.needsRoutes = r.needsRoutes || wasSearching != (siteRoute.searchEndsAt != 0)
 }
 
 func (r *Router) interruptStreams(silent *route) {

@@ -106,32 +106,32 @@ func (r *Router) Close() error {
 func (r *Router) SetParent(parent *link.Link) { r.parent, r.needsRoutes = parent, true }
 
 // HandleUp adds a link to another relay.
-func (r *Router) HandleUp(added *link.Link) {
-	r.byLink[added] = &peer{link: added, terms: map[string]uint64{}, served: map[uint64]func(){}}
-	r.peers = append(r.peers, r.byLink[added])
+func (r *Router) HandleUp(peerLink *link.Link) {
+	r.byLink[peerLink] = &peer{link: peerLink, terms: map[string]uint64{}, served: map[uint64]func(){}}
+	r.peers = append(r.peers, r.byLink[peerLink])
 	for _, hosted := range r.hosted {
 		if hosted.announced.IsLeader {
-			added.Send(link.Control, hosted.announced.Append(nil))
+			peerLink.Send(link.Control, hosted.announced.Append(nil))
 		}
 	}
 }
 
 // HandleDown removes a link to another relay.
-func (r *Router) HandleDown(now monotonic.Time, closed *link.Link) {
+func (r *Router) HandleDown(now monotonic.Time, peerLink *link.Link) {
 	r.now = now
-	removed := r.byLink[closed]
-	delete(r.byLink, closed)
+	removed := r.byLink[peerLink]
+	delete(r.byLink, peerLink)
 	r.peers = slices.DeleteFunc(r.peers, func(other *peer) bool { return other == removed })
 	removed.cancelServed()
-	r.HandleResponsiveness(now, closed)
+	r.HandleResponsiveness(now, peerLink)
 }
 
 // HandleResponsiveness reacts to a link that stopped or resumed answering.
-func (r *Router) HandleResponsiveness(now monotonic.Time, changed *link.Link) {
+func (r *Router) HandleResponsiveness(now monotonic.Time, peerLink *link.Link) {
 	r.now, r.needsRoutes = now, true
-	if r.byLink[changed] == nil || !changed.IsResponsive() {
+	if r.byLink[peerLink] == nil || !peerLink.IsResponsive() {
 		for _, hosted := range r.hosted {
-			hosted.replica.HandleVoterUnreachable(now, changed.Peer().Name)
+			hosted.replica.HandleVoterUnreachable(now, peerLink.Peer().Name)
 		}
 	}
 }

@@ -50,29 +50,29 @@ func (r *Router) startStage(now monotonic.Time, request wire.Stage, source, lead
 }
 
 func (r *Router) advanceStages(now monotonic.Time) {
-	r.stages = slices.DeleteFunc(r.stages, func(running *stage) bool {
-		if running.isFinished || now.Sub(running.requestedAt) > stageTimeout {
-			r.config.Payloads.Release(now, running.request.Digest)
+	r.stages = slices.DeleteFunc(r.stages, func(payloadStage *stage) bool {
+		if payloadStage.isFinished || now.Sub(payloadStage.requestedAt) > stageTimeout {
+			r.config.Payloads.Release(now, payloadStage.request.Digest)
 			return true
 		}
-		if !running.isSyncing && running.blob.IsComplete() {
-			running.isSyncing = true
-			r.config.Payloads.Store().Sync(func(now monotonic.Time, err error) { r.finishStage(now, running, err) })
+		if !payloadStage.isSyncing && payloadStage.blob.IsComplete() {
+			payloadStage.isSyncing = true
+			r.config.Payloads.Store().Sync(func(now monotonic.Time, err error) { r.finishStage(now, payloadStage, err) })
 		}
 		return false
 	})
 }
 
 // finishStage confirms a synced payload. After a disk error the leader's next request starts a new stage.
-func (r *Router) finishStage(now monotonic.Time, synced *stage, err error) {
-	synced.isFinished, r.needsAdvance = true, true
-	if err != nil || !synced.blob.IsComplete() {
+func (r *Router) finishStage(now monotonic.Time, payloadStage *stage, err error) {
+	payloadStage.isFinished, r.needsAdvance = true, true
+	if err != nil || !payloadStage.blob.IsComplete() {
 		return
 	}
-	synced.hosted.pinPayload(now, synced.blob)
-	if synced.leader == nil {
-		r.handleStaged(now, r.config.Self.Name, nil, synced.request)
+	payloadStage.hosted.pinPayload(now, payloadStage.blob)
+	if payloadStage.leader == nil {
+		r.handleStaged(now, r.config.Self.Name, nil, payloadStage.request)
 	} else {
-		synced.leader.Send(link.Control, synced.request.AppendAs(nil, wire.TypeStaged))
+		payloadStage.leader.Send(link.Control, payloadStage.request.AppendAs(nil, wire.TypeStaged))
 	}
 }

@@ -183,7 +183,8 @@ func ReadRecords(reader *codec.Reader) Records {
 		if record.Position <= previous || record.Position-1 > max(previous, records.PurgedThrough) {
 			reader.Fail(fmt.Sprintf("record %d does not follow record %d", record.Position, previous))
 		}
-		if previous = record.Position; record.Kind == feed.Publish {
+		previous = record.Position
+		if record.Kind == feed.Publish {
 			checkOrigin(reader, records.Key, record.Header.GetID())
 		}
 	}

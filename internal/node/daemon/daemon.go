@@ -130,7 +130,8 @@ func Start(node *config.Node, options Options) (*Daemon, error) {
 	}
 	// Only a new start withdraws the node's confirmations and fetches the lost data again.
 	files.SetLossHandler(func(cause error) { d.stop(fmt.Errorf("data_directory: %w; start the node again", cause)) })
-	if d.fs = files; options.WrapFS != nil {
+	d.fs = files
+	if options.WrapFS != nil {
 		d.fs = options.WrapFS(d.fs)
 	}
 	capabilities, err := d.openTransport(node, options.WrapTransport)

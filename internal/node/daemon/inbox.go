@@ -69,7 +69,8 @@ func (s *Subscription) takeEntry() (entry inbox.Entry, found bool, err error) {
 	case d.subscription != s:
 		return entry, false, ErrReplaced
 	case d.engine.Inbox().HasEntries():
-		if entry, found = d.engine.Inbox().Next(); !found {
+		entry, found = d.engine.Inbox().Next()
+		if !found {
 			d.transport.Wake() // The record was corrupt, and the next turn requests it again.
 		}
 	}

@@ -79,7 +79,8 @@ func (d *Daemon) runReceiverTurn(datagrams []datagram.Datagram, shouldDrain bool
 		d.receiverDeadline = 0
 		return 0, 0, true
 	}
-	if next, readAt = d.advanceEngine(now); readAt != 0 {
+	next, readAt = d.advanceEngine(now)
+	if readAt != 0 {
 		next = min(next, readAt)
 		readAt = next
 	}

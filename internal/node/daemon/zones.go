@@ -48,7 +48,8 @@ func (d *Daemon) GetZones() (engine.Zones, <-chan struct{}) {
 		return engine.Zones{Problem: d.err.Error()}, nil
 	}
 	zones := d.engine.GetZones(readClock())
-	if d.zoneWatch.compareZones(zones); d.zoneWatch.changed == nil {
+	d.zoneWatch.compareZones(zones)
+	if d.zoneWatch.changed == nil {
 		d.zoneWatch.changed = make(chan struct{})
 	}
 	return zones, d.zoneWatch.changed

@@ -58,7 +58,8 @@ func (c *readCoalescer) noteChunk(now monotonic.Time, size int) {
 
 // noteOffer counts a message of size bytes from the primary relay. isLast means that it ends a burst.
 func (c *readCoalescer) noteOffer(size int, isLast bool) {
-	if c.burstBytes += size; isLast {
+	c.burstBytes += size
+	if isLast {
 		c.burstBytes, c.recentBurstBytes = 0, [2]int{c.burstBytes, c.recentBurstBytes[0]}
 	}
 }

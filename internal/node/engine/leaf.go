@@ -55,7 +55,8 @@ func openLeafRole(now monotonic.Time, engine *Engine) (*leafRole, error) {
 // relay that knows no other site has no fallback relays, so the known ones stay.
 func (l *leafRole) adoptRelayList(data []byte) (isNewer bool, err error) {
 	err = wire.Handle(data, wire.ReadRelayList, func(list wire.RelayList) error {
-		if isNewer = list.Version > l.relays.Version; !isNewer {
+		isNewer = list.Version > l.relays.Version
+		if !isNewer {
 			return nil
 		}
 		isFallback := func(relay wire.RelayAddress) bool { return relay.Weight == 0 }

@@ -29,7 +29,8 @@ type responseQueue struct {
 
 func (q *responseQueue) push(response *ledger.Response) {
 	q.mutex.Lock()
-	if q.hasOverflowed = q.hasOverflowed || len(q.responses) == maxQueuedResponseCount; !q.hasOverflowed {
+	q.hasOverflowed = q.hasOverflowed || len(q.responses) == maxQueuedResponseCount
+	if !q.hasOverflowed {
 		q.responses = append(q.responses, response)
 	}
 	q.mutex.Unlock()

@@ -97,7 +97,8 @@ func (g *soleGateway) sendRequests(requests ...*ledger.Request) (refusedCount in
 	openCount := len(requests)
 	for _, request := range requests {
 		g.engine.Call(g.now, "s00", request, func(response *ledger.Response) {
-			if openCount--; response.Err != nil && response.Err.Code == ledger.NoCapacity {
+			openCount--
+			if response.Err != nil && response.Err.Code == ledger.NoCapacity {
 				refusedCount++
 			} else if response.Err != nil {
 				g.t.Fatal(response.Err)
@@ -124,7 +125,8 @@ func (g *soleGateway) publishUntilRefused(payloadSize int, timeout time.Duration
 			}}
 		}
 		refusedCount := g.sendRequests(requests...)
-		if acceptedCount += batchLength - refusedCount; refusedCount > 0 {
+		acceptedCount += batchLength - refusedCount
+		if refusedCount > 0 {
 			break
 		}
 	}

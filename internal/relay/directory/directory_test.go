@@ -91,7 +91,8 @@ func TestNewestRosterSurvivesAPowerLoss(t *testing.T) {
 	directory.Update(newRoster("s01", 3))
 	directory.Update(newRoster("s01", 2))
 	driver.RunFor(digestInterval)
-	if directory, _ = openDirectory(t, identity.Gateway, disk.Crash(nil)); directory.Get("s01").Version != 3 {
+	directory, _ = openDirectory(t, identity.Gateway, disk.Crash(nil))
+	if directory.Get("s01").Version != 3 {
 		t.Errorf("the version is %d, expected 3", directory.Get("s01").Version)
 	}
 }

@@ -128,7 +128,8 @@ func (d *Directory) Advance(now monotonic.Time) monotonic.Time {
 		d.changed = nil
 	}
 	if d.digestTimer.IsDue(now, digestInterval) {
-		if d.digestCount++; len(d.peers) > 0 {
+		d.digestCount++
+		if len(d.peers) > 0 {
 			d.sendDigest(d.peers[d.digestCount%len(d.peers)])
 		}
 	}

@@ -23,7 +23,8 @@ func TestDigestsReachEveryResponsiveNeighborAtAFixedRate(t *testing.T) {
 	}
 	sentCount := 0
 	for index, peer := range neighbors {
-		if sentCount += len(peer.messages); peer.isCut != (len(peer.messages) == 0) {
+		sentCount += len(peer.messages)
+		if peer.isCut != (len(peer.messages) == 0) {
 			t.Errorf("neighbor %d, with isCut=%v, got %d digests", index, peer.isCut, len(peer.messages))
 		}
 	}

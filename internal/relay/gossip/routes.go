@@ -98,7 +98,8 @@ func (r *Routes[L]) Update(now monotonic.Time, parentLink L, ownQuality wire.Rou
 		r.quality, r.detourTimer = r.getQuality(r.nextHop), monotonic.HoldTimer{}
 	}
 	r.announceRoute()
-	if r.isOnDetour = r.nextHop != parent; r.isOnDetour {
+	r.isOnDetour = r.nextHop != parent
+	if r.isOnDetour {
 		detour = r.nextHop.link
 	}
 	return detour
@@ -148,7 +149,8 @@ func (r *Routes[L]) compareRoutes(a, b *neighbor[L]) int {
 func (r *Routes[L]) announceRoute() {
 	own := wire.Route{Quality: r.quality}
 	if r.quality != wire.RouteNone {
-		if own.Path = []memberset.Index{r.self.Index}; r.nextHop != nil {
+		own.Path = []memberset.Index{r.self.Index}
+		if r.nextHop != nil {
 			own.Path = slices.Concat(r.nextHop.route.Path, own.Path)
 		}
 	}

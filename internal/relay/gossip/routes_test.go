@@ -123,14 +123,16 @@ func TestWorkingTreeSendsNothingAndKeepsItsParentsThroughAnElection(t *testing.T
 	for _, quality := range []wire.RouteQuality{wire.RouteToLeader, wire.RouteToGateways, wire.RouteToLeader} {
 		s.relays[0].ownQuality = quality
 		for range 100 {
-			if s.runFor(stepDuration); s.relays[3].detour != nil {
+			s.runFor(stepDuration)
+			if s.relays[3].detour != nil {
 				t.Fatalf("relay 3 took a detour when the gateway's quality became %d", quality)
 			}
 		}
 		s.requireRoute(3, quality, 2, 1, 0)
 	}
 	s.messageCount = 0
-	if s.runFor(time.Minute); s.messageCount != 0 {
+	s.runFor(time.Minute)
+	if s.messageCount != 0 {
 		t.Errorf("%d messages without a change, expected none", s.messageCount)
 	}
 }
@@ -194,10 +196,12 @@ func TestRelayOfAnOlderReleaseGetsNoRouteAndIsOnlyAParent(t *testing.T) {
 	routes.AssumeRoute(peer, wire.RouteToLeader)
 	now := monotonic.Time(1)
 	routes.Update(now, nil, wire.RouteNone)
-	if now = now.Add(time.Second); routes.Update(now, nil, wire.RouteNone) != nil {
+	now = now.Add(time.Second)
+	if routes.Update(now, nil, wire.RouteNone) != nil {
 		t.Error("a neighbor whose path is unknown became the detour")
 	}
-	if routes.Update(now, peer, wire.RouteNone); routes.Quality() != wire.RouteToLeader || len(peer.messages) != 1 {
+	routes.Update(now, peer, wire.RouteNone)
+	if routes.Quality() != wire.RouteToLeader || len(peer.messages) != 1 {
 		t.Errorf("quality %d and messages %x, expected the assumed quality and only the request", routes.Quality(), peer.messages)
 	}
 }
@@ -242,10 +246,12 @@ func TestRelayLeavesItsFormerParentForAGatewayOfAnotherSite(t *testing.T) {
 	relay.parent = &testLink{peer: &identity.Certificate{Site: "s01", Role: identity.Gateway}}
 	relay.AddNeighbor(relay.parent)
 	relay.AssumeRoute(relay.parent, wire.RouteToGateways)
-	if s.runFor(detourDelay / 2); relay.detour != nil {
+	s.runFor(detourDelay / 2)
+	if relay.detour != nil {
 		t.Error("relay 1 took a detour before it had subscribed at its new parent")
 	}
-	if s.runFor(detourDelay); relay.detour != relay.links[0] {
+	s.runFor(detourDelay)
+	if relay.detour != relay.links[0] {
 		t.Error("relay 1 took no detour, although its new parent has no route to the leader")
 	}
 }

@@ -73,7 +73,8 @@ func TestUploadForwardsBytesBeforeThePayloadIsComplete(t *testing.T) {
 			t.Fatalf("nothing pulls the missing bytes at offset %d", start)
 		}
 		f.payloads.Write(nil, blob, uint32(start), data[start:start+10_000])
-		if f.produceAll(); !bytes.Equal(f.received[1], data[100:start+10_000]) {
+		f.produceAll()
+		if !bytes.Equal(f.received[1], data[100:start+10_000]) {
 			t.Fatalf("the peer has %d bytes after %d were written", len(f.received[1]), start+10_000)
 		}
 	}
@@ -90,7 +91,8 @@ func TestEqualUploadsEndInOrderAndAPullReplacesTheEarlierOne(t *testing.T) {
 		storetest.Require(t, f.pullRanges(transfer, blob, wire.ByteRange{End: blob.Size()}))
 	}
 	storetest.Require(t, f.pullRanges(3, blob))
-	if f.produceAll(); !slices.Equal(f.order, []uint64{1, 1, 2, 2}) {
+	f.produceAll()
+	if !slices.Equal(f.order, []uint64{1, 1, 2, 2}) {
 		t.Errorf("chunks of transfers %v, expected all of 1 and then all of 2", f.order)
 	}
 }
@@ -102,7 +104,8 @@ func TestSmallPayloadsPrecedeLargeOnes(t *testing.T) {
 		f.payloads.Write(nil, blob, 0, data)
 		storetest.Require(t, f.pullRanges(uint64(index+1), blob, wire.ByteRange{End: blob.Size()}))
 	}
-	if f.produceAll(); !slices.Equal(f.order, []uint64{2, 3, 1, 1}) {
+	f.produceAll()
+	if !slices.Equal(f.order, []uint64{2, 3, 1, 1}) {
 		t.Errorf("chunks of transfers %v, expected 2 and 3 before 1", f.order)
 	}
 }
@@ -149,11 +152,13 @@ func TestStalledDiskBoundsBufferedBytesAndKeepsRoomForSmallPayloads(t *testing.T
 		f.payloads.Write(nil, blob, 0, data)
 	}
 	closure, content := f.retainBlob(1, 1024)
-	if f.payloads.Write(nil, closure, 0, content); !closure.IsComplete() {
+	f.payloads.Write(nil, closure, 0, content)
+	if !closure.IsComplete() {
 		t.Error("a small payload was dropped")
 	}
 	f.RunFor(0)
-	if f.payloads.Write(nil, blob, 0, data); !blob.IsComplete() {
+	f.payloads.Write(nil, blob, 0, data)
+	if !blob.IsComplete() {
 		t.Error("a large payload was dropped after the disk had caught up")
 	}
 }

@@ -64,7 +64,8 @@ func TestErrorsAreReported(t *testing.T) {
 func TestSleepNeverReturnsEarly(t *testing.T) {
 	for duration := time.Duration(0); duration < 200*time.Microsecond; duration += time.Microsecond {
 		startedAt := time.Now()
-		if Sleep(duration); time.Since(startedAt) < duration {
+		Sleep(duration)
+		if time.Since(startedAt) < duration {
 			t.Errorf("a sleep of %s took %s", duration, time.Since(startedAt))
 		}
 	}

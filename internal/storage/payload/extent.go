@@ -57,7 +57,8 @@ func (b *Blob) closeExtent(closed *extent) {
 	prefix := extentPrefix{b.digest, b.size, closed.start}
 	b.table.prefix = prefix.appendTo(b.table.prefix[:0])
 	closed.record = b.table.log.Append(ExtentKind, b.table.prefix, closed.data)
-	if b.open = slices.DeleteFunc(b.open, func(other *extent) bool { return other == closed }); len(b.open) == 0 {
+	b.open = slices.DeleteFunc(b.open, func(other *extent) bool { return other == closed })
+	if len(b.open) == 0 {
 		b.open = nil
 	}
 	b.table.retainBuffer(b, closed)

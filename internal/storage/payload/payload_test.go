@@ -71,7 +71,8 @@ func TestBlobOutsideTheCacheIsCompactAndBehavesAlike(t *testing.T) {
 		t.Fatal("loaded blobs are not compact")
 	}
 	f.driver.RunFor(storeGracePeriod + 2*expiryResolution)
-	if expectPayload(t, retained, data); f.Find(unreferenced.Digest()) != nil {
+	expectPayload(t, retained, data)
+	if f.Find(unreferenced.Digest()) != nil {
 		t.Error("an unreferenced blob outlived the grace period")
 	}
 }
@@ -109,7 +110,8 @@ func TestOverlappingWritesInAnyOrder(t *testing.T) {
 
 func TestEmptyPayloadIsComplete(t *testing.T) {
 	blob := openStore(t, store.NewMemFS(), 0).retainPayload(nil)
-	if expectPayload(t, blob, nil); blob.ReadAll() == nil {
+	expectPayload(t, blob, nil)
+	if blob.ReadAll() == nil {
 		t.Fatal("ReadAll of a complete blob returned nil")
 	}
 }
@@ -186,7 +188,8 @@ func TestBlobSurvivesReferencesAndGracePeriod(t *testing.T) {
 	f.retainPayload(data)
 	expectPresence := func(f fixture, duration time.Duration, expected bool) {
 		t.Helper()
-		if f.driver.RunFor(duration); (f.Find(blob.Digest()) != nil) != expected {
+		f.driver.RunFor(duration)
+		if (f.Find(blob.Digest()) != nil) != expected {
 			t.Fatalf("presence after %v is not %t", duration, expected)
 		}
 	}
@@ -241,7 +244,8 @@ func TestFullDiskIsReportedAndPayloadStaysReadable(t *testing.T) {
 	}
 	expectPayload(t, blob, data)
 	fs.SetWriteError(nil)
-	if f.driver.RunFor(time.Second); f.Err() != nil || f.IsCongested() {
+	f.driver.RunFor(time.Second)
+	if f.Err() != nil || f.IsCongested() {
 		t.Fatalf("after recovery, Err = %v and IsCongested = %t", f.Err(), f.IsCongested())
 	}
 }

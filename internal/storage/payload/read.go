@@ -18,7 +18,8 @@ func (b *Blob) readExtent(offset uint32) []byte {
 	found := b.extents[index]
 	data := found.data
 	if data == nil {
-		if data = b.table.loadExtent(b, found); data == nil {
+		data = b.table.loadExtent(b, found)
+		if data == nil {
 			b.dropCorruptExtent(found)
 			return nil
 		}
@@ -42,7 +43,8 @@ func (b *Blob) ReadAll() []byte {
 	if !b.IsComplete() {
 		return nil
 	}
-	if b.expandIfCompact(); len(b.extents) == 1 {
+	b.expandIfCompact()
+	if len(b.extents) == 1 {
 		return b.ReadBlock(0, int(b.size))
 	}
 	data := make([]byte, b.size)

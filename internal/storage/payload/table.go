@@ -170,7 +170,8 @@ func (t *Table) dropReference(digest message.Digest) *Blob {
 	if blob == nil || blob.referenceCount == 0 {
 		return nil
 	}
-	if blob.referenceCount--; blob.referenceCount > 0 {
+	blob.referenceCount--
+	if blob.referenceCount > 0 {
 		return nil
 	}
 	return blob

@@ -114,7 +114,8 @@ func (m *crashModel) runStep() {
 		})
 	case choice < 90:
 		m.Now = m.Now.Add(100 * time.Millisecond)
-		if m.Advance(m.Now); len(m.Jobs) > 0 {
+		m.Advance(m.Now)
+		if len(m.Jobs) > 0 {
 			m.RunJob(m.random.IntN(len(m.Jobs)))
 		}
 	case choice < 96:

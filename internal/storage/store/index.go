@@ -30,7 +30,7 @@ type Indexer interface {
 
 // segmentIndexes is an interface, so that a program without OpenIndexed does not link indexFiles.
 type segmentIndexes interface {
-	loadIndex(r *recovery, loaded *segment) (isLoaded bool)
+	loadIndex(r *recovery, logSegment *segment) (isLoaded bool)
 	removeIndex(removed *segment) error
 	advanceIndexes(now monotonic.Time) monotonic.Time
 }
@@ -74,17 +74,17 @@ func (x *indexFiles) removeOrphans() {
 	}
 }
 
-func (x *indexFiles) loadIndex(r *recovery, loaded *segment) bool {
-	x.nextID = max(x.nextID, loaded.id)
-	frames := readIndex(r.log.config.FS, loaded)
+func (x *indexFiles) loadIndex(r *recovery, logSegment *segment) bool {
+	x.nextID = max(x.nextID, logSegment.id)
+	frames := readIndex(r.log.config.FS, logSegment)
 	if frames == nil {
-		x.unindexed = append(x.unindexed, loaded)
+		x.unindexed = append(x.unindexed, logSegment)
 		return false
 	}
-	x.unverified, loaded.records = append(x.unverified, loaded), make([]*Record, 0, len(frames))
-	loaded.syncedBytes, _ = loaded.file.Size() // It only guides compaction.
+	x.unverified, logSegment.records = append(x.unverified, logSegment), make([]*Record, 0, len(frames))
+	logSegment.syncedBytes, _ = logSegment.file.Size() // It only guides compaction.
 	for _, indexed := range slices.Backward(frames) {
-		if record := r.addRecord(loaded, indexed.scannedFrame, true); record != nil {
+		if record := r.addRecord(logSegment, indexed.scannedFrame, true); record != nil {
 			x.loadRecord(record, indexed.summary)
 		}
 	}

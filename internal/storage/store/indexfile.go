@@ -26,8 +26,8 @@ func appendIndexEntry(buffer []byte, record *Record, frameOffset int64, summary 
 	return codec.AppendBytes(append(codec.AppendUint(buffer, record.checksum), record.kind), summary)
 }
 
-func writeIndexFile(files FS, indexed *segment, content []byte) error {
-	file, err := files.Create(indexed.name + indexSuffix)
+func writeIndexFile(files FS, logSegment *segment, content []byte) error {
+	file, err := files.Create(logSegment.name + indexSuffix)
 	if err != nil {
 		return err
 	}
@@ -36,8 +36,8 @@ func writeIndexFile(files FS, indexed *segment, content []byte) error {
 }
 
 // readIndexFile returns nil unless the file is intact.
-func readIndexFile(files FS, indexed *segment) []indexedFrame {
-	content, err := ReadFile(files, indexed.name+indexSuffix)
+func readIndexFile(files FS, logSegment *segment) []indexedFrame {
+	content, err := ReadFile(files, logSegment.name+indexSuffix)
 	end := len(content) - crc32.Size
 	if err != nil || end < len(indexMagic) || !bytes.HasPrefix(content, []byte(indexMagic)) ||
 		computeChecksum(content[:end]) != binary.LittleEndian.Uint32(content[end:]) {
@@ -58,13 +58,13 @@ func readIndexFile(files FS, indexed *segment) []indexedFrame {
 }
 
 // readIndex also returns nil if the last frame is not in the segment, as after a restore of only one of the files.
-func readIndex(files FS, indexed *segment) []indexedFrame {
-	frames := readIndexFile(files, indexed)
+func readIndex(files FS, logSegment *segment) []indexedFrame {
+	frames := readIndexFile(files, logSegment)
 	if frames == nil {
 		return nil
 	}
 	last := frames[len(frames)-1]
-	if _, err := (location{segment: indexed, offset: last.offset + frameHeaderBytes, size: last.size, checksum: last.bodyChecksum}).readBody(nil); err != nil {
+	if _, err := (location{segment: logSegment, offset: last.offset + frameHeaderBytes, size: last.size, checksum: last.bodyChecksum}).readBody(nil); err != nil {
 		return nil
 	}
 	return frames

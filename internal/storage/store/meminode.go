@@ -41,7 +41,8 @@ func (n *memInode) writeBack(disk *memContent, survives func() bool) {
 
 func (n *memInode) simulateCrash(survives func() bool) *memInode {
 	disk := n.durable.clone()
-	if n.writeBack(&disk, survives); survives() {
+	n.writeBack(&disk, survives)
+	if survives() {
 		disk.extend(n.data.size) // The new length was written without its data.
 	}
 	return &memInode{data: disk, durable: disk.clone(), unreadable: slices.Clone(n.unreadable)}
@@ -71,7 +72,8 @@ func (c *memContent) write(data []byte, offset int) {
 			content = **sector
 		}
 		count := copy(content[offset%sectorBytes:], data)
-		if *sector = nil; content != (memSector{}) {
+		*sector = nil
+		if content != (memSector{}) {
 			*sector = new(content)
 		}
 		data, offset = data[count:], offset+count

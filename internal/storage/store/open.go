@@ -83,28 +83,28 @@ func (r *recovery) loadSegments() error {
 	return nil
 }
 
-func (r *recovery) loadSegment(loaded *segment) error {
-	file, err := r.log.config.FS.Open(loaded.name)
+func (r *recovery) loadSegment(logSegment *segment) error {
+	file, err := r.log.config.FS.Open(logSegment.name)
 	if err != nil {
 		return err
 	}
-	loaded.file = file
-	if r.log.indexes != nil && r.log.indexes.loadIndex(r, loaded) {
+	logSegment.file = file
+	if r.log.indexes != nil && r.log.indexes.loadIndex(r, logSegment) {
 		return nil
 	}
 	if r.content, err = ReadContent(file, r.content); err != nil {
 		return err
 	}
-	found, err := scanSegment(r.content, loaded.id)
+	found, err := scanSegment(r.content, logSegment.id)
 	if err != nil {
 		return err
 	}
 	for _, damage := range found.corrupt {
-		r.log.reportCorruption(fmt.Errorf("%w: bytes %d to %d of %s are unreadable or have a checksum mismatch", ErrCorrupt, damage.start, damage.end, loaded.name))
+		r.log.reportCorruption(fmt.Errorf("%w: bytes %d to %d of %s are unreadable or have a checksum mismatch", ErrCorrupt, damage.start, damage.end, logSegment.name))
 	}
 	for _, frame := range slices.Backward(found.frames) {
-		loaded.syncedBytes = max(loaded.syncedBytes, frame.getEnd())
-		record := r.addRecord(loaded, frame, frame.offset < found.syncedBytes)
+		logSegment.syncedBytes = max(logSegment.syncedBytes, frame.getEnd())
+		record := r.addRecord(logSegment, frame, frame.offset < found.syncedBytes)
 		if record == nil {
 			continue
 		}
@@ -115,18 +115,18 @@ func (r *recovery) loadSegment(loaded *segment) error {
 }
 
 // addRecord keeps the newest durable copy of each record, or else the newest copy. It returns nil unless the record is new.
-func (r *recovery) addRecord(loaded *segment, found scannedFrame, isDurable bool) *Record {
+func (r *recovery) addRecord(logSegment *segment, found scannedFrame, isDurable bool) *Record {
 	if known := r.records[found.sequence]; known != nil {
 		// The checksums differ if an earlier Open could not read this frame, and so used its sequence again.
 		if !known.isDurable && isDurable && known.checksum == found.bodyChecksum && known.size == found.size {
-			loaded.attachRecord(known, found.offset+frameHeaderBytes)
+			logSegment.attachRecord(known, found.offset+frameHeaderBytes)
 			known.isDurable = true
 			delete(r.unprovenBodies, known)
 		}
 		return nil
 	}
 	record := &Record{sequence: found.sequence, size: found.size, checksum: found.bodyChecksum, kind: found.kind, isDurable: isDurable}
-	loaded.attachRecord(record, found.offset+frameHeaderBytes)
+	logSegment.attachRecord(record, found.offset+frameHeaderBytes)
 	r.log.nextSequence = max(r.log.nextSequence, record.sequence+1)
 	if !isDurable {
 		r.unprovenBodies[record] = slices.Clone(r.content[record.offset:found.getEnd()])

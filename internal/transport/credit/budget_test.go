@@ -25,7 +25,8 @@ type sender struct {
 func openSender(budget *Budget, weight Weight) *sender {
 	s := &sender{}
 	recordGrant := func() { s.grants = append(s.grants, s.account.Grant()) }
-	if s.account = budget.Open(weight, recordGrant); s.account == nil {
+	s.account = budget.Open(weight, recordGrant)
+	if s.account == nil {
 		return nil
 	}
 	recordGrant()

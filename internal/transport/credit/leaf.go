@@ -92,7 +92,8 @@ func (p *leafPolicy) prepareShares(budget *Budget) {
 	p.extraWindow = max(budget.getGrowthLimit()-accountCount*p.minWindow, 0) / preferredCount
 	p.preferredRate = p.minRate + max(p.poolRate-accountCount*p.minRate, 0)/preferredCount
 	p.extraWindow = min(p.extraWindow, p.maxWindow-p.minWindow)
-	if p.idleWindow = p.steadyWindow; budget.isStarting {
+	p.idleWindow = p.steadyWindow
+	if budget.isStarting {
 		p.idleWindow = p.minWindow + p.minWindow/preferredCount
 	}
 }

@@ -79,7 +79,8 @@ func (b *Budget) getStandbyReserve() int64 {
 	responsiveCount := 0
 	for _, account := range b.accounts {
 		if !account.isSilent {
-			if responsiveCount++; responsiveCount > 1 {
+			responsiveCount++
+			if responsiveCount > 1 {
 				return 0
 			}
 		}

@@ -44,7 +44,8 @@ func (b *Budget) RecordData(now monotonic.Time, account *Account, byteCount int,
 	if now.Sub(u.periodStartedAt) > max(usageRoundTripCount*rtt, minUsagePeriod) {
 		u.periodStartedAt, u.periodBytes = now, 0
 	}
-	if u.periodBytes += int64(byteCount); u.periodBytes >= busyWindowCount*min(b.getSteadyWindow(), account.grant.Window) {
+	u.periodBytes += int64(byteCount)
+	if u.periodBytes >= busyWindowCount*min(b.getSteadyWindow(), account.grant.Window) {
 		u.periodStartedAt, u.periodBytes = now, 0
 		b.markBusy(account, now.Add(max(busyHold, usageRoundTripCount*rtt)))
 	}

@@ -61,7 +61,8 @@ func (p *Pool) Update(now monotonic.Time, set *Set, targets []Target) {
 		p.endpoint.Connect(now, target.Name, target.Address)
 	}
 	for _, target := range set.targets {
-		if p.referenceCounts[target.Name]--; p.referenceCounts[target.Name] == 0 {
+		p.referenceCounts[target.Name]--
+		if p.referenceCounts[target.Name] == 0 {
 			delete(p.referenceCounts, target.Name)
 			p.endpoint.Disconnect(now, target.Name)
 		}

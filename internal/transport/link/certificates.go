@@ -21,11 +21,11 @@ const (
 	expiryLogInterval = 10 * time.Second
 )
 
-// RenewCertificate makes later handshakes present renewed, which must differ from the current certificate
+// RenewCertificate makes later handshakes present newCertificate, which must differ from the current certificate
 // only in its expiry. The established links are reopened gradually, so that their peers learn of it.
-func (e *Endpoint) RenewCertificate(renewed identity.Certificate) {
+func (e *Endpoint) RenewCertificate(newCertificate identity.Certificate) {
 	credentials := *e.local.Credentials
-	credentials.Certificate = renewed
+	credentials.Certificate = newCertificate
 	e.local.Credentials = &credentials
 	for _, p := range e.peers {
 		p.discardAttempt()

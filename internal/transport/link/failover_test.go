@@ -18,7 +18,8 @@ func TestSuccessorGetsTheWindowOfASilentBusyPrimaryBeforeItsLeaseLapses(t *testi
 		former := robot.findLink(primary)
 		primary.isPaused = true
 		former.SetPreferred(false)
-		if successor.SetPreferred(true); isClosed {
+		successor.SetPreferred(true)
+		if isClosed {
 			former.Close(n.now, "test")
 		}
 		standby.startTransfer(robot, Normal, 1<<30)

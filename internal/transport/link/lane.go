@@ -50,7 +50,8 @@ func (l *lane) appendChunk(packet *outgoingPacket, maxSize int) {
 	packet.kinds |= frame.Chunk
 	packet.chunk = chunk{transfer: next.transfer, offset: next.offset, data: next.data[:length]}
 	l.chunkBytes -= length
-	if next.offset, next.data = next.offset+uint64(length), next.data[length:]; len(next.data) == 0 {
+	next.offset, next.data = next.offset+uint64(length), next.data[length:]
+	if len(next.data) == 0 {
 		queue.Drop(1)
 	}
 }

@@ -41,7 +41,8 @@ func (p *peer) newLink(now monotonic.Time, id handshake.ConnectionID, remote *ha
 	}
 	l.search = pathSearch{connection: &l.connection, sender: &l.sender, liveness: &l.liveness, receiver: &l.receiver}
 	l.tracer = tracer{connection: &l.connection, sender: &l.sender, logger: e.logger, peerName: p.name}
-	if l.account = e.budget.Open(e.getWeight(&remote.Certificate), l.handleGrantChange); l.account == nil {
+	l.account = e.budget.Open(e.getWeight(&remote.Certificate), l.handleGrantChange)
+	if l.account == nil {
 		return nil
 	}
 	l.timer.expire, l.isTraced = l.handleTimer, e.logger.Enabled(context.Background(), LevelMessage)

@@ -212,7 +212,8 @@ func (l *Link) startProbe(now monotonic.Time) {
 		return
 	}
 	l.endpoint.counters.ProbeTimeouts++
-	if l.probeCount++; l.probeCount == 1 {
+	l.probeCount++
+	if l.probeCount == 1 {
 		l.resendOldestUrgentData(now)
 	}
 }

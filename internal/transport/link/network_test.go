@@ -172,7 +172,8 @@ func (m *monitor) checkRate(receiver *node, size int) {
 }
 
 func (m *monitor) checkBuffer(receiver *node, size int) {
-	if m.outstandingBytes += size; uint64(m.outstandingBytes) > receiver.capabilities.BufferBytes {
+	m.outstandingBytes += size
+	if uint64(m.outstandingBytes) > receiver.capabilities.BufferBytes {
 		receiver.network.t.Fatalf("%s has %d outstanding bytes, expected at most %d",
 			receiver.name, m.outstandingBytes, receiver.capabilities.BufferBytes)
 	}
@@ -273,7 +274,8 @@ func (n *node) receiveAndFlush() {
 	for _, sent := range datagrams {
 		n.network.transmit(n, sent)
 	}
-	if n.idleFlushCount++; deadline > now || len(datagrams) > 0 {
+	n.idleFlushCount++
+	if deadline > now || len(datagrams) > 0 {
 		n.idleFlushCount = 0
 	}
 	if n.idleFlushCount > 1 {

@@ -97,7 +97,8 @@ func (s *sender) requestAck(packet *outgoingPacket, size int, isDelayLimited boo
 		threshold = min(threshold/2, s.delayWindow.Size()/4)
 		// The wait for an acknowledgement would exhaust the window. Under heavy jitter, each further one may report a false loss.
 		if charge := s.getOvertakenCharge(); s.flight.bytes+charge > s.allowance.Grant.Window*2/3 && s.rtt.ReorderWindow() < s.rtt.Base()*2/3 {
-			if threshold /= 2; charge > 0 {
+			threshold /= 2
+			if charge > 0 {
 				threshold /= 3
 			}
 		}

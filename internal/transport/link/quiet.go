@@ -10,21 +10,21 @@ import (
 // maxShortBurstBytes is the largest burst that may fill more than half of a window before the leaf wakes.
 const maxShortBurstBytes = 16 << 10
 
-// markQuietDatagrams lets a leaf sleep until the last datagram of a burst of Normal data. sent is the
+// markQuietDatagrams lets a leaf sleep until the last datagram of a burst of Normal data. datagrams is the
 // result of one turn of that lane. If the last datagram is lost, the probe wakes the leaf.
-func (l *Link) markQuietDatagrams(now monotonic.Time, sent []datagram.Datagram) {
-	if len(sent) == 0 || l.Peer().Role != identity.Leaf {
+func (l *Link) markQuietDatagrams(now monotonic.Time, datagrams []datagram.Datagram) {
+	if len(datagrams) == 0 || l.Peer().Role != identity.Leaf {
 		return
 	}
-	for index := range sent {
-		sent[index].IsQuiet = true
-		l.burstBytes = min(l.burstBytes+len(sent[index].Data), maxShortBurstBytes)
+	for index := range datagrams {
+		datagrams[index].IsQuiet = true
+		l.burstBytes = min(l.burstBytes+len(datagrams[index].Data), maxShortBurstBytes)
 	}
 	isContinued := l.prepareNormalData(now)
 	if !isContinued {
 		l.burstBytes = 0
 	}
-	sent[len(sent)-1].IsQuiet = isContinued && l.resumeAt <= now.Add(pacingBurst) && !l.needsAckWithinBurst(now)
+	datagrams[len(datagrams)-1].IsQuiet = isContinued && l.resumeAt <= now.Add(pacingBurst) && !l.needsAckWithinBurst(now)
 }
 
 // prepareNormalData reports whether more Normal data waits. Only the handler knows that of an empty lane.
@@ -46,8 +46,8 @@ func (a *admission) needsAckWithinBurst(now monotonic.Time) bool {
 }
 
 // markQuietControlDatagrams lets a busy relay read a leaf's receipts for normal messages when it next wakes.
-func (s *sender) markQuietControlDatagrams(sent []datagram.Datagram) {
-	for index := range sent {
-		sent[index].IsQuiet = sent[index].IsQuiet || s.connection.isFromLeaf()
+func (s *sender) markQuietControlDatagrams(datagrams []datagram.Datagram) {
+	for index := range datagrams {
+		datagrams[index].IsQuiet = datagrams[index].IsQuiet || s.connection.isFromLeaf()
 	}
 }

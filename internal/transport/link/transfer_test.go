@@ -126,7 +126,8 @@ func TestClosuresOvertakeBulkData(t *testing.T) {
 				leaf.bottlenecks[0].bytesPerSecond = test.throttle
 				gateway.startTransfer(leaf, Bulk, 1<<30)
 				runDelays := measureClosures(gateway, leaf, 100, 203*time.Millisecond)
-				if delays = append(delays, runDelays...); seed == 1 {
+				delays = append(delays, runDelays...)
+				if seed == 1 {
 					checkAtMost(t, "p99 of seed 1", runDelays[98], test.p99)
 				}
 				checkAtMost(t, "unused share of the rate", 1-float64(leaf.distinctChunkBytes)/20.3/float64(test.throttle), test.unusedShare)

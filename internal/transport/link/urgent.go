@@ -7,12 +7,12 @@ import (
 
 // markUrgentDatagrams lets one turn of the Safety lane overtake other links' data on Wi-Fi. Links between gateways cross no radio.
 // Data of the same link would count as lost once it is overtaken, and then hold the window. See journal/priority-mark.md.
-func (s *sender) markUrgentDatagrams(sent []datagram.Datagram) {
+func (s *sender) markUrgentDatagrams(datagrams []datagram.Datagram) {
 	if s.connection.joinsGateways() || s.hasOrdinaryDataInFlight() {
 		return
 	}
-	for index := range sent {
-		sent[index].IsUrgent = true
+	for index := range datagrams {
+		datagrams[index].IsUrgent = true
 	}
 }
 

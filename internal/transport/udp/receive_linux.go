@@ -70,7 +70,8 @@ func enableGRO(descriptor int) {
 // result means an empty socket. The result is valid until the next Receive.
 func (s *Socket) Receive(deadline time.Time) ([]datagram.Datagram, error) {
 	r := &s.receiver
-	if r.busyCount++; r.busyCount > maxBusyCount {
+	r.busyCount++
+	if r.busyCount > maxBusyCount {
 		r.busyCount = 0
 		// A saturated receiver must not starve other goroutines. The monitor preempts those in turn, and polls their sockets.
 		aio.WakeMonitor()

@@ -90,7 +90,8 @@ func StartFleetFrom(test testing.TB, text string) *Fleet {
 		test.Fatal(err)
 	}
 	for _, member := range started.Members {
-		if started.StartNode(member.Name); member.API.IsValid() {
+		started.StartNode(member.Name)
+		if member.API.IsValid() {
 			started.URLs = append(started.URLs, "http://"+member.API.String())
 		}
 	}

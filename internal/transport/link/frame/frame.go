@@ -212,7 +212,8 @@ func (p *Packet) readFrame(reader *codec.Reader) Set {
 		p.Transfer, p.Offset, p.Data = reader.Uint(), reader.Bounded(maxOffset), reader.Rest()
 		return Chunk
 	default:
-		if p.StreamIndex = frameType - typeStream; p.StreamIndex >= StreamCount {
+		p.StreamIndex = frameType - typeStream
+		if p.StreamIndex >= StreamCount {
 			reader.Fail(fmt.Sprintf("unknown frame type 0x%02x", frameType))
 		}
 		p.Offset, p.Data = reader.Bounded(maxOffset), reader.Rest()

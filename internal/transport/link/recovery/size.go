@@ -59,7 +59,8 @@ func (s *DatagramSize) HandleLost(now, sentAt monotonic.Time, size int) bool {
 		s.smallestLost = size
 	}
 	s.roundStartedAt = now
-	if s.lossRoundCount++; s.lossRoundCount < blackHoleRoundCount {
+	s.lossRoundCount++
+	if s.lossRoundCount < blackHoleRoundCount {
 		return false
 	}
 	s.current, s.lossRoundCount, s.retryAt = s.getFallback(), 0, now.Add(sizeRetryInterval)

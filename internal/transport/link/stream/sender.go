@@ -95,7 +95,8 @@ func (s *Sender) Resend(offset uint64, length int) {
 	start, end := max(offset, s.base), offset+uint64(length)
 	for _, acknowledged := range s.acknowledged.spans {
 		s.resend.add(start, min(end, acknowledged.start))
-		if start = max(start, acknowledged.end); start >= end {
+		start = max(start, acknowledged.end)
+		if start >= end {
 			return
 		}
 	}

@@ -101,7 +101,8 @@ func FuzzReceive(f *testing.F) {
 			if _, err := receiver.Receive(uint64(offset), script[2:2+length], testLimits, func([]byte) error { return nil }); err != nil {
 				return
 			}
-			if script = script[2+length:]; receiver.buffer.Len() > 2*255 {
+			script = script[2+length:]
+			if receiver.buffer.Len() > 2*255 {
 				t.Fatalf("%d buffered bytes exceed the highest offset", receiver.buffer.Len())
 			}
 		}
