@@ -145,6 +145,7 @@ func (s *Selector) sendPolls(now monotonic.Time) {
 		if isSearching {
 			// Polls must not fill a slow link, or a processor that is overloaded.
 			interval = min(max(health.SearchPollInterval, dialed.latestRTT/2, s.config.Pool.LocalLag().GetTimeoutExtension(now)), 2*health.SearchPollInterval)
+			interval = max(interval, s.computeSearchBackoff(now))
 		} else if dialed == s.primary {
 			interval = s.config.PollInterval
 			if dialed.isBusy {

@@ -1,0 +1,76 @@
+package daemon
+
+import (
+	"bytes"
+	"net/netip"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/transport/datagram"
+	"github.com/kernwick/kernwick/internal/transport/link"
+)
+
+const (
+	// maxBacklogDuration bounds the time for which the receiver works without emptying its socket. A gateway's
+	// socket holds many seconds of small datagrams, and behind such a queue every link and election times out.
+	maxBacklogDuration = 250 * time.Millisecond
+	// maxDiscardBatchCount bounds one call of discardBacklog, in case datagrams arrive faster than they can be read.
+	maxDiscardBatchCount   = 1024
+	backlogWarningInterval = time.Minute
+)
+
+// backlogTimer detects a standing queue in the socket. See journal/receive-overload.md.
+type backlogTimer struct {
+	// startedAt is the time of the first of consecutive large batches, or 0.
+	startedAt    monotonic.Time
+	warningTimer monotonic.PeriodicTimer
+}
+
+// recordBatch reports whether the socket has not been empty for maxBacklogDuration, and then restarts the timer.
+func (b *backlogTimer) recordBatch(readTime func() monotonic.Time, datagramCount int) (isOverdue bool) {
+	switch {
+	case datagramCount < drainThreshold:
+		b.startedAt = 0
+	case b.startedAt == 0:
+		b.startedAt = readTime()
+	case readTime().Sub(b.startedAt) >= maxBacklogDuration:
+		b.startedAt = 0
+		return true
+	}
+	return false
+}
+
+// discardBacklog empties the socket. Of batch and the rest, it returns the datagrams of relays, on which
+// the ledger depends, and the handshakes, which have their own limit. Leaves send their data again.
+func discardBacklog(transport Transport, batch []datagram.Datagram, isRelay map[netip.AddrPort]bool) (kept []datagram.Datagram, err error) {
+	for batchCount := 1; ; batchCount++ {
+		for _, received := range batch {
+			if isRelay[received.Address] || link.IsHandshake(received.Data) {
+				received.Data = bytes.Clone(received.Data)
+				kept = append(kept, received)
+			}
+		}
+		if len(batch) < drainThreshold || batchCount == maxDiscardBatchCount {
+			return kept, nil
+		}
+		batch, err = transport.Receive(pastDeadline)
+		if err != nil {
+			return nil, err
+		}
+	}
+}
+
+// receiveDatagrams is Transport.Receive, except that it discards a standing queue.
+func (d *Daemon) receiveDatagrams(deadline time.Time, backlog *backlogTimer) ([]datagram.Datagram, error) {
+	batch, err := d.transport.Receive(deadline)
+	if err != nil || !backlog.recordBatch(readClock, len(batch)) {
+		return batch, err
+	}
+	if backlog.warningTimer.IsDue(readClock(), backlogWarningInterval) {
+		d.logger.Warn("datagrams arrive faster than this node handles them; dropping those of devices")
+	}
+	d.mutex.Lock()
+	isRelay := d.engine.ListRelayAddresses()
+	d.mutex.Unlock()
+	return discardBacklog(d.transport, batch, isRelay)
+}
