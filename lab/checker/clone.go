@@ -23,7 +23,7 @@ func extendClone(clone Fault, faults []Fault) *Fault {
 	clone.End += cloneRecoveryTime
 	ranAlone, hasRestart := false, false
 	for _, other := range faults {
-		if other.Action != scenario.ActionClone && slices.Contains(other.Nodes, clone.Nodes[0]) {
+		if other.Action != scenario.ActionClone && !other.Action.LeavesNodeHealthy() && slices.Contains(other.Nodes, clone.Nodes[0]) {
 			ranAlone = ranAlone || other.Overlaps(getDetectionWindow(&clone))
 			hasRestart = hasRestart || other.Action.KillsNode() && other.Overlaps(clone.Interval)
 		}

@@ -67,13 +67,15 @@ func (m *messageCheck) checkStatuses() {
 	prefixes := make([]progress, 1, len(observations)+1)
 	byRequest := map[int]progress{}
 	isReadAgain := false
+	// An outage may outlast the message's history. Another rule reports a purge that is too early.
+	purgeAt := m.Start + m.scenario.GetMinLifetime(m.traffic)
+	hasOutageAtPurge := m.health.outages[m.senderSite].overlaps(Interval{purgeAt - CatchUpTime, purgeAt})
 	for index := range observations {
 		observation := &observations[index]
 		earlier := byRequest[observation.Request]
 		earlier.mergeProgress(prefixes[sort.Search(index, func(i int) bool { return observations[i].End >= observation.Start })])
 		current := progress{outcome: observation.Outcome}
-		// An outage may outlast the message's history. Another rule reports a purge that is too early.
-		isReadAgain = isReadAgain || observation.IsMissing && m.health.outages[m.senderSite].overlaps(Interval{m.Start + m.traffic.Retention, observation.End})
+		isReadAgain = isReadAgain || observation.IsMissing && hasOutageAtPurge
 		if status := observation.Status; status != nil {
 			current.targets, current.required = status.Targets, status.Required
 			isReadAgain = isReadAgain || observation.Start > m.End

@@ -55,18 +55,21 @@ func TestGatewayWhosePeersAreAllThrottledKeepsItsDevices(t *testing.T) {
 // The lower rate is a few percent below the Raft appends, and the higher one below those and the feeds together.
 func TestSlightlyThrottledLeaderIsReplacedWithinASecond(t *testing.T) {
 	t.Parallel()
-	for _, bytesPerSecond := range []uint64{500_000, 1_250_000} {
+	for index, bytesPerSecond := range []uint64{500_000, 500_000, 1_250_000} {
 		f := startFleet(t, fleetOptions{robotClass: fastRobotClass})
 		leader := f.findLeader("s00")
 		stream := newTraffic(excludeNames(f.listNodes("s00-gateway"), leader)[0], robot1)
 		stream.template.Size, stream.interval, stream.receivers = 1024, 4*time.Millisecond, nil
-		f.runTraffic(stream, time.Second)
+		f.runTraffic(stream, time.Second+time.Duration(index%2)*437*time.Millisecond)
 		f.throttleGateways(bytesPerSecond, leader)
 		f.runTraffic(stream, time.Second)
-		successor := f.findLeader("s00")
+		// findLeader would wait for an election in progress, so the log shows whether it has ended.
+		changeCount := f.countLogLines(stream.gateway, "Raft leader changed")
 		f.runTraffic(stream, 2*time.Second)
-		if final := f.findLeader("s00"); successor == leader || final != successor {
-			t.Errorf("at %d B/s the leaders were %s, %s and %s, expected one change", bytesPerSecond, leader, successor, final)
+		successor, finalCount := f.findLeader("s00"), f.countLogLines(stream.gateway, "Raft leader changed")
+		if successor == leader || changeCount == 0 || finalCount != changeCount {
+			t.Errorf("at %d B/s, %s follows %s, with %d leader changes after 1 s and %d after 3 s; expected another leader and equal counts",
+				bytesPerSecond, successor, leader, changeCount, finalCount)
 		}
 	}
 }
