@@ -144,7 +144,12 @@ func (c *Checker) computeLinkRate(node *scenario.Node, at time.Duration) float64
 			bytesPerSecond = min(bytesPerSecond, fault.BytesPerSecond)
 		}
 	}
-	rate := computePayloadRate(bytesPerSecond, node.Class.Loss)
+	return computePayloadRate(bytesPerSecond, node.Class.Loss)
+}
+
+// computeReceiveRate is computeLinkRate less the bursts of loss, which drop only the datagrams to a node.
+func (c *Checker) computeReceiveRate(node *scenario.Node, at time.Duration) float64 {
+	rate := c.computeLinkRate(node, at)
 	if outageTime := c.scenario.NoiseOutageTime; outageTime > 0 && at < c.scenario.Duration {
 		return 1 / (1/rate + outageTime.Seconds()/float64(node.Class.MTU))
 	}

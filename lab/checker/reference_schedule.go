@@ -136,7 +136,7 @@ func (r *referenceSchedule) listBuckets(index int) []*tokenBucket {
 	}
 	node := &r.scenario.Nodes[index]
 	if r.links[index] == nil {
-		r.links[index] = &tokenBucket{computeRate: func(at time.Duration) float64 { return r.computeLinkRate(node, at) }}
+		r.links[index] = &tokenBucket{computeRate: func(at time.Duration) float64 { return r.computeReceiveRate(node, at) }}
 	}
 	if node.IsRobot() {
 		return []*tokenBucket{r.links[index], &r.relays, &r.radio}

@@ -72,9 +72,7 @@ func TestRingOfOneWayLinksIsAPartition(t *testing.T) {
 	// Established links can survive in such a ring, but no handshake can succeed.
 	f.SetFilter(func(from, to *scenario.Node, _ []byte) bool { return to.SiteIndex == from.SiteIndex })
 	f.Run(settleTimeout)
-	f.SetFilter(func(from, to *scenario.Node, _ []byte) bool {
-		return to.SiteIndex == from.SiteIndex || to.SiteIndex == (from.SiteIndex+1)%3
-	})
+	f.SetFilter(isAlongRing)
 	f.Run(settleTimeout)
 	remote := f.publishMessage(ledger.Publish{Sender: "s02/orders"})
 	closure := f.requireConfirmedWithin(500*time.Millisecond, ledger.Publish{Subject: "z00"})
@@ -84,6 +82,25 @@ func TestRingOfOneWayLinksIsAPartition(t *testing.T) {
 	}
 	f.requirePeerState(remote, robot1, ledger.PeerPending, ledger.ReasonNone)
 	f.SetFilter(nil)
+	f.waitUntilComplete(settleTimeout, remote)
+	f.requireLog(formatIDs(closure, remote), robot1, robot2, robot3)
+}
+
+func isAlongRing(from, to *scenario.Node, _ []byte) bool {
+	return to.SiteIndex == from.SiteIndex || to.SiteIndex == (from.SiteIndex+1)%3
+}
+
+func TestEstablishedLinksSurviveInARingOfOneWayLinks(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{sites: []string{defaultSite, defaultSite, defaultSite}})
+	f.SetFilter(isAlongRing)
+	f.Run(settleTimeout)
+	remote := f.publishMessage(ledger.Publish{Sender: "s02/orders"})
+	closure := f.requireConfirmedWithin(500*time.Millisecond, ledger.Publish{Subject: "z00"})
+	f.Run(settleTimeout)
+	if clearance := f.getClearance(closure); !clearance.Clear {
+		t.Errorf("the clearance of a local closure is %+v", clearance)
+	}
 	f.waitUntilComplete(settleTimeout, remote)
 	f.requireLog(formatIDs(closure, remote), robot1, robot2, robot3)
 }
