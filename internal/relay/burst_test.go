@@ -198,7 +198,7 @@ func TestWideClosuresShareASyncOnlyUnderCongestion(t *testing.T) {
 			mayWait       bool
 		}{{minHighFanoutCount, false}, {minHighFanoutCount, isCongested}, {minHighFanoutCount - 1, false}} {
 			f.now = f.now.Add(50 * time.Millisecond)
-			if holds, _ := f.server.scheduler.planMessage(f.now, record, test.requiredCount); holds.hold > 0 != test.mayWait || holds.hold > wideSpread {
+			if holds, _ := f.server.scheduler.planMessage(f.now, record, test.requiredCount); holds.hold+holds.spread > 0 != test.mayWait || holds.hold+holds.spread > wideSpread {
 				t.Errorf("closure %d with isCongested %t may wait %v", index, isCongested, holds.hold)
 			}
 		}
