@@ -70,7 +70,19 @@ The whole `site.yaml` on seeds 61 to 67, which were not used for tuning. The lat
 With no queue and no sync in progress, the devices need 38.5 ms, and consensus adds 6.8. The median is 2.3 ms above that limit. More than 1% of closures
 follow another within one sync, so the limit of the p99 is 10 ms higher, at 55 ms. The other 11 ms are the radio's queue during clusters of site-wide messages.
 
-On real processes (32 cores, one shared disk), only one round of three had no steal:
+On real processes (32 cores, one shared disk), the gain in the tail did not appear. The two commits alternated on seeds 71 to 73, with up to 3% steal:
+
+| `site.yaml` | Closure p50 | p99 | p99.9 | Acceptance p99 | `normal` p50 |
+|---|---|---|---|---|---|
+| `c4f6e53` | 57.4, 58.1, 57.2 | 96, 82, 80 | 117, 120, 131 | 14, 15, 14 | 238, 239, 237 |
+| `3434366` | 54.7, 54.5, 56.6 | 89, 86, 104 | 122, 129, 140 | 27, 24, 36 | 195, 196, 204 |
+| That on tmpfs, seed 72 | 53.5 | 86 | 106 | 19 | 194 |
+
+The slow acceptances were periodic. An execution trace of the leader showed a stall of 12 to 23 ms once a second, when it proposed the merged `applied` facts.
+The simulator has no CPU time, and so hid this. With those facts proposed every 60 ms, 2 closures of 2,123 were accepted after 20 ms or more, instead of about 20.
+That run's p99 was still 87 ms, on a loaded machine, and later runs were too noisy to compare. The spacing is now 200 ms, which by proportion leaves 3 to 5 ms. A phase of its own for each relay's replay of claims did not remove the stalls.
+
+Of three rounds of the other workloads, only one had no steal:
 
 | Workload | First release | After |
 |---|---|---|
