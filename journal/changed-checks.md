@@ -84,3 +84,44 @@ reported, so the copy did not wait. The false clear ended after about 0.4 s, so 
 starts after a longer silence, and would not cover an original that stays silent throughout the wait.
 
 The case is within the assumption in the promises, but that assumption is wider than necessary. The review recommends the wait after every restart, and the earlier clone fault.
+
+## Fourth model review: `c4f6e53` to `0ac44f0`
+
+Another model that wrote none of the changes read the differences in existing tests, the lab, the scenarios and the tools. It omits renames, and did
+not review the brokers' harness or new tests. It narrowed the checks marked in bold. With those, 900 random runs (from seed 2317000) passed.
+
+| Check | Change | Verdict |
+|---|---|---|
+| Reference schedule: loss bursts | Their mean outage lowers a link's rate | Weaker, and correct at the receiver. **Too wide for relays:** a burst drops nothing that they send, yet 1 Gbit/s became 56 Mbit/s. Now only at the receiver. |
+| Reference schedule: `normal` beside a promoted patch | Gets a third of the link | Stricter for `normal`. Weaker for the closure, which may wait 1.5 times as long, and justified: senders never block each other. The third is the product's choice. |
+| Reference schedule: an empty zone of a site without a quorum | Holds the sender's later messages to that site | Weaker, and correct: only that site can freeze the targets |
+| Checker: a false clear beside a clone | No longer excused by a ledger outage or a late restart | Stricter |
+| Checker: a robot that was silent at its clone's start, and restarts | Unhealthy for good, in place of 75 s after its next restart | Weaker, as the product now needs a new key there. Stricter for other restarts. **Too wide:** a move or a skewed clock counted as silence. No longer. |
+| Checker: a purged status | Replaces the last read after an outage | **Too wide:** any outage after the retention sufficed. Now only one in the 5 s before the purge. |
+| Random runs: `history` of 10 s in a third of them | Adds purges and pages | Stricter for those. Weaker for P6 in that third: a loss after the purge time cannot show. |
+| Random runs: foreign disks | Never the node's own | As strict |
+| Planted defects | Over-granted credit has its own scenario; the late election has another anchor | As strict for the rules; all 16 defects are found. `devices.yaml` no longer finds a doubled pool, so it is weak evidence for P3. |
+| Slightly throttled leader | Moved from consensus to a system test | **Weaker:** one start time, and two samples that waited for an election. Now two start times, and no change of leader from 1 to 3 s. Feeds still add load, which helps the detection. |
+| Ring of one-way links | Starts without links | **Weaker:** the case with established links was lost. Restored, and it must deliver. |
+| Wide closures share a sync | Bounds the hold | **Weaker:** it ignored the spread. Now it bounds their sum. |
+| Fault check: `once_in_order` | A gap may start early after a lost disk, a cold start and the end of `history` | Weaker, and narrower than P4. A repeated message still fails. |
+| Refusal on the small scenario | Waits until the robot is not `pending` | Weaker, and correct: no promise orders receipts. The final state and the gap notice are still exact. |
+| Starts and duplicates | A start from a new address waits; a restarted copy never counts | Stricter, except that a quick restart from the same address no longer waits |
+| Delay on real processes | Fails, unless the machine was overloaded | Stricter |
+| Reorder allowances; a backlog after a failover | Follow the reported gaps; 4% loss keeps the window small | As strict: the same limits |
+| Burst lengths, holds, upload order, syncs of `receive`, a full site | Exact values of the new designs | As strict. A rename is now synced with the next batch. |
+| Client during an outage; its call IDs | At most 151 publishes, and another test has the 1,024; each call starts at the silent gateway | As strict |
+| CBOR schema; `settings.snapshot` | Operations keep their keys; regenerated | As strict for released data |
+| Device imports, late cursor, packages, manual's commands, progress events, quiet datagrams | More assertions, or the real socket's behaviour | As strict or stricter |
+
+### Lab changes that affect a comparison with `77f2f04`
+
+| Change | Effect |
+|---|---|
+| Gateways are not pinned, and have no 2 ms ticks or real-time disk priority | **Lighter.** On 8 cores the closure p50 fell from 61 to 54 ms, and the p99 from 73–109 to 66–77 ms ([runs](several-machines.md#pinning-and-priorities)). That is no gain of the product. With 8 gateways, the ticks applied below 16 cores. The pinning's effect on 32 cores was not measured. Deleting the call of `assignProcessors` in `77f2f04` removes the difference. |
+| The lab's sender pipelines, keeps its window after a rejection, and fails over after 250 ms | Lowers latency. It is a gain of the Go client, not of the nodes. |
+| Leaves sync without the lab's shortcut | Heavier: about 9% of the robots' CPU time |
+| The emulator's background sender needs a second Go processor, which a gateway takes only under load | Moves the emulator's work between threads. Not measured by itself. |
+| `kestrel-1.yaml` and `kestrel-6.yaml` have the busiest site's load | Much heavier, and not comparable |
+| A site can span machines, each with a fixed share of its radio; a stalled leaf's downlink no longer drops reordered datagrams | Runs on several machines are not comparable |
+| `steady_closure_p99_ms` omits 10 s after a device's fault | A new, more lenient figure. `closure_p99_ms` is unchanged, and the targets refer to it. |
