@@ -96,3 +96,6 @@ That seed then passes, so the checker keeps its limit. With all four changes, 74
 
 Two more random runs each needed a change. A registration's late answer counted as a sighting, so a robot that restarted twice within a second became its own duplicate.
 And a copy that started during an outage of the ledger could not register before the original was paused. A relay now reports by itself a start that it hears a packet lifetime after another one asked to register.
+
+The zone check (seed 23) then found a duplicate that never ended. After a loss of history the ledger had adopted a later incarnation of the robot, and took that for a second machine
+that had run alone. Starts from one address now count as one machine.

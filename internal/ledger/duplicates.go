@@ -73,7 +73,7 @@ func (m *memberState) promoteToOriginal(now upperTime) {
 	if m.Duplicate != nil || m.mayHaveUndetectedDuplicate(now) {
 		return
 	}
-	if m.Incarnation != m.Original.Incarnation {
+	if m.Incarnation != m.Original.Incarnation && (!m.Address.IsValid() || m.Address != m.Original.Address) {
 		m.FormerOriginal = m.Original
 	}
 	m.Original = original{Address: m.Address, Incarnation: m.Incarnation}

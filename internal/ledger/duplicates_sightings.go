@@ -58,7 +58,9 @@ func (r *Replica) observeStart(now monotonic.Time, start receipt.Start, since up
 		if r.state.isUnaccounted(r.state.Epoch - 1) {
 			r.reportLostEpoch(now, r.state.Epoch-1)
 		}
-		return false
+		if !isListed {
+			return false // Its next receipt makes it the current start.
+		}
 	}
 	evidence := member.addEvidence(start, since)
 	if !evidence.IsProven && !isCurrent && start.Address.IsValid() && start.Address == member.Address {
@@ -69,13 +71,19 @@ func (r *Replica) observeStart(now monotonic.Time, start receipt.Start, since up
 	case member.Duplicate == nil || *member.Duplicate != evidence:
 		change.Evidence = &evidence
 		r.proposeDuplicateChange(now, change, "several machines use the identity of one member; switch off the copy")
-	case duration >= duplicateTimeout && start.Incarnation == member.Original.Incarnation && !evidence.IsAmbiguous,
+	case duration >= duplicateTimeout && member.isOriginal(start) && !evidence.IsAmbiguous,
 		duration >= replacementTimeout && isCurrent && !evidence.IsProven:
 		r.proposeDuplicateChange(now, change, "only one machine still uses the identity of a member")
 	default:
 		return false
 	}
 	return true
+}
+
+// isOriginal also accepts a start from the original's address whose registration the ledger has lost.
+func (m *memberState) isOriginal(start receipt.Start) bool {
+	return start.Incarnation == m.Original.Incarnation ||
+		start.Incarnation > m.getHighestIncarnation() && start.Address.IsValid() && start.Address == cmp.Or(m.Original.Address, m.Address)
 }
 
 // addEvidence returns the member's evidence of a duplicate, extended by a sighting of start after since.

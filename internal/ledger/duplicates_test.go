@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"net/netip"
 	"testing"
 	"time"
@@ -222,5 +223,23 @@ func TestDelayedPacketFromBeforeARestartIsNoDuplicate(t *testing.T) {
 		report.Since = c.mustCall(&Request{Operation: &FeedWitness{Starts: &StartReport{Periods: []SightingPeriod{report}}}}).Time
 		c.runFor(StartReportInterval)
 		expectEqual(t, "duplicates", expected, c.getHealth().Duplicates)
+	}
+}
+
+// After a loss of history, the original runs with an incarnation whose registration the ledger lacks.
+func TestOriginalWithALostRegistrationEndsItsDuplicate(t *testing.T) {
+	home, other := netip.MustParseAddrPort("192.0.2.1:61000"), netip.MustParseAddrPort("192.0.2.2:61000")
+	f := newFixture(t)
+	member := &memberState{Incarnation: 7, Address: home, Original: original{Address: home, Incarnation: 5}}
+	for _, address := range []netip.AddrPort{home, other} {
+		f.trackOriginal(member, member.Incarnation+1, address)
+		member.Incarnation++
+	}
+	start := receipt.Start{Incarnation: 8, Address: home, HasSuccessor: true}
+	expectEqual(t, "evidence", duplicate{IsProven: true}, member.addEvidence(start, 0))
+	for start, expected := range map[receipt.Start]bool{
+		start: true, {Incarnation: 9, Address: other}: false, {Incarnation: 10, Address: home}: true, {Incarnation: 10, Address: other}: false,
+	} {
+		expectEqual(t, fmt.Sprint("start ", start, " is the original"), expected, member.isOriginal(start))
 	}
 }
