@@ -26,6 +26,8 @@ of its time, and the [manual](../README.md#documentation) describes the present 
 - [The audit log and the dashboard's freshness](audit.md)
 - [Copying the audit log between voters](audit-copy.md)
 - [Admission under overload](admission.md)
+- [History on disk](history-on-disk.md)
+- [Splitting `Group` and `Link` into parts](group-and-link-parts.md)
 - [Overshoot of admission, and the backlog of an outage](overload-recovery.md)
 - [Why a remote closure takes two WAN round trips](remote-closures.md)
 - [A table of operations, and the parts of the ledger's state](ledger-parts.md)
@@ -39,6 +41,7 @@ of its time, and the [manual](../README.md#documentation) describes the present 
 - [Credit: windows on packets, leased from one budget](credit.md)
 - [Devices that were seconds late after a relay failure](leaf-failover.md)
 - [Handshake overload](handshake-overload.md)
+- [An overload that outlived its load](receive-overload.md)
 - [A restarted relay fetched its backlog six times](relay-restart.md)
 - [Bursts and polls](bursts.md)
 - [Bulk data beside closures](bulk-pacing.md)
