@@ -69,3 +69,22 @@ Three things that the scenario forces were missing from it.
 - A message to an empty zone of another site waits for that site's ledger like any other, and so do the sender's later ones. The reference had skipped it.
 
 The time to copy a payload to a second voter was tried and removed: delivery could overlap it.
+
+## Results
+
+The goal of 10,000 random runs without a miss is not reached: about 1 in 10,000 still misses. No row's seeds were used before it.
+
+| Commit | First seed | Runs | Runs that miss P5 | Other violations |
+|---|---|---|---|---|
+| `558e77e` | 3000000 | 30,000 | 3 | 0 |
+| `c560e8b` | 3100000 | 10,000 | 3 | 0 |
+| `c560e8b` | 3110000 | 20,000 | 1 | 0 |
+
+The seeds of the last two rows are 3100864, 3103804, 3103933 and 3127227. They exceed the limit by 0.03 to 0.46 s. The misses that were traced last are of four kinds:
+
+- Bursts of loss far above their mean close a link for 2 s of a transfer of 512 KiB.
+- Two relays of one device fail within a second. The windows of both stay reserved, and leave little for a third.
+- An election among voters of different sites meets bursts of loss, a change of voters, or a second fault.
+- A robot at 1 Mbit/s changes its relay while its link is full.
+
+`lossy-failover.yaml` misses P5 in 14 of 50 seeds at `c560e8b`, by up to 1.5 s.
