@@ -71,6 +71,14 @@ Each node gets the same 93 messages of 1 KiB in 3 s. Each row is one run; all ha
   to 158 sites they grow by 17/s per site. That fits one frame per site and 40 ms at the sender's leader, on top of the claims
   of its own devices, but the frames were not counted by source.
 
+The first and fourth rows were repeated at `0ac44f0`, without a violation. From 1 to 158 sites, datagrams and wake-ups grow by 1%, and simulator CPU by 17% or 38%:
+two runs of one site had the same counts, and took 90 and 77 µs. An earlier commit gave 68 and 102 µs for 1 and 60 sites. Its profile had no cost per site in the product, so cache misses are the likely cause.
+
+| Sites | Nodes | Datagrams | Bytes | WAN bytes | Wake-ups | Syncs | Simulator CPU | Receipt frames/s | Broadcast p99 | Time, peak memory |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | 633 | 1.76 | 1,245 | 0 | 2.56 | 0.46 | 90, 77 µs | 1,405 | 350 ms | |
+| 158 | 100,014 | 1.78 | 1,232 | 4.2 | 2.59 | 0.44 | 106 µs | 2,670 | 568 ms | 659 s, 51 GiB |
+
 ## Gateways only, or scanners as relays too (simulated)
 
 `scenarios/scale/gateway-relays.yaml` and `scanner-relays.yaml` are 4 s of `kestrel.yaml` with 5% of the devices degraded,
@@ -92,6 +100,8 @@ the devices behind it, and digests and polls double the datagrams. `scanner-rela
 carry the site's traffic, as in `flat.yaml`.
 
 ## Real processes: 38,000 nodes on 60 machines with 8 cores each
+
+These runs had one machine per site. [Later runs](several-machines.md#38000-processes) split the largest sites, and passed.
 
 - `kestrel.yaml` at d402e03 **failed**. The five sites of 1,500 nodes saturated their machines (load 0.88 to 0.95) and their ledgers were unavailable. 13,367 of 18,192 publishes had no answer. Violations: P5 2,402,060, P4 `silently_skipped` 19,997, P6 69. We attribute the last two to sites that were still down at the end; no passing run confirms that. Amplification 1.007, WAN 1.046, at most 3,827 receipt frames/s.
 - `kestrel-saturation.yaml` at 853b711 **failed** with P5 violations: 1.18 M deliveries/s, 5,880 of 9,025 publishes without an answer, 4,067 deliveries per CPU-second.

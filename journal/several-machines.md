@@ -96,3 +96,33 @@ A leaf delays its reads when it wakes late (`latenessFactor`), and a relay lengt
 They gain nothing on separate machines, and may cost 10 ms there. They stay, because `kestrel-saturation.yaml` can only run on nearly full machines.
 
 Wrong guess: that the relay's rule caused the misses at saturation, because three runs without it passed and three with it failed. With the machines exchanged, the results followed the machines.
+
+## 38,000 processes
+
+These are all full-size runs with `--split-sites 5`. Those on 80 machines also had `--gateway-machines 12`. Each met its `expect` block, with about 32 million deliveries and no violation.
+**All miss the target of 100 ms for local senders and 150 ms for remote ones.**
+
+| Scenario, seed | Commit, machines | Closure p50 / p99, ms | p99 of `closures`, `site_closures`, `remote_closures` | Longest healthy delay; bulk, s | Load: median, highest | Steal: median, highest |
+|---|---|---|---|---|---|---|
+| `kestrel.yaml`, 7 | `41ee1e3`, 71 | 63 / 164 | 126, 134, 204 | 1.49; 22.7 | 0.37, 0.56 | 0.3%, 12% |
+| `kestrel.yaml`, 7 | `0ac44f0`, 80 | 65 / 165 | 131, 146, 205 | 1.69; 22.4 | 0.35, 0.74 | 0.6%, 25% |
+| `kestrel.yaml`, 11 | `0ac44f0`, 80 | 70 / 170 | 133, 143, 218 | 1.20; 16.7 | 0.34, 0.53 | 0.5%, 18% |
+| `kestrel-machine-loss.yaml`, 7 | `0ac44f0`, 80 | 74 / 191 | 175, 195, 244 | 1.68; 23.2 | 0.35, 0.53 | 0.5%, 19% |
+
+- In the last run, the fault killed the three gateways on the machine of the leader of `s00`. The longest closure took 1.14 s. That machine's `lab run` process and kernel stayed up.
+- Site `s00` has more than half of the closures. Its median was 77 ms with seed 11, against 52 to 70 ms at the next nine sites. Two of its gateway machines had 10% steal.
+- A remote closure needs [two WAN round trips](remote-closures.md).
+- At `0ac44f0`, robot amplification was at most 1.046, a node received at most 3,017 receipt frames/s, and a gateway used at most 336 MiB.
+
+## Saturation
+
+`kestrel-saturation.yaml` was **not run** at full size, because no full-length run of one site passed.
+
+| 150 messages/s to | Machines | Longest healthy delay, s | Highest load, steal |
+|---|---|---|---|
+| One site | 1 | Falls behind, at about 110 messages/s | |
+| One site, two runs | 3 | 8.0 and 4.3, with P5 violations | 0.69, below 1% |
+| One site, for 38 s | 4, and 1 for the client | 2.22, without a violation | 0.42, 2% |
+| Six sites, for 25 s | 18 | 2.28, with 6 P5 violations | Steal 22% |
+
+The delay is about 0.5 s until paused devices return with [a long backlog](long-backlog.md).
