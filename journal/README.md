@@ -99,6 +99,7 @@ of its time, and the [manual](../README.md#documentation) describes the present 
 - [Wrong answers that the simulator could not find](simulated-wrong-answers.md)
 - [Model review of the changed checks](changed-checks.md)
 - [The independent promise check](promise-check.md)
+- [A promise check on several machines](fault-check.md)
 - [The soak's three misses](soak.md)
 - [Wrong answers, memory and failover delays](hardening.md)
 - [Assumptions about dependencies](assumptions.md)

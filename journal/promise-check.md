@@ -322,3 +322,5 @@ In that miss the recorded attempts show the cause. Gateways of two sites were pa
 The first stream on a running gateway had every healthy receipt after 0.04 s. The product cannot shorten those timeouts, and the tool was left as it is.
 
 The four-machine runs had a partition, a real power loss, and the destruction of the machine of `s00`'s leader under load. Also at 048c96b, 12,000 random simulations with 48,012 faults had no violation.
+
+At `13763c5`, one run of 90 s on one machine with `--local-faults` had 19,885 accepted publishes and no violation.

@@ -44,6 +44,8 @@ Runs had 130 to 420 s of faults, on a shared machine with a load average of 6 to
 | | 23 | 153 | 15,628 | 15 of `clone_blocks` (b), 35 of `p1_no_receipt_while_unreachable` (c) |
 | `4620ba5`, with the changed check | 25, 26, 27 | 232 | 22,186 | None |
 | | 28 | 3 | 0 | Aborted: a parallel run had taken a gateway's port |
+| `ec6705b`, with the original clone fault | 23 | 135 | 11,191 | No false clear. A duplicate never ended, so two zones stalled and 1,003 messages stayed pending. |
+| `cc70ce5` with the fix of `13763c5` | 23, 31, 32 | 422 | 38,831 | None |
 
 The check changed after seeds 22 and 23. [A model review](changed-checks.md) judged these changes.
 
