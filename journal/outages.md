@@ -72,19 +72,23 @@ The time to copy a payload to a second voter was tried and removed: delivery cou
 
 ## Results
 
-The goal of 10,000 random runs without a miss is not reached: about 1 in 10,000 still misses. No row's seeds were used before it.
+The goal of 10,000 random runs without a miss is not reached: 1 or 2 in 10,000 still miss. No row's seeds were used before it.
 
 | Commit | First seed | Runs | Runs that miss P5 | Other violations |
 |---|---|---|---|---|
 | `558e77e` | 3000000 | 30,000 | 3 | 0 |
 | `c560e8b` | 3100000 | 10,000 | 3 | 0 |
 | `c560e8b` | 3110000 | 20,000 | 1 | 0 |
+| `8df9150` | 3200000 | 10,000 | 3 | 0 |
+| `8df9150` | 3210000 | 20,000 | 2 | 0 |
 
-The seeds of the last two rows are 3100864, 3103804, 3103933 and 3127227. They exceed the limit by 0.03 to 0.46 s. The misses that were traced last are of four kinds:
+The seeds of the last two rows are 3201280, 3204063, 3207406, 3210857 and 3221056. They exceed the limit by 0.05 to 0.28 s, and are not traced.
+The misses that were traced last are of five kinds:
 
 - Bursts of loss far above their mean close a link for 2 s of a transfer of 512 KiB.
 - Two relays of one device fail within a second. The windows of both stay reserved, and leave little for a third.
 - An election among voters of different sites meets bursts of loss, a change of voters, or a second fault.
 - A robot at 1 Mbit/s changes its relay while its link is full.
+- Such a robot returns with an empty disk, and a `normal` message waits behind the backlog.
 
-`lossy-failover.yaml` misses P5 in 14 of 50 seeds at `c560e8b`, by up to 1.5 s.
+`lossy-failover.yaml` misses P5 in 14 of 50 seeds at `c560e8b`, by up to 1.5 s. Of 30 of those seeds, 11 missed before these changes and 7 after them.
