@@ -215,3 +215,81 @@ The product of `1458918`, on another machine with 32 cores, alternately. No run 
 |---|---|---|
 | 2 | 43.4 / 66.4 / 69.0 | 55.0 / 83.6 / 122.7 |
 | 51 | 43.1 / 67.9 / 71.9 | 54.2 / 90.6 / 127.9 |
+
+## c8a6ebd against the first release
+
+The commits alternated on a virtual machine with 32 AMD EPYC cores, with seeds 81 to 83. Each ran its own lab. The call of `assignProcessors`
+was removed from the lab of `77f2f04`, so that neither pins gateways. **Only seed 81 had little steal**, so the comparison rests on one pair of runs.
+Steal differs between the other runs, and is a mean over the traffic and the drain. The checker of `77f2f04` has no rule for delays,
+so the counts of violations are not comparable. Every violation was of P5.
+
+| `site.yaml` | Seed | Steal, % | Closure p50 / p99 / p99.9, ms | Normal p50 / p99, ms | Longest bulk / healthy / recovery delay, s | Gateway / device CPU, s | Deliveries per CPU-second | Violations | Result |
+|---|---|---|---|---|---|---|---|---|---|
+| `77f2f04` | 81 | 0.0 | 59.4 / 106.9 / 144 | 347 / 536 | 8.39 / 0.73 / 0.73 | 223 / 121 | 1,629 | 0 | Passed |
+| `c8a6ebd` | 81 | 0.1 | 55.2 / 81.4 / 103 | 197 / 424 | 8.34 / 0.68 / 0.73 | 152 / 145 | 1,885 | 0 | Passed |
+| `77f2f04` | 82 | 0.1 | 58.1 / 91.0 / 125 | 340 / 523 | 8.37 / 0.79 / 0.76 | 208 / 107 | 1,792 | 0 | Passed |
+| `c8a6ebd` | 82 | 42.8 | 149 / 413 / 526 | 406 / 780 | 14.0 / 1.13 / 1.12 | 195 / 218 | 1,365 | 1 | **Failed** |
+| `77f2f04` | 83 | 32.4 | 343 / 3,217 / 3,587 | 427 / 1,200 | 11.8 / 3.60 / 0.84 | 277 / 203 | 1,190 | 0 | **Failed** |
+| `c8a6ebd` | 83 | 39.4 | 177 / 805 / 934 | 479 / 1,452 | 22.0 / 1.81 / 1.12 | 205 / 229 | 1,320 | 3 | **Failed** |
+
+| `peer-saturation.yaml` | Seed | Steal, % | Normal p50 / p99, ms | Gateway / device CPU, s | Deliveries per CPU-second | Violations | Result |
+|---|---|---|---|---|---|---|---|
+| `77f2f04` | 81 | 0.0 | 122 / 233 | 44 / 45 | 15,840 | 0 | Passed |
+| `c8a6ebd` | 81 | 1.9 | 217 / 413 | 37 / 46 | 16,947 | 0 | Passed |
+| `77f2f04` | 82 | 28.1 | 4,919 / 9,307 | 81 / 81 | 8,675 | 0 | Passed |
+| `c8a6ebd` | 82 | 19.4 | 29,184 / never confirmed | 76 / 98 | 6,435 | 165,982 | **Failed** |
+| `77f2f04` | 83 | 29.8 | 7,114 / 12,549 | 95 / 95 | 7,386 | 0 | Passed |
+| `c8a6ebd` | 83 | 26.2 | 335 / 1,381 | 55 / 70 | 11,202 | 0 | Passed |
+
+In the failed run, 164,375 deliveries were never confirmed, and 4,375 were pending after the drain. Its logs were not kept, and the cause is unknown.
+
+| `peer-patch.yaml` | Seed | Steal, % | Closure p50 / p99 / p99.9, ms | Patch, s | Gateway / device CPU, s | Deliveries per CPU-second | Violations | Result |
+|---|---|---|---|---|---|---|---|---|
+| `77f2f04` | 81 | 0.4 | 160 / 234 / 268 | 7.83 | 87 / 148 | 800 | 0 | Passed |
+| `c8a6ebd` | 81 | 5.0 | 128 / 282 / 329 | 6.69 | 52 / 141 | 979 | 0 | Passed |
+| `77f2f04` | 82 | 46.2 | 577 / 8,573 / 8,752 | 10.6 | 86 / 166 | 748 | 0 | **Failed** |
+| `c8a6ebd` | 82 | 46.1 | 911 / 1,625 / 1,748 | 13.8 | 60 / 155 | 875 | 1 | **Failed** |
+| `77f2f04` | 83 | 27.8 | 246 / 712 / 727 | 8.78 | 81 / 147 | 823 | 0 | **Failed** |
+| `c8a6ebd` | 83 | 43.0 | 652 / 1,410 / 1,558 | 12.8 | 62 / 154 | 874 | 1 | **Failed** |
+
+With seed 81, `site.yaml` meets the targets for closure p99.9 (110 ms) and normal p50 (200 ms). It misses those for closure p50 and p99 (47 and 65 ms) and for
+gateway CPU, which is 0.68 of the release's instead of 0.25. Its devices use 20% more CPU. The latency of `peer-saturation.yaml` and the closure p99 of
+`peer-patch.yaml` are worse than the release's, with more steal.
+
+### Other scenarios on real processes
+
+| Scenario | Commit, cores | Seed | Steal, % | Closure p50 / p99 / longest, ms | Longest bulk delay, s | Result |
+|---|---|---|---|---|---|---|
+| `leader-loss.yaml` | `c8a6ebd`, 32 | 82 | 36.6 | 138 / 788 / 1,195 | 15.0 | **Failed**, 1 violation. The added delay is 1,057 ms (target 600). |
+| `closure-burst.yaml` | `c8a6ebd`, 32 | 83 | 10.0 | 94 / 119 / 130 | | Passed |
+| | `c560e8b`, 8 | 84 | 0.4 | 87 / 113 / 124 | | Passed |
+| | `c560e8b`, 8 | 86 | 8.1 | 80 / 127 / 150 | | **Failed** the p99 limit of 120 ms |
+| `closure-behind-patch.yaml` | `c8a6ebd`, 32 | 83 | 2.6 | 53 / 4,193 / 4,706 | 4.78 | **Failed** the bulk limit of 4.5 s |
+| | `c560e8b`, 8 | 84 | 0.1 | 50 / 4,571 / 4,691 | 4.89 | **Failed** that and the p99 limit of 4.4 s |
+| | `c560e8b`, 8 | 86 | 12.6 | 53 / 4,461 / 4,630 | 4.95 | **Failed** both limits |
+| `cut-off-site.yaml` | `c560e8b`, 8 | 84 | 0.2 | 132 / 143 / 204 | | Passed |
+
+One run of `return-in-overload.yaml` and a second of `cut-off-site.yaml` were interrupted for lack of time, and have no result.
+
+### Simulated isolation scenarios
+
+| Scenario | Commit | Seeds | Passed | Closure p99, ms | Longest healthy delay, ms | Longest bulk delay, s |
+|---|---|---|---|---|---|---|
+| `cut-off-site.yaml` | `4ca353f` | 8101 to 8120 | 20 of 20 | 130 to 303 | 136 to 701 | |
+| | `c560e8b` | 8121 to 8140 | 20 of 20 | 130 to 302 | 136 to 646 | |
+| `return-in-overload.yaml` | `4ca353f` | 8101 to 8120 | 20 of 20 | 92 to 108 | 432 to 1,270 | 83 to 84 |
+| | `c560e8b` | 8121 to 8140 | 20 of 20 | 92 to 103 | 462 to 874 | 83 to 84 |
+
+### One ordered sender
+
+A `client.Publisher` sent 50,000 random payloads of 1 KiB to one device, through a new cluster of three gateway processes with 1 ms syncs.
+All shared 8 cores. A TCP proxy in the client's process added the round trip. No sequence was misordered. Steal was at most 0.6% unless stated.
+The figures are publishes a second. The target of 10,000 is missed: 3 of the 12 local runs reached it, and none over 40 ms.
+
+| Path | In flight | `4ca353f` | `c560e8b` |
+|---|---|---|---|
+| Local | 256 | 10,003; 9,669; 10,529 | 10,368; 7,198; 8,649 |
+| Local | 1,000 | 6,422 (1.4% steal); 9,589; 8,878 | 9,281; 7,991; 8,844 |
+| 40 ms round trip | 256 | 4,787; 5,182; 5,111 | 5,114; 5,004; 5,136 |
+| 40 ms round trip | 1,000 | 7,293; 8,831; 9,299 | 9,117; 7,494; 9,455 |
+| `BenchmarkPublisher`: one process, steal not recorded | 1,000 | 8,760; 8,867; 8,193 | 7,836; 7,783; 7,188 |
