@@ -220,8 +220,8 @@ The product of `1458918`, on another machine with 32 cores, alternately. No run 
 
 The commits alternated on a virtual machine with 32 AMD EPYC cores, with seeds 81 to 83. Each ran its own lab. The call of `assignProcessors`
 was removed from the lab of `77f2f04`, so that neither pins gateways. **Only seed 81 had little steal**, so the comparison rests on one pair of runs.
-Steal differs between the other runs, and is a mean over the traffic and the drain. The checker of `77f2f04` has no rule for delays,
-so the counts of violations are not comparable. Every violation was of P5.
+Steal differs between the other runs, and is a mean over the traffic and the drain. The checker of `77f2f04` lacks the rule `healthy_delay`,
+so the counts of violations are not comparable. Every violation in the tables was of P5.
 
 | `site.yaml` | Seed | Steal, % | Closure p50 / p99 / p99.9, ms | Normal p50 / p99, ms | Longest bulk / healthy / recovery delay, s | Gateway / device CPU, s | Deliveries per CPU-second | Violations | Result |
 |---|---|---|---|---|---|---|---|---|---|
@@ -241,7 +241,16 @@ so the counts of violations are not comparable. Every violation was of P5.
 | `77f2f04` | 83 | 29.8 | 7,114 / 12,549 | 95 / 95 | 7,386 | 0 | Passed |
 | `c8a6ebd` | 83 | 26.2 | 335 / 1,381 | 55 / 70 | 11,202 | 0 | Passed |
 
-In the failed run, 164,375 deliveries were never confirmed, and 4,375 were pending after the drain. Its logs were not kept, and the cause is unknown.
+In the failed run, 164,375 deliveries were never confirmed, and 4,375 were pending after the drain. Its logs were not kept. A shortage of CPU time is the probable cause,
+because both commits fail that seed on 4 cores of a shared machine (`taskset -c 28-31`, one run each):
+
+| 4 cores | Steal, % | Normal p50, s | Unaccepted publishes, of 2,250 | Pending after the drain | Violations |
+|---|---|---|---|---|---|
+| `77f2f04`, beside other jobs | 0.4 | 15.9 | 310 | 17,008 | 17,633 `never_confirmed`; 1 node crash |
+| `c8a6ebd` | 0.2 | 23.1 | 386 | 0 | 160,000 `never_confirmed`; 1,860 `healthy_delay` |
+
+There `c8a6ebd` accepted about 37 publishes a second, and delivered each to all 625 devices. Its 160,000 are the 256 publishes that were
+unanswered at the end of the drain, times those devices.
 
 | `peer-patch.yaml` | Seed | Steal, % | Closure p50 / p99 / p99.9, ms | Patch, s | Gateway / device CPU, s | Deliveries per CPU-second | Violations | Result |
 |---|---|---|---|---|---|---|---|---|
