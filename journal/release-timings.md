@@ -302,3 +302,22 @@ The figures are publishes a second. The target of 10,000 is missed: 3 of the 12 
 | 40 ms round trip | 256 | 4,787; 5,182; 5,111 | 5,114; 5,004; 5,136 |
 | 40 ms round trip | 1,000 | 7,293; 8,831; 9,299 | 9,117; 7,494; 9,455 |
 | `BenchmarkPublisher`: one process, steal not recorded | 1,000 | 8,760; 8,867; 8,193 | 7,836; 7,783; 7,188 |
+
+### A repeat without steal
+
+The same comparison with seeds 91, 92 and 93, at `d8cf3dc`, whose code is that of `c8a6ebd`. No run had steal or a violation, and each met its `expect` block.
+
+| | `77f2f04` | `d8cf3dc` |
+|---|---|---|
+| `site.yaml`, closure p50, ms | 60.3, 59.2, 59.7 | 55.2, 55.5, 55.3 |
+| p99 | 110, 104, 103 | 85, 81, 87 |
+| p99.9 | 152, 151, 144 | 108, 102, 116 |
+| Normal p50 | 348, 347, 352 | 195, 197, 198 |
+| Gateways' CPU, s | 231, 219, 227 | 149, 154, 155 |
+| Devices' CPU, s | 125, 115, 117 | **146, 152, 148** |
+| `peer-saturation.yaml`, deliveries per CPU-second | 15,282; 14,260; 14,912 | 19,421; 17,979; 19,187 |
+| p50, ms | 130, 139, 125 | **163, 158, 157** |
+| p99, ms | 294, 367, 273 | 271, 247, 244 |
+
+On 5 cores, beside other such runs, `peer-saturation.yaml` confirmed everything with a p99 of 17 s at `c4f6e53`, 24 s at `c8a6ebd`, and 25 s at that without `0ac44f0` (one run each).
+Discarding overdue datagrams is thus not the cause of the lag, but the later code may be worse when CPU is short.
