@@ -40,6 +40,8 @@ type command struct {
 	// Rejection accompanies a publish that exceeds the leader's limits.
 	Rejection *Error    `cbor:"70,keyasint,omitempty"`
 	Archival  *archival `cbor:"80,keyasint,omitempty"`
+	// Revision is the next stage on the way to the revised rules.
+	Revision revisionStage `cbor:"52,keyasint,omitempty"`
 }
 
 // stamp is the leader's view at the instant at which it proposed a command. clock.go explains the two times.
@@ -98,6 +100,8 @@ func (s *state) applyCommand(c *command) (outcome result) {
 		s.recordEvent(*c.Decision)
 	case c.Upgrade != nil:
 		outcome.err = s.applyUpgrade(*c.Upgrade)
+	case c.Revision != 0:
+		s.applyRevision(c.Revision)
 	case c.Duplicate != nil:
 		outcome.err = s.applyDuplicateChange(c.Duplicate)
 	case c.ZoneDecision != nil:

@@ -142,6 +142,8 @@ func newSizedFixture(t testingT, siteCount, robotCount int) *fixture {
 	for i := range siteCount {
 		f.stampAndApply(&command{Roster: newTestRoster(fmt.Sprintf("s%02d", i), robotCount)})
 	}
+	// The revised rules apply as soon as a test gives the ledger settings.
+	f.stampAndApply(&command{Revision: rulesRevised})
 	f.stampAndApply(&command{Epoch: 7})
 	for _, robot := range allRobots {
 		f.mustSubmit(&Request{Operation: &Register{Member: robot, Nonce: 1}})

@@ -33,6 +33,7 @@ type leadership struct {
 	// rostersInFlight names the sites whose roster is proposed and not yet applied.
 	rostersInFlight                 []string
 	isEpochInFlight, isTickInFlight bool
+	isRevisionInFlight              bool
 	startedAt                       monotonic.Time
 	// inheritsUnprovenStart means that the previous leader may not have finished a detection of duplicates.
 	inheritsUnprovenStart bool
@@ -166,6 +167,7 @@ func (r *Replica) advanceLeadership(now monotonic.Time) monotonic.Time {
 	}
 	if now >= lead.retryAt {
 		r.proposeRosters(now)
+		r.proposeRevision(now)
 		if r.state.hasEpoch() {
 			r.finishVoterChange(now)
 			deadline = min(deadline, r.advanceClearPeriods(now), r.advanceFacts(now), r.advanceResolvers(now), r.proposeTick(now))
@@ -224,10 +226,10 @@ func (r *Replica) proposeRosters(now monotonic.Time) {
 }
 
 // proposeEpoch follows the offered rosters, so that the first publish sees every site
-// and a forced recovery continues from the newest roster that gossip has.
+// and a forced recovery continues from the newest roster that gossip has. It also follows a revision that is due.
 func (r *Replica) proposeEpoch(now monotonic.Time) {
 	lead := r.leadership
-	if lead.isEpochInFlight || len(r.offeredRosters) > 0 || r.state.own == nil {
+	if lead.isEpochInFlight || len(r.offeredRosters) > 0 || r.state.own == nil || r.isRevisionDue(now) {
 		return
 	}
 	seconds := uint64(max(r.config.WallTime().Unix(), 1))

@@ -29,6 +29,8 @@ const (
 	upgradedConsensusMessage
 	pageRequestMessage
 	pageResponseMessage
+	revisionSupportMessage
+	revisedConsensusMessage
 )
 
 // pageLogName is the name of the log of a replica's pages.
@@ -50,6 +52,7 @@ type Replica struct {
 	leadership *leadership
 	presence   presenceTable
 	upgrade    upgradeProgress
+	revision   revisionProgress
 	// offeredRosters has the genesis and gossiped rosters that are newer than the committed ones, sorted by site.
 	offeredRosters []*roster.Roster
 	desiredVoters  []consensus.Voter
@@ -98,6 +101,7 @@ func OpenReplica(now monotonic.Time, config ReplicaConfig) (*Replica, error) {
 	r := &Replica{config: config, servedVoters: map[string]bool{}}
 	r.config.Submit = r.reopening.countJobs(config.Submit)
 	r.upgrade.announcements = map[string]announcement{}
+	r.revision = revisionProgress{supportedAt: map[string]monotonic.Time{}, contactedVoters: map[string]bool{}}
 	r.openAuditLog()
 	if err := r.openState(now); err != nil {
 		return nil, fmt.Errorf("open the ledger of site %s: %w", config.Site, err)
@@ -149,8 +153,11 @@ func (r *Replica) HandleMessage(now monotonic.Time, from string, data []byte) er
 		return r.handlePageRequest(from, &reader)
 	case kind == pageResponseMessage:
 		return r.handlePageResponse(now, from, &reader)
-	case kind == consensusMessage || kind == upgradedConsensusMessage:
+	case kind == consensusMessage || kind == upgradedConsensusMessage || kind == revisedConsensusMessage:
+		r.announceRevisionOnContact(from)
 		return r.handleConsensusMessage(now, from, reader.Rest())
+	case kind == revisionSupportMessage:
+		r.revision.supportedAt[from] = now
 	case kind == holdingsMessage:
 		return r.group.HandleHoldings(now, from, reader.Rest())
 	case kind == clockProbeMessage || kind == clockEchoMessage:
@@ -199,7 +206,7 @@ func (r *Replica) advanceRounds(now monotonic.Time) monotonic.Time {
 		r.hasNewWork = false
 		deadline := r.group.Advance(now)
 		deadline = min(deadline, r.advanceLeadership(now), r.advanceUpgrade(now), r.advanceClock(now), r.auditLog.Advance(now))
-		deadline = min(deadline, r.proposeArchival(now), r.advanceFetch(now), r.pages.Advance(now))
+		deadline = min(deadline, r.announceRevision(now), r.proposeArchival(now), r.advanceFetch(now), r.pages.Advance(now))
 		if !r.hasNewWork {
 			return deadline
 		}

@@ -128,6 +128,8 @@ type scalars struct {
 	AuditHead audit.Position
 	// PageLength is that of the last archival. While it is 0, the state has no pages.
 	PageLength int `cbor:",omitempty"`
+	// Revision decides hasRevisedRules.
+	Revision revisionStage `cbor:",omitempty"`
 }
 
 // site is a target site: its roster as this ledger knows it, and its feed.

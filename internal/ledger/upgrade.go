@@ -54,13 +54,17 @@ func (f *positionFeed) getDeadline() upperTime {
 // change the state, audit events included, exactly as it did in the earlier release.
 func (s *siteTable) isUpgraded() bool { return s.own != nil && !s.own.getRoster().Settings.IsZero() }
 
-// getConsensusKind returns a kind that the earlier release ignores once the ledger has settings.
-// A voter on that release thus gets no entry that it would apply differently, and no vote.
+// getConsensusKind returns a kind that every release with other rules than the ledger's ignores.
+// A voter on such a release thus gets no entry that it would apply differently, and no vote.
 func (r *Replica) getConsensusKind() byte {
-	if r.Roster().Settings.IsZero() {
+	switch {
+	case r.state.Revision != 0:
+		return revisedConsensusMessage
+	case r.Roster().Settings.IsZero():
 		return consensusMessage
+	default:
+		return upgradedConsensusMessage
 	}
-	return upgradedConsensusMessage
 }
 
 // checkUpgraded refuses an operation that a voter on an earlier release would apply differently.
@@ -68,6 +72,10 @@ func (s *siteTable) checkUpgraded(operation string) *Error {
 	if s.isUpgraded() {
 		return nil
 	}
+	return s.newUpgradeConflict(operation)
+}
+
+func (s *siteTable) newUpgradeConflict(operation string) *Error {
 	return errorf(Conflict, "", "%s requires that every voter of site %s is upgraded and running", operation, s.siteName)
 }
 
