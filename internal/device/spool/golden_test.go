@@ -27,3 +27,17 @@ func TestGoldenDirectoryIsRecovered(t *testing.T) {
 	writeEntry(t, opened, buildMessage("s00/a", 8, "text/plain", "third"))
 	requireFiles(t, directory, map[string]string{"000000000002-s00~a~1~7.txt": "second", "000000000003-s00~a~1~8.txt": "third"})
 }
+
+// The second release stored these states after its third and fourth entry.
+func TestGoldenStateFilesAreRecovered(t *testing.T) {
+	directory := t.TempDir()
+	if err := os.CopyFS(filepath.Join(directory, ".kernwick"), os.DirFS("testdata/checksummed-state")); err != nil {
+		t.Fatal(err)
+	}
+	opened := openSpool(t, directory)
+	if cursor := opened.Cursor().String(); cursor != "s00~a~1~3:2:expired,s00~a~1~4,s01~b~1~5:5,s01~b~1~5" {
+		t.Errorf("cursor = %s", cursor)
+	}
+	writeEntry(t, opened, buildMessage("s00/a", 5, "text/plain", "fifth"))
+	requireFiles(t, directory, map[string]string{"000000000005-s00~a~1~5.txt": "fifth"})
+}
