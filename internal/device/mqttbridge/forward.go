@@ -71,7 +71,7 @@ func (s *session) waitForAck(ctx context.Context, expected kernwick.ID) (isAckno
 	for timeout := time.After(s.config.RetryInterval); ; {
 		select {
 		case id := <-s.entryAcks:
-			if id == expected {
+			if id.String() == expected.String() { // The text of a gap's ID omits its start.
 				return true, nil
 			}
 		case <-timeout:
