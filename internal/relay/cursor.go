@@ -21,7 +21,7 @@ const (
 	// catchUpAge is the age beyond which a message counts as catch-up traffic, which yields to live traffic.
 	// It exceeds a failover plus the longest hold, or a failover would put live messages behind patches.
 	catchUpAge = 5 * time.Second
-	// maxStoredClaims bounds the claims kept for replay, per device and sender.
+	// maxStoredClaims bounds the claims of one device and sender that every replay repeats.
 	maxStoredClaims = 1024
 	// notQueued is the queuedClass of a cursor that is in no queue.
 	notQueued = link.ClassCount
@@ -54,7 +54,14 @@ type cursor struct {
 	// unresolved has the serials of the offers and gaps after resolved.
 	unresolved  queue.Queue[message.Serial]
 	queuedClass link.Class
-	claims      []receipt.Claim
+	// claims has the latest claims, and archive the earlier ones.
+	claims  []receipt.Claim
+	archive claimArchive
+	// purgedRanges covers the purgedClaimCount obsolete claims of which the device has not been told.
+	purgedRanges     []purgedRange
+	purgedClaimCount int
+	// hasLostClaims means that the archive was full, because the relay lacked the messages.
+	hasLostClaims bool
 	// isCounted means that the session's senderBudget includes the sender.
 	isCounted bool
 }
@@ -218,23 +225,4 @@ func (c *cursor) getCurrentAt(member memberset.Index) monotonic.Time {
 		}
 	}
 	return monotonic.Never
-}
-
-// storeClaim keeps claim for replay, in place of a shorter claim of the same run. Unless
-// mayGrow, it replaces the oldest claim. It returns the change in the number of stored claims.
-func (c *cursor) storeClaim(claim *receipt.Claim, mayGrow bool) (countChange int) {
-	for i := range slices.Backward(c.claims) {
-		if stored := &c.claims[i]; stored.Outcome == claim.Outcome && stored.First == claim.First && stored.Epoch == claim.Epoch {
-			stored.Last = max(stored.Last, claim.Last)
-			return 0
-		}
-	}
-	droppedCount := 0
-	if len(c.claims) == maxStoredClaims {
-		droppedCount = maxStoredClaims / 4
-	} else if !mayGrow {
-		droppedCount = min(1, len(c.claims))
-	}
-	c.claims = append(slices.Delete(c.claims, 0, droppedCount), *claim)
-	return 1 - droppedCount
 }

@@ -29,12 +29,16 @@ func (s *Session) checkInbox(positions []message.ID) (isForeign bool) {
 // reportCheckedClaim leaves a starting device's claim for a later replay while its position is beyond the feed.
 // A claim of another history is reported at once, because the ledger needs it as evidence.
 func (s *Session) reportCheckedClaim(now monotonic.Time, claim *receipt.Claim, isUrgent bool) {
-	if s.hasUnregisteredClaims && slices.ContainsFunc(s.uncheckedPositions, func(position message.ID) bool { return position.Sender == claim.Sender }) {
+	if s.hasUncheckedClaims(claim.Sender) {
 		if loaded := s.server.origins[claim.Sender.Site()]; loaded == nil || !loaded.isOtherHistory(claim.Epoch) {
 			return
 		}
 	}
 	s.server.config.Upstream.ReportClaim(now, claim, s.member, s.incarnation, isUrgent)
+}
+
+func (s *Session) hasUncheckedClaims(sender message.Sender) bool {
+	return s.hasUnregisteredClaims && slices.ContainsFunc(s.uncheckedPositions, func(position message.ID) bool { return position.Sender == sender })
 }
 
 func (s *Session) isBeyondFeed(position message.ID) bool {

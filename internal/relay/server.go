@@ -27,6 +27,8 @@ type Config struct {
 	Upstream Upstream
 	// MaxPrefetchBytes is the largest payload that is pulled before a device asks for it.
 	MaxPrefetchBytes uint32
+	// IsDuplicate reports whether several machines use the identity of a member. It may be nil.
+	IsDuplicate func(memberset.Index) bool
 }
 
 // Server delivers the messages that target one site to the devices that are attached to it.
@@ -44,6 +46,7 @@ type Server struct {
 	currentAt          monotonic.Time
 	compressor         compressor
 	starts             heardStarts
+	formerClaims       formerClaims
 	// offerHeader and scratch hold the offer that is being encoded.
 	offerHeader message.Header
 	scratch     []byte
@@ -90,6 +93,7 @@ func (s *Server) ReplayClaims(now monotonic.Time, originSite string) {
 	for _, session := range s.sessions {
 		session.replayClaims(now, originSite)
 	}
+	s.replayFormerClaims(now, originSite)
 }
 
 // Advance starts the bursts that are due and returns the time of the next one.

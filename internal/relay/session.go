@@ -19,7 +19,7 @@ import (
 const (
 	// maxReportedSenders bounds the senders that a device may name before the relay has seen them.
 	maxReportedSenders = 1 << 14
-	// maxSessionClaims is the number of stored claims from which a new claim replaces the oldest of its sender.
+	// maxSessionClaims is the number of stored claims from which a new claim moves the oldest of its sender to the archive.
 	maxSessionClaims = 1 << 15
 )
 
@@ -51,8 +51,8 @@ type Session struct {
 	// queues has the sendable cursors by class. An element counts only while its queuedClass matches.
 	queues  [link.ClassCount]queue.Queue[*cursor]
 	uploads *transfer.Uploads
-	// claimCount is the number of claims that the cursors store.
-	claimCount int
+	// claimCount sums the lengths of the cursors' claims, and archivedCount those of their archives.
+	claimCount, archivedCount int
 
 	attachedAt monotonic.Time
 
@@ -96,6 +96,7 @@ func (s *Session) Close() {
 		s.server.setAttached(s.member, nil)
 	}
 	s.cancelRegistration()
+	s.archiveClaims()
 	s.uploads.CancelAll()
 	s.server.sessions = slices.DeleteFunc(s.server.sessions, func(other *Session) bool { return other == s })
 	s.server.scheduler.removeSession(s)
@@ -326,7 +327,7 @@ func (s *Session) handleReceipt(now monotonic.Time, report wire.Receipt) error {
 		}
 		s.scheduleCursor(now, progress)
 		if claim.Outcome != receipt.Skipped {
-			s.claimCount += progress.storeClaim(claim, s.claimCount < maxSessionClaims)
+			s.storeClaim(progress, claim)
 			s.reportCheckedClaim(now, claim, isUrgent)
 		}
 	}
@@ -334,30 +335,6 @@ func (s *Session) handleReceipt(now monotonic.Time, report wire.Receipt) error {
 		s.server.scheduler.congestion.addSample(now, lateness)
 	}
 	return nil
-}
-
-// replayClaims repeats the claims that can still change a message, and drops the others. A claim of
-// another epoch is repeated at least once, because it can show the ledger that it has lost history.
-func (s *Session) replayClaims(now monotonic.Time, originSite string) {
-	s.checkInbox(s.uncheckedPositions)
-	for _, progress := range s.cursorList {
-		loaded := s.server.origins[progress.sender.Site()]
-		if loaded == nil || originSite != "" && loaded.key.Origin != originSite {
-			continue
-		}
-		var entries []entry
-		if progress.stream != nil {
-			entries = progress.stream.entries
-		}
-		isObsolete := func(claim receipt.Claim) bool { return len(entries) > 0 && entries[0].serial.After(claim.End()) }
-		for i := range progress.claims {
-			if claim := &progress.claims[i]; (len(entries) > 0 || progress.stream == nil && originSite != "") && !isObsolete(*claim) || loaded.isOtherHistory(claim.Epoch) {
-				s.reportCheckedClaim(now, claim, false)
-			}
-		}
-		remaining := slices.DeleteFunc(progress.claims, isObsolete)
-		progress.claims, s.claimCount = remaining, s.claimCount-len(progress.claims)+len(remaining)
-	}
 }
 
 func (s *Session) handleRegister(now monotonic.Time, request wire.Register) {

@@ -10,8 +10,8 @@ import (
 	"github.com/kernwick/kernwick/internal/model/wire"
 )
 
-// maxRunsPerSender bounds the claims that are kept after they were sent, and reported as applied, once.
-const maxRunsPerSender = 64
+// minKeptRunCount is the number of a sender's last runs that outlast a purge. They can show a ledger that it has lost history.
+const minKeptRunCount = 64
 
 // confirmDurableEntries turns the resolved entries that are durable into claims,
 // and releases them to the application. It reports whether one is a safety message.
@@ -77,7 +77,8 @@ func (s *stream) extendRuns(confirmed *entry) {
 // appendRun appends the next run of a sender, or extends the last one if the outcome is the same.
 func appendRun(runs []receipt.Claim, run receipt.Claim) []receipt.Claim {
 	if len(runs) > 0 {
-		if last := &runs[len(runs)-1]; last.Epoch == run.Epoch && last.Outcome == run.Outcome && last.Detail == run.Detail {
+		if last := &runs[len(runs)-1]; last.Epoch == run.Epoch && last.Outcome == run.Outcome && last.Detail == run.Detail &&
+			(run.Outcome != receipt.Delivered || run.First <= last.Last+1) { // A dropped run may lie between the two.
 			last.Last = run.Last
 			return runs
 		}
@@ -85,14 +86,16 @@ func appendRun(runs []receipt.Claim, run receipt.Claim) []receipt.Claim {
 	return append(runs, run)
 }
 
-// dropOldRuns keeps the runs that still have to be reported as applied. The backlog's limit bounds them.
-func (s *stream) dropOldRuns() {
-	limit := maxRunsPerSender
-	if s.refetch != nil {
-		limit += 2 * len(s.refetch.offers) // Each of these splits a run until it is fetched.
+// dropPurgedRuns forgets the committed runs in the range of a gap with wire.PurgedDetail. No claim is acknowledged,
+// and each start must repeat them, so nothing else shows that a run is no longer needed.
+func (s *stream) dropPurgedRuns(notice *wire.Gap) {
+	start := countRunsThrough(s.runs, notice.Previous)
+	if start < len(s.runs) && containsSerial(&s.runs[start], notice.Previous) {
+		start++
 	}
-	if excessCount := len(s.runs) - limit; excessCount > 0 {
-		s.runs = slices.Delete(s.runs, 0, min(excessCount, countRunsThrough(s.runs, s.reportedApplied)))
+	end := min(countRunsThrough(s.runs, getGapEnd(notice)), countRunsThrough(s.runs, s.deleted), len(s.runs)-minKeptRunCount)
+	if start < end {
+		s.runs = slices.Delete(s.runs, start, end)
 	}
 }
 

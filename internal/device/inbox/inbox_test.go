@@ -135,7 +135,7 @@ func TestLowerPredecessorFromAnotherRelayUnblocks(t *testing.T) {
 	openInbox(t, f.fs).expectEntries("60")
 }
 
-func TestOldRunsAreDroppedOnlyAfterTheyWereSent(t *testing.T) {
+func TestLastRunsOutlastAPurge(t *testing.T) {
 	f := openInbox(t, store.NewMemFS(), func(config *Config) { config.Capabilities.ContentTypes = []string{"text/*"} })
 	offers := newChain(closures, 1, 200)
 	for index := 0; index < len(offers); index += 2 {
@@ -147,11 +147,12 @@ func TestOldRunsAreDroppedOnlyAfterTheyWereSent(t *testing.T) {
 	}
 	f.commitThrough(200)
 	f.RunFor(appliedDelay)
+	f.sendGap(&wire.Gap{Sender: closures, Epoch: 1, First: 1, Last: 200, Detail: wire.PurgedDetail})
 	f.claims = nil
 	f.inbox.Attach(f.Now, f.receiveMessage)
 	// Every second run is also applied.
-	if expected := maxRunsPerSender * 3 / 2; len(f.claims) != expected || f.claims[0].First != 200-maxRunsPerSender+1 {
-		t.Fatalf("%d claims, expected %d for the last %d runs", len(f.claims), expected, maxRunsPerSender)
+	if expected := minKeptRunCount * 3 / 2; len(f.claims) != expected || f.claims[0].First != 200-minKeptRunCount+1 {
+		t.Fatalf("%d claims, expected %d for the last %d runs", len(f.claims), expected, minKeptRunCount)
 	}
 }
 
@@ -414,7 +415,7 @@ func BenchmarkDeliverAndCommit(b *testing.B) {
 }
 
 func TestEveryRunIsReportedAsAppliedHoweverManyGapsFollow(t *testing.T) {
-	const messageCount = 2 * maxRunsPerSender
+	const messageCount = 2 * minKeptRunCount
 	f := openInbox(t, store.NewMemFS())
 	for sequence := uint64(1); sequence < 2*messageCount; sequence += 2 {
 		f.sendOffers(newOffer(closures, sequence-1, sequence, 10))

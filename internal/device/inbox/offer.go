@@ -96,6 +96,12 @@ func (in *Inbox) handleGap(now monotonic.Time, gap wire.Gap) error {
 	if err := validateOrder(gap.Sender, gap.Previous, getGapEnd(&gap)); err != nil {
 		return err
 	}
+	if gap.Reason == wire.GapExpired && gap.Detail == wire.PurgedDetail {
+		if s := in.streams.bySender[gap.Sender]; s != nil {
+			s.dropPurgedRuns(&gap)
+		}
+		return nil
+	}
 	s := in.streams.findStream(gap.Sender)
 	if s != nil {
 		in.uplink.repeatClaim(s, getGapEnd(&gap))

@@ -91,7 +91,6 @@ func (u *uplink) sendClaims(isUrgent bool) {
 		u.appliedAt = monotonic.Never
 		for _, s := range u.streams.list {
 			u.claims = s.appendAppliedClaims(u.claims)
-			s.dropOldRuns()
 		}
 	}
 	u.sendReceipts(u.claims, isUrgent)

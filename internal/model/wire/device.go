@@ -133,6 +133,10 @@ type Gap struct {
 	Detail string
 }
 
+// PurgedDetail marks a GapExpired for a resolved range. No message after Previous and
+// through Last has a status any more, so the device may forget its claims in that range.
+const PurgedDetail = "purged"
+
 // Append appends the message.
 func (g *Gap) Append(buffer []byte) []byte {
 	buffer = codec.AppendBytes(g.Previous.Append(append(buffer, byte(TypeGap))), g.Sender)

@@ -60,6 +60,7 @@ func (r *Replicator) AcquireServer(now monotonic.Time, site string) *relay.Serve
 		}
 		view.server = relay.NewServer(relay.Config{
 			Site: site, Payloads: r.config.Payloads, Upstream: view, MaxPrefetchBytes: maxPrefetchBytes,
+			IsDuplicate: func(member memberset.Index) bool { return r.config.Directory.Get(site).Duplicates.Contains(member) },
 		})
 		r.views = append(r.views, view)
 		r.needsUpstreams = true

@@ -1,0 +1,147 @@
+package relay
+
+import (
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/receipt"
+	"github.com/kernwick/kernwick/internal/model/wire"
+	"github.com/kernwick/kernwick/internal/transport/link"
+)
+
+// No ledger acknowledges a claim, so a relay and its device keep each one until its messages are purged.
+const (
+	// maxUnmatchedClaimCount is the number of archived claims up to which a session need not have their messages.
+	maxUnmatchedClaimCount = 1 << 15
+	// minPurgedClaimCount is the number of obsolete claims that is worth a message to the device.
+	minPurgedClaimCount = 64
+)
+
+// purgedRange has no message in (previous, last].
+type purgedRange struct{ previous, last message.Serial }
+
+// storeClaim keeps claim for replay, in place of a shorter claim of the same run.
+func (s *Session) storeClaim(progress *cursor, claim *receipt.Claim) {
+	for i := range slices.Backward(progress.claims) {
+		if stored := &progress.claims[i]; stored.Outcome == claim.Outcome && stored.First == claim.First && stored.Epoch == claim.Epoch {
+			stored.Last = max(stored.Last, claim.Last)
+			return
+		}
+	}
+	movedCount := 0
+	if len(progress.claims) == maxStoredClaims {
+		movedCount = maxStoredClaims / 4
+	} else if s.claimCount >= maxSessionClaims {
+		movedCount = min(1, len(progress.claims))
+	}
+	s.archivedCount -= len(progress.archive.claims)
+	for _, moved := range progress.claims[:movedCount] {
+		if progress.archive.hasSpace(progress.stream) || s.archivedCount+len(progress.archive.claims) < maxUnmatchedClaimCount {
+			progress.archive.addClaim(moved)
+		} else {
+			progress.hasLostClaims = true
+		}
+	}
+	s.archivedCount += len(progress.archive.claims)
+	progress.claims = append(slices.Delete(progress.claims, 0, movedCount), *claim)
+	s.claimCount += 1 - movedCount
+}
+
+// replayClaims repeats the claims that can still change a message, and drops the others.
+func (s *Session) replayClaims(now monotonic.Time, originSite string) {
+	if s.checkInbox(s.uncheckedPositions) {
+		return
+	}
+	for _, progress := range s.cursorList {
+		loaded := s.server.origins[progress.sender.Site()]
+		if loaded == nil || originSite != "" && loaded.key.Origin != originSite {
+			continue
+		}
+		isDue := progress.stream.countEntries() > 0 || progress.stream == nil && originSite != ""
+		replayClaim := func(claim *receipt.Claim) (isObsolete bool) {
+			isObsolete = s.noteIfObsolete(progress, claim)
+			// A claim of another epoch is repeated at least once, because it can show the ledger that it has lost history.
+			if isDue && !isObsolete || loaded.isOtherHistory(claim.Epoch) {
+				s.reportCheckedClaim(now, claim, false)
+			}
+			return isObsolete
+		}
+		s.archivedCount -= progress.archive.visitNextClaims(replayClaim)
+		remaining := progress.claims[:0]
+		for i := range progress.claims {
+			if !replayClaim(&progress.claims[i]) {
+				remaining = append(remaining, progress.claims[i])
+			}
+		}
+		progress.claims, s.claimCount = remaining, s.claimCount-len(progress.claims)+len(remaining)
+		s.sendPurgedRanges(progress)
+		if progress.hasLostClaims && progress.archive.hasSpace(progress.stream) {
+			progress.hasLostClaims = false
+			s.connection.Close(now, "the claims of sender "+string(progress.sender)+" must be repeated")
+		}
+	}
+}
+
+// noteIfObsolete reports whether every message of claim is purged, and then adds it to the cursor's purgedRanges.
+func (s *Session) noteIfObsolete(progress *cursor, claim *receipt.Claim) bool {
+	source := progress.stream
+	if source == nil || source.origin == nil {
+		return false
+	}
+	index, isCovered := source.searchClaim(claim)
+	switch {
+	case isCovered:
+		return false
+	case index == 0 && len(source.entries) > 0:
+	case source.origin.isOtherHistory(claim.Epoch):
+		return false
+	case index == len(source.entries) && !source.origin.feed.Base.FindLastPurged(claim.Sender, s.member).After(claim.End()):
+		return false
+	}
+	purged := purgedRange{last: claim.End()}
+	if index > 0 {
+		purged.previous = source.entries[index-1].serial
+	}
+	progress.purgedClaimCount++
+	if last := len(progress.purgedRanges) - 1; last < 0 || progress.purgedRanges[last].previous != purged.previous {
+		progress.purgedRanges = append(progress.purgedRanges, purged)
+	} else if purged.last.After(progress.purgedRanges[last].last) {
+		progress.purgedRanges[last] = purged
+	}
+	return true
+}
+
+// sendPurgedRanges lets the device forget its obsolete claims. A device that does not look for the detail ignores a resolved gap.
+func (s *Session) sendPurgedRanges(progress *cursor) {
+	if progress.purgedClaimCount < minPurgedClaimCount || !s.isAttached() {
+		return
+	}
+	for _, purged := range progress.purgedRanges {
+		gap := wire.Gap{
+			Previous: purged.previous, Sender: progress.sender, Epoch: purged.last.Epoch, First: 1, Last: purged.last.Sequence,
+			Reason: wire.GapExpired, Detail: wire.PurgedDetail,
+		}
+		if purged.previous.Sequence < gap.Last {
+			gap.First = purged.previous.Sequence + 1
+		}
+		s.connection.Send(link.Bulk, gap.Append(nil))
+	}
+	progress.purgedRanges, progress.purgedClaimCount = nil, 0
+}
+
+// countEntries accepts a nil stream.
+func (s *stream) countEntries() int {
+	if s == nil {
+		return 0
+	}
+	return len(s.entries)
+}
+
+// searchClaim returns the index of the first entry that does not precede claim, and whether claim covers that entry.
+func (s *stream) searchClaim(claim *receipt.Claim) (index int, isCovered bool) {
+	if start := (message.Serial{Epoch: claim.Epoch, Sequence: claim.First}); len(s.entries) > 0 && start.After(s.entries[0].serial) {
+		index, _ = s.searchSerial(start)
+	}
+	return index, index < len(s.entries) && !s.entries[index].serial.After(claim.End())
+}
