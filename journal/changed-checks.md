@@ -125,3 +125,10 @@ not review the brokers' harness or new tests. It narrowed the checks marked in b
 | `kestrel-1.yaml` and `kestrel-6.yaml` have the busiest site's load | Much heavier, and not comparable |
 | A site can span machines, each with a fixed share of its radio; a stalled leaf's downlink no longer drops reordered datagrams | Runs on several machines are not comparable |
 | `steady_closure_p99_ms` omits 10 s after a device's fault | A new, more lenient figure. `closure_p99_ms` is unchanged, and the targets refer to it. |
+
+## Fixes of the device
+
+| Check | Change |
+|---|---|
+| `TestOldRunsAreDroppedOnlyAfterTheyWereSent` | It required that sent claims are forgotten, which [lost receipts](bug-ledger-2-forgotten-receipts.md). As `TestLastRunsOutlastAPurge` it makes the same assertion after a purge notice. |
+| `TestUnavailableDecoderDelaysOnlyItsSender` | It required that a gap never replaces a message without a verdict, which [blocked a sender](bug-devices-8-expired-without-verdict.md). It no longer sends the gap; `TestGapReplacesAMessageWithoutAVerdict` does. |

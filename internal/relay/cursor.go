@@ -62,6 +62,9 @@ type cursor struct {
 	purgedClaimCount int
 	// hasLostClaims means that the archive was full, because the relay lacked the messages.
 	hasLostClaims bool
+	// stalledOffer is the oldest unresolved offer at the last replay. stalledCount is the number of replays that have found it expired.
+	stalledOffer message.Serial
+	stalledCount int
 	// isCounted means that the session's senderBudget includes the sender.
 	isCounted bool
 }

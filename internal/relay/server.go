@@ -89,9 +89,13 @@ func (s *Server) GetPresence() wire.Presence {
 }
 
 // ReplayClaims reports the stored claims about senders of originSite again, or all of them if originSite is empty.
+// That periodic form also replaces expired offers.
 func (s *Server) ReplayClaims(now monotonic.Time, originSite string) {
 	for _, session := range s.sessions {
 		session.replayClaims(now, originSite)
+		if originSite == "" && session.isAttached() && session.connection.IsResponsive() && !session.isStorageFailed {
+			session.replaceExpiredOffers(now)
+		}
 	}
 	s.replayFormerClaims(now, originSite)
 }

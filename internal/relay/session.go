@@ -263,6 +263,26 @@ func (s *Session) handleExpiry(now monotonic.Time, id message.ID) {
 	}
 }
 
+// replaceExpiredOffers sends a gap, once, for each expired offer that has blocked its sender
+// since the last call. The device has its payload, but perhaps no verdict of a decoder.
+func (s *Session) replaceExpiredOffers(now monotonic.Time) {
+	for _, progress := range s.cursorList {
+		if progress.unresolved.Len() == 0 || progress.stream == nil || progress.stream.origin == nil {
+			continue
+		}
+		if oldest := progress.unresolved.Items()[0]; oldest != progress.stalledOffer {
+			progress.stalledOffer, progress.stalledCount = oldest, 0
+		}
+		if offered := progress.stream.findEntry(progress.stalledOffer); offered != nil && !offered.isExpired {
+			continue
+		}
+		progress.stalledCount++
+		if progress.stalledCount == 2 {
+			s.offerAgain(now, progress)
+		}
+	}
+}
+
 // offerAgain repeats the unresolved offers of a sender, so that an expired one becomes a gap.
 func (s *Session) offerAgain(now monotonic.Time, progress *cursor) {
 	if progress.sent.After(progress.resolved) {

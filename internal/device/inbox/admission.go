@@ -96,7 +96,12 @@ func (a *admission) admitEntry(s *stream, serial message.Serial, isSafety bool) 
 func (in *Inbox) resumeIfRecovered(now monotonic.Time) {
 	state := &in.admission
 	isDue := in.uplink.mustReattach || state.isStalled || state.backlogCost < state.resumeCost || in.uplink.isPartial != in.streams.hasManySenders()
-	if isDue && in.uplink.send != nil && in.log.Err() == nil && !in.IsCongested() {
+	if in.log.Err() != nil {
+		isDue = in.uplink.mustReattach // The relay must not count the lost data as held.
+	} else if in.IsCongested() {
+		return
+	}
+	if isDue && in.uplink.send != nil {
 		in.Attach(now, in.uplink.send)
 	}
 }

@@ -21,7 +21,9 @@ type resolver struct {
 
 	// unsynced lists the streams with resolved entries that are not confirmed yet.
 	unsynced []*stream
-	scratch  []byte
+	// rewound lists the streams that may still lack an entry that they had confirmed.
+	rewound []*stream
+	scratch []byte
 }
 
 func getGapStart(gap *wire.Gap) message.Serial {
@@ -140,15 +142,19 @@ func (s *stream) trimGap(gap *wire.Gap) *wire.Gap {
 	part := *gap
 	part.Previous, part.First = resolved, getFirstSequenceAfter(resolved, gap.Epoch, gap.First)
 	first, _ := searchEntries(s.pending, getGapStart(&part))
+	if gap.Reason == wire.GapExpired && gap.Epoch > resolved.Epoch {
+		first = 0 // A gap names only the epoch of its end.
+	}
 	for _, covered := range s.pending[first:countThrough(s.pending, getGapEnd(gap))] {
-		if covered.isFetching() {
+		if covered.isFetching() || covered.record == nil && covered.lacksVerdict {
 			continue
 		}
 		if !covered.previous.After(resolved) {
 			return nil // It waits for its decoder.
 		}
-		if !getGapStart(&part).After(covered.previous) {
-			part.Last = covered.previous.Sequence
+		if end := covered.previous; !getGapStart(&part).After(end) || end.Epoch < gap.Epoch && gap.Reason == wire.GapExpired {
+			part.Epoch, part.Last = end.Epoch, end.Sequence
+			part.First = min(getFirstSequenceAfter(resolved, end.Epoch, gap.First), part.Last)
 			break
 		}
 	}
@@ -173,6 +179,12 @@ func (v *resolver) appendToBacklog(s *stream, e *entry) {
 // rewindStream handles a confirmed entry that turned out to be corrupt. It is
 // missing again, and later messages wait until a relay has repeated it.
 func (v *resolver) rewindStream(s *stream, index int) {
+	if confirmed := s.getConfirmed(); confirmed.After(s.lostThrough) {
+		s.lostThrough = confirmed
+	}
+	if !slices.Contains(v.rewound, s) {
+		v.rewound = append(v.rewound, s)
+	}
 	var kept []*entry
 	for offset, later := range s.backlog[index:] {
 		v.admission.backlogCost -= later.getCost()
@@ -190,6 +202,13 @@ func (v *resolver) rewindStream(s *stream, index int) {
 	s.backlog, s.confirmedCount = slices.Delete(s.backlog, index, len(s.backlog)), index
 	s.runs = trimRuns(s.runs[:0], s.runs, s.getResolved())
 	v.uplink.mustReattach = true
+}
+
+// HasLostSafety reports whether the application cannot read a safety message that was confirmed, because of a rewind.
+func (in *Inbox) HasLostSafety() bool {
+	v := &in.resolver
+	v.rewound = slices.DeleteFunc(v.rewound, func(s *stream) bool { return !s.lastSafety.After(s.getConfirmed()) })
+	return len(v.rewound) > 0
 }
 
 func (v *resolver) resolveMessages(s *stream) {

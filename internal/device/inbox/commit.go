@@ -74,9 +74,13 @@ func (in *Inbox) Release(now monotonic.Time, cursor Cursor) error {
 }
 
 // CountUncommitted returns the number of entries that the application can read and has not committed.
+// The entries that a rewind has withdrawn from a sender count as one.
 func (in *Inbox) CountUncommitted() (count int) {
 	for _, s := range in.streams.list {
 		count += s.confirmedCount - s.countCommitted()
+		if s.lostThrough.After(s.getConfirmed()) && s.lostThrough.After(s.committed) {
+			count++
+		}
 	}
 	return count
 }

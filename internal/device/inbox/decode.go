@@ -183,6 +183,7 @@ func (d *decoding) finishDecoding(now monotonic.Time) {
 		w.transfers.refetchPayload(d.entry)
 	case errors.Is(d.err, ErrDecoderUnavailable):
 		w.postponeDecoding(d.entry, d.inline)
+		d.entry.lacksVerdict = true
 		s.isDecoderUnavailable, w.decoderRetryAt = true, min(w.decoderRetryAt, now.Add(decoderRetryDelay))
 	case d.err != nil:
 		d.entry.arrival.phase = phaseFetching // Lets the gap replace the entry.

@@ -49,6 +49,8 @@ type stream struct {
 	position message.Serial
 	// lastSafety is the last confirmed safety message.
 	lastSafety message.Serial
+	// lostThrough is the highest serial that was confirmed before a rewind.
+	lostThrough message.Serial
 	// lastCritical is the last confirmed safety message or gap, unless the sender is reserved for zones.
 	lastCritical message.Serial
 
@@ -80,6 +82,8 @@ type entry struct {
 	isSafety bool
 	// isRead means that a subscriber has got the entry since Open. For a recovered message, that is unknown before.
 	isRead, isRecovered bool
+	// lacksVerdict means that a decoder was unavailable for the message.
+	lacksVerdict bool
 }
 
 // arrival is the state of a message that is being fetched or decoded.

@@ -204,6 +204,9 @@ func (e *Engine) Inbox() *inbox.Inbox { return e.inbox }
 // GetHealth returns readiness and staleness.
 func (e *Engine) GetHealth(now monotonic.Time) Health {
 	currentAt, registeredAt := e.role.GetCurrentAt(), e.inbox.RegisteredAt()
+	if e.inbox.HasLostSafety() {
+		currentAt = 0
+	}
 	health := Health{
 		Ready:     registeredAt != 0 && currentAt >= registeredAt,
 		Staleness: wire.ComputeAge(now, currentAt),

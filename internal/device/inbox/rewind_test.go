@@ -1,0 +1,65 @@
+package inbox
+
+import (
+	"io"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/wire"
+	"github.com/kernwick/kernwick/internal/storage/store"
+	"github.com/kernwick/kernwick/internal/storage/store/storetest"
+)
+
+func TestClosureLostOnAFailingDiskIsReportedAsMissing(t *testing.T) {
+	f := openInbox(t, store.NewMemFS())
+	closure := newOffer(closures, 0, 1, 100)
+	closure.Header.Priority = message.Safety
+	f.sendOffers(closure)
+	f.expectEntries("1")
+	storetest.FlipBit(t, f.fs, closure.Payload)
+	f.fs.SetWriteError(syscall.EIO)
+	f.sendOffers(newOffer(patches, 0, 1, 100))
+	f.inbox.Subscribe(nil)
+	f.expectEntries("")
+	f.RunFor(0)
+	if count := f.inbox.CountUncommitted(); count != 1 || !f.inbox.HasLostSafety() {
+		t.Errorf("%d entries are uncommitted, and the closure must count as lost", count)
+	}
+	f.expectLastAttach(2, 0)
+
+	f.fs.SetWriteError(nil)
+	f.RunFor(2 * time.Second)
+	f.sendOffers(closure)
+	if count := f.inbox.CountUncommitted(); count != 2 || f.inbox.HasLostSafety() {
+		t.Errorf("%d entries are uncommitted, and the closure must count as held", count)
+	}
+}
+
+func TestGapOfALaterEpochKeepsTheIntactMessagesInItsRange(t *testing.T) {
+	f := openInbox(t, store.NewMemFS())
+	offers := newChain(closures, 1, 6)
+	offers[4].Header.ID.Serial.Epoch, offers[5].Previous.Epoch, offers[5].Header.ID.Serial.Epoch = 2, 2, 2
+	f.sendOffers(offers...)
+	f.expectEntries("1 2 3 4 5 6")
+	storetest.FlipBit(t, f.fs, offers[1].Payload)
+	f.inbox.Subscribe(nil)
+	f.expectEntries("1")
+	f.RunFor(0)
+	f.sendGap(&wire.Gap{Previous: newSerial(1), Sender: closures, Epoch: 2, First: 2, Last: 6})
+	f.expectEntries("expired:2-2 3 4 5 6")
+}
+
+func TestGapReplacesAMessageWithoutAVerdict(t *testing.T) {
+	f := openInbox(t, store.NewMemFS(), withDecoder(func(header *message.Header, _ io.Reader) error {
+		if header.ID.Serial.Sequence == 1 {
+			return ErrDecoderUnavailable
+		}
+		return nil
+	}))
+	f.sendOffers(newChain(closures, 1, 2)...)
+	f.expectEntries("")
+	f.sendGap(newGap(0, 1, 1))
+	f.expectEntries("expired:1-1 2")
+}
