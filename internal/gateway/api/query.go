@@ -80,14 +80,14 @@ func (q *queryReader) getText(name string) string {
 	return q.values.Get(name)
 }
 
-// getFlag accepts a parameter without a value as true.
+// getFlag returns false if the parameter is absent. Like getText, it rejects an empty value.
 func (q *queryReader) getFlag(name string) bool {
 	return parseParameter(q, name, false, func(text string) (bool, error) {
 		value, err := strconv.ParseBool(text)
-		if err != nil && text != "" {
+		if err != nil {
 			return false, fmt.Errorf("%s %q must be true or false", name, text)
 		}
-		return value || text == "", nil
+		return value, nil
 	})
 }
 
