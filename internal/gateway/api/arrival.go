@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"runtime"
 	"sync"
 	"time"
 
@@ -24,10 +25,13 @@ type stallMonitor struct {
 	mutex sync.Mutex
 	// ticks has the last times at which the process ran, the oldest first.
 	ticks [stallTickCount]monotonic.Time
+	// sockets has the listener and the open connections.
+	sockets map[*socketBacklog]struct{}
 }
 
 func (m *stallMonitor) recordTicks(ctx context.Context) {
 	for ; ctx.Err() == nil; time.Sleep(stallTickInterval) {
+		runtime.Gosched() // A goroutine that a timer wakes would run ahead of the handlers that wait for a processor.
 		m.recordTick(boottime.Now())
 	}
 }
@@ -35,20 +39,32 @@ func (m *stallMonitor) recordTicks(ctx context.Context) {
 func (m *stallMonitor) recordTick(now monotonic.Time) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	stalledAt := m.findRecentStall(now)
+	for socket := range m.sockets {
+		socket.recordTick(stalledAt)
+	}
 	copy(m.ticks[:], m.ticks[1:])
 	m.ticks[stallTickCount-1] = now
 }
 
-// getEarliestArrival returns the earliest time at which a request whose handler starts at now may have arrived.
-func (m *stallMonitor) getEarliestArrival(now monotonic.Time) monotonic.Time {
+// getEarliestArrival returns the earliest time at which a request whose handler starts at now may have arrived. ctx is that of the request.
+func (m *stallMonitor) getEarliestArrival(ctx context.Context, now monotonic.Time) monotonic.Time {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if socket, isMonitored := ctx.Value(socketBacklogKey{}).(*socketBacklog); isMonitored && socket.stalledAt != 0 {
+		return socket.stalledAt
+	}
+	return cmp.Or(m.findRecentStall(now), now)
+}
+
+// findRecentStall returns a time before the start of a stall within the last ticks, or 0.
+func (m *stallMonitor) findRecentStall(now monotonic.Time) monotonic.Time {
 	for _, tickAt := range m.ticks {
 		if tickAt != 0 && now.Sub(tickAt) > maxUnstalledAge {
 			return tickAt
 		}
 	}
-	return now
+	return 0
 }
 
 // callLedgerAsOfArrival is callLedger for a statement whose validity must count from its arrival at the latest, however

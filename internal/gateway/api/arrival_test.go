@@ -20,12 +20,12 @@ func TestRequestsAfterAStallAreDatedFromBeforeIt(t *testing.T) {
 	stalledAt := now
 	now = now.Add(8 * time.Second)
 	for tickCount := range stallTickCount {
-		if arrival := monitor.getEarliestArrival(now); arrival > stalledAt {
+		if arrival := monitor.getEarliestArrival(t.Context(), now); arrival > stalledAt {
 			t.Errorf("%d ticks after a stall, the arrival is %v after its start, expected no later than its start", tickCount, arrival.Sub(stalledAt))
 		}
 		runTicks(1)
 	}
-	if age := now.Sub(monitor.getEarliestArrival(now)); age != 0 {
+	if age := now.Sub(monitor.getEarliestArrival(t.Context(), now)); age != 0 {
 		t.Errorf("%d ticks after a stall, a request has the age %v, expected 0", stallTickCount, age)
 	}
 }

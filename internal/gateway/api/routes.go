@@ -109,7 +109,7 @@ func (s *server) bindRoute(route route) http.HandlerFunc {
 	observe := s.metrics.newRouteObserver(route.method, route.path)
 	return func(writer http.ResponseWriter, request *http.Request) {
 		startedAt := time.Now()
-		x := &exchange{server: s, writer: writer, request: request, arrivedAt: s.stalls.getEarliestArrival(boottime.Now())}
+		x := &exchange{server: s, writer: writer, request: request, arrivedAt: s.stalls.getEarliestArrival(request.Context(), boottime.Now())}
 		if err := x.serveRoute(&route); err != nil {
 			problem := s.convertError(err)
 			x.statusCode = cmp.Or(x.statusCode, problem.Status)

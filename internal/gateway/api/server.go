@@ -18,7 +18,6 @@ import (
 	"github.com/kernwick/kernwick/internal/node/config"
 	"github.com/kernwick/kernwick/internal/node/daemon"
 	"github.com/kernwick/kernwick/internal/node/engine"
-	"github.com/kernwick/kernwick/internal/storage/aio"
 )
 
 const (
@@ -84,6 +83,7 @@ func ServeListener(ctx context.Context, listener net.Listener, gateway Gateway, 
 	httpServer := &http.Server{
 		Handler:           apiServer.buildHandler(),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ConnContext:       addSocketBacklog,
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 		ReadHeaderTimeout: readHeaderTimeout,
 		IdleTimeout:       idleTimeout,
@@ -96,7 +96,8 @@ func ServeListener(ctx context.Context, listener net.Listener, gateway Gateway, 
 	httpServer.Protocols.SetUnencryptedHTTP2(true)
 
 	served := make(chan error, 1)
-	go func() { served <- serveConnections(httpServer, aio.WrapListener(listener), apiServer.tls) }()
+	monitored := apiServer.stalls.monitorListener(listener)
+	go func() { served <- serveConnections(httpServer, monitored, apiServer.tls) }()
 	select {
 	case err := <-served:
 		return err
