@@ -35,7 +35,7 @@ func Example_door() {
 		}
 	}()
 	for clearance, err := range api.WatchZoneClearance(visitCtx, "rotterdam", "storage", client.LevelDelivered) {
-		fmt.Println("unlocked:", err == nil && clearance.RequireHolder("door-7").Clear)
+		fmt.Println("unlocked:", err == nil && clearance.RequireClosure(closure.ClosureID).Clear)
 	}
 	fmt.Println("unlocked:", false)
 	<-visitCtx.Done() // If the watch has failed, staff may still be in the zone.

@@ -8,7 +8,7 @@ import (
 // CauseOpen is the Clearance.Cause of a zone that no holder has closed.
 const CauseOpen = "open"
 
-// CauseReleased is the Clearance.Cause of a zone that other holders keep closed, but not the one that asks.
+// CauseReleased is the Clearance.Cause for a caller whose own closure has been released or replaced.
 const CauseReleased = "released"
 
 // CauseStopped is the Blocker.Cause with which the audit log lists a robot in Clearance.Stopped.
@@ -58,12 +58,26 @@ type Holder struct {
 	PayloadSize int       `json:"payload_size,omitempty"`
 }
 
+// RequireClosure returns the clearance of a zone as it applies to the caller that made the closure closureID:
+// CauseReleased unless that closure stands, because whoever holds the zone instead may reopen it at any time.
+func (c *Clearance) RequireClosure(closureID string) *Clearance {
+	areHoldersUnknown := c.Cause == CauseSilence || c.Cause == CauseLapsed
+	if areHoldersUnknown || slices.ContainsFunc(c.Holders, func(holder Holder) bool { return holder.ClosureID == closureID }) {
+		return c
+	}
+	return c.copyAsReleased()
+}
+
 // RequireHolder returns the clearance of a zone as it applies to holder: not clear unless a closure
-// of that holder stands, because the others may reopen the zone at any time.
+// of that holder stands, whoever made it. A caller that has closed the zone itself uses RequireClosure.
 func (c *Clearance) RequireHolder(holder string) *Clearance {
 	if !c.Clear || slices.ContainsFunc(c.Holders, func(other Holder) bool { return other.Name == holder }) {
 		return c
 	}
+	return c.copyAsReleased()
+}
+
+func (c *Clearance) copyAsReleased() *Clearance {
 	released := *c
 	released.Clear, released.Cause = false, CauseReleased
 	return &released

@@ -95,11 +95,11 @@ func (c *connection) closeAndReport(closure client.Closure, options waitOptions)
 		fmt.Fprintf(c.getOutput(), "closed: %s\n", result.ClosureID)
 	}
 	var waitErr error
-	if !result.Clear && options.wait > 0 {
+	if !result.Clear && result.Cause != client.CauseReleased && options.wait > 0 {
 		if clearance, err := c.WaitForZoneClearance(c.command.Context(), closure.Site, closure.Zone, options.level, options.wait); err != nil {
 			waitErr = fmt.Errorf("closure %s stands, but the wait for its clearance failed: %w", result.ClosureID, err)
 		} else {
-			result.Clearance = *clearance.RequireHolder(closure.Holder)
+			result.Clearance = *clearance.RequireClosure(result.ClosureID)
 		}
 	}
 	printErr := printResult(&c.printer, result, newClearancePrinter(closure.Zone, &result.Clearance))

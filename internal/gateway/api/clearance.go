@@ -36,7 +36,7 @@ func (x *exchange) readClearance(query ledger.ClearanceQuery, wait *time.Duratio
 	if err != nil {
 		return nil, err
 	}
-	clearance := convertClearance(response.Clearance)
+	clearance := x.convertOwnClearance(response.Clearance)
 	if wait != nil && !isSettled(clearance) {
 		ctx, cancel := context.WithDeadline(x.request.Context(), startedAt.Add(*wait))
 		defer cancel()
@@ -50,10 +50,25 @@ func (x *exchange) getClearanceSite(query ledger.ClearanceQuery) string {
 	return cmp.Or(x.request.PathValue("site"), query.ID.Sender.Site())
 }
 
-func isSettled(clearance *client.Clearance) bool { return clearance.Clear || clearance.IsFinal() }
+func isSettled(clearance *client.Clearance) bool {
+	return clearance.Clear || clearance.IsFinal() || clearance.Cause == client.CauseReleased
+}
+
+// convertOwnClearance is convertClearance that also requires the closure which this request has made, if any.
+func (x *exchange) convertOwnClearance(clearance *ledger.Clearance) *client.Clearance {
+	if x.closureID == "" {
+		return convertClearance(clearance)
+	}
+	return convertClearance(clearance).RequireClosure(x.closureID)
+}
+
+func newSilentClearance(zone string) *client.Clearance {
+	return &client.Clearance{Zone: zone, Cause: client.CauseSilence, Blocking: []client.Blocker{}}
+}
 
 // waitForClearance returns the first settled clearance at once, so what it returns when ctx ends is never clear.
 func (x *exchange) waitForClearance(ctx context.Context, query ledger.ClearanceQuery, latest *client.Clearance) *client.Clearance {
+	answeredAt := time.Now()
 	for {
 		err := x.watchClearance(ctx, query, func(clearance *ledger.Clearance) bool {
 			if clearance.Cause == causeLedgerDistant {
@@ -62,18 +77,22 @@ func (x *exchange) waitForClearance(ctx context.Context, query ledger.ClearanceQ
 					clearance = response.Clearance
 				}
 			}
-			latest = convertClearance(clearance)
+			latest, answeredAt = x.convertOwnClearance(clearance), time.Now()
 			return !isSettled(latest)
 		})
-		if !shouldWatchAgain(ctx, err) {
-			return latest
+		if shouldWatchAgain(ctx, err) {
+			continue
 		}
+		if x.closureID != "" && !isSettled(latest) && time.Since(answeredAt) > ledger.MaxClearanceValidity {
+			return newSilentClearance(query.Zone)
+		}
+		return latest
 	}
 }
 
 func (x *exchange) watchClearance(ctx context.Context, query ledger.ClearanceQuery, handle func(*ledger.Clearance) (keepGoing bool)) error {
 	query.Watch = true
-	return x.watchValidResponses(ctx, x.getClearanceSite(query), ledger.Request{Operation: &query}, func(response *ledger.Response) bool { return handle(response.Clearance) })
+	return x.watchValidResponses(ctx, x.getClearanceSite(query), ledger.Request{Operation: &query}, func(response *ledger.Response, _ time.Time) bool { return handle(response.Clearance) })
 }
 
 func (x *exchange) streamClearance() error {
@@ -86,15 +105,18 @@ func (x *exchange) streamClearance() error {
 
 func (x *exchange) serveClearanceStream(query ledger.ClearanceQuery) error {
 	stream := newEventStream(x)
-	return stream.finishStream(x.watchClearance(stream.startWatch(), query, func(clearance *ledger.Clearance) bool {
-		event, name := convertClearance(clearance), client.EventClearance
-		event.ValidForMillis, event.ElapsedMillis = clearance.ValidFor.Milliseconds(), stream.getElapsedMillis()
-		if clearance.IsHeartbeat {
-			name = client.EventHeartbeat
-		}
-		appendEvent(stream, name, event)
-		return !event.IsFinal() && stream.flushRenewal()
-	}))
+	query.Watch = true
+	return stream.finishStream(x.watchValidResponses(stream.startWatch(), x.getClearanceSite(query), ledger.Request{Operation: &query}, stream.sendClearance))
+}
+
+func (s *eventStream) sendClearance(response *ledger.Response, validFrom time.Time) (keepGoing bool) {
+	event, name := convertClearance(response.Clearance), client.EventClearance
+	event.ValidForMillis, event.ElapsedMillis = response.Clearance.ValidFor.Milliseconds(), s.getElapsedMillis(validFrom)
+	if response.Clearance.IsHeartbeat {
+		name = client.EventHeartbeat
+	}
+	appendEvent(s, name, event)
+	return !event.IsFinal() && s.flushRenewal()
 }
 
 func convertClearance(clearance *ledger.Clearance) *client.Clearance {

@@ -45,8 +45,10 @@ func newEventStream(x *exchange) *eventStream {
 	return &eventStream{exchange: x, startedAt: time.Now(), tokenCheckedAt: time.Now(), heartbeatInterval: interval}
 }
 
-// getElapsedMillis returns the elapsed_ms of an event that is made now.
-func (s *eventStream) getElapsedMillis() int64 { return time.Since(s.startedAt).Milliseconds() }
+// getElapsedMillis returns the elapsed_ms of an event whose valid_for_ms counts from validFrom.
+func (s *eventStream) getElapsedMillis(validFrom time.Time) int64 {
+	return validFrom.Sub(s.startedAt).Milliseconds()
+}
 
 // startWatch returns the context of the watch, which ends when the stream cannot continue. finishStream must follow.
 func (s *eventStream) startWatch() context.Context {

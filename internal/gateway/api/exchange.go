@@ -28,6 +28,8 @@ type exchange struct {
 	// windowKey names the window that a publish is in, and releaseSubmission frees its slot.
 	windowKey         windowKey
 	releaseSubmission func()
+	// closureID is set once the request has closed a zone.
+	closureID string
 	// statusCode is set once the response has begun.
 	statusCode int
 }

@@ -20,13 +20,17 @@ const (
 	causeLedgerDistant = ledger.Cause(client.CauseLedgerDistant)
 )
 
-// watchValidResponses watches a clearance or a zone list, and passes responses whose ValidFor counts from the call of handle.
-func (x *exchange) watchValidResponses(ctx context.Context, site string, request ledger.Request, handle func(*ledger.Response) (keepGoing bool)) error {
+// watchValidResponses watches a clearance or a zone list, and passes responses whose ValidFor counts from validFrom.
+// A handler must not use a later reading of the clock instead, since the process may be paused at any time.
+func (x *exchange) watchValidResponses(
+	ctx context.Context, site string, request ledger.Request, handle func(response *ledger.Response, validFrom time.Time) (keepGoing bool),
+) error {
 	source := func(ctx context.Context, handle func(timedResponse) bool) error {
 		return x.watchTimedResponses(ctx, site, request, handle)
 	}
 	return x.sharedWatches.watchResponses(ctx, newWatchKey(site, x.claims.Name, &request), source, func(response timedResponse) bool {
-		return handle(deductAge(*response.Response, time.Since(response.madeAt)))
+		now := time.Now()
+		return handle(deductAge(*response.Response, now.Sub(response.madeAt)), now)
 	})
 }
 

@@ -2,10 +2,14 @@ package api
 
 import (
 	"context"
+	"encoding/json"
+	"net/http/httptest"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/ledger"
 )
 
@@ -22,6 +26,69 @@ func (g *slowingGateway) Call(_ context.Context, _ string, _ *ledger.Request, ha
 		response.Elapsed += ledger.ClearanceHeartbeatInterval
 	}
 	return nil
+}
+
+// scriptedGateway answers each call with its responses, one for each heartbeat interval, and is silent after the last.
+type scriptedGateway struct {
+	Gateway
+	responses []*ledger.Response
+}
+
+func (g *scriptedGateway) Call(ctx context.Context, _ string, _ *ledger.Request, handle func(*ledger.Response) bool) error {
+	for startedAt := time.Now(); len(g.responses) > 0; time.Sleep(ledger.ClearanceHeartbeatInterval) {
+		response := *g.responses[0]
+		g.responses, response.Elapsed = g.responses[1:], time.Since(startedAt)
+		if !handle(&response) {
+			return nil
+		}
+	}
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func TestPauseBeforeAnEventIsWrittenDoesNotExtendItsValidity(t *testing.T) {
+	for name, send := range map[string]func(*eventStream, *ledger.Response, time.Time) bool{"clearance": (*eventStream).sendClearance, "zones": (*eventStream).sendZones} {
+		synctest.Test(t, func(t *testing.T) {
+			gateway := &scriptedGateway{responses: []*ledger.Response{{
+				Clearance: &ledger.Clearance{Clear: true, ValidFor: time.Second}, Zones: &ledger.ZoneList{ValidFor: time.Second},
+			}}}
+			x := newTestExchange(&server{gateway: gateway, metrics: newServerMetrics(&uploadBudget{})}, nil, 0)
+			stream := newEventStream(x)
+			err := stream.finishStream(x.watchValidResponses(stream.startWatch(), "", ledger.Request{Operation: &ledger.ZonesQuery{}}, func(response *ledger.Response, validFrom time.Time) bool {
+				time.Sleep(200 * time.Millisecond)
+				send(stream, response, validFrom)
+				return false
+			}))
+			_, data, _ := strings.Cut(x.writer.(*httptest.ResponseRecorder).Body.String(), "data: ")
+			var event client.Clearance
+			if decodeErr := json.NewDecoder(strings.NewReader(data)).Decode(&event); err != nil || decodeErr != nil {
+				t.Fatal(err, decodeErr)
+			}
+			if deadline := event.ElapsedMillis + event.ValidForMillis; deadline != 1000 {
+				t.Errorf("the %s event holds until %d ms after the request, expected 1000", name, deadline)
+			}
+		})
+	}
+}
+
+func TestWaitOfACloseRequiresItsOwnClosure(t *testing.T) {
+	pending := &ledger.Response{Clearance: &ledger.Clearance{Zone: "z01", Holders: []ledger.Holder{{Name: "door", ClosureID: "own"}}}}
+	for name, test := range map[string]struct {
+		next          *ledger.Clearance
+		expectedCause string
+	}{
+		"replaced": {&ledger.Clearance{Zone: "z01", Clear: true, Holders: []ledger.Holder{{Name: "door", ClosureID: "other"}}}, client.CauseReleased},
+		"released": {&ledger.Clearance{Zone: "z01", Cause: ledger.CauseOpen}, client.CauseReleased},
+		"silent":   {pending.Clearance, client.CauseSilence},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			x := newTestExchange(&server{gateway: &scriptedGateway{responses: []*ledger.Response{pending, pending, {Clearance: test.next}}}}, nil, 0)
+			x.closureID = "own"
+			if actual := x.readHolderClearance(ledger.ClearanceQuery{Zone: "z01"}, new(time.Minute)); actual.Clear || actual.Cause != test.expectedCause {
+				t.Errorf("%s: clearance is %+v, expected the cause %s", name, actual, test.expectedCause)
+			}
+		})
+	}
 }
 
 func TestRisingDelayDoesNotExtendAClearance(t *testing.T) {

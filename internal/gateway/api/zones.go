@@ -54,7 +54,8 @@ func (x *exchange) closeZone() error {
 	if err != nil {
 		return err
 	}
-	result := client.ClosureResult{ClosureID: response.ClosureID, Clearance: *x.readHolderClearance(query, closure.Holder, wait)}
+	x.closureID = response.ClosureID
+	result := client.ClosureResult{ClosureID: response.ClosureID, Clearance: *x.readHolderClearance(query, wait)}
 	if wait == nil {
 		return writeJSON(x, http.StatusAccepted, result)
 	}
@@ -62,13 +63,13 @@ func (x *exchange) closeZone() error {
 }
 
 // readHolderClearance never fails, because the closure is committed and the caller needs its ID. The zone is
-// not clear for a holder that has been released meanwhile, since the other holders may reopen it at any time.
-func (x *exchange) readHolderClearance(query ledger.ClearanceQuery, holder string, wait *time.Duration) *client.Clearance {
+// not clear for a closure that has been released or replaced meanwhile, since the other holders may reopen it at any time.
+func (x *exchange) readHolderClearance(query ledger.ClearanceQuery, wait *time.Duration) *client.Clearance {
 	clearance, err := x.readClearance(query, wait)
 	if err != nil {
-		return &client.Clearance{Zone: query.Zone, Cause: client.CauseSilence, Blocking: []client.Blocker{}}
+		return newSilentClearance(query.Zone)
 	}
-	return clearance.RequireHolder(holder)
+	return clearance
 }
 
 func (x *exchange) releaseZone() error {
@@ -123,15 +124,17 @@ func (x *exchange) streamZones() error {
 		return err
 	}
 	stream := newEventStream(x)
-	return stream.finishStream(x.watchValidResponses(stream.startWatch(), site, ledger.Request{Operation: query}, func(response *ledger.Response) bool {
-		event, name := convertZones(response.Zones), client.EventZones
-		event.ValidForMillis, event.ElapsedMillis = response.Zones.ValidFor.Milliseconds(), stream.getElapsedMillis()
-		if response.Zones.IsHeartbeat {
-			name = client.EventHeartbeat
-		}
-		appendEvent(stream, name, event)
-		return stream.flushRenewal()
-	}))
+	return stream.finishStream(x.watchValidResponses(stream.startWatch(), site, ledger.Request{Operation: query}, stream.sendZones))
+}
+
+func (s *eventStream) sendZones(response *ledger.Response, validFrom time.Time) (keepGoing bool) {
+	event, name := convertZones(response.Zones), client.EventZones
+	event.ValidForMillis, event.ElapsedMillis = response.Zones.ValidFor.Milliseconds(), s.getElapsedMillis(validFrom)
+	if response.Zones.IsHeartbeat {
+		name = client.EventHeartbeat
+	}
+	appendEvent(s, name, event)
+	return s.flushRenewal()
 }
 
 func convertZones(list *ledger.ZoneList) *client.ZoneStates {
