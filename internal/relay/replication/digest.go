@@ -48,7 +48,9 @@ func (r *Replicator) handleDigest(now monotonic.Time, from *link.Link, digest wi
 		return fmt.Errorf("digest from %s, which is not in site %s", from.Peer().Name, r.config.Self.Site)
 	}
 	for _, entry := range digest.Entries {
-		if replica := r.views[0].replicas[entry.Origin]; replica != nil {
+		replica := r.views[0].replicas[entry.Origin]
+		// A neighbor that has not reached the Base of a partial copy cannot continue it.
+		if replica != nil && entry.Watermark.After(wire.Watermark{Epoch: replica.feed.Base.Epoch, Head: replica.feed.Base.PurgedThrough}) {
 			replica.repair.HandleDigest(now, from, entry.Watermark, wire.GetWatermark(replica.feed))
 		}
 	}
@@ -64,7 +66,7 @@ func (r *Replicator) repairReplica(now monotonic.Time, replica *feedReplica) {
 	if source := replica.repair.TakeSource(now, wire.GetWatermark(replica.feed), maxBacklog); source != replica.upstream.Link {
 		r.sendSubscribe(replica, source)
 	}
-	if replica.needsSubscribe {
+	if replica.needsSubscribe && now >= replica.nextSubscribeAt {
 		replica.needsSubscribe = false
 		r.sendSubscribe(replica, replica.upstream.Link)
 	}

@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"time"
+
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/base/paging"
 	"github.com/kernwick/kernwick/internal/model/feed"
@@ -11,6 +13,9 @@ import (
 	"github.com/kernwick/kernwick/internal/relay/overlay"
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
+
+// laggingUpstreamDelay is the wait before a copy subscribes again at an upstream that has purged less than the copy's Base.
+const laggingUpstreamDelay = 400 * time.Millisecond
 
 // feedReplica is this relay's copy of one feed. After a restart
 // it is copied again from a neighbor, and the payloads are still on disk.
@@ -30,6 +35,8 @@ type feedReplica struct {
 	upstream                    overlay.Upstream
 	needsSubscribe, needsResend bool
 	repair                      gossip.Repair[*link.Link]
+	// nextSubscribeAt postpones needsSubscribe.
+	nextSubscribeAt monotonic.Time
 	// roundWatermark is the watermark in the last round of digests without an upstream.
 	roundWatermark wire.Watermark
 
@@ -177,6 +184,13 @@ func (r *Replicator) handleRecords(now monotonic.Time, from *link.Link, records 
 		if from == replica.upstream.Link && records.From.Epoch >= current.Base.Epoch {
 			replica.expectRecords(wire.Watermark{Epoch: records.From.Epoch, Head: records.Head})
 			replica.needsSubscribe = true
+		}
+		return nil
+	}
+	// A source that has purged less would fill the holes with messages whose Expire records no other source sends.
+	if current.Head() < current.Base.PurgedThrough && records.PurgedThrough < current.Base.PurgedThrough {
+		if from == replica.upstream.Link {
+			replica.needsSubscribe, replica.nextSubscribeAt = true, now.Add(laggingUpstreamDelay)
 		}
 		return nil
 	}
