@@ -28,6 +28,8 @@ type reopening struct {
 	jobCount int
 	// heldPayloads has the references of failed runs. They last until the replica is current again.
 	heldPayloads []message.Digest
+	// replacedPayloads has one reference, which lasts as long, to each inline payload of a replaced log.
+	replacedPayloads map[message.Digest]bool
 }
 
 func (o *reopening) countJobs(submit job.Submit) job.Submit {
@@ -88,8 +90,9 @@ func (s *messageStore) listRetainedPayloads() (digests []message.Digest) {
 	return digests
 }
 
-// finishStart runs once, when a run has first become current.
+// finishStart drops the references that a run needs only until it is current.
 func (r *Replica) finishStart(now monotonic.Time) {
+	r.releaseReplacedPayloads(now)
 	if r.reopening.hasStarted || !r.group.GetProgress(now).IsCurrent {
 		return
 	}

@@ -75,6 +75,9 @@ type StateMachine interface {
 	PrepareRestore() Restorer
 	// PrepareCompaction makes durable whatever the applied entries hold and the snapshot omits.
 	PrepareCompaction(done func(now monotonic.Time, err error))
+	// PrepareReplacement makes durable whatever proposals hold and a snapshot omits. They are the
+	// whole log, applied or not and committed or not, which another node's state is about to replace.
+	PrepareReplacement(proposals [][]byte, done func(now monotonic.Time, err error))
 	// HandleLeadershipChange reports that the result of Leader or IsLeader changed.
 	HandleLeadershipChange(now monotonic.Time)
 }

@@ -141,11 +141,23 @@ func (d *downloader) storeBatch(current *download) {
 	d.jobs.runJob(func() { err = writeBatch(files, current.batch, current.offset) }, func(now monotonic.Time) {
 		switch {
 		case err == nil && endOffset == current.size:
-			d.restoreDownload(now, current, maxAttachmentFetchCount)
+			d.prepareRestore(current)
 		case !d.snapshots.finishSnapshotActivity(now, err):
 			d.download = nil
 		case d.download == current:
 			d.startBatch(now, endOffset)
+		}
+	})
+}
+
+// prepareRestore saves what only the log holds, and then restores a complete download.
+func (d *downloader) prepareRestore(current *download) {
+	d.snapshots.prepareReplacement(func(now monotonic.Time, err error) {
+		if err == nil {
+			d.restoreDownload(now, current, maxAttachmentFetchCount)
+		} else {
+			d.download = nil
+			d.snapshots.finishSnapshotActivity(now, err)
 		}
 	})
 }

@@ -137,4 +137,8 @@ func (m *testMachine) PrepareCompaction(done func(monotonic.Time, error)) {
 	m.node.scheduleInRun(m, m.node.jobDuration, func() { done(m.node.getTime(), m.compactionError) })
 }
 
+func (m *testMachine) PrepareReplacement(_ [][]byte, done func(monotonic.Time, error)) {
+	m.PrepareCompaction(done)
+}
+
 func (m *testMachine) HandleLeadershipChange(monotonic.Time) { m.leadershipEvents++ }

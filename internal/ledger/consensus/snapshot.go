@@ -164,9 +164,31 @@ func (s *snapshotter) installState(now monotonic.Time, snapshot restoredSnapshot
 	snapshot.install(now)
 }
 
+// prepareReplacement must succeed before a state that this node has not applied replaces the log.
+// An acknowledged entry may hold the last copy of data that no snapshot has.
+func (s *snapshotter) prepareReplacement(done func(monotonic.Time, error)) {
+	proposals, err := s.storage.listProposals()
+	mustSucceed(err)
+	s.machine.PrepareReplacement(proposals, func(now monotonic.Time, err error) {
+		if !s.jobs.isClosed {
+			done(now, err)
+		}
+	})
+}
+
 // restoreGenesis replaces the state by the genesis state, and the log by an empty one.
 func (s *snapshotter) restoreGenesis() {
 	s.activity = snapshotReplacing
+	s.prepareReplacement(func(now monotonic.Time, err error) {
+		if err == nil {
+			s.installGenesis()
+		} else {
+			s.finishSnapshotActivity(now, err)
+		}
+	})
+}
+
+func (s *snapshotter) installGenesis() {
 	genesis := restoredSnapshot{snapshotInfo: snapshotInfo{members: newMembership(s.genesisVoters)}}
 	files, restore, state := s.files, s.machine.PrepareRestore(), s.genesis
 	var err error

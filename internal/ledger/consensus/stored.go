@@ -22,14 +22,20 @@ func ReadStored(files store.FS, readState func(io.Reader) error) (proposals [][]
 	if err != nil {
 		return nil, err
 	}
+	proposals, err = stored.listProposals()
+	return proposals, errors.Join(err, stored.log.Close())
+}
+
+// listProposals returns the proposals that follow the snapshot.
+func (s *storage) listProposals() (proposals [][]byte, err error) {
 	var entries []*pb.Entry
-	if last := stored.getLast(); last.index > restored.index {
-		entries, err = stored.Entries(restored.index+1, last.index+1, maxSnapshotBytes)
+	if last := s.getLast(); last.index > s.snapshot.index {
+		entries, err = s.Entries(s.snapshot.index+1, last.index+1, maxSnapshotBytes)
 	}
 	for _, entry := range entries {
 		if entry.GetType() == pb.EntryNormal && len(entry.GetData()) > 0 {
 			proposals = append(proposals, entry.GetData())
 		}
 	}
-	return proposals, errors.Join(err, stored.log.Close())
+	return proposals, err
 }

@@ -1,0 +1,42 @@
+package ledger
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/message"
+)
+
+// PrepareReplacement makes the inline payloads of the log durable in the payload store.
+// This voter's acknowledgement counted as a copy of each, and the source of a snapshot may lack them.
+func (m machine) PrepareReplacement(proposals [][]byte, done func(monotonic.Time, error)) {
+	if m.reopening.replacedPayloads == nil {
+		m.reopening.replacedPayloads = map[message.Digest]bool{}
+	}
+	for _, proposal := range proposals {
+		logged, err := decodeCBOR[command](proposal)
+		if err != nil || logged.Request == nil {
+			continue
+		}
+		if publish := logged.Request.AsPublish(); publish != nil && len(publish.Payload) > 0 && !m.reopening.replacedPayloads[publish.Digest] {
+			m.reopening.replacedPayloads[publish.Digest] = true
+			m.config.Host.RetainPayload(publish.Digest, publish.Size, publish.Payload)
+		}
+	}
+	m.config.Host.SyncPayloads(done)
+}
+
+// releaseReplacedPayloads waits until the replica is current, and so retains each payload that a message needs.
+func (r *Replica) releaseReplacedPayloads(now monotonic.Time) {
+	if len(r.reopening.replacedPayloads) == 0 || !r.group.GetProgress(now).IsCurrent {
+		return
+	}
+	for _, digest := range slices.SortedFunc(maps.Keys(r.reopening.replacedPayloads), compareDigests) {
+		r.config.Host.ReleasePayload(digest)
+	}
+	r.reopening.replacedPayloads = nil
+}
+
+func compareDigests(a, b message.Digest) int { return bytes.Compare(a[:], b[:]) }
