@@ -159,3 +159,13 @@ func TestThrottledPrimaryIsLeftAlthoughNoRelayIsFresh(t *testing.T) {
 		t.Error("the throttled relay is still the primary")
 	}
 }
+
+func TestRemovedRelayIsNotChosenAgain(t *testing.T) {
+	s := startChoiceScript()
+	s.first.relay.Name, s.second.relay.Name = "removed", "remaining"
+	selector := &Selector{candidates: slices.Clone(s.dialed), choice: s.choice}
+	selector.SetRelays([]wire.RelayAddress{s.second.relay})
+	if next := selector.choosePrimary(s.now, 0); next != &s.second.candidate {
+		t.Errorf("the primary is %q, expected %q", next.relay.Name, s.second.relay.Name)
+	}
+}

@@ -60,6 +60,7 @@ func (s *Selector) SetRelays(relays []wire.RelayAddress) {
 		}
 		s.candidates[i].relay = relay
 	}
+	s.dialed = slices.DeleteFunc(s.dialed, func(dialed *candidate) bool { return !slices.Contains(s.candidates, dialed) })
 	if !slices.Contains(s.candidates, s.primary) {
 		s.primary = nil
 	}
