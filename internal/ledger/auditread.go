@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 
+	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger/audit"
 )
 
@@ -34,6 +35,7 @@ func (r *Replica) openAuditLog() {
 		ListSources: func() []string {
 			return slices.DeleteFunc(r.Voters(), func(name string) bool { return name == config.Self })
 		},
+		MayHaveFailed: func(now monotonic.Time, voter string) bool { return r.group.MayHaveFailed(now, voter) },
 		SendQuery: func(voter string, id uint64, query audit.Query) {
 			r.sendAuditExchange(voter, &auditExchange{ID: id, Query: &query})
 		},

@@ -10,7 +10,9 @@ import (
 const (
 	// answerTimeout is how long a query may stay unanswered before the next one is sent, possibly to another voter.
 	answerTimeout = 250 * time.Millisecond
-	// A voter that leaves silentQueryCount queries unanswered no longer counts, and is asked once in silentRetryDelay.
+	// maxRetryDelay bounds the time after which a query to a slow voter is repeated.
+	maxRetryDelay = time.Minute
+	// A voter that leaves silentQueryCount queries unanswered is asked at most once in silentRetryDelay.
 	silentQueryCount = 12
 	silentRetryDelay = 5 * time.Second
 )
@@ -21,6 +23,8 @@ type CopyConfig struct {
 	GetHead func() Position
 	// ListSources returns the names of the other voters.
 	ListSources func() []string
+	// MayHaveFailed reports whether the ledger works without any sign of voter and its disk. Only then does its silence count.
+	MayHaveFailed func(now monotonic.Time, voter string) bool
 	// SendQuery asks a voter, best effort, for a page. The answer goes to HandlePage, with the same id.
 	SendQuery func(voter string, id uint64, query Query)
 }
@@ -45,6 +49,8 @@ type source struct {
 	queried         hole
 	unansweredCount int
 	retryAt         monotonic.Time
+	// retryDelay follows the duration of its answers during one copy, because each repetition makes it queue another page.
+	retryDelay time.Duration
 }
 
 func (s *source) isSilent() bool { return s.unansweredCount >= silentQueryCount }
@@ -92,7 +98,7 @@ func (c *copier) advanceQueries(now monotonic.Time) monotonic.Time {
 	if now >= c.nextQueryAt {
 		c.nextQueryAt = now.Add(answerTimeout)
 		c.updateSources()
-		c.settleHoles(holes)
+		c.settleHoles(now, holes)
 		c.sendNextQuery(now, holes)
 	}
 	return c.nextQueryAt
@@ -104,7 +110,7 @@ func (c *copier) updateSources() {
 	c.sources = slices.DeleteFunc(c.sources, func(s *source) bool { return !slices.Contains(names, s.name) })
 	for _, name := range names {
 		if c.findSource(name) == nil {
-			c.sources = append(c.sources, &source{name: name})
+			c.sources = append(c.sources, &source{name: name, retryDelay: answerTimeout})
 		}
 	}
 	slices.SortStableFunc(c.sources, func(a, b *source) int { return a.unansweredCount - b.unansweredCount })
@@ -117,14 +123,14 @@ func (c *copier) findSource(name string) *source {
 	return nil
 }
 
-// settleHoles stops counting the holes that every source has examined, except the silent ones. An isolated voter settles none.
-func (c *copier) settleHoles(holes []hole) {
+// settleHoles stops counting the holes that every source has examined, except the failed ones. An isolated voter settles none.
+func (c *copier) settleHoles(now monotonic.Time, holes []hole) {
 	for _, next := range holes {
 		isExamined := len(c.sources) == 0
 		for _, s := range c.sources {
 			if !next.before.After(s.examinedThrough) {
 				isExamined = true
-			} else if !s.isSilent() {
+			} else if !s.isSilent() || !c.config.MayHaveFailed(now, s.name) {
 				return
 			}
 		}
@@ -136,10 +142,13 @@ func (c *copier) settleHoles(holes []hole) {
 
 func (c *copier) sendNextQuery(now monotonic.Time, holes []hole) {
 	for _, s := range c.sources {
-		if part, found := s.findUnexamined(holes); found && now >= s.retryAt {
+		if part, found := s.findUnexamined(holes); !found {
+			s.retryDelay = answerTimeout
+		} else if now >= s.retryAt {
 			s.queried, s.unansweredCount = part, s.unansweredCount+1
+			s.retryAt = now.Add(s.retryDelay)
 			if s.isSilent() {
-				s.retryAt = now.Add(silentRetryDelay)
+				s.retryAt = max(s.retryAt, now.Add(silentRetryDelay))
 			}
 			c.config.SendQuery(s.name, part.getQueryID(), Query{After: part.after})
 			return
@@ -151,14 +160,19 @@ func (c *copier) sendNextQuery(now monotonic.Time, holes []hole) {
 func (l *Log) HandlePage(voter string, id uint64, page *Page) {
 	c := l.copier
 	s := c.findSource(voter)
-	if s == nil || s.unansweredCount == 0 || id != s.queried.getQueryID() {
+	if s == nil || s.unansweredCount == 0 {
 		return
 	}
+	if id != s.queried.getQueryID() {
+		s.unansweredCount = 1 // The answer to the last query is queued behind this one.
+		return
+	}
+	s.retryDelay = min(s.retryDelay*time.Duration(min(s.unansweredCount, silentQueryCount)), maxRetryDelay)
 	s.unansweredCount, s.retryAt = 0, 0
 	end := s.queried.before
 	switch {
 	case page == nil || c.nextQueryAt == monotonic.Never:
-	case page.Range.isEmpty() || !end.After(page.Range.getFirst()):
+	case page.Range.isEmpty():
 		s.examinedThrough, c.nextQueryAt = end, 0
 	default:
 		if end.After(page.Range.Last) {

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/storage/store"
 	"github.com/kernwick/kernwick/internal/storage/store/storetest"
 )
@@ -27,8 +28,9 @@ func (v *testVoter) startCopier(head uint64, sources ...*testVoter) *testCopier 
 		c.sources[fmt.Sprint(index)] = source
 	}
 	v.StartCopying(CopyConfig{
-		GetHead:     func() Position { return c.head },
-		ListSources: func() []string { return slices.Sorted(maps.Keys(c.sources)) },
+		GetHead:       func() Position { return c.head },
+		ListSources:   func() []string { return slices.Sorted(maps.Keys(c.sources)) },
+		MayHaveFailed: func(monotonic.Time, string) bool { return true },
 		SendQuery: func(name string, id uint64, query Query) {
 			c.queryCount++
 			if c.sources[name] != nil {

@@ -15,6 +15,7 @@ func (h hole) estimateEventCount() uint64 {
 	return max(h.before.Number-1, 1)
 }
 
+// getFirst requires the events of r to be of one epoch, as those of a file are.
 func (r *Range) getFirst() Position {
 	if r.Previous.Epoch == r.Last.Epoch {
 		return Position{Epoch: r.Last.Epoch, Number: r.Previous.Number + 1}

@@ -71,3 +71,10 @@ func (g *Group) GetHealth(now monotonic.Time) []VoterHealth {
 func (g *Group) IsVoterChangeComplete(now monotonic.Time) bool {
 	return g.reconfigurer.isChangeComplete(now)
 }
+
+// MayHaveFailed reports whether the group has a leader, and this node does not hear name or knows that its disk fails.
+// A follower hears only the leader.
+func (g *Group) MayHaveFailed(now monotonic.Time, name string) bool {
+	other := g.peers.getPeer(name)
+	return g.campaigner.hasLiveLeader(now) && (!isRecent(now, other.heardAt, statusLifetime) || other.hasStatus(now) && other.status.isStorageFailed)
+}
