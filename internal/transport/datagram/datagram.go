@@ -22,4 +22,6 @@ type Datagram struct {
 	IsQuiet bool
 	// IsUrgent asks the network to forward a sent datagram before the others.
 	IsUrgent bool
+	// IsFromDialer lets the route select the source address of a sent datagram. Others have the address that the peer sent to.
+	IsFromDialer bool
 }

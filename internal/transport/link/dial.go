@@ -112,7 +112,7 @@ func (p *peer) sendRequest(now monotonic.Time) {
 		}
 		d.attempt, d.id, d.createdAt, e.dials[id] = attempt, id, now, p
 	}
-	e.emitDatagram(p.address, d.attempt.Datagram)
+	e.emitDatagram(p.address, d.attempt.Datagram).IsFromDialer = true
 	if p.isRequested {
 		p.sendRequestThroughTunnels(now)
 	}

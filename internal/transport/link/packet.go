@@ -159,6 +159,6 @@ func (l *Link) finishPacket(now monotonic.Time, packet *outgoingPacket, destinat
 	}
 	e.egress.Take(now, cost)
 	e.output.commitReservation(len(data))
-	e.emitDatagram(destination.address, data)
-	e.output.datagrams[len(e.output.datagrams)-1].IsQuiet = isQuiet
+	sent := e.emitDatagram(destination.address, data)
+	sent.IsQuiet, sent.IsFromDialer = isQuiet, l.isDialer
 }

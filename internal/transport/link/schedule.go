@@ -53,10 +53,12 @@ func (o *output) reserveBuffer(size int) []byte {
 // commitReservation protects the first size bytes of the last reservation until the next Flush.
 func (o *output) commitReservation(size int) { o.arena = o.arena[:len(o.arena)+size] }
 
-func (e *Endpoint) emitDatagram(address netip.AddrPort, data []byte) {
+// emitDatagram returns a pointer that is valid until the next call.
+func (e *Endpoint) emitDatagram(address netip.AddrPort, data []byte) *datagram.Datagram {
 	e.counters.SentDatagrams++
 	e.counters.SentBytes += uint64(len(data))
 	e.output.datagrams = append(e.output.datagrams, datagram.Datagram{Address: address, Data: data})
+	return &e.output.datagrams[len(e.output.datagrams)-1]
 }
 
 // Flush runs the expired timers and returns the datagrams to send at once, which

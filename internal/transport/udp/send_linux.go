@@ -129,7 +129,7 @@ func (s *sender) prepareMessages(datagrams []datagram.Datagram, useGSO bool) []m
 		}
 		header.SetIovlen(segmentCount)
 		s.controls[count].attachTo(header, &datagrams[first], segmentCount)
-		if sources := s.socket.sources; sources != nil {
+		if sources := s.socket.sources; sources != nil && !datagrams[first].IsFromDialer {
 			sources.attachSource(header, &s.sourceControls[count], datagrams[first].Address)
 		}
 		first += segmentCount
@@ -138,14 +138,15 @@ func (s *sender) prepareMessages(datagrams []datagram.Datagram, useGSO bool) []m
 }
 
 // countSegments returns how many leading datagrams can form one GSO message:
-// they have one destination, one code point and one size, but the last may be shorter.
+// they have one source, one destination, one code point and one size, but the last may be shorter.
 func countSegments(datagrams []datagram.Datagram) int {
 	size := len(datagrams[0].Data)
 	limit := min(len(datagrams), maxSegmentCount, maxSegmentedBytes/max(size, 1))
 	count := 1
 	for ; count < limit && len(datagrams[count-1].Data) == size; count++ {
 		next := &datagrams[count]
-		if next.Address != datagrams[0].Address || selectCodePoint(next) != selectCodePoint(&datagrams[0]) || len(next.Data) > size || len(next.Data) == 0 {
+		if next.Address != datagrams[0].Address || next.IsFromDialer != datagrams[0].IsFromDialer ||
+			selectCodePoint(next) != selectCodePoint(&datagrams[0]) || len(next.Data) > size || len(next.Data) == 0 {
 			break
 		}
 	}

@@ -65,3 +65,13 @@ func TestSourceTableIsBoundedAndKeepsRecentPeers(t *testing.T) {
 		t.Errorf("the sources of the oldest and a recent peer are %v and %v, expected none and %v", oldest, recent, source)
 	}
 }
+
+func TestDialerSendsFromTheAddressOfItsRoute(t *testing.T) {
+	dialer, peer := openSocket(t, netip.MustParseAddrPort("0.0.0.0:0"), 64<<10), openSocket(t, netip.MustParseAddrPort("127.0.0.1:0"), 64<<10)
+	peer.Send([]datagram.Datagram{{Address: netip.AddrPortFrom(netip.MustParseAddr("127.0.0.2"), dialer.Address().Port()), Data: []byte("old route")}})
+	receiveAll(t, dialer, 1)
+	dialer.Send([]datagram.Datagram{{Address: peer.Address(), Data: []byte("new route"), IsFromDialer: true}})
+	if source := receiveAll(t, peer, 1)[0].Address.Addr(); source != peer.Address().Addr() {
+		t.Errorf("the source is %v, expected %v", source, peer.Address().Addr())
+	}
+}
