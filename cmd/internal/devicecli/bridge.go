@@ -2,7 +2,6 @@ package devicecli
 
 import (
 	"fmt"
-	"log/slog"
 	"os"
 	"strings"
 
@@ -54,7 +53,9 @@ Gap notices go to PREFIX/gaps/SENDER, and ready and staleness to PREFIX/status.`
 				}
 				bridge.SocketPath = configuration.Socket
 			}
-			bridge.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+			logger, flushLog := startLogger(command.ErrOrStderr(), newTextHandler)
+			defer flushLog()
+			bridge.Logger = logger
 			return mqttbridge.Run(command.Context(), bridge)
 		},
 	}

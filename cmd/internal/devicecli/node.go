@@ -42,10 +42,11 @@ A gateway also serves the HTTP API. Every node serves its inbox on a Unix socket
 program commits them; on a node that has no such program, use --discard.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			logger, err := newNodeLogger(command.ErrOrStderr(), flags.logLevel, flags.logFormat)
+			logger, flushLog, err := newNodeLogger(command.ErrOrStderr(), flags.logLevel, flags.logFormat)
 			if err != nil {
 				return cli.ExitError{Code: cli.ExitCodeUsage, Err: err}
 			}
+			defer flushLog()
 			return runNode(command.Context(), support, &flags, logger)
 		},
 	}
@@ -57,18 +58,20 @@ program commits them; on a node that has no such program, use --discard.`,
 	return command
 }
 
-func newNodeLogger(output io.Writer, levelName, format string) (*slog.Logger, error) {
+func newNodeLogger(output io.Writer, levelName, format string) (logger *slog.Logger, flush func(), err error) {
 	var level slog.Level
 	if level.UnmarshalText([]byte(levelName)) != nil {
-		return nil, fmt.Errorf("--log-level %q must be debug, info, warn or error", levelName)
+		return nil, nil, fmt.Errorf("--log-level %q must be debug, info, warn or error", levelName)
 	}
 	switch options := (&slog.HandlerOptions{Level: level}); format {
 	case "text":
-		return slog.New(slog.NewTextHandler(output, options)), nil
+		logger, flush = startLogger(output, func(writer io.Writer) slog.Handler { return slog.NewTextHandler(writer, options) })
 	case "json":
-		return slog.New(slog.NewJSONHandler(output, options)), nil
+		logger, flush = startLogger(output, func(writer io.Writer) slog.Handler { return slog.NewJSONHandler(writer, options) })
+	default:
+		err = fmt.Errorf("--log-format %q must be text or json", format)
 	}
-	return nil, fmt.Errorf("--log-format %q must be text or json", format)
+	return logger, flush, err
 }
 
 func runNode(ctx context.Context, support *RelaySupport, flags *nodeFlags, logger *slog.Logger) (err error) {
