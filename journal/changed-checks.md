@@ -132,3 +132,11 @@ not review the brokers' harness or new tests. It narrowed the checks marked in b
 |---|---|
 | `TestOldRunsAreDroppedOnlyAfterTheyWereSent` | It required that sent claims are forgotten, which [lost receipts](bug-ledger-2-forgotten-receipts.md). As `TestLastRunsOutlastAPurge` it makes the same assertion after a purge notice. |
 | `TestUnavailableDecoderDelaysOnlyItsSender` | It required that a gap never replaces a message without a verdict, which [blocked a sender](bug-devices-8-expired-without-verdict.md). It no longer sends the gap; `TestGapReplacesAMessageWithoutAVerdict` does. |
+
+## Targets in other sites
+
+[A gossiped roster no longer decides](bug-history-2-outdated-roster.md) that a silent site has no further target.
+
+- The lab's checker expects `pending`, or `failed` after the expiry, instead of `complete` while a message to other sites has `unverified_sites`.
+- `TestEmptyRequireIsRejectedIfNoUnresolvedSiteCanMatch` and `TestSuccessorsOfARejectedPublishAreNotHeld` expected a rejection on the gossiped roster. Their selectors now name the own site.
+- The publishes of the archive's tests carry the other sites' answers, as those of the router do.

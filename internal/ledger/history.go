@@ -120,7 +120,7 @@ func (s *state) invalidateInheritedState() {
 func (s *messageStore) expireLateTargets() {
 	end, _ := searchNumber(s.entries, s.History.VoidNumber+1)
 	for _, e := range s.entries[:end] {
-		if e.progress.getResolution() == nil {
+		if !e.progress.getResolution().freezesLate() {
 			continue
 		}
 		for _, d := range e.allDeliveries {

@@ -282,6 +282,10 @@ func readResolution(reader *codec.Reader, view entryView) *resolution {
 	}
 	for reader.Len() > 0 && reader.Err() == nil {
 		slot := int(reader.Bounded(uint64(view.progress.countDeliveries() - 1)))
+		if slot == 0 {
+			parsed.isVerification, parsed.siteCount = reader.Bool(), int(reader.Bounded(MaxSiteCount))
+			continue
+		}
 		parsed.unresolved = append(parsed.unresolved, unresolvedSite{site: view.getDelivery(slot).site, slot: slot, canRequire: reader.Bool()})
 	}
 	return parsed

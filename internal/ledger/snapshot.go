@@ -183,6 +183,10 @@ func (r *resolution) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendBytes(codec.AppendBytes(buffer, r.selectors.To), r.selectors.Require)
 	buffer = codec.AppendUint(codec.AppendUint(buffer, r.threshold.Count), r.threshold.PartsPerMillion)
 	buffer = codec.AppendBytes(codec.AppendBool(buffer, r.allowEmptyRequire), r.endCause)
+	if r.isVerification || r.siteCount > 0 {
+		// Slot 0 is never unresolved, so it marks these fields.
+		buffer = codec.AppendUint(codec.AppendBool(codec.AppendUint(buffer, 0), r.isVerification), r.siteCount)
+	}
 	for _, u := range r.unresolved {
 		buffer = codec.AppendBool(codec.AppendUint(buffer, u.slot), u.canRequire)
 	}
