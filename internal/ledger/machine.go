@@ -17,14 +17,17 @@ import (
 type machine struct{ *Replica }
 
 func (m machine) Apply(now monotonic.Time, index uint64, data []byte) {
-	applied, err := decodeCBOR[command](data)
-	if err != nil {
+	var outcome result
+	applied := &command{}
+	// Stamp and Proposal come first, so they are set even if a later field fails.
+	if err := decodingMode.Unmarshal(data, applied); err != nil {
 		m.config.Logger.Error("skipping a log entry that cannot be decoded", "index", index, "error", err)
-		return
+		outcome.err = errorf(Invalid, "", "the ledger cannot decode the request: %v", err)
+	} else {
+		m.clock.observeStamp(now, &m.state.Stamp, &applied.Stamp)
+		m.state.appliedAt = now
+		outcome = m.state.applyCommand(applied)
 	}
-	m.clock.observeStamp(now, &m.state.Stamp, &applied.Stamp)
-	m.state.appliedAt = now
-	outcome := m.state.applyCommand(applied)
 	if m.leadership != nil && applied.Stamp.ClockID == m.clock.id {
 		m.finishProposal(now, applied.Proposal, outcome)
 	}
