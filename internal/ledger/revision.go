@@ -42,7 +42,8 @@ func (s *state) applyRevision(stage revisionStage) {
 	if stage <= s.Revision {
 		return
 	}
-	if s.Revision = stage; stage == rulesRevised {
+	s.Revision = stage
+	if s.hasRevisedRules() {
 		s.migrateToRevisedRules()
 	}
 }
@@ -77,7 +78,7 @@ func (r *Replica) announceRevision(now monotonic.Time) monotonic.Time {
 
 // isRevisionDue reports whether the leader may propose the next stage.
 func (r *Replica) isRevisionDue(now monotonic.Time) bool {
-	if r.state.Revision == rulesRevised || !r.state.isUpgraded() {
+	if r.state.Revision == rulesRevised || r.state.own == nil {
 		return false
 	}
 	return r.state.Revision == earlierReleasesExcluded || !slices.ContainsFunc(r.Voters(), func(name string) bool {

@@ -120,6 +120,13 @@ func (s *state) applyUpgrade(settings roster.Settings) *Error {
 	s.extendPositions(shared.Deadline)
 	s.PositionFeed, s.Timeline = positionFeed{SourceSequence: shared.SourceSequence, TTL: shared.TTL}, s.Stamp.ClockID
 	s.recordEvent(audit.Event{Kind: audit.KindSettings, Detail: settings.String()})
+	if s.hasRevisedRules() {
+		s.migrateToRevisedRules()
+		if s.History.LossEpoch != 0 {
+			// The lost history may have had settings, and so closures.
+			s.closeZonesForRecovery()
+		}
+	}
 	return nil
 }
 
@@ -165,7 +172,7 @@ func (r *Replica) advanceUpgrade(now monotonic.Time) monotonic.Time {
 			isUnanimous = isUnanimous && found && now.Sub(announced.receivedAt) < announcementTimeout
 		}
 	}
-	if isUnanimous && r.IsLeader() {
+	if isUnanimous && r.IsLeader() && !r.isRevisionDue(now) {
 		// A refused proposal is repeated after announcementInterval, and a second applied one changes nothing.
 		_ = r.proposeCommand(now, &command{Upgrade: r.combineAnnouncements()}, func(_ monotonic.Time, outcome result) {
 			if outcome.err != nil && outcome.err.Code != NotLeader {
