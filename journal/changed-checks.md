@@ -132,6 +132,7 @@ not review the brokers' harness or new tests. It narrowed the checks marked in b
 |---|---|
 | `TestOldRunsAreDroppedOnlyAfterTheyWereSent` | It required that sent claims are forgotten, which [lost receipts](bug-ledger-2-forgotten-receipts.md). As `TestLastRunsOutlastAPurge` it makes the same assertion after a purge notice. |
 | `TestUnavailableDecoderDelaysOnlyItsSender` | It required that a gap never replaces a message without a verdict, which [blocked a sender](bug-devices-8-expired-without-verdict.md). It no longer sends the gap; `TestGapReplacesAMessageWithoutAVerdict` does. |
+| Three tests of `local` and `spool` that compare a cursor's text, and `TestEachStepOfAWriteIsSyncedBeforeTheNext` | They expect the suffix [`:handled`](bug-k5-bare-cursor.md), and the syncs of the file `owner`. |
 
 ## Targets in other sites
 
