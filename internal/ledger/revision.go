@@ -50,6 +50,9 @@ func (s *state) applyRevision(stage revisionStage) {
 
 // migrateToRevisedRules runs once, on every voter at the same entry.
 func (s *state) migrateToRevisedRules() {
+	s.weakenGuarantees()
+	s.recordLatestRefusals()
+	s.zones.urgent = nil
 	s.clearanceVersion++
 }
 
