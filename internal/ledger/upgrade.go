@@ -41,6 +41,8 @@ type positionFeed struct {
 	Deadline upperTime
 	// IsNoneStated means that TTL is zero by request. A snapshot of an earlier release lacks it, so voters can differ.
 	IsNoneStated bool `cbor:",omitempty"`
+	// EvictedSequence is the highest Sequence of a source that has left the table. An unknown source may be that one, so it starts there.
+	EvictedSequence uint64 `cbor:",omitempty"`
 }
 
 func (f *positionFeed) getDeadline() upperTime {
