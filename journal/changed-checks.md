@@ -134,6 +134,10 @@ not review the brokers' harness or new tests. It narrowed the checks marked in b
 | `TestUnavailableDecoderDelaysOnlyItsSender` | It required that a gap never replaces a message without a verdict, which [blocked a sender](bug-devices-8-expired-without-verdict.md). It no longer sends the gap; `TestGapReplacesAMessageWithoutAVerdict` does. |
 | Three tests of `local` and `spool` that compare a cursor's text, and `TestEachStepOfAWriteIsSyncedBeforeTheNext` | They expect the suffix [`:handled`](bug-k5-bare-cursor.md), and the syncs of the file `owner`. |
 
+## The reopening of a zone
+
+`TestRobotWithoutZoneStateNeedsThePayload` expected the payload of [a release that left the zone closed](bug-zones-17-early-reopening.md). Both of its releases now have a payload, and it expects that of the last.
+
 ## Targets in other sites
 
 [A gossiped roster no longer decides](bug-history-2-outdated-roster.md) that a silent site has no further target.
