@@ -40,7 +40,7 @@ func (m machine) ApplyResumption(_ monotonic.Time, _ uint64, resumption consensu
 func (m machine) Snapshot() func(io.Writer) error {
 	view := m.state.captureSnapshot()
 	m.pages.StartGeneration(view.listPages())
-	m.snapshotMemoryBytes = m.state.recent.memoryBytes
+	m.snapshotMemoryBytes, m.isSnapshotRevised = m.state.recent.memoryBytes, m.state.Revision != 0
 	return view.writeTo
 }
 
@@ -59,7 +59,11 @@ func (m machine) PrepareCompaction(done func(monotonic.Time, error)) {
 }
 
 // HasShrunk is true once a ledger of an earlier release, or a long backlog, has been archived.
+// It also asks for the first snapshot that earlier releases refuse, since they would replay the log differently.
 func (m machine) HasShrunk() bool {
+	if m.state.Revision != 0 && !m.isSnapshotRevised {
+		return true
+	}
 	cacheBytes := m.config.Limits.MessageCacheBytes
 	return m.state.recent.memoryBytes <= cacheBytes && m.snapshotMemoryBytes > 4*cacheBytes
 }
@@ -86,7 +90,7 @@ func (m machine) installState(now monotonic.Time, decoded *restoredState) {
 	m.stepDown()
 	m.state.transferPayloads(decoded)
 	m.pages.StartGeneration(decoded.pageIDs)
-	m.snapshotMemoryBytes = decoded.state.recent.memoryBytes
+	m.snapshotMemoryBytes, m.isSnapshotRevised = decoded.state.recent.memoryBytes, decoded.state.Revision != 0
 	replaced, restored := m.state, decoded.finishRestore()
 	m.state, m.clock.id = restored, 0
 	restored.zones.setAppliedAt(now)

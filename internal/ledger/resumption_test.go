@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/ledger/consensus"
+	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
@@ -40,4 +41,22 @@ func TestRevocationOutlivesTheRecoveryOfItsSite(t *testing.T) {
 	recovered.RevokedTokens = recovered.RevokedTokens[:1]
 	f.stampAndApply(&command{Roster: recovered})
 	expectEqual(t, "revocations of s00", []roster.RevokedToken{{ID: "lost"}}, f.own.getRoster().RevokedTokens)
+}
+
+func TestEndOfAGapBeforeANewEpochIsNoLostMessage(t *testing.T) {
+	f, _ := newUpgradedFixture(t)
+	var ids []message.ID
+	for range 2 {
+		f.History.ElectionCount++
+		ids = append(ids, f.mustPublish(newPublish("site=s00")), f.mustPublish(newPublish("site=s00")))
+	}
+	f.applyResumption(consensus.Resumption{})
+	f.stampAndApply(&command{Epoch: 1 << 30})
+	gapEnd, lost := ids[1], ids[2]
+	gapEnd.Serial.Epoch, lost.Serial.Epoch = ids[2].Serial.Epoch, ids[1].Serial.Epoch
+	for range 2 {
+		expectEqual(t, "lacksMessage of the end of a gap", false, f.lacksMessage(gapEnd))
+		expectEqual(t, "lacksMessage of a reused sequence", true, f.lacksMessage(lost))
+		f.archiveAll(2)
+	}
 }

@@ -1,9 +1,13 @@
 package ledger
 
 import (
+	"bufio"
+	"io"
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/ledger/consensus"
+	"github.com/kernwick/kernwick/internal/model/codec"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
@@ -29,5 +33,20 @@ func TestUpgradeClosesZonesAfterAnEarlierLossOfHistory(t *testing.T) {
 		s := c.waitForLeader().replica.state
 		expectEqual(t, "hasRevisedRules", true, s.hasRevisedRules())
 		expectEqual(t, "closure of recovery", hasLostHistory, s.zones.findClosure("z1", RecoveryHolder) != nil)
+	}
+}
+
+func TestEachVoterSoonStoresASnapshotThatEarlierReleasesRefuse(t *testing.T) {
+	for _, node := range newTestCluster(t, Limits{}).nodes {
+		expectEqual(t, "kind of consensus messages", revisedConsensusMessage, node.replica.getConsensusKind())
+		node.cutPower()
+		var header snapshotHeader
+		_, err := consensus.ReadStored(node.disk, func(snapshot io.Reader) error {
+			r := restorer{source: bufio.NewReader(snapshot)}
+			r.readFrames(1, func(reader *codec.Reader) { header = readSnapshotHeader(reader) })
+			return r.err
+		})
+		expectEqual(t, "error", nil, err)
+		expectEqual(t, "version of the snapshot", revisedSnapshotVersion, header.Version)
 	}
 }
