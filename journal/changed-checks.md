@@ -145,3 +145,9 @@ not review the brokers' harness or new tests. It narrowed the checks marked in b
 - The lab's checker expects `pending`, or `failed` after the expiry, instead of `complete` while a message to other sites has `unverified_sites`.
 - `TestEmptyRequireIsRejectedIfNoUnresolvedSiteCanMatch` and `TestSuccessorsOfARejectedPublishAreNotHeld` expected a rejection on the gossiped roster. Their selectors now name the own site.
 - The publishes of the archive's tests carry the other sites' answers, as those of the router do.
+
+## Revised rules
+
+- `TestSnapshotIsNotStoredBeforeItsPagesAreDurable` skips the [snapshot at the switch](revised-rules.md), which precedes every message.
+- `TestRollingUpgrade` expects the `settings` event and a robot without a version only from the first release.
+- `TestGoldenDataDirectoriesOpenWhole` gives a follower two heartbeats to apply the leader's last audit event. Any gap still fails it.

@@ -145,7 +145,7 @@ func TestSnapshotIsNotStoredBeforeItsPagesAreDurable(t *testing.T) {
 		}
 		for range 4 {
 			crashed := &testNode{cluster: c, name: follower.name, disk: follower.disk.Clone().Crash(random), isIsolated: true}
-			if _, err := crashed.disk.Open("raft.snapshot"); err == nil {
+			if header := readStoredHeader(t, crashed.disk); header.Scalars.LastNumber > 0 {
 				crashed.startReplica()
 				crashed.replica.Advance(crashed.getTime())
 				expectEqual(t, "snapshot is usable after a crash", true, crashed.replica.state.countMessages() >= len(ids))

@@ -9,6 +9,7 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/consensus"
 	"github.com/kernwick/kernwick/internal/model/codec"
 	"github.com/kernwick/kernwick/internal/model/roster"
+	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
 func TestVoterChangeThatTheFirstReleaseCountsDifferentlyIsNotProposed(t *testing.T) {
@@ -40,13 +41,18 @@ func TestEachVoterSoonStoresASnapshotThatEarlierReleasesRefuse(t *testing.T) {
 	for _, node := range newTestCluster(t, Limits{}).nodes {
 		expectEqual(t, "kind of consensus messages", revisedConsensusMessage, node.replica.getConsensusKind())
 		node.cutPower()
-		var header snapshotHeader
-		_, err := consensus.ReadStored(node.disk, func(snapshot io.Reader) error {
-			r := restorer{source: bufio.NewReader(snapshot)}
-			r.readFrames(1, func(reader *codec.Reader) { header = readSnapshotHeader(reader) })
-			return r.err
-		})
-		expectEqual(t, "error", nil, err)
-		expectEqual(t, "version of the snapshot", revisedSnapshotVersion, header.Version)
+		expectEqual(t, "version of the snapshot", revisedSnapshotVersion, readStoredHeader(t, node.disk).Version)
 	}
+}
+
+// readStoredHeader returns the zero header if disk has no snapshot.
+func readStoredHeader(t *testing.T, disk store.FS) snapshotHeader {
+	var header snapshotHeader
+	_, err := consensus.ReadStored(disk, func(snapshot io.Reader) error {
+		r := restorer{source: bufio.NewReader(snapshot)}
+		r.readFrames(1, func(reader *codec.Reader) { header = readSnapshotHeader(reader) })
+		return r.err
+	})
+	expectEqual(t, "error", nil, err)
+	return header
 }
