@@ -145,6 +145,7 @@ not review the brokers' harness or new tests. It narrowed the checks marked in b
 - The lab's checker expects `pending`, or `failed` after the expiry, instead of `complete` while a message to other sites has `unverified_sites`.
 - `TestEmptyRequireIsRejectedIfNoUnresolvedSiteCanMatch` and `TestSuccessorsOfARejectedPublishAreNotHeld` expected a rejection on the gossiped roster. Their selectors now name the own site.
 - The publishes of the archive's tests carry the other sites' answers, as those of the router do.
+- `TestAnotherSiteServesDevicesWhoseGatewaysAreDead` and `TestExpiryWithAnUnresolvedSiteReleasesLaterMessages` select the robots by name, with unchanged limits. A message by class is delivered while their ledger is down, but is no longer `complete`.
 
 ## Revised rules
 
