@@ -42,17 +42,13 @@ func (s *state) applyRevision(stage revisionStage) {
 	if stage <= s.Revision {
 		return
 	}
-	s.Revision = stage
-	if s.hasRevisedRules() {
+	if s.Revision = stage; stage == rulesRevised {
 		s.migrateToRevisedRules()
 	}
 }
 
 // migrateToRevisedRules runs once, on every voter at the same entry.
 func (s *state) migrateToRevisedRules() {
-	s.weakenGuarantees()
-	s.recordLatestRefusals()
-	s.zones.urgent = nil
 	s.clearanceVersion++
 }
 
@@ -81,7 +77,7 @@ func (r *Replica) announceRevision(now monotonic.Time) monotonic.Time {
 
 // isRevisionDue reports whether the leader may propose the next stage.
 func (r *Replica) isRevisionDue(now monotonic.Time) bool {
-	if r.state.Revision == rulesRevised || r.state.own == nil {
+	if r.state.Revision == rulesRevised || !r.state.isUpgraded() {
 		return false
 	}
 	return r.state.Revision == earlierReleasesExcluded || !slices.ContainsFunc(r.Voters(), func(name string) bool {

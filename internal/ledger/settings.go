@@ -23,9 +23,5 @@ func (s *state) setSettings(request *SetSettings) *Error {
 func (s *state) installSettings(settings roster.Settings) *Error {
 	next := s.own.getRoster().CloneNextVersion()
 	next.Settings = settings
-	err := s.growRoster(next)
-	if err == nil && s.hasRevisedRules() {
-		s.weakenGuarantees()
-	}
-	return err
+	return s.growRoster(next)
 }
