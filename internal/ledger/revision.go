@@ -26,10 +26,6 @@ type revisionProgress struct {
 	timer           monotonic.PeriodicTimer
 }
 
-// hasRevisedRules reports whether the revised rules apply. Until then a command must have
-// exactly the result, and change the state, feeds and audit events exactly, as in the second release.
-func (s *siteTable) hasRevisedRules() bool { return s.Revision == rulesRevised && s.isUpgraded() }
-
 func (s *state) applyRevision(stage revisionStage) {
 	if stage <= s.Revision {
 		return
