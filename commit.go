@@ -35,8 +35,16 @@ func (n *Node) CommitState(cursor Cursor, state []byte) error {
 
 // storeCommit keeps the stored state if state is nil.
 func (n *Node) storeCommit(cursor Cursor, state []byte) error {
+	n.daemon.NoteUnverified(cursor.listUnverified())
+	return n.trackCommit(func(done func(error)) error { return n.daemon.Commit(n.presentCursor(cursor), state, done) })
+}
+
+// trackCommit makes [Node.Sync] wait for the commit that start submits.
+func (n *Node) trackCommit(start func(done func(error)) error) error {
+	n.commitMutex.Lock()
+	defer n.commitMutex.Unlock()
 	result := &commitResult{done: make(chan struct{})}
-	err := n.daemon.Commit(n.presentCursor(cursor), state, func(err error) {
+	err := start(func(err error) {
 		result.err = err
 		close(result.done)
 	})
@@ -50,13 +58,15 @@ func (n *Node) storeCommit(cursor Cursor, state []byte) error {
 // [Node.Commit] does, but never reports them as applied. It is for a program that
 // forwards messages without learning whether they were handled. It also withholds
 // reports that are still unsent for earlier messages of those senders. The stored state stays.
-func (n *Node) Release(cursor Cursor) error { return n.daemon.Release(n.presentCursor(cursor)) }
+func (n *Node) Release(cursor Cursor) error {
+	return n.trackCommit(func(done func(error)) error { return n.daemon.Release(n.presentCursor(cursor), done) })
+}
 
 // CountUncommitted returns the number of entries that the program has yet to commit, read
 // or not. If it is 0 after a call of [Node.Health], the program has handled all that the node then held.
 func (n *Node) CountUncommitted() int { return n.daemon.CountUncommitted() }
 
-// Sync waits until the latest commit is durable, and returns the disk's error if it failed.
+// Sync waits until the latest commit or release is durable, and returns the disk's error if it failed.
 func (n *Node) Sync(ctx context.Context) error {
 	result := n.lastCommit.Load()
 	if result == nil {
@@ -73,12 +83,12 @@ func (n *Node) Sync(ctx context.Context) error {
 }
 
 // Committed returns the cursor and the state of the latest commit. Both are empty on a new disk.
-// The cursor has no gaps, because the disk that holds it also holds those.
+// Like one of [NewCursor], the cursor does not show which entries were handled: only this disk knows that.
 func (n *Node) Committed() (Cursor, []byte) {
 	positions, state := n.daemon.GetCommitted()
 	var cursor Cursor
 	for sender, serial := range positions {
-		cursor.Advance(exportID(message.ID{Sender: sender, Serial: serial}))
+		cursor.skipThrough(exportID(message.ID{Sender: sender, Serial: serial}))
 	}
 	return cursor, state
 }

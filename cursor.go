@@ -64,13 +64,34 @@ type Cursor struct {
 	tree *positionTree
 }
 
-// NewCursor returns the cursor that follows the entries with the given IDs, in any order.
+// NewCursor returns the cursor that follows the entries with the given IDs, in any order. IDs do not show which
+// earlier messages the program has handled, so a node reports as applied only those that it has handed over itself.
+// To have them reported from a replaced disk too, use [Cursor.Advance] and store the cursor's text.
 func NewCursor(ids ...ID) Cursor {
 	var cursor Cursor
 	for _, id := range ids {
-		cursor.Advance(id)
+		cursor.skipThrough(id)
 	}
 	return cursor
+}
+
+// skipThrough is Advance without the statement that the entries are handled.
+func (c *Cursor) skipThrough(id ID) {
+	c.Advance(id)
+	if updated, serial := c.tree.findPosition(id.Sender), importID(id).Serial; serial.After(updated.unverified) {
+		updated.unverified = serial
+		c.tree = c.tree.withPosition(updated)
+	}
+}
+
+func (c Cursor) listUnverified() inbox.Cursor {
+	positions := inbox.Cursor{}
+	c.tree.visitPositions(func(p *position) {
+		if p.unverified != (message.Serial{}) {
+			positions[message.Sender(p.sender)] = p.unverified
+		}
+	})
+	return positions
 }
 
 // Advance records that the entry with id, and every earlier one of its sender, is handled. It never moves back.
@@ -124,7 +145,7 @@ func (c Cursor) Covers(id ID) bool {
 // Clone returns a copy, as an assignment does.
 func (c Cursor) Clone() Cursor { return c }
 
-// IDs returns the position of each sender, sorted by sender. [NewCursor] of these and [Cursor.Gaps] restores the cursor.
+// IDs returns the position of each sender, sorted by sender. [NewCursor] of these and [Cursor.Gaps] resumes at the same entries.
 func (c Cursor) IDs() []ID {
 	ids := []ID{}
 	c.tree.visitPositions(func(p *position) { ids = append(ids, p.getID()) })
@@ -140,8 +161,11 @@ func (c Cursor) Gaps() (gaps []ID) {
 
 // Select returns the part of the cursor that concerns sender, for a program that stores one row per sender.
 func (c Cursor) Select(sender string) Cursor {
-	found := c.tree.findPosition(sender)
-	return NewCursor(append(slices.Clone(found.gaps), found.getID())...)
+	var selected Cursor
+	if found := c.tree.findPosition(sender); found.serial != (message.Serial{}) {
+		selected.tree = selected.tree.withPosition(found)
+	}
+	return selected
 }
 
 func (p *position) getID() ID {
@@ -165,8 +189,11 @@ const gapSeparator = ":"
 
 const expiredSuffix = gapSeparator + string(GapExpired)
 
-// String returns the IDs, separated by commas. Each follows its sender's gaps, which have the
-// form ID:FIRST_SEQUENCE or ID:FIRST_SEQUENCE:expired.
+// handledSuffix marks a position through which the cursor lists every gap, from its sender's bare ID if it has one.
+const handledSuffix = gapSeparator + "handled"
+
+// String returns, for each sender and separated by commas: the gaps as ID:FIRST_SEQUENCE or ID:FIRST_SEQUENCE:expired,
+// the ID at which the cursor began, if any, and the last entry that it has advanced to as ID:handled.
 func (c Cursor) String() string {
 	var texts []string
 	c.tree.visitPositions(func(p *position) {
@@ -177,7 +204,12 @@ func (c Cursor) String() string {
 			}
 			texts = append(texts, text)
 		}
-		texts = append(texts, p.getID().String())
+		if p.unverified != (message.Serial{}) {
+			texts = append(texts, message.ID{Sender: message.Sender(p.sender), Serial: p.unverified}.String())
+		}
+		if p.unverified != p.serial {
+			texts = append(texts, p.getID().String()+handledSuffix)
+		}
 	})
 	return strings.Join(texts, ",")
 }
@@ -193,11 +225,15 @@ func (c *Cursor) UnmarshalText(text []byte) error {
 		if field == "" {
 			continue
 		}
-		id, err := parseCursorElement(field)
+		id, err := parseCursorElement(strings.TrimSuffix(field, handledSuffix))
 		if err != nil {
 			return fmt.Errorf("cursor: %w", err)
 		}
-		parsed.Advance(id)
+		if strings.Contains(field, gapSeparator) {
+			parsed.Advance(id)
+		} else {
+			parsed.skipThrough(id)
+		}
 	}
 	*c = parsed
 	return nil

@@ -10,6 +10,8 @@ import (
 type position struct {
 	sender string
 	serial message.Serial
+	// unverified is at or before serial. Through it, the cursor does not show which messages the program has handled.
+	unverified message.Serial
 	// gaps are disjoint, ascend, and end at or before serial. The array is immutable.
 	gaps []ID
 }

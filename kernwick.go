@@ -26,6 +26,7 @@ package kernwick
 import (
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 
 	"github.com/kernwick/kernwick/internal/node/config"
@@ -42,9 +43,11 @@ var ErrNoRelayRole = engine.ErrNoRelayRole
 
 // Node is a running node. It is safe for concurrent use.
 type Node struct {
-	daemon     *daemon.Daemon
-	suspends   *suspendDetector
-	lastCommit atomic.Pointer[commitResult]
+	daemon   *daemon.Daemon
+	suspends *suspendDetector
+	// commitMutex makes lastCommit that of the commit that the daemon got last.
+	commitMutex sync.Mutex
+	lastCommit  atomic.Pointer[commitResult]
 }
 
 // Option is an optional argument of [Open].
@@ -109,7 +112,7 @@ func Open(configPath string, options ...Option) (*Node, error) {
 	return &Node{daemon: core, suspends: suspends}, nil
 }
 
-// Close waits for running decoders, stores the last commit and stops the node.
+// Close waits for running decoders, stores the last commit and stops the node. It returns an error if that commit is not durable.
 func (n *Node) Close() error { return n.daemon.Close() }
 
 // ReloadCertificate adopts a renewed certificate.pem next to the node's credentials now, instead

@@ -62,9 +62,12 @@ type Status struct {
 	Sequence uint64 `json:"sequence"`
 	// Outcome is evaluated at the Level that the request asked for.
 	Outcome Outcome `json:"outcome"`
-	// Cause says why a message that was accepted with UnresolvedSites has failed, unless refusals are the reason:
-	// "expired_unresolved", "history_lost", "no_targets", "no_required_targets" or "threshold_too_high".
+	// Cause says why a message that was accepted with UnresolvedSites or UnverifiedSites has failed, unless refusals are the reason:
+	// "expired_unresolved", "history_lost", "roster_outdated", "no_targets", "no_required_targets" or "threshold_too_high".
 	Cause string `json:"cause,omitempty"`
+	// UnverifiedSites lists the sites whose ledger has not confirmed that the targets include every required member.
+	// The counts include their known targets, but the message is not complete.
+	UnverifiedSites []string `json:"unverified_sites,omitempty"`
 	// UnresolvedSites lists the sites whose ledger has not evaluated the zone selectors. Every count omits their targets.
 	UnresolvedSites []string `json:"unresolved_sites,omitempty"`
 	// ThresholdCount is the number of required targets that must confirm.

@@ -35,6 +35,9 @@ sites:
 `
 	remoteGateway, remoteRobot, spareGateway = "antwerp-gateway-0000", "remote", "rotterdam-spare"
 
+	// releasedVersion distinguishes the released binary from the one under test.
+	releasedVersion = "v0.0.0-released"
+
 	// messagesPerStep are published and confirmed between two changes of the fleet.
 	messagesPerStep = 30
 	publishInterval = 30 * time.Millisecond
@@ -84,7 +87,8 @@ func TestRollingUpgrade(t *testing.T) {
 func (u *upgradeTest) buildRelease() {
 	directory := u.TempDir()
 	build := exec.CommandContext(u.Context(), "bash", "-e", "-o", "pipefail", "-c",
-		`git archive "$0" | tar -x -C "$1"; cd "$1"; go build -o kernwick-released ./cmd/kernwick`, *releasedRevision, directory)
+		`git archive "$0" | tar -x -C "$1"; cd "$1"; go build -ldflags "$2" -o kernwick-released ./cmd/kernwick`, *releasedRevision, directory,
+		"-X github.com/kernwick/kernwick/internal/base/buildinfo.releaseVersion="+releasedVersion)
 	build.Dir = ".."
 	if output, err := build.CombinedOutput(); err != nil {
 		u.Fatalf("build revision %s: %v\n%s", *releasedRevision, err, output)
@@ -189,7 +193,9 @@ func (u *upgradeTest) waitForConfirmations() {
 func (u *upgradeTest) checkZones() {
 	positions := client.Positions{Positions: map[string][]string{robot0: {"storage"}, robot1: {"storage"}, absentRobot: {"packing"}}, TTL: new(client.TTL(time.Minute))}
 	u.writeFile("closure.json", `{"closed": "storage"}`)
-	u.waitUntilPrinted("kernwick audit export --site rotterdam --kind settings", "robot_classes")
+	if isFirstRelease() {
+		u.waitUntilPrinted("kernwick audit export --site rotterdam --kind settings", "robot_classes")
+	}
 	u.requireSuccess(u.api.SetPositions(u.Context(), "rotterdam", positions))
 	closure := decodeOutput[client.ClosureResult](u.shell, u.runCommandLine("kernwick zones close rotterdam/storage --payload closure.json --holder door --wait 30s --json"))
 	u.runCommandLine("kernwick zones clearance rotterdam/storage", "none of the 2 robots")
@@ -255,5 +261,12 @@ func (u *upgradeTest) recoverSite() {
 // checkVersions includes the gateways whose registration a leader of the released version committed.
 func (u *upgradeTest) checkVersions() {
 	u.waitUntilPrinted(`echo "upgraded $(kernwick members list | grep -cF "$(kernwick version | cut -d' ' -f2)")."`, "upgraded 5.")
-	u.runCommandLine("kernwick members list -l name=rotterdam-robot-0001", client.FirstReleaseVersion)
+	expected := releasedVersion
+	if isFirstRelease() {
+		expected = client.FirstReleaseVersion
+	}
+	u.runCommandLine("kernwick members list -l name=rotterdam-robot-0001", expected)
 }
+
+// isFirstRelease reports whether the released fleet has no settings, and its nodes report no version.
+func isFirstRelease() bool { return strings.HasPrefix(*releasedRevision, "77f2f04") }

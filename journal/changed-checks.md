@@ -132,3 +132,23 @@ not review the brokers' harness or new tests. It narrowed the checks marked in b
 |---|---|
 | `TestOldRunsAreDroppedOnlyAfterTheyWereSent` | It required that sent claims are forgotten, which [lost receipts](bug-ledger-2-forgotten-receipts.md). As `TestLastRunsOutlastAPurge` it makes the same assertion after a purge notice. |
 | `TestUnavailableDecoderDelaysOnlyItsSender` | It required that a gap never replaces a message without a verdict, which [blocked a sender](bug-devices-8-expired-without-verdict.md). It no longer sends the gap; `TestGapReplacesAMessageWithoutAVerdict` does. |
+| Three tests of `local` and `spool` that compare a cursor's text, and `TestEachStepOfAWriteIsSyncedBeforeTheNext` | They expect the suffix [`:handled`](bug-k5-bare-cursor.md), and the syncs of the file `owner`. |
+
+## The reopening of a zone
+
+`TestRobotWithoutZoneStateNeedsThePayload` expected the payload of [a release that left the zone closed](bug-zones-17-early-reopening.md). Both of its releases now have a payload, and it expects that of the last.
+
+## Targets in other sites
+
+[A gossiped roster no longer decides](bug-history-2-outdated-roster.md) that a silent site has no further target.
+
+- The lab's checker expects `pending`, or `failed` after the expiry, instead of `complete` while a message to other sites has `unverified_sites`.
+- `TestEmptyRequireIsRejectedIfNoUnresolvedSiteCanMatch` and `TestSuccessorsOfARejectedPublishAreNotHeld` expected a rejection on the gossiped roster. Their selectors now name the own site.
+- The publishes of the archive's tests carry the other sites' answers, as those of the router do.
+- `TestAnotherSiteServesDevicesWhoseGatewaysAreDead` and `TestExpiryWithAnUnresolvedSiteReleasesLaterMessages` select the robots by name, with unchanged limits. A message by class is delivered while their ledger is down, but is no longer `complete`.
+
+## Revised rules
+
+- `TestSnapshotIsNotStoredBeforeItsPagesAreDurable` skips the [snapshot at the switch](revised-rules.md), which precedes every message.
+- `TestRollingUpgrade` expects the `settings` event and a robot without a version only from the first release.
+- `TestGoldenDataDirectoriesOpenWhole` gives a follower two heartbeats to apply the leader's last audit event. Any gap still fails it.

@@ -111,6 +111,9 @@ func formatBar(status *client.Status, level client.Level) string {
 func formatCounts(status *client.Status, level client.Level) string {
 	text := fmt.Sprintf("%s required, %s targets",
 		formatRatio(countConfirmed(status.Required, level), status.Required.Total), formatRatio(countConfirmed(status.Targets, level), status.Targets.Total))
+	if len(status.UnverifiedSites) > 0 {
+		text += ", unverified sites: " + strings.Join(status.UnverifiedSites, " ")
+	}
 	if len(status.UnresolvedSites) > 0 {
 		text += ", unresolved sites: " + strings.Join(status.UnresolvedSites, " ")
 	}

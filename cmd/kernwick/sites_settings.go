@@ -31,7 +31,7 @@ func newSitesSettingsCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "settings SITE...", Short: "Show or change the robot classes and class declarations of sites", Args: cobra.MinimumNArgs(1),
 		Long: "Show the settings in the ledger of each site. Flags change them first; an absent flag changes nothing.\n" +
-			"A changed stop guarantee applies to each robot from its next start.",
+			"A new or shorter stop guarantee applies to each robot from its next start.",
 		Example: "  kernwick sites settings rotterdam --class agv --robot\n" +
 			"  kernwick sites settings rotterdam --class robot --zone-state --max-staleness 2s --braking-time 1s",
 	}

@@ -70,6 +70,9 @@ func (r *statusReport) printText(output io.Writer) {
 		fmt.Fprintf(output, "Unresolved sites: %s. Their ledgers have not evaluated the zone selector, so their devices are neither counted nor listed.\n",
 			strings.Join(r.UnresolvedSites, ", "))
 	}
+	if len(r.UnverifiedSites) > 0 {
+		fmt.Fprintf(output, "Unverified sites: %s. Their ledgers have not confirmed that the targets include every matching device.\n", strings.Join(r.UnverifiedSites, ", "))
+	}
 	if len(r.Missing) > 0 {
 		var rows [][]string
 		for _, peer := range r.Missing {

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
@@ -51,8 +53,14 @@ func testFailedSync(f *fixture) {
 		closure := f.publishClosure()
 		device.expectExit("fsync")
 		f.expectPending(closure)
+		lines := device.output.GetLines("file")
 		device = f.startLeaf(f.getRelay())
 		f.expectDelivered(closure)
+		f.WaitUntil("the leaf is fresh", device.isFresh)
+		suffix := fmt.Sprintf("~%020d.bin", closure.id.Serial.Sequence)
+		if !slices.ContainsFunc(append(lines, device.output.GetLines("file")...), func(line string) bool { return strings.HasSuffix(line, suffix) }) {
+			f.t.Errorf("no start announced the file after %d successful syncs", successCount)
+		}
 	}
 }
 

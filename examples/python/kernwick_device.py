@@ -21,10 +21,11 @@ NODE_ERRORS = (NodeError, OSError, http.client.HTTPException, json.JSONDecodeErr
 
 def _read_frame(response):
     """Return the next entry, with its bytes under "payload", or None at the end."""
-    line = response.readline()
-    if not line:
+    # Unlike readline, read raises IncompleteRead if the connection ends before the body does.
+    first_byte = response.read(1)
+    if not first_byte:
         return None
-    entry = json.loads(line)
+    entry = json.loads(first_byte + response.readline())
     # read(0) would block until the next frame.
     entry["payload"] = response.read(entry["size"]) if entry["size"] else b""
     if len(entry["payload"]) != entry["size"]:

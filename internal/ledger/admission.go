@@ -86,7 +86,7 @@ func (r *Replica) newPriorityRefusal(priority message.Priority) *Error {
 // admitPublish submits a prepared publish now or later, or refuses it.
 func (r *Replica) admitPublish(now monotonic.Time, request *Request, c *call) *Error {
 	a, publish := &r.leadership.admission, request.AsPublish()
-	if publish.Priority == message.Safety && r.state.checkPredecessor(publish) != nil {
+	if publish.Priority == message.Safety && publish.After != "" && !r.state.mayHaveKey(computePredecessorKey(publish)) {
 		r.promoteSender(now, publish.Sender)
 	}
 	waiting := &a.queues[publish.Priority]

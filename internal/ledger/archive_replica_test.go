@@ -27,7 +27,7 @@ func (c *testCluster) publishAndArchive(count int) (ids []message.ID) {
 		request := newPublish("class=robot", func(p *Publish) {
 			p.Retention, p.Payload = time.Hour, binary.LittleEndian.AppendUint64(make([]byte, payloadBytes-8), c.random.Uint64())
 			p.Size, p.Digest = payloadBytes, message.ComputeDigest(p.Payload)
-		})
+		}, c.waitForLeader().replica.state.addAnswers)
 		ids = append(ids, c.mustCall(&Request{Operation: request}).Status.ID)
 	}
 	c.waitUntil("all messages are archived", func() bool { return len(c.waitForLeader().replica.state.entries) == 0 })
@@ -145,7 +145,7 @@ func TestSnapshotIsNotStoredBeforeItsPagesAreDurable(t *testing.T) {
 		}
 		for range 4 {
 			crashed := &testNode{cluster: c, name: follower.name, disk: follower.disk.Clone().Crash(random), isIsolated: true}
-			if _, err := crashed.disk.Open("raft.snapshot"); err == nil {
+			if header := readStoredHeader(t, crashed.disk); header.Scalars.LastNumber > 0 {
 				crashed.startReplica()
 				crashed.replica.Advance(crashed.getTime())
 				expectEqual(t, "snapshot is usable after a crash", true, crashed.replica.state.countMessages() >= len(ids))

@@ -78,8 +78,12 @@ func (s *stateCore) recordPublish(e *entry, request *Request) {
 		Detail: request.AsPublish().ResendOf,
 	})
 	if r := e.progress.getResolution(); r != nil {
+		state := audit.StateUnresolved
+		if r.isVerification {
+			state = audit.StateUnverified
+		}
 		for _, u := range r.unresolved {
-			s.recordResolution(e, u.site, audit.StateUnresolved)
+			s.recordResolution(e, u.site, state)
 		}
 	}
 }

@@ -50,7 +50,7 @@ func (t backlogTable) removeEntry(e *entry, target *site) {
 // drainBacklog announces the messages that precede the first one for which target is unresolved.
 func (s *messageStore) drainBacklog(name message.Sender, target *site) {
 	items := s.backlogs.getItems(name, target)
-	for len(items) > 0 && items[0].entry.progress.getResolution().searchSite(target) < 0 {
+	for len(items) > 0 && !items[0].entry.progress.getResolution().blocksFeed(target) {
 		s.announceDelivery(items[0])
 		items[0], items = streamItem{}, items[1:]
 	}

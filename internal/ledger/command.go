@@ -147,7 +147,7 @@ func (s *state) applyRequestOnce(c *command) result {
 		outcome.err = newUnsupportedError()
 	}
 	if outcome.entry == nil && (outcome.err == nil || outcome.err.Code != Unavailable) {
-		s.nonces.addResult(nonceResult{Nonce: request.Nonce, Class: getNonceClass(request), Err: outcome.err})
+		s.nonces.addResult(nonceResult{Nonce: request.Nonce, Class: s.getNonceClass(request), Err: outcome.err})
 	}
 	return outcome
 }

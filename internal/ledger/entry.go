@@ -220,9 +220,13 @@ func (s *recentMessages) indexEntry(origin *sender, added entryView) {
 	origin.entries = append(origin.entries, e)
 	s.recent.addEntry(added)
 	for slot, d := range added.allSlots {
-		if item := (streamItem{entry: e, slot: slot}); d.isAnnounced() {
+		item, current := streamItem{entry: e, slot: slot}, added.progress.getResolution()
+		if current.searchSite(d.site) >= 0 && current.isVerification {
+			s.unverified.setItems(origin.name, d.site, append(s.unverified.getItems(origin.name, d.site), item))
+		}
+		if d.isAnnounced() {
 			origin.appendToStream(item, &d)
-		} else if !d.record.Targets.IsEmpty() || added.progress.getResolution().searchSite(d.site) >= 0 {
+		} else if !d.record.Targets.IsEmpty() || current.blocksFeed(d.site) {
 			s.backlogs.setItems(origin.name, d.site, append(s.backlogs.getItems(origin.name, d.site), item))
 		}
 	}

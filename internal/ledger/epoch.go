@@ -68,6 +68,10 @@ func (s *state) beginEpoch(proposed message.Epoch, recoveryCaller string) {
 		return
 	}
 	s.recordInheritance()
+	if s.hasRevisedRules() {
+		// A voter that kept running has measured the outage, but may lack the entry that ended a statement.
+		s.lapseDeadlines()
+	}
 	if last := s.getMessageEpoch(); s.isUpgraded() && last != 0 && proposed < last+skippedEpochCount {
 		proposed = s.getEpochAfter(last, proposed)
 	}
@@ -100,6 +104,10 @@ func (s *state) finishForcedRecovery() {
 	next.Version += skippedVersionCount
 	for range min(skippedIndexCount, int(roster.MaxMemberCount)-len(next.Members)) {
 		next.Members = append(next.Members, roster.Member{Removed: true})
+	}
+	if s.hasRevisedRules() {
+		// The lost history may have switched lapsing on.
+		next.Settings.PositionsNeverLapse = false
 	}
 	next.Voters = nil
 	rosters := s.listRosters()

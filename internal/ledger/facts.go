@@ -76,6 +76,9 @@ func (s *state) applyFact(target *site, fact *receipt.Fact) {
 		s.confirmMessageClosures(origin, fact)
 		s.confirmZones(fact)
 	}
+	if target == s.own && fact.Outcome == receipt.Refused {
+		s.recordZoneRefusals(fact)
+	}
 	s.applyWithdrawals(origin, target, fact)
 }
 

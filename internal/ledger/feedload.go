@@ -37,7 +37,7 @@ func (r *Replica) listFullSites(now monotonic.Time, priority message.Priority) (
 
 func (s *stateCore) checkFullSites(request *Publish, targets []SiteTargets, fullSites []string) *Error {
 	for _, inSite := range targets {
-		if slices.Contains(fullSites, inSite.Site) {
+		if (inSite.isUnresolved || !inSite.Targets.IsEmpty()) && slices.Contains(fullSites, inSite.Site) {
 			return errorf(NoCapacity, "to", "the relays of site %s have no memory for more %s messages from site %s; shorten retention, or raise max_message_memory there",
 				inSite.Site, request.Priority, s.siteName)
 		}

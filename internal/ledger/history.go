@@ -73,7 +73,21 @@ func (s *messageStore) lacksMessage(id message.ID) bool {
 	if !s.isUnaccounted(id.Serial.Epoch) || id.Sender.Site() != s.siteName {
 		return false
 	}
-	return s.lacksRecord(&FeedWitness{Epoch: id.Serial.Epoch}) || !s.hasAccepted(id)
+	return s.lacksRecord(&FeedWitness{Epoch: id.Serial.Epoch}) || !s.hasAccepted(id) && !s.isGapEnd(id)
+}
+
+// isGapEnd reports whether id can be where a relay ended a gap: before the first message of an epoch, under that epoch.
+func (s *messageStore) isGapEnd(id message.ID) bool {
+	origin, next := s.senders[id.Sender], id
+	next.Serial.Sequence++
+	if !s.hasAccepted(next) {
+		return false
+	}
+	if span := origin.findSpan(id.Serial.Sequence); span != nil {
+		return span.epoch < id.Serial.Epoch
+	}
+	position, found := origin.searchSequence(id.Serial.Sequence)
+	return found && origin.entries[position].getSerial().Epoch < id.Serial.Epoch
 }
 
 // hasAccepted is also true for any ID with the sequence of a purged message. It reads no page.
@@ -120,7 +134,7 @@ func (s *state) invalidateInheritedState() {
 func (s *messageStore) expireLateTargets() {
 	end, _ := searchNumber(s.entries, s.History.VoidNumber+1)
 	for _, e := range s.entries[:end] {
-		if e.progress.getResolution() == nil {
+		if !e.progress.getResolution().freezesLate() {
 			continue
 		}
 		for _, d := range e.allDeliveries {

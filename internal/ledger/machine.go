@@ -17,14 +17,17 @@ import (
 type machine struct{ *Replica }
 
 func (m machine) Apply(now monotonic.Time, index uint64, data []byte) {
-	applied, err := decodeCBOR[command](data)
-	if err != nil {
+	var outcome result
+	applied := &command{}
+	// Stamp and Proposal come first, so they are set even if a later field fails.
+	if err := decodingMode.Unmarshal(data, applied); err != nil {
 		m.config.Logger.Error("skipping a log entry that cannot be decoded", "index", index, "error", err)
-		return
+		outcome.err = errorf(Invalid, "", "the ledger cannot decode the request: %v", err)
+	} else {
+		m.clock.observeStamp(now, &m.state.Stamp, &applied.Stamp)
+		m.state.appliedAt = now
+		outcome = m.state.applyCommand(applied)
 	}
-	m.clock.observeStamp(now, &m.state.Stamp, &applied.Stamp)
-	m.state.appliedAt = now
-	outcome := m.state.applyCommand(applied)
 	if m.leadership != nil && applied.Stamp.ClockID == m.clock.id {
 		m.finishProposal(now, applied.Proposal, outcome)
 	}
@@ -37,7 +40,7 @@ func (m machine) ApplyResumption(_ monotonic.Time, _ uint64, resumption consensu
 func (m machine) Snapshot() func(io.Writer) error {
 	view := m.state.captureSnapshot()
 	m.pages.StartGeneration(view.listPages())
-	m.snapshotMemoryBytes = m.state.recent.memoryBytes
+	m.snapshotMemoryBytes, m.isSnapshotRevised = m.state.recent.memoryBytes, m.state.Revision != 0
 	return view.writeTo
 }
 
@@ -56,7 +59,11 @@ func (m machine) PrepareCompaction(done func(monotonic.Time, error)) {
 }
 
 // HasShrunk is true once a ledger of an earlier release, or a long backlog, has been archived.
+// It also asks for the first snapshot that earlier releases refuse, since they would replay the log differently.
 func (m machine) HasShrunk() bool {
+	if m.state.Revision != 0 && !m.isSnapshotRevised {
+		return true
+	}
 	cacheBytes := m.config.Limits.MessageCacheBytes
 	return m.state.recent.memoryBytes <= cacheBytes && m.snapshotMemoryBytes > 4*cacheBytes
 }
@@ -83,7 +90,7 @@ func (m machine) installState(now monotonic.Time, decoded *restoredState) {
 	m.stepDown()
 	m.state.transferPayloads(decoded)
 	m.pages.StartGeneration(decoded.pageIDs)
-	m.snapshotMemoryBytes = decoded.state.recent.memoryBytes
+	m.snapshotMemoryBytes, m.isSnapshotRevised = decoded.state.recent.memoryBytes, decoded.state.Revision != 0
 	replaced, restored := m.state, decoded.finishRestore()
 	m.state, m.clock.id = restored, 0
 	restored.zones.setAppliedAt(now)

@@ -7,7 +7,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/codec"
 )
 
-// maxNonceCount bounds the remembered results of one class. The oldest is forgotten first.
+// maxNonceCount bounds the remembered results of one class. The oldest is evicted first.
 const maxNonceCount = 16384
 
 // nonceClass keeps frequent mutations from evicting the results of rare ones.
@@ -17,16 +17,30 @@ const (
 	rejectedPublishes nonceClass = iota
 	sequencedPositions
 	otherMutations
+	unsequencedPositions
+	zoneChanges
+	// nodeReports are what nodes report by themselves.
+	nodeReports
 	nonceClassCount
 )
 
-func getNonceClass(request *Request) nonceClass {
+func (s *siteTable) getNonceClass(request *Request) nonceClass {
 	positions, isPositions := request.Operation.(*SetPositions)
 	switch {
 	case request.AsPublish() != nil:
 		return rejectedPublishes
 	case isPositions && positions.SourceSequence != nil:
 		return sequencedPositions
+	case !s.hasRevisedRules():
+		return otherMutations
+	}
+	switch request.Operation.(type) {
+	case *SetPositions:
+		return unsequencedPositions
+	case *CloseZone, *ReleaseZone:
+		return zoneChanges
+	case *SetSoftwareVersion, *RecordConnections:
+		return nodeReports
 	default:
 		return otherMutations
 	}
@@ -37,6 +51,7 @@ func getNonceClass(request *Request) nonceClass {
 func ComputeNonce(callID string, request *Request) uint64 {
 	content := *request
 	content.Nonce, content.IssuedAt, content.ArrivedAt = 0, Time{}, Time{}
+	content.ArrivalSpan = 0
 	if content.AsPublish() != nil {
 		publish := *content.AsPublish()
 		publish.Payload, publish.Resolved, content.Operation = nil, nil, &publish

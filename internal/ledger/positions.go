@@ -22,6 +22,26 @@ type positionReport struct {
 	ArrivalDelay upperTime `cbor:"4,keyasint,omitempty"`
 }
 
+type incomingReport struct {
+	positionReport
+	// arrivalSpan is how much later than ArrivalDelay says the report may have arrived.
+	arrivalSpan upperTime
+}
+
+// mergeReport gives stored the source and the deadline of incoming, unless that may be older, and reports whether it did.
+// stored keeps the latest times of all its reports, so that a series of slightly older ones cannot move them back.
+func (s *siteTable) mergeReport(stored *positionReport, incoming incomingReport) (isCurrent bool) {
+	issuedAt := max(stored.IssuedAt, incoming.IssuedAt)
+	arrivedAt := max(stored.IssuedAt+stored.ArrivalDelay, incoming.IssuedAt+incoming.ArrivalDelay+incoming.arrivalSpan)
+	if isCurrent = !incoming.precedes(stored); isCurrent {
+		*stored = incoming.positionReport
+	}
+	if s.hasRevisedRules() {
+		stored.IssuedAt, stored.ArrivalDelay = issuedAt, arrivedAt-issuedAt
+	}
+	return isCurrent
+}
+
 func (r *positionReport) precedes(other *positionReport) bool {
 	return isOvertaken(r.IssuedAt, other.IssuedAt) || isOvertaken(r.IssuedAt+r.ArrivalDelay, other.IssuedAt+other.ArrivalDelay)
 }
@@ -60,7 +80,10 @@ func (s *state) setPositions(request *Request, batch *SetPositions) *Error {
 		return s.setPositionsBeforeUpgrade(batch, request.Caller)
 	}
 	sourceName := cmp.Or(batch.Source, request.Caller, unnamedSource)
-	source := s.PositionSources[sourceName]
+	source, isKnown := s.PositionSources[sourceName]
+	if !isKnown {
+		source.Sequence = s.PositionFeed.EvictedSequence
+	}
 	source.TTL = cmp.Or(source.TTL, s.PositionFeed.TTL)
 	if err := cmp.Or(checkSourceSequence(batch, source.Sequence), s.checkPositions(batch)); err != nil {
 		return err
@@ -68,7 +91,8 @@ func (s *state) setPositions(request *Request, batch *SetPositions) *Error {
 	issuedAt := s.getIssueTime(request)
 	report := positionReport{Source: sourceName, IssuedAt: issuedAt, Deadline: issuedAt + upperTime(source.chooseTTL(batch))}
 	report.ArrivalDelay = s.convertTime(cmp.Or(request.ArrivedAt, request.IssuedAt)) - issuedAt
-	sources, err := s.copySourcesWith(sourceName, source.withBatch(batch, s.Stamp.Upper))
+	incoming := incomingReport{positionReport: report, arrivalSpan: upperTime(request.ArrivalSpan)}
+	sources, evictedSequence, err := s.copySourcesWith(sourceName, source.withBatch(batch, s.Stamp.Upper))
 	if err == nil && batch.TTL != nil {
 		err = s.switchLapsing(*batch.TTL, report.Deadline, request.Caller)
 	}
@@ -76,9 +100,10 @@ func (s *state) setPositions(request *Request, batch *SetPositions) *Error {
 		return err
 	}
 	s.PositionSources, s.PositionFeed.SourceSequence = sources, max(s.PositionFeed.SourceSequence, sources[sourceName].Sequence)
-	s.renewPositions(report)
+	s.PositionFeed.EvictedSequence = evictedSequence
+	s.renewPositions(incoming)
 	for index := range s.selectNamedMembers(batch).All() {
-		s.reportPosition(index, batch.Positions[s.own.getRoster().Members[index].Name], report, request.Caller)
+		s.reportPosition(index, batch.Positions[s.own.getRoster().Members[index].Name], incoming, request.Caller)
 	}
 	s.clearanceVersion++
 	return nil
@@ -109,22 +134,22 @@ func (s *memberRegistry) extendPositions(deadline upperTime) {
 }
 
 // renewPositions applies renewal to the positions of its source that have not lapsed and are not newer.
-func (s *memberRegistry) renewPositions(renewal positionReport) {
+func (s *memberRegistry) renewPositions(renewal incomingReport) {
 	for index := range s.members.positioned.All() {
 		report := &s.members.states[index].Report
-		if report.Source == renewal.Source && s.Stamp.Upper < report.Deadline && !renewal.precedes(report) {
-			*report = renewal
+		if report.Source == renewal.Source && s.Stamp.Upper < report.Deadline {
+			s.mergeReport(report, renewal)
 		}
 	}
 }
 
 // reportPosition sets one position. If a delayed report contradicts a newer one, neither is reliable, so the position lapses.
-func (s *memberRegistry) reportPosition(index memberset.Index, zones []string, report positionReport, caller string) {
+func (s *memberRegistry) reportPosition(index memberset.Index, zones []string, report incomingReport, caller string) {
 	member := &s.members.states[index]
 	hasMoved := s.moveMember(index, zones, caller)
 	switch {
-	case !report.precedes(&member.Report):
-		member.Report, member.IsPositionContradicted = report, false
+	case s.mergeReport(&member.Report, report):
+		member.IsPositionContradicted = false
 	case hasMoved:
 		member.IsPositionContradicted = true
 	}

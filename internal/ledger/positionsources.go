@@ -49,13 +49,13 @@ func checkSourceSequence(batch *SetPositions, last uint64) *Error {
 }
 
 // copySourcesWith returns the table of sources with name set to source.
-// A full table drops the least recently used source that has no valid position.
-func (s *memberRegistry) copySourcesWith(name string, source positionSource) (map[string]positionSource, *Error) {
-	sources := make(map[string]positionSource, len(s.PositionSources)+1)
+// A full table drops a source that has no valid position: of those that raise evictedSequence least, the least recently used.
+func (s *memberRegistry) copySourcesWith(name string, source positionSource) (sources map[string]positionSource, evictedSequence uint64, err *Error) {
+	sources = make(map[string]positionSource, len(s.PositionSources)+1)
 	maps.Copy(sources, s.PositionSources)
 	sources[name] = source
 	if len(sources) <= MaxPositionSourceCount {
-		return sources, nil
+		return sources, s.PositionFeed.EvictedSequence, nil
 	}
 	idle := maps.Clone(s.PositionSources)
 	for i := range s.members.states {
@@ -64,8 +64,17 @@ func (s *memberRegistry) copySourcesWith(name string, source positionSource) (ma
 		}
 	}
 	if len(idle) == 0 {
-		return nil, errorf(NoCapacity, "source", "source %q exceeds the limit of %d sources with valid positions in site %s", name, MaxPositionSourceCount, s.siteName)
+		return nil, 0, errorf(NoCapacity, "source", "source %q exceeds the limit of %d sources with valid positions in site %s", name, MaxPositionSourceCount, s.siteName)
 	}
-	delete(sources, slices.MinFunc(slices.Sorted(maps.Keys(idle)), func(a, b string) int { return cmp.Compare(idle[a].UsedAt, idle[b].UsedAt) }))
-	return sources, nil
+	computeEvictedSequence := func(evicted string) uint64 {
+		if !s.hasRevisedRules() {
+			return 0
+		}
+		return max(s.PositionFeed.EvictedSequence, idle[evicted].Sequence)
+	}
+	evicted := slices.MinFunc(slices.Sorted(maps.Keys(idle)), func(a, b string) int {
+		return cmp.Or(cmp.Compare(computeEvictedSequence(a), computeEvictedSequence(b)), cmp.Compare(idle[a].UsedAt, idle[b].UsedAt))
+	})
+	delete(sources, evicted)
+	return sources, computeEvictedSequence(evicted), nil
 }

@@ -120,7 +120,7 @@ func (s *messageStore) acceptMessage(request *Publish, targets []SiteTargets, ke
 	mustWait := func(inSite SiteTargets) bool {
 		return inSite.isUnresolved || len(s.backlogs) > 0 && s.backlogs.getItems(origin.name, s.findSite(inSite.Site)) != nil
 	}
-	if slices.ContainsFunc(targets, mustWait) {
+	if slices.ContainsFunc(targets, func(inSite SiteTargets) bool { return inSite.canRequire || mustWait(inSite) }) {
 		targets = slices.Insert(targets, 0, SiteTargets{Site: s.siteName})
 	}
 	builder := s.newEntryBuilder(&message.Header{
@@ -136,17 +136,15 @@ func (s *messageStore) acceptMessage(request *Publish, targets []SiteTargets, ke
 			builder.addInboxMemory(target.index, inSite.Targets)
 		}
 		record := builder.addDelivery(delivery{site: target, rosterVersion: inSite.RosterVersion}, inSite.getAudience())
-		if inSite.isUnresolved {
+		if inSite.isUnresolved || inSite.canRequire {
 			unresolved = append(unresolved, unresolvedSite{site: target, slot: slot, canRequire: inSite.canRequire})
-		} else if !inSite.Targets.IsEmpty() && !mustWait(inSite) {
+		}
+		if !inSite.Targets.IsEmpty() && !mustWait(inSite) {
 			s.appendRecord(target, record)
 		}
 	}
 	if unresolved != nil {
-		builder.entry.progress.otherSites.resolution = &resolution{
-			selectors: Resolve{To: request.To, Require: request.Require}, threshold: request.Threshold,
-			allowEmptyRequire: request.AllowEmptyRequire, unresolved: unresolved,
-		}
+		builder.entry.progress.otherSites.resolution = s.newResolution(request, unresolved)
 	}
 	builder.terms.retention = request.Retention
 	builder.terms.thresholdCount = int32(request.Threshold.computeCount(int(builder.terms.requiredCount)))

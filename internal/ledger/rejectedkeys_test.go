@@ -5,7 +5,7 @@ import "testing"
 func TestSuccessorsOfARejectedPublishAreNotHeld(t *testing.T) {
 	c := newTestCluster(t, Limits{})
 	withoutTargets := newChainedRequest(1, "a", "")
-	withoutTargets.AsPublish().To = "class=unknown"
+	withoutTargets.AsPublish().To = "site=s00,class=unknown"
 	expectEqual(t, "the first publish is rejected", true, c.callLeader(withoutTargets).getLast().Err != nil)
 	isAnsweredEarly := func(request *Request) bool {
 		submitted := c.waitForLeader().submitRequest(request)

@@ -66,6 +66,8 @@ type Replica struct {
 	archiver archiver
 	// snapshotMemoryBytes is that of the recent messages in the last snapshot.
 	snapshotMemoryBytes uint64
+	// isSnapshotRevised means that the last snapshot has revisedSnapshotVersion.
+	isSnapshotRevised bool
 	// restore belongs to the last snapshot that was decoded, and fetch is nil unless its pages are being fetched.
 	restore *pageRestore
 	fetch   *pageFetch

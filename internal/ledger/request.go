@@ -29,6 +29,8 @@ type Request struct {
 	IssuedAt Time `cbor:"51,keyasint,omitzero"`
 	// ArrivedAt is when that statement reached a gateway. Zero means IssuedAt.
 	ArrivedAt Time `cbor:"43,keyasint,omitzero"`
+	// ArrivalSpan is how much later than ArrivedAt that may have been.
+	ArrivalSpan time.Duration `cbor:"44,keyasint,omitempty"`
 	// Operation is encoded under its key in the table operations.
 	Operation Operation `cbor:"-"`
 }

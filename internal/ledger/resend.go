@@ -20,7 +20,7 @@ func (s *siteTable) selectMissedTargets(request *Publish, selectors selection) (
 	if err := s.checkUpgraded("resend_of"); err != nil {
 		return nil, err
 	}
-	if selectors.to.UsesZone() || selectors.require != nil && selectors.require.UsesZone() {
+	if selectors.usesZone() {
 		return nil, errorf(Invalid, "resend_of", "resend_of %q cannot be combined with a selector that uses zone", request.ResendOf)
 	}
 	missed := map[string]memberset.Set{}

@@ -8,7 +8,7 @@ import (
 )
 
 // resolution belongs to a message that was accepted before some sites had evaluated
-// its zone selectors. It is immutable. See journal/unresolved-sites.md.
+// its selectors. It is immutable. See journal/unresolved-sites.md.
 type resolution struct {
 	selectors         Resolve
 	threshold         Threshold
@@ -17,13 +17,30 @@ type resolution struct {
 	unresolved []unresolvedSite
 	// endCause is set once those sites can no longer be resolved.
 	endCause FailureCause
+	// isVerification means that the targets in those sites are frozen on gossiped rosters, and that the sites only verify them.
+	isVerification bool
+	// siteCount is the number of sites that were known on acceptance, or 0 if no further site can have a required target.
+	siteCount int
+}
+
+// newResolution requires a request whose selectors are valid.
+func (s *siteTable) newResolution(request *Publish, unresolved []unresolvedSite) *resolution {
+	selectors, _ := s.parseSelection(request.To, request.Require)
+	created := &resolution{
+		selectors: Resolve{To: request.To, Require: request.Require}, threshold: request.Threshold,
+		allowEmptyRequire: request.AllowEmptyRequire, unresolved: unresolved, isVerification: !selectors.usesZone(),
+	}
+	if remote := s.newRemoteSelection(selectors, request.Resolved); s.hasRevisedRules() && remote.mayRequireInNewSite() {
+		created.siteCount = len(s.sites)
+	}
+	return created
 }
 
 type unresolvedSite struct {
 	site *site
 	// slot is reserved for the site's delivery.
 	slot int
-	// canRequire means that require matches a member of the gossiped roster in some position.
+	// canRequire means that the site may have a required target that the message lacks.
 	canRequire bool
 }
 
@@ -41,8 +58,11 @@ func (p *progress) getResolution() *resolution {
 	return p.otherSites.resolution
 }
 
-// isOpen reports whether the message can still gain targets.
+// isOpen reports whether the message still waits for a site.
 func (r *resolution) isOpen() bool { return r != nil && len(r.unresolved) > 0 && r.endCause == "" }
+
+// freezesLate reports whether some targets are frozen after the acceptance.
+func (r *resolution) freezesLate() bool { return r != nil && !r.isVerification }
 
 // canRequire reports whether the set of required targets is incomplete.
 func (r *resolution) canRequire() bool {
@@ -57,10 +77,18 @@ func (r *resolution) searchSite(target *site) int {
 	return slices.IndexFunc(r.unresolved, func(u unresolvedSite) bool { return u.site == target })
 }
 
+// blocksFeed reports whether the message can still gain targets in target.
+func (r *resolution) blocksFeed(target *site) bool {
+	return r.searchSite(target) >= 0 && !r.isVerification
+}
+
 func (r *resolution) describeSites() (described UnresolvedSites) {
 	if r != nil {
 		for _, u := range r.unresolved {
 			described.Names = append(described.Names, u.site.name)
+		}
+		if r.isVerification {
+			described.Names, described.Unverified = nil, described.Names
 		}
 		described.IsOpen = r.isOpen()
 	}
@@ -87,8 +115,16 @@ func (s *messageStore) applyFreeze(frozen *freeze) {
 }
 
 func (s *messageStore) freezeTargets(e *entry, target *site, answer SiteTargets) {
-	index := e.progress.getResolution().searchSite(target)
-	if index < 0 {
+	current := e.progress.getResolution()
+	index := current.searchSite(target)
+	switch {
+	case index < 0:
+		return
+	case current.siteCount > 0 && answer.SiteCount > current.siteCount && current.canRequire():
+		s.endResolution(e, FailureRosterOutdated)
+		return
+	case current.isVerification:
+		s.verifyTargets(e, target, answer)
 		return
 	}
 	others := s.editProgress(e).otherSites
@@ -126,6 +162,10 @@ func (s *messageStore) endResolution(e *entry, cause FailureCause) {
 	s.editProgress(e).otherSites.resolution = &ended
 	for _, u := range ended.unresolved {
 		s.recordResolution(e, u.site, string(cause))
+		if ended.isVerification {
+			s.unverified.removeEntry(e, u.site)
+			continue
+		}
 		s.backlogs.removeEntry(e, u.site)
 		s.drainBacklog(e.header.Sender, u.site)
 	}
@@ -137,6 +177,8 @@ func (s *messageStore) endResolution(e *entry, cause FailureCause) {
 func (s *messageStore) endLostResolutions() {
 	end, _ := searchNumber(s.entries, s.History.VoidNumber+1)
 	for _, e := range s.entries[:end] {
-		s.endResolution(e, FailureHistoryLost)
+		if e.progress.getResolution().freezesLate() {
+			s.endResolution(e, FailureHistoryLost)
+		}
 	}
 }

@@ -83,7 +83,7 @@ func TestOutcomeWithAnUnresolvedSite(t *testing.T) {
 }
 
 func TestEmptyRequireIsRejectedIfNoUnresolvedSiteCanMatch(t *testing.T) {
-	request := newPublish("zone=z0", func(p *Publish) { p.Require = "class=crane" })
+	request := newPublish("zone=z0", func(p *Publish) { p.Require = "site=s00,class=crane" })
 	expectError(t, newMultiSiteFixture(t, 2).submitRequest(&Request{Operation: request}).err, Invalid, "require")
 }
 

@@ -16,6 +16,9 @@ const (
 	resolveRetryDelay = 100 * time.Millisecond
 )
 
+// EmptySelector matches no member.
+const EmptySelector = "!site"
+
 // siteResolver is the leader's effort to freeze the targets of accepted messages in one other site.
 type siteResolver struct {
 	// isSilent is set from a timeout of a publish until the site's next answer.
@@ -39,6 +42,10 @@ func (l *leadership) getResolver(site string) *siteResolver {
 	return l.resolvers[site]
 }
 
+func (l *leadership) isSiteSilent(site string) bool {
+	return l.resolvers[site] != nil && l.resolvers[site].isSilent
+}
+
 func (l *leadership) cancelResolvers() {
 	for _, site := range slices.Sorted(maps.Keys(l.resolvers)) {
 		for _, cancel := range l.resolvers[site].cancels {
@@ -50,28 +57,36 @@ func (l *leadership) cancelResolvers() {
 // AcceptsUnresolvedSites reports whether a publish may lack answers in Publish.Resolved.
 func (r *Replica) AcceptsUnresolvedSites() bool { return r.state.isUpgraded() }
 
-// ListSitesToResolve returns the other sites whose positions the selectors of request need, except those that are silent. It requires IsLeader.
+// ListSitesToResolve returns the other sites that must evaluate the selectors of request, except those that are silent. It requires IsLeader.
 func (r *Replica) ListSitesToResolve(request *Publish) []string {
-	return slices.DeleteFunc(r.state.listSitesToResolve(request), func(site string) bool { return r.leadership.getResolver(site).isSilent })
+	return slices.DeleteFunc(r.state.listSitesToResolve(request), r.leadership.isSiteSilent)
 }
 
 // MarkSiteSilent makes publishes skip site until it answers again. It requires IsLeader and AcceptsUnresolvedSites.
 func (r *Replica) MarkSiteSilent(site string) { r.leadership.getResolver(site).isSilent = true }
 
-// advanceResolvers starts a round for each unresolved site that has none in progress. A call has no timeout.
+// advanceResolvers starts a round for each unresolved, unverified or silent site that has none in progress. A call has no timeout.
 func (r *Replica) advanceResolvers(now monotonic.Time) monotonic.Time {
 	deadline := monotonic.Never
-	if len(r.state.backlogs) == 0 {
+	if len(r.state.backlogs)+len(r.state.unverified)+len(r.leadership.resolvers) == 0 {
 		return deadline
 	}
 	for _, target := range r.state.sites {
-		if r.state.backlogs[target] == nil {
+		if r.state.backlogs[target] == nil && r.state.unverified[target] == nil && !r.leadership.isSiteSilent(target.name) {
+			if idle := r.leadership.resolvers[target.name]; idle != nil && idle.openCount == 0 {
+				delete(r.leadership.resolvers, target.name)
+			}
 			continue
 		}
 		resolver := r.leadership.getResolver(target.name)
 		if resolver.openCount == 0 && now >= resolver.retryAt {
 			resolver.cancels = nil
-			for _, batch := range r.state.listResolveBatches(target) {
+			batches := append(r.state.backlogs.listResolveBatches(target), r.state.unverified.listResolveBatches(target)...)
+			if len(batches) == 0 {
+				// No message waits for the site, but publishes skip it until it has answered.
+				batches = []resolveBatch{{selectors: Resolve{To: EmptySelector}}}
+			}
+			for _, batch := range batches {
 				r.startResolveCall(now, resolver, target.name, batch)
 			}
 		}
@@ -88,7 +103,7 @@ func (r *Replica) startResolveCall(now monotonic.Time, resolver *siteResolver, s
 	cancel := r.config.Host.CallLedger(now, site, &Request{Operation: &batch.selectors}, func(now monotonic.Time, response *Response) {
 		if response.Resolved != nil {
 			resolver.isSilent = false
-			if r.proposeCommand(now, &command{Freeze: &freeze{Numbers: batch.numbers, Answer: *response.Resolved}}, finish) == nil {
+			if len(batch.numbers) > 0 && r.proposeCommand(now, &command{Freeze: &freeze{Numbers: batch.numbers, Answer: *response.Resolved}}, finish) == nil {
 				return
 			}
 		}
@@ -98,9 +113,9 @@ func (r *Replica) startResolveCall(now monotonic.Time, resolver *siteResolver, s
 }
 
 // listResolveBatches returns the oldest messages of each sender for which target is unresolved.
-func (s *recentMessages) listResolveBatches(target *site) (batches []resolveBatch) {
-	backlogs := s.backlogs[target]
-	scanCount := max(maxResolveScanCount/len(backlogs), 1)
+func (t backlogTable) listResolveBatches(target *site) (batches []resolveBatch) {
+	backlogs := t[target]
+	scanCount := max(maxResolveScanCount/max(len(backlogs), 1), 1)
 	for _, name := range backlogs.listSenders() {
 		for _, item := range backlogs[name][:min(len(backlogs[name]), scanCount)] {
 			current := item.entry.progress.getResolution()

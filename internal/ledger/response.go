@@ -48,7 +48,9 @@ type Response struct {
 
 // UnresolvedSites lists the sites in which the targets of a message are not frozen.
 type UnresolvedSites struct {
-	Names []string
+	// Unverified has the sites whose targets are frozen on gossiped rosters, which may lack a required member.
+	Unverified []string `cbor:",omitempty"`
+	Names      []string
 	// IsOpen is false if Names is empty or can no longer be resolved.
 	IsOpen bool
 }
@@ -60,6 +62,7 @@ type FailureCause string
 const (
 	FailureExpiredUnresolved FailureCause = "expired_unresolved"
 	FailureHistoryLost       FailureCause = "history_lost"
+	FailureRosterOutdated    FailureCause = "roster_outdated"
 	FailureNoTargets         FailureCause = "no_targets"
 	FailureNoRequiredTargets FailureCause = "no_required_targets"
 	FailureThresholdTooHigh  FailureCause = "threshold_too_high"
@@ -70,7 +73,9 @@ type SiteTargets struct {
 	Site              string
 	RosterVersion     uint64
 	Targets, Required memberset.Set
-	// isUnresolved means that the sets are still unknown. canRequire is then as in unresolvedSite.
+	// SiteCount is set in the answer to a Resolve: the number of sites that the answering ledger knows.
+	SiteCount int `cbor:",omitempty"`
+	// isUnresolved means that the sets are still unknown. canRequire is as in unresolvedSite.
 	isUnresolved, canRequire bool
 }
 

@@ -94,7 +94,7 @@ func restoreState(source io.Reader, config stateConfig, pages pageReader, replac
 	r.state.generation = replaced.generation + 1
 	var header snapshotHeader
 	r.readFrames(1, func(reader *codec.Reader) { header = readSnapshotHeader(reader) })
-	r.state.scalars, r.state.zones, r.isPaged = header.Scalars, header.Zones, header.Version == pagedSnapshotVersion
+	r.state.scalars, r.state.zones, r.isPaged = header.Scalars, header.Zones, header.isPaged()
 	r.readFrames(header.SiteCount, r.readSite)
 	r.reserveEntries(header.EntryCount)
 	r.readFrames(header.EntryCount, r.readEntry)
@@ -167,8 +167,8 @@ func readSnapshotHeader(reader *codec.Reader) snapshotHeader {
 		reader.Fail(err.Error())
 		return snapshotHeader{}
 	}
-	if header.Version != unpagedSnapshotVersion && header.Version != pagedSnapshotVersion {
-		reader.Fail(fmt.Sprintf("format version %d is not supported; this release reads versions up to %d", header.Version, pagedSnapshotVersion))
+	if header.Version < unpagedSnapshotVersion || header.Version > revisedSnapshotVersion {
+		reader.Fail(fmt.Sprintf("format version %d is not supported; this release reads versions up to %d", header.Version, revisedSnapshotVersion))
 	}
 	return *header
 }
@@ -282,6 +282,10 @@ func readResolution(reader *codec.Reader, view entryView) *resolution {
 	}
 	for reader.Len() > 0 && reader.Err() == nil {
 		slot := int(reader.Bounded(uint64(view.progress.countDeliveries() - 1)))
+		if slot == 0 {
+			parsed.isVerification, parsed.siteCount = reader.Bool(), int(reader.Bounded(MaxSiteCount))
+			continue
+		}
 		parsed.unresolved = append(parsed.unresolved, unresolvedSite{site: view.getDelivery(slot).site, slot: slot, canRequire: reader.Bool()})
 	}
 	return parsed

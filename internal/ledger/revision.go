@@ -26,17 +26,33 @@ type revisionProgress struct {
 	timer           monotonic.PeriodicTimer
 }
 
+// hasRevisedRules reports whether the revised rules apply. Until then a command must have
+// exactly the result, and change the state, feeds and audit events exactly, as in the second release.
+func (s *siteTable) hasRevisedRules() bool { return s.Revision == rulesRevised && s.isUpgraded() }
+
+// checkRevisedRules refuses an operation that a voter on an earlier release would apply differently.
+func (s *siteTable) checkRevisedRules(operation string) *Error {
+	if s.hasRevisedRules() {
+		return nil
+	}
+	return s.newUpgradeConflict(operation)
+}
+
 func (s *state) applyRevision(stage revisionStage) {
 	if stage <= s.Revision {
 		return
 	}
-	if s.Revision = stage; stage == rulesRevised {
+	s.Revision = stage
+	if s.hasRevisedRules() {
 		s.migrateToRevisedRules()
 	}
 }
 
 // migrateToRevisedRules runs once, on every voter at the same entry.
 func (s *state) migrateToRevisedRules() {
+	s.weakenGuarantees()
+	s.recordLatestRefusals()
+	s.zones.urgent = nil
 	s.clearanceVersion++
 }
 
@@ -65,7 +81,7 @@ func (r *Replica) announceRevision(now monotonic.Time) monotonic.Time {
 
 // isRevisionDue reports whether the leader may propose the next stage.
 func (r *Replica) isRevisionDue(now monotonic.Time) bool {
-	if r.state.Revision == rulesRevised || !r.state.isUpgraded() {
+	if r.state.Revision == rulesRevised || r.state.own == nil {
 		return false
 	}
 	return r.state.Revision == earlierReleasesExcluded || !slices.ContainsFunc(r.Voters(), func(name string) bool {

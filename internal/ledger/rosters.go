@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/kernwick/kernwick/internal/ledger/audit"
 	"github.com/kernwick/kernwick/internal/ledger/consensus"
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/identity"
@@ -33,6 +34,9 @@ func (s *siteTable) isNewerRoster(newRoster *roster.Roster) bool {
 func (s *state) importRoster(newRoster *roster.Roster) {
 	if !s.isNewerRoster(newRoster) {
 		return
+	}
+	if known := s.findSite(newRoster.Site); known != nil && s.hasRevisedRules() {
+		defer s.keepRevocations(known.getRoster(), newRoster)
 	}
 	isGenesis := s.own == nil
 	s.installRoster(s.observer.shareRoster(newRoster))
@@ -141,12 +145,19 @@ func findVoterMember(voter roster.Voter, rosters []*roster.Roster) *roster.Membe
 	return nil
 }
 
-func (s *state) setVoters(request *SetVoters) *Error {
-	next, rosters := s.own.getRoster().CloneNextVersion(), s.listRosters()
-	least := max(min(faultTolerantVoterCount, len(next.Voters)-len(s.LeavingVoters)), 1)
+func (s *siteTable) checkVoterCount(request *SetVoters) *Error {
+	least := max(min(faultTolerantVoterCount, len(s.own.getRoster().Voters)-len(s.LeavingVoters)), 1)
 	if count := len(request.Names) - len(request.Leaving); count < least || len(request.Names) > roster.MaxVoterCount {
 		return errorf(Invalid, "voters", "voters has %d names and needs %d to %d", count, least, roster.MaxVoterCount)
 	}
+	return nil
+}
+
+func (s *state) setVoters(request *SetVoters) *Error {
+	if err := s.checkVoterCount(request); err != nil {
+		return err
+	}
+	next, rosters := s.own.getRoster().CloneNextVersion(), s.listRosters()
 	next.Voters = nil
 	for _, name := range request.Names {
 		home, index := roster.FindMember(name, rosters)
@@ -210,13 +221,24 @@ func (s *state) revokeToken(token roster.RevokedToken) *Error {
 	}
 	next := s.own.getRoster().CloneNextVersion()
 	if next.CountTokenEntries() >= roster.MaxRevokedTokenCount {
-		next.RevokedTokens = slices.DeleteFunc(next.RevokedTokens, func(revoked roster.RevokedToken) bool {
-			return revoked.NotAfter != 0 && revoked.NotAfter < s.Stamp.Wall.toTime().Unix()
-		})
+		next.RevokedTokens = slices.DeleteFunc(next.RevokedTokens, s.isTokenExpired)
 	}
 	if next.CountTokenEntries() >= roster.MaxRevokedTokenCount {
 		return errorf(NoCapacity, "id", "token %q exceeds the limit of %d revoked tokens of site %s", token.ID, roster.MaxRevokedTokenCount, s.siteName)
 	}
 	next.RevokedTokens = append(next.RevokedTokens, token)
 	return s.growRoster(next)
+}
+
+// keepRevocations revokes in this site the unexpired tokens that next lacks, because its ledger has lost the history of previous.
+func (s *state) keepRevocations(previous, next *roster.Roster) {
+	for _, token := range previous.RevokedTokens {
+		if !s.isTokenExpired(token) && !next.IsTokenRevoked(token.ID) && !s.own.getRoster().IsTokenRevoked(token.ID) && s.revokeToken(token) == nil {
+			s.recordEvent(audit.Event{Kind: audit.KindRevokeToken, Detail: token.ID})
+		}
+	}
+}
+
+func (s *stateCore) isTokenExpired(token roster.RevokedToken) bool {
+	return token.NotAfter != 0 && token.NotAfter < s.Stamp.Wall.toTime().Unix()
 }

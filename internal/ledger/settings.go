@@ -23,5 +23,9 @@ func (s *state) setSettings(request *SetSettings) *Error {
 func (s *state) installSettings(settings roster.Settings) *Error {
 	next := s.own.getRoster().CloneNextVersion()
 	next.Settings = settings
-	return s.growRoster(next)
+	err := s.growRoster(next)
+	if err == nil && s.hasRevisedRules() {
+		s.weakenGuarantees()
+	}
+	return err
 }

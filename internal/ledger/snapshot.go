@@ -19,6 +19,8 @@ import (
 const (
 	unpagedSnapshotVersion = 1
 	pagedSnapshotVersion   = 2
+	// revisedSnapshotVersion has either layout. It keeps a release without the revised rules from opening the ledger.
+	revisedSnapshotVersion = 3
 )
 
 type snapshotHeader struct {
@@ -29,6 +31,8 @@ type snapshotHeader struct {
 	SiteCount, EntryCount, SenderCount int
 	Zones                              zoneTable `cbor:",omitzero"`
 }
+
+func (h *snapshotHeader) isPaged() bool { return h.Scalars.PageLength > 0 }
 
 // snapshotView refers only to values that later commands do not modify.
 type snapshotView struct {
@@ -73,6 +77,9 @@ func (s *state) captureSnapshot() *snapshotView {
 	if s.PageLength > 0 {
 		view.header.Version, view.archive, view.feedPager = pagedSnapshotVersion, s.captureArchive(), s.feedPager
 	}
+	if s.Revision != 0 {
+		view.header.Version = revisedSnapshotVersion
+	}
 	for i, target := range s.sites {
 		view.sites[i] = siteView{site: target, roster: target.getRoster(), feed: target.feed.CaptureImage()}
 	}
@@ -109,7 +116,7 @@ func (v *snapshotView) writeTo(destination io.Writer) error {
 		writeFrame(v.sites[i].appendTo(frame, v.feedPager))
 	}
 	var previous []delivery
-	if v.header.Version == pagedSnapshotVersion {
+	if v.header.isPaged() {
 		previous = make([]delivery, len(v.sites))
 	}
 	for _, view := range v.entries {
@@ -122,7 +129,7 @@ func (v *snapshotView) writeTo(destination io.Writer) error {
 		frame = codec.AppendUint(frame, e.number)
 	}
 	writeFrame(frame)
-	if v.header.Version == pagedSnapshotVersion {
+	if v.header.isPaged() {
 		writeFrame(v.archive.appendTo(frame))
 	}
 	return writer.Flush()
@@ -183,6 +190,10 @@ func (r *resolution) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendBytes(codec.AppendBytes(buffer, r.selectors.To), r.selectors.Require)
 	buffer = codec.AppendUint(codec.AppendUint(buffer, r.threshold.Count), r.threshold.PartsPerMillion)
 	buffer = codec.AppendBytes(codec.AppendBool(buffer, r.allowEmptyRequire), r.endCause)
+	if r.isVerification || r.siteCount > 0 {
+		// Slot 0 is never unresolved, so it marks these fields.
+		buffer = codec.AppendUint(codec.AppendBool(codec.AppendUint(buffer, 0), r.isVerification), r.siteCount)
+	}
 	for _, u := range r.unresolved {
 		buffer = codec.AppendBool(codec.AppendUint(buffer, u.slot), u.canRequire)
 	}

@@ -76,6 +76,8 @@ type recentMessages struct {
 	entries  []*entry
 	recent   recentIndex
 	backlogs backlogTable
+	// unverified has, for each site, the messages whose targets it has yet to verify. They delay no other message.
+	unverified backlogTable
 	// generation counts snapshots. A progress of an earlier generation is shared with one and is copied on write.
 	generation uint32
 	interner   interner
@@ -169,7 +171,7 @@ func newState(config stateConfig) *state {
 		selectors: selectorCache{}, allowedSites: map[allowedSitesKey][]*site{},
 	}
 	recent := &recentMessages{
-		siteTable: sites, senders: map[message.Sender]*sender{}, backlogs: backlogTable{},
+		siteTable: sites, senders: map[message.Sender]*sender{}, backlogs: backlogTable{}, unverified: backlogTable{},
 		recent: recentIndex{keys: hashindex.New(func(e *entry) idempotencyKey { return e.key })},
 	}
 	messages := &messageStore{recentMessages: recent, archive: archive{numbers: map[uint64]uint64{}, nextExpiry: neverDue, nextPurge: neverDue}}

@@ -66,6 +66,10 @@ func (l selection) checkNames(sites []*site) *Error {
 	return nil
 }
 
+func (l selection) usesZone() bool {
+	return l.to.UsesZone() || l.require != nil && l.require.UsesZone()
+}
+
 // dependsOnPositions reports whether the result in target can differ with the positions there.
 func (l selection) dependsOnPositions(target *site) bool {
 	if l.to.UsesZone() {
@@ -130,7 +134,7 @@ type allowedSitesKey struct {
 	siteCount int
 }
 
-// selectTargets returns the targets of request in each site that has any or is unresolved.
+// selectTargets returns the targets of request in each site that has any, or is unresolved or unverified.
 func (s *memberRegistry) selectTargets(request *Publish) ([]SiteTargets, *Error) {
 	selectors, err := s.parseSelection(request.To, request.Require)
 	if err != nil {
@@ -142,12 +146,21 @@ func (s *memberRegistry) selectTargets(request *Publish) ([]SiteTargets, *Error)
 	if request.ResendOf != "" {
 		return s.selectMissedTargets(request, selectors)
 	}
+	var remote remoteSelection
+	if s.hasRevisedRules() && len(s.sites) > 1 {
+		remote = s.newRemoteSelection(selectors, request.Resolved)
+		if err := remote.checkSiteCount(len(s.sites)); err != nil {
+			return nil, err
+		}
+	}
 	var selected []SiteTargets
 	for _, target := range s.listAllowedSites(request.To, selectors) {
 		var inSite SiteTargets
 		switch {
 		case target == s.own:
 			inSite = selectors.selectSiteTargets(target, s.members.byZone)
+		case s.hasRevisedRules():
+			inSite = remote.selectRemoteTargets(target)
 		case !selectors.dependsOnPositions(target):
 			inSite = selectors.selectSiteTargets(target, nil)
 		default:
@@ -155,7 +168,7 @@ func (s *memberRegistry) selectTargets(request *Publish) ([]SiteTargets, *Error)
 				return nil, err
 			}
 		}
-		if inSite.isUnresolved || !inSite.Targets.IsEmpty() {
+		if inSite.isUnresolved || inSite.canRequire || !inSite.Targets.IsEmpty() {
 			selected = append(selected, inSite)
 		}
 	}
@@ -163,12 +176,12 @@ func (s *memberRegistry) selectTargets(request *Publish) ([]SiteTargets, *Error)
 }
 
 func (s *siteTable) findResolvedTargets(request *Publish, selectors selection, target *site) (SiteTargets, *Error) {
-	index := slices.IndexFunc(request.Resolved, func(resolved SiteTargets) bool { return resolved.Site == target.name })
+	answer := findAnswer(request.Resolved, target)
 	switch {
 	case request.ResolveError != "":
 		return SiteTargets{}, errorf(Unavailable, "to", "a selector uses zone, and positions are unavailable: %s", request.ResolveError)
-	case index >= 0:
-		return request.Resolved[index].withoutRemoved(target), nil
+	case answer != nil:
+		return answer.withoutRemoved(target), nil
 	case s.isUpgraded():
 		return SiteTargets{Site: target.name, isUnresolved: true, canRequire: selectors.canRequire(target)}, nil
 	default:
@@ -181,9 +194,14 @@ func (s *siteTable) listSitesToResolve(request *Publish) []string {
 	if err != nil || request.ResendOf != "" {
 		return nil
 	}
+	needsAnswer := selectors.dependsOnPositions
+	if s.hasRevisedRules() && len(s.sites) > 1 {
+		named := s.locateNames(selectors.to, nil)
+		needsAnswer = func(target *site) bool { return named.mayExceed(target, nil) }
+	}
 	var names []string
 	for _, target := range s.listAllowedSites(request.To, selectors) {
-		if target != s.own && selectors.dependsOnPositions(target) {
+		if target != s.own && needsAnswer(target) {
 			names = append(names, target.name)
 		}
 	}
@@ -195,5 +213,7 @@ func (s *memberRegistry) resolveTargets(request *Resolve) (*SiteTargets, *Error)
 	if err != nil {
 		return nil, err
 	}
-	return new(selectors.selectSiteTargets(s.own, s.members.byZone)), nil
+	answer := selectors.selectSiteTargets(s.own, s.members.byZone)
+	answer.SiteCount = len(s.sites)
+	return &answer, nil
 }

@@ -41,6 +41,8 @@ type positionFeed struct {
 	Deadline upperTime
 	// IsNoneStated means that TTL is zero by request. A snapshot of an earlier release lacks it, so voters can differ.
 	IsNoneStated bool `cbor:",omitempty"`
+	// EvictedSequence is the highest Sequence of a source that has left the table. An unknown source may be that one, so it starts there.
+	EvictedSequence uint64 `cbor:",omitempty"`
 }
 
 func (f *positionFeed) getDeadline() upperTime {
@@ -120,6 +122,13 @@ func (s *state) applyUpgrade(settings roster.Settings) *Error {
 	s.extendPositions(shared.Deadline)
 	s.PositionFeed, s.Timeline = positionFeed{SourceSequence: shared.SourceSequence, TTL: shared.TTL}, s.Stamp.ClockID
 	s.recordEvent(audit.Event{Kind: audit.KindSettings, Detail: settings.String()})
+	if s.hasRevisedRules() {
+		s.migrateToRevisedRules()
+		if s.History.LossEpoch != 0 {
+			// The lost history may have had settings, and so closures.
+			s.closeZonesForRecovery()
+		}
+	}
 	return nil
 }
 
@@ -165,7 +174,7 @@ func (r *Replica) advanceUpgrade(now monotonic.Time) monotonic.Time {
 			isUnanimous = isUnanimous && found && now.Sub(announced.receivedAt) < announcementTimeout
 		}
 	}
-	if isUnanimous && r.IsLeader() {
+	if isUnanimous && r.IsLeader() && !r.isRevisionDue(now) {
 		// A refused proposal is repeated after announcementInterval, and a second applied one changes nothing.
 		_ = r.proposeCommand(now, &command{Upgrade: r.combineAnnouncements()}, func(_ monotonic.Time, outcome result) {
 			if outcome.err != nil && outcome.err.Code != NotLeader {

@@ -49,7 +49,7 @@ func (s *zoneRegistry) readZoneClearance(name string, level Level, now monotonic
 // selectRobotsWithoutPayload returns those of robots that will get no payload of z. Nothing keeps them out of the zone, wherever they are.
 func (s *zoneRegistry) selectRobotsWithoutPayload(z *zone, robots memberset.Set) memberset.Set {
 	for payload := range z.allPayloads {
-		robots = robots.Intersection(s.selectRefusers(&payload.Publication))
+		robots = s.selectPayloadRefusers(payload, robots)
 	}
 	return robots
 }
@@ -59,7 +59,7 @@ func (s *zoneRegistry) findStateCause(z *zone, index memberset.Index, level Leve
 	switch robot := s.zones.getRobot(index); {
 	case robot.Confirmed[level] >= z.FirstSequence:
 		return ""
-	case s.selectRefusers(&s.zones.State).Contains(index):
+	case s.refusesState(index):
 		return CauseRefused
 	case robot.Confirmed[LevelDelivered] >= z.FirstSequence:
 		return CauseNotApplied
@@ -80,7 +80,7 @@ func (s *zoneRegistry) findPayloadCause(z *zone, index memberset.Index, level Le
 		case payload.Confirmed[LevelDelivered].Contains(index):
 			cause = CauseNotApplied
 		case cause != CauseUnsupported:
-		case s.selectRefusers(&payload.Publication).Contains(index):
+		case !s.selectPayloadRefusers(payload, memberset.Of(index)).IsEmpty():
 			cause = CauseRefused
 		default:
 			cause = CausePending

@@ -68,6 +68,8 @@ func (s *zoneRegistry) closeZone(envelope *Request, request *CloseZone, limit ca
 		addedBytes -= len(replaced.Payload.Data)
 	} else if known := s.zones.findZone(request.Zone); known != nil && len(known.Closures) >= MaxHolderCount {
 		return errorf(NoCapacity, "holder", "holder %q exceeds the limit of %d holders of zone %s", request.Holder, MaxHolderCount, request.Zone)
+	} else if known != nil && !known.isClosed() && s.hasRevisedRules() {
+		addedBytes -= len(known.Reopening.Data)
 	}
 	if err := s.checkZoneChange(request.Zone, addedBytes, limit); err != nil {
 		return err
@@ -114,14 +116,18 @@ func (s *zoneRegistry) releaseZone(envelope *Request, request *ReleaseZone, limi
 	if closure.ID != request.ClosureID {
 		return errorf(PreconditionFailed, "closure_id", "closure_id %q is not the latest of holder %q in zone %s", request.ClosureID, request.Holder, request.Zone)
 	}
-	addedBytes := len(request.Payload.Data) - len(closure.Payload.Data)
+	reopening := request.Payload
+	if s.hasRevisedRules() && len(z.Closures) > 1 {
+		reopening = ZonePayload{}
+	}
+	addedBytes := len(reopening.Data) - len(closure.Payload.Data)
 	if err := cmp.Or(closure.checkOwner(envelope.Caller, request.IsAdministrator), s.checkZoneChange(request.Zone, addedBytes, limit)); err != nil {
 		return err
 	}
 	s.withdrawPayload(&closure.Payload)
 	z.Closures = slices.DeleteFunc(z.Closures, func(other zoneClosure) bool { return other.Holder == request.Holder })
-	if len(request.Payload.Data) > 0 {
-		z.Reopening = newPublishedPayload(request.Payload)
+	if len(reopening.Data) > 0 || s.hasRevisedRules() {
+		z.Reopening = newPublishedPayload(reopening)
 	}
 	s.recordEvent(audit.Event{Kind: audit.KindZoneRelease, Caller: envelope.Caller, Zones: []string{request.Zone}, State: request.Holder})
 	if !z.isClosed() {

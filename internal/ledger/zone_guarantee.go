@@ -25,7 +25,32 @@ func (s *zoneRegistry) getDeclaredGuarantee(index memberset.Index) *roster.StopG
 
 // registerGuarantee fixes the limits of the start that a member has just registered.
 func (s *zoneRegistry) registerGuarantee(index memberset.Index) {
-	declared := s.getDeclaredGuarantee(index)
+	s.setGuarantee(index, s.getDeclaredGuarantee(index))
+}
+
+// weakenGuarantees withdraws or lengthens each member's guarantee as its class now declares.
+// Only a registration undoes that, so a later declaration cannot cover a start that did not make it.
+func (s *zoneRegistry) weakenGuarantees() {
+	for i, robot := range s.zones.Robots {
+		if robot.Guarantee == nil {
+			continue
+		}
+		index := memberset.Index(i)
+		weakest := s.getDeclaredGuarantee(index)
+		if weakest != nil {
+			weakest = &roster.StopGuarantee{
+				MaxStaleness: max(weakest.MaxStaleness, robot.Guarantee.MaxStaleness), BrakingTime: max(weakest.BrakingTime, robot.Guarantee.BrakingTime),
+			}
+		}
+		s.setGuarantee(index, weakest)
+		if s.zones.getRobot(index).getMaxStaleness() != robot.getMaxStaleness() {
+			s.zones.State.Sent = s.zones.State.Sent.Difference(memberset.Of(index))
+			s.requestZoneBroadcast()
+		}
+	}
+}
+
+func (s *zoneRegistry) setGuarantee(index memberset.Index, declared *roster.StopGuarantee) {
 	if declared == nil && s.zones.getRobot(index).Guarantee == nil {
 		return
 	}

@@ -73,11 +73,17 @@ func (s *zoneRegistry) publishZones() {
 	}
 	if version := s.own.getRoster().Version; version != t.RosterVersion {
 		subscribers := s.selectStateReaders()
+		if s.hasRevisedRules() {
+			s.repeatPayloads(subscribers.Difference(t.Subscribers))
+		}
 		subscribers.AddAll(t.Subscribers)
 		t.Subscribers, t.RosterVersion = subscribers, version
 		s.requestZoneBroadcast()
 	}
 	if t.Unpublished == nil || s.deferZonePublication() {
+		if s.hasRevisedRules() {
+			t.urgent = nil // Snapshots lack it, so no later command may depend on it.
+		}
 		return
 	}
 	// A removed member is included, because a relay that lacks the new roster still reports it as current.
@@ -93,6 +99,15 @@ func (s *zoneRegistry) publishZones() {
 		s.expireSuperseded()
 	}
 	t.urgent = nil
+}
+
+// repeatPayloads has the payloads of the standing closures sent to new subscribers again, since a device keeps only those that its state lists.
+func (s *zoneRegistry) repeatPayloads(subscribers memberset.Set) {
+	for name, payload := range s.zones.allPayloads {
+		if sent := payload.Publication.Sent; sent.Intersects(subscribers) && s.zones.findZone(name).isClosed() {
+			payload.Publication.Sent = sent.Difference(subscribers)
+		}
+	}
 }
 
 // selectStateReaders returns the members whose class declares zone_state.

@@ -18,12 +18,14 @@ type zoneRobot struct {
 	FirstSequence uint64 `cbor:"1,keyasint,omitempty"`
 	// Confirmed has, for each level, the last state that it has confirmed since then.
 	Confirmed [2]uint64 `cbor:"2,keyasint,omitzero"`
-	// Guarantee is that of the member's class at its latest registration, or nil.
+	// Guarantee has the longest limits that the member's class has had since its latest registration. It is nil if the class was without one at any time since.
 	Guarantee *roster.StopGuarantee `cbor:"3,keyasint,omitempty"`
 	// EarlierMaxStaleness is the highest limit that it had before the last change of Guarantee.
 	EarlierMaxStaleness time.Duration `cbor:"4,keyasint,omitempty"`
 	// IsGuaranteeSuspended is set from a loss of history until the member confirms a state.
 	IsGuaranteeSuspended bool `cbor:"5,keyasint,omitempty"`
+	// RefusedSequence is the last state that it has refused, until it confirms that one or a later one. A start does not reset it.
+	RefusedSequence uint64 `cbor:"10,keyasint,omitempty"`
 
 	// guaranteeChangedAt is when this replica applied that change.
 	guaranteeChangedAt monotonic.Time
@@ -133,6 +135,9 @@ func (s *zoneRegistry) confirmZones(fact *receipt.Fact) {
 			union := confirmation.payload.Confirmed[level].Clone()
 			union.AddAll(confirmation.members)
 			confirmation.payload.Confirmed[level] = union
+			if refusers := confirmation.payload.Refusers; refusers.Intersects(confirmation.members) {
+				confirmation.payload.Refusers = refusers.Difference(confirmation.members)
+			}
 			s.clearanceVersion++
 		}
 	}
@@ -146,6 +151,10 @@ func (s *zoneRegistry) confirmState(members memberset.Set, level Level, sequence
 			if z := s.zones.findZone(name); z.isClosed() && robot.Confirmed[level] < z.FirstSequence && z.FirstSequence <= sequence {
 				s.clearanceVersion++
 			}
+		}
+		if robot.RefusedSequence != 0 && robot.RefusedSequence <= sequence {
+			robot.RefusedSequence = 0
+			s.clearanceVersion++
 		}
 		robot.Confirmed[level], robot.IsGuaranteeSuspended = max(robot.Confirmed[level], sequence), false
 	}

@@ -66,6 +66,8 @@ type publishedPayload struct {
 	Publication publication    `cbor:"2,keyasint,omitzero"`
 	// Confirmed has, for each level, the robots that have confirmed the payload since their latest start.
 	Confirmed levelSets `cbor:"3,keyasint,omitzero"`
+	// Refusers have refused a message with the payload, and have not confirmed one since.
+	Refusers memberset.Set `cbor:"10,keyasint,omitzero"`
 }
 
 func newPublishedPayload(payload ZonePayload) publishedPayload {

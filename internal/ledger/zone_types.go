@@ -30,7 +30,7 @@ type CloseZone struct {
 // ReleaseZone ends a holder's closure, if ClosureID is its latest.
 type ReleaseZone struct {
 	Zone, Holder, ClosureID string
-	// Payload is published once the zone has no holder.
+	// Payload is published if this release opens the zone.
 	Payload ZonePayload `cbor:",omitzero"`
 	// IsAdministrator permits releasing the closure of another Request.Caller.
 	IsAdministrator bool `cbor:",omitempty"`

@@ -202,6 +202,8 @@ type Status struct {
 	ThresholdCount    int
 	Targets, Required Counts
 	IsExpired         bool
+	// HasUnverifiedSite means that another site has not confirmed the targets.
+	HasUnverifiedSite bool
 }
 
 // Clearance is one answer to a clearance request about a zone of the sender's site.

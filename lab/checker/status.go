@@ -121,6 +121,12 @@ func (m *messageCheck) checkStatus(observation *Observation) {
 	case status.Required.Total-status.Required.Refused < threshold:
 		expected = OutcomeFailed
 	}
+	if expected == OutcomeComplete && status.HasUnverifiedSite && m.publish.Site != m.senderSite {
+		expected = OutcomePending
+		if status.IsExpired {
+			expected = OutcomeFailed
+		}
+	}
 	if observation.Outcome != expected {
 		m.reportViolation(RuleWrongOutcome, "%s has outcome %s with required %+v and threshold %d",
 			m.describeObservation(observation), observation.Outcome, status.Required, threshold)

@@ -32,6 +32,7 @@ func (c *converter) convertStatus(status *client.Status, err error) (checker.Obs
 	return checker.Observation{Outcome: checker.Outcome(status.Outcome), Status: &checker.Status{
 		ID: status.ID, Sequence: status.Sequence, Size: uint32(status.Size), SHA256: status.SHA256, ThresholdCount: status.ThresholdCount,
 		Targets: convertCounts(status.Targets), Required: convertCounts(status.Required), IsExpired: status.Expired,
+		HasUnverifiedSite: len(status.UnverifiedSites) > 0,
 	}, UnresolvedSites: load.ConvertSites(status.UnresolvedSites, c.siteIndexes)}, nil
 }
 

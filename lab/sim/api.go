@@ -79,7 +79,7 @@ func (a *engineAPI) convertStatus(response *ledger.Response, err error) (checker
 	return checker.Observation{Outcome: checker.Outcome(status.Outcome.String()), Status: &checker.Status{
 		ID: status.ID.String(), Sequence: status.ID.Serial.Sequence, Size: status.Size, SHA256: status.Digest.String(),
 		ThresholdCount: status.ThresholdCount, Targets: convertCounts(status.Targets), Required: convertCounts(status.Required),
-		IsExpired: status.Expired,
+		IsExpired: status.Expired, HasUnverifiedSite: len(status.Unresolved.Unverified) > 0,
 	}, UnresolvedSites: load.ConvertSites(status.Unresolved.Names, a.siteIndexes)}, nil
 }
 

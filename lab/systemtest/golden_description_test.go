@@ -11,6 +11,7 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger/audit"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/node/engine"
+	"github.com/kernwick/kernwick/internal/transport/health"
 	"github.com/kernwick/kernwick/lab/cluster"
 )
 
@@ -108,6 +109,8 @@ func (f *testFleet) describeAuditLog(site, voter string) string {
 		},
 		HandleGap: func(gap audit.Gap) error { return fmt.Errorf("the audit log of %s has the gap %+v", voter, gap) },
 	}
+	// A follower applies the entry of the leader's last event only after the next heartbeat.
+	f.Run(2 * health.HeartbeatInterval)
 	requireNoError(f.t, merge.Run())
 	return text.String()
 }

@@ -17,6 +17,8 @@ func TestAnotherSiteServesDevicesWhoseGatewaysAreDead(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, fleetOptions{sites: []string{defaultSite, defaultSite}})
 	robots, remote := f.listNodes("s00-robot"), ledger.Publish{Sender: "s01/orders"}
+	// Only a message to named members can complete while their ledger is down.
+	remote.To = "name in (" + strings.Join(robots, ",") + ")"
 	first := f.requireConfirmedWithin(time.Second, remote)
 	restart := f.injectFault(scenario.ActionKill, f.listNodes("s00-gateway")...)
 	second := f.requireConfirmedWithin(isolationLimit+200*time.Millisecond, remote)

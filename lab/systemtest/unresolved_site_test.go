@@ -2,6 +2,7 @@ package systemtest
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -53,7 +54,7 @@ func TestExpiryWithAnUnresolvedSiteReleasesLaterMessages(t *testing.T) {
 	f := startFleet(t, fleetOptions{sites: []string{defaultSite, defaultSite}})
 	f.injectFault(scenario.ActionKill, f.listNodes("s01-gateway")[:2]...)
 	closure := f.publishMessage(ledger.Publish{To: remoteZone, Retention: 5 * time.Second})
-	later := f.publishMessage(ledger.Publish{To: remoteRobots})
+	later := f.publishMessage(ledger.Publish{To: "name in (" + strings.Join(f.listNodes("s01-robot"), ",") + ")"})
 	f.Run(4 * time.Second)
 	f.requireLog(nil, f.listNodes("s01-robot")...)
 	f.waitUntilComplete(settleTimeout, later)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"os"
 	"os/signal"
 	"syscall"
@@ -101,20 +102,26 @@ func runNode(ctx context.Context, support *RelaySupport, flags *nodeFlags, logge
 		logger.Info("node stopped")
 	}()
 	configuration = core.Config()
-	listener, err := local.Listen(configuration.Socket)
-	if err != nil {
-		return err
-	}
-	logger.Info("node started", "site", certificate.Site, "role", certificate.Role.String(), "udp", core.Address(), "socket", configuration.Socket)
 	// This subscription makes unread entries visible. A program's own replaces it.
 	cursor, _ := node.Committed()
 	subscription, err := node.Subscribe(cursor)
 	if err != nil {
-		return errors.Join(err, listener.Close())
+		return err
 	}
+	waitForListener, err := startListening(func() (net.Listener, error) { return local.Listen(configuration.Socket) }, logger)
+	if err != nil {
+		return err
+	}
+	logger.Info("node started", "site", certificate.Site, "role", certificate.Role.String(), "udp", core.Address(), "socket", configuration.Socket)
 	server := local.NewServer(node, decoders)
 	return support.runServices(ctx, core, logger,
-		func(ctx context.Context) error { return server.Serve(ctx, listener) },
+		func(ctx context.Context) error {
+			listener, err := waitForListener(ctx)
+			if err != nil {
+				return err
+			}
+			return server.Serve(ctx, listener)
+		},
 		func(ctx context.Context) error { return reloadOnSignal(ctx, node, hangups, logger) },
 		func(ctx context.Context) error {
 			if flags.discard {

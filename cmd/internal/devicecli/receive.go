@@ -13,9 +13,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kernwick/kernwick"
+	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/device/local"
 	"github.com/kernwick/kernwick/internal/device/spool"
 	"github.com/kernwick/kernwick/internal/node/config"
+	"github.com/kernwick/kernwick/internal/node/daemon"
+	"github.com/kernwick/kernwick/internal/node/engine"
 )
 
 // receiver is one run of the receive command.
@@ -85,13 +88,32 @@ func (r *receiver) receiveEntries(ctx context.Context, logger *slog.Logger) erro
 	if err != nil {
 		return err
 	}
-	err = r.support.runServices(ctx, core, logger, func(ctx context.Context) error { return r.receiveFromNode(ctx, node) })
+	err = r.support.runServices(ctx, core, logger, func(ctx context.Context) error {
+		err := r.receiveFromNode(ctx, node)
+		if errors.Is(err, errCountReached) {
+			return cmp.Or(reportLastCommit(ctx, node, core), err)
+		}
+		return err
+	})
 	return errors.Join(err, node.Close())
+}
+
+// reportLastCommit sends the receipts of the last commit, and waits for the answer to a later poll, or for reportTimeout. The next start repeats them.
+func reportLastCommit(ctx context.Context, node *kernwick.Node, core *daemon.Daemon) error {
+	const reportTimeout, pollInterval = 3 * time.Second, 20 * time.Millisecond
+	if err := node.Sync(ctx); err != nil {
+		return err
+	}
+	err := core.RunEngineTurn(func(_ monotonic.Time, running *engine.Engine) { running.Inbox().SendAppliedClaims() })
+	for sentAt := time.Now(); err == nil && ctx.Err() == nil && time.Since(sentAt) < min(node.Staleness(), reportTimeout); {
+		time.Sleep(pollInterval)
+	}
+	return err
 }
 
 func (r *receiver) receiveFromNode(ctx context.Context, node *kernwick.Node) error {
 	committed, _ := node.Committed()
-	return r.writeEntries(ctx, committed, spool.Source{
+	return r.writeEntries(ctx, node.Site()+"/"+node.Name(), committed, spool.Source{
 		Subscribe: func(ctx context.Context, cursor kernwick.Cursor) (func() (kernwick.Entry, error), error) {
 			subscription, err := node.Subscribe(cursor)
 			return func() (kernwick.Entry, error) { return subscription.Next(ctx) }, err
@@ -107,7 +129,11 @@ func (r *receiver) receiveFromSocket(ctx context.Context, path string) error {
 	if err != nil {
 		return err
 	}
-	return r.writeEntries(ctx, committed, spool.Source{
+	health, err := client.GetHealth(ctx)
+	if err != nil {
+		return err
+	}
+	return r.writeEntries(ctx, health.Site+"/"+health.Name, committed, spool.Source{
 		Subscribe: func(ctx context.Context, cursor kernwick.Cursor) (func() (kernwick.Entry, error), error) {
 			stream, err := client.Subscribe(ctx, cursor)
 			return stream.Next, err
@@ -116,8 +142,8 @@ func (r *receiver) receiveFromSocket(ctx context.Context, path string) error {
 	})
 }
 
-func (r *receiver) writeEntries(ctx context.Context, committedCursor kernwick.Cursor, source spool.Source) error {
-	directory, err := spool.Open(r.outputDirectory, committedCursor)
+func (r *receiver) writeEntries(ctx context.Context, owner string, committedCursor kernwick.Cursor, source spool.Source) error {
+	directory, err := spool.Open(r.outputDirectory, owner, committedCursor)
 	if err != nil {
 		return fmt.Errorf("--output-directory: %w", err)
 	}

@@ -173,11 +173,12 @@ static bool resolve_entry(Inbox *inbox, Entry *entry, ClaimList *list) {
         store_zone_state(&inbox->zone_state, claim, spool_path.text);
     else
         rename_durably(spool_path.text, ".", name.text);
+    // The line precedes the claim, because a claimed message is never offered again.
+    if (!is_zone_state)
+        printf("file %s\n", name.text);
     load_claims(list, claim->sender);
     add_claim(list, *claim);
     save_claims(list);
-    if (!is_zone_state)
-        printf("file %s\n", name.text);
     for (Entry *other = inbox->entries; other < inbox->entries + MAX_ENTRY_COUNT; other++) {
         if (other->is_used && strcmp(other->claim.sender, entry->claim.sender) == 0) {
             other->resolved = entry->claim.last;

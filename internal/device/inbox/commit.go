@@ -1,6 +1,8 @@
 package inbox
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -11,6 +13,9 @@ import (
 
 // MaxStateBytes bounds the state that an application stores with its cursor.
 const MaxStateBytes = 1 << 20
+
+// ErrCommitLost is wrapped by the error of Close if the last commit or release is not durable.
+var ErrCommitLost = errors.New("the last commit was not stored")
 
 // Cursor has, for each sender, the last message or gap that the application has processed.
 type Cursor map[message.Sender]message.Serial
@@ -27,6 +32,9 @@ type commits struct {
 	waiters []func(monotonic.Time, error)
 	// isSyncing limits the buffer to one checkpoint, however slow the disk is.
 	isSyncing bool
+	// lastCommit is the first record with the application's last commit, unless hasUnwrittenCommit. It may be nil.
+	lastCommit         *store.Record
+	hasUnwrittenCommit bool
 }
 
 // Commit stores cursor and state in one record, and then deletes the messages
@@ -50,10 +58,42 @@ func (in *Inbox) Commit(now monotonic.Time, cursor Cursor, state []byte, done fu
 	if state != nil {
 		in.commits.state = append(in.commits.state[:0], state...)
 	}
+	in.RequestCommit(now, done)
+}
+
+// RequestCommit stores the current cursor and state. done is as for Commit.
+func (in *Inbox) RequestCommit(now monotonic.Time, done func(now monotonic.Time, err error)) {
 	if done != nil {
 		in.commits.waiters = append(in.commits.waiters, done)
 	}
+	in.commits.hasUnwrittenCommit = true
 	in.commits.requestCheckpoint(now)
+}
+
+// NoteUnverified precedes the Commit of a cursor that does not show, through the given positions, which messages the
+// application has handled. Those that this disk has not handed over, and earlier ones, are then never claimed as Applied.
+func (in *Inbox) NoteUnverified(positions Cursor) {
+	if in.streams.validateCursor(positions) != nil {
+		return // Commit reports it.
+	}
+	in.streams.applyCursor(positions, func(s *stream, serial message.Serial) {
+		if unread := s.findLastUnread(serial); unread.After(s.committed) && unread.After(s.released) {
+			s.released = unread
+		}
+	})
+}
+
+// findLastUnread returns the last uncommitted message through serial that no subscriber has got from this disk, or zero.
+func (s *stream) findLastUnread(serial message.Serial) message.Serial {
+	if serial.After(s.getConfirmed()) {
+		return serial
+	}
+	for index, start := countThrough(s.backlog, serial)-1, s.countCommitted(); index >= start; index-- {
+		if candidate := s.backlog[index]; candidate.gap == nil && !candidate.isRead && !candidate.isRecovered {
+			return candidate.serial
+		}
+	}
+	return message.Serial{}
 }
 
 // Release is Commit with the stored state, except that the messages that it newly covers are never claimed as Applied.
@@ -69,7 +109,7 @@ func (in *Inbox) Release(now monotonic.Time, cursor Cursor) error {
 			}
 		}
 	})
-	in.commits.requestCheckpoint(now)
+	in.RequestCommit(now, nil)
 	return nil
 }
 
@@ -153,6 +193,9 @@ func (in *Inbox) appendCheckpoint() []checkpointPosition {
 	supersededRanges := in.missed.appendRecord(in.log)
 	in.commits.checkpoints.appendCommit(in.log, in.streams.list, in.commits.state)
 	in.commits.isDirty = false
+	if c := &in.commits; c.hasUnwrittenCommit {
+		c.lastCommit, c.hasUnwrittenCommit = cmp.Or(c.checkpoints.update, c.checkpoints.base), false
+	}
 	// The releases follow the checkpoint, so they take effect only when it is durable.
 	releaseRecords(in.log, supersededRanges)
 	releaseRecords(in.log, in.commits.superseded...)

@@ -5,6 +5,7 @@ package inbox
 
 import (
 	"cmp"
+	"errors"
 	"io"
 	"log/slog"
 	"math/rand/v2"
@@ -205,8 +206,8 @@ func (in *Inbox) Counters() Counters {
 	return counters
 }
 
-// Close writes the last commit, unless a write is running or failing, and closes
-// the files. It does not call the callbacks of unfinished commits.
+// Close writes the last commit, unless a write is running or failing, and closes the files. It returns
+// an error if that commit is not durable. It does not call the callbacks of unfinished commits.
 func (in *Inbox) Close() error {
 	if in.writer.isClosed {
 		return nil
@@ -215,5 +216,9 @@ func (in *Inbox) Close() error {
 	if in.commits.isDirty && in.log.Err() == nil {
 		in.appendCheckpoint()
 	}
-	return in.log.Close()
+	err := in.log.Close()
+	if c := &in.commits; c.hasUnwrittenCommit || c.lastCommit != nil && !in.log.IsDurable(c.lastCommit) {
+		return errors.Join(ErrCommitLost, cmp.Or(err, in.log.Err()))
+	}
+	return err
 }

@@ -58,6 +58,9 @@ func (u *uplink) attachRelay(now monotonic.Time, send func(data []byte, urgent b
 // Detach stops sending until the next Attach.
 func (in *Inbox) Detach() { in.uplink.send, in.uplink.replay.waiting = nil, nil }
 
+// SendAppliedClaims sends the claims of the durable commits now, instead of with the next receipt.
+func (in *Inbox) SendAppliedClaims() { in.uplink.sendClaims(false) }
+
 // RegisteredAt returns when the ledger's acceptance of this start arrived, or 0.
 func (in *Inbox) RegisteredAt() monotonic.Time { return in.uplink.registeredAt }
 

@@ -110,5 +110,8 @@ func (in *Inbox) AcknowledgeZones(id message.ID) error {
 
 // PruneZonePayloads frees the payloads that no state will list, given when the node was last current with its site's ledger.
 func (in *Inbox) PruneZonePayloads(now, currentAt monotonic.Time) {
-	in.zones.payloads.pruneUnlisted(now, currentAt)
+	// After a gap, the skipped state may have listed further payloads, which the site does not repeat.
+	if z := &in.zones; z.zones.State != nil || z.zones.ID.Sender == "" {
+		z.payloads.pruneUnlisted(now, currentAt)
+	}
 }

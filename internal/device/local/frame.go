@@ -19,7 +19,7 @@ type Description struct {
 	ID     kernwick.ID `json:"id"`
 	Sender string      `json:"sender"`
 	Size   int64       `json:"size"`
-	// Position is the sender's part of the cursor after the entry. A subscription sets it if that part has gaps.
+	// Position is the sender's part of the cursor after the entry. Only a subscription sets it.
 	Position string `json:"position,omitempty"`
 
 	Sequence    uint64            `json:"sequence,omitempty"`
@@ -74,9 +74,7 @@ func (d *Description) buildEntry(payload io.Reader) (kernwick.Entry, error) {
 // writeFrame writes entry. cursor is that of the subscription after entry, or the zero value.
 func writeFrame(writer io.Writer, entry kernwick.Entry, cursor kernwick.Cursor) error {
 	description := Describe(entry)
-	if position := cursor.Select(entry.ID.Sender); len(position.Gaps()) > 0 {
-		description.Position = position.String()
-	}
+	description.Position = cursor.Select(entry.ID.Sender).String()
 	if err := json.NewEncoder(writer).Encode(description); err != nil || entry.Message == nil {
 		return err
 	}

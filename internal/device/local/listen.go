@@ -18,7 +18,9 @@ func Listen(path string) (net.Listener, error) {
 		if IsListening(path) {
 			return nil, fmt.Errorf("socket %s belongs to a running process", path)
 		}
-		_ = os.Remove(path) // If this fails, so does the bind below.
+		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, fmt.Errorf("socket %s: %w", path, err)
+		}
 	}
 	var listener *net.UnixListener
 	err := useShortPath(path, func(shortPath string) (err error) {

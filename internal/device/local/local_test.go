@@ -158,8 +158,8 @@ func TestFramesCarryTheGapsOfTheirSender(t *testing.T) {
 	frames, gap := json.NewDecoder(send(http.MethodPost, "/v1/subscribe", "")), rejected+":1,"
 	for _, id := range []string{rejected, later} {
 		var frame Description
-		if err := frames.Decode(&frame); err != nil || frame.ID.String() != id || frame.Position != gap+id {
-			t.Errorf("frame = %+v with error %v, expected the position %s", frame, err, gap+id)
+		if err := frames.Decode(&frame); err != nil || frame.ID.String() != id || frame.Position != gap+id+":handled" {
+			t.Errorf("frame = %+v with error %v, expected the position %s:handled", frame, err, gap+id)
 		}
 	}
 }

@@ -84,7 +84,7 @@ func TestDamagedStateIsIgnoredOnlyWhileItsBatchIsStaged(t *testing.T) {
 	writeEntry(t, spool, buildMessage("s00/a", 1, "", "first"))
 	path := writeEntry(t, spool, buildMessage("s00/a", 2, "", "second"))
 	fleettest.RequireSuccess(t, errors.Join(spool.Close(), os.Truncate(spool.getHiddenPath(stateFileNames[1]), 20)))
-	if _, err := Open(directory, kernwick.Cursor{}); err == nil || !strings.Contains(err.Error(), "checksum") {
+	if _, err := Open(directory, testOwner, kernwick.Cursor{}); err == nil || !strings.Contains(err.Error(), "checksum") {
 		t.Fatalf("Open returned %v although the file of the damaged state is visible", err)
 	}
 
@@ -92,7 +92,7 @@ func TestDamagedStateIsIgnoredOnlyWhileItsBatchIsStaged(t *testing.T) {
 	fleettest.RequireSuccess(t, os.Rename(path, spool.getHiddenPath(stagedFilePrefix+filepath.Base(path))))
 	for range 2 {
 		spool = openSpool(t, directory)
-		if cursor := spool.Cursor().String(); cursor != "s00~a~1~1" {
+		if cursor := spool.Cursor().String(); cursor != "s00~a~1~1:handled" {
 			t.Errorf("cursor is %s, expected that of the first file", cursor)
 		}
 		fleettest.RequireSuccess(t, spool.Close())

@@ -41,6 +41,9 @@ func TestEachStepOfAWriteIsSyncedBeforeTheNext(t *testing.T) {
 	expected := []string{
 		"fsync .",
 		"fsync ./spool",
+		"fdatasync ./spool/.kernwick/owner.new",
+		"rename ./spool/.kernwick/owner",
+		"fsync ./spool/.kernwick",
 		"fdatasync ./spool/.kernwick/state-0",
 		"fdatasync ./spool/.kernwick/state-1",
 		"fsync ./spool/.kernwick",

@@ -38,8 +38,8 @@ type Spool struct {
 	stored    stateStore
 }
 
-// Open creates or recovers directory. A new one starts at initial.
-func Open(directory string, initial kernwick.Cursor) (*Spool, error) {
+// Open creates or recovers the directory of owner, which is a node's SITE/NAME. A new one starts at initial.
+func Open(directory, owner string, initial kernwick.Cursor) (*Spool, error) {
 	if err := store.CreateDirectory(directory, 0o755); err != nil {
 		return nil, err
 	}
@@ -48,6 +48,9 @@ func Open(directory string, initial kernwick.Cursor) (*Spool, error) {
 		return nil, err
 	}
 	s := &Spool{directory: directory, hidden: hidden, stored: stateStore{state: state{Cursor: initial}}}
+	if err := s.claimDirectory(owner); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
 	if err := s.recoverState(); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}

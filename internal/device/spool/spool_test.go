@@ -19,7 +19,7 @@ func buildMessage(sender string, sequence uint64, contentType, payload string) k
 
 func openSpool(t *testing.T, directory string) *Spool {
 	t.Helper()
-	opened, err := Open(directory, kernwick.Cursor{})
+	opened, err := Open(directory, testOwner, kernwick.Cursor{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -80,7 +80,7 @@ func TestFileNamesKeepOrderAndContainNoPathText(t *testing.T) {
 func TestRecoveryNeitherRepeatsNorLosesAFile(t *testing.T) {
 	directory := t.TempDir()
 	spool := openSpool(t, directory)
-	if _, err := Open(directory, kernwick.Cursor{}); err == nil {
+	if _, err := Open(directory, testOwner, kernwick.Cursor{}); err == nil {
 		t.Error("two spools opened one directory")
 	}
 	consumed := writeEntry(t, spool, buildMessage("s00/a", 1, "", "consumed"))
@@ -99,7 +99,7 @@ func TestRecoveryNeitherRepeatsNorLosesAFile(t *testing.T) {
 
 	spool = openSpool(t, directory)
 	requireFiles(t, directory, map[string]string{"000000000002-s00~a~1~2.bin": "second"})
-	if staged, _ := filepath.Glob(spool.getHiddenPath(stagedFilePrefix + "*")); len(staged) > 0 || spool.Cursor().String() != "s00~a~1~2" {
+	if staged, _ := filepath.Glob(spool.getHiddenPath(stagedFilePrefix + "*")); len(staged) > 0 || spool.Cursor().String() != "s00~a~1~2:handled" {
 		t.Errorf("staged files = %v and cursor = %s", staged, spool.Cursor())
 	}
 }

@@ -74,7 +74,8 @@ func (x *exchange) callLedgerAsOfArrival(site string, request *ledger.Request) (
 	if err != nil {
 		return nil, err
 	}
-	request.ArrivedAt = response.Time.Add(-boottime.Since(x.arrivedAt))
+	request.ArrivalSpan = boottime.Since(x.arrivedAt)
+	request.ArrivedAt = response.Time.Add(-request.ArrivalSpan)
 	request.IssuedAt = cmp.Or(request.IssuedAt, request.ArrivedAt)
 	return x.callLedger(site, request, ledgerTimeout)
 }

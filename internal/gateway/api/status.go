@@ -112,6 +112,7 @@ func convertStatus(status *ledger.Status, level ledger.Level) *client.Status {
 		Outcome:         client.Outcome(status.GetOutcome(level).String()),
 		Cause:           string(status.Cause),
 		UnresolvedSites: status.Unresolved.Names,
+		UnverifiedSites: status.Unresolved.Unverified,
 		ThresholdCount:  status.ThresholdCount,
 		Targets:         convertCounts(status.Targets),
 		Required:        convertCounts(status.Required),

@@ -119,6 +119,8 @@ const (
 const (
 	StateUnresolved = "unresolved"
 	StateFrozen     = "frozen"
+	StateUnverified = "unverified"
+	StateVerified   = "verified"
 )
 
 // Event is one entry of the audit log. It is immutable once appended, and so are its slices.

@@ -49,6 +49,17 @@ func (s *Selector) AllowsSite(site string) bool {
 	return true
 }
 
+// ListValues returns the values to which the selector limits key, or nil if no requirement lists them.
+func (s *Selector) ListValues(key string) []string {
+	for i := range s.requirements {
+		requirement := &s.requirements[i]
+		if operator := requirement.Operator(); requirement.Key() == key && (operator == selection.In || operator == selection.Equals || operator == selection.DoubleEquals) {
+			return requirement.ValuesUnsorted()
+		}
+	}
+	return nil
+}
+
 // CheckNames returns an error if the selector names a site that is not in fleet, asks for a site that is not in scope,
 // or names a zone that no site of scope which it allows declares. Such a name would silently change the selection.
 func (s *Selector) CheckNames(fleet, scope []*roster.Roster) error {

@@ -66,7 +66,7 @@ func (m *Member) Validate() error {
 	if m.Role >= identity.Relay && !m.Address.IsValid() {
 		return fmt.Errorf("address is required for %s, which has role %s", m.Name, m.Role)
 	}
-	return cmp.Or(message.ValidateName("name", m.Name), message.ValidateName("class", m.Class), ValidateLabels(m.Labels))
+	return cmp.Or(message.ValidateName("name", m.Name), message.ValidateName("class", m.Class), ValidateLabels(m.Labels), ValidateZones(m.InitialZones))
 }
 
 // ValidateZones checks the number and the names of a site's zones.

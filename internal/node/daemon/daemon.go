@@ -294,9 +294,10 @@ func (d *Daemon) Close() error {
 		close(d.idleWorkers)
 
 		d.mutex.Lock()
-		d.transport.Send(d.engine.Close(readClock()).Datagrams)
+		output := d.engine.Close(readClock())
+		d.transport.Send(output.Datagrams)
 		d.mutex.Unlock()
-		d.closeErr = errors.Join(d.transport.Close(), d.fs.Close())
+		d.closeErr = errors.Join(output.CommitErr, d.transport.Close(), d.fs.Close())
 	})
 	return d.closeErr
 }

@@ -122,6 +122,16 @@ func (d *Daemon) NoteGaps(gaps []inbox.GapNotice) {
 	}
 }
 
+// NoteUnverified calls inbox.Inbox.NoteUnverified.
+func (d *Daemon) NoteUnverified(positions inbox.Cursor) {
+	if len(positions) == 0 {
+		return
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.engine.Inbox().NoteUnverified(positions)
+}
+
 // Commit stores cursor and state in one record. A nil state keeps the stored one. Unless it returns an error, it calls done,
 // under the lock, when the record is durable or has failed, unless the node stops first.
 func (d *Daemon) Commit(cursor inbox.Cursor, state []byte, done func(error)) error {
@@ -140,10 +150,14 @@ func (d *Daemon) Commit(cursor inbox.Cursor, state []byte, done func(error)) err
 	return cmp.Or(err, argumentErr)
 }
 
-// Release commits cursor without a claim that the messages are applied.
-func (d *Daemon) Release(cursor inbox.Cursor) error {
+// Release commits cursor without a claim that the messages are applied. done is as for Commit.
+func (d *Daemon) Release(cursor inbox.Cursor, done func(error)) error {
 	var argumentErr error
-	err := d.runTurn(func(now monotonic.Time) { argumentErr = d.engine.Inbox().Release(now, cursor) })
+	err := d.runTurn(func(now monotonic.Time) {
+		if argumentErr = d.engine.Inbox().Release(now, cursor); argumentErr == nil {
+			d.engine.Inbox().RequestCommit(now, func(_ monotonic.Time, err error) { done(err) })
+		}
+	})
 	return cmp.Or(err, argumentErr)
 }
 

@@ -66,6 +66,8 @@ type Output struct {
 	// ReadAt, if it is in the future, lets the driver leave datagrams in the socket until
 	// then, or until the next event of another kind. That saves wake-ups and may be ignored.
 	ReadAt monotonic.Time
+	// CommitErr is set only by Close, if the application's last commit is not durable.
+	CommitErr error
 }
 
 // Health describes a device's view of its site.
@@ -272,11 +274,15 @@ func (e *Engine) ListPeerCertificates() []*identity.Certificate {
 
 // Close tells the peers that the node stops, and closes its storage. Every
 // running job must have returned. The driver sends the datagrams of the result.
-func (e *Engine) Close(now monotonic.Time) Output {
+func (e *Engine) Close(now monotonic.Time) (output Output) {
 	e.endpoint.Close(now)
 	datagrams, _ := e.endpoint.Flush(now)
 	if err := errors.Join(e.role.Close(), e.inbox.Close()); err != nil {
 		e.config.Logger.Error("cannot close the storage cleanly", "error", err)
+		if errors.Is(err, inbox.ErrCommitLost) {
+			output.CommitErr = err
+		}
 	}
-	return Output{Datagrams: datagrams, Deadline: monotonic.Never}
+	output.Datagrams, output.Deadline = datagrams, monotonic.Never
+	return output
 }

@@ -94,6 +94,7 @@ const getSenderSite = (status) => status.sender.split("/")[0];
 function renderFacts(status) {
   const facts = [
     ["Outcome", status.cause ? `${status.outcome}: ${status.cause}` : status.outcome, outcomeClasses[status.outcome]],
+    ...(status.unverified_sites ? [["Unverified sites", status.unverified_sites.join(", "), outcomeClasses.pending]] : []),
     ...(status.unresolved_sites ? [["Unresolved sites, not counted", status.unresolved_sites.join(", "), outcomeClasses.pending]] : []),
     ["Required", `${status.required.delivered} of ${status.required.total}`],
     ["Threshold", String(status.threshold_count)],

@@ -1,0 +1,21 @@
+package spool
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/kernwick/kernwick"
+)
+
+const testOwner = "s00/robot-1"
+
+func TestDirectoryOfAnotherNodeIsRefused(t *testing.T) {
+	directory := t.TempDir()
+	if err := openSpool(t, directory).Close(); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Open(directory, "s00/robot-2", kernwick.Cursor{}); err == nil || !strings.Contains(err.Error(), testOwner) {
+		t.Fatalf("error = %v, expected one that names the owner", err)
+	}
+	openSpool(t, directory)
+}

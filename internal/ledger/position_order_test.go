@@ -1,0 +1,50 @@
+package ledger
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+func TestReportsThatMayHaveArrivedInEitherOrderLapseThePosition(t *testing.T) {
+	f, query := newUpgradedFixture(t)
+	pausedAt := f.readTime()
+	f.elapsed += time.Second
+	for _, zone := range []string{"z0", "z1"} {
+		queued := newReport("feed", map[string][]string{"s00-robot-1": {zone}})
+		queued.IssuedAt, queued.ArrivalSpan = pausedAt, time.Second
+		f.mustSubmit(queued)
+	}
+	f.mustSubmit(newReport("feed", nil))
+	f.expectClearance(query, "positions_stale robot-1:positions_stale")
+	f.setPosition("s00-robot-1", "z1")
+	f.expectClearance(query, "clear")
+}
+
+func TestToleranceDoesNotAccumulateOverReorderedReports(t *testing.T) {
+	for _, intermediate := range []map[string][]string{nil, {"s00-robot-1": {"z0"}}} {
+		f, query := newUpgradedFixture(t)
+		f.elapsed += time.Second
+		for i, positions := range []map[string][]string{{"s00-robot-1": {"z0"}}, intermediate, {"s00-robot-1": {"z1"}}} {
+			report := newReport("feed", positions)
+			report.IssuedAt = f.readTime().Add(-time.Duration(i) * issueTimeTolerance)
+			f.mustSubmit(report)
+		}
+		f.expectClearance(query, "positions_stale robot-1:positions_stale")
+	}
+}
+
+func TestSourceSequenceHoldsAfterTheSourceTableWasFull(t *testing.T) {
+	for _, otherSequence := range []*uint64{nil, new(uint64(9))} {
+		f, _ := newUpgradedFixture(t)
+		f.mustSubmit(&Request{Operation: &SetPositions{Source: "tracker", SourceSequence: new(uint64(2))}})
+		for number := range MaxPositionSourceCount {
+			f.elapsed++
+			f.mustSubmit(&Request{Operation: &SetPositions{Source: fmt.Sprint("job-", number), SourceSequence: otherSequence}})
+		}
+		expectError(t, f.submitRequest(&Request{Operation: &SetPositions{Source: "tracker", SourceSequence: new(uint64(1))}}).err, Conflict, "source_sequence")
+		if otherSequence == nil {
+			f.mustSubmit(&Request{Operation: &SetPositions{Source: "new", SourceSequence: new(uint64(1))}})
+		}
+	}
+}

@@ -1,0 +1,131 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/ledger/audit"
+	"github.com/kernwick/kernwick/internal/model/labelselector"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/roster"
+)
+
+// A gossiped roster can be of any age, so only a site's own ledger can state that no further member matches.
+// If that ledger is silent, a message without a zone selector goes to the members of the gossiped roster,
+// and cannot complete until the site has verified them. See journal/bug-history-2-outdated-roster.md.
+
+// namedMembers has, by site, every member that a selector can match. It is nil if any site may have another.
+type namedMembers map[*site]memberset.Set
+
+// locateNames returns nil unless selector lists names, and each belongs to a member. Names are unique in the fleet.
+// A site whose answer is newer than its gossiped roster may have transferred a member that the answer lacks.
+func (s *siteTable) locateNames(selector *labelselector.Selector, answers []SiteTargets) namedMembers {
+	if selector == nil {
+		return nil
+	}
+	names := selector.ListValues(roster.NameKey)
+	if len(names) == 0 {
+		return nil
+	}
+	located, isLocated := namedMembers{}, make([]bool, len(names))
+	for _, home := range s.sites {
+		members := home.index.Live()
+		if answer := findAnswer(answers, home); answer != nil && answer.RosterVersion != home.getRoster().Version {
+			members = members.Intersection(answer.Targets)
+		}
+		var named memberset.Set
+		for i, name := range names {
+			if index, found := home.index.FindLatest(name); found && members.Contains(index) {
+				named.Add(index)
+				located[home], isLocated[i] = named, true
+			}
+		}
+	}
+	if slices.Contains(isLocated, false) {
+		return nil
+	}
+	return located
+}
+
+// mayExceed reports whether target can have a matching member that is not in known.
+func (n namedMembers) mayExceed(target *site, known memberset.Set) bool {
+	return n == nil || !n[target].IsSubsetOf(known)
+}
+
+func findAnswer(answers []SiteTargets, target *site) *SiteTargets {
+	if index := slices.IndexFunc(answers, func(answer SiteTargets) bool { return answer.Site == target.name }); index >= 0 {
+		return &answers[index]
+	}
+	return nil
+}
+
+// remoteSelection selects the targets of one publish in the other sites.
+type remoteSelection struct {
+	selection
+	answers                     []SiteTargets
+	namedTargets, namedRequired namedMembers
+}
+
+func (s *siteTable) newRemoteSelection(selectors selection, answers []SiteTargets) remoteSelection {
+	return remoteSelection{
+		selection: selectors, answers: answers, namedTargets: s.locateNames(selectors.to, answers), namedRequired: s.locateNames(selectors.require, answers),
+	}
+}
+
+func (l *remoteSelection) selectRemoteTargets(target *site) SiteTargets {
+	if answer := findAnswer(l.answers, target); answer != nil {
+		return answer.withoutRemoved(target)
+	}
+	if l.usesZone() {
+		if canRequire := l.mayLackRequired(target, nil); canRequire || l.to.UsesZone() && l.namedTargets.mayExceed(target, nil) {
+			return SiteTargets{Site: target.name, isUnresolved: true, canRequire: canRequire}
+		}
+	}
+	gossiped := l.selectSiteTargets(target, nil)
+	gossiped.canRequire = l.mayLackRequired(target, gossiped.Required)
+	return gossiped
+}
+
+func (l *remoteSelection) mayLackRequired(target *site, required memberset.Set) bool {
+	return (l.require == nil || l.require.AllowsSite(target.name)) && l.namedTargets.mayExceed(target, required) && l.namedRequired.mayExceed(target, required)
+}
+
+// mayRequireInNewSite reports whether a site that this ledger does not know could have a required target.
+func (l *remoteSelection) mayRequireInNewSite() bool {
+	return l.namedTargets == nil && l.namedRequired == nil &&
+		l.to.ListValues(roster.SiteKey) == nil && (l.require == nil || l.require.ListValues(roster.SiteKey) == nil)
+}
+
+// checkSiteCount fails until gossip has brought each site that an answer has revealed.
+func (l *remoteSelection) checkSiteCount(siteCount int) *Error {
+	for i := range l.answers {
+		if answer := &l.answers[i]; answer.SiteCount > siteCount && l.mayRequireInNewSite() {
+			return errorf(Unavailable, "to", "site %s knows %d sites, and this ledger has the rosters of only %d so far", answer.Site, answer.SiteCount, siteCount)
+		}
+	}
+	return nil
+}
+
+// verifyTargets compares the answer of target, for which e waits, with the targets that were frozen on its gossiped roster.
+func (s *messageStore) verifyTargets(e *entry, target *site, answer SiteTargets) {
+	updated := *e.progress.getResolution()
+	index := updated.searchSite(target)
+	required := e.getView().getDelivery(updated.unresolved[index].slot).record.Required
+	if !answer.withoutRemoved(target).Required.IsSubsetOf(required) {
+		s.endResolution(e, FailureRosterOutdated)
+		return
+	}
+	s.unverified.removeEntry(e, target)
+	updated.unresolved = slices.Delete(slices.Clone(updated.unresolved), index, index+1)
+	others := s.editProgress(e).otherSites
+	others.resolution = &updated
+	s.recordResolution(e, target, audit.StateVerified)
+	if len(updated.unresolved) == 0 && e.findSelectionFailure(int(e.requiredCount)) == "" {
+		// Without a resolution, the message can be archived. That changes its weight.
+		s.recent.removeEntry(e)
+		others.resolution = nil
+		s.recent.addEntry(e.getView())
+	}
+	s.recordCompletion(e)
+	s.clearanceVersion++
+	s.observer.handleMessageChange(e)
+}

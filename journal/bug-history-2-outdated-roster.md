@@ -1,0 +1,30 @@
+# A message was complete without a matching member of another site
+
+A model tester of recorded histories found it (HISTORY-2). A robot of site b got a label, and a sender of site a then selected by it.
+The message was `complete` without the robot: for about 200 ms after the change, and for the whole of a WAN outage.
+
+## Cause
+
+`selectTargets` and `canRequire` took the gossiped roster of another site for the truth.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Answer a roster change once all sites have it | Not built. A cut-off site could change nothing. |
+| Treat every silent site as unresolved | Not built. A site without a quorum would get no messages, not even through fallback gateways, and its devices no gap notice after an expiry. |
+| Ask every site; for a silent one, freeze the gossiped targets and verify them later | Chosen |
+
+A target cannot be added after the feed has the message, because a device's claim would span it. A verification that finds a further
+required member, or a further site, therefore fails the message with `roster_outdated`. It cannot tell whether the change preceded the publish.
+A selector that lists names of known members asks only their sites. All of this starts with the revised rules.
+
+## Cost
+
+- A publish that can match in other sites makes one call to each, and waits for the slowest, or 150 ms and two round trips.
+- It is not `complete` while such a site is silent, whatever its threshold, and stays in memory meanwhile.
+- A member that is not required can still be omitted while its site is silent.
+
+## Tests
+
+`internal/ledger/verification_test.go`.

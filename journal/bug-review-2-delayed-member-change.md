@@ -1,0 +1,7 @@
+# REVIEW-2: a delayed copy of a finished command cleared a zone
+
+- **Found by:** a model review of the design.
+- **Symptom:** after 17,000 position updates, an old copy of `members immobilize` restored a withdrawn immobilization, and one of `members remove --off-site` removed the replacement robot.
+- **Cause:** that of [ZONES-1](bug-zones-1-delayed-close.md).
+- **Fix, partial:** the same, with the same open case.
+- **Test:** `TestPositionUpdatesEvictNoResultOfACommand`.

@@ -1,0 +1,16 @@
+# One committed switch for fixes that change the state machine
+
+A fix that changes what an entry does must start at the same entry on every voter. As with the [settings](site-settings.md), each voter announces
+its support, and the leader waits for all of them. A site with a dead voter therefore keeps the earlier rules until that voter is replaced.
+
+| Decision | Reason |
+|---|---|
+| Two entries | The first changes only the kind of the consensus messages. With one, a voter that was downgraded just after its announcement could receive the entries behind the switch. |
+| In the scalars, not in the roster | The second release rejects trailing bytes in the settings. A ledger on empty disks thus switches again. |
+| Before the epoch and the settings, if possible | A recovery on empty disks then follows the revised rules. A voter announces itself on first contact for that. |
+| Snapshot version 3, written at once | A downgraded voter would replay its own log differently, and could keep the result in a snapshot. It now refuses to open the ledger. A voter that is killed before that snapshot is durable lacks this protection. |
+
+`TestSecondReleaseLogReplaysUnchanged` replays 20 random logs of 800 entries that the code of `0865a17` recorded, and compares the result, the audit events and
+the snapshot after each entry. The logs do not fill the tables of nonces, subjects or position sources.
+
+`zoneTable.urgent` is in no snapshot, although it outlives a command while the publication of zones is deferred after a resumption.

@@ -1,0 +1,42 @@
+package kernwick_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/kernwick/kernwick"
+	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
+	"github.com/kernwick/kernwick/internal/ledger"
+)
+
+func parseCursor(t *testing.T, text string) (cursor kernwick.Cursor) {
+	t.Helper()
+	fleettest.RequireSuccess(t, cursor.UnmarshalText([]byte(text)))
+	return cursor
+}
+
+func closeAndWipe(t *testing.T, fleet *fleettest.Fleet, node *kernwick.Node) {
+	t.Helper()
+	fleettest.RequireSuccess(t, errors.Join(node.Close(), os.RemoveAll(filepath.Join(filepath.Dir(fleet.DeviceConfig), "data"))))
+}
+
+func TestReleasedMessageIsNotAppliedAfterAWipe(t *testing.T) {
+	t.Parallel()
+	fleet := fleettest.Start(t, "{}")
+	released, handled, node := fleet.Publish(ledger.Publish{}, nil), fleet.Publish(ledger.Publish{}, nil), openNode(t, fleet)
+	fleettest.RequireSuccess(t, node.Release(kernwick.NewCursor(readEntry(t, fleet, subscribe(t, node, kernwick.Cursor{}), released).ID)))
+	cursor, _ := node.Committed()
+	cursor.Advance(readEntry(t, fleet, subscribe(t, node, cursor), handled).ID)
+	closeAndWipe(t, fleet, node)
+	requireNeverApplied(t, fleet, openNode(t, fleet), parseCursor(t, cursor.String()), released)
+	fleet.WaitUntilApplied(handled)
+}
+
+func TestBareIDDoesNotApplyAGapAfterAWipe(t *testing.T) {
+	t.Parallel()
+	fleet := fleettest.Start(t, "{}")
+	missed, _ := readGapAndWipe(t, fleet)
+	requireNeverApplied(t, fleet, openNode(t, fleet), parseCursor(t, missed.String()), missed)
+}
