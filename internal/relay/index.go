@@ -193,7 +193,7 @@ func (s *Server) handlePublish(now monotonic.Time, feedOrigin *origin, record *f
 	} else {
 		added.arrivedAt = now
 		if header := record.Header; header.Size <= s.config.MaxPrefetchBytes {
-			s.config.Payloads.Fetch(now, added.blob, transfer.Need{Key: feedOrigin.key, Class: transfer.GetClass(header.Priority, header.Size)})
+			s.config.Payloads.PrefetchLive(now, added.blob, feedOrigin.key, transfer.GetClass(header.Priority, header.Size))
 		}
 	}
 	s.compactEntries(now, feedOrigin)

@@ -1,8 +1,8 @@
 package transfer
 
 import (
+	"slices"
 	"time"
-	"unique"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/base/queue"
@@ -11,73 +11,128 @@ import (
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
 
-// A background pull starts while fewer than maxBackgroundPulls pulls run. For a payload of one block the limit is the
-// number of pulls that completed in the last rateInterval, up to maxSmallBackgroundPulls. That fills a distant link.
+// A queue starts a pull while fewer than maxBackgroundPulls of its pulls run. For a payload of one block the limit is the number
+// that completed in the last rateInterval plus one round trip, up to maxSmallBackgroundPulls. That fills a distant link.
 const (
 	maxBackgroundPulls      = 32
 	maxSmallBackgroundPulls = 512
 	rateInterval            = 250 * time.Millisecond
 )
 
-// backgroundQueue has the payloads that nobody waits for.
-type backgroundQueue struct {
-	queue.Queue[prefetch]
-	completedCount, smallPullLimit int
-	rateTimer                      monotonic.PeriodicTimer
-	// fallback names the source that completed a pull after better ones had stalled. Those are
-	// probably catching up too, and would stall each further pull of that feed.
-	fallback Need
+// queueKey separates the slots, so that an unreachable origin, a lower class or a backlog delays no other payload.
+type queueKey struct {
+	feed      wire.FeedKey
+	class     link.Class
+	isBacklog bool
 }
 
-// prefetch is small, because a relay that starts on an empty disk queues one for each retained message.
-type prefetch struct {
-	blob *payload.Blob
-	key  unique.Handle[wire.FeedKey]
+// pullQueue has payloads that no device or relay has asked for yet. It bounds the number of their pulls.
+type pullQueue struct {
+	queue.Queue[*payload.Blob]
+	key                                         queueKey
+	activeCount, completedCount, smallPullLimit int
+	rateTimer                                   monotonic.PeriodicTimer
+	// roundTrip is that of the source of the last completed pull.
+	roundTrip time.Duration
+	// fallback is the source that completed a pull after better ones had stalled. Those are
+	// probably catching up too, and would stall each further pull.
+	fallback *link.Link
 }
 
-// Prefetch pulls what blob lacks when a background slot is free.
+// Prefetch pulls what the blob of an old message lacks when a background slot is free.
 func (p *Payloads) Prefetch(blob *payload.Blob, key wire.FeedKey) {
-	if !blob.IsComplete() && p.pulls[blob] == nil {
-		p.background.Push(prefetch{blob: blob, key: unique.Make(key)})
+	if !blob.IsComplete() {
+		p.enqueueBlob(blob, queueKey{feed: key, class: link.Bulk, isBacklog: true})
 	}
 }
 
-// StartBackgroundPulls fills the free background slots.
+// PrefetchLive pulls what the blob of a new message lacks, at once unless its feed and class have no free slot.
+func (p *Payloads) PrefetchLive(now monotonic.Time, blob *payload.Blob, key wire.FeedKey, class link.Class) {
+	if !blob.IsComplete() {
+		p.fillSlots(now, p.enqueueBlob(blob, queueKey{feed: key, class: class}))
+	}
+}
+
+func (p *Payloads) enqueueBlob(blob *payload.Blob, key queueKey) *pullQueue {
+	waiting := p.queuesByKey[key]
+	if waiting == nil {
+		waiting = &pullQueue{key: key}
+		p.queuesByKey[key], p.queues = waiting, append(p.queues, waiting)
+	}
+	waiting.Push(blob)
+	return waiting
+}
+
+// StartBackgroundPulls fills the free slots of every queue.
 func (p *Payloads) StartBackgroundPulls(now monotonic.Time) {
 	for _, blob := range p.config.Store.TakeDamaged() {
 		p.Prefetch(blob, wire.FeedKey{Site: p.config.Site, Origin: p.config.Site})
 	}
-	waiting := &p.background
-	if waiting.Len() == 0 {
-		*waiting = backgroundQueue{Queue: waiting.Queue}
-		return
-	}
-	if waiting.rateTimer.IsDue(now, rateInterval) {
+	p.queues = slices.DeleteFunc(p.queues, func(waiting *pullQueue) bool {
+		p.fillSlots(now, waiting)
+		isIdle := waiting.Len() == 0 && waiting.activeCount == 0
+		if isIdle {
+			delete(p.queuesByKey, waiting.key)
+		}
+		return isIdle
+	})
+}
+
+func (p *Payloads) fillSlots(now monotonic.Time, waiting *pullQueue) {
+	if waiting.rateTimer.IsDue(now, rateInterval+waiting.roundTrip) {
 		waiting.smallPullLimit, waiting.completedCount = min(waiting.completedCount, maxSmallBackgroundPulls), 0
 	}
-	for waiting.Len() > 0 && len(p.active) < waiting.getPullLimit() && !p.config.Store.IsCongested() {
-		next := waiting.Pop()
-		need := Need{Key: next.key.Value(), Class: link.Bulk}
-		if need.Key == waiting.fallback.Key {
-			need.Source = waiting.fallback.Source
+	for ; waiting.Len() > 0; waiting.Pop() {
+		blob := waiting.Items()[0]
+		if blob.IsComplete() || !blob.IsRetained() {
+			continue
 		}
-		if p.pulls[next.blob] == nil {
-			p.Fetch(now, next.blob, need)
+		if waiting.activeCount >= waiting.getPullLimit(blob) || waiting.key.isBacklog && p.config.Store.IsCongested() {
+			return
+		}
+		need := Need{Key: waiting.key.feed, Class: waiting.key.class}
+		if current := p.pulls[blob]; current == nil || current.isSuspended {
+			need.Source = waiting.fallback
+		}
+		p.Fetch(now, blob, need)
+		if started := p.pulls[blob]; started.queue == nil {
+			started.queue = waiting
+			waiting.activeCount++
 		}
 	}
 }
 
-func (q *backgroundQueue) getPullLimit() int {
-	if q.Items()[0].blob.Size() > blockBytes {
+// yieldSlot keeps a payload that no source has sent from blocking its queue. The pull continues if an upload waits for it.
+func (p *Payloads) yieldSlot(stalled *pull) {
+	if len(p.blocked[stalled.blob]) > 0 {
+		stalled.releaseSlot()
+		return
+	}
+	stalled.queue.Push(stalled.blob)
+	p.suspendPull(stalled)
+}
+
+func (p *pull) releaseSlot() {
+	if p.queue != nil {
+		p.queue.activeCount--
+		p.queue = nil
+	}
+}
+
+func (q *pullQueue) getPullLimit(next *payload.Blob) int {
+	if next.Size() > blockBytes {
 		return maxBackgroundPulls
 	}
 	return max(maxBackgroundPulls, q.smallPullLimit)
 }
 
 // recordCompletion adopts no fallback for another site's feed, whose payloads should cross the WAN only once.
-func (q *backgroundQueue) recordCompletion(completed *pull) {
+func (q *pullQueue) recordCompletion(completed *pull) {
 	q.completedCount++
-	if key := completed.need.Key; completed.stallCount > 0 && key.Site == key.Origin {
-		q.fallback = Need{Key: key, Source: completed.source}
+	if completed.source != nil {
+		q.roundTrip = completed.source.BaseRTT()
+	}
+	if completed.stallCount > 0 && q.key.isBacklog && q.key.feed.Site == q.key.feed.Origin {
+		q.fallback = completed.source
 	}
 }

@@ -47,11 +47,14 @@ type Config struct {
 type Payloads struct {
 	config Config
 	pulls  map[*payload.Blob]*pull
-	// active has the pulls that have a source or are looking for one, and background the payloads that wait for a turn.
-	active       []*pull
-	background   backgroundQueue
-	byTransfer   map[uint64]*pull
-	lastTransfer uint64
+	// active has the pulls that have a source or are looking for one, and queues the payloads that wait for a slot.
+	active      []*pull
+	queues      []*pullQueue
+	queuesByKey map[queueKey]*pullQueue
+	// servedTransfers has the lowest transfer of each flow that got a chunk since the last Tick.
+	servedTransfers map[flow]uint64
+	byTransfer      map[uint64]*pull
+	lastTransfer    uint64
 	// blocked has the uploads that wait for bytes of a blob.
 	blocked  map[*payload.Blob][]*Upload
 	rates    sourceRates
@@ -62,6 +65,12 @@ type Payloads struct {
 type pull struct {
 	blob *payload.Blob
 	need Need
+	// otherKeys has the feeds besides need.Key that have needed blob.
+	otherKeys []wire.FeedKey
+	// queue is nil unless the pull holds one of its slots.
+	queue *pullQueue
+	// isSuspended means that the pull has returned to a queue, and is not in Payloads.active.
+	isSuspended bool
 	// source is nil while no source is available.
 	source *link.Link
 	// bestSource is the source that ranked first at the last request. stallCount counts the stalls since that changed.
@@ -69,16 +78,42 @@ type pull struct {
 	stallCount              int
 	transfer                uint64
 	requestedAt, progressAt monotonic.Time
+	// flowProgressAt is when source last served an earlier transfer of the same flow.
+	flowProgressAt monotonic.Time
+	isRejected     bool
+}
+
+// flow is the pulls that one source serves roughly in the order of their requests.
+type flow struct {
+	source *link.Link
+	key    wire.FeedKey
+	class  link.Class
+}
+
+func (p *pull) getFlow() flow { return flow{p.source, p.need.Key, p.need.Class} }
+
+// addKey makes a new feed the first choice for sources, since the origin of an earlier one may be unreachable by now.
+func (p *pull) addKey(key wire.FeedKey) {
+	if key != p.need.Key && !slices.Contains(p.otherKeys, key) {
+		p.need.Key, p.otherKeys = key, append(p.otherKeys, p.need.Key)
+	}
+}
+
+// isStalled is false for a pull that only waits behind earlier ones.
+func (p *pull) isStalled(now monotonic.Time) bool {
+	return now.Sub(p.progressAt) > stallTimeout && (p.isRejected || now.Sub(p.flowProgressAt) > stallTimeout)
 }
 
 // New returns Payloads over config.Store.
 func New(config Config) *Payloads {
 	return &Payloads{
-		config:     config,
-		pulls:      map[*payload.Blob]*pull{},
-		byTransfer: map[uint64]*pull{},
-		rates:      sourceRates{byteCounts: map[*link.Link]int{}},
-		blocked:    map[*payload.Blob][]*Upload{},
+		config:          config,
+		pulls:           map[*payload.Blob]*pull{},
+		byTransfer:      map[uint64]*pull{},
+		queuesByKey:     map[queueKey]*pullQueue{},
+		servedTransfers: map[flow]uint64{},
+		rates:           sourceRates{byteCounts: map[*link.Link]int{}},
+		blocked:         map[*payload.Blob][]*Upload{},
 	}
 }
 
@@ -124,19 +159,30 @@ func (p *Payloads) NotifyWrite(blob *payload.Blob) {
 		}
 	}
 	if completed := p.pulls[blob]; completed != nil && blob.IsComplete() {
-		p.background.recordCompletion(completed)
+		if completed.queue != nil {
+			completed.queue.recordCompletion(completed)
+		}
 		p.finishPull(completed)
 	}
 }
 
-// Fetch pulls what blob lacks now, or raises the class of a running pull.
+// Fetch pulls what blob lacks now, or raises the class of a running pull. The caller must bound its number of pulls.
 func (p *Payloads) Fetch(now monotonic.Time, blob *payload.Blob, need Need) {
 	if blob.IsComplete() || !blob.IsRetained() {
 		return
 	}
-	switch current := p.pulls[blob]; {
-	case current == nil:
-		p.startPull(now, blob, need)
+	current := p.pulls[blob]
+	if current == nil {
+		current = &pull{blob: blob, need: need, isSuspended: true}
+		p.pulls[blob] = current
+	}
+	current.addKey(need.Key)
+	switch {
+	case current.isSuspended:
+		need.Key = current.need.Key
+		*current = pull{blob: blob, need: need, otherKeys: current.otherKeys}
+		p.active = append(p.active, current)
+		p.requestMissingRanges(now, current)
 	case need.Source != nil && need.Source != current.need.Source && !isUsable(current.need.Source):
 		current.need.Source, current.need.IsRoot, current.stallCount = need.Source, need.IsRoot, 0
 		p.requestMissingRanges(now, current)
@@ -150,19 +196,13 @@ func (p *Payloads) Fetch(now monotonic.Time, blob *payload.Blob, need Need) {
 	}
 }
 
-func (p *Payloads) startPull(now monotonic.Time, blob *payload.Blob, need Need) {
-	started := &pull{blob: blob, need: need}
-	p.pulls[blob], p.active = started, append(p.active, started)
-	p.requestMissingRanges(now, started)
-}
-
 // HandleChunk stores a chunk that answers a pull.
 func (p *Payloads) HandleChunk(now monotonic.Time, source *link.Link, transfer, offset uint64, data []byte) {
 	switch current := p.byTransfer[transfer]; {
 	case current == nil:
 	case offset == rejectionOffset:
 		// Once every source has had its turn, the next request waits for rateInterval.
-		current.progressAt = now.Add(rateInterval - stallTimeout)
+		current.progressAt, current.isRejected = now.Add(rateInterval-stallTimeout), true
 		if current.stallCount < len(p.listSources(now, current)) {
 			current.stallCount++
 			p.requestMissingRanges(now, current)
@@ -170,6 +210,9 @@ func (p *Payloads) HandleChunk(now monotonic.Time, source *link.Link, transfer, 
 	case offset+uint64(len(data)) <= uint64(current.blob.Size()):
 		current.progressAt = now
 		p.rates.byteCounts[source] += len(data)
+		if lowest, found := p.servedTransfers[current.getFlow()]; !found || transfer < lowest {
+			p.servedTransfers[current.getFlow()] = transfer
+		}
 		p.Write(source, current.blob, uint32(offset), data)
 	}
 }
@@ -178,17 +221,24 @@ func (p *Payloads) HandleChunk(now monotonic.Time, source *link.Link, transfer, 
 func (p *Payloads) Tick(now monotonic.Time) {
 	p.leaveThrottledSources(now)
 	for _, current := range slices.Clone(p.active) {
+		if lowest, found := p.servedTransfers[current.getFlow()]; found && lowest < current.transfer {
+			current.flowProgressAt = now
+		}
 		switch {
 		case current.blob.IsComplete() || !current.blob.IsRetained():
 			p.NotifyWrite(current.blob)
 			p.finishPull(current)
 		case !isUsable(current.source) || now.Sub(current.progressAt) > rateInterval && p.hasNewBestSource(now, current):
 			p.requestMissingRanges(now, current)
-		case now.Sub(current.progressAt) > stallTimeout:
+		case !current.isStalled(now):
+		case current.queue != nil && current.queue.Len() > 0 && current.stallCount+1 >= len(p.listSources(now, current)):
+			p.yieldSlot(current)
+		default:
 			current.stallCount++
 			p.requestMissingRanges(now, current)
 		}
 	}
+	clear(p.servedTransfers)
 }
 
 func (p *Payloads) hasNewBestSource(now monotonic.Time, current *pull) bool {
@@ -201,6 +251,13 @@ func (p *Payloads) listSources(now monotonic.Time, current *pull) (sources []*li
 		sources = append(sources, current.need.Source)
 	}
 	sources = append(sources, p.config.ListSources(now, current.need.Key)...)
+	for _, key := range current.otherKeys {
+		for _, source := range p.config.ListSources(now, key) {
+			if !slices.Contains(sources, source) {
+				sources = append(sources, source)
+			}
+		}
+	}
 	if len(sources) == 0 || current.need.IsRoot {
 		return sources
 	}
@@ -223,7 +280,7 @@ func (p *Payloads) requestMissingRanges(now monotonic.Time, current *pull) {
 		current.source, current.transfer = source, p.lastTransfer
 		p.byTransfer[current.transfer] = current
 	}
-	current.requestedAt, current.progressAt = now, now
+	current.requestedAt, current.progressAt, current.isRejected = now, now, false
 	missing := rotateRanges(current.blob.GetMissingRanges(), current.need.Offset)
 	p.sendPull(current, missing[:min(len(missing), maxPullRanges)])
 }
@@ -259,8 +316,14 @@ func (p *Payloads) cancelRequest(current *pull) {
 }
 
 func (p *Payloads) finishPull(current *pull) {
-	p.cancelRequest(current)
 	delete(p.pulls, current.blob)
+	p.suspendPull(current)
+}
+
+func (p *Payloads) suspendPull(current *pull) {
+	p.cancelRequest(current)
+	current.releaseSlot()
+	current.isSuspended = true
 	if index := slices.Index(p.active, current); index >= 0 {
 		p.active = slices.Delete(p.active, index, index+1)
 	}

@@ -162,3 +162,13 @@ func TestStalledDiskBoundsBufferedBytesAndKeepsRoomForSmallPayloads(t *testing.T
 		t.Error("a large payload was dropped after the disk had caught up")
 	}
 }
+
+func TestPullBeyondTheLimitIsRejectedWithoutAnError(t *testing.T) {
+	f := newFixture(t)
+	blob, _ := f.retainBlob(1, 100)
+	f.uploads.list = slices.Repeat([]*Upload{{Transfer: 1}}, maxUploadCount)
+	storetest.Require(t, f.pullRanges(2, blob, wire.ByteRange{End: 100}))
+	if !slices.Equal(f.rejected, []uint64{2}) {
+		t.Errorf("rejected transfers %v, expected transfer 2", f.rejected)
+	}
+}

@@ -88,7 +88,7 @@ func (u *Uploads) Start(upload *Upload) error {
 			return fmt.Errorf("byte range ends at %d, beyond the payload size %d", byteRange.End, upload.Blob.Size())
 		}
 	}
-	if len(u.list) == maxUploadCount {
+	if len(u.list) == maxUploadCount && len(upload.Ranges) > 0 {
 		return fmt.Errorf("more than %d concurrent transfers", maxUploadCount)
 	}
 	rangeCount := len(upload.Ranges)
@@ -130,14 +130,14 @@ func (u *Uploads) insertUpload(upload *Upload) {
 	u.list = slices.Insert(u.list, index, upload)
 }
 
-// HandlePull serves the Pull of another relay. It rejects one that would stall.
+// HandlePull serves the Pull of another relay. It rejects one that would stall, or exceed maxUploadCount.
 func (u *Uploads) HandlePull(request wire.Pull) error {
 	class := link.Class(request.Class)
 	if class < link.Safety || class >= link.ClassCount {
 		return fmt.Errorf("pull class %d is not a data class", request.Class)
 	}
 	blob := u.payloads.config.Store.Find(request.Digest)
-	if len(request.Ranges) > 0 && !u.canServe(blob) {
+	if len(request.Ranges) > 0 && (!u.canServe(blob) || len(u.list) == maxUploadCount) {
 		request.Ranges = nil
 		u.sink.SendChunk(class, request.Transfer, rejectionOffset, []byte{0})
 	}

@@ -1,0 +1,14 @@
+# A burst above the WAN's rate stopped the transfers
+
+A model tester of the relays found it on real processes, without any fault: 519 of 8,006 messages arrived within a retention of twice the time that the WAN needed.
+
+**Cause.** A relay started a pull for every live record. A pull that only waited for its turn counted as stalled after 1 s and moved to the next source,
+so the link carried cancelled transfers, to all three gateways.
+
+**Fix.** Payloads that nobody has asked for wait in one queue for each feed and class, with 32 slots. For small payloads the limit follows the rate of completions.
+A request of a device or a relay bypasses the queue. A pull is not stalled while its source serves an earlier pull of the same feed and class.
+Those are finite, so a pull that the source cannot serve still moves.
+
+**Cost.** The first round trip of a burst prefetches 32 payloads. The `normal` class still has no congestion control.
+
+**Test.** `TestBurstAboveTheLinkRateDrainsAtThatRate`.
