@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -58,12 +59,14 @@ func newGatewayMesh(now monotonic.Time, overlay *Overlay) *gatewayMesh {
 func (m *gatewayMesh) handleRosterChange(now monotonic.Time) {
 	config := m.overlay.config
 	m.gateways, m.rankings = nil, map[string][]wire.RelayAddress{}
+	previousTimers, wasLagging := m.lagTimers, m.isLagging
 	m.lagTimers, m.isLagging = map[string]*monotonic.HoldTimer{}, map[string]bool{}
 	var names []string
 	for _, member := range config.Directory.Get(config.Self.Site).Members {
 		if member.Role == identity.Gateway && !member.Removed {
 			m.gateways = append(m.gateways, wire.RelayAddress{Name: member.Name, Weight: member.BytesPerSecond})
-			m.lagTimers[member.Name] = &monotonic.HoldTimer{}
+			m.lagTimers[member.Name] = cmp.Or(previousTimers[member.Name], &monotonic.HoldTimer{})
+			m.isLagging[member.Name] = wasLagging[member.Name]
 			names = append(names, member.Name)
 		}
 	}
