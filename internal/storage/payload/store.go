@@ -1,11 +1,14 @@
 package payload
 
 import (
+	"errors"
 	"log/slog"
+	"syscall"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/job"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
@@ -20,6 +23,10 @@ const (
 	// maxUnsyncedBytes bounds the unsynced data. The last reserveBytes of it are for payloads of one block, such as closures.
 	maxUnsyncedBytes = 128 << 20
 	reserveBytes     = 32 << 20
+	// From minWatchedBytes of unsynced data, the disk counts as hung if it takes hangTimeout longer than at minBytesPerSecond.
+	minWatchedBytes   = 4 << 20
+	minBytesPerSecond = 8 << 20
+	hangTimeout       = 500 * time.Millisecond
 )
 
 // StoreConfig describes a Store.
@@ -37,6 +44,9 @@ type StoreConfig struct {
 type Store struct {
 	*Table
 	damaged []*Blob
+	// syncDeadline is 0 unless a sync is being watched, and isHung means that it has passed.
+	syncDeadline monotonic.Time
+	isHung       bool
 }
 
 // IsStoreFile reports whether name is that of a Store's file in a data directory.
@@ -63,7 +73,20 @@ func (s *Store) Sync(done func(now monotonic.Time, err error)) { s.log.Sync(done
 
 // Advance starts the jobs that are due and returns when to call it again.
 func (s *Store) Advance(now monotonic.Time) monotonic.Time {
+	if errors.Is(s.Err(), syscall.ENOSPC) {
+		s.DeleteUnreferenced()
+	}
+	s.watchSync(now)
 	return min(s.Table.Advance(now), s.log.Advance(now))
+}
+
+// watchSync detects a disk whose writes block without an error.
+func (s *Store) watchSync(now monotonic.Time) {
+	if s.syncDeadline == 0 && s.Err() == nil && s.UnsyncedBytes() >= minWatchedBytes {
+		s.syncDeadline = now.Add(hangTimeout + time.Duration(s.UnsyncedBytes())*time.Second/minBytesPerSecond)
+		s.log.Sync(func(monotonic.Time, error) { s.syncDeadline = 0 })
+	}
+	s.isHung = s.syncDeadline != 0 && now > s.syncDeadline
 }
 
 // Err is not nil while the disk is failing. Written bytes then stay in memory.
@@ -82,9 +105,10 @@ func (s *Store) CanWrite(size uint32) bool {
 	return s.log.BufferedBytes() < limitBytes
 }
 
-// IsFailing reports whether the store takes no payload, or has used half of the memory that stands in for a failed disk.
+// IsFailing reports whether the store takes no payload, refuses large ones because its disk hangs,
+// or has used half of the memory that stands in for a failed disk.
 func (s *Store) IsFailing() bool {
-	return !s.CanWrite(0) || s.Err() != nil && s.log.BufferedBytes() >= congestionBytes/2
+	return !s.CanWrite(0) || s.isHung && !s.CanWrite(message.MaxPayloadSize) || s.Err() != nil && s.log.BufferedBytes() >= congestionBytes/2
 }
 
 // IsCongested reports whether callers should postpone writes that nobody waits for, because too much data waits for the disk.
