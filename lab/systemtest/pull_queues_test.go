@@ -6,6 +6,8 @@ import (
 
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/storage/store"
+	"github.com/kernwick/kernwick/internal/storage/store/storetest"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
@@ -71,4 +73,20 @@ func TestLostPayloadsDoNotBlockTheRepairOfOthers(t *testing.T) {
 	if missingBytes := f.listVoterHealth()[2].MissingBytes; missingBytes != count*size {
 		t.Errorf("the wiped voter lacks %d bytes, expected only the %d lost ones", missingBytes, count*size)
 	}
+}
+
+func TestDamagedBlocksAreRepairedWithoutAStallForEach(t *testing.T) {
+	t.Parallel()
+	const gateway, blockBytes, blockCount = "s00-gateway-0000", 64 << 10, 16
+	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 1, scanner: 1}", "{gateway: 3}"}})
+	template := ledger.Publish{Sender: "s01/maps", To: "name=" + gateway, Priority: message.Normal, Payload: f.generatePayload(blockCount * blockBytes)}
+	f.requireConfirmedWithin(settleTimeout, template)
+	f.Run(2 * time.Second)
+	f.injectFault(scenario.ActionKill, gateway)() // That empties its cache.
+	f.Run(5 * time.Second)
+	for block := range blockCount {
+		storetest.FlipBit(t, store.WithPrefix(f.GetDisk(gateway), "payload"), template.Payload[block*blockBytes:][:16])
+	}
+	template.To = "site=s00,class=scanner"
+	f.requireConfirmedWithin(2*isolationLimit, template)
 }

@@ -127,6 +127,17 @@ func (p *Payloads) Counters() Counters { return p.counters }
 func (p *Payloads) Release(now monotonic.Time, digest message.Digest) {
 	blob := p.config.Store.Find(digest)
 	p.config.Store.Release(now, digest)
+	p.finishUnneededPull(blob)
+}
+
+// Delete is Release without the store's grace period.
+func (p *Payloads) Delete(digest message.Digest) {
+	blob := p.config.Store.Find(digest)
+	p.config.Store.Delete(digest)
+	p.finishUnneededPull(blob)
+}
+
+func (p *Payloads) finishUnneededPull(blob *payload.Blob) {
 	if unneeded := p.pulls[blob]; unneeded != nil && !blob.IsRetained() {
 		p.finishPull(unneeded)
 	}
@@ -213,7 +224,12 @@ func (p *Payloads) HandleChunk(now monotonic.Time, source *link.Link, transfer, 
 		if lowest, found := p.servedTransfers[current.getFlow()]; !found || transfer < lowest {
 			p.servedTransfers[current.getFlow()] = transfer
 		}
+		lossCount := current.blob.LossCount()
 		p.Write(source, current.blob, uint32(offset), data)
+		// The request does not cover a damaged block that the write has revealed. After a digest mismatch, a stall changes the source.
+		if current.blob.LossCount() > lossCount && current.blob.MissingBytes() < current.blob.Size() {
+			p.requestMissingRanges(now, current)
+		}
 	}
 }
 
