@@ -28,7 +28,18 @@ type handover struct {
 	mustResign       bool
 	// handoverAt is the earliest time of the next transfer to a preferred voter.
 	handoverAt monotonic.Time
+	// isDataStorageFailed is set by Group.SetDataStorageFailed.
+	isDataStorageFailed bool
 	slownessDetector
+}
+
+// SetDataStorageFailed reports whether this node cannot store the data outside the log.
+// Such a node still votes, but leads only if no other can: committing is what frees that data.
+func (g *Group) SetDataStorageFailed(now monotonic.Time, isFailed bool) {
+	g.handover.isDataStorageFailed = isFailed
+	if penalty := &g.campaigner.election.penalty; isFailed {
+		penalty.duration, penalty.endsAt = max(penalty.duration, minPenalty), max(penalty.endsAt, now.Add(minPenalty))
+	}
 }
 
 func (h *handover) beginTerm(now monotonic.Time) {
@@ -65,7 +76,10 @@ func (h *handover) reviewLeadership(now monotonic.Time, waitingTime time.Duratio
 		return h.transferLeadership(now, func(member) bool { return true })
 	case isSlow:
 		h.handOverToHealthyVoter(now, "commits are slow")
-	case now >= h.handoverAt:
+	case now < h.handoverAt:
+	case h.isDataStorageFailed && h.transferLeadership(now, h.isUnpenalized):
+		h.logger.Warn("Raft leader resigns", "reason", "the storage of data outside the log failed")
+	default:
 		h.handOverToPreferredVoter(now)
 	}
 	return true

@@ -26,6 +26,8 @@ type call struct {
 	attempt uint64
 	// isRepeated means that an earlier attempt may have taken effect.
 	isRepeated bool
+	// isRejected means that the response was an error, so that no message will refer to blob.
+	isRejected bool
 	// abort cancels the current attempt.
 	abort func()
 }
@@ -118,7 +120,11 @@ func (r *Router) finishCall(endedCall *call) bool {
 	}
 	delete(r.outgoing, endedCall.attempt)
 	endedCall.attempt = 0
-	if endedCall.blob != nil {
+	switch {
+	case endedCall.blob == nil:
+	case endedCall.isRejected:
+		r.config.Payloads.Delete(endedCall.blob.Digest())
+	default:
 		r.config.Payloads.Release(r.now, endedCall.blob.Digest())
 	}
 	return true
@@ -180,6 +186,7 @@ func (r *Router) handleResponse(pendingCall *call, attempt uint64, response *led
 		response = &ledger.Response{Err: &ledger.Error{Code: ledger.Unavailable, Detail: response.Err.Detail}}
 	}
 	if !response.More {
+		pendingCall.isRejected = response.Err != nil
 		r.finishCall(pendingCall)
 	}
 	pendingCall.respond(response)

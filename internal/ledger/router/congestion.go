@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
 
@@ -18,6 +19,9 @@ func getQueueingDelay(peerLink *link.Link) time.Duration {
 
 // handleRaftMessage keeps the messages of a leader that sends, but receives nothing, from postponing the election.
 func (h *hostedLedger) handleRaftMessage(now monotonic.Time, from *link.Link, body []byte) error {
+	if len(body) > 0 && body[0] >= ledger.FirstHostMessage {
+		return h.handleReclaimMessage(now, from.Peer().Name, body)
+	}
 	err := h.replica.HandleMessage(now, from.Peer().Name, body)
 	if !from.IsResponsive() {
 		h.replica.HandleVoterUnreachable(now, from.Peer().Name)
@@ -25,10 +29,12 @@ func (h *hostedLedger) handleRaftMessage(now monotonic.Time, from *link.Link, bo
 	return err
 }
 
-// applyLocalHealth extends the timeouts of a gateway that lacks CPU time, and moves the leadership away from a congested one.
+// applyLocalHealth extends the timeouts of a gateway that lacks CPU time, and moves the leadership away from a congested or full one.
 func (h *hostedLedger) applyLocalHealth(now monotonic.Time) {
 	pool := h.router.config.Pool
 	h.replica.SetTimeoutExtension(pool.LocalLag().GetTimeoutExtension(now))
+	payloads := h.router.config.Payloads.Store()
+	h.replica.SetPayloadStoreFailed(now, payloads.Err() != nil || payloads.IsFailing())
 	if pool.LocalCongestion().GetQueueingDelay() > 0 {
 		h.replica.HandleCongestion(now)
 	}

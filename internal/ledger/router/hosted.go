@@ -34,7 +34,9 @@ type hostedLedger struct {
 	// pins is ordered by time.
 	pins queue.Queue[pin]
 	// currentAt is when the replica was opened, or had last applied all that its leader had committed.
-	currentAt monotonic.Time
+	currentAt  monotonic.Time
+	unaccepted unacceptedPayloads
+	reclaimer  payloadReclaimer
 }
 
 // openLedgers opens a replica for each site whose roster names this node as a voter.
@@ -134,7 +136,7 @@ func (h *hostedLedger) syncVotersAndRosters(now monotonic.Time) {
 func (h *hostedLedger) SendToVoter(name string, isBulk bool, data []byte) {
 	class := link.Control
 	if isBulk {
-		class = link.Bulk
+		class = link.Promoted // A quorum may wait for a snapshot, which must therefore precede the voter's backlog of payloads.
 	}
 	if voter := h.router.config.Pool.Find(name); voter != nil && voter.QueuedBytes(class) < maxQueuedBytes {
 		h.router.sendEnvelope(voter, class, wire.TypeRaft, wire.Envelope{Site: h.site, Body: data})
@@ -155,7 +157,9 @@ func (h *hostedLedger) RetainPayload(digest message.Digest, size uint32, inline 
 }
 
 func (h *hostedLedger) ReleasePayload(digest message.Digest) {
-	h.router.config.Payloads.Release(h.router.now, digest)
+	if h.reclaimer.recordRelease(digest) {
+		h.router.config.Payloads.Release(h.router.now, digest)
+	}
 }
 
 func (h *hostedLedger) SyncPayloads(done func(now monotonic.Time, err error)) {

@@ -50,7 +50,7 @@ func (r *Router) advancePayloadWrites(now monotonic.Time) {
 			running.cancelCall = r.startCall(now, running.site, &running.request, running.respond)
 		}
 		running.request = ledger.Request{}
-		r.config.Payloads.Release(now, running.blob.Digest())
+		r.config.Payloads.Delete(running.blob.Digest())
 	}
 }
 

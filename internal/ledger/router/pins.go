@@ -21,17 +21,19 @@ const (
 type pin struct {
 	blob     *payload.Blob
 	pinnedAt monotonic.Time
+	// isStaged means that this run stored blob for a publish. If no message retains it by the end of the pin, it needs no grace period.
+	isStaged bool
 }
 
-func (h *hostedLedger) pinPayload(now monotonic.Time, blob *payload.Blob) {
-	h.pins.Push(pin{blob: h.router.config.Payloads.Store().Retain(blob.Digest(), blob.Size()), pinnedAt: now})
+func (h *hostedLedger) pinPayload(now monotonic.Time, blob *payload.Blob, isStaged bool) {
+	h.pins.Push(pin{blob: h.router.config.Payloads.Store().Retain(blob.Digest(), blob.Size()), pinnedAt: now, isStaged: isStaged})
 }
 
 // pinStoredPayloads pins what an earlier run may have confirmed.
 func (h *hostedLedger) pinStoredPayloads(now monotonic.Time, blobs []*payload.Blob) {
 	for _, blob := range blobs {
 		if blob.Size() > ledger.MaxInlinePayload && blob.IsComplete() {
-			h.pinPayload(now, blob)
+			h.pinPayload(now, blob, false)
 		}
 	}
 }
@@ -43,6 +45,10 @@ func (h *hostedLedger) releasePins(now monotonic.Time) {
 	}
 	isVoter := slices.Contains(h.router.config.Directory.Get(h.site).Voters, h.router.getOwnVoter())
 	for h.pins.Len() > 0 && (!isVoter || h.currentAt.Sub(h.pins.Items()[0].pinnedAt) > pinDuration) {
-		h.router.config.Payloads.Release(now, h.pins.Pop().blob.Digest())
+		if ended := h.pins.Pop(); isVoter && ended.isStaged {
+			h.router.config.Payloads.Delete(ended.blob.Digest())
+		} else {
+			h.router.config.Payloads.Release(now, ended.blob.Digest())
+		}
 	}
 }

@@ -193,6 +193,7 @@ func (r *Router) stageOnMajority(now monotonic.Time, pendingPublish *publication
 	}
 	if now >= pendingPublish.nextStageAt {
 		pendingPublish.nextStageAt = now.Add(stageInterval)
+		pendingPublish.hosted.unaccepted.recordStage(now, publish)
 		request := wire.Stage{Site: pendingPublish.hosted.site, Digest: publish.Digest, Size: publish.Size, Priority: pendingPublish.stagePriority}
 		// The leader pulls first even if it has confirmed, because the others pull from it.
 		r.startStage(now, request, pendingPublish.caller, nil)

@@ -247,6 +247,7 @@ func (r *Router) Tick(now monotonic.Time) {
 		hosted.syncVotersAndRosters(now)
 		hosted.holdings.updateHoldings()
 		hosted.releasePins(now)
+		hosted.reclaimPayloads(now)
 	}
 	r.tickRoutes(now)
 	r.tickRosterLoad(now)

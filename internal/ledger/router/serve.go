@@ -96,6 +96,12 @@ func (r *Router) serveRequest(now monotonic.Time, site string, request *ledger.R
 		return rejectRequest(respond, ledger.NotLeader, "", r.config.Self.Name+" does not lead the ledger of site "+site)
 	}
 	if publish := request.AsPublish(); publish != nil {
+		if publish.Size > ledger.MaxInlinePayload {
+			if cancel := hosted.replica.RejectBeforeStaging(now, request, hosted.unaccepted.sumOtherBytes(now, publish.Digest), respond); cancel != nil {
+				return cancel
+			}
+			respond = hosted.unaccepted.trackPublish(now, publish, respond)
+		}
 		remoteSites := hosted.replica.ListSitesToResolve(publish)
 		if len(remoteSites) > 0 || publish.Size > ledger.MaxInlinePayload {
 			return r.startPublication(now, hosted, request, remoteSites, caller, respond)

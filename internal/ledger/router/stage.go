@@ -69,7 +69,7 @@ func (r *Router) finishStage(now monotonic.Time, payloadStage *stage, err error)
 	if err != nil || !payloadStage.blob.IsComplete() {
 		return
 	}
-	payloadStage.hosted.pinPayload(now, payloadStage.blob)
+	payloadStage.hosted.pinPayload(now, payloadStage.blob, true)
 	if payloadStage.leader == nil {
 		r.handleStaged(now, r.config.Self.Name, nil, payloadStage.request)
 	} else {

@@ -1,0 +1,63 @@
+package ledger
+
+import (
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/message"
+)
+
+// What the Host needs to manage the disk space of payloads.
+
+// FirstHostMessage is the lowest first byte of a message between voters that belongs to their hosts. A Replica ignores those.
+const FirstHostMessage = 128
+
+// SetPayloadStoreFailed moves the leadership away from a node that cannot store payloads, if another voter can.
+func (r *Replica) SetPayloadStoreFailed(now monotonic.Time, isFailed bool) {
+	r.group.SetDataStorageFailed(now, isFailed)
+}
+
+// ListRetainedPayloads returns one digest for each retained message. It reads every page.
+func (r *Replica) ListRetainedPayloads() []message.Digest {
+	if r.hasFailed() {
+		return nil
+	}
+	return r.state.listRetainedPayloads()
+}
+
+// ConfirmCurrency calls done once the Host has a reference to the payload of each retained message that was committed
+// before now. It never does unless this replica leads.
+func (r *Replica) ConfirmCurrency(now monotonic.Time, done func(monotonic.Time)) {
+	if r.IsLeader() {
+		r.readLinearizably(now, func(*Error) {}, done)
+	}
+}
+
+// RejectBeforeStaging is Submit for a publish that is invalid or exceeds the capacity, and otherwise returns nil. stagedBytes is
+// the size of other payloads that the voters store without a message. A rejection passes through the log, which still answers a replay.
+func (r *Replica) RejectBeforeStaging(now monotonic.Time, request *Request, stagedBytes uint64, respond func(*Response)) (cancel func()) {
+	prepared, err := prepareRequest(request, r.config.Site, &r.config.Limits)
+	if err != nil {
+		return r.Submit(now, request, respond)
+	}
+	rejection := r.checkStagingCapacity(prepared.AsPublish(), stagedBytes)
+	if rejection == nil || !r.state.isUpgraded() {
+		return nil
+	}
+	s := submission{Replica: r, now: now, request: prepared, call: &call{respond: respond}}
+	if err := r.proposeCommand(now, &command{Request: prepared, Rejection: rejection}, s.makeResultHandler(nil)); err != nil {
+		s.call.sendError(err)
+	}
+	return s.call.cancelCall
+}
+
+func (r *Replica) checkStagingCapacity(publish *Publish, stagedBytes uint64) *Error {
+	limit := r.state.computeCapacity(&r.config.Limits, publish.Priority)
+	if err := r.state.checkCapacity(publish, limit); err != nil {
+		return err
+	}
+	if retainedBytes := r.state.getRetainedBytes(); retainedBytes+stagedBytes+uint64(publish.Size) > limit.RetainedBytes {
+		return errorf(NoCapacity, "retention",
+			"site %s retains %d bytes and stores %d for unfinished or rejected publishes, and %d more exceed the limit of %d for priority %s",
+			r.config.Site, retainedBytes, stagedBytes, publish.Size, limit.RetainedBytes, publish.Priority)
+	}
+	return nil
+}

@@ -1,0 +1,142 @@
+package router
+
+import (
+	"maps"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/model/codec"
+	"github.com/kernwick/kernwick/internal/model/message"
+)
+
+// A voter with a full disk cannot append the entries that would release its payloads. It asks the leader instead.
+// Both messages have the ID of the query and then digests.
+const (
+	reclaimQueryMessage = ledger.FirstHostMessage + iota
+	// reclaimAnswerMessage has those digests of the query that no committed message retains.
+	reclaimAnswerMessage
+)
+
+const (
+	// reclaimInterval is the period of the queries, and how long a replica must be behind before the first.
+	reclaimInterval       = time.Second
+	maxReclaimDigestCount = 1 << 14
+)
+
+// payloadReclaimer releases the references of a replica before it applies their expiries.
+type payloadReclaimer struct {
+	timer monotonic.PeriodicTimer
+	// unqueried and queried have one digest for each reference. Any release by the replica invalidates them.
+	unqueried, queried []message.Digest
+	queryID            uint64
+	queriedAt          monotonic.Time
+	// earlyReleaseCounts has the references that are released, although the replica still counts them.
+	earlyReleaseCounts map[message.Digest]int
+}
+
+// recordRelease reports whether a reference that the replica releases is still held.
+func (r *payloadReclaimer) recordRelease(digest message.Digest) (isHeld bool) {
+	r.unqueried, r.queried = nil, nil
+	return !decrementCount(r.earlyReleaseCounts, digest)
+}
+
+// decrementCount reports whether digest had a count.
+func decrementCount(counts map[message.Digest]int, digest message.Digest) bool {
+	count := counts[digest]
+	if count > 1 {
+		counts[digest]--
+	} else {
+		delete(counts, digest)
+	}
+	return count > 0
+}
+
+// reclaimPayloads sends the next query while the disk keeps the replica from following its leader.
+func (h *hostedLedger) reclaimPayloads(now monotonic.Time) {
+	r, payloads := &h.reclaimer, h.router.config.Payloads.Store()
+	isBlocked := now.Sub(h.currentAt) > reclaimInterval && (payloads.Err() != nil || h.replica.GetProgress(now).IsStorageFailed)
+	if !isBlocked || !r.timer.IsDue(now, reclaimInterval) {
+		return
+	}
+	leader := h.router.FindLeader(now, h.site).Link
+	if leader == nil {
+		return
+	}
+	if len(r.unqueried) == 0 {
+		releaseCounts := maps.Clone(r.earlyReleaseCounts)
+		for _, digest := range h.replica.ListRetainedPayloads() {
+			if !decrementCount(releaseCounts, digest) {
+				r.unqueried = append(r.unqueried, digest)
+			}
+		}
+	}
+	count := min(len(r.unqueried), maxReclaimDigestCount)
+	r.queried, r.unqueried, r.queryID, r.queriedAt = r.unqueried[:count], r.unqueried[count:], h.router.config.Random.Uint64(), now
+	query := codec.AppendUint([]byte{reclaimQueryMessage}, r.queryID)
+	for _, digest := range r.queried {
+		query = append(query, digest[:]...)
+	}
+	for _, held := range h.pins.Items()[:min(h.pins.Len(), maxReclaimDigestCount/2)] {
+		digest := held.blob.Digest()
+		query = append(query, digest[:]...)
+	}
+	h.SendToVoter(leader.Peer().Name, true, query)
+}
+
+func (h *hostedLedger) handleReclaimMessage(now monotonic.Time, from string, data []byte) error {
+	reader := codec.NewReader(data)
+	kind, queryID := reader.Byte(), reader.Uint()
+	if kind > reclaimAnswerMessage {
+		return nil // A message of a later version.
+	}
+	var digests []message.Digest
+	for reader.Len() > 0 && reader.Err() == nil {
+		digests = append(digests, message.ReadDigest(&reader))
+	}
+	switch err := reader.Finish(); {
+	case err != nil:
+		return err
+	case kind == reclaimQueryMessage:
+		h.replica.ConfirmCurrency(now, func(monotonic.Time) { h.answerReclaimQuery(from, queryID, digests) })
+	case queryID == h.reclaimer.queryID:
+		h.releaseUnneededPayloads(now, digests)
+	}
+	return nil
+}
+
+func (h *hostedLedger) answerReclaimQuery(voter string, queryID uint64, digests []message.Digest) {
+	answer := codec.AppendUint([]byte{reclaimAnswerMessage}, queryID)
+	for _, digest := range digests {
+		if blob := h.router.config.Payloads.Store().Find(digest); blob == nil || !blob.IsRetained() {
+			answer = append(answer, digest[:]...)
+		}
+	}
+	h.SendToVoter(voter, true, answer)
+}
+
+// releaseUnneededPayloads drops only references from before the query, since a later message may have an equal payload.
+func (h *hostedLedger) releaseUnneededPayloads(now monotonic.Time, digests []message.Digest) {
+	r, payloads, isUnneeded := &h.reclaimer, h.router.config.Payloads, map[message.Digest]bool{}
+	for _, digest := range digests {
+		isUnneeded[digest] = true
+	}
+	if r.earlyReleaseCounts == nil {
+		r.earlyReleaseCounts = map[message.Digest]int{}
+	}
+	for _, digest := range r.queried {
+		if isUnneeded[digest] {
+			r.earlyReleaseCounts[digest]++
+			payloads.Release(now, digest)
+		}
+	}
+	r.queried = nil
+	for range h.pins.Len() {
+		if held := h.pins.Pop(); isUnneeded[held.blob.Digest()] && r.queriedAt.Sub(held.pinnedAt) > pinDuration {
+			payloads.Release(now, held.blob.Digest())
+		} else {
+			h.pins.Push(held)
+		}
+	}
+	payloads.Store().DeleteUnreferenced()
+}
