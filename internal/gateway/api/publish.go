@@ -28,7 +28,7 @@ func (x *exchange) publishMessage() error {
 	if err != nil {
 		return err
 	}
-	if err := x.limitToMissedTargets(publish); err != nil {
+	if err := x.parseResend(publish); err != nil {
 		return err
 	}
 	status, err := x.submitPayload(publish)
@@ -121,7 +121,7 @@ func (x *exchange) submitPayload(template *ledger.Publish) (*ledger.Status, erro
 	publish := *template
 	publish.Payload, publish.Size, publish.Digest = payload, uint32(len(payload)), message.ComputeDigest(payload)
 	timeout := ledgerTimeout + time.Duration(len(payload))*time.Second/replicationBytesPerSecond
-	response, err := x.callLedger(publish.Sender.Site(), &ledger.Request{Operation: &publish}, timeout)
+	response, err := x.submitPublish(&publish, timeout)
 	if isUnavailable(err) {
 		problem := x.convertError(err)
 		problem.Detail = "outcome unknown, retry with the same " + idempotencyKeyHeader + ": " + problem.Detail
