@@ -14,6 +14,10 @@ const (
 	maxExpiriesPerCommand = 1024
 	// maxSubjectCount is the number of subjects above which a sender forgets a subject with its latest message. Zones are exempt.
 	maxSubjectCount = 256
+	// maxKeptSubjectCount is the number of subjects up to which a site forgets none. They take 12 MiB.
+	maxKeptSubjectCount = 1 << 16
+	// forgottenSubject is the key in sender.subjects for the last subject that the sender has forgotten. No message has it.
+	forgottenSubject = "\x00"
 )
 
 // expiryHeap implements heap.Interface, ordered by due time and then by number.
@@ -174,9 +178,16 @@ func (s *messageStore) purgeMessages(cutoff lowerTime) {
 
 // forgetSubject follows the purge of a message.
 func (s *recentMessages) forgetSubject(origin *sender, header *feed.Header) {
+	if s.hasRevisedRules() && s.subjectCount <= maxKeptSubjectCount {
+		return
+	}
 	if len(origin.subjects) > maxSubjectCount && origin.subjects[header.Subject] == header.GetSerial() &&
 		!slices.Contains(s.own.getRoster().Zones, header.Subject) {
+		s.subjectCount -= len(origin.subjects)
 		delete(origin.subjects, header.Subject)
-		s.subjectCount--
+		if s.hasRevisedRules() {
+			origin.subjects[forgottenSubject] = header.GetSerial()
+		}
+		s.subjectCount += len(origin.subjects)
 	}
 }

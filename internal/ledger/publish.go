@@ -101,6 +101,9 @@ func (s *recentMessages) checkIfLatest(request *Publish) *Error {
 	if origin := s.senders[request.Sender]; origin != nil {
 		if serial, found := origin.subjects[request.Subject]; found {
 			latest = message.ID{Sender: request.Sender, Serial: serial}.String()
+		} else if _, hasForgotten := origin.subjects[forgottenSubject]; hasForgotten {
+			return errorf(Conflict, "if_latest", "if_latest %s cannot be checked for subject %q: sender %s has forgotten subjects, because its site had more than %d",
+				request.IfLatest, request.Subject, request.Sender, maxKeptSubjectCount)
 		}
 	}
 	if latest != request.IfLatest {
