@@ -63,13 +63,17 @@ func (s *Selector) ListValues(key string) []string {
 // CheckNames returns an error if the selector names a site that is not in fleet, asks for a site that is not in scope,
 // or names a zone that no site of scope which it allows declares. Such a name would silently change the selection.
 func (s *Selector) CheckNames(fleet, scope []*roster.Roster) error {
+	var allowed []*roster.Roster
+	if s.UsesZone() {
+		allowed = slices.DeleteFunc(slices.Clone(scope), func(r *roster.Roster) bool { return !s.AllowsSite(r.Site) })
+	}
 	for i := range s.requirements {
 		requirement := &s.requirements[i]
 		if requirement.Key() != roster.SiteKey && requirement.Key() != roster.ZoneKey {
 			continue
 		}
 		for _, name := range requirement.ValuesUnsorted() {
-			if err := s.checkName(requirement, name, fleet, scope); err != nil {
+			if err := checkName(requirement, name, fleet, scope, allowed); err != nil {
 				return err
 			}
 		}
@@ -77,9 +81,9 @@ func (s *Selector) CheckNames(fleet, scope []*roster.Roster) error {
 	return nil
 }
 
-func (s *Selector) checkName(requirement *labels.Requirement, name string, fleet, scope []*roster.Roster) error {
+func checkName(requirement *labels.Requirement, name string, fleet, scope, allowed []*roster.Roster) error {
 	if requirement.Key() == roster.ZoneKey {
-		if !slices.ContainsFunc(scope, func(r *roster.Roster) bool { return slices.Contains(r.Zones, name) && s.AllowsSite(r.Site) }) {
+		if !slices.ContainsFunc(allowed, func(r *roster.Roster) bool { return slices.Contains(r.Zones, name) }) {
 			return fmt.Errorf("zone %q is not declared in any site that can be selected", name)
 		}
 		return nil
