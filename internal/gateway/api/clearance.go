@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"net/http"
 	"time"
 
 	"github.com/kernwick/kernwick/client"
@@ -80,7 +81,13 @@ func (x *exchange) waitForClearance(ctx context.Context, query ledger.ClearanceQ
 			latest, answeredAt = x.convertOwnClearance(clearance), time.Now()
 			return !isSettled(latest)
 		})
-		if shouldWatchAgain(ctx, err) {
+		if client.GetStatusCode(err) == http.StatusTooManyRequests {
+			// A single read needs no watch.
+			if response, err := x.callLedger(x.getClearanceSite(query), &ledger.Request{Operation: &query}, ledgerTimeout); err == nil {
+				latest, answeredAt = x.convertOwnClearance(response.Clearance), time.Now()
+			}
+		}
+		if !isSettled(latest) && shouldWatchAgain(ctx, err) {
 			continue
 		}
 		if x.closureID != "" && !isSettled(latest) && time.Since(answeredAt) > ledger.MaxClearanceValidity {

@@ -53,7 +53,12 @@ func (x *exchange) waitForOutcome(status *ledger.Status, level ledger.Level, wai
 			status = response.Status
 			return isPending()
 		})
-		if !shouldWatchAgain(ctx, err) {
+		if client.GetStatusCode(err) == http.StatusTooManyRequests {
+			if latest, err := x.readStatus(status.ID, finalReadTimeout); err == nil {
+				status = latest
+			}
+		}
+		if !isPending() || !shouldWatchAgain(ctx, err) {
 			break
 		}
 	}
