@@ -71,10 +71,25 @@ func (x *exchange) parseAuditQuery() (filter audit.Filter, sites []*roster.Roste
 		_, err = x.authorizeSite(site, "site", site, http.StatusUnprocessableEntity)
 	}
 	if err == nil {
-		filter.Members, err = x.parseMemberFilter()
+		err = x.addMemberFilter(&filter, site)
 	}
 	sites = slices.DeleteFunc(x.listPermittedRosters(), func(candidate *roster.Roster) bool { return site != "" && candidate.Site != site })
 	return filter, sites, err
+}
+
+// addMemberFilter first refreshes the rosters, unless the export needs no list of sites or members.
+// A silent site prevents only the statement that the member is unknown, since an export needs no quorum.
+func (x *exchange) addMemberFilter(filter *audit.Filter, site string) (err error) {
+	text := x.query.getText("member")
+	if text == "" && site != "" {
+		return x.query.err
+	}
+	refreshErr := x.refreshRosters(x.listPermittedRosters())
+	filter.MemberName = text[strings.IndexByte(text, '/')+1:]
+	if filter.Members, err = x.parseMemberFilter(); err != nil {
+		return cmp.Or(x.query.err, refreshErr, err)
+	}
+	return nil
 }
 
 // parseMemberFilter selects every member that has or had the name, so that an export follows a robot across transfers.

@@ -81,6 +81,11 @@ func (x *exchange) authorizeSite(site, parameter, value string, unknownStatus in
 	if !x.claims.AllowsSite(site) {
 		return nil, newProblem(http.StatusForbidden, parameter, value, "is outside the sites %v of token %q", x.claims.Sites, x.claims.Name)
 	}
+	if roster.FindSite(site, x.rosters) == nil {
+		if err := x.refreshRosters(x.rosters); err != nil {
+			return nil, err
+		}
+	}
 	siteRoster := roster.FindSite(site, x.rosters)
 	if siteRoster == nil {
 		return nil, newProblem(unknownStatus, parameter, value, "names no site of this fleet; GET /v1/sites lists them")

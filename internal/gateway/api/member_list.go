@@ -29,8 +29,12 @@ func (x *exchange) listMembers() error {
 	if err != nil {
 		return wrapProblem(http.StatusBadRequest, "selector", selectorText, err)
 	}
-	fleet := x.gateway.GetRosters()
-	if err := selector.CheckNames(fleet, fleet); err != nil {
+	if selector.CheckNames(x.rosters, x.rosters) != nil {
+		if err := x.refreshRosters(x.listPermittedRosters()); err != nil {
+			return err
+		}
+	}
+	if err := selector.CheckNames(x.rosters, x.rosters); err != nil {
 		return wrapProblem(http.StatusUnprocessableEntity, "selector", selectorText, err)
 	}
 	sites := slices.DeleteFunc(x.listPermittedRosters(), func(site *roster.Roster) bool { return !selector.AllowsSite(site.Site) })

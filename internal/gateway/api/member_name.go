@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
@@ -12,6 +13,20 @@ import (
 // resolveMember locates the authorized member that the path names as NAME or SITE/NAME. A removed member
 // makes NAME ambiguous too: it keeps its position, so requests for it continue after a transfer to another site.
 func (x *exchange) resolveMember() (site string, index memberset.Index, err error) {
+	if site, index, err = x.findGossipedMember(); client.GetStatusCode(err) != http.StatusNotFound {
+		return site, index, err
+	}
+	sites := x.listPermittedRosters()
+	if qualifier, _, isQualified := strings.Cut(x.request.PathValue("name"), "/"); isQualified && roster.FindSite(qualifier, sites) != nil {
+		sites = []*roster.Roster{roster.FindSite(qualifier, sites)}
+	}
+	if err := x.refreshRosters(sites); err != nil {
+		return "", 0, err
+	}
+	return x.findGossipedMember()
+}
+
+func (x *exchange) findGossipedMember() (site string, index memberset.Index, err error) {
 	text, name := x.request.PathValue("name"), x.getMemberName()
 	qualifier, _, isQualified := strings.Cut(text, "/")
 	candidates := slices.DeleteFunc(slices.Clone(x.gateway.GetRosters()), func(candidate *roster.Roster) bool {

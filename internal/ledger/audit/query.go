@@ -22,6 +22,8 @@ type Filter struct {
 	Message      MessageID
 	// Members selects the events that name any of these members. Its keys are values of Event.Site.
 	Members map[string]memberset.Set `cbor:",omitempty"`
+	// MemberName is the name of those members. A decision has only the name of an immobilized robot.
+	MemberName string `cbor:",omitempty"`
 }
 
 // ForSite returns the filter for the log of site, whose events omit that site's name.
@@ -49,7 +51,8 @@ func (f *Filter) SelectEvents(events []Event) []Event {
 func (f *Filter) matchesMembers(event *Event) bool {
 	members := f.Members[event.Site]
 	return f.Members == nil || members.Intersects(event.Members) ||
-		event.Decision != nil && slices.ContainsFunc(event.Decision.Blockers, func(robot Blocker) bool { return members.Contains(robot.Member) })
+		event.Decision != nil && !members.IsEmpty() && (slices.ContainsFunc(event.Decision.Blockers, func(robot Blocker) bool { return members.Contains(robot.Member) }) ||
+			slices.ContainsFunc(event.Decision.Overrides, func(robot Override) bool { return robot.Name == f.MemberName }))
 }
 
 func (f *Filter) overlapsInterval(earliest, latest Time) bool {

@@ -1,0 +1,53 @@
+package api
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"testing"
+	"testing/synctest"
+
+	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/model/roster"
+)
+
+// answeringGateway knows the site s00, and answers each call once.
+type answeringGateway struct {
+	Gateway
+	answer func(ledger.Operation) *ledger.Response
+}
+
+func (answeringGateway) GetRosters() []*roster.Roster {
+	return []*roster.Roster{{Site: "s00", Version: 1}}
+}
+
+func (g answeringGateway) Call(_ context.Context, _ string, request *ledger.Request, handle func(*ledger.Response) bool) error {
+	handle(g.answer(request.Operation))
+	return nil
+}
+
+func newScriptedExchange(answer func(ledger.Operation) *ledger.Response) *exchange {
+	x := newTestExchange(&server{gateway: answeringGateway{answer: answer}, uploads: &uploadBudget{}, logger: slog.Default()}, nil, 0)
+	x.rosters = x.gateway.GetRosters()
+	return x
+}
+
+func TestOnlyCurrentRostersProveThatASiteOrMemberIsUnknown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for answer, expected := range map[*ledger.Response]int{
+			{Resolved: &ledger.SiteTargets{Site: "s00", RosterVersion: 1, SiteCount: 1}}: http.StatusNotFound,
+			{Resolved: &ledger.SiteTargets{Site: "s00", RosterVersion: 2, SiteCount: 1}}: http.StatusServiceUnavailable,
+			{Resolved: &ledger.SiteTargets{Site: "s00", RosterVersion: 1, SiteCount: 2}}: http.StatusServiceUnavailable,
+			{Err: &ledger.Error{Code: ledger.Unavailable}}:                               http.StatusServiceUnavailable,
+		} {
+			x := newScriptedExchange(func(ledger.Operation) *ledger.Response { return answer })
+			x.request.SetPathValue("name", "spare")
+			_, _, memberErr := x.resolveMember()
+			_, siteErr := x.authorizeSite("s01", "site", "s01", http.StatusNotFound)
+			if client.GetStatusCode(memberErr) != expected || client.GetStatusCode(siteErr) != expected {
+				t.Errorf("errors after the answer %+v are %v and %v, expected status %d", answer.Resolved, memberErr, siteErr, expected)
+			}
+		}
+	})
+}

@@ -1,0 +1,7 @@
+# A cut-off gateway denied a new member or site
+
+Model testers of histories and of the clients found it (HISTORY-8, CLIENTS-11): a definite 404 for a member or a site that was added during a partition.
+
+- **Cause:** A gossiped roster was taken as proof of an absence.
+- **Fix:** The gateway first asks the ledgers for their roster versions and site counts. While a site is silent, a mistyped name therefore gets a 503, and an audit export starts 1.2 s later.
+- **Test:** `TestOnlyCurrentRostersProveThatASiteOrMemberIsUnknown`
