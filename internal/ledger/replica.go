@@ -202,6 +202,7 @@ func (r *Replica) Advance(now monotonic.Time) monotonic.Time {
 
 func (r *Replica) advanceRounds(now monotonic.Time) monotonic.Time {
 	defer paging.Recover()
+	r.updateGenesisVoters(now)
 	r.finishStart(now)
 	r.advanceLeadership(now)
 	for range maxAdvanceRounds {

@@ -45,6 +45,8 @@ type coldStart struct {
 	retryAt        monotonic.Time
 	attemptCount   int
 	isCoordinating bool
+	// firstBootAt is the earliest time at which this node coordinates with an empty log.
+	firstBootAt monotonic.Time
 }
 
 // coldStartView is all that those decisions know of the group.
@@ -77,6 +79,8 @@ func (c *coldStart) decideStep(now monotonic.Time, view *coldStartView) coldStar
 	switch {
 	case c.isCoordinating && getGeneration(view.lineage) == view.quorum.generation:
 		return stepCollectPromises
+	case view.last.index == 0 && now < c.firstBootAt:
+		return stepWait
 	case now >= c.retryAt && now.Sub(c.eligibleAt) >= view.chooseWait():
 		return stepPrepare
 	}

@@ -31,6 +31,8 @@ const (
 	// The payload caches hold what many devices read at about the same time.
 	gatewayCacheBytes = 48 << 20
 	relayCacheBytes   = 6 << 20
+	// firstBootDelay covers two dials of each running gateway, which may have a roster with other voters.
+	firstBootDelay = 2 * time.Second
 )
 
 // relayRole composes the components of a relay or gateway, and dispatches link events to them.
@@ -45,6 +47,8 @@ type relayRole struct {
 	loopback     *loopback
 	summaryFiles *namedlog.Log
 	feedPages    *replication.Pages
+	// unlisted has the links that carry only rosters. No other component sees them.
+	unlisted *directory.UnlistedGateways
 	// links has every established link, for revocation.
 	links               []*link.Link
 	directoryGeneration uint64
@@ -61,6 +65,8 @@ func openRelayRole(now monotonic.Time, host engine.Host) (*relayRole, error) {
 	if role.directory, err = directory.Open(self, config.Rosters, host.GetStoreConfig()); err != nil {
 		return nil, err
 	}
+	role.unlisted = directory.NewUnlistedGateways(role.directory)
+	pool.ExcludeLinks(func(peer *link.Link) bool { return role.unlisted.HasPeer(peer) })
 	storeConfig := payload.StoreConfig{FS: config.FS, Submit: host.SubmitJob, CacheBytes: relayCacheBytes, Logger: config.Logger}
 	if self.Role == identity.Gateway {
 		storeConfig.CacheBytes, role.tickInterval = gatewayCacheBytes, gatewayTickInterval
@@ -85,7 +91,17 @@ func openRelayRole(now monotonic.Time, host engine.Host) (*relayRole, error) {
 	}
 	role.devices = newDeviceLinks(role.replicator, role.directory)
 	role.loopback = newLoopback(host, role.replicator)
+	role.delayFirstBoots(now)
 	return role, nil
+}
+
+// delayFirstBoots keeps voters that have lost their disks from taking an old rosters file for a new fleet. A sole voter waits for nobody.
+func (r *relayRole) delayFirstBoots(now monotonic.Time) {
+	for _, site := range r.directory.Rosters() {
+		if replica := r.router.FindReplica(site.Site); replica != nil && len(site.Voters) > 1 {
+			replica.DelayFirstBoot(now.Add(firstBootDelay))
+		}
+	}
 }
 
 func (r *relayRole) openReplicator(now monotonic.Time, pool *dial.Pool) error {
@@ -138,6 +154,8 @@ func (r *relayRole) applyRosters(now monotonic.Time) {
 	for _, peer := range r.links {
 		if err := r.Authorize(peer.Peer()); err != nil {
 			peer.Close(now, err.Error())
+		} else if r.unlisted.HasPeer(peer) && !r.unlisted.AcceptsCertificate(peer.Peer()) {
+			peer.Close(now, "the link carried only rosters, and must be reopened")
 		} else if isDevice(peer) {
 			r.devices.sendRelayList(peer)
 		}
@@ -173,7 +191,7 @@ func (r *relayRole) Close() error {
 func isDevice(peer *link.Link) bool { return peer.Peer().Role == identity.Leaf }
 
 func (r *relayRole) Authorize(certificate *identity.Certificate) error {
-	if r.overlay.IsFallback(certificate) {
+	if r.overlay.IsFallback(certificate) || r.unlisted.AcceptsCertificate(certificate) {
 		return nil
 	}
 	return r.directory.Authorize(certificate)
@@ -190,6 +208,10 @@ func (r *relayRole) HandleUp(now monotonic.Time, peer *link.Link) {
 		r.devices.handleUp(peer)
 		return
 	}
+	if r.unlisted.AcceptsCertificate(peer.Peer()) {
+		r.unlisted.HandleUp(peer)
+		return
+	}
 	r.directory.HandleUp(peer)
 	r.router.HandleUp(peer)
 	r.overlay.HandleUp(peer)
@@ -203,6 +225,10 @@ func (r *relayRole) HandleDown(now monotonic.Time, peer *link.Link) {
 		r.devices.handleDown(now, peer)
 		return
 	}
+	if r.unlisted.HasPeer(peer) {
+		r.unlisted.HandleDown(peer)
+		return
+	}
 	r.directory.HandleDown(peer)
 	r.router.HandleDown(now, peer)
 	r.overlay.HandleDown(peer)
@@ -210,7 +236,7 @@ func (r *relayRole) HandleDown(now monotonic.Time, peer *link.Link) {
 }
 
 func (r *relayRole) HandleResponsiveness(now monotonic.Time, peer *link.Link) {
-	if !isDevice(peer) {
+	if !isDevice(peer) && !r.unlisted.HasPeer(peer) {
 		r.host.NoteLinkEvent()
 		r.router.HandleResponsiveness(now, peer)
 		r.overlay.HandleLinkChange()
@@ -221,6 +247,8 @@ func (r *relayRole) HandleMessage(now monotonic.Time, from *link.Link, class lin
 	switch messageType := wire.GetType(data); {
 	case isDevice(from):
 		return r.devices.handleMessage(now, from, data)
+	case r.unlisted.HasPeer(from):
+		return r.unlisted.HandleMessage(from, data)
 	case messageType >= wire.TypeRosterVersions:
 		return r.directory.HandleMessage(now, from, data)
 	case messageType >= wire.TypeLeadership:
@@ -240,7 +268,7 @@ func (r *relayRole) HandleNote(now monotonic.Time, from *link.Link, data []byte)
 }
 
 func (r *relayRole) HandleChunk(now monotonic.Time, from *link.Link, transfer, offset uint64, data []byte) {
-	if !isDevice(from) {
+	if !isDevice(from) && !r.unlisted.HasPeer(from) {
 		r.payloads.HandleChunk(now, from, transfer, offset, data)
 	}
 }
@@ -248,6 +276,9 @@ func (r *relayRole) HandleChunk(now monotonic.Time, from *link.Link, transfer, o
 func (r *relayRole) Produce(now monotonic.Time, to *link.Link, class link.Class) bool {
 	if isDevice(to) {
 		return r.devices.produceMessage(now, to, class)
+	}
+	if r.unlisted.HasPeer(to) {
+		return false
 	}
 	return r.replicator.Produce(now, to, class)
 }

@@ -14,6 +14,7 @@ import (
 type Pool struct {
 	endpoint        *link.Endpoint
 	referenceCounts map[string]int
+	isExcluded      func(*link.Link) bool
 }
 
 // NewPool returns a pool that dials through endpoint.
@@ -21,12 +22,21 @@ func NewPool(endpoint *link.Endpoint) *Pool {
 	return &Pool{endpoint: endpoint, referenceCounts: map[string]int{}}
 }
 
+// ExcludeLinks keeps Find and FindUsable from returning the links for which isExcluded is true.
+func (p *Pool) ExcludeLinks(isExcluded func(*link.Link) bool) { p.isExcluded = isExcluded }
+
 // Find returns the established link to name, or nil.
-func (p *Pool) Find(name string) *link.Link { return p.endpoint.Find(name) }
+func (p *Pool) Find(name string) *link.Link {
+	found := p.endpoint.Find(name)
+	if p.isExcluded != nil && p.isExcluded(found) {
+		return nil
+	}
+	return found
+}
 
 // FindUsable returns the link to name if it is established and responsive, or nil.
 func (p *Pool) FindUsable(name string) *link.Link {
-	if found := p.endpoint.Find(name); found != nil && found.IsResponsive() {
+	if found := p.Find(name); found != nil && found.IsResponsive() {
 		return found
 	}
 	return nil

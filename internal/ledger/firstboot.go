@@ -1,0 +1,24 @@
+package ledger
+
+import (
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/roster"
+)
+
+// DelayFirstBoot keeps this replica from beginning a history on empty disks before earliest.
+func (r *Replica) DelayFirstBoot(earliest monotonic.Time) { r.group.DelayFirstBoot(earliest) }
+
+// updateGenesisVoters gives an empty log the voters of the newest roster, because ReplicaConfig.Rosters can be of any age.
+func (r *Replica) updateGenesisVoters(now monotonic.Time) {
+	if !r.group.IsLogEmpty() {
+		return
+	}
+	rosters := r.listKnownRosters()
+	own := roster.FindSite(r.config.Site, rosters)
+	if own == nil {
+		return
+	}
+	if err := r.group.SetGenesisVoters(now, listDesiredVoters(own, rosters)); err != nil {
+		r.config.Logger.Debug("the known rosters do not yet describe the voters", "error", err)
+	}
+}
