@@ -12,7 +12,7 @@ import (
 	"github.com/kernwick/kernwick/client"
 )
 
-// tokenCheckInterval sets how soon a revoked or expired token ends an open stream. The check runs with a heartbeat.
+// tokenCheckInterval sets how soon a revoked or expired token ends an open stream.
 const tokenCheckInterval = 2 * time.Second
 
 // eventStream writes server-sent events. The response begins with the first
@@ -29,7 +29,7 @@ type eventStream struct {
 	mutex             sync.Mutex
 	heartbeat         *time.Timer
 	heartbeatInterval time.Duration
-	tokenCheckedAt    time.Time
+	tokenTimer        *time.Timer
 	isFinished        bool
 }
 
@@ -42,7 +42,7 @@ func newEventStream(x *exchange) *eventStream {
 		}
 		return interval, nil
 	})
-	return &eventStream{exchange: x, startedAt: time.Now(), tokenCheckedAt: time.Now(), heartbeatInterval: interval}
+	return &eventStream{exchange: x, startedAt: time.Now(), heartbeatInterval: interval}
 }
 
 // getElapsedMillis returns the elapsed_ms of an event whose valid_for_ms counts from validFrom.
@@ -73,6 +73,7 @@ func (s *eventStream) flushEvents() bool {
 	defer s.mutex.Unlock()
 	if s.statusCode == 0 {
 		s.heartbeat = time.AfterFunc(s.heartbeatInterval, s.sendHeartbeat)
+		s.tokenTimer = time.AfterFunc(tokenCheckInterval-time.Since(s.startedAt), s.renewAuthorization)
 	}
 	s.writeBatch()
 	s.flushWriter()
@@ -87,7 +88,7 @@ func (s *eventStream) flushRenewal() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.heartbeat.Reset(2 * s.heartbeatInterval)
-	return s.renewAuthorization()
+	return true
 }
 
 // finishStream sends the rest of the batch and the last event: the end, or err. It returns err if no event has been sent.
@@ -104,6 +105,7 @@ func (s *eventStream) finishStream(err error) error {
 	s.isFinished = true
 	if s.heartbeat != nil {
 		s.heartbeat.Stop()
+		s.tokenTimer.Stop()
 	}
 	switch {
 	case err == nil:
@@ -143,7 +145,7 @@ func (s *eventStream) extendWriteDeadline() {
 func (s *eventStream) sendHeartbeat() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isFinished || !s.renewAuthorization() {
+	if s.isFinished {
 		return
 	}
 	_, _ = s.writer.Write([]byte(":\n\n"))
@@ -151,16 +153,15 @@ func (s *eventStream) sendHeartbeat() {
 	s.heartbeat.Reset(s.heartbeatInterval)
 }
 
-// renewAuthorization checks the token if that is due, and ends the stream unless it is current.
-func (s *eventStream) renewAuthorization() bool {
-	if time.Since(s.tokenCheckedAt) < tokenCheckInterval {
-		return true
-	}
-	s.tokenCheckedAt = time.Now()
-	s.extendWriteDeadline()
-	err := s.checkTokenIsCurrent(s.gateway.GetRosters())
-	if err != nil {
+// renewAuthorization ends the stream unless its token is current.
+func (s *eventStream) renewAuthorization() {
+	if err := s.checkTokenIsCurrent(s.gateway.GetRosters()); err != nil {
 		s.cancel(err)
 	}
-	return err == nil
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isFinished {
+		s.extendWriteDeadline()
+		s.tokenTimer.Reset(tokenCheckInterval)
+	}
 }

@@ -41,6 +41,7 @@ func (x *exchange) serveRoute(route *route) error {
 		if err := x.verifyToken(); err != nil {
 			return err
 		}
+		x.connections.markAuthorized(x.request.Context())
 		if route.isPublish() {
 			if err := x.admitPublish(); err != nil {
 				return err

@@ -102,7 +102,7 @@ func (s *server) buildHandler() http.Handler {
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 		writeProblem(writer, newProblem(http.StatusNotFound, "path", request.URL.Path, "is not part of the API; /openapi.json lists the paths"))
 	})
-	return mux
+	return limitUnreadBodies(mux)
 }
 
 func (s *server) bindRoute(route route) http.HandlerFunc {

@@ -59,6 +59,7 @@ type server struct {
 	metrics        *serverMetrics
 	duplicateNames duplicateNameCache
 	stalls         stallMonitor
+	connections    connectionTable
 	// tls is nil if the server uses plain HTTP.
 	tls *tlsSource
 }
@@ -75,7 +76,15 @@ func Serve(ctx context.Context, gateway Gateway, node *config.Node, logger *slog
 // ServeListener is Serve on an open listener, which it closes.
 func ServeListener(ctx context.Context, listener net.Listener, gateway Gateway, node *config.Node, logger *slog.Logger) error {
 	defer listener.Close()
+	maxConnectionCount, err := computeConnectionLimit()
+	if err != nil {
+		return err
+	}
 	apiServer := newServer(gateway, node, logger)
+	apiServer.connections = connectionTable{maxCount: maxConnectionCount, entries: map[net.Conn]*connectionEntry{}}
+	addConnection := func(ctx context.Context, connection net.Conn) context.Context {
+		return apiServer.connections.addConnection(addSocketBacklog(ctx, connection), connection)
+	}
 	ctx, stopTicks := context.WithCancel(ctx)
 	defer stopTicks()
 	go apiServer.stalls.recordTicks(ctx)
@@ -83,7 +92,8 @@ func ServeListener(ctx context.Context, listener net.Listener, gateway Gateway, 
 	httpServer := &http.Server{
 		Handler:           apiServer.buildHandler(),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
-		ConnContext:       addSocketBacklog,
+		ConnContext:       addConnection,
+		ConnState:         apiServer.connections.handleStateChange,
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 		ReadHeaderTimeout: readHeaderTimeout,
 		IdleTimeout:       idleTimeout,

@@ -27,7 +27,7 @@ func newTestExchange(apiServer *server, body io.Reader, contentLength int64) *ex
 }
 
 func TestUploadsOfOnePriorityCannotStarveAnother(t *testing.T) {
-	shared := &server{uploads: &uploadBudget{}}
+	shared := &server{gateway: restartedGateway{}, uploads: &uploadBudget{}}
 	read := func(priority message.Priority, size int) (func(), error) {
 		_, release, err := newTestExchange(shared, strings.NewReader(strings.Repeat("x", size)), int64(size)).readBody(pool(priority), minPoolBytes)
 		return release, err
@@ -49,7 +49,7 @@ func TestUploadsOfOnePriorityCannotStarveAnother(t *testing.T) {
 }
 
 func TestATruncatedUploadFailsAndReleasesItsMemory(t *testing.T) {
-	shared := &server{uploads: &uploadBudget{}}
+	shared := &server{gateway: restartedGateway{}, uploads: &uploadBudget{}}
 	_, _, err := newTestExchange(shared, strings.NewReader("short"), 100).readBody(controlPool, 100)
 	if usedBytes := shared.uploads.getUsedBytes(controlPool); client.GetStatusCode(err) != http.StatusRequestTimeout || usedBytes != 0 {
 		t.Errorf("error is %v with %d bytes reserved, expected status 408 and 0 bytes", err, usedBytes)
@@ -167,5 +167,13 @@ func TestClearanceWatchOfADistantLedgerIsShortenedOrSaysWhyNot(t *testing.T) {
 				t.Errorf("round trip %s: error of the watch is %v and result of a wait is %+v, expected nil and clear", roundTrip, err, waited)
 			}
 		})
+	}
+}
+
+func TestClosureFitsBesideTheLargestSafetyUpload(t *testing.T) {
+	shared := &server{gateway: restartedGateway{}, uploads: &uploadBudget{}, limits: ledger.Limits{}.WithDefaults()}
+	shared.uploads.usedBytes[message.Safety] = int64(shared.limits.MaxPayloadBytes)
+	if _, _, err := newTestExchange(shared, strings.NewReader("body"), 4).readBody(pool(message.Safety), client.MaxZonePayloadBytes); err != nil {
+		t.Error(err)
 	}
 }

@@ -105,6 +105,8 @@ func (x *exchange) readBody(pool pool, limit int64) (body []byte, release func()
 	x.activeUploads.removeUpload(upload)
 	if upload.isEvicted.Load() {
 		err = newGeneralProblem(http.StatusTooManyRequests, "body stalled after %d bytes while other %s requests needed its resources; retry", len(upload.body), pool)
+	} else if err == nil {
+		err = x.checkTokenIsCurrent(x.gateway.GetRosters()) // An upload can take minutes.
 	}
 	if err != nil {
 		upload.releaseBody()
@@ -164,8 +166,12 @@ func (u *upload) readUnknownSize() error {
 
 // growBody reserves and allocates size bytes.
 func (u *upload) growBody(size int64) error {
+	largestBodyBytes := u.limit
+	if u.pool != controlPool {
+		largestBodyBytes = max(u.limit, int64(u.limits.MaxPayloadBytes))
+	}
 	reserveMemory := func() bool {
-		return u.uploads.resizeReservation(u.pool, u.reservedBytes, size, max(u.limit+1, minPoolBytes))
+		return u.uploads.resizeReservation(u.pool, u.reservedBytes, size, max(largestBodyBytes+1, minPoolBytes))
 	}
 	if !u.activeUploads.acquireOrEvict(u.pool, reserveMemory) {
 		return newGeneralProblem(http.StatusTooManyRequests,

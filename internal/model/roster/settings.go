@@ -47,6 +47,13 @@ type StopGuarantee struct {
 	MaxStaleness, BrakingTime time.Duration
 }
 
+// Implies reports whether an application that meets c also meets other.
+func (c ClassSettings) Implies(other ClassSettings) bool {
+	own, required := c.StopGuarantee, other.StopGuarantee
+	return (c.ZoneState || !other.ZoneState) &&
+		(required == nil || own != nil && own.MaxStaleness <= required.MaxStaleness && own.BrakingTime <= required.BrakingTime)
+}
+
 // IsZero reports whether the settings are absent, as in a roster of an earlier release.
 func (s *Settings) IsZero() bool {
 	return len(s.RobotClasses) == 0 && len(s.Classes) == 0 && s.History == 0 && !s.PositionsNeverLapse
