@@ -66,7 +66,7 @@ func (l *pipeListener) Accept() (connection net.Conn, err error) {
 func (l *pipeListener) Close() error { return nil }
 
 func TestRejectedRequestWithASilentBodyIsAnswered(t *testing.T) {
-	handler := newServer(nil, &config.Node{Credentials: &identity.Credentials{}}, nil).buildHandler()
+	handler := newServer(nil, &config.Node{Credentials: identity.Credentials{}}, nil).buildHandler()
 	synctest.Test(t, func(t *testing.T) {
 		caller, accepted := net.Pipe()
 		defer caller.Close()
