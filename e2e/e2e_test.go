@@ -239,8 +239,12 @@ func (o *operator) addSite() {
 	o.runCommandLine("kernwick sites add antwerp antwerp.yaml --dir fleet")
 	o.deployNodes("antwerp-gateway-0000", "antwerp-gateway-0001", "antwerp-gateway-0002", "tugger-01")
 	o.waitUntilReady("tugger-01")
-	o.runCommandLine(publishNotice+"class=robot", "4 of 4 targets")
-	o.runCommandLine("kernwick publish closure.json --sender antwerp/notices --to class=robot", "4 of 4 targets")
+	for _, site := range []string{"rotterdam", "antwerp"} {
+		publish := "kernwick publish closure.json --to class=robot --sender " + site + "/notices"
+		o.runCommandLine(publish+" --require 'site in (rotterdam,antwerp)'", "complete", "4 of 4 required", "4 of 4 targets")
+		// The other sites have never answered, so they may have enrolled robots.
+		o.runExpecting(exitCodePending, publish+" --wait 1s", "Unverified sites: s00, s01")
+	}
 	o.runCommandLine(curl+o.secureURL+"/metrics", "kernwick_sites 61\n")
 }
 

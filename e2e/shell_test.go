@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/gateway/api/apitest"
+	"github.com/kernwick/kernwick/internal/base/testlock"
 )
 
 // commandTimeout is generous, because the test asserts no speed.
@@ -208,4 +208,4 @@ func (s *shell) waitUntilReady(names ...string) {
 	}
 }
 
-func (s *shell) reserveAddress() string { return apitest.ReserveAddress(s.TB) }
+func (s *shell) reserveAddress() string { return testlock.ReserveAddress(s.TB) }

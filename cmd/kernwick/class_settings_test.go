@@ -9,6 +9,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"github.com/kernwick/kernwick/cmd/internal/cli"
+	"github.com/kernwick/kernwick/internal/base/testlock"
 	"github.com/kernwick/kernwick/internal/gateway/api/apitest"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
@@ -46,7 +47,7 @@ func (o operator) addSite(name, header string) {
 func (o operator) checkLaterMembersGetClassSettings() {
 	o.Helper()
 	o.runCommand("members enroll r9 --site s00 --class robot --zone z01 --dir "+o.Directory, 0)
-	o.runCommand("gateways add spare --site s00 --address "+apitest.ReserveAddress(o.T)+" --dir "+o.Directory, 0)
+	o.runCommand("gateways add spare --site s00 --address "+testlock.ReserveAddress(o.T)+" --dir "+o.Directory, 0)
 	o.addSite("s01", "")
 	o.checkSameSettings("s00-robot-0000", "r9")
 	o.checkSameSettings("s00-robot-0000", "s01-robot-0000")

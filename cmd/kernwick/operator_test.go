@@ -9,6 +9,7 @@ import (
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/cmd/internal/cli"
+	"github.com/kernwick/kernwick/internal/base/testlock"
 	"github.com/kernwick/kernwick/internal/gateway/api/apitest"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/node/config"
@@ -96,7 +97,7 @@ func TestOperatorErrorsNameTheCause(t *testing.T) {
 	o.runCommand("publish absent.json --sender s00/a --to site", cli.ExitCodeError, "absent.json")
 	o.runCommand("status nonsense", cli.ExitCodeError, `"nonsense"`)
 	o.runCommand("sites --token nonsense", cli.ExitCodeError, "kernwick tokens")
-	o.runCommand("sites --api "+apitest.ReserveAddress(t), cli.ExitCodeError, "connection refused", apiVariable)
+	o.runCommand("sites --api "+testlock.ReserveAddress(t), cli.ExitCodeError, "connection refused", apiVariable)
 	o.runCommand("sites recover s00", cli.ExitCodeUsage, "--accept-data-loss")
 	o.runCommand("members nonsense", cli.ExitCodeUsage)
 	o.runCommand("tokens create door --action read --site= --dir "+o.Directory, cli.ExitCodeUsage, "--site is empty")
@@ -149,7 +150,7 @@ func TestAddASite(t *testing.T) {
 
 func (o operator) addGateway(name string) {
 	o.Helper()
-	o.runCommand("gateways add "+name+" --site s00 --address "+apitest.ReserveAddress(o.T)+" --dir "+o.Directory, 0)
+	o.runCommand("gateways add "+name+" --site s00 --address "+testlock.ReserveAddress(o.T)+" --dir "+o.Directory, 0)
 	o.runCommand("gateways replace s00-gateway-0002 "+name, cli.ExitCodeError, "is not connected")
 	o.StartNode(name)
 	apitest.WaitUntil(o.T, name+" is connected", func() bool {

@@ -12,6 +12,7 @@ import (
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/cmd/internal/cli"
 	"github.com/kernwick/kernwick/internal/base/buildinfo"
+	"github.com/kernwick/kernwick/internal/base/testlock"
 	"github.com/kernwick/kernwick/internal/gateway/api/apitest"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 )
@@ -129,7 +130,7 @@ func TestSitesNamesAStaleAddressWhileTheQuorumHolds(t *testing.T) {
 	if output := o.runCommand("sites", 0); strings.Contains(output, "sends from") {
 		t.Errorf("a healthy fleet has a stale address:\n%s", output)
 	}
-	path, oldAddress, newAddress := fleet.GetConfigPath(o.Directory, name), o.loadNode(name).Listen.String(), apitest.ReserveAddress(t)
+	path, oldAddress, newAddress := fleet.GetConfigPath(o.Directory, name), o.loadNode(name).Listen.String(), testlock.ReserveAddress(t)
 	text, err := os.ReadFile(path)
 	o.requireNoError(err)
 	o.StopNode(name)

@@ -30,14 +30,6 @@ type revisionProgress struct {
 // exactly the result, and change the state, feeds and audit events exactly, as in the second release.
 func (s *siteTable) hasRevisedRules() bool { return s.Revision == rulesRevised && s.isUpgraded() }
 
-// checkRevisedRules refuses an operation that a voter on an earlier release would apply differently.
-func (s *siteTable) checkRevisedRules(operation string) *Error {
-	if s.hasRevisedRules() {
-		return nil
-	}
-	return s.newUpgradeConflict(operation)
-}
-
 func (s *state) applyRevision(stage revisionStage) {
 	if stage <= s.Revision {
 		return

@@ -54,8 +54,13 @@ func (f *testFleet) listGoldenMessages(site string) []ledger.Status {
 
 func (f *testFleet) describeLedgers() string {
 	var text strings.Builder
-	for _, site := range []string{"s00", "s01"} {
-		health := f.mustCall(site, ledger.Request{Operation: &ledger.HealthQuery{}}).Health
+	// Both rosters are read first: a ledger of the first release soon stores its settings, in a new roster version.
+	sites, healths := []string{"s00", "s01"}, map[string]*ledger.Health{}
+	for _, site := range sites {
+		healths[site] = f.mustCall(site, ledger.Request{Operation: &ledger.HealthQuery{}}).Health
+	}
+	for _, site := range sites {
+		health := healths[site]
 		fmt.Fprintln(&text, "ledger", site, health.RosterVersion, health.Zones, health.SourceSequence, health.SenderCount, health.RetainedCount, health.RetainedBytes)
 		for _, member := range f.mustCall(site, ledger.Request{Operation: &ledger.MembersQuery{IncludeRemoved: true}}).Members.Members {
 			fmt.Fprintln(&text, "  member", member.Index, member.Name, member.Class, member.Role, member.Labels, member.Zones, member.Removed, member.IsVoter)

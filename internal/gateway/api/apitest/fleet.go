@@ -5,17 +5,16 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/base/testlock"
 	"github.com/kernwick/kernwick/internal/gateway/api"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/node/config"
@@ -109,7 +108,7 @@ func StartFleetFrom(test testing.TB, text string) *Fleet {
 func WriteFleetFile(test testing.TB, text string) string {
 	test.Helper()
 	for strings.Contains(text, AddressPlaceholder) {
-		text = strings.Replace(text, AddressPlaceholder, fmt.Sprintf("%q", ReserveAddress(test)), 1)
+		text = strings.Replace(text, AddressPlaceholder, fmt.Sprintf("%q", testlock.ReserveAddress(test)), 1)
 	}
 	path := filepath.Join(test.TempDir(), "fleet.yaml")
 	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
@@ -117,32 +116,6 @@ func WriteFleetFile(test testing.TB, text string) string {
 	}
 	return path
 }
-
-// ReserveAddress returns a loopback address whose port was free for both TCP and UDP.
-// The port is below the ephemeral range, so no other socket gets it by chance.
-func ReserveAddress(test testing.TB) string {
-	test.Helper()
-	for range portCount {
-		address := fmt.Sprintf("127.0.0.1:%d", firstPort+(portOffset+reservedCount.Add(1))%portCount)
-		if listener, err := net.Listen("tcp", address); err == nil {
-			_ = listener.Close()
-			if socket, err := net.ListenPacket("udp", address); err == nil {
-				_ = socket.Close()
-				return address
-			}
-		}
-	}
-	test.Fatal("no loopback port is free")
-	return ""
-}
-
-// The range ends below 16384, where the blocks of lab clusters start: the port of a killed lab node looks free.
-const firstPort, portCount = 10_000, 6_384
-
-var (
-	portOffset    = rand.Int64N(portCount)
-	reservedCount atomic.Int64
-)
 
 // StartNode starts the named node from its directory, and its API if it has one.
 func (f *Fleet) StartNode(name string) {

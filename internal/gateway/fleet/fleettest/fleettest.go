@@ -6,12 +6,12 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"net"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/testlock"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -83,19 +83,10 @@ func startFleet(t *testing.T, className, deviceClass string) *Fleet {
 	return &Fleet{t: t, Gateway: gateway, DeviceConfig: fleet.GetConfigPath(directory, "device"), Context: ctx, directory: directory}
 }
 
-// FindFreeAddress returns a loopback address whose port was just free for both UDP and TCP.
+// FindFreeAddress returns a loopback address that is reserved for the test.
 func FindFreeAddress(t *testing.T) string {
 	t.Helper()
-	for {
-		listener, err := net.Listen("tcp4", "127.0.0.1:0")
-		RequireSuccess(t, err)
-		socket, err := net.ListenPacket("udp4", listener.Addr().String())
-		RequireSuccess(t, listener.Close())
-		if err == nil {
-			RequireSuccess(t, socket.Close())
-			return listener.Addr().String()
-		}
-	}
+	return testlock.ReserveAddress(t)
 }
 
 // NewLogger returns a logger to the test's output.
