@@ -35,7 +35,6 @@ func (n *Node) CommitState(cursor Cursor, state []byte) error {
 
 // storeCommit keeps the stored state if state is nil.
 func (n *Node) storeCommit(cursor Cursor, state []byte) error {
-	n.daemon.NoteUnverified(cursor.listUnverified())
 	return n.trackCommit(func(done func(error)) error { return n.daemon.Commit(n.presentCursor(cursor), state, done) })
 }
 
@@ -93,9 +92,10 @@ func (n *Node) Committed() (Cursor, []byte) {
 	return cursor, state
 }
 
-// presentCursor tells the node of the gaps in cursor, and returns its positions.
+// presentCursor tells the node where cursor has or may have gaps, and returns its positions.
 func (n *Node) presentCursor(cursor Cursor) inbox.Cursor {
 	positions, gaps := importCursor(cursor)
 	n.daemon.NoteGaps(gaps)
+	n.daemon.NoteUnverified(cursor.listUnverified())
 	return positions
 }

@@ -53,7 +53,8 @@ func (id *ID) UnmarshalText(text []byte) (err error) {
 }
 
 // maxGapsPerSender bounds a cursor. Beyond it, the oldest expired gap of a sender is dropped, since no ledger
-// can report its messages as delivered any more. If none is expired, the two oldest become one wider gap.
+// can report its messages as delivered any more. If none is expired, the two oldest of one epoch become one wider gap.
+// If all epochs differ, the oldest becomes a bare ID.
 const maxGapsPerSender = 16
 
 // Cursor holds, for each sender, the last entry that the program has handled, and
@@ -65,8 +66,8 @@ type Cursor struct {
 }
 
 // NewCursor returns the cursor that follows the entries with the given IDs, in any order. IDs do not show which
-// earlier messages the program has handled, so a node reports as applied only those that it has handed over itself.
-// To have them reported from a replaced disk too, use [Cursor.Advance] and store the cursor's text.
+// earlier messages the program has handled, so a node confirms only those that it has handed over itself.
+// To have them confirmed from a replaced disk too, use [Cursor.Advance] and store the cursor's text.
 func NewCursor(ids ...ID) Cursor {
 	var cursor Cursor
 	for _, id := range ids {
@@ -104,13 +105,19 @@ func (c *Cursor) Advance(id ID) {
 	}
 	if id.isGap() {
 		updated.gaps = addGap(updated.gaps, id)
+		if len(updated.gaps) > maxGapsPerSender {
+			if dropped := importID(updated.gaps[0]).Serial; dropped.After(updated.unverified) {
+				updated.unverified = dropped
+			}
+			updated.gaps = updated.gaps[1:]
+		}
 	}
 	c.tree = c.tree.withPosition(updated)
 }
 
 func (id ID) isGap() bool { return id.GapStart > 0 && id.GapStart <= id.Sequence }
 
-// addGap returns a new array with gaps and id.
+// addGap returns a new array with gaps and id. It exceeds maxGapsPerSender if no gap can be dropped or merged.
 func addGap(gaps []ID, id ID) []ID {
 	sorted := append(slices.Clone(gaps), id)
 	slices.SortFunc(sorted, func(a, b ID) int { return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.GapStart, b.GapStart)) })
@@ -134,7 +141,7 @@ func addGap(gaps []ID, id ID) []ID {
 			return slices.Delete(merged, index, index+1)
 		}
 	}
-	return merged[1:]
+	return merged
 }
 
 // Covers reports whether the entry with id is handled.

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/kernwick/kernwick"
@@ -39,4 +41,14 @@ func TestBareIDDoesNotApplyAGapAfterAWipe(t *testing.T) {
 	fleet := fleettest.Start(t, "{}")
 	missed, _ := readGapAndWipe(t, fleet)
 	requireNeverApplied(t, fleet, openNode(t, fleet), parseCursor(t, missed.String()), missed)
+}
+
+func TestCursorThatDropsAGapDoesNotStateThatItIsHandled(t *testing.T) {
+	var cursor kernwick.Cursor
+	for epoch := uint64(1); epoch <= 17; epoch++ {
+		cursor.Advance(kernwick.ID{Sender: "s/a", Epoch: epoch, Sequence: epoch, GapStart: epoch})
+	}
+	if elements := strings.Split(cursor.String(), ","); len(cursor.Gaps()) != 16 || !slices.Contains(elements, "s~a~1~1") {
+		t.Errorf("cursor = %s, expected 16 gaps and the bare ID of the first", cursor)
+	}
 }

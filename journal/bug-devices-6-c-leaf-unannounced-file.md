@@ -4,3 +4,5 @@ A model tester of the devices killed the leaf just after it had stored a claim. 
 
 The line followed the claim, and a claimed message is never offered again. It now precedes the claim. The cost is that a crash between the two repeats the line.
 Test: `ConfirmsNothingFromAFailedSync` in `examples/c-leaf`, which now requires the line after a failure of each of the four syncs.
+
+The tester's script read the claims file after the first line, which now precedes that file. It waits for both, and still finds 24 of 300 with the earlier leaf.

@@ -1,15 +1,26 @@
-# A wiped node applied a message that the application got only as a gap
+# A wiped node confirmed a message that the application got only as a gap
 
 This was [known](cursor-gaps.md), and a model tester of histories showed it on real processes: a cursor of bare IDs had the same text as one without gaps.
 
-A cursor that a program has advanced entry by entry now ends with `ID:handled`, and every frame has such a `position`. Through a bare ID, or one given to `NewCursor`, a node reports as `applied`
-only what it has handed over from its present disk.
+A cursor that a program has advanced entry by entry now ends with `ID:handled`, and every frame has such a `position`. A bare ID, or one given to `NewCursor`, vouches only for
+what the node has handed over from its present disk. At each subscription, commit or release:
 
-The cost: after a wipe, messages before a bare ID are not applied again, so a clearance at `level=applied` needs a new closure message. That includes cursors stored by earlier releases.
+- The messages that the disk still lacks are claimed as skipped, so they stay `pending`. A refusal would be wrong for a message that the program did handle.
+- Those that are confirmed and unread are never applied. The node withdraws the confirmation of a `safety` message among them, which ends its clearance.
 
-What remains:
+Three related holes are closed. After a restart, every stored message counted as read; a marker in the log now shows which ones arrived while no application had subscribed.
+A cursor's gap was stored only with the next commit, so a restart confirmed its messages; it now precedes them. A 17th gap in 17 epochs was dropped; it now becomes a bare ID.
 
-- Such a message is still `delivered`, which is true of the node, and clears at that level. Refusing it would be a wrong answer for a message that the program did handle, and the two cursors are equal.
-- A node does not store which entries it has handed over. If it fetches the message after the wipe and restarts before a bare cursor is committed, the message is applied.
+**Cost.** After a wipe, messages before a bare ID are not confirmed again, so the clearance of a message needs a new closure. That includes cursors stored by earlier releases.
+A withdrawn message is `refused` if the ledger got no earlier receipt for it.
 
-Test: `TestBareIDDoesNotApplyAGapAfterAWipe`.
+**What remains.**
+
+- A node that fetches the message before any cursor is presented reports `delivered`, which is final. Its disk and its input are those of a new node whose application has not started, which must confirm.
+- A cursor at a message of a lost history covers the recovered messages of the epoch before it, if the wipe precedes their gap notice. A cursor would need the end of every epoch. That was not built.
+  `TestCursorOfALostHistoryDoesNotApplyTheRecoveredTail` is an expected failure.
+
+**Checker.** A replaced disk excused every receipt for an earlier message. The simulator now records what each replaced disk held, and only that excuses one.
+It draws no late cursors: its applications have no decoder, so a message behind one of their gaps can never be fetched.
+
+Tests: `TestBareIDDoesNotApplyAGapAfterAWipe`, `TestCursorThatDropsAGapDoesNotStateThatItIsHandled`, and `internal/device/inbox/unverified_test.go`.

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kernwick/kernwick/lab/scenario"
@@ -11,11 +12,25 @@ func (c *Checker) holdsMessage(audit *Audit, m *summary) bool {
 	return audit.Readable[m.id] == m.digest || audit.Committed[c.plan.Senders[m.publish.Sender].Name] >= m.sequence
 }
 
+// hasUncommittedMessage is holdsMessage for a message that the application has not passed.
+func hasUncommittedMessage(audit *Audit, m *summary) bool { return audit.Readable[m.id] == m.digest }
+
+// mayBeOnReplacedDisk reports whether a receipt for m can have come from a clone, or from a disk that was replaced by end.
+// Without a record of the replaced disks, any of them may have held it.
+func (c *Checker) mayBeOnReplacedDisk(node int, end time.Duration, m *summary, holds func(*Audit, *summary) bool) bool {
+	window, disks := Interval{m.Start, end}, c.timeline.ReplacedDisks
+	if !c.health.wasDiskReplaced(node, window) {
+		return false
+	}
+	return len(disks) == 0 || c.health.hasClone(node, window) ||
+		slices.ContainsFunc(disks, func(disk Audit) bool { return disk.Node == node && disk.Overlaps(window) && holds(&disk, m) })
+}
+
 // checkAudits checks that a message whose receipt the client saw at confirmedAt
-// was on each later image of the node's disk, unless the disk was replaced in between.
+// was on each later image of the node's disk, unless a disk that was replaced in between held it.
 func (m *messageCheck) checkAudits(node int, confirmedAt time.Duration) {
 	for _, audit := range m.audits[node] {
-		if confirmedAt >= audit.End || m.health.wasDiskReplaced(node, Interval{m.Start, audit.Start}) || m.health.hasClone(node, Interval{m.Start, confirmedAt}) {
+		if confirmedAt >= audit.End || m.mayBeOnReplacedDisk(node, audit.Start, m.summary, m.holdsMessage) || m.health.hasClone(node, Interval{m.Start, confirmedAt}) {
 			continue
 		}
 		m.totals.AuditedDeliveries++

@@ -87,6 +87,17 @@ func TestFalseReceiptsAreFound(t *testing.T) {
 			f.addFault(scenario.ActionPowerLoss, 8*second, 9*second, robotC)
 			f.addAudit(robotC, 8*second, 9*second, 1, 2)
 		}},
+		{"receipt from a new disk that lacks the message", RuleNotOnDisk, func(f *fixture) {
+			f.addFault(scenario.ActionWipe, 4500*millisecond, 4600*millisecond, robotC)
+			f.ReplacedDisks = []Audit{{Node: robotC, Interval: Interval{4500 * millisecond, 4500 * millisecond}}}
+			f.addFault(scenario.ActionPowerLoss, 8*second, 9*second, robotC)
+			f.addAudit(robotC, 8*second, 9*second)
+		}},
+		{"receipt from a new disk for a gap", RuleNotHandedOff, func(f *fixture) {
+			f.addFault(scenario.ActionWipe, 5040*millisecond, 20*second, robotC)
+			f.ReplacedDisks = []Audit{{Node: robotC, Interval: Interval{5040 * millisecond, 5040 * millisecond}}}
+			f.logs[robotC][2] = newGap(3, 3)
+		}},
 		{"not fetched again after a wipe", RuleNotHandedOff, func(f *fixture) {
 			f.addFault(scenario.ActionWipe, 5040*millisecond, 6*second, robotC)
 			f.logs[robotC] = f.logs[robotC][:2]

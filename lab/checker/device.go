@@ -155,12 +155,16 @@ func (d *DeviceCheck) checkGapContent(handoff Handoff, coveredMessages []siteSum
 		lacksFormat := d.node.Class.MaxFormat < m.traffic.MinFormat
 		switch {
 		case !m.targets.certain.Contains(d.member):
-		case m.delivered.Contains(d.member) && !d.wasDiskReplacedSince(m.Start):
+		case m.delivered.Contains(d.member) && !d.mayHaveLostWithDisk(m.summary):
 			d.reportViolation(RuleNotHandedOff, "%s is delivered, but the application got the gap notice %+v", m.id, handoff)
 		case handoff.Reason == StateExpired.String() && !hasExpired, handoff.Reason != StateExpired.String() && !lacksFormat:
 			d.reportViolation(RuleWrongGap, "the reason of the gap notice %+v is not true of %s", handoff, m.id)
 		}
 	}
+}
+
+func (d *DeviceCheck) mayHaveLostWithDisk(m *summary) bool {
+	return d.checker.mayBeOnReplacedDisk(d.node.Index, Never, m, hasUncommittedMessage)
 }
 
 func (d *DeviceCheck) wasDiskReplacedSince(at time.Duration) bool {
@@ -178,7 +182,7 @@ func (d *DeviceCheck) Finish() {
 			!c.health.outages[d.node.SiteIndex].overlaps(lastWindow)
 		for _, m := range d.getCursor(sender).remaining {
 			isDue := isCaughtUp && m.settledAt <= lastWindow.Start
-			if m.delivered.Contains(d.member) && (isDue || !isAudited && !d.wasDiskReplacedSince(m.Start)) {
+			if m.delivered.Contains(d.member) && (isDue || !isAudited && !d.mayHaveLostWithDisk(m.summary)) {
 				d.reportViolation(RuleNotHandedOff, "%s is delivered, but the application never got it", m.id)
 			} else if m.missed.Contains(d.member) && isDue {
 				d.reportViolation(RuleSilentlySkipped, "%s is refused, but the application got neither it nor a gap notice", m.id)

@@ -39,6 +39,8 @@ type Timeline struct {
 	// PositionReports is ordered by Start.
 	PositionReports []PositionReport
 	Audits          []Audit
+	// ReplacedDisks has the last content of each disk that a fault replaced at Start. Only the simulator records them.
+	ReplacedDisks []Audit
 	// End is when the clients stopped.
 	End time.Duration
 }

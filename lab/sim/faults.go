@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"syscall"
 
@@ -134,6 +135,9 @@ func (n *node) selectError(action scenario.Action, err error) error {
 
 // alterDisk does to the disk of a dead node what action calls for.
 func (n *node) alterDisk(action scenario.Action) {
+	if action.ReplacesDisk() && n.sim.isChecked {
+		n.recordReplacedDisk()
+	}
 	switch action {
 	case scenario.ActionPowerLoss:
 		n.disk = n.disk.Crash(n.sim.source)
@@ -144,6 +148,15 @@ func (n *node) alterDisk(action scenario.Action) {
 	case scenario.ActionForeignDisk:
 		n.disk, n.hadForeignDisk = n.drawOtherNode().disk.Clone(), true
 	}
+}
+
+func (n *node) recordReplacedDisk() {
+	audit, err := load.ConvertAudit(cluster.AuditFiles(n.disk.Crash(nil)))
+	if err != nil {
+		panic(fmt.Errorf("audit the disk of %s: %w", n.Name, err))
+	}
+	audit.Node, audit.Interval = n.Index, checker.Interval{Start: n.sim.Now(), End: n.sim.Now()}
+	n.sim.replacedDisks = append(n.sim.replacedDisks, audit)
 }
 
 // drawOtherNode returns a node with another identity, and of the same class if there is one.

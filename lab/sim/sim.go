@@ -88,6 +88,8 @@ type simulation struct {
 	policies map[int]*hedge.Policy
 	// records is set when the load driver has finished.
 	records *checker.Records
+	// replacedDisks becomes part of records.
+	replacedDisks []checker.Audit
 }
 
 // Execute simulates a scenario and checks it. A panic in a node is an error.
@@ -245,6 +247,7 @@ func (s *simulation) executePlan(ctx context.Context, plan *scenario.Plan) (resu
 	if err := s.runUntil(ctx, func() bool { return s.records != nil }); err != nil {
 		return nil, err
 	}
+	s.records.ReplacedDisks = s.replacedDisks
 	run.Timeline, run.Checker = &s.records.Timeline, checker.CheckRecords(s.scenario, plan, s.records)
 	s.checkNodes(run)
 	return report.Build(run), nil

@@ -50,3 +50,21 @@ func TestUncommittedMessageProvesAnUnmarkedInboxForeign(t *testing.T) {
 	f.waitUntilReady(robot1)
 	f.requireConfirmedWithin(settleTimeout, ledger.Publish{To: "name=" + robot1})
 }
+
+func TestUnmarkedInboxConfirmsNothingThatAnotherNodeCommitted(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{})
+	f.injectFault(scenario.ActionKill, robot2)
+	missed, shared := f.publishMessage(ledger.Publish{To: "name=" + robot2}), f.publishMessage(ledger.Publish{})
+	f.Run(settleTimeout)
+	for _, disk := range []func() *store.MemFS{
+		func() *store.MemFS { return f.copyUnmarkedDisk(robot1) },
+		func() *store.MemFS { return f.GetDisk(robot2).Crash(nil) },
+	} {
+		requireNoError(t, f.RestartOnDisk(robot2, disk()))
+		f.Run(settleTimeout)
+		f.requirePeerState(missed, robot2, ledger.PeerPending, ledger.ReasonNone)
+		f.requirePeerState(shared, robot2, ledger.PeerPending, ledger.ReasonNone)
+		f.requireConfirmedWithin(settleTimeout, ledger.Publish{To: "name=" + robot2})
+	}
+}

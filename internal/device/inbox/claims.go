@@ -65,6 +65,9 @@ func (s *stream) extendRuns(confirmed *entry) {
 		Sender: s.sender, Epoch: epoch, Outcome: receipt.Delivered,
 		First: getFirstSequenceAfter(s.getConfirmed(), epoch, 1), Last: confirmed.serial.Sequence,
 	}
+	if confirmed.isInherited && confirmed.gap == nil {
+		run.First = run.Last // An earlier sequence may have targeted only the present owner.
+	}
 	if gap := confirmed.gap; gap != nil {
 		run.First, run.Outcome = max(run.First, gap.First), receipt.Skipped
 		if gap.Reason != wire.GapExpired {

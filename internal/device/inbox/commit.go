@@ -70,32 +70,6 @@ func (in *Inbox) RequestCommit(now monotonic.Time, done func(now monotonic.Time,
 	in.commits.requestCheckpoint(now)
 }
 
-// NoteUnverified precedes the Commit of a cursor that does not show, through the given positions, which messages the
-// application has handled. Those that this disk has not handed over, and earlier ones, are then never claimed as Applied.
-func (in *Inbox) NoteUnverified(positions Cursor) {
-	if in.streams.validateCursor(positions) != nil {
-		return // Commit reports it.
-	}
-	in.streams.applyCursor(positions, func(s *stream, serial message.Serial) {
-		if unread := s.findLastUnread(serial); unread.After(s.committed) && unread.After(s.released) {
-			s.released = unread
-		}
-	})
-}
-
-// findLastUnread returns the last uncommitted message through serial that no subscriber has got from this disk, or zero.
-func (s *stream) findLastUnread(serial message.Serial) message.Serial {
-	if serial.After(s.getConfirmed()) {
-		return serial
-	}
-	for index, start := countThrough(s.backlog, serial)-1, s.countCommitted(); index >= start; index-- {
-		if candidate := s.backlog[index]; candidate.gap == nil && !candidate.isRead && !candidate.isRecovered {
-			return candidate.serial
-		}
-	}
-	return message.Serial{}
-}
-
 // Release is Commit with the stored state, except that the messages that it newly covers are never claimed as Applied.
 func (in *Inbox) Release(now monotonic.Time, cursor Cursor) error {
 	if err := in.validateCommit(cursor, nil); err != nil {
@@ -192,6 +166,10 @@ func (in *Inbox) appendCheckpoint() []checkpointPosition {
 	}
 	supersededRanges := in.missed.appendRecord(in.log)
 	in.commits.checkpoints.appendCommit(in.log, in.streams.list, in.commits.state)
+	if in.subscriber.isSubscribed {
+		in.subscriber.marker.storeState(in.log, true)
+	}
+	in.adoption.appendRecord(in.log)
 	in.commits.isDirty = false
 	if c := &in.commits; c.hasUnwrittenCommit {
 		c.lastCommit, c.hasUnwrittenCommit = cmp.Or(c.checkpoints.update, c.checkpoints.base), false

@@ -132,6 +132,9 @@ func (w *entryWriter) storeMessage(complete *entry, header *message.Header, inli
 	if complete.blob != nil {
 		offer.Encoding = wire.Absent
 	}
+	if !w.subscriber.isSubscribed {
+		w.subscriber.marker.storeState(w.log, false)
+	}
 	w.scratch = offer.AppendPrefix(w.scratch[:0])
 	complete.record, complete.arrival = w.log.Append(kindMessage, w.scratch[1:], inline), nil
 	w.subscriber.cacheMessage(complete, header, inline)

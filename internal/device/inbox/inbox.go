@@ -88,6 +88,7 @@ type Inbox struct {
 	subscriber subscriber
 	commits    commits
 	missed     missedRanges
+	adoption   adoptionMarker
 	zones      zoneTracker
 	syncs      syncSchedule
 	resolver   resolver

@@ -32,12 +32,15 @@ func (in *Inbox) NoteGap(gap GapNotice) {
 	if s == nil || gap.First > gap.Last || !in.missed.addRange(s, refusal) {
 		return
 	}
+	if refusal.End().After(s.getConfirmed()) {
+		releaseRecords(in.log, in.missed.appendRecord(in.log)) // It precedes the messages, which a restart would otherwise confirm.
+	}
 	// A message that was confirmed before the cursor was presented is neither confirmed again nor applied.
 	// A merged gap also spans messages that the application got. If it ends with a gap of this disk, they came from this disk.
 	last, isFound := searchEntries(s.backlog, refusal.End())
 	isFromThisDisk := isFound && s.backlog[last].gap != nil
 	for _, confirmed := range s.backlog[:countThrough(s.backlog[:s.confirmedCount], refusal.End())] {
-		if claim, isMissed := s.findRefusal(confirmed); isMissed && !confirmed.isRead && (!confirmed.isRecovered || !isFromThisDisk) {
+		if claim, isMissed := s.findRefusal(confirmed); isMissed && claim.Outcome == receipt.Refused && !confirmed.isRead && (!confirmed.wasReadable || !isFromThisDisk) {
 			in.uplink.withdrawConfirmation(s, claim)
 		}
 	}
@@ -69,15 +72,20 @@ func (s *stream) isSettled(refusal receipt.Claim) bool {
 
 // findRefusal returns the claim for candidate, if it is a message in a missed range. Sequences continue
 // across epochs, and a gap notice names only the epoch of its end, so a range covers earlier epochs too.
-func (s *stream) findRefusal(candidate *entry) (_ receipt.Claim, isMissed bool) {
-	for _, refusal := range s.missed {
-		refusal.Epoch = min(refusal.Epoch, candidate.serial.Epoch)
-		if candidate.gap == nil && containsSerial(&refusal, candidate.serial) {
-			refusal.First, refusal.Last = candidate.serial.Sequence, candidate.serial.Sequence
-			return refusal, true
+// A refusal takes precedence over a skipped range, which also covers the higher sequences of a lost history.
+func (s *stream) findRefusal(candidate *entry) (claim receipt.Claim, isMissed bool) {
+	serial := candidate.serial
+	for _, missed := range s.missed {
+		if missed.Outcome == receipt.Skipped && serial.Epoch < missed.Epoch {
+			missed.Last = max(missed.Last, serial.Sequence)
+		}
+		missed.Epoch = min(missed.Epoch, serial.Epoch)
+		if candidate.gap == nil && containsSerial(&missed, serial) && claim.Outcome != receipt.Refused {
+			missed.First, missed.Last = serial.Sequence, serial.Sequence
+			claim, isMissed = missed, true
 		}
 	}
-	return receipt.Claim{}, false
+	return claim, isMissed
 }
 
 // appendRecord stores the unsettled ranges if they have changed. It precedes the checkpoint whose cursor covers them.

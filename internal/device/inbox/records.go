@@ -24,6 +24,10 @@ const (
 	kindUpdate
 	// kindMissed is a sequence of claims, one for each range in missedRanges.
 	kindMissed
+	// kindSubscription is markerUnsubscribed or markerSubscribed. The last one replaces all others.
+	kindSubscription
+	// kindAdoption is empty. The entries that precede it are inherited.
+	kindAdoption
 )
 
 // checkpoint holds the application's commit, and all that remains of deleted entries.

@@ -15,6 +15,8 @@ import (
 type recovery struct {
 	*Inbox
 	scratch []byte
+	// superseded has the markers that a later one replaces.
+	superseded []*store.Record
 }
 
 // recoverRecords loads the last checkpoint, then replays the entries in their
@@ -36,6 +38,8 @@ func (r *recovery) recoverRecords(now monotonic.Time, records []*store.Record) {
 	for _, record := range records {
 		if record.Kind() == kindMessage && !r.recoverRecord(record, recoverMessage) ||
 			record.Kind() == kindMissed && !r.recoverRecord(record, r.recoverMissed) ||
+			record.Kind() == kindSubscription && !r.recoverRecord(record, r.recoverSubscription) ||
+			record.Kind() == kindAdoption && !r.recoverRecord(record, r.recoverAdoption) ||
 			record.Kind() == kindGap && !r.recoverRecord(record, r.recoverGap) {
 			unused = append(unused, record)
 		}
@@ -47,7 +51,7 @@ func (r *recovery) recoverRecords(now monotonic.Time, records []*store.Record) {
 			unused = append(unused, record)
 		}
 	}
-	for _, record := range unused {
+	for _, record := range append(unused, r.superseded...) {
 		r.log.Release(record)
 	}
 	for _, digest := range committedPayloads {
@@ -143,7 +147,8 @@ func (r *recovery) recoverMessage(record *store.Record, offer *wire.Offer) (isUs
 	if s == nil || !s.isNeeded(header.ID.Serial, offer.Previous) {
 		return false
 	}
-	stored := &entry{serial: header.ID.Serial, previous: offer.Previous, record: record, isRecovered: true, isSafety: header.Priority == message.Safety}
+	stored := &entry{serial: header.ID.Serial, previous: offer.Previous, record: record, isSafety: header.Priority == message.Safety}
+	stored.wasReadable = !r.subscriber.marker.isUnsubscribed
 	if offer.Encoding == wire.Absent {
 		if blob := r.payloads.Find(header.Digest); blob == nil || !blob.IsComplete() {
 			return false

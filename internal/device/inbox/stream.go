@@ -37,7 +37,7 @@ type stream struct {
 
 	// committed is the application's cursor. It may be ahead of resolved, or behind deleted.
 	committed message.Serial
-	// missed has a Refused claim for each unsettled gap of the application's cursor.
+	// missed has a Refused claim for each unsettled gap of the application's cursor, and a Skipped one for each range that may contain gaps.
 	missed []receipt.Claim
 	// durableCommitted is committed in the last durable checkpoint.
 	durableCommitted message.Serial
@@ -80,8 +80,10 @@ type entry struct {
 	// cached is the message for the subscriber, or nil if it has to be read from record.
 	cached   *cachedMessage
 	isSafety bool
-	// isRead means that a subscriber has got the entry since Open. For a recovered message, that is unknown before.
-	isRead, isRecovered bool
+	// isRead means that a subscriber has got the entry since Open, and wasReadable that one may have got it before.
+	isRead, wasReadable bool
+	// isInherited means that the entry was stored before an adoption, perhaps by another node.
+	isInherited bool
 	// lacksVerdict means that a decoder was unavailable for the message.
 	lacksVerdict bool
 }

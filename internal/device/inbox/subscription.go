@@ -57,6 +57,9 @@ func (e Entry) ID() message.ID {
 // Subscribe makes Next start after cursor. It replaces the earlier subscription.
 func (in *Inbox) Subscribe(cursor Cursor) {
 	in.subscriber.isSubscribed = true
+	if in.subscriber.marker.isUnsubscribed {
+		in.commits.isDirty, in.commits.dueAt = true, 0
+	}
 	for _, s := range in.streams.list {
 		s.position = message.Serial{}
 	}

@@ -136,7 +136,7 @@ func New(now monotonic.Time, config Config) (*Engine, error) {
 		return nil, fmt.Errorf("open the inbox: %w", err)
 	}
 	if engine.adoptAt != monotonic.Never {
-		engine.inbox.BeginAdoption()
+		engine.inbox.BeginAdoption(now)
 	}
 	engine.inbox.PrepareStorage(now)
 	if config.Credentials.Certificate.Role == identity.Leaf {

@@ -104,7 +104,7 @@ func (e *Engine) claimDirectory(now monotonic.Time) error {
 
 // advanceAdoption writes the owner once the node is ready, because a relay has then checked its inbox against the retained messages.
 func (e *Engine) advanceAdoption(now monotonic.Time) {
-	if now < e.adoptAt || e.inbox.RegisteredAt() == 0 || !e.GetHealth(now).Ready {
+	if now < e.adoptAt || e.inbox.RegisteredAt() == 0 || !e.inbox.IsAdoptionDurable() || !e.GetHealth(now).Ready {
 		return
 	}
 	e.adoptAt = monotonic.Never

@@ -1,0 +1,114 @@
+package inbox
+
+import (
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/receipt"
+	"github.com/kernwick/kernwick/internal/storage/store"
+)
+
+// unreadDetail explains the withdrawal of a confirmation by a cursor that does not list its gaps.
+const unreadDetail = "the application's cursor passed this message unread, and does not list its gaps"
+
+// NoteUnverified precedes each use of a cursor that does not show, through the given positions, which messages the
+// application has handled. It may have got those that this disk has not handed over as gap notices. They are
+// claimed as Skipped, or if they are already confirmed, never as Applied. A confirmed safety message is refused.
+func (in *Inbox) NoteUnverified(positions Cursor) {
+	if in.streams.validateCursor(positions) != nil {
+		return // Commit reports it.
+	}
+	isChanged := false
+	in.streams.applyCursor(positions, func(s *stream, serial message.Serial) {
+		if serial.After(s.committed) {
+			isChanged = in.withdrawUnread(s, serial) || isChanged
+			isChanged = in.missed.addUnverifiedRange(s, serial) || isChanged
+		}
+	})
+	if isChanged {
+		releaseRecords(in.log, in.missed.appendRecord(in.log))
+	}
+}
+
+// withdrawUnread handles the confirmed, uncommitted messages through end that no subscriber has got from this disk.
+func (in *Inbox) withdrawUnread(s *stream, end message.Serial) (hasRefusal bool) {
+	for index, count := s.countCommitted(), countThrough(s.backlog[:s.confirmedCount], end); index < count; index++ {
+		candidate := s.backlog[index]
+		if candidate.gap != nil || candidate.isRead || candidate.wasReadable {
+			continue
+		}
+		if _, isMissed := s.findRefusal(candidate); isMissed {
+			continue
+		}
+		serial := candidate.serial
+		if serial.After(s.released) {
+			s.released = serial
+		}
+		refusal := receipt.Claim{Sender: s.sender, Epoch: serial.Epoch, First: serial.Sequence, Last: serial.Sequence, Outcome: receipt.Refused, Detail: unreadDetail}
+		if candidate.isSafety && in.missed.addRange(s, refusal) {
+			in.uplink.withdrawConfirmation(s, refusal)
+			hasRefusal = true
+		}
+	}
+	return hasRefusal
+}
+
+// addUnverifiedRange makes the messages through end, which are neither confirmed nor committed, count as skipped.
+func (m *missedRanges) addUnverifiedRange(s *stream, end message.Serial) (isAdded bool) {
+	previous := s.getConfirmed()
+	if s.committed.After(previous) {
+		previous = s.committed
+	}
+	skipped := receipt.Claim{Sender: s.sender, Epoch: end.Epoch, First: 1, Last: end.Sequence, Outcome: receipt.Skipped}
+	if end.Epoch.Continues(previous.Epoch) {
+		skipped.First = previous.Sequence + 1
+	}
+	isCovering := func(known receipt.Claim) bool { return known.Outcome == receipt.Skipped && !end.After(known.End()) }
+	return end.After(previous) && skipped.First <= skipped.Last && !slices.ContainsFunc(s.missed, isCovering) && m.addRange(s, skipped)
+}
+
+// Bodies of a kindSubscription record.
+const (
+	markerUnsubscribed byte = iota
+	markerSubscribed
+)
+
+// subscriptionMarker records since when no application has subscribed, so that a later start knows which messages are unread.
+type subscriptionMarker struct {
+	// record is the last kindSubscription record, or nil. isUnsubscribed means that its body is markerUnsubscribed.
+	record         *store.Record
+	isUnsubscribed bool
+}
+
+// storeState appends a record unless the last one has that state.
+func (m *subscriptionMarker) storeState(log *store.Log, isSubscribed bool) {
+	if m.isUnsubscribed != isSubscribed {
+		return
+	}
+	superseded, body := m.record, markerUnsubscribed
+	if isSubscribed {
+		body = markerSubscribed
+	}
+	m.record, m.isUnsubscribed = log.Append(kindSubscription, []byte{body}), !isSubscribed
+	releaseRecords(log, superseded)
+}
+
+// recoverSubscription loads a marker. Each marker begins or ends a subscription, which may have read all earlier messages.
+func (r *recovery) recoverSubscription(record *store.Record, body []byte) (isUsed bool, err error) {
+	marker := &r.subscriber.marker
+	if marker.record != nil {
+		r.superseded = append(r.superseded, marker.record)
+	}
+	marker.record, marker.isUnsubscribed = record, slices.Equal(body, []byte{markerUnsubscribed})
+	r.streams.visitEntries(func(recovered *entry) { recovered.wasReadable = true })
+	return true, nil
+}
+
+// visitEntries calls visit for the resolved and the pending entries of all streams.
+func (t *streamTable) visitEntries(visit func(*entry)) {
+	for _, s := range t.list {
+		for _, visited := range slices.Concat(s.backlog, s.pending) {
+			visit(visited)
+		}
+	}
+}
