@@ -99,6 +99,7 @@ func TestClientLeavesAGatewayThatAnswersSlowlyButBeforeTheFailoverDelay(t *testi
 	}
 }
 
+// The gateway is of a release without cancellations.
 func TestAnUnknownPublishIsResolvedBeforeTheSendersNext(t *testing.T) {
 	var mutex sync.Mutex
 	var accepted []string
@@ -107,6 +108,10 @@ func TestAnUnknownPublishIsResolvedBeforeTheSendersNext(t *testing.T) {
 		if ctx.Err() == nil {
 			cancel()
 			staySilent(writer, request)
+			return
+		}
+		if request.URL.Query().Has(cancelParameter) {
+			respondWith(http.StatusBadRequest, `{"detail": "unknown parameter", "parameter": "cancel"}`)(writer, request)
 			return
 		}
 		body, _ := io.ReadAll(request.Body)

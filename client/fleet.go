@@ -7,7 +7,7 @@ import (
 )
 
 // SetPositions returns once the positions are committed. After ErrOutcomeUnknown, the next
-// call for site first repeats this one, so that a delayed copy cannot overwrite a later position.
+// call for site first cancels this one, so that a delayed copy cannot overwrite a later position.
 func (c *Client) SetPositions(ctx context.Context, site string, positions Positions) error {
 	_, err := c.ReportPositions(ctx, site, positions)
 	return err
@@ -58,14 +58,14 @@ func (c *Client) RemoveMemberOffSite(ctx context.Context, name string) (*Member,
 func (c *Client) EnrollMember(ctx context.Context, site string, enrollment Enrollment) (*Member, error) {
 	request := newJSONRequest(http.MethodPost, enrollment, "sites", site, "members")
 	request.duration = fanOutDuration
-	return mutateResource[Member](ctx, c, request)
+	return createResource[Member](ctx, c, request)
 }
 
 // EnrollMembers adds all of enrollments to site, or none, and returns the members in the same order. It can be repeated like EnrollMember.
 func (c *Client) EnrollMembers(ctx context.Context, site string, enrollments []Enrollment) (*MemberList, error) {
 	request := newJSONRequest(http.MethodPost, EnrollmentList{Members: enrollments}, "sites", site, "members", "batch")
 	request.duration = fanOutDuration
-	return mutateResource[MemberList](ctx, c, request)
+	return createResource[MemberList](ctx, c, request)
 }
 
 // TransferMember declares that a leaf has left its site, and enrolls it in another with the same key, class and labels.
@@ -73,7 +73,7 @@ func (c *Client) EnrollMembers(ctx context.Context, site string, enrollments []E
 func (c *Client) TransferMember(ctx context.Context, name string, transfer Transfer) (*Member, error) {
 	request := newJSONRequest(http.MethodPost, transfer, "members", name, "transfer")
 	request.duration = fanOutDuration
-	return mutateResource[Member](ctx, c, request)
+	return createResource[Member](ctx, c, request)
 }
 
 // ImmobilizeMember states, or withdraws the statement, that a robot cannot move.
@@ -97,7 +97,7 @@ func (c *Client) GetSite(ctx context.Context, site string) (*Site, error) {
 
 // AddSite adds a site to the fleet.
 func (c *Client) AddSite(ctx context.Context, site NewSite) error {
-	_, err := mutateResource[struct{}](ctx, c, newJSONRequest(http.MethodPost, site, "sites"))
+	_, err := createResource[struct{}](ctx, c, newJSONRequest(http.MethodPost, site, "sites"))
 	return err
 }
 

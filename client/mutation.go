@@ -1,10 +1,12 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
+	"net/http"
 	"runtime"
 	"slices"
 	"sync"
@@ -18,12 +20,15 @@ const CallIDHeader = "Kernwick-Call-Id"
 const earlierCallIndex = -1
 
 // sendMutation sends a change that must not take effect after a later change of the same scope.
-// It first repeats each earlier one whose outcome is unknown, until that has a final answer.
+// It first cancels each earlier one whose outcome is unknown.
 func sendMutation[T any](ctx context.Context, client *Client, scopeName string, mutation *request) (*T, error) {
+	if err := mutation.checkHeaderSize(); err != nil {
+		return nil, err
+	}
 	scope := client.acquireScope(scopeName)
 	defer client.releaseScope(scope)
-	if client.repeatsUnresolved(scope, mutation) {
-		// The earlier call may be accepted while it is resolved, and this one then be refused for overload.
+	if client.adoptUnresolved(scope, mutation) || mutation.callID != "" {
+		// The earlier call may have taken effect, and this one be refused for overload.
 		mutation.unknownCopies = []int{earlierCallIndex}
 	}
 	if err := client.admitMutation(ctx, scope, mutation); err != nil {
@@ -34,7 +39,7 @@ func sendMutation[T any](ctx context.Context, client *Client, scopeName string, 
 	body, isOutcomeUnknown, err := client.fetchBody(ctx, mutation)
 	if isOutcomeUnknown {
 		if mutation.predecessorDone != nil {
-			<-mutation.predecessorDone // A successor that was repeated first would wait for its timeout.
+			<-mutation.predecessorDone // A successor that was resolved first would wait for its timeout.
 		}
 		client.addUnresolved(scope, mutation)
 		return nil, mutation.wrapUnknownOutcome(err)
@@ -43,14 +48,42 @@ func sendMutation[T any](ctx context.Context, client *Client, scopeName string, 
 	return decodeBody[T](body, err)
 }
 
-func (c *Client) repeatsUnresolved(scope *mutationScope, next *request) bool {
+// adoptUnresolved reports whether next repeats an unresolved call. If next.isRepeatable, it takes the ID of an equal call, and so gets that call's answer.
+func (c *Client) adoptUnresolved(scope *mutationScope, next *request) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if index := slices.IndexFunc(scope.unresolved, next.hasSameContent); index >= 0 && next.isRepeatable {
+		next.callID = scope.unresolved[index].callID
+	}
 	return slices.ContainsFunc(scope.unresolved, next.isRepetitionOf)
 }
 
 func (r *request) isRepetitionOf(earlier *request) bool {
 	return r.callID == earlier.callID || r.idempotencyKey != "" && r.idempotencyKey == earlier.idempotencyKey
+}
+
+func (r *request) hasSameContent(other *request) bool {
+	return r.method == other.method && r.target == other.target && r.contentType == other.contentType &&
+		r.idempotencyKey == other.idempotencyKey && bytes.Equal(r.body, other.body)
+}
+
+// maxHeaderBytes is below the limit of a gateway, with room for the token and the parameters of a cancellation.
+const maxHeaderBytes = 416 << 10
+
+// checkHeaderSize rejects a request that no gateway would read, and whose outcome none could therefore resolve.
+func (r *request) checkHeaderSize() error {
+	if size := len(r.target) + len(r.contentType) + len(r.idempotencyKey) + len(r.callID); size > maxHeaderBytes {
+		status := http.StatusRequestHeaderFieldsTooLarge
+		detail := fmt.Sprintf("the parameters and headers of %s %.100s have %d bytes, and the limit is %d", r.method, r.target, size, maxHeaderBytes)
+		return &Problem{Status: status, Title: http.StatusText(status), Detail: detail, Final: true}
+	}
+	return nil
+}
+
+// createResource sends a change that needs no order among others, because the ledger rejects a second one with the same name.
+func createResource[T any](ctx context.Context, client *Client, creation *request) (*T, error) {
+	creation.callID = rand.Text()
+	return callAPI[T](ctx, client, creation)
 }
 
 // mutateResource is sendMutation with the request's own resource as the scope.
@@ -72,18 +105,18 @@ func (r *request) wrapUnknownOutcome(cause error) error {
 	return fmt.Errorf("%w for %s: %w", ErrOutcomeUnknown, r.describeCall(), cause)
 }
 
-// maxResolveBatchSize bounds the unresolved mutations of one scope that are repeated at once.
+// maxResolveBatchSize bounds the unresolved mutations of one scope that are resolved at once.
 const maxResolveBatchSize = 64
 
-// resolveMutations repeats the unresolved mutations, oldest first, in batches that double while they are answered. Their
+// resolveMutations resolves the unresolved mutations, oldest first, in batches that double while they are answered. Their
 // calls overlapped, since each would otherwise have waited for the other, so they have no order. The caller holds scope.admission.
-func (c *Client) resolveMutations(ctx context.Context, scope *mutationScope) error {
+func (c *Client) resolveMutations(ctx context.Context, scope *mutationScope, next *request) error {
 	for batchSize := 1; ; batchSize = min(2*batchSize, maxResolveBatchSize) {
 		batch := c.listOldestUnresolved(scope, batchSize)
 		errs := make([]error, len(batch))
 		var calls sync.WaitGroup
 		for index, earlier := range batch {
-			calls.Go(func() { errs[index] = c.resolveMutation(ctx, scope, earlier) })
+			calls.Go(func() { errs[index] = c.resolveMutation(ctx, scope, earlier, next) })
 		}
 		calls.Wait()
 		if err := cmp.Or(errs...); err != nil || len(batch) == 0 {
@@ -92,8 +125,18 @@ func (c *Client) resolveMutations(ctx context.Context, scope *mutationScope) err
 	}
 }
 
-func (c *Client) resolveMutation(ctx context.Context, scope *mutationScope, earlier *request) error {
-	if _, isOutcomeUnknown, err := c.fetchBody(ctx, earlier); isOutcomeUnknown {
+// resolveMutation makes sure that earlier cannot take effect after next. A repetition would execute an outdated change, or publish
+// a purged message again, so it is used only if next is that very call, or while an upgrade has not yet brought cancellations.
+func (c *Client) resolveMutation(ctx context.Context, scope *mutationScope, earlier, next *request) error {
+	resolution := earlier
+	if next.callID != earlier.callID || !next.hasSameContent(earlier) {
+		resolution = earlier.buildCancellation()
+	}
+	_, isOutcomeUnknown, err := c.fetchBody(ctx, resolution)
+	if isCancellationUnsupported(err) {
+		_, isOutcomeUnknown, err = c.fetchBody(ctx, earlier)
+	}
+	if isOutcomeUnknown {
 		return err
 	}
 	c.mutex.Lock()

@@ -49,9 +49,9 @@ type Publication struct {
 // Publish returns once the message is accepted. Wait waits for its receipts.
 //
 // An error that wraps ErrOutcomeUnknown means that the message may still be
-// accepted. The next Publish of the same sender first repeats it until it has a
-// definite answer, so it cannot be ordered after a later message. After any other
-// error the message is not accepted.
+// accepted. To make sure that it is, publish it again with the same IdempotencyKey.
+// The next Publish of the same sender first cancels the call, so it cannot be
+// ordered after a later message. After any other error the message is not accepted.
 func (c *Client) Publish(ctx context.Context, publication Publication) (*Status, error) {
 	if err := publication.checkHeaders(); err != nil {
 		return nil, err

@@ -17,6 +17,9 @@ const (
 	maxMultiplexedBytes = 16 << 10
 )
 
+// PublisherIDHeader is equal in the publishes of one Publisher. The parameter after then ignores a message that another has left under that key.
+const PublisherIDHeader = "Kernwick-Publisher-Id"
+
 // ErrPredecessorFailed marks a message that is not accepted because an earlier one of its Publisher has failed.
 var ErrPredecessorFailed = errors.New("an earlier publish has failed")
 
@@ -25,6 +28,7 @@ var ErrPredecessorFailed = errors.New("an earlier publish has failed")
 // of the program, submit the rest with the same idempotency keys to a new Publisher. It is safe for concurrent use.
 type Publisher struct {
 	client *Client
+	id     string
 	sender string
 	slots  semaphore
 	window sendWindow
@@ -50,7 +54,7 @@ func (c *Client) NewPublisher(sender string, maxInFlight int) *Publisher {
 	// A message that waited for a slot of the scope could be the predecessor of all that hold one.
 	slotCount := min(cmp.Or(max(maxInFlight, 0), DefaultMaxInFlight), maxScopeMutationCount)
 	return &Publisher{
-		client: c, sender: sender, slots: make(semaphore, slotCount),
+		client: c, id: rand.Text(), sender: sender, slots: make(semaphore, slotCount),
 		window: sendWindow{size: uint64(slotCount), waiters: map[uint64]chan struct{}{}},
 	}
 }
@@ -164,13 +168,15 @@ func (p *Publisher) sendAfter(ctx context.Context, index uint64, previous *Pendi
 		var predecessorDone chan struct{}
 		publication.After = ""
 		if previous != nil && !previous.isAccepted() {
-			if failed := p.getFailed(); failed != nil && failed.index <= previous.index {
-				return nil, failed.explainToSuccessor()
-			}
 			publication.After, predecessorDone = previous.idempotencyKey, previous.done
+		}
+		// An accepted predecessor may be a replay behind the failed message.
+		if failed := p.getFailed(); failed != nil && failed.index < index {
+			return nil, failed.explainToSuccessor()
 		}
 		request := publication.buildRequest()
 		request.isMultiplexed, request.predecessorDone = len(publication.Payload) <= maxMultiplexedBytes, predecessorDone
+		request.publisherID = p.id
 		hasYielded := false
 		request.yieldToOverload = func() bool {
 			hasYielded = p.window.recordRefusal(index)

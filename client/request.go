@@ -26,6 +26,10 @@ type request struct {
 	idempotencyKey string
 	// callID is set for a mutation.
 	callID string
+	// publisherID is set for a message of a Publisher.
+	publisherID string
+	// isRepeatable means that a further copy has no other effect than a further call, after any delay.
+	isRepeatable bool
 	// duration is how long a healthy gateway may need, beyond an ordinary request.
 	duration time.Duration
 	isStream bool
@@ -136,6 +140,9 @@ func (c *Client) sendAttempt(ctx context.Context, gatewayIndex int, request *req
 	}
 	if request.callID != "" {
 		httpRequest.Header.Set(CallIDHeader, request.callID)
+	}
+	if request.publisherID != "" {
+		httpRequest.Header.Set(PublisherIDHeader, request.publisherID)
 	}
 	transport := c.requestTransport
 	if request.isStream || request.isMultiplexed {

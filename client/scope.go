@@ -16,7 +16,7 @@ const stallFactor = 6
 // mutationScope orders the mutations of one sender or resource after those whose outcome is unknown.
 type mutationScope struct {
 	name string
-	// admission is held by the one call that repeats the unresolved mutations and then takes a slot.
+	// admission is held by the one call that resolves the unresolved mutations and then takes a slot.
 	admission semaphore
 	slots     semaphore
 	// Client.mutex guards the remaining fields.
@@ -100,7 +100,7 @@ func (c *Client) admitMutation(ctx context.Context, scope *mutationScope, next *
 		return c.explainUnsent(scope, next, waitCtx.Err())
 	}
 	for {
-		if err := c.resolveMutations(ctx, scope); err != nil {
+		if err := c.resolveMutations(ctx, scope, next); err != nil {
 			return c.explainUnsent(scope, next, err)
 		}
 		select {

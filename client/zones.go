@@ -10,7 +10,7 @@ import (
 )
 
 // CloseZone returns once the closure is committed. It stands until ReleaseZone. After ErrOutcomeUnknown, the
-// next change of that holder and zone first repeats this one, so that a delayed copy cannot take effect after it.
+// next change of that holder and zone first cancels this one, so that a delayed copy cannot take effect after it.
 func (c *Client) CloseZone(ctx context.Context, closure Closure) (*ClosureResult, error) {
 	path := buildClosurePath(closure.Site, closure.Zone, closure.Holder)
 	request := newRequest(http.MethodPut, buildLevelQuery(closure.Level).setText("reason", closure.Reason), path...)
@@ -19,10 +19,11 @@ func (c *Client) CloseZone(ctx context.Context, closure Closure) (*ClosureResult
 }
 
 // ReleaseZone returns once the release is committed. It fails with status 412 unless release.ClosureID is the holder's latest.
+// After ErrOutcomeUnknown, an equal call on the same Client returns the outcome of the earlier one.
 func (c *Client) ReleaseZone(ctx context.Context, release Release) error {
 	path := buildClosurePath(release.Site, release.Zone, release.Holder)
 	request := newRequest(http.MethodDelete, query{}.setText("closure_id", release.ClosureID), path...)
-	request.body, request.contentType = release.Payload, release.ContentType
+	request.body, request.contentType, request.isRepeatable = release.Payload, release.ContentType, true
 	_, err := sendMutation[struct{}](ctx, c, strings.Join(path, "/"), request)
 	return err
 }

@@ -137,7 +137,9 @@ func (s *state) applyRequestOnce(c *command) result {
 	if registration, isRegistration := request.Operation.(*Register); isRegistration {
 		return registration.apply(s, c)
 	}
-	if err, isKnown := s.nonces.findResult(request.Nonce); isKnown {
+	if err, isKnown := s.nonces.findResult(request.Nonce); s.isCancelledReplay(request, err) {
+		return request.AsPublish().apply(s, c)
+	} else if isKnown {
 		return result{err: err}
 	}
 	var outcome result

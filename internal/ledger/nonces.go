@@ -21,6 +21,9 @@ const (
 	zoneChanges
 	// nodeReports are what nodes report by themselves.
 	nodeReports
+	cancelledCalls
+	// publisherSteps are no results, but the keys that each Publish.PublisherID has reached.
+	publisherSteps
 	nonceClassCount
 )
 
@@ -39,6 +42,8 @@ func (s *siteTable) getNonceClass(request *Request) nonceClass {
 		return unsequencedPositions
 	case *CloseZone, *ReleaseZone:
 		return zoneChanges
+	case *CancelCall:
+		return cancelledCalls
 	case *SetSoftwareVersion, *RecordConnections:
 		return nodeReports
 	default:
@@ -54,7 +59,7 @@ func ComputeNonce(callID string, request *Request) uint64 {
 	content.ArrivalSpan = 0
 	if content.AsPublish() != nil {
 		publish := *content.AsPublish()
-		publish.Payload, publish.Resolved, content.Operation = nil, nil, &publish
+		publish.Payload, publish.Resolved, publish.PublisherID, content.Operation = nil, nil, 0, &publish
 	}
 	digest := sha256.Sum256(append(codec.AppendBytes(nil, callID), encodeCBOR(&content)...))
 	return max(binary.LittleEndian.Uint64(digest[:]), 1)

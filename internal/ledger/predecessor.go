@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -41,11 +42,41 @@ func computePredecessorKey(request *Publish) idempotencyKey {
 	return computeKey(&Request{Operation: &Publish{Sender: request.Sender, IdempotencyKey: request.After}})
 }
 
-func (s *messageStore) checkPredecessor(request *Publish) *Error {
-	if request.After == "" || s.findKey(computePredecessorKey(request)) != nil {
+func (s *state) checkPredecessor(request *Publish) *Error {
+	if request.After == "" {
 		return nil
 	}
-	return errorf(PreconditionFailed, "after", "after is %q, but sender %s has no accepted message with that Idempotency-Key", request.After, request.Sender)
+	predecessor := computePredecessorKey(request)
+	switch {
+	case s.findKey(predecessor) == nil:
+		return errorf(PreconditionFailed, "after", "after is %q, but sender %s has no accepted message with that Idempotency-Key", request.After, request.Sender)
+	case !s.hasPublisherReached(request, predecessor):
+		return errorf(PreconditionFailed, "after", "after is %q, but no publish of sender %s with that Idempotency-Key and this Kernwick-Publisher-Id has succeeded",
+			request.After, request.Sender)
+	}
+	return nil
+}
+
+// computeStepNonce mixes two values that are hashes already.
+func computeStepNonce(request *Publish, key idempotencyKey) uint64 {
+	return max(request.PublisherID^binary.LittleEndian.Uint64(key[:]), 1)
+}
+
+// hasPublisherReached reports whether the publisher of request has succeeded with key and its predecessors. It is true without a publisher.
+// A message that an earlier run left under key does not suffice, because this run's may have other content and be rejected.
+func (s *state) hasPublisherReached(request *Publish, key idempotencyKey) bool {
+	if request.PublisherID == 0 || !s.hasRevisedRules() {
+		return true
+	}
+	_, found := s.nonces.findResult(computeStepNonce(request, key))
+	return found
+}
+
+// recordPublisherStep follows the acceptance or the replay of request, whose key is key.
+func (s *state) recordPublisherStep(request *Publish, key idempotencyKey) {
+	if !s.hasPublisherReached(request, key) && (request.After == "" || s.hasPublisherReached(request, computePredecessorKey(request))) {
+		s.nonces.addResult(nonceResult{Nonce: computeStepNonce(request, key), Class: publisherSteps})
+	}
 }
 
 // submitPublish proposes a prepared publish, or holds it while its predecessor is unknown.
@@ -57,7 +88,10 @@ func (r *Replica) submitPublish(now monotonic.Time, request *Request, c *call) *
 		}
 		predecessor := computePredecessorKey(publish)
 		isExpected := order.proposedCounts[predecessor] == 0 && !order.rejected.containsKey(now, predecessor)
-		if isExpected && !r.state.mayHaveKey(predecessor) && !r.state.mayHaveKey(computeKey(request)) {
+		isReached := func(key idempotencyKey) bool {
+			return r.state.mayHaveKey(key) && r.state.hasPublisherReached(publish, key)
+		}
+		if isExpected && !isReached(predecessor) && !isReached(computeKey(request)) {
 			return order.holdPublish(&heldPublish{request: request, call: c, predecessor: predecessor, deadline: now.Add(predecessorTimeout)})
 		}
 	}

@@ -41,7 +41,7 @@ func (s *messageStore) findKey(key idempotencyKey) *entry {
 // computeFingerprint hashes the parameters of a publish.
 func computeFingerprint(request *Publish) uint64 {
 	parameters := *request
-	parameters.Payload, parameters.Resolved, parameters.ResolveError, parameters.After = nil, nil, "", ""
+	parameters.Payload, parameters.Resolved, parameters.ResolveError, parameters.After, parameters.PublisherID = nil, nil, "", "", 0
 	digest := sha256.Sum256(encodeCBOR(&parameters))
 	return binary.LittleEndian.Uint64(digest[:])
 }
@@ -54,6 +54,7 @@ func (s *state) publishMessage(envelope *Request, limit capacity, fullSites []st
 			return result{err: errorf(Invalid, "Idempotency-Key", "Idempotency-Key %q belongs to message %s, which has other content or parameters",
 				request.IdempotencyKey, known.getID())}
 		}
+		s.recordPublisherStep(request, key)
 		return result{entry: known, isReplay: request.IdempotencyKey != ""}
 	}
 	if err := s.checkPredecessor(request); err != nil {
@@ -69,6 +70,7 @@ func (s *state) publishMessage(envelope *Request, limit capacity, fullSites []st
 	}
 	e := s.acceptMessage(request, targets, key, fingerprint)
 	s.recordPublish(e, envelope)
+	s.recordPublisherStep(request, key)
 	return result{entry: e}
 }
 

@@ -60,6 +60,8 @@ type Publish struct {
 	IfLatest string `cbor:"12,keyasint,omitempty"`
 	// After, if set, is the IdempotencyKey of a message of Sender that must be accepted first.
 	After string `cbor:"19,keyasint,omitempty"`
+	// PublisherID, if set, is equal in the publishes of one ordered run. After then requires a predecessor that was accepted or replayed in that run.
+	PublisherID uint64 `cbor:"31,keyasint,omitempty"`
 	// ResendOf, if set, is the ID of an earlier message. Resolved then has the members that missed it, among which To selects.
 	ResendOf string `cbor:"30,keyasint,omitempty"`
 	// IdempotencyKey is scoped to Sender. Without one, Request.Nonce deduplicates.

@@ -1,7 +1,9 @@
 package api
 
 import (
+	"cmp"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"strconv"
 	"time"
@@ -30,6 +32,8 @@ type exchange struct {
 	releaseSubmission func()
 	// closureID is set once the request has closed a zone.
 	closureID string
+	// isCancellation means that the request must not be executed, but its call cancelled.
+	isCancellation bool
 	// statusCode is set once the response has begun.
 	statusCode int
 }
@@ -42,7 +46,8 @@ func (x *exchange) serveRoute(route *route) error {
 			return err
 		}
 		x.connections.markAuthorized(x.request.Context())
-		if route.isPublish() {
+		queryErr = cmp.Or(queryErr, x.parseCancellation())
+		if route.isPublish() && !x.isCancellation {
 			if err := x.admitPublish(); err != nil {
 				return err
 			}
@@ -55,7 +60,11 @@ func (x *exchange) serveRoute(route *route) error {
 	if queryErr != nil {
 		return queryErr
 	}
-	return route.handle(x)
+	err := route.handle(x)
+	if errors.Is(err, errCallCancelled) {
+		return writeJSON(x, http.StatusOK, struct{}{})
+	}
+	return err
 }
 
 func (x *exchange) writeBody(statusCode int, contentType string, body []byte) {

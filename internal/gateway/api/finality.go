@@ -16,8 +16,9 @@ func markFinal(problem *client.Problem, response *ledger.Response) *client.Probl
 }
 
 // markMalformed sets problem.Final for a request that no gateway accepts. One of a later version may know a name that this one does not.
-func markMalformed(problem *client.Problem) *client.Problem {
-	if problem.Status == http.StatusBadRequest && !strings.Contains(problem.Detail, "unknown") {
+// Only the size limit of a publish depends on the gateway's configuration.
+func markMalformed(problem *client.Problem, route *route) *client.Problem {
+	if problem.Status == http.StatusBadRequest && !strings.Contains(problem.Detail, "unknown") || problem.Status == http.StatusRequestEntityTooLarge && !route.isPublish() {
 		problem.Final = true
 	}
 	return problem

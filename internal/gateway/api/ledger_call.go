@@ -45,6 +45,9 @@ func (x *exchange) watchLedger(
 	if callID := x.request.Header.Get(client.CallIDHeader); callID != "" {
 		request.Nonce = ledger.ComputeNonce(callID, request)
 	}
+	if x.isCancellation && request.IsMutation() {
+		return x.cancelCall(ctx, site, request.Nonce)
+	}
 	var rejection *client.Problem
 	err := x.gateway.Call(ctx, site, request, func(response *ledger.Response) bool {
 		timer.Stop()

@@ -46,7 +46,7 @@ func (x *exchange) removeMember() error {
 // A site that does not answer prevents nothing, because a stolen gateway must be removable during an outage.
 func (x *exchange) checkBorrowingSites(name string) error {
 	siteRoster, index, err := x.resolveMember()
-	if err != nil {
+	if err != nil || x.isCancellation {
 		return err
 	}
 	for _, site := range x.gateway.GetRosters() {

@@ -116,6 +116,9 @@ var parameterSchemas = map[string]*huma.Schema{
 	"source":              describeText("Alternative to the field in the body."),
 	"as_of":               describeText("Alternative to the field in the body."),
 	"off_site":            {Type: huma.TypeBoolean, Description: "Declare that the robot has left the site, so that it blocks no zone. It may be removed already."},
+	"cancel":              {Type: huma.TypeBoolean, Description: "Do not execute the request, but answer 200 with an empty object once no copy with its Kernwick-Call-Id can take effect any more."},
+	"payload_size":        describeText("With cancel, the length of the omitted body in bytes."),
+	"payload_sha256":      describeText("With cancel, the hexadecimal SHA-256 of the omitted body."),
 	"confirm":             describeText("The site's name."),
 	"expires_at":          describeText("Expiry of the token (RFC 3339), after which the revocation is forgotten."),
 	"since":               describeText("Earliest time (RFC 3339)."),
@@ -204,7 +207,9 @@ func describeRoute(t *testing.T, schemas huma.Registry, route *route) *huma.Oper
 	}
 	if route.isPublish() {
 		result.Parameters = append(result.Parameters,
-			&huma.Param{Name: idempotencyKeyHeader, In: "header", Schema: describeText("A repeated key of the sender returns the same message.")})
+			&huma.Param{Name: idempotencyKeyHeader, In: "header", Schema: describeText("A repeated key of the sender returns the same message.")},
+			&huma.Param{Name: client.PublisherIDHeader, In: "header",
+				Schema: describeText("Random for each run of ordered publishes. after then requires that a publish with the same value has succeeded with that key.")})
 	}
 	return result
 }

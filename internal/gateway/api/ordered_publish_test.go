@@ -32,7 +32,8 @@ func startProxiedClient(test testing.TB, fleet *apitest.Fleet, intercept func(ht
 		proxy := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { intercept(writer, request, gateway) }))
 		proxy.Config.Protocols = new(http.Protocols)
 		proxy.Config.Protocols.SetUnencryptedHTTP2(true)
-		gateway.Transport = &http.Transport{Protocols: proxy.Config.Protocols}
+		gateway.Transport = &http.Transport{Protocols: new(*proxy.Config.Protocols)}
+		proxy.Config.Protocols.SetHTTP1(true)
 		proxy.Start()
 		test.Cleanup(proxy.Close)
 		config.Addresses = append(config.Addresses, proxy.URL)

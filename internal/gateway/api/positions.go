@@ -21,15 +21,15 @@ func (x *exchange) setPositions() error {
 		return err
 	}
 	ttl, err := convertTTL(body.TTL)
-	if err != nil {
+	if err != nil && !x.isCancellation {
 		return err
 	}
 	request := &ledger.Request{Operation: &ledger.SetPositions{Positions: body.Positions, Source: body.Source, SourceSequence: body.SourceSequence, TTL: ttl}}
-	if body.TTL != nil && *body.TTL == client.NoTTL && !x.claims.AllowsAction(token.Admin) {
+	if body.TTL != nil && *body.TTL == client.NoTTL && !x.claims.AllowsAction(token.Admin) && !x.isCancellation {
 		return newProblem(http.StatusForbidden, "ttl", "none", "switches lapsing off for the site and needs the action admin, which token %q lacks", x.claims.Name)
 	}
 	if body.AsOf != "" {
-		if request.IssuedAt, err = ledger.ParseTime(body.AsOf); err != nil {
+		if request.IssuedAt, err = ledger.ParseTime(body.AsOf); err != nil && !x.isCancellation {
 			return newProblem(http.StatusUnprocessableEntity, "as_of", body.AsOf, "must be the ledger_time of an earlier response")
 		}
 	}

@@ -2,11 +2,13 @@ package api
 
 import (
 	"cmp"
+	"encoding/binary"
 	"net/http"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
@@ -30,6 +32,9 @@ func (x *exchange) publishMessage() error {
 	}
 	if err := x.parseResend(publish); err != nil {
 		return err
+	}
+	if x.isCancellation {
+		return x.cancelPublish(publish)
 	}
 	status, err := x.submitPayload(publish)
 	if err != nil {
@@ -71,6 +76,10 @@ func (x *exchange) parsePublish() (*ledger.Publish, error) {
 	if retention := query.getDuration("retention", time.Millisecond, maxRetention); retention != nil {
 		publish.Retention = *retention
 	}
+	if id := x.request.Header.Get(client.PublisherIDHeader); id != "" {
+		digest := message.ComputeDigest([]byte(id))
+		publish.PublisherID = max(binary.LittleEndian.Uint64(digest[:]), 1)
+	}
 	if publish.ContentType == "" || publish.ContentType == formContentType {
 		publish.ContentType = defaultContentType
 	}
@@ -86,6 +95,9 @@ func (x *exchange) parsePublish() (*ledger.Publish, error) {
 	}
 	if err := x.authorizeSender(publish.Sender, "sender", string(publish.Sender), http.StatusUnprocessableEntity); err != nil {
 		return nil, err
+	}
+	if x.isCancellation {
+		return publish, nil
 	}
 	return publish, cmp.Or(x.authorizeTargets(publish.To), x.checkAfterSupported(publish))
 }

@@ -21,6 +21,13 @@ func (x *exchange) parseResend(publish *ledger.Publish) error {
 		return x.query.err
 	}
 	publish.ResendOf = id.String()
+	if publish.Subject != "" && publish.Sender == id.Sender {
+		// An old version of the subject must not follow a newer one.
+		publish.IfLatest = cmp.Or(publish.IfLatest, publish.ResendOf)
+	}
+	if x.isCancellation {
+		return nil
+	}
 	if err := cmp.Or(x.authorizeSender(id.Sender, resendParameter, publish.ResendOf, http.StatusNotFound),
 		checkSiteUpgraded(roster.FindSite(publish.Sender.Site(), x.rosters), resendParameter, publish.ResendOf)); err != nil {
 		return err
@@ -28,10 +35,6 @@ func (x *exchange) parseResend(publish *ledger.Publish) error {
 	if publish.Subject != "" && publish.Priority == message.Safety {
 		return newProblem(http.StatusUnprocessableEntity, resendParameter, publish.ResendOf,
 			"cannot be combined with priority safety and a subject, because a closure clears its zone only if it targets every robot; publish it to all again")
-	}
-	if publish.Subject != "" && publish.Sender == id.Sender {
-		// An old version of the subject must not follow a newer one.
-		publish.IfLatest = cmp.Or(publish.IfLatest, publish.ResendOf)
 	}
 	return nil
 }

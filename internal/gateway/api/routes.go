@@ -37,7 +37,7 @@ func listRoutes() []route {
 	admin := []token.Action{token.Admin}
 	return []route{
 		{http.MethodPost, "/v1/messages", publish, strings.Fields(
-			"sender to require allow_empty_require threshold priority retention min_format subject if_latest after resend_of attribute wait level"), (*exchange).publishMessage},
+			"sender to require allow_empty_require threshold priority retention min_format subject if_latest after resend_of attribute wait level cancel payload_size payload_sha256"), (*exchange).publishMessage},
 		{http.MethodGet, "/v1/messages", readMessages, strings.Fields("site sender peer outcome limit after"), (*exchange).listMessages},
 		{http.MethodGet, "/v1/events", readMessages, strings.Fields("sender first_sequence level heartbeat"), (*exchange).streamSender},
 		{http.MethodGet, "/v1/messages/{id}", readMessages, strings.Fields("wait level"), (*exchange).getStatus},
@@ -50,28 +50,28 @@ func listRoutes() []route {
 
 		{http.MethodGet, "/v1/sites/{site}/zones", readZones, strings.Fields("level"), (*exchange).listZones},
 		{http.MethodGet, "/v1/sites/{site}/zones/events", readZones, strings.Fields("level"), (*exchange).streamZones},
-		{http.MethodPut, "/v1/sites/{site}/zones/{zone}/closures/{holder}", zone, strings.Fields("wait level reason"), (*exchange).closeZone},
-		{http.MethodDelete, "/v1/sites/{site}/zones/{zone}/closures/{holder}", zone, strings.Fields("closure_id"), (*exchange).releaseZone},
+		{http.MethodPut, "/v1/sites/{site}/zones/{zone}/closures/{holder}", zone, strings.Fields("wait level reason cancel"), (*exchange).closeZone},
+		{http.MethodDelete, "/v1/sites/{site}/zones/{zone}/closures/{holder}", zone, strings.Fields("closure_id cancel"), (*exchange).releaseZone},
 		{http.MethodGet, "/v1/sites/{site}/zones/{zone}/clearance", readZones, strings.Fields("wait level"), (*exchange).getZoneClearance},
 		{http.MethodGet, "/v1/sites/{site}/zones/{zone}/clearance/events", readZones, strings.Fields("level"), (*exchange).streamZoneClearance},
 
 		{http.MethodGet, "/v1/members", read, strings.Fields("selector include_removed"), (*exchange).listMembers},
 		{http.MethodGet, "/v1/members/{name}", read, nil, (*exchange).getMember},
-		{http.MethodPatch, "/v1/members/{name}", admin, nil, (*exchange).patchMember},
-		{http.MethodDelete, "/v1/members/{name}", admin, strings.Fields("off_site"), (*exchange).removeMember},
+		{http.MethodPatch, "/v1/members/{name}", admin, strings.Fields("cancel"), (*exchange).patchMember},
+		{http.MethodDelete, "/v1/members/{name}", admin, strings.Fields("off_site cancel"), (*exchange).removeMember},
 		{http.MethodPost, "/v1/members/{name}/transfer", admin, nil, (*exchange).transferMember},
-		{http.MethodPut, "/v1/members/{name}/immobilization", immobilize, nil, (*exchange).immobilizeMember},
+		{http.MethodPut, "/v1/members/{name}/immobilization", immobilize, strings.Fields("cancel"), (*exchange).immobilizeMember},
 
 		{http.MethodGet, "/v1/sites", read, nil, (*exchange).listSites},
 		{http.MethodPost, "/v1/sites", admin, nil, (*exchange).addSite},
 		{http.MethodGet, "/v1/sites/{site}", read, nil, (*exchange).getSite},
-		{http.MethodPut, "/v1/sites/{site}/positions", position, strings.Fields("source source_sequence as_of ttl"), (*exchange).setPositions},
+		{http.MethodPut, "/v1/sites/{site}/positions", position, strings.Fields("source source_sequence as_of ttl cancel"), (*exchange).setPositions},
 		{http.MethodPost, "/v1/sites/{site}/members", admin, nil, (*exchange).enrollMember},
 		{http.MethodPost, "/v1/sites/{site}/members/batch", admin, nil, (*exchange).enrollMembers},
 		{http.MethodPost, "/v1/sites/{site}/zones", admin, nil, (*exchange).declareZones},
 		{http.MethodGet, "/v1/sites/{site}/settings", read, nil, (*exchange).getSettings},
-		{http.MethodPut, "/v1/sites/{site}/settings", admin, nil, (*exchange).setSettings},
-		{http.MethodPut, "/v1/sites/{site}/voters", admin, nil, (*exchange).setVoters},
+		{http.MethodPut, "/v1/sites/{site}/settings", admin, strings.Fields("cancel"), (*exchange).setSettings},
+		{http.MethodPut, "/v1/sites/{site}/voters", admin, strings.Fields("cancel"), (*exchange).setVoters},
 		{http.MethodPost, "/v1/sites/{site}/recover", admin, strings.Fields("confirm"), (*exchange).recoverSite},
 		{http.MethodGet, "/v1/audit", read, strings.Fields("site since until kind message member"), (*exchange).exportAudit},
 		{http.MethodGet, "/v1/rosters", admin, nil, (*exchange).getRosters},
@@ -113,7 +113,7 @@ func (s *server) bindRoute(route route) http.HandlerFunc {
 		if err := x.serveRoute(&route); err != nil {
 			problem := s.convertError(err)
 			x.statusCode = cmp.Or(x.statusCode, problem.Status)
-			writeProblem(writer, markMalformed(problem))
+			writeProblem(writer, markMalformed(problem, &route))
 		}
 		observe(x.statusCode, startedAt)
 	}

@@ -40,7 +40,7 @@ func (x *exchange) setSettings() error {
 		return err
 	}
 	change := &ledger.SetSettings{IfRosterVersion: body.RosterVersion}
-	if change.Settings, err = parseSettings(body, site); err != nil {
+	if change.Settings, err = parseSettings(body, site); err != nil && !x.isCancellation {
 		return err
 	}
 	if _, err := x.callLedger(site.Site, &ledger.Request{Operation: change}, ledgerTimeout); err != nil {

@@ -1,0 +1,75 @@
+package api
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+
+	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/roster"
+)
+
+// errCallCancelled ends the handler of a request with the parameter cancel, whose answer is then 200.
+var errCallCancelled = errors.New("call is cancelled")
+
+// parseCancellation sets x.isCancellation. The handler then builds the same ledger request as for the
+// call itself, because the nonce depends on it, but skips the checks that depend on the fleet's state.
+func (x *exchange) parseCancellation() error {
+	x.isCancellation = x.query.getFlag(ledger.CancelParameter)
+	if x.isCancellation && x.request.Header.Get(client.CallIDHeader) == "" {
+		return newProblem(http.StatusBadRequest, ledger.CancelParameter, "true", "requires the header %s", client.CallIDHeader)
+	}
+	for _, name := range []string{"payload_size", "payload_sha256"} {
+		if !x.isCancellation && x.query.values.Has(name) {
+			return newProblem(http.StatusBadRequest, name, x.query.values.Get(name), "requires cancel=true")
+		}
+	}
+	return x.query.err
+}
+
+// cancelCall commits the cancellation of the call with nonce. It returns errCallCancelled on success.
+func (x *exchange) cancelCall(ctx context.Context, site string, nonce uint64) error {
+	if err := checkSiteUpgraded(roster.FindSite(site, x.rosters), ledger.CancelParameter, "true"); err != nil {
+		return err
+	}
+	var response *ledger.Response
+	request := &ledger.Request{Nonce: nonce, Caller: x.claims.Name, Operation: &ledger.CancelCall{}}
+	err := x.gateway.Call(ctx, site, request, func(first *ledger.Response) bool {
+		response = first
+		return false
+	})
+	switch {
+	case response == nil:
+		return newProblem(http.StatusServiceUnavailable, "site", site, "did not confirm the cancellation: %v", err)
+	case response.Err == nil || response.IsRecorded:
+		return errCallCancelled
+	case response.Err.Code == ledger.Invalid: // The leader is of the second release.
+		return newProblem(http.StatusConflict, ledger.CancelParameter, "true", "requires that every voter of site %s is upgraded and running", site)
+	}
+	return x.convertLedgerError(response.Err)
+}
+
+// cancelPublish takes the payload's size and digest from the query, so that it needs no upload.
+func (x *exchange) cancelPublish(publish *ledger.Publish) error {
+	x.query.requireParameters("payload_size", "payload_sha256")
+	publish.Size = uint32(parseParameter(&x.query, "payload_size", 0, func(text string) (uint64, error) { return strconv.ParseUint(text, 10, 32) }))
+	publish.Digest = parseParameter(&x.query, "payload_sha256", message.Digest{}, parseDigest)
+	if x.query.err != nil {
+		return x.query.err
+	}
+	_, err := x.callLedger(publish.Sender.Site(), &ledger.Request{Operation: publish}, ledgerTimeout)
+	return err
+}
+
+func parseDigest(text string) (message.Digest, error) {
+	data, err := hex.DecodeString(text)
+	if err != nil || len(data) != len(message.Digest{}) {
+		return message.Digest{}, fmt.Errorf("payload_sha256 %q must be %d hexadecimal digits", text, 2*len(message.Digest{}))
+	}
+	return message.Digest(data), nil
+}
