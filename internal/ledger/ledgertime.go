@@ -79,7 +79,11 @@ func (s *stateCore) computeDeadline(duration time.Duration) upperTime {
 func (s *memberRegistry) lapseDeadlines() {
 	s.Timeline, s.PositionFeed.Deadline = s.Stamp.ClockID, math.MinInt64
 	for i := range s.members.states {
-		s.members.states[i].Immobilization, s.members.states[i].Report = nil, positionReport{}
+		member, lapsed := &s.members.states[i], positionReport{}
+		if s.hasRevisedRules() && !s.getSettings().PositionsNeverLapse {
+			lapsed.Source = member.Report.Source // keepPositionsLapsed needs it.
+		}
+		member.Immobilization, member.Report = nil, lapsed
 	}
 	s.clearanceVersion++
 }

@@ -43,7 +43,7 @@ type memberState struct {
 	HighestIncarnation receipt.Incarnation `cbor:"13,keyasint,omitempty"`
 	// UnprovenUntil, unless zero, is when a previous start that still runs will have been detected.
 	UnprovenUntil upperTime `cbor:"14,keyasint,omitempty"`
-	// IsPositionContradicted means that Zones is from a delayed report that differs from a newer one.
+	// IsPositionContradicted means that Zones is from a delayed report that differs from a newer one, or had lapsed when lapsing was switched off.
 	IsPositionContradicted bool `cbor:"15,keyasint,omitempty"`
 	// Address is the one from which the start Incarnation registered, if that is known.
 	Address  netip.AddrPort `cbor:"16,keyasint,omitzero"`

@@ -120,10 +120,22 @@ func (s *state) switchLapsing(ttl time.Duration, deadline upperTime, caller stri
 	if err := s.installSettings(settings); err != nil {
 		return err
 	}
+	if ttl == 0 && s.hasRevisedRules() {
+		s.keepPositionsLapsed()
+	}
 	s.PositionFeed.TTL = 0
 	s.extendPositions(deadline)
 	s.recordPositionTTL(ttl, caller)
 	return nil
+}
+
+// keepPositionsLapsed makes each lapsed position of a source wait for a new report, although lapsing is off.
+func (s *memberRegistry) keepPositionsLapsed() {
+	for index := range s.members.positioned.All() {
+		if member := &s.members.states[index]; member.Report.Source != "" && s.Stamp.Upper >= member.Report.Deadline {
+			member.IsPositionContradicted = true
+		}
+	}
 }
 
 func (s *memberRegistry) extendPositions(deadline upperTime) {

@@ -1,0 +1,35 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+)
+
+func TestSwitchingLapsingOffRevivesNoPosition(t *testing.T) {
+	for name, lapsePositions := range map[string]func(*fixture){
+		"ttl":        func(f *fixture) { f.elapsed += DefaultPositionTTL },
+		"cold start": func(f *fixture) { f.lapseDeadlines() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, query := newUpgradedFixture(t)
+			lapsePositions(f)
+			others := getInitialPositions()
+			delete(others, "s00-robot-1")
+			f.mustSubmit(newReport("feed", others))
+			for _, ttl := range []time.Duration{0, time.Second} {
+				f.mustSubmit(&Request{Caller: "feed", Operation: &SetPositions{TTL: &ttl}})
+				f.expectClearance(query, "positions_stale robot-1:positions_stale")
+			}
+			f.setPosition("s00-robot-1", "z1")
+			f.expectClearance(query, "clear")
+		})
+	}
+}
+
+func TestRemovedRobotBlocksFromAnyZone(t *testing.T) {
+	f, query := newUpgradedFixture(t)
+	f.mustSubmit(&Request{Operation: &Remove{Name: "s00-robot-1"}})
+	f.expectClearance(query, "robot-1:removed")
+	f.mustSubmit(&Request{Operation: &Remove{Name: "s00-robot-1", IsOffSite: true}})
+	f.expectClearance(query, "clear")
+}
