@@ -60,7 +60,8 @@ func (c *Checker) checkProgress(closure *Closure) {
 	}
 	if !slices.ContainsFunc(c.scenario.ListSiteNodes(planned.Site), func(node scenario.Node) bool {
 		_, mayBeInZone := c.locateNode(node.Index, planned.Zone, window)
-		return node.IsRobot() && mayBeInZone && !c.health.isHealthy(node.Index, planned.Site, window)
+		isRemoved := c.health.findRemoval(node.Index).Start < window.End
+		return node.IsRobot() && (isRemoved || mayBeInZone && !c.health.isHealthy(node.Index, planned.Site, window))
 	}) && !c.health.outages[planned.Site].overlaps(window) && c.health.hasRoute(c.plan.Senders[planned.Sender].Site, planned.Site, window) {
 		c.Violations.Add(RuleNeverClear, "%s was closed at %v and never clear, although its robots had no fault from %v to %v",
 			c.formatZone(planned.Destination), closure.Closing.Start, window.Start, end)
@@ -95,7 +96,11 @@ func (z *zoneCheck) checkClearAnswer() {
 		z.reportViolation(RuleFalseClearance, "the positions had lapsed")
 	}
 	for _, node := range z.scenario.ListSiteNodes(z.Site) {
-		if isInZone, _ := z.locateNode(node.Index, z.Zone, z.Interval); isInZone && node.IsRobot() {
+		switch isInZone, _ := z.locateNode(node.Index, z.Zone, z.Interval); {
+		case !node.IsRobot():
+		case z.health.findRemoval(node.Index).End < z.Start:
+			z.reportViolation(RuleUnconfirmedRobot, "%s is removed", node.Name)
+		case isInZone:
 			z.checkRobot(&node, closed.Start)
 		}
 	}
@@ -109,8 +114,6 @@ func (z *zoneCheck) checkRobot(robot *scenario.Node, closedAt time.Duration) {
 		motion = replayMotion(z.log.Views[robot.Index], z.scenario.Sites[z.Site].Zones[z.Zone], z.End)
 	}
 	switch guarantee := robot.Class.StopGuarantee; {
-	case z.health.findRemoval(robot.Index).End < z.Start:
-		z.reportViolation(RuleUnconfirmedRobot, "%s is in the zone and is removed", robot.Name)
 	case motion.hasClosure, z.health.hasUndetectableClone(robot.Index, Interval{closedAt, z.End}):
 	case guarantee == nil:
 		z.reportViolation(RuleUnconfirmedRobot, "%s is in the zone and lacks the closure", robot.Name)

@@ -74,6 +74,10 @@ func TestZoneRules(t *testing.T) {
 			f.addFault(scenario.ActionClone, 4*second, 15*second, robotC)
 			f.addFault(scenario.ActionPause, 9600*millisecond, 15*second, robotC)
 		}, []Rule{RuleUnconfirmedRobot}},
+		"removed robot in another zone": {11 * second, func(f *fixture) {
+			confirm(f)
+			f.addFault(scenario.ActionRemove, 4*second, Never, robotB)
+		}, []Rule{RuleUnconfirmedRobot}},
 		"closure that never clears": {11 * second, func(f *fixture) { confirm(f); f.Zones.Closures[0].ClearAt = Never }, []Rule{RuleNeverClear}},
 	} {
 		t.Run(name, func(t *testing.T) {
