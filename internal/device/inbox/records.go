@@ -24,6 +24,7 @@ const (
 	kindUpdate
 	// kindMissed is a sequence of claims, one for each range in missedRanges.
 	kindMissed
+	_ // The kind of a relay's payload proofs.
 	// kindSubscription is markerUnsubscribed or markerSubscribed. The last one replaces all others.
 	kindSubscription
 	// kindAdoption is empty. The entries that precede it are inherited.
