@@ -51,7 +51,7 @@ func (s *siteTable) getEpochAfter(lostEpoch, random message.Epoch) message.Epoch
 
 // applyResumption records that committed entries may be missing, so that the history needs a new epoch.
 func (s *stateCore) applyResumption(resumption consensus.Resumption) {
-	s.NeedsEpoch = true
+	s.NeedsEpoch, s.RosterEdits = true, rosterEdits{}
 	if resumption.IsForced {
 		s.RecoveredVoters, s.LeavingVoters = nil, nil
 		for _, voter := range resumption.Voters {

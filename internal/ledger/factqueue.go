@@ -83,6 +83,9 @@ func (r *Replica) queueFact(now monotonic.Time, target *site, fact receipt.Fact,
 		r.state.omitDuplicates(&fact)
 	}
 	fact.Detail = fact.Detail[:min(len(fact.Detail), receipt.MaxDetailLength)]
+	for _, later := range r.state.splitAtReplacements(target, &fact) {
+		r.queueFact(now, target, later, isUrgent)
+	}
 	queue.getBatch(now, target).AddFact(&fact)
 	queue.byteCount += factBytes + len(fact.Detail) + 8*len(fact.Members) + incarnationBytes*len(fact.Incarnations)
 }

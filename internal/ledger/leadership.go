@@ -43,6 +43,10 @@ type leadership struct {
 	finishedRosterVersion uint64
 	// lostEpoch is not 0 while evidence of a lost history is proposed and not yet applied.
 	lostEpoch message.Epoch
+	// lostRoster is the last one that MergeLostRoster has handled.
+	lostRoster *roster.Roster
+	// rosterComparisons is by site.
+	rosterComparisons map[string]rosterComparison
 	// latestClaim has the latest epoch beyond the ledger's own that a device has named.
 	latestClaim epochClaim
 
@@ -78,6 +82,7 @@ func (r *Replica) takeOver(now monotonic.Time) {
 		startedAt: now, admission: newAdmission(now, r.listKnownRosters()), clearPeriods: clearPeriods{byZone: map[string]*clearPeriod{}},
 		order:     publishOrder{proposedCounts: map[idempotencyKey]int{}, successors: map[idempotencyKey][]*heldPublish{}},
 		feedLoads: map[string]feedLoad{}, resolvers: map[string]*siteResolver{},
+		rosterComparisons:     map[string]rosterComparison{},
 		inheritsUnprovenStart: r.state.hasUnprovenStart(),
 		sightings:             map[memberset.Index]sightingRun{},
 	}

@@ -91,6 +91,7 @@ func (d *delivery) selectPeers(query *PeersQuery) memberset.Set {
 func (s *messageStore) appendPeers(peers []Peer, e *entry, d *delivery, members memberset.Set) []Peer {
 	pending, late, applied := d.receipts.getPending(), d.receipts.getLate(), d.receipts.getApplied(members)
 	var blockers blockerTable
+	formerNames := s.listFormerNames(d)
 	backlogBlocker := s.backlogs.findBlocker(e, d)
 	if backlogBlocker == nil {
 		blockers = s.findBlockers(e, d.site, members.Intersection(pending))
@@ -103,6 +104,7 @@ func (s *messageStore) appendPeers(peers []Peer, e *entry, d *delivery, members 
 		if member := d.site.getRoster().GetMember(index); member != nil {
 			peer.Name = member.Name
 		}
+		peer.Name = cmp.Or(formerNames[index], peer.Name)
 		if pending.Contains(index) {
 			peer.State, peer.BlockedBy = PeerPending, cmp.Or(backlogBlocker, blockers[index])
 		} else if refusal := d.receipts.findRefusal(index); refusal != nil {

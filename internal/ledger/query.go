@@ -49,6 +49,9 @@ func (r *Replica) getHealth(now monotonic.Time, query *HealthQuery) *Health {
 			health.Duplicates = append(health.Duplicates, r.Roster().Members[i].Name)
 		}
 	}
+	if query.IncludeMessages /*TMP*/ {
+		health.Replacements = current.Replacements
+	}
 	if query.IncludeMessages {
 		health.SoftwareVersions = current.countSoftwareVersions()
 		health.Messages = current.computeMessageStatistics(r.getWallTime())

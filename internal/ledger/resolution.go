@@ -118,7 +118,7 @@ func (s *messageStore) freezeTargets(e *entry, target *site, answer SiteTargets)
 	current := e.progress.getResolution()
 	index := current.searchSite(target)
 	switch {
-	case index < 0:
+	case index < 0 || s.isAnswerOutdated(answer):
 		return
 	case current.siteCount > 0 && answer.SiteCount > current.siteCount && current.canRequire():
 		s.endResolution(e, FailureRosterOutdated)

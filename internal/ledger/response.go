@@ -35,10 +35,12 @@ type Response struct {
 	Member     *Member          `cbor:"10,keyasint,omitempty"`
 	Members    *MemberList      `cbor:"11,keyasint,omitempty"`
 	Health     *Health          `cbor:"12,keyasint,omitempty"`
-	ClosureID  string           `cbor:"40,keyasint,omitempty"`
-	Zones      *ZoneList        `cbor:"41,keyasint,omitempty"`
-	Audit      *audit.Page      `cbor:"20,keyasint,omitempty"`
-	Time       Time             `cbor:"50,keyasint,omitzero"`
+	// FormerNames accompanies Events. It has, by site, the targets whose index has another member in the current roster.
+	FormerNames map[string]map[memberset.Index]string `cbor:"90,keyasint,omitempty"`
+	ClosureID   string                                `cbor:"40,keyasint,omitempty"`
+	Zones       *ZoneList                             `cbor:"41,keyasint,omitempty"`
+	Audit       *audit.Page                           `cbor:"20,keyasint,omitempty"`
+	Time        Time                                  `cbor:"50,keyasint,omitzero"`
 	// Lapsed names the robots of the site whose position must be reported again.
 	Lapsed []string `cbor:"51,keyasint,omitempty"`
 	// Unresolved accompanies Events.
@@ -351,6 +353,8 @@ type Health struct {
 	ImmobilizedCount int
 	// Duplicates names the members whose identity several machines use.
 	Duplicates []string
+	// Replacements is set if the query has IncludeReplacements.
+	Replacements []Replacement `cbor:",omitempty"`
 	// ObservedAddresses has, by name, the source address of each relay or gateway that does not send from its address in the roster.
 	ObservedAddresses map[string]netip.AddrPort `cbor:",omitempty"`
 	// SoftwareVersions counts the registered members by Capabilities.SoftwareVersion, if the query has IncludeMessages.

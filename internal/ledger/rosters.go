@@ -17,8 +17,6 @@ const (
 	maxRosterBytes = consensus.MaxProposalBytes - 64<<10
 	// faultTolerantVoterCount is the smallest voter set that survives the loss of a machine.
 	faultTolerantVoterCount = 3
-	// genesisRosterVersion is the version of a roster that no ledger has changed.
-	genesisRosterVersion = 1
 )
 
 // isNewerRoster reports whether importRoster would accept newRoster.
@@ -30,19 +28,24 @@ func (s *siteTable) isNewerRoster(newRoster *roster.Roster) bool {
 	return newRoster.Version > known.getRoster().Version
 }
 
-// importRoster adopts a genesis or gossiped roster if it is newer.
+// importRoster adopts a genesis or gossiped roster if it is newer, and merges one of the own site.
 func (s *state) importRoster(newRoster *roster.Roster) {
+	if newRoster.Site == s.siteName && s.hasRevisedRules() {
+		s.applyLostRoster(newRoster)
+		return
+	}
 	if !s.isNewerRoster(newRoster) {
 		return
 	}
 	if known := s.findSite(newRoster.Site); known != nil && s.hasRevisedRules() {
+		s.replaceMembers(known, newRoster)
 		defer s.keepRevocations(known.getRoster(), newRoster)
 	}
 	isGenesis := s.own == nil
 	s.installRoster(s.observer.shareRoster(newRoster))
 	switch {
 	case newRoster.Site != s.siteName:
-	case isGenesis && newRoster.Version == genesisRosterVersion:
+	case isGenesis && newRoster.IsGenesis():
 		for i := range newRoster.Members {
 			s.members.setZones(memberset.Index(i), newRoster.Members[i].InitialZones)
 		}

@@ -17,6 +17,7 @@ func (s *state) setSettings(request *SetSettings) *Error {
 	}
 	settings := request.Settings
 	settings.PositionsNeverLapse = s.getSettings().PositionsNeverLapse
+	s.RosterEdits.HasSettings = s.hasRevisedRules()
 	return s.installSettings(settings)
 }
 

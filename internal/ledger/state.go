@@ -131,7 +131,10 @@ type scalars struct {
 	// PageLength is that of the last archival. While it is 0, the state has no pages.
 	PageLength int `cbor:",omitempty"`
 	// Revision decides hasRevisedRules.
-	Revision revisionStage `cbor:",omitempty"`
+	Revision    revisionStage `cbor:",omitempty"`
+	RosterEdits rosterEdits   `cbor:",omitzero"`
+	// Replacements is in order of RosterVersion within a site. It is replaced, never modified.
+	Replacements []Replacement `cbor:",omitempty"`
 }
 
 // site is a target site: its roster as this ledger knows it, and its feed.

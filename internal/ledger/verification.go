@@ -66,6 +66,9 @@ type remoteSelection struct {
 }
 
 func (s *siteTable) newRemoteSelection(selectors selection, answers []SiteTargets) remoteSelection {
+	if slices.ContainsFunc(answers, s.isAnswerOutdated) {
+		answers = slices.DeleteFunc(slices.Clone(answers), s.isAnswerOutdated)
+	}
 	return remoteSelection{
 		selection: selectors, answers: answers, namedTargets: s.locateNames(selectors.to, answers), namedRequired: s.locateNames(selectors.require, answers),
 	}

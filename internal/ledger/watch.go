@@ -58,7 +58,7 @@ func (r *Replica) watchMessage(request *Request, c *call) {
 	}
 	watch := &messageWatch{call: c}
 	if events, isEvents := request.Operation.(*EventsQuery); isEvents {
-		watch.report = newEventReporter(e, events.SkipApplied)
+		watch.report = r.state.addFormerNames(newEventReporter(e, events.SkipApplied))
 	} else {
 		watch.report = newStatusReporter(r.state, query.OutcomeOnly)
 	}

@@ -28,6 +28,8 @@ const (
 type auditExport struct {
 	*exchange
 	output *bufio.Writer
+	// replacements are those of the site that is being exported.
+	replacements []ledger.Replacement
 }
 
 // exportAudit cannot report an error once the response has begun, so only a finished export has the last line.
@@ -135,11 +137,16 @@ func (e *auditExport) writeSite(site *roster.Roster, filter audit.Filter) error 
 			}
 			return response.Audit, nil
 		},
-		HandleEvents: func(events []audit.Event) error { return e.writeEvents(site.Site, filter.SelectEvents(events)) },
-		HandleGap:    func(gap audit.Gap) error { return e.writeLine(convertGap(site.Site, &gap)) },
+		HandleEvents: func(events []audit.Event) error {
+			return e.writeEvents(site.Site, omitOtherMembers(filter.SelectEvents(events), filter.MemberName, e.replacements, e.gateway.GetRosters()))
+		},
+		HandleGap: func(gap audit.Gap) error { return e.writeLine(convertGap(site.Site, &gap)) },
 	}
-	if response, err := e.callLedger(site.Site, &ledger.Request{Operation: &ledger.HealthQuery{}}, auditTimeout); err == nil {
-		merge.Head, merge.Voters = &response.Health.AuditHead, rankVoters(response.Health)
+	e.replacements = nil
+	if response, err := e.callLedger(site.Site, &ledger.Request{Operation: &ledger.HealthQuery{IncludeMessages /*TMP*/ : true}}, auditTimeout); err == nil {
+		merge.Head, merge.Voters, e.replacements = &response.Health.AuditHead, rankVoters(response.Health), response.Health.Replacements
+		addFormerMembers(&filter, e.replacements)
+		merge.Filter = filter
 	}
 	return merge.Run()
 }
@@ -166,7 +173,7 @@ func (e *auditExport) writeEvents(site string, events []audit.Event) error {
 	}
 	rosters := e.gateway.GetRosters()
 	for i := range events {
-		if err := e.writeLine(convertAuditEvent(site, &events[i], rosters)); err != nil {
+		if err := e.writeLine(convertAuditEvent(site, &events[i], rosters, e.replacements)); err != nil {
 			return err
 		}
 	}

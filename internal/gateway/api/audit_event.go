@@ -8,12 +8,13 @@ import (
 	"strings"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/ledger/audit"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
-// convertAuditEvent names members by the current rosters, which keep removed members and never reuse an index.
-func convertAuditEvent(site string, event *audit.Event, rosters []*roster.Roster) *client.AuditEvent {
+// convertAuditEvent names members by the current rosters, which keep removed members, unless another site has lost them.
+func convertAuditEvent(site string, event *audit.Event, rosters []*roster.Roster, replacements []ledger.Replacement) *client.AuditEvent {
 	result := &client.AuditEvent{
 		Time: event.Time.ToUTC(), Kind: event.Kind.String(), Site: site, Caller: event.Caller, Message: event.Message.String(),
 		Position: fmt.Sprintf("%s~%d", strconv.FormatUint(uint64(event.Position.Epoch), 36), event.Position.Number),
@@ -22,7 +23,7 @@ func convertAuditEvent(site string, event *audit.Event, rosters []*roster.Roster
 	memberSite := cmp.Or(event.Site, site)
 	memberRoster := roster.FindSite(memberSite, rosters)
 	for index := range event.Members.All() {
-		result.Members = append(result.Members, getMemberName(memberSite, memberRoster, index))
+		result.Members = append(result.Members, cmp.Or(findFormerName(replacements, event, index), getMemberName(memberSite, memberRoster, index)))
 	}
 	if p := event.Publication; p != nil {
 		result.Publication = &client.AuditPublication{

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -24,6 +25,8 @@ type peerStream struct {
 type siteState struct {
 	site   string
 	roster *roster.Roster
+	// formerNames takes precedence over roster.
+	formerNames map[memberset.Index]string
 
 	required, delivered, applied memberset.Set
 	refusals                     []ledger.Refusal
@@ -58,6 +61,7 @@ func (s *peerStream) handleResponse(response *ledger.Response) (keepGoing bool) 
 		if events.IsInitial || s.sites[changes.Site] == nil {
 			s.sites[changes.Site] = &siteState{site: changes.Site, required: changes.Required, roster: s.findRoster(changes)}
 		}
+		s.sites[changes.Site].formerNames = response.FormerNames[changes.Site]
 		s.appendChanges(s.sites[changes.Site], changes)
 	}
 	if s.batch.Len() == 0 && !events.IsInitial && response.Unresolved.IsOpen == s.unresolved.IsOpen && slices.Equal(response.Unresolved.Names, s.unresolved.Names) {
@@ -140,7 +144,7 @@ func (s *peerStream) appendGroup(site *siteState, members memberset.Set, state c
 	} else {
 		group.Names = make([]string, 0, members.Len())
 		for index := range members.All() {
-			group.Names = append(group.Names, getMemberName(site.site, site.roster, index))
+			group.Names = append(group.Names, cmp.Or(site.formerNames[index], getMemberName(site.site, site.roster, index)))
 		}
 	}
 	appendEvent(s.eventStream, client.EventPeers, &group)

@@ -102,7 +102,7 @@ func (h *hostedLedger) advanceReplica(now monotonic.Time) monotonic.Time {
 	h.holdings.setAppliedIndex(h.replica.AppliedIndex())
 	if current := h.replica.Roster(); current != h.roster && current != nil {
 		h.roster = current
-		h.router.config.Directory.Update(current)
+		h.router.config.Directory.Merge(current)
 	}
 	leadership := wire.Leadership{Site: h.site}
 	if h.replica.IsLeader() {
@@ -127,6 +127,9 @@ func (h *hostedLedger) syncVotersAndRosters(now monotonic.Time) {
 	// Followers get the rosters too, because a forced recovery must not lose a removal that only gossip holds.
 	for _, gossiped := range directory.Rosters() {
 		h.replica.ImportRoster(now, gossiped)
+	}
+	if lost := directory.GetLost(h.site); lost != nil {
+		h.replica.MergeLostRoster(now, lost)
 	}
 	for _, imported := range h.replica.Rosters() {
 		directory.Update(imported)

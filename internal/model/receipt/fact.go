@@ -93,6 +93,19 @@ type Fact struct {
 	Incarnations []Incarnation
 }
 
+// SelectMembers returns the fact of subset, which is part of Members.
+func (f *Fact) SelectMembers(subset memberset.Set) Fact {
+	selected := Fact{Claim: f.Claim, Members: subset}
+	position := 0
+	for member := range f.Members.All() {
+		if position < len(f.Incarnations) && subset.Contains(member) {
+			selected.Incarnations = append(selected.Incarnations, f.Incarnations[position])
+		}
+		position++
+	}
+	return selected
+}
+
 // Append appends the fact.
 func (f *Fact) Append(buffer []byte) []byte {
 	buffer = codec.AppendUint(f.Members.Append(f.Claim.Append(buffer)), len(f.Incarnations))

@@ -54,7 +54,15 @@ type Roster struct {
 	Settings      Settings
 	// Duplicates has the members whose identity several machines may be using. Nobody counts their receipts.
 	Duplicates memberset.Set
+	// LostRevocations are those of a lost history that a gateway knows. They are not encoded, and no ledger's roster has any.
+	LostRevocations []RevokedToken
 }
+
+// GenesisVersion is the version of a roster that no ledger has changed.
+const GenesisVersion = 1
+
+// IsGenesis reports whether no ledger has changed the roster.
+func (r *Roster) IsGenesis() bool { return r.Version == GenesisVersion }
 
 // Find returns the index of the member that has name and is not removed.
 func (r *Roster) Find(name string) (index memberset.Index, found bool) {
@@ -82,7 +90,8 @@ func (r *Roster) GetMember(index memberset.Index) *Member {
 
 // IsTokenRevoked reports whether this site has revoked the token with id.
 func (r *Roster) IsTokenRevoked(id string) bool {
-	return slices.ContainsFunc(r.RevokedTokens, func(token RevokedToken) bool { return token.ID == id })
+	hasID := func(token RevokedToken) bool { return token.ID == id }
+	return slices.ContainsFunc(r.RevokedTokens, hasID) || slices.ContainsFunc(r.LostRevocations, hasID)
 }
 
 // CloneNextVersion returns a copy with the next version. The caller may modify

@@ -172,7 +172,7 @@ func (r *relayRole) ReportLateness(now monotonic.Time, lateness time.Duration) {
 
 func (r *relayRole) IsLoadingRosters() bool { return r.router.IsLoadingRosters() }
 
-func (r *relayRole) GetRosters() []*roster.Roster { return r.directory.Rosters() }
+func (r *relayRole) GetRosters() []*roster.Roster { return r.directory.ExportRosters() }
 
 func (r *relayRole) GetCounters(linkCounters link.Counters) engine.Counters {
 	counters := engine.Counters{Link: linkCounters}

@@ -38,6 +38,13 @@ type Directory struct {
 	digestCount int
 	// announcedVersions has the highest version of each kept roster that a neighbor has announced.
 	announcedVersions map[string]uint64
+
+	// lost and checksums are by site. exported caches the result of ExportRosters.
+	lost      map[string]*roster.Roster
+	checksums map[string]uint64
+	exported  []*roster.Roster
+	// sentForks has the checksum of the last roster that a neighbor was sent because its own differs.
+	sentForks map[forkKey]uint64
 }
 
 // Open returns the newer of the stored and the genesis roster of each site.
@@ -47,6 +54,7 @@ func Open(self *identity.Certificate, genesis []*roster.Roster, config store.Con
 		return nil, err
 	}
 	directory := &Directory{self: self, files: files, requestedAt: map[string]monotonic.Time{}, announcedVersions: map[string]uint64{}}
+	directory.lost, directory.checksums, directory.sentForks = map[string]*roster.Roster{}, map[string]uint64{}, map[forkKey]uint64{}
 	for _, initial := range genesis {
 		directory.adoptRoster(initial)
 	}
@@ -56,7 +64,9 @@ func Open(self *identity.Certificate, genesis []*roster.Roster, config store.Con
 		if err := reader.Finish(); err != nil {
 			return nil, fmt.Errorf("stored roster: %w", err)
 		}
-		directory.adoptRoster(parsed)
+		if !directory.adoptRoster(parsed) && directory.keepsRosterOf(parsed.Site) {
+			directory.keepIfLost(parsed)
+		}
 	}
 	if directory.Get(self.Site) == nil {
 		return nil, fmt.Errorf("relay %s has no roster of its site %q", self.Name, self.Site)
@@ -118,12 +128,15 @@ func (d *Directory) adoptRoster(next *roster.Roster) bool {
 		return false
 	}
 	d.rosters = slices.Clone(d.rosters)
+	delete(d.checksums, next.Site)
 	if found {
+		previous := d.rosters[index]
 		d.rosters[index] = next
+		d.replaceLost(previous)
 	} else {
 		d.rosters = slices.Insert(d.rosters, index, next)
 	}
-	d.gateways = nil
+	d.gateways, d.exported = nil, nil
 	d.generation++
 	d.changed = append(d.changed, wire.RosterVersion{Site: next.Site, Version: next.Version})
 	return true
@@ -151,7 +164,7 @@ func (d *Directory) Authorize(certificate *identity.Certificate) error {
 	switch {
 	case member == nil:
 		return fmt.Errorf("%s is not in version %d of the roster of site %s", certificate.Name, site.Version, site.Site)
-	case member.Removed:
+	case member.Removed || d.isRemovedInLost(site, certificate.Index):
 		return errors.New(roster.FormatRemovalPrefix(certificate.Name) + site.Site)
 	case member.Name != certificate.Name || member.PublicKey != certificate.PublicKey || member.Role != certificate.Role:
 		return fmt.Errorf("the certificate of %s does not match member %d of site %s", certificate.Name, certificate.Index, site.Site)

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -28,11 +29,15 @@ type Neighbor interface {
 func (d *Directory) HandleUp(peer Neighbor) {
 	d.peers = append(d.peers, peer)
 	d.sendDigest(peer)
+	for _, site := range d.sites {
+		d.sendLost(peer, site)
+	}
 }
 
 // HandleDown forgets a relay neighbor.
 func (d *Directory) HandleDown(peer Neighbor) {
 	d.peers = slices.DeleteFunc(d.peers, func(other Neighbor) bool { return other == peer })
+	maps.DeleteFunc(d.sentForks, func(key forkKey, _ uint64) bool { return key.peer == peer })
 }
 
 // IsBehind reports whether a neighbor has announced a newer roster than this node has.
@@ -58,6 +63,7 @@ func (d *Directory) sendDigest(peer Neighbor) {
 		versions[i] = wire.RosterVersion{Site: site, Version: d.getVersion(site)}
 	}
 	peer.Send(link.Control, versions.AppendAs(nil, wire.TypeRosterVersions))
+	d.sendChecksums(peer)
 }
 
 // HandleMessage processes a roster message from a relay neighbor.
@@ -71,7 +77,7 @@ func (d *Directory) HandleMessage(now monotonic.Time, peer Neighbor, data []byte
 	case wire.TypeRosterRequest:
 		return wire.Handle(data, wire.ReadRosterVersions, func(versions wire.RosterVersions) error {
 			for _, held := range versions {
-				if d.getVersion(held.Site) > held.Version {
+				if d.getVersion(held.Site) > held.Version || d.isForkedFrom(peer, held) {
 					peer.Send(link.Normal, d.Get(held.Site).Append([]byte{byte(wire.TypeRoster)}))
 				}
 			}
@@ -83,7 +89,7 @@ func (d *Directory) HandleMessage(now monotonic.Time, peer Neighbor, data []byte
 				return wire.RejectType(data)
 			}
 			delete(d.requestedAt, newRoster.Site)
-			d.Update(newRoster)
+			d.Merge(newRoster)
 			return nil
 		})
 	default:

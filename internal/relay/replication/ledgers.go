@@ -3,7 +3,9 @@ package replication
 import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/feed"
+	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/receipt"
+	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/relay"
 	"github.com/kernwick/kernwick/internal/transport/link"
@@ -29,6 +31,7 @@ type HostedLedger interface {
 	CurrentAt() monotonic.Time
 	Feed(site string) *feed.Feed
 	MergeFacts(now monotonic.Time, site string, facts []receipt.Fact, isUrgent bool)
+	SelectReplacedMembers(gossiped *roster.Roster) memberset.Set
 	ObserveFeedLoad(now monotonic.Time, site string, percent int)
 }
 

@@ -85,11 +85,16 @@ func (r *Replicator) handleFacts(now monotonic.Time, from *link.Link, facts wire
 	if certificate := from.Peer(); certificate.Role != identity.Gateway && certificate.Site != facts.Key.Site {
 		return fmt.Errorf("relay %s may not report receipts of site %s", certificate.Name, facts.Key.Site)
 	}
+	site := r.config.Directory.Get(facts.Key.Site)
+	if site == nil {
+		return nil
+	}
+	facts.Facts = r.byLink[from].omitConflicts(site, facts.Facts)
 	replica, ledger := r.findReplica(facts.Key), r.config.Ledgers.FindHosted(facts.Key.Origin)
 	// The leader's own barrier merges the urgent reports of the relays.
 	needsBarrier := facts.IsUrgent && replica != nil && replica.upstream.IsLocal
 	if ledger != nil && ledger.IsLeader() && !needsBarrier {
-		ledger.MergeFacts(now, facts.Key.Site, facts.Facts, facts.IsUrgent)
+		r.mergeFacts(now, ledger, facts.Key.Site, facts.Facts, facts.IsUrgent)
 	} else if replica != nil {
 		for i := range facts.Facts {
 			fact := &facts.Facts[i]
@@ -162,8 +167,11 @@ func (r *Replicator) forwardQueue(now monotonic.Time, replica *feedReplica, queu
 	queue.reportedAt, replica.hasReported = now, true
 	switch upstream, ledger := replica.upstream, r.config.Ledgers.FindHosted(replica.key.Origin); {
 	case upstream.IsLocal && ledger != nil:
-		ledger.MergeFacts(now, replica.key.Site, facts, isUrgent)
+		r.mergeFacts(now, ledger, replica.key.Site, facts, isUrgent)
 	case upstream.Link != nil && upstream.Link.QueuedBytes(class) < maxQueuedFactBytes:
+		if neighbor := r.byLink[upstream.Link]; neighbor != nil {
+			facts = neighbor.prependFingerprints(r.config.Directory.Get(replica.key.Site), class, facts)
+		}
 		for chunk := range slices.Chunk(facts, maxFactsPerMessage) {
 			r.scratch = wire.Facts{Key: replica.key, IsUrgent: isUrgent, Facts: chunk}.Append(r.scratch[:0])
 			sendMessage(upstream.Link, class, r.scratch, isUrgent)

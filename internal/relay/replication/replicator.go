@@ -74,8 +74,11 @@ type peer struct {
 	// sendable has the subscriptions that may have records to send.
 	sendable queue.Queue[*subscription]
 	// polls is by site. unansweredPolls are answered once sendable is empty, unless isLoading.
-	polls           map[string]*sitePolls
-	unansweredPolls []*sitePolls
+	polls            map[string]*sitePolls
+	unansweredPolls  []*sitePolls
+	sentFingerprints map[fingerprintKey]sentFingerprints
+	// receivedFingerprints is by site.
+	receivedFingerprints map[string]*receivedFingerprints
 	// announcedHash belongs to the relay's next Reset, or is 0.
 	announcedHash feed.Hash
 	// holdsView marks a relay of another site for which this gateway replicates that site's feeds.
@@ -109,6 +112,7 @@ func (r *Replicator) HandleUp(peerLink *link.Link) {
 	r.byLink[peerLink] = &peer{
 		link: peerLink, uploads: r.config.Payloads.NewUploads(peerLink), subscriptions: map[wire.FeedKey]*subscription{}, summarySites: map[string]bool{},
 		summaryWatermarks: map[wire.FeedKey]wire.Watermark{}, polls: map[string]*sitePolls{},
+		sentFingerprints: map[fingerprintKey]sentFingerprints{}, receivedFingerprints: map[string]*receivedFingerprints{},
 	}
 	r.peers = append(r.peers, r.byLink[peerLink])
 	if site := r.config.Self.Site; peerLink.Peer().Site == site {

@@ -1,0 +1,50 @@
+package api
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/ledger/audit"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/roster"
+)
+
+// findFormerName returns the name that index had at the time of event, or "" if that is its current one.
+func findFormerName(replacements []ledger.Replacement, event *audit.Event, index memberset.Index) string {
+	for _, replacement := range replacements {
+		if name := replacement.Names[index]; name != "" && replacement.Site == event.Site && !event.Position.After(replacement.AuditHead) {
+			return name
+		}
+	}
+	return ""
+}
+
+// addFormerMembers adds the indexes that the member of filter had in lost rosters.
+func addFormerMembers(filter *audit.Filter, replacements []ledger.Replacement) {
+	for _, replacement := range replacements {
+		for index, name := range replacement.Names {
+			if filter.Members != nil && name == filter.MemberName {
+				indexes := filter.Members[replacement.Site].Clone()
+				indexes.Add(index)
+				filter.Members[replacement.Site] = indexes
+			}
+		}
+	}
+}
+
+// omitOtherMembers removes from events the indexes that then had another member than name, unless name is empty.
+func omitOtherMembers(events []audit.Event, name string, replacements []ledger.Replacement, rosters []*roster.Roster) []audit.Event {
+	if name == "" || len(replacements) == 0 {
+		return events
+	}
+	for i := range events {
+		event := &events[i]
+		for index := range event.Members.Clone().All() {
+			if event.Site != "" && cmp.Or(findFormerName(replacements, event, index), getMemberName(event.Site, roster.FindSite(event.Site, rosters), index)) != name {
+				event.Members.Remove(index)
+			}
+		}
+	}
+	return slices.DeleteFunc(events, func(event audit.Event) bool { return event.Site != "" && event.Members.IsEmpty() })
+}

@@ -1,0 +1,126 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/ledger/audit"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/receipt"
+	"github.com/kernwick/kernwick/internal/model/roster"
+)
+
+// Replacement records that the ledger of another site has lost some members, and may assign their indexes again. It is immutable.
+type Replacement struct {
+	Site string
+	// The targets that were frozen on a roster through RosterVersion, and the audit events through AuditHead, are the members in Names.
+	RosterVersion uint64
+	AuditHead     audit.Position
+	Names         map[memberset.Index]string
+	// LastSequences has the last message of each sender that had targets in Site.
+	LastSequences map[message.Sender]uint64
+}
+
+// replaceMembers precedes the import of next. It refuses the pending messages of the members that next lacks.
+func (s *messageStore) replaceMembers(target *site, next *roster.Roster) {
+	previous := target.getRoster()
+	replaced := previous.SelectReplaced(next)
+	if replaced.IsEmpty() {
+		return
+	}
+	s.refuseRemoved(target, replaced)
+	s.refuseRemovedInBacklogs(target, replaced)
+	added := Replacement{
+		Site: target.name, RosterVersion: previous.Version, AuditHead: s.AuditHead,
+		Names: map[memberset.Index]string{}, LastSequences: map[message.Sender]uint64{},
+	}
+	for index := range replaced.All() {
+		added.Names[index] = previous.Members[index].Name
+	}
+	for name, origin := range s.senders {
+		if origin.streams[target] != nil {
+			added.LastSequences[name] = origin.lastSequence
+		}
+	}
+	s.Replacements = append(slices.Clip(s.Replacements), added)
+}
+
+// isAnswerOutdated reports whether the indexes of answer may be those of members that were replaced since.
+func (s *stateCore) isAnswerOutdated(answer SiteTargets) bool {
+	return slices.ContainsFunc(s.Replacements, func(r Replacement) bool { return r.Site == answer.Site && answer.RosterVersion <= r.RosterVersion })
+}
+
+// listFormerNames returns the names of the targets of d that were replaced since, or nil.
+func (s *stateCore) listFormerNames(d *delivery) (names map[memberset.Index]string) {
+	for _, replacement := range slices.Backward(s.Replacements) {
+		if replacement.Site != d.site.name || replacement.RosterVersion < d.rosterVersion {
+			continue
+		}
+		for index, name := range replacement.Names {
+			if !d.record.Targets.Contains(index) {
+				continue
+			} else if names == nil {
+				names = map[memberset.Index]string{}
+			}
+			names[index] = name
+		}
+	}
+	return names
+}
+
+// addFormerNames returns report with Response.FormerNames.
+func (s *stateCore) addFormerNames(report func(*entry) *Response) func(*entry) *Response {
+	return func(e *entry) *Response {
+		response := report(e)
+		if response != nil && len(s.Replacements) > 0 {
+			response.FormerNames = map[string]map[memberset.Index]string{}
+			for _, d := range e.allDeliveries {
+				response.FormerNames[d.site.name] = s.listFormerNames(&d)
+			}
+		}
+		return response
+	}
+}
+
+// splitAtReplacements removes from fact the members that may claim a message for the
+// former member with their index, and returns their claims of the later messages.
+func (s *stateCore) splitAtReplacements(target *site, fact *receipt.Fact) (later []receipt.Fact) {
+	for _, replacement := range slices.Backward(s.Replacements) {
+		last := replacement.LastSequences[fact.Sender]
+		if replacement.Site != target.name || last < fact.First {
+			continue
+		}
+		var successors memberset.Set
+		for index := range fact.Members.All() {
+			if replacement.Names[index] != "" {
+				successors.Add(index)
+			}
+		}
+		if clipped := fact.SelectMembers(successors); !successors.IsEmpty() && last < fact.Last {
+			clipped.First = last + 1
+			later = append(later, clipped)
+		}
+		*fact = fact.SelectMembers(fact.Members.Difference(successors))
+	}
+	return later
+}
+
+// rosterComparison caches the members of committed that gossiped replaces.
+type rosterComparison struct {
+	committed, gossiped *roster.Roster
+	replaced            memberset.Set
+}
+
+// SelectReplacedMembers returns the indexes that have another member in gossiped than in the committed roster of its site.
+func (r *Replica) SelectReplacedMembers(gossiped *roster.Roster) memberset.Set {
+	target := r.state.findSite(gossiped.Site)
+	if target == nil || r.leadership == nil {
+		return nil
+	}
+	cached := r.leadership.rosterComparisons[gossiped.Site]
+	if committed := target.getRoster(); cached.committed != committed || cached.gossiped != gossiped {
+		cached = rosterComparison{committed: committed, gossiped: gossiped, replaced: committed.SelectReplaced(gossiped)}
+		r.leadership.rosterComparisons[gossiped.Site] = cached
+	}
+	return cached.replaced
+}

@@ -1,0 +1,31 @@
+package ledger
+
+import (
+	"testing"
+
+	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/receipt"
+)
+
+func TestSuccessorAtAnIndexConfirmsNothingForTheLostMember(t *testing.T) {
+	f := newMultiSiteFixture(t, 2)
+	const lostName = "s01-robot-0"
+	delivered, pending := f.mustPublish(newPublish("name="+lostName)), f.mustPublish(newPublish("name="+lostName))
+	f.mergeFacts("s01", newFact(delivered, receipt.Delivered, 0, robot0))
+	next := f.findSite("s01").getRoster().CloneNextVersion()
+	next.Members[robot0].Name, next.Members[robot0].PublicKey[9] = "successor", 1
+	f.stampAndApply(&command{Roster: next})
+	later := f.mustPublish(newPublish("name=successor"))
+
+	claim := newFact(later, receipt.Applied, 0, robot0)
+	claim.First = 1
+	clipped := f.splitAtReplacements(f.findSite("s01"), &claim)
+	f.mergeFacts("s01", append(clipped, claim)...)
+	expectEqual(t, "delivered message", Peer{Site: "s01", Index: robot0, Name: lostName, State: PeerDelivered, Required: true}, f.mustGetPeer(delivered, lostName))
+	expectEqual(t, "reason of the pending message", ReasonRemoved, f.mustGetPeer(pending, lostName).Reason)
+	expectEqual(t, "applied flag of the later message", true, f.mustGetPeer(later, "successor").Applied)
+
+	outdated := SiteTargets{Site: "s01", RosterVersion: next.Version - 1, Targets: memberset.Of(robot0), Required: memberset.Of(robot0)}
+	id := f.mustPublish(newPublish("site=s01,zone=z0", func(p *Publish) { p.Resolved = []SiteTargets{outdated} }))
+	expectEqual(t, "unresolved sites after an answer on the lost roster", []string{"s01"}, f.mustGetStatus(id).Unresolved.Names)
+}

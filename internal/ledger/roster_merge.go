@@ -1,0 +1,104 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/roster"
+)
+
+// rosterEdits has the changes of the own roster since the last resumption that a lost roster with a higher version must not undo.
+type rosterEdits struct {
+	// Labeled is replaced, never modified.
+	Labeled     memberset.Set `cbor:",omitempty"`
+	HasSettings bool          `cbor:",omitempty"`
+}
+
+func (s *siteTable) recordLabelEdit(index memberset.Index) {
+	if s.hasRevisedRules() {
+		s.RosterEdits.Labeled = s.RosterEdits.Labeled.Clone()
+		s.RosterEdits.Labeled.Add(index)
+	}
+}
+
+// mergeOwnRoster returns a roster that supersedes both the own one and lost, or nil if the own one does.
+func (s *memberRegistry) mergeOwnRoster(lost *roster.Roster) *roster.Roster {
+	own := s.own.getRoster()
+	unexpired := *lost
+	if lost.Version < own.Version {
+		// revokeToken may have dropped the others.
+		unexpired.RevokedTokens = slices.DeleteFunc(slices.Clone(lost.RevokedTokens), s.isTokenExpired)
+	}
+	if own.Supersedes(&unexpired) {
+		return nil
+	}
+	merged, _ := own.MergeLost(&unexpired)
+	if lost.Version > own.Version {
+		s.adoptLostEdits(merged, lost)
+	}
+	merged.Voters = slices.DeleteFunc(merged.Voters, func(voter roster.Voter) bool {
+		member := merged.GetMember(voter.Index)
+		return voter.Site == s.siteName && member != nil && member.Removed
+	})
+	if checkRosterSize(merged) != nil {
+		merged.Members = merged.Members[:len(own.Members)]
+	}
+	merged.Version = lost.Version
+	if lost.Version > own.Version && merged.IsEqual(lost) {
+		return lost
+	}
+	merged.Version = own.Version
+	if lost.Version < own.Version && merged.IsEqual(own) {
+		return nil
+	}
+	merged.Version = max(own.Version, lost.Version) + 1
+	return merged
+}
+
+// adoptLostEdits gives merged the labels, settings, voters and duplicates of lost, which has the higher version.
+func (s *memberRegistry) adoptLostEdits(merged, lost *roster.Roster) {
+	replaced := lost.SelectReplaced(merged)
+	for i := range lost.Members {
+		if index := memberset.Index(i); !replaced.Contains(index) && lost.Members[i].Name != "" && !s.RosterEdits.Labeled.Contains(index) {
+			merged.Members[i].Labels = lost.Members[i].Labels
+		}
+	}
+	if !s.RosterEdits.HasSettings && !lost.Settings.IsZero() {
+		merged.Settings = lost.Settings
+	}
+	if !slices.ContainsFunc(lost.Voters, func(voter roster.Voter) bool { return voter.Site == s.siteName && replaced.Contains(voter.Index) }) {
+		merged.Voters = slices.Clone(lost.Voters)
+	}
+	merged.Duplicates = lost.Duplicates.Difference(replaced)
+	for i := range s.members.states {
+		if s.members.states[i].Duplicate != nil {
+			merged.Duplicates.Add(memberset.Index(i))
+		}
+	}
+}
+
+// applyLostRoster merges a roster of the own site that this history never had.
+func (s *state) applyLostRoster(lost *roster.Roster) {
+	own, merged := s.own.getRoster(), s.mergeOwnRoster(lost)
+	if merged == nil {
+		return
+	}
+	s.installRoster(s.observer.shareRoster(merged))
+	switch {
+	case !s.hasEpoch():
+		s.IsRosterAhead = true
+	case lost.Version > own.Version || s.History.LossEpoch != s.Epoch || len(merged.Zones) > len(own.Zones):
+		s.invalidateInheritedState()
+	}
+}
+
+// MergeLostRoster makes the leader merge lost, a roster of its own site that the gossiped one does not supersede.
+func (r *Replica) MergeLostRoster(now monotonic.Time, lost *roster.Roster) {
+	if !r.IsLeader() || !r.state.hasRevisedRules() || r.leadership.lostRoster == lost {
+		return
+	}
+	if r.state.mergeOwnRoster(lost) == nil || r.proposeCommand(now, &command{Roster: lost}, nil) == nil {
+		r.leadership.lostRoster = lost
+	}
+}

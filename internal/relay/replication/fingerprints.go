@@ -1,0 +1,123 @@
+package replication
+
+import (
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/receipt"
+	"github.com/kernwick/kernwick/internal/model/roster"
+	"github.com/kernwick/kernwick/internal/transport/link"
+)
+
+// A fact names members by index, and after a lost history two relays can have different members at one index.
+// A relay therefore precedes its first fact about a member on each link with that member's fingerprint, and the
+// receiver drops the claims of members that its own roster lacks. The periodic replay repeats them.
+
+// isFingerprintFact reports whether fact has fingerprints as its Incarnations. No message has epoch 0, so it confirms nothing on an earlier release.
+func isFingerprintFact(fact *receipt.Fact) bool {
+	return fact.Outcome == receipt.Skipped && fact.Epoch == 0
+}
+
+// fingerprintKey has a class, since only the messages of one class arrive in order.
+type fingerprintKey struct {
+	site  string
+	class link.Class
+}
+
+// sentFingerprints has the members of roster whose fingerprint a neighbor has been sent.
+type sentFingerprints struct {
+	roster  *roster.Roster
+	members memberset.Set
+}
+
+// prependFingerprints returns facts, after a fact with the fingerprints that the neighbor lacks. No two genesis rosters differ.
+func (p *peer) prependFingerprints(site *roster.Roster, class link.Class, facts []receipt.Fact) []receipt.Fact {
+	if site == nil || site.IsGenesis() {
+		return facts
+	}
+	key := fingerprintKey{site: site.Site, class: class}
+	sent := p.sentFingerprints[key]
+	if sent.roster != nil && sent.roster != site {
+		sent.members.RemoveAll(sent.roster.SelectReplaced(site))
+	}
+	announcement := receipt.Fact{Claim: receipt.Claim{Sender: message.Sender(site.Site + "/roster"), Outcome: receipt.Skipped}}
+	for i := range facts {
+		announcement.Members.AddAll(facts[i].Members)
+	}
+	announcement.Members.RemoveAll(sent.members)
+	for index := range announcement.Members.All() {
+		var fingerprint uint32
+		if member := site.GetMember(index); member != nil && member.Name != "" {
+			fingerprint = member.GetFingerprint()
+			sent.members.Add(index)
+		}
+		announcement.Incarnations = append(announcement.Incarnations, receipt.Incarnation(fingerprint))
+	}
+	p.sentFingerprints[key] = sentFingerprints{roster: site, members: sent.members}
+	if announcement.Members.IsEmpty() {
+		return facts
+	}
+	return slices.Insert(facts, 0, announcement)
+}
+
+// receivedFingerprints has what a neighbor has stated about the members of one site.
+type receivedFingerprints struct {
+	byIndex map[memberset.Index]uint32
+	// conflicts has the indexes for which roster has no member with that fingerprint.
+	roster    *roster.Roster
+	conflicts memberset.Set
+}
+
+func (f *receivedFingerprints) checkMember(index memberset.Index) {
+	if member := f.roster.GetMember(index); member == nil || member.GetFingerprint() != f.byIndex[index] {
+		f.conflicts.Add(index)
+	} else {
+		f.conflicts.Remove(index)
+	}
+}
+
+// omitConflicts consumes the fingerprints in facts, and returns the rest without the members that site lacks.
+func (p *peer) omitConflicts(site *roster.Roster, facts []receipt.Fact) []receipt.Fact {
+	known := p.receivedFingerprints[site.Site]
+	if known == nil {
+		known = &receivedFingerprints{byIndex: map[memberset.Index]uint32{}}
+		p.receivedFingerprints[site.Site] = known
+	}
+	if known.roster != site {
+		known.roster = site
+		for index := range known.byIndex {
+			known.checkMember(index)
+		}
+	}
+	facts = slices.DeleteFunc(facts, func(fact receipt.Fact) bool {
+		if !isFingerprintFact(&fact) {
+			return false
+		}
+		for i, index := range slices.Collect(fact.Members.All())[:len(fact.Incarnations)] {
+			known.byIndex[index] = uint32(fact.Incarnations[i])
+			known.checkMember(index)
+		}
+		return true
+	})
+	return omitMembers(facts, known.conflicts)
+}
+
+func omitMembers(facts []receipt.Fact, members memberset.Set) []receipt.Fact {
+	if members.IsEmpty() {
+		return facts
+	}
+	for i := range facts {
+		facts[i] = facts[i].SelectMembers(facts[i].Members.Difference(members))
+	}
+	return slices.DeleteFunc(facts, func(fact receipt.Fact) bool { return fact.Members.IsEmpty() })
+}
+
+// mergeFacts passes facts about the members of this relay's roster of site to ledger, whose roster may be another.
+func (r *Replicator) mergeFacts(now monotonic.Time, ledger HostedLedger, site string, facts []receipt.Fact, isUrgent bool) {
+	if gossiped := r.config.Directory.Get(site); gossiped != nil {
+		facts = omitMembers(facts, ledger.SelectReplacedMembers(gossiped))
+	}
+	ledger.MergeFacts(now, site, facts, isUrgent)
+}

@@ -1,0 +1,41 @@
+package replication
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/receipt"
+	"github.com/kernwick/kernwick/internal/model/roster"
+	"github.com/kernwick/kernwick/internal/transport/link"
+)
+
+func newKeyedRoster(keys ...byte) *roster.Roster {
+	site := &roster.Roster{Site: "s00", Version: 2}
+	for _, key := range keys {
+		site.Members = append(site.Members, roster.Member{Name: "member", PublicKey: identity.PublicKey{key}})
+	}
+	return site
+}
+
+func TestClaimsCountOnlyForMembersThatBothRostersHave(t *testing.T) {
+	neighbor := &peer{sentFingerprints: map[fingerprintKey]sentFingerprints{}, receivedFingerprints: map[string]*receivedFingerprints{}}
+	lost, current := newKeyedRoster(1, 2), newKeyedRoster(1, 3, 4)
+	for step, test := range []struct {
+		sender, receiver *roster.Roster
+		sentCount        int
+		expected         []receipt.Incarnation
+	}{
+		{current, lost, 2, []receipt.Incarnation{10}},
+		{current, lost, 1, []receipt.Incarnation{10}},
+		{current, current, 1, []receipt.Incarnation{10, 11, 12}},
+		{lost, current, 2, []receipt.Incarnation{10}},
+	} {
+		fact := receipt.Fact{Claim: receipt.Claim{Epoch: 1}, Members: memberset.Of(0, 1, 2), Incarnations: []receipt.Incarnation{10, 11, 12}}
+		sent := neighbor.prependFingerprints(test.sender, link.Safety, []receipt.Fact{fact})
+		if received := neighbor.omitConflicts(test.receiver, slices.Clone(sent)); len(sent) != test.sentCount || len(received) != 1 || !slices.Equal(received[0].Incarnations, test.expected) {
+			t.Errorf("step %d: sent %+v and accepted %+v, expected %d facts and the incarnations %v", step, sent, received, test.sentCount, test.expected)
+		}
+	}
+}
