@@ -49,7 +49,7 @@ func (r *Replica) getHealth(now monotonic.Time, query *HealthQuery) *Health {
 			health.Duplicates = append(health.Duplicates, r.Roster().Members[i].Name)
 		}
 	}
-	if query.IncludeMessages /*TMP*/ {
+	if query.IncludeReplacements {
 		health.Replacements = current.Replacements
 	}
 	if query.IncludeMessages {

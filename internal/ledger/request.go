@@ -296,6 +296,8 @@ type HealthQuery struct {
 	IncludeMessages bool `cbor:",omitempty"`
 	// IsSurvey makes the router ask each voter about itself, which needs no leader. The answer has only Site and Voters.
 	IsSurvey bool `cbor:",omitempty"`
+	// IncludeReplacements asks for Health.Replacements.
+	IncludeReplacements bool `cbor:",omitempty"`
 }
 
 // Ping asks the leader for an immediate answer, which measures the delay of its replies.

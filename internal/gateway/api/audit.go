@@ -143,7 +143,7 @@ func (e *auditExport) writeSite(site *roster.Roster, filter audit.Filter) error 
 		HandleGap: func(gap audit.Gap) error { return e.writeLine(convertGap(site.Site, &gap)) },
 	}
 	e.replacements = nil
-	if response, err := e.callLedger(site.Site, &ledger.Request{Operation: &ledger.HealthQuery{IncludeMessages /*TMP*/ : true}}, auditTimeout); err == nil {
+	if response, err := e.callLedger(site.Site, &ledger.Request{Operation: &ledger.HealthQuery{IncludeReplacements: true}}, auditTimeout); err == nil {
 		merge.Head, merge.Voters, e.replacements = &response.Health.AuditHead, rankVoters(response.Health), response.Health.Replacements
 		addFormerMembers(&filter, e.replacements)
 		merge.Filter = filter

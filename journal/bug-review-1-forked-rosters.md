@@ -1,0 +1,37 @@
+# A reused member index gave a false receipt (REVIEW-1, PROCEDURES-1, PROCEDURES-3)
+
+A model review of the design, and a model tester of the operator's procedures, made site a lose enrollments while site b was unreachable,
+by a forced recovery or by empty disks. A robot that never ran was then `delivered` in b, on the receipt of another robot with its index.
+Two rosters with one version never converged, and a lost roster with a higher version undid confirmed changes.
+
+**Cause.** Rosters were ordered by version alone, and receipts name members by index alone.
+
+## Rejected designs
+
+| Design | Reason |
+|---|---|
+| Refuse enrollments until every site has answered | Empty disks cannot be told from a first boot, and a lost site would block for good. |
+| Put the epoch into the version | One label after a start from empty disks would discard every enrollment that gossip still has. |
+| Skip more indexes | No count is enough, and a cold start cannot know that it must skip. |
+
+## Fix
+
+- Gateways exchange checksums. One that meets a roster which its own does not supersede keeps it on disk, honors its removals and revocations, and sends it to that site's voters.
+- The site's ledger merges it. Its own members keep their indexes; it adds the removals, revocations, zones and further indexes. From a higher version it
+  also takes the voters, and the labels and settings that it has not changed since its last resumption.
+- Another site's ledger refuses the pending messages of a replaced member as `removed`, keeps its name for peer lists, streams and the audit log, and counts no claim of the successor for earlier messages.
+- A receipt can overtake a roster. Each relay therefore sends 32 bits of a member's key before its first fact about it, and the receiver drops claims that do not match its roster.
+
+## Cost
+
+Up to 5 bytes for each member, link and class, once. The first receipts of a new member wait up to 2 s if a relay on their path lacks its enrollment.
+A ledger keeps the names of replaced members for good.
+
+## Open
+
+- The successor may be handed retained messages, or gap notices, that were meant for the lost member. Records do not name the roster of their targets.
+- A relay other than a gateway keeps a lost roster until the site's version exceeds it. Until then it serves the lost member, whose receipts do not count, and not the successor.
+- An export without a quorum, and the lost history's own audit events, name members by the current roster.
+- A relay of an earlier release sends no fingerprints for its devices.
+
+**Tests.** `TestRostersOfALostAndANewHistoryAreMerged`, `TestSuccessorAtAnIndexConfirmsNothingForTheLostMember`, `TestClaimsCountOnlyForMembersThatBothRostersHave`.
