@@ -61,6 +61,9 @@ func (v *resolver) addPending(s *stream, e *entry) {
 func (v *resolver) releaseEntry(e *entry) {
 	v.subscriber.takeCachedMessage(e)
 	if e.arrival != nil {
+		if e.arrival.phase == phaseDecoding {
+			e.arrival.stream.decoderCount-- // The decoder may never return.
+		}
 		v.transfers.cancelTransfer(e)
 		e.arrival = nil
 	}
@@ -93,8 +96,13 @@ func (in *Inbox) advanceStream(now monotonic.Time, s *stream) {
 		return
 	}
 	in.writer.completeMessages(now, s)
+	in.writer.markOverdueDecoders(now, s)
+	decoderCount := s.decoderCount
 	for in.resolver.resolveMessage(s) || in.resolver.resolveGap(s) || in.refetches.skipCommitted(now, s) {
 		in.syncs.requestSync(now.Add(moreOffersDelay))
+	}
+	if s.decoderCount < decoderCount {
+		in.writer.completeMessages(now, s)
 	}
 	in.transfers.startTransfers(s)
 }
@@ -145,8 +153,9 @@ func (s *stream) trimGap(gap *wire.Gap) *wire.Gap {
 	if gap.Reason == wire.GapExpired && gap.Epoch > resolved.Epoch {
 		first = 0 // A gap names only the epoch of its end.
 	}
+	replacesUndecoded := s.isBlocking(gap)
 	for _, covered := range s.pending[first:countThrough(s.pending, getGapEnd(gap))] {
-		if covered.isFetching() || covered.record == nil && covered.lacksVerdict {
+		if covered.isFetching() || replacesUndecoded && s.lacksVerdict(covered) {
 			continue
 		}
 		if !covered.previous.After(resolved) {

@@ -122,14 +122,26 @@ func trimRuns(result, runs []receipt.Claim, end message.Serial) []receipt.Claim 
 	return result
 }
 
-// appendAppliedClaims appends the Delivered runs that the application has committed since the last report.
-func (s *stream) appendAppliedClaims(claims []receipt.Claim) []receipt.Claim {
-	if s.reportedApplied == s.applied || s.needsReplay {
+func (s *stream) hasUnreportedApplied() bool { return s.reportedApplied != s.applied && !s.needsReplay }
+
+// appendAppliedClaims reports what the application has committed since the last report, as far as maxRunCount runs cover it.
+func (s *stream) appendAppliedClaims(claims []receipt.Claim, maxRunCount int) []receipt.Claim {
+	if !s.hasUnreportedApplied() {
 		return claims
 	}
-	count := len(claims)
-	claims = trimRuns(claims, s.runs[countRunsThrough(s.runs, s.reportedApplied):], s.applied)
+	runs := s.runs[countRunsThrough(s.runs, s.reportedApplied):]
 	s.reportedApplied = s.applied
+	if countRunsThrough(runs, s.applied) > maxRunCount {
+		runs = runs[:maxRunCount]
+		s.reportedApplied = runs[maxRunCount-1].End()
+	}
+	return s.appendAppliedParts(claims, runs)
+}
+
+// appendAppliedParts appends an Applied claim for the committed part of each Delivered run.
+func (s *stream) appendAppliedParts(claims, runs []receipt.Claim) []receipt.Claim {
+	count := len(claims)
+	claims = trimRuns(claims, runs, s.applied)
 	for _, run := range claims[count:] {
 		if run.Outcome == receipt.Delivered && run.End().After(s.released) {
 			run.First, run.Outcome = getFirstSequenceAfter(s.released, run.Epoch, run.First), receipt.Applied

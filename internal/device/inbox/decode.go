@@ -42,7 +42,7 @@ type entryWriter struct {
 	// onDecoded follows each result of a decoder.
 	onDecoded func(monotonic.Time, *stream)
 
-	// decoderRetryAt is Never unless a decoder was unavailable.
+	// decoderRetryAt is Never unless a decoder was unavailable, or a gap waits for one.
 	decoderRetryAt monotonic.Time
 	scratch        []byte
 	isClosed       bool
@@ -62,7 +62,7 @@ func (w *entryWriter) completeMessage(s *stream, complete *entry, header *messag
 		return
 	}
 	header = new(*header)
-	complete.arrival = &arrival{stream: s, header: header, phase: phaseDecoding}
+	complete.arrival = &arrival{stream: s, header: header, phase: phaseDecoding, verdictDueAt: syncAt.Add(verdictTimeout)}
 	if !s.canStartDecoder() {
 		w.postponeDecoding(complete, inline)
 		return
@@ -120,7 +120,7 @@ func (in *Inbox) retryDecoders(now monotonic.Time) {
 		in.refetches.advanceRefetch(now, r)
 	}
 	for _, s := range in.streams.list {
-		if s.isDecoderUnavailable {
+		if s.isDecoderUnavailable || len(s.gaps) > 0 {
 			s.isDecoderUnavailable = false
 			in.advanceStream(now, s)
 		}
@@ -179,7 +179,10 @@ func (d *decoding) finishDecoding(now monotonic.Time) {
 	if w.isClosed {
 		return
 	}
-	s.decoderCount--
+	if d.entry.arrival != nil {
+		s.decoderCount--
+		s.isDecoderFailing = errors.Is(d.err, ErrDecoderUnavailable)
+	}
 	switch {
 	case d.entry.arrival == nil: // The entry was released meanwhile.
 	case !isIntact:

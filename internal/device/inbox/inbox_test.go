@@ -310,6 +310,7 @@ func TestUnavailableDecoderDelaysOnlyItsSender(t *testing.T) {
 		return nil
 	}))
 	f.sendOffers(append(newChain(closures, 1, 20), newOffer(closures, 20, 21, 0), newOffer(patches, 0, 99, 10))...)
+	f.sendGap(newGap(0, 1, 21))
 	f.RunFor(time.Minute)
 	f.expectClaims("delivered 1-99")
 	isAvailable = true

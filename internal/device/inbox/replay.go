@@ -1,11 +1,11 @@
 package inbox
 
 import (
-	"slices"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/model/wire"
 )
 
@@ -20,11 +20,15 @@ const (
 	minReplayBytes   = 2 << 10
 	// claimOverheadBytes approximates a claim without its sender.
 	claimOverheadBytes = 16
+	// runsPerTurn is what one sender repeats before the next one's turn.
+	runsPerTurn = 64
+	// maxAppliedRunCount bounds the Applied claims of one sender that follow a commit at once. The replay has the rest.
+	maxAppliedRunCount = 1024
 )
 
 // replay repeats the retained runs for a relay or an incarnation that has not seen them.
 type replay struct {
-	// waiting has the streams whose runs may be unsent; stream.needsReplay decides.
+	// waiting has the streams whose runs may be unsent. They take turns.
 	waiting []*stream
 	dueAt   monotonic.Time
 }
@@ -46,7 +50,7 @@ func (u *uplink) startReplay(now monotonic.Time) {
 		u.sendMessage(wire.Receipt{Incarnation: u.incarnation}.Append(u.scratch[:0]), false)
 	}
 	for _, s := range u.replay.waiting {
-		s.needsReplay, s.reportedApplied = true, message.Serial{}
+		s.needsReplay = true
 	}
 	u.continueReplay(now, firstReplayBytes)
 	u.sendHandledState()
@@ -60,10 +64,17 @@ func (u *uplink) advanceReplay(now monotonic.Time) {
 
 func (u *uplink) continueReplay(now monotonic.Time, budget int) {
 	r := &u.replay
-	for ; budget > 0 && len(r.waiting) > 0; r.waiting = r.waiting[1:] {
-		if s := r.waiting[0]; s.needsReplay {
-			budget -= 2 * len(s.runs) * estimateClaimBytes(s.sender) // A run may also be claimed as applied.
-			u.queueRuns(s)
+	if u.countBacklogBytes != nil && u.countBacklogBytes() > 2*firstReplayBytes {
+		budget = 0
+	}
+	for budget > 0 && len(r.waiting) > 0 {
+		s, count := r.waiting[0], len(u.claims)
+		u.claims, r.waiting = s.appendAppliedClaims(s.appendNextRuns(u.claims), runsPerTurn), r.waiting[1:]
+		for _, claim := range u.claims[count:] {
+			budget -= estimateClaimBytes(s.sender) + len(claim.Detail)
+		}
+		if s.unsentThrough != (message.Serial{}) || s.hasUnreportedApplied() {
+			r.waiting = append(r.waiting, s)
 		}
 	}
 	r.dueAt = now.Add(replayInterval)
@@ -71,9 +82,20 @@ func (u *uplink) continueReplay(now monotonic.Time, budget int) {
 	u.claims = nil
 }
 
-func (u *uplink) queueRuns(s *stream) {
-	s.needsReplay = false
-	u.claims, u.appliedAt = append(u.claims, s.runs...), 0
+// appendNextRuns appends the claims of the newest unsent runs. Those show the sender's position, and a clearance is likeliest to need them.
+func (s *stream) appendNextRuns(claims []receipt.Claim) []receipt.Claim {
+	end := countRunsThrough(s.runs, s.unsentThrough)
+	if s.needsReplay {
+		end, s.needsReplay, s.reportedApplied = len(s.runs), false, s.applied
+	} else if end < len(s.runs) && containsSerial(&s.runs[end], s.unsentThrough) {
+		end++
+	}
+	start := max(0, end-runsPerTurn)
+	s.unsentThrough = message.Serial{}
+	if start > 0 {
+		s.unsentThrough = s.runs[start-1].End()
+	}
+	return s.appendAppliedParts(append(claims, s.runs[start:end]...), s.runs[start:end])
 }
 
 // repeatClaim answers an offer or gap that ends with a confirmed serial. The Attach may have
@@ -84,8 +106,7 @@ func (u *uplink) repeatClaim(s *stream, serial message.Serial) {
 	}
 	claims := s.runs[len(s.runs)-1:]
 	if s.needsReplay {
-		s.needsReplay = false
-		claims = s.appendAppliedClaims(slices.Clone(s.runs))
+		claims = s.appendNextRuns(nil)
 	}
 	u.sendReceipts(claims, false)
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/model/wire"
@@ -26,6 +27,8 @@ type stream struct {
 	decoderCount      int
 	// isDecoderUnavailable pauses decoding until entryWriter.decoderRetryAt.
 	isDecoderUnavailable bool
+	// isDecoderFailing means that the latest run of a decoder gave no verdict.
+	isDecoderFailing bool
 
 	// backlog has the entries in (deleted, resolved], in order. The first confirmedCount are durable.
 	backlog        []*entry
@@ -45,6 +48,8 @@ type stream struct {
 	released message.Serial
 	// applied is deleted in the last durable checkpoint, and reportedApplied is what the relay knows of it.
 	applied, reportedApplied message.Serial
+	// unsentThrough is the end of the earlier runs that the replay has yet to send, or zero.
+	unsentThrough message.Serial
 	// position is the last entry that the subscriber got.
 	position message.Serial
 	// lastSafety is the last confirmed safety message.
@@ -60,7 +65,7 @@ type stream struct {
 
 	// hasSafety means that a safety message has been pending since Open.
 	hasSafety bool
-	// needsReplay means that the relay has yet to get runs.
+	// needsReplay means that the relay has yet to get the last runs.
 	needsReplay                     bool
 	isUnsynced, isReady, isCritical bool
 }
@@ -84,7 +89,7 @@ type entry struct {
 	isRead, wasReadable bool
 	// isInherited means that the entry was stored before an adoption, perhaps by another node.
 	isInherited bool
-	// lacksVerdict means that a decoder was unavailable for the message.
+	// lacksVerdict means that a decoder was unavailable or overdue for the message.
 	lacksVerdict bool
 }
 
@@ -96,6 +101,8 @@ type arrival struct {
 	transferID uint64
 	lossCount  uint32
 	phase      phase
+	// verdictDueAt is when a running decoder is overdue.
+	verdictDueAt monotonic.Time
 }
 
 type phase uint8

@@ -18,6 +18,8 @@ type uplink struct {
 
 	// send is nil while detached.
 	send func(data []byte, urgent bool)
+	// countBacklogBytes returns the bytes of the control channel that the relay has not acknowledged. It may be nil.
+	countBacklogBytes func() int
 	// mustReattach means that stored data was lost, and the relay has to repeat it.
 	mustReattach bool
 	attachedAt   monotonic.Time
@@ -48,12 +50,16 @@ func (in *Inbox) Attach(now monotonic.Time, send func(data []byte, urgent bool))
 
 func (u *uplink) attachRelay(now monotonic.Time, send func(data []byte, urgent bool)) {
 	u.send, u.mustReattach, u.attachedAt, u.isPartial = send, false, now, u.streams.hasManySenders()
+	u.claims = nil // They may predate a loss. The replay has all that still hold.
 	u.sendMessage(u.streams.buildAttach().Append(nil), false)
 	u.startReplay(now)
 	if u.registeredAt == 0 {
 		u.sendRegister()
 	}
 }
+
+// SetBacklogCounter makes repeated claims wait while count reports many unacknowledged bytes on the control channel.
+func (in *Inbox) SetBacklogCounter(count func() int) { in.uplink.countBacklogBytes = count }
 
 // Detach stops sending until the next Attach.
 func (in *Inbox) Detach() { in.uplink.send, in.uplink.replay.waiting = nil, nil }
@@ -93,7 +99,10 @@ func (u *uplink) sendClaims(isUrgent bool) {
 	if u.appliedAt != monotonic.Never {
 		u.appliedAt = monotonic.Never
 		for _, s := range u.streams.list {
-			u.claims = s.appendAppliedClaims(u.claims)
+			u.claims = s.appendAppliedClaims(u.claims, maxAppliedRunCount)
+			if s.hasUnreportedApplied() && u.send != nil && !slices.Contains(u.replay.waiting, s) {
+				u.replay.waiting = append(u.replay.waiting, s)
+			}
 		}
 	}
 	u.sendReceipts(u.claims, isUrgent)

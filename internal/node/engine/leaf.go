@@ -90,6 +90,7 @@ func (l *leafRole) handlePrimaryChange(now monotonic.Time, previous, next *link.
 	}
 	l.engine.config.Logger.Debug("primary relay changed", "relay", next.Peer().Name)
 	next.SetPreferred(true)
+	l.engine.inbox.SetBacklogCounter(func() int { return next.CountBacklogBytes(link.Control) })
 	l.engine.inbox.Attach(now, func(data []byte, isUrgent bool) {
 		next.Send(getReceiptClass(isUrgent), data)
 		if token, isDue := l.selector.StartDeferredPoll(l.now); isDue {
