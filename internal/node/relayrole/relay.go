@@ -139,7 +139,7 @@ func (r *relayRole) Advance(now monotonic.Time) monotonic.Time {
 		r.payloads.Tick(now)
 	}
 	r.replicator.ForwardReceipts(now)
-	deadline := min(r.tickTimer.Deadline(), r.router.Advance(now), r.directory.Advance(now))
+	deadline := min(r.tickTimer.Deadline(), r.router.Advance(now), r.unlisted.Advance(now), r.directory.Advance(now))
 	if r.directoryGeneration != r.directory.Generation() {
 		r.applyRosters(now)
 	}

@@ -1,8 +1,12 @@
 package directory
 
 import (
+	"cmp"
 	"crypto/sha256"
+	"slices"
+	"time"
 
+	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/model/wire"
@@ -15,6 +19,19 @@ type UnlistedGateways struct {
 	directory *Directory
 	// offers has the last roster that each peer has sent, by site.
 	offers map[Neighbor]map[string]rosterOffer
+	// soleOffers has, in order of arrival, the rosters of unknown sites that one of their own gateways has sent.
+	soleOffers []soleOffer
+}
+
+// soleOfferDelay lets any listed gateway supply the roster of an unknown site first. That site may have only one
+// gateway, so its word must then suffice: without the roster, messages would be complete without its members.
+const soleOfferDelay = time.Second
+
+type soleOffer struct {
+	peer   Neighbor
+	roster *roster.Roster
+	// dueAt is 0 until the next Advance.
+	dueAt monotonic.Time
 }
 
 type rosterOffer struct {
@@ -27,11 +44,11 @@ func NewUnlistedGateways(directory *Directory) *UnlistedGateways {
 	return &UnlistedGateways{directory: directory, offers: map[Neighbor]map[string]rosterOffer{}}
 }
 
-// AcceptsCertificate reports whether this node is a gateway, and certificate is that of a gateway with an index
-// beyond the known roster. Links are keyed by name, so the name must not be that of a current member.
+// AcceptsCertificate reports whether this node is a gateway, and certificate is that of a gateway of an unknown site, or
+// with an index beyond the known roster. Links are keyed by name, so the name must not be that of a current member.
 func (u *UnlistedGateways) AcceptsCertificate(certificate *identity.Certificate) bool {
 	site := u.directory.Get(certificate.Site)
-	if u.directory.self.Role != identity.Gateway || certificate.Role != identity.Gateway || site == nil || site.GetMember(certificate.Index) != nil {
+	if u.directory.self.Role != identity.Gateway || certificate.Role != identity.Gateway || site != nil && site.GetMember(certificate.Index) != nil {
 		return false
 	}
 	owner, _ := roster.FindMember(certificate.Name, u.directory.rosters)
@@ -42,7 +59,26 @@ func (u *UnlistedGateways) AcceptsCertificate(certificate *identity.Certificate)
 func (u *UnlistedGateways) HandleUp(peer Neighbor) { u.offers[peer] = map[string]rosterOffer{} }
 
 // HandleDown forgets peer and its offers.
-func (u *UnlistedGateways) HandleDown(peer Neighbor) { delete(u.offers, peer) }
+func (u *UnlistedGateways) HandleDown(peer Neighbor) {
+	delete(u.offers, peer)
+	u.soleOffers = slices.DeleteFunc(u.soleOffers, func(offer soleOffer) bool { return offer.peer == peer })
+}
+
+// Advance adopts the sole offers that are due, and returns the next deadline.
+func (u *UnlistedGateways) Advance(now monotonic.Time) monotonic.Time {
+	deadline := monotonic.Never
+	for i := range u.soleOffers {
+		offer := &u.soleOffers[i]
+		offer.dueAt = cmp.Or(offer.dueAt, now.Add(soleOfferDelay))
+		if now < offer.dueAt {
+			deadline = min(deadline, offer.dueAt)
+		} else if u.directory.Get(offer.roster.Site) == nil {
+			u.directory.Update(offer.roster)
+		}
+	}
+	u.soleOffers = slices.DeleteFunc(u.soleOffers, func(offer soleOffer) bool { return now >= offer.dueAt })
+	return deadline
+}
 
 // HasPeer is true from HandleUp until HandleDown.
 func (u *UnlistedGateways) HasPeer(peer Neighbor) bool { return u.offers[peer] != nil }
@@ -68,8 +104,8 @@ func (u *UnlistedGateways) HandleMessage(peer Neighbor, data []byte) error {
 func (u *UnlistedGateways) requestRosters(peer Neighbor, versions wire.RosterVersions) {
 	var request wire.RosterVersions
 	for _, announced := range versions {
-		if known := u.directory.Get(announced.Site); known != nil && announced.Version > max(known.Version, u.offers[peer][known.Site].version) {
-			request = append(request, wire.RosterVersion{Site: known.Site, Version: known.Version})
+		if version := u.directory.getVersion(announced.Site); u.isOfferable(peer, announced.Site) && announced.Version > max(version, u.offers[peer][announced.Site].version) {
+			request = append(request, wire.RosterVersion{Site: announced.Site, Version: version})
 		}
 	}
 	if len(request) > 0 {
@@ -77,9 +113,17 @@ func (u *UnlistedGateways) requestRosters(peer Neighbor, versions wire.RosterVer
 	}
 }
 
+// isOfferable bounds the offers of peer to the known sites and its own.
+func (u *UnlistedGateways) isOfferable(peer Neighbor, site string) bool {
+	return u.directory.Get(site) != nil || site == peer.Peer().Site
+}
+
 func (u *UnlistedGateways) recordOffer(peer Neighbor, offered *roster.Roster) {
-	if u.directory.Get(offered.Site) == nil || !u.AcceptsCertificate(peer.Peer()) {
+	if !u.isOfferable(peer, offered.Site) || !u.AcceptsCertificate(peer.Peer()) {
 		return
+	}
+	if _, isRepeated := u.offers[peer][offered.Site]; !isRepeated && u.directory.Get(offered.Site) == nil {
+		u.soleOffers = append(u.soleOffers, soleOffer{peer: peer, roster: offered})
 	}
 	offer := rosterOffer{version: offered.Version, digest: sha256.Sum256(offered.Append(nil))}
 	u.offers[peer][offered.Site] = offer

@@ -22,7 +22,8 @@ func TestUnlistedGatewaysExcludeOtherRolesAndKnownMembers(t *testing.T) {
 		{Site: "s00", Index: 3, Name: "added", Role: identity.Relay},
 		{Site: "s00", Index: 2, Name: "s00-removed", Role: identity.Gateway},
 		{Site: "s00", Index: 3, Name: "s01-gateway", Role: identity.Gateway},
-		{Site: "s02", Index: 3, Name: "added", Role: identity.Gateway},
+		{Site: "s02", Index: 3, Name: "added", Role: identity.Relay},
+		{Site: "s02", Index: 3, Name: "s01-gateway", Role: identity.Gateway},
 	} {
 		if NewUnlistedGateways(directory).AcceptsCertificate(certificate) {
 			t.Errorf("certificate %+v is accepted", certificate)
