@@ -1,7 +1,10 @@
-# K3: a zone is clear while a robot outside it still has a valid state in which it is open
+# K3: a zone was clear while a robot outside it still had a valid state in which it was open
 
 - **Found by:** a model check of the zone promises.
-- **Symptom:** a robot outside the zone is cut off at the close. The zone is clear at once, and the robot may act on its old state for up to `max_staleness`.
-- **Cause:** `readZoneClearance` requires a confirmation only of the robots in the zone.
-- **Fix:** none yet, and none was tried. The design is to let every other robot block as `pending` until it confirms, or until 1.02 times its `max_staleness` has passed since the commit. Every close would then wait for the broadcast to the whole site, and for 2 s while any robot is silent. Presence cannot shorten that safely, since a relay can serve a robot while its reports are lost. A robot without `zone_state` has a limit that the ledger does not know.
-- **Test:** none yet.
+- **Symptom:** a robot outside the zone is cut off at the close. The zone was clear at once, and the robot could act on its old state for up to `max_staleness`.
+- **Cause:** `readZoneClearance` required a confirmation only of the robots in the zone.
+- **Fix:** every other robot blocks until it confirms, or until 1.02 times its `max_staleness` has passed since the commit. With a stop guarantee, the braking time is added. The ledger does not know the limit of a robot without `zone_state`, and assumes 2 s.
+- **Cost:** each first clearance waits for the broadcast to the whole site, and for 2.04 s or the guarantee's length while any robot that has ever started is silent.
+- **Not built:** presence cannot shorten the wait, since a relay can serve a robot while its reports are lost. The ledger could send a long-silent robot states with a `max_staleness` of 0 until it confirms one, and then skip it safely.
+- **Still open:** the clearance of a message speaks only of the zone's robots, since the others need not be its targets.
+- **Tests:** `TestRobotOutsideAZoneBlocksWhileItsOpenStateMayBeValid`; the checker's rule `zone moving_robot` now covers robots outside the zone.

@@ -16,7 +16,7 @@ const (
 )
 
 // RecordConnections writes to the audit log which members the leader no longer hears, and which it hears again.
-// Only the leader proposes it, and no decision depends on it.
+// Only the leader proposes it.
 type RecordConnections struct {
 	Unreachable, Connected memberset.Set
 }

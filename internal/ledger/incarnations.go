@@ -21,6 +21,7 @@ func (s *state) registerIncarnation(request *Register) result {
 		if s.isUpgraded() {
 			s.trackOriginal(member, incarnation, request.Address)
 		}
+		member.WasPredecessorUnreachable = s.hasRevisedRules() && member.IsUnreachable && !member.mayHaveUndetectedDuplicate(s.Stamp.Upper)
 		s.setIncarnation(request.Member, incarnation, request.Nonce)
 		member.Capabilities, member.RegisteredEpoch = &request.Capabilities, s.Epoch
 		s.registerGuarantee(request.Member)

@@ -54,6 +54,8 @@ type memberState struct {
 	Withdrawals []uint64 `cbor:"19,keyasint,omitempty"`
 	// HasRoamed means that the start Incarnation was heard from another address than Address, which a copy may then have.
 	HasRoamed bool `cbor:"20,keyasint,omitempty"`
+	// WasPredecessorUnreachable means that Incarnation registered from the address of the previous start, while IsUnreachable was set.
+	WasPredecessorUnreachable bool `cbor:"21,keyasint,omitempty"`
 	// IsUnreachable is the state in the last connection event of the audit log.
 	IsUnreachable bool `cbor:"30,keyasint,omitempty"`
 }

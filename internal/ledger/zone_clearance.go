@@ -8,7 +8,7 @@ import (
 )
 
 // readZoneClearance evaluates a declared zone at one instant, which is now on this replica's clock and upper in
-// ledger time. nextStopTime is when the stop guarantee next applies to a blocking robot, or Never.
+// ledger time. nextStopTime is when a robot next stops blocking without a receipt, or Never.
 func (s *zoneRegistry) readZoneClearance(name string, level Level, now monotonic.Time, upper upperTime) (clearance *Clearance, nextStopTime monotonic.Time) {
 	z, robots := s.zones.findZone(name), s.selectRobots()
 	nextStopTime = monotonic.Never
@@ -18,12 +18,29 @@ func (s *zoneRegistry) readZoneClearance(name string, level Level, now monotonic
 	}
 	readers := s.selectStateReaders()
 	siteWideRobots := s.selectRobotsWithoutPayload(z, robots.Intersection(s.own.index.Live()).Difference(readers))
+	for index := range robots.Difference(s.members.byZone[name]).All() {
+		if deadline := s.computeEntryDeadline(z, index); now < deadline {
+			siteWideRobots.Add(index)
+			nextStopTime = min(nextStopTime, deadline)
+		}
+	}
 	var stopped []BlockingRobot
 	clearance = s.evaluateRobots(name, upper, siteWideRobots, func(index memberset.Index) Cause {
-		if !readers.Contains(index) {
-			return s.findPayloadCause(z, index, level)
+		var cause Cause
+		if readers.Contains(index) {
+			cause = s.findStateCause(z, index, level)
+		} else {
+			cause = s.findPayloadCause(z, index, level)
 		}
-		cause := s.findStateCause(z, index, level)
+		if timeout := s.computePredecessorTimeout(index, upper); cause == "" && timeout > 0 {
+			if deadline := min(now.Add(timeout), s.computeEntryDeadline(z, index)); now < deadline {
+				nextStopTime = min(nextStopTime, deadline)
+				return CauseRestarted
+			}
+		}
+		if !readers.Contains(index) {
+			return cause
+		}
 		// The guarantee also covers a confirmation that may be a clone's, since it holds for each machine.
 		if cause == CauseRefused || cause == "" && !s.members.states[index].mayHaveUndetectedDuplicate(upper) {
 			return cause

@@ -69,15 +69,5 @@ func (s *zoneRegistry) computeStopTime(z *zone, index memberset.Index) monotonic
 	if robot.Guarantee == nil || declared == nil || robot.IsGuaranteeSuspended {
 		return monotonic.Never
 	}
-	brakingTime := max(robot.Guarantee.BrakingTime, declared.BrakingTime)
-	addStopDuration := func(start monotonic.Time, maxStaleness time.Duration) monotonic.Time {
-		duration := maxStaleness + brakingTime
-		return start.Add(duration + duration/clockRateDivisor)
-	}
-	stopTime := addStopDuration(z.closedAt, max(robot.Guarantee.MaxStaleness, declared.MaxStaleness))
-	if robot.EarlierMaxStaleness > 0 {
-		// The application may hold an answer that its node gave before the registration.
-		stopTime = max(stopTime, addStopDuration(robot.guaranteeChangedAt, robot.EarlierMaxStaleness))
-	}
-	return stopTime
+	return s.computeValidityEnd(z, index, max(robot.Guarantee.BrakingTime, declared.BrakingTime))
 }

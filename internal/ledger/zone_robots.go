@@ -143,14 +143,18 @@ func (s *zoneRegistry) confirmZones(fact *receipt.Fact) {
 	}
 }
 
-// confirmState changes clearanceVersion only if a closed zone was waiting for one of members, which most confirmations leave alone.
+// confirmState changes clearanceVersion only if a closed zone was waiting for one of members.
 func (s *zoneRegistry) confirmState(members memberset.Set, level Level, sequence uint64) {
+	var lastClosure uint64
+	for i := range s.zones.Zones {
+		if z := &s.zones.Zones[i]; z.isClosed() && z.FirstSequence <= sequence {
+			lastClosure = max(lastClosure, z.FirstSequence)
+		}
+	}
 	for index := range members.All() {
 		robot := s.zones.editRobot(index)
-		for _, name := range s.members.states[index].Zones {
-			if z := s.zones.findZone(name); z.isClosed() && robot.Confirmed[level] < z.FirstSequence && z.FirstSequence <= sequence {
-				s.clearanceVersion++
-			}
+		if robot.Confirmed[level] < lastClosure {
+			s.clearanceVersion++
 		}
 		if robot.RefusedSequence != 0 && robot.RefusedSequence <= sequence {
 			robot.RefusedSequence = 0

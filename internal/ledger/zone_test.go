@@ -90,9 +90,10 @@ func TestZoneStaysClosedUntilItsLastHolderReleasesIt(t *testing.T) {
 	c := newZoneCluster(t, stateReader)
 	c.expectClearance(zoneQuery, "open")
 	first := c.closeZone("first", "")
+	c.confirmOutsideZone(stateSender)
 	c.expectClearance(zoneQuery, "robot-0:pending robot-2:pending")
 	c.confirmLatestMessage(stateSender, 1, robot0, robot2)
-	c.expectClearance(&ClearanceQuery{Zone: "z0", Level: LevelApplied}, "robot-0:not_applied robot-2:not_applied")
+	c.expectClearance(&ClearanceQuery{Zone: "z0", Level: LevelApplied}, "robot-0:not_applied robot-1:not_applied robot-2:not_applied robot-3:not_applied")
 	replaced, second := c.closeZone("second", ""), c.closeZone("second", "")
 	c.mustCall(newRelease("first", first, ""))
 	expectError(t, c.callLeader(newRelease("second", replaced, "")).getLast().Err, PreconditionFailed, "closure_id")
@@ -103,6 +104,7 @@ func TestZoneStaysClosedUntilItsLastHolderReleasesIt(t *testing.T) {
 	c.expectLatestMessage(stateSender, robot0, openState)
 	c.confirmLatestMessage(stateSender, 1, robot0)
 	c.closeZone("first", "")
+	c.confirmOutsideZone(stateSender)
 	c.expectClearance(zoneQuery, "robot-0:pending robot-2:pending")
 	expectError(t, c.callLeader(&Request{Operation: &ClearanceQuery{Zone: "unknown"}}).getLast().Err, Invalid, "zone")
 }
@@ -131,6 +133,7 @@ func TestDelayedCopyOfACloseChangesNothing(t *testing.T) {
 func TestRestartedAndEnrolledRobotsGetTheStateAgain(t *testing.T) {
 	c := newZoneCluster(t, stateReader)
 	c.closeZone("door", "")
+	c.confirmOutsideZone(stateSender)
 	c.confirmLatestMessage(stateSender, 1, robot0, robot2)
 	before := c.findLatestMessage(stateSender, robot0).getID()
 	c.restartRobot(robot0)
@@ -185,6 +188,7 @@ func TestRobotWithoutZoneStateNeedsThePayload(t *testing.T) {
 	bare := c.closeZone("bare", "")
 	c.expectClearance(zoneQuery, "robot-0:unsupported robot-1:unsupported robot-2:unsupported robot-3:unsupported")
 	door := c.closeZone("door", "closed")
+	c.confirmOutsideZone(payloadSender)
 	c.expectClearance(zoneQuery, "robot-0:pending robot-2:pending")
 	c.confirmLatestMessage(payloadSender, 1, robot0, robot2)
 	c.expectClearance(zoneQuery, "clear")
@@ -238,9 +242,10 @@ func TestChangedStopGuaranteeNeverAppliesEarly(t *testing.T) {
 	}
 	expectClearAfter := func(minimum time.Duration) {
 		t.Helper()
-		id := c.closeZone("door", "")
-		elapsed, _ := c.measureTimeUntilClear()
-		expectDurationBetween(t, elapsed, minimum, minimum+300*time.Millisecond)
+		id, closedAt := c.closeZone("door", ""), c.now
+		c.confirmOutsideZone(stateSender)
+		c.measureTimeUntilClear()
+		expectDurationBetween(t, c.now.Sub(closedAt), minimum, minimum+300*time.Millisecond)
 		c.mustCall(newRelease("door", id, ""))
 	}
 	declare(newGuaranteedClass(time.Second))
@@ -253,6 +258,7 @@ func TestChangedStopGuaranteeNeverAppliesEarly(t *testing.T) {
 	c.runFor(time.Minute)
 	c.expectLatestMessage(stateSender, robot0, `{"max_staleness_ms":1000,"closed":["z0"]}`)
 	c.expectLatestMessage(stateSender, robot1, `{"max_staleness_ms":10000,"closed":["z0"]}`)
+	c.confirmOutsideZone(stateSender)
 	declare(stateReader)
 	c.expectClearance(zoneQuery, "robot-0:pending robot-2:pending")
 }
@@ -311,6 +317,7 @@ func TestClearPeriodsAreAuditedWithoutAWatch(t *testing.T) {
 	c := newZoneCluster(t, stateReader)
 	id := c.closeZone("door", "")
 	c.confirmLatestMessage(stateSender, 1, robot0, robot2)
+	c.runFor(addClockMargin(zonestate.DefaultMaxStaleness))
 	c.mustCall(&Request{Operation: &SetPositions{Positions: map[string][]string{"s00-robot-1": {"z0"}}}})
 	c.runFor(time.Second)
 	c.confirmLatestMessage(stateSender, 1, robot1)
@@ -329,6 +336,7 @@ func TestZonesSurviveASnapshotAndAColdStart(t *testing.T) {
 		c.mustCall(newRelease("door", c.closeZone("door", fmt.Sprint("closed ", i)), "open"))
 	}
 	c.closeZone("door", "closed")
+	c.confirmOutsideZone(stateSender)
 	c.confirmLatestMessage(stateSender, 1, robot0, robot2)
 	original := c.waitForLeader().replica.state
 	view := original.captureSnapshot()
@@ -345,14 +353,19 @@ func TestZonesSurviveASnapshotAndAColdStart(t *testing.T) {
 	c.closeZone("door", "changed")
 	c.restartRobot(robot1)
 	expectEqual(t, "snapshot after later changes", data, serializeView(t, view))
+	c.runFor(2 * zoneBroadcastInterval)
+	c.confirmLatestMessage(stateSender, 2, robot1)
+	c.runFor(duplicateDetectionTime)
 	c.restartAll(72 * time.Hour)
 	c.expectClearance(zoneQuery, "clear")
+	expectEqual(t, "robots without a confirmation", 0, len(c.mustCall(&Request{Operation: zoneQuery}).Clearance.Stopped))
 }
 
 func TestRobotThatRefusedThePayloadBlocksFromAnywhere(t *testing.T) {
 	c := newZoneCluster(t, roster.ClassSettings{})
 	c.closeZone("door", "closed")
 	c.confirmLatestMessage(payloadSender, 1, robot0, robot2)
+	c.runFor(addClockMargin(zonestate.DefaultMaxStaleness))
 	watch := c.callLeader(&Request{Operation: &ClearanceQuery{Zone: "z0", Watch: true}})
 	expectEqual(t, "before the refusal", "clear", describeClearance(watch.getLast().Clearance))
 	c.mergeFact(newFact(c.findLatestMessage(payloadSender, robot1).getID(), receipt.Refused, 1, robot1))
@@ -362,6 +375,7 @@ func TestRobotThatRefusedThePayloadBlocksFromAnywhere(t *testing.T) {
 func TestFreshPositionsDoNotEndTheWaitForWitnesses(t *testing.T) {
 	c := newZoneCluster(t, stateReader)
 	c.closeZone("door", "")
+	c.confirmOutsideZone(stateSender)
 	c.confirmLatestMessage(stateSender, 1, robot0, robot2)
 	messageQuery := c.publishConfirmedClosure()
 	c.restartFromDisks(func(node *testNode) *store.MemFS { return node.disk.Clone() })

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/lab/scenario"
 )
 
 // maxExpiryLag bounds how late a ledger whose voters have no faults may end retention.
@@ -70,18 +71,18 @@ func (m *messageCheck) checkRobot(clearance Clearance, member memberset.Index, n
 		m.reportFalseClearance(m.summary, clearance, "%s is in the zone and was still pending at %v", name, seen.pendingAt)
 	case m.health.findRemoval(node).End < clearance.Start:
 		m.reportFalseClearance(m.summary, clearance, "%s is in the zone and is removed", name)
-	case m.health.hasUndetectableClone(node, Interval{m.Start, clearance.End}):
+	case m.health.hasUndetectableClone(node, m.Start, clearance.Interval):
 	case m.wasStoppedThroughout(node, Interval{m.Start, clearance.End}):
-		m.reportFalseClearance(m.summary, clearance, "%s is in the zone and has not run since the publish", name)
+		m.reportFalseClearance(m.summary, clearance, "%s is in the zone and could store nothing since the publish", name)
 	case len(m.starts[node]) > 0:
 		m.reliances = append(m.reliances, reliance{m.summary, clearance, node})
 	}
 }
 
-// wasStoppedThroughout reports whether node was paused or dead for all of window.
+// wasStoppedThroughout reports whether node was paused, dead, isolated or out of disk space for all of window.
 func (c *Checker) wasStoppedThroughout(node int, window Interval) bool {
 	return slices.ContainsFunc(c.health.nodeFaults[node], func(fault *Fault) bool {
-		return (fault.Action.PausesNode() || fault.Action.KillsNode()) &&
+		return (fault.Action.PausesNode() || fault.Action.KillsNode() || fault.Action == scenario.ActionIsolate || fault.Action == scenario.ActionDiskFull) &&
 			fault.AppliedAt < window.Start && window.End < fault.UndoneAt
 	})
 }

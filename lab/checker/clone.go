@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -38,18 +39,44 @@ func getDetectionWindow(clone *Fault) Interval {
 	return Interval{clone.Start, clone.Start + cloneDetectionTime}
 }
 
-// hasUndetectableClone reports whether a clone of node that ran during period could not be told from
-// a restart, because the real node was silent at first.
-func (h *health) hasUndetectableClone(node int, period Interval) bool {
+// silencesNode reports whether the relays may not hear a node during a fault.
+func silencesNode(action scenario.Action) bool {
+	return action != scenario.ActionClone && action != scenario.ActionThrottle
+}
+
+// findDetectionTime returns when node and its clone had first been reachable together, with a quorum, for cloneDetectionTime, or Never.
+func (h *health) findDetectionTime(node int, clone *Fault) time.Duration {
+	interruptions := slices.Clone(h.outages[h.scenario.Nodes[node].SiteIndex])
+	for _, fault := range h.nodeFaults[node] {
+		if silencesNode(fault.Action) {
+			interruptions = append(interruptions, fault.Interval)
+		}
+	}
+	slices.SortFunc(interruptions, func(a, b Interval) int { return cmp.Compare(a.Start, b.Start) })
+	start := clone.Start
+	for _, interruption := range interruptions {
+		if interruption.Start-cloneDetectionTime <= start {
+			start = max(start, interruption.End)
+		}
+	}
+	if start >= clone.UndoneAt-cloneDetectionTime {
+		return Never
+	}
+	return start + cloneDetectionTime
+}
+
+// hasUndetectableClone reports whether a clone of node that ran between since and the end of answer could not be told
+// from a restart when that request began, because the real node had been silent.
+func (h *health) hasUndetectableClone(node int, since time.Duration, answer Interval) bool {
 	return slices.ContainsFunc(h.nodeFaults[node], func(clone *Fault) bool {
-		return clone.Action == scenario.ActionClone && period.Overlaps(Interval{clone.Start, clone.UndoneAt}) &&
-			slices.ContainsFunc(h.nodeFaults[node], func(other *Fault) bool { return other != clone && other.Overlaps(getDetectionWindow(clone)) })
+		return clone.Action == scenario.ActionClone && (Interval{since, answer.End}).Overlaps(Interval{clone.Start, clone.UndoneAt}) &&
+			h.hasFault(node, getDetectionWindow(clone), silencesNode) && answer.Start < h.findDetectionTime(node, clone)
 	})
 }
 
-// hasClone reports whether a clone of node ran during window.
+// hasClone reports whether a clone of node ran during window, before the ledger had to know of it.
 func (h *health) hasClone(node int, window Interval) bool {
 	return slices.ContainsFunc(h.nodeFaults[node], func(fault *Fault) bool {
-		return fault.Action == scenario.ActionClone && window.Overlaps(Interval{fault.Start, fault.UndoneAt})
+		return fault.Action == scenario.ActionClone && window.Overlaps(Interval{fault.Start, min(fault.UndoneAt, h.findDetectionTime(node, fault))})
 	})
 }

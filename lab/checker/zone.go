@@ -102,6 +102,8 @@ func (z *zoneCheck) checkClearAnswer() {
 			z.reportViolation(RuleUnconfirmedRobot, "%s is removed", node.Name)
 		case isInZone:
 			z.checkRobot(&node, closed.Start)
+		default:
+			z.checkRobotOutside(&node)
 		}
 	}
 }
@@ -114,7 +116,7 @@ func (z *zoneCheck) checkRobot(robot *scenario.Node, closedAt time.Duration) {
 		motion = replayMotion(z.log.Views[robot.Index], z.scenario.Sites[z.Site].Zones[z.Zone], z.End)
 	}
 	switch guarantee := robot.Class.StopGuarantee; {
-	case motion.hasClosure, z.health.hasUndetectableClone(robot.Index, Interval{closedAt, z.End}):
+	case motion.hasClosure, z.health.hasUndetectableClone(robot.Index, closedAt, z.Interval):
 	case guarantee == nil:
 		z.reportViolation(RuleUnconfirmedRobot, "%s is in the zone and lacks the closure", robot.Name)
 	default:
@@ -125,5 +127,16 @@ func (z *zoneCheck) checkRobot(robot *scenario.Node, closedAt time.Duration) {
 			z.reportViolation(RuleEarlyStopGuarantee, "%s is in the zone and lacks the closure, and its stop guarantee applies only from %v", robot.Name, dueAt)
 		}
 		z.totals.StoppedRobots++
+	}
+}
+
+// checkRobotOutside checks that a robot that may be in another zone cannot drive into this one.
+func (z *zoneCheck) checkRobotOutside(robot *scenario.Node) {
+	if !z.log.HasEveryView || !z.history.certain.contains(z.Interval) {
+		return
+	}
+	motion := replayMotion(z.log.Views[robot.Index], z.scenario.Sites[z.Site].Zones[z.Zone], z.End)
+	if !motion.hasClosure && z.End < motion.drivesUntil {
+		z.reportViolation(RuleMovingRobot, "%s lacks the closure, and may drive into the zone until %v", robot.Name, motion.drivesUntil)
 	}
 }

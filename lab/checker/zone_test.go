@@ -78,6 +78,18 @@ func TestZoneRules(t *testing.T) {
 			confirm(f)
 			f.addFault(scenario.ActionRemove, 4*second, Never, robotB)
 		}, []Rule{RuleUnconfirmedRobot}},
+		"robot in another zone with a valid open state": {11 * second, func(f *fixture) {
+			confirm(f)
+			f.addView(robotB, 9500*millisecond)
+		}, []Rule{RuleMovingRobot}},
+		"isolated robot on real processes": {14 * second, func(f *fixture) {
+			f.Zones.HasEveryView = false
+			f.addFault(scenario.ActionIsolate, 9600*millisecond, 15*second, robotC)
+		}, []Rule{RuleUnconfirmedRobot}},
+		"clone of a robot that was silent only at first": {14 * second, func(f *fixture) {
+			f.addFault(scenario.ActionClone, 2*second, 15*second, robotC)
+			f.addFault(scenario.ActionPause, second, 3*second, robotC)
+		}, []Rule{RuleUnconfirmedRobot}},
 		"closure that never clears": {11 * second, func(f *fixture) { confirm(f); f.Zones.Closures[0].ClearAt = Never }, []Rule{RuleNeverClear}},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -55,11 +55,11 @@ var defects = []defect{
 	},
 	{
 		name: "stop guarantee applies early", scenario: "zones.yaml", expectedRule: checker.RuleEarlyStopGuarantee,
-		replacements: []replacement{{"internal/ledger/zone_guarantee.go", "duration + duration/clockRateDivisor", "duration - duration/clockRateDivisor"}},
+		replacements: []replacement{{"internal/ledger/zone_validity.go", "duration + duration/clockRateDivisor", "duration - duration/clockRateDivisor"}},
 	},
 	{
 		name: "stop guarantee omits the braking time", scenario: "braking.yaml", expectedRule: checker.RuleMovingRobot,
-		replacements: []replacement{{"internal/ledger/zone_guarantee.go", "maxStaleness + brakingTime", "maxStaleness + 0*brakingTime"}},
+		replacements: []replacement{{"internal/ledger/zone_guarantee.go", "max(robot.Guarantee.BrakingTime, declared.BrakingTime)", "0"}},
 	},
 	{
 		name: "receipt before fsync", scenario: "devices.yaml", expectedRule: checker.RuleNotOnDisk,

@@ -6,8 +6,6 @@ from fleet import BRAKING_TIME, MAX_STALENESS, POSITION_TTL, ZONES
 from history import covers_request, merge_periods
 
 ROUNDING_ERROR = 0.002
-# docs/internals/ledger.md: a gateway cannot see a short delay of a request without as_of.
-UNSEEN_REPORT_DELAY = 0.4
 DUPLICATE_DETECTION_TIME = 3.0
 
 
@@ -102,8 +100,7 @@ def check_positions_lapse(history):
         reports = [report for report in history.events["report"] if report["request"]["source"] == source]
         for answer in history.clear_answers:
             index = bisect.bisect(reports, answer["received"], key=lambda report: report["sent"]) - 1
-            yield index >= 0 and answer["sent"] < reports[index]["sent"] + POSITION_TTL + (
-                0 if "as_of" in reports[index]["request"] else UNSEEN_REPORT_DELAY), answer
+            yield index >= 0 and answer["sent"] < reports[index]["sent"] + POSITION_TTL, answer
 
 
 def check_unsupported_blocks(history):
@@ -117,9 +114,12 @@ def check_unsupported_blocks(history):
 def check_clone_blocks(history):
     """The zone of a robot is not clear while a copy of it runs, except by its stop guarantee before the copy is detected."""
     for clone in history.events["clone"]:
+        blocker = {"name": clone["node"], "cause": "duplicate"}
+        detected_at = min([clone["start"] + DUPLICATE_DETECTION_TIME] + [
+            answer["received"] for answer in history.events["clearance"] if clone["start"] < answer["sent"] and blocker in answer["body"].get("blocking", [])])
         for answer in history.events["clearance"]:
             if clone["start"] < answer["sent"] and answer["received"] < clone["time"] and clone["node"] in history.list_robots_in_zone(answer):
-                is_covered = clone["node"] in list_stopped_robots(answer) and answer["sent"] < clone["start"] + DUPLICATE_DETECTION_TIME
+                is_covered = clone["node"] in list_stopped_robots(answer) and answer["sent"] < detected_at
                 yield is_covered or not answer["body"].get("clear"), answer
 
 
