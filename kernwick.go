@@ -24,6 +24,7 @@
 package kernwick
 
 import (
+	"encoding/hex"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -55,7 +56,7 @@ type Option func(*settings) error
 
 type settings = daemon.Options
 
-// WithLogger sends the node's log to logger instead of slog.Default.
+// WithLogger sends the node's log to logger instead of slog.Default. The node logs under its lock, so the handler of either must not block.
 func WithLogger(logger *slog.Logger) Option {
 	return func(options *settings) error {
 		options.Logger = logger
@@ -121,6 +122,9 @@ func (n *Node) ReloadCertificate() error { return n.daemon.ReloadCertificate() }
 
 // Name returns the node's name in the fleet.
 func (n *Node) Name() string { return n.daemon.Certificate().Name }
+
+// Fleet returns the public key of the fleet's authority, in hexadecimal. Nodes of different fleets can have the same site and name.
+func (n *Node) Fleet() string { return hex.EncodeToString(n.daemon.Config().Credentials.Authority) }
 
 // Site returns the name of the node's site.
 func (n *Node) Site() string { return n.daemon.Certificate().Site }

@@ -5,3 +5,5 @@ A model tester of the devices gave `receive` another robot's `.kernwick`. Its cu
 The directory named no owner. It now has the file `owner` with the node's site and name, and `receive` refuses another node. That costs two syncs, once.
 A directory of an earlier release is adopted by the first node that opens it. Its cursor has [bare IDs](bug-k5-bare-cursor.md), so a foreign one can still skip files, but applies nothing.
 Test: `TestDirectoryOfAnotherNodeIsRefused`.
+
+A model tester of the connectors then reused a directory in another fleet with the same names. The owner now includes the fleet authority's key, which the socket's health reports. Test: `TestDirectoryOfAnotherFleetIsRefused`.

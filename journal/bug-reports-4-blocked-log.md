@@ -11,3 +11,5 @@
 **Cost.** A process that is killed or panics can lose its last lines. An exit waits up to 1 s for a stalled reader.
 
 **Test.** `TestLoggerDropsAndCountsLinesWhileItsReaderStalls` deadlocks with a synchronous logger. In the tester's case, the zone was clear 0.25 s after the kill.
+
+`receive` had kept its synchronous logger, which a model tester of the connectors showed. It now uses the same queue. Test: `TestReceiveWritesFilesWhileItsLogIsNotRead`.

@@ -51,7 +51,9 @@ If the node of --config is running, receive uses its socket. Otherwise it runs t
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			r.output = command.OutOrStdout()
-			err := r.receiveEntries(command.Context(), slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)))
+			logger, flushLog := startLogger(command.ErrOrStderr(), newTextHandler)
+			defer flushLog()
+			err := r.receiveEntries(command.Context(), logger)
 			if errors.Is(err, errCountReached) || command.Context().Err() != nil {
 				return nil
 			}
@@ -113,7 +115,7 @@ func reportLastCommit(ctx context.Context, node *kernwick.Node, core *daemon.Dae
 
 func (r *receiver) receiveFromNode(ctx context.Context, node *kernwick.Node) error {
 	committed, _ := node.Committed()
-	return r.writeEntries(ctx, node.Site()+"/"+node.Name(), committed, spool.Source{
+	return r.writeEntries(ctx, spool.FormatOwner(node.Site(), node.Name(), node.Fleet()), committed, spool.Source{
 		Subscribe: func(ctx context.Context, cursor kernwick.Cursor) (func() (kernwick.Entry, error), error) {
 			subscription, err := node.Subscribe(cursor)
 			return func() (kernwick.Entry, error) { return subscription.Next(ctx) }, err
@@ -133,7 +135,7 @@ func (r *receiver) receiveFromSocket(ctx context.Context, path string) error {
 	if err != nil {
 		return err
 	}
-	return r.writeEntries(ctx, health.Site+"/"+health.Name, committed, spool.Source{
+	return r.writeEntries(ctx, spool.FormatOwner(health.Site, health.Name, health.Fleet), committed, spool.Source{
 		Subscribe: func(ctx context.Context, cursor kernwick.Cursor) (func() (kernwick.Entry, error), error) {
 			stream, err := client.Subscribe(ctx, cursor)
 			return stream.Next, err

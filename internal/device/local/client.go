@@ -37,7 +37,15 @@ func sendJSON[T any](ctx context.Context, c *Client, method, path string, body T
 	if err != nil {
 		return nil, err
 	}
-	return c.sendRequest(ctx, method, path, bytes.NewReader(encoded))
+	response, err := c.sendRequest(ctx, method, path, bytes.NewReader(encoded))
+	// A node of an earlier release rejects this suffix, and takes a bare ID as handled.
+	const handledSuffix = ":handled"
+	if err != nil && bytes.Contains(encoded, []byte(handledSuffix)) {
+		if health, healthErr := c.GetHealth(ctx); healthErr == nil && health.Fleet == "" {
+			return c.sendRequest(ctx, method, path, bytes.NewReader(bytes.ReplaceAll(encoded, []byte(handledSuffix), nil)))
+		}
+	}
+	return response, err
 }
 
 func putJSON[T any](ctx context.Context, c *Client, path string, body T) error {

@@ -108,8 +108,10 @@ type verdictBody struct {
 
 // Health is the response of GET /v1/health.
 type Health struct {
-	Name  string `json:"name"`
-	Site  string `json:"site"`
+	Name string `json:"name"`
+	Site string `json:"site"`
+	// Fleet is empty on a node of an earlier release.
+	Fleet string `json:"fleet"`
 	Ready bool   `json:"ready"`
 	// StalenessMilliseconds is rounded up. It is a large number, never null, if the node has not been current.
 	StalenessMilliseconds int64 `json:"staleness_ms"`

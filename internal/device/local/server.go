@@ -78,7 +78,7 @@ func (s *Server) handleHealth(writer http.ResponseWriter, _ *http.Request) {
 		milliseconds++
 	}
 	writeJSON(writer, http.StatusOK, Health{
-		Name: s.node.Name(), Site: s.node.Site(), Ready: health.Ready, StalenessMilliseconds: milliseconds, Relay: health.Relay, Problem: health.Problem,
+		Name: s.node.Name(), Site: s.node.Site(), Fleet: s.node.Fleet(), Ready: health.Ready, StalenessMilliseconds: milliseconds, Relay: health.Relay, Problem: health.Problem,
 		UncommittedCount: s.node.CountUncommitted(),
 	})
 }

@@ -19,3 +19,16 @@ func TestDirectoryOfAnotherNodeIsRefused(t *testing.T) {
 	}
 	openSpool(t, directory)
 }
+
+func TestDirectoryOfAnotherFleetIsRefused(t *testing.T) {
+	directory := t.TempDir()
+	for _, fleet := range []string{"", "aa", "", "aa", "bb"} {
+		opened, err := Open(directory, strings.TrimSpace(testOwner+" "+fleet), kernwick.Cursor{})
+		if err == nil {
+			err = opened.Close()
+		}
+		if (err != nil) != (fleet == "bb") {
+			t.Fatalf("fleet %q got the error %v", fleet, err)
+		}
+	}
+}

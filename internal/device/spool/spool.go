@@ -38,7 +38,7 @@ type Spool struct {
 	stored    stateStore
 }
 
-// Open creates or recovers the directory of owner, which is a node's SITE/NAME. A new one starts at initial.
+// Open creates or recovers the directory of owner, which is a result of FormatOwner. A new one starts at initial.
 func Open(directory, owner string, initial kernwick.Cursor) (*Spool, error) {
 	if err := store.CreateDirectory(directory, 0o755); err != nil {
 		return nil, err

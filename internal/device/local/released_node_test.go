@@ -1,0 +1,33 @@
+package local
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"testing"
+
+	"github.com/kernwick/kernwick"
+	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
+)
+
+func TestClientCommitsAtANodeThatParsesOnlyBareIDs(t *testing.T) {
+	path, id := filepath.Join(t.TempDir(), "socket"), kernwick.ID{Sender: "s/a", Epoch: 1, Sequence: 2}
+	listener, err := Listen(path)
+	fleettest.RequireSuccess(t, err)
+	server := &httptest.Server{Listener: listener, Config: &http.Server{Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		var body struct{ Cursor string }
+		if request.Method == http.MethodGet {
+			writeJSON(writer, http.StatusOK, Health{Name: "robot", Site: "s"})
+		} else if json.NewDecoder(request.Body).Decode(&body) != nil || body.Cursor != id.String() {
+			writer.WriteHeader(http.StatusBadRequest)
+		}
+	})}}
+	server.Start()
+	defer server.Close()
+	client := NewClient(path)
+	defer client.Close()
+	var cursor kernwick.Cursor
+	cursor.Advance(id)
+	fleettest.RequireSuccess(t, client.Commit(t.Context(), cursor))
+}
