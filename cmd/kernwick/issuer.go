@@ -31,6 +31,7 @@ const (
 type issuerOptions struct {
 	fleetDirectory, limitsPath string
 	lifetime                   time.Duration
+	isLifetimeSet              func() bool
 }
 
 func (o *issuerOptions) addFlags(command *cobra.Command) {
@@ -40,29 +41,45 @@ func (o *issuerOptions) addFlags(command *cobra.Command) {
 
 func (o *issuerOptions) addSigningFlags(command *cobra.Command) {
 	command.Flags().StringVar(&o.fleetDirectory, "dir", "", fleetDirectoryHelp)
-	command.Flags().DurationVar(&o.lifetime, "lifetime", fleet.DefaultCertificateLifetime, "validity of the certificate")
+	command.Flags().DurationVar(&o.lifetime, "lifetime", 0, "validity of the certificate (default certificate_lifetime of the fleet file)")
+	o.isLifetimeSet = func() bool { return command.Flags().Changed("lifetime") }
 	markRequired(command, "dir")
 }
 
-// loadIssuer returns an issuer without rosters.
-func (o *issuerOptions) loadIssuer() (*fleet.Issuer, error) {
-	if o.lifetime <= 0 {
+// loadIssuer returns an issuer with the result of loadRosters.
+func (o *issuerOptions) loadIssuer(loadRosters func() ([]*roster.Roster, error)) (*fleet.Issuer, error) {
+	if o.isLifetimeSet() && o.lifetime <= 0 {
 		return nil, cli.ExitError{Code: cli.ExitCodeUsage, Err: fmt.Errorf("--lifetime %s must be positive", o.lifetime)}
 	}
 	authority, err := fleet.LoadAuthority(o.fleetDirectory)
 	if err != nil {
 		return nil, err
 	}
-	return &fleet.Issuer{Authority: authority, NotAfter: time.Now().Add(o.lifetime)}, nil
+	issuer := &fleet.Issuer{Authority: authority, NotAfterBySite: map[string]time.Time{}}
+	if issuer.Rosters, err = loadRosters(); err != nil {
+		return nil, err
+	}
+	for _, site := range issuer.Rosters {
+		if issuer.NotAfterBySite[site.Site], err = o.computeNotAfter(site.Site); err != nil {
+			return nil, err
+		}
+	}
+	issuer.NotAfter, err = o.computeNotAfter("")
+	return issuer, err
+}
+
+func (o *issuerOptions) computeNotAfter(site string) (time.Time, error) {
+	if o.isLifetimeSet() {
+		return time.Now().Add(o.lifetime), nil
+	}
+	lifetime, err := fleet.LoadCertificateLifetime(o.fleetDirectory, site)
+	return time.Now().Add(lifetime), err
 }
 
 // openIssuer loads the authority, checks that it is the fleet's, and fetches the current rosters.
 func (o *issuerOptions) openIssuer(api *connection) (*fleet.Issuer, error) {
-	issuer, err := o.loadIssuer()
+	issuer, err := o.loadIssuer(api.fetchRosters)
 	if err != nil {
-		return nil, err
-	}
-	if issuer.Rosters, err = api.fetchRosters(); err != nil {
 		return nil, err
 	}
 	// The gateway has just accepted the token, so the token's signer is its authority.

@@ -29,6 +29,9 @@ import (
 // removalSpreadTimeout is how long an enrollment waits until its site learns of a removal in another.
 const removalSpreadTimeout = 5 * time.Second
 
+// pendingKeyFileName holds a generated key in the node directory until the credentials have it.
+const pendingKeyFileName = "pending.key"
+
 // enrollOptions holds the flags that describe a new member.
 type enrollOptions struct {
 	issuerOptions
@@ -90,17 +93,29 @@ func (o *enrollOptions) bindCommand(command *cobra.Command, requiredFlags ...str
 	})
 }
 
-// selectKey generates the member's private key unless the device has its own.
+// selectKey returns the key of the device, or zero if it has none of its own.
 func (o *enrollOptions) selectKey() (publicKey identity.PublicKey, err error) {
 	if o.publicKey == "" {
-		o.member.PrivateKey = generatePrivateKey()
-		return config.ComputePublicKey(o.member.PrivateKey), nil
+		return publicKey, nil
 	}
 	decoded, err := base64.StdEncoding.DecodeString(o.publicKey)
 	if err != nil || len(decoded) != len(publicKey) {
 		return publicKey, fmt.Errorf("--public-key %q is not what `kernwick members keygen` printed", o.publicKey)
 	}
 	return identity.PublicKey(decoded), nil
+}
+
+// loadOrCreateKey returns the private key at path, which an enrollment with an unknown outcome may have left, or else stores a new one there.
+func loadOrCreateKey(path string) (key identity.PrivateKey, isNew bool, err error) {
+	data, err := os.ReadFile(path)
+	if key, found := config.DecodePrivateKey(data); found {
+		return key, false, nil
+	} else if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return key, false, err
+	}
+	key = generatePrivateKey()
+	// A file without a key was never synced, so no ledger has that key.
+	return key, true, cmp.Or(os.RemoveAll(path), fleet.CreateKeyFile(path, config.EncodePrivateKey(key)))
 }
 
 func generatePrivateKey() (key identity.PrivateKey) {
@@ -181,8 +196,20 @@ func (o *enrollOptions) enrollMember(api *connection, publicKey identity.PublicK
 	if err := prepareNodeDirectory(nodeDirectory); err != nil {
 		return err
 	}
+	keyPath, isKeyNew := filepath.Join(nodeDirectory, pendingKeyFileName), false
+	if o.publicKey == "" {
+		if o.member.PrivateKey, isKeyNew, err = loadOrCreateKey(keyPath); err != nil {
+			return err
+		}
+		publicKey = config.ComputePublicKey(o.member.PrivateKey)
+	}
 	member, err := api.enrollWhenNameIsFree(o.member.Site, describeEnrollment(new(o.member.Describe(publicKey))))
-	if err != nil {
+	if errors.Is(err, client.ErrOutcomeUnknown) {
+		return fmt.Errorf("%s may be enrolled, so keep %s and repeat the command: %w", o.member.Name, nodeDirectory, err)
+	} else if err != nil {
+		if isKeyNew {
+			_ = os.Remove(keyPath) // A key that remains is used by the next attempt.
+		}
 		_ = os.Remove(nodeDirectory) // It is removed only if it is empty.
 		return err
 	}
@@ -191,7 +218,10 @@ func (o *enrollOptions) enrollMember(api *connection, publicKey identity.PublicK
 		err = issuer.WriteNode(nodeDirectory, &o.member)
 	}
 	if err != nil {
-		return fmt.Errorf("%s is enrolled but has no configuration; run `kernwick members remove %[1]s` and enroll it again: %w", member.Name, err)
+		return fmt.Errorf("%s is enrolled but its configuration is not written, so repeat the command: %w", member.Name, err)
+	}
+	if err := os.RemoveAll(keyPath); err != nil {
+		return err
 	}
 	text := fmt.Sprintf("enrolled %s in site %s. Copy %s to the device", member.Name, member.Site, nodeDirectory)
 	if o.publicKey != "" {

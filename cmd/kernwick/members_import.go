@@ -71,6 +71,9 @@ func (o *importOptions) importMembers(api *connection, path string) error {
 		return err
 	}
 	defer staging.Close()
+	if err := api.rejectBlockingNames(list, issuer.Rosters); err != nil {
+		return err
+	}
 	report := o.selectNewMembers(list, staging, issuer.Rosters)
 	printNotes(api.command, list.Notes)
 	if len(list.Errors) > 0 {
@@ -85,6 +88,30 @@ func (o *importOptions) importMembers(api *connection, path string) error {
 			len(report.Enrolled), len(report.Existing), fleet.GetNodeDirectory(o.fleetDirectory, ""))
 	}
 	return printSentence(&api.printer, report, text)
+}
+
+// rejectBlockingNames adds an error to list for each row that names a removed robot of its site that is not off site.
+func (c *connection) rejectBlockingNames(list *fleet.DeviceList, rosters []*roster.Roster) error {
+	type qualifiedName struct{ site, name string }
+	isRemovedRobot := map[qualifiedName]bool{}
+	for _, site := range rosters {
+		for _, member := range site.Members {
+			isRemovedRobot[qualifiedName{site.Site, member.Name}] = member.Removed && slices.Contains(site.Settings.RobotClasses, member.Class)
+		}
+	}
+	var requestErr error
+	list.FilterMembers(func(member *fleet.Member) (bool, error) {
+		if requestErr != nil || !isRemovedRobot[qualifiedName{member.Site, member.Name}] {
+			return true, nil
+		}
+		var previous *client.Member
+		if previous, requestErr = c.GetMember(c.command.Context(), member.Site+"/"+member.Name); requestErr == nil && previous.Removed && !previous.OffSite {
+			return false, fmt.Errorf("name %q belongs to a removed robot that still blocks clearance; once its node no longer runs in site %s, "+
+				"run `kernwick members remove %[2]s/%[1]s --off-site`", member.Name, member.Site)
+		}
+		return true, nil
+	})
+	return requestErr
 }
 
 // selectNewMembers leaves in list the members that need an enrollment or a directory.
@@ -142,7 +169,7 @@ func (c *connection) enrollAndInstall(issuer *fleet.Issuer, staging *fleet.Stagi
 	for i := range members {
 		members[i].PrivateKey = staging.DeriveKey(members[i].Site, members[i].Name)
 	}
-	err := staging.SaveSeed()
+	err := staging.SaveSeed(members)
 	for rest := members; len(rest) > 0 && err == nil; {
 		count := slices.IndexFunc(rest, func(member fleet.Member) bool { return member.Site != rest[0].Site })
 		if count < 0 {

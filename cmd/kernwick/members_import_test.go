@@ -75,7 +75,7 @@ func TestRepeatedImportRecoversTheKeysOfAnInterruptedOne(t *testing.T) {
 	o := startOperator(t)
 	// This directory makes the import fail after the enrollment, and after the directory of n1 is written.
 	conflictingPath := fleet.GetNodeDirectory(o.Directory, "n2")
-	o.requireNoError(os.MkdirAll(filepath.Join(conflictingPath, "other"), 0o700))
+	o.requireNoError(os.MkdirAll(filepath.Join(conflictingPath, "node.yaml"), 0o700))
 	commandLine := o.formatImportCommand("name,class\nn1,scanner\nn2,scanner\nn3,scanner\n") + " --site s00"
 	o.runCommand(commandLine, cli.ExitCodeError, "repeating the command continues it")
 	o.requireNoError(os.RemoveAll(conflictingPath))

@@ -65,11 +65,8 @@ func newMembersRenewCommand() *cobra.Command {
 		} else if options.rostersPath == "" {
 			return runOnline(command, names)
 		}
-		issuer, err := options.loadIssuer()
+		issuer, err := options.loadIssuer(func() ([]*roster.Roster, error) { return config.ReadRosters(options.rostersPath) })
 		if err != nil {
-			return err
-		}
-		if issuer.Rosters, err = config.ReadRosters(options.rostersPath); err != nil {
 			return err
 		}
 		isJSON, _ := flags.GetBool("json")
@@ -111,7 +108,13 @@ func (o *renewOptions) renewMembers(output *printer, issuer *fleet.Issuer, names
 	if err != nil {
 		return err
 	}
-	report := renewalReport{ExpiresAt: identity.FormatExpiry(issuer.NotAfter.Unix()), Renewed: []string{}, RenewedTLS: []string{}}
+	firstExpiry := issuer.NotAfter
+	for index, member := range selected {
+		if notAfter := issuer.GetNotAfter(member.site.Site); index == 0 || notAfter.Before(firstExpiry) {
+			firstExpiry = notAfter
+		}
+	}
+	report := renewalReport{ExpiresAt: identity.FormatExpiry(firstExpiry.Unix()), Renewed: []string{}, RenewedTLS: []string{}}
 	for _, member := range selected {
 		name := member.site.Members[member.index].Name
 		hasTLS, err := issuer.Renew(o.fleetDirectory, member.site, member.index)
@@ -129,7 +132,7 @@ func (o *renewOptions) renewMembers(output *printer, issuer *fleet.Issuer, names
 		}
 	}
 	text := fmt.Sprintf("renewed until %s (members: %d, TLS certificates: %d). Copy %s, and a gateway's %s, from %s to each node.",
-		issuer.NotAfter.UTC().Format(time.DateOnly), len(report.Renewed), len(report.RenewedTLS),
+		firstExpiry.UTC().Format(time.DateOnly), len(report.Renewed), len(report.RenewedTLS),
 		config.RenewalFileName, fleet.TLSCertificateFileName, fleet.GetNodeDirectory(o.fleetDirectory, "NAME"))
 	return printSentence(output, report, text)
 }

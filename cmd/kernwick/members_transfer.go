@@ -51,6 +51,9 @@ func (o *issuerOptions) transferMember(api *connection, name string, transfer cl
 	}
 	defer staging.Close()
 	// Everything that can fail locally comes first, because the removal cannot be undone.
+	if staging.IsUnfinished(origin.Site, origin.Member) {
+		return fmt.Errorf("%s has no credentials yet: repeat its import first", origin.Name)
+	}
 	member, err := fleet.LoadLeaf(o.fleetDirectory, origin, issuer.Rosters)
 	if err != nil {
 		return err
@@ -72,7 +75,7 @@ func (o *issuerOptions) transferMember(api *connection, name string, transfer cl
 	}
 	text := fmt.Sprintf("transferred %s from site %s to site %s. Copy %s to the device", member.Name, origin.Site, member.Site, fleet.GetNodeDirectory(o.fleetDirectory, member.Name))
 	if config.ComputePublicKey(member.PrivateKey) != origin.PublicKey {
-		text += ", append the device's key file to its " + config.CredentialsFileName
+		text += ", append " + fleet.TransferFileName + " to the " + config.CredentialsFileName + " that has its key"
 	}
 	return printSentence(&api.printer, result, text+", empty its data directory and start it.")
 }

@@ -64,7 +64,7 @@ func TestTransferKeepsTheSettingsOfADeviceWithItsOwnKey(t *testing.T) {
 	o.runCommand("members enroll r9 --site s00 --class robot --socket-decoder application/json --mtu 1280 --dir "+o.Directory+" --public-key "+publicKey, 0)
 	before, err := config.LoadSettings(fleet.GetConfigPath(o.Directory, "r9"))
 	o.requireNoError(err)
-	o.runCommand("members transfer r9 --site s01 --dir "+o.Directory, 0, "append the device's key file")
+	o.runCommand("members transfer r9 --site s01 --dir "+o.Directory, 0, "append transfer.pem")
 	after, err := config.LoadSettings(fleet.GetConfigPath(o.Directory, "r9"))
 	o.requireNoError(err)
 	if !slices.Equal(after.SocketDecoders, []string{"application/json"}) || after.Capabilities.DatagramBytes != before.Capabilities.DatagramBytes {

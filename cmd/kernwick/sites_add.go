@@ -3,8 +3,11 @@ package main
 import (
 	"cmp"
 	"crypto/rand"
+	"errors"
 	"fmt"
+	"os"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -33,7 +36,13 @@ func (o *issuerOptions) addSite(api *connection, name, specPath string) error {
 	issuer, err := o.openIssuer(api)
 	if err := cmp.Or(message.ValidateName("SITE", name), err); err != nil {
 		return err
-	} else if roster.FindSite(name, issuer.Rosters) != nil {
+	}
+	genesis, isRepetition, err := fleet.LoadPendingSite(o.fleetDirectory, name)
+	if err != nil {
+		return err
+	}
+	existing := roster.FindSite(name, issuer.Rosters)
+	if existing != nil && (!isRepetition || existing.Members[0].PublicKey != genesis.Members[0].PublicKey) {
 		return fmt.Errorf("site %s is already in the fleet; add nodes to it with `kernwick members enroll`", name)
 	}
 	stored, err := fleet.LoadClasses(o.fleetDirectory, "", issuer.Rosters)
@@ -49,32 +58,121 @@ func (o *issuerOptions) addSite(api *connection, name, specPath string) error {
 	if index < 0 {
 		return fmt.Errorf("%s has no site named %q", specPath, name)
 	}
-	site := &spec.Sites[index]
-	if issuer.Limits, err = o.loadLimits(issuer.Rosters); err != nil {
-		return err
+	site, nodesDirectory := &spec.Sites[index], fleet.GetNodeDirectory(o.fleetDirectory, "")
+	if !isRepetition {
+		genesis, err = o.writeSite(api, issuer, stored, spec, site)
+	} else if !spec.DescribesRoster(site, genesis) {
+		err = fmt.Errorf("%s differs from the file of an earlier attempt to add site %s, which may still take effect: repeat the command with that file, "+
+			"or move %s and the site's directories in %s to a backup", specPath, name, fleet.GetPendingSitePath(o.fleetDirectory, name), nodesDirectory)
 	}
-	genesis, members, err := fleet.GenerateSite(site, rand.Reader)
 	if err != nil {
 		return err
 	}
-	genesis.Settings = httpapi.InheritSettings(spec.BuildSettings(), issuer.Rosters, issuer.Limits)
-	issuer.Rosters = append(issuer.Rosters, genesis)
-	genesis.Voters = fleet.SelectVoters(genesis, issuer.Rosters)
-	request := client.NewSite{Name: site.Name, Zones: site.Zones, Voters: genesis.ListVoterNames(issuer.Rosters), Settings: httpapi.ConvertSettings(&genesis.Settings)}
-	for i := range genesis.Members {
-		if other, _ := roster.FindMember(genesis.Members[i].Name, issuer.Rosters); other != genesis {
-			return fmt.Errorf("name %q is already a member of site %s", genesis.Members[i].Name, other.Site)
-		}
-		request.Members = append(request.Members, describeEnrollment(&genesis.Members[i]))
+	request := describeNewSite(genesis, issuer.Rosters)
+	if existing == nil {
+		err = api.AddSite(api.command.Context(), request)
 	}
-	// The keys are written first, because a site whose keys were lost could never start.
-	if err := cmp.Or(stored.WriteSiteClasses(o.fleetDirectory, name, spec.Classes), issuer.WriteNodes(o.fleetDirectory, members)); err != nil {
+	switch {
+	case err == nil:
+	case isRepetition || errors.Is(err, client.ErrOutcomeUnknown):
+		return fmt.Errorf("site %s may still be added, so keep its nodes in %s and repeat the command: %w", name, nodesDirectory, err)
+	default:
+		return errors.Join(err, fleet.DiscardPendingSite(o.fleetDirectory, genesis))
+	}
+	if err := os.Remove(fleet.GetPendingSitePath(o.fleetDirectory, name)); err != nil {
 		return err
 	}
-	nodesDirectory := fleet.GetNodeDirectory(o.fleetDirectory, "")
-	if err := api.AddSite(api.command.Context(), request); err != nil {
-		return fmt.Errorf("unless `kernwick sites` now lists %s, remove its nodes from %s and try again: %w", site.Name, nodesDirectory, err)
-	}
 	return printSentence(&api.printer, request, fmt.Sprintf("added site %s with the voters %v. Its %d nodes are in %s; start each with: kernwick node --config FILE",
-		site.Name, request.Voters, len(members), nodesDirectory))
+		name, request.Voters, len(genesis.Members), nodesDirectory))
+}
+
+// writeSite generates site, stores it as pending, and returns its first roster. It precedes the request, because a site whose keys were lost could never start.
+func (o *issuerOptions) writeSite(api *connection, issuer *fleet.Issuer, stored *fleet.StoredClasses, spec *fleet.Spec, site *fleet.Site) (_ *roster.Roster, err error) {
+	if issuer.Limits, err = o.loadLimits(issuer.Rosters); err != nil {
+		return nil, err
+	}
+	if spec.CertificateLifetime > 0 && !o.isLifetimeSet() {
+		issuer.NotAfter = time.Now().Add(spec.CertificateLifetime)
+	}
+	genesis, members, err := fleet.GenerateSite(site, rand.Reader)
+	if err != nil {
+		return nil, err
+	}
+	genesis.Settings = httpapi.InheritSettings(spec.BuildSettings(), issuer.Rosters, issuer.Limits)
+	if genesis.Voters, err = api.selectConnectedVoters(genesis, issuer.Rosters); err != nil {
+		return nil, err
+	}
+	for i := range members {
+		if other, _ := roster.FindMember(members[i].Name, issuer.Rosters); other != nil {
+			return nil, fmt.Errorf("name %q is already a member of site %s", members[i].Name, other.Site)
+		} else if nodeDirectory := fleet.GetNodeDirectory(o.fleetDirectory, members[i].Name); fleet.HoldsNode(nodeDirectory) {
+			return nil, fmt.Errorf("%s already holds a node, which is never overwritten", nodeDirectory)
+		}
+	}
+	issuer.Rosters = append(issuer.Rosters, genesis)
+	if err := stored.WriteSiteClasses(o.fleetDirectory, site.Name, spec); err != nil {
+		return nil, err
+	}
+	return genesis, issuer.WritePendingSite(o.fleetDirectory, genesis, members)
+}
+
+// selectConnectedVoters borrows no gateway that is down, because the first start of a ledger needs every voter.
+func (c *connection) selectConnectedVoters(genesis *roster.Roster, rosters []*roster.Roster) ([]roster.Voter, error) {
+	voters := fleet.SelectVoters(genesis, rosters)
+	if !slices.ContainsFunc(voters, func(voter roster.Voter) bool { return voter.Site != genesis.Site }) {
+		return voters, nil
+	}
+	gateways, err := c.fetchGatewayConnections()
+	if err != nil {
+		return nil, err
+	}
+	isConnected := func(gateway *client.Member) bool {
+		return gateway.Connection == client.Connected && !gateway.StorageFailed
+	}
+	if connected := selectVotersAmong(genesis, rosters, gateways.Members, isConnected); len(connected) == len(voters) {
+		return connected, nil
+	}
+	// An operator may start new gateways together with the site.
+	isStarting := func(gateway *client.Member) bool { return isConnected(gateway) || gateway.Incarnation == 0 }
+	if starting := selectVotersAmong(genesis, rosters, gateways.Members, isStarting); len(starting) == len(voters) {
+		printNotes(c.command, []string{"the site borrows a gateway that is not known to have started, and has no quorum until it runs"})
+		return starting, nil
+	}
+	return nil, fmt.Errorf("site %s needs %d voters, and too few gateways of other sites are connected to lend them; see `kernwick gateways`", genesis.Site, len(voters))
+}
+
+// fetchGatewayConnections waits until each new leader knows which of its gateways are connected.
+func (c *connection) fetchGatewayConnections() (*client.MemberList, error) {
+	for deadline := time.Now().Add(c.timeout); ; time.Sleep(rosterPollInterval) {
+		list, err := c.ListMembers(c.command.Context(), "class="+fleet.GatewayClass)
+		if err != nil || time.Now().After(deadline) || !slices.ContainsFunc(list.Members, func(gateway client.Member) bool {
+			return gateway.Connection == client.ConnectionUnknown && gateway.Incarnation > 0
+		}) {
+			return list, err
+		}
+	}
+}
+
+func selectVotersAmong(genesis *roster.Roster, rosters []*roster.Roster, gateways []client.Member, isEligible func(*client.Member) bool) []roster.Voter {
+	lenders := make([]*roster.Roster, len(rosters))
+	for index, site := range rosters {
+		lenders[index] = site.CloneNextVersion()
+	}
+	for _, gateway := range gateways {
+		if site, index := roster.FindMember(gateway.Name, lenders); site != nil && !isEligible(&gateway) {
+			site.Members[index].Removed = true
+		}
+	}
+	return fleet.SelectVoters(genesis, lenders)
+}
+
+func describeNewSite(genesis *roster.Roster, rosters []*roster.Roster) client.NewSite {
+	request := client.NewSite{
+		Name: genesis.Site, Zones: genesis.Zones, Settings: httpapi.ConvertSettings(&genesis.Settings),
+		Voters: genesis.ListVoterNames(append([]*roster.Roster{genesis}, rosters...)),
+	}
+	for i := range genesis.Members {
+		request.Members = append(request.Members, describeEnrollment(&genesis.Members[i]))
+	}
+	return request
 }

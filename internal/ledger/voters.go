@@ -141,6 +141,20 @@ func (r *Replica) checkVoterRemoval(now monotonic.Time, name string) *Error {
 	return CheckVoterRemoval(r.config.Site, r.listVoterHealth(now), name)
 }
 
+// CheckBorrowedQuorum refuses to remove a reachable voter of site unless a majority is active without it.
+func CheckBorrowedQuorum(site string, voters []VoterHealth, name string) *Error {
+	if !slices.ContainsFunc(voters, func(voter VoterHealth) bool { return voter.Name == name && voter.Reachable }) {
+		return nil
+	}
+	activeCount := 0
+	for _, voter := range voters {
+		if voter.Name != name && voter.Reachable && !voter.Recovering && !voter.StorageFailed {
+			activeCount++
+		}
+	}
+	return checkQuorum(name, site, activeCount, len(voters))
+}
+
 // CheckVoterRemoval refuses to remove a running voter of site while fewer than a majority of the staying voters have all that it may have.
 func CheckVoterRemoval(site string, voters []VoterHealth, name string) *Error {
 	var isSource bool

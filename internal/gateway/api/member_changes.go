@@ -42,7 +42,7 @@ func (x *exchange) removeMember() error {
 	return x.changeMember(&ledger.Request{Operation: removal})
 }
 
-// checkBorrowingSites refuses the removal of a gateway on which another site's messages depend, which only that site's leader knows.
+// checkBorrowingSites refuses the removal of a gateway on which another site's quorum or messages depend, which only that site's leader knows.
 // A site that does not answer prevents nothing, because a stolen gateway must be removable during an outage.
 func (x *exchange) checkBorrowingSites(name string) error {
 	siteRoster, index, err := x.resolveMember()
@@ -53,13 +53,17 @@ func (x *exchange) checkBorrowingSites(name string) error {
 		if site.Site == siteRoster || !slices.Contains(site.Voters, roster.Voter{Site: siteRoster, Index: index}) {
 			continue
 		}
+		if !x.claims.AllowsSite(site.Site) {
+			return newTokenProblem(http.StatusForbidden, "token %q is limited to the sites %v, and %s also votes in site %s", x.claims.Name, x.claims.Sites, name, site.Site)
+		}
 		response, err := x.callLedger(site.Site, &ledger.Request{Operation: &ledger.HealthQuery{}}, ledgerTimeout)
 		if isUnavailable(err) {
 			continue
 		} else if err != nil {
 			return err
 		}
-		if refusal := ledger.CheckVoterRemoval(site.Site, response.Health.Voters, name); refusal != nil {
+		voters := response.Health.Voters
+		if refusal := cmp.Or(ledger.CheckVoterRemoval(site.Site, voters, name), ledger.CheckBorrowedQuorum(site.Site, voters, name)); refusal != nil {
 			return x.convertLedgerError(refusal)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"time"
 
 	"go.yaml.in/yaml/v3"
 
@@ -19,12 +20,14 @@ import (
 )
 
 // ClassesFileName is the file of a fleet directory from which later members get the settings of their class.
-// It has the layout of a fleet file, of which only the key classes is used.
+// It has the layout of a fleet file, of which only the keys classes and certificate_lifetime are used.
 const ClassesFileName = "classes.yaml"
 
 // StoredClasses is what a fleet directory records about the classes.
 type StoredClasses struct {
 	Classes Classes
+	// CertificateLifetime is zero if the fleet directory states none.
+	CertificateLifetime time.Duration
 	// missingPath is set if Classes is inferred, because this classes file does not exist.
 	missingPath string
 	// originalMembers is set with missingPath, to the members that a fleet file described or may have described.
@@ -39,8 +42,11 @@ func getClassesPath(directory, site string) string {
 	return filepath.Join(directory, "classes."+site+".yaml")
 }
 
-func writeClasses(path string, classes Classes) error {
-	text, err := yaml.Marshal(map[string]Classes{"classes": classes})
+func writeClasses(path string, classes Classes, certificateLifetime time.Duration) error {
+	text, err := yaml.Marshal(struct {
+		CertificateLifetime time.Duration `yaml:"certificate_lifetime,omitempty"`
+		Classes             Classes       `yaml:"classes"`
+	}{certificateLifetime, classes})
 	if err != nil {
 		return err
 	}
@@ -50,23 +56,14 @@ func writeClasses(path string, classes Classes) error {
 
 // LoadClasses returns the classes that a fleet directory has for site or, if it is empty, for a new site. rosters are those of the running fleet.
 func LoadClasses(directory, site string, rosters []*roster.Roster) (*StoredClasses, error) {
-	fleetPath := getClassesPath(directory, "")
-	for _, path := range []string{getClassesPath(directory, site), fleetPath} {
-		var file fleetFile
-		root, err := yamlfile.Load(path, &file)
-		if errors.Is(err, fs.ErrNotExist) {
-			continue
-		} else if err != nil {
-			return nil, err
-		}
-		classes, err := builtinClasses.mergeDeclared(file.Classes, root.Key("classes"))
-		return &StoredClasses{Classes: classes}, err
+	if stored, err := readClassesFile(directory, site); !errors.Is(err, fs.ErrNotExist) {
+		return stored, err
 	}
 	classes := inferClasses(directory, rosters)
 	if own := roster.FindSite(site, rosters); own != nil {
 		maps.Copy(classes, inferClasses(directory, []*roster.Roster{own}))
 	}
-	stored := &StoredClasses{Classes: classes, missingPath: fleetPath}
+	stored := &StoredClasses{Classes: classes, missingPath: getClassesPath(directory, "")}
 	for _, other := range rosters {
 		members := listGenesisMembers(directory, other)
 		if members == nil {
@@ -75,6 +72,31 @@ func LoadClasses(directory, site string, rosters []*roster.Roster) (*StoredClass
 		stored.originalMembers = append(stored.originalMembers, members...)
 	}
 	return stored, nil
+}
+
+// readClassesFile returns fs.ErrNotExist if neither site nor the fleet has a classes file.
+func readClassesFile(directory, site string) (*StoredClasses, error) {
+	var file fleetFile
+	root, err := yamlfile.Load(getClassesPath(directory, site), &file)
+	if errors.Is(err, fs.ErrNotExist) {
+		root, err = yamlfile.Load(getClassesPath(directory, ""), &file)
+	}
+	if err != nil {
+		return nil, err
+	}
+	classes, err := builtinClasses.mergeDeclared(file.Classes, root.Key("classes"))
+	return &StoredClasses{Classes: classes, CertificateLifetime: file.CertificateLifetime}, cmp.Or(err, file.checkCertificateLifetime(root))
+}
+
+// LoadCertificateLifetime returns the validity of new certificates in site or, if it is empty, in a new site.
+func LoadCertificateLifetime(directory, site string) (time.Duration, error) {
+	stored, err := readClassesFile(directory, site)
+	if errors.Is(err, fs.ErrNotExist) {
+		return DefaultCertificateLifetime, nil
+	} else if err != nil {
+		return 0, err
+	}
+	return cmp.Or(stored.CertificateLifetime, DefaultCertificateLifetime), nil
 }
 
 // CheckKnown fails if the fleet file may have stated settings for the named class that s lacks.
@@ -87,12 +109,12 @@ func (s *StoredClasses) CheckKnown(name string) error {
 		"copy the fleet file to that path", name, s.missingPath)
 }
 
-// WriteSiteClasses durably stores the classes of an added site, if they differ from s.
-func (s *StoredClasses) WriteSiteClasses(directory, site string, classes Classes) error {
-	path := getClassesPath(directory, site)
+// WriteSiteClasses durably stores the classes and the certificate lifetime of an added site, if they differ from s.
+func (s *StoredClasses) WriteSiteClasses(directory, site string, spec *Spec) error {
+	path, lifetime := getClassesPath(directory, site), cmp.Or(spec.CertificateLifetime, s.CertificateLifetime)
 	// With inferred classes, a file would turn each unknown class into its built-in default.
-	if s.missingPath == "" && !reflect.DeepEqual(classes, s.Classes) {
-		return writeClasses(path, classes)
+	if s.missingPath == "" && (!reflect.DeepEqual(spec.Classes, s.Classes) || lifetime != s.CertificateLifetime) {
+		return writeClasses(path, spec.Classes, lifetime)
 	}
 	return os.RemoveAll(path) // An earlier attempt may have written it.
 }

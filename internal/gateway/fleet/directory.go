@@ -66,7 +66,7 @@ func Create(spec *Spec, directory string, options CreateOptions) (*Fleet, error)
 	if err := fleet.writeAuthority(directory); err != nil {
 		return nil, err
 	}
-	if err := writeClasses(getClassesPath(directory, ""), spec.listClasses()); err != nil {
+	if err := writeClasses(getClassesPath(directory, ""), spec.listClasses(), spec.CertificateLifetime); err != nil {
 		return nil, err
 	}
 	members := fleet.Members
@@ -166,7 +166,7 @@ func (i *Issuer) writeOwnFiles(nodeDirectory string, member *Member, node *confi
 	} else if err != nil || node.API.TLSKey == "" {
 		return err
 	}
-	certificate, key, err := i.Authority.issueTLSCertificate(&member.Node, i.NotAfter)
+	certificate, key, err := i.Authority.issueTLSCertificate(&member.Node, i.GetNotAfter(member.Site))
 	if err != nil {
 		return err
 	}

@@ -141,9 +141,16 @@ func (b *specBuilder) checkRobotClasses(root yamlfile.Position) error {
 	return nil
 }
 
-func (b *specBuilder) addSettings(file *fleetFile, root yamlfile.Position) (err error) {
-	if text, isSet := root.FindValue("certificate_lifetime"); isSet && file.CertificateLifetime <= 0 {
+func (f *fleetFile) checkCertificateLifetime(root yamlfile.Position) error {
+	if text, isSet := root.FindValue("certificate_lifetime"); isSet && f.CertificateLifetime <= 0 {
 		return root.Key("certificate_lifetime").Errorf("certificate_lifetime %s must be positive", text)
+	}
+	return nil
+}
+
+func (b *specBuilder) addSettings(file *fleetFile, root yamlfile.Position) (err error) {
+	if err := file.checkCertificateLifetime(root); err != nil {
+		return err
 	}
 	if len(file.Sites) == 0 {
 		return root.Key("sites").Errorf("sites must list at least one site")

@@ -47,6 +47,8 @@ type Issuer struct {
 	Limits  ledger.Limits
 	// NotAfter is when certificates expire.
 	NotAfter time.Time
+	// NotAfterBySite overrides NotAfter.
+	NotAfterBySite map[string]time.Time
 
 	mutex  sync.Mutex
 	relays map[string][]wire.RelayAddress
@@ -111,6 +113,11 @@ func (n *Node) Describe(publicKey identity.PublicKey) roster.Member {
 	return member
 }
 
+// GetNotAfter returns when the certificates of site expire.
+func (i *Issuer) GetNotAfter(site string) time.Time {
+	return cmp.Or(i.NotAfterBySite[site], i.NotAfter)
+}
+
 // Configure signs the certificate of member and returns its configuration, with
 // paths that are relative to its directory. It panics unless Rosters has the member.
 func (i *Issuer) Configure(member *Member) *config.Node {
@@ -122,7 +129,7 @@ func (i *Issuer) Configure(member *Member) *config.Node {
 		SocketDecoders: member.SocketDecoders,
 		Capabilities:   member.Capabilities,
 		Credentials: identity.Credentials{
-			Certificate: i.Authority.SignCertificate(site, member.Index, i.NotAfter),
+			Certificate: i.Authority.SignCertificate(site, member.Index, i.GetNotAfter(member.Site)),
 			PrivateKey:  member.PrivateKey,
 			Authority:   i.Authority.PublicKey(),
 		},

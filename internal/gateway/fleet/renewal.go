@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/roster"
@@ -20,7 +21,7 @@ import (
 // Renew signs a new certificate for the key that the member at index of site already has, and writes it to the
 // member's directory within a fleet directory. If that holds a TLS certificate from the fleet's CA, it is renewed too.
 func (i *Issuer) Renew(directory string, site *roster.Roster, index memberset.Index) (hasTLS bool, err error) {
-	certificate := i.Authority.SignCertificate(site, index, i.NotAfter)
+	certificate := i.Authority.SignCertificate(site, index, i.GetNotAfter(site.Site))
 	nodeDirectory := GetNodeDirectory(directory, certificate.Name)
 	if err := store.CreateDirectory(nodeDirectory, 0o700); err != nil {
 		return false, err
@@ -28,11 +29,11 @@ func (i *Issuer) Renew(directory string, site *roster.Roster, index memberset.In
 	if err := replaceFile(filepath.Join(nodeDirectory, config.RenewalFileName), config.EncodeCertificate(&certificate)); err != nil {
 		return false, err
 	}
-	return i.renewTLSCertificate(filepath.Join(nodeDirectory, TLSCertificateFileName))
+	return i.renewTLSCertificate(filepath.Join(nodeDirectory, TLSCertificateFileName), i.GetNotAfter(site.Site))
 }
 
 // renewTLSCertificate keeps the key and the host names, so that only a public file must reach the gateway.
-func (i *Issuer) renewTLSCertificate(path string) (isRenewed bool, err error) {
+func (i *Issuer) renewTLSCertificate(path string, notAfter time.Time) (isRenewed bool, err error) {
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
@@ -51,7 +52,7 @@ func (i *Issuer) renewTLSCertificate(path string) (isRenewed bool, err error) {
 	if current.CheckSignatureFrom(parent) != nil {
 		return false, nil // The operator's own CA issued it.
 	}
-	current.SerialNumber, current.NotBefore, current.NotAfter = nil, tlsNotBefore, i.NotAfter
+	current.SerialNumber, current.NotBefore, current.NotAfter = nil, tlsNotBefore, notAfter
 	encoded, err := x509.CreateCertificate(rand.Reader, current, parent, current.PublicKey, parentKey)
 	if err != nil {
 		return false, fmt.Errorf("renew %s: %w", path, err)

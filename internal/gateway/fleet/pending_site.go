@@ -1,0 +1,71 @@
+package fleet
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/kernwick/kernwick/internal/model/roster"
+	"github.com/kernwick/kernwick/internal/node/config"
+)
+
+// GetPendingSitePath returns the file that holds the first roster of site while the outcome of its addition is unknown.
+// Every attempt sends that roster, since any of them may take effect.
+func GetPendingSitePath(directory, site string) string {
+	return filepath.Join(directory, "pending."+site+".bin")
+}
+
+// WritePendingSite durably writes the directories of members, and then genesis.
+func (i *Issuer) WritePendingSite(directory string, genesis *roster.Roster, members []Member) error {
+	if err := i.WriteNodes(directory, members); err != nil {
+		return err
+	}
+	return replaceFile(GetPendingSitePath(directory, genesis.Site), config.EncodeRosters([]*roster.Roster{genesis}))
+}
+
+// LoadPendingSite returns the roster that WritePendingSite wrote for site, if any. It fails if a key of that roster is gone.
+func LoadPendingSite(directory, site string) (genesis *roster.Roster, found bool, err error) {
+	path := GetPendingSitePath(directory, site)
+	rosters, err := config.ReadRosters(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, false, err
+	}
+	if genesis = roster.FindSite(site, rosters); genesis == nil {
+		return nil, false, nil
+	}
+	for _, member := range genesis.Members {
+		if nodeDirectory := GetNodeDirectory(directory, member.Name); !HoldsNode(nodeDirectory) {
+			return nil, false, fmt.Errorf("%s lacks the credentials that an earlier attempt to add site %s wrote: restore them, or delete %s to generate new keys", nodeDirectory, site, path)
+		}
+	}
+	return genesis, true, nil
+}
+
+// DiscardPendingSite deletes the roster and the credentials of a site whose only request was rejected.
+func DiscardPendingSite(directory string, genesis *roster.Roster) error {
+	if err := cmp.Or(os.Remove(GetPendingSitePath(directory, genesis.Site)), syncPath(directory)); err != nil {
+		return err
+	}
+	var err error
+	for _, member := range genesis.Members {
+		err = cmp.Or(err, os.Remove(filepath.Join(GetNodeDirectory(directory, member.Name), config.CredentialsFileName)))
+	}
+	return err
+}
+
+// DescribesRoster reports whether genesis has the zones and the members of site, and the declarations of s.
+func (s *Spec) DescribesRoster(site *Site, genesis *roster.Roster) bool {
+	if len(site.Nodes) != len(genesis.Members) {
+		return false
+	}
+	expected := *genesis
+	expected.Zones, expected.Members, expected.Settings.Classes = site.Zones, nil, s.BuildSettings().Classes
+	for index := range site.Nodes {
+		expected.Members = append(expected.Members, site.Nodes[index].Describe(genesis.Members[index].PublicKey))
+	}
+	return bytes.Equal(expected.Append(nil), genesis.Append(nil))
+}

@@ -1,0 +1,13 @@
+# `tokens revoke` reported success for a name
+
+A model tester of the operator's procedures revoked a token by its name, and by its ID in lower case or truncated. The command succeeded, and the token still worked.
+
+**Cause.** Gateways keep no list of tokens, so any text counted as an ID.
+
+**Fix.** The command accepts only the two forms of an ID.
+
+**Cost.** None.
+
+**Open.** A mistyped ID of the right form revokes nothing, and nothing can detect that. Passing the token itself avoids it.
+
+**Tests.** `TestRevokeRejectsTextThatIsNoTokenID`.
