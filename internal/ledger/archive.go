@@ -27,6 +27,8 @@ type archive struct {
 	nextExpiry, nextPurge lowerTime
 	// runCount is the number of receipt runs of all streams.
 	runCount int
+	// unverifiedPageCounts has, for each site in the unverifiedSites of any page, the number of those pages.
+	unverifiedPageCounts map[*site]int
 	// lastFoundIndex is where findSequence continues, since the reader of a feed asks for messages in order.
 	lastFoundIndex int
 }
@@ -40,6 +42,8 @@ type archivePage struct {
 	nextExpiry, nextPurge lowerTime
 	pending               pendingMessages
 	lastCompletedAt       wallTime
+	// unverifiedSites has each site that has yet to verify the targets of a message.
+	unverifiedSites []*site
 }
 
 type archiveTotals struct{ messageCount, retainedCount, payloadBytes int64 }
@@ -81,6 +85,7 @@ func (p *archivePage) summarizeMessages(messages []*archivedMessage) {
 func (a *archive) summarizePage(page *archivePage, messages []*archivedMessage) {
 	a.totals.addTotals(page.totals, -1)
 	page.summarizeMessages(messages)
+	a.summarizeUnverifiedSites(page, messages)
 	a.totals.addTotals(page.totals, 1)
 	a.nextExpiry, a.nextPurge = min(a.nextExpiry, page.nextExpiry), min(a.nextPurge, page.nextPurge)
 }

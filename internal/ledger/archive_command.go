@@ -77,7 +77,7 @@ func (s *messageStore) isArchivable(e *entry) bool {
 	current := e.progress
 	// Its subject may be declared as a zone later.
 	mayClearZone := e.header.Priority == message.Safety && e.header.Subject != "" && !current.isSuperseded
-	if e.number > s.StartedThrough || current.getResolution() != nil || !current.isExpired() && (mayClearZone || e.isZoneMessage()) {
+	if e.number > s.StartedThrough || current.getResolution().freezesLate() || !current.isExpired() && (mayClearZone || e.isZoneMessage()) {
 		return false
 	}
 	return e.isAnnounced() && s.senders[e.header.Sender].searchClosure(e) < 0 && !s.archive.hasKeyPrefix(e.key)

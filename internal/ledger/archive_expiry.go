@@ -39,6 +39,9 @@ func (s *messageStore) expireInPage(page *archivePage, isSelected func(*archived
 
 // expireArchived is expireMessage for an archived message. The runs of retained messages keep their range, which no longer describes it.
 func (s *messageStore) expireArchived(origin *sender, m *archivedMessage) {
+	if m.resolution.isOpen() {
+		s.endArchivedResolution(origin, m, FailureExpiredUnresolved)
+	}
 	positions, isAudited := m.unpackPositions(m.publishPositions), s.isAudited(&m.header, &m.terms)
 	for slot, d := range m.destinations {
 		if d.Targets.IsEmpty() {

@@ -18,7 +18,12 @@ func (archiveFormat) EncodePage(messages []*archivedMessage) []byte {
 	var audiences codec.Dictionary[*feed.Audience]
 	var routes codec.Dictionary[*route]
 	appendRoute := func(r *route, buffer []byte) []byte {
-		buffer = codec.AppendUint(codec.AppendUint(buffer, int(r.commonTerms.thresholdCount)), len(r.destinations))
+		buffer = codec.AppendUint(buffer, int(r.commonTerms.thresholdCount))
+		if r.resolution != nil {
+			// A route has a destination, so a count of 0 marks this field.
+			buffer = codec.AppendBytes(codec.AppendUint(buffer, 0), r.resolution.appendTo(nil))
+		}
+		buffer = codec.AppendUint(buffer, len(r.destinations))
 		for _, d := range r.destinations {
 			buffer = codec.AppendUint(codec.AppendBytes(buffer, d.site.name), audiences.Add(d.Audience, (*feed.Audience).Append))
 			buffer = codec.AppendUint(codec.AppendUint(buffer, d.rosterVersion), d.basePosition)
@@ -87,7 +92,7 @@ func (f archiveFormat) decodeInto(data []byte, storage *[]archivedMessage) ([]*a
 
 func (f archiveFormat) readRoute(reader *codec.Reader, audiences []feed.Audience) route {
 	parsed := route{commonTerms: terms{thresholdCount: int32(reader.Uint())}}
-	parsed.destinations = codec.ReadList(reader, func(reader *codec.Reader) destination {
+	readDestination := func(reader *codec.Reader) destination {
 		d := destination{
 			site: f.findSite(string(reader.Bytes())), Audience: codec.ReadElement(reader, audiences),
 			rosterVersion: reader.Uint(), basePosition: feed.Position(reader.Uint()),
@@ -97,10 +102,22 @@ func (f archiveFormat) readRoute(reader *codec.Reader, audiences []feed.Audience
 		}
 		parsed.commonTerms.requiredCount += int32(d.Required.Len())
 		return d
-	})
+	}
+	var encodedResolution []byte
+	if parsed.destinations = codec.ReadList(reader, readDestination); len(parsed.destinations) == 0 {
+		encodedResolution = reader.Bytes()
+		parsed.destinations = codec.ReadList(reader, readDestination)
+	}
 	if len(parsed.destinations) == 0 {
 		reader.Fail("route has no destination")
 		return parsed
+	}
+	if len(encodedResolution) > 0 {
+		nested := codec.NewReader(encodedResolution)
+		parsed.resolution = readResolution(&nested, len(parsed.destinations), func(slot int) *site { return parsed.destinations[slot].site })
+		if nested.Finish() != nil {
+			reader.Fail("route has an invalid resolution")
+		}
 	}
 	parsed.commonTerms.firstSite, parsed.commonTerms.firstRosterVersion = parsed.destinations[0].site, parsed.destinations[0].rosterVersion
 	return parsed

@@ -31,6 +31,8 @@ type route struct {
 	commonTerms terms
 	// destinations is by slot.
 	destinations []destination
+	// resolution is nil unless it is a verification.
+	resolution *resolution
 }
 
 type destination struct {
@@ -83,7 +85,7 @@ func (t *terms) withRetention(retention time.Duration) terms {
 }
 
 func (r *route) matchesEntry(e *entry) bool {
-	if r.commonTerms != e.withRetention(0) || len(r.destinations) != e.progress.countDeliveries() {
+	if r.commonTerms != e.withRetention(0) || len(r.destinations) != e.progress.countDeliveries() || !r.resolution.isEqual(e.progress.getResolution()) {
 		return false
 	}
 	for slot, d := range e.getView().allSlots {
@@ -103,7 +105,7 @@ func findOrCreateRoute(e *entry, neighbors []*archivedMessage) *route {
 		}
 		rejected = neighbor.route
 	}
-	created := &route{commonTerms: e.withRetention(0), destinations: make([]destination, e.progress.countDeliveries())}
+	created := &route{commonTerms: e.withRetention(0), destinations: make([]destination, e.progress.countDeliveries()), resolution: e.progress.getResolution()}
 	for slot, d := range e.getView().allSlots {
 		created.destinations[slot] = destination{site: d.site, Audience: d.record.Audience, rosterVersion: d.rosterVersion, basePosition: d.record.Position}
 	}
@@ -151,7 +153,7 @@ func (s *sender) unpackMessage(m *archivedMessage) *entry {
 		current.expiry = &expiry{record: feed.Record{Kind: feed.Expire, Position: expired[0], Reference: published[0]}, at: m.expiredAt}
 	}
 	if len(deliveries) > 1 {
-		current.otherSites = &otherSites{deliveries: deliveries[1:]}
+		current.otherSites = &otherSites{deliveries: deliveries[1:], resolution: m.resolution}
 		for _, d := range deliveries[1:] {
 			current.otherSites.required.addCounts(d.receipts.countStates(d.record.Required), 1)
 		}
@@ -170,6 +172,11 @@ func (s *sender) findArchivedReceipts(m *archivedMessage, d *destination) *recei
 // computeArchivedOutcome returns the outcome of m, which was pending before some of its targets confirmed or were refused.
 // It stops at the first site that rules out the only outcome to which that change can lead.
 func (s *sender) computeArchivedOutcome(m *archivedMessage, isRefusal bool) Outcome {
+	if m.resolution != nil && isRefusal {
+		return s.unpackMessage(m).getOutcome(LevelDelivered)
+	} else if m.resolution.canRequire() {
+		return OutcomePending
+	}
 	var required Counts
 	for i := range m.destinations {
 		d := &m.destinations[i]

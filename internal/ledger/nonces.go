@@ -59,6 +59,7 @@ func ComputeNonce(callID string, request *Request) uint64 {
 	content.ArrivalSpan = 0
 	if content.AsPublish() != nil {
 		publish := *content.AsPublish()
+		publish.ResendAnswers = nil
 		publish.Payload, publish.Resolved, publish.PublisherID, content.Operation = nil, nil, 0, &publish
 	}
 	digest := sha256.Sum256(append(codec.AppendBytes(nil, callID), encodeCBOR(&content)...))

@@ -41,6 +41,7 @@ func (s *messageStore) findKey(key idempotencyKey) *entry {
 // computeFingerprint hashes the parameters of a publish.
 func computeFingerprint(request *Publish) uint64 {
 	parameters := *request
+	parameters.ResendAnswers = nil
 	parameters.Payload, parameters.Resolved, parameters.ResolveError, parameters.After, parameters.PublisherID = nil, nil, "", "", 0
 	digest := sha256.Sum256(encodeCBOR(&parameters))
 	return binary.LittleEndian.Uint64(digest[:])

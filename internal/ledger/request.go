@@ -76,6 +76,8 @@ type Publish struct {
 	// unresolved. Unless Replica.AcceptsUnresolvedSites, the router sets ResolveError instead.
 	Resolved     []SiteTargets `cbor:"17,keyasint,omitempty"`
 	ResolveError string        `cbor:"18,keyasint,omitempty"`
+	// ResendAnswers has those answers instead if ResendOf is set.
+	ResendAnswers []SiteTargets `cbor:"32,keyasint,omitempty"`
 }
 
 // Resolve evaluates the selectors of a publish on this site's current positions.

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/ledger/audit"
@@ -82,6 +83,28 @@ func (r *resolution) blocksFeed(target *site) bool {
 	return r.searchSite(target) >= 0 && !r.isVerification
 }
 
+func (r *resolution) isEqual(other *resolution) bool {
+	return r == other || r != nil && other != nil && bytes.Equal(r.appendTo(nil), other.appendTo(nil))
+}
+
+// revealsSite reports whether answer shows a site that can have a required target, and was unknown on acceptance.
+func (r *resolution) revealsSite(answer SiteTargets) bool {
+	return r.siteCount > 0 && answer.SiteCount > r.siteCount && r.canRequire()
+}
+
+// withoutSite requires a site that can still be resolved.
+func (r *resolution) withoutSite(target *site) *resolution {
+	updated, index := *r, r.searchSite(target)
+	updated.unresolved = slices.Delete(slices.Clone(r.unresolved), index, index+1)
+	return &updated
+}
+
+func (r *resolution) withEndCause(cause FailureCause) *resolution {
+	ended := *r
+	ended.endCause = cause
+	return &ended
+}
+
 func (r *resolution) describeSites() (described UnresolvedSites) {
 	if r != nil {
 		for _, u := range r.unresolved {
@@ -112,6 +135,7 @@ func (s *messageStore) applyFreeze(frozen *freeze) {
 			s.freezeTargets(s.entries[index], target, frozen.Answer)
 		}
 	}
+	s.verifyArchivedTargets(frozen, target)
 }
 
 func (s *messageStore) freezeTargets(e *entry, target *site, answer SiteTargets) {
@@ -120,7 +144,7 @@ func (s *messageStore) freezeTargets(e *entry, target *site, answer SiteTargets)
 	switch {
 	case index < 0 || s.isAnswerOutdated(answer):
 		return
-	case current.siteCount > 0 && answer.SiteCount > current.siteCount && current.canRequire():
+	case current.revealsSite(answer):
 		s.endResolution(e, FailureRosterOutdated)
 		return
 	case current.isVerification:
@@ -128,9 +152,8 @@ func (s *messageStore) freezeTargets(e *entry, target *site, answer SiteTargets)
 		return
 	}
 	others := s.editProgress(e).otherSites
-	updated, resolved := *others.resolution, others.resolution.unresolved[index]
-	updated.unresolved = slices.Delete(slices.Clone(updated.unresolved), index, index+1)
-	others.resolution = &updated
+	resolved := current.unresolved[index]
+	others.resolution = current.withoutSite(target)
 	answer = answer.withoutRemoved(target)
 	if !resolved.canRequire {
 		// The outcome may already be decided, so a member that only the site's newer roster has cannot be required.
@@ -157,9 +180,8 @@ func (s *messageStore) endResolution(e *entry, cause FailureCause) {
 	if !e.progress.getResolution().isOpen() {
 		return
 	}
-	ended := *e.progress.getResolution()
-	ended.endCause = cause
-	s.editProgress(e).otherSites.resolution = &ended
+	ended := e.progress.getResolution().withEndCause(cause)
+	s.editProgress(e).otherSites.resolution = ended
 	for _, u := range ended.unresolved {
 		s.recordResolution(e, u.site, string(cause))
 		if ended.isVerification {

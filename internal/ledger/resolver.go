@@ -68,11 +68,11 @@ func (r *Replica) MarkSiteSilent(site string) { r.leadership.getResolver(site).i
 // advanceResolvers starts a round for each unresolved, unverified or silent site that has none in progress. A call has no timeout.
 func (r *Replica) advanceResolvers(now monotonic.Time) monotonic.Time {
 	deadline := monotonic.Never
-	if len(r.state.backlogs)+len(r.state.unverified)+len(r.leadership.resolvers) == 0 {
+	if len(r.state.backlogs)+len(r.state.unverified)+len(r.state.archive.unverifiedPageCounts)+len(r.leadership.resolvers) == 0 {
 		return deadline
 	}
 	for _, target := range r.state.sites {
-		if r.state.backlogs[target] == nil && r.state.unverified[target] == nil && !r.leadership.isSiteSilent(target.name) {
+		if r.state.backlogs[target] == nil && r.state.unverified[target] == nil && r.state.archive.unverifiedPageCounts[target] == 0 && !r.leadership.isSiteSilent(target.name) {
 			if idle := r.leadership.resolvers[target.name]; idle != nil && idle.openCount == 0 {
 				delete(r.leadership.resolvers, target.name)
 			}
@@ -82,6 +82,7 @@ func (r *Replica) advanceResolvers(now monotonic.Time) monotonic.Time {
 		if resolver.openCount == 0 && now >= resolver.retryAt {
 			resolver.cancels = nil
 			batches := append(r.state.backlogs.listResolveBatches(target), r.state.unverified.listResolveBatches(target)...)
+			batches = append(batches, r.state.archive.listResolveBatches(target)...)
 			if len(batches) == 0 {
 				// No message waits for the site, but publishes skip it until it has answered.
 				batches = []resolveBatch{{selectors: Resolve{To: EmptySelector}}}
@@ -118,16 +119,19 @@ func (t backlogTable) listResolveBatches(target *site) (batches []resolveBatch) 
 	scanCount := max(maxResolveScanCount/max(len(backlogs), 1), 1)
 	for _, name := range backlogs.listSenders() {
 		for _, item := range backlogs[name][:min(len(backlogs[name]), scanCount)] {
-			current := item.entry.progress.getResolution()
-			if current.searchSite(target) < 0 {
-				continue
-			}
-			if index := slices.IndexFunc(batches, func(batch resolveBatch) bool { return batch.selectors == current.selectors }); index >= 0 {
-				batches[index].numbers = append(batches[index].numbers, item.entry.number)
-			} else if len(batches) < maxResolveCallCount {
-				batches = append(batches, resolveBatch{selectors: current.selectors, numbers: []uint64{item.entry.number}})
+			if current := item.entry.progress.getResolution(); current.searchSite(target) >= 0 {
+				batches = addToBatch(batches, current.selectors, item.entry.number)
 			}
 		}
+	}
+	return batches
+}
+
+func addToBatch(batches []resolveBatch, selectors Resolve, number uint64) []resolveBatch {
+	if index := slices.IndexFunc(batches, func(batch resolveBatch) bool { return batch.selectors == selectors }); index >= 0 {
+		batches[index].numbers = append(batches[index].numbers, number)
+	} else if len(batches) < maxResolveCallCount {
+		batches = append(batches, resolveBatch{selectors: selectors, numbers: []uint64{number}})
 	}
 	return batches
 }

@@ -269,24 +269,24 @@ func (r *restorer) readNewEntry(reader *codec.Reader, header *message.Header, nu
 		e.progress.expiry = &expiry{record: feed.Record{Kind: feed.Expire, Position: firstExpirePosition, Reference: e.record.Position}, at: expiredAt}
 	}
 	if reader.Len() > 0 && siteCount > 1 {
-		e.progress.otherSites.resolution = readResolution(reader, e.getView())
+		e.progress.otherSites.resolution = readResolution(reader, siteCount, func(slot int) *site { return e.getView().getDelivery(slot).site })
 	}
 	return e.getView()
 }
 
-func readResolution(reader *codec.Reader, view entryView) *resolution {
+func readResolution(reader *codec.Reader, slotCount int, getSite func(slot int) *site) *resolution {
 	parsed := &resolution{
 		selectors:         Resolve{To: reader.Text(roster.MaxSelectorLength), Require: reader.Text(roster.MaxSelectorLength)},
 		threshold:         Threshold{Count: uint32(reader.Uint()), PartsPerMillion: uint32(reader.Uint())},
 		allowEmptyRequire: reader.Bool(), endCause: FailureCause(reader.Text(maxErrorLength)),
 	}
 	for reader.Len() > 0 && reader.Err() == nil {
-		slot := int(reader.Bounded(uint64(view.progress.countDeliveries() - 1)))
+		slot := int(reader.Bounded(uint64(slotCount - 1)))
 		if slot == 0 {
 			parsed.isVerification, parsed.siteCount = reader.Bool(), int(reader.Bounded(MaxSiteCount))
 			continue
 		}
-		parsed.unresolved = append(parsed.unresolved, unresolvedSite{site: view.getDelivery(slot).site, slot: slot, canRequire: reader.Bool()})
+		parsed.unresolved = append(parsed.unresolved, unresolvedSite{site: getSite(slot), slot: slot, canRequire: reader.Bool()})
 	}
 	return parsed
 }

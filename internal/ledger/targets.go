@@ -70,6 +70,10 @@ func (l selection) usesZone() bool {
 	return l.to.UsesZone() || l.require != nil && l.require.UsesZone()
 }
 
+func (l selection) usesLabels() bool {
+	return l.to.UsesLabels() || l.require != nil && l.require.UsesLabels()
+}
+
 // dependsOnPositions reports whether the result in target can differ with the positions there.
 func (l selection) dependsOnPositions(target *site) bool {
 	if l.to.UsesZone() {
@@ -146,7 +150,7 @@ func (s *memberRegistry) selectTargets(request *Publish) ([]SiteTargets, *Error)
 	if request.ResendOf != "" {
 		return s.selectMissedTargets(request, selectors)
 	}
-	var remote remoteSelection
+	remote := remoteSelection{selection: selectors}
 	if s.hasRevisedRules() && len(s.sites) > 1 {
 		remote = s.newRemoteSelection(selectors, request.Resolved)
 		if err := remote.checkSiteCount(len(s.sites)); err != nil {
@@ -154,7 +158,7 @@ func (s *memberRegistry) selectTargets(request *Publish) ([]SiteTargets, *Error)
 		}
 	}
 	var selected []SiteTargets
-	for _, target := range s.listAllowedSites(request.To, selectors) {
+	for _, target := range s.listAskedSites(request.To, &remote) {
 		var inSite SiteTargets
 		switch {
 		case target == s.own:
@@ -191,16 +195,17 @@ func (s *siteTable) findResolvedTargets(request *Publish, selectors selection, t
 
 func (s *siteTable) listSitesToResolve(request *Publish) []string {
 	selectors, err := s.parseSelection(request.To, request.Require)
-	if err != nil || request.ResendOf != "" {
+	if err != nil {
 		return nil
 	}
-	needsAnswer := selectors.dependsOnPositions
-	if s.hasRevisedRules() && len(s.sites) > 1 {
-		named := s.locateNames(selectors.to, nil)
-		needsAnswer = func(target *site) bool { return named.mayExceed(target, nil) }
+	needsAnswer, remote := selectors.dependsOnPositions, s.newRemoteSelection(selectors, nil)
+	if request.ResendOf != "" {
+		needsAnswer = func(target *site) bool { return s.needsResendAnswer(request, selectors, target) }
+	} else if s.hasRevisedRules() && len(s.sites) > 1 {
+		needsAnswer = func(target *site) bool { return remote.namedTargets.mayExceed(target, nil) }
 	}
 	var names []string
-	for _, target := range s.listAllowedSites(request.To, selectors) {
+	for _, target := range s.listAskedSites(request.To, &remote) {
 		if target != s.own && needsAnswer(target) {
 			names = append(names, target.name)
 		}

@@ -89,13 +89,21 @@ func (l *remoteSelection) selectRemoteTargets(target *site) SiteTargets {
 }
 
 func (l *remoteSelection) mayLackRequired(target *site, required memberset.Set) bool {
-	return (l.require == nil || l.require.AllowsSite(target.name)) && l.namedTargets.mayExceed(target, required) && l.namedRequired.mayExceed(target, required)
+	return l.mayRequireInNewSite() || (l.require == nil || l.require.AllowsSite(target.name)) && l.namedTargets.mayExceed(target, required) && l.namedRequired.mayExceed(target, required)
 }
 
 // mayRequireInNewSite reports whether a site that this ledger does not know could have a required target.
 func (l *remoteSelection) mayRequireInNewSite() bool {
 	return l.namedTargets == nil && l.namedRequired == nil &&
 		l.to.ListValues(roster.SiteKey) == nil && (l.require == nil || l.require.ListValues(roster.SiteKey) == nil)
+}
+
+// listAskedSites includes the sites that the selectors exclude if those may have added a site that they do not.
+func (s *siteTable) listAskedSites(to string, remote *remoteSelection) []*site {
+	if s.hasRevisedRules() && len(s.sites) > 1 && remote.mayRequireInNewSite() {
+		return s.sites
+	}
+	return s.listAllowedSites(to, remote.selection)
 }
 
 // checkSiteCount fails until gossip has brought each site that an answer has revealed.
@@ -108,22 +116,32 @@ func (l *remoteSelection) checkSiteCount(siteCount int) *Error {
 	return nil
 }
 
+// matchesAnswer reports whether the answer of target confirms the required targets that were frozen on its gossiped roster.
+// A frozen one that the answer lacks matters only if its receipt could replace that of another.
+func (r *resolution) matchesAnswer(target *site, answer SiteTargets, frozen memberset.Set) bool {
+	required := answer.withoutRemoved(target).Required
+	return required.IsSubsetOf(frozen) && (r.threshold.requiresAll() || frozen.Difference(target.index.Removed()).IsSubsetOf(required))
+}
+
+// isRedundant reports whether the verification of e has succeeded in every site.
+func (r *resolution) isRedundant(e *entry) bool {
+	return len(r.unresolved) == 0 && e.findSelectionFailure(int(e.requiredCount)) == ""
+}
+
 // verifyTargets compares the answer of target, for which e waits, with the targets that were frozen on its gossiped roster.
 func (s *messageStore) verifyTargets(e *entry, target *site, answer SiteTargets) {
-	updated := *e.progress.getResolution()
-	index := updated.searchSite(target)
-	required := e.getView().getDelivery(updated.unresolved[index].slot).record.Required
-	if !answer.withoutRemoved(target).Required.IsSubsetOf(required) {
+	current := e.progress.getResolution()
+	slot := current.unresolved[current.searchSite(target)].slot
+	if !current.matchesAnswer(target, answer, e.getView().getDelivery(slot).record.Required) {
 		s.endResolution(e, FailureRosterOutdated)
 		return
 	}
 	s.unverified.removeEntry(e, target)
-	updated.unresolved = slices.Delete(slices.Clone(updated.unresolved), index, index+1)
 	others := s.editProgress(e).otherSites
-	others.resolution = &updated
+	others.resolution = current.withoutSite(target)
 	s.recordResolution(e, target, audit.StateVerified)
-	if len(updated.unresolved) == 0 && e.findSelectionFailure(int(e.requiredCount)) == "" {
-		// Without a resolution, the message can be archived. That changes its weight.
+	if others.resolution.isRedundant(e) {
+		// The weight of the message changes.
 		s.recent.removeEntry(e)
 		others.resolution = nil
 		s.recent.addEntry(e.getView())

@@ -93,7 +93,7 @@ func (h *hostedLedger) chooseStagePriority(publish *ledger.Publish) message.Prio
 func (p *publication) handleResolved(site string, response *ledger.Response) {
 	p.unresolvedSites = slices.DeleteFunc(p.unresolvedSites, func(other string) bool { return other == site })
 	if publish := p.request.AsPublish(); response.Resolved != nil {
-		publish.Resolved = append(publish.Resolved, *response.Resolved)
+		publish.AddAnswer(*response.Resolved)
 	} else if !p.hosted.replica.AcceptsUnresolvedSites() {
 		publish.ResolveError = fmt.Sprintf("site %s could not evaluate the zone selector: %v", site, response.Err)
 	}

@@ -39,6 +39,13 @@ func (s *Selector) UsesZone() bool {
 	return slices.ContainsFunc(s.requirements, func(r labels.Requirement) bool { return r.Key() == roster.ZoneKey })
 }
 
+// UsesLabels reports whether the result depends on labels, which can change after a member's enrollment.
+func (s *Selector) UsesLabels() bool {
+	return slices.ContainsFunc(s.requirements, func(r labels.Requirement) bool {
+		return !slices.Contains([]string{roster.NameKey, roster.SiteKey, roster.ClassKey, roster.ZoneKey}, r.Key())
+	})
+}
+
 // AllowsSite reports whether site satisfies the requirements on the key "site".
 func (s *Selector) AllowsSite(site string) bool {
 	for i := range s.requirements {
