@@ -19,12 +19,23 @@ A target cannot be added after the feed has the message, because a device's clai
 required member, or a further site, therefore fails the message with `roster_outdated`. It cannot tell whether the change preceded the publish.
 A selector that lists names of known members asks only their sites. All of this starts with the revised rules.
 
+## The first fix had four gaps
+
+Model testers of recorded histories and of upgrades found them on real processes.
+
+| Gap | Fix |
+|---|---|
+| A regression: an unverified message was never archived, so one silent site exhausted `max_message_memory` of the others | The route of an archived message keeps its resolution. The leader verifies one page for each round trip. |
+| A robot that had lost the required label met `threshold=1` | A partial threshold needs an equal set of required members |
+| `resend_of` still evaluated labels on the gossiped roster | The site evaluates them. While it is silent, such a resend gets 409. |
+| `site!=b` did not ask site b, which had added a site | Only a list of sites or names limits the sites that are asked |
+
 ## Cost
 
 - A publish that can match in other sites makes one call to each, and waits for the slowest, or 150 ms and two round trips.
-- It is not `complete` while such a site is silent, whatever its threshold, and stays in memory meanwhile.
+- It is not `complete` while such a site is silent, whatever its threshold.
 - A member that is not required can still be omitted while its site is silent.
 
 ## Tests
 
-`internal/ledger/verification_test.go`.
+`internal/ledger/verification_test.go` and `archive_verification_test.go`. The checker accepts an unverified site only during an outage or a partition, and for 5 s after one or after the publish.

@@ -41,7 +41,7 @@ func (a *archive) listResolveBatches(target *site) (batches []resolveBatch) {
 	index := slices.IndexFunc(a.pages, func(page *archivePage) bool { return slices.Contains(page.unverifiedSites, target) })
 	for _, m := range a.loadPage(a.pages[index]) {
 		if m.resolution.searchSite(target) >= 0 {
-			batches = addToBatch(batches, m.resolution.selectors, m.number)
+			batches = addToBatch(batches, m.resolution, m.number)
 		}
 	}
 	return batches

@@ -33,6 +33,8 @@ type siteResolver struct {
 type resolveBatch struct {
 	selectors Resolve
 	numbers   []uint64
+	// needsRoster means that an answer counts only with the roster on which it was given, which tells removed members from former matches.
+	needsRoster bool
 }
 
 func (l *leadership) getResolver(site string) *siteResolver {
@@ -104,7 +106,8 @@ func (r *Replica) startResolveCall(now monotonic.Time, resolver *siteResolver, s
 	cancel := r.config.Host.CallLedger(now, site, &Request{Operation: &batch.selectors}, func(now monotonic.Time, response *Response) {
 		if response.Resolved != nil {
 			resolver.isSilent = false
-			if len(batch.numbers) > 0 && r.proposeCommand(now, &command{Freeze: &freeze{Numbers: batch.numbers, Answer: *response.Resolved}}, finish) == nil {
+			lacksRoster := batch.needsRoster && response.Resolved.RosterVersion > r.state.findSite(site).getRoster().Version
+			if len(batch.numbers) > 0 && !lacksRoster && r.proposeCommand(now, &command{Freeze: &freeze{Numbers: batch.numbers, Answer: *response.Resolved}}, finish) == nil {
 				return
 			}
 		}
@@ -120,18 +123,21 @@ func (t backlogTable) listResolveBatches(target *site) (batches []resolveBatch) 
 	for _, name := range backlogs.listSenders() {
 		for _, item := range backlogs[name][:min(len(backlogs[name]), scanCount)] {
 			if current := item.entry.progress.getResolution(); current.searchSite(target) >= 0 {
-				batches = addToBatch(batches, current.selectors, item.entry.number)
+				batches = addToBatch(batches, current, item.entry.number)
 			}
 		}
 	}
 	return batches
 }
 
-func addToBatch(batches []resolveBatch, selectors Resolve, number uint64) []resolveBatch {
-	if index := slices.IndexFunc(batches, func(batch resolveBatch) bool { return batch.selectors == selectors }); index >= 0 {
+func addToBatch(batches []resolveBatch, current *resolution, number uint64) []resolveBatch {
+	needsRoster := current.isVerification && !current.threshold.requiresAll()
+	if index := slices.IndexFunc(batches, func(batch resolveBatch) bool {
+		return batch.selectors == current.selectors && batch.needsRoster == needsRoster
+	}); index >= 0 {
 		batches[index].numbers = append(batches[index].numbers, number)
 	} else if len(batches) < maxResolveCallCount {
-		batches = append(batches, resolveBatch{selectors: selectors, numbers: []uint64{number}})
+		batches = append(batches, resolveBatch{selectors: current.selectors, numbers: []uint64{number}, needsRoster: needsRoster})
 	}
 	return batches
 }

@@ -121,7 +121,7 @@ func (m *messageCheck) checkStatus(observation *Observation) {
 	case status.Required.Total-status.Required.Refused < threshold:
 		expected = OutcomeFailed
 	}
-	if expected == OutcomeComplete && status.HasUnverifiedSite && m.publish.Site != m.senderSite {
+	if expected == OutcomeComplete && status.HasUnverifiedSite && m.mayLackVerification(observation) {
 		expected = OutcomePending
 		if status.IsExpired {
 			expected = OutcomeFailed
@@ -131,6 +131,20 @@ func (m *messageCheck) checkStatus(observation *Observation) {
 		m.reportViolation(RuleWrongOutcome, "%s has outcome %s with required %+v and threshold %d",
 			m.describeObservation(observation), observation.Outcome, status.Required, threshold)
 	}
+}
+
+// mayLackVerification reports whether the faults explain that another site
+// had not verified the targets at the time of observation, or at an earlier expiry.
+func (m *messageCheck) mayLackVerification(observation *Observation) bool {
+	window := Interval{min(observation.Start, m.Start+m.traffic.Retention) - CatchUpTime, observation.End}
+	for offset := range m.sites {
+		site := m.firstSite + offset
+		if site != m.senderSite && (window.Start <= m.End || !m.health.hasRoute(m.senderSite, site, window) ||
+			m.health.outages[site].overlaps(window) || m.health.outages[m.senderSite].overlaps(window)) {
+			return true
+		}
+	}
+	return false
 }
 
 func (m *messageCheck) checkCounts(observation *Observation, name string, counts Counts, spans setSpans, earlier Counts) {
@@ -162,7 +176,8 @@ func (m *messageCheck) checkOutcomeAgainstStates(observation *Observation) {
 	threshold := m.traffic.Threshold
 	isPossible := m.seenRequired.Delivered >= threshold.ComputeCount(total.low)
 	if observation.Outcome != OutcomeComplete {
-		isPossible = total.low-m.seenRequired.Refused < threshold.ComputeCount(total.high)
+		isPossible = total.low-m.seenRequired.Refused < threshold.ComputeCount(total.high) ||
+			observation.End >= m.Start+m.traffic.Retention && m.mayLackVerification(observation)
 	}
 	if !isPossible {
 		m.reportViolation(RuleWrongOutcome, "%s has outcome %s, but %d of %d required peers are delivered and %d refused; the threshold is %v",
