@@ -1,9 +1,14 @@
-# A partial payload keeps the disk full
+# A partial payload kept the disk full
 
 A model tester of the devices sent a patch that exceeded a robot's free space, and expired it. The robot never confirmed another closure.
 
-A failing log accepts no gap and sends no Attach, so nothing released the transfer. A release would also have waited for a write.
+**Cause.** A failing log accepts no gap and sends no Attach, so nothing released the transfer. A release would also have waited for a write. A relay did not repeat expired offers to a device with failed storage.
 
-This is still open. One attempt discarded all partial payloads at the first `ENOSPC`, omitted discarded records from the log's retry, and delayed a payload that filled the disk again.
-It was withdrawn, because it broke `TestFailingDiskKeepsMessagePendingAcrossRestart`, which requires that a transfer resumes after a full disk.
-The next attempt should discard a payload only when its gap arrives or a `safety` message waits, also while the log is failing.
+**Failed attempt.** Discarding all partial payloads at the first `ENOSPC` broke `TestFailingDiskKeepsMessagePendingAcrossRestart`, which requires that a transfer resumes after a full disk.
+
+**Fix.** On a full disk, a gap discards the partial payloads that it covers. A gap or a `safety` message that cannot be stored also discards those of other priorities, expired or not. Neither needs a write.
+
+**Cost.** Such a transfer starts again from its first byte. A retained patch that can never fit is fetched again after each closure, which then waits for one retry of the log, up to 1 s, and an Attach.
+A segment that also holds an uncommitted message is not freed.
+
+Test: `TestPartialPayloadThatFillsTheDiskYieldsToItsGapOrASafetyMessage`.

@@ -93,7 +93,7 @@ func (s *Server) GetPresence() wire.Presence {
 func (s *Server) ReplayClaims(now monotonic.Time, originSite string) {
 	for _, session := range s.sessions {
 		session.replayClaims(now, originSite)
-		if originSite == "" && session.isAttached() && session.connection.IsResponsive() && !session.isStorageFailed {
+		if originSite == "" && session.isAttached() && session.connection.IsResponsive() {
 			session.replaceExpiredOffers(now)
 		}
 	}

@@ -31,6 +31,8 @@ type admission struct {
 	resumeCost int
 	// isStalled means that data was dropped because the disk was failing or slow.
 	isStalled bool
+	// hasDroppedSafety means that this included a safety message or a gap, and hasReclaimed that partial payloads were discarded for it.
+	hasDroppedSafety, hasReclaimed bool
 	// hasTooManySenders is permanent: senders are never forgotten.
 	hasTooManySenders bool
 }
@@ -63,6 +65,7 @@ func (a *admission) admitBytes(isSafety bool) bool {
 	}
 	isAdmitted := a.log.Err() == nil && a.getBufferedBytes() < limit
 	a.isStalled = a.isStalled || !isAdmitted
+	a.hasDroppedSafety = a.hasDroppedSafety || isSafety && !isAdmitted
 	return isAdmitted
 }
 

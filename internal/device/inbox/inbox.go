@@ -159,6 +159,7 @@ func (in *Inbox) Advance(now monotonic.Time) monotonic.Time {
 	if now >= in.writer.decoderRetryAt {
 		in.retryDecoders(now)
 	}
+	in.reclaimForSafety(now)
 	in.resumeIfRecovered(now)
 	refetchRetryAt := in.refetches.retryRefetches(now)
 	if now >= min(in.syncs.dueAt, in.commits.dueAt) {

@@ -105,6 +105,7 @@ func (in *Inbox) handleGap(now monotonic.Time, gap wire.Gap) error {
 	s := in.streams.findStream(gap.Sender)
 	if s != nil {
 		in.uplink.repeatClaim(s, getGapEnd(&gap))
+		in.reclaimForGap(now, s, &gap)
 		if s.refetch != nil && gap.Reason == wire.GapExpired && !getGapStart(&gap).After(s.getResolved()) {
 			in.resolver.addGap(&s.refetch.queue, gap)
 			in.refetches.advanceRefetch(now, s.refetch)

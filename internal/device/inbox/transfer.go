@@ -135,15 +135,20 @@ func (t *transferTable) forgetOffers(now monotonic.Time) {
 	t.orphans = nil
 	for _, s := range t.streams.list {
 		s.gaps = nil
-		s.pending = slices.DeleteFunc(s.pending, func(candidate *entry) bool {
-			if !candidate.isFetching() {
-				return false
-			}
-			t.closeTransfer(candidate)
-			t.payloads.Release(now, candidate.blob.Digest())
-			return true
-		})
+		t.forgetTransfers(now, s, func(*entry) bool { return true })
 	}
+}
+
+// forgetTransfers drops the selected messages of s that lack their payload.
+func (t *transferTable) forgetTransfers(now monotonic.Time, s *stream, isSelected func(*entry) bool) {
+	s.pending = slices.DeleteFunc(s.pending, func(candidate *entry) bool {
+		if !candidate.isFetching() || !isSelected(candidate) {
+			return false
+		}
+		t.closeTransfer(candidate)
+		t.payloads.Release(now, candidate.blob.Digest())
+		return true
+	})
 }
 
 // deleteAbandonedPayloads is called for the last offer of a burst. If the link has no other work, the relay has offered

@@ -45,6 +45,7 @@ type uplink struct {
 func (in *Inbox) Attach(now monotonic.Time, send func(data []byte, urgent bool)) {
 	in.transfers.forgetOffers(now)
 	in.admission.isStalled, in.admission.resumeCost = false, 0
+	in.admission.hasDroppedSafety, in.admission.hasReclaimed = false, false
 	in.uplink.attachRelay(now, send)
 }
 
