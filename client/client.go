@@ -112,7 +112,7 @@ func (c *Client) Close() {
 func newTransport(rootCAs *x509.CertPool) *http.Transport {
 	return &http.Transport{
 		Proxy:               http.ProxyFromEnvironment,
-		DialContext:         new(net.Dialer).DialContext,
+		DialContext:         (&net.Dialer{Control: limitUnsentBytes}).DialContext,
 		Protocols:           new(http.Protocols),
 		TLSClientConfig:     &tls.Config{RootCAs: rootCAs},
 		MaxIdleConnsPerHost: maxIdleConnectionCount,

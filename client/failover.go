@@ -22,10 +22,19 @@ type failover struct {
 	call    *hedge.Call
 	replies chan *reply
 	// cancels has, by gateway, the function that aborts the attempt in progress, or nil.
-	cancels      []context.CancelFunc
+	cancels []context.CancelFunc
+	// attempts has every attempt, in the order of their starts.
+	attempts []attempt
+	// progress is nil unless the request has a large body.
+	progress     *uploadProgress
 	deadline     time.Time
 	wasConnected bool
 	lastErr      error
+}
+
+type attempt struct {
+	gatewayIndex int
+	startedAt    time.Time
 }
 
 func (c *Client) newFailover(request *request) *failover {
@@ -34,7 +43,7 @@ func (c *Client) newFailover(request *request) *failover {
 	})
 	return &failover{
 		client: c, request: request, call: call, replies: make(chan *reply), cancels: make([]context.CancelFunc, len(c.baseURLs)),
-		deadline: time.Now().Add(c.retryTimeout + request.duration),
+		deadline: time.Now().Add(c.retryTimeout + request.duration), progress: newUploadProgress(len(request.body)),
 	}
 }
 
@@ -65,8 +74,14 @@ func (f *failover) waitForAnswer(ctx context.Context) (*reply, error) {
 	for {
 		select {
 		case <-ctx.Done():
+			f.leaveSilentGateways(ctx.Err())
 			return nil, errors.Join(ctx.Err(), f.lastErr)
 		case <-timer.C:
+			if delay := f.progress.takeExtension(f.client.failoverDelay + f.request.duration); delay > 0 && f.call.HasActiveAttempt() {
+				f.deadline = f.deadline.Add(delay)
+				timer.Reset(delay)
+				continue
+			}
 			if !time.Now().Before(f.deadline) {
 				return nil, f.explainFailure()
 			}
@@ -84,6 +99,9 @@ func (f *failover) waitForAnswer(ctx context.Context) (*reply, error) {
 				return nil, answer.err
 			}
 			f.recordFailure(answer)
+			if !f.call.HasActiveAttempt() {
+				f.progress.reset()
+			}
 			if f.hasFailed() || f.shouldYield(answer.err) {
 				return nil, f.explainFailure()
 			}
@@ -103,7 +121,7 @@ func (f *failover) startNextAttempt(ctx context.Context) time.Duration {
 
 func (f *failover) startAttempt(ctx context.Context, gatewayIndex int) {
 	ctx, cancel := context.WithCancel(ctx)
-	f.cancels[gatewayIndex] = cancel
+	f.cancels[gatewayIndex], f.attempts = cancel, append(f.attempts, attempt{gatewayIndex: gatewayIndex, startedAt: time.Now()})
 	go func() {
 		answer := &reply{gatewayIndex: gatewayIndex, cancel: cancel}
 		trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
@@ -114,9 +132,19 @@ func (f *failover) startAttempt(ctx context.Context, gatewayIndex int) {
 			answer.sentAt = f.client.readClock()
 			answer.connectionCount++
 		}}
-		answer.body, answer.stream, answer.err = f.client.sendAttempt(httptrace.WithClientTrace(ctx, trace), gatewayIndex, f.request)
+		answer.err = f.client.sendAttempt(httptrace.WithClientTrace(ctx, trace), answer, f.request, f.progress)
 		f.replies <- answer
 	}()
+}
+
+// leaveSilentGateways makes the next call start behind the gateways that this one, which has ended for cause, has
+// waited for in vain. A caller with a short timeout would otherwise never reach the others.
+func (f *failover) leaveSilentGateways(cause error) {
+	for _, started := range f.attempts {
+		if errors.Is(cause, context.DeadlineExceeded) || time.Since(started.startedAt) >= f.client.failoverDelay+f.request.duration {
+			f.client.policy.RecordBrokenStream(started.gatewayIndex)
+		}
+	}
 }
 
 func (f *failover) abandonAttempts() {

@@ -30,8 +30,7 @@ func (c *Client) ListMembersWithRemoved(ctx context.Context, selector string) (*
 
 func (c *Client) listMembers(ctx context.Context, selector string, includeRemoved bool) (*MemberList, error) {
 	request := newRequest(http.MethodGet, query{}.setText("selector", selector).setFlag("include_removed", includeRemoved), "members")
-	request.duration = fanOutDuration
-	return callAPI[MemberList](ctx, c, request)
+	return callFanOut(ctx, c, request, (*MemberList).isIsolated)
 }
 
 // GetMember returns one member, even if it is removed.
@@ -83,16 +82,12 @@ func (c *Client) ImmobilizeMember(ctx context.Context, name string, immobilizati
 
 // ListSites returns the health of every site that the token covers.
 func (c *Client) ListSites(ctx context.Context) (*SiteList, error) {
-	request := newRequest(http.MethodGet, nil, "sites")
-	request.duration = fanOutDuration
-	return callAPI[SiteList](ctx, c, request)
+	return callFanOut(ctx, c, newRequest(http.MethodGet, nil, "sites"), (*SiteList).isIsolated)
 }
 
 // GetSite returns the health of one site.
 func (c *Client) GetSite(ctx context.Context, site string) (*Site, error) {
-	request := newRequest(http.MethodGet, nil, "sites", site)
-	request.duration = fanOutDuration
-	return callAPI[Site](ctx, c, request)
+	return callFanOut(ctx, c, newRequest(http.MethodGet, nil, "sites", site), (*Site).isIsolated)
 }
 
 // AddSite adds a site to the fleet.

@@ -56,9 +56,7 @@ type MessageFilter struct {
 func (c *Client) ListMessages(ctx context.Context, filter MessageFilter) (*MessagePage, error) {
 	parameters := query{}.setText("site", filter.Site).setText("sender", filter.Sender).setText("peer", filter.Peer).
 		setText("outcome", string(filter.Outcome)).setInteger("limit", filter.Limit).setText("after", filter.After)
-	request := newRequest(http.MethodGet, parameters, "messages")
-	request.duration = fanOutDuration
-	return callAPI[MessagePage](ctx, c, request)
+	return callFanOut(ctx, c, newRequest(http.MethodGet, parameters, "messages"), (*MessagePage).isIsolated)
 }
 
 // PeerFilter selects the targets of a message. Zero fields do not filter.

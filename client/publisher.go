@@ -15,6 +15,8 @@ const (
 	DefaultMaxInFlight = 256
 	// maxMultiplexedBytes is the largest payload that shares a connection with other requests.
 	maxMultiplexedBytes = 16 << 10
+	// maxInFlightBytes bounds the payloads that a Publisher uploads in parallel. At minUploadBytesPerSecond they arrive before a gateway checks the rate of any.
+	maxInFlightBytes = 1 << 20
 )
 
 // PublisherIDHeader is equal in the publishes of one Publisher. The parameter after then ignores a message that another has left under that key.
@@ -36,12 +38,17 @@ type Publisher struct {
 	mutex sync.Mutex
 	// last is the latest message, and failed the earliest that has failed. Both may be nil.
 	last, failed *PendingPublish
+	// recent has the latest messages, with recentBytes of payload, that may be in flight together. barrier is the one before them, or nil.
+	recent      []*PendingPublish
+	recentBytes int
+	barrier     *PendingPublish
 }
 
 // PendingPublish is a submitted message.
 type PendingPublish struct {
 	index          uint64
 	idempotencyKey string
+	payloadBytes   int
 	// status and err are final once done is closed, which happens in the order of submission.
 	done   chan struct{}
 	status *Status
@@ -49,7 +56,8 @@ type PendingPublish struct {
 }
 
 // NewPublisher returns a Publisher with at most maxInFlight unanswered messages, or DefaultMaxInFlight if that is not positive.
-// Its rate is at most maxInFlight per round trip. A gateway of the sender's site admits 1,024 for all senders of one priority.
+// Its rate is at most maxInFlight and 1 MiB, or one larger message, per round trip.
+// A gateway of the sender's site admits 1,024 for all senders of one priority.
 func (c *Client) NewPublisher(sender string, maxInFlight int) *Publisher {
 	// A message that waited for a slot of the scope could be the predecessor of all that hold one.
 	slotCount := min(cmp.Or(max(maxInFlight, 0), DefaultMaxInFlight), maxScopeMutationCount)
@@ -82,7 +90,7 @@ func (p *Publisher) Submit(ctx context.Context, publication Publication) (*Pendi
 		p.slots.release()
 		return nil, p.failed.explainToSuccessor()
 	}
-	pending, previous := &PendingPublish{idempotencyKey: publication.IdempotencyKey, done: make(chan struct{})}, p.last
+	pending, previous := &PendingPublish{idempotencyKey: publication.IdempotencyKey, payloadBytes: len(publication.Payload), done: make(chan struct{})}, p.last
 	p.last = pending
 	if previous != nil {
 		pending.index = previous.index + 1
@@ -90,8 +98,17 @@ func (p *Publisher) Submit(ctx context.Context, publication Publication) (*Pendi
 	if publication.isSafety() {
 		p.window.markUrgent(pending.index)
 	}
-	go p.runPublish(ctx, pending, previous, &publication)
+	go p.runPublish(ctx, pending, previous, p.addRecent(pending), &publication)
 	return pending, nil
+}
+
+// addRecent returns the message that must be answered before pending is sent, or nil.
+func (p *Publisher) addRecent(pending *PendingPublish) (barrier *PendingPublish) {
+	p.recent, p.recentBytes = append(p.recent, pending), p.recentBytes+pending.payloadBytes
+	for len(p.recent) > 1 && (p.recentBytes > maxInFlightBytes || len(p.recent) > cap(p.slots)) {
+		p.barrier, p.recentBytes, p.recent = p.recent[0], p.recentBytes-p.recent[0].payloadBytes, p.recent[1:]
+	}
+	return p.barrier
 }
 
 // Flush waits until every submitted message is answered, and returns the error of the first that has failed.
@@ -147,7 +164,13 @@ func (p *Publisher) recordFailure(pending *PendingPublish) {
 	}
 }
 
-func (p *Publisher) runPublish(ctx context.Context, pending, previous *PendingPublish, publication *Publication) {
+func (p *Publisher) runPublish(ctx context.Context, pending, previous, barrier *PendingPublish, publication *Publication) {
+	if barrier != nil {
+		select {
+		case <-barrier.done:
+		case <-ctx.Done(): // The message then fails unsent.
+		}
+	}
 	if pending.status, pending.err = p.sendAfter(ctx, pending.index, previous, publication); pending.err != nil {
 		p.recordFailure(pending)
 	}

@@ -67,6 +67,8 @@ type reply struct {
 	// body is the whole response, unless the request is a stream.
 	body   []byte
 	stream io.ReadCloser
+	// maxSilence is the longest time between two writes of a healthy event stream.
+	maxSilence time.Duration
 	// cancel aborts a read of stream.
 	cancel context.CancelFunc
 	err    error
@@ -125,11 +127,15 @@ func (q query) setFlag(name string, value bool) query {
 	return q
 }
 
-// sendAttempt sends request to one gateway. It returns the whole body, or a stream that the caller must close.
-func (c *Client) sendAttempt(ctx context.Context, gatewayIndex int, request *request) (body []byte, stream io.ReadCloser, err error) {
+// sendAttempt sends request to one gateway. It stores in answer the whole body, or a stream that the caller must close. progress may be nil.
+func (c *Client) sendAttempt(ctx context.Context, answer *reply, request *request, progress *uploadProgress) error {
+	gatewayIndex := answer.gatewayIndex
 	httpRequest, err := http.NewRequestWithContext(ctx, request.method, c.baseURLs[gatewayIndex]+request.target, bytes.NewReader(request.body))
 	if err != nil {
-		return nil, nil, &Problem{Status: http.StatusBadRequest, Title: http.StatusText(http.StatusBadRequest), Detail: err.Error()}
+		return &Problem{Status: http.StatusBadRequest, Title: http.StatusText(http.StatusBadRequest), Detail: err.Error()}
+	}
+	if progress != nil {
+		httpRequest.Body = progress.observeBody(httpRequest.Body)
 	}
 	httpRequest.Header.Set("Authorization", c.authorization)
 	if request.contentType != "" {
@@ -150,19 +156,23 @@ func (c *Client) sendAttempt(ctx context.Context, gatewayIndex int, request *req
 	}
 	response, err := transport.RoundTrip(httpRequest)
 	if err != nil {
-		return nil, nil, fmt.Errorf("%s: %w", c.baseURLs[gatewayIndex], err)
+		return fmt.Errorf("%s: %w", c.baseURLs[gatewayIndex], err)
 	}
 	if request.isStream && response.StatusCode == http.StatusOK {
-		return nil, response.Body, nil
+		answer.stream, answer.maxSilence = response.Body, MaxHeartbeatInterval
+		if interval, err := time.ParseDuration(response.Header.Get(HeartbeatHeader)); err == nil {
+			answer.maxSilence = min(2*interval, MaxHeartbeatInterval)
+		}
+		return nil
 	}
 	defer response.Body.Close()
 	isResult := response.StatusCode < http.StatusMultipleChoices ||
 		response.StatusCode == http.StatusConflict && response.Header.Get("Content-Type") == "application/json"
 	if !isResult {
-		return nil, nil, readProblem(response)
+		return readProblem(response)
 	}
-	body, err = io.ReadAll(response.Body)
-	return body, nil, err
+	answer.body, err = io.ReadAll(response.Body)
+	return err
 }
 
 // callAPI sends a request that is harmless to repeat, and decodes the answer.
@@ -177,8 +187,9 @@ func callAPI[T any](ctx context.Context, client *Client, request *request) (*T, 
 func callGateway[T any](ctx context.Context, client *Client, gatewayIndex int, request *request) (*T, error) {
 	ctx, cancel := context.WithTimeout(ctx, client.retryTimeout)
 	defer cancel()
-	body, _, err := client.sendAttempt(ctx, gatewayIndex, request)
-	return decodeBody[T](body, err)
+	answer := &reply{gatewayIndex: gatewayIndex}
+	err := client.sendAttempt(ctx, answer, request, nil)
+	return decodeBody[T](answer.body, err)
 }
 
 func (c *Client) fetchBody(ctx context.Context, request *request) (body []byte, isOutcomeUnknown bool, err error) {

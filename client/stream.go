@@ -20,6 +20,9 @@ const maxEventBytes = 16 << 20
 // MaxHeartbeatInterval is the highest value of a stream's parameter heartbeat.
 const MaxHeartbeatInterval = 4 * time.Second
 
+// HeartbeatHeader is the heartbeat interval that a gateway has chosen for a stream. It writes at least once in twice that time.
+const HeartbeatHeader = "Kernwick-Heartbeat"
+
 func (q query) setSlowHeartbeat() query { return q.setText("heartbeat", MaxHeartbeatInterval.String()) }
 
 // eventDecoder converts one server-sent event. Unknown events are skipped.

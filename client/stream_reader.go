@@ -46,7 +46,7 @@ func (r *streamReader) Read(buffer []byte) (int, error) {
 		}
 	})
 	// This timeout covers a proxy that answers the pings in the gateway's place.
-	byteCount, err := silenceReader{reply: r.reply, timeout: r.client.failoverDelay + MaxHeartbeatInterval}.Read(buffer)
+	byteCount, err := silenceReader{reply: r.reply, timeout: r.client.failoverDelay + r.reply.maxSilence}.Read(buffer)
 	if len(replacements) == 0 {
 		cancel()
 	}

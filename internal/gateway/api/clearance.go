@@ -123,7 +123,7 @@ func (s *eventStream) sendClearance(response *ledger.Response, validFrom time.Ti
 		name = client.EventHeartbeat
 	}
 	appendEvent(s, name, event)
-	return !event.IsFinal() && s.flushRenewal()
+	return !event.IsFinal() && s.flushRenewal(response.Clearance.ValidFor)
 }
 
 func convertClearance(clearance *ledger.Clearance) *client.Clearance {

@@ -10,10 +10,15 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/ledger"
 )
 
 // tokenCheckInterval sets how soon a revoked or expired token ends an open stream.
 const tokenCheckInterval = 2 * time.Second
+
+// maxFrequentStreamCount is the number of open streams up to which a new one gets the shortest heartbeat interval,
+// whatever it asks for. Behind a proxy that answers pings, only heartbeats show a client that the gateway has stopped.
+const maxFrequentStreamCount = 256
 
 // eventStream writes server-sent events. The response begins with the first
 // flush, so that an error before it is an ordinary problem with its status code.
@@ -22,8 +27,9 @@ type eventStream struct {
 	ctx       context.Context
 	cancel    context.CancelCauseFunc
 	startedAt time.Time
-	// batch holds the events since the last flush. Only the handler's goroutine uses it.
-	batch bytes.Buffer
+	// batch holds the events since the last flush. Only the handler's goroutine uses it and renewalTimer.
+	batch        bytes.Buffer
+	renewalTimer *time.Timer
 
 	// mutex orders writes of the handler and of the heartbeat timer.
 	mutex             sync.Mutex
@@ -54,6 +60,9 @@ func (s *eventStream) getElapsedMillis(validFrom time.Time) int64 {
 func (s *eventStream) startWatch() context.Context {
 	s.ctx, s.cancel = context.WithCancelCause(s.request.Context())
 	s.metrics.openStreams.Inc()
+	if s.streamCount.Add(1) <= maxFrequentStreamCount {
+		s.heartbeatInterval = client.HeartbeatInterval
+	}
 	return s.ctx
 }
 
@@ -81,20 +90,37 @@ func (s *eventStream) flushEvents() bool {
 }
 
 // flushRenewal is flushEvents for a stream whose events recur at the heartbeat interval. It then needs a comment only if one is missing.
-func (s *eventStream) flushRenewal() bool {
+// The stream ends with status 503 if the next event is overdue, because this gateway may be cut off while another could serve the client.
+func (s *eventStream) flushRenewal(validFor time.Duration) bool {
+	s.stopRenewalTimer()
 	if !s.flushEvents() {
 		return false
 	}
+	timeout := ledger.MaxClearanceValidity
+	if validFor < ledger.MaxClearanceValidity-maxClearanceDelay {
+		timeout = ledgerTimeout // The events of a distant ledger are a round trip apart.
+	}
+	s.renewalTimer = time.AfterFunc(timeout, func() {
+		s.cancel(newGeneralProblem(http.StatusServiceUnavailable, "the ledger has not renewed the stream for %s; use another gateway", timeout))
+	})
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.heartbeat.Reset(2 * s.heartbeatInterval)
 	return true
 }
 
+func (s *eventStream) stopRenewalTimer() {
+	if s.renewalTimer != nil {
+		s.renewalTimer.Stop()
+	}
+}
+
 // finishStream sends the rest of the batch and the last event: the end, or err. It returns err if no event has been sent.
 func (s *eventStream) finishStream(err error) error {
 	defer s.metrics.openStreams.Dec()
+	defer s.streamCount.Add(-1)
 	defer s.cancel(nil)
+	s.stopRenewalTimer()
 	if cause := context.Cause(s.ctx); client.GetStatusCode(cause) != 0 {
 		err = cause
 	} else if cause != nil && err == nil {
@@ -124,6 +150,7 @@ func (s *eventStream) writeBatch() {
 		s.statusCode = http.StatusOK
 		setContentType(s.writer.Header(), "text/event-stream")
 		s.writer.Header().Set("X-Accel-Buffering", "no") // nginx would otherwise hold the events back.
+		s.writer.Header().Set(client.HeartbeatHeader, s.heartbeatInterval.String())
 		s.extendWriteDeadline()
 	}
 	// An error recurs in the next flush.

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/gateway/token"
@@ -60,6 +61,7 @@ type server struct {
 	duplicateNames duplicateNameCache
 	stalls         stallMonitor
 	connections    connectionTable
+	streamCount    atomic.Int64
 	// tls is nil if the server uses plain HTTP.
 	tls *tlsSource
 }

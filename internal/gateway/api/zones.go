@@ -134,7 +134,7 @@ func (s *eventStream) sendZones(response *ledger.Response, validFrom time.Time) 
 		name = client.EventHeartbeat
 	}
 	appendEvent(s, name, event)
-	return s.flushRenewal()
+	return s.flushRenewal(response.Zones.ValidFor)
 }
 
 func convertZones(list *ledger.ZoneList) *client.ZoneStates {

@@ -1,0 +1,39 @@
+package api
+
+import (
+	"context"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/ledger"
+)
+
+// cutOffGateway loses its ledger after the first response of a watch.
+type cutOffGateway struct{ restartedGateway }
+
+func (cutOffGateway) Call(ctx context.Context, _ string, _ *ledger.Request, handle func(*ledger.Response) bool) error {
+	handle(&ledger.Response{More: true, Clearance: &ledger.Clearance{ValidFor: ledger.MaxClearanceValidity}})
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func TestClearanceWatchEndsWhenItsLedgerFallsSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		x, startedAt := newTestExchange(&server{gateway: cutOffGateway{}, metrics: newServerMetrics(&uploadBudget{})}, nil, 0), time.Now()
+		recorder := httptest.NewRecorder()
+		x.request, x.writer = x.request.WithContext(ctx), recorder
+		err := x.serveClearanceStream(ledger.ClearanceQuery{})
+		if err != nil || !strings.Contains(recorder.Body.String(), `"status":503`) || time.Since(startedAt) != ledger.MaxClearanceValidity {
+			t.Errorf("error is %v after %s and the events %.300q, expected an event with status 503 after 1s", err, time.Since(startedAt), recorder.Body)
+		}
+		if actual := recorder.Header().Get(client.HeartbeatHeader); actual != "250ms" {
+			t.Errorf("heartbeat interval is %q, expected 250ms", actual)
+		}
+	})
+}
