@@ -48,8 +48,12 @@ func startVirtualGateways(t *testing.T, handler http.HandlerFunc) *Client {
 	client.readClock = func() monotonic.Time { return monotonic.Time(time.Since(client.createdAt)) }
 	client.requestTransport.DialContext = func(context.Context, string, string) (net.Conn, error) {
 		clientEnd, serverEnd := net.Pipe()
-		listener.connections <- serverEnd
-		return clientEnd, nil
+		select {
+		case listener.connections <- serverEnd:
+			return clientEnd, nil
+		case <-listener.done: // The dial of an abandoned attempt can outlive the test.
+			return nil, net.ErrClosed
+		}
 	}
 	return client
 }
