@@ -4,4 +4,5 @@ Model testers of histories and of the clients found it (HISTORY-8, CLIENTS-11): 
 
 - **Cause:** A gossiped roster was taken as proof of an absence.
 - **Fix:** The gateway first asks the ledgers for their roster versions and site counts. While a site is silent, a mistyped name therefore gets a 503, and an audit export starts 1.2 s later.
-- **Test:** `TestOnlyCurrentRostersProveThatASiteOrMemberIsUnknown`
+- **A gap in the first fix:** A second model tester removed a bare name, and got 200 for a removed namesake while the current member stayed in a cut-off site. Such a name now needs current rosters too; `SITE/NAME` does not.
+- **Tests:** `TestOnlyCurrentRostersProveThatASiteOrMemberIsUnknown`, `TestBareNameOfARemovedMemberNeedsCurrentRosters`

@@ -12,14 +12,14 @@ import (
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
-// answeringGateway knows the site s00, and answers each call once.
+// answeringGateway knows the site s00 with one removed member, and answers each call once.
 type answeringGateway struct {
 	Gateway
 	answer func(ledger.Operation) *ledger.Response
 }
 
 func (answeringGateway) GetRosters() []*roster.Roster {
-	return []*roster.Roster{{Site: "s00", Version: 1}}
+	return []*roster.Roster{{Site: "s00", Version: 1, Members: []roster.Member{{Name: "former", Removed: true}}}}
 }
 
 func (g answeringGateway) Call(_ context.Context, _ string, request *ledger.Request, handle func(*ledger.Response) bool) error {
@@ -50,4 +50,16 @@ func TestOnlyCurrentRostersProveThatASiteOrMemberIsUnknown(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestBareNameOfARemovedMemberNeedsCurrentRosters(t *testing.T) {
+	for name, expected := range map[string]int{"former": http.StatusServiceUnavailable, "s00/former": 0} {
+		x := newScriptedExchange(func(ledger.Operation) *ledger.Response {
+			return &ledger.Response{Err: &ledger.Error{Code: ledger.Unavailable}}
+		})
+		x.request.SetPathValue("name", name)
+		if _, _, err := x.resolveMember(); client.GetStatusCode(err) != expected {
+			t.Errorf("name %q has the error %v while a site is silent, expected status %d", name, err, expected)
+		}
+	}
 }

@@ -13,11 +13,15 @@ import (
 // resolveMember locates the authorized member that the path names as NAME or SITE/NAME. A removed member
 // makes NAME ambiguous too: it keeps its position, so requests for it continue after a transfer to another site.
 func (x *exchange) resolveMember() (site string, index memberset.Index, err error) {
-	if site, index, err = x.findGossipedMember(); client.GetStatusCode(err) != http.StatusNotFound {
+	qualifier, _, isQualified := strings.Cut(x.request.PathValue("name"), "/")
+	site, index, err = x.findGossipedMember()
+	// Any site may have enrolled the name of a removed member since.
+	mayHaveSuccessor := err == nil && !isQualified && roster.FindSite(site, x.gateway.GetRosters()).Members[index].Removed
+	if !mayHaveSuccessor && client.GetStatusCode(err) != http.StatusNotFound {
 		return site, index, err
 	}
 	sites := x.listPermittedRosters()
-	if qualifier, _, isQualified := strings.Cut(x.request.PathValue("name"), "/"); isQualified && roster.FindSite(qualifier, sites) != nil {
+	if isQualified && roster.FindSite(qualifier, sites) != nil {
 		sites = []*roster.Roster{roster.FindSite(qualifier, sites)}
 	}
 	if err := x.refreshRosters(sites); err != nil {
