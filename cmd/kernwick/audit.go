@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -88,6 +89,9 @@ func exportAudit(api *connection, filter client.AuditFilter, write func(*client.
 		if event.Kind == client.AuditGap {
 			printAuditGap(api.command.ErrOrStderr(), event)
 			result = errAuditIncomplete
+			if event.State == client.AuditHistoryLost && len(filter.Kinds) > 0 && !slices.Contains(filter.Kinds, client.AuditHistoryLost) {
+				continue
+			}
 		}
 		if err := write(event); err != nil {
 			return err

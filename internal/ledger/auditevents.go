@@ -40,8 +40,13 @@ func (s *stateCore) recordEvent(event audit.Event) {
 	if s.Epoch == 0 {
 		return
 	}
-	if s.AuditHead.Epoch != s.Epoch {
-		event.Previous, s.AuditHead = s.AuditHead, audit.Position{Epoch: s.Epoch}
+	epoch := s.Epoch
+	if s.Revision == rulesRevised {
+		// A recovery can commit the tail of a deposed leader after its successor has recorded other events.
+		epoch = s.getMessageEpoch()
+	}
+	if s.AuditHead.Epoch != epoch {
+		event.Previous, s.AuditHead = s.AuditHead, audit.Position{Epoch: epoch}
 	}
 	s.AuditHead.Number++
 	event.Position, event.Time = s.AuditHead, audit.ConvertTime(s.Stamp.Wall.toTime())
@@ -197,4 +202,12 @@ func formatLabelChange(change *SetLabels) string {
 		fields = append(fields, key+"-")
 	}
 	return strings.Join(fields, " ")
+}
+
+// recordLoss accompanies a KindHistoryLost. Only the first one after a resumption adds a period.
+func (s *siteTable) recordLoss() {
+	if s.hasRevisedRules() && s.History.LossEpoch != s.Epoch {
+		loss := audit.Loss{Since: audit.ConvertTime(s.InterruptedAt.toTime()), Until: audit.ConvertTime(s.Stamp.Wall.toTime()), Epoch: s.Epoch}
+		s.Losses = append(slices.Clip(s.Losses), loss)
+	}
 }

@@ -51,6 +51,9 @@ func (s *siteTable) getEpochAfter(lostEpoch, random message.Epoch) message.Epoch
 
 // applyResumption records that committed entries may be missing, so that the history needs a new epoch.
 func (s *stateCore) applyResumption(resumption consensus.Resumption) {
+	if s.Revision == rulesRevised && !s.NeedsEpoch {
+		s.InterruptedAt = s.Stamp.Wall
+	}
 	s.NeedsEpoch, s.RosterEdits = true, rosterEdits{}
 	if resumption.IsForced {
 		s.RecoveredVoters, s.LeavingVoters = nil, nil

@@ -117,6 +117,7 @@ func (s *state) applyLostEpoch(epoch message.Epoch) {
 // invalidateInheritedState forgets what clearance relies on and a lost history may have changed.
 func (s *state) invalidateInheritedState() {
 	s.recordEvent(audit.Event{Kind: audit.KindHistoryLost})
+	s.recordLoss()
 	s.History.LossEpoch, s.History.VoidNumber = s.Epoch, s.History.InheritedNumber
 	for i := range s.members.states {
 		if s.members.states[i].IsPositionInherited {

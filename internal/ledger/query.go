@@ -50,7 +50,7 @@ func (r *Replica) getHealth(now monotonic.Time, query *HealthQuery) *Health {
 		}
 	}
 	if query.IncludeReplacements {
-		health.Replacements = current.Replacements
+		health.Replacements, health.Losses = current.Replacements, current.Losses
 	}
 	if query.IncludeMessages {
 		health.SoftwareVersions = current.countSoftwareVersions()

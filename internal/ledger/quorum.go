@@ -36,6 +36,12 @@ func (r *Replica) forceRecovery(now monotonic.Time, survivors []string, caller s
 	}
 	r.config.Logger.Warn("audit: force recovery", "caller", caller, "survivors", names)
 	r.hasNewWork, r.recoveryCaller = true, caller
+	for _, name := range names {
+		if name != r.config.Self {
+			// The survivor with the best log proposes the epoch.
+			r.config.Host.SendToVoter(name, false, append([]byte{recoveryCallerMessage}, caller...))
+		}
+	}
 	r.group.ForceRecovery(now, r.describeVoters(names), func(_ monotonic.Time, err error) {
 		c.sendResponse(&Response{Err: newError(Conflict, "", err)})
 	})

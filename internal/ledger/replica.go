@@ -31,6 +31,7 @@ const (
 	pageResponseMessage
 	revisionSupportMessage
 	revisedConsensusMessage
+	recoveryCallerMessage
 )
 
 // pageLogName is the name of the log of a replica's pages.
@@ -79,7 +80,7 @@ type Replica struct {
 	auditLog *audit.Log
 	// forwardedReads has the audit queries that wait for another voter, by a random ID.
 	forwardedReads map[uint64]*call
-	// recoveryCaller requested the last forced recovery on this replica.
+	// recoveryCaller requested the last forced recovery in which this replica was a survivor.
 	recoveryCaller string
 }
 
@@ -160,6 +161,8 @@ func (r *Replica) HandleMessage(now monotonic.Time, from string, data []byte) er
 		return r.handleConsensusMessage(now, from, reader.Rest())
 	case kind == revisionSupportMessage:
 		r.revision.supportedAt[from] = now
+	case kind == recoveryCallerMessage:
+		r.recoveryCaller = string(reader.Rest())
 	case kind == holdingsMessage:
 		return r.group.HandleHoldings(now, from, reader.Rest())
 	case kind == clockProbeMessage || kind == clockEchoMessage:

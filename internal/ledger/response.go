@@ -353,7 +353,8 @@ type Health struct {
 	ImmobilizedCount int
 	// Duplicates names the members whose identity several machines use.
 	Duplicates []string
-	// Replacements is set if the query has IncludeReplacements.
+	// Losses and Replacements are set if the query has IncludeReplacements.
+	Losses       []audit.Loss  `cbor:",omitempty"`
 	Replacements []Replacement `cbor:",omitempty"`
 	// ObservedAddresses has, by name, the source address of each relay or gateway that does not send from its address in the roster.
 	ObservedAddresses map[string]netip.AddrPort `cbor:",omitempty"`

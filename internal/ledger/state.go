@@ -133,6 +133,10 @@ type scalars struct {
 	// Revision decides hasRevisedRules.
 	Revision    revisionStage `cbor:",omitempty"`
 	RosterEdits rosterEdits   `cbor:",omitzero"`
+	// InterruptedAt is the time of the last command before the last resumption, or 0.
+	InterruptedAt wallTime `cbor:",omitempty"`
+	// Losses is replaced, never modified.
+	Losses []audit.Loss `cbor:",omitempty"`
 	// Replacements is in order of RosterVersion within a site. It is replaced, never modified.
 	Replacements []Replacement `cbor:",omitempty"`
 }

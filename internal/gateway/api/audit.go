@@ -146,7 +146,7 @@ func (e *auditExport) writeSite(site *roster.Roster, filter audit.Filter) error 
 	if response, err := e.callLedger(site.Site, &ledger.Request{Operation: &ledger.HealthQuery{IncludeReplacements: true}}, auditTimeout); err == nil {
 		merge.Head, merge.Voters, e.replacements = &response.Health.AuditHead, rankVoters(response.Health), response.Health.Replacements
 		addFormerMembers(&filter, e.replacements)
-		merge.Filter = filter
+		merge.Filter, merge.Losses = filter, response.Health.Losses
 	}
 	return merge.Run()
 }

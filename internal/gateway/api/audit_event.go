@@ -50,8 +50,10 @@ func convertAuditEvent(site string, event *audit.Event, rosters []*roster.Roster
 }
 
 func convertGap(site string, gap *audit.Gap) *client.AuditEvent {
-	var detail string
+	var detail, state string
 	switch {
+	case gap.IsLost:
+		detail, state = "the ledger has lost history, so events may be missing", client.AuditHistoryLost
 	case gap.IsEndUnknown:
 		detail = "the ledger has no quorum or is unreachable, so its latest events may be missing"
 	case gap.IsTruncated:
@@ -64,5 +66,5 @@ func convertGap(site string, gap *audit.Gap) *client.AuditEvent {
 	if len(gap.SilentVoters) > 0 {
 		detail += "; no answer from " + strings.Join(gap.SilentVoters, ", ")
 	}
-	return &client.AuditEvent{Kind: client.AuditGap, Site: site, Time: gap.Since.ToUTC(), Until: gap.Until.ToUTC(), Detail: detail}
+	return &client.AuditEvent{Kind: client.AuditGap, Site: site, Time: gap.Since.ToUTC(), Until: gap.Until.ToUTC(), State: state, Detail: detail}
 }

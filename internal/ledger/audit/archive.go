@@ -177,8 +177,12 @@ func (a *archive) fitsFile(file *logFile, next *Range) bool {
 
 // fitsPeriod reports whether an event at instant may be pruned together with those of earlier.
 func (a *archive) fitsPeriod(earlier *Range, instant Time) bool {
-	maxAge := Time(min(maxFileAge, a.config.Retention/minRetentionFileCount).Milliseconds())
+	maxAge := a.getFilePeriod()
 	return instant-earlier.Earliest < maxAge && earlier.Latest-instant < maxAge
+}
+
+func (a *archive) getFilePeriod() Time {
+	return Time(min(maxFileAge, a.config.Retention/minRetentionFileCount).Milliseconds())
 }
 
 func (a *archive) getUsage() Usage {

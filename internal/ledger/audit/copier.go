@@ -38,6 +38,8 @@ type copier struct {
 	nextQueryAt monotonic.Time
 	// settledThrough is the end of the last hole that no reachable voter could fill.
 	settledThrough Position
+	// knownHoles are those of the last round of queries.
+	knownHoles []hole
 }
 
 // source is another voter.
@@ -78,7 +80,7 @@ func (l *Log) StartCopying(config CopyConfig) { l.copier = &copier{config: confi
 // every event through the head that a reachable voter holds. It requires StartCopying.
 func (l *Log) CountMissingEvents() (count uint64) {
 	for _, missing := range l.holes {
-		if missing.before.After(l.copier.settledThrough) {
+		if missing.before.After(l.copier.settledThrough) || !l.copier.isKnown(missing) {
 			count += missing.estimateEventCount()
 		}
 	}
@@ -98,10 +100,33 @@ func (c *copier) advanceQueries(now monotonic.Time) monotonic.Time {
 	if now >= c.nextQueryAt {
 		c.nextQueryAt = now.Add(answerTimeout)
 		c.updateSources()
+		c.rewindForNewHoles(holes)
 		c.settleHoles(now, holes)
 		c.sendNextQuery(now, holes)
 	}
 	return c.nextQueryAt
+}
+
+func (c *copier) isKnown(missing hole) bool {
+	return slices.ContainsFunc(c.knownHoles, func(known hole) bool { return known.containsHole(missing) })
+}
+
+// rewindForNewHoles asks again from a hole that a copied file has revealed among the earlier ones.
+func (c *copier) rewindForNewHoles(holes []hole) {
+	for _, next := range holes {
+		if c.isKnown(next) {
+			continue
+		}
+		if c.settledThrough.After(next.after) {
+			c.settledThrough = next.after
+		}
+		for _, s := range c.sources {
+			if s.examinedThrough.After(next.after) {
+				s.examinedThrough = next.after
+			}
+		}
+	}
+	c.knownHoles = holes
 }
 
 // updateSources follows the voters, and puts those first that answer.

@@ -26,7 +26,11 @@ type Position struct {
 
 // After reports whether p follows other.
 func (p Position) After(other Position) bool {
-	return cmp.Or(cmp.Compare(p.Epoch, other.Epoch), cmp.Compare(p.Number, other.Number)) > 0
+	return p.compare(other) > 0
+}
+
+func (p Position) compare(other Position) int {
+	return cmp.Or(cmp.Compare(p.Epoch, other.Epoch), cmp.Compare(p.Number, other.Number))
 }
 
 // Time is Unix time in milliseconds, from the wall clock of the ledger's leader. Zero means not set.

@@ -7,6 +7,10 @@ type hole struct{ after, before Position }
 
 func (h hole) containsPosition(at Position) bool { return at.After(h.after) && h.before.After(at) }
 
+func (h hole) containsHole(other hole) bool {
+	return !h.after.After(other.after) && !other.before.After(h.before)
+}
+
 // estimateEventCount is exact within one epoch, and at least 1.
 func (h hole) estimateEventCount() uint64 {
 	if h.after.Epoch == h.before.Epoch {
@@ -41,6 +45,27 @@ func (a *archive) listHoles(head Position) (holes []hole) {
 	}
 	if head.After(last) {
 		holes = append(holes, hole{last, Position{Epoch: head.Epoch, Number: head.Number + 1}})
+	}
+	for _, skipped := range a.listSkippedEvents() {
+		if !slices.ContainsFunc(holes, func(h hole) bool { return h.containsHole(skipped) }) {
+			holes = append(holes, skipped)
+		}
+	}
+	slices.SortFunc(holes, func(a, b hole) int { return a.before.compare(b.before) })
+	return holes
+}
+
+// listSkippedEvents returns the predecessors of an epoch that are missing before the files of a leader whose history is lost.
+func (a *archive) listSkippedEvents() (holes []hole) {
+	for i := 1; i < len(a.files); i++ {
+		previous := a.files[i].Previous
+		if !a.files[i-1].Last.After(previous) {
+			continue
+		}
+		next := slices.IndexFunc(a.files, func(f logFile) bool { return f.getFirst().After(previous) })
+		if next > 0 && previous.After(a.files[next-1].Last) {
+			holes = append(holes, hole{a.files[next-1].Last, Position{Epoch: previous.Epoch, Number: previous.Number + 1}})
+		}
 	}
 	return holes
 }

@@ -15,6 +15,8 @@ type Gap struct {
 	IsTruncated bool
 	// IsEndUnknown means that the ledger did not say where its log ends, so later events may exist.
 	IsEndUnknown bool
+	// IsLost means that the ledger has lost the events, and that the filter omits the KindHistoryLost that says so.
+	IsLost bool
 }
 
 // Merge reads one site's log in order. It stays with one voter for as long as that
@@ -25,6 +27,7 @@ type Merge struct {
 	// Head is the ledger's last event, or nil if the ledger has no quorum.
 	Head   *Position
 	Filter Filter
+	Losses []Loss
 	// Fetch asks one voter. A voter that fails is not asked again.
 	Fetch func(voter string, query Query) (*Page, error)
 	// HandleEvents is called for each page, even an empty one, and HandleGap for
@@ -41,6 +44,21 @@ type Merge struct {
 
 // Run reads through Head, or to the end of the voters' logs.
 func (m *Merge) Run() error {
+	if err := m.readEvents(); err != nil {
+		return err
+	}
+	for _, loss := range m.Losses {
+		if !m.Filter.hidesLoss(loss) {
+			continue
+		}
+		if err := m.HandleGap(Gap{Since: loss.Since, Until: loss.Until, IsLost: true}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *Merge) readEvents() error {
 	for m.Head == nil || m.Head.After(m.last) {
 		page := m.fetchNextPage()
 		if page == nil {

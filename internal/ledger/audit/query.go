@@ -99,15 +99,27 @@ func (p *pageBuilder) markExamined(next Range) {
 
 // readPage treats what it cannot read as absent, so that Merge takes it from another voter or reports a gap.
 func (a *archive) readPage(query Query) *Page {
-	page := pageBuilder{Query: query}
-	for i := range a.files {
-		switch next := &a.files[i]; {
+	page, files := pageBuilder{Query: query}, a.files
+	var skipped Position
+	for _, missing := range a.listSkippedEvents() {
+		last := Position{Epoch: missing.before.Epoch, Number: missing.before.Number - 1}
+		if missing.after.After(query.After) {
+			files = slices.DeleteFunc(slices.Clone(files), func(f logFile) bool { return f.Last.After(missing.after) })
+		} else if last.After(query.After) && last.After(skipped) {
+			skipped = last
+		}
+	}
+	for i := range files {
+		switch next := &files[i]; {
 		case !next.Last.After(page.After) || !page.acceptsRange(&next.Range):
 		case page.Filter.overlapsInterval(next.Earliest, next.Latest):
 			a.scanFile(next, &page)
 		default:
 			page.markExamined(next.Range)
 		}
+	}
+	if !page.examined.isEmpty() && skipped.After(page.examined.Previous) {
+		page.examined.Previous = skipped
 	}
 	return &Page{Range: page.examined, Events: compressEvents(page.encoded), IsTruncated: a.isTruncated}
 }

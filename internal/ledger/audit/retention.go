@@ -3,6 +3,7 @@ package audit
 import (
 	"errors"
 	"io/fs"
+	"slices"
 )
 
 const (
@@ -52,25 +53,32 @@ func (a *archive) setTruncated(isTruncated bool) error {
 
 // countExpiredFiles counts a file only if both this node's clock, now, and the leader's agree, so that one wrong clock
 // cannot delete the log on all voters. A file with a wrong time expires with the next plausible one, which is younger.
-func (a *archive) countExpiredFiles(now Time) (count int) {
+func (a *archive) countExpiredFiles(now Time) int {
 	leaderTime := a.getLastFile().Latest
 	expiredBefore := min(now, leaderTime) - Time(a.config.Retention.Milliseconds())
 	var lowest Time
 	if now >= earliestPlausibleTime {
 		lowest = earliestPlausibleTime
 	}
+	var plausible []int
 	for index, file := range a.files {
-		if file.Latest < lowest || file.Latest > max(now, leaderTime) {
-			continue
-		}
-		lowest = file.Latest
-		if lowest >= expiredBefore {
-			break
-		}
-		// The file before a backward step of the clock stays, because only it shows that the next times are wrong.
-		if index+1 < len(a.files) && a.files[index+1].Latest >= lowest {
-			count = index + 1
+		if file.Latest >= lowest && file.Latest <= max(now, leaderTime) {
+			plausible, lowest = append(plausible, index), file.Latest
 		}
 	}
-	return count
+	// A pause between two files may be the correction of a clock that was behind, so the longest one does not age the earlier files.
+	period, longestPause := a.getFilePeriod(), Time(0)
+	for i, index := range slices.Backward(plausible) {
+		if i+1 < len(plausible) {
+			next := plausible[i+1]
+			if pause := a.files[next].Earliest - a.files[index].Latest; pause > Time(next-index)*period {
+				longestPause = max(longestPause, pause)
+			}
+		}
+		// The file before a backward step of the clock stays, because only it shows that the next times are wrong.
+		if latest := a.files[index].Latest; latest+longestPause < expiredBefore && index+1 < len(a.files) && a.files[index+1].Latest >= latest {
+			return index + 1
+		}
+	}
+	return 0
 }
