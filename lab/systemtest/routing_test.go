@@ -95,6 +95,16 @@ func isAlongRing(from, to *scenario.Node, _ []byte) bool {
 func TestEstablishedLinksSurviveInARingOfOneWayLinks(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, fleetOptions{sites: []string{defaultSite, defaultSite, defaultSite}})
+	// An acknowledgement returns through the third site, so each link needs both its ends linked to one gateway there.
+	// A call links its gateway to the leader of its site.
+	for _, site := range []string{"s00", "s01", "s02"} {
+		for _, gateway := range slices.Concat(f.listNodes("s00-gateway"), f.listNodes("s01-gateway"), f.listNodes("s02-gateway")) {
+			if f.tryCall(gateway, site, ledger.Request{Operation: &ledger.HealthQuery{}}, settleTimeout) == nil {
+				t.Fatalf("%s did not reach site %s", gateway, site)
+			}
+		}
+	}
+	f.Run(settleTimeout)
 	f.SetFilter(isAlongRing)
 	f.Run(settleTimeout)
 	remote := f.publishMessage(ledger.Publish{Sender: "s02/orders"})
