@@ -39,7 +39,13 @@ func DecodeRequest(data []byte) (*Request, error) { return decodeCBOR[Request](d
 func EncodeResponse(response *Response) []byte { return encodeCBOR(response) }
 
 // DecodeResponse parses what EncodeResponse wrote. The result does not alias data.
-func DecodeResponse(data []byte) (*Response, error) { return decodeCBOR[Response](data) }
+func DecodeResponse(data []byte) (*Response, error) {
+	response, err := decodeCBOR[Response](data)
+	if err == nil && response.Zones != nil {
+		err = response.Zones.unpackBlockers()
+	}
+	return response, err
+}
 
 func encodeCBOR[T any](value *T) []byte {
 	data, err := encodingMode.Marshal(value)

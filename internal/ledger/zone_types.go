@@ -47,6 +47,8 @@ type ZonesQuery struct {
 	Level Level
 	// Watch streams each change, and a heartbeat about every ClearanceHeartbeatInterval.
 	Watch bool
+	// AcceptsPackedList is set by a gateway whose DecodeResponse reads ZoneList.Packed.
+	AcceptsPackedList bool `cbor:",omitempty"`
 }
 
 // ZoneList has the clearance of each declared zone at one instant. A zone is closed if it has Holders.
@@ -55,6 +57,8 @@ type ZoneList struct {
 	// ValidFor and IsHeartbeat are as in Clearance, for the whole list.
 	ValidFor    time.Duration
 	IsHeartbeat bool
+	// Packed replaces each Clearance.Blocking in the encoded form.
+	Packed *packedBlockers `cbor:",omitempty"`
 }
 
 // Holder describes one standing closure of a zone.

@@ -80,7 +80,8 @@ func (s *sharedWatches) watchResponses(ctx context.Context, key watchKey, source
 func (s *sharedWatches) addWatcher(ctx context.Context, key watchKey, source watchSource, newWatcher *watcher) *sharedWatch {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.unsharedCount < maxUnsharedWatchCount {
+	// A zone list can name every robot in every zone, which is too much for the leader to send to each watcher.
+	if !key.zones.Watch && s.unsharedCount < maxUnsharedWatchCount {
 		s.unsharedCount++
 		return nil
 	}

@@ -105,7 +105,7 @@ func (x *exchange) streamZoneClearance() error {
 }
 
 func (x *exchange) listZones() error {
-	query := &ledger.ZonesQuery{Level: x.query.getLevel()}
+	query := &ledger.ZonesQuery{Level: x.query.getLevel(), AcceptsPackedList: true}
 	site, err := x.getZoneSite()
 	if err != nil {
 		return err
@@ -118,7 +118,7 @@ func (x *exchange) listZones() error {
 }
 
 func (x *exchange) streamZones() error {
-	query := &ledger.ZonesQuery{Level: x.query.getLevel(), Watch: true}
+	query := &ledger.ZonesQuery{Level: x.query.getLevel(), Watch: true, AcceptsPackedList: true}
 	site, err := x.getZoneSite()
 	if err != nil {
 		return err

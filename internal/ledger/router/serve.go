@@ -15,6 +15,9 @@ import (
 // maxServedCalls bounds the open calls of one peer.
 const maxServedCalls = 1 << 17
 
+// maxReplyBytes leaves room for the envelope in one link message.
+const maxReplyBytes = link.MaxRelayMessageBytes - 1<<10
+
 // handleCall serves the request of another node.
 func (r *Router) handleCall(now monotonic.Time, caller *peer, envelope wire.Envelope) error {
 	request, err := ledger.DecodeRequest(envelope.Body)
@@ -29,8 +32,18 @@ func (r *Router) handleCall(now monotonic.Time, caller *peer, envelope wire.Enve
 	if request.IsListing() {
 		class = link.Normal
 	}
-	id, isOpen := envelope.Call, true
+	id, isOpen, isOversized := envelope.Call, true, false
 	respond := func(response *ledger.Response) {
+		if isOversized {
+			return
+		}
+		body := ledger.EncodeReply(request, response)
+		if isOversized = len(body) > maxReplyBytes; isOversized {
+			// The caller would close the link, and repeat the call on the next one.
+			detail := fmt.Sprintf("the answer of site %s has %d bytes, more than the limit of %d", envelope.Site, len(body), maxReplyBytes)
+			body = ledger.EncodeResponse(&ledger.Response{Err: &ledger.Error{Code: ledger.NoCapacity, Detail: detail}})
+			_ = caller.handleCancel(envelope)
+		}
 		if !response.More {
 			isOpen = false
 			delete(caller.served, id)
@@ -39,7 +52,7 @@ func (r *Router) handleCall(now monotonic.Time, caller *peer, envelope wire.Enve
 			caller.link.Close(r.now, "replies are not being read")
 			return
 		}
-		r.sendEnvelope(caller.link, class, wire.TypeReply, wire.Envelope{Call: id, Body: ledger.EncodeResponse(response)})
+		r.sendEnvelope(caller.link, class, wire.TypeReply, wire.Envelope{Call: id, Body: body})
 	}
 	var cancel func()
 	switch certificate := caller.link.Peer(); {
@@ -50,7 +63,9 @@ func (r *Router) handleCall(now monotonic.Time, caller *peer, envelope wire.Enve
 	default:
 		return fmt.Errorf("relay %s may only register devices and report feeds of site %s", certificate.Name, certificate.Site)
 	}
-	if isOpen {
+	if isOversized {
+		cancel()
+	} else if isOpen {
 		caller.served[id] = cancel
 	}
 	return nil
