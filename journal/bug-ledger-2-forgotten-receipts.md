@@ -13,6 +13,8 @@ No claim is acknowledged. A device kept 64 runs once it had sent them, even whil
   If it had to drop claims because it lacked the feed, it closes the link once it has the feed, and the device repeats them.
 - A relay keeps repeating the claims of a closed session, without an incarnation, if the device may have forgotten some. It drops them when the member is a duplicate.
 
+- The C leaf kept 16 claims of a sender. It now moves each full list to a file of its own, repeats those after the latest lists, and deletes one at a purge notice. That costs two syncs for 16 runs. Test: `KeepsEveryClaim`.
+
 ## Robots on released binaries
 
 They still forget, so their receipts are lost if the relay restarts before it reaches the ledger, if they commit while detached, or if a new start must confirm again.

@@ -63,6 +63,9 @@ func TestLeaf(t *testing.T) {
 		"HasNoLimitOnSenders":               testManySenders,
 		"OpensTheCombinedClaimsFile":        testCombinedClaimsFile,
 		"ReportsAcknowledgedFilesAsApplied": testApplied,
+		"RepeatsAnUnacknowledgedFile":       testUnacknowledgedFile,
+		"KeepsEveryClaim":                   testManyClaims,
+		"AttachesAgainDuringATransfer":      testOverflowDuringTransfer,
 		"KeepsAZoneClosedAcrossARestart":    testStandingClosure,
 		"FetchesALargeZoneState":            testLargeZoneState,
 	} {
@@ -169,6 +172,8 @@ func testRestart(f *fixture) {
 	first := f.startLeaf(f.getRelay())
 	closure := f.publishClosure()
 	f.expectDelivered(closure)
+	first.acknowledgeEntry(first.waitForFileName(0))
+	f.WaitUntilApplied(closure.id)
 	interrupted := f.publish(client.Publication{Priority: "bulk"}, 200<<10)
 	first.kill()
 	expired := f.publish(client.Publication{}, 10)

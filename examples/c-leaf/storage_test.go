@@ -105,6 +105,12 @@ func testManySenders(f *fixture) {
 		if fileCount := len(device.output.GetLines("file")); fileCount != senderCount {
 			f.t.Errorf("the leaf wrote %d files, expected %d", fileCount, senderCount)
 		}
+		for index := range senderCount {
+			device.acknowledgeEntry(device.waitForFileName(index))
+		}
+		for _, id := range ids {
+			f.WaitUntilApplied(id)
+		}
 		device.kill()
 	}
 	// Only the repeated claims tell the relay about the senders that the Attach omits.
@@ -150,4 +156,53 @@ func testApplied(f *fixture) {
 	if f.GetPeer(refused.id).Applied || f.GetPeer(last.id).Applied {
 		f.t.Error("a refused or later message is applied")
 	}
+}
+
+func testUnacknowledgedFile(f *fixture) {
+	handled, unread := f.publishClosure(), f.publishClosure()
+	device := f.startLeaf(f.getRelay())
+	f.expectDelivered(handled, unread)
+	device.acknowledgeEntry(device.waitForFileName(0))
+	f.WaitUntilApplied(handled.id)
+	expected := []string{"file " + device.waitForFileName(1)}
+	device.kill()
+	device = f.startLeaf(f.getRelay())
+	f.WaitUntil("the leaf is fresh", device.isFresh)
+	if lines := device.output.GetLines("file"); !slices.Equal(lines, expected) {
+		f.t.Errorf("the next start announced %q, expected %q", lines, expected)
+	}
+}
+
+func testManyClaims(f *fixture) {
+	const laterCount = 40
+	closure := f.publishClosure()
+	for index := range laterCount {
+		f.publish(client.Publication{MinFormat: 2 - index%2}, 10)
+	}
+	device := f.startLeaf(f.getRelay())
+	device.acknowledgeEntry(device.waitForFileName(laterCount))
+	f.WaitUntilApplied(closure.id)
+	device.kill()
+	f.WaitUntil("the leaf is fresh", f.startLeaf(f.getRelay()).isFresh)
+	f.waitUntilClear(closure, client.LevelApplied)
+}
+
+func testOverflowDuringTransfer(f *fixture) {
+	patch := f.publish(client.Publication{Priority: "bulk"}, 4*patchBytes)
+	for range 30 {
+		f.publish(client.Publication{Priority: "bulk"}, 1)
+	}
+	closure := ledger.Publish{Sender: "s00/door", Priority: message.Safety}
+	device := f.startLeaf(f.getRelay())
+	f.WaitUntil("the table is full", func() bool {
+		_, err := os.Stat(filepath.Join(f.outputDirectory, ".kernwick", "spool-8"))
+		return err == nil
+	})
+	// The second closure arrives during the transfer of the first, and finds no slot.
+	f.Publish(closure, make([]byte, 200<<10))
+	f.WaitUntilResolved(f.Publish(closure, nil))
+	if lines := device.output.GetLines("file"); slices.ContainsFunc(lines, func(line string) bool { return strings.Contains(line, "s00~test~") }) {
+		f.t.Error("the closure waited for the patch of another sender")
+	}
+	f.expectDelivered(patch)
 }

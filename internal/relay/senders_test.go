@@ -8,6 +8,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
@@ -67,6 +68,24 @@ func TestClaimOfAnOmittedSenderEndsItsRepeatedOffers(t *testing.T) {
 	f.attachPartially()
 	f.confirm(1, 2)
 	f.expectSent("safety offer 3 after 2")
+}
+
+func TestOnlyAClaimThatFollowsARepeatedAttachEndsItsOffers(t *testing.T) {
+	for class, expected := range map[link.Class][]string{
+		link.Control: {"safety offer 2 after 1"},
+		link.Safety:  {"safety offer 1 after 0", "safety offer 2 after 1"},
+	} {
+		f := newFixture(t)
+		f.attachPartially()
+		f.publishClosures(testMember, testMember)
+		f.takeSent()
+		f.attachPartially()
+		claim := receipt.Claim{Sender: testSender, Epoch: 1, First: 1, Last: 1}
+		if err := f.session.HandleMessageOfClass(f.now, class, wire.Receipt{Claims: []receipt.Claim{claim}}.Append(nil)); err != nil {
+			t.Fatal(err)
+		}
+		f.expectSent(expected...)
+	}
 }
 
 func TestManyUnknownSendersDoNotCloseTheLink(t *testing.T) {

@@ -46,8 +46,10 @@ type Session struct {
 	// cursorList has the values of cursors in order of creation.
 	cursorList []*cursor
 	senders    senderBudget
-	// skipsClaimed means that a claim may move a cursor forward. After a repeated Attach, a claim may predate a loss.
+	// skipsClaimed means that a claim may move a cursor forward.
 	skipsClaimed bool
+	// hasRepeatedAttach means that a claim which is not ordered with the last Attach may predate a loss.
+	hasRepeatedAttach bool
 	// queues has the sendable cursors by class. An element counts only while its queuedClass matches.
 	queues  [link.ClassCount]queue.Queue[*cursor]
 	uploads *transfer.Uploads
@@ -102,8 +104,13 @@ func (s *Session) Close() {
 	s.server.scheduler.removeSession(s)
 }
 
-// HandleMessage processes a message of the device.
+// HandleMessage processes a message of the device that is ordered with its Attach.
 func (s *Session) HandleMessage(now monotonic.Time, data []byte) error {
+	return s.HandleMessageOfClass(now, link.Control, data)
+}
+
+// HandleMessageOfClass processes a message of the device.
+func (s *Session) HandleMessageOfClass(now monotonic.Time, class link.Class, data []byte) error {
 	if s.hasForeignInbox {
 		return nil
 	}
@@ -116,7 +123,7 @@ func (s *Session) HandleMessage(now monotonic.Time, data []byte) error {
 	case wire.TypeWant:
 		return wire.Handle(data, wire.ReadWant, func(want wire.Want) error { return s.handleWant(now, want) })
 	case wire.TypeReceipt:
-		return wire.Handle(data, wire.ReadReceipt, func(report wire.Receipt) error { return s.handleReceipt(now, report) })
+		return wire.Handle(data, wire.ReadReceipt, func(report wire.Receipt) error { return s.handleReceipt(now, class, report) })
 	case wire.TypeRegister:
 		return wire.Handle(data, wire.ReadRegister, func(request wire.Register) error {
 			s.handleRegister(now, request)
@@ -155,7 +162,7 @@ func (s *Session) handleAttach(now monotonic.Time, attach wire.Attach) {
 	s.uploads.CancelAll()
 	s.server.setAttached(s.member, s)
 	s.attachedAt = now
-	s.senders.isUnlimited, s.skipsClaimed = attach.IsPartial(), attach.IsPartial() && !isRepeated
+	s.senders.isUnlimited, s.skipsClaimed, s.hasRepeatedAttach = attach.IsPartial(), attach.IsPartial(), isRepeated
 	resolved := make(map[*cursor]message.Serial, len(attach.Resolved))
 	for _, id := range attach.Resolved {
 		if progress := s.findReportedCursor(id.Sender); progress != nil {
@@ -326,7 +333,7 @@ func (s *Session) handleWant(now monotonic.Time, want wire.Want) error {
 	})
 }
 
-func (s *Session) handleReceipt(now monotonic.Time, report wire.Receipt) error {
+func (s *Session) handleReceipt(now monotonic.Time, class link.Class, report wire.Receipt) error {
 	// One link belongs to one start of the device, so its incarnation holds for the earlier claims too.
 	s.noteStart(now, report.Incarnation)
 	s.hasUnregisteredClaims = s.hasUnregisteredClaims || report.Incarnation == 0
@@ -342,7 +349,7 @@ func (s *Session) handleReceipt(now monotonic.Time, report wire.Receipt) error {
 		s.senders.addSender(progress, claim.End())
 		isUrgent := claim.End().After(progress.resolved) && progress.latestUrgent.After(progress.resolved)
 		progress.markResolved(claim.End())
-		if s.skipsClaimed && claim.End().After(progress.sent) {
+		if s.skipsClaimed && (class == link.Control || !s.hasRepeatedAttach) && claim.End().After(progress.sent) {
 			progress.restartAfter(claim.End(), s.member) // The Attach omitted the sender.
 		}
 		s.scheduleCursor(now, progress)

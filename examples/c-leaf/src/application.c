@@ -59,12 +59,8 @@ bool read_acknowledgement(char sender[MAX_SENDER_BYTES + 1], Serial *serial) {
     const char *line = read_line();
     if (!line)
         return false;
-    char site[64], name[64];
-    if (sscanf(line, "%63[^~/]~%63[^~/]~%20" SCNu64 "~%20" SCNu64, site, name, &serial->epoch, &serial->sequence) !=
-        4) {
+    bool is_valid = parse_entry_name(line, sender, serial);
+    if (!is_valid)
         fprintf(stderr, "input line \"%s\" is not the name of a file or zone state\n", line);
-        return false;
-    }
-    snprintf(sender, MAX_SENDER_BYTES + 1, "%s/%s", site, name);
-    return true;
+    return is_valid;
 }

@@ -1,4 +1,4 @@
-// The device's claims, in one file per sender, so that memory does not limit the number of senders.
+// The device's claims: the latest in one file per sender, and earlier ones in an archive. Memory limits neither.
 #pragma once
 
 #include "codec.h"
@@ -41,6 +41,12 @@ Serial get_resolved_serial(const ClaimList *list);
 // load_next_claims loads each sender's claims once after a rewind, and then returns false.
 void rewind_senders(void);
 bool load_next_claims(ClaimList *list);
+// The same for each list in the archive, which rewind_senders also rewinds. It has the sender's present applied serial.
+void rewind_archive(void);
+bool load_next_archived_claims(ClaimList *list);
+
+// Deletes the archived lists of `sender` that lie after `previous` and through `last`.
+void delete_purged_claims(const char *sender, Serial previous, Serial last);
 
 // Adds the claim for the sender's next entry. It chooses `first` of a delivered claim, and keeps other claims from
 // overlapping resolved sequences.

@@ -31,6 +31,7 @@ _Static_assert(MAX_RECEIPT_BACKLOG_BYTES + (MAX_CLAIM_COUNT + 1) * (10 + MAX_REC
 void open_device(Device *device, const char *site) {
     snprintf(device->inbox.zone_state.sender, MAX_SENDER_BYTES + 1, "%s/kernwick.zones", site);
     open_claims();
+    announce_unacknowledged_files();
     fill_random(&device->nonce, sizeof device->nonce);
 }
 
@@ -94,6 +95,7 @@ static bool handle_chunk(void *context, uint64_t transfer, uint64_t offset, Slic
 }
 
 LinkHandler attach_device(Device *device) {
+    clear_entries(&device->inbox);
     device->is_attach_due = true;
     return (LinkHandler){device, handle_message, handle_chunk};
 }
@@ -111,7 +113,7 @@ static void send_attach(Device *device, Link *link) {
         return;
     device->is_attach_due = false;
     device->is_register_due = device->incarnation == 0;
-    clear_entries(&device->inbox);
+    restart_entries(&device->inbox);
     repeat_claims(device);
 }
 
@@ -152,7 +154,7 @@ static void send_applied_claims(const Device *device, Link *link, const ClaimLis
     }
 }
 
-void apply_entries(const Device *device, Link *link, const char *sender, Serial serial) {
+void apply_entries(Device *device, Link *link, const char *sender, Serial serial) {
     ClaimList list;
     load_claims(&list, sender);
     Serial previous = list.applied;
@@ -161,24 +163,28 @@ void apply_entries(const Device *device, Link *link, const char *sender, Serial 
     list.applied = serial;
     save_claims(&list);
     send_applied_claims(device, link, &list, previous);
+    // The archive may have entries between `previous` and the list.
+    const Claim *first = &list.claims[0];
+    if (is_after((Serial){first->last.epoch, first->first - 1}, previous))
+        device->has_unsent_archived_claims = true;
 }
 
 static void repeat_next_claims(Device *device, Link *link) {
     ClaimList list;
-    device->is_repeating_claims = load_next_claims(&list);
+    device->is_repeating_claims = load_next_claims(&list) || load_next_archived_claims(&list);
     for (size_t index = 0; index < list.count; index++)
         send_receipt(device, link, &list.claims[index]);
     send_applied_claims(device, link, &list, (Serial){0});
 }
 
 static void send_want(Device *device, Link *link, Entry *entry) {
-    uint8_t buffer[23 + MAX_ENCODED_ID_BYTES];
+    uint8_t buffer[32 + MAX_ENCODED_ID_BYTES];
     Writer message = MAKE_WRITER(buffer);
     write_u8(&message, MESSAGE_WANT);
     write_uint(&message, device->last_transfer + 1);
     write_id(&message, entry->claim.sender, entry->claim.last);
-    write_uint(&message, 1); // One range: the whole payload
-    write_uint(&message, 0);
+    write_uint(&message, 1); // One range: the rest of the payload
+    write_uint(&message, get_first_missing(&entry->received));
     write_uint(&message, entry->size);
     if (queue_message(link, get_written(&message)))
         entry->transfer = ++device->last_transfer;
@@ -198,6 +204,11 @@ static void send_due_messages(Device *device, Link *link) {
     Inbox *inbox = &device->inbox;
     if (device->is_register_due)
         send_register(device, link);
+    if (device->has_unsent_archived_claims && !device->is_repeating_claims) {
+        rewind_archive();
+        device->is_repeating_claims = true;
+        device->has_unsent_archived_claims = false;
+    }
     while (device->is_repeating_claims && can_send_receipts(device, link))
         repeat_next_claims(device, link);
     for (Entry *entry = inbox->entries; entry < inbox->entries + MAX_ENTRY_COUNT; entry++)

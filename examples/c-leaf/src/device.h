@@ -6,7 +6,7 @@
 
 typedef struct {
     Inbox inbox;
-    bool is_attach_due, is_register_due, is_repeating_claims;
+    bool is_attach_due, is_register_due, is_repeating_claims, has_unsent_archived_claims;
     uint64_t nonce, expected_incarnation, last_transfer;
     uint64_t incarnation; // 0 until the registration is accepted
     Microseconds registered_at, polled_at;
@@ -26,7 +26,7 @@ Microseconds advance_device(Device *device, Link *link, Microseconds now);
 bool can_send_receipts(const Device *device, const Link *link);
 
 // Reports the messages of `sender` through `serial` as applied. It requires can_send_receipts.
-void apply_entries(const Device *device, Link *link, const char *sender, Serial serial);
+void apply_entries(Device *device, Link *link, const char *sender, Serial serial);
 
 // Reports whether the device has been current since it registered this start.
 bool is_ready(const Device *device);

@@ -1,7 +1,9 @@
 #include "inbox.h"
 
+#include <dirent.h>
 #include <inttypes.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
 
 enum { ENCODING_MASK = 3, ENCODING_ABSENT = 0, ENCODING_PLAIN = 1, GAP_EXPIRED = 0, GAP_CONTENT_TYPE = 2 };
@@ -21,6 +23,38 @@ Path format_entry_name(const char *sender, Serial serial, const char *extension)
              extension);
     *strchr(path.text, '/') = '~';
     return path;
+}
+
+bool parse_entry_name(const char *text, char sender[MAX_SENDER_BYTES + 1], Serial *serial) {
+    char site[64], name[64];
+    if (sscanf(text, "%63[^~/]~%63[^~/]~%20" SCNu64 "~%20" SCNu64, site, name, &serial->epoch, &serial->sequence) != 4)
+        return false;
+    snprintf(sender, MAX_SENDER_BYTES + 1, "%s/%s", site, name);
+    return true;
+}
+
+// A file without a claim is written and announced again after its next offer.
+static int is_unacknowledged(const struct dirent *file) {
+    char sender[MAX_SENDER_BYTES + 1];
+    Serial serial;
+    if (!parse_entry_name(file->d_name, sender, &serial) ||
+        (strcmp(file->d_name, format_entry_name(sender, serial, ".bin").text) != 0 &&
+         strcmp(file->d_name, format_entry_name(sender, serial, ".gap").text) != 0))
+        return false;
+    ClaimList list;
+    load_claims(&list, sender);
+    return is_after(serial, list.applied) && !is_after(serial, get_resolved_serial(&list));
+}
+
+void announce_unacknowledged_files(void) {
+    struct dirent **files;
+    int count = scandir(".", &files, is_unacknowledged, alphasort);
+    check_system_call(count, "read", "the output directory");
+    for (int index = 0; index < count; index++) {
+        printf("file %s\n", files[index]->d_name);
+        free(files[index]);
+    }
+    free(files);
 }
 
 // Sets the sender and its resolved serial. The sender becomes part of a file name, so it must be two names and one
@@ -57,6 +91,19 @@ static bool is_duplicate(const Entry *entry, const Entry *other) {
            memcmp(&entry->previous, &other->previous, sizeof(Serial)) == 0;
 }
 
+// Records that an entry of `sender` is missing from the table.
+static void note_dropped_entry(Inbox *inbox, const char *sender) {
+    bool has_next_entry = false;
+    for (Entry *entry = inbox->entries; entry < inbox->entries + MAX_ENTRY_COUNT; entry++) {
+        if (entry->is_used && strcmp(entry->claim.sender, sender) == 0) {
+            entry->precedes_dropped_entry = true;
+            has_next_entry |= is_next(entry);
+        }
+    }
+    inbox->has_dropped_entry = true;
+    inbox->has_stalled_sender |= !has_next_entry;
+}
+
 static void add_entry(Inbox *inbox, const Entry *entry, Slice content) {
     if (is_resolved(entry))
         return;
@@ -71,7 +118,7 @@ static void add_entry(Inbox *inbox, const Entry *entry, Slice content) {
         }
     }
     if (free_count <= (is_next(entry) ? 0 : RESERVED_ENTRY_COUNT)) {
-        inbox->has_dropped_entry = true;
+        note_dropped_entry(inbox, entry->claim.sender);
         return;
     }
     *free_slot = *entry;
@@ -111,6 +158,10 @@ bool store_gap(Inbox *inbox, Reader *reader) {
     read_text(reader, claim->detail, sizeof claim->detail);
     if (!is_fully_read(reader) || reason > GAP_CONTENT_TYPE || claim->first > claim->last.sequence)
         return false;
+    if (reason == GAP_EXPIRED && strcmp(claim->detail, "purged") == 0) {
+        delete_purged_claims(claim->sender, entry.previous, claim->last);
+        return true;
+    }
     claim->outcome = reason == GAP_EXPIRED ? OUTCOME_SKIPPED : OUTCOME_REFUSED;
     if (entry.resolved.epoch == claim->last.epoch)
         claim->first = MAX(claim->first, entry.resolved.sequence + 1);
@@ -165,7 +216,7 @@ static bool resolve_entry(Inbox *inbox, Entry *entry, ClaimList *list) {
     if (claim->outcome == OUTCOME_DELIVERED && !has_digest(spool_path.text, entry->digest)) {
         fprintf(stderr, "the digest of %s does not match; fetching it again\n", name.text);
         entry->is_used = false;
-        inbox->has_dropped_entry = true;
+        note_dropped_entry(inbox, claim->sender);
         return false;
     }
     bool is_zone_state = is_zone_entry(inbox, entry);
@@ -173,7 +224,7 @@ static bool resolve_entry(Inbox *inbox, Entry *entry, ClaimList *list) {
         store_zone_state(&inbox->zone_state, claim, spool_path.text);
     else
         rename_durably(spool_path.text, ".", name.text);
-    // The line precedes the claim, because a claimed message is never offered again.
+    // The line precedes the claim, so that a failure of the next sync does not delay it.
     if (!is_zone_state)
         printf("file %s\n", name.text);
     load_claims(list, claim->sender);
@@ -185,6 +236,8 @@ static bool resolve_entry(Inbox *inbox, Entry *entry, ClaimList *list) {
             other->is_used = !is_resolved(other);
         }
     }
+    if (entry->precedes_dropped_entry)
+        note_dropped_entry(inbox, claim->sender);
     return true;
 }
 
@@ -202,13 +255,25 @@ bool resolve_next_entry(Inbox *inbox, ClaimList *list) {
 }
 
 bool needs_attach(const Inbox *inbox) {
-    for (const Entry *entry = inbox->entries; entry < inbox->entries + MAX_ENTRY_COUNT; entry++)
-        if (is_next(entry))
+    size_t transfer_count = 0;
+    for (const Entry *entry = inbox->entries; entry < inbox->entries + MAX_ENTRY_COUNT; entry++) {
+        if (is_next(entry) && is_complete(entry))
             return false;
-    return inbox->has_dropped_entry;
+        transfer_count += is_next(entry);
+    }
+    return transfer_count == 0 ? inbox->has_dropped_entry : inbox->has_stalled_sender && transfer_count < MAX_ENTRY_COUNT;
+}
+
+void restart_entries(Inbox *inbox) {
+    for (Entry *entry = inbox->entries; entry < inbox->entries + MAX_ENTRY_COUNT; entry++) {
+        entry->is_used = needs_payload(entry);
+        entry->transfer = 0;
+        entry->precedes_dropped_entry = false;
+    }
+    inbox->has_dropped_entry = inbox->has_stalled_sender = false;
 }
 
 void clear_entries(Inbox *inbox) {
     memset(inbox->entries, 0, sizeof inbox->entries);
-    inbox->has_dropped_entry = false;
+    restart_entries(inbox);
 }

@@ -15,16 +15,24 @@ typedef struct {
     uint8_t digest[DIGEST_BYTES];
     RangeSet received;
     uint64_t transfer; // 0 until a Want is sent
+    bool precedes_dropped_entry;
 } Entry;
 
 typedef struct {
     ZoneState zone_state;
     Entry entries[MAX_ENTRY_COUNT];
     bool has_dropped_entry; // Only another Attach brings it back.
+    bool has_stalled_sender; // A sender with a dropped entry has none that is next.
 } Inbox;
 
 // Returns SITE~NAME~EPOCH~SEQUENCE, followed by `extension`.
 Path format_entry_name(const char *sender, Serial serial, const char *extension);
+
+// Parses such a name, and ignores what follows the sequence.
+bool parse_entry_name(const char *text, char sender[MAX_SENDER_BYTES + 1], Serial *serial);
+
+// Repeats the lines of an earlier start, which its application may never have read.
+void announce_unacknowledged_files(void);
 
 // These read the fields after the type, and return false if they are malformed.
 bool store_offer(Inbox *inbox, Reader *reader);
@@ -40,6 +48,9 @@ bool needs_payload(const Entry *entry);
 // `list` gets the claims of its sender.
 bool resolve_next_entry(Inbox *inbox, ClaimList *list);
 
-// Reports whether an entry was dropped, and no entry can make progress any more.
+// Reports whether an entry was dropped, and its sender can make no progress any more.
 bool needs_attach(const Inbox *inbox);
+
+// Forgets what the same relay offers again after an Attach. Transfers resume with a new Want.
+void restart_entries(Inbox *inbox);
 void clear_entries(Inbox *inbox);

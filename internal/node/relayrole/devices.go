@@ -62,7 +62,7 @@ func (d *deviceLinks) sendRelayList(to *link.Link) {
 	}
 }
 
-func (d *deviceLinks) handleMessage(now monotonic.Time, from *link.Link, data []byte) error {
+func (d *deviceLinks) handleMessage(now monotonic.Time, from *link.Link, class link.Class, data []byte) error {
 	switch wire.GetType(data) {
 	case wire.TypeDetach:
 		d.closeSession(now, from)
@@ -74,7 +74,7 @@ func (d *deviceLinks) handleMessage(now monotonic.Time, from *link.Link, data []
 	if state.session == nil {
 		state.session = d.replicator.AcquireServer(now, from.Peer().Site).Open(from, from.Peer().Index)
 	}
-	return state.session.HandleMessage(now, data)
+	return state.session.HandleMessageOfClass(now, class, data)
 }
 
 func (d *deviceLinks) handlePoll(now monotonic.Time, from *link.Link, poll wire.Poll) {

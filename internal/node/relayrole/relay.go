@@ -246,7 +246,7 @@ func (r *relayRole) HandleResponsiveness(now monotonic.Time, peer *link.Link) {
 func (r *relayRole) HandleMessage(now monotonic.Time, from *link.Link, class link.Class, data []byte) error {
 	switch messageType := wire.GetType(data); {
 	case isDevice(from):
-		return r.devices.handleMessage(now, from, data)
+		return r.devices.handleMessage(now, from, class, data)
 	case r.unlisted.HasPeer(from):
 		return r.unlisted.HandleMessage(from, data)
 	case messageType >= wire.TypeRosterVersions:
