@@ -6,6 +6,6 @@ A model tester of the ledger found that large publishes then got 503. A model te
 
 **Fix.** A voter whose payload store fails is penalized, and as a leader hands over to one that is not. It still votes, and leads if all stores fail, because only commits free them.
 
-**Not fixed.** `storage_failed` still reports only the Raft log. Until that fails too, such a voter shows as catching up.
+It also reports the failure to the leader with every heartbeat, so that it shows with `storage_failed` and not as catching up. A leader of an earlier release ignores that report.
 
-**Test.** `TestLeaderResignsWhileOnlyItsPayloadStoreIsFull`.
+**Test.** `TestLeaderResignsWhileOnlyItsPayloadStoreIsFull`, `TestHealthReportsAFullPayloadStore`.

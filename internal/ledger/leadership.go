@@ -62,6 +62,8 @@ type leadership struct {
 	// feedLoads and resolvers are by target site.
 	feedLoads map[string]feedLoad
 	resolvers map[string]*siteResolver
+	// payloadStoreFailedAt has the time of each voter's latest report of that failure.
+	payloadStoreFailedAt map[string]monotonic.Time
 	// sightings has the members that have been duplicates in this period.
 	sightings map[memberset.Index]sightingRun
 }

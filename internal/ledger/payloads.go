@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
@@ -13,14 +15,32 @@ const FirstHostMessage = 128
 // SetPayloadStoreFailed moves the leadership away from a node that cannot store payloads, if another voter can.
 func (r *Replica) SetPayloadStoreFailed(now monotonic.Time, isFailed bool) {
 	r.group.SetDataStorageFailed(now, isFailed)
+	if isFailed {
+		r.ObservePayloadStoreFailure(now, r.config.Self)
+	}
 }
 
-// ListRetainedPayloads returns one digest for each retained message. It reads every page.
+// ObservePayloadStoreFailure records that voter cannot store payloads. The report lapses unless it is repeated.
+func (r *Replica) ObservePayloadStoreFailure(now monotonic.Time, voter string) {
+	if r.leadership == nil {
+		return
+	}
+	if r.leadership.payloadStoreFailedAt == nil {
+		r.leadership.payloadStoreFailedAt = map[string]monotonic.Time{}
+	}
+	r.leadership.payloadStoreFailedAt[voter] = now
+}
+
+func (r *Replica) hasPayloadStoreFailed(now monotonic.Time, voter string) bool {
+	return r.leadership != nil && isRecent(now, r.leadership.payloadStoreFailedAt[voter])
+}
+
+// ListRetainedPayloads returns one digest for each reference that the replica holds. It reads every page.
 func (r *Replica) ListRetainedPayloads() []message.Digest {
 	if r.hasFailed() {
 		return nil
 	}
-	return r.state.listRetainedPayloads()
+	return slices.Concat(r.state.listRetainedPayloads(), r.reopening.heldPayloads, r.listReplacedPayloads())
 }
 
 // ConfirmCurrency calls done once the Host has a reference to the payload of each retained message that was committed

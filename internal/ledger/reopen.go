@@ -28,8 +28,9 @@ type reopening struct {
 	jobCount int
 	// heldPayloads has the references of failed runs. They last until the replica is current again.
 	heldPayloads []message.Digest
-	// replacedPayloads has one reference, which lasts as long, to each inline payload of a replaced log.
-	replacedPayloads map[message.Digest]bool
+	// replacedPayloads has one reference, which lasts as long, to each inline payload of a replaced log. Its key is the
+	// digest of the proposal, because the Host may have dropped the reference of an earlier one with an equal payload.
+	replacedPayloads map[message.Digest]message.Digest
 }
 
 func (o *reopening) countJobs(submit job.Submit) job.Submit {

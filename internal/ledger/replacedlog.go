@@ -13,15 +13,20 @@ import (
 // This voter's acknowledgement counted as a copy of each, and the source of a snapshot may lack them.
 func (m machine) PrepareReplacement(proposals [][]byte, done func(monotonic.Time, error)) {
 	if m.reopening.replacedPayloads == nil {
-		m.reopening.replacedPayloads = map[message.Digest]bool{}
+		m.reopening.replacedPayloads = map[message.Digest]message.Digest{}
 	}
 	for _, proposal := range proposals {
 		logged, err := decodeCBOR[command](proposal)
 		if err != nil || logged.Request == nil {
 			continue
 		}
-		if publish := logged.Request.AsPublish(); publish != nil && len(publish.Payload) > 0 && !m.reopening.replacedPayloads[publish.Digest] {
-			m.reopening.replacedPayloads[publish.Digest] = true
+		publish := logged.Request.AsPublish()
+		if publish == nil || len(publish.Payload) == 0 {
+			continue
+		}
+		key := message.ComputeDigest(proposal)
+		if _, isRetained := m.reopening.replacedPayloads[key]; !isRetained {
+			m.reopening.replacedPayloads[key] = publish.Digest
 			m.config.Host.RetainPayload(publish.Digest, publish.Size, publish.Payload)
 		}
 	}
@@ -33,10 +38,14 @@ func (r *Replica) releaseReplacedPayloads(now monotonic.Time) {
 	if len(r.reopening.replacedPayloads) == 0 || !r.group.GetProgress(now).IsCurrent {
 		return
 	}
-	for _, digest := range slices.SortedFunc(maps.Keys(r.reopening.replacedPayloads), compareDigests) {
+	for _, digest := range r.listReplacedPayloads() {
 		r.config.Host.ReleasePayload(digest)
 	}
 	r.reopening.replacedPayloads = nil
+}
+
+func (r *Replica) listReplacedPayloads() []message.Digest {
+	return slices.SortedFunc(maps.Values(r.reopening.replacedPayloads), compareDigests)
 }
 
 func compareDigests(a, b message.Digest) int { return bytes.Compare(a[:], b[:]) }

@@ -125,7 +125,7 @@ func (r *Replica) listVoterHealth(now monotonic.Time) (voters []VoterHealth) {
 	for _, voter := range r.group.GetHealth(now) {
 		voters = append(voters, VoterHealth{
 			Name: voter.Name, Reachable: voter.IsReachable, Recovering: voter.IsRecovering || voter.IsLearner || voter.IsIncomplete,
-			StorageFailed: voter.IsStorageFailed, Lag: voter.LagEntries, MissingBytes: voter.MissingBytes,
+			StorageFailed: voter.IsStorageFailed || r.hasPayloadStoreFailed(now, voter.Name), Lag: voter.LagEntries, MissingBytes: voter.MissingBytes,
 			Leaving: slices.Contains(r.state.LeavingVoters, voter.Name),
 		})
 	}

@@ -1,6 +1,7 @@
 package systemtest
 
 import (
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -89,13 +90,7 @@ func TestLeaderResignsWhileOnlyItsPayloadStoreIsFull(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, fleetOptions{})
 	fillPayloadStore := func(name string) {
-		disk := f.GetDisk(name)
-		disk.SetHook(func(_ store.Operation, fileName string) {
-			disk.SetWriteError(nil)
-			if payload.IsStoreFile(fileName) {
-				disk.SetWriteError(syscall.ENOSPC)
-			}
-		})
+		f.fillPayloadStore(name)
 		f.publishMessage(ledger.Publish{})
 		f.Run(isolationLimit)
 	}
@@ -112,4 +107,40 @@ func TestLeaderResignsWhileOnlyItsPayloadStoreIsFull(t *testing.T) {
 	if id := f.requireConfirmedWithin(isolationLimit, ledger.Publish{}); id.Serial.Epoch != epoch {
 		t.Errorf("the epoch changed from %d to %d while every payload store was full", epoch, id.Serial.Epoch)
 	}
+}
+
+func TestHealthReportsAFullPayloadStore(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{})
+	full := excludeNames(f.listNodes("s00-gateway"), f.findLeader("s00"))[0]
+	expectFailedVoters := func(expected ...string) {
+		t.Helper()
+		f.publishMessage(ledger.Publish{})
+		f.Run(5 * time.Second)
+		var actual []string
+		for _, voter := range f.mustCall("s00", ledger.Request{Operation: &ledger.HealthQuery{}}).Health.Voters {
+			if voter.StorageFailed {
+				actual = append(actual, voter.Name)
+			}
+		}
+		if !slices.Equal(actual, expected) {
+			t.Errorf("StorageFailed is set for %v, expected %v", actual, expected)
+		}
+	}
+	f.fillPayloadStore(full)
+	expectFailedVoters(full)
+	f.GetDisk(full).SetHook(nil)
+	f.GetDisk(full).SetWriteError(nil)
+	expectFailedVoters()
+}
+
+// fillPayloadStore fails the node's writes of payloads, and no others.
+func (f *testFleet) fillPayloadStore(name string) {
+	disk := f.GetDisk(name)
+	disk.SetHook(func(_ store.Operation, fileName string) {
+		disk.SetWriteError(nil)
+		if payload.IsStoreFile(fileName) {
+			disk.SetWriteError(syscall.ENOSPC)
+		}
+	})
 }

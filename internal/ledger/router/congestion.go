@@ -34,7 +34,11 @@ func (h *hostedLedger) applyLocalHealth(now monotonic.Time) {
 	pool := h.router.config.Pool
 	h.replica.SetTimeoutExtension(pool.LocalLag().GetTimeoutExtension(now))
 	payloads := h.router.config.Payloads.Store()
-	h.replica.SetPayloadStoreFailed(now, payloads.Err() != nil || payloads.IsFailing())
+	isStoreFailed := payloads.Err() != nil || payloads.IsFailing()
+	h.replica.SetPayloadStoreFailed(now, isStoreFailed)
+	if isStoreFailed {
+		h.reportStoreFailure(now)
+	}
 	if pool.LocalCongestion().GetQueueingDelay() > 0 {
 		h.replica.HandleCongestion(now)
 	}

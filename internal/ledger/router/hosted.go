@@ -37,6 +37,8 @@ type hostedLedger struct {
 	currentAt  monotonic.Time
 	unaccepted unacceptedPayloads
 	reclaimer  payloadReclaimer
+
+	failureReportTimer monotonic.PeriodicTimer
 }
 
 // openLedgers opens a replica for each site whose roster names this node as a voter.

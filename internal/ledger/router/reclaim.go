@@ -8,6 +8,7 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/model/codec"
 	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/transport/health"
 )
 
 // A voter with a full disk cannot append the entries that would release its payloads. It asks the leader instead.
@@ -16,6 +17,8 @@ const (
 	reclaimQueryMessage = ledger.FirstHostMessage + iota
 	// reclaimAnswerMessage has those digests of the query that no committed message retains.
 	reclaimAnswerMessage
+	// storeFailureMessage tells the leader that the sender cannot store payloads. It has the ID 0 and no digest.
+	storeFailureMessage
 )
 
 const (
@@ -84,10 +87,20 @@ func (h *hostedLedger) reclaimPayloads(now monotonic.Time) {
 	h.SendToVoter(leader.Peer().Name, true, query)
 }
 
+// reportStoreFailure lets the leader show this voter with a failing disk while its Raft log still has space.
+func (h *hostedLedger) reportStoreFailure(now monotonic.Time) {
+	if !h.failureReportTimer.IsDue(now, health.HeartbeatInterval) {
+		return
+	}
+	if leader := h.router.FindLeader(now, h.site).Link; leader != nil {
+		h.SendToVoter(leader.Peer().Name, false, codec.AppendUint([]byte{storeFailureMessage}, uint64(0)))
+	}
+}
+
 func (h *hostedLedger) handleReclaimMessage(now monotonic.Time, from string, data []byte) error {
 	reader := codec.NewReader(data)
 	kind, queryID := reader.Byte(), reader.Uint()
-	if kind > reclaimAnswerMessage {
+	if kind > storeFailureMessage {
 		return nil // A message of a later version.
 	}
 	var digests []message.Digest
@@ -97,6 +110,8 @@ func (h *hostedLedger) handleReclaimMessage(now monotonic.Time, from string, dat
 	switch err := reader.Finish(); {
 	case err != nil:
 		return err
+	case kind == storeFailureMessage:
+		h.replica.ObservePayloadStoreFailure(now, from)
 	case kind == reclaimQueryMessage:
 		h.replica.ConfirmCurrency(now, func(monotonic.Time) { h.answerReclaimQuery(from, queryID, digests) })
 	case queryID == h.reclaimer.queryID:

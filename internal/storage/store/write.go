@@ -13,6 +13,8 @@ import (
 type batch struct {
 	data    []byte
 	records []*Record
+	// omitted has the records whose frames omitDiscardedRecords has removed.
+	omitted []*Record
 	// released and pinned wait until the batch is durable.
 	released []*Record
 	pinned   []*segment
@@ -31,6 +33,26 @@ func (b *batch) appendFrame(record *Record, parts ...[]byte) []byte {
 		b.data = append(b.data, part...)
 	}
 	return b.data[start:]
+}
+
+// omitDiscardedRecords removes their frames, so that a full disk needs space only for the others.
+func (b *batch) omitDiscardedRecords() {
+	var readOffset, writeOffset int64
+	b.records = slices.DeleteFunc(b.records, func(record *Record) bool {
+		frame := b.data[readOffset:][:record.getFrameBytes()]
+		readOffset += int64(len(frame))
+		if record.isReclaimed {
+			b.omitted = append(b.omitted, record)
+			return true
+		}
+		// A copy for compaction is still read from its segment.
+		if record.batch == b {
+			record.offset = writeOffset + frameHeaderBytes
+		}
+		writeOffset += int64(copy(b.data[writeOffset:], frame))
+		return false
+	})
+	b.data = b.data[:writeOffset]
 }
 
 // notifyWaiters calls and removes the waiters. They may add new ones.
@@ -130,6 +152,9 @@ func (l *Log) prepareWrite() *write {
 			l.pending = &batch{}
 		}
 	}
+	if l.err != nil {
+		l.writing.omitDiscardedRecords()
+	}
 	l.isWriteRunning = true
 	next := &write{config: &l.config, batch: l.writing, target: l.active}
 	if l.active == nil || l.active.syncedBytes >= l.config.SegmentBytes {
@@ -185,6 +210,9 @@ func (l *Log) recordWrite(write *write) {
 		end += record.getFrameBytes()
 	}
 	write.target.syncedBytes = end
+	for _, record := range write.batch.omitted {
+		record.isDurable = true // Open may omit any discarded record, whether or not it was written.
+	}
 	for _, record := range write.batch.released {
 		l.Discard(record)
 	}
