@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/rand"
 	"fmt"
 	"net/http"
 	"runtime"
@@ -34,9 +33,9 @@ func sendMutation[T any](ctx context.Context, client *Client, scopeName string, 
 	if err := client.admitMutation(ctx, scope, mutation); err != nil {
 		return nil, err
 	}
-	mutation.callID = cmp.Or(mutation.callID, rand.Text())
+	mutation.callID = cmp.Or(mutation.callID, newCallID())
 	defer client.watchForStall(scope, mutation)()
-	body, isOutcomeUnknown, err := client.fetchBody(ctx, mutation)
+	body, isOutcomeUnknown, err := client.fetchChange(ctx, mutation)
 	if isOutcomeUnknown {
 		if mutation.predecessorDone != nil {
 			<-mutation.predecessorDone // A successor that was resolved first would wait for its timeout.
@@ -82,8 +81,12 @@ func (r *request) checkHeaderSize() error {
 
 // createResource sends a change that needs no order among others, because the ledger rejects a second one with the same name.
 func createResource[T any](ctx context.Context, client *Client, creation *request) (*T, error) {
-	creation.callID = rand.Text()
-	return callAPI[T](ctx, client, creation)
+	creation.callID = newCallID()
+	body, isOutcomeUnknown, err := client.fetchChange(ctx, creation)
+	if isOutcomeUnknown {
+		return nil, creation.wrapUnknownOutcome(err)
+	}
+	return decodeBody[T](body, err)
 }
 
 // mutateResource is sendMutation with the request's own resource as the scope.

@@ -142,6 +142,9 @@ func (s *state) applyRequestOnce(c *command) result {
 	} else if isKnown {
 		return result{err: err}
 	}
+	if err := s.checkCallTime(request); err != nil {
+		return result{err: err}
+	}
 	var outcome result
 	if change, isMutation := request.Operation.(mutation); isMutation {
 		outcome = change.apply(s, c)
@@ -149,7 +152,7 @@ func (s *state) applyRequestOnce(c *command) result {
 		outcome.err = newUnsupportedError()
 	}
 	if outcome.entry == nil && (outcome.err == nil || outcome.err.Code != Unavailable) {
-		s.nonces.addResult(nonceResult{Nonce: request.Nonce, Class: s.getNonceClass(request), Err: outcome.err})
+		s.recordCallResult(request, outcome.err)
 	}
 	return outcome
 }

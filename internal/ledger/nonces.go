@@ -56,7 +56,7 @@ func (s *siteTable) getNonceClass(request *Request) nonceClass {
 func ComputeNonce(callID string, request *Request) uint64 {
 	content := *request
 	content.Nonce, content.IssuedAt, content.ArrivedAt = 0, Time{}, Time{}
-	content.ArrivalSpan = 0
+	content.ArrivalSpan, content.CallTime = 0, 0
 	if content.AsPublish() != nil {
 		publish := *content.AsPublish()
 		publish.ResendAnswers = nil
@@ -70,6 +70,8 @@ func ComputeNonce(callID string, request *Request) uint64 {
 type nonceTable struct {
 	queues  [nonceClassCount][]nonceResult
 	results map[uint64]*Error
+	// details has the entries that are not zero, by nonce.
+	details map[uint64]callDetails
 }
 
 type nonceResult struct {
@@ -94,6 +96,7 @@ func (t *nonceTable) addResult(newResult nonceResult) {
 	queue := t.queues[newResult.Class]
 	if len(queue) == maxNonceCount {
 		delete(t.results, queue[0].Nonce)
+		delete(t.details, queue[0].Nonce)
 		queue = queue[1:]
 	}
 	t.queues[newResult.Class], t.results[newResult.Nonce] = append(queue, newResult), newResult.Err

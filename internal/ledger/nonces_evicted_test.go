@@ -1,8 +1,12 @@
 package ledger
 
 import (
+	"cmp"
+	"errors"
 	"testing"
 	"time"
+
+	"github.com/kernwick/kernwick/internal/base/knownbug"
 )
 
 func TestPositionUpdatesEvictNoResultOfACommand(t *testing.T) {
@@ -15,4 +19,65 @@ func TestPositionUpdatesEvictNoResultOfACommand(t *testing.T) {
 	}
 	f.mustSubmit(statement)
 	expectEqual(t, "immobilization", nil, f.members.states[robot0].Immobilization)
+}
+
+func (f *fixture) restoreFromSnapshot() {
+	decoded, err := f.decodeSnapshot(serializeView(f.t, f.captureSnapshot()), &snapshotView{})
+	if err != nil {
+		f.t.Fatalf("decode snapshot: %v", err)
+	}
+	f.state = decoded.finishRestore()
+}
+
+func TestDelayedCopyOfAnEvictedCallIsRefused(t *testing.T) {
+	rejected := newPublish("class=robot", func(p *Publish) { p.Subject, p.IfLatest = "z0", "s00~closures~7~1" })
+	for name, test := range map[string]struct{ original, delayed, filler Operation }{
+		"command":          {&Immobilize{Name: "s00-robot-0", Reason: "battery removed", Duration: time.Hour}, nil, &SetLabels{Name: "unknown"}},
+		"position update":  {&SetPositions{Positions: map[string][]string{"s00-robot-0": {"z1"}}}, nil, &SetPositions{}},
+		"rejected publish": {rejected, nil, rejected},
+		"cancelled call":   {&CancelCall{}, &Remove{Name: "s00-robot-0", IsOffSite: true}, &CancelCall{}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, _ := newUpgradedFixture(t)
+			f.submitRequest(&Request{Nonce: 1, CallTime: 1000, Operation: test.original})
+			f.restoreFromSnapshot()
+			for number := range uint64(maxNonceCount) {
+				f.submitRequest(&Request{Nonce: 10 + number, Operation: test.filler})
+			}
+			f.restoreFromSnapshot()
+			expectError(t, f.submitRequest(&Request{Nonce: 1, CallTime: 1000, Operation: cmp.Or(test.delayed, test.original)}).err, Gone, callIDParameter)
+			f.mustSubmit(&Request{Nonce: 2, CallTime: 1001, Operation: &SetPositions{}})
+			f.mustSubmit(&Request{Nonce: 3, CallTime: 1001, Operation: &Immobilize{Name: "s00-robot-0"}})
+		})
+	}
+}
+
+func TestDelayedCloseAndReleaseWithoutACallTimeEndNoNewerClosure(t *testing.T) {
+	c := newZoneCluster(t, stateReader)
+	closing := &Request{Nonce: 1, Caller: "door", Operation: &CloseZone{Zone: "z0", Holder: "door"}}
+	release := newRelease("door", c.mustCall(closing).ClosureID, "")
+	release.Nonce = 2
+	c.mustCall(release)
+	c.closeZone("door", "")
+	for _, node := range c.nodes {
+		for number := range uint64(maxNonceCount) {
+			node.replica.state.nonces.addResult(nonceResult{Nonce: 10 + number, Class: zoneChanges})
+		}
+	}
+	c.mustCall(closing)
+	expectError(t, c.callLeader(release).getLast().Err, PreconditionFailed, "closure_id")
+}
+
+func TestDelayedCommandWithoutACallTimeChangesNothing(t *testing.T) {
+	f, _ := newUpgradedFixture(t)
+	statement := &Request{Nonce: 1, Operation: &Immobilize{Name: "s00-robot-0", Reason: "battery removed", Duration: time.Hour}}
+	f.mustSubmit(statement)
+	for number := range uint64(maxNonceCount) {
+		f.mustSubmit(&Request{Nonce: 10 + number, Operation: &Immobilize{Name: "s00-robot-0"}})
+	}
+	var symptom error
+	if f.submitRequest(statement); f.members.states[robot0].Immobilization != nil {
+		symptom = errors.New("the delayed copy restored a withdrawn immobilization")
+	}
+	knownbug.ExpectFailure(t, "REVIEW-2", symptom)
 }

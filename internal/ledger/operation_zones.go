@@ -13,7 +13,9 @@ import (
 // The operations on zones, positions and clearance.
 
 func (*CloseZone) submit(s submission) *Error {
-	return s.proposeZoneChange(func(_ monotonic.Time, response *Response) { response.ClosureID = formatClosureID(s.request.Nonce) })
+	return s.proposeZoneChange(func(_ monotonic.Time, response *Response) {
+		response.ClosureID = formatClosureID(s.request.Nonce, s.state.nonces.details[s.request.Nonce].ClosureSalt)
+	})
 }
 
 func (z *CloseZone) apply(s *state, c *command) result {

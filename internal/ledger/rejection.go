@@ -19,6 +19,6 @@ func (s *state) applyRejection(request *Request, rejection *Error) result {
 	if _, isKnown := s.nonces.findResult(request.Nonce); isKnown || request.AsPublish() != nil && s.findKey(computeKey(request)) != nil {
 		return s.applyRequestOnce(&command{Request: request})
 	}
-	s.nonces.addResult(nonceResult{Nonce: request.Nonce, Class: rejectedPublishes, Err: rejection})
+	s.recordCallResult(request, rejection)
 	return result{err: rejection}
 }

@@ -31,6 +31,8 @@ type Request struct {
 	ArrivedAt Time `cbor:"43,keyasint,omitzero"`
 	// ArrivalSpan is how much later than ArrivedAt that may have been.
 	ArrivalSpan time.Duration `cbor:"44,keyasint,omitempty"`
+	// CallTime is the time in the call's ID, in Unix milliseconds on the client's clock, or zero.
+	CallTime uint64 `cbor:"47,keyasint,omitempty"`
 	// Operation is encoded under its key in the table operations.
 	Operation Operation `cbor:"-"`
 }

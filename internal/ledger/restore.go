@@ -117,6 +117,7 @@ func restoreState(source io.Reader, config stateConfig, pages pageReader, replac
 	for _, known := range header.Nonces {
 		r.state.nonces.addResult(known)
 	}
+	r.state.nonces.details = header.CallDetails
 	r.rebuildExpiries()
 	return new(r.restoredState), nil
 }

@@ -29,7 +29,8 @@ type snapshotHeader struct {
 	Members                            []memberState
 	Nonces                             []nonceResult
 	SiteCount, EntryCount, SenderCount int
-	Zones                              zoneTable `cbor:",omitzero"`
+	Zones                              zoneTable              `cbor:",omitzero"`
+	CallDetails                        map[uint64]callDetails `cbor:",omitempty"`
 }
 
 func (h *snapshotHeader) isPaged() bool { return h.Scalars.PageLength > 0 }
@@ -72,6 +73,7 @@ func (s *state) captureSnapshot() *snapshotView {
 	view.header = snapshotHeader{
 		Version: unpagedSnapshotVersion, Scalars: s.scalars, Members: slices.Clone(s.members.states), Nonces: slices.Concat(s.nonces.queues[:]...),
 		SiteCount: len(s.sites), EntryCount: len(s.entries), SenderCount: len(s.senders), Zones: s.zones.cloneTable(),
+		CallDetails: maps.Clone(s.nonces.details),
 	}
 	view.expired = slices.Clone(s.recent.expired)
 	if s.PageLength > 0 {

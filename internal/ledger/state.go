@@ -130,6 +130,8 @@ type scalars struct {
 	AuditHead audit.Position
 	// PageLength is that of the last archival. While it is 0, the state has no pages.
 	PageLength int `cbor:",omitempty"`
+	// EvictedCallTimes has, by nonceClass, the highest Request.CallTime of the evicted results. It is replaced, never modified.
+	EvictedCallTimes map[nonceClass]uint64 `cbor:",omitempty"`
 	// Revision decides hasRevisedRules.
 	Revision    revisionStage `cbor:",omitempty"`
 	RosterEdits rosterEdits   `cbor:",omitzero"`

@@ -32,13 +32,13 @@ func (x *exchange) parseCancellation() error {
 	return x.query.err
 }
 
-// cancelCall commits the cancellation of the call with nonce. It returns errCallCancelled on success.
-func (x *exchange) cancelCall(ctx context.Context, site string, nonce uint64) error {
+// cancelCall commits the cancellation of call. It returns errCallCancelled on success.
+func (x *exchange) cancelCall(ctx context.Context, site string, call *ledger.Request) error {
 	if err := checkSiteUpgraded(roster.FindSite(site, x.rosters), ledger.CancelParameter, "true"); err != nil {
 		return err
 	}
 	var response *ledger.Response
-	request := &ledger.Request{Nonce: nonce, Caller: x.claims.Name, Operation: &ledger.CancelCall{}}
+	request := &ledger.Request{Nonce: call.Nonce, CallTime: call.CallTime, Caller: x.claims.Name, Operation: &ledger.CancelCall{}}
 	err := x.gateway.Call(ctx, site, request, func(first *ledger.Response) bool {
 		response = first
 		return false

@@ -43,10 +43,10 @@ func (x *exchange) watchLedger(
 	defer timer.Stop()
 	request.Caller = x.claims.Name
 	if callID := x.request.Header.Get(client.CallIDHeader); callID != "" {
-		request.Nonce = ledger.ComputeNonce(callID, request)
+		request.Nonce, request.CallTime = ledger.ComputeNonce(callID, request), client.ParseCallTime(callID)
 	}
 	if x.isCancellation && request.IsMutation() {
-		return x.cancelCall(ctx, site, request.Nonce)
+		return x.cancelCall(ctx, site, request)
 	}
 	var rejection *client.Problem
 	err := x.gateway.Call(ctx, site, request, func(response *ledger.Response) bool {

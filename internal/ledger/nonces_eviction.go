@@ -1,0 +1,64 @@
+package ledger
+
+import (
+	"maps"
+	"time"
+)
+
+// The table of nonces is bounded, so an unknown call may be the delayed copy of an evicted one. The state keeps the
+// highest call time that has been evicted, and refuses an unknown call that is not newer.
+
+// callDetails belongs to one result in a nonceTable.
+type callDetails struct {
+	_        struct{} `cbor:",toarray"`
+	CallTime uint64
+	// ClosureSalt is set for a CloseZone.
+	ClosureSalt uint64
+}
+
+// computeClosureSalt returns a value that differs between two executions of one call.
+func (s *siteTable) computeClosureSalt() uint64 {
+	if !s.hasRevisedRules() {
+		return 0
+	}
+	return s.Stamp.ClockID ^ uint64(s.Stamp.Upper)
+}
+
+// recordCallResult makes err the result of every later copy of request.
+func (s *state) recordCallResult(request *Request, err *Error) {
+	if request.Nonce == 0 {
+		return
+	}
+	class := s.getNonceClass(request)
+	if queue := s.nonces.queues[class]; len(queue) == maxNonceCount {
+		// A client whose clock is far ahead must not make the calls of the others too old.
+		callTime := min(s.nonces.details[queue[0].Nonce].CallTime, uint64(max(s.Stamp.Wall, 0))/uint64(time.Millisecond))
+		if callTime > s.EvictedCallTimes[class] {
+			times := map[nonceClass]uint64{}
+			maps.Copy(times, s.EvictedCallTimes)
+			times[class], s.EvictedCallTimes = callTime, times
+		}
+	}
+	s.nonces.addResult(nonceResult{Nonce: request.Nonce, Class: class, Err: err})
+	details := callDetails{CallTime: request.CallTime}
+	if _, isClose := request.Operation.(*CloseZone); isClose {
+		details.ClosureSalt = s.computeClosureSalt()
+	}
+	if s.hasRevisedRules() && details != (callDetails{}) {
+		if s.nonces.details == nil {
+			s.nonces.details = map[uint64]callDetails{}
+		}
+		s.nonces.details[request.Nonce] = details
+	}
+}
+
+// checkCallTime refuses a request without a result if its result or its cancellation may have been evicted.
+func (s *state) checkCallTime(request *Request) *Error {
+	class := s.getNonceClass(request)
+	if request.CallTime == 0 || class == cancelledCalls || request.CallTime > max(s.EvictedCallTimes[class], s.EvictedCallTimes[cancelledCalls]) ||
+		request.AsPublish() != nil && s.findKey(computeKey(request)) != nil {
+		return nil
+	}
+	return errorf(Gone, callIDParameter, "%s has the time %d, and site %s no longer has the results of calls that old; an earlier copy may have taken effect",
+		callIDParameter, request.CallTime, s.siteName)
+}
