@@ -30,7 +30,7 @@ func (f *fixture) restoreFromSnapshot() {
 }
 
 func TestDelayedCopyOfAnEvictedCallIsRefused(t *testing.T) {
-	rejected := newPublish("class=robot", func(p *Publish) { p.Subject, p.IfLatest = "z0", "s00~closures~7~1" })
+	rejected := newPublish("class=robot", func(p *Publish) { p.Subject, p.IfLatest = "z0", IfLatestNone })
 	for name, test := range map[string]struct{ original, delayed, filler Operation }{
 		"command":          {&Immobilize{Name: "s00-robot-0", Reason: "battery removed", Duration: time.Hour}, nil, &SetLabels{Name: "unknown"}},
 		"position update":  {&SetPositions{Positions: map[string][]string{"s00-robot-0": {"z1"}}}, nil, &SetPositions{}},
