@@ -53,8 +53,7 @@ func (id *ID) UnmarshalText(text []byte) (err error) {
 }
 
 // maxGapsPerSender bounds a cursor. Beyond it, the oldest expired gap of a sender is dropped, since no ledger
-// can report its messages as delivered any more. If none is expired, the two oldest of one epoch become one wider gap.
-// If all epochs differ, the oldest becomes a bare ID.
+// can report its messages as delivered any more. If none is expired, the oldest becomes a bare ID.
 const maxGapsPerSender = 16
 
 // Cursor holds, for each sender, the last entry that the program has handled, and
@@ -117,7 +116,7 @@ func (c *Cursor) Advance(id ID) {
 
 func (id ID) isGap() bool { return id.GapStart > 0 && id.GapStart <= id.Sequence }
 
-// addGap returns a new array with gaps and id. It exceeds maxGapsPerSender if no gap can be dropped or merged.
+// addGap returns a new array with gaps and id. It exceeds maxGapsPerSender if no gap is expired.
 func addGap(gaps []ID, id ID) []ID {
 	sorted := append(slices.Clone(gaps), id)
 	slices.SortFunc(sorted, func(a, b ID) int { return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.GapStart, b.GapStart)) })
@@ -134,12 +133,6 @@ func addGap(gaps []ID, id ID) []ID {
 	}
 	if index := slices.IndexFunc(merged, func(gap ID) bool { return gap.GapExpired }); index >= 0 {
 		return slices.Delete(merged, index, index+1)
-	}
-	for index := range len(merged) - 1 {
-		if merged[index].Epoch == merged[index+1].Epoch {
-			merged[index+1].GapStart = merged[index].GapStart
-			return slices.Delete(merged, index, index+1)
-		}
 	}
 	return merged
 }

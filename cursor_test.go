@@ -70,8 +70,9 @@ func TestCursorRecordsGapsWithinABound(t *testing.T) {
 	for sequence := uint64(10); sequence <= 100; sequence += 2 {
 		cursor.Advance(newGap(sequence, sequence))
 	}
-	if gaps := cursor.Gaps(); len(gaps) != 16 || gaps[0] != newGap(2, 70) || gaps[1] != newGap(72, 72) {
-		t.Errorf("cursor = %s, expected 16 gaps, the first from 2 to 70", cursor)
+	// A wider gap would cover handled messages, which a wiped node would then refuse.
+	if gaps := cursor.Gaps(); len(gaps) != 16 || gaps[0] != newGap(70, 70) || !strings.HasSuffix(cursor.String(), ",s00~a~1~68,s00~a~1~100:handled") {
+		t.Errorf("cursor = %s, expected the last 16 gaps and the bare ID of the one before", cursor)
 	}
 	for _, text := range []string{"s00~a~1~5:", "s00~a~1~5:0", "s00~a~1~5:6"} {
 		if err := cursor.UnmarshalText([]byte(text)); err == nil || !strings.Contains(err.Error(), text) {

@@ -7,3 +7,4 @@ A directory of an earlier release is adopted by the first node that opens it. It
 Test: `TestDirectoryOfAnotherNodeIsRefused`.
 
 A model tester of the connectors then reused a directory in another fleet with the same names. The owner now includes the fleet authority's key, which the socket's health reports. Test: `TestDirectoryOfAnotherFleetIsRefused`.
+The same tester showed that the site in the owner made `receive` refuse its own directory after `members transfer`. Names are unique in a fleet, so the site is gone. Test: `TestReceiveResumesInItsDirectoryAfterATransferToAnotherSite`.

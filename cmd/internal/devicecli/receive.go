@@ -115,7 +115,7 @@ func reportLastCommit(ctx context.Context, node *kernwick.Node, core *daemon.Dae
 
 func (r *receiver) receiveFromNode(ctx context.Context, node *kernwick.Node) error {
 	committed, _ := node.Committed()
-	return r.writeEntries(ctx, spool.FormatOwner(node.Site(), node.Name(), node.Fleet()), committed, spool.Source{
+	return r.writeEntries(ctx, spool.FormatOwner(node.Name(), node.Fleet()), committed, spool.Source{
 		Subscribe: func(ctx context.Context, cursor kernwick.Cursor) (func() (kernwick.Entry, error), error) {
 			subscription, err := node.Subscribe(cursor)
 			return func() (kernwick.Entry, error) { return subscription.Next(ctx) }, err
@@ -135,7 +135,7 @@ func (r *receiver) receiveFromSocket(ctx context.Context, path string) error {
 	if err != nil {
 		return err
 	}
-	return r.writeEntries(ctx, spool.FormatOwner(health.Site, health.Name, health.Fleet), committed, spool.Source{
+	return r.writeEntries(ctx, spool.FormatOwner(health.Name, health.Fleet), committed, spool.Source{
 		Subscribe: func(ctx context.Context, cursor kernwick.Cursor) (func() (kernwick.Entry, error), error) {
 			stream, err := client.Subscribe(ctx, cursor)
 			return stream.Next, err

@@ -1,11 +1,17 @@
 package devicecli
 
 import (
+	"encoding/json"
+	"errors"
 	"io"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"github.com/kernwick/kernwick"
+	"github.com/kernwick/kernwick/internal/device/local"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
 	"github.com/kernwick/kernwick/internal/ledger"
 )
@@ -23,4 +29,25 @@ func TestReceiveWritesFilesWhileItsLogIsNotRead(t *testing.T) {
 	go func() { result <- command.ExecuteContext(fleet.Context) }()
 	fleet.WaitUntilApplied(fleet.Publish(ledger.Publish{}, nil))
 	fleettest.RequireSuccess(t, <-result)
+}
+
+func TestReceiveResumesInItsDirectoryAfterATransferToAnotherSite(t *testing.T) {
+	outputDirectory := t.TempDir()
+	for _, site := range []string{"s00", "s01"} {
+		path := filepath.Join(t.TempDir(), "socket")
+		listener, err := local.Listen(path)
+		fleettest.RequireSuccess(t, err)
+		// The node answers every request with its health, and ends the subscription without an entry.
+		server := &httptest.Server{Listener: listener, Config: &http.Server{Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.Method == http.MethodGet {
+				_ = json.NewEncoder(writer).Encode(local.Health{Name: "robot", Site: site, Fleet: "aa"})
+			}
+		})}}
+		server.Start()
+		err = (&receiver{outputDirectory: outputDirectory}).receiveFromSocket(t.Context(), path)
+		server.Close()
+		if !errors.Is(err, kernwick.ErrReplaced) {
+			t.Fatalf("error in site %s = %v, expected the end of the subscription", site, err)
+		}
+	}
 }

@@ -29,6 +29,8 @@ type session struct {
 	topics topics
 	node   *local.Client
 	broker *paho.Client
+	// maxPacketBytes is the limit that the broker has announced, or 0.
+	maxPacketBytes int64
 	// entryAcks has the acknowledgements of entries, and zoneAcks those of zone states.
 	entryAcks, zoneAcks chan kernwick.ID
 }
@@ -117,6 +119,9 @@ func (s *session) connectToBroker(ctx context.Context, clientID string, fail fun
 	})
 	if err != nil && answer != nil {
 		return fmt.Errorf("connection refused: %s", (&packets.Connack{ReasonCode: answer.ReasonCode}).Reason())
+	}
+	if err == nil && answer.Properties != nil && answer.Properties.MaximumPacketSize != nil {
+		s.maxPacketBytes = int64(*answer.Properties.MaximumPacketSize)
 	}
 	if err == nil && s.config.CommitMode == CommitOnAck {
 		_, err = s.broker.Subscribe(ctx, &paho.Subscribe{Subscriptions: []paho.SubscribeOptions{{Topic: s.topics.ack, QoS: 1, NoLocal: true}}})

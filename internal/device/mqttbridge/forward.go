@@ -2,7 +2,9 @@ package mqttbridge
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"strings"
 	"time"
 
@@ -11,6 +13,8 @@ import (
 
 	"github.com/kernwick/kernwick"
 )
+
+var errRefused = errors.New("the broker refuses it")
 
 // forwardEntries has one entry outstanding. A consumer that misses it therefore
 // cannot see, or acknowledge, a later one first.
@@ -48,7 +52,20 @@ func (s *session) forwardEntries(ctx context.Context) error {
 
 func (s *session) publishUntilAccepted(ctx context.Context, id kernwick.ID, publication *paho.Publish) error {
 	for attemptCount := 1; ; attemptCount++ {
-		response, err := s.broker.Publish(ctx, publication)
+		isLogged := attemptCount&(attemptCount-1) == 0 // Powers of two keep the log short.
+		response, err := s.publishEntry(ctx, publication)
+		if errors.Is(err, errRefused) {
+			// The connection also carries the zone state, so it stays open.
+			if isLogged {
+				s.config.Logger.Warn("an entry is not published, which blocks all later ones", "id", id, "topic", publication.Topic, "error", err)
+			}
+			select {
+			case <-time.After(s.config.RetryInterval):
+				continue
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
 		if err != nil {
 			return fmt.Errorf("publish %s to %s: %w", id, publication.Topic, err)
 		}
@@ -59,11 +76,25 @@ func (s *session) publishUntilAccepted(ctx context.Context, id kernwick.ID, publ
 		if isAcknowledged, err := s.waitForAck(ctx, id); isAcknowledged || err != nil {
 			return err
 		}
-		if attemptCount&(attemptCount-1) == 0 { // Powers of two keep the log short.
+		if isLogged {
 			s.config.Logger.Warn("no consumer has taken an entry, which blocks all later ones",
 				"id", id, "topic", publication.Topic, "has_subscriber", hasSubscriber, "attempt_count", attemptCount)
 		}
 	}
+}
+
+// publishEntry sends no packet above the broker's limit, since the broker would disconnect.
+func (s *session) publishEntry(ctx context.Context, publication *paho.Publish) (*paho.PublishResponse, error) {
+	if s.maxPacketBytes > 0 {
+		if size, err := publication.Packet().WriteTo(io.Discard); err == nil && size > s.maxPacketBytes {
+			return nil, fmt.Errorf("%w: the packet has %d bytes, and its limit is %d", errRefused, size, s.maxPacketBytes)
+		}
+	}
+	response, err := s.broker.Publish(ctx, publication)
+	if err != nil && response != nil {
+		return nil, fmt.Errorf("%w: %w", errRefused, err)
+	}
+	return response, err
 }
 
 // waitForAck waits for at most RetryInterval, and ignores acknowledgements of other entries.

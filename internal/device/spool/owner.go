@@ -12,10 +12,8 @@ import (
 // ownerFileName holds one line with the owner of the directory's entries.
 const ownerFileName = "owner"
 
-// FormatOwner returns the text that identifies a node. fleet is empty if the node does not report it.
-func FormatOwner(site, name, fleet string) string {
-	return strings.TrimSpace(site + "/" + name + " " + fleet)
-}
+// FormatOwner returns the text that identifies a node, also after its transfer to another site. fleet is empty if the node does not report it.
+func FormatOwner(name, fleet string) string { return strings.TrimSpace(name + " " + fleet) }
 
 // claimDirectory refuses the directory of another node, whose cursor would skip this node's messages.
 func (s *Spool) claimDirectory(owner string) error {

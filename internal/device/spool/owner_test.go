@@ -7,14 +7,14 @@ import (
 	"github.com/kernwick/kernwick"
 )
 
-const testOwner = "s00/robot-1"
+const testOwner = "robot-1"
 
 func TestDirectoryOfAnotherNodeIsRefused(t *testing.T) {
 	directory := t.TempDir()
 	if err := openSpool(t, directory).Close(); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := Open(directory, "s00/robot-2", kernwick.Cursor{}); err == nil || !strings.Contains(err.Error(), testOwner) {
+	if _, err := Open(directory, "robot-2", kernwick.Cursor{}); err == nil || !strings.Contains(err.Error(), testOwner) {
 		t.Fatalf("error = %v, expected one that names the owner", err)
 	}
 	openSpool(t, directory)
@@ -23,7 +23,7 @@ func TestDirectoryOfAnotherNodeIsRefused(t *testing.T) {
 func TestDirectoryOfAnotherFleetIsRefused(t *testing.T) {
 	directory := t.TempDir()
 	for _, fleet := range []string{"", "aa", "", "aa", "bb"} {
-		opened, err := Open(directory, strings.TrimSpace(testOwner+" "+fleet), kernwick.Cursor{})
+		opened, err := Open(directory, FormatOwner(testOwner, fleet), kernwick.Cursor{})
 		if err == nil {
 			err = opened.Close()
 		}
