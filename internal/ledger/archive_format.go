@@ -127,7 +127,9 @@ func (archiveFormat) EstimateMemory(messages []*archivedMessage) int {
 	// messageBytes includes the encoded page, to which the packed positions refer.
 	const messageBytes, destinationBytes = 320, 80
 	total, counted := messageBytes*len(messages), map[*route]bool{}
+	var descriptions feed.DescriptionSizer
 	for i, m := range messages {
+		descriptions.AddDescription(m.header.Description)
 		if i > 0 && m.route == messages[i-1].route || counted[m.route] {
 			continue
 		}
@@ -136,5 +138,5 @@ func (archiveFormat) EstimateMemory(messages []*archivedMessage) int {
 			total += destinationBytes + 8*(len(d.Targets)+len(d.Required))
 		}
 	}
-	return total
+	return total + 2*descriptions.TotalBytes // The encoded page has them too.
 }

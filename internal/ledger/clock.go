@@ -24,6 +24,8 @@ const (
 	clockRetryInterval = 500 * time.Millisecond
 	// maxClockRoundTrip is the slowest exchange that may replace a usable bound.
 	maxClockRoundTrip = 500 * time.Millisecond
+	// maxDriftDivisor allows for a follower whose clock runs 0.1% faster than the leader's.
+	maxDriftDivisor = 1000
 )
 
 // clock is one replica's estimate of ledger time. A follower gets its lower bound
@@ -34,6 +36,8 @@ type clock struct {
 	id                       uint64
 	followsGap               bool
 	lowerOffset, upperOffset int64
+	// observedAt is when the last stamp of another leader was applied.
+	observedAt monotonic.Time
 	// boundedID is the ClockID of which upperOffset is an upper bound.
 	boundedID uint64
 	// queriedAt is when the last query was sent, and nextQueryAt when the next is due.
@@ -58,13 +62,22 @@ func (c *clock) observeStamp(now monotonic.Time, previous, applied *stamp) {
 		c.boundedID = c.id
 		return
 	}
-	c.lowerOffset = int64(applied.Lower) - int64(now)
+	earlierBound := c.lowerOffset - int64(now.Sub(c.observedAt))/maxDriftDivisor
+	c.lowerOffset, c.observedAt = int64(applied.Lower)-int64(now), now
 	if applied.ClockID != previous.ClockID {
 		c.nextQueryAt = 0
 		return
 	}
 	// The leader may have added more than its clock lost, and its deadlines count from there. The next query removes any excess.
-	c.upperOffset += max(int64(applied.Upper-previous.Upper)-int64(applied.Lower-previous.Lower), 0)
+	lostByLeader := max(int64(applied.Upper-previous.Upper)-int64(applied.Lower-previous.Lower), 0)
+	c.upperOffset += lostByLeader
+	// A stamp that is applied late, as after a pause, is a weaker bound than an earlier one.
+	c.lowerOffset = max(c.lowerOffset, earlierBound-lostByLeader)
+}
+
+// skipOutage continues the lower clock from last, the stamp before a resumption, also on a voter that kept running.
+func (c *clock) skipOutage(now monotonic.Time, last *stamp) {
+	c.lowerOffset, c.observedAt = int64(last.Lower)-int64(now), now
 }
 
 // observeReading advances the upper clock by the time for which this node's clock has stood still.

@@ -28,6 +28,8 @@ const stepDuration = time.Millisecond
 
 // testNode is the Host of one replica. Each node's monotonic clock has another origin.
 type testNode struct {
+	// birthTime, unless 0, is that of every file of disk.
+	birthTime          int64
 	cluster            *testCluster
 	name               string
 	replica            *Replica
@@ -80,7 +82,7 @@ func (n *testNode) startReplica() {
 	n.origin, n.events, n.deadline, n.payloads = time.Duration(c.random.Uint64()>>16), nil, 0, map[message.Digest]int{}
 	var err error
 	n.replica, err = OpenReplica(n.getTime(), ReplicaConfig{
-		Site: "s00", Self: n.name, Rosters: c.rosters, FS: n.disk, Random: c.random, Limits: c.limits, Host: n,
+		Site: "s00", Self: n.name, Rosters: c.rosters, FS: n.getFiles(), Random: c.random, Limits: c.limits, Host: n,
 		WallTime: func() time.Time { return time.Unix(1_800_000_000, int64(c.now)).Add(n.wallOffset) },
 		Submit:   n.submitJob,
 	})

@@ -33,7 +33,10 @@ func (m machine) Apply(now monotonic.Time, index uint64, data []byte) {
 	}
 }
 
-func (m machine) ApplyResumption(_ monotonic.Time, _ uint64, resumption consensus.Resumption) {
+func (m machine) ApplyResumption(now monotonic.Time, _ uint64, resumption consensus.Resumption) {
+	if m.leadership == nil {
+		m.clock.skipOutage(now, &m.state.Stamp)
+	}
 	m.state.applyResumption(resumption)
 }
 

@@ -76,6 +76,7 @@ type Replica struct {
 	servedVoters map[string]bool
 	isOpening    bool
 	reopening    reopening
+	provenance   provenance
 
 	auditLog *audit.Log
 	// forwardedReads has the audit queries that wait for another voter, by a random ID.
@@ -106,6 +107,7 @@ func OpenReplica(now monotonic.Time, config ReplicaConfig) (*Replica, error) {
 	r.upgrade.announcements = map[string]announcement{}
 	r.revision = revisionProgress{supportedAt: map[string]monotonic.Time{}, contactedVoters: map[string]bool{}}
 	r.openAuditLog()
+	r.provenance = readProvenance(config.FS)
 	if err := r.openState(now); err != nil {
 		return nil, fmt.Errorf("open the ledger of site %s: %w", config.Site, err)
 	}
@@ -213,6 +215,7 @@ func (r *Replica) advanceRounds(now monotonic.Time) monotonic.Time {
 		deadline := r.group.Advance(now)
 		deadline = min(deadline, r.advanceLeadership(now), r.advanceUpgrade(now), r.advanceClock(now), r.auditLog.Advance(now))
 		deadline = min(deadline, r.announceRevision(now), r.proposeArchival(now), r.advanceFetch(now), r.pages.Advance(now))
+		r.advanceProvenance(now)
 		if !r.hasNewWork {
 			return deadline
 		}

@@ -30,11 +30,34 @@ func (n *Interner) internDescription(value Description) (shared *Description, ad
 	if known := n.descriptions[value.descriptionKey]; known != nil && slices.Equal(known.Attributes, value.Attributes) {
 		return known, 0
 	}
-	addedBytes = descriptionBytes + len(value.Sender) + len(value.ContentType) + len(value.Subject)
-	for _, attribute := range value.Attributes {
-		addedBytes += attributeBytes + len(attribute.Key) + len(attribute.Value)
+	return putBounded(&n.descriptions, value.descriptionKey, new(value)), value.estimateMemory()
+}
+
+func (d *Description) estimateMemory() int {
+	total := descriptionBytes + len(d.Sender) + len(d.ContentType) + len(d.Subject)
+	for _, attribute := range d.Attributes {
+		total += attributeBytes + len(attribute.Key) + len(attribute.Value)
 	}
-	return putBounded(&n.descriptions, value.descriptionKey, new(value)), addedBytes
+	return total
+}
+
+// DescriptionSizer sums the memory of distinct descriptions. The zero value is empty.
+type DescriptionSizer struct {
+	TotalBytes int
+	last       *Description
+	isCounted  map[*Description]bool
+}
+
+// AddDescription counts description, unless it is counted already.
+func (s *DescriptionSizer) AddDescription(description *Description) {
+	if description == s.last || s.isCounted[description] {
+		return
+	}
+	if s.isCounted == nil {
+		s.isCounted = map[*Description]bool{}
+	}
+	s.last, s.isCounted[description] = description, true
+	s.TotalBytes += description.estimateMemory()
 }
 
 // InternAudience returns an audience that equals value. addedBytes is its memory, or 0 if it is shared.

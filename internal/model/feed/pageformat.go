@@ -130,5 +130,11 @@ func (pageFormat) EstimateMemory(records []*Record) int {
 			audiences[record.Audience] = true
 		}
 	}
-	return len(records) * (recordBytes + sampleBytes/max(len(sample), 1))
+	var descriptions DescriptionSizer
+	for _, record := range records {
+		if record.Kind == Publish {
+			descriptions.AddDescription(record.Header.Description)
+		}
+	}
+	return len(records)*(recordBytes+sampleBytes/max(len(sample), 1)) + descriptions.TotalBytes
 }
