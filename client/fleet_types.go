@@ -213,6 +213,8 @@ type Site struct {
 	RetainedBytes    uint64 `json:"retained_bytes"`
 	// LapsedPositions is the number of robots whose position is past its ttl.
 	LapsedPositions int `json:"lapsed_positions"`
+	// RemovedRobots is the number of removed robots that are not declared off site. Each blocks every zone.
+	RemovedRobots int `json:"removed_robots"`
 	// Immobilized is the number of robots that are declared immobilized.
 	Immobilized int `json:"immobilized"`
 	// DuplicateIdentities lists the members whose credentials several devices use.

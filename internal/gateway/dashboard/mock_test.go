@@ -62,8 +62,8 @@ func buildMembers() (list client.MemberList) {
 	return list
 }
 
-func startMockGateway(t *testing.T) *mockGateway {
-	gateway, mux := &mockGateway{}, http.NewServeMux()
+func (g *mockGateway) newHandler() http.Handler {
+	mux := http.NewServeMux()
 	dashboard.Register(mux)
 	counts := client.Counts{Total: 600, Delivered: 596, Pending: 3, Refused: 1}
 	status := client.Status{
@@ -96,9 +96,14 @@ func startMockGateway(t *testing.T) *mockGateway {
 		sendEvent(writer, client.EventProgress, client.Progress{})
 		sendEvent(writer, client.EventEnd, struct{}{})
 	})
-	mux.HandleFunc("GET /v1/messages/{id}/clearance/events", gateway.streamClearance)
-	mux.HandleFunc("GET /v1/sites/{site}/zones/events", gateway.streamZones)
-	server := httptest.NewUnstartedServer(requireReadToken(mux))
+	mux.HandleFunc("GET /v1/messages/{id}/clearance/events", g.streamClearance)
+	mux.HandleFunc("GET /v1/sites/{site}/zones/events", g.streamZones)
+	return requireReadToken(mux)
+}
+
+func startMockGateway(t *testing.T) *mockGateway {
+	gateway := &mockGateway{}
+	server := httptest.NewUnstartedServer(gateway.newHandler())
 	server.EnableHTTP2 = true
 	server.StartTLS()
 	t.Cleanup(func() { server.CloseClientConnections(); server.Close() })

@@ -47,7 +47,7 @@ export class Poll {
   }
 
   async #run(path, signal, notify) {
-    for (let staleTimer; !signal.aborted; await sleep(this.#intervalMillis, signal)) {
+    for (let staleTimer; !signal.aborted;) {
       const getAge = startStopwatch();
       try {
         const response = await sendRequest(path, AbortSignal.any([signal, AbortSignal.timeout(requestTimeoutMillis)]));
@@ -58,6 +58,7 @@ export class Poll {
         this.error = describeError(error);
       }
       notify();
+      await sleep(this.#intervalMillis - getAge(), signal);
     }
   }
 }

@@ -20,7 +20,7 @@ const robotCauses = {
   restarted: "has restarted and not confirmed again",
   duplicate: "shares its credentials with another device",
   unsupported: "does not read zone state, and the closure has no payload",
-  removed: "is removed, but still positioned here",
+  removed: "is removed, but not declared off site",
   unknown_position: "has no position, so it may be here",
 };
 
@@ -40,8 +40,8 @@ export function followClearance({ messageID, site, zone }, signal) {
   });
 }
 
-// describeClearance lists the blocking robots first.
-export function describeClearance({ clear, total, blocking, cause, immobilized = [], stopped = [] }, subject = "the closure") {
+// describeClearance lists the blocking robots first. describeRobot returns a suffix for the line of each.
+export function describeClearance({ clear, total, blocking, cause, immobilized = [], stopped = [] }, subject, describeRobot = () => "") {
   const exceptions = [
     ...immobilized.map(({ name, caller, reason }) => `${name} has not confirmed, but ${caller} declared it immobilized: ${reason}`),
     ...stopped.map(({ name }) => `${name} has not confirmed, and counts only by its stop guarantee`),
@@ -53,7 +53,7 @@ export function describeClearance({ clear, total, blocking, cause, immobilized =
     return { reason, details: exceptions };
   }
   const reason = cause ? messageCauses[cause] ?? cause : `Blocked by ${formatCount(blocking.length, "robot")}; ${total} in the zone.`;
-  return { reason, details: [...blocking.map((robot) => `${robot.name} ${robotCauses[robot.cause] ?? robot.cause}`), ...exceptions] };
+  return { reason, details: [...blocking.map((robot) => `${robot.name} ${robotCauses[robot.cause] ?? robot.cause}${describeRobot(robot.name)}`), ...exceptions] };
 }
 
 function showVerdict(verdict, title, reason, details) {

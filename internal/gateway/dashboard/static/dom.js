@@ -29,6 +29,17 @@ export function setChildren(id, children) {
   while (parent.children.length > children.length) parent.lastElementChild.remove();
 }
 
+// patchChildren is setChildren for elements with scrolling lists: it also keeps each changed element whose attributes are equal.
+export function patchChildren(parent, children) {
+  children.forEach((child, index) => {
+    const existing = parent.childNodes[index];
+    if (!existing) parent.append(child);
+    else if (existing.cloneNode().isEqualNode(child.cloneNode())) patchChildren(existing, [...child.childNodes]);
+    else existing.replaceWith(child);
+  });
+  while (parent.childNodes.length > children.length) parent.lastChild.remove();
+}
+
 export function createLink(selection, isCurrent, properties, ...children) {
   return createElement("a", { href: `#${new URLSearchParams(selection)}`, ariaCurrent: String(isCurrent), ...properties }, ...children);
 }

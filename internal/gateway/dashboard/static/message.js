@@ -81,7 +81,9 @@ export class MessageView {
       const query = new URLSearchParams({ selector: `site=${this.#targetSite}`, include_removed: true });
       this.#members = new Poll(`members?${query}`, detailIntervalMillis, this.#signal, this.#scheduleRender);
     }
-    if (!this.#hasClearance && this.#getZones(senderSite)?.includes(status.subject)) {
+    // The message that carries the payload of a closure ends before that closure, whose clearance is in the zone's tile.
+    const isClosurePayload = status.sender === `${senderSite}/kernwick.closures`;
+    if (!this.#hasClearance && !isClosurePayload && this.#getZones(senderSite)?.includes(status.subject)) {
       this.#hasClearance = true;
       followClearance({ messageID: this.#id, site: senderSite, zone: status.subject }, this.#signal);
       getElement("clearance").hidden = false;

@@ -12,6 +12,10 @@ export function followMessages(filter, selectedID, signal) {
   let shown = [];
   setText("message-scope", sender || site);
   list.classList.add("stale");
+  if (list.dataset.query !== String(query)) {
+    list.dataset.query = query;
+    setChildren("messages", []);
+  }
   const poll = new Poll(`messages?${query}`, pollIntervalMillis, signal, () => {
     const latest = poll.value?.messages ?? [];
     // Rows must not move under the pointer or the focus.

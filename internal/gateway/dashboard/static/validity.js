@@ -16,15 +16,19 @@ export function followValidStates(path, signal, { eventName, showState, showUnkn
   };
   const handleConnect = () => {
     const getRemainingMillis = createValidityClock();
+    let hasLapsed = false;
     return (name, state) => {
       if (name !== eventName && name !== "heartbeat") return;
+      // The time for which a request has waited shortens every state of its stream.
+      if (hasLapsed) throw new Error("the previous state lapsed before this one arrived");
       clearInterval(lapseTimer);
       if (!isFinal(state)) {
         const remainingMillis = getRemainingMillis(state) - safetyMarginMillis;
         if (!(remainingMillis > 0)) throw new Error(`the state lapsed ${-remainingMillis} ms ago`);
         const getAge = startStopwatch();
         lapseTimer = setInterval(() => {
-          if (getAge() >= remainingMillis) endValidity("The gateway has not renewed its answer.");
+          hasLapsed = getAge() >= remainingMillis;
+          if (hasLapsed) endValidity("The gateway has not renewed its answer.");
         }, lapseCheckIntervalMillis);
       }
       showState(state);

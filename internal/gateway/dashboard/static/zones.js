@@ -1,15 +1,29 @@
 // The zones of a site. Only a closed zone can be green, and only while its result is provably fresh.
+import { Poll } from "./api.js";
 import { describeClearance } from "./clearance.js";
-import { createElement, formatAge, setChildren, setText } from "./dom.js";
+import { createElement, formatAge, getElement, patchChildren, setChildren, setText } from "./dom.js";
 import { followValidStates } from "./validity.js";
 
 // The order of the keys is that of the tiles.
 const titles = { "not-clear": "CLOSED, NOT\u00a0CLEAR", clear: "CLOSED, CLEAR", open: "OPEN", unknown: "UNKNOWN" };
 
+const membersIntervalMillis = 2000;
+
 const getVerdict = ({ closed, clear }) => (closed !== true ? "open" : clear === true ? "clear" : "not-clear");
 
 export function followZones(site, signal) {
   let zones = [];
+  // The members are polled from the first blocking robot on.
+  let members;
+  const describeRobot = (name) => {
+    members ??= new Poll(`members?${new URLSearchParams({ selector: `site=${site}` })}`, membersIntervalMillis, signal, () => {});
+    const member = members.isFresh() && members.value.members.find((candidate) => candidate.name === name);
+    const faults = [
+      member?.connection === "unreachable" && `unreachable, ${member.last_seen_at ? `last seen ${formatAge(member.last_seen_at)}` : "not seen"}`,
+      member?.storage_failed && "its disk is full or failing",
+    ].filter(Boolean);
+    return faults.length > 0 ? ` (${faults.join("; ")})` : "";
+  };
   setText("zone-scope", site);
   followValidStates(`sites/${encodeURIComponent(site)}/zones/events`, signal, {
     eventName: "zones",
@@ -17,7 +31,8 @@ export function followZones(site, signal) {
       const getRank = (zone) => Object.keys(titles).indexOf(getVerdict(zone));
       zones = state.zones.toSorted((a, b) => getRank(a) - getRank(b));
       setText("zones-note", zones.length === 0 ? "This site has no zones." : "");
-      setChildren("zone-states", zones.map((zone) => createTile(zone.zone, getVerdict(zone), zone.closed ? listDetails(zone) : [])));
+      const tiles = zones.map((zone) => createTile(zone.zone, getVerdict(zone), zone.closed ? listDetails(zone, describeRobot) : []));
+      patchChildren(getElement("zone-states"), tiles);
     },
     showUnknown(reason) {
       setText("zones-note", `${reason} Treat every zone as not clear.`);
@@ -26,8 +41,8 @@ export function followZones(site, signal) {
   });
 }
 
-function listDetails(zone) {
-  const { reason, details } = describeClearance(zone);
+function listDetails(zone, describeRobot) {
+  const { reason, details } = describeClearance(zone, "the closure", describeRobot);
   const holders = (zone.holders ?? []).map((holder) => `Held by ${holder.name}, ${formatAge(holder.closed_at)}${holder.reason ? `: ${holder.reason}` : ""}`);
   const createList = (lines) => createElement("ul", {}, ...lines.map((text) => createElement("li", {}, text)));
   return [createElement("p", {}, reason), createList(details), createList(holders)];
