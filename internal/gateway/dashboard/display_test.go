@@ -12,6 +12,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/gateway/dashboard"
 )
 
@@ -111,4 +112,36 @@ func TestRemovedRobotAndDuplicateMarkTheirSite(t *testing.T) {
 	}})
 	b.waitForText("#site-problems", "s01: 1 robot removed but not declared off site")
 	b.waitForText("#site-problems", "s02: several devices use the credentials of s02-robot-0001")
+}
+
+// Over HTTP/1.1 a browser opens at most six connections to a gateway, for all its windows.
+func TestTwoWindowsLeaveAConnectionForPolls(t *testing.T) {
+	const connectionLimit, windowCount = 6, 2
+	var streamCount atomic.Int64
+	countStream := func(handle http.HandlerFunc) http.HandlerFunc {
+		return func(writer http.ResponseWriter, request *http.Request) {
+			streamCount.Add(1)
+			defer streamCount.Add(-1)
+			handle(writer, request)
+		}
+	}
+	gateway := &mockGateway{}
+	b := openMockWith(t, "#site=s00&message="+mockID, map[string]http.HandlerFunc{
+		"/v1/sites/{site}/zones/events":      countStream(gateway.streamZones),
+		"/v1/messages/{id}/clearance/events": countStream(gateway.streamClearance),
+		"/v1/messages/{id}/events": countStream(func(writer http.ResponseWriter, request *http.Request) {
+			for ; request.Context().Err() == nil; time.Sleep(client.HeartbeatInterval) {
+				sendEvent(writer, client.EventProgress, client.Progress{})
+			}
+		}),
+	})
+	b.waitForVerdict("clear")
+	var symptom error
+	for attempt := 0; attempt < 40 && symptom == nil; attempt++ {
+		time.Sleep(client.HeartbeatInterval)
+		if count := streamCount.Load(); count*windowCount >= connectionLimit {
+			symptom = fmt.Errorf("a window holds %d streams, so %d windows use all %d connections", count, windowCount, connectionLimit)
+		}
+	}
+	knownbug.ExpectFailure(t, "DASHBOARD-6", symptom)
 }
