@@ -33,6 +33,7 @@ func (r *Replica) getHealth(now monotonic.Time, query *HealthQuery) *Health {
 		Site: r.config.Site, Epoch: current.Epoch, RosterVersion: r.Roster().Version, Zones: r.Roster().Zones, MemberCount: live.Len(),
 		UnknownPositionCount: current.selectRobots().Difference(current.members.positioned).Len(),
 		LapsedPositionCount:  len(current.listLapsedRobots(r.clock.getUpper(now))),
+		RemovedRobotCount:    current.selectRobots().Difference(live).Len(),
 		SourceSequence:       current.PositionFeed.SourceSequence,
 		SenderCount:          len(current.senders), MessageCount: current.countMessages(),
 		RetainedCount: current.countRetainedMessages(), RetainedBytes: current.getRetainedBytes(), MessageMemoryBytes: current.estimateMemory(),

@@ -343,6 +343,8 @@ type Health struct {
 	Settings roster.Settings
 
 	MemberCount, ConnectedCount int
+	// RemovedRobotCount is the number of removed robots that are not declared off site.
+	RemovedRobotCount int `cbor:",omitempty"`
 	// UnknownPositionCount is the number of robots without a position.
 	UnknownPositionCount int
 	PositionsStale       bool
