@@ -2,7 +2,6 @@ package link
 
 import (
 	"net/netip"
-	"time"
 
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/transport/link/recovery"
@@ -14,7 +13,7 @@ const maxBaselineCount = 1 << 13
 // baseline is the round-trip time with empty queues on a leaf's last link.
 type baseline struct {
 	address netip.Addr
-	rtt     time.Duration
+	rtt     recovery.Baseline
 }
 
 // baselines is by leaf name. Leaves that return together open their links on a congested radio. Each would take the
@@ -29,7 +28,7 @@ func (b baselines) saveBaseline(c *connection, rtt *recovery.RTT) {
 	if len(b) >= maxBaselineCount {
 		clear(b)
 	}
-	b[c.Peer().Name] = baseline{address: c.path.address.Addr(), rtt: rtt.Base()}
+	b[c.Peer().Name] = baseline{address: c.path.address.Addr(), rtt: rtt.GetBaseline()}
 }
 
 // restoreBaseline is called when a link is established.

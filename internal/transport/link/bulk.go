@@ -47,6 +47,7 @@ type bulkLimits struct {
 	jitter, lastPatchSample time.Duration
 	clock                   patchClock
 	relayBytes              rate.Meter
+	slowdown                slowdown
 }
 
 // bulkPacing is one link's part of the limits.
@@ -63,6 +64,7 @@ type bulkPacing struct {
 	// bulkResumeAt is the link's next turn while its window is exhausted.
 	bulkResumeAt monotonic.Time
 	isPatchLate  bool
+	baseCheck    baseCheck
 }
 
 // SetPatchLate gives the patches of a leaf its full rate. A device that has fallen behind would otherwise stay behind.
@@ -121,7 +123,11 @@ func (b *bulkPacing) adjustDelayWindow(now monotonic.Time, sample time.Duration,
 			limits.patchQueueDelay += (queueDelay - limits.patchQueueDelay) / 16
 		}
 	}
+	previousSize := b.sender.delayWindow.Size()
 	b.sender.delayWindow.Adjust(now, sample, &b.sender.rtt, ackedBytes, urgency)
+	if b.connection.hasLeaf() && urgency.ExtraQueueDelay == 0 {
+		b.updateSlowdown(now, b.sender.delayWindow.Size() < previousSize)
+	}
 }
 
 // admitBulk reports whether a bulk packet of cost may be sent, and arranges for another attempt if not.
@@ -135,6 +141,9 @@ func (b *bulkPacing) admitBulk(now monotonic.Time, cost int64) bool {
 	}
 	if patchTime < b.refilledAt {
 		resumeAt = max(resumeAt, clock.findNodeTime(b.refilledAt))
+	}
+	if b.waitForSlowdown(now) {
+		resumeAt = max(resumeAt, b.shared.slowdown.endsAt)
 	}
 	if now < resumeAt {
 		b.sender.resumeAt = min(b.sender.resumeAt, resumeAt)

@@ -102,7 +102,7 @@ func NewEndpoint(now monotonic.Time, config Config) *Endpoint {
 		baselines: baselines{},
 		resets:    resets{links: map[handshake.ConnectionID]*Link{}},
 	}
-	e.heardAt = now
+	e.heardAt, e.bulk.slowdown.getWallTime = now, config.WallTime
 	if e.self.Role == identity.Leaf {
 		e.budget = credit.NewLeafBudget(now, bufferBytes, rate)
 		e.handshakeTokens = credit.NewBucket(now, leafRequestsPerSecond, leafRequestBurst)

@@ -119,6 +119,9 @@ func (l *Link) handleAck(now monotonic.Time, ack *frame.Acknowledgement) error {
 func (l *Link) addRoundTripSample(now monotonic.Time, ackDelay time.Duration, delayLimitedBytes int64) {
 	// Clock drift over a long delay could make the difference negative.
 	sample := max(now.Sub(l.flight.ackedSentAt)-ackDelay, time.Microsecond)
+	if now < l.endpoint.bulk.slowdown.radioFullUntil {
+		l.rtt.HoldInheritedBase(now)
+	}
 	l.rtt.AddSample(now, sample)
 	if delayLimitedBytes > 0 {
 		l.adjustDelayWindow(now, sample, delayLimitedBytes)

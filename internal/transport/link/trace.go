@@ -45,7 +45,7 @@ func (t *tracer) traceSentPacket(event string, number uint32, packet *sentPacket
 			slog.Int64("in_flight", t.sender.flight.bytes), slog.Int64("overtaken", t.sender.flight.overtaken.bytes),
 			slog.Int64("window", t.sender.allowance.Grant.Window), slog.Int64("rate", t.sender.allowance.Grant.BytesPerSecond),
 			slog.Int64("delay_window", t.sender.delayWindow.Size()), slog.Int64("rtt_ms", t.sender.rtt.Smoothed().Milliseconds()),
-			slog.Int64("probe_timeout_ms", t.sender.rtt.ProbeTimeout().Milliseconds()), slog.Any("via", t.connection.path.via))
+			slog.Int64("base_rtt_ms", t.sender.rtt.Base().Milliseconds()), slog.Int64("probe_timeout_ms", t.sender.rtt.ProbeTimeout().Milliseconds()), slog.Any("via", t.connection.path.via))
 	}
 }
 

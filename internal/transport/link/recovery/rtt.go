@@ -33,8 +33,16 @@ type RTT struct {
 	// saved is current without the samples from savedAt on.
 	saved   minimumFilter
 	savedAt monotonic.Time
-	// inheritedBase takes the place of previousBase in the first period, unless it is 0.
-	inheritedBase time.Duration
+	// inherited takes the place of previousBase in the first period, unless it is zero.
+	inherited Baseline
+	// inheritedUntil is the latest end of a first period with an inherited base.
+	inheritedUntil monotonic.Time
+}
+
+// Baseline is the base of a link, and the time at which that link would forget it.
+type Baseline struct {
+	rtt       time.Duration
+	expiresAt monotonic.Time
 }
 
 // NewRTT returns an estimate that the first sample replaces. A guess of 0 means unknown.
@@ -49,10 +57,11 @@ func NewRTT(guess time.Duration) RTT {
 // AddSample adds a round-trip time that excludes the receiver's acknowledgement delay.
 func (r *RTT) AddSample(now monotonic.Time, sample time.Duration) {
 	if r.periodEndsAt == 0 {
-		inheritedBase := r.inheritedBase
+		inherited := r.inherited
 		*r = RTT{smoothed: sample, variation: sample / 4, current: minimumFilter{lowest: sample, lowestAt: now}, previousBase: math.MaxInt64, periodEndsAt: now.Add(basePeriod)}
-		if inheritedBase > 0 {
-			r.previousBase, r.periodEndsAt = inheritedBase, now.Add(inheritedBasePeriod)
+		if inherited.rtt > 0 {
+			r.previousBase, r.periodEndsAt = inherited.rtt, now.Add(inheritedBasePeriod)
+			r.inheritedUntil = min(inherited.expiresAt, now.Add(basePeriod))
 		}
 	}
 	if now >= r.periodEndsAt {
@@ -75,7 +84,26 @@ func (r *RTT) DiscardRecentSamples(now monotonic.Time) {
 }
 
 // InheritBase makes the base of an earlier link over the same path count for a short time after the first sample.
-func (r *RTT) InheritBase(base time.Duration) { r.inheritedBase = base }
+func (r *RTT) InheritBase(earlier Baseline) { r.inherited = earlier }
+
+// HoldInheritedBase is called while a queue, and not a slower path, may explain higher samples.
+// The inherited base then lasts at most as long as it would have on the earlier link.
+func (r *RTT) HoldInheritedBase(now monotonic.Time) {
+	if now < r.inheritedUntil && r.periodEndsAt != 0 {
+		r.periodEndsAt = max(r.periodEndsAt, min(now.Add(inheritedBasePeriod), r.inheritedUntil))
+	}
+}
+
+// GetBaseline returns the argument of InheritBase for a later link. An inherited base keeps its expiry.
+func (r *RTT) GetBaseline() Baseline {
+	switch {
+	case r.periodEndsAt == 0:
+		return r.inherited
+	case r.previousBase < r.current.getMinimum():
+		return Baseline{rtt: r.previousBase, expiresAt: max(r.periodEndsAt, r.inheritedUntil)}
+	}
+	return Baseline{rtt: r.Base(), expiresAt: r.periodEndsAt.Add(basePeriod)}
+}
 
 // Restart lets the next sample replace the estimate, because the path has changed.
 func (r *RTT) Restart() { r.periodEndsAt = 0 }

@@ -70,6 +70,9 @@ func (w *DelayWindow) Admit(now monotonic.Time) bool {
 // IsExhausted reports whether the queue is too long although the window allows only one datagram.
 func (w *DelayWindow) IsExhausted() bool { return w.isAboveTarget && !w.CanShrink() }
 
+// IsEmpty reports whether no packet is in flight.
+func (w *DelayWindow) IsEmpty() bool { return w.inFlight == 0 }
+
 // CanShrink reports whether the window allows more than one datagram.
 func (w *DelayWindow) CanShrink() bool { return w.size >= 2*w.datagramBytes }
 
