@@ -51,6 +51,9 @@ type Router struct {
 	byLink       map[*link.Link]*peer
 	parent       *link.Link
 
+	// confirmedAt has, by site, the last time at which a neighbor has stated that the leader had a quorum.
+	confirmedAt map[string]monotonic.Time
+
 	routes      map[string]*route
 	routeList   []*route
 	needsRoutes bool

@@ -111,6 +111,14 @@ func (r *Router) handleSurveyReply(from *link.Link, reply wire.Envelope) error {
 	return nil
 }
 
+// RecordConfirmation notes that the leader of site had a quorum at confirmedAt.
+func (r *Router) RecordConfirmation(site string, confirmedAt monotonic.Time) {
+	if r.confirmedAt == nil {
+		r.confirmedAt = map[string]monotonic.Time{}
+	}
+	r.confirmedAt[site] = max(r.confirmedAt[site], confirmedAt)
+}
+
 // startRecovery forces a recovery with every voter that answers a survey.
 func (r *Router) startRecovery(now monotonic.Time, site string, request ledger.Request, respond func(*ledger.Response)) (cancel func()) {
 	replica := r.FindReplica(site)
@@ -119,7 +127,13 @@ func (r *Router) startRecovery(now monotonic.Time, site string, request ledger.R
 			fmt.Sprintf("gateway %s is not a voter of site %q; send the recovery to a surviving voter", r.config.Self.Name, site))
 	}
 	var cancelStep func()
+	requestedAt := now
 	cancelStep = r.startSurvey(now, site, recoverySurveyTimeout, func(now monotonic.Time, health *ledger.Health) {
+		if leader, _ := replica.Leader(); leader == "" && r.confirmedAt[site] > requestedAt {
+			rejectRequest(respond, ledger.Conflict, "site", fmt.Sprintf("the ledger of site %s still has a quorum, which %s hears through a relay; "+
+				"a recovery would fork it, so reconnect the voters or stop them", site, r.config.Self.Name))
+			return
+		}
 		survivors, err := ledger.SelectSurvivors(health.Voters)
 		if err != nil {
 			respond(&ledger.Response{Err: err})

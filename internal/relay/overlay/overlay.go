@@ -29,6 +29,8 @@ type Upstream struct {
 
 // Leaders is the part of a node that finds the leaders of ledgers.
 type Leaders interface {
+	// RecordConfirmation receives a time at which, according to a detour, the leader of site had a quorum.
+	RecordConfirmation(site string, confirmedAt monotonic.Time)
 	// FindLeader returns a gateway's path to the leader of site.
 	FindLeader(now monotonic.Time, site string) Upstream
 	// Generation increases whenever a result of FindLeader changes.
@@ -147,6 +149,7 @@ func (o *Overlay) HandleStatus(now monotonic.Time, from *link.Link, status wire.
 	currentAt = max(currentAt, o.repair.handleStatus(now, from, status.Status))
 	// A gateway calls the leader only directly. On a detour it stays stale, so that devices move to one that can register them.
 	if o.config.Self.Role == identity.Gateway && o.repair.detour != nil {
+		o.config.Leaders.RecordConfirmation(status.Site, currentAt)
 		return 0
 	}
 	return currentAt
