@@ -12,4 +12,4 @@ declares its history lost. A voter that catches up with a live ledger marks its 
 **Open.** Restored snapshots of a volume or virtual machine, a restore that overwrites files in place, backups of earlier releases, and empty disks
 are bit for bit an ordinary cold start or a first boot. They still need a witness, as does a file system without birth times.
 
-**Test.** `TestColdStartFromCopiedFilesCountsAsLostHistory`.
+**Tests.** `TestColdStartFromCopiedFilesCountsAsLostHistory`. `TestRestoredVolumesWithoutAWitnessCountAsLostHistory` is an expected failure.

@@ -30,8 +30,10 @@ A ledger keeps the names of replaced members for good.
 ## Open
 
 - The successor may be handed retained messages, or gap notices, that were meant for the lost member. Records do not name the roster of their targets.
-- A relay other than a gateway keeps a lost roster until the site's version exceeds it. Until then it serves the lost member, whose receipts do not count, and not the successor.
+  `TestSuccessorIsNotHandedTheMessagesOfTheLostMember` is an expected failure.
+- A relay other than a gateway keeps a lost roster until the site's version exceeds it. Until then it honors later removals, but serves the lost member, whose receipts do not count, and not the successor.
 - An export without a quorum, and the lost history's own audit events, name members by the current roster.
 - A relay of an earlier release sends no fingerprints for its devices.
 
-**Tests.** `TestRostersOfALostAndANewHistoryAreMerged`, `TestSuccessorAtAnIndexConfirmsNothingForTheLostMember`, `TestClaimsCountOnlyForMembersThatBothRostersHave`.
+**Tests.** `TestRostersOfALostAndANewHistoryAreMerged`, `TestRunningSuccessorDoesNotConfirmForTheLostMember`, `TestRelayWithALostRosterHonorsALaterRemoval`,
+`TestSuccessorAtAnIndexConfirmsNothingForTheLostMember`, `TestClaimsCountOnlyForMembersThatBothRostersHave`.

@@ -6,9 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/node/engine"
 	"github.com/kernwick/kernwick/lab/scenario"
@@ -79,4 +82,67 @@ func listLeafNames(site *roster.Roster) (names []string) {
 		}
 	}
 	return names
+}
+
+// reuseIndexOfRobot3 returns a retained message to a lost member whose index robot3, which runs, has now.
+func reuseIndexOfRobot3(t *testing.T) (*testFleet, message.ID) {
+	var successor roster.Member
+	f := startFleet(t, fleetOptions{sites: []string{defaultSite, defaultSite}, configure: func(config *engine.Config, _ *fleet.Authority) {
+		if successor.Name != "" && len(config.Rosters) > 0 {
+			genesis := *config.Rosters[0]
+			genesis.Members = genesis.Members[:len(genesis.Members)-1]
+			config.Rosters = []*roster.Roster{&genesis, config.Rosters[1]}
+		}
+	}})
+	members := f.getGossipedRoster("s00-gateway-0000", "s00").Members
+	successor = members[len(members)-1]
+	startSuccessor := f.injectFault(scenario.ActionWipe, robot3)
+	f.injectFault(scenario.ActionWipe, slices.Concat(f.listNodes("s00-gateway"), f.listNodes("s01-gateway"))...)()
+	f.Run(settleTimeout)
+	f.enrollScanner("s00", "lost")
+	f.Run(time.Second)
+	id := f.publishMessage(ledger.Publish{Sender: "s01/safety", To: "name=lost"})
+
+	f.cutPaths(f.listNodes("s00"), f.listNodes("s01"))
+	f.injectFault(scenario.ActionWipe, f.listNodes("s00-gateway")...)()
+	f.Run(settleTimeout)
+	f.mustCall("s00", ledger.Request{Operation: &ledger.Enroll{Name: robot3, Class: successor.Class, PublicKey: successor.PublicKey}})
+	startSuccessor()
+	f.waitUntilReady(robot3)
+	f.SetFilter(nil)
+	f.Run(settleTimeout)
+	return f, id
+}
+
+func TestRunningSuccessorDoesNotConfirmForTheLostMember(t *testing.T) {
+	t.Parallel()
+	f, id := reuseIndexOfRobot3(t)
+	f.requirePeerState(id, "lost", ledger.PeerRefused, ledger.ReasonRemoved)
+	f.requireConfirmedWithin(settleTimeout, ledger.Publish{Sender: "s01/safety", To: "name=" + robot3})
+}
+
+func TestSuccessorIsNotHandedTheMessagesOfTheLostMember(t *testing.T) {
+	t.Parallel()
+	f, id := reuseIndexOfRobot3(t)
+	var symptom error
+	if count := len(f.ListHandoffs(robot3)); count > 0 {
+		symptom = fmt.Errorf("%s was handed %d messages, although %s is for another member", robot3, count, id)
+	}
+	knownbug.ExpectFailure(t, "REVIEW-1", symptom)
+}
+
+func TestRelayWithALostRosterHonorsALaterRemoval(t *testing.T) {
+	t.Parallel()
+	const relay = "s00-relay-0000"
+	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, relay: 1, robot: 3}"}})
+	f.labelRepeatedly(robot3, "lost", 5)
+	f.Run(time.Second)
+	f.injectFault(scenario.ActionWipe, f.listNodes("s00-gateway")...)()
+	f.Run(settleTimeout)
+	f.pinRelay(robot1, relay)
+	f.mustCall("s00", ledger.Request{Operation: &ledger.Remove{Name: robot1}})
+	f.Run(2 * settleTimeout)
+	if !f.GetHealth(robot1).Removed {
+		t.Errorf("%s is removed, and %s has not rejected it", robot1, relay)
+	}
 }

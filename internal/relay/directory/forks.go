@@ -92,8 +92,8 @@ func (d *Directory) getChecksum(site *roster.Roster) uint64 {
 
 // sendChecksums lets peer detect another roster with the version of its own. All copies of a genesis roster are equal.
 func (d *Directory) sendChecksums(peer Neighbor) {
-	if !d.exchangesForksWith(peer) {
-		return
+	if peer.Peer().Role != identity.Gateway {
+		return // Only a gateway's roster would be accepted.
 	}
 	var checksums wire.RosterVersions
 	for _, site := range d.rosters {
@@ -113,7 +113,9 @@ func (d *Directory) isForkedFrom(peer Neighbor, held wire.RosterVersion) bool {
 		return false
 	}
 	own, key := d.getChecksum(known), forkKey{peer: peer, site: held.Site}
-	if own == held.Version || own>>checksumBits != held.Version>>checksumBits || d.sentForks[key] == own {
+	// No gateway adopts the higher version of another relay, which must still learn of later removals.
+	isAhead := !d.acceptsRostersFrom(peer) && held.Version>>checksumBits > own>>checksumBits
+	if own == held.Version || own>>checksumBits != held.Version>>checksumBits && !isAhead || d.sentForks[key] == own {
 		return false
 	}
 	d.sentForks[key] = own
