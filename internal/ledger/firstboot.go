@@ -5,12 +5,12 @@ import (
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
-// DelayFirstBoot keeps this replica from beginning a history on empty disks before earliest.
+// DelayFirstBoot keeps this replica from resuming a history alone, or from mostly empty disks, before earliest.
 func (r *Replica) DelayFirstBoot(earliest monotonic.Time) { r.group.DelayFirstBoot(earliest) }
 
-// updateGenesisVoters gives an empty log the voters of the newest roster, because ReplicaConfig.Rosters can be of any age.
+// updateGenesisVoters gives a group without a leader the voters of the newest roster, because its log and ReplicaConfig.Rosters can be of any age.
 func (r *Replica) updateGenesisVoters(now monotonic.Time) {
-	if !r.group.IsLogEmpty() {
+	if leader, _ := r.group.Leader(); leader != "" {
 		return
 	}
 	rosters := r.listKnownRosters()
@@ -18,7 +18,7 @@ func (r *Replica) updateGenesisVoters(now monotonic.Time) {
 	if own == nil {
 		return
 	}
-	if err := r.group.SetGenesisVoters(now, listDesiredVoters(own, rosters)); err != nil {
+	if err := r.group.SetRosterVoters(now, listDesiredVoters(own, rosters)); err != nil {
 		r.config.Logger.Debug("the known rosters do not yet describe the voters", "error", err)
 	}
 }

@@ -57,6 +57,9 @@ type node struct {
 	disk    *store.MemFS
 	group   *Group
 	machine *testMachine
+	// rosterVoters is the latest voter set that the node has applied, as of rosterVersion entries. It outlasts the disk.
+	rosterVoters  []Voter
+	rosterVersion int
 	// clockOffset makes the clocks of runs incomparable.
 	clockOffset time.Duration
 	wakeAt      monotonic.Time
@@ -281,6 +284,9 @@ func (n *node) startGroup() {
 		c.failf("open %s: %v", n.name, err)
 	}
 	n.group = group
+	if n.rosterVoters != nil {
+		mustSucceed(group.SetRosterVoters(n.getTime(), n.rosterVoters))
+	}
 	n.advanceGroup()
 }
 

@@ -18,12 +18,12 @@ import (
 //  4. With a quorum of such promises, the coordinator appends a resumption entry whose
 //     membership holds the new IDs, and campaigns among them as an ordinary Raft node.
 //
-// The quorum is one more than a majority. It shares two nodes with the majority
-// that committed any entry, so the entry survives one old or empty disk.
+// The quorum is every voter. No disk shows that it is old, so an absent voter may have the only
+// current one of the majority that committed an entry. The entry survives any minority of old or empty disks.
 const (
 	// electionWait leaves time for an ordinary election if some voters did not restart.
 	electionWait = 500 * time.Millisecond
-	// missingVoterTimeout leaves time for missing voters to return: with all logs, any minority of disks may be old.
+	// missingVoterTimeout leaves time for a voter to coordinate, if the best log is that of a node that was being added or removed.
 	missingVoterTimeout = 2 * time.Second
 	// stalledElectionTimeout applies if a majority claims to be voters, and yet elects nobody.
 	stalledElectionTimeout = 10 * time.Second
@@ -45,15 +45,19 @@ type coldStart struct {
 	retryAt        monotonic.Time
 	attemptCount   int
 	isCoordinating bool
-	// firstBootAt is the earliest time at which this node coordinates with an empty log.
+	// firstBootAt is the earliest time at which this node coordinates a cold start whose voters may be outdated.
 	firstBootAt monotonic.Time
+	// rosterVoters is the latest voter set that is known from outside the log, or nil.
+	rosterVoters []Voter
 }
 
 // coldStartView is all that those decisions know of the group.
 type coldStartView struct {
-	self          string
-	quorum        recoveryQuorum
-	participants  []participant
+	self         string
+	quorum       recoveryQuorum
+	participants []participant
+	// witnesses are the rosterVoters that are reachable, in the quorum or not.
+	witnesses     []participant
 	last          position
 	term, lineage uint64
 	canJoin       bool
@@ -79,7 +83,7 @@ func (c *coldStart) decideStep(now monotonic.Time, view *coldStartView) coldStar
 	switch {
 	case c.isCoordinating && getGeneration(view.lineage) == view.quorum.generation:
 		return stepCollectPromises
-	case view.last.index == 0 && now < c.firstBootAt:
+	case view.quorum.mayBeOutdated && now < c.firstBootAt:
 		return stepWait
 	case now >= c.retryAt && now.Sub(c.eligibleAt) >= view.chooseWait():
 		return stepPrepare
@@ -130,7 +134,14 @@ func (v *coldStartView) canCoordinate() bool {
 			return false
 		}
 	}
-	return v.quorum.hasQuorum(v.participants, v.last.index == 0)
+	return v.quorum.hasQuorum(v.participants) && !v.isContradicted()
+}
+
+// isContradicted reports whether a witness shows that the history continues beyond this log.
+func (v *coldStartView) isContradicted() bool {
+	return v.quorum.kind != changeForced && slices.ContainsFunc(v.witnesses, func(witness participant) bool {
+		return getGeneration(witness.term) >= v.quorum.generation && (witness.hasLeader || witness.commit.compare(v.last) > 0)
+	})
 }
 
 // chooseWait returns how long this node must have been able to coordinate before it does.
@@ -145,9 +156,11 @@ func (v *coldStartView) chooseWait() time.Duration {
 	switch {
 	case v.quorum.kind == changeForced:
 		return 0
+	case v.quorum.isFenced:
+		return forcedRecoveryTimeout
 	case admittedCount >= computeMajority(len(voters)):
 		return stalledElectionTimeout
-	case len(v.participants) < len(voters) || !containsVoter(voters, v.self):
+	case !containsVoter(voters, v.self):
 		return missingVoterTimeout
 	case admittedCount > 0:
 		return electionWait

@@ -57,7 +57,10 @@ func TestColdStartWaitsLongerTheLessCertainItsNeed(t *testing.T) {
 	}{
 		"all restarted":          {func(*coldStartView) {}, 0},
 		"one is still admitted":  {func(v *coldStartView) { v.participants[1].isVoter = true }, electionWait},
-		"one is missing":         {func(v *coldStartView) { v.participants = v.participants[:4] }, missingVoterTimeout},
+		"one is missing":         {func(v *coldStartView) { v.participants = v.participants[:4] }, never},
+		"this node is no voter":  {func(v *coldStartView) { v.self, v.last.index = "f", 10 }, missingVoterTimeout},
+		"a witness has a leader": {func(v *coldStartView) { v.witnesses = []participant{{statusBody: statusBody{hasLeader: true}}} }, never},
+		"a witness is ahead":     {func(v *coldStartView) { v.witnesses = []participant{{statusBody: statusBody{commit: position{1, 10}}}} }, never},
 		"two are missing":        {func(v *coldStartView) { v.participants = v.participants[:3] }, never},
 		"one has a better log":   {func(v *coldStartView) { v.participants[4].last.index++ }, never},
 		"one has a leader":       {func(v *coldStartView) { v.participants[4].hasLeader = true }, never},

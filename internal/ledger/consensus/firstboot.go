@@ -6,19 +6,18 @@ import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 )
 
-// DelayFirstBoot keeps this node from coordinating a cold start of empty logs before earliest.
+// DelayFirstBoot keeps this node from coordinating a cold start before earliest, if it is the sole voter or most logs are empty.
 func (g *Group) DelayFirstBoot(earliest monotonic.Time) { g.coldStart.firstBootAt = earliest }
 
-// IsLogEmpty reports whether this node has neither an entry nor a snapshot.
-func (g *Group) IsLogEmpty() bool { return g.storage.getLast().index == 0 }
-
-// SetGenesisVoters replaces Config.Voters. It has no effect once this node has a log or is receiving one.
-func (g *Group) SetGenesisVoters(now monotonic.Time, voters []Voter) error {
+// SetRosterVoters sets the latest voters that are known from outside the log. No cold start begins while one of them
+// has a leader or has committed more. They replace Config.Voters until this node has a log or is receiving one.
+func (g *Group) SetRosterVoters(now monotonic.Time, voters []Voter) error {
 	if err := validateVoters(voters); err != nil {
 		return err
 	}
+	g.coldStart.rosterVoters = voters
 	members := newMembership(voters)
-	if !g.IsLogEmpty() || g.snapshots.activity != snapshotIdle || g.campaigner.hasLiveLeader(now) || slices.Equal(members, g.replica.appliedMembers) {
+	if g.storage.getLast().index > 0 || g.snapshots.activity != snapshotIdle || g.campaigner.hasLiveLeader(now) || slices.Equal(members, g.replica.appliedMembers) {
 		return nil
 	}
 	g.snapshots.genesisVoters, g.replica.appliedMembers = voters, members

@@ -119,7 +119,7 @@ func (g *Group) handleStatus(now monotonic.Time, sender *peer, header envelope, 
 		sender.restartedAt = now
 	}
 	sender.status, sender.statusHeader, sender.statusAt = status, header, now
-	g.leaveSupersededHistory(now, header, status)
+	g.leaveSupersededHistory(now, sender)
 	g.coldStart.needsReview, g.reconfigurer.needsReview = true, true
 	if status.needsReply {
 		// A sender that does not know this run yet replies once more, so that both know each other at once.

@@ -62,7 +62,8 @@ func (r *replica) bindLineage(lineage uint64) bool {
 }
 
 // leaveSupersededHistory renews the identity if a peer's status shows that this run's lineage has ended.
-func (g *Group) leaveSupersededHistory(now monotonic.Time, header envelope, status statusBody) {
+func (g *Group) leaveSupersededHistory(now monotonic.Time, sender *peer) {
+	header, status := sender.statusHeader, sender.status
 	if generation := getGeneration(status.term); generation > getGeneration(g.storage.term) {
 		// The term is durable and spreads, and no cold start resumes a log of an older generation.
 		g.logger.Warn("a forced recovery superseded this node's Raft history", "generation", generation)
@@ -73,7 +74,7 @@ func (g *Group) leaveSupersededHistory(now monotonic.Time, header envelope, stat
 	if getGeneration(status.term) < getGeneration(g.storage.term) {
 		return
 	}
-	g.deferToGrownGroup(now, status.commit)
+	g.deferToGrownGroup(now, sender.name, status)
 	own := g.replica.identity.lineage
 	if !status.isLeader || header.toID != g.replica.identity.id || own == 0 || own == header.lineage || g.campaigner.hasLiveLeader(now) {
 		return
@@ -83,17 +84,34 @@ func (g *Group) leaveSupersededHistory(now monotonic.Time, header envelope, stat
 	}
 }
 
-// deferToGrownGroup handles a disk from the time when this node was the sole voter. A sole voter
-// resumes without asking anyone, so only a peer that has committed more can reveal that the disk is old.
-func (g *Group) deferToGrownGroup(now monotonic.Time, peerCommit position) {
+// deferToGrownGroup handles a disk from the time when this node was the sole voter. A sole voter that knows of no
+// other resumes alone. A peer reveals that the disk is old if it has committed more, or if it is a later voter and has committed anything else.
+func (g *Group) deferToGrownGroup(now monotonic.Time, name string, status statusBody) {
 	last := g.storage.getLast()
-	if peerCommit.index <= last.index || getGeneration(peerCommit.term) < getGeneration(last.term) || len(g.Voters()) > 1 {
+	if len(g.Voters()) > 1 || getGeneration(status.commit.term) < getGeneration(last.term) || g.storage.canExtend(status.commit) {
+		return
+	}
+	if status.commit.index <= last.index && !containsVoter(g.coldStart.rosterVoters, name) && !containsVoter(g.reconfigurer.desiredVoters, name) {
 		return
 	}
 	g.coldStart.retryAt = now.Add(lineageTimeout)
-	if g.replica.isVoter() {
+	// A log that would win the cold start must not stay either.
+	if g.replica.isVoter() || last.compare(status.last) > 0 {
 		g.discardHistory(now)
 	}
+}
+
+// isSupersededByDesiredVoters reports whether most desired voters have a leader in another history, and never voted in
+// this one. Former voters then began this history on empty disks, and have since learned of the current voters.
+func (g *Group) isSupersededByDesiredVoters(now monotonic.Time) bool {
+	count := 0
+	for _, other := range g.statuses.listParticipants(now, g.reconfigurer.desiredVoters) {
+		if other.isVoter && other.hasLeader && other.lineage != g.replica.identity.lineage &&
+			getGeneration(other.term) == getGeneration(g.storage.term) && g.replica.getMembers().findByName(other.Name).voterID == 0 {
+			count++
+		}
+	}
+	return count >= computeMajority(len(g.reconfigurer.desiredVoters))
 }
 
 // discardHistory returns to the genesis state and an empty log, because the committed

@@ -28,6 +28,11 @@ func (g *Group) advanceLeader(now monotonic.Time) {
 	isTick := now >= g.heartbeatAt
 	if isTick {
 		g.heartbeatAt = now.Add(health.HeartbeatInterval)
+		if g.isSupersededByDesiredVoters(now) {
+			g.logger.Warn("the voters of the roster continue another Raft history, so this one ends")
+			g.renewIdentity(now)
+			return
+		}
 		if !g.handover.reviewLeadership(now, g.measureWaitingTime(now)) {
 			g.campaigner.restartAsFollower(now)
 			return

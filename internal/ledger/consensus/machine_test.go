@@ -75,6 +75,10 @@ func (m *testMachine) extendChain(index uint64, data []byte) {
 
 func (m *testMachine) setVoters(voters []Voter) {
 	m.state.voters = voters
+	if n := m.node; m.state.count > n.rosterVersion {
+		n.rosterVoters, n.rosterVersion = voters, m.state.count
+		mustSucceed(n.group.SetRosterVoters(n.getTime(), voters))
+	}
 	if err := m.node.group.SetDesiredVoters(voters); err != nil {
 		m.node.cluster.failf("set desired voters: %v", err)
 	}

@@ -8,6 +8,10 @@ type recoveryQuorum struct {
 	generation uint64
 	// voterSets are the sets that may be in force, the latest last. Each needs a quorum.
 	voterSets [][]Voter
+	// isFenced means that a forced recovery began generation, and has written no entry to this log.
+	isFenced bool
+	// mayBeOutdated means that the logs could lack a committed change of voters, although every voter takes part.
+	mayBeOutdated bool
 }
 
 // participant is a voter of a recoveryQuorum that is able to take part.
@@ -32,22 +36,22 @@ func (e recoveryQuorum) listVoters() []Voter {
 	return union
 }
 
-// hasQuorum reports whether the participants suffice in every set.
-func (e recoveryQuorum) hasQuorum(participants []participant, isLogEmpty bool) bool {
-	for _, voters := range e.voterSets {
-		count, emptyCount := 0, 0
+// hasQuorum reports whether every voter is among participants.
+func (e recoveryQuorum) hasQuorum(participants []participant) bool {
+	return !slices.ContainsFunc(e.listVoters(), func(voter Voter) bool {
+		return !slices.ContainsFunc(participants, func(candidate participant) bool { return candidate.Name == voter.Name })
+	})
+}
+
+// hasEmptyMajority reports whether the voters with empty logs could have committed an entry in some set.
+func (e recoveryQuorum) hasEmptyMajority(participants []participant) bool {
+	return slices.ContainsFunc(e.voterSets, func(voters []Voter) bool {
+		emptyCount := 0
 		for _, candidate := range participants {
-			if containsVoter(voters, candidate.Name) {
-				count++
-				if candidate.last.index == 0 && !isLogEmpty {
-					emptyCount++
-				}
+			if candidate.last.index == 0 && containsVoter(voters, candidate.Name) {
+				emptyCount++
 			}
 		}
-		// Unless all voters take part, the quorum makes up for only one disk that is evidently empty.
-		if count < len(voters) && (e.kind == changeForced || count-max(emptyCount-1, 0) <= computeMajority(len(voters))) {
-			return false
-		}
-	}
-	return true
+		return emptyCount >= computeMajority(len(voters))
+	})
 }

@@ -68,13 +68,13 @@ func TestColdStartResumesTheBestLog(t *testing.T) {
 	}
 }
 
-func TestColdStartNeedsOneMoreThanAMajority(t *testing.T) {
+func TestColdStartNeedsEveryVoter(t *testing.T) {
 	for _, voterCount := range []int{2, 3, 5} {
 		c, _ := startConverged(t, clusterOptions{voterCount: voterCount})
 		for _, n := range c.nodes {
 			n.cutPower()
 		}
-		startedCount := min(computeMajority(voterCount), voterCount-1)
+		startedCount := voterCount - 1
 		for _, n := range c.nodes[:startedCount] {
 			n.startGroup()
 		}
@@ -331,16 +331,27 @@ func TestLeaderCanBeRemoved(t *testing.T) {
 	c.requireResumptionCount(1)
 }
 
+// startGrownCluster returns a group that has grown from one voter to three, and a disk of the sole voter.
+func startGrownCluster(t *testing.T, seed uint64) (c *cluster, first *node, soleDisk *store.MemFS) {
+	t.Helper()
+	c, first = startConverged(t, clusterOptions{seed: seed, voterCount: 1, spareCount: 2})
+	soleDisk = first.disk.Clone()
+	mustSucceed(first.proposeVoters([]Voter{{Name: "n0"}, {Name: "n1"}, {Name: "n2"}}))
+	c.runFor(10 * time.Millisecond)
+	c.waitUntilConverged(2 * time.Second)
+	return c, first, soleDisk
+}
+
 func TestWipedFirstVoterRejoinsAGrownGroup(t *testing.T) {
 	for seed := range uint64(8) {
-		c, first := startConverged(t, clusterOptions{seed: seed, voterCount: 1, spareCount: 2})
-		mustSucceed(first.proposeVoters([]Voter{{Name: "n0"}, {Name: "n1"}, {Name: "n2"}}))
-		c.runFor(10 * time.Millisecond)
-		c.waitUntilConverged(2 * time.Second)
-		// Until it hears from the group, the node cannot tell this start from the first boot.
-		c.history.isSuspended = true
-		first.restartWithDisk(store.NewMemFS())
+		c, first, soleDisk := startGrownCluster(t, seed)
+		stopLoad := c.startLoad(40*time.Millisecond, 200)
+		c.partitionNetwork(first)
+		first.restartWithDisk([]*store.MemFS{store.NewMemFS(), soleDisk}[seed%2])
+		c.runFor(20 * time.Second)
+		c.isBlocked = nil
 		c.runFor(time.Second)
+		stopLoad()
 		c.waitUntilConverged(3 * time.Second)
 		c.requireResumptionCount(1)
 	}

@@ -63,7 +63,9 @@ func (r *resumer) chooseStatusInterval(now monotonic.Time) time.Duration {
 }
 
 func (r *resumer) broadcastStatus(now monotonic.Time) {
-	for _, voter := range r.findRecoveryQuorum(now).listVoters() {
+	quorum := r.findRecoveryQuorum(now)
+	quorum.voterSets = slices.Insert(quorum.voterSets, 0, r.coldStart.rosterVoters)
+	for _, voter := range quorum.listVoters() {
 		if voter.Name != r.replica.self {
 			r.statuses.sendStatus(now, r.peers.getPeer(voter.Name), true)
 		}
@@ -74,7 +76,8 @@ func (r *resumer) reviewColdStart(now monotonic.Time, isTick bool) {
 	quorum := r.findRecoveryQuorum(now)
 	view := coldStartView{
 		self: r.replica.self, quorum: quorum, participants: r.statuses.listParticipants(now, quorum.listVoters()),
-		last: r.storage.getLast(), term: r.storage.term, lineage: r.replica.identity.lineage, canJoin: r.canJoinColdStart(now),
+		witnesses: r.statuses.listParticipants(now, r.coldStart.rosterVoters),
+		last:      r.storage.getLast(), term: r.storage.term, lineage: r.replica.identity.lineage, canJoin: r.canJoinColdStart(now),
 	}
 	switch r.coldStart.decideStep(now, &view) {
 	case stepPrepare:
@@ -122,11 +125,11 @@ func (r *resumer) collectPromises(now monotonic.Time, quorum recoveryQuorum, par
 			}
 		}
 	}
-	hasQuorum := quorum.hasQuorum(promised, last.index == 0)
+	hasQuorum := quorum.hasQuorum(promised)
 	switch {
 	case r.storage.term != term || !isWaiting && !hasQuorum:
 		r.coldStart.isCoordinating = false
-	case hasQuorum && r.storage.isSynced() && (!isWaiting || !isRecent(now, r.replica.identity.createdAt, electionWait)):
+	case hasQuorum && r.storage.isSynced():
 		r.resumeHistory(now, quorum, promised)
 	}
 }
@@ -170,7 +173,10 @@ func (r *resumer) findRecoveryQuorum(now monotonic.Time) recoveryQuorum {
 	if r.forced.isActive(now) && r.forced.generation > generation {
 		return recoveryQuorum{kind: changeForced, generation: r.forced.generation, voterSets: [][]Voter{r.forced.survivors}}
 	}
-	result := recoveryQuorum{kind: changeColdStart, generation: generation, voterSets: [][]Voter{r.replica.appliedMembers.listVoters()}}
+	result := recoveryQuorum{
+		kind: changeColdStart, generation: getGeneration(r.storage.term), isFenced: getGeneration(r.storage.term) > generation,
+		voterSets: [][]Voter{r.replica.appliedMembers.listVoters()},
+	}
 	for _, entry := range r.storage.changeEntries {
 		if entry.GetIndex() <= r.replica.applied.index {
 			continue
@@ -181,6 +187,13 @@ func (r *resumer) findRecoveryQuorum(now monotonic.Time) recoveryQuorum {
 			result.voterSets = nil
 		}
 		result.voterSets = append(result.voterSets, change.members.listVoters())
+	}
+	voters := result.listVoters()
+	isIncomplete := result.isFenced || result.hasEmptyMajority(r.statuses.listParticipants(now, voters))
+	result.mayBeOutdated = isIncomplete || len(voters) == 1
+	// A sole survivor's log may be newer than the roster, which then names voters that are lost.
+	if isIncomplete || len(voters) == 1 && generation == 0 {
+		result.voterSets = slices.Insert(result.voterSets, 0, r.coldStart.rosterVoters)
 	}
 	return result
 }

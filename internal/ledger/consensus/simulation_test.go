@@ -24,8 +24,9 @@ type faultInjector struct {
 	// damaged holds the nodes that lost data and are not admitted voters again.
 	damaged []*node
 	// backups holds older disks, by node name.
-	backups           map[string][]*store.MemFS
-	hasForcedRecovery bool
+	backups map[string][]*store.MemFS
+	// hasGrown means that a group with fewer genesis voters has had three.
+	hasGrown bool
 }
 
 func TestRandomFaults(t *testing.T) {
@@ -74,13 +75,6 @@ func runRandomFaults(t *testing.T, seed uint64) uint32 {
 	f.lossRate, f.duplicationRate, f.delayRate = 0, 0, 0
 	f.runFor(5 * time.Second)
 	stopLoad()
-	// An interrupted forced recovery has to be repeated.
-	if f.hasForcedRecovery && f.findLeader() == nil {
-		f.runFor(forcedRecoveryTimeout)
-		if err := f.forceRecovery(f.nodes...); err != nil {
-			f.failf("force recovery: %v", err)
-		}
-	}
 	f.waitUntilConverged(40 * time.Second)
 	f.runFor(time.Second)
 	f.waitUntilConverged(10 * time.Second)
@@ -97,9 +91,7 @@ func drawClusterOptions(seed uint64) clusterOptions {
 		stateBytes:             pickOne(random, 0, 0, 0, chunkBytes+1),
 	}
 	options.remoteCount = random.IntN(options.voterCount)
-	if options.voterCount >= 3 {
-		options.spareCount = pickOne(random, 0, 0, 2)
-	}
+	options.spareCount = pickOne(random, 0, 0, max(2, 5-options.voterCount))
 	return options
 }
 
@@ -112,12 +104,10 @@ func (f *faultInjector) injectFault() {
 		target = leader
 	}
 	f.backups[target.name] = append(f.backups[target.name], target.disk.Crash(f.source))
-	faults := []func(*node){f.disturbNetwork, f.restartAll, f.damageDisk, f.damageDisk, f.damageDisk}
-	// A cold start without all voters makes up for one old disk only, so two need the other voters present.
-	if len(f.damaged) < 2 {
-		faults = append(faults, f.partitionRandomly, f.partitionRandomly, f.pauseNode, f.pauseNode,
-			f.togglePower, f.togglePower, (*node).restartGroup, (*node).restartGroup, f.degradeDisk, f.changeVoters, f.changeVoters,
-			f.reportUnreachable, f.startForcedRecovery, func(*node) { f.repairAll() }, func(*node) { f.repairAll() }, func(*node) { f.repairAll() })
+	faults := []func(*node){
+		f.disturbNetwork, f.restartAll, f.damageDisk, f.damageDisk, f.damageDisk, f.partitionRandomly, f.partitionRandomly, f.pauseNode, f.pauseNode,
+		f.togglePower, f.togglePower, (*node).restartGroup, (*node).restartGroup, f.degradeDisk, f.changeVoters, f.changeVoters,
+		f.reportUnreachable, f.startForcedRecovery, func(*node) { f.repairAll() }, func(*node) { f.repairAll() }, func(*node) { f.repairAll() },
 	}
 	index := f.random.IntN(len(faults))
 	if *replaySeed != 0 {
@@ -202,14 +192,11 @@ func (f *faultInjector) damageDisk(target *node) {
 		limit := min(f.options.voterCount-1, 1)
 		if f.options.voterCount == 5 && f.options.spareCount == 0 {
 			limit = 2
+		} else if leader := f.findLeader(); f.hasGrown || leader != nil && len(leader.group.Voters()) >= 3 {
+			limit, f.hasGrown = 1, true
 		}
 		if len(f.damaged) >= limit {
 			return
-		}
-		if len(f.damaged) == 1 {
-			f.repairAll()
-			f.runUntil(5*time.Second, func() bool { return !slices.ContainsFunc(f.nodes, func(n *node) bool { return !n.isRunning() }) })
-			f.runFor(time.Second)
 		}
 		f.damaged = append(f.damaged, target)
 	}
@@ -245,7 +232,6 @@ func (c *cluster) corruptFile(disk *store.MemFS, name string) {
 // startForcedRecovery names every voter as a survivor, so it must lose nothing.
 func (f *faultInjector) startForcedRecovery(target *node) {
 	if target.isRunning() && f.options.spareCount == 0 && f.options.remoteCount == 0 {
-		f.hasForcedRecovery = true
 		target.group.ForceRecovery(target.getTime(), f.genesis, func(monotonic.Time, error) {})
 		target.advanceGroup()
 	}
