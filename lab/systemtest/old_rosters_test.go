@@ -1,10 +1,13 @@
 package systemtest
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
+	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/node/engine"
@@ -45,6 +48,37 @@ func TestWipedFormerVotersJoinVotersThatTheirRosterLacks(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestCutOffGatewaysWithoutAnyFilesBeginNoSecondHistory(t *testing.T) {
+	t.Parallel()
+	hasOldRoster := false
+	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 6}"}, configure: func(config *engine.Config, _ *fleet.Authority) {
+		if hasOldRoster {
+			setInitialRoster(config, 1, 3, 0, 1, 2)
+		} else {
+			setInitialRoster(config, 6, 6, 3, 4, 5)
+		}
+	}})
+	gateways := f.listNodes("s00-gateway")
+	id := f.publishMessage(ledger.Publish{To: "class=gateway"})
+	hasOldRoster = true
+	f.cutPaths(gateways[:3], gateways[3:])
+	f.injectFault(scenario.ActionWipe, gateways[:3]...)()
+	f.Run(settleTimeout)
+	var symptom error
+	if f.countLogLines(gateways[0], "resuming the Raft history") > 0 {
+		symptom = errors.New("the former voters began a second history")
+	}
+	f.SetFilter(nil)
+	f.Run(3 * settleTimeout)
+	for _, gateway := range gateways {
+		response := f.tryCall(gateway, "s00", ledger.Request{Operation: &ledger.StatusQuery{ID: id}}, settleTimeout)
+		if response == nil || response.Err != nil {
+			t.Fatalf("after the partition, %s answers %+v for %s", gateway, response, id)
+		}
+	}
+	knownbug.ExpectFailure(t, "K1", symptom)
 }
 
 func TestVotersWithEmptyLogsFollowTheNewestRoster(t *testing.T) {

@@ -14,18 +14,6 @@ func CreateKeyFile(path string, key []byte) error {
 	return syncPath(filepath.Dir(path))
 }
 
-// replaceFile writes a public file so that a node that runs from the same directory never reads a part of it, even after a power loss.
-func replaceFile(path string, data []byte) error {
-	temporaryPath := path + ".new"
-	if err := writeDurably(temporaryPath, data, os.O_TRUNC, 0o644); err != nil {
-		return err
-	}
-	if err := os.Rename(temporaryPath, path); err != nil {
-		return err
-	}
-	return syncPath(filepath.Dir(path))
-}
-
 func writeDurably(path string, data []byte, flags int, mode os.FileMode) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|flags, mode)
 	if err != nil {

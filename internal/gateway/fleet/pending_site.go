@@ -11,6 +11,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/node/config"
+	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
 // GetPendingSitePath returns the file that holds the first roster of site while the outcome of its addition is unknown.
@@ -24,7 +25,7 @@ func (i *Issuer) WritePendingSite(directory string, genesis *roster.Roster, memb
 	if err := i.WriteNodes(directory, members); err != nil {
 		return err
 	}
-	return replaceFile(GetPendingSitePath(directory, genesis.Site), config.EncodeRosters([]*roster.Roster{genesis}))
+	return store.ReplacePublicFile(GetPendingSitePath(directory, genesis.Site), config.EncodeRosters([]*roster.Roster{genesis}))
 }
 
 // LoadPendingSite returns the roster that WritePendingSite wrote for site, if any. It fails if a key of that roster is gone.

@@ -116,7 +116,7 @@ func (s *Staging) SaveSeed(members []Member) error {
 	for i := range members {
 		labels[s.getKeyLabel(members[i].Site, members[i].Name)] = true
 	}
-	if err := replaceFile(filepath.Join(s.directory, requestsFileName), []byte(strings.Join(slices.Sorted(maps.Keys(labels)), "\n"))); err != nil {
+	if err := store.ReplacePublicFile(filepath.Join(s.directory, requestsFileName), []byte(strings.Join(slices.Sorted(maps.Keys(labels)), "\n"))); err != nil {
 		return err
 	}
 	// Without truncation, writing a resumed seed again cannot lose it.

@@ -17,8 +17,10 @@ const (
 	CredentialsFileName = "credentials.pem"
 	RenewalFileName     = "certificate.pem"
 	RostersFileName     = "rosters.bin"
-	DataDirectoryName   = "data"
-	SocketName          = "kernwick.sock"
+	// KnownRostersFileName is a newer rosters file that a relay or gateway writes next to its credentials.
+	KnownRostersFileName = "known-rosters.bin"
+	DataDirectoryName    = "data"
+	SocketName           = "kernwick.sock"
 )
 
 // Node is a validated configuration, with the content of the files that it

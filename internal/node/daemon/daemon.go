@@ -110,6 +110,7 @@ type Daemon struct {
 	deferredCount int
 	subscription  *Subscription
 	zoneWatch     zoneWatch
+	knownRosters  knownRosters
 }
 
 // Start opens the socket and the data directory, and runs the node until Close.
@@ -141,7 +142,7 @@ func Start(node *config.Node, options Options) (*Daemon, error) {
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
 	d.engine, err = engine.New(readClock(), engine.Config{
-		Credentials: &node.Credentials, Capabilities: capabilities, Rosters: node.Rosters, Relays: node.Relays, Limits: node.Limits,
+		Credentials: &node.Credentials, Capabilities: capabilities, Rosters: d.loadKnownRosters(), Relays: node.Relays, Limits: node.Limits,
 		FS: d.fs, Random: rand.NewChaCha8(seed), WallTime: d.wallTime, Logger: d.logger, FindDecoder: options.findDecoder,
 		RelayProvider: options.RelayProvider,
 	})
@@ -245,6 +246,7 @@ func (d *Daemon) GetRosters() []*roster.Roster { return slices.Clone(*d.rosters.
 func (d *Daemon) exportRosters() {
 	if exported, current := d.rosters.Load(), d.engine.GetRosters(); exported == nil || !slices.Equal(*exported, current) {
 		d.rosters.Store(new(slices.Clone(current)))
+		d.knownRosters.needsReview = true
 	}
 }
 

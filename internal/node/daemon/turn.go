@@ -150,6 +150,7 @@ func (d *Daemon) advanceEngine(now monotonic.Time) (deadline, readAt monotonic.T
 		d.startJob(next)
 	}
 	d.startCertificateCheck(now)
+	d.saveKnownRosters()
 	d.zoneWatch.checkEngine(now, d.engine)
 	if d.subscription != nil && d.subscription.isWaiting && d.engine.Inbox().HasEntries() {
 		d.wakeSubscription()

@@ -95,10 +95,10 @@ func openRelayRole(now monotonic.Time, host engine.Host) (*relayRole, error) {
 	return role, nil
 }
 
-// delayFirstBoots keeps voters that have lost their disks from taking an old rosters file for a new fleet. A sole voter waits for nobody.
+// delayFirstBoots keeps voters that have lost their disks from taking an old rosters file for a new fleet.
 func (r *relayRole) delayFirstBoots(now monotonic.Time) {
 	for _, site := range r.directory.Rosters() {
-		if replica := r.router.FindReplica(site.Site); replica != nil && len(site.Voters) > 1 {
+		if replica := r.router.FindReplica(site.Site); replica != nil {
 			replica.DelayFirstBoot(now.Add(firstBootDelay))
 		}
 	}

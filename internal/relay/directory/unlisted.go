@@ -45,14 +45,15 @@ func NewUnlistedGateways(directory *Directory) *UnlistedGateways {
 }
 
 // AcceptsCertificate reports whether this node is a gateway, and certificate is that of a gateway of an unknown site, or
-// with an index beyond the known roster. Links are keyed by name, so the name must not be that of a current member.
+// with an index beyond the known roster. Links are keyed by name, so the name must not be that of a current member,
+// unless it is in the same site: that site enrolled the name again, and so has removed that member.
 func (u *UnlistedGateways) AcceptsCertificate(certificate *identity.Certificate) bool {
 	site := u.directory.Get(certificate.Site)
 	if u.directory.self.Role != identity.Gateway || certificate.Role != identity.Gateway || site != nil && site.GetMember(certificate.Index) != nil {
 		return false
 	}
 	owner, _ := roster.FindMember(certificate.Name, u.directory.rosters)
-	return owner == nil
+	return owner == nil || owner == site
 }
 
 // HandleUp adds a peer whose certificate AcceptsCertificate accepts.

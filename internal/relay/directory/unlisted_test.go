@@ -31,6 +31,14 @@ func TestUnlistedGatewaysExcludeOtherRolesAndKnownMembers(t *testing.T) {
 	}
 }
 
+func TestUnlistedGatewayMayReuseANameOfItsSite(t *testing.T) {
+	directory, _ := openDirectory(t, identity.Gateway, store.NewMemFS())
+	certificate := &identity.Certificate{Site: "s01", Index: 9, Name: "s01-gateway", Role: identity.Gateway}
+	if !NewUnlistedGateways(directory).AcceptsCertificate(certificate) {
+		t.Errorf("certificate %+v is rejected", certificate)
+	}
+}
+
 func TestRosterNeedsTwoUnlistedGatewaysThatAgree(t *testing.T) {
 	directory, _ := openDirectory(t, identity.Gateway, store.NewMemFS())
 	unlisted := NewUnlistedGateways(directory)

@@ -38,6 +38,8 @@ func NewOSFS(directory string) (*OSFS, error) {
 		}
 		return nil, errors.Join(fmt.Errorf("lock data directory %q: %w", directory, err), file.Close())
 	}
+	// An earlier process may have ended between a rename and its sync. A disk that fails here also fails the next write.
+	_ = file.Sync()
 	return &OSFS{
 		path: path, directory: file,
 		inventory: &inventory{directory: inventoryEntry{path: path, id: id}, entries: map[string]*inventoryEntry{}},
@@ -47,21 +49,46 @@ func NewOSFS(directory string) (*OSFS, error) {
 // CreateDirectory creates path and its missing parents, and makes each new entry durable.
 func CreateDirectory(path string, mode os.FileMode) error {
 	path = filepath.Clean(path)
-	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
+	parentPath := filepath.Dir(path)
+	if _, err := os.Stat(path); err == nil {
+		// An earlier process may have ended before this sync. It cannot have created an entry in a parent that is unreadable or read-only.
+		_ = syncDirectory(parentPath)
+		return nil
+	} else if !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	parentPath := filepath.Dir(path)
 	if err := CreateDirectory(parentPath, mode); err != nil {
 		return err
 	}
 	if err := os.Mkdir(path, mode); err != nil && !errors.Is(err, os.ErrExist) {
 		return err
 	}
-	parent, err := os.Open(parentPath)
+	return syncDirectory(parentPath)
+}
+
+func syncDirectory(path string) error {
+	directory, err := os.Open(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(parent.Sync(), parent.Close())
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// ReplacePublicFile durably writes a file that every user may read. No reader sees a part of it, even after a power loss.
+func ReplacePublicFile(path string, content []byte) error {
+	temporaryPath := path + ".new"
+	file, err := os.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o644)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	if err := cmp.Or(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(temporaryPath, path); err != nil {
+		return err
+	}
+	return syncDirectory(filepath.Dir(path))
 }
 
 // SetLossHandler makes onLoss run once, in its own goroutine, with the first error that wraps ErrFilesLost.

@@ -1,0 +1,22 @@
+# A former sole voter served a history of its own
+
+Known from the design of [consensus](consensus.md): after the ledger had grown, its first voter resumed alone on an old or empty disk, and later discarded what it had accepted.
+A model review found that the test of this case suspended its check of the history.
+
+**Cause.** Nothing outside the log said that the voters had changed.
+
+**Fix.**
+
+- A relay or gateway saves the rosters in `known-rosters.bin`, outside `data`, after each change of gateways or voters.
+- A cold start of a sole voter, or of mostly empty logs, waits until 2 s after the start of the process, and also needs the voters of the newest known roster.
+- No cold start begins while one of those has a leader or has committed more.
+- A sole voter discards its log if a voter of that roster has committed an entry that it lacks, however long its own log is.
+- A leader stops if most desired voters have a leader in another history. It keeps its log until that leader admits it.
+
+**Cost.** A sole voter starts 2 s later. If it restarts while it is adding voters, it waits for them, or for `sites recover`.
+
+**Open.** A gateway that has lost its whole node directory, or had it restored, and reaches nobody for 2 s, still begins a second history. Its files and the silence of the network
+are exactly those of a new fleet, which must start. `TestCutOffGatewaysWithoutAnyFilesBeginNoSecondHistory` shows it, as an expected failure.
+
+**Tests.** `TestWipedFirstVoterRejoinsAGrownGroup` now cuts the voter off under load, with the history checked. `TestRandomFaults` now grows groups of one and two voters.
+Also `TestSoleVoterWithoutARosterYieldsHoweverLongItsLogIs` and `TestGatewayWithEmptyDataKnowsTheVotersWithoutAnyPeer`.
