@@ -378,7 +378,7 @@ func (n *node) proposeVoters(voters []Voter) error {
 
 // startRead checks that a successful read sees every entry that any node had applied when it began.
 func (n *node) startRead(done func(error)) {
-	expected, machine := len(n.cluster.history.records), n.machine
+	expected, machine := len(n.cluster.history.selectGeneration(n).records), n.machine
 	n.group.Read(n.getTime(), func(_ monotonic.Time, err error) {
 		if err == nil && machine.state.count < expected && !n.cluster.history.isSuspended {
 			n.cluster.failf("%s read %d entries, expected at least %d", n.name, machine.state.count, expected)

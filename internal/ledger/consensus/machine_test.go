@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"hash/crc64"
 	"io"
+	"slices"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/codec"
@@ -22,6 +23,23 @@ type history struct {
 	records []historyRecord
 	// isSuspended turns the checks off while a test lets two histories exist.
 	isSuspended bool
+	// forced, unless nil, is the history of survivor, and of each node that has applied more than resumptionCount resumptions.
+	forced          *history
+	survivor        *node
+	resumptionCount int
+}
+
+// forkAt precedes a forced recovery on survivor while the other voters run.
+func (h *history) forkAt(survivor *node) {
+	h.forced = &history{records: slices.Clone(h.records[:survivor.machine.state.count])}
+	h.survivor, h.resumptionCount = survivor, survivor.machine.state.resumptionCount
+}
+
+func (h *history) selectGeneration(n *node) *history {
+	if h.forced != nil && (n == h.survivor || n.machine.state.resumptionCount > h.resumptionCount) {
+		return h.forced
+	}
+	return h
 }
 
 type historyRecord struct {
@@ -31,7 +49,7 @@ type historyRecord struct {
 
 // checkNode fails the test if the state of n is not the one that other nodes had after as many entries.
 func (h *history) checkNode(n *node) {
-	state := n.machine.state
+	h, state := h.selectGeneration(n), n.machine.state
 	switch {
 	case h.isSuspended || state.count == 0:
 	case state.count == len(h.records)+1:
@@ -43,6 +61,7 @@ func (h *history) checkNode(n *node) {
 
 // checkCurrentAt fails the test if n lacks an entry that was applied before its CurrentAt.
 func (h *history) checkCurrentAt(n *node) {
+	h = h.selectGeneration(n)
 	currentAt, count := n.group.CurrentAt(), n.machine.state.count
 	if !h.isSuspended && currentAt != 0 && count < len(h.records) && h.records[count].appliedAt.Add(n.clockOffset) < currentAt {
 		n.cluster.failf("%s claims to be current without entry %d", n.name, count+1)
@@ -96,8 +115,8 @@ func (m *testMachine) Apply(_ monotonic.Time, index uint64, data []byte) {
 }
 
 func (m *testMachine) ApplyResumption(_ monotonic.Time, index uint64, resumption Resumption) {
-	m.extendChain(index, binary.LittleEndian.AppendUint64(nil, resumption.Nonce))
 	m.state.resumptionCount++
+	m.extendChain(index, binary.LittleEndian.AppendUint64(nil, resumption.Nonce))
 	m.lastResumption = resumption
 	if resumption.IsForced {
 		m.state.voters = resumption.Voters

@@ -269,12 +269,12 @@ func TestOldMajorityCannotMergeIntoAForcedHistory(t *testing.T) {
 		c.partitionNetwork(survivor)
 		c.runFor(2 * time.Second)
 		c.commitEntries(1 + c.random.IntN(30))
-		c.history.isSuspended = true
+		c.history.forkAt(survivor)
 		if err := c.forceRecovery(survivor); err != nil {
 			c.failf("force recovery: %v", err)
 		}
 		c.commitEntries(1 + c.random.IntN(30))
-		expected := survivor.machine.state
+		expected, oldCount := survivor.machine.state, len(c.history.records)
 		c.lossRate, c.delayRate, c.isBlocked = 0.1, 0.01, nil
 		for _, n := range c.listOthers(survivor) {
 			if seed%4 >= 2 {
@@ -297,6 +297,9 @@ func TestOldMajorityCannotMergeIntoAForcedHistory(t *testing.T) {
 		})
 		if actual := survivor.machine.state.count; actual != expected.count+1 {
 			c.failf("entry count is %d, expected %d", actual, expected.count+1)
+		}
+		if actual := len(c.history.records); actual != oldCount {
+			c.failf("the old generation has committed %d entries since the partition ended", actual-oldCount)
 		}
 	}
 }
