@@ -115,7 +115,7 @@ func (s *Server) replayFormerClaims(now monotonic.Time, originSite string) {
 			archive.visitNextClaims(func(claim *receipt.Claim) (isObsolete bool) {
 				_, isCovered := source.searchClaim(claim)
 				if isCovered {
-					s.config.Upstream.ReportClaim(now, claim, key.member, 0, false)
+					s.reportDurableClaim(now, claim, key.member, 0, false)
 				}
 				return !isCovered
 			})

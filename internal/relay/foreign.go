@@ -12,7 +12,7 @@ import (
 // those that are beyond this relay's feeds. Checking them again before the device is current prevents an adoption.
 func (s *Session) checkInbox(positions []message.ID) (isForeign bool) {
 	if slices.ContainsFunc(positions, s.isForeignPosition) {
-		s.hasForeignInbox = true
+		s.hasForeignInbox, s.heldClaims = true, nil
 		for _, progress := range s.cursorList {
 			progress.claims = nil
 		}
@@ -34,7 +34,9 @@ func (s *Session) reportCheckedClaim(now monotonic.Time, claim *receipt.Claim, i
 			return
 		}
 	}
-	s.server.config.Upstream.ReportClaim(now, claim, s.member, s.incarnation, isUrgent)
+	if !s.server.reportDurableClaim(now, claim, s.member, s.incarnation, isUrgent) {
+		s.holdClaim(claim, isUrgent)
+	}
 }
 
 func (s *Session) hasUncheckedClaims(sender message.Sender) bool {

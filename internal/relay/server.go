@@ -5,6 +5,7 @@ package relay
 
 import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/receipt"
@@ -27,6 +28,8 @@ type Config struct {
 	Upstream Upstream
 	// MaxPrefetchBytes is the largest payload that is pulled before a device asks for it.
 	MaxPrefetchBytes uint32
+	// StoresSummaries means that the caller stores the results of TakeChangedSummaries, and then calls FinishSummaryWrite.
+	StoresSummaries bool
 	// IsDuplicate reports whether several machines use the identity of a member. It may be nil.
 	IsDuplicate func(memberset.Index) bool
 }
@@ -47,6 +50,8 @@ type Server struct {
 	compressor         compressor
 	starts             heardStarts
 	formerClaims       formerClaims
+	// now is the time of the last Advance.
+	now monotonic.Time
 	// offerHeader and scratch hold the offer that is being encoded.
 	offerHeader message.Header
 	scratch     []byte
@@ -59,7 +64,7 @@ func NewServer(config Config) *Server {
 		origins:   map[string]*origin{},
 		suspended: map[string]*suspendedIndex{},
 		streams:   map[message.Sender]*stream{},
-		summaries: safetySummaries{byOrigin: map[string]*safetySummary{}},
+		summaries: safetySummaries{byOrigin: map[string]*safetySummary{}, feedEnds: retentionEnds{}, durable: map[string]feed.LastSerials{}},
 		scheduler: scheduler{nextStartAt: monotonic.Never},
 	}
 }
@@ -102,6 +107,8 @@ func (s *Server) ReplayClaims(now monotonic.Time, originSite string) {
 
 // Advance starts the bursts that are due and returns the time of the next one.
 func (s *Server) Advance(now monotonic.Time) monotonic.Time {
+	s.now = now
+	s.markAgedSummaries(now)
 	return s.scheduler.startDueBursts(now)
 }
 

@@ -55,6 +55,8 @@ type Session struct {
 	uploads *transfer.Uploads
 	// claimCount sums the lengths of the cursors' claims, and archivedCount those of their archives.
 	claimCount, archivedCount int
+	// heldClaims wait for a summary write.
+	heldClaims []heldClaim
 
 	attachedAt monotonic.Time
 
@@ -147,7 +149,9 @@ func (s *Session) GetCurrentAt() monotonic.Time {
 	}
 	currentAt := s.server.currentAt
 	for _, progress := range s.cursorList {
-		currentAt = min(currentAt, progress.getCurrentAt(s.member))
+		if lackedAt := progress.getCurrentAt(s.member); lackedAt < currentAt && !s.server.summaries.feedEnds.hasEnded(s.server.now, progress.sender) {
+			currentAt = lackedAt
+		}
 	}
 	return currentAt
 }

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -18,12 +19,21 @@ type safetySummaries struct {
 	withheld []*safetySummary
 	// changed has the summaries that changed since TakeChangedSummaries.
 	changed []*safetySummary
+	// writing has the results of TakeChangedSummaries since FinishSummaryWrite, and durable the earlier ones by origin.
+	writing       []wire.SafetySummary
+	durable       map[string]feed.LastSerials
+	isWriteFailed bool
+	// feedEnds covers the records of other sites' feeds. agedAt is the last check of markAgedSummaries.
+	feedEnds retentionEnds
+	agedAt   monotonic.Time
 }
 
 type safetySummary struct {
 	wire.SafetySummary
 	// staleStreams has the streams for which LastSerials still names an expired message.
 	staleStreams []*stream
+	// adoptedEnds is nil unless the summary is from a neighbor or the disk.
+	adoptedEnds retentionEnds
 }
 
 func appendDistinct[T comparable](list []T, element T) []T {
@@ -50,15 +60,15 @@ func (s *safetySummaries) isWithheld(originSite string) bool {
 }
 
 // refreshSummary drops the expired messages from summary, and returns the result. It is valid until the feed changes.
-func (s *safetySummary) refreshSummary() *wire.SafetySummary {
+func (s *safetySummary) refreshSummary(feedEnds retentionEnds) *wire.SafetySummary {
 	for _, stale := range s.staleStreams {
-		s.summarizeStream(stale)
+		s.summarizeStream(stale, feedEnds)
 	}
 	s.staleStreams = nil
 	return &s.SafetySummary
 }
 
-func (s *safetySummary) summarizeStream(source *stream) {
+func (s *safetySummary) summarizeStream(source *stream, feedEnds retentionEnds) {
 	delete(s.LastSerials, source.sender)
 	var covered memberset.Set
 	for _, candidate := range slices.Backward(source.entries) {
@@ -71,6 +81,9 @@ func (s *safetySummary) summarizeStream(source *stream) {
 			s.LastSerials.Add(message.ID{Sender: source.sender, Serial: candidate.serial}, candidate.Targets)
 		}
 	}
+	if s.LastSerials[source.sender] == nil {
+		delete(feedEnds, source.sender)
+	}
 }
 
 // rebuildSummary derives the summary from the index, unless the known one is ahead of the feed.
@@ -82,7 +95,7 @@ func (s *Server) rebuildSummary(feedOrigin *origin) {
 	rebuilt := safetySummary{SafetySummary: wire.SafetySummary{Key: feedOrigin.key, Watermark: watermark}}
 	for _, source := range s.streamList {
 		if source.origin == feedOrigin {
-			rebuilt.summarizeStream(source)
+			rebuilt.summarizeStream(source, s.summaries.feedEnds)
 		}
 	}
 	if known == nil && len(rebuilt.LastSerials) == 0 {
@@ -126,20 +139,24 @@ func (s *safetySummary) namesMessage(record *feed.Record) bool {
 // withholdSummary keeps the summary of a feed whose index is about to be emptied.
 func (s *Server) withholdSummary(feedOrigin *origin) {
 	if summary := s.summaries.byOrigin[feedOrigin.key.Origin]; summary != nil {
-		summary.refreshSummary()
+		summary.refreshSummary(s.summaries.feedEnds)
 		s.summaries.withheld = appendDistinct(s.summaries.withheld, summary)
 	}
 }
 
 // AdoptSummary keeps a stored or received summary if it is ahead of what the server has of that feed, and reports whether it was.
-func (s *Server) AdoptSummary(offered wire.SafetySummary) bool {
+func (s *Server) AdoptSummary(now monotonic.Time, offered wire.SafetySummary) bool {
 	known, loaded := s.summaries.byOrigin[offered.Key.Origin], s.origins[offered.Key.Origin]
 	if offered.Key.Origin == s.config.Site || known != nil && !offered.Watermark.After(known.Watermark) ||
 		loaded != nil && !offered.Watermark.After(wire.GetWatermark(loaded.feed)) {
 		return false
 	}
 	known = s.summaries.ensureSummary(offered.Key)
-	*known = safetySummary{SafetySummary: offered}
+	*known = safetySummary{SafetySummary: offered, adoptedEnds: retentionEnds{}}
+	for sender := range offered.LastSerials {
+		known.adoptedEnds.extendEnd(now, sender, offered.Retentions)
+	}
+	known.Retentions = nil
 	s.summaries.withheld = appendDistinct(s.summaries.withheld, known)
 	s.summaries.changed = appendDistinct(s.summaries.changed, known)
 	return true
@@ -148,7 +165,7 @@ func (s *Server) AdoptSummary(offered wire.SafetySummary) bool {
 // ListSummaries returns every summary, in order of origin. They are valid until a feed changes.
 func (s *Server) ListSummaries() (summaries []*wire.SafetySummary) {
 	for _, originSite := range slices.Sorted(maps.Keys(s.summaries.byOrigin)) {
-		summaries = append(summaries, s.summaries.byOrigin[originSite].refreshSummary())
+		summaries = append(summaries, s.summaries.byOrigin[originSite].refreshSummary(s.summaries.feedEnds))
 	}
 	return summaries
 }
@@ -156,7 +173,8 @@ func (s *Server) ListSummaries() (summaries []*wire.SafetySummary) {
 // TakeChangedSummaries is ListSummaries for those that have changed since the last call.
 func (s *Server) TakeChangedSummaries() (summaries []*wire.SafetySummary) {
 	for _, changed := range s.summaries.changed {
-		summaries = append(summaries, changed.refreshSummary())
+		summaries = append(summaries, changed.refreshSummary(s.summaries.feedEnds))
+		s.summaries.startSummaryWrite(&changed.SafetySummary)
 	}
 	s.summaries.changed = nil
 	return summaries
@@ -170,7 +188,7 @@ func (s *Session) lacksWithheldMessage() bool {
 			if progress := s.cursors[sender]; progress != nil {
 				resolved = progress.resolved
 			}
-			if summary.LastSerials.Find(sender, s.member).After(resolved) {
+			if summary.LastSerials.Find(sender, s.member).After(resolved) && !s.server.getRetentionEnds(summary).hasEnded(s.server.now, sender) {
 				return true
 			}
 		}

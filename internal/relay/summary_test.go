@@ -51,7 +51,7 @@ func TestDeviceIsNotCurrentWhileItFetchesASummarizedMessage(t *testing.T) {
 	closure := newRemoteClosure(1, testMember)
 	summary := wire.SafetySummary{Key: wire.FeedKey{Origin: remoteSite}, Watermark: wire.Watermark{Epoch: 1, Head: 1}}
 	summary.LastSerials.Add(closure.Header.GetID(), closure.Targets)
-	f.server.AdoptSummary(summary)
+	f.server.AdoptSummary(f.now, summary)
 	f.server.SetCurrentAt(f.now)
 	f.appendRemote(source, closure)
 	if f.session.GetCurrentAt() != 0 {
@@ -71,7 +71,7 @@ func TestSummaryFallsBackToAnEarlierMessageWhenTheLastExpires(t *testing.T) {
 	if own.Sequence != 1 || other.Sequence != 0 || summary.Watermark.Head != 3 {
 		t.Errorf("summary is %+v, expected only message 1 for member %d at position 3", summary, testMember)
 	}
-	if f.server.AdoptSummary(wire.SafetySummary{Key: summary.Key, Watermark: wire.Watermark{Epoch: 1, Head: 2}}) {
+	if f.server.AdoptSummary(f.now, wire.SafetySummary{Key: summary.Key, Watermark: wire.Watermark{Epoch: 1, Head: 2}}) {
 		t.Error("the server adopted a summary that is behind its feed")
 	}
 }

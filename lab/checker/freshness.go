@@ -16,18 +16,17 @@ type Freshness struct {
 }
 
 // CheckFreshness checks a claim that the node made after the lines so far, with no entry waiting. The application must
-// have had every retained safety message of its own site that was accepted before claim.CurrentAt.
+// have had every retained safety message of its own site that was accepted before claim.CurrentAt, and each one of
+// another site that the node had confirmed by then.
 func (d *DeviceCheck) CheckFreshness(claim Freshness) {
 	currentAt := d.checker.subtractClockStops(d.node.Index, claim)
 	for index, sender := range d.checker.plan.Senders {
-		if sender.Site != d.node.SiteIndex {
-			continue
-		}
 		for _, m := range d.getCursor(index).remaining {
 			if m.End >= currentAt {
 				break
 			}
-			if m.traffic.Priority == message.Safety && m.targets.certain.Contains(d.member) && claim.At < m.getEarliestExpiry() {
+			isDue := sender.Site == d.node.SiteIndex || m.delivered.Contains(d.member) && m.settledAt < currentAt
+			if isDue && m.traffic.Priority == message.Safety && m.targets.certain.Contains(d.member) && claim.At < m.getEarliestExpiry() {
 				d.reportViolation(RuleFalseFreshness, "it was ready with staleness %v at %v, but lacked %s, which was accepted at %v",
 					claim.At-claim.CurrentAt, claim.At, m.id, m.End)
 				return

@@ -38,6 +38,10 @@ func (s *session) forwardEntries(ctx context.Context) error {
 			return err
 		}
 		publication, err := buildPublication(entry, &s.topics)
+		if errors.Is(err, errRefused) {
+			s.config.Logger.Warn("an entry cannot be published, which blocks all later ones", "error", err)
+			<-ctx.Done()
+		}
 		if err != nil {
 			return err
 		}

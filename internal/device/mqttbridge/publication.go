@@ -35,7 +35,7 @@ func buildPublication(entry kernwick.Entry, topics *topics) (publication *paho.P
 		return publication, err
 	}
 	if message.Size > maxPayloadBytes {
-		return nil, fmt.Errorf("message %s has %d bytes, above MQTT's limit of %d", entry.ID, message.Size, maxPayloadBytes)
+		return nil, fmt.Errorf("%w: message %s has %d bytes, above MQTT's limit of %d", errRefused, entry.ID, message.Size, maxPayloadBytes)
 	}
 	// Brokers disconnect for some Unicode characters, so publishers' text is sent as ASCII.
 	properties.User.Add("priority", string(message.Priority)).Add("subject", escapeText(message.Subject))

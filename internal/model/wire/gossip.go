@@ -126,16 +126,17 @@ type SafetySummary struct {
 	Watermark Watermark
 	// LastSerials summarizes the safety messages that had not expired at Watermark.
 	LastSerials feed.LastSerials
+	Retentions  Retentions
 }
 
 // Append appends the message.
 func (s *SafetySummary) Append(buffer []byte) []byte {
-	return s.LastSerials.Append(s.Watermark.appendTo(s.Key.AppendAs(buffer, TypeSafetySummary)))
+	return s.Retentions.appendTo(s.LastSerials.Append(s.Watermark.appendTo(s.Key.AppendAs(buffer, TypeSafetySummary))))
 }
 
 // ReadSafetySummary parses a SafetySummary.
 func ReadSafetySummary(reader *codec.Reader) SafetySummary {
-	summary := SafetySummary{Key: ReadFeedKey(reader), Watermark: readWatermark(reader), LastSerials: feed.ReadLastSerials(reader)}
+	summary := SafetySummary{Key: ReadFeedKey(reader), Watermark: readWatermark(reader), LastSerials: feed.ReadLastSerials(reader), Retentions: readRetentions(reader)}
 	checkOrigins(reader, summary.Key, summary.LastSerials)
 	return summary
 }
@@ -153,17 +154,18 @@ type Records struct {
 	// PurgedThrough is the position at or below which Records may have holes.
 	PurgedThrough feed.Position
 	// Head is the sender's last position.
-	Head    feed.Position
-	Records []PushedRecord
+	Head       feed.Position
+	Records    []PushedRecord
+	Retentions Retentions
 }
 
 // Append appends the message.
 func (r *Records) Append(buffer []byte) []byte {
 	buffer = r.From.appendTo(r.Key.AppendAs(buffer, TypeRecords))
 	buffer = codec.AppendUint(codec.AppendUint(buffer, r.PurgedThrough), r.Head)
-	return appendList(buffer, r.Records, func(pushed *PushedRecord, buffer []byte) []byte {
+	return r.Retentions.appendTo(appendList(buffer, r.Records, func(pushed *PushedRecord, buffer []byte) []byte {
 		return codec.AppendBytes(pushed.Record.Append(buffer), pushed.Payload)
-	})
+	}))
 }
 
 // ReadRecords parses a Records. Payloads alias the input.
@@ -176,6 +178,7 @@ func ReadRecords(reader *codec.Reader) Records {
 		Records: readBoundedList(reader, maxBatchLength, func(reader *codec.Reader) PushedRecord {
 			return PushedRecord{Record: feed.ReadRecord(reader), Payload: reader.Bytes()}
 		}),
+		Retentions: readRetentions(reader),
 	}
 	previous := records.From.Head
 	for _, pushed := range records.Records {

@@ -76,7 +76,7 @@ func (r *Replicator) produceStatus(now monotonic.Time, poller *peer) bool {
 		polls.reportedAge = status.PeerAge
 	}
 	for _, summary := range r.listSummaries(polls.site) {
-		poller.updateSummary(summary)
+		r.updateSummary(poller, summary)
 	}
 	r.scratch = wire.FeedStatus{Site: polls.site, Status: status}.Append(r.scratch[:0])
 	poller.link.SendQuietly(feedClass, r.scratch)

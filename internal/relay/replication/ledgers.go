@@ -1,9 +1,12 @@
 package replication
 
 import (
+	"time"
+
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/model/wire"
@@ -30,6 +33,7 @@ type HostedLedger interface {
 	IsLeader() bool
 	CurrentAt() monotonic.Time
 	Feed(site string) *feed.Feed
+	GetRemainingRetention(id message.ID) (remaining time.Duration, isKnown bool)
 	MergeFacts(now monotonic.Time, site string, facts []receipt.Fact, isUrgent bool)
 	SelectReplacedMembers(gossiped *roster.Roster) memberset.Set
 	ObserveFeedLoad(now monotonic.Time, site string, percent int)

@@ -91,6 +91,7 @@ func (r *Replicator) copyRecords(now monotonic.Time, replica *feedReplica, sourc
 			if source.Head() <= record.Position+maxCopiedRecordCount {
 				record = replica.feed.CopyRecord(record)
 			}
+			r.noteLocalRetention(now, replica, record)
 			r.appendRecord(now, replica, record, relay.Arrival{IsBacklog: source.Head() > record.Position+maxLiveBacklog})
 			count++
 		}

@@ -87,6 +87,7 @@ func (r *Replicator) setUpstream(now monotonic.Time, replica *feedReplica, upstr
 func (r *Replicator) sendSubscribe(replica *feedReplica, source *link.Link) {
 	if source != nil && !replica.isCopyingLocally() {
 		request := wire.Subscribe{Key: replica.key, From: wire.GetWatermark(replica.feed), Once: source != replica.upstream.Link}
+		r.requestRetentions(source, replica.key)
 		source.Send(link.Control, request.Append(nil))
 	}
 }
@@ -197,6 +198,9 @@ func (r *Replicator) handleRecords(now monotonic.Time, from *link.Link, records 
 	replica.local = localCopy{}
 	for _, entry := range records.Records {
 		current.ShareValues(entry.Record)
+		if needsRetention(replica.key, entry.Record) && entry.Record.Position > current.Head() {
+			replica.view.server.NoteRetention(now, entry.Record.Header.Sender, records.Retentions)
+		}
 		isBacklog := records.Head > entry.Record.Position+maxLiveBacklog
 		if !r.appendRecord(now, replica, entry.Record, relay.Arrival{Source: from, Payload: entry.Payload, IsBacklog: isBacklog}) {
 			r.storeUnindexedPayload(from, entry)

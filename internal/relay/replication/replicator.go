@@ -83,6 +83,8 @@ type peer struct {
 	announcedHash feed.Hash
 	// holdsView marks a relay of another site for which this gateway replicates that site's feeds.
 	holdsView bool
+	// acceptsRetentions means that the relay has asked for wire.Retentions, and hasRetentionRequest that it was asked.
+	acceptsRetentions, hasRetentionRequest bool
 	// summarySites has the sites whose safety summaries the relay has asked for.
 	summarySites map[string]bool
 	// summaryWatermarks has the watermark of the last summary of each feed that was sent to the relay.
@@ -162,11 +164,13 @@ func (r *Replicator) HandleMessage(now monotonic.Time, from *link.Link, data []b
 	case wire.TypeReset:
 		return wire.Handle(data, wire.ReadReset, func(reset wire.Reset) error { return r.handleReset(now, sender, &reset) })
 	case wire.TypeSafetySummary:
-		return wire.Handle(data, wire.ReadSafetySummary, func(summary wire.SafetySummary) error { return r.handleSummary(sender, summary) })
+		return wire.Handle(data, wire.ReadSafetySummary, func(summary wire.SafetySummary) error { return r.handleSummary(now, sender, summary) })
 	case wire.TypeResend:
 		return wire.Handle(data, wire.ReadFeedKey, func(key wire.FeedKey) error {
 			if key.IsRouteRequest() {
 				r.config.Overlay.HandleRouteRequest(from)
+			} else if key.IsRetentionRequest() {
+				sender.acceptsRetentions = true
 			} else if replica := r.findReplica(key); replica != nil && replica.upstream.Link == from {
 				replica.needsResend = true
 			}
@@ -201,7 +205,7 @@ func (r *Replicator) Advance(now monotonic.Time) monotonic.Time {
 		r.updateCurrentAt(now, view)
 		deadline = min(deadline, view.server.Advance(now))
 	}
-	return min(deadline, r.getReportDeadline(), r.storeSummaries(now), r.advancePages(now))
+	return min(deadline, r.storeSummaries(now), r.getReportDeadline(), r.advancePages(now))
 }
 
 // Tick does the periodic work: polls, digests, repairs and reports.

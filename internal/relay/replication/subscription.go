@@ -43,6 +43,7 @@ func (r *Replicator) addSubscription(now monotonic.Time, subscriber *peer, reque
 		return fmt.Errorf("relay %s may not subscribe to a feed for site %s", subscriber.link.Peer().Name, request.Key.Site)
 	}
 	if request.Key.Origin == "" {
+		subscriber.acceptsRetentions = subscriber.acceptsRetentions || request.Once
 		r.sendSummaries(subscriber, request.Key.Site)
 		return nil
 	}
@@ -155,6 +156,9 @@ func (r *Replicator) sendRecords(next *subscription, source *feed.Feed) {
 		records.Records = append(records.Records, entry)
 		size += typicalRecordBytes + len(entry.Payload)
 		next.sent.Head = entry.Record.Position
+	}
+	if next.peer.acceptsRetentions {
+		records.Retentions = r.listRetentions(next.key, records.Records)
 	}
 	r.scratch = records.Append(r.scratch[:0])
 	hasSafetyRecord := slices.ContainsFunc(records.Records, func(entry wire.PushedRecord) bool {

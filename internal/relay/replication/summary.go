@@ -14,9 +14,11 @@ import (
 
 // AdoptStoredSummary passes one content of Config.SummaryFiles to the server of the relay's own site.
 func (r *Replicator) AdoptStoredSummary(data []byte) error {
+	now := r.findView(r.config.Self.Site).createdAt
 	return wire.Handle(data, wire.ReadSafetySummary, func(summary wire.SafetySummary) error {
-		r.OwnServer().AdoptSummary(summary)
+		r.OwnServer().AdoptSummary(now, summary)
 		r.OwnServer().TakeChangedSummaries() // It is on the disk already.
+		r.OwnServer().FinishSummaryWrite(now)
 		return nil
 	})
 }
@@ -24,19 +26,21 @@ func (r *Replicator) AdoptStoredSummary(data []byte) error {
 // storeSummaries starts a write of the changed summaries. Changes during one write share the next.
 func (r *Replicator) storeSummaries(now monotonic.Time) monotonic.Time {
 	files := r.config.SummaryFiles
+	r.OwnServer().SetSummaryWriteFailed(now, files.Err() != nil)
 	if !files.IsWriting() {
+		r.OwnServer().FinishSummaryWrite(now)
 		for _, summary := range r.OwnServer().TakeChangedSummaries() {
-			files.Put(summary.Key.Origin, summary.Append(nil))
+			files.Put(summary.Key.Origin, r.OwnServer().AddRetentions(summary).Append(nil))
 			r.announceSummary(summary)
 		}
 	}
 	return files.Advance(now)
 }
 
-// requestSummaries asks source, unless it is nil, for the summaries of site that it has or later adopts.
+// requestSummaries asks source, unless it is nil, for the summaries of site that it has or later adopts. Once asks for their retentions.
 func requestSummaries(source *link.Link, site string) {
 	if source != nil {
-		source.Send(link.Control, wire.Subscribe{Key: wire.FeedKey{Site: site}}.Append(nil))
+		source.Send(link.Control, wire.Subscribe{Key: wire.FeedKey{Site: site}, Once: true}.Append(nil))
 	}
 }
 
@@ -47,7 +51,7 @@ func (r *Replicator) sendSummaries(subscriber *peer, site string) {
 	}
 	subscriber.summarySites[site] = true
 	for _, summary := range r.listSummaries(site) {
-		subscriber.sendSummary(summary)
+		r.sendSummary(subscriber, summary)
 	}
 }
 
@@ -58,17 +62,20 @@ func (r *Replicator) listSummaries(site string) []*wire.SafetySummary {
 	return nil
 }
 
-func (p *peer) sendSummary(summary *wire.SafetySummary) {
+func (r *Replicator) sendSummary(p *peer, summary *wire.SafetySummary) {
+	if p.acceptsRetentions {
+		summary = r.findView(summary.Key.Site).server.AddRetentions(summary)
+	}
 	p.summaryWatermarks[summary.Key] = summary.Watermark
 	p.link.Send(feedClass, summary.Append(nil))
 }
 
 // updateSummary sends a changed summary to a gateway that takes the feed from elsewhere. After a pause, or while
 // the WAN subscriber changes, that gateway would otherwise report devices as current that lack a message of this summary.
-func (p *peer) updateSummary(summary *wire.SafetySummary) {
+func (r *Replicator) updateSummary(p *peer, summary *wire.SafetySummary) {
 	isUpdatable := p.link.Peer().Role == identity.Gateway && p.summarySites[summary.Key.Site] && p.subscriptions[summary.Key] == nil
 	if isUpdatable && summary.Watermark.After(p.summaryWatermarks[summary.Key]) {
-		p.sendSummary(summary)
+		r.sendSummary(p, summary)
 	}
 }
 
@@ -79,20 +86,21 @@ func (r *Replicator) announceSummary(summary *wire.SafetySummary) {
 		return
 	}
 	for _, neighbor := range r.peers {
-		neighbor.updateSummary(summary)
+		r.updateSummary(neighbor, summary)
 	}
 }
 
-func (r *Replicator) handleSummary(sender *peer, summary wire.SafetySummary) error {
+func (r *Replicator) handleSummary(now monotonic.Time, sender *peer, summary wire.SafetySummary) error {
 	if !sender.mayReplicate(summary.Key.Site) {
 		return fmt.Errorf("relay %s may not summarize a feed for site %s", sender.link.Peer().Name, summary.Key.Site)
 	}
-	if view := r.findView(summary.Key.Site); view == nil || !view.server.AdoptSummary(summary) {
+	if view := r.findView(summary.Key.Site); view == nil || !view.server.AdoptSummary(now, summary) {
 		return nil
 	}
+	summary.Retentions = nil
 	for _, neighbor := range r.peers {
 		if neighbor != sender && neighbor.summarySites[summary.Key.Site] {
-			neighbor.sendSummary(&summary)
+			r.sendSummary(neighbor, &summary)
 		}
 	}
 	return nil

@@ -59,7 +59,7 @@ func (r *Replicator) AcquireServer(now monotonic.Time, site string) *relay.Serve
 			maxPrefetchBytes = message.MaxPayloadSize
 		}
 		view.server = relay.NewServer(relay.Config{
-			Site: site, Payloads: r.config.Payloads, Upstream: view, MaxPrefetchBytes: maxPrefetchBytes,
+			Site: site, Payloads: r.config.Payloads, Upstream: view, MaxPrefetchBytes: maxPrefetchBytes, StoresSummaries: site == r.config.Self.Site,
 			IsDuplicate: func(member memberset.Index) bool { return r.config.Directory.Get(site).Duplicates.Contains(member) },
 		})
 		r.views = append(r.views, view)

@@ -61,6 +61,9 @@ func (l *Log) Put(name string, content []byte) {
 // IsWriting reports whether a content is not yet durable.
 func (l *Log) IsWriting() bool { return l.log.BufferedBytes() > 0 }
 
+// Err returns the error of the last write, or nil.
+func (l *Log) Err() error { return l.log.Err() }
+
 func (l *Log) replaceRecord(name string, record *store.Record) {
 	if previous := l.records[name]; previous != nil {
 		l.log.Release(previous)

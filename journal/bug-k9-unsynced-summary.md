@@ -1,0 +1,12 @@
+# A wiped robot was ready without a message that it had confirmed
+
+This was [known](hardening.md), from reading. Receipts for another site's `safety` message did not wait for the sync of the relay's summary, so a power loss during a WAN cut could erase every trace of a confirmed message.
+
+**Fix.** A relay reports such a receipt only as far as its durable summary names the message. Offers do not wait. The checker now requires of a ready node each retained `safety` message of another site that it has confirmed.
+
+**Cost.** A receipt waits for up to two syncs of its relay, which overlap the device's own. It waits for as long as that disk hangs.
+
+**Failed attempt, and what remains.** Holding the receipts also while the write fails broke `TestOnlyGatewayOfASiteForwardsPayloadsWithAFullDisk`: such a site confirmed nothing of other sites.
+They are released then, so the bug remains if the disks of all relays of a site fail. `TestWipedRobotIsNotReadyWithoutAConfirmedMessageThatNoRelayCouldStore` is an expected failure.
+
+Test: `TestReceiptOfARemoteSafetyMessageWaitsForItsSummary`.
