@@ -26,7 +26,9 @@ func TestWipedRobotIsReadyWhenTheRetentionOfAnUnreachableSiteEnds(t *testing.T) 
 func TestInterruptedSafetyPayloadStopsARobotOnlyForItsRetention(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, fleetOptions{sites: []string{defaultSite, "{gateway: 3}"}})
-	f.SetFilter(func(from, to *scenario.Node, data []byte) bool { return from.SiteIndex == to.SiteIndex || len(data) < 1000 })
+	f.SetFilter(func(from, to *scenario.Node, data []byte) bool {
+		return from.SiteIndex == to.SiteIndex || len(data) < 1000
+	})
 	f.publishMessage(ledger.Publish{Sender: "s01/orders", Retention: remoteRetention, Size: 1 << 20})
 	f.Run(time.Second)
 	f.cutPaths(f.listNodes("s00"), f.listNodes("s01"))
