@@ -97,7 +97,7 @@ func (l *Link) handleAck(now monotonic.Time, ack *frame.Acknowledgement) error {
 			delayLimitedBytes += l.handleAckedPacket(now, &packets[index])
 		}
 	}
-	isOnPath := l.search.checkPathProbes(ack)
+	isOnPath := l.search.checkPathProbes(now, ack)
 	if largest >= f.ackedEnd {
 		f.ackedEnd, f.ackedSentAt = largest+1, f.packets.Items()[largest-f.firstNumber].sentAt
 		l.leaseExpiresAt, l.probeCount = f.ackedSentAt.Add(credit.Lease), 0

@@ -127,6 +127,11 @@ func (n *network) transmit(from *node, sent datagram.Datagram) {
 	}
 	to.monitor.checkBuffer(to, bufferedBytes)
 	departure := n.now
+	if queue := to.pathBottlenecks[from]; queue != nil {
+		departure = queue.enqueue(departure, size)
+		n.propagate(from, to, departure, sent, bufferedBytes)
+		return
+	}
 	for _, queue := range to.bottlenecks {
 		departure = queue.enqueue(departure, size)
 	}
@@ -194,10 +199,12 @@ type node struct {
 	credentials *identity.Credentials
 	endpoint    *Endpoint
 	bottlenecks []*bottleneck
-	socket      []queuedDatagram
-	isPaused    bool
-	wakeUp      timer
-	monitor     monitor
+	// pathBottlenecks replaces bottlenecks for the datagrams of some senders.
+	pathBottlenecks map[*node]*bottleneck
+	socket          []queuedDatagram
+	isPaused        bool
+	wakeUp          timer
+	monitor         monitor
 	// idleFlushCount counts consecutive flushes that sent nothing but asked for another at once.
 	idleFlushCount int
 	// arrivalWakeCount counts the datagrams that were not quiet.

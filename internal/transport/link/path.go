@@ -35,6 +35,8 @@ func (p path) isTunnel() bool { return len(p.via) > 0 }
 type pathProbe struct {
 	number uint32
 	via    []string
+	// fastUntil is 0 unless the probe avoids a congested path. Its acknowledgement then counts only if it arrives before.
+	fastUntil monotonic.Time
 }
 
 // pathSearch is the state of a link's path probes.
@@ -48,6 +50,10 @@ type pathSearch struct {
 	probes     []pathProbe
 	roundCount int
 	probedAt   monotonic.Time
+	// forwarderIndex selects the forwarder of probeAroundCongestion.
+	forwarderIndex int
+	// directAvoidedUntil delays the return to a congested path, which looks free as soon as it carries no data.
+	directAvoidedUntil monotonic.Time
 	// replyVia is the tunnel of a PING that has not been answered through it.
 	replyVia  []string
 	repliedAt monotonic.Time
@@ -74,7 +80,9 @@ func (p *pathSearch) followPath(now monotonic.Time, source path, number uint32, 
 func (p *pathSearch) getPathProbeDeadline(now monotonic.Time) monotonic.Time {
 	deadline := monotonic.Never
 	if p.connection.path.isTunnel() {
-		deadline = p.probedAt.Add(directProbeInterval)
+		deadline = max(p.probedAt.Add(directProbeInterval), p.directAvoidedUntil)
+	} else if p.isWANPathCongested(now) {
+		deadline = p.probedAt.Add(searchInterval)
 	}
 	if p.liveness.unansweredSince == 0 || !p.connection.joinsGateways() {
 		return deadline
@@ -90,7 +98,7 @@ func (p *pathSearch) getPathProbeDeadline(now monotonic.Time) monotonic.Time {
 func (l *Link) sendPathProbes(now monotonic.Time) {
 	search := &l.search
 	if search.replyVia != nil {
-		l.sendPathProbe(now, search.replyVia, false)
+		l.sendPathProbe(now, pathProbe{via: search.replyVia}, false)
 		search.replyVia, search.repliedAt = nil, now
 	}
 	if now < l.search.getPathProbeDeadline(now) {
@@ -102,9 +110,12 @@ func (l *Link) sendPathProbes(now monotonic.Time) {
 		l.path.address = l.peer.address
 	}
 	if l.path.isTunnel() && l.path.address.IsValid() {
-		l.sendPathProbe(now, nil, true)
+		l.sendPathProbe(now, pathProbe{}, true)
 	}
 	if l.unansweredSince == 0 || now.Sub(l.unansweredSince) < searchInterval+2*l.rtt.Base() {
+		if search.isWANPathCongested(now) {
+			l.probeAroundCongestion(now)
+		}
 		return
 	}
 	// The first forwarder is in this site if the peer is.
@@ -112,12 +123,12 @@ func (l *Link) sendPathProbes(now monotonic.Time) {
 	if forwarder := l.endpoint.pickForwarder(l.peer.name, preferRemote); forwarder != "" {
 		l.pending |= frame.Ping
 		l.sendSignals(now)
-		l.sendPathProbe(now, []string{forwarder}, true)
+		l.sendPathProbe(now, pathProbe{via: []string{forwarder}}, true)
 	}
 }
 
 // sendPathProbe sends nothing that is pending, because the probe will probably be lost.
-func (l *Link) sendPathProbe(now monotonic.Time, via []string, requestsAck bool) {
+func (l *Link) sendPathProbe(now monotonic.Time, probe pathProbe, requestsAck bool) {
 	packet := l.newPacket()
 	if requestsAck {
 		packet.addPing()
@@ -126,22 +137,28 @@ func (l *Link) sendPathProbe(now monotonic.Time, via []string, requestsAck bool)
 	if packet.kinds == 0 || l.admitPacket(now, credit.Probe, l.flight.bytes, packet.getSize()) == 0 {
 		return
 	}
-	l.search.probes = append(l.search.probes, pathProbe{number: l.flight.getNextNumber(), via: via})
+	probe.number = l.flight.getNextNumber()
+	l.search.probes = append(l.search.probes, probe)
 	l.search.probes = l.search.probes[max(len(l.search.probes)-maxPathProbeCount, 0):]
 	ackDueAt, isProbeDue := l.ackDueAt, l.isProbeDue
-	l.finishPacket(now, &packet, path{address: l.path.address, via: via})
+	l.finishPacket(now, &packet, path{address: l.path.address, via: probe.via})
 	l.ackDueAt, l.isProbeDue = ackDueAt, isProbeDue && l.pending.Has(frame.Ping)
 }
 
 // checkPathProbes changes the path if ack covers a direct probe, or a tunnelled one but no packet around it.
 // It reports whether the largest acknowledged packet took the link's path, and so measures its round-trip time.
-func (p *pathSearch) checkPathProbes(ack *frame.Acknowledgement) (isOnPath bool) {
+func (p *pathSearch) checkPathProbes(now monotonic.Time, ack *frame.Acknowledgement) (isOnPath bool) {
 	newest, isOnPath := ack.Ranges[0], true
 	for len(p.probes) > 0 && p.probes[0].number <= newest.Last {
 		probe := p.probes[0]
 		p.probes, p.roundCount = p.probes[1:], 0
 		isBetter := newest == frame.Range{First: probe.number, Last: probe.number} || probe.via == nil && ack.Covers(probe.number)
+		isBetter = isBetter && (probe.fastUntil == 0 || now < probe.fastUntil)
 		if isBetter && !slices.Equal(probe.via, p.connection.path.via) {
+			p.directAvoidedUntil = 0
+			if p.isWANPathCongested(now) {
+				p.directAvoidedUntil = now.Add(health.ReturnHold)
+			}
 			p.connection.path.via = probe.via
 			p.sender.rtt.Restart()
 		}
