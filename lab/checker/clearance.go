@@ -12,6 +12,9 @@ import (
 // maxExpiryLag bounds how late a ledger whose voters have no faults may end retention.
 const maxExpiryLag = 2 * time.Second
 
+// maxExpiryLagAfterFault is what P2 allows any other ledger beyond the length of its outages.
+const maxExpiryLagAfterFault = 30 * time.Second
+
 // reliance is a clear answer for a zone in which a robot with a restart was positioned.
 type reliance struct {
 	message   *summary
@@ -57,7 +60,14 @@ func (m *messageCheck) hasExpiredBefore(at time.Duration) bool {
 		slices.ContainsFunc(m.timeline.VoterChanges, func(change VoterChange) bool {
 			return change.Site == m.senderSite && change.Start <= at && (change.Overlaps(window) || slices.ContainsFunc(change.Voters, isUnhealthy))
 		})
-	return m.expiredAt < at || !hasLedgerFault && m.End+m.traffic.Retention+maxExpiryLag < at
+	lag := maxExpiryLag
+	if hasLedgerFault {
+		lag = maxExpiryLagAfterFault
+		for _, outage := range m.health.outages[m.senderSite].selectOverlapping(window) {
+			lag += min(outage.End, at) - max(outage.Start, m.Start)
+		}
+	}
+	return m.expiredAt < at || m.End+m.traffic.Retention+lag < at
 }
 
 func (m *messageCheck) checkRobot(clearance Clearance, member memberset.Index, node int) {

@@ -1,8 +1,10 @@
 package checker
 
 import (
+	"sort"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
@@ -65,7 +67,10 @@ func (m *messageCheck) measureLatency() {
 			if m.scenario.Nodes[node].Class.MaxFormat < m.traffic.MinFormat {
 				continue
 			}
-			if !m.health.isHealthy(node, m.senderSite, window) || site.wasUnresolved && m.health.outages[m.firstSite+offset].overlaps(window) {
+			if !m.isOwedDelivery(node, window) {
+				if site.targets.certain.Contains(member) {
+					m.recordDelayBeforeFault(node, window)
+				}
 				if delay, isRecovery := m.measureRecovery(node); isRecovery && site.required.possible.Contains(member) {
 					sample.Recovery.recordLonger(delay, node)
 				}
@@ -87,6 +92,29 @@ func (m *messageCheck) measureLatency() {
 		}
 	}
 	m.samples = append(m.samples, sample)
+	if m.record.Rejection != "" && m.traffic.Priority == message.Safety && m.hasCertainRequiredTarget() {
+		m.checkRejection(m.publish, m.Interval, m.record.Rejection)
+	}
+}
+
+// isOwedDelivery reports whether node is healthy in all of window. The outage of a site that has yet
+// to freeze its targets excuses a miss only if too little of the message's retention follows it.
+func (m *messageCheck) isOwedDelivery(node int, window Interval) bool {
+	site := m.scenario.Nodes[node].SiteIndex
+	lastChance := Interval{max(window.Start, min(m.getEarliestExpiry(), m.timeline.End)-CatchUpTime), window.End}
+	isExcused := m.findSite(site).wasUnresolved && lastChance.Start <= lastChance.End && m.health.outages[site].overlaps(lastChance)
+	return !isExcused && m.health.isHealthy(node, m.senderSite, window)
+}
+
+// recordDelayBeforeFault records the time for which node waited while it was still healthy. A later fault does not excuse that.
+func (m *messageCheck) recordDelayBeforeFault(node int, window Interval) {
+	stepCount := int((window.End - m.publish.At) / referenceStep)
+	healthyStepCount := sort.Search(stepCount, func(index int) bool {
+		return !m.isOwedDelivery(node, Interval{window.Start, m.publish.At + time.Duration(index+1)*referenceStep})
+	})
+	if m.id != "" {
+		m.recordDelay(node, time.Duration(healthyStepCount)*referenceStep)
+	}
 }
 
 // measureRecovery returns the time from the end of the pause that held the message back at node until its confirmation.
@@ -109,7 +137,7 @@ func (m *messageCheck) measureTo(at time.Duration) time.Duration {
 }
 
 // reportMiss reports a healthy target that was never confirmed. A rejected
-// publish promised nothing, so it counts only as a miss in the latencies.
+// publish promised nothing, so it is left to checkRejection.
 func (m *messageCheck) reportMiss(node int, state State) {
 	if m.id != "" {
 		m.reportViolation(RuleNeverConfirmed, "the healthy target %s ended as %v", m.scenario.Nodes[node].Name, state)

@@ -74,6 +74,7 @@ func TestLatencyStartsAtTheScheduledTime(t *testing.T) {
 func TestRejectionIsAMiss(t *testing.T) {
 	f := newFixture(t)
 	f.Messages[2] = &Message{Publish: 2, SentAt: 5 * second, AnsweredAt: 5 * second, Rejection: "no capacity"}
+	f.addFault(scenario.ActionDiskFull, 4*second, 6*second, gatewayA)
 	f.logs[robotA], f.logs[robotC] = f.logs[robotA][:2], f.logs[robotC][:2]
 	c := f.checkRun()
 	if sample := c.ListSamples()[2]; sample.Targets.Duration != Never || sample.Completion != Never || len(c.Violations.GetCounts()) > 0 {

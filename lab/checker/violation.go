@@ -32,6 +32,7 @@ const (
 	RuleWrongGap           Rule = "P4 wrong_gap"
 	RuleNeverConfirmed     Rule = "P5 never_confirmed"
 	RuleHealthyDelay       Rule = "P5 healthy_delay"
+	RuleRejectedSafety     Rule = "P5 rejected_safety"
 	RuleLostMessage        Rule = "P6 lost_message"
 	RuleLostPayload        Rule = "P6 lost_payload"
 	RuleChangedMessage     Rule = "P6 changed_message"

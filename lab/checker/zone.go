@@ -16,6 +16,9 @@ func (c *Checker) CheckZones(log *ZoneLog) {
 		history := histories[c.plan.Closures[closure.Index].Destination]
 		c.closureSamples = append(c.closureSamples, c.measureClosure(closure, history))
 		c.checkProgress(closure)
+		if closure.Rejection != "" {
+			c.checkRejection(&c.plan.Closures[closure.Index], Interval{closure.Closing.Start, closure.Closing.Start + CatchUpTime}, closure.Rejection)
+		}
 	}
 	c.totals.Clearances += len(log.Answers)
 	for _, answer := range log.Answers {

@@ -86,6 +86,7 @@ func checkRecords(s *scenario.Scenario, headers []*Header, sources []Source, clo
 		zones.Merge(&header.Zones, clockTolerance)
 	}
 	run.Checker.CheckZones(&zones)
+	run.Checker.CheckClearanceDelays(&zones)
 	logs, err := checkMessages(run, sources)
 	if err != nil {
 		return nil, err

@@ -273,6 +273,7 @@ func (s *simulation) checkNodes(run *report.Run) {
 		run.Counters = append(run.Counters, n.status.GetCounters())
 	}
 	run.Checker.CheckZones(zones)
+	run.Checker.CheckClearanceDelays(zones)
 	for _, detail := range s.network.ListViolations(s.startedAt, func(index int) string { return s.nodes[index].Name }) {
 		run.Checker.Violations.Add(checker.RuleLimitExceeded, "%s", detail)
 	}
