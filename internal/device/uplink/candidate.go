@@ -26,7 +26,7 @@ type candidate struct {
 	missingSince monotonic.Time
 	// suspendedUntil excludes the candidate from dialing after a dial has timed out.
 	suspendedUntil monotonic.Time
-	// rotatedUntil excludes a former primary that was stale, as long as another relay is responsive.
+	// rotatedUntil excludes a former primary that was stale, as long as another relay is responsive and the primary is not fresh.
 	rotatedUntil monotonic.Time
 }
 

@@ -144,7 +144,7 @@ func TestRotatedRelayIsDialedAgainWhenNoOtherResponds(t *testing.T) {
 	selector := &Selector{candidates: s.dialed, choice: choice{dialed: s.dialed[1:]}}
 	for _, isOtherResponsive := range []bool{true, false} {
 		s.second.isResponsive = isOtherResponsive
-		selector.cancelRotations()
+		selector.cancelRotations(s.now)
 		if actual := selector.isDialable(s.now, &s.first.candidate); actual == isOtherResponsive {
 			t.Errorf("isDialable is %t while the other relay has isResponsive %t", actual, isOtherResponsive)
 		}

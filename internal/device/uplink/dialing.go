@@ -36,7 +36,7 @@ func (c dialCounts) allowsDial(next *candidate) bool {
 // updateDialed dials the primary, and relays in order of preference until two
 // are usable. It returns when the decision must be made again.
 func (s *Selector) updateDialed(now monotonic.Time) monotonic.Time {
-	s.cancelRotations()
+	s.cancelRotations(now)
 	deadline := monotonic.Never
 	var counts dialCounts
 	// A primary of low rank counts too: a third link would take a share of its window.
@@ -99,8 +99,9 @@ func (s *Selector) isDialable(now monotonic.Time, next *candidate) bool {
 func (c *candidate) getDialableTime() monotonic.Time { return max(c.suspendedUntil, c.rotatedUntil) }
 
 // cancelRotations makes the stale relays dialable again if no relay is responsive. They still carry the messages of other sites.
-func (s *Selector) cancelRotations() {
-	if s.findDialed(func(other *candidate) bool { return other.isResponsive }) == nil {
+// It also does so once the primary is fresh: the ledger is back, and the node must not stay on a fallback beside a working relay of its site.
+func (s *Selector) cancelRotations(now monotonic.Time) {
+	if s.primary != nil && s.primary.isFresh(now) || s.findDialed(func(other *candidate) bool { return other.isResponsive }) == nil {
 		for _, other := range s.candidates {
 			other.rotatedUntil = 0
 		}

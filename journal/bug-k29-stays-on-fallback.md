@@ -1,0 +1,10 @@
+# A device stayed on another site's gateway after its ledger was back
+
+Random simulations found it: seeds 29, 202, 1015 and 1077 delayed a burst of images by up to 1 s beyond P5.
+
+**Cause.** While no relay is fresh, a device tries the next one, and excludes the previous one for 4 to 60 s. The exclusion outlasted
+the outage, so a site with one gateway got its payloads over the WAN. The slower first boot now triggers that in every run.
+
+**Fix.** The exclusions end as soon as the primary is fresh. Devices of earlier releases keep the old rule.
+
+**Test.** `TestLocalRelayIsDialedAgainWhenTheLedgerIsBack`.
