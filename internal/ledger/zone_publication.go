@@ -89,9 +89,10 @@ func (s *zoneRegistry) publishZones() {
 	// A removed member is included, because a relay that lacks the new roster still reports it as current.
 	readers := s.selectRobots()
 	readers.AddAll(t.Subscribers)
-	recipients := t.urgent.Intersection(readers)
+	slowReaders, interval := s.computeStatePacing()
+	recipients := t.urgent.Intersection(readers).Difference(slowReaders)
 	if s.Stamp.Lower >= t.NextBroadcastAt {
-		recipients, t.Unpublished, t.NextBroadcastAt = readers, nil, s.Stamp.Lower+lowerTime(zoneBroadcastInterval)
+		recipients, t.Unpublished, t.NextBroadcastAt = readers, nil, s.Stamp.Lower+lowerTime(interval)
 	}
 	if !recipients.IsEmpty() {
 		s.publishPayloads(recipients)
