@@ -23,6 +23,10 @@ func (r *Replica) evaluateClearance(now monotonic.Time, query *ClearanceQuery) (
 	if clearance.Clear && r.isAwaitingWitnesses(now) {
 		clearance.deny(CausePositionsStale)
 	}
+	if clearance.Clear && !r.state.isUpgraded() {
+		// The first release's state has no record of a copied key, of a position's source, or of a start after an immobilization.
+		clearance.deny(CauseUpgradePending)
+	}
 	if clearance.Clear {
 		changeAt = now.Add(clearance.ValidFor)
 	}

@@ -91,6 +91,14 @@ func (c *clock) observeReading(now monotonic.Time, reading clockReading) {
 	c.lostSinceQuery += lost
 }
 
+// observeLowerBound advances the leader's upper clock to a time that a relay has counted from an earlier reading.
+// That reveals a loss which all voters share. A step is bounded by the longest deadline.
+func (c *clock) observeLowerBound(now monotonic.Time, bound upperTime) {
+	if upper := c.getUpper(now); bound > upper {
+		c.upperOffset += int64(min(bound, upper+upperTime(MaxImmobilization)) - upper)
+	}
+}
+
 // takeOver continues both clocks under id. Without a bound from the previous leader, as after a cold
 // start, nothing reliable measures the time since last. Its first stamp then ends the deadlines in real time.
 func (c *clock) takeOver(now monotonic.Time, id uint64, last *stamp) {

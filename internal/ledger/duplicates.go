@@ -150,6 +150,7 @@ func (s *state) applyDuplicateChange(change *duplicateChange) *Error {
 		s.recordEvent(event)
 		if incarnation != member.Incarnation {
 			s.setIncarnation(index, incarnation, 0)
+			s.withdrawGuaranteeOfCopy(index)
 			member.Address = member.Original.Address
 		}
 	}

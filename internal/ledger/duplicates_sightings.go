@@ -28,6 +28,7 @@ func (r *Replica) observeStarts(now monotonic.Time, report *StartReport) Time {
 		since := unknownPast
 		if period.Since != (Time{}) && period.Since.Timeline == r.state.Timeline {
 			since = period.Since.Upper
+			r.clock.observeLowerBound(now, since)
 		}
 		for _, start := range period.Starts {
 			if start.Incarnation != 0 && r.state.own.index.Live().Contains(start.Member) && r.observeStart(now, start, since) {

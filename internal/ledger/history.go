@@ -20,6 +20,8 @@ const (
 	// maxEpochRaiseCount and maxRaisedEpoch bound the epochs that faulty nodes can cause.
 	maxEpochRaiseCount = 8
 	maxRaisedEpoch     = math.MaxUint64 / 4
+	// maxWallClockEpoch is that of the year 2106. It leaves nearly all epochs below maxRaisedEpoch unused.
+	maxWallClockEpoch = math.MaxUint32 << epochRandomBits
 )
 
 // history describes what the state inherited at its last resumption.
@@ -169,14 +171,18 @@ type epochClaim struct {
 
 // checkWitnessedMessage handles the statement of members of home that they have a message. The ledger cannot
 // verify it. One device is enough to void the inheritance, which fails safe and happens once for each resumption.
-// Raising the epoch needs two, because it restarts the site's feeds on every relay and cannot be undone.
+// Raising the epoch restarts the site's feeds on every relay and cannot be undone. One device can
+// cause only the first raise after a resumption, to an epoch that a wall clock can have given. Any other needs two.
 func (r *Replica) checkWitnessedMessage(now monotonic.Time, id message.ID, home *site, members memberset.Set) {
 	s, lostEpoch := r.state, id.Serial.Epoch
 	if s.isCurrentEpoch(lostEpoch) {
 		return
 	}
 	if lostEpoch > s.Epoch && id.Sender.Site() == s.siteName {
-		lostEpoch = r.leadership.corroborateEpoch(lostEpoch, home.name, members)
+		corroborated := r.leadership.corroborateEpoch(lostEpoch, home.name, members)
+		if s.History.EpochRaiseCount > 0 || lostEpoch > maxWallClockEpoch {
+			lostEpoch = corroborated
+		}
 		if lostEpoch <= s.Epoch || !s.isUnaccounted(lostEpoch) {
 			lostEpoch = s.Epoch - 1 // An earlier epoch voids the inheritance without a raise.
 		}

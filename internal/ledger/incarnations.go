@@ -18,7 +18,10 @@ func (s *state) registerIncarnation(request *Register) result {
 	isAccepted := member.Incarnation != 0 && member.Nonce != 0 && member.Nonce == request.Nonce
 	if !isAccepted && request.Expected == member.Incarnation {
 		incarnation := max(member.getHighestIncarnation()+1, 1)
-		if s.isUpgraded() {
+		if s.hasRevisedRules() && request.RelayAddress.IsValid() {
+			member.HasRoamed = true // The sightings of a relay's own start have no address, so it may have changed.
+			s.trackOriginal(member, incarnation, request.RelayAddress)
+		} else if s.isUpgraded() {
 			s.trackOriginal(member, incarnation, request.Address)
 		}
 		member.WasPredecessorUnreachable = s.hasRevisedRules() && member.IsUnreachable && !member.mayHaveUndetectedDuplicate(s.Stamp.Upper)

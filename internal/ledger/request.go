@@ -105,6 +105,8 @@ type Register struct {
 	Resolved []message.ID `cbor:",omitempty"`
 	// Address is the device's, as its relay sees it. It is zero for a relay's own inbox.
 	Address netip.AddrPort `cbor:",omitzero"`
+	// RelayAddress replaces Address for a relay's own inbox. It is the relay's, as the next node sees it.
+	RelayAddress netip.AddrPort `cbor:",omitzero"`
 }
 
 // FeedWitness states that a relay had the ledger's feed for Site through Head, in an epoch that may be lost.

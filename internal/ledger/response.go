@@ -234,6 +234,7 @@ const (
 	CauseExpired         Cause = "expired"
 	CauseHistoryLost     Cause = "history_lost"
 	CausePositionsStale  Cause = "positions_stale"
+	CauseUpgradePending  Cause = "upgrade_pending"
 )
 
 // Causes that concern one robot. CausePositionsStale is one too.

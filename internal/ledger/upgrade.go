@@ -124,6 +124,9 @@ func (s *state) applyUpgrade(settings roster.Settings) *Error {
 	s.recordEvent(audit.Event{Kind: audit.KindSettings, Detail: settings.String()})
 	if s.hasRevisedRules() {
 		s.migrateToRevisedRules()
+		for index := range s.own.index.Live().All() {
+			s.endImmobilization(index, "the first release kept no record of a later start or move")
+		}
 		if s.History.LossEpoch != 0 {
 			// The lost history may have had settings, and so closures.
 			s.closeZonesForRecovery()

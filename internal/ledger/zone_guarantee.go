@@ -25,7 +25,18 @@ func (s *zoneRegistry) getDeclaredGuarantee(index memberset.Index) *roster.StopG
 
 // registerGuarantee fixes the limits of the start that a member has just registered.
 func (s *zoneRegistry) registerGuarantee(index memberset.Index) {
-	s.setGuarantee(index, s.getDeclaredGuarantee(index))
+	registered, declared := s.zones.getRobot(index).Guarantee, s.getDeclaredGuarantee(index)
+	if s.hasRevisedRules() && declared != nil && (registered == nil || *registered != *declared) {
+		s.zones.editRobot(index).GuaranteeIncarnation = s.members.states[index].Incarnation
+	}
+	s.setGuarantee(index, declared)
+}
+
+// withdrawGuaranteeOfCopy follows the return to an earlier start, which has not made the guarantee that a later one registered.
+func (s *zoneRegistry) withdrawGuaranteeOfCopy(index memberset.Index) {
+	if s.members.states[index].Incarnation < s.zones.getRobot(index).GuaranteeIncarnation {
+		s.setGuarantee(index, nil)
+	}
 }
 
 // weakenGuarantees withdraws or lengthens each member's guarantee as its class now declares.

@@ -26,6 +26,8 @@ type zoneRobot struct {
 	IsGuaranteeSuspended bool `cbor:"5,keyasint,omitempty"`
 	// RefusedSequence is the last state that it has refused, until it confirms that one or a later one. A start does not reset it.
 	RefusedSequence uint64 `cbor:"10,keyasint,omitempty"`
+	// GuaranteeIncarnation is the last start whose registration changed Guarantee.
+	GuaranteeIncarnation receipt.Incarnation `cbor:"11,keyasint,omitempty"`
 
 	// guaranteeChangedAt is when this replica applied that change.
 	guaranteeChangedAt monotonic.Time

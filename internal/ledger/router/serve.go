@@ -57,6 +57,9 @@ func (r *Router) handleCall(now monotonic.Time, caller *peer, envelope wire.Enve
 	var cancel func()
 	switch certificate := caller.link.Peer(); {
 	case r.isForwarded(certificate, envelope.Site, request.Operation):
+		if registration, isRegistration := request.Operation.(*ledger.Register); isRegistration && registration.Member == certificate.Index && !registration.Address.IsValid() {
+			registration.RelayAddress = caller.link.Address()
+		}
 		cancel = r.Call(now, envelope.Site, &ledger.Request{Operation: request.Operation}, respond)
 	case certificate.Role == identity.Gateway:
 		cancel = r.serveRequest(now, envelope.Site, request, caller.link, respond)

@@ -1,0 +1,35 @@
+package api_test
+
+import (
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"testing"
+	"time"
+
+	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/base/knownbug"
+)
+
+func TestPositionReportThatAProxyDelaysBeyondItsTTLHasLapsed(t *testing.T) {
+	const ttl = 10 * time.Second
+	_, gateway := startFleet(t)
+	target, err := url.Parse(gateway.url)
+	if err != nil {
+		t.Fatal(err)
+	}
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		time.Sleep(ttl)
+		httputil.NewSingleHostReverseProxy(target).ServeHTTP(writer, request)
+	}))
+	defer proxy.Close()
+	delayed := gateway
+	delayed.url = proxy.URL
+	var symptom error
+	if result := decodeResponse[client.PositionsResult](delayed.sendRequest(putPositions+"?ttl="+ttl.String(), allPositions).requireStatus(http.StatusOK)); len(result.Lapsed) == 0 {
+		symptom = errors.New("positions that are older than their ttl are valid")
+	}
+	knownbug.ExpectFailure(t, "K12", symptom)
+}

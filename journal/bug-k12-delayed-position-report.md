@@ -1,0 +1,9 @@
+# K12: a position report that is delayed before the gateway looks fresh (open)
+
+- **Found by:** a model review of the [position sources](position-sources.md).
+- **Symptom:** a report without `as_of` waits in a proxy for longer than its `ttl`, and is then valid for the whole `ttl`.
+- **Cause:** the request has no time, so the `ttl` counts from its arrival.
+- **Why the gateway cannot fix it:** in one history a feed measures and sends at T, and a proxy holds the request for a minute. In the other the feed is silent for a minute, and then measures the same positions and sends them. The gateway receives the same bytes at the same time. Lapsing both would stall every site whose feed sends no `as_of`, and the first request of every feed.
+- **What is covered:** a feed with `as_of`; a second copy of a call, [also after its eviction](bug-zones-1-delayed-close.md); a report that a newer `source_sequence` has overtaken.
+- **Not built:** the time in a call ID could show a delay relative to the source's fastest request. A step of the feed's clock, or two machines with one source, would then lapse valid positions.
+- **Test:** `TestPositionReportThatAProxyDelaysBeyondItsTTLHasLapsed` is an expected failure. `tools/zone-check` no longer allows 0.4 s for such a delay.

@@ -1,0 +1,9 @@
+# K24: a device stays `pending` until it is wiped; a robot blocks until it has a new key
+
+- **Found by:** model reviews, recorded in [the release check](release-check.md) and [duplicate identities](duplicate-identities.md).
+- **Symptom:** after all voters were wiped with clocks that are behind, the only device with the last epoch ignored every new message.
+- **Cause:** raising the epoch needed a relay or two devices, because one invented claim could exhaust the epochs.
+- **Fix:** one device may cause the first raise after a resumption, up to the epoch of the year 2106.
+- **Cost:** a faulty leaf can restart the site's feeds once for each resumption. It could already void the inherited state.
+- **Still open:** if two machines have each run alone with one key, the robot blocks until it has a new key. A robot that boots after its copy and a replaced controller that boots on a workbench leave the same history, so ending the duplicate in both would be a false clear in one.
+- **Tests:** `TestOneDeviceRaisesTheEpochOnlyOnce`, `TestOneDeviceCannotRaiseTheEpoch`.
