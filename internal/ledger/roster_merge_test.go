@@ -1,0 +1,57 @@
+package ledger
+
+import (
+	"testing"
+
+	"github.com/kernwick/kernwick/internal/ledger/consensus"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/roster"
+)
+
+func (f *fixture) cloneAsLostRoster() *roster.Roster {
+	lost := f.own.getRoster().CloneNextVersion()
+	lost.Version += 100
+	return lost
+}
+
+func TestLostRosterNeverSwitchesLapsingOff(t *testing.T) {
+	f, _ := newUpgradedFixture(t)
+	lost := f.cloneAsLostRoster()
+	lost.Settings.PositionsNeverLapse = true
+	expectEqual(t, "PositionsNeverLapse before the merge", false, f.getSettings().PositionsNeverLapse)
+	f.stampAndApply(&command{Roster: lost})
+	expectEqual(t, "PositionsNeverLapse", false, f.getSettings().PositionsNeverLapse)
+}
+
+func TestLostRosterDoesNotUndoEditsFromBeforeAColdStart(t *testing.T) {
+	for _, isLossDetected := range []bool{true, false} {
+		f, _ := newUpgradedFixture(t)
+		lost, settings := f.cloneAsLostRoster(), *f.getSettings()
+		if isLossDetected {
+			f.invalidateInheritedState()
+		}
+		settings.RobotClasses = []string{"robot", "tugger"}
+		f.mustSubmit(&Request{Operation: &SetSettings{Settings: settings}})
+		f.mustSubmit(&Request{Operation: &SetLabels{Name: "s00-robot-0", Set: map[string]string{"shift": "new"}}})
+		f.applyResumption(consensus.Resumption{})
+		f.stampAndApply(&command{Epoch: 1 << 30})
+		f.stampAndApply(&command{Roster: lost})
+		expectEqual(t, "robot classes", settings.RobotClasses, f.getSettings().RobotClasses)
+		if isLossDetected {
+			expectEqual(t, "label", "new", f.own.getRoster().Members[robot0].Labels["shift"])
+		}
+	}
+}
+
+func TestAnswerWithAMemberThatTheGossipedRosterHasRemovedVerifiesNothing(t *testing.T) {
+	f := newMultiSiteFixture(t, 2)
+	lost := f.findSite("s01").getRoster().CloneNextVersion()
+	lost.Members[robot3].Removed = true
+	f.stampAndApply(&command{Roster: lost})
+	all := memberset.Of(allRobots...)
+	answer := SiteTargets{Site: "s01", RosterVersion: lost.Version - 1, Targets: all, Required: all}
+	id := f.mustPublish(newPublish("class=robot", func(p *Publish) { p.Resolved = []SiteTargets{answer} }))
+	f.confirmInEverySite(id)
+	f.stampAndApply(&command{Freeze: &freeze{Numbers: []uint64{f.mustFind(id).number}, Answer: answer}})
+	expectEqual(t, "outcome", "pending [s01] ", f.describeVerification(id))
+}
