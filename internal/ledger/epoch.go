@@ -54,7 +54,10 @@ func (s *stateCore) applyResumption(resumption consensus.Resumption) {
 	if s.Revision == rulesRevised && !s.NeedsEpoch {
 		s.InterruptedAt = s.Stamp.Wall
 	}
-	s.NeedsEpoch, s.RosterEdits = true, rosterEdits{}
+	s.NeedsEpoch = true
+	if s.History.LossEpoch == 0 {
+		s.RosterEdits = rosterEdits{}
+	}
 	if resumption.IsForced {
 		s.RecoveredVoters, s.LeavingVoters = nil, nil
 		for _, voter := range resumption.Voters {

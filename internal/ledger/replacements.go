@@ -45,8 +45,12 @@ func (s *messageStore) replaceMembers(target *site, next *roster.Roster) {
 	s.Replacements = append(slices.Clip(s.Replacements), added)
 }
 
-// isAnswerOutdated reports whether the indexes of answer may be those of members that were replaced since.
-func (s *stateCore) isAnswerOutdated(answer SiteTargets) bool {
+// isAnswerOutdated reports whether the indexes of answer may name other members than in the imported roster.
+// A target that this roster has removed either precedes the removal, or has the index of a member of a lost history.
+func (s *siteTable) isAnswerOutdated(answer SiteTargets) bool {
+	if home := s.findSite(answer.Site); home != nil && s.hasRevisedRules() && answer.Targets.Intersects(home.index.Removed()) {
+		return true
+	}
 	return slices.ContainsFunc(s.Replacements, func(r Replacement) bool { return r.Site == answer.Site && answer.RosterVersion <= r.RosterVersion })
 }
 

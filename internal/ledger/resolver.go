@@ -107,7 +107,7 @@ func (r *Replica) startResolveCall(now monotonic.Time, resolver *siteResolver, s
 		if response.Resolved != nil {
 			resolver.isSilent = false
 			lacksRoster := batch.needsRoster && response.Resolved.RosterVersion > r.state.findSite(site).getRoster().Version
-			if len(batch.numbers) > 0 && !lacksRoster && r.proposeCommand(now, &command{Freeze: &freeze{Numbers: batch.numbers, Answer: *response.Resolved}}, finish) == nil {
+			if len(batch.numbers) > 0 && !r.state.isAnswerOutdated(*response.Resolved) && !lacksRoster && r.proposeCommand(now, &command{Freeze: &freeze{Numbers: batch.numbers, Answer: *response.Resolved}}, finish) == nil {
 				return
 			}
 		}

@@ -8,7 +8,8 @@ import (
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
-// rosterEdits has the changes of the own roster since the last resumption that a lost roster with a higher version must not undo.
+// rosterEdits has the changes of the own roster that a lost roster with a higher version must not undo. Until the first
+// known loss of history a resumption clears them, because such a roster then most likely continues this one.
 type rosterEdits struct {
 	// Labeled is replaced, never modified.
 	Labeled     memberset.Set `cbor:",omitempty"`
@@ -64,8 +65,8 @@ func (s *memberRegistry) adoptLostEdits(merged, lost *roster.Roster) {
 			merged.Members[i].Labels = lost.Members[i].Labels
 		}
 	}
-	if !s.RosterEdits.HasSettings && !lost.Settings.IsZero() {
-		merged.Settings = lost.Settings
+	if !lost.Settings.IsZero() {
+		merged.Settings = s.mergeSettings(&lost.Settings)
 	}
 	if !slices.ContainsFunc(lost.Voters, func(voter roster.Voter) bool { return voter.Site == s.siteName && replaced.Contains(voter.Index) }) {
 		merged.Voters = slices.Clone(lost.Voters)
@@ -78,6 +79,24 @@ func (s *memberRegistry) adoptLostEdits(merged, lost *roster.Roster) {
 	}
 }
 
+// mergeSettings lets neither history make clearance weaker than the other may have: it keeps the robot classes of both, and lapsing if either has it.
+func (s *siteTable) mergeSettings(lost *roster.Settings) roster.Settings {
+	own, merged := s.getSettings(), *lost
+	if s.RosterEdits.HasSettings {
+		merged = *own
+	}
+	merged.PositionsNeverLapse = own.PositionsNeverLapse && lost.PositionsNeverLapse
+	if s.own.getRoster().IsGenesis() {
+		return merged
+	}
+	for _, class := range slices.Concat(own.RobotClasses, lost.RobotClasses) {
+		if !slices.Contains(merged.RobotClasses, class) {
+			merged.RobotClasses = append(slices.Clip(merged.RobotClasses), class)
+		}
+	}
+	return merged
+}
+
 // applyLostRoster merges a roster of the own site that this history never had.
 func (s *state) applyLostRoster(lost *roster.Roster) {
 	own, merged := s.own.getRoster(), s.mergeOwnRoster(lost)
@@ -85,6 +104,7 @@ func (s *state) applyLostRoster(lost *roster.Roster) {
 		return
 	}
 	s.installRoster(s.observer.shareRoster(merged))
+	s.weakenGuarantees()
 	switch {
 	case !s.hasEpoch():
 		s.IsRosterAhead = true
