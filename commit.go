@@ -57,6 +57,7 @@ func (n *Node) trackCommit(start func(done func(error)) error) error {
 // [Node.Commit] does, but never reports them as applied. It is for a program that
 // forwards messages without learning whether they were handled. It also withholds
 // reports that are still unsent for earlier messages of those senders. The stored state stays.
+// A program that stores its cursor and also commits it records the release with [Cursor.Release].
 func (n *Node) Release(cursor Cursor) error {
 	return n.trackCommit(func(done func(error)) error { return n.daemon.Release(n.presentCursor(cursor), done) })
 }
@@ -96,6 +97,6 @@ func (n *Node) Committed() (Cursor, []byte) {
 func (n *Node) presentCursor(cursor Cursor) inbox.Cursor {
 	positions, gaps := importCursor(cursor)
 	n.daemon.NoteGaps(gaps)
-	n.daemon.NoteUnverified(cursor.listUnverified())
+	n.daemon.NoteMarks(cursor.listMarks())
 	return positions
 }

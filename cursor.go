@@ -84,14 +84,18 @@ func (c *Cursor) skipThrough(id ID) {
 	}
 }
 
-func (c Cursor) listUnverified() inbox.Cursor {
-	positions := inbox.Cursor{}
+// listMarks returns the bare IDs and the released positions.
+func (c Cursor) listMarks() (unverified, released inbox.Cursor) {
+	unverified, released = inbox.Cursor{}, inbox.Cursor{}
 	c.tree.visitPositions(func(p *position) {
 		if p.unverified != (message.Serial{}) {
-			positions[message.Sender(p.sender)] = p.unverified
+			unverified[message.Sender(p.sender)] = p.unverified
+		}
+		if p.released != (message.Serial{}) {
+			released[message.Sender(p.sender)] = p.released
 		}
 	})
-	return positions
+	return unverified, released
 }
 
 // Advance records that the entry with id, and every earlier one of its sender, is handled. It never moves back.
@@ -112,6 +116,16 @@ func (c *Cursor) Advance(id ID) {
 		}
 	}
 	c.tree = c.tree.withPosition(updated)
+}
+
+// Release is Advance for an entry that the program passes to [Node.Release]. No node then
+// reports it, or an earlier one of its sender, as applied, not even from a replaced disk.
+func (c *Cursor) Release(id ID) {
+	c.Advance(id)
+	if updated, serial := c.tree.findPosition(id.Sender), importID(id).Serial; serial.After(updated.released) {
+		updated.released = serial
+		c.tree = c.tree.withPosition(updated)
+	}
 }
 
 func (id ID) isGap() bool { return id.GapStart > 0 && id.GapStart <= id.Sequence }
@@ -192,8 +206,11 @@ const expiredSuffix = gapSeparator + string(GapExpired)
 // handledSuffix marks a position through which the cursor lists every gap, from its sender's bare ID if it has one.
 const handledSuffix = gapSeparator + "handled"
 
+// releasedSuffix marks the last released entry.
+const releasedSuffix = gapSeparator + "released"
+
 // String returns, for each sender and separated by commas: the gaps as ID:FIRST_SEQUENCE or ID:FIRST_SEQUENCE:expired,
-// the ID at which the cursor began, if any, and the last entry that it has advanced to as ID:handled.
+// the ID at which the cursor began, if any, the last released one as ID:released, and the last that it has advanced to as ID:handled.
 func (c Cursor) String() string {
 	var texts []string
 	c.tree.visitPositions(func(p *position) {
@@ -206,6 +223,9 @@ func (c Cursor) String() string {
 		}
 		if p.unverified != (message.Serial{}) {
 			texts = append(texts, message.ID{Sender: message.Sender(p.sender), Serial: p.unverified}.String())
+		}
+		if p.released != (message.Serial{}) {
+			texts = append(texts, message.ID{Sender: message.Sender(p.sender), Serial: p.released}.String()+releasedSuffix)
 		}
 		if p.unverified != p.serial {
 			texts = append(texts, p.getID().String()+handledSuffix)
@@ -225,13 +245,17 @@ func (c *Cursor) UnmarshalText(text []byte) error {
 		if field == "" {
 			continue
 		}
-		id, err := parseCursorElement(strings.TrimSuffix(field, handledSuffix))
+		element, isReleased := strings.CutSuffix(field, releasedSuffix)
+		id, err := parseCursorElement(strings.TrimSuffix(element, handledSuffix))
 		if err != nil {
 			return fmt.Errorf("cursor: %w", err)
 		}
-		if strings.Contains(field, gapSeparator) {
+		switch {
+		case isReleased:
+			parsed.Release(id)
+		case strings.Contains(field, gapSeparator):
 			parsed.Advance(id)
-		} else {
+		default:
 			parsed.skipThrough(id)
 		}
 	}

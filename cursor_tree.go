@@ -14,6 +14,8 @@ type position struct {
 	unverified message.Serial
 	// gaps are disjoint, ascend, and end at or before serial. The array is immutable.
 	gaps []ID
+	// released is the last entry that must not be reported as applied.
+	released message.Serial
 }
 
 // positionTree is an immutable treap, ordered by sender. An update copies one path, so

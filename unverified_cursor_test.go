@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/kernwick/kernwick"
+	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
 	"github.com/kernwick/kernwick/internal/ledger"
 )
@@ -51,4 +52,33 @@ func TestCursorThatDropsAGapDoesNotStateThatItIsHandled(t *testing.T) {
 	if elements := strings.Split(cursor.String(), ","); len(cursor.Gaps()) != 16 || !slices.Contains(elements, "s~a~1~1") {
 		t.Errorf("cursor = %s, expected 16 gaps and the bare ID of the first", cursor)
 	}
+}
+
+func TestCursorKeepsAReleaseAcrossAWipe(t *testing.T) {
+	t.Parallel()
+	fleet := fleettest.Start(t, "{}")
+	released := fleet.Publish(ledger.Publish{}, nil)
+	requireNeverApplied(t, fleet, openNode(t, fleet), parseCursor(t, parseCursor(t, released.String()+":released").String()), released)
+	if peer := fleet.GetPeer(released); peer.State != ledger.PeerDelivered {
+		t.Errorf("the released message is %s, expected delivered", peer.State)
+	}
+}
+
+func TestReleaseOfAnAdvancedCursorOutlastsAWipe(t *testing.T) {
+	t.Parallel()
+	fleet := fleettest.Start(t, "{}")
+	released, node := fleet.Publish(ledger.Publish{}, nil), openNode(t, fleet)
+	var cursor kernwick.Cursor
+	cursor.Advance(readEntry(t, fleet, subscribe(t, node, cursor), released).ID)
+	fleettest.RequireSuccess(t, node.Release(cursor))
+	closeAndWipe(t, fleet, node)
+	node, later := openNode(t, fleet), fleet.Publish(ledger.Publish{}, nil)
+	cursor.Advance(readEntry(t, fleet, subscribe(t, node, cursor), later).ID)
+	fleettest.RequireSuccess(t, node.Commit(cursor))
+	fleet.WaitUntilApplied(later)
+	var symptom error
+	if fleet.GetPeer(released).Applied {
+		symptom = errors.New("a released message is applied")
+	}
+	knownbug.ExpectFailure(t, "connectors2-4", symptom)
 }

@@ -20,7 +20,7 @@ No claim is acknowledged. A device kept 64 runs once it had sent them, even whil
 They still forget, so their receipts are lost if the relay restarts before it reaches the ledger, if they commit while detached, or if a new start must confirm again.
 Wire format v1 cannot recover those. Take two robots, of which one accepted message 1 and the other's decoder refused it. After 64 further runs their disks, Attach and claims are equal,
 and both answer an Offer or Gap for a resolved message with their last claim only. Inferring `delivered` would be a wrong receipt for one, and `refused` for the other.
-Withholding offers until the ledger has the receipts would stop a site's deliveries during a WAN cut.
+Withholding offers until the ledger has the receipts would stop a site's deliveries during a WAN cut. `TestReceiptThatAReleasedRobotHasForgottenIsRecovered` is an expected failure.
 
 ## Cost
 

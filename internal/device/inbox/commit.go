@@ -70,6 +70,18 @@ func (in *Inbox) RequestCommit(now monotonic.Time, done func(now monotonic.Time,
 	in.commits.requestCheckpoint(now)
 }
 
+// NoteReleased precedes each use of a cursor that has the given released positions, perhaps from another disk.
+func (in *Inbox) NoteReleased(positions Cursor) {
+	if in.streams.validateCursor(positions) != nil {
+		return // Commit reports it.
+	}
+	in.streams.applyCursor(positions, func(s *stream, serial message.Serial) {
+		if serial.After(s.committed) && serial.After(s.released) {
+			s.released = serial
+		}
+	})
+}
+
 // Release is Commit with the stored state, except that the messages that it newly covers are never claimed as Applied.
 func (in *Inbox) Release(now monotonic.Time, cursor Cursor) error {
 	if err := in.validateCommit(cursor, nil); err != nil {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,6 +23,8 @@ const (
 
 // Server serves the device API of one node.
 type Server struct {
+	// releasedIDs maps a sender to the kernwick.ID of its last release, which later frames add to their position.
+	releasedIDs  sync.Map
 	node         *kernwick.Node
 	decoders     *Decoders
 	handoffCount atomic.Uint64
@@ -104,6 +107,9 @@ func (s *Server) handleSubscribe(writer http.ResponseWriter, request *http.Reque
 			return
 		}
 		body.Cursor.Advance(entry.ID)
+		if released, _ := s.releasedIDs.Load(entry.ID.Sender); released != nil && body.Cursor.Covers(released.(kernwick.ID)) {
+			body.Cursor.Release(released.(kernwick.ID))
+		}
 		if err != nil || writeFrame(writer, entry, *body.Cursor) != nil {
 			// A body that ends properly means "replaced". This one must not.
 			panic(http.ErrAbortHandler)
@@ -153,11 +159,24 @@ func (s *Server) handleRelease(writer http.ResponseWriter, request *http.Request
 	}
 	if body.Cursor == nil {
 		writeProblem(writer, http.StatusBadRequest, errors.New("cursor is required"))
-	} else if err := s.node.Release(*body.Cursor); err != nil {
+	} else if err := s.releaseEntries(*body.Cursor); err != nil {
 		writeProblem(writer, http.StatusServiceUnavailable, err)
 	} else {
 		writer.WriteHeader(http.StatusNoContent)
 	}
+}
+
+func (s *Server) releaseEntries(cursor kernwick.Cursor) error {
+	committed, _ := s.node.Committed()
+	if err := s.node.Release(cursor); err != nil {
+		return err
+	}
+	for _, id := range cursor.IDs() {
+		if !committed.Covers(id) {
+			s.releasedIDs.Store(id.Sender, id)
+		}
+	}
+	return nil
 }
 
 // readJSON decodes the body, which may be empty. If it reports false, it has answered the request.

@@ -122,14 +122,15 @@ func (d *Daemon) NoteGaps(gaps []inbox.GapNotice) {
 	}
 }
 
-// NoteUnverified calls inbox.Inbox.NoteUnverified.
-func (d *Daemon) NoteUnverified(positions inbox.Cursor) {
-	if len(positions) == 0 {
+// NoteMarks calls inbox.Inbox.NoteUnverified and NoteReleased.
+func (d *Daemon) NoteMarks(unverified, released inbox.Cursor) {
+	if len(unverified)+len(released) == 0 {
 		return
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.engine.Inbox().NoteUnverified(positions)
+	d.engine.Inbox().NoteUnverified(unverified)
+	d.engine.Inbox().NoteReleased(released)
 }
 
 // Commit stores cursor and state in one record. A nil state keeps the stored one. Unless it returns an error, it calls done,

@@ -1,0 +1,28 @@
+package credit
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/knownbug"
+)
+
+// A grant stays usable for ReclaimDelay, so all runs within that time share the buffer.
+func TestGrantsOfQuickRestartsFitTheBuffer(t *testing.T) {
+	const bufferBytes, restartInterval = 64 << 10, 200 * time.Millisecond
+	var senders []*sender
+	for elapsed := time.Duration(0); elapsed < FullWindowReclaimDelay; elapsed += restartInterval {
+		now := testStart.Add(elapsed)
+		budget := NewLeafBudget(now, bufferBytes, testRate)
+		primary, standby := openSender(budget, RelayWeight), openSender(budget, RelayWeight)
+		budget.SetPreferred(primary.account, true)
+		confirmGrantsUntilStable(budget, now, primary, standby)
+		senders = append(senders, primary, standby)
+	}
+	var symptom error
+	if window, _ := sumUsableGrants(senders, true); window > bufferBytes {
+		symptom = fmt.Errorf("the runs have granted %d bytes of a buffer of %d", window, bufferBytes)
+	}
+	knownbug.ExpectFailure(t, "K34", symptom)
+}
