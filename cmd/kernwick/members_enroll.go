@@ -172,7 +172,7 @@ func (o *enrollOptions) applyClass(command *cobra.Command, rosters []*roster.Ros
 		node.API = cmp.Or(node.API, node.Listen, node.Address)
 	}
 	class := o.overrides.InheritFrom(&base, yamlfile.Position{})
-	if err := cmp.Or(err, class.ConfigureNode(node, yamlfile.Position{}), node.Validate()); err != nil {
+	if err := cmp.Or(err, class.ConfigureNode(node, yamlfile.Position{}), node.Validate(), fleet.CheckAddressFamilies([]fleet.Node{*node}, rosters)); err != nil {
 		return cli.ExitError{Code: cli.ExitCodeUsage, Err: err}
 	}
 	return nil

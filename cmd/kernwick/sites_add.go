@@ -91,6 +91,9 @@ func (o *issuerOptions) writeSite(api *connection, issuer *fleet.Issuer, stored 
 	if issuer.Limits, err = o.loadLimits(issuer.Rosters); err != nil {
 		return nil, err
 	}
+	if err := fleet.CheckAddressFamilies(site.Nodes, issuer.Rosters); err != nil {
+		return nil, err
+	}
 	if spec.CertificateLifetime > 0 && !o.isLifetimeSet() {
 		issuer.NotAfter = time.Now().Add(spec.CertificateLifetime)
 	}

@@ -60,7 +60,9 @@ func LoadDeviceList(path, directory, defaultSite string, rosters []*roster.Roste
 		return nil, err
 	}
 	list.Notes = builder.spec.Notes
+	var nodes []Node
 	for _, site := range builder.spec.Sites {
+		nodes = append(nodes, site.Nodes...)
 		for _, node := range site.Nodes {
 			if err := checker.addNode(&node); err != nil {
 				list.Errors = append(list.Errors, err)
@@ -68,6 +70,9 @@ func LoadDeviceList(path, directory, defaultSite string, rosters []*roster.Roste
 				list.Members = append(list.Members, Member{Node: node, Site: site.Name})
 			}
 		}
+	}
+	if err := CheckAddressFamilies(nodes, rosters); err != nil {
+		list.Errors = append(list.Errors, err)
 	}
 	return list, nil
 }

@@ -79,12 +79,14 @@ func (s *Spec) Validate() error {
 		return errors.New("sites must list at least one site")
 	}
 	checker := uniquenessChecker{sites: map[string]bool{}, names: map[string]bool{}, addresses: map[netip.AddrPort]string{}}
+	var nodes []Node
 	for i := range s.Sites {
+		nodes = append(nodes, s.Sites[i].Nodes...)
 		if err := cmp.Or(s.Sites[i].validate(), checker.addSite(&s.Sites[i])); err != nil {
 			return err
 		}
 	}
-	return new(s.BuildSettings()).Validate()
+	return cmp.Or(CheckAddressFamilies(nodes, nil), new(s.BuildSettings()).Validate())
 }
 
 // BuildSettings returns the settings with which the ledger of a new site starts.

@@ -91,6 +91,21 @@ func ListFallbacks(site string, rosters []*Roster) (relays []wire.RelayAddress) 
 	return relays
 }
 
+// CountFallbackChanges returns the number of enrollments and removals of gateways outside site. It grows whenever ListFallbacks changes.
+func CountFallbackChanges(site string, rosters []*Roster) (count uint64) {
+	for _, other := range rosters {
+		for i := range other.Members {
+			if member := &other.Members[i]; other.Site != site && member.Role == identity.Gateway {
+				count++
+				if member.Removed {
+					count++
+				}
+			}
+		}
+	}
+	return count
+}
+
 func listFallbackGateways(site string, rosters []*Roster) []*Member {
 	others := slices.DeleteFunc(slices.Clone(rosters), func(r *Roster) bool { return r.Site == site })
 	slices.SortFunc(others, func(a, b *Roster) int { return cmp.Compare(a.Site, b.Site) })

@@ -52,6 +52,7 @@ type relayRole struct {
 	// links has every established link, for revocation.
 	links               []*link.Link
 	directoryGeneration uint64
+	fallbackVersion     uint64
 	tickInterval        time.Duration
 	tickTimer           monotonic.PeriodicTimer
 }
@@ -89,7 +90,7 @@ func openRelayRole(now monotonic.Time, host engine.Host) (*relayRole, error) {
 	if err := role.openReplicator(now, pool); err != nil {
 		return nil, errors.Join(err, role.router.Close(), payloadStore.Close(), role.directory.Close())
 	}
-	role.devices = newDeviceLinks(role.replicator, role.directory)
+	role.devices = newDeviceLinks(role.replicator, role.directory, role.overlay.GetFallbacks)
 	role.loopback = newLoopback(host, role.replicator)
 	role.delayFirstBoots(now)
 	return role, nil
@@ -140,7 +141,7 @@ func (r *relayRole) Advance(now monotonic.Time) monotonic.Time {
 	}
 	r.replicator.ForwardReceipts(now)
 	deadline := min(r.tickTimer.Deadline(), r.router.Advance(now), r.unlisted.Advance(now), r.directory.Advance(now))
-	if r.directoryGeneration != r.directory.Generation() {
+	if r.directoryGeneration != r.directory.Generation() || r.fallbackVersion != r.overlay.GetReceivedFallbackVersion() {
 		r.applyRosters(now)
 	}
 	deadline = min(deadline, r.overlay.Advance(now), r.replicator.Advance(now), r.loopback.advance(now))
@@ -150,7 +151,8 @@ func (r *relayRole) Advance(now monotonic.Time) monotonic.Time {
 
 // applyRosters ends the links of removed members and tells devices about changed relays.
 func (r *relayRole) applyRosters(now monotonic.Time) {
-	r.directoryGeneration = r.directory.Generation()
+	r.directoryGeneration, r.fallbackVersion = r.directory.Generation(), r.overlay.GetReceivedFallbackVersion()
+	clear(r.devices.relayLists)
 	for _, peer := range r.links {
 		if err := r.Authorize(peer.Peer()); err != nil {
 			peer.Close(now, err.Error())

@@ -22,13 +22,30 @@ func (o *Overlay) IsFallback(certificate *identity.Certificate) bool {
 func (o *Overlay) sendFallbacks(to *link.Link) {
 	self := o.config.Self
 	if self.Role == identity.Gateway && to.Peer().Role == identity.Relay && to.Peer().Site == self.Site {
-		to.Send(link.Normal, wire.RelayList{Relays: roster.ListFallbacks(self.Site, o.config.Directory.Rosters())}.Append(nil))
+		to.Send(link.Normal, o.GetFallbacks(self.Site).Append(nil))
 	}
 }
 
+// GetFallbacks returns the fallback gateways of site, with the result of roster.CountFallbackChanges as the version.
+// A relay that is no gateway knows none until a gateway has sent them.
+func (o *Overlay) GetFallbacks(site string) wire.RelayList {
+	if o.config.Self.Role != identity.Gateway {
+		return o.receivedFallbacks
+	}
+	rosters := o.config.Directory.Rosters()
+	return wire.RelayList{Version: roster.CountFallbackChanges(site, rosters), Relays: roster.ListFallbacks(site, rosters)}
+}
+
+// GetReceivedFallbackVersion returns the version of the last fallbacks that a gateway has sent, or 0.
+func (o *Overlay) GetReceivedFallbackVersion() uint64 { return o.receivedFallbacks.Version }
+
 func (o *Overlay) handleFallbacks(now monotonic.Time, from *link.Link, list wire.RelayList) {
 	isFromOwnGateway := from.Peer().Role == identity.Gateway && from.Peer().Site == o.config.Self.Site
-	if o.config.Self.Role == identity.Relay && isFromOwnGateway && !slices.Equal(list.Relays, o.config.Fallbacks) {
+	if o.config.Self.Role != identity.Relay || !isFromOwnGateway {
+		return
+	}
+	o.receivedFallbacks = list
+	if !slices.Equal(list.Relays, o.config.Fallbacks) {
 		o.config.Fallbacks = list.Relays
 		o.topology.handleRosterChange(now)
 	}

@@ -72,6 +72,8 @@ type Overlay struct {
 	// generation counts the events that can change an upstream, other than a change of a leader.
 	generation                            uint64
 	directoryGeneration, repairGeneration uint64
+
+	receivedFallbacks wire.RelayList
 }
 
 // New returns the overlay of a relay that has no neighbors yet.

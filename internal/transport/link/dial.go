@@ -183,7 +183,9 @@ func (e *Endpoint) handleReply(now monotonic.Time, source path, data []byte) {
 		e.countDrop(DropUnauthenticated)
 		return
 	}
-	p.discardAttempt()
+	if _, isRejected := errors.AsType[*handshake.RejectionError](err); err == nil || isRejected {
+		p.discardAttempt()
+	}
 	if err == nil {
 		err = e.handler.Authorize(&accepted.Peer.Certificate)
 	}

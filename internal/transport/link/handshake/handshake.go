@@ -59,7 +59,7 @@ type Peer struct {
 	Capabilities identity.Capabilities
 }
 
-func (l *Local) newState(isInitiator bool) (*noise.HandshakeState, error) {
+func (l *Local) newState(isInitiator bool, random io.Reader) (*noise.HandshakeState, error) {
 	if l.staticKey == nil {
 		var err error
 		if l.staticKey, err = ecdh.X25519().NewPrivateKey(l.Credentials.PrivateKey[:]); err != nil {
@@ -71,7 +71,7 @@ func (l *Local) newState(isInitiator bool) (*noise.HandshakeState, error) {
 		Pattern:       noise.HandshakeIX,
 		Initiator:     isInitiator,
 		Prologue:      []byte(prologue),
-		Random:        l.Random,
+		Random:        random,
 		StaticKeypair: noise.DHKey{Private: l.Credentials.PrivateKey[:], Public: l.Credentials.Certificate.PublicKey[:]},
 	})
 }
@@ -107,17 +107,26 @@ type Attempt struct {
 	// Datagram is the request. It may be sent several times.
 	Datagram []byte
 	local    *Local
-	state    *noise.HandshakeState
+	// state is nil once a reply has changed it. The ephemeral key and the payload of the request restore it.
+	state        *noise.HandshakeState
+	ephemeralKey [keyBytes]byte
+	payload      []byte
 }
 
 // Initiate starts a handshake whose reply and packets will carry id.
 func (l *Local) Initiate(id ConnectionID) (*Attempt, error) {
-	state, err := l.newState(true)
-	if err != nil {
+	attempt := &Attempt{local: l, payload: l.Capabilities.AppendSoftwareVersion(l.appendHello(nil, id))}
+	if _, err := io.ReadFull(l.Random, attempt.ephemeralKey[:]); err != nil {
 		return nil, err
 	}
-	request, _, _, err := state.WriteMessage(appendPrefix(nil, TypeRequest, 0), l.Capabilities.AppendSoftwareVersion(l.appendHello(nil, id)))
-	return &Attempt{Datagram: request, local: l, state: state}, err
+	return attempt, attempt.writeRequest()
+}
+
+func (a *Attempt) writeRequest() (err error) {
+	if a.state, err = a.local.newState(true, bytes.NewReader(a.ephemeralKey[:])); err == nil {
+		a.Datagram, _, _, err = a.state.WriteMessage(appendPrefix(nil, TypeRequest, 0), a.payload)
+	}
+	return err
 }
 
 // Accepted is the result of a successful Attempt.
@@ -128,18 +137,25 @@ type Accepted struct {
 }
 
 // Finish processes a reply of at least HeaderBytes, which must come from the node expectedName.
+// Anyone can cause an error other than a RejectionError, so the Attempt remains usable after it.
 func (a *Attempt) Finish(reply []byte, expectedName string) (*Accepted, error) {
-	// The library does not restore its state after a reply that ends within the keys.
 	if len(reply) < prefixBytes+2*keyBytes+TagBytes {
 		return nil, ErrUnauthenticated
 	}
-	payload, sending, receiving, err := a.state.ReadMessage(nil, reply[prefixBytes:])
+	if a.state == nil {
+		if err := a.writeRequest(); err != nil {
+			return nil, err
+		}
+	}
+	state := a.state
+	a.state = nil
+	payload, sending, receiving, err := state.ReadMessage(nil, reply[prefixBytes:])
 	if err != nil {
 		return nil, ErrUnauthenticated
 	}
 	reader := codec.NewReader(payload)
 	remoteID, peer := readHello(&reader)
-	if err := errors.Join(reader.Err(), a.local.verifyPeer(&peer, a.state)); err != nil {
+	if err := errors.Join(reader.Err(), a.local.verifyPeer(&peer, state)); err != nil {
 		return nil, err
 	}
 	if peer.Certificate.Name != expectedName {
@@ -169,7 +185,7 @@ type Request struct {
 
 // ReadRequest parses a request of at least MinRequestBytes. It does no public-key operation.
 func (l *Local) ReadRequest(request []byte) (*Request, error) {
-	state, err := l.newState(false)
+	state, err := l.newState(false, l.Random)
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,28 @@
+package systemtest
+
+import (
+	"testing"
+
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/lab/scenario"
+)
+
+func TestRobotLearnsThatItsFallbackGatewaysWereRemoved(t *testing.T) {
+	t.Parallel()
+	for _, relay := range []string{"s00-gateway-0000", "s00-relay-0000"} {
+		t.Run(relay, func(t *testing.T) {
+			const robot = "s00-robot-0000"
+			f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, relay: 1, robot: 1}", "{gateway: 6}"}})
+			siteRelays, remoteGateways := append(f.listNodes("s00-gateway"), "s00-relay-0000"), f.listNodes("s01-gateway")
+			f.cutPaths([]string{robot}, append(excludeNames(siteRelays, relay), remoteGateways...))
+			f.changeVoters(settleTimeout, "s01", remoteGateways[3:]...)
+			for _, name := range remoteGateways[:3] {
+				f.tryCall(remoteGateways[3], "s01", ledger.Request{Operation: &ledger.Remove{Name: name}}, settleTimeout)
+			}
+			f.Run(settleTimeout)
+			f.injectFault(scenario.ActionKill, append(siteRelays, remoteGateways[:3]...)...)
+			f.SetFilter(nil)
+			f.waitUntil(3*settleTimeout, "the robot uses a remaining gateway", func() bool { return len(f.listFallbackUsers([]string{robot})) > 0 })
+		})
+	}
+}

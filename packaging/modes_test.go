@@ -1,0 +1,19 @@
+package packaging
+
+import "testing"
+
+func TestReleaseIgnoresTheModesOfTheCheckout(t *testing.T) {
+	if testing.Short() {
+		t.Skip("builds a release")
+	}
+	requireProgram(t, "dpkg-deb")
+	runCommand(t, "..", []string{"sh", "-ec", `
+		mkdir "$0/source"
+		cp -r -- * "$0/source"
+		chmod -R go= "$0/source"
+		"$0/source/packaging/build" 1.0.0 "$0/dist" amd64
+		dpkg-deb --contents "$0/dist/kernwick_1.0.0_amd64.deb" >"$0/files"
+		tar -tvf "$0/dist/kernwick_1.0.0_linux_amd64.tar.gz" >>"$0/files"
+		grep alerts.yaml "$0/files"
+		! grep -v '^.......r' "$0/files"`, t.TempDir()})
+}
