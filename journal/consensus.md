@@ -46,7 +46,7 @@ A forced recovery is the same protocol with the named survivors as the quorum, a
 bits of the term. A node that hears of a higher generation stores it and stops serving. If it is added
 again, it discards any committed entries that the new history lacks.
 
-Limits:
+Limits of this first design, which [K7](bug-k7-cold-start-without-a-voter.md), [K22](bug-k22-interrupted-forced-recovery.md) and [K1](bug-k1-former-sole-voter.md) later changed:
 
 - With 5 voters, a cold start waits 2 s for all and then accepts 4. Two rolled-back disks and an absent third
   voter can then lose entries. Two *empty* disks are evident, and make it wait for all 5.
