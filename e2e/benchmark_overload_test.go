@@ -18,7 +18,7 @@ import (
 )
 
 var (
-	overloadBinary = flag.String("overload.binary", "kernwick", "the binary whose nodes BenchmarkOverload measures")
+	overloadBinary = flag.String("overload.binary", "kernwick", "the binary whose nodes BenchmarkOverload and the test of an overloaded site measure")
 	floodRate      = flag.Int("overload.rate", 3000, "publishes per second of a flood")
 	outageDuration = flag.Duration("overload.outage", 5*time.Minute, "the time without a quorum")
 )
@@ -72,20 +72,32 @@ func startOverloadedSite(b *testing.B) *overloadedSite {
 	binaryPath := strings.TrimSpace(s.runCommandLine("command -v " + *overloadBinary))
 	b.Cleanup(func() { s.requireSuccess(exec.Command(binaryPath, "lab", "down", "--dir", s.directory+"/lab").Run()) })
 	s.runCommandLine(fmt.Sprintf("%q lab up %q --dir lab", binaryPath, scenario))
-	cluster := decodeOutput[struct {
-		Token string
-		Nodes []struct {
-			Name, API string
-			PID       int
-		}
-	}](s.shell, s.runCommandLine("cat lab/cluster.json"))
-	s.config.Token = cluster.Token
-	for _, node := range cluster.Nodes {
+	for _, node := range s.readCluster("lab") {
 		if node.API != "" {
-			s.config.Addresses, s.processIDs[node.Name] = append(s.config.Addresses, node.API), node.PID
+			s.processIDs[node.Name] = node.PID
 		}
 	}
 	return s
+}
+
+type clusterNode struct {
+	Name, API string
+	PID       int
+}
+
+// readCluster directs the clients to the gateways of a lab cluster, and returns all its nodes.
+func (s *overloadedSite) readCluster(directory string) []clusterNode {
+	cluster := decodeOutput[struct {
+		Token string
+		Nodes []clusterNode
+	}](s.shell, s.runCommandLine("cat "+directory+"/cluster.json"))
+	s.config.Token = cluster.Token
+	for _, node := range cluster.Nodes {
+		if node.API != "" {
+			s.config.Addresses = append(s.config.Addresses, node.API)
+		}
+	}
+	return cluster.Nodes
 }
 
 func (s *overloadedSite) newClient(retryTimeout time.Duration) *client.Client {

@@ -31,7 +31,7 @@ const (
 	holdDivisor = 5
 	// idleBroadcastRate is the number of messages to a whole site that may start each second before any congestion has shown.
 	idleBroadcastRate = 200
-	// minBroadcastRate is admitted whatever the delay. The usual traffic of a site equals 11 such messages per second.
+	// minBroadcastRate is admitted whatever the delay, unless a gateway is saturated. The usual traffic of a site equals 11 such messages per second.
 	minBroadcastRate = 19
 )
 

@@ -18,11 +18,13 @@ const (
 	congestedGrowthShare = 0.25
 	// idleDecay lowers a rate that is mostly unused, since nothing shows that the site can still sustain it.
 	idleDecay = 0.95
+	// maxBurstSuspension is the length from which a suspension counts as congestion. Work waits for the end of a shorter one.
+	maxBurstSuspension = 500 * time.Millisecond
 )
 
 // Config describes one kind of work.
 type Config struct {
-	// MinRate, per second, is admitted whatever the delay. The bucket holds half a second of it.
+	// MinRate, per second, is admitted whatever the delay, except during a suspension. The bucket holds half a second of it.
 	MinRate float64
 	// IdleRate is the rate at the start, and after a time without load or congestion.
 	IdleRate float64
@@ -38,6 +40,8 @@ type Limiter struct {
 	round                      round
 	// overloadedUntil is congestedUntil, extended for as long as work keeps waiting.
 	overloadedUntil monotonic.Time
+	// suspendedAt and suspendedUntil bound the latest suspension.
+	suspendedAt, suspendedUntil monotonic.Time
 }
 
 type round struct {
@@ -54,7 +58,8 @@ func NewLimiter(now monotonic.Time, config Config) Limiter {
 
 // Advance refills the bucket, and adjusts the rate at the end of a round.
 func (l *Limiter) Advance(now monotonic.Time) {
-	l.tokens = min(l.tokens+l.rate*now.Sub(l.refilledAt).Seconds(), max(l.config.MinRate/2, l.rate*RoundDuration.Seconds()))
+	refillDuration := max(now.Sub(max(l.refilledAt, l.suspendedUntil)), 0)
+	l.tokens = min(l.tokens+l.rate*refillDuration.Seconds(), max(l.config.MinRate/2, l.rate*RoundDuration.Seconds()))
 	l.refilledAt = now
 	elapsed := now.Sub(l.round.startedAt)
 	if elapsed < RoundDuration {
@@ -83,11 +88,11 @@ func (l *Limiter) Advance(now monotonic.Time) {
 // RequestStart returns the earliest time at which further work may start.
 func (l *Limiter) RequestStart(now monotonic.Time) monotonic.Time {
 	l.Advance(now)
-	if l.tokens > 0 {
+	if l.tokens > 0 && now >= l.suspendedUntil {
 		return now
 	}
 	l.round.hasWaited = true
-	return now.Add(time.Duration(-l.tokens/l.rate*float64(time.Second)) + time.Millisecond)
+	return max(now, l.suspendedUntil).Add(time.Duration(max(-l.tokens, 0)/l.rate*float64(time.Second)) + time.Millisecond)
 }
 
 // RecordStart charges the estimated cost of work.
@@ -101,6 +106,18 @@ func (l *Limiter) RecordCompletion(estimatedCost, cost int) {
 
 // ReportCongestion lowers the rate at the end of the round.
 func (l *Limiter) ReportCongestion() { l.round.isCongested = true }
+
+// Suspend admits no work for duration. It empties the bucket, because a burst would cause the next suspension.
+func (l *Limiter) Suspend(now monotonic.Time, duration time.Duration) {
+	if now >= l.suspendedUntil {
+		l.suspendedAt = now
+	}
+	l.suspendedUntil, l.tokens = now.Add(duration), min(l.tokens, 0)
+	l.HoldRate()
+	if now.Sub(l.suspendedAt) >= maxBurstSuspension {
+		l.ReportCongestion()
+	}
+}
 
 // HoldRate keeps the rate from growing at the end of the round.
 func (l *Limiter) HoldRate() { l.round.isHeld = true }

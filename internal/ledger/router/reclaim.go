@@ -19,6 +19,8 @@ const (
 	reclaimAnswerMessage
 	// storeFailureMessage tells the leader that the sender cannot store payloads. It has the ID 0 and no digest.
 	storeFailureMessage
+	// saturationMessage has that form too. It comes from any gateway of the site that lacks the CPU time for its deliveries.
+	saturationMessage
 )
 
 const (
@@ -100,7 +102,7 @@ func (h *hostedLedger) reportStoreFailure(now monotonic.Time) {
 func (h *hostedLedger) handleReclaimMessage(now monotonic.Time, from string, data []byte) error {
 	reader := codec.NewReader(data)
 	kind, queryID := reader.Byte(), reader.Uint()
-	if kind > storeFailureMessage {
+	if kind > saturationMessage {
 		return nil // A message of a later version.
 	}
 	var digests []message.Digest
@@ -110,6 +112,8 @@ func (h *hostedLedger) handleReclaimMessage(now monotonic.Time, from string, dat
 	switch err := reader.Finish(); {
 	case err != nil:
 		return err
+	case kind == saturationMessage:
+		h.replica.ObserveSaturation(now)
 	case kind == storeFailureMessage:
 		h.replica.ObservePayloadStoreFailure(now, from)
 	case kind == reclaimQueryMessage:

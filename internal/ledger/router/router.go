@@ -254,6 +254,7 @@ func (r *Router) Tick(now monotonic.Time) {
 	}
 	r.tickRoutes(now)
 	r.tickRosterLoad(now)
+	r.reportSaturation(now)
 }
 
 func (r *Router) sendEnvelope(to *link.Link, class link.Class, messageType wire.Type, envelope wire.Envelope) {

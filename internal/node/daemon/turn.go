@@ -19,6 +19,8 @@ const (
 	// again before it advances the engine, but at most until it has handled maxDrainCount.
 	drainThreshold = 16
 	maxDrainCount  = 512
+	// turnDatagramCount is shared by the input of a turn, which has priority, and its normal and bulk data for leaves.
+	turnDatagramCount = 128
 
 	// MaxDeferredCount bounds the events that share one Advance while goroutines contend for the lock.
 	MaxDeferredCount = 16
@@ -44,7 +46,7 @@ func (d *Daemon) runReceiver() {
 		}
 		drainedCount += len(datagrams)
 		shouldDrain := len(datagrams) >= drainThreshold && drainedCount < maxDrainCount
-		next, readAt, isRunning := d.runReceiverTurn(datagrams, shouldDrain)
+		next, readAt, isRunning := d.runReceiverTurn(datagrams, drainedCount, shouldDrain)
 		if !isRunning {
 			return
 		}
@@ -63,7 +65,7 @@ func (d *Daemon) runReceiver() {
 
 // runReceiverTurn returns the time of the next turn, which is 0 if shouldDrain. Unless
 // readAt is 0, the receiver sleeps until then, and datagrams do not wake it.
-func (d *Daemon) runReceiverTurn(datagrams []datagram.Datagram, shouldDrain bool) (next, readAt monotonic.Time, isRunning bool) {
+func (d *Daemon) runReceiverTurn(datagrams []datagram.Datagram, drainedCount int, shouldDrain bool) (next, readAt monotonic.Time, isRunning bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.err != nil {
@@ -80,6 +82,7 @@ func (d *Daemon) runReceiverTurn(datagrams []datagram.Datagram, shouldDrain bool
 		d.receiverDeadline = 0
 		return 0, 0, true
 	}
+	d.engine.SetLeafQuota(turnDatagramCount - drainedCount)
 	next, readAt = d.advanceEngine(now)
 	if readAt != 0 {
 		next = min(next, readAt)

@@ -4,3 +4,6 @@ import "net/netip"
 
 // ListRelayAddresses returns the addresses of the connected relays, whose datagrams an overloaded node must keep.
 func (e *Engine) ListRelayAddresses() map[netip.AddrPort]bool { return e.endpoint.ListRelayAddresses() }
+
+// SetLeafQuota is link.Endpoint.SetLeafQuota. A driver whose computation takes time calls it after each read of its socket.
+func (e *Engine) SetLeafQuota(datagramCount int) { e.endpoint.SetLeafQuota(datagramCount) }

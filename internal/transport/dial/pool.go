@@ -4,6 +4,7 @@ package dial
 import (
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/transport/health"
@@ -50,6 +51,11 @@ func (p *Pool) LocalLag() *health.LocalLag { return p.endpoint.LocalLag() }
 
 // LocalCongestion returns the estimate of the queue on this node's own network link.
 func (p *Pool) LocalCongestion() *health.LocalCongestion { return p.endpoint.LocalCongestion() }
+
+// GetSaturationTime is link.Endpoint.GetSaturationTime.
+func (p *Pool) GetSaturationTime(now monotonic.Time) time.Duration {
+	return p.endpoint.GetSaturationTime(now)
+}
 
 // Target is a peer to dial.
 type Target struct {

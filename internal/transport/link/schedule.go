@@ -87,6 +87,9 @@ func (e *Endpoint) Flush(now monotonic.Time) (datagrams []datagram.Datagram, dea
 			break
 		}
 	}
+	if e.quota.finishFlush(now, deadline > now) {
+		deadline = now
+	}
 	e.deadline = max(min(deadline, e.timers.getDeadline(), e.budget.GetDeadline()), now)
 	return e.output.datagrams, e.deadline
 }
@@ -103,8 +106,15 @@ func (e *Endpoint) sendReadyLanes(now monotonic.Time) monotonic.Time {
 		case class.getTier() == credit.Ordinary && e.egress.Level(now) <= 0:
 			return e.egress.FindRefillTime(e.egress.Capacity() / 2)
 		}
-		link, firstIndex := e.ready[class].Pop(), len(e.output.datagrams)
+		link, firstIndex := e.getReadyQueue(class).Pop(), len(e.output.datagrams)
+		if link.usesQuota(class) && e.quota.datagramCount <= 0 {
+			e.quota.postponed[class].Push(link)
+			continue
+		}
 		maySendMore := link.sendBurst(now, class)
+		if link.usesQuota(class) {
+			e.quota.datagramCount -= len(e.output.datagrams) - firstIndex
+		}
 		switch class {
 		case Control:
 			link.markQuietControlDatagrams(e.output.datagrams[firstIndex:])
@@ -127,7 +137,7 @@ func (e *Endpoint) sendReadyLanes(now monotonic.Time) monotonic.Time {
 
 func (e *Endpoint) findReadyLane() (Class, bool) {
 	for _, class := range laneOrder {
-		if e.ready[class].Len() > 0 {
+		if e.getReadyQueue(class).Len() > 0 {
 			return class, true
 		}
 	}
