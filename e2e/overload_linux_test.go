@@ -20,7 +20,7 @@ import (
 
 const (
 	confinedFloodDuration = 15 * time.Second
-	// The flood has the least delivery rate that admission's limiters allow, and needs several cores of the gateways.
+	// The flood needs more than one core of the gateways, even at the minimum rate of admission.
 	confinedFloodRate, confinedFloodBytes = 60, 16_000
 	confinedClosureRate                   = 10
 	// maxRecoveryCPUTime is counted in the gateways' CPU time, which other load on the machine does not lengthen.
@@ -30,10 +30,10 @@ const (
 // confinedSite is a lab cluster whose three gateways share one core.
 type confinedSite struct {
 	*overloadedSite
-	gatewayIDs, deviceIDs []int
+	gatewayIDs []int
 }
 
-// schedulerTimes are sums over threads. waitTime is the time for which they were runnable without a core.
+// schedulerTimes are sums over the gateways' threads. waitTime is the time for which they were runnable without a core.
 type schedulerTimes struct{ runTime, waitTime time.Duration }
 
 // publishResults is guarded by overloadedSite.mutex.
@@ -45,10 +45,10 @@ type publishResults struct {
 // TestOverloadedSiteRefusesWorkAndRecovers measures another release with -overload.binary.
 func TestOverloadedSiteRefusesWorkAndRecovers(t *testing.T) {
 	if testing.Short() {
-		t.Skip("floods 200 devices for 15 s")
+		t.Skip("floods 400 devices for 15 s")
 	}
 	s := startConfinedSite(t)
-	devicesBefore := s.readSchedulerTimes(s.deviceIDs)
+	atStart := s.readSchedulerTimes()
 	ctx, cancel := context.WithTimeout(t.Context(), confinedFloodDuration)
 	defer cancel()
 	var closures, flood publishResults
@@ -60,14 +60,14 @@ func TestOverloadedSiteRefusesWorkAndRecovers(t *testing.T) {
 	})
 	flood = s.publishAtRate(ctx, s.newClient(time.Second), confinedFloodRate, newFloodPublication)
 	senders.Wait()
-	devicesAfter, gatewaysAtEnd := s.readSchedulerTimes(s.deviceIDs), s.readSchedulerTimes(s.gatewayIDs)
+	atEnd := s.readSchedulerTimes()
 
-	// The flood's sender has a stream, so this message completes only after all that it follows.
+	// A device gets each sender's messages in order, so this one completes after the whole flood.
 	api := s.newClient(commandTimeout)
 	last, err := api.Publish(t.Context(), newFloodPublication(0))
 	s.requireSuccess(err)
 	s.requireComplete(api, last.ID)
-	recoveryTime := s.readSchedulerTimes(s.gatewayIDs).runTime - gatewaysAtEnd.runTime
+	recoveryTime := s.readSchedulerTimes().runTime - atEnd.runTime
 	s.requireComplete(api, slices.Concat(closures.acceptedIDs, flood.acceptedIDs)...)
 	t.Logf("%d publishes were accepted and %d refused; the recovery took %v of CPU time", len(flood.acceptedIDs), flood.failureCount, recoveryTime)
 	if closures.failureCount > 0 || len(flood.acceptedIDs) == 0 {
@@ -77,8 +77,8 @@ func TestOverloadedSiteRefusesWorkAndRecovers(t *testing.T) {
 		return
 	}
 	// Late devices must cause no refusal at this rate, so the limit holds only if the gateways were the bottleneck.
-	if runTime, waitTime := devicesAfter.runTime-devicesBefore.runTime, devicesAfter.waitTime-devicesBefore.waitTime; waitTime > runTime {
-		t.Skipf("the devices ran for %v and waited %v for a core", runTime, waitTime)
+	if runnableTime := atEnd.runTime + atEnd.waitTime - atStart.runTime - atStart.waitTime; runnableTime < 2*confinedFloodDuration {
+		t.Skipf("the three gateways were runnable for only %v in a flood of %v", runnableTime, confinedFloodDuration)
 	}
 	t.Errorf("the gateways needed %v of CPU time after the flood, expected at most %v", recoveryTime, maxRecoveryCPUTime)
 }
@@ -114,12 +114,8 @@ func startConfinedSite(t *testing.T) *confinedSite {
 	for _, node := range s.readCluster(directory) {
 		if node.API != "" {
 			s.gatewayIDs = append(s.gatewayIDs, node.PID)
-		} else if !slices.Contains(s.deviceIDs, node.PID) {
-			s.deviceIDs = append(s.deviceIDs, node.PID)
+			s.setAffinity(node.PID, &confined)
 		}
-	}
-	for _, processID := range s.gatewayIDs {
-		s.setAffinity(processID, &confined)
 	}
 	return s
 }
@@ -147,8 +143,8 @@ func (s *confinedSite) listThreads(processID int) (threadIDs []int) {
 	return threadIDs
 }
 
-func (s *confinedSite) readSchedulerTimes(processIDs []int) (sum schedulerTimes) {
-	for _, processID := range processIDs {
+func (s *confinedSite) readSchedulerTimes() (sum schedulerTimes) {
+	for _, processID := range s.gatewayIDs {
 		for _, threadID := range s.listThreads(processID) {
 			var thread schedulerTimes
 			data, err := os.ReadFile(fmt.Sprintf("/proc/%d/task/%d/schedstat", processID, threadID))

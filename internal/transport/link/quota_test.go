@@ -1,0 +1,64 @@
+package link
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/transport/credit"
+)
+
+// quotaFixture flushes a gateway by hand, and delivers none of its datagrams.
+type quotaFixture struct {
+	*network
+	endpoint  *Endpoint
+	leafLinks []*Link
+}
+
+func newQuotaFixture(t *testing.T) *quotaFixture {
+	n := newNetwork(t, 1)
+	gateway := n.addNode("a-gateway", gatewayProfile)
+	f := &quotaFixture{network: n, endpoint: gateway.endpoint}
+	for index := range 10 {
+		f.leafLinks = append(f.leafLinks, gateway.findLink(attachLeaf(n, fmt.Sprint("a", index), robotProfile, gateway)))
+	}
+	n.runFor(credit.ReclaimDelay + time.Second)
+	return f
+}
+
+func (f *quotaFixture) sendToAll(class Class) {
+	for _, l := range f.leafLinks {
+		l.Send(class, []byte("message"))
+	}
+}
+
+// flushWithQuota returns the number of links that still have unsent data of class.
+func (f *quotaFixture) flushWithQuota(quota int, class Class) (waitingCount int) {
+	f.endpoint.SetLeafQuota(quota)
+	f.endpoint.Flush(f.now)
+	for _, l := range f.leafLinks {
+		if l.QueuedBytes(class) > 0 {
+			waitingCount++
+		}
+	}
+	return waitingCount
+}
+
+func TestLeafQuotaPostponesNormalDataButNotSafetyData(t *testing.T) {
+	f := newQuotaFixture(t)
+	f.sendToAll(Normal)
+	f.sendToAll(Safety)
+	checkEqual(t, "links with unsent safety data", f.flushWithQuota(0, Safety), 0)
+	checkEqual(t, "links with unsent normal data", f.flushWithQuota(4, Normal), 6)
+	checkEqual(t, "deadline", f.endpoint.deadline, f.now)
+	checkEqual(t, "saturation time", f.endpoint.GetSaturationTime(f.now.Add(time.Second)), time.Second)
+	checkEqual(t, "links with unsent normal data at the end", f.flushWithQuota(10, Normal), 0)
+	checkEqual(t, "saturation time at the end", f.endpoint.GetSaturationTime(f.now.Add(time.Second)), 0)
+}
+
+func TestPostponedBulkDataIsNoSaturation(t *testing.T) {
+	f := newQuotaFixture(t)
+	f.sendToAll(Bulk)
+	checkEqual(t, "links with unsent bulk data", f.flushWithQuota(4, Bulk), 6)
+	checkEqual(t, "saturation time", f.endpoint.GetSaturationTime(f.now.Add(time.Second)), 0)
+}
