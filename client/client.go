@@ -92,7 +92,7 @@ func New(config Config) (*Client, error) {
 	client.streamTransport.Protocols.SetHTTP2(true)
 	client.streamTransport.Protocols.SetUnencryptedHTTP2(true)
 	client.streamTransport.DialContext = client.dialStreamConnection
-	client.streamTransport.HTTP2 = &http.HTTP2Config{SendPingTimeout: hedge.PingInterval, PingTimeout: client.failoverDelay}
+	client.streamTransport.HTTP2 = &http.HTTP2Config{SendPingTimeout: hedge.PingInterval} // streamConnection has the timeout.
 	for _, address := range config.Addresses {
 		baseURL, err := parseAddress(address)
 		if err != nil {

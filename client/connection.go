@@ -15,6 +15,9 @@ import (
 type streamConnection struct {
 	net.Conn
 	silenceTimeout time.Duration
+	// closeTimer closes the connection after closeTimeout without a byte.
+	closeTimer   *time.Timer
+	closeTimeout time.Duration
 
 	mutex    sync.Mutex
 	silence  silence
@@ -42,8 +45,12 @@ func (c *Client) dialStreamConnection(ctx context.Context, network, address stri
 		return nil, err
 	}
 	// The dial took a round trip, as each ping does.
-	timeout := hedge.ComputeSilenceTimeout(c.failoverDelay) + time.Since(startedAt)
-	return &streamConnection{Conn: connection, silenceTimeout: timeout, silence: newSilence(timeout)}, nil
+	roundTrip := time.Since(startedAt)
+	timeout, closeTimeout := hedge.ComputeSilenceTimeout(c.failoverDelay)+roundTrip, hedge.PingInterval+c.failoverDelay+2*roundTrip
+	return &streamConnection{
+		Conn: connection, silenceTimeout: timeout, silence: newSilence(timeout),
+		closeTimeout: closeTimeout, closeTimer: time.AfterFunc(closeTimeout, func() { _ = connection.Close() }),
+	}, nil
 }
 
 // unwrapStreamConnection returns nil for a connection of the other transport.
@@ -57,11 +64,13 @@ func unwrapStreamConnection(connection net.Conn) *streamConnection {
 
 func (c *streamConnection) Read(buffer []byte) (int, error) {
 	byteCount, err := c.Conn.Read(buffer)
+	c.closeTimer.Reset(c.closeTimeout)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	switch wasSilent := !c.silence.timer.Stop(); {
 	case err != nil:
 		c.isClosed = true
+		c.closeTimer.Stop()
 	case wasSilent:
 		c.silence.cancelEnd()
 		c.silence = newSilence(c.silenceTimeout)

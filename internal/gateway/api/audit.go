@@ -173,7 +173,11 @@ func (e *auditExport) writeEvents(site string, events []audit.Event) error {
 	}
 	rosters := e.gateway.GetRosters()
 	for i := range events {
-		if err := e.writeLine(convertAuditEvent(site, &events[i], rosters, e.replacements)); err != nil {
+		event := convertAuditEvent(site, &events[i], rosters, e.replacements)
+		if !e.claims.AllowsSite(cmp.Or(events[i].Site, site)) {
+			event.Members = nil
+		}
+		if err := e.writeLine(event); err != nil {
 			return err
 		}
 	}

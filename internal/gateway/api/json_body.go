@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"reflect"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
@@ -33,6 +35,10 @@ func decodeJSON[T any](body []byte) (*T, error) {
 	if !bytes.HasPrefix(body, []byte("{")) {
 		return nil, newProblem(http.StatusBadRequest, "body", string(body), "must be a JSON object")
 	}
+	// The decoder would replace each invalid byte with three others.
+	if !utf8.Valid(body) {
+		return nil, newProblem(http.StatusBadRequest, "body", string(body), "is not valid UTF-8")
+	}
 	decoder := json.NewDecoder(bytes.NewReader(body))
 	decoder.DisallowUnknownFields()
 	value := new(T)
@@ -45,32 +51,53 @@ func decodeJSON[T any](body []byte) (*T, error) {
 	case decoder.InputOffset() < int64(len(body)):
 		return nil, newProblem(http.StatusBadRequest, "body", string(body), "has data after the JSON object")
 	}
-	return value, checkContainers(json.NewDecoder(bytes.NewReader(body)))
+	return value, checkContainers(json.NewDecoder(bytes.NewReader(body)), reflect.TypeFor[T]())
 }
 
-// checkContainers reads one valid JSON value, and rejects a repeated key or too many elements. The standard decoder
+// checkContainers reads one valid JSON value of valueType, and rejects a repeated key or too many elements. The standard decoder
 // keeps the last value of a key, which would drop a zone of a robot that is listed twice.
-func checkContainers(decoder *json.Decoder) error {
+func checkContainers(decoder *json.Decoder, valueType reflect.Type) error {
 	first, err := decoder.Token()
 	if _, isContainer := first.(json.Delim); !isContainer {
 		return err
 	}
-	keys := map[json.Token]bool{}
+	keys := map[string]bool{}
 	for count := 0; decoder.More(); count++ {
 		if count == maxJSONElementCount {
 			return wrapProblem(http.StatusRequestEntityTooLarge, "body", "", fmt.Errorf("body has an array or object with more than %d elements", maxJSONElementCount))
 		}
+		var name string
 		if first == json.Delim('{') {
-			key, _ := decoder.Token()
-			if name, _ := key.(string); keys[key] {
-				return newProblem(http.StatusBadRequest, "body", name, "occurs twice as a key of one JSON object")
-			}
-			keys[key] = true
+			token, _ := decoder.Token()
+			name, _ = token.(string)
 		}
-		if err := checkContainers(decoder); err != nil {
+		key, elementType := findElement(valueType, name)
+		if first == json.Delim('{') && keys[key] {
+			return newProblem(http.StatusBadRequest, "body", name, "occurs twice as a key of one JSON object")
+		}
+		keys[key] = true
+		if err := checkContainers(decoder, elementType); err != nil {
 			return err
 		}
 	}
 	_, err = decoder.Token()
 	return err
+}
+
+// findElement returns the canonical form of name, and the type of the element that it selects in containerType.
+// The decoder matches the fields of a struct in any letter case.
+func findElement(containerType reflect.Type, name string) (key string, elementType reflect.Type) {
+	switch containerType.Kind() {
+	case reflect.Pointer:
+		return findElement(containerType.Elem(), name)
+	case reflect.Map, reflect.Slice:
+		return name, containerType.Elem()
+	case reflect.Struct:
+		for _, field := range reflect.VisibleFields(containerType) {
+			if tagged, _, _ := strings.Cut(field.Tag.Get("json"), ","); strings.EqualFold(tagged, name) {
+				return tagged, field.Type
+			}
+		}
+	}
+	return name, reflect.TypeFor[any]()
 }

@@ -62,7 +62,7 @@ func (x *exchange) listMessages() error {
 	var peers []ledger.Peer
 	var peerResults []*client.Peer
 	for range filter.Limit {
-		if status := takeNewest(listings); status != nil && x.claims.AllowsSender(status.ID.Sender) {
+		if status := takeNewest(listings); status != nil && x.claims.AllowsSender(status.ID.Sender) && (status.Peer == nil || x.claims.AllowsSite(status.Peer.Site)) {
 			result := convertStatus(status, ledger.LevelDelivered)
 			if status.Peer != nil {
 				result.Peer = &client.Peer{}

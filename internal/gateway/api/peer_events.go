@@ -55,16 +55,21 @@ func parsePeerFormat(text string) (client.PeerFormat, error) {
 }
 
 func (s *peerStream) handleResponse(response *ledger.Response) (keepGoing bool) {
-	events := response.Events
+	events, hasChanges := response.Events, false
 	for i := range events.Sites {
 		changes := &events.Sites[i]
 		if events.IsInitial || s.sites[changes.Site] == nil {
 			s.sites[changes.Site] = &siteState{site: changes.Site, required: changes.Required, roster: s.findRoster(changes)}
 		}
 		s.sites[changes.Site].formerNames = response.FormerNames[changes.Site]
+		visibleLength := s.batch.Len()
 		s.appendChanges(s.sites[changes.Site], changes)
+		hasChanges = hasChanges || s.batch.Len() > visibleLength
+		if !s.claims.AllowsSite(changes.Site) {
+			s.batch.Truncate(visibleLength) // Such targets count only in the progress.
+		}
 	}
-	if s.batch.Len() == 0 && !events.IsInitial && response.Unresolved.IsOpen == s.unresolved.IsOpen && slices.Equal(response.Unresolved.Names, s.unresolved.Names) {
+	if !hasChanges && !events.IsInitial && response.Unresolved.IsOpen == s.unresolved.IsOpen && slices.Equal(response.Unresolved.Names, s.unresolved.Names) {
 		return true
 	}
 	s.unresolved = response.Unresolved

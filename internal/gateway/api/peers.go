@@ -33,7 +33,7 @@ func (x *exchange) listPeers() error {
 	if err != nil {
 		return err
 	}
-	peers := response.Peers.Peers
+	peers := slices.DeleteFunc(slices.Clone(response.Peers.Peers), func(peer ledger.Peer) bool { return !x.claims.AllowsSite(peer.Site) })
 	presence := x.fetchPresence(peers)
 	page := client.PeerPage{Peers: make([]client.Peer, len(peers)), Next: response.Peers.Next, UnresolvedSites: response.Peers.Unresolved.Names}
 	for i := range peers {

@@ -88,6 +88,8 @@ func (x *exchange) parsePublish() (*ledger.Publish, error) {
 	}
 	if keys := x.request.Header.Values(idempotencyKeyHeader); len(keys) > 1 {
 		return nil, newProblem(http.StatusBadRequest, idempotencyKeyHeader, keys[0], "is given %d times and may be given once", len(keys))
+	} else if len(keys) == 1 && keys[0] == "" {
+		return nil, newProblem(http.StatusBadRequest, idempotencyKeyHeader, "", "is empty; give a value or omit the header")
 	}
 	var err error
 	if publish.Attributes, err = parseAttributes(query.values[attributeParameter]); err != nil {

@@ -147,6 +147,9 @@ func (x *exchange) declareZones() error {
 
 // getRosters returns every site, because even a leaf falls back to the gateways of others.
 func (x *exchange) getRosters() error {
+	if err := x.authorizeFleet(); err != nil {
+		return err
+	}
 	x.writeBody(http.StatusOK, defaultContentType, config.EncodeRosters(x.gateway.GetRosters()))
 	return nil
 }
