@@ -28,6 +28,8 @@ type request struct {
 	callID string
 	// publisherID is set for a message of a Publisher.
 	publisherID string
+	// resumeToken is set for a sender stream that is resumed.
+	resumeToken string
 	// isRepeatable means that a further copy has no other effect than a further call, after any delay.
 	isRepeatable bool
 	// duration is how long a healthy gateway may need, beyond an ordinary request.
@@ -149,6 +151,9 @@ func (c *Client) sendAttempt(ctx context.Context, answer *reply, request *reques
 	}
 	if request.publisherID != "" {
 		httpRequest.Header.Set(PublisherIDHeader, request.publisherID)
+	}
+	if request.resumeToken != "" {
+		httpRequest.Header.Set(ResumeTokenHeader, request.resumeToken)
 	}
 	transport := c.requestTransport
 	if request.isStream || request.isMultiplexed {

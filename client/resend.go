@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"maps"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -22,12 +23,16 @@ type Resend struct {
 	IdempotencyKey string
 }
 
+func (r *Resend) getKey(id string) string { return cmp.Or(r.IdempotencyKey, "resend-"+id) }
+
 // ResendMessage publishes a copy of a message, under a new ID, to the targets that were refused and did not confirm later.
 // No target may be pending. It fails with status 412 if the sender has a later message on the subject.
 // For other content or fewer targets, use Publication.ResendOf.
 func (c *Client) ResendMessage(ctx context.Context, resend Resend) (*Status, error) {
 	original, err := c.GetStatus(ctx, resend.ID, LevelDelivered)
-	if err != nil {
+	if GetStatusCode(err) == http.StatusGone {
+		return c.replayResend(ctx, &resend, err)
+	} else if err != nil {
 		return nil, err
 	}
 	if digest := fmt.Sprintf("%x", sha256.Sum256(resend.Payload)); digest != original.SHA256 {
@@ -47,6 +52,20 @@ func (c *Client) ResendMessage(ctx context.Context, resend Resend) (*Status, err
 		ResendOf: original.ID, To: targetSites, Retention: resend.Retention, Payload: resend.Payload,
 		Sender: original.Sender, Priority: original.Priority, Subject: original.Subject,
 		ContentType: original.ContentType, Attributes: original.Attributes, MinFormat: original.MinFormat,
-		IdempotencyKey: cmp.Or(resend.IdempotencyKey, "resend-"+original.ID),
+		IdempotencyKey: resend.getKey(original.ID),
 	})
+}
+
+// replayResend returns the copy that an earlier call has published under the same key, or else goneErr, which says that the original is purged.
+func (c *Client) replayResend(ctx context.Context, resend *Resend, goneErr error) (*Status, error) {
+	key := resend.getKey(resend.ID)
+	status, err := callAPI[Status](ctx, c, newRequest(http.MethodGet, query{}.setText("resend_key", key), "messages", resend.ID))
+	switch {
+	case err != nil && isTransient(err):
+		return nil, err
+	case err != nil || status.SHA256 != fmt.Sprintf("%x", sha256.Sum256(resend.Payload)):
+		return nil, goneErr
+	}
+	status.Replayed = true
+	return status, nil
 }

@@ -12,7 +12,7 @@ func TestCBORKeysAreUnique(t *testing.T) {
 		fieldNames := map[string]string{}
 		for field := range encoded.Fields() {
 			key, _, _ := strings.Cut(field.Tag.Get("cbor"), ",")
-			if other, found := fieldNames[key]; found && key != "" {
+			if other, found := fieldNames[key]; found && key != "" && key != "-" {
 				t.Errorf("fields %s and %s of %s share key %s", other, field.Name, encoded, key)
 			}
 			fieldNames[key] = field.Name

@@ -55,6 +55,7 @@ func (s *siteTable) getNonceClass(request *Request) nonceClass {
 // whichever gateway they pass. The same callID with another request is another call.
 func ComputeNonce(callID string, request *Request) uint64 {
 	content := *request
+	content.TokenID = ""
 	content.Nonce, content.IssuedAt, content.ArrivedAt = 0, Time{}, Time{}
 	content.ArrivalSpan, content.CallTime = 0, 0
 	if content.AsPublish() != nil {

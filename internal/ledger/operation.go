@@ -134,6 +134,9 @@ func (r *Request) IsSurvey() bool {
 // IsMessageWatch reports whether r streams a message's status or peers, or a sender's messages.
 func (r *Request) IsMessageWatch() bool { return r.getWatchQuery() != nil }
 
+// IsSenderWatch reports whether r streams a sender's messages.
+func (r *Request) IsSenderWatch() bool { return r.IsMessageWatch() && r.getWatchQuery().Sender != nil }
+
 // getWatchQuery returns nil unless IsMessageWatch.
 func (r *Request) getWatchQuery() *StatusQuery {
 	switch query := r.Operation.(type) {

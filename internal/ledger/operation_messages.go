@@ -36,6 +36,9 @@ func (q *StatusQuery) submit(s submission) *Error {
 	if q.Watch {
 		return s.startMessageWatch()
 	}
+	if q.IdempotencyKey != "" {
+		return s.answerQuery(func(_ monotonic.Time, response *Response) { response.Status, response.Err = s.state.findKeyStatus(q) })
+	}
 	return s.answerFromPages(s.state.findPagesOf(q.ID), func(_ monotonic.Time, response *Response) {
 		e, err := s.state.findEntry(q.ID)
 		if err == nil {
@@ -43,6 +46,14 @@ func (q *StatusQuery) submit(s submission) *Error {
 		}
 		response.Err = err
 	})
+}
+
+func (s *state) findKeyStatus(query *StatusQuery) (*Status, *Error) {
+	e := s.findKey(computeKey(&Request{Operation: &Publish{Sender: query.ID.Sender, IdempotencyKey: query.IdempotencyKey}}))
+	if e == nil {
+		return nil, errorf(NotFound, "resend_key", "sender %s has no message with the Idempotency-Key %q", query.ID.Sender, query.IdempotencyKey)
+	}
+	return s.getStatus(e), nil
 }
 
 func (*EventsQuery) submit(s submission) *Error { return s.startMessageWatch() }

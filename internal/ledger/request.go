@@ -33,6 +33,10 @@ type Request struct {
 	ArrivalSpan time.Duration `cbor:"44,keyasint,omitempty"`
 	// CallTime is the time in the call's ID, in Unix milliseconds on the client's clock, or zero.
 	CallTime uint64 `cbor:"47,keyasint,omitempty"`
+	// TokenID, if set, is that of the API token. The ledger refuses the request if it knows of a revocation. No log stores it.
+	TokenID string `cbor:"90,keyasint,omitempty"`
+	// IsCallerBacklogged, if set, reports whether earlier responses still wait for transmission. The watch of a sender then pauses.
+	IsCallerBacklogged func() bool `cbor:"-"`
 	// Operation is encoded under its key in the table operations.
 	Operation Operation `cbor:"-"`
 }
@@ -229,6 +233,8 @@ type StatusQuery struct {
 	OutcomeOnly bool
 	// Sender replaces ID in a watch, which is then answered with a stream of Sender.
 	Sender *SenderQuery `cbor:",omitempty"`
+	// IdempotencyKey, if set, replaces the serial of ID in a single read.
+	IdempotencyKey string `cbor:",omitempty"`
 }
 
 // SenderQuery streams each message of Sender from FirstSequence on, and again when its outcome at Level leaves pending.
@@ -236,6 +242,8 @@ type SenderQuery struct {
 	Sender        message.Sender
 	FirstSequence uint64
 	Level         Level
+	// Mark, unless zero, is that of the SenderEvents from which FirstSequence comes.
+	Mark HistoryMark `cbor:",omitzero"`
 }
 
 // ListQuery lists the messages of the site's senders, newest first. Zero fields do not filter.

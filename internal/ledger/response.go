@@ -160,6 +160,11 @@ type SenderEvents struct {
 	Messages  []Status
 	// ResumeSequence is the first sequence whose outcome the watch has not reported.
 	ResumeSequence uint64
+	Mark           HistoryMark `cbor:",omitzero"`
+	// Purged has the inclusive ranges of sequences that the watch has skipped, because their messages are purged.
+	Purged [][2]uint64 `cbor:",omitempty"`
+	// IsRewound means that the watch starts below FirstSequence, because the ledger may have used those sequences again.
+	IsRewound bool `cbor:",omitempty"`
 }
 
 // Peer is the state of one target of a message.

@@ -27,6 +27,8 @@ type senderWatch struct {
 	call  *call
 	state *state
 	query SenderQuery
+	// isCallerBacklogged may be nil.
+	isCallerBacklogged func() bool
 	// nextSequence is the first that is not reported, and resumeSequence the first whose outcome is not.
 	nextSequence, resumeSequence uint64
 	// undecided has the sequences that were last reported as pending. The value is true once the message is in decided.
@@ -37,7 +39,7 @@ type senderWatch struct {
 	nextPageAt             monotonic.Time
 }
 
-func (r *Replica) watchSender(query *SenderQuery, c *call) {
+func (r *Replica) watchSender(query *SenderQuery, isCallerBacklogged func() bool, c *call) {
 	if err := r.checkWatchCount(); err != nil {
 		c.sendError(err)
 		return
@@ -46,8 +48,11 @@ func (r *Replica) watchSender(query *SenderQuery, c *call) {
 	if all.bySender == nil {
 		all.bySender = map[message.Sender][]*senderWatch{}
 	}
-	first := max(query.FirstSequence, 1)
-	watch := &senderWatch{call: c, state: r.state, query: *query, nextSequence: first, resumeSequence: first, undecided: map[uint64]bool{}, isChanged: true}
+	first := r.state.findWatchStart(query)
+	watch := &senderWatch{
+		call: c, state: r.state, query: *query, isCallerBacklogged: isCallerBacklogged,
+		nextSequence: first, resumeSequence: first, undecided: map[uint64]bool{}, isChanged: true,
+	}
 	all.bySender[name], all.changed, all.count = append(all.bySender[name], watch), append(all.changed, watch), all.count+1
 	c.release = func() {
 		all.bySender[name] = slices.DeleteFunc(all.bySender[name], func(other *senderWatch) bool { return other == watch })
@@ -83,14 +88,23 @@ func (s *senderWatches) markChanged(e *entry) {
 func (s *senderWatches) notifyChanged(now monotonic.Time) monotonic.Time {
 	deadline, changed := monotonic.Never, s.changed
 	s.changed = nil
+	// The watches that have sent go last, so that those of one backlogged caller take turns.
+	var served []*senderWatch
 	for _, watch := range changed {
-		if watch.call.isActive() && now >= watch.nextPageAt {
+		queue := &s.changed
+		switch {
+		case !watch.call.isActive() || now < watch.nextPageAt:
+		case watch.isCallerBacklogged != nil && watch.isCallerBacklogged():
+			watch.nextPageAt = now.Add(senderPageInterval)
+		default:
 			watch.sendPage(now)
+			queue = &served
 		}
 		if watch.call.isActive() && watch.isChanged {
-			deadline, s.changed = min(deadline, watch.nextPageAt), append(s.changed, watch)
+			deadline, *queue = min(deadline, watch.nextPageAt), append(*queue, watch)
 		}
 	}
+	s.changed = append(s.changed, served...)
 	return deadline
 }
 
@@ -108,33 +122,47 @@ func (w *senderWatch) isDecided(e *entry) bool {
 }
 
 func (w *senderWatch) sendPage(now monotonic.Time) {
-	page := &SenderEvents{IsInitial: !w.hasReported}
+	page := &SenderEvents{
+		IsInitial: !w.hasReported, IsRewound: !w.hasReported && w.nextSequence < w.query.FirstSequence,
+		Mark: HistoryMark{Epoch: w.state.getMessageEpoch(), LastNumber: w.state.LastNumber},
+	}
 	for ; len(w.decided) > 0 && len(page.Messages) < senderPageLength; w.decided = w.decided[1:] {
 		delete(w.undecided, w.decided[0].header.Sequence)
 		page.Messages = append(page.Messages, w.decided[0].summarizeStatus(nil))
 	}
 	for _, e := range w.listUnreported(senderPageLength - len(page.Messages)) {
-		w.nextSequence = e.header.Sequence + 1
-		if len(w.undecided) == 0 {
-			w.resumeSequence = e.header.Sequence
-		}
+		w.skipPurged(page, e.header.Sequence)
+		w.nextSequence++
 		page.Messages = append(page.Messages, e.summarizeStatus(nil))
 		if !w.isDecided(e) {
 			w.undecided[e.header.Sequence] = false
 		}
+	}
+	w.isChanged = len(page.Messages) == senderPageLength
+	if origin := w.state.senders[w.query.Sender]; origin != nil && !w.isChanged {
+		w.skipPurged(page, origin.lastSequence+1)
 	}
 	for ; w.resumeSequence < w.nextSequence; w.resumeSequence++ {
 		if _, found := w.undecided[w.resumeSequence]; found {
 			break
 		}
 	}
-	w.isChanged = len(page.Messages) == senderPageLength
 	if w.isChanged {
 		w.nextPageAt = now.Add(senderPageInterval)
 	}
 	page.ResumeSequence, w.hasReported = w.resumeSequence, true
-	if page.IsInitial || len(page.Messages) > 0 {
+	if page.IsInitial || len(page.Messages)+len(page.Purged) > 0 {
 		w.call.sendResponse(&Response{Sender: page, More: true})
+	}
+}
+
+// skipPurged advances nextSequence to end, and records the sequences before it in page.
+func (w *senderWatch) skipPurged(page *SenderEvents, end uint64) {
+	if w.nextSequence < end {
+		page.Purged, w.nextSequence = append(page.Purged, [2]uint64{w.nextSequence, end - 1}), end
+	}
+	if len(w.undecided) == 0 {
+		w.resumeSequence = w.nextSequence
 	}
 }
 

@@ -60,6 +60,9 @@ func (r *Replica) submitRequest(now monotonic.Time, request *Request, c *call) *
 		}
 		r.leadership.appliedFacts.noteRequest(now, request, c)
 	}
+	if err := r.state.checkToken(request.TokenID); err != nil {
+		return err
+	}
 	prepared, err := prepareRequest(request, r.config.Site, &r.config.Limits)
 	s := submission{Replica: r, now: now, request: prepared, call: c}
 	switch {

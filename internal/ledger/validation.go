@@ -23,7 +23,7 @@ func prepareRequest(request *Request, siteName string, limits *Limits) (*Request
 		change = publish.withDefaults()
 	}
 	prepared := *request
-	prepared.Operation = change
+	prepared.Operation, prepared.TokenID = change, ""
 	return &prepared, cmp.Or(checkText("token", request.Caller, maxCallerLength), change.validate(siteName, limits))
 }
 

@@ -48,7 +48,7 @@ func (r *Replica) checkWatchCount() *Error {
 func (r *Replica) watchMessage(request *Request, c *call) {
 	query := request.getWatchQuery()
 	if query.Sender != nil {
-		r.watchSender(query.Sender, c)
+		r.watchSender(query.Sender, request.IsCallerBacklogged, c)
 		return
 	}
 	e, err := r.state.findEntry(query.ID)

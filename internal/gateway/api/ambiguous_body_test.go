@@ -9,9 +9,9 @@ import (
 
 func TestBodyThatTheDecoderWouldAlterIsRejected(t *testing.T) {
 	for body, expected := range map[string]int{
-		`{"classes": {"robot": {"zone_state": true}}, "Classes": {}}`:        http.StatusBadRequest,
+		`{"classes": {"robot": {"zone_state": true}}, "Classes": {}}`:       http.StatusBadRequest,
 		`{"classes": {"robot": {"zone_state": true, "ZONE_STATE": false}}}`: http.StatusBadRequest,
-		"{\"robot_classes\": [\"\xff\"]}":                                 http.StatusBadRequest,
+		"{\"robot_classes\": [\"\xff\"]}":                                   http.StatusBadRequest,
 		`{"Classes": {"robot": {}, "Robot": {}}}`:                           0,
 	} {
 		if _, err := decodeJSON[client.Settings]([]byte(body)); client.GetStatusCode(err) != expected {

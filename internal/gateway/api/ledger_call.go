@@ -25,10 +25,14 @@ const (
 
 // callLedger sends a request that has one response.
 func (x *exchange) callLedger(site string, request *ledger.Request, timeout time.Duration) (response *ledger.Response, err error) {
+	request.TokenID = x.claims.ID // A watch may be shared with other tokens.
 	err = x.watchLedger(x.request.Context(), site, request, timeout, func(first *ledger.Response) bool {
 		response = first
 		return false
 	})
+	if problem, _ := errors.AsType[*client.Problem](err); problem != nil && problem.Parameter == ledger.TokenParameter && !request.IsMutation() {
+		return nil, newTokenProblem(http.StatusUnauthorized, "%s", problem.Detail)
+	}
 	return response, err
 }
 
@@ -74,7 +78,7 @@ func (x *exchange) watchLedger(
 func (x *exchange) convertLedgerError(err *ledger.Error) *client.Problem {
 	problem := newGeneralProblem(convertErrorCode(err.Code), "%.1000s", err.Detail)
 	problem.Parameter = err.Parameter
-	if err.Parameter != "" {
+	if err.Parameter != "" && err.Parameter != ledger.TokenParameter {
 		problem.Value = truncateValue(cmp.Or(x.query.values.Get(err.Parameter), x.request.PathValue(err.Parameter), x.request.Header.Get(err.Parameter)))
 	}
 	return problem

@@ -117,6 +117,7 @@ var parameterSchemas = map[string]*huma.Schema{
 	"as_of":               describeText("Alternative to the field in the body."),
 	"off_site":            {Type: huma.TypeBoolean, Description: "Declare that the robot has left the site, so that it blocks no zone. It may be removed already."},
 	"cancel":              {Type: huma.TypeBoolean, Description: "Do not execute the request, but answer 200 with an empty object once no copy with its Kernwick-Call-Id can take effect any more."},
+	"resend_key":          describeText("Read instead the message of the same sender with this Idempotency-Key, such as a resend of a purged message."),
 	"payload_size":        describeText("With cancel, the length of the omitted body in bytes."),
 	"payload_sha256":      describeText("With cancel, the hexadecimal SHA-256 of the omitted body."),
 	"confirm":             describeText("The site's name."),
@@ -204,6 +205,10 @@ func describeRoute(t *testing.T, schemas huma.Registry, route *route) *huma.Oper
 	}
 	if route.method != http.MethodGet && slices.Contains(route.parameters, "wait") {
 		result.Responses["202"] = &huma.Response{Description: "Accepted", Content: success.Content}
+	}
+	if documented.id == "streamSender" {
+		result.Parameters = append(result.Parameters,
+			&huma.Param{Name: client.ResumeTokenHeader, In: "header", Schema: describeText("The resume_token of the event whose resume_sequence is first_sequence.")})
 	}
 	if route.isPublish() {
 		result.Parameters = append(result.Parameters,

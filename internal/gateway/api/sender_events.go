@@ -20,6 +20,11 @@ func (x *exchange) streamSender() error {
 	if x.query.err != nil {
 		return x.query.err
 	}
+	resumeToken := x.request.Header.Get(client.ResumeTokenHeader)
+	var err error
+	if query.Mark, err = ledger.ParseHistoryMark(resumeToken); err != nil {
+		return wrapProblem(http.StatusBadRequest, client.ResumeTokenHeader, resumeToken, err)
+	}
 	if err := x.authorizeSender(query.Sender, "sender", string(query.Sender), http.StatusUnprocessableEntity); err != nil {
 		return err
 	}
@@ -28,12 +33,15 @@ func (x *exchange) streamSender() error {
 		request := &ledger.Request{Operation: &ledger.StatusQuery{Watch: true, Sender: &sent}}
 		err := x.watchLedger(ctx, query.Sender.Site(), request, ledgerTimeout, func(response *ledger.Response) bool {
 			// A new leader gets the original request, and would repeat every message since then.
-			isReissued = response.Sender.IsInitial && query.FirstSequence > sent.FirstSequence
+			isReissued = response.Sender.IsInitial && query != sent
 			if isReissued {
 				return false
 			}
-			query.FirstSequence = response.Sender.ResumeSequence
-			batch := client.StatusBatch{Messages: make([]client.Status, len(response.Sender.Messages)), ResumeSequence: query.FirstSequence}
+			query.FirstSequence, query.Mark = response.Sender.ResumeSequence, response.Sender.Mark
+			batch := client.StatusBatch{
+				Messages: make([]client.Status, len(response.Sender.Messages)), Purged: response.Sender.Purged, Rewound: response.Sender.IsRewound,
+				ResumeToken: query.Mark.String(), ResumeSequence: query.FirstSequence,
+			}
 			for i := range batch.Messages {
 				batch.Messages[i] = *convertStatus(&response.Sender.Messages[i], query.Level)
 			}

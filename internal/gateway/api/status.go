@@ -14,16 +14,20 @@ import (
 const finalReadTimeout = 500 * time.Millisecond
 
 func (x *exchange) getStatus() error {
-	wait, level := x.query.getWait(), x.query.getLevel()
+	wait, level, key := x.query.getWait(), x.query.getLevel(), x.query.getText("resend_key")
 	id, err := x.getMessageID()
 	if err != nil {
 		return err
 	}
 	startedAt := time.Now()
-	status, err := x.readStatus(id, ledgerTimeout)
+	if key != "" {
+		id.Serial = message.Serial{} // A leader of an earlier release then finds no message.
+	}
+	response, err := x.callLedger(id.Sender.Site(), &ledger.Request{Operation: &ledger.StatusQuery{ID: id, IdempotencyKey: key}}, ledgerTimeout)
 	if err != nil {
 		return err
 	}
+	status := response.Status
 	if wait == nil {
 		return writeJSON(x, http.StatusOK, convertStatus(status, level))
 	}

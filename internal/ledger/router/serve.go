@@ -18,6 +18,9 @@ const maxServedCalls = 1 << 17
 // maxReplyBytes leaves room for the envelope in one link message.
 const maxReplyBytes = link.MaxRelayMessageBytes - 1<<10
 
+// maxPacedBytes is the queue of a link above which a watch that can wait sends nothing.
+const maxPacedBytes = 16 << 10
+
 // handleCall serves the request of another node.
 func (r *Router) handleCall(now monotonic.Time, caller *peer, envelope wire.Envelope) error {
 	request, err := ledger.DecodeRequest(envelope.Body)
@@ -29,9 +32,10 @@ func (r *Router) handleCall(now monotonic.Time, caller *peer, envelope wire.Enve
 	}
 	// Long listings yield to the replies that closures wait for.
 	class := link.Safety
-	if request.IsListing() {
+	if request.IsListing() || request.IsSenderWatch() {
 		class = link.Normal
 	}
+	request.IsCallerBacklogged = func() bool { return caller.link.QueuedBytes(class) > maxPacedBytes }
 	id, isOpen, isOversized := envelope.Call, true, false
 	respond := func(response *ledger.Response) {
 		if isOversized {

@@ -1,0 +1,12 @@
+package ledger
+
+import "testing"
+
+func TestLedgerRefusesATokenThatItsGatewayStillAccepts(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	c.mustCall(&Request{Operation: &RevokeToken{ID: "revoked"}})
+	for _, operation := range []Operation{newPublish("class=robot"), &HealthQuery{}} {
+		c.mustCall(&Request{TokenID: "valid", Operation: operation})
+		expectError(t, c.callLeader(&Request{TokenID: "revoked", Operation: operation}).getLast().Err, Unavailable, TokenParameter)
+	}
+}
