@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"reflect"
 	"strings"
 	"testing"
@@ -10,6 +11,11 @@ import (
 func TestCBORKeysAreUnique(t *testing.T) {
 	for _, encoded := range []reflect.Type{reflect.TypeFor[Request](), reflect.TypeFor[Response](), reflect.TypeFor[command]()} {
 		fieldNames := map[string]string{}
+		if encoded == reflect.TypeFor[Request]() {
+			for key, operation := range operations {
+				fieldNames[fmt.Sprint(key)] = fmt.Sprintf("%T", operation)
+			}
+		}
 		for field := range encoded.Fields() {
 			key, _, _ := strings.Cut(field.Tag.Get("cbor"), ",")
 			if other, found := fieldNames[key]; found && key != "" && key != "-" {

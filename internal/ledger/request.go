@@ -34,7 +34,7 @@ type Request struct {
 	// CallTime is the time in the call's ID, in Unix milliseconds on the client's clock, or zero.
 	CallTime uint64 `cbor:"47,keyasint,omitempty"`
 	// TokenID, if set, is that of the API token. The ledger refuses the request if it knows of a revocation. No log stores it.
-	TokenID string `cbor:"90,keyasint,omitempty"`
+	TokenID string `cbor:"91,keyasint,omitempty"`
 	// IsCallerBacklogged, if set, reports whether earlier responses still wait for transmission. The watch of a sender then pauses.
 	IsCallerBacklogged func() bool `cbor:"-"`
 	// Operation is encoded under its key in the table operations.
