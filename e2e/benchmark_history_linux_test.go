@@ -173,6 +173,10 @@ func (r *historyRun) measureMinute() (latencies, controlLatencies []time.Duratio
 	latencies, controlLatencies = r.takeLatencies(), r.control.takeLatencies()
 	site, err := r.api.GetSite(r.Context(), "s00")
 	r.requireSuccess(err)
+	if !site.Quorum {
+		r.Errorf("site s00 has no quorum at %s", time.Now().Format(time.TimeOnly))
+		return latencies, controlLatencies
+	}
 	fmt.Printf("%s closure p50 %.1f ms, p99 %.1f ms (control: %.1f, %.1f); %d retained messages; term %d; the leader has %d MiB\n", time.Now().Format(time.TimeOnly),
 		getPercentileMillis(latencies, 50), getPercentileMillis(latencies, 99), getPercentileMillis(controlLatencies, 50), getPercentileMillis(controlLatencies, 99),
 		site.RetainedMessages, site.Term, r.readProcessNumber(site.Leader, "status", `VmRSS:\s*(\d+)`)/1024)

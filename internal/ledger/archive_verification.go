@@ -81,7 +81,9 @@ func (s *messageStore) verifyArchived(origin *sender, m *archivedMessage, target
 	} else {
 		m.setResolution(current.withoutSite(target))
 		e := origin.unpackMessage(m)
-		s.recordResolution(e, target, audit.StateVerified)
+		if !m.resolution.isOpen() {
+			s.recordUnresolvedSites(e, audit.StateVerified)
+		}
 		if m.resolution.isRedundant(e) {
 			m.setResolution(nil)
 		}
@@ -96,9 +98,7 @@ func (s *messageStore) verifyArchived(origin *sender, m *archivedMessage, target
 func (s *messageStore) endArchivedResolution(origin *sender, m *archivedMessage, cause FailureCause) {
 	m.setResolution(m.resolution.withEndCause(cause))
 	e := origin.unpackMessage(m)
-	for _, u := range m.resolution.unresolved {
-		s.recordResolution(e, u.site, string(cause))
-	}
+	s.recordUnresolvedSites(e, string(cause))
 	m.outcome = e.getOutcome(LevelDelivered)
 }
 

@@ -112,3 +112,13 @@ func TestExcludedSiteMayHaveAddedAMatchingSite(t *testing.T) {
 	f.answerResolveCalls(SiteTargets{Site: "s01", SiteCount: 3})
 	expectEqual(t, "after the answer", "failed [s01] roster_outdated", f.describeVerification(id))
 }
+
+func TestVerificationRecordsTwoAuditEventsForAnyNumberOfSites(t *testing.T) {
+	f := newMultiSiteFixture(t, 5)
+	before := f.AuditHead.Number
+	f.mustPublish(newPublish("class=robot", func(p *Publish) { p.Priority = message.Normal }))
+	for _, name := range []string{"s01", "s02", "s03", "s04"} {
+		f.answerResolveCalls(SiteTargets{Site: name, Targets: memberset.Of(allRobots...), Required: memberset.Of(allRobots...)})
+	}
+	expectEqual(t, "events beside that of the publish", 2, int(f.AuditHead.Number-before)-1)
+}

@@ -87,9 +87,20 @@ func (s *stateCore) recordPublish(e *entry, request *Request) {
 		if r.isVerification {
 			state = audit.StateUnverified
 		}
-		for _, u := range r.unresolved {
-			s.recordResolution(e, u.site, state)
-		}
+		s.recordUnresolvedSites(e, state)
+	}
+}
+
+// recordUnresolvedSites records one event for a verification, because a cut-off site has every other site unverified for each message.
+func (s *stateCore) recordUnresolvedSites(e *entry, state string) {
+	r := e.progress.getResolution()
+	if r.isVerification {
+		detail := fmt.Sprintf("%d sites have not answered", len(r.unresolved))
+		s.recordEvent(audit.Event{Kind: audit.KindResolve, Message: audit.ConvertID(e.getID()), State: state, Detail: detail})
+		return
+	}
+	for _, u := range r.unresolved {
+		s.recordResolution(e, u.site, state)
 	}
 }
 

@@ -182,8 +182,8 @@ func (s *messageStore) endResolution(e *entry, cause FailureCause) {
 	}
 	ended := e.progress.getResolution().withEndCause(cause)
 	s.editProgress(e).otherSites.resolution = ended
+	s.recordUnresolvedSites(e, string(cause))
 	for _, u := range ended.unresolved {
-		s.recordResolution(e, u.site, string(cause))
 		if ended.isVerification {
 			s.unverified.removeEntry(e, u.site)
 			continue

@@ -139,7 +139,9 @@ func (s *messageStore) verifyTargets(e *entry, target *site, answer SiteTargets)
 	s.unverified.removeEntry(e, target)
 	others := s.editProgress(e).otherSites
 	others.resolution = current.withoutSite(target)
-	s.recordResolution(e, target, audit.StateVerified)
+	if !others.resolution.isOpen() {
+		s.recordUnresolvedSites(e, audit.StateVerified)
+	}
 	if others.resolution.isRedundant(e) {
 		// The weight of the message changes.
 		s.recent.removeEntry(e)
