@@ -39,8 +39,11 @@ func TestEachStepOfAWriteIsSyncedBeforeTheNext(t *testing.T) {
 		actual = append(actual, match[1]+match[3]+" ."+strings.TrimPrefix(match[2]+match[4], outputDirectory))
 	}
 	expected := []string{
+		"fsync ." + filepath.Dir(outputDirectory),
+		"fsync .",
 		"fsync .",
 		"fsync ./spool",
+		"fsync ./spool/.kernwick",
 		"fdatasync ./spool/.kernwick/owner.new",
 		"rename ./spool/.kernwick/owner",
 		"fsync ./spool/.kernwick",
