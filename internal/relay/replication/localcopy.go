@@ -78,6 +78,9 @@ func (r *Replicator) resetFromLedger(now monotonic.Time, replica *feedReplica, s
 // copyRecords reports whether the replica has reached the head of source.
 func (r *Replicator) copyRecords(now monotonic.Time, replica *feedReplica, source *feed.Feed) bool {
 	for count := 0; count < maxCopiedRecordCount && replica.feed.Head() < source.Head(); {
+		if r.config.Pages.isBacklogged() && source.Head() > replica.feed.Head()+maxCopiedRecordCount {
+			break
+		}
 		getRecordsAfter := source.GetRecordsAfter
 		if replica.isCopyingLocally() {
 			getRecordsAfter = replica.local.cursor.GetRecordsAfter
@@ -99,7 +102,7 @@ func (r *Replicator) copyRecords(now monotonic.Time, replica *feedReplica, sourc
 	return replica.feed.Head() == source.Head()
 }
 
-// copyChangedFeeds returns now if a copy is unfinished.
+// copyChangedFeeds returns now if a copy is unfinished, unless it waits for the end of a write.
 func (r *Replicator) copyChangedFeeds(now monotonic.Time) monotonic.Time {
 	unfinished := r.uncopiedFeeds
 	r.uncopiedFeeds = nil
@@ -115,7 +118,7 @@ func (r *Replicator) copyChangedFeeds(now monotonic.Time) monotonic.Time {
 			replica.needsSubscribe = true // The subscription has ended, or is far behind.
 		}
 	}
-	if len(r.uncopiedFeeds) > 0 {
+	if len(r.uncopiedFeeds) > 0 && !r.config.Pages.isBacklogged() {
 		return now
 	}
 	return monotonic.Never

@@ -22,6 +22,9 @@ const pageLogName = "feed"
 // collectionInterval is the length of a generation of pages.
 const collectionInterval = 10 * time.Second
 
+// maxUnwrittenPageBytes bounds the pages that the copy of a long feed keeps in memory until the disk takes them.
+const maxUnwrittenPageBytes = 16 << 20
+
 // Pages stores the old records of a relay's copies of feeds. No later run uses them, since a relay cannot tell a restored disk from a current one.
 type Pages struct {
 	store           *pagestore.Store
@@ -64,6 +67,11 @@ func (p *Pages) sealPage(sealed *feed.Feed) {
 	if p.store.Err() == nil {
 		sealed.SealPage(p.pager, p.limits.GetPageLength())
 	}
+}
+
+// isBacklogged is false for a failing disk, which gets no further pages.
+func (p *Pages) isBacklogged() bool {
+	return p.store.BufferedBytes() > maxUnwrittenPageBytes && p.store.Err() == nil
 }
 
 // logDiscard reports that a long copy is lost, since devices get nothing from its origin until it is complete again.
