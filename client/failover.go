@@ -92,6 +92,7 @@ func (f *failover) waitForAnswer(ctx context.Context) (*reply, error) {
 				f.call.RecordAnswer(answer.gatewayIndex, f.client.readClock().Sub(answer.sentAt))
 			}
 			if answer.err == nil {
+				f.leaveSlowUpload(answer.gatewayIndex)
 				return answer, nil
 			}
 			answer.closeStream()
@@ -144,6 +145,13 @@ func (f *failover) leaveSilentGateways(cause error) {
 		if errors.Is(cause, context.DeadlineExceeded) || time.Since(started.startedAt) >= f.client.failoverDelay+f.request.duration {
 			f.client.policy.RecordBrokenStream(started.gatewayIndex)
 		}
+	}
+}
+
+// leaveSlowUpload makes the next call start at another gateway if only its progress has saved the upload from a second attempt.
+func (f *failover) leaveSlowUpload(gatewayIndex int) {
+	if len(f.attempts) == 1 && f.progress.hasReadAfter(f.attempts[0].startedAt.Add(f.client.failoverDelay+f.request.duration)) {
+		f.client.policy.RecordBrokenStream(gatewayIndex)
 	}
 }
 

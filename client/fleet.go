@@ -57,14 +57,14 @@ func (c *Client) RemoveMemberOffSite(ctx context.Context, name string) (*Member,
 func (c *Client) EnrollMember(ctx context.Context, site string, enrollment Enrollment) (*Member, error) {
 	request := newJSONRequest(http.MethodPost, enrollment, "sites", site, "members")
 	request.duration = fanOutDuration
-	return createResource[Member](ctx, c, request)
+	return mutateResource[Member](ctx, c, request)
 }
 
 // EnrollMembers adds all of enrollments to site, or none, and returns the members in the same order. It can be repeated like EnrollMember.
 func (c *Client) EnrollMembers(ctx context.Context, site string, enrollments []Enrollment) (*MemberList, error) {
 	request := newJSONRequest(http.MethodPost, EnrollmentList{Members: enrollments}, "sites", site, "members", "batch")
 	request.duration = fanOutDuration
-	return createResource[MemberList](ctx, c, request)
+	return mutateResource[MemberList](ctx, c, request)
 }
 
 // TransferMember declares that a leaf has left its site, and enrolls it in another with the same key, class and labels.
@@ -72,7 +72,7 @@ func (c *Client) EnrollMembers(ctx context.Context, site string, enrollments []E
 func (c *Client) TransferMember(ctx context.Context, name string, transfer Transfer) (*Member, error) {
 	request := newJSONRequest(http.MethodPost, transfer, "members", name, "transfer")
 	request.duration = fanOutDuration
-	return createResource[Member](ctx, c, request)
+	return mutateResource[Member](ctx, c, request)
 }
 
 // ImmobilizeMember states, or withdraws the statement, that a robot cannot move.

@@ -36,6 +36,10 @@ func sendMutation[T any](ctx context.Context, client *Client, scopeName string, 
 	mutation.callID = cmp.Or(mutation.callID, newCallID())
 	defer client.watchForStall(scope, mutation)()
 	body, isOutcomeUnknown, err := client.fetchChange(ctx, mutation)
+	// No answer may ever resolve the copies of another process, so they must not block the scope.
+	if isOutcomeUnknown && slices.Equal(mutation.unknownCopies, []int{earlierCallIndex}) {
+		isOutcomeUnknown, err = false, mutation.wrapUnknownOutcome(err)
+	}
 	if isOutcomeUnknown {
 		if mutation.predecessorDone != nil {
 			<-mutation.predecessorDone // A successor that was resolved first would wait for its timeout.
@@ -79,7 +83,7 @@ func (r *request) checkHeaderSize() error {
 	return nil
 }
 
-// createResource sends a change that needs no order among others, because the ledger rejects a second one with the same name.
+// createResource sends a change that needs no order among others, because no later change can undo it.
 func createResource[T any](ctx context.Context, client *Client, creation *request) (*T, error) {
 	creation.callID = newCallID()
 	body, isOutcomeUnknown, err := client.fetchChange(ctx, creation)
@@ -159,6 +163,7 @@ func (c *Client) addUnresolved(scope *mutationScope, unresolved *request) {
 	// The caller may reuse its payload once the call has returned.
 	retained := *unresolved
 	retained.body = clonePayload(unresolved.body)
+	retained.unknownCopies = slices.DeleteFunc(slices.Clone(unresolved.unknownCopies), func(index int) bool { return index == earlierCallIndex })
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	scope.unresolved = append(scope.unresolved, &retained)

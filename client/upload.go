@@ -47,6 +47,11 @@ func (p *uploadProgress) takeExtension(timeout time.Duration) time.Duration {
 	return extension
 }
 
+// hasReadAfter reports whether the upload was still in progress at instant. p may be nil.
+func (p *uploadProgress) hasReadAfter(instant time.Time) bool {
+	return p != nil && p.readAt.Load() != nil && p.readAt.Load().After(instant)
+}
+
 // reset forgets the progress of attempts that have failed. p may be nil.
 func (p *uploadProgress) reset() {
 	if p != nil {

@@ -25,7 +25,7 @@ func (x *exchange) enrollMembers() error {
 		return err
 	}
 	batch, err := parseBatch(list.Members, site, x.rosters)
-	if err != nil {
+	if err != nil && !x.isCancellation {
 		return err
 	}
 	enrolled, err := x.commitBatch(site, batch)
@@ -39,10 +39,10 @@ func (x *exchange) enrollMembers() error {
 	return writeJSON(x, http.StatusOK, result)
 }
 
-// parseBatch reports every invalid enrollment. The ledger checks them again, but stops at the first.
+// parseBatch reports every invalid enrollment. The ledger checks them again, but stops at the first. It returns the batch with an error too.
 func parseBatch(enrollments []client.Enrollment, site *roster.Roster, rosters []*roster.Roster) (*ledger.EnrollBatch, error) {
 	if len(enrollments) == 0 {
-		return nil, newProblem(http.StatusUnprocessableEntity, "members", "[]", "must list at least one member")
+		return &ledger.EnrollBatch{}, newProblem(http.StatusUnprocessableEntity, "members", "[]", "must list at least one member")
 	}
 	names := make([]string, len(enrollments))
 	for i := range enrollments {
@@ -73,12 +73,12 @@ func parseBatch(enrollments []client.Enrollment, site *roster.Roster, rosters []
 	problem := newGeneralProblem(http.StatusUnprocessableEntity, "%d of %d members are invalid, so none is enrolled:\n%s",
 		len(failures), len(names), strings.Join(failures[:min(len(failures), maxListedErrorCount)], "\n"))
 	problem.Parameter = "members"
-	return nil, problem
+	return batch, problem
 }
 
 // commitBatch enrolls batch, whose names no other site has in x.rosters.
 func (x *exchange) commitBatch(site *roster.Roster, batch *ledger.EnrollBatch) ([]ledger.Member, error) {
-	if err := checkSiteUpgraded(site, "site", site.Site); err != nil {
+	if err := checkSiteUpgraded(site, "site", site.Site); err != nil && !x.isCancellation {
 		return nil, err
 	}
 	response, err := x.callLedgerAsOfArrival(site.Site, &ledger.Request{Operation: batch})

@@ -155,7 +155,9 @@ func convertEnrollment(enrollment *client.Enrollment) (member roster.Member, err
 // parseEnrollment also checks that no other site has the name, since links and paths identify a member by name alone.
 func (x *exchange) parseEnrollment(site string, enrollment *client.Enrollment) (member roster.Member, err error) {
 	member, err = convertEnrollment(enrollment)
-	if err != nil {
+	if x.isCancellation {
+		return member, nil
+	} else if err != nil {
 		return member, err
 	}
 	// Gossip may not yet have brought a removal in the other site.

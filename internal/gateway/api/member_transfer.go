@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -21,7 +22,7 @@ func (x *exchange) transferMember() error {
 		return err
 	}
 	destination, err := x.authorizeSite(transfer.Site, "site", transfer.Site, http.StatusUnprocessableEntity)
-	if err != nil {
+	if err != nil && (!x.isCancellation || isUnavailable(err)) {
 		return err
 	}
 	member, err := x.fetchNamedMember()
@@ -29,15 +30,24 @@ func (x *exchange) transferMember() error {
 		return err
 	}
 	enrollment := ledger.Enroll{Name: member.Name, Class: member.Class, PublicKey: member.PublicKey, Labels: member.Labels, Zones: transfer.Zones}
+	removal := &ledger.Request{Operation: &ledger.Remove{Name: member.Name, IsOffSite: true}}
+	batch := &ledger.EnrollBatch{Members: []ledger.Enroll{enrollment}, RemovedFrom: member.Site}
+	if x.isCancellation {
+		if _, err := x.callLedger(member.Site, removal, ledgerTimeout); !errors.Is(err, errCallCancelled) || destination == nil {
+			return err
+		}
+		_, err := x.commitBatch(destination, batch)
+		return err
+	}
 	if err := cmp.Or(x.checkDestination(member, &enrollment, destination), checkDeparture(member, transfer)); err != nil {
 		return err
 	}
 	if !member.OffSite {
-		if _, err := x.callLedger(member.Site, &ledger.Request{Operation: &ledger.Remove{Name: member.Name, IsOffSite: true}}, ledgerTimeout); err != nil {
+		if _, err := x.callLedger(member.Site, removal, ledgerTimeout); err != nil {
 			return err
 		}
 	}
-	enrolled, err := x.commitBatch(destination, &ledger.EnrollBatch{Members: []ledger.Enroll{enrollment}, RemovedFrom: member.Site})
+	enrolled, err := x.commitBatch(destination, batch)
 	if err != nil {
 		problem := x.convertError(err)
 		problem.Detail = fmt.Sprintf("%s/%s is removed, so repeat its transfer: %s", member.Site, member.Name, problem.Detail)

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"errors"
 	"maps"
 	"net/http"
 	"slices"
@@ -106,8 +107,12 @@ func (x *exchange) addSite() error {
 	if err != nil {
 		return err
 	}
-	return x.commitRosterChange(x.site, &ledger.Request{Operation: &ledger.AddSite{Roster: genesis}},
+	err = x.commitRosterChange(x.site, &ledger.Request{Operation: &ledger.AddSite{Roster: genesis}},
 		func(rosters []*roster.Roster) bool { return roster.FindSite(site.Name, rosters) != nil })
+	if problem, found := errors.AsType[*client.Problem](err); found {
+		problem.Final = false // A copy through a gateway of another site reaches another ledger.
+	}
+	return err
 }
 
 func (x *exchange) buildRoster(site *client.NewSite) (*roster.Roster, error) {

@@ -1,0 +1,73 @@
+package api_test
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/kernwick/kernwick/client"
+)
+
+// delayCall ends call with an unknown outcome and repeats it. It returns the function that delivers the first request.
+func (c *lossyClient) delayCall(t *testing.T, gateway endpoint, call func(context.Context) error) (deliver func()) {
+	t.Helper()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	deliveries := make(chan func(), 100)
+	handle := func(request *http.Request, _ http.Handler) {
+		body, _ := io.ReadAll(request.Body)
+		requestLine, callID := request.Method+" "+request.RequestURI, request.Header.Get(client.CallIDHeader)
+		deliveries <- func() { gateway.sendRequest(requestLine, string(body), client.CallIDHeader, callID) }
+		cancel()
+	}
+	c.handleLost.Store(&handle)
+	_ = call(ctx)
+	c.handleLost.Store(nil)
+	requireNoError(t, call(t.Context()))
+	return <-deliveries
+}
+
+func TestDelayedEnrollmentOrTransferHasNoEffectAfterItsRepetition(t *testing.T) {
+	fleet, gateway := startFleet(t)
+	lossy := startLossyClient(t, fleet)
+	transferRobot := func(ctx context.Context, origin, destination string) error {
+		_, err := lossy.TransferMember(ctx, origin+"/"+robot1, client.Transfer{Site: destination, OffSite: true})
+		return err
+	}
+	deliveries := []func(){lossy.delayCall(t, gateway, func(ctx context.Context) error { return transferRobot(ctx, "s00", "s01") })}
+	requireNoError(t, transferRobot(t.Context(), "s01", "s00"))
+	for _, name := range []string{"single", "batch"} {
+		enrollment := client.Enrollment{Name: name, Class: "display", PublicKey: []byte(strings.Repeat(name[:1], 32))}
+		deliveries = append(deliveries, lossy.delayCall(t, gateway, func(ctx context.Context) (err error) {
+			if name == "single" {
+				_, err = lossy.EnrollMember(ctx, "s00", enrollment)
+			} else {
+				_, err = lossy.EnrollMembers(ctx, "s00", []client.Enrollment{enrollment})
+			}
+			return err
+		}))
+		_, err := lossy.RemoveMember(t.Context(), name)
+		requireNoError(t, err)
+	}
+	for _, deliver := range deliveries {
+		deliver()
+	}
+	list, err := fleet.Client.ListMembers(t.Context(), "name in (single,batch,"+robot1+")")
+	requireNoError(t, err)
+	if len(list.Members) != 1 || list.Members[0].Site != "s00" || list.Members[0].Name != robot1 {
+		t.Errorf("members are %+v, expected only %s in s00", list.Members, robot1)
+	}
+}
+
+func TestRejectionOfANewSiteIsNeverFinal(t *testing.T) {
+	_, gateway := startFleet(t)
+	body, err := json.Marshal(client.NewSite{Name: "s01", Voters: []string{"new-gateway"}, Members: []client.Enrollment{
+		{Name: "new-gateway", Class: "gateway", Role: "gateway", Address: "127.0.0.1:9", PublicKey: []byte(strings.Repeat("k", 32))},
+	}})
+	requireNoError(t, err)
+	problem := gateway.sendRequest("POST /v1/sites", string(body), client.CallIDHeader, "copy").checkProblem(http.StatusConflict, "site")
+	checkEqual(t, "final", problem.Final, false)
+}
