@@ -33,3 +33,14 @@ func TestRemovedRobotBlocksFromAnyZone(t *testing.T) {
 	f.mustSubmit(&Request{Operation: &Remove{Name: "s00-robot-1", IsOffSite: true}})
 	f.expectClearance(query, "clear")
 }
+
+func TestColdStartWithLapsingOffKeepsTheSourceOfAPosition(t *testing.T) {
+	f, query := newUpgradedFixture(t)
+	setTTL := func(ttl time.Duration) { f.mustSubmit(&Request{Caller: "admin", Operation: &SetPositions{TTL: &ttl}}) }
+	setTTL(0)
+	f.lapseDeadlines()
+	setTTL(time.Second)
+	f.elapsed += DefaultPositionTTL
+	setTTL(0)
+	f.expectClearance(query, allLapsed)
+}

@@ -80,7 +80,7 @@ func (s *memberRegistry) lapseDeadlines() {
 	s.Timeline, s.PositionFeed.Deadline = s.Stamp.ClockID, math.MinInt64
 	for i := range s.members.states {
 		member, lapsed := &s.members.states[i], positionReport{}
-		if s.hasRevisedRules() && !s.getSettings().PositionsNeverLapse {
+		if s.hasRevisedRules() {
 			lapsed.Source = member.Report.Source // keepPositionsLapsed needs it.
 		}
 		member.Immobilization, member.Report = nil, lapsed

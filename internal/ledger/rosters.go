@@ -67,6 +67,9 @@ func (s *state) installRoster(next *roster.Roster) {
 	}
 	target := s.sites[position]
 	removed := index.Removed().Difference(target.index.Removed())
+	if target == s.own {
+		s.noteRecipientChange(&next.Settings)
+	}
 	target.index = index
 	if next.Site == s.siteName {
 		s.own = target

@@ -91,6 +91,9 @@ func (s *zoneRegistry) addClosure(name string, closure zoneClosure) {
 		s.withdrawPayload(&z.Reopening)
 	}
 	closure.ClosedAt = s.Stamp.Wall
+	if len(closure.Payload.Data) > 0 {
+		closure.Payload.addedAt = s.appliedAt
+	}
 	if index, found := z.searchHolder(closure.Holder); !found {
 		z.Closures = slices.Insert(z.Closures, index, closure)
 	} else {

@@ -80,5 +80,5 @@ func (s *zoneRegistry) computeStopTime(z *zone, index memberset.Index) monotonic
 	if robot.Guarantee == nil || declared == nil || robot.IsGuaranteeSuspended {
 		return monotonic.Never
 	}
-	return s.computeValidityEnd(z, index, max(robot.Guarantee.BrakingTime, declared.BrakingTime))
+	return s.computeValidityEnd(z.closedAt, index, max(robot.Guarantee.BrakingTime, declared.BrakingTime))
 }

@@ -32,6 +32,8 @@ type zoneTable struct {
 
 	// urgent has the members in the zones that the command in progress has changed.
 	urgent memberset.Set
+	// recipientsChangedAt is when this replica last applied settings under which further members are told of closures.
+	recipientsChangedAt monotonic.Time
 }
 
 type zone struct {
@@ -68,6 +70,9 @@ type publishedPayload struct {
 	Confirmed levelSets `cbor:"3,keyasint,omitzero"`
 	// Refusers have refused a message with the payload, and have not confirmed one since.
 	Refusers memberset.Set `cbor:"10,keyasint,omitzero"`
+
+	// addedAt is when this replica applied the closure that brought the payload.
+	addedAt monotonic.Time
 }
 
 func newPublishedPayload(payload ZonePayload) publishedPayload {

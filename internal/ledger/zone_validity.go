@@ -1,10 +1,12 @@
 package ledger
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
 // A robot that is cut off at a close may drive on its earlier state, in which the zone is open, until that is max_staleness old.
@@ -21,9 +23,9 @@ func (s *zoneRegistry) getLongestMaxStaleness(index memberset.Index) time.Durati
 	return maxStaleness
 }
 
-// computeValidityEnd returns the time, on this replica's clock, at which every state of a robot without the closure of z has been invalid for delay.
-func (s *zoneRegistry) computeValidityEnd(z *zone, index memberset.Index, delay time.Duration) monotonic.Time {
-	end := z.closedAt.Add(addClockMargin(s.getLongestMaxStaleness(index) + delay))
+// computeValidityEnd returns the time, on this replica's clock, at which every state of a robot without a change from committedAt has been invalid for delay.
+func (s *zoneRegistry) computeValidityEnd(committedAt monotonic.Time, index memberset.Index, delay time.Duration) monotonic.Time {
+	end := committedAt.Add(addClockMargin(s.getLongestMaxStaleness(index) + delay))
 	if robot := s.zones.getRobot(index); robot.EarlierMaxStaleness > 0 {
 		// The application may hold an answer that its node gave before the registration.
 		end = max(end, robot.guaranteeChangedAt.Add(addClockMargin(robot.EarlierMaxStaleness+delay)))
@@ -32,25 +34,58 @@ func (s *zoneRegistry) computeValidityEnd(z *zone, index memberset.Index, delay 
 }
 
 // computeEntryDeadline returns the time, on this replica's clock, until which a robot without the closure of z may drive into it.
-// That includes the braking time if the robot has a guarantee.
+// That includes the braking time of any guarantee, even one that does not apply.
 func (s *zoneRegistry) computeEntryDeadline(z *zone, index memberset.Index) monotonic.Time {
 	if s.members.states[index].Incarnation == 0 && s.History.LossEpoch == 0 {
 		return 0 // It has never been ready.
 	}
-	if stopTime := s.computeStopTime(z, index); stopTime != monotonic.Never {
-		return stopTime
+	var brakingTime time.Duration
+	for _, guarantee := range [...]*roster.StopGuarantee{s.zones.getRobot(index).Guarantee, s.getDeclaredGuarantee(index)} {
+		if guarantee != nil {
+			brakingTime = max(brakingTime, guarantee.BrakingTime)
+		}
 	}
-	return s.computeValidityEnd(z, index, 0)
+	return s.computeValidityEnd(max(s.findAnnouncementTime(z, index), s.zones.recipientsChangedAt), index, brakingTime)
 }
 
-// computePredecessorTimeout returns how long after upper the previous start of a robot may still have a valid state.
+// findAnnouncementTime returns since when the closure of z has existed in a form that a robot can read.
+// If it has none, the robot blocks from anywhere, and the result is the start of the closed period.
+func (s *zoneRegistry) findAnnouncementTime(z *zone, index memberset.Index) monotonic.Time {
+	if s.getSettings().Classes[s.own.getRoster().Members[index].Class].ZoneState {
+		return z.closedAt
+	}
+	earliest := monotonic.Never
+	for payload := range z.allPayloads {
+		if payload.addedAt < earliest && s.selectPayloadRefusers(payload, memberset.Of(index)).IsEmpty() {
+			earliest = payload.addedAt
+		}
+	}
+	if earliest == monotonic.Never {
+		return z.closedAt
+	}
+	return max(earliest, z.closedAt)
+}
+
+// noteRecipientChange precedes the change of the site's settings to next.
+func (s *zoneRegistry) noteRecipientChange(next *roster.Settings) {
+	current := s.getSettings()
+	isChanged := !slices.Equal(current.RobotClasses, next.RobotClasses)
+	for class, declared := range next.Classes {
+		isChanged = isChanged || declared.ZoneState && !current.Classes[class].ZoneState
+	}
+	if isChanged {
+		s.zones.recipientsChangedAt = s.appliedAt
+	}
+}
+
+// computePredecessorTimeout returns how long after upper an earlier start of a robot may still have a valid state.
 // That start may be another machine, which has been cut off since the registration and so cannot be detected.
 // It is zero during the detection time, in which findCauseInZone blocks the robot.
 func (s *zoneRegistry) computePredecessorTimeout(index memberset.Index, upper upperTime) time.Duration {
 	member := &s.members.states[index]
-	if member.Incarnation <= 1 || member.WasPredecessorUnreachable || member.mayHaveUndetectedDuplicate(upper) {
+	if member.Incarnation <= 1 || member.mayHaveUndetectedDuplicate(upper) {
 		return 0
 	}
 	maxStaleness := max(s.getLongestMaxStaleness(index), s.zones.getRobot(index).EarlierMaxStaleness)
-	return time.Duration(member.RegisteredAt-upper) + addClockMargin(maxStaleness)
+	return time.Duration(member.RegisteredAt-member.TakeoverAge-upper) + addClockMargin(maxStaleness)
 }

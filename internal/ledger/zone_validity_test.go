@@ -8,6 +8,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
 // confirmOutsideZone waits for the broadcast, and confirms it for the robots that are not in z0.
@@ -61,4 +62,61 @@ func TestCopyOfASilentRobotConfirmsNothing(t *testing.T) {
 		symptom = errors.New("z0 is clear although only a copy of robot-0 has confirmed the closure")
 	}
 	knownbug.ExpectFailure(t, "K2", symptom)
+}
+
+// expectWaitForRobot1 requires that only robot1, which is outside z0, blocks until about duration from now.
+func (c *testCluster) expectWaitForRobot1(sender message.Sender, duration time.Duration) {
+	c.t.Helper()
+	c.runFor(duration - 200*time.Millisecond)
+	c.confirmLatestMessage(sender, 1, robot0, robot2, robot3)
+	c.expectClearance(zoneQuery, "robot-1:pending")
+	c.runFor(200*time.Millisecond + duration/clockRateDivisor)
+	c.expectClearance(zoneQuery, "clear")
+}
+
+func TestWaitForARobotOutsideCountsFromWhenItCanLearnOfTheClosure(t *testing.T) {
+	declare := func(c *testCluster, settings roster.Settings) {
+		c.mustCall(&Request{Operation: &SetSettings{Settings: settings}})
+	}
+	for name, test := range map[string]struct {
+		robotClass, payload string
+		announce            func(*testCluster)
+		sender              message.Sender
+	}{
+		"late payload":     {"robot", "", func(c *testCluster) { c.closeZone("door", "closed") }, payloadSender},
+		"late zone_state":  {"robot", "", func(c *testCluster) { declare(c, newZoneSettings(stateReader)) }, stateSender},
+		"late robot class": {"other", "closed", func(c *testCluster) { declare(c, newZoneSettings(roster.ClassSettings{})) }, payloadSender},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startTestCluster(t, Limits{}, roster.Settings{RobotClasses: []string{test.robotClass}, PositionsNeverLapse: true})
+			c.closeZone("operator", test.payload)
+			c.runFor(time.Minute)
+			test.announce(c)
+			c.expectWaitForRobot1(test.sender, 2*time.Second)
+		})
+	}
+}
+
+func TestRobotOutsideGetsItsBrakingTimeAlthoughItsGuaranteeDoesNotApply(t *testing.T) {
+	c := newZoneCluster(t, stateReader)
+	c.mustCall(&Request{Operation: &SetSettings{Settings: newZoneSettings(newGuaranteedClass(2 * time.Second))}})
+	c.closeZone("door", "")
+	c.expectWaitForRobot1(stateSender, 3*time.Second)
+}
+
+func TestCopyThatRestartsStillWaitsUntilTheOriginalHasNoValidState(t *testing.T) {
+	c, address := newZoneCluster(t, newGuaranteedClass(time.Minute)), netip.MustParseAddrPort("192.0.2.2:61000")
+	clone := c.registerStartFrom(address, 1)
+	c.runFor(2 * outageTimeout)
+	for _, node := range c.nodes {
+		node.replica.state.members.states[robot0].IsUnreachable = true
+	}
+	clone = c.registerStartFrom(address, clone)
+	c.closeZone("door", "")
+	c.confirmOutsideZone(stateSender)
+	c.confirmLatestMessage(stateSender, 1, robot2)
+	c.confirmLatestMessage(stateSender, clone, robot0)
+	c.expectClearance(zoneQuery, "robot-0:restarted")
+	c.runFor(52 * time.Second)
+	c.expectClearance(zoneQuery, "clear")
 }

@@ -89,6 +89,11 @@ func TestStateOfAnEarlierStartDoesNotCount(t *testing.T) {
 	if f.acknowledgeState(1) == nil {
 		t.Error("the state of an earlier start was acknowledged")
 	}
+	f.sendOffers(newStateOffer(2, "a"))
+	if f.acknowledgeState(1) == nil {
+		t.Error("the state of an earlier start was acknowledged after a new one")
+	}
+	storetest.Require(t, f.acknowledgeState(2))
 }
 
 func TestSkippedOrRefusedStateEndsTheEarlierOne(t *testing.T) {

@@ -41,7 +41,7 @@ func (m *stallMonitor) recordTick(now monotonic.Time) {
 	defer m.mutex.Unlock()
 	stalledAt := m.findRecentStall(now)
 	for socket := range m.sockets {
-		socket.recordTick(stalledAt)
+		socket.recordTick(now, stalledAt)
 	}
 	copy(m.ticks[:], m.ticks[1:])
 	m.ticks[stallTickCount-1] = now

@@ -17,21 +17,34 @@ import (
 // which takes any time behind other requests. stallMonitor.mutex guards it.
 type socketBacklog struct {
 	hasUnreadInput func() bool
-	// stalledAt precedes the earliest stall from which the socket may still yield a request, or is 0.
+	// stalledAt precedes the arrival of each request that a stall may have delayed in the socket, or is 0.
 	stalledAt monotonic.Time
-	// drainedTickCount counts the ticks since the socket was first empty after the latest stall.
+	// drainedAt is when the socket was first empty since stalledAt was set, or 0. drainedTickCount counts the ticks since.
+	drainedAt        monotonic.Time
 	drainedTickCount int
+	// isStalledAgain means that one of those ticks followed a stall.
+	isStalledAgain bool
 }
 
-// recordTick takes the start of a recent stall, or 0.
-func (b *socketBacklog) recordTick(stalledAt monotonic.Time) {
+// recordTick takes the start of a recent stall, or 0. now must precede the call.
+func (b *socketBacklog) recordTick(now, stalledAt monotonic.Time) {
+	b.stalledAt = cmp.Or(b.stalledAt, stalledAt)
 	switch {
-	case stalledAt != 0:
-		b.stalledAt, b.drainedTickCount = cmp.Or(b.stalledAt, stalledAt), 0
-	case b.stalledAt != 0 && (b.drainedTickCount > 0 || !b.hasUnreadInput()):
-		if b.drainedTickCount++; b.drainedTickCount == stallTickCount {
-			b.stalledAt = 0
+	case b.stalledAt == 0:
+	case b.drainedAt == 0:
+		if !b.hasUnreadInput() {
+			b.drainedAt, b.drainedTickCount, b.isStalledAgain = now, 0, false
 		}
+	default:
+		b.drainedTickCount, b.isStalledAgain = b.drainedTickCount+1, b.isStalledAgain || stalledAt != 0
+		if b.drainedTickCount < stallTickCount {
+			return
+		}
+		// The handler of each request from before drainedAt has started.
+		if b.stalledAt = 0; b.isStalledAgain {
+			b.stalledAt = b.drainedAt
+		}
+		b.drainedAt = 0
 	}
 }
 

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"net"
 	"testing"
 	"time"
@@ -58,5 +59,21 @@ func TestStallAppliesUntilTheBacklogOfASocketIsRead(t *testing.T) {
 	}
 	if requireNoError(connection.Close()); len(monitor.sockets) != 1 {
 		t.Errorf("%d sockets are monitored after the close, expected only the listener", len(monitor.sockets))
+	}
+}
+
+func TestRepeatedStallsDoNotAccumulateOnADrainedSocket(t *testing.T) {
+	const pause, maxAge = 300 * time.Millisecond, 2 * time.Second
+	var monitor stallMonitor
+	ctx, now := context.WithValue(t.Context(), socketBacklogKey{}, monitor.addSocket(nil, nil)), monotonic.Time(time.Hour)
+	for cycle := range 100 {
+		for range 3 {
+			now = now.Add(stallTickInterval)
+			monitor.recordTick(now)
+		}
+		now = now.Add(pause)
+		if age := now.Sub(monitor.getEarliestArrival(ctx, now)); cycle > 0 && age < pause || age > maxAge {
+			t.Fatalf("a request after pause %d has the age %v, expected %v to %v", cycle, age, pause, maxAge)
+		}
 	}
 }
