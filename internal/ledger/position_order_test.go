@@ -48,3 +48,26 @@ func TestSourceSequenceHoldsAfterTheSourceTableWasFull(t *testing.T) {
 		}
 	}
 }
+
+func TestOverlappingReportsKeepAPositionValidUnlessTheyDisagree(t *testing.T) {
+	const interval, uncertainty = 500 * time.Millisecond, 1200 * time.Millisecond
+	f, query := newUpgradedFixture(t)
+	report := func(zone string) {
+		f.elapsed += interval
+		request := newReport("feed", map[string][]string{"s00-robot-1": {zone}})
+		request.IssuedAt, request.ArrivalSpan = f.readTime().Add(-uncertainty), uncertainty
+		f.mustSubmit(request)
+	}
+	for range 2 * DefaultPositionTTL / interval {
+		report("z1")
+	}
+	f.expectClearance(query, "clear")
+	for range 2 {
+		report("empty")
+		f.expectClearance(query, "positions_stale robot-1:positions_stale")
+	}
+	report("empty")
+	f.expectClearance(query, "clear")
+	f.elapsed += DefaultPositionTTL - uncertainty
+	f.expectClearance(query, allLapsed)
+}

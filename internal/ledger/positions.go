@@ -35,6 +35,9 @@ func (s *siteTable) mergeReport(stored *positionReport, incoming incomingReport)
 	arrivedAt := max(stored.IssuedAt+stored.ArrivalDelay, incoming.IssuedAt+incoming.ArrivalDelay+incoming.arrivalSpan)
 	if isCurrent = !incoming.precedes(stored); isCurrent {
 		*stored = incoming.positionReport
+	} else if s.hasRevisedRules() && incoming.Source == stored.Source && incoming.IssuedAt > stored.IssuedAt {
+		// Whichever of the two is newer was issued after incoming.IssuedAt, with one of the two ttls.
+		stored.Deadline = max(stored.Deadline, min(incoming.Deadline, stored.Deadline+incoming.IssuedAt-stored.IssuedAt))
 	}
 	if s.hasRevisedRules() {
 		stored.IssuedAt, stored.ArrivalDelay = issuedAt, arrivedAt-issuedAt
@@ -133,7 +136,7 @@ func (s *state) switchLapsing(ttl time.Duration, deadline upperTime, caller stri
 func (s *memberRegistry) keepPositionsLapsed() {
 	for index := range s.members.positioned.All() {
 		if member := &s.members.states[index]; member.Report.Source != "" && s.Stamp.Upper >= member.Report.Deadline {
-			member.IsPositionContradicted = true
+			member.IsPositionContradicted, member.ContradictedAt = true, 0
 		}
 	}
 }
@@ -159,11 +162,15 @@ func (s *memberRegistry) renewPositions(renewal incomingReport) {
 func (s *memberRegistry) reportPosition(index memberset.Index, zones []string, report incomingReport, caller string) {
 	member := &s.members.states[index]
 	hasMoved := s.moveMember(index, zones, caller)
-	switch {
-	case s.mergeReport(&member.Report, report):
-		member.IsPositionContradicted = false
+	lastArrival := member.Report.IssuedAt + member.Report.ArrivalDelay
+	switch isCurrent := s.mergeReport(&member.Report, report); {
+	case isCurrent, !hasMoved && member.ContradictedAt != 0 && report.IssuedAt > member.ContradictedAt:
+		member.IsPositionContradicted, member.ContradictedAt = false, 0
 	case hasMoved:
 		member.IsPositionContradicted = true
+		if s.hasRevisedRules() {
+			member.ContradictedAt = lastArrival
+		}
 	}
 	if hasMoved {
 		member.MovedAt = s.Stamp.Upper

@@ -1,7 +1,6 @@
 package inbox
 
 import (
-	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -35,8 +34,8 @@ type zoneTracker struct {
 	// The senders are empty if Config.Site is.
 	stateSender, payloadSender message.Sender
 	zones                      Zones
-	// firstSerial is that of the first entry that was confirmed since Open.
-	firstSerial message.Serial
+	// earlierSerial is that of the last entry from before Open.
+	earlierSerial message.Serial
 	// unconfirmed has the parsed states that are not yet resolved and durable.
 	unconfirmed map[message.Serial]*zonestate.State
 	payloads    zonePayloads
@@ -83,8 +82,10 @@ func (z *zoneTracker) addPayload(header *message.Header, data []byte) {
 // consumeStates releases the confirmed entries of the state sender, of which there is at least one.
 func (in *Inbox) consumeStates(now monotonic.Time, s *stream) {
 	last := s.backlog[s.confirmedCount-1]
+	if in.zones.zones.ID.Sender == "" {
+		in.zones.earlierSerial = s.released
+	}
 	s.committed, s.released = last.serial, last.serial
-	in.zones.firstSerial = cmp.Or(in.zones.firstSerial, s.backlog[0].serial)
 	in.zones.confirmEntry(last)
 	if s.confirmedCount >= maxStoredStates {
 		in.commits.requestCheckpoint(now)
@@ -101,7 +102,7 @@ func (in *Inbox) GetZones() Zones {
 // AcknowledgeZones claims the state with id, and the delivered ones right before it, as applied.
 func (in *Inbox) AcknowledgeZones(id message.ID) error {
 	z := &in.zones
-	if id.Sender != z.stateSender || id.Serial.Sequence == 0 || z.firstSerial.After(id.Serial) || id.Serial.After(z.zones.ID.Serial) {
+	if id.Sender != z.stateSender || id.Serial.Sequence == 0 || !id.Serial.After(z.earlierSerial) || id.Serial.After(z.zones.ID.Serial) {
 		return fmt.Errorf("id %s is not a zone state that this start of the node has reported", id)
 	}
 	run := in.streams.bySender[id.Sender].findRun(id.Serial)
