@@ -104,8 +104,12 @@ func (s *state) setPositions(request *Request, batch *SetPositions) *Error {
 	}
 	s.PositionSources, s.PositionFeed.SourceSequence = sources, max(s.PositionFeed.SourceSequence, sources[sourceName].Sequence)
 	s.PositionFeed.EvictedSequence = evictedSequence
-	s.renewPositions(incoming)
-	for index := range s.selectNamedMembers(batch).All() {
+	named, renewed := s.selectNamedMembers(batch), s.members.positioned
+	if s.hasRevisedRules() {
+		renewed = renewed.Difference(named) // A report with an arrivalSpan would precede its own renewal.
+	}
+	s.renewPositions(renewed, incoming)
+	for index := range named.All() {
 		s.reportPosition(index, batch.Positions[s.own.getRoster().Members[index].Name], incoming, request.Caller)
 	}
 	s.clearanceVersion++
@@ -148,9 +152,9 @@ func (s *memberRegistry) extendPositions(deadline upperTime) {
 	}
 }
 
-// renewPositions applies renewal to the positions of its source that have not lapsed and are not newer.
-func (s *memberRegistry) renewPositions(renewal incomingReport) {
-	for index := range s.members.positioned.All() {
+// renewPositions applies renewal to those positions of members that are of its source, have not lapsed and are not newer.
+func (s *memberRegistry) renewPositions(members memberset.Set, renewal incomingReport) {
+	for index := range members.All() {
 		report := &s.members.states[index].Report
 		if report.Source == renewal.Source && s.Stamp.Upper < report.Deadline {
 			s.mergeReport(report, renewal)
