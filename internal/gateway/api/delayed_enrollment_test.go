@@ -3,12 +3,16 @@ package api_test
 import (
 	"context"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/base/knownbug"
 )
 
 // delayCall ends call with an unknown outcome and repeats it. It returns the function that delivers the first request.
@@ -60,6 +64,23 @@ func TestDelayedEnrollmentOrTransferHasNoEffectAfterItsRepetition(t *testing.T) 
 	if len(list.Members) != 1 || list.Members[0].Site != "s00" || list.Members[0].Name != robot1 {
 		t.Errorf("members are %+v, expected only %s in s00", list.Members, robot1)
 	}
+}
+
+func TestDelayedEnrollmentOfAnotherProcessDoesNotReviveAKey(t *testing.T) {
+	fleet, gateway := startFleet(t)
+	delayedCallID := fmt.Sprintf("unixms.%d.delayed", time.Now().UnixMilli())
+	enrollment := client.Enrollment{Name: "stolen", Class: "display", PublicKey: []byte(strings.Repeat("k", 32))}
+	_, err := fleet.Client.EnrollMember(t.Context(), "s00", enrollment)
+	requireNoError(t, err)
+	_, err = fleet.Client.RemoveMember(t.Context(), enrollment.Name)
+	requireNoError(t, err)
+	body, err := json.Marshal(enrollment)
+	requireNoError(t, err)
+	var symptom error
+	if gateway.sendRequest("POST /v1/sites/s00/members", string(body), client.CallIDHeader, delayedCallID).statusCode == http.StatusOK {
+		symptom = errors.New("the delayed call has enrolled the removed key again")
+	}
+	knownbug.ExpectFailure(t, "clientfixes-1", symptom)
 }
 
 func TestRejectionOfANewSiteIsNeverFinal(t *testing.T) {

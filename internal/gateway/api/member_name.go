@@ -24,7 +24,11 @@ func (x *exchange) resolveMember() (site string, index memberset.Index, err erro
 	if isQualified && roster.FindSite(qualifier, sites) != nil {
 		sites = []*roster.Roster{roster.FindSite(qualifier, sites)}
 	}
-	if err := x.refreshRosters(sites); err != nil {
+	if err := x.refreshRosters(sites); isUnavailable(err) && !isQualified {
+		problem := x.convertError(err)
+		problem.Detail += "; to ask only one site, write the name as SITE/NAME"
+		return "", 0, problem
+	} else if err != nil {
 		return "", 0, err
 	}
 	return x.findGossipedMember()
