@@ -19,8 +19,6 @@ const (
 	// again before it advances the engine, but at most until it has handled maxDrainCount.
 	drainThreshold = 16
 	maxDrainCount  = 512
-	// turnDatagramCount is shared by the input of a turn, which has priority, and its normal and bulk data for leaves.
-	turnDatagramCount = 128
 
 	// MaxDeferredCount bounds the events that share one Advance while goroutines contend for the lock.
 	MaxDeferredCount = 16
@@ -82,7 +80,7 @@ func (d *Daemon) runReceiverTurn(datagrams []datagram.Datagram, drainedCount int
 		d.receiverDeadline = 0
 		return 0, 0, true
 	}
-	d.engine.SetLeafQuota(turnDatagramCount - drainedCount)
+	d.engine.SetLeafQuota(computeLeafQuota(drainedCount))
 	next, readAt = d.advanceEngine(now)
 	if readAt != 0 {
 		next = min(next, readAt)

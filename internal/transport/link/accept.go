@@ -72,9 +72,14 @@ func (e *Endpoint) handleRequest(now monotonic.Time, source path, data []byte) {
 	if request.Peer.Certificate.Role != identity.Gateway {
 		requiredLevel += gatewayReplyReserve
 	}
-	if e.handshakeTokens.Level(now) < requiredLevel || !e.answered.add(now, initiator{request.Peer.Certificate.Name, source.address}) {
+	isLeaf := request.Peer.Certificate.Role == identity.Leaf
+	if isLeaf && e.quota.HandshakeCount <= 0 || e.handshakeTokens.Level(now) < requiredLevel ||
+		!e.answered.add(now, initiator{request.Peer.Certificate.Name, source.address}) {
 		e.countDrop(DropOverloaded)
 		return
+	}
+	if isLeaf {
+		e.quota.HandshakeCount--
 	}
 	e.handshakeTokens.Take(now, 1)
 	reply, err := e.acceptRequest(now, source, request, key)

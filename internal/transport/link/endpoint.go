@@ -61,7 +61,7 @@ type Endpoint struct {
 	timers timerHeap
 	// ready holds, for each lane, the links that may be able to send on it.
 	ready [laneCount]queue.Queue[*Link]
-	quota leafQuota
+	quota quotaState
 	// touched holds the links whose signals and timer must be examined by Flush.
 	touched queue.Queue[*Link]
 	// unreported holds the closed links that have not had HandleDown.
@@ -101,7 +101,7 @@ func NewEndpoint(now monotonic.Time, config Config) *Endpoint {
 		egress:    credit.NewBucket(now, rate, max(scaleRate(rate, egressBurst), 4*recovery.V1DatagramBytes)),
 		deadline:  monotonic.Never,
 		baselines: baselines{},
-		quota:     leafQuota{datagramCount: unlimitedQuota},
+		quota:     quotaState{LeafQuota: unlimitedQuota},
 		resets:    resets{links: map[handshake.ConnectionID]*Link{}},
 	}
 	e.heardAt, e.bulk.slowdown.getWallTime = now, config.WallTime

@@ -33,7 +33,7 @@ func (f *quotaFixture) sendToAll(class Class) {
 }
 
 // flushWithQuota returns the number of links that still have unsent data of class.
-func (f *quotaFixture) flushWithQuota(quota int, class Class) (waitingCount int) {
+func (f *quotaFixture) flushWithQuota(quota LeafQuota, class Class) (waitingCount int) {
 	f.endpoint.SetLeafQuota(quota)
 	f.endpoint.Flush(f.now)
 	for _, l := range f.leafLinks {
@@ -48,17 +48,37 @@ func TestLeafQuotaPostponesNormalDataButNotSafetyData(t *testing.T) {
 	f := newQuotaFixture(t)
 	f.sendToAll(Normal)
 	f.sendToAll(Safety)
-	checkEqual(t, "links with unsent safety data", f.flushWithQuota(0, Safety), 0)
-	checkEqual(t, "links with unsent normal data", f.flushWithQuota(4, Normal), 6)
+	checkEqual(t, "links with unsent safety data", f.flushWithQuota(LeafQuota{UrgentCount: 100}, Safety), 0)
+	checkEqual(t, "links with unsent normal data", f.flushWithQuota(LeafQuota{OrdinaryCount: 4}, Normal), 6)
 	checkEqual(t, "deadline", f.endpoint.deadline, f.now)
 	checkEqual(t, "saturation time", f.endpoint.GetSaturationTime(f.now.Add(time.Second)), time.Second)
-	checkEqual(t, "links with unsent normal data at the end", f.flushWithQuota(10, Normal), 0)
+	checkEqual(t, "links with unsent normal data at the end", f.flushWithQuota(LeafQuota{OrdinaryCount: 10}, Normal), 0)
 	checkEqual(t, "saturation time at the end", f.endpoint.GetSaturationTime(f.now.Add(time.Second)), 0)
 }
 
 func TestPostponedBulkDataIsNoSaturation(t *testing.T) {
 	f := newQuotaFixture(t)
 	f.sendToAll(Bulk)
-	checkEqual(t, "links with unsent bulk data", f.flushWithQuota(4, Bulk), 6)
+	checkEqual(t, "links with unsent bulk data", f.flushWithQuota(LeafQuota{OrdinaryCount: 4}, Bulk), 6)
 	checkEqual(t, "saturation time", f.endpoint.GetSaturationTime(f.now.Add(time.Second)), 0)
+}
+
+func TestLeafQuotaLimitsPromotedData(t *testing.T) {
+	f := newQuotaFixture(t)
+	f.sendToAll(Promoted)
+	checkEqual(t, "links with unsent promoted data", f.flushWithQuota(LeafQuota{UrgentCount: 4, OrdinaryCount: 10}, Promoted), 6)
+	checkEqual(t, "deadline", f.endpoint.deadline, f.now)
+}
+
+func TestLeafQuotaLimitsOnlyTheHandshakesOfLeaves(t *testing.T) {
+	n := newNetwork(t, 1)
+	gateway := n.addNode("a-gateway", gatewayProfile)
+	gateway.endpoint.SetLeafQuota(LeafQuota{HandshakeCount: 2})
+	for index := range 5 {
+		n.addNode(fmt.Sprint("a", index), robotProfile).dial(gateway)
+	}
+	n.addNode("a-other", gatewayProfile).dial(gateway)
+	n.runFor(time.Second)
+	checkEqual(t, "links to leaves", len(gateway.endpoint.listLeafLinks()), 2)
+	checkEqual(t, "links to gateways", len(gateway.endpoint.gateways), 1)
 }

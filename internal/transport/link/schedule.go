@@ -107,13 +107,13 @@ func (e *Endpoint) sendReadyLanes(now monotonic.Time) monotonic.Time {
 			return e.egress.FindRefillTime(e.egress.Capacity() / 2)
 		}
 		link, firstIndex := e.getReadyQueue(class).Pop(), len(e.output.datagrams)
-		if link.usesQuota(class) && e.quota.datagramCount <= 0 {
+		if link.usesQuota(class) && *e.quota.getDatagramCount(class) <= 0 {
 			e.quota.postponed[class].Push(link)
 			continue
 		}
 		maySendMore := link.sendBurst(now, class)
 		if link.usesQuota(class) {
-			e.quota.datagramCount -= len(e.output.datagrams) - firstIndex
+			*e.quota.getDatagramCount(class) -= len(e.output.datagrams) - firstIndex
 		}
 		switch class {
 		case Control:

@@ -1,0 +1,49 @@
+# An overloaded site collapsed (K18, K39, K19)
+
+The first release's measurements on 16 machines found it ([receive-overload.md](receive-overload.md)). It repeats on one machine if three gateways share one core and serve
+2,500 devices. After one second of 200 broadcasts a second, closures took over 10 s, no broadcast completed in its 40 s, and 20 s after the load the site was still down.
+
+## Causes
+
+Counters in the gateways showed three cycles.
+
+- A gateway sent up to 256 datagrams of data in each turn, however much input waited. Their answers overflowed its socket, so it dropped most of its input, and links lapsed.
+- It then computed hundreds of handshakes in one turn, during which more leases ran out.
+- Admission always allowed 19 broadcasts a second, three times that site's capacity. Its samples also need receipts, which were being dropped.
+
+## Fix
+
+- **Input has priority.** Each turn's input is deducted from a quota of data and handshakes for leaves (`link.LeafQuota`). Safety data keeps a minimum. An idle gateway sends as before.
+- **A gateway reports saturation** to its leader once normal messages have waited 100 ms for that quota. The leader then admits no `normal` or `bulk` publish, even below the
+  minimum rate. Slow devices cannot cause this report. A leader of an earlier release ignores it.
+
+| One run each, on a busy machine | Before | After |
+|---|---|---|
+| 2,500 devices, 200 broadcasts/s for 20 s: longest closure | Over 28 s | 2.6 s |
+| Longest delivery of an accepted broadcast | Expired at 40 s | 12 s, for the first second's; then 2.3 s |
+| Recovery after the load | Not within 20 s | 1 s |
+| The test's flood: gateways' CPU time until all is delivered | 18.2 s at `0865a17` | 0.4 s |
+| 1,500 devices, 500 closures/s for 2 s: recovery, without and with the quotas for safety data and handshakes | 8 s | 5 s |
+
+## Failed attempts
+
+- The quota alone kept closures below 3.5 s, but the backlog of broadcasts still grew at the minimum rate.
+- A saturation that ended when the normal class was empty reopened admission too early: after 5 s a delayed message is bulk data. A long saturation now includes that backlog.
+
+## Cost
+
+An overloaded site accepts less than it could carry: 415 publishes against 902, for a load just above its capacity. One saturated gateway limits its whole site.
+`peer-saturation.yaml` with seed 82 on 4 cores accepted 1,689 publishes against 1,957.
+
+## What remains
+
+- `safety` publishes are never refused. 500 closures a second for 8 s kept that site of 1,500 devices down for more than 25 s, with or without the quotas.
+  A refusal needs a rule for which closure may wait, and would end a documented promise. The other messages of a sender of closures are promoted, and cause no report either.
+- An idle site accepts up to 200 broadcasts a second until the first report, a third of a second later. After a shorter overload than their delivery, recovery can exceed 5 s.
+- Only a gateway's own site's ledger gets the report.
+- K19: no node crashed in two runs of `peer-saturation.yaml` with seed 82 on 4 cores, before and after the fix. Its cause stays unknown.
+
+## Tests
+
+`TestOverloadedSiteRefusesWorkAndRecovers` (real processes), `TestLeafQuotaPostponesNormalDataButNotSafetyData`, `TestLeafQuotaLimitsOnlyTheHandshakesOfLeaves`,
+`TestSaturatedGatewayCausesRefusalsBelowTheMinimumRate`, and the expected failure `TestSiteRecoversWithinFiveSecondsOfAFloodOfClosures`.
