@@ -272,7 +272,11 @@ func newGoneError(id message.ID) *Error {
 // appendRecord gives record the next position of the feed for target.
 func (s *messageStore) appendRecord(target *site, record *feed.Record) {
 	record.Position = target.feed.Head() + 1
-	target.feed.Append(record)
+	for _, removed := range target.feed.Append(record) {
+		if removed.Kind == feed.Publish && !s.hasRevisedRules() {
+			target.feed.Base.RemoveGenerationEnds(removed.Header.Sender)
+		}
+	}
 	if s.PageLength > 0 {
 		s.sealFeedPage(target)
 	}

@@ -224,7 +224,8 @@ func (c *cursor) findPurgedRange() (last message.Serial, found bool) {
 	if c.next.exists() && !c.next.serial.After(last) {
 		last = message.Serial{Epoch: c.next.serial.Epoch, Sequence: c.next.serial.Sequence - 1}
 		// Sequences continue across epochs, unless sent belongs to a lost history.
-		if last.Sequence == c.sent.Sequence && (last.Epoch.Continues(c.sent.Epoch) || c.stream.findEntry(c.sent) != nil) {
+		if last.Sequence == c.sent.Sequence &&
+			(last.Epoch.Continues(c.sent.Epoch) || c.stream.findEntry(c.sent) != nil || c.stream.origin.feed.Base.IsInHistory(c.sender, c.sent)) {
 			return last, false
 		}
 	}

@@ -46,7 +46,7 @@ type Base struct {
 	// Epoch is the ledger epoch. Positions of different epochs are not comparable.
 	Epoch         message.Epoch
 	PurgedThrough Position
-	// Tombstones has the last purged message of each sender for each member.
+	// Tombstones has the last purged message of each sender for each member, and the generation ends.
 	Tombstones LastSerials
 }
 
@@ -185,7 +185,7 @@ func (f *Feed) purgeRecords(through Position) []*Record {
 	for _, record := range removed {
 		f.hashes.current -= record.computeHash()
 		if record.Kind == Publish {
-			f.Base.Tombstones.Add(record.Header.GetID(), record.Targets)
+			f.Base.addTombstone(record.Header.GetID(), record.Targets)
 		}
 	}
 	return removed
