@@ -2,9 +2,17 @@
 
 Both cases were known. A model tester of histories showed the second on real processes.
 
-**Over 16 gaps of one sender (fixed).** A cursor merged its two oldest gaps, so a wiped node refused the handled messages between them. The oldest gap now becomes a [bare ID](bug-k5-bare-cursor.md).
+**Over 16 gaps of one sender.** A cursor merged its two oldest gaps, so a wiped node refused the handled messages between them. The oldest gap now becomes a [bare ID](bug-k5-bare-cursor.md).
 The cost is that after a wipe, the messages before it are not confirmed again. Test: `TestCursorRecordsGapsWithinABound`.
 
-**A cold start after `history` (open).** The device has sequence 1 of an earlier generation, and the tombstone ends at sequence 3 of the new one. The device gets a gap from 1.
-A relay has the same feed if the ledger lost sequence 1 and assigned it to another message, since purged. Omitting the gap would lose that message silently, so no change on the relay alone is correct.
-A fix needs the last sequence of each sender in each generation, in the ledger's state and in every feed's base. That was not attempted.
+**A cold start after `history`.** The device had sequence 1 of an earlier generation of epochs, and the tombstone ended at sequence 3 of the new one. The device got a gap from 1.
+A relay had the same feed if the ledger had lost sequence 1 and assigned it to another message, since purged, so it could not omit the gap.
+
+A feed's base now keeps the last purged message of each sender and generation, as a tombstone without members. A position at or before it is in the ledger's history, and gets no such gap.
+The encoding is unchanged: earlier releases parse that tombstone and drop it at their next purge. A ledger keeps it only under the revised rules.
+
+**Cost.** About 12 B for each sender, feed and cold start, for the last 16 cold starts.
+
+**What remains.** The gap still starts at 1 if the position is unknown: it is in a lost history, over 16 cold starts old, or was purged before the revised rules. Sequences may then have been reused.
+
+Tests: `TestPurgedPositionContinuesAcrossAColdStart`, `TestPositionAfterTheEndOfItsGenerationGetsAGap`, `TestFeedKeepsGenerationEndsOnlyUnderTheRevisedRules`, `TestEncodedBaseHasTheLatestGenerationEnds`.

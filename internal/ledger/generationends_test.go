@@ -11,7 +11,7 @@ func TestFeedKeepsGenerationEndsOnlyUnderTheRevisedRules(t *testing.T) {
 	for _, isRevised := range []bool{false, true} {
 		f := newFixture(t)
 		if isRevised {
-			f.mustSubmit(&Request{Operation: &SetSettings{Settings: roster.Settings{}}})
+			f.mustSubmit(&Request{Operation: &SetSettings{Settings: roster.Settings{RobotClasses: []string{"robot"}}}})
 		}
 		expectEqual(t, "hasRevisedRules", isRevised, f.hasRevisedRules())
 		first := f.mustPublish(newPublish("class=robot"))
