@@ -23,6 +23,7 @@ const (
 	TypePull
 	TypeSafetySummary
 	TypeRoute
+	TypeResetPart
 )
 
 // maxBatchLength bounds the elements of a Records or a Facts. A few bytes of each can decode to a set of 8 KiB.

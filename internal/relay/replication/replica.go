@@ -97,6 +97,9 @@ func (r *Replicator) handleReset(now monotonic.Time, sender *peer, reset *wire.R
 		sender.announcedHash = hash
 		return nil
 	}
+	if err := sender.resetParts.completeReset(reset); err != nil {
+		return err
+	}
 	switch replica := r.findReplica(reset.Key); {
 	case replica == nil:
 	case replica.isCopyingLocally():

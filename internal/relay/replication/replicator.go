@@ -81,6 +81,9 @@ type peer struct {
 	receivedFingerprints map[string]*receivedFingerprints
 	// announcedHash belongs to the relay's next Reset, or is 0.
 	announcedHash feed.Hash
+	resetParts    resetParts
+	// unsentReset has the rest of the messages of a Reset to the relay. They precede all further records.
+	unsentReset queue.Queue[[]byte]
 	// holdsView marks a relay of another site for which this gateway replicates that site's feeds.
 	holdsView bool
 	// acceptsRetentions means that the relay has asked for wire.Retentions, and hasRetentionRequest that it was asked.
@@ -163,6 +166,10 @@ func (r *Replicator) HandleMessage(now monotonic.Time, from *link.Link, data []b
 		})
 	case wire.TypeReset:
 		return wire.Handle(data, wire.ReadReset, func(reset wire.Reset) error { return r.handleReset(now, sender, &reset) })
+	case wire.TypeResetPart:
+		return wire.Handle(data, wire.ReadResetPart, func(part wire.ResetPart) error {
+			return sender.resetParts.addPart(part, len(data), r.config.MaxRemoteFeedBytes)
+		})
 	case wire.TypeSafetySummary:
 		return wire.Handle(data, wire.ReadSafetySummary, func(summary wire.SafetySummary) error { return r.handleSummary(now, sender, summary) })
 	case wire.TypeResend:

@@ -102,6 +102,9 @@ func (r *Replicator) findSource(key wire.FeedKey) *feed.Feed {
 
 // produceRecords sends one message for the next subscription that has something to send.
 func (r *Replicator) produceRecords(receiver *peer) bool {
+	if receiver.produceReset() {
+		return true
+	}
 	for receiver.sendable.Len() > 0 {
 		next := receiver.sendable.Pop()
 		next.isQueued = false
@@ -126,6 +129,15 @@ func (r *Replicator) produceRecords(receiver *peer) bool {
 	return false
 }
 
+// produceReset sends the next message of unsentReset, and reports whether there was one.
+func (p *peer) produceReset() bool {
+	if p.unsentReset.Len() == 0 {
+		return false
+	}
+	p.link.Send(feedClass, p.unsentReset.Pop())
+	return true
+}
+
 func (r *Replicator) sendReset(cursor *subscription, source *feed.Feed) {
 	if hash := source.FindHash(cursor.sent.Epoch, cursor.sent.Head); hash != 0 {
 		cursor.peer.link.Send(feedClass, wire.AnnounceHash(cursor.key, hash).Append(nil))
@@ -134,7 +146,8 @@ func (r *Replicator) sendReset(cursor *subscription, source *feed.Feed) {
 	if replica := r.findReplica(cursor.key); replica != nil {
 		reset.Head = max(reset.Head, replica.loadAt)
 	}
-	cursor.peer.link.Send(feedClass, reset.Append(nil))
+	cursor.peer.unsentReset.Push(reset.EncodeMessages(link.MaxRelayMessageBytes)...)
+	cursor.peer.produceReset()
 	cursor.sent, cursor.loadAt = wire.Watermark{Epoch: source.Base.Epoch}, reset.Head
 	cursor.snapshot = source.NewCursor()
 }

@@ -1,0 +1,42 @@
+package wire
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/model/codec"
+	"github.com/kernwick/kernwick/internal/model/feed"
+)
+
+// ResetPart has the tombstones of some senders for the next Reset, which would be too large with them.
+// A relay of an earlier release rejects it, and so never takes that Reset as complete.
+type ResetPart struct {
+	Key        FeedKey
+	Tombstones feed.LastSerials
+}
+
+// Append appends the message.
+func (p *ResetPart) Append(buffer []byte) []byte {
+	return p.Tombstones.Append(p.Key.AppendAs(buffer, TypeResetPart))
+}
+
+// ReadResetPart parses a ResetPart.
+func ReadResetPart(reader *codec.Reader) ResetPart {
+	part := ResetPart{Key: ReadFeedKey(reader), Tombstones: feed.ReadLastSerials(reader)}
+	checkOrigins(reader, part.Key, part.Tombstones)
+	return part
+}
+
+// EncodeMessages returns the Reset alone if it has at most maxBytes. Otherwise one ResetPart for each sender precedes it.
+func (r *Reset) EncodeMessages(maxBytes int) (messages [][]byte) {
+	if whole := r.Append(nil); len(whole) <= maxBytes {
+		return [][]byte{whole}
+	}
+	for _, sender := range slices.Sorted(maps.Keys(r.Base.Tombstones)) {
+		part := ResetPart{Key: r.Key, Tombstones: feed.LastSerials{sender: r.Base.Tombstones[sender]}}
+		messages = append(messages, part.Append(nil))
+	}
+	last := *r
+	last.Base.Tombstones = nil
+	return append(messages, last.Append(nil))
+}

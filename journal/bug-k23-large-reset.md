@@ -1,0 +1,14 @@
+# A feed with a million tombstones could not be copied (K23)
+
+A [model review](review.md) found it by reading.
+
+**Cause.** A `Reset` carried all tombstones in one message. Above 16 MiB the sender closed the link at every attempt, so no restarted relay got that feed.
+
+**Fix.** The tombstones of such a `Reset` precede it in `ResetPart` messages, which are produced as the link has room. The receiver keeps at most `max_message_memory` bytes of them.
+A smaller `Reset` is unchanged. A relay of an earlier release rejects a part, so it stays without the feed as before, and never omits a gap notice.
+
+**Not fixed.** Tombstones count toward no memory limit, and a `SafetySummary` is still one message.
+While a site is cut off, only each origin's own limit bounds its feed, so the site can exceed its limit when the WAN returns. Each alternative in
+the review either drops accepted messages or lets a cut-off site block publishes. Loading a feed in part would avoid both, and was not tried.
+
+**Tests.** `TestResetAboveTheMessageLimitArrivesWhole`, and the expected failure `TestFeedToACutOffSiteStaysWithinThatSitesMemory`.
