@@ -13,7 +13,7 @@ A model review found that the test of this case suspended its check of the histo
 - A sole voter discards its log if a voter of that roster has committed an entry that it lacks, however long its own log is.
 - A leader stops if most desired voters have a leader in another history. It keeps its log until that leader admits it.
 
-**Cost.** A sole voter starts 2 s later. If it restarts while it is adding voters, it waits for them, or for `sites recover`.
+**Cost.** A sole voter starts 2 s later, so that one of 250 random simulations (seed 1213) missed P5 for the first clearance after a power cut. If it restarts while it is adding voters, it waits for them, or for `sites recover`.
 
 **Open.** A gateway that has lost its whole node directory, or had it restored, and reaches nobody for 2 s, still begins a second history. Its files and the silence of the network
 are exactly those of a new fleet, which must start. `TestCutOffGatewaysWithoutAnyFilesBeginNoSecondHistory` shows it, as an expected failure.

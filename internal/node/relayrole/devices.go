@@ -3,7 +3,6 @@ package relayrole
 import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/device/uplink"
-	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/relay"
 	"github.com/kernwick/kernwick/internal/relay/directory"
@@ -14,16 +13,11 @@ import (
 // genesisRosterVersion is the roster version whose relays a device has in its configuration.
 const genesisRosterVersion = 1
 
-// fallbackVersionBits is the low part of a relay list's version, which holds that of its fallbacks. The rest holds that of the site's roster.
-const fallbackVersionBits = 20
-
 // deviceLinks connects the links of leaves to the server of their site.
 type deviceLinks struct {
-	replicator   *replication.Replicator
-	directory    *directory.Directory
-	getFallbacks func(site string) wire.RelayList
-	// relayLists caches the list of each site until the rosters or the fallbacks change.
-	relayLists        map[string]wire.RelayList
+	replicator        *replication.Replicator
+	directory         *directory.Directory
+	relayLists        *relayLists
 	devices           map[*link.Link]*device
 	receiptFrameCount uint64
 	scratch           []byte
@@ -37,11 +31,8 @@ type device struct {
 	polls            uplink.PollHistory
 }
 
-func newDeviceLinks(replicator *replication.Replicator, directory *directory.Directory, getFallbacks func(site string) wire.RelayList) *deviceLinks {
-	return &deviceLinks{
-		replicator: replicator, directory: directory, getFallbacks: getFallbacks,
-		relayLists: map[string]wire.RelayList{}, devices: map[*link.Link]*device{},
-	}
+func newDeviceLinks(replicator *replication.Replicator, directory *directory.Directory, lists *relayLists) *deviceLinks {
+	return &deviceLinks{replicator: replicator, directory: directory, relayLists: lists, devices: map[*link.Link]*device{}}
 }
 
 func (d *deviceLinks) handleUp(peer *link.Link) {
@@ -63,21 +54,10 @@ func (d *deviceLinks) closeSession(now monotonic.Time, owner *link.Link) {
 }
 
 func (d *deviceLinks) sendRelayList(to *link.Link) {
-	if list, state := d.getRelayList(to.Peer().Site), d.devices[to]; list.Version > state.relayListVersion {
+	if list, state := d.relayLists.getAnnounced(to.Peer().Site), d.devices[to]; list.Version > state.relayListVersion {
 		state.relayListVersion = list.Version
 		to.Send(link.Normal, list.Append(nil))
 	}
-}
-
-func (d *deviceLinks) getRelayList(site string) wire.RelayList {
-	list, isCached := d.relayLists[site]
-	if !isCached {
-		own, fallbacks := d.directory.Get(site), d.getFallbacks(site)
-		list.Version = own.Version<<fallbackVersionBits | min(fallbacks.Version, 1<<fallbackVersionBits-1)
-		list.Relays = append(roster.ListRelays(site, []*roster.Roster{own}), fallbacks.Relays...)
-		d.relayLists[site] = list
-	}
-	return list
 }
 
 func (d *deviceLinks) handleMessage(now monotonic.Time, from *link.Link, class link.Class, data []byte) error {

@@ -90,7 +90,8 @@ func openRelayRole(now monotonic.Time, host engine.Host) (*relayRole, error) {
 	if err := role.openReplicator(now, pool); err != nil {
 		return nil, errors.Join(err, role.router.Close(), payloadStore.Close(), role.directory.Close())
 	}
-	role.devices = newDeviceLinks(role.replicator, role.directory, role.overlay.GetFallbacks)
+	role.devices = newDeviceLinks(role.replicator, role.directory, newRelayLists())
+	role.devices.relayLists.updateLists(now, role.directory.Rosters(), role.overlay.GetFallbacks)
 	role.loopback = newLoopback(host, role.replicator)
 	role.delayFirstBoots(now)
 	return role, nil
@@ -141,10 +142,10 @@ func (r *relayRole) Advance(now monotonic.Time) monotonic.Time {
 	}
 	r.replicator.ForwardReceipts(now)
 	deadline := min(r.tickTimer.Deadline(), r.router.Advance(now), r.unlisted.Advance(now), r.directory.Advance(now))
-	if r.directoryGeneration != r.directory.Generation() || r.fallbackVersion != r.overlay.GetReceivedFallbackVersion() {
+	if r.directoryGeneration != r.directory.Generation() || r.fallbackVersion != r.overlay.GetReceivedFallbackVersion() || now >= r.devices.relayLists.deadline {
 		r.applyRosters(now)
 	}
-	deadline = min(deadline, r.overlay.Advance(now), r.replicator.Advance(now), r.loopback.advance(now))
+	deadline = min(deadline, r.devices.relayLists.deadline, r.overlay.Advance(now), r.replicator.Advance(now), r.loopback.advance(now))
 	r.payloads.StartBackgroundPulls(now)
 	return min(deadline, r.payloads.Store().Advance(now))
 }
@@ -152,7 +153,7 @@ func (r *relayRole) Advance(now monotonic.Time) monotonic.Time {
 // applyRosters ends the links of removed members and tells devices about changed relays.
 func (r *relayRole) applyRosters(now monotonic.Time) {
 	r.directoryGeneration, r.fallbackVersion = r.directory.Generation(), r.overlay.GetReceivedFallbackVersion()
-	clear(r.devices.relayLists)
+	r.devices.relayLists.updateLists(now, r.directory.Rosters(), r.overlay.GetFallbacks)
 	for _, peer := range r.links {
 		if err := r.Authorize(peer.Peer()); err != nil {
 			peer.Close(now, err.Error())
