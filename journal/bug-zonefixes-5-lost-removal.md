@@ -6,6 +6,7 @@ A model tester of the zone fixes had site a remove a robot, lose its disks, and 
 
 **Fix.** An answer with a target that the imported roster has removed counts as no answer, and the site is asked again after 100 ms. A publish that races a removal completes that much later.
 
-**Open.** If the lost member at that index is not removed, and confirms through a fallback gateway, its receipt completes the message in place of its successor's.
+A lost member that is not removed could likewise confirm in place of its successor. An answer therefore has a sum over the keys of its required members,
+and a verification does not count a frozen target that was replaced since.
 
-**Test.** `TestAnswerWithAMemberThatTheGossipedRosterHasRemovedVerifiesNothing`.
+**Tests.** `TestAnswerWithAMemberThatTheGossipedRosterHasRemovedVerifiesNothing`, `TestReceiptOfALostMemberDoesNotCompleteForItsSuccessor`.

@@ -76,7 +76,8 @@ func (s *messageStore) verifyArchivedTargets(frozen *freeze, target *site) {
 func (s *messageStore) verifyArchived(origin *sender, m *archivedMessage, target *site, answer SiteTargets) {
 	current := m.resolution
 	slot := current.unresolved[current.searchSite(target)].slot
-	if current.revealsSite(answer) || !current.matchesAnswer(target, answer, m.destinations[slot].Required) {
+	frozen := s.omitReplaced(target, m.destinations[slot].rosterVersion, m.destinations[slot].Required)
+	if current.revealsSite(answer) || !current.matchesAnswer(target, answer, frozen) {
 		s.endArchivedResolution(origin, m, FailureRosterOutdated)
 	} else {
 		m.setResolution(current.withoutSite(target))

@@ -48,20 +48,48 @@ func (s *messageStore) replaceMembers(target *site, next *roster.Roster) {
 // isAnswerOutdated reports whether the indexes of answer may name other members than in the imported roster.
 // A target that this roster has removed either precedes the removal, or has the index of a member of a lost history.
 func (s *siteTable) isAnswerOutdated(answer SiteTargets) bool {
-	if home := s.findSite(answer.Site); home != nil && s.hasRevisedRules() && answer.Targets.Intersects(home.index.Removed()) {
-		return true
+	if home := s.findSite(answer.Site); home != nil && s.hasRevisedRules() {
+		sum := sumFingerprints(home.getRoster(), answer.Required)
+		if answer.Targets.Intersects(home.index.Removed()) || sum != 0 && answer.RequiredKeySum != 0 && sum != answer.RequiredKeySum {
+			return true
+		}
 	}
 	return slices.ContainsFunc(s.Replacements, func(r Replacement) bool { return r.Site == answer.Site && answer.RosterVersion <= r.RosterVersion })
 }
 
+// sumFingerprints identifies the keys of members. It returns 0 if site lacks one of them.
+func sumFingerprints(site *roster.Roster, members memberset.Set) uint64 {
+	sum := uint64(1)
+	for index := range members.All() {
+		member := site.GetMember(index)
+		if member == nil {
+			return 0
+		}
+		sum += uint64(member.GetFingerprint())
+	}
+	return sum
+}
+
+// omitReplaced returns members, which were selected on rosterVersion of target, without those that were replaced since.
+func (s *stateCore) omitReplaced(target *site, rosterVersion uint64, members memberset.Set) memberset.Set {
+	for index := range s.findFormerNames(target, rosterVersion, members) {
+		members = members.Difference(memberset.Of(index))
+	}
+	return members
+}
+
 // listFormerNames returns the names of the targets of d that were replaced since, or nil.
-func (s *stateCore) listFormerNames(d *delivery) (names map[memberset.Index]string) {
+func (s *stateCore) listFormerNames(d *delivery) map[memberset.Index]string {
+	return s.findFormerNames(d.site, d.rosterVersion, d.record.Targets)
+}
+
+func (s *stateCore) findFormerNames(target *site, rosterVersion uint64, members memberset.Set) (names map[memberset.Index]string) {
 	for _, replacement := range slices.Backward(s.Replacements) {
-		if replacement.Site != d.site.name || replacement.RosterVersion < d.rosterVersion {
+		if replacement.Site != target.name || replacement.RosterVersion < rosterVersion {
 			continue
 		}
 		for index, name := range replacement.Names {
-			if !d.record.Targets.Contains(index) {
+			if !members.Contains(index) {
 				continue
 			} else if names == nil {
 				names = map[memberset.Index]string{}

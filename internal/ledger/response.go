@@ -77,6 +77,8 @@ type SiteTargets struct {
 	Targets, Required memberset.Set
 	// SiteCount is set in the answer to a Resolve: the number of sites that the answering ledger knows.
 	SiteCount int `cbor:",omitempty"`
+	// RequiredKeySum is set in that answer too, to the result of sumFingerprints for Required.
+	RequiredKeySum uint64 `cbor:",omitempty"`
 	// isUnresolved means that the sets are still unknown. canRequire is as in unresolvedSite.
 	isUnresolved, canRequire bool
 }

@@ -55,3 +55,23 @@ func TestAnswerWithAMemberThatTheGossipedRosterHasRemovedVerifiesNothing(t *test
 	f.stampAndApply(&command{Freeze: &freeze{Numbers: []uint64{f.mustFind(id).number}, Answer: answer}})
 	expectEqual(t, "outcome", "pending [s01] ", f.describeVerification(id))
 }
+
+func TestReceiptOfALostMemberDoesNotCompleteForItsSuccessor(t *testing.T) {
+	for isImported, expected := range map[bool]string{false: "pending [s01] ", true: "failed [s01] roster_outdated"} {
+		f, owner := newMultiSiteFixture(t, 2), newMultiSiteFixture(t, 2)
+		id := f.mustPublish(newPublish("class=robot"))
+		f.confirmInEverySite(id)
+		current := f.findSite("s01").getRoster().CloneNextVersion()
+		current.Members[robot0].Name, current.Members[robot0].PublicKey[0] = "successor", 200
+		owner.siteName = "s01"
+		owner.installRoster(current)
+		answer, _ := owner.resolveTargets(&Resolve{To: "class=robot"})
+		if isImported {
+			f.stampAndApply(&command{Roster: current})
+		}
+		f.stampAndApply(&command{Freeze: &freeze{Numbers: []uint64{f.mustFind(id).number}, Answer: *answer}})
+		if actual := f.describeVerification(id); actual != expected {
+			t.Errorf("the outcome is %q if isImported is %t, expected %q", actual, isImported, expected)
+		}
+	}
+}

@@ -219,6 +219,6 @@ func (s *memberRegistry) resolveTargets(request *Resolve) (*SiteTargets, *Error)
 		return nil, err
 	}
 	answer := selectors.selectSiteTargets(s.own, s.members.byZone)
-	answer.SiteCount = len(s.sites)
+	answer.SiteCount, answer.RequiredKeySum = len(s.sites), sumFingerprints(s.own.getRoster(), answer.Required)
 	return &answer, nil
 }

@@ -132,7 +132,7 @@ func (r *resolution) isRedundant(e *entry) bool {
 func (s *messageStore) verifyTargets(e *entry, target *site, answer SiteTargets) {
 	current := e.progress.getResolution()
 	slot := current.unresolved[current.searchSite(target)].slot
-	if !current.matchesAnswer(target, answer, e.getView().getDelivery(slot).record.Required) {
+	if d := e.getView().getDelivery(slot); !current.matchesAnswer(target, answer, s.omitReplaced(target, d.rosterVersion, d.record.Required)) {
 		s.endResolution(e, FailureRosterOutdated)
 		return
 	}
