@@ -160,7 +160,7 @@ func TestResolveSeesAcknowledgedPositions(t *testing.T) {
 	c := newTestCluster(t, Limits{})
 	c.mustCall(&Request{Operation: &SetPositions{Positions: map[string][]string{"s00-robot-1": {"z0"}}}})
 	expectEqual(t, "targets",
-		&SiteTargets{Site: "s00", RosterVersion: 1, Targets: memberset.Of(scanner, robot0, robot1, robot2), Required: memberset.Of(scanner), SiteCount: 2},
+		&SiteTargets{Site: "s00", RosterVersion: 1, Targets: memberset.Of(scanner, robot0, robot1, robot2), Required: memberset.Of(scanner), SiteCount: 2, RequiredKeySum: 1},
 		c.mustCall(&Request{Operation: &Resolve{To: "zone=z0", Require: "class=scanner"}}).Resolved)
 }
 
