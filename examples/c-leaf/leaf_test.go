@@ -64,6 +64,7 @@ func TestLeaf(t *testing.T) {
 		"OpensTheCombinedClaimsFile":        testCombinedClaimsFile,
 		"ReportsAcknowledgedFilesAsApplied": testApplied,
 		"RepeatsAnUnacknowledgedFile":       testUnacknowledgedFile,
+		"ReadsInputWhileItsOutputIsFull":    testFullPipes,
 		"KeepsEveryClaim":                   testManyClaims,
 		"AttachesAgainDuringATransfer":      testOverflowDuringTransfer,
 		"KeepsAZoneClosedAcrossARestart":    testStandingClosure,

@@ -1,16 +1,15 @@
 #include "application.h"
 
+#include "pipes.h"
+
 #include <inttypes.h>
-#include <poll.h>
 #include <stdio.h>
-#include <unistd.h>
 
 enum { MAX_STALENESS = 2 * SECOND };
 
-static int input_descriptor = STDIN_FILENO;
-
 // The deadline comes last, so that a truncated line permits nothing.
 static void print_zones(const ZoneState *state, Microseconds current_at) {
+    wait_for_output();
     printf("zones state=%s closed=", format_entry_name(state->sender, state->serial, "").text);
     Microseconds max_staleness;
     if (!parse_zone_state(ZONE_STATE_PATH, &max_staleness, stdout))
@@ -28,31 +27,10 @@ void report_status(const Device *device) {
     verify_output_directory();
     reported_current_at = device->current_at;
     reported_serial = state->serial;
+    wait_for_output();
     printf("fresh valid_until_ms=%" PRId64 "\n", (device->current_at + MAX_STALENESS) / MILLISECOND);
     if (state->serial.sequence != 0)
         print_zones(state, device->current_at);
-}
-
-int get_input_descriptor(void) {
-    return input_descriptor;
-}
-
-// Returns NULL unless a line is complete. A line that is longer than any file name is truncated.
-static const char *read_line(void) {
-    static Path line;
-    static size_t length;
-    while (poll(&(struct pollfd){.fd = input_descriptor, .events = POLLIN}, 1, 0) > 0) {
-        if (read(input_descriptor, &line.text[length], 1) != 1) {
-            input_descriptor = -1;
-        } else if (line.text[length] == '\n') {
-            line.text[length] = '\0';
-            length = 0;
-            return line.text;
-        } else if (length < sizeof line.text - 1) {
-            length++;
-        }
-    }
-    return NULL;
 }
 
 bool read_acknowledgement(char sender[MAX_SENDER_BYTES + 1], Serial *serial) {

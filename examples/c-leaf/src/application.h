@@ -6,8 +6,5 @@
 // Prints the lines `fresh` and `zones` if their deadline or the zone state has changed.
 void report_status(const Device *device);
 
-// Returns the descriptor on which acknowledgements arrive, or -1 after the end of the input.
-int get_input_descriptor(void);
-
 // Returns whether a complete line with the name of a handled file or zone state has arrived. It does not block.
 bool read_acknowledgement(char sender[MAX_SENDER_BYTES + 1], Serial *serial);

@@ -1,5 +1,7 @@
 #include "inbox.h"
 
+#include "pipes.h"
+
 #include <dirent.h>
 #include <inttypes.h>
 #include <stdio.h>
@@ -51,6 +53,7 @@ void announce_unacknowledged_files(void) {
     int count = scandir(".", &files, is_unacknowledged, alphasort);
     check_system_call(count, "read", "the output directory");
     for (int index = 0; index < count; index++) {
+        wait_for_output();
         printf("file %s\n", files[index]->d_name);
         free(files[index]);
     }
@@ -225,8 +228,10 @@ static bool resolve_entry(Inbox *inbox, Entry *entry, ClaimList *list) {
     else
         rename_durably(spool_path.text, ".", name.text);
     // The line precedes the claim, so that a failure of the next sync does not delay it.
-    if (!is_zone_state)
+    if (!is_zone_state) {
+        wait_for_output();
         printf("file %s\n", name.text);
+    }
     load_claims(list, claim->sender);
     add_claim(list, *claim);
     save_claims(list);

@@ -1,6 +1,7 @@
 // A minimal Kernwick leaf: the arguments, the socket and the event loop.
 #include "application.h"
 #include "files.h"
+#include "pipes.h"
 
 #include <arpa/inet.h>
 #include <fcntl.h>

@@ -1,0 +1,44 @@
+package cleaf
+
+import (
+	"bufio"
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+
+	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
+	"github.com/kernwick/kernwick/internal/model/receipt"
+)
+
+// testFullPipes announces more names than both pipes hold, to an application that writes each acknowledgement before it reads the next line.
+func testFullPipes(f *fixture) {
+	const fileCount = 4000
+	closure, device := f.publishClosure(), f.startLeaf(f.getRelay())
+	f.expectDelivered(closure)
+	device.kill()
+	claim := receipt.Claim{Sender: "zz/jobs", Epoch: 1, First: 1, Last: fileCount, Outcome: receipt.Delivered}
+	content := claim.Append(nil)
+	digest := sha256.Sum256(content)
+	fleettest.RequireSuccess(f.t, os.WriteFile(filepath.Join(f.outputDirectory, ".kernwick", "claims"), append(content, digest[:]...), 0o600))
+	for sequence := 1; sequence <= fileCount; sequence++ {
+		fleettest.RequireSuccess(f.t, os.WriteFile(filepath.Join(f.outputDirectory, fmt.Sprintf("zz~jobs~%020d~%020d.bin", 1, sequence)), nil, 0o600))
+	}
+	command := exec.CommandContext(f.t.Context(), f.program, filepath.Join(filepath.Dir(f.DeviceConfig), "credentials.pem"), f.outputDirectory, f.getRelay())
+	input, err := command.StdinPipe()
+	fleettest.RequireSuccess(f.t, err)
+	output, err := command.StdoutPipe()
+	fleettest.RequireSuccess(f.t, err)
+	fleettest.RequireSuccess(f.t, command.Start())
+	f.t.Cleanup(func() { _ = command.Wait() }) // The end of the test's context kills the leaf.
+	go func() {
+		for lines := bufio.NewScanner(output); lines.Scan(); {
+			if name, isFile := strings.CutPrefix(lines.Text(), "file "); isFile {
+				_, _ = fmt.Fprintln(input, name) // It fails only after the leaf has exited.
+			}
+		}
+	}()
+	f.WaitUntilApplied(closure.id)
+}

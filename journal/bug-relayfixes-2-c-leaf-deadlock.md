@@ -1,0 +1,12 @@
+# The C leaf deadlocked with its application at every start
+
+A model tester of the relay fixes stored 3,500 unacknowledged files, and started the leaf with an application that writes each acknowledgement before it reads the next line.
+
+**Cause.** Since [each start repeats those names](bug-devices-6-c-leaf-unannounced-file.md), the leaf printed them all before it read its input. Both pipes filled.
+The same could happen at any other line, because the leaf reads no input while it has no link or no room for receipts.
+
+**Fix.** Before each line the leaf waits until its output is writable, and meanwhile moves its input to a file, from which it later takes the acknowledgements in order.
+
+**Cost.** One `poll` for each line. The leaf dials only when the application has read all but one pipe's worth of the names.
+
+Test: `ReadsInputWhileItsOutputIsFull` in `examples/c-leaf`.
