@@ -26,8 +26,11 @@ def check_clear_is_closed(history):
     for answer in history.clear_answers:
         possible_ids = {closure.closure_id for closure in history.closures[answer["zone"]]
                         if closure.possible_start < answer["received"] and answer["sent"] < closure.possible_end}
+        # A lost history may have executed an unanswered attempt of a close, under another ID than the call returned.
+        lost_holders = {close["holder"] for close in history.events["close"] if history.find_loss(answer) and history.overlaps_loss(close)
+                        and close["zone"] == answer["zone"] and close["sent"] < answer["received"] and answer["sent"] < close["received"]}
         holders = answer["body"].get("holders", [])
-        yield bool(holders) and all(holder["closure_id"] in possible_ids or holder["name"] == "recovery" for holder in holders), answer
+        yield bool(holders) and all(holder["closure_id"] in possible_ids or holder["name"] in {"recovery", *lost_holders} for holder in holders), answer
 
 
 def check_closure_stands(history):
