@@ -29,7 +29,8 @@ Model testers of recorded histories and of upgrades found them on real processes
 | A robot that had lost the required label met `threshold=1` | A partial threshold needs an equal set of required members |
 | `resend_of` still evaluated labels on the gossiped roster | The site evaluates them. While it is silent, such a resend gets 409. |
 | `site!=b` did not ask site b, which had added a site | Only a list of sites or names limits the sites that are asked |
-| The long history run showed two audit events for each message and silent site | A verification has two in all |
+| The long history run showed that the table of unverified messages kept the archived ones in memory | Archiving removes them |
+| It also showed two audit events for each message and silent site | A verification has two in all |
 
 ## Cost
 

@@ -110,6 +110,11 @@ func (s *messageStore) applyArchival(order *archival) {
 		if !e.progress.isExpired() {
 			s.recent.stopRetention(e)
 		}
+		if current := e.progress.getResolution(); current.isOpen() {
+			for _, u := range current.unresolved {
+				s.unverified.removeEntry(e, u.site)
+			}
+		}
 	}
 	s.removeEntries(moved, inArchive)
 	s.recent.expired = slices.DeleteFunc(s.recent.expired, func(e *entry) bool { return e.progress.location == inArchive })

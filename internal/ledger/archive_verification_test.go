@@ -44,6 +44,9 @@ func TestUnverifiedMessagesAreArchivedAndKeepTheirAnswers(t *testing.T) {
 					step(plain)
 					step(archiving)
 					archiving.archiveAll(2)
+					if len(archiving.entries) == 0 {
+						expectEqual(t, "sites for which recent messages wait", 0, len(archiving.unverified))
+					}
 					archiving.reloadSnapshot()
 					for _, id := range ids {
 						expected, actual := &Response{Status: plain.mustGetStatus(id)}, &Response{Status: archiving.mustGetStatus(id)}
