@@ -7,4 +7,4 @@ Before the wait, the test failed with each of the seeds 2 to 12.
 
 **Change.** The test now links every gateway to each leader before the ring begins. Its checks, limits and seed are unchanged. It passes with 12 of the seeds 1 to 16.
 
-**Open.** With the other four, the remote message stays pending. That is the ring of K35, which `docs/promises.md` lists as a partition.
+**Open.** With the other four, the remote message stays pending. That is the ring of K35, which `docs/promises.md` lists as a partition. `TestRingOfOneWayLinksCarriesMessagesAfterAnIdleStart` keeps the earlier workload, as an expected failure.

@@ -1,11 +1,13 @@
 package systemtest
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -15,20 +17,37 @@ import (
 
 func TestAnotherSiteServesDevicesWhoseGatewaysAreDead(t *testing.T) {
 	t.Parallel()
-	f := startFleet(t, fleetOptions{sites: []string{defaultSite, defaultSite}})
-	robots, remote := f.listNodes("s00-robot"), ledger.Publish{Sender: "s01/orders"}
 	// Only a message to named members can complete while their ledger is down.
-	remote.To = "name in (" + strings.Join(robots, ",") + ")"
+	t.Run("by name", func(t *testing.T) {
+		f := startFleet(t, fleetOptions{sites: []string{defaultSite, defaultSite}})
+		f.checkFallbackDelivery("name in ("+strings.Join(f.listNodes("s00-robot"), ",")+")", f.requireConfirmedWithin)
+	})
+	t.Run("by class", func(t *testing.T) {
+		f := startFleet(t, fleetOptions{sites: []string{defaultSite, defaultSite}})
+		f.checkFallbackDelivery(firstRobots, func(limit time.Duration, template ledger.Publish) message.ID {
+			deadline := f.Now() + limit
+			id := f.publishMessage(template)
+			if status := f.waitUntilSettled(id); f.Now() > deadline || status.Targets.Delivered != len(f.listNodes("s00-robot")) {
+				t.Errorf("%s had the targets %+v after %v, expected every robot delivered within %v", id, status.Targets, f.Now()-deadline+limit, limit)
+			}
+			return id
+		})
+	})
+}
+
+// checkFallbackDelivery kills the gateways of s00, whose robots match selector. confirmWithin publishes a message and checks its receipts.
+func (f *testFleet) checkFallbackDelivery(selector string, confirmWithin func(time.Duration, ledger.Publish) message.ID) {
+	robots, remote := f.listNodes("s00-robot"), ledger.Publish{Sender: "s01/orders", To: selector}
 	first := f.requireConfirmedWithin(time.Second, remote)
 	restart := f.injectFault(scenario.ActionKill, f.listNodes("s00-gateway")...)
-	second := f.requireConfirmedWithin(isolationLimit+200*time.Millisecond, remote)
+	second := confirmWithin(isolationLimit+200*time.Millisecond, remote)
 	remote.Size = 100_000
-	third := f.requireConfirmedWithin(3*time.Second, remote)
+	third := confirmWithin(3*time.Second, remote)
 	f.Run(5 * time.Second)
 	for _, name := range robots {
 		// The site's own ledger is down, so its robots cannot be fresh.
 		if health := f.GetHealth(name); !strings.HasPrefix(health.Primary, "s01-gateway") || health.Staleness < 5*time.Second {
-			t.Errorf("%s reports %+v, expected a gateway of s01 and a staleness of at least 5 s", name, health)
+			f.t.Errorf("%s reports %+v, expected a gateway of s01 and a staleness of at least 5 s", name, health)
 		}
 	}
 	restart()
@@ -37,6 +56,7 @@ func TestAnotherSiteServesDevicesWhoseGatewaysAreDead(t *testing.T) {
 	f.waitUntil(settleTimeout, "the robots have returned to their own site", func() bool {
 		return !slices.ContainsFunc(robots, func(name string) bool { return !strings.HasPrefix(f.GetHealth(name).Primary, "s00") })
 	})
+	f.waitUntilComplete(settleTimeout, second, third)
 }
 
 func TestMessagesAndReceiptsUseAThirdSite(t *testing.T) {
@@ -115,6 +135,21 @@ func TestEstablishedLinksSurviveInARingOfOneWayLinks(t *testing.T) {
 	}
 	f.waitUntilComplete(settleTimeout, remote)
 	f.requireLog(formatIDs(closure, remote), robot1, robot2, robot3)
+}
+
+func TestRingOfOneWayLinksCarriesMessagesAfterAnIdleStart(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{sites: []string{defaultSite, defaultSite, defaultSite}})
+	f.SetFilter(isAlongRing)
+	f.Run(settleTimeout)
+	remote := f.publishMessage(ledger.Publish{Sender: "s02/orders"})
+	f.requireConfirmedWithin(500*time.Millisecond, ledger.Publish{Subject: "z00"})
+	f.Run(2 * settleTimeout)
+	var symptom error
+	if status := f.getStatus(remote); status.Outcome != ledger.OutcomeComplete {
+		symptom = fmt.Errorf("the message from s02 is %v with the targets %+v", status.Outcome, status.Targets)
+	}
+	knownbug.ExpectFailure(t, "K35", symptom)
 }
 
 func TestSiteWithoutWANConfirmsLocalClosures(t *testing.T) {

@@ -54,11 +54,15 @@ func TestExpiryWithAnUnresolvedSiteReleasesLaterMessages(t *testing.T) {
 	f := startFleet(t, fleetOptions{sites: []string{defaultSite, defaultSite}})
 	f.injectFault(scenario.ActionKill, f.listNodes("s01-gateway")[:2]...)
 	closure := f.publishMessage(ledger.Publish{To: remoteZone, Retention: 5 * time.Second})
+	byClass := f.publishMessage(ledger.Publish{To: remoteRobots})
 	later := f.publishMessage(ledger.Publish{To: "name in (" + strings.Join(f.listNodes("s01-robot"), ",") + ")"})
 	f.Run(4 * time.Second)
 	f.requireLog(nil, f.listNodes("s01-robot")...)
 	f.waitUntilComplete(settleTimeout, later)
-	f.requireLog(formatIDs(later), f.listNodes("s01-robot")...)
+	f.requireLog(formatIDs(byClass, later), f.listNodes("s01-robot")...)
+	if status := f.getStatus(byClass); status.Outcome != ledger.OutcomePending || status.Targets.Pending != 0 {
+		t.Errorf("status is %+v, expected no pending target, and the outcome pending until s01 verifies the targets", status)
+	}
 	if status := f.getStatus(closure); status.Outcome != ledger.OutcomeFailed || status.Cause != ledger.FailureExpiredUnresolved {
 		t.Errorf("status is %+v, expected failed as expired_unresolved", status)
 	}
@@ -77,7 +81,7 @@ func TestExpiryWithAnUnresolvedSiteReleasesLaterMessages(t *testing.T) {
 		HandleGap: func(audit.Gap) error { return nil },
 	}
 	requireNoError(t, merge.Run())
-	if expected := []string{"s01 unresolved", "s01 expired_unresolved"}; !slices.Equal(states, expected) {
+	if expected := []string{"s01 unresolved", " unverified", "s01 expired_unresolved"}; !slices.Equal(states, expected) {
 		t.Errorf("the audit log has %q, expected %q", states, expected)
 	}
 }

@@ -345,6 +345,16 @@ func startGrownCluster(t *testing.T, seed uint64) (c *cluster, first *node, sole
 	return c, first, soleDisk
 }
 
+func TestWipedFirstVoterRejoinsAtOnceWithoutAPartition(t *testing.T) {
+	for seed := range uint64(8) {
+		c, first, _ := startGrownCluster(t, seed)
+		first.restartWithDisk(store.NewMemFS())
+		c.runFor(time.Second)
+		c.waitUntilConverged(3 * time.Second)
+		c.requireResumptionCount(1)
+	}
+}
+
 func TestWipedFirstVoterRejoinsAGrownGroup(t *testing.T) {
 	for seed := range uint64(8) {
 		c, first, soleDisk := startGrownCluster(t, seed)
