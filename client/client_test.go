@@ -167,7 +167,18 @@ func TestCopiesOfAMutationShareACallIDThatARetryDoesNot(t *testing.T) {
 			next(writer, request)
 		}
 	}
-	client := startGateways(t, record(staySilent), record(respondWith(http.StatusUnprocessableEntity, `{"detail": "no targets", "final": true}`)))
+	// An early rejection would cancel a first copy that has not arrived yet.
+	firstCopies := make(chan struct{}, 100)
+	client := startGateways(t, record(func(writer http.ResponseWriter, request *http.Request) {
+		firstCopies <- struct{}{}
+		staySilent(writer, request)
+	}), record(func(writer http.ResponseWriter, request *http.Request) {
+		select {
+		case <-firstCopies:
+			respondWith(http.StatusUnprocessableEntity, `{"detail": "no targets", "final": true}`)(writer, request)
+		case <-request.Context().Done():
+		}
+	}))
 	var seen []string
 	for range 2 {
 		client.policy.RecordBrokenStream(1) // Each call starts at the silent gateway.

@@ -97,7 +97,8 @@ func TestGrowthComparesTheWindowsOverAllMachines(t *testing.T) {
 		NewResourceSample(0, "robot", 100, 50), NewResourceSample(time.Second, "robot", 200, 50),
 		NewResourceSample(0, "robot", 300, 50), NewResourceSample(time.Second, "robot", 300, 60),
 	}
-	expected := []string{"robot mean_private_bytes grew by a factor of 1.25, expected at most 1.2"}
+	// Both rejections of the run are violations.
+	expected := []string{"violations is 2, expected 0", "robot mean_private_bytes grew by a factor of 1.25, expected at most 1.2"}
 	if result := Build(run); !slices.Equal(result.Failures, expected) || len(result.Resources) != 2 {
 		t.Errorf("failures are %q with resources %+v, expected %q and 2 samples", result.Failures, result.Resources, expected)
 	}
