@@ -61,6 +61,7 @@ func (c *Client) EnrollMember(ctx context.Context, site string, enrollment Enrol
 }
 
 // EnrollMembers adds all of enrollments to site, or none, and returns the members in the same order. It can be repeated like EnrollMember.
+// If another site enrolls one of the names at the same time, only that member is withdrawn, and the error has status 409.
 func (c *Client) EnrollMembers(ctx context.Context, site string, enrollments []Enrollment) (*MemberList, error) {
 	request := newJSONRequest(http.MethodPost, EnrollmentList{Members: enrollments}, "sites", site, "members", "batch")
 	request.duration = fanOutDuration

@@ -133,8 +133,9 @@ type Positions struct {
 	SourceSequence *uint64 `json:"source_sequence,omitempty"`
 	// AsOf is a PositionsResult.LedgerTime from before the positions were measured. If it is set, TTL counts from then.
 	AsOf string `json:"as_of,omitempty" doc:"The ledger_time of an answer that preceded the measurement. The ttl counts from then."`
-	// TTL is how long the positions of Source stay valid without another update: positive, or NoTTL. The default is 10 s.
-	TTL *TTL `json:"ttl,omitempty" doc:"How long the source's positions stay valid without a renewal. Default: 10s. An administrator's none switches lapsing off for the site."`
+	// TTL is how long the positions of Source stay valid without another update: positive, or NoTTL.
+	// The default is 10 s, or the source's last TTL if that is shorter or Positions is empty.
+	TTL *TTL `json:"ttl,omitempty" doc:"How long the source's positions stay valid without a renewal. Default: 10s, or the source's last ttl if that is shorter or the batch is empty. An administrator's none switches lapsing off for the site."`
 }
 
 // TTL is a Duration that can also be NoTTL.

@@ -114,7 +114,7 @@ type PeerState struct {
 	State State `json:"state"`
 	// Required reports that the peer's receipt counts toward the threshold.
 	Required bool `json:"required"`
-	// Reason is "version", "expired", "history_lost" or "removed" in StateRefused.
+	// Reason is "version", "expired" or "removed" in StateRefused.
 	Reason string `json:"reason,omitempty"`
 	Detail string `json:"detail,omitempty"`
 	// LateReceipt reports a receipt that arrived after the refusal.
