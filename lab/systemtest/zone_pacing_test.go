@@ -5,23 +5,38 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/ledger"
 )
 
-func TestRobotStaysCurrentWhileALargeStateChangesFasterThanItsLink(t *testing.T) {
-	t.Parallel()
-	f := startFleet(t, fleetOptions{hasZoneState: true, zoneCount: 2, robotClass: "{formats: [1], rate: 512Kbit, buffer: 64KiB, latency: 5ms}"})
+// changeLargeState changes a state of 6 KB 20 times a second, and returns why a robot with the given rate first had to stop, or nil.
+func changeLargeState(t *testing.T, rate string) (problem error) {
+	f := startFleet(t, fleetOptions{hasZoneState: true, zoneCount: 2, robotClass: "{formats: [1], rate: " + rate + ", buffer: 64KiB, latency: 5ms}"})
 	for number := range 60 {
 		holder := fmt.Sprint("worker-", number)
 		f.mustCall("s00", ledger.Request{Operation: &ledger.CloseZone{Zone: "z01", Holder: holder, Payload: ledger.ZonePayload{Data: []byte(holder)}}})
 	}
 	f.Run(5 * time.Second)
+	f.waitUntil(time.Minute, "the robot is current", func() bool { return f.readDeviceZones(robot1).ValidFor > 0 })
 	for range 100 {
 		f.toggleZone(func() {
 			f.Run(50 * time.Millisecond)
-			if zones := f.readDeviceZones(robot1); zones.ValidFor == 0 {
-				t.Fatalf("t=%v: the robot must stop: %s", f.Now(), zones.Problem)
+			if zones := f.readDeviceZones(robot1); zones.ValidFor == 0 && problem == nil {
+				problem = fmt.Errorf("t=%v: the robot must stop: %s", f.Now(), zones.Problem)
 			}
 		})
 	}
+	return problem
+}
+
+func TestRobotStaysCurrentWhileALargeStateChangesFasterThanItsLink(t *testing.T) {
+	t.Parallel()
+	if problem := changeLargeState(t, "512Kbit"); problem != nil {
+		t.Error(problem)
+	}
+}
+
+func TestRobotStaysCurrentAlthoughItsLinkNeedsLongerThanTheBroadcastInterval(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "ZONES-13", changeLargeState(t, "64Kbit"))
 }
