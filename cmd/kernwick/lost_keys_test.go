@@ -80,6 +80,14 @@ func TestImportWithUnknownOutcomeKeepsItsKeysDuringOtherCommands(t *testing.T) {
 	}
 }
 
+func TestAbandonedImportKeepsNoLaterKey(t *testing.T) {
+	o := startOperator(t)
+	o.runWithDelayedRequest(o.formatImportCommand("name,class\nabandoned,scanner\n") + " --site s00")
+	o.runCommand(o.formatImportCommand("name,class\nlater,scanner\n")+" --site s00", 0)
+	o.requireNoError(os.Remove(o.getNodePath("later", config.CredentialsFileName)))
+	o.runCommand("members transfer later --site s01 --dir "+o.Directory, 0, "append transfer.pem")
+}
+
 func TestEnrollmentWithUnknownOutcomeKeepsItsKey(t *testing.T) {
 	o := startOperator(t)
 	commandLine := "members enroll n1 --site s00 --class scanner --dir " + o.Directory

@@ -169,7 +169,7 @@ func (c *connection) enrollAndInstall(issuer *fleet.Issuer, staging *fleet.Stagi
 	for i := range members {
 		members[i].PrivateKey = staging.DeriveKey(members[i].Site, members[i].Name)
 	}
-	err := staging.SaveSeed(members)
+	err := staging.SaveKeys()
 	for rest := members; len(rest) > 0 && err == nil; {
 		count := slices.IndexFunc(rest, func(member fleet.Member) bool { return member.Site != rest[0].Site })
 		if count < 0 {

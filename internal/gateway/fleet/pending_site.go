@@ -25,7 +25,7 @@ func (i *Issuer) WritePendingSite(directory string, genesis *roster.Roster, memb
 	if err := i.WriteNodes(directory, members); err != nil {
 		return err
 	}
-	return store.ReplacePublicFile(GetPendingSitePath(directory, genesis.Site), config.EncodeRosters([]*roster.Roster{genesis}))
+	return store.ReplaceOSFile(GetPendingSitePath(directory, genesis.Site), config.EncodeRosters([]*roster.Roster{genesis}), 0o644)
 }
 
 // LoadPendingSite returns the roster that WritePendingSite wrote for site, if any. It fails if a key of that roster is gone.

@@ -26,7 +26,7 @@ func (i *Issuer) Renew(directory string, site *roster.Roster, index memberset.In
 	if err := store.CreateDirectory(nodeDirectory, 0o700); err != nil {
 		return false, err
 	}
-	if err := store.ReplacePublicFile(filepath.Join(nodeDirectory, config.RenewalFileName), config.EncodeCertificate(&certificate)); err != nil {
+	if err := store.ReplaceOSFile(filepath.Join(nodeDirectory, config.RenewalFileName), config.EncodeCertificate(&certificate), 0o644); err != nil {
 		return false, err
 	}
 	return i.renewTLSCertificate(filepath.Join(nodeDirectory, TLSCertificateFileName), i.GetNotAfter(site.Site))
@@ -57,7 +57,7 @@ func (i *Issuer) renewTLSCertificate(path string, notAfter time.Time) (isRenewed
 	if err != nil {
 		return false, fmt.Errorf("renew %s: %w", path, err)
 	}
-	return true, store.ReplacePublicFile(path, encodeTLSCertificate(encoded))
+	return true, store.ReplaceOSFile(path, encodeTLSCertificate(encoded), 0o644)
 }
 
 // RenewTLSAuthority rewrites the CA certificate in a fleet directory. Its key and name stay, so clients may keep an older copy.
@@ -66,5 +66,5 @@ func (i *Issuer) RenewTLSAuthority(directory string) error {
 	if err != nil {
 		return err
 	}
-	return store.ReplacePublicFile(filepath.Join(directory, TLSAuthorityFileName), certificate)
+	return store.ReplaceOSFile(filepath.Join(directory, TLSAuthorityFileName), certificate, 0o644)
 }

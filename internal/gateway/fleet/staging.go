@@ -5,6 +5,7 @@ import (
 	"crypto/hkdf"
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -13,7 +14,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"syscall"
 
 	"github.com/kernwick/kernwick/internal/model/identity"
@@ -26,21 +26,22 @@ const (
 	stagingDirectoryName = "staging"
 	seedFileName         = "seed.key"
 	seedBytes            = 32
-	// requestsFileName lists, one to a line, the label of each key that a ledger may have been sent.
-	requestsFileName = "requested.txt"
+	// keysFileName has a line with the key and the label of each member that a ledger may have been sent.
+	keysFileName = "pending.keys"
 )
 
 // TransferFileName holds the new certificate of a transferred leaf whose private key is only on the device.
 const TransferFileName = "transfer.pem"
 
-// Staging makes a change of many node directories repeatable. New keys derive from a seed that is durable before any
-// ledger learns them, and is deleted once every such key is in a node directory. Each of those appears whole or not at all.
+// Staging makes a change of many node directories repeatable. A new key is durable before any ledger learns it,
+// and is deleted from here once it is in a node directory. Each of those appears whole or not at all.
 type Staging struct {
 	fleetDirectory, directory string
 	lock                      *os.File
-	seed                      []byte
-	// isResumed means that an interrupted command left the seed.
-	isResumed bool
+	// keys is by the result of formatKeyLabel.
+	keys map[string]identity.PrivateKey
+	// seed is nil unless an interrupted import of the second release left one, from which it derived its keys.
+	seed []byte
 	// removalCounts, by SITE/NAME, keeps a name that is enrolled again from getting the key of the removed member.
 	removalCounts map[string]int
 }
@@ -56,14 +57,15 @@ func OpenStaging(fleetDirectory string, rosters []*roster.Roster) (*Staging, err
 		return nil, errors.Join(fmt.Errorf("lock %s, which another import or transfer may be changing: %w", fleetDirectory, err), s.Close())
 	}
 	s.seed, err = os.ReadFile(filepath.Join(s.directory, seedFileName))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	if err := cmp.Or(err, s.readKeys()); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	// A shorter file was never synced, so no key derives from it.
-	s.isResumed = len(s.seed) == seedBytes && [seedBytes]byte(s.seed) != [seedBytes]byte{}
-	if !s.isResumed {
-		s.seed = make([]byte, seedBytes)
-		_, _ = rand.Read(s.seed) // It never fails.
+	if len(s.seed) != seedBytes || [seedBytes]byte(s.seed) == [seedBytes]byte{} {
+		s.seed = nil
 	}
 	for _, site := range rosters {
 		for _, member := range site.Members {
@@ -78,13 +80,26 @@ func OpenStaging(fleetDirectory string, rosters []*roster.Roster) (*Staging, err
 // Close releases the lock.
 func (s *Staging) Close() error { return s.lock.Close() }
 
-// DeriveKey returns the private key of a new member. SaveSeed must precede its enrollment.
+// DeriveKey returns the private key of a new member, which is that of any earlier attempt. SaveKeys must precede its enrollment.
 func (s *Staging) DeriveKey(site, name string) identity.PrivateKey {
-	key, err := hkdf.Expand(sha256.New, s.seed, s.getKeyLabel(site, name), len(identity.PrivateKey{}))
+	key, found := s.findKey(site, name)
+	if !found {
+		_, _ = rand.Read(key[:]) // It never fails.
+	}
+	s.keys[s.getKeyLabel(site, name)] = key
+	return key
+}
+
+func (s *Staging) findKey(site, name string) (identity.PrivateKey, bool) {
+	label := s.getKeyLabel(site, name)
+	if key, found := s.keys[label]; found || s.seed == nil {
+		return key, found
+	}
+	key, err := hkdf.Expand(sha256.New, s.seed, label, len(identity.PrivateKey{}))
 	if err != nil {
 		panic(err) // Only an excessive length fails.
 	}
-	return identity.PrivateKey(key)
+	return identity.PrivateKey(key), true
 }
 
 func (s *Staging) getKeyLabel(site, name string) string {
@@ -97,8 +112,8 @@ func formatKeyLabel(site, name string, removalCount int) string {
 
 // IsUnfinished reports whether an interrupted command enrolled member of site, and did not install its directory.
 func (s *Staging) IsUnfinished(site string, member *roster.Member) bool {
-	return s.isResumed && !member.Removed && !HoldsNode(GetNodeDirectory(s.fleetDirectory, member.Name)) &&
-		config.ComputePublicKey(s.DeriveKey(site, member.Name)) == member.PublicKey
+	key, found := s.findKey(site, member.Name)
+	return found && !member.Removed && !HoldsNode(GetNodeDirectory(s.fleetDirectory, member.Name)) && config.ComputePublicKey(key) == member.PublicKey
 }
 
 // HoldsNode reports whether nodeDirectory may have credentials.
@@ -107,32 +122,34 @@ func HoldsNode(nodeDirectory string) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-// SaveSeed makes the derived keys of members recoverable until a roster shows the outcome of their enrollment.
-func (s *Staging) SaveSeed(members []Member) error {
-	labels, err := s.readRequestedLabels()
-	if err := cmp.Or(err, store.CreateDirectory(s.directory, 0o700)); err != nil {
+// SaveKeys makes the results of DeriveKey durable.
+func (s *Staging) SaveKeys() error {
+	var text []byte
+	for _, label := range slices.Sorted(maps.Keys(s.keys)) {
+		text = fmt.Appendf(text, "%x %s\n", s.keys[label], label)
+	}
+	if err := store.CreateDirectory(s.directory, 0o700); err != nil {
 		return err
 	}
-	for i := range members {
-		labels[s.getKeyLabel(members[i].Site, members[i].Name)] = true
-	}
-	if err := store.ReplacePublicFile(filepath.Join(s.directory, requestsFileName), []byte(strings.Join(slices.Sorted(maps.Keys(labels)), "\n"))); err != nil {
-		return err
-	}
-	// Without truncation, writing a resumed seed again cannot lose it.
-	return cmp.Or(writeDurably(filepath.Join(s.directory, seedFileName), s.seed, 0, 0o600), syncPath(s.directory))
+	return store.ReplaceOSFile(filepath.Join(s.directory, keysFileName), text, 0o600)
 }
 
-func (s *Staging) readRequestedLabels() (map[string]bool, error) {
-	data, err := os.ReadFile(filepath.Join(s.directory, requestsFileName))
+func (s *Staging) readKeys() error {
+	path := filepath.Join(s.directory, keysFileName)
+	data, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+		return err
 	}
-	labels := map[string]bool{}
+	s.keys = map[string]identity.PrivateKey{}
 	for line := range strings.Lines(string(data)) {
-		labels[strings.TrimSpace(line)] = true
+		text, label, _ := strings.Cut(strings.TrimSpace(line), " ")
+		key, err := hex.DecodeString(text)
+		if err != nil || len(key) != len(identity.PrivateKey{}) {
+			return fmt.Errorf("%s has an invalid key for %q", path, label)
+		}
+		s.keys[label] = identity.PrivateKey(key)
 	}
-	return labels, nil
+	return nil
 }
 
 // InstallNodes durably writes the directories of members, none of which may hold a node yet.
@@ -198,27 +215,31 @@ func (s *Staging) stageNodes(issuer *Issuer, members []Member) error {
 	return issuer.WriteNodes(s.directory, members)
 }
 
-// DeleteSeed deletes the seed, unless the interrupted import of another file still needs it.
+// DeleteSeed deletes the seed and each key, unless an unfinished import needs it.
 func (s *Staging) DeleteSeed(rosters []*roster.Roster) error {
-	unresolved, err := s.readRequestedLabels()
-	if err != nil {
+	isSeedNeeded := false
+	for _, site := range rosters {
+		isUnfinished := make([]bool, len(site.Members))
+		runInParallel(len(site.Members), func(index int) { isUnfinished[index] = s.IsUnfinished(site.Site, &site.Members[index]) })
+		enrollmentCounts := map[string]int{}
+		for index, member := range site.Members {
+			label := formatKeyLabel(site.Site, member.Name, enrollmentCounts[member.Name])
+			enrollmentCounts[member.Name]++
+			if _, isSaved := s.keys[label]; !isUnfinished[index] {
+				delete(s.keys, label)
+			} else if !isSaved {
+				isSeedNeeded = true
+			}
+		}
+	}
+	switch {
+	case isSeedNeeded:
+		return s.SaveKeys()
+	case len(s.keys) == 0:
+		return os.RemoveAll(s.directory)
+	}
+	if err := s.SaveKeys(); err != nil {
 		return err
 	}
-	var isNeeded atomic.Bool
-	for _, site := range rosters {
-		enrollmentCounts := map[string]int{}
-		for _, member := range site.Members {
-			delete(unresolved, formatKeyLabel(site.Site, member.Name, enrollmentCounts[member.Name]))
-			enrollmentCounts[member.Name]++
-		}
-		runInParallel(len(site.Members), func(index int) {
-			if s.IsUnfinished(site.Site, &site.Members[index]) {
-				isNeeded.Store(true)
-			}
-		})
-	}
-	if isNeeded.Load() || len(unresolved) > 0 {
-		return nil
-	}
-	return os.RemoveAll(s.directory)
+	return os.RemoveAll(filepath.Join(s.directory, seedFileName))
 }

@@ -87,7 +87,7 @@ func (d *Daemon) saveKnownRosters() {
 	state.isWriting = true
 	var err error
 	d.startJob(job.Job{
-		Run: func() { err = store.ReplacePublicFile(state.path, config.EncodeRosters(rosters)) },
+		Run: func() { err = store.ReplaceOSFile(state.path, config.EncodeRosters(rosters), 0o644) },
 		Finish: func(monotonic.Time) {
 			state.isWriting = false
 			if err == nil {

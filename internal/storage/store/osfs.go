@@ -74,10 +74,10 @@ func syncDirectory(path string) error {
 	return errors.Join(directory.Sync(), directory.Close())
 }
 
-// ReplacePublicFile durably writes a file that every user may read. No reader sees a part of it, even after a power loss.
-func ReplacePublicFile(path string, content []byte) error {
+// ReplaceOSFile durably writes a file outside any FS. No reader sees a part of it, even after a power loss.
+func ReplaceOSFile(path string, content []byte, mode os.FileMode) error {
 	temporaryPath := path + ".new"
-	file, err := os.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o644)
+	file, err := os.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, mode)
 	if err != nil {
 		return err
 	}
