@@ -155,6 +155,10 @@ func (x *exchange) getRosters() error {
 	if err := x.authorizeFleet(); err != nil {
 		return err
 	}
+	// A silent site prevents nothing, because the commands that repair it need the rosters.
+	if err := x.refreshRosters(x.rosters); err != nil && !isUnavailable(err) {
+		return err
+	}
 	x.writeBody(http.StatusOK, defaultContentType, config.EncodeRosters(x.gateway.GetRosters()))
 	return nil
 }
