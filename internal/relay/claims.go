@@ -25,8 +25,13 @@ type purgedRange struct{ previous, last message.Serial }
 func (s *Session) storeClaim(progress *cursor, claim *receipt.Claim) {
 	for i := range slices.Backward(progress.claims) {
 		if stored := &progress.claims[i]; stored.Outcome == claim.Outcome && stored.First == claim.First && stored.Epoch == claim.Epoch {
-			stored.Last = max(stored.Last, claim.Last)
-			return
+			if claim.Last <= stored.Last || i >= len(progress.claims)-recentClaimCount {
+				stored.Last = max(stored.Last, claim.Last)
+				return
+			}
+			// The longer claim is recent again, so that persistOldClaim gets it later.
+			progress.claims, s.claimCount = slices.Delete(progress.claims, i, i+1), s.claimCount-1
+			break
 		}
 	}
 	movedCount := 0
@@ -46,6 +51,7 @@ func (s *Session) storeClaim(progress *cursor, claim *receipt.Claim) {
 	s.archivedCount += len(progress.archive.claims)
 	progress.claims = append(slices.Delete(progress.claims, 0, movedCount), *claim)
 	s.claimCount += 1 - movedCount
+	s.persistOldClaim(progress)
 }
 
 // replayClaims repeats the claims that can still change a message, and drops the others.

@@ -9,6 +9,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/receipt"
+	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/relay/transfer"
 )
@@ -32,6 +33,8 @@ type Config struct {
 	StoresSummaries bool
 	// IsDuplicate reports whether several machines use the identity of a member. It may be nil.
 	IsDuplicate func(memberset.Index) bool
+	// GetRoster returns the roster of Site. It is nil unless the caller calls SyncClaimFiles.
+	GetRoster func() *roster.Roster
 }
 
 // Server delivers the messages that target one site to the devices that are attached to it.
@@ -50,6 +53,7 @@ type Server struct {
 	compressor         compressor
 	starts             heardStarts
 	formerClaims       formerClaims
+	claimStore         claimStore
 	// now is the time of the last Advance.
 	now monotonic.Time
 	// offerHeader and scratch hold the offer that is being encoded.

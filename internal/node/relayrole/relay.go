@@ -46,6 +46,7 @@ type relayRole struct {
 	devices      *deviceLinks
 	loopback     *loopback
 	summaryFiles *namedlog.Log
+	claimFiles   *namedlog.Log
 	feedPages    *replication.Pages
 	// unlisted has the links that carry only rosters. No other component sees them.
 	unlisted *directory.UnlistedGateways
@@ -118,15 +119,26 @@ func (r *relayRole) openReplicator(now monotonic.Time, pool *dial.Pool) error {
 	if err != nil {
 		return errors.Join(err, files.Close())
 	}
+	storeConfig.Name = "claims"
+	claimFiles, storedClaims, err := namedlog.Open(storeConfig)
+	if err != nil {
+		return errors.Join(err, files.Close(), r.feedPages.Close())
+	}
+	r.claimFiles = claimFiles
 	self, ledgers, random := &config.Credentials.Certificate, ledgerAdapter{r.router}, rand.New(config.Random)
 	r.overlay = overlay.New(now, overlay.Config{Self: self, Pool: pool, Directory: r.directory, Leaders: ledgers, Random: random, Fallbacks: config.Relays})
 	r.replicator = replication.New(now, replication.Config{
 		Self: self, Overlay: r.overlay, Directory: r.directory, Ledgers: ledgers, Payloads: r.payloads, Random: random, SummaryFiles: files, Pages: r.feedPages,
-		MaxPushedPayloadBytes: ledger.MaxInlinePayload, MaxRemoteFeedBytes: config.Limits.WithDefaults().MaxMessageMemoryBytes,
+		MaxPushedPayloadBytes: ledger.MaxInlinePayload, MaxRemoteFeedBytes: config.Limits.WithDefaults().MaxMessageMemoryBytes, ClaimFiles: claimFiles,
 	})
 	for _, data := range stored {
 		if err := r.replicator.AdoptStoredSummary(data); err != nil {
-			return errors.Join(fmt.Errorf("stored safety summary: %w", err), files.Close(), r.feedPages.Close())
+			return errors.Join(fmt.Errorf("stored safety summary: %w", err), files.Close(), r.feedPages.Close(), claimFiles.Close())
+		}
+	}
+	for _, data := range storedClaims {
+		if err := r.replicator.OwnServer().RestoreClaimFile(data); err != nil {
+			return errors.Join(fmt.Errorf("stored claims: %w", err), files.Close(), r.feedPages.Close(), claimFiles.Close())
 		}
 	}
 	return nil
@@ -188,7 +200,7 @@ func (r *relayRole) GetCounters(linkCounters link.Counters) engine.Counters {
 }
 
 func (r *relayRole) Close() error {
-	return errors.Join(r.router.Close(), r.payloads.Store().Close(), r.directory.Close(), r.summaryFiles.Close(), r.feedPages.Close())
+	return errors.Join(r.router.Close(), r.payloads.Store().Close(), r.directory.Close(), r.summaryFiles.Close(), r.claimFiles.Close(), r.feedPages.Close())
 }
 
 func isDevice(peer *link.Link) bool { return peer.Peer().Role == identity.Leaf }

@@ -34,6 +34,8 @@ type Config struct {
 	Random    *rand.Rand
 	// SummaryFiles stores the safety summaries of the relay's own site.
 	SummaryFiles *namedlog.Log
+	// ClaimFiles stores the old claims of the devices of that site.
+	ClaimFiles *namedlog.Log
 	// MaxPushedPayloadBytes is the size of the largest payload that is sent with its record.
 	MaxPushedPayloadBytes uint32
 	// MaxRemoteFeedBytes bounds the memory of the messages that other sites address to this one. It must not be 0.
@@ -212,7 +214,7 @@ func (r *Replicator) Advance(now monotonic.Time) monotonic.Time {
 		r.updateCurrentAt(now, view)
 		deadline = min(deadline, view.server.Advance(now))
 	}
-	return min(deadline, r.storeSummaries(now), r.getReportDeadline(), r.advancePages(now))
+	return min(deadline, r.storeSummaries(now), r.config.ClaimFiles.Advance(now), r.getReportDeadline(), r.advancePages(now))
 }
 
 // Tick does the periodic work: polls, digests, repairs and reports.
@@ -241,6 +243,9 @@ func (r *Replicator) Tick(now monotonic.Time) {
 		r.collectPages(now)
 		r.reportFeedLoads(now)
 		r.reportSummaryEpochs(now)
+		if !r.config.ClaimFiles.IsWriting() {
+			r.OwnServer().SyncClaimFiles(r.config.ClaimFiles)
+		}
 		for _, view := range r.views {
 			presence := view.server.GetPresence()
 			presence.Relay = r.config.Self.Name

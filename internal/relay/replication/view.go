@@ -8,6 +8,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/relay"
 	"github.com/kernwick/kernwick/internal/relay/overlay"
@@ -58,9 +59,14 @@ func (r *Replicator) AcquireServer(now monotonic.Time, site string) *relay.Serve
 		if r.config.Self.Role == identity.Gateway && site == r.config.Self.Site {
 			maxPrefetchBytes = message.MaxPayloadSize
 		}
+		var getRoster func() *roster.Roster
+		if site == r.config.Self.Site {
+			getRoster = func() *roster.Roster { return r.config.Directory.Get(site) }
+		}
 		view.server = relay.NewServer(relay.Config{
 			Site: site, Payloads: r.config.Payloads, Upstream: view, MaxPrefetchBytes: maxPrefetchBytes, StoresSummaries: site == r.config.Self.Site,
 			IsDuplicate: func(member memberset.Index) bool { return r.config.Directory.Get(site).Duplicates.Contains(member) },
+			GetRoster:   getRoster,
 		})
 		r.views = append(r.views, view)
 		r.needsUpstreams = true

@@ -58,6 +58,12 @@ func (l *Log) Put(name string, content []byte) {
 	l.log.Sync(func(monotonic.Time, error) {})
 }
 
+// Delete makes the content of name reclaimable. A later Open may still return it, or an earlier content of name.
+func (l *Log) Delete(name string) {
+	l.replaceRecord(name, nil)
+	delete(l.records, name)
+}
+
 // IsWriting reports whether a content is not yet durable.
 func (l *Log) IsWriting() bool { return l.log.BufferedBytes() > 0 }
 
