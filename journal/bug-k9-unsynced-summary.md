@@ -4,9 +4,9 @@ This was [known](hardening.md), from reading. Receipts for another site's `safet
 
 **Fix.** A relay reports such a receipt only as far as its durable summary names the message. Offers do not wait. The checker now requires of a ready node each retained `safety` message of another site that it has confirmed.
 
-**Cost.** A receipt waits for up to two syncs of its relay, which overlap the device's own. It waits for as long as that disk hangs.
+**Cost.** A receipt waits for up to two syncs of its relay, which overlap the device's own. It waits [at most 1 s](bug-relayfixes-3-hung-summary-write.md) for one write.
 
 **Failed attempt, and what remains.** Holding the receipts also while the write fails broke `TestOnlyGatewayOfASiteForwardsPayloadsWithAFullDisk`: such a site confirmed nothing of other sites.
-They are released then, so the bug remains if the disks of all relays of a site fail. `TestWipedRobotIsNotReadyWithoutAConfirmedMessageThatNoRelayCouldStore` is an expected failure.
+They are released then, so the bug remains if the disks of all relays of a site fail or hang. `TestWipedRobotIsNotReadyWithoutAConfirmedMessageThatNoRelayCouldStore` is an expected failure.
 
 Test: `TestReceiptOfARemoteSafetyMessageWaitsForItsSummary`.

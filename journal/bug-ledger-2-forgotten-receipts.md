@@ -17,14 +17,25 @@ No claim is acknowledged. A device kept 64 runs once it had sent them, even whil
 
 ## Robots on released binaries
 
-They still forget, so their receipts are lost if the relay restarts before it reaches the ledger, if they commit while detached, or if a new start must confirm again.
-Wire format v1 cannot recover those. Take two robots, of which one accepted message 1 and the other's decoder refused it. After 64 further runs their disks, Attach and claims are equal,
-and both answer an Offer or Gap for a resolved message with their last claim only. Inferring `delivered` would be a wrong receipt for one, and `refused` for the other.
-Withholding offers until the ledger has the receipts would stop a site's deliveries during a WAN cut. `TestReceiptThatAReleasedRobotHasForgottenIsRecovered` is an expected failure.
+They still forget. A relay of their own site therefore writes each claim to `claims-ID.log` once 24 later ones of that sender have arrived, and repeats it after its own restart,
+unless the member has become a duplicate or its index has another key. It writes once a second, and nothing waits for that.
+
+Their receipts are still lost if that relay loses its disk, stays down or crashes within that second before it reaches the ledger, if they commit while detached, or if a new start must confirm again.
+`TestReceiptThatAReleasedRobotHasForgottenIsRecovered` is an expected failure. Once no relay has a claim, wire format v1 cannot recover it:
+
+- Take two robots, of which one accepted message 1 and the other's decoder refused it, and let both commit 64 further runs. A relay can send an inbox only Offer, Gap, Registered and chunks, and chunks need a Want.
+- The inboxes of both releases were run through both histories, and then got a new link, a registration, two offers and a gap of each reason for every sequence, and all of it again after a restart.
+  With 65 and with 200 runs, their 662 and 2,012 answers were equal byte for byte. With 64 they differed. The code agrees: a resolved Offer or Gap is answered from the kept runs alone, and the payload is deleted.
+- So `delivered` would be a false receipt for one robot, and a decoder's refusal for the other. A copy under a new ID would hand the first application a message twice.
+- Nor can a relay prevent the forgetting. Only withholding offers bounds the runs: until the ledger has them, which stops deliveries in a WAN cut, and until the application has committed them,
+  which lets a stopped application block `delivered`. A closure that must be confirmed at the next start would block its sender for its whole retention.
+
+Copying the stored claims to a second relay would cover a lost relay. That was not built.
 
 ## Cost
 
 A device holds about 60 B for each run of unpurged messages, and writes 10 B and the detail for each in every checkpoint of that sender. With a relay of an earlier release it drops none.
-A relay holds 8 B for each archived claim.
+A relay holds 8 B for each archived claim, and each distinct old claim with its set of members in memory and on disk.
 
-Tests: `TestClaimsAreKeptUntilTheirMessagesArePurged`, `TestEveryClaimOfAnUnpurgedMessageIsReplayed`, `TestClaimsThatADeviceMayForgetOutlastItsSession`, `TestDeviceLearnsWhichOfItsClaimsArePurged`.
+Tests: `TestClaimsAreKeptUntilTheirMessagesArePurged`, `TestEveryClaimOfAnUnpurgedMessageIsReplayed`, `TestClaimsThatADeviceMayForgetOutlastItsSession`, `TestDeviceLearnsWhichOfItsClaimsArePurged`,
+`TestOldClaimsOutlastARestartOfTheRelayUntilTheirPurge`, `TestStoredClaimsOfADuplicateOrReplacedMemberAreDropped`.

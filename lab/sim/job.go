@@ -28,6 +28,10 @@ func (p *process) startJob(submittedJob job.Job) {
 
 func (j *diskJob) handleEvent() {
 	p := j.process
+	if n := p.node; n.sim.now < n.diskStalledUntil {
+		n.sim.scheduleEvent(n.diskStalledUntil, j)
+		return
+	}
 	p.handleInput(func() { p.dueJobs = append(p.dueJobs, j) })
 }
 

@@ -48,6 +48,8 @@ type node struct {
 	clones      []*node
 	// process is nil while the node is dead.
 	process *process
+	// diskStalledUntil delays the disk jobs that are due earlier.
+	diskStalledUntil monotonic.Time
 }
 
 // process is one incarnation of a node.

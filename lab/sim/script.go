@@ -85,6 +85,11 @@ func (s *Script) Run(duration time.Duration) {
 	}
 }
 
+// StallDisk lets no disk job of a node progress for duration.
+func (s *Script) StallDisk(name string, duration time.Duration) {
+	s.findNode(name).diskStalledUntil = s.sim.now.Add(duration)
+}
+
 // Schedule calls run after delay, during a later Run.
 func (s *Script) Schedule(delay time.Duration, run func()) { s.sim.scheduleAfter(delay, run) }
 

@@ -61,9 +61,11 @@ type Replicator struct {
 	needsUpstreams           bool
 	overlayGeneration        uint64
 	replayTimer, reportTimer monotonic.PeriodicTimer
-	nextDigestAt             monotonic.Time
-	receiptFrameCount        uint64
-	scratch                  []byte
+	// summaryWriteDeadline is when the running write of Config.SummaryFiles counts as failed.
+	summaryWriteDeadline monotonic.Time
+	nextDigestAt         monotonic.Time
+	receiptFrameCount    uint64
+	scratch              []byte
 	// claimant is the set of one member in ReportClaim.
 	claimant memberset.Set
 }

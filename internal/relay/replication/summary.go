@@ -2,6 +2,7 @@ package replication
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/identity"
@@ -11,6 +12,9 @@ import (
 
 // Feeds are kept in memory, so a site whose relays all restart without the WAN has none from other sites.
 // Each relay therefore stores a wire.SafetySummary of each such feed, and asks its neighbors for theirs.
+
+// summaryWriteTimeout is the duration from which a write counts as failed. The site's other relays store the summary meanwhile.
+const summaryWriteTimeout = time.Second
 
 // AdoptStoredSummary passes one content of Config.SummaryFiles to the server of the relay's own site.
 func (r *Replicator) AdoptStoredSummary(data []byte) error {
@@ -26,13 +30,18 @@ func (r *Replicator) AdoptStoredSummary(data []byte) error {
 // storeSummaries starts a write of the changed summaries. Changes during one write share the next.
 func (r *Replicator) storeSummaries(now monotonic.Time) monotonic.Time {
 	files := r.config.SummaryFiles
-	r.OwnServer().SetSummaryWriteFailed(now, files.Err() != nil)
+	isOverdue := files.IsWriting() && now >= r.summaryWriteDeadline
+	r.OwnServer().SetSummaryWriteFailed(now, files.Err() != nil || isOverdue)
 	if !files.IsWriting() {
+		r.summaryWriteDeadline = now.Add(summaryWriteTimeout)
 		r.OwnServer().FinishSummaryWrite(now)
 		for _, summary := range r.OwnServer().TakeChangedSummaries() {
 			files.Put(summary.Key.Origin, r.OwnServer().AddRetentions(summary).Append(nil))
 			r.announceSummary(summary)
 		}
+	}
+	if files.IsWriting() && !isOverdue {
+		return min(files.Advance(now), r.summaryWriteDeadline)
 	}
 	return files.Advance(now)
 }
