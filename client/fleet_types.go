@@ -33,7 +33,7 @@ const FirstReleaseVersion = "first-release"
 type Member struct {
 	Name string `json:"name"`
 	Site string `json:"site"`
-	// Index identifies the member within its site, and is never reused.
+	// Index identifies the member within its site. It is reused only after the ledger has lost history.
 	Index int    `json:"index"`
 	Class string `json:"class"`
 	// Role is "leaf", "relay" or "gateway".
