@@ -8,7 +8,7 @@ A model tester of the ledger found it on real processes: after 49 publishes of 4
 a message, whatever rejects them later, count against `max_retained` until their pins end, and are then deleted at once. So is the calling gateway's copy after an error.
 A full disk ends every grace period.
 
-**Cost.** Near the limit, a large publish can get 507 for 22 s because of others that failed. A new leader does not know its predecessor's staged payloads.
+**Cost.** Near the limit, a large publish can get 507 for 25 s because of others that failed. A new leader does not know its predecessor's staged payloads.
 The check needs a site whose voters have all left the first release.
 
 **Tests.** `TestRejectedPublishesDoNotFillTheDisks`, `TestFullDiskEndsTheGracePeriod`.

@@ -32,7 +32,8 @@ type hostedLedger struct {
 
 	holdings holdingsTracker
 	// pins is ordered by time.
-	pins queue.Queue[pin]
+	pins    queue.Queue[pin]
+	horizon proposalHorizon
 	// currentAt is when the replica was opened, or had last applied all that its leader had committed.
 	currentAt  monotonic.Time
 	unaccepted unacceptedPayloads

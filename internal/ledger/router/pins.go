@@ -14,6 +14,10 @@ const (
 	pinDuration = 2 * confirmationLifetime
 	// maxStagingLag is how long a replica may be behind its leader and still stage payloads. It bounds the pins.
 	maxStagingLag = 30 * time.Second
+	// checkpointInterval is far more than a node needs, after a pause, to read the entries that were sent to it.
+	checkpointInterval = time.Second
+	// maxPinDuration applies to a replica that stays current.
+	maxPinDuration = pinDuration + 3*checkpointInterval
 )
 
 // pin is a reference to a large payload that a committed entry may need, although this replica has not applied that entry.
@@ -23,6 +27,22 @@ type pin struct {
 	pinnedAt monotonic.Time
 	// isStaged means that this run stored blob for a publish. If no message retains it by the end of the pin, it needs no grace period.
 	isStaged bool
+}
+
+// proposalHorizon finds a time such that the replica has applied every entry that was proposed before it.
+// Being current does not show that: the log may have uncommitted entries, and after a pause the node's view is old.
+type proposalHorizon struct {
+	appliedUntil monotonic.Time
+	// lastIndex was the end of the log at checkpointAt, which followed previousCheckpointAt.
+	previousCheckpointAt, checkpointAt monotonic.Time
+	lastIndex                          uint64
+}
+
+// observeLog must be called only while the replica is current.
+func (p *proposalHorizon) observeLog(now monotonic.Time, appliedIndex, lastIndex uint64) {
+	if now.Sub(p.checkpointAt) >= checkpointInterval && appliedIndex >= min(p.lastIndex, lastIndex) {
+		*p = proposalHorizon{appliedUntil: p.previousCheckpointAt, previousCheckpointAt: p.checkpointAt, checkpointAt: now, lastIndex: lastIndex}
+	}
 }
 
 func (h *hostedLedger) pinPayload(now monotonic.Time, blob *payload.Blob, isStaged bool) {
@@ -40,11 +60,12 @@ func (h *hostedLedger) pinStoredPayloads(now monotonic.Time, blobs []*payload.Bl
 
 // releasePins drops the pins whose entries the replica has applied, if they exist, and all pins of a former voter.
 func (h *hostedLedger) releasePins(now monotonic.Time) {
-	if h.replica.GetProgress(now).IsCurrent {
+	if progress := h.replica.GetProgress(now); progress.IsCurrent {
 		h.currentAt = now
+		h.horizon.observeLog(now, h.replica.AppliedIndex(), progress.LastIndex)
 	}
 	isVoter := slices.Contains(h.router.config.Directory.Get(h.site).Voters, h.router.getOwnVoter())
-	for h.pins.Len() > 0 && (!isVoter || h.currentAt.Sub(h.pins.Items()[0].pinnedAt) > pinDuration) {
+	for h.pins.Len() > 0 && (!isVoter || h.horizon.appliedUntil.Sub(h.pins.Items()[0].pinnedAt) > pinDuration) {
 		if ended := h.pins.Pop(); isVoter && ended.isStaged {
 			h.router.config.Payloads.Delete(ended.blob.Digest())
 		} else {

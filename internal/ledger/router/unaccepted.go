@@ -35,7 +35,7 @@ func (u *unacceptedPayloads) trackPublish(now monotonic.Time, publish *ledger.Pu
 // sumOtherBytes returns the size of the payloads other than excluded, and removes those whose pins have ended.
 func (u *unacceptedPayloads) sumOtherBytes(now monotonic.Time, excluded message.Digest) (total uint64) {
 	for digest, staged := range *u {
-		if now.Sub(staged.stagedAt) > stageTimeout+pinDuration {
+		if now.Sub(staged.stagedAt) > stageTimeout+maxPinDuration {
 			delete(*u, digest)
 		} else if digest != excluded {
 			total += uint64(staged.size)
