@@ -152,3 +152,8 @@ not review the brokers' harness or new tests. It narrowed the checks marked in b
 - `TestSnapshotIsNotStoredBeforeItsPagesAreDurable` skips the [snapshot at the switch](revised-rules.md), which precedes every message.
 - `TestRollingUpgrade` expects the `settings` event and a robot without a version only from the first release.
 - `TestGoldenDataDirectoriesOpenWhole` gives a follower two heartbeats to apply the leader's last audit event. Any gap still fails it.
+
+## Delay on real processes
+
+One second above 80% CPU load, even the product's own, skipped every late delivery of a run. Now a delivery may be late only by the time for which the lab's
+timer and sync probes stalled in its own seconds. `TestOnlyAStallDuringALateDeliveryExplainsIt` replaces `TestOverloadNeedsEvidence`. It is stricter.

@@ -111,6 +111,8 @@ type Machine struct {
 	MaxFaultLag Milliseconds `json:"max_fault_lag_ms"`
 	// MaxSyncTime is the longest sync of one block that the lab made beside the nodes.
 	MaxSyncTime Milliseconds `json:"max_sync_ms"`
+	// Stalls has, by second, the time for which the lab's own timers and syncs were late.
+	Stalls []Milliseconds `json:"stall_ms_by_second"`
 	// DroppedDatagrams counts those that the kernel dropped because a socket's buffer was full.
 	DroppedDatagrams  uint64 `json:"udp_buffer_drops"`
 	MinAvailableBytes uint64 `json:"min_available_memory_bytes"`

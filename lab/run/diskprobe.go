@@ -12,21 +12,23 @@ const diskProbeInterval = 100 * time.Millisecond
 
 // measureLongestSync overwrites and syncs one block in directory until ctx ends. All nodes
 // of a machine share its disk, so a stall of that disk delays them all, like no real fault.
-func measureLongestSync(ctx context.Context, directory string) (longest time.Duration, err error) {
+func (m *stallMeter) measureLongestSync(ctx context.Context, readTime func() time.Duration, directory string) (longest time.Duration, err error) {
 	file, err := os.CreateTemp(directory, "disk-probe")
 	if err != nil {
 		return 0, err
 	}
 	defer func() { err = errors.Join(err, file.Close(), os.Remove(file.Name())) }()
 	for block := make([]byte, 4096); ctx.Err() == nil; sleepWithContext(ctx, diskProbeInterval) {
-		startedAt := time.Now()
+		startedAt := readTime()
 		if _, err := file.WriteAt(block, 0); err != nil {
 			return 0, err
 		}
 		if err := file.Sync(); err != nil {
 			return 0, err
 		}
-		longest = max(longest, time.Since(startedAt))
+		endedAt := readTime()
+		longest = max(longest, endedAt-startedAt)
+		m.addStall(startedAt+usualSyncTime, endedAt)
 	}
 	return longest, nil
 }

@@ -44,7 +44,7 @@ func (e *execution) buildRecord() *record.Record {
 	gatewayCPU := drained.GatewayCPU - start.GatewayCPU
 	machine.GatewayCPU, machine.DeviceCPU, machine.EmulatorCPU = roundSeconds(gatewayCPU), roundSeconds(recorded.CPU-gatewayCPU), roundSeconds(recorded.EmulatorCPU)
 	machine.MaxTimerLag, machine.MaxFaultLag = report.ToMilliseconds(e.maxTimerLag), report.ToMilliseconds(faultLag)
-	machine.MaxSyncTime = report.ToMilliseconds(e.maxSyncTime)
+	machine.MaxSyncTime, machine.Stalls = report.ToMilliseconds(e.maxSyncTime), e.stalls.listStalls()
 
 	violations := &checker.Violations{}
 	if recorded.MachineCount > 1 {

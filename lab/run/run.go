@@ -50,6 +50,7 @@ type execution struct {
 	startUsage, drainedUsage cluster.Usage
 	readings                 []machineReading
 	maxTimerLag, maxSyncTime time.Duration
+	stalls                   stallMeter
 	isDrained                bool
 	resources                []report.ResourceSample
 }
@@ -128,7 +129,8 @@ func (e *execution) applyLoad(ctx context.Context) error {
 			e.measureResources(0)
 		}
 	})
-	e.maxSyncTime, err = measureLongestSync(loopCtx, e.options.Directory)
+	loop.workers.Go(func() { e.stalls.measureTimerLag(loopCtx, loop.Now) })
+	e.maxSyncTime, err = e.stalls.measureLongestSync(loopCtx, loop.Now, e.options.Directory)
 	<-loopCtx.Done()
 	loop.waitUntilIdle()
 	e.errs = append(e.errs, err)
