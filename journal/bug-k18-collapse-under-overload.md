@@ -25,6 +25,9 @@ Counters in the gateways showed three cycles.
 | The test's flood: gateways' CPU time until all is delivered | 18.2 s at `0865a17` | 0.4 s |
 | 1,500 devices, 500 closures/s for 2 s: recovery, without and with the quotas for safety data and handshakes | 8 s | 5 s |
 
+K39, a flood of 2,000 `normal` publishes a second: with five gateways on a core of their own, closure p99 was 387 and 416 ms, against 914 and 685 ms at `0865a17`.
+With the whole lab on 3 cores it is 1.5 to 2.4 s, against 1.2 to 2.1 s. There the load driver's own timers were up to 0.9 s late, so that case measures the machine too.
+
 ## Failed attempts
 
 - The quota alone kept closures below 3.5 s, but the backlog of broadcasts still grew at the minimum rate.
