@@ -70,6 +70,7 @@ type Endpoint struct {
 	deadline    monotonic.Time
 	lag         health.LocalLag
 	congestion  health.LocalCongestion
+	throttle    throttleDetector
 	nextAlertAt monotonic.Time
 
 	output output

@@ -123,6 +123,7 @@ func (l *Link) addRoundTripSample(now monotonic.Time, ackDelay time.Duration, de
 		l.rtt.HoldInheritedBase(now)
 	}
 	l.rtt.AddSample(now, sample)
+	l.recordThrottleSample(now, sample)
 	if delayLimitedBytes > 0 {
 		l.adjustDelayWindow(now, sample, delayLimitedBytes)
 	}

@@ -36,8 +36,9 @@ type Link struct {
 	// peerInterest is odd while the peer needs the link.
 	peerInterest uint64
 	// failure is an error of Send. It closes the link at the next Flush.
-	failure     error
-	closeReason string
+	failure          error
+	closeReason      string
+	throttleEvidence throttleEvidence
 
 	// Each part uses only parts that precede it. None refers to the Link or the Endpoint, or calls the Handler.
 	connection

@@ -139,6 +139,7 @@ func (l *Link) handleData(now monotonic.Time, packet *frame.Packet) error {
 	switch {
 	case l.state != stateEstablished:
 	case packet.Kinds.Has(frame.Chunk):
+		l.endpoint.throttle.recordChunk(now, packet.Offset)
 		l.endpoint.handler.HandleChunk(now, l, packet.Transfer, packet.Offset, packet.Data)
 	case packet.Kinds.Has(frame.Stream):
 		class := Class(packet.StreamIndex)

@@ -58,6 +58,7 @@ func (l *Link) sendData(now monotonic.Time, class Class) bool {
 	}
 	l.finishPacket(now, &packet, l.path)
 	l.chargeBulkLimits(now, &packet.sentPacket)
+	l.recordPatchBytes(now, &packet.sentPacket)
 	lane.runLength = min(lane.runLength+1, maxRunLength)
 	if class > Control {
 		l.lanes[class-1].runLength = 0

@@ -57,12 +57,16 @@ func (e *Endpoint) shedLeaves(now monotonic.Time) {
 			l.shutDown(now, sheddingReason)
 			l.drainedAt = now.Add(datagram.MaxLifetime)
 		case grant.BytesPerSecond > int64(limits.BytesPerSecond)/2:
-			// The frame is sent twice, because a leaf that missed it would wait for its next poll.
-			l.Close(now, sheddingReason)
-			l.sendClose(now)
-			l.pending = frame.Close
+			l.closeTwice(now)
 		}
 	}
+}
+
+// closeTwice repeats the CLOSE frame, because a leaf that missed it would wait for its next poll.
+func (l *Link) closeTwice(now monotonic.Time) {
+	l.Close(now, sheddingReason)
+	l.sendClose(now)
+	l.pending = frame.Close
 }
 
 // confirmRevocation waits until the packets of a shed link have left the network. It then confirms the

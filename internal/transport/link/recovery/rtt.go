@@ -114,6 +114,9 @@ func (r *RTT) Latest() time.Duration { return r.latest }
 // Smoothed returns the moving average.
 func (r *RTT) Smoothed() time.Duration { return r.smoothed }
 
+// Variation returns the mean deviation of the samples.
+func (r *RTT) Variation() time.Duration { return r.variation }
+
 // Base returns the round-trip time with empty queues.
 func (r *RTT) Base() time.Duration { return min(r.current.getMinimum(), r.previousBase) }
 

@@ -1,0 +1,115 @@
+package link
+
+import (
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/transport/health"
+)
+
+// The delay windows keep the queue of a throttled gateway too short for health.LocalCongestion, while its patches crawl.
+// Unlike the queue of a full radio, that one also delays the answers of the other gateways.
+const (
+	throttleInterval = 3 * health.HeartbeatInterval
+	// A gateway is throttled after throttledIntervalCount consecutive intervals with that evidence.
+	throttledIntervalCount = 2
+	// minThrottleDelay is below the queue that a delay window aims at.
+	minThrottleDelay = 3 * time.Millisecond
+	// A gateway that moves more than 1/throttleRateDivisor of its advertised rate may have filled a working link.
+	throttleRateDivisor = 16
+)
+
+// throttleDetector is an endpoint's state in the interval from startedAt on.
+type throttleDetector struct {
+	startedAt, nextShedAt monotonic.Time
+	// transferredBytes is the sum of the sent and received bytes at startedAt.
+	transferredBytes uint64
+	// patchLinks has the links to leaves that have carried a patch.
+	patchLinks []*Link
+	// idleAt is two intervals after the last part of a large payload to or from any peer.
+	idleAt         monotonic.Time
+	throttledCount int
+}
+
+// throttleEvidence is one link's part of the current interval.
+type throttleEvidence struct {
+	patchBytes int64
+	// usualRTT bounds the samples of a link to a local gateway while this one transfers no large payload. It is 0 until it is known.
+	usualRTT               time.Duration
+	sampleCount, lateCount int
+}
+
+// recordThrottleSample takes each round trip. One that this node has read late is no evidence of a queue.
+func (l *Link) recordThrottleSample(now monotonic.Time, sample time.Duration) {
+	evidence := &l.throttleEvidence
+	evidence.sampleCount++
+	if evidence.usualRTT > 0 && sample > evidence.usualRTT && now.Sub(l.endpoint.deadline) < minThrottleDelay {
+		evidence.lateCount++
+	}
+}
+
+// recordChunk takes each sent or received chunk, and reports whether it is part of a large payload.
+func (d *throttleDetector) recordChunk(now monotonic.Time, offset uint64) (isLarge bool) {
+	if isLarge = offset >= unpacedPayloadBytes; isLarge {
+		d.idleAt = now.Add(2 * throttleInterval)
+	}
+	return isLarge
+}
+
+// recordPatchBytes takes each sent packet with data.
+func (l *Link) recordPatchBytes(now monotonic.Time, packet *sentPacket) {
+	if len(packet.chunk.data) == 0 || !l.endpoint.throttle.recordChunk(now, packet.chunk.offset) || !l.hasLeaf() {
+		return
+	}
+	if l.throttleEvidence.patchBytes == 0 {
+		l.endpoint.throttle.patchLinks = append(l.endpoint.throttle.patchLinks, l)
+	}
+	l.throttleEvidence.patchBytes += int64(packet.cost)
+}
+
+// shedSlowPatches closes the links on which a throttled gateway sends a patch at under half of the leaf's rate.
+// A leaf then resumes the transfer at its standby, and returns only when it is idle.
+func (e *Endpoint) shedSlowPatches(now monotonic.Time) {
+	previous := e.throttle
+	elapsed, transferredBytes := now.Sub(previous.startedAt), e.counters.SentBytes+e.counters.ReceivedBytes
+	if elapsed < throttleInterval {
+		return
+	}
+	e.throttle = throttleDetector{startedAt: now, nextShedAt: previous.nextShedAt, transferredBytes: transferredBytes, idleAt: previous.idleAt}
+	isRateLow := int64(transferredBytes-previous.transferredBytes) < scaleRate(int64(e.local.Capabilities.BytesPerSecond), elapsed)/throttleRateDivisor
+	if e.evaluateLocalGateways(now >= previous.idleAt) && len(previous.patchLinks) > 0 && isRateLow && !e.lag.IsLagging(now) {
+		e.throttle.throttledCount = previous.throttledCount + 1
+	}
+	isThrottled := e.throttle.throttledCount >= throttledIntervalCount && now >= previous.nextShedAt
+	for _, l := range previous.patchLinks {
+		if isThrottled && l.state == stateEstablished && l.throttleEvidence.patchBytes < scaleRate(int64(l.Capabilities().BytesPerSecond), elapsed)/2 {
+			l.closeTwice(now)
+			e.throttle.nextShedAt = now.Add(health.ReturnHold)
+		}
+		l.throttleEvidence.patchBytes = 0
+	}
+	if e.throttle.nextShedAt != previous.nextShedAt {
+		e.logger.Warn("this gateway's network link is much slower than its advertised rate; moving its transfers to other relays")
+	}
+}
+
+// evaluateLocalGateways ends the interval, and reports whether most answers of each other gateway of the site were late.
+// That needs two of them, because one may have a queue of its own.
+func (e *Endpoint) evaluateLocalGateways(isIdle bool) (areAllLate bool) {
+	lateCount, promptCount := 0, 0
+	for _, l := range e.gateways {
+		evidence := &l.throttleEvidence
+		switch {
+		case !l.JoinsLocalGateways() || evidence.sampleCount == 0:
+		case 3*evidence.lateCount >= 2*evidence.sampleCount:
+			lateCount++
+		default:
+			promptCount++
+		}
+		if isIdle {
+			evidence.usualRTT = l.rtt.Smoothed() + max(minThrottleDelay, 2*l.rtt.Variation())
+		}
+		evidence.sampleCount, evidence.lateCount = 0, 0
+	}
+	return lateCount >= 2 && promptCount == 0
+}

@@ -1,0 +1,42 @@
+package link
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/transport/credit"
+)
+
+// A queue of 5 Mbit/s is either on the gateway's own link or on the radio, and four robots fetch patches through it.
+func TestOnlyAThrottledGatewayShedsItsPatches(t *testing.T) {
+	for _, isGatewayThrottled := range []bool{true, false} {
+		n := newNetwork(t, 1)
+		gateway, queue := n.addNode("a-gateway", gatewayProfile), &bottleneck{bytesPerSecond: 5 * megabit}
+		for index := range 2 {
+			neighbor := n.addNode(fmt.Sprint("a-neighbor", index), gatewayProfile)
+			n.connect(gateway, neighbor)
+			if isGatewayThrottled {
+				neighbor.pathBottlenecks = map[*node]*bottleneck{gateway: queue}
+			}
+		}
+		var robots []*node
+		for index := range 4 {
+			robots = append(robots, attachLeaf(n, fmt.Sprint("a", index), robotProfile, gateway))
+			robots[index].pathBottlenecks = map[*node]*bottleneck{gateway: queue}
+		}
+		n.runFor(credit.ReclaimDelay + time.Second)
+		var links []*Link
+		for _, robot := range robots {
+			gateway.startTransfer(robot, Bulk, 1<<30)
+			links = append(links, gateway.findLink(robot))
+		}
+		n.runFor(1200 * time.Millisecond)
+		if !isGatewayThrottled {
+			n.runFor(10 * time.Second)
+		}
+		for _, link := range links {
+			checkEqual(t, fmt.Sprintf("with isGatewayThrottled %t, the link is closed", isGatewayThrottled), link.state != stateEstablished, isGatewayThrottled)
+		}
+	}
+}
