@@ -8,3 +8,6 @@ the outage, so a site with one gateway got its payloads over the WAN. The slower
 **Fix.** The exclusions end as soon as the primary is fresh. Devices of earlier releases keep the old rule.
 
 **Test.** `TestLocalRelayIsDialedAgainWhenTheLedgerIsBack`.
+
+**Open.** Of the five seeds that `outages.md` lists, four now pass, but the generator has changed. Seed 3210857 misses by 0.5 s: a site's only gateway pauses just
+after a burst of images, and its scanners fetch them over a shared WAN. `TestPauseOfTheOnlyGatewayAddsAtMostTwoSecondsToATransfer` is the expected failure.

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"time"
@@ -8,6 +9,9 @@ import (
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
+
+// defaultMaxCatchUpTime is several times what the largest backlog of a scenario needs.
+const defaultMaxCatchUpTime = 15 * time.Second
 
 // peer is what the client has seen of one target of the message that is being checked.
 type peer struct {
@@ -249,8 +253,8 @@ func (m *messageCheck) observeExpiry(observation *Observation) {
 
 // checkCatchUp checks that a target that returned long before the end of retention could still get the message.
 func (m *messageCheck) checkCatchUp(node int) {
-	limit, state, target := m.scenario.Expect.MaxCatchUpTime, m.peers[node].state, &m.scenario.Nodes[node]
-	if limit == nil || state != StatePending && state != StateExpired {
+	limit, state, target := cmp.Or(m.scenario.Expect.MaxCatchUpTime, new(defaultMaxCatchUpTime)), m.peers[node].state, &m.scenario.Nodes[node]
+	if state != StatePending && state != StateExpired {
 		return
 	}
 	end := min(m.getEarliestExpiry(), m.timeline.End)

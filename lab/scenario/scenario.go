@@ -305,7 +305,7 @@ type Expect struct {
 	PendingAfterDrain     *int
 	MinClosureSamples     int
 	RequiredRefusals      []string
-	// MaxCatchUpTime is how long a device without faults may take to confirm its backlog. Only random runs set it.
+	// MaxCatchUpTime is how long a device without faults may take to confirm its backlog. Random runs set it below the checker's default.
 	MaxCatchUpTime *time.Duration
 }
 

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kernwick/kernwick/lab/report"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
@@ -32,6 +33,19 @@ func getSeedCount(t *testing.T, defaultCount int) int {
 	return count
 }
 
+func executeScenario(t *testing.T, loaded *scenario.Scenario) *report.Report {
+	t.Helper()
+	simulation, err := newSimulation(loaded, Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	result, err := simulation.executePlan(t.Context(), loaded.BuildPlan())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return result
+}
+
 // Each scenario runs with consecutive seeds, from its own on.
 func TestFaultScenariosPass(t *testing.T) {
 	t.Parallel()
@@ -47,15 +61,7 @@ func TestFaultScenariosPass(t *testing.T) {
 			loaded.Seed += uint64(offset)
 			t.Run(fmt.Sprintf("%s/%d", name, loaded.Seed), func(t *testing.T) {
 				t.Parallel()
-				simulation, err := newSimulation(loaded, Options{})
-				if err != nil {
-					t.Fatal(err)
-				}
-				result, err := simulation.executePlan(t.Context(), loaded.BuildPlan())
-				if err != nil {
-					t.Fatal(err)
-				}
-				if !result.Passed {
+				if result := executeScenario(t, loaded); !result.Passed {
 					t.Errorf("%s\nreplay: kernwick lab sim scenarios/%s --seed %d",
 						strings.Join(slices.Concat(result.Failures, result.ViolationDetails), "\n"), name, loaded.Seed)
 				}

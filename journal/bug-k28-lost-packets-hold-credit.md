@@ -1,0 +1,26 @@
+# Delays that the buffer limit forces (K28, K32, K37): open
+
+The simulator found them. In each, P3 works against P5: a sender cannot tell a lost packet from a late one, so it holds its credit for 1 s.
+
+## Loss without a fault (K37, K32)
+
+A robot's 64 KiB must hold one round trip and one second of lost packets: rate × (25 ms + loss × 1 s). At 4% loss that allows 1.0 MB/s with the
+whole buffer, and the primary has 57 KB of it. A trace shows 53 KB in use throughout, 20 to 40 KB of it for lost packets, and 0.7 MB/s.
+At 10% the bound is 0.52 MB/s, about half of the link, so no sender that keeps P3 can keep P5 for a long transfer. Redundancy would not help, because a lost copy holds credit too.
+Only a larger buffer or a shorter packet lifetime would.
+
+## A failover during a transfer (K28)
+
+The failed primary's window stays reserved for 1.4 s. Its successor has 3.5 to 10 KB, which the closures alone fill, and the backlog then needs up to 2 s more.
+
+| Attempt, on seeds 1 to 40 of `lossy-failover.yaml` | Seeds that miss P5 | Largest excess |
+|---|---|---|
+| None | 8 | 1.22 s |
+| A busy window of at most 52 ms of the robot's rate | 4 | 0.88 s |
+| A busy window that follows the round trip and the lost packets | 7 | 1.04 s |
+
+The fixed limit was not kept. It slows every lossy transfer, and so made one seed miss by 0.88 s although that robot's relay had not failed.
+
+## Tests
+
+`lab/sim/known_delays_test.go` has the expected failures.
