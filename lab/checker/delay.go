@@ -12,7 +12,7 @@ import (
 const (
 	// MaxAddedDelay is what P5 lets faults add to the delay that the scenario forces on a healthy device.
 	MaxAddedDelay = 2 * time.Second
-	// bulkPacingFactor multiplies the forced delay of a bulk message, which must leave the queues of a shared link empty.
+	// bulkPacingFactor multiplies the time for which a bulk message waits for the transmission of bulk data, which must leave the queues of a shared link empty.
 	bulkPacingFactor = 2
 )
 
@@ -46,10 +46,10 @@ func (m *messageCheck) recordDelay(node int, delay time.Duration) {
 func (c *Checker) checkDelays() {
 	worst := map[int]slowDelivery{}
 	for site, delays := range c.slowDeliveries {
-		c.runReferenceSchedule(site, func(finished delivery, confirmedAt time.Duration) {
+		c.runReferenceSchedule(site, func(finished delivery, confirmedAt, bulkTime time.Duration) {
 			slow := slowDelivery{finished, delays[finished], confirmedAt - finished.publish.At}
 			if slow.traffic.Priority == message.Bulk {
-				slow.forcedDelay *= bulkPacingFactor
+				slow.forcedDelay += (bulkPacingFactor - 1) * min(bulkTime, slow.forcedDelay)
 			}
 			previous := worst[slow.publish.Index]
 			if added := slow.getAddedDelay(); added > MaxAddedDelay && cmp.Or(cmp.Compare(added, previous.getAddedDelay()), previous.node-slow.node) > 0 {

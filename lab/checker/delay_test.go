@@ -87,6 +87,10 @@ func TestDelayLimitFollowsTheScenario(t *testing.T) {
 			f.plan.Publishes[0].At = 0
 			f.addFault(scenario.ActionWipe, 2*second, 2500*millisecond, robotC)
 		}},
+		{"small bulk message behind a normal message of another sender", 10 * second, func(f *fixture) {
+			f.enlargeFirstMessage(message.Normal, otherSender)
+			f.scenario.Traffic[0].Priority = message.Bulk
+		}},
 		{"bulk message of 1 s", 9 * second, func(f *fixture) {
 			f.scenario.Traffic[0].Priority, f.plan.Publishes[2].Size = message.Bulk, 1_000_000
 		}},

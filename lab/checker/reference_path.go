@@ -19,6 +19,8 @@ type arrival struct {
 	// latency is the time that its payload and its receipts spend between the sender's ledger and the relays of the site.
 	latency  time.Duration
 	isRemote bool
+	// wanBulkTime is how long it has waited for bulk messages on the WAN, itself included.
+	wanBulkTime time.Duration
 }
 
 // listArrivals returns the messages to site, ordered by the time at which their sender's order, the quorums and the routes let them leave.
@@ -52,7 +54,7 @@ func (c *Checker) listArrivals(site int) (arrivals []arrival) {
 				}
 				readyAt = c.skipIntervals(readyAt, obstacles) + c.computeFanOutTime(sent.publish)
 			}
-			arrivals = append(arrivals, arrival{remaining[0], readyAt, wanRoundTrip + commitTime, origin != site})
+			arrivals = append(arrivals, arrival{siteSummary: remaining[0], at: readyAt, latency: wanRoundTrip + commitTime, isRemote: origin != site})
 			remaining = remaining[1:]
 		}
 	}

@@ -24,11 +24,14 @@ type tokenBucket struct {
 	// availableBytes is as of the step before nextRefillAt. The last datagram of a step may make it negative.
 	availableBytes float64
 	nextRefillAt   time.Duration
+	// rate is that of the last refill. bulkSeconds is the time that bulk messages have taken so far.
+	rate, bulkSeconds float64
 }
 
 func (b *tokenBucket) isEmptyAt(now time.Duration) bool {
 	if now >= b.nextRefillAt {
-		b.availableBytes, b.nextRefillAt = min(b.availableBytes, 0)+b.computeRate(now)*referenceStep.Seconds(), now+referenceStep
+		b.rate = b.computeRate(now)
+		b.availableBytes, b.nextRefillAt = min(b.availableBytes, 0)+b.rate*referenceStep.Seconds(), now+referenceStep
 	}
 	return b.availableBytes <= 0
 }
@@ -40,7 +43,7 @@ type referenceSchedule struct {
 	*Checker
 	site        int
 	now         time.Duration
-	handleFinal func(finished delivery, confirmedAt time.Duration)
+	handleFinal func(finished delivery, confirmedAt, bulkTime time.Duration)
 
 	wan, radio, relays tokenBucket
 	// links is by node, and streams by node and sender.
@@ -53,8 +56,8 @@ type referenceSchedule struct {
 }
 
 // runReferenceSchedule calls handleFinal when a node of site has all of a message, or the message has expired.
-// It does so again after the node has lost its disk.
-func (c *Checker) runReferenceSchedule(site int, handleFinal func(finished delivery, confirmedAt time.Duration)) {
+// It does so again after the node has lost its disk. bulkTime is the part of the delay that was spent on transmitting bulk messages.
+func (c *Checker) runReferenceSchedule(site int, handleFinal func(finished delivery, confirmedAt, bulkTime time.Duration)) {
 	r := &referenceSchedule{Checker: c, site: site, handleFinal: handleFinal, links: map[int]*tokenBucket{}, streams: map[[2]int]*referenceStream{}}
 	r.promotedRunLengths = map[int]int{}
 	r.wan.computeRate = func(time.Duration) float64 { return c.computeWANRate() }
@@ -178,11 +181,12 @@ func (r *referenceSchedule) sendDatagram(stream *referenceStream) (isLastPart bo
 }
 
 func (r *referenceSchedule) finishMessage(stream *referenceStream) {
-	sent := stream.popMessage()
+	sent, bulkTime := stream.popMessage()
 	if stream.node == wanIngress {
+		sent.wanBulkTime = bulkTime + r.computeFanOutTime(sent.publish)
 		r.enqueueForTargets(sent)
 		return
 	}
 	class := r.scenario.Nodes[stream.node].Class
-	r.handleFinal(delivery{sent.summary, stream.node}, r.now+sent.latency+r.computeRoundTrip(class)+r.computeSyncTime(class))
+	r.handleFinal(delivery{sent.summary, stream.node}, r.now+sent.latency+r.computeRoundTrip(class)+r.computeSyncTime(class), sent.wanBulkTime+bulkTime)
 }

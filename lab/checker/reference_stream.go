@@ -2,6 +2,7 @@ package checker
 
 import (
 	"slices"
+	"time"
 
 	"github.com/kernwick/kernwick/internal/model/message"
 )
@@ -18,26 +19,39 @@ const (
 // maxPromotedRunLength gives normal messages a third of a link beside promoted ones, because one sender must not block another.
 const maxPromotedRunLength = 2
 
+// maxBucketCount covers a link, the relays and the radio.
+const maxBucketCount = 3
+
 // referenceStream is what one node still lacks of one sender in the reference schedule.
 type referenceStream struct {
 	node    int
 	buckets []*tokenBucket
 	backlog []*arrival
+	// initialBulkSeconds has, for each message of backlog, the bulkSeconds of each bucket at its arrival.
+	initialBulkSeconds [][maxBucketCount]float64
 	// sentBytes is of the first message of backlog, and counts has the size of backlog by priority.
 	sentBytes int
 	counts    [message.Bulk + 1]int
 }
 
 func (s *referenceStream) pushMessage(sent *arrival) {
-	s.backlog = append(s.backlog, sent)
+	var bulkSeconds [maxBucketCount]float64
+	for index, bucket := range s.buckets {
+		bulkSeconds[index] = bucket.bulkSeconds
+	}
+	s.backlog, s.initialBulkSeconds = append(s.backlog, sent), append(s.initialBulkSeconds, bulkSeconds)
 	s.counts[sent.traffic.Priority]++
 }
 
-func (s *referenceStream) popMessage() *arrival {
-	first := s.backlog[0]
-	s.backlog, s.sentBytes = s.backlog[1:], 0
+// popMessage also returns the longest time for which one of the buckets has carried bulk messages since the arrival of first.
+func (s *referenceStream) popMessage() (first *arrival, bulkTime time.Duration) {
+	for index, bucket := range s.buckets {
+		bulkTime = max(bulkTime, time.Duration((bucket.bulkSeconds-s.initialBulkSeconds[0][index])*float64(time.Second)))
+	}
+	first = s.backlog[0]
+	s.backlog, s.initialBulkSeconds, s.sentBytes = s.backlog[1:], s.initialBulkSeconds[1:], 0
 	s.counts[first.traffic.Priority]--
-	return first
+	return first, bulkTime
 }
 
 // sendDatagram charges the next part of the first message to the buckets.
@@ -47,6 +61,9 @@ func (s *referenceStream) sendDatagram() (isLastPart bool) {
 	s.sentBytes += size
 	for _, bucket := range s.buckets {
 		bucket.availableBytes -= float64(size)
+		if s.backlog[0].traffic.Priority == message.Bulk {
+			bucket.bulkSeconds += float64(size) / bucket.rate
+		}
 	}
 	return size == remainingBytes
 }
