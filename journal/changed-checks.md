@@ -157,3 +157,13 @@ not review the brokers' harness or new tests. It narrowed the checks marked in b
 
 One second above 80% CPU load, even the product's own, skipped every late delivery of a run. Now a delivery may be late only by the time for which the lab's
 timer and sync probes stalled in its own seconds. `TestOnlyAStallDuringALateDeliveryExplainsIt` replaces `TestOverloadNeedsEvidence`. It is stricter.
+
+## Deadlines of the lab's checker
+
+A model review found these rules too wide. All became stricter, and `lab/checker/deadline_test.go` and `delay_test.go` have a case for most.
+
+- A fault no longer excuses a delivery that was overdue before it. The outage of an unresolved site excuses only a message that expires within 5 s of it.
+- A rejected `safety` publish or closure needs a cause. `TestRejectionIsAMiss` therefore has a full disk now.
+- A closure in a site of healthy robots must clear within 2 s. The 5 s after an outage are exempt, because no zone is clear just after a cold start: 10 of 3,000 random runs showed that.
+- Every scenario bounds a catch-up, at 15 s. After a fault of a voter, expiry is bounded by the outages plus 30 s.
+- Only the transmission of `bulk` data counts twice. That made 1 of 299 random runs fail (seed 202), whose payload first crosses a slow WAN to borrowed voters.
