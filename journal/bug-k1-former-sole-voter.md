@@ -20,3 +20,14 @@ are exactly those of a new fleet, which must start. `TestCutOffGatewaysWithoutAn
 
 **Tests.** `TestWipedFirstVoterRejoinsAGrownGroup` now cuts the voter off under load, with the history checked. `TestRandomFaults` now grows groups of one and two voters.
 Also `TestSoleVoterWithoutARosterYieldsHoweverLongItsLogIs` and `TestGatewayWithEmptyDataKnowsTheVotersWithoutAnyPeer`.
+
+## Model review
+
+A model review that did not write the argument read the code, and ran nothing. The fixes are untested.
+
+**The argument does not hold for empty directories.** The two histories are equal, but no promise requires a new fleet to start unattended.
+
+- **Empty directory:** begin a history from empty logs only on an explicit, audited command that leaves no file (`consensus/coldstart.go`, `ledger/firstboot.go`, a route beside `sites recover`).
+  Cost: one step for each new site, and after the loss of all its disks. Existing installation scripts need that step.
+- **Directory restored by copying files:** `provenance.isCopy` already tells it from a power cut. Let a sole voter with that mark wait for the same command.
+- **Snapshot of the whole machine:** the argument holds. It equals a power cut of a fleet with one gateway, and waiting would stop deliveries after each of those.

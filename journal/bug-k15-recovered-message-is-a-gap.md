@@ -10,3 +10,13 @@ That device gets a gap notice, and stays `pending`. No receipt is false.
 | Drop the uncommitted tail | The survivor cannot tell it from entries that the lost voters had committed and confirmed. |
 
 Only the sender knows whether B is still valid, so it must publish it again. The early expiry of messages with unresolved sites likewise [prevents a false receipt](unresolved-sites.md).
+
+## Model review
+
+A model review that did not write the argument read the code, and ran nothing. The fixes are untested.
+
+**The argument holds for the gap.** Once a device has handled C, delivering B breaks the order, and the survivor cannot know that B was uncommitted.
+
+**It does not cover the early expiry.** A false receipt is prevented by ignoring claims; reporting `expired` before the retention ends is not needed for that.
+Let `expireLateTargets` in `ledger/history.go` mark those deliveries so that they take no further receipt, and leave them `pending` until their retention ends.
+Cost: a flag in the snapshot, under the revised rules, and their payloads stay that long. The outcome can still be `failed` with `history_lost` at once.

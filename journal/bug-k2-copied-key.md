@@ -17,3 +17,18 @@ A machine fingerprint would separate them for new nodes, but robots cannot be up
 This argument does not cover a copy beside a reachable original. Withholding every receipt for 3.5 s after a start from a new address would end that case, and was not tried: other sites' ledgers take receipts without the registration.
 
 - **Tests:** `TestCopyAtTheAddressOfARunningRobotWaitsUntilThatHasNoValidState`; `TestCopyOfASilentRobotConfirmsNothing` is an expected failure.
+
+## Model review
+
+A model review that did not write the argument read the code, and ran nothing. The fixes are untested.
+
+**The argument holds for a copy at the silent original's address, but needs another pair of histories.** Refusing a start with a new disk and address costs only an operator's approval.
+An ordinary reboot and a disk image at the same address are also equal, and refusing both would end the receipts of every rebooted robot. Four parts are not covered:
+
+- **The clearance of a message lacks the partial fix.** Only `readZoneClearance` calls `computePredecessorTimeout`, so a copy at the same address clears by a message at once.
+  Add that wait in `ledger/clearance.go`. Cost: 1.02 × `max_staleness` after each restart.
+- **The exemption after 5 s of silence is a false clear that was kept for a delay.** Delete the `IsUnreachable` branch in `ledger/incarnations.go`.
+  Cost: a robot that returns within 1.02 × `max_staleness` of a close blocks until then, as a silent robot outside the zone already does.
+- **A copy beside a reachable original:** let `siteView.ReportClaim` in `relay/replication/receipts.go` withhold a session's claims until the ledger has confirmed that its start is past `UnprovenUntil`.
+  That covers other sites, as it does for `Duplicates`, and the replay repeats the claims. Cost: receipts 3.5 s later after a change of address, and none from a new start while its ledger is down.
+- **A copy at another IP address, beside a silent original:** count that start only after an audited approval. Cost: an operator's step whenever a robot restarts with a new DHCP address.

@@ -14,3 +14,13 @@ The two cannot tell this from the case in which the restarted voter has an old d
 Resuming would lose those, so both cases wait. `TestRolledBackVoterDoesNotElectALaggingPeer` and `TestRestartedVoterDoesNotFormAMajorityWithADeposedLeader` play the second.
 
 **Tests.** `TestInterruptedForcedRecoveryResumesOnceEveryVoterRuns`, and `TestRandomFaults` without the repetition.
+
+## Model review
+
+A model review that did not write the argument read the code, and ran nothing. The fixes are untested.
+
+**The argument holds after a crash, and for a cold start without one voter,** given that a disk may be old: resuming loses accepted messages in one history, and waiting breaks P5 in the other.
+
+**It does not cover an orderly restart,** as in an upgrade. A voter that stops can first cease to vote, and then send its term and last position to its peers.
+A peer that has kept running then knows that the old run committed nothing further. It can accept one new run with that term and log in its place (`consensus/identity.go`, `resumption.go`).
+Cost: a new message, and a change of membership without the old quorum, which `TestRandomFaults` must cover. It does not help if the message is lost.

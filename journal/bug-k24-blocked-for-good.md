@@ -7,3 +7,14 @@
 - **Cost:** a faulty leaf can restart the site's feeds once for each resumption. It could already void the inherited state.
 - **Still open:** if two machines have each run alone with one key, the robot blocks until it has a new key. A robot that boots after its copy and a replaced controller that boots on a workbench leave the same history, so ending the duplicate in both would be a false clear in one.
 - **Tests:** `TestOneDeviceRaisesTheEpochOnlyOnce`, `TestOneDeviceCannotRaiseTheEpoch`.
+
+## Model review
+
+A model review that did not write the argument read the code, and ran nothing. The fixes are untested.
+
+**The argument holds against ending the duplicate automatically.** It does not show that a new key is needed.
+
+- **Two machines that ran alone:** an audited operation can name the real start and state that the other machine is off. It would set `Original` and clear `FormerOriginal` and `IsAmbiguous` in `ledger/duplicates.go`.
+  Cost: one more statement that clearance trusts. A copy that returns is detected again.
+- **The epoch is only partly fixed.** After two losses, one device may have epoch E1 and another a later E2. If E1 is reported first, it takes the only raise, and `checkWitnessedMessage` never follows E2.
+  That device stays `pending`. Allow one raise for each member, within `maxEpochRaiseCount` and `maxWallClockEpoch`. Cost: each faulty leaf can restart the feeds once.

@@ -24,3 +24,15 @@ A withdrawn message is `refused` if the ledger got no earlier receipt for it.
 It draws no late cursors: its applications have no decoder, so a message behind one of their gaps can never be fetched.
 
 Tests: `TestBareIDDoesNotApplyAGapAfterAWipe`, `TestCursorThatDropsAGapDoesNotStateThatItIsHandled`, and `internal/device/inbox/unverified_test.go`.
+
+## Model review
+
+A model review that did not write the argument read the code, and ran nothing. The fixes are untested.
+
+**Neither remainder is proved.**
+
+- **Late cursor:** the inputs differ. A wiped node gets an incarnation above 1 in `Registered` although its disk is new. Such a node can withhold its claims until the first subscription or commit
+  (`inbox/uplink.go`, with a marker as in `unverified.go`). Cost: a wiped node whose application never starts stays `pending`.
+  The present receipt does mean that the message is stored and decoded. What fails is that the application can read it.
+- **Cursor of a lost history:** the safe answer needs no end of every epoch. Let a position vouch only for its own epoch, and pass earlier epochs that this disk has not handed over to `NoteUnverified`.
+  Cost: after a wipe, messages from before the sender's last change of epoch are not confirmed again. Storing the last position of each recent epoch in `cursor.go` would remove most of that cost.

@@ -13,3 +13,15 @@ declares its history lost. A voter that catches up with a live ledger marks its 
 are bit for bit an ordinary cold start or a first boot. They still need a witness, as does a file system without birth times.
 
 **Tests.** `TestColdStartFromCopiedFilesCountsAsLostHistory`. `TestRestoredVolumesWithoutAWitnessCountAsLostHistory` is an expected failure.
+
+## Model review
+
+A model review that did not write the argument read the code, and ran nothing. The fixes are untested.
+
+**The histories are equal only for snapshots of whole machines, and even there the argument is incomplete.** Closing the zones after each cold start costs availability, but breaks no promise.
+
+- **Empty disks:** they differ from a first boot if the node records outside `data` that it has run. `daemon/known_rosters.go` writes its file only after a change of topology.
+  Add each ledger's last epoch to such a file, and report it through `reportLostEpoch` if the log lacks it. Cost: one sync for each cold start.
+- **Restores of `data` in place, or of its volume alone:** also record the sequence of the last close there, before the close is answered. Cost: one more sync for each close.
+- **Whole machines, and backups of earlier releases:** call `closeZonesForRecovery` at each cold start, without the rest of `invalidateInheritedState`, which would expire messages early.
+  Cost: an operator releases `recovery` after each power cut. A site setting could let an operator waive that.

@@ -39,3 +39,16 @@ A relay holds 8 B for each archived claim, and each distinct old claim with its 
 
 Tests: `TestClaimsAreKeptUntilTheirMessagesArePurged`, `TestEveryClaimOfAnUnpurgedMessageIsReplayed`, `TestClaimsThatADeviceMayForgetOutlastItsSession`, `TestDeviceLearnsWhichOfItsClaimsArePurged`,
 `TestOldClaimsOutlastARestartOfTheRelayUntilTheirPurge`, `TestStoredClaimsOfADuplicateOrReplacedMemberAreDropped`.
+
+## Model review
+
+A model review that did not write the argument read the code, and ran nothing. The fixes are untested.
+
+**The argument holds once the robot and every relay have forgotten a claim.** "Nor can a relay prevent the forgetting" does not cover keeping the claim on relays.
+
+- **A relay crashes before its write, or is lost:** withhold only those offers that could push a claim beyond 64 runs before two relays of the site, or the ledger, have it durably (`relay/offer.go`).
+  That waits for local disks, and not for the WAN or the application. Cost: a sync and a local round trip for up to 63 offers of such a sender, and a fallback for a site with one working disk.
+- **The released C leaf** keeps 16 runs, fewer than the 24 after which a relay writes. Write each claim of a device that may forget at once. Cost: more writes.
+- **A commit while detached:** the argument holds for `applied`, since a later claim does not tell a committed message from a released one.
+- **A new start must confirm again:** the argument holds for that message, but the zone need not stay blocked. A new closure is the robot's latest run.
+  The clearance could name this cause, so that the sender publishes again (`ledger/clearance.go`). Cost: one more cause in the API.
