@@ -126,44 +126,62 @@ not review the brokers' harness or new tests. It narrowed the checks marked in b
 | A site can span machines, each with a fixed share of its radio; a stalled leaf's downlink no longer drops reordered datagrams | Runs on several machines are not comparable |
 | `steady_closure_p99_ms` omits 10 s after a device's fault | A new, more lenient figure. `closure_p99_ms` is unchanged, and the targets refer to it. |
 
-## Fixes of the device
+## Fifth model review: since `0865a17`
+
+Another model that wrote none of the changes read the differences in the tests, checkers and tools that existed at `0865a17`. No scenario changed.
+It ran only the tests that it restored or tried in their earlier form, and omits renames and added cases.
+
+### Weaker, and restored
+
+| Check | Change | Now |
+|---|---|---|
+| `TestEstablishedLinksSurviveInARingOfOneWayLinks` | [Links its gateways first](bug-ring-test-needed-leftover-links.md) | The earlier workload fails, and is kept as an expected failure of K35. At `0865a17` it passed with seed 1, and failed with seeds 2 to 6. |
+| `TestAnotherSiteServesDevicesWhoseGatewaysAreDead` | Selected by name, so nothing limited the delay of a selection by class | Both. By class, every robot confirms within the same limits, and the message is `complete` once their ledger returns. |
+| `TestExpiryWithAnUnresolvedSiteReleasesLaterMessages` | Selected by name | Both. The message by class is delivered, and stays `pending`. |
+| `TestWipedFirstVoterRejoinsAGrownGroup` | Checks the history under load, but lost the case without a partition | That case is restored, with the history checked |
+
+### Changed with the product
+
+| Check | Documented behavior that it follows |
+|---|---|
+| Checker: outcomes; e2e: `addSite`; the archive's fixtures | A message is not `complete` while [a site is unverified](bug-history-2-outdated-roster.md). The checker accepts that only near a fault or the publish. |
+| `TestEmptyRequireIsRejectedIfNoUnresolvedSiteCanMatch`, `TestSuccessorsOfARejectedPublishAreNotHeld` | A gossiped roster no longer rejects a publish, so they name their own site |
+| `TestColdStartNeedsEveryVoter`, `TestColdStartWaitsLongerTheLessCertainItsNeed` | **Less available:** 4 of 5 voters no longer resume |
+| Checker: `never_clear` | A removed robot blocks every zone. A clear answer beside one is now a violation. |
+| Eight tests in `ledger/zone_test.go` | [Robots outside the zone](bug-k3-robot-outside-zone.md) must confirm or become stale. The limits are unchanged. |
+| `TestRobotWithoutZoneStateNeedsThePayload` | Only [the release that opens the zone](bug-zones-17-early-reopening.md) sets the reopening |
+| `TestLastRunsOutlastAPurge` | [Claims are kept](bug-ledger-2-forgotten-receipts.md) until a purge notice. Their bound is tested only after one. |
+| `TestCursorRecordsGapsWithinABound` | Gaps are no longer merged, which was the bug |
+| Cursor texts in `local`, `spool` and `lab/application`; `TestEachStepOfAWriteIsSyncedBeforeTheNext` | The suffix [`:handled`](bug-k5-bare-cursor.md), and further syncs. All are still exact. |
+| C leaf: restart, many senders | They acknowledge their files first, since a start repeats the others. `RepeatsAnUnacknowledgedFile` has that case. |
+| The ledger's fixture | It starts with the [revised rules](revised-rules.md). **The earlier rules lose most unit tests,** and keep the replay of a released log and the rolling upgrade. |
+| `TestResolveSeesAcknowledgedPositions`, `TestTransferKeepsTheSettingsOfADeviceWithItsOwnKey`, `Example_door` | New fields, a new instruction, and `RequireClosure` |
+
+### As strict
 
 | Check | Change |
 |---|---|
-| `TestOldRunsAreDroppedOnlyAfterTheyWereSent` | It required that sent claims are forgotten, which [lost receipts](bug-ledger-2-forgotten-receipts.md). As `TestLastRunsOutlastAPurge` it makes the same assertion after a purge notice. |
-| `TestUnavailableDecoderDelaysOnlyItsSender` | It required that a gap never replaces a message without a verdict, which [blocked a sender](bug-devices-8-expired-without-verdict.md). It no longer sends the gap; `TestGapReplacesAMessageWithoutAVerdict` does. |
-| Three tests of `local` and `spool` that compare a cursor's text, and `TestEachStepOfAWriteIsSyncedBeforeTheNext` | They expect the suffix [`:handled`](bug-k5-bare-cursor.md), and the syncs of the file `owner`. |
+| `TestGoldenDataDirectoriesOpenWhole` | Reads both rosters first, and gives a follower two heartbeats. Without them it fails on a true gap at the end of that follower's audit log, which no promise excludes. |
+| `TestSnapshotIsNotStoredBeforeItsPagesAreDurable` | Skips the snapshot at the switch, which has no message |
+| `TestRollingUpgrade` | Expects the `settings` event and a robot without a version only from `77f2f04` |
+| `TestRepeatedImportRecoversTheKeysOfAnInterruptedOne`, `TestRejectionIsAMiss`, `TestGrowthComparesTheWindowsOverAllMachines` | Another fault interrupts the import; the rejections now have a cause, or count as violations |
+| `TestAnUnknownPublishIsResolvedBeforeTheSendersNext` | Its gateway rejects `cancel`, like a released one |
+| `TestCopiesOfAMutationShareACallIDThatARetryDoesNot` | The second gateway answers after the first copy has arrived |
+| Planted defects | Two anchors moved |
+| Fixtures of `client`, `api`, `audit` and `dashboard`; reserved ports | No assertion changed |
+| Testers' scripts of the C leaf and of a decoder | One waits until the claims file exists. The other allows 2 s for the next poll, where the bug lasted over 75 s. |
 
-## The reopening of a zone
+### Stricter
 
-`TestRobotWithoutZoneStateNeedsThePayload` expected the payload of [a release that left the zone closed](bug-zones-17-early-reopening.md). Both of its releases now have a payload, and it expects that of the last.
-
-## Targets in other sites
-
-[A gossiped roster no longer decides](bug-history-2-outdated-roster.md) that a silent site has no further target.
-
-- The lab's checker expects `pending`, or `failed` after the expiry, instead of `complete` while a message to other sites has `unverified_sites`.
-- `TestEmptyRequireIsRejectedIfNoUnresolvedSiteCanMatch` and `TestSuccessorsOfARejectedPublishAreNotHeld` expected a rejection on the gossiped roster. Their selectors now name the own site.
-- The publishes of the archive's tests carry the other sites' answers, as those of the router do.
-- `TestAnotherSiteServesDevicesWhoseGatewaysAreDead` and `TestExpiryWithAnUnresolvedSiteReleasesLaterMessages` select the robots by name, with unchanged limits. A message by class is delivered while their ledger is down, but is no longer `complete`.
-
-## Revised rules
-
-- `TestSnapshotIsNotStoredBeforeItsPagesAreDurable` skips the [snapshot at the switch](revised-rules.md), which precedes every message.
-- `TestRollingUpgrade` expects the `settings` event and a robot without a version only from the first release.
-- `TestGoldenDataDirectoriesOpenWhole` gives a follower two heartbeats to apply the leader's last audit event. Any gap still fails it.
-
-## Delay on real processes
-
-One second above 80% CPU load, even the product's own, skipped every late delivery of a run. Now a delivery may be late only by the time for which the lab's
-timer and sync probes stalled in its own seconds. `TestOnlyAStallDuringALateDeliveryExplainsIt` replaces `TestOverloadNeedsEvidence`. It is stricter.
-
-## Deadlines of the lab's checker
-
-A model review found these rules too wide. All became stricter, and `lab/checker/deadline_test.go` and `delay_test.go` have a case for most.
-
-- A fault no longer excuses a delivery that was overdue before it. The outage of an unresolved site excuses only a message that expires within 5 s of it.
-- A rejected `safety` publish or closure needs a cause. `TestRejectionIsAMiss` therefore has a full disk now.
-- A closure in a site of healthy robots must clear within 2 s. The 5 s after an outage are exempt, because no zone is clear just after a cold start: 10 of 3,000 random runs showed that.
-- Every scenario bounds a catch-up, at 15 s. After a fault of a voter, expiry is bounded by the outages plus 30 s.
-- Only the transmission of `bulk` data counts twice. That made 1 of 299 random runs fail (seed 202), whose payload first crosses a slow WAN to borrowed voters.
+| Check | Change |
+|---|---|
+| Checker: receipts | Only a replaced disk that held the message excuses its absence, in the simulator |
+| Checker: clones | Excused only until both copies have been reachable together; a throttle excuses nothing |
+| Checker: clearance | Robots outside the zone, isolated robots and full disks count; a late expiry has a bound after a fault too |
+| Checker: delay | A fault does not excuse the wait before it, and an unresolved site's outage excuses only a message that expires within 5 s of it. Every scenario bounds a catch-up, at 15 s. |
+| Checker: `bulk` | Only the transmission counts twice. By its author's runs, that fails 1 of 299 random seeds (202), whose payload first crosses a slow WAN to borrowed voters. |
+| Checker: new rules | A rejected `safety` publish or closure needs a cause. A closure among healthy robots must clear within 2 s, except in the 5 s after an outage. Freshness covers confirmed messages of other sites. |
+| Delay on real processes | A busy second no longer skips the check. A delivery may be late only by the time for which the lab's own probes stalled meanwhile. |
+| Consensus: `TestRandomFaults`, `TestOldMajorityCannotMergeIntoAForcedHistory` | More faults beside two damaged disks, growing groups, no repeated recovery, and no suspended history. Seeds with one or two voters draw other clusters. |
+| `TestCBORKeysAreUnique`, `TestStateOfAnEarlierStartDoesNotCount`, `TestTransferChangesNothingIfTheDestinationIsUnsuitable`, the C leaf's failed sync, the history benchmark | More assertions |
+| `tools/zone-check` | No allowance of 0.4 s for a report, and the clone's excuse ends at the first `duplicate`. **Weaker in one case, and correct:** after lost history, a holder may have another ID while its close is unanswered. |
