@@ -19,11 +19,13 @@ Counters in the gateways showed three cycles.
 
 | One run each, on a busy machine | Before | After |
 |---|---|---|
-| 2,500 devices, 200 broadcasts/s for 20 s: longest closure | Over 28 s | 2.6 s |
-| Longest delivery of an accepted broadcast | Expired at 40 s | 12 s, for the first second's; then 2.3 s |
+| 2,500 devices, 200 broadcasts/s for 20 s: longest closure | Over 28 s | 1.1 s |
+| Longest delivery of an accepted broadcast | Expired at 40 s | 3.3 s |
 | Recovery after the load | Not within 20 s | 1 s |
 | The test's flood: gateways' CPU time until all is delivered | 18.2 s at `0865a17` | 0.4 s |
 | 1,500 devices, 500 closures/s for 2 s: recovery, without and with the quotas for safety data and handshakes | 8 s | 5 s |
+
+Before the suspension emptied the token bucket and the quota covered safety data, the first two figures were 2.6 s and 12 s.
 
 K39, a flood of 2,000 `normal` publishes a second: with five gateways on a core of their own, closure p99 was 387 and 416 ms, against 914 and 685 ms at `0865a17`.
 With the whole lab on 3 cores it is 1.5 to 2.4 s, against 1.2 to 2.1 s. There the load driver's own timers were up to 0.9 s late, so that case measures the machine too.
