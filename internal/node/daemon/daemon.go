@@ -135,6 +135,7 @@ func Start(node *config.Node, options Options) (*Daemon, error) {
 	if options.WrapFS != nil {
 		d.fs = options.WrapFS(d.fs)
 	}
+	time.Sleep(getStartDelay(node.DataDirectory, time.Now()))
 	capabilities, err := d.openTransport(node, options.WrapTransport)
 	if err != nil {
 		return nil, errors.Join(err, d.fs.Close())
@@ -149,6 +150,7 @@ func Start(node *config.Node, options Options) (*Daemon, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("start with data_directory %s: %w", node.DataDirectory, err), d.transport.Close(), d.fs.Close())
 	}
+	recordStart(node.DataDirectory, time.Now())
 	d.certificateCheckAt = readClock().Add(renewalCheckInterval)
 	d.exportRosters()
 	d.logConfigurationRisks(node)

@@ -1,0 +1,27 @@
+package daemon
+
+import (
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/node/engine"
+	"github.com/kernwick/kernwick/internal/transport/credit"
+)
+
+// A start leaves room in its buffer for the grants of one earlier run. Two starts are therefore credit.ReclaimDelay
+// apart, after which the grants of all runs before the first have lapsed. The owner file's modification time is that of the last start.
+
+// getStartDelay returns how long a start at now in dataDirectory must wait. A clock that has moved back costs one whole delay.
+func getStartDelay(dataDirectory string, now time.Time) time.Duration {
+	owner, err := os.Stat(filepath.Join(dataDirectory, engine.OwnerFileName))
+	if err != nil {
+		return 0
+	}
+	return min(max(owner.ModTime().Add(credit.ReclaimDelay).Sub(now), 0), credit.ReclaimDelay)
+}
+
+// recordStart needs no sync, because a reboot takes longer than the delay.
+func recordStart(dataDirectory string, now time.Time) {
+	_ = os.Chtimes(filepath.Join(dataDirectory, engine.OwnerFileName), now, now) // A node also runs on a failing disk.
+}
