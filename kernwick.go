@@ -87,7 +87,7 @@ func WithRuntimeTuning() Option {
 }
 
 // Open starts the node that configPath describes: a node.yaml that `kernwick init`
-// wrote, or its directory. It does not wait for the network.
+// wrote, or its directory. It does not wait for the network, but it waits until 3 s after the node's previous start.
 func Open(configPath string, options ...Option) (*Node, error) {
 	var daemonOptions settings
 	for _, option := range options {

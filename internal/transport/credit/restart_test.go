@@ -8,7 +8,7 @@ import (
 	"github.com/kernwick/kernwick/internal/base/knownbug"
 )
 
-// A grant stays usable for ReclaimDelay, so all runs within that time share the buffer.
+// A grant stays usable for ReclaimDelay, so all runs within that time share the buffer. Runs on empty data directories can be this close.
 func TestGrantsOfQuickRestartsFitTheBuffer(t *testing.T) {
 	const bufferBytes, restartInterval = 64 << 10, 200 * time.Millisecond
 	var senders []*sender
