@@ -3,6 +3,12 @@
 Each entry records one design decision: the problem, the options with their numbers, and the wrong guesses. An entry describes the code
 of its time, and the [manual](../README.md#documentation) describes the present one. Every review here is a model review.
 
+## Bugs
+
+Each bug has a file `bug-ID-*.md`: its finder, how it showed, its cause, the fix with its cost and failed attempts, and its test.
+An ID such as `K3` marks a bug that the second release already knew. Any other names the area in which a model tester found it.
+Bugs with one cause share a file, so search this directory for an ID that has none. The [README](../README.md#known-issues) lists the open ones.
+
 ## Zones and clearance
 
 - [Zones as ledger state](zones.md)
