@@ -1,6 +1,7 @@
 package link
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
@@ -34,6 +35,9 @@ type throttleDetector struct {
 // throttleEvidence is one link's part of the current interval.
 type throttleEvidence struct {
 	patchBytes int64
+	// initialTransfers began within health.ReturnHold of the link's creation, and are never shed. The leaf may have
+	// left another slow relay with them, and firmware that does not resume would restart them forever.
+	initialTransfers []uint64
 	// usualRTT bounds the samples of a link to a local gateway while this one transfers no large payload. It is 0 until it is known.
 	usualRTT               time.Duration
 	sampleCount, lateCount int
@@ -58,7 +62,13 @@ func (d *throttleDetector) recordChunk(now monotonic.Time, offset uint64) (isLar
 
 // recordPatchBytes takes each sent packet with data.
 func (l *Link) recordPatchBytes(now monotonic.Time, packet *sentPacket) {
-	if len(packet.chunk.data) == 0 || !l.endpoint.throttle.recordChunk(now, packet.chunk.offset) || !l.hasLeaf() {
+	if len(packet.chunk.data) == 0 {
+		return
+	}
+	if packet.chunk.offset == 0 && l.hasLeaf() && now.Sub(l.createdAt) < health.ReturnHold {
+		l.throttleEvidence.initialTransfers = append(l.throttleEvidence.initialTransfers, packet.chunk.transfer)
+	}
+	if !l.endpoint.throttle.recordChunk(now, packet.chunk.offset) || !l.hasLeaf() || slices.Contains(l.throttleEvidence.initialTransfers, packet.chunk.transfer) {
 		return
 	}
 	if l.throttleEvidence.patchBytes == 0 {

@@ -40,3 +40,25 @@ func TestOnlyAThrottledGatewayShedsItsPatches(t *testing.T) {
 		}
 	}
 }
+
+// Firmware that does not resume would otherwise restart its patch after each closed link, and never finish it.
+func TestThrottledGatewayKeepsThePatchOfALeafThatHasJustConnected(t *testing.T) {
+	n := newNetwork(t, 1)
+	gateway, queue := n.addNode("a-gateway", gatewayProfile), &bottleneck{bytesPerSecond: 3 * megabit}
+	for index := range 2 {
+		neighbor := n.addNode(fmt.Sprint("a-neighbor", index), gatewayProfile)
+		n.connect(gateway, neighbor)
+		neighbor.pathBottlenecks = map[*node]*bottleneck{gateway: queue}
+	}
+	earlier := attachLeaf(n, "a0", robotProfile, gateway)
+	n.runFor(credit.ReclaimDelay + time.Second)
+	later := attachLeaf(n, "a1", robotProfile, gateway)
+	earlierLink, laterLink := gateway.findLink(earlier), gateway.findLink(later)
+	for _, robot := range []*node{earlier, later} {
+		robot.pathBottlenecks = map[*node]*bottleneck{gateway: queue}
+		gateway.startTransfer(robot, Bulk, 1<<30)
+	}
+	n.runFor(15 * time.Second)
+	checkEqual(t, "the earlier link is established", earlierLink.state == stateEstablished, false)
+	checkEqual(t, "the later link is established", laterLink.state == stateEstablished, true)
+}
