@@ -164,7 +164,7 @@ func (s *memberRegistry) selectTargets(request *Publish) ([]SiteTargets, *Error)
 		case target == s.own:
 			inSite = selectors.selectSiteTargets(target, s.members.byZone)
 		case s.hasRevisedRules():
-			inSite = remote.selectRemoteTargets(target)
+			inSite = remote.selectRemoteTargets(target, request.Threshold)
 		case !selectors.dependsOnPositions(target):
 			inSite = selectors.selectSiteTargets(target, nil)
 		default:

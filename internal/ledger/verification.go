@@ -74,7 +74,7 @@ func (s *siteTable) newRemoteSelection(selectors selection, answers []SiteTarget
 	}
 }
 
-func (l *remoteSelection) selectRemoteTargets(target *site) SiteTargets {
+func (l *remoteSelection) selectRemoteTargets(target *site, threshold Threshold) SiteTargets {
 	if answer := findAnswer(l.answers, target); answer != nil {
 		return answer.withoutRemoved(target)
 	}
@@ -84,7 +84,9 @@ func (l *remoteSelection) selectRemoteTargets(target *site) SiteTargets {
 		}
 	}
 	gossiped := l.selectSiteTargets(target, nil)
-	gossiped.canRequire = l.mayLackRequired(target, gossiped.Required)
+	// The receipt of a member that has lost its label must not replace that of another.
+	mayHaveExcess := !threshold.requiresAll() && l.usesLabels() && !gossiped.Required.IsEmpty()
+	gossiped.canRequire = mayHaveExcess || l.mayLackRequired(target, gossiped.Required)
 	return gossiped
 }
 

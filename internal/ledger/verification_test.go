@@ -97,3 +97,15 @@ func (s *state) addAnswers(request *Publish) {
 		request.Resolved = append(request.Resolved, selectors.selectSiteTargets(s.findSite(name), nil))
 	}
 }
+
+func TestNamedMemberThatMayHaveLostItsLabelMeetsNoPartialThreshold(t *testing.T) {
+	f := newMultiSiteFixture(t, 2)
+	id := f.mustPublish(newPublish("name in (s00-robot-0,s01-robot-0)", func(p *Publish) {
+		p.Require, p.Threshold = "duty!=off", Threshold{Count: 1}
+	}))
+	f.mergeFacts("s01", newFact(id, receipt.Delivered, 1, robot0))
+	expectEqual(t, "outcome before the answer", "pending [s01] ", f.describeVerification(id))
+	answer := SiteTargets{Site: "s01", Targets: memberset.Of(robot0), SiteCount: 2}
+	f.stampAndApply(&command{Freeze: &freeze{Numbers: []uint64{f.mustFind(id).number}, Answer: answer}})
+	expectEqual(t, "outcome after the answer", "failed [s01] roster_outdated", f.describeVerification(id))
+}
