@@ -59,13 +59,16 @@ func TestMonitorSumsMachinesTowardAPausedReceiver(t *testing.T) {
 	for count, isViolation := range map[int]bool{64: false, 65: true} {
 		fleet := newTestFleet(t, map[int]int{gateway: 1, remoteGateway: 2})
 		// The first datagrams give the robot's machine the offsets of both clocks.
+		startedAt := time.Now()
 		for _, sender := range []int{gateway, remoteGateway} {
 			fleet.send(sender, robot)
 			if batch, err := fleet.transports[robot].Receive(time.Now().Add(testTimeout)); len(batch) != 1 {
 				t.Fatalf("received %d datagrams with error %v, expected 1", len(batch), err)
 			}
 		}
+		maxOffsetError := time.Since(startedAt)
 		fleet.sendSlowly(robot, count)
+		time.Sleep(maxOffsetError) // Otherwise the last offer can seem to follow the first read.
 		// While the robot catches up, it reads and consumes a few datagrams at a time.
 		fleet.drainSocket(t, robot)
 		_ = fleet.transports[robot].Close()
