@@ -5,4 +5,5 @@ Model testers of histories and of the clients found it (HISTORY-8, CLIENTS-11): 
 - **Cause:** A gossiped roster was taken as proof of an absence.
 - **Fix:** The gateway first asks the ledgers for their roster versions and site counts. While a site is silent, a mistyped name therefore gets a 503, and an audit export starts 1.2 s later.
 - **A gap in the first fix:** A second model tester removed a bare name, and got 200 for a removed namesake while the current member stayed in a cut-off site. Such a name now needs current rosters too; `SITE/NAME` does not.
-- **Tests:** `TestOnlyCurrentRostersProveThatASiteOrMemberIsUnknown`, `TestBareNameOfARemovedMemberNeedsCurrentRosters`
+- **A second gap:** A third model tester listed messages with `peer=` just after an enrollment, and got 422 from another site. That rejection needs current rosters too, and a ledger that lacks the member counts as unreachable.
+- **Tests:** `TestLedgerWithoutThePeerOfAListProvesNoAbsence`, `TestOnlyCurrentRostersProveThatASiteOrMemberIsUnknown`, `TestBareNameOfARemovedMemberNeedsCurrentRosters`

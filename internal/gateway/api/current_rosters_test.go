@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"net/url"
 	"testing"
 	"testing/synctest"
 
@@ -60,6 +61,21 @@ func TestBareNameOfARemovedMemberNeedsCurrentRosters(t *testing.T) {
 		x.request.SetPathValue("name", name)
 		if _, _, err := x.resolveMember(); client.GetStatusCode(err) != expected {
 			t.Errorf("name %q has the error %v while a site is silent, expected status %d", name, err, expected)
+		}
+	}
+}
+
+func TestLedgerWithoutThePeerOfAListProvesNoAbsence(t *testing.T) {
+	for peer, expected := range map[string]int{"former": http.StatusServiceUnavailable, "s00/former": http.StatusServiceUnavailable, "spare": http.StatusUnprocessableEntity} {
+		x := newScriptedExchange(func(operation ledger.Operation) *ledger.Response {
+			if _, isList := operation.(*ledger.ListQuery); isList {
+				return &ledger.Response{Err: &ledger.Error{Code: ledger.Invalid, Parameter: "peer"}}
+			}
+			return &ledger.Response{Resolved: &ledger.SiteTargets{Site: "s00", RosterVersion: 1, SiteCount: 1}}
+		})
+		x.query.values = url.Values{"peer": {peer}}
+		if err := x.listMessages(); client.GetStatusCode(err) != expected {
+			t.Errorf("peer %q has the error %v, expected status %d", peer, err, expected)
 		}
 	}
 }

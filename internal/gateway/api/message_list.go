@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
 // siteCursor is the position of a listing in one site's ledger.
@@ -47,6 +49,9 @@ func (x *exchange) listMessages() error {
 		siteFilter.Before = cursor.before
 		return x.callLedger(cursor.site, &ledger.Request{Operation: &siteFilter}, timeout)
 	})
+	if err := x.verifyUnknownPeer(filter.Peer, results); err != nil {
+		return err
+	}
 	page := client.MessagePage{Messages: []client.Status{}}
 	var listings []*siteListing
 	for i, result := range results {
@@ -77,6 +82,37 @@ func (x *exchange) listMessages() error {
 	}
 	page.Next = formatCursors(listings)
 	return writeJSON(x, http.StatusOK, page)
+}
+
+// verifyUnknownPeer checks the rejections of peer in results against current rosters.
+// If the member exists, it marks each ledger that has not yet imported it as unavailable.
+func (x *exchange) verifyUnknownPeer(peer string, results []siteResult[*ledger.Response]) error {
+	rejectsPeer := func(result siteResult[*ledger.Response]) bool {
+		return client.GetStatusCode(result.err) == http.StatusUnprocessableEntity && x.convertError(result.err).Parameter == "peer"
+	}
+	if !slices.ContainsFunc(results, rejectsPeer) {
+		return nil
+	}
+	siteName, name, isQualified := strings.Cut(peer, "/")
+	sites := x.listPermittedRosters()
+	if !isQualified {
+		name = peer
+	} else if home := roster.FindSite(siteName, sites); home != nil {
+		sites = []*roster.Roster{home}
+	}
+	refreshErr := x.refreshRosters(sites)
+	if !slices.ContainsFunc(x.listPermittedRosters(), func(home *roster.Roster) bool {
+		_, isFound := home.FindLatest(name)
+		return isFound && (!isQualified || home.Site == siteName)
+	}) {
+		return refreshErr
+	}
+	for i := range results {
+		if rejectsPeer(results[i]) {
+			results[i].err = newProblem(http.StatusServiceUnavailable, "peer", peer, "is not yet known to the sender's ledger")
+		}
+	}
+	return nil
 }
 
 func (x *exchange) selectCursors(sender message.Sender) ([]siteCursor, error) {
