@@ -57,9 +57,15 @@ func (n *Node) trackCommit(start func(done func(error)) error) error {
 // [Node.Commit] does, but never reports them as applied. It is for a program that
 // forwards messages without learning whether they were handled. It also withholds
 // reports that are still unsent for earlier messages of those senders. The stored state stays.
-// A program that stores its cursor and also commits it records the release with [Cursor.Release].
+//
+// The text of cursor, and of each cursor that is presented later, then includes the release, so that it outlasts the
+// node's disk. A program that stores its cursor before this call, and also commits it, uses [Cursor.Release].
 func (n *Node) Release(cursor Cursor) error {
-	return n.trackCommit(func(done func(error)) error { return n.daemon.Release(n.presentCursor(cursor), done) })
+	return n.trackCommit(func(done func(error)) error {
+		err := n.daemon.Release(n.presentCursor(cursor), done)
+		cursor.noteReleases(n.daemon.GetReleased())
+		return err
+	})
 }
 
 // CountUncommitted returns the number of entries that the program has yet to commit, read
@@ -93,10 +99,12 @@ func (n *Node) Committed() (Cursor, []byte) {
 	return cursor, state
 }
 
-// presentCursor tells the node where cursor has or may have gaps, and returns its positions.
+// presentCursor adds the node's releases to cursor, tells the node where cursor has or may have gaps, and returns its positions.
 func (n *Node) presentCursor(cursor Cursor) inbox.Cursor {
+	cursor.noteReleases(n.daemon.GetReleased())
 	positions, gaps := importCursor(cursor)
 	n.daemon.NoteGaps(gaps)
 	n.daemon.NoteMarks(cursor.listMarks())
+	n.daemon.NoteEpochEnds(cursor.listEpochEnds())
 	return positions
 }

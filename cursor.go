@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
 	"github.com/kernwick/kernwick/internal/device/inbox"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -56,9 +57,12 @@ func (id *ID) UnmarshalText(text []byte) (err error) {
 // can report its messages as delivered any more. If none is expired, the oldest becomes a bare ID.
 const maxGapsPerSender = 16
 
+// maxEpochEndsPerSender bounds a cursor too. It does not vouch for the messages of earlier epochs.
+const maxEpochEndsPerSender = 8
+
 // Cursor holds, for each sender, the last entry that the program has handled, and
 // the gap notices up to there. It refers to no local file, so it stays valid on a replaced
-// disk. The zero value precedes every entry. A copy is independent of the original.
+// disk. The zero value precedes every entry. A copy advances independently of the original.
 type Cursor struct {
 	_    [0]func() // Equal cursors may have different pointers, so == must not compile.
 	tree *positionTree
@@ -91,20 +95,65 @@ func (c Cursor) listMarks() (unverified, released inbox.Cursor) {
 		if p.unverified != (message.Serial{}) {
 			unverified[message.Sender(p.sender)] = p.unverified
 		}
-		if p.released != (message.Serial{}) {
-			released[message.Sender(p.sender)] = p.released
+		if serial := p.getReleased(); serial != (message.Serial{}) {
+			released[message.Sender(p.sender)] = serial
 		}
 	})
 	return unverified, released
 }
 
+func (p *position) getReleased() message.Serial {
+	if reported := p.nodeRelease.Load(); reported != nil && reported.After(p.released) && !reported.After(p.serial) {
+		return *reported
+	}
+	return p.released
+}
+
+// noteReleases adds the releases that c covers to c and its copies.
+func (c Cursor) noteReleases(released inbox.Cursor) {
+	for sender, serial := range released {
+		if found := c.tree.findPosition(string(sender)); !serial.After(found.serial) && serial.After(found.getReleased()) {
+			found.nodeRelease.Store(new(serial))
+		}
+	}
+}
+
+// listEpochEnds returns the last entry of each sender and epoch, in order.
+func (c Cursor) listEpochEnds() (ends []message.ID) {
+	c.tree.visitPositions(func(p *position) {
+		for _, end := range p.epochEnds {
+			ends = append(ends, message.ID{Sender: message.Sender(p.sender), Serial: end})
+		}
+		ends = append(ends, importID(p.getID()))
+	})
+	return ends
+}
+
+// advanceEpoch makes serial the last entry of its epoch, unless a later one is known.
+func (p *position) advanceEpoch(serial message.Serial) (isChanged bool) {
+	if serial.Epoch == p.serial.Epoch || p.serial == (message.Serial{}) {
+		if isChanged = serial.After(p.serial); isChanged {
+			p.serial = serial
+		}
+		return isChanged
+	}
+	ends := append(slices.Clone(p.epochEnds), p.serial, serial)
+	slices.SortFunc(ends, func(a, b message.Serial) int { return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), b.Compare(a)) })
+	ends = slices.CompactFunc(ends, func(a, b message.Serial) bool { return a.Epoch == b.Epoch })
+	last := len(ends) - 1
+	p.epochEnds, p.serial = ends[max(0, last-maxEpochEndsPerSender):last], ends[last]
+	return true
+}
+
 // Advance records that the entry with id, and every earlier one of its sender, is handled. It never moves back.
+// Call it for each entry: a replaced disk confirms the messages of an epoch only up to the last id in that epoch.
 func (c *Cursor) Advance(id ID) {
 	updated := c.tree.findPosition(id.Sender)
-	if serial := importID(id).Serial; serial.After(updated.serial) {
-		updated.serial = serial
-	} else if !id.isGap() {
+	if !updated.advanceEpoch(importID(id).Serial) && !id.isGap() {
 		return
+	}
+	if updated.nodeRelease == nil {
+		updated.nodeRelease = new(atomic.Pointer[message.Serial])
 	}
 	if id.isGap() {
 		updated.gaps = addGap(updated.gaps, id)
@@ -210,7 +259,7 @@ const handledSuffix = gapSeparator + "handled"
 const releasedSuffix = gapSeparator + "released"
 
 // String returns, for each sender and separated by commas: the gaps as ID:FIRST_SEQUENCE or ID:FIRST_SEQUENCE:expired,
-// the ID at which the cursor began, if any, the last released one as ID:released, and the last that it has advanced to as ID:handled.
+// the ID at which the cursor began, if any, the last released one as ID:released, and the last that it has advanced to in each recent epoch as ID:handled.
 func (c Cursor) String() string {
 	var texts []string
 	c.tree.visitPositions(func(p *position) {
@@ -224,8 +273,13 @@ func (c Cursor) String() string {
 		if p.unverified != (message.Serial{}) {
 			texts = append(texts, message.ID{Sender: message.Sender(p.sender), Serial: p.unverified}.String())
 		}
-		if p.released != (message.Serial{}) {
-			texts = append(texts, message.ID{Sender: message.Sender(p.sender), Serial: p.released}.String()+releasedSuffix)
+		if released := p.getReleased(); released != (message.Serial{}) {
+			texts = append(texts, message.ID{Sender: message.Sender(p.sender), Serial: released}.String()+releasedSuffix)
+		}
+		for _, end := range p.epochEnds {
+			if end.After(p.unverified) {
+				texts = append(texts, message.ID{Sender: message.Sender(p.sender), Serial: end}.String()+handledSuffix)
+			}
 		}
 		if p.unverified != p.serial {
 			texts = append(texts, p.getID().String()+handledSuffix)

@@ -2,6 +2,7 @@ package kernwick
 
 import (
 	"hash/maphash"
+	"sync/atomic"
 
 	"github.com/kernwick/kernwick/internal/model/message"
 )
@@ -10,12 +11,17 @@ import (
 type position struct {
 	sender string
 	serial message.Serial
+	// epochEnds has the last entry of each of the latest epochs before that of serial, in order. The array is immutable.
+	epochEnds []message.Serial
 	// unverified is at or before serial. Through it, the cursor does not show which messages the program has handled.
 	unverified message.Serial
 	// gaps are disjoint, ascend, and end at or before serial. The array is immutable.
 	gaps []ID
 	// released is the last entry that must not be reported as applied.
 	released message.Serial
+	// nodeRelease has the last release that a node has reported. It is a fact about
+	// the device, so all positions that descend from one Advance share it.
+	nodeRelease *atomic.Pointer[message.Serial]
 }
 
 // positionTree is an immutable treap, ordered by sender. An update copies one path, so

@@ -72,7 +72,33 @@ func TestReleaseOfAnAdvancedCursorOutlastsAWipe(t *testing.T) {
 	cursor.Advance(readEntry(t, fleet, subscribe(t, node, cursor), released).ID)
 	fleettest.RequireSuccess(t, node.Release(cursor))
 	closeAndWipe(t, fleet, node)
+	requireNeverApplied(t, fleet, openNode(t, fleet), parseCursor(t, cursor.String()), released)
+}
+
+func TestCursorGetsTheReleaseOfAnEarlierStart(t *testing.T) {
+	t.Parallel()
+	fleet := fleettest.Start(t, "{}")
+	released, node := fleet.Publish(ledger.Publish{}, nil), openNode(t, fleet)
+	entry := readEntry(t, fleet, subscribe(t, node, kernwick.Cursor{}), released)
+	fleettest.RequireSuccess(t, errors.Join(node.Release(kernwick.NewCursor(entry.ID)), node.Close()))
+	cursor := parseCursor(t, released.String()+":handled")
+	subscribe(t, openNode(t, fleet), cursor)
+	if expected := released.String() + ":released," + released.String() + ":handled"; cursor.String() != expected {
+		t.Errorf("cursor = %s, expected %s", cursor, expected)
+	}
+}
+
+func TestReleaseAfterTheLastStoredCursorOutlastsAWipe(t *testing.T) {
+	t.Parallel()
+	fleet := fleettest.Start(t, "{}")
+	released, node := fleet.Publish(ledger.Publish{}, nil), openNode(t, fleet)
+	var cursor kernwick.Cursor
+	cursor.Advance(readEntry(t, fleet, subscribe(t, node, cursor), released).ID)
+	storedText := cursor.String()
+	fleettest.RequireSuccess(t, node.Release(cursor))
+	closeAndWipe(t, fleet, node)
 	node, later := openNode(t, fleet), fleet.Publish(ledger.Publish{}, nil)
+	cursor = parseCursor(t, storedText)
 	cursor.Advance(readEntry(t, fleet, subscribe(t, node, cursor), later).ID)
 	fleettest.RequireSuccess(t, node.Commit(cursor))
 	fleet.WaitUntilApplied(later)
@@ -81,4 +107,35 @@ func TestReleaseOfAnAdvancedCursorOutlastsAWipe(t *testing.T) {
 		symptom = errors.New("a released message is applied")
 	}
 	knownbug.ExpectFailure(t, "connectors2-4", symptom)
+}
+
+func TestCursorKeepsTheEndsOfItsLatestEpochs(t *testing.T) {
+	var cursor kernwick.Cursor
+	var expected []string
+	for epoch := uint64(1); epoch <= 12; epoch++ {
+		end := kernwick.ID{Sender: "s/a", Epoch: epoch, Sequence: 2 * epoch}
+		cursor.Advance(kernwick.ID{Sender: "s/a", Epoch: epoch, Sequence: end.Sequence - 1})
+		cursor.Advance(end)
+		expected = append(expected, end.String()+":handled")
+	}
+	expected = expected[3:]
+	text := strings.Join(expected, ",")
+	slices.Reverse(expected)
+	if parsed := parseCursor(t, strings.Join(expected, ",")); cursor.String() != text || parsed.String() != text {
+		t.Errorf("cursor = %s and parsed = %s, expected %s", cursor, parsed, text)
+	}
+}
+
+func TestPositionDoesNotApplyAnEarlierEpochAfterAWipe(t *testing.T) {
+	t.Parallel()
+	fleet := fleettest.Start(t, "{}")
+	handled, bypassed := fleet.Publish(ledger.Publish{}, nil), fleet.Publish(ledger.Publish{}, nil)
+	lost := bypassed
+	lost.Serial.Epoch++
+	cursor := parseCursor(t, handled.String()+":handled,"+lost.String()+":handled")
+	fleettest.RequireSuccess(t, openNode(t, fleet, kernwick.WithCursor(cursor)).Commit(cursor))
+	fleet.WaitUntilApplied(handled)
+	if peer := fleet.GetPeer(bypassed); peer.State != ledger.PeerPending {
+		t.Errorf("the bypassed message is %s, expected pending", peer.State)
+	}
 }

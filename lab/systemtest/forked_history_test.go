@@ -94,3 +94,24 @@ func TestZoneStateFromALostHistoryIsNotCurrent(t *testing.T) {
 		t.Errorf("the robot lacks the closures of the recovery: %+v", zones)
 	}
 }
+
+func TestWipedRobotWithACursorOfALostHistoryDoesNotConfirmTheRecoveredTail(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{})
+	f.requireConfirmedWithin(time.Second, ledger.Publish{})
+	formerLeader := f.findLeader("s00")
+	f.cutPaths([]string{formerLeader}, excludeNames(f.listNodes(""), formerLeader))
+	f.faultCounts[formerLeader]++
+	uncommitted := f.buildPublish(ledger.Publish{IdempotencyKey: "tail"})
+	f.tryCall(formerLeader, "s00", ledger.Request{Operation: uncommitted}, time.Second)
+	f.waitUntilDelivered(settleTimeout, f.publishMessage(ledger.Publish{}), robot1)
+	startRobot := f.injectFault(scenario.ActionWipe, robot1)
+	f.injectFault(scenario.ActionWipe, excludeNames(f.listNodes("s00-gateway"), formerLeader)...)()
+	f.SetFilter(nil)
+	f.faultCounts[formerLeader]--
+	tail, next := f.publishMessage(*uncommitted), f.publishMessage(ledger.Publish{})
+	startRobot()
+	f.waitUntilComplete(settleTimeout, next)
+	f.Run(settleTimeout)
+	f.requirePeerState(tail, robot1, ledger.PeerPending, ledger.ReasonNone)
+}

@@ -82,6 +82,19 @@ func (in *Inbox) NoteReleased(positions Cursor) {
 	})
 }
 
+// GetReleased returns the last entry of each sender that is never claimed as Applied, or nil if there is none.
+func (in *Inbox) GetReleased() (positions Cursor) {
+	for _, s := range in.streams.list {
+		if s.released == (message.Serial{}) || s.isZoneState {
+			continue
+		} else if positions == nil {
+			positions = Cursor{}
+		}
+		positions[s.sender] = s.released
+	}
+	return positions
+}
+
 // Release is Commit with the stored state, except that the messages that it newly covers are never claimed as Applied.
 func (in *Inbox) Release(now monotonic.Time, cursor Cursor) error {
 	if err := in.validateCommit(cursor, nil); err != nil {
@@ -188,6 +201,7 @@ func (in *Inbox) appendCheckpoint() []checkpointPosition {
 	}
 	// The releases follow the checkpoint, so they take effect only when it is durable.
 	releaseRecords(in.log, supersededRanges)
+	in.bypassed.dropSettledRanges(in.log)
 	releaseRecords(in.log, in.commits.superseded...)
 	in.commits.superseded = nil
 	for _, s := range in.streams.list {

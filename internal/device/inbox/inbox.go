@@ -88,6 +88,7 @@ type Inbox struct {
 	subscriber subscriber
 	commits    commits
 	missed     missedRanges
+	bypassed   bypassedRanges
 	adoption   adoptionMarker
 	zones      zoneTracker
 	syncs      syncSchedule

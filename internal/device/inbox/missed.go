@@ -70,11 +70,14 @@ func (s *stream) isSettled(refusal receipt.Claim) bool {
 	return s.refetch == nil && !refusal.End().After(s.applied)
 }
 
-// findRefusal returns the claim for candidate, if it is a message in a missed range. Sequences continue
+// findRefusal returns the claim for candidate, if it is a message in a missed or bypassed range. Sequences continue
 // across epochs, and a gap notice names only the epoch of its end, so a range covers earlier epochs too.
 // A refusal takes precedence over a skipped range, which also covers the higher sequences of a lost history.
 func (s *stream) findRefusal(candidate *entry) (claim receipt.Claim, isMissed bool) {
 	serial := candidate.serial
+	if candidate.gap == nil && s.isBypassed(serial) {
+		claim, isMissed = receipt.Claim{Sender: s.sender, Epoch: serial.Epoch, First: serial.Sequence, Last: serial.Sequence, Outcome: receipt.Skipped}, true
+	}
 	for _, missed := range s.missed {
 		if missed.Outcome == receipt.Skipped && serial.Epoch < missed.Epoch {
 			missed.Last = max(missed.Last, serial.Sequence)

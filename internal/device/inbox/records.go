@@ -29,6 +29,8 @@ const (
 	kindSubscription
 	// kindAdoption is empty. The entries that precede it are inherited.
 	kindAdoption
+	// kindBypassed is a sequence of senders, each with its ranges in bypassedRanges.
+	kindBypassed
 )
 
 // checkpoint holds the application's commit, and all that remains of deleted entries.

@@ -40,6 +40,7 @@ func (r *recovery) recoverRecords(now monotonic.Time, records []*store.Record) {
 			record.Kind() == kindMissed && !r.recoverRecord(record, r.recoverMissed) ||
 			record.Kind() == kindSubscription && !r.recoverRecord(record, r.recoverSubscription) ||
 			record.Kind() == kindAdoption && !r.recoverRecord(record, r.recoverAdoption) ||
+			record.Kind() == kindBypassed && !r.recoverRecord(record, r.recoverBypassed) ||
 			record.Kind() == kindGap && !r.recoverRecord(record, r.recoverGap) {
 			unused = append(unused, record)
 		}

@@ -42,6 +42,8 @@ type stream struct {
 	committed message.Serial
 	// missed has a Refused claim for each unsettled gap of the application's cursor, and a Skipped one for each range that may contain gaps.
 	missed []receipt.Claim
+	// bypassed has the unsettled ranges between the epochs of that cursor.
+	bypassed []serialRange
 	// durableCommitted is committed in the last durable checkpoint.
 	durableCommitted message.Serial
 	// released is the last entry that was committed without being handled. Applied claims start after it.

@@ -21,7 +21,7 @@ func (in *Inbox) NoteUnverified(positions Cursor) {
 	isChanged := false
 	in.streams.applyCursor(positions, func(s *stream, serial message.Serial) {
 		if serial.After(s.committed) {
-			isChanged = in.withdrawUnread(s, serial) || isChanged
+			isChanged = in.withdrawUnread(s, serialRange{last: serial}) || isChanged
 			isChanged = in.missed.addUnverifiedRange(s, serial) || isChanged
 		}
 	})
@@ -30,9 +30,10 @@ func (in *Inbox) NoteUnverified(positions Cursor) {
 	}
 }
 
-// withdrawUnread handles the confirmed, uncommitted messages through end that no subscriber has got from this disk.
-func (in *Inbox) withdrawUnread(s *stream, end message.Serial) (hasRefusal bool) {
-	for index, count := s.countCommitted(), countThrough(s.backlog[:s.confirmedCount], end); index < count; index++ {
+// withdrawUnread handles the confirmed, uncommitted messages in passed that no subscriber has got from this disk.
+func (in *Inbox) withdrawUnread(s *stream, passed serialRange) (hasRefusal bool) {
+	start := max(s.countCommitted(), countThrough(s.backlog, passed.previous))
+	for index, count := start, countThrough(s.backlog[:s.confirmedCount], passed.last); index < count; index++ {
 		candidate := s.backlog[index]
 		if candidate.gap != nil || candidate.isRead || candidate.wasReadable {
 			continue

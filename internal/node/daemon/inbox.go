@@ -133,6 +133,20 @@ func (d *Daemon) NoteMarks(unverified, released inbox.Cursor) {
 	d.engine.Inbox().NoteReleased(released)
 }
 
+// NoteEpochEnds calls inbox.Inbox.NoteEpochEnds.
+func (d *Daemon) NoteEpochEnds(ends []message.ID) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.engine.Inbox().NoteEpochEnds(ends)
+}
+
+// GetReleased calls inbox.Inbox.GetReleased.
+func (d *Daemon) GetReleased() inbox.Cursor {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.engine.Inbox().GetReleased()
+}
+
 // Commit stores cursor and state in one record. A nil state keeps the stored one. Unless it returns an error, it calls done,
 // under the lock, when the record is durable or has failed, unless the node stops first.
 func (d *Daemon) Commit(cursor inbox.Cursor, state []byte, done func(error)) error {
