@@ -13,6 +13,10 @@ The encoding is unchanged: earlier releases parse that tombstone and drop it at 
 
 **Cost.** About 12 B for each sender, feed and cold start, for the last 16 cold starts.
 
-**What remains.** The gap still starts at 1 if the position is unknown: it is in a lost history, over 16 cold starts old, or was purged before the revised rules. Sequences may then have been reused.
+**A position in a lost history.** The gap started at 1, or after the position's own sequence, which omitted the reused ones. It now starts after the last sequence
+that the feed has in an epoch which the device's position or claims also reach. Starting after the application's cursor was rejected: it hides the messages with reused sequences.
 
-Tests: `TestPurgedPositionContinuesAcrossAColdStart`, `TestPositionAfterTheEndOfItsGenerationGetsAGap`, `TestFeedKeepsGenerationEndsOnlyUnderTheRevisedRules`, `TestEncodedBaseHasTheLatestGenerationEnds`.
+**What remains.** The gap still starts at 1 if the feed has nothing of such an epoch: the ledger has lost all of it and the device's claims arrive after the gap has left,
+or it is over 16 cold starts old, or was purged before the revised rules. `TestGapAfterALostEpochCoversNoHandledMessage` is an expected failure.
+
+Tests: `internal/relay/generationends_test.go`, `TestFeedKeepsGenerationEndsOnlyUnderTheRevisedRules`, `TestEncodedBaseHasTheLatestGenerationEnds`.

@@ -17,8 +17,6 @@ A withdrawn message is `refused` if the ledger got no earlier receipt for it.
 **What remains.**
 
 - A node that fetches the message before any cursor is presented reports `delivered`, which is final. Its disk and its input are those of a new node whose application has not started, which must confirm.
-- A cursor at a message of a lost history covers the recovered messages of the epoch before it, if the wipe precedes their gap notice. A cursor would need the end of every epoch. That was not built.
-  `TestCursorOfALostHistoryDoesNotApplyTheRecoveredTail` is an expected failure.
 
 **Checker.** A replaced disk excused every receipt for an earlier message. The simulator now records what each replaced disk held, and only that excuses one.
 It draws no late cursors: its applications have no decoder, so a message behind one of their gaps can never be fetched.
@@ -29,10 +27,23 @@ Tests: `TestBareIDDoesNotApplyAGapAfterAWipe`, `TestCursorThatDropsAGapDoesNotSt
 
 A model review that did not write the argument read the code, and ran nothing. The fixes are untested.
 
-**Neither remainder is proved.**
+**The remainder is not proved.**
 
 - **Late cursor:** the inputs differ. A wiped node gets an incarnation above 1 in `Registered` although its disk is new. Such a node can withhold its claims until the first subscription or commit
   (`inbox/uplink.go`, with a marker as in `unverified.go`). Cost: a wiped node whose application never starts stays `pending`.
   The present receipt does mean that the message is stored and decoded. What fails is that the application can read it.
-- **Cursor of a lost history:** the safe answer needs no end of every epoch. Let a position vouch only for its own epoch, and pass earlier epochs that this disk has not handed over to `NoteUnverified`.
-  Cost: after a wipe, messages from before the sender's last change of epoch are not confirmed again. Storing the last position of each recent epoch in `cursor.go` would remove most of that cost.
+
+## A cursor of a lost history
+
+A cursor at a lost message also covered the recovered tail of the epoch before it, so a wiped node reported that tail as applied. The same review proposed the fix.
+
+A cursor now keeps its last entry of each of 8 earlier epochs, and `ID:handled` speaks only for its own epoch. The inbox stores the ranges between them before it fetches their messages, and claims those as skipped.
+The existing ranges could not express that: they cover the same sequences in all earlier epochs, and a lost history reuses sequences.
+
+**Cost.** Up to 8 further elements for each sender in a cursor and in a frame. After a wipe, messages of older epochs are not confirmed again,
+nor are those at the end of an epoch for which the program skipped `Advance`.
+
+**What remains.** The application gets no gap notice for that tail, which stays `pending`. A notice would lie behind its cursor, and the node cannot tell the tail from entries without an `Advance`.
+
+Tests: `TestWipedRobotWithACursorOfALostHistoryDoesNotConfirmTheRecoveredTail`, `TestPositionDoesNotApplyAnEarlierEpochAfterAWipe`, and `internal/device/inbox/lost_cursor_test.go`.
+`TestWipedRobotWithACursorOfALostHistoryGetsAGapNotice` is an expected failure.

@@ -1,8 +1,11 @@
 package relay
 
 import (
+	"errors"
+	"slices"
 	"testing"
 
+	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/wire"
 )
@@ -23,5 +26,39 @@ func TestPositionAfterTheEndOfItsGenerationGetsAGap(t *testing.T) {
 	f := newEpochFixture(t, coldStartEpoch, 1, 2, 3)
 	attach := wire.Attach{Resolved: []message.ID{{Sender: testSender, Serial: message.Serial{Epoch: 1, Sequence: 3}}}}
 	f.receive(attach.Append(nil))
-	f.expectSent("safety expired 1-3 after 3", "safety offer 4 after 3")
+	f.expectSent("safety expired 3-3 after 3", "safety offer 4 after 3")
+}
+
+func (f *fixture) attachAt(epoch message.Epoch, sequence uint64) {
+	f.receive(wire.Attach{Resolved: []message.ID{{Sender: testSender, Serial: message.Serial{Epoch: epoch, Sequence: sequence}}}}.Append(nil))
+}
+
+func TestGapAfterALostPositionCoversTheReusedSequences(t *testing.T) {
+	f := newEpochFixture(t, coldStartEpoch, 1, 2, 3, 4)
+	f.attachAt(1, 3)
+	f.expectSent("bulk expired 3-4 after 3")
+}
+
+func TestLostPositionGetsNoGapIfOnlyCommonMessagesArePurged(t *testing.T) {
+	f := newEpochFixture(t, coldStartEpoch, 1, 2, 4)
+	f.attachAt(1, 9)
+	f.expectSent("safety offer 3 after 9", "bulk expired 4-4 after 3")
+}
+
+func TestGapAfterALostEpochStartsAfterTheClaimsOfTheDevice(t *testing.T) {
+	f := newEpochFixture(t, coldStartEpoch, 1, 2, 3, 4)
+	f.attachAt(2, 9)
+	f.confirm(1, 1)
+	f.expectSent("bulk expired 2-4 after 9")
+}
+
+// The device has handled sequences 1 and 2 of epoch 1, but the gap leaves before its claims arrive.
+func TestGapAfterALostEpochCoversNoHandledMessage(t *testing.T) {
+	f := newEpochFixture(t, coldStartEpoch, 1, 2, 3, 4)
+	f.attachAt(2, 9)
+	var symptom error
+	if slices.Contains(f.takeSent(), "bulk expired 1-4 after 9") {
+		symptom = errors.New("the gap starts at sequence 1")
+	}
+	knownbug.ExpectFailure(t, "K11", symptom)
 }

@@ -3,6 +3,7 @@ package relay
 import (
 	"slices"
 
+	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/wire"
@@ -72,6 +73,39 @@ func (d *divergence) findGap(c *cursor) (gap wire.Gap, found bool) {
 func (d *divergence) hasGap(c *cursor) bool {
 	_, found := d.findGap(c)
 	return found
+}
+
+// isPositionLost reports whether the generation of sent is known to end before it, in the same epoch.
+func (c *cursor) isPositionLost() bool {
+	if index, _ := c.stream.searchSerial(c.sent); index < len(c.stream.entries) && c.stream.entries[index].serial.Epoch.Continues(c.sent.Epoch) {
+		return false
+	}
+	return slices.ContainsFunc(c.stream.origin.feed.Base.Tombstones[c.sender], func(tombstone feed.LastSerial) bool {
+		return tombstone.Members.IsEmpty() && tombstone.Serial.Epoch == c.sent.Epoch && c.sent.After(tombstone.Serial)
+	})
+}
+
+// findCommonSequence returns the last sequence that is known to name the same message in the ledger's history and
+// in that of the device, or 0. One epoch has one leader, so two histories that have a serial share all before it.
+func (c *cursor) findCommonSequence() (common uint64) {
+	addReached := func(reached message.Serial) {
+		addKnown := func(known message.Serial) {
+			if known.Epoch == reached.Epoch && !reached.After(c.sent) {
+				common = max(common, min(known.Sequence, reached.Sequence))
+			}
+		}
+		for _, tombstone := range c.stream.origin.feed.Base.Tombstones[c.sender] {
+			addKnown(tombstone.Serial)
+		}
+		if count, _ := c.stream.searchSerial(message.Serial{Epoch: reached.Epoch + 1}); count > 0 {
+			addKnown(c.stream.entries[count-1].serial)
+		}
+	}
+	addReached(c.sent)
+	for index := range c.claims {
+		addReached(c.claims[index].End())
+	}
+	return common
 }
 
 // holdsOutdatedZoneState reports whether the device's zone state precedes the ledger's epoch. Each epoch begins

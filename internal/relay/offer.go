@@ -184,8 +184,8 @@ func (s *Session) findGap(progress *cursor, next entry) (wire.Gap, bool) {
 	gap := wire.Gap{Previous: progress.sent, Sender: progress.sender, Reason: wire.GapExpired}
 	if last, found := progress.findPurgedRange(); found {
 		gap.Epoch, gap.First, gap.Last = last.Epoch, progress.sent.Sequence+1, last.Sequence
-		if gap.First > gap.Last {
-			gap.First = 1
+		if gap.First > gap.Last || progress.isPositionLost() {
+			gap.First = min(progress.findCommonSequence()+1, gap.Last)
 		}
 		// The range may contain no message for the device, so it gets no notice of its own if an expired one follows.
 		if next.exists() && next.isExpired && last != progress.purged {
@@ -226,6 +226,9 @@ func (c *cursor) findPurgedRange() (last message.Serial, found bool) {
 		// Sequences continue across epochs, unless sent belongs to a lost history.
 		if last.Sequence == c.sent.Sequence &&
 			(last.Epoch.Continues(c.sent.Epoch) || c.stream.findEntry(c.sent) != nil || c.stream.origin.feed.Base.IsInHistory(c.sender, c.sent)) {
+			return last, false
+		}
+		if last.Sequence <= c.sent.Sequence && last.Sequence == c.findCommonSequence() {
 			return last, false
 		}
 	}

@@ -6,9 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/device/inbox"
 	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/roster"
+	"github.com/kernwick/kernwick/lab/checker"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
@@ -95,8 +98,8 @@ func TestZoneStateFromALostHistoryIsNotCurrent(t *testing.T) {
 	}
 }
 
-func TestWipedRobotWithACursorOfALostHistoryDoesNotConfirmTheRecoveredTail(t *testing.T) {
-	t.Parallel()
+// recoverTailBehindWipedRobot1 returns a recovered message that precedes the cursor of robot1, whose application never got it.
+func recoverTailBehindWipedRobot1(t *testing.T) (*testFleet, message.ID) {
 	f := startFleet(t, fleetOptions{})
 	f.requireConfirmedWithin(time.Second, ledger.Publish{})
 	formerLeader := f.findLeader("s00")
@@ -113,5 +116,21 @@ func TestWipedRobotWithACursorOfALostHistoryDoesNotConfirmTheRecoveredTail(t *te
 	startRobot()
 	f.waitUntilComplete(settleTimeout, next)
 	f.Run(settleTimeout)
+	return f, tail
+}
+
+func TestWipedRobotWithACursorOfALostHistoryDoesNotConfirmTheRecoveredTail(t *testing.T) {
+	t.Parallel()
+	f, tail := recoverTailBehindWipedRobot1(t)
 	f.requirePeerState(tail, robot1, ledger.PeerPending, ledger.ReasonNone)
+}
+
+func TestWipedRobotWithACursorOfALostHistoryGetsAGapNotice(t *testing.T) {
+	t.Parallel()
+	f, tail := recoverTailBehindWipedRobot1(t)
+	var symptom error
+	if !slices.ContainsFunc(f.ListHandoffs(robot1), func(handoff checker.Handoff) bool { return handoff.IsGap }) {
+		symptom = fmt.Errorf("%s got no gap notice for %s", robot1, tail)
+	}
+	knownbug.ExpectFailure(t, "K5", symptom)
 }
