@@ -185,3 +185,11 @@ It ran only the tests that it restored or tried in their earlier form, and omits
 | Consensus: `TestRandomFaults`, `TestOldMajorityCannotMergeIntoAForcedHistory` | More faults beside two damaged disks, growing groups, no repeated recovery, and no suspended history. Seeds with one or two voters draw other clusters. |
 | `TestCBORKeysAreUnique`, `TestStateOfAnEarlierStartDoesNotCount`, `TestTransferChangesNothingIfTheDestinationIsUnsuitable`, the C leaf's failed sync, the history benchmark | More assertions |
 | `tools/zone-check` | No allowance of 0.4 s for a report, and the clone's excuse ends at the first `duplicate`. **Weaker in one case, and correct:** after lost history, a holder may have another ID while its close is unanswered. |
+
+## Not yet reviewed
+
+| Check | Change |
+|---|---|
+| `TestPositionAfterTheEndOfItsGenerationGetsAGap` | It expected a gap that covered two handled messages, and now expects the exact one |
+| The simulator's application | Keeps and presents the end of each epoch, as a real cursor does |
+| The script of K11 | Deleted: its bug no longer shows. `TestPurgedPositionContinuesAcrossAColdStart` has its case. |

@@ -129,7 +129,7 @@ func TestWipedRobotWithACursorOfALostHistoryGetsAGapNotice(t *testing.T) {
 	t.Parallel()
 	f, tail := recoverTailBehindWipedRobot1(t)
 	var symptom error
-	if !slices.ContainsFunc(f.ListHandoffs(robot1), func(handoff checker.Handoff) bool { return handoff.IsGap }) {
+	if !slices.ContainsFunc(f.ListHandoffs(robot1), func(handoff *checker.Handoff) bool { return handoff.IsGap }) {
 		symptom = fmt.Errorf("%s got no gap notice for %s", robot1, tail)
 	}
 	knownbug.ExpectFailure(t, "K5", symptom)
