@@ -10,6 +10,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/model/wire"
+	"github.com/kernwick/kernwick/internal/model/zonestate"
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
 
@@ -59,6 +60,43 @@ func TestDeviceThatListsEverySenderCanAlwaysAttach(t *testing.T) {
 	f.attachPartially()
 	if len(f.takeSent()) != senderCount+1 {
 		t.Error("a device with a partial Attach is not offered every sender")
+	}
+}
+
+func TestSafetySendersNeverExceedTheLimitsOfADeviceThatListsEverySender(t *testing.T) {
+	const senderCount, firstReleaseSenderCount = 9000, 8192
+	for _, nameLength := range []int{4, 63} {
+		f := newFixture(t)
+		f.attach(0)
+		var published []message.ID
+		publishFrom := func(sender message.Sender) {
+			id := message.ID{Sender: sender, Serial: message.Serial{Epoch: 1, Sequence: 1}}
+			header := feed.NewHeader(&message.Header{ID: id, Priority: message.Safety, Digest: message.ComputeDigest(nil)})
+			f.appendRecord(&feed.Record{Header: header, Audience: &feed.Audience{Targets: memberset.Of(testMember), Required: memberset.Of(testMember)}}, nil)
+			published = append(published, id)
+		}
+		for index := range senderCount {
+			publishFrom(message.Sender(fmt.Sprintf("s00/%0*d", nameLength, index)))
+		}
+		attach := wire.Attach{Resolved: slices.Clone(published[:len(f.takeSent())])}
+		publishFrom(zonestate.GetStateSender(testSite))
+		publishFrom(zonestate.GetPayloadSender(testSite))
+		f.expectSent("safety offer 1 after 0", "safety offer 1 after 0")
+		attach.Resolved = append(attach.Resolved, published[senderCount:]...)
+		if size := len(attach.Append(nil)); size > link.MaxLeafMessageBytes || len(attach.Resolved) > firstReleaseSenderCount {
+			t.Errorf("nameLength %d: the device's Attach has %d senders in %d bytes", nameLength, len(attach.Resolved), size)
+		}
+
+		f.receive(attach.Append(nil))
+		for position := range feed.Position(senderCount) {
+			f.appendRecord(&feed.Record{Kind: feed.Expire, Reference: position + 1}, nil)
+		}
+		f.appendRecord(&feed.Record{Kind: feed.Purge, Reference: f.feed.Head()}, nil)
+		f.receive(attach.Append(nil))
+		f.server.SetCurrentAt(f.now)
+		if f.session.GetCurrentAt() != 0 {
+			t.Errorf("nameLength %d: the device is current after the purge of the withheld safety messages", nameLength)
+		}
 	}
 }
 

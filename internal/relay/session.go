@@ -86,6 +86,7 @@ func (s *Server) Open(connection Connection, member memberset.Index) *Session {
 		connection:         connection,
 		member:             member,
 		cursors:            map[message.Sender]*cursor{},
+		senders:            senderBudget{site: s.config.Site},
 		uploads:            s.config.Payloads.NewUploads(connection),
 		cancelRegistration: func() {},
 	}
@@ -149,6 +150,9 @@ func (s *Session) GetCurrentAt() monotonic.Time {
 	}
 	currentAt := s.server.currentAt
 	for _, progress := range s.cursorList {
+		if s.senders.mayWithholdPurgedSafety(progress, s.member) {
+			return 0
+		}
 		if lackedAt := progress.getCurrentAt(s.member); lackedAt < currentAt && !s.server.summaries.feedEnds.hasEnded(s.server.now, progress.sender) {
 			currentAt = lackedAt
 		}
