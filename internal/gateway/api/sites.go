@@ -103,6 +103,9 @@ func (x *exchange) addSite() error {
 	if err != nil {
 		return err
 	}
+	if err := x.checkOtherSitesAnswer(site.Name); err != nil {
+		return err
+	}
 	genesis, err := x.buildRoster(site)
 	if err != nil {
 		return err
