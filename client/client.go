@@ -47,7 +47,7 @@ type Config struct {
 	FailoverDelay time.Duration
 	// RetryTimeout bounds the attempts of one request. It does not bound a stream.
 	RetryTimeout time.Duration
-	// SkipSites names the sites that need not confirm that the name of a new or transferred member is free.
+	// SkipSites names the sites that need not confirm that the name of a new or transferred member is free, or is "*" for all.
 	// Any other silent site makes such a request fail with status 503. A skipped site may have the same name.
 	SkipSites []string
 }

@@ -1,19 +1,22 @@
-# Two cut-off sites can enroll one name (K35, open)
+# Two cut-off sites could enroll one name (K35)
 
-The developers had documented it, and a model tester of histories showed it. `kernwick sites` reports the conflict, and each member connects only in its own site.
+The developers had documented it, and a model tester of histories showed it: both enrollments returned 200.
 
-A site cannot tell whether a silent one is enrolling the same name, so the only fix is to refuse enrollments while any site is silent. It was not built: a site cannot be removed,
-so one that is lost for good would end enrollment in the whole fleet, including that of the gateways which replace failed voters. Giving each name to one site by a hash has the same effect for a share of the names.
+**Cause.** The check of the other ledgers skipped a silent site.
 
-The ring of one-way links was not attempted. A handshake needs an answer, and a tunnel needs established links.
+**Fix.** A site cannot tell whether a silent one is enrolling the same name, so it must refuse. An enrollment, a batch, a transfer and a new site first ask every other ledger, and get a 503 before
+any commit if one is silent. If a site falls silent between that and the check after the commit, the answer is a 503 too.
+A site cannot be removed, so one that is lost would end enrollment in the fleet. `skip_sites` therefore names the sites that need not answer. The gateway logs an enrollment that skips one, and the audit log does not record it.
 
-## Model review
+Giving each name to one site by a hash was not built: a silent site would still block a share of the names, and each added site would move names.
 
-A model review that did not write the argument read the code, and ran nothing. The fixes are untested.
+**Cost.** One more round trip to each site. While any site is cut off or not yet started, these requests need `skip_sites`.
 
-**This is no proof.** Refusing an enrollment during a partition breaks no promise, and the lost site needs only an override.
+**What remains.**
 
-- **One name in two sites:** call `refreshRosters` before an enrollment, and let `confirmUniqueNames` in `api/enrollment_conflict.go` answer 503 instead of skipping a silent site.
-  An audited parameter names the sites to skip. Cost: enrollments during a WAN outage need that parameter, and can then still collide.
-- **The ring:** no argument is given, and a ring connects every pair in both directions. A gateway could forward handshake and link datagrams for a pair of enrolled gateways without a link of its own (`transport/link`).
-  Cost: a new datagram type, with its own authentication, hop limit and rate limit.
+- Two members can still have one name if a site was skipped, if a partition begins between the two checks (at least one request then gets a 503), or if `sites add` overlaps an enrollment
+  of one of its names, since a site cannot be withdrawn. `kernwick sites` reports it, and each member connects only in its own site.
+- A ring of one-way links carries nothing (`TestRingOfOneWayLinksIsAPartition`), and no fix was attempted. A gateway could forward handshake and link datagrams for two gateways without a link of
+  their own. That needs a new datagram type, with its own authentication, hop limit and rate limit.
+
+**Tests.** `TestSilentSitePreventsNewNames`, `TestSiteThatFallsSilentAfterTheCommitLeavesAnEnrollmentUnconfirmed`.

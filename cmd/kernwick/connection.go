@@ -55,7 +55,7 @@ func addAPIAction(command *cobra.Command, run func(api *connection, arguments []
 
 // addSkipSitesFlag is for a command that adds names to the fleet.
 func addSkipSitesFlag(command *cobra.Command) {
-	command.Flags().StringSlice(skipSitesFlag, nil, "silent `sites` that need not confirm that the new names are free")
+	command.Flags().StringSlice(skipSitesFlag, nil, "silent `sites` that need not confirm that the new names are free, or '*' for all")
 }
 
 func (c *connection) openClient() (err error) {

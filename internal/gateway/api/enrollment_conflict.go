@@ -12,49 +12,57 @@ import (
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
-// skipSitesParameter lists the sites whose silence does not prevent an enrollment.
+// skipSitesParameter lists the sites whose silence does not prevent an enrollment. "*" stands for all.
 const skipSitesParameter = "skip_sites"
 
-// checkSilentSite returns the error of an enrollment for which a query to site has ended with err.
-func (x *exchange) checkSilentSite(site string, err error) error {
-	skipped := x.query.values.Get(skipSitesParameter)
-	if err == nil {
-		return nil
-	} else if slices.ContainsFunc(strings.Split(skipped, ","), func(name string) bool { return strings.TrimSpace(name) == site }) {
-		x.logger.Warn("an enrollment skips a silent site, which may have the same name", "caller", x.claims.Name, "site", site)
-		return nil
+func (x *exchange) isSiteSkipped(site string) bool {
+	return slices.ContainsFunc(strings.Split(x.query.values.Get(skipSitesParameter), ","), func(item string) bool {
+		name := strings.TrimSpace(item)
+		return name == site || name == "*"
+	})
+}
+
+// checkSilentSites fails unless the request skips each of silentSites.
+func (x *exchange) checkSilentSites(silentSites []string) error {
+	if required := slices.DeleteFunc(slices.Clone(silentSites), x.isSiteSkipped); len(required) > 0 {
+		problem := newGeneralProblem(http.StatusServiceUnavailable,
+			"the sites %.700s do not answer, and may have a member of the same name; repeat the request when they answer, or list them in %s",
+			strings.Join(required, ","), skipSitesParameter)
+		problem.Parameter, problem.Value = skipSitesParameter, truncateValue(x.query.values.Get(skipSitesParameter))
+		return problem
+	} else if len(silentSites) > 0 {
+		x.logger.Warn("an enrollment skips silent sites, which may have the same name", "caller", x.claims.Name, "sites", silentSites)
 	}
-	problem := newGeneralProblem(http.StatusServiceUnavailable,
-		"site %s does not answer, and may have a member of the same name; repeat the request when it answers, or list it in %s", site, skipSitesParameter)
-	problem.Parameter, problem.Value = skipSitesParameter, truncateValue(skipped)
-	return problem
+	return nil
 }
 
 // checkOtherSitesAnswer precedes the commit of an enrollment, so that sites which are cut off from each other commit no name.
-// The gateway then has the rosters that the answering sites have committed. x.rosters stays as the caller has checked it.
+// The gateway then has the rosters that the other sites have committed. x.rosters stays as the caller has checked it.
 func (x *exchange) checkOtherSitesAnswer(memberSite string) error {
+	if x.isCancellation {
+		return nil
+	}
 	defer func(checked []*roster.Roster) { x.rosters = checked }(x.rosters)
-	for isChecked := (map[string]bool{memberSite: true}); !x.isCancellation; {
-		sites := slices.DeleteFunc(slices.Clone(x.rosters), func(site *roster.Roster) bool { return isChecked[site.Site] })
+	isAsked := map[string]bool{memberSite: true}
+	for { // An answer can reveal further sites.
+		sites := slices.DeleteFunc(slices.Clone(x.rosters), func(site *roster.Roster) bool { return isAsked[site.Site] || x.isSiteSkipped(site.Site) })
 		if len(sites) == 0 {
-			break
+			return nil
 		}
 		answers := x.fetchRosterVersions(sites)
+		var silentSites []string
 		for i, site := range sites {
-			err := answers[i].err
-			if isUnavailable(err) {
-				err = x.checkSilentSite(site.Site, err)
-			}
-			if err != nil {
+			if err := answers[i].err; isUnavailable(err) {
+				silentSites = append(silentSites, site.Site)
+			} else if err != nil {
 				return err
 			}
-			isChecked[site.Site] = true
+			isAsked[site.Site] = true
 		}
-		if err := x.waitForRosterVersions(answers); err != nil {
+		if err := cmp.Or(x.checkSilentSites(silentSites), x.waitForRosterVersions(answers)); err != nil {
 			return err
 		}
 	}
-	return nil
 }
 
 // confirmUniqueNames follows the commit of an enrollment. Each ledger checks a name only against gossiped rosters,
@@ -66,12 +74,14 @@ func (x *exchange) confirmUniqueNames(memberSite string, members []ledger.Member
 	sites := x.gateway.GetRosters()
 	otherSites := map[string]string{}
 	var withdrawn memberset.Set
-	var silenceErr error
+	var silentSites []string
 	for i, result := range fanOut(sites, func(site *roster.Roster) ([]ledger.Member, error) {
 		return x.fetchMembers(site.Site, getQuery(site.Site), fanOutTimeout)
 	}) {
 		if sites[i].Site != memberSite {
-			silenceErr = cmp.Or(silenceErr, x.checkSilentSite(sites[i].Site, result.err))
+			if result.err != nil {
+				silentSites = append(silentSites, sites[i].Site)
+			}
 			for j := range result.value {
 				otherSites[result.value[j].Name] = sites[i].Site
 			}
@@ -91,7 +101,7 @@ func (x *exchange) confirmUniqueNames(memberSite string, members []ledger.Member
 			conflict = newProblem(http.StatusConflict, "name", name, "was enrolled in another site at the same time")
 		}
 	}
-	return cmp.Or(conflict, silenceErr)
+	return cmp.Or(conflict, x.checkSilentSites(silentSites))
 }
 
 func collectIndexes(members []ledger.Member) (indexes memberset.Set) {
