@@ -1,17 +1,32 @@
-# Generated sender names fill a site (K21, open)
+# Generated sender names fill a site (K21, partly fixed)
 
 The developers had documented it, and a model tester of histories showed it: after 4,096 names, a new sender gets a 507 although every message is purged. Nothing is lost, and `max_sender_count` can be raised.
 
-Forgetting idle senders in the ledger was designed, and not built. New senders would start above the highest forgotten sequence. But a sender also has a tombstone in each feed,
-from which an absent device gets its gap notice, and a position on each device. Dropping tombstones omits messages without a notice. Keeping them removes the only bound on a feed's `Reset`
-and on first-release robots, which then [get no further senders](many-senders.md). A fix needs a gap notice for unnamed senders, which wire format v1 lacks.
+## Failed attempt: forget idle senders
 
-## Model review
+A model review proposed it. The prototype deleted each sender without messages or subjects, and its tombstones, once the table was full. New senders started above the highest forgotten sequence.
+It ran as real processes with one robot of `77f2f04`, which got one `safety` message from each of 9,000 names.
 
-A model review that did not write the argument read the code, and ran nothing. The fixes are untested.
+| Build | Accepted | The robot |
+|---|---|---|
+| Without forgetting | 4,095 | Current, and confirms a closure after a restart |
+| Forgetting only what every target has `applied` | 4,095 | The same. It ran with `--discard`, so it pinned every sender. |
+| Forgetting without that condition, 8 characters | 9,000 | Ignores every sender after the 8,192nd, and is current after the purge without those messages or a gap notice |
+| The same, 30 characters | 9,000 | Never connects after a restart: its Attach has 335,849 bytes |
 
-**This is no proof.** It shows only that a tombstone must stay while a target may still need its gap notice. The limit of first-release robots is separate, and `relay/senderbudget.go` already enforces it.
+The ledger's limit thus stands for that of the devices. P4 requires the message or a gap notice under the sender's name, and a device keeps a position for each such name,
+because a relay that lags may offer the message again. So does the application's cursor. The first release holds 8,192 names, and later ones 262,144.
+For a released device, some name must therefore be refused, or accepted and never delivered, whatever the ledger forgets. The 507 harms only the new sender.
 
-Forget a sender once its messages are purged, and each target has reported the last one for it as `applied` or has been removed. New senders start above the highest forgotten sequence.
-That needs a set of outstanding members for each sender in `ledger/retention.go`, and a feed record that drops its tombstones, under the revised rules.
-Cost: a sender's first sequence is no longer 1, and a wiped device gets no gap notice for messages that it had applied. An absent device, or one that never commits, still pins its senders.
+That argument does not cover names that go to different devices. A count of names for each member would let a site accept more of those, until a member is full.
+It was not built: it only raises the limit, and a forgotten sender makes `if_latest`, 404 against 410, and the evidence of lost history undecidable.
+
+## Fixed: `safety` senders locked a first-release robot out
+
+The control runs of that attempt found it. With default limits, 3,600 `safety` senders of 63 characters made the robot's Attach exceed 256 KiB. After a restart it never connected again, and blocked its zones.
+
+- **Cause:** The [budget](many-senders.md) of such a device exempted `safety` senders without a bound.
+- **Fix:** They end 2 KiB or two senders below the device's limits. The site's two reserved senders are always admitted.
+- **Cost:** A robot from which such a sender is withheld is not current until it is upgraded, even after the purge. It shows as `storage_failed`, and still confirms the closures of known senders.
+
+**Tests.** `TestSafetySendersNeverExceedTheLimitsOfADeviceThatListsEverySender`, and the expected failure `tools/bug-check/k21_sender_names_fill_site.py`.

@@ -16,7 +16,7 @@ Giving each name to one site by a hash was not built: a silent site would still 
 
 - Two members can still have one name if a site was skipped, if a partition begins between the two checks (at least one request then gets a 503), or if `sites add` overlaps an enrollment
   of one of its names, since a site cannot be withdrawn. `kernwick sites` reports it, and each member connects only in its own site.
-- A ring of one-way links carries nothing (`TestRingOfOneWayLinksIsAPartition`), and no fix was attempted. A gateway could forward handshake and link datagrams for two gateways without a link of
+- A ring of one-way links carries nothing (`TestRingOfOneWayLinksCarriesMessagesAfterAnIdleStart`), and no fix was attempted. A gateway could forward handshake and link datagrams for two gateways without a link of
   their own. That needs a new datagram type, with its own authentication, hop limit and rate limit.
 
 **Tests.** `TestSilentSitePreventsNewNames`, `TestSiteThatFallsSilentAfterTheCommitLeavesAnEnrollmentUnconfirmed`.

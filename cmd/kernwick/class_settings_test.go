@@ -62,8 +62,8 @@ func TestLaterMembersGetClassSettings(t *testing.T) {
 	o.addSite("s02", "classes: {robot: {rate: 1Mbit}}")
 	o.StartNode("s02-gateway-0000")
 	o.StartNode("s01-gateway-0000")
-	o.runCommand("members enroll r10 --site s02 --class Robot --zone z01 --dir "+o.Directory, 0)
-	o.runCommand("members enroll r11 --site s00 --class robot --zone z01 --rate 1Mbit --dir "+o.Directory, 0)
+	o.runCommand("members enroll r10 --skip-sites s01 --site s02 --class Robot --zone z01 --dir "+o.Directory, 0)
+	o.runCommand("members enroll r11 --skip-sites s01 --site s00 --class robot --zone z01 --rate 1Mbit --dir "+o.Directory, 0)
 	o.checkSameSettings("s02-robot-0000", "r10")
 	o.checkSameSettings("s02-robot-0000", "r11")
 	if node := o.loadNode("r10"); node.Capabilities.BytesPerSecond != 125_000 || !slices.Equal(node.SocketDecoders, []string{"application/json"}) {
