@@ -4,10 +4,10 @@ A model tester of the operator's procedures revoked a token by its name, and by 
 
 **Cause.** Gateways keep no list of tokens, so any text counted as an ID.
 
-**Fix.** The command accepts only the two forms of an ID.
+**Fix.** The command accepts only the two forms of an ID. So does the HTTP route, which a second model tester found to accept any text still.
 
 **Cost.** None.
 
 **Open.** A mistyped ID of the right form revokes nothing, and nothing can detect that. Passing the token itself avoids it.
 
-**Tests.** `TestRevokeRejectsTextThatIsNoTokenID`.
+**Tests.** `TestRevokeRejectsTextThatIsNoTokenID`, `TestRevocationRejectsTextThatIsNoTokenID`.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"regexp"
 	"strings"
 	"time"
 
@@ -134,9 +133,6 @@ func formatScope[T ~string](values []T) string {
 	return cmp.Or(strings.Join(texts, ","), "all")
 }
 
-// tokenIDPattern matches the ID of a token from `tokens create` or from `init`.
-var tokenIDPattern = regexp.MustCompile(`^([A-Z2-7]{26}|[0-9a-f]{16})$`)
-
 func newTokensRevokeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "revoke ID|TOKEN", Short: "Make every gateway reject a token", Args: cobra.ExactArgs(1),
@@ -152,8 +148,8 @@ func newTokensRevokeCommand() *cobra.Command {
 			} else if claims.NotAfter > time.Now().Unix() {
 				expiresAt = time.Unix(claims.NotAfter, 0)
 			}
-		} else if !tokenIDPattern.MatchString(claims.ID) {
-			return fmt.Errorf("%q is neither a token nor a token's ID, which has 26 upper-case letters and digits, or 16 lower-case hexadecimal digits", claims.ID)
+		} else if !token.IsValidID(claims.ID) {
+			return fmt.Errorf("%q is neither a token nor a token's ID, which has %s", claims.ID, token.IDFormat)
 		}
 		if err := api.RevokeToken(command.Context(), claims.ID, expiresAt); err != nil {
 			return err

@@ -168,6 +168,9 @@ func (x *exchange) revokeToken() error {
 	if err := cmp.Or(x.authorizeFleet(), x.query.err); err != nil {
 		return err
 	}
+	if !token.IsValidID(revocation.ID) {
+		return newProblem(http.StatusBadRequest, "token_id", revocation.ID, "must have %s", token.IDFormat)
+	}
 	return x.commitRosterChange(x.site, &ledger.Request{Operation: revocation},
 		func(rosters []*roster.Roster) bool { return isTokenRevoked(revocation.ID, rosters) })
 }

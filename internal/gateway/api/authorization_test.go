@@ -48,14 +48,14 @@ func TestTokenScopesAreEnforced(t *testing.T) {
 
 func TestRevocationReachesEveryGatewayAndEndsStreams(t *testing.T) {
 	fleet, admin := startFleet(t)
-	text := token.Issue(fleet.Authority.Key, token.Claims{ID: "leaked", Name: "door", Actions: []token.Action{token.Read}})
+	text := token.Issue(fleet.Authority.Key, token.Claims{ID: "0123456789abcdef", Name: "door", Actions: []token.Action{token.Read}})
 	reader, err := client.New(client.Config{Addresses: fleet.URLs, Token: text})
 	requireNoError(t, err)
 	defer reader.Close()
 	id := admin.publishMessage(closureQuery, http.StatusAccepted).ID
 	var streamErr error
 	for _, streamErr = range reader.WatchClearance(t.Context(), id, "z01", client.LevelDelivered) {
-		requireNoError(t, fleet.Client.RevokeToken(t.Context(), "leaked", time.Time{}))
+		requireNoError(t, fleet.Client.RevokeToken(t.Context(), "0123456789abcdef", time.Time{}))
 	}
 	checkEqual(t, "status that ends the stream", client.GetStatusCode(streamErr), http.StatusUnauthorized)
 	for _, url := range fleet.URLs {
@@ -63,6 +63,11 @@ func TestRevocationReachesEveryGatewayAndEndsStreams(t *testing.T) {
 			return endpoint{t, url, text}.sendRequest("GET /v1/sites/s00", "").statusCode == http.StatusUnauthorized
 		})
 	}
+}
+
+func TestRevocationRejectsTextThatIsNoTokenID(t *testing.T) {
+	_, admin := startFleet(t)
+	admin.sendRequest("DELETE /v1/tokens/door", "").checkProblem(http.StatusBadRequest, "token_id")
 }
 
 func TestMonitoringNeedsNoToken(t *testing.T) {
