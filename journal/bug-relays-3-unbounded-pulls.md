@@ -9,6 +9,9 @@ so the link carried cancelled transfers, to all three gateways.
 A request of a device or a relay bypasses the queue. A pull is not stalled while its source serves an earlier pull of the same feed and class.
 Those are finite, so a pull that the source cannot serve still moves.
 
-**Cost.** The first round trip of a burst prefetches 32 payloads. The `normal` class still has no congestion control.
+**A gap in that fix.** A second model tester sent four `normal` messages of 4 MB over a WAN of 5 Mbit/s. None arrived in 102 s: that class had no congestion control,
+and the WAN dropped over 90% of its packets. Between sites it now uses the delay window beyond 16 KiB in flight. The four take 28 s, of which the WAN needs 26 s.
 
-**Test.** `TestBurstAboveTheLinkRateDrainsAtThatRate`.
+**Cost.** The first round trip of a burst prefetches 32 payloads. A large `normal` payload to another site begins with a slow start.
+
+**Tests.** `TestBurstAboveTheLinkRateDrainsAtThatRate`, `TestLargeNormalPayloadsCrossASlowWANAtItsRate`.

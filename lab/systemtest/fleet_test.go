@@ -40,7 +40,7 @@ const (
 
 	scenarioTemplate = `
 seed: %d
-wan: {latency: %v, rate: 200Mbit, loss: 0.0005}
+wan: {latency: %v, rate: %s, loss: 0.0005}
 classes:
   gateway: %s
   robot: %s
@@ -65,6 +65,7 @@ type fleetOptions struct {
 	sites                    []string
 	gatewayClass, robotClass string
 	wanLatency               time.Duration
+	wanRate                  string
 	limits                   ledger.Limits
 	manualApplications       []string
 	configure                func(*engine.Config, *fleet.Authority)
@@ -94,7 +95,7 @@ func startFleet(t *testing.T, options fleetOptions) *testFleet {
 	if testing.Short() {
 		t.Skip("a simulated fleet runs in one goroutine, so the short run under the race detector gains nothing from it")
 	}
-	text := fmt.Sprintf(scenarioTemplate, *fleetSeed, cmp.Or(options.wanLatency, defaultWANLatency),
+	text := fmt.Sprintf(scenarioTemplate, *fleetSeed, cmp.Or(options.wanLatency, defaultWANLatency), cmp.Or(options.wanRate, "200Mbit"),
 		cmp.Or(options.gatewayClass, defaultGatewayClass), cmp.Or(options.robotClass, defaultRobotClass))
 	if options.sites == nil {
 		options.sites = []string{defaultSite}

@@ -24,6 +24,15 @@ func TestBurstAboveTheLinkRateDrainsAtThatRate(t *testing.T) {
 	f.waitUntilComplete(messageCount*size/bytesPerSecond*time.Second*3/2, f.publishMessage(template))
 }
 
+func TestLargeNormalPayloadsCrossASlowWANAtItsRate(t *testing.T) {
+	t.Parallel()
+	const messageCount, size, bytesPerSecond = 4, 4_000_000, 625_000
+	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, scanner: 1}", "{gateway: 3}"}, wanRate: "5Mbit"})
+	template := ledger.Publish{Sender: "s01/maps", To: "site=s00,class=scanner", Priority: message.Normal, Size: size}
+	f.publishMany(messageCount-1, template)
+	f.waitUntilComplete(messageCount*size/bytesPerSecond*time.Second*3/2, f.publishMessage(template))
+}
+
 // cutOffDuringTransfers isolates site s01 once s00 has the records of count messages, and none of their payloads.
 func (f *testFleet) cutOffDuringTransfers(count int, template ledger.Publish) {
 	f.t.Helper()

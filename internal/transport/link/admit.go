@@ -12,6 +12,8 @@ const (
 	minFragmentBytes = 16
 	// maxFragmentCount bounds the cut datagrams in one window.
 	maxFragmentCount = 6
+	// Up to unlimitedWANFlightBytes in flight, normal data between sites is exempt from the delay window.
+	unlimitedWANFlightBytes = 16 << 10
 )
 
 // admission decides whether a packet may be sent now, and how large it may be.
@@ -84,7 +86,7 @@ func (a *admission) admitData(now monotonic.Time, class Class, minSize, size int
 		return 0
 	}
 	tier, cost := class.getTier(), a.connection.getCost(size)
-	if class == Bulk && !a.bulkPacing.admitBulk(now, cost) || class.isDelayLimited() && !a.sender.delayWindow.Admit(now) {
+	if class == Bulk && !a.bulkPacing.admitBulk(now, cost) || a.needsDelayWindow(class) && !a.sender.delayWindow.Admit(now) {
 		return 0
 	}
 	freeFlightBytes := int(a.sender.getFlightLimit(tier) - a.sender.flight.bytes)
@@ -105,6 +107,13 @@ func (a *admission) admitData(now monotonic.Time, class Class, minSize, size int
 	usableBytes := a.sender.allowance.GetLimit(tier) - reservedBytes - a.sender.getOvertakenCharge() - a.connection.getCost(0)
 	size = min(size, max(minSize, int(usableBytes/maxFragmentCount), int(usableBytes-outstandingBytes)))
 	return min(a.admitPacket(now, tier, outstandingBytes+reservedBytes, size), max(freeFlightBytes, maxFlightExcessBytes))
+}
+
+// needsDelayWindow reports whether the next packet of class counts against the delay window.
+// A WAN can be far slower than the granted rate, so normal data to another site needs the window too.
+func (a *admission) needsDelayWindow(class Class) bool {
+	return class.isDelayLimited() ||
+		class == Normal && a.sender.flight.bytes >= unlimitedWANFlightBytes && a.connection.joinsGateways() && !a.connection.JoinsLocalGateways()
 }
 
 // getReservedBytes returns the part of its tier's window that data of class may not use now.

@@ -17,17 +17,17 @@ type sentPacket struct {
 	chunk       chunk
 	streamBytes int
 	// size is the UDP payload. cost adds the IP and UDP headers.
-	size, cost  int32
-	kinds       frame.Set
-	class       Class
-	isEliciting bool
+	size, cost                    int32
+	kinds                         frame.Set
+	class                         Class
+	isEliciting, needsDelayWindow bool
 	// isResolved means acknowledged or overtaken.
 	isResolved bool
 }
 
 // isDelayLimited reports whether the packet counts against the delay window.
 func (p *sentPacket) isDelayLimited() bool {
-	return p.kinds.Has(frame.Stream|frame.Chunk) && p.class.isDelayLimited()
+	return p.kinds.Has(frame.Stream|frame.Chunk) && p.needsDelayWindow
 }
 
 // flight holds the sent packets from the oldest unresolved one on.

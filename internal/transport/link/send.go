@@ -46,9 +46,9 @@ func (l *Link) sendData(now monotonic.Time, class Class) bool {
 	if admittedSize == 0 {
 		return false
 	}
-	packet.class = class
+	packet.class, packet.needsDelayWindow = class, l.needsDelayWindow(class)
 	limit := min(admittedSize, maxSize)
-	l.requestAck(&packet, size, class.isDelayLimited())
+	l.requestAck(&packet, size, packet.needsDelayWindow)
 	l.protectLeafData(now, &packet)
 	l.notes.appendNotes(&packet, packet.getSize()+limit-size) // Notes get only the space that the data leaves.
 	if messages := &lane.messages; messages.ResendBytes() > 0 || messages.UnsentBytes() > 0 {
