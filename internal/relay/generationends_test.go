@@ -62,3 +62,9 @@ func TestGapAfterALostEpochCoversNoHandledMessage(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "K11", symptom)
 }
+
+func TestGapOfAWipedDeviceIsSplitAtAColdStart(t *testing.T) {
+	f := newEpochFixture(t, coldStartEpoch, 1, 2, 3, 4)
+	f.attach(0)
+	f.expectSent("bulk expired 1-2 after 0", "bulk expired 3-4 after 2")
+}

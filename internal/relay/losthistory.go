@@ -75,6 +75,22 @@ func (d *divergence) hasGap(c *cursor) bool {
 	return found
 }
 
+// findGenerationEnd returns the last purged message of the first generation in (sent, last], or last if that is its own.
+// A gap ends there, because a device cannot tell whether a later generation continues the sequences of its application's cursor.
+func (c *cursor) findGenerationEnd(last message.Serial) message.Serial {
+	end := last
+	for _, tombstone := range c.stream.origin.feed.Base.Tombstones[c.sender] {
+		serial := tombstone.Serial
+		if !serial.After(c.sent) || serial.After(last) || last.Epoch.Continues(serial.Epoch) {
+			continue
+		}
+		if isSameGeneration := serial.Epoch.Continues(end.Epoch) || end.Epoch.Continues(serial.Epoch); isSameGeneration == serial.After(end) {
+			end = serial
+		}
+	}
+	return end
+}
+
 // isPositionLost reports whether the generation of sent is known to end before it, in the same epoch.
 func (c *cursor) isPositionLost() bool {
 	if index, _ := c.stream.searchSerial(c.sent); index < len(c.stream.entries) && c.stream.entries[index].serial.Epoch.Continues(c.sent.Epoch) {

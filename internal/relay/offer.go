@@ -183,12 +183,13 @@ func (s *Session) findGap(progress *cursor, next entry) (wire.Gap, bool) {
 	}
 	gap := wire.Gap{Previous: progress.sent, Sender: progress.sender, Reason: wire.GapExpired}
 	if last, found := progress.findPurgedRange(); found {
-		gap.Epoch, gap.First, gap.Last = last.Epoch, progress.sent.Sequence+1, last.Sequence
+		end := progress.findGenerationEnd(last)
+		gap.Epoch, gap.First, gap.Last = end.Epoch, progress.sent.Sequence+1, end.Sequence
 		if gap.First > gap.Last || progress.isPositionLost() {
 			gap.First = min(progress.findCommonSequence()+1, gap.Last)
 		}
 		// The range may contain no message for the device, so it gets no notice of its own if an expired one follows.
-		if next.exists() && next.isExpired && last != progress.purged {
+		if next.exists() && next.isExpired && last != progress.purged && end == last {
 			gap.Last = next.serial.Sequence
 		}
 		return gap, true

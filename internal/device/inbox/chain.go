@@ -194,9 +194,17 @@ func (v *resolver) rewindStream(s *stream, index int) {
 	if !slices.Contains(v.rewound, s) {
 		v.rewound = append(v.rewound, s)
 	}
+	if lost := s.backlog[index]; lost.isSafety {
+		s.lostGaps = append(s.lostGaps, wire.Gap{
+			Previous: lost.previous, Sender: s.sender, Epoch: lost.serial.Epoch, First: lost.serial.Sequence, Last: lost.serial.Sequence, Reason: wire.GapExpired,
+		})
+	}
 	var kept []*entry
 	for offset, later := range s.backlog[index:] {
 		v.admission.backlogCost -= later.getCost()
+		if later.gap != nil {
+			s.lostGaps = append(s.lostGaps, *later.gap)
+		}
 		switch {
 		case offset == 0 && later.blob != nil:
 			v.log.Release(later.record)
@@ -216,7 +224,13 @@ func (v *resolver) rewindStream(s *stream, index int) {
 // HasLostSafety reports whether the application cannot read a safety message that was confirmed, because of a rewind.
 func (in *Inbox) HasLostSafety() bool {
 	v := &in.resolver
-	v.rewound = slices.DeleteFunc(v.rewound, func(s *stream) bool { return !s.lastSafety.After(s.getConfirmed()) })
+	v.rewound = slices.DeleteFunc(v.rewound, func(s *stream) bool {
+		isHeld := !s.lastSafety.After(s.getConfirmed())
+		if isHeld {
+			s.lostGaps = nil
+		}
+		return isHeld
+	})
 	return len(v.rewound) > 0
 }
 

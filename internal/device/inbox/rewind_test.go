@@ -63,3 +63,46 @@ func TestGapReplacesAMessageWithoutAVerdict(t *testing.T) {
 	f.sendGap(newGap(0, 1, 1))
 	f.expectEntries("expired:1-1 2")
 }
+
+// rewindToFirstMessage returns an inbox whose first message is corrupt, and precedes a gap and a safety message.
+func rewindToFirstMessage(t *testing.T, priority message.Priority) *fixture {
+	f, offers := openInbox(t, store.NewMemFS()), newChain(closures, 1, 3)
+	offers[0].Header.Priority, offers[2].Header.Priority = priority, message.Safety
+	f.sendOffers(offers[0], offers[2])
+	f.sendGap(newGap(1, 2, 2))
+	f.expectEntries("1 expired:2-2 3")
+	storetest.FlipBit(t, f.fs, offers[0].Payload)
+	f.inbox.Subscribe(nil)
+	f.expectEntries("")
+	f.RunFor(0)
+	return f
+}
+
+// runAsCurrent lets the relay report the node as current for several times lostSafetyDelay.
+func (f *fixture) runAsCurrent() {
+	for range 4 {
+		f.inbox.ExpireLostSafety(f.Now, f.Now)
+		f.RunFor(lostSafetyDelay)
+	}
+}
+
+func TestLostSafetyMessageThatNoRelayKnowsBecomesAGap(t *testing.T) {
+	f, backlogBytes := rewindToFirstMessage(t, message.Safety), 1
+	f.inbox.SetBacklogCounter(func() int { return backlogBytes })
+	if f.runAsCurrent(); !f.inbox.HasLostSafety() {
+		t.Fatal("the loss has ended before the relay acknowledged the Attach")
+	}
+	backlogBytes = 0
+	if f.runAsCurrent(); f.inbox.HasLostSafety() {
+		t.Error("the loss continues on a current node")
+	}
+	f.expectEntries("expired:1-1 expired:2-2 3")
+}
+
+func TestLostNormalMessageIsAwaitedWithoutStoppingTheNode(t *testing.T) {
+	f := rewindToFirstMessage(t, message.Normal)
+	if f.runAsCurrent(); f.inbox.HasLostSafety() || !f.inbox.subscriber.hasUncommittedSafety() || f.inbox.CountUncommitted() != 1 {
+		t.Error("expected a ready node with an uncommitted safety message")
+	}
+	f.expectEntries("")
+}

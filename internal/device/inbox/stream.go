@@ -58,6 +58,8 @@ type stream struct {
 	lastSafety message.Serial
 	// lostThrough is the highest serial that was confirmed before a rewind.
 	lostThrough message.Serial
+	// lostGaps has the gaps that a rewind has dropped, and one for each corrupt safety message.
+	lostGaps []wire.Gap
 	// lastCritical is the last confirmed safety message or gap, unless the sender is reserved for zones.
 	lastCritical message.Serial
 

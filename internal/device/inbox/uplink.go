@@ -23,6 +23,8 @@ type uplink struct {
 	// mustReattach means that stored data was lost, and the relay has to repeat it.
 	mustReattach bool
 	attachedAt   monotonic.Time
+	// attachAcknowledgedAt is 0, or a time at which the relay had the last Attach.
+	attachAcknowledgedAt monotonic.Time
 	// isPartial means that the last Attach was marked as partial. Until then a relay limits the number of senders.
 	isPartial bool
 
@@ -51,6 +53,7 @@ func (in *Inbox) Attach(now monotonic.Time, send func(data []byte, urgent bool))
 
 func (u *uplink) attachRelay(now monotonic.Time, send func(data []byte, urgent bool)) {
 	u.send, u.mustReattach, u.attachedAt, u.isPartial = send, false, now, u.streams.hasManySenders()
+	u.attachAcknowledgedAt = 0
 	u.claims = nil // They may predate a loss. The replay has all that still hold.
 	u.sendMessage(u.streams.buildAttach().Append(nil), false)
 	u.startReplay(now)

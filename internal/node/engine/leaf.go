@@ -110,6 +110,7 @@ func (l *leafRole) Advance(now monotonic.Time) monotonic.Time {
 	l.now = now
 	l.selector.Advance(now)
 	l.engine.inbox.PruneZonePayloads(now, l.GetCurrentAt())
+	l.engine.inbox.ExpireLostSafety(now, l.GetCurrentAt())
 	inboxDeadline := l.engine.inbox.Advance(now)
 	// A receipt that the inbox has just sent may have brought a poll forward.
 	return min(inboxDeadline, l.selector.Advance(now), l.files.Advance(now))

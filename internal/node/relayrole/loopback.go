@@ -81,6 +81,9 @@ func (l *loopback) advance(now monotonic.Time) monotonic.Time {
 		return now
 	}
 	l.session.SetStorageFailed(now, inbox.IsStorageFailed())
+	if inbox.HasLostSafety() {
+		inbox.ExpireLostSafety(now, l.getCurrentAt())
+	}
 	deadline := inbox.Advance(now)
 	if hasWork || l.toServer.Len() > 0 || !inbox.IsCongested() && slices.Contains(l.isAwake[:], true) {
 		return now

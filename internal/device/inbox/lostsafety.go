@@ -1,0 +1,40 @@
+package inbox
+
+import (
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+)
+
+// lostSafetyDelay is how long the relay must have had the Attach after a rewind. It exceeds the lifetime of an earlier receipt's packet.
+const lostSafetyDelay = 2 * time.Second
+
+// ExpireLostSafety precedes each Advance. currentAt is as for PruneZonePayloads.
+//
+// A relay that knows of a rewind reports the node as current only if the missing safety messages are no longer retained.
+// It sends no gap if it has no trace of their sender, so the inbox stores one itself.
+func (in *Inbox) ExpireLostSafety(now, currentAt monotonic.Time) {
+	u := &in.uplink
+	if !in.HasLostSafety() || u.send == nil || u.mustReattach || in.log.Err() != nil {
+		return
+	}
+	if u.attachAcknowledgedAt == 0 && (u.countBacklogBytes == nil || u.countBacklogBytes() == 0) {
+		u.attachAcknowledgedAt = now
+	}
+	if u.attachAcknowledgedAt == 0 || currentAt < u.attachAcknowledgedAt.Add(lostSafetyDelay) {
+		return
+	}
+	for _, s := range in.resolver.rewound {
+		if s.isUnsynced || len(s.pending) > 0 && !s.pending[0].previous.After(s.getResolved()) {
+			continue // The relay has repeated the next entry.
+		}
+		if len(s.lostGaps) == 0 {
+			s.lastSafety = s.getConfirmed() // The rest waits for a message of another priority, which may still be retained.
+		}
+		for _, gap := range s.lostGaps {
+			in.resolver.addGap(s, gap)
+		}
+		s.lostGaps = nil
+		in.advanceStream(now, s)
+	}
+}

@@ -1,0 +1,14 @@
+# A damaged, purged safety message stopped a robot for good
+
+A model tester of the relays damaged an uncommitted `safety` message on a robot's disk after its purge. The relays had restarted in a WAN cut, or the ledger had been wiped.
+The robot never became ready again, and its application got no gap notice.
+
+**Cause.** Since [DEVICES-1](bug-devices-1-lost-closure-on-failing-disk.md), a node is not ready until a relay repeats that message or sends a gap. A relay without a trace of the sender sends neither.
+
+**Fix.** A relay that has the new Attach reports the node as current only if no missing `safety` message is retained. Once it does so for a time 2 s after the Attach was acknowledged,
+the inbox stores the gap itself, and restores the later gaps that the rewind dropped. A damaged message of another priority may still be retained in a cut-off site, so it gets no gap:
+the node is ready, and `safety_waiting` stays true until that site returns.
+
+**Cost.** Such a robot stops for at least 2 s.
+
+Tests: `TestLostSafetyMessageThatNoRelayKnowsBecomesAGap`, `TestLostNormalMessageIsAwaitedWithoutStoppingTheNode`.
