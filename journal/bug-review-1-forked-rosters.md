@@ -21,19 +21,25 @@ Two rosters with one version never converged, and a lost roster with a higher ve
   also takes the voters, and the labels and settings that it has not changed since its last resumption.
 - Another site's ledger refuses the pending messages of a replaced member as `removed`, keeps its name for peer lists, streams and the audit log, and counts no claim of the successor for earlier messages.
 - A receipt can overtake a roster. Each relay therefore sends 32 bits of a member's key before its first fact about it, and the receiver drops claims that do not match its roster.
+- The successor was also handed the lost member's messages. Records cannot name a roster, since released relays parse and hash them. A `FeedRoster` now precedes them,
+  with sums of the keys in the origin's roster and the replaced indexes. A relay offers nothing of that feed to an index whose sum differs, and nothing that precedes its replacement.
+- A message that was accepted before the replacement and frozen after it is for the successor. The ledger lists those. It had ignored their receipts, so they stayed `pending`.
 
 ## Cost
+
+A `FeedRoster` takes up to about 200 B for each feed and link, at each subscription and enrollment. The last 16 members have a sum each, and earlier ones share sums in blocks that double.
+A block that differs, or that a relay's roster does not reach, delays that origin's messages for all of its members until the rosters agree.
 
 Up to 5 bytes for each member, link and class, once. The first receipts of a new member wait up to 2 s if a relay on their path lacks its enrollment.
 A ledger keeps the names of replaced members for good.
 
 ## Open
 
-- The successor may be handed retained messages, or gap notices, that were meant for the lost member. Records do not name the roster of their targets.
-  `TestSuccessorIsNotHandedTheMessagesOfTheLostMember` is an expected failure.
+- The successor is still handed a message of the lost member if it passes a relay of an earlier release, or if a zone selector chose that member and its roster never reached the origin's ledger.
 - A relay other than a gateway keeps a lost roster until the site's version exceeds it. Until then it honors later removals, but serves the lost member, whose receipts do not count, and not the successor.
 - An export without a quorum, and the lost history's own audit events, name members by the current roster.
 - A relay of an earlier release sends no fingerprints for its devices.
 
-**Tests.** `TestRostersOfALostAndANewHistoryAreMerged`, `TestRunningSuccessorDoesNotConfirmForTheLostMember`, `TestRelayWithALostRosterHonorsALaterRemoval`,
+**Tests.** `TestSuccessorIsNotHandedTheMessagesOfTheLostMember`, `TestSuccessorGetsAndConfirmsAMessageThatIsFrozenAfterTheReplacement`, `internal/relay/feedroster_test.go`,
+`TestRostersOfALostAndANewHistoryAreMerged`, `TestRunningSuccessorDoesNotConfirmForTheLostMember`, `TestRelayWithALostRosterHonorsALaterRemoval`,
 `TestSuccessorAtAnIndexConfirmsNothingForTheLostMember`, `TestClaimsCountOnlyForMembersThatBothRostersHave`.

@@ -19,6 +19,10 @@ type Replacement struct {
 	Names         map[memberset.Index]string
 	// LastSequences has the last message of each sender that had targets in Site.
 	LastSequences map[message.Sender]uint64
+	// LateSequences has, in order, those of these messages whose targets were frozen on a later roster.
+	LateSequences map[message.Sender][]uint64 `cbor:",omitempty"`
+	// Fingerprints has the same keys as Names.
+	Fingerprints map[memberset.Index]uint32 `cbor:",omitempty"`
 }
 
 // replaceMembers precedes the import of next. It refuses the pending messages of the members that next lacks.
@@ -32,13 +36,13 @@ func (s *messageStore) replaceMembers(target *site, next *roster.Roster) {
 	s.refuseRemovedInBacklogs(target, replaced)
 	added := Replacement{
 		Site: target.name, RosterVersion: previous.Version, AuditHead: s.AuditHead,
-		Names: map[memberset.Index]string{}, LastSequences: map[message.Sender]uint64{},
+		Names: map[memberset.Index]string{}, Fingerprints: map[memberset.Index]uint32{}, LastSequences: map[message.Sender]uint64{},
 	}
 	for index := range replaced.All() {
-		added.Names[index] = previous.Members[index].Name
+		added.Names[index], added.Fingerprints[index] = previous.Members[index].Name, previous.Members[index].GetFingerprint()
 	}
 	for name, origin := range s.senders {
-		if origin.streams[target] != nil {
+		if origin.streams[target] != nil || len(s.backlogs.getItems(name, target)) > 0 {
 			added.LastSequences[name] = origin.lastSequence
 		}
 	}
@@ -122,6 +126,11 @@ func (s *stateCore) splitAtReplacements(target *site, fact *receipt.Fact) (later
 		if replacement.Site != target.name || last < fact.First {
 			continue
 		}
+		lateSequences := replacement.LateSequences[fact.Sender]
+		lateIndex, isLate := slices.BinarySearch(lateSequences, fact.First)
+		if isLate && fact.First == fact.Last {
+			continue
+		}
 		var successors memberset.Set
 		for index := range fact.Members.All() {
 			if replacement.Names[index] != "" {
@@ -131,6 +140,11 @@ func (s *stateCore) splitAtReplacements(target *site, fact *receipt.Fact) (later
 		if clipped := fact.SelectMembers(successors); !successors.IsEmpty() && last < fact.Last {
 			clipped.First = last + 1
 			later = append(later, clipped)
+		}
+		for ; !successors.IsEmpty() && lateIndex < len(lateSequences) && lateSequences[lateIndex] <= fact.Last; lateIndex++ {
+			single := fact.SelectMembers(successors)
+			single.First, single.Last = lateSequences[lateIndex], lateSequences[lateIndex]
+			later = append(later, single)
 		}
 		*fact = fact.SelectMembers(fact.Members.Difference(successors))
 	}

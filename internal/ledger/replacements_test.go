@@ -29,3 +29,33 @@ func TestSuccessorAtAnIndexConfirmsNothingForTheLostMember(t *testing.T) {
 	id := f.mustPublish(newPublish("site=s01,zone=z0", func(p *Publish) { p.Resolved = []SiteTargets{outdated} }))
 	expectEqual(t, "unresolved sites after an answer on the lost roster", []string{"s01"}, f.mustGetStatus(id).Unresolved.Names)
 }
+
+func TestSuccessorGetsAndConfirmsAMessageThatIsFrozenAfterTheReplacement(t *testing.T) {
+	f, successor := newMultiSiteFixture(t, 2), memberset.Of(robot0)
+	earlier, late := f.mustPublish(newPublish("name=s01-robot-0")), f.mustPublish(newPublish(remoteZone))
+	next := f.findSite("s01").getRoster().CloneNextVersion()
+	next.Members[robot0].Name, next.Members[robot0].PublicKey[9] = "successor", 1
+	f.stampAndApply(&command{Roster: next})
+	before := f.findFeedRoster("s01", nil)
+	f.freezeSite(late, "s01", successor, successor)
+	replacement := f.findFeedRoster("s01", before).Replacements[0]
+	expectEqual(t, "withheld messages", [2]bool{true, false}, [2]bool{replacement.IsForFormerMembers(earlier), replacement.IsForFormerMembers(late)})
+
+	claim := newFact(late, receipt.Delivered, 0, robot0)
+	claim.First = 1
+	clipped := f.splitAtReplacements(f.findSite("s01"), &claim)
+	f.mergeFacts("s01", append(clipped, claim)...)
+	expectEqual(t, "state of the late message", PeerDelivered, f.mustGetPeer(late, "successor").State)
+}
+
+func TestRestoredMemberStillGetsItsMessages(t *testing.T) {
+	f := newMultiSiteFixture(t, 2)
+	f.mustPublish(newPublish("site=s01"))
+	original := f.findSite("s01").getRoster()
+	shortened := original.CloneNextVersion()
+	shortened.Members = shortened.Members[:len(shortened.Members)-1]
+	f.stampAndApply(&command{Roster: shortened})
+	expectEqual(t, "replacements without the member", 1, len(f.findFeedRoster("s01", nil).Replacements))
+	f.stampAndApply(&command{Roster: original.CloneNextVersion().CloneNextVersion()})
+	expectEqual(t, "replacements after the merge", 0, len(f.findFeedRoster("s01", nil).Replacements))
+}

@@ -45,6 +45,7 @@ func (s *state) importRoster(newRoster *roster.Roster) {
 	s.installRoster(s.observer.shareRoster(newRoster))
 	switch {
 	case newRoster.Site != s.siteName:
+		s.observer.handleFeedChange(newRoster.Site) // The result of findFeedRoster has changed.
 	case isGenesis && newRoster.IsGenesis():
 		for i := range newRoster.Members {
 			s.members.setZones(memberset.Index(i), newRoster.Members[i].InitialZones)

@@ -114,7 +114,7 @@ func (c *cursor) restartAfter(from message.Serial, member memberset.Index) {
 	c.deferred, c.deferredBacklog = nil, message.Serial{}
 	if c.stream != nil && c.stream.targeted.Contains(member) {
 		for _, later := range c.stream.getEntriesAfter(from) {
-			if later.Targets.Contains(member) {
+			if c.stream.isTarget(later, member) {
 				c.noteTargeted(later, member)
 			}
 		}
@@ -142,6 +142,9 @@ func (c *cursor) seekNextEntry(member memberset.Index) {
 		return
 	}
 	c.purged = c.stream.origin.feed.Base.FindLastPurged(c.sender, member)
+	if c.stream.isForFormerMember(c.purged, member) {
+		c.purged = message.Serial{}
+	}
 	if c.latest.After(c.sent) {
 		c.next = c.findTargeted(c.sent, member)
 	}
@@ -149,7 +152,7 @@ func (c *cursor) seekNextEntry(member memberset.Index) {
 
 func (c *cursor) findTargeted(after message.Serial, member memberset.Index) entry {
 	for _, later := range c.stream.getEntriesAfter(after) {
-		if later.Targets.Contains(member) {
+		if c.stream.isTarget(later, member) {
 			return later
 		}
 	}
@@ -222,7 +225,7 @@ func (c *cursor) getChunkClass(requested entry) link.Class {
 func (c *cursor) getCurrentAt(member memberset.Index) monotonic.Time {
 	if c.latestSafety.After(c.resolved) {
 		for _, later := range c.stream.getEntriesAfter(c.resolved) {
-			if later.priority == message.Safety && later.Targets.Contains(member) {
+			if later.priority == message.Safety && c.stream.isTarget(later, member) {
 				return later.currentAt
 			}
 		}

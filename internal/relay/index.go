@@ -17,8 +17,9 @@ import (
 
 // origin is a feed that the server has loaded.
 type origin struct {
-	key  wire.FeedKey
-	feed *feed.Feed
+	key     wire.FeedKey
+	feed    *feed.Feed
+	members feedMembers
 	// memoryBytes has entryBytes for each message, and estimatePayloadMemory for each retained one.
 	memoryBytes uint64
 	// recent has the entries with a header, by position.
@@ -198,10 +199,11 @@ func (s *Server) handlePublish(now monotonic.Time, feedOrigin *origin, record *f
 	}
 	s.compactEntries(now, feedOrigin)
 	feedOrigin.recent.Push(added)
+	targets := extended.omitSuccessors(added.serial, record.Targets)
 	requiredHolds, otherHolds := s.scheduler.planMessage(now, record, s.countAttached(record.Required))
 	for _, session := range s.sessions {
 		switch {
-		case !record.Targets.Contains(session.member) || !session.isAttached():
+		case !targets.Contains(session.member) || !session.isAttached():
 		case record.Required.Contains(session.member):
 			session.handlePublish(now, extended, added, requiredHolds)
 		default:

@@ -39,7 +39,7 @@ func (c *cursor) findDivergence(position message.Serial, member memberset.Index)
 	}
 	earlier := c.stream.entries[:len(c.stream.entries)-len(later)]
 	for _, candidate := range earlier {
-		if candidate.serial.Epoch == earlier[len(earlier)-1].serial.Epoch && candidate.Targets.Contains(member) {
+		if candidate.serial.Epoch == earlier[len(earlier)-1].serial.Epoch && c.stream.isTarget(candidate, member) {
 			found.bypassed = append(found.bypassed, candidate.serial)
 		}
 	}

@@ -24,7 +24,7 @@ const caughtUpAge = 500 * time.Millisecond
 
 // queueCursor queues progress in the class of its next offer, if it has one, and reports whether that changed anything.
 func (s *Session) queueCursor(now monotonic.Time, progress *cursor) bool {
-	if !progress.isSendable() || !s.senders.admitSender(progress) {
+	if !s.canSend(progress) || !s.senders.admitSender(progress) {
 		return false
 	}
 	class := progress.getClass(now)
@@ -72,7 +72,7 @@ func (s *Session) Produce(now monotonic.Time, class link.Class) bool {
 			continue
 		}
 		progress.queuedClass = notQueued
-		if !progress.isSendable() {
+		if !s.canSend(progress) {
 			continue
 		}
 		if next, isReadable := s.server.loadEntry(progress.stream, progress.stream.refreshEntry(progress.next)); isReadable {

@@ -42,7 +42,9 @@ type Server struct {
 	config    Config
 	origins   map[string]*origin
 	suspended map[string]*suspendedIndex
-	streams   map[message.Sender]*stream
+	// feedMembers is by origin.
+	feedMembers map[string]feedMembers
+	streams     map[message.Sender]*stream
 	// streamList has the values of streams in order of creation.
 	streamList []*stream
 	summaries  safetySummaries
@@ -64,12 +66,13 @@ type Server struct {
 // NewServer returns a server without feeds or sessions.
 func NewServer(config Config) *Server {
 	return &Server{
-		config:    config,
-		origins:   map[string]*origin{},
-		suspended: map[string]*suspendedIndex{},
-		streams:   map[message.Sender]*stream{},
-		summaries: safetySummaries{byOrigin: map[string]*safetySummary{}, feedEnds: retentionEnds{}, durable: map[string]feed.LastSerials{}},
-		scheduler: scheduler{nextStartAt: monotonic.Never},
+		config:      config,
+		origins:     map[string]*origin{},
+		suspended:   map[string]*suspendedIndex{},
+		feedMembers: map[string]feedMembers{},
+		streams:     map[message.Sender]*stream{},
+		summaries:   safetySummaries{byOrigin: map[string]*safetySummary{}, feedEnds: retentionEnds{}, durable: map[string]feed.LastSerials{}},
+		scheduler:   scheduler{nextStartAt: monotonic.Never},
 	}
 }
 

@@ -75,10 +75,10 @@ func (s *safetySummary) summarizeStream(source *stream, feedEnds retentionEnds) 
 		if candidate.isExpired || candidate.priority != message.Safety {
 			continue
 		}
-		previousCount := covered.Len()
-		covered.AddAll(candidate.Targets)
+		previousCount, targets := covered.Len(), source.omitSuccessors(candidate.serial, candidate.Targets)
+		covered.AddAll(targets)
 		if covered.Len() > previousCount {
-			s.LastSerials.Add(message.ID{Sender: source.sender, Serial: candidate.serial}, candidate.Targets)
+			s.LastSerials.Add(message.ID{Sender: source.sender, Serial: candidate.serial}, targets)
 		}
 	}
 	if s.LastSerials[source.sender] == nil {
@@ -119,7 +119,7 @@ func (s *Server) updateSummary(feedOrigin *origin, record *feed.Record) {
 		return
 	case record.Kind == feed.Publish && record.Header.Priority == message.Safety:
 		summary = s.summaries.ensureSummary(feedOrigin.key)
-		summary.LastSerials.Add(record.Header.GetID(), record.Targets)
+		summary.LastSerials.Add(record.Header.GetID(), s.streams[record.Header.Sender].omitSuccessors(record.Header.GetSerial(), record.Targets))
 	case record.Kind == feed.Expire && summary != nil && summary.namesMessage(feedOrigin.feed.FindRecord(record.Reference)):
 		expired := feedOrigin.feed.FindRecord(record.Reference)
 		summary.staleStreams = appendDistinct(summary.staleStreams, s.streams[expired.Header.Sender])

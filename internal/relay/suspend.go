@@ -99,7 +99,7 @@ func (s *Server) AppendSuspended(originSite string, record *feed.Record, purged 
 func (s *Server) resumeIndex(now monotonic.Time, suspended *suspendedIndex) *origin {
 	loaded := suspended.origin
 	delete(s.suspended, loaded.key.Origin)
-	s.origins[loaded.key.Origin] = loaded
+	s.origins[loaded.key.Origin], loaded.members = loaded, s.feedMembers[loaded.key.Origin]
 	for sender, kept := range suspended.streams {
 		*s.streams[sender] = *kept
 	}

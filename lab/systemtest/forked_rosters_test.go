@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/ledger"
@@ -124,11 +123,14 @@ func TestRunningSuccessorDoesNotConfirmForTheLostMember(t *testing.T) {
 func TestSuccessorIsNotHandedTheMessagesOfTheLostMember(t *testing.T) {
 	t.Parallel()
 	f, id := reuseIndexOfRobot3(t)
-	var symptom error
 	if count := len(f.ListHandoffs(robot3)); count > 0 {
-		symptom = fmt.Errorf("%s was handed %d messages, although %s is for another member", robot3, count, id)
+		t.Fatalf("%s was handed %d messages, although %s is for another member", robot3, count, id)
 	}
-	knownbug.ExpectFailure(t, "REVIEW-1", symptom)
+	later := f.requireConfirmedWithin(settleTimeout, ledger.Publish{Sender: "s01/safety", To: "name=" + robot3})
+	f.cutPower(f.listNodes("s00")...)()
+	f.injectFault(scenario.ActionWipe, robot3)()
+	f.waitUntilReady(robot3)
+	f.requireLog(formatIDs(later), robot3)
 }
 
 func TestRelayWithALostRosterHonorsALaterRemoval(t *testing.T) {

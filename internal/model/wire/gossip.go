@@ -24,6 +24,7 @@ const (
 	TypeSafetySummary
 	TypeRoute
 	TypeResetPart
+	TypeFeedRoster
 )
 
 // maxBatchLength bounds the elements of a Records or a Facts. A few bytes of each can decode to a set of 8 KiB.

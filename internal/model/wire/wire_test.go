@@ -60,6 +60,9 @@ func listExamples() []example {
 		{"Unsubscribe", key.AppendAs(nil, TypeUnsubscribe)},
 		{"Reset", (&Reset{Key: key, Head: 7, Base: base}).Append(nil)},
 		{"ResetPart", (&ResetPart{Key: key, Tombstones: base.Tombstones}).Append(nil)},
+		{"FeedRoster", (&FeedRoster{Key: key, Epoch: 300, Version: 4, MemberCount: 2, KeySums: []uint32{1, 1 << 31}, Replacements: []FeedReplacement{{
+			Members: members, LastSequences: map[message.Sender]uint64{id.Sender: 9}, LateSequences: map[message.Sender][]uint64{id.Sender: {8}},
+		}}}).Append(nil)},
 		{"Records", (&Records{Key: key, From: watermark, Head: 7, Records: records}).Append(nil)},
 		{"Digest", Digest{Entries: []DigestEntry{{Origin: "s00", Watermark: watermark}}}.Append(nil)},
 		{"Facts", Facts{Key: key, IsUrgent: true, Facts: []receipt.Fact{fact}}.Append(nil)},
@@ -104,6 +107,7 @@ var recoders = map[Type]func([]byte) ([]byte, error){
 	TypeUnsubscribe:   newRecoder(ReadFeedKey, func(k *FeedKey, buffer []byte) []byte { return k.AppendAs(buffer, TypeUnsubscribe) }),
 	TypeReset:         newRecoder(ReadReset, (*Reset).Append),
 	TypeResetPart:     newRecoder(ReadResetPart, (*ResetPart).Append),
+	TypeFeedRoster:    newRecoder(ReadFeedRoster, (*FeedRoster).Append),
 	TypeRecords:       newRecoder(ReadRecords, (*Records).Append),
 	TypeDigest:        newRecoder(ReadDigest, (*Digest).Append),
 	TypeFacts:         newRecoder(ReadFacts, (*Facts).Append),

@@ -33,6 +33,7 @@ type HostedLedger interface {
 	IsLeader() bool
 	CurrentAt() monotonic.Time
 	Feed(site string) *feed.Feed
+	FindFeedRoster(site string, known *wire.FeedRoster) *wire.FeedRoster
 	GetRemainingRetention(id message.ID) (remaining time.Duration, isKnown bool)
 	MergeFacts(now monotonic.Time, site string, facts []receipt.Fact, isUrgent bool)
 	SelectReplacedMembers(gossiped *roster.Roster) memberset.Set

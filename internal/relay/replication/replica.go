@@ -23,6 +23,8 @@ type feedReplica struct {
 	view *siteView
 	key  wire.FeedKey
 	feed *feed.Feed
+	// feedRoster is nil until the origin has described the members of the feed.
+	feedRoster *wire.FeedRoster
 	// loadAt is the position from which the copy is complete enough to serve devices.
 	loadAt feed.Position
 	// isIndexing means that the copy has reached loadAt, and the server needs further calls of Load.

@@ -174,6 +174,8 @@ func (r *Replicator) HandleMessage(now monotonic.Time, from *link.Link, data []b
 		return wire.Handle(data, wire.ReadResetPart, func(part wire.ResetPart) error {
 			return sender.resetParts.addPart(part, len(data), r.config.MaxRemoteFeedBytes)
 		})
+	case wire.TypeFeedRoster:
+		return wire.Handle(data, wire.ReadFeedRoster, func(described wire.FeedRoster) error { return r.handleFeedRoster(now, sender, &described) })
 	case wire.TypeSafetySummary:
 		return wire.Handle(data, wire.ReadSafetySummary, func(summary wire.SafetySummary) error { return r.handleSummary(now, sender, summary) })
 	case wire.TypeResend:
@@ -213,6 +215,7 @@ func (r *Replicator) Advance(now monotonic.Time) monotonic.Time {
 		r.updateUpstreams(now)
 	}
 	for _, view := range r.views {
+		r.compareFeedRosters(now, view)
 		r.updateCurrentAt(now, view)
 		deadline = min(deadline, view.server.Advance(now))
 	}

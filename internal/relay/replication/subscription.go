@@ -36,6 +36,8 @@ type subscription struct {
 	isQueued bool
 	// snapshot reads the feed as it was at a reset, or is nil. Later purges cannot invalidate it.
 	snapshot *feed.Cursor
+	// sentRoster is nil, or equivalent to the last one that the neighbor was sent.
+	sentRoster *wire.FeedRoster
 }
 
 func (r *Replicator) addSubscription(now monotonic.Time, subscriber *peer, request wire.Subscribe) error {
@@ -110,6 +112,10 @@ func (r *Replicator) produceRecords(receiver *peer) bool {
 		next.isQueued = false
 		if receiver.subscriptions[next.key] != next {
 			continue
+		}
+		if r.produceFeedRoster(next) {
+			next.markSendable()
+			return true
 		}
 		source := r.findSource(next.key)
 		if source == nil || !wire.GetWatermark(source).After(next.sent) {

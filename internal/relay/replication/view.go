@@ -37,6 +37,8 @@ type siteView struct {
 	reportedAt, currentAt monotonic.Time
 	// duplicates has the members that the site's roster listed as duplicates at the last tick.
 	duplicates memberset.Set
+	// comparedRoster is the roster at the last compareFeedRosters.
+	comparedRoster *roster.Roster
 }
 
 // replayWithheldClaims repeats the claims of the view's devices once a duplicate has ended, since ReportClaim has dropped some.

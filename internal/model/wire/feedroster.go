@@ -1,0 +1,87 @@
+package wire
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/kernwick/kernwick/internal/model/codec"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/message"
+)
+
+// FeedRoster says which members the indexes in a feed of another site name, since a site that has lost history
+// assigns indexes again. It is immutable, and is sent only to a relay that has asked for Retentions.
+type FeedRoster struct {
+	Key FeedKey
+	// Version increases within an Epoch of the origin's ledger.
+	Epoch   message.Epoch
+	Version uint64
+	// MemberCount and KeySums describe the origin's roster of Key.Site. See roster.Roster.ComputeKeySums.
+	MemberCount  int
+	KeySums      []uint32
+	Replacements []FeedReplacement
+}
+
+// FeedReplacement states that the messages through LastSequences, except the ascending
+// LateSequences, are for the former members with the indexes in Members.
+type FeedReplacement struct {
+	Members       memberset.Set
+	LastSequences map[message.Sender]uint64
+	LateSequences map[message.Sender][]uint64
+}
+
+// IsForFormerMembers reports whether the replacement applies to id.
+func (r *FeedReplacement) IsForFormerMembers(id message.ID) bool {
+	_, isLate := slices.BinarySearch(r.LateSequences[id.Sender], id.Serial.Sequence)
+	return id.Serial.Sequence <= r.LastSequences[id.Sender] && !isLate
+}
+
+// After reports whether r supersedes other, which may be nil.
+func (r *FeedRoster) After(other *FeedRoster) bool {
+	return other == nil || r.Epoch > other.Epoch || r.Epoch == other.Epoch && r.Version > other.Version
+}
+
+// IsEquivalent reports whether other, which may be nil, differs at most in its Version.
+func (r *FeedRoster) IsEquivalent(other *FeedRoster) bool {
+	if r == other || other == nil {
+		return r == other
+	}
+	copied := *other
+	copied.Version = r.Version
+	return slices.Equal(r.Append(nil), copied.Append(nil))
+}
+
+// Append appends the message.
+func (r *FeedRoster) Append(buffer []byte) []byte {
+	buffer = codec.AppendUint(codec.AppendUint(r.Key.AppendAs(buffer, TypeFeedRoster), r.Epoch), r.Version)
+	buffer = appendList(codec.AppendUint(buffer, r.MemberCount), r.KeySums, func(sum *uint32, buffer []byte) []byte { return codec.AppendUint(buffer, *sum) })
+	return appendList(buffer, r.Replacements, (*FeedReplacement).appendTo)
+}
+
+func (r *FeedReplacement) appendTo(buffer []byte) []byte {
+	buffer = codec.AppendUint(r.Members.Append(buffer), len(r.LastSequences))
+	for _, sender := range slices.Sorted(maps.Keys(r.LastSequences)) {
+		buffer = codec.AppendUint(codec.AppendBytes(buffer, sender), r.LastSequences[sender])
+		buffer = appendList(buffer, r.LateSequences[sender], func(sequence *uint64, buffer []byte) []byte { return codec.AppendUint(buffer, *sequence) })
+	}
+	return buffer
+}
+
+// ReadFeedRoster parses a FeedRoster.
+func ReadFeedRoster(reader *codec.Reader) FeedRoster {
+	return FeedRoster{
+		Key: ReadFeedKey(reader), Epoch: message.Epoch(reader.Uint()), Version: reader.Uint(),
+		MemberCount: int(reader.Bounded(uint64(memberset.MaxIndex) + 1)), KeySums: readList(reader, (*codec.Reader).Uint32),
+		Replacements: readBoundedList(reader, maxBatchLength, readFeedReplacement),
+	}
+}
+
+func readFeedReplacement(reader *codec.Reader) FeedReplacement {
+	parsed := FeedReplacement{Members: memberset.Read(reader), LastSequences: map[message.Sender]uint64{}, LateSequences: map[message.Sender][]uint64{}}
+	for range reader.Count() {
+		sender := message.ReadSender(reader)
+		parsed.LastSequences[sender] = reader.Uint()
+		parsed.LateSequences[sender] = readList(reader, (*codec.Reader).Uint)
+	}
+	return parsed
+}
