@@ -13,11 +13,11 @@ import (
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
-// A device of the first two releases keeps 64 runs of a sender, and no relay can request an earlier one.
-// A relay therefore writes older claims to its disk, and repeats them after its own restart.
+// A device of the first two releases keeps 64 runs of a sender, or 16 on their C leaf, and no relay can request an earlier one.
+// A relay therefore writes older claims to its disk, repeats them after its own restart, and has a neighbor do the same.
 const (
 	// recentClaimCount is the number of a sender's latest claims that such a device still has. Half of its runs can be skipped ones.
-	recentClaimCount = 24
+	recentClaimCount = 6
 	// A claimFile has the claims that end within claimFileLength sequences. Devices that differ in their runs or refusals
 	// can exceed maxClaimFileFacts, and the relay then has their claims only in memory.
 	claimFileLength   = 16
@@ -58,7 +58,9 @@ type claimFile struct {
 	// fingerprints identifies the members of facts, since a lost history can reassign an index.
 	fingerprints map[memberset.Index]uint32
 	isChanged    bool
-	// isRestored means that the file has claims of an earlier start which are not yet in Server.formerClaims.
+	// needsCopy means that the file has claims of this relay's devices which no neighbor was sent.
+	needsCopy bool
+	// isRestored means that the file has claims of an earlier start or a neighbor which are not yet in Server.formerClaims.
 	isRestored bool
 }
 
@@ -124,18 +126,52 @@ func (f *claimFile) encode() []byte {
 	return buffer
 }
 
-// RestoreClaimFile adopts one content of the ClaimFiles, in place of an earlier content of the same name.
-func (s *Server) RestoreClaimFile(content []byte) error {
+func parseClaimFile(content []byte) ([]receipt.Fact, map[memberset.Index]uint32, error) {
 	reader, fingerprints := codec.NewReader(content), map[memberset.Index]uint32{}
 	for range reader.Count() {
 		member := memberset.Index(reader.Bounded(uint64(memberset.MaxIndex)))
 		fingerprints[member] = reader.Uint32()
 	}
 	facts := []receipt.Fact{receipt.ReadFact(&reader)}
-	for reader.Len() > 0 && reader.Err() == nil {
+	for reader.Len() > 0 && reader.Err() == nil && len(facts) < maxClaimFileFacts {
 		facts = append(facts, receipt.ReadFact(&reader))
 	}
-	if err := reader.Finish(); err != nil {
+	return facts, fingerprints, reader.Finish()
+}
+
+// MergeClaimFile adds the claims that a neighbor has sent in CopyClaimFiles.
+func (s *Server) MergeClaimFile(content []byte) error {
+	facts, fingerprints, err := parseClaimFile(content)
+	if err != nil {
+		return err
+	}
+	site := s.config.GetRoster()
+	for _, fact := range facts {
+		for index := range fact.Members.All() {
+			if member := site.GetMember(index); member != nil && member.GetFingerprint() == fingerprints[index] {
+				file := s.claimStore.getFile(getClaimFileKey(&fact.Claim))
+				file.addClaim(&fact.Claim, index, fingerprints[index])
+				file.isRestored = true
+			}
+		}
+	}
+	return nil
+}
+
+// CopyClaimFiles passes each file with new claims of this relay's devices to send, until that refuses one.
+func (s *Server) CopyClaimFiles(send func(content []byte) (isSent bool)) {
+	for _, file := range s.claimStore.files {
+		if file.needsCopy && !send(file.encode()) {
+			return
+		}
+		file.needsCopy = false
+	}
+}
+
+// RestoreClaimFile adopts one content of the ClaimFiles, in place of an earlier content of the same name.
+func (s *Server) RestoreClaimFile(content []byte) error {
+	facts, fingerprints, err := parseClaimFile(content)
+	if err != nil {
 		return err
 	}
 	file := s.claimStore.getFile(getClaimFileKey(&facts[0].Claim))
@@ -151,7 +187,9 @@ func (s *Session) persistOldClaim(progress *cursor) {
 	claim, site := &progress.claims[len(progress.claims)-recentClaimCount-1], s.server.config.GetRoster()
 	_, isCovered := progress.stream.searchClaim(claim)
 	if member := site.GetMember(s.member); member != nil && isCovered && progress.stream.hasReached(claim.End()) {
-		s.server.claimStore.getFile(getClaimFileKey(claim)).addClaim(claim, s.member, member.GetFingerprint())
+		file := s.server.claimStore.getFile(getClaimFileKey(claim))
+		file.addClaim(claim, s.member, member.GetFingerprint())
+		file.needsCopy = file.needsCopy || file.isChanged
 	}
 }
 

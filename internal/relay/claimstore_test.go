@@ -69,3 +69,23 @@ func TestStoredClaimsOfADuplicateOrReplacedMemberAreDropped(t *testing.T) {
 		}
 	}
 }
+
+// A released C leaf has forgotten the first of 9 confirmed runs that skipped ones separate.
+func TestNeighborRepeatsTheClaimThatACLeafHasForgotten(t *testing.T) {
+	const runCount = 9
+	lost, _ := newClaimStoreFixture(t)
+	lost.confirmSeparately(runCount)
+	for keyByte, isRepeated := range map[byte]bool{1: true, 2: false} {
+		f, site := newClaimStoreFixture(t)
+		site.Members[testMember].PublicKey[0] = keyByte
+		f.publishClosures(slices.Repeat([]memberset.Index{testMember}, runCount)...)
+		for _, file := range lost.server.claimStore.files {
+			storetest.Require(t, f.server.MergeClaimFile(file.encode()))
+		}
+		files := memoryClaimFiles{}
+		f.server.SyncClaimFiles(files)
+		if actual := f.countReplayedClaims(1) > 0 && f.reportedClaims[0].First == 1 && len(files) > 0; actual != isRepeated {
+			t.Errorf("with key byte %d, the first claim is stored and repeated: %t, expected %t", keyByte, actual, isRepeated)
+		}
+	}
+}

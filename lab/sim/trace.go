@@ -27,7 +27,7 @@ var messageTypeNames = map[wire.Type]string{
 	wire.TypeSubscribe: "Subscribe", wire.TypeUnsubscribe: "Unsubscribe", wire.TypeReset: "Reset", wire.TypeRecords: "Records",
 	wire.TypeDigest: "Digest", wire.TypeFacts: "Facts", wire.TypeResend: "Resend", wire.TypeFeedPoll: "FeedPoll",
 	wire.TypeFeedStatus: "FeedStatus", wire.TypePull: "Pull", wire.TypeSafetySummary: "SafetySummary", wire.TypeRoute: "Route",
-	wire.TypeResetPart: "ResetPart", wire.TypeFeedRoster: "FeedRoster",
+	wire.TypeResetPart: "ResetPart", wire.TypeFeedRoster: "FeedRoster", wire.TypeClaimCopy: "ClaimCopy",
 	wire.TypeLeadership: "Leadership", wire.TypeRaft: "Raft", wire.TypeCall: "Call", wire.TypeReply: "Reply", wire.TypeCancel: "Cancel",
 	wire.TypeStage: "Stage", wire.TypeStaged: "Staged", wire.TypePresence: "Presence", wire.TypeFeedLoad: "FeedLoad",
 	wire.TypePoll: "Poll", wire.TypeStatus: "Status",

@@ -25,6 +25,8 @@ const (
 	TypeRoute
 	TypeResetPart
 	TypeFeedRoster
+	// TypeClaimCopy precedes one content of relay.ClaimFiles.
+	TypeClaimCopy
 )
 
 // maxBatchLength bounds the elements of a Records or a Facts. A few bytes of each can decode to a set of 8 KiB.

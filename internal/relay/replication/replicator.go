@@ -176,6 +176,8 @@ func (r *Replicator) HandleMessage(now monotonic.Time, from *link.Link, data []b
 		})
 	case wire.TypeFeedRoster:
 		return wire.Handle(data, wire.ReadFeedRoster, func(described wire.FeedRoster) error { return r.handleFeedRoster(now, sender, &described) })
+	case wire.TypeClaimCopy:
+		return r.handleClaimCopy(from, data)
 	case wire.TypeSafetySummary:
 		return wire.Handle(data, wire.ReadSafetySummary, func(summary wire.SafetySummary) error { return r.handleSummary(now, sender, summary) })
 	case wire.TypeResend:
@@ -251,6 +253,7 @@ func (r *Replicator) Tick(now monotonic.Time) {
 		if !r.config.ClaimFiles.IsWriting() {
 			r.OwnServer().SyncClaimFiles(r.config.ClaimFiles)
 		}
+		r.OwnServer().CopyClaimFiles(r.sendClaimCopy)
 		for _, view := range r.views {
 			presence := view.server.GetPresence()
 			presence.Relay = r.config.Self.Name
