@@ -9,6 +9,9 @@ That device gets a gap notice, and stays `pending`. No receipt is false.
 | Publish B again in the new epoch | The application would get B after C. An older "open" would then follow a "close" that it has acted on, and devices that have B would get it twice. |
 | Drop the uncommitted tail | The survivor cannot tell it from entries that the lost voters had committed and confirmed. |
 
+**Failed attempt.** A relay offered B in place of the gap, with its sequence in the new epoch. All 4 cases of `TestReceiptFromALostHistoryDoesNotConfirmTheRecoveredTail` then failed,
+because the robot held B, after C, under an ID that no publish had returned. Its receipt names that ID, so it cannot confirm B either. It was undone.
+
 Only the sender knows whether B is still valid, so it must publish it again. The early expiry of messages with unresolved sites likewise [prevents a false receipt](unresolved-sites.md).
 
 ## Model review

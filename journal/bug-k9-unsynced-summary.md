@@ -9,4 +9,8 @@ This was [known](hardening.md), from reading. Receipts for another site's `safet
 **Failed attempt, and what remains.** Holding the receipts also while the write fails broke `TestOnlyGatewayOfASiteForwardsPayloadsWithAFullDisk`: such a site confirmed nothing of other sites.
 They are released then, so the bug remains if the disks of all relays of a site fail or hang. `TestWipedRobotIsNotReadyWithoutAConfirmedMessageThatNoRelayCouldStore` is an expected failure.
 
+**No fix keeps both promises.** Take two runs that end with a WAN cut, a power loss and a wiped robot. In one, no relay could write while the message arrived; in the other, it was never published.
+The site's disks and inputs are then equal, so the robot is ready in both or in neither. Neither stops every site that restarts without its WAN.
+The only other choice is the failed attempt: to confirm nothing of other sites while all disks fail.
+
 Test: `TestReceiptOfARemoteSafetyMessageWaitsForItsSummary`.

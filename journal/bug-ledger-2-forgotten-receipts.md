@@ -17,10 +17,11 @@ No claim is acknowledged. A device kept 64 runs once it had sent them, even whil
 
 ## Robots on released binaries
 
-They still forget. A relay of their own site therefore writes each claim to `claims-ID.log` once 24 later ones of that sender have arrived, and repeats it after its own restart,
+They still forget. A relay of their own site therefore writes each claim to `claims-ID.log` once 6 later ones of that sender have arrived, and repeats it after its own restart,
 unless the member has become a duplicate or its index has another key. It writes once a second, and nothing waits for that.
+It sends the same content to the neighbor with the next index, which stores and repeats it too. The threshold was 24 at first, which the released C leaf does not keep.
 
-Their receipts are still lost if that relay loses its disk, stays down or crashes within that second before it reaches the ledger, if they commit while detached, or if a new start must confirm again.
+Their receipts are still lost if both relays lose their disks or stay down, or the first crashes within that second, before either reaches the ledger, if they commit while detached, or if a new start must confirm again.
 `TestReceiptThatAReleasedRobotHasForgottenIsRecovered` is an expected failure. Once no relay has a claim, wire format v1 cannot recover it:
 
 - Take two robots, of which one accepted message 1 and the other's decoder refused it, and let both commit 64 further runs. A relay can send an inbox only Offer, Gap, Registered and chunks, and chunks need a Want.
@@ -30,15 +31,14 @@ Their receipts are still lost if that relay loses its disk, stays down or crashe
 - Nor can a relay prevent the forgetting. Only withholding offers bounds the runs: until the ledger has them, which stops deliveries in a WAN cut, and until the application has committed them,
   which lets a stopped application block `delivered`. A closure that must be confirmed at the next start would block its sender for its whole retention.
 
-Copying the stored claims to a second relay would cover a lost relay. That was not built.
-
 ## Cost
 
 A device holds about 60 B for each run of unpurged messages, and writes 10 B and the detail for each in every checkpoint of that sender. With a relay of an earlier release it drops none.
-A relay holds 8 B for each archived claim, and each distinct old claim with its set of members in memory and on disk.
+A relay holds 8 B for each archived claim, and each distinct old claim with its set of members in memory and on disk. The copy doubles that, and the replays of those claims.
 
 Tests: `TestClaimsAreKeptUntilTheirMessagesArePurged`, `TestEveryClaimOfAnUnpurgedMessageIsReplayed`, `TestClaimsThatADeviceMayForgetOutlastItsSession`, `TestDeviceLearnsWhichOfItsClaimsArePurged`,
-`TestOldClaimsOutlastARestartOfTheRelayUntilTheirPurge`, `TestStoredClaimsOfADuplicateOrReplacedMemberAreDropped`.
+`TestOldClaimsOutlastARestartOfTheRelayUntilTheirPurge`, `TestStoredClaimsOfADuplicateOrReplacedMemberAreDropped`,
+`TestOldClaimsOutlastTheLossOfTheirRelayDuringAWANCut`, `TestNeighborRepeatsTheClaimThatACLeafHasForgotten`.
 
 ## Model review
 
@@ -48,7 +48,7 @@ A model review that did not write the argument read the code, and ran nothing. T
 
 - **A relay crashes before its write, or is lost:** withhold only those offers that could push a claim beyond 64 runs before two relays of the site, or the ledger, have it durably (`relay/offer.go`).
   That waits for local disks, and not for the WAN or the application. Cost: a sync and a local round trip for up to 63 offers of such a sender, and a fallback for a site with one working disk.
-- **The released C leaf** keeps 16 runs, fewer than the 24 after which a relay writes. Write each claim of a device that may forget at once. Cost: more writes.
+  The copy was built, and the withholding was not: a relay cannot tell which devices forget, so a closure to any device could wait for two disks.
 - **A commit while detached:** the argument holds for `applied`, since a later claim does not tell a committed message from a released one.
 - **A new start must confirm again:** the argument holds for that message, but the zone need not stay blocked. A new closure is the robot's latest run.
   The clearance could name this cause, so that the sender publishes again (`ledger/clearance.go`). Cost: one more cause in the API.
