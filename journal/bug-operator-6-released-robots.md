@@ -6,8 +6,12 @@
 
 **Fix.** A relay announces a list that omits a relay only after 5 s. By then the removed relay is stale, and the robot has left it.
 
-**Cost.** Devices learn of a removal, and of any change during those 5 s, that much later.
+A relay also waits 5 s after its own start, since it cannot know when the last removal was. A fallback gateway that another displaces from a site's list keeps working,
+so it now reports itself as stale to that site's devices. On real processes, with 6 robots of `0865a17` on such a gateway, all 6 crashed before and none after. Nor did any of `77f2f04`.
 
-**Open.** A relay that starts within those 5 s, or is not upgraded, announces the list at once. A working fallback gateway that another displaces from the list stays fresh, so a released robot that uses it can still crash.
+**Cost.** Devices learn of a removal, and of any change during those 5 s, that much later. A relay sends no list in its first 5 s.
 
-**Tests.** `TestListAddsARelayAtOnceAndOmitsOneOnlyWhenItIsStale`, `TestRollingUpgrade`.
+**Open.** A relay that is not upgraded announces the list at once. By the code, a scanner of `0865a17` that relays through a displaced fallback can crash likewise; that was not reproduced.
+The gateway is not stale toward relays, because they learn of other fallbacks only from their own site's gateways, which are then down.
+
+**Tests.** `TestListAddsARelayAtOnceAndOmitsOneOnlyWhenItIsStale`, `TestFirstListWaitsForARelayThatWasRemovedBeforeTheStart`, `TestRobotsLeaveADisplacedFallbackBeforeAListOmitsIt`, `TestRollingUpgrade`.

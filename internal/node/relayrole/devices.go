@@ -3,6 +3,7 @@ package relayrole
 import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/device/uplink"
+	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/relay"
 	"github.com/kernwick/kernwick/internal/relay/directory"
@@ -15,6 +16,7 @@ const genesisRosterVersion = 1
 
 // deviceLinks connects the links of leaves to the server of their site.
 type deviceLinks struct {
+	self              *identity.Certificate
 	replicator        *replication.Replicator
 	directory         *directory.Directory
 	relayLists        *relayLists
@@ -31,8 +33,8 @@ type device struct {
 	polls            uplink.PollHistory
 }
 
-func newDeviceLinks(replicator *replication.Replicator, directory *directory.Directory, lists *relayLists) *deviceLinks {
-	return &deviceLinks{replicator: replicator, directory: directory, relayLists: lists, devices: map[*link.Link]*device{}}
+func newDeviceLinks(self *identity.Certificate, replicator *replication.Replicator, directory *directory.Directory, lists *relayLists) *deviceLinks {
+	return &deviceLinks{self: self, replicator: replicator, directory: directory, relayLists: lists, devices: map[*link.Link]*device{}}
 }
 
 func (d *deviceLinks) handleUp(peer *link.Link) {
@@ -77,6 +79,10 @@ func (d *deviceLinks) handleMessage(now monotonic.Time, from *link.Link, class l
 
 func (d *deviceLinks) handlePoll(now monotonic.Time, from *link.Link, poll wire.Poll) {
 	status := wire.Status{Token: poll.Token, RelayAge: d.replicator.GetRelayAge(now, from.Peer().Site), PeerAge: wire.UnknownAge}
+	// A displaced fallback still follows the ledger, but must be stale before relayRemovalDelay ends.
+	if site := from.Peer().Site; site != d.self.Site && d.relayLists.omitsRelay(site, d.self.Name) {
+		status.RelayAge = wire.UnknownAge
+	}
 	state := d.devices[from]
 	state.polls.RecordPoll(now, poll.Token)
 	if session := state.session; session != nil {

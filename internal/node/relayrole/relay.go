@@ -91,7 +91,7 @@ func openRelayRole(now monotonic.Time, host engine.Host) (*relayRole, error) {
 	if err := role.openReplicator(now, pool); err != nil {
 		return nil, errors.Join(err, role.router.Close(), payloadStore.Close(), role.directory.Close())
 	}
-	role.devices = newDeviceLinks(role.replicator, role.directory, newRelayLists())
+	role.devices = newDeviceLinks(self, role.replicator, role.directory, newRelayLists(now))
 	role.devices.relayLists.updateLists(now, role.directory.Rosters(), role.overlay.GetFallbacks)
 	role.loopback = newLoopback(host, role.replicator)
 	role.delayFirstBoots(now)

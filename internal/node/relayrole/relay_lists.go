@@ -22,6 +22,8 @@ type relayLists struct {
 	bySite map[string]*relayListState
 	// deadline is the earliest dueAt of a list that is not announced yet.
 	deadline monotonic.Time
+	// firstDueAt delays the first lists, because a relay may have been removed just before this one started.
+	firstDueAt monotonic.Time
 }
 
 type relayListState struct {
@@ -29,8 +31,8 @@ type relayListState struct {
 	dueAt             monotonic.Time
 }
 
-func newRelayLists() *relayLists {
-	return &relayLists{bySite: map[string]*relayListState{}, deadline: monotonic.Never}
+func newRelayLists(startedAt monotonic.Time) *relayLists {
+	return &relayLists{bySite: map[string]*relayListState{}, deadline: monotonic.Never, firstDueAt: startedAt.Add(relayRemovalDelay)}
 }
 
 // getAnnounced returns an empty list with version 0 for a site that updateLists has not seen.
@@ -41,13 +43,19 @@ func (l *relayLists) getAnnounced(site string) wire.RelayList {
 	return wire.RelayList{}
 }
 
+// omitsRelay reports whether the latest list of site, announced or not, lacks the relay with this name.
+func (l *relayLists) omitsRelay(site, name string) bool {
+	state := l.bySite[site]
+	return state != nil && !slices.ContainsFunc(state.latest.Relays, func(relay wire.RelayAddress) bool { return relay.Name == name })
+}
+
 // updateLists must be called at the deadline, and after each change of rosters or of the results of getFallbacks.
 func (l *relayLists) updateLists(now monotonic.Time, rosters []*roster.Roster, getFallbacks func(site string) wire.RelayList) {
 	l.deadline = monotonic.Never
 	for _, site := range rosters {
 		fallbacks, state := getFallbacks(site.Site), l.bySite[site.Site]
 		if state == nil {
-			state = &relayListState{}
+			state = &relayListState{dueAt: l.firstDueAt}
 			l.bySite[site.Site] = state
 		}
 		relays := append(roster.ListRelays(site.Site, []*roster.Roster{site}), fallbacks.Relays...)

@@ -11,7 +11,7 @@ import (
 )
 
 func TestListAddsARelayAtOnceAndOmitsOneOnlyWhenItIsStale(t *testing.T) {
-	lists, site := newRelayLists(), &roster.Roster{Site: "s00"}
+	lists, site := newRelayLists(monotonic.Time(-relayRemovalDelay)), &roster.Roster{Site: "s00"}
 	checkCount := func(at time.Duration, expectedCount int, expectedDeadline monotonic.Time) {
 		t.Helper()
 		site.Version++
@@ -29,4 +29,17 @@ func TestListAddsARelayAtOnceAndOmitsOneOnlyWhenItIsStale(t *testing.T) {
 	site.Members[1].Removed = true
 	checkCount(6*time.Second, 3, monotonic.Time(11*time.Second))
 	checkCount(11*time.Second, 1, monotonic.Never)
+}
+
+func TestFirstListWaitsForARelayThatWasRemovedBeforeTheStart(t *testing.T) {
+	startedAt := monotonic.Time(time.Hour)
+	lists, rosters := newRelayLists(startedAt), []*roster.Roster{{Site: "s00", Version: 2}}
+	getFallbacks := func(string) wire.RelayList { return wire.RelayList{} }
+	lists.updateLists(startedAt, rosters, getFallbacks)
+	if list, expected := lists.getAnnounced("s00"), startedAt.Add(relayRemovalDelay); list.Version != 0 || lists.deadline != expected {
+		t.Fatalf("at the start, the list has version %d and deadline %d, expected 0 and %d", list.Version, lists.deadline, expected)
+	}
+	if lists.updateLists(lists.deadline, rosters, getFallbacks); lists.getAnnounced("s00").Version == 0 {
+		t.Error("no list is announced at the deadline")
+	}
 }
