@@ -151,11 +151,35 @@ func (s *zoneRegistry) closeZonesForRecovery() {
 	}
 	s.resetZoneRobots(s.own.index.Live())
 	for _, name := range s.own.getRoster().Zones {
-		z := s.zones.findOrAddZone(name)
-		s.endClearPeriod(z, CauseHistoryLost)
-		s.startClosedPeriod(z)
-		s.addClosure(name, zoneClosure{
-			Holder: RecoveryHolder, ID: fmt.Sprintf("%x-%d", s.Epoch, z.Period), Reason: "the ledger has lost history, which may have held closures",
-		})
+		s.addRecoveryClosure(name)
+	}
+}
+
+func (s *zoneRegistry) addRecoveryClosure(name string) {
+	z := s.zones.findOrAddZone(name)
+	s.endClearPeriod(z, CauseHistoryLost)
+	s.startClosedPeriod(z)
+	s.addClosure(name, zoneClosure{
+		Holder: RecoveryHolder, ID: fmt.Sprintf("%x-%d", s.Epoch, z.Period), Reason: "the ledger has lost history, which may have held closures",
+	})
+}
+
+// isRecovering reports whether RecoveryHolder still holds a zone. It is false before the revised rules.
+func (s *zoneRegistry) isRecovering() bool {
+	return s.hasRevisedRules() && slices.ContainsFunc(s.zones.Zones, func(z zone) bool {
+		_, found := z.searchHolder(RecoveryHolder)
+		return found
+	})
+}
+
+// closeNewZonesForRecovery follows a change of the roster. The lost history may have declared and closed the zones that it adds.
+func (s *zoneRegistry) closeNewZonesForRecovery() {
+	if !s.isRecovering() {
+		return
+	}
+	for _, name := range s.own.getRoster().Zones {
+		if s.zones.findZone(name) == nil {
+			s.addRecoveryClosure(name)
+		}
 	}
 }

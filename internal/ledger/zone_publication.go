@@ -78,6 +78,7 @@ func (s *zoneRegistry) publishZones() {
 		}
 		subscribers.AddAll(t.Subscribers)
 		t.Subscribers, t.RosterVersion = subscribers, version
+		s.closeNewZonesForRecovery()
 		s.requestZoneBroadcast()
 	}
 	if t.Unpublished == nil || s.deferZonePublication() {
@@ -133,11 +134,13 @@ func (s *zoneRegistry) publishState(targets memberset.Set) {
 	if targets.IsEmpty() {
 		return
 	}
-	var content zonestate.State
+	content := zonestate.State{IsRecovering: s.isRecovering()}
 	for i := range s.zones.Zones {
 		z := &s.zones.Zones[i]
 		if z.isClosed() {
 			content.Closed = append(content.Closed, z.Name)
+		} else if content.IsRecovering {
+			content.Open = append(content.Open, z.Name)
 		}
 		for j := range z.Closures {
 			if closure := &z.Closures[j]; len(closure.Payload.Data) > 0 {

@@ -291,7 +291,7 @@ func TestLostHistoryClosesEveryZone(t *testing.T) {
 	expectEqual(t, "current time before any witness", 0, c.waitForLeader().replica.CurrentAt())
 	c.mergeFact(newFact(lost, receipt.Delivered, 1, robot0))
 	c.runFor(2 * zoneBroadcastInterval)
-	c.expectLatestMessage(stateSender, robot1, `{"max_staleness_ms":2000,"closed":["empty","z0","z1"]}`)
+	c.expectLatestMessage(stateSender, robot1, `{"max_staleness_ms":2000,"closed":["empty","z0","z1"],"recovering":true}`)
 	zones := c.mustCall(&Request{Operation: &ZonesQuery{}}).Zones.Zones
 	release := newRelease(RecoveryHolder, zones[0].Holders[0].ClosureID, "")
 	release.Caller = ""

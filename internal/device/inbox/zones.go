@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"slices"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -39,6 +40,8 @@ type zoneTracker struct {
 	// unconfirmed has the parsed states that are not yet resolved and durable.
 	unconfirmed map[message.Serial]*zonestate.State
 	payloads    zonePayloads
+	// lastClosed is of the latest confirmed state, and outlasts a gap.
+	lastClosed []string
 }
 
 func newZoneTracker(site string) zoneTracker {
@@ -67,9 +70,25 @@ func (z *zoneTracker) confirmEntry(last *entry) {
 	if last.gap == nil {
 		z.zones.State = z.unconfirmed[last.serial]
 	}
+	if z.zones.State != nil {
+		z.keepUndeclaredZonesClosed(z.zones.State)
+	}
 	maps.DeleteFunc(z.unconfirmed, func(serial message.Serial, _ *zonestate.State) bool { return !serial.After(last.serial) })
 	z.zones.Payloads = z.payloads.listPayloads(z.zones.State)
 	z.zones.Revision++
+}
+
+// keepUndeclaredZonesClosed adds to the state of a recovering ledger the closed zones that the ledger no longer knows.
+func (z *zoneTracker) keepUndeclaredZonesClosed(state *zonestate.State) {
+	if state.IsRecovering {
+		closed := slices.DeleteFunc(slices.Concat(state.Closed, z.lastClosed), func(name string) bool {
+			_, isOpen := slices.BinarySearch(state.Open, name)
+			return isOpen
+		})
+		slices.Sort(closed)
+		state.Closed = slices.Compact(closed)
+	}
+	z.lastClosed = state.Closed
 }
 
 func (z *zoneTracker) addPayload(header *message.Header, data []byte) {

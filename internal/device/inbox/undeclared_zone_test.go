@@ -1,0 +1,47 @@
+package inbox
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/kernwick/kernwick/internal/base/knownbug"
+	"github.com/kernwick/kernwick/internal/model/wire"
+	"github.com/kernwick/kernwick/internal/model/zonestate"
+	"github.com/kernwick/kernwick/internal/storage/store"
+	"github.com/kernwick/kernwick/internal/storage/store/storetest"
+)
+
+func newRecoveringOffer(sequence uint64, closed []string, open ...string) *wire.Offer {
+	return newSafetyOffer(stateSender, sequence, zonestate.State{Closed: closed, IsRecovering: true, Open: open}.Encode())
+}
+
+func TestUndeclaredZoneStaysClosedDuringARecovery(t *testing.T) {
+	f := openInbox(t, store.NewMemFS(), withSite)
+	expectClosed := func(offer *wire.Offer, expected ...string) {
+		t.Helper()
+		f.sendOffers(offer)
+		if actual := f.inbox.GetZones().State.Closed; !slices.Equal(actual, expected) {
+			t.Fatalf("the closed zones are %q, expected %q", actual, expected)
+		}
+	}
+	expectClosed(newStateOffer(1, "b", "y", "z"), "b", "y", "z")
+	f.sendGap(&wire.Gap{Previous: newSerial(1), Sender: stateSender, Epoch: 1, First: 2, Last: 2})
+	expectClosed(newRecoveringOffer(3, []string{"a"}, "b"), "a", "y", "z")
+	expectClosed(newRecoveringOffer(4, []string{"a"}, "b", "y"), "a", "z")
+	expectClosed(newStateOffer(5))
+}
+
+func TestUndeclaredZoneStaysClosedAcrossARestart(t *testing.T) {
+	disk := store.NewMemFS()
+	f := openInbox(t, disk, withSite)
+	f.sendOffers(newStateOffer(1, "z"))
+	storetest.Require(t, f.inbox.Close())
+	f = openInbox(t, disk, withSite)
+	f.sendOffers(newRecoveringOffer(2, []string{"a"}))
+	var symptom error
+	if !slices.Contains(f.inbox.GetZones().State.Closed, "z") {
+		symptom = errors.New("zone z is open, although only the loss of its declaration ended its closure")
+	}
+	knownbug.ExpectFailure(t, "ZONES-8", symptom)
+}

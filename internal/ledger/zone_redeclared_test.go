@@ -1,0 +1,36 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/model/receipt"
+	"github.com/kernwick/kernwick/internal/storage/store"
+)
+
+func TestZoneThatIsDeclaredDuringARecoveryIsClosed(t *testing.T) {
+	c := newZoneCluster(t, stateReader)
+	c.closeZone("door", "")
+	lost := c.findLatestMessage(stateSender, robot0).getID()
+	c.restartFromDisks(func(*testNode) *store.MemFS { return store.NewMemFS() })
+	c.runFor(time.Second)
+	c.mergeFact(newFact(lost, receipt.Delivered, 1, robot0))
+	expectState := func(fields string) {
+		t.Helper()
+		c.runFor(2 * zoneBroadcastInterval)
+		c.expectLatestMessage(stateSender, robot1, `{"max_staleness_ms":2000,`+fields+`}`)
+	}
+	releaseZones := func(indexes ...int) {
+		zones := c.mustCall(&Request{Operation: &ZonesQuery{}}).Zones.Zones
+		for _, index := range indexes {
+			c.mustCall(&Request{Operation: &ReleaseZone{Zone: zones[index].Zone, Holder: RecoveryHolder, ClosureID: zones[index].Holders[0].ClosureID, IsAdministrator: true}})
+		}
+	}
+	c.runFor(2 * zoneBroadcastInterval)
+	releaseZones(0)
+	c.mustCall(&Request{Operation: &DeclareZones{Zones: []string{"z8"}}})
+	expectState(`"closed":["empty","z1","z8"],"recovering":true,"open":["z0"]`)
+	releaseZones(1, 2, 3)
+	c.mustCall(&Request{Operation: &DeclareZones{Zones: []string{"z9"}}})
+	expectState(`"closed":[]`)
+}
