@@ -15,7 +15,7 @@ import (
 const settleTimeout = time.Minute
 
 func (l *load) recordStatus(start timestamp, status *client.Status) {
-	l.writeEvent(event{Observation: &observation{interval: endInterval(start), ID: status.ID, UnresolvedSites: status.UnresolvedSites,
+	l.writeEvent(event{Observation: &observation{interval: endInterval(start), ID: status.ID, UnresolvedSites: status.UnresolvedSites, UnverifiedSites: status.UnverifiedSites,
 		Status: &statusCounts{status.Required, status.Outcome, status.ThresholdCount}}})
 }
 

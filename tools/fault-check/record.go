@@ -83,6 +83,7 @@ type observation struct {
 	Status          *statusCounts               `json:",omitempty"`
 	Peers           map[string]client.PeerState `json:",omitempty"`
 	HasAllPeers     bool                        `json:",omitempty"`
+	UnverifiedSites []string                    `json:",omitempty"`
 	UnresolvedSites []string                    `json:",omitempty"`
 	ErrorCode       int                         `json:",omitempty"`
 	IsFinal         bool                        `json:",omitempty"`

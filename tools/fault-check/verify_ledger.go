@@ -35,7 +35,7 @@ func (v *verifier) checkPublish(p *publish) {
 		}
 	}
 	v.expectRule("settled", slices.ContainsFunc(observations, func(o *observation) bool {
-		return o.IsFinal && !o.hasPendingPeer() && (len(o.UnresolvedSites) == 0 || p.Retention < longRetention)
+		return o.IsFinal && !o.hasPendingPeer() && (len(o.UnresolvedSites)+len(o.UnverifiedSites) == 0 || p.Retention < longRetention)
 	}), "%s has no final observation, or a pending target in it", p.ID)
 	for _, o := range observations {
 		mayBePurged := o.End >= p.Start+p.Retention+historyBySite[getSite(p.Sender)]
@@ -69,6 +69,10 @@ func (v *verifier) checkStatus(p *publish, o *observation, settledBy map[string]
 		}
 	case status.Total == 0 || status.Delivered+status.Pending < thresholdCount:
 		expected = client.OutcomeFailed
+	case len(o.UnverifiedSites) > 0:
+		if status.Outcome == client.OutcomeFailed && o.End >= p.Start+p.Retention {
+			expected = client.OutcomeFailed
+		}
 	case status.Delivered >= thresholdCount:
 		expected = client.OutcomeComplete
 	}

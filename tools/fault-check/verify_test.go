@@ -117,6 +117,10 @@ func TestEachRuleFailsOnACorruptedRecord(t *testing.T) {
 		}},
 		{"final_states", "delivered then pending", func(r *testRecord) { r.alarm.final.interval = newInterval(8, 9) }},
 		{"outcome", "complete below the threshold", func(r *testRecord) { r.alarm.status.Outcome = client.OutcomeComplete }},
+		{"outcome", "complete with an unverified site", func(r *testRecord) {
+			r.zonal.final.UnverifiedSites = []string{"south"}
+			r.zonal.final.Status = &statusCounts{client.Counts{Total: 1, Delivered: 1}, client.OutcomeComplete, 1}
+		}},
 		{"outcome", "complete with an unresolved site", func(r *testRecord) {
 			r.zonal.final.UnresolvedSites = []string{"south"}
 			r.zonal.final.Status = &statusCounts{client.Counts{Total: 1, Delivered: 1}, client.OutcomeComplete, 1}

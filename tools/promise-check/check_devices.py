@@ -8,7 +8,7 @@ from model import group_events
 MAX_ADDED_DELAY = 2.0
 MESSAGE_HEADER_BYTES = 128
 PAYLOAD_SHARE = 0.8  # The part of an advertised rate that packet headers, control frames and retransmissions leave.
-RECOVERY_TIME = 5.0
+RECOVERY_TIME = 2.0
 SITE_RECOVERY_TIME = 10.0
 
 
@@ -83,7 +83,11 @@ def compute_refetch_deadline(record, fault):
     """Returns when the device's link has carried the messages that were retained at its return, and those published meanwhile."""
     rate = PAYLOAD_SHARE * record.members[fault["name"]]["capabilities"]["bytes_per_second"]
     deadline = fault["end"] + RECOVERY_TIME
+    later_faults = sorted((other["start"], other["end"]) for other in record.faults[fault["name"]] if other["start"] >= fault["end"])
     for message_id, message in sorted(record.messages.items(), key=lambda item: item[1]["start"]):
+        while later_faults and later_faults[0][0] < deadline:  # The link carries nothing during those.
+            start, end = later_faults.pop(0)
+            deadline += end - start
         if message["start"] > deadline:
             break
         if record.get_earliest_expiry(message_id) > fault["end"] and fault["name"] in record.get_final_states(message_id):

@@ -6,8 +6,18 @@ from collections import Counter
 from api_client import RETRYABLE_CODES
 from model import group_events
 
+MAX_REGISTRATION_TIME = 10.0
 DEFINITE_CODES = {"expire": (200,), "remove": (200,), "positions": (200,), "stale_positions": (409,),
                   "publish": (202, 412), "immobilize": (200,), "revoke": (200, 204)}
+
+
+def may_have_started_or_moved(record, request):
+    """Returns whether the ledger may have registered a start or a move of the robot during the request."""
+    name = request["name"]
+    return (any(fault["start"] < request["end"] and request["start"] < fault["end"] + MAX_REGISTRATION_TIME
+                for fault in record.faults[name] + record.events["site_kill"] if fault.get("action") != "pause")
+            or any(name in update["changes"] and update["start"] < request["end"] and request["start"] < update["end"] + 1
+                   for update in record.events["positions"]))
 
 
 def check_status_codes(record):
@@ -16,6 +26,8 @@ def check_status_codes(record):
             record.coverage[f"{kind} {event['code']}"] += 1
             record.coverage["changes retried through another gateway"] += event["attempt_count"] > 1
             if kind == "immobilize" and record.may_be_removed_before(event["name"], event["end"]):
+                continue
+            if kind == "immobilize" and event["code"] == 409 and may_have_started_or_moved(record, event):
                 continue
             record.require(event["code"] in expected_codes, "api unexpected_code", kind, event["code"], event["body"],
                            record.format_interval(event))
@@ -165,6 +177,13 @@ def check_status(record, message, event):
         outcome = "complete"
     elif required["total"] - required["refused"] < threshold_count:
         outcome = "failed"
+    if body.get("unverified_sites"):
+        record.coverage["statuses with an unverified site"] += 1
+        if body.get("expired") and record.get_earliest_expiry(body["id"]) <= event["end"]:
+            outcome = "failed"
+        else:
+            outcome = "pending" if outcome == "complete" else outcome
+            record.require(not final or event["start"] < final["start"], "P2 pending_after_drain", body)
     record.require((body["threshold_count"], body["outcome"]) == (threshold_count, outcome), "P2 wrong_outcome", body)
     if event["kind"] == "status":
         expected_code = 409 if event["has_wait"] and outcome != "complete" else 200

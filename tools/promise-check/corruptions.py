@@ -169,6 +169,8 @@ def create_stalled_refetch(wipe):
         for event in events:
             if event["kind"] in ("peers", "peer_event") and event["id"] in probe_ids and not event.get("is_final"):
                 event["states"].pop(wipe["name"], None)
+                if wipe["name"] in event.get("applied_names", ()):
+                    event["applied_names"].remove(wipe["name"])
 
     return stall_refetch
 

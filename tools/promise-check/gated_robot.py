@@ -102,7 +102,8 @@ class GatedRobot(NodeProcess):
 
     def commit_messages(self, message_ids):
         """Returns whether the commit is durable."""
-        return self.send_request("PUT", "/v1/commit", {"cursor": ",".join(message_ids), "sync": True})[0] == 204
+        cursor = ",".join(f"{message_id}:handled" for message_id in message_ids)
+        return self.send_request("PUT", "/v1/commit", {"cursor": cursor, "sync": True})[0] == 204
 
     def read_health(self):
         """Records the health and returns `ready`."""

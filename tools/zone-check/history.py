@@ -48,6 +48,7 @@ class History:
         self.settled_at = min((event["time"] for event in self.events["settled"]), default=math.inf)
         self.clear_answers = [event for event in self.events["clearance"] if event["body"].get("clear")]
         self.accepted = {event["body"]["id"]: event for event in self.events["publish"] if event["status"] == 202}
+        self.returned_ids = {close["body"].get("closure_id") for close in self.events["close"]}
         self.closures = self.index_closures()
         self.motion_periods, self.zone_periods = collections.defaultdict(list), collections.defaultdict(list)
         for robot in self.robots:
@@ -70,6 +71,17 @@ class History:
     def overlaps_loss(self, request):
         """Reports whether a lost history may have executed an attempt of request."""
         return any(loss["start"] < request["received"] and request["sent"] < loss["time"] for loss in self.events["history_loss"])
+
+    def list_revived_closes(self, answer, holder):
+        """Returns the closes of which a recovery may have kept an unanswered attempt as holder, under an ID that no call returned.
+
+        Such a closure stands until its holder's next one replaces it.
+        """
+        if holder["closure_id"] in self.returned_ids:
+            return []
+        closes = [close for close in self.events["close"] if (close["zone"], close["holder"]) == (answer["zone"], holder["name"])]
+        return [close for close in closes if self.overlaps_loss(close) and close["sent"] < answer["received"]
+                and not any(close["received"] < later["sent"] and later["received"] < answer["sent"] and not self.find_loss(later) for later in closes)]
 
     def index_closures(self):
         releases = {event["closure_id"]: event for event in reversed(self.events["release"])}

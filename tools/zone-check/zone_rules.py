@@ -30,7 +30,8 @@ def check_clear_is_closed(history):
         lost_holders = {close["holder"] for close in history.events["close"] if history.find_loss(answer) and history.overlaps_loss(close)
                         and close["zone"] == answer["zone"] and close["sent"] < answer["received"] and answer["sent"] < close["received"]}
         holders = answer["body"].get("holders", [])
-        yield bool(holders) and all(holder["closure_id"] in possible_ids or holder["name"] in {"recovery", *lost_holders} for holder in holders), answer
+        yield bool(holders) and all(holder["closure_id"] in possible_ids or holder["name"] in {"recovery", *lost_holders}
+                                    or history.list_revived_closes(answer, holder) for holder in holders), answer
 
 
 def check_closure_stands(history):
@@ -111,7 +112,9 @@ def check_unsupported_blocks(history):
     has_payload_robots = not all(robot["reads_state"] for robot in history.robots.values())
     ids = {close["body"].get("closure_id") for close in history.events["close"] if close["has_payload"]}
     for answer in history.clear_answers:
-        yield not has_payload_robots or any(holder["closure_id"] in ids for holder in answer["body"].get("holders", [])), answer
+        yield not has_payload_robots or any(
+            holder["closure_id"] in ids or any(close["has_payload"] for close in history.list_revived_closes(answer, holder))
+            for holder in answer["body"].get("holders", [])), answer
 
 
 def check_clone_blocks(history):
