@@ -6,7 +6,7 @@
 - **Fix:** one device may cause the first raise after a resumption, up to the epoch of the year 2106.
 - **Cost:** a faulty leaf can restart the site's feeds once for each resumption. It could already void the inherited state.
 - **Still open:** if two machines have each run alone with one key, the robot blocks until it has a new key. A robot that boots after its copy and a replaced controller that boots on a workbench leave the same history, so ending the duplicate in both would be a false clear in one.
-- **Tests:** `TestOneDeviceRaisesTheEpochOnlyOnce`, `TestOneDeviceCannotRaiseTheEpoch`.
+- **Tests:** `TestOneDeviceRaisesTheEpochOnlyOnce`, `TestOneDeviceCannotRaiseTheEpoch`. `TestRobotThatRanAloneLikeItsCopyCanKeepItsKey` is an expected failure.
 
 ## Model review
 

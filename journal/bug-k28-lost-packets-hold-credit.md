@@ -23,4 +23,12 @@ The fixed limit was not kept. It slows every lossy transfer, and so made one see
 
 ## Tests
 
-`lab/sim/known_delays_test.go` has the expected failures.
+`lab/sim/known_delays_test.go` has the expected failures. Each commit changes what a seed does, so each test tries several, and its scenario must show the bug with most.
+
+| Bug | Scenario | Seeds that show it | Seeds that the test tries |
+|---|---|---|---|
+| K28 | `lossy-failover.yaml`, which the test no longer uses | 4 of 36 | |
+| K28 | `lossy-relay-failure.yaml` | 8 of 8; without its faults, none | 8 |
+| K29 | `only-gateway.yaml` | 22 of 40 | 16 |
+| K32 | `heavy-loss.yaml` | 8 of 8 | 4 |
+| K37 | `lossy-patch.yaml` | 23 of 24 | 8 |

@@ -14,4 +14,5 @@ delay those answers. The tester's script now measures 5.1 s against 3.9 s. Robot
 
 **Cost.** If all gateways of a site are that slow, their patches change relays at most every 3 s.
 
-**Test.** `TestOnlyAThrottledGatewayShedsItsPatches`.
+**Tests.** `TestOnlyAThrottledGatewayShedsItsPatches`. The 1.2 s that remain in the tester's case are within P5. With two gateways, one of them at 10 Mbit/s, a patch
+is 4.7 to 6.1 s later than P5 allows, in 4 of 4 simulated seeds: `TestThrottleOfOneOfTwoGatewaysAddsAtMostTwoSecondsToAPatch` is an expected failure.

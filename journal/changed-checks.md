@@ -186,10 +186,37 @@ It ran only the tests that it restored or tried in their earlier form, and omits
 | `TestCBORKeysAreUnique`, `TestStateOfAnEarlierStartDoesNotCount`, `TestTransferChangesNothingIfTheDestinationIsUnsuitable`, the C leaf's failed sync, the history benchmark | More assertions |
 | `tools/zone-check` | No allowance of 0.4 s for a report, and the clone's excuse ends at the first `duplicate`. **Weaker in one case, and correct:** after lost history, a holder may have another ID while its close is unanswered. |
 
+## Sixth model review
+
+Another model that wrote none of these changes read them, and ran the tests that it changed.
+
+| Check | Verdict |
+|---|---|
+| Delay on real processes | Stricter for a busy machine, but **weaker in two cases.** Many small lags could excuse a delivery on a machine that was not overloaded, and a stall of both probes counted twice. The earlier evidence of an overload is now needed too, and a stall counts once. |
+| Checker: `bulk` | Never weaker: the allowance is at most the earlier one |
+| Checker: a catch-up of 15 s by default | Stricter: scenarios had no bound, and random runs keep 8 s |
+| Checker: no deadline for a clearance in the 5 s after an outage | Part of a new rule, but **too wide:** it hid [a known bug](bug-sole-voter-late-after-restart.md). Now 2 s, as for deliveries. |
+| `TestRejectionIsAMiss` | As strict: the same assertions, and its earlier case is now a violation. One voter's full disk excuses a rejection, although the others have a quorum. |
+| Checker: outages | Let 4 of 5 restarted voters count as a quorum. Now a restarted voter needs an admitted majority or every voter, like the product. That is weaker, and K22 has its own expected failure. |
+| `TestMonitorSumsMachinesTowardAPausedReceiver` | As strict: a longer pause, and still exactly 64 against 65 datagrams |
+| `TestPositionAfterTheEndOfItsGenerationGetsAGap` | Stricter: the exact gap, in place of one that covered two handled messages |
+| The simulator's application presents the end of each epoch | As strict: no rule changed |
+
 ## Not yet reviewed
 
 | Check | Change |
 |---|---|
-| `TestPositionAfterTheEndOfItsGenerationGetsAGap` | It expected a gap that covered two handled messages, and now expects the exact one |
-| The simulator's application | Keeps and presents the end of each epoch, as a real cursor does |
 | The script of K11 | Deleted: its bug no longer shows. `TestPurgedPositionContinuesAcrossAColdStart` has its case. |
+| The repairs in the sixth review | As listed there |
+| Two testers' scripts of a paused gateway's clearance streams | They took the [503 after 1 s of silence](bug-clients-2-watch-on-cut-off-gateway.md) for an error of the harness. They now reopen a stream that ends with it, and held in 105 and 101 pauses. |
+| `TestLostHistoryClosesEveryZone` | Its exact state has `recovering` |
+| The expected failure of K28 | [A scenario](bug-k28-lost-packets-hold-credit.md#tests) that shows it with every seed tried |
+| `max_growth` | Also limits the p99 of disturbed closures. The soak was not run again. |
+| Random runs | Three added variants: a failed majority, 10% loss with delays of 1 s, and the default `history` for the seeds with a short one. The second tolerates `healthy_delay`, which is K32. |
+| Planted defects | Four more, and two more seeds of `devices.yaml`. No scenario that was tried made the checker report a clearance that ignores restarts, or a lagging learner's promotion, so a named package test must fail for those. |
+| Promise check: a device after its fault | Exempt for 2 s, in place of 5 s. The deadline of a refetch is extended by that device's further faults. |
+| Promise check: the gated robot | Commits `ID:handled`. It never subscribes, so a [bare ID](bug-k5-bare-cursor.md) withdrew its confirmation. |
+| Promise check and fault check: outcomes | A message with an [unverified site](bug-history-2-outdated-roster.md) must not be `complete`, and may fail by its expiry |
+| Promise check: an immobilization | May get its 409 near a start or a move of that robot |
+| Promise check: the corruption `stall_refetch` | Crashed the checker if the device was listed as applied |
+| Zone check: `clear_is_closed`, `unsupported_blocks` | A recovery may keep an unanswered attempt of a close, under an ID that no call returned, until that holder's next close. The zone was closed in the run that showed it. |

@@ -33,6 +33,8 @@ func TestClearanceOfHealthyRobotsHasADeadline(t *testing.T) {
 		requireRules(t, c, expected...)
 	}
 	checkDelays(RuleHealthyDelay)
+	f.addFault(scenario.ActionPause, 7*second, 7900*millisecond, gatewayA, gatewayB)
+	checkDelays(RuleHealthyDelay)
 	f.Zones.Closures[0].ClearAt = 11900 * millisecond
 	checkDelays()
 	f.Zones.Closures[0].ClearAt = 14 * second

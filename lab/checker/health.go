@@ -97,7 +97,7 @@ func (h *health) findRemoval(node int) Interval {
 }
 
 // findOutages returns the intervals in which fewer than a majority of a site's voters can vote.
-// A restarted voter cannot vote until a majority of the voters, not counting itself, is reachable.
+// A restarted voter cannot vote until a majority has admitted it, or all voters are reachable for a cold start.
 func (h *health) findOutages(site int, voters []int) intervals {
 	majority := len(voters)/2 + 1
 	isRestarted := make([]bool, len(voters))
@@ -114,14 +114,14 @@ func (h *health) findOutages(site int, voters []int) intervals {
 		}
 		votingCount := 0
 		for _, position := range reachable {
-			if len(reachable) >= min(majority+1, len(voters)) {
-				isRestarted[position] = false
-			}
 			if !isRestarted[position] {
 				votingCount++
 			}
 		}
-		isAvailable := votingCount >= majority
+		isAvailable := votingCount >= majority || len(reachable) == len(voters)
+		for _, position := range reachable {
+			isRestarted[position] = isRestarted[position] && !isAvailable
+		}
 		if wasAvailable && !isAvailable {
 			outages = append(outages, Interval{now, Never})
 		} else if !wasAvailable && isAvailable {

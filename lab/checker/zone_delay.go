@@ -22,9 +22,7 @@ func (c *Checker) checkClearanceDelay(closure *Closure) {
 	senderSite := c.plan.Senders[planned.Sender].Site
 	forcedDelay := 3*c.computeCommitTime(planned.Site) + 2*c.computeWANRoundTrip(senderSite, planned.Site) + c.computeRoundTrip(robots) + c.computeSyncTime(robots)
 	window := Interval{closure.Closing.Start - HealthMargin, closure.Closing.Start + forcedDelay + MaxAddedDelay}
-	// No zone is clear for some seconds after a cold start.
-	hasRecentOutage := c.health.outages[planned.Site].overlaps(Interval{closure.Closing.Start - CatchUpTime, window.End})
-	if min(closure.ClearAt, closure.Release.Start, c.timeline.End) <= window.End || c.mayPositionsLapse(planned.Site, window) || hasRecentOutage {
+	if min(closure.ClearAt, closure.Release.Start, c.timeline.End) <= window.End || c.mayPositionsLapse(planned.Site, window) || c.health.outages[planned.Site].overlaps(window) {
 		return
 	}
 	if !slices.ContainsFunc(c.scenario.ListSiteNodes(planned.Site), func(node scenario.Node) bool {

@@ -20,7 +20,7 @@ type defect struct {
 
 // scenarioSeeds has the seeds with which each scenario runs.
 var scenarioSeeds = map[string][]int{
-	"braking.yaml": {1, 2, 3}, "delay.yaml": {1}, "credit.yaml": {1}, "devices.yaml": {1, 2, 3, 4}, "gossip.yaml": {1}, "zones.yaml": {1, 2, 3},
+	"braking.yaml": {1, 2, 3}, "cold-start.yaml": {1, 2}, "delay.yaml": {1}, "credit.yaml": {1}, "devices.yaml": {1, 2, 3, 4, 5, 6}, "gossip.yaml": {1}, "zones.yaml": {1, 2, 3},
 	"voters.yaml": {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20},
 }
 
@@ -111,6 +111,19 @@ var defects = []defect{
 		name: "restarted voter votes at once", scenario: "voters.yaml", expectedRule: checker.RuleLostMessage,
 		replacements: []replacement{{"internal/ledger/consensus/identity.go", "g.random.Uint64N(math.MaxInt64-maxPlaceholderID)",
 			"uint64(g.replica.self[len(g.replica.self)-1])%math.MaxInt8"}},
+	},
+	{
+		name: "sync confirms concurrent appends", scenario: "devices.yaml", expectedRule: checker.RuleNotOnDisk,
+		replacements: []replacement{{"internal/storage/store/write.go", "write.batch.notifyWaiters(now, nil)", `
+			for _, record := range l.pending.records {
+				record.isDurable = true
+			}
+			write.batch.notifyWaiters(now, nil)`}},
+	},
+	{
+		name: "a majority suffices for a cold start", scenario: "cold-start.yaml", expectedRule: checker.RuleLostMessage,
+		replacements: []replacement{{"internal/ledger/consensus/quorum.go", "return !slices.ContainsFunc(e.listVoters(),",
+			"return len(participants) >= computeMajority(len(e.listVoters())) || !slices.ContainsFunc(e.listVoters(),"}},
 	},
 	{
 		name: "stale clearance read", scenario: "devices.yaml", expectedRule: checker.RuleFalseClearance,

@@ -113,7 +113,8 @@ func TestGrowthSeparatesFailoversFromOtherClosures(t *testing.T) {
 		expected []string
 	}{
 		"failovers delay 1.1% instead of 0.9% of the closures": {phase{first.tailDelay, first.failoverDelay, 1100 * time.Millisecond}, nil},
-		"failovers are slower":                                 {phase{first.tailDelay, 1100 * time.Millisecond, 1100 * time.Millisecond}, []string{"disturbed_closure_mean_ms"}},
+		"failovers are slower":                                 {phase{first.tailDelay, 1100 * time.Millisecond, 1100 * time.Millisecond}, []string{"disturbed_closure_mean_ms", "disturbed_closure_p99_ms"}},
+		"failovers delay fewer closures for longer":            {phase{first.tailDelay, 1800 * time.Millisecond, 400 * time.Millisecond}, []string{"disturbed_closure_p99_ms"}},
 		"failovers last longer":                                {phase{first.tailDelay, first.failoverDelay, 1300 * time.Millisecond}, []string{"disturbed_closure_mean_ms"}},
 		"the tail is slower":                                   {phase{75 * time.Millisecond, first.failoverDelay, first.failoverDuration}, []string{"undisturbed_closure_p99_ms"}},
 	} {

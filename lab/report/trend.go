@@ -109,7 +109,7 @@ func (run *Run) measureWindow(start time.Duration, samples []checker.Sample, res
 // 1% of all closures, whose p99 then says only whether it was a little more or less. journal/soak.md has the measurements.
 func (run *Run) measureClosures(samples []checker.Sample) map[string]float64 {
 	faults := run.listRelayFaults()
-	var undisturbed []checker.Sample
+	var undisturbed, disturbed []checker.Sample
 	var disturbedCount, disturbedSum float64
 	for index, sample := range samples {
 		at := run.Plan.Publishes[sample.Publish].At
@@ -117,6 +117,7 @@ func (run *Run) measureClosures(samples []checker.Sample) map[string]float64 {
 		if !slices.ContainsFunc(faults, func(fault checker.Fault) bool { return fault.Overlaps(margin) }) {
 			undisturbed = append(undisturbed, sample)
 		} else if single := run.summarizeLatencies(samples[index : index+1]); single.ClosureSamples > 0 {
+			disturbed = append(disturbed, sample)
 			disturbedCount, disturbedSum = disturbedCount+1, disturbedSum+float64(single.ClosureMax)
 		}
 	}
@@ -124,6 +125,7 @@ func (run *Run) measureClosures(samples []checker.Sample) map[string]float64 {
 	return map[string]float64{
 		"closure_p50_ms": float64(all.ClosureP50), overallP99Name: float64(all.ClosureP99),
 		"undisturbed_closure_p99_ms": float64(run.summarizeLatencies(undisturbed).ClosureP99),
+		"disturbed_closure_p99_ms":   float64(run.summarizeLatencies(disturbed).ClosureP99),
 		"disturbed_closure_mean_ms":  computeRatio(disturbedSum, disturbedCount),
 	}
 }

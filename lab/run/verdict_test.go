@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -12,6 +13,29 @@ import (
 	"github.com/kernwick/kernwick/lab/checker"
 	"github.com/kernwick/kernwick/lab/report"
 )
+
+// Beyond any of these, the machine itself may have delayed a confirmation by seconds.
+const (
+	maxCoreUsePercent = 80
+	maxStealShare     = 0.05
+	maxMachineDelay   = 100 * time.Millisecond
+)
+
+// findOverload returns the evidence that a machine was overloaded during a run, or "".
+// usableCoreCount is what affinity and quota leave to the run.
+func findOverload(machines []report.Machine, usableCoreCount int) string {
+	for _, machine := range machines {
+		for second, percent := range machine.LoadPercent {
+			if percent*machine.CoreCount > maxCoreUsePercent*usableCoreCount {
+				return fmt.Sprintf("in second %d, %d%% of %d cores were busy, and the run may use %d", second, percent, machine.CoreCount, usableCoreCount)
+			}
+		}
+		if machine.Steal > maxStealShare || max(machine.MaxTimerLag, machine.MaxSyncTime) > report.ToMilliseconds(maxMachineDelay) {
+			return fmt.Sprintf("cpu_steal is %v, max_timer_lag_ms %v and max_sync_ms %v", machine.Steal, machine.MaxTimerLag, machine.MaxSyncTime)
+		}
+	}
+	return ""
+}
 
 var lateDeliveryPattern = regexp.MustCompile(`scheduled at (\S+), .* confirmed after (\S+), .* the forced (\S+)$`)
 
@@ -85,7 +109,7 @@ func splitFailures(result *report.Report) (delayFailures, otherFailures []string
 }
 
 // expectCorrectRun reports each failure of a run. Late confirmations fail the subtest delay, or skip it if
-// stalls of the machine explain all of them. The tests of lab/sim assert the delay unconditionally, in virtual time.
+// stalls of an overloaded machine explain all of them. The tests of lab/sim assert the delay unconditionally, in virtual time.
 func expectCorrectRun(t *testing.T, result *report.Report) {
 	t.Helper()
 	formatFailures := func(failures []string) string {
@@ -98,12 +122,34 @@ func expectCorrectRun(t *testing.T, result *report.Report) {
 	t.Run("delay", func(t *testing.T) {
 		if len(delayFailures) == 0 {
 			t.Logf("max_healthy_delay_ms is %v", result.MaxHealthyDelay)
+		} else if findOverload(result.Machines, runtime.GOMAXPROCS(0)) == "" {
+			t.Errorf("%s\nthe machine was not overloaded", formatFailures(delayFailures))
 		} else if err := checkLateDeliveries(result); err != nil {
 			t.Errorf("%s\n%v", formatFailures(delayFailures), err)
 		} else {
 			t.Skipf("stalls of the machine explain each late delivery:\n%s", formatFailures(delayFailures))
 		}
 	})
+}
+
+func TestOverloadNeedsEvidence(t *testing.T) {
+	for _, test := range []struct {
+		machine         report.Machine
+		usableCoreCount int
+		expected        bool
+	}{
+		{report.Machine{CoreCount: 2, LoadPercent: []int{40, 80}, MaxTimerLag: 20, MaxSyncTime: 20}, 2, false},
+		{report.Machine{CoreCount: 2, LoadPercent: []int{40, 95}}, 2, true},
+		{report.Machine{CoreCount: 32, LoadPercent: []int{6}}, 32, false},
+		{report.Machine{CoreCount: 32, LoadPercent: []int{6}}, 2, true},
+		{report.Machine{Steal: 0.2}, 2, true},
+		{report.Machine{MaxTimerLag: 400}, 2, true},
+		{report.Machine{MaxSyncTime: 400}, 2, true},
+	} {
+		if overload := findOverload([]report.Machine{test.machine}, test.usableCoreCount); (overload != "") != test.expected {
+			t.Errorf("findOverload(%+v, %d) = %q, expected an overload: %t", test.machine, test.usableCoreCount, overload, test.expected)
+		}
+	}
 }
 
 func TestOnlyAStallDuringALateDeliveryExplainsIt(t *testing.T) {
@@ -130,6 +176,7 @@ func TestOnlyAStallDuringALateDeliveryExplainsIt(t *testing.T) {
 
 func TestStallIsDividedAmongItsSeconds(t *testing.T) {
 	var meter stallMeter
+	meter.addStall(3100*time.Millisecond, 3150*time.Millisecond)
 	meter.addStall(1900*time.Millisecond, 3200*time.Millisecond)
 	meter.addStall(500*time.Millisecond, 400*time.Millisecond)
 	if actual, expected := meter.listStalls(), []report.Milliseconds{0, 100, 1000, 200}; !slices.Equal(actual, expected) {

@@ -11,6 +11,7 @@ import (
 
 // findLateDelivery returns the first violation of P5's delay among seeds, or nil. Any other violation fails the test.
 // Each change of the protocol changes which seeds show a bug, so one seed would not do.
+// The scenario of each expected failure shows its bug with over half of all seeds.
 func findLateDelivery(t *testing.T, path string, seeds ...uint64) error {
 	t.Parallel()
 	if testing.Short() {
@@ -35,9 +36,8 @@ func findLateDelivery(t *testing.T, path string, seeds ...uint64) error {
 	return nil
 }
 
-// The plans of these seeds have a relay fail during a transfer. Each has shown the bug in most builds.
 func TestFailoverOnALossyLinkAddsAtMostTwoSeconds(t *testing.T) {
-	knownbug.ExpectFailure(t, "K28", findLateDelivery(t, "../../scenarios/targets/lossy-failover.yaml", 16, 30, 35, 23, 34, 13, 19))
+	knownbug.ExpectFailure(t, "K28", findLateDelivery(t, "testdata/lossy-relay-failure.yaml", 1, 2, 3, 4, 5, 6, 7, 8))
 }
 
 func TestPauseOfTheOnlyGatewayAddsAtMostTwoSecondsToATransfer(t *testing.T) {
@@ -50,4 +50,24 @@ func TestHeavyLossAddsAtMostTwoSeconds(t *testing.T) {
 
 func TestClosureBehindALossyPatchIsAtMostTwoSecondsLate(t *testing.T) {
 	knownbug.ExpectFailure(t, "K37", findLateDelivery(t, "testdata/lossy-patch.yaml", 1, 2, 3, 4, 5, 6, 7, 8))
+}
+
+func TestThrottleOfOneOfTwoGatewaysAddsAtMostTwoSecondsToAPatch(t *testing.T) {
+	knownbug.ExpectFailure(t, "RELAYS-6", findLateDelivery(t, "testdata/throttled-pair.yaml", 1, 2, 3, 4))
+}
+
+func TestClearanceAfterTheRestartOfASoleVoterIsAtMostTwoSecondsLate(t *testing.T) {
+	knownbug.ExpectFailure(t, "SOLE-VOTER", findLateDelivery(t, "testdata/sole-voter.yaml", 1, 2, 3, 4))
+}
+
+// These scenarios have the triggers of K31, K33 and K38.
+func TestReturningRobotsAndTwoPausedGatewaysAddAtMostTwoSeconds(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"return-from-throttle.yaml", "return-to-broadcasts.yaml", "two-paused-gateways.yaml"} {
+		t.Run(name, func(t *testing.T) {
+			if err := findLateDelivery(t, "testdata/"+name, 3); err != nil {
+				t.Error(err)
+			}
+		})
+	}
 }

@@ -19,13 +19,20 @@ import (
 // determines. It checks safety throughout, and that nothing stays pending
 // afterwards. If description is not nil, it first writes there what it drew.
 func ExecuteRandom(ctx context.Context, seed uint64, options Options, description io.Writer) (*report.Report, error) {
-	generator := newGenerator(seed)
+	return executeGenerated(ctx, newGenerator(seed), options, description, func(*scenario.Plan, *noise, [][]int) {})
+}
+
+// executeGenerated lets amend change the plan and the noise after they are drawn. voters is by site.
+func executeGenerated(
+	ctx context.Context, generator *generator, options Options, description io.Writer, amend func(plan *scenario.Plan, drawn *noise, voters [][]int),
+) (*report.Report, error) {
 	simulation, err := newSimulation(generator.scenario, options)
 	if err != nil {
 		return nil, err
 	}
 	plan := generator.drawPlan(simulation.voters)
 	drawn := generator.drawNoise()
+	amend(plan, &drawn, simulation.voters)
 	simulation.network.noise = drawn
 	generator.scenario.NoiseLatency, generator.scenario.NoiseSyncTime = time.Duration(drawn.Reordering*float64(drawn.MaxDelay)), drawn.MaxJobDelay
 	generator.scenario.NoiseOutageTime = time.Duration(drawn.BurstLoss * float64(drawn.MaxBurst) / 2)
