@@ -32,7 +32,10 @@ func (r *Router) handleCall(now monotonic.Time, caller *peer, envelope wire.Enve
 	}
 	// Long listings yield to the replies that closures wait for.
 	class := link.Safety
-	if request.IsListing() || request.IsSenderWatch() {
+	if request.IsSenderWatch() && caller.link.Peer().Site != r.config.Self.Site {
+		// Its pages can fill a WAN. Unlike Normal, this class has a delay window, which keeps the WAN's queue short.
+		class = link.Promoted
+	} else if request.IsListing() || request.IsSenderWatch() {
 		class = link.Normal
 	}
 	request.IsCallerBacklogged = func() bool { return caller.link.QueuedBytes(class) > maxPacedBytes }
