@@ -12,7 +12,6 @@ func TestCopyCannotConfirmTheMessageOfAnotherSite(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, fleetOptions{sites: []string{defaultSite, "{gateway: 3}"}})
 	cloneName := f.StartClone(robot1)
-	f.waitUntilReady(cloneName)
 	f.Run(5 * time.Second)
 	resume := f.injectFault(scenario.ActionPause, robot1)
 	id := f.publishMessage(ledger.Publish{Sender: "s01/orders"})
