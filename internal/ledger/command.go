@@ -26,12 +26,16 @@ type command struct {
 	PurgeBefore lowerTime `cbor:"8,keyasint,omitempty"`
 	// LostEpoch is an epoch of which the history lacks entries.
 	LostEpoch message.Epoch `cbor:"9,keyasint,omitempty"`
+	// ForkEndedAt may accompany LostEpoch. It is the time of the last lost command.
+	ForkEndedAt wallTime `cbor:"22,keyasint,omitempty"`
 	// FullSites accompanies a publish, and names the sites that it must not target.
 	FullSites []string `cbor:"10,keyasint,omitempty"`
 	Freeze    *freeze  `cbor:"11,keyasint,omitempty"`
 	// Decision is a result of a clearance, for the audit log.
 	Decision     *audit.Event  `cbor:"20,keyasint,omitempty"`
 	ZoneDecision *zoneDecision `cbor:"40,keyasint,omitempty"`
+	// QuorumAge is the time since the leader last had a quorum, if another leader can have been elected in it.
+	QuorumAge time.Duration `cbor:"23,keyasint,omitempty"`
 	// RecoveryCaller accompanies the Epoch that follows a forced recovery.
 	RecoveryCaller string `cbor:"21,keyasint,omitempty"`
 	// Upgrade has the first settings of a ledger that an earlier release created.
@@ -81,6 +85,9 @@ type result struct {
 func (s *state) applyCommand(c *command) (outcome result) {
 	previous := s.Stamp
 	s.Stamp = c.Stamp
+	if s.Revision == rulesRevised {
+		s.History.QuorumAge = c.QuorumAge
+	}
 	if c.Stamp.ClockID != previous.ClockID {
 		s.restartDuplicateDetection(previous.Upper)
 		if c.Stamp.FollowsGap {
@@ -112,6 +119,7 @@ func (s *state) applyCommand(c *command) (outcome result) {
 		s.applyArchival(c.Archival)
 	case c.LostEpoch != 0:
 		s.applyLostEpoch(c.LostEpoch)
+		s.applyForkEnd(c.ForkEndedAt)
 	case c.Request != nil && c.Rejection != nil:
 		outcome = s.applyRejection(c.Request, c.Rejection)
 	case c.Request != nil:

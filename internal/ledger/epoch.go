@@ -52,11 +52,12 @@ func (s *siteTable) getEpochAfter(lostEpoch, random message.Epoch) message.Epoch
 // applyResumption records that committed entries may be missing, so that the history needs a new epoch.
 func (s *stateCore) applyResumption(resumption consensus.Resumption) {
 	if s.Revision == rulesRevised && !s.NeedsEpoch {
-		s.InterruptedAt = s.Stamp.Wall
+		s.InterruptedAt = s.Stamp.Wall - wallTime(s.History.QuorumAge)
+		s.History.recordInterruption(s.Epoch, s.InterruptedAt)
 	}
 	s.NeedsEpoch = true
 	if s.History.LossEpoch == 0 {
-		s.RosterEdits = rosterEdits{}
+		s.RosterEdits.Labeled, s.RosterEdits.HasSettings = nil, false
 	}
 	if resumption.IsForced {
 		s.RecoveredVoters, s.LeavingVoters = nil, nil
@@ -77,6 +78,7 @@ func (s *state) beginEpoch(proposed message.Epoch, recoveryCaller string) {
 	if s.hasRevisedRules() {
 		// A voter that kept running has measured the outage, but may lack the entry that ended a statement.
 		s.lapseDeadlines()
+		s.History.InheritedChangeCount = s.countChanges()
 	}
 	if last := s.getMessageEpoch(); s.isUpgraded() && last != 0 && proposed < last+skippedEpochCount {
 		proposed = s.getEpochAfter(last, proposed)

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
@@ -40,6 +41,39 @@ type history struct {
 	VoidNumber uint64
 	// ElectionCount is the number of elections since the epoch began.
 	ElectionCount message.Epoch `cbor:",omitempty"`
+	// InheritedChangeCount is the result of countChanges at the resumption, or 0 if that preceded the revised rules.
+	InheritedChangeCount uint64 `cbor:",omitempty"`
+	// QuorumAge belongs to the last applied command. A loss can begin that much before it.
+	QuorumAge time.Duration `cbor:",omitempty"`
+	// Interruptions has the last resumptions under the revised rules. It is replaced, never modified.
+	Interruptions []interruption `cbor:",omitempty"`
+	// DeclaredAt is the time of the last declaration of a loss under the revised rules.
+	DeclaredAt wallTime `cbor:",omitempty"`
+}
+
+// maxInterruptionCount bounds history.Interruptions. The period of an earlier loss has no known start.
+const maxInterruptionCount = 64
+
+// interruption is the end of Epoch, after which events may be lost.
+type interruption struct {
+	_     struct{} `cbor:",toarray"`
+	Epoch message.Epoch
+	At    wallTime
+}
+
+func (h *history) recordInterruption(epoch message.Epoch, at wallTime) {
+	kept := h.Interruptions[max(len(h.Interruptions)+1-maxInterruptionCount, 0):]
+	h.Interruptions = append(slices.Clip(kept), interruption{Epoch: epoch, At: at})
+}
+
+// findLossStart returns the time at which this history left the one that had lostEpoch, or 0.
+func (h *history) findLossStart(lostEpoch message.Epoch) (start wallTime) {
+	for _, candidate := range h.Interruptions {
+		if candidate.Epoch <= lostEpoch {
+			start = candidate.At
+		}
+	}
+	return start
 }
 
 // recordInheritance precedes the first epoch after a resumption.
@@ -67,7 +101,8 @@ func (s *messageStore) isUnaccounted(epoch message.Epoch) bool {
 func (s *messageStore) lacksRecord(witness *FeedWitness) bool {
 	h := &s.History
 	return s.isUnaccounted(witness.Epoch) &&
-		(witness.Epoch < h.FirstEpoch || witness.Epoch > h.PreviousEpoch || witness.Head > h.InheritedHeads[witness.Site])
+		(witness.Epoch < h.FirstEpoch || witness.Epoch > h.PreviousEpoch || witness.Head > h.InheritedHeads[witness.Site] ||
+			h.InheritedChangeCount != 0 && witness.ChangeCount > h.InheritedChangeCount)
 }
 
 // lacksMessage reports whether a device had a message that this history never accepted.
@@ -109,6 +144,7 @@ func (s *state) applyLostEpoch(epoch message.Epoch) {
 	if !s.isUnaccounted(epoch) {
 		return
 	}
+	s.InterruptedAt = min(s.InterruptedAt, s.History.findLossStart(epoch))
 	if epoch > s.Epoch {
 		s.History.EpochRaiseCount++
 		s.setEpoch(s.getEpochAfter(epoch, s.Epoch))
@@ -120,6 +156,9 @@ func (s *state) applyLostEpoch(epoch message.Epoch) {
 func (s *state) invalidateInheritedState() {
 	s.recordEvent(audit.Event{Kind: audit.KindHistoryLost})
 	s.recordLoss()
+	if s.hasRevisedRules() {
+		s.History.DeclaredAt = s.Stamp.Wall
+	}
 	s.History.LossEpoch, s.History.VoidNumber = s.Epoch, s.History.InheritedNumber
 	for i := range s.members.states {
 		if s.members.states[i].IsPositionInherited {
@@ -172,7 +211,7 @@ type epochClaim struct {
 // checkWitnessedMessage handles the statement of members of home that they have a message. The ledger cannot
 // verify it. One device is enough to void the inheritance, which fails safe and happens once for each resumption.
 // Raising the epoch restarts the site's feeds on every relay and cannot be undone. One device can
-// cause only the first raise after a resumption, to an epoch that a wall clock can have given. Any other needs two.
+// cause only the raises of admitSingleWitness, to an epoch that a wall clock can have given. Any other needs two.
 func (r *Replica) checkWitnessedMessage(now monotonic.Time, id message.ID, home *site, members memberset.Set) {
 	s, lostEpoch := r.state, id.Serial.Epoch
 	if s.isCurrentEpoch(lostEpoch) {
@@ -180,7 +219,7 @@ func (r *Replica) checkWitnessedMessage(now monotonic.Time, id message.ID, home 
 	}
 	if lostEpoch > s.Epoch && id.Sender.Site() == s.siteName {
 		corroborated := r.leadership.corroborateEpoch(lostEpoch, home.name, members)
-		if s.History.EpochRaiseCount > 0 || lostEpoch > maxWallClockEpoch {
+		if lostEpoch > maxWallClockEpoch || !r.admitSingleWitness(epochClaim{site: home.name, epoch: lostEpoch}, members) {
 			lostEpoch = corroborated
 		}
 		if lostEpoch <= s.Epoch || !s.isUnaccounted(lostEpoch) {
@@ -198,6 +237,25 @@ func (r *Replica) checkWitnessedMessage(now monotonic.Time, id message.ID, home 
 		}
 		r.reportLostEpoch(now, lostEpoch)
 	}
+}
+
+// admitSingleWitness reports whether one of members may alone raise the epoch past that of claim. After several losses each
+// device may have another last epoch, so a leader accepts one from each. Half of the raises are reserved for other evidence.
+func (r *Replica) admitSingleWitness(claim epochClaim, members memberset.Set) bool {
+	lead := r.leadership
+	if r.state.History.EpochRaiseCount >= maxEpochRaiseCount/2 || lead.lostEpoch != 0 {
+		return false
+	}
+	for claim.member = range members.All() {
+		index := slices.IndexFunc(lead.singleWitnesses, func(other epochClaim) bool { return other.site == claim.site && other.member == claim.member })
+		if index < 0 {
+			lead.singleWitnesses = append(lead.singleWitnesses, claim)
+		}
+		if index < 0 || lead.singleWitnesses[index] == claim {
+			return true
+		}
+	}
+	return false
 }
 
 // corroborateEpoch returns the latest epoch, up to epoch, that one of members and another device have both reached, or 0.

@@ -12,6 +12,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/roster"
+	"github.com/kernwick/kernwick/internal/transport/health"
 )
 
 const (
@@ -49,6 +50,8 @@ type leadership struct {
 	rosterComparisons map[string]rosterComparison
 	// latestClaim has the latest epoch beyond the ledger's own that a device has named.
 	latestClaim epochClaim
+	// singleWitnesses has the claims that admitSingleWitness has accepted.
+	singleWitnesses []epochClaim
 
 	urgentFacts, ordinaryFacts factQueue
 	earlyFacts                 queue.Queue[earlyFact]
@@ -137,6 +140,9 @@ func (r *Replica) proposeCommand(now monotonic.Time, c *command, finish func(mon
 	c.Stamp = stamp{
 		ClockID: r.clock.id, Lower: r.clock.getLower(now), Upper: r.clock.getUpper(now), Wall: r.getWallTime(),
 		LastNumber: r.state.LastNumber, FollowsGap: r.clock.followsGap,
+	}
+	if age := now.Sub(max(r.group.CurrentAt(), lead.startedAt)); age > health.LeaderLease {
+		c.QuorumAge = age
 	}
 	c.Proposal = lead.lastProposal + 1
 	if err := r.group.Propose(encodeCBOR(c)); err != nil {

@@ -73,6 +73,9 @@ func (o *Recover) submit(s submission) *Error {
 }
 
 func (w *FeedWitness) submit(s submission) *Error {
+	if w.Ended != nil {
+		return s.checkEndedHistory(w.Ended)
+	}
 	if w.Starts != nil {
 		s.call.sendResponse(&Response{Time: s.observeStarts(s.now, w.Starts)})
 	} else {

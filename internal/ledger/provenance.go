@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
+	"time"
 
 	"github.com/kernwick/kernwick/internal/base/job"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
@@ -14,11 +15,26 @@ import (
 // provenanceFileName is a file that contains its own birth time, which a copy of it does not have.
 const provenanceFileName = "provenance"
 
+const (
+	// provenanceTouchInterval is the least time between two changes of that file's modification time.
+	provenanceTouchInterval = time.Second
+	// copiedFilesLifetime is how long a copiedFilesMessage counts. It exceeds the lifetime of the status that follows it.
+	copiedFilesLifetime = 2 * time.Second
+)
+
 // provenance tells whether a replica's files were restored from a backup. A ledger that resumes from such files
 // counts its history as lost, without waiting for a witness. See journal/bug-k6-restored-voters.md.
 type provenance struct {
 	// isCopy and needsFile last until the replica is current. isResumed means that this replica has proposed an epoch meanwhile.
 	isCopy, needsFile, isResumed bool
+	// copiedVoters has the time of the last copiedFilesMessage of each other voter.
+	copiedVoters map[string]monotonic.Time
+	// suspectedAt is the time at which this replica coordinated a cold start from mostly copied or empty files, until that is reported.
+	suspectedAt wallTime
+	// touchedIndex is the applied index at the last touchProvenance.
+	touchedIndex            uint64
+	touchTimer              monotonic.PeriodicTimer
+	hasBirthTime, isWriting bool
 }
 
 func readProvenance(files store.FS) provenance {
@@ -28,12 +44,14 @@ func readProvenance(files store.FS) provenance {
 	}
 	content, err := store.ReadFile(files, provenanceFileName)
 	isOriginal := err == nil && slices.Equal(content, codec.AppendUint(nil, birthTime))
-	return provenance{isCopy: !isOriginal && len(content) > 0, needsFile: !isOriginal}
+	return provenance{isCopy: !isOriginal && len(content) > 0, needsFile: !isOriginal, hasBirthTime: true}
 }
 
 func (r *Replica) advanceProvenance(now monotonic.Time) {
 	p := &r.provenance
+	r.reportUntrustedMajority(now)
 	if !p.needsFile {
+		r.touchProvenance(now)
 		return
 	}
 	p.isResumed = p.isResumed || r.leadership != nil && r.leadership.isEpochInFlight
@@ -44,9 +62,10 @@ func (r *Replica) advanceProvenance(now monotonic.Time) {
 		r.reportLostEpoch(now, previous)
 		return
 	}
-	*p = provenance{}
+	p.isCopy, p.needsFile, p.isResumed, p.isWriting = false, false, false, true
 	var err error
 	r.config.Submit(job.Job{Run: func() { err = writeProvenance(r.config.FS) }, Finish: func(monotonic.Time) {
+		p.isWriting, p.hasBirthTime = false, err == nil
 		if err != nil {
 			r.config.Logger.Warn("cannot mark the ledger's files, so a restored copy of them may go unnoticed", "error", err)
 		}
@@ -63,4 +82,70 @@ func writeProvenance(files store.FS) error {
 		_, err = file.WriteAt(codec.AppendUint(nil, birthTime), 0)
 	}
 	return errors.Join(err, file.Sync(), file.Close(), files.SyncDirectory())
+}
+
+// touchProvenance changes the file along with the log, since a tool such as rsync restores only the files that have changed.
+func (r *Replica) touchProvenance(now monotonic.Time) {
+	p, files := &r.provenance, r.config.FS
+	if !p.hasBirthTime || p.isWriting || p.touchedIndex == r.group.AppliedIndex() || !p.touchTimer.IsDue(now, provenanceTouchInterval) {
+		return
+	}
+	p.touchedIndex, p.isWriting = r.group.AppliedIndex(), true
+	// The log reports a failing disk.
+	r.config.Submit(job.Job{Run: func() { _ = rewriteInPlace(files, provenanceFileName) }, Finish: func(monotonic.Time) { p.isWriting = false }})
+}
+
+func rewriteInPlace(files store.FS, name string) error {
+	content, err := store.ReadFile(files, name)
+	if err != nil {
+		return err
+	}
+	file, err := files.Open(name)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(content, 0)
+	return errors.Join(err, file.Close())
+}
+
+// announceCopiedFiles precedes each consensus message, so the coordinator of a cold start knows of every copy.
+func (r *Replica) announceCopiedFiles(name string) {
+	if r.provenance.isCopy {
+		r.config.Host.SendToVoter(name, false, []byte{copiedFilesMessage})
+	}
+}
+
+func (r *Replica) hasCopiedFiles(now monotonic.Time, name string) bool {
+	if name == r.config.Self {
+		return r.provenance.isCopy
+	}
+	announcedAt, isAnnounced := r.provenance.copiedVoters[name]
+	return isAnnounced && now.Sub(announcedAt) < copiedFilesLifetime
+}
+
+// reportUntrustedMajority declares a loss after a cold start in which the voters with original files may all have been lagging.
+func (r *Replica) reportUntrustedMajority(now monotonic.Time) {
+	p := &r.provenance
+	if isEmptyByName := r.group.TakeColdStartLogs(); isEmptyByName != nil {
+		untrustedCount := 0
+		for name, isEmpty := range isEmptyByName {
+			if isEmpty || r.hasCopiedFiles(now, name) {
+				untrustedCount++
+			}
+		}
+		if !isEmptyByName[r.config.Self] && untrustedCount > len(isEmptyByName)/2 {
+			p.suspectedAt = r.getWallTime()
+		}
+	}
+	if p.suspectedAt == 0 || !r.state.hasEpoch() || !r.group.GetProgress(now).IsCurrent {
+		return
+	}
+	if previous := r.state.History.PreviousEpoch; r.state.isUnaccounted(previous) {
+		if r.leadership != nil {
+			r.reportLostEpoch(now, previous)
+			return
+		}
+		r.forks.ended = historyEnd{epoch: previous, wall: p.suspectedAt}
+	}
+	p.suspectedAt = 0
 }

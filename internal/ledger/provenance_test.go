@@ -1,6 +1,9 @@
 package ledger
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -46,4 +49,111 @@ func TestColdStartFromCopiedFilesCountsAsLostHistory(t *testing.T) {
 	expectEqual(t, "loss after a cold start of voters that had caught up", false, restartVoters(2, c.nodes...))
 	expectEqual(t, "loss after all voters are restored", true, restartVoters(3, c.nodes...))
 	expectEqual(t, "loss after the next cold start", false, restartVoters(3, c.nodes...))
+}
+
+func TestColdStartBesideAnUntrustedMajorityCountsAsLostHistory(t *testing.T) {
+	for name, damageFiles := range map[string]func(*testNode){
+		"copied": func(n *testNode) { n.birthTime++ },
+		"empty":  func(n *testNode) { n.disk = store.NewMemFS() },
+	} {
+		for damagedCount := 1; damagedCount <= 2; damagedCount++ {
+			c := newTestCluster(t, Limits{})
+			for _, n := range c.nodes {
+				n.cutPower()
+				n.birthTime = 1
+				n.startReplica()
+			}
+			c.runFor(10 * time.Second)
+			for _, n := range c.nodes {
+				n.cutPower()
+			}
+			for _, n := range c.nodes[len(c.nodes)-damagedCount:] {
+				damageFiles(n)
+			}
+			for _, n := range c.nodes {
+				n.startReplica()
+			}
+			c.runFor(10 * time.Second)
+			if actual := c.waitForLeader().replica.state.History.LossEpoch != 0; actual != (damagedCount == 2) {
+				t.Errorf("with %d %s voters of 3, the declaration of a loss is %t", damagedCount, name, actual)
+			}
+		}
+	}
+}
+
+func TestMarkRevealsALostClosureThatWroteNoFeedRecord(t *testing.T) {
+	for _, isRestored := range []bool{true, false} {
+		c := newTestCluster(t, Limits{})
+		backups := map[*testNode]*store.MemFS{}
+		for _, n := range c.nodes {
+			backups[n] = n.disk.Clone()
+		}
+		c.mustCall(&Request{Operation: &CloseZone{Zone: "z1", Holder: "door"}})
+		leader := c.waitForLeader()
+		mark, _ := leader.replica.GetMark(leader.getTime())
+		expectEqual(t, "head of the feed", 0, mark.Head)
+		for _, n := range c.nodes {
+			n.cutPower()
+			if isRestored {
+				n.disk = backups[n]
+			}
+			n.startReplica()
+		}
+		c.mustCall(&Request{Operation: &mark})
+		expectEqual(t, "closure of recovery", isRestored, c.waitForLeader().replica.state.zones.findClosure("z1", RecoveryHolder) != nil)
+	}
+}
+
+func TestCopiedSoleVoterResumesOnlyInAForcedRecovery(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	sole := c.nodes[0]
+	c.nodes[1].cutPower()
+	c.nodes[2].cutPower()
+	c.runFor(5 * time.Second)
+	sole.submitRequest(&Request{Operation: &Recover{}})
+	c.waitForLeader()
+	for _, birthTime := range []int64{1, 1, 2} {
+		sole.cutPower()
+		sole.birthTime = birthTime
+		sole.startReplica()
+		c.runFor(10 * time.Second)
+		expectEqual(t, "IsLeader", birthTime == 1, sole.replica.IsLeader())
+	}
+	sole.submitRequest(&Request{Operation: &Recover{}})
+	c.waitForLeader()
+}
+
+func TestProvenanceFileIsModifiedAlongWithTheLog(t *testing.T) {
+	c, directory := newTestCluster(t, Limits{}), t.TempDir()
+	path, backedUpAt := filepath.Join(directory, provenanceFileName), time.Unix(1_000_000_000, 0)
+	files, err := store.NewOSFS(directory)
+	if err = errors.Join(err, os.WriteFile(path, []byte{1}, 0o600), os.Chtimes(path, backedUpAt, backedUpAt)); err != nil {
+		t.Fatal(err)
+	}
+	replica := c.waitForLeader().replica
+	replica.config.FS, replica.provenance.hasBirthTime = files, true
+	c.mustCall(&Request{Operation: newPublish("site=s00")})
+	c.runFor(2 * provenanceTouchInterval)
+	status, err := os.Stat(path)
+	if err = errors.Join(err, files.Close()); err != nil {
+		t.Fatal(err)
+	}
+	expectEqual(t, "the modification time has changed", true, status.ModTime().After(backedUpAt))
+}
+
+func TestColdStartFromCopiedFilesWaitsForANewerRoster(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	for _, birthTime := range []int64{1, 1, 2} {
+		for _, n := range c.nodes {
+			n.cutPower()
+			n.birthTime = birthTime
+			n.startReplica()
+			n.replica.DelayFirstBoot(n.getTime().Add(2 * time.Second))
+		}
+		c.runFor(time.Second)
+		leader, _ := c.nodes[0].replica.Leader()
+		expectEqual(t, "a voter leads after 1 s", birthTime == 1, leader != "")
+		c.runFor(10 * time.Second)
+		c.waitForLeader()
+	}
 }

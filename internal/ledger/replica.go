@@ -32,6 +32,8 @@ const (
 	revisionSupportMessage
 	revisedConsensusMessage
 	recoveryCallerMessage
+	copiedFilesMessage
+	departureMessage
 )
 
 // pageLogName is the name of the log of a replica's pages.
@@ -77,6 +79,7 @@ type Replica struct {
 	isOpening    bool
 	reopening    reopening
 	provenance   provenance
+	forks        forkTracker
 
 	auditLog *audit.Log
 	// forwardedReads has the audit queries that wait for another voter, by a random ID.
@@ -108,8 +111,12 @@ func OpenReplica(now monotonic.Time, config ReplicaConfig) (*Replica, error) {
 	r.revision = revisionProgress{supportedAt: map[string]monotonic.Time{}, contactedVoters: map[string]bool{}}
 	r.openAuditLog()
 	r.provenance = readProvenance(config.FS)
+	r.provenance.copiedVoters = map[string]monotonic.Time{}
 	if err := r.openState(now); err != nil {
 		return nil, fmt.Errorf("open the ledger of site %s: %w", config.Site, err)
+	}
+	if r.provenance.isCopy && len(own.Voters) == 1 {
+		config.Logger.Error("the files of this sole voter are a copy, which may predate other voters; if there are none, run kernwick sites recover")
 	}
 	return r, nil
 }
@@ -136,6 +143,7 @@ func (r *Replica) openState(now monotonic.Time) error {
 		FS: config.FS, Submit: config.Submit, Random: config.Random, Logger: config.Logger,
 		SnapshotThresholdBytes: max(int(config.Limits.MessageCacheBytes/4), minSnapshotThresholdBytes),
 		Send: func(name string, isBulk bool, data []byte) {
+			r.announceCopiedFiles(name)
 			r.scratch = append(append(r.scratch[:0], r.getConsensusKind()), data...)
 			config.Host.SendToVoter(name, isBulk, r.scratch)
 		},
@@ -144,6 +152,7 @@ func (r *Replica) openState(now monotonic.Time) error {
 		return errors.Join(err, pages.Close())
 	}
 	r.group, r.isOpening = group, false
+	r.startForkTracker()
 	return nil
 }
 
@@ -165,6 +174,10 @@ func (r *Replica) HandleMessage(now monotonic.Time, from string, data []byte) er
 		r.revision.supportedAt[from] = now
 	case kind == recoveryCallerMessage:
 		r.recoveryCaller = string(reader.Rest())
+	case kind == copiedFilesMessage:
+		r.provenance.copiedVoters[from] = now
+	case kind == departureMessage:
+		return r.group.HandleDeparture(from, reader.Rest())
 	case kind == holdingsMessage:
 		return r.group.HandleHoldings(now, from, reader.Rest())
 	case kind == clockProbeMessage || kind == clockEchoMessage:
@@ -216,11 +229,25 @@ func (r *Replica) advanceRounds(now monotonic.Time) monotonic.Time {
 		deadline = min(deadline, r.advanceLeadership(now), r.advanceUpgrade(now), r.advanceClock(now), r.auditLog.Advance(now))
 		deadline = min(deadline, r.announceRevision(now), r.proposeArchival(now), r.advanceFetch(now), r.pages.Advance(now))
 		r.advanceProvenance(now)
+		r.trackReplacedHistory()
 		if !r.hasNewWork {
 			return deadline
 		}
 	}
 	return now
+}
+
+// AnnounceDeparture lets another voter resume the ledger with this node's next start while the third is down. Only Close may follow it.
+func (r *Replica) AnnounceDeparture() {
+	if r.hasFailed() {
+		return
+	}
+	data := append([]byte{departureMessage}, r.group.EncodeDeparture()...)
+	for _, name := range r.QuorumVoters() {
+		if name != r.config.Self {
+			r.config.Host.SendToVoter(name, false, data)
+		}
+	}
 }
 
 // Close ends every request in progress with NotLeader and releases the files.

@@ -119,8 +119,12 @@ type FeedWitness struct {
 	Site  string
 	Epoch message.Epoch
 	Head  feed.Position
+	// ChangeCount is set in a voter's mark. It also covers the changes that write no feed record.
+	ChangeCount uint64 `cbor:",omitempty"`
 	// Starts replaces the other fields. It is not a request of its own, for which a gateway of an earlier release would close the link.
 	Starts *StartReport `cbor:",omitempty"`
+	// Ended likewise replaces the other fields.
+	Ended *EndedHistory `cbor:",omitempty"`
 }
 
 // SetPositions changes the zones of the named members, all or none, and renews the other positions of its source that have not lapsed.
@@ -306,6 +310,8 @@ type MembersQuery struct {
 
 // HealthQuery reads the state of the site's ledger.
 type HealthQuery struct {
+	// QuorumWindow makes a survey of one gateway fail with Conflict if it has heard of a quorum within that time.
+	QuorumWindow time.Duration `cbor:",omitempty"`
 	// IncludeMessages asks for Health.Messages.
 	IncludeMessages bool `cbor:",omitempty"`
 	// IsSurvey makes the router ask each voter about itself, which needs no leader. The answer has only Site and Voters.

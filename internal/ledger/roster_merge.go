@@ -5,22 +5,64 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
-// rosterEdits has the changes of the own roster that a lost roster with a higher version must not undo. Until the first
-// known loss of history a resumption clears them, because such a roster then most likely continues this one.
+// rosterEdits has the changes of the own roster that a lost roster with a higher version must not undo.
 type rosterEdits struct {
+	// Until the first known loss of history a resumption clears Labeled and HasSettings, because a lost roster may then continue them.
 	// Labeled is replaced, never modified.
 	Labeled     memberset.Set `cbor:",omitempty"`
 	HasSettings bool          `cbor:",omitempty"`
+	// LabeledByEpoch has each member under the epoch of its last edit. It is replaced, never modified. Like
+	// SettingsEpoch it is never cleared: a lost roster with an earlier EditEpoch cannot continue that edit.
+	LabeledByEpoch map[message.Epoch]memberset.Set `cbor:",omitempty"`
+	SettingsEpoch  message.Epoch                   `cbor:",omitempty"`
 }
 
-func (s *siteTable) recordLabelEdit(index memberset.Index) {
-	if s.hasRevisedRules() {
-		s.RosterEdits.Labeled = s.RosterEdits.Labeled.Clone()
-		s.RosterEdits.Labeled.Add(index)
+func (s *siteTable) recordLabelEdit(next *roster.Roster, index memberset.Index) {
+	if !s.hasRevisedRules() {
+		return
 	}
+	edits, edited := &s.RosterEdits, memberset.Of(index)
+	edits.Labeled = edits.Labeled.Clone()
+	edits.Labeled.Add(index)
+	current := edits.LabeledByEpoch[s.Epoch].Clone()
+	current.Add(index)
+	byEpoch := map[message.Epoch]memberset.Set{s.Epoch: current}
+	for epoch, members := range edits.LabeledByEpoch {
+		if remaining := members.Difference(edited); epoch != s.Epoch && !remaining.IsEmpty() {
+			byEpoch[epoch] = remaining
+		}
+	}
+	edits.LabeledByEpoch = byEpoch
+	raiseEditEpoch(next, uint64(s.Epoch))
+}
+
+func (s *siteTable) recordSettingsEdit(next *roster.Roster) {
+	if s.hasRevisedRules() {
+		s.RosterEdits.HasSettings, s.RosterEdits.SettingsEpoch = true, s.Epoch
+		raiseEditEpoch(next, uint64(s.Epoch))
+	}
+}
+
+// raiseEditEpoch does nothing if the token table has no entry left for it.
+func raiseEditEpoch(next *roster.Roster, epoch uint64) {
+	if next.EditEpoch != 0 || next.CountTokenEntries() < roster.MaxRevokedTokenCount {
+		next.EditEpoch = max(next.EditEpoch, epoch)
+	}
+}
+
+// selectKeptLabels returns the members whose labels lost must not replace.
+func (e *rosterEdits) selectKeptLabels(lost *roster.Roster) memberset.Set {
+	kept := e.Labeled.Clone()
+	for epoch, members := range e.LabeledByEpoch {
+		if uint64(epoch) > lost.EditEpoch {
+			kept.AddAll(members)
+		}
+	}
+	return kept
 }
 
 // mergeOwnRoster returns a roster that supersedes both the own one and lost, or nil if the own one does.
@@ -37,6 +79,7 @@ func (s *memberRegistry) mergeOwnRoster(lost *roster.Roster) *roster.Roster {
 	merged, _ := own.MergeLost(&unexpired)
 	if lost.Version > own.Version {
 		s.adoptLostEdits(merged, lost)
+		raiseEditEpoch(merged, lost.EditEpoch)
 	}
 	merged.Voters = slices.DeleteFunc(merged.Voters, func(voter roster.Voter) bool {
 		member := merged.GetMember(voter.Index)
@@ -59,14 +102,14 @@ func (s *memberRegistry) mergeOwnRoster(lost *roster.Roster) *roster.Roster {
 
 // adoptLostEdits gives merged the labels, settings, voters and duplicates of lost, which has the higher version.
 func (s *memberRegistry) adoptLostEdits(merged, lost *roster.Roster) {
-	replaced := lost.SelectReplaced(merged)
+	replaced, kept := lost.SelectReplaced(merged), s.RosterEdits.selectKeptLabels(lost)
 	for i := range lost.Members {
-		if index := memberset.Index(i); !replaced.Contains(index) && lost.Members[i].Name != "" && !s.RosterEdits.Labeled.Contains(index) {
+		if index := memberset.Index(i); !replaced.Contains(index) && lost.Members[i].Name != "" && !kept.Contains(index) {
 			merged.Members[i].Labels = lost.Members[i].Labels
 		}
 	}
 	if !lost.Settings.IsZero() {
-		merged.Settings = s.mergeSettings(&lost.Settings)
+		merged.Settings = s.mergeSettings(&lost.Settings, lost.EditEpoch)
 	}
 	if !slices.ContainsFunc(lost.Voters, func(voter roster.Voter) bool { return voter.Site == s.siteName && replaced.Contains(voter.Index) }) {
 		merged.Voters = slices.Clone(lost.Voters)
@@ -80,9 +123,9 @@ func (s *memberRegistry) adoptLostEdits(merged, lost *roster.Roster) {
 }
 
 // mergeSettings lets neither history make clearance weaker than the other may have: it keeps the robot classes of both, and lapsing if either has it.
-func (s *siteTable) mergeSettings(lost *roster.Settings) roster.Settings {
+func (s *siteTable) mergeSettings(lost *roster.Settings, lostEditEpoch uint64) roster.Settings {
 	own, merged := s.getSettings(), *lost
-	if s.RosterEdits.HasSettings {
+	if s.RosterEdits.HasSettings || uint64(s.RosterEdits.SettingsEpoch) > lostEditEpoch {
 		merged = *own
 	}
 	merged.PositionsNeverLapse = own.PositionsNeverLapse && lost.PositionsNeverLapse

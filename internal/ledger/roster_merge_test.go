@@ -31,16 +31,29 @@ func TestLostRosterDoesNotUndoEditsFromBeforeAColdStart(t *testing.T) {
 			f.invalidateInheritedState()
 		}
 		settings.RobotClasses = []string{"robot", "tugger"}
+		settings.Classes = map[string]roster.ClassSettings{"tugger": {ZoneState: true}}
 		f.mustSubmit(&Request{Operation: &SetSettings{Settings: settings}})
 		f.mustSubmit(&Request{Operation: &SetLabels{Name: "s00-robot-0", Set: map[string]string{"shift": "new"}}})
 		f.applyResumption(consensus.Resumption{})
 		f.stampAndApply(&command{Epoch: 1 << 30})
 		f.stampAndApply(&command{Roster: lost})
 		expectEqual(t, "robot classes", settings.RobotClasses, f.getSettings().RobotClasses)
-		if isLossDetected {
-			expectEqual(t, "label", "new", f.own.getRoster().Members[robot0].Labels["shift"])
-		}
+		expectEqual(t, "classes", settings.Classes, f.getSettings().Classes)
+		expectEqual(t, "label", "new", f.own.getRoster().Members[robot0].Labels["shift"])
 	}
+}
+
+func TestLostRosterThatContinuesAnEditReplacesIt(t *testing.T) {
+	restored, _ := newUpgradedFixture(t)
+	lost, _ := newUpgradedFixture(t)
+	for _, f := range []*fixture{restored, lost} {
+		f.mustSubmit(&Request{Operation: &SetLabels{Name: "s00-robot-0", Set: map[string]string{"shift": "old"}}})
+	}
+	lost.mustSubmit(&Request{Operation: &SetLabels{Name: "s00-robot-0", Set: map[string]string{"shift": "new"}}})
+	restored.applyResumption(consensus.Resumption{})
+	restored.stampAndApply(&command{Epoch: 1 << 30})
+	restored.stampAndApply(&command{Roster: lost.own.getRoster()})
+	expectEqual(t, "label", "new", restored.own.getRoster().Members[robot0].Labels["shift"])
 }
 
 func TestAnswerWithAMemberThatTheGossipedRosterHasRemovedVerifiesNothing(t *testing.T) {

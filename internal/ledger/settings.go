@@ -17,12 +17,16 @@ func (s *state) setSettings(request *SetSettings) *Error {
 	}
 	settings := request.Settings
 	settings.PositionsNeverLapse = s.getSettings().PositionsNeverLapse
-	s.RosterEdits.HasSettings = s.hasRevisedRules()
-	return s.installSettings(settings)
+	next := s.own.getRoster().CloneNextVersion()
+	s.recordSettingsEdit(next)
+	return s.installSettingsIn(next, settings)
 }
 
 func (s *state) installSettings(settings roster.Settings) *Error {
-	next := s.own.getRoster().CloneNextVersion()
+	return s.installSettingsIn(s.own.getRoster().CloneNextVersion(), settings)
+}
+
+func (s *state) installSettingsIn(next *roster.Roster, settings roster.Settings) *Error {
 	next.Settings = settings
 	err := s.growRoster(next)
 	if err == nil && s.hasRevisedRules() {

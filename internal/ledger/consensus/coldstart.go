@@ -49,6 +49,10 @@ type coldStart struct {
 	firstBootAt monotonic.Time
 	// rosterVoters is the latest voter set that is known from outside the log, or nil.
 	rosterVoters []Voter
+	// isRosterNewer means that the applied state lacks the roster of rosterVoters.
+	isRosterNewer bool
+	// isCopy means that the files of a voter may be a backup from before a change of voters.
+	isCopy bool
 }
 
 // coldStartView is all that those decisions know of the group.
@@ -84,6 +88,8 @@ func (c *coldStart) decideStep(now monotonic.Time, view *coldStartView) coldStar
 	case c.isCoordinating && getGeneration(view.lineage) == view.quorum.generation:
 		return stepCollectPromises
 	case view.quorum.mayBeOutdated && now < c.firstBootAt:
+		return stepWait
+	case c.isCopy && view.quorum.kind == changeColdStart && len(view.quorum.listVoters()) == 1:
 		return stepWait
 	case now >= c.retryAt && now.Sub(c.eligibleAt) >= view.chooseWait():
 		return stepPrepare
@@ -129,7 +135,7 @@ func (v *coldStartView) canCoordinate() bool {
 	ownRank := slices.IndexFunc(voters, func(voter Voter) bool { return voter.Name == v.self })
 	for _, candidate := range v.participants {
 		order := candidate.last.compare(v.last)
-		isPreferred := ownRank < 0 || slices.Index(voters, candidate.Voter) < ownRank
+		isPreferred := v.quorum.excused == "" && (ownRank < 0 || slices.Index(voters, candidate.Voter) < ownRank)
 		if candidate.hasLeader || getGeneration(candidate.term) > v.quorum.generation || order > 0 || order == 0 && isPreferred {
 			return false
 		}
@@ -160,7 +166,7 @@ func (v *coldStartView) chooseWait() time.Duration {
 		return forcedRecoveryTimeout
 	case admittedCount >= computeMajority(len(voters)):
 		return stalledElectionTimeout
-	case !containsVoter(voters, v.self):
+	case !containsVoter(voters, v.self) || v.quorum.excused != "":
 		return missingVoterTimeout
 	case admittedCount > 0:
 		return electionWait

@@ -24,3 +24,9 @@ func (g *Group) SetRosterVoters(now monotonic.Time, voters []Voter) error {
 	g.renewIdentity(now)
 	return nil
 }
+
+// SetRosterNewer states whether the voters of SetRosterVoters are from a later roster than the applied one.
+func (g *Group) SetRosterNewer(isNewer bool) { g.coldStart.isRosterNewer = isNewer }
+
+// SetCopied states whether the files of a voter are a copy. A cold start then waits as for mostly empty logs, and a sole voter needs a forced recovery.
+func (g *Group) SetCopied(isCopy bool) { g.coldStart.isCopy = isCopy }

@@ -19,6 +19,16 @@ const lineageTimeout = 2 * time.Second
 
 func getGeneration(term uint64) uint64 { return term >> generationShift }
 
+// IsSupersededBy reports whether term follows a forced recovery that this node's log lacks.
+func (g *Group) IsSupersededBy(term uint64) bool {
+	return getGeneration(term) > getGeneration(g.storage.getLast().term)
+}
+
+// MayBeSuperseded reports whether a separate forced recovery of the same generation can be why the roster lacks this node.
+func (g *Group) MayBeSuperseded() bool {
+	return getGeneration(g.storage.getLast().term) > 0 && !containsVoter(g.coldStart.rosterVoters, g.replica.self)
+}
+
 // identity is one run of a node, as Raft sees it.
 //
 // A node that starts may have lost votes and entries, which Raft does not tolerate. It does tolerate
@@ -91,7 +101,12 @@ func (g *Group) deferToGrownGroup(now monotonic.Time, name string, status status
 	if len(g.Voters()) > 1 || getGeneration(status.commit.term) < getGeneration(last.term) || g.storage.canExtend(status.commit) {
 		return
 	}
-	if status.commit.index <= last.index && !containsVoter(g.coldStart.rosterVoters, name) && !containsVoter(g.reconfigurer.desiredVoters, name) {
+	isLaterVoter := containsVoter(g.coldStart.rosterVoters, name) || containsVoter(g.reconfigurer.desiredVoters, name)
+	if desired := g.reconfigurer.desiredVoters; getGeneration(last.term) > 0 && g.replica.isVoter() {
+		isLaterVoter = len(desired) > 1 && containsVoter(desired, name)
+	}
+	// Separate forced recoveries can have one generation, so a longer log proves growth only before the first.
+	if !isLaterVoter && (status.commit.index <= last.index || getGeneration(last.term) > 0) {
 		return
 	}
 	g.coldStart.retryAt = now.Add(lineageTimeout)
@@ -99,6 +114,18 @@ func (g *Group) deferToGrownGroup(now monotonic.Time, name string, status status
 	if g.replica.isVoter() || last.compare(status.last) > 0 {
 		g.discardHistory(now)
 	}
+}
+
+// deferToDesiredVoters repeats deferToGrownGroup for the statuses that arrived before their senders were
+// desired voters, whose logs a leader would otherwise discard. It reports whether this run has ended.
+func (g *Group) deferToDesiredVoters(now monotonic.Time) bool {
+	id := g.replica.identity.id
+	for _, other := range g.peers.entries {
+		if other.hasStatus(now) && g.replica.identity.id == id {
+			g.deferToGrownGroup(now, other.name, other.status)
+		}
+	}
+	return g.replica.identity.id != id
 }
 
 // isSupersededByDesiredVoters reports whether most desired voters have a leader in another history, and never voted in

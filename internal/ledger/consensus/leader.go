@@ -26,6 +26,9 @@ func (g *Group) beginLeadership(now monotonic.Time) {
 func (g *Group) advanceLeader(now monotonic.Time) {
 	g.batcher.sendDueBatches(now, g.handover.isTransferring())
 	isTick := now >= g.heartbeatAt
+	if (isTick || g.reconfigurer.needsReview) && g.deferToDesiredVoters(now) {
+		return
+	}
 	if isTick {
 		g.heartbeatAt = now.Add(health.HeartbeatInterval)
 		if g.isSupersededByDesiredVoters(now) {

@@ -29,6 +29,18 @@ type resumer struct {
 
 	// coordinator waits for this node's promise, which is sent when the term is durable.
 	coordinator *peer
+	// departed is the last admitted run that stopped in an orderly way. successorID is the run
+	// with which this node, by its own choice, has replaced one for which hasCompleteLog held.
+	departed    departure
+	successorID uint64
+	// isEmptyByName is the next result of TakeColdStartLogs.
+	isEmptyByName map[string]bool
+}
+
+// TakeColdStartLogs returns nil, except once after each cold start that this node coordinated: then, for each voter, whether its log was empty.
+func (g *Group) TakeColdStartLogs() (isEmptyByName map[string]bool) {
+	isEmptyByName, g.resumer.isEmptyByName = g.resumer.isEmptyByName, nil
+	return isEmptyByName
 }
 
 func (r *resumer) advanceColdStart(now monotonic.Time) {
@@ -81,7 +93,11 @@ func (r *resumer) reviewColdStart(now monotonic.Time, isTick bool) {
 	}
 	switch r.coldStart.decideStep(now, &view) {
 	case stepPrepare:
-		r.joinColdStart(now, view.findHighestTerm()+1+r.random.Uint64N(termGapLimit), true)
+		isComplete := r.hasCompleteLog()
+		r.joinColdStart(now, max(view.findHighestTerm(), r.departed.term)+1+r.random.Uint64N(termGapLimit), true)
+		if isComplete {
+			r.successorID = r.replica.identity.id
+		}
 		r.collectPromises(now, quorum, r.statuses.listParticipants(now, quorum.listVoters()), true)
 	case stepCollectPromises:
 		r.collectPromises(now, quorum, view.participants, isTick)
@@ -141,6 +157,12 @@ func (r *resumer) resumeHistory(now monotonic.Time, quorum recoveryQuorum, promi
 		// The best log belongs to a node that was being added or removed. The next leader corrects the set.
 		voters = append(slices.Clone(voters), Voter{Name: self, IsRemote: true})
 	}
+	r.isEmptyByName = map[string]bool{}
+	for _, candidate := range promised {
+		if containsVoter(voters, candidate.Name) {
+			r.isEmptyByName[candidate.Name] = candidate.last.index == 0
+		}
+	}
 	members := newMembership(voters)
 	for i := range members {
 		if members[i].Name == self {
@@ -189,10 +211,13 @@ func (r *resumer) findRecoveryQuorum(now monotonic.Time) recoveryQuorum {
 		result.voterSets = append(result.voterSets, change.members.listVoters())
 	}
 	voters := result.listVoters()
-	isIncomplete := result.isFenced || result.hasEmptyMajority(r.statuses.listParticipants(now, voters))
+	isIncomplete := result.isFenced || r.coldStart.isCopy || result.hasEmptyMajority(r.statuses.listParticipants(now, voters))
+	if !isIncomplete {
+		result.excused = r.findExcusedVoter(now)
+	}
 	result.mayBeOutdated = isIncomplete || len(voters) == 1
 	// A sole survivor's log may be newer than the roster, which then names voters that are lost.
-	if isIncomplete || len(voters) == 1 && generation == 0 {
+	if isIncomplete || len(voters) == 1 && (generation == 0 || r.coldStart.isRosterNewer) {
 		result.voterSets = slices.Insert(result.voterSets, 0, r.coldStart.rosterVoters)
 	}
 	return result

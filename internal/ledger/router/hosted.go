@@ -40,6 +40,7 @@ type hostedLedger struct {
 	reclaimer  payloadReclaimer
 
 	failureReportTimer monotonic.PeriodicTimer
+	isReportingFork    bool
 }
 
 // openLedgers opens a replica for each site whose roster names this node as a voter.
@@ -127,6 +128,7 @@ func (h *hostedLedger) syncVotersAndRosters(now monotonic.Time) {
 	if !h.importTimer.IsDue(now, importInterval) {
 		return
 	}
+	h.reportEndedHistory(now)
 	// Followers get the rosters too, because a forced recovery must not lose a removal that only gossip holds.
 	for _, gossiped := range directory.Rosters() {
 		h.replica.ImportRoster(now, gossiped)

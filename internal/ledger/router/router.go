@@ -54,6 +54,8 @@ type Router struct {
 	// confirmedAt has, by site, the last time at which a neighbor has stated that the leader had a quorum.
 	confirmedAt map[string]monotonic.Time
 
+	marks markTable
+
 	routes      map[string]*route
 	routeList   []*route
 	needsRoutes bool
@@ -94,6 +96,13 @@ func New(now monotonic.Time, config Config) (*Router, error) {
 		return nil, errors.Join(err, router.Close())
 	}
 	return router, nil
+}
+
+// AnnounceDeparture tells the other voters that this node stops. Only Close may follow it.
+func (r *Router) AnnounceDeparture() {
+	for _, hosted := range r.hosted {
+		hosted.replica.AnnounceDeparture()
+	}
 }
 
 // Close closes the hosted ledgers.
@@ -252,6 +261,7 @@ func (r *Router) Tick(now monotonic.Time) {
 		hosted.releasePins(now)
 		hosted.reclaimPayloads(now)
 	}
+	r.reportMarks(now)
 	r.tickRoutes(now)
 	r.tickRosterLoad(now)
 	r.reportSaturation(now)

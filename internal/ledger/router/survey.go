@@ -7,6 +7,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/transport/dial"
 	"github.com/kernwick/kernwick/internal/transport/link"
@@ -27,6 +28,9 @@ type survey struct {
 	askedLinks []*link.Link
 	dialSet    dial.Set
 	deadline   monotonic.Time
+	// quorumWindow is that of the query, and witness a gateway that has heard of a quorum within it.
+	quorumWindow time.Duration
+	witness      string
 	// finish is nil once the survey is cancelled.
 	finish func(now monotonic.Time, health *ledger.Health)
 }
@@ -37,6 +41,11 @@ func (r *Router) startSurvey(now monotonic.Time, site string, timeout time.Durat
 	if replica := r.FindReplica(site); replica != nil {
 		names = slices.Concat(names, replica.Voters())
 	}
+	started := r.addSurvey(now, site, names, timeout, finish)
+	return func() { started.finish = nil }
+}
+
+func (r *Router) addSurvey(now monotonic.Time, site string, names []string, timeout time.Duration, finish func(monotonic.Time, *ledger.Health)) *survey {
 	names = slices.Compact(slices.Sorted(slices.Values(names)))
 	r.lastID++
 	started := &survey{
@@ -45,9 +54,9 @@ func (r *Router) startSurvey(now monotonic.Time, site string, timeout time.Durat
 	for _, name := range names {
 		started.health.Voters = append(started.health.Voters, ledger.VoterHealth{Name: name})
 	}
-	r.config.Pool.Update(now, &started.dialSet, directory.ListGateways(names))
+	r.config.Pool.Update(now, &started.dialSet, r.config.Directory.ListGateways(names))
 	r.surveys, r.needsAdvance = append(r.surveys, started), true
-	return func() { started.finish = nil }
+	return started
 }
 
 func (r *Router) advanceSurveys(now monotonic.Time) {
@@ -73,7 +82,7 @@ func (r *Router) askVoters(now monotonic.Time, current *survey) bool {
 			voters[i] = r.describeOwnReplica(now, site)
 		} else if target := r.config.Pool.Find(voter.Name); target != nil && target != current.askedLinks[i] {
 			current.askedLinks[i] = target
-			request := ledger.EncodeRequest(&ledger.Request{Operation: &ledger.HealthQuery{IsSurvey: true}})
+			request := ledger.EncodeRequest(&ledger.Request{Operation: &ledger.HealthQuery{IsSurvey: true, QuorumWindow: current.quorumWindow}})
 			r.sendEnvelope(target, link.Control, wire.TypeCall, wire.Envelope{Site: site, Call: current.callID, Body: request})
 		}
 	}
@@ -102,6 +111,9 @@ func (r *Router) handleSurveyReply(from *link.Link, reply wire.Envelope) error {
 		if err != nil {
 			return err
 		}
+		if response.Err != nil && response.Err.Code == ledger.Conflict {
+			current.witness = from.Peer().Name
+		}
 		voter := &current.health.Voters[index]
 		if response.Health != nil && len(response.Health.Voters) == 1 {
 			*voter = response.Health.Voters[0]
@@ -119,6 +131,25 @@ func (r *Router) RecordConfirmation(site string, confirmedAt monotonic.Time) {
 	r.confirmedAt[site] = max(r.confirmedAt[site], confirmedAt)
 }
 
+// findQuorumWitness calls finish with a gateway, this one or a connected one, that has heard of a quorum of site after since, or with "".
+func (r *Router) findQuorumWitness(now, since monotonic.Time, site string, finish func(now monotonic.Time, witness string)) (cancel func()) {
+	var names []string
+	for _, neighbor := range r.peers {
+		if neighbor.link.Peer().Role == identity.Gateway && neighbor.link.IsResponsive() {
+			names = append(names, neighbor.link.Peer().Name)
+		}
+	}
+	var started *survey
+	started = r.addSurvey(now, site, names, surveyTimeout, func(now monotonic.Time, _ *ledger.Health) {
+		if r.confirmedAt[site] > since {
+			started.witness = r.config.Self.Name
+		}
+		finish(now, started.witness)
+	})
+	started.quorumWindow = now.Sub(since)
+	return func() { started.finish = nil }
+}
+
 // startRecovery forces a recovery with every voter that answers a survey.
 func (r *Router) startRecovery(now monotonic.Time, site string, request ledger.Request, respond func(*ledger.Response)) (cancel func()) {
 	replica := r.FindReplica(site)
@@ -128,10 +159,10 @@ func (r *Router) startRecovery(now monotonic.Time, site string, request ledger.R
 	}
 	var cancelStep func()
 	requestedAt := now
-	cancelStep = r.startSurvey(now, site, recoverySurveyTimeout, func(now monotonic.Time, health *ledger.Health) {
-		if leader, _ := replica.Leader(); leader == "" && r.confirmedAt[site] > requestedAt {
+	forceRecovery := func(now monotonic.Time, health *ledger.Health, witness string) {
+		if leader, _ := replica.Leader(); leader == "" && witness != "" {
 			rejectRequest(respond, ledger.Conflict, "site", fmt.Sprintf("the ledger of site %s still has a quorum, which %s hears through a relay; "+
-				"a recovery would fork it, so reconnect the voters or stop them", site, r.config.Self.Name))
+				"a recovery would fork it, so reconnect the voters or stop them", site, witness))
 			return
 		}
 		survivors, err := ledger.SelectSurvivors(health.Voters)
@@ -146,6 +177,9 @@ func (r *Router) startRecovery(now monotonic.Time, site string, request ledger.R
 			}
 			respond(response)
 		})
+	}
+	cancelStep = r.startSurvey(now, site, recoverySurveyTimeout, func(now monotonic.Time, health *ledger.Health) {
+		cancelStep = r.findQuorumWitness(now, requestedAt, site, func(now monotonic.Time, witness string) { forceRecovery(now, health, witness) })
 	})
 	return func() { cancelStep() }
 }

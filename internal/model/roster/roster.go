@@ -54,6 +54,8 @@ type Roster struct {
 	Settings      Settings
 	// Duplicates has the members whose identity several machines may be using. Nobody counts their receipts.
 	Duplicates memberset.Set
+	// EditEpoch is the ledger's epoch at the last change of labels or settings under the revised rules, or 0.
+	EditEpoch uint64
 	// LostRevocations are those of a lost history that a gateway knows. They are not encoded, and no ledger's roster has any.
 	LostRevocations []RevokedToken
 }
@@ -106,5 +108,6 @@ func (r *Roster) CloneNextVersion() *Roster {
 		RevokedTokens: slices.Clone(r.RevokedTokens),
 		Settings:      r.Settings,
 		Duplicates:    r.Duplicates.Clone(),
+		EditEpoch:     r.EditEpoch,
 	}
 }

@@ -15,6 +15,9 @@ import (
 // A relay that does not know settings stores and forwards those entries unchanged. See journal/site-settings.md.
 const settingsPrefix = "\x00"
 
+// editEpochID is the ID of the entry whose expiry is EditEpoch. Earlier releases take it for a revoked token.
+const editEpochID = "\x01edit_epoch"
+
 // CountTokenEntries returns the length of the encoded token table, which MaxRevokedTokenCount bounds.
 func (r *Roster) CountTokenEntries() int {
 	return len(r.RevokedTokens) + len(r.encodeSettingsEntries())
@@ -24,6 +27,9 @@ func (r *Roster) CountTokenEntries() int {
 func (r *Roster) encodeSettingsEntries() (entries []RevokedToken) {
 	if r.Settings.IsZero() {
 		return nil
+	}
+	if r.EditEpoch != 0 {
+		entries = append(entries, RevokedToken{ID: editEpochID, NotAfter: int64(r.EditEpoch)})
 	}
 	encoded := r.Settings.appendTo(nil)
 	if !r.Duplicates.IsEmpty() {
@@ -41,6 +47,8 @@ func (r *Roster) readTokenTable(reader *codec.Reader) {
 		entry := RevokedToken{ID: reader.Text(MaxTokenIDLength), NotAfter: int64(reader.Bounded(math.MaxInt64))}
 		if part, isSettings := strings.CutPrefix(entry.ID, settingsPrefix); isSettings {
 			encodedSettings = append(encodedSettings, part...)
+		} else if entry.ID == editEpochID && entry.NotAfter > 0 {
+			r.EditEpoch = uint64(entry.NotAfter)
 		} else {
 			r.RevokedTokens = append(r.RevokedTokens, entry)
 		}

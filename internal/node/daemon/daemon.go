@@ -111,6 +111,7 @@ type Daemon struct {
 	subscription  *Subscription
 	zoneWatch     zoneWatch
 	knownRosters  knownRosters
+	ledgerMarks   ledgerMarks
 }
 
 // Start opens the socket and the data directory, and runs the node until Close.
@@ -145,7 +146,7 @@ func Start(node *config.Node, options Options) (*Daemon, error) {
 	d.engine, err = engine.New(readClock(), engine.Config{
 		Credentials: &node.Credentials, Capabilities: capabilities, Rosters: d.loadKnownRosters(), Relays: node.Relays, Limits: node.Limits,
 		FS: d.fs, Random: rand.NewChaCha8(seed), WallTime: d.wallTime, Logger: d.logger, FindDecoder: options.findDecoder,
-		RelayProvider: options.RelayProvider,
+		RelayProvider: options.RelayProvider, LedgerMarks: d.loadLedgerMarks(),
 	})
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("start with data_directory %s: %w", node.DataDirectory, err), d.transport.Close(), d.fs.Close())

@@ -152,6 +152,7 @@ func (d *Daemon) advanceEngine(now monotonic.Time) (deadline, readAt monotonic.T
 	}
 	d.startCertificateCheck(now)
 	d.saveKnownRosters()
+	d.saveLedgerMarks(now)
 	d.zoneWatch.checkEngine(now, d.engine)
 	if d.subscription != nil && d.subscription.isWaiting && d.engine.Inbox().HasEntries() {
 		d.wakeSubscription()

@@ -32,6 +32,10 @@ type RelayRole interface {
 	ReportLateness(now monotonic.Time, lateness time.Duration)
 	IsLoadingRosters() bool
 	GetRosters() []*roster.Roster
+	// AnnounceDeparture queues the last messages before the links close.
+	AnnounceDeparture()
+	// EncodeLedgerMarks returns Config.LedgerMarks for the next start.
+	EncodeLedgerMarks(now monotonic.Time) []byte
 }
 
 // RelayProvider is the code that only relays and gateways link. relayrole.Provider implements it.

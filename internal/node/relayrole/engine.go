@@ -19,8 +19,11 @@ func (Provider) Open(now monotonic.Time, host engine.Host) (engine.RelayRole, er
 	if err != nil {
 		return nil, err
 	}
+	role.router.LoadMarks(host.Config().LedgerMarks)
 	return role, nil
 }
+
+func (r *relayRole) EncodeLedgerMarks(now monotonic.Time) []byte { return r.router.EncodeMarks(now) }
 
 // ReadLedgerRosters implements engine.RelayProvider.
 func (Provider) ReadLedgerRosters(files store.FS) ([]*roster.Roster, error) {
@@ -46,3 +49,5 @@ func (e Engine) Call(now monotonic.Time, site string, request *ledger.Request, r
 	}
 	return e.GetRelayRole().(*relayRole).router.Call(now, site, request, respond)
 }
+
+func (r *relayRole) AnnounceDeparture() { r.router.AnnounceDeparture() }

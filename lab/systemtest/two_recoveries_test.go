@@ -1,0 +1,157 @@
+package systemtest
+
+import (
+	"fmt"
+	"maps"
+	"testing"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/lab/scenario"
+)
+
+// mustCallGateway is mustCall for s00 through one gateway.
+func (f *testFleet) mustCallGateway(gateway string, operation ledger.Operation) *ledger.Response {
+	f.t.Helper()
+	response := f.tryCall(gateway, "s00", ledger.Request{Operation: operation}, settleTimeout)
+	if response == nil || response.Err != nil {
+		f.t.Fatalf("%s answers %T with %+v", gateway, operation, response)
+	}
+	return response
+}
+
+// getClosureIDs returns the closure ID of each holder of z00.
+func (f *testFleet) getClosureIDs(gateway string) map[string]string {
+	f.t.Helper()
+	ids := map[string]string{}
+	for _, holder := range f.mustCallGateway(gateway, &ledger.ZonesQuery{}).Zones.Zones[0].Holders {
+		ids[holder.Name] = holder.ClosureID
+	}
+	return ids
+}
+
+// recoverAndRelease forces a recovery on gateway, and releases the closure that follows it.
+func (f *testFleet) recoverAndRelease(gateway string) {
+	f.t.Helper()
+	f.Run(settleTimeout)
+	f.mustCallGateway(gateway, &ledger.Recover{})
+	f.Run(settleTimeout)
+	id := f.getClosureIDs(gateway)[ledger.RecoveryHolder]
+	f.mustCallGateway(gateway, &ledger.ReleaseZone{Zone: "z00", Holder: ledger.RecoveryHolder, ClosureID: id, IsAdministrator: true})
+}
+
+func TestSurvivorOfAnEarlierRecoveryDoesNotReplaceTheRunningLedger(t *testing.T) {
+	t.Parallel()
+	for _, publishCount := range []int{0, 60} {
+		for _, newerRosterIndex := range []int{-1, 0, 1} {
+			t.Run(fmt.Sprintf("publishes=%d newer_roster=%d", publishCount, newerRosterIndex), func(t *testing.T) {
+				t.Parallel()
+				f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3}"}})
+				gateways := f.listNodes("s00-gateway")
+				f.injectFault(scenario.ActionKill, gateways[2])
+				startOther := f.injectFault(scenario.ActionKill, gateways[1])
+				for index, survivor := range gateways[:2] {
+					f.recoverAndRelease(survivor)
+					if index == newerRosterIndex {
+						f.mustCallGateway(survivor, &ledger.RevokeToken{ID: "token"})
+					}
+					if index == 0 {
+						for range publishCount {
+							f.mustCallGateway(survivor, f.buildPublish(ledger.Publish{To: "class=gateway"}))
+						}
+						startSecond := startOther
+						startOther = f.injectFault(scenario.ActionKill, survivor)
+						startSecond()
+					}
+				}
+				expected := f.mustCallGateway(gateways[1], &ledger.CloseZone{Zone: "z00", Holder: "door"}).ClosureID
+				for _, step := range []string{"the return of the first survivor", "an outage of the second"} {
+					startOther()
+					f.Run(settleTimeout)
+					if actual := f.getClosureIDs(gateways[1]); actual["door"] != expected {
+						t.Fatalf("after %s the closures are %v, expected %s of door", step, actual, expected)
+					}
+					startOther = f.injectFault(scenario.ActionKill, gateways[1])
+					f.Run(settleTimeout)
+				}
+			})
+		}
+	}
+}
+
+func TestClosureOfAForkClosesTheZonesOnceTheForkEnds(t *testing.T) {
+	t.Parallel()
+	for _, isRestarted := range []bool{false, true} {
+		t.Run(fmt.Sprintf("restarted=%t", isRestarted), func(t *testing.T) {
+			t.Parallel()
+			f := startFleet(t, fleetOptions{})
+			gateways := f.listNodes("s00-gateway")
+			f.cutPaths(gateways[:1], gateways[1:])
+			f.recoverAndRelease(gateways[0])
+			f.mustCallGateway(gateways[1], &ledger.CloseZone{Zone: "z00", Holder: "door"})
+			if isRestarted {
+				f.injectFault(scenario.ActionKill, gateways[1:]...)()
+			}
+			f.Run(settleTimeout)
+			f.SetFilter(nil)
+			f.Run(settleTimeout)
+			for _, gateway := range gateways {
+				if actual := f.getClosureIDs(gateway); actual[ledger.RecoveryHolder] == "" {
+					t.Errorf("%s reports the closures %v, expected one of %s", gateway, actual, ledger.RecoveryHolder)
+				}
+			}
+		})
+	}
+}
+
+func TestVotersThatWereOffDuringARecoveryCloseNoZone(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{})
+	gateways := f.listNodes("s00-gateway")
+	f.cutPaths(gateways[:1], gateways[1:])
+	f.Run(settleTimeout)
+	f.mustCallGateway(gateways[1], &ledger.CloseZone{Zone: "z00", Holder: "door"})
+	restart := f.injectFault(scenario.ActionKill, gateways[1:]...)
+	f.SetFilter(nil)
+	f.recoverAndRelease(gateways[0])
+	restart()
+	f.Run(settleTimeout)
+	f.changeVoters(settleTimeout, "s00", gateways...)
+	f.Run(settleTimeout)
+	if actual := f.getClosureIDs(gateways[0]); len(actual) > 0 {
+		t.Errorf("the closures are %v, expected none", actual)
+	}
+}
+
+func TestTwoRunningRecoveriesCloseTheZonesOnceTheyMeet(t *testing.T) {
+	t.Parallel()
+	for _, newerRosterIndex := range []int{-1, 0, 1} {
+		for _, restartedIndex := range []int{-1, 0, 1} {
+			t.Run(fmt.Sprintf("newer_roster=%d restarted=%d", newerRosterIndex, restartedIndex), func(t *testing.T) {
+				t.Parallel()
+				f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3}"}})
+				gateways := f.listNodes("s00-gateway")
+				f.injectFault(scenario.ActionKill, gateways[2])
+				f.cutPaths(gateways[:1], gateways[1:])
+				f.recoverAndRelease(gateways[0])
+				f.recoverAndRelease(gateways[1])
+				for index, survivor := range gateways[:2] {
+					f.mustCallGateway(survivor, &ledger.CloseZone{Zone: "z00", Holder: survivor})
+					if index == newerRosterIndex {
+						f.mustCallGateway(survivor, &ledger.RevokeToken{ID: "token"})
+					}
+					if index == restartedIndex {
+						f.Run(time.Second)
+						f.injectFault(scenario.ActionKill, survivor)()
+					}
+				}
+				f.SetFilter(nil)
+				f.Run(2 * settleTimeout)
+				first, second := f.getClosureIDs(gateways[0]), f.getClosureIDs(gateways[1])
+				if !maps.Equal(first, second) || first[ledger.RecoveryHolder] == "" || len(first) != 2 {
+					t.Errorf("the closures are %v and %v, expected twice that of one survivor and of %s", first, second, ledger.RecoveryHolder)
+				}
+			})
+		}
+	}
+}
