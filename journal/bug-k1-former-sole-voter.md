@@ -15,19 +15,17 @@ A model review found that the test of this case suspended its check of the histo
 
 **Cost.** A sole voter starts 2 s later, so that one of 250 random simulations (seed 1213) missed P5 for the first clearance after a power cut. If it restarts while it is adding voters, it waits for them, or for `sites recover`.
 
-**Open.** A gateway that has lost its whole node directory, or had it restored, and reaches nobody for 2 s, still begins a second history. Its files and the silence of the network
+**Open.** A gateway that has lost its whole node directory, or had it rolled back, and reaches nobody for 2 s, still begins a second history. Its files and the silence of the network
 are exactly those of a new fleet, which must start. `TestCutOffGatewaysWithoutAnyFilesBeginNoSecondHistory` shows it, as an expected failure.
 
 **Tests.** `TestWipedFirstVoterRejoinsAGrownGroup` now cuts the voter off under load, with the history checked. `TestRandomFaults` now grows groups of one and two voters.
 Also `TestSoleVoterWithoutARosterYieldsHoweverLongItsLogIs` and `TestGatewayWithEmptyDataKnowsTheVotersWithoutAnyPeer`.
 
-## Model review
+## After a model review
 
-A model review that did not write the argument read the code, and ran nothing. The fixes are untested.
-
-**The argument does not hold for empty directories.** The two histories are equal, but no promise requires a new fleet to start unattended.
-
-- **Empty directory:** begin a history from empty logs only on an explicit, audited command that leaves no file (`consensus/coldstart.go`, `ledger/firstboot.go`, a route beside `sites recover`).
-  Cost: one step for each new site, and after the loss of all its disks. Existing installation scripts need that step.
-- **Directory restored by copying files:** `provenance.isCopy` already tells it from a power cut. Let a sole voter with that mark wait for the same command.
-- **Snapshot of the whole machine:** the argument holds. It equals a power cut of a fleet with one gateway, and waiting would stop deliveries after each of those.
+| Case | Result |
+|---|---|
+| A directory that was restored by copying | Fixed: such a sole voter waits for `sites recover`. Cost: so does one whose `data` was merely moved. `TestCopiedSoleVoterResumesOnlyInAForcedRecovery`. |
+| The second history learns of voters that have no leader | Found meanwhile: it discarded *their* logs if their statuses preceded the roster. It now reviews them again first. `TestSoleVoterThatLearnsOfLeaderlessVotersDoesNotDiscardTheirLogs`. |
+| An empty directory | A build in which empty logs wait for a command was tried. A new fleet then never becomes ready, so every installation by the released documents would hang. Not kept. |
+| A snapshot of the whole machine | It equals a power cut of a fleet with one gateway, and waiting would stop deliveries after each of those. |

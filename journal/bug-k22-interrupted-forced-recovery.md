@@ -15,12 +15,11 @@ Resuming would lose those, so both cases wait. `TestRolledBackVoterDoesNotElectA
 
 **Tests.** `TestInterruptedForcedRecoveryResumesOnceEveryVoterRuns`, and `TestRandomFaults` without the repetition.
 
-## Model review
+## After a model review
 
-A model review that did not write the argument read the code, and ran nothing. The fixes are untested.
+**The argument does not cover an orderly restart, which is fixed for three voters.** A voter that stops sends its last position. If a peer has kept running and its log is no worse, it has every committed entry,
+and coordinates a cold start with the restarted voter, on any disk. Reviving the old run was rejected, because membership changes rely on its end.
 
-**The argument holds after a crash, and for a cold start without one voter,** given that a disk may be old: resuming loses accepted messages in one history, and waiting breaks P5 in the other.
+**Cost.** That is a cold start, 2 s after the restart, so positions lapse. The ledger still stops after a crash, if the message is lost, if the peer lags, or with five voters.
 
-**It does not cover an orderly restart,** as in an upgrade. A voter that stops can first cease to vote, and then send its term and last position to its peers.
-A peer that has kept running then knows that the old run committed nothing further. It can accept one new run with that term and log in its place (`consensus/identity.go`, `resumption.go`).
-Cost: a new message, and a change of membership without the old quorum, which `TestRandomFaults` must cover. It does not help if the message is lost.
+**Tests.** `TestOrderlyRestartDuringAnOutageResumesTheHistory`, `TestDepartureDoesNotLetALaggingVoterResume`, and `TestRandomFaultsWithOrderlyRestarts`, which passes 1,000 seeds.

@@ -10,11 +10,11 @@
 
 ## Model review
 
-A model review that did not write the argument read the code, and ran nothing. The fixes are untested.
+A model review that did not write the argument read the code, and ran nothing. The first fix is untested.
 
 **The argument holds against ending the duplicate automatically.** It does not show that a new key is needed.
 
 - **Two machines that ran alone:** an audited operation can name the real start and state that the other machine is off. It would set `Original` and clear `FormerOriginal` and `IsAmbiguous` in `ledger/duplicates.go`.
   Cost: one more statement that clearance trusts. A copy that returns is detected again.
-- **The epoch is only partly fixed.** After two losses, one device may have epoch E1 and another a later E2. If E1 is reported first, it takes the only raise, and `checkWitnessedMessage` never follows E2.
-  That device stays `pending`. Allow one raise for each member, within `maxEpochRaiseCount` and `maxWallClockEpoch`. Cost: each faulty leaf can restart the feeds once.
+- **After two losses,** the device with the earlier epoch took the only raise, and the other stayed `pending`. Fixed: a leader accepts one raise from each device, for the first four after a resumption.
+  Cost: each faulty leaf can restart the feeds once for each leader. Test: `TestEachDeviceRaisesTheEpochAfterTwoLosses`.

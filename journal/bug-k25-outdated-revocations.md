@@ -7,12 +7,10 @@ It was known from an earlier model review, and a model tester of histories showe
 - **Still open:** A site that is cut off cannot tell a revocation elsewhere from none. It could only refuse every token, and so every closure, while any other site is unreachable. Revoking through a gateway of that site works.
 - **Tests:** `TestLedgerRefusesATokenThatItsGatewayStillAccepts`, `TestGatewayPassesOnALedgersRefusalOfAToken`
 
-## Model review
+## After a model review
 
-A model review that did not write the argument read the code, and ran nothing. The fixes are untested.
-
-**The argument holds for a cut-off site's own publishes and closures:** refusing them breaks P5. Three parts are not covered:
-
-- **The revocation succeeds without saying where it does not hold.** Let `revokeToken` in `api/authorization.go` ask each site's ledger, and name those that lack it; the command then fails until it is repeated. Cost: one call for each site.
-- **Streams and answers from a lagging gateway's rosters:** check the token with the site's ledger when the request begins, and at each `tokenCheckInterval`. Cost: those reads, and a 503 without a quorum.
-- **Administration in a cut-off site:** no promise needs enrollments or settings during a partition, so they can require `refreshRosters`. Cost: a site that is lost for good needs an explicit override.
+| Proposal | Result |
+|---|---|
+| Fail the revocation while a site lacks it | Built, and undone. It named the cut-off site on real processes, but that site still accepted the token. It also failed every revocation in a fleet with a site that is not yet deployed, as in `TestOperateAFleetWithTheInstalledBinary`. |
+| Check streams and answers from rosters with the ledger | Not built. A gateway that reaches the ledger also gets its roster, and one that does not must still answer `sites` and `sites recover`. |
+| Refuse administration in a cut-off site | Not built. One silent site would block the replacement of voters in all others. |

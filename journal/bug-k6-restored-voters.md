@@ -9,19 +9,15 @@ declares its history lost. A voter that catches up with a live ledger marks its 
 
 **Cost.** If the voter with the best log resumes from a directory that was merely moved to another file system, the holder `recovery` closes every zone.
 
-**Open.** Restored snapshots of a volume or virtual machine, a restore that overwrites files in place, backups of earlier releases, and empty disks
-are bit for bit an ordinary cold start or a first boot. They still need a witness, as does a file system without birth times.
+**Open.** Snapshots of whole machines, and node directories that are new or overwritten in place, are bit for bit an ordinary cold start or a first boot. They still need a witness.
 
 **Tests.** `TestColdStartFromCopiedFilesCountsAsLostHistory`. `TestRestoredVolumesWithoutAWitnessCountAsLostHistory` is an expected failure.
 
-## Model review
+## After a model review
 
-A model review that did not write the argument read the code, and ran nothing. The fixes are untested.
+**Empty disks, and restores of `data` in place or of its volume, are fixed.** A gateway saves the epoch, the feed position and a count of the changes of each ledger in `ledger-marks.bin`, outside `data`,
+and reports them after its next start. Cost: one synced file at most each second. Writing it before each close is answered was rejected, since that only adds backups from the last second before the stop.
+Tests: `TestEmptiedDataDirectoryWithoutAWitnessClosesEveryZone`, `TestMarkRevealsALostClosureThatWroteNoFeedRecord`. See also [`rsync`](bug-restore-1-unchanged-provenance.md) and [a copied majority](bug-restore-2-copied-majority.md).
 
-**The histories are equal only for snapshots of whole machines, and even there the argument is incomplete.** Closing the zones after each cold start costs availability, but breaks no promise.
-
-- **Empty disks:** they differ from a first boot if the node records outside `data` that it has run. `daemon/known_rosters.go` writes its file only after a change of topology.
-  Add each ledger's last epoch to such a file, and report it through `reportLostEpoch` if the log lacks it. Cost: one sync for each cold start.
-- **Restores of `data` in place, or of its volume alone:** also record the sequence of the last close there, before the close is answered. Cost: one more sync for each close.
-- **Whole machines, and backups of earlier releases:** call `closeZonesForRecovery` at each cold start, without the rest of `invalidateInheritedState`, which would expire messages early.
-  Cost: an operator releases `recovery` after each power cut. A site setting could let an operator waive that.
+**Whole machines stay open.** A build that closes every zone at each cold start was tried. It fails `TestClosureStandsUntilItIsReleased`: after a plain restart of the site,
+zones that nobody closed stay closed until an administrator releases each. Not kept.

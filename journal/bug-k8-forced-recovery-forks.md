@@ -11,13 +11,15 @@ Once both sides meet, the old one commits nothing further.
 
 **Tests.** `TestRecoveryIsRefusedWhileARelayReachesTheQuorum`, `TestOldMajorityCannotMergeIntoAForcedHistory`.
 
-## Model review
+## After a model review
 
-A model review that did not write the argument read the code, and ran nothing. The fixes are untested.
+| Case | Result |
+|---|---|
+| Only another gateway hears of the old quorum | Fixed: the recovery asks every connected gateway. Cost: up to 0.4 s. `TestRecoveryIsRefusedWhileAnotherSurvivorHearsOfTheQuorum`. |
+| The old side confirms a closure after `recovery` was released | Fixed: [the zones close again](bug-ledgerfixes-1-two-recoveries.md) when the fork ends. |
+| The old side clears a zone for a silent robot, which has a valid open state from the recovered side | Open. `TestOldMajorityClearsNoZoneForARobotOfTheRecoveredLedger` is an expected failure. |
 
-**The argument holds for a total partition.** Without a recovery, senders never again get a state after the loss of a majority. A majority that stops whenever one voter is silent breaks P5.
+The review proposed to refuse the release of `recovery` until the excluded voters are removed. The test removes them, and the false clearance remains.
+The removal also makes it worse: 30 s after the partition had ended, both ledgers still served, because the recovered side rejects removed gateways.
 
-- **Not covered: another node hears the old quorum.** `startRecovery` in `router/survey.go` reads only the `confirmedAt` of the gateway that got the command.
-  Let the survey also ask the other survivors and one gateway of each site for a confirmation that is newer than the request. Cost: one optional field, and no further wait.
-- **The fork can cause a false clear.** The old majority takes a silent robot outside a zone as stopped after 2.04 s, while the recovered ledger may give it a valid open state.
-  Only the holder `recovery` prevents that. Refuse its release until each excluded voter has been removed or has rejoined (`ledger/zone_closures.go`). Cost: one more step, and it still rests on the operator.
+The old side could instead block silent robots while any voter is silent. That was not built: one failed gateway and one robot that is switched off would block every zone, which breaks P5.

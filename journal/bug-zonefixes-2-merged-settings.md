@@ -9,6 +9,8 @@ and, after a further power cut, undid a confirmed robot class and label. A zone 
 detected a loss keeps its record of edits across cold starts. Keeping it always was rejected: after a restore from backups, old labels would override the newer ones that gossip has.
 
 **Cost.** After a merge, a removed robot class may be back and `ttl: none` may be off. Both only block zones.
-**Open.** If nothing had witnessed the loss before the second cold start, the lost labels and class declarations still win.
 
-**Tests.** `TestLostRosterNeverSwitchesLapsingOff`, `TestLostRosterDoesNotUndoEditsFromBeforeAColdStart`.
+If nothing had witnessed the loss before the second cold start, the lost labels and class declarations still won. A roster therefore has the epoch of its last edit, and the ledger that of each of its own.
+An edit of a later epoch than the lost roster's cannot be part of it, and stays. That takes one entry of the token table, and does not help if a wall clock has put the new epoch before the lost one.
+
+**Tests.** `TestLostRosterNeverSwitchesLapsingOff`, `TestLostRosterDoesNotUndoEditsFromBeforeAColdStart`, `TestLostRosterThatContinuesAnEditReplacesIt`.

@@ -1,8 +1,10 @@
 package ledger
 
 import (
+	"errors"
 	"testing"
 
+	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/ledger/consensus"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/roster"
@@ -87,4 +89,19 @@ func TestReceiptOfALostMemberDoesNotCompleteForItsSuccessor(t *testing.T) {
 			t.Errorf("the outcome is %q if isImported is %t, expected %q", actual, isImported, expected)
 		}
 	}
+}
+
+func TestLostRosterOfALaterEpochDoesNotUndoAnEdit(t *testing.T) {
+	f, _ := newUpgradedFixture(t)
+	lost := f.cloneAsLostRoster()
+	lost.EditEpoch = 2 << 30
+	f.mustSubmit(&Request{Operation: &SetLabels{Name: "s00-robot-0", Set: map[string]string{"shift": "new"}}})
+	f.applyResumption(consensus.Resumption{})
+	f.stampAndApply(&command{Epoch: 1 << 30})
+	f.stampAndApply(&command{Roster: lost})
+	var symptom error
+	if f.own.getRoster().Members[robot0].Labels["shift"] != "new" {
+		symptom = errors.New("with a wall clock that is behind, the lost roster has undone a later label")
+	}
+	knownbug.ExpectFailure(t, "ZONEFIXES-3", symptom)
 }

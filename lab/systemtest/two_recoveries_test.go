@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
@@ -154,4 +155,31 @@ func TestTwoRunningRecoveriesCloseTheZonesOnceTheyMeet(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestSurvivorOfMoreRecoveriesDoesNotReplaceTheRunningLedger(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3}"}})
+	gateways := f.listNodes("s00-gateway")
+	startSecond, startThird := f.injectFault(scenario.ActionKill, gateways[1]), f.injectFault(scenario.ActionKill, gateways[2])
+	f.injectFault(scenario.ActionKill, gateways[0])()
+	startThird()
+	f.recoverAndRelease(gateways[0])
+	f.injectFault(scenario.ActionKill, gateways[2])
+	f.recoverAndRelease(gateways[0])
+	startFirst := f.injectFault(scenario.ActionKill, gateways[0])
+	startSecond()
+	f.recoverAndRelease(gateways[1])
+	f.mustCallGateway(gateways[1], &ledger.CloseZone{Zone: "z00", Holder: "door"})
+	startFirst()
+	f.Run(settleTimeout)
+	closures := f.getClosureIDs(gateways[1])
+	if len(closures) == 0 {
+		t.Fatal("the closure is lost, and z00 is open")
+	}
+	var symptom error
+	if closures["door"] == "" {
+		symptom = fmt.Errorf("the closure of door is lost, and z00 has only %v", closures)
+	}
+	knownbug.ExpectFailure(t, "ledgerfixes-1", symptom)
 }
