@@ -47,9 +47,6 @@ type Config struct {
 	FailoverDelay time.Duration
 	// RetryTimeout bounds the attempts of one request. It does not bound a stream.
 	RetryTimeout time.Duration
-	// SkipSites names the sites that need not confirm that the name of a new or transferred member is free, or is "*" for all.
-	// Any other silent site makes such a request fail with status 503. A skipped site may have the same name.
-	SkipSites []string
 }
 
 // Client is safe for concurrent use.
@@ -58,8 +55,6 @@ type Client struct {
 	authorization string
 	failoverDelay time.Duration
 	retryTimeout  time.Duration
-	// skipSites has Config.SkipSites, separated by commas.
-	skipSites string
 	// requestTransport uses HTTP/1.1, so that a large upload never shares a connection with a closure.
 	requestTransport *http.Transport
 	// streamTransport uses HTTP/2, so that leaving a stream does not close a connection.
@@ -85,7 +80,6 @@ func New(config Config) (*Client, error) {
 		authorization:     "Bearer " + strings.TrimSpace(config.Token),
 		failoverDelay:     cmp.Or(config.FailoverDelay, DefaultFailoverDelay),
 		retryTimeout:      cmp.Or(config.RetryTimeout, DefaultRetryTimeout),
-		skipSites:         strings.Join(config.SkipSites, ","),
 		requestTransport:  newTransport(config.RootCAs),
 		streamTransport:   newTransport(config.RootCAs),
 		streamConnections: make([]atomic.Pointer[streamConnection], len(config.Addresses)),

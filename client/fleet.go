@@ -55,7 +55,7 @@ func (c *Client) RemoveMemberOffSite(ctx context.Context, name string) (*Member,
 
 // EnrollMember adds a member to site. Repeating it with the same name and key returns the same member.
 func (c *Client) EnrollMember(ctx context.Context, site string, enrollment Enrollment) (*Member, error) {
-	request := newEnrollmentRequest(c, enrollment, "sites", site, "members")
+	request := newJSONRequest(http.MethodPost, enrollment, "sites", site, "members")
 	request.duration = fanOutDuration
 	return mutateResource[Member](ctx, c, request)
 }
@@ -63,7 +63,7 @@ func (c *Client) EnrollMember(ctx context.Context, site string, enrollment Enrol
 // EnrollMembers adds all of enrollments to site, or none, and returns the members in the same order. It can be repeated like EnrollMember.
 // If another site enrolls one of the names at the same time, only that member is withdrawn, and the error has status 409.
 func (c *Client) EnrollMembers(ctx context.Context, site string, enrollments []Enrollment) (*MemberList, error) {
-	request := newEnrollmentRequest(c, EnrollmentList{Members: enrollments}, "sites", site, "members", "batch")
+	request := newJSONRequest(http.MethodPost, EnrollmentList{Members: enrollments}, "sites", site, "members", "batch")
 	request.duration = fanOutDuration
 	return mutateResource[MemberList](ctx, c, request)
 }
@@ -71,7 +71,7 @@ func (c *Client) EnrollMembers(ctx context.Context, site string, enrollments []E
 // TransferMember declares that a leaf has left its site, and enrolls it in another with the same key, class and labels.
 // The device then needs a new certificate. If name has the form SITE/NAME, a repetition completes an interrupted transfer.
 func (c *Client) TransferMember(ctx context.Context, name string, transfer Transfer) (*Member, error) {
-	request := newEnrollmentRequest(c, transfer, "members", name, "transfer")
+	request := newJSONRequest(http.MethodPost, transfer, "members", name, "transfer")
 	request.duration = fanOutDuration
 	return mutateResource[Member](ctx, c, request)
 }
@@ -93,7 +93,7 @@ func (c *Client) GetSite(ctx context.Context, site string) (*Site, error) {
 
 // AddSite adds a site to the fleet.
 func (c *Client) AddSite(ctx context.Context, site NewSite) error {
-	_, err := createResource[struct{}](ctx, c, newEnrollmentRequest(c, site, "sites"))
+	_, err := createResource[struct{}](ctx, c, newJSONRequest(http.MethodPost, site, "sites"))
 	return err
 }
 
@@ -131,11 +131,4 @@ func (c *Client) RevokeToken(ctx context.Context, id string, expiresAt time.Time
 	}
 	_, err := callAPI[struct{}](ctx, c, newRequest(http.MethodDelete, parameters, "tokens", id))
 	return err
-}
-
-// newEnrollmentRequest returns a request that adds names to the fleet.
-func newEnrollmentRequest[T any](c *Client, body T, segments ...string) *request {
-	request := newJSONRequest(http.MethodPost, body, segments...)
-	request.target = newRequest(http.MethodPost, query{}.setText("skip_sites", c.skipSites), segments...).target
-	return request
 }

@@ -208,7 +208,7 @@ func (o *operator) checkTokens() {
 
 func (o *operator) enrollWithDeviceKey() {
 	o.exportVariable("KEY", o.runCommandLine("kernwick members keygen device.key"))
-	o.runCommandLine("kernwick members enroll r17 --site rotterdam --class robot --zone packing --dir fleet --skip-sites '*' --public-key $KEY")
+	o.runCommandLine("kernwick members enroll r17 --site rotterdam --class robot --zone packing --dir fleet --public-key $KEY")
 	o.runExpecting(1, "grep -r PRIVATE fleet/nodes/r17")
 	o.runCommandLine("cp -r fleet/nodes/r17 machines/; cat device.key >>machines/r17/credentials.pem")
 	o.startNode("r17")
@@ -218,7 +218,7 @@ func (o *operator) enrollWithDeviceKey() {
 func (o *operator) removeStolenScanner() {
 	o.runCommandLine("kernwick members remove " + scanner)
 	o.waitUntilPrinted(formatHealthCommand(scanner), "was removed from site rotterdam")
-	o.runCommandLine("kernwick members enroll " + scanner + " --site rotterdam --class scanner --dir fleet --skip-sites '*' --output-directory machines/replacement")
+	o.runCommandLine("kernwick members enroll " + scanner + " --site rotterdam --class scanner --dir fleet --output-directory machines/replacement")
 	o.stopCommand(scanner, syscall.SIGTERM)
 	o.startNode(scanner)
 	o.waitUntilPrinted(formatHealthCommand(scanner), "was removed from site rotterdam", `"ready":false`)
@@ -236,7 +236,7 @@ func (o *operator) addSite() {
     gateways: [{address: %q}, {address: %q}, {address: %q}]
     devices: [{name: tugger-01, class: robot, zone: dock}]
 `, o.reserveAddress(), o.reserveAddress(), o.reserveAddress()))
-	o.runCommandLine("kernwick sites add antwerp antwerp.yaml --dir fleet --skip-sites '*'")
+	o.runCommandLine("kernwick sites add antwerp antwerp.yaml --dir fleet")
 	o.deployNodes("antwerp-gateway-0000", "antwerp-gateway-0001", "antwerp-gateway-0002", "tugger-01")
 	o.waitUntilReady("tugger-01")
 	for _, site := range []string{"rotterdam", "antwerp"} {
@@ -250,7 +250,7 @@ func (o *operator) addSite() {
 
 func (o *operator) enrollOneNameTwice() {
 	for _, site := range []string{"rotterdam", "antwerp"} {
-		o.startCommand("enroll-"+site, fmt.Sprintf("kernwick members enroll twin --site %s --class scanner --dir fleet --skip-sites '*' --output-directory twin-%[1]s", site))
+		o.startCommand("enroll-"+site, fmt.Sprintf("kernwick members enroll twin --site %s --class scanner --dir fleet --output-directory twin-%[1]s", site))
 	}
 	successCount := 0
 	for _, site := range []string{"rotterdam", "antwerp"} {
@@ -267,7 +267,7 @@ func (o *operator) enrollOneNameTwice() {
 // enrollShortLivedDevices renews one of two certificates that expire during the following steps.
 func (o *operator) enrollShortLivedDevices() {
 	for _, name := range []string{"renewed", "forgotten"} {
-		o.runCommandLine("kernwick members enroll " + name + " --site rotterdam --class scanner --dir fleet --skip-sites '*' --lifetime 20s")
+		o.runCommandLine("kernwick members enroll " + name + " --site rotterdam --class scanner --dir fleet --lifetime 20s")
 		o.deployNodes(name)
 		o.waitUntilReady(name)
 		o.waitUntilLogged(name, "expires within 30 days")
@@ -329,7 +329,7 @@ func (o *operator) checkMetrics() {
 func (o *operator) replaceGateway() {
 	o.stopCommand(gateway2, syscall.SIGKILL)
 	o.waitUntilPrinted("kernwick sites | grep rotterdam", "2/3", gateway2)
-	o.runCommandLine("kernwick gateways add rotterdam-spare --site rotterdam --address " + o.reserveAddress() + " --dir fleet --skip-sites '*'")
+	o.runCommandLine("kernwick gateways add rotterdam-spare --site rotterdam --address " + o.reserveAddress() + " --dir fleet")
 	o.deployNodes("rotterdam-spare")
 	o.waitUntilPrinted("kernwick members list -l site=rotterdam,name=rotterdam-spare", " connected")
 	o.runCommandLine("kernwick gateways replace " + gateway2 + " rotterdam-spare")

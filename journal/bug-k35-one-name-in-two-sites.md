@@ -1,22 +1,16 @@
-# Two cut-off sites could enroll one name (K35)
+# Two cut-off sites can enroll one name (K35, open)
 
-The developers had documented it, and a model tester of histories showed it: both enrollments returned 200.
+The developers had documented it, and a model tester of histories showed it. `kernwick sites` reports the conflict, and each member connects only in its own site.
 
-**Cause.** The check of the other ledgers skipped a silent site.
+**Cause.** The check of the other ledgers skips a silent site. A site cannot tell whether a silent one is enrolling the same name, so any fix refuses enrollments on at least one side of a partition.
 
-**Fix.** A site cannot tell whether a silent one is enrolling the same name, so it must refuse. An enrollment, a batch, a transfer and a new site first ask every other ledger, and get a 503 before
-any commit if one is silent. If a site falls silent between that and the check after the commit, the answer is a 503 too.
-A site cannot be removed, so one that is lost would end enrollment in the fleet. `skip_sites` therefore names the sites that need not answer. The gateway logs an enrollment that skips one, and the audit log does not record it.
+**Failed attempt.** Commits `bc47770` and `12938aa` answered an enrollment, a batch, a transfer and a new site with 503 while another site was silent, unless a parameter `skip_sites` named it.
+On real processes, the two enrollments then got 503 and 503 instead of 200 and 200. They were reverted, because the new bug was worse than a reported duplicate:
 
-Giving each name to one site by a hash was not built: a silent site would still block a share of the names, and each added site would move names.
+- Both releases document that a cut-off site can enroll. The reproductions of HISTORY-8 and REVIEW-1 rely on that, and failed in their setup.
+- One site that was cut off, lost or not yet started ended enrollment in the whole fleet, including that of gateways which replace voters. Four tests of the operator's commands needed the parameter, which permits the duplicate again.
 
-**Cost.** One more round trip to each site. While any site is cut off or not yet started, these requests need `skip_sites`.
+**The ring** of one-way links was not attempted. A gateway could forward handshake and link datagrams for two gateways without a link of their own.
+That needs a new datagram type, with its own authentication, hop limit and rate limit.
 
-**What remains.**
-
-- Two members can still have one name if a site was skipped, if a partition begins between the two checks (at least one request then gets a 503), or if `sites add` overlaps an enrollment
-  of one of its names, since a site cannot be withdrawn. `kernwick sites` reports it, and each member connects only in its own site.
-- A ring of one-way links carries nothing (`TestRingOfOneWayLinksCarriesMessagesAfterAnIdleStart`), and no fix was attempted. A gateway could forward handshake and link datagrams for two gateways without a link of
-  their own. That needs a new datagram type, with its own authentication, hop limit and rate limit.
-
-**Tests.** `TestSilentSitePreventsNewNames`, `TestSiteThatFallsSilentAfterTheCommitLeavesAnEnrollmentUnconfirmed`.
+**Tests.** The expected failures `tools/bug-check/k35_two_sites_enroll_one_name.py` and `TestRingOfOneWayLinksCarriesMessagesAfterAnIdleStart`.

@@ -41,7 +41,7 @@ func (o operator) checkSameSettings(expectedName, actualName string) {
 func (o operator) addSite(name, header string) {
 	o.Helper()
 	path := apitest.WriteFleetFile(o.T, header+"\nsites: [{name: "+name+", zones: [z01], gateways: [{address: ADDRESS}], devices: [{class: robot, zone: z01}]}]")
-	o.runCommand("sites add "+name+" "+path+" --skip-sites s01 --dir "+o.Directory, 0)
+	o.runCommand("sites add "+name+" "+path+" --dir "+o.Directory, 0)
 }
 
 func (o operator) checkLaterMembersGetClassSettings() {
@@ -62,8 +62,8 @@ func TestLaterMembersGetClassSettings(t *testing.T) {
 	o.addSite("s02", "classes: {robot: {rate: 1Mbit}}")
 	o.StartNode("s02-gateway-0000")
 	o.StartNode("s01-gateway-0000")
-	o.runCommand("members enroll r10 --skip-sites s01 --site s02 --class Robot --zone z01 --dir "+o.Directory, 0)
-	o.runCommand("members enroll r11 --skip-sites s01 --site s00 --class robot --zone z01 --rate 1Mbit --dir "+o.Directory, 0)
+	o.runCommand("members enroll r10 --site s02 --class Robot --zone z01 --dir "+o.Directory, 0)
+	o.runCommand("members enroll r11 --site s00 --class robot --zone z01 --rate 1Mbit --dir "+o.Directory, 0)
 	o.checkSameSettings("s02-robot-0000", "r10")
 	o.checkSameSettings("s02-robot-0000", "r11")
 	if node := o.loadNode("r10"); node.Capabilities.BytesPerSecond != 125_000 || !slices.Equal(node.SocketDecoders, []string{"application/json"}) {
@@ -79,9 +79,9 @@ func TestFleetDirectoryWithoutClassesFileNeverYieldsDefaults(t *testing.T) {
 	o.checkLaterMembersGetClassSettings()
 
 	for _, name := range []string{"monitor-0", "monitor-1"} {
-		o.runCommand("members enroll "+name+" --site s00 --class monitor --skip-sites s01 --not-robot --formats 1 --rate 1Mbit --buffer 64KiB --dir "+o.Directory, 0, "only the flags")
+		o.runCommand("members enroll "+name+" --site s00 --class monitor --not-robot --formats 1 --rate 1Mbit --buffer 64KiB --dir "+o.Directory, 0, "only the flags")
 	}
-	enrollScanner := "members enroll handheld --skip-sites s01 --site s00 --class scanner --dir " + o.Directory
+	enrollScanner := "members enroll handheld --site s00 --class scanner --dir " + o.Directory
 	o.runCommand(enrollScanner, cli.ExitCodeError, `class "scanner" are unknown`, classesPath)
 	fleettest.RequireSuccess(t, os.Rename(apitest.WriteFleetFile(t, fleetWithClassSettings), classesPath))
 	o.runCommand(enrollScanner, 0)

@@ -21,7 +21,6 @@ const (
 	apiVariable   = "KERNWICK_API"
 	tokenVariable = "KERNWICK_TOKEN"
 	caVariable    = "KERNWICK_CA"
-	skipSitesFlag = "skip-sites"
 )
 
 // connection is a command's access to the API.
@@ -53,15 +52,9 @@ func addAPIAction(command *cobra.Command, run func(api *connection, arguments []
 	return command
 }
 
-// addSkipSitesFlag is for a command that adds names to the fleet.
-func addSkipSitesFlag(command *cobra.Command) {
-	command.Flags().StringSlice(skipSitesFlag, nil, "silent `sites` that need not confirm that the new names are free, or '*' for all")
-}
-
 func (c *connection) openClient() (err error) {
 	c.token = strings.TrimSpace(cmp.Or(c.token, os.Getenv(tokenVariable)))
 	config := client.Config{Token: c.token, RetryTimeout: c.timeout}
-	config.SkipSites, _ = c.command.Flags().GetStringSlice(skipSitesFlag) // Most commands lack the flag.
 	config.Addresses = strings.FieldsFunc(cmp.Or(c.addresses, os.Getenv(apiVariable)), func(r rune) bool { return r == ',' || unicode.IsSpace(r) })
 	switch {
 	case len(config.Addresses) == 0:
@@ -112,8 +105,6 @@ func selectAdvice(err error) string {
 	switch status := client.GetStatusCode(err); {
 	case isUntrusted:
 		return "The gateway's certificate is signed by the fleet authority: set " + caVariable + " or --ca to the fleet's tls-ca.pem."
-	case status == http.StatusServiceUnavailable && problem.Parameter == "skip_sites":
-		return "Run `kernwick sites` to see which sites are silent. If none of them can have the name, repeat the command with --" + skipSitesFlag + " SITE,..."
 	case errors.Is(err, client.ErrOutcomeUnknown):
 		return "The change may still take effect. Repeat a publish with that --idempotency-key before its sender publishes again; " +
 			"after a closure or a release, see `kernwick zones list`."

@@ -89,10 +89,10 @@ func TestLaterCertificatesHaveTheLifetimeOfTheFleetFile(t *testing.T) {
 	o := connectOperator(t, apitest.StartFleetFrom(t, "certificate_lifetime: 2160h\n"+borrowingFleetText))
 	const gateways = "gateways: [{address: ADDRESS}, {address: ADDRESS}, {address: ADDRESS}]"
 	o.runCommand("sites add s02 "+apitest.WriteFleetFile(t, "sites: [{name: s02, "+gateways+"}]")+" --dir "+o.Directory, 0)
-	o.runCommand("sites add s03 --skip-sites s02 "+apitest.WriteFleetFile(t, "certificate_lifetime: 1200h\nsites: [{name: s03, "+gateways+"}]")+" --dir "+o.Directory, 0)
-	o.runCommand("members enroll enrolled --skip-sites s02,s03 --site s00 --class scanner --dir "+o.Directory, 0)
-	o.runCommand("members enroll explicit --skip-sites * --site s00 --class scanner --lifetime 960h --dir "+o.Directory, 0)
-	o.runCommand(o.formatImportCommand("name,class\nimported,scanner\n")+" --site s00 --skip-sites *", 0)
+	o.runCommand("sites add s03 "+apitest.WriteFleetFile(t, "certificate_lifetime: 1200h\nsites: [{name: s03, "+gateways+"}]")+" --dir "+o.Directory, 0)
+	o.runCommand("members enroll enrolled --site s00 --class scanner --dir "+o.Directory, 0)
+	o.runCommand("members enroll explicit --site s00 --class scanner --lifetime 960h --dir "+o.Directory, 0)
+	o.runCommand(o.formatImportCommand("name,class\nimported,scanner\n")+" --site s00", 0)
 	o.runCommand("members renew s00-gateway-0000 s03-gateway-0000 --dir "+o.Directory, 0)
 	for name, expectedHours := range map[string]float64{
 		"s02-gateway-0000": 2160, "s03-gateway-0001": 1200, "enrolled": 2160, "explicit": 960, "imported": 2160, "s00-gateway-0000": 2160, "s03-gateway-0000": 1200,

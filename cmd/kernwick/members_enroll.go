@@ -82,7 +82,6 @@ func (o *enrollOptions) bindCommand(command *cobra.Command, requiredFlags ...str
 	flags.StringSliceVar(&o.overrides.SocketDecoders, "socket-decoder", nil, "media `types` that a program must accept before the receipt (default by class)")
 	flags.StringVar(&o.outputDirectory, "output-directory", "", "`directory` of the new node (default FLEET_DIRECTORY/nodes/NAME)")
 	o.addFlags(command)
-	addSkipSitesFlag(command)
 	markRequired(command, requiredFlags...)
 	return addAPIAction(command, func(api *connection, arguments []string) error {
 		o.member.Name = arguments[0]

@@ -54,7 +54,6 @@ func newMembersImportCommand() *cobra.Command {
 	command.Flags().StringSliceVar(&options.nonRobotClasses, "not-robot", nil, "`classes`, new to the fleet, for which clearance need not wait")
 	command.Flags().BoolVar(&options.isDryRun, "dry-run", false, "only check the file")
 	options.addSigningFlags(command)
-	addSkipSitesFlag(command)
 	return addAPIAction(command, func(api *connection, arguments []string) error { return options.importMembers(api, arguments[0]) })
 }
 

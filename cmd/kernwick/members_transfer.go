@@ -31,7 +31,6 @@ func newMembersTransferCommand() *cobra.Command {
 	command.Flags().BoolVar(&transfer.OffSite, "off-site", false, "confirm that the device has left its site, although it is still connected")
 	options.addSigningFlags(command)
 	markRequired(command, "site")
-	addSkipSitesFlag(command)
 	return addAPIAction(command, func(api *connection, arguments []string) error {
 		return options.transferMember(api, arguments[0], transfer)
 	})

@@ -27,7 +27,6 @@ func newSitesAddCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(2),
 	}
 	options.addFlags(command)
-	addSkipSitesFlag(command)
 	return addAPIAction(command, func(api *connection, arguments []string) error {
 		return options.addSite(api, arguments[0], arguments[1])
 	})

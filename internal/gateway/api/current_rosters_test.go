@@ -79,21 +79,3 @@ func TestLedgerWithoutThePeerOfAListProvesNoAbsence(t *testing.T) {
 		}
 	}
 }
-
-// twoSiteGateway also knows the site s01.
-type twoSiteGateway struct{ answeringGateway }
-
-func (g twoSiteGateway) GetRosters() []*roster.Roster {
-	return append(g.answeringGateway.GetRosters(), &roster.Roster{Site: "s01", Version: 1})
-}
-
-func TestSiteThatFallsSilentAfterTheCommitLeavesAnEnrollmentUnconfirmed(t *testing.T) {
-	x := newScriptedExchange(nil)
-	x.gateway = twoSiteGateway{answeringGateway{answer: func(ledger.Operation) *ledger.Response {
-		return &ledger.Response{Err: &ledger.Error{Code: ledger.Unavailable}}
-	}}}
-	err := x.confirmUniqueNames("s00", []ledger.Member{{Name: "spare"}}, func(string) ledger.MembersQuery { return ledger.MembersQuery{} })
-	if !isUnavailable(err) {
-		t.Errorf("the error is %v, expected status 503", err)
-	}
-}

@@ -55,26 +55,6 @@ func TestSimultaneousEnrollmentsOfOneNameLeaveAtMostOneMember(t *testing.T) {
 	}
 }
 
-func TestSilentSitePreventsNewNames(t *testing.T) {
-	running, gateway := startFleet(t)
-	for index := range 3 {
-		running.StopNode(fmt.Sprintf("s01-gateway-%04d", index))
-	}
-	const member = `{"name": "twin", "class": "gateway", "role": "gateway", "address": "127.0.0.1:9", "bytes_per_second": 1000000,
-		"public_key": "AQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA="}`
-	for requestLine, body := range map[string]string{
-		"POST /v1/sites/s00/members":                member,
-		"POST /v1/sites/s00/members?skip_sites=s02": member,
-		"POST /v1/sites/s00/members/batch":          `{"members": [` + member + `]}`,
-		"POST /v1/sites":                            `{"name": "s02", "voters": ["twin"], "members": [` + member + `]}`,
-	} {
-		gateway.sendRequest(requestLine, body).checkProblem(http.StatusServiceUnavailable, "skip_sites")
-	}
-	if list := decodeResponse[client.MemberList](gateway.sendRequest("GET /v1/members?selector=name%3Dtwin", "")); len(list.Members) > 0 {
-		t.Errorf("the refused requests have committed %+v", list.Members)
-	}
-}
-
 func TestNameEnrolledDuringAPartitionIsReportedAndConfinedToItsSite(t *testing.T) {
 	running, gateway := startFleet(t)
 	forGateways := func(site string, action func(name string)) {
@@ -86,17 +66,14 @@ func TestNameEnrolledDuringAPartitionIsReportedAndConfinedToItsSite(t *testing.T
 	_, _ = rand.Read(privateKey[:])
 	publicKey := config.ComputePublicKey(privateKey)
 	enrollment := client.Enrollment{Name: "twin", Class: "scanner", PublicKey: publicKey[:]}
-	skippingClient, err := client.New(client.Config{Addresses: running.URLs, Token: running.AdminToken, SkipSites: []string{"s00", "s01"}})
-	requireNoError(t, err)
-	defer skippingClient.Close()
 
 	forGateways("s01", running.StopNode)
-	_, err = skippingClient.EnrollMember(t.Context(), "s00", enrollment)
+	_, err := running.Client.EnrollMember(t.Context(), "s00", enrollment)
 	requireNoError(t, err)
 	forGateways("s00", running.StopNode)
 	forGateways("s01", running.StartNode)
 	forGateways("s01", running.WaitUntilReady)
-	twin, err := skippingClient.EnrollMember(t.Context(), "s01", enrollment)
+	twin, err := running.Client.EnrollMember(t.Context(), "s01", enrollment)
 	requireNoError(t, err)
 	forGateways("s00", running.StartNode)
 	apitest.WaitUntil(t, "the duplicate is reported", func() bool {

@@ -28,9 +28,6 @@ func (x *exchange) enrollMembers() error {
 	if err != nil && !x.isCancellation {
 		return err
 	}
-	if err := x.checkOtherSitesAnswer(site.Site); err != nil {
-		return err
-	}
 	enrolled, err := x.commitBatch(site, batch)
 	if err != nil {
 		return err

@@ -106,9 +106,6 @@ func (x *exchange) enrollMember() error {
 	if err != nil {
 		return err
 	}
-	if err := x.checkOtherSitesAnswer(site.Site); err != nil {
-		return err
-	}
 	response, err := x.callLedgerAsOfArrival(site.Site, &ledger.Request{Operation: buildEnrollOperation(&member)})
 	if err != nil {
 		return err

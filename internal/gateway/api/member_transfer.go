@@ -42,9 +42,6 @@ func (x *exchange) transferMember() error {
 	if err := cmp.Or(x.checkDestination(member, &enrollment, destination), checkDeparture(member, transfer)); err != nil {
 		return err
 	}
-	if err := x.checkOtherSitesAnswer(destination.Site); err != nil {
-		return err
-	}
 	if !member.OffSite {
 		if _, err := x.callLedger(member.Site, removal, ledgerTimeout); err != nil {
 			return err

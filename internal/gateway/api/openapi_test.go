@@ -118,7 +118,6 @@ var parameterSchemas = map[string]*huma.Schema{
 	"off_site":            {Type: huma.TypeBoolean, Description: "Declare that the robot has left the site, so that it blocks no zone. It may be removed already."},
 	"cancel":              {Type: huma.TypeBoolean, Description: "Do not execute the request, but answer 200 with an empty object once no copy with its Kernwick-Call-Id can take effect any more."},
 	"resend_key":          describeText("Read instead the message of the same sender with this Idempotency-Key, such as a resend of a purged message."),
-	"skip_sites":          describeText("Sites, separated by commas, that need not confirm that the new names are free, or * for all. Any other silent site causes a 503."),
 	"payload_size":        describeText("With cancel, the length of the omitted body in bytes."),
 	"payload_sha256":      describeText("With cancel, the hexadecimal SHA-256 of the omitted body."),
 	"confirm":             describeText("The site's name."),

@@ -103,9 +103,6 @@ func (x *exchange) addSite() error {
 	if err != nil {
 		return err
 	}
-	if err := x.checkOtherSitesAnswer(site.Name); err != nil {
-		return err
-	}
 	genesis, err := x.buildRoster(site)
 	if err != nil {
 		return err
