@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
 	"strconv"
 	"syscall"
 
@@ -36,6 +37,8 @@ func Measure(ctx context.Context, options Options) (result.Measurement, error) {
 	// An interrupt lets the lab stop its nodes.
 	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGINT}
+	runtime.LockOSThread() // Pdeathsig fires when the starting thread ends.
+	defer runtime.UnlockOSThread()
 	output, runErr := command.CombinedOutput()
 	labReport, err := LoadReport(options.ReportPath)
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
 	"sync"
 	"syscall"
 	"time"
@@ -31,14 +32,19 @@ func (g *processGroup) buildCommand(ctx context.Context, arguments ...string) *e
 }
 
 func (g *processGroup) startCommand(command *exec.Cmd) error {
-	if err := g.network.Enter(command.Start); err != nil {
-		return err
-	}
+	started := make(chan error)
 	g.waiters.Go(func() {
+		// Pdeathsig fires when the starting thread ends, which it would after a network namespace had used it.
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		err := g.network.Enter(command.Start)
+		if started <- err; err != nil {
+			return
+		}
 		_ = command.Wait() // Any exit before the end of the run is a failure, and ProcessState describes it.
 		g.handleExit(fmt.Errorf("%s ended during the run: %v", command, command.ProcessState))
 	})
-	return nil
+	return <-started
 }
 
 // sumProcessCPU returns the user plus system time of the processes so far.
