@@ -65,6 +65,7 @@ func TestLeaf(t *testing.T) {
 		"ReportsAcknowledgedFilesAsApplied": testApplied,
 		"RepeatsAnUnacknowledgedFile":       testUnacknowledgedFile,
 		"ReadsInputWhileItsOutputIsFull":    testFullPipes,
+		"ReadsInputDuringALongZoneLine":     testLongZoneLine,
 		"KeepsEveryClaim":                   testManyClaims,
 		"AttachesAgainDuringATransfer":      testOverflowDuringTransfer,
 		"KeepsAZoneClosedAcrossARestart":    testStandingClosure,

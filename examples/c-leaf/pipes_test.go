@@ -8,6 +8,9 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
 	"github.com/kernwick/kernwick/internal/model/receipt"
@@ -41,4 +44,25 @@ func testFullPipes(f *fixture) {
 		}
 	}()
 	f.WaitUntilApplied(closure.id)
+}
+
+// The zones line exceeds the output pipe, and the application fills the input pipe before it reads that line.
+func testLongZoneLine(f *fixture) {
+	f.closeManyZones()
+	command := exec.CommandContext(f.t.Context(), f.program, filepath.Join(filepath.Dir(f.DeviceConfig), "credentials.pem"), f.outputDirectory, f.getRelay())
+	input, err := command.StdinPipe()
+	fleettest.RequireSuccess(f.t, err)
+	output, err := command.StdoutPipe()
+	fleettest.RequireSuccess(f.t, err)
+	_, err = unix.FcntlInt(command.Stdout.(*os.File).Fd(), unix.F_SETPIPE_SZ, 4096)
+	fleettest.RequireSuccess(f.t, err)
+	fleettest.RequireSuccess(f.t, command.Start())
+	f.t.Cleanup(func() { _ = command.Wait() }) // The end of the test's context kills the leaf.
+	for text, character := "", make([]byte, 1); !strings.Contains(text, "fresh ") || character[0] != '\n'; text += string(character) {
+		_, err = output.Read(character)
+		fleettest.RequireSuccess(f.t, err)
+	}
+	fleettest.RequireSuccess(f.t, input.(*os.File).SetWriteDeadline(time.Now().Add(30*time.Second)))
+	_, err = input.Write(make([]byte, 256<<10))
+	fleettest.RequireSuccess(f.t, err)
 }

@@ -63,6 +63,11 @@ func testStandingClosure(f *fixture) {
 
 // The state exceeds the limit of an inline payload.
 func testLargeZoneState(f *fixture) {
+	zones := f.closeManyZones()
+	f.startLeaf(f.getRelay()).waitForZones(zones...)
+}
+
+func (f *fixture) closeManyZones() []string {
 	var zones []string
 	for index := range 80 {
 		zones = append(zones, fmt.Sprintf("z%062d", index))
@@ -71,5 +76,5 @@ func testLargeZoneState(f *fixture) {
 	for _, zone := range zones {
 		f.closeZone(zone)
 	}
-	f.startLeaf(f.getRelay()).waitForZones(zones...)
+	return zones
 }

@@ -1,5 +1,7 @@
 #include "zones.h"
 
+#include "pipes.h"
+
 // The message is canonical JSON without escapes: {"max_staleness_ms":2000,"closed":["z01","z07"], and further keys.
 bool parse_zone_state(const char *path, Microseconds *max_staleness, FILE *closed_output) {
     FILE *file = fopen(path, "r");
@@ -9,8 +11,13 @@ bool parse_zone_state(const char *path, Microseconds *max_staleness, FILE *close
     if (fscanf(file, "{\"max_staleness_ms\":%9ld,\"closed\":[%n", &milliseconds, &prefix_length) == 1 &&
         prefix_length > 0)
         while ((character = getc(file)) != ']' && character != EOF)
-            if (closed_output && character != '"')
+            if (closed_output && character != '"') {
+                if (character == ',') { // A writable pipe may have room for only a part of the line.
+                    fflush(closed_output);
+                    wait_for_output();
+                }
                 putc(character, closed_output);
+            }
     check_system_call(ferror(file) ? -1 : 0, "read", path);
     fclose(file);
     *max_staleness = (Microseconds)milliseconds * MILLISECOND;
