@@ -217,6 +217,7 @@ func formatLabelChange(change *SetLabels) string {
 
 // recordLoss accompanies a KindHistoryLost. Only the first one after a resumption adds a period.
 func (s *siteTable) recordLoss() {
+	s.observer.handleFeedChange(s.siteName) // findFeedRoster now describes the own site too.
 	if s.hasRevisedRules() && s.History.LossEpoch != s.Epoch {
 		loss := audit.Loss{Since: audit.ConvertTime(s.InterruptedAt.toTime()), Until: audit.ConvertTime(s.Stamp.Wall.toTime()), Epoch: s.Epoch}
 		s.Losses = append(slices.Clip(s.Losses), loss)

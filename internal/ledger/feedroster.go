@@ -9,14 +9,15 @@ import (
 	"github.com/kernwick/kernwick/internal/model/wire"
 )
 
-// FindFeedRoster describes the members of the feed for another site. It returns known, which may be nil, unless it has a later description.
+// FindFeedRoster describes the members of the feed for a site. It returns known, which may be nil, unless it has a later description.
 func (r *Replica) FindFeedRoster(siteName string, known *wire.FeedRoster) *wire.FeedRoster {
 	return r.state.findFeedRoster(siteName, known)
 }
 
 func (s *siteTable) findFeedRoster(siteName string, known *wire.FeedRoster) *wire.FeedRoster {
 	target := s.findSite(siteName)
-	if target == nil || target.getRoster().IsGenesis() { // Every history has the members of the genesis.
+	// Every history has the members of a genesis, and no relay has another roster of the own site before a loss.
+	if target == nil || target != s.own && target.getRoster().IsGenesis() || target == s.own && s.History.LossEpoch == 0 {
 		return known
 	}
 	committed := target.getRoster()

@@ -45,7 +45,6 @@ func (s *state) importRoster(newRoster *roster.Roster) {
 	s.installRoster(s.observer.shareRoster(newRoster))
 	switch {
 	case newRoster.Site != s.siteName:
-		s.observer.handleFeedChange(newRoster.Site) // The result of findFeedRoster has changed.
 	case isGenesis && newRoster.IsGenesis():
 		for i := range newRoster.Members {
 			s.members.setZones(memberset.Index(i), newRoster.Members[i].InitialZones)
@@ -64,8 +63,8 @@ func (s *state) installRoster(next *roster.Roster) {
 	position, found := s.searchSite(next.Site)
 	if !found {
 		s.sites = slices.Insert(s.sites, position, &site{name: next.Site, index: index, feed: &feed.Feed{Base: feed.Base{Epoch: s.Epoch}}})
-		s.observer.handleFeedChange(next.Site)
 	}
+	s.observer.handleFeedChange(next.Site) // For a known site, the result of findFeedRoster changes.
 	target := s.sites[position]
 	removed := index.Removed().Difference(target.index.Removed())
 	if target == s.own {

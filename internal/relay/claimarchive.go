@@ -65,8 +65,9 @@ type formerClaims struct {
 }
 
 type claimant struct {
-	member memberset.Index
-	sender message.Sender
+	member      memberset.Index
+	fingerprint uint32
+	sender      message.Sender
 }
 
 func (f *formerClaims) getArchive(key claimant) *claimArchive {
@@ -88,7 +89,7 @@ func (s *Session) archiveClaims() {
 		if len(progress.claims)+len(progress.archive.claims) < minForgettableClaimCount || s.hasUncheckedClaims(progress.sender) {
 			continue
 		}
-		archive := s.server.formerClaims.getArchive(claimant{s.member, progress.sender})
+		archive := s.server.formerClaims.getArchive(claimant{s.member, s.fingerprint, progress.sender})
 		addClaim := func(claim receipt.Claim) {
 			if archive.hasSpace(progress.stream) {
 				archive.addClaim(claim)
@@ -111,6 +112,8 @@ func (s *Server) replayFormerClaims(now monotonic.Time, originSite string) {
 		switch site := key.sender.Site(); {
 		case source == nil || s.config.IsDuplicate != nil && s.config.IsDuplicate(key.member):
 			archive.claims = nil // They may be those of a clone.
+		case key.fingerprint != s.config.GetFingerprint(key.member):
+			archive.claims = nil
 		case s.IsLoaded(site) && (originSite == "" || originSite == site):
 			archive.visitNextClaims(func(claim *receipt.Claim) (isObsolete bool) {
 				_, isCovered := source.searchClaim(claim)

@@ -72,3 +72,17 @@ func TestDeviceLearnsWhichOfItsClaimsArePurged(t *testing.T) {
 	}
 	f.expectSent("bulk expired 2-49 after 1", "bulk expired 51-90 after 50")
 }
+
+func TestClaimsOfAReplacedMemberAreNotRepeatedForItsSuccessor(t *testing.T) {
+	for _, isClosed := range []bool{false, true} {
+		f := newFixture(t)
+		f.confirmSeparately(minForgettableClaimCount)
+		if isClosed {
+			f.session.Close()
+		}
+		f.server.config.GetFingerprint = func(memberset.Index) uint32 { return 1 }
+		if replayedCount := f.countReplayedClaims(1); replayedCount != 0 {
+			t.Errorf("%d claims were replayed with isClosed=%t, expected none", replayedCount, isClosed)
+		}
+	}
+}

@@ -186,7 +186,7 @@ func (s *Session) persistOldClaim(progress *cursor) {
 	}
 	claim, site := &progress.claims[len(progress.claims)-recentClaimCount-1], s.server.config.GetRoster()
 	_, isCovered := progress.stream.searchClaim(claim)
-	if member := site.GetMember(s.member); member != nil && isCovered && progress.stream.hasReached(claim.End()) {
+	if member := site.GetMember(s.member); member != nil && !s.isReplaced() && isCovered && progress.stream.hasReached(claim.End()) {
 		file := s.server.claimStore.getFile(getClaimFileKey(claim))
 		file.addClaim(claim, s.member, member.GetFingerprint())
 		file.needsCopy = file.needsCopy || file.isChanged
@@ -237,7 +237,7 @@ func (s *Server) archiveRestoredClaims(file *claimFile, site *roster.Roster) (cl
 	}
 	for _, fact := range file.facts {
 		for member := range fact.Members.All() {
-			s.formerClaims.getArchive(claimant{member, fact.Sender}).addClaim(fact.Claim)
+			s.formerClaims.getArchive(claimant{member, s.config.GetFingerprint(member), fact.Sender}).addClaim(fact.Claim)
 			claimCount++
 		}
 	}

@@ -15,6 +15,7 @@ type feedMembers struct {
 	epoch message.Epoch
 	// unmatched get nothing of the feed until the two rosters agree.
 	unmatched    memberset.Set
+	memberCount  int
 	replacements []wire.FeedReplacement
 }
 
@@ -24,7 +25,8 @@ func (m *feedMembers) isReplaced(member memberset.Index) bool {
 
 // SetFeedRoster must precede the records that described is about. unmatched is the result of roster.Roster.SelectUnmatched.
 func (s *Server) SetFeedRoster(now monotonic.Time, described *wire.FeedRoster, unmatched memberset.Set) {
-	previous, next := s.feedMembers[described.Key.Origin], feedMembers{epoch: described.Epoch, unmatched: unmatched, replacements: described.Replacements}
+	previous := s.feedMembers[described.Key.Origin]
+	next := feedMembers{epoch: described.Epoch, unmatched: unmatched, memberCount: described.MemberCount, replacements: described.Replacements}
 	s.feedMembers[described.Key.Origin] = next
 	loaded := s.origins[described.Key.Origin]
 	if loaded == nil {
@@ -85,4 +87,10 @@ func (s *stream) isTarget(candidate entry, member memberset.Index) bool {
 
 func (s *Session) canSend(progress *cursor) bool {
 	return progress.isSendable() && !progress.stream.getMembers().unmatched.Contains(s.member)
+}
+
+// mayBeUnknownToLedger reports whether the site's ledger may have lost the device's enrollment, and so address no closure to it.
+func (s *Session) mayBeUnknownToLedger() bool {
+	own := s.server.origins[s.server.config.Site]
+	return own != nil && own.members.epoch >= max(own.feed.Base.Epoch, 1) && (int(s.member) >= own.members.memberCount || own.members.unmatched.Contains(s.member))
 }

@@ -37,3 +37,15 @@ func TestSuccessorGetsNoOfferOrGapOfTheFormerMember(t *testing.T) {
 	f.publishClosures(testMember, testMember, testMember)
 	f.expectSent("safety offer 4 after 0", "safety offer 6 after 4")
 }
+
+func TestMemberBeyondTheRosterOfItsLedgerIsNotCurrent(t *testing.T) {
+	for memberCount, isCurrent := range map[int]bool{int(testMember): false, int(testMember) + 1: true} {
+		f := newFixture(t)
+		f.attach(0)
+		f.server.SetCurrentAt(1)
+		f.server.SetFeedRoster(f.now, &wire.FeedRoster{Key: wire.FeedKey{Site: testSite, Origin: testSite}, Epoch: 1, MemberCount: memberCount}, nil)
+		if actual := f.session.GetCurrentAt() != 0; actual != isCurrent {
+			t.Errorf("with %d members, the device is current: %t, expected %t", memberCount, actual, isCurrent)
+		}
+	}
+}

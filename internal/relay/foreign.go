@@ -29,6 +29,9 @@ func (s *Session) checkInbox(positions []message.ID) (isForeign bool) {
 // reportCheckedClaim leaves a starting device's claim for a later replay while its position is beyond the feed.
 // A claim of another history is reported at once, because the ledger needs it as evidence.
 func (s *Session) reportCheckedClaim(now monotonic.Time, claim *receipt.Claim, isUrgent bool) {
+	if s.isReplaced() {
+		return
+	}
 	if s.hasUncheckedClaims(claim.Sender) {
 		if loaded := s.server.origins[claim.Sender.Site()]; loaded == nil || !loaded.isOtherHistory(claim.Epoch) {
 			return
@@ -38,6 +41,9 @@ func (s *Session) reportCheckedClaim(now monotonic.Time, claim *receipt.Claim, i
 		s.holdClaim(claim, isUrgent)
 	}
 }
+
+// isReplaced reports whether the roster now has another member at the device's index.
+func (s *Session) isReplaced() bool { return s.fingerprint != s.server.config.GetFingerprint(s.member) }
 
 func (s *Session) hasUncheckedClaims(sender message.Sender) bool {
 	return s.hasUnregisteredClaims && slices.ContainsFunc(s.uncheckedPositions, func(position message.ID) bool { return position.Sender == sender })

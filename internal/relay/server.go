@@ -33,6 +33,8 @@ type Config struct {
 	StoresSummaries bool
 	// IsDuplicate reports whether several machines use the identity of a member. It may be nil.
 	IsDuplicate func(memberset.Index) bool
+	// GetFingerprint identifies the present member with an index. It may be nil.
+	GetFingerprint func(memberset.Index) uint32
 	// GetRoster returns the roster of Site. It is nil unless the caller calls SyncClaimFiles.
 	GetRoster func() *roster.Roster
 }
@@ -65,6 +67,9 @@ type Server struct {
 
 // NewServer returns a server without feeds or sessions.
 func NewServer(config Config) *Server {
+	if config.GetFingerprint == nil {
+		config.GetFingerprint = func(memberset.Index) uint32 { return 0 }
+	}
 	return &Server{
 		config:      config,
 		origins:     map[string]*origin{},

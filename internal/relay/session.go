@@ -41,6 +41,8 @@ type Session struct {
 	server     *Server
 	connection Connection
 	member     memberset.Index
+	// fingerprint identifies the device, since a lost history can reassign member.
+	fingerprint uint32
 
 	cursors map[message.Sender]*cursor
 	// cursorList has the values of cursors in order of creation.
@@ -85,6 +87,7 @@ func (s *Server) Open(connection Connection, member memberset.Index) *Session {
 		server:             s,
 		connection:         connection,
 		member:             member,
+		fingerprint:        s.config.GetFingerprint(member),
 		cursors:            map[message.Sender]*cursor{},
 		senders:            senderBudget{site: s.config.Site},
 		uploads:            s.config.Payloads.NewUploads(connection),
@@ -145,7 +148,7 @@ func (s *Session) SetStorageFailed(now monotonic.Time, isFailed bool) {
 
 // GetCurrentAt returns the last time at which the device had every committed safety message that targets it, or 0.
 func (s *Session) GetCurrentAt() monotonic.Time {
-	if !s.isAttached() || s.lacksWithheldMessage() || s.holdsOutdatedZoneState() || s.checkInbox(s.uncheckedPositions) {
+	if !s.isAttached() || s.lacksWithheldMessage() || s.holdsOutdatedZoneState() || s.mayBeUnknownToLedger() || s.checkInbox(s.uncheckedPositions) {
 		return 0
 	}
 	currentAt := s.server.currentAt

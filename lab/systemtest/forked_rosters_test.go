@@ -148,3 +148,29 @@ func TestRelayWithALostRosterHonorsALaterRemoval(t *testing.T) {
 		t.Errorf("%s is removed, and %s has not rejected it", robot1, relay)
 	}
 }
+
+func TestRelayWithALostRosterDoesNotKeepTheLostMemberFresh(t *testing.T) {
+	t.Parallel()
+	isReplaced := false
+	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, relay: 1, robot: 3}"}, configure: func(config *engine.Config, _ *fleet.Authority) {
+		if isReplaced && len(config.Rosters) > 0 {
+			genesis := *config.Rosters[0]
+			index, _ := genesis.Find(robot3)
+			genesis.Members = slices.Clone(genesis.Members)
+			genesis.Members[index].Name, genesis.Members[index].PublicKey = "successor", identity.PublicKey{1}
+			config.Rosters = []*roster.Roster{&genesis}
+		}
+	}})
+	f.labelRepeatedly(robot1, "lost", 5)
+	f.requireConfirmedWithin(time.Second, ledger.Publish{})
+	f.Run(time.Second)
+	isReplaced = true
+	f.injectFault(scenario.ActionWipe, f.listNodes("s00-gateway")...)()
+	f.Run(2 * settleTimeout)
+	if staleness := f.GetHealth(robot3).Staleness; staleness < settleTimeout {
+		t.Errorf("%s has a staleness of %v, although its ledger lacks it", robot3, staleness)
+	}
+	if staleness := f.GetHealth("s00-relay-0000").Staleness; staleness > isolationLimit {
+		t.Errorf("the relay has a staleness of %v", staleness)
+	}
+}

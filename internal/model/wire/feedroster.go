@@ -9,7 +9,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
-// FeedRoster says which members the indexes in a feed of another site name, since a site that has lost history
+// FeedRoster says which members the indexes in a feed name, since a site that has lost history
 // assigns indexes again. It is immutable, and is sent only to a relay that has asked for Retentions.
 type FeedRoster struct {
 	Key FeedKey

@@ -49,7 +49,7 @@ func (r *Replicator) compareFeedRosters(now monotonic.Time, view *siteView) {
 
 // produceFeedRoster sends the description of the feed if the subscriber lacks it, and reports whether it did.
 func (r *Replicator) produceFeedRoster(next *subscription) bool {
-	if !next.peer.acceptsRetentions || next.key.Origin == next.key.Site {
+	if !next.peer.acceptsRetentions {
 		return false
 	}
 	previous := next.sentRoster

@@ -114,6 +114,28 @@ func omitMembers(facts []receipt.Fact, members memberset.Set) []receipt.Fact {
 	return slices.DeleteFunc(facts, func(fact receipt.Fact) bool { return fact.Members.IsEmpty() })
 }
 
+func (v *siteView) getFingerprint(index memberset.Index) uint32 {
+	if member := v.replicator.config.Directory.Get(v.site).GetMember(index); member != nil {
+		return member.GetFingerprint()
+	}
+	return 0
+}
+
+// markReplacedClaims precedes each use of a receipt queue, whose claims are forwarded as those of the present roster's members.
+func (v *siteView) markReplacedClaims() {
+	r, previous := v.replicator, v.queuedRoster
+	v.queuedRoster = r.config.Directory.Get(v.site)
+	if previous == nil || previous == v.queuedRoster {
+		return
+	}
+	if replaced := previous.SelectReplaced(v.queuedRoster); !replaced.IsEmpty() {
+		for _, replica := range v.replicaList {
+			replica.urgentReceipts.replaced.AddAll(replaced)
+			replica.ordinaryReceipts.replaced.AddAll(replaced)
+		}
+	}
+}
+
 // mergeFacts passes facts about the members of this relay's roster of site to ledger, whose roster may be another.
 func (r *Replicator) mergeFacts(now monotonic.Time, ledger HostedLedger, site string, facts []receipt.Fact, isUrgent bool) {
 	if gossiped := r.config.Directory.Get(site); gossiped != nil {

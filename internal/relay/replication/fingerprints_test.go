@@ -39,3 +39,17 @@ func TestClaimsCountOnlyForMembersThatBothRostersHave(t *testing.T) {
 		}
 	}
 }
+
+func TestQueuedClaimOfAReplacedMemberIsNotForwarded(t *testing.T) {
+	f, next := newCopyFixture(t, 0), newKeyedRoster(1, 3).CloneNextVersion()
+	f.replica.upstream.IsLocal = true
+	f.replicator.config.Directory.Update(newKeyedRoster(1, 2))
+	for member := range memberset.Index(2) {
+		f.replica.view.ReportClaim(1, &receipt.Claim{Sender: "s00/a", Epoch: 1, First: 1, Last: 1}, member, 0, false)
+	}
+	f.replicator.config.Directory.Update(next)
+	f.replicator.ForwardReceipts(f.replicator.getReportDeadline())
+	if len(f.mergedFacts) != 1 || !slices.Equal(f.mergedFacts[0].Members, memberset.Of(0)) {
+		t.Errorf("facts = %v, expected one of member 0", f.mergedFacts)
+	}
+}

@@ -33,9 +33,7 @@ func (r *Replicator) copyFromLedger(now monotonic.Time, key wire.FeedKey) {
 	if replica == nil || ledger == nil {
 		return
 	}
-	if key.Origin != key.Site {
-		r.adoptFeedRoster(now, replica, ledger.FindFeedRoster(key.Site, replica.feedRoster))
-	}
+	r.adoptFeedRoster(now, replica, ledger.FindFeedRoster(key.Site, replica.feedRoster))
 	source := ledger.Feed(key.Site)
 	if replica.local.source != source {
 		replica.local = localCopy{}

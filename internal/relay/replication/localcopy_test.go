@@ -9,6 +9,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/limits"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/relay/directory"
@@ -22,15 +23,23 @@ import (
 type copyFixture struct {
 	Ledgers
 	HostedLedger
-	replicator *Replicator
-	replica    *feedReplica
-	source     *feed.Feed
+	replicator  *Replicator
+	replica     *feedReplica
+	source      *feed.Feed
+	mergedFacts []receipt.Fact
 }
 
 func (f *copyFixture) FindHosted(string) HostedLedger   { return f }
 func (f *copyFixture) Feed(string) *feed.Feed           { return f.source }
 func (f *copyFixture) TakeChangedFeeds() []wire.FeedKey { return []wire.FeedKey{f.replica.key} }
 func (*copyFixture) OpenRegistrar(string) Registrar     { return nil }
+
+func (*copyFixture) FindFeedRoster(string, *wire.FeedRoster) *wire.FeedRoster { return nil }
+func (*copyFixture) SelectReplacedMembers(*roster.Roster) memberset.Set       { return nil }
+
+func (f *copyFixture) MergeFacts(_ monotonic.Time, _ string, facts []receipt.Fact, _ bool) {
+	f.mergedFacts = append(f.mergedFacts, facts...)
+}
 
 func (*copyFixture) ReportWatermark(monotonic.Time, wire.FeedKey, wire.Watermark, func()) func() {
 	return func() {}

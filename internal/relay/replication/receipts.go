@@ -38,6 +38,8 @@ const (
 // receiptQueue merges the receipts of one urgency.
 type receiptQueue struct {
 	batch receipt.Batch
+	// replaced has the indexes whose claims in batch may be those of a former member. The replay repeats those of the successor.
+	replaced memberset.Set
 	// dueAt is when batch must be forwarded, unless it is empty.
 	dueAt, reportedAt monotonic.Time
 }
@@ -106,6 +108,7 @@ func (r *Replicator) handleFacts(now monotonic.Time, from *link.Link, facts wire
 
 // scheduleReport returns the batch to which the caller must add the claim of members.
 func (r *Replicator) scheduleReport(now monotonic.Time, replica *feedReplica, claim *receipt.Claim, members memberset.Set, isUrgent bool) *receipt.Batch {
+	replica.view.markReplacedClaims()
 	if replica.getReportDeadline() == monotonic.Never {
 		r.reporting = append(r.reporting, replica)
 	}
@@ -163,8 +166,9 @@ func (r *Replicator) forwardQueue(now monotonic.Time, replica *feedReplica, queu
 	if queue.batch.IsEmpty() {
 		return
 	}
-	facts, isUrgent := queue.batch.Take(), queue == &replica.urgentReceipts
-	queue.reportedAt, replica.hasReported = now, true
+	replica.view.markReplacedClaims()
+	facts, isUrgent := omitMembers(queue.batch.Take(), queue.replaced), queue == &replica.urgentReceipts
+	queue.reportedAt, queue.replaced, replica.hasReported = now, nil, true
 	switch upstream, ledger := replica.upstream, r.config.Ledgers.FindHosted(replica.key.Origin); {
 	case upstream.IsLocal && ledger != nil:
 		r.mergeFacts(now, ledger, replica.key.Site, facts, isUrgent)

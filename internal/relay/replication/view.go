@@ -39,6 +39,8 @@ type siteView struct {
 	duplicates memberset.Set
 	// comparedRoster is the roster at the last compareFeedRosters.
 	comparedRoster *roster.Roster
+	// queuedRoster names the members in the receipt queues of the replicas.
+	queuedRoster *roster.Roster
 }
 
 // replayWithheldClaims repeats the claims of the view's devices once a duplicate has ended, since ReportClaim has dropped some.
@@ -68,7 +70,7 @@ func (r *Replicator) AcquireServer(now monotonic.Time, site string) *relay.Serve
 		view.server = relay.NewServer(relay.Config{
 			Site: site, Payloads: r.config.Payloads, Upstream: view, MaxPrefetchBytes: maxPrefetchBytes, StoresSummaries: site == r.config.Self.Site,
 			IsDuplicate: func(member memberset.Index) bool { return r.config.Directory.Get(site).Duplicates.Contains(member) },
-			GetRoster:   getRoster,
+			GetRoster:   getRoster, GetFingerprint: view.getFingerprint,
 		})
 		r.views = append(r.views, view)
 		r.needsUpstreams = true
