@@ -1,10 +1,12 @@
 package kernwick_test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/kernwick/kernwick"
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -29,4 +31,17 @@ func TestLateCursorEndsTheClearanceOfItsGap(t *testing.T) {
 		blocking := getClearance().Blocking
 		return len(blocking) == 1 && blocking[0].Cause == string(ledger.CauseRefused)
 	})
+}
+
+func TestMessageInTheGapOfALateCursorIsNotDelivered(t *testing.T) {
+	t.Parallel()
+	fleet := fleettest.Start(t, "{}")
+	missed, node := fleet.Publish(ledger.Publish{}, nil), openNode(t, fleet)
+	fleet.WaitUntilResolved(missed)
+	requireNeverApplied(t, fleet, node, parseCursor(t, missed.String()+":1"), missed)
+	var symptom error
+	if fleet.GetPeer(missed).State == ledger.PeerDelivered {
+		symptom = errors.New("a message that the program got only as a gap is delivered")
+	}
+	knownbug.ExpectFailure(t, "K5", symptom)
 }

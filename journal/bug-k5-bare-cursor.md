@@ -33,6 +33,10 @@ A model review that did not write the argument read the code, and ran nothing. T
   (`inbox/uplink.go`, with a marker as in `unverified.go`). Cost: a wiped node whose application never starts stays `pending`.
   The present receipt does mean that the message is stored and decoded. What fails is that the application can read it.
 
+**Failed attempt.** A node with a new disk and an incarnation other than 1 claimed its messages as skipped until the first subscription.
+`TestWipedRobotIsReadyOnlyWithEveryRetainedSafetyMessage` and `TestWipedRobotIsNotReadyWithoutTheSafetyMessageOfAnUnreachableSite` then failed in 6 cases: a wiped node without a subscriber
+never confirmed again, and blocked its zone. It was undone. `TestMessageInTheGapOfALateCursorIsNotDelivered` is an expected failure.
+
 ## A cursor of a lost history
 
 A cursor at a lost message also covered the recovered tail of the epoch before it, so a wiped node reported that tail as applied. The same review proposed the fix.
