@@ -11,3 +11,5 @@ the outage, so a site with one gateway got its payloads over the WAN. The slower
 
 **Open.** Of the five seeds that `outages.md` lists, four now pass, but the generator has changed. Seed 3210857 misses by 0.5 s: a site's only gateway pauses just
 after a burst of images, and its scanners fetch them over a shared WAN. `TestPauseOfTheOnlyGatewayAddsAtMostTwoSecondsToATransfer` is the expected failure.
+
+Seed 202 later missed P5 by 0.4 s under a stricter rule for `bulk`, and passes again; no change was made for that. Of seeds 0 to 599, only 535 fails, for [another cause](bug-sole-voter-late-after-restart.md).

@@ -35,3 +35,12 @@ Patches on a full radio slow down for at most 250 ms per second while links are 
 ## Tests
 
 `TestLinksThatOpenOnAFullRadioFindTheirBase`, `TestNewLinkKeepsTheInheritedBaseOnAFullRadio`, `TestHeldBaseLastsAsLongAsOnOneLink`.
+
+## The original triggers no longer break P5 in the simulator
+
+| Bug | Scenario in `lab/sim/testdata` | Seeds with a violation | Longest healthy delay |
+|---|---|---|---|
+| K31 | `return-from-throttle.yaml`, the reproduction in [soak.md](soak.md) | 0 of 12 | 1.75 s |
+| K33 | `return-to-broadcasts.yaml`, with 20 robots | 0 of 24 | 1.97 s, of which the link forces at least 1.25 s |
+
+`TestReturningRobotsAndTwoPausedGatewaysAddAtMostTwoSeconds` runs both. Neither the soak nor a full site at K33's rate was run again on real processes.

@@ -220,3 +220,4 @@ Another model that wrote none of these changes read them, and ran the tests that
 | Promise check: an immobilization | May get its 409 near a start or a move of that robot |
 | Promise check: the corruption `stall_refetch` | Crashed the checker if the device was listed as applied |
 | Zone check: `clear_is_closed`, `unsupported_blocks` | A recovery may keep an unanswered attempt of a close, under an ID that no call returned, until that holder's next close. The zone was closed in the run that showed it. |
+| `.ci/run` | Runs a minute of the zone check. It omits the promise check and the fault check, whose limits for P5 fail on a busy machine. |

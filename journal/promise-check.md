@@ -324,3 +324,8 @@ The first stream on a running gateway had every healthy receipt after 0.04 s. Th
 The four-machine runs had a partition, a real power loss, and the destruction of the machine of `s00`'s leader under load. Also at 048c96b, 12,000 random simulations with 48,012 faults had no violation.
 
 At `13763c5`, one run of 90 s on one machine with `--local-faults` had 19,885 accepted publishes and no violation.
+
+## An unreliable case
+
+`unwritable_disk` assumes that the closure is in the robot's last batch, which a killed node must sync again. In 1 of 7 runs it reported a false clear for a robot that was killed
+2 s after its verdict. That node had synced the closure, its disk was intact, and it held the message after the restart. Probably a later write had followed the closure; that was not traced.
