@@ -40,10 +40,25 @@ With the whole lab on 3 cores it is 1.5 to 2.4 s, against 1.2 to 2.1 s. There th
 An overloaded site accepts less than it could carry: 415 publishes against 902, for a load just above its capacity. One saturated gateway limits its whole site.
 `peer-saturation.yaml` with seed 82 on 4 cores accepted 1,689 publishes against 1,957.
 
+## A flood of `safety` publishes
+
+They were never refused, so nothing bounded their backlog. The leader now counts, by sender, the `safety` messages that most of their required targets in its site lack.
+Once the oldest sample is 500 ms late and no later one has overtaken it, a sender with at least an equal share of that backlog gets a 429. Other senders and the closing of zones are not refused.
+
+| 1,500 robots, gateways on one core, 500 `safety` publishes/s for 8 s, on a busy machine | Before | After |
+|---|---|---|
+| Each to one of five zones: longest closure of another sender, two runs | 4.4 and 4.1 s | 1.2 and 1.4 s |
+| Publishes of the flood that returned an ID | 2,070 and 3,787 | 1,681 and 1,758 |
+| Each to every robot: longest closure of another sender, one run | 9.0 s | 1.1 s |
+
+An earlier run of such a flood had kept the site down for over 25 s. None of these three runs without the fix did.
+
+The cost is that a `safety` publish can be refused. If more than 50 a second go to targets that have just failed, and no other sample is confirmed, their senders are limited for up to 10 s.
+
 ## What remains
 
-- `safety` publishes are never refused. 500 closures a second for 8 s kept that site of 1,500 devices down for more than 25 s, with or without the quotas.
-  A refusal needs a rule for which closure may wait, and would end a documented promise. The other messages of a sender of closures are promoted, and cause no report either.
+- A flood of `safety` publishes is not limited if it comes from another site, from senders with fewer than four waiting messages each, or with at most 50 a second.
+  Neither is one that the leader cannot sample: payloads above 16 KiB, or fewer than four required targets.
 - An idle site accepts up to 200 broadcasts a second until the first report, a third of a second later. After a shorter overload than their delivery, recovery can exceed 5 s.
 - Only a gateway's own site's ledger gets the report.
 - K19: no node crashed in two runs of `peer-saturation.yaml` with seed 82 on 4 cores, before and after the fix. Its cause stays unknown.
@@ -51,4 +66,5 @@ An overloaded site accepts less than it could carry: 415 publishes against 902, 
 ## Tests
 
 `TestOverloadedSiteRefusesWorkAndRecovers` (real processes), `TestLeafQuotaPostponesNormalDataButNotSafetyData`, `TestLeafQuotaLimitsOnlyTheHandshakesOfLeaves`,
-`TestSaturatedGatewayCausesRefusalsBelowTheMinimumRate`, and the expected failure `TestSiteRecoversWithinFiveSecondsOfAFloodOfClosures`.
+`TestSaturatedGatewayCausesRefusalsBelowTheMinimumRate`, `TestSiteRecoversWithinFiveSecondsOfAFloodOfClosures`,
+`TestFloodOfClosuresRefusesNoOtherSender`, `TestFailedTargetsCauseNoRefusalOfClosures`.

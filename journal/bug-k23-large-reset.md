@@ -9,6 +9,10 @@ A smaller `Reset` is unchanged. A relay of an earlier release rejects a part, so
 
 **Not fixed.** Tombstones count toward no memory limit, and a `SafetySummary` is still one message.
 While a site is cut off, only each origin's own limit bounds its feed, so the site can exceed its limit when the WAN returns. Each alternative in
-the review either drops accepted messages or lets a cut-off site block publishes. Loading a feed in part would avoid both, and was not tried.
+the review either drops accepted messages or lets a cut-off site block publishes.
+
+**Failed attempt.** A relay stopped taking the records of a remote feed at the limit. In the expected failure's scenario, memory then stayed bounded, with 199 of 400 messages delivered.
+But a feed is ordered, so a `safety` message behind them was still pending 60 s after the WAN returned, while its robot was ready and fresh. Without the change it was complete.
+The `Expire` records that would free the memory wait in the same position. What is left to try is to keep the relay's index and payload locations on disk.
 
 **Tests.** `TestResetAboveTheMessageLimitArrivesWhole`, and the expected failure `TestFeedToACutOffSiteStaysWithinThatSitesMemory`.

@@ -11,10 +11,12 @@ The ledger gets the same bytes from both, so it closes the zones in both. A rela
 
 ## Model review
 
-A model review that did not write the argument read the code, and ran nothing. The fixes are untested.
+A model review that did not write the argument read the code, and ran nothing.
 
 **The argument holds for a claim that a lost history could have produced,** and for a relay that lies. Ignoring both claims would leave a zone open on lost state.
 
-**It does not cover impossible claims.** `checkWitnessedMessage` also believes an epoch that no ledger of this fleet drew, such as a corrupted value, at any time after the first boot.
-Derive part of an epoch's random bits from a hash of the fleet, the site and its time, and ignore a claim whose epoch fails that check (`ledger/epoch.go`, `history.go`).
-Cost: fewer random bits, and epochs from before that rule must still be believed. It stops faults, but not a device that lies on purpose.
+**It did not cover impossible claims.** The ledger now ignores an ID that no history can have: one with an invalid sender name, an epoch from about 2^63, or a sequence above 2^56
+(`TestImpossibleClaimDeclaresNoLostHistory`).
+
+The review also proposed a checksum in the epoch, which was not built. Both releases drew any value for the 16 random bits, under a wall clock that may be wrong, so a ledger on empty disks
+must believe an epoch without the checksum. And those bits are all that separates two histories that begin in the same second, so using some of them would make a false receipt likelier.

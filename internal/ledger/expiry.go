@@ -170,6 +170,7 @@ func (s *messageStore) purgeMessages(cutoff lowerTime) {
 	s.purgePages(pages, cutoff)
 	s.removeEntries(s.recent.expired[:count], purged)
 	for _, e := range s.recent.expired[:count] {
+		s.recordPurgedCall(s.senders[e.header.Sender], e.header.Sequence)
 		s.forgetSubject(s.senders[e.header.Sender], &e.header)
 		s.observer.handleMessageChange(e)
 	}

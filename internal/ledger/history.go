@@ -21,6 +21,8 @@ const (
 	// maxEpochRaiseCount and maxRaisedEpoch bound the epochs that faulty nodes can cause.
 	maxEpochRaiseCount = 8
 	maxRaisedEpoch     = math.MaxUint64 / 4
+	// maxPossibleSequence exceeds that of a million messages a second for 2,000 years.
+	maxPossibleSequence = 1 << 56
 	// maxWallClockEpoch is that of the year 2106. It leaves nearly all epochs below maxRaisedEpoch unused.
 	maxWallClockEpoch = math.MaxUint32 << epochRandomBits
 )
@@ -214,7 +216,7 @@ type epochClaim struct {
 // cause only the raises of admitSingleWitness, to an epoch that a wall clock can have given. Any other needs two.
 func (r *Replica) checkWitnessedMessage(now monotonic.Time, id message.ID, home *site, members memberset.Set) {
 	s, lostEpoch := r.state, id.Serial.Epoch
-	if s.isCurrentEpoch(lostEpoch) {
+	if s.isCurrentEpoch(lostEpoch) || !isPossibleID(id) {
 		return
 	}
 	if lostEpoch > s.Epoch && id.Sender.Site() == s.siteName {
@@ -256,6 +258,12 @@ func (r *Replica) admitSingleWitness(claim epochClaim, members memberset.Set) bo
 		}
 	}
 	return false
+}
+
+// isPossibleID reports whether any history can have accepted id. Each resumption adds little to an epoch below maxRaisedEpoch.
+func isPossibleID(id message.ID) bool {
+	_, err := message.ParseSender(string(id.Sender))
+	return err == nil && id.Serial.Epoch < 2*maxRaisedEpoch && id.Serial.Sequence <= maxPossibleSequence
 }
 
 // corroborateEpoch returns the latest epoch, up to epoch, that one of members and another device have both reached, or 0.

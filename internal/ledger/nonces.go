@@ -22,7 +22,7 @@ const (
 	// nodeReports are what nodes report by themselves.
 	nodeReports
 	cancelledCalls
-	// publisherSteps are no results, but the keys that each Publish.PublisherID has reached.
+	// publisherSteps are no results, but the keys that each Publish.PublisherID has replayed.
 	publisherSteps
 	nonceClassCount
 )

@@ -52,13 +52,21 @@ func (s *state) recordCallResult(request *Request, err *Error) {
 	}
 }
 
-// checkCallTime refuses a request without a result if its result or its cancellation may have been evicted.
+// checkCallTime refuses a request without a result if its result or its cancellation may have been evicted, or its message purged.
 func (s *state) checkCallTime(request *Request) *Error {
 	class := s.getNonceClass(request)
-	if request.CallTime == 0 || class == cancelledCalls || request.CallTime > max(s.EvictedCallTimes[class], s.EvictedCallTimes[cancelledCalls]) ||
+	forgottenTime := max(s.EvictedCallTimes[class], s.EvictedCallTimes[cancelledCalls])
+	if publish := request.AsPublish(); publish != nil && s.senders[publish.Sender] != nil {
+		forgottenTime = max(forgottenTime, s.senders[publish.Sender].callTimes.purged)
+	}
+	if request.CallTime == 0 || class == cancelledCalls || request.CallTime > forgottenTime ||
 		request.AsPublish() != nil && s.findKey(computeKey(request)) != nil {
 		return nil
 	}
+	return s.newForgottenCallError(request)
+}
+
+func (s *stateCore) newForgottenCallError(request *Request) *Error {
 	return errorf(Gone, callIDParameter, "%s has the time %d, and site %s no longer has the results of calls that old; an earlier copy may have taken effect",
 		callIDParameter, request.CallTime, s.siteName)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/base/paging"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
@@ -51,7 +52,7 @@ func (s *state) checkPredecessor(request *Publish) *Error {
 	case s.findKey(predecessor) == nil:
 		return errorf(PreconditionFailed, "after", "after is %q, but sender %s has no accepted message with that Idempotency-Key", request.After, request.Sender)
 	case !s.hasPublisherReached(request, predecessor):
-		return errorf(PreconditionFailed, "after", "after is %q, but no publish of sender %s with that Idempotency-Key and this Kernwick-Publisher-Id has succeeded",
+		return errorf(PreconditionFailed, "after", "after is %q, but sender %s has that Idempotency-Key from another Kernwick-Publisher-Id; repeat that publish first",
 			request.After, request.Sender)
 	}
 	return nil
@@ -68,11 +69,14 @@ func (s *state) hasPublisherReached(request *Publish, key idempotencyKey) bool {
 	if request.PublisherID == 0 || !s.hasRevisedRules() {
 		return true
 	}
-	_, found := s.nonces.findResult(computeStepNonce(request, key))
-	return found
+	if _, isReplayed := s.nonces.findResult(computeStepNonce(request, key)); isReplayed {
+		return true
+	}
+	e := s.findKey(key)
+	return e != nil && (e.fingerprint^request.PublisherID)&s.getPublisherMask() == 0
 }
 
-// recordPublisherStep follows the acceptance or the replay of request, whose key is key.
+// recordPublisherStep follows the replay of request, whose key is key.
 func (s *state) recordPublisherStep(request *Publish, key idempotencyKey) {
 	if !s.hasPublisherReached(request, key) && (request.After == "" || s.hasPublisherReached(request, computePredecessorKey(request))) {
 		s.nonces.addResult(nonceResult{Nonce: computeStepNonce(request, key), Class: publisherSteps})
@@ -89,6 +93,7 @@ func (r *Replica) submitPublish(now monotonic.Time, request *Request, c *call) *
 		predecessor := computePredecessorKey(publish)
 		isExpected := order.proposedCounts[predecessor] == 0 && !order.rejected.containsKey(now, predecessor)
 		isReached := func(key idempotencyKey) bool {
+			defer paging.Recover()
 			return r.state.mayHaveKey(key) && r.state.hasPublisherReached(publish, key)
 		}
 		if isExpected && !isReached(predecessor) && !isReached(computeKey(request)) {

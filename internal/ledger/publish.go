@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/model/codec"
@@ -47,15 +48,24 @@ func computeFingerprint(request *Publish) uint64 {
 	return binary.LittleEndian.Uint64(digest[:])
 }
 
+// getPublisherMask returns the bits of entry.fingerprint that come from Publish.PublisherID instead of computeFingerprint.
+func (s *siteTable) getPublisherMask() uint64 {
+	if !s.hasRevisedRules() {
+		return 0
+	}
+	return math.MaxUint32
+}
+
 func (s *state) publishMessage(envelope *Request, limit capacity, fullSites []string) result {
 	request := envelope.AsPublish()
 	key, fingerprint := computeKey(envelope), computeFingerprint(request)
 	if known := s.findKey(key); known != nil {
-		if known.fingerprint != fingerprint || known.header.Digest != request.Digest {
+		if (known.fingerprint^fingerprint)&^s.getPublisherMask() != 0 || known.header.Digest != request.Digest {
 			return result{err: errorf(Invalid, "Idempotency-Key", "Idempotency-Key %q belongs to message %s, which has other content or parameters",
 				request.IdempotencyKey, known.getID())}
 		}
 		s.recordPublisherStep(request, key)
+		s.recordReplayedCall(known, envelope)
 		return result{entry: known, isReplay: request.IdempotencyKey != ""}
 	}
 	if err := s.checkPredecessor(request); err != nil {
@@ -69,9 +79,9 @@ func (s *state) publishMessage(envelope *Request, limit capacity, fullSites []st
 		s.checkCapacity(request, limit), s.checkFullSites(request, targets, fullSites)); err != nil {
 		return result{err: err}
 	}
-	e := s.acceptMessage(request, targets, key, fingerprint)
+	e := s.acceptMessage(request, targets, key, fingerprint&^s.getPublisherMask()|request.PublisherID&s.getPublisherMask())
 	s.recordPublish(e, envelope)
-	s.recordPublisherStep(request, key)
+	s.recordAcceptedCall(e, envelope.CallTime)
 	return result{entry: e}
 }
 

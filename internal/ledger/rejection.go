@@ -19,6 +19,9 @@ func (s *state) applyRejection(request *Request, rejection *Error) result {
 	if _, isKnown := s.nonces.findResult(request.Nonce); isKnown || request.AsPublish() != nil && s.findKey(computeKey(request)) != nil {
 		return s.applyRequestOnce(&command{Request: request})
 	}
+	if err := s.checkCallTime(request); err != nil {
+		return result{err: err}
+	}
 	s.recordCallResult(request, rejection)
 	return result{err: rejection}
 }

@@ -332,6 +332,10 @@ func (r *restorer) readSender(reader *codec.Reader) {
 		origin.subjects[subject] = message.ReadSerial(reader)
 	}
 	r.state.subjectCount += len(origin.subjects)
+	if afterMarker := *reader; afterMarker.Len() > 0 && afterMarker.Uint() == 0 {
+		*reader = afterMarker
+		origin.callTimes = readCallTimes(reader)
+	}
 	for reader.Len() > 0 {
 		origin.closures = append(origin.closures, closure{entry: r.readEntryNumber(reader), confirmed: readLevelSets(reader)})
 	}

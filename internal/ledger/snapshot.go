@@ -88,6 +88,7 @@ func (s *state) captureSnapshot() *snapshotView {
 	for _, origin := range s.listSenders() {
 		view.senders = append(view.senders, sender{
 			name: origin.name, lastSequence: origin.lastSequence, subjects: maps.Clone(origin.subjects), closures: slices.Clone(origin.closures),
+			callTimes: origin.callTimes.cloneTimes(),
 		})
 	}
 	return view
@@ -218,6 +219,10 @@ func (s *sender) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(codec.AppendBytes(buffer, s.name), s.lastSequence), len(s.subjects))
 	for _, subject := range slices.Sorted(maps.Keys(s.subjects)) {
 		buffer = s.subjects[subject].Append(codec.AppendBytes(buffer, subject))
+	}
+	if s.callTimes.purged != 0 || len(s.callTimes.periods) > 0 {
+		// No message has the number 0, so it marks this field.
+		buffer = s.callTimes.appendTo(codec.AppendUint(buffer, 0))
 	}
 	for i := range s.closures {
 		buffer = s.closures[i].confirmed.appendTo(codec.AppendUint(buffer, s.closures[i].entry.number))

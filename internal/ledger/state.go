@@ -162,8 +162,9 @@ type sender struct {
 	// subjects maps a subject to its latest message, which may be purged.
 	subjects map[string]message.Serial
 	// closures has the latest message on each subject that is a zone, until it expires.
-	closures []closure
-	streams  map[*site]*stream
+	closures  []closure
+	streams   map[*site]*stream
+	callTimes callTimes
 }
 
 // stateConfig is what a state needs from its replica. Nothing replicated depends on cacheBytes.
