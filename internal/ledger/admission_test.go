@@ -134,7 +134,23 @@ func TestSilentTargetsCauseNoRefusal(t *testing.T) {
 
 func TestUsualLoadIsAdmittedHoweverLateDevicesAre(t *testing.T) {
 	results := newLoadedSite(t, 0).runLoad(10*time.Second, publishRates{2 * deliveryCapacity, 80, 1})
+	expectEqual(t, "refusals of normal and bulk publishes", []int{0, 0}, results.refusedCounts[message.Normal:])
+	if latency := results.maxLatencies[message.Normal]; latency <= maxDeliveryQueueingDelays[message.Normal] {
+		t.Errorf("the devices were only %v late, which is no congestion", latency)
+	}
+}
+
+func TestUsualLoadIsAdmittedWhileDevicesAreFiveSecondsLate(t *testing.T) {
+	s := newLoadedSite(t, 0)
+	s.runLoad(time.Second, publishRates{10, 80, 1})
+	for range 5 * deliveryCapacity {
+		s.startPublish(s.waitForLeader(), message.Safety)
+	}
+	results := s.runLoad(10*time.Second, publishRates{0, 80, 1})
 	expectEqual(t, "refusals", [3]int{}, results.refusedCounts)
+	if latency := results.maxLatencies[message.Normal]; latency < 4900*time.Millisecond {
+		t.Errorf("the devices were only %v late", latency)
+	}
 }
 
 // fillQueue leaves about a second of normal publishes waiting.
