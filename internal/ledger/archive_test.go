@@ -242,7 +242,7 @@ func (m *archiveModel) checkMessage(t *rapid.T, expected *modelMessage) {
 	}
 	describe := func(f *fixture) *Response {
 		described := &Response{Status: f.mustGetStatus(expected.id)}
-		described.Clearance, _ = f.readClearance(&ClearanceQuery{ID: expected.id, Zone: "z0"}, upperTime(f.elapsed))
+		described.Clearance, _ = f.readLateClearance(&ClearanceQuery{ID: expected.id, Zone: "z0"}, upperTime(f.elapsed))
 		// Beyond their bounds, the searches for blockers end with different ones.
 		if len(m.archiving.senders[expected.id.Sender].spans) > maxBlockerPageCount || len(described.Status.BlockedBy) == maxBlockerCount {
 			described.Status.BlockedBy = nil

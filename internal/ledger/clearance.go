@@ -14,11 +14,10 @@ import (
 
 // evaluateClearance also returns when the result may change although the state does not. It fails only for a message.
 func (r *Replica) evaluateClearance(now monotonic.Time, query *ClearanceQuery) (clearance *Clearance, changeAt monotonic.Time, err *Error) {
-	changeAt = monotonic.Never
 	if query.isOfZone() {
 		clearance, changeAt = r.state.readZoneClearance(query.Zone, query.Level, now, r.clock.getUpper(now))
-	} else if clearance, err = r.state.readClearance(query, r.clock.getUpper(now)); err != nil {
-		return nil, changeAt, err
+	} else if clearance, changeAt, err = r.state.readClearance(query, now, r.clock.getUpper(now)); err != nil {
+		return nil, monotonic.Never, err
 	}
 	if clearance.Clear && r.isAwaitingWitnesses(now) {
 		clearance.deny(CausePositionsStale)
@@ -33,27 +32,56 @@ func (r *Replica) evaluateClearance(now monotonic.Time, query *ClearanceQuery) (
 	return clearance, changeAt, nil
 }
 
-// readClearance evaluates a clearance of a message at now. If the zone is clear, ValidFor ends no later than the retention.
-func (s *state) readClearance(query *ClearanceQuery, now upperTime) (*Clearance, *Error) {
+// readClearance evaluates a clearance of a message at one instant, which is now on this replica's clock and upper in ledger time.
+// nextDeadline is when a robot next stops blocking without a receipt, or Never. If the zone is clear, ValidFor ends no later than the retention.
+func (s *state) readClearance(query *ClearanceQuery, now monotonic.Time, upper upperTime) (clearance *Clearance, nextDeadline monotonic.Time, err *Error) {
+	nextDeadline = monotonic.Never
 	e, err := s.findEntry(query.ID)
 	if err != nil {
-		return nil, err
+		return nil, nextDeadline, err
 	}
 	if undeclared := s.own.getRoster().CheckZonesDeclared([]string{query.Zone}); undeclared != nil {
-		return nil, newError(Invalid, "zone", undeclared)
+		return nil, nextDeadline, newError(Invalid, "zone", undeclared)
 	}
-	evidence := s.collectEvidence(e, query.Level)
-	clearance := s.evaluateRobots(query.Zone, now, nil, func(robot memberset.Index) Cause {
-		if s.members.states[robot].hasWithdrawn(e) {
-			return CauseRefused
+	evidence, messageCause := s.collectEvidence(e, query.Level), s.findMessageCause(e, query.Zone, upper)
+	var targetsOutside memberset.Set
+	if messageCause == "" && s.isUpgraded() {
+		targetsOutside = evidence.targets.Difference(s.members.byZone[query.Zone])
+	}
+	// As for a zone, a target outside blocks while it may be fresh without e, and for good if it has refused e.
+	var siteWideRobots, provisionalRobots memberset.Set
+	awaitDeadline := func(robot memberset.Index, deadline monotonic.Time) (isWaiting bool) {
+		if now >= deadline {
+			return false
 		}
-		return evidence.findRobotCause(robot)
-	})
-	clearance.deny(s.findMessageCause(e, query.Zone, now))
-	if clearance.Clear {
-		clearance.ValidFor = min(clearance.ValidFor, time.Duration(e.clearableUntil-now))
+		nextDeadline = min(nextDeadline, deadline)
+		if deadline.Sub(now) <= duplicateDetectionTime {
+			provisionalRobots.Add(robot)
+		}
+		return true
 	}
-	return clearance, nil
+	for robot := range targetsOutside.Intersection(s.selectRobots()).All() {
+		hasRefused := s.members.states[robot].hasWithdrawn(e) || evidence.receipts.findRefusal(robot) != nil
+		if hasRefused || awaitDeadline(robot, s.computeMotionDeadline(evidence.appliedAt, robot)) {
+			siteWideRobots.Add(robot)
+		}
+	}
+	clearance = s.evaluateRobots(query.Zone, upper, siteWideRobots, func(robot memberset.Index) (cause Cause, isProvisional bool) {
+		if s.members.states[robot].hasWithdrawn(e) {
+			return CauseRefused, false
+		}
+		cause = evidence.findRobotCause(robot)
+		if timeout := s.computePredecessorTimeout(robot, upper); cause == "" && timeout > 0 &&
+			awaitDeadline(robot, min(now.Add(timeout), s.computeMotionDeadline(evidence.appliedAt, robot))) {
+			cause = CauseRestarted
+		}
+		return cause, provisionalRobots.Contains(robot)
+	})
+	clearance.deny(messageCause)
+	if clearance.Clear {
+		clearance.ValidFor = min(clearance.ValidFor, time.Duration(e.clearableUntil-upper))
+	}
+	return clearance, nextDeadline, nil
 }
 
 // findMessageCause returns why e cannot clear zone whatever the robots have confirmed, or "".
@@ -97,6 +125,8 @@ type clearanceEvidence struct {
 	receipts  *receipts
 	confirmed levelSets
 	level     Level
+	// appliedAt is closure.appliedAt, or zero if the message can clear no zone.
+	appliedAt monotonic.Time
 }
 
 func (s *recentMessages) collectEvidence(e *entry, level Level) clearanceEvidence {
@@ -108,7 +138,7 @@ func (s *recentMessages) collectEvidence(e *entry, level Level) clearanceEvidenc
 	evidence.targets, evidence.receipts = local.record.Targets, local.receipts
 	origin := s.senders[e.header.Sender]
 	if index := origin.searchClosure(e); index >= 0 {
-		evidence.confirmed = origin.closures[index].confirmed
+		evidence.confirmed, evidence.appliedAt = origin.closures[index].confirmed, origin.closures[index].appliedAt
 	} else {
 		// The message has a cause of its own, so the receipts only keep the list of robots informative.
 		evidence.confirmed = levelSets{local.receipts.getDelivered(evidence.targets), local.receipts.getApplied(evidence.targets)}

@@ -21,10 +21,13 @@ func (s *memberRegistry) selectRobots() memberset.Set {
 	return robots
 }
 
+// causeFinder returns why the confirmation of a robot is lacking. A provisional cause ends within duplicateDetectionTime.
+type causeFinder func(memberset.Index) (cause Cause, isProvisional bool)
+
 // evaluateRobots returns the clearance of zone as far as the robots decide it. For each robot in the zone or
 // among siteWideRobots whose position and identity are in order, findCause says why its confirmation is lacking, or returns "" or causeStopped.
 // If the zone is clear, ValidFor ends no later than each position and each override in use.
-func (s *memberRegistry) evaluateRobots(zone string, now upperTime, siteWideRobots memberset.Set, findCause func(memberset.Index) Cause) *Clearance {
+func (s *memberRegistry) evaluateRobots(zone string, now upperTime, siteWideRobots memberset.Set, findCause causeFinder) *Clearance {
 	robots := s.selectRobots()
 	inZone := robots.Intersection(s.members.byZone[zone])
 	clearance := &Clearance{Total: inZone.Len(), Robots: inZone, ValidFor: MaxClearanceValidity}
@@ -73,7 +76,7 @@ func (s *memberRegistry) findPositionCause(robot memberset.Index, now upperTime)
 }
 
 // findCauseInZone returns why a robot blocks its zone, or "". A provisional cause ends within duplicateDetectionTime.
-func (s *memberRegistry) findCauseInZone(robot memberset.Index, now upperTime, findCause func(memberset.Index) Cause) (cause Cause, isProvisional bool) {
+func (s *memberRegistry) findCauseInZone(robot memberset.Index, now upperTime, findCause causeFinder) (cause Cause, isProvisional bool) {
 	member := &s.members.states[robot]
 	switch {
 	case s.own.index.Removed().Contains(robot):
@@ -81,13 +84,13 @@ func (s *memberRegistry) findCauseInZone(robot memberset.Index, now upperTime, f
 	case member.Duplicate != nil:
 		return CauseDuplicate, false
 	}
-	switch cause = findCause(robot); {
+	switch cause, isProvisional = findCause(robot); {
 	case cause == causeStopped:
 		return "", false
 	case cause == "" && member.mayHaveUndetectedDuplicate(now):
 		return CauseRestarted, true
 	default:
-		return cause, false
+		return cause, isProvisional
 	}
 }
 

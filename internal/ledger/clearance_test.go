@@ -23,9 +23,15 @@ func describeClearance(clearance *Clearance) string {
 	return strings.TrimSpace(strings.Join(parts, " "))
 }
 
+// readLateClearance reads the clearance of a message once every robot that lacks the message is stale.
+func (f *fixture) readLateClearance(query *ClearanceQuery, upper upperTime) (*Clearance, *Error) {
+	clearance, _, err := f.readClearance(query, f.appliedAt.Add(time.Hour), upper)
+	return clearance, err
+}
+
 func (f *fixture) expectClearance(query ClearanceQuery, expected string) *Clearance {
 	f.t.Helper()
-	clearance, err := f.readClearance(&query, upperTime(f.elapsed))
+	clearance, err := f.readLateClearance(&query, upperTime(f.elapsed))
 	if err != nil {
 		f.t.Fatalf("read clearance: %v", err)
 	}
@@ -106,7 +112,7 @@ func TestClearanceNeedsTheLatestRetainedMessageOnTheZone(t *testing.T) {
 	f, query := newClearFixture(t)
 	f.expectClearance(ClearanceQuery{ID: query.ID, Zone: "empty"}, "subject_mismatch")
 	f.expectClearance(ClearanceQuery{ID: f.mustPublish(newClosure("empty")), Zone: "empty"}, "clear")
-	_, err := f.readClearance(&ClearanceQuery{ID: query.ID, Zone: "z9"}, 0)
+	_, err := f.readLateClearance(&ClearanceQuery{ID: query.ID, Zone: "z9"}, 0)
 	expectError(t, err, Invalid, "zone")
 
 	f.elapsed = time.Minute - time.Millisecond

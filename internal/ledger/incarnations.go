@@ -24,11 +24,6 @@ func (s *state) registerIncarnation(request *Register) result {
 		} else if s.isUpgraded() {
 			s.trackOriginal(member, incarnation, request.Address)
 		}
-		if s.hasRevisedRules() && member.IsUnreachable && !member.mayHaveUndetectedDuplicate(s.Stamp.Upper) {
-			member.TakeoverAge += s.Stamp.Upper - member.RegisteredAt
-		} else {
-			member.TakeoverAge = 0
-		}
 		s.setIncarnation(request.Member, incarnation, request.Nonce)
 		member.Capabilities, member.RegisteredEpoch = &request.Capabilities, s.Epoch
 		s.registerGuarantee(request.Member)

@@ -97,6 +97,7 @@ func (m machine) installState(now monotonic.Time, decoded *restoredState) {
 	replaced, restored := m.state, decoded.finishRestore()
 	m.state, m.clock.id = restored, 0
 	restored.zones.setAppliedAt(now)
+	restored.setClosuresAppliedAt(now)
 	m.clock.observeStamp(now, &replaced.Stamp, &restored.Stamp)
 	for _, target := range slices.Concat(restored.sites, replaced.sites) {
 		m.handleFeedChange(target.name)

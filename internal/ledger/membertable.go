@@ -56,8 +56,6 @@ type memberState struct {
 	Withdrawals []uint64 `cbor:"19,keyasint,omitempty"`
 	// HasRoamed means that the start Incarnation was heard from another address than Address, which a copy may then have.
 	HasRoamed bool `cbor:"20,keyasint,omitempty"`
-	// TakeoverAge runs to RegisteredAt from the last registration that may have cut off a running start. One from the address of an unreachable start cannot.
-	TakeoverAge upperTime `cbor:"21,keyasint,omitempty"`
 	// IsUnreachable is the state in the last connection event of the audit log.
 	IsUnreachable bool `cbor:"30,keyasint,omitempty"`
 }

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 )
@@ -15,6 +16,8 @@ type closure struct {
 	// confirmed has, for each level, the targets in the own site that have
 	// confirmed the message with their current incarnation. The sets are immutable.
 	confirmed levelSets
+	// appliedAt is a time on this replica's clock that is not before the commit of entry.
+	appliedAt monotonic.Time
 }
 
 func (c *closure) isCoveredBy(fact *receipt.Fact) bool {
@@ -29,7 +32,16 @@ func (s *sender) searchClosure(e *entry) int {
 // trackClosure starts to record confirmations of e if its subject is a zone.
 func (s *siteTable) trackClosure(origin *sender, e *entry) {
 	if !e.progress.isExpired() && !e.isZoneMessage() && slices.Contains(s.own.getRoster().Zones, e.header.Subject) && origin.searchClosure(e) < 0 {
-		origin.closures = append(origin.closures, closure{entry: e})
+		origin.closures = append(origin.closures, closure{entry: e, appliedAt: s.appliedAt})
+	}
+}
+
+// setClosuresAppliedAt follows a restore, after which this replica knows only that everything was committed before now.
+func (s *recentMessages) setClosuresAppliedAt(now monotonic.Time) {
+	for _, origin := range s.senders {
+		for i := range origin.closures {
+			origin.closures[i].appliedAt = now
+		}
 	}
 }
 

@@ -117,10 +117,10 @@ func TestUnresolvedSitePreventsMessageClearance(t *testing.T) {
 		f := newMultiSiteFixture(t, 2)
 		id := f.mustPublish(newPublish("class=robot,zone=z0", func(p *Publish) { p.Priority, p.Subject = message.Safety, "z0" }))
 		f.mergeFacts("s00", newFact(id, receipt.Delivered, 1, allRobots...))
-		clearance, _ := f.readClearance(&ClearanceQuery{ID: id, Zone: "z0"}, 0)
+		clearance, _ := f.readLateClearance(&ClearanceQuery{ID: id, Zone: "z0"}, 0)
 		expectEqual(t, "unresolved", "false unresolved_sites", fmt.Sprint(clearance.Clear, " ", clearance.Cause))
 		f.freezeSite(id, "s01", required, required)
-		clearance, _ = f.readClearance(&ClearanceQuery{ID: id, Zone: "z0"}, 0)
+		clearance, _ = f.readLateClearance(&ClearanceQuery{ID: id, Zone: "z0"}, 0)
 		expectEqual(t, "frozen", fmt.Sprint(expected == "", expected), fmt.Sprint(clearance.Clear, clearance.Cause))
 	}
 }

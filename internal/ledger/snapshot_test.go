@@ -50,7 +50,7 @@ func drawStep(t *rapid.T, lastSequence uint64) func(*fixture) {
 func (f *fixture) describeAllMessages() (descriptions []Response) {
 	for _, e := range f.entries {
 		peers, _ := f.listPeers(&PeersQuery{ID: e.getID()})
-		clearance, _ := f.readClearance(&ClearanceQuery{ID: e.getID(), Zone: "z0"}, upperTime(f.elapsed))
+		clearance, _ := f.readLateClearance(&ClearanceQuery{ID: e.getID(), Zone: "z0"}, upperTime(f.elapsed))
 		descriptions = append(descriptions, Response{Status: f.getStatus(e), Peers: peers, Clearance: clearance})
 	}
 	return descriptions

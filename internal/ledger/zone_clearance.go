@@ -25,7 +25,7 @@ func (s *zoneRegistry) readZoneClearance(name string, level Level, now monotonic
 		}
 	}
 	var stopped []BlockingRobot
-	clearance = s.evaluateRobots(name, upper, siteWideRobots, func(index memberset.Index) Cause {
+	findCause := func(index memberset.Index) Cause {
 		var cause Cause
 		if readers.Contains(index) {
 			cause = s.findStateCause(z, index, level)
@@ -51,7 +51,8 @@ func (s *zoneRegistry) readZoneClearance(name string, level Level, now monotonic
 		}
 		stopped = append(stopped, BlockingRobot{Name: s.own.getRoster().Members[index].Name, Index: index, Cause: cmp.Or(cause, CauseRestarted)})
 		return causeStopped
-	})
+	}
+	clearance = s.evaluateRobots(name, upper, siteWideRobots, func(index memberset.Index) (Cause, bool) { return findCause(index), false })
 	clearance.Zone, clearance.Stopped = name, stopped
 	for i := range z.Closures {
 		closure := &z.Closures[i]

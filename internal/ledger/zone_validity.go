@@ -34,8 +34,13 @@ func (s *zoneRegistry) computeValidityEnd(committedAt monotonic.Time, index memb
 }
 
 // computeEntryDeadline returns the time, on this replica's clock, until which a robot without the closure of z may drive into it.
-// That includes the braking time of any guarantee, even one that does not apply.
 func (s *zoneRegistry) computeEntryDeadline(z *zone, index memberset.Index) monotonic.Time {
+	return s.computeMotionDeadline(max(s.findAnnouncementTime(z, index), s.zones.recipientsChangedAt), index)
+}
+
+// computeMotionDeadline returns the time, on this replica's clock, until which a robot may move without a closure from committedAt.
+// That includes the braking time of any guarantee, even one that does not apply.
+func (s *zoneRegistry) computeMotionDeadline(committedAt monotonic.Time, index memberset.Index) monotonic.Time {
 	if s.members.states[index].Incarnation == 0 && s.History.LossEpoch == 0 {
 		return 0 // It has never been ready.
 	}
@@ -45,7 +50,7 @@ func (s *zoneRegistry) computeEntryDeadline(z *zone, index memberset.Index) mono
 			brakingTime = max(brakingTime, guarantee.BrakingTime)
 		}
 	}
-	return s.computeValidityEnd(max(s.findAnnouncementTime(z, index), s.zones.recipientsChangedAt), index, brakingTime)
+	return s.computeValidityEnd(committedAt, index, brakingTime)
 }
 
 // findAnnouncementTime returns since when the closure of z has existed in a form that a robot can read.
@@ -87,5 +92,5 @@ func (s *zoneRegistry) computePredecessorTimeout(index memberset.Index, upper up
 		return 0
 	}
 	maxStaleness := max(s.getLongestMaxStaleness(index), s.zones.getRobot(index).EarlierMaxStaleness)
-	return time.Duration(member.RegisteredAt-member.TakeoverAge-upper) + addClockMargin(maxStaleness)
+	return time.Duration(member.RegisteredAt-upper) + addClockMargin(maxStaleness)
 }

@@ -129,15 +129,15 @@ var defects = []defect{
 		name: "stale clearance read", scenario: "devices.yaml", expectedRule: checker.RuleFalseClearance,
 		replacements: []replacement{{"internal/ledger/clearance.go", "func (s *state) readClearance(", `
 			var clearAnswers = map[ClearanceQuery]Clearance{}
-			func (s *state) readClearance(query *ClearanceQuery, now upperTime) (*Clearance, *Error) {
+			func (s *state) readClearance(query *ClearanceQuery, now monotonic.Time, upper upperTime) (*Clearance, monotonic.Time, *Error) {
 				if cached, found := clearAnswers[*query]; found {
-					return &cached, nil
+					return &cached, monotonic.Never, nil
 				}
-				clearance, err := s.readCurrentClearance(query, now)
+				clearance, nextDeadline, err := s.readCurrentClearance(query, now, upper)
 				if err == nil && clearance.Clear {
 					clearAnswers[*query] = *clearance
 				}
-				return clearance, err
+				return clearance, nextDeadline, err
 			}
 			func (s *state) readCurrentClearance(`}},
 	},
