@@ -88,7 +88,7 @@ func TestClearAnswerIsRecordedEvenIfTheLeaderIsLostAtOnce(t *testing.T) {
 	for _, isWatch := range []bool{false, true} {
 		c := newTestCluster(t, Limits{})
 		id := c.mustCall(&Request{Operation: newClosure("z0")}).Status.ID
-		c.confirmDelivery(id, robot0, robot2)
+		c.confirmDelivery(id, allRobots...)
 		c.runFor(time.Second)
 		leader, isAnswered := c.waitForLeader(), false
 		leader.replica.Submit(leader.getTime(), &Request{Caller: "door", Operation: &ClearanceQuery{ID: id, Zone: "z0", Watch: isWatch}}, func(response *Response) {
@@ -104,6 +104,7 @@ func TestClearAnswerIsRecordedEvenIfTheLeaderIsLostAtOnce(t *testing.T) {
 func TestWatchRecordsChangesAndNoHeartbeats(t *testing.T) {
 	c := newTestCluster(t, Limits{})
 	id := c.mustCall(&Request{Operation: newClosure("z0")}).Status.ID
+	c.runFor(3 * time.Second) // The robots outside the zone no longer block.
 	c.callLeader(&Request{Operation: &ClearanceQuery{ID: id, Zone: "z0", Watch: true}})
 	for _, change := range []func(){
 		func() { c.confirmDelivery(id, robot0, robot1) },

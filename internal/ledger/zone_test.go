@@ -378,6 +378,7 @@ func TestFreshPositionsDoNotEndTheWaitForWitnesses(t *testing.T) {
 	c.confirmOutsideZone(stateSender)
 	c.confirmLatestMessage(stateSender, 1, robot0, robot2)
 	messageQuery := c.publishConfirmedClosure()
+	c.mergeFact(newFact(messageQuery.ID, receipt.Delivered, 1, robot1, robot3))
 	c.restartFromDisks(func(node *testNode) *store.MemFS { return node.disk.Clone() })
 	c.mustCall(newReport("feed", getInitialPositions()))
 	for _, query := range []ClearanceQuery{*zoneQuery, *messageQuery} {

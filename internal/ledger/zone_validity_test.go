@@ -118,5 +118,7 @@ func TestCopyThatRestartsStillWaitsUntilTheOriginalHasNoValidState(t *testing.T)
 	c.confirmLatestMessage(stateSender, clone, robot0)
 	c.expectClearance(zoneQuery, "robot-0:restarted")
 	c.runFor(52 * time.Second)
+	c.expectClearance(zoneQuery, "robot-0:restarted")
+	c.runFor(10 * time.Second)
 	c.expectClearance(zoneQuery, "clear")
 }

@@ -37,6 +37,8 @@ func TestReturningRobotHasTheStateWithoutTheMissedChanges(t *testing.T) {
 	f.mustCall("s00", ledger.Request{Operation: &ledger.CloseZone{Zone: "z00", Holder: "door"}})
 	// A robot that was only paused may use a recent earlier state, but never beyond max_staleness after the closure.
 	stopAt := map[string]time.Duration{robot1: f.Now() + zonestate.DefaultMaxStaleness}
+	// The earlier start of a restarted robot may be another machine, so the robot blocks until that one has no valid state.
+	blocksUntil := map[string]time.Duration{robot2: f.Now() + zonestate.DefaultMaxStaleness*102/100 + 4*pollInterval}
 	for index, name := range []string{robot1, robot2, robot3} {
 		returns[index]()
 		returnedAt := f.Now()
@@ -47,11 +49,15 @@ func TestReturningRobotHasTheStateWithoutTheMissedChanges(t *testing.T) {
 			}
 			return zones.ValidFor > 0
 		}
-		blockedFor := f.waitUntil(time.Second, name+" no longer blocks", func() bool {
+		if blocksUntil[name] != 0 {
+			f.waitUntil(time.Second, name+" is current", isCurrent)
+		}
+		f.waitUntil(max(returnedAt+time.Second, blocksUntil[name])-f.Now(), name+" no longer blocks", func() bool {
 			isCurrent()
 			blocking := f.mustCall("s00", ledger.Request{Operation: &ledger.ClearanceQuery{Zone: "z00"}}).Clearance.Blocking
 			return !slices.ContainsFunc(blocking, func(robot ledger.BlockingRobot) bool { return robot.Name == name })
 		})
+		blockedFor := f.Now() - returnedAt
 		f.waitUntil(isolationLimit, name+" is current", isCurrent)
 		t.Logf("%s blocked for %v, and was current after %v", name, blockedFor, f.Now()-returnedAt)
 	}
