@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -13,9 +14,11 @@ import (
 
 const callTimePrefix = "unixms."
 
-// newCallID includes the time, by which a ledger refuses a copy that is delayed beyond its memory of results.
-func newCallID() string {
-	return fmt.Sprintf("%s%d.%s", callTimePrefix, max(time.Now().UnixMilli(), 0), rand.Text())
+// newCallID includes the time, by which a ledger refuses a copy that is delayed beyond its memory of results, or beyond a later change.
+func newCallID() string { return newCallIDAt(uint64(max(time.Now().UnixMilli(), 0))) }
+
+func newCallIDAt(callTime uint64) string {
+	return fmt.Sprintf("%s%d.%s", callTimePrefix, callTime, rand.Text())
 }
 
 // ParseCallTime returns the Unix milliseconds in a call ID of the form unixms.MILLISECONDS.RANDOM, or 0 for any other ID.
@@ -33,16 +36,22 @@ func isCallTooOld(err error) bool {
 	return found && problem.Status == http.StatusGone && problem.Parameter == CallIDHeader
 }
 
-// fetchChange is fetchBody for a change. isUnresolved means that a copy may yet take effect.
-// If the only copy was too old, this machine's clock is behind, and an ID without a time is used instead.
+// maxCallTimeRetryCount bounds the repetitions of a call that other changes keep overtaking.
+const maxCallTimeRetryCount = 256
+
+// fetchChange is fetchBody for a change. isUnresolved means that a copy may yet take effect. If no copy has taken effect because
+// of the time in its ID, this machine's clock is behind or another change has overtaken it, and it is repeated with the ledger's time.
 func (c *Client) fetchChange(ctx context.Context, change *request) (body []byte, isUnresolved bool, err error) {
-	body, isUnresolved, err = c.fetchBody(ctx, change)
-	switch {
-	case !isCallTooOld(err):
-		return body, isUnresolved, err
-	case len(change.unknownCopies) > 0:
-		return nil, false, change.wrapUnknownOutcome(err)
+	hasEarlierCall := slices.Contains(change.unknownCopies, earlierCallIndex)
+	for retryCount := 0; ; retryCount++ {
+		body, isUnresolved, err = c.fetchBody(ctx, change)
+		problem, isProblem := errors.AsType[*Problem](err)
+		switch {
+		case isCallTooOld(err) && len(change.unknownCopies) > 0:
+			return nil, false, change.wrapUnknownOutcome(err)
+		case !isProblem || problem.CallTime == 0 || isUnresolved || hasEarlierCall || retryCount == maxCallTimeRetryCount:
+			return body, isUnresolved, err
+		}
+		change.callID, change.unknownCopies = newCallIDAt(problem.CallTime), nil
 	}
-	change.callID = rand.Text()
-	return c.fetchBody(ctx, change)
 }

@@ -6,12 +6,12 @@ import (
 	"testing"
 )
 
-func TestTooOldCallIsRepeatedWithoutATimeUnlessItMayHaveTakenEffect(t *testing.T) {
+func TestTooOldCallIsRepeatedWithTheLedgersTimeUnlessItMayHaveTakenEffect(t *testing.T) {
 	client := startGateways(t, func(writer http.ResponseWriter, request *http.Request) {
-		if ParseCallTime(request.Header.Get(CallIDHeader)) == 0 {
+		if ParseCallTime(request.Header.Get(CallIDHeader)) == 9e12 {
 			respondWith(http.StatusNotFound, `{"detail": "executed", "final": true}`)(writer, request)
 		} else {
-			respondWith(http.StatusGone, `{"detail": "too old", "parameter": "Kernwick-Call-Id", "final": true}`)(writer, request)
+			respondWith(http.StatusGone, `{"detail": "too old", "parameter": "Kernwick-Call-Id", "final": true, "call_time": 9000000000000}`)(writer, request)
 		}
 	})
 	if _, err := client.Publish(t.Context(), Publication{Sender: "s00/a"}); GetStatusCode(err) != http.StatusNotFound {

@@ -81,8 +81,10 @@ func (s *state) enrollMembers(batch *EnrollBatch, issuedAt upperTime) (added []*
 	}
 	next := s.own.getRoster().CloneNextVersion()
 	firstIndex := len(next.Members)
-	for _, request := range added {
+	minCallTimes := make([]uint64, len(added))
+	for offset, request := range added {
 		next.Members = append(next.Members, request.toMember())
+		minCallTimes[offset] = s.computeMinCallTime(request)
 	}
 	if err := s.growRoster(next); err != nil {
 		return nil, err
@@ -90,6 +92,7 @@ func (s *state) enrollMembers(batch *EnrollBatch, issuedAt upperTime) (added []*
 	for offset, request := range added {
 		index := memberset.Index(firstIndex + offset)
 		s.members.setZones(index, request.Zones)
+		s.members.states[index].MinCallTime = minCallTimes[offset]
 		if s.isUpgraded() {
 			s.members.states[index].Report = positionReport{IssuedAt: issuedAt, Deadline: issuedAt + upperTime(DefaultPositionTTL)}
 		}

@@ -48,6 +48,8 @@ type Error struct {
 	Parameter string
 	// Detail is a complete message that names the parameter and its value.
 	Detail string
+	// CallTime, if set, is the Request.CallTime with which a client that still waits can repeat the call.
+	CallTime uint64 `cbor:",omitempty"`
 }
 
 func (e *Error) Error() string { return e.Detail }

@@ -46,4 +46,7 @@ func (s *memberRegistry) endImmobilization(index memberset.Index, reason string)
 		s.recordEvent(audit.Event{Kind: audit.KindImmobilize, Members: memberset.Of(index), Detail: reason})
 	}
 	member.Immobilization = nil
+	if s.hasRevisedRules() {
+		member.ActiveAt = s.Stamp.Wall
+	}
 }

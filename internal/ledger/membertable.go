@@ -56,6 +56,10 @@ type memberState struct {
 	Withdrawals []uint64 `cbor:"19,keyasint,omitempty"`
 	// HasRoamed means that the start Incarnation was heard from another address than Address, which a copy may then have.
 	HasRoamed bool `cbor:"20,keyasint,omitempty"`
+	// MinCallTime is the lowest Request.CallTime with which a call may change the member, or enroll its name again.
+	MinCallTime uint64 `cbor:"40,keyasint,omitempty"`
+	// ActiveAt is the time of the last start or change of zone, which contradicts an earlier statement of immobilization.
+	ActiveAt wallTime `cbor:"41,keyasint,omitempty"`
 	// IsUnreachable is the state in the last connection event of the audit log.
 	IsUnreachable bool `cbor:"30,keyasint,omitempty"`
 }

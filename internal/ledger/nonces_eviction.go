@@ -1,9 +1,6 @@
 package ledger
 
-import (
-	"maps"
-	"time"
-)
+import "maps"
 
 // The table of nonces is bounded, so an unknown call may be the delayed copy of an evicted one. The state keeps the
 // highest call time that has been evicted, and refuses an unknown call that is not newer.
@@ -26,13 +23,16 @@ func (s *siteTable) computeClosureSalt() uint64 {
 
 // recordCallResult makes err the result of every later copy of request.
 func (s *state) recordCallResult(request *Request, err *Error) {
+	if err == nil {
+		s.raiseMinCallTimes(request)
+	}
 	if request.Nonce == 0 {
 		return
 	}
 	class := s.getNonceClass(request)
 	if queue := s.nonces.queues[class]; len(queue) == maxNonceCount {
 		// A client whose clock is far ahead must not make the calls of the others too old.
-		callTime := min(s.nonces.details[queue[0].Nonce].CallTime, uint64(max(s.Stamp.Wall, 0))/uint64(time.Millisecond))
+		callTime := min(s.nonces.details[queue[0].Nonce].CallTime, s.Stamp.Wall.toCallTime())
 		if callTime > s.EvictedCallTimes[class] {
 			times := map[nonceClass]uint64{}
 			maps.Copy(times, s.EvictedCallTimes)
@@ -52,7 +52,8 @@ func (s *state) recordCallResult(request *Request, err *Error) {
 	}
 }
 
-// checkCallTime refuses a request without a result if its result or its cancellation may have been evicted, or its message purged.
+// checkCallTime refuses a request without a result if its result or its cancellation may have been evicted, or its message purged,
+// or if a later change has overtaken it.
 func (s *state) checkCallTime(request *Request) *Error {
 	class := s.getNonceClass(request)
 	forgottenTime := max(s.EvictedCallTimes[class], s.EvictedCallTimes[cancelledCalls])
@@ -61,9 +62,15 @@ func (s *state) checkCallTime(request *Request) *Error {
 	}
 	if request.CallTime == 0 || class == cancelledCalls || request.CallTime > forgottenTime ||
 		request.AsPublish() != nil && s.findKey(computeKey(request)) != nil {
-		return nil
+		err := s.checkCallOrder(request)
+		if err != nil {
+			s.recordCallResult(request, err) // A gateway of an earlier release passes a copy on without its time.
+		}
+		return err
 	}
-	return s.newForgottenCallError(request)
+	err := s.newForgottenCallError(request)
+	err.CallTime = max(forgottenTime+1, s.Stamp.Wall.toCallTime())
+	return err
 }
 
 func (s *stateCore) newForgottenCallError(request *Request) *Error {

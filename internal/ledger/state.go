@@ -132,6 +132,9 @@ type scalars struct {
 	PageLength int `cbor:",omitempty"`
 	// EvictedCallTimes has, by nonceClass, the highest Request.CallTime of the evicted results. It is replaced, never modified.
 	EvictedCallTimes map[nonceClass]uint64 `cbor:",omitempty"`
+	// MinSettingsCallTime and MinLapsingCallTime are the lowest Request.CallTime with which a call may replace the settings, or switch lapsing off.
+	MinSettingsCallTime uint64 `cbor:",omitempty"`
+	MinLapsingCallTime  uint64 `cbor:",omitempty"`
 	// Revision decides hasRevisedRules.
 	Revision    revisionStage `cbor:",omitempty"`
 	RosterEdits rosterEdits   `cbor:",omitzero"`

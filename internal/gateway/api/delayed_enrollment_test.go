@@ -3,7 +3,6 @@ package api_test
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -12,7 +11,6 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/base/knownbug"
 )
 
 // delayCall ends call with an unknown outcome and repeats it. It returns the function that delivers the first request.
@@ -76,11 +74,40 @@ func TestDelayedEnrollmentOfAnotherProcessDoesNotReviveAKey(t *testing.T) {
 	requireNoError(t, err)
 	body, err := json.Marshal(enrollment)
 	requireNoError(t, err)
-	var symptom error
-	if gateway.sendRequest("POST /v1/sites/s00/members", string(body), client.CallIDHeader, delayedCallID).statusCode == http.StatusOK {
-		symptom = errors.New("the delayed call has enrolled the removed key again")
+	gateway.sendRequest("POST /v1/sites/s00/members", string(body), client.CallIDHeader, delayedCallID).checkProblem(http.StatusPreconditionFailed, client.CallIDHeader)
+}
+
+func TestDelayedTransferOfAnotherProcessDoesNotRemoveARobotThatHasReturned(t *testing.T) {
+	fleet, gateway := startFleet(t)
+	delayedCallID := fmt.Sprintf("unixms.%d.delayed", time.Now().UnixMilli())
+	for _, sites := range [][2]string{{"s00", "s01"}, {"s01", "s00"}} {
+		_, err := fleet.Client.TransferMember(t.Context(), sites[0]+"/"+robot1, client.Transfer{Site: sites[1], OffSite: true})
+		requireNoError(t, err)
 	}
-	knownbug.ExpectFailure(t, "clientfixes-1", symptom)
+	gateway.sendRequest("POST /v1/members/s00%2F"+robot1+"/transfer", `{"site": "s01", "off_site": true}`, client.CallIDHeader, delayedCallID).
+		checkProblem(http.StatusPreconditionFailed, client.CallIDHeader)
+}
+
+func TestDelayedTransferDoesNotReviveAKeyThatWasRemovedMeanwhile(t *testing.T) {
+	fleet, gateway := startFleet(t)
+	delayedCallID := fmt.Sprintf("unixms.%d.delayed", time.Now().UnixMilli())
+	_, err := fleet.Client.RemoveMemberOffSite(t.Context(), robot1)
+	requireNoError(t, err)
+	gateway.sendRequest("POST /v1/members/s00%2F"+robot1+"/transfer", `{"site": "s01"}`, client.CallIDHeader, delayedCallID).
+		checkProblem(http.StatusPreconditionFailed, client.CallIDHeader)
+}
+
+func TestClientWhoseClockIsBehindTheLastChangesOfBothSitesTransfersAMember(t *testing.T) {
+	fleet, gateway := startFleet(t)
+	_, err := fleet.Client.TransferMember(t.Context(), robot1, client.Transfer{Site: "s01", OffSite: true})
+	requireNoError(t, err)
+	for site, lead := range map[string]time.Duration{"s01": time.Hour, "s00": 2 * time.Hour} {
+		callID := fmt.Sprintf("unixms.%d.ahead", time.Now().Add(lead).UnixMilli())
+		gateway.sendRequest("PUT /v1/members/"+site+"%2F"+robot1+"/immobilization", `{"duration": "0s"}`, client.CallIDHeader, callID).requireStatus(http.StatusOK)
+	}
+	member, err := fleet.Client.TransferMember(t.Context(), "s01/"+robot1, client.Transfer{Site: "s00", OffSite: true})
+	requireNoError(t, err)
+	checkEqual(t, "site", member.Site, "s00")
 }
 
 func TestRejectionOfANewSiteIsNeverFinal(t *testing.T) {

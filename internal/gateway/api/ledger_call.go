@@ -77,7 +77,7 @@ func (x *exchange) watchLedger(
 
 func (x *exchange) convertLedgerError(err *ledger.Error) *client.Problem {
 	problem := newGeneralProblem(convertErrorCode(err.Code), "%.1000s", err.Detail)
-	problem.Parameter = err.Parameter
+	problem.Parameter, problem.CallTime = err.Parameter, err.CallTime
 	if err.Parameter != "" && err.Parameter != ledger.TokenParameter {
 		problem.Value = truncateValue(cmp.Or(x.query.values.Get(err.Parameter), x.request.PathValue(err.Parameter), x.request.Header.Get(err.Parameter)))
 	}

@@ -42,10 +42,9 @@ func (x *exchange) transferMember() error {
 	if err := cmp.Or(x.checkDestination(member, &enrollment, destination), checkDeparture(member, transfer)); err != nil {
 		return err
 	}
-	if !member.OffSite {
-		if _, err := x.callLedger(member.Site, removal, ledgerTimeout); err != nil {
-			return err
-		}
+	// The removal of a member that is off site changes nothing, but its site refuses it if the call is older than the member's last change.
+	if _, err := x.callLedger(member.Site, removal, ledgerTimeout); err != nil {
+		return err
 	}
 	enrolled, err := x.commitBatch(destination, batch)
 	if err != nil {
