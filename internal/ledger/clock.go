@@ -38,6 +38,9 @@ type clock struct {
 	lowerOffset, upperOffset int64
 	// observedAt is when the last stamp of another leader was applied.
 	observedAt monotonic.Time
+	// voterBounds has the last bound that each other voter has sent. Those of skippedID count an outage, which retention does not.
+	voterBounds map[string]voterBound
+	skippedID   uint64
 	// boundedID is the ClockID of which upperOffset is an upper bound.
 	boundedID uint64
 	// queriedAt is when the last query was sent, and nextQueryAt when the next is due.
@@ -77,7 +80,38 @@ func (c *clock) observeStamp(now monotonic.Time, previous, applied *stamp) {
 
 // skipOutage continues the lower clock from last, the stamp before a resumption, also on a voter that kept running.
 func (c *clock) skipOutage(now monotonic.Time, last *stamp) {
-	c.lowerOffset, c.observedAt = int64(last.Lower)-int64(now), now
+	c.lowerOffset, c.observedAt, c.skippedID = int64(last.Lower)-int64(now), now, last.ClockID
+}
+
+// voterBound is another voter's statement that the upper clock of clockID had reached upper before receivedAt.
+// It is about the upper clock because a leader's lower one omits the time for which that leader stood still.
+type voterBound struct {
+	clockID    uint64
+	upper      upperTime
+	receivedAt monotonic.Time
+}
+
+// computeUpperAtLeast returns a time that the upper clock of last.ClockID has reached.
+func (c *clock) computeUpperAtLeast(now monotonic.Time, last *stamp) upperTime {
+	return last.Upper + upperTime(c.getLower(now)-last.Lower)
+}
+
+func (c *clock) recordVoterBound(name string, bound voterBound) {
+	if c.voterBounds == nil {
+		c.voterBounds = map[string]voterBound{}
+	}
+	c.voterBounds[name] = bound
+}
+
+// adoptVoterBounds corrects a lower clock that is behind because this replica applied every stamp of the last leader late, as after a pause.
+func (c *clock) adoptVoterBounds(now monotonic.Time, last *stamp) {
+	for _, bound := range c.voterBounds {
+		if bound.clockID == last.ClockID && bound.clockID != c.skippedID {
+			lower := int64(last.Lower) + int64(bound.upper-last.Upper) - int64(now.Sub(bound.receivedAt))/maxDriftDivisor
+			c.lowerOffset = max(c.lowerOffset, lower-int64(bound.receivedAt))
+		}
+	}
+	clear(c.voterBounds)
 }
 
 // observeReading advances the upper clock by the time for which this node's clock has stood still.
@@ -102,10 +136,10 @@ func (c *clock) observeLowerBound(now monotonic.Time, bound upperTime) {
 // takeOver continues both clocks under id. Without a bound from the previous leader, as after a cold
 // start, nothing reliable measures the time since last. Its first stamp then ends the deadlines in real time.
 func (c *clock) takeOver(now monotonic.Time, id uint64, last *stamp) {
+	c.adoptVoterBounds(now, last)
 	c.id, c.followsGap = id, c.boundedID != last.ClockID || c.boundedID == 0 || !c.peers.isVerified() && !c.peers.isVerifying(now)
 	if c.followsGap {
-		upper := last.Upper + upperTime(c.getLower(now)-last.Lower)
-		c.upperOffset, c.boundedID = int64(upper)-int64(now), 0
+		c.upperOffset, c.boundedID = int64(c.computeUpperAtLeast(now, last))-int64(now), 0
 		c.peers.markVerified(now)
 	}
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -48,4 +49,16 @@ func TestRetentionDoesNotCountAnOutageThatOneVoterSurvives(t *testing.T) {
 	c.waitForLeader()
 	c.runFor(5 * time.Second)
 	expectEqual(t, "expired", false, c.mustCall(&Request{Operation: &StatusQuery{ID: id}}).Status.Expired)
+}
+
+func TestPauseAcrossAChangeOfLeaderDoesNotDelayExpiry(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	leader := c.waitForLeader()
+	follower := c.nodes[(slices.Index(c.nodes, leader)+1)%len(c.nodes)]
+	// A follower that applies a new leader's first stamp a minute late is that far behind.
+	follower.replica.clock.lowerOffset -= int64(time.Minute)
+	c.runFor(2 * clockProbeInterval)
+	successor := follower.replica.clock
+	successor.takeOver(follower.getTime(), 1, &follower.replica.state.Stamp)
+	expectDurationBetween(t, time.Duration(leader.replica.clock.getLower(leader.getTime())-successor.getLower(follower.getTime())), 0, 100*time.Millisecond)
 }

@@ -69,6 +69,14 @@ func (r *Replica) sendClockProbe(now monotonic.Time, to string) {
 	r.sendClockReading(now, to, clockProbeMessage, r.group.RunID(), r.clock.peers.getCorrectedTime(now))
 }
 
+// sendVoterBound sends a voterBound as an echo with a ClockID in place of the prober's run, which earlier releases ignore.
+func (r *Replica) sendVoterBound(now monotonic.Time, to string) {
+	last := &r.state.Stamp
+	if upper := r.clock.computeUpperAtLeast(now, last); last.ClockID != 0 && upper > 0 {
+		r.sendClockReading(now, to, clockEchoMessage, last.ClockID, monotonic.Time(upper))
+	}
+}
+
 func (r *Replica) handleClockReading(now monotonic.Time, from string, kind byte, reader *codec.Reader) error {
 	reading := clockReading{name: from, runID: reader.Uint(), readAt: monotonic.Time(reader.Bounded(math.MaxInt64))}
 	proberID, probedAt := reader.Uint(), monotonic.Time(reader.Bounded(math.MaxInt64))
@@ -76,10 +84,14 @@ func (r *Replica) handleClockReading(now monotonic.Time, from string, kind byte,
 		return err
 	}
 	r.clock.observeReading(now, reading)
-	if kind == clockProbeMessage {
+	switch {
+	case kind == clockProbeMessage:
 		r.sendClockReading(now, from, clockEchoMessage, proberID, probedAt)
-	} else if proberID == r.group.RunID() {
+		r.sendVoterBound(now, from)
+	case proberID == r.group.RunID():
 		r.clock.peers.recordRoundTrip(now, probedAt, reading)
+	default:
+		r.clock.recordVoterBound(from, voterBound{clockID: proberID, upper: upperTime(probedAt), receivedAt: now})
 	}
 	return nil
 }
