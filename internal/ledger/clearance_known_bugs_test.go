@@ -8,15 +8,18 @@ import (
 	"github.com/kernwick/kernwick/internal/base/knownbug"
 )
 
-func TestLedgerUnderTheSecondReleasesRulesRevivesNoPosition(t *testing.T) {
-	f, query := newUpgradedFixture(t)
+func TestDelayedCopyRestoresNoImmobilizationUnderTheSecondReleasesRules(t *testing.T) {
+	f, _ := newUpgradedFixture(t)
 	f.Revision = 0
-	f.elapsed += DefaultPositionTTL
-	f.expectClearance(query, allLapsed)
-	f.mustSubmit(&Request{Operation: &SetPositions{TTL: new(time.Duration(0))}})
+	statement := &Request{Nonce: 1, CallTime: f.Stamp.Wall.toCallTime(), Operation: &Immobilize{Name: "s00-robot-0", Reason: "battery removed", Duration: time.Hour}}
+	f.mustSubmit(statement)
+	f.mustSubmit(&Request{Nonce: 2, Operation: &Immobilize{Name: "s00-robot-0"}})
+	for number := range uint64(maxNonceCount) {
+		f.mustSubmit(&Request{Nonce: 10 + number, Operation: &SetPositions{}})
+	}
 	var symptom error
-	if clearance, _ := f.readLateClearance(&query, upperTime(f.elapsed)); clearance.Clear {
-		symptom = errors.New("z0 is clear on lapsed positions while a voter runs the second release")
+	if f.submitRequest(statement); f.members.states[robot0].Immobilization != nil {
+		symptom = errors.New("the delayed copy restored a withdrawn immobilization while a voter runs the second release")
 	}
 	knownbug.ExpectFailure(t, "K17", symptom)
 }

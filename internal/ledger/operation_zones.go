@@ -69,7 +69,10 @@ func (p *SetPositions) validate(string, *Limits) *Error {
 	return checkText("source", p.Source, maxCallerLength)
 }
 
-func (*SetPositions) submit(s submission) *Error {
+func (p *SetPositions) submit(s submission) *Error {
+	if err := s.state.checkRevival(p, s.clock.getUpper(s.now)); err != nil {
+		return err
+	}
 	return s.proposeRequest(func(now monotonic.Time, response *Response) {
 		response.Time, response.Lapsed = s.readTime(now), s.state.listLapsedRobots(s.clock.getUpper(now))
 	})

@@ -145,6 +145,20 @@ func (s *memberRegistry) keepPositionsLapsed() {
 	}
 }
 
+// checkRevival refuses to switch lapsing off under the second release's rules, if that would make a lapsed report valid again.
+func (s *memberRegistry) checkRevival(batch *SetPositions, now upperTime) *Error {
+	if batch.TTL == nil || *batch.TTL != 0 || !s.isUpgraded() || s.hasRevisedRules() {
+		return nil
+	}
+	for index := range s.selectRobots().All() {
+		member, name := &s.members.states[index], s.own.getRoster().Members[index].Name
+		if _, isNamed := batch.Positions[name]; !isNamed && s.findPositionCause(index, now) == CausePositionsStale && (member.Report.Source != "" || member.MovedAt != 0) {
+			return errorf(Conflict, "ttl", "ttl none would make the lapsed position of %s valid; report it again first, or upgrade every voter of site %s", name, s.siteName)
+		}
+	}
+	return nil
+}
+
 func (s *memberRegistry) extendPositions(deadline upperTime) {
 	for index := range s.members.positioned.All() {
 		report := &s.members.states[index].Report

@@ -20,3 +20,34 @@ func TestLedgerUnderTheFirstReleasesRulesClearsNoZone(t *testing.T) {
 	c.runFor(2 * time.Second)
 	c.expectClearance(query, "robot-0:pending")
 }
+
+// revertToSecondRelease gives the ledger the rules that it has while a voter runs the second release.
+func (c *testCluster) revertToSecondRelease() {
+	for _, node := range c.nodes {
+		node.replica.state.Revision = 0
+	}
+	c.waitForLeader().replica.leadership.isRevisionInFlight = true
+}
+
+func TestLedgerUnderTheSecondReleasesRulesRevivesNoPosition(t *testing.T) {
+	c := startTestCluster(t, Limits{}, roster.Settings{RobotClasses: []string{"robot"}})
+	c.revertToSecondRelease()
+	switchOff := &Request{Operation: &SetPositions{TTL: new(time.Duration(0))}}
+	c.mustCall(newReport("feed", getInitialPositions()))
+	c.runFor(DefaultPositionTTL)
+	if c.callLeader(switchOff).getLast().Err == nil {
+		t.Fatal("ttl none has made the lapsed positions valid")
+	}
+	c.mustCall(newReport("feed", getInitialPositions()))
+	c.mustCall(switchOff)
+}
+
+func TestLedgerUnderTheSecondReleasesRulesAppliesNoStopGuarantee(t *testing.T) {
+	c := newZoneCluster(t, newGuaranteedClass(2*time.Second))
+	c.revertToSecondRelease()
+	c.closeZone("door", "")
+	c.runFor(5 * time.Second)
+	c.expectClearance(zoneQuery, "upgrade_pending")
+	c.confirmLatestMessage(stateSender, 1, robot0, robot2)
+	c.expectClearance(zoneQuery, "clear")
+}
