@@ -77,9 +77,13 @@ func (s *messageStore) verifyArchived(origin *sender, m *archivedMessage, target
 	current := m.resolution
 	slot := current.unresolved[current.searchSite(target)].slot
 	frozen := s.omitReplaced(target, m.destinations[slot].rosterVersion, m.destinations[slot].Required)
-	if current.revealsSite(answer) || !current.matchesAnswer(target, answer, frozen) {
+	switch {
+	case current.revealsSite(answer) || !current.matchesAnswer(target, answer, frozen):
 		s.endArchivedResolution(origin, m, FailureRosterOutdated)
-	} else {
+	case s.revealsTarget(target, answer, m.destinations[slot].rosterVersion, m.destinations[slot].Targets):
+		m.setResolution(current.withVerifiedRequired(target))
+		s.endArchivedResolution(origin, m, FailureRosterOutdated)
+	default:
 		m.setResolution(current.withoutSite(target))
 		e := origin.unpackMessage(m)
 		if !m.resolution.isOpen() {
@@ -88,9 +92,10 @@ func (s *messageStore) verifyArchived(origin *sender, m *archivedMessage, target
 		if m.resolution.isRedundant(e) {
 			m.setResolution(nil)
 		}
-		if m.outcome = e.getOutcome(LevelDelivered); m.outcome == OutcomeComplete {
-			m.completedAt = s.getCompletionTime(&m.acceptance)
-		}
+		m.outcome = e.getOutcome(LevelDelivered)
+	}
+	if m.outcome == OutcomeComplete && m.completedAt == 0 {
+		m.completedAt = s.getCompletionTime(&m.acceptance)
 	}
 	s.observer.handleMessageChange(origin.unpackMessage(m))
 }

@@ -31,10 +31,11 @@ func TestUnverifiedMessagesAreArchivedAndKeepTheirAnswers(t *testing.T) {
 		answer   SiteTargets
 		expected string
 	}{
-		"equal roster":   {SiteTargets{Site: "s02", Targets: known, Required: known}, "complete [] "},
-		"further member": {SiteTargets{Site: "s02", Targets: memberset.Of(robot3 + 1), Required: memberset.Of(robot3 + 1)}, "failed [s02] roster_outdated"},
-		"further site":   {SiteTargets{Site: "s02", Targets: known, Required: known, SiteCount: 4}, "failed [s02] roster_outdated"},
-		"no answer":      {SiteTargets{Site: "s01"}, "failed [s02] expired_unresolved"},
+		"equal roster":    {SiteTargets{Site: "s02", Targets: known, Required: known}, "complete [] "},
+		"further member":  {SiteTargets{Site: "s02", Targets: memberset.Of(robot3 + 1), Required: memberset.Of(robot3 + 1)}, "failed [s02] roster_outdated"},
+		"optional member": {SiteTargets{Site: "s02", Targets: memberset.Of(robot3 + 1)}, "complete [s02] "},
+		"further site":    {SiteTargets{Site: "s02", Targets: known, Required: known, SiteCount: 4}, "failed [s02] roster_outdated"},
+		"no answer":       {SiteTargets{Site: "s01"}, "failed [s02] expired_unresolved"},
 	} {
 		for confirmationStep := range 3 {
 			t.Run(fmt.Sprintf("%s/confirmed before step %d", name, confirmationStep), func(t *testing.T) {

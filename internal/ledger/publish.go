@@ -136,7 +136,7 @@ func (s *messageStore) acceptMessage(request *Publish, targets []SiteTargets, ke
 	mustWait := func(inSite SiteTargets) bool {
 		return inSite.isUnresolved || len(s.backlogs) > 0 && s.backlogs.getItems(origin.name, s.findSite(inSite.Site)) != nil
 	}
-	if slices.ContainsFunc(targets, func(inSite SiteTargets) bool { return inSite.canRequire || mustWait(inSite) }) {
+	if slices.ContainsFunc(targets, func(inSite SiteTargets) bool { return inSite.awaitsAnswer() || mustWait(inSite) }) {
 		targets = slices.Insert(targets, 0, SiteTargets{Site: s.siteName})
 	}
 	builder := s.newEntryBuilder(&message.Header{
@@ -152,7 +152,7 @@ func (s *messageStore) acceptMessage(request *Publish, targets []SiteTargets, ke
 			builder.addInboxMemory(target.index, inSite.Targets)
 		}
 		record := builder.addDelivery(delivery{site: target, rosterVersion: inSite.RosterVersion}, inSite.getAudience())
-		if inSite.isUnresolved || inSite.canRequire {
+		if inSite.awaitsAnswer() {
 			unresolved = append(unresolved, unresolvedSite{site: target, slot: slot, canRequire: inSite.canRequire})
 		}
 		if !inSite.Targets.IsEmpty() && !mustWait(inSite) {
@@ -160,7 +160,7 @@ func (s *messageStore) acceptMessage(request *Publish, targets []SiteTargets, ke
 		}
 	}
 	if unresolved != nil {
-		builder.entry.progress.otherSites.resolution = s.newResolution(request, unresolved)
+		builder.entry.progress.otherSites.resolution = s.newResolution(request, unresolved, !hasUnresolvedSite(targets))
 	}
 	builder.terms.retention = request.Retention
 	builder.terms.thresholdCount = int32(request.Threshold.computeCount(int(builder.terms.requiredCount)))

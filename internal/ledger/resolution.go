@@ -25,11 +25,11 @@ type resolution struct {
 }
 
 // newResolution requires a request whose selectors are valid.
-func (s *siteTable) newResolution(request *Publish, unresolved []unresolvedSite) *resolution {
+func (s *siteTable) newResolution(request *Publish, unresolved []unresolvedSite, isVerification bool) *resolution {
 	selectors, _ := s.parseSelection(request.To, request.Require)
 	created := &resolution{
 		selectors: Resolve{To: request.To, Require: request.Require}, threshold: request.Threshold,
-		allowEmptyRequire: request.AllowEmptyRequire, unresolved: unresolved, isVerification: !selectors.usesZone(),
+		allowEmptyRequire: request.AllowEmptyRequire, unresolved: unresolved, isVerification: isVerification,
 	}
 	if remote := s.newRemoteSelection(selectors, request.Resolved); s.hasRevisedRules() && remote.mayRequireInNewSite() {
 		created.siteCount = len(s.sites)

@@ -81,6 +81,8 @@ type SiteTargets struct {
 	RequiredKeySum uint64 `cbor:",omitempty"`
 	// isUnresolved means that the sets are still unknown. canRequire is as in unresolvedSite.
 	isUnresolved, canRequire bool
+	// mayLackTargets means that the sets are from a gossiped roster, and that a further member of the site can match.
+	mayLackTargets bool
 }
 
 // Counts divides a set of targets by state. Applied is a subset of Delivered.

@@ -172,10 +172,11 @@ func (s *memberRegistry) selectTargets(request *Publish) ([]SiteTargets, *Error)
 				return nil, err
 			}
 		}
-		if inSite.isUnresolved || inSite.canRequire || !inSite.Targets.IsEmpty() {
+		if inSite.awaitsAnswer() || !inSite.Targets.IsEmpty() {
 			selected = append(selected, inSite)
 		}
 	}
+	deferUnverifiedSites(selected)
 	return selected, nil
 }
 

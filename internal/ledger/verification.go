@@ -87,7 +87,27 @@ func (l *remoteSelection) selectRemoteTargets(target *site, threshold Threshold)
 	// The receipt of a member that has lost its label must not replace that of another.
 	mayHaveExcess := !threshold.requiresAll() && l.usesLabels() && !gossiped.Required.IsEmpty()
 	gossiped.canRequire = mayHaveExcess || l.mayLackRequired(target, gossiped.Required)
+	gossiped.mayLackTargets = l.to.AllowsSite(target.name) && l.namedTargets.mayExceed(target, gossiped.Targets)
 	return gossiped
+}
+
+// awaitsAnswer reports whether the site must still resolve or verify t.
+func (t SiteTargets) awaitsAnswer() bool { return t.isUnresolved || t.canRequire || t.mayLackTargets }
+
+func hasUnresolvedSite(selected []SiteTargets) bool {
+	return slices.ContainsFunc(selected, func(inSite SiteTargets) bool { return inSite.isUnresolved })
+}
+
+// deferUnverifiedSites makes every silent site unresolved if one is, since a message has only one kind of resolution.
+func deferUnverifiedSites(selected []SiteTargets) {
+	if !hasUnresolvedSite(selected) {
+		return
+	}
+	for i, inSite := range selected {
+		if inSite.mayLackTargets {
+			selected[i] = SiteTargets{Site: inSite.Site, isUnresolved: true, canRequire: inSite.canRequire}
+		}
+	}
 }
 
 func (l *remoteSelection) mayLackRequired(target *site, required memberset.Set) bool {
@@ -125,6 +145,19 @@ func (r *resolution) matchesAnswer(target *site, answer SiteTargets, frozen memb
 	return required.IsSubsetOf(frozen) && (r.threshold.requiresAll() || frozen.Difference(target.index.Removed()).IsSubsetOf(required))
 }
 
+// withVerifiedRequired keeps target among the unverified sites, but lets the message complete without it.
+func (r *resolution) withVerifiedRequired(target *site) *resolution {
+	updated := *r
+	updated.unresolved = slices.Clone(r.unresolved)
+	updated.unresolved[r.searchSite(target)].canRequire = false
+	return &updated
+}
+
+// revealsTarget reports whether answer has a target that is not among those that were frozen on rosterVersion.
+func (s *messageStore) revealsTarget(target *site, answer SiteTargets, rosterVersion uint64, frozen memberset.Set) bool {
+	return !answer.withoutRemoved(target).Targets.IsSubsetOf(s.omitReplaced(target, rosterVersion, frozen))
+}
+
 // isRedundant reports whether the verification of e has succeeded in every site.
 func (r *resolution) isRedundant(e *entry) bool {
 	return len(r.unresolved) == 0 && e.findSelectionFailure(int(e.requiredCount)) == ""
@@ -134,8 +167,16 @@ func (r *resolution) isRedundant(e *entry) bool {
 func (s *messageStore) verifyTargets(e *entry, target *site, answer SiteTargets) {
 	current := e.progress.getResolution()
 	slot := current.unresolved[current.searchSite(target)].slot
-	if d := e.getView().getDelivery(slot); !current.matchesAnswer(target, answer, s.omitReplaced(target, d.rosterVersion, d.record.Required)) {
+	d := e.getView().getDelivery(slot)
+	if !current.matchesAnswer(target, answer, s.omitReplaced(target, d.rosterVersion, d.record.Required)) {
 		s.endResolution(e, FailureRosterOutdated)
+		return
+	}
+	if s.revealsTarget(target, answer, d.rosterVersion, d.record.Targets) {
+		s.editProgress(e).otherSites.resolution = current.withVerifiedRequired(target)
+		s.endResolution(e, FailureRosterOutdated)
+		s.recordCompletion(e)
+		s.clearanceVersion++
 		return
 	}
 	s.unverified.removeEntry(e, target)
