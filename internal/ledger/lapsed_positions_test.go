@@ -3,6 +3,8 @@ package ledger
 import (
 	"testing"
 	"time"
+
+	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
 func TestSwitchingLapsingOffRevivesNoPosition(t *testing.T) {
@@ -42,5 +44,14 @@ func TestColdStartWithLapsingOffKeepsTheSourceOfAPosition(t *testing.T) {
 	setTTL(time.Second)
 	f.elapsed += DefaultPositionTTL
 	setTTL(0)
+	f.expectClearance(query, allLapsed)
+}
+
+func TestSwitchingLapsingOffRevivesNoPositionOfTheFirstRelease(t *testing.T) {
+	f, query := newClearFixture(t)
+	f.mustSubmit(&Request{Operation: &SetPositions{Positions: getInitialPositions(), TTL: new(2 * time.Second)}})
+	f.stampAndApply(&command{Upgrade: &roster.Settings{RobotClasses: []string{"robot"}}})
+	f.elapsed += 4 * time.Second
+	f.mustSubmit(&Request{Operation: &SetPositions{TTL: new(time.Duration(0))}})
 	f.expectClearance(query, allLapsed)
 }

@@ -139,10 +139,15 @@ func (s *state) switchLapsing(ttl time.Duration, deadline upperTime, caller stri
 // keepPositionsLapsed makes each lapsed position of a source wait for a new report, although lapsing is off.
 func (s *memberRegistry) keepPositionsLapsed() {
 	for index := range s.members.positioned.All() {
-		if member := &s.members.states[index]; member.Report.Source != "" && s.Stamp.Upper >= member.Report.Deadline {
+		if member := &s.members.states[index]; s.mayBeReported(member) && s.Stamp.Upper >= member.Report.Deadline {
 			member.IsPositionContradicted, member.ContradictedAt = true, 0
 		}
 	}
+}
+
+// mayBeReported is false for a position from the fleet file or an enrollment. The first release recorded no source, only the ttl of its feeds.
+func (s *memberRegistry) mayBeReported(member *memberState) bool {
+	return member.Report.Source != "" || s.PositionFeed.TTL != 0
 }
 
 // checkRevival refuses to switch lapsing off under the second release's rules, if that would make a lapsed report valid again.
@@ -152,7 +157,7 @@ func (s *memberRegistry) checkRevival(batch *SetPositions, now upperTime) *Error
 	}
 	for index := range s.selectRobots().All() {
 		member, name := &s.members.states[index], s.own.getRoster().Members[index].Name
-		if _, isNamed := batch.Positions[name]; !isNamed && s.findPositionCause(index, now) == CausePositionsStale && (member.Report.Source != "" || member.MovedAt != 0) {
+		if _, isNamed := batch.Positions[name]; !isNamed && s.findPositionCause(index, now) == CausePositionsStale && (s.mayBeReported(member) || member.MovedAt != 0) {
 			return errorf(Conflict, "ttl", "ttl none would make the lapsed position of %s valid; report it again first, or upgrade every voter of site %s", name, s.siteName)
 		}
 	}

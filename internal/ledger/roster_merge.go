@@ -148,6 +148,7 @@ func (s *state) applyLostRoster(lost *roster.Roster) {
 	}
 	s.installRoster(s.observer.shareRoster(merged))
 	s.weakenGuarantees()
+	s.assumeLostLimit(max(merged.FormerStopTime, own.Settings.FindShortenedStopTime(&merged.Settings), lost.Settings.FindShortenedStopTime(&merged.Settings)))
 	switch {
 	case !s.hasEpoch():
 		s.IsRosterAhead = true

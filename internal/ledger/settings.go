@@ -27,6 +27,9 @@ func (s *state) installSettings(settings roster.Settings) *Error {
 }
 
 func (s *state) installSettingsIn(next *roster.Roster, settings roster.Settings) *Error {
+	if s.hasRevisedRules() {
+		next.FormerStopTime = max(next.FormerStopTime, next.Settings.FindShortenedStopTime(&settings))
+	}
 	next.Settings = settings
 	err := s.growRoster(next)
 	if err == nil && s.hasRevisedRules() {

@@ -61,6 +61,17 @@ func (s *zoneRegistry) weakenGuarantees() {
 	}
 }
 
+// assumeLostLimit follows a loss of history, which may have given any robot a state with a limit of up to stopTime.
+func (s *zoneRegistry) assumeLostLimit(stopTime time.Duration) {
+	if stopTime == 0 || !s.hasRevisedRules() {
+		return
+	}
+	for index := range s.selectRobots().All() {
+		robot := s.zones.editRobot(index)
+		robot.EarlierMaxStaleness, robot.guaranteeChangedAt = max(robot.EarlierMaxStaleness, stopTime), s.appliedAt
+	}
+}
+
 func (s *zoneRegistry) setGuarantee(index memberset.Index, declared *roster.StopGuarantee) {
 	if declared == nil && s.zones.getRobot(index).Guarantee == nil {
 		return

@@ -39,6 +39,7 @@ func (r *Roster) IsRemovedIn(lost *Roster, index memberset.Index) bool {
 // Each index of r keeps its member. If lost is an earlier version of r, isChanged is false.
 func (r *Roster) MergeLost(lost *Roster) (merged *Roster, isChanged bool) {
 	merged = r.CloneNextVersion()
+	merged.FormerStopTime, isChanged = max(r.FormerStopTime, lost.FormerStopTime), lost.FormerStopTime > r.FormerStopTime
 	liveNames := map[string]bool{}
 	for i := range merged.Members {
 		if member := &merged.Members[i]; !member.Removed && r.IsRemovedIn(lost, memberset.Index(i)) {

@@ -4,6 +4,7 @@ package roster
 import (
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/memberset"
@@ -56,6 +57,9 @@ type Roster struct {
 	Duplicates memberset.Set
 	// EditEpoch is the ledger's epoch at the last change of labels or settings under the revised rules, or 0.
 	EditEpoch uint64
+	// FormerStopTime is the longest max_staleness plus braking_time of a guarantee that was shortened or withdrawn.
+	// A robot keeps such limits until its next start, and a ledger that has lost its history knows them only from here.
+	FormerStopTime time.Duration
 	// LostRevocations are those of a lost history that a gateway knows. They are not encoded, and no ledger's roster has any.
 	LostRevocations []RevokedToken
 }
@@ -109,5 +113,7 @@ func (r *Roster) CloneNextVersion() *Roster {
 		Settings:      r.Settings,
 		Duplicates:    r.Duplicates.Clone(),
 		EditEpoch:     r.EditEpoch,
+
+		FormerStopTime: r.FormerStopTime,
 	}
 }

@@ -59,6 +59,17 @@ func (s *Settings) IsZero() bool {
 	return len(s.RobotClasses) == 0 && len(s.Classes) == 0 && s.History == 0 && !s.PositionsNeverLapse
 }
 
+// FindShortenedStopTime returns the longest max_staleness plus braking_time among the guarantees of s that next shortens or withdraws, or 0.
+func (s *Settings) FindShortenedStopTime(next *Settings) (longest time.Duration) {
+	for name, class := range s.Classes {
+		current, replacement := class.StopGuarantee, next.Classes[name].StopGuarantee
+		if current != nil && (replacement == nil || replacement.MaxStaleness < current.MaxStaleness || replacement.BrakingTime < current.BrakingTime) {
+			longest = max(longest, current.MaxStaleness+current.BrakingTime)
+		}
+	}
+	return longest
+}
+
 // GetHistory returns History or its default.
 func (s *Settings) GetHistory() time.Duration { return cmp.Or(s.History, DefaultHistory) }
 

@@ -17,19 +17,24 @@ const settingsPrefix = "\x00"
 
 // editEpochID is the ID of the entry whose expiry is EditEpoch. Earlier releases take it for a revoked token.
 const editEpochID = "\x01edit_epoch"
+// formerStopTimePrefix begins the ID of the entry with FormerStopTime. It has its own, since the second release rejects trailing bytes in the settings.
+const formerStopTimePrefix = "\x01former_stop_time="
 
 // CountTokenEntries returns the length of the encoded token table, which MaxRevokedTokenCount bounds.
 func (r *Roster) CountTokenEntries() int {
 	return len(r.RevokedTokens) + len(r.encodeSettingsEntries())
 }
 
-// encodeSettingsEntries also encodes Duplicates, which only a ledger with settings detects.
+// encodeSettingsEntries also encodes FormerStopTime and Duplicates, which only a ledger with settings has.
 func (r *Roster) encodeSettingsEntries() (entries []RevokedToken) {
 	if r.Settings.IsZero() {
 		return nil
 	}
 	if r.EditEpoch != 0 {
 		entries = append(entries, RevokedToken{ID: editEpochID, NotAfter: int64(r.EditEpoch)})
+	}
+	if r.FormerStopTime > 0 {
+		entries = append(entries, RevokedToken{ID: formerStopTimePrefix + r.FormerStopTime.String()})
 	}
 	encoded := r.Settings.appendTo(nil)
 	if !r.Duplicates.IsEmpty() {
@@ -49,6 +54,8 @@ func (r *Roster) readTokenTable(reader *codec.Reader) {
 			encodedSettings = append(encodedSettings, part...)
 		} else if entry.ID == editEpochID && entry.NotAfter > 0 {
 			r.EditEpoch = uint64(entry.NotAfter)
+		} else if stopTime := parseFormerStopTime(entry.ID); stopTime > 0 {
+			r.FormerStopTime = max(r.FormerStopTime, stopTime)
 		} else {
 			r.RevokedTokens = append(r.RevokedTokens, entry)
 		}
@@ -64,6 +71,14 @@ func (r *Roster) readTokenTable(reader *codec.Reader) {
 	if err := settingsReader.Finish(); err != nil {
 		reader.Fail("settings: " + err.Error())
 	}
+}
+
+// parseFormerStopTime returns 0 for any other entry.
+func parseFormerStopTime(id string) (stopTime time.Duration) {
+	if text, found := strings.CutPrefix(id, formerStopTimePrefix); found {
+		stopTime, _ = time.ParseDuration(text)
+	}
+	return min(stopTime, 2*MaxStopDuration)
 }
 
 func (s *Settings) appendTo(buffer []byte) []byte {

@@ -1,0 +1,36 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/model/roster"
+	"github.com/kernwick/kernwick/internal/storage/store"
+)
+
+func TestLostHistoryKeepsTheWaitOfAShortenedGuarantee(t *testing.T) {
+	const long, short = 40 * time.Second, 2 * time.Second
+	for name, limits := range map[string][]time.Duration{"of the fleet file": {long, short}, "of neither roster": {short, long, short}} {
+		t.Run(name, func(t *testing.T) {
+			c := newZoneCluster(t, newGuaranteedClass(limits[0]))
+			for _, limit := range limits[1:] {
+				c.mustCall(&Request{Operation: &SetSettings{Settings: newZoneSettings(newGuaranteedClass(limit))}})
+			}
+			gossiped := &roster.Roster{}
+			expectEqual(t, "error", nil, gossiped.UnmarshalBinary(c.waitForLeader().replica.Roster().Append(nil)))
+			c.restartFromDisks(func(*testNode) *store.MemFS { return store.NewMemFS() })
+			c.runFor(time.Second)
+			leader := c.waitForLeader()
+			leader.replica.MergeLostRoster(leader.getTime(), gossiped)
+			c.runFor(4 * time.Second)
+			c.mustCall(newReport("feed", getInitialPositions()))
+			c.confirmLatestMessage(stateSender, 1, robot0, robot2, robot3)
+			c.runFor(time.Second)
+			c.confirmLatestMessage(stateSender, 1, robot0, robot2, robot3)
+			c.runFor(30 * time.Second)
+			c.expectClearance(zoneQuery, "robot-1:pending")
+			c.runFor(10 * time.Second)
+			c.expectClearance(zoneQuery, "clear")
+		})
+	}
+}
