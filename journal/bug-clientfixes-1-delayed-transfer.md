@@ -4,6 +4,12 @@ A model tester of the fixes of the client found it. A delayed enrollment also re
 
 - **Cause:** The [fix of blocked senders](bug-clients-3-blocked-sender.md) stopped resolving transfers and enrollments, on the wrong assumption that a unique name stops a late copy.
 - **Fix:** The client orders them again, and cancels them. The cancellation of a transfer covers the removal and the enrollment.
-- **Still open:** Only a later call of the same kind and Client cancels. A late copy takes effect if another process has repeated and undone the change.
-  `TestDelayedEnrollmentOfAnotherProcessDoesNotReviveAKey` shows that as an expected failure.
-- **Test:** `TestDelayedEnrollmentOrTransferHasNoEffectAfterItsRepetition`
+- **Second fix:** Only a later call of the same `Client` cancels, so a late copy still undid the change of another process. The ledger now keeps a minimum call time for each member,
+  for the settings and for the switch of lapsing. Each change raises it to the leader's wall clock, and beyond its own call time. An older call gets a final 412.
+  An immobilization must also be newer than the robot's last start or move. A transfer asks the former site even if the member is off site there.
+- **Why wall clocks do no harm:** the 412 has a `call_time`, with which the Go client repeats the call. A caller that still waits is concurrent with the other change, so either order is right.
+  A client that has given up repeats nothing.
+- **Cost:** a further commit if a client's clock is behind the last change, or if two calls for one member overlap. A repeated transfer records its removal again.
+- **Still open:** a call ID without a time, as from `curl` or a released client ([REVIEW-2](bug-review-2-delayed-member-change.md)); a machine whose clock leads both the leader's and the other process's by more than
+  the time from its call to the later change. Reading the minimum before every call would close the second case, at two commits for each change, and was not built. Changes of voters have no minimum.
+- **Tests:** `internal/ledger/call_order_test.go`, `internal/gateway/api/delayed_enrollment_test.go`

@@ -31,13 +31,17 @@ Model testers of recorded histories and of upgrades found them on real processes
 | `resend_of` still evaluated labels on the gossiped roster | The site evaluates them. While it is silent, such a resend gets 409. |
 | `site!=b` did not ask site b, which had added a site | Only a list of sites or names limits the sites that are asked |
 | The long history run showed that the table of unverified messages kept the archived ones in memory | Archiving removes them |
+| A member that was not required could be omitted without a trace | Every silent site that `to` can match is unverified. If its answer has a further target, it stays listed for good |
 | It also showed two audit events for each message and silent site | A verification has two in all |
 
 ## Cost
 
 - A publish that can match in other sites makes one call to each, and waits for the slowest, or 150 ms and two round trips.
 - It is not `complete` while such a site is silent, whatever its threshold.
-- A member that is not required can still be omitted while its site is silent.
+- A member that is not required, and matches only in a silent site's newer roster, does not get the message. The status names that site. The sender's site receives the same packets with and
+  without that change, so including the member would mean that no device of a silent site gets any message, not even through fallback gateways.
+- Such an answer ends the verification, so the message fails if it still needs that of another site.
+- If a selector with `zone` leaves one site unresolved, every silent site that `to` can match is unresolved too.
 
 ## Tests
 

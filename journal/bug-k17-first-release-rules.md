@@ -5,5 +5,8 @@
 - **Cause:** the ledger keeps the first release's state until every voter is upgraded, and that state lacks the facts.
 - **Fix:** an upgraded leader answers `upgrade_pending` instead of clear until the ledger has settings. It cannot deny only the false answers, since a snapshot does not tell them from the true ones. The upgrade also ends every immobilization, whose robot may have started or moved unrecorded; a model tester of zones had seen one survive.
 - **Cost:** in an upgrade from the first release, no zone is clear from the election of an upgraded leader until the last voter is upgraded or replaced.
-- **Still open:** a leader on the first release answers by its own rules. A ledger of the second release keeps those of its rules that need the [switch](revised-rules.md), since denying there would stall every door in each rolling upgrade.
-- **Test:** `TestLedgerUnderTheFirstReleasesRulesClearsNoZone`.
+- **Second fix:** before the [switch](revised-rules.md), an upgraded leader also counts no stop guarantee, and refuses a `ttl` of `none` that would revive a lapsed report. Neither changes what an entry does.
+  Cost: a silent robot blocks its zone until the last voter is upgraded.
+- **Still open:** a leader on an earlier release answers by its own rules, which no later code can change. Before the switch, delayed commands and reordered position reports also keep the second release's effect,
+  because all voters must apply them alike. Only denying every clearance would cover that, and would stall every door in each rolling upgrade.
+- **Tests:** `internal/ledger/upgrade_clearance_test.go`; `TestDelayedCopyRestoresNoImmobilizationUnderTheSecondReleasesRules` is an expected failure.

@@ -5,3 +5,11 @@
 - **Cause:** that of [ZONES-1](bug-zones-1-delayed-close.md).
 - **Fix:** the same. It covers every command, rejected publishes and cancellations. A call ID without a time stays unprotected after 16,384 further commands.
 - **Tests:** `TestPositionUpdatesEvictNoResultOfACommand`, `TestDelayedCopyOfAnEvictedCallIsRefused`; `TestDelayedCommandWithoutACallTimeChangesNothing` is an expected failure.
+
+The Go client used to repeat a call without a time if its clock was behind. It now takes the `call_time` of the 410, so each of its calls has a time.
+
+## Why a call ID without a time cannot be protected
+
+A ledger of bounded size has the same state after two long enough histories, of which only one contained a given random ID. That ID then arrives: a delayed copy in one history, a new command in the other.
+Without any ID, as from `curl`, one earlier command suffices. Refusing in both would refuse every command of such a client from then on, closures included, so no closure of it could be confirmed.
+Only unbounded memory, or a time in the request, separates the two.
