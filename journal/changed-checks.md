@@ -222,3 +222,13 @@ Another model that wrote none of these changes read them, and ran the tests that
 | Promise check: the corruption `stall_refetch` | Crashed the checker if the device was listed as applied |
 | Zone check: `clear_is_closed`, `unsupported_blocks` | A recovery may keep an unanswered attempt of a close, under an ID that no call returned, until that holder's next close. The zone was closed in the run that showed it. |
 | `.ci/run` | Runs a minute of the zone check. It omits the promise check and the fault check, whose limits for P5 fail on a busy machine. |
+
+### With the remaining false clearances
+
+- `TestReturningRobotHasTheStateWithoutTheMissedChanges` required the [false clear of K2](bug-k2-copied-key.md): that a robot that restarts 0.8 s after a close stops blocking within 1 s. That robot must now be current within 1 s (before: 2 s), and stop blocking 2.06 s after the close. The other two keep their 1 s.
+- `TestCopyThatRestartsStillWaitsUntilTheOriginalHasNoValidState` requires a longer block.
+- Four unit tests of audit events, the upgrade and witnesses let the targets outside the zone confirm or become stale first. Their expectations are unchanged.
+- `TestStoredSnapshotKeepsSettingsSourcesAndDuplicates` expects zero for two fields that its snapshot predates.
+- `TestPauseAcrossAChangeOfLeaderDoesNotDelayExpiry` gave one clock no other voter, so nothing could pass it. It now uses a cluster, and allows 100 ms instead of 30 s.
+- The client's tests of a call that is too old, and of an unknown position update, follow the new requests.
+- The expected failures of K13 and K17 show what remains of each. Their former cases are ordinary tests.
