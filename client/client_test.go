@@ -213,10 +213,10 @@ func TestAnUnknownPositionUpdateIsResolvedBeforeTheNext(t *testing.T) {
 		}
 		respondWith(http.StatusOK, `{}`)(writer, request)
 	})
-	if err := client.SetPositions(ctx, "s00", Positions{}); !errors.Is(err, ErrOutcomeUnknown) {
+	if err := client.SetPositions(ctx, "s00", Positions{AsOf: "time"}); !errors.Is(err, ErrOutcomeUnknown) {
 		t.Fatalf("error is %v, expected ErrOutcomeUnknown", err)
 	}
-	if err := client.SetPositions(t.Context(), "s00", Positions{}); err != nil {
+	if err := client.SetPositions(t.Context(), "s00", Positions{AsOf: "time"}); err != nil {
 		t.Fatal(err)
 	}
 	if first, repeated, next := <-callIDs, <-callIDs, <-callIDs; first != repeated || next == first {

@@ -14,7 +14,14 @@ func (c *Client) SetPositions(ctx context.Context, site string, positions Positi
 }
 
 // ReportPositions is SetPositions with the result, which a feed needs for Positions.AsOf.
+// Without AsOf, both first read the ledger's time, so that the TTL counts from the start of the call.
 func (c *Client) ReportPositions(ctx context.Context, site string, positions Positions) (*PositionsResult, error) {
+	if positions.AsOf == "" {
+		var err error
+		if positions.AsOf, err = c.fetchAsOf(ctx, site); err != nil {
+			return nil, err
+		}
+	}
 	return mutateResource[PositionsResult](ctx, c, newJSONRequest(http.MethodPut, positions, "sites", site, "positions"))
 }
 

@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"testing"
 	"time"
 
@@ -32,4 +33,20 @@ func TestPositionReportThatAProxyDelaysBeyondItsTTLHasLapsed(t *testing.T) {
 		symptom = errors.New("positions that are older than their ttl are valid")
 	}
 	knownbug.ExpectFailure(t, "K12", symptom)
+}
+
+func TestDelayedReportOfTheGoClientHasLapsed(t *testing.T) {
+	const ttl = 3 * time.Second
+	fleet, _ := startFleet(t)
+	for name, delaysReport := range map[string]bool{"reading of the time": false, "report": true} {
+		delayed := startProxiedClient(t, fleet, func(writer http.ResponseWriter, request *http.Request, gateway http.Handler) {
+			if isReport := request.Header.Get(client.CallIDHeader) != ""; isReport == delaysReport {
+				time.Sleep(ttl)
+			}
+			gateway.ServeHTTP(writer, request)
+		})
+		result, err := delayed.ReportPositions(t.Context(), "s00", client.Positions{Positions: map[string][]string{robot0: {"z01"}}, TTL: new(client.TTL(ttl))})
+		requireNoError(t, err)
+		checkEqual(t, "position has lapsed after a delayed "+name, slices.Contains(result.Lapsed, robot0), true)
+	}
 }
