@@ -4,20 +4,13 @@
 - **Symptom:** all voters are paused as virtual machines. An immobilization or a position then lasts longer by that pause.
 - **Cause:** voters compare their clocks only with each other.
 - **Fix, partial:** a relay dates its sightings by counting on from the last ledger time that it got. A date ahead of the leader's upper clock proves a loss, which the leader adds.
+- **Second fix:** each report of a relay has the Poll tokens of its 8 devices with the lowest indexes. The leader counts ledger time on them, and adds the time that most of them, and at least two, have reached.
+  Tokens count only after they have followed ledger time as microseconds.
+- **Failed attempt:** counting on the relay, which needs no new field. After the pause, both devices that were traced had moved to another gateway.
+- **Cost:** up to about 150 bytes for each report. The count omits about 4 s, for a poll's delay, and 2% of the pause. A majority of sampled devices whose clocks jump can lapse positions early.
 - **Still open:**
-  - The answers between the resumption and that relay's next report. A leader whose clock stood still cannot know that it should wait.
-  - A site without a relay whose clock ran. The Poll tokens of devices could reveal the loss there; that was not tried.
+  - The answers between the resumption and the next such report, a change of leader in that time, and a site with fewer than two devices. **Not tried:** reading a device's clock for every answer that depends on a deadline.
+    That is a round trip over the radio for each answer, and no clear while no device is reachable.
   - A device's own clock. It sees the same instructions with and without the pause until a packet arrives, so only its hardware can help.
-- **Tests:** `TestRelayRevealsThatTheClocksOfAllVotersHaveStopped`; `TestImmobilizationEndsWhileTheClocksOfAllRelaysStop` is an expected failure.
-
-## Model review
-
-A model review that did not write the argument read the code, and ran nothing. The fixes are untested.
-
-**The argument holds for a device's own clock.** It does not hold for the other two parts.
-
-- **Before the next report:** the leader need not know of the pause if it always waits. Answer clear by a deadline only after a running clock outside the voters has been read since the request arrived
-  (`ledger/clearance.go`, `clock.go`). Cost: a round trip to a relay or device for each answer, and no clear while none is reachable.
-- **No relay whose clock ran:** every promise already assumes that devices' clocks run. `uplink.PollHistory` has their tokens, so a relay can report a lead of two devices over its own clock with its sightings.
-  Cost: faulty devices can lapse positions early. Tokens that are not microseconds prove nothing.
-- **A cheap part of both:** count a forward step of the wall clock against the monotonic one as lost time. It helps where the host or NTP sets the clock after a pause. Cost: such a step lapses positions once.
+- **Tests:** `TestRelayRevealsThatTheClocksOfAllVotersHaveStopped`, `TestImmobilizationEndsWhileTheClocksOfAllRelaysStop`, `TestOnlyAMajorityOfDeviceClocksRevealsLostTime`;
+  `TestFirstAnswerAfterStoppedClocksCountsNoEndedImmobilization` is an expected failure.

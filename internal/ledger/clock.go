@@ -48,6 +48,7 @@ type clock struct {
 	// lostSinceQuery is what observeReading has added to upperOffset since queriedAt.
 	lostSinceQuery time.Duration
 	peers          peerClocks
+	devices        deviceClocks
 	// probedAt is when the clocks of the other voters were last probed.
 	probedAt     monotonic.Time
 	heldMessages []heldMessage

@@ -35,6 +35,9 @@ const (
 // StartReport has the sightings of a relay that no leader has settled, oldest first.
 type StartReport struct {
 	Periods []SightingPeriod
+	// Samples are from polls that arrived after SampledSince.
+	Samples      []ClockSample `cbor:"1,keyasint,omitempty"`
+	SampledSince Time          `cbor:"2,keyasint,omitzero"`
 }
 
 // SightingPeriod lists starts from which a relay has received data after the time Since.

@@ -23,6 +23,7 @@ func (r *Replica) observeStarts(now monotonic.Time, report *StartReport) Time {
 	if confirmedAt == 0 || !r.state.isUpgraded() {
 		return Time{}
 	}
+	r.observeDeviceClocks(now, report)
 	isSettled := true
 	for _, period := range report.Periods {
 		since := unknownPast

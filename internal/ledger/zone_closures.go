@@ -149,6 +149,7 @@ func (s *zoneRegistry) closeZonesForRecovery() {
 	for i := range s.zones.Robots {
 		s.zones.Robots[i].IsGuaranteeSuspended = true
 	}
+	s.assumeLostLimit(s.own.getRoster().FormerStopTime)
 	s.resetZoneRobots(s.own.index.Live())
 	for _, name := range s.own.getRoster().Zones {
 		s.addRecoveryClosure(name)

@@ -59,6 +59,9 @@ func (h *heardStarts) takeOverlap(now monotonic.Time, start receipt.Start) bool 
 	return true
 }
 
+// GetIncarnation returns the start to which the session belongs, or 0 if that is not known yet.
+func (s *Session) GetIncarnation() receipt.Incarnation { return s.incarnation }
+
 // noteStart records that the device of the session is running as incarnation, or as the known one if that is 0.
 func (s *Session) noteStart(now monotonic.Time, incarnation receipt.Incarnation) {
 	s.incarnation = max(s.incarnation, incarnation)

@@ -9,29 +9,36 @@ import (
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
-// isClearAfterStoppedVoterClocks stops every gateway's clock beyond the end of an immobilization, and reads the clearance 5 s later.
-func isClearAfterStoppedVoterClocks(t *testing.T, nodeCounts string) bool {
+// isClearAfterStoppedVoterClocks stops every gateway's clock beyond the end of an immobilization, and reads the clearance after readDelay.
+func isClearAfterStoppedVoterClocks(t *testing.T, nodeCounts string, readDelay time.Duration) bool {
 	f := startFleet(t, fleetOptions{sites: []string{nodeCounts}})
 	id, _ := f.clearByImmobilization(30 * time.Second)
 	resume := f.injectFault(scenario.ActionStopClock, f.listNodes("s00-gateway")...)
 	f.Run(time.Minute)
 	resume()
-	f.Run(5 * time.Second)
+	f.Run(readDelay)
 	return f.getClearance(id).Clear
 }
 
 func TestRelayRevealsThatTheClocksOfAllVotersHaveStopped(t *testing.T) {
 	t.Parallel()
-	if isClearAfterStoppedVoterClocks(t, "{gateway: 3, relay: 1, robot: 4}") {
+	if isClearAfterStoppedVoterClocks(t, "{gateway: 3, relay: 1, robot: 4}", 5*time.Second) {
 		t.Error("the zone is clear 35 s after the end of the immobilization")
 	}
 }
 
 func TestImmobilizationEndsWhileTheClocksOfAllRelaysStop(t *testing.T) {
 	t.Parallel()
+	if isClearAfterStoppedVoterClocks(t, "{gateway: 3, robot: 4}", 5*time.Second) {
+		t.Error("the zone is clear 35 s after the end of the immobilization")
+	}
+}
+
+func TestFirstAnswerAfterStoppedClocksCountsNoEndedImmobilization(t *testing.T) {
+	t.Parallel()
 	var symptom error
-	if isClearAfterStoppedVoterClocks(t, "{gateway: 3, robot: 4}") {
-		symptom = errors.New("the zone is clear 35 s after the end of the immobilization")
+	if isClearAfterStoppedVoterClocks(t, "{gateway: 3, robot: 4}", 0) {
+		symptom = errors.New("the zone is clear 30 s after the end of the immobilization")
 	}
 	knownbug.ExpectFailure(t, "K13", symptom)
 }

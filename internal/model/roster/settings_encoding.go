@@ -17,6 +17,7 @@ const settingsPrefix = "\x00"
 
 // editEpochID is the ID of the entry whose expiry is EditEpoch. Earlier releases take it for a revoked token.
 const editEpochID = "\x01edit_epoch"
+
 // formerStopTimePrefix begins the ID of the entry with FormerStopTime. It has its own, since the second release rejects trailing bytes in the settings.
 const formerStopTimePrefix = "\x01former_stop_time="
 

@@ -10,7 +10,10 @@ import (
 )
 
 // ledgerAdapter implements overlay.Leaders and replication.Ledgers, whose packages do not import the ledger.
-type ledgerAdapter struct{ *router.Router }
+type ledgerAdapter struct {
+	*router.Router
+	deviceClocks map[string]*deviceClocks
+}
 
 func (a ledgerAdapter) FindLeader(now monotonic.Time, site string) overlay.Upstream {
 	leader := a.Router.FindLeader(now, site)
@@ -30,5 +33,7 @@ func (a ledgerAdapter) ReportWatermark(now monotonic.Time, key wire.FeedKey, wat
 }
 
 func (a ledgerAdapter) OpenRegistrar(site string) replication.Registrar {
-	return &registrar{callLedger: a.Call, site: site}
+	opened := &registrar{callLedger: a.Call, site: site}
+	a.deviceClocks[site] = &opened.clocks
+	return opened
 }

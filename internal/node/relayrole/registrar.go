@@ -26,6 +26,7 @@ type registrar struct {
 	isReportDue bool
 	// cancelReport is set while a report waits for its response.
 	cancelReport func()
+	clocks       deviceClocks
 }
 
 func (r *registrar) Register(now monotonic.Time, registration relay.Registration, respond func(wire.Registered)) (cancel func()) {
@@ -52,7 +53,8 @@ func (r *registrar) ReportStarts(now monotonic.Time, takeStarts func() []receipt
 	if r.cancelReport != nil || !r.isReportDue {
 		return
 	}
-	report := &ledger.StartReport{Periods: r.periods}
+	report := &ledger.StartReport{Periods: r.periods, Samples: r.clocks.samples, SampledSince: r.clocks.since}
+	r.clocks = deviceClocks{since: r.since}
 	r.periods, r.isReportDue = nil, false
 	isAnswered := false
 	cancel := r.callLedger(now, r.site, &ledger.Request{Operation: &ledger.FeedWitness{Starts: report}}, func(response *ledger.Response) {

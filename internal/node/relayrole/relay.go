@@ -37,13 +37,15 @@ const (
 
 // relayRole composes the components of a relay or gateway, and dispatches link events to them.
 type relayRole struct {
-	host         engine.Host
-	directory    *directory.Directory
-	payloads     *transfer.Payloads
-	router       *router.Router
-	overlay      *overlay.Overlay
-	replicator   *replication.Replicator
-	devices      *deviceLinks
+	host       engine.Host
+	directory  *directory.Directory
+	payloads   *transfer.Payloads
+	router     *router.Router
+	overlay    *overlay.Overlay
+	replicator *replication.Replicator
+	devices    *deviceLinks
+	// deviceClocks is by site.
+	deviceClocks map[string]*deviceClocks
 	loopback     *loopback
 	summaryFiles *namedlog.Log
 	claimFiles   *namedlog.Log
@@ -61,7 +63,7 @@ type relayRole struct {
 func openRelayRole(now monotonic.Time, host engine.Host) (*relayRole, error) {
 	config := host.Config()
 	self := &config.Credentials.Certificate
-	role := &relayRole{host: host, tickInterval: relayTickInterval}
+	role := &relayRole{host: host, tickInterval: relayTickInterval, deviceClocks: map[string]*deviceClocks{}}
 	pool := dial.NewPool(host.OpenEndpoint(now, role))
 	var err error
 	if role.directory, err = directory.Open(self, config.Rosters, host.GetStoreConfig()); err != nil {
@@ -92,6 +94,7 @@ func openRelayRole(now monotonic.Time, host engine.Host) (*relayRole, error) {
 		return nil, errors.Join(err, role.router.Close(), payloadStore.Close(), role.directory.Close())
 	}
 	role.devices = newDeviceLinks(self, role.replicator, role.directory, newRelayLists(now))
+	role.devices.clocks = role.deviceClocks
 	role.devices.relayLists.updateLists(now, role.directory.Rosters(), role.overlay.GetFallbacks)
 	role.loopback = newLoopback(host, role.replicator)
 	role.delayFirstBoots(now)
@@ -125,7 +128,7 @@ func (r *relayRole) openReplicator(now monotonic.Time, pool *dial.Pool) error {
 		return errors.Join(err, files.Close(), r.feedPages.Close())
 	}
 	r.claimFiles = claimFiles
-	self, ledgers, random := &config.Credentials.Certificate, ledgerAdapter{r.router}, rand.New(config.Random)
+	self, ledgers, random := &config.Credentials.Certificate, ledgerAdapter{r.router, r.deviceClocks}, rand.New(config.Random)
 	r.overlay = overlay.New(now, overlay.Config{Self: self, Pool: pool, Directory: r.directory, Leaders: ledgers, Random: random, Fallbacks: config.Relays})
 	r.replicator = replication.New(now, replication.Config{
 		Self: self, Overlay: r.overlay, Directory: r.directory, Ledgers: ledgers, Payloads: r.payloads, Random: random, SummaryFiles: files, Pages: r.feedPages,

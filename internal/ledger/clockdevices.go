@@ -1,0 +1,111 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/receipt"
+	"github.com/kernwick/kernwick/internal/transport/credit"
+)
+
+const (
+	// maxPollDelay bounds the time from a device's reading of its clock to the arrival of that poll.
+	maxPollDelay = credit.Lease
+	// Two samples are consistent if their tokens and their dates differ equally, within sampleTolerance.
+	sampleTolerance = 3 * StartReportInterval
+	// minConsistentSampleCount shows that tokens count microseconds at most, since wire format v1 permits any token.
+	minConsistentSampleCount = 4
+	// minClockWitnessCount keeps one faulty device from advancing ledger time.
+	minClockWitnessCount = 2
+	// clockWitnessTimeout is how long a device counts among the witnesses after a sample.
+	clockWitnessTimeout = 2 * time.Second
+)
+
+// ClockSample is the token of a device's latest poll, which should be its clock in microseconds.
+type ClockSample struct {
+	_           struct{} `cbor:",toarray"`
+	Member      memberset.Index
+	Incarnation receipt.Incarnation
+	Token       uint64
+}
+
+// deviceClocks is soft state of a leader. It reveals a pause in which the clocks of all voters and relays stood still.
+type deviceClocks struct {
+	timeline uint64
+	byMember map[memberset.Index]*deviceClock
+}
+
+// datedToken is a token that arrived at a relay after since.
+type datedToken struct {
+	token uint64
+	since upperTime
+}
+
+// measureTimeSince returns the time from earlier to t on the device's clock.
+func (t datedToken) measureTimeSince(earlier datedToken) time.Duration {
+	return time.Duration(min(t.token-min(earlier.token, t.token), uint64(2*MaxImmobilization/time.Microsecond))) * time.Microsecond
+}
+
+type deviceClock struct {
+	incarnation receipt.Incarnation
+	// anchor is the last sample that was consistent with its predecessor. A poll that has waited through a pause is not.
+	latest, anchor  datedToken
+	consistentCount int
+	// reached is a ledger time that has passed, by this device's clock.
+	reached   upperTime
+	sampledAt monotonic.Time
+}
+
+func (c *deviceClocks) recordSample(now monotonic.Time, since Time, sample ClockSample) {
+	if c.byMember == nil || c.timeline != since.Timeline {
+		c.timeline, c.byMember = since.Timeline, map[memberset.Index]*deviceClock{}
+	}
+	device, current := c.byMember[sample.Member], datedToken{token: sample.Token, since: since.Upper}
+	if device == nil || device.incarnation != sample.Incarnation {
+		c.byMember[sample.Member] = &deviceClock{incarnation: sample.Incarnation, latest: current, reached: unknownPast, sampledAt: now}
+		return
+	}
+	if elapsed := current.measureTimeSince(device.anchor); device.consistentCount == minConsistentSampleCount {
+		device.reached = max(device.reached, device.anchor.since+upperTime(elapsed-elapsed/clockRateDivisor-maxPollDelay))
+	}
+	if step := current.measureTimeSince(device.latest); step > 0 && (step-time.Duration(current.since-device.latest.since)).Abs() <= sampleTolerance {
+		device.anchor, device.consistentCount = current, min(device.consistentCount+1, minConsistentSampleCount)
+	} else if device.consistentCount < minConsistentSampleCount {
+		device.consistentCount = 0
+	}
+	device.latest, device.sampledAt = current, now
+}
+
+// findReachedTime returns the latest time that a majority of the recently sampled devices has reached, or unknownPast.
+func (c *deviceClocks) findReachedTime(now monotonic.Time) upperTime {
+	var times []upperTime
+	for _, device := range c.byMember {
+		if device.consistentCount == minConsistentSampleCount && now.Sub(device.sampledAt) < clockWitnessTimeout {
+			times = append(times, device.reached)
+		}
+	}
+	witnessCount := max(len(times)/2+1, minClockWitnessCount)
+	if len(times) < witnessCount {
+		return unknownPast
+	}
+	slices.Sort(times)
+	return times[len(times)-witnessCount]
+}
+
+func (r *Replica) observeDeviceClocks(now monotonic.Time, report *StartReport) {
+	if report.SampledSince == (Time{}) || report.SampledSince.Timeline != r.state.Timeline {
+		return
+	}
+	devices, hasLead := &r.clock.devices, false
+	for _, sample := range report.Samples {
+		if r.state.own.index.Live().Contains(sample.Member) {
+			devices.recordSample(now, report.SampledSince, sample)
+			hasLead = hasLead || devices.byMember[sample.Member].reached > r.clock.getUpper(now)
+		}
+	}
+	if hasLead {
+		r.clock.observeLowerBound(now, devices.findReachedTime(now))
+	}
+}
