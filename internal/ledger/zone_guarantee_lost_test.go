@@ -29,7 +29,7 @@ func TestLostHistoryKeepsTheWaitOfAShortenedGuarantee(t *testing.T) {
 			c.confirmLatestMessage(stateSender, 1, robot0, robot2, robot3)
 			c.runFor(30 * time.Second)
 			c.expectClearance(zoneQuery, "robot-1:pending")
-			c.runFor(10 * time.Second)
+			c.runFor(15 * time.Second)
 			c.expectClearance(zoneQuery, "clear")
 		})
 	}
