@@ -50,3 +50,19 @@ func TestDelayedReportOfTheGoClientHasLapsed(t *testing.T) {
 		checkEqual(t, "position has lapsed after a delayed "+name, slices.Contains(result.Lapsed, robot0), true)
 	}
 }
+
+func TestLateAnswerWithTheLedgersTimeDoesNotReorderReports(t *testing.T) {
+	fleet, _ := startFleet(t)
+	requireNoError(t, fleet.Client.SetPositions(t.Context(), "s00", client.Positions{Positions: map[string][]string{robot0: {"z01"}}}))
+	answerAt := time.Now().Add(2 * time.Second)
+	delayed := startProxiedClient(t, fleet, func(writer http.ResponseWriter, request *http.Request, gateway http.Handler) {
+		answer := httptest.NewRecorder()
+		gateway.ServeHTTP(answer, request)
+		time.Sleep(time.Until(answerAt))
+		writer.WriteHeader(answer.Code)
+		_, _ = answer.Body.WriteTo(writer)
+	})
+	result, err := delayed.ReportPositions(t.Context(), "s00", client.Positions{Positions: map[string][]string{robot0: {"z02"}}})
+	requireNoError(t, err)
+	checkEqual(t, "position has lapsed", slices.Contains(result.Lapsed, robot0), false)
+}
