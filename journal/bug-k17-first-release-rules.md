@@ -7,6 +7,7 @@
 - **Cost:** in an upgrade from the first release, no zone is clear from the election of an upgraded leader until the last voter is upgraded or replaced.
 - **Second fix:** before the [switch](revised-rules.md), an upgraded leader also counts no stop guarantee, and refuses a `ttl` of `none` that would revive a lapsed report. Neither changes what an entry does.
   Cost: a silent robot blocks its zone until the last voter is upgraded.
+- **Third fix:** a model tester of the operator's procedures upgraded through both releases within one immobilization, which then survived. One of a robot that last started and moved under the first release now clears no zone, and the switch ends it.
 - **Still open:** a leader on an earlier release answers by its own rules, which no later code can change. Before the switch, delayed commands and reordered position reports also keep the second release's effect,
   because all voters must apply them alike. Only denying every clearance would cover that, and would stall every door in each rolling upgrade.
 - **Tests:** `internal/ledger/upgrade_clearance_test.go`; `TestDelayedCopyRestoresNoImmobilizationUnderTheSecondReleasesRules` is an expected failure.

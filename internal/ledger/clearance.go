@@ -26,7 +26,7 @@ func (r *Replica) evaluateClearance(now monotonic.Time, query *ClearanceQuery) (
 		// The first release's state has no record of a copied key, of a position's source, or of a start after an immobilization.
 		clearance.deny(CauseUpgradePending)
 	}
-	if clearance.Clear && len(clearance.Stopped) > 0 && !r.state.hasRevisedRules() {
+	if clearance.Clear && !r.state.hasRevisedRules() && (len(clearance.Stopped) > 0 || slices.ContainsFunc(clearance.Overrides, r.state.isOverrideUnchecked)) {
 		// The second release's state has no record of a withdrawn guarantee, or of a refused state that is superseded.
 		clearance.deny(CauseUpgradePending)
 	}

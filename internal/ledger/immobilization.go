@@ -39,6 +39,24 @@ func (s *memberRegistry) immobilizeMember(request *Immobilize, caller string, is
 	return nil
 }
 
+// mayHaveUncheckedImmobilization reports whether m has an immobilization, and last started and moved under the first release, which ended none for that.
+func (m *memberState) mayHaveUncheckedImmobilization() bool {
+	return m.Immobilization != nil && m.Incarnation != 0 && m.RegisteredAt == 0 && m.MovedAt == 0
+}
+
+func (s *memberRegistry) isOverrideUnchecked(override Override) bool {
+	index, found := s.own.index.FindLatest(override.Name)
+	return found && s.members.states[index].mayHaveUncheckedImmobilization()
+}
+
+func (s *memberRegistry) endUncheckedImmobilizations() {
+	for i := range s.members.states {
+		if s.members.states[i].mayHaveUncheckedImmobilization() {
+			s.endImmobilization(memberset.Index(i), "the first release kept no record of a later start or move")
+		}
+	}
+}
+
 // endImmobilization withdraws a statement that the robot has contradicted.
 func (s *memberRegistry) endImmobilization(index memberset.Index, reason string) {
 	member := &s.members.states[index]

@@ -71,3 +71,21 @@ func TestOverlappingReportsKeepAPositionValidUnlessTheyDisagree(t *testing.T) {
 	f.elapsed += DefaultPositionTTL - uncertainty
 	f.expectClearance(query, allLapsed)
 }
+
+func TestReportThatMayBeNewerShortensTheTTL(t *testing.T) {
+	for _, source := range []string{"feed", "other"} {
+		for _, issueDelay := range []time.Duration{0, 100 * time.Millisecond} {
+			f, query := newUpgradedFixture(t)
+			pausedAt := f.readTime()
+			f.elapsed += time.Second
+			positions := getInitialPositions()
+			f.mustSubmit(&Request{Caller: "feed", IssuedAt: pausedAt, ArrivalSpan: time.Second, Operation: &SetPositions{Positions: positions, TTL: new(time.Hour)}})
+			f.mustSubmit(&Request{
+				Caller: source, IssuedAt: pausedAt.Add(issueDelay), ArrivalSpan: time.Second - issueDelay, Operation: &SetPositions{Positions: positions, TTL: new(2 * time.Second)},
+			})
+			f.expectClearance(query, "clear")
+			f.elapsed += time.Second + issueDelay
+			f.expectClearance(query, allLapsed)
+		}
+	}
+}

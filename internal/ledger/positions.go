@@ -35,9 +35,12 @@ func (s *siteTable) mergeReport(stored *positionReport, incoming incomingReport)
 	arrivedAt := max(stored.IssuedAt+stored.ArrivalDelay, incoming.IssuedAt+incoming.ArrivalDelay+incoming.arrivalSpan)
 	if isCurrent = !incoming.precedes(stored); isCurrent {
 		*stored = incoming.positionReport
-	} else if s.hasRevisedRules() && incoming.Source == stored.Source && incoming.IssuedAt > stored.IssuedAt {
-		// Whichever of the two is newer was issued after incoming.IssuedAt, with one of the two ttls.
-		stored.Deadline = max(stored.Deadline, min(incoming.Deadline, stored.Deadline+incoming.IssuedAt-stored.IssuedAt))
+	} else if mayBeNewer := incoming.IssuedAt+incoming.ArrivalDelay+incoming.arrivalSpan >= stored.IssuedAt; mayBeNewer && s.hasRevisedRules() {
+		// Whichever of the two is newer was issued after issuedAt, with one of the two ttls.
+		if incoming.Source == stored.Source {
+			stored.Deadline += issuedAt - stored.IssuedAt
+		}
+		stored.Deadline = min(stored.Deadline, issuedAt+(incoming.Deadline-incoming.IssuedAt))
 	}
 	if s.hasRevisedRules() {
 		stored.IssuedAt, stored.ArrivalDelay = issuedAt, arrivedAt-issuedAt

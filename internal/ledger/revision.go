@@ -44,6 +44,7 @@ func (s *state) applyRevision(stage revisionStage) {
 func (s *state) migrateToRevisedRules() {
 	s.weakenGuarantees()
 	s.recordLatestRefusals()
+	s.endUncheckedImmobilizations()
 	s.zones.urgent = nil
 	s.clearanceVersion++
 }

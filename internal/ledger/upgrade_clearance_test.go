@@ -51,3 +51,20 @@ func TestLedgerUnderTheSecondReleasesRulesAppliesNoStopGuarantee(t *testing.T) {
 	c.confirmLatestMessage(stateSender, 1, robot0, robot2)
 	c.expectClearance(zoneQuery, "clear")
 }
+
+func TestImmobilizationOfTheFirstReleaseDoesNotSurviveTheSecond(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	c.revertToSecondRelease()
+	query := c.publishUnconfirmedClosure()
+	c.confirmDelivery(query.ID, robot1, robot3)
+	for _, name := range []string{"s00-robot-0", "s00-robot-2"} {
+		c.mustCall(&Request{Operation: &Immobilize{Name: name, Reason: "battery removed", Duration: time.Hour}})
+	}
+	for _, node := range c.nodes {
+		node.replica.state.members.states[robot0].RegisteredAt = 0 // The first release recorded no time.
+	}
+	c.expectClearance(query, "upgrade_pending")
+	c.waitForLeader().replica.leadership.isRevisionInFlight = false
+	c.runFor(2 * time.Second)
+	c.expectClearance(query, "robot-0:pending")
+}
