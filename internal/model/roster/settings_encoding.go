@@ -18,8 +18,8 @@ const settingsPrefix = "\x00"
 // editEpochID is the ID of the entry whose expiry is EditEpoch. Earlier releases take it for a revoked token.
 const editEpochID = "\x01edit_epoch"
 
-// formerStopTimePrefix begins the ID of the entry with FormerStopTime. It has its own, since the second release rejects trailing bytes in the settings.
-const formerStopTimePrefix = "\x01former_stop_time="
+// formerStopTimeID is the ID of the entry whose expiry is FormerStopTime.
+const formerStopTimeID = "\x01former_stop_time"
 
 // CountTokenEntries returns the length of the encoded token table, which MaxRevokedTokenCount bounds.
 func (r *Roster) CountTokenEntries() int {
@@ -35,7 +35,7 @@ func (r *Roster) encodeSettingsEntries() (entries []RevokedToken) {
 		entries = append(entries, RevokedToken{ID: editEpochID, NotAfter: int64(r.EditEpoch)})
 	}
 	if r.FormerStopTime > 0 {
-		entries = append(entries, RevokedToken{ID: formerStopTimePrefix + r.FormerStopTime.String()})
+		entries = append(entries, RevokedToken{ID: formerStopTimeID, NotAfter: int64(r.FormerStopTime)})
 	}
 	encoded := r.Settings.appendTo(nil)
 	if !r.Duplicates.IsEmpty() {
@@ -51,13 +51,14 @@ func (r *Roster) readTokenTable(reader *codec.Reader) {
 	var encodedSettings []byte
 	for count := reader.Bounded(MaxRevokedTokenCount); count > 0 && reader.Err() == nil; count-- {
 		entry := RevokedToken{ID: reader.Text(MaxTokenIDLength), NotAfter: int64(reader.Bounded(math.MaxInt64))}
-		if part, isSettings := strings.CutPrefix(entry.ID, settingsPrefix); isSettings {
+		switch part, isSettings := strings.CutPrefix(entry.ID, settingsPrefix); {
+		case isSettings:
 			encodedSettings = append(encodedSettings, part...)
-		} else if entry.ID == editEpochID && entry.NotAfter > 0 {
+		case entry.ID == editEpochID && entry.NotAfter > 0:
 			r.EditEpoch = uint64(entry.NotAfter)
-		} else if stopTime := parseFormerStopTime(entry.ID); stopTime > 0 {
-			r.FormerStopTime = max(r.FormerStopTime, stopTime)
-		} else {
+		case entry.ID == formerStopTimeID && entry.NotAfter > 0:
+			r.FormerStopTime = min(time.Duration(entry.NotAfter), 2*MaxStopDuration)
+		default:
 			r.RevokedTokens = append(r.RevokedTokens, entry)
 		}
 	}
@@ -72,14 +73,6 @@ func (r *Roster) readTokenTable(reader *codec.Reader) {
 	if err := settingsReader.Finish(); err != nil {
 		reader.Fail("settings: " + err.Error())
 	}
-}
-
-// parseFormerStopTime returns 0 for any other entry.
-func parseFormerStopTime(id string) (stopTime time.Duration) {
-	if text, found := strings.CutPrefix(id, formerStopTimePrefix); found {
-		stopTime, _ = time.ParseDuration(text)
-	}
-	return min(stopTime, 2*MaxStopDuration)
 }
 
 func (s *Settings) appendTo(buffer []byte) []byte {
