@@ -10,7 +10,7 @@ detected a loss keeps its record of edits across cold starts. Keeping it always 
 
 **Cost.** After a merge, a removed robot class may be back and `ttl: none` may be off. Both only block zones.
 
-If nothing had witnessed the loss before the second cold start, the lost labels and class declarations still won. A roster therefore has the epoch of its last edit, and the ledger that of each of its own.
-An edit of a later epoch than the lost roster's cannot be part of it, and stays. That takes one entry of the token table, and does not help if a wall clock has put the new epoch before the lost one.
+If nothing had witnessed the loss before the second cold start, the lost labels and class declarations still won. The ledger therefore keeps the epoch of each of its edits, and an edit stays if the lost roster [has none in that epoch](bug-restore-5-lost-settings-of-lower-version.md).
+A first version compared only the last epochs, which failed if a wall clock had put the new epoch before the lost one.
 
 **Tests.** `TestLostRosterNeverSwitchesLapsingOff`, `TestLostRosterDoesNotUndoEditsFromBeforeAColdStart`, `TestLostRosterThatContinuesAnEditReplacesIt`.

@@ -16,7 +16,7 @@ type rosterEdits struct {
 	Labeled     memberset.Set `cbor:",omitempty"`
 	HasSettings bool          `cbor:",omitempty"`
 	// LabeledByEpoch has each member under the epoch of its last edit. It is replaced, never modified. Like
-	// SettingsEpoch it is never cleared: a lost roster with an earlier EditEpoch cannot continue that edit.
+	// SettingsEpoch it is never cleared: a lost roster without an edit in that epoch cannot continue it.
 	LabeledByEpoch map[message.Epoch]memberset.Set `cbor:",omitempty"`
 	SettingsEpoch  message.Epoch                   `cbor:",omitempty"`
 }
@@ -37,20 +37,18 @@ func (s *siteTable) recordLabelEdit(next *roster.Roster, index memberset.Index) 
 		}
 	}
 	edits.LabeledByEpoch = byEpoch
-	raiseEditEpoch(next, uint64(s.Epoch))
+	s.addEdit(next)
 }
 
-func (s *siteTable) recordSettingsEdit(next *roster.Roster) {
+func (s *siteTable) recordSettingsEdit() {
 	if s.hasRevisedRules() {
 		s.RosterEdits.HasSettings, s.RosterEdits.SettingsEpoch = true, s.Epoch
-		raiseEditEpoch(next, uint64(s.Epoch))
 	}
 }
 
-// raiseEditEpoch does nothing if the token table has no entry left for it.
-func raiseEditEpoch(next *roster.Roster, epoch uint64) {
-	if next.EditEpoch != 0 || next.CountTokenEntries() < roster.MaxRevokedTokenCount {
-		next.EditEpoch = max(next.EditEpoch, epoch)
+func (s *siteTable) addEdit(next *roster.Roster) {
+	if s.hasRevisedRules() {
+		next.AddEdits(roster.Edit{Epoch: uint64(s.Epoch), Version: next.Version})
 	}
 }
 
@@ -58,7 +56,7 @@ func raiseEditEpoch(next *roster.Roster, epoch uint64) {
 func (e *rosterEdits) selectKeptLabels(lost *roster.Roster) memberset.Set {
 	kept := e.Labeled.Clone()
 	for epoch, members := range e.LabeledByEpoch {
-		if uint64(epoch) > lost.EditEpoch {
+		if lost.Edits.LacksEdit(roster.Edit{Epoch: uint64(epoch)}) {
 			kept.AddAll(members)
 		}
 	}
@@ -77,9 +75,9 @@ func (s *memberRegistry) mergeOwnRoster(lost *roster.Roster) *roster.Roster {
 		return nil
 	}
 	merged, _ := own.MergeLost(&unexpired)
-	if lost.Version > own.Version {
+	if lost.Version > own.Version || own.LacksEditsOf(lost) {
 		s.adoptLostEdits(merged, lost)
-		raiseEditEpoch(merged, lost.EditEpoch)
+		merged.AddEdits(lost.Edits...)
 	}
 	merged.Voters = slices.DeleteFunc(merged.Voters, func(voter roster.Voter) bool {
 		member := merged.GetMember(voter.Index)
@@ -100,7 +98,7 @@ func (s *memberRegistry) mergeOwnRoster(lost *roster.Roster) *roster.Roster {
 	return merged
 }
 
-// adoptLostEdits gives merged the labels, settings, voters and duplicates of lost, which has the higher version.
+// adoptLostEdits gives merged the labels and settings of lost, and from a higher version also the voters and duplicates.
 func (s *memberRegistry) adoptLostEdits(merged, lost *roster.Roster) {
 	replaced, kept := lost.SelectReplaced(merged), s.RosterEdits.selectKeptLabels(lost)
 	for i := range lost.Members {
@@ -109,7 +107,10 @@ func (s *memberRegistry) adoptLostEdits(merged, lost *roster.Roster) {
 		}
 	}
 	if !lost.Settings.IsZero() {
-		merged.Settings = s.mergeSettings(&lost.Settings, lost.EditEpoch)
+		merged.Settings = s.mergeSettings(&lost.Settings, lost.Edits)
+	}
+	if lost.Version <= s.own.getRoster().Version {
+		return
 	}
 	if !slices.ContainsFunc(lost.Voters, func(voter roster.Voter) bool { return voter.Site == s.siteName && replaced.Contains(voter.Index) }) {
 		merged.Voters = slices.Clone(lost.Voters)
@@ -123,9 +124,9 @@ func (s *memberRegistry) adoptLostEdits(merged, lost *roster.Roster) {
 }
 
 // mergeSettings lets neither history make clearance weaker than the other may have: it keeps the robot classes of both, and lapsing if either has it.
-func (s *siteTable) mergeSettings(lost *roster.Settings, lostEditEpoch uint64) roster.Settings {
+func (s *siteTable) mergeSettings(lost *roster.Settings, lostEdits roster.Edits) roster.Settings {
 	own, merged := s.getSettings(), *lost
-	if s.RosterEdits.HasSettings || uint64(s.RosterEdits.SettingsEpoch) > lostEditEpoch {
+	if epoch := s.RosterEdits.SettingsEpoch; s.RosterEdits.HasSettings || epoch != 0 && lostEdits.LacksEdit(roster.Edit{Epoch: uint64(epoch)}) {
 		merged = *own
 	}
 	merged.PositionsNeverLapse = own.PositionsNeverLapse && lost.PositionsNeverLapse
@@ -152,7 +153,7 @@ func (s *state) applyLostRoster(lost *roster.Roster) {
 	switch {
 	case !s.hasEpoch():
 		s.IsRosterAhead = true
-	case lost.Version > own.Version || s.History.LossEpoch != s.Epoch || len(merged.Zones) > len(own.Zones):
+	case lost.Version > own.Version || own.LacksEditsOf(lost) || s.History.LossEpoch != s.Epoch || len(merged.Zones) > len(own.Zones):
 		s.invalidateInheritedState()
 	}
 }

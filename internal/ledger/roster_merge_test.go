@@ -1,10 +1,9 @@
 package ledger
 
 import (
-	"errors"
 	"testing"
+	"time"
 
-	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/ledger/consensus"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/roster"
@@ -94,14 +93,31 @@ func TestReceiptOfALostMemberDoesNotCompleteForItsSuccessor(t *testing.T) {
 func TestLostRosterOfALaterEpochDoesNotUndoAnEdit(t *testing.T) {
 	f, _ := newUpgradedFixture(t)
 	lost := f.cloneAsLostRoster()
-	lost.EditEpoch = 2 << 30
+	lost.AddEdits(roster.Edit{Epoch: 2 << 30, Version: lost.Version})
 	f.mustSubmit(&Request{Operation: &SetLabels{Name: "s00-robot-0", Set: map[string]string{"shift": "new"}}})
 	f.applyResumption(consensus.Resumption{})
 	f.stampAndApply(&command{Epoch: 1 << 30})
 	f.stampAndApply(&command{Roster: lost})
-	var symptom error
-	if f.own.getRoster().Members[robot0].Labels["shift"] != "new" {
-		symptom = errors.New("with a wall clock that is behind, the lost roster has undone a later label")
+	expectEqual(t, "label", "new", f.own.getRoster().Members[robot0].Labels["shift"])
+}
+
+func TestLostRosterOfALowerVersionKeepsItsRobotClassAndLapsing(t *testing.T) {
+	restored, _ := newUpgradedFixture(t)
+	lost, _ := newUpgradedFixture(t)
+	for _, f := range []*fixture{restored, lost} {
+		f.mustSubmit(&Request{Operation: &SetPositions{TTL: new(time.Duration(0))}})
 	}
-	knownbug.ExpectFailure(t, "ZONEFIXES-3", symptom)
+	settings := *lost.getSettings()
+	settings.RobotClasses = []string{"robot", "tugger"}
+	lost.mustSubmit(&Request{Operation: &SetSettings{Settings: settings}})
+	lost.mustSubmit(&Request{Operation: &SetPositions{TTL: new(time.Minute)}})
+	restored.applyResumption(consensus.Resumption{})
+	restored.stampAndApply(&command{Epoch: 1 << 30})
+	for _, shift := range []string{"first", "second", "third"} {
+		restored.mustSubmit(&Request{Operation: &SetLabels{Name: "s00-robot-0", Set: map[string]string{"shift": shift}}})
+	}
+	restored.stampAndApply(&command{Roster: lost.own.getRoster()})
+	expectEqual(t, "settings", lost.getSettings(), restored.getSettings())
+	expectEqual(t, "label", "third", restored.own.getRoster().Members[robot0].Labels["shift"])
+	expectEqual(t, "the merged roster supersedes the lost one", true, restored.own.getRoster().Supersedes(lost.own.getRoster()))
 }

@@ -17,16 +17,13 @@ func (s *state) setSettings(request *SetSettings) *Error {
 	}
 	settings := request.Settings
 	settings.PositionsNeverLapse = s.getSettings().PositionsNeverLapse
-	next := s.own.getRoster().CloneNextVersion()
-	s.recordSettingsEdit(next)
-	return s.installSettingsIn(next, settings)
+	s.recordSettingsEdit()
+	return s.installSettings(settings)
 }
 
 func (s *state) installSettings(settings roster.Settings) *Error {
-	return s.installSettingsIn(s.own.getRoster().CloneNextVersion(), settings)
-}
-
-func (s *state) installSettingsIn(next *roster.Roster, settings roster.Settings) *Error {
+	next := s.own.getRoster().CloneNextVersion()
+	s.addEdit(next)
 	if s.hasRevisedRules() {
 		next.FormerStopTime = max(next.FormerStopTime, next.Settings.FindShortenedStopTime(&settings))
 	}

@@ -79,11 +79,11 @@ func (r *Roster) IsEqual(other *Roster) bool {
 	return r == other || r.Version == other.Version && slices.Equal(r.Append(nil), other.Append(nil))
 }
 
-// Supersedes reports whether other equals r, or has an earlier version and nothing that MergeLost would add.
+// Supersedes reports whether other equals r, or has an earlier version, no edit that r lacks, and nothing that MergeLost would add.
 func (r *Roster) Supersedes(other *Roster) bool {
 	if r.Version <= other.Version {
 		return r.IsEqual(other)
 	}
 	_, isChanged := r.MergeLost(other)
-	return !isChanged
+	return !isChanged && !r.LacksEditsOf(other)
 }

@@ -55,8 +55,8 @@ type Roster struct {
 	Settings      Settings
 	// Duplicates has the members whose identity several machines may be using. Nobody counts their receipts.
 	Duplicates memberset.Set
-	// EditEpoch is the ledger's epoch at the last change of labels or settings under the revised rules, or 0.
-	EditEpoch uint64
+	// Edits has only changes under the revised rules.
+	Edits Edits
 	// FormerStopTime is the longest max_staleness plus braking_time of a guarantee that was shortened or withdrawn.
 	// A robot keeps such limits until its next start, and a ledger that has lost its history knows them only from here.
 	FormerStopTime time.Duration
@@ -112,7 +112,7 @@ func (r *Roster) CloneNextVersion() *Roster {
 		RevokedTokens: slices.Clone(r.RevokedTokens),
 		Settings:      r.Settings,
 		Duplicates:    r.Duplicates.Clone(),
-		EditEpoch:     r.EditEpoch,
+		Edits:         r.Edits,
 
 		FormerStopTime: r.FormerStopTime,
 	}

@@ -15,8 +15,8 @@ import (
 // A relay that does not know settings stores and forwards those entries unchanged. See journal/site-settings.md.
 const settingsPrefix = "\x00"
 
-// editEpochID is the ID of the entry whose expiry is EditEpoch. Earlier releases take it for a revoked token.
-const editEpochID = "\x01edit_epoch"
+// editsPrefix begins the ID of the entry with Edits. Earlier releases take it for a revoked token.
+const editsPrefix = "\x01edits="
 
 // formerStopTimeID is the ID of the entry whose expiry is FormerStopTime.
 const formerStopTimeID = "\x01former_stop_time"
@@ -31,8 +31,8 @@ func (r *Roster) encodeSettingsEntries() (entries []RevokedToken) {
 	if r.Settings.IsZero() {
 		return nil
 	}
-	if r.EditEpoch != 0 {
-		entries = append(entries, RevokedToken{ID: editEpochID, NotAfter: int64(r.EditEpoch)})
+	if len(r.Edits) > 0 {
+		entries = append(entries, RevokedToken{ID: string(r.Edits.appendTo([]byte(editsPrefix)))})
 	}
 	if r.FormerStopTime > 0 {
 		entries = append(entries, RevokedToken{ID: formerStopTimeID, NotAfter: int64(r.FormerStopTime)})
@@ -54,8 +54,11 @@ func (r *Roster) readTokenTable(reader *codec.Reader) {
 		switch part, isSettings := strings.CutPrefix(entry.ID, settingsPrefix); {
 		case isSettings:
 			encodedSettings = append(encodedSettings, part...)
-		case entry.ID == editEpochID && entry.NotAfter > 0:
-			r.EditEpoch = uint64(entry.NotAfter)
+		case strings.HasPrefix(entry.ID, editsPrefix):
+			var err error
+			if r.Edits, err = decodeEdits([]byte(entry.ID[len(editsPrefix):])); err != nil {
+				reader.Fail("edits: " + err.Error())
+			}
 		case entry.ID == formerStopTimeID && entry.NotAfter > 0:
 			r.FormerStopTime = min(time.Duration(entry.NotAfter), 2*MaxStopDuration)
 		default:
