@@ -15,7 +15,7 @@ import (
 // An embedded gateway votes and relays, but serves no HTTP API.
 func WithRole() kernwick.Option {
 	return func(options *daemon.Options) error {
-		options.RelayProvider = relayrole.Provider{}
+		options.RelayProvider, options.LoadRelayFiles = relayrole.Provider{}, daemon.LoadRelayFiles
 		return nil
 	}
 }

@@ -52,6 +52,8 @@ type Options struct {
 	Decoders []Decoder
 	// RelayProvider is required unless the node is a leaf.
 	RelayProvider engine.RelayProvider
+	// LoadRelayFiles is the function of that name, and accompanies RelayProvider. A leaf thus does not link it.
+	LoadRelayFiles func(*Daemon, *engine.Config)
 	// TunesRuntime makes Start call TuneRuntime.
 	TunesRuntime bool
 	// OnStart runs within Start, before the first Receive.
@@ -112,6 +114,8 @@ type Daemon struct {
 	zoneWatch     zoneWatch
 	knownRosters  knownRosters
 	ledgerMarks   ledgerMarks
+	// saveRelayFiles is nil without Options.LoadRelayFiles.
+	saveRelayFiles func(monotonic.Time)
 }
 
 // Start opens the socket and the data directory, and runs the node until Close.
@@ -143,11 +147,15 @@ func Start(node *config.Node, options Options) (*Daemon, error) {
 	}
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
-	d.engine, err = engine.New(readClock(), engine.Config{
-		Credentials: &node.Credentials, Capabilities: capabilities, Rosters: d.loadKnownRosters(), Relays: node.Relays, Limits: node.Limits,
+	engineConfig := engine.Config{
+		Credentials: &node.Credentials, Capabilities: capabilities, Rosters: slices.Clone(node.Rosters), Relays: node.Relays, Limits: node.Limits,
 		FS: d.fs, Random: rand.NewChaCha8(seed), WallTime: d.wallTime, Logger: d.logger, FindDecoder: options.findDecoder,
-		RelayProvider: options.RelayProvider, LedgerMarks: d.loadLedgerMarks(),
-	})
+		RelayProvider: options.RelayProvider,
+	}
+	if options.LoadRelayFiles != nil {
+		options.LoadRelayFiles(d, &engineConfig)
+	}
+	d.engine, err = engine.New(readClock(), engineConfig)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("start with data_directory %s: %w", node.DataDirectory, err), d.transport.Close(), d.fs.Close())
 	}

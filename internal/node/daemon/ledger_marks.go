@@ -14,6 +14,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/node/config"
+	"github.com/kernwick/kernwick/internal/node/engine"
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
@@ -76,4 +77,13 @@ func (d *Daemon) saveLedgerMarks(now monotonic.Time) {
 			state.isWriting, state.hasWarned = false, err != nil
 		},
 	})
+}
+
+// LoadRelayFiles adds the files outside the data directory of a relay or gateway to engineConfig, and makes d keep them current.
+func LoadRelayFiles(d *Daemon, engineConfig *engine.Config) {
+	engineConfig.Rosters, engineConfig.LedgerMarks = d.loadKnownRosters(), d.loadLedgerMarks()
+	d.saveRelayFiles = func(now monotonic.Time) {
+		d.saveKnownRosters()
+		d.saveLedgerMarks(now)
+	}
 }

@@ -151,8 +151,9 @@ func (d *Daemon) advanceEngine(now monotonic.Time) (deadline, readAt monotonic.T
 		d.startJob(next)
 	}
 	d.startCertificateCheck(now)
-	d.saveKnownRosters()
-	d.saveLedgerMarks(now)
+	if d.saveRelayFiles != nil {
+		d.saveRelayFiles(now)
+	}
 	d.zoneWatch.checkEngine(now, d.engine)
 	if d.subscription != nil && d.subscription.isWaiting && d.engine.Inbox().HasEntries() {
 		d.wakeSubscription()

@@ -15,7 +15,7 @@ type Daemon struct {
 
 // Start is daemon.Start for a node of any role.
 func Start(node *config.Node, options daemon.Options) (*Daemon, error) {
-	options.RelayProvider = relayrole.Provider{}
+	options.RelayProvider, options.LoadRelayFiles = relayrole.Provider{}, daemon.LoadRelayFiles
 	core, err := daemon.Start(node, options)
 	if err != nil {
 		return nil, err
