@@ -35,7 +35,9 @@ A ledger keeps the names of replaced members for good.
 
 ## Open
 
-- The successor is still handed a message of the lost member if it passes a relay of an earlier release, or if a zone selector chose that member and its roster never reached the origin's ledger.
+- The successor is still handed a message of the lost member if it passes a relay of an earlier release, or if its site's answer chose that member and its roster never reached the origin's ledger.
+  In the second case its receipt counts too, and `TestSuccessorDoesNotReplaceATargetThatOnlyAnAnswerHad` is an expected failure. Ignoring answers with unknown members was tried:
+  a verification then never learns of a further member, and `TestUnverifiedMessagesAreArchivedAndKeepTheirAnswers` hung. Storing the answer's keys with the message was not tried.
 - A relay other than a gateway keeps a lost roster until the site's version exceeds it. Until then it honors later removals, but serves the lost member, whose receipts do not count and which grows stale, and not the successor.
 - An export without a quorum, and the lost history's own audit events, name members by the current roster.
 - A relay of an earlier release sends no fingerprints for its devices.

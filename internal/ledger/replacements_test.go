@@ -1,8 +1,10 @@
 package ledger
 
 import (
+	"errors"
 	"testing"
 
+	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 )
@@ -58,4 +60,22 @@ func TestRestoredMemberStillGetsItsMessages(t *testing.T) {
 	expectEqual(t, "replacements without the member", 1, len(f.findFeedRoster("s01", nil).Replacements))
 	f.stampAndApply(&command{Roster: original.CloneNextVersion().CloneNextVersion()})
 	expectEqual(t, "replacements after the merge", 0, len(f.findFeedRoster("s01", nil).Replacements))
+}
+
+// The answer of s01 selects a member whose enrollment is lost before this ledger has imported it.
+func TestSuccessorDoesNotReplaceATargetThatOnlyAnAnswerHad(t *testing.T) {
+	f := newMultiSiteFixture(t, 2)
+	next := f.findSite("s01").getRoster().CloneNextVersion()
+	lost, successor := memberset.Of(memberset.Index(len(next.Members))), next.Members[robot0]
+	answer := SiteTargets{Site: "s01", RosterVersion: next.Version, Targets: lost, Required: lost, RequiredKeySum: 7}
+	id := f.mustPublish(newPublish(remoteZone, func(p *Publish) { p.Resolved = []SiteTargets{answer} }))
+	successor.Name, successor.PublicKey[0] = "successor", 99
+	next.Members = append(next.Members, successor)
+	f.stampAndApply(&command{Roster: next})
+	f.mergeFacts("s01", newFact(id, receipt.Delivered, 0, memberset.Index(len(next.Members)-1)))
+	var symptom error
+	if f.mustGetStatus(id).Required.Delivered > 0 {
+		symptom = errors.New("the successor has confirmed the message of the lost member")
+	}
+	knownbug.ExpectFailure(t, "REVIEW-1", symptom)
 }
