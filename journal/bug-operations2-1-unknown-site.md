@@ -8,6 +8,10 @@ A model tester of the operator's tools added site b, and restarted all gateways 
 
 **Cost.** The key of a removed gateway of an added site can mislead a wiped gateway that reaches no listed one for 1 s.
 
-**Open.** Until a gateway of b reaches site a, its files equal those of a fleet with one site, and messages are complete without b.
+**While site b is unreachable,** only a file can tell site a about it. `known-rosters.bin` does after the loss of `data`: on real processes, `GET /v1/sites/b` was then a 200 and a message stayed `pending`.
+Without that file, as on machines that are reinstalled from the fleet directory, they were a 404 and `complete`. `sites add` therefore also adds the site to each gateway's `rosters.bin` in the fleet directory.
 
-**Test.** `TestWipedSiteLearnsASiteThatItsRostersFileLacks`.
+**Open.** If every gateway of site a starts from files that predate the addition, and none of another site is reachable, they equal those of a fleet without b. Site b is then a 404, and messages are complete without it.
+That includes the fleet directory, for a site that an earlier release added.
+
+**Tests.** `TestWipedSiteLearnsASiteThatItsRostersFileLacks`, `TestGatewayReinstalledFromTheFleetDirectoryKnowsAnAddedSite`, and the expected failure `TestWipedSiteDoesNotCompleteWithoutAnUnreachableAddedSite`.

@@ -206,7 +206,7 @@ Another model that wrote none of these changes read them, and ran the tests that
 
 | Check | Change |
 |---|---|
-| `TestUsualLoadIsAdmittedHoweverLateDevicesAre` | It makes devices late with `safety` publishes at twice the capacity, and expected none of them to be refused, which is K18. It now checks `normal` and `bulk`, with the same load. `TestUsualLoadIsAdmittedWhileDevicesAreFiveSecondsLate` has its former lateness. |
+| `TestUsualLoadIsAdmittedHoweverLateDevicesAre` | It makes devices late with `safety` publishes at twice the capacity, and expected none of them to be refused, which is K18. It now checks `normal` and `bulk`, with the same load. `TestUsualLoadIsAdmittedWhileDevicesAreFiveSecondsLate` covers a lateness of 5 s. |
 | The script of K11 | Deleted: its bug no longer shows. `TestPurgedPositionContinuesAcrossAColdStart` has its case. |
 | The repairs in the sixth review | As listed there |
 | Two testers' scripts of a paused gateway's clearance streams | They took the [503 after 1 s of silence](bug-clients-2-watch-on-cut-off-gateway.md) for an error of the harness. They now reopen a stream that ends with it, and held in 105 and 101 pauses. |

@@ -79,6 +79,9 @@ func (o *issuerOptions) addSite(api *connection, name, specPath string) error {
 	default:
 		return errors.Join(err, fleet.DiscardPendingSite(o.fleetDirectory, genesis))
 	}
+	if err := fleet.AddSiteToRostersFiles(o.fleetDirectory, issuer.Rosters, genesis); err != nil {
+		return fmt.Errorf("site %s is added but not in the rosters files of the other gateways, so repeat the command: %w", name, err)
+	}
 	if err := os.Remove(fleet.GetPendingSitePath(o.fleetDirectory, name)); err != nil {
 		return err
 	}
