@@ -28,6 +28,7 @@ Model testers of recorded histories and of upgrades found them on real processes
 | A regression: an unverified message was never archived, so one silent site exhausted `max_message_memory` of the others | The route of an archived message keeps its resolution. The leader verifies one page for each round trip. |
 | A robot that had lost the required label met `threshold=1` | A partial threshold needs an equal set of required members |
 | It still did if the selector listed names, since no member could be missing | With labels and a partial threshold, that site is verified too |
+| A selector with names and a zone missed a robot that a silent site had transferred | If the site of a named member is unresolved or unverified, every other site must answer too |
 | `resend_of` still evaluated labels on the gossiped roster | The site evaluates them. While it is silent, such a resend gets 409. |
 | `site!=b` did not ask site b, which had added a site | Only a list of sites or names limits the sites that are asked |
 | The long history run showed that the table of unverified messages kept the archived ones in memory | Archiving removes them |

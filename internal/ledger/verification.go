@@ -69,9 +69,21 @@ func (s *siteTable) newRemoteSelection(selectors selection, answers []SiteTarget
 	if slices.ContainsFunc(answers, s.isAnswerOutdated) {
 		answers = slices.DeleteFunc(slices.Clone(answers), s.isAnswerOutdated)
 	}
-	return remoteSelection{
+	remote := remoteSelection{
 		selection: selectors, answers: answers, namedTargets: s.locateNames(selectors.to, answers), namedRequired: s.locateNames(selectors.require, answers),
 	}
+	for _, home := range s.sites {
+		if home == s.own || remote.namedTargets[home].IsEmpty() && remote.namedRequired[home].IsEmpty() {
+			continue
+		}
+		// A named member that is not frozen in its silent site may have been transferred to any other.
+		if inSite := remote.selectRemoteTargets(home, Threshold{}); inSite.canRequire {
+			remote.namedTargets, remote.namedRequired = nil, nil
+		} else if inSite.awaitsAnswer() {
+			remote.namedTargets = nil
+		}
+	}
+	return remote
 }
 
 func (l *remoteSelection) selectRemoteTargets(target *site, threshold Threshold) SiteTargets {

@@ -109,3 +109,12 @@ func TestNamedMemberThatMayHaveLostItsLabelMeetsNoPartialThreshold(t *testing.T)
 	f.stampAndApply(&command{Freeze: &freeze{Numbers: []uint64{f.mustFind(id).number}, Answer: answer}})
 	expectEqual(t, "outcome after the answer", "failed [s01] roster_outdated", f.describeVerification(id))
 }
+
+// The silent site s01 may have transferred its robot to s02 before the publish.
+func TestSilentSiteOfANamedMemberDoesNotExcludeOtherSites(t *testing.T) {
+	f := newMultiSiteFixture(t, 3)
+	id := f.mustPublish(newPublish("zone=z0,name in (s00-robot-0,s01-robot-0)"))
+	expectEqual(t, "without an answer", "pending 1/1 [s01 s02] ", f.describeOutcome(id))
+	id = f.mustPublish(newPublish("zone=z0,name in (s00-robot-0,s01-robot-0)", f.addAnswers))
+	expectEqual(t, "with the answer of s01", "pending 1/1 [] ", f.describeOutcome(id))
+}
