@@ -66,6 +66,7 @@ func TestLeaf(t *testing.T) {
 		"RepeatsAnUnacknowledgedFile":       testUnacknowledgedFile,
 		"ReadsInputWhileItsOutputIsFull":    testFullPipes,
 		"ReadsInputDuringALongZoneLine":     testLongZoneLine,
+		"WritesAShortZoneLineAtOnce":        testAtomicZoneLine,
 		"KeepsEveryClaim":                   testManyClaims,
 		"AttachesAgainDuringATransfer":      testOverflowDuringTransfer,
 		"KeepsAZoneClosedAcrossARestart":    testStandingClosure,
