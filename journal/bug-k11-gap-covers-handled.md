@@ -15,6 +15,7 @@ The encoding is unchanged: earlier releases parse that tombstone and drop it at 
 
 **A position in a lost history.** The gap started at 1, or after the position's own sequence, which omitted the reused ones. It now starts after the last sequence
 that the feed has in an epoch which the device's position or claims also reach. Starting after the application's cursor was rejected: it hides the messages with reused sequences.
+A model tester found the omission again after the loss of a whole epoch, so any position of an earlier generation that the feed does not prove now counts as lost.
 
 **What remains.** The gap still starts at 1 if the feed has nothing of such an epoch: the ledger has lost all of it and the device's claims arrive after the gap has left,
 or it is over 16 cold starts old, or was purged before the revised rules. `TestGapAfterALostEpochCoversNoHandledMessage` is an expected failure.

@@ -7,7 +7,7 @@ A model tester of the operator's tools restored all voters from a backup that pr
 **Fix.** A ledger that has detected a loss sends a [`FeedRoster`](bug-review-1-forked-rosters.md) with its own feed too. A relay does not report a member as current that this roster lacks or replaces.
 Adopting a gateway's lower version was rejected, since a gateway can merely lag.
 
-**Cost.** Such a relay also stops the members that share a key sum with a replaced one, until the site's roster version exceeds its own.
+**Cost.** After a loss, 5 B for each member on each link, at each subscription and enrollment.
 
 **What remains.** The ledger cannot know where that robot stands, so it blocks no zone. It only stops.
 

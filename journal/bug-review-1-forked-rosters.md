@@ -22,13 +22,13 @@ Two rosters with one version never converged, and a lost roster with a higher ve
 - Another site's ledger refuses the pending messages of a replaced member as `removed`, keeps its name for peer lists, streams and the audit log, and counts no claim of the successor for earlier messages.
 - A receipt can overtake a roster. Each relay therefore sends 32 bits of a member's key before its first fact about it, and the receiver drops claims that do not match its roster.
 - The successor was also handed the lost member's messages. Records cannot name a roster, since released relays parse and hash them. A `FeedRoster` now precedes them,
-  with sums of the keys in the origin's roster and the replaced indexes. A relay offers nothing of that feed to an index whose sum differs, and nothing that precedes its replacement.
+  with the fingerprints of the origin's roster and the replaced indexes. A relay offers nothing of that feed to an index whose fingerprint differs, and nothing that precedes its replacement.
 - A message that was accepted before the replacement and frozen after it is for the successor. The ledger lists those. It had ignored their receipts, so they stayed `pending`.
 
 ## Cost
 
-A `FeedRoster` takes up to about 200 B for each feed and link, at each subscription and enrollment. The last 16 members have a sum each, and earlier ones share sums in blocks that double.
-A block that differs, or that a relay's roster does not reach, delays that origin's messages for all of its members until the rosters agree.
+A `FeedRoster` takes 5 B for each member, for each feed and link, at each subscription and enrollment. At first, blocks of members shared a sum, which took about 200 B.
+A model tester then showed that a relay with a shorter roster withheld every message from healthy robots in the last block. `TestOnlyAReplacedMemberIsUnmatched` covers that.
 
 Up to 5 bytes for each member, link and class, once. The first receipts of a new member wait up to 2 s if a relay on their path lacks its enrollment.
 A ledger keeps the names of replaced members for good.

@@ -30,7 +30,7 @@ func (s *siteTable) findFeedRoster(siteName string, known *wire.FeedRoster) *wir
 	if !described.After(known) {
 		return known
 	}
-	described.MemberCount, described.KeySums = len(committed.Members), committed.ComputeKeySums()
+	described.Fingerprints = committed.ListFingerprints()
 	for _, replacement := range s.Replacements {
 		if replacement.Site != siteName {
 			continue

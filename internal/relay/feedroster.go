@@ -26,7 +26,7 @@ func (m *feedMembers) isReplaced(member memberset.Index) bool {
 // SetFeedRoster must precede the records that described is about. unmatched is the result of roster.Roster.SelectUnmatched.
 func (s *Server) SetFeedRoster(now monotonic.Time, described *wire.FeedRoster, unmatched memberset.Set) {
 	previous := s.feedMembers[described.Key.Origin]
-	next := feedMembers{epoch: described.Epoch, unmatched: unmatched, memberCount: described.MemberCount, replacements: described.Replacements}
+	next := feedMembers{epoch: described.Epoch, unmatched: unmatched, memberCount: len(described.Fingerprints), replacements: described.Replacements}
 	s.feedMembers[described.Key.Origin] = next
 	loaded := s.origins[described.Key.Origin]
 	if loaded == nil {

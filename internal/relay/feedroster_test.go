@@ -43,7 +43,7 @@ func TestMemberBeyondTheRosterOfItsLedgerIsNotCurrent(t *testing.T) {
 		f := newFixture(t)
 		f.attach(0)
 		f.server.SetCurrentAt(1)
-		f.server.SetFeedRoster(f.now, &wire.FeedRoster{Key: wire.FeedKey{Site: testSite, Origin: testSite}, Epoch: 1, MemberCount: memberCount}, nil)
+		f.server.SetFeedRoster(f.now, &wire.FeedRoster{Key: wire.FeedKey{Site: testSite, Origin: testSite}, Epoch: 1, Fingerprints: make([]uint32, memberCount)}, nil)
 		if actual := f.session.GetCurrentAt() != 0; actual != isCurrent {
 			t.Errorf("with %d members, the device is current: %t, expected %t", memberCount, actual, isCurrent)
 		}

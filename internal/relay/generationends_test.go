@@ -68,3 +68,10 @@ func TestGapOfAWipedDeviceIsSplitAtAColdStart(t *testing.T) {
 	f.attach(0)
 	f.expectSent("bulk expired 1-2 after 0", "bulk expired 3-4 after 2")
 }
+
+func TestGapAfterALostEpochCoversTheReusedSequences(t *testing.T) {
+	f := newEpochFixture(t, coldStartEpoch, 1, 2, 3, 4)
+	f.attachAt(2, 3)
+	f.confirm(1, 2)
+	f.expectSent("bulk expired 3-4 after 3")
+}

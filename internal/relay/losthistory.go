@@ -3,7 +3,6 @@ package relay
 import (
 	"slices"
 
-	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/wire"
@@ -91,14 +90,12 @@ func (c *cursor) findGenerationEnd(last message.Serial) message.Serial {
 	return end
 }
 
-// isPositionLost reports whether the generation of sent is known to end before it, in the same epoch.
-func (c *cursor) isPositionLost() bool {
+// mayHaveReusedSequences reports whether end is in a later generation than sent, and nothing shows that the ledger's history includes sent.
+func (c *cursor) mayHaveReusedSequences(end message.Serial) bool {
 	if index, _ := c.stream.searchSerial(c.sent); index < len(c.stream.entries) && c.stream.entries[index].serial.Epoch.Continues(c.sent.Epoch) {
 		return false
 	}
-	return slices.ContainsFunc(c.stream.origin.feed.Base.Tombstones[c.sender], func(tombstone feed.LastSerial) bool {
-		return tombstone.Members.IsEmpty() && tombstone.Serial.Epoch == c.sent.Epoch && c.sent.After(tombstone.Serial)
-	})
+	return !end.Epoch.Continues(c.sent.Epoch) && !c.stream.origin.feed.Base.IsInHistory(c.sender, c.sent)
 }
 
 // findCommonSequence returns the last sequence that is known to name the same message in the ledger's history and

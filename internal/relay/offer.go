@@ -185,7 +185,7 @@ func (s *Session) findGap(progress *cursor, next entry) (wire.Gap, bool) {
 	if last, found := progress.findPurgedRange(); found {
 		end := progress.findGenerationEnd(last)
 		gap.Epoch, gap.First, gap.Last = end.Epoch, progress.sent.Sequence+1, end.Sequence
-		if gap.First > gap.Last || progress.isPositionLost() {
+		if gap.First > gap.Last || progress.mayHaveReusedSequences(end) {
 			gap.First = min(progress.findCommonSequence()+1, gap.Last)
 		}
 		// The range may contain no message for the device, so it gets no notice of its own if an expired one follows.

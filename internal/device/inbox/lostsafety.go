@@ -11,8 +11,8 @@ const lostSafetyDelay = 2 * time.Second
 
 // ExpireLostSafety precedes each Advance. currentAt is as for PruneZonePayloads.
 //
-// A relay that knows of a rewind reports the node as current only if the missing safety messages are no longer retained.
-// It sends no gap if it has no trace of their sender, so the inbox stores one itself.
+// A relay that knows of a rewind reports the node as current only if the site's own ledger does not retain the missing
+// safety messages. It sends no gap if that ledger has lost their sender, so the inbox stores one itself.
 func (in *Inbox) ExpireLostSafety(now, currentAt monotonic.Time) {
 	u := &in.uplink
 	if !in.HasLostSafety() || u.send == nil || u.mustReattach || in.log.Err() != nil {
@@ -25,11 +25,14 @@ func (in *Inbox) ExpireLostSafety(now, currentAt monotonic.Time) {
 		return
 	}
 	for _, s := range in.resolver.rewound {
+		if s.sender.Site() != in.config.Site {
+			continue // A relay can be current without any trace of a cut-off site's retained messages.
+		}
 		if s.isUnsynced || len(s.pending) > 0 && !s.pending[0].previous.After(s.getResolved()) {
 			continue // The relay has repeated the next entry.
 		}
 		if len(s.lostGaps) == 0 {
-			s.lastSafety = s.getConfirmed() // The rest waits for a message of another priority, which may still be retained.
+			s.lastSafety = s.getConfirmed() // The rest waits for a message of another priority.
 		}
 		for _, gap := range s.lostGaps {
 			in.resolver.addGap(s, gap)

@@ -1,11 +1,13 @@
 package inbox
 
 import (
+	"errors"
 	"io"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/storage/store"
@@ -65,8 +67,8 @@ func TestGapReplacesAMessageWithoutAVerdict(t *testing.T) {
 }
 
 // rewindToFirstMessage returns an inbox whose first message is corrupt, and precedes a gap and a safety message.
-func rewindToFirstMessage(t *testing.T, priority message.Priority) *fixture {
-	f, offers := openInbox(t, store.NewMemFS()), newChain(closures, 1, 3)
+func rewindToFirstMessage(t *testing.T, priority message.Priority, site string) *fixture {
+	f, offers := openInbox(t, store.NewMemFS(), func(config *Config) { config.Site = site }), newChain(closures, 1, 3)
 	offers[0].Header.Priority, offers[2].Header.Priority = priority, message.Safety
 	f.sendOffers(offers[0], offers[2])
 	f.sendGap(newGap(1, 2, 2))
@@ -87,7 +89,7 @@ func (f *fixture) runAsCurrent() {
 }
 
 func TestLostSafetyMessageThatNoRelayKnowsBecomesAGap(t *testing.T) {
-	f, backlogBytes := rewindToFirstMessage(t, message.Safety), 1
+	f, backlogBytes := rewindToFirstMessage(t, message.Safety, closures.Site()), 1
 	f.inbox.SetBacklogCounter(func() int { return backlogBytes })
 	if f.runAsCurrent(); !f.inbox.HasLostSafety() {
 		t.Fatal("the loss has ended before the relay acknowledged the Attach")
@@ -100,9 +102,28 @@ func TestLostSafetyMessageThatNoRelayKnowsBecomesAGap(t *testing.T) {
 }
 
 func TestLostNormalMessageIsAwaitedWithoutStoppingTheNode(t *testing.T) {
-	f := rewindToFirstMessage(t, message.Normal)
+	f := rewindToFirstMessage(t, message.Normal, closures.Site())
 	if f.runAsCurrent(); f.inbox.HasLostSafety() || !f.inbox.subscriber.hasUncommittedSafety() || f.inbox.CountUncommitted() != 1 {
 		t.Error("expected a ready node with an uncommitted safety message")
 	}
 	f.expectEntries("")
+}
+
+func TestLostSafetyMessageOfAnotherSiteIsAwaited(t *testing.T) {
+	f := rewindToFirstMessage(t, message.Safety, "other")
+	if f.runAsCurrent(); !f.inbox.HasLostSafety() {
+		t.Error("the loss has ended, although the message may be retained")
+	}
+	f.expectEntries("")
+}
+
+func TestLostSafetyMessageOfAnotherSiteEndsWithItsRetention(t *testing.T) {
+	const maxRetention = 720 * time.Hour
+	f := rewindToFirstMessage(t, message.Safety, "other")
+	f.RunFor(2 * maxRetention)
+	var symptom error
+	if f.runAsCurrent(); f.inbox.HasLostSafety() {
+		symptom = errors.New("the node is not ready after the longest retention")
+	}
+	knownbug.ExpectFailure(t, "relays2-2", symptom)
 }

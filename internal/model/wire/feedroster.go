@@ -16,9 +16,8 @@ type FeedRoster struct {
 	// Version increases within an Epoch of the origin's ledger.
 	Epoch   message.Epoch
 	Version uint64
-	// MemberCount and KeySums describe the origin's roster of Key.Site. See roster.Roster.ComputeKeySums.
-	MemberCount  int
-	KeySums      []uint32
+	// Fingerprints has that of each member in the origin's roster of Key.Site.
+	Fingerprints []uint32
 	Replacements []FeedReplacement
 }
 
@@ -54,7 +53,7 @@ func (r *FeedRoster) IsEquivalent(other *FeedRoster) bool {
 // Append appends the message.
 func (r *FeedRoster) Append(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(r.Key.AppendAs(buffer, TypeFeedRoster), r.Epoch), r.Version)
-	buffer = appendList(codec.AppendUint(buffer, r.MemberCount), r.KeySums, func(sum *uint32, buffer []byte) []byte { return codec.AppendUint(buffer, *sum) })
+	buffer = appendList(buffer, r.Fingerprints, func(fingerprint *uint32, buffer []byte) []byte { return codec.AppendUint(buffer, *fingerprint) })
 	return appendList(buffer, r.Replacements, (*FeedReplacement).appendTo)
 }
 
@@ -71,7 +70,7 @@ func (r *FeedReplacement) appendTo(buffer []byte) []byte {
 func ReadFeedRoster(reader *codec.Reader) FeedRoster {
 	return FeedRoster{
 		Key: ReadFeedKey(reader), Epoch: message.Epoch(reader.Uint()), Version: reader.Uint(),
-		MemberCount: int(reader.Bounded(uint64(memberset.MaxIndex) + 1)), KeySums: readList(reader, (*codec.Reader).Uint32),
+		Fingerprints: readList(reader, (*codec.Reader).Uint32),
 		Replacements: readBoundedList(reader, maxBatchLength, readFeedReplacement),
 	}
 }

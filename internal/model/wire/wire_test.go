@@ -60,7 +60,7 @@ func listExamples() []example {
 		{"Unsubscribe", key.AppendAs(nil, TypeUnsubscribe)},
 		{"Reset", (&Reset{Key: key, Head: 7, Base: base}).Append(nil)},
 		{"ResetPart", (&ResetPart{Key: key, Tombstones: base.Tombstones}).Append(nil)},
-		{"FeedRoster", (&FeedRoster{Key: key, Epoch: 300, Version: 4, MemberCount: 2, KeySums: []uint32{1, 1 << 31}, Replacements: []FeedReplacement{{
+		{"FeedRoster", (&FeedRoster{Key: key, Epoch: 300, Version: 4, Fingerprints: []uint32{1, 1 << 31}, Replacements: []FeedReplacement{{
 			Members: members, LastSequences: map[message.Sender]uint64{id.Sender: 9}, LateSequences: map[message.Sender][]uint64{id.Sender: {8}},
 		}}}).Append(nil)},
 		{"Records", (&Records{Key: key, From: watermark, Head: 7, Records: records}).Append(nil)},

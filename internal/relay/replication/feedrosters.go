@@ -32,7 +32,7 @@ func (r *Replicator) adoptFeedRoster(now monotonic.Time, replica *feedReplica, d
 
 func (r *Replicator) compareFeedRoster(now monotonic.Time, replica *feedReplica) {
 	if described := replica.feedRoster; described != nil {
-		unmatched := r.config.Directory.Get(replica.key.Site).SelectUnmatched(described.MemberCount, described.KeySums)
+		unmatched := r.config.Directory.Get(replica.key.Site).SelectUnmatched(described.Fingerprints)
 		replica.view.server.SetFeedRoster(now, described, unmatched)
 	}
 }
