@@ -29,8 +29,8 @@ type clearanceWatch struct {
 	startedAt monotonic.Time
 	// reported has the clearances of the last response, which other watches may share.
 	reported []*Clearance
-	// isWithheld means that the last result waits for the commit of a clear period's start.
-	isWithheld bool
+	// awaitedZones has the zones for which the last result is withheld, until the start of their clear period is committed.
+	awaitedZones map[string]bool
 	// record is used for the clearance of a message.
 	record decisionRecord
 }
@@ -98,11 +98,16 @@ func (r *Replica) advanceClearanceWatches(now monotonic.Time, lead *leadership) 
 	return monotonic.Never
 }
 
-// reportWithheldClearances follows the commit of a clear period's start.
-func (r *Replica) reportWithheldClearances(now, currentAt monotonic.Time) {
+// reportWithheldClearances follows the commit of the start of a clear period of zone. It evaluates only the watches
+// that await no other zone, since one position report can start a period in every zone of a list.
+func (r *Replica) reportWithheldClearances(now, currentAt monotonic.Time, zone string) {
 	round := &clearanceRound{now: now, currentAt: currentAt, isHeartbeatDue: true}
 	for _, watch := range r.leadership.clearance.watches {
-		if watch.isWithheld {
+		if !watch.awaitedZones[zone] {
+			continue
+		}
+		delete(watch.awaitedZones, zone)
+		if len(watch.awaitedZones) == 0 {
 			r.reportClearance(round, watch)
 		}
 	}
@@ -162,8 +167,13 @@ func (r *Replica) admitResult(round *clearanceRound, watch *clearanceWatch, clea
 	if !watch.query.isOfZone() {
 		return r.recordDecision(round, watch, clearances[0])
 	}
-	watch.isWithheld = slices.ContainsFunc(clearances, func(clearance *Clearance) bool { return !r.ensureClearPeriod(round.now, clearance) })
-	return !watch.isWithheld
+	watch.awaitedZones = map[string]bool{}
+	for _, clearance := range clearances {
+		if !r.ensureClearPeriod(round.now, clearance) {
+			watch.awaitedZones[clearance.Zone] = true
+		}
+	}
+	return len(watch.awaitedZones) == 0
 }
 
 // describeResult returns the response for w.reported.

@@ -103,7 +103,7 @@ func (r *Replica) recordClearPeriod(now monotonic.Time, z *zone, clearance *Clea
 		if outcome.err == nil && clearance.Clear && !period.isCommitted {
 			period.isCommitted = true
 			// The commit proves that this replica still led when it made the proposal.
-			r.reportWithheldClearances(committedAt, now)
+			r.reportWithheldClearances(committedAt, now, clearance.Zone)
 		}
 	})
 	if err == nil {

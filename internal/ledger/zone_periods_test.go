@@ -1,0 +1,60 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+)
+
+// The allocation count is a measure of the leader's work that does not depend on the machine's load.
+func TestWatchesAreNotEvaluatedForEachClearPeriod(t *testing.T) {
+	const zoneCount, maxEvaluationCount = 200, 30
+	for _, isList := range []bool{true, false} {
+		t.Run(fmt.Sprintf("isList=%t", isList), func(t *testing.T) {
+			c := newZoneCluster(t, stateReader)
+			var zones []string
+			for index := range zoneCount {
+				zones = append(zones, fmt.Sprintf("y%03d", index))
+			}
+			c.mustCall(&Request{Operation: &DeclareZones{Zones: zones}})
+			for _, name := range zones {
+				c.mustCall(&Request{Operation: &CloseZone{Zone: name, Holder: "door"}})
+			}
+			c.runFor(5 * time.Second)
+			positions := map[string][]string{"s00-robot-0": {"z0"}, "s00-robot-1": {"z0"}, "s00-robot-2": {"z0"}, "s00-robot-3": {"z0"}}
+			// Every zone becomes clear with the report, and stops being clear when it lapses.
+			reportAndLapse := func() {
+				c.mustCall(&Request{Operation: &SetPositions{Positions: positions, TTL: new(time.Second)}})
+				c.runFor(2 * time.Second)
+			}
+			allocationsWithoutWatch := testing.AllocsPerRun(1, reportAndLapse)
+			var stream *responseLog
+			if isList {
+				stream = c.callLeader(&Request{Operation: &ZonesQuery{Watch: true}})
+			} else {
+				for _, name := range zones {
+					stream = c.callLeader(&Request{Operation: &ClearanceQuery{Zone: name, Watch: true}})
+				}
+			}
+			watchAllocations := testing.AllocsPerRun(1, reportAndLapse) - allocationsWithoutWatch
+			leader := c.waitForLeader()
+			evaluationAllocations := testing.AllocsPerRun(1, func() {
+				for _, name := range zones {
+					_, _, _ = leader.replica.evaluateClearance(leader.getTime(), &ClearanceQuery{Zone: name})
+				}
+			})
+			if evaluationCount := watchAllocations / evaluationAllocations; evaluationCount > maxEvaluationCount {
+				t.Errorf("the watches allocated as much as %.0f evaluations of all %d zones, expected at most %d", evaluationCount, zoneCount, maxEvaluationCount)
+			}
+			clearEvents := slices.DeleteFunc(slices.Clone(stream.responses), func(response *Response) bool {
+				clearance := response.Clearance
+				if isList {
+					clearance = &response.Zones.Zones[zoneCount]
+				}
+				return !clearance.Clear || clearance.IsHeartbeat
+			})
+			expectEqual(t, "clear events, one for each report", 2, len(clearEvents))
+		})
+	}
+}
