@@ -13,6 +13,10 @@ import (
 	"time"
 )
 
+// anonymousShareDivisor gives the part of a full table up to which anonymous connections replace idle ones.
+// Every connection is anonymous until its first request, so new ones would otherwise evict each other.
+const anonymousShareDivisor = 4
+
 // connectionTable keeps the API's connections from taking the file descriptors that the node's storage needs.
 type connectionTable struct {
 	maxCount int
@@ -45,6 +49,9 @@ func (t *connectionTable) addConnection(ctx context.Context, connection net.Conn
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	oldest := cmp.Or(t.anonymous.Front(), t.idle.Front())
+	if t.anonymous.Len() < t.maxCount/anonymousShareDivisor {
+		oldest = cmp.Or(t.idle.Front(), oldest)
+	}
 	added := t.anonymous.PushBack(connection)
 	t.entries[connection] = &connectionEntry{element: added}
 	if len(t.entries) > t.maxCount {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bufio"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -45,6 +46,25 @@ func TestFullConnectionTableClosesAnonymousThenIdleThenNewConnections(t *testing
 			openConnection(name, true, http.StateActive)
 		}
 		if expected := []string{"anonymous", "idle", "stream 4"}; !slices.Equal(closedNames, expected) {
+			t.Errorf("the table closed %q, expected %q", closedNames, expected)
+		}
+	})
+}
+
+func TestIdleConnectionsLeaveAQuarterOfTheTableToNewOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := &connectionTable{maxCount: 12, entries: map[net.Conn]*connectionEntry{}}
+		var closedNames []string
+		for index := range table.maxCount {
+			connection := namedConnection{name: fmt.Sprint("idle ", index), closedNames: &closedNames}
+			table.markAuthorized(table.addConnection(t.Context(), connection))
+			table.handleStateChange(connection, http.StateIdle)
+		}
+		for index := range 5 {
+			table.addConnection(t.Context(), namedConnection{name: fmt.Sprint("new ", index), closedNames: &closedNames})
+			synctest.Wait()
+		}
+		if expected := []string{"idle 0", "idle 1", "idle 2", "new 0", "new 1"}; !slices.Equal(closedNames, expected) {
 			t.Errorf("the table closed %q, expected %q", closedNames, expected)
 		}
 	})
