@@ -48,20 +48,20 @@ func (s *siteTable) parseSelection(to, require string) (parsed selection, err *E
 }
 
 // checkNames rejects undeclared sites and zones. require can select only within the sites that to allows.
-func (l selection) checkNames(sites []*site) *Error {
+func (l selection) checkNames(sites []*site) *selectorNameError {
 	fleet := make([]*roster.Roster, len(sites))
 	for i, known := range sites {
 		fleet[i] = known.getRoster()
 	}
 	if err := l.to.CheckNames(fleet, fleet); err != nil {
-		return errorf(Invalid, "to", "to: %v", err)
+		return &selectorNameError{parameter: "to", cause: err, scope: selection{to: l.to}}
 	}
 	if l.require == nil {
 		return nil
 	}
 	targeted := slices.DeleteFunc(slices.Clone(fleet), func(r *roster.Roster) bool { return !l.to.AllowsSite(r.Site) })
 	if err := l.require.CheckNames(fleet, targeted); err != nil {
-		return errorf(Invalid, "require", "require: %v", err)
+		return &selectorNameError{parameter: "require", cause: err, scope: l}
 	}
 	return nil
 }
@@ -145,7 +145,7 @@ func (s *memberRegistry) selectTargets(request *Publish) ([]SiteTargets, *Error)
 		return nil, err
 	}
 	if err := selectors.checkNames(s.sites); err != nil {
-		return nil, err
+		return nil, s.convertNameError(request, err)
 	}
 	if request.ResendOf != "" {
 		return s.selectMissedTargets(request, selectors)
@@ -199,15 +199,21 @@ func (s *siteTable) listSitesToResolve(request *Publish) []string {
 	if err != nil {
 		return nil
 	}
+	var names []string
+	if s.hasRevisedRules() && len(s.sites) > 1 {
+		if nameErr := selectors.checkNames(s.sites); nameErr != nil {
+			names = s.listSitesThatMayKnowName(nameErr)
+		}
+	}
+	nameCheckSites := names
 	needsAnswer, remote := selectors.dependsOnPositions, s.newRemoteSelection(selectors, nil)
 	if request.ResendOf != "" {
 		needsAnswer = func(target *site) bool { return s.needsResendAnswer(request, selectors, target) }
 	} else if s.hasRevisedRules() && len(s.sites) > 1 {
 		needsAnswer = func(target *site) bool { return remote.namedTargets.mayExceed(target, nil) }
 	}
-	var names []string
 	for _, target := range s.listAskedSites(request.To, &remote) {
-		if target != s.own && needsAnswer(target) {
+		if target != s.own && needsAnswer(target) && !slices.Contains(nameCheckSites, target.name) {
 			names = append(names, target.name)
 		}
 	}

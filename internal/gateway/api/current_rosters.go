@@ -30,3 +30,13 @@ func (x *exchange) refreshRosters(sites []*roster.Roster) error {
 	}
 	return err
 }
+
+// findRosterForZones returns the roster of site, which must be in x.rosters. It first refreshes a roster that lacks one of zones.
+func (x *exchange) findRosterForZones(site string, zones []string) (*roster.Roster, error) {
+	if gossiped := roster.FindSite(site, x.rosters); gossiped.CheckZonesDeclared(zones) != nil {
+		if err := x.refreshRosters([]*roster.Roster{gossiped}); err != nil {
+			return nil, err
+		}
+	}
+	return roster.FindSite(site, x.rosters), nil
+}

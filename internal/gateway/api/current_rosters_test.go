@@ -4,7 +4,9 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"net/http/httptest"
 	"net/url"
+	"strings"
 	"testing"
 	"testing/synctest"
 
@@ -78,4 +80,20 @@ func TestLedgerWithoutThePeerOfAListProvesNoAbsence(t *testing.T) {
 			t.Errorf("peer %q has the error %v, expected status %d", peer, err, expected)
 		}
 	}
+}
+
+func TestOnlyACurrentRosterProvesThatAZoneOfAnEnrollmentIsUndeclared(t *testing.T) {
+	body := `{"members": [{"name": "spare", "class": "robot", "public_key": "` + strings.Repeat("B", 42) + `A=", "zones": ["new"]}]}`
+	synctest.Test(t, func(t *testing.T) {
+		for version, expected := range map[uint64]int{1: http.StatusUnprocessableEntity, 2: http.StatusServiceUnavailable} {
+			x := newScriptedExchange(func(ledger.Operation) *ledger.Response {
+				return &ledger.Response{Resolved: &ledger.SiteTargets{Site: "s00", RosterVersion: version, SiteCount: 1}}
+			})
+			x.request = httptest.NewRequest(http.MethodPost, "/", strings.NewReader(body))
+			x.request.SetPathValue("site", "s00")
+			if err := x.enrollMembers(); client.GetStatusCode(err) != expected {
+				t.Errorf("error with the ledger at roster version %d is %v, expected status %d", version, err, expected)
+			}
+		}
+	})
 }

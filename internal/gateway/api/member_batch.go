@@ -24,6 +24,15 @@ func (x *exchange) enrollMembers() error {
 	if err != nil {
 		return err
 	}
+	if !x.isCancellation {
+		var zones []string
+		for i := range list.Members {
+			zones = append(zones, list.Members[i].Zones...)
+		}
+		if site, err = x.findRosterForZones(site.Site, zones); err != nil {
+			return err
+		}
+	}
 	batch, err := parseBatch(list.Members, site, x.rosters)
 	if err != nil && !x.isCancellation {
 		return err

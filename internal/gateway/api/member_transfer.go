@@ -39,6 +39,9 @@ func (x *exchange) transferMember() error {
 		_, err := x.commitBatch(destination, batch)
 		return err
 	}
+	if destination, err = x.findRosterForZones(destination.Site, transfer.Zones); err != nil {
+		return err
+	}
 	if err := cmp.Or(x.checkDestination(member, &enrollment, destination), checkDeparture(member, transfer)); err != nil {
 		return err
 	}

@@ -67,6 +67,12 @@ func (s *Selector) ListValues(key string) []string {
 	return nil
 }
 
+// The errors of CheckNames that an outdated roster can cause.
+var (
+	ErrUndeclaredZone = errors.New("not declared in any site that can be selected")
+	ErrUnknownSite    = errors.New("not a site of this fleet")
+)
+
 // CheckNames returns an error if the selector names a site that is not in fleet, asks for a site that is not in scope,
 // or names a zone that no site of scope which it allows declares. Such a name would silently change the selection.
 func (s *Selector) CheckNames(fleet, scope []*roster.Roster) error {
@@ -91,13 +97,13 @@ func (s *Selector) CheckNames(fleet, scope []*roster.Roster) error {
 func checkName(requirement *labels.Requirement, name string, fleet, scope, allowed []*roster.Roster) error {
 	if requirement.Key() == roster.ZoneKey {
 		if !slices.ContainsFunc(allowed, func(r *roster.Roster) bool { return slices.Contains(r.Zones, name) }) {
-			return fmt.Errorf("zone %q is not declared in any site that can be selected", name)
+			return fmt.Errorf("zone %q is %w", name, ErrUndeclaredZone)
 		}
 		return nil
 	}
 	hasName := func(r *roster.Roster) bool { return r.Site == name }
 	if !slices.ContainsFunc(fleet, hasName) {
-		return fmt.Errorf("site %q is not a site of this fleet", name)
+		return fmt.Errorf("site %q is %w", name, ErrUnknownSite)
 	}
 	if !slices.ContainsFunc(scope, hasName) && requirement.Matches(singleLabel(name)) {
 		return fmt.Errorf("site %q is not among the targeted sites", name)
