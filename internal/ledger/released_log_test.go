@@ -111,6 +111,9 @@ func TestSecondReleaseLogReplaysUnchanged(t *testing.T) {
 	if err := decodingMode.NewDecoder(reader).Decode(&logs); err != nil || len(logs) == 0 {
 		t.Fatalf("%s has %d logs: %v", releasedLogsPath, len(logs), err)
 	}
+	if testing.Short() {
+		logs = logs[:2]
+	}
 	for seed, entries := range logs {
 		for _, reloadInterval := range []int{len(entries), 7} {
 			t.Run(fmt.Sprintf("seed %d reload interval %d", seed, reloadInterval), func(t *testing.T) {
