@@ -40,9 +40,9 @@ With the whole lab on 3 cores it is 1.5 to 2.4 s, against 1.2 to 2.1 s. There th
 An overloaded site accepts less than it could carry: 415 publishes against 902, for a load just above its capacity. One saturated gateway limits its whole site.
 `peer-saturation.yaml` with seed 82 on 4 cores accepted 1,689 publishes against 1,957.
 
-## A flood of `safety` publishes
+## A flood of `safety` publishes: an attempt that was undone
 
-They were never refused, so nothing bounded their backlog. The leader now counts, by sender, the `safety` messages that most of their required targets in its site lack.
+They are never refused, so nothing bounds their backlog. In the attempt, the leader counts, by sender, the `safety` messages that most of their required targets in its site lack.
 Once the oldest sample is 500 ms late and no later one has overtaken it, a sender with at least an equal share of that backlog gets a 429. Other senders and the closing of zones are not refused.
 
 | 1,500 robots, gateways on one core, 500 `safety` publishes/s for 8 s, on a busy machine | Before | After |
@@ -53,12 +53,13 @@ Once the oldest sample is 500 ms late and no later one has overtaken it, a sende
 
 An earlier run of such a flood had kept the site down for over 25 s. None of these three runs without the fix did.
 
-The cost is that a `safety` publish can be refused. If more than 50 a second go to targets that have just failed, and no other sample is confirmed, their senders are limited for up to 10 s.
+A model tester of that change then cut off 5 of 12 robots while one sender published 120 messages a second, mostly to them. Half of its `safety` publishes got a 429, also those to
+a healthy robot, on a site without overload. One ordinary fault thus broke the promise that `safety` is not limited, which is worse than the flood.
+A further attempt should refuse only while a gateway reports saturation.
 
 ## What remains
 
-- A flood of `safety` publishes is not limited if it comes from another site, from senders with fewer than four waiting messages each, or with at most 50 a second.
-  Neither is one that the leader cannot sample: payloads above 16 KiB, or fewer than four required targets.
+- A flood of `safety` publishes is not limited. `TestSiteRecoversWithinFiveSecondsOfAFloodOfClosures` is an expected failure.
 - An idle site accepts up to 200 broadcasts a second until the first report, a third of a second later. After a shorter overload than their delivery, recovery can exceed 5 s.
 - Only a gateway's own site's ledger gets the report.
 - K19: no node crashed in two runs of `peer-saturation.yaml` with seed 82 on 4 cores, before and after the fix. Its cause stays unknown.
@@ -66,5 +67,4 @@ The cost is that a `safety` publish can be refused. If more than 50 a second go 
 ## Tests
 
 `TestOverloadedSiteRefusesWorkAndRecovers` (real processes), `TestLeafQuotaPostponesNormalDataButNotSafetyData`, `TestLeafQuotaLimitsOnlyTheHandshakesOfLeaves`,
-`TestSaturatedGatewayCausesRefusalsBelowTheMinimumRate`, `TestSiteRecoversWithinFiveSecondsOfAFloodOfClosures`,
-`TestFloodOfClosuresRefusesNoOtherSender`, `TestFailedTargetsCauseNoRefusalOfClosures`.
+`TestSaturatedGatewayCausesRefusalsBelowTheMinimumRate`.

@@ -59,7 +59,6 @@ type admission struct {
 	roundTimer    monotonic.PeriodicTimer
 	deliveries    [message.Normal + 1]deliveryMeter
 	responders    responderTable
-	safetyBacklog safetyBacklog
 }
 
 type queuedPublish struct {
@@ -94,9 +93,6 @@ func (r *Replica) admitPublish(now monotonic.Time, request *Request, c *call) *E
 	isExempt := publish.Priority == message.Safety || now < a.urgentUntil[publish.Sender]
 	isNext := a.queues[message.Normal].Len()+waiting.Len() == 0
 	switch {
-	case isExempt && a.safetyBacklog.isCausedBy(now, publish.Sender, &a.deliveries[message.Safety].baseline) && !r.state.mayHaveKey(computeKey(request)):
-		return errorf(Overloaded, "priority", "priority %q is refused for sender %s, which publishes faster than site %s delivers; retry later",
-			publish.Priority, publish.Sender, r.config.Site)
 	// A replay adds no delivery, and its answer ends an unknown outcome.
 	case isExempt || isNext && a.requestStart(now) == now || r.state.mayHaveKey(computeKey(request)):
 		r.startPublish(now, request, c)
@@ -233,7 +229,6 @@ func (r *Replica) measureDelays(now monotonic.Time) {
 			a.fastestCommit = min(cmp.Or(a.fastestCommit, delay), delay)
 		}
 		r.sampleDelivery(now, accepted.status)
-		a.safetyBacklog.addMessage(now, r.state, accepted.status)
 	}
 	clear(a.accepted)
 	a.accepted = a.accepted[:0]
@@ -251,7 +246,6 @@ func (r *Replica) measureDelays(now monotonic.Time) {
 			}
 		}
 		a.fastestCommit = 0
-		a.safetyBacklog.dropConfirmed(now)
 		maps.DeleteFunc(a.urgentUntil, func(_ message.Sender, until monotonic.Time) bool { return now >= until })
 	}
 	if isCongested {
@@ -273,7 +267,6 @@ func newAdmission(now monotonic.Time, sites []*roster.Roster) admission {
 	return admission{
 		publishLimiter: ratelimit.NewLimiter(now, publishLimits), deliveryLimiter: ratelimit.NewLimiter(now, limits),
 		deliveryCounts: map[message.Sender]int{}, urgentUntil: map[message.Sender]monotonic.Time{}, responders: responderTable{current: map[*site]memberset.Set{}},
-		safetyBacklog: safetyBacklog{messageCounts: map[message.Sender]int{}},
 	}
 }
 

@@ -35,11 +35,6 @@ type deliverySample struct {
 	acceptedAt monotonic.Time
 }
 
-func (s *deliverySample) isConfirmed() bool {
-	counts := s.item.getReceipts().countStates(s.members)
-	return 2*counts.Pending <= counts.Total
-}
-
 // sampleDelivery starts to time a small message in the site where it has the most responding targets, if a sample is due.
 func (r *Replica) sampleDelivery(now monotonic.Time, status *Status) {
 	if status.Priority == message.Bulk || status.Size > MaxInlinePayload || len(status.BlockedBy) > 0 {
@@ -66,9 +61,6 @@ func (r *Replica) sampleDelivery(now monotonic.Time, status *Status) {
 	}
 	if sample.members.Len() >= minSampleMemberCount {
 		meter.samples = append(meter.samples, sample)
-		if backlog := &r.leadership.admission.safetyBacklog; status.Priority == message.Safety {
-			backlog.samples = append(backlog.samples, sample)
-		}
 	}
 }
 
@@ -101,7 +93,7 @@ func (t *responderTable) selectMembers(target *site, members memberset.Set) memb
 func (m *deliveryMeter) checkSamples(now monotonic.Time, maxDelay time.Duration) (hasLateSample bool) {
 	m.samples = slices.DeleteFunc(m.samples, func(sample deliverySample) bool {
 		delay := now.Sub(sample.acceptedAt)
-		if sample.isConfirmed() {
+		if counts := sample.item.getReceipts().countStates(sample.members); 2*counts.Pending <= counts.Total {
 			m.baseline.AddDelay(now, delay)
 			return true
 		}

@@ -1,9 +1,11 @@
 package ledger
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
@@ -32,32 +34,14 @@ func TestShortSaturationOnlyDelaysPublishes(t *testing.T) {
 	expectEqual(t, "later refusals", [3]int{}, s.runLoad(2*time.Second, rates).refusedCounts)
 }
 
+// Safety publishes are never refused, so nothing bounds their backlog.
 func TestSiteRecoversWithinFiveSecondsOfAFloodOfClosures(t *testing.T) {
 	s, usualRates := newLoadedSite(t, 0), publishRates{message.Safety: 10}
 	s.runLoad(5*time.Second, publishRates{message.Safety: 3 * deliveryCapacity})
 	s.runLoad(5*time.Second, usualRates)
+	var symptom error
 	if latency := s.runLoad(time.Second, usualRates).maxLatencies[message.Safety]; latency > time.Second {
-		t.Errorf("5 s after the flood, a closure was confirmed after %v", latency)
+		symptom = fmt.Errorf("5 s after the flood, a closure was confirmed after %v", latency)
 	}
-}
-
-func TestFloodOfClosuresRefusesNoOtherSender(t *testing.T) {
-	s := newLoadedSite(t, 0)
-	refusedCount := 0
-	for range 30 {
-		refusedCount += s.runLoad(100*time.Millisecond, publishRates{message.Safety: 3 * deliveryCapacity}).refusedCounts[message.Safety]
-		s.mustCall(newPrioritizedRequest(message.Safety, "", ""))
-	}
-	if refusedCount == 0 {
-		t.Error("no publish of the flooding sender was refused")
-	}
-}
-
-func TestFailedTargetsCauseNoRefusalOfClosures(t *testing.T) {
-	for answeringCount, rate := range map[int]int{0: minSafetyRate, 60: deliveryCapacity * 4 / 5} {
-		s, rates := newLoadedSite(t, 0), publishRates{message.Safety: rate}
-		s.runLoad(time.Second, rates)
-		s.answering = s.answering[:answeringCount]
-		expectEqual(t, "refusals", [3]int{}, s.runLoad(4*time.Second, rates).refusedCounts)
-	}
+	knownbug.ExpectFailure(t, "K18", symptom)
 }
