@@ -2,9 +2,11 @@ package api_test
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/gateway/api/apitest"
 )
 
@@ -20,6 +22,10 @@ func TestRemovedGatewayReportsItsRemoval(t *testing.T) {
 	const name, expectedDetail = "s01-gateway-0000", "s01-gateway-0000 was removed from site s01"
 	fleet, gateway := startFleet(t)
 	removed := endpoint{t, fleet.URLs[3], fleet.AdminToken}
+	apitest.WaitUntil(t, "every voter of s01 has caught up", func() bool {
+		site := decodeResponse[client.Site](gateway.sendRequest("GET /v1/sites/s01", ""))
+		return site.Quorum && !slices.ContainsFunc(site.Voters, func(voter client.Voter) bool { return voter.Recovering || !voter.Reachable })
+	})
 	gateway.sendRequest("DELETE /v1/members/"+name, "").requireStatus(http.StatusOK)
 	removed.waitUntilNotReady(expectedDetail)
 	removed.sendRequest("POST /v1/messages?"+closureQuery, "payload").checkDetail(http.StatusServiceUnavailable, "", expectedDetail)
