@@ -15,11 +15,11 @@ Resuming would lose those, so both cases wait. `TestRolledBackVoterDoesNotElectA
 
 **Tests.** `TestInterruptedForcedRecoveryResumesOnceEveryVoterRuns`, and `TestRandomFaults` without the repetition.
 
-## After a model review
+## An attempt for orderly restarts, undone
 
-**The argument does not cover an orderly restart, which is fixed for three voters.** A voter that stops sends its last position. If a peer has kept running and its log is no worse, it has every committed entry,
-and coordinates a cold start with the restarted voter, on any disk. Reviving the old run was rejected, because membership changes rely on its end.
+A model review noted that the argument does not cover an orderly restart. In the attempt, a voter that stops sent its last position. A peer that had kept running, with a log that was no worse,
+then coordinated a cold start with the restarted voter alone. Reviving the old run was rejected, because membership changes rely on its end.
 
-**Cost.** That is a cold start, 2 s after the restart, so positions lapse. The ledger still stops after a crash, if the message is lost, if the peer lags, or with five voters.
-
-**Tests.** `TestOrderlyRestartDuringAnOutageResumesTheHistory`, `TestDepartureDoesNotLetALaggingVoterResume`, and `TestRandomFaultsWithOrderlyRestarts`, which passes 1,000 seeds.
+It passed 1,000 random seeds, but a model tester of the recovery fixes lost a confirmed closure on real processes with only one empty disk. Both peers had got the position.
+One resumed with the restarted voter and committed. Later the other resumed on the same position, with a further run of that voter on an empty disk.
+A stopped ledger is less harmful, so the change was undone. A further attempt could address the position to only one peer, and would then help only if that peer stays up.

@@ -33,7 +33,6 @@ const (
 	revisedConsensusMessage
 	recoveryCallerMessage
 	copiedFilesMessage
-	departureMessage
 )
 
 // pageLogName is the name of the log of a replica's pages.
@@ -176,8 +175,6 @@ func (r *Replica) HandleMessage(now monotonic.Time, from string, data []byte) er
 		r.recoveryCaller = string(reader.Rest())
 	case kind == copiedFilesMessage:
 		r.provenance.copiedVoters[from] = now
-	case kind == departureMessage:
-		return r.group.HandleDeparture(from, reader.Rest())
 	case kind == holdingsMessage:
 		return r.group.HandleHoldings(now, from, reader.Rest())
 	case kind == clockProbeMessage || kind == clockEchoMessage:
@@ -235,19 +232,6 @@ func (r *Replica) advanceRounds(now monotonic.Time) monotonic.Time {
 		}
 	}
 	return now
-}
-
-// AnnounceDeparture lets another voter resume the ledger with this node's next start while the third is down. Only Close may follow it.
-func (r *Replica) AnnounceDeparture() {
-	if r.hasFailed() {
-		return
-	}
-	data := append([]byte{departureMessage}, r.group.EncodeDeparture()...)
-	for _, name := range r.QuorumVoters() {
-		if name != r.config.Self {
-			r.config.Host.SendToVoter(name, false, data)
-		}
-	}
 }
 
 // Close ends every request in progress with NotLeader and releases the files.
