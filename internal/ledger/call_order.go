@@ -52,8 +52,6 @@ func (s *state) computeMinCallTime(operation Operation) (minCallTime uint64) {
 	case *Immobilize:
 		if change.Duration == 0 {
 			return 0 // A withdrawal clears no zone.
-		} else if index, found := s.own.index.FindLatest(change.Name); found {
-			minCallTime = s.members.states[index].ActiveAt.toCallTime()
 		}
 	}
 	for _, stored := range s.listMinCallTimes(operation) {
@@ -62,8 +60,26 @@ func (s *state) computeMinCallTime(operation Operation) (minCallTime uint64) {
 	return minCallTime
 }
 
+// checkImmobilizationOrder refuses an immobilization whose CallTime precedes the member's ActiveAt.
+// The error has no CallTime, because only a person who has checked the robot again may repeat the call.
+func (s *state) checkImmobilizationOrder(request *Request) *Error {
+	change, isImmobilization := request.Operation.(*Immobilize)
+	if !isImmobilization || change.Duration == 0 || request.CallTime == 0 {
+		return nil
+	}
+	index, found := s.own.index.FindLatest(change.Name)
+	if !found || request.CallTime >= s.members.states[index].ActiveAt.toCallTime() {
+		return nil
+	}
+	return errorf(Conflict, "name", "%q started or changed zone at %d, after the time %d in %s; check the robot and the caller's clock, then repeat the request",
+		change.Name, s.members.states[index].ActiveAt.toCallTime(), request.CallTime, callIDParameter)
+}
+
 // checkCallOrder refuses a request that may have been issued before the last change of what it changes.
 func (s *state) checkCallOrder(request *Request) *Error {
+	if err := s.checkImmobilizationOrder(request); err != nil {
+		return err
+	}
 	minCallTime := s.computeMinCallTime(request.Operation)
 	if request.CallTime == 0 || request.CallTime >= minCallTime {
 		return nil

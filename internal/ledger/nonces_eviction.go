@@ -69,7 +69,9 @@ func (s *state) checkCallTime(request *Request) *Error {
 		return err
 	}
 	err := s.newForgottenCallError(request)
-	err.CallTime = max(forgottenTime+1, s.Stamp.Wall.toCallTime())
+	if s.checkImmobilizationOrder(request) == nil {
+		err.CallTime = max(forgottenTime+1, s.Stamp.Wall.toCallTime())
+	}
 	return err
 }
 
