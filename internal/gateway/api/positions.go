@@ -11,6 +11,18 @@ import (
 	"github.com/kernwick/kernwick/internal/ledger"
 )
 
+// clockSource marks the empty batch with which the Go client reads the ledger's time.
+const clockSource = "kernwick.clock"
+
+// writeLedgerTime proposes nothing, because under the rules of the first release an empty batch renews the positions of every source.
+func (x *exchange) writeLedgerTime(site string) error {
+	response, err := x.callLedger(site, &ledger.Request{Operation: &ledger.Ping{}}, ledgerTimeout)
+	if err != nil {
+		return err
+	}
+	return writeJSON(x, http.StatusOK, client.PositionsResult{LedgerTime: response.Time.String()})
+}
+
 func (x *exchange) setPositions() error {
 	site, err := x.getSiteRoster()
 	if err != nil {
@@ -19,6 +31,9 @@ func (x *exchange) setPositions() error {
 	body, err := x.readPositions()
 	if err != nil {
 		return err
+	}
+	if body.Source == clockSource && len(body.Positions) == 0 && body.TTL == nil && body.SourceSequence == nil && !x.isCancellation {
+		return x.writeLedgerTime(site.Site)
 	}
 	ttl, err := convertTTL(body.TTL)
 	if err != nil && !x.isCancellation {
