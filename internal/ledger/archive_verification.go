@@ -24,7 +24,7 @@ func (a *archive) summarizeUnverifiedSites(page *archivePage, messages []*archiv
 			a.unverifiedPageCounts = map[*site]int{}
 		}
 		for _, u := range m.resolution.unresolved {
-			if !slices.Contains(page.unverifiedSites, u.site) {
+			if !u.isOutdated && !slices.Contains(page.unverifiedSites, u.site) {
 				page.unverifiedSites = append(page.unverifiedSites, u.site)
 				a.unverifiedPageCounts[u.site]++
 			}
@@ -77,14 +77,18 @@ func (s *messageStore) verifyArchived(origin *sender, m *archivedMessage, target
 	current := m.resolution
 	slot := current.unresolved[current.searchSite(target)].slot
 	frozen := s.omitReplaced(target, m.destinations[slot].rosterVersion, m.destinations[slot].Required)
+	updated := current.withoutSite(target)
+	if s.revealsTarget(target, answer, m.destinations[slot].rosterVersion, m.destinations[slot].Targets) {
+		updated = current.withVerifiedRequired(target)
+	}
 	switch {
 	case current.revealsSite(answer) || !current.matchesAnswer(target, answer, frozen):
 		s.endArchivedResolution(origin, m, FailureRosterOutdated)
-	case s.revealsTarget(target, answer, m.destinations[slot].rosterVersion, m.destinations[slot].Targets):
-		m.setResolution(current.withVerifiedRequired(target))
+	case updated.hasOnlyOutdatedSites():
+		m.setResolution(updated)
 		s.endArchivedResolution(origin, m, FailureRosterOutdated)
 	default:
-		m.setResolution(current.withoutSite(target))
+		m.setResolution(updated)
 		e := origin.unpackMessage(m)
 		if !m.resolution.isOpen() {
 			s.recordUnresolvedSites(e, audit.StateVerified)

@@ -43,7 +43,12 @@ type unresolvedSite struct {
 	slot int
 	// canRequire means that the site may have a required target that the message lacks.
 	canRequire bool
+	// isOutdated means that the site has answered with a further optional target. It stays unverified, and is not asked again.
+	isOutdated bool
 }
+
+// outdatedSiteState encodes isOutdated in a snapshot, in the byte that otherwise has canRequire as 0 or 1.
+const outdatedSiteState = 2
 
 // freeze is the answer of one site to a Resolve that was issued after the messages with Numbers were accepted.
 type freeze struct {
@@ -75,7 +80,7 @@ func (r *resolution) searchSite(target *site) int {
 	if !r.isOpen() {
 		return -1
 	}
-	return slices.IndexFunc(r.unresolved, func(u unresolvedSite) bool { return u.site == target })
+	return slices.IndexFunc(r.unresolved, func(u unresolvedSite) bool { return u.site == target && !u.isOutdated })
 }
 
 // blocksFeed reports whether the message can still gain targets in target.

@@ -287,7 +287,8 @@ func readResolution(reader *codec.Reader, slotCount int, getSite func(slot int) 
 			parsed.isVerification, parsed.siteCount = reader.Bool(), int(reader.Bounded(MaxSiteCount))
 			continue
 		}
-		parsed.unresolved = append(parsed.unresolved, unresolvedSite{site: getSite(slot), slot: slot, canRequire: reader.Bool()})
+		siteState := reader.Bounded(outdatedSiteState)
+		parsed.unresolved = append(parsed.unresolved, unresolvedSite{site: getSite(slot), slot: slot, canRequire: siteState == 1, isOutdated: siteState == outdatedSiteState})
 	}
 	return parsed
 }

@@ -198,7 +198,11 @@ func (r *resolution) appendTo(buffer []byte) []byte {
 		buffer = codec.AppendUint(codec.AppendBool(codec.AppendUint(buffer, 0), r.isVerification), r.siteCount)
 	}
 	for _, u := range r.unresolved {
-		buffer = codec.AppendBool(codec.AppendUint(buffer, u.slot), u.canRequire)
+		if buffer = codec.AppendUint(buffer, u.slot); u.isOutdated {
+			buffer = codec.AppendUint(buffer, outdatedSiteState)
+		} else {
+			buffer = codec.AppendBool(buffer, u.canRequire)
+		}
 	}
 	return buffer
 }

@@ -1,7 +1,9 @@
 package ledger
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/kernwick/kernwick/internal/model/memberset"
 )
@@ -20,6 +22,36 @@ func TestStatusNamesASilentSiteThatCanHaveOptionalTargets(t *testing.T) {
 			answer := SiteTargets{Site: "s01", RosterVersion: 2, Targets: targets}
 			f.stampAndApply(&command{Freeze: &freeze{Numbers: []uint64{f.LastNumber}, Answer: answer}})
 			expectEqual(t, "status after the answer with require="+require, expected, f.describeVerification(id))
+		}
+	}
+}
+
+func TestFurtherOptionalTargetDoesNotEndTheVerificationOfOtherSites(t *testing.T) {
+	known, further := memberset.Of(allRobots...), memberset.Of(robot3+1)
+	for _, isArchived := range []bool{false, true} {
+		for expected, answer := range map[string]SiteTargets{
+			"complete [s01] ":                  {Site: "s02", Targets: known, Required: known},
+			"complete [s01 s02] ":              {Site: "s02", Targets: further},
+			"failed [s01 s02] roster_outdated": {Site: "s02", Targets: further, Required: further},
+		} {
+			t.Run(fmt.Sprintf("%s/archived=%t", expected, isArchived), func(t *testing.T) {
+				f := newMultiSiteFixture(t, 3)
+				id := f.mustPublish(newPublish("class=robot"))
+				f.confirmInEverySite(id)
+				if isArchived {
+					f.advanceTime(time.Second)
+					f.archiveAll(2)
+					expectEqual(t, "recent messages", 0, len(f.entries))
+				}
+				f.answerResolveCalls(SiteTargets{Site: "s01", Targets: further})
+				f.reloadSnapshot()
+				f.answerResolveCalls(SiteTargets{Site: "s01", Targets: further, Required: further}) // Only the first answer of a site counts.
+				expectEqual(t, "status before the answer of s02", "pending [s01 s02] ", f.describeVerification(id))
+				f.answerResolveCalls(answer)
+				expectEqual(t, "status after the answer of s02", expected, f.describeVerification(id))
+				expectEqual(t, "verification is open", false, f.mustGetStatus(id).Unresolved.IsOpen)
+				expectEqual(t, "sites with pending verifications", 0, len(f.unverified)+len(f.archive.unverifiedPageCounts))
+			})
 		}
 	}
 }

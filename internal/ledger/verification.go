@@ -161,8 +161,14 @@ func (r *resolution) matchesAnswer(target *site, answer SiteTargets, frozen memb
 func (r *resolution) withVerifiedRequired(target *site) *resolution {
 	updated := *r
 	updated.unresolved = slices.Clone(r.unresolved)
-	updated.unresolved[r.searchSite(target)].canRequire = false
+	answered := &updated.unresolved[r.searchSite(target)]
+	answered.canRequire, answered.isOutdated = false, true
 	return &updated
+}
+
+// hasOnlyOutdatedSites reports whether every site has answered, and at least one stays unverified.
+func (r *resolution) hasOnlyOutdatedSites() bool {
+	return len(r.unresolved) > 0 && !slices.ContainsFunc(r.unresolved, func(u unresolvedSite) bool { return !u.isOutdated })
 }
 
 // revealsTarget reports whether answer has a target that is not among those that were frozen on rosterVersion.
@@ -184,17 +190,16 @@ func (s *messageStore) verifyTargets(e *entry, target *site, answer SiteTargets)
 		s.endResolution(e, FailureRosterOutdated)
 		return
 	}
-	if s.revealsTarget(target, answer, d.rosterVersion, d.record.Targets) {
-		s.editProgress(e).otherSites.resolution = current.withVerifiedRequired(target)
-		s.endResolution(e, FailureRosterOutdated)
-		s.recordCompletion(e)
-		s.clearanceVersion++
-		return
-	}
 	s.unverified.removeEntry(e, target)
 	others := s.editProgress(e).otherSites
-	others.resolution = current.withoutSite(target)
-	if !others.resolution.isOpen() {
+	if s.revealsTarget(target, answer, d.rosterVersion, d.record.Targets) {
+		others.resolution = current.withVerifiedRequired(target)
+	} else {
+		others.resolution = current.withoutSite(target)
+	}
+	if others.resolution.hasOnlyOutdatedSites() {
+		s.endResolution(e, FailureRosterOutdated)
+	} else if !others.resolution.isOpen() {
 		s.recordUnresolvedSites(e, audit.StateVerified)
 	}
 	if others.resolution.isRedundant(e) {
