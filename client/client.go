@@ -66,6 +66,8 @@ type Client struct {
 	createdAt time.Time
 	// readClock counts suspend.
 	readClock func() monotonic.Time
+	// clockRoundTrips maps a site's name to the time.Duration of the last reading of its ledger's time.
+	clockRoundTrips sync.Map
 
 	mutex  sync.Mutex
 	scopes map[string]*mutationScope

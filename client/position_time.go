@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// clockSource has no positions, so its empty batch renews none.
+	// The gateway answers an empty batch of clockSource with the ledger's time, and commits nothing.
 	clockSource = "kernwick.clock"
-	// A reading that takes longer than maxClockRoundTrip can date a report before its predecessor, which lapses the position.
+	// A reading whose round trip exceeds the previous one by more than maxClockRoundTrip can date a report before its predecessor, which lapses the position.
 	maxClockRoundTrip    = 200 * time.Millisecond
 	maxClockReadingCount = 3
 )
@@ -41,7 +41,10 @@ func (c *Client) fetchAsOf(ctx context.Context, site string) (string, error) {
 			timeline, best = current, math.MinInt64
 		}
 		best = max(best, int64(binary.BigEndian.Uint64(data[8:]))-int64(receivedAt.Sub(startedAt)))
-		if receivedAt.Sub(sentAt) <= maxClockRoundTrip || readingCount == maxClockReadingCount {
+		roundTrip := receivedAt.Sub(sentAt)
+		stored, _ := c.clockRoundTrips.Swap(site, roundTrip)
+		previousRoundTrip, _ := stored.(time.Duration)
+		if roundTrip-previousRoundTrip <= maxClockRoundTrip || readingCount == maxClockReadingCount {
 			return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint64(data[:8], uint64(best))), nil
 		}
 	}

@@ -5,7 +5,7 @@
 - **Cause:** the request has no time, so the `ttl` counts from its arrival.
 - **Why the gateway cannot fix it:** in one history a feed measures and sends at T, and a proxy holds the request for a minute. In the other the feed is silent for a minute, and then measures the same positions and sends them. The gateway receives the same bytes at the same time. Lapsing both would stall every site whose feed sends no `as_of`.
 - **Fix, partial:** without `AsOf`, the Go client, and so `members move`, first reads the ledger's time with an empty batch of the source `kernwick.clock`. It deducts the duration of that request, and sends the result.
-  A late answer dated a report before its predecessor, which lapsed the position, so a reading that takes over 200 ms is repeated twice at most. Cost: a commit for each reading.
+  A late answer dated a report before its predecessor, which lapsed the position, so an [unusually slow](bug-batch2-4-slow-feed.md) reading is repeated twice at most. Cost: a round trip for each reading.
 - **What is covered:** the Go client; a feed with `as_of`; a second copy of a call, [also after its eviction](bug-zones-1-delayed-close.md); a report that a newer `source_sequence` has overtaken.
 - **Not built:** the time in a call ID could show a delay relative to the source's fastest request. A step of the feed's clock, or two machines with one source, would then lapse valid positions.
 - **Test:** `TestPositionReportThatAProxyDelaysBeyondItsTTLHasLapsed` is an expected failure. `tools/zone-check` no longer allows 0.4 s for such a delay.
