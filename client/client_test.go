@@ -202,21 +202,30 @@ func TestARefusedTokenDoesNotResolveAnEarlierCopy(t *testing.T) {
 }
 
 func TestAnUnknownPositionUpdateIsResolvedBeforeTheNext(t *testing.T) {
+	for _, asOf := range []string{"", "time"} {
+		t.Run("AsOf="+asOf, func(t *testing.T) { checkUnknownUpdateIsResolved(t, Positions{Source: "feed", AsOf: asOf}) })
+	}
+}
+
+func checkUnknownUpdateIsResolved(t *testing.T, update Positions) {
 	callIDs := make(chan string, 100)
 	ctx, cancel := context.WithCancel(t.Context())
 	client := startGateways(t, func(writer http.ResponseWriter, request *http.Request) {
-		callIDs <- request.Header.Get(CallIDHeader)
-		if ctx.Err() == nil {
-			cancel()
-			staySilent(writer, request)
-			return
+		// Any other request reads the ledger's clock.
+		if body, _ := io.ReadAll(request.Body); strings.Contains(string(body), update.Source) {
+			callIDs <- request.Header.Get(CallIDHeader)
+			if ctx.Err() == nil {
+				cancel()
+				staySilent(writer, request)
+				return
+			}
 		}
 		respondWith(http.StatusOK, `{}`)(writer, request)
 	})
-	if err := client.SetPositions(ctx, "s00", Positions{AsOf: "time"}); !errors.Is(err, ErrOutcomeUnknown) {
+	if err := client.SetPositions(ctx, "s00", update); !errors.Is(err, ErrOutcomeUnknown) {
 		t.Fatalf("error is %v, expected ErrOutcomeUnknown", err)
 	}
-	if err := client.SetPositions(t.Context(), "s00", Positions{AsOf: "time"}); err != nil {
+	if err := client.SetPositions(t.Context(), "s00", update); err != nil {
 		t.Fatal(err)
 	}
 	if first, repeated, next := <-callIDs, <-callIDs, <-callIDs; first != repeated || next == first {

@@ -14,8 +14,10 @@ DEFINITE_CODES = {"expire": (200,), "remove": (200,), "positions": (200,), "stal
 def may_have_started_or_moved(record, request):
     """Returns whether the ledger may have registered a start or a move of the robot during the request."""
     name = request["name"]
+    restarts = [fault for fault in record.faults[name] if fault["action"] not in ("pause", "backup")]
+    restarts += [kill for kill in record.events["site_kill"] if kill["site"] == record.members[name]["site"]]
     return (any(fault["start"] < request["end"] and request["start"] < fault["end"] + MAX_REGISTRATION_TIME
-                for fault in record.faults[name] + record.events["site_kill"] if fault.get("action") != "pause")
+                for fault in restarts)
             or any(name in update["changes"] and update["start"] < request["end"] and request["start"] < update["end"] + 1
                    for update in record.events["positions"]))
 

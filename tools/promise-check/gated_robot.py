@@ -5,6 +5,7 @@ import json
 import resource
 import shutil
 import signal
+import struct
 import threading
 import time
 
@@ -14,6 +15,18 @@ from node_process import SOCKET_TIMEOUT, NodeProcess, UnixConnection
 GATED_CONTENT_TYPE = "application/x-gated"
 GATED_ZONE = "gated"
 SAMPLE_SIZE = 16
+SEGMENT_HEADER_BYTES = 12
+FRAME_HEADER = struct.Struct("<8xIIQx")  # The body's size, the segment's synced bytes and the sequence: docs/internals/storage.md.
+
+
+def parse_frames(content):
+    """Yields the sequence, offset, synced bytes and body of each frame of a segment. It verifies no checksum."""
+    offset = SEGMENT_HEADER_BYTES
+    while len(header := content[offset:offset + FRAME_HEADER.size]) == FRAME_HEADER.size and any(header):
+        size, synced_bytes, sequence = FRAME_HEADER.unpack(header)
+        body_offset = offset + FRAME_HEADER.size
+        yield sequence, offset, synced_bytes, content[body_offset:body_offset + size]
+        offset = body_offset + size
 
 
 @contextlib.contextmanager
@@ -76,6 +89,17 @@ class GatedRobot(NodeProcess):
             raise RuntimeError(f"{self.name} has confirmed a payload that is not in {self.data_directory}")
         for path in paths:
             path.write_bytes(path.read_bytes().replace(sample, sample[:-1] + bytes([sample[-1] ^ 0xFF])))
+
+    def has_batch_after_last_message(self):
+        """Returns whether a later frame proves that the last gated message was synced."""
+        copies = []
+        for path in self.data_directory.rglob("*.log"):
+            frames = list(parse_frames(path.read_bytes()))
+            proven_bytes = max((synced_bytes for _, _, synced_bytes, _ in frames), default=0)
+            copies += [(sequence, offset < proven_bytes) for sequence, offset, _, body in frames if GATED_CONTENT_TYPE.encode() in body]
+        if not copies:
+            raise RuntimeError(f"{self.name} has confirmed a message that is not in {self.data_directory}")
+        return max(copies)[1]
 
     def send_request(self, method, path, body=None, timeout=SOCKET_TIMEOUT):
         """Returns the status code and the first line of the response as JSON. Code 0 means no response."""

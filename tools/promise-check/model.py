@@ -33,7 +33,9 @@ class Record:
         self.final_peers = {event["id"]: event for event in self.events["peers"] if event["is_final"]}
         self.expirations = {event["id"]: event for event in self.events["expire"]}
         self.removals = {event["name"]: event for event in self.events["remove"]}
-        self.immobilizations = group_events(self.events["immobilize"], "name")
+        # A statement whose only attempt got a 409 has no effect.
+        self.immobilizations = group_events([event for event in self.events["immobilize"]
+                                             if event["code"] != 409 or event["attempt_count"] > 1], "name")
         self.restarts_without_payload = group_events(self.events["restart_without_payload"], "id")
         self.faults = group_events(self.events["fault"], "name")
         self.observations = group_events(self.events["peers"] + self.events["peer_event"], "id")

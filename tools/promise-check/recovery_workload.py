@@ -56,7 +56,7 @@ class RecoveryRound:
         self.remote_id = self.publish_message(other_site, random.randbytes(100), {"priority": "safety"})
         self.accept_message(self.remote_id)
         self.wait_until("receipt", lambda: self.read_status(self.remote_id))
-        # The closure is sent last, so that it is in the last batch of the robot's log.
+        # The closure is sent last, so that it is usually in the last batch of the robot's log.
         self.closure_id = self.publish_message(self.robot.site, self.closure_payload, build_closure_parameters(GATED_ZONE))
         self.wait_until("decode request", lambda: self.closure_id in self.robot.undecided_ids)
         with self.record_blocked_interval("undecoded", has_receipt=False):
@@ -75,9 +75,18 @@ class RecoveryRound:
             self.observe_robot()
 
     def restart_with_unwritable_disk(self):
-        """A killed node confirms its last batch only after it has written and synced it again."""
-        self.restart_robot(is_disk_writable=False)
-        with self.record_blocked_interval("unwritable_disk"):
+        """A killed node confirms its last batch only after it has written and synced it again.
+
+        A later batch, such as a zone state, proves that the closure was synced. The robot may then confirm it without a write.
+        """
+        is_sync_proven = False
+
+        def inspect_disk():
+            nonlocal is_sync_proven
+            is_sync_proven = self.robot.has_batch_after_last_message()
+
+        self.restart_robot(inspect_disk, is_disk_writable=False)
+        with self.record_blocked_interval("unwritable_disk", blocks_zone=not is_sync_proven):
             self.observe_robot()
         self.robot.make_disk_writable()
 

@@ -75,12 +75,13 @@ class History:
     def list_revived_closes(self, answer, holder):
         """Returns the closes of which a recovery may have kept an unanswered attempt as holder, under an ID that no call returned.
 
-        Such a closure stands until its holder's next one replaces it.
+        Such a closure stands until the recovered ledger answers that close, or a later one of its holder.
         """
         if holder["closure_id"] in self.returned_ids:
             return []
         closes = [close for close in self.events["close"] if (close["zone"], close["holder"]) == (answer["zone"], holder["name"])]
         return [close for close in closes if self.overlaps_loss(close) and close["sent"] < answer["received"]
+                and (self.find_loss(close) or answer["sent"] < close["received"])
                 and not any(close["received"] < later["sent"] and later["received"] < answer["sent"] and not self.find_loss(later) for later in closes)]
 
     def index_closures(self):
