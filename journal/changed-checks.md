@@ -202,33 +202,54 @@ Another model that wrote none of these changes read them, and ran the tests that
 | `TestPositionAfterTheEndOfItsGenerationGetsAGap` | Stricter: the exact gap, in place of one that covered two handled messages |
 | The simulator's application presents the end of each epoch | As strict: no rule changed |
 
+## Seventh model review: since `ff06d7e`
+
+Another model that wrote none of these changes read every modified or deleted line of the tests, checkers and tools. No existing scenario changed.
+
+### Weaker, and narrowed
+
+| Check | What passed | Now |
+|---|---|---|
+| Promise check: an immobilization's 409 | One near a backup of the robot, or the kill of any site. A rejected statement also excused a later override. | Only near a restart or move of that robot, or the kill of its site. A statement that is rejected at its only attempt excuses nothing. |
+| Zone check: `clear_is_closed`, `unsupported_blocks` | A closure ID that no call returned, even after the recovered ledger had answered that close | Only until that answer, or if the answer came from the lost history. Four runs with 23 forced recoveries passed both rules, and six of their answers had such a closure. |
+| `TestAnUnknownPositionUpdateIsResolvedBeforeTheNext` | It set `AsOf`, so the default was not tested | With and without `AsOf` |
+
+### Accepted
+
+| Check | Verdict |
+|---|---|
+| `TestCopyCannotConfirmTheMessageOfAnotherSite` does not wait for the copy to be ready | As strict: the copy must still hold the message. It fails if relays forward a duplicate's claims. |
+| `TestReturningRobotHasTheStateWithoutTheMissedChanges`, `TestCopyThatRestartsStillWaitsUntilTheOriginalHasNoValidState` | A restarted robot blocks for longer, because the earlier limits required the [false clear of K2](bug-k2-copied-key.md). It must be current sooner. |
+| Unit tests of a message's clearance let the targets outside the zone confirm or become stale | Weaker for how soon a zone is clear, as is [the product](bug-k3-robot-outside-zone.md). As strict for blockers. `clearance_validity_test.go` tests the wait. |
+| `TestCallFromBeforeALaterChangeIsRefused` | Stricter: two cases expected a retry that was [a bug](bug-batch2-1-repeated-immobilization.md). Another test has both, and expects a 409 without a call time. |
+| `TestSecondReleaseLogReplaysUnchanged` has two logs under `-short` | Weaker only under the race detector. The full run replays all. |
+| The token ID in `TestRevocationReachesEveryGatewayAndEndsStreams`; the wait for voters in `TestRemovedGatewayReportsItsRemoval`; the gated robot's `ID:handled`; `stall_refetch` | As strict: only the setup changed |
+| `TestLostHistoryClosesEveryZone`, the stored snapshot, the client's call that is too old | As strict: exact values of the present behavior |
+| `TestPauseAcrossAChangeOfLeaderDoesNotDelayExpiry` | Stricter: 100 ms in place of 30 s. It sets the clock's lag instead of causing it. |
+| Expected failures that became ordinary tests | As strict or stricter |
+| The script of K11, deleted | It held when run again. A unit test has its case. |
+| The expected failure of K28 | As strict: the same rule, and any other violation fails. `lossy-failover.yaml` still runs with one seed. |
+| Two testers' scripts reopen a stream that ends with a [503](bug-clients-2-watch-on-cut-off-gateway.md) | As strict: the same check of every clear event |
+| Promise check and fault check: an unverified site | Stricter for `complete`. It must be verified after the drain, unless the message has expired. |
+| Promise check: a device after its fault | Stricter: 2 s in place of 5 s. A refetch gains only the time of further faults. |
+| Checker: no deadline for a clearance near an outage | Stricter: 2 s after it, in place of 5 s |
+| The sixth review's other repairs; `max_growth`; three variants of random runs | Stricter. The soak was not run with the new limit. |
+| Planted defects | Four more. Two more seeds of `devices.yaml` are weaker for its defects, and stricter for the unmodified build. |
+| `.ci/run` | Adds the zone check. Its longer timeouts of `go test` are no test's limit. It omits the promise check and the fault check, whose limits for P5 fail on a busy machine. |
+| Tests of the undone fixes of K18 and K22 | Deleted with those fixes. Both bugs have their earlier expected failures, and `TestUsualLoadIsAdmittedHoweverLateDevicesAre` is as before. |
+
+### A false alarm of the promise check
+
+One of seven runs reported `recovery false_clear` for a robot that had restarted with an unwritable disk. Its record was not kept. The rule assumed that the closure
+is in the last batch of the robot's log, which a restart must sync again. But a later batch proves that the closure was synced, and the robot then rightly confirms it.
+
+| Restarts on real processes | With a later batch | Reported | Without one | Reported |
+|---|---|---|---|---|
+| Under the tool's faults | 1, a zone state after the kill of its site | 1 | 126 | 0 |
+| With a commit before about half of the kills | 7 | 6, and the run ended during the last | 9 | 0 |
+
+The tool now reads the killed robot's log, and requires the block only if no batch follows the closure. With those commits it then reported none of 18 restarts.
+
 ## Not yet reviewed
 
-| Check | Change |
-|---|---|
-| `TestUsualLoadIsAdmittedHoweverLateDevicesAre` | It makes devices late with `safety` publishes at twice the capacity, and expected none of them to be refused, which is K18. It now checks `normal` and `bulk`, with the same load. `TestUsualLoadIsAdmittedWhileDevicesAreFiveSecondsLate` covers a lateness of 5 s. |
-| The script of K11 | Deleted: its bug no longer shows. `TestPurgedPositionContinuesAcrossAColdStart` has its case. |
-| The repairs in the sixth review | As listed there |
-| Two testers' scripts of a paused gateway's clearance streams | They took the [503 after 1 s of silence](bug-clients-2-watch-on-cut-off-gateway.md) for an error of the harness. They now reopen a stream that ends with it, and held in 105 and 101 pauses. |
-| `TestLostHistoryClosesEveryZone` | Its exact state has `recovering` |
-| The expected failure of K28 | [A scenario](bug-k28-lost-packets-hold-credit.md#tests) that shows it with every seed tried |
-| `max_growth` | Also limits the p99 of disturbed closures. The soak was not run again. |
-| Random runs | Three added variants: a failed majority, 10% loss with delays of 1 s, and the default `history` for the seeds with a short one. The second tolerates `healthy_delay`, which is K32. |
-| Planted defects | Four more, and two more seeds of `devices.yaml`. No scenario that was tried made the checker report a clearance that ignores restarts, or a lagging learner's promotion, so a named package test must fail for those. |
-| Promise check: a device after its fault | Exempt for 2 s, in place of 5 s. The deadline of a refetch is extended by that device's further faults. |
-| Promise check: the gated robot | Commits `ID:handled`. It never subscribes, so a [bare ID](bug-k5-bare-cursor.md) withdrew its confirmation. |
-| Promise check and fault check: outcomes | A message with an [unverified site](bug-history-2-outdated-roster.md) must not be `complete`, and may fail by its expiry |
-| Promise check: an immobilization | May get its 409 near a start or a move of that robot |
-| Promise check: the corruption `stall_refetch` | Crashed the checker if the device was listed as applied |
-| Zone check: `clear_is_closed`, `unsupported_blocks` | A recovery may keep an unanswered attempt of a close, under an ID that no call returned, until that holder's next close. The zone was closed in the run that showed it. |
-| `.ci/run` | Runs a minute of the zone check. It omits the promise check and the fault check, whose limits for P5 fail on a busy machine. |
-
-### With the remaining false clearances
-
-- `TestReturningRobotHasTheStateWithoutTheMissedChanges` required the [false clear of K2](bug-k2-copied-key.md): that a robot that restarts 0.8 s after a close stops blocking within 1 s. That robot must now be current within 1 s (before: 2 s), and stop blocking 2.06 s after the close. The other two keep their 1 s.
-- `TestCopyThatRestartsStillWaitsUntilTheOriginalHasNoValidState` requires a longer block.
-- Four unit tests of audit events, the upgrade and witnesses let the targets outside the zone confirm or become stale first. Their expectations are unchanged.
-- `TestStoredSnapshotKeepsSettingsSourcesAndDuplicates` expects zero for two fields that its snapshot predates.
-- `TestPauseAcrossAChangeOfLeaderDoesNotDelayExpiry` gave one clock no other voter, so nothing could pass it. It now uses a cluster, and allows 100 ms instead of 30 s.
-- The client's tests of a call that is too old, and of an unknown position update, follow the new requests.
-- The expected failures of K13 and K17 show what remains of each. Their former cases are ordinary tests.
+The seventh review's three narrowed checks, and its repair of the false alarm.
