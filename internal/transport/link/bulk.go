@@ -48,6 +48,8 @@ type bulkLimits struct {
 	clock                   patchClock
 	relayBytes              rate.Meter
 	slowdown                slowdown
+	// leafAckedBytes and relayAckedBytes are the totals of the delay windows toward such peers.
+	leafAckedBytes, relayAckedBytes int64
 }
 
 // bulkPacing is one link's part of the limits.
@@ -102,12 +104,20 @@ func (b *bulkPacing) adjustDelayWindow(now monotonic.Time, sample time.Duration,
 	urgency := recovery.Urgency{
 		JitterAllowance: recovery.MaxJitterAllowance, OpensFast: b.connection.hasLeaf() && now >= limits.limitedUntil && !isPromoted,
 	}
+	sharedAckedBytes := &limits.relayAckedBytes
+	if b.connection.hasLeaf() {
+		sharedAckedBytes = &limits.leafAckedBytes
+	}
+	*sharedAckedBytes += ackedBytes
+	urgency.SharedAckedBytes = *sharedAckedBytes
 	if isPromoted {
-		urgency.ExtraQueueDelay = promotedQueueDelay
+		urgency.ExtraQueueDelay, urgency.MayRaiseBase = promotedQueueDelay, true
 	} else if b.sender.delayWindow.CarriesBacklog {
 		urgency.ExtraQueueDelay = backlogQueueDelay
 	}
 	switch {
+	case b.connection.joinsGateways() && !b.connection.JoinsLocalGateways():
+		urgency.MayRaiseBase, urgency.IgnoresOtherWindows = true, b.sender.lanes[Normal].hasData() || b.sender.lanes[Promoted].hasData()
 	case !b.connection.hasLeaf():
 	case urgency.ExtraQueueDelay > 0:
 		urgency.ExtraQueueDelay += limits.patchQueueDelay

@@ -30,6 +30,7 @@ type DelayWindow struct {
 	isSlowStart         bool
 	activeAt, limitedAt monotonic.Time
 	round               delayRound
+	route               routeEstimate
 	// isAboveTarget describes the latest sample.
 	isAboveTarget bool
 	// CarriesBacklog is set by the sender: its latest data was a message or a small payload, and not part of a patch.
@@ -58,6 +59,7 @@ func (w *DelayWindow) Size() int64 { return w.size }
 func (w *DelayWindow) Admit(now monotonic.Time) bool {
 	if w.inFlight == 0 && now.Sub(w.activeAt) > idleTimeout {
 		w.size, w.isSlowStart, w.round = w.initialBytes, true, delayRound{startedAt: now}
+		w.route = routeEstimate{}
 	}
 	w.activeAt = now
 	if w.inFlight+w.datagramBytes <= w.size {
@@ -102,12 +104,28 @@ type Urgency struct {
 	JitterAllowance time.Duration
 	// OpensFast means that no closure needs the queue to be short during slow start.
 	OpensFast bool
+	// MayRaiseBase means that a lasting delay counts as a longer route, and not as a queue to which the window must yield.
+	MayRaiseBase bool
+	// SharedAckedBytes is the total of ackedBytes over all windows of this node that may share the path.
+	SharedAckedBytes int64
+	// IgnoresOtherWindows lets the base rise although those windows may cause the delay.
+	IgnoresOtherWindows bool
 }
 
 // Adjust takes the round-trip sample of an acknowledgement that covered ackedBytes of this window.
 func (w *DelayWindow) Adjust(now monotonic.Time, sample time.Duration, rtt *RTT, ackedBytes int64, urgency Urgency) {
 	target := targetQueueDelay + w.transmissionTime + min(2*rtt.variation, urgency.JitterAllowance) + urgency.ExtraQueueDelay
-	queueDelay := sample - rtt.Base()
+	base := rtt.Base()
+	if urgency.MayRaiseBase {
+		previousBase := w.route.getBase(base)
+		w.route.addSample(now, sample, !w.CanShrink(), ackedBytes, &urgency)
+		if base = w.route.getBase(base); base > previousBase+targetQueueDelay {
+			w.size, w.isSlowStart, w.round = w.initialBytes, true, delayRound{startedAt: now}
+		}
+	} else {
+		w.route = routeEstimate{}
+	}
+	queueDelay := sample - base
 	w.isAboveTarget = queueDelay >= target
 	if !w.isAboveTarget && now.Sub(w.limitedAt) <= 2*sample+MaxAckDelay {
 		w.increaseWindow(ackedBytes, queueDelay < target/2 || w.isSlowStart && urgency.OpensFast)
@@ -119,9 +137,9 @@ func (w *DelayWindow) Adjust(now monotonic.Time, sample time.Duration, rtt *RTT,
 		w.round.minSample = sample
 	}
 	w.round.sampleCount++
-	isFarAboveTarget := w.round.sampleCount >= 2 && w.round.minSample > rtt.Base()+4*target
+	isFarAboveTarget := w.round.sampleCount >= 2 && w.round.minSample > base+4*target
 	if w.round.sampleCount >= minRoundSampleCount || isFarAboveTarget {
-		w.finishRound(now, rtt.Base()+target)
+		w.finishRound(now, base+target)
 	}
 }
 

@@ -1,0 +1,91 @@
+package link
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/knownbug"
+	"github.com/kernwick/kernwick/internal/transport/credit"
+	"github.com/kernwick/kernwick/internal/transport/health"
+)
+
+// newNearbyRobots returns robotCount idle robots with a one-way delay of 2 ms on radio.
+func newNearbyRobots(t *testing.T, robotCount int, radio *bottleneck) (n *network, gateway *node, robots []*node) {
+	n = newNetwork(t, 1)
+	gateway = n.addNode("a-gateway", gatewayProfile)
+	class := robotProfile
+	class.latency, class.jitter = 2*time.Millisecond, 0
+	for index := range robotCount {
+		robots = append(robots, attachLeaf(n, fmt.Sprint("a", index), class, gateway))
+		robots[index].bottlenecks = []*bottleneck{radio}
+	}
+	n.runFor(credit.ReclaimDelay + time.Second)
+	return n, gateway, robots
+}
+
+// findStallOnLongerRoute returns an error if a transfer takes 2 s more than twice the link's time after the routes have become 15 ms longer.
+func findStallOnLongerRoute(t *testing.T, class Class, robotCount int) error {
+	const size = 4 << 20
+	n, gateway, robots := newNearbyRobots(t, robotCount, &bottleneck{bytesPerSecond: 200 * megabit})
+	for _, robot := range robots {
+		robot.latency += 15 * time.Millisecond
+		gateway.startTransfer(robot, class, size)
+	}
+	startedAt := n.now
+	for _, robot := range robots {
+		waitForTransfer(robot, size, 5*time.Minute)
+	}
+	limit := 2*time.Second + 2*size*time.Second/time.Duration(robotProfile.capabilities.BytesPerSecond)
+	if duration := n.now.Sub(startedAt); duration > limit {
+		return fmt.Errorf("%d transfers took %v, expected at most %v", robotCount, duration, limit)
+	}
+	return nil
+}
+
+func TestPromotedDataKeepsItsRateOnALongerRoute(t *testing.T) {
+	if err := findStallOnLongerRoute(t, Promoted, 1); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestPromotedDataKeepsItsRateOnManyLongerRoutes(t *testing.T) {
+	knownbug.ExpectFailure(t, "relays3-4", findStallOnLongerRoute(t, Promoted, 8))
+}
+
+func TestBulkDataKeepsItsRateOnALongerRoute(t *testing.T) {
+	knownbug.ExpectFailure(t, "relays3-4", findStallOnLongerRoute(t, Bulk, 1))
+}
+
+func TestNormalDataBetweenSitesKeepsItsRateOnLongerRoutes(t *testing.T) {
+	const size = 4 << 20
+	n, class := newNetwork(t, 1), gatewayProfile
+	class.latency = 12 * time.Millisecond
+	origin := n.addNode("a-gateway", class)
+	var receivers []*node
+	for _, site := range "bcdefg" {
+		receiver := n.addNode(string(site)+"-gateway", class)
+		n.connect(origin, receiver)
+		receivers = append(receivers, receiver)
+	}
+	n.runFor(5 * time.Second)
+	origin.latency += 15 * time.Millisecond
+	for _, receiver := range receivers {
+		origin.startTransfer(receiver, Normal, size)
+	}
+	startedAt := n.now
+	for _, receiver := range receivers {
+		waitForTransfer(receiver, size, time.Minute)
+	}
+	checkAtMost(t, "duration", n.now.Sub(startedAt), 5*time.Second)
+}
+
+func TestQueueOfManyPromotedTransfersIsNotALongerRoute(t *testing.T) {
+	radio := &bottleneck{bytesPerSecond: 20 * megabit}
+	n, gateway, robots := newNearbyRobots(t, 40, radio)
+	for _, robot := range robots {
+		gateway.startTransfer(robot, Promoted, 1<<30)
+	}
+	n.runFor(20 * time.Second)
+	checkAtMost(t, "the queue delay", radio.idleAt.Sub(n.now), health.SuspicionDelay)
+}
