@@ -45,11 +45,12 @@ type relayRole struct {
 	replicator *replication.Replicator
 	devices    *deviceLinks
 	// deviceClocks is by site.
-	deviceClocks map[string]*deviceClocks
-	loopback     *loopback
-	summaryFiles *namedlog.Log
-	claimFiles   *namedlog.Log
-	feedPages    *replication.Pages
+	deviceClocks   map[string]*deviceClocks
+	loopback       *loopback
+	summaryFiles   *namedlog.Log
+	claimFiles     *namedlog.Log
+	retentionFiles *namedlog.Log
+	feedPages      *replication.Pages
 	// unlisted has the links that carry only rosters. No other component sees them.
 	unlisted *directory.UnlistedGateways
 	// links has every established link, for revocation.
@@ -128,20 +129,28 @@ func (r *relayRole) openReplicator(now monotonic.Time, pool *dial.Pool) error {
 		return errors.Join(err, files.Close(), r.feedPages.Close())
 	}
 	r.claimFiles = claimFiles
+	storeConfig.Name = "retentions"
+	retentionFiles, storedWithRetentions, err := namedlog.Open(storeConfig)
+	if err != nil {
+		return errors.Join(err, claimFiles.Close(), files.Close(), r.feedPages.Close())
+	}
+	r.retentionFiles = retentionFiles
 	self, ledgers, random := &config.Credentials.Certificate, ledgerAdapter{r.router, r.deviceClocks}, rand.New(config.Random)
 	r.overlay = overlay.New(now, overlay.Config{Self: self, Pool: pool, Directory: r.directory, Leaders: ledgers, Random: random, Fallbacks: config.Relays})
 	r.replicator = replication.New(now, replication.Config{
 		Self: self, Overlay: r.overlay, Directory: r.directory, Ledgers: ledgers, Payloads: r.payloads, Random: random, SummaryFiles: files, Pages: r.feedPages,
 		MaxPushedPayloadBytes: ledger.MaxInlinePayload, MaxRemoteFeedBytes: config.Limits.WithDefaults().MaxMessageMemoryBytes, ClaimFiles: claimFiles,
+		RetentionFiles: retentionFiles,
 	})
-	for _, data := range stored {
+	// Of two summaries with one watermark, the first is adopted.
+	for _, data := range append(storedWithRetentions, stored...) {
 		if err := r.replicator.AdoptStoredSummary(data); err != nil {
-			return errors.Join(fmt.Errorf("stored safety summary: %w", err), files.Close(), r.feedPages.Close(), claimFiles.Close())
+			return errors.Join(fmt.Errorf("stored safety summary: %w", err), files.Close(), r.feedPages.Close(), claimFiles.Close(), retentionFiles.Close())
 		}
 	}
 	for _, data := range storedClaims {
 		if err := r.replicator.OwnServer().RestoreClaimFile(data); err != nil {
-			return errors.Join(fmt.Errorf("stored claims: %w", err), files.Close(), r.feedPages.Close(), claimFiles.Close())
+			return errors.Join(fmt.Errorf("stored claims: %w", err), files.Close(), r.feedPages.Close(), claimFiles.Close(), retentionFiles.Close())
 		}
 	}
 	return nil
@@ -203,7 +212,7 @@ func (r *relayRole) GetCounters(linkCounters link.Counters) engine.Counters {
 }
 
 func (r *relayRole) Close() error {
-	return errors.Join(r.router.Close(), r.payloads.Store().Close(), r.directory.Close(), r.summaryFiles.Close(), r.claimFiles.Close(), r.feedPages.Close())
+	return errors.Join(r.router.Close(), r.payloads.Store().Close(), r.directory.Close(), r.summaryFiles.Close(), r.retentionFiles.Close(), r.claimFiles.Close(), r.feedPages.Close())
 }
 
 func isDevice(peer *link.Link) bool { return peer.Peer().Role == identity.Leaf }

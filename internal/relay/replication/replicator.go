@@ -32,8 +32,10 @@ type Config struct {
 	Payloads  *transfer.Payloads
 	Pages     *Pages
 	Random    *rand.Rand
-	// SummaryFiles stores the safety summaries of the relay's own site.
+	// SummaryFiles stores the safety summaries of the relay's own site, without retentions: release 0865a17 does not start with them.
 	SummaryFiles *namedlog.Log
+	// RetentionFiles stores a copy of each summary that has retentions, with them.
+	RetentionFiles *namedlog.Log
 	// ClaimFiles stores the old claims of the devices of that site.
 	ClaimFiles *namedlog.Log
 	// MaxPushedPayloadBytes is the size of the largest payload that is sent with its record.

@@ -16,7 +16,7 @@ import (
 // summaryWriteTimeout is the duration from which a write counts as failed. The site's other relays store the summary meanwhile.
 const summaryWriteTimeout = time.Second
 
-// AdoptStoredSummary passes one content of Config.SummaryFiles to the server of the relay's own site.
+// AdoptStoredSummary passes one content of Config.SummaryFiles or Config.RetentionFiles to the server of the relay's own site.
 func (r *Replicator) AdoptStoredSummary(data []byte) error {
 	now := r.findView(r.config.Self.Site).createdAt
 	return wire.Handle(data, wire.ReadSafetySummary, func(summary wire.SafetySummary) error {
@@ -29,21 +29,28 @@ func (r *Replicator) AdoptStoredSummary(data []byte) error {
 
 // storeSummaries starts a write of the changed summaries. Changes during one write share the next.
 func (r *Replicator) storeSummaries(now monotonic.Time) monotonic.Time {
-	files := r.config.SummaryFiles
-	isOverdue := files.IsWriting() && now >= r.summaryWriteDeadline
-	r.OwnServer().SetSummaryWriteFailed(now, files.Err() != nil || isOverdue)
-	if !files.IsWriting() {
+	files, retentionFiles := r.config.SummaryFiles, r.config.RetentionFiles
+	isOverdue := r.isWritingSummaries() && now >= r.summaryWriteDeadline
+	r.OwnServer().SetSummaryWriteFailed(now, files.Err() != nil || retentionFiles.Err() != nil || isOverdue)
+	if !r.isWritingSummaries() {
 		r.summaryWriteDeadline = now.Add(summaryWriteTimeout)
 		r.OwnServer().FinishSummaryWrite(now)
 		for _, summary := range r.OwnServer().TakeChangedSummaries() {
-			files.Put(summary.Key.Origin, r.OwnServer().AddRetentions(summary).Append(nil))
+			files.Put(summary.Key.Origin, summary.Append(nil))
+			if completed := r.OwnServer().AddRetentions(summary); len(completed.Retentions) > 0 {
+				retentionFiles.Put(summary.Key.Origin, completed.Append(nil))
+			}
 			r.announceSummary(summary)
 		}
 	}
-	if files.IsWriting() && !isOverdue {
-		return min(files.Advance(now), r.summaryWriteDeadline)
+	if r.isWritingSummaries() && !isOverdue {
+		return min(files.Advance(now), retentionFiles.Advance(now), r.summaryWriteDeadline)
 	}
-	return files.Advance(now)
+	return min(files.Advance(now), retentionFiles.Advance(now))
+}
+
+func (r *Replicator) isWritingSummaries() bool {
+	return r.config.SummaryFiles.IsWriting() || r.config.RetentionFiles.IsWriting()
 }
 
 // requestSummaries asks source, unless it is nil, for the summaries of site that it has or later adopts. Once asks for their retentions.
