@@ -56,6 +56,9 @@ func writeClasses(path string, classes Classes, certificateLifetime time.Duratio
 
 // LoadClasses returns the classes that a fleet directory has for site or, if it is empty, for a new site. rosters are those of the running fleet.
 func LoadClasses(directory, site string, rosters []*roster.Roster) (*StoredClasses, error) {
+	if err := checkSiteKnown(directory, site, rosters); err != nil {
+		return nil, err
+	}
 	if stored, err := readClassesFile(directory, site); !errors.Is(err, fs.ErrNotExist) {
 		return stored, err
 	}
@@ -72,6 +75,37 @@ func LoadClasses(directory, site string, rosters []*roster.Roster) (*StoredClass
 		stored.originalMembers = append(stored.originalMembers, members...)
 	}
 	return stored, nil
+}
+
+// checkSiteKnown fails if directory predates the addition of site, whose classes file it may therefore lack.
+// The first gateway of each site has the rosters of all sites at its creation. A directory without such gateways proves nothing.
+func checkSiteKnown(directory, site string, rosters []*roster.Roster) error {
+	path := getClassesPath(directory, site)
+	if _, err := os.Stat(path); err == nil || roster.FindSite(site, rosters) == nil {
+		return nil
+	}
+	hasOlderRosters := false
+	for _, other := range rosters {
+		stored := readFirstRosters(directory, other)
+		if roster.FindSite(site, stored) != nil {
+			return nil
+		}
+		hasOlderRosters = hasOlderRosters || len(stored) > 0
+	}
+	if !hasOlderRosters {
+		return nil
+	}
+	return fmt.Errorf("the class settings of site %s are unknown, because %s has no record of its addition: use the fleet directory in which `kernwick sites add` ran, "+
+		"or write the site's classes to %s (a copy of %s, if they do not differ)", site, directory, path, ClassesFileName)
+}
+
+// readFirstRosters returns the rosters in the directory of the first gateway of site, or nil if they are unreadable.
+func readFirstRosters(directory string, site *roster.Roster) []*roster.Roster {
+	if len(site.Members) == 0 {
+		return nil
+	}
+	rosters, _ := config.ReadRosters(filepath.Join(GetNodeDirectory(directory, site.Members[0].Name), config.RostersFileName))
+	return rosters
 }
 
 // readClassesFile returns fs.ErrNotExist if neither site nor the fleet has a classes file.
@@ -146,8 +180,7 @@ func inferClasses(directory string, sites []*roster.Roster) Classes {
 
 // listGenesisMembers reads the first roster of site from the directory of its first gateway. It returns nil if that is absent.
 func listGenesisMembers(directory string, site *roster.Roster) []roster.Member {
-	rosters, _ := config.ReadRosters(filepath.Join(GetNodeDirectory(directory, site.Members[0].Name), config.RostersFileName))
-	if genesis := roster.FindSite(site.Site, rosters); genesis != nil && genesis.Version == 1 {
+	if genesis := roster.FindSite(site.Site, readFirstRosters(directory, site)); genesis != nil && genesis.Version == 1 {
 		return genesis.Members
 	}
 	return nil
