@@ -17,6 +17,7 @@ It must have carried over a fifth of its node's delay-limited bytes to leaves, o
 the detection of congestion uses, does not change.
 
 Between sites, every class does so, and only bulk data needs that share. A raised base restarts the window's slow start.
+For normal and promoted data there, the second starts once the window is below its initial size. Waiting for one datagram left a stream 3.7 to 4.9 s late.
 
 Simulated links to robots, before that restart was added. The queue is that of 40 transfers on one radio of 20 Mbit/s, with no change of route.
 
@@ -34,7 +35,7 @@ Bulk windows stay excluded, because one with too high a base [starves the backlo
 |---|---|---|
 | Safety message behind a bulk patch | 114 s | 6 and 7 s |
 | Behind a normal message of 4 MB | 22 to 25 s | 5.1 s |
-| Behind 10 normal messages of 50 KB per second | 22 to 25 s | 3.7 to 4.9 s, above that script's limit of 3 s |
+| Behind 10 normal messages of 50 KB per second | 22 to 25 s | 0.8 and 1.3 s |
 | Lag of a sender stream | 12 s | 0.9 s |
 
 ## Cost
@@ -44,7 +45,7 @@ So may a link between sites. That cost was not measured.
 
 ## What remains
 
-The detection takes a few seconds, during which a stream of normal data builds a backlog.
+The detection takes over a second, during which a stream of normal data builds a backlog.
 These transfers still stall until the link forgets its base:
 
 - A patch within a site that no safety message waits for. Without jitter, 4 ms more made it take 44 s instead of 3.6 s.

@@ -118,7 +118,7 @@ func (w *DelayWindow) Adjust(now monotonic.Time, sample time.Duration, rtt *RTT,
 	base := rtt.Base()
 	if urgency.MayRaiseBase {
 		previousBase := w.route.getBase(base)
-		w.route.addSample(now, sample, !w.CanShrink(), ackedBytes, &urgency)
+		w.route.addSample(now, sample, !w.CanShrink() || urgency.IgnoresOtherWindows && w.size < w.initialBytes, ackedBytes, &urgency)
 		if base = w.route.getBase(base); base > previousBase+targetQueueDelay {
 			w.size, w.isSlowStart, w.round = w.initialBytes, true, delayRound{startedAt: now}
 		}
