@@ -78,7 +78,7 @@ func OpenStaging(fleetDirectory string, rosters []*roster.Roster) (*Staging, err
 }
 
 // Close releases the lock.
-func (s *Staging) Close() error { return s.lock.Close() }
+func (s *Staging) Close() error { return store.ReleaseLock(s.lock) }
 
 // DeriveKey returns the private key of a new member, which is that of any earlier attempt. SaveKeys must precede its enrollment.
 func (s *Staging) DeriveKey(site, name string) identity.PrivateKey {

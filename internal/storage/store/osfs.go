@@ -173,7 +173,12 @@ func (f *OSFS) List() ([]string, error) {
 func (f *OSFS) SyncDirectory() error { return cmp.Or(f.directory.Sync(), f.inventory.verifyFiles()) }
 
 // Close implements FS.
-func (f *OSFS) Close() error { return f.directory.Close() }
+func (f *OSFS) Close() error { return ReleaseLock(f.directory) }
+
+// ReleaseLock unlocks and closes file. Closing alone leaves the lock to a child process that is between fork and exec.
+func ReleaseLock(file *os.File) error {
+	return errors.Join(syscall.Flock(int(file.Fd()), syscall.LOCK_UN), file.Close())
+}
 
 type osFile struct {
 	*os.File
