@@ -8,3 +8,6 @@ A model tester of histories paused a gateway that held one copy of a publish wit
 - **Why not one bound for the site:** Purges are continual, so a client with a slow clock would be refused because of other clients.
 - **Cost:** 24 bytes for each period of a sender. Of two clients of one sender, one whose clock is behind by more than three quarters of `history` can get the 410.
 - **Test:** `TestDelayedCopyOfAPurgedPublishIsRefused`
+
+A second model tester ran a client whose clock was hours ahead. Its purge raised the bound to the present, so the calls in flight of a correct client got the 410.
+The bound now stays half of `history` in the past (`TestPurgedCallFromTheFutureRefusesNoCurrentCall`). A client that is further ahead is not protected.

@@ -62,3 +62,13 @@ func TestDelayedCopyOfAPurgedPublishIsRefused(t *testing.T) {
 		f.mustSubmit(otherSender)
 	}
 }
+
+func TestPurgedCallFromTheFutureRefusesNoCurrentCall(t *testing.T) {
+	f, _ := newUpgradedFixture(t)
+	f.advanceTime(2 * time.Hour)
+	id := f.mustSubmit(newTimedPublish(1<<50, "future")).entry.getID()
+	inFlight := newTimedPublish(uint64(f.Stamp.Wall)/uint64(time.Millisecond), "current")
+	f.mustSubmit(&Request{Operation: &Expire{ID: id}})
+	f.stampAndApply(&command{PurgeBefore: f.Stamp.Lower + 1})
+	f.mustSubmit(inFlight)
+}

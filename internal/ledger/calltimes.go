@@ -61,9 +61,10 @@ func (s *state) recordReplayedCall(e *entry, request *Request) {
 func (s *recentMessages) recordPurgedCall(origin *sender, sequence uint64) {
 	t := &origin.callTimes
 	count := t.countPeriodsThrough(sequence)
+	// A client whose clock is far ahead must not make the sender's current calls too old.
+	limit := max(time.Duration(s.Stamp.Wall)-s.own.getRoster().Settings.GetHistory()/2, 0)
 	for _, period := range t.periods[:count] {
-		// A client whose clock is far ahead must not make the sender's later calls too old.
-		t.purged = max(t.purged, min(period.maxCallTime, uint64(max(s.Stamp.Wall, 0))/uint64(time.Millisecond)))
+		t.purged = max(t.purged, min(period.maxCallTime, uint64(limit.Milliseconds())))
 	}
 	t.periods = t.periods[count:]
 }
