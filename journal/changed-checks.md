@@ -253,3 +253,4 @@ The tool now reads the killed robot's log, and requires the block only if no bat
 ## Not yet reviewed
 
 The seventh review's three narrowed checks, and its repair of the false alarm.
+| `TestDelayedPositionRequestClearsNoZone` | Its last, fresh report is repeated while the response lists it in `lapsed`, as a feed must. It failed once on a busy machine, and in 6 of 6 runs with pauses of 450 ms, after which [a report may be older than its predecessor](bug-shortened-ttl-ignored.md). |

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/client"
+	"github.com/kernwick/kernwick/internal/gateway/api/apitest"
 	"github.com/kernwick/kernwick/internal/gateway/token"
 )
 
@@ -39,7 +40,11 @@ func TestDelayedPositionRequestClearsNoZone(t *testing.T) {
 
 	gateway.sendRequest(putPositions+"?as_of=yesterday", allPositions).checkProblem(http.StatusUnprocessableEntity, "as_of")
 	gateway.sendRequest(putPositions+"?source=a", `{"positions": {}, "source": "b"}`).checkProblem(http.StatusBadRequest, "source")
-	gateway.sendRequest(putPositions+"?ttl=1h&source=vendor", allPositions).requireStatus(http.StatusOK)
+	// Shortly after a pause of the process, a report may be older than its predecessor, and a feed must repeat it.
+	apitest.WaitUntil(t, "no position is listed as lapsed", func() bool {
+		result := gateway.sendRequest(putPositions+"?ttl=1h&source=vendor", allPositions).requireStatus(http.StatusOK)
+		return len(decodeResponse[client.PositionsResult](result).Lapsed) == 0
+	})
 	gateway.sendRequest(getClearance, "").requireStatus(http.StatusOK)
 	checkEqual(t, "source", decodeResponse[client.Member](gateway.sendRequest("GET /v1/members/"+robot0, "")).PositionSource, "vendor")
 }
