@@ -44,6 +44,11 @@ Model testers of recorded histories and of upgrades found them on real processes
 - Such an answer ends the verification, so the message fails if it still needs that of another site.
 - If a selector with `zone` leaves one site unresolved, every silent site that `to` can match is unresolved too.
 
+## Open
+
+A model tester of these fixes kept one site down, while the site of a named robot was silent for 0.4 s. The message failed, although that site's late answer showed that no transfer had happened.
+A message does not store which answers would release the other sites. The fix stays, since a false `complete` is worse. `TestLateAnswerOfANamedMembersSiteEndsTheWaitForOtherSites` is an expected failure.
+
 ## Tests
 
 `internal/ledger/verification_test.go` and `archive_verification_test.go`. The checker accepts an unverified site only during an outage or a partition, and for 5 s after one or after the publish.
