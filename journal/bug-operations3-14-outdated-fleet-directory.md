@@ -24,3 +24,6 @@ or if it predates only an edit of a classes file.
 ## Test
 
 `TestFleetDirectoryFromBeforeASiteEnrollsNoMemberOfIt` fails without the fix. The tester's enrollment is now refused, and its control passes.
+
+**A regression of the fix.** A second model tester replaced a site's first gateway before `sites add`, and the right directory was refused.
+Any gateway's rosters now count as the record (`TestAnyGatewayOfTheFleetDirectoryProvesTheAdditionOfASite`).

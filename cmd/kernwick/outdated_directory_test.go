@@ -30,3 +30,15 @@ func TestFleetDirectoryFromBeforeASiteEnrollsNoMemberOfIt(t *testing.T) {
 	o.runCommand(enrollRobot, 0)
 	o.checkSameSettings("s01-robot-0000", "r9")
 }
+
+// `sites add` does not update the rosters of a removed gateway, which may be the first.
+func TestAnyGatewayOfTheFleetDirectoryProvesTheAdditionOfASite(t *testing.T) {
+	o := connectOperator(t, apitest.StartFleetFrom(t, "sites: [{name: s00, zones: [z01], gateways: [{address: ADDRESS}, {address: ADDRESS}, {address: ADDRESS}]}]"))
+	rostersPath := filepath.Join(fleet.GetNodeDirectory(o.Directory, "s00-gateway-0000"), config.RostersFileName)
+	fleettest.RequireSuccess(t, os.Rename(rostersPath, rostersPath+".saved"))
+	o.addSite("s09", "")
+	o.StartNode("s09-gateway-0000")
+	fleettest.RequireSuccess(t, os.Rename(rostersPath+".saved", rostersPath))
+	fleettest.RequireSuccess(t, os.Remove(filepath.Join(fleet.GetNodeDirectory(o.Directory, "s09-gateway-0000"), config.RostersFileName)))
+	o.runCommand("members enroll r9 --site s09 --class robot --zone z01 --dir "+o.Directory, 0)
+}

@@ -15,6 +15,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/kernwick/kernwick/internal/base/yamlfile"
+	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/node/config"
 )
@@ -86,11 +87,12 @@ func checkSiteKnown(directory, site string, rosters []*roster.Roster) error {
 	}
 	hasOlderRosters := false
 	for _, other := range rosters {
-		stored := readFirstRosters(directory, other)
-		if roster.FindSite(site, stored) != nil {
+		if slices.ContainsFunc(other.Members, func(member roster.Member) bool {
+			return member.Role == identity.Gateway && roster.FindSite(site, readNodeRosters(directory, member.Name)) != nil
+		}) {
 			return nil
 		}
-		hasOlderRosters = hasOlderRosters || len(stored) > 0
+		hasOlderRosters = hasOlderRosters || len(readFirstRosters(directory, other)) > 0
 	}
 	if !hasOlderRosters {
 		return nil
@@ -104,7 +106,11 @@ func readFirstRosters(directory string, site *roster.Roster) []*roster.Roster {
 	if len(site.Members) == 0 {
 		return nil
 	}
-	rosters, _ := config.ReadRosters(filepath.Join(GetNodeDirectory(directory, site.Members[0].Name), config.RostersFileName))
+	return readNodeRosters(directory, site.Members[0].Name)
+}
+
+func readNodeRosters(directory, name string) []*roster.Roster {
+	rosters, _ := config.ReadRosters(filepath.Join(GetNodeDirectory(directory, name), config.RostersFileName))
 	return rosters
 }
 
