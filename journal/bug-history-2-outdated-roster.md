@@ -47,6 +47,7 @@ Model testers of recorded histories and of upgrades found them on real processes
 ## Open
 
 A model tester of these fixes kept one site down, while the site of a named robot was silent for 0.4 s. The message failed, although that site's late answer showed that no transfer had happened.
+So did a message that names a member of the stopped site, but excludes that site with `site!=`.
 A message does not store which answers would release the other sites. The fix stays, since a false `complete` is worse. `TestLateAnswerOfANamedMembersSiteEndsTheWaitForOtherSites` is an expected failure.
 
 ## Tests

@@ -9,5 +9,5 @@ A model tester of histories paused a gateway that held one copy of a publish wit
 - **Cost:** 24 bytes for each period of a sender. Of two clients of one sender, one whose clock is behind by more than three quarters of `history` can get the 410.
 - **Test:** `TestDelayedCopyOfAPurgedPublishIsRefused`
 
-A second model tester ran a client whose clock was hours ahead. Its purge raised the bound to the present, so the calls in flight of a correct client got the 410.
+A second model tester ran a client whose clock was 60 s ahead, with a `history` of 4 s. Its purge raised the bound to the present, so the calls in flight of a correct client got the 410.
 The bound now stays half of `history` in the past (`TestPurgedCallFromTheFutureRefusesNoCurrentCall`). A client that is further ahead is not protected.
