@@ -250,7 +250,20 @@ is in the last batch of the robot's log, which a restart must sync again. But a 
 
 The tool now reads the killed robot's log, and requires the block only if no batch follows the closure. With those commits it then reported none of 18 restarts.
 
+## Eighth model review
+
+Another model that wrote none of these changes read the seventh review's repairs and the later changes of existing tests. It ran the two Go tests, but neither the promise check nor the zone check.
+
+| Check | Verdict |
+|---|---|
+| Promise check: an immobilization's 409 | Stricter: fewer faults excuse it. A statement that is rejected at its only attempt neither excuses an override nor replaces the previous statement. |
+| Zone check: `clear_is_closed`, `unsupported_blocks` | Stricter: the exemption has one more condition |
+| `TestAnUnknownPositionUpdateIsResolvedBeforeTheNext` | Stricter: the same assertion, with and without `AsOf` |
+| Promise check: a restart with an unwritable disk | Weaker, and needed: the block is not required if a frame's synced bytes lie past the closure. The parser matches the documented format, and the required coverage still includes a restart that must block. The tool trusts the synced bytes that the robot wrote. |
+| `TestDelayedPositionRequestClearsNoZone` repeats its last, fresh report while the response has `lapsed` | As strict for a false clear: the assertions on both delayed reports are unchanged. Weaker for recovery: it repeats for up to 30 s, even without a pause. `TestOnlyItsSourceRenewsAPositionAndOnlyBeforeItLapses` still requires that one report restores a lapsed position in the ledger. |
+
+The author of the last change saw the test fail once on a busy machine, and in 6 of 6 runs with pauses of 450 ms, after which [a report may be older than its predecessor](bug-shortened-ttl-ignored.md).
+
 ## Not yet reviewed
 
-The seventh review's three narrowed checks, and its repair of the false alarm.
-| `TestDelayedPositionRequestClearsNoZone` | Its last, fresh report is repeated while the response lists it in `lapsed`, as a feed must. It failed once on a busy machine, and in 6 of 6 runs with pauses of 450 ms, after which [a report may be older than its predecessor](bug-shortened-ttl-ignored.md). |
+None.
