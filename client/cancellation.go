@@ -14,14 +14,14 @@ const cancelParameter = "cancel"
 func (r *request) buildCancellation() *request {
 	cancellation := *r
 	cancellation.unknownCopies, cancellation.yieldToOverload = slices.Clone(r.unknownCopies), nil
-	separator := "?"
-	if strings.Contains(r.target, "?") {
-		separator = "&"
-	}
-	cancellation.target += separator + cancelParameter + "=true"
+	path, parameters, _ := strings.Cut(r.target, "?")
+	cancellation.target = path + "?" + cancelParameter + "=true"
 	if isPublish := r.idempotencyKey != ""; isPublish {
-		cancellation.target += fmt.Sprintf("&payload_size=%d&payload_sha256=%x", len(r.body), sha256.Sum256(r.body))
-		cancellation.body, cancellation.duration = nil, 0
+		// The selectors may exceed a proxy's limit for the URL.
+		cancellation.body = fmt.Appendf(nil, "%s&payload_size=%d&payload_sha256=%x", parameters, len(r.body), sha256.Sum256(r.body))
+		cancellation.duration = 0
+	} else if parameters != "" {
+		cancellation.target += "&" + parameters
 	}
 	return &cancellation
 }

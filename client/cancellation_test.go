@@ -21,3 +21,16 @@ func TestOnlyAFinalRejectionHoldsForACallOfAnotherProcess(t *testing.T) {
 		t.Errorf("error is %v, expected ErrOutcomeUnknown", err)
 	}
 }
+
+func TestRequestThatAProxyRefusesDoesNotBlockItsSender(t *testing.T) {
+	err := publishAfterUnknownOutcome(t, Publication{Sender: "s00/a", To: "oversized"}, func(writer http.ResponseWriter, request *http.Request) {
+		statusCode := http.StatusOK
+		if request.URL.Query().Has("to") {
+			statusCode = http.StatusRequestURITooLong
+		}
+		respondWith(statusCode, `{}`)(writer, request)
+	})
+	if err != nil {
+		t.Errorf("the next publish failed: %v", err)
+	}
+}

@@ -71,6 +71,8 @@ type Client struct {
 
 	mutex  sync.Mutex
 	scopes map[string]*mutationScope
+	// healthMonitors has the latest monitor of each gateway.
+	healthMonitors []*healthMonitor
 }
 
 // New validates config. It opens no connection.
@@ -89,6 +91,7 @@ func New(config Config) (*Client, error) {
 		createdAt:         time.Now(),
 		readClock:         boottime.Now,
 		scopes:            map[string]*mutationScope{},
+		healthMonitors:    make([]*healthMonitor, len(config.Addresses)),
 	}
 	client.requestTransport.Protocols.SetHTTP1(true)
 	client.streamTransport.Protocols.SetHTTP2(true)

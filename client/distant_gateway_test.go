@@ -19,8 +19,10 @@ func TestStreamSurvivesARoundTripAboveTheFailoverDelay(t *testing.T) {
 				staySilent(writer, request)
 				return
 			}
-			requestCount.Add(1)
-			sendThenStaySilent(":\n\n")(writer, request)
+			if request.URL.Path != healthPath {
+				requestCount.Add(1)
+				sendThenStaySilent(":\n\n")(writer, request)
+			}
 		})
 		pauseFirstGateway(client, roundTrip)
 		dial := client.requestTransport.DialContext

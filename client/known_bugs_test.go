@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -51,39 +50,4 @@ func TestUnresolvedCallIsNotRepeatedDuringAnUpgrade(t *testing.T) {
 		symptom = errors.New("the client has executed the outdated call")
 	}
 	knownbug.ExpectFailure(t, "CONNECTORS-1", symptom)
-}
-
-func TestRequestThatAProxyRefusesDoesNotBlockItsSender(t *testing.T) {
-	err := publishAfterUnknownOutcome(t, Publication{Sender: "s00/a", To: "oversized"}, func(writer http.ResponseWriter, request *http.Request) {
-		if request.URL.Query().Has("to") {
-			writer.WriteHeader(http.StatusRequestURITooLong)
-		}
-		fmt.Fprint(writer, `{}`)
-	})
-	if err != nil && GetStatusCode(err) != http.StatusRequestURITooLong {
-		t.Fatal(err)
-	}
-	knownbug.ExpectFailure(t, "CLIENTS-3", err)
-}
-
-func TestStreamOfABusyGatewayBehindAProxyFailsOverWithinTwoSeconds(t *testing.T) {
-	var symptom error
-	synctest.Test(t, func(t *testing.T) {
-		client := startVirtualGateways(t, func(writer http.ResponseWriter, request *http.Request) {
-			writer.Header().Set(HeartbeatHeader, request.URL.Query().Get("heartbeat"))
-			events := "event: status\ndata: {\"outcome\": \"complete\"}\n\n"
-			if request.Host == firstGateway {
-				events = ":\n\n"
-			}
-			sendThenStaySilent(events)(writer, request)
-		})
-		startedAt := time.Now()
-		if _, err := client.Wait(t.Context(), "m1", "", time.Minute); err != nil {
-			t.Fatal(err)
-		}
-		if elapsed := time.Since(startedAt); elapsed > 2*time.Second {
-			symptom = fmt.Errorf("the failover took %s", elapsed)
-		}
-	})
-	knownbug.ExpectFailure(t, "CLIENTS-10", symptom)
 }

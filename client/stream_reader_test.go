@@ -69,6 +69,9 @@ func TestBusyGatewayKeepsItsStreamsUnlessAnotherAnswersFirst(t *testing.T) {
 		const streamCount, pause = 240, 400 * time.Millisecond
 		var firstCount, otherCount, openOtherCount atomic.Int64
 		client := startVirtualGateways(t, func(writer http.ResponseWriter, request *http.Request) {
+			if request.Host == firstGateway && request.URL.Path == healthPath {
+				return
+			}
 			if request.Host == firstGateway {
 				firstCount.Add(1)
 				sendThenStaySilent(":\n\n")(writer, request)

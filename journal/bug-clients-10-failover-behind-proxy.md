@@ -4,6 +4,6 @@ A model tester of the clients found it with nginx and a paused gateway.
 
 - **Cause:** The proxy answers the pings, and the remaining timeout assumed the longest heartbeat interval.
 - **Fix:** The gateway states the interval of each stream, and the client derives its timeout from that. Up to 256 open streams get 250 ms, whatever they ask for.
-- **Cost:** Up to 1,024 comments a second on each gateway.
-- **Still open:** A status, peer or sender stream that opens behind a proxy while its gateway has more than 256 streams still needs 4.5 s.
-- **Test:** `TestStreamBehindAProxyTimesOutAfterItsHeartbeatInterval`
+  That left 4.5 s for further streams. While it has such a stream, the client now requests `/healthz` of that gateway every 250 ms, and ends all of them when one request times out.
+- **Cost:** Up to 1,024 comments a second on each gateway; beyond 256 streams, four requests a second from each client.
+- **Tests:** `TestStreamBehindAProxyTimesOutAfterItsHeartbeatInterval`, `TestStreamOfABusyGatewayBehindAProxyFailsOverWithinTwoSeconds`, `TestStreamsOfAHealthyGatewayShareItsHealthRequests`

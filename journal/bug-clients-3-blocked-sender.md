@@ -5,5 +5,5 @@ A model tester of the clients found it by pausing a gateway during a publish tha
 - **Cause:** A gateway's own rejection is not final, so no repetition could resolve the copy in the paused gateway.
 - **Fix:** The client [cancels](bug-connectors-1-late-repetition.md) the call, and a cancellation skips the gateway's checks. New sites no longer wait for each other.
   A request beyond the gateways' header limit fails unsent.
-- **Still open:** A proxy with a lower header limit also refuses the cancellation. That blocks the sender if another copy of the oversized request got no answer.
-- **Tests:** `TestUnresolvedCallIsNeitherExecutedLaterNorBlocksItsScope`, `TestOversizedRequestIsRejectedUnsent`
+  A proxy with a lower limit also refused the cancellation, so that of a publish now carries its parameters in the body.
+- **Tests:** `TestUnresolvedCallIsNeitherExecutedLaterNorBlocksItsScope`, `TestOversizedRequestIsRejectedUnsent`, `TestRequestThatAProxyRefusesDoesNotBlockItsSender`, `TestCancellationOfAPublishTakesParametersFromItsBody`

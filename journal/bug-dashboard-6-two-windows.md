@@ -3,5 +3,7 @@
 - **Found by:** a model tester of the dashboard.
 - **Symptom:** Two visible windows with a pending zone message both say that the gateway does not answer.
 - **Cause:** Each holds three streams, and a browser opens six connections to a gateway without TLS.
-- **Fix:** None was tried. Reopening the streams instead of holding them would add an audit event for each request.
-- **Test:** `TestTwoWindowsLeaveAConnectionForPolls` (an expected failure) counts the streams of one window.
+- **Fix:** Over HTTP/1.1 the page closes the peer stream after its first state, and reopens it 500 ms later. The two other streams stay open, since each request for a clearance is an audit event.
+- **Cost:** Two requests a second for a pending message, whose grid is up to 500 ms older.
+- **Limit:** Three visible windows with a zone message still need HTTPS, which brings HTTP/2.
+- **Test:** `TestTwoWindowsLeaveAConnectionForPolls` counts the streams of one window.

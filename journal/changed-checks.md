@@ -266,4 +266,4 @@ The author of the last change saw the test fail once on a busy machine, and in 6
 
 ## Not yet reviewed
 
-None.
+- `TestStreamSurvivesARoundTripAboveTheFailoverDelay`, `TestBusyGatewayKeepsItsStreamsUnlessAnotherAnswersFirst`: the first mock gateway answers `/healthz`, which the client [now requests](bug-clients-10-failover-behind-proxy.md), and does not count it as a stream.

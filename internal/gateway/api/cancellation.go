@@ -32,6 +32,17 @@ func (x *exchange) parseCancellation() error {
 	return x.query.err
 }
 
+// readBodyParameters adds the URL-encoded parameters in the body of a publish's cancellation to x.query.
+func (x *exchange) readBodyParameters(allowedNames []string) error {
+	body, release, err := x.readBody(controlPool, maxHeaderBytes)
+	if err != nil {
+		return err
+	}
+	defer release()
+	x.query, err = parseQuery(x.request.URL.RawQuery+"&"+string(body), allowedNames)
+	return err
+}
+
 // cancelCall commits the cancellation of call. It returns errCallCancelled on success.
 func (x *exchange) cancelCall(ctx context.Context, site string, call *ledger.Request) error {
 	if err := checkSiteUpgraded(roster.FindSite(site, x.rosters), ledger.CancelParameter, "true"); err != nil {

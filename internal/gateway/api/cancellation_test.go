@@ -46,6 +46,15 @@ func TestCancelledCallNeverTakesEffect(t *testing.T) {
 	gateway.sendRequest(cancelPublish, "").checkProblem(http.StatusBadRequest, "cancel")
 }
 
+func TestCancellationOfAPublishTakesParametersFromItsBody(t *testing.T) {
+	_, gateway := startFleet(t)
+	const cancellation, parameters = "POST /v1/messages?cancel=true", "sender=s00/orders&to=class=robot"
+	body := fmt.Sprintf("%s&payload_size=5&payload_sha256=%x", parameters, sha256.Sum256([]byte("order")))
+	gateway.sendRequest(cancellation, body+"&cancel=false", client.CallIDHeader, "late").checkProblem(http.StatusBadRequest, "cancel")
+	gateway.sendRequest(cancellation, body, client.CallIDHeader, "late").requireStatus(http.StatusOK)
+	gateway.sendRequest("POST /v1/messages?"+parameters, "order", client.CallIDHeader, "late").checkProblem(http.StatusConflict, client.CallIDHeader)
+}
+
 // lossyClient is a client whose calls in loseAnswer end with an unknown outcome.
 type lossyClient struct {
 	*client.Client

@@ -60,6 +60,11 @@ func (x *exchange) serveRoute(route *route) error {
 	if queryErr != nil {
 		return queryErr
 	}
+	if route.isPublish() && x.isCancellation {
+		if err := x.readBodyParameters(route.parameters); err != nil {
+			return err
+		}
+	}
 	err := route.handle(x)
 	if errors.Is(err, errCallCancelled) {
 		return writeJSON(x, http.StatusOK, struct{}{})

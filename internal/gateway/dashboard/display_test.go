@@ -12,7 +12,6 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/kernwick/kernwick/client"
-	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/gateway/dashboard"
 )
 
@@ -131,17 +130,21 @@ func TestTwoWindowsLeaveAConnectionForPolls(t *testing.T) {
 		"/v1/messages/{id}/clearance/events": countStream(gateway.streamClearance),
 		"/v1/messages/{id}/events": countStream(func(writer http.ResponseWriter, request *http.Request) {
 			for ; request.Context().Err() == nil; time.Sleep(client.HeartbeatInterval) {
-				sendEvent(writer, client.EventProgress, client.Progress{})
+				sendEvent(writer, client.EventProgress, client.Progress{Pending: 1})
 			}
 		}),
 	})
 	b.waitForVerdict("clear")
-	var symptom error
-	for attempt := 0; attempt < 40 && symptom == nil; attempt++ {
-		time.Sleep(client.HeartbeatInterval)
-		if count := streamCount.Load(); count*windowCount >= connectionLimit {
-			symptom = fmt.Errorf("a window holds %d streams, so %d windows use all %d connections", count, windowCount, connectionLimit)
+	// A stream that is closed after its first state holds its connection for a moment.
+	const sampleCount = 100
+	exhaustedCount := 0
+	for range sampleCount {
+		time.Sleep(50 * time.Millisecond)
+		if streamCount.Load()*windowCount >= connectionLimit {
+			exhaustedCount++
 		}
 	}
-	knownbug.ExpectFailure(t, "DASHBOARD-6", symptom)
+	if exhaustedCount > sampleCount*3/4 {
+		t.Errorf("the streams of %d windows use all %d connections in %d of %d samples", windowCount, connectionLimit, exhaustedCount, sampleCount)
+	}
 }

@@ -65,15 +65,16 @@ export class Poll {
 
 // followStream reads server-sent events, and reconnects until their end event or until signal is aborted.
 // onConnect runs before each request, and returns the function that handles the events of that
-// connection. That function may throw to reconnect. onBreak receives why a connection was lost.
+// connection. That function may throw to reconnect, or return true to reconnect without onBreak.
+// onBreak receives why a connection was lost.
 export async function followStream(path, signal, onConnect, onBreak) {
-  for (; !signal.aborted; await sleep(reconnectDelayMillis, signal)) {
+  connections: for (; !signal.aborted; await sleep(reconnectDelayMillis, signal)) {
     const connection = new AbortController();
     try {
       const handleEvent = onConnect();
       for await (const { name, data } of readEvents(path, signal, connection)) {
         if (name === "error") throw new Problem(data.detail);
-        handleEvent(name, data);
+        if (handleEvent(name, data) === true) continue connections;
         if (name === "end") return;
       }
       throw new Error("the stream has no end event");

@@ -7,6 +7,8 @@ import { createElement, formatAge, getElement, outcomeClasses, setChildren, setT
 const statusIntervalMillis = 1000;
 const detailIntervalMillis = 2000;
 const renderDelayMillis = 100;
+// Over HTTP/1.1, all windows share six connections, and the streams of zones and clearances need them more.
+const hasFewConnections = performance.getEntriesByType("navigation")[0]?.nextHopProtocol === "http/1.1";
 
 // MessageView updates the page until signal is aborted. getZones returns the zones of a site, or undefined while they are unknown.
 export class MessageView {
@@ -41,6 +43,7 @@ export class MessageView {
     }
     this.#isStreamCurrent ||= name === "progress";
     this.#scheduleRender();
+    return hasFewConnections && name === "progress" && (data.pending > 0 || data.outcome === "pending");
   };
 
   #scheduleRender = () => {
