@@ -83,7 +83,8 @@ func TestDashboardFollowsAPausedRobotAndAPausedGateway(t *testing.T) {
 	requireSuccess(t, err)
 	b.waitForText("#zone-states .not-clear", robot.Name)
 	b.waitForText("#messages a", "pending")
-	b.runActions(chromedp.Click("#messages a"))
+	// The tiles above the list still change their height, so a click at coordinates can hit another row.
+	b.runActions(chromedp.Evaluate[chromedp.Void](`document.querySelector("#messages a").click()`))
 	b.waitForText("#message-id", id)
 	b.waitForVerdict("not-clear")
 	b.waitForText("#verdict-robots", robot.Name)
