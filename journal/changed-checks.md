@@ -268,3 +268,4 @@ The author of the last change saw the test fail once on a busy machine, and in 6
 
 - `TestStreamSurvivesARoundTripAboveTheFailoverDelay`, `TestBusyGatewayKeepsItsStreamsUnlessAnotherAnswersFirst`: the first mock gateway answers `/healthz`, which the client [now requests](bug-clients-10-failover-behind-proxy.md), and does not count it as a stream.
 - `TestDashboardFollowsAPausedRobotAndAPausedGateway` clicks the first message through the DOM. One run selected the second row, probably because the page moved between the measurement and the click. The HTTPS test still uses the pointer.
+- `TestWindowThatIgnoresOthersRaisesItsBaseWhileItStillShrinks` used the options of a [replaced mechanism](bug-relays3-4-longer-route.md). `TestWindowRaisesItsBaseWhileItStillShrinks` has the same round trips and duration. It expects them within the target of the base, from which a probe subtracts jitter.

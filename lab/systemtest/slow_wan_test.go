@@ -1,11 +1,9 @@
 package systemtest
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
@@ -19,9 +17,19 @@ func TestNormalPayloadsCrossAWANOfOneMegabitAtHalfItsRate(t *testing.T) {
 	f.publishMany(messageCount-1, template)
 	id := f.publishMessage(template)
 	f.Run(timeout)
-	var symptom error
-	if f.getStatus(id).Outcome == ledger.OutcomePending {
-		symptom = fmt.Errorf("the last message is pending after %s", timeout)
+	if f.getStatus(id).Outcome != ledger.OutcomeComplete {
+		t.Errorf("the last message is not complete after %s", timeout)
 	}
-	knownbug.ExpectFailure(t, "RELAYS-3", symptom)
+}
+
+// One block for each of the 30 pulls takes 4 s, and the queue of the WAN makes every source look throttled.
+func TestPullsOverASlowWANStayWithTheirSource(t *testing.T) {
+	t.Parallel()
+	const messageCount, size, bytesPerSecond = 30, 100_000, 125_000
+	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, scanner: 1}", "{gateway: 3}"}, wanRate: "1Mbit"})
+	template := ledger.Publish{Sender: "s01/maps", To: "site=s00,class=scanner", Priority: message.Bulk, Size: size}
+	deadline := f.Now() + messageCount*size/bytesPerSecond*time.Second*3/2
+	f.publishMany(messageCount-1, template)
+	id := f.publishMessage(template)
+	f.waitUntilComplete(deadline-f.Now(), id)
 }

@@ -16,6 +16,8 @@ import (
 const (
 	// stallTimeout is how long a pull may make no progress before it moves to the next source.
 	stallTimeout = time.Second
+	// maxWaitedCycleCount is the number of blocks for each active pull after which one without progress has missed its turn.
+	maxWaitedCycleCount = 2
 	// maxPullRanges bounds the ranges in one Pull. The rest is pulled after a stall.
 	maxPullRanges = 4096
 )
@@ -53,8 +55,10 @@ type Payloads struct {
 	queuesByKey map[queueKey]*pullQueue
 	// servedTransfers has the lowest transfer of each flow that got a chunk since the last Tick.
 	servedTransfers map[flow]uint64
-	byTransfer      map[uint64]*pull
-	lastTransfer    uint64
+	// servedBytes has the bytes of each flow since then.
+	servedBytes  map[flow]int
+	byTransfer   map[uint64]*pull
+	lastTransfer uint64
 	// blocked has the uploads that wait for bytes of a blob.
 	blocked  map[*payload.Blob][]*Upload
 	rates    sourceRates
@@ -78,9 +82,13 @@ type pull struct {
 	stallCount              int
 	transfer                uint64
 	requestedAt, progressAt monotonic.Time
-	// flowProgressAt is when source last served an earlier transfer of the same flow.
+	// flowProgressAt is when source last served an earlier transfer of the same flow, or a later one whose turn it was.
 	flowProgressAt monotonic.Time
-	isRejected     bool
+	// waitedBytes counts the bytes of the flow since progressAt.
+	waitedBytes int
+	// hasLeftRemoteSource means that a source of another site has counted as throttled.
+	hasLeftRemoteSource bool
+	isRejected          bool
 }
 
 // flow is the pulls that one source serves roughly in the order of their requests.
@@ -111,6 +119,7 @@ func New(config Config) *Payloads {
 		pulls:           map[*payload.Blob]*pull{},
 		byTransfer:      map[uint64]*pull{},
 		queuesByKey:     map[queueKey]*pullQueue{},
+		servedBytes:     map[flow]int{},
 		servedTransfers: map[flow]uint64{},
 		rates:           sourceRates{byteCounts: map[*link.Link]int{}},
 		blocked:         map[*payload.Blob][]*Upload{},
@@ -219,7 +228,8 @@ func (p *Payloads) HandleChunk(now monotonic.Time, source *link.Link, transfer, 
 			p.requestMissingRanges(now, current)
 		}
 	case offset+uint64(len(data)) <= uint64(current.blob.Size()):
-		current.progressAt = now
+		current.progressAt, current.waitedBytes = now, 0
+		p.servedBytes[current.getFlow()] += len(data)
 		p.rates.byteCounts[source] += len(data)
 		if lowest, found := p.servedTransfers[current.getFlow()]; !found || transfer < lowest {
 			p.servedTransfers[current.getFlow()] = transfer
@@ -237,7 +247,10 @@ func (p *Payloads) HandleChunk(now monotonic.Time, source *link.Link, transfer, 
 func (p *Payloads) Tick(now monotonic.Time) {
 	p.leaveThrottledSources(now)
 	for _, current := range slices.Clone(p.active) {
-		if lowest, found := p.servedTransfers[current.getFlow()]; found && lowest < current.transfer {
+		// A source gives each waiting pull a block in turn. On a slow link, one such cycle takes longer than stallTimeout.
+		current.waitedBytes += p.servedBytes[current.getFlow()]
+		awaitsTurn := current.waitedBytes < maxWaitedCycleCount*len(p.active)*blockBytes
+		if lowest, found := p.servedTransfers[current.getFlow()]; found && (lowest < current.transfer || awaitsTurn) {
 			current.flowProgressAt = now
 		}
 		switch {
@@ -255,6 +268,7 @@ func (p *Payloads) Tick(now monotonic.Time) {
 		}
 	}
 	clear(p.servedTransfers)
+	clear(p.servedBytes)
 }
 
 func (p *Payloads) hasNewBestSource(now monotonic.Time, current *pull) bool {
@@ -296,7 +310,7 @@ func (p *Payloads) requestMissingRanges(now monotonic.Time, current *pull) {
 		current.source, current.transfer = source, p.lastTransfer
 		p.byTransfer[current.transfer] = current
 	}
-	current.requestedAt, current.progressAt, current.isRejected = now, now, false
+	current.requestedAt, current.progressAt, current.isRejected, current.waitedBytes = now, now, false, 0
 	missing := rotateRanges(current.blob.GetMissingRanges(), current.need.Offset)
 	p.sendPull(current, missing[:min(len(missing), maxPullRanges)])
 }

@@ -1,6 +1,8 @@
 package link
 
 import (
+	"time"
+
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/transport/credit"
 	"github.com/kernwick/kernwick/internal/transport/health"
@@ -14,6 +16,9 @@ const (
 	maxFragmentCount = 6
 	// Up to unlimitedWANFlightBytes in flight, normal data between sites is exempt from the delay window.
 	unlimitedWANFlightBytes = 16 << 10
+	// That much overloads a slow WAN. Each sample above maxExemptQueueDelay cuts the exemption by a quarter, and each other one restores exemptionStepBytes.
+	maxExemptQueueDelay = 25 * time.Millisecond
+	exemptionStepBytes  = 256
 )
 
 // admission decides whether a packet may be sent now, and how large it may be.
@@ -85,6 +90,9 @@ func (a *admission) admitData(now monotonic.Time, class Class, minSize, size int
 	if a.waitForDrain(now) {
 		return 0
 	}
+	if (class.isDelayLimited() || a.isNormalBetweenSites(class)) && a.waitForRouteProbe(now) {
+		return 0
+	}
 	tier, cost := class.getTier(), a.connection.getCost(size)
 	if class == Bulk && !a.bulkPacing.admitBulk(now, cost) || a.needsDelayWindow(class) && !a.sender.delayWindow.Admit(now) {
 		return 0
@@ -112,8 +120,38 @@ func (a *admission) admitData(now monotonic.Time, class Class, minSize, size int
 // needsDelayWindow reports whether the next packet of class counts against the delay window.
 // A WAN can be far slower than the granted rate, so normal data to another site needs the window too.
 func (a *admission) needsDelayWindow(class Class) bool {
-	return class.isDelayLimited() ||
-		class == Normal && a.sender.flight.bytes >= unlimitedWANFlightBytes && a.connection.joinsGateways() && !a.connection.JoinsLocalGateways()
+	return class.isDelayLimited() || a.isNormalBetweenSites(class) && a.sender.flight.bytes >= unlimitedWANFlightBytes-a.sender.exemptionCutBytes
+}
+
+func (a *admission) isNormalBetweenSites(class Class) bool {
+	return class == Normal && a.connection.joinsGateways() && !a.connection.JoinsLocalGateways()
+}
+
+// adjustExemption takes each round-trip sample.
+func (s *sender) adjustExemption(sample time.Duration) {
+	if sample-s.delayWindow.GetBase(&s.rtt) > maxExemptQueueDelay {
+		s.exemptionCutBytes += (unlimitedWANFlightBytes - s.exemptionCutBytes) / 4
+	} else {
+		s.exemptionCutBytes = max(s.exemptionCutBytes-exemptionStepBytes, 0)
+	}
+}
+
+// waitForRouteProbe reports whether the delay window pauses to measure its route, and arranges for the next step of that probe.
+func (a *admission) waitForRouteProbe(now monotonic.Time) bool {
+	s, clock := a.sender, &a.bulkPacing.shared.relayProbeClock
+	if a.connection.hasLeaf() {
+		clock = &a.bulkPacing.shared.leafProbeClock
+	}
+	resumeAt, needsPing := s.delayWindow.AdvanceRouteProbe(now, &s.rtt, clock, a.connection.hasLeaf())
+	if needsPing {
+		s.pending |= frame.Ping
+	}
+	if now < resumeAt {
+		s.resumeAt = min(s.resumeAt, resumeAt)
+		return true
+	}
+	s.resumeAt = min(s.resumeAt, s.delayWindow.GetRouteProbeTime(now))
+	return false
 }
 
 // getReservedBytes returns the part of its tier's window that data of class may not use now.

@@ -44,12 +44,11 @@ type bulkLimits struct {
 	patchQueueDelay time.Duration
 	// jitter is the moving average of the difference between two consecutive samples, the last of which is lastPatchSample.
 	// They are mostly of different links at nearly the same time, so a shared queue cancels out.
-	jitter, lastPatchSample time.Duration
-	clock                   patchClock
-	relayBytes              rate.Meter
-	slowdown                slowdown
-	// leafAckedBytes and relayAckedBytes are the totals of the delay windows toward such peers.
-	leafAckedBytes, relayAckedBytes int64
+	jitter, lastPatchSample         time.Duration
+	clock                           patchClock
+	relayBytes                      rate.Meter
+	slowdown                        slowdown
+	leafProbeClock, relayProbeClock recovery.ProbeClock
 }
 
 // bulkPacing is one link's part of the limits.
@@ -104,26 +103,18 @@ func (b *bulkPacing) adjustDelayWindow(now monotonic.Time, sample time.Duration,
 	urgency := recovery.Urgency{
 		JitterAllowance: recovery.MaxJitterAllowance, OpensFast: b.connection.hasLeaf() && now >= limits.limitedUntil && !isPromoted,
 	}
-	sharedAckedBytes := &limits.relayAckedBytes
-	if b.connection.hasLeaf() {
-		sharedAckedBytes = &limits.leafAckedBytes
-	}
-	*sharedAckedBytes += ackedBytes
-	urgency.SharedAckedBytes = *sharedAckedBytes
 	if isPromoted {
-		urgency.ExtraQueueDelay, urgency.MayRaiseBase = promotedQueueDelay, true
+		urgency.ExtraQueueDelay = promotedQueueDelay
 	} else if b.sender.delayWindow.CarriesBacklog {
 		urgency.ExtraQueueDelay = backlogQueueDelay
 	}
 	switch {
-	case b.connection.joinsGateways() && !b.connection.JoinsLocalGateways():
-		urgency.MayRaiseBase, urgency.IgnoresOtherWindows = true, b.sender.lanes[Normal].hasData() || b.sender.lanes[Promoted].hasData()
 	case !b.connection.hasLeaf():
 	case urgency.ExtraQueueDelay > 0:
 		urgency.ExtraQueueDelay += limits.patchQueueDelay
 		limits.patchQueueDelay -= limits.patchQueueDelay / 128
 	default:
-		queueDelay := min(sample-b.sender.rtt.Base(), maxPatchSample)
+		queueDelay := min(sample-b.sender.delayWindow.GetBase(&b.sender.rtt), maxPatchSample)
 		limits.jitter += ((queueDelay - limits.lastPatchSample).Abs() - limits.jitter) / 16
 		limits.lastPatchSample = queueDelay
 		if now < limits.limitedUntil {

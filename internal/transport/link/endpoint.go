@@ -106,6 +106,7 @@ func NewEndpoint(now monotonic.Time, config Config) *Endpoint {
 		resets:    resets{links: map[handshake.ConnectionID]*Link{}},
 	}
 	e.heardAt, e.bulk.slowdown.getWallTime = now, config.WallTime
+	e.bulk.leafProbeClock.GetWallTime, e.bulk.relayProbeClock.GetWallTime = config.WallTime, config.WallTime
 	if e.self.Role == identity.Leaf {
 		e.budget = credit.NewLeafBudget(now, bufferBytes, rate)
 		e.handshakeTokens = credit.NewBucket(now, leafRequestsPerSecond, leafRequestBurst)

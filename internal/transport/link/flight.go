@@ -124,6 +124,11 @@ func (l *Link) addRoundTripSample(now monotonic.Time, ackDelay time.Duration, de
 	}
 	l.rtt.AddSample(now, sample)
 	l.recordThrottleSample(now, sample)
+	// On a slow path between relays, the base of a transfer includes the transmission of a full datagram, which a small one would remove.
+	if delayLimitedBytes > 0 || l.hasLeaf() || l.delayWindow.IsIdle(now) {
+		l.delayWindow.AddRouteSample(now, l.flight.ackedSentAt, sample, &l.rtt)
+	}
+	l.adjustExemption(sample)
 	if delayLimitedBytes > 0 {
 		l.adjustDelayWindow(now, sample, delayLimitedBytes)
 	}

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/transport/credit"
 	"github.com/kernwick/kernwick/internal/transport/health"
 )
@@ -50,11 +49,15 @@ func TestPromotedDataKeepsItsRateOnALongerRoute(t *testing.T) {
 }
 
 func TestPromotedDataKeepsItsRateOnManyLongerRoutes(t *testing.T) {
-	knownbug.ExpectFailure(t, "relays3-4", findStallOnLongerRoute(t, Promoted, 8))
+	if err := findStallOnLongerRoute(t, Promoted, 8); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestBulkDataKeepsItsRateOnALongerRoute(t *testing.T) {
-	knownbug.ExpectFailure(t, "relays3-4", findStallOnLongerRoute(t, Bulk, 1))
+	if err := findStallOnLongerRoute(t, Bulk, 1); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestNormalDataBetweenSitesKeepsItsRateOnLongerRoutes(t *testing.T) {
@@ -88,4 +91,48 @@ func TestQueueOfManyPromotedTransfersIsNotALongerRoute(t *testing.T) {
 	}
 	n.runFor(20 * time.Second)
 	checkAtMost(t, "the queue delay", radio.idleAt.Sub(n.now), health.SuspicionDelay)
+}
+
+func TestTransfersKeepTheirRateAfterAnyIncreaseOfTheRoute(t *testing.T) {
+	const size, robotCount = 4 << 20, 6
+	for _, jitter := range []time.Duration{0, 5 * time.Millisecond} {
+		for _, increase := range []int{2, 4, 6, 8, 11} {
+			n, gateway, robots := newNearbyRobots(t, robotCount, &bottleneck{bytesPerSecond: 200 * megabit})
+			for _, robot := range robots {
+				robot.jitter = jitter
+				gateway.startTransfer(robot, Bulk, size)
+			}
+			startedAt := n.now
+			n.runFor(300 * time.Millisecond)
+			for _, robot := range robots {
+				robot.latency += time.Duration(increase) * time.Millisecond
+			}
+			for _, robot := range robots {
+				waitForTransfer(robot, size, 5*time.Minute)
+			}
+			checkAtMost(t, fmt.Sprintf("the duration with %d ms more and a jitter of %v", increase, jitter), n.now.Sub(startedAt), 8700*time.Millisecond)
+		}
+	}
+}
+
+// The wall clocks of this network stand still, so each relay probes at times of its own.
+func TestQueueOfRelaysThatProbeAtDifferentTimesStaysBounded(t *testing.T) {
+	n, radio := newNetwork(t, 1), &bottleneck{bytesPerSecond: 20 * megabit}
+	for relayIndex := range 3 {
+		gateway := n.addNode(fmt.Sprint("a-gateway", relayIndex), gatewayProfile)
+		for index := range 4 {
+			robot := attachLeaf(n, fmt.Sprint("a", relayIndex, "-", index), robotProfile, gateway)
+			robot.bottlenecks = []*bottleneck{radio}
+			gateway.startTransfer(robot, Bulk, 1<<30)
+		}
+		n.runFor(330 * time.Millisecond)
+	}
+	n.runFor(30 * time.Second)
+	const sampleCount = 500
+	var delaySum time.Duration
+	for range sampleCount {
+		n.runFor(10 * time.Millisecond)
+		delaySum += max(radio.idleAt.Sub(n.now), 0)
+	}
+	checkAtMost(t, "the mean queue delay", delaySum/sampleCount, health.SuspicionDelay)
 }

@@ -24,7 +24,9 @@ type sender struct {
 	// pacer spreads data that is not urgent at the peer's advertised rate.
 	pacer       credit.Bucket
 	delayWindow recovery.DelayWindow
-	size        recovery.DatagramSize
+	// exemptionCutBytes is by how much a queue has reduced unlimitedWANFlightBytes.
+	exemptionCutBytes int64
+	size              recovery.DatagramSize
 	// resumeAt is when a bucket that blocked a packet has refilled, or Never.
 	resumeAt monotonic.Time
 	// hedgedOffset is the end of the safety data that hedgeSafetyData has repeated.

@@ -7,15 +7,22 @@ import (
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 )
 
-func TestWindowThatIgnoresOthersRaisesItsBaseWhileItStillShrinks(t *testing.T) {
+func TestWindowRaisesItsBaseWhileItStillShrinks(t *testing.T) {
 	const longerRTT = 80 * time.Millisecond
 	now, rtt, window := monotonic.Time(time.Hour), NewRTT(0), NewDelayWindow(1000, 10, 1<<30)
+	clock := ProbeClock{GetWallTime: func() time.Time { return time.Unix(0, int64(now)) }}
 	rtt.AddSample(now, 50*time.Millisecond)
-	for range 20 {
+	for endsAt := now.Add(20 * longerRTT); now < endsAt; {
+		if resumeAt, _ := window.AdvanceRouteProbe(now, &rtt, &clock, false); resumeAt > now {
+			now = resumeAt
+			continue
+		}
 		now = now.Add(longerRTT)
-		window.Adjust(now, longerRTT, &rtt, 1000, Urgency{MayRaiseBase: true, IgnoresOtherWindows: true})
+		rtt.AddSample(now, longerRTT)
+		window.AddRouteSample(now, now.Add(-longerRTT), longerRTT, &rtt)
+		window.Adjust(now, longerRTT, &rtt, 1000, Urgency{JitterAllowance: MaxJitterAllowance})
 	}
-	if base := window.route.getBase(rtt.Base()); base != longerRTT {
-		t.Errorf("the base is %v, expected %v", base, longerRTT)
+	if base := window.GetBase(&rtt); window.isAboveTarget || base > longerRTT {
+		t.Errorf("the base is %v, expected %v to be within its target", base, longerRTT)
 	}
 }

@@ -57,9 +57,8 @@ func (w *DelayWindow) Size() int64 { return w.size }
 
 // Admit reports whether another packet may be sent, and notes the demand if not.
 func (w *DelayWindow) Admit(now monotonic.Time) bool {
-	if w.inFlight == 0 && now.Sub(w.activeAt) > idleTimeout {
+	if w.IsIdle(now) {
 		w.size, w.isSlowStart, w.round = w.initialBytes, true, delayRound{startedAt: now}
-		w.route = routeEstimate{}
 	}
 	w.activeAt = now
 	if w.inFlight+w.datagramBytes <= w.size {
@@ -67,6 +66,11 @@ func (w *DelayWindow) Admit(now monotonic.Time) bool {
 	}
 	w.limitedAt = now
 	return false
+}
+
+// IsIdle reports whether the next packet restarts the window.
+func (w *DelayWindow) IsIdle(now monotonic.Time) bool {
+	return w.inFlight == 0 && now.Sub(w.activeAt) > idleTimeout
 }
 
 // IsExhausted reports whether the queue is too long although the window allows only one datagram.
@@ -104,27 +108,11 @@ type Urgency struct {
 	JitterAllowance time.Duration
 	// OpensFast means that no closure needs the queue to be short during slow start.
 	OpensFast bool
-	// MayRaiseBase means that a lasting delay counts as a longer route, and not as a queue to which the window must yield.
-	MayRaiseBase bool
-	// SharedAckedBytes is the total of ackedBytes over all windows of this node that may share the path.
-	SharedAckedBytes int64
-	// IgnoresOtherWindows lets the base rise although those windows may cause the delay.
-	IgnoresOtherWindows bool
 }
 
 // Adjust takes the round-trip sample of an acknowledgement that covered ackedBytes of this window.
 func (w *DelayWindow) Adjust(now monotonic.Time, sample time.Duration, rtt *RTT, ackedBytes int64, urgency Urgency) {
-	target := targetQueueDelay + w.transmissionTime + min(2*rtt.variation, urgency.JitterAllowance) + urgency.ExtraQueueDelay
-	base := rtt.Base()
-	if urgency.MayRaiseBase {
-		previousBase := w.route.getBase(base)
-		w.route.addSample(now, sample, !w.CanShrink() || urgency.IgnoresOtherWindows && w.size < w.initialBytes, ackedBytes, &urgency)
-		if base = w.route.getBase(base); base > previousBase+targetQueueDelay {
-			w.size, w.isSlowStart, w.round = w.initialBytes, true, delayRound{startedAt: now}
-		}
-	} else {
-		w.route = routeEstimate{}
-	}
+	target, base := w.getTarget(rtt, urgency.JitterAllowance)+urgency.ExtraQueueDelay, w.GetBase(rtt)
 	queueDelay := sample - base
 	w.isAboveTarget = queueDelay >= target
 	if !w.isAboveTarget && now.Sub(w.limitedAt) <= 2*sample+MaxAckDelay {
@@ -141,6 +129,10 @@ func (w *DelayWindow) Adjust(now monotonic.Time, sample time.Duration, rtt *RTT,
 	if w.round.sampleCount >= minRoundSampleCount || isFarAboveTarget {
 		w.finishRound(now, base+target)
 	}
+}
+
+func (w *DelayWindow) getTarget(rtt *RTT, jitterAllowance time.Duration) time.Duration {
+	return targetQueueDelay + w.transmissionTime + min(2*rtt.variation, jitterAllowance)
 }
 
 func (w *DelayWindow) increaseWindow(ackedBytes int64, isQueueEmpty bool) {
