@@ -10,6 +10,9 @@ A model tester of the fixes of the client found it. A delayed enrollment also re
 - **Why wall clocks do no harm:** the 412 has a `call_time`, with which the Go client repeats the call. A caller that still waits is concurrent with the other change, so either order is right.
   A client that has given up repeats nothing.
 - **Cost:** a further commit if a client's clock is behind the last change, or if two calls for one member overlap. A repeated transfer records its removal again.
-- **Still open:** a call ID without a time, as from `curl` or a released client ([REVIEW-2](bug-review-2-delayed-member-change.md)); a machine whose clock leads both the leader's and the other process's by more than
-  the time from its call to the later change. Reading the minimum before every call would close the second case, at two commits for each change, and was not built. Changes of voters have no minimum.
+- **Third fix:** Changes of voters have a minimum too, which a forced recovery also raises. A call time more than 1 s ahead of the leader's clock, and above the minimum, proves no order, and gets the same 412.
+  That refusal raises the minimum beyond the call's time and returns it. Returning the leader's time would have broken the order of correct clients whenever the leader's clock is the wrong one.
+  A start or move raises a minimum that is ahead, so that it also refuses a delayed repetition of an immobilization. Such a client pays two commits for each change.
+- **Still open:** a call ID without a time that is delayed before the gateway ([REVIEW-2](bug-review-2-delayed-member-change.md)); a clock whose lead exceeds the time from its call to the later change,
+  but not the call's delay plus 1 s. On arrival that call equals a new one from a correct clock. Only a client that reads the minimum before every call could exclude it.
 - **Tests:** `internal/ledger/call_order_test.go`, `internal/gateway/api/delayed_enrollment_test.go`

@@ -8,7 +8,13 @@
 
 The Go client used to repeat a call without a time if its clock was behind. It now takes the `call_time` of the 410, so each of its calls has a time.
 
-## Why a call ID without a time cannot be protected
+## A delay from the gateway on
+
+A call without a time that waited in a paused gateway, or on its way to the leader, undid a later change of its member, the settings or the voters. The gateway knows when it arrived.
+The ledger now keeps the ledger time of each last change, and answers 503 if the call arrived over 250 ms before it. That result is not recorded, so a client that still waits succeeds with its retry.
+It costs one round trip to the leader for each change of settings or voters, and each transfer. `TestCallFromBeforeALaterChangeIsRefused` shows it.
+
+## Why an earlier delay of a call ID without a time cannot be covered
 
 A ledger of bounded size has the same state after two long enough histories, of which only one contained a given random ID. That ID then arrives: a delayed copy in one history, a new command in the other.
 Without any ID, as from `curl`, one earlier command suffices. Refusing in both would refuse every command of such a client from then on, closures included, so no closure of it could be confirmed.

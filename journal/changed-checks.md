@@ -266,6 +266,8 @@ The author of the last change saw the test fail once on a busy machine, and in 6
 
 ## Not yet reviewed
 
+- `TestDelayedCopyOfAPurgedPublishIsRefused` expected a replay for a copy of the first call, which was the bug CLIENTS-REPLAYED. It now checks that copy's ID, and the replay of another old call.
+- `TestCallsOfAMachineWhoseClockIsAheadKeepTheirOrder` repeats its first call with the `call_time` of the new 412. Its assertion is unchanged.
 - `TestStreamSurvivesARoundTripAboveTheFailoverDelay`, `TestBusyGatewayKeepsItsStreamsUnlessAnotherAnswersFirst`: the first mock gateway answers `/healthz`, which the client [now requests](bug-clients-10-failover-behind-proxy.md), and does not count it as a stream.
 - `TestDashboardFollowsAPausedRobotAndAPausedGateway` clicks the first message through the DOM. One run selected the second row, probably because the page moved between the measurement and the click. The HTTPS test still uses the pointer.
 - `TestWindowThatIgnoresOthersRaisesItsBaseWhileItStillShrinks` used the options of a [replaced mechanism](bug-relays3-4-longer-route.md). `TestWindowRaisesItsBaseWhileItStillShrinks` has the same round trips and duration. It expects them within the target of the base, from which a probe subtracts jitter.

@@ -10,11 +10,20 @@ import (
 
 func (w wallTime) toCallTime() uint64 { return uint64(max(w, 0)) / uint64(time.Millisecond) }
 
-// listMinCallTimes returns the minimum call time of everything that operation changes.
-func (s *state) listMinCallTimes(operation Operation) (times []*uint64) {
+// maxCallTimeLead is how far a call time may be ahead of the leader's wall clock.
+const maxCallTimeLead = time.Second
+
+// changeTimes points to the times of the last change of one member or setting.
+type changeTimes struct {
+	minCallTime *uint64
+	changedAt   *upperTime
+}
+
+// listMinCallTimes returns the times of everything that operation changes.
+func (s *state) listMinCallTimes(operation Operation) (times []changeTimes) {
 	addMember := func(name string) {
 		if index, found := s.own.index.FindLatest(name); found {
-			times = append(times, &s.members.states[index].MinCallTime)
+			times = append(times, changeTimes{&s.members.states[index].MinCallTime, &s.members.states[index].ChangedAt})
 		}
 	}
 	switch change := operation.(type) {
@@ -33,31 +42,54 @@ func (s *state) listMinCallTimes(operation Operation) (times []*uint64) {
 	case *Immobilize:
 		addMember(change.Name)
 	case *SetSettings:
-		times = append(times, &s.MinSettingsCallTime)
+		times = append(times, changeTimes{&s.MinSettingsCallTime, &s.SettingsChangedAt})
+	case *SetVoters:
+		times = append(times, changeTimes{&s.MinVotersCallTime, &s.VotersChangedAt})
 	case *SetPositions:
 		if change.TTL != nil {
-			times = append(times, &s.MinLapsingCallTime)
+			times = append(times, changeTimes{&s.MinLapsingCallTime, &s.LapsingChangedAt})
 		}
 	}
 	return times
 }
 
-// computeMinCallTime returns the lowest call time with which operation may take effect.
-func (s *state) computeMinCallTime(operation Operation) (minCallTime uint64) {
+// listPrecedingChanges returns the changes after which operation must have been issued to take effect.
+func (s *state) listPrecedingChanges(operation Operation) []changeTimes {
+	if !s.hasRevisedRules() {
+		return nil
+	}
 	switch change := operation.(type) {
 	case *SetPositions:
 		if change.TTL == nil || *change.TTL != 0 {
-			return 0 // Reports have an order of their own.
+			return nil // Reports have an order of their own.
 		}
 	case *Immobilize:
 		if change.Duration == 0 {
-			return 0 // A withdrawal clears no zone.
+			return nil // A withdrawal clears no zone.
 		}
 	}
-	for _, stored := range s.listMinCallTimes(operation) {
-		minCallTime = max(minCallTime, *stored)
+	return s.listMinCallTimes(operation)
+}
+
+// checkArrivalOrder refuses a request without a CallTime that reached its gateway before the last change of what it changes.
+// The error is not final, because a client that still waits is concurrent with that change.
+func (s *state) checkArrivalOrder(request *Request) *Error {
+	if request.CallTime != 0 || request.ArrivedAt == (Time{}) {
+		return nil
 	}
-	return minCallTime
+	arrivedAt := s.convertTime(request.ArrivedAt)
+	if change, isImmobilization := request.Operation.(*Immobilize); isImmobilization {
+		index, found := s.own.index.FindLatest(change.Name)
+		if found && isOvertaken(s.getIssueTime(request), max(s.members.states[index].RegisteredAt, s.members.states[index].MovedAt)) {
+			return nil // immobilizeMember refuses it with an error that no client retries.
+		}
+	}
+	for _, last := range s.listPrecedingChanges(request.Operation) {
+		if *last.changedAt != 0 && isOvertaken(arrivedAt, *last.changedAt) {
+			return errorf(Unavailable, "", "the request was delayed, and site %s has a later change of the same member or setting; repeat it if it still applies", s.siteName)
+		}
+	}
+	return nil
 }
 
 // checkImmobilizationOrder refuses an immobilization whose CallTime precedes the member's ActiveAt.
@@ -76,11 +108,23 @@ func (s *state) checkImmobilizationOrder(request *Request) *Error {
 }
 
 // checkCallOrder refuses a request that may have been issued before the last change of what it changes.
-func (s *state) checkCallOrder(request *Request) *Error {
+// A time from a clock that is ahead proves no order, unlike the Error.CallTime that follows forgottenTime or the last change.
+func (s *state) checkCallOrder(request *Request, forgottenTime uint64) *Error {
 	if err := s.checkImmobilizationOrder(request); err != nil {
 		return err
 	}
-	minCallTime := s.computeMinCallTime(request.Operation)
+	changes, minCallTime := s.listPrecedingChanges(request.Operation), uint64(0)
+	for _, last := range changes {
+		minCallTime = max(minCallTime, *last.minCallTime)
+	}
+	if len(changes) > 0 && request.CallTime > max(minCallTime, forgottenTime+1, (s.Stamp.Wall+wallTime(maxCallTimeLead)).toCallTime()) {
+		// The leader's clock may be the wrong one, so the repetition must still follow the earlier calls of correct clocks.
+		s.raiseMinCallTimes(request)
+		err := errorf(PreconditionFailed, callIDParameter, "%s has the time %d, which is ahead of the time %d of site %s",
+			callIDParameter, request.CallTime, s.Stamp.Wall.toCallTime(), s.siteName)
+		err.CallTime = *changes[0].minCallTime
+		return err
+	}
 	if request.CallTime == 0 || request.CallTime >= minCallTime {
 		return nil
 	}
@@ -97,6 +141,7 @@ func (s *state) raiseMinCallTimes(request *Request) {
 		return
 	}
 	for _, stored := range s.listMinCallTimes(request.Operation) {
-		*stored = max(min(max(*stored, request.CallTime), math.MaxUint64-1)+1, s.Stamp.Wall.toCallTime())
+		*stored.minCallTime = max(min(max(*stored.minCallTime, request.CallTime), math.MaxUint64-1)+1, s.Stamp.Wall.toCallTime())
+		*stored.changedAt = s.Stamp.Upper
 	}
 }

@@ -4,12 +4,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/ledger/consensus"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
 func TestCallFromBeforeALaterChangeIsRefused(t *testing.T) {
 	const name = "s00-robot-0"
+	voters := []string{"s00-gateway-0", "s00-gateway-1", "s00-gateway-2"}
 	enrollment := Enroll{Name: name, Class: "robot", PublicKey: identity.PublicKey{1}}
 	removal, statement := &Remove{Name: name, IsOffSite: true}, &Immobilize{Name: name, Reason: "battery removed", Duration: time.Hour}
 	for title, test := range map[string]struct {
@@ -22,33 +24,67 @@ func TestCallFromBeforeALaterChangeIsRefused(t *testing.T) {
 		"labels":              {&SetLabels{Name: name, Delete: []string{"team"}}, []Operation{&SetLabels{Name: name, Set: map[string]string{"team": "red"}}}},
 		"withdrawn statement": {statement, []Operation{statement, &Immobilize{Name: name}}},
 		"lapsing":             {&SetPositions{TTL: new(time.Duration(0))}, []Operation{&SetPositions{TTL: new(time.Second)}}},
+		"voters":              {&SetVoters{Names: voters}, []Operation{&SetVoters{Names: append(voters[:2:2], "s01-gateway-0")}}},
 		"settings": {
 			&SetSettings{Settings: roster.Settings{RobotClasses: []string{"robot"}}},
 			[]Operation{&SetSettings{Settings: roster.Settings{RobotClasses: []string{"robot", "scanner"}}}},
 		},
 	} {
-		t.Run(title, func(t *testing.T) {
-			f, _ := newUpgradedFixture(t)
-			callTime := f.Stamp.Wall.toCallTime()
+		submitLate := func(t *testing.T, f *fixture, delayed *Request) *Error {
 			f.elapsed += time.Second
 			for _, operation := range test.later {
 				f.mustSubmit(&Request{Operation: operation})
 			}
 			f.restoreFromSnapshot()
-			err := f.submitRequest(&Request{Nonce: 1, CallTime: callTime, Operation: test.delayed}).err
+			err := f.submitRequest(delayed).err
 			if err == nil {
 				t.Fatal("the delayed call has taken effect")
 			}
-			expectError(t, err, PreconditionFailed, callIDParameter)
-			f.mustSubmit(&Request{Nonce: 2, CallTime: err.CallTime, Operation: test.delayed})
+			return err
+		}
+		for _, clockOffset := range []time.Duration{0, time.Hour} {
+			t.Run(title+"/clock offset "+clockOffset.String(), func(t *testing.T) {
+				f, _ := newUpgradedFixture(t)
+				err := submitLate(t, f, &Request{Nonce: 1, CallTime: (f.Stamp.Wall + wallTime(clockOffset)).toCallTime(), Operation: test.delayed})
+				expectError(t, err, PreconditionFailed, callIDParameter)
+				f.mustSubmit(&Request{Nonce: 2, CallTime: err.CallTime, Operation: test.delayed})
+			})
+		}
+		t.Run(title+"/no call time", func(t *testing.T) {
+			f, _ := newUpgradedFixture(t)
+			f.advanceTime(time.Second)
+			expectError(t, submitLate(t, f, &Request{Nonce: 1, ArrivedAt: f.readTime(), Operation: test.delayed}), Unavailable, "")
+			f.mustSubmit(&Request{Nonce: 1, ArrivedAt: f.readTime(), Operation: test.delayed})
 		})
 	}
+}
+
+func TestChangeOfVotersFromBeforeAForcedRecoveryIsRefused(t *testing.T) {
+	f, _ := newUpgradedFixture(t)
+	delayed := &Request{Nonce: 1, CallTime: f.Stamp.Wall.toCallTime(), Operation: &SetVoters{Names: []string{"s00-gateway-0", "s00-gateway-1", "s00-gateway-2"}}}
+	f.elapsed += time.Second
+	f.applyResumption(consensus.Resumption{IsForced: true, Voters: []consensus.Voter{{Name: "s00-gateway-0"}}})
+	f.stampAndApply(&command{Epoch: 9})
+	expectError(t, f.submitRequest(delayed).err, PreconditionFailed, callIDParameter)
+}
+
+func TestRepeatedImmobilizationOfAClockThatIsAheadIsRefusedAfterAMove(t *testing.T) {
+	f, _ := newUpgradedFixture(t)
+	statement := &Immobilize{Name: "s00-robot-0", Reason: "battery removed", Duration: time.Hour}
+	err := f.submitRequest(&Request{Nonce: 1, CallTime: (f.Stamp.Wall + wallTime(time.Hour)).toCallTime(), Operation: statement}).err
+	if err == nil {
+		t.Fatal("the first call has taken effect")
+	}
+	f.setPosition(statement.Name, "z1")
+	expectError(t, f.submitRequest(&Request{Nonce: 2, CallTime: err.CallTime, Operation: statement}).err, PreconditionFailed, callIDParameter)
 }
 
 func TestCallsOfAMachineWhoseClockIsAheadKeepTheirOrder(t *testing.T) {
 	f, _ := newUpgradedFixture(t)
 	callTime, removal := (f.Stamp.Wall + wallTime(time.Hour)).toCallTime(), &Remove{Name: "s00-robot-0", IsOffSite: true}
-	f.mustSubmit(&Request{Nonce: 2, CallTime: callTime, Operation: removal})
+	if err := f.submitRequest(&Request{Nonce: 2, CallTime: callTime, Operation: removal}).err; err != nil {
+		f.mustSubmit(&Request{Nonce: 3, CallTime: err.CallTime, Operation: removal})
+	}
 	f.mustSubmit(&Request{Operation: &Enroll{Name: "s00-robot-0", Class: "robot", PublicKey: identity.PublicKey{1}}})
 	expectError(t, f.submitRequest(&Request{Nonce: 1, CallTime: callTime, Operation: removal}).err, PreconditionFailed, callIDParameter)
 }

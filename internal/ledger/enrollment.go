@@ -81,10 +81,12 @@ func (s *state) enrollMembers(batch *EnrollBatch, issuedAt upperTime) (added []*
 	}
 	next := s.own.getRoster().CloneNextVersion()
 	firstIndex := len(next.Members)
-	minCallTimes := make([]uint64, len(added))
+	minCallTimes, changedAt := make([]uint64, len(added)), make([]upperTime, len(added))
 	for offset, request := range added {
 		next.Members = append(next.Members, request.toMember())
-		minCallTimes[offset] = s.computeMinCallTime(request)
+		for _, former := range s.listMinCallTimes(request) {
+			minCallTimes[offset], changedAt[offset] = *former.minCallTime, *former.changedAt
+		}
 	}
 	if err := s.growRoster(next); err != nil {
 		return nil, err
@@ -92,7 +94,7 @@ func (s *state) enrollMembers(batch *EnrollBatch, issuedAt upperTime) (added []*
 	for offset, request := range added {
 		index := memberset.Index(firstIndex + offset)
 		s.members.setZones(index, request.Zones)
-		s.members.states[index].MinCallTime = minCallTimes[offset]
+		s.members.states[index].MinCallTime, s.members.states[index].ChangedAt = minCallTimes[offset], changedAt[offset]
 		if s.isUpgraded() {
 			s.members.states[index].Report = positionReport{IssuedAt: issuedAt, Deadline: issuedAt + upperTime(DefaultPositionTTL)}
 		}

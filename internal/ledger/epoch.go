@@ -74,6 +74,7 @@ func (s *state) beginEpoch(proposed message.Epoch, recoveryCaller string) {
 	if s.hasEpoch() {
 		return
 	}
+	s.recordInheritedSequences()
 	s.recordInheritance()
 	if s.hasRevisedRules() {
 		// A voter that kept running has measured the outage, but may lack the entry that ended a statement.
@@ -125,6 +126,7 @@ func (s *state) finishForcedRecovery() {
 		}
 	}
 	s.RecoveredVoters = nil
+	s.raiseMinCallTimes(&Request{Operation: &SetVoters{}})
 	s.installRoster(next)
 	s.invalidateInheritedState()
 }

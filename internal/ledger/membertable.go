@@ -58,6 +58,8 @@ type memberState struct {
 	HasRoamed bool `cbor:"20,keyasint,omitempty"`
 	// MinCallTime is the lowest Request.CallTime with which a call may change the member, or enroll its name again.
 	MinCallTime uint64 `cbor:"40,keyasint,omitempty"`
+	// ChangedAt is when a call last raised MinCallTime.
+	ChangedAt upperTime `cbor:"42,keyasint,omitempty"`
 	// ActiveAt is the time of the last start or change of zone, which contradicts an earlier statement of immobilization.
 	ActiveAt wallTime `cbor:"41,keyasint,omitempty"`
 	// IsUnreachable is the state in the last connection event of the audit log.

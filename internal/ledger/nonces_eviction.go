@@ -62,7 +62,10 @@ func (s *state) checkCallTime(request *Request) *Error {
 	}
 	if request.CallTime == 0 || class == cancelledCalls || request.CallTime > forgottenTime ||
 		request.AsPublish() != nil && s.findKey(computeKey(request)) != nil {
-		err := s.checkCallOrder(request)
+		if err := s.checkArrivalOrder(request); err != nil {
+			return err
+		}
+		err := s.checkCallOrder(request, forgottenTime)
 		if err != nil {
 			s.recordCallResult(request, err) // A gateway of an earlier release passes a copy on without its time.
 		}

@@ -18,13 +18,3 @@ func TestSenderWatchWithoutAMarkReportsSequencesOfAnUndetectedLoss(t *testing.T)
 	}
 	knownbug.ExpectFailure(t, "REVIEW-5", symptom)
 }
-
-func TestCopyOfAFirstPublishIsNoReplay(t *testing.T) {
-	c := newTestCluster(t, Limits{})
-	c.mustCall(newChainedRequest(1, "key", ""))
-	var symptom error
-	if status := c.mustCall(newChainedRequest(1, "key", "")).Status; status.Replayed {
-		symptom = fmt.Errorf("the second copy of the call that published %s reports a replay", status.ID)
-	}
-	knownbug.ExpectFailure(t, "CLIENTS-REPLAYED", symptom)
-}

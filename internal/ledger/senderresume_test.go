@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/ledger/consensus"
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
@@ -69,4 +70,41 @@ func TestSenderWatchWaitsForItsCaller(t *testing.T) {
 	isBacklogged = false
 	c.runFor(100 * time.Millisecond)
 	expectEqual(t, "sequences", []uint64{1}, listSequences(watch.getLast().Sender))
+}
+
+func TestSenderWatchWithoutAMarkRewindsFromASequenceThatTheLedgerLacks(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	lost := c.restartFromDisks(createEmptyDisk)
+	watch := c.callLeader(newSenderWatch(lost.lastID.Serial.Sequence+1, HistoryMark{}))
+	expectEqual(t, "rewound", true, watch.getLast().Sender.IsRewound)
+	reused := c.mustCall(&Request{Operation: newPublish("class=robot")}).Status.ID
+	c.runFor(100 * time.Millisecond)
+	expectEqual(t, "sequences", []uint64{reused.Serial.Sequence}, listSequences(watch.getLast().Sender))
+}
+
+func TestSenderWatchWithoutAMarkRewindsUntilTheFirstReusedSequenceIsPurged(t *testing.T) {
+	f := newMultiSiteFixture(t, 2)
+	publishMessage := func() { f.mustPublish(newPublish("site=s00", func(p *Publish) { p.Retention = 3 * time.Hour })) }
+	resumeLedger := func(isForced bool) {
+		f.applyResumption(consensus.Resumption{IsForced: isForced, Voters: []consensus.Voter{{Name: "s00-gateway-0"}}})
+		f.stampAndApply(&command{Epoch: 9})
+		publishMessage()
+	}
+	expectStart := func(stage string, expected uint64) {
+		t.Helper()
+		f.restoreFromSnapshot()
+		expectEqual(t, "start "+stage, expected, f.findWatchStart(&SenderQuery{Sender: testSender, FirstSequence: 3}))
+	}
+	publishMessage()
+	resumeLedger(true)
+	f.advanceTime(time.Hour)
+	expectStart("after the history period", 2)
+	resumeLedger(false)
+	expectStart("after a cold start", 2)
+	resumeLedger(true)
+	resumeLedger(false)
+	expectStart("after a second loss", 2)
+	f.advanceTime(4 * time.Hour)
+	f.advanceTime(time.Hour)
+	expectStart("after the purge", 3)
 }

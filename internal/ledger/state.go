@@ -135,11 +135,21 @@ type scalars struct {
 	// MinSettingsCallTime and MinLapsingCallTime are the lowest Request.CallTime with which a call may replace the settings, or switch lapsing off.
 	MinSettingsCallTime uint64 `cbor:",omitempty"`
 	MinLapsingCallTime  uint64 `cbor:",omitempty"`
+	// MinVotersCallTime is the same for a change of voters.
+	MinVotersCallTime uint64 `cbor:",omitempty"`
+	// SettingsChangedAt, LapsingChangedAt and VotersChangedAt are when those minimums were last raised.
+	SettingsChangedAt upperTime `cbor:",omitempty"`
+	LapsingChangedAt  upperTime `cbor:",omitempty"`
+	VotersChangedAt   upperTime `cbor:",omitempty"`
 	// Revision decides hasRevisedRules.
 	Revision    revisionStage `cbor:",omitempty"`
 	RosterEdits rosterEdits   `cbor:",omitzero"`
 	// InterruptedAt is the time of the last command before the last resumption, or 0.
 	InterruptedAt wallTime `cbor:",omitempty"`
+	// InheritedSequences has the last sequence of each sender at the last resumption. It is replaced, never modified.
+	InheritedSequences map[message.Sender]uint64 `cbor:",omitempty"`
+	// EarlierLoss is nil unless a loss was detected before that resumption.
+	EarlierLoss *sequenceReuse `cbor:",omitempty"`
 	// Losses is replaced, never modified.
 	Losses []audit.Loss `cbor:",omitempty"`
 	// Replacements is in order of RosterVersion within a site. It is replaced, never modified.

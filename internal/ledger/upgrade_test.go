@@ -105,7 +105,8 @@ func TestStoredSnapshotKeepsSettingsSourcesAndDuplicates(t *testing.T) {
 	expectEqual(t, "timeline", expected.Timeline, restored.Timeline)
 	expectEqual(t, "sources", expected.PositionSources, restored.PositionSources)
 	for _, robot := range allRobots {
-		expected.members.states[robot].ActiveAt, expected.members.states[robot].MinCallTime = 0, 0 // The snapshot predates these fields.
+		member := &expected.members.states[robot]
+		member.ActiveAt, member.MinCallTime, member.ChangedAt = 0, 0, 0 // The snapshot predates these fields.
 		expectEqual(t, fmt.Sprint("member ", robot), expected.members.states[robot], restored.members.states[robot])
 	}
 }

@@ -46,7 +46,7 @@ func (x *exchange) transferMember() error {
 		return err
 	}
 	// The removal of a member that is off site changes nothing, but its site refuses it if the call is older than the member's last change.
-	if _, err := x.callLedger(member.Site, removal, ledgerTimeout); err != nil {
+	if _, err := x.callLedgerAsOfArrival(member.Site, removal); err != nil {
 		return err
 	}
 	enrolled, err := x.commitBatch(destination, batch)

@@ -43,7 +43,7 @@ func (x *exchange) setSettings() error {
 	if change.Settings, err = parseSettings(body, site); err != nil && !x.isCancellation {
 		return err
 	}
-	if _, err := x.callLedger(site.Site, &ledger.Request{Operation: change}, ledgerTimeout); err != nil {
+	if _, err := x.callLedgerAsOfArrival(site.Site, &ledger.Request{Operation: change}); err != nil {
 		return err
 	}
 	x.waitForRosters(func(rosters []*roster.Roster) bool {
