@@ -31,6 +31,12 @@ func (r *Replica) evaluateClearance(now monotonic.Time, query *ClearanceQuery) (
 		clearance.deny(CauseUpgradePending)
 	}
 	if clearance.Clear {
+		clearance.ValidFor = min(clearance.ValidFor, r.computeForkTimeout(now))
+		if clearance.ValidFor <= 0 {
+			clearance.deny(CausePossibleFork)
+		}
+	}
+	if clearance.Clear {
 		changeAt = now.Add(clearance.ValidFor)
 	}
 	return clearance, changeAt, nil

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/base/job"
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/storage/store"
@@ -22,6 +23,8 @@ type testCluster struct {
 	rosters []*roster.Roster
 	limits  Limits
 	nodes   []*testNode
+	// connected has the members that a relay reports to the leader once a second.
+	connected memberset.Set
 }
 
 const stepDuration = time.Millisecond
@@ -135,6 +138,9 @@ func (*testNode) CallLedger(monotonic.Time, string, *Request, func(monotonic.Tim
 func (c *testCluster) runStep() {
 	c.now = c.now.Add(stepDuration)
 	for _, node := range c.nodes {
+		if c.connected != nil && time.Duration(c.now)%time.Second < stepDuration && node.replica != nil && node.replica.IsLeader() {
+			node.replica.ObservePresence(node.getTime(), Presence{Connected: c.connected})
+		}
 		if events := node.events; node.replica != nil && (len(events) > 0 || node.getTime() >= node.deadline) {
 			node.events = nil
 			for _, event := range events {

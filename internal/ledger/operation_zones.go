@@ -24,7 +24,12 @@ func (z *CloseZone) apply(s *state, c *command) result {
 
 func (z *ReleaseZone) validate(string, *Limits) *Error { return z.Payload.validateFields() }
 
-func (*ReleaseZone) submit(s submission) *Error { return s.proposeZoneChange(nil) }
+func (z *ReleaseZone) submit(s submission) *Error {
+	if err := s.checkRecoveryRelease(z); err != nil {
+		return err
+	}
+	return s.proposeZoneChange(nil)
+}
 
 func (z *ReleaseZone) apply(s *state, c *command) result {
 	return result{err: s.releaseZone(c.Request, z, c.Capacity)}

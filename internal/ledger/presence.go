@@ -10,7 +10,7 @@ import (
 // presenceTimeout is how long a relay's report holds. It tolerates one lost report.
 const presenceTimeout = 2500 * time.Millisecond
 
-// presenceTable is soft state. It explains pending targets and decides nothing.
+// presenceTable is soft state. It explains pending targets, and shows which robots follow this history.
 type presenceTable struct {
 	// members is by member index.
 	members []memberPresence

@@ -123,6 +123,7 @@ func TestClearanceWatchSendsHeartbeatsAndLapsesWithTheTTL(t *testing.T) {
 func TestLedgerTimeIgnoresWallClocksAcrossALeaderChange(t *testing.T) {
 	for _, skew := range []time.Duration{-time.Hour, time.Hour} {
 		c := newTestCluster(t, Limits{})
+		c.connected = memberset.Of(robot0)
 		endAt := c.now.Add(time.Minute)
 		query := c.publishConfirmedClosure()
 		c.runFor(20 * time.Second)
@@ -208,6 +209,7 @@ func TestEmptyReplicaCatchesUpFromASnapshot(t *testing.T) {
 
 func TestGatewayIsReplaced(t *testing.T) {
 	c := newTestCluster(t, Limits{})
+	c.connected = memberset.Of(robot0)
 	c.nodes[0].cutPower()
 	c.runFor(3 * time.Second)
 	expectError(t, c.callLeader(&Request{Operation: &Remove{Name: "s00-gateway-1"}}).getLast().Err, Conflict, "name")

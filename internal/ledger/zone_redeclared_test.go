@@ -27,6 +27,7 @@ func TestZoneThatIsDeclaredDuringARecoveryIsClosed(t *testing.T) {
 		}
 	}
 	c.runFor(2 * zoneBroadcastInterval)
+	c.immobilizeRobots(time.Minute, allRobots...)
 	releaseZones(0)
 	c.mustCall(&Request{Operation: &DeclareZones{Zones: []string{"z8"}}})
 	expectState(`"closed":["empty","z1","z8"],"recovering":true,"open":["z0"]`)

@@ -224,6 +224,7 @@ func expectDurationBetween(t *testing.T, actual, minimum, maximum time.Duration)
 
 func TestStopGuaranteeCountsFromTheCommit(t *testing.T) {
 	c := newZoneCluster(t, newGuaranteedClass(2*time.Second))
+	c.connected = memberset.Of(robot2)
 	c.closeZone("door", "")
 	closedAt := c.now
 	c.confirmLatestMessage(stateSender, 1, robot2)
@@ -297,6 +298,7 @@ func TestLostHistoryClosesEveryZone(t *testing.T) {
 	release.Caller = ""
 	expectError(t, c.callLeader(release).getLast().Err, Conflict, "holder")
 	release.Operation.(*ReleaseZone).IsAdministrator = true
+	c.immobilizeRobots(time.Minute, allRobots...)
 	c.mustCall(release)
 	c.expectClearance(zoneQuery, "open")
 }

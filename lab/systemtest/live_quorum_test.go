@@ -55,8 +55,70 @@ func TestOldMajorityClearsNoZoneForARobotOfTheRecoveredLedger(t *testing.T) {
 	f.mustCallGateway(gateways[1], &ledger.CloseZone{Zone: "z00", Holder: "door"})
 	f.Run(settleTimeout)
 	clearance := f.mustCallGateway(gateways[1], &ledger.ClearanceQuery{Zone: "z00"}).Clearance
+	if zones := f.readDeviceZones(robot1); zones.ValidFor <= 0 || slices.Contains(zones.State.Closed, "z00") {
+		t.Fatalf("the robot has the zones %+v, expected a current state in which z00 is open", zones)
+	}
+	if clearance.Clear || clearance.Cause != ledger.CausePossibleFork {
+		t.Errorf("the old majority answers %+v, expected the cause %s", clearance, ledger.CausePossibleFork)
+	}
+}
+
+func TestConfirmationEndsWhenTheRobotLeavesForARecoveredLedger(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, robot: 1}"}, zoneCount: 2, hasZoneState: true})
+	gateways := f.listNodes("s00-gateway")
+	f.mustCallGateway(gateways[1], &ledger.SetPositions{Positions: map[string][]string{robot1: {"z00"}}, TTL: new(time.Minute)})
+	f.mustCallGateway(gateways[1], &ledger.CloseZone{Zone: "z00", Holder: "door"})
+	f.Run(settleTimeout)
+	query := &ledger.ClearanceQuery{Zone: "z00"}
+	if clearance := f.mustCallGateway(gateways[1], query).Clearance; !clearance.Clear {
+		t.Fatalf("the clearance before the partition is %+v, expected clear", clearance)
+	}
+	f.cutPaths([]string{gateways[0], robot1}, gateways[1:])
+	f.recoverAndRelease(gateways[0])
+	if clearance := f.mustCallGateway(gateways[1], query).Clearance; clearance.Cause != ledger.CausePossibleFork {
+		t.Errorf("the old majority answers %+v, expected the cause %s", clearance, ledger.CausePossibleFork)
+	}
+}
+
+// startForkWithSplitRobots recovers the first gateway, which reaches only the first robot. Both ledgers have the robots in z01.
+func startForkWithSplitRobots(t *testing.T) (f *testFleet, release *ledger.ReleaseZone) {
+	f = startFleet(t, fleetOptions{sites: []string{"{gateway: 3, robot: 2}"}, zoneCount: 2, hasZoneState: true})
+	gateways, robots := f.listNodes("s00-gateway"), f.listNodes("s00-robot")
+	f.cutPaths([]string{gateways[0], robots[0]}, []string{gateways[1], gateways[2], robots[1]})
+	f.Run(settleTimeout)
+	f.mustCallGateway(gateways[0], &ledger.Recover{})
+	for _, gateway := range gateways[:2] {
+		f.mustCallGateway(gateway, &ledger.SetPositions{Positions: map[string][]string{robots[0]: {"z01"}, robots[1]: {"z01"}}, TTL: new(time.Minute)})
+	}
+	f.mustCallGateway(gateways[1], &ledger.CloseZone{Zone: "z00", Holder: "door"})
+	f.Run(settleTimeout)
+	id := f.getClosureIDs(gateways[0])[ledger.RecoveryHolder]
+	return f, &ledger.ReleaseZone{Zone: "z00", Holder: ledger.RecoveryHolder, ClosureID: id, IsAdministrator: true}
+}
+
+func TestRecoveredLedgerNeitherClearsNorOpensAZoneWithoutARobotOfTheOldMajority(t *testing.T) {
+	t.Parallel()
+	f, release := startForkWithSplitRobots(t)
+	recovered, cutOff := f.listNodes("s00-gateway")[0], f.listNodes("s00-robot")[1]
+	if clearance := f.mustCallGateway(recovered, &ledger.ClearanceQuery{Zone: "z00"}).Clearance; len(clearance.Blocking) != 1 || clearance.Blocking[0].Name != cutOff {
+		t.Errorf("the recovered ledger answers %+v, expected that only %s blocks", clearance, cutOff)
+	}
+	if response := f.tryCall(recovered, "s00", ledger.Request{Operation: release}, settleTimeout); response == nil || response.Err == nil || response.Err.Code != ledger.Conflict {
+		t.Errorf("the release was answered with %+v, expected a conflict", response)
+	}
+}
+
+func TestOldMajorityClearsNoZoneOnceItsOwnRobotsAreDeclaredImmobilized(t *testing.T) {
+	t.Parallel()
+	f, release := startForkWithSplitRobots(t)
+	gateways, robots := f.listNodes("s00-gateway"), f.listNodes("s00-robot")
+	f.mustCallGateway(gateways[0], &ledger.Immobilize{Name: robots[1], Duration: time.Minute, Reason: "cut off"})
+	f.mustCallGateway(gateways[0], release)
+	f.Run(settleTimeout)
+	clearance := f.mustCallGateway(gateways[1], &ledger.ClearanceQuery{Zone: "z00"}).Clearance
 	var symptom error
-	if zones := f.readDeviceZones(robot1); clearance.Clear && zones.ValidFor > 0 && !slices.Contains(zones.State.Closed, "z00") {
+	if zones := f.readDeviceZones(robots[0]); clearance.Clear && zones.ValidFor > 0 && !slices.Contains(zones.State.Closed, "z00") {
 		symptom = errors.New("the old majority clears z00, while a robot has a current state in which it is open")
 	}
 	knownbug.ExpectFailure(t, "K8", symptom)

@@ -3,6 +3,7 @@ package systemtest
 import (
 	"fmt"
 	"maps"
+	"strings"
 	"testing"
 	"time"
 
@@ -31,12 +32,17 @@ func (f *testFleet) getClosureIDs(gateway string) map[string]string {
 	return ids
 }
 
-// recoverAndRelease forces a recovery on gateway, and releases the closure that follows it.
+// recoverAndRelease forces a recovery on gateway, and releases the closure that follows it. Robots that are cut off are declared immobilized for that.
 func (f *testFleet) recoverAndRelease(gateway string) {
 	f.t.Helper()
 	f.Run(settleTimeout)
 	f.mustCallGateway(gateway, &ledger.Recover{})
 	f.Run(settleTimeout)
+	for _, name := range f.listNodes("") {
+		if strings.HasPrefix(name, "s00-robot") && f.GetHealth(name).Primary != gateway {
+			f.mustCallGateway(gateway, &ledger.Immobilize{Name: name, Duration: time.Second, Reason: "cut off"})
+		}
+	}
 	id := f.getClosureIDs(gateway)[ledger.RecoveryHolder]
 	f.mustCallGateway(gateway, &ledger.ReleaseZone{Zone: "z00", Holder: ledger.RecoveryHolder, ClosureID: id, IsAdministrator: true})
 }

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"cmp"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
@@ -45,6 +46,16 @@ func (g *Group) CommitIndex() uint64 { return g.storage.commit }
 // IsReachable reports whether name is this node, or has sent it a message within the last second.
 func (g *Group) IsReachable(now monotonic.Time, name string) bool {
 	return g.peers.isReachable(now, name)
+}
+
+// GetLongestVoterSilence returns the longest time since a message of any other voter. A follower hears only the leader.
+func (g *Group) GetLongestVoterSilence(now monotonic.Time) (silence time.Duration) {
+	for _, candidate := range g.replica.getMembers() {
+		if candidate.Name != g.replica.self {
+			silence = max(silence, now.Sub(max(g.peers.getPeer(candidate.Name).heardAt, g.openedAt)))
+		}
+	}
+	return silence
 }
 
 // GetHealth returns the state of each voter, learner and desired voter.

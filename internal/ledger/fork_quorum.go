@@ -1,0 +1,84 @@
+package ledger
+
+import (
+	"strings"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+)
+
+// Two histories of one site that cannot reach each other share only the robots, which therefore serve as their quorum.
+// A recovered ledger opens a zone only with all robots, and a ledger with a silent voter clears one only with at least one.
+// The leader applies both rules, so they change no entry. See journal/bug-k8-forced-recovery-forks.md.
+const (
+	// silentVoterTimeout is the duration of the survey that precedes a forced recovery without the other voters.
+	silentVoterTimeout = 3 * time.Second
+	// followerTimeout is how long running robots may need to confirm a recovered history, or to be reported to a new leader.
+	followerTimeout = 5 * time.Second
+	// maxListedRobotCount bounds the names in one error.
+	maxListedRobotCount = 20
+)
+
+// CausePossibleFork concerns the whole clearance: a voter and every robot are silent, so they may continue another history.
+const CausePossibleFork Cause = "possible_fork"
+
+// computeForkTimeout returns for how long after now no recovery of a silent voter can have opened a zone.
+func (r *Replica) computeForkTimeout(now monotonic.Time) time.Duration {
+	timeout := silentVoterTimeout - r.group.GetLongestVoterSilence(now)
+	if timeout >= MaxClearanceValidity {
+		return timeout
+	}
+	upper, immobilizedFor := r.clock.getUpper(now), MaxClearanceValidity
+	for index := range r.state.selectRobots().All() {
+		if seenAt := r.presence.getMember(index).seenAt; seenAt != 0 {
+			timeout = max(timeout, presenceTimeout-now.Sub(seenAt))
+		}
+		if statement := r.state.members.states[index].Immobilization; statement.isActive(upper) {
+			immobilizedFor = min(immobilizedFor, time.Duration(statement.Deadline-upper))
+		} else {
+			immobilizedFor = 0
+		}
+	}
+	return max(timeout, immobilizedFor)
+}
+
+// selectUnconfirmedRobots returns the robots that may still follow a lost history, while RecoveryHolder holds a zone.
+func (s *zoneRegistry) selectUnconfirmedRobots() (unconfirmed memberset.Set) {
+	if !s.isRecovering() {
+		return nil
+	}
+	for index := range s.selectRobots().All() {
+		if robot := s.zones.getRobot(index); robot.IsGuaranteeSuspended || robot.Confirmed[LevelDelivered] == 0 {
+			unconfirmed.Add(index)
+		}
+	}
+	return unconfirmed
+}
+
+// checkRecoveryRelease refuses to release RecoveryHolder while a robot that can move may be attached to another history.
+func (s submission) checkRecoveryRelease(request *ReleaseZone) *Error {
+	closure := s.state.zones.findClosure(request.Zone, request.Holder)
+	if request.Holder != RecoveryHolder || !request.IsAdministrator || closure == nil || closure.ID != request.ClosureID {
+		return nil
+	}
+	var names []string
+	readers := s.state.selectStateReaders()
+	for index := range s.state.selectUnconfirmedRobots().All() {
+		// A robot without zone_state gets nothing to confirm.
+		isFollowing := !readers.Contains(index) && isRecent(s.now, s.presence.getMember(index).seenAt)
+		if !isFollowing && !s.state.members.states[index].Immobilization.isActive(s.clock.getUpper(s.now)) {
+			names = append(names, s.Roster().Members[index].Name)
+		}
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	code := Conflict
+	if s.now.Sub(max(s.leadership.startedAt, s.state.zones.findZone(request.Zone).closedAt)) < followerTimeout {
+		code = Unavailable
+	}
+	return errorf(code, "holder", "holder %q cannot be released while robots may still follow the lost history (%d: %s); "+
+		"reconnect each, declare it immobilized, or remove it as off site",
+		RecoveryHolder, len(names), strings.Join(names[:min(len(names), maxListedRobotCount)], ", "))
+}

@@ -1,0 +1,72 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/model/memberset"
+)
+
+func (c *testCluster) immobilizeRobots(duration time.Duration, robots ...memberset.Index) {
+	c.t.Helper()
+	for _, index := range robots {
+		c.mustCall(&Request{Operation: &Immobilize{Name: c.rosters[0].Members[index].Name, Duration: duration, Reason: "switched off"}})
+	}
+}
+
+func (c *testCluster) listRecoveryReleases() (releases []*Request) {
+	c.t.Helper()
+	for _, listed := range c.mustCall(&Request{Operation: &ZonesQuery{}}).Zones.Zones {
+		for _, holder := range listed.Holders {
+			if holder.Name == RecoveryHolder {
+				releases = append(releases, &Request{Operation: &ReleaseZone{Zone: listed.Zone, Holder: holder.Name, ClosureID: holder.ClosureID, IsAdministrator: true}})
+			}
+		}
+	}
+	return releases
+}
+
+func (c *testCluster) releaseRecovery() {
+	c.t.Helper()
+	for _, release := range c.listRecoveryReleases() {
+		c.mustCall(release)
+	}
+}
+
+func TestClearanceNeedsEveryVoterOrOneRobot(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	query := c.publishConfirmedClosure()
+	expectLater := func(expected string) {
+		t.Helper()
+		c.runFor(4 * time.Second)
+		c.expectClearance(query, expected)
+	}
+	expectLater("clear")
+	c.nodes[0].cutPower()
+	expectLater("possible_fork")
+	c.connected = memberset.Of(robot3)
+	expectLater("clear")
+	c.connected = nil
+	expectLater("possible_fork")
+	c.immobilizeRobots(5*time.Second, allRobots...)
+	expectLater("clear")
+	expectLater("possible_fork")
+	c.nodes[0].startReplica()
+	expectLater("clear")
+}
+
+func TestReleaseOfRecoveryNeedsRobotsWithoutZoneStateConnected(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	c.nodes[0].cutPower()
+	c.nodes[1].cutPower()
+	c.runFor(5 * time.Second)
+	c.nodes[2].submitRequest(&Request{Operation: &Recover{}})
+	c.connected = memberset.Of(robot0, robot1, robot2)
+	release := c.listRecoveryReleases()[0]
+	expectError(t, c.callLeader(release).getLast().Err, Unavailable, "holder")
+	c.runFor(followerTimeout)
+	expectError(t, c.callLeader(release).getLast().Err, Conflict, "holder")
+	c.connected.Add(robot3)
+	c.runFor(time.Second)
+	c.releaseRecovery()
+}
