@@ -17,9 +17,29 @@ Once both sides meet, the old one commits nothing further.
 |---|---|
 | Only another gateway hears of the old quorum | Fixed: the recovery asks every connected gateway. Cost: up to 0.4 s. `TestRecoveryIsRefusedWhileAnotherSurvivorHearsOfTheQuorum`. |
 | The old side confirms a closure after `recovery` was released | Fixed: [the zones close again](bug-ledgerfixes-1-two-recoveries.md) when the fork ends. |
-| The old side clears a zone for a silent robot, which has a valid open state from the recovered side | Open. `TestOldMajorityClearsNoZoneForARobotOfTheRecoveredLedger` is an expected failure. |
+| The old side clears a zone for a silent robot, which has a valid open state from the recovered side | Fixed in part, below |
 
 The review proposed to refuse the release of `recovery` until the excluded voters are removed. The test removes them, and the false clearance remains.
 The removal also makes it worse: 30 s after the partition had ended, both ledgers still served, because the recovered side rejects removed gateways.
 
 The old side could instead block silent robots while any voter is silent. That was not built: one failed gateway and one robot that is switched off would block every zone, which breaks P5.
+
+## The robots as a quorum
+
+The two sides share no voter, but they share the robots, and a robot is attached to one side. So each side needs a set of robots, and the two sets must intersect:
+
+- The recovered side releases `recovery` only once **every** robot has confirmed its state, or is immobilized or off site. Until then such a robot blocks every zone there too,
+  which ends the mirror image of the bug: the recovered side cleared a zone for a silent robot of the old one.
+- A ledger with a silent voter clears a zone only while **one** robot is connected. That also ends a clearance whose robots have confirmed and then left.
+
+Majorities on both sides were rejected: one failed gateway would then block a site in which most robots are switched off for the night.
+The leader applies both rules to requests, so no entry changes its effect.
+
+**Cost.** After a loss of history, each switched-off robot must be declared immobilized before `recovery` can be released. While a voter and all robots of a site are silent,
+no zone is clear, not even by the stop guarantee.
+
+**Open.** The fork itself, and [the cases](../docs/internals/ledger.md#two-histories) in which the sets do not intersect. The main one needs a second mistake: the operator declares the robots of the old side immobilized,
+although they run there. Without that exception, one destroyed robot would keep a site closed until it is removed, and a removal has the same effect.
+
+**Tests.** `TestOldMajorityClearsNoZoneForARobotOfTheRecoveredLedger`, `TestConfirmationEndsWhenTheRobotLeavesForARecoveredLedger`, `TestRecoveredLedgerNeitherClearsNorOpensAZoneWithoutARobotOfTheOldMajority`,
+`TestClearanceNeedsEveryVoterOrOneRobot`. `TestOldMajorityClearsNoZoneOnceItsOwnRobotsAreDeclaredImmobilized` is an expected failure.
