@@ -54,6 +54,9 @@ func (w *entryWriter) completeMessage(s *stream, complete *entry, header *messag
 	var decoder func(*message.Header, io.Reader) error
 	if s.isZoneState {
 		decoder = w.zones.parseState(complete.serial, complete.readPayload(inline))
+		if decoder == nil {
+			w.zones.everClosed.addZones(w.log, w.zones.unconfirmed[complete.serial].Closed)
+		}
 	} else if w.config.FindDecoder != nil {
 		decoder = w.config.FindDecoder(header.ContentType)
 	}

@@ -31,6 +31,8 @@ const (
 	kindAdoption
 	// kindBypassed is a sequence of senders, each with its ranges in bypassedRanges.
 	kindBypassed
+	// kindClosedZones has the names in closedZones, separated by commas. The last one replaces all others.
+	kindClosedZones
 )
 
 // checkpoint holds the application's commit, and all that remains of deleted entries.

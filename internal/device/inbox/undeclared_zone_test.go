@@ -36,8 +36,30 @@ func TestUndeclaredZoneStaysClosedAcrossARestart(t *testing.T) {
 	disk := store.NewMemFS()
 	f := openInbox(t, disk, withSite)
 	f.sendOffers(newStateOffer(1, "z"))
-	storetest.Require(t, f.inbox.Close())
-	f = openInbox(t, disk, withSite)
+	for sequence, isPowerLoss := range []bool{true, false, true} {
+		if isPowerLoss {
+			disk = disk.Crash(nil)
+		} else {
+			storetest.Require(t, f.inbox.Close())
+		}
+		f = openInbox(t, disk, withSite)
+		f.sendOffers(newRecoveringOffer(uint64(sequence+2), []string{"a"}))
+		if actual := f.inbox.GetZones().State.Closed; !slices.Equal(actual, []string{"a", "z"}) {
+			t.Fatalf("after restart %d the closed zones are %q, expected a and z", sequence+1, actual)
+		}
+	}
+	f = openInbox(t, disk.Crash(nil), withSite)
+	f.sendOffers(newRecoveringOffer(5, []string{"a"}, "z"))
+	if actual := f.inbox.GetZones().State.Closed; !slices.Equal(actual, []string{"a"}) {
+		t.Errorf("the closed zones are %q, although the state opens z", actual)
+	}
+}
+
+func TestUndeclaredZoneStaysClosedOnAnEmptyDisk(t *testing.T) {
+	f := openInbox(t, store.NewMemFS(), withSite)
+	f.sendOffers(newStateOffer(1, "z"))
+	f = openInbox(t, store.NewMemFS(), withSite)
+	f.sendGap(&wire.Gap{Sender: stateSender, Epoch: 1, First: 1, Last: 1})
 	f.sendOffers(newRecoveringOffer(2, []string{"a"}))
 	var symptom error
 	if !slices.Contains(f.inbox.GetZones().State.Closed, "z") {

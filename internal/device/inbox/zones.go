@@ -42,6 +42,7 @@ type zoneTracker struct {
 	payloads    zonePayloads
 	// lastClosed is of the latest confirmed state, and outlasts a gap.
 	lastClosed []string
+	everClosed closedZones
 }
 
 func newZoneTracker(site string) zoneTracker {
