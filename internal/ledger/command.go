@@ -38,6 +38,8 @@ type command struct {
 	QuorumAge time.Duration `cbor:"23,keyasint,omitempty"`
 	// RecoveryCaller accompanies the Epoch that follows a forced recovery.
 	RecoveryCaller string `cbor:"21,keyasint,omitempty"`
+	// WitnessOverlap accompanies an Epoch. It is the part of witnessTimeout that has passed before the resumption.
+	WitnessOverlap time.Duration `cbor:"24,keyasint,omitempty"`
 	// Upgrade has the first settings of a ledger that an earlier release created.
 	Upgrade   *roster.Settings `cbor:"50,keyasint,omitempty"`
 	Duplicate *duplicateChange `cbor:"51,keyasint,omitempty"`
@@ -102,7 +104,7 @@ func (s *state) applyCommand(c *command) (outcome result) {
 	case s.own == nil:
 		outcome.err = errorf(Unavailable, "site", "the ledger of site %s has no roster yet", s.siteName)
 	case c.Epoch != 0:
-		s.beginEpoch(c.Epoch, c.RecoveryCaller)
+		s.applyEpoch(c)
 	case c.Decision != nil:
 		s.recordEvent(*c.Decision)
 	case c.Upgrade != nil:
@@ -136,6 +138,20 @@ func (s *state) applyCommand(c *command) (outcome result) {
 	s.expireDueMessages()
 	s.purgeMessages(c.PurgeBefore)
 	return outcome
+}
+
+func (s *state) applyEpoch(c *command) {
+	if s.hasEpoch() {
+		return
+	}
+	isForced := s.RecoveredVoters != nil
+	s.beginEpoch(c.Epoch, c.RecoveryCaller)
+	if s.hasRevisedRules() {
+		s.History.WitnessOverlap = c.WitnessOverlap
+	}
+	if isForced {
+		s.recordRecovery()
+	}
 }
 
 // applyRequestOnce repeats the first result for a request that is issued again.

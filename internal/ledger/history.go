@@ -18,6 +18,8 @@ import (
 const (
 	// witnessTimeout is how long after a resumption clearance waits for that evidence. Relays repeat claims every 2 s.
 	witnessTimeout = 3 * time.Second
+	// maxWitnessOverlap is the part of it in which witnesses only connect, which needs no leader. Relays repeat their claims at once to a new one.
+	maxWitnessOverlap = 1500 * time.Millisecond
 	// maxEpochRaiseCount and maxRaisedEpoch bound the epochs that faulty nodes can cause.
 	maxEpochRaiseCount = 8
 	maxRaisedEpoch     = math.MaxUint64 / 4
@@ -51,6 +53,9 @@ type history struct {
 	Interruptions []interruption `cbor:",omitempty"`
 	// DeclaredAt is the time of the last declaration of a loss under the revised rules.
 	DeclaredAt wallTime `cbor:",omitempty"`
+	// WitnessOverlap is that of the command that began the epoch under the revised rules.
+	WitnessOverlap time.Duration `cbor:",omitempty"`
+	Recoveries     recoveryLog   `cbor:",omitzero"`
 }
 
 // maxInterruptionCount bounds history.Interruptions. The period of an earlier loss has no known start.
@@ -291,9 +296,13 @@ func (r *Replica) checkWitnessedFeed(now monotonic.Time, witness *FeedWitness, c
 	}
 }
 
+func (h *history) getWitnessDeadline() lowerTime {
+	return h.ResumedAt + lowerTime(witnessTimeout-h.WitnessOverlap)
+}
+
 // isResumptionRecent reports whether evidence of a lost history may still be on its way.
 func (r *Replica) isResumptionRecent(now monotonic.Time) bool {
-	return r.clock.getLower(now) < r.state.History.ResumedAt+lowerTime(witnessTimeout)
+	return r.clock.getLower(now) < r.state.History.getWitnessDeadline()
 }
 
 // isAwaitingWitnesses reports whether evidence may soon void the positions, closures or confirmations on which clearance
@@ -314,7 +323,7 @@ func (r *Replica) isAwaitingWitnesses(now monotonic.Time) bool {
 // deferZonePublication reports whether the zones must not be published yet, and schedules their broadcast. They may
 // lack the closures of a lost history, and a robot that is still current from that history would move on them.
 func (s *zoneRegistry) deferZonePublication() bool {
-	witnessedAt := s.History.ResumedAt + lowerTime(witnessTimeout)
+	witnessedAt := s.History.getWitnessDeadline()
 	isDeferred := s.Stamp.Lower < witnessedAt && s.History.LossEpoch != s.Epoch
 	if isDeferred {
 		s.zones.NextBroadcastAt = witnessedAt

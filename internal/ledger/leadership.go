@@ -247,5 +247,6 @@ func (r *Replica) proposeEpoch(now monotonic.Time) {
 	}
 	seconds := uint64(max(r.config.WallTime().Unix(), 1))
 	epoch := message.Epoch(seconds<<epochRandomBits | r.config.Random.Uint64()>>(64-epochRandomBits))
-	lead.isEpochInFlight = r.proposeCommand(now, &command{Epoch: epoch, RecoveryCaller: r.recoveryCaller}, func(monotonic.Time, result) { lead.isEpochInFlight = false }) == nil
+	start := &command{Epoch: epoch, RecoveryCaller: r.recoveryCaller, WitnessOverlap: min(r.group.GetFirstBootWait(), maxWitnessOverlap)}
+	lead.isEpochInFlight = r.proposeCommand(now, start, func(monotonic.Time, result) { lead.isEpochInFlight = false }) == nil
 }

@@ -33,6 +33,7 @@ const (
 	revisedConsensusMessage
 	recoveryCallerMessage
 	copiedFilesMessage
+	rivalMessage
 )
 
 // pageLogName is the name of the log of a replica's pages.
@@ -79,6 +80,7 @@ type Replica struct {
 	reopening    reopening
 	provenance   provenance
 	forks        forkTracker
+	rivals       rivalTracker
 
 	auditLog *audit.Log
 	// forwardedReads has the audit queries that wait for another voter, by a random ID.
@@ -108,6 +110,7 @@ func OpenReplica(now monotonic.Time, config ReplicaConfig) (*Replica, error) {
 	r.config.Submit = r.reopening.countJobs(config.Submit)
 	r.upgrade.announcements = map[string]announcement{}
 	r.revision = revisionProgress{supportedAt: map[string]monotonic.Time{}, contactedVoters: map[string]bool{}}
+	r.rivals = rivalTracker{openedAt: now, ignoredNodes: map[string]bool{}}
 	r.openAuditLog()
 	r.provenance = readProvenance(config.FS)
 	r.provenance.copiedVoters = map[string]monotonic.Time{}
@@ -143,6 +146,9 @@ func (r *Replica) openState(now monotonic.Time) error {
 		SnapshotThresholdBytes: max(int(config.Limits.MessageCacheBytes/4), minSnapshotThresholdBytes),
 		Send: func(name string, isBulk bool, data []byte) {
 			r.announceCopiedFiles(name)
+			if _, sentAt, err := consensus.ReadSender(data); err == nil && !isBulk {
+				r.announceHistory(sentAt, name)
+			}
 			r.scratch = append(append(r.scratch[:0], r.getConsensusKind()), data...)
 			config.Host.SendToVoter(name, isBulk, r.scratch)
 		},
@@ -168,7 +174,13 @@ func (r *Replica) HandleMessage(now monotonic.Time, from string, data []byte) er
 		return r.handlePageResponse(now, from, &reader)
 	case kind == consensusMessage || kind == upgradedConsensusMessage || kind == revisedConsensusMessage:
 		r.announceRevisionOnContact(from)
+		if r.rivals.ignoredNodes[from] {
+			delete(r.rivals.ignoredNodes, from)
+			return nil
+		}
 		return r.handleConsensusMessage(now, from, reader.Rest())
+	case kind == rivalMessage:
+		return r.handleRivalMessage(now, from, &reader)
 	case kind == revisionSupportMessage:
 		r.revision.supportedAt[from] = now
 	case kind == recoveryCallerMessage:
@@ -227,6 +239,7 @@ func (r *Replica) advanceRounds(now monotonic.Time) monotonic.Time {
 		deadline = min(deadline, r.announceRevision(now), r.proposeArchival(now), r.advanceFetch(now), r.pages.Advance(now))
 		r.advanceProvenance(now)
 		r.trackReplacedHistory()
+		r.trackRivalState(now)
 		if !r.hasNewWork {
 			return deadline
 		}

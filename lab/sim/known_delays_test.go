@@ -57,7 +57,9 @@ func TestThrottleOfOneOfTwoGatewaysAddsAtMostTwoSecondsToAPatch(t *testing.T) {
 }
 
 func TestClearanceAfterTheRestartOfASoleVoterIsAtMostTwoSecondsLate(t *testing.T) {
-	knownbug.ExpectFailure(t, "SOLE-VOTER", findLateDelivery(t, "testdata/sole-voter.yaml", 1, 2, 3, 4))
+	if err := findLateDelivery(t, "testdata/sole-voter.yaml", 1, 2, 3, 4); err != nil {
+		t.Error(err)
+	}
 }
 
 // These scenarios have the triggers of K31, K33 and K38.

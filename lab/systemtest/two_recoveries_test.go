@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/knownbug"
+	"github.com/kernwick/kernwick/internal/gateway/fleet"
 	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/node/engine"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
@@ -183,9 +185,123 @@ func TestSurvivorOfMoreRecoveriesDoesNotReplaceTheRunningLedger(t *testing.T) {
 	if len(closures) == 0 {
 		t.Fatal("the closure is lost, and z00 is open")
 	}
-	var symptom error
 	if closures["door"] == "" {
-		symptom = fmt.Errorf("the closure of door is lost, and z00 has only %v", closures)
+		t.Errorf("the closure of door is lost, and z00 has only %v", closures)
+	}
+}
+
+// startRivalHistories recovers each of the first two of five gateways as often as recoveryCounts says, while the other is off.
+// Each closes z00 in its own name. The second then runs with the last two gateways, which were never voters.
+func startRivalHistories(t *testing.T, recoveryCounts [2]int) (f *testFleet, startFirst func()) {
+	f = startFleet(t, fleetOptions{sites: []string{"{gateway: 5}"}, configure: func(config *engine.Config, _ *fleet.Authority) {
+		setInitialRoster(config, 1, 5, 0, 1, 2)
+	}})
+	gateways := f.listNodes("s00-gateway")
+	startSpares := f.injectFault(scenario.ActionKill, gateways[3:]...)
+	startSecond := f.injectFault(scenario.ActionKill, gateways[1])
+	startThird := f.injectFault(scenario.ActionWipe, gateways[2])
+	for index, survivor := range gateways[:2] {
+		f.recoverAndRelease(survivor)
+		for range recoveryCounts[index] - 1 {
+			startThird()
+			f.mustCallGateway(survivor, &ledger.SetVoters{Names: []string{survivor, gateways[2]}})
+			f.Run(settleTimeout)
+			startThird = f.injectFault(scenario.ActionWipe, gateways[2])
+			f.recoverAndRelease(survivor)
+		}
+		f.mustCallGateway(survivor, &ledger.CloseZone{Zone: "z00", Holder: survivor})
+		if index == 0 {
+			for tokenIndex := range 5 {
+				f.mustCallGateway(survivor, &ledger.RevokeToken{ID: fmt.Sprint("token", tokenIndex)})
+			}
+			f.Run(time.Second)
+			startFirst = f.injectFault(scenario.ActionKill, survivor)
+			startSecond()
+		}
+	}
+	startSpares()
+	f.Run(settleTimeout)
+	return f, startFirst
+}
+
+// requireHistoryOf requires that both survivors answer with the closure of expected, also after its restart.
+func (f *testFleet) requireHistoryOf(expected string) {
+	f.t.Helper()
+	for range 2 {
+		f.Run(3 * settleTimeout)
+		for _, gateway := range f.listNodes("s00-gateway")[:2] {
+			if closures := f.getClosureIDs(gateway); closures[expected] == "" {
+				f.t.Fatalf("%s reports the closures %v, expected that of %s", gateway, closures, expected)
+			}
+		}
+		f.injectFault(scenario.ActionKill, expected)()
+	}
+	f.Run(settleTimeout)
+}
+
+func TestHistoryWhoseLossWasAcceptedNeverReturns(t *testing.T) {
+	t.Parallel()
+	for _, recoveryCounts := range [][2]int{{1, 1}, {2, 1}, {1, 2}} {
+		for _, voterCount := range []int{1, 3} {
+			for _, fault := range []string{"none", "restart", "failed voter"} {
+				t.Run(fmt.Sprintf("recoveries=%v voters=%d fault=%s", recoveryCounts, voterCount, fault), func(t *testing.T) {
+					t.Parallel()
+					f, startFirst := startRivalHistories(t, recoveryCounts)
+					gateways := f.listNodes("s00-gateway")
+					voters := []string{gateways[1], gateways[3], gateways[4]}
+					f.mustCallGateway(gateways[1], &ledger.SetVoters{Names: voters[:voterCount]})
+					f.Run(settleTimeout)
+					switch fault {
+					case "restart":
+						f.injectFault(scenario.ActionPowerLoss, voters...)()
+						startFirst()
+					case "failed voter":
+						startVoter := f.injectFault(scenario.ActionKill, gateways[4])
+						startFirst()
+						f.Run(3 * settleTimeout)
+						startVoter()
+					default:
+						startFirst()
+					}
+					f.requireHistoryOf(gateways[1])
+					f.changeVoters(settleTimeout, "s00", gateways[0], gateways[1], gateways[3])
+					f.requireHistoryOf(gateways[1])
+				})
+			}
+		}
+	}
+}
+
+func TestEarlierSurvivorContinuesOnlyIfItHasRunForAMinute(t *testing.T) {
+	t.Parallel()
+	for expectedIndex, uptime := range []time.Duration{time.Minute, 5 * time.Second} {
+		f, startFirst := startRivalHistories(t, [2]int{1, 2})
+		gateways := f.listNodes("s00-gateway")
+		f.injectFault(scenario.ActionKill, gateways[3:]...)
+		startSecond := f.injectFault(scenario.ActionKill, gateways[1])
+		startFirst()
+		f.Run(uptime)
+		startSecond()
+		f.requireHistoryOf(gateways[expectedIndex])
+	}
+}
+
+func TestSurvivorThatStartsCutOffDoesNotReplaceTheRunningLedger(t *testing.T) {
+	t.Parallel()
+	f, startFirst := startRivalHistories(t, [2]int{2, 1})
+	gateways := f.listNodes("s00-gateway")
+	f.cutPaths(gateways[:1], gateways[1:])
+	startFirst()
+	f.Run(settleTimeout)
+	f.SetFilter(nil)
+	f.Run(3 * settleTimeout)
+	closures := f.getClosureIDs(gateways[1])
+	if len(closures) == 1 && closures[gateways[0]] != "" {
+		t.Fatal("the closure is lost, and no loss is declared")
+	}
+	var symptom error
+	if closures[gateways[1]] == "" {
+		symptom = fmt.Errorf("the closure of the running ledger is lost, and z00 has only %v", closures)
 	}
 	knownbug.ExpectFailure(t, "ledgerfixes-1", symptom)
 }

@@ -47,6 +47,10 @@ type coldStart struct {
 	isCoordinating bool
 	// firstBootAt is the earliest time at which this node coordinates a cold start whose voters may be outdated.
 	firstBootAt monotonic.Time
+	// firstBootWait is how long the last attempt of this node waited for firstBootAt with all voters present.
+	firstBootWait time.Duration
+	// delayedUntil is set by DelayColdStart.
+	delayedUntil monotonic.Time
 	// rosterVoters is the latest voter set that is known from outside the log, or nil.
 	rosterVoters []Voter
 	// isRosterNewer means that the applied state lacks the roster of rosterVoters.
@@ -87,7 +91,7 @@ func (c *coldStart) decideStep(now monotonic.Time, view *coldStartView) coldStar
 	switch {
 	case c.isCoordinating && getGeneration(view.lineage) == view.quorum.generation:
 		return stepCollectPromises
-	case view.quorum.mayBeOutdated && now < c.firstBootAt:
+	case view.quorum.mayBeOutdated && now < c.firstBootAt, view.quorum.kind == changeColdStart && now < c.delayedUntil:
 		return stepWait
 	case c.isCopy && view.quorum.kind == changeColdStart && len(view.quorum.listVoters()) == 1:
 		return stepWait
@@ -109,7 +113,10 @@ func (c *coldStart) recordLeader(leaseEndsAt monotonic.Time) {
 
 func (c *coldStart) recordAttempt(now monotonic.Time, isCoordinating bool) {
 	c.tickAt, c.retryAt = now.Add(health.HeartbeatInterval), now.Add(attemptTimeout<<min(c.attemptCount, maxAttemptDoublings))
-	c.attemptCount, c.isCoordinating = c.attemptCount+1, isCoordinating
+	c.attemptCount, c.isCoordinating, c.firstBootWait = c.attemptCount+1, isCoordinating, 0
+	if isCoordinating {
+		c.firstBootWait = max(min(now, c.firstBootAt).Sub(c.eligibleAt), 0)
+	}
 }
 
 func (c *coldStart) recordResumption(now monotonic.Time) {

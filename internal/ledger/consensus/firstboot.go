@@ -2,12 +2,16 @@ package consensus
 
 import (
 	"slices"
+	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 )
 
 // DelayFirstBoot keeps this node from coordinating a cold start before earliest, if it is the sole voter or most logs are empty.
 func (g *Group) DelayFirstBoot(earliest monotonic.Time) { g.coldStart.firstBootAt = earliest }
+
+// GetFirstBootWait returns how long DelayFirstBoot has delayed the last cold start, or 0 unless this node coordinated it.
+func (g *Group) GetFirstBootWait() time.Duration { return g.coldStart.firstBootWait }
 
 // SetRosterVoters sets the latest voters that are known from outside the log. No cold start begins while one of them
 // has a leader or has committed more. They replace Config.Voters until this node has a log or is receiving one.

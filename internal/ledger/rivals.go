@@ -1,0 +1,127 @@
+package ledger
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/codec"
+	"github.com/kernwick/kernwick/internal/model/message"
+)
+
+// Two histories are rivals if each has a forced recovery that the other lacks. Generations and roster versions only count
+// recoveries, so they cannot say which must continue. See journal/bug-ledgerfixes-1-two-recoveries.md.
+const (
+	// maxRecoveryCount bounds recoveryLog.Epochs.
+	maxRecoveryCount = 64
+	// minEstablishedUptime tells a running history from one that merely started first after a power cut.
+	minEstablishedUptime = time.Minute
+	// runningTimeout is how long a history counts as running without a leader. It covers a forced recovery.
+	runningTimeout = 10 * time.Second
+	// rivalTimeout is how long one rivalMessage of a prevailing history delays a cold start.
+	rivalTimeout = 2 * time.Second
+)
+
+// recoveryLog has the last forced recoveries under the revised rules.
+type recoveryLog struct {
+	// Epochs is replaced, never modified.
+	Epochs []message.Epoch
+	LastAt wallTime
+}
+
+// recordRecovery follows the start of the epoch of a forced recovery.
+func (s *state) recordRecovery() {
+	if log := &s.History.Recoveries; s.hasRevisedRules() {
+		kept := log.Epochs[max(len(log.Epochs)+1-maxRecoveryCount, 0):]
+		log.Epochs, log.LastAt = append(slices.Clip(kept), s.Epoch), s.Stamp.Wall
+	}
+}
+
+// rivalTracker is soft state.
+type rivalTracker struct {
+	// ledAt is the last time at which the group had a leader, or 0.
+	openedAt, ledAt monotonic.Time
+	// storedRecoveryAt is the last recoveryLog.LastAt that a restart would apply without a leader.
+	storedRecoveryAt wallTime
+	// ignoredNodes has the nodes whose next consensus message must be dropped.
+	ignoredNodes map[string]bool
+}
+
+// historySummary is the content of a rivalMessage. Its ages do not depend on an offset between two wall clocks.
+type historySummary struct {
+	recoveryEpochs           []message.Epoch
+	lastTerm                 uint64
+	recoveryAge, commandAge  time.Duration
+	isRunning, isEstablished bool
+}
+
+// prevailsOver reports whether other is a rival that has stopped, and either did so before
+// the recovery of h, in which the operator accepted its loss, or returns long after the start of h.
+func (h *historySummary) prevailsOver(other *historySummary) bool {
+	return h.hasRecoveryBeyond(other) && other.hasRecoveryBeyond(h) && !other.isRunning &&
+		(h.isEstablished || other.commandAge > h.recoveryAge)
+}
+
+func (h *historySummary) hasRecoveryBeyond(other *historySummary) bool {
+	return len(h.recoveryEpochs) > 0 && !slices.Contains(other.recoveryEpochs, h.recoveryEpochs[len(h.recoveryEpochs)-1])
+}
+
+func (r *Replica) summarizeHistory(now monotonic.Time) *historySummary {
+	recoveries, wall := &r.state.History.Recoveries, r.getWallTime()
+	commandAge := max(time.Duration(wall-r.forks.getLogEnd().wall), 0)
+	isRunning := r.rivals.ledAt != 0 && now.Sub(r.rivals.ledAt) < runningTimeout
+	return &historySummary{
+		recoveryEpochs: recoveries.Epochs, lastTerm: r.group.GetProgress(now).LastTerm,
+		recoveryAge: max(time.Duration(wall-recoveries.LastAt), commandAge), commandAge: commandAge,
+		isRunning: isRunning, isEstablished: isRunning && now.Sub(r.rivals.openedAt) >= minEstablishedUptime,
+	}
+}
+
+func (r *Replica) trackRivalState(now monotonic.Time) {
+	if leader, _ := r.group.Leader(); leader != "" {
+		r.rivals.ledAt = now
+	}
+	if recoveredAt := r.state.History.Recoveries.LastAt; recoveredAt != r.rivals.storedRecoveryAt {
+		r.rivals.storedRecoveryAt, r.hasNewWork = recoveredAt, true
+		r.group.StoreCommitIndex()
+	}
+}
+
+// announceHistory precedes each consensus message of a recovered history to a node that is not among its voters.
+func (r *Replica) announceHistory(now monotonic.Time, name string) {
+	if len(r.state.History.Recoveries.Epochs) == 0 || slices.Contains(r.QuorumVoters(), name) {
+		return
+	}
+	own, data := r.summarizeHistory(now), []byte{rivalMessage}
+	data = codec.AppendUint(codec.AppendUint(codec.AppendUint(data, own.lastTerm), uint64(own.recoveryAge)), uint64(own.commandAge))
+	data = codec.AppendUint(codec.AppendBool(codec.AppendBool(data, own.isRunning), own.isEstablished), len(own.recoveryEpochs))
+	for _, epoch := range own.recoveryEpochs {
+		data = codec.AppendUint(data, uint64(epoch))
+	}
+	r.config.Host.SendToVoter(name, false, data)
+}
+
+func (r *Replica) handleRivalMessage(now monotonic.Time, from string, reader *codec.Reader) error {
+	other := &historySummary{
+		lastTerm: reader.Uint(), recoveryAge: time.Duration(reader.Bounded(math.MaxInt64)), commandAge: time.Duration(reader.Bounded(math.MaxInt64)),
+		isRunning: reader.Bool(), isEstablished: reader.Bool(),
+	}
+	for range reader.Bounded(maxRecoveryCount) {
+		other.recoveryEpochs = append(other.recoveryEpochs, message.Epoch(reader.Uint()))
+	}
+	if err := reader.Finish(); err != nil {
+		return err
+	}
+	switch own := r.summarizeHistory(now); {
+	case other.prevailsOver(own):
+		r.group.DelayColdStart(now.Add(rivalTimeout))
+	case own.prevailsOver(other) && r.group.WouldYieldTo(other.lastTerm):
+		r.rivals.ignoredNodes[from] = true
+		if r.group.SupersedeTerm(now, other.lastTerm) {
+			r.config.Logger.Error("the survivor of a separate forced recovery has returned; recovering this history again so that it continues", "survivor", from)
+			r.recoveryCaller = ""
+		}
+	}
+	return nil
+}
