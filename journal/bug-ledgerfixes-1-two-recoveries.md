@@ -16,8 +16,27 @@ Generations from the wall clock were rejected: their 15 bits hold only days. So 
 
 **Cost.** A former voter with an uncommitted tail, or with a wall clock that is behind, can close the zones needlessly.
 
-**Open.** A returning survivor still wins if it was recovered more often, and can win if both have restarted. The loss is then left to the [witnesses](../docs/internals/ledger.md#lost-history).
-The end of a fork goes undeclared if a wall clock jumps by more than the fork lasted.
+**Open.** The end of a fork goes undeclared if a wall clock jumps by more than the fork lasted.
 
-**Tests.** `TestSurvivorOfAnEarlierRecoveryDoesNotReplaceTheRunningLedger`, `TestSurvivorOfMoreRecoveriesDoesNotReplaceTheRunningLedger` (an expected failure), `TestTwoRunningRecoveriesCloseTheZonesOnceTheyMeet`,
+**Tests.** `TestSurvivorOfAnEarlierRecoveryDoesNotReplaceTheRunningLedger`, `TestSurvivorOfMoreRecoveriesDoesNotReplaceTheRunningLedger`, `TestTwoRunningRecoveriesCloseTheZonesOnceTheyMeet`,
 `TestClosureOfAForkClosesTheZonesOnceTheForkEnds`, `TestVotersThatWereOffDuringARecoveryCloseNoZone`.
+
+## A survivor of more recoveries
+
+A returning survivor still won if it was recovered more often, or if both had restarted and its roster was newer. Generations and roster versions only count recoveries.
+
+**Fix.** The state lists the epochs of its forced recoveries, under the [revised rules](revised-rules.md). A recovered voter sends that list, and the ages of its last recovery and command,
+before each consensus message to a node that is not its voter. If each side has a recovery that the other lacks, [one prevails](../docs/internals/ledger.md#two-histories). It drops the other's messages, and the other begins no cold start.
+
+Refusing alone does not suffice: relays have adopted the other roster, whose voters exclude the prevailing ones after their next restart. So the prevailing history forces a recovery with all its voters,
+which gives it the higher generation and roster.
+
+**Rejected.** "The running one always wins": after a power cut, an outdated survivor that boots 2 s earlier would replace the current history. Generations from the wall clock: one wrong clock would decide.
+
+**Cost.** One more sync at each recovery, and at each start after one. The site stops for an election, and `recovery` closes every zone, as it did before.
+
+**Open.** A survivor that reaches no gateway in its first 2 s resumes, and so does a history of several voters that return together, at once. Both histories then run, and the one with more recoveries wins.
+The two never meet if one has removed the other's gateways.
+
+**Tests.** `TestHistoryWhoseLossWasAcceptedNeverReturns` (7 of its 18 cases fail without the fix), `TestEarlierSurvivorContinuesOnlyIfItHasRunForAMinute`.
+`TestSurvivorThatStartsCutOffDoesNotReplaceTheRunningLedger` is an expected failure.

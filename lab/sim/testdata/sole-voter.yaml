@@ -1,4 +1,4 @@
-# The only gateway of a fleet loses power. It then waits 2 s for other voters, and 3 s more for witnesses of a lost history.
+# The only gateway of a fleet loses power. It then waits 2 s for other voters, and 1.5 s more for witnesses of a lost history.
 seed: 1
 duration: 10s
 drain: 10s
