@@ -1,12 +1,9 @@
 package systemtest
 
 import (
-	"errors"
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/lab/scenario"
@@ -44,16 +41,13 @@ func measureDelayOfLeaderFault(t *testing.T, startFault func(f *testFleet, leade
 	return f.runTraffic(stream, 15*time.Second) - baseline
 }
 
-// At much lower rates the leader is replaced in time.
 func TestThrottledLeaderWithoutAQueueAddsAtMostTwoSeconds(t *testing.T) {
 	t.Parallel()
-	var symptom error
 	for _, bytesPerSecond := range []int{150_000, 175_000, 200_000, 225_000} {
 		if delay := measureDelayOfLeaderFault(t, func(f *testFleet, leader string) { f.policeNode(leader, bytesPerSecond) }); delay > isolationLimit {
-			symptom = errors.Join(symptom, fmt.Errorf("a limit of %d bytes/s added %v", bytesPerSecond, delay))
+			t.Errorf("a limit of %d bytes/s added %v", bytesPerSecond, delay)
 		}
 	}
-	knownbug.ExpectFailure(t, "relays3-6", symptom)
 }
 
 func TestThrottledLeaderWithAQueueAddsAtMostTwoSecondsForAnotherSite(t *testing.T) {

@@ -54,7 +54,10 @@ type Router struct {
 	// confirmedAt has, by site, the last time at which a neighbor has stated that the leader had a quorum.
 	confirmedAt map[string]monotonic.Time
 
-	marks markTable
+	marks     markTable
+	lossTimer monotonic.PeriodicTimer
+	// packets has those of all links, as of the last interval of detectLocalLoss.
+	packets packetCounts
 
 	routes      map[string]*route
 	routeList   []*route
@@ -84,6 +87,8 @@ type peer struct {
 	terms map[string]uint64
 	// served has the cancel function of each call that the peer waits for.
 	served map[uint64]func()
+	// packets is as of the last interval of detectLocalLoss.
+	packets packetCounts
 }
 
 // New opens the ledgers in which this node votes.
@@ -248,7 +253,11 @@ func (r *Router) Tick(now monotonic.Time) {
 		}
 		r.needsRoutes = true
 	}
+	isLosingPackets := r.detectLocalLoss(now)
 	for _, hosted := range r.hosted {
+		if isLosingPackets {
+			hosted.replica.HandleCongestion(now)
+		}
 		hosted.syncVotersAndRosters(now)
 		hosted.holdings.updateHoldings()
 		hosted.releasePins(now)

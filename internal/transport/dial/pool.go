@@ -52,6 +52,12 @@ func (p *Pool) LocalLag() *health.LocalLag { return p.endpoint.LocalLag() }
 // LocalCongestion returns the estimate of the queue on this node's own network link.
 func (p *Pool) LocalCongestion() *health.LocalCongestion { return p.endpoint.LocalCongestion() }
 
+// CountPackets returns how many packets all links have sent, and how many of those were declared lost.
+func (p *Pool) CountPackets() (sentCount, lostCount uint32) {
+	counters := p.endpoint.Counters()
+	return uint32(counters.SentDatagrams), uint32(counters.LostPackets)
+}
+
 // GetSaturationTime is link.Endpoint.GetSaturationTime.
 func (p *Pool) GetSaturationTime(now monotonic.Time) time.Duration {
 	return p.endpoint.GetSaturationTime(now)
