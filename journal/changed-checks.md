@@ -271,3 +271,12 @@ The author of the last change saw the test fail once on a busy machine, and in 6
 - `TestStreamSurvivesARoundTripAboveTheFailoverDelay`, `TestBusyGatewayKeepsItsStreamsUnlessAnotherAnswersFirst`: the first mock gateway answers `/healthz`, which the client [now requests](bug-clients-10-failover-behind-proxy.md), and does not count it as a stream.
 - `TestDashboardFollowsAPausedRobotAndAPausedGateway` clicks the first message through the DOM. One run selected the second row, probably because the page moved between the measurement and the click. The HTTPS test still uses the pointer.
 - `TestWindowThatIgnoresOthersRaisesItsBaseWhileItStillShrinks` used the options of a [replaced mechanism](bug-relays3-4-longer-route.md). `TestWindowRaisesItsBaseWhileItStillShrinks` has the same round trips and duration. It expects them within the target of the base, from which a probe subtracts jitter.
+
+
+[The robots are now a quorum between two histories](bug-k8-forced-recovery-forks.md#the-robots-as-a-quorum). These tests keep their assertions, limits and seeds:
+
+| Check | Change |
+|---|---|
+| `TestLedgerTimeIgnoresWallClocksAcrossALeaderChange`, `TestGatewayIsReplaced`, `TestStopGuaranteeCountsFromTheCommit` | Their cluster has no relay, so every robot was silent. One is now reported as connected. |
+| `TestLostHistoryClosesEveryZone`, `TestZoneThatIsDeclaredDuringARecoveryIsClosed`, `recoverAndRelease` in `systemtest` | Absent robots are declared immobilized before `recovery` is released |
+| `TestLostHistoryKeepsTheWaitOfAShortenedGuarantee` | Under `recovery`, the silent robot now blocks for good. The test releases that holder, and measures the same wait for a door's closure. |
