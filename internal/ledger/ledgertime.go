@@ -83,6 +83,9 @@ func (s *memberRegistry) lapseDeadlines() {
 		if s.hasRevisedRules() {
 			lapsed.Source = member.Report.Source // keepPositionsLapsed needs it.
 		}
+		if lapsed.Source != "" {
+			lapsed.NamedAt, lapsed.ContestedAt = s.Stamp.Upper, s.Stamp.Upper
+		}
 		member.Immobilization, member.Report = nil, lapsed
 	}
 	s.clearanceVersion++

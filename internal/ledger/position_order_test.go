@@ -89,3 +89,104 @@ func TestReportThatMayBeNewerShortensTheTTL(t *testing.T) {
 		}
 	}
 }
+
+func TestFormerSourceDoesNotRenewAPositionThatAnotherHasReported(t *testing.T) {
+	for _, reportCount := range []int{1, 3} {
+		for _, zone := range []string{"z1", "empty"} {
+			f, query := newUpgradedFixture(t)
+			f.mustSubmit(newReport("feed", map[string][]string{"s00-robot-1": {"z1"}}))
+			for second := range reportCount + int(DefaultPositionTTL/time.Second) {
+				report := newReport("other", map[string][]string{"s00-robot-1": {zone}})
+				report.IssuedAt = f.readTime()
+				f.elapsed += time.Second
+				report.ArrivedAt = f.readTime()
+				f.mustSubmit(newReport("feed", nil))
+				if second < reportCount {
+					f.mustSubmit(report)
+				}
+			}
+			f.expectClearance(query, "positions_stale robot-1:positions_stale")
+		}
+	}
+}
+
+func TestDistantSourceRenewsAPositionOnceItsReportIsCertainlyTheLast(t *testing.T) {
+	const uncertainty = 1500 * time.Millisecond
+	f, query := newUpgradedFixture(t)
+	for second := range 2 * DefaultPositionTTL / time.Second {
+		f.elapsed += time.Second
+		report := newReport("other", nil)
+		if second < 2 {
+			report = newReport("other", getInitialPositions())
+		}
+		report.IssuedAt, report.ArrivalSpan = f.readTime().Add(-uncertainty), uncertainty
+		f.mustSubmit(report)
+	}
+	f.expectClearance(query, "clear")
+}
+
+func TestOnlyASourceSequenceOrdersReportsWithTheSameAsOf(t *testing.T) {
+	for isSequenced, expected := range map[bool]string{false: "positions_stale robot-1:positions_stale", true: "clear"} {
+		f, query := newUpgradedFixture(t)
+		asOf := f.readTime()
+		for i, zone := range []string{"z0", "z1"} {
+			f.elapsed += time.Second
+			batch := &SetPositions{Positions: map[string][]string{"s00-robot-1": {zone}}}
+			if isSequenced {
+				batch.SourceSequence = new(uint64(i + 1))
+			}
+			f.mustSubmit(&Request{Caller: "feed", IssuedAt: asOf, ArrivedAt: f.readTime(), Operation: batch})
+		}
+		f.mustSubmit(newReport("feed", nil))
+		f.expectClearance(query, expected)
+	}
+}
+
+func TestBatchesWithTheSameAsOfMoveDifferentRobots(t *testing.T) {
+	f, query := newUpgradedFixture(t)
+	asOf := f.readTime()
+	for _, name := range []string{"s00-robot-0", "s00-robot-1"} {
+		f.elapsed += time.Second
+		report := newReport("feed", map[string][]string{name: {"empty"}})
+		report.IssuedAt, report.ArrivedAt = asOf, f.readTime()
+		f.mustSubmit(report)
+	}
+	f.expectClearance(query, "clear")
+}
+
+func TestReportFromBeforeAColdStartDoesNotReplaceANewerOne(t *testing.T) {
+	f, query := newUpgradedFixture(t)
+	f.mustSubmit(&Request{Caller: "admin", Operation: &SetPositions{TTL: new(time.Duration(0))}})
+	delayed := newReport("feed", map[string][]string{"s00-robot-1": {"z1"}})
+	delayed.IssuedAt = f.readTime()
+	f.elapsed += time.Second
+	f.mustSubmit(newReport("feed", map[string][]string{"s00-robot-1": {"z0"}}))
+	f.lapseDeadlines()
+	f.mustSubmit(delayed)
+	f.expectClearance(query, "positions_stale robot-1:positions_stale")
+}
+
+func TestDelayedBatchDoesNotRaiseTheTTLOfItsSource(t *testing.T) {
+	f, query := newUpgradedFixture(t)
+	delayed := &Request{Caller: "feed", IssuedAt: f.readTime(), Operation: &SetPositions{TTL: new(time.Hour)}}
+	f.elapsed += time.Second
+	f.mustSubmit(&Request{Caller: "feed", Operation: &SetPositions{TTL: new(2 * time.Second)}})
+	f.mustSubmit(delayed)
+	f.mustSubmit(newReport("feed", nil))
+	f.expectClearance(query, "clear")
+	f.elapsed += 2 * time.Second
+	f.expectClearance(query, allLapsed)
+}
+
+func TestDistantSourceRestoresItsPositionsAfterAColdStart(t *testing.T) {
+	const uncertainty = 1500 * time.Millisecond
+	f, query := newUpgradedFixture(t)
+	f.lapseDeadlines()
+	for range 2 {
+		f.elapsed += time.Second
+		report := newReport("feed", getInitialPositions())
+		report.IssuedAt, report.ArrivalSpan = f.readTime().Add(-uncertainty), uncertainty
+		f.mustSubmit(report)
+	}
+	f.expectClearance(query, "clear")
+}

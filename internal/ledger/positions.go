@@ -18,32 +18,59 @@ type positionReport struct {
 	Source   string    `cbor:"1,keyasint,omitempty"`
 	IssuedAt upperTime `cbor:"2,keyasint,omitempty"`
 	Deadline upperTime `cbor:"3,keyasint,omitempty"`
-	// ArrivalDelay runs from IssuedAt to the arrival at a gateway. It orders reports with the same IssuedAt, which a feed repeats until it gets a response.
+	// ArrivalDelay runs from IssuedAt to the arrival at a gateway. It reveals a delayed report among those with the same IssuedAt, which a feed repeats until it gets a response.
 	ArrivalDelay upperTime `cbor:"4,keyasint,omitempty"`
+	// NamedAt, unless zero, is the latest arrival of a report that named the member. A renewal does not change it.
+	NamedAt upperTime `cbor:"5,keyasint,omitempty"`
+	// ContestedAt, unless zero, is the latest arrival of a request that may be newer, of another source or before a cold start.
+	// No renewal applies until Source names the member after that time.
+	ContestedAt upperTime `cbor:"6,keyasint,omitempty"`
 }
 
 type incomingReport struct {
 	positionReport
 	// arrivalSpan is how much later than ArrivalDelay says the report may have arrived.
 	arrivalSpan upperTime
+	// sourceTTL is the ttl of a heartbeat that follows.
+	sourceTTL upperTime
+	// isSequenced means that the source_sequence exceeds every earlier one of the source.
+	isSequenced bool
+	isRenewal   bool
+}
+
+func (r *incomingReport) getLatestArrival() upperTime {
+	return r.IssuedAt + r.ArrivalDelay + r.arrivalSpan
+}
+
+// mayPrecede reports whether r may be older than a request of source that arrived at arrivedAt, which is zero if there was none.
+// The order of arrival does not tell, because a proxy can delay either.
+func (r *incomingReport) mayPrecede(source string, arrivedAt upperTime) bool {
+	return arrivedAt != 0 && isOvertaken(r.IssuedAt, arrivedAt) && (!r.isSequenced || source != r.Source)
 }
 
 // mergeReport gives stored the source and the deadline of incoming, unless that may be older, and reports whether it did.
 // stored keeps the latest times of all its reports, so that a series of slightly older ones cannot move them back.
 func (s *siteTable) mergeReport(stored *positionReport, incoming incomingReport) (isCurrent bool) {
 	issuedAt := max(stored.IssuedAt, incoming.IssuedAt)
-	arrivedAt := max(stored.IssuedAt+stored.ArrivalDelay, incoming.IssuedAt+incoming.ArrivalDelay+incoming.arrivalSpan)
-	if isCurrent = !incoming.precedes(stored); isCurrent {
+	lastArrival, namedAt := stored.IssuedAt+stored.ArrivalDelay, stored.NamedAt
+	isCurrent = !incoming.precedes(stored) && (incoming.isRenewal || !incoming.mayPrecede(stored.Source, namedAt))
+	switch {
+	case isCurrent:
 		*stored = incoming.positionReport
-	} else if mayBeNewer := incoming.IssuedAt+incoming.ArrivalDelay+incoming.arrivalSpan >= stored.IssuedAt; mayBeNewer && s.hasRevisedRules() {
+	case !s.hasRevisedRules():
+	case incoming.Source != stored.Source:
+		stored.Source, stored.ContestedAt, stored.Deadline = incoming.Source, lastArrival, min(stored.Deadline, incoming.Deadline)
+	case stored.ContestedAt != 0 && incoming.IssuedAt > stored.ContestedAt:
+		stored.ContestedAt, stored.Deadline = 0, min(incoming.Deadline, incoming.IssuedAt+incoming.sourceTTL)
+	case incoming.getLatestArrival() >= stored.IssuedAt:
 		// Whichever of the two is newer was issued after issuedAt, with one of the two ttls.
-		if incoming.Source == stored.Source {
-			stored.Deadline += issuedAt - stored.IssuedAt
-		}
-		stored.Deadline = min(stored.Deadline, issuedAt+(incoming.Deadline-incoming.IssuedAt))
+		stored.Deadline = issuedAt + min(stored.Deadline-stored.IssuedAt, incoming.Deadline-incoming.IssuedAt)
 	}
 	if s.hasRevisedRules() {
-		stored.IssuedAt, stored.ArrivalDelay = issuedAt, arrivedAt-issuedAt
+		stored.IssuedAt, stored.ArrivalDelay, stored.NamedAt = issuedAt, max(lastArrival, incoming.getLatestArrival())-issuedAt, namedAt
+		if !incoming.isRenewal {
+			stored.NamedAt = max(namedAt, incoming.getLatestArrival())
+		}
 	}
 	return isCurrent
 }
@@ -98,7 +125,13 @@ func (s *state) setPositions(request *Request, batch *SetPositions) *Error {
 	report := positionReport{Source: sourceName, IssuedAt: issuedAt, Deadline: issuedAt + upperTime(source.chooseTTL(batch))}
 	report.ArrivalDelay = s.convertTime(cmp.Or(request.ArrivedAt, request.IssuedAt)) - issuedAt
 	incoming := incomingReport{positionReport: report, arrivalSpan: upperTime(request.ArrivalSpan)}
-	sources, evictedSequence, err := s.copySourcesWith(sourceName, source.withBatch(batch, s.Stamp.Upper))
+	incoming.isSequenced = batch.SourceSequence != nil && *batch.SourceSequence > source.Sequence
+	updated := source.withBatch(batch, s.Stamp.Upper)
+	if batch.TTL != nil && s.hasRevisedRules() {
+		updated.TTL, updated.TTLStatedAt = source.mergeTTL(*batch.TTL, &incoming), max(source.TTLStatedAt, incoming.getLatestArrival())
+	}
+	incoming.sourceTTL = upperTime(updated.chooseTTL(&SetPositions{}))
+	sources, evictedSequence, err := s.copySourcesWith(sourceName, updated)
 	if err == nil && batch.TTL != nil {
 		err = s.switchLapsing(*batch.TTL, report.Deadline, request.Caller)
 	}
@@ -176,9 +209,10 @@ func (s *memberRegistry) extendPositions(deadline upperTime) {
 
 // renewPositions applies renewal to those positions of members that are of its source, have not lapsed and are not newer.
 func (s *memberRegistry) renewPositions(members memberset.Set, renewal incomingReport) {
+	renewal.isRenewal = true
 	for index := range members.All() {
 		report := &s.members.states[index].Report
-		if report.Source == renewal.Source && s.Stamp.Upper < report.Deadline {
+		if report.Source == renewal.Source && report.ContestedAt == 0 && s.Stamp.Upper < report.Deadline {
 			s.mergeReport(report, renewal)
 		}
 	}
@@ -188,7 +222,7 @@ func (s *memberRegistry) renewPositions(members memberset.Set, renewal incomingR
 func (s *memberRegistry) reportPosition(index memberset.Index, zones []string, report incomingReport, caller string) {
 	member := &s.members.states[index]
 	hasMoved := s.moveMember(index, zones, caller)
-	lastArrival := member.Report.IssuedAt + member.Report.ArrivalDelay
+	lastArrival := max(member.Report.IssuedAt+member.Report.ArrivalDelay, member.Report.NamedAt)
 	switch isCurrent := s.mergeReport(&member.Report, report); {
 	case isCurrent, !hasMoved && member.ContradictedAt != 0 && report.IssuedAt > member.ContradictedAt:
 		member.IsPositionContradicted, member.ContradictedAt = false, 0

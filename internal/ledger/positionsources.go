@@ -16,6 +16,16 @@ type positionSource struct {
 	// TTL is the last ttl that the source has stated, or zero.
 	TTL    time.Duration `cbor:"2,keyasint,omitempty"`
 	UsedAt upperTime     `cbor:"3,keyasint,omitempty"`
+	// TTLStatedAt, unless zero, is the latest arrival of a batch with a ttl.
+	TTLStatedAt upperTime `cbor:"4,keyasint,omitempty"`
+}
+
+// mergeTTL returns the ttl that report states, or the shorter of that and p.TTL if either may be the last.
+func (p positionSource) mergeTTL(stated time.Duration, report *incomingReport) time.Duration {
+	if report.mayPrecede(report.Source, p.TTLStatedAt) {
+		return min(cmp.Or(p.TTL, DefaultPositionTTL), cmp.Or(stated, DefaultPositionTTL))
+	}
+	return stated
 }
 
 // chooseTTL returns the ttl of batch. One without a ttl never gets more than the source has last stated.
