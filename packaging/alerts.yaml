@@ -77,12 +77,12 @@ groups:
           runbook: docs/operate/operations.md#a-stuck-robot
       - alert: KernwickPositionsUnusable
         expr: >
-          max by (site) ((kernwick_positions_stale == 1 or kernwick_unknown_positions > 0) * on (instance) group_left (site) instance:kernwick_site:info)
+          max by (site) ((kernwick_positions_stale == 1 or kernwick_unknown_positions > 0 or kernwick_removed_robots > 0) * on (instance) group_left (site) instance:kernwick_site:info)
           unless on (site) (kernwick_zone_clear == 1) * on (instance) group_left (site) instance:kernwick_site:info
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: The position feed is stale or a robot has no position, so no zone is clear.
+          summary: The position feed is stale, or a robot has no position or is removed but on site, so no zone is clear.
           runbook: docs/operate/operations.md#a-stuck-robot
       - alert: KernwickDevicesDisconnected
         expr: max by (site) ((kernwick_connected_members / kernwick_members < 0.8) * on (instance) group_left (site) instance:kernwick_site:info)

@@ -103,7 +103,7 @@ func (o *issuerOptions) loadLimits(rosters []*roster.Roster) (ledger.Limits, err
 	}
 	for _, site := range rosters {
 		for _, member := range site.Members {
-			if member.Role != identity.Gateway {
+			if member.Role != identity.Gateway || member.Removed {
 				continue
 			}
 			if node, err := config.Load(fleet.GetConfigPath(o.fleetDirectory, member.Name)); err == nil {
@@ -111,7 +111,7 @@ func (o *issuerOptions) loadLimits(rosters []*roster.Roster) (ledger.Limits, err
 			}
 		}
 	}
-	return ledger.Limits{}, fmt.Errorf("--dir %s has no gateway's configuration to take the limits from: name one with --limits-from", o.fleetDirectory)
+	return ledger.Limits{}, fmt.Errorf("--dir %s has no current gateway's configuration to take the limits from: name one with --limits-from", o.fleetDirectory)
 }
 
 func (c *connection) fetchRosters() ([]*roster.Roster, error) {
@@ -141,8 +141,23 @@ func (c *connection) fetchRostersWith(members ...fleet.Member) ([]*roster.Roster
 	return nil, fmt.Errorf("the new roster of site %s did not reach the gateway within %s", members[missingIndex].Site, c.timeout)
 }
 
+// discardInterruptedNode deletes the credentials of an enrollment that has left its pending key, unless they hold another key.
+func discardInterruptedNode(directory string) error {
+	path := filepath.Join(directory, config.CredentialsFileName)
+	pendingData, _ := os.ReadFile(filepath.Join(directory, pendingKeyFileName))
+	pendingKey, isPending := config.DecodePrivateKey(pendingData)
+	data, err := os.ReadFile(path)
+	if key, hasKey := config.DecodePrivateKey(data); isPending && err == nil && (!hasKey || key == pendingKey) {
+		return os.Remove(path)
+	}
+	return nil
+}
+
 // prepareNodeDirectory creates directory, unless it already holds a node.
 func prepareNodeDirectory(directory string) error {
+	if err := discardInterruptedNode(directory); err != nil {
+		return err
+	}
 	if _, err := os.Lstat(filepath.Join(directory, config.CredentialsFileName)); !errors.Is(err, os.ErrNotExist) {
 		return cmp.Or(err, fmt.Errorf("%s already holds a node, which is never overwritten: remove it or choose another directory", directory))
 	}

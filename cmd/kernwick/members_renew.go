@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -79,6 +80,9 @@ func (o *renewOptions) selectMembers(rosters []*roster.Roster, names []string) (
 	var selected []memberReference
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
 		site, index := roster.FindMember(name, rosters)
+		if siteName, memberName, _ := strings.Cut(name, "/"); memberName != "" && roster.FindSite(siteName, rosters) != nil {
+			site, index = roster.FindMember(memberName, []*roster.Roster{roster.FindSite(siteName, rosters)})
+		}
 		if site == nil {
 			return nil, fmt.Errorf("%q is not a member of the fleet, or is removed", name)
 		}

@@ -16,9 +16,13 @@ func listRobotAdvice(site *client.Site) (lines []string) {
 	addLine(site.PositionsStale || site.LapsedPositions > 0,
 		fmt.Sprintf("positions are stale (%d lapsed), which blocks every zone. Check the position feed", site.LapsedPositions))
 	addLine(site.UnknownPositions > 0, fmt.Sprintf("%d robots have no position, which blocks every zone", site.UnknownPositions))
+	addLine(site.RemovedRobots > 0, fmt.Sprintf("%d removed robots are not declared off site, which blocks every zone", site.RemovedRobots))
 	addLine(site.Immobilized > 0, fmt.Sprintf("%d robots are declared immobilized, so clearance does not wait for them", site.Immobilized))
 	for _, name := range site.DuplicateIdentities {
 		addLine(true, fmt.Sprintf("several devices use the credentials of %s. Stop the copy; if the original is gone, remove the member and enroll it again", name))
+	}
+	if site.UpgradePending {
+		lines = append(lines, site.Name+": no zone is clear until every voter is upgraded and running. See `kernwick gateways`.\n")
 	}
 	return lines
 }

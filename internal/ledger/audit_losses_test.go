@@ -90,3 +90,37 @@ func TestLossBeginsAtTheColdStartThatEndedTheWitnessedEpoch(t *testing.T) {
 	f.stampAndApply(&command{LostEpoch: 1 << 30})
 	expectEqual(t, "start of the loss", expected[1], f.Losses[0].Since)
 }
+
+func TestExportWithoutTheLedgerEndsWithAGapForAnyPeriod(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	c.mustCall(&Request{Operation: newPublish("site=s00")})
+	c.runFor(time.Second)
+	var gaps []audit.Gap
+	merge := audit.Merge{
+		Voters: []string{c.nodes[0].name}, Filter: audit.Filter{Until: 1},
+		Fetch: func(voter string, query audit.Query) (*audit.Page, error) {
+			return c.mustCall(&Request{Operation: &AuditQuery{Voter: voter, Query: query}}).Audit, nil
+		},
+		HandleEvents: func([]audit.Event) error { return nil },
+		HandleGap:    func(gap audit.Gap) error { gaps = append(gaps, gap); return nil },
+	}
+	if err := merge.Run(); err != nil || len(gaps) != 1 || gaps[0].Since == 0 {
+		t.Errorf("the gaps are %+v and the error is %v, expected one gap after the last event", gaps, err)
+	}
+}
+
+func TestLossBeforeTheRevisedRulesHasAPeriod(t *testing.T) {
+	f, _ := newUpgradedFixture(t)
+	f.Revision, f.History.LossEpoch = 0, f.Epoch
+	f.stampAndApply(&command{Revision: rulesRevised})
+	expectEqual(t, "losses", []audit.Loss{{Until: audit.ConvertTime(f.Stamp.Wall.toTime()), Epoch: f.Epoch}}, f.Losses)
+}
+
+func TestWithdrawnEnrollmentKeepsItsNameInTheAuditLog(t *testing.T) {
+	f, _ := newUpgradedFixture(t)
+	f.members.states[robot0].Incarnation = 0
+	event := f.submitRequest(&Request{Operation: &Remove{Name: "s00-robot-0", IsWithdrawal: true}}).event
+	if event == nil || event.Members.Len() != 1 || event.Detail != "enrollment of s00-robot-0 withdrawn" {
+		t.Errorf("the event is %+v, expected the member's index and name", event)
+	}
+}

@@ -215,6 +215,14 @@ func formatLabelChange(change *SetLabels) string {
 	return strings.Join(fields, " ")
 }
 
+// listLosses returns the periods of lost history. Before the revised rules no period is recorded, so any earlier time may be in one.
+func (s *siteTable) listLosses() []audit.Loss {
+	if len(s.Losses) == 0 && s.History.LossEpoch != 0 {
+		return []audit.Loss{{Until: audit.ConvertTime(s.Stamp.Wall.toTime()), Epoch: s.History.LossEpoch}}
+	}
+	return s.Losses
+}
+
 // recordLoss accompanies a KindHistoryLost. Only the first one after a resumption adds a period.
 func (s *siteTable) recordLoss() {
 	s.observer.handleFeedChange(s.siteName) // findFeedRoster now describes the own site too.

@@ -61,6 +61,11 @@ func (r *Remove) apply(s *state, c *command) result {
 	if r.IsOffSite {
 		event.Detail = "off site"
 	}
+	if index, found := s.own.index.FindLatest(r.Name); found && r.IsWithdrawal && s.hasRevisedRules() {
+		// A withdrawal erases the name from the roster, so only the event can keep it.
+		event.Members, event.Detail = memberset.Of(index), "enrollment of "+r.Name+" withdrawn"
+		return s.recordChange(c, s.removeMember(r), event)
+	}
 	return s.recordMemberChange(c, s.removeMember(r), r.Name, event)
 }
 

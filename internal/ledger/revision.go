@@ -45,6 +45,7 @@ func (s *state) migrateToRevisedRules() {
 	s.weakenGuarantees()
 	s.recordLatestRefusals()
 	s.endUncheckedImmobilizations()
+	s.Losses = s.listLosses()
 	s.zones.urgent = nil
 	s.clearanceVersion++
 }

@@ -103,10 +103,14 @@ func TestStoredSnapshotKeepsSettingsSourcesAndDuplicates(t *testing.T) {
 	restored := decoded.finishRestore()
 	expectEqual(t, "settings", expected.getSettings(), restored.getSettings())
 	expectEqual(t, "timeline", expected.Timeline, restored.Timeline)
+	for name, source := range expected.PositionSources {
+		source.TTLStatedAt = 0 // The snapshot predates this field.
+		expected.PositionSources[name] = source
+	}
 	expectEqual(t, "sources", expected.PositionSources, restored.PositionSources)
 	for _, robot := range allRobots {
 		member := &expected.members.states[robot]
-		member.ActiveAt, member.MinCallTime, member.ChangedAt = 0, 0, 0 // The snapshot predates these fields.
+		member.ActiveAt, member.MinCallTime, member.ChangedAt, member.Report.NamedAt = 0, 0, 0, 0 // The snapshot predates these fields.
 		expectEqual(t, fmt.Sprint("member ", robot), expected.members.states[robot], restored.members.states[robot])
 	}
 }

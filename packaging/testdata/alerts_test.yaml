@@ -28,6 +28,17 @@ tests:
           - {labels: '{alertname="KernwickZoneNotClear", severity="critical", site="a", zone="dock"}', value: 1}
           - {labels: '{alertname="KernwickSafetyMessagePending", severity="warning", site="b"}', value: 1}
 
+  - name: a removed robot that is not off site is critical
+    interval: 15s
+    input_series:
+      - {series: 'up{job="kernwick", instance="a1"}', values: 1x20}
+      - {series: 'kernwick_info{job="kernwick", instance="a1", site="a"}', values: 1x20}
+      - {series: 'kernwick_removed_robots{instance="a1"}', values: 1x20}
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 2m
+        exp_samples: [{labels: '{alertname="KernwickPositionsUnusable", site="a"}', value: 1}]
+
   - name: a site stays critical after its last gateway has stopped
     interval: 1m
     input_series:

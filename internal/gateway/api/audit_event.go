@@ -55,7 +55,7 @@ func convertGap(site string, gap *audit.Gap) *client.AuditEvent {
 	case gap.IsLost:
 		detail, state = "the ledger has lost history, so events may be missing", client.AuditHistoryLost
 	case gap.IsEndUnknown:
-		detail = "the ledger has no quorum or is unreachable, so its latest events may be missing"
+		detail = "the ledger has no quorum or is unreachable, so its latest events, and any that it has lost, may be missing"
 	case gap.IsTruncated:
 		detail = "older events are missing: max_audit_size has deleted some before the end of audit_retention"
 	case gap.Since == 0 && gap.Until != 0:

@@ -144,9 +144,10 @@ func (i *Issuer) writeNodeFiles(directory string, members []Member) error {
 }
 
 // WriteNode durably writes the files of member to nodeDirectory, which must not hold a node yet.
-func (i *Issuer) WriteNode(nodeDirectory string, member *Member) error {
+func (i *Issuer) WriteNode(nodeDirectory string, member *Member) (err error) {
+	defer prepareRollback(nodeDirectory, &err)()
 	node := i.Configure(member)
-	err := store.CreateDirectory(nodeDirectory, 0o700)
+	err = store.CreateDirectory(nodeDirectory, 0o700)
 	if err == nil {
 		err = i.writeOwnFiles(nodeDirectory, member, node)
 	}
@@ -159,10 +160,24 @@ func (i *Issuer) WriteNode(nodeDirectory string, member *Member) error {
 	return syncFiles(nodeDirectory)
 }
 
+// prepareRollback returns a function that deletes the credentials in nodeDirectory if *writeErr is set, unless they exist already.
+// Those of an incomplete node would block the repetition of its command.
+func prepareRollback(nodeDirectory string, writeErr *error) func() {
+	path := filepath.Join(nodeDirectory, config.CredentialsFileName)
+	_, err := os.Lstat(path)
+	return func() {
+		if *writeErr != nil && errors.Is(err, fs.ErrNotExist) && !errors.Is(*writeErr, errNodeExists) {
+			_ = os.Remove(path)
+		}
+	}
+}
+
+var errNodeExists = errors.New("already holds a node, which is never overwritten")
+
 // writeOwnFiles writes everything but the rosters file.
 func (i *Issuer) writeOwnFiles(nodeDirectory string, member *Member, node *config.Node) error {
 	if err := config.Write(nodeDirectory, node); errors.Is(err, fs.ErrExist) {
-		return fmt.Errorf("%s already holds a node, which is never overwritten", nodeDirectory)
+		return fmt.Errorf("%s %w", nodeDirectory, errNodeExists)
 	} else if err != nil || node.API.TLSKey == "" {
 		return err
 	}

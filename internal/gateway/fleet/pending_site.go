@@ -21,7 +21,10 @@ func GetPendingSitePath(directory, site string) string {
 }
 
 // WritePendingSite durably writes the directories of members, and then genesis.
-func (i *Issuer) WritePendingSite(directory string, genesis *roster.Roster, members []Member) error {
+func (i *Issuer) WritePendingSite(directory string, genesis *roster.Roster, members []Member) (err error) {
+	for index := range members {
+		defer prepareRollback(GetNodeDirectory(directory, members[index].Name), &err)()
+	}
 	if err := i.WriteNodes(directory, members); err != nil {
 		return err
 	}

@@ -111,8 +111,8 @@ func (m *Merge) reportGap(until Time) error {
 	if until == 0 {
 		until, gap.IsEndUnknown = math.MaxInt64, m.Head == nil
 	}
-	// A change of leader may step the clock back within the gap.
-	if !m.Filter.overlapsInterval(min(gap.Since, until), max(gap.Since, until)) {
+	// A change of leader may step the clock back within the gap. Without the ledger's answer, Losses is unknown too.
+	if !gap.IsEndUnknown && !m.Filter.overlapsInterval(min(gap.Since, until), max(gap.Since, until)) {
 		return nil
 	}
 	return m.HandleGap(gap)
