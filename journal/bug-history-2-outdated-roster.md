@@ -38,18 +38,26 @@ Model testers of recorded histories and of upgrades found them on real processes
 ## Cost
 
 - A publish that can match in other sites makes one call to each, and waits for the slowest, or 150 ms and two round trips.
-- It is not `complete` while such a site is silent, whatever its threshold.
+- It is not `complete` while such a site is silent, unless its threshold is a count.
 - A member that is not required, and matches only in a silent site's newer roster, does not get the message. The status names that site. The sender's site receives the same packets with and
   without that change, so including the member would mean that no device of a silent site gets any message, not even through fallback gateways.
 - Such an answer ends the verification, so the message fails if it still needs that of another site.
 - If a selector with `zone` leaves one site unresolved, every silent site that `to` can match is unresolved too.
 
-## Open
+## It then waited for too many sites
 
 A model tester of these fixes kept one site down, while the site of a named robot was silent for 0.4 s. The message failed, although that site's late answer showed that no transfer had happened.
-So did a message that names a member of the stopped site, but excludes that site with `site!=`.
-A message does not store which answers would release the other sites. The fix stays, since a false `complete` is worse. `TestLateAnswerOfANamedMembersSiteEndsTheWaitForOtherSites` is an expected failure.
+A benchmark then hung on `threshold=12` with 12 receipts, because other sites were down.
+
+| Case | Fix |
+|---|---|
+| Names with a zone, a label or `site!=` | An answer lists the named members that its site has, matching or not. A message stores which of them each answer must have, and which sites it awaits only for a transfer. The last such answer releases those. |
+| A count | Further members cannot raise it, so the receipts decide. With labels in a selector, those of an unverified site do not count. A name, site or class never changes. |
+| Found meanwhile: `to` names a member of silent site c, and `require` is `site!=c` | It was `complete`, although c could have transferred the member to a required site. It now waits for c. |
+
+Two waits cannot end. A silent site may have labeled any number of members, so no number of receipts proves a percentage.
+And one that `site!=` excludes may have added a site and transferred its named member there. The other sites receive the same packets with and without those changes.
 
 ## Tests
 
-`internal/ledger/verification_test.go` and `archive_verification_test.go`. The checker accepts an unverified site only during an outage or a partition, and for 5 s after one or after the publish.
+`internal/ledger/verification_test.go`, `named_members_test.go` and `archive_verification_test.go`. The checker accepts an unverified site only during an outage or a partition, and for 5 s after one or after the publish.

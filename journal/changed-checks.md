@@ -280,3 +280,6 @@ The author of the last change saw the test fail once on a busy machine, and in 6
 | `TestLedgerTimeIgnoresWallClocksAcrossALeaderChange`, `TestGatewayIsReplaced`, `TestStopGuaranteeCountsFromTheCommit` | Their cluster has no relay, so every robot was silent. One is now reported as connected. |
 | `TestLostHistoryClosesEveryZone`, `TestZoneThatIsDeclaredDuringARecoveryIsClosed`, `recoverAndRelease` in `systemtest` | Absent robots are declared immobilized before `recovery` is released |
 | `TestLostHistoryKeepsTheWaitOfAShortenedGuarantee` | Under `recovery`, the silent robot now blocks for good. The test releases that holder, and measures the same wait for a door's closure. |
+- The lab's checker and the promise check expected `pending` for every message with an unverified site. For a threshold that is a count, they now require `complete` exactly when the receipts reach it, as [P2 now states](bug-history-2-outdated-roster.md).
+- For the same rule, `TestOutcomeWithAnUnresolvedSite` expects `complete` for a count of 1 with two local receipts, and has its former expectation for a count of 3. `TestNamedMemberThatMayHaveLostItsLabelMeetsNoPartialThreshold` expects its failure at the expiry, since a local robot can meet the count until then.
+- `TestReceiptOfAFormerMatchCannotMeetAPartialThreshold` has a label in its selector, since no member can cease to match a site and a class. Its expectations are unchanged.

@@ -74,7 +74,8 @@ func (s *messageStore) verifyArchivedTargets(frozen *freeze, target *site) {
 
 // verifyArchived is verifyTargets for an archived message.
 func (s *messageStore) verifyArchived(origin *sender, m *archivedMessage, target *site, answer SiteTargets) {
-	current := m.resolution
+	current, _ := m.resolution.withNamedMembersOf(target, answer)
+	m.setResolution(current)
 	slot := current.unresolved[current.searchSite(target)].slot
 	frozen := s.omitReplaced(target, m.destinations[slot].rosterVersion, m.destinations[slot].Required)
 	updated := current.withoutSite(target)

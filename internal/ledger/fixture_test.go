@@ -276,7 +276,7 @@ func serializeView(t testingT, view *snapshotView) []byte {
 
 func expectEqual[T any](t testingT, what string, expected, actual T) {
 	t.Helper()
-	options := cmp.Options{cmpopts.EquateEmpty(), cmpopts.EquateComparable(netip.AddrPort{}, Counts{}, Threshold{}, Time{}), cmp.AllowUnexported(feed.Description{}, Clearance{}, SiteTargets{})}
+	options := cmp.Options{cmpopts.EquateEmpty(), cmpopts.EquateComparable(netip.AddrPort{}, Counts{}, Threshold{}, Time{}), cmp.AllowUnexported(feed.Description{}, Clearance{}, SiteTargets{}, transferCheck{})}
 	if difference := cmp.Diff(expected, actual, options); difference != "" {
 		t.Fatalf("%s (-expected +actual):\n%s", what, difference)
 	}

@@ -18,6 +18,9 @@ func (e *entry) countRequired() (required Counts, thresholdCount int) {
 func (e *entry) getOutcome(level Level) Outcome {
 	required, thresholdCount := e.countRequired()
 	if r := e.progress.getResolution(); r != nil {
+		if verified, isSufficient := e.countVerifiedRequired(); isSufficient {
+			return computeOutcome(verified, thresholdCount, level)
+		}
 		// Further required targets can make up for a refusal, unless all must confirm.
 		if e.findSelectionFailure(required.Total) != "" || required.Refused > 0 && r.threshold.requiresAll() {
 			return OutcomeFailed
@@ -27,6 +30,28 @@ func (e *entry) getOutcome(level Level) Outcome {
 		}
 	}
 	return computeOutcome(required, thresholdCount, level)
+}
+
+// hasCountThreshold reports whether the message needs a number of receipts that no further required target can change.
+func (r *resolution) hasCountThreshold() bool {
+	return r != nil && r.hasRevisedRules && r.threshold.Count > 0
+}
+
+// countVerifiedRequired returns the states of the required targets that are known to match. isSufficient
+// means that a site has not answered, and that these targets alone can meet a threshold that is a count.
+func (e *entry) countVerifiedRequired() (verified Counts, isSufficient bool) {
+	r := e.progress.getResolution()
+	if !r.hasCountThreshold() || !r.canRequire() {
+		return verified, false
+	}
+	verified, thresholdCount := e.countRequired()
+	for _, u := range r.unresolved {
+		if u.canRequire && r.mayHaveExcess {
+			d := e.getView().getDelivery(u.slot)
+			verified.addCounts(d.receipts.countStates(d.record.Required), -1)
+		}
+	}
+	return verified, verified.Total-verified.Refused >= thresholdCount
 }
 
 func computeOutcome(required Counts, thresholdCount int, level Level) Outcome {
@@ -47,8 +72,8 @@ func computeOutcome(required Counts, thresholdCount int, level Level) Outcome {
 // findSelectionFailure returns why the selectors of e, which were evaluated after its acceptance, make it fail, or "".
 func (e *entry) findSelectionFailure(requiredCount int) FailureCause {
 	r := e.progress.getResolution()
-	switch {
-	case r.isOpen() && e.isSelectionIncomplete():
+	switch _, isSufficient := e.countVerifiedRequired(); {
+	case isSufficient || r.isOpen() && e.isSelectionIncomplete():
 		return ""
 	case e.isSelectionIncomplete():
 		return cmp.Or(r.endCause, FailureNoTargets)

@@ -157,7 +157,7 @@ func (s *messageStore) acceptMessage(request *Publish, targets []SiteTargets, ke
 		}
 		record := builder.addDelivery(delivery{site: target, rosterVersion: inSite.RosterVersion}, inSite.getAudience())
 		if inSite.awaitsAnswer() {
-			unresolved = append(unresolved, unresolvedSite{site: target, slot: slot, canRequire: inSite.canRequire})
+			unresolved = append(unresolved, unresolvedSite{site: target, slot: slot, canRequire: inSite.canRequire, transfer: inSite.transfer})
 		}
 		if !inSite.Targets.IsEmpty() && !mustWait(inSite) {
 			s.appendRecord(target, record)

@@ -22,6 +22,10 @@ type resolution struct {
 	isVerification bool
 	// siteCount is the number of sites that were known on acceptance, or 0 if no further site can have a required target.
 	siteCount int
+	// hasRevisedRules is as of the acceptance.
+	hasRevisedRules bool
+	// mayHaveExcess means that a target in an unverified site may have lost a label that the selectors need.
+	mayHaveExcess bool
 }
 
 // newResolution requires a request whose selectors are valid.
@@ -29,7 +33,8 @@ func (s *siteTable) newResolution(request *Publish, unresolved []unresolvedSite,
 	selectors, _ := s.parseSelection(request.To, request.Require)
 	created := &resolution{
 		selectors: Resolve{To: request.To, Require: request.Require}, threshold: request.Threshold,
-		allowEmptyRequire: request.AllowEmptyRequire, unresolved: unresolved, isVerification: isVerification,
+		allowEmptyRequire: request.AllowEmptyRequire, unresolved: unresolved, isVerification: isVerification, hasRevisedRules: s.hasRevisedRules(),
+		mayHaveExcess: isVerification && selectors.usesLabels(),
 	}
 	if remote := s.newRemoteSelection(selectors, request.Resolved); s.hasRevisedRules() && remote.mayRequireInNewSite() {
 		created.siteCount = len(s.sites)
@@ -45,10 +50,14 @@ type unresolvedSite struct {
 	canRequire bool
 	// isOutdated means that the site has answered with a further optional target. It stays unverified, and is not asked again.
 	isOutdated bool
+	transfer   transferCheck
 }
 
 // outdatedSiteState encodes isOutdated in a snapshot, in the byte that otherwise has canRequire as 0 or 1.
 const outdatedSiteState = 2
+
+// transferCheckFlag is set in that byte if a transferCheck follows.
+const transferCheckFlag = 4
 
 // freeze is the answer of one site to a Resolve that was issued after the messages with Numbers were accepted.
 type freeze struct {
@@ -144,11 +153,13 @@ func (s *messageStore) applyFreeze(frozen *freeze) {
 }
 
 func (s *messageStore) freezeTargets(e *entry, target *site, answer SiteTargets) {
+	if e.progress.getResolution().searchSite(target) < 0 || s.isAnswerOutdated(answer) {
+		return
+	}
+	s.releaseUnrelatedSites(e, target, answer)
 	current := e.progress.getResolution()
 	index := current.searchSite(target)
 	switch {
-	case index < 0 || s.isAnswerOutdated(answer):
-		return
 	case current.revealsSite(answer):
 		s.endResolution(e, FailureRosterOutdated)
 		return
@@ -178,6 +189,21 @@ func (s *messageStore) freezeTargets(e *entry, target *site, answer SiteTargets)
 	s.recordCompletion(e)
 	s.clearanceVersion++
 	s.observer.handleMessageChange(e)
+}
+
+// releaseUnrelatedSites ends the wait of e for the sites that the answer of home shows to have no further target.
+func (s *messageStore) releaseUnrelatedSites(e *entry, home *site, answer SiteTargets) {
+	updated, released := e.progress.getResolution().withNamedMembersOf(home, answer)
+	s.editProgress(e).otherSites.resolution = updated
+	for _, other := range released {
+		if updated.isVerification {
+			s.unverified.removeEntry(e, other)
+			continue
+		}
+		s.recordResolution(e, other, audit.StateFrozen)
+		s.backlogs.removeEntry(e, other)
+		s.drainBacklog(e.header.Sender, other)
+	}
 }
 
 // endResolution leaves the unresolved sites of e without targets for good, so that later messages no longer wait for it.

@@ -57,7 +57,8 @@ func TestOutcomeWithAnUnresolvedSite(t *testing.T) {
 	}{
 		{Publish{To: "class=robot,zone=z0"}, two, two, "pending 2/2 [s01] ", "pending 4/4 [] ", "failed 2/2 [s01] expired_unresolved"},
 		{Publish{To: "class=robot,zone=z0"}, nil, nil, "pending 2/2 [s01] ", "complete 2/2 [] ", "failed 2/2 [s01] expired_unresolved"},
-		{Publish{To: "class=robot,zone=z0", Threshold: Threshold{Count: 1}}, two, two, "pending 1/2 [s01] ", "complete 1/4 [] ", "failed 1/2 [s01] expired_unresolved"},
+		{Publish{To: "class=robot,zone=z0", Threshold: Threshold{Count: 1}}, two, two, "complete 1/2 [s01] ", "complete 1/4 [] ", "complete 1/2 [s01] "},
+		{Publish{To: "class=robot,zone=z0", Threshold: Threshold{Count: 3}}, two, two, "pending 3/2 [s01] ", "pending 3/4 [] ", "failed 3/2 [s01] expired_unresolved"},
 		{Publish{To: "class=robot,zone=z0", Threshold: Threshold{PartsPerMillion: 510_000}}, two, two, "pending 2/2 [s01] ", "pending 3/4 [] ", "failed 2/2 [s01] expired_unresolved"},
 		{Publish{To: "class=robot,zone=z0", Require: "site=s00"}, two, two, "complete 2/2 [s01] ", "complete 2/2 [] ", "complete 2/2 [s01] "},
 		{Publish{To: remoteZone, Threshold: Threshold{Count: 3}}, two, two, "pending 3/0 [s01] ", "failed 3/2 [] threshold_too_high", "failed 3/0 [s01] expired_unresolved"},

@@ -79,10 +79,13 @@ type SiteTargets struct {
 	SiteCount int `cbor:",omitempty"`
 	// RequiredKeySum is set in that answer too, to the result of sumFingerprints for Required.
 	RequiredKeySum uint64 `cbor:",omitempty"`
+	// NamedMembers is set in that answer too: the members whose names the selectors list, also if they do not match.
+	NamedMembers memberset.Set `cbor:",omitempty"`
 	// isUnresolved means that the sets are still unknown. canRequire is as in unresolvedSite.
 	isUnresolved, canRequire bool
 	// mayLackTargets means that the sets are from a gossiped roster, and that a further member of the site can match.
 	mayLackTargets bool
+	transfer       transferCheck
 }
 
 // Counts divides a set of targets by state. Applied is a subset of Delivered.

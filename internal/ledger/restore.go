@@ -286,11 +286,16 @@ func readResolution(reader *codec.Reader, slotCount int, getSite func(slot int) 
 	for reader.Len() > 0 && reader.Err() == nil {
 		slot := int(reader.Bounded(uint64(slotCount - 1)))
 		if slot == 0 {
-			parsed.isVerification, parsed.siteCount = reader.Bool(), int(reader.Bounded(MaxSiteCount))
+			parsed.hasRevisedRules, parsed.isVerification, parsed.siteCount = true, reader.Bool(), int(reader.Bounded(MaxSiteCount))
+			parsed.mayHaveExcess = reader.Bool()
 			continue
 		}
-		siteState := reader.Bounded(outdatedSiteState)
-		parsed.unresolved = append(parsed.unresolved, unresolvedSite{site: getSite(slot), slot: slot, canRequire: siteState == 1, isOutdated: siteState == outdatedSiteState})
+		siteState := reader.Bounded(outdatedSiteState | transferCheckFlag)
+		u := unresolvedSite{site: getSite(slot), slot: slot, canRequire: siteState&1 != 0, isOutdated: siteState&outdatedSiteState != 0}
+		if siteState&transferCheckFlag != 0 {
+			u.transfer = readTransferCheck(reader)
+		}
+		parsed.unresolved = append(parsed.unresolved, u)
 	}
 	return parsed
 }

@@ -193,15 +193,22 @@ func (r *resolution) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendBytes(codec.AppendBytes(buffer, r.selectors.To), r.selectors.Require)
 	buffer = codec.AppendUint(codec.AppendUint(buffer, r.threshold.Count), r.threshold.PartsPerMillion)
 	buffer = codec.AppendBytes(codec.AppendBool(buffer, r.allowEmptyRequire), r.endCause)
-	if r.isVerification || r.siteCount > 0 {
+	if r.hasRevisedRules {
 		// Slot 0 is never unresolved, so it marks these fields.
 		buffer = codec.AppendUint(codec.AppendBool(codec.AppendUint(buffer, 0), r.isVerification), r.siteCount)
+		buffer = codec.AppendBool(buffer, r.mayHaveExcess)
 	}
 	for _, u := range r.unresolved {
-		if buffer = codec.AppendUint(buffer, u.slot); u.isOutdated {
-			buffer = codec.AppendUint(buffer, outdatedSiteState)
+		siteState := 0
+		if u.isOutdated {
+			siteState = outdatedSiteState
+		} else if u.canRequire {
+			siteState = 1
+		}
+		if buffer = codec.AppendUint(buffer, u.slot); u.transfer.isZero() {
+			buffer = codec.AppendUint(buffer, siteState)
 		} else {
-			buffer = codec.AppendBool(buffer, u.canRequire)
+			buffer = u.transfer.appendTo(codec.AppendUint(buffer, siteState|transferCheckFlag))
 		}
 	}
 	return buffer

@@ -177,6 +177,7 @@ func (s *memberRegistry) selectTargets(request *Publish) ([]SiteTargets, *Error)
 		}
 	}
 	deferUnverifiedSites(selected)
+	s.addTransferChecks(&remote, selected, request.Threshold)
 	return selected, nil
 }
 
@@ -210,6 +211,9 @@ func (s *siteTable) listSitesToResolve(request *Publish) []string {
 	if request.ResendOf != "" {
 		needsAnswer = func(target *site) bool { return s.needsResendAnswer(request, selectors, target) }
 	} else if s.hasRevisedRules() && len(s.sites) > 1 {
+		if len(request.Resolved) > 0 {
+			remote = s.newRemoteSelection(selectors, request.Resolved)
+		}
 		needsAnswer = func(target *site) bool { return remote.namedTargets.mayExceed(target, nil) }
 	}
 	for _, target := range s.listAskedSites(request.To, &remote) {
@@ -227,5 +231,6 @@ func (s *memberRegistry) resolveTargets(request *Resolve) (*SiteTargets, *Error)
 	}
 	answer := selectors.selectSiteTargets(s.own, s.members.byZone)
 	answer.SiteCount, answer.RequiredKeySum = len(s.sites), sumFingerprints(s.own.getRoster(), answer.Required)
+	answer.NamedMembers = selectors.selectNamedMembers(s.own)
 	return &answer, nil
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/ledger/audit"
-	"github.com/kernwick/kernwick/internal/model/labelselector"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/roster"
 )
@@ -16,21 +15,17 @@ import (
 // namedMembers has, by site, every member that a selector can match. It is nil if any site may have another.
 type namedMembers map[*site]memberset.Set
 
-// locateNames returns nil unless selector lists names, and each belongs to a member. Names are unique in the fleet.
+// locateNames returns nil if names is nil, or one of them belongs to no member. Names are unique in the fleet.
 // A site whose answer is newer than its gossiped roster may have transferred a member that the answer lacks.
-func (s *siteTable) locateNames(selector *labelselector.Selector, answers []SiteTargets) namedMembers {
-	if selector == nil {
-		return nil
-	}
-	names := selector.ListValues(roster.NameKey)
-	if len(names) == 0 {
+func (s *siteTable) locateNames(names []string, answers []SiteTargets) namedMembers {
+	if names == nil {
 		return nil
 	}
 	located, isLocated := namedMembers{}, make([]bool, len(names))
 	for _, home := range s.sites {
 		members := home.index.Live()
-		if answer := findAnswer(answers, home); answer != nil && answer.RosterVersion != home.getRoster().Version {
-			members = members.Intersection(answer.Targets)
+		if answer := findAnswer(answers, home); answer != nil {
+			members = members.Intersection(answer.listPresentMembers(home))
 		}
 		var named memberset.Set
 		for i, name := range names {
@@ -63,6 +58,10 @@ type remoteSelection struct {
 	selection
 	answers                     []SiteTargets
 	namedTargets, namedRequired namedMembers
+	// locatedTargets and locatedRequired are those two if no silent site has transferred a named member.
+	locatedTargets, locatedRequired namedMembers
+	// requiresOnlyOwnSite means that require lists no other site, so no unknown transfer adds a required target.
+	requiresOnlyOwnSite bool
 }
 
 func (s *siteTable) newRemoteSelection(selectors selection, answers []SiteTargets) remoteSelection {
@@ -70,16 +69,19 @@ func (s *siteTable) newRemoteSelection(selectors selection, answers []SiteTarget
 		answers = slices.DeleteFunc(slices.Clone(answers), s.isAnswerOutdated)
 	}
 	remote := remoteSelection{
-		selection: selectors, answers: answers, namedTargets: s.locateNames(selectors.to, answers), namedRequired: s.locateNames(selectors.require, answers),
+		selection: selectors, answers: answers,
+		locatedTargets: s.locateNames(selectors.to.ListValues(roster.NameKey), answers), locatedRequired: s.locateNames(selectors.listRequiredNames(), answers),
 	}
+	remote.namedTargets, remote.namedRequired = remote.locatedTargets, remote.locatedRequired
+	remote.requiresOnlyOwnSite = selectors.require != nil && slices.Equal(selectors.require.ListValues(roster.SiteKey), []string{s.siteName})
 	for _, home := range s.sites {
-		if home == s.own || remote.namedTargets[home].IsEmpty() && remote.namedRequired[home].IsEmpty() {
+		if home == s.own {
 			continue
 		}
 		// A named member that is not frozen in its silent site may have been transferred to any other.
-		if inSite := remote.selectRemoteTargets(home, Threshold{}); inSite.canRequire {
+		if check := remote.findUnfrozenMembers(home); !check.mayBeRequired.IsEmpty() {
 			remote.namedTargets, remote.namedRequired = nil, nil
-		} else if inSite.awaitsAnswer() {
+		} else if !check.named.IsEmpty() {
 			remote.namedTargets = nil
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/receipt"
@@ -108,7 +107,9 @@ func TestNamedMemberThatMayHaveLostItsLabelMeetsNoPartialThreshold(t *testing.T)
 	expectEqual(t, "outcome before the answer", "pending [s01] ", f.describeVerification(id))
 	answer := SiteTargets{Site: "s01", Targets: memberset.Of(robot0), SiteCount: 2}
 	f.stampAndApply(&command{Freeze: &freeze{Numbers: []uint64{f.mustFind(id).number}, Answer: answer}})
-	expectEqual(t, "outcome after the answer", "failed [s01] roster_outdated", f.describeVerification(id))
+	expectEqual(t, "outcome while s00-robot-0 can confirm", "pending [s01] ", f.describeVerification(id))
+	f.advanceTime(time.Minute)
+	expectEqual(t, "outcome after the expiry", "failed [s01] roster_outdated", f.describeVerification(id))
 }
 
 // The silent site s01 may have transferred its robot to s02 before the publish.
@@ -118,17 +119,4 @@ func TestSilentSiteOfANamedMemberDoesNotExcludeOtherSites(t *testing.T) {
 	expectEqual(t, "without an answer", "pending 1/1 [s01 s02] ", f.describeOutcome(id))
 	id = f.mustPublish(newPublish("zone=z0,name in (s00-robot-0,s01-robot-0)", f.addAnswers))
 	expectEqual(t, "with the answer of s01", "pending 1/1 [] ", f.describeOutcome(id))
-}
-
-func TestLateAnswerOfANamedMembersSiteEndsTheWaitForOtherSites(t *testing.T) {
-	f := newMultiSiteFixture(t, 3)
-	id := f.mustPublish(newPublish("zone=z0,name=s01-robot-0"))
-	f.freezeSite(id, "s01", memberset.Of(robot0), memberset.Of(robot0))
-	f.confirmInEverySite(id)
-	var symptom error
-	if status := f.mustGetStatus(id); status.Outcome != OutcomeComplete {
-		expectEqual(t, "outcome", "pending 1/1 [s02] ", f.describeOutcome(id))
-		symptom = fmt.Errorf("the message waits for the sites %v", status.Unresolved.Names)
-	}
-	knownbug.ExpectFailure(t, "HISTORY-2", symptom)
 }

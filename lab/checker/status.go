@@ -127,6 +127,10 @@ func (m *messageCheck) checkStatus(observation *Observation) {
 			expected = OutcomeFailed
 		}
 	}
+	// The lab's selectors use no labels, so every receipt counts toward a count.
+	if m.traffic.Threshold.Count > 0 && status.Required.Delivered >= threshold {
+		expected = OutcomeComplete
+	}
 	if observation.Outcome != expected {
 		m.reportViolation(RuleWrongOutcome, "%s has outcome %s with required %+v and threshold %d",
 			m.describeObservation(observation), observation.Outcome, status.Required, threshold)

@@ -94,6 +94,11 @@ func (p *publication) handleResolved(site string, response *ledger.Response) {
 	p.unresolvedSites = slices.DeleteFunc(p.unresolvedSites, func(other string) bool { return other == site })
 	if publish := p.request.AsPublish(); response.Resolved != nil {
 		publish.AddAnswer(*response.Resolved)
+		if replica := p.hosted.replica; !response.Resolved.NamedMembers.IsEmpty() && len(p.unresolvedSites) > 0 && replica.IsLeader() {
+			// Some sites were asked only because this one might have transferred a named member.
+			needed := replica.ListSitesToResolve(publish)
+			p.unresolvedSites = slices.DeleteFunc(p.unresolvedSites, func(other string) bool { return !slices.Contains(needed, other) })
+		}
 	} else if !p.hosted.replica.AcceptsUnresolvedSites() {
 		publish.ResolveError = fmt.Sprintf("site %s could not evaluate the zone selector: %v", site, response.Err)
 	}
