@@ -27,7 +27,7 @@ Two rosters with one version never converged, and a lost roster with a higher ve
 
 ## Cost
 
-A `FeedRoster` takes 5 B for each member, for each feed and link, at each subscription and enrollment. At first, blocks of members shared a sum, which took about 200 B.
+The fingerprints take 5 B for each member, [once for each link](bug-feed-roster-delays-slow-relay.md). At first, blocks of members shared a sum, which took about 200 B.
 A model tester then showed that a relay with a shorter roster withheld every message from healthy robots in the last block. `TestOnlyAReplacedMemberIsUnmatched` covers that.
 
 Up to 5 bytes for each member, link and class, once. The first receipts of a new member wait up to 2 s if a relay on their path lacks its enrollment.

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
@@ -16,6 +17,8 @@ type FeedRoster struct {
 	// Version increases within an Epoch of the origin's ledger.
 	Epoch   message.Epoch
 	Version uint64
+	// SharedCount is the number of leading fingerprints that a FingerprintPrefix has removed. It is 0 except on a link.
+	SharedCount uint32
 	// Fingerprints has that of each member in the origin's roster of Key.Site.
 	Fingerprints []uint32
 	Replacements []FeedReplacement
@@ -50,9 +53,42 @@ func (r *FeedRoster) IsEquivalent(other *FeedRoster) bool {
 	return slices.Equal(r.Append(nil), copied.Append(nil))
 }
 
+// FingerprintPrefix has the fingerprints of one site that one direction of a link has carried.
+// The feeds of all origins share it, so an enrollment sends one fingerprint, and a subscription none.
+type FingerprintPrefix []uint32
+
+func (p *FingerprintPrefix) recordFingerprints(fingerprints []uint32, sharedCount int) {
+	if len(fingerprints) > sharedCount {
+		*p = fingerprints
+	}
+}
+
+// RemoveFrom returns the form of whole that must be sent next.
+func (p *FingerprintPrefix) RemoveFrom(whole *FeedRoster) *FeedRoster {
+	sent, count := *whole, 0
+	for count < min(len(*p), len(whole.Fingerprints)) && (*p)[count] == whole.Fingerprints[count] {
+		count++
+	}
+	sent.SharedCount, sent.Fingerprints = uint32(count), whole.Fingerprints[count:]
+	p.recordFingerprints(whole.Fingerprints, count)
+	return &sent
+}
+
+// RestoreIn undoes RemoveFrom. It must get every result of that, in order.
+func (p *FingerprintPrefix) RestoreIn(received *FeedRoster) error {
+	if uint64(received.SharedCount) > uint64(len(*p)) {
+		return fmt.Errorf("a FeedRoster of site %s shares %d fingerprints, but the link has carried %d", received.Key.Site, received.SharedCount, len(*p))
+	}
+	count := int(received.SharedCount)
+	received.SharedCount, received.Fingerprints = 0, append((*p)[:count:count], received.Fingerprints...)
+	p.recordFingerprints(received.Fingerprints, count)
+	return nil
+}
+
 // Append appends the message.
 func (r *FeedRoster) Append(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(r.Key.AppendAs(buffer, TypeFeedRoster), r.Epoch), r.Version)
+	buffer = codec.AppendUint(buffer, r.SharedCount)
 	buffer = appendList(buffer, r.Fingerprints, func(fingerprint *uint32, buffer []byte) []byte { return codec.AppendUint(buffer, *fingerprint) })
 	return appendList(buffer, r.Replacements, (*FeedReplacement).appendTo)
 }
@@ -69,7 +105,7 @@ func (r *FeedReplacement) appendTo(buffer []byte) []byte {
 // ReadFeedRoster parses a FeedRoster.
 func ReadFeedRoster(reader *codec.Reader) FeedRoster {
 	return FeedRoster{
-		Key: ReadFeedKey(reader), Epoch: message.Epoch(reader.Uint()), Version: reader.Uint(),
+		Key: ReadFeedKey(reader), Epoch: message.Epoch(reader.Uint()), Version: reader.Uint(), SharedCount: reader.Uint32(),
 		Fingerprints: readList(reader, (*codec.Reader).Uint32),
 		Replacements: readBoundedList(reader, maxBatchLength, readFeedReplacement),
 	}

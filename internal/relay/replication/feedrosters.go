@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/model/wire"
 )
 
@@ -11,6 +12,14 @@ func (r *Replicator) handleFeedRoster(now monotonic.Time, sender *peer, describe
 	if !sender.mayReplicate(described.Key.Site) {
 		return fmt.Errorf("relay %s may not describe a feed for site %s", sender.link.Peer().Name, described.Key.Site)
 	}
+	prefix := sender.receivedPrefixes[described.Key.Site]
+	if err := prefix.RestoreIn(described); err != nil {
+		return err
+	}
+	if len(sender.receivedPrefixes) > maxSubscriptions || uint64(len(prefix)) > roster.MaxMemberCount {
+		return fmt.Errorf("descriptions of more than %d sites, or of more than %d members of one", maxSubscriptions, roster.MaxMemberCount)
+	}
+	sender.receivedPrefixes[described.Key.Site] = prefix
 	if replica := r.findReplica(described.Key); replica != nil {
 		r.adoptFeedRoster(now, replica, described)
 	}
@@ -61,6 +70,8 @@ func (r *Replicator) produceFeedRoster(next *subscription) bool {
 	if next.sentRoster == nil || next.sentRoster.IsEquivalent(previous) {
 		return false
 	}
-	next.peer.link.SendQuietly(feedClass, next.sentRoster.Append(nil))
+	prefix := next.peer.sentPrefixes[next.key.Site]
+	next.peer.link.SendQuietly(feedClass, prefix.RemoveFrom(next.sentRoster).Append(nil))
+	next.peer.sentPrefixes[next.key.Site] = prefix
 	return true
 }

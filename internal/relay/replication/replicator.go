@@ -85,6 +85,8 @@ type peer struct {
 	sentFingerprints map[fingerprintKey]sentFingerprints
 	// receivedFingerprints is by site.
 	receivedFingerprints map[string]*receivedFingerprints
+	// sentPrefixes and receivedPrefixes are by site.
+	sentPrefixes, receivedPrefixes map[string]wire.FingerprintPrefix
 	// announcedHash belongs to the relay's next Reset, or is 0.
 	announcedHash feed.Hash
 	resetParts    resetParts
@@ -124,6 +126,7 @@ func (r *Replicator) HandleUp(peerLink *link.Link) {
 		link: peerLink, uploads: r.config.Payloads.NewUploads(peerLink), subscriptions: map[wire.FeedKey]*subscription{}, summarySites: map[string]bool{},
 		summaryWatermarks: map[wire.FeedKey]wire.Watermark{}, polls: map[string]*sitePolls{},
 		sentFingerprints: map[fingerprintKey]sentFingerprints{}, receivedFingerprints: map[string]*receivedFingerprints{},
+		sentPrefixes: map[string]wire.FingerprintPrefix{}, receivedPrefixes: map[string]wire.FingerprintPrefix{},
 	}
 	r.peers = append(r.peers, r.byLink[peerLink])
 	if site := r.config.Self.Site; peerLink.Peer().Site == site {
