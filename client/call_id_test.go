@@ -1,10 +1,38 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"testing"
+	"testing/synctest"
+	"time"
 )
+
+func TestChangeThatWaitsForACancellationKeepsTheTimeOfItsCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		calledAt, _ := ctx.Deadline()
+		client := startVirtualGateways(t, func(writer http.ResponseWriter, request *http.Request) {
+			switch actual := ParseCallTime(request.Header.Get(CallIDHeader)); {
+			case ctx.Err() == nil:
+				staySilent(writer, request)
+			case request.URL.Query().Has(cancelParameter):
+				time.Sleep(100 * time.Millisecond)
+			case actual != uint64(calledAt.UnixMilli()):
+				t.Errorf("the call time is %d, expected %d", actual, calledAt.UnixMilli())
+			}
+			respondWith(http.StatusOK, `{}`)(writer, request)
+		})
+		if _, err := client.ImmobilizeMember(ctx, "r0", Immobilization{Reason: "first"}); !errors.Is(err, ErrOutcomeUnknown) {
+			t.Fatalf("error is %v, expected ErrOutcomeUnknown", err)
+		}
+		if _, err := client.ImmobilizeMember(t.Context(), "r0", Immobilization{Reason: "second"}); err != nil {
+			t.Fatal(err)
+		}
+	})
+}
 
 func TestTooOldCallIsRepeatedWithTheLedgersTimeUnlessItMayHaveTakenEffect(t *testing.T) {
 	client := startGateways(t, func(writer http.ResponseWriter, request *http.Request) {

@@ -24,6 +24,7 @@ func sendMutation[T any](ctx context.Context, client *Client, scopeName string, 
 	if err := mutation.checkHeaderSize(); err != nil {
 		return nil, err
 	}
+	callID := newCallID() // Its time must precede the wait for earlier changes.
 	scope := client.acquireScope(scopeName)
 	defer client.releaseScope(scope)
 	if client.adoptUnresolved(scope, mutation) || mutation.callID != "" {
@@ -33,7 +34,7 @@ func sendMutation[T any](ctx context.Context, client *Client, scopeName string, 
 	if err := client.admitMutation(ctx, scope, mutation); err != nil {
 		return nil, err
 	}
-	mutation.callID = cmp.Or(mutation.callID, newCallID())
+	mutation.callID = cmp.Or(mutation.callID, callID)
 	defer client.watchForStall(scope, mutation)()
 	body, isOutcomeUnknown, err := client.fetchChange(ctx, mutation)
 	// No answer may ever resolve the copies of another process, so they must not block the scope.

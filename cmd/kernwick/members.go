@@ -12,6 +12,7 @@ import (
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/cmd/internal/cli"
+	"github.com/kernwick/kernwick/internal/base/boottime"
 )
 
 func newMembersCommand() *cobra.Command {
@@ -86,6 +87,7 @@ func newMembersMoveCommand() *cobra.Command {
 	command.Flags().DurationVar(&ttl, "ttl", 0, "how long the position stays valid; also switches lapsing on for the site (default 10s)")
 	markRequired(command, "zone")
 	return addAPIAction(command, func(api *connection, arguments []string) error {
+		statedAt := boottime.Now()
 		member, err := api.GetMember(command.Context(), arguments[0])
 		if err != nil {
 			return err
@@ -96,8 +98,15 @@ func newMembersMoveCommand() *cobra.Command {
 			// A source remembers its ttl, which must not apply to a later command without --ttl.
 			update.TTL, update.Source = (*client.TTL)(&ttl), update.Source+"-ttl"
 		}
-		if err := api.SetPositions(command.Context(), member.Site, update); err != nil {
+		if update.AsOf, err = api.fetchAsOf(member.Site, statedAt); err != nil {
 			return err
+		}
+		result, err := api.ReportPositions(command.Context(), member.Site, update)
+		if err != nil {
+			return err
+		}
+		if member.PositionLapsed = len(zones) > 0 && slices.Contains(result.Lapsed, member.Name); member.PositionLapsed {
+			printNotes(command, []string{"the position has lapsed already, because the command was delayed or another report overlaps it; check the robot and repeat the command"})
 		}
 		return printSentence(&api.printer, member, fmt.Sprintf("%s is in %v of site %s", member.Name, zones, member.Site))
 	})

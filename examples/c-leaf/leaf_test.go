@@ -60,6 +60,7 @@ func TestLeaf(t *testing.T) {
 		"ConfirmsNothingFromAFailedSync":    testFailedSync,
 		"RefusesAnotherDevicesDirectory":    testForeignDirectory,
 		"ExitsWhenItsDirectoryIsLost":       testLostDirectory,
+		"DeletesAbandonedPayloads":          testAbandonedPayload,
 		"HasNoLimitOnSenders":               testManySenders,
 		"OpensTheCombinedClaimsFile":        testCombinedClaimsFile,
 		"ReportsAcknowledgedFilesAsApplied": testApplied,

@@ -64,6 +64,18 @@ func testFailedSync(f *fixture) {
 	}
 }
 
+func testAbandonedPayload(f *fixture) {
+	device := f.startLeaf(f.getRelay())
+	f.WaitUntil("the leaf is fresh", device.isFresh)
+	device.kill()
+	path := filepath.Join(f.outputDirectory, ".kernwick", "spool-25")
+	fleettest.RequireSuccess(f.t, os.WriteFile(path, []byte("partial payload"), 0o600))
+	f.WaitUntil("the restarted leaf is fresh", f.startLeaf(f.getRelay()).isFresh)
+	if _, err := os.Stat(path); !os.IsNotExist(err) {
+		f.t.Errorf("the error for %s is %v, expected that it does not exist", path, err)
+	}
+}
+
 func testForeignDirectory(f *fixture) {
 	device := f.startLeaf(f.getRelay())
 	f.expectDelivered(f.publishClosure())

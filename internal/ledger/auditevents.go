@@ -215,6 +215,20 @@ func formatLabelChange(change *SetLabels) string {
 	return strings.Join(fields, " ")
 }
 
+// listFormerNames returns Replacements, and one for the own site if it has withdrawn enrollments. Its events have no Site.
+func (s *state) listFormerNames() []Replacement {
+	withdrawn := Replacement{AuditHead: s.AuditHead, Names: map[memberset.Index]string{}}
+	for index := range s.own.index.Removed().All() {
+		if name := s.members.states[index].WithdrawnName; name != "" {
+			withdrawn.Names[index] = name
+		}
+	}
+	if len(withdrawn.Names) == 0 {
+		return s.Replacements
+	}
+	return append(slices.Clip(s.Replacements), withdrawn)
+}
+
 // listLosses returns the periods of lost history. Before the revised rules no period is recorded, so any earlier time may be in one.
 func (s *siteTable) listLosses() []audit.Loss {
 	if len(s.Losses) == 0 && s.History.LossEpoch != 0 {

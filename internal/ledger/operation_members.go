@@ -62,7 +62,7 @@ func (r *Remove) apply(s *state, c *command) result {
 		event.Detail = "off site"
 	}
 	if index, found := s.own.index.FindLatest(r.Name); found && r.IsWithdrawal && s.hasRevisedRules() {
-		// A withdrawal erases the name from the roster, so only the event can keep it.
+		// A withdrawal erases the name from the roster, so it cannot be looked up afterwards.
 		event.Members, event.Detail = memberset.Of(index), "enrollment of "+r.Name+" withdrawn"
 		return s.recordChange(c, s.removeMember(r), event)
 	}

@@ -19,6 +19,11 @@ static Path get_spool_path(const Inbox *inbox, const Entry *entry) {
     return path;
 }
 
+static void free_entry(const Inbox *inbox, Entry *entry) {
+    entry->is_used = false;
+    remove(get_spool_path(inbox, entry).text);
+}
+
 Path format_entry_name(const char *sender, Serial serial, const char *extension) {
     Path path;
     snprintf(path.text, sizeof path.text, "%s~%020" PRIu64 "~%020" PRIu64 "%s", sender, serial.epoch, serial.sequence,
@@ -172,7 +177,7 @@ bool store_gap(Inbox *inbox, Reader *reader) {
     for (Entry *other = inbox->entries; other < inbox->entries + MAX_ENTRY_COUNT; other++)
         if (needs_payload(other) && strcmp(other->claim.sender, claim->sender) == 0 && is_next(&entry) &&
             !is_after(other->claim.last, claim->last))
-            other->is_used = false;
+            free_entry(inbox, other);
     char notice[MAX_DETAIL_BYTES + 96];
     int length = snprintf(notice, sizeof notice, "%" PRIu64 " %" PRIu64 " %s\n%s\n", claim->first, claim->last.sequence,
                           reason == GAP_EXPIRED ? "expired" : "version", claim->detail);
@@ -218,7 +223,7 @@ static bool resolve_entry(Inbox *inbox, Entry *entry, ClaimList *list) {
     Path name = format_entry_name(claim->sender, claim->last, claim->outcome == OUTCOME_DELIVERED ? ".bin" : ".gap");
     if (claim->outcome == OUTCOME_DELIVERED && !has_digest(spool_path.text, entry->digest)) {
         fprintf(stderr, "the digest of %s does not match; fetching it again\n", name.text);
-        entry->is_used = false;
+        free_entry(inbox, entry);
         note_dropped_entry(inbox, claim->sender);
         return false;
     }
@@ -238,7 +243,8 @@ static bool resolve_entry(Inbox *inbox, Entry *entry, ClaimList *list) {
     for (Entry *other = inbox->entries; other < inbox->entries + MAX_ENTRY_COUNT; other++) {
         if (other->is_used && strcmp(other->claim.sender, entry->claim.sender) == 0) {
             other->resolved = entry->claim.last;
-            other->is_used = !is_resolved(other);
+            if (is_resolved(other))
+                free_entry(inbox, other);
         }
     }
     if (entry->precedes_dropped_entry)
@@ -271,7 +277,9 @@ bool needs_attach(const Inbox *inbox) {
 
 void restart_entries(Inbox *inbox) {
     for (Entry *entry = inbox->entries; entry < inbox->entries + MAX_ENTRY_COUNT; entry++) {
-        entry->is_used = needs_payload(entry);
+        // This also deletes the partial payloads of an earlier start.
+        if (!needs_payload(entry))
+            free_entry(inbox, entry);
         entry->transfer = 0;
         entry->precedes_dropped_entry = false;
     }
