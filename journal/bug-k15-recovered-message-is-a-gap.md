@@ -1,4 +1,4 @@
-# A recovered message reaches some devices only as a gap (K15, open)
+# A recovered message reaches some devices only as a gap (K15, partly fixed)
 
 The developers had documented it, and a model tester of histories showed it. A forced recovery commits message B of a deposed leader, after a device has received the lost message C of its successor.
 That device gets a gap notice, and stays `pending`. No receipt is false.
@@ -12,14 +12,23 @@ That device gets a gap notice, and stays `pending`. No receipt is false.
 **Failed attempt.** A relay offered B in place of the gap, with its sequence in the new epoch. All 4 cases of `TestReceiptFromALostHistoryDoesNotConfirmTheRecoveredTail` then failed,
 because the robot held B, after C, under an ID that no publish had returned. Its receipt names that ID, so it cannot confirm B either. It was undone.
 
-Only the sender knows whether B is still valid, so it must publish it again. The early expiry of messages with unresolved sites likewise [prevents a false receipt](unresolved-sites.md).
+Only the sender knows whether B is still valid, so it must publish it again.
 
 ## Model review
 
-A model review that did not write the argument read the code, and ran nothing. The fixes are untested.
+A model review that did not write the argument read the code, and ran nothing.
 
 **The argument holds for the gap.** Once a device has handled C, delivering B breaks the order, and the survivor cannot know that B was uncommitted.
 
-**It does not cover the early expiry.** A false receipt is prevented by ignoring claims; reporting `expired` before the retention ends is not needed for that.
-Let `expireLateTargets` in `ledger/history.go` mark those deliveries so that they take no further receipt, and leave them `pending` until their retention ends.
-Cost: a flag in the snapshot, under the revised rules, and their payloads stay that long. The outcome can still be `failed` with `history_lost` at once.
+A second look found no other design. A survivor that led B's term knows that it never acknowledged B, but its successor may have committed B, answered a repetition, and delivered it.
+Dropping B would then lose a confirmed message whose last copy is at hand. Waiting for the devices' positions before deciding would make a recovery wait for every absent device.
+The script `k15` passes only if the robot gets B after C. A sender that has cancelled B before it published C, as the Go client does, must never see that.
+
+## Fixed: the early expiry
+
+The same review showed that the argument does not cover it. After lost history, a message that had been [accepted with an unresolved site](unresolved-sites.md), and was pending in another site, expired at once, for the own site's targets too.
+
+- **Cause:** The lost history may have frozen it without a device, whose claims then span it. Expiry was the means to ignore those claims. They still counted as late receipts, which a resend omits.
+- **Fix:** Under the revised rules the message keeps its retention. The ledger ignores the claims of its unconfirmed targets in other sites, also after the expiry. If the threshold needs them, it fails at once with `history_lost`.
+- **Cost:** Those targets get the message, but stay `pending` and end as `refused(expired)`, so a resend gives it to them again.
+- **Test:** `TestLateFrozenMessageKeepsItsRetentionAfterLostHistory`

@@ -24,6 +24,10 @@ Two rosters with one version never converged, and a lost roster with a higher ve
 - The successor was also handed the lost member's messages. Records cannot name a roster, since released relays parse and hash them. A `FeedRoster` now precedes them,
   with the fingerprints of the origin's roster and the replaced indexes. A relay offers nothing of that feed to an index whose fingerprint differs, and nothing that precedes its replacement.
 - A message that was accepted before the replacement and frozen after it is for the successor. The ledger lists those. It had ignored their receipts, so they stayed `pending`.
+- An answer could select a member whose roster never reached the sender's ledger, which then saw no replacement. Ignoring such answers was tried: a verification then never learns of a further member,
+  and `TestUnverifiedMessagesAreArchivedAndKeepTheirAnswers` hung. Waiting for the roster would delay closures after each enrollment. An answer now has the fingerprints that the caller lacks.
+  Its ledger keeps them until a roster has those indexes, and uses them in the `FeedRoster`, for claims and for later answers. That costs 5 B for each such member in a publish.
+- A receipt of the lost member was listed under the successor's name if the answer had a higher version than the imported roster. Former names now depend on sequences, and the answer's sum of keys covers optional targets too.
 
 ## Cost
 
@@ -35,13 +39,12 @@ A ledger keeps the names of replaced members for good.
 
 ## Open
 
-- The successor is still handed a message of the lost member if it passes a relay of an earlier release, or if its site's answer chose that member and its roster never reached the origin's ledger.
-  In the second case its receipt counts too, and `TestSuccessorDoesNotReplaceATargetThatOnlyAnAnswerHad` is an expected failure. Ignoring answers with unknown members was tried:
-  a verification then never learns of a further member, and `TestUnverifiedMessagesAreArchivedAndKeepTheirAnswers` hung. Storing the answer's keys with the message was not tried.
+- The successor is still handed a message of the lost member if it passes a relay of an earlier release.
 - A relay other than a gateway keeps a lost roster until the site's version exceeds it. Until then it honors later removals, but serves the lost member, whose receipts do not count and which grows stale, and not the successor.
 - An export without a quorum, and the lost history's own audit events, name members by the current roster.
 - A relay of an earlier release sends no fingerprints for its devices.
 
-**Tests.** `TestSuccessorIsNotHandedTheMessagesOfTheLostMember`, `TestSuccessorGetsAndConfirmsAMessageThatIsFrozenAfterTheReplacement`, `internal/relay/feedroster_test.go`,
+**Tests.** `TestSuccessorGetsNoMessageOfAMemberWhoseRosterNeverLeftItsSite`, `internal/ledger/replacements_test.go`,
+`TestSuccessorIsNotHandedTheMessagesOfTheLostMember`, `TestSuccessorGetsAndConfirmsAMessageThatIsFrozenAfterTheReplacement`, `internal/relay/feedroster_test.go`,
 `TestRostersOfALostAndANewHistoryAreMerged`, `TestRunningSuccessorDoesNotConfirmForTheLostMember`, `TestRelayWithALostRosterHonorsALaterRemoval`,
 `TestSuccessorAtAnIndexConfirmsNothingForTheLostMember`, `TestClaimsCountOnlyForMembersThatBothRostersHave`.

@@ -63,7 +63,6 @@ func (s *messageStore) announceDelivery(item streamItem) {
 	d := &s.editProgress(e).otherSites.deliveries[item.slot-1]
 	// A snapshot may share the record that has no position.
 	d.record = new(*d.record)
-	s.recordLateDelivery(e.getID(), d)
 	s.appendRecord(d.site, d.record)
 	s.senders[e.header.Sender].appendToStream(item, d)
 	if e.progress.isExpired() {

@@ -66,7 +66,10 @@ func (s *state) applyFact(target *site, fact *receipt.Fact) {
 	// Consecutive messages usually share their receipts, and then the result too.
 	var before, after *receipts
 	for item := range messages.findOpen(factKinds[fact.Outcome], getFirstSerial(fact), fact.End(), &fact.Members) {
-		if current := item.getReceipts(); current != before {
+		if ignored := s.selectUnconfirmable(target, item); !ignored.IsEmpty() {
+			partial := receiptChange{kind: change.kind, members: fact.Members.Difference(ignored), reason: change.reason, detail: change.detail}
+			before, after = nil, s.interner.internReceipts(partial.applyTo(item.getReceipts()))
+		} else if current := item.getReceipts(); current != before {
 			before, after = current, s.interner.internReceipts(change.applyTo(current))
 		}
 		s.setReceipts(item.entry, item.slot, after)
@@ -110,7 +113,9 @@ func (s *state) narrowFact(target *site, fact *receipt.Fact) receipt.Fact {
 	var included *receipts
 	for item := range messages.findOpen(kind, getFirstSerial(fact), fact.End(), &fact.Members) {
 		var open memberset.Set
-		if current := item.getReceipts(); current != included {
+		if ignored := s.selectUnconfirmable(target, item); !ignored.IsEmpty() {
+			open = item.getReceipts().getOpen(kind).Difference(ignored)
+		} else if current := item.getReceipts(); current != included {
 			included, open = current, current.getOpen(kind)
 		}
 		include(item.entry, open)

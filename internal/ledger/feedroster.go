@@ -15,13 +15,13 @@ func (r *Replica) FindFeedRoster(siteName string, known *wire.FeedRoster) *wire.
 }
 
 func (s *siteTable) findFeedRoster(siteName string, known *wire.FeedRoster) *wire.FeedRoster {
-	target := s.findSite(siteName)
+	target, answered := s.findSite(siteName), s.AnsweredMembers[siteName]
 	// Every history has the members of a genesis, and no relay has another roster of the own site before a loss.
-	if target == nil || target != s.own && target.getRoster().IsGenesis() || target == s.own && s.History.LossEpoch == 0 {
+	if target == nil || target != s.own && target.getRoster().IsGenesis() && answered.ExtensionCount == 0 || target == s.own && s.History.LossEpoch == 0 {
 		return known
 	}
 	committed := target.getRoster()
-	described := wire.FeedRoster{Key: wire.FeedKey{Site: siteName, Origin: s.siteName}, Epoch: target.feed.Base.Epoch, Version: committed.Version}
+	described := wire.FeedRoster{Key: wire.FeedKey{Site: siteName, Origin: s.siteName}, Epoch: target.feed.Base.Epoch, Version: committed.Version + answered.ExtensionCount}
 	for _, replacement := range s.Replacements {
 		for _, sequences := range replacement.LateSequences {
 			described.Version += uint64(len(sequences))
@@ -30,15 +30,15 @@ func (s *siteTable) findFeedRoster(siteName string, known *wire.FeedRoster) *wir
 	if !described.After(known) {
 		return known
 	}
-	described.Fingerprints = committed.ListFingerprints()
+	described.Fingerprints = append(committed.ListFingerprints(), answered.Fingerprints...)
 	for _, replacement := range s.Replacements {
 		if replacement.Site != siteName {
 			continue
 		}
 		var replaced memberset.Set
-		for index, name := range replacement.Names {
+		for index, former := range replacement.Fingerprints {
 			// A merge may have restored the member.
-			if member := committed.GetMember(index); member == nil || member.Name != name || member.GetFingerprint() != replacement.Fingerprints[index] {
+			if member := committed.GetMember(index); member == nil || member.GetFingerprint() != former || !replacement.mayHaveName(index, member.Name) {
 				replaced.Add(index)
 			}
 		}
@@ -50,15 +50,25 @@ func (s *siteTable) findFeedRoster(siteName string, known *wire.FeedRoster) *wir
 	return new(described)
 }
 
-// recordLateDelivery precedes the announcement of d, whose targets may have been frozen after a replacement that followed the acceptance of id.
+// mayHaveName is true for any name if only an answer had the former member with index.
+func (r *Replacement) mayHaveName(index memberset.Index, name string) bool {
+	return r.Names[index] == name || r.Names[index] == formatUnknownName(r.Site, index)
+}
+
+// recordLateDelivery follows the freezing of the targets of d, which may come after a replacement that followed the acceptance of id.
 func (s *stateCore) recordLateDelivery(id message.ID, d *delivery) {
 	for index, replacement := range s.Replacements {
-		if replacement.Site != d.site.name || d.rosterVersion <= replacement.RosterVersion || id.Serial.Sequence > replacement.LastSequences[id.Sender] {
+		if replacement.Site != d.site.name || id.Serial.Sequence > replacement.LastSequences[id.Sender] {
 			continue
 		}
 		late := map[message.Sender][]uint64{}
 		maps.Copy(late, replacement.LateSequences)
-		late[id.Sender] = append(late[id.Sender], id.Serial.Sequence) // Earlier copies do not reach the new element.
+		sequences := late[id.Sender]
+		position, _ := slices.BinarySearch(sequences, id.Serial.Sequence)
+		if position < len(sequences) {
+			sequences = slices.Clone(sequences) // Earlier copies share the elements, but do not reach an appended one.
+		}
+		late[id.Sender] = slices.Insert(sequences, position, id.Serial.Sequence)
 		s.Replacements = slices.Clone(s.Replacements)
 		s.Replacements[index].LateSequences = late
 	}

@@ -180,6 +180,7 @@ func (s *state) invalidateInheritedState() {
 
 // expireLateTargets expires the void messages whose pending targets may have been frozen after the acceptance. The lost
 // history may have frozen others, and a device that was no target there has claimed a range that spans the message.
+// The revised rules ignore those claims instead.
 func (s *messageStore) expireLateTargets() {
 	end, _ := searchNumber(s.entries, s.History.VoidNumber+1)
 	for _, e := range s.entries[:end] {
@@ -189,7 +190,11 @@ func (s *messageStore) expireLateTargets() {
 		for _, d := range e.allDeliveries {
 			if d.site != s.own && !d.receipts.getPending().IsEmpty() {
 				s.endResolution(e, FailureHistoryLost)
-				s.expireMessage(e)
+				if s.hasRevisedRules() {
+					s.markUnconfirmable(e)
+				} else {
+					s.expireMessage(e)
+				}
 				break
 			}
 		}

@@ -29,6 +29,9 @@ func (e *Expire) apply(s *state, c *command) result {
 func (q *Resolve) submit(s submission) *Error {
 	return s.answerQuery(func(_ monotonic.Time, response *Response) {
 		response.Resolved, response.Err = s.state.resolveTargets(q)
+		if response.Err == nil {
+			response.Resolved.identifyTargets(s.Roster(), q.KnownMemberCount)
+		}
 	})
 }
 

@@ -18,7 +18,7 @@ func (e *entry) countRequired() (required Counts, thresholdCount int) {
 func (e *entry) getOutcome(level Level) Outcome {
 	required, thresholdCount := e.countRequired()
 	if r := e.progress.getResolution(); r != nil {
-		if verified, isSufficient := e.countVerifiedRequired(); isSufficient {
+		if verified, isSufficient := e.countVerifiedRequired(); isSufficient && !e.needsUnconfirmable() {
 			return computeOutcome(verified, thresholdCount, level)
 		}
 		// Further required targets can make up for a refusal, unless all must confirm.
@@ -73,6 +73,8 @@ func computeOutcome(required Counts, thresholdCount int, level Level) Outcome {
 func (e *entry) findSelectionFailure(requiredCount int) FailureCause {
 	r := e.progress.getResolution()
 	switch _, isSufficient := e.countVerifiedRequired(); {
+	case e.needsUnconfirmable():
+		return FailureHistoryLost
 	case isSufficient || r.isOpen() && e.isSelectionIncomplete():
 		return ""
 	case e.isSelectionIncomplete():

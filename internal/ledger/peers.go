@@ -91,7 +91,7 @@ func (d *delivery) selectPeers(query *PeersQuery) memberset.Set {
 func (s *messageStore) appendPeers(peers []Peer, e *entry, d *delivery, members memberset.Set) []Peer {
 	pending, late, applied := d.receipts.getPending(), d.receipts.getLate(), d.receipts.getApplied(members)
 	var blockers blockerTable
-	formerNames := s.listFormerNames(d)
+	formerNames := s.listFormerNames(e.getID(), d)
 	backlogBlocker := s.backlogs.findBlocker(e, d)
 	if backlogBlocker == nil {
 		blockers = s.findBlockers(e, d.site, members.Intersection(pending))

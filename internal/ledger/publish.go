@@ -155,6 +155,7 @@ func (s *messageStore) acceptMessage(request *Publish, targets []SiteTargets, ke
 		if target == s.own {
 			builder.addInboxMemory(target.index, inSite.Targets)
 		}
+		s.recordAnsweredMembers(target, inSite)
 		record := builder.addDelivery(delivery{site: target, rosterVersion: inSite.RosterVersion}, inSite.getAudience())
 		if inSite.awaitsAnswer() {
 			unresolved = append(unresolved, unresolvedSite{site: target, slot: slot, canRequire: inSite.canRequire, transfer: inSite.transfer})

@@ -28,7 +28,8 @@ type Replacement struct {
 // replaceMembers precedes the import of next. It refuses the pending messages of the members that next lacks.
 func (s *messageStore) replaceMembers(target *site, next *roster.Roster) {
 	previous := target.getRoster()
-	replaced := previous.SelectReplaced(next)
+	replaced := s.selectReplaced(target, next)
+	defer s.dropAnsweredMembers(target, next)
 	if replaced.IsEmpty() {
 		return
 	}
@@ -39,7 +40,8 @@ func (s *messageStore) replaceMembers(target *site, next *roster.Roster) {
 		Names: map[memberset.Index]string{}, Fingerprints: map[memberset.Index]uint32{}, LastSequences: map[message.Sender]uint64{},
 	}
 	for index := range replaced.All() {
-		added.Names[index], added.Fingerprints[index] = previous.Members[index].Name, previous.Members[index].GetFingerprint()
+		added.Names[index] = target.getMemberName(index)
+		added.Fingerprints[index], _ = s.findFingerprint(target, int(index))
 	}
 	for name, origin := range s.senders {
 		if origin.streams[target] != nil || len(s.backlogs.getItems(name, target)) > 0 {
@@ -53,8 +55,7 @@ func (s *messageStore) replaceMembers(target *site, next *roster.Roster) {
 // A target that this roster has removed either precedes the removal, or has the index of a member of a lost history.
 func (s *siteTable) isAnswerOutdated(answer SiteTargets) bool {
 	if home := s.findSite(answer.Site); home != nil && s.hasRevisedRules() {
-		sum := sumFingerprints(home.getRoster(), answer.Required)
-		if answer.Targets.Intersects(home.index.Removed()) || sum != 0 && answer.RequiredKeySum != 0 && sum != answer.RequiredKeySum {
+		if answer.Targets.Intersects(home.index.Removed()) || s.hasOtherMembers(home, answer) {
 			return true
 		}
 	}
@@ -76,20 +77,24 @@ func sumFingerprints(site *roster.Roster, members memberset.Set) uint64 {
 
 // omitReplaced returns members, which were selected on rosterVersion of target, without those that were replaced since.
 func (s *stateCore) omitReplaced(target *site, rosterVersion uint64, members memberset.Set) memberset.Set {
-	for index := range s.findFormerNames(target, rosterVersion, members) {
+	for index := range s.findFormerNames(target, members, func(r *Replacement) bool { return rosterVersion <= r.RosterVersion }) {
 		members = members.Difference(memberset.Of(index))
 	}
 	return members
 }
 
-// listFormerNames returns the names of the targets of d that were replaced since, or nil.
-func (s *stateCore) listFormerNames(d *delivery) map[memberset.Index]string {
-	return s.findFormerNames(d.site, d.rosterVersion, d.record.Targets)
+// listFormerNames returns the names of the targets of d, a delivery of id, that were replaced since, or nil.
+// The roster version of d cannot tell, because a lost answer may have had a higher one than any imported roster.
+func (s *stateCore) listFormerNames(id message.ID, d *delivery) map[memberset.Index]string {
+	return s.findFormerNames(d.site, d.record.Targets, func(r *Replacement) bool {
+		_, isLate := slices.BinarySearch(r.LateSequences[id.Sender], id.Serial.Sequence)
+		return id.Serial.Sequence <= r.LastSequences[id.Sender] && !isLate
+	})
 }
 
-func (s *stateCore) findFormerNames(target *site, rosterVersion uint64, members memberset.Set) (names map[memberset.Index]string) {
+func (s *stateCore) findFormerNames(target *site, members memberset.Set, followsSelection func(*Replacement) bool) (names map[memberset.Index]string) {
 	for _, replacement := range slices.Backward(s.Replacements) {
-		if replacement.Site != target.name || replacement.RosterVersion < rosterVersion {
+		if replacement.Site != target.name || !followsSelection(&replacement) {
 			continue
 		}
 		for index, name := range replacement.Names {
@@ -111,7 +116,7 @@ func (s *stateCore) addFormerNames(report func(*entry) *Response) func(*entry) *
 		if response != nil && len(s.Replacements) > 0 {
 			response.FormerNames = map[string]map[memberset.Index]string{}
 			for _, d := range e.allDeliveries {
-				response.FormerNames[d.site.name] = s.listFormerNames(&d)
+				response.FormerNames[d.site.name] = s.listFormerNames(e.getID(), &d)
 			}
 		}
 		return response
@@ -154,6 +159,7 @@ func (s *stateCore) splitAtReplacements(target *site, fact *receipt.Fact) (later
 // rosterComparison caches the members of committed that gossiped replaces.
 type rosterComparison struct {
 	committed, gossiped *roster.Roster
+	knownCount          int
 	replaced            memberset.Set
 }
 
@@ -164,8 +170,9 @@ func (r *Replica) SelectReplacedMembers(gossiped *roster.Roster) memberset.Set {
 		return nil
 	}
 	cached := r.leadership.rosterComparisons[gossiped.Site]
-	if committed := target.getRoster(); cached.committed != committed || cached.gossiped != gossiped {
-		cached = rosterComparison{committed: committed, gossiped: gossiped, replaced: committed.SelectReplaced(gossiped)}
+	committed, knownCount := target.getRoster(), r.state.countKnownMembers(target)
+	if cached.committed != committed || cached.gossiped != gossiped || cached.knownCount != knownCount {
+		cached = rosterComparison{committed: committed, gossiped: gossiped, knownCount: knownCount, replaced: r.state.selectReplaced(target, gossiped)}
 		r.leadership.rosterComparisons[gossiped.Site] = cached
 	}
 	return cached.replaced

@@ -1,12 +1,12 @@
 package ledger
 
 import (
-	"errors"
+	"fmt"
 	"testing"
 
-	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/receipt"
+	"github.com/kernwick/kernwick/internal/model/roster"
 )
 
 func TestSuccessorAtAnIndexConfirmsNothingForTheLostMember(t *testing.T) {
@@ -62,20 +62,74 @@ func TestRestoredMemberStillGetsItsMessages(t *testing.T) {
 	expectEqual(t, "replacements after the merge", 0, len(f.findFeedRoster("s01", nil).Replacements))
 }
 
-// The answer of s01 selects a member whose enrollment is lost before this ledger has imported it.
+// appendRobot returns the next version of previous, with a further robot.
+func appendRobot(previous *roster.Roster, name string) *roster.Roster {
+	next, added := previous.CloneNextVersion(), previous.Members[robot0]
+	added.Name = name
+	copy(added.PublicKey[:], name)
+	next.Members = append(next.Members, added)
+	return next
+}
+
+// newAnswer returns what the ledger with the roster home answers to f.
+func (f *fixture) newAnswer(home *roster.Roster, targets, required memberset.Set) SiteTargets {
+	answer := SiteTargets{Site: home.Site, RosterVersion: home.Version, Targets: targets, Required: required, RequiredKeySum: sumFingerprints(home, required)}
+	answer.identifyTargets(home, len(f.findSite(home.Site).getRoster().Members))
+	return answer
+}
+
+// The answer of s01 selects a member whose enrollment this ledger has not imported.
 func TestSuccessorDoesNotReplaceATargetThatOnlyAnAnswerHad(t *testing.T) {
-	f := newMultiSiteFixture(t, 2)
-	next := f.findSite("s01").getRoster().CloneNextVersion()
-	lost, successor := memberset.Of(memberset.Index(len(next.Members))), next.Members[robot0]
-	answer := SiteTargets{Site: "s01", RosterVersion: next.Version, Targets: lost, Required: lost, RequiredKeySum: 7}
-	id := f.mustPublish(newPublish(remoteZone, func(p *Publish) { p.Resolved = []SiteTargets{answer} }))
-	successor.Name, successor.PublicKey[0] = "successor", 99
-	next.Members = append(next.Members, successor)
-	f.stampAndApply(&command{Roster: next})
-	f.mergeFacts("s01", newFact(id, receipt.Delivered, 0, memberset.Index(len(next.Members)-1)))
-	var symptom error
-	if f.mustGetStatus(id).Required.Delivered > 0 {
-		symptom = errors.New("the successor has confirmed the message of the lost member")
+	for _, test := range []struct{ isLost, isFrozenLate bool }{{true, false}, {true, true}, {false, false}, {false, true}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			f := newMultiSiteFixture(t, 2)
+			imported := f.findSite("s01").getRoster()
+			index := memberset.Index(len(imported.Members))
+			answering := appendRobot(imported, "target")
+			answering.Version += 10
+			answer := f.newAnswer(answering, memberset.Of(index), memberset.Of(index))
+			id := f.mustPublish(newPublish(remoteZone, func(p *Publish) {
+				if !test.isFrozenLate {
+					p.Resolved = []SiteTargets{answer}
+				}
+			}))
+			f.stampAndApply(&command{Freeze: &freeze{Numbers: []uint64{f.mustFind(id).number}, Answer: answer}})
+			f.stampAndApply(&command{Roster: imported.CloneNextVersion()})
+			f.reloadSnapshot()
+
+			next, expected := answering, Peer{Site: "s01", Index: index, Name: "target", State: PeerDelivered, Required: true}
+			if test.isLost {
+				next = appendRobot(imported.CloneNextVersion(), "successor")
+				expected.Name, expected.State, expected.Reason = fmt.Sprint("s01#", index), PeerRefused, ReasonRemoved
+			}
+			before := f.findFeedRoster("s01", nil)
+			expectEqual(t, "withheld before the import", test.isLost, next.SelectUnmatched(before.Fingerprints).Contains(index))
+			expectEqual(t, "claims dropped before the import", test.isLost, f.selectReplaced(f.findSite("s01"), next).Contains(index))
+			expectEqual(t, "isAnswerOutdated for an optional target", test.isLost, f.isAnswerOutdated(f.newAnswer(next, memberset.Of(index), nil)))
+
+			f.stampAndApply(&command{Roster: next})
+			after := f.findFeedRoster("s01", before)
+			expectEqual(t, "unmatched members after the import", 0, next.SelectUnmatched(after.Fingerprints).Len())
+			expectEqual(t, "withheld after the import", test.isLost, len(after.Replacements) > 0 && after.Replacements[0].IsForFormerMembers(id))
+			claim := newFact(id, receipt.Delivered, 0, index)
+			clipped := f.splitAtReplacements(f.findSite("s01"), &claim)
+			f.mergeFacts("s01", append(clipped, claim)...)
+			expectEqual(t, "peer", expected, f.mustGetPeer(id, expected.Name))
+		})
 	}
-	knownbug.ExpectFailure(t, "REVIEW-1", symptom)
+}
+
+func TestReceiptKeepsItsNameIfTheLostAnswerWasNewerThanTheImportedRoster(t *testing.T) {
+	f := newMultiSiteFixture(t, 2)
+	genesis := f.findSite("s01").getRoster()
+	lost, index := appendRobot(genesis, "lost"), memberset.Index(len(genesis.Members))
+	f.stampAndApply(&command{Roster: lost})
+	answer := f.newAnswer(lost.CloneNextVersion(), memberset.Of(index), memberset.Of(index))
+	id := f.mustPublish(newPublish(remoteZone, func(p *Publish) { p.Resolved = []SiteTargets{answer} }))
+	f.mergeFacts("s01", newFact(id, receipt.Delivered, 0, index))
+	next := appendRobot(genesis.CloneNextVersion(), "successor")
+	isOutdated := f.isAnswerOutdated(f.newAnswer(next, memberset.Of(index), nil))
+	f.stampAndApply(&command{Roster: next})
+	expectEqual(t, "state", PeerDelivered, f.mustGetPeer(id, "lost").State)
+	expectEqual(t, "isAnswerOutdated for an optional successor", true, isOutdated)
 }

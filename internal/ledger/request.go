@@ -90,6 +90,8 @@ type Publish struct {
 // It is answered with Resolved.
 type Resolve struct {
 	To, Require string
+	// KnownMemberCount is the length of the caller's roster of the site, or 0 if it needs no SiteTargets.NewFingerprints.
+	KnownMemberCount int `cbor:",omitempty"`
 }
 
 // Expire ends the retention of a message now.

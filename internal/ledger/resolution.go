@@ -183,6 +183,8 @@ func (s *messageStore) freezeTargets(e *entry, target *site, answer SiteTargets)
 		d.record, d.rosterVersion = &feed.Record{Kind: feed.Publish, Header: &e.header, Audience: audience}, answer.RosterVersion
 		d.receipts = s.interner.internReceipts(newReceipts(answer.Targets))
 		others.required.addCounts(d.receipts.countStates(answer.Required), 1)
+		s.recordAnsweredMembers(target, answer)
+		s.recordLateDelivery(e.getID(), d)
 	}
 	s.recordResolution(e, target, audit.StateFrozen)
 	s.drainBacklog(e.header.Sender, target)

@@ -103,7 +103,7 @@ func (r *Replica) advanceResolvers(now monotonic.Time) monotonic.Time {
 func (r *Replica) startResolveCall(now monotonic.Time, resolver *siteResolver, site string, batch resolveBatch) {
 	resolver.openCount++
 	finish := func(monotonic.Time, result) { resolver.openCount-- }
-	cancel := r.config.Host.CallLedger(now, site, &Request{Operation: &batch.selectors}, func(now monotonic.Time, response *Response) {
+	cancel := r.config.Host.CallLedger(now, site, &Request{Operation: r.NewResolve(site, batch.selectors.To, batch.selectors.Require)}, func(now monotonic.Time, response *Response) {
 		if response.Resolved != nil {
 			resolver.isSilent = false
 			lacksRoster := batch.needsRoster && response.Resolved.RosterVersion > r.state.findSite(site).getRoster().Version

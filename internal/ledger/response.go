@@ -81,6 +81,11 @@ type SiteTargets struct {
 	RequiredKeySum uint64 `cbor:",omitempty"`
 	// NamedMembers is set in that answer too: the members whose names the selectors list, also if they do not match.
 	NamedMembers memberset.Set `cbor:",omitempty"`
+	// TargetKeySum is the same for Targets, if they differ.
+	TargetKeySum uint64 `cbor:",omitempty"`
+	// NewFingerprints has those of the members from FirstNewIndex, which is Resolve.KnownMemberCount, through the last target.
+	FirstNewIndex   int      `cbor:",omitempty"`
+	NewFingerprints []uint32 `cbor:",omitempty"`
 	// isUnresolved means that the sets are still unknown. canRequire is as in unresolvedSite.
 	isUnresolved, canRequire bool
 	// mayLackTargets means that the sets are from a gossiped roster, and that a further member of the site can match.

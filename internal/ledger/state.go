@@ -152,6 +152,8 @@ type scalars struct {
 	EarlierLoss *sequenceReuse `cbor:",omitempty"`
 	// Losses is replaced, never modified.
 	Losses []audit.Loss `cbor:",omitempty"`
+	// AnsweredMembers is by site. It is replaced, never modified.
+	AnsweredMembers map[string]answeredMembers `cbor:",omitempty"`
 	// Replacements is in order of RosterVersion within a site. It is replaced, never modified.
 	Replacements []Replacement `cbor:",omitempty"`
 }

@@ -85,6 +85,13 @@ func listLeafNames(site *roster.Roster) (names []string) {
 
 // reuseIndexOfRobot3 returns a retained message to a lost member whose index robot3, which runs, has now.
 func reuseIndexOfRobot3(t *testing.T) (*testFleet, message.ID) {
+	return reuseIndexAfterPublish(t, func(f *testFleet) message.ID {
+		f.Run(time.Second)
+		return f.publishMessage(ledger.Publish{Sender: "s01/safety", To: "name=lost"})
+	})
+}
+
+func reuseIndexAfterPublish(t *testing.T, publishMessage func(*testFleet) message.ID) (*testFleet, message.ID) {
 	var successor roster.Member
 	f := startFleet(t, fleetOptions{sites: []string{defaultSite, defaultSite}, configure: func(config *engine.Config, _ *fleet.Authority) {
 		if successor.Name != "" && len(config.Rosters) > 0 {
@@ -99,8 +106,7 @@ func reuseIndexOfRobot3(t *testing.T) (*testFleet, message.ID) {
 	f.injectFault(scenario.ActionWipe, slices.Concat(f.listNodes("s00-gateway"), f.listNodes("s01-gateway"))...)()
 	f.Run(settleTimeout)
 	f.enrollScanner("s00", "lost")
-	f.Run(time.Second)
-	id := f.publishMessage(ledger.Publish{Sender: "s01/safety", To: "name=lost"})
+	id := publishMessage(f)
 
 	f.cutPaths(f.listNodes("s00"), f.listNodes("s01"))
 	f.injectFault(scenario.ActionWipe, f.listNodes("s00-gateway")...)()
@@ -117,6 +123,26 @@ func TestRunningSuccessorDoesNotConfirmForTheLostMember(t *testing.T) {
 	t.Parallel()
 	f, id := reuseIndexOfRobot3(t)
 	f.requirePeerState(id, "lost", ledger.PeerRefused, ledger.ReasonRemoved)
+	f.requireConfirmedWithin(settleTimeout, ledger.Publish{Sender: "s01/safety", To: "name=" + robot3})
+}
+
+func TestSuccessorGetsNoMessageOfAMemberWhoseRosterNeverLeftItsSite(t *testing.T) {
+	t.Parallel()
+	var lostName string
+	f, id := reuseIndexAfterPublish(t, func(f *testFleet) message.ID {
+		// The selectors reach s00, and the later request for its roster does not.
+		f.Schedule(5*time.Millisecond, func() {
+			f.SetFilter(func(from, to *scenario.Node, _ []byte) bool { return from.Name[:3] != "s01" || to.Name[:3] != "s00" })
+		})
+		id := f.publishMessage(ledger.Publish{Sender: "s01/safety", To: "name=lost"})
+		lostIndex := len(f.getGossipedRoster("s00-gateway-0000", "s00").Members) - 1
+		lostName = fmt.Sprint("s00#", lostIndex)
+		return id
+	})
+	if count := len(f.ListHandoffs(robot3)); count > 0 {
+		t.Errorf("%s was handed %d messages, although %s is for another member", robot3, count, id)
+	}
+	f.requirePeerState(id, lostName, ledger.PeerRefused, ledger.ReasonRemoved)
 	f.requireConfirmedWithin(settleTimeout, ledger.Publish{Sender: "s01/safety", To: "name=" + robot3})
 }
 

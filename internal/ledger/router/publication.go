@@ -66,7 +66,7 @@ func (r *Router) startPublication(now monotonic.Time, hosted *hostedLedger, requ
 	started.request.Operation = &publish
 	r.publications = append(r.publications, started)
 	for _, site := range remoteSites {
-		resolve := &ledger.Request{Operation: &ledger.Resolve{To: publish.To, Require: publish.Require}}
+		resolve := &ledger.Request{Operation: hosted.replica.NewResolve(site, publish.To, publish.Require)}
 		started.cancels = append(started.cancels, r.Call(now, site, resolve, func(response *ledger.Response) {
 			started.handleResolved(site, response)
 			r.needsAdvance = true
