@@ -21,6 +21,19 @@ For a released device, some name must therefore be refused, or accepted and neve
 That argument does not cover names that go to different devices. A count of names for each member would let a site accept more of those, until a member is full.
 It was not built: it only raises the limit, and a forgotten sender makes `if_latest`, 404 against 410, and the evidence of lost history undecidable.
 
+## Failed attempt: count only senders that have messages
+
+This prototype forgot nothing, so `if_latest`, 410 and gap notices stayed right. It accepted 9,000 names for one robot of `77f2f04`, on real processes.
+The relay had to withhold about 800 of them. The robot showed `storage_failed`, and its staleness had grown to 21 s when the run ended. With the limit, it was 0.1 s.
+That turns a 507 for one sender into a robot that is not current. Later devices only postpone it: 60 sites with 4,096 names take 94% of their table.
+
+## Why the purge cannot free a name
+
+No application reads the script's scanner, so none of its messages is applied. After the purge and a wipe, the scanner got a gap notice for each of the 4,095 names, as P4 requires.
+A ledger of bounded size must therefore refuse some name, or lose those notices. Making the script pass would only move the limit.
+
+Names whose messages every target has applied could be freed, if devices and applications' cursors forgot them too. That needs a new device message, and would not help released devices. It was not built.
+
 ## Fixed: `safety` senders locked a first-release robot out
 
 The control runs of that attempt found it. With default limits, 3,600 `safety` senders of 63 characters made the robot's Attach exceed 256 KiB. After a restart it never connected again, and blocked its zones.
