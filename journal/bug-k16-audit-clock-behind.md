@@ -1,11 +1,13 @@
-# A wrong clock shortened the retention of audit events (K16)
+# K16: a wrong clock shortened the retention of audit events
 
-The developers had [recorded](audit-copy.md) that first files with a wrong time after 2020 cannot be detected. They were deleted as soon as the clock was corrected.
-
-The correction does look like a pause of the site, but keeping files too long is harmless. The longest later pause between two files therefore no longer ages a file.
-Discounting every pause was rejected, because a site with weekly events would never delete anything.
-
-**Cost.** A site that was idle for over a day keeps earlier events that much longer.
-**Open.** A clock that is corrected in several steps still shortens the retention by all but the largest, and a step of under a day goes unnoticed.
-
-**Test.** `TestFirstFilesFromAPlausibleWrongClockStayForTheRetention`.
+- **Found by:** the developers, who had [recorded](audit-copy.md) that first files with a wrong time after 2020 cannot be detected.
+- **Symptom:** events from a clock that was behind were deleted as soon as the clock was corrected.
+- **Cause:** only wall clocks measured a file's age.
+- **Failed attempt:** the longest pause between two files did not count. A correction in two steps, or in steps of under a day, still deleted events early.
+  Discounting every pause would never delete anything in a site with weekly events.
+- **Fix:** each voter also counts its own running time since an event, on the monotonic clock, and deletes a file only when that has reached the retention too.
+  It keeps one checkpoint for each file period, and stores them hourly in `audit-ages`, which earlier releases ignore. Every error of that count makes an age lower.
+- **Cost:** events stay longer by up to one file period, by the voter's downtime, and by the time from its last write of the ages to each restart.
+  A new, wiped or just upgraded voter counts from zero, so it can hold two retentions. `max_audit_size` still bounds that, and reports what it deletes as truncation.
+- **Tests:** `TestFilesFromAClockThatIsCorrectedTwiceStayForTheRetention`, `TestFilesFromAClockThatIsCorrectedInSmallStepsStayForTheRetention`,
+  `TestFirstFilesFromAPlausibleWrongClockStayForTheRetention`, `TestMeasuredAgesOutlastARestart`, `TestDamagedAgesStartAtZero`.

@@ -45,6 +45,7 @@ type archive struct {
 	prunedThrough Position
 	// hasUnknownFile means that a file has a later format version.
 	hasUnknownFile bool
+	meter          ageMeter
 }
 
 // openFile is a file that takes further blocks. The zero value is none.

@@ -29,8 +29,6 @@ func TestEventsOfALostLeaderDoNotHideRecoveredOnes(t *testing.T) {
 
 func TestFirstFilesFromAPlausibleWrongClockStayForTheRetention(t *testing.T) {
 	v := startVoter(t)
-	v.archive.config.Retention, v.wallTime = 8*time.Hour, startTime+8*hour
-	expectMerge(t, "1-8", 8, Filter{}, v.appendSkewedRange(1, 3, 5000*hour).appendRange(4, 8))
-	v.wallTime = startTime + 13*hour
-	expectMerge(t, "gap 5-13", 13, Filter{}, v.appendRange(9, 13))
+	expectMerge(t, "1-8", 8, Filter{}, v.appendHourly(1, 3, 5000*hour).appendHourly(4, 8, 0))
+	expectMerge(t, "gap 5-13", 13, Filter{}, v.appendHourly(9, 13, 0))
 }

@@ -113,7 +113,7 @@ func TestCopierTakesTheEventsOfALostHistory(t *testing.T) {
 }
 
 func TestPrunedEventsAreNotCopiedAgain(t *testing.T) {
-	v := startVoter(t).appendRange(1, 300)
+	v := startVoter(t).skipAgeMeasurement().appendRange(1, 300)
 	c := v.startCopier(300, startVoter(t).appendRange(1, 300))
 	c.expectMissingAfter(time.Minute, 0)
 	v.wallTime, c.queryCount = startTime+300*hour, 0
@@ -125,7 +125,7 @@ func TestPrunedEventsAreNotCopiedAgain(t *testing.T) {
 }
 
 func TestCopiedEventsExpireLikeTheOriginals(t *testing.T) {
-	v := startVoter(t)
+	v := startVoter(t).skipAgeMeasurement()
 	v.startCopier(300, startVoter(t).appendRange(1, 300)).expectMissingAfter(time.Minute, 0)
 	v.wallTime = startTime + 300*hour
 	expectMerge(t, "gap 49-300", 300, Filter{}, v)

@@ -141,13 +141,13 @@ func computeChecksum(body []byte) uint32 {
 }
 
 // appendFrame appends the length and the checksum of value's encoding, then the encoding.
-func appendFrame[T block | fileIndex](buffer []byte, value *T) []byte {
+func appendFrame[T block | fileIndex | ageCheckpoints](buffer []byte, value *T) []byte {
 	body := appendCBOR(nil, value)
 	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(body)))
 	return append(binary.LittleEndian.AppendUint32(buffer, computeChecksum(body)), body...)
 }
 
-func readFrame[T block | fileIndex](source io.Reader) (*T, error) {
+func readFrame[T block | fileIndex | ageCheckpoints](source io.Reader) (*T, error) {
 	var header [frameHeaderBytes]byte
 	if _, err := io.ReadFull(source, header[:]); err != nil {
 		return nil, err

@@ -133,12 +133,12 @@ func (l *Log) advanceJobs(now monotonic.Time) monotonic.Time {
 	if now < l.flushAt && !isRequested && !isEarly {
 		return l.flushAt
 	}
-	l.startJob()
+	l.startJob(now)
 	return monotonic.Never
 }
 
 // startJob writes the pending events and copy, prunes, and answers at most one query.
-func (l *Log) startJob() {
+func (l *Log) startJob(startedAt monotonic.Time) {
 	config, events, flushes := l.archive.config, l.pending, l.flushes
 	reads := slices.Clone(l.reads[:min(len(l.reads), 1)])
 	l.pending, l.spare, l.flushes, l.reads = l.spare, nil, nil, l.reads[len(reads):]
@@ -156,6 +156,7 @@ func (l *Log) startJob() {
 		if err = l.archive.writeEvents(events); err == nil && copied != nil {
 			err = l.archive.fillHoles(copied.page, head)
 		}
+		l.archive.measureAges(startedAt)
 		err = errors.Join(err, l.archive.pruneFiles(wallTime))
 		for _, read := range reads {
 			page = l.archive.readPage(read.query)

@@ -225,7 +225,7 @@ func TestDamagedBlockIsAGapUnlessAnotherVoterHasIt(t *testing.T) {
 }
 
 func TestPruningByAgeNeedsBothClocks(t *testing.T) {
-	v := startVoter(t)
+	v := startVoter(t).skipAgeMeasurement()
 	v.wallTime += 10_000 * hour
 	expectMerge(t, "1-200", 200, Filter{}, v.appendRange(1, 200))
 	v.wallTime = startTime
@@ -237,7 +237,7 @@ func TestPruningByAgeNeedsBothClocks(t *testing.T) {
 }
 
 func TestRetentionBelowADayBoundsTheLog(t *testing.T) {
-	v := startVoter(t)
+	v := startVoter(t).skipAgeMeasurement()
 	v.archive.config.Retention, v.wallTime = 8*time.Hour, startTime+20*hour
 	expectMerge(t, "gap 12-20", 20, Filter{}, v.appendRange(1, 20))
 }
@@ -249,6 +249,7 @@ func TestFileFromAClockInTheFutureExpiresWithTheNextFile(t *testing.T) {
 	v.Append(&skewed)
 	v.driver.RunFor(flushDelay)
 	v.openLog() // Seals the file.
+	v.skipAgeMeasurement()
 	v.archive.config.Retention, v.wallTime = 8*time.Hour, startTime+10*hour
 	expectMerge(t, "1-10", 10, Filter{}, v.appendRange(2, 10))
 	v.wallTime += hour

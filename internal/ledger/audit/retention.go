@@ -66,17 +66,12 @@ func (a *archive) countExpiredFiles(now Time) int {
 			plausible, lowest = append(plausible, index), file.Latest
 		}
 	}
-	// A pause between two files may be the correction of a clock that was behind, so the longest one does not age the earlier files.
-	period, longestPause := a.getFilePeriod(), Time(0)
-	for i, index := range slices.Backward(plausible) {
-		if i+1 < len(plausible) {
-			next := plausible[i+1]
-			if pause := a.files[next].Earliest - a.files[index].Latest; pause > Time(next-index)*period {
-				longestPause = max(longestPause, pause)
-			}
+	for _, index := range slices.Backward(plausible) {
+		if !a.hasReachedRetention(a.files[index].Last) {
+			continue // Its times may be from a clock that was behind.
 		}
 		// The file before a backward step of the clock stays, because only it shows that the next times are wrong.
-		if latest := a.files[index].Latest; latest+longestPause < expiredBefore && index+1 < len(a.files) && a.files[index+1].Latest >= latest {
+		if latest := a.files[index].Latest; latest < expiredBefore && index+1 < len(a.files) && a.files[index+1].Latest >= latest {
 			return index + 1
 		}
 	}

@@ -18,7 +18,7 @@ func (v *testVoter) appendSkewedRange(first, last uint64, skew Time) *testVoter 
 }
 
 func TestFirstFilesFromAClockIn1970ExpireWithTheNextFile(t *testing.T) {
-	v := startVoter(t)
+	v := startVoter(t).skipAgeMeasurement()
 	v.archive.config.Retention, v.wallTime = 8*time.Hour, startTime+12*hour
 	expectMerge(t, "1-12", 12, Filter{}, v.appendSkewedRange(1, 3, startTime).appendRange(4, 12))
 	v.wallTime += hour
@@ -27,7 +27,7 @@ func TestFirstFilesFromAClockIn1970ExpireWithTheNextFile(t *testing.T) {
 
 func TestFilesAfterTheClockSteppedBackExpireWithTheNextFile(t *testing.T) {
 	for _, skew := range []Time{startTime, 5000 * hour} {
-		v := startVoter(t)
+		v := startVoter(t).skipAgeMeasurement()
 		v.archive.config.Retention, v.wallTime = 8*time.Hour, startTime+14*hour
 		expectMerge(t, "gap 2-14", 14, Filter{}, v.appendRange(1, 2).appendSkewedRange(3, 5, skew).appendRange(6, 14))
 		v.wallTime += hour
