@@ -283,3 +283,5 @@ The author of the last change saw the test fail once on a busy machine, and in 6
 - The lab's checker and the promise check expected `pending` for every message with an unverified site. For a threshold that is a count, they now require `complete` exactly when the receipts reach it, as [P2 now states](bug-history-2-outdated-roster.md).
 - For the same rule, `TestOutcomeWithAnUnresolvedSite` expects `complete` for a count of 1 with two local receipts, and has its former expectation for a count of 3. `TestNamedMemberThatMayHaveLostItsLabelMeetsNoPartialThreshold` expects its failure at the expiry, since a local robot can meet the count until then.
 - `TestReceiptOfAFormerMatchCannotMeetAPartialThreshold` has a label in its selector, since no member can cease to match a site and a class. Its expectations are unchanged.
+- Seven audit tests of pruning by wall clocks now call `skipAgeMeasurement`, because their monotonic clock advances by seconds. Their assertions are unchanged.
+  `TestFirstFilesFromAPlausibleWrongClockStayForTheRetention` and `TestFilesFromAClockThatIsCorrectedTwiceStayForTheRetention` let real hours pass instead.

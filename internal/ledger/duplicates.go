@@ -38,6 +38,8 @@ type StartReport struct {
 	// Samples are from polls that arrived after SampledSince.
 	Samples      []ClockSample `cbor:"1,keyasint,omitempty"`
 	SampledSince Time          `cbor:"2,keyasint,omitzero"`
+	// VerdictDigest asks for StartVerdicts, and is the Digest of those that the relay has.
+	VerdictDigest *uint64 `cbor:"3,keyasint,omitempty"`
 }
 
 // SightingPeriod lists starts from which a relay has received data after the time Since.

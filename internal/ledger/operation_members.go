@@ -19,7 +19,7 @@ func (r *Register) submit(s submission) *Error {
 	}
 	registration.Resolved = nil
 	s.request.Operation = &registration
-	return s.proposeRequest(nil)
+	return s.proposeRequest(func(_ monotonic.Time, response *Response) { response.Starts = s.state.judgeRegistration(r.Member) })
 }
 
 func (r *Register) apply(s *state, _ *command) result { return s.registerIncarnation(r) }

@@ -41,6 +41,8 @@ type Response struct {
 	Zones       *ZoneList                             `cbor:"41,keyasint,omitempty"`
 	Audit       *audit.Page                           `cbor:"20,keyasint,omitempty"`
 	Time        Time                                  `cbor:"50,keyasint,omitzero"`
+	// Starts accompanies Registered, and the answer to a StartReport.
+	Starts *StartVerdicts `cbor:"54,keyasint,omitempty"`
 	// Lapsed names the robots of the site whose position must be reported again.
 	Lapsed []string `cbor:"51,keyasint,omitempty"`
 	// Unresolved accompanies Events.

@@ -181,10 +181,16 @@ func (s *Server) RestoreClaimFile(content []byte) error {
 
 // persistOldClaim adds to the claimStore the claim that has just left the recent ones of progress.
 func (s *Session) persistOldClaim(progress *cursor) {
-	if len(progress.claims) <= recentClaimCount || s.server.config.GetRoster == nil || progress.stream == nil || s.hasUncheckedClaims(progress.sender) {
+	if len(progress.claims) > recentClaimCount {
+		s.persistClaim(progress, &progress.claims[len(progress.claims)-recentClaimCount-1])
+	}
+}
+
+func (s *Session) persistClaim(progress *cursor, claim *receipt.Claim) {
+	if !s.isStartProven() || s.server.config.GetRoster == nil || progress.stream == nil || s.hasUncheckedClaims(progress.sender) {
 		return
 	}
-	claim, site := &progress.claims[len(progress.claims)-recentClaimCount-1], s.server.config.GetRoster()
+	site := s.server.config.GetRoster()
 	_, isCovered := progress.stream.searchClaim(claim)
 	if member := site.GetMember(s.member); member != nil && !s.isReplaced() && isCovered && progress.stream.hasReached(claim.End()) {
 		file := s.server.claimStore.getFile(getClaimFileKey(claim))

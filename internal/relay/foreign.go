@@ -37,7 +37,7 @@ func (s *Session) reportCheckedClaim(now monotonic.Time, claim *receipt.Claim, i
 			return
 		}
 	}
-	if !s.server.reportDurableClaim(now, claim, s.member, s.incarnation, isUrgent) {
+	if !s.withholdUnprovenClaim(now, claim) && !s.server.reportDurableClaim(now, claim, s.member, s.incarnation, isUrgent) {
 		s.holdClaim(claim, isUrgent)
 	}
 }

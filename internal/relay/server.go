@@ -33,6 +33,8 @@ type Config struct {
 	StoresSummaries bool
 	// IsDuplicate reports whether several machines use the identity of a member. It may be nil.
 	IsDuplicate func(memberset.Index) bool
+	// IsStartProven reports whether the claims of a start may be reported. If it is nil, all may.
+	IsStartProven func(memberset.Index, receipt.Incarnation) bool
 	// GetFingerprint identifies the present member with an index. It may be nil.
 	GetFingerprint func(memberset.Index) uint32
 	// GetRoster returns the roster of Site. It is nil unless the caller calls SyncClaimFiles.

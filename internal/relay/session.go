@@ -75,6 +75,8 @@ type Session struct {
 	uncheckedPositions []message.ID
 	// hasUnregisteredClaims means that the device has just started, so that no other relay has checked its inbox.
 	hasUnregisteredClaims bool
+	// isProven is set once Config.IsStartProven has accepted incarnation.
+	isProven bool
 	// isRegistering limits a device to one request in the ledger at a time.
 	isRegistering bool
 	// parts holds the arguments of Connection.Send, which would otherwise be allocated for each offer.
@@ -351,6 +353,7 @@ func (s *Session) handleReceipt(now monotonic.Time, class link.Class, report wir
 	if s.hasUnregisteredClaims && s.checkInbox(s.uncheckedPositions) {
 		return nil
 	}
+	s.releaseClaimsIfProven(now)
 	for i := range report.Claims {
 		claim := &report.Claims[i]
 		progress := s.findReportedCursor(claim.Sender)

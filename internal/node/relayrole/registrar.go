@@ -27,6 +27,7 @@ type registrar struct {
 	// cancelReport is set while a report waits for its response.
 	cancelReport func()
 	clocks       deviceClocks
+	provenStarts
 }
 
 func (r *registrar) Register(now monotonic.Time, registration relay.Registration, respond func(wire.Registered)) (cancel func()) {
@@ -36,6 +37,9 @@ func (r *registrar) Register(now monotonic.Time, registration relay.Registration
 	}
 	return r.callLedger(now, r.site, &ledger.Request{Operation: operation}, func(response *ledger.Response) {
 		if response.Registered != nil {
+			if response.Registered.Accepted {
+				r.recordRegistration(registration.Member, response.Registered.Incarnation, response.Starts)
+			}
 			respond(*response.Registered)
 		} else if err := response.Err; err != nil && (err.Code == ledger.Unavailable || err.Code == ledger.Overloaded) {
 			// A rejection makes the device repeat its request.
@@ -49,16 +53,20 @@ func (r *registrar) ReportStarts(now monotonic.Time, takeStarts func() []receipt
 		// After a pause the socket has old packets, so without a response the date stays one period behind.
 		r.beginPeriod(r.nextSince, takeStarts())
 		r.nextSince, r.isReportDue = r.nextSince.Add(minLedgerTimePerPeriod), true
+		r.countPeriod()
 	}
 	if r.cancelReport != nil || !r.isReportDue {
 		return
 	}
-	report := &ledger.StartReport{Periods: r.periods, Samples: r.clocks.samples, SampledSince: r.clocks.since}
+	report := &ledger.StartReport{Periods: r.periods, Samples: r.clocks.samples, SampledSince: r.clocks.since, VerdictDigest: new(r.digest)}
 	r.clocks = deviceClocks{since: r.since}
 	r.periods, r.isReportDue = nil, false
 	isAnswered := false
 	cancel := r.callLedger(now, r.site, &ledger.Request{Operation: &ledger.FeedWitness{Starts: report}}, func(response *ledger.Response) {
 		isAnswered, r.cancelReport = true, nil
+		if response.Err == nil {
+			r.recordReport(response.Starts)
+		}
 		if response.Time == (ledger.Time{}) {
 			r.periods = slices.Concat(report.Periods, r.periods)
 			return

@@ -8,6 +8,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/relay"
@@ -43,13 +44,18 @@ type siteView struct {
 	queuedRoster *roster.Roster
 }
 
-// replayWithheldClaims repeats the claims of the view's devices once a duplicate has ended, since ReportClaim has dropped some.
+// replayWithheldClaims repeats the claims of the view's devices once a start is proven, and once a duplicate has ended, since ReportClaim has dropped some.
 func (v *siteView) replayWithheldClaims(now monotonic.Time) {
+	v.server.ReleaseProvenClaims(now)
 	previous := v.duplicates
 	v.duplicates = v.replicator.config.Directory.Get(v.site).Duplicates
 	if !previous.Difference(v.duplicates).IsEmpty() {
 		v.server.ReplayClaims(now, "")
 	}
+}
+
+func (v *siteView) isStartProven(member memberset.Index, incarnation receipt.Incarnation) bool {
+	return v.IsStartProven(member, incarnation)
 }
 
 // AcquireServer returns the server for the devices of site, which is kept until ReleaseServer.
@@ -70,7 +76,7 @@ func (r *Replicator) AcquireServer(now monotonic.Time, site string) *relay.Serve
 		view.server = relay.NewServer(relay.Config{
 			Site: site, Payloads: r.config.Payloads, Upstream: view, MaxPrefetchBytes: maxPrefetchBytes, StoresSummaries: site == r.config.Self.Site,
 			IsDuplicate: func(member memberset.Index) bool { return r.config.Directory.Get(site).Duplicates.Contains(member) },
-			GetRoster:   getRoster, GetFingerprint: view.getFingerprint,
+			GetRoster:   getRoster, GetFingerprint: view.getFingerprint, IsStartProven: view.isStartProven,
 		})
 		r.views = append(r.views, view)
 		r.needsUpstreams = true

@@ -1,0 +1,83 @@
+package ledger
+
+import (
+	"hash/fnv"
+
+	"github.com/kernwick/kernwick/internal/model/codec"
+	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/receipt"
+)
+
+// StartVerdicts tells a relay which starts are proven: a reachable predecessor would have been detected by now.
+// The relay withholds the claims of every other start, because a receipt is final.
+type StartVerdicts struct {
+	// IsProven answers a registration.
+	IsProven bool `cbor:"1,keyasint,omitempty"`
+	// Incarnations answers a StartReport. It has the proven start of each member, or 0, and is omitted if the report has its Digest.
+	Incarnations []receipt.Incarnation `cbor:"2,keyasint,omitempty"`
+	Digest       uint64                `cbor:"3,keyasint,omitempty"`
+}
+
+// getProvenIncarnation returns the start whose claims count at now, or 0.
+func (m *memberState) getProvenIncarnation(now upperTime) receipt.Incarnation {
+	switch {
+	case m.mayHaveUndetectedDuplicate(now):
+		return 0
+	case m.Duplicate != nil:
+		return m.Original.Incarnation // The roster withholds its claims until the duplicate ends.
+	default:
+		return m.Incarnation
+	}
+}
+
+// judgeRegistration returns nil under the first release's rules, which detect no duplicate.
+func (s *state) judgeRegistration(index memberset.Index) *StartVerdicts {
+	if !s.isUpgraded() {
+		return nil
+	}
+	member := &s.members.states[index]
+	return &StartVerdicts{IsProven: member.getProvenIncarnation(s.Stamp.Upper) == member.Incarnation}
+}
+
+// judgeStarts returns nil under the first release's rules, and for a relay that asks for no verdicts.
+func (r *Replica) judgeStarts(report *StartReport) *StartVerdicts {
+	if report.VerdictDigest == nil || !r.state.isUpgraded() {
+		return nil
+	}
+	verdicts, confirmedAt := &StartVerdicts{Digest: *report.VerdictDigest}, r.group.CurrentAt()
+	if confirmedAt == 0 {
+		return verdicts
+	}
+	// A leader without a quorum commits no detection, so only confirmed time counts.
+	members, confirmedUpper := r.state.members.states, r.clock.getUpper(confirmedAt)
+	incarnations := make([]receipt.Incarnation, len(members))
+	for index := range members {
+		incarnations[index] = members[index].getProvenIncarnation(confirmedUpper)
+	}
+	for _, period := range report.Periods {
+		for _, start := range period.Starts {
+			if int(start.Member) < len(members) && r.state.isRegistrationLost(&members[start.Member], start.Incarnation) {
+				incarnations[start.Member] = start.Incarnation // Only its receipt can register it again.
+			}
+		}
+	}
+	digest, encoded := fnv.New64a(), make([]byte, 0, len(incarnations))
+	for _, incarnation := range incarnations {
+		encoded = codec.AppendUint(encoded, incarnation)
+	}
+	_, _ = digest.Write(encoded)
+	if digest.Sum64() != verdicts.Digest {
+		verdicts.Incarnations, verdicts.Digest = incarnations, digest.Sum64()
+	}
+	return verdicts
+}
+
+// selectWithheldMembers returns the members whose claims a relay may still withhold at now.
+func (s *memberRegistry) selectWithheldMembers(now upperTime) (withheld memberset.Set) {
+	for index := range s.members.states {
+		if s.members.states[index].mayHaveUndetectedDuplicate(now - upperTime(duplicateReportTime)) {
+			withheld.Add(memberset.Index(index))
+		}
+	}
+	return withheld
+}

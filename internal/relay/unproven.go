@@ -1,0 +1,54 @@
+package relay
+
+import (
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/receipt"
+	"github.com/kernwick/kernwick/internal/model/zonestate"
+)
+
+// A new start may be a copy of a device that still runs. Its claims wait until the ledger has had the time to detect that.
+
+// isStartProven keeps a positive result: the roster withholds the claims of a later duplicate.
+// The relay's own inbox, which has no address, is exempt: it would wait after every restart.
+func (s *Session) isStartProven() bool {
+	return s.isProven || s.server.config.IsStartProven == nil || !s.connection.Address().IsValid()
+}
+
+// ReleaseProvenClaims reports the withheld claims of each session whose start has become proven.
+func (s *Server) ReleaseProvenClaims(now monotonic.Time) {
+	for _, session := range s.sessions {
+		session.releaseClaimsIfProven(now)
+	}
+}
+
+func (s *Session) releaseClaimsIfProven(now monotonic.Time) {
+	if s.isStartProven() || s.incarnation == 0 || !s.server.config.IsStartProven(s.member, s.incarnation) {
+		return
+	}
+	s.isProven = true
+	s.replayClaims(now, "")
+	for _, progress := range s.cursorList {
+		for index := range max(len(progress.claims)-recentClaimCount, 0) {
+			s.persistClaim(progress, &progress.claims[index])
+		}
+	}
+}
+
+// withholdUnprovenClaim reports whether claim must wait for releaseClaimsIfProven.
+func (s *Session) withholdUnprovenClaim(now monotonic.Time, claim *receipt.Claim) bool {
+	if s.isStartProven() {
+		return false
+	}
+	// A refusal must block a clearance at once, and the ledger itself delays the clearance of a zone.
+	if claim.Sender.Site() == s.server.config.Site && (claim.Outcome == receipt.Refused || zonestate.IsReserved(claim.Sender)) {
+		return false
+	}
+	loaded := s.server.origins[claim.Sender.Site()]
+	if loaded != nil && (loaded.isOtherHistory(claim.Epoch) || s.isBeyondFeed(message.ID{Sender: claim.Sender, Serial: claim.End()})) && claim.Epoch != 0 {
+		// As a skipped range it confirms nothing, but still shows a ledger that it has lost history.
+		evidence := receipt.Claim{Sender: claim.Sender, Epoch: claim.Epoch, First: claim.First, Last: claim.Last, Outcome: receipt.Skipped}
+		s.server.config.Upstream.ReportClaim(now, &evidence, s.member, 0, false)
+	}
+	return true
+}
