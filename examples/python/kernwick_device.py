@@ -37,7 +37,16 @@ def advance_cursor(cursor, entry):
     """Return the cursor that follows entry. A cursor is each sender's position, separated by commas."""
     sender_prefix = entry["sender"].replace("/", "~") + "~"
     others = [item for item in cursor.split(",") if item and not item.startswith(sender_prefix)]
-    return ",".join([*others, entry.get("position", entry["id"])])
+    position = entry.get("position", entry["id"]).split(",")
+    # The node may have written the frame before the program's latest release.
+    releases = [item for item in cursor.split(",") + position if item.startswith(sender_prefix) and item.endswith(":released")]
+    latest_release = sorted(releases, key=_parse_serial)[-1:]
+    return ",".join(others + latest_release + [item for item in position if item not in releases])
+
+
+def _parse_serial(item):
+    _, epoch, sequence = item.split(":")[0].rsplit("~", 2)
+    return int(epoch, 36), int(sequence)
 
 
 class Device:
