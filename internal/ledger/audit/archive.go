@@ -26,7 +26,7 @@ const (
 type Usage struct {
 	Bytes  int64
 	Oldest Time
-	// IsTruncated means that the disk bound has deleted events before the end of their retention.
+	// IsTruncated means that the present disk bound has deleted events before the end of their retention.
 	IsTruncated bool
 	// IsFailing means that the last write failed.
 	IsFailing bool
@@ -40,7 +40,8 @@ type archive struct {
 	files []logFile
 	// live takes the events that the ledger derives, and copied those from other voters.
 	live, copied openFile
-	isTruncated  bool
+	// isTruncated means that truncationMarker exists, and isBoundRaised that Config.MaxBytes has risen since it was written.
+	isTruncated, isBoundRaised bool
 	// prunedThrough is the last event that is known to have been deleted on purpose.
 	prunedThrough Position
 	// hasUnknownFile means that a file has a later format version.
@@ -83,6 +84,7 @@ func (a *archive) loadFiles() error {
 	if a.isTruncated && len(a.files) > 0 {
 		a.prunedThrough = a.files[0].Previous
 	}
+	a.isBoundRaised = a.isTruncated && a.hasHigherBoundThanMarker()
 	a.isLoaded = true
 	return nil
 }
@@ -187,7 +189,7 @@ func (a *archive) getFilePeriod() Time {
 }
 
 func (a *archive) getUsage() Usage {
-	usage := Usage{IsTruncated: a.isTruncated}
+	usage := Usage{IsTruncated: a.isTruncated && !a.isBoundRaised}
 	for i := range a.files {
 		usage.Bytes += a.files[i].size
 	}

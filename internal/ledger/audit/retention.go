@@ -4,10 +4,14 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
+	"strconv"
+
+	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
 const (
-	// truncationMarker is an empty file that exists while Config.MaxBytes, and not Config.Retention, limits the log.
+	// truncationMarker exists while Config.MaxBytes, and not Config.Retention, has deleted the last file.
+	// It has that bound in decimal, or is empty if an earlier release wrote it.
 	truncationMarker = filePrefix + "truncated"
 	// earliestPlausibleTime is the start of 2020. An earlier time comes from a clock that was not set after a boot.
 	earliestPlausibleTime Time = 1_577_836_800_000
@@ -37,10 +41,10 @@ func (a *archive) pruneFiles(now Time) error {
 }
 
 func (a *archive) setTruncated(isTruncated bool) error {
-	if isTruncated == a.isTruncated {
+	if isTruncated == a.isTruncated && !a.isBoundRaised {
 		return nil
 	}
-	a.isTruncated = isTruncated
+	a.isTruncated, a.isBoundRaised = isTruncated, false
 	if !isTruncated {
 		return a.config.FS.Remove(truncationMarker)
 	}
@@ -48,7 +52,18 @@ func (a *archive) setTruncated(isTruncated bool) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(marker.Close(), a.config.FS.SyncDirectory())
+	_, err = marker.WriteAt(strconv.AppendInt(nil, a.config.MaxBytes, 10), 0)
+	return errors.Join(err, marker.Sync(), marker.Close(), a.config.FS.SyncDirectory())
+}
+
+// hasHigherBoundThanMarker reports whether Config.MaxBytes exceeds the bound that last deleted a file.
+func (a *archive) hasHigherBoundThanMarker() bool {
+	content, _ := store.ReadFile(a.config.FS, truncationMarker)
+	bound, err := strconv.ParseInt(string(content), 10, 64)
+	if err != nil {
+		bound = a.getUsage().Bytes + 2*maxFileBytes // The log was at most one file below its bound.
+	}
+	return a.config.MaxBytes > bound
 }
 
 // countExpiredFiles counts a file only if both this node's clock, now, and the leader's agree, so that one wrong clock

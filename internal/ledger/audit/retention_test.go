@@ -4,6 +4,9 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/kernwick/kernwick/internal/storage/store"
+	"github.com/kernwick/kernwick/internal/storage/store/storetest"
 )
 
 // appendSkewedRange is appendRange under a leader whose clock is behind by skew.
@@ -43,4 +46,31 @@ func TestEventsOfAFailedSyncAreDurableAfterARestart(t *testing.T) {
 	v.disk = v.appendRange(1, 8).disk.Crash(nil)
 	v.openLog()
 	expectMerge(t, "1-8", 8, Filter{}, v)
+}
+
+func TestRaisedDiskBoundEndsTheAlertButNotTheGap(t *testing.T) {
+	for name, hasEmptyMarker := range map[string]bool{"own marker": false, "marker of a release": true} {
+		t.Run(name, func(t *testing.T) {
+			v := startVoter(t)
+			expectTruncation := func(maxBytes int64, first, last uint64, expected bool) {
+				t.Helper()
+				v.maxBytes = maxBytes
+				v.openLog()
+				_, _, gaps := mergeVoters(t, last, Filter{}, v.appendRange(first, last))
+				if usage := v.GetUsage(); len(gaps) != 1 || !gaps[0].IsTruncated || usage.IsTruncated != expected {
+					t.Fatalf("with MaxBytes %d, gaps are %+v and usage is %+v", maxBytes, gaps, usage)
+				}
+			}
+			expectTruncation(16<<10, 1, 200, true)
+			if hasEmptyMarker {
+				storetest.Require(t, store.ReplaceFile(v.disk, truncationMarker, nil))
+				expectTruncation(16<<10, 201, 200, true)
+				expectTruncation(1<<30, 201, 201, false)
+			} else {
+				expectTruncation(32<<10, 201, 201, false)
+			}
+			expectTruncation(32<<10, 202, 500, true)
+			expectTruncation(32<<10, 501, 500, true)
+		})
+	}
 }
