@@ -179,9 +179,10 @@ func (s *state) listAsDuplicate(index memberset.Index, isDuplicate bool) {
 }
 
 // omitDuplicates removes the members of the own site from fact whose claim may be that of a copy. Relays repeat the claims later.
+// A refusal counts: the machine that made it may be the robot, which then drives without the closure.
 func (s *siteTable) omitDuplicates(fact *receipt.Fact) {
 	duplicates := s.own.getRoster().Duplicates
-	if duplicates.IsEmpty() {
+	if duplicates.IsEmpty() || fact.Outcome == receipt.Refused {
 		return
 	}
 	remaining := fact.Members.Difference(duplicates)

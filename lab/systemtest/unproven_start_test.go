@@ -36,3 +36,42 @@ func TestCopyBesideItsOriginalConfirmsNothingBeforeItIsDetected(t *testing.T) {
 		})
 	}
 }
+
+func TestDuplicateThatRefusesAClosureBlocksFromAnotherZone(t *testing.T) {
+	t.Parallel()
+	for _, overlap := range []time.Duration{0, 5 * time.Second} {
+		t.Run(overlap.String(), func(t *testing.T) {
+			t.Parallel()
+			f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3, robot: 1}"}, zoneCount: 2, manualApplications: []string{robot1}})
+			f.mustCall("s00", ledger.Request{Operation: &ledger.SetPositions{Positions: map[string][]string{robot1: {"z01"}}, TTL: new(time.Hour)}})
+			f.Run(5 * time.Second)
+			cloneName := f.StartClone(robot1)
+			f.Run(overlap)
+			closure := f.publishMessage(ledger.Publish{Subject: "z00", MinFormat: message.FormatV2})
+			for step := range 1500 {
+				if step == 500 {
+					f.injectFault(scenario.ActionKill, cloneName)
+				}
+				f.Run(10 * time.Millisecond)
+				if f.getClearance(closure).Clear {
+					t.Fatalf("t=%v: z00 is clear although %s has refused the closure", f.Now(), robot1)
+				}
+			}
+		})
+	}
+}
+
+func TestRobotThatRestartsWithoutItsLedgerConfirmsOnceThatReturns(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{sites: []string{defaultSite, "{gateway: 3}"}})
+	restartGateways := f.injectFault(scenario.ActionKill, f.listNodes("s00-gateway")...)
+	f.injectFault(scenario.ActionKill, robot1)()
+	f.Run(settleTimeout)
+	id := f.publishMessage(ledger.Publish{Sender: "s01/closures"})
+	f.waitUntilDelivered(settleTimeout, id, robot2, robot3)
+	f.waitUntilDurable(robot1, id)
+	f.Run(settleTimeout)
+	f.requirePeerState(id, robot1, ledger.PeerPending, ledger.ReasonNone)
+	restartGateways()
+	f.waitUntilDelivered(settleTimeout, id, robot1)
+}
