@@ -34,7 +34,7 @@ func (s *Session) storeClaim(progress *cursor, claim *receipt.Claim) {
 			break
 		}
 	}
-	movedCount := 0
+	movedCount, wasWaiting := 0, progress.hasGapWithoutCommonSequence()
 	if len(progress.claims) == maxStoredClaims {
 		movedCount = maxStoredClaims / 4
 	} else if s.claimCount >= maxSessionClaims {
@@ -52,6 +52,9 @@ func (s *Session) storeClaim(progress *cursor, claim *receipt.Claim) {
 	progress.claims = append(slices.Delete(progress.claims, 0, movedCount), *claim)
 	s.claimCount += 1 - movedCount
 	s.persistOldClaim(progress)
+	if wasWaiting {
+		s.scheduleCursor(s.server.now, progress)
+	}
 }
 
 // replayClaims repeats the claims that can still change a message, and drops the others.
@@ -63,6 +66,9 @@ func (s *Session) replayClaims(now monotonic.Time, originSite string) {
 		loaded := s.server.origins[progress.sender.Site()]
 		if loaded == nil || originSite != "" && loaded.key.Origin != originSite {
 			continue
+		}
+		if progress.hasGapWithoutCommonSequence() {
+			s.scheduleCursor(now, progress)
 		}
 		isDue := progress.stream.countEntries() > 0 || progress.stream == nil && originSite != ""
 		replayClaim := func(claim *receipt.Claim) (isObsolete bool) {

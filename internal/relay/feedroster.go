@@ -86,7 +86,7 @@ func (s *stream) isTarget(candidate entry, member memberset.Index) bool {
 }
 
 func (s *Session) canSend(progress *cursor) bool {
-	return progress.isSendable() && !progress.stream.getMembers().unmatched.Contains(s.member)
+	return progress.isSendable() && !progress.stream.getMembers().unmatched.Contains(s.member) && !s.awaitsClaims(progress)
 }
 
 // mayBeUnknownToLedger reports whether the site's ledger may have lost the device's enrollment, and so address no closure to it.

@@ -1,11 +1,8 @@
 package relay
 
 import (
-	"errors"
-	"slices"
 	"testing"
 
-	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/wire"
 )
@@ -52,15 +49,26 @@ func TestGapAfterALostEpochStartsAfterTheClaimsOfTheDevice(t *testing.T) {
 	f.expectSent("bulk expired 2-4 after 9")
 }
 
-// The device has handled sequences 1 and 2 of epoch 1, but the gap leaves before its claims arrive.
+// The device has handled sequences 1 and 2 of epoch 1, and its claims arrive in a later packet than its Attach.
 func TestGapAfterALostEpochCoversNoHandledMessage(t *testing.T) {
 	f := newEpochFixture(t, coldStartEpoch, 1, 2, 3, 4)
 	f.attachAt(2, 9)
-	var symptom error
-	if slices.Contains(f.takeSent(), "bulk expired 1-4 after 9") {
-		symptom = errors.New("the gap starts at sequence 1")
-	}
-	knownbug.ExpectFailure(t, "K11", symptom)
+	f.expectSent()
+	f.confirm(1, 2)
+	f.expectSent("bulk expired 3-4 after 9")
+}
+
+func TestGapAfterALostEpochLeavesWithoutClaimsAfterATimeout(t *testing.T) {
+	f := newEpochFixture(t, coldStartEpoch, 1, 2, 3, 4)
+	f.attachAt(2, 9)
+	f.passClaimTimeout()
+	f.expectSent("bulk expired 1-4 after 9")
+}
+
+func (f *fixture) passClaimTimeout() {
+	f.now = f.now.Add(claimTimeout)
+	f.server.Advance(f.now)
+	f.server.ReplayClaims(f.now, "")
 }
 
 func TestGapOfAWipedDeviceIsSplitAtAColdStart(t *testing.T) {

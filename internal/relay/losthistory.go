@@ -2,6 +2,7 @@ package relay
 
 import (
 	"slices"
+	"time"
 
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -119,6 +120,22 @@ func (c *cursor) findCommonSequence() (common uint64) {
 		addReached(c.claims[index].End())
 	}
 	return common
+}
+
+// claimTimeout is how long after an Attach a gap waits for the sender's claims. The next replay then sends it.
+const claimTimeout = time.Second
+
+// hasGapWithoutCommonSequence reports whether the next gap would start at sequence 1, unless the device's claims show a later start.
+func (c *cursor) hasGapWithoutCommonSequence() bool {
+	if len(c.claims) > 0 || c.sent.Sequence == 0 || !c.purged.After(c.sent) || c.stream.origin == nil {
+		return false
+	}
+	last, found := c.findPurgedRange()
+	return found && c.mayHaveReusedSequences(c.findGenerationEnd(last)) && c.findCommonSequence() == 0
+}
+
+func (s *Session) awaitsClaims(progress *cursor) bool {
+	return s.server.now.Sub(s.attachedAt) < claimTimeout && progress.hasGapWithoutCommonSequence()
 }
 
 // holdsOutdatedZoneState reports whether the device's zone state precedes the ledger's epoch. Each epoch begins

@@ -44,5 +44,6 @@ func TestPositionInALostHistoryGetsAGapForItsSequences(t *testing.T) {
 	f := newEpochFixture(t, coldStartEpoch, 1, 2, 4)
 	attach := wire.Attach{Resolved: []message.ID{{Sender: testSender, Serial: message.Serial{Epoch: 2, Sequence: 2}}}}
 	f.receive(attach.Append(nil))
+	f.passClaimTimeout()
 	f.expectSent("safety expired 1-2 after 2", "safety offer 3 after 2", "bulk expired 4-4 after 3")
 }
