@@ -67,6 +67,7 @@ func (in *Inbox) RequestCommit(now monotonic.Time, done func(now monotonic.Time,
 		in.commits.waiters = append(in.commits.waiters, done)
 	}
 	in.commits.hasUnwrittenCommit = true
+	in.uplink.replay.cursorWait.endWait()
 	in.commits.requestCheckpoint(now)
 }
 

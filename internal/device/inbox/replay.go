@@ -29,15 +29,16 @@ const (
 // replay repeats the retained runs for a relay or an incarnation that has not seen them.
 type replay struct {
 	// waiting has the streams whose runs may be unsent. They take turns.
-	waiting []*stream
-	dueAt   monotonic.Time
+	waiting    []*stream
+	dueAt      monotonic.Time
+	cursorWait cursorWait
 }
 
 func (r *replay) getDeadline() monotonic.Time {
 	if len(r.waiting) == 0 {
-		return monotonic.Never
+		return r.cursorWait.getReplayDeadline()
 	}
-	return r.dueAt
+	return min(r.dueAt, r.cursorWait.getReplayDeadline())
 }
 
 func (u *uplink) startReplay(now monotonic.Time) {
@@ -57,6 +58,12 @@ func (u *uplink) startReplay(now monotonic.Time) {
 }
 
 func (u *uplink) advanceReplay(now monotonic.Time) {
+	if now >= u.replay.cursorWait.getReplayDeadline() {
+		u.replay.cursorWait = cursorWait{isDecided: true}
+		u.startReplay(now)
+	} else if now >= u.replay.cursorWait.endsAt {
+		u.replay.cursorWait.endsAt = 0
+	}
 	if now >= u.replay.getDeadline() {
 		u.continueReplay(now, u.config.scaleWithRate(replayDivisor, minReplayBytes, firstReplayBytes))
 	}

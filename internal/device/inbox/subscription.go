@@ -57,6 +57,7 @@ func (e Entry) ID() message.ID {
 // Subscribe makes Next start after cursor. It replaces the earlier subscription.
 func (in *Inbox) Subscribe(cursor Cursor) {
 	in.subscriber.isSubscribed = true
+	in.uplink.replay.cursorWait.endWait()
 	if in.subscriber.marker.isUnsubscribed {
 		in.commits.isDirty, in.commits.dueAt = true, 0
 	}

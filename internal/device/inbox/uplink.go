@@ -54,6 +54,7 @@ func (in *Inbox) Attach(now monotonic.Time, send func(data []byte, urgent bool))
 func (u *uplink) attachRelay(now monotonic.Time, send func(data []byte, urgent bool)) {
 	u.send, u.mustReattach, u.attachedAt, u.isPartial = send, false, now, u.streams.hasManySenders()
 	u.attachAcknowledgedAt = 0
+	u.beginCursorWait(now)
 	u.claims = nil // They may predate a loss. The replay has all that still hold.
 	u.sendMessage(u.streams.buildAttach().Append(nil), false)
 	u.startReplay(now)
@@ -91,6 +92,9 @@ func (u *uplink) handleRegistered(now monotonic.Time, answer wire.Registered) {
 	case u.registeredAt != 0:
 	case answer.Accepted:
 		u.incarnation, u.registeredAt = answer.Incarnation, now
+		if answer.Incarnation == 1 {
+			u.replay.cursorWait.endWait()
+		}
 		u.startReplay(now)
 	default:
 		u.expected = answer.Incarnation
@@ -114,7 +118,7 @@ func (u *uplink) sendClaims(isUrgent bool) {
 }
 
 func (u *uplink) sendReceipts(claims []receipt.Claim, isUrgent bool) {
-	for part := range slices.Chunk(claims, maxClaimsPerReceipt) {
+	for part := range slices.Chunk(u.replay.cursorWait.withholdDeliveries(claims), maxClaimsPerReceipt) {
 		u.sendMessage(wire.Receipt{Incarnation: u.incarnation, Claims: part}.Append(u.scratch[:0]), isUrgent)
 	}
 }
