@@ -10,7 +10,12 @@ The node also adds its stored releases to each cursor that it is passed, in plac
 A field of `ID` was rejected, since programs compare IDs with `==`.
 
 **What remains.** A program that stored its cursor before the release, and not again before the wipe, has the same text as one that committed the entry.
-After a wipe the node has the same input in both cases, so it can only report both as applied or neither. Neither would end every clearance at `level=applied` after each wipe. That was not chosen.
+After a wipe the node has the same input in both cases, so it can only report both as applied or neither.
+
+**Failed attempt: neither.** A subscription or commit released every message that the present disk had not handed over. The expected failure then passed, and so did 60 random simulations.
+But a program that never releases anything lost `applied` for each handled message that a wiped node fetched again, and its zone stayed blocked at that level until a new closure.
+15 tests failed, among them `TestReleasedMessageIsNotAppliedAfterAWipe` and `TestCursorAheadOfWipedDisk`. That affects every program, and the bug only one that omits a documented call, so it was undone.
+
 `TestReleaseAfterTheLastStoredCursorOutlastsAWipe` is an expected failure.
 
 Tests: `TestReleaseOfAnAdvancedCursorOutlastsAWipe`, `TestCursorGetsTheReleaseOfAnEarlierStart`, `TestCursorKeepsAReleaseAcrossAWipe`, `TestFrameAfterAReleaseHasItInItsPosition`.

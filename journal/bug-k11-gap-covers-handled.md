@@ -17,7 +17,12 @@ The encoding is unchanged: earlier releases parse that tombstone and drop it at 
 that the feed has in an epoch which the device's position or claims also reach. Starting after the application's cursor was rejected: it hides the messages with reused sequences.
 A model tester found the omission again after the loss of a whole epoch, so any position of an earlier generation that the feed does not prove now counts as lost.
 
-**What remains.** The gap still starts at 1 if the feed has nothing of such an epoch: the ledger has lost all of it and the device's claims arrive after the gap has left,
-or it is over 16 cold starts old, or was purged before the revised rules. `TestGapAfterALostEpochCoversNoHandledMessage` is an expected failure.
+**A wholly lost epoch.** Only the device's claims show the common part, and the gap could leave before they arrived. It now waits for the sender's first claim.
+If none comes, that delays the sender's messages to the device by 1 to 3 s.
 
-Tests: `internal/relay/generationends_test.go`, `TestFeedKeepsGenerationEndsOnlyUnderTheRevisedRules`, `TestEncodedBaseHasTheLatestGenerationEnds`.
+**What remains.** The gap starts at 1 if the feed has none of the epochs that the device's first claims name: they are all lost, over 16 cold starts old, or were purged before the revised rules.
+In one history the device has handled sequences 1 to 9, and the ledger has kept and purged them. In the other the ledger has lost them, and has assigned and purged 1 to 9 again.
+Feed and device are the same in both. Omitting 1 to 9, or withholding the gap, would lose nine messages silently in the second.
+Only a record of every cold start, in every feed and for every sender, would separate them, and that grows without a bound.
+
+`TestGapAfterForgottenEpochsCoversNoHandledMessage` is an expected failure. Tests: `internal/relay/generationends_test.go`, `TestFeedKeepsGenerationEndsOnlyUnderTheRevisedRules`, `TestEncodedBaseHasTheLatestGenerationEnds`.

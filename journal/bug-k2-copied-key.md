@@ -8,7 +8,25 @@
 - **Two gaps of that fix,** found by a model review and then reproduced in unit tests:
   - The clearance of a message lacked the wait. It has it now, and a single read waits for its end if that is at most 3.5 s away.
   - A start from the address of a predecessor that the leader had not heard for 5 s was exempt, to keep a test's limit of 1 s. A relay can serve a robot while its reports are lost, so the exemption is gone.
-- **Still open:** the copy's confirmation and receipts count while the original is silent, and its receipts also in the 3 s before the detection.
+- **Still open:** the copy's confirmation and receipts count while the original is silent. Before the detection, only the receipts that are exempt below do.
+
+## Receipts before the detection
+
+A copy beside a reachable original confirmed messages for about 3 s. A relay now withholds a session's claims, from senders of every site, until its start is *proven*: registered, and past `UnprovenUntil` by a time that a quorum has confirmed.
+The answer to a registration says whether it is. The answer to a relay's report has the proven start of every member, if a digest differs, so a device that changes its relay does not wait. No entry of the log changes.
+
+| Exempt | Reason |
+|---|---|
+| Refusals of the own site's messages | They [block a clearance](bug-t-zones-5-duplicate-hides-refusal.md). |
+| Zone states and closure payloads | Their clearance already waits for the detection. |
+| A relay's own inbox | **Failed attempt.** It has no address, so it waited after every restart. `TestRandomRunsPass` and `TestRandomRunsWithAFailedMajorityPass` then missed P5 in 4 runs, with confirmations after 2.4 to 4.3 s. |
+| A registered start at a relay that has had no answer of that site's ledger, 0.5 s after it began to serve the site | Otherwise the devices of a site whose gateways are dead could not confirm through another site. |
+
+A withheld claim that may show lost history is forwarded as a skipped range. Relays and leaders of earlier releases withhold nothing.
+
+**Cost.** A start's first receipts wait for its registration, and up to 4 s more from a new address, which is every start of a robot of the first release. A single read of a message's clearance then answers "not clear" instead of waiting.
+A leaf that restarts while its ledger is down stays `pending` for other sites until the ledger returns. A relay does not [keep](bug-ledger-2-forgotten-receipts.md) the claims of a session that closes unproven.
+After a registration, each relay gets about one byte for each member of the site, at most twice a second.
 
 ## Why the confirmation cannot be refused while the original is silent
 
@@ -16,10 +34,11 @@ In one history a robot reboots, and gets some address from DHCP. In the other it
 Every node receives the same datagrams in both, for as long as the cut lasts, whether or not the address is the former one.
 Refusing in both would report `expired` for messages that a rebooted robot holds, and stall its zone. The brief requires receipts through crashes and restarts.
 An operator's approval of each start from a new address would narrow the case, but stalls zones at each such reboot, and misses a copy at the same address.
-A machine fingerprint would separate them for new nodes, but robots cannot be upgraded, and a disk image includes the machine ID.
 
-This argument does not cover the receipts of a copy beside a reachable original; clearance does wait for the detection. **Not tried:** a relay could withhold a session's claims
-until the ledger has confirmed that its start is past `UnprovenUntil`. Receipts would be 3.5 s later after a change of address, and a new start would give none, to any site, while its ledger is down.
+A machine fingerprint in the nonce was not built. The brief's robots cannot be upgraded and send a random nonce, so both histories stay equal for them.
+For an upgraded leaf it leaves another equal pair: a robot's disk moves to a replacement board, or an image of it starts on that board while the robot is cut off.
+Only a new key could end a refusal of both, and that turns the messages which wait for the repaired robot into `removed`. It would still catch most copies of such leaves, for a new key after each change of hardware.
 
-- **Tests:** `TestCopyAtTheAddressOfARunningRobotWaitsUntilThatHasNoValidState`, `TestCopyAtTheAddressOfAnUnreportedRobotWaitsUntilThatHasNoValidState`,
+- **Tests:** `TestCopyBesideItsOriginalConfirmsNothingBeforeItIsDetected`, `TestRobotThatRestartsWithoutItsLedgerConfirmsOnceThatReturns`,
+  `TestCopyAtTheAddressOfARunningRobotWaitsUntilThatHasNoValidState`, `TestCopyAtTheAddressOfAnUnreportedRobotWaitsUntilThatHasNoValidState`,
   `TestCopyAtTheAddressOfARobotDoesNotClearByAMessageWhileThatMayBeFresh`; `TestCopyOfASilentRobotConfirmsNothing` is an expected failure.

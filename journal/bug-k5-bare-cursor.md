@@ -14,9 +14,12 @@ A cursor's gap was stored only with the next commit, so a restart confirmed its 
 **Cost.** After a wipe, messages before a bare ID are not confirmed again, so the clearance of a message needs a new closure. That includes cursors stored by earlier releases.
 A withdrawn message is `refused` if the ledger got no earlier receipt for it.
 
-**What remains.**
+**A late cursor.** A node with an empty inbox claims its messages as skipped until it gets a cursor, learns that this is its first start, or has been attached for 5 s.
+Zone states and closure payloads are exempt. So a wiped node without an application confirms 5 s later. Tests: `internal/device/inbox/cursorwait_test.go`.
 
-- A node that fetches the message before any cursor is presented reports `delivered`, which is final. Its disk and its input are those of a new node whose application has not started, which must confirm.
+**What remains.** A cursor that comes after those 5 s, after a restart within them, or to a rolled-back disk, finds the message `delivered`, which is final.
+In one history the program presents a cursor with a gap at time T. In the other it never starts. The node has the same disk and input until T, however late T is.
+Waiting in both lets a message that is stored and decoded on a healthy peer end as `expired`, and blocks its zone, as the failed attempt below shows.
 
 **Checker.** A replaced disk excused every receipt for an earlier message. The simulator now records what each replaced disk held, and only that excuses one.
 It draws no late cursors: its applications have no decoder, so a message behind one of their gaps can never be fetched.

@@ -28,6 +28,7 @@ Their receipts are still lost if both relays lose their disks or stay down, or t
 - The inboxes of both releases were run through both histories, and then got a new link, a registration, two offers and a gap of each reason for every sequence, and all of it again after a restart.
   With 65 and with 200 runs, their 662 and 2,012 answers were equal byte for byte. With 64 they differed. The code agrees: a resolved Offer or Gap is answered from the kept runs alone, and the payload is deleted.
 - So `delivered` would be a false receipt for one robot, and a decoder's refusal for the other. A copy under a new ID would hand the first application a message twice.
+  Waiting in both, as `pending`, never ends, whereas the brief requires `expired` at the end of the retention.
 - Nor can a relay prevent the forgetting. Only withholding offers bounds the runs: until the ledger has them, which stops deliveries in a WAN cut, and until the application has committed them,
   which lets a stopped application block `delivered`. A closure that must be confirmed at the next start would block its sender for its whole retention.
 

@@ -285,3 +285,4 @@ The author of the last change saw the test fail once on a busy machine, and in 6
 - `TestReceiptOfAFormerMatchCannotMeetAPartialThreshold` has a label in its selector, since no member can cease to match a site and a class. Its expectations are unchanged.
 - Seven audit tests of pruning by wall clocks now call `skipAgeMeasurement`, because their monotonic clock advances by seconds. Their assertions are unchanged.
   `TestFirstFilesFromAPlausibleWrongClockStayForTheRetention` and `TestFilesFromAClockThatIsCorrectedTwiceStayForTheRetention` let real hours pass instead.
+- `TestPositionInALostHistoryGetsAGapForItsSequences` expects the same messages after `claimTimeout`, since its device sends no claims and [the gap now waits for them](bug-k11-gap-covers-handled.md).

@@ -1,8 +1,11 @@
 package relay
 
 import (
+	"errors"
+	"slices"
 	"testing"
 
+	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/wire"
 )
@@ -63,6 +66,19 @@ func TestGapAfterALostEpochLeavesWithoutClaimsAfterATimeout(t *testing.T) {
 	f.attachAt(2, 9)
 	f.passClaimTimeout()
 	f.expectSent("bulk expired 1-4 after 9")
+}
+
+// The device has handled sequences 1 and 2 in an epoch of which the feed has no record.
+func TestGapAfterForgottenEpochsCoversNoHandledMessage(t *testing.T) {
+	f := newEpochFixture(t, coldStartEpoch, 1, 2, 3, 4)
+	f.server.streams[testSender].origin.feed.Base.RemoveGenerationEnds(testSender)
+	f.attachAt(1, 2)
+	f.confirm(1, 2)
+	var symptom error
+	if slices.Contains(f.takeSent(), "bulk expired 1-4 after 2") {
+		symptom = errors.New("the gap starts at sequence 1")
+	}
+	knownbug.ExpectFailure(t, "K11", symptom)
 }
 
 func (f *fixture) passClaimTimeout() {
