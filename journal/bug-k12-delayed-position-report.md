@@ -11,4 +11,6 @@
 - **Test:** `TestPositionReportThatAProxyDelaysBeyondItsTTLHasLapsed` is an expected failure. `tools/zone-check` no longer allows 0.4 s for such a delay.
   `TestDelayedReportOfTheGoClientHasLapsed` covers the fix.
 
-The equal histories are no proof that nothing can be done. A site could require `as_of`. That was not built, since every released feed without it would block all zones until it is rewritten.
+**Failed attempt.** The gateway refused a report with positions and no `as_of` as a 422, which is the only answer that is right in both histories.
+`tools/zone-check` (seed 1, 60 s), whose feeds follow the released manuals, then never saw a clear zone, and `site_recovers` failed in 6 of 6 cases. The first release has no `as_of`, so an upgrade
+would block every zone of a site until each of its feeds is rewritten. It was undone. A later version of the API could require the field.
