@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/transport/datagram"
 )
@@ -73,6 +74,8 @@ func (r *Replica) observeStart(now monotonic.Time, start receipt.Start, since up
 	case member.Duplicate == nil || *member.Duplicate != evidence:
 		change.Evidence = &evidence
 		r.proposeDuplicateChange(now, change, "several machines use the identity of one member; switch off the copy")
+	case duration < r.state.computeCopyValidity(start.Member):
+		return false
 	case duration >= duplicateTimeout && member.isOriginal(start) && !evidence.IsAmbiguous,
 		duration >= replacementTimeout && isCurrent && !evidence.IsProven:
 		r.proposeDuplicateChange(now, change, "only one machine still uses the identity of a member")
@@ -80,6 +83,11 @@ func (r *Replica) observeStart(now monotonic.Time, start receipt.Start, since up
 		return false
 	}
 	return true
+}
+
+// computeCopyValidity returns how long after the date of its last sighting a machine that was cut off may have a valid state.
+func (s *zoneRegistry) computeCopyValidity(index memberset.Index) time.Duration {
+	return maxSightingGap + addClockMargin(max(s.getLongestMaxStaleness(index), s.zones.getRobot(index).EarlierMaxStaleness))
 }
 
 // isOriginal also accepts a start from the original's address whose registration the ledger has lost.
