@@ -77,7 +77,7 @@ groups:
           runbook: docs/operate/operations.md#a-stuck-robot
       - alert: KernwickPositionsUnusable
         expr: >
-          max by (site) ((kernwick_positions_stale == 1 or kernwick_unknown_positions > 0 or kernwick_removed_robots > 0) * on (instance) group_left (site) instance:kernwick_site:info)
+          max by (site) ((kernwick_positions_stale == 1 or kernwick_unknown_positions > 0 or kernwick_removed_on_site > 0) * on (instance) group_left (site) instance:kernwick_site:info)
           unless on (site) (kernwick_zone_clear == 1) * on (instance) group_left (site) instance:kernwick_site:info
         for: 1m
         labels: {severity: critical}

@@ -33,7 +33,7 @@ tests:
     input_series:
       - {series: 'up{job="kernwick", instance="a1"}', values: 1x20}
       - {series: 'kernwick_info{job="kernwick", instance="a1", site="a"}', values: 1x20}
-      - {series: 'kernwick_removed_robots{instance="a1"}', values: 1x20}
+      - {series: 'kernwick_removed_on_site{instance="a1"}', values: 1x20}
     promql_expr_test:
       - expr: count by (alertname, site) (ALERTS{alertstate="firing", severity="critical"})
         eval_time: 2m

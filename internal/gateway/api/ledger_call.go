@@ -70,7 +70,7 @@ func (x *exchange) watchLedger(
 		return newProblem(http.StatusServiceUnavailable, "site", site,
 			"did not answer within %s: its ledger has no quorum or is cut off from this gateway; GET /v1/sites shows which", timeout.Round(time.Millisecond))
 	case err != nil:
-		return newGeneralProblem(http.StatusServiceUnavailable, "request to site %s: %v", site, err)
+		return errors.Join(newGeneralProblem(http.StatusServiceUnavailable, "request to site %s: %v", site, err), err)
 	}
 	return nil
 }

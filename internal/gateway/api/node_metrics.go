@@ -170,7 +170,7 @@ func (s *server) writeLedgerMetrics(output io.Writer) {
 	writeVersionMetrics(output, health.SoftwareVersions)
 	writeGauge(output, "kernwick_address_mismatches", len(health.ObservedAddresses))
 	writeGauge(output, "kernwick_unknown_positions", health.UnknownPositionCount)
-	writeGauge(output, "kernwick_removed_robots", health.RemovedRobotCount)
+	writeGauge(output, "kernwick_removed_on_site", health.RemovedRobotCount)
 	writeGauge(output, "kernwick_lapsed_positions", health.LapsedPositionCount)
 	writeGauge(output, "kernwick_immobilized_members", health.ImmobilizedCount)
 	writeGauge(output, "kernwick_duplicate_identities", len(health.Duplicates))

@@ -1,12 +1,14 @@
 package api
 
 import (
+	"errors"
 	"math"
 	"net/http"
 
 	"github.com/kernwick/kernwick/client"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/node/relaydaemon"
 )
 
 func (x *exchange) streamSender() error {
@@ -28,6 +30,7 @@ func (x *exchange) streamSender() error {
 	if err := x.authorizeSender(query.Sender, "sender", string(query.Sender), http.StatusUnprocessableEntity); err != nil {
 		return err
 	}
+	var reported reportedStatuses
 	for ctx := stream.startWatch(); ; {
 		sent, isReissued := query, false
 		request := &ledger.Request{Operation: &ledger.StatusQuery{Watch: true, Sender: &sent}}
@@ -37,18 +40,18 @@ func (x *exchange) streamSender() error {
 			if isReissued {
 				return false
 			}
+			if response.Sender.IsInitial && (response.Sender.IsRewound || response.Sender.Mark.Epoch != query.Mark.Epoch || query.Mark.Epoch == 0) {
+				reported = reportedStatuses{}
+			}
 			query.FirstSequence, query.Mark = response.Sender.ResumeSequence, response.Sender.Mark
 			batch := client.StatusBatch{
-				Messages: make([]client.Status, len(response.Sender.Messages)), Purged: response.Sender.Purged, Rewound: response.Sender.IsRewound,
+				Messages: reported.selectUnreported(response.Sender, query.Level), Purged: response.Sender.Purged, Rewound: response.Sender.IsRewound,
 				ResumeToken: query.Mark.String(), ResumeSequence: query.FirstSequence,
-			}
-			for i := range batch.Messages {
-				batch.Messages[i] = *convertStatus(&response.Sender.Messages[i], query.Level)
 			}
 			appendEvent(stream, client.EventMessages, &batch)
 			return stream.flushEvents()
 		})
-		if !isReissued {
+		if !isReissued && !errors.Is(err, relaydaemon.ErrSlowReader) {
 			return stream.finishStream(err)
 		}
 	}
