@@ -20,7 +20,15 @@ func Rank(key string, relays []wire.RelayAddress) []wire.RelayAddress {
 		uniform := (float64(binary.BigEndian.Uint64(hash[:])>>11) + 0.5) / (1 << 53)
 		costs[relay.Name] = -math.Log(uniform) / max(float64(relay.Weight), 1e-30)
 	}
-	return slices.SortedFunc(slices.Values(relays), func(a, b wire.RelayAddress) int {
-		return cmp.Compare(costs[a.Name], costs[b.Name])
-	})
+	// All pointer types share one instantiation of the sort. One more would add about 12 KB to a robot's program.
+	pointers := make([]*wire.RelayAddress, len(relays))
+	for index := range relays {
+		pointers[index] = &relays[index]
+	}
+	slices.SortFunc(pointers, func(a, b *wire.RelayAddress) int { return cmp.Compare(costs[a.Name], costs[b.Name]) })
+	var ranked []wire.RelayAddress
+	for _, relay := range pointers {
+		ranked = append(ranked, *relay)
+	}
+	return ranked
 }
