@@ -41,7 +41,7 @@ A ledger keeps the names of replaced members for good.
 
 - The successor is still handed a message of the lost member if it passes a relay of an earlier release.
 - A relay other than a gateway keeps a lost roster until the site's version exceeds it. Until then it honors later removals, but serves the lost member, whose receipts do not count and which grows stale, and not the successor.
-- An export without a quorum, and the lost history's own audit events, name members by the current roster.
+- The lost history's own audit events name members by the current roster.
 - A relay of an earlier release sends no fingerprints for its devices.
 
 **Tests.** `TestSuccessorGetsNoMessageOfAMemberWhoseRosterNeverLeftItsSite`, `internal/ledger/replacements_test.go`,

@@ -14,6 +14,8 @@ const maxForwardedReadCount = 64
 type AuditQuery struct {
 	Voter string
 	Query audit.Query
+	// IncludeReplacements asks for the Health.Replacements of the replica that gets the request. They need no quorum.
+	IncludeReplacements bool `cbor:",omitempty"`
 }
 
 // auditExchange is a forwarded query, or its answer. An answer without a page means that the voter is busy.
@@ -49,6 +51,14 @@ func (m machine) handleAuditEvent(event *audit.Event) { m.auditLog.Append(event)
 
 // readAuditLog leaves the timeout to the caller, since messages between voters may be lost.
 func (r *Replica) readAuditLog(request *AuditQuery, c *call) {
+	if respond := c.respond; request.IncludeReplacements {
+		c.respond = func(response *Response) {
+			if response.Err == nil {
+				response.Health = &Health{Replacements: r.listReplacements()}
+			}
+			respond(response)
+		}
+	}
 	switch {
 	case request.Voter == r.config.Self:
 		r.readOwnAuditLog(request.Query, func(page *audit.Page) { answerAuditQuery(c, page) })

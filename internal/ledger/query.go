@@ -51,7 +51,7 @@ func (r *Replica) getHealth(now monotonic.Time, query *HealthQuery) *Health {
 		}
 	}
 	if query.IncludeReplacements {
-		health.Replacements, health.Losses = current.listFormerNames(), current.listLosses()
+		health.Replacements, health.Losses = r.listReplacements(), current.listLosses()
 	}
 	if query.IncludeMessages {
 		health.SoftwareVersions = current.countSoftwareVersions()

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math"
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/ledger/audit"
@@ -154,6 +155,28 @@ func (s *stateCore) splitAtReplacements(target *site, fact *receipt.Fact) (later
 		*fact = fact.SelectMembers(fact.Members.Difference(successors))
 	}
 	return later
+}
+
+// listReplacements includes those that the import of the gossiped rosters will make, because a gateway names members by these already.
+func (r *Replica) listReplacements() []Replacement {
+	if r.state.own == nil {
+		return nil
+	}
+	replacements := slices.Clip(r.state.listFormerNames())
+	for _, offered := range r.offeredRosters {
+		target := r.state.findSite(offered.Site)
+		if target == nil || target == r.state.own || !r.state.isNewerRoster(offered) {
+			continue
+		}
+		pending := Replacement{Site: target.name, AuditHead: audit.Position{Epoch: math.MaxUint64}, Names: map[memberset.Index]string{}}
+		for index := range r.state.selectReplaced(target, offered).All() {
+			pending.Names[index] = target.getMemberName(index)
+		}
+		if len(pending.Names) > 0 {
+			replacements = append(replacements, pending)
+		}
+	}
+	return replacements
 }
 
 // rosterComparison caches the members of committed that gossiped replaces.

@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/receipt"
@@ -132,4 +133,32 @@ func TestReceiptKeepsItsNameIfTheLostAnswerWasNewerThanTheImportedRoster(t *test
 	f.stampAndApply(&command{Roster: next})
 	expectEqual(t, "state", PeerDelivered, f.mustGetPeer(id, "lost").State)
 	expectEqual(t, "isAnswerOutdated for an optional successor", true, isOutdated)
+}
+
+func TestVoterWithoutAQuorumListsFormerMembers(t *testing.T) {
+	for _, isImported := range []bool{true, false} {
+		c := newTestCluster(t, Limits{})
+		survivor := c.waitForLeader()
+		c.runFor(time.Second)
+		next := survivor.replica.state.findSite("s01").getRoster().CloneNextVersion()
+		next.Members[robot0].Name, next.Members[robot0].PublicKey[9] = "successor", 1
+		if isImported {
+			survivor.replica.ImportRoster(survivor.getTime(), next)
+			c.runFor(time.Second)
+		}
+		for _, node := range c.nodes {
+			if node != survivor {
+				node.cutPower()
+			}
+		}
+		c.runFor(5 * time.Second)
+		survivor.replica.ImportRoster(survivor.getTime(), next)
+		log := survivor.submitRequest(&Request{Operation: &AuditQuery{Voter: survivor.name, IncludeReplacements: true}})
+		c.runFor(time.Second)
+		health := log.getLast().Health
+		if health == nil || len(health.Replacements) != 1 {
+			t.Fatalf("health is %+v with isImported %t, expected one replacement", health, isImported)
+		}
+		expectEqual(t, "former name", "s01-robot-0", health.Replacements[0].Names[robot0])
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -130,17 +131,29 @@ func (q *queryReader) getAuditTime(name string) audit.Time {
 func (e *auditExport) writeSite(site *roster.Roster, filter audit.Filter) error {
 	merge := &audit.Merge{
 		Voters: site.ListVoterNames(e.gateway.GetRosters()), Filter: filter,
-		Fetch: func(voter string, query audit.Query) (*audit.Page, error) {
-			response, err := e.callLedger(site.Site, &ledger.Request{Operation: &ledger.AuditQuery{Voter: voter, Query: query}}, auditTimeout)
-			if err != nil {
-				return nil, err
-			}
-			return response.Audit, nil
-		},
 		HandleEvents: func(events []audit.Event) error {
 			return e.writeEvents(site.Site, omitOtherMembers(filter.SelectEvents(events), filter.MemberName, e.replacements, e.gateway.GetRosters()))
 		},
 		HandleGap: func(gap audit.Gap) error { return e.writeLine(convertGap(site.Site, &gap)) },
+	}
+	hasReplacements := false
+	merge.Fetch = func(voter string, query audit.Query) (*audit.Page, error) {
+		request := &ledger.AuditQuery{Voter: voter, Query: query, IncludeReplacements: merge.Head == nil && !hasReplacements}
+		response, err := e.callLedger(site.Site, &ledger.Request{Operation: request}, auditTimeout)
+		if err != nil {
+			return nil, err
+		}
+		if !request.IncludeReplacements || response.Health == nil {
+			return response.Audit, nil
+		}
+		hasReplacements, e.replacements = true, response.Health.Replacements
+		if filter.Members == nil || len(e.replacements) == 0 {
+			return response.Audit, nil
+		}
+		filter.Members = maps.Clone(filter.Members) // The ledger may still read request.
+		addFormerMembers(&filter, e.replacements)
+		merge.Filter, query.Filter = filter, filter
+		return merge.Fetch(voter, query)
 	}
 	e.replacements = nil
 	if response, err := e.callLedger(site.Site, &ledger.Request{Operation: &ledger.HealthQuery{IncludeReplacements: true}}, auditTimeout); err == nil {
