@@ -3,6 +3,7 @@ package api_test
 import (
 	"net/http"
 	"testing"
+	"time"
 )
 
 func TestSelectorsRejectUndeclaredSitesAndZones(t *testing.T) {
@@ -20,7 +21,14 @@ func TestSelectorsRejectUndeclaredSitesAndZones(t *testing.T) {
 		{"GET /v1/members?selector=zone=z1", "selector", `zone "z1"`},
 		{"GET /v1/members?selector=site=s1", "selector", `site "s1"`},
 	} {
-		gateway.sendRequest(test.requestLine, "").checkDetail(http.StatusUnprocessableEntity, test.parameter, test.name)
+		answer := gateway.sendRequest(test.requestLine, "")
+		// On a loaded machine s01 can miss the timeout for its answer. The ledger then asks for a repetition.
+		for deadline := time.Now().Add(10 * time.Second); answer.statusCode == http.StatusConflict && time.Now().Before(deadline); {
+			answer.checkDetail(http.StatusConflict, test.parameter, "that site does not answer")
+			time.Sleep(50 * time.Millisecond)
+			answer = gateway.sendRequest(test.requestLine, "")
+		}
+		answer.checkDetail(http.StatusUnprocessableEntity, test.parameter, test.name)
 	}
 	for _, query := range []string{"to=site=s00&require=zone=z03", "to=site&require=zone=z02", "to=site!=s01&require=site!=s01"} {
 		gateway.sendRequest(publish+query, "payload").requireStatus(http.StatusAccepted)
