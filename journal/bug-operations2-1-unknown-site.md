@@ -11,7 +11,17 @@ A model tester of the operator's tools added site b, and restarted all gateways 
 **While site b is unreachable,** only a file can tell site a about it. `known-rosters.bin` does after the loss of `data`: on real processes, `GET /v1/sites/b` was then a 200 and a message stayed `pending`.
 Without that file, as on machines that are reinstalled from the fleet directory, they were a 404 and `complete`. `sites add` therefore also adds the site to each gateway's `rosters.bin` in the fleet directory.
 
-**Open.** If every gateway of site a starts from files that predate the addition, and none of another site is reachable, they equal those of a fleet without b. Site b is then a 404, and messages are complete without it.
-That includes the fleet directory, for a site that an earlier release added.
+**If the gateways' files all predate the addition,** a site that knows any other waits for that one's count of sites. A site that knows no other needs a witness:
 
-**Tests.** `TestWipedSiteLearnsASiteThatItsRostersFileLacks`, `TestGatewayReinstalledFromTheFleetDirectoryKnowsAnAddedSite`, and the expected failure `TestWipedSiteDoesNotCompleteWithoutAnUnreachableAddedSite`.
+- A Go device names one of its fallback gateways in each Attach. A name that the roster never had makes it a witness, and so does a relay's announcement of another site. Relays pass the witnesses on.
+- A witness cannot supply the roster, since it could then grant itself any permission. The leader accepts and delivers a message that can require members of an unknown site, and fails it with `roster_outdated`.
+  A 409 would have withheld a stop from the local robots.
+- The leader believes a witness only for 3 s after a cold start, or after a detected loss of history.
+
+**Cost.** After such a loss, a faulty device can fail the messages of a fleet with one site that list no site or name, until it is removed. The log names it. An Attach grows by about 40 B.
+
+**What no fix can cover.** If no reachable node of the site remembers site b, every file and packet equals that of a fleet without b, whose messages must complete.
+The same effect remains if only C leaves or devices of earlier releases remember it, or if the loss goes undetected (K6).
+
+**Tests.** `TestWipedSiteLearnsASiteThatItsRostersFileLacks`, `TestGatewayReinstalledFromTheFleetDirectoryKnowsAnAddedSite`, `TestWipedSiteDoesNotCompleteWithoutAnUnreachableAddedSite`,
+`TestFallbackOfADeviceFailsNoMessageOfTheOnlySite`, and the expected failure `TestSiteWithoutAWitnessDoesNotCompleteWithoutAnAddedSite`.

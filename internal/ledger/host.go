@@ -47,6 +47,8 @@ type ReplicaConfig struct {
 	Host     Host
 	// GetPayloadHoldings says which of the retained payloads are durable. Nil means all.
 	GetPayloadHoldings func() consensus.Holdings
+	// HasSiteWitness, unless it is nil, reports whether a member knew of a second site before this node did.
+	HasSiteWitness func() bool
 }
 
 // Presence is what one relay sees of the site's members. Each relay reports about once a second.

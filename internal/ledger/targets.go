@@ -163,6 +163,7 @@ func (s *memberRegistry) selectTargets(request *Publish) ([]SiteTargets, *Error)
 		switch {
 		case target == s.own:
 			inSite = selectors.selectSiteTargets(target, s.members.byZone)
+			inSite.canRequire = s.mayRequireInMissingSite(request, selectors)
 		case s.hasRevisedRules():
 			inSite = remote.selectRemoteTargets(target, request.Threshold)
 		case !selectors.dependsOnPositions(target):

@@ -60,7 +60,7 @@ func (r *Router) openLedgers(now monotonic.Time) error {
 		hosted.replica, err = ledger.OpenReplica(now, ledger.ReplicaConfig{
 			Site: site.Site, Self: config.Self.Name, Rosters: config.Directory.Rosters(), FS: files, Submit: config.Submit,
 			Random: config.Random, WallTime: config.WallTime, Logger: config.Logger, Limits: config.Limits, Host: hosted,
-			GetPayloadHoldings: hosted.holdings.getHoldings,
+			GetPayloadHoldings: hosted.holdings.getHoldings, HasSiteWitness: config.Directory.HasSiteWitness,
 		})
 		if err != nil {
 			return fmt.Errorf("open the ledger of site %s: %w", site.Site, err)

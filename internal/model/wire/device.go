@@ -5,6 +5,7 @@ package wire
 import (
 	"math"
 	"net/netip"
+	"strings"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
@@ -43,6 +44,22 @@ type Attach struct {
 // MarkPartial states that the device omits senders to keep its Attach small. The mark is a
 // last element with the zero ID, which has no effect on a relay that does not look for it.
 func (a *Attach) MarkPartial() { a.Resolved = append(a.Resolved, message.ID{}) }
+
+// fallbackSenderSuffix follows the name of a fallback gateway in the sender of an Attach's first ID.
+const fallbackSenderSuffix = "/kernwick.fallback"
+
+// NameFallback must precede all other IDs. To a relay of an earlier release, it is the position (0, 0) of an unknown sender.
+func (a *Attach) NameFallback(name string) {
+	a.Resolved = append(a.Resolved, message.ID{Sender: message.Sender(name + fallbackSenderSuffix)})
+}
+
+// FindFallback returns the argument of NameFallback.
+func (a Attach) FindFallback() (name string, found bool) {
+	if len(a.Resolved) == 0 {
+		return "", false
+	}
+	return strings.CutSuffix(string(a.Resolved[0].Sender), fallbackSenderSuffix)
+}
 
 // IsPartial reports whether MarkPartial was called.
 func (a Attach) IsPartial() bool {

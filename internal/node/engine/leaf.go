@@ -90,6 +90,11 @@ func (l *leafRole) handlePrimaryChange(now monotonic.Time, previous, next *link.
 	}
 	l.engine.config.Logger.Debug("primary relay changed", "relay", next.Peer().Name)
 	next.SetPreferred(true)
+	for _, relay := range l.relays.Relays {
+		if relay.Weight == 0 {
+			l.engine.inbox.SetFallback(relay.Name)
+		}
+	}
 	l.engine.inbox.SetBacklogCounter(func() int { return next.CountBacklogBytes(link.Control) })
 	l.engine.inbox.Attach(now, func(data []byte, isUrgent bool) {
 		next.Send(getReceiptClass(isUrgent), data)

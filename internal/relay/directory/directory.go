@@ -6,11 +6,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/codec"
 	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/storage/namedlog"
@@ -20,8 +22,9 @@ import (
 
 // Directory holds the newest known roster of every site on a gateway, and of its own site on another relay.
 type Directory struct {
-	self  *identity.Certificate
-	files *namedlog.Log
+	self   *identity.Certificate
+	files  *namedlog.Log
+	logger *slog.Logger
 	// rosters is in site order, and is replaced rather than modified.
 	rosters []*roster.Roster
 	// sites has, in order, the names of all sites, including those whose roster this node does not keep.
@@ -38,6 +41,7 @@ type Directory struct {
 	digestCount int
 	// announcedVersions has the highest version of each kept roster that a neighbor has announced.
 	announcedVersions map[string]uint64
+	siteWitnesses     memberset.Set
 
 	// lost and checksums are by site. exported caches the result of ExportRosters.
 	lost      map[string]*roster.Roster
@@ -55,6 +59,7 @@ func Open(self *identity.Certificate, genesis []*roster.Roster, config store.Con
 	}
 	directory := &Directory{self: self, files: files, requestedAt: map[string]monotonic.Time{}, announcedVersions: map[string]uint64{}}
 	directory.lost, directory.checksums, directory.sentForks = map[string]*roster.Roster{}, map[string]uint64{}, map[forkKey]uint64{}
+	directory.logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	for _, initial := range genesis {
 		directory.adoptRoster(initial)
 	}

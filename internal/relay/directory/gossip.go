@@ -29,6 +29,7 @@ type Neighbor interface {
 func (d *Directory) HandleUp(peer Neighbor) {
 	d.peers = append(d.peers, peer)
 	d.sendDigest(peer)
+	d.sendSiteWitnesses(peer)
 	for _, site := range d.sites {
 		d.sendLost(peer, site)
 	}
@@ -77,7 +78,9 @@ func (d *Directory) HandleMessage(now monotonic.Time, peer Neighbor, data []byte
 	case wire.TypeRosterRequest:
 		return wire.Handle(data, wire.ReadRosterVersions, func(versions wire.RosterVersions) error {
 			for _, held := range versions {
-				if d.getVersion(held.Site) > held.Version || d.isForkedFrom(peer, held) {
+				if held.Site == "" && peer.Peer().Site == d.self.Site {
+					d.addSiteWitness(held.Version)
+				} else if d.getVersion(held.Site) > held.Version || d.isForkedFrom(peer, held) {
 					peer.Send(link.Normal, d.Get(held.Site).Append([]byte{byte(wire.TypeRoster)}))
 				}
 			}
@@ -102,6 +105,7 @@ func (d *Directory) acceptsRostersFrom(peer Neighbor) bool { return peer.Peer().
 
 func (d *Directory) requestNewer(now monotonic.Time, peer Neighbor, versions wire.RosterVersions) {
 	if !d.acceptsRostersFrom(peer) {
+		d.noteAnnouncedSites(peer, versions)
 		return
 	}
 	var request wire.RosterVersions
