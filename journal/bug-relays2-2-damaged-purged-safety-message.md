@@ -10,7 +10,11 @@ the Attach was acknowledged, the inbox stores the gap itself, and restores the l
 
 **Cost.** Such a robot stops for at least 2 s.
 
-**Failed attempt, and what remains.** The fix at first covered other sites too. A model tester then wiped the gateways during a WAN cut: they reported the robot as current, and a retained message became a gap.
-That was undone, so the robot stops until the origin returns, or until its own restart if the origin has lost the sender. `TestLostSafetyMessageOfAnotherSiteEndsWithItsRetention` is an expected failure.
+**Failed attempt.** The fix at first covered other sites too. A model tester then wiped the gateways during a WAN cut: they reported the robot as current, and a retained message became a gap.
 
-Tests: `TestLostSafetyMessageThatNoRelayKnowsBecomesAGap`, `TestLostNormalMessageIsAwaitedWithoutStoppingTheNode`, `TestLostSafetyMessageOfAnotherSiteIsAwaited`.
+**Fix, for other sites.** The Attach names the last lost `safety` message. A relay answers once its feed or stored summary is at least that new, and retains nothing that the device lacks.
+A summary therefore keeps each sender's last serial after its expiry, so one from an older disk gives no answer. The answer can take 2 s more, and a summary keeps about 30 B for each sender that it ever named.
+
+**What no fix in the relays can cover.** If every relay has lost that summary and the origin is cut off, their files equal those of a run in which the message is retained. The robot then waits for the WAN.
+
+Tests: `TestLostSafetyMessageThatNoRelayKnowsBecomesAGap`, `TestLostNormalMessageIsAwaitedWithoutStoppingTheNode`, `TestLostSafetyMessageOfAnotherSiteIsAwaited`, and `lab/systemtest/lost_remote_safety_test.go`.

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
@@ -60,8 +61,8 @@ func (s *Server) getRetentionEnds(summary *safetySummary) retentionEnds {
 func (s *Server) AddRetentions(summary *wire.SafetySummary) *wire.SafetySummary {
 	completed, ends := *summary, s.getRetentionEnds(s.summaries.byOrigin[summary.Key.Origin])
 	completed.Retentions = wire.Retentions{}
-	for sender := range summary.LastSerials {
-		if remaining, isKnown := ends.getRemaining(s.now, sender); isKnown {
+	for sender, named := range summary.LastSerials {
+		if remaining, isKnown := ends.getRemaining(s.now, sender); isKnown && slices.ContainsFunc(named, hasMembers) {
 			completed.Retentions[sender] = remaining
 		}
 	}

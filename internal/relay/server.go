@@ -114,6 +114,7 @@ func (s *Server) ReplayClaims(now monotonic.Time, originSite string) {
 		session.replayClaims(now, originSite)
 		if originSite == "" && session.isAttached() && session.connection.IsResponsive() {
 			session.replaceExpiredOffers(now)
+			session.reportEndedRetentions()
 		}
 	}
 	s.replayFormerClaims(now, originSite)

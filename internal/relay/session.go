@@ -59,6 +59,8 @@ type Session struct {
 	claimCount, archivedCount int
 	// heldClaims wait for a summary write.
 	heldClaims []heldClaim
+	// lostSafety has the unanswered results of ListLostSafety for the last Attach.
+	lostSafety []message.ID
 
 	attachedAt monotonic.Time
 
@@ -174,7 +176,7 @@ func (s *Session) handleAttach(now monotonic.Time, attach wire.Attach) {
 	}
 	s.uploads.CancelAll()
 	s.server.setAttached(s.member, s)
-	s.attachedAt = now
+	s.attachedAt, s.lostSafety = now, attach.ListLostSafety()
 	s.senders.isUnlimited, s.skipsClaimed, s.hasRepeatedAttach = attach.IsPartial(), attach.IsPartial(), isRepeated
 	resolved := make(map[*cursor]message.Serial, len(attach.Resolved))
 	for _, id := range attach.Resolved {

@@ -69,9 +69,13 @@ func (s *safetySummary) refreshSummary(feedEnds retentionEnds) *wire.SafetySumma
 }
 
 func (s *safetySummary) summarizeStream(source *stream, feedEnds retentionEnds) {
+	last := s.findLastSerial(source.sender)
 	delete(s.LastSerials, source.sender)
 	var covered memberset.Set
 	for _, candidate := range slices.Backward(source.entries) {
+		if candidate.priority == message.Safety && candidate.serial.After(last) {
+			last = candidate.serial
+		}
 		if candidate.isExpired || candidate.priority != message.Safety {
 			continue
 		}
@@ -84,6 +88,7 @@ func (s *safetySummary) summarizeStream(source *stream, feedEnds retentionEnds) 
 	if s.LastSerials[source.sender] == nil {
 		delete(feedEnds, source.sender)
 	}
+	s.keepLastSerial(source.sender, last)
 }
 
 // rebuildSummary derives the summary from the index, unless the known one is ahead of the feed.
@@ -102,6 +107,9 @@ func (s *Server) rebuildSummary(feedOrigin *origin) {
 		return
 	}
 	known = s.summaries.ensureSummary(feedOrigin.key)
+	for sender := range known.LastSerials {
+		rebuilt.keepLastSerial(sender, known.findLastSerial(sender))
+	}
 	*known = rebuilt
 	s.summaries.withheld = slices.DeleteFunc(s.summaries.withheld, func(other *safetySummary) bool { return other == known })
 	s.summaries.changed = appendDistinct(s.summaries.changed, known)

@@ -218,7 +218,7 @@ func (v *resolver) rewindStream(s *stream, index int) {
 	s.pending = append(kept, s.pending...)
 	s.backlog, s.confirmedCount = slices.Delete(s.backlog, index, len(s.backlog)), index
 	s.runs = trimRuns(s.runs[:0], s.runs, s.getResolved())
-	v.uplink.mustReattach = true
+	s.unretainedSafety, v.uplink.mustReattach = message.Serial{}, true
 }
 
 // HasLostSafety reports whether the application cannot read a safety message that was confirmed, because of a rewind.

@@ -130,7 +130,7 @@ func Open(now monotonic.Time, config Config) (*Inbox, error) {
 		zones:   newZoneTracker(config.Site),
 		syncs:   syncSchedule{dueAt: monotonic.Never},
 	}
-	in.streams = streamTable{stateSender: in.zones.stateSender, bySender: map[message.Sender]*stream{}}
+	in.streams = streamTable{site: config.Site, stateSender: in.zones.stateSender, bySender: map[message.Sender]*stream{}}
 	in.offers = offerReader{config: &in.config, stateSender: in.zones.stateSender}
 	in.admission = admission{config: &in.config, log: log, commits: &in.commits}
 	in.uplink = uplink{config: &in.config, streams: &in.streams, nonce: config.Random.Uint64(), appliedAt: monotonic.Never}

@@ -9,6 +9,9 @@ import (
 // lostSafetyDelay is how long the relay must have had the Attach after a rewind. It exceeds the lifetime of an earlier receipt's packet.
 const lostSafetyDelay = 2 * time.Second
 
+// maxLostSafetyIDCount keeps an Attach that reports lost messages of many senders within the limit of a message.
+const maxLostSafetyIDCount = 1024
+
 // ExpireLostSafety precedes each Advance. currentAt is as for PruneZonePayloads.
 //
 // A relay that knows of a rewind reports the node as current only if the site's own ledger does not retain the missing
@@ -25,7 +28,7 @@ func (in *Inbox) ExpireLostSafety(now, currentAt monotonic.Time) {
 		return
 	}
 	for _, s := range in.resolver.rewound {
-		if s.sender.Site() != in.config.Site {
+		if s.sender.Site() != in.config.Site && s.lastSafety.After(s.unretainedSafety) {
 			continue // A relay can be current without any trace of a cut-off site's retained messages.
 		}
 		if s.isUnsynced || len(s.pending) > 0 && !s.pending[0].previous.After(s.getResolved()) {

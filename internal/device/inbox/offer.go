@@ -102,6 +102,13 @@ func (in *Inbox) handleGap(now monotonic.Time, gap wire.Gap) error {
 		}
 		return nil
 	}
+	if gap.Reason == wire.GapExpired && gap.Detail == wire.UnretainedDetail {
+		// An answer for a later position predates a further rewind.
+		if s := in.streams.bySender[gap.Sender]; s != nil && !gap.Previous.After(s.getResolved()) {
+			s.unretainedSafety = getGapEnd(&gap)
+		}
+		return nil
+	}
 	s := in.streams.findStream(gap.Sender)
 	if s != nil {
 		in.uplink.repeatClaim(s, getGapEnd(&gap))

@@ -1,13 +1,11 @@
 package inbox
 
 import (
-	"errors"
 	"io"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/storage/store"
@@ -15,7 +13,7 @@ import (
 )
 
 func TestClosureLostOnAFailingDiskIsReportedAsMissing(t *testing.T) {
-	f := openInbox(t, store.NewMemFS())
+	f := openInbox(t, store.NewMemFS(), func(config *Config) { config.Site = closures.Site() })
 	closure := newOffer(closures, 0, 1, 100)
 	closure.Header.Priority = message.Safety
 	f.sendOffers(closure)
@@ -118,12 +116,17 @@ func TestLostSafetyMessageOfAnotherSiteIsAwaited(t *testing.T) {
 }
 
 func TestLostSafetyMessageOfAnotherSiteEndsWithItsRetention(t *testing.T) {
-	const maxRetention = 720 * time.Hour
 	f := rewindToFirstMessage(t, message.Safety, "other")
-	f.RunFor(2 * maxRetention)
-	var symptom error
-	if f.runAsCurrent(); f.inbox.HasLostSafety() {
-		symptom = errors.New("the node is not ready after the longest retention")
+	answer := newGap(1, 3, 3)
+	answer.Detail = wire.UnretainedDetail
+	f.sendGap(answer)
+	if f.runAsCurrent(); !f.inbox.HasLostSafety() {
+		t.Fatal("the loss has ended on an answer that omits the lost message")
 	}
-	knownbug.ExpectFailure(t, "relays2-2", symptom)
+	answer.Previous = message.Serial{}
+	f.sendGap(answer)
+	if f.runAsCurrent(); f.inbox.HasLostSafety() {
+		t.Error("the loss continues after the retention")
+	}
+	f.expectEntries("expired:1-1 expired:2-2 3")
 }

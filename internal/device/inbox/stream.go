@@ -60,6 +60,8 @@ type stream struct {
 	lostThrough message.Serial
 	// lostGaps has the gaps that a rewind has dropped, and one for each corrupt safety message.
 	lostGaps []wire.Gap
+	// unretainedSafety is the end of the last Gap with wire.UnretainedDetail since the last rewind.
+	unretainedSafety message.Serial
 	// lastCritical is the last confirmed safety message or gap, unless the sender is reserved for zones.
 	lastCritical message.Serial
 

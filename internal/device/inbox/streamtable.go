@@ -12,6 +12,7 @@ import (
 
 // streamTable has the stream of each sender. Senders are never forgotten.
 type streamTable struct {
+	site string
 	// stateSender is the sender of zone states, or empty.
 	stateSender message.Sender
 	// list is in order of creation, which keeps all output deterministic.
@@ -105,6 +106,11 @@ func (t *streamTable) buildAttach() (attach wire.Attach) {
 		attach.NameFallback(t.fallback)
 	}
 	attach.Resolved = append(attach.Resolved, t.listAdoptionIDs()...)
+	for _, s := range t.list {
+		if confirmed := s.getConfirmed(); s.lostThrough.After(confirmed) && s.lastSafety.After(confirmed) && s.sender.Site() != t.site && len(attach.Resolved) < maxLostSafetyIDCount {
+			attach.ReportLostSafety(message.ID{Sender: s.sender, Serial: s.lastSafety}, confirmed)
+		}
+	}
 	budget := maxAttachBytes
 	for _, s := range t.rankStreams() {
 		budget -= estimateClaimBytes(s.sender)

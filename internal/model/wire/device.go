@@ -61,6 +61,22 @@ func (a Attach) FindFallback() (name string, found bool) {
 	return strings.CutSuffix(string(a.Resolved[0].Sender), fallbackSenderSuffix)
 }
 
+// ReportLostSafety asks for a Gap with UnretainedDetail. lost is the sender's last safety message, which the device no longer
+// has resolved. It is listed twice before the lower position, which a relay of an earlier release takes because it comes last.
+func (a *Attach) ReportLostSafety(lost message.ID, resolved message.Serial) {
+	a.Resolved = append(a.Resolved, lost, lost, message.ID{Sender: lost.Sender, Serial: resolved})
+}
+
+// ListLostSafety returns the first argument of each call of ReportLostSafety.
+func (a Attach) ListLostSafety() (lost []message.ID) {
+	for ids := a.Resolved; len(ids) >= 3; ids = ids[1:] {
+		if ids[0] == ids[1] && ids[2].Sender == ids[0].Sender && ids[0].Serial.After(ids[2].Serial) {
+			lost = append(lost, ids[0])
+		}
+	}
+	return lost
+}
+
 // IsPartial reports whether MarkPartial was called.
 func (a Attach) IsPartial() bool {
 	return len(a.Resolved) > 0 && a.Resolved[len(a.Resolved)-1] == message.ID{}
@@ -153,6 +169,9 @@ type Gap struct {
 // PurgedDetail marks a GapExpired for a resolved range. No message after Previous and
 // through Last has a status any more, so the device may forget its claims in that range.
 const PurgedDetail = "purged"
+
+// UnretainedDetail marks a GapExpired that resolves nothing. No unresolved safety message through Last is retained.
+const UnretainedDetail = "unretained"
 
 // Append appends the message.
 func (g *Gap) Append(buffer []byte) []byte {
