@@ -244,7 +244,7 @@ func (s *recentMessages) indexEntry(origin *sender, added entryView) {
 	s.recent.addEntry(added)
 	for slot, d := range added.allSlots {
 		item, current := streamItem{entry: e, slot: slot}, added.progress.getResolution()
-		if current.searchSite(d.site) >= 0 && current.isVerification {
+		if slot > 0 && current.searchSite(d.site) >= 0 && current.isVerification {
 			s.unverified.setItems(origin.name, d.site, append(s.unverified.getItems(origin.name, d.site), item))
 		}
 		if d.isAnnounced() {
