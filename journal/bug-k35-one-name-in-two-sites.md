@@ -10,7 +10,4 @@ On real processes, the two enrollments then got 503 and 503 instead of 200 and 2
 - Both releases document that a cut-off site can enroll. The reproductions of HISTORY-8 and REVIEW-1 rely on that, and failed in their setup.
 - One site that was cut off, lost or not yet started ended enrollment in the whole fleet, including that of gateways which replace voters. Four tests of the operator's commands needed the parameter, which permits the duplicate again.
 
-**The ring** of one-way links was not attempted. A gateway could forward handshake and link datagrams for two gateways without a link of their own.
-That needs a new datagram type, with its own authentication, hop limit and rate limit.
-
-**Tests.** The expected failures `tools/bug-check/k35_two_sites_enroll_one_name.py` and `TestRingOfOneWayLinksCarriesMessagesAfterAnIdleStart`.
+**Test.** The expected failure `tools/bug-check/k35_two_sites_enroll_one_name.py`. K35 also names [a ring of one-way links](bug-k35-one-way-ring.md).

@@ -88,13 +88,15 @@ func TestMessagesAndReceiptsUseAThirdSite(t *testing.T) {
 	}
 }
 
-func TestRingOfOneWayLinksIsAPartition(t *testing.T) {
+func TestLongRingOfOneWayLinksIsAPartition(t *testing.T) {
 	t.Parallel()
-	f := startFleet(t, fleetOptions{sites: []string{defaultSite, defaultSite, defaultSite}})
-	// Established links can survive in such a ring, but no handshake can succeed.
+	f := startFleet(t, fleetOptions{sites: slices.Repeat([]string{defaultSite}, 4)})
+	// A reply passes only one forwarder, so no handshake can succeed.
 	f.SetFilter(func(from, to *scenario.Node, _ []byte) bool { return to.SiteIndex == from.SiteIndex })
 	f.Run(settleTimeout)
-	f.SetFilter(isAlongRing)
+	f.SetFilter(func(from, to *scenario.Node, _ []byte) bool {
+		return to.SiteIndex == from.SiteIndex || to.SiteIndex == (from.SiteIndex+1)%4
+	})
 	f.Run(settleTimeout)
 	remote := f.publishMessage(ledger.Publish{Sender: "s02/orders"})
 	closure := f.requireConfirmedWithin(500*time.Millisecond, ledger.Publish{Subject: "z00"})
@@ -102,10 +104,15 @@ func TestRingOfOneWayLinksIsAPartition(t *testing.T) {
 	if clearance := f.getClearance(closure); !clearance.Clear {
 		t.Errorf("the clearance of a local closure is %+v", clearance)
 	}
-	f.requirePeerState(remote, robot1, ledger.PeerPending, ledger.ReasonNone)
+	var symptom error
+	if status := f.getStatus(remote); status.Outcome != ledger.OutcomeComplete {
+		f.requirePeerState(remote, robot1, ledger.PeerPending, ledger.ReasonNone)
+		symptom = fmt.Errorf("the message from s02 is %v with the targets %+v", status.Outcome, status.Targets)
+	}
 	f.SetFilter(nil)
 	f.waitUntilComplete(settleTimeout, remote)
 	f.requireLog(formatIDs(closure, remote), robot1, robot2, robot3)
+	knownbug.ExpectFailure(t, "K35", symptom)
 }
 
 func isAlongRing(from, to *scenario.Node, _ []byte) bool {
@@ -139,17 +146,21 @@ func TestEstablishedLinksSurviveInARingOfOneWayLinks(t *testing.T) {
 
 func TestRingOfOneWayLinksCarriesMessagesAfterAnIdleStart(t *testing.T) {
 	t.Parallel()
-	f := startFleet(t, fleetOptions{sites: []string{defaultSite, defaultSite, defaultSite}})
-	f.SetFilter(isAlongRing)
-	f.Run(settleTimeout)
-	remote := f.publishMessage(ledger.Publish{Sender: "s02/orders"})
-	f.requireConfirmedWithin(500*time.Millisecond, ledger.Publish{Subject: "z00"})
-	f.Run(2 * settleTimeout)
-	var symptom error
-	if status := f.getStatus(remote); status.Outcome != ledger.OutcomeComplete {
-		symptom = fmt.Errorf("the message from s02 is %v with the targets %+v", status.Outcome, status.Targets)
+	for _, outage := range []time.Duration{0, settleTimeout} {
+		t.Run(fmt.Sprint("after a cut of ", outage), func(t *testing.T) {
+			t.Parallel()
+			f := startFleet(t, fleetOptions{sites: []string{defaultSite, defaultSite, defaultSite}})
+			f.SetFilter(func(from, to *scenario.Node, _ []byte) bool { return to.SiteIndex == from.SiteIndex })
+			f.Run(outage)
+			f.SetFilter(isAlongRing)
+			f.Run(settleTimeout)
+			f.requireConfirmedWithin(500*time.Millisecond, ledger.Publish{Subject: "z00"})
+			for _, publish := range []ledger.Publish{{Sender: "s00/orders"}, {Sender: "s01/orders"}, {Sender: "s02/orders"}} {
+				publish.To = "class=robot"
+				f.requireConfirmedWithin(2*settleTimeout, publish)
+			}
+		})
 	}
-	knownbug.ExpectFailure(t, "K35", symptom)
 }
 
 func TestSiteWithoutWANConfirmsLocalClosures(t *testing.T) {

@@ -65,7 +65,8 @@ func openRelayRole(now monotonic.Time, host engine.Host) (*relayRole, error) {
 	config := host.Config()
 	self := &config.Credentials.Certificate
 	role := &relayRole{host: host, tickInterval: relayTickInterval, deviceClocks: map[string]*deviceClocks{}}
-	pool := dial.NewPool(host.OpenEndpoint(now, role))
+	endpoint := host.OpenEndpoint(now, role)
+	pool := dial.NewPool(endpoint)
 	var err error
 	if role.directory, err = directory.Open(self, config.Rosters, host.GetStoreConfig()); err != nil {
 		return nil, err
@@ -75,6 +76,7 @@ func openRelayRole(now monotonic.Time, host engine.Host) (*relayRole, error) {
 	storeConfig := payload.StoreConfig{FS: config.FS, Submit: host.SubmitJob, CacheBytes: relayCacheBytes, Logger: config.Logger}
 	if self.Role == identity.Gateway {
 		storeConfig.CacheBytes, role.tickInterval = gatewayCacheBytes, gatewayTickInterval
+		endpoint.EnableReplyForwarding(now, role.directory.ListAllGateways)
 	}
 	payloadStore, err := payload.OpenStore(now, storeConfig)
 	if err != nil {

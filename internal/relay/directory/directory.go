@@ -18,6 +18,7 @@ import (
 	"github.com/kernwick/kernwick/internal/storage/namedlog"
 	"github.com/kernwick/kernwick/internal/storage/store"
 	"github.com/kernwick/kernwick/internal/transport/dial"
+	"github.com/kernwick/kernwick/internal/transport/link"
 )
 
 // Directory holds the newest known roster of every site on a gateway, and of its own site on another relay.
@@ -33,6 +34,8 @@ type Directory struct {
 	// gateways and duplicateNames are derived from rosters on demand. gateways is nil until then.
 	gateways       map[string]dial.Target
 	duplicateNames []string
+	// gatewayList has the elements of gateways in roster order.
+	gatewayList []link.Gateway
 
 	peers       []Neighbor
 	changed     wire.RosterVersions
@@ -116,6 +119,12 @@ func (d *Directory) ListGateways(names []string) []dial.Target {
 	return targets
 }
 
+// ListAllGateways returns every current gateway. The slice is never modified.
+func (d *Directory) ListAllGateways() []link.Gateway {
+	d.ensureIndexes()
+	return d.gatewayList
+}
+
 // Update stores next if it is newer than the known roster of its site.
 func (d *Directory) Update(next *roster.Roster) {
 	if d.adoptRoster(next) {
@@ -189,12 +198,13 @@ func (d *Directory) ensureIndexes() {
 	if d.gateways != nil {
 		return
 	}
-	d.gateways, d.duplicateNames = map[string]dial.Target{}, roster.ListDuplicateNames(d.rosters)
+	d.gateways, d.gatewayList, d.duplicateNames = map[string]dial.Target{}, nil, roster.ListDuplicateNames(d.rosters)
 	for _, site := range d.rosters {
 		for i := range site.Members {
 			member := &site.Members[i]
 			if member.Role == identity.Gateway && !member.Removed && (site.Site == d.self.Site || !slices.Contains(d.duplicateNames, member.Name)) {
 				d.gateways[member.Name] = dial.Target{Name: member.Name, Address: member.Address}
+				d.gatewayList = append(d.gatewayList, link.Gateway{Name: member.Name, Site: site.Site, Address: member.Address})
 			}
 		}
 	}

@@ -58,6 +58,7 @@ func (e *Endpoint) handleRequest(now monotonic.Time, source path, data []byte) {
 	if link := e.requests[key]; link != nil {
 		if link.state == stateHalfOpen {
 			e.sendReply(link.peer.name, source, link.reply)
+			e.repeatLostReply(now, source, link.Peer(), link.reply)
 		} else {
 			e.countDrop(DropReplayed)
 		}
@@ -82,12 +83,17 @@ func (e *Endpoint) handleRequest(now monotonic.Time, source path, data []byte) {
 		e.quota.HandshakeCount--
 	}
 	e.handshakeTokens.Take(now, 1)
+	previous := e.peers[request.Peer.Certificate.Name]
+	hasUnusedReply := previous != nil && previous.accepting != nil
 	reply, err := e.acceptRequest(now, source, request, key)
 	if err != nil {
 		reply = e.rejectRequest(now, request, err)
 	}
 	if reply != nil {
 		e.sendReply(request.Peer.Certificate.Name, source, reply)
+	}
+	if err == nil && hasUnusedReply {
+		e.repeatLostReply(now, source, &request.Peer.Certificate, reply)
 	}
 }
 

@@ -194,6 +194,9 @@ func (e *Endpoint) handleReply(now monotonic.Time, source path, data []byte) {
 		p.logDialError(err)
 		return
 	}
+	if e.replyForwarder != nil && e.replyForwarder.isForwarded(source, p.name) {
+		source.address = p.address
+	}
 	link := p.newLink(now, p.dialer.id, &accepted.Peer, source)
 	if link == nil {
 		e.countDrop(DropOverloaded)

@@ -42,6 +42,8 @@ type Endpoint struct {
 	requests map[handshake.RequestKey]*Link
 	// gateways lists the established links that can carry tunnels.
 	gateways []*Link
+	// replyForwarder is nil except on a gateway.
+	replyForwarder replyForwarding
 
 	budget *credit.Budget
 	// handshakeTokens limits the requests that a leaf sends and that a relay answers.
@@ -127,7 +129,7 @@ func scaleRate(bytesPerSecond int64, duration time.Duration) int64 {
 
 // IsHandshake reports whether data is a handshake request or reply rather than a packet of a link.
 func IsHandshake(data []byte) bool {
-	return len(data) > 0 && (data[0] == handshake.TypeRequest || data[0] == handshake.TypeReply)
+	return len(data) > 0 && (data[0] == handshake.TypeRequest || data[0] == handshake.TypeReply || data[0] == handshake.TypeForwardedReply)
 }
 
 // HandleDatagram processes one received datagram. It may overwrite the data, and retains none of it.
@@ -156,6 +158,8 @@ func (e *Endpoint) dispatchDatagram(now monotonic.Time, source path, data []byte
 		e.handleRequest(now, source, data)
 	case data[0] == handshake.TypeReply:
 		e.handleReply(now, source, data)
+	case data[0] == handshake.TypeForwardedReply && e.replyForwarder != nil:
+		e.replyForwarder.forwardReply(now, source, data)
 	default:
 		e.countDrop(DropMalformed)
 	}

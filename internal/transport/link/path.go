@@ -97,6 +97,11 @@ func (p *pathSearch) getPathProbeDeadline(now monotonic.Time) monotonic.Time {
 // sendPathProbes is called after the link has sent its due packets.
 func (l *Link) sendPathProbes(now monotonic.Time) {
 	search := &l.search
+	if l.path.isTunnel() {
+		if forwarder := l.endpoint.peers[l.path.via[0]]; forwarder != nil && forwarder.isDialedAsForwarder {
+			forwarder.transitUntil = max(forwarder.transitUntil, now.Add(credit.Lease))
+		}
+	}
 	if search.replyVia != nil {
 		l.sendPathProbe(now, pathProbe{via: search.replyVia}, false)
 		search.replyVia, search.repliedAt = nil, now

@@ -16,6 +16,8 @@ type peer struct {
 	isRequested bool
 	// transitUntil is the end of the period in which another node's tunnel needs the link.
 	transitUntil monotonic.Time
+	// isDialedAsForwarder means that this node's own tunnels extend transitUntil too.
+	isDialedAsForwarder bool
 	// heldEnvelope is the latest envelope that waits for the link.
 	heldEnvelope []byte
 

@@ -52,6 +52,9 @@ func (e *Endpoint) pickForwarder(target string, preferRemote bool) string {
 
 func (p *peer) sendRequestThroughTunnels(now monotonic.Time) {
 	e, elapsed := p.endpoint, now.Sub(p.dialer.startedAt)
+	if elapsed > outageDuration && e.replyForwarder != nil {
+		e.replyForwarder.dialThirdSite(now, p.name)
+	}
 	if elapsed < tunnelDialDelay || len(e.gateways) == 0 {
 		return
 	}

@@ -13,6 +13,8 @@ const (
 	TypeRequest = 0x01
 	TypeReply   = 0x02
 	TypePacket  = 0x03
+	// TypeForwardedReply precedes the name of an initiator, and a reply for it.
+	TypeForwardedReply = 0x04
 )
 
 const (
