@@ -13,6 +13,7 @@ the review either drops accepted messages or lets a cut-off site block publishes
 
 **Failed attempt.** A relay stopped taking the records of a remote feed at the limit. In the expected failure's scenario, memory then stayed bounded, with 199 of 400 messages delivered.
 But a feed is ordered, so a `safety` message behind them was still pending 60 s after the WAN returned, while its robot was ready and fresh. Without the change it was complete.
-The `Expire` records that would free the memory wait in the same position. What is left to try is to keep the relay's index and payload locations on disk.
+The `Expire` records that would free the memory wait in the same position. What is left to try is to keep the relay's index and payload locations on disk. That was not attempted.
+A limit at the origin was not built: it would refuse fleet-wide publishes because of one dead site, which P5 forbids, and the origins cannot see each other's backlogs.
 
 **Tests.** `TestResetAboveTheMessageLimitArrivesWhole`, and the expected failure `TestFeedToACutOffSiteStaysWithinThatSitesMemory`.

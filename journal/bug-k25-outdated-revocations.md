@@ -4,8 +4,9 @@ It was known from an earlier model review, and a model tester of histories showe
 
 - **Cause:** Only the gateway checked revocations, in its own copy of the rosters.
 - **Fix, partial:** A request names its token, and the ledger refuses one that it knows as revoked. That covers a paused gateway, and one on an old disk, except for streams and answers from its own rosters.
+- **A connected site** accepted the token until gossip arrived, also after the revocation was answered. The gateway now first waits until each other ledger refuses it. That costs 1.2 s while a site is silent or runs an earlier release, and a site that needs longer counts as cut off.
 - **Still open:** A site that is cut off cannot tell a revocation elsewhere from none. It could only refuse every token, and so every closure, while any other site is unreachable. Revoking through a gateway of that site works.
-- **Tests:** `TestLedgerRefusesATokenThatItsGatewayStillAccepts`, `TestGatewayPassesOnALedgersRefusalOfAToken`
+- **Tests:** `TestLedgerRefusesATokenThatItsGatewayStillAccepts`, `TestGatewayPassesOnALedgersRefusalOfAToken`, `TestRevocationIsAnsweredOnceEveryReachableLedgerHasIt`
 
 ## After a model review
 

@@ -10,4 +10,7 @@ On real processes, the two enrollments then got 503 and 503 instead of 200 and 2
 - Both releases document that a cut-off site can enroll. The reproductions of HISTORY-8 and REVIEW-1 rely on that, and failed in their setup.
 - One site that was cut off, lost or not yet started ended enrollment in the whole fleet, including that of gateways which replace voters. Four tests of the operator's commands needed the parameter, which permits the duplicate again.
 
+**No fix keeps both promises.** During a partition, site a gets the same packets whether or not b enrolls the name, and so does b. If each may enroll it alone, both do.
+Giving each name an owner site only moves the refusal to the names of other owners. Undoing one enrollment afterwards would remove a confirmed robot from its site's clearances.
+
 **Test.** The expected failure `tools/bug-check/k35_two_sites_enroll_one_name.py`. K35 also names [a ring of one-way links](bug-k35-one-way-ring.md).

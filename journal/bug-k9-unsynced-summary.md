@@ -12,5 +12,6 @@ They are released then, so the bug remains if the disks of all relays of a site 
 **No fix keeps both promises.** Take two runs that end with a WAN cut, a power loss and a wiped robot. In one, no relay could write while the message arrived; in the other, it was never published.
 The site's disks and inputs are then equal, so the robot is ready in both or in neither. Neither stops every site that restarts without its WAN.
 The only other choice is the failed attempt: to confirm nothing of other sites while all disks fail.
+By the same argument, a site whose relays are all down could confirm nothing of other sites through fallback gateways, which store no summary for it. That trigger is from reading.
 
 Test: `TestReceiptOfARemoteSafetyMessageWaitsForItsSummary`.

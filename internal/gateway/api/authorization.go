@@ -171,6 +171,25 @@ func (x *exchange) revokeToken() error {
 	if !token.IsValidID(revocation.ID) {
 		return newProblem(http.StatusBadRequest, "token_id", revocation.ID, "must have %s", token.IDFormat)
 	}
-	return x.commitRosterChange(x.site, &ledger.Request{Operation: revocation},
-		func(rosters []*roster.Roster) bool { return isTokenRevoked(revocation.ID, rosters) })
+	if _, err := x.callLedger(x.site, &ledger.Request{Operation: revocation}, ledgerTimeout); err != nil {
+		return err
+	}
+	rosters := x.waitForRosters(func(rosters []*roster.Roster) bool { return isTokenRevoked(revocation.ID, rosters) })
+	fanOut(rosters, func(site *roster.Roster) (struct{}, error) {
+		if site.Site != x.site {
+			x.waitForRevocation(site.Site, revocation.ID)
+		}
+		return struct{}{}, nil
+	})
+	return writeJSON(x, http.StatusOK, struct{}{})
+}
+
+// waitForRevocation returns once the ledger of site refuses the token with id, or after fanOutTimeout.
+func (x *exchange) waitForRevocation(site, id string) {
+	for deadline := time.Now().Add(fanOutTimeout); time.Now().Before(deadline); time.Sleep(rosterPollInterval) {
+		probe := &ledger.Request{Operation: &ledger.Resolve{To: ledger.EmptySelector}, TokenID: id}
+		if x.watchLedger(x.request.Context(), site, probe, time.Until(deadline), func(*ledger.Response) bool { return false }) != nil {
+			return
+		}
+	}
 }

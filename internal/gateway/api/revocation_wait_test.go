@@ -1,0 +1,49 @@
+package api
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/model/roster"
+)
+
+// laggingLedgerGateway has a site s01 whose ledger learns of the revocation of tokenID after some calls, and a silent site s02.
+type laggingLedgerGateway struct {
+	Gateway
+	tokenID            string
+	remainingCallCount int
+}
+
+func (g *laggingLedgerGateway) GetRosters() []*roster.Roster {
+	return []*roster.Roster{{Site: "s00", RevokedTokens: []roster.RevokedToken{{ID: g.tokenID}}}, {Site: "s01"}, {Site: "s02"}}
+}
+
+func (g *laggingLedgerGateway) Call(ctx context.Context, site string, request *ledger.Request, handle func(*ledger.Response) bool) error {
+	response := &ledger.Response{}
+	switch {
+	case site == "s02":
+		<-ctx.Done()
+		return ctx.Err()
+	case site == "s01" && request.TokenID == g.tokenID:
+		if g.remainingCallCount--; g.remainingCallCount <= 0 {
+			response.Err = &ledger.Error{Code: ledger.Unavailable, Parameter: ledger.TokenParameter}
+		}
+	}
+	handle(response)
+	return nil
+}
+
+func TestRevocationIsAnsweredOnceEveryReachableLedgerHasIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gateway := &laggingLedgerGateway{tokenID: strings.Repeat("a", 16), remainingCallCount: 3}
+		x := newTestExchange(&server{gateway: gateway, site: "s00"}, nil, 0)
+		x.rosters = gateway.GetRosters()
+		x.request.SetPathValue("token_id", gateway.tokenID)
+		if err := x.revokeToken(); err != nil || gateway.remainingCallCount != 0 {
+			t.Errorf("the revocation ended with %v, %d calls before site s01 had it", err, gateway.remainingCallCount)
+		}
+	})
+}
