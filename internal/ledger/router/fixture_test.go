@@ -89,6 +89,7 @@ func (f *fixture) addNode(role identity.Role) *scriptedNode {
 		Credentials: credentials, Capabilities: identity.Capabilities{MaxFormat: 2, BufferBytes: 16 << 20, BytesPerSecond: 100 << 20},
 		Random: rand.NewChaCha8(credentials.PrivateKey), WallTime: func() time.Time { return time.Unix(0, 0) }, Handler: added,
 	})
+	added.endpoint.AcceptLinks()
 	f.nodes, f.roster.Members = append(f.nodes, added), append(f.roster.Members, added.Member)
 	return added
 }

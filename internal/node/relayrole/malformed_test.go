@@ -79,6 +79,7 @@ func startFaultySite(t *testing.T, random *rand.ChaCha8) *faultySite {
 		endpoint := link.NewEndpoint(s.now, link.Config{
 			Credentials: &node.Credentials, Capabilities: capabilities, Random: random, WallTime: time.Now, Handler: faultyPeer{},
 		})
+		endpoint.AcceptLinks()
 		endpoint.Connect(s.now, "node0", getNodeAddress(0))
 		s.peers = append(s.peers, faultyPeer{endpoint: endpoint, address: getNodeAddress(index)})
 	}

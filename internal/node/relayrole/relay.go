@@ -66,6 +66,7 @@ func openRelayRole(now monotonic.Time, host engine.Host) (*relayRole, error) {
 	self := &config.Credentials.Certificate
 	role := &relayRole{host: host, tickInterval: relayTickInterval, deviceClocks: map[string]*deviceClocks{}}
 	endpoint := host.OpenEndpoint(now, role)
+	endpoint.AcceptLinks()
 	pool := dial.NewPool(endpoint)
 	var err error
 	if role.directory, err = directory.Open(self, config.Rosters, host.GetStoreConfig()); err != nil {

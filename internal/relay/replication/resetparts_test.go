@@ -68,6 +68,7 @@ func newLinkedPair(t *testing.T) *linkedPair {
 		node.endpoint = link.NewEndpoint(pair.now, link.Config{
 			Credentials: &generated.Configure(&generated.Members[index]).Credentials, Capabilities: capabilities, Random: random, WallTime: time.Now, Handler: node,
 		})
+		node.endpoint.AcceptLinks()
 		pair.nodes[index] = node
 	}
 	pair.nodes[0].endpoint.Connect(pair.now, site.Nodes[1].Name, site.Nodes[1].Address)

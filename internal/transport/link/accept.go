@@ -49,6 +49,9 @@ func (a *answeredInitiators) add(now monotonic.Time, added initiator) bool {
 	return isNew
 }
 
+// AcceptLinks makes a relay answer handshake requests. It is a separate call so that a device does not link the responder.
+func (e *Endpoint) AcceptLinks() { e.answerRequest = e.handleRequest }
+
 func (e *Endpoint) handleRequest(now monotonic.Time, source path, data []byte) {
 	if e.self.Role == identity.Leaf || e.isClosed {
 		e.countDrop(DropRejected)

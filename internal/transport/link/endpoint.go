@@ -42,6 +42,8 @@ type Endpoint struct {
 	requests map[handshake.RequestKey]*Link
 	// gateways lists the established links that can carry tunnels.
 	gateways []*Link
+	// answerRequest is nil until AcceptLinks.
+	answerRequest func(now monotonic.Time, source path, data []byte)
 	// replyForwarder is nil except on a gateway.
 	replyForwarder replyForwarding
 
@@ -155,7 +157,11 @@ func (e *Endpoint) dispatchDatagram(now monotonic.Time, source path, data []byte
 			e.handleUnknownPacket(now, source, data)
 		}
 	case data[0] == handshake.TypeRequest && len(data) >= handshake.MinRequestBytes:
-		e.handleRequest(now, source, data)
+		if e.answerRequest == nil {
+			e.countDrop(DropRejected)
+		} else {
+			e.answerRequest(now, source, data)
+		}
 	case data[0] == handshake.TypeReply:
 		e.handleReply(now, source, data)
 	case data[0] == handshake.TypeForwardedReply && e.replyForwarder != nil:

@@ -258,6 +258,7 @@ func (n *node) restart() {
 		Credentials: n.credentials, Capabilities: n.capabilities, Random: rand.NewChaCha8(drawSeed(n.network.random)),
 		WallTime: func() time.Time { return testWallTime }, Handler: n.recorder,
 	})
+	n.endpoint.AcceptLinks()
 	n.resume()
 }
 
