@@ -190,3 +190,37 @@ func TestDistantSourceRestoresItsPositionsAfterAColdStart(t *testing.T) {
 	}
 	f.expectClearance(query, "clear")
 }
+
+func TestIncreasingAsOfOrdersTheReportsOfOneSource(t *testing.T) {
+	f, query := newUpgradedFixture(t)
+	f.elapsed += time.Second
+	for i, zone := range []string{"z0", "z1"} {
+		f.elapsed += 200 * time.Millisecond
+		batch := &SetPositions{Positions: map[string][]string{"s00-robot-1": {zone}}, TTL: new(time.Duration(i+1) * 2 * time.Second)}
+		f.mustSubmit(&Request{Caller: "feed", IssuedAt: f.readTime().Add(-500 * time.Millisecond), ArrivedAt: f.readTime(), Operation: batch})
+	}
+	f.elapsed += 2 * time.Second
+	f.expectClearance(query, "clear")
+}
+
+func TestDelayedHeartbeatRenewsByTheShorterTTL(t *testing.T) {
+	f, query := newUpgradedFixture(t)
+	asOf := f.readTime()
+	for _, ttl := range []time.Duration{3 * time.Second, time.Hour} {
+		f.elapsed += time.Second
+		f.mustSubmit(&Request{Caller: "feed", IssuedAt: asOf, ArrivedAt: f.readTime(), Operation: &SetPositions{TTL: &ttl}})
+	}
+	f.elapsed += time.Second
+	f.expectClearance(query, allLapsed)
+}
+
+func TestRenewalOfTheFormerSourceDoesNotShortenAReport(t *testing.T) {
+	f, query := newUpgradedFixture(t)
+	f.elapsed += time.Second
+	report := &Request{Caller: "other", IssuedAt: f.readTime(), Operation: &SetPositions{Positions: getInitialPositions(), TTL: new(time.Minute)}}
+	f.elapsed += time.Second
+	f.mustSubmit(newReport("feed", nil))
+	f.mustSubmit(report)
+	f.elapsed += DefaultPositionTTL
+	f.expectClearance(query, "clear")
+}

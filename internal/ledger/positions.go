@@ -42,10 +42,11 @@ func (r *incomingReport) getLatestArrival() upperTime {
 	return r.IssuedAt + r.ArrivalDelay + r.arrivalSpan
 }
 
-// mayPrecede reports whether r may be older than a request of source that arrived at arrivedAt, which is zero if there was none.
-// The order of arrival does not tell, because a proxy can delay either.
-func (r *incomingReport) mayPrecede(source string, arrivedAt upperTime) bool {
-	return arrivedAt != 0 && isOvertaken(r.IssuedAt, arrivedAt) && (!r.isSequenced || source != r.Source)
+// mayPrecede reports whether r may be older than a request with these times. arrivedAt is zero if there was none.
+// The order of arrival does not tell, because a proxy can delay either. The as_of of one source never decreases.
+func (r *incomingReport) mayPrecede(isSameSource bool, issuedAt, arrivedAt upperTime) bool {
+	isOrderedBySource := isSameSource && (r.isSequenced || r.IssuedAt > issuedAt)
+	return arrivedAt != 0 && isOvertaken(r.IssuedAt, arrivedAt) && !isOrderedBySource
 }
 
 // mergeReport gives stored the source and the deadline of incoming, unless that may be older, and reports whether it did.
@@ -53,11 +54,14 @@ func (r *incomingReport) mayPrecede(source string, arrivedAt upperTime) bool {
 func (s *siteTable) mergeReport(stored *positionReport, incoming incomingReport) (isCurrent bool) {
 	issuedAt := max(stored.IssuedAt, incoming.IssuedAt)
 	lastArrival, namedAt := stored.IssuedAt+stored.ArrivalDelay, stored.NamedAt
-	isCurrent = !incoming.precedes(stored) && (incoming.isRenewal || !incoming.mayPrecede(stored.Source, namedAt))
+	isLastToName := !incoming.mayPrecede(incoming.Source == stored.Source && stored.ContestedAt == 0, stored.IssuedAt, namedAt)
+	isCurrent = !incoming.precedes(stored) && (incoming.isRenewal || isLastToName)
 	switch {
 	case isCurrent:
 		*stored = incoming.positionReport
 	case !s.hasRevisedRules():
+	case incoming.Source != stored.Source && isLastToName && namedAt != 0:
+		stored.Source, stored.ContestedAt, stored.Deadline = incoming.Source, 0, incoming.Deadline
 	case incoming.Source != stored.Source:
 		stored.Source, stored.ContestedAt, stored.Deadline = incoming.Source, lastArrival, min(stored.Deadline, incoming.Deadline)
 	case stored.ContestedAt != 0 && incoming.IssuedAt > stored.ContestedAt:
@@ -129,6 +133,7 @@ func (s *state) setPositions(request *Request, batch *SetPositions) *Error {
 	updated := source.withBatch(batch, s.Stamp.Upper)
 	if batch.TTL != nil && s.hasRevisedRules() {
 		updated.TTL, updated.TTLStatedAt = source.mergeTTL(*batch.TTL, &incoming), max(source.TTLStatedAt, incoming.getLatestArrival())
+		updated.TTLIssuedAt, incoming.Deadline = max(source.TTLIssuedAt, issuedAt), min(report.Deadline, issuedAt+upperTime(updated.TTL))
 	}
 	incoming.sourceTTL = upperTime(updated.chooseTTL(&SetPositions{}))
 	sources, evictedSequence, err := s.copySourcesWith(sourceName, updated)

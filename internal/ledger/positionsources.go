@@ -16,13 +16,15 @@ type positionSource struct {
 	// TTL is the last ttl that the source has stated, or zero.
 	TTL    time.Duration `cbor:"2,keyasint,omitempty"`
 	UsedAt upperTime     `cbor:"3,keyasint,omitempty"`
-	// TTLStatedAt, unless zero, is the latest arrival of a batch with a ttl.
+	// TTLStatedAt, unless zero, is the latest arrival of a batch with a ttl, and TTLIssuedAt the latest issue time.
 	TTLStatedAt upperTime `cbor:"4,keyasint,omitempty"`
+	TTLIssuedAt upperTime `cbor:"5,keyasint,omitempty"`
 }
 
 // mergeTTL returns the ttl that report states, or the shorter of that and p.TTL if either may be the last.
 func (p positionSource) mergeTTL(stated time.Duration, report *incomingReport) time.Duration {
-	if report.mayPrecede(report.Source, p.TTLStatedAt) {
+	hasWaited := p.TTLStatedAt != 0 && !report.isSequenced && isOvertaken(report.IssuedAt+report.ArrivalDelay, p.TTLStatedAt)
+	if hasWaited || report.mayPrecede(true, p.TTLIssuedAt, p.TTLStatedAt) {
 		return min(cmp.Or(p.TTL, DefaultPositionTTL), cmp.Or(stated, DefaultPositionTTL))
 	}
 	return stated

@@ -104,7 +104,7 @@ func TestStoredSnapshotKeepsSettingsSourcesAndDuplicates(t *testing.T) {
 	expectEqual(t, "settings", expected.getSettings(), restored.getSettings())
 	expectEqual(t, "timeline", expected.Timeline, restored.Timeline)
 	for name, source := range expected.PositionSources {
-		source.TTLStatedAt = 0 // The snapshot predates this field.
+		source.TTLStatedAt, source.TTLIssuedAt = 0, 0 // The snapshot predates these fields.
 		expected.PositionSources[name] = source
 	}
 	expectEqual(t, "sources", expected.PositionSources, restored.PositionSources)
