@@ -11,44 +11,54 @@ const healthPath = "/healthz"
 // healthMonitor requests healthPath of one gateway on behalf of all of its streams that have infrequent
 // heartbeats. A proxy answers pings itself, so only a request shows that the gateway behind it has stopped.
 type healthMonitor struct {
-	// ctx ends when a request times out, or when no stream is left.
-	ctx         context.Context
-	cancel      context.CancelFunc
-	streamCount int
+	cancel  context.CancelFunc
+	streams map[*streamReader]struct{}
 }
 
 // monitorHealth aborts stream if its gateway stops answering before stop is called.
-func (c *Client) monitorHealth(stream *reply) (stop func()) {
-	if stream.maxSilence <= silenceTimeout {
+func (c *Client) monitorHealth(stream *streamReader) (stop func()) {
+	if stream.reply.maxSilence <= silenceTimeout {
 		return func() {}
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	monitor := c.healthMonitors[stream.gatewayIndex]
-	if monitor == nil || monitor.ctx.Err() != nil {
-		monitor = &healthMonitor{}
-		monitor.ctx, monitor.cancel = context.WithCancel(context.Background())
-		c.healthMonitors[stream.gatewayIndex] = monitor
-		go c.pollHealth(monitor, stream.gatewayIndex, stream.connection.closeTimeout+HeartbeatInterval)
+	gatewayIndex := stream.reply.gatewayIndex
+	monitor := c.healthMonitors[gatewayIndex]
+	if monitor == nil || len(monitor.streams) == 0 {
+		ctx, cancel := context.WithCancel(context.Background())
+		monitor = &healthMonitor{cancel: cancel, streams: map[*streamReader]struct{}{}}
+		c.healthMonitors[gatewayIndex] = monitor
+		go c.pollHealth(ctx, monitor, gatewayIndex, stream.reply.connection.closeTimeout+HeartbeatInterval)
 	}
-	monitor.streamCount++
-	stopAbort := context.AfterFunc(monitor.ctx, stream.cancel)
+	monitor.streams[stream] = struct{}{}
 	return func() {
-		stopAbort()
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		if monitor.streamCount--; monitor.streamCount == 0 {
+		if delete(monitor.streams, stream); len(monitor.streams) == 0 {
 			monitor.cancel()
 		}
 	}
 }
 
-// pollHealth accepts any response, because a proxy need not forward this path.
-func (c *Client) pollHealth(monitor *healthMonitor, gatewayIndex int, timeout time.Duration) {
-	probe := &request{method: http.MethodGet, target: healthPath, isMultiplexed: true}
-	for sleepUnlessDone(monitor.ctx, HeartbeatInterval); monitor.ctx.Err() == nil; sleepUnlessDone(monitor.ctx, HeartbeatInterval) {
-		timer := time.AfterFunc(timeout, monitor.cancel)
-		_ = c.sendAttempt(monitor.ctx, &reply{gatewayIndex: gatewayIndex}, probe, nil)
-		timer.Stop()
+// pollHealth accepts any response, because a proxy need not forward this path. It has its own connection, where no events queue ahead of it.
+func (c *Client) pollHealth(ctx context.Context, monitor *healthMonitor, gatewayIndex int, timeout time.Duration) {
+	probe := &request{method: http.MethodGet, target: healthPath}
+	for sleepUnlessDone(ctx, HeartbeatInterval); ctx.Err() == nil; sleepUnlessDone(ctx, HeartbeatInterval) {
+		probeContext, cancel := context.WithTimeout(ctx, timeout)
+		if c.sendAttempt(probeContext, &reply{gatewayIndex: gatewayIndex}, probe, nil) != nil && probeContext.Err() != nil {
+			c.abortSilentStreams(monitor)
+		}
+		cancel()
+	}
+}
+
+// abortSilentStreams keeps a stream that receives bytes, since those may be what delays the answer.
+func (c *Client) abortSilentStreams(monitor *healthMonitor) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for stream := range monitor.streams {
+		if startedAt := stream.readStartedAt.Load(); startedAt != nil && time.Since(*startedAt) >= silenceTimeout {
+			stream.reply.cancel()
+		}
 	}
 }

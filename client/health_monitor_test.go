@@ -59,3 +59,24 @@ func TestStreamsOfAHealthyGatewayShareItsHealthRequests(t *testing.T) {
 		}
 	})
 }
+
+func TestUnansweredHealthRequestDoesNotAbortAStreamThatReceivesBytes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var streamRequestCount atomic.Int64
+		client := startVirtualGateways(t, func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == healthPath {
+				staySilent(writer, request)
+				return
+			}
+			for streamRequestCount.Add(1); request.Context().Err() == nil; sleepUnlessDone(request.Context(), 100*time.Millisecond) {
+				_, _ = writer.Write([]byte(":\n\n"))
+				_ = http.NewResponseController(writer).Flush()
+			}
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		if _, err := client.Wait(ctx, "m1", "", time.Minute); streamRequestCount.Load() != 1 {
+			t.Errorf("the wait ended with %v after %d stream requests, expected 1", err, streamRequestCount.Load())
+		}
+	})
+}

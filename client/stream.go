@@ -72,7 +72,7 @@ func watchConnections[T any](ctx context.Context, client *Client, request *reque
 // readStream reads one connection's events. It returns errStreamDone, or why the stream broke.
 func readStream[T any](reader *streamReader, decode eventDecoder[T], yield func(T, error) bool) error {
 	defer reader.reply.closeStream()
-	defer reader.client.monitorHealth(reader.reply)()
+	defer reader.client.monitorHealth(reader)()
 	err := parseEvents(reader, func(name string, data []byte) error {
 		switch name {
 		case EventEnd:

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 )
 
@@ -27,10 +28,14 @@ type streamReader struct {
 	reply   *reply
 	// replacement is set when Read returns errStreamReplaced. The caller must close it.
 	replacement *reply
+	// readStartedAt is nil unless a Read is in progress.
+	readStartedAt atomic.Pointer[time.Time]
 }
 
 // Read opens the stream at another gateway too while the connection is silent, and continues with whichever sends first.
 func (r *streamReader) Read(buffer []byte) (int, error) {
+	r.readStartedAt.Store(new(time.Now()))
+	defer r.readStartedAt.Store(nil)
 	ctx, cancel := context.WithCancel(r.ctx)
 	silence, replacements := r.reply.connection.getSilence(), make(chan *reply, 1)
 	stop := context.AfterFunc(silence.start, func() {
