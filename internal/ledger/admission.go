@@ -61,6 +61,7 @@ type admission struct {
 	roundTimer    monotonic.PeriodicTimer
 	deliveries    [message.Normal + 1]deliveryMeter
 	responders    responderTable
+	safetyLoad    safetyLoad
 }
 
 type queuedPublish struct {
@@ -93,6 +94,11 @@ func (r *Replica) admitPublish(now monotonic.Time, request *Request, c *call) *E
 	}
 	waiting := &a.queues[publish.Priority]
 	isExempt := publish.Priority == message.Safety || now < a.urgentUntil[publish.Sender]
+	if isExempt {
+		if err := r.checkSafetyLoad(now, request); err != nil {
+			return err
+		}
+	}
 	isNext := a.queues[message.Normal].Len()+waiting.Len() == 0
 	switch {
 	// A replay adds no delivery, and its answer ends an unknown outcome.
@@ -236,7 +242,11 @@ func (r *Replica) measureDelays(now monotonic.Time) {
 	a.accepted = a.accepted[:0]
 	isCongested := false
 	for priority := range a.deliveries {
-		isCongested = a.deliveries[priority].checkSamples(now, maxDeliveryQueueingDelays[priority]) || isCongested
+		isLate := a.deliveries[priority].checkSamples(now, maxDeliveryQueueingDelays[priority])
+		if isLate && message.Priority(priority) == message.Safety {
+			a.safetyLoad.recordLateSample(now)
+		}
+		isCongested = isCongested || isLate
 	}
 	if a.roundTimer.IsDue(now, ratelimit.RoundDuration) {
 		commitDelay := a.commitBaseline.GetQueueingDelay(a.fastestCommit)
@@ -248,6 +258,7 @@ func (r *Replica) measureDelays(now monotonic.Time) {
 			}
 		}
 		a.fastestCommit = 0
+		a.safetyLoad.finishRound(now)
 		maps.DeleteFunc(a.urgentUntil, func(_ message.Sender, until monotonic.Time) bool { return now >= until })
 	}
 	if isCongested {
@@ -269,6 +280,7 @@ func newAdmission(now monotonic.Time, sites []*roster.Roster) admission {
 	return admission{
 		publishLimiter: ratelimit.NewLimiter(now, publishLimits), deliveryLimiter: ratelimit.NewLimiter(now, limits),
 		deliveryCounts: map[message.Sender]int{}, urgentUntil: map[message.Sender]monotonic.Time{}, responders: responderTable{current: map[*site]memberset.Set{}},
+		safetyLoad: safetyLoad{senders: map[message.Sender]*senderLoad{}},
 	}
 }
 

@@ -113,7 +113,7 @@ func (h *hostedLedger) handleReclaimMessage(now monotonic.Time, from string, dat
 	case err != nil:
 		return err
 	case kind == saturationMessage:
-		h.replica.ObserveSaturation(now)
+		observeSaturation(now, h.replica, queryID)
 	case kind == storeFailureMessage:
 		h.replica.ObservePayloadStoreFailure(now, from)
 	case kind == reclaimQueryMessage:

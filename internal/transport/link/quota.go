@@ -16,6 +16,10 @@ const (
 	minBacklogSaturation = health.PromisedDelay
 	// backlogSaturationHold spans the round trips in which every link with such a backlog waits for its window.
 	backlogSaturationHold = health.PromisedDelay / 2
+	// maxSafetySaturation bounds how long a saturation is remembered.
+	maxSafetySaturation = 400 * time.Millisecond
+	// maxSafetySaturationStep keeps one pause of the process from counting as a saturation.
+	maxSafetySaturationStep = 100 * time.Millisecond
 )
 
 var unlimitedQuota = LeafQuota{UrgentCount: math.MaxInt, OrdinaryCount: math.MaxInt, HandshakeCount: math.MaxInt}
@@ -45,6 +49,10 @@ type quotaState struct {
 	// saturatedAt is the time of the first of the consecutive flushes that have postponed normal messages, or 0.
 	// postponedAt is the time of the last.
 	saturatedAt, postponedAt monotonic.Time
+	// safetySaturation grows while safety data waits for the next flush, and shrinks otherwise. hasSafetyBacklog describes the flush at flushedAt.
+	safetySaturation time.Duration
+	hasSafetyBacklog bool
+	flushedAt        monotonic.Time
 }
 
 // SetLeafQuota replaces the remaining quota, which one link's burst may exceed. While data waits for the
@@ -58,6 +66,21 @@ func (e *Endpoint) GetSaturationTime(now monotonic.Time) time.Duration {
 		return 0
 	}
 	return now.Sub(e.quota.saturatedAt)
+}
+
+// GetSafetySaturationTime returns by how much the recent time in which safety data has waited only for this node's CPU exceeds the time in which none has.
+// Data for a slow or cut-off peer waits for credit, and does not count.
+func (e *Endpoint) GetSafetySaturationTime() time.Duration { return e.quota.safetySaturation }
+
+// measureSafetySaturation is called at the end of each flush.
+func (e *Endpoint) measureSafetySaturation(now monotonic.Time) {
+	q := &e.quota
+	if elapsed := now.Sub(q.flushedAt); q.hasSafetyBacklog {
+		q.safetySaturation = min(q.safetySaturation+min(elapsed, maxSafetySaturationStep), maxSafetySaturation)
+	} else {
+		q.safetySaturation = max(q.safetySaturation-elapsed, 0)
+	}
+	q.hasSafetyBacklog, q.flushedAt = e.ready[Safety].Len()+q.postponed[Safety].Len() > 0, now
 }
 
 func (l *Link) usesQuota(class Class) bool {

@@ -82,3 +82,22 @@ func TestLeafQuotaLimitsOnlyTheHandshakesOfLeaves(t *testing.T) {
 	checkEqual(t, "links to leaves", len(gateway.endpoint.listLeafLinks()), 2)
 	checkEqual(t, "links to gateways", len(gateway.endpoint.gateways), 1)
 }
+
+func TestSafetySaturationCountsOnlyTheWaitForTheProcessor(t *testing.T) {
+	f := newQuotaFixture(t)
+	for _, l := range f.leafLinks {
+		l.Send(Safety, make([]byte, 100<<10))
+	}
+	flushRepeatedly := func(quota LeafQuota) (waitingCount int) {
+		for range 30 {
+			f.now = f.now.Add(10 * time.Millisecond)
+			waitingCount = f.flushWithQuota(quota, Safety)
+		}
+		return waitingCount
+	}
+	flushRepeatedly(LeafQuota{})
+	checkEqual(t, "saturation time without a quota", f.endpoint.GetSafetySaturationTime(), 290*time.Millisecond)
+	flushRepeatedly(unlimitedQuota)
+	checkEqual(t, "links that wait for credit", flushRepeatedly(unlimitedQuota), len(f.leafLinks))
+	checkEqual(t, "saturation time without credit", f.endpoint.GetSafetySaturationTime(), 0)
+}

@@ -88,6 +88,7 @@ func (e *Endpoint) Flush(now monotonic.Time) (datagrams []datagram.Datagram, dea
 			break
 		}
 	}
+	e.measureSafetySaturation(now)
 	if e.quota.finishFlush(now, deadline > now) {
 		deadline = now
 	}

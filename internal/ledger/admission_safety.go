@@ -1,0 +1,91 @@
+package ledger
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/base/rate"
+	"github.com/kernwick/kernwick/internal/model/message"
+)
+
+// Safety publishes never wait for admission. A flood of them would delay every closure without a bound, so its senders are
+// refused while a gateway lacks the CPU time for safety data and most targets confirm late. See journal/bug-k18-collapse-under-overload.md.
+const (
+	// lateSafetyLifetime spans the rounds without a sample.
+	lateSafetyLifetime = 2 * time.Second
+	// minFloodRate is the publishes per second below which a sender is never refused.
+	minFloodRate = 3
+	// minMeteredRate is the publishes per second below which a sender is forgotten.
+	minMeteredRate = 0.25
+	// escalationInterval lets the backlog of the refused senders drain before lighter ones are refused.
+	escalationInterval = 2 * time.Second
+	maxEscalationCount = 4
+	// loadDatagramBytes converts a payload's size to datagrams.
+	loadDatagramBytes = 1200
+)
+
+// safetyLoad measures the publishes that are exempt from the rate limiters, including refused ones.
+type safetyLoad struct {
+	senders map[message.Sender]*senderLoad
+	// maxDatagramRate is the load of the heaviest sender in the last round.
+	maxDatagramRate                            float64
+	saturatedUntil, lateUntil, overloadedSince monotonic.Time
+}
+
+type senderLoad struct{ publishes, datagrams rate.Meter }
+
+// ObserveSafetySaturation records that a gateway of this site lacks the CPU time for the safety messages that were accepted already.
+func (r *Replica) ObserveSafetySaturation(now monotonic.Time) {
+	if r.leadership == nil {
+		return
+	}
+	load := &r.leadership.admission.safetyLoad
+	if load.isOverloaded(now) {
+		load.recordLateSample(now) // Refused publishes give no sample.
+	} else {
+		load.overloadedSince = now
+	}
+	load.saturatedUntil = now.Add(saturationReportLifetime)
+}
+
+func (l *safetyLoad) recordLateSample(now monotonic.Time) { l.lateUntil = now.Add(lateSafetyLifetime) }
+
+func (l *safetyLoad) isOverloaded(now monotonic.Time) bool {
+	return now < min(l.saturatedUntil, l.lateUntil)
+}
+
+// getRefusalThreshold is half of the heaviest load, and halves in each escalationInterval that the overload lasts, at most maxEscalationCount times.
+func (l *safetyLoad) getRefusalThreshold(now monotonic.Time) float64 {
+	return math.Ldexp(l.maxDatagramRate, -1-min(int(now.Sub(l.overloadedSince)/escalationInterval), maxEscalationCount))
+}
+
+// checkSafetyLoad counts an exempt publish, and refuses it if the site is overloaded and its sender is among the heaviest.
+func (r *Replica) checkSafetyLoad(now monotonic.Time, request *Request) *Error {
+	a, publish := &r.leadership.admission, request.AsPublish()
+	load := &a.safetyLoad
+	sender := load.senders[publish.Sender]
+	if sender == nil {
+		sender = &senderLoad{}
+		load.senders[publish.Sender] = sender
+	}
+	datagramCount := float64(cmp.Or(a.deliveryCounts[publish.Sender], 1)) * float64(publish.Size/loadDatagramBytes+1)
+	publishRate, datagramRate := sender.publishes.Add(now, 1), sender.datagrams.Add(now, datagramCount)
+	// A replay adds no delivery, and its answer ends an unknown outcome.
+	if !load.isOverloaded(now) || publishRate <= minFloodRate+1 || datagramRate < load.getRefusalThreshold(now) || r.state.mayHaveKey(computeKey(request)) {
+		return nil
+	}
+	return errorf(Overloaded, "priority", "priority %q is refused for sender %s, which publishes faster than site %s delivers; retry later",
+		publish.Priority, publish.Sender, r.config.Site)
+}
+
+func (l *safetyLoad) finishRound(now monotonic.Time) {
+	l.maxDatagramRate = 0
+	for name, sender := range l.senders {
+		l.maxDatagramRate = max(l.maxDatagramRate, sender.datagrams.Add(now, 0))
+		if sender.publishes.Add(now, 0) < minMeteredRate {
+			delete(l.senders, name)
+		}
+	}
+}

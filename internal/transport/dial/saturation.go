@@ -1,0 +1,6 @@
+package dial
+
+import "time"
+
+// GetSafetySaturationTime is link.Endpoint.GetSafetySaturationTime.
+func (p *Pool) GetSafetySaturationTime() time.Duration { return p.endpoint.GetSafetySaturationTime() }
