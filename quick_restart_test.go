@@ -1,10 +1,12 @@
 package kernwick_test
 
 import (
+	"crypto/rand"
 	"testing"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
+	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/transport/credit"
 )
 
@@ -13,6 +15,22 @@ func TestSecondStartWaitsForTheGrantsBeforeTheFirst(t *testing.T) {
 	fleet := fleettest.Start(t, "{}")
 	earliest := time.Now().Add(credit.ReclaimDelay).Truncate(time.Second) // File times may have only whole seconds.
 	fleettest.RequireSuccess(t, openNode(t, fleet).Close())
+	openNode(t, fleet)
+	if remaining := time.Until(earliest); remaining > 0 {
+		t.Errorf("the second start was %v early", remaining)
+	}
+}
+
+func TestStartWaitsForTheLargeGrantOfATransfer(t *testing.T) {
+	t.Parallel()
+	fleet := fleettest.Start(t, "{}")
+	node := openNode(t, fleet)
+	time.Sleep(credit.ReclaimDelay) // The first start no longer delays the second.
+	earliest := time.Now().Add(credit.ReclaimDelay).Truncate(time.Second)
+	payload := make([]byte, 2<<20)
+	_, _ = rand.Read(payload)
+	fleet.WaitUntilResolved(fleet.Publish(ledger.Publish{}, payload))
+	fleettest.RequireSuccess(t, node.Close())
 	openNode(t, fleet)
 	if remaining := time.Until(earliest); remaining > 0 {
 		t.Errorf("the second start was %v early", remaining)

@@ -104,6 +104,8 @@ type Daemon struct {
 	certificate identity.Certificate
 	// certificateCheckAt is Never while a check runs.
 	certificateCheckAt monotonic.Time
+	// grantRecordAt is the earliest next job of recordLargeGrants, and Never while one runs.
+	grantRecordAt monotonic.Time
 	// err says why the node has stopped, and is nil until then.
 	err error
 	// receiverDeadline is when the receiver runs next at the latest.

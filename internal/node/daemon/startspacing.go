@@ -5,12 +5,18 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/job"
+	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/node/engine"
 	"github.com/kernwick/kernwick/internal/transport/credit"
 )
 
 // A start leaves room in its buffer for the grants of one earlier run. Two starts are therefore credit.ReclaimDelay
-// apart, after which the grants of all runs before the first have lapsed. The owner file's modification time is that of the last start.
+// apart, after which the grants of all runs before the first have lapsed. The owner file's modification time is that of the last start,
+// or the last time at which the grants left no room for another run.
+
+// grantRecordInterval separates the updates of that time. Each covers two intervals in advance.
+const grantRecordInterval = 250 * time.Millisecond
 
 // getStartDelay returns how long a start at now in dataDirectory must wait. A clock that has moved back costs one whole delay.
 func getStartDelay(dataDirectory string, now time.Time) time.Duration {
@@ -24,4 +30,16 @@ func getStartDelay(dataDirectory string, now time.Time) time.Duration {
 // recordStart needs no sync, because a reboot takes longer than the delay.
 func recordStart(dataDirectory string, now time.Time) {
 	_ = os.Chtimes(filepath.Join(dataDirectory, engine.OwnerFileName), now, now) // A node also runs on a failing disk.
+}
+
+// recordLargeGrants makes the next start wait for the current grants if its own would not fit beside them. The job keeps a hung disk from blocking the turn.
+func (d *Daemon) recordLargeGrants(now monotonic.Time) {
+	if now < d.grantRecordAt || d.engine.LeavesRoomForRestart() {
+		return
+	}
+	d.grantRecordAt = monotonic.Never
+	d.startJob(job.Job{
+		Run:    func() { recordStart(d.config.DataDirectory, time.Now().Add(2*grantRecordInterval)) },
+		Finish: func(monotonic.Time) { d.grantRecordAt = now.Add(grantRecordInterval) },
+	})
 }

@@ -144,6 +144,7 @@ func (d *Daemon) advanceEngine(now monotonic.Time) (deadline, readAt monotonic.T
 	d.deferredCount = 0
 	output := d.engine.Advance(now)
 	d.exportRosters()
+	d.recordLargeGrants(now)
 	if len(output.Datagrams) > 0 {
 		d.transport.Send(output.Datagrams)
 	}

@@ -26,3 +26,18 @@ func TestGrantsOfQuickRestartsFitTheBuffer(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "K34", symptom)
 }
+
+func TestOnlyABusyLeafLeavesNoRoomForARestart(t *testing.T) {
+	budget, now := NewLeafBudget(testStart, 64<<10, testRate), testStart.Add(ReclaimDelay)
+	primary, standby := openSender(budget, RelayWeight), openSender(budget, RelayWeight)
+	budget.SetPreferred(primary.account, true)
+	confirmGrantsUntilStable(budget, now, primary, standby)
+	if !budget.LeavesRoomForRestart() {
+		t.Error("an idle leaf leaves no room for a restart")
+	}
+	budget.RecordOutage(now, primary.account)
+	confirmGrantsUntilStable(budget, now, primary, standby)
+	if budget.LeavesRoomForRestart() {
+		t.Errorf("a window of %d bytes leaves room for a restart", primary.account.Grant().Window)
+	}
+}

@@ -1,0 +1,4 @@
+package link
+
+// LeavesRoomForRestart is credit.Budget.LeavesRoomForRestart.
+func (e *Endpoint) LeavesRoomForRestart() bool { return e.budget.LeavesRoomForRestart() }
