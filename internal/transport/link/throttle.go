@@ -87,7 +87,12 @@ func (e *Endpoint) shedSlowPatches(now monotonic.Time) {
 	}
 	e.throttle = throttleDetector{startedAt: now, nextShedAt: previous.nextShedAt, transferredBytes: transferredBytes, idleAt: previous.idleAt}
 	isRateLow := int64(transferredBytes-previous.transferredBytes) < scaleRate(int64(e.local.Capabilities.BytesPerSecond), elapsed)/throttleRateDivisor
-	if e.evaluateLocalGateways(now >= previous.idleAt) && len(previous.patchLinks) > 0 && isRateLow && !e.lag.IsLagging(now) {
+	// With a single witness, the queue may be that gateway's own. It would then limit none of this one's windows.
+	minLateCount := 1
+	if slices.ContainsFunc(previous.patchLinks, func(l *Link) bool { return !l.delayWindow.IsLimitedByQueue(previous.startedAt) }) {
+		minLateCount = 2
+	}
+	if e.evaluateLocalGateways(now >= previous.idleAt, minLateCount) && len(previous.patchLinks) > 0 && isRateLow && !e.lag.IsLagging(now) {
 		e.throttle.throttledCount = previous.throttledCount + 1
 	}
 	isThrottled := e.throttle.throttledCount >= throttledIntervalCount && now >= previous.nextShedAt
@@ -104,8 +109,8 @@ func (e *Endpoint) shedSlowPatches(now monotonic.Time) {
 }
 
 // evaluateLocalGateways ends the interval, and reports whether most answers of each other gateway of the site were late.
-// That needs two of them, because one may have a queue of its own.
-func (e *Endpoint) evaluateLocalGateways(isIdle bool) (areAllLate bool) {
+// That needs minLateCount of them.
+func (e *Endpoint) evaluateLocalGateways(isIdle bool, minLateCount int) (areAllLate bool) {
 	lateCount, promptCount := 0, 0
 	for _, l := range e.gateways {
 		evidence := &l.throttleEvidence
@@ -121,5 +126,5 @@ func (e *Endpoint) evaluateLocalGateways(isIdle bool) (areAllLate bool) {
 		}
 		evidence.sampleCount, evidence.lateCount = 0, 0
 	}
-	return lateCount >= 2 && promptCount == 0
+	return lateCount >= minLateCount && promptCount == 0
 }

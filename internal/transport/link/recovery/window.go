@@ -76,6 +76,11 @@ func (w *DelayWindow) IsIdle(now monotonic.Time) bool {
 // IsExhausted reports whether the queue is too long although the window allows only one datagram.
 func (w *DelayWindow) IsExhausted() bool { return w.isAboveTarget && !w.CanShrink() }
 
+// IsLimitedByQueue reports whether a queue has reduced the window, and the window has held back data at or after since.
+func (w *DelayWindow) IsLimitedByQueue(since monotonic.Time) bool {
+	return !w.isSlowStart && w.limitedAt >= since
+}
+
 // IsEmpty reports whether no packet is in flight.
 func (w *DelayWindow) IsEmpty() bool { return w.inFlight == 0 }
 
