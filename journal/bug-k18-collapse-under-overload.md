@@ -42,7 +42,7 @@ An overloaded site accepts less than it could carry: 415 publishes against 902, 
 
 ## A flood of `safety` publishes: an attempt that was undone
 
-They are never refused, so nothing bounds their backlog. In the attempt, the leader counts, by sender, the `safety` messages that most of their required targets in its site lack.
+They were never refused, so nothing bounded their backlog. In the attempt, the leader counts, by sender, the `safety` messages that most of their required targets in its site lack.
 Once the oldest sample is 500 ms late and no later one has overtaken it, a sender with at least an equal share of that backlog gets a 429. Other senders and the closing of zones are not refused.
 
 | 1,500 robots, gateways on one core, 500 `safety` publishes/s for 8 s, on a busy machine | Before | After |
@@ -55,11 +55,29 @@ An earlier run of such a flood had kept the site down for over 25 s. None of the
 
 A model tester of that change then cut off 5 of 12 robots while one sender published 120 messages a second, mostly to them. Half of its `safety` publishes got a 429, also those to
 a healthy robot, on a site without overload. One ordinary fault thus broke the promise that `safety` is not limited, which is worse than the flood.
-A further attempt should refuse only while a gateway reports saturation.
+
+## A flood of `safety` publishes: the fix
+
+A refusal needs two independent signs. A gateway reports that safety data has waited for its CPU for 300 ms more than it has not, which slow or cut-off devices cannot cause.
+And most responding targets of a sampled `safety` message were late, which one starved gateway of three does not cause.
+The leader then refuses senders with over 3 publishes a second and at least half of the heaviest sender's datagrams. That share halves every 2 s, down to 1/32.
+Replays and the closing of zones are never refused.
+
+The existing report could not serve. In a trace of the flood's backlog, flushes ended at their own limit before the quota for safety data was used up.
+The undone attempt's minimum of 50 publishes a second was dropped too: it is over twice what this site delivers.
+
+| 400 robots, gateways on one core, 10 s, one run each on a busy machine | Accepted | Gateways' CPU time until all is delivered |
+|---|---|---|
+| 150 publishes/s of 8 KB, before | 1,501 of 1,501 | 82 s |
+| The same, after | 212 | 0.3 s |
+| 600 publishes/s of 1 KB, after | 1,033 of 6,001 | 0.03 s |
+
+A second sender's 10 closures a second were all accepted in both runs with the fix.
+The cost is that a refused sender gets a 429 for all its `safety` publishes, also for those to other targets.
 
 ## What remains
 
-- A flood of `safety` publishes is not limited. `TestSiteRecoversWithinFiveSecondsOfAFloodOfClosures` is an expected failure.
+- A flood of `safety` publishes is not limited if it comes from another site, from senders with at most 3 publishes a second each, or fills the radio and not the gateways.
 - An idle site accepts up to 200 broadcasts a second until the first report, a third of a second later. After a shorter overload than their delivery, recovery can exceed 5 s.
 - Only a gateway's own site's ledger gets the report.
 - K19: no node crashed in two runs of `peer-saturation.yaml` with seed 82 on 4 cores, before and after the fix. Its cause stays unknown.
@@ -67,4 +85,6 @@ A further attempt should refuse only while a gateway reports saturation.
 ## Tests
 
 `TestOverloadedSiteRefusesWorkAndRecovers` (real processes), `TestLeafQuotaPostponesNormalDataButNotSafetyData`, `TestLeafQuotaLimitsOnlyTheHandshakesOfLeaves`,
-`TestSaturatedGatewayCausesRefusalsBelowTheMinimumRate`.
+`TestSaturatedGatewayCausesRefusalsBelowTheMinimumRate`. For `safety`: `TestSiteRecoversFromAFloodOfSafetyPublishes` (real processes), `TestSiteRecoversWithinFiveSecondsOfAFloodOfClosures`,
+`TestFloodOfClosuresRefusesNoOtherSender`, `TestFailedTargetsCauseNoRefusalOfClosures`, `TestSafetySaturationCountsOnlyTheWaitForTheProcessor`.
+`TestSiteRecoversFromAFloodOfClosuresThatNoGatewayReports` is an expected failure.

@@ -13,3 +13,7 @@ the outage, so a site with one gateway got its payloads over the WAN. The slower
 after a burst of images, and its scanners fetch them over a shared WAN. `TestPauseOfTheOnlyGatewayAddsAtMostTwoSecondsToATransfer` is the expected failure.
 
 Seed 202 later missed P5 by 0.4 s under a stricter rule for `bulk`, and passes again; no change was made for that. Of seeds 0 to 599, only 535 fails, for [another cause](bug-sole-voter-late-after-restart.md).
+
+In seed 1 of `only-gateway.yaml`, the six images cross the WAN to the borrowed voters at the same time, so the first is accepted after 0.95 s, when its gateway has paused. No fix was tried.
+
+Seed 7106617 has another cause. A publish waits for a predecessor that was rejected, and gets its own rejection only after 2.7 s and two changes of the leader. The sender's later closures wait behind it.

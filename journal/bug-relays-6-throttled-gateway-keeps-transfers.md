@@ -10,9 +10,20 @@ delay those answers. The tester's script now measures 5.1 s against 3.9 s. Robot
 
 **Failed attempt.** The reference first counted as idle any interval without a patch to a leaf. The gateway's own pull had already raised it to 65 ms.
 
-**Open.** It needs two other gateways in the site, and a rate below 1/16 of the advertised one. A relay that is no gateway is not covered.
+**Two gateways.** One late neighbor may have a queue of its own, so the fix first needed two. One is now enough if a queue also limits the window of every patch.
+Simulated seeds that miss P5, of 10:
+
+| One of two gateways is throttled to | Before | After |
+|---|---|---|
+| 20 Mbit/s | 5, by up to 0.5 s | None |
+| 10 Mbit/s | 10, by up to 6.2 s | None |
+| 5 Mbit/s, on a full radio of 30 Mbit/s | 10, by up to 6.1 s | None |
+| 3 Mbit/s | 10, by up to 32 s | 4, by up to 0.5 s |
+
+**Open.** It needs another gateway in the site, and a rate below 1/16 of the advertised one. A relay that is no gateway is not covered.
+The misses at 3 Mbit/s were not traced, and show with too few seeds for an expected failure.
 
 **Cost.** If all gateways of a site are that slow, their patches change relays at most every 3 s.
 
-**Tests.** `TestOnlyAThrottledGatewayShedsItsPatches`. The 1.2 s that remain in the tester's case are within P5. With two gateways, one of them at 10 Mbit/s, a patch
-is 4.7 to 6.1 s later than P5 allows, in 4 of 4 simulated seeds: `TestThrottleOfOneOfTwoGatewaysAddsAtMostTwoSecondsToAPatch` is an expected failure.
+**Tests.** `TestOnlyAThrottledGatewayShedsItsPatches`. The 1.2 s that remain in the tester's case are within P5. For two gateways:
+`TestThrottleOfOneOfTwoGatewaysAddsAtMostTwoSecondsToAPatch`, `TestQueueOfTheOnlyOtherGatewayShedsNoPatch`.

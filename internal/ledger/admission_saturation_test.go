@@ -1,9 +1,11 @@
 package ledger
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
 
@@ -79,4 +81,16 @@ func TestSaturatedGatewayRefusesNoClosureWhileMostTargetsAreTimely(t *testing.T)
 		leader.replica.ObserveSafetySaturation(leader.getTime())
 		expectEqual(t, "refusals", [3]int{}, s.runLoad(100*time.Millisecond, publishRates{message.Safety: 200}).refusedCounts)
 	}
+}
+
+// The bottleneck is then the radio, or the gateways of another site.
+func TestSiteRecoversFromAFloodOfClosuresThatNoGatewayReports(t *testing.T) {
+	s, usualRates := newLoadedSite(t, 0), publishRates{message.Safety: 10}
+	s.runLoad(5*time.Second, publishRates{message.Safety: 3 * deliveryCapacity})
+	s.runLoad(5*time.Second, usualRates)
+	var symptom error
+	if latency := s.runLoad(time.Second, usualRates).maxLatencies[message.Safety]; latency > time.Second {
+		symptom = fmt.Errorf("5 s after the flood, a closure was confirmed after %v", latency)
+	}
+	knownbug.ExpectFailure(t, "K18", symptom)
 }

@@ -126,3 +126,18 @@ func TestPatchOfASenderOfClosuresIsPromotedFromItsStart(t *testing.T) {
 	f.receive(encodeSmallWant(2))
 	f.expectSent("promoted chunk at 0")
 }
+
+func TestPatchIsLateIfItQueuesBehindAnOlderOne(t *testing.T) {
+	for age, expected := range map[time.Duration]bool{0: false, latePatchAge: true} {
+		f := newFixture(t)
+		f.attach(0)
+		f.publish(message.Header{Priority: message.Bulk, Size: 2 * maxInlineBytes}, testMember)
+		f.receive(encodeSmallWant(1))
+		f.now, f.isPatchLate = f.now.Add(age), !expected
+		f.publish(message.Header{Priority: message.Bulk, Size: 3 * maxInlineBytes}, testMember)
+		f.receive(encodeSmallWant(2))
+		if f.isPatchLate != expected {
+			t.Errorf("isPatchLate is %t behind a patch of age %v, expected %t", f.isPatchLate, age, expected)
+		}
+	}
+}

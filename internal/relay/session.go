@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/base/queue"
@@ -19,6 +20,8 @@ import (
 const (
 	// maxReportedSenders bounds the senders that a device may name before the relay has seen them.
 	maxReportedSenders = 1 << 14
+	// latePatchAge leaves a device that has fallen behind most of the promised delay to catch up.
+	latePatchAge = 500 * time.Millisecond
 	// maxSessionClaims is the number of stored claims from which a new claim moves the oldest of its sender to the archive.
 	maxSessionClaims = 1 << 15
 )
@@ -55,6 +58,8 @@ type Session struct {
 	// queues has the sendable cursors by class. An element counts only while its queuedClass matches.
 	queues  [link.ClassCount]queue.Queue[*cursor]
 	uploads *transfer.Uploads
+	// patchesSince is the arrival of the oldest large payload that was requested since uploads last had none.
+	patchesSince monotonic.Time
 	// claimCount sums the lengths of the cursors' claims, and archivedCount those of their archives.
 	claimCount, archivedCount int
 	// heldClaims wait for a summary write.
@@ -340,7 +345,7 @@ func (s *Session) handleWant(now monotonic.Time, want wire.Want) error {
 		return fmt.Errorf("the header of message %s is unreadable", want.ID)
 	}
 	if loaded.header.Size > maxInlineBytes {
-		s.connection.SetPatchLate(loaded.isBacklog(now))
+		s.connection.SetPatchLate(s.recordPatchRequest(now, loaded.arrivedAt) || loaded.isBacklog(now))
 	}
 	class := progress.getChunkClass(loaded)
 	return s.uploads.Start(&transfer.Upload{
@@ -404,4 +409,13 @@ func (s *Session) handleRegister(now monotonic.Time, request wire.Register) {
 			}
 			s.connection.Send(link.Control, result.Append(nil))
 		})
+}
+
+// recordPatchRequest reports whether a large payload queues behind older ones, so that the device is falling behind.
+func (s *Session) recordPatchRequest(now, arrivedAt monotonic.Time) (isLate bool) {
+	isQueued := s.uploads.HasLargePayload()
+	if !isQueued || arrivedAt < s.patchesSince {
+		s.patchesSince = arrivedAt
+	}
+	return isQueued && now.Sub(s.patchesSince) >= latePatchAge
 }

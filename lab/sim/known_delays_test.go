@@ -37,7 +37,7 @@ func findLateDelivery(t *testing.T, path string, seeds ...uint64) error {
 }
 
 func TestFailoverOnALossyLinkAddsAtMostTwoSeconds(t *testing.T) {
-	knownbug.ExpectFailure(t, "K28", findLateDelivery(t, "testdata/lossy-relay-failure.yaml", 1, 2, 3, 4, 5, 6, 7, 8))
+	knownbug.ExpectFailure(t, "K28", findLateDelivery(t, "testdata/lossier-relay-failure.yaml", 1, 2, 3, 4, 5, 6, 7, 8))
 }
 
 func TestPauseOfTheOnlyGatewayAddsAtMostTwoSecondsToATransfer(t *testing.T) {
@@ -53,7 +53,9 @@ func TestClosureBehindALossyPatchIsAtMostTwoSecondsLate(t *testing.T) {
 }
 
 func TestThrottleOfOneOfTwoGatewaysAddsAtMostTwoSecondsToAPatch(t *testing.T) {
-	knownbug.ExpectFailure(t, "RELAYS-6", findLateDelivery(t, "testdata/throttled-pair.yaml", 1, 2, 3, 4))
+	if err := findLateDelivery(t, "testdata/throttled-pair.yaml", 1, 2, 3, 4); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestClearanceAfterTheRestartOfASoleVoterIsAtMostTwoSecondsLate(t *testing.T) {

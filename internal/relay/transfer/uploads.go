@@ -76,6 +76,11 @@ func (p *Payloads) NewUploads(sink Sink) *Uploads {
 // Len returns the number of unfinished uploads.
 func (u *Uploads) Len() int { return len(u.list) }
 
+// HasLargePayload reports whether an unfinished upload is of a payload above one block.
+func (u *Uploads) HasLargePayload() bool {
+	return slices.ContainsFunc(u.list, func(upload *Upload) bool { return upload.Blob.Size() > blockBytes })
+}
+
 // Start adds upload, in place of an earlier one with the same Transfer.
 func (u *Uploads) Start(upload *Upload) error {
 	isReplaced := func(other *Upload) bool { return other.Transfer == upload.Transfer }

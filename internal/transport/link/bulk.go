@@ -64,12 +64,11 @@ type bulkPacing struct {
 	refilledAt monotonic.Time
 	// bulkResumeAt is the link's next turn while its window is exhausted.
 	bulkResumeAt monotonic.Time
-	isPatchLate  bool
 	baseCheck    baseCheck
 }
 
 // SetPatchLate gives the patches of a leaf its full rate. A device that has fallen behind would otherwise stay behind.
-func (b *bulkPacing) SetPatchLate(isLate bool) { b.isPatchLate = isLate }
+func (b *bulkPacing) SetPatchLate(isLate bool) { b.sender.isPatchLate = isLate }
 
 // getClosureReserve returns the part of a leaf's window that data of class leaves free, beyond the reserve of its tier for one closure.
 // Promoted data takes that reserve while half a window is in flight: an acknowledgement then makes room for a closure at once.
@@ -78,7 +77,7 @@ func (b *bulkPacing) getClosureReserve(now monotonic.Time, class Class) int64 {
 	case window < 4*closureReserveBytes || !b.connection.hasLeaf():
 	case class == Promoted && b.sender.flight.bytes >= max(window/2, 4*closureReserveBytes):
 		return b.sender.allowance.GetLimit(credit.Ordinary) - b.sender.allowance.GetLimit(credit.Urgent)
-	case (class == Normal || class == Bulk) && now < b.shared.limitedUntil:
+	case (class == Normal || class == Bulk && !b.sender.isPatchLate) && now < b.shared.limitedUntil:
 		return closureReserveBytes
 	}
 	return 0
@@ -186,7 +185,7 @@ func (b *bulkPacing) chargeRelayPacket(now monotonic.Time, cost float64) {
 // chargePatchPacket paces a large payload to a leaf. One datagram per round trip on each of many links still overloads
 // a radio, and no window could then yield to a backlog. So the links with exhausted windows share minBulkBytesPerSecond.
 func (b *bulkPacing) chargePatchPacket(now monotonic.Time, cost int64) {
-	if now < b.shared.limitedUntil && !b.isPatchLate {
+	if now < b.shared.limitedUntil && !b.sender.isPatchLate {
 		b.bulkPacer.Take(b.shared.clock.getPatchTime(now), cost)
 		b.shared.clock.patchBytes.Add(now, float64(cost))
 	}

@@ -40,3 +40,16 @@ func TestLongTransferBetweenGatewaysGetsHalfOfTheRateBesideClosures(t *testing.T
 	bytesPerSecond := 2 * float64(receiver.distinctChunkBytes-startBytes)
 	checkAtMost(t, "unused share of the rate", 1-bytesPerSecond/float64(1000*megabit), 0.5)
 }
+
+func TestSafetyDataIsNotCopiedBesideALatePatch(t *testing.T) {
+	class := robotProfile
+	class.loss, class.jitter = 0, 0
+	for _, isLate := range []bool{false, true} {
+		n, gateway, robot := newAttachedPair(t, 1, class)
+		gateway.findLink(robot).SetPatchLate(isLate)
+		gateway.startTransfer(robot, Bulk, 1<<20)
+		gateway.sendMessage(robot, Safety, testPayload[:closureBytes])
+		n.runFor(2 * class.latency) // An overdue closure is repeated later.
+		checkEqual(t, "the closure was sent twice", robot.endpoint.Counters().DuplicateStreamBytes >= closureBytes, !isLate)
+	}
+}

@@ -31,6 +31,7 @@ type sender struct {
 	resumeAt monotonic.Time
 	// hedgedOffset is the end of the safety data that hedgeSafetyData has repeated.
 	hedgedOffset uint64
+	isPatchLate  bool
 
 	flight flight
 	rtt    recovery.RTT

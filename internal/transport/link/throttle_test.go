@@ -62,3 +62,21 @@ func TestThrottledGatewayKeepsThePatchOfALeafThatHasJustConnected(t *testing.T) 
 	checkEqual(t, "the earlier link is established", earlierLink.state == stateEstablished, false)
 	checkEqual(t, "the later link is established", laterLink.state == stateEstablished, true)
 }
+
+// The only other gateway answers late, and the patches are slow because their source is.
+func TestQueueOfTheOnlyOtherGatewayShedsNoPatch(t *testing.T) {
+	n := newNetwork(t, 1)
+	gateway, neighbor := n.addNode("a-gateway", gatewayProfile), n.addNode("a-neighbor", gatewayProfile)
+	n.connect(gateway, neighbor)
+	robot := attachLeaf(n, "a0", robotProfile, gateway)
+	n.runFor(credit.ReclaimDelay + time.Second)
+	link := gateway.findLink(robot)
+	neighbor.latency += 20 * time.Millisecond
+	for range 50 {
+		gateway.startTransfer(robot, Bulk, 2*unpacedPayloadBytes)
+		n.runFor(100 * time.Millisecond)
+		if link.state != stateEstablished {
+			t.Fatal("the gateway has closed the link of its robot")
+		}
+	}
+}
