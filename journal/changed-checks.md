@@ -288,3 +288,5 @@ The author of the last change saw the test fail once on a busy machine, and in 6
 - `TestPositionInALostHistoryGetsAGapForItsSequences` expects the same messages after `claimTimeout`, since its device sends no claims and [the gap now waits for them](bug-k11-gap-covers-handled.md).
 - `TestLostSafetyMessageOfAnotherSiteEndsWithItsRetention` was an expected failure that took 720 h for the longest retention, which `max_retention` can raise. It now uses a relay's answer, and `lost_remote_safety_test.go` has the original triggers. `TestClosureLostOnAFailingDiskIsReportedAsMissing` gives its node the sender's site, with the same assertions.
 - `TestRingOfOneWayLinksIsAPartition` has four sites instead of three, since [a ring of three now works](bug-k35-one-way-ring.md). As `TestLongRingOfOneWayLinksIsAPartition`, it keeps its assertions.
+- `TestSiteRecoversWithinFiveSecondsOfAFloodOfClosures` now has a gateway's reports of saturation, which the [fix of K18](bug-k18-collapse-under-overload.md) needs. Its former body remains an expected failure, `TestSiteRecoversFromAFloodOfClosuresThatNoGatewayReports`.
+- The expected failure of K28 has 5% loss instead of 3%. After a [partial fix](bug-k28-lost-packets-hold-credit.md), 3% shows the bug with only 6 of 24 seeds.
