@@ -23,8 +23,6 @@ const (
 type claimArchive struct {
 	// claims ascend by compareRuns.
 	claims []unique.Handle[receipt.Claim]
-	// nextIndex is where the next replay starts.
-	nextIndex int
 }
 
 func compareRuns(stored unique.Handle[receipt.Claim], claim receipt.Claim) int {
@@ -46,15 +44,32 @@ func (a *claimArchive) addClaim(claim receipt.Claim) {
 	}
 }
 
-// visitNextClaims continues the last call with up to maxStoredClaims claims, and deletes those that visit reports as obsolete.
-func (a *claimArchive) visitNextClaims(visit func(*receipt.Claim) (isObsolete bool)) (deletedCount int) {
-	if a.nextIndex >= len(a.claims) {
-		a.nextIndex = 0
+// claimVisitor repeats a claim, and reports whether all of its messages are purged.
+type claimVisitor func(*receipt.Claim) (isObsolete bool)
+
+func (a *claimArchive) countClaimsBefore(claim receipt.Claim) int {
+	count, _ := slices.BinarySearchFunc(a.claims, claim, compareRuns)
+	return count
+}
+
+// visitRange visits claims[start:end], and deletes the obsolete ones.
+func (a *claimArchive) visitRange(start, end int, visit claimVisitor) (deletedCount int) {
+	var claim receipt.Claim
+	start += len(slices.DeleteFunc(a.claims[start:end], func(stored unique.Handle[receipt.Claim]) bool {
+		claim = stored.Value()
+		return visit(&claim)
+	}))
+	a.claims = slices.Delete(a.claims, start, end)
+	return end - start
+}
+
+// dropObsoletePrefix visits claims until one is not obsolete. Deletion thus keeps up with purges, however long a replayPass takes.
+func (a *claimArchive) dropObsoletePrefix(visit claimVisitor) (deletedCount int) {
+	for deletedCount < len(a.claims) && visit(new(a.claims[deletedCount].Value())) {
+		deletedCount++
 	}
-	end := min(a.nextIndex+maxStoredClaims, len(a.claims))
-	a.nextIndex += len(slices.DeleteFunc(a.claims[a.nextIndex:end], func(stored unique.Handle[receipt.Claim]) bool { return visit(new(stored.Value())) }))
-	a.claims = slices.Delete(a.claims, a.nextIndex, end)
-	return end - a.nextIndex
+	a.claims = slices.Delete(a.claims, 0, deletedCount)
+	return deletedCount
 }
 
 // formerClaims has the claims of closed sessions that their devices may not repeat.
@@ -86,7 +101,9 @@ func (s *Session) archiveClaims() {
 		return
 	}
 	for _, progress := range s.cursorList {
-		if len(progress.claims)+len(progress.archive.claims) < minForgettableClaimCount || s.hasUncheckedClaims(progress.sender) {
+		archivedClaims := progress.archive.claims
+		progress.archive.claims = nil // A running replayPass still refers to the archive.
+		if len(progress.claims)+len(archivedClaims) < minForgettableClaimCount || s.hasUncheckedClaims(progress.sender) {
 			continue
 		}
 		archive := s.server.formerClaims.getArchive(claimant{s.member, s.fingerprint, progress.sender})
@@ -95,7 +112,7 @@ func (s *Session) archiveClaims() {
 				archive.addClaim(claim)
 			}
 		}
-		for _, archived := range progress.archive.claims {
+		for _, archived := range archivedClaims {
 			addClaim(archived.Value())
 		}
 		for _, claim := range progress.claims {
@@ -108,24 +125,33 @@ func (s *Session) archiveClaims() {
 func (s *Server) replayFormerClaims(now monotonic.Time, originSite string) {
 	former := &s.formerClaims
 	former.keys = slices.DeleteFunc(former.keys, func(key claimant) bool {
-		archive, source := former.archives[key], s.streams[key.sender]
-		switch site := key.sender.Site(); {
-		case source == nil || s.config.IsDuplicate != nil && s.config.IsDuplicate(key.member):
-			archive.claims = nil // They may be those of a clone.
-		case key.fingerprint != s.config.GetFingerprint(key.member):
-			archive.claims = nil
-		case s.IsLoaded(site) && (originSite == "" || originSite == site):
-			archive.visitNextClaims(func(claim *receipt.Claim) (isObsolete bool) {
-				_, isCovered := source.searchClaim(claim)
-				if isCovered {
-					s.reportDurableClaim(now, claim, key.member, 0, false)
-				}
-				return !isCovered
-			})
+		archive := former.archives[key]
+		if s.checkFormerClaims(key, archive) && (originSite == "" || originSite == key.sender.Site()) {
+			archive.dropObsoletePrefix(s.newFormerClaimVisitor(now, key))
+			s.archiveReplay.addSource(key.sender, replaySource{archive: archive, key: key}, originSite != "")
 		}
 		if len(archive.claims) == 0 {
 			delete(former.archives, key)
 		}
 		return len(archive.claims) == 0
 	})
+}
+
+// checkFormerClaims empties archive if its claims may be those of a clone or a replaced member. It reports whether they can be repeated now.
+func (s *Server) checkFormerClaims(key claimant, archive *claimArchive) bool {
+	if s.streams[key.sender] == nil || s.config.IsDuplicate != nil && s.config.IsDuplicate(key.member) || key.fingerprint != s.config.GetFingerprint(key.member) {
+		archive.claims = nil
+	}
+	return len(archive.claims) > 0 && s.IsLoaded(key.sender.Site())
+}
+
+func (s *Server) newFormerClaimVisitor(now monotonic.Time, key claimant) claimVisitor {
+	source := s.streams[key.sender]
+	return func(claim *receipt.Claim) (isObsolete bool) {
+		_, isCovered := source.searchClaim(claim)
+		if isCovered {
+			s.reportDurableClaim(now, claim, key.member, 0, false)
+		}
+		return !isCovered
+	}
 }

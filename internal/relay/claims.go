@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"cmp"
+	"iter"
 	"slices"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
@@ -12,6 +14,8 @@ import (
 
 // No ledger acknowledges a claim, so a relay and its device keep each one until its messages are purged.
 const (
+	// maxUnarchivedClaimCount bounds the claims of one device and sender that ReplayClaims repeats at once.
+	maxUnarchivedClaimCount = 2 * recentClaimCount
 	// maxUnmatchedClaimCount is the number of archived claims up to which a session need not have their messages.
 	maxUnmatchedClaimCount = 1 << 15
 	// minPurgedClaimCount is the number of obsolete claims that is worth a message to the device.
@@ -35,8 +39,8 @@ func (s *Session) storeClaim(progress *cursor, claim *receipt.Claim) {
 		}
 	}
 	movedCount, wasWaiting := 0, progress.hasGapWithoutCommonSequence()
-	if len(progress.claims) == maxStoredClaims {
-		movedCount = maxStoredClaims / 4
+	if len(progress.claims) == maxUnarchivedClaimCount {
+		movedCount = maxUnarchivedClaimCount / 4
 	} else if s.claimCount >= maxSessionClaims {
 		movedCount = min(1, len(progress.claims))
 	}
@@ -70,16 +74,9 @@ func (s *Session) replayClaims(now monotonic.Time, originSite string) {
 		if progress.hasGapWithoutCommonSequence() {
 			s.scheduleCursor(now, progress)
 		}
-		isDue := progress.stream.countEntries() > 0 || progress.stream == nil && originSite != ""
-		replayClaim := func(claim *receipt.Claim) (isObsolete bool) {
-			isObsolete = s.noteIfObsolete(progress, claim)
-			// A claim of another epoch is repeated at least once, because it can show the ledger that it has lost history.
-			if isDue && !isObsolete || loaded.isOtherHistory(claim.Epoch) {
-				s.reportCheckedClaim(now, claim, false)
-			}
-			return isObsolete
-		}
-		s.archivedCount -= progress.archive.visitNextClaims(replayClaim)
+		replayClaim := s.newClaimVisitor(now, progress, originSite != "")
+		s.archivedCount -= progress.archive.dropObsoletePrefix(replayClaim)
+		s.server.archiveReplay.addSource(progress.sender, replaySource{archive: &progress.archive, session: s, progress: progress}, originSite != "")
 		remaining := progress.claims[:0]
 		for i := range progress.claims {
 			if !replayClaim(&progress.claims[i]) {
@@ -92,6 +89,32 @@ func (s *Session) replayClaims(now monotonic.Time, originSite string) {
 			progress.hasLostClaims = false
 			s.connection.Close(now, "the claims of sender "+string(progress.sender)+" must be repeated")
 		}
+	}
+}
+
+// newClaimVisitor requires that the feed of progress.sender is loaded.
+func (s *Session) newClaimVisitor(now monotonic.Time, progress *cursor, isResend bool) claimVisitor {
+	loaded := s.server.origins[progress.sender.Site()]
+	isDue := progress.stream.countEntries() > 0 || progress.stream == nil && isResend
+	return func(claim *receipt.Claim) (isObsolete bool) {
+		isObsolete = s.noteIfObsolete(progress, claim)
+		// A claim of another epoch is repeated at least once, because it can show the ledger that it has lost history.
+		if isDue && !isObsolete || loaded.isOtherHistory(claim.Epoch) {
+			s.reportCheckedClaim(now, claim, false)
+		}
+		return isObsolete
+	}
+}
+
+// iterateClaims yields the archived claims, and then the others.
+func (c *cursor) iterateClaims() iter.Seq[receipt.Claim] {
+	return func(yield func(receipt.Claim) bool) {
+		for _, archived := range c.archive.claims {
+			if !yield(archived.Value()) {
+				return
+			}
+		}
+		slices.Values(c.claims)(yield)
 	}
 }
 
@@ -129,7 +152,8 @@ func (s *Session) sendPurgedRanges(progress *cursor) {
 	if progress.purgedClaimCount < minPurgedClaimCount || !s.isAttached() {
 		return
 	}
-	for _, purged := range progress.purgedRanges {
+	slices.SortFunc(progress.purgedRanges, func(a, b purgedRange) int { return cmp.Or(a.previous.Compare(b.previous), b.last.Compare(a.last)) })
+	for _, purged := range slices.CompactFunc(progress.purgedRanges, func(a, b purgedRange) bool { return a.previous == b.previous }) {
 		gap := wire.Gap{
 			Previous: purged.previous, Sender: progress.sender, Epoch: purged.last.Epoch, First: 1, Last: purged.last.Sequence,
 			Reason: wire.GapExpired, Detail: wire.PurgedDetail,

@@ -22,6 +22,9 @@ func (f *fixture) countReplayedClaims(passCount int) int {
 	f.reportedClaims = nil
 	for range passCount {
 		f.server.ReplayClaims(f.now, "")
+		for range ticksPerReplay {
+			f.server.ContinueReplay(f.now)
+		}
 	}
 	sequences := map[uint64]bool{}
 	for _, claim := range f.reportedClaims {

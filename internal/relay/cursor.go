@@ -21,7 +21,7 @@ const (
 	// catchUpAge is the age beyond which a message counts as catch-up traffic, which yields to live traffic.
 	// It exceeds a failover plus the longest hold, or a failover would put live messages behind patches.
 	catchUpAge = 5 * time.Second
-	// maxStoredClaims bounds the claims of one device and sender that every replay repeats.
+	// maxStoredClaims bounds the claims of one device that wait for a summary write.
 	maxStoredClaims = 1024
 	// notQueued is the queuedClass of a cursor that is in no queue.
 	notQueued = link.ClassCount

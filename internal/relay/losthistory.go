@@ -56,8 +56,8 @@ func (d *divergence) findGap(c *cursor) (gap wire.Gap, found bool) {
 	}
 	bypassed := d.bypassed
 	last, claimedThrough := bypassed[len(bypassed)-1], uint64(0)
-	for i := range c.claims {
-		if claim := &c.claims[i]; claim.Epoch == last.Epoch {
+	for claim := range c.iterateClaims() {
+		if claim.Epoch == last.Epoch {
 			claimedThrough = max(claimedThrough, claim.Last)
 		}
 	}
@@ -116,8 +116,8 @@ func (c *cursor) findCommonSequence() (common uint64) {
 		}
 	}
 	addReached(c.sent)
-	for index := range c.claims {
-		addReached(c.claims[index].End())
+	for claim := range c.iterateClaims() {
+		addReached(claim.End())
 	}
 	return common
 }

@@ -60,6 +60,7 @@ type Server struct {
 	starts             heardStarts
 	formerClaims       formerClaims
 	claimStore         claimStore
+	archiveReplay      archiveReplay
 	// now is the time of the last Advance.
 	now monotonic.Time
 	// offerHeader and scratch hold the offer that is being encoded.
@@ -108,7 +109,7 @@ func (s *Server) GetPresence() wire.Presence {
 }
 
 // ReplayClaims reports the stored claims about senders of originSite again, or all of them if originSite is empty.
-// That periodic form also replaces expired offers.
+// That periodic form also replaces expired offers. Archived claims follow in ContinueReplay.
 func (s *Server) ReplayClaims(now monotonic.Time, originSite string) {
 	for _, session := range s.sessions {
 		session.replayClaims(now, originSite)

@@ -249,6 +249,9 @@ func (r *Replicator) Tick(now monotonic.Time) {
 			view.server.ReplayClaims(now, "")
 		}
 	}
+	for _, view := range r.views {
+		view.server.ContinueReplay(now)
+	}
 	if r.reportTimer.IsDue(now, time.Second) {
 		r.needsUpstreams = true
 		r.closeIdleViews(now)
