@@ -42,7 +42,7 @@ func (in *Inbox) IsAdoptionDurable() bool {
 // dropInheritedClaims leaves only the claims for the messages that the application can still read.
 func (in *Inbox) dropInheritedClaims(now monotonic.Time, s *stream) {
 	runs := trimRuns(nil, s.runs, s.deleted)
-	s.runs, s.confirmedCount = nil, 0
+	s.runs, s.baseRunsEnd, s.confirmedCount = nil, message.Serial{}, 0
 	for _, run := range runs {
 		run.Outcome, run.Detail = receipt.Skipped, ""
 		s.runs = appendRun(s.runs, run)

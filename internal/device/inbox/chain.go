@@ -217,7 +217,7 @@ func (v *resolver) rewindStream(s *stream, index int) {
 	}
 	s.pending = append(kept, s.pending...)
 	s.backlog, s.confirmedCount = slices.Delete(s.backlog, index, len(s.backlog)), index
-	s.runs = trimRuns(s.runs[:0], s.runs, s.getResolved())
+	s.runs, s.baseRunsEnd = trimRuns(s.runs[:0], s.runs, s.getResolved()), message.Serial{}
 	s.unretainedSafety, v.uplink.mustReattach = message.Serial{}, true
 }
 

@@ -5,18 +5,24 @@ import (
 	"hash/crc32"
 
 	"github.com/kernwick/kernwick/internal/model/codec"
+	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
 // minBaseBytes is the size of a checkpoint's senders from which later commits store only the senders that changed.
 const minBaseBytes = 16 << 10
 
-// checkpointStore writes commits, at a cost that does not grow with the number of idle senders.
+// minBaseRunCount is the number of a sender's runs in a checkpoint from which later commits store only its new runs.
+const minBaseRunCount = 2 * minKeptRunCount
+
+// checkpointStore writes commits, most of which omit the idle senders and the old runs.
 type checkpointStore struct {
-	// base is the last kindCheckpoint record, and update the last kindUpdate record after it. Each may be nil.
+	// base is the last kindCheckpoint record, and update the last kindUpdate or kindRunUpdate record after it. Each may be nil.
 	base, update *store.Record
 	baseChecksum uint32
-	// baseElements has the encoding of each stream in base, by index. It is nil if the next record must be a checkpoint.
+	// hasBaseRuns means that the updates of base have kindRunUpdate.
+	hasBaseRuns bool
+	// baseElements has each stream in base as an update would encode it, by index. It is nil if the next record must be a checkpoint.
 	baseElements []string
 	// updateBudget is the bytes of senders that updates may take before a checkpoint is cheaper.
 	updateBudget int
@@ -30,22 +36,38 @@ func (c *checkpointStore) appendCommit(log *store.Log, streams []*stream, state 
 	if c.updateBudget <= 0 {
 		c.baseElements = nil
 	}
-	isUpdate := c.baseElements != nil
-	elements, ends := c.encodeChangedStreams(streams)
-	c.lastBytes = len(elements) + len(state)
 	superseded := [...]*store.Record{c.update, nil}
-	if isUpdate {
-		c.update = log.Append(kindUpdate, codec.AppendUint(codec.AppendUint(nil, c.baseChecksum), len(ends)), elements, state)
-		c.updateBudget -= len(elements)
-	} else {
-		count := codec.AppendUint(nil, len(ends))
-		superseded[1] = c.base
-		c.base, c.update = log.Append(kindCheckpoint, count, elements, state), nil
-		if len(elements) >= minBaseBytes {
-			c.baseChecksum, c.baseElements, c.updateBudget = computeChecksum(count, elements, state), splitAt(string(elements), ends), len(elements)
+	if c.baseElements != nil {
+		elements, ends := c.encodeChangedStreams(streams)
+		kind := byte(kindUpdate)
+		if c.hasBaseRuns {
+			kind = kindRunUpdate
 		}
+		c.update = log.Append(kind, codec.AppendUint(codec.AppendUint(nil, c.baseChecksum), len(ends)), elements, state)
+		c.lastBytes, c.updateBudget = len(elements)+len(state), c.updateBudget-len(elements)
+	} else {
+		superseded[1] = c.base
+		c.appendBase(log, streams, state)
 	}
 	releaseRecords(log, superseded[:]...)
+}
+
+func (c *checkpointStore) appendBase(log *store.Log, streams []*stream, state []byte) {
+	c.hasBaseRuns = false
+	elements, ends := c.encodeChangedStreams(streams)
+	count := codec.AppendUint(nil, len(ends))
+	c.base, c.update, c.lastBytes = log.Append(kindCheckpoint, count, elements, state), nil, len(elements)+len(state)
+	for _, s := range streams {
+		s.baseRunsEnd = message.Serial{}
+		if runCount := countRunsThrough(s.runs, s.getSerialBefore(s.countCommitted())); runCount >= minBaseRunCount {
+			s.baseRunsEnd, c.hasBaseRuns = s.runs[runCount-2].End(), true // The last run can still grow.
+		}
+	}
+	if len(elements) >= minBaseBytes || c.hasBaseRuns {
+		c.baseChecksum, c.updateBudget, c.scratch = computeChecksum(count, elements, state), len(elements), nil
+		elements, ends = c.encodeChangedStreams(streams)
+		c.baseElements = splitAt(string(elements), ends)
+	}
 }
 
 // encodeChangedStreams returns the elements that differ from baseElements, and the end offset of each.
@@ -53,8 +75,11 @@ func (c *checkpointStore) encodeChangedStreams(streams []*stream) (elements []by
 	elements, ends = c.scratch[:0], make([]int, 0, len(streams)-len(c.baseElements))
 	var element senderCheckpoint
 	for index, s := range streams {
-		start, deleted := len(elements), s.getSerialBefore(s.countCommitted())
-		element = senderCheckpoint{s.sender, s.committed, deleted, s.released, trimRuns(element.runs[:0], s.runs, deleted)}
+		start, deleted, runs := len(elements), s.getSerialBefore(s.countCommitted()), s.runs
+		if c.hasBaseRuns {
+			elements, runs = s.baseRunsEnd.Append(elements), runs[countRunsThrough(runs, s.baseRunsEnd):]
+		}
+		element = senderCheckpoint{sender: s.sender, committed: s.committed, deleted: deleted, released: s.released, runs: trimRuns(element.runs[:0], runs, deleted)}
 		elements = element.appendTo(elements)
 		if index < len(c.baseElements) && c.baseElements[index] == string(elements[start:]) {
 			elements = elements[:start]
@@ -66,13 +91,13 @@ func (c *checkpointStore) encodeChangedStreams(streams []*stream) (elements []by
 	return elements, ends
 }
 
-// parseUpdate parses a kindUpdate record. Without its own base, its state would not match the cursor.
-func (c *checkpointStore) parseUpdate(body []byte) (checkpoint, error) {
+// parseUpdate parses a kindUpdate or kindRunUpdate record. Without its own base, its state would not match the cursor.
+func (c *checkpointStore) parseUpdate(kind byte, body []byte) (checkpoint, error) {
 	reader := codec.NewReader(body)
 	if baseChecksum := reader.Uint32(); c.base == nil || baseChecksum != c.baseChecksum {
 		return checkpoint{}, errors.New("the checkpoint of this update is lost")
 	}
-	return parseCheckpoint(reader.Rest())
+	return parseCommit(kind, reader.Rest())
 }
 
 func splitAt(text string, ends []int) []string {

@@ -99,6 +99,9 @@ func (s *stream) dropPurgedRuns(notice *wire.Gap) {
 	end := min(countRunsThrough(s.runs, getGapEnd(notice)), countRunsThrough(s.runs, s.deleted), len(s.runs)-minKeptRunCount)
 	if start < end {
 		s.runs = slices.Delete(s.runs, start, end)
+		if end-start >= len(s.runs) {
+			s.baseRunsEnd = message.Serial{} // Storing the rest costs less than repeating the purged runs after a restart.
+		}
 	}
 }
 

@@ -33,6 +33,8 @@ const (
 	kindBypassed
 	// kindClosedZones has the names in closedZones, separated by commas. The last one replaces all others.
 	kindClosedZones
+	// kindRunUpdate is a kindUpdate in which senderCheckpoint.baseRunsEnd precedes each element.
+	kindRunUpdate
 )
 
 // checkpoint holds the application's commit, and all that remains of deleted entries.
@@ -46,6 +48,8 @@ type senderCheckpoint struct {
 	committed, deleted, released message.Serial
 	// runs end at or before deleted. Later ones follow from the stored entries.
 	runs []receipt.Claim
+	// baseRunsEnd is the serial through which the runs of the kindCheckpoint precede runs. It is zero except in a kindRunUpdate.
+	baseRunsEnd message.Serial
 }
 
 // appendTo appends one element. The encoding of a checkpoint is the number of elements, the elements and the state.
@@ -59,12 +63,19 @@ func (c *senderCheckpoint) appendTo(buffer []byte) []byte {
 	return buffer
 }
 
-func parseCheckpoint(body []byte) (parsed checkpoint, err error) {
+func parseCheckpoint(body []byte) (checkpoint, error) { return parseCommit(kindCheckpoint, body) }
+
+// parseCommit parses the checkpoint in a record of kind.
+func parseCommit(kind byte, body []byte) (parsed checkpoint, err error) {
 	reader := codec.NewReader(body)
 	for count := reader.Bounded(maxSenderCount); count > 0 && reader.Err() == nil; count-- {
+		var baseRunsEnd message.Serial
+		if kind == kindRunUpdate {
+			baseRunsEnd = message.ReadSerial(&reader)
+		}
 		element := senderCheckpoint{
 			sender: message.ReadSender(&reader), committed: message.ReadSerial(&reader), deleted: message.ReadSerial(&reader),
-			released: message.ReadSerial(&reader),
+			released: message.ReadSerial(&reader), baseRunsEnd: baseRunsEnd,
 		}
 		for runCount := reader.Count(); runCount > 0 && reader.Err() == nil; runCount-- {
 			run := receipt.ReadClaim(&reader)

@@ -88,10 +88,11 @@ func (r *recovery) recoverCommit(records []*store.Record) (unused []*store.Recor
 	stored := &r.commits.checkpoints
 	var updates []*store.Record
 	for _, record := range slices.Backward(records) {
-		switch kind := record.Kind(); {
-		case kind == kindUpdate && stored.base == nil:
+		kind := record.Kind()
+		switch isUpdate := kind == kindUpdate || kind == kindRunUpdate; {
+		case isUpdate && stored.base == nil:
 			updates = append(updates, record)
-		case kind == kindUpdate, kind == kindCheckpoint && (stored.base != nil || !r.recoverRecord(record, r.recoverCheckpoint)):
+		case isUpdate, kind == kindCheckpoint && (stored.base != nil || !r.recoverRecord(record, r.recoverCheckpoint)):
 			unused = append(unused, record)
 		}
 	}
@@ -113,7 +114,7 @@ func (r *recovery) recoverCheckpoint(record *store.Record, body []byte) (isUsed 
 }
 
 func (r *recovery) recoverUpdate(record *store.Record, body []byte) (isUsed bool, err error) {
-	parsed, err := r.commits.checkpoints.parseUpdate(body)
+	parsed, err := r.commits.checkpoints.parseUpdate(record.Kind(), body)
 	if err == nil {
 		r.commits.checkpoints.update = record
 		r.loadCheckpoint(parsed, r.log.IsDurable(record))
@@ -124,7 +125,8 @@ func (r *recovery) recoverUpdate(record *store.Record, body []byte) (isUsed bool
 func (r *recovery) loadCheckpoint(storedCheckpoint checkpoint, isDurable bool) {
 	for _, element := range storedCheckpoint.senders {
 		s := r.streams.findStream(element.sender)
-		s.committed, s.deleted, s.released, s.runs = element.committed, element.deleted, element.released, element.runs
+		s.committed, s.deleted, s.released = element.committed, element.deleted, element.released
+		s.runs = append(s.runs[:countRunsThrough(s.runs, element.baseRunsEnd)], element.runs...)
 		if isDurable {
 			s.applied, s.durableCommitted = s.deleted, s.committed
 		}

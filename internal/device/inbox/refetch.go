@@ -205,6 +205,6 @@ func (s *stream) replaceOutcome(claim receipt.Claim) receipt.Claim {
 		later.First = getFirstSequenceAfter(claim.End(), later.Epoch, later.First)
 		runs = appendRun(runs, later)
 	}
-	s.runs = runs
+	s.runs, s.baseRunsEnd = runs, message.Serial{}
 	return runs[index]
 }

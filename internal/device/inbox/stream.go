@@ -37,6 +37,9 @@ type stream struct {
 	deleted message.Serial
 	// runs are the outcomes through the last confirmed entry, oldest first.
 	runs []receipt.Claim
+	// baseRunsEnd is the serial through which the last kindCheckpoint has the same runs, apart from purged ones.
+	// Any other change to those runs must reset it to zero.
+	baseRunsEnd message.Serial
 
 	// committed is the application's cursor. It may be ahead of resolved, or behind deleted.
 	committed message.Serial
