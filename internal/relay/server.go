@@ -111,6 +111,7 @@ func (s *Server) GetPresence() wire.Presence {
 // ReplayClaims reports the stored claims about senders of originSite again, or all of them if originSite is empty.
 // That periodic form also replaces expired offers. Archived claims follow in ContinueReplay.
 func (s *Server) ReplayClaims(now monotonic.Time, originSite string) {
+	s.archiveReplay.clearSources(originSite)
 	for _, session := range s.sessions {
 		session.replayClaims(now, originSite)
 		if originSite == "" && session.isAttached() && session.connection.IsResponsive() {
