@@ -53,23 +53,22 @@ func (a *claimArchive) countClaimsBefore(claim receipt.Claim) int {
 }
 
 // visitRange visits claims[start:end], and deletes the obsolete ones.
-func (a *claimArchive) visitRange(start, end int, visit claimVisitor) (deletedCount int) {
+func (a *claimArchive) visitRange(start, end int, visit claimVisitor) {
 	var claim receipt.Claim
 	start += len(slices.DeleteFunc(a.claims[start:end], func(stored unique.Handle[receipt.Claim]) bool {
 		claim = stored.Value()
 		return visit(&claim)
 	}))
 	a.claims = slices.Delete(a.claims, start, end)
-	return end - start
 }
 
 // dropObsoletePrefix visits claims until one is not obsolete. Deletion thus keeps up with purges, however long a replayPass takes.
-func (a *claimArchive) dropObsoletePrefix(visit claimVisitor) (deletedCount int) {
+func (a *claimArchive) dropObsoletePrefix(visit claimVisitor) {
+	deletedCount := 0
 	for deletedCount < len(a.claims) && visit(new(a.claims[deletedCount].Value())) {
 		deletedCount++
 	}
 	a.claims = slices.Delete(a.claims, 0, deletedCount)
-	return deletedCount
 }
 
 // formerClaims has the claims of closed sessions that their devices may not repeat.

@@ -117,7 +117,7 @@ func (s *Server) advancePass(now monotonic.Time, pass *replayPass, sources []rep
 				source.archive.visitRange(startIndex, endIndex, s.newFormerClaimVisitor(now, source.key))
 			}
 		} else if s.IsLoaded(source.progress.sender.Site()) && !session.checkInbox(session.uncheckedPositions) {
-			session.archivedCount -= source.archive.visitRange(startIndex, endIndex, session.newClaimVisitor(now, source.progress, pass.isResend))
+			source.archive.visitRange(startIndex, endIndex, session.newClaimVisitor(now, source.progress, pass.isResend))
 		}
 	}
 	pass.end = start

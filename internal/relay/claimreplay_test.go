@@ -7,6 +7,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/receipt"
+	"github.com/kernwick/kernwick/internal/model/wire"
 )
 
 // ticksPerReplay is the number of a gateway's ContinueReplay calls for each periodic ReplayClaims.
@@ -116,5 +117,19 @@ func TestRunningPassOmitsAReplacedMember(t *testing.T) {
 		if len(f.reportedClaims) != 0 {
 			t.Errorf("%d claims were replayed with isClosed=%t, expected none", len(f.reportedClaims), isClosed)
 		}
+	}
+}
+
+// A device repeats 64 purged runs on each link, so closing the link for them would never end.
+func TestRetainedClaimsDoNotUseTheLimitOfUnmatchedOnes(t *testing.T) {
+	const otherSender = "s00/other"
+	f := newFixture(t)
+	f.confirmSeparately(maxUnmatchedClaimCount + maxUnarchivedClaimCount)
+	f.server.ReplayClaims(f.now, "")
+	for sequence := range uint64(64) {
+		f.receive(wire.Receipt{Claims: []receipt.Claim{{Sender: otherSender, Epoch: 1, First: sequence + 1, Last: sequence + 1}}}.Append(nil))
+	}
+	if f.session.cursors[otherSender].hasLostClaims {
+		t.Errorf("claims of sender %s were dropped", otherSender)
 	}
 }

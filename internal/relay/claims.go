@@ -17,7 +17,7 @@ const (
 	// maxUnarchivedClaimCount bounds the claims of one device and sender that ReplayClaims repeats at once.
 	maxUnarchivedClaimCount = 2 * recentClaimCount
 	// maxUnmatchedClaimCount is the number of archived claims up to which a session need not have their messages.
-	maxUnmatchedClaimCount = 1 << 15
+	maxUnmatchedClaimCount = 1 << 16
 	// minPurgedClaimCount is the number of obsolete claims that is worth a message to the device.
 	minPurgedClaimCount = 64
 )
@@ -44,15 +44,17 @@ func (s *Session) storeClaim(progress *cursor, claim *receipt.Claim) {
 	} else if s.claimCount >= maxSessionClaims {
 		movedCount = min(1, len(progress.claims))
 	}
-	s.archivedCount -= len(progress.archive.claims)
 	for _, moved := range progress.claims[:movedCount] {
-		if progress.archive.hasSpace(progress.stream) || s.archivedCount+len(progress.archive.claims) < maxUnmatchedClaimCount {
+		switch count := len(progress.archive.claims); {
+		case progress.archive.hasSpace(progress.stream):
 			progress.archive.addClaim(moved)
-		} else {
+		case s.archivedCount < maxUnmatchedClaimCount:
+			progress.archive.addClaim(moved)
+			s.archivedCount += len(progress.archive.claims) - count
+		default:
 			progress.hasLostClaims = true
 		}
 	}
-	s.archivedCount += len(progress.archive.claims)
 	progress.claims = append(slices.Delete(progress.claims, 0, movedCount), *claim)
 	s.claimCount += 1 - movedCount
 	s.persistOldClaim(progress)
@@ -66,7 +68,9 @@ func (s *Session) replayClaims(now monotonic.Time, originSite string) {
 	if s.checkInbox(s.uncheckedPositions) {
 		return
 	}
+	s.archivedCount = 0
 	for _, progress := range s.cursorList {
+		s.archivedCount += max(0, len(progress.archive.claims)-maxClaimsPerMessage*progress.stream.countEntries())
 		loaded := s.server.origins[progress.sender.Site()]
 		if loaded == nil || originSite != "" && loaded.key.Origin != originSite {
 			continue
@@ -75,7 +79,7 @@ func (s *Session) replayClaims(now monotonic.Time, originSite string) {
 			s.scheduleCursor(now, progress)
 		}
 		replayClaim := s.newClaimVisitor(now, progress, originSite != "")
-		s.archivedCount -= progress.archive.dropObsoletePrefix(replayClaim)
+		progress.archive.dropObsoletePrefix(replayClaim)
 		s.server.archiveReplay.addSource(progress.sender, replaySource{archive: &progress.archive, session: s, progress: progress}, originSite != "")
 		remaining := progress.claims[:0]
 		for i := range progress.claims {

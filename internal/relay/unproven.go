@@ -9,6 +9,9 @@ import (
 
 // A new start may be a copy of a device that still runs. Its claims wait until the ledger has had the time to detect that.
 
+// maxReleasedClaimCount bounds the archived claims of one sender that releaseClaimsIfProven reports at once.
+const maxReleasedClaimCount = 128
+
 // isStartProven keeps a positive result: the roster withholds the claims of a later duplicate.
 // The relay's own inbox, which has no address, is exempt: it would wait after every restart.
 func (s *Session) isStartProven() bool {
@@ -28,7 +31,17 @@ func (s *Session) releaseClaimsIfProven(now monotonic.Time) {
 	}
 	s.isProven = true
 	s.replayClaims(now, "")
+	if s.hasForeignInbox {
+		return
+	}
 	for _, progress := range s.cursorList {
+		// The replay may be busy with other archives, so the newest claims do not wait for it.
+		if count := len(progress.archive.claims); s.server.IsLoaded(progress.sender.Site()) {
+			progress.archive.visitRange(max(0, count-maxReleasedClaimCount), count, s.newClaimVisitor(now, progress, false))
+		}
+		for _, archived := range progress.archive.claims {
+			s.persistClaim(progress, new(archived.Value()))
+		}
 		for index := range max(len(progress.claims)-recentClaimCount, 0) {
 			s.persistClaim(progress, &progress.claims[index])
 		}
