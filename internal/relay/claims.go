@@ -48,9 +48,9 @@ func (s *Session) storeClaim(progress *cursor, claim *receipt.Claim) {
 		switch count := len(progress.archive.claims); {
 		case progress.archive.hasSpace(progress.stream):
 			progress.archive.addClaim(moved)
-		case s.archivedCount < maxUnmatchedClaimCount:
+		case s.unmatchedClaimCount < maxUnmatchedClaimCount:
 			progress.archive.addClaim(moved)
-			s.archivedCount += len(progress.archive.claims) - count
+			s.unmatchedClaimCount += len(progress.archive.claims) - count
 		default:
 			progress.hasLostClaims = true
 		}
@@ -68,9 +68,9 @@ func (s *Session) replayClaims(now monotonic.Time, originSite string) {
 	if s.checkInbox(s.uncheckedPositions) {
 		return
 	}
-	s.archivedCount = 0
+	s.unmatchedClaimCount = 0
 	for _, progress := range s.cursorList {
-		s.archivedCount += max(0, len(progress.archive.claims)-maxClaimsPerMessage*progress.stream.countEntries())
+		s.unmatchedClaimCount += max(0, len(progress.archive.claims)-maxClaimsPerMessage*progress.stream.countEntries())
 		loaded := s.server.origins[progress.sender.Site()]
 		if loaded == nil || originSite != "" && loaded.key.Origin != originSite {
 			continue

@@ -60,8 +60,8 @@ type Session struct {
 	uploads *transfer.Uploads
 	// patchesSince is the arrival of the oldest large payload that was requested since uploads last had none.
 	patchesSince monotonic.Time
-	// claimCount sums the lengths of the cursors' claims, and archivedCount those of their archives.
-	claimCount, archivedCount int
+	// claimCount sums the lengths of the cursors' claims. unmatchedClaimCount sums what their archives hold beyond hasSpace.
+	claimCount, unmatchedClaimCount int
 	// heldClaims wait for a summary write.
 	heldClaims []heldClaim
 	// lostSafety has the unanswered results of ListLostSafety for the last Attach.
