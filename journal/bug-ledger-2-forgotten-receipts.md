@@ -9,7 +9,7 @@ No claim is acknowledged. A device kept 64 runs once it had sent them, even whil
 
 - A device drops a run only when a relay says that its messages are purged. The notice is a Gap for a resolved range with the detail `purged`, which released devices ignore.
   It names ranges, so that one long retention does not pin all later runs.
-- A relay moves claims beyond its limits to an archive, which the number of messages in its feed bounds. Each replay repeats 1,024 of them in turn.
+- A relay moves claims beyond its limits to an archive, which the number of messages in its feed bounds. It repeats them [at a bounded rate](bug-devices4-2-claim-replay-overloads-site.md).
   If it had to drop claims because it lacked the feed, it closes the link once it has the feed, and the device repeats them.
 - A relay keeps repeating the claims of a closed session, without an incarnation, if the device may have forgotten some. It drops them when the member is a duplicate.
 
@@ -34,7 +34,7 @@ Their receipts are still lost if both relays lose their disks or stay down, or t
 
 ## Cost
 
-A device holds about 60 B for each run of unpurged messages, and writes 10 B and the detail for each in every checkpoint of that sender. With a relay of an earlier release it drops none.
+A device holds about 60 B for each run of unpurged messages, and writes 10 B and the detail for each in every [full checkpoint](bug-devices4-6-checkpoints-rewrite-every-run.md). With a relay of an earlier release it drops none.
 A relay holds 8 B for each archived claim, and each distinct old claim with its set of members in memory and on disk. The copy doubles that, and the replays of those claims.
 
 Tests: `TestClaimsAreKeptUntilTheirMessagesArePurged`, `TestEveryClaimOfAnUnpurgedMessageIsReplayed`, `TestClaimsThatADeviceMayForgetOutlastItsSession`, `TestDeviceLearnsWhichOfItsClaimsArePurged`,
@@ -53,3 +53,15 @@ A model review that did not write the argument read the code, and ran nothing. T
 - **A commit while detached:** the argument holds for `applied`, since a later claim does not tell a committed message from a released one.
 - **A new start must confirm again:** the argument holds for that message, but the zone need not stay blocked. A new closure is the robot's latest run.
   The clearance could name this cause, so that the sender publishes again (`ledger/clearance.go`). Cost: one more cause in the API.
+
+## No relay can recover a commit while detached
+
+Two robots get the same runs and detach. One application commits all. The other releases message 1, and commits the rest. Only the first has applied message 1.
+The inboxes of both releases were run through both histories. They then got a new link, a registration, two offers and a gap of each reason for every sequence, and all of it again after a restart.
+With 65 and with 200 runs, everything that they sent from their first Attach on was equal byte for byte. With 64 it differed. No storage on relays helps, and `applied` would be false for one robot.
+
+## Failed attempt: withhold offers until the claims are on the relay's disk
+
+The prototype wrote the claim files on each tick, and kept a sender's unresolved offers plus unwritten runs below 52. In the simulator, a backlog of 2,000 runs took 11.45 s with and without it.
+But while the relay's disk hung for a minute, a closure behind 100 runs took 58.9 s instead of 0.4 s, on a robot that forgets nothing. One fault would thus stall a zone, to save receipts that only several faults lose.
+A timeout on that wait was not built. It would cover a crash with a working disk, and not the loss of both disks.
