@@ -39,7 +39,7 @@ func (c *checkpointStore) appendCommit(log *store.Log, streams []*stream, state 
 	superseded := [...]*store.Record{c.update, nil}
 	if c.baseElements != nil {
 		elements, ends := c.encodeChangedStreams(streams)
-		kind := byte(kindUpdate)
+		kind := kindUpdate
 		if c.hasBaseRuns {
 			kind = kindRunUpdate
 		}
