@@ -12,7 +12,11 @@ const finalCauses = {
   upgrade_pending: "A voter of the site runs the first release or is down. Upgrade or replace it.",
   history_lost: "The ledger has lost history. Send the positions and publish the closure again.",
 };
-const messageCauses = { ...finalCauses, positions_stale: "Positions are stale. Check the position feed." };
+const messageCauses = {
+  ...finalCauses,
+  positions_stale: "Positions are stale. Check the position feed.",
+  possible_fork: "A voter and every robot of the site are silent. Reconnect one of them.",
+};
 const robotCauses = {
   pending: "has not confirmed",
   refused: "has refused it",
