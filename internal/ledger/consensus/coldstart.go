@@ -142,7 +142,7 @@ func (v *coldStartView) canCoordinate() bool {
 	ownRank := slices.IndexFunc(voters, func(voter Voter) bool { return voter.Name == v.self })
 	for _, candidate := range v.participants {
 		order := candidate.last.compare(v.last)
-		isPreferred := ownRank < 0 || slices.Index(voters, candidate.Voter) < ownRank
+		isPreferred := v.quorum.excused == "" && (ownRank < 0 || slices.Index(voters, candidate.Voter) < ownRank)
 		if candidate.hasLeader || getGeneration(candidate.term) > v.quorum.generation || order > 0 || order == 0 && isPreferred {
 			return false
 		}
@@ -173,7 +173,7 @@ func (v *coldStartView) chooseWait() time.Duration {
 		return forcedRecoveryTimeout
 	case admittedCount >= computeMajority(len(voters)):
 		return stalledElectionTimeout
-	case !containsVoter(voters, v.self):
+	case !containsVoter(voters, v.self) || v.quorum.excused != "":
 		return missingVoterTimeout
 	case admittedCount > 0:
 		return electionWait

@@ -12,6 +12,8 @@ type recoveryQuorum struct {
 	isFenced bool
 	// mayBeOutdated means that the logs could lack a committed change of voters, although every voter takes part.
 	mayBeOutdated bool
+	// excused names a voter that is not needed; see departure.go.
+	excused string
 }
 
 // participant is a voter of a recoveryQuorum that is able to take part.
@@ -36,10 +38,10 @@ func (e recoveryQuorum) listVoters() []Voter {
 	return union
 }
 
-// hasQuorum reports whether every voter is among participants.
+// hasQuorum reports whether every voter that is not excused is among participants.
 func (e recoveryQuorum) hasQuorum(participants []participant) bool {
 	return !slices.ContainsFunc(e.listVoters(), func(voter Voter) bool {
-		return !slices.ContainsFunc(participants, func(candidate participant) bool { return candidate.Name == voter.Name })
+		return voter.Name != e.excused && !slices.ContainsFunc(participants, func(candidate participant) bool { return candidate.Name == voter.Name })
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -277,6 +278,14 @@ func (e *Engine) ListPeerCertificates() []*identity.Certificate {
 // Close tells the peers that the node stops, and closes its storage. Every
 // running job must have returned. The driver sends the datagrams of the result.
 func (e *Engine) Close(now monotonic.Time) (output Output) {
+	if e.relay != nil {
+		e.relay.AnnounceDeparture()
+		queued, _ := e.endpoint.Flush(now)
+		for _, next := range queued {
+			next.Data = slices.Clone(next.Data) // The next Flush reuses it.
+			output.Datagrams = append(output.Datagrams, next)
+		}
+	}
 	e.endpoint.Close(now)
 	datagrams, _ := e.endpoint.Flush(now)
 	if err := errors.Join(e.role.Close(), e.inbox.Close()); err != nil {
@@ -285,6 +294,6 @@ func (e *Engine) Close(now monotonic.Time) (output Output) {
 			output.CommitErr = err
 		}
 	}
-	output.Datagrams, output.Deadline = datagrams, monotonic.Never
+	output.Datagrams, output.Deadline = append(output.Datagrams, datagrams...), monotonic.Never
 	return output
 }

@@ -32,6 +32,8 @@ type RelayRole interface {
 	ReportLateness(now monotonic.Time, lateness time.Duration)
 	IsLoadingRosters() bool
 	GetRosters() []*roster.Roster
+	// AnnounceDeparture queues the last messages before the links close.
+	AnnounceDeparture()
 	// EncodeLedgerMarks returns Config.LedgerMarks for the next start.
 	EncodeLedgerMarks(now monotonic.Time) []byte
 }
