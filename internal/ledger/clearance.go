@@ -72,7 +72,8 @@ func (s *state) readClearance(query *ClearanceQuery, now monotonic.Time, upper u
 	}
 	for robot := range targetsOutside.Intersection(s.selectRobots()).All() {
 		hasRefused := s.members.states[robot].hasWithdrawn(e) || evidence.receipts.findRefusal(robot) != nil
-		if hasRefused || awaitDeadline(robot, s.computeMotionDeadline(evidence.appliedAt, robot)) {
+		willRefuse := !evidence.confirmed[LevelDelivered].Contains(robot) && !s.members.states[robot].canAccept(e)
+		if hasRefused || willRefuse || awaitDeadline(robot, s.computeMotionDeadline(evidence.appliedAt, robot)) {
 			siteWideRobots.Add(robot)
 		}
 	}
@@ -92,6 +93,11 @@ func (s *state) readClearance(query *ClearanceQuery, now monotonic.Time, upper u
 		clearance.ValidFor = min(clearance.ValidFor, time.Duration(e.clearableUntil-upper))
 	}
 	return clearance, nextDeadline, nil
+}
+
+// canAccept is false if the capabilities of the member's registered start exclude e.
+func (m *memberState) canAccept(e *entry) bool {
+	return m.Capabilities == nil || e.header.MinFormat <= max(m.Capabilities.MaxFormat, message.FormatV1) && m.Capabilities.AcceptsContentType(e.header.ContentType)
 }
 
 // findMessageCause returns why e cannot clear zone whatever the robots have confirmed, or "".

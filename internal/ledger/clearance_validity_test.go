@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/internal/model/receipt"
 )
 
@@ -53,6 +55,18 @@ func TestTargetThatRefusedAMessageBlocksFromOutsideTheZone(t *testing.T) {
 	c.mergeFact(newFact(query.ID, receipt.Refused, 0, robot1))
 	c.runFor(10 * time.Second)
 	c.expectClearance(query, "robot-1:refused")
+}
+
+func TestTargetThatCannotAcceptAMessageBlocksFromOutsideTheZone(t *testing.T) {
+	for _, capabilities := range []identity.Capabilities{{MaxFormat: message.FormatV2, ContentTypes: []string{"image/png"}}, {MaxFormat: message.FormatV1}} {
+		c, publish := newTestCluster(t, Limits{}), newClosure("z0")
+		c.mustCall(&Request{Operation: &Register{Member: robot1, Nonce: 2, Expected: 1, Capabilities: capabilities}})
+		publish.ContentType, publish.MinFormat = "text/plain", message.FormatV2
+		query := &ClearanceQuery{ID: c.mustCall(&Request{Operation: publish}).Status.ID, Zone: "z0"}
+		c.confirmDelivery(query.ID, robot0, robot2, robot3)
+		c.runFor(10 * time.Second)
+		c.expectClearance(query, "robot-1:pending")
+	}
 }
 
 func TestWaitForATargetOutsideBeginsAgainAfterARestore(t *testing.T) {
