@@ -123,3 +123,23 @@ func TestOldMajorityClearsNoZoneOnceItsOwnRobotsAreDeclaredImmobilized(t *testin
 	}
 	knownbug.ExpectFailure(t, "K8", symptom)
 }
+
+func TestRemovedVotersOfTheOldMajorityLearnOfTheirRemoval(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3}"}})
+	gateways := f.listNodes("s00-gateway")
+	resume := f.injectFault(scenario.ActionPause, gateways[1:]...)
+	f.recoverAndRelease(gateways[0])
+	for _, name := range gateways[1:] {
+		f.mustCallGateway(gateways[0], &ledger.Remove{Name: name})
+	}
+	resume()
+	f.Run(settleTimeout)
+	for endAt := f.Now() + settleTimeout; f.Now() < endAt; f.Run(pollInterval) {
+		for index, name := range gateways {
+			if health := f.GetHealth(name); health.Removed != (index > 0) {
+				t.Fatalf("t=%v: %s has the health %+v", f.Now(), name, health)
+			}
+		}
+	}
+}

@@ -243,12 +243,25 @@ func (e *Engine) GetHealth(now monotonic.Time) Health {
 func (e *Engine) isRemoved(staleness time.Duration) bool {
 	certificate := &e.config.Credentials.Certificate
 	if site := e.GetRoster(certificate.Site); site != nil {
-		if member := site.GetMember(certificate.Index); member != nil && member.Removed {
+		if member := site.GetMember(certificate.Index); member != nil && member.Removed || e.isRemovedByVoter(site) {
 			return true
 		}
 	}
 	rejection, isRejected := errors.AsType[*handshake.RejectionError](e.endpoint.DialError())
 	return isRejected && staleness > minRemovalStaleness && strings.HasPrefix(rejection.Reason, roster.FormatRemovalPrefix(certificate.Name))
+}
+
+// isRemovedByVoter reports whether a voter of site rejects this gateway as removed. A ledger that still serves the gateway is then a fork.
+func (e *Engine) isRemovedByVoter(site *roster.Roster) bool {
+	certificate := &e.config.Credentials.Certificate
+	return certificate.Role == identity.Gateway && slices.ContainsFunc(site.Voters, func(voter roster.Voter) bool {
+		home := e.GetRoster(voter.Site)
+		if home == nil || home.GetMember(voter.Index) == nil {
+			return false
+		}
+		failure := e.endpoint.GetDialFailure(home.GetMember(voter.Index).Name)
+		return failure != "" && strings.HasSuffix(failure, ": "+roster.FormatRemovalPrefix(certificate.Name)+site.Site)
+	})
 }
 
 // GetRosters returns the rosters that a relay knows, in site order. They are immutable.

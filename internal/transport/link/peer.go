@@ -58,3 +58,11 @@ func (p *peer) reconcileState(now monotonic.Time) {
 		}
 	}
 }
+
+// GetDialFailure returns the text of the error of the last handshake that this node started with name, or "" if that succeeded.
+func (e *Endpoint) GetDialFailure(name string) string {
+	if p := e.peers[name]; p != nil {
+		return p.dialer.lastError
+	}
+	return ""
+}
