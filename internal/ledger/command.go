@@ -147,7 +147,10 @@ func (s *state) applyEpoch(c *command) {
 	isForced := s.RecoveredVoters != nil
 	s.beginEpoch(c.Epoch, c.RecoveryCaller)
 	if s.hasRevisedRules() {
-		s.History.WitnessOverlap = c.WitnessOverlap
+		s.History.WitnessOverlap, s.History.StaleSince = c.WitnessOverlap, 0
+		if c.WitnessOverlap > 0 && s.zones.isInUse() {
+			s.History.StaleSince = s.Stamp.Upper - upperTime(c.WitnessOverlap)
+		}
 	}
 	if isForced {
 		s.recordRecovery()

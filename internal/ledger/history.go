@@ -53,6 +53,8 @@ type history struct {
 	Interruptions []interruption `cbor:",omitempty"`
 	// DeclaredAt is the time of the last declaration of a loss under the revised rules.
 	DeclaredAt wallTime `cbor:",omitempty"`
+	// StaleSince, unless 0, begins a period of witnessTimeout around the resumption in which no robot became current.
+	StaleSince upperTime `cbor:",omitempty"`
 	// WitnessOverlap is that of the command that began the epoch under the revised rules.
 	WitnessOverlap time.Duration `cbor:",omitempty"`
 	Recoveries     recoveryLog   `cbor:",omitzero"`
@@ -303,6 +305,14 @@ func (r *Replica) checkWitnessedFeed(now monotonic.Time, witness *FeedWitness, c
 
 func (h *history) getWitnessDeadline() lowerTime {
 	return h.ResumedAt + lowerTime(witnessTimeout-h.WitnessOverlap)
+}
+
+// getLastCurrentTime returns the last time, up to limit, at which this history can have made a robot current.
+func (h *history) getLastCurrentTime(limit upperTime) upperTime {
+	if h.StaleSince != 0 && limit < h.StaleSince+upperTime(witnessTimeout) {
+		return min(limit, h.StaleSince)
+	}
+	return limit
 }
 
 // isResumptionRecent reports whether evidence of a lost history may still be on its way.
