@@ -29,3 +29,5 @@ Also `TestSoleVoterWithoutARosterYieldsHoweverLongItsLogIs` and `TestGatewayWith
 | The second history learns of voters that have no leader | Found meanwhile: it discarded *their* logs if their statuses preceded the roster. It now reviews them again first. `TestSoleVoterThatLearnsOfLeaderlessVotersDoesNotDiscardTheirLogs`. |
 | An empty directory | A build in which empty logs wait for a command was tried. A new fleet then never becomes ready, so every installation by the released documents would hang. Not kept. |
 | A snapshot of the whole machine | It equals a power cut of a fleet with one gateway, and waiting would stop deliveries after each of those. |
+
+A second history that does reach a robot learns of the loss from it. It still cleared zones for the silent robots of the real ledger, which [now block](bug-k8-forced-recovery-forks.md#the-robots-as-a-quorum).

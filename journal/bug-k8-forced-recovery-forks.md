@@ -24,6 +24,12 @@ The removal also makes it worse: 30 s after the partition had ended, both ledger
 
 The old side could instead block silent robots while any voter is silent. That was not built: one failed gateway and one robot that is switched off would block every zone, which breaks P5.
 
+## Removed voters kept serving
+
+A model tester of zones paused two voters, recovered the third and removed the two. They resumed, and accepted publishes for good: a rejection as removed counted only for a gateway that was stale, and their own ledger kept them fresh.
+A rejection by a voter of the gateway's own site now suffices, so their API answers 503. Cost: a gateway that a lost history had removed, and that a recovery kept, answers 503 if a gateway of that history becomes its voter without being wiped.
+Test: `TestRemovedVotersOfTheOldMajorityLearnOfTheirRemoval`.
+
 ## The robots as a quorum
 
 The two sides share no voter, but they share the robots, and a robot is attached to one side. So each side needs a set of robots, and the two sets must intersect:
