@@ -4,7 +4,7 @@ duration: 10s
 drain: 10s
 classes:
   gateway: {formats: [1, 2], rate: 1Gbit, buffer: 16MiB, latency: 200us, fsync: 1ms}
-  robot:   {formats: [1], rate: 10Mbit, buffer: 64KiB, latency: 10ms, jitter: 5ms, loss: 0.01, fsync: 10ms, zone_state: true, stop_guarantee: {max_staleness: 3s, braking_time: 1s}}
+  robot:   {formats: [1], rate: 10Mbit, buffer: 64KiB, latency: 10ms, jitter: 5ms, loss: 0.01, fsync: 10ms, stop_guarantee: {max_staleness: 3s, braking_time: 1s}}
 sites:
   - {count: 1, zones: 2, nodes: {gateway: 1, robot: 4}}
 traffic:
