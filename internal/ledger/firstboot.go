@@ -21,8 +21,30 @@ func (r *Replica) updateGenesisVoters(now monotonic.Time) {
 	if own == nil {
 		return
 	}
+	r.reportRemovedVoter(own, own.ListVoterNames(rosters))
 	r.group.SetRosterNewer(r.state.isNewerRoster(own))
 	if err := r.group.SetRosterVoters(now, listDesiredVoters(own, rosters)); err != nil {
 		r.config.Logger.Debug("the known rosters do not yet describe the voters", "error", err)
 	}
+}
+
+// reportRemovedVoter tells the group of a voter that own has removed, and whose name no other member has. listed has the voters of own.
+func (r *Replica) reportRemovedVoter(own *roster.Roster, listed []string) {
+	var removed string
+	for _, name := range r.QuorumVoters() {
+		if slices.Contains(listed, name) {
+			continue
+		}
+		if _, isEnrolled := own.Find(name); !isEnrolled && slices.ContainsFunc(own.Members, func(member roster.Member) bool { return member.Name == name }) {
+			removed = name
+		}
+	}
+	r.group.SetRemovedVoter(removed, func(proposal []byte) bool {
+		proposed, err := decodeCBOR[command](proposal)
+		if err != nil || proposed.Request == nil {
+			return false
+		}
+		request, isRemoval := proposed.Request.Operation.(*Remove)
+		return isRemoval && request.Name == removed
+	})
 }

@@ -56,7 +56,8 @@ type coldStart struct {
 	// isRosterNewer means that the applied state lacks the roster of rosterVoters.
 	isRosterNewer bool
 	// isCopy means that the files of a voter may be a backup from before a change of voters.
-	isCopy bool
+	isCopy  bool
+	removed removal
 }
 
 // coldStartView is all that those decisions know of the group.

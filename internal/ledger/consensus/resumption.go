@@ -213,7 +213,9 @@ func (r *resumer) findRecoveryQuorum(now monotonic.Time) recoveryQuorum {
 	voters := result.listVoters()
 	isIncomplete := result.isFenced || r.coldStart.isCopy || result.hasEmptyMajority(r.statuses.listParticipants(now, voters))
 	if !isIncomplete {
-		result.excused = r.findExcusedVoter(now)
+		if result.removed = r.findRemovedVoter(r.statuses.listParticipants(now, voters)); result.removed == "" {
+			result.excused = r.findExcusedVoter(now)
+		}
 	}
 	result.mayBeOutdated = isIncomplete || len(voters) == 1
 	// A sole survivor's log may be newer than the roster, which then names voters that are lost.
