@@ -1,37 +1,63 @@
 package systemtest
 
 import (
-	"fmt"
+	"errors"
 	"testing"
 
+	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/lab/scenario"
 )
 
-func TestColdStartOmitsARemovedLeaderUnlessADiskIsOld(t *testing.T) {
+// restartAfterRemoval removes a follower that is down, or else the leader, and restarts the running gateways at once.
+func restartAfterRemoval(t *testing.T, isLeaderRemoved, isDiskOld bool) (hasResumed bool) {
 	t.Parallel()
-	for _, isDiskOld := range []bool{false, true} {
-		t.Run(fmt.Sprintf("old_disk=%t", isDiskOld), func(t *testing.T) {
-			t.Parallel()
-			f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3}"}})
-			leader := f.findLeader("s00")
-			others := excludeNames(f.listNodes("s00-gateway"), leader)
-			volume := f.GetDisk(others[1]).Clone()
-			f.mustCallGateway(leader, &ledger.CloseZone{Zone: "z00", Holder: "door"})
-			f.mustCallGateway(leader, &ledger.Remove{Name: leader})
-			f.Run(pollInterval)
-			restart := f.injectFault(scenario.ActionKill, f.listNodes("s00-gateway")...)
-			if isDiskOld {
-				f.SetDisk(others[1], volume)
-			}
-			restart()
-			f.Run(settleTimeout)
-			if !isDiskOld && f.getClosureIDs(others[0])["door"] == "" {
-				t.Error("the closure is lost")
-			}
-			if response := f.tryCall(others[0], "s00", ledger.Request{Operation: &ledger.ZonesQuery{}}, settleTimeout); isDiskOld && response != nil && response.Err == nil {
-				t.Error("the ledger resumed from an old disk and one other")
-			}
-		})
+	f := startFleet(t, fleetOptions{sites: []string{"{gateway: 3}"}})
+	leader, running := f.findLeader("s00"), f.listNodes("s00-gateway")
+	followers, removed := excludeNames(running, leader), leader
+	volume := f.GetDisk(followers[0]).Clone()
+	if isLeaderRemoved {
+		f.cutPaths([]string{leader}, followers[1:])
+	} else {
+		removed, running = followers[1], []string{leader, followers[0]}
+		f.injectFault(scenario.ActionKill, removed)
 	}
+	f.mustCallGateway(leader, &ledger.CloseZone{Zone: "z00", Holder: "door"})
+	f.mustCallGateway(leader, &ledger.Remove{Name: removed})
+	if isLeaderRemoved {
+		f.Run(pollInterval)
+	}
+	restart := f.injectFault(scenario.ActionKill, running...)
+	if isDiskOld {
+		f.SetDisk(followers[0], volume)
+	}
+	f.SetFilter(nil)
+	restart()
+	f.Run(settleTimeout)
+	response := f.tryCall(followers[0], "s00", ledger.Request{Operation: &ledger.ZonesQuery{}}, settleTimeout)
+	hasResumed = response != nil && response.Err == nil
+	if hasResumed && f.getClosureIDs(followers[0])["door"] == "" {
+		t.Error("the closure is lost")
+	}
+	return hasResumed
+}
+
+func TestColdStartOmitsARemovedVoter(t *testing.T) {
+	if !restartAfterRemoval(t, false, false) {
+		t.Error("the ledger has not resumed")
+	}
+}
+
+func TestColdStartWithAnOldDiskNeedsARemovedVoter(t *testing.T) {
+	if restartAfterRemoval(t, false, true) {
+		t.Error("the ledger resumed from an old disk and one other")
+	}
+}
+
+func TestColdStartOmitsARemovedLeaderWhoseFollowerLags(t *testing.T) {
+	var symptom error
+	if !restartAfterRemoval(t, true, false) {
+		symptom = errors.New("the ledger has not resumed")
+	}
+	knownbug.ExpectFailure(t, "admin-10", symptom)
 }
