@@ -20,9 +20,10 @@ Added latency in the simulator, with 40 messages/s of 1 KiB for 15 s and no queu
 
 ## Fix
 
-Twice a second, a gateway counts the packets that each link has lost. A leader hands over if it has lost one in 8 toward two gateways,
+Twice a second, a gateway counts the packets that each link has lost. A leader hands over if, twice in a row, it has lost one in 8 toward two gateways,
 unless its other links lose under one in 16, or only the WAN, which all gateways of the site share, loses them. Packets that were only late do not count.
-With limits of 50 to 300 kB/s and three seeds, the added latency is now at most 0.83 s.
+With limits of 50 to 300 kB/s and three seeds, the added latency is now at most 1.2 s.
+One interval gave 0.83 s, but three healthy leaders then resigned in a random simulation (seed 7100593), which missed P5.
 
 **Cost.** If a whole site loses that much, each voter hands over once. The penalty then keeps the last one leading for 10 s, and doubles up to 160 s.
 

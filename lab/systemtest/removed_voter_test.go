@@ -24,9 +24,10 @@ func restartAfterRemoval(t *testing.T, isLeaderRemoved, isDiskOld bool) (hasResu
 	}
 	f.mustCallGateway(leader, &ledger.CloseZone{Zone: "z00", Holder: "door"})
 	f.mustCallGateway(leader, &ledger.Remove{Name: removed})
-	if isLeaderRemoved {
-		f.Run(pollInterval)
+	if !isLeaderRemoved {
+		f.cutPaths([]string{leader}, followers) // The group cannot commit its own change.
 	}
+	f.Run(pollInterval)
 	restart := f.injectFault(scenario.ActionKill, running...)
 	if isDiskOld {
 		f.SetDisk(followers[0], volume)

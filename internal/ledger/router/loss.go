@@ -54,7 +54,7 @@ func (r *lossReview) isLocalLoss() bool {
 	return r.lossyCount >= 2 && (r.hasLossyLocal || !r.hasCleanLocal) && !isRemainderClean
 }
 
-// detectLocalLoss is true at most once in each lossInterval.
+// detectLocalLoss is true at most once in each lossInterval. It needs two lossy ones, since a single burst or outage can fill one.
 func (r *Router) detectLocalLoss(now monotonic.Time) bool {
 	if !r.lossTimer.IsDue(now, lossInterval) {
 		return false
@@ -66,5 +66,7 @@ func (r *Router) detectLocalLoss(now monotonic.Time) bool {
 		}
 	}
 	// Without CPU time, sockets overflow on every gateway of a machine, and an election would only add to the load.
-	return review.isLocalLoss() && !r.config.Pool.LocalLag().IsLagging(now)
+	wasLossy := r.isLossy
+	r.isLossy = review.isLocalLoss() && !r.config.Pool.LocalLag().IsLagging(now)
+	return wasLossy && r.isLossy
 }

@@ -56,6 +56,7 @@ type Router struct {
 
 	marks     markTable
 	lossTimer monotonic.PeriodicTimer
+	isLossy   bool
 	// packets has those of all links, as of the last interval of detectLocalLoss.
 	packets packetCounts
 

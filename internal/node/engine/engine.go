@@ -11,7 +11,6 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"time"
 
@@ -243,25 +242,12 @@ func (e *Engine) GetHealth(now monotonic.Time) Health {
 func (e *Engine) isRemoved(staleness time.Duration) bool {
 	certificate := &e.config.Credentials.Certificate
 	if site := e.GetRoster(certificate.Site); site != nil {
-		if member := site.GetMember(certificate.Index); member != nil && member.Removed || e.isRemovedByVoter(site) {
+		if member := site.GetMember(certificate.Index); member != nil && member.Removed || e.relay != nil && e.relay.IsRemovedByVoter() {
 			return true
 		}
 	}
 	rejection, isRejected := errors.AsType[*handshake.RejectionError](e.endpoint.DialError())
 	return isRejected && staleness > minRemovalStaleness && strings.HasPrefix(rejection.Reason, roster.FormatRemovalPrefix(certificate.Name))
-}
-
-// isRemovedByVoter reports whether a voter of site rejects this gateway as removed. A ledger that still serves the gateway is then a fork.
-func (e *Engine) isRemovedByVoter(site *roster.Roster) bool {
-	certificate := &e.config.Credentials.Certificate
-	return certificate.Role == identity.Gateway && slices.ContainsFunc(site.Voters, func(voter roster.Voter) bool {
-		home := e.GetRoster(voter.Site)
-		if home == nil || home.GetMember(voter.Index) == nil {
-			return false
-		}
-		failure := e.endpoint.GetDialFailure(home.GetMember(voter.Index).Name)
-		return failure != "" && strings.HasSuffix(failure, ": "+roster.FormatRemovalPrefix(certificate.Name)+site.Site)
-	})
 }
 
 // GetRosters returns the rosters that a relay knows, in site order. They are immutable.
@@ -292,12 +278,7 @@ func (e *Engine) ListPeerCertificates() []*identity.Certificate {
 // running job must have returned. The driver sends the datagrams of the result.
 func (e *Engine) Close(now monotonic.Time) (output Output) {
 	if e.relay != nil {
-		e.relay.AnnounceDeparture()
-		queued, _ := e.endpoint.Flush(now)
-		for _, next := range queued {
-			next.Data = slices.Clone(next.Data) // The next Flush reuses it.
-			output.Datagrams = append(output.Datagrams, next)
-		}
+		output.Datagrams = e.relay.AnnounceDeparture(now)
 	}
 	e.endpoint.Close(now)
 	datagrams, _ := e.endpoint.Flush(now)

@@ -11,6 +11,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/storage/store"
+	"github.com/kernwick/kernwick/internal/transport/datagram"
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
 
@@ -32,8 +33,10 @@ type RelayRole interface {
 	ReportLateness(now monotonic.Time, lateness time.Duration)
 	IsLoadingRosters() bool
 	GetRosters() []*roster.Roster
-	// AnnounceDeparture queues the last messages before the links close.
-	AnnounceDeparture()
+	// AnnounceDeparture returns the last datagrams before the links close.
+	AnnounceDeparture(now monotonic.Time) []datagram.Datagram
+	// IsRemovedByVoter reports whether a voter of its site rejects this gateway as removed. A ledger that still serves it is then a fork.
+	IsRemovedByVoter() bool
 	// EncodeLedgerMarks returns Config.LedgerMarks for the next start.
 	EncodeLedgerMarks(now monotonic.Time) []byte
 }
@@ -84,3 +87,6 @@ func (h Host) NoteLinkEvent() { h.engine.hasLinkEvent = true }
 
 // IsAdoptionPending reports whether the data directory has data and no owner.
 func (h Host) IsAdoptionPending() bool { return h.engine.adoptAt != monotonic.Never }
+
+// GetEndpoint returns the result of OpenEndpoint.
+func (h Host) GetEndpoint() *link.Endpoint { return h.engine.endpoint }

@@ -49,5 +49,3 @@ func (e Engine) Call(now monotonic.Time, site string, request *ledger.Request, r
 	}
 	return e.GetRelayRole().(*relayRole).router.Call(now, site, request, respond)
 }
-
-func (r *relayRole) AnnounceDeparture() { r.router.AnnounceDeparture() }

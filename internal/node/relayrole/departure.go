@@ -1,0 +1,33 @@
+package relayrole
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/kernwick/kernwick/internal/base/monotonic"
+	"github.com/kernwick/kernwick/internal/model/identity"
+	"github.com/kernwick/kernwick/internal/model/roster"
+	"github.com/kernwick/kernwick/internal/transport/datagram"
+)
+
+func (r *relayRole) AnnounceDeparture(now monotonic.Time) (datagrams []datagram.Datagram) {
+	r.router.AnnounceDeparture()
+	queued, _ := r.host.GetEndpoint().Flush(now)
+	for _, next := range queued {
+		next.Data = slices.Clone(next.Data) // The next Flush reuses it.
+		datagrams = append(datagrams, next)
+	}
+	return datagrams
+}
+
+func (r *relayRole) IsRemovedByVoter() bool {
+	self := &r.host.Config().Credentials.Certificate
+	return self.Role == identity.Gateway && slices.ContainsFunc(r.directory.Get(self.Site).Voters, func(voter roster.Voter) bool {
+		home := r.directory.Get(voter.Site)
+		if home == nil || home.GetMember(voter.Index) == nil {
+			return false
+		}
+		failure := r.host.GetEndpoint().GetDialFailure(home.GetMember(voter.Index).Name)
+		return failure != "" && strings.HasSuffix(failure, ": "+roster.FormatRemovalPrefix(self.Name)+self.Site)
+	})
+}
