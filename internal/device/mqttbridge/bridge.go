@@ -33,6 +33,9 @@ type session struct {
 	maxPacketBytes int64
 	// entryAcks has the acknowledgements of entries, and zoneAcks those of zone states.
 	entryAcks, zoneAcks chan kernwick.ID
+	// statusEchoes has a value once the broker has returned the bridge's own status.
+	statusEchoes chan struct{}
+	gaps         gapHistory
 }
 
 // Run forwards entries until ctx ends or another program subscribes to the node. It outlasts restarts of the node and the broker.
@@ -51,7 +54,7 @@ func Run(ctx context.Context, config Config) error {
 	defer node.Close()
 	for loggedError := ""; ; {
 		current := session{
-			config: &config, bootID: bootID, node: node,
+			config: &config, bootID: bootID, node: node, statusEchoes: make(chan struct{}, 1),
 			entryAcks: make(chan kernwick.ID, ackQueueLength), zoneAcks: make(chan kernwick.ID, ackQueueLength),
 		}
 		err := current.runUntilFailure(ctx)
@@ -105,7 +108,7 @@ func (s *session) connectToBroker(ctx context.Context, clientID string, fail fun
 	context.AfterFunc(ctx, func() { _ = connection.Close() })
 	s.broker = paho.NewClient(paho.ClientConfig{
 		Conn:              packets.NewThreadSafeConn(connection),
-		OnPublishReceived: []func(paho.PublishReceived) (bool, error){s.handleAck},
+		OnPublishReceived: []func(paho.PublishReceived) (bool, error){s.handlePublication},
 		OnClientError:     func(err error) { fail(fmt.Errorf("broker %s: %w", s.config.BrokerAddress, err)) },
 		OnServerDisconnect: func(disconnect *paho.Disconnect) {
 			fail(fmt.Errorf("broker %s disconnected with reason code %#x", s.config.BrokerAddress, disconnect.ReasonCode))

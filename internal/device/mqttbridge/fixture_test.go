@@ -52,8 +52,8 @@ func startDevice(t *testing.T, fleet *fleettest.Fleet, mode CommitMode) *fixture
 	return f
 }
 
-func (f *fixture) startNode() {
-	node, err := kernwick.Open(f.DeviceConfig, kernwick.WithLogger(f.config.Logger))
+func (f *fixture) startNode(options ...kernwick.Option) {
+	node, err := kernwick.Open(f.DeviceConfig, append(options, kernwick.WithLogger(f.config.Logger))...)
 	fleettest.RequireSuccess(f.t, err)
 	listener, err := local.Listen(f.config.SocketPath)
 	fleettest.RequireSuccess(f.t, err)

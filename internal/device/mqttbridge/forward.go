@@ -28,9 +28,8 @@ func (s *session) forwardEntries(ctx context.Context) error {
 		return err
 	}
 	defer stream.Close()
-	commit := s.node.Release
-	if s.config.CommitMode == CommitOnAck {
-		commit = s.node.Commit
+	if err := s.loadGapHistory(ctx, cursor); err != nil {
+		return err
 	}
 	for {
 		entry, err := stream.Next()
@@ -45,13 +44,30 @@ func (s *session) forwardEntries(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		if entry.Gap != nil {
+			publication.Properties.User.Add(gapsProperty, s.gaps.recordGap(entry.ID))
+		}
 		if err := s.publishUntilAccepted(ctx, entry.ID, publication); err != nil {
 			return err
 		}
-		if err := commit(ctx, kernwick.NewCursor(entry.ID)); err != nil {
+		if err := s.commitEntry(ctx, entry, publication); err != nil {
 			return err
 		}
 	}
+}
+
+// commitEntry frees an accepted entry. It is applied only if the consumer's acknowledgement shows that it is handled.
+func (s *session) commitEntry(ctx context.Context, entry kernwick.Entry, publication *paho.Publish) error {
+	cursor := kernwick.NewCursor(entry.ID)
+	if s.config.CommitMode == CommitOnBroker || entry.Gap == nil && s.gaps.containsMessage(entry.ID) {
+		return s.node.Release(ctx, cursor)
+	}
+	if entry.Gap != nil {
+		if err := s.clearRetainedPosition(ctx, publication); err != nil {
+			return err
+		}
+	}
+	return s.node.Commit(ctx, cursor)
 }
 
 func (s *session) publishUntilAccepted(ctx context.Context, id kernwick.ID, publication *paho.Publish) error {

@@ -1,10 +1,16 @@
 package mqttbridge
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 
+	"github.com/kernwick/kernwick"
+	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/gateway/fleet/fleettest"
 	"github.com/kernwick/kernwick/internal/ledger"
+	"github.com/kernwick/kernwick/internal/model/message"
 )
 
 func TestAcknowledgedGapNoticeUnblocksLaterMessages(t *testing.T) {
@@ -23,4 +29,129 @@ func TestAcknowledgedGapNoticeUnblocksLaterMessages(t *testing.T) {
 	}
 	robot.sendAck(expired.String())
 	robot.receiveEntry(later)
+}
+
+// startRejectingFixture returns a node that makes a gap of each message of publishRejected, until it restarts.
+func startRejectingFixture(t *testing.T, mode CommitMode) *fixture {
+	f := startFixture(t, mode)
+	f.stopNode()
+	f.startRejectingNode()
+	return f
+}
+
+func (f *fixture) startRejectingNode() {
+	f.startNode(kernwick.WithDecoder("text/csv", func(*kernwick.Message) error { return errors.New("unsupported") }))
+}
+
+func (f *fixture) publishRejected() message.ID {
+	return f.Publish(ledger.Publish{ContentType: "text/csv"}, []byte("payload"))
+}
+
+func (f *fixture) stopAndWipeNode() {
+	f.stopNode()
+	fleettest.RequireSuccess(f.t, os.RemoveAll(filepath.Join(filepath.Dir(f.DeviceConfig), "data")))
+}
+
+func (c *consumer) acknowledgeEntries(ids ...message.ID) {
+	c.t.Helper()
+	for _, id := range ids {
+		c.receiveEntry(id)
+		c.sendAck(id.String())
+	}
+}
+
+// acknowledgeGapsAndWipe returns two gaps, each followed by a message. It leaves the node stopped.
+func (f *fixture) acknowledgeGapsAndWipe() []message.ID {
+	ids := []message.ID{f.publishRejected(), f.Publish(ledger.Publish{}, nil), f.publishRejected(), f.Publish(ledger.Publish{}, nil)}
+	// A refusal that is the first receipt would be final.
+	f.WaitUntilResolved(ids[3])
+	f.stopAndWipeNode()
+	f.startRejectingNode()
+	robot := f.connectConsumer("#")
+	f.startBridge()
+	robot.acknowledgeEntries(ids...)
+	f.WaitUntilApplied(ids[3])
+	f.stopAndWipeNode()
+	return ids
+}
+
+// acknowledgeRepeatedMessages starts the node, and returns once the receipts of ids are final.
+func (f *fixture) acknowledgeRepeatedMessages(ids ...message.ID) {
+	robot, later := f.connectConsumer("kernwick/device/messages/#"), f.Publish(ledger.Publish{}, nil)
+	f.startNode()
+	robot.acknowledgeEntries(append(ids, later)...)
+	f.WaitUntilApplied(later)
+}
+
+func TestMessageInAPublishedGapIsNotAppliedAfterAWipe(t *testing.T) {
+	f := startFixture(t, CommitOnAck)
+	ids := f.acknowledgeGapsAndWipe()
+	f.acknowledgeRepeatedMessages(ids...)
+	if f.GetPeer(ids[0]).Applied || f.GetPeer(ids[2]).Applied {
+		t.Error("a message is applied that the consumer skips because of its gap notice")
+	}
+}
+
+func TestMessageInAPublishedGapIsNotAppliedAfterAWipeOfNodeAndBroker(t *testing.T) {
+	f := startFixture(t, CommitOnAck)
+	ids := f.acknowledgeGapsAndWipe()
+	f.killBroker()
+	f.startBroker("allow_anonymous true")
+	f.acknowledgeRepeatedMessages(ids...)
+	var symptom error
+	if f.GetPeer(ids[0]).Applied {
+		symptom = errors.New("a message is applied that the consumer skips because of its gap notice")
+	}
+	knownbug.ExpectFailure(t, "devices4-4", symptom)
+}
+
+func TestAcknowledgedGapNoticeDoesNotAdvanceANewConsumer(t *testing.T) {
+	f := startRejectingFixture(t, CommitOnAck)
+	rejected, later, robot := f.publishRejected(), f.Publish(ledger.Publish{}, nil), f.connectConsumer("#")
+	f.startBridge()
+	robot.acknowledgeEntries(rejected, later)
+	properties := f.connectConsumer("kernwick/device/gaps/#").receiveEntry(rejected).Properties.User
+	if properties.Get("epoch") != "0" || properties.Get("sequence") != "0" {
+		t.Errorf("the retained notice has the properties %v, expected epoch and sequence 0", properties)
+	}
+}
+
+func TestMessageBeforeARetainedPositionIsNotAppliedAfterAWipe(t *testing.T) {
+	f := startRejectingFixture(t, CommitOnBroker)
+	earlier, rejected, robot := f.Publish(ledger.Publish{}, nil), f.publishRejected(), f.connectConsumer("#")
+	stopBridge := f.startBridge()
+	robot.acknowledgeEntries(earlier, rejected)
+	stopBridge()
+	f.stopAndWipeNode()
+	f.config.CommitMode = CommitOnAck
+	f.startBridge()
+	f.acknowledgeRepeatedMessages(earlier, rejected)
+	if f.GetPeer(earlier).Applied {
+		t.Error("a message is applied that a new consumer skips because of the retained notice")
+	}
+}
+
+func TestBridgeForwardsWithoutReadAccessToItsOwnTopics(t *testing.T) {
+	f := startFixture(t, CommitOnAck)
+	path := filepath.Join(t.TempDir(), "acl")
+	fleettest.RequireSuccess(t, os.WriteFile(path, []byte("topic write #\ntopic read kernwick/device/ack\ntopic read kernwick/device/messages/#\n"), 0o600))
+	f.killBroker()
+	f.startBroker("allow_anonymous true\nacl_file " + path)
+	f.stopNode()
+	f.startBridge()
+	f.acknowledgeRepeatedMessages()
+}
+
+func TestGapHistoryMergesOnlyItsOldestRanges(t *testing.T) {
+	const gapCount = 2 * maxGapRangeCount
+	var history gapHistory
+	for sequence := uint64(2); sequence <= 2*gapCount; sequence += 2 {
+		history.recordGap(kernwick.ID{Sender: "s/a", Epoch: 2, Sequence: sequence, GapStart: sequence})
+	}
+	for sequence := uint64(1); sequence <= 2*gapCount+1; sequence++ {
+		expected := sequence%2 == 0 || sequence > 1 && sequence < 2*(gapCount-maxGapRangeCount+1)
+		if actual := history.containsMessage(kernwick.ID{Sender: "s/a", Epoch: 2, Sequence: sequence}); actual != expected {
+			t.Errorf("containsMessage of sequence %d = %t, expected %t", sequence, actual, expected)
+		}
+	}
 }
