@@ -102,18 +102,25 @@ func (c Cursor) listMarks() (unverified, released inbox.Cursor) {
 	return unverified, released
 }
 
+// getReleased returns the last released entry through p.serial. A release covers all earlier entries.
 func (p *position) getReleased() message.Serial {
-	if reported := p.nodeRelease.Load(); reported != nil && reported.After(p.released) && !reported.After(p.serial) {
-		return *reported
+	reported := p.nodeRelease.Load()
+	switch {
+	case reported == nil || !reported.After(p.released):
+		return p.released
+	case reported.After(p.serial):
+		return p.serial
 	}
-	return p.released
+	return *reported
 }
 
-// noteReleases adds the releases that c covers to c and its copies.
+// noteReleases adds the releases of c's senders to c and its copies.
 func (c Cursor) noteReleases(released inbox.Cursor) {
 	for sender, serial := range released {
-		if found := c.tree.findPosition(string(sender)); !serial.After(found.serial) && serial.After(found.getReleased()) {
-			found.nodeRelease.Store(new(serial))
+		for shared := c.tree.findPosition(string(sender)).nodeRelease; shared != nil; {
+			if known := shared.Load(); known != nil && !serial.After(*known) || shared.CompareAndSwap(known, new(serial)) {
+				break
+			}
 		}
 	}
 }

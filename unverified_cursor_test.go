@@ -139,3 +139,21 @@ func TestPositionDoesNotApplyAnEarlierEpochAfterAWipe(t *testing.T) {
 		t.Errorf("the bypassed message is %s, expected pending", peer.State)
 	}
 }
+
+func TestOlderCursorKeepsItsReleaseAfterALaterOne(t *testing.T) {
+	t.Parallel()
+	fleet := fleettest.Start(t, "{}")
+	first, second, node := fleet.Publish(ledger.Publish{}, nil), fleet.Publish(ledger.Publish{}, nil), openNode(t, fleet)
+	var cursor kernwick.Cursor
+	subscription := subscribe(t, node, cursor)
+	cursor.Advance(readEntry(t, fleet, subscription, first).ID)
+	copied, parsed := cursor.Clone(), parseCursor(t, cursor.String())
+	fleettest.RequireSuccess(t, node.Release(cursor))
+	expected := copied.String()
+	cursor.Advance(readEntry(t, fleet, subscription, second).ID)
+	fleettest.RequireSuccess(t, node.Release(cursor))
+	subscribe(t, node, parsed)
+	if copied.String() != expected || parsed.String() != expected {
+		t.Errorf("copied = %s and parsed = %s, expected %s", copied, parsed, expected)
+	}
+}
