@@ -50,7 +50,11 @@ The existing ranges could not express that: they cover the same sequences in all
 **Cost.** Up to 8 further elements for each sender in a cursor and in a frame. After a wipe, messages of older epochs are not confirmed again,
 nor are those at the end of an epoch for which the program skipped `Advance`.
 
-**What remains.** The application gets no gap notice for that tail, which stays `pending`. A notice would lie behind its cursor, and the node cannot tell the tail from entries without an `Advance`.
+**The gap notice.** The tail at first stayed `pending` without a notice. Each message names its predecessor, so a subscriber whose position lies between the two is in a lost history.
+If that predecessor is in a stored range, the subscriber now gets a notice before the message, in the message's epoch. Once it commits the notice, the node refuses the part of the tail that it still has or fetches.
+
+**What remains.** The tail stays `pending` without a notice until its sender's next message. There is also none if the next entry is itself a gap, if the cursor has a bare ID at or after the tail,
+or if the node has settled the tail and dropped its range before the subscriber reads on.
 
 Tests: `TestWipedRobotWithACursorOfALostHistoryDoesNotConfirmTheRecoveredTail`, `TestPositionDoesNotApplyAnEarlierEpochAfterAWipe`, and `internal/device/inbox/lost_cursor_test.go`.
-`TestWipedRobotWithACursorOfALostHistoryGetsAGapNotice` is an expected failure.
+`TestWipedRobotWithACursorOfALostHistoryGetsAGapNotice` covers the notice.

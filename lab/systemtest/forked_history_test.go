@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/device/inbox"
 	"github.com/kernwick/kernwick/internal/ledger"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -122,15 +121,13 @@ func recoverTailBehindWipedRobot1(t *testing.T) (*testFleet, message.ID) {
 func TestWipedRobotWithACursorOfALostHistoryDoesNotConfirmTheRecoveredTail(t *testing.T) {
 	t.Parallel()
 	f, tail := recoverTailBehindWipedRobot1(t)
-	f.requirePeerState(tail, robot1, ledger.PeerPending, ledger.ReasonNone)
+	f.requirePeerState(tail, robot1, ledger.PeerRefused, ledger.ReasonVersion)
 }
 
 func TestWipedRobotWithACursorOfALostHistoryGetsAGapNotice(t *testing.T) {
 	t.Parallel()
 	f, tail := recoverTailBehindWipedRobot1(t)
-	var symptom error
 	if !slices.ContainsFunc(f.ListHandoffs(robot1), func(handoff *checker.Handoff) bool { return handoff.IsGap }) {
-		symptom = fmt.Errorf("%s got no gap notice for %s", robot1, tail)
+		t.Errorf("%s got no gap notice for %s", robot1, tail)
 	}
-	knownbug.ExpectFailure(t, "K5", symptom)
 }

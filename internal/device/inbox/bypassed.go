@@ -6,6 +6,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/model/codec"
 	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/receipt"
 	"github.com/kernwick/kernwick/internal/storage/store"
 )
 
@@ -78,6 +79,27 @@ func (b *bypassedRanges) appendRange(s *stream, added serialRange) {
 
 func (s *stream) isBypassed(serial message.Serial) bool {
 	return slices.ContainsFunc(s.bypassed, func(bypassed serialRange) bool { return bypassed.containsSerial(serial) })
+}
+
+// findBypassedGap returns a notice for the bypassed messages before next, or nil. There is one only if the subscriber's
+// position lies between next and its predecessor, and so in a lost history. It has the epoch of next, to follow that position.
+func (s *stream) findBypassedGap(next *entry) *GapNotice {
+	tail := next.previous
+	if tail.Epoch >= s.position.Epoch || s.position.Epoch >= next.serial.Epoch || tail.Sequence >= next.serial.Sequence {
+		return nil
+	}
+	for index := range s.missed {
+		if missed := &s.missed[index]; missed.Outcome == receipt.Skipped && !tail.After(missed.End()) {
+			return nil // The application may have handled the messages before a bare ID.
+		}
+	}
+	var gap *GapNotice
+	for _, bypassed := range s.bypassed {
+		if first := min(bypassed.previous.Sequence+1, tail.Sequence); bypassed.containsSerial(tail) && (gap == nil || first > gap.First) {
+			gap = &GapNotice{Sender: s.sender, Epoch: next.serial.Epoch, First: first, Last: tail.Sequence, Reason: GapExpired}
+		}
+	}
+	return gap
 }
 
 // appendRecord replaces the stored ranges.

@@ -77,3 +77,30 @@ func TestBypassedRangesEndWithACommitBeyondThem(t *testing.T) {
 		t.Errorf("%d records of bypassed ranges remain, expected none", len(records))
 	}
 }
+
+func TestRecoveredTailIsAGapOnlyIfTheCursorShowsThatItIsUnread(t *testing.T) {
+	for name, isBareID := range map[string]bool{"handled": false, "bare": true} {
+		t.Run(name, func(t *testing.T) {
+			f, next := openInbox(t, store.NewMemFS()), newOffer(closures, 3, 4, 1)
+			next.Header.ID.Serial.Epoch = 1 << 20
+			if isBareID {
+				f.inbox.NoteUnverified(Cursor{closures: lostPosition})
+				f.inbox.NoteEpochEnds([]message.ID{{Sender: closures, Serial: lostPosition}})
+			} else {
+				f.presentLostCursor()
+			}
+			f.sendOffers(append(newChain(closures, 1, 3), next)...)
+			f = openInbox(t, f.fs.Crash(nil))
+			f.inbox.Subscribe(Cursor{closures: lostPosition})
+			if !isBareID {
+				expected := GapNotice{Sender: closures, Epoch: 1 << 20, First: 2, Last: 3, Reason: GapExpired}
+				if entry, _ := f.inbox.Next(); entry.Gap == nil || *entry.Gap != expected {
+					t.Fatalf("entry = %+v, expected the gap %+v", entry, expected)
+				}
+			}
+			if entry, _ := f.inbox.Next(); entry.Header == nil || entry.ID() != next.Header.ID {
+				t.Errorf("entry = %+v, expected the message %s", entry, next.Header.ID)
+			}
+		})
+	}
+}
