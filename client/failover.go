@@ -93,6 +93,9 @@ func (f *failover) waitForAnswer(ctx context.Context) (*reply, error) {
 			}
 			if answer.err == nil {
 				f.leaveSlowUpload(answer.gatewayIndex)
+				if f.request.observeSuccess != nil {
+					f.request.observeSuccess(answer.gatewayIndex, f.client.readClock().Sub(answer.sentAt))
+				}
 				return answer, nil
 			}
 			answer.closeStream()

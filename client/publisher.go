@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"sync"
+	"time"
 )
 
 const (
@@ -56,14 +57,17 @@ type PendingPublish struct {
 }
 
 // NewPublisher returns a Publisher with at most maxInFlight unanswered messages, or DefaultMaxInFlight if that is not positive.
-// Its rate is at most maxInFlight and 1 MiB, or one larger message, per round trip.
+// Its rate is at most maxInFlight and 1 MiB, or one larger message, per round trip. It starts with 48 KiB, and adapts that to the latency.
 // A gateway of the sender's site admits 1,024 for all senders of one priority.
 func (c *Client) NewPublisher(sender string, maxInFlight int) *Publisher {
 	// A message that waited for a slot of the scope could be the predecessor of all that hold one.
 	slotCount := min(cmp.Or(max(maxInFlight, 0), DefaultMaxInFlight), maxScopeMutationCount)
 	return &Publisher{
 		client: c, id: rand.Text(), sender: sender, slots: make(semaphore, slotCount),
-		window: sendWindow{size: uint64(slotCount), waiters: map[uint64]chan struct{}{}},
+		window: sendWindow{
+			size: uint64(slotCount), waiters: map[uint64]chan struct{}{},
+			bytes: byteWindow{maxQueueDelay: c.failoverDelay / queueDelayDivisor, limitBytes: initialWindowBytes},
+		},
 	}
 }
 
@@ -95,6 +99,7 @@ func (p *Publisher) Submit(ctx context.Context, publication Publication) (*Pendi
 	if previous != nil {
 		pending.index = previous.index + 1
 	}
+	p.window.addMessage(pending.payloadBytes)
 	if publication.isSafety() {
 		p.window.markUrgent(pending.index)
 	}
@@ -200,6 +205,15 @@ func (p *Publisher) sendAfter(ctx context.Context, index uint64, previous *Pendi
 		request := publication.buildRequest()
 		request.isMultiplexed, request.predecessorDone = len(publication.Payload) <= maxMultiplexedBytes, predecessorDone
 		request.publisherID = p.id
+		if !request.isMultiplexed && !publication.isSafety() {
+			request.duration += p.window.estimateQueueDelay()
+		}
+		request.observeSuccess = func(gatewayIndex int, latency time.Duration) {
+			// The window keeps the latency of a throttled gateway below the failover delay, so nothing else would leave it.
+			if p.window.recordLatency(len(publication.Payload), latency) {
+				p.client.policy.RecordBrokenStream(gatewayIndex)
+			}
+		}
 		hasYielded := false
 		request.yieldToOverload = func() bool {
 			hasYielded = p.window.recordRefusal(index)

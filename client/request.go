@@ -39,6 +39,8 @@ type request struct {
 	isBackground bool
 	// yieldToOverload, if set, is called after a 429 that leaves no copy open. If it returns true, the request ends with that error.
 	yieldToOverload func() bool
+	// observeSuccess, if set, is called with the gateway and the latency of the attempt that succeeds.
+	observeSuccess func(gatewayIndex int, latency time.Duration)
 	// isMultiplexed sends the request over the connection of the streams.
 	isMultiplexed bool
 	// predecessorDone, if set, is closed when the change that must precede this one has ended.

@@ -3,19 +3,39 @@ package client
 import (
 	"context"
 	"sync"
+	"time"
 )
 
 // sendWindow selects the messages of a Publisher that may be sent. After a refusal that is only the oldest, since its
 // successors would take its share of an overloaded site and then be rejected. Each answer lets one more be in flight.
 type sendWindow struct {
 	mutex sync.Mutex
-	// A message may be sent if its index is below finishedCount+size or below urgentCount.
+	// A message may be sent if its index is below finishedCount+size and bytes includes it, or if its index is below urgentCount.
 	finishedCount, size, urgentCount uint64
+	bytes                            byteWindow
 	// waiters has, by index, a channel that is closed when the window has reached the message.
 	waiters map[uint64]chan struct{}
 }
 
-func (w *sendWindow) getEnd() uint64 { return max(w.finishedCount+w.size, w.urgentCount) }
+func (w *sendWindow) getEnd() uint64 {
+	return max(w.finishedCount+min(w.size, uint64(w.bytes.includedCount)), w.urgentCount)
+}
+
+// addMessage is called for each message, in order.
+func (w *sendWindow) addMessage(payloadBytes int) {
+	w.extendWindow(func() { w.bytes.addMessage(payloadBytes) })
+}
+
+func (w *sendWindow) recordLatency(payloadBytes int, latency time.Duration) (isCongested bool) {
+	w.extendWindow(func() { isCongested = w.bytes.recordLatency(payloadBytes, latency) })
+	return isCongested
+}
+
+func (w *sendWindow) estimateQueueDelay() time.Duration {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.bytes.estimateQueueDelay()
+}
 
 func (w *sendWindow) waitUntilIncluded(ctx context.Context, index uint64) error {
 	w.mutex.Lock()
@@ -48,7 +68,10 @@ func (w *sendWindow) extendWindow(change func()) {
 
 // finishOldest is called for each message, in order.
 func (w *sendWindow) finishOldest() {
-	w.extendWindow(func() { w.finishedCount, w.size = w.finishedCount+1, w.size+1 })
+	w.extendWindow(func() {
+		w.finishedCount, w.size = w.finishedCount+1, w.size+1
+		w.bytes.removeOldest()
+	})
 }
 
 // markUrgent includes a safety message and its predecessors, to which it lends its priority.

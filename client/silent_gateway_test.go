@@ -104,6 +104,7 @@ func TestPublisherBoundsItsBytesInFlight(t *testing.T) {
 		})
 		ctx, cancel := context.WithCancel(t.Context())
 		publisher := client.NewPublisher("s00/a", 0)
+		publisher.window.bytes.limitBytes = maxInFlightBytes
 		for range 100 {
 			if _, err := publisher.Submit(ctx, Publication{Payload: make([]byte, 100_000)}); err != nil {
 				t.Fatal(err)

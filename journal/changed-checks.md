@@ -266,6 +266,8 @@ The author of the last change saw the test fail once on a busy machine, and in 6
 
 ## Not yet reviewed
 
+- `TestPublisherBoundsItsBytesInFlight` starts with the [congestion window](bug-devices4-7-burst-on-slow-uplink.md) at its maximum. Its assertion is unchanged.
+- `TestWipedRobotWithACursorOfALostHistoryDoesNotConfirmTheRecoveredTail` expects `refused` instead of `pending`, since the application [now gets a gap notice](bug-k5-bare-cursor.md#a-cursor-of-a-lost-history).
 - `TestDelayedCopyOfAPurgedPublishIsRefused` expected a replay for a copy of the first call, which was the bug CLIENTS-REPLAYED. It now checks that copy's ID, and the replay of another old call.
 - `TestCallsOfAMachineWhoseClockIsAheadKeepTheirOrder` repeats its first call with the `call_time` of the new 412. Its assertion is unchanged.
 - `TestStreamSurvivesARoundTripAboveTheFailoverDelay`, `TestBusyGatewayKeepsItsStreamsUnlessAnotherAnswersFirst`: the first mock gateway answers `/healthz`, which the client [now requests](bug-clients-10-failover-behind-proxy.md), and does not count it as a stream.
