@@ -39,6 +39,27 @@ A machine fingerprint in the nonce was not built. The brief's robots cannot be u
 For an upgraded leaf it leaves another equal pair: a robot's disk moves to a replacement board, or an image of it starts on that board while the robot is cut off.
 Only a new key could end a refusal of both, and that turns the messages which wait for the repaired robot into `removed`. It would still catch most copies of such leaves, for a new key after each change of hardware.
 
-- **Tests:** `TestCopyBesideItsOriginalConfirmsNothingBeforeItIsDetected`, `TestRobotThatRestartsWithoutItsLedgerConfirmsOnceThatReturns`,
+## Design of the fingerprint
+
+None of this is built or tested.
+
+| Part | Design |
+|---|---|
+| Source | The firmware's serial number, from the device tree or DMI, hashed with the member's key. A leaf that can read none sends a random nonce. An image includes `/etc/machine-id`, and a container's MAC address changes. |
+| Nonce | A marker of 16 bits, a fingerprint of 16, and 32 random bits |
+| Ledger | Under the revised rules, a robot's first marked registration stores the fingerprint. A start with another one is registered, so that detection still works, but is never proven and blocks as `duplicate`. |
+| Replacement | A new disk in the same computer needs no step. A new computer needs a new key: remove the member and enroll it again. |
+
+What blocks it:
+
+- **The verdict must be in the roster.** After a loss of history, a receipt registers its start again, and has no nonce (`isRegistrationLost`). A relay that has never reached the ledger forwards a registered start's claims.
+  The fingerprint therefore needs a roster format and a merge rule. `observeStart` also ends a listed duplicate once the machine that last ran alone is heard, which a copy becomes after 3.5 s.
+- **An unmarked nonce is ambiguous.** If it is accepted, a copy that cannot read its serial number passes, and DMI's is readable only by root. If not, a downgrade or a change of user blocks a real robot's zones until it has a new key.
+- **The nonce gets weaker.** The ledger takes an equal nonce for a repeated request, and keeps the previous start's confirmations. That would happen once in 2^32 restarts instead of 2^64.
+- **Verification.** Earlier changes to these rules had false clears that took thousands of random simulations to find, and there was no time for those.
+
+## Tests
+
+- `TestCopyBesideItsOriginalConfirmsNothingBeforeItIsDetected`, `TestRobotThatRestartsWithoutItsLedgerConfirmsOnceThatReturns`,
   `TestCopyAtTheAddressOfARunningRobotWaitsUntilThatHasNoValidState`, `TestCopyAtTheAddressOfAnUnreportedRobotWaitsUntilThatHasNoValidState`,
   `TestCopyAtTheAddressOfARobotDoesNotClearByAMessageWhileThatMayBeFresh`; `TestCopyOfASilentRobotConfirmsNothing` is an expected failure.
