@@ -36,6 +36,7 @@ func TestConcurrentPublishesRepeatEachUnresolvedOneOnce(t *testing.T) {
 		}
 		respondWith(http.StatusAccepted, `{}`)(writer, request)
 	})
+	client.failoverDelay = time.Hour // A stalled call would otherwise hold back those that end the outage.
 	for _, ctx := range []context.Context{outage, t.Context()} {
 		var calls sync.WaitGroup
 		for range callCount {

@@ -266,6 +266,7 @@ The author of the last change saw the test fail once on a busy machine, and in 6
 
 ## Not yet reviewed
 
+- `TestConcurrentPublishesRepeatEachUnresolvedOneOnce` has one gateway, and now a failover delay of an hour. It required its 20 calls to start within 120 ms, and failed once on a busy machine. Its assertion is unchanged.
 - `TestPublisherBoundsItsBytesInFlight` starts with the [congestion window](bug-devices4-7-burst-on-slow-uplink.md) at its maximum. Its assertion is unchanged.
 - `TestWipedRobotWithACursorOfALostHistoryDoesNotConfirmTheRecoveredTail` expects `refused` instead of `pending`, since the application [now gets a gap notice](bug-k5-bare-cursor.md#a-cursor-of-a-lost-history).
 - `TestDelayedCopyOfAPurgedPublishIsRefused` expected a replay for a copy of the first call, which was the bug CLIENTS-REPLAYED. It now checks that copy's ID, and the replay of another old call.
