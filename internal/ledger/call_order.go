@@ -92,7 +92,7 @@ func (s *state) checkArrivalOrder(request *Request) *Error {
 	return nil
 }
 
-// checkImmobilizationOrder refuses an immobilization whose CallTime precedes the member's ActiveAt.
+// checkImmobilizationOrder refuses an immobilization whose call or arrival precedes the member's last start or move.
 // The error has no CallTime, because only a person who has checked the robot again may repeat the call.
 func (s *state) checkImmobilizationOrder(request *Request) *Error {
 	change, isImmobilization := request.Operation.(*Immobilize)
@@ -100,7 +100,18 @@ func (s *state) checkImmobilizationOrder(request *Request) *Error {
 		return nil
 	}
 	index, found := s.own.index.FindLatest(change.Name)
-	if !found || request.CallTime >= s.members.states[index].ActiveAt.toCallTime() {
+	if !found || !s.hasRevisedRules() {
+		return nil
+	}
+	member := &s.members.states[index]
+	activeAt := max(member.RegisteredAt, member.MovedAt)
+	// A start or move raises a MinCallTime that is ahead. While that is far ahead, a lower time can be that of a new call from a correct clock.
+	isComparable := request.CallTime > s.Stamp.Wall.toCallTime() || member.MinCallTime <= (s.Stamp.Wall+wallTime(maxCallTimeLead)).toCallTime()
+	precedesRaise := isComparable && activeAt >= member.ChangedAt && request.CallTime < member.MinCallTime
+	if request.CallTime >= member.ActiveAt.toCallTime() {
+		if precedesRaise || isOvertaken(s.getIssueTime(request), activeAt) {
+			return errorf(Conflict, "name", "%q may have started or changed zone since the call; check the robot and the caller's clock, then repeat the request", change.Name)
+		}
 		return nil
 	}
 	return errorf(Conflict, "name", "%q started or changed zone at %d, after the time %d in %s; check the robot and the caller's clock, then repeat the request",

@@ -76,7 +76,31 @@ func TestRepeatedImmobilizationOfAClockThatIsAheadIsRefusedAfterAMove(t *testing
 		t.Fatal("the first call has taken effect")
 	}
 	f.setPosition(statement.Name, "z1")
-	expectError(t, f.submitRequest(&Request{Nonce: 2, CallTime: err.CallTime, Operation: statement}).err, PreconditionFailed, callIDParameter)
+	for index, delay := range []time.Duration{0, 2 * time.Hour} {
+		f.elapsed += delay
+		refusal := f.submitRequest(&Request{Nonce: uint64(2 + index), CallTime: err.CallTime, Operation: statement}).err
+		expectError(t, refusal, Conflict, "name")
+		expectEqual(t, "call time of the error", uint64(0), refusal.CallTime)
+	}
+}
+
+func TestImmobilizationThatArrivedBeforeAMoveGetsNoCallTimeIfItsClockIsAhead(t *testing.T) {
+	f, _ := newUpgradedFixture(t)
+	statement := &Immobilize{Name: "s00-robot-0", Reason: "battery removed", Duration: time.Hour}
+	f.advanceTime(time.Second)
+	delayed := &Request{Nonce: 1, CallTime: (f.Stamp.Wall + wallTime(time.Hour)).toCallTime(), IssuedAt: f.readTime(), Operation: statement}
+	f.elapsed += time.Second
+	f.setPosition(statement.Name, "z1")
+	err := f.submitRequest(delayed).err
+	expectError(t, err, Conflict, "name")
+	expectEqual(t, "call time of the error", uint64(0), err.CallTime)
+
+	for index, clockOffset := range []time.Duration{time.Hour, 0} {
+		err = f.submitRequest(&Request{CallTime: (f.Stamp.Wall + wallTime(clockOffset)).toCallTime(), Operation: statement}).err
+		expectError(t, err, PreconditionFailed, callIDParameter)
+		f.mustSubmit(&Request{CallTime: err.CallTime, Operation: statement})
+		f.setPosition(statement.Name, []string{"z0", "z1"}[index])
+	}
 }
 
 func TestCallsOfAMachineWhoseClockIsAheadKeepTheirOrder(t *testing.T) {
