@@ -38,6 +38,10 @@ The two sides share no voter, but they share the robots, and a robot is attached
   which ends the mirror image of the bug: the recovered side cleared a zone for a silent robot of the old one.
 - A ledger with a silent voter clears a zone only while **one** robot is connected. That also ends a clearance whose robots have confirmed and then left.
 
+A model tester of this fix let one robot roam back after the release. An ordinary one reveals the recovery, but one without `zone_state` or with a wiped disk kept the old side clearing.
+Those no longer count (`TestOnlyARobotThatWouldRevealARecoveryPermitsAClearance`). The same tester got 403 for a refused release, because the API takes a conflict about `holder` for a lack of permission.
+The error now names `zone` (`TestReleaseOfRecoveryNeedsRobotsWithoutZoneStateConnected`).
+
 Majorities on both sides were rejected: one failed gateway would then block a site in which most robots are switched off for the night.
 The leader applies both rules to requests, so no entry changes its effect.
 

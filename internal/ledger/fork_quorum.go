@@ -1,11 +1,14 @@
 package ledger
 
 import (
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/zonestate"
 )
 
 // Two histories of one site that cannot reach each other share only the robots, which therefore serve as their quorum.
@@ -25,14 +28,20 @@ const CausePossibleFork Cause = "possible_fork"
 
 // computeForkTimeout returns for how long after now no recovery of a silent voter can have opened a zone.
 func (r *Replica) computeForkTimeout(now monotonic.Time) time.Duration {
-	timeout := silentVoterTimeout - r.group.GetLongestVoterSilence(now)
+	silence := r.group.GetLongestVoterSilence(now)
+	timeout := silentVoterTimeout - silence
 	if timeout >= MaxClearanceValidity {
 		return timeout
 	}
 	upper, immobilizedFor := r.clock.getUpper(now), MaxClearanceValidity
-	for index := range r.state.selectRobots().All() {
-		if seenAt := r.presence.getMember(index).seenAt; seenAt != 0 {
-			timeout = max(timeout, presenceTimeout-now.Sub(seenAt))
+	robots := r.state.selectRobots()
+	readers := robots.Intersection(r.state.selectStateReaders())
+	for index := range robots.All() {
+		// A robot that returns from a recovered ledger reveals it only by its last zone state.
+		known := r.presence.getMember(index)
+		isWitness := readers.IsEmpty() || readers.Contains(index) && (known.wipedAt == 0 || now.Sub(known.wipedAt) > silence)
+		if isWitness && known.seenAt != 0 {
+			timeout = max(timeout, presenceTimeout-now.Sub(known.seenAt))
 		}
 		if statement := r.state.members.states[index].Immobilization; statement.isActive(upper) {
 			immobilizedFor = min(immobilizedFor, time.Duration(statement.Deadline-upper))
@@ -41,6 +50,24 @@ func (r *Replica) computeForkTimeout(now monotonic.Time) time.Duration {
 		}
 	}
 	return max(timeout, immobilizedFor)
+}
+
+// noteWipedMember records that a member which has run before starts without any zone state.
+func (s submission) noteWipedMember(request *Register) {
+	if int(request.Member) >= len(s.state.members.states) {
+		return
+	}
+	member := &s.state.members.states[request.Member]
+	hasState := slices.ContainsFunc(request.Resolved, func(id message.ID) bool {
+		return id.Sender == zonestate.GetStateSender(s.config.Site) && id.Serial.Epoch != 0
+	})
+	if hasState || member.Incarnation == 0 || member.Nonce == request.Nonce {
+		return
+	}
+	for int(request.Member) >= len(s.presence.members) {
+		s.presence.members = append(s.presence.members, memberPresence{})
+	}
+	s.presence.members[request.Member].wipedAt = s.now
 }
 
 // selectUnconfirmedRobots returns the robots that may still follow a lost history, while RecoveryHolder holds a zone.
@@ -78,7 +105,8 @@ func (s submission) checkRecoveryRelease(request *ReleaseZone) *Error {
 	if s.now.Sub(max(s.leadership.startedAt, s.state.zones.findZone(request.Zone).closedAt)) < followerTimeout {
 		code = Unavailable
 	}
-	return errorf(code, "holder", "holder %q cannot be released while robots may still follow the lost history (%d: %s); "+
+	// The API takes a conflict about the holder for a lack of permission.
+	return errorf(code, "zone", "holder %q cannot be released while robots may still follow the lost history (%d: %s); "+
 		"reconnect each, declare it immobilized, or remove it as off site",
 		RecoveryHolder, len(names), strings.Join(names[:min(len(names), maxListedRobotCount)], ", "))
 }

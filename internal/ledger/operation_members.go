@@ -14,6 +14,7 @@ func (*Register) validate(string, *Limits) *Error { return nil }
 
 func (r *Register) submit(s submission) *Error {
 	registration := *r
+	s.noteWipedMember(r)
 	for _, id := range r.Resolved {
 		s.checkWitnessedMessage(s.now, id, s.state.own, memberset.Of(r.Member))
 	}
