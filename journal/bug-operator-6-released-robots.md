@@ -11,7 +11,9 @@ so it now reports itself as stale to that site's devices. On real processes, wit
 
 **Cost.** Devices learn of a removal, and of any change during those 5 s, that much later. A relay sends no list in its first 5 s.
 
-**Open.** A relay that is not upgraded announces the list at once. By the code, a scanner of `0865a17` that relays through a displaced fallback can crash likewise; that was not reproduced.
+**Open.** A relay that is not upgraded announces the list at once. With every node on `0865a17`, 3 of 3 robots crashed at their site's next enrollment.
+A scanner of `0865a17` that relays through a displaced fallback crashes even if every gateway is upgraded, when a stale gateway of its site sends it the list.
+`tools/bug-check/operator6_displaced_fallback_crashes_relay.py` is the expected failure.
 The gateway is not stale toward relays, because they learn of other fallbacks only from their own site's gateways, which are then down.
 
 **Tests.** `TestListAddsARelayAtOnceAndOmitsOneOnlyWhenItIsStale`, `TestFirstListWaitsForARelayThatWasRemovedBeforeTheStart`, `TestRobotsLeaveADisplacedFallbackBeforeAListOmitsIt`, `TestRollingUpgrade`.

@@ -21,6 +21,8 @@ Simulated seeds that miss P5, of 10:
 | 3 Mbit/s | 10, by up to 32 s | 4, by up to 0.5 s |
 
 **Open.** It needs another gateway in the site, and a rate below 1/16 of the advertised one. A relay that is no gateway is not covered.
+With a throttle to 10 Mbit/s, 12 robots and a patch of 2 MiB, 4 of 4 seeds miss P5: by 2.2 to 4.6 s if the gateway advertises 100 Mbit/s, and by 17.5 s if it is the site's only one.
+`TestMildThrottleOfAGatewayAddsAtMostTwoSecondsToAPatch` and `TestThrottleOfTheOnlyGatewayAddsAtMostTwoSecondsToAPatch` are the expected failures.
 The misses at 3 Mbit/s were not traced, and show with too few seeds for an expected failure.
 
 **Cost.** If all gateways of a site are that slow, their patches change relays at most every 3 s.

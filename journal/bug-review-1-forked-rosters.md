@@ -40,6 +40,7 @@ A ledger keeps the names of replaced members for good.
 ## Open
 
 - The successor is still handed a message of the lost member if it passes a relay of an earlier release.
+  `tools/bug-check/review1_successor_gets_lost_members_message.py` is the expected failure. With an upgraded relay, it holds.
 - A relay other than a gateway keeps a lost roster until the site's version exceeds it. Until then it honors later removals, but serves the lost member, whose receipts do not count and which grows stale, and not the successor.
 - The lost history's own audit events name members by the current roster.
 - A relay of an earlier release sends no fingerprints for its devices.

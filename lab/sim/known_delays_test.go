@@ -58,6 +58,14 @@ func TestThrottleOfOneOfTwoGatewaysAddsAtMostTwoSecondsToAPatch(t *testing.T) {
 	}
 }
 
+func TestMildThrottleOfAGatewayAddsAtMostTwoSecondsToAPatch(t *testing.T) {
+	knownbug.ExpectFailure(t, "RELAYS-6", findLateDelivery(t, "testdata/mild-throttle.yaml", 1, 2, 3, 4))
+}
+
+func TestThrottleOfTheOnlyGatewayAddsAtMostTwoSecondsToAPatch(t *testing.T) {
+	knownbug.ExpectFailure(t, "RELAYS-6", findLateDelivery(t, "testdata/throttled-only-gateway.yaml", 1, 2, 3, 4))
+}
+
 func TestClearanceAfterTheRestartOfASoleVoterIsAtMostTwoSecondsLate(t *testing.T) {
 	if err := findLateDelivery(t, "testdata/sole-voter.yaml", 1, 2, 3, 4); err != nil {
 		t.Error(err)

@@ -27,6 +27,8 @@ class ExpectedFailure:
     bug_id: str
     script: str
     symptom_pattern: str
+    # The commit of an earlier release whose binary the script needs.
+    release: str = ""
 
 
 def read_expected_failures(bug_ids: list[str]) -> list[ExpectedFailure]:
@@ -34,6 +36,17 @@ def read_expected_failures(bug_ids: list[str]) -> list[ExpectedFailure]:
     if unknown_ids := set(bug_ids) - {failure.bug_id for failure in failures}:
         sys.exit(f"expected_failures.tsv has no bug with the IDs {sorted(unknown_ids)}")
     return [failure for failure in failures if not bug_ids or failure.bug_id in bug_ids]
+
+
+def build_release(release: str, output_directory: str) -> str | None:
+    """Returns the path of the binary, or None if the checkout's history lacks the commit."""
+    if subprocess.run(["git", "cat-file", "-e", f"{release}^{{commit}}"], stderr=subprocess.DEVNULL).returncode != 0:
+        return None
+    source_directory = pathlib.Path(output_directory, release)
+    source_directory.mkdir()
+    subprocess.run(["tar", "-x", "-C", source_directory], input=subprocess.check_output(["git", "archive", release]), check=True)
+    subprocess.run(["go", "build", "-o", "kernwick-released", "./cmd/kernwick"], cwd=source_directory, check=True)
+    return str(source_directory / "kernwick-released")
 
 
 def check_script(failure: ExpectedFailure, is_control: bool, environment: dict[str, str]) -> bool:
@@ -64,6 +77,12 @@ def main() -> None:
         binary = f"{output_directory}/kernwick"
         subprocess.run(["go", "build", "-o", binary, "./cmd/kernwick"], check=True)
         environment = {**os.environ, "KERNWICK_BINARY": binary, "PYTHONDONTWRITEBYTECODE": "1"}
+        for release in sorted({failure.release for failure in failures if failure.release}):
+            if released_binary := build_release(release, output_directory):
+                environment[f"KERNWICK_BINARY_{release}"] = released_binary
+            else:
+                print(f"skipping the scripts that need {release}, which this checkout's history lacks", file=sys.stderr)
+                failures = [failure for failure in failures if failure.release != release]
         with concurrent.futures.ThreadPoolExecutor(arguments.jobs) as pool:
             verdicts = list(pool.map(lambda failure: check_script(failure, arguments.control, environment), failures))
     sys.exit(0 if all(verdicts) else 1)
