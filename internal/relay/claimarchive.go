@@ -96,6 +96,7 @@ func (f *formerClaims) getArchive(key claimant) *claimArchive {
 
 // archiveClaims passes the claims of a closing session to the server, because wire format v1 lets a device forget its oldest ones.
 func (s *Session) archiveClaims() {
+	s.persistUnprovenClaims()
 	if s.checkInbox(s.uncheckedPositions) || !s.isStartProven() {
 		return
 	}

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/codec"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
@@ -36,14 +37,22 @@ type claimFileKey struct {
 	sender message.Sender
 	epoch  message.Epoch
 	index  uint64
+	start  unprovenStart
 }
 
-func getClaimFileKey(claim *receipt.Claim) claimFileKey {
-	return claimFileKey{claim.Sender, claim.Epoch, claim.Last / claimFileLength}
+func getClaimFileKey(claim *receipt.Claim, start unprovenStart) claimFileKey {
+	if start.incarnation != 0 {
+		return claimFileKey{claim.Sender, claim.Epoch, claim.Last / unprovenFileLength, start}
+	}
+	return claimFileKey{claim.Sender, claim.Epoch, claim.Last / claimFileLength, start}
 }
 
 func (k claimFileKey) appendTo(buffer []byte) []byte {
-	return codec.AppendUint(codec.AppendUint(codec.AppendBytes(buffer, k.sender), k.epoch), k.index)
+	buffer = codec.AppendUint(codec.AppendUint(codec.AppendBytes(buffer, k.sender), k.epoch), k.index)
+	if k.start.incarnation != 0 {
+		buffer = codec.AppendUint(codec.AppendUint(buffer, uint64(k.start.member)), k.start.incarnation)
+	}
+	return buffer
 }
 
 // getName hashes the key, because a sender can exceed the length of a name.
@@ -62,6 +71,8 @@ type claimFile struct {
 	needsCopy bool
 	// isRestored means that the file has claims of an earlier start or a neighbor which are not yet in Server.formerClaims.
 	isRestored bool
+	// needsOwnVerdict means that only the proof of key.start itself counts. wasChecked means that resolveUnprovenFiles has seen the file.
+	needsOwnVerdict, wasChecked bool
 }
 
 // claimStore has the contents of the ClaimFiles.
@@ -69,6 +80,8 @@ type claimStore struct {
 	// files is in order of creation.
 	files []*claimFile
 	byKey map[claimFileKey]*claimFile
+	// currentAt is that of the Server at the last resolveUnprovenFiles.
+	currentAt monotonic.Time
 }
 
 func (c *claimStore) getFile(key claimFileKey) *claimFile {
@@ -85,6 +98,9 @@ func (c *claimStore) getFile(key claimFileKey) *claimFile {
 func (f *claimFile) addClaim(claim *receipt.Claim, member memberset.Index, fingerprint uint32) {
 	if f.fingerprints[member] != fingerprint {
 		f.removeMember(member)
+		if f.key.start.incarnation != 0 {
+			f.facts = nil // Each fact must have the one member of the file.
+		}
 	}
 	index := slices.IndexFunc(f.facts, func(fact receipt.Fact) bool { return fact.Claim == *claim })
 	if index < 0 && len(f.facts) < maxClaimFileFacts {
@@ -120,8 +136,11 @@ func (f *claimFile) encode() []byte {
 	for _, member := range slices.Sorted(maps.Keys(f.fingerprints)) {
 		buffer = codec.AppendUint(codec.AppendUint(buffer, uint64(member)), f.fingerprints[member])
 	}
-	for index := range f.facts {
-		buffer = f.facts[index].Append(buffer)
+	for _, fact := range f.facts {
+		if incarnation := f.key.start.incarnation; incarnation != 0 {
+			fact.Incarnations = []receipt.Incarnation{incarnation}
+		}
+		buffer = fact.Append(buffer)
 	}
 	return buffer
 }
@@ -149,7 +168,12 @@ func (s *Server) MergeClaimFile(content []byte) error {
 	for _, fact := range facts {
 		for index := range fact.Members.All() {
 			if member := site.GetMember(index); member != nil && member.GetFingerprint() == fingerprints[index] {
-				file := s.claimStore.getFile(getClaimFileKey(&fact.Claim))
+				var start unprovenStart
+				if len(fact.Incarnations) > 0 {
+					start = unprovenStart{index, fact.Incarnations[0]}
+				}
+				file := s.claimStore.getFile(getClaimFileKey(&fact.Claim, start))
+				file.needsOwnVerdict = file.needsOwnVerdict || len(file.facts) == 0
 				file.addClaim(&fact.Claim, index, fingerprints[index])
 				file.isRestored = true
 			}
@@ -174,8 +198,8 @@ func (s *Server) RestoreClaimFile(content []byte) error {
 	if err != nil {
 		return err
 	}
-	file := s.claimStore.getFile(getClaimFileKey(&facts[0].Claim))
-	file.facts, file.fingerprints, file.isRestored = facts, fingerprints, true
+	file := s.claimStore.getFile(getClaimFileKey(&facts[0].Claim, getUnprovenStart(&facts[0])))
+	file.facts, file.fingerprints, file.isRestored, file.needsOwnVerdict = facts, fingerprints, true, true
 	return nil
 }
 
@@ -187,13 +211,17 @@ func (s *Session) persistOldClaim(progress *cursor) {
 }
 
 func (s *Session) persistClaim(progress *cursor, claim *receipt.Claim) {
-	if !s.isStartProven() || s.server.config.GetRoster == nil || progress.stream == nil || s.hasUncheckedClaims(progress.sender) {
+	if !s.isStartProven() && s.incarnation == 0 || s.server.config.GetRoster == nil || progress.stream == nil || s.hasUncheckedClaims(progress.sender) {
 		return
 	}
 	site := s.server.config.GetRoster()
 	_, isCovered := progress.stream.searchClaim(claim)
 	if member := site.GetMember(s.member); member != nil && !s.isReplaced() && isCovered && progress.stream.hasReached(claim.End()) {
-		file := s.server.claimStore.getFile(getClaimFileKey(claim))
+		var start unprovenStart
+		if !s.isStartProven() {
+			start = unprovenStart{s.member, s.incarnation}
+		}
+		file := s.server.claimStore.getFile(getClaimFileKey(claim, start))
 		file.addClaim(claim, s.member, member.GetFingerprint())
 		file.needsCopy = file.needsCopy || file.isChanged
 	}
@@ -211,7 +239,7 @@ func (s *stream) hasReached(serial message.Serial) bool {
 
 // SyncClaimFiles writes the changed files, deletes those whose messages are purged, and passes restored ones to the replay.
 func (s *Server) SyncClaimFiles(files ClaimFiles) {
-	store, restoredCount := &s.claimStore, 0
+	store, restoredCount, resolvedNames := &s.claimStore, 0, s.resolveUnprovenFiles()
 	store.files = slices.DeleteFunc(store.files, func(file *claimFile) (isPurged bool) {
 		site := s.config.GetRoster()
 		for duplicate := range site.Duplicates.All() {
@@ -223,7 +251,7 @@ func (s *Server) SyncClaimFiles(files ClaimFiles) {
 				delete(store.byKey, file.key)
 				return true
 			}
-			if file.isRestored && restoredCount < maxRestoredClaimCount {
+			if file.isRestored && file.key.start.incarnation == 0 && restoredCount < maxRestoredClaimCount {
 				restoredCount += s.archiveRestoredClaims(file, site)
 			}
 		}
@@ -233,6 +261,10 @@ func (s *Server) SyncClaimFiles(files ClaimFiles) {
 		}
 		return false
 	})
+	// These deletions take effect only when the files with their claims are durable.
+	for _, name := range resolvedNames {
+		files.Delete(name)
+	}
 }
 
 func (s *Server) archiveRestoredClaims(file *claimFile, site *roster.Roster) (claimCount int) {

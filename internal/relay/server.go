@@ -35,6 +35,8 @@ type Config struct {
 	IsDuplicate func(memberset.Index) bool
 	// IsStartProven reports whether the claims of a start may be reported. If it is nil, all may.
 	IsStartProven func(memberset.Index, receipt.Incarnation) bool
+	// GetProvenIncarnation returns the start of a member that the ledger has last proven, or 0. SyncClaimFiles requires it.
+	GetProvenIncarnation func(memberset.Index) receipt.Incarnation
 	// GetFingerprint identifies the present member with an index. It may be nil.
 	GetFingerprint func(memberset.Index) uint32
 	// GetRoster returns the roster of Site. It is nil unless the caller calls SyncClaimFiles.

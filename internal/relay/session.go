@@ -82,6 +82,8 @@ type Session struct {
 	uncheckedPositions []message.ID
 	// hasUnregisteredClaims means that the device has just started, so that no other relay has checked its inbox.
 	hasUnregisteredClaims bool
+	// hasPersistedClaims is set by persistUnprovenClaims.
+	hasPersistedClaims bool
 	// isProven is set once Config.IsStartProven has accepted incarnation.
 	isProven bool
 	// isRegistering limits a device to one request in the ledger at a time.

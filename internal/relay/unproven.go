@@ -27,6 +27,7 @@ func (s *Server) ReleaseProvenClaims(now monotonic.Time) {
 
 func (s *Session) releaseClaimsIfProven(now monotonic.Time) {
 	if s.isStartProven() || s.incarnation == 0 || !s.server.config.IsStartProven(s.member, s.incarnation) {
+		s.persistUnprovenClaims()
 		return
 	}
 	s.isProven = true
@@ -39,6 +40,20 @@ func (s *Session) releaseClaimsIfProven(now monotonic.Time) {
 		if count := len(progress.archive.claims); s.server.IsLoaded(progress.sender.Site()) {
 			progress.archive.visitRange(max(0, count-maxReleasedClaimCount), count, s.newClaimVisitor(now, progress, false))
 		}
+	}
+	s.persistOldClaims()
+}
+
+// persistUnprovenClaims stores, once, the claims that arrived before an unproven start was registered.
+func (s *Session) persistUnprovenClaims() {
+	if !s.hasPersistedClaims && !s.isStartProven() && s.incarnation != 0 && !s.checkInbox(s.uncheckedPositions) {
+		s.hasPersistedClaims = true
+		s.persistOldClaims()
+	}
+}
+
+func (s *Session) persistOldClaims() {
+	for _, progress := range s.cursorList {
 		for _, archived := range progress.archive.claims {
 			s.persistClaim(progress, new(archived.Value()))
 		}

@@ -215,6 +215,7 @@ func (r *relayRole) GetCounters(linkCounters link.Counters) engine.Counters {
 }
 
 func (r *relayRole) Close() error {
+	r.replicator.OwnServer().SyncClaimFiles(r.claimFiles)
 	return errors.Join(r.router.Close(), r.payloads.Store().Close(), r.directory.Close(), r.summaryFiles.Close(), r.retentionFiles.Close(), r.claimFiles.Close(), r.feedPages.Close())
 }
 

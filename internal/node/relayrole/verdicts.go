@@ -42,3 +42,11 @@ func (p *provenStarts) recordReport(verdicts *ledger.StartVerdicts) {
 func (p *provenStarts) IsStartProven(member memberset.Index, incarnation receipt.Incarnation) bool {
 	return p.trustsAll || int(member) < len(p.incarnations) && p.incarnations[member] == incarnation
 }
+
+// GetProvenIncarnation implements replication.Registrar. It ignores trustsAll.
+func (p *provenStarts) GetProvenIncarnation(member memberset.Index) receipt.Incarnation {
+	if int(member) < len(p.incarnations) {
+		return p.incarnations[member]
+	}
+	return 0
+}

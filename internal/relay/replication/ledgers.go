@@ -46,6 +46,8 @@ type Registrar interface {
 	Register(now monotonic.Time, registration relay.Registration, respond func(wire.Registered)) (cancel func())
 	// ReportStarts reports the running starts, if a report is due.
 	ReportStarts(now monotonic.Time, takeStarts func() []receipt.Start)
+	// GetProvenIncarnation is that of relay.Config.
+	GetProvenIncarnation(member memberset.Index) receipt.Incarnation
 	// IsStartProven is that of relay.Config.
 	IsStartProven(member memberset.Index, incarnation receipt.Incarnation) bool
 	// Close cancels an unanswered report.

@@ -58,6 +58,10 @@ func (v *siteView) isStartProven(member memberset.Index, incarnation receipt.Inc
 	return v.IsStartProven(member, incarnation)
 }
 
+func (v *siteView) getProvenIncarnation(member memberset.Index) receipt.Incarnation {
+	return v.GetProvenIncarnation(member)
+}
+
 // AcquireServer returns the server for the devices of site, which is kept until ReleaseServer.
 func (r *Replicator) AcquireServer(now monotonic.Time, site string) *relay.Server {
 	view := r.findView(site)
@@ -76,7 +80,7 @@ func (r *Replicator) AcquireServer(now monotonic.Time, site string) *relay.Serve
 		view.server = relay.NewServer(relay.Config{
 			Site: site, Payloads: r.config.Payloads, Upstream: view, MaxPrefetchBytes: maxPrefetchBytes, StoresSummaries: site == r.config.Self.Site,
 			IsDuplicate: func(member memberset.Index) bool { return r.config.Directory.Get(site).Duplicates.Contains(member) },
-			GetRoster:   getRoster, GetFingerprint: view.getFingerprint, IsStartProven: view.isStartProven,
+			GetRoster:   getRoster, GetFingerprint: view.getFingerprint, IsStartProven: view.isStartProven, GetProvenIncarnation: view.getProvenIncarnation,
 		})
 		r.views = append(r.views, view)
 		r.needsUpstreams = true
