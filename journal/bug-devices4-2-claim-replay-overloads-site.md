@@ -11,9 +11,10 @@ Claims of retained messages no longer count against a session's limit for claims
 
 **Cost.** An old claim that was lost, as in a WAN cut, arrives later. A gateway's pass covers at most 640 claims/s of one device and sender, and all passes about 80,000 claims/s. Other relays cover half of that.
 
-| Idle site with 60 robots and 4,000 messages, on a busy machine | Before | After |
+| Idle site with 200 robots and 4,000 messages, on a busy machine | Before | After |
 |---|---|---|
-| CPU of a gateway, in cores | 0.22 to 0.33 | 0.08 to 0.12 |
-| Slowest closure | 0.81 s | 0.05 s |
+| CPU of a gateway, in cores | 0.39 to 0.52 | 0.12 to 0.15 |
+| Slowest closure | 2.61 s | 0.05 s |
+| Leader changes in 30 s | 1 | 0 |
 
 **Tests.** `TestReplayIsBoundedPerTickAndReachesEveryClaim` (200,000 claims in one tick without the fix), `TestPathChangeReplaysTheNewestClaimsFirst`, `TestRetainedClaimsDoNotUseTheLimitOfUnmatchedOnes`.

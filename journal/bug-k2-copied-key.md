@@ -25,7 +25,7 @@ The answer to a registration says whether it is. The answer to a relay's report 
 A withheld claim that may show lost history is forwarded as a skipped range. Relays and leaders of earlier releases withhold nothing.
 
 **Cost.** A start's first receipts wait for its registration, and up to 4 s more from a new address, which is every start of a robot of the first release. A single read of a message's clearance then answers "not clear" instead of waiting.
-A leaf that restarts while its ledger is down stays `pending` for other sites until the ledger returns. A relay does not [keep](bug-ledger-2-forgotten-receipts.md) the claims of a session that closes unproven.
+A leaf that restarts while its ledger is down stays `pending` for other sites until the ledger returns. The claims of a session that closes unproven [wait for the verdict](bug-batch5-1-unproven-claims-were-lost.md).
 After a registration, each relay gets about one byte for each member of the site, at most twice a second.
 
 ## Why the confirmation cannot be refused while the original is silent
