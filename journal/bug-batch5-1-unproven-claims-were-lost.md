@@ -8,7 +8,7 @@ A model tester of recent fixes found this regression of the [K2 fix](bug-k2-copi
 The proof of a later start counts too, for a robot that restarts again at once, but only on the relay that received the claims, and only if it cannot have missed a duplicate. A relay also writes its claim files when it shuts down.
 With a paused or restarted robot, or a stopped or killed relay, 3 of 10 runs on real processes lost receipts before, and none of 10 after.
 
-**Cost.** Until the verdict, a relay holds these claims for each device separately.
+**Cost.** Until the verdict, a relay holds these claims for each device separately. If an original restarts before its copy is detected, the ledger takes both for restarts, and the stored claims of the copy count (K2).
 
 **Open,** as part of [LEDGER-2](bug-ledger-2-forgotten-receipts.md). Such a robot still loses them if its session closes before it has registered, or unproven at a gateway of another site,
 or if it restarts again while its relay is down or cut off. No verdict then excludes a copy, except at the other site, where no storage for them was built.
