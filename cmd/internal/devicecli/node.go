@@ -102,9 +102,13 @@ func runNode(ctx context.Context, support *RelaySupport, flags *nodeFlags, logge
 		logger.Info("node stopped")
 	}()
 	configuration = core.Config()
-	// This subscription makes unread entries visible. A program's own replaces it.
 	cursor, _ := node.Committed()
-	subscription, err := node.Subscribe(cursor)
+	var subscription *kernwick.Subscription
+	if flags.discard {
+		subscription, err = node.Subscribe(cursor) // A program's own replaces it.
+	} else {
+		err = core.TrackUnreadEntries()
+	}
 	if err != nil {
 		return err
 	}

@@ -56,8 +56,13 @@ func (e Entry) ID() message.ID {
 
 // Subscribe makes Next start after cursor. It replaces the earlier subscription.
 func (in *Inbox) Subscribe(cursor Cursor) {
-	in.subscriber.isSubscribed = true
 	in.uplink.replay.cursorWait.endWait()
+	in.TrackEntriesAfter(cursor)
+}
+
+// TrackEntriesAfter is Subscribe for a cursor that is not the application's, so it says nothing about gaps.
+func (in *Inbox) TrackEntriesAfter(cursor Cursor) {
+	in.subscriber.isSubscribed = true
 	if in.subscriber.marker.isUnsubscribed {
 		in.commits.isDirty, in.commits.dueAt = true, 0
 	}

@@ -3,6 +3,7 @@ package api_test
 import (
 	"iter"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/kernwick/kernwick/client"
@@ -24,7 +25,15 @@ func TestClearanceFollowsPositionsAndOverrides(t *testing.T) {
 		checkEqual(t, "clearance", blocked, client.Clearance{Total: 3, Blocking: []client.Blocker{{Name: robot2, Cause: "pending"}}})
 	}
 
-	gateway.sendRequest("PUT /v1/members/"+robot2+"/immobilization", `{"duration": "1h", "reason": "battery removed"}`).requireStatus(http.StatusOK)
+	// After a stall, a gateway cannot tell that the request followed the move, and asks for a repetition.
+	apitest.WaitUntil(t, "the immobilization is accepted", func() bool {
+		answer := gateway.sendRequest("PUT /v1/members/"+robot2+"/immobilization", `{"duration": "1h", "reason": "battery removed"}`)
+		if strings.Contains(string(answer.body), "while the request was delayed") {
+			return false
+		}
+		answer.requireStatus(http.StatusOK)
+		return true
+	})
 	overridden := decodeResponse[client.Clearance](gateway.sendRequest(requestLine, "").requireStatus(http.StatusOK))
 	checkEqual(t, "caller of the override", overridden.Immobilized[0].Caller, "admin")
 
@@ -52,7 +61,12 @@ func TestClearanceWatchIsNotClearWithoutAQuorum(t *testing.T) {
 	readUntil(func(clearance *client.Clearance) bool { return clearance.Clear })
 	requireNoError(t, fleet.Client.SetPositions(t.Context(), "s00", client.Positions{Positions: map[string][]string{robot2: {}}}))
 	readUntil(func(clearance *client.Clearance) bool { return len(clearance.Blocking) == 1 })
-	requireNoError(t, fleet.Client.SetPositions(t.Context(), "s00", client.Positions{Positions: map[string][]string{robot2: {"z02"}}}))
+	// After a stall, the order of the two reports is unknown, and the answer asks for a repetition.
+	apitest.WaitUntil(t, "the position is valid", func() bool {
+		result, err := fleet.Client.ReportPositions(t.Context(), "s00", client.Positions{Positions: map[string][]string{robot2: {"z02"}}})
+		requireNoError(t, err)
+		return len(result.Lapsed) == 0
+	})
 	readUntil(func(clearance *client.Clearance) bool { return clearance.Clear })
 	fleet.StopNode("s00-gateway-0001")
 	fleet.StopNode("s00-gateway-0002")

@@ -78,6 +78,14 @@ func (s *Subscription) takeEntry() (entry inbox.Entry, found bool, err error) {
 	return entry, found, nil
 }
 
+// TrackUnreadEntries makes HasEntries report uncommitted entries. It must precede every Subscribe.
+func (d *Daemon) TrackUnreadEntries() error {
+	return d.runTurn(func(monotonic.Time) {
+		cursor, _ := d.engine.Inbox().GetCommitted()
+		d.engine.Inbox().TrackEntriesAfter(cursor)
+	})
+}
+
 // HasEntries reports whether the subscription has an entry to read.
 func (d *Daemon) HasEntries() bool {
 	d.mutex.Lock()
