@@ -103,6 +103,11 @@ func (c *Client) Commit(ctx context.Context, cursor kernwick.Cursor) error {
 	return putJSON(ctx, c, "/v1/commit", commitBody{Cursor: &cursor})
 }
 
+// Sync is kernwick.Node.Sync.
+func (c *Client) Sync(ctx context.Context) error {
+	return putJSON(ctx, c, "/v1/commit", commitBody{Cursor: &kernwick.Cursor{}, Sync: true})
+}
+
 // Release is kernwick.Node.Release.
 func (c *Client) Release(ctx context.Context, cursor kernwick.Cursor) error {
 	return putJSON(ctx, c, "/v1/release", releaseBody{Cursor: &cursor})

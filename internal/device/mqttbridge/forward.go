@@ -45,6 +45,10 @@ func (s *session) forwardEntries(ctx context.Context) error {
 			return err
 		}
 		if entry.Gap != nil {
+			// After a crash, loadNotice takes the uncommitted messages before a retained notice for skipped ones.
+			if err := s.node.Sync(ctx); err != nil {
+				s.config.Logger.Warn("the commits before a gap notice are not durable, so a crash can leave their messages unapplied", "id", entry.ID, "error", err)
+			}
 			publication.Properties.User.Add(gapsProperty, s.gaps.recordGap(entry.ID))
 		}
 		if err := s.publishUntilAccepted(ctx, entry.ID, publication); err != nil {

@@ -155,3 +155,21 @@ func TestGapHistoryMergesOnlyItsOldestRanges(t *testing.T) {
 		}
 	}
 }
+
+func TestCommitsAreDurableBeforeAGapNoticeIsPublished(t *testing.T) {
+	f := startRejectingFixture(t, CommitOnAck)
+	handled, gap := f.Publish(ledger.Publish{}, nil), f.publishRejected()
+	f.WaitUntilResolved(gap)
+	robot := f.connectConsumer("#")
+	f.startBridge()
+	robot.acknowledgeEntries(handled)
+	robot.receiveEntry(gap)
+	dataDirectory, crashImage := filepath.Join(filepath.Dir(f.DeviceConfig), "data"), filepath.Join(t.TempDir(), "data")
+	fleettest.RequireSuccess(t, os.CopyFS(crashImage, os.DirFS(dataDirectory)))
+	f.stopAndWipeNode()
+	fleettest.RequireSuccess(t, os.Rename(crashImage, dataDirectory))
+	f.startRejectingNode()
+	if cursor, _ := f.node.Committed(); len(cursor.Select(string(handled.Sender)).IDs()) == 0 {
+		t.Errorf("the commit of %s was not durable before the gap notice, so the bridge would release it", handled)
+	}
+}
