@@ -18,3 +18,9 @@ A model tester of the fixes of the client found it. A delayed enrollment also re
 - **Still open:** a call ID without a time that is delayed before the gateway ([REVIEW-2](bug-review-2-delayed-member-change.md)); a clock whose lead exceeds the time from its call to the later change,
   but not the call's delay plus 1 s. On arrival that call equals a new one from a correct clock. Only a client that reads the minimum before every call could exclude it.
 - **Tests:** `internal/ledger/call_order_test.go`, `internal/gateway/api/delayed_enrollment_test.go`
+
+## Model review
+
+A model review that did not write the argument ran nothing for it, so its proposals are untested.
+
+**The argument holds for the ledger, and not for the Go client.** That already reads the ledger's time [for positions](bug-k12-delayed-position-report.md). Dating its other changes the same way is left to try.

@@ -19,3 +19,11 @@ But a program that never releases anything lost `applied` for each handled messa
 `TestReleaseAfterTheLastStoredCursorOutlastsAWipe` is an expected failure.
 
 Tests: `TestReleaseOfAnAdvancedCursorOutlastsAWipe`, `TestCursorGetsTheReleaseOfAnEarlierStart`, `TestCursorKeepsAReleaseAcrossAWipe`, `TestFrameAfterAReleaseHasItInItsPosition`.
+
+## Model review
+
+A model review that did not write the argument ran nothing for it, so its proposals are untested.
+
+**Not proved.** The node's input is the same, but the ledger's is not: it has `applied` only for the committed entry, unless that claim was lost with the disk.
+Left to try: a cursor that is ahead of the disk only restores an `applied` that the ledger already had. Such claims need a mark, and so a new device message.
+Unlike the failed attempt, that costs `applied` only for commits that were not reported before the wipe.

@@ -61,3 +61,14 @@ And one that `site!=` excludes may have added a site and transferred its named m
 ## Tests
 
 `internal/ledger/verification_test.go`, `named_members_test.go` and `archive_verification_test.go`. The checker accepts an unverified site only during an outage or a partition, and for 5 s after one or after the publish.
+
+## Model review
+
+A model review that did not write the arguments tried to refute them. Its proposals are untested.
+
+| Argument | Verdict |
+|---|---|
+| Receipts of an unverified site count, since a name, site or class never changes | **Refuted in the simulator:** [the member may have been removed](bug-checks-1-removed-member-meets-count.md). |
+| An optional member of a silent site cannot get the message | Holds: waiting delays healthy devices, and a late delivery can break the order. But the late answer identifies the member, so the status could name it, and not only its site. |
+| A percentage must wait | Holds unless the selector lists names. Their number bounds the denominator, so enough verified receipts could complete it. |
+| `site!=` must wait for a named member's site | Holds. `pending` breaks no promise. |

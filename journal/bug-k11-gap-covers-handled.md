@@ -26,3 +26,12 @@ Feed and device are the same in both. Omitting 1 to 9, or withholding the gap, w
 Only a record of every cold start, in every feed and for every sender, would separate them, and that grows without a bound.
 
 `TestGapAfterForgottenEpochsCoversNoHandledMessage` is an expected failure. Tests: `internal/relay/generationends_test.go`, `TestFeedKeepsGenerationEndsOnlyUnderTheRevisedRules`, `TestEncodedBaseHasTheLatestGenerationEnds`.
+
+## Model review
+
+A model review that did not write the argument ran nothing for it, so its proposals are untested.
+
+**The two histories are equal once the record is dropped, and the wider gap is then the only safe answer.** It loses and repeats no message. The argument does not show that the record must be dropped:
+
+- **Over 16 cold starts.** No promise forbids about 12 B for each sender, feed and cold start. Keeping the generation ends until every member is past them is left to try.
+- **All claimed epochs are lost.** The feed then still has the earlier epochs, and only the device's claims omit them. An upgraded device could report its last sequence of each epoch, as a cursor does.

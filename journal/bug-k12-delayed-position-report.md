@@ -14,3 +14,10 @@
 **Failed attempt.** The gateway refused a report with positions and no `as_of` as a 422, which is the only answer that is right in both histories.
 `tools/zone-check` (seed 1, 60 s), whose feeds follow the released manuals, then never saw a clear zone, and `site_recovers` failed in 6 of 6 cases. The first release has no `as_of`, so an upgrade
 would block every zone of a site until each of its feeds is rewritten. It was undone. A later version of the API could require the field.
+
+## Model review
+
+A model review that did not write the argument ran nothing for it, so its proposals are untested.
+
+**The histories are equal, and the failed attempt shows that refusing both stalls the sites of released feeds.** That does not cover a site whose feeds all send `as_of`.
+Requiring it from each source that has once sent it, or in each new fleet, is left to try.

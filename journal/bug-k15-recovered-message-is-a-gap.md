@@ -32,3 +32,10 @@ The same review showed that the argument does not cover it. After lost history, 
 - **Fix:** Under the revised rules the message keeps its retention. The ledger ignores the claims of its unconfirmed targets in other sites, also after the expiry. If the threshold needs them, it fails at once with `history_lost`.
 - **Cost:** Those targets get the message, but stay `pending` and end as `refused(expired)`, so a resend gives it to them again.
 - **Test:** `TestLateFrozenMessageKeepsItsRetentionAfterLostHistory`
+
+## Second model review
+
+A model review that did not write the arguments tried to refute them.
+
+**The second look holds too.** The survivor has the same log whether or not its successor committed B. Dropping B can lose it silently, offering it breaks the order,
+and waiting for absent devices lets a cut-off peer delay healthy ones. `pending` and then `expired` is an answer that the brief permits. No fix is left to try.

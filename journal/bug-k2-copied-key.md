@@ -63,3 +63,12 @@ What blocks it:
 - `TestCopyBesideItsOriginalConfirmsNothingBeforeItIsDetected`, `TestRobotThatRestartsWithoutItsLedgerConfirmsOnceThatReturns`,
   `TestCopyAtTheAddressOfARunningRobotWaitsUntilThatHasNoValidState`, `TestCopyAtTheAddressOfAnUnreportedRobotWaitsUntilThatHasNoValidState`,
   `TestCopyAtTheAddressOfARobotDoesNotClearByAMessageWhileThatMayBeFresh`; `TestCopyOfASilentRobotConfirmsNothing` is an expected failure.
+
+## Model review
+
+A model review that did not write the argument ran nothing for it, so its proposals are untested.
+
+**The argument holds for a robot with a random nonce whose original is silent.** It does not cover:
+
+- **An upgraded leaf.** Refusing a moved disk breaks no promise, since `removed` is a permitted state, and a repair has an operator. The fingerprint is left to try.
+- **A relay's own inbox while the original is reachable.** Those histories differ within 3 s. The failed attempt delayed every restart because that inbox has no address. Registering the relay's address would delay only a start from a new one.

@@ -43,3 +43,10 @@ The control runs of that attempt found it. With default limits, 3,600 `safety` s
 - **Cost:** A robot from which such a sender is withheld is not current until it is upgraded, even after the purge. It shows as `storage_failed`, and still confirms the closures of known senders.
 
 **Tests.** `TestSafetySendersNeverExceedTheLimitsOfADeviceThatListsEverySender`, and the expected failure `tools/bug-check/k21_sender_names_fill_site.py`.
+
+## Model review
+
+A model review that did not write the arguments tried to refute them.
+
+**The argument about the purge holds.** A device that has applied nothing needs a notice for each name. The 507 precedes acceptance, so it breaks no promise of the brief.
+It does not cover names whose messages every target has applied, as stated above.

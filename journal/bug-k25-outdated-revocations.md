@@ -15,3 +15,12 @@ It was known from an earlier model review, and a model tester of histories showe
 | Fail the revocation while a site lacks it | Built, and undone. It named the cut-off site on real processes, but that site still accepted the token. It also failed every revocation in a fleet with a site that is not yet deployed, as in `TestOperateAFleetWithTheInstalledBinary`. |
 | Check streams and answers from rosters with the ledger | Not built. A gateway that reaches the ledger also gets its roster, and one that does not must still answer `sites` and `sites recover`. |
 | Refuse administration in a cut-off site | Not built. One silent site would block the replacement of voters in all others. |
+
+## Model review
+
+A model review that did not write the argument ran nothing for it, so its proposals are untested.
+
+**The argument holds for publishes and closures in a cut-off site.** Refusing those would let a cut-off peer delay healthy ones. It does not cover:
+
+- **The answer to the revocation.** That gateway knows which sites have not confirmed, yet answers 200 with `{}`. It can list them without failing, so that the operator revokes there too.
+- **Administration.** The brief promises none during a partition. A site with a silent peer could refuse enrollments and settings from tokens that are not limited to it, and still accept changes of voters. That needs an upgrade step.

@@ -52,3 +52,11 @@ The cost is that a lost closure on such a link waits for its repetition, about a
 | K29 | `only-gateway.yaml` | 22 of 40 | 16 |
 | K32 | `heavy-loss.yaml` | 8 of 8 | 4 |
 | K37 | `lossy-patch.yaml` | 23 of 24 | 8 |
+
+## Model review
+
+A model review that did not write the argument ran nothing for it, so its proposals are untested.
+
+**The bound holds for K32,** given a packet lifetime of 1 s. A lost packet and a late one look the same, and reusing the credit of a late one exceeds the buffer. That lifetime is this project's assumption, and not the brief's.
+
+**It does not prove K37 or K28.** At 4% loss the trace has 0.7 MB/s against a bound of 1.0, and attempts have reduced the misses of both. A better division of the buffer is left to try.

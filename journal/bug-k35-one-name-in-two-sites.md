@@ -14,3 +14,11 @@ On real processes, the two enrollments then got 503 and 503 instead of 200 and 2
 Giving each name an owner site only moves the refusal to the names of other owners. Undoing one enrollment afterwards would remove a confirmed robot from its site's clearances.
 
 **Test.** The expected failure `tools/bug-check/k35_two_sites_enroll_one_name.py`. K35 also names [a ring of one-way links](bug-k35-one-way-ring.md).
+
+## Model review
+
+A model review that did not write the argument ran nothing for it, so its proposals are untested.
+
+**Not proved against the brief.** The histories are equal, but refusing an enrollment breaks only the released manuals. The bug stays open because of the failed attempt.
+
+Left to try: a name that starts with a site's name, as default names do, belongs to that site. A cut-off site could still enroll those, gateways included, and only other names would need every site. That needs an upgrade step.

@@ -58,3 +58,12 @@ or if the node has settled the tail and dropped its range before the subscriber 
 
 Tests: `TestWipedRobotWithACursorOfALostHistoryDoesNotConfirmTheRecoveredTail`, `TestPositionDoesNotApplyAnEarlierEpochAfterAWipe`, and `internal/device/inbox/lost_cursor_test.go`.
 `TestWipedRobotWithACursorOfALostHistoryGetsAGapNotice` covers the notice.
+
+## Second model review
+
+A model review that did not write the argument ran nothing for it, so its proposals are untested.
+
+**The argument for a late cursor holds for one that comes after any finite wait.** The receipt is then still true by the brief: the message is stored and decoded. It does not cover:
+
+- **A restart within the 5 s.** The node can store that its wait has not ended, and wait again.
+- **A rolled-back disk.** A node that stores its last incarnation can see that the ledger's is further ahead, if it has restarted since that copy. It can then wait as a wiped node does.

@@ -15,3 +15,13 @@ The only other choice is the failed attempt: to confirm nothing of other sites w
 By the same argument, a site whose relays are all down could confirm nothing of other sites through fallback gateways, which store no summary for it. That trigger is from reading.
 
 Test: `TestReceiptOfARemoteSafetyMessageWaitsForItsSummary`.
+
+## Model review
+
+A model review that did not write the argument ran nothing for it, so its proposals are untested.
+
+**Not proved.** The two runs are equal only if no other reachable device, and no application's cursor, has the message. These fixes are left to try:
+
+- **Devices as witnesses.** An Attach names a device's position. One beyond a relay's summary shows that the summary is outdated, so the relay can report a wiped robot as not current.
+- **A narrower refusal.** Only a wiped robot must wait, and only at a relay that has not heard the origin since its start. That stops no site and delays no delivery. Cost: that robot stands until the WAN returns.
+- **Fallback gateways** have working disks, so they can store a summary for the site that they serve. That helps while they are reachable.

@@ -25,3 +25,10 @@ The same effect remains if only C leaves or devices of earlier releases remember
 
 **Tests.** `TestWipedSiteLearnsASiteThatItsRostersFileLacks`, `TestGatewayReinstalledFromTheFleetDirectoryKnowsAnAddedSite`, `TestWipedSiteDoesNotCompleteWithoutAnUnreachableAddedSite`,
 `TestFallbackOfADeviceFailsNoMessageOfTheOnlySite`, and the expected failure `TestSiteWithoutAWitnessDoesNotCompleteWithoutAnAddedSite`.
+
+## Model review
+
+A model review that did not write the argument ran nothing for it, so its proposals are untested.
+
+**The argument holds if no reachable node remembers site b.** Waiting in both would complete no message to the whole of a fleet with one site.
+It does not cover a C leaf, which could name a fallback gateway too, or a witness that arrives after the 3 s. The inputs differ there, so both are left to try.

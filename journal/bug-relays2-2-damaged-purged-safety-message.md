@@ -18,3 +18,9 @@ A summary therefore keeps each sender's last serial after its expiry, so one fro
 **What no fix in the relays can cover.** If every relay has lost that summary and the origin is cut off, their files equal those of a run in which the message is retained. The robot then waits for the WAN.
 
 Tests: `TestLostSafetyMessageThatNoRelayKnowsBecomesAGap`, `TestLostNormalMessageIsAwaitedWithoutStoppingTheNode`, `TestLostSafetyMessageOfAnotherSiteIsAwaited`, and `lab/systemtest/lost_remote_safety_test.go`.
+
+## Model review
+
+A model review that did not write the arguments tried to refute them.
+
+**The argument holds.** A gap in both runs would make the robot ready without a retained `safety` message. Waiting gives no wrong answer, so no fix is left to try in the relays.

@@ -19,3 +19,12 @@ It costs one round trip to the leader for each change of settings or voters, and
 A ledger of bounded size has the same state after two long enough histories, of which only one contained a given random ID. That ID then arrives: a delayed copy in one history, a new command in the other.
 Without any ID, as from `curl`, one earlier command suffices. Refusing in both would refuse every command of such a client from then on, closures included, so no closure of it could be confirmed.
 Only unbounded memory, or a time in the request, separates the two.
+
+## Model review
+
+A model review that did not write the argument ran nothing for it, so its proposals are untested.
+
+**The histories are equal without an ID, but the conclusion is not proved.** Closures and publishes need not be refused. These fixes are left to try:
+
+- Require a call time only for commands that can clear a zone or revive a key: an immobilization, a removal as off site, and the enrollment of a removed key. That breaks no promise of the brief, but needs an upgrade step for scripts.
+- Keep the IDs of those commands on disk. They are rare, and no promise bounds that record. This covers a second copy, and not a delayed first one.

@@ -11,3 +11,10 @@ A model review of the design found it: a recovery lost 20 messages, and the stre
 - **Still open:** A watcher without a token, once the sender has reached its sequence again, if the loss is undetected or the first reused sequence is purged.
   After an undetected loss, the request and the ledger's state equal those of a correct resumption in a history without a loss. Only ignoring `first_sequence` would cover it.
 - **Tests:** `internal/ledger/senderresume_test.go`, and the expected failure `TestSenderWatchWithoutAMarkReportsSequencesOfAnUndetectedLoss`
+
+## Model review
+
+A model review that did not write the argument ran nothing for it, so its proposals are untested.
+
+**The histories are equal after an undetected loss, but starting over in both breaks no promise.** It only repeats statuses.
+Ignoring `first_sequence` without a token is therefore left to try. A released client would then read every retained status again after each reconnection.

@@ -264,32 +264,47 @@ Another model that wrote none of these changes read the seventh review's repairs
 
 The author of the last change saw the test fail once on a busy machine, and in 6 of 6 runs with pauses of 450 ms, after which [a report may be older than its predecessor](bug-shortened-ttl-ignored.md).
 
-## Not yet reviewed
+## Ninth model review: since `852b700`
 
-- `TestConcurrentPublishesRepeatEachUnresolvedOneOnce` has one gateway, and now a failover delay of an hour. It required its 20 calls to start within 120 ms, and failed once on a busy machine. Its assertion is unchanged.
-- `TestPublisherBoundsItsBytesInFlight` starts with the [congestion window](bug-devices4-7-burst-on-slow-uplink.md) at its maximum. Its assertion is unchanged.
-- `TestWipedRobotWithACursorOfALostHistoryDoesNotConfirmTheRecoveredTail` expects `refused` instead of `pending`, since the application [now gets a gap notice](bug-k5-bare-cursor.md#a-cursor-of-a-lost-history).
-- `TestDelayedCopyOfAPurgedPublishIsRefused` expected a replay for a copy of the first call, which was the bug CLIENTS-REPLAYED. It now checks that copy's ID, and the replay of another old call.
-- `TestCallsOfAMachineWhoseClockIsAheadKeepTheirOrder` repeats its first call with the `call_time` of the new 412. Its assertion is unchanged.
-- `TestStreamSurvivesARoundTripAboveTheFailoverDelay`, `TestBusyGatewayKeepsItsStreamsUnlessAnotherAnswersFirst`: the first mock gateway answers `/healthz`, which the client [now requests](bug-clients-10-failover-behind-proxy.md), and does not count it as a stream.
-- `TestDashboardFollowsAPausedRobotAndAPausedGateway` clicks the first message through the DOM. One run selected the second row, probably because the page moved between the measurement and the click. The HTTPS test still uses the pointer.
-- `TestWindowThatIgnoresOthersRaisesItsBaseWhileItStillShrinks` used the options of a [replaced mechanism](bug-relays3-4-longer-route.md). `TestWindowRaisesItsBaseWhileItStillShrinks` has the same round trips and duration. It expects them within the target of the base, from which a probe subtracts jitter.
+Another model that wrote none of these changes read the modified and deleted lines of the tests, checkers, scenarios and tools, up to `e9ebf5c`. † marks a change that its author had not listed.
 
+### A change that hid a bug
 
-[The robots are now a quorum between two histories](bug-k8-forced-recovery-forks.md#the-robots-as-a-quorum). These tests keep their assertions, limits and seeds:
+`TestReceiptOfAFormerMatchCannotMeetAPartialThreshold` got a label in its selector, because no member could cease to match a site and a class. A removed one does, and [its receipt now completes a message](bug-checks-1-removed-member-meets-count.md).
+An expected failure has the former selector. Both checkers rest on the same premise: they accept every receipt toward a count.
 
-| Check | Change |
+### Weaker, and restored or narrowed
+
+| Check | What passed | Now |
+|---|---|---|
+| Checker: a count that is met | An unverified site that no fault explains | A violation again. `TestCountThresholdExcusesNoUnverifiedSite` fails without that. |
+| Promise check: a count that is met | An unverified site after the drain, if the status claimed any expiry | The expiry must be due, as for other thresholds |
+| `TestWindowRaisesItsBaseWhileItStillShrinks` | A base up to 18 ms too low | Exactly 80 ms, as before |
+| `TestTwoWindowsLeaveAConnectionForPolls` † | No free connection in 75 of 100 samples, in place of 0. The mock's sleep caused about 45. | The mock returns at once, and the limit is 25. The page needs some: 1 to 3, and up to 16 on overloaded cores. Without its fix it has 100. |
+| The expected failure of K28 has 5% loss | No test ran the scenario with 3% any more | A second test runs it with the former seeds. Any other violation fails it. |
+| Seven audit tests call `skipAgeMeasurement` | Copied events were never pruned by a measured age | `TestCopiedEventsExpireOneRetentionAfterTheCopy` covers that. The seven are as strict for wall clocks. |
+
+### Weaker, and accepted
+
+| Check | Reason |
 |---|---|
-| `TestLedgerTimeIgnoresWallClocksAcrossALeaderChange`, `TestGatewayIsReplaced`, `TestStopGuaranteeCountsFromTheCommit` | Their cluster has no relay, so every robot was silent. One is now reported as connected. |
-| `TestLostHistoryClosesEveryZone`, `TestZoneThatIsDeclaredDuringARecoveryIsClosed`, `recoverAndRelease` in `systemtest` | Absent robots are declared immobilized before `recovery` is released |
-| `TestLostHistoryKeepsTheWaitOfAShortenedGuarantee` | Under `recovery`, the silent robot now blocks for good. The test releases that holder, and measures the same wait for a door's closure. |
-- The lab's checker and the promise check expected `pending` for every message with an unverified site. For a threshold that is a count, they now require `complete` exactly when the receipts reach it, as [P2 now states](bug-history-2-outdated-roster.md).
-- For the same rule, `TestOutcomeWithAnUnresolvedSite` expects `complete` for a count of 1 with two local receipts, and has its former expectation for a count of 3. `TestNamedMemberThatMayHaveLostItsLabelMeetsNoPartialThreshold` expects its failure at the expiry, since a local robot can meet the count until then.
-- `TestReceiptOfAFormerMatchCannotMeetAPartialThreshold` has a label in its selector, since no member can cease to match a site and a class. Its expectations are unchanged.
-- Seven audit tests of pruning by wall clocks now call `skipAgeMeasurement`, because their monotonic clock advances by seconds. Their assertions are unchanged.
-  `TestFirstFilesFromAPlausibleWrongClockStayForTheRetention` and `TestFilesFromAClockThatIsCorrectedTwiceStayForTheRetention` let real hours pass instead.
-- `TestPositionInALostHistoryGetsAGapForItsSequences` expects the same messages after `claimTimeout`, since its device sends no claims and [the gap now waits for them](bug-k11-gap-covers-handled.md).
-- `TestLostSafetyMessageOfAnotherSiteEndsWithItsRetention` was an expected failure that took 720 h for the longest retention, which `max_retention` can raise. It now uses a relay's answer, and `lost_remote_safety_test.go` has the original triggers. `TestClosureLostOnAFailingDiskIsReportedAsMissing` gives its node the sender's site, with the same assertions.
-- `TestRingOfOneWayLinksIsAPartition` has four sites instead of three, since [a ring of three now works](bug-k35-one-way-ring.md). As `TestLongRingOfOneWayLinksIsAPartition`, it keeps its assertions.
-- `TestSiteRecoversWithinFiveSecondsOfAFloodOfClosures` now has a gateway's reports of saturation, which the [fix of K18](bug-k18-collapse-under-overload.md) needs. Its former body remains an expected failure, `TestSiteRecoversFromAFloodOfClosuresThatNoGatewayReports`.
-- The expected failure of K28 has 5% loss instead of 3%. After a [partial fix](bug-k28-lost-packets-hold-credit.md), 3% shows the bug with only 6 of 24 seeds.
+| `TestSelectorsRejectUndeclaredSitesAndZones` repeats a request for up to 10 s † | Only after the 409 for a silent site. The final assertion is unchanged. |
+| The dashboard test clicks through the DOM | It would miss a covered link. The HTTPS test still uses the pointer. |
+| `TestPositionInALostHistoryGetsAGapForItsSequences` waits for `claimTimeout` | That is the cost of [K11's fix](bug-k11-gap-covers-handled.md). It delays a `safety` offer too. |
+| Three ledger tests report a robot as connected. Three others, and `recoverAndRelease`, immobilize robots before a release. | Weaker for availability, as is [the product](bug-k8-forced-recovery-forks.md#the-robots-as-a-quorum). Their assertions are unchanged, and `fork_quorum_test.go` has both new rules. |
+| `TestNamedMemberThatMayHaveLostItsLabelMeetsNoPartialThreshold` fails the message only at its expiry | A local robot can meet the count until then. It still excludes `complete`. |
+| `TestCallsOfAMachineWhoseClockIsAheadKeepTheirOrder` permits a refusal of its first call | Another test requires that refusal. The final assertion is unchanged. |
+| `TestSiteRecoversWithinFiveSecondsOfAFloodOfClosures` injects reports of saturation | Its former body remains an expected failure. |
+
+### As strict or stricter
+
+| Check | Verdict |
+|---|---|
+| `TestDelayedCopyOfAPurgedPublishIsRefused`, `TestOutcomeWithAnUnresolvedSite` | Exact values of the present behavior, and another case keeps the former expectation |
+| `TestWipedRobotWithACursorOfALostHistoryDoesNotConfirmTheRecoveredTail` | An exact state that still excludes `delivered` |
+| `TestLostSafetyMessageOfAnotherSiteEndsWithItsRetention` | It also rejects an early end. A robot that gets no answer has no expected failure, since [it must wait](bug-relays2-2-damaged-purged-safety-message.md). |
+| Two audit tests with real hours; `TestCallFromBeforeALaterChangeIsRefused` †; the ring of three sites | The same or more cases |
+| `TestLongRingOfOneWayLinksIsAPartition` | It still fails unless the message is `pending`. |
+| Other expected failures that became ordinary tests † | The same limits and seeds. That of a sole voter passes because the product [waits 1.5 s less for witnesses](bug-sole-voter-late-after-restart.md). |
+| Mocks that answer `/healthz`; the failover delay and the window of two client tests; `AcceptLinks` †; `ContinueReplay` †; the sender's site; restarts without fallback gateways † | Only the setup changed |
+| The stored snapshot †, the CBOR schema †, the golden `FeedRoster` † | Only new fields, and a message that no release has |

@@ -130,6 +130,9 @@ func (m *messageCheck) checkStatus(observation *Observation) {
 	// The lab's selectors use no labels, so every receipt counts toward a count.
 	if m.traffic.Threshold.Count > 0 && status.Required.Delivered >= threshold {
 		expected = OutcomeComplete
+		if status.HasUnverifiedSite && !m.mayLackVerification(observation) {
+			m.reportViolation(RuleWrongOutcome, "%s has an unverified site that no fault explains", m.describeObservation(observation))
+		}
 	}
 	if observation.Outcome != expected {
 		m.reportViolation(RuleWrongOutcome, "%s has outcome %s with required %+v and threshold %d",

@@ -181,10 +181,11 @@ def check_status(record, message, event):
         outcome = "failed"
     if body.get("unverified_sites"):
         record.coverage["statuses with an unverified site"] += 1
+        has_expired = body.get("expired") and record.get_earliest_expiry(body["id"]) <= event["end"]
         # The selectors use no labels, so every receipt counts toward a count.
         if outcome == "complete" and message["query"].get("threshold", "all").isdigit():
-            record.require(body.get("expired") or not final or event["start"] < final["start"], "P2 pending_after_drain", body)
-        elif body.get("expired") and record.get_earliest_expiry(body["id"]) <= event["end"]:
+            record.require(has_expired or not final or event["start"] < final["start"], "P2 pending_after_drain", body)
+        elif has_expired:
             outcome = "failed"
         else:
             outcome = "pending" if outcome == "complete" else outcome

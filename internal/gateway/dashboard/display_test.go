@@ -129,8 +129,12 @@ func TestTwoWindowsLeaveAConnectionForPolls(t *testing.T) {
 		"/v1/sites/{site}/zones/events":      countStream(gateway.streamZones),
 		"/v1/messages/{id}/clearance/events": countStream(gateway.streamClearance),
 		"/v1/messages/{id}/events": countStream(func(writer http.ResponseWriter, request *http.Request) {
-			for ; request.Context().Err() == nil; time.Sleep(client.HeartbeatInterval) {
+			for request.Context().Err() == nil {
 				sendEvent(writer, client.EventProgress, client.Progress{Pending: 1})
+				select {
+				case <-request.Context().Done():
+				case <-time.After(client.HeartbeatInterval):
+				}
 			}
 		}),
 	})
@@ -144,7 +148,7 @@ func TestTwoWindowsLeaveAConnectionForPolls(t *testing.T) {
 			exhaustedCount++
 		}
 	}
-	if exhaustedCount > sampleCount*3/4 {
+	if exhaustedCount > sampleCount/4 {
 		t.Errorf("the streams of %d windows use all %d connections in %d of %d samples", windowCount, connectionLimit, exhaustedCount, sampleCount)
 	}
 }

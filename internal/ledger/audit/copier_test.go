@@ -130,3 +130,11 @@ func TestCopiedEventsExpireLikeTheOriginals(t *testing.T) {
 	v.wallTime = startTime + 300*hour
 	expectMerge(t, "gap 49-300", 300, Filter{}, v)
 }
+
+func TestCopiedEventsExpireOneRetentionAfterTheCopy(t *testing.T) {
+	v := startVoter(t)
+	v.archive.config.Retention = 8 * time.Hour
+	v.startCopier(6, startVoter(t).appendRange(1, 6)).expectMissingAfter(time.Minute, 0)
+	expectMerge(t, "1-13", 13, Filter{}, v.appendHourly(7, 13, 0))
+	expectMerge(t, "gap 8-16", 16, Filter{}, v.appendHourly(14, 16, 0))
+}

@@ -22,7 +22,7 @@ func TestWindowRaisesItsBaseWhileItStillShrinks(t *testing.T) {
 		window.AddRouteSample(now, now.Add(-longerRTT), longerRTT, &rtt)
 		window.Adjust(now, longerRTT, &rtt, 1000, Urgency{JitterAllowance: MaxJitterAllowance})
 	}
-	if base := window.GetBase(&rtt); window.isAboveTarget || base > longerRTT {
-		t.Errorf("the base is %v, expected %v to be within its target", base, longerRTT)
+	if base := window.GetBase(&rtt); window.isAboveTarget || base != longerRTT {
+		t.Errorf("the base is %v, expected %v and a queue delay below the target", base, longerRTT)
 	}
 }
