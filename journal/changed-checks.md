@@ -266,7 +266,7 @@ The author of the last change saw the test fail once on a busy machine, and in 6
 
 ## Ninth model review: since `852b700`
 
-Another model that wrote none of these changes read the modified and deleted lines of the tests, checkers, scenarios and tools, up to `e9ebf5c`. † marks a change that its author had not listed.
+Another model that wrote none of these changes read the modified and deleted lines of the tests, checkers, scenarios and tools, up to `00aa7d9`. † marks a change that its author had not listed.
 
 ### A change that hid a bug
 
@@ -289,6 +289,7 @@ An expected failure has the former selector. Both checkers rest on the same prem
 | Check | Reason |
 |---|---|
 | `TestSelectorsRejectUndeclaredSitesAndZones` repeats a request for up to 10 s † | Only after the 409 for a silent site. The final assertion is unchanged. |
+| `TestClearanceFollowsPositionsAndOverrides` and `TestClearanceWatchIsNotClearWithoutAQuorum` repeat a request whose answer asks for that | As strict for a false clear. They would miss a needless refusal of the first attempt. The stall that they allow for was inferred, and not reproduced. |
 | The dashboard test clicks through the DOM | It would miss a covered link. The HTTPS test still uses the pointer. |
 | `TestPositionInALostHistoryGetsAGapForItsSequences` waits for `claimTimeout` | That is the cost of [K11's fix](bug-k11-gap-covers-handled.md). It delays a `safety` offer too. |
 | Three ledger tests report a robot as connected. Three others, and `recoverAndRelease`, immobilize robots before a release. | Weaker for availability, as is [the product](bug-k8-forced-recovery-forks.md#the-robots-as-a-quorum). Their assertions are unchanged, and `fork_quorum_test.go` has both new rules. |
@@ -304,6 +305,7 @@ An expected failure has the former selector. Both checkers rest on the same prem
 | `TestWipedRobotWithACursorOfALostHistoryDoesNotConfirmTheRecoveredTail` | An exact state that still excludes `delivered` |
 | `TestLostSafetyMessageOfAnotherSiteEndsWithItsRetention` | It also rejects an early end. A robot that gets no answer has no expected failure, since [it must wait](bug-relays2-2-damaged-purged-safety-message.md). |
 | Two audit tests with real hours; `TestCallFromBeforeALaterChangeIsRefused` †; the ring of three sites | The same or more cases |
+| `TestRepeatedImmobilizationOfAClockThatIsAheadIsRefusedAfterAMove` | Stricter: a 409 without a call time, in place of a 412 that permitted a repetition |
 | `TestLongRingOfOneWayLinksIsAPartition` | It still fails unless the message is `pending`. |
 | Other expected failures that became ordinary tests † | The same limits and seeds. That of a sole voter passes because the product [waits 1.5 s less for witnesses](bug-sole-voter-late-after-restart.md). |
 | Mocks that answer `/healthz`; the failover delay and the window of two client tests; `AcceptLinks` †; `ContinueReplay` †; the sender's site; restarts without fallback gateways † | Only the setup changed |
