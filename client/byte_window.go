@@ -8,6 +8,8 @@ const (
 	minWindowBytes     = 16 << 10
 	// queueDelayDivisor divides the failover delay into the queueing delay that a Publisher may cause.
 	queueDelayDivisor = 4
+	// pathHoldTime is how long after congestion, or after a new path, a change of gateway does not count as a new path.
+	pathHoldTime = 5 * time.Second
 )
 
 // byteWindow is the congestion window of a Publisher. A message that waits behind its predecessors for
@@ -22,6 +24,24 @@ type byteWindow struct {
 	baseLatency time.Duration
 	// reducedAt is the time of the last reduction, which only later attempts reflect.
 	reducedAt time.Time
+	// gatewayIndex is that of the last answer.
+	gatewayIndex  int
+	pathHeldUntil time.Time
+}
+
+// recordAnswer is recordLatency for an answer of any gateway. After a failure on an uncongested path,
+// a longer round trip is not a queue, and needs a larger window for the same rate.
+func (w *byteWindow) recordAnswer(gatewayIndex, payloadBytes int, latency time.Duration) (isCongested bool) {
+	isNewPath := gatewayIndex != w.gatewayIndex && w.baseLatency != 0 && time.Now().After(w.pathHeldUntil)
+	if isNewPath {
+		scaledBytes := min(int64(w.limitBytes)*int64(latency/w.baseLatency), maxInFlightBytes)
+		w.limitBytes, w.baseLatency = max(w.limitBytes, int(scaledBytes)), max(latency, 1)
+	}
+	w.gatewayIndex, isCongested = gatewayIndex, w.recordLatency(payloadBytes, latency)
+	if isNewPath || isCongested {
+		w.pathHeldUntil = time.Now().Add(pathHoldTime)
+	}
+	return isCongested
 }
 
 func (w *byteWindow) includeMessages() {

@@ -103,3 +103,23 @@ func TestBurstRegainsItsRateAfterTheRoundTripGrows(t *testing.T) {
 		}
 	})
 }
+
+func TestBurstKeepsItsRateAfterAFailoverToADistantGateway(t *testing.T) {
+	runForEachPayloadSize(t, func(t *testing.T, payloadBytes int) {
+		pausedAt := time.Now().Add(time.Second)
+		publisher := startDelayingGateways(t, func(request *http.Request) time.Duration {
+			switch {
+			case request.Host != firstGateway:
+				return 300 * time.Millisecond
+			case time.Now().Before(pausedAt):
+				return time.Millisecond
+			}
+			return time.Hour
+		}).NewPublisher("s00/a", 0)
+		publishBurst(t, publisher, payloadBytes, payloadBytes)
+		time.Sleep(time.Second)
+		if duration := publishBurst(t, publisher, 2_000_000, payloadBytes); duration > 2*time.Second {
+			t.Errorf("the burst took %s, expected at most 2s", duration)
+		}
+	})
+}

@@ -210,7 +210,7 @@ func (p *Publisher) sendAfter(ctx context.Context, index uint64, previous *Pendi
 		}
 		request.observeSuccess = func(gatewayIndex int, latency time.Duration) {
 			// The window keeps the latency of a throttled gateway below the failover delay, so nothing else would leave it.
-			if p.window.recordLatency(len(publication.Payload), latency) {
+			if p.window.recordLatency(gatewayIndex, len(publication.Payload), latency) {
 				p.client.policy.RecordBrokenStream(gatewayIndex)
 			}
 		}

@@ -26,8 +26,8 @@ func (w *sendWindow) addMessage(payloadBytes int) {
 	w.extendWindow(func() { w.bytes.addMessage(payloadBytes) })
 }
 
-func (w *sendWindow) recordLatency(payloadBytes int, latency time.Duration) (isCongested bool) {
-	w.extendWindow(func() { isCongested = w.bytes.recordLatency(payloadBytes, latency) })
+func (w *sendWindow) recordLatency(gatewayIndex, payloadBytes int, latency time.Duration) (isCongested bool) {
+	w.extendWindow(func() { isCongested = w.bytes.recordAnswer(gatewayIndex, payloadBytes, latency) })
 	return isCongested
 }
 
