@@ -19,7 +19,8 @@ const (
 )
 
 // fetchAsOf returns a Positions.AsOf that is no later than the start of this call. It depends on the form of ledger.Time: 8 bytes
-// of timeline, and 8 of nanoseconds. It is empty if the gateway or the ledger is of the first release, which has no ledger time.
+// of timeline, and 8 of nanoseconds, which are odd for an estimate.
+// It is empty if the gateway or the ledger is of the first release, which has no ledger time.
 func (c *Client) fetchAsOf(ctx context.Context, site string) (string, error) {
 	startedAt, timeline, best := c.readClock(), uint64(0), int64(math.MinInt64)
 	for readingCount := 1; ; readingCount++ {
@@ -45,7 +46,7 @@ func (c *Client) fetchAsOf(ctx context.Context, site string) (string, error) {
 		stored, _ := c.clockRoundTrips.Swap(site, roundTrip)
 		previousRoundTrip, _ := stored.(time.Duration)
 		if roundTrip-previousRoundTrip <= maxClockRoundTrip || readingCount == maxClockReadingCount {
-			return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint64(data[:8], uint64(best))), nil
+			return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint64(data[:8], uint64((best-1)|1))), nil
 		}
 	}
 }

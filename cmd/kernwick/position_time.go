@@ -15,5 +15,5 @@ func (c *connection) fetchAsOf(site string, statedAt monotonic.Time) (string, er
 		return "", err
 	}
 	reading, err := ledger.ParseTime(result.LedgerTime)
-	return reading.Add(-boottime.Since(statedAt)).String(), err
+	return reading.Add(-boottime.Since(statedAt)).AsEstimate().String(), err
 }

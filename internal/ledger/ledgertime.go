@@ -33,6 +33,14 @@ func (t Time) Add(duration time.Duration) Time {
 	return t
 }
 
+// AsReading rounds t down to an even value, as every ledger_time of the HTTP API is. A feed gets those in order.
+func (t Time) AsReading() Time { return t.Add(-time.Duration(t.Upper & 1)) }
+
+// AsEstimate rounds t down to an odd value, which marks a lower bound that a client has computed. Those have no order.
+func (t Time) AsEstimate() Time { return t.AsReading().Add(-1) }
+
+func (t upperTime) isEstimate() bool { return t&1 == 1 }
+
 // String returns the opaque form of the HTTP API, which is empty for the zero Time.
 func (t Time) String() string {
 	if t == (Time{}) {

@@ -224,3 +224,15 @@ func TestRenewalOfTheFormerSourceDoesNotShortenAReport(t *testing.T) {
 	f.elapsed += DefaultPositionTTL
 	f.expectClearance(query, "clear")
 }
+
+func TestEstimatedAsOfDoesNotOrderReports(t *testing.T) {
+	f, query := newUpgradedFixture(t)
+	startedAt := f.readTime()
+	for i, zone := range []string{"z0", "z1"} {
+		f.elapsed += time.Second
+		report := newReport("feed", map[string][]string{"s00-robot-1": {zone}})
+		report.IssuedAt, report.ArrivedAt = startedAt.Add(time.Duration(i+1)*100*time.Millisecond).AsEstimate(), f.readTime()
+		f.mustSubmit(report)
+	}
+	f.expectClearance(query, "positions_stale robot-1:positions_stale")
+}

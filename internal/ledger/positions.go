@@ -43,9 +43,9 @@ func (r *incomingReport) getLatestArrival() upperTime {
 }
 
 // mayPrecede reports whether r may be older than a request with these times. arrivedAt is zero if there was none.
-// The order of arrival does not tell, because a proxy can delay either. The as_of of one source never decreases.
+// The order of arrival does not tell, because a proxy can delay either. The as_of of one source never decreases, unless it is an estimate.
 func (r *incomingReport) mayPrecede(isSameSource bool, issuedAt, arrivedAt upperTime) bool {
-	isOrderedBySource := isSameSource && (r.isSequenced || r.IssuedAt > issuedAt)
+	isOrderedBySource := isSameSource && (r.isSequenced || r.IssuedAt > issuedAt && !r.IssuedAt.isEstimate() && !issuedAt.isEstimate())
 	return arrivedAt != 0 && isOvertaken(r.IssuedAt, arrivedAt) && !isOrderedBySource
 }
 

@@ -20,7 +20,7 @@ func (x *exchange) writeLedgerTime(site string) error {
 	if err != nil {
 		return err
 	}
-	return writeJSON(x, http.StatusOK, client.PositionsResult{LedgerTime: response.Time.String()})
+	return writeJSON(x, http.StatusOK, client.PositionsResult{LedgerTime: response.Time.AsReading().String()})
 }
 
 func (x *exchange) setPositions() error {
@@ -52,7 +52,7 @@ func (x *exchange) setPositions() error {
 	if err != nil {
 		return err
 	}
-	return writeJSON(x, http.StatusOK, client.PositionsResult{Updated: len(body.Positions), LedgerTime: response.Time.String(), Lapsed: response.Lapsed})
+	return writeJSON(x, http.StatusOK, client.PositionsResult{Updated: len(body.Positions), LedgerTime: response.Time.AsReading().String(), Lapsed: response.Lapsed})
 }
 
 // readPositions accepts each option in the body or in the query.
