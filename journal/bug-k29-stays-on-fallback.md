@@ -16,4 +16,4 @@ Seed 202 later missed P5 by 0.4 s under a stricter rule for `bulk`, and passes a
 
 In seed 1 of `only-gateway.yaml`, the six images cross the WAN to the borrowed voters at the same time, so the first is accepted after 0.95 s, when its gateway has paused. No fix was tried.
 
-Seed 7106617 has another cause. A publish waits for a predecessor that was rejected, and gets its own rejection only after 2.7 s and two changes of the leader. The sender's later closures wait behind it.
+Seed 7106617 had [another cause](bug-next-leader-holds-successor.md).

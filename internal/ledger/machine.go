@@ -27,6 +27,9 @@ func (m machine) Apply(now monotonic.Time, index uint64, data []byte) {
 		m.clock.observeStamp(now, &m.state.Stamp, &applied.Stamp)
 		m.state.appliedAt = now
 		outcome = m.state.applyCommand(applied)
+		if request := applied.Request; outcome.err != nil && request != nil && request.AsPublish() != nil {
+			m.rejected.recordOutcome(now, computeKey(request), request.AsPublish(), outcome.err)
+		}
 	}
 	if m.leadership != nil && applied.Stamp.ClockID == m.clock.id {
 		m.finishProposal(now, applied.Proposal, outcome)

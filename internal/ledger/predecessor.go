@@ -28,7 +28,6 @@ type publishOrder struct {
 	// byDeadline may also have publishes that are no longer held.
 	byDeadline []*heldPublish
 	heldCounts [message.Bulk + 1]int
-	rejected   rejectedKeys
 }
 
 type heldPublish struct {
@@ -91,7 +90,7 @@ func (r *Replica) submitPublish(now monotonic.Time, request *Request, c *call) *
 			return err
 		}
 		predecessor := computePredecessorKey(publish)
-		isExpected := order.proposedCounts[predecessor] == 0 && !order.rejected.containsKey(now, predecessor)
+		isExpected := order.proposedCounts[predecessor] == 0 && !r.rejected.containsKey(now, predecessor)
 		isReached := func(key idempotencyKey) bool {
 			defer paging.Recover()
 			return r.state.mayHaveKey(key) && r.state.hasPublisherReached(publish, key)
@@ -123,12 +122,11 @@ func (r *Replica) proposePublish(now monotonic.Time, key idempotencyKey, request
 	order, priority := &r.leadership.order, request.AsPublish().Priority
 	counts := order.proposedCounts
 	proposed := &command{Request: request, Capacity: r.state.computeCapacity(&r.config.Limits, priority), FullSites: r.listFullSites(now, priority)}
-	err := r.proposeCommand(now, proposed, func(now monotonic.Time, outcome result) {
+	err := r.proposeCommand(now, proposed, func(_ monotonic.Time, outcome result) {
 		counts[key]--
 		if counts[key] == 0 {
 			delete(counts, key)
 		}
-		order.rejected.recordOutcome(now, key, request.AsPublish(), outcome.err)
 		c.sendResponse(r.describeResult(outcome))
 	})
 	if err != nil {

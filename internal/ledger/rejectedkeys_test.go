@@ -18,3 +18,17 @@ func TestSuccessorsOfARejectedPublishAreNotHeld(t *testing.T) {
 	expectError(t, c.callLeader(newChainedRequest(4, "e", "d")).getLast().Err, PreconditionFailed, "after")
 	expectEqual(t, "the successor of a timeout is answered", false, isAnsweredEarly(newChainedRequest(5, "f", "e")))
 }
+
+func TestNextLeaderDoesNotHoldTheSuccessorOfARejectedPublish(t *testing.T) {
+	c := newTestCluster(t, Limits{})
+	withoutTargets := newChainedRequest(1, "a", "")
+	withoutTargets.AsPublish().To = "site=s00,class=unknown"
+	expectEqual(t, "the first publish is rejected", true, c.callLeader(withoutTargets).getLast().Err != nil)
+	c.waitForLeader().cutPower()
+	successor := c.waitForLeader().submitRequest(newChainedRequest(2, "b", "a"))
+	c.runFor(predecessorTimeout / 4)
+	if len(successor.responses) == 0 {
+		t.Fatal("the next leader holds the successor of a rejected publish")
+	}
+	expectError(t, successor.getLast().Err, PreconditionFailed, "after")
+}

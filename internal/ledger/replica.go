@@ -57,6 +57,8 @@ type Replica struct {
 	presence   presenceTable
 	upgrade    upgradeProgress
 	revision   revisionProgress
+	// rejected is kept by followers too, since the successors of a rejected publish may reach the next leader.
+	rejected rejectedKeys
 	// offeredRosters has the genesis and gossiped rosters that are newer than the committed ones, sorted by site.
 	offeredRosters []*roster.Roster
 	desiredVoters  []consensus.Voter
