@@ -63,6 +63,9 @@ And most responding targets of a sampled `safety` message were late, which one s
 The leader then refuses senders with over 3 publishes a second and at least half of the heaviest sender's datagrams. That share halves every 2 s, down to 1/32.
 Replays and the closing of zones are never refused.
 
+A model tester then had 6 stops a second to one robot refused beside a flood of 200 slow senders, because the threshold was only relative to the heaviest sender.
+A sender now also needs 375 datagrams a second, and such senders together a tenth of the measured load (`TestOverloadRefusesNoSafetySenderWithANegligibleLoad`). A flood of lighter senders is not refused.
+
 The existing report could not serve. In a trace of the flood's backlog, flushes ended at their own limit before the quota for safety data was used up.
 The undone attempt's minimum of 50 publishes a second was dropped too: it is over twice what this site delivers.
 

@@ -17,6 +17,10 @@ const (
 	lateSafetyLifetime = 2 * time.Second
 	// minFloodRate is the publishes per second below which a sender is never refused.
 	minFloodRate = 3
+	// minFloodDatagramRate is the load below which a sender is never refused. It is 1/32 of deliveryLimits.MinRate.
+	minFloodDatagramRate = 375
+	// minRefusableShare is the share of the measured load that the senders above both minimums must have. Refusing less would not end an overload.
+	minRefusableShare = 0.1
 	// minMeteredRate is the publishes per second below which a sender is forgotten.
 	minMeteredRate = 0.25
 	// escalationInterval lets the backlog of the refused senders drain before lighter ones are refused.
@@ -32,6 +36,8 @@ type safetyLoad struct {
 	// maxDatagramRate is the load of the heaviest sender in the last round.
 	maxDatagramRate                            float64
 	saturatedUntil, lateUntil, overloadedSince monotonic.Time
+	// hasRefusableShare means that the last round reached minRefusableShare.
+	hasRefusableShare bool
 }
 
 type senderLoad struct{ publishes, datagrams rate.Meter }
@@ -58,7 +64,10 @@ func (l *safetyLoad) isOverloaded(now monotonic.Time) bool {
 
 // getRefusalThreshold is half of the heaviest load, and halves in each escalationInterval that the overload lasts, at most maxEscalationCount times.
 func (l *safetyLoad) getRefusalThreshold(now monotonic.Time) float64 {
-	return math.Ldexp(l.maxDatagramRate, -1-min(int(now.Sub(l.overloadedSince)/escalationInterval), maxEscalationCount))
+	if !l.hasRefusableShare {
+		return math.Inf(1)
+	}
+	return max(math.Ldexp(l.maxDatagramRate, -1-min(int(now.Sub(l.overloadedSince)/escalationInterval), maxEscalationCount)), minFloodDatagramRate)
 }
 
 // checkSafetyLoad counts an exempt publish, and refuses it if the site is overloaded and its sender is among the heaviest.
@@ -82,10 +91,16 @@ func (r *Replica) checkSafetyLoad(now monotonic.Time, request *Request) *Error {
 
 func (l *safetyLoad) finishRound(now monotonic.Time) {
 	l.maxDatagramRate = 0
+	var totalRate, refusableRate float64
 	for name, sender := range l.senders {
-		l.maxDatagramRate = max(l.maxDatagramRate, sender.datagrams.Add(now, 0))
-		if sender.publishes.Add(now, 0) < minMeteredRate {
+		publishRate, datagramRate := sender.publishes.Add(now, 0), sender.datagrams.Add(now, 0)
+		l.maxDatagramRate, totalRate = max(l.maxDatagramRate, datagramRate), totalRate+datagramRate
+		if publishRate > minFloodRate && datagramRate >= minFloodDatagramRate {
+			refusableRate += datagramRate
+		}
+		if publishRate < minMeteredRate {
 			delete(l.senders, name)
 		}
 	}
+	l.hasRefusableShare = refusableRate >= minRefusableShare*totalRate
 }
