@@ -7,7 +7,7 @@
 - **Failed attempt:** the window alone still copied messages of 100 KB, of which two exceed the failover delay at 2 Mbit/s. On a slow path, a message above 16 KiB that shares the window now waits up to one more failover delay, unless it is `safety`.
 - **Regression:** a model tester of the fix measured delays of up to 4.7 s after a failover to a more distant gateway, whose round trip counted as congestion. The window now scales with the round trip of a new path (`TestBurstKeepsItsRateAfterAFailoverToADistantGateway`).
 - **Cost:** a new Publisher needs about five round trips to reach 1 MiB in flight, and more if they exceed 190 ms.
-- **Still open:** a `safety` message and its predecessors bypass the window, so a burst of those is still copied. Each Publisher has its own window, and it counts only payloads.
+- **Still open:** a `safety` message and its predecessors bypass the window, so a burst of those is still copied (the expected failure `TestSafetyBurstOnASlowUplinkIsNotCopiedToEveryGateway`). Each Publisher has its own window, and it counts only payloads.
 - **Tests:** `client/byte_window_test.go`. With a paused or throttled first gateway, a burst of 4 MB ends within 1.5 s of virtual time.
 
 One run each of the tester's script after the fix:
