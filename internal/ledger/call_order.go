@@ -92,30 +92,42 @@ func (s *state) checkArrivalOrder(request *Request) *Error {
 	return nil
 }
 
-// checkImmobilizationOrder refuses an immobilization whose call or arrival precedes the member's last start or move.
+// checkImmobilizationOrder refuses an immobilization whose call or arrival precedes the member's last start or move,
+// or whose CallTime is so far ahead that it may hide one.
 // The error has no CallTime, because only a person who has checked the robot again may repeat the call.
 func (s *state) checkImmobilizationOrder(request *Request) *Error {
-	change, isImmobilization := request.Operation.(*Immobilize)
-	if !isImmobilization || change.Duration == 0 || request.CallTime == 0 {
+	member := s.findImmobilizedMember(request.Operation)
+	if member == nil || request.CallTime == 0 || !s.hasRevisedRules() {
 		return nil
 	}
-	index, found := s.own.index.FindLatest(change.Name)
-	if !found || !s.hasRevisedRules() {
-		return nil
+	switch name := request.Operation.(*Immobilize).Name; {
+	case request.CallTime < member.ActiveAt.toCallTime():
+		return errorf(Conflict, "name", "%q started or changed zone at %d, after the time %d in %s; check the robot and the caller's clock, then repeat the request",
+			name, member.ActiveAt.toCallTime(), request.CallTime, callIDParameter)
+	case isOvertaken(s.getIssueTime(request), max(member.RegisteredAt, member.MovedAt)):
+		return errorf(Conflict, "name", "%q may have started or changed zone since the call; check the robot and the caller's clock, then repeat the request", name)
+	case request.CallTime > (s.Stamp.Wall + wallTime(maxCallTimeLead)).toCallTime():
+		return errorf(Conflict, callIDParameter, "%s has the time %d, over %v ahead of the time %d of site %s; synchronize the clocks, check %q, then repeat the request",
+			callIDParameter, request.CallTime, maxCallTimeLead, s.Stamp.Wall.toCallTime(), s.siteName, name)
 	}
-	member := &s.members.states[index]
-	activeAt := max(member.RegisteredAt, member.MovedAt)
-	// A start or move raises a MinCallTime that is ahead. While that is far ahead, a lower time can be that of a new call from a correct clock.
-	isComparable := request.CallTime > s.Stamp.Wall.toCallTime() || member.MinCallTime <= (s.Stamp.Wall+wallTime(maxCallTimeLead)).toCallTime()
-	precedesRaise := isComparable && activeAt >= member.ChangedAt && request.CallTime < member.MinCallTime
-	if request.CallTime >= member.ActiveAt.toCallTime() {
-		if precedesRaise || isOvertaken(s.getIssueTime(request), activeAt) {
-			return errorf(Conflict, "name", "%q may have started or changed zone since the call; check the robot and the caller's clock, then repeat the request", change.Name)
+	return nil
+}
+
+// callTimeExemption admits an immobilization with CallTime while the member's minimum equals MinCallTime.
+// A repetition cannot use that minimum as its time, because one that is ahead would hide a later start or move.
+type callTimeExemption struct {
+	_                     struct{} `cbor:",toarray"`
+	CallTime, MinCallTime uint64
+}
+
+// findImmobilizedMember returns the member that operation immobilizes, or nil.
+func (s *state) findImmobilizedMember(operation Operation) *memberState {
+	if change, isImmobilization := operation.(*Immobilize); isImmobilization && change.Duration != 0 {
+		if index, found := s.own.index.FindLatest(change.Name); found {
+			return &s.members.states[index]
 		}
-		return nil
 	}
-	return errorf(Conflict, "name", "%q started or changed zone at %d, after the time %d in %s; check the robot and the caller's clock, then repeat the request",
-		change.Name, s.members.states[index].ActiveAt.toCallTime(), request.CallTime, callIDParameter)
+	return nil
 }
 
 // checkCallOrder refuses a request that may have been issued before the last change of what it changes.
@@ -142,6 +154,18 @@ func (s *state) checkCallOrder(request *Request, forgottenTime uint64) *Error {
 	err := errorf(PreconditionFailed, callIDParameter, "%s has the time %d, and site %s has a later change of the same member or setting at %d",
 		callIDParameter, request.CallTime, s.siteName, minCallTime)
 	err.CallTime = max(minCallTime, s.Stamp.Wall.toCallTime())
+	if member := s.findImmobilizedMember(request.Operation); member != nil {
+		exemption, now := member.Exemption, s.Stamp.Wall.toCallTime()
+		isCurrent := exemption != nil && exemption.MinCallTime == minCallTime
+		if isCurrent && exemption.CallTime == request.CallTime {
+			return nil
+		}
+		// Concurrent calls share a usable exemption. A new one precedes now, so that a move in this millisecond refuses it.
+		if !isCurrent || exemption.CallTime <= max(forgottenTime, member.ActiveAt.toCallTime()) || exemption.CallTime >= now {
+			member.Exemption = &callTimeExemption{CallTime: max(now, 1) - 1, MinCallTime: minCallTime}
+		}
+		err.CallTime = member.Exemption.CallTime
+	}
 	return err
 }
 

@@ -46,6 +46,10 @@ func TestCallFromBeforeALaterChangeIsRefused(t *testing.T) {
 			t.Run(title+"/clock offset "+clockOffset.String(), func(t *testing.T) {
 				f, _ := newUpgradedFixture(t)
 				err := submitLate(t, f, &Request{Nonce: 1, CallTime: (f.Stamp.Wall + wallTime(clockOffset)).toCallTime(), Operation: test.delayed})
+				if test.delayed == statement && clockOffset > 0 {
+					expectFinalConflict(t, err, callIDParameter)
+					return
+				}
 				expectError(t, err, PreconditionFailed, callIDParameter)
 				f.mustSubmit(&Request{Nonce: 2, CallTime: err.CallTime, Operation: test.delayed})
 			})
@@ -68,19 +72,61 @@ func TestChangeOfVotersFromBeforeAForcedRecoveryIsRefused(t *testing.T) {
 	expectError(t, f.submitRequest(delayed).err, PreconditionFailed, callIDParameter)
 }
 
-func TestRepeatedImmobilizationOfAClockThatIsAheadIsRefusedAfterAMove(t *testing.T) {
+func expectFinalConflict(t *testing.T, err *Error, parameter string) {
+	t.Helper()
+	expectError(t, err, Conflict, parameter)
+	expectEqual(t, "call time of the error", uint64(0), err.CallTime)
+}
+
+func TestImmobilizationOfAClockThatIsAheadGetsNoCallTimeAfterAFailover(t *testing.T) {
 	f, _ := newUpgradedFixture(t)
 	statement := &Immobilize{Name: "s00-robot-0", Reason: "battery removed", Duration: time.Hour}
-	err := f.submitRequest(&Request{Nonce: 1, CallTime: (f.Stamp.Wall + wallTime(time.Hour)).toCallTime(), Operation: statement}).err
-	if err == nil {
-		t.Fatal("the first call has taken effect")
-	}
+	callTime := (f.Stamp.Wall + wallTime(30*time.Second)).toCallTime()
+	f.elapsed += time.Second
 	f.setPosition(statement.Name, "z1")
-	for index, delay := range []time.Duration{0, 2 * time.Hour} {
-		f.elapsed += delay
-		refusal := f.submitRequest(&Request{Nonce: uint64(2 + index), CallTime: err.CallTime, Operation: statement}).err
-		expectError(t, refusal, Conflict, "name")
-		expectEqual(t, "call time of the error", uint64(0), refusal.CallTime)
+	for _, delay := range []time.Duration{2 * time.Second, time.Minute} {
+		f.advanceTime(delay)
+		expectFinalConflict(t, f.submitRequest(&Request{Nonce: 1, CallTime: callTime, IssuedAt: f.readTime(), Operation: statement}).err, callIDParameter)
+	}
+}
+
+func TestImmobilizationIsRepeatableAfterAChangeFromAClockThatIsAhead(t *testing.T) {
+	const name = "s00-robot-0"
+	statement := &Immobilize{Name: name, Reason: "battery removed", Duration: time.Hour}
+	requestRepetition := func(t *testing.T, f *fixture) *Request {
+		f.advanceTime(time.Second)
+		err := f.submitRequest(&Request{CallTime: (f.Stamp.Wall + wallTime(50*time.Millisecond)).toCallTime(), Operation: statement}).err
+		expectError(t, err, PreconditionFailed, callIDParameter)
+		return &Request{CallTime: err.CallTime, Operation: statement}
+	}
+	for title, checkRepetition := range map[string]func(*testing.T, *fixture, *Request){
+		"concurrent call": func(t *testing.T, f *fixture, repetition *Request) {
+			requestRepetition(t, f)
+			f.restoreFromSnapshot()
+			f.mustSubmit(repetition)
+		},
+		"withdrawal before the repetition": func(t *testing.T, f *fixture, repetition *Request) {
+			f.mustSubmit(&Request{Operation: &Immobilize{Name: name}})
+			f.elapsed += time.Second
+			for range 2 {
+				expectError(t, f.submitRequest(repetition).err, PreconditionFailed, callIDParameter)
+			}
+		},
+		"move before the repetition": func(t *testing.T, f *fixture, repetition *Request) {
+			f.setPosition(name, "z0")
+			f.mustSubmit(&Request{Operation: &SetLabels{Name: name, Set: map[string]string{"team": "red"}}})
+			for _, delay := range []time.Duration{0, 2 * time.Hour} {
+				f.elapsed += delay
+				expectFinalConflict(t, f.submitRequest(repetition).err, "name")
+			}
+		},
+	} {
+		t.Run(title, func(t *testing.T) {
+			f, _ := newUpgradedFixture(t)
+			f.mustSubmit(&Request{CallTime: (f.Stamp.Wall + wallTime(time.Hour)).toCallTime(), Operation: &Immobilize{Name: name}})
+			f.setPosition(name, "z1")
+			checkRepetition(t, f, requestRepetition(t, f))
+		})
 	}
 }
 
@@ -95,12 +141,7 @@ func TestImmobilizationThatArrivedBeforeAMoveGetsNoCallTimeIfItsClockIsAhead(t *
 	expectError(t, err, Conflict, "name")
 	expectEqual(t, "call time of the error", uint64(0), err.CallTime)
 
-	for index, clockOffset := range []time.Duration{time.Hour, 0} {
-		err = f.submitRequest(&Request{CallTime: (f.Stamp.Wall + wallTime(clockOffset)).toCallTime(), Operation: statement}).err
-		expectError(t, err, PreconditionFailed, callIDParameter)
-		f.mustSubmit(&Request{CallTime: err.CallTime, Operation: statement})
-		f.setPosition(statement.Name, []string{"z0", "z1"}[index])
-	}
+	f.mustSubmit(&Request{Nonce: 2, CallTime: f.Stamp.Wall.toCallTime(), Operation: statement})
 }
 
 func TestCallsOfAMachineWhoseClockIsAheadKeepTheirOrder(t *testing.T) {

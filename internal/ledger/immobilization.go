@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"math"
-
 	"github.com/kernwick/kernwick/internal/ledger/audit"
 	"github.com/kernwick/kernwick/internal/model/memberset"
 )
@@ -68,9 +66,5 @@ func (s *memberRegistry) endImmobilization(index memberset.Index, reason string)
 	member.Immobilization = nil
 	if s.hasRevisedRules() {
 		member.ActiveAt = s.Stamp.Wall
-		if member.MinCallTime > member.ActiveAt.toCallTime() {
-			// ActiveAt cannot refuse a call that has this minimum as its time.
-			member.MinCallTime = min(member.MinCallTime, math.MaxUint64-1) + 1
-		}
 	}
 }

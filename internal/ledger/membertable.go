@@ -64,6 +64,8 @@ type memberState struct {
 	ChangedAt upperTime `cbor:"42,keyasint,omitempty"`
 	// ActiveAt is the time of the last start or change of zone, which contradicts an earlier statement of immobilization.
 	ActiveAt wallTime `cbor:"41,keyasint,omitempty"`
+	// Exemption has the time for the repetition of an immobilization that MinCallTime has refused. It is replaced, never modified.
+	Exemption *callTimeExemption `cbor:"43,keyasint,omitempty"`
 	// IsUnreachable is the state in the last connection event of the audit log.
 	IsUnreachable bool `cbor:"30,keyasint,omitempty"`
 }
