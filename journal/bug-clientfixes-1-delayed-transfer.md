@@ -14,7 +14,7 @@ A model tester of the fixes of the client found it. A delayed enrollment also re
   That refusal raises the minimum beyond the call's time and returns it. Returning the leader's time would have broken the order of correct clients whenever the leader's clock is the wrong one.
   A start or move raises a minimum that is ahead, so that it also refuses a delayed repetition of an immobilization. Such a client pays two commits for each change.
 - **A regression of the third fix:** A model tester showed a false clearance. The new 412 preceded the check of an immobilization's arrival, so a client whose clock was ahead repeated one that a move had overtaken.
-  That check now comes first. A move between the 412 and the repetition gives the final 409 too, unless another call changes the member after that move.
+  That check now comes first. It [missed a failover](bug-order-1-immobilization-after-failover.md) and [refused new calls](bug-order-2-immobilization-refused.md), so immobilizations now have their own rules.
 - **Still open:** a call ID without a time that is delayed before the gateway ([REVIEW-2](bug-review-2-delayed-member-change.md)); a clock whose lead exceeds the time from its call to the later change,
   but not the call's delay plus 1 s. On arrival that call equals a new one from a correct clock. Only a client that reads the minimum before every call could exclude it.
 - **Tests:** `internal/ledger/call_order_test.go`, `internal/gateway/api/delayed_enrollment_test.go`
