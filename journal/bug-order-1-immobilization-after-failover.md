@@ -9,3 +9,4 @@ The robot moved, and 3 s after the call a second gateway answered 412. The repet
 - **Cost:** A caller whose clock leads the leader's by over 1 s cannot immobilize until the clocks agree, whichever is wrong. A call ID without a time still works, without this protection.
 - **Still open:** A lead that exceeds the time from the call to the move, but not the call's delay plus 1 s. On arrival that call equals a new one.
 - **Test:** `TestImmobilizationOfAClockThatIsAheadGetsNoCallTimeAfterAFailover`
+- **Changed checks:** `TestCallFromBeforeALaterChangeIsRefused` and `TestImmobilizationThatArrivedBeforeAMoveGetsNoCallTimeIfItsClockIsAhead` expected a 412 and a successful repetition, which was the bug. `TestImmobilizationIsRepeatableAfterAChangeFromAClockThatIsAhead` has the final assertions of the removed `TestRepeatedImmobilizationOfAClockThatIsAheadIsRefusedAfterAMove`.
