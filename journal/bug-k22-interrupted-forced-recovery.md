@@ -9,7 +9,7 @@ It first waits for the 10 s that a running recovery may take. A first version re
 
 **Cost.** None measured.
 
-**Open.** Two of three voters still stop if one of them has crashed while the third is down, and a cold start waits for every voter.
+**Open.** Two of three voters still stop if one of them has restarted while the third is down, and a cold start waits for every voter.
 The two cannot tell this from the case in which the restarted voter has an old disk, and had committed further entries with the third under another leader.
 Resuming would lose those, so both cases wait. `TestRolledBackVoterDoesNotElectALaggingPeer` and `TestRestartedVoterDoesNotFormAMajorityWithADeposedLeader` play the second.
 
@@ -24,16 +24,15 @@ It passed 1,000 random seeds, but a model tester of the recovery fixes lost a co
 One resumed with the restarted voter and committed. Later the other resumed on the same position, with a further run of that voter on an empty disk.
 A stopped ledger is less harmful, so the change was undone.
 
-## Orderly restarts, with one recipient
+## Orderly restarts, with one recipient, undone
 
-The same design is now in force, but a run sends its position only to the voter that it heard last. No step trusts a disk:
+In a second attempt, a run sends its position only to the voter that it heard last. No step trusts a disk:
 
 1. The position and the recipient's log are both in the memory of admitted runs. Any two of three hold every committed entry, so a recipient whose log is no worse has them all.
 2. The departed run has ended. Each further commit, election or admission thus needs the recipient, and so does an ordinary cold start.
 3. The position is void once the recipient restarts, promises to another coordinator, or has an entry that changes the voters.
 4. The third voter has no position that it could use: it never got this one, and a later run of the departed node is not in its membership.
 
-**Cost.** That is a cold start, 2 s after the restart, so positions lapse. The ledger still stops after a crash, if the message is lost, if the recipient lags or fails, or with five voters.
-
-**Tests.** `TestOrderlyRestartDuringAnOutageResumesTheHistory`, `TestDepartureDoesNotLetALaggingVoterResume`. `TestOneDepartureDoesNotLetBothPeersResume` and `TestRandomFaultsWithOrderlyRestarts`
-both fail if the position goes to both peers. The tester's scripts pass.
+It passed 1,000 random seeds, and a model tester's 221 orderly restarts on real processes. But step 2 overlooks a forced recovery, which does not need the recipient.
+With that, the tester made one hung voter revive the ended history and lose a confirmed closure. The resumption also expelled the third voter's running process,
+so that two voters that never restarted had no quorum. The change was undone. A further attempt needs a position that expires before a recovery can finish, and must keep the third voter.

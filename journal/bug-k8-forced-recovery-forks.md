@@ -53,3 +53,8 @@ although they run there. Without that exception, one destroyed robot would keep 
 
 **Tests.** `TestOldMajorityClearsNoZoneForARobotOfTheRecoveredLedger`, `TestConfirmationEndsWhenTheRobotLeavesForARecoveredLedger`, `TestRecoveredLedgerNeitherClearsNorOpensAZoneWithoutARobotOfTheOldMajority`,
 `TestClearanceNeedsEveryVoterOrOneRobot`. `TestOldMajorityClearsNoZoneOnceItsOwnRobotsAreDeclaredImmobilized` is an expected failure.
+
+## A restored robot
+
+A model tester of the fix returned a robot to the old majority from a backup that predates the recovery. It counted against `possible_fork`, and a zone was wrongly clear.
+No fix was tried. Discounting every robot that restarts while a voter is silent would cover it, but a site with one dead gateway would then lose its witnesses one by one.

@@ -34,7 +34,6 @@ const (
 	recoveryCallerMessage
 	copiedFilesMessage
 	rivalMessage
-	departureMessage
 )
 
 // pageLogName is the name of the log of a replica's pages.
@@ -190,8 +189,6 @@ func (r *Replica) HandleMessage(now monotonic.Time, from string, data []byte) er
 		r.recoveryCaller = string(reader.Rest())
 	case kind == copiedFilesMessage:
 		r.provenance.copiedVoters[from] = now
-	case kind == departureMessage:
-		return r.group.HandleDeparture(from, reader.Rest())
 	case kind == holdingsMessage:
 		return r.group.HandleHoldings(now, from, reader.Rest())
 	case kind == clockProbeMessage || kind == clockEchoMessage:
@@ -250,16 +247,6 @@ func (r *Replica) advanceRounds(now monotonic.Time) monotonic.Time {
 		}
 	}
 	return now
-}
-
-// AnnounceDeparture lets another voter resume the ledger with this node's next start while the third is down. Only Close may follow it.
-func (r *Replica) AnnounceDeparture() {
-	if r.hasFailed() {
-		return
-	}
-	if recipient, data := r.group.EncodeDeparture(); recipient != "" {
-		r.config.Host.SendToVoter(recipient, false, append([]byte{departureMessage}, data...))
-	}
 }
 
 // Close ends every request in progress with NotLeader and releases the files.

@@ -143,7 +143,7 @@ func (v *coldStartView) canCoordinate() bool {
 	ownRank := slices.IndexFunc(voters, func(voter Voter) bool { return voter.Name == v.self })
 	for _, candidate := range v.participants {
 		order := candidate.last.compare(v.last)
-		isPreferred := v.quorum.excused == "" && (ownRank < 0 || slices.Index(voters, candidate.Voter) < ownRank)
+		isPreferred := ownRank < 0 || slices.Index(voters, candidate.Voter) < ownRank
 		if candidate.hasLeader || getGeneration(candidate.term) > v.quorum.generation || order > 0 || order == 0 && isPreferred {
 			return false
 		}
@@ -174,7 +174,7 @@ func (v *coldStartView) chooseWait() time.Duration {
 		return forcedRecoveryTimeout
 	case admittedCount >= computeMajority(len(voters)):
 		return stalledElectionTimeout
-	case !containsVoter(voters, v.self) || v.quorum.excused != "":
+	case !containsVoter(voters, v.self):
 		return missingVoterTimeout
 	case admittedCount > 0:
 		return electionWait

@@ -12,8 +12,8 @@ type recoveryQuorum struct {
 	isFenced bool
 	// mayBeOutdated means that the logs could lack a committed change of voters, although every voter takes part.
 	mayBeOutdated bool
-	// At most one of excused and removed names a voter that is not needed; see departure.go and removed.go.
-	excused, removed string
+	// removed may name a voter that is not needed; see removed.go.
+	removed string
 }
 
 // participant is a voter of a recoveryQuorum that is able to take part.
@@ -38,10 +38,10 @@ func (e recoveryQuorum) listVoters() []Voter {
 	return union
 }
 
-// hasQuorum reports whether every voter that is not excused is among participants.
+// hasQuorum reports whether every voter that is not removed is among participants.
 func (e recoveryQuorum) hasQuorum(participants []participant) bool {
 	return !slices.ContainsFunc(e.listVoters(), func(voter Voter) bool {
-		return voter.Name != e.excused && voter.Name != e.removed && !slices.ContainsFunc(participants, func(candidate participant) bool { return candidate.Name == voter.Name })
+		return voter.Name != e.removed && !slices.ContainsFunc(participants, func(candidate participant) bool { return candidate.Name == voter.Name })
 	})
 }
 

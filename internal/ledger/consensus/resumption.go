@@ -29,10 +29,6 @@ type resumer struct {
 
 	// coordinator waits for this node's promise, which is sent when the term is durable.
 	coordinator *peer
-	// departed is the last admitted run that stopped in an orderly way. successorID is the run
-	// with which this node, by its own choice, has replaced one for which hasCompleteLog held.
-	departed    departure
-	successorID uint64
 	// isEmptyByName is the next result of TakeColdStartLogs.
 	isEmptyByName map[string]bool
 }
@@ -93,11 +89,7 @@ func (r *resumer) reviewColdStart(now monotonic.Time, isTick bool) {
 	}
 	switch r.coldStart.decideStep(now, &view) {
 	case stepPrepare:
-		isComplete := r.hasCompleteLog()
-		r.joinColdStart(now, max(view.findHighestTerm(), r.departed.term)+1+r.random.Uint64N(termGapLimit), true)
-		if isComplete {
-			r.successorID = r.replica.identity.id
-		}
+		r.joinColdStart(now, view.findHighestTerm()+1+r.random.Uint64N(termGapLimit), true)
 		r.collectPromises(now, quorum, r.statuses.listParticipants(now, quorum.listVoters()), true)
 	case stepCollectPromises:
 		r.collectPromises(now, quorum, view.participants, isTick)
@@ -213,9 +205,7 @@ func (r *resumer) findRecoveryQuorum(now monotonic.Time) recoveryQuorum {
 	voters := result.listVoters()
 	isIncomplete := result.isFenced || r.coldStart.isCopy || result.hasEmptyMajority(r.statuses.listParticipants(now, voters))
 	if !isIncomplete {
-		if result.removed = r.findRemovedVoter(r.statuses.listParticipants(now, voters)); result.removed == "" {
-			result.excused = r.findExcusedVoter(now)
-		}
+		result.removed = r.findRemovedVoter(r.statuses.listParticipants(now, voters))
 	}
 	result.mayBeOutdated = isIncomplete || len(voters) == 1
 	// A sole survivor's log may be newer than the roster, which then names voters that are lost.

@@ -104,13 +104,6 @@ func New(now monotonic.Time, config Config) (*Router, error) {
 	return router, nil
 }
 
-// AnnounceDeparture tells the other voters that this node stops. Only Close may follow it.
-func (r *Router) AnnounceDeparture() {
-	for _, hosted := range r.hosted {
-		hosted.replica.AnnounceDeparture()
-	}
-}
-
 // Close closes the hosted ledgers.
 func (r *Router) Close() error {
 	var errs []error

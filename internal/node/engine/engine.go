@@ -277,9 +277,6 @@ func (e *Engine) ListPeerCertificates() []*identity.Certificate {
 // Close tells the peers that the node stops, and closes its storage. Every
 // running job must have returned. The driver sends the datagrams of the result.
 func (e *Engine) Close(now monotonic.Time) (output Output) {
-	if e.relay != nil {
-		output.Datagrams = e.relay.AnnounceDeparture(now)
-	}
 	e.endpoint.Close(now)
 	datagrams, _ := e.endpoint.Flush(now)
 	if err := errors.Join(e.role.Close(), e.inbox.Close()); err != nil {
@@ -288,6 +285,6 @@ func (e *Engine) Close(now monotonic.Time) (output Output) {
 			output.CommitErr = err
 		}
 	}
-	output.Datagrams, output.Deadline = append(output.Datagrams, datagrams...), monotonic.Never
+	output.Datagrams, output.Deadline = datagrams, monotonic.Never
 	return output
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/storage/store"
-	"github.com/kernwick/kernwick/internal/transport/datagram"
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
 
@@ -33,8 +32,6 @@ type RelayRole interface {
 	ReportLateness(now monotonic.Time, lateness time.Duration)
 	IsLoadingRosters() bool
 	GetRosters() []*roster.Roster
-	// AnnounceDeparture returns the last datagrams before the links close.
-	AnnounceDeparture(now monotonic.Time) []datagram.Datagram
 	// IsRemovedByVoter reports whether a voter of its site rejects this gateway as removed. A ledger that still serves it is then a fork.
 	IsRemovedByVoter() bool
 	// EncodeLedgerMarks returns Config.LedgerMarks for the next start.

@@ -4,21 +4,9 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/kernwick/kernwick/internal/base/monotonic"
 	"github.com/kernwick/kernwick/internal/model/identity"
 	"github.com/kernwick/kernwick/internal/model/roster"
-	"github.com/kernwick/kernwick/internal/transport/datagram"
 )
-
-func (r *relayRole) AnnounceDeparture(now monotonic.Time) (datagrams []datagram.Datagram) {
-	r.router.AnnounceDeparture()
-	queued, _ := r.host.GetEndpoint().Flush(now)
-	for _, next := range queued {
-		next.Data = slices.Clone(next.Data) // The next Flush reuses it.
-		datagrams = append(datagrams, next)
-	}
-	return datagrams
-}
 
 func (r *relayRole) IsRemovedByVoter() bool {
 	self := &r.host.Config().Credentials.Certificate
