@@ -24,3 +24,11 @@ A model review that did not write the argument ran nothing for it, so its propos
 
 - **The answer to the revocation.** That gateway knows which sites have not confirmed, yet answers 200 with `{}`. It can list them without failing, so that the operator revokes there too.
 - **Administration.** The brief promises none during a partition. A site with a silent peer could refuse enrollments and settings from tokens that are not limited to it, and still accept changes of voters. That needs an upgrade step.
+
+## The wait never ended early
+
+A model tester between sites found that every revocation took the whole 1.2 s in a healthy fleet. The command then failed over, and five revocations wrote 15 audit events.
+
+- **Cause:** The gateway of the other site dropped the token's ID when it forwarded the probe to its leader. The test had a mock gateway.
+- **Fix:** It forwards the ID. Under the revised rules, a repeated revocation writes no event.
+- **Tests:** `TestResolveOfAnotherSiteIsRefusedForARevokedToken`, `TestRepeatedRevocationWritesNoAuditEvent`

@@ -65,6 +65,10 @@ func (t *RevokeToken) validate(string, *Limits) *Error {
 func (*RevokeToken) submit(s submission) *Error { return s.proposeRequest(nil) }
 
 func (t *RevokeToken) apply(s *state, c *command) result {
+	// A client repeats the call through further gateways while the first waits for a silent site.
+	if s.hasRevisedRules() && s.own.getRoster().IsTokenRevoked(t.ID) {
+		return result{}
+	}
 	return s.recordChange(c, s.revokeToken(roster.RevokedToken(*t)), audit.Event{Kind: audit.KindRevokeToken, Detail: t.ID})
 }
 

@@ -10,3 +10,10 @@ func TestLedgerRefusesATokenThatItsGatewayStillAccepts(t *testing.T) {
 		expectError(t, c.callLeader(&Request{TokenID: "revoked", Operation: operation}).getLast().Err, Unavailable, TokenParameter)
 	}
 }
+
+func TestRepeatedRevocationWritesNoAuditEvent(t *testing.T) {
+	f := newMultiSiteFixture(t, 2)
+	for _, expected := range []bool{true, false} {
+		expectEqual(t, "has an audit event", expected, f.mustSubmit(&Request{Operation: &RevokeToken{ID: "revoked"}}).event != nil)
+	}
+}

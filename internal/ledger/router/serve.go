@@ -67,7 +67,7 @@ func (r *Router) handleCall(now monotonic.Time, caller *peer, envelope wire.Enve
 		if registration, isRegistration := request.Operation.(*ledger.Register); isRegistration && registration.Member == certificate.Index && !registration.Address.IsValid() {
 			registration.RelayAddress = caller.link.Address()
 		}
-		cancel = r.Call(now, envelope.Site, &ledger.Request{Operation: request.Operation}, respond)
+		cancel = r.Call(now, envelope.Site, &ledger.Request{Operation: request.Operation, TokenID: request.TokenID}, respond)
 	case certificate.Role == identity.Gateway:
 		cancel = r.serveRequest(now, envelope.Site, request, caller.link, respond)
 	default:
