@@ -32,3 +32,11 @@ A model review that did not write the argument ran nothing for it, so its propos
 
 **The argument holds if no reachable node remembers site b.** Waiting in both would complete no message to the whole of a fleet with one site.
 It does not cover a C leaf, which could name a fallback gateway too, or a witness that arrives after the 3 s. The inputs differ there, so both are left to try.
+
+## Late witnesses
+
+A model tester between sites got `complete` on real processes by publishing before any device had attached.
+
+- **Fixed:** gateways forgot their witnesses at a restart. They now store them beside the rosters, in a record that earlier releases ignore. The test is `TestSiteWitnessesSurviveARestartOfAllGateways`.
+- **Open:** a message that is accepted before the first witness attaches still completes. At its acceptance, the site equals a new fleet. A fix must keep with every message of a single site whether its selectors allow another,
+  and commit the witness before its receipts. That was not attempted. `TestMessageThatPrecedesTheFirstWitnessDoesNotComplete` is an expected failure.

@@ -104,3 +104,37 @@ func TestSiteWithoutAWitnessDoesNotCompleteWithoutAnAddedSite(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "operations2-1", symptom)
 }
+
+func TestSiteWitnessesSurviveARestartOfAllGateways(t *testing.T) {
+	t.Parallel()
+	f := startFleetWithAddedSite(t, "{gateway: 3, robot: 1}", defaultSite)
+	f.cutPaths(f.listNodes("s00"), f.listNodes("s01"))
+	f.injectFault(scenario.ActionWipe, f.listNodes("s00-gateway")...)()
+	f.Run(2 * settleTimeout)
+	startRobots := f.cutPower(f.listNodes("s00-robot")...)
+	f.cutPower(f.listNodes("s00-gateway")...)()
+	f.Run(settleTimeout)
+	id := f.publishMessage(ledger.Publish{To: "class=robot"})
+	startRobots()
+	f.Run(settleTimeout)
+	if status := f.getStatus(id); status.Cause != ledger.FailureRosterOutdated {
+		t.Errorf("message %s is %s with cause %q, expected roster_outdated", id, status.Outcome, status.Cause)
+	}
+}
+
+func TestMessageThatPrecedesTheFirstWitnessDoesNotComplete(t *testing.T) {
+	t.Parallel()
+	f := startFleetWithAddedSite(t, "{gateway: 3, robot: 1}", defaultSite)
+	f.cutPaths(f.listNodes("s00"), f.listNodes("s01"))
+	startRobots := f.cutPower(f.listNodes("s00-robot")...)
+	f.injectFault(scenario.ActionWipe, f.listNodes("s00-gateway")...)()
+	f.Run(settleTimeout)
+	id := f.publishMessage(ledger.Publish{To: "class=robot"})
+	startRobots()
+	f.Run(settleTimeout)
+	var symptom error
+	if status := f.getStatus(id); status.Outcome == ledger.OutcomeComplete {
+		symptom = fmt.Errorf("message %s is complete with %d of 4 robots", id, status.Targets.Total)
+	}
+	knownbug.ExpectFailure(t, "operations2-1", symptom)
+}

@@ -66,18 +66,24 @@ func Open(self *identity.Certificate, genesis []*roster.Roster, config store.Con
 	for _, initial := range genesis {
 		directory.adoptRoster(initial)
 	}
+	var witnesses memberset.Set
 	for _, data := range stored {
 		reader := codec.NewReader(data)
 		parsed := roster.Read(&reader)
 		if err := reader.Finish(); err != nil {
 			return nil, fmt.Errorf("stored roster: %w", err)
 		}
-		if !directory.adoptRoster(parsed) && directory.keepsRosterOf(parsed.Site) {
+		if isSiteWitnessRecord(parsed) {
+			witnesses.Add(parsed.Voters[0].Index)
+		} else if !directory.adoptRoster(parsed) && directory.keepsRosterOf(parsed.Site) {
 			directory.keepIfLost(parsed)
 		}
 	}
 	if directory.Get(self.Site) == nil {
 		return nil, fmt.Errorf("relay %s has no roster of its site %q", self.Name, self.Site)
+	}
+	for index := range witnesses.All() {
+		directory.addSiteWitness(uint64(index))
 	}
 	directory.changed = nil
 	return directory, nil

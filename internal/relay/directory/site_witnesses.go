@@ -1,7 +1,10 @@
 package directory
 
 import (
+	"fmt"
+
 	"github.com/kernwick/kernwick/internal/model/memberset"
+	"github.com/kernwick/kernwick/internal/model/roster"
 	"github.com/kernwick/kernwick/internal/model/wire"
 	"github.com/kernwick/kernwick/internal/transport/link"
 )
@@ -47,10 +50,21 @@ func (d *Directory) addSiteWitness(index uint64) {
 		return
 	}
 	d.siteWitnesses.Add(memberset.Index(index))
+	d.storeSiteWitness(memberset.Index(index))
 	d.logger.Warn("a member knows of a site whose roster this node lacks", "member", d.Get(d.self.Site).Members[index].Name)
 	for _, peer := range d.peers {
 		d.sendSiteWitnesses(peer)
 	}
+}
+
+// storeSiteWitness writes index as the voter of a roster with version 0 and no members, which earlier releases ignore.
+func (d *Directory) storeSiteWitness(index memberset.Index) {
+	record := roster.Roster{Site: d.self.Site, Voters: []roster.Voter{{Site: d.self.Site, Index: index}}}
+	d.files.Put(fmt.Sprintf("/witness/%d", index), record.Append(nil))
+}
+
+func isSiteWitnessRecord(stored *roster.Roster) bool {
+	return stored.Version == 0 && len(stored.Members) == 0 && len(stored.Voters) == 1
 }
 
 // sendSiteWitnesses sends each index as the Version of a RosterRequest without a site, which earlier releases ignore.
