@@ -66,7 +66,7 @@ type Status struct {
 	// "expired_unresolved", "history_lost", "roster_outdated", "no_targets", "no_required_targets" or "threshold_too_high".
 	Cause string `json:"cause,omitempty"`
 	// UnverifiedSites lists the sites whose ledger has not confirmed that the targets include every required member.
-	// The counts include their known targets, but only a threshold that is a count can be met.
+	// The counts include their known targets, but only a threshold that is a count can be met, by the other sites.
 	UnverifiedSites []string `json:"unverified_sites,omitempty"`
 	// UnresolvedSites lists the sites whose ledger has not evaluated the zone selectors. Every count omits their targets.
 	UnresolvedSites []string `json:"unresolved_sites,omitempty"`

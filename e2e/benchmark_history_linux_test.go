@@ -282,10 +282,23 @@ func (r *historyRun) measurePowerCut() {
 	r.runUnderLoad(func() {
 		status, err := r.api.Publish(r.Context(), client.Publication{Sender: "s00/probes", To: "class=gateway", Threshold: fmt.Sprint(len(r.urls))})
 		r.requireSuccess(err)
-		r.recordFailure(getError(r.api.Wait(r.Context(), status.ID, client.LevelDelivered, 5*time.Minute)))
+		r.recordFailure(r.waitForDeliveredCount(status.ID, len(r.urls), 5*time.Minute))
 		r.reportMetric(time.Since(startedAt).Seconds(), "power-cut-all-sites-s")
 		time.Sleep(20 * time.Second)
 	})
+}
+
+// waitForDeliveredCount also counts the targets in sites without a quorum, whose receipts meet no threshold.
+func (r *historyRun) waitForDeliveredCount(id string, expected int, timeout time.Duration) error {
+	for deadline := time.Now().Add(timeout); ; time.Sleep(50 * time.Millisecond) {
+		status, err := r.api.GetStatus(r.Context(), id, client.LevelDelivered)
+		if err != nil || status.Required.Delivered >= expected {
+			return err
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("message %s has %d delivered targets after %v, expected %d", id, status.Required.Delivered, timeout, expected)
+		}
+	}
 }
 
 func (r *historyRun) recordPeakMemory() {

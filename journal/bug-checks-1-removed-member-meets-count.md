@@ -1,7 +1,9 @@
-# The receipt of a removed member completes a message (checks-1, open)
+# The receipt of a removed member completes a message (checks-1)
 
 - **Found by:** the [ninth model review](changed-checks.md#ninth-model-review-since-852b700) of changed checks, in the simulator. It was not run on real processes.
 - **Symptom:** a cut-off site removes a robot that reaches only its fallback gateways. Another site then publishes to the site's robots with `threshold=1`. The removed robot confirms, and the message is `complete`, although no member has it.
-- **Cause:** a regression of `06eb5b6`, a fix of [HISTORY-2](bug-history-2-outdated-roster.md). `countVerifiedRequired` counts the receipts of an unverified site unless a selector uses labels. But a member also ceases to match when it is removed.
-- **Fix:** none was tried. Counting no receipt of an unverified site would restore the earlier answer. A count that needs such receipts would again wait for that site.
-- **Test:** `TestReceiptOfAMemberRemovedBeforeThePublishMeetsNoCount` is an expected failure. It shows the symptom at `06eb5b6`, and not at its parent.
+- **Cause:** a regression of `06eb5b6`, a fix of [HISTORY-2](bug-history-2-outdated-roster.md). `countVerifiedRequired` counted the receipts of an unverified site unless a selector used labels. But a member also ceases to match when it is removed.
+- **Fix:** no receipt of an unverified site counts. The same mistake was in two more places, for counts and percentages. A list of names did not wait for the silent site at all.
+  And that site's late answer verified the message, so the removed member's receipt counted from then on. Such an answer now leaves the site unverified for good.
+- **Cost:** a count that needs the receipts of a site without a quorum waits for its ledger. The answer does not date a removal, so the message also fails with `roster_outdated` if a member confirmed and was then removed before the answer. Verified sites can still meet a count alone.
+- **Tests:** `TestReceiptOfAMemberRemovedBeforeThePublishMeetsNoCount`, `TestReceiptOfARemovedMemberMeetsNoPartialThreshold`.

@@ -52,7 +52,7 @@ A benchmark then hung on `threshold=12` with 12 receipts, because other sites we
 | Case | Fix |
 |---|---|
 | Names with a zone, a label or `site!=` | An answer lists the named members that its site has, matching or not. A message stores which of them each answer must have, and which sites it awaits only for a transfer. The last such answer releases those. |
-| A count | Further members cannot raise it, so the receipts decide. With labels in a selector, those of an unverified site do not count. A name, site or class never changes. |
+| A count | Further members cannot raise it, so the receipts decide. Those of an unverified site [do not count](bug-checks-1-removed-member-meets-count.md). |
 | Found meanwhile: `to` names a member of silent site c, and `require` is `site!=c` | It was `complete`, although c could have transferred the member to a required site. It now waits for c. |
 
 Two waits cannot end. A silent site may have labeled any number of members, so no number of receipts proves a percentage.

@@ -270,7 +270,7 @@ Another model that wrote none of these changes read the modified and deleted lin
 
 ### A change that hid a bug
 
-`TestReceiptOfAFormerMatchCannotMeetAPartialThreshold` got a label in its selector, because no member could cease to match a site and a class. A removed one does, and [its receipt now completes a message](bug-checks-1-removed-member-meets-count.md).
+`TestReceiptOfAFormerMatchCannotMeetAPartialThreshold` got a label in its selector, because no member could cease to match a site and a class. A removed one does, and [its receipt then completed a message](bug-checks-1-removed-member-meets-count.md).
 An expected failure has the former selector. Both checkers rest on the same premise: they accept every receipt toward a count.
 
 ### Weaker, and restored or narrowed
@@ -310,3 +310,8 @@ An expected failure has the former selector. Both checkers rest on the same prem
 | Other expected failures that became ordinary tests † | The same limits and seeds. That of a sole voter passes because the product [waits 1.5 s less for witnesses](bug-sole-voter-late-after-restart.md). |
 | Mocks that answer `/healthz`; the failover delay and the window of two client tests; `AcceptLinks` †; `ContinueReplay` †; the sender's site; restarts without fallback gateways † | Only the setup changed |
 | The stored snapshot †, the CBOR schema †, the golden `FeedRoster` † | Only new fields, and a message that no release has |
+
+## Not yet reviewed
+
+- Since [checks-1](bug-checks-1-removed-member-meets-count.md), the lab's checker and the promise check require `complete` exactly when the receipts of verified sites reach a count. One case of `TestCountThresholdIsMetWhileASiteIsSilent` expects `pending` for that reason, and `TestReceiptOfAFormerMatchCannotMeetAPartialThreshold` has its selector without a label again.
+- The probe in `measurePowerCut` counts gateways of sites without a quorum, so it can no longer be `complete`. It polls the status for the same number of delivered targets, with the same timeout.

@@ -83,7 +83,7 @@ func (s *messageStore) verifyArchived(origin *sender, m *archivedMessage, target
 		updated = current.withVerifiedRequired(target)
 	}
 	switch {
-	case current.revealsSite(answer) || !current.matchesAnswer(target, answer, frozen):
+	case current.revealsSite(answer) || !current.matchesAnswer(target, answer, frozen, origin.findArchivedReceipts(m, &m.destinations[slot])):
 		s.endArchivedResolution(origin, m, FailureRosterOutdated)
 	case updated.hasOnlyOutdatedSites():
 		m.setResolution(updated)

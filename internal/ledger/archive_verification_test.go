@@ -84,7 +84,7 @@ func TestUnverifiedMessagesAreArchivedAndKeepTheirAnswers(t *testing.T) {
 func TestReceiptOfAFormerMatchCannotMeetAPartialThreshold(t *testing.T) {
 	for threshold, expected := range map[Threshold]string{{Count: 1}: "failed [s01] roster_outdated", {}: "pending [] "} {
 		f := newMultiSiteFixture(t, 2)
-		id := f.mustPublish(newPublish("site=s01,class=robot,duty!=off", func(p *Publish) { p.Threshold = threshold }))
+		id := f.mustPublish(newPublish("site=s01,class=robot", func(p *Publish) { p.Threshold = threshold }))
 		f.mergeFacts("s01", newFact(id, receipt.Delivered, 1, robot0))
 		f.freezeSite(id, "s01", memberset.Of(allRobots...), memberset.Of(robot1))
 		expectEqual(t, "outcome", expected, f.describeVerification(id))

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kernwick/kernwick/internal/model/memberset"
 	"github.com/kernwick/kernwick/internal/model/message"
+	"github.com/kernwick/kernwick/internal/model/receipt"
 )
 
 func (f *fixture) describeAwaitedSites(id message.ID) string {
@@ -104,7 +105,7 @@ func TestCountThresholdIsMetWhileASiteIsSilent(t *testing.T) {
 	}{
 		{"class=robot", Threshold{Count: ownCount}, "complete [s01] ", "complete [s01] "},
 		{"zone=z0", Threshold{Count: 1}, "complete [s01] ", "complete [s01] "},
-		{"class=robot", Threshold{Count: ownCount + 1}, "complete [s01] ", "complete [s01] "},
+		{"class=robot", Threshold{Count: ownCount + 1}, "pending [s01] ", "failed [s01] expired_unresolved"},
 		{"class=robot,duty!=off", Threshold{Count: ownCount}, "complete [s01] ", "complete [s01] "},
 		{"class=robot,duty!=off", Threshold{Count: ownCount + 1}, "pending [s01] ", "failed [s01] expired_unresolved"},
 		{"class=robot", Threshold{PartsPerMillion: partsPerMillion / 4}, "pending [s01] ", "failed [s01] expired_unresolved"},
@@ -137,4 +138,28 @@ func TestOutdatedRosterDoesNotFailACountThatOtherSitesCanMeet(t *testing.T) {
 	expectEqual(t, "before the receipts", "pending [s01] ", f.describeAwaitedSites(id))
 	f.confirmInEverySite(id)
 	expectEqual(t, "after the receipts", "complete [s01] ", f.describeAwaitedSites(id))
+}
+
+// Site s01 removed its robot before the publish, and that roster arrives after the robot's receipt.
+func TestReceiptOfARemovedMemberMeetsNoPartialThreshold(t *testing.T) {
+	for to, remaining := range map[string]memberset.Set{
+		"site=s01,class=robot":              memberset.Of(allRobots...).Difference(memberset.Of(robot0)),
+		"name in (s01-robot-0,s01-robot-1)": memberset.Of(robot1),
+	} {
+		for _, threshold := range []Threshold{{Count: 1}, {PartsPerMillion: partsPerMillion / 4}} {
+			for _, isArchived := range []bool{false, true} {
+				t.Run(fmt.Sprintf("%s/%v/archived=%t", to, threshold, isArchived), func(t *testing.T) {
+					f := newMultiSiteFixture(t, 2)
+					id := f.mustPublish(newPublish(to, func(p *Publish) { p.Threshold = threshold }))
+					f.mergeFacts("s01", newFact(id, receipt.Delivered, 1, robot0))
+					expectEqual(t, "before the answer", "pending [s01] ", f.describeAwaitedSites(id))
+					next := f.findSite("s01").getRoster().CloneNextVersion()
+					next.Members[robot0].Removed = true
+					f.stampAndApply(&command{Roster: next})
+					f.answerLastMessage(SiteTargets{Site: "s01", Targets: remaining, Required: remaining}, isArchived)
+					expectEqual(t, "after the answer", "failed [s01] roster_outdated", f.describeAwaitedSites(id))
+				})
+			}
+		}
+	}
 }

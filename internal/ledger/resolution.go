@@ -24,7 +24,8 @@ type resolution struct {
 	siteCount int
 	// hasRevisedRules is as of the acceptance.
 	hasRevisedRules bool
-	// mayHaveExcess means that a target in an unverified site may have lost a label that the selectors need.
+	// mayHaveExcess means that a target in an unverified site may have been removed, or lost a label, before the acceptance.
+	// It is false if the own site is the unverified one.
 	mayHaveExcess bool
 }
 
@@ -34,7 +35,7 @@ func (s *siteTable) newResolution(request *Publish, unresolved []unresolvedSite,
 	created := &resolution{
 		selectors: Resolve{To: request.To, Require: request.Require}, threshold: request.Threshold,
 		allowEmptyRequire: request.AllowEmptyRequire, unresolved: unresolved, isVerification: isVerification, hasRevisedRules: s.hasRevisedRules(),
-		mayHaveExcess: isVerification && selectors.usesLabels(),
+		mayHaveExcess: isVerification && len(s.sites) > 1,
 	}
 	if remote := s.newRemoteSelection(selectors, request.Resolved); s.hasRevisedRules() && remote.mayRequireInNewSite() {
 		created.siteCount = len(s.sites)

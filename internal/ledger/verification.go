@@ -98,8 +98,8 @@ func (l *remoteSelection) selectRemoteTargets(target *site, threshold Threshold)
 		}
 	}
 	gossiped := l.selectSiteTargets(target, nil)
-	// The receipt of a member that has lost its label must not replace that of another.
-	mayHaveExcess := !threshold.requiresAll() && l.usesLabels() && !gossiped.Required.IsEmpty()
+	// The receipt of a member that was removed or has lost its label must not replace that of another.
+	mayHaveExcess := !threshold.requiresAll() && !gossiped.Required.IsEmpty()
 	gossiped.canRequire = mayHaveExcess || l.mayLackRequired(target, gossiped.Required)
 	gossiped.mayLackTargets = l.to.AllowsSite(target.name) && l.namedTargets.mayExceed(target, gossiped.Targets)
 	return gossiped
@@ -154,7 +154,11 @@ func (l *remoteSelection) checkSiteCount(siteCount int) *Error {
 
 // matchesAnswer reports whether the answer of target confirms the required targets that were frozen on its gossiped roster.
 // A frozen one that the answer lacks matters only if its receipt could replace that of another.
-func (r *resolution) matchesAnswer(target *site, answer SiteTargets, frozen memberset.Set) bool {
+// That includes a removed one with a receipt in states, because the answer does not say whether the removal preceded the acceptance.
+func (r *resolution) matchesAnswer(target *site, answer SiteTargets, frozen memberset.Set, states *receipts) bool {
+	if !r.threshold.requiresAll() && states.countStates(frozen.Difference(answer.Required)).Delivered > 0 {
+		return false
+	}
 	required := answer.withoutRemoved(target).Required
 	return required.IsSubsetOf(frozen) && (r.threshold.requiresAll() || frozen.Difference(target.index.Removed()).IsSubsetOf(required))
 }
@@ -188,7 +192,7 @@ func (s *messageStore) verifyTargets(e *entry, target *site, answer SiteTargets)
 	current := e.progress.getResolution()
 	slot := current.unresolved[current.searchSite(target)].slot
 	d := e.getView().getDelivery(slot)
-	if !current.matchesAnswer(target, answer, s.omitReplaced(target, d.rosterVersion, d.record.Required)) {
+	if !current.matchesAnswer(target, answer, s.omitReplaced(target, d.rosterVersion, d.record.Required), d.receipts) {
 		s.endResolution(e, FailureRosterOutdated)
 		return
 	}

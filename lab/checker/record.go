@@ -206,6 +206,8 @@ type Status struct {
 	IsExpired         bool
 	// HasUnverifiedSite means that another site has not confirmed the targets.
 	HasUnverifiedSite bool
+	// UnverifiedDeliveredCount is the part of Required.Delivered in such sites.
+	UnverifiedDeliveredCount int
 }
 
 // Clearance is one answer to a clearance request about a zone of the sender's site.

@@ -127,9 +127,11 @@ func (m *messageCheck) checkStatus(observation *Observation) {
 			expected = OutcomeFailed
 		}
 	}
-	// The lab's selectors use no labels, so every receipt counts toward a count.
+	// A count needs only the receipts of verified sites.
 	if m.traffic.Threshold.Count > 0 && status.Required.Delivered >= threshold {
-		expected = OutcomeComplete
+		if status.Required.Delivered-status.UnverifiedDeliveredCount >= threshold {
+			expected = OutcomeComplete
+		}
 		if status.HasUnverifiedSite && !m.mayLackVerification(observation) {
 			m.reportViolation(RuleWrongOutcome, "%s has an unverified site that no fault explains", m.describeObservation(observation))
 		}

@@ -29,10 +29,14 @@ func (c *converter) convertStatus(status *client.Status, err error) (checker.Obs
 	convertCounts := func(counts client.Counts) checker.Counts {
 		return checker.Counts{Total: counts.Total, Delivered: counts.Delivered, Pending: counts.Pending, Refused: counts.Refused}
 	}
+	unverifiedCount := 0
+	for _, site := range status.UnverifiedSites {
+		unverifiedCount += status.Sites[site].Required.Delivered
+	}
 	return checker.Observation{Outcome: checker.Outcome(status.Outcome), Status: &checker.Status{
 		ID: status.ID, Sequence: status.Sequence, Size: uint32(status.Size), SHA256: status.SHA256, ThresholdCount: status.ThresholdCount,
 		Targets: convertCounts(status.Targets), Required: convertCounts(status.Required), IsExpired: status.Expired,
-		HasUnverifiedSite: len(status.UnverifiedSites) > 0,
+		HasUnverifiedSite: len(status.UnverifiedSites) > 0, UnverifiedDeliveredCount: unverifiedCount,
 	}, UnresolvedSites: load.ConvertSites(status.UnresolvedSites, c.siteIndexes)}, nil
 }
 

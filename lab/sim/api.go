@@ -7,6 +7,7 @@ import (
 	"github.com/kernwick/kernwick/internal/model/message"
 	"github.com/kernwick/kernwick/lab/checker"
 	"github.com/kernwick/kernwick/lab/load"
+	"slices"
 )
 
 // caller names the simulated client in the ledgers.
@@ -76,10 +77,16 @@ func (a *engineAPI) convertStatus(response *ledger.Response, err error) (checker
 	convertCounts := func(counts ledger.Counts) checker.Counts {
 		return checker.Counts{Total: counts.Total, Delivered: counts.Delivered, Pending: counts.Pending, Refused: counts.Refused}
 	}
+	unverifiedCount := 0
+	for _, site := range status.Sites {
+		if slices.Contains(status.Unresolved.Unverified, site.Site) {
+			unverifiedCount += site.Required.Delivered
+		}
+	}
 	return checker.Observation{Outcome: checker.Outcome(status.Outcome.String()), Status: &checker.Status{
 		ID: status.ID.String(), Sequence: status.ID.Serial.Sequence, Size: status.Size, SHA256: status.Digest.String(),
 		ThresholdCount: status.ThresholdCount, Targets: convertCounts(status.Targets), Required: convertCounts(status.Required),
-		IsExpired: status.Expired, HasUnverifiedSite: len(status.Unresolved.Unverified) > 0,
+		IsExpired: status.Expired, HasUnverifiedSite: len(status.Unresolved.Unverified) > 0, UnverifiedDeliveredCount: unverifiedCount,
 	}, UnresolvedSites: load.ConvertSites(status.Unresolved.Names, a.siteIndexes)}, nil
 }
 

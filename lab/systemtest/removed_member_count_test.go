@@ -1,11 +1,9 @@
 package systemtest
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
-	"github.com/kernwick/kernwick/internal/base/knownbug"
 	"github.com/kernwick/kernwick/internal/ledger"
 )
 
@@ -24,9 +22,7 @@ func TestReceiptOfAMemberRemovedBeforeThePublishMeetsNoCount(t *testing.T) {
 	if status.Required.Delivered > 1 {
 		t.Fatalf("required targets are %+v, expected no receipt except that of %s", status.Required, robot1)
 	}
-	var symptom error
-	if status.Outcome == ledger.OutcomeComplete {
-		symptom = fmt.Errorf("message %s is complete, although only the removed %s has it", id, robot1)
+	if status.Outcome != ledger.OutcomePending {
+		t.Errorf("message %s is %s while only the removed %s has it, expected pending", id, status.Outcome, robot1)
 	}
-	knownbug.ExpectFailure(t, "checks-1", symptom)
 }

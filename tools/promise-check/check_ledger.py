@@ -182,8 +182,11 @@ def check_status(record, message, event):
     if body.get("unverified_sites"):
         record.coverage["statuses with an unverified site"] += 1
         has_expired = body.get("expired") and record.get_earliest_expiry(body["id"]) <= event["end"]
-        # The selectors use no labels, so every receipt counts toward a count.
-        if outcome == "complete" and message["query"].get("threshold", "all").isdigit():
+        # A count needs only the receipts of verified sites.
+        level = event.get("level") or "delivered"
+        verified_count = sum(counts["required"].get(level, 0) for site, counts in body["sites"].items()
+                             if site not in body["unverified_sites"])
+        if verified_count >= threshold_count and message["query"].get("threshold", "all").isdigit():
             record.require(has_expired or not final or event["start"] < final["start"], "P2 pending_after_drain", body)
         elif has_expired:
             outcome = "failed"

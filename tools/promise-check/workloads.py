@@ -17,6 +17,12 @@ PROBE_WATCH_TIME = 3
 LATE_PROBE_WATCH_TIME = 4
 
 
+def drop_verified_sites(status):
+    """Keeps the history small: the checker needs the counts of a site only while it is unverified."""
+    if not status.get("unverified_sites"):
+        status.pop("sites", None)
+
+
 def build_closure_parameters(zone):
     """Returns the publish parameters of a closure that requires the robots in `zone`."""
     return {"priority": "safety", "subject": zone, "require": f"zone={zone}", "allow_empty_require": "true"}
@@ -103,7 +109,7 @@ class Workloads:
 
     def record_publish(self, publication, result):
         """Returns the message ID or None."""
-        result["body"].pop("sites", None)
+        drop_verified_sites(result["body"])
         self.history.write_event("publish", **publication.get_fields(), **result)
         message_id = result["body"].get("id")
         if message_id:
@@ -124,7 +130,7 @@ class Workloads:
         if message_id and not is_probe and random.random() < 0.1:
             is_modified = random.random() < 0.3
             replay = dataclasses.replace(publication, payload=publication.payload + b"x" * is_modified).send(self.client)
-            replay["body"].pop("sites", None)
+            drop_verified_sites(replay["body"])
             self.history.write_event("replay", id=message_id, is_modified=is_modified, **replay)
         return message_id
 
@@ -163,7 +169,7 @@ class Workloads:
         send = self.local_client.send_with_retries if is_final else self.client.send_once
         query = query or {}
         result = send("GET", f"/v1/messages/{message_id}", query)
-        result["body"].pop("sites", None)
+        drop_verified_sites(result["body"])
         kind = "status" if "outcome" in result["body"] else "failed_read"
         self.history.write_event(kind, id=message_id, has_wait="wait" in query, level=query.get("level"), **result)
 
