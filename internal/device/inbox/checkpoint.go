@@ -17,11 +17,11 @@ const minBaseRunCount = 2 * minKeptRunCount
 
 // checkpointStore writes commits, most of which omit the idle senders and the old runs.
 type checkpointStore struct {
-	// base is the last kindCheckpoint record, and update the last kindUpdate or kindRunUpdate record after it. Each may be nil.
+	// base is the last kindCheckpoint record, and update the last update record after it. Each may be nil.
 	base, update *store.Record
 	baseChecksum uint32
-	// hasBaseRuns means that the updates of base have kindRunUpdate.
-	hasBaseRuns bool
+	// hasBaseRuns means that the updates of base refer to its runs, and listsAllSenders that they omit no sender.
+	hasBaseRuns, listsAllSenders bool
 	// baseElements has each stream in base as an update would encode it, by index. It is nil if the next record must be a checkpoint.
 	baseElements []string
 	// updateBudget is the bytes of senders that updates may take before a checkpoint is cheaper.
@@ -40,7 +40,9 @@ func (c *checkpointStore) appendCommit(log *store.Log, streams []*stream, state 
 	if c.baseElements != nil {
 		elements, ends := c.encodeChangedStreams(streams)
 		kind := kindUpdate
-		if c.hasBaseRuns {
+		if c.listsAllSenders {
+			kind = kindCompleteUpdate
+		} else if c.hasBaseRuns {
 			kind = kindRunUpdate
 		}
 		c.update = log.Append(kind, codec.AppendUint(codec.AppendUint(nil, c.baseChecksum), len(ends)), elements, state)
@@ -66,11 +68,11 @@ func (c *checkpointStore) appendBase(log *store.Log, streams []*stream, state []
 	if len(elements) >= minBaseBytes || c.hasBaseRuns {
 		c.baseChecksum, c.updateBudget, c.scratch = computeChecksum(count, elements, state), len(elements), nil
 		elements, ends = c.encodeChangedStreams(streams)
-		c.baseElements = splitAt(string(elements), ends)
+		c.baseElements, c.listsAllSenders = splitAt(string(elements), ends), c.hasBaseRuns && len(elements) < minBaseBytes
 	}
 }
 
-// encodeChangedStreams returns the elements that differ from baseElements, and the end offset of each.
+// encodeChangedStreams returns the elements that differ from baseElements, or all if listsAllSenders, and the end offset of each.
 func (c *checkpointStore) encodeChangedStreams(streams []*stream) (elements []byte, ends []int) {
 	elements, ends = c.scratch[:0], make([]int, 0, len(streams)-len(c.baseElements))
 	var element senderCheckpoint
@@ -81,7 +83,7 @@ func (c *checkpointStore) encodeChangedStreams(streams []*stream) (elements []by
 		}
 		element = senderCheckpoint{sender: s.sender, committed: s.committed, deleted: deleted, released: s.released, runs: trimRuns(element.runs[:0], runs, deleted)}
 		elements = element.appendTo(elements)
-		if index < len(c.baseElements) && c.baseElements[index] == string(elements[start:]) {
+		if !c.listsAllSenders && index < len(c.baseElements) && c.baseElements[index] == string(elements[start:]) {
 			elements = elements[:start]
 		} else {
 			ends = append(ends, len(elements))
@@ -91,13 +93,21 @@ func (c *checkpointStore) encodeChangedStreams(streams []*stream) (elements []by
 	return elements, ends
 }
 
-// parseUpdate parses a kindUpdate or kindRunUpdate record. Without its own base, its state would not match the cursor.
+// parseUpdate parses an update record. Without its own base, the state of one that omits senders would not match the cursor.
 func (c *checkpointStore) parseUpdate(kind byte, body []byte) (checkpoint, error) {
 	reader := codec.NewReader(body)
-	if baseChecksum := reader.Uint32(); c.base == nil || baseChecksum != c.baseChecksum {
+	hasBase := reader.Uint32() == c.baseChecksum && c.base != nil
+	if !hasBase && kind != kindCompleteUpdate {
 		return checkpoint{}, errors.New("the checkpoint of this update is lost")
 	}
-	return parseCommit(kind, reader.Rest())
+	parsed, err := parseCommit(kind, reader.Rest())
+	if !hasBase {
+		// An earlier checkpoint may have confirmations that were withdrawn since, so none of its runs is kept.
+		for index := range parsed.senders {
+			parsed.senders[index].baseRunsEnd = message.Serial{}
+		}
+	}
+	return parsed, err
 }
 
 func splitAt(text string, ends []int) []string {

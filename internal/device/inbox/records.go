@@ -35,6 +35,8 @@ const (
 	kindClosedZones
 	// kindRunUpdate is a kindUpdate in which senderCheckpoint.baseRunsEnd precedes each element.
 	kindRunUpdate
+	// kindCompleteUpdate is a kindRunUpdate that omits no sender, so it needs its kindCheckpoint only for the earlier runs.
+	kindCompleteUpdate
 )
 
 // checkpoint holds the application's commit, and all that remains of deleted entries.
@@ -48,7 +50,7 @@ type senderCheckpoint struct {
 	committed, deleted, released message.Serial
 	// runs end at or before deleted. Later ones follow from the stored entries.
 	runs []receipt.Claim
-	// baseRunsEnd is the serial through which the runs of the kindCheckpoint precede runs. It is zero except in a kindRunUpdate.
+	// baseRunsEnd is the serial through which the runs of the kindCheckpoint precede runs. It is zero except in a kindRunUpdate or kindCompleteUpdate.
 	baseRunsEnd message.Serial
 }
 
@@ -70,7 +72,7 @@ func parseCommit(kind byte, body []byte) (parsed checkpoint, err error) {
 	reader := codec.NewReader(body)
 	for count := reader.Bounded(maxSenderCount); count > 0 && reader.Err() == nil; count-- {
 		var baseRunsEnd message.Serial
-		if kind == kindRunUpdate {
+		if kind == kindRunUpdate || kind == kindCompleteUpdate {
 			baseRunsEnd = message.ReadSerial(&reader)
 		}
 		element := senderCheckpoint{

@@ -89,7 +89,7 @@ func (r *recovery) recoverCommit(records []*store.Record) (unused []*store.Recor
 	var updates []*store.Record
 	for _, record := range slices.Backward(records) {
 		kind := record.Kind()
-		switch isUpdate := kind == kindUpdate || kind == kindRunUpdate; {
+		switch isUpdate := kind == kindUpdate || kind == kindRunUpdate || kind == kindCompleteUpdate; {
 		case isUpdate && stored.base == nil:
 			updates = append(updates, record)
 		case isUpdate, kind == kindCheckpoint && (stored.base != nil || !r.recoverRecord(record, r.recoverCheckpoint)):
@@ -179,7 +179,7 @@ func (r *recovery) recoverGap(record *store.Record, body []byte) (isUsed bool, e
 	return true, nil
 }
 
-// recoverRefetch resumes a refetch, unless its gap was lost or the checkpoint has its outcome.
+// recoverRefetch resumes a refetch, unless its gap was lost or the checkpoint has its outcome. A lost run may have had that outcome too.
 func (r *recovery) recoverRefetch(now monotonic.Time, record *store.Record, body []byte) (isUsed bool, err error) {
 	offer, err := parseMessage(body)
 	if err != nil {
@@ -190,7 +190,7 @@ func (r *recovery) recoverRefetch(now monotonic.Time, record *store.Record, body
 	if s == nil || serial.After(s.getResolved()) || s.refetch != nil && s.refetch.hasOffer(serial) {
 		return false, nil
 	}
-	if run := s.findRun(serial); run != nil && run.Outcome != receipt.Skipped {
+	if run := s.findRun(serial); run != nil && run.Outcome != receipt.Skipped || run == nil && !serial.After(s.deleted) {
 		return false, nil
 	}
 	r.refetches.addRefetch(now, s, &entry{
