@@ -315,3 +315,4 @@ An expected failure has the former selector. Both checkers rest on the same prem
 
 - Since [checks-1](bug-checks-1-removed-member-meets-count.md), the lab's checker and the promise check require `complete` exactly when the receipts of verified sites reach a count. One case of `TestCountThresholdIsMetWhileASiteIsSilent` expects `pending` for that reason, and `TestReceiptOfAFormerMatchCannotMeetAPartialThreshold` has its selector without a label again.
 - The probe in `measurePowerCut` counts gateways of sites without a quorum, so it can no longer be `complete`. It polls the status for the same number of delivered targets, with the same timeout.
+- An immobilization over 1 s ahead now [gets a final 409](bug-order-1-immobilization-after-failover.md). `TestCallFromBeforeALaterChangeIsRefused` and `TestImmobilizationThatArrivedBeforeAMoveGetsNoCallTimeIfItsClockIsAhead` expected a 412 and a successful repetition, which was the bug. `TestImmobilizationIsRepeatableAfterAChangeFromAClockThatIsAhead` has the final assertions of the removed `TestRepeatedImmobilizationOfAClockThatIsAheadIsRefusedAfterAMove`.
