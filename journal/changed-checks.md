@@ -311,8 +311,19 @@ An expected failure has the former selector. Both checkers rest on the same prem
 | Mocks that answer `/healthz`; the failover delay and the window of two client tests; `AcceptLinks` †; `ContinueReplay` †; the sender's site; restarts without fallback gateways † | Only the setup changed |
 | The stored snapshot †, the CBOR schema †, the golden `FeedRoster` † | Only new fields, and a message that no release has |
 
-## Not yet reviewed
+## Tenth model review: since `0a311c4`
 
-- Since [checks-1](bug-checks-1-removed-member-meets-count.md), the lab's checker and the promise check require `complete` exactly when the receipts of verified sites reach a count. One case of `TestCountThresholdIsMetWhileASiteIsSilent` expects `pending` for that reason, and `TestReceiptOfAFormerMatchCannotMeetAPartialThreshold` has its selector without a label again.
-- The probe in `measurePowerCut` counts gateways of sites without a quorum, so it can no longer be `complete`. It polls the status for the same number of delivered targets, with the same timeout.
-- An immobilization over 1 s ahead now [gets a final 409](bug-order-1-immobilization-after-failover.md). `TestCallFromBeforeALaterChangeIsRefused` and `TestImmobilizationThatArrivedBeforeAMoveGetsNoCallTimeIfItsClockIsAhead` expected a 412 and a successful repetition, which was the bug. `TestImmobilizationIsRepeatableAfterAChangeFromAClockThatIsAhead` has the final assertions of the removed `TestRepeatedImmobilizationOfAClockThatIsAheadIsRefusedAfterAMove`.
+Another model that wrote none of these changes read every change to an existing test, checker or tool, up to `1637f90`. It did not run them. No scenario, seed or limit changed. † marks a change that its author had not listed.
+
+| Check | Verdict |
+|---|---|
+| Both checkers: only the receipts of verified sites meet a count | Stricter for a false `complete`, and still one expected outcome. Weaker for availability, as is [the product](bug-checks-1-removed-member-meets-count.md). No test of either checker plants that false `complete`. |
+| `TestCountThresholdIsMetWhileASiteIsSilent` | As strict: exact outcomes, and the other cases still require `complete` |
+| `TestReceiptOfAFormerMatchCannotMeetAPartialThreshold` | Restored to its selector without a label |
+| `TestReceiptOfAMemberRemovedBeforeThePublishMeetsNoCount` is an ordinary test † | Stricter: exactly `pending`. It would also pass if the receipt never arrived, but `TestReceiptOfARemovedMemberMeetsNoPartialThreshold` injects one. |
+| The probe of `measurePowerCut` polls the delivered count | The same count and timeout. It no longer requires `complete`, and its figure can be 50 ms higher. |
+| `TestCallFromBeforeALaterChangeIsRefused` and `TestImmobilizationThatArrivedBeforeAMoveGetsNoCallTimeIfItsClockIsAhead` | Stricter for a false clear: a final 409 replaces the repetition, which [was the bug](bug-order-1-immobilization-after-failover.md). A correct clock must still succeed. |
+| `TestRepeatedImmobilizationOfAClockThatIsAheadIsRefusedAfterAMove` is replaced | As strict: the case "move before the repetition" has its delays and assertions, and a further change after the move. |
+| The four tests of `consensus/departure_test.go` are deleted † | Accepted: each called the code of [an undone fix](bug-k22-interrupted-forced-recovery.md), and came with it. K22 keeps its expected failure. |
+| The throttle of the bug check's proxy † | It drops and delays nothing until a script sets it. |
+| The CBOR schema †; the promise check keeps the counts of sites † | Only new fields |
