@@ -96,7 +96,7 @@ type Status struct {
 	BlockedBy []string `json:"blocked_by,omitempty"`
 	// Peer is, in a list for MessageFilter.Peer, the state of the message on that target.
 	Peer *Peer `json:"peer,omitempty"`
-	// Replayed reports that the idempotency key matched an earlier publish.
+	// Replayed reports that the idempotency key matched an earlier publish, which can be another copy of this call.
 	Replayed bool `json:"replayed,omitempty"`
 }
 

@@ -61,3 +61,12 @@ func TestGatewayIsNotTriedAgainBeforeItsRetryAfter(t *testing.T) {
 		t.Errorf("error is %v after %d requests, expected an error after 1", err, requestCount.Load())
 	}
 }
+
+func TestPublishWithARandomKeyIsNeverAReplay(t *testing.T) {
+	client := startGateways(t, respondWith(http.StatusAccepted, `{"replayed": true}`))
+	for key, expected := range map[string]bool{"": false, "supplied": true} {
+		if status, err := client.Publish(t.Context(), Publication{Sender: "s00/a", IdempotencyKey: key}); err != nil || status.Replayed != expected {
+			t.Errorf("key %q has the status %+v and the error %v, expected replayed=%t", key, status, err, expected)
+		}
+	}
+}

@@ -56,7 +56,11 @@ func (c *Client) Publish(ctx context.Context, publication Publication) (*Status,
 	if err := publication.checkHeaders(); err != nil {
 		return nil, err
 	}
-	return sendMutation[Status](ctx, c, publication.getScopeName(), publication.buildRequest())
+	status, err := sendMutation[Status](ctx, c, publication.getScopeName(), publication.buildRequest())
+	if err == nil && publication.IdempotencyKey == "" {
+		status.Replayed = false // Only another copy of this call can have the random key.
+	}
+	return status, err
 }
 
 func (p *Publication) getScopeName() string { return "sender " + p.Sender }

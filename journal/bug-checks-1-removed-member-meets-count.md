@@ -6,4 +6,5 @@
 - **Fix:** no receipt of an unverified site counts. The same mistake was in two more places, for counts and percentages. A list of names did not wait for the silent site at all.
   And that site's late answer verified the message, so the removed member's receipt counted from then on. Such an answer now leaves the site unverified for good.
 - **Cost:** a count that needs the receipts of a site without a quorum waits for its ledger. The answer does not date a removal, so the message also fails with `roster_outdated` if a member confirmed and was then removed before the answer. Verified sites can still meet a count alone.
+- **Regression:** a model tester of the fix showed that a mere enrollment in the silent site then failed a count that was met. A further member no longer contradicts a count (`TestEnrollmentInASilentSiteDoesNotFailACountThatIsMet`).
 - **Tests:** `TestReceiptOfAMemberRemovedBeforeThePublishMeetsNoCount`, `TestReceiptOfARemovedMemberMeetsNoPartialThreshold`.

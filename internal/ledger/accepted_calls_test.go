@@ -34,7 +34,7 @@ func newTimedPublish(callTime uint64, key string) *Request {
 func TestDelayedCopyOfAPurgedPublishIsRefused(t *testing.T) {
 	for _, isArchived := range []bool{false, true} {
 		f, _ := newUpgradedFixture(t)
-		retainedID := f.mustSubmit(newTimedPublish(900, "retained")).entry.getID()
+		f.mustSubmit(newTimedPublish(900, "retained"))
 		f.advanceTime(5 * time.Minute)
 		accepted, replay := newTimedPublish(1000, "purged"), newTimedPublish(3000, "purged")
 		id := f.mustSubmit(accepted).entry.getID()
@@ -55,8 +55,7 @@ func TestDelayedCopyOfAPurgedPublishIsRefused(t *testing.T) {
 		expectError(t, f.submitRequest(accepted).err, Gone, callIDParameter)
 		expectError(t, f.submitRequest(replay).err, Gone, callIDParameter)
 		expectError(t, f.applyRejection(accepted, errorf(NoCapacity, "retention", "full")).err, Gone, callIDParameter)
-		expectEqual(t, "ID for a copy of a retained message", retainedID, f.mustSubmit(newTimedPublish(900, "retained")).entry.getID())
-		expectEqual(t, "isReplay of a retained message", true, f.mustSubmit(newTimedPublish(899, "retained")).isReplay)
+		expectEqual(t, "isReplay of a retained message", true, f.mustSubmit(newTimedPublish(900, "retained")).isReplay)
 		f.mustSubmit(newTimedPublish(1001, "new"))
 		otherSender := newTimedPublish(1, "new")
 		otherSender.AsPublish().Sender = "s00/slow-clock"

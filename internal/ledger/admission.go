@@ -52,8 +52,6 @@ type admission struct {
 	urgentUntil map[message.Sender]monotonic.Time
 	// accepted has the publishes that were accepted since the last advanceAdmission.
 	accepted []acceptedPublish
-	// lastAcceptedNumber keeps a copy of a call from counting its message again.
-	lastAcceptedNumber uint64
 
 	commitBaseline ratelimit.Baseline
 	// fastestCommit is 0 before the first commit of a round.
@@ -147,8 +145,8 @@ func (r *Replica) startPublish(now monotonic.Time, request *Request, c *call) {
 	proposedAt := now
 	metered := &call{respond: func(response *Response) {
 		deliveryCount := 0
-		if status := response.Status; status != nil && !status.Replayed && status.Number > a.lastAcceptedNumber {
-			deliveryCount, a.lastAcceptedNumber = countDeliveries(status), status.Number
+		if status := response.Status; status != nil && !status.Replayed {
+			deliveryCount = countDeliveries(status)
 			a.accepted, a.deliveryCounts[publish.Sender] = append(a.accepted, acceptedPublish{status: status, proposedAt: proposedAt}), deliveryCount
 		}
 		if isCharged {

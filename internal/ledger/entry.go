@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kernwick/kernwick/internal/model/codec"
 	"github.com/kernwick/kernwick/internal/model/feed"
 	"github.com/kernwick/kernwick/internal/model/message"
 )
@@ -27,28 +26,6 @@ type acceptance struct {
 	fingerprint    uint64
 	acceptedAt     wallTime
 	clearableUntil upperTime
-	// nonce is the Request.Nonce of a publish with an IdempotencyKey under the revised rules, or 0.
-	nonce uint64
-}
-
-// hasNonceFlag shares a byte with a boolean of the message, in snapshots and pages.
-const hasNonceFlag = 2
-
-// appendFlagAndNonce equals codec.AppendBool if nonce is 0.
-func appendFlagAndNonce(buffer []byte, flag bool, nonce uint64) []byte {
-	if buffer = codec.AppendBool(buffer, flag); nonce == 0 {
-		return buffer
-	}
-	buffer[len(buffer)-1] |= hasNonceFlag
-	return codec.AppendUint(buffer, nonce)
-}
-
-func readFlagAndNonce(reader *codec.Reader) (flag bool, nonce uint64) {
-	flags := reader.Bounded(hasNonceFlag | 1)
-	if flags&hasNonceFlag != 0 {
-		nonce = reader.Uint()
-	}
-	return flags&1 != 0, nonce
 }
 
 // location says where the state holds a message.

@@ -163,3 +163,15 @@ func TestReceiptOfARemovedMemberMeetsNoPartialThreshold(t *testing.T) {
 		}
 	}
 }
+
+func TestEnrollmentInASilentSiteDoesNotFailACountThatIsMet(t *testing.T) {
+	for _, isArchived := range []bool{false, true} {
+		f := newMultiSiteFixture(t, 2)
+		id := f.mustPublish(newPublish("site=s01,class=robot", func(p *Publish) { p.Threshold = Threshold{Count: 1} }))
+		f.mergeFacts("s01", newFact(id, receipt.Delivered, 1, robot0))
+		current := memberset.Of(allRobots...)
+		current.Add(memberset.Index(len(f.findSite("s01").getRoster().Members)))
+		f.answerLastMessage(SiteTargets{Site: "s01", Targets: current, Required: current}, isArchived)
+		expectEqual(t, "after the answer", "complete [s01] ", f.describeAwaitedSites(id))
+	}
+}

@@ -66,8 +66,7 @@ func (s *state) publishMessage(envelope *Request, limit capacity, fullSites []st
 		}
 		s.recordPublisherStep(request, key)
 		s.recordReplayedCall(known, envelope)
-		isCopy := known.nonce != 0 && known.nonce == envelope.Nonce
-		return result{entry: known, isReplay: request.IdempotencyKey != "" && !isCopy}
+		return result{entry: known, isReplay: request.IdempotencyKey != ""}
 	}
 	if err := s.checkPredecessor(request); err != nil {
 		return result{err: err}
@@ -81,9 +80,6 @@ func (s *state) publishMessage(envelope *Request, limit capacity, fullSites []st
 		return result{err: err}
 	}
 	e := s.acceptMessage(request, targets, key, fingerprint&^s.getPublisherMask()|request.PublisherID&s.getPublisherMask())
-	if request.IdempotencyKey != "" && s.hasRevisedRules() {
-		e.nonce = envelope.Nonce
-	}
 	s.recordPublish(e, envelope)
 	s.recordAcceptedCall(e, envelope.CallTime)
 	return result{entry: e}

@@ -252,8 +252,7 @@ func (r *restorer) readNewEntry(reader *codec.Reader, header *message.Header, nu
 	fingerprint, acceptedAt, retention := reader.Uint(), wallTime(reader.Uint()), time.Duration(reader.Uint())
 	clearableUntil, thresholdCount := upperTime(reader.Uint()), int32(reader.Uint())
 	expiresAt, completedAt, expiredAt := lowerTime(reader.Uint()), wallTime(reader.Uint()), wallTime(reader.Uint())
-	isExpired, nonce := readFlagAndNonce(reader)
-	isSuperseded, siteCount := reader.Bool(), int(reader.Bounded(uint64(len(r.state.sites)+1)))
+	isExpired, isSuperseded, siteCount := reader.Bool(), reader.Bool(), int(reader.Bounded(uint64(len(r.state.sites)+1)))
 	if siteCount == 0 || len(r.state.sites) == 0 {
 		reader.Fail("message has no target site")
 		return entryView{}
@@ -266,7 +265,6 @@ func (r *restorer) readNewEntry(reader *codec.Reader, header *message.Header, nu
 	}
 	e := builder.finishEntry()
 	e.number, e.key, e.fingerprint, e.acceptedAt, e.clearableUntil = number, key, fingerprint, acceptedAt, clearableUntil
-	e.nonce = nonce
 	e.progress.expiresAt, e.progress.completedAt, e.progress.isSuperseded = expiresAt, completedAt, isSuperseded
 	if isExpired {
 		e.progress.expiry = &expiry{record: feed.Record{Kind: feed.Expire, Position: firstExpirePosition, Reference: e.record.Position}, at: expiredAt}

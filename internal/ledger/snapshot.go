@@ -168,7 +168,7 @@ func (v entryView) appendTo(buffer []byte, siteNumbers map[*site]int, previous [
 	} {
 		buffer = codec.AppendUint(buffer, field)
 	}
-	buffer = codec.AppendBool(appendFlagAndNonce(buffer, current.isExpired(), e.nonce), current.isSuperseded)
+	buffer = codec.AppendBool(codec.AppendBool(buffer, current.isExpired()), current.isSuperseded)
 	buffer = codec.AppendUint(buffer, current.countDeliveries())
 	for _, d := range v.allSlots {
 		buffer = codec.AppendUint(codec.AppendUint(buffer, siteNumbers[d.site]), d.rosterVersion)

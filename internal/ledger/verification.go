@@ -160,7 +160,7 @@ func (r *resolution) matchesAnswer(target *site, answer SiteTargets, frozen memb
 		return false
 	}
 	required := answer.withoutRemoved(target).Required
-	return required.IsSubsetOf(frozen) && (r.threshold.requiresAll() || frozen.Difference(target.index.Removed()).IsSubsetOf(required))
+	return (r.hasCountThreshold() || required.IsSubsetOf(frozen)) && (r.threshold.requiresAll() || frozen.Difference(target.index.Removed()).IsSubsetOf(required))
 }
 
 // withVerifiedRequired keeps target among the unverified sites, but lets the message complete without it.

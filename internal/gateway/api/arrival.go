@@ -76,6 +76,6 @@ func (x *exchange) callLedgerAsOfArrival(site string, request *ledger.Request) (
 	}
 	request.ArrivalSpan = boottime.Since(x.arrivedAt)
 	request.ArrivedAt = response.Time.Add(-request.ArrivalSpan)
-	request.IssuedAt = cmp.Or(request.IssuedAt, request.ArrivedAt)
+	request.IssuedAt = cmp.Or(request.IssuedAt, request.ArrivedAt.AsEstimate())
 	return x.callLedger(site, request, ledgerTimeout)
 }
