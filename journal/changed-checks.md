@@ -313,7 +313,7 @@ An expected failure has the former selector. Both checkers rest on the same prem
 
 ## Tenth model review: since `0a311c4`
 
-Another model that wrote none of these changes read every change to an existing test, checker or tool, up to `1637f90`. It did not run them. No scenario, seed or limit changed. † marks a change that its author had not listed.
+Another model that wrote none of these changes read every change to an existing test, checker or tool, up to `2f08566`. It did not run them. No scenario, seed or limit changed. † marks a change that its author had not listed.
 
 | Check | Verdict |
 |---|---|
@@ -325,5 +325,7 @@ Another model that wrote none of these changes read every change to an existing 
 | `TestCallFromBeforeALaterChangeIsRefused` and `TestImmobilizationThatArrivedBeforeAMoveGetsNoCallTimeIfItsClockIsAhead` | Stricter for a false clear: a final 409 replaces the repetition, which [was the bug](bug-order-1-immobilization-after-failover.md). A correct clock must still succeed. |
 | `TestRepeatedImmobilizationOfAClockThatIsAheadIsRefusedAfterAMove` is replaced | As strict: the case "move before the repetition" has its delays and assertions, and a further change after the move. |
 | The four tests of `consensus/departure_test.go` are deleted † | Accepted: each called the code of [an undone fix](bug-k22-interrupted-forced-recovery.md), and came with it. K22 keeps its expected failure. |
+| `TestDelayedCopyOfATransferLeavesAReturnedRobotInItsSite` repeats a transfer after a 503 † | Stricter for the delayed copy, which needs a definite answer. It would miss a needless first 503. |
+| `TestCopyOfAFirstPublishIsNoReplay` is deleted, and `TestDelayedCopyOfAPurgedPublishIsRefused` expects a replay again † | Weaker, as is the product, whose fix was undone. The new client test covers only a publish without a key. |
 | The throttle of the bug check's proxy † | It drops and delays nothing until a script sets it. |
 | The CBOR schema †; the promise check keeps the counts of sites † | Only new fields |
